@@ -1,0 +1,46 @@
+// Package partition maps keys to partitions, and partitions to slots and lanes.
+package partition
+
+import (
+	"bytes"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/homestead-db/homestead/internal/topology"
+)
+
+// Of returns the name of a key's partition: its hash tag, or the whole key if
+// it has none. The result aliases key.
+func Of(key []byte) []byte {
+	if open := bytes.IndexByte(key, '{'); open >= 0 {
+		if n := bytes.IndexByte(key[open+1:], '}'); n > 0 {
+			return key[open+1 : open+1+n]
+		}
+	}
+	return key
+}
+
+// Slot returns a partition's hash slot, by Redis Cluster's rule.
+func Slot(name []byte) topology.Slot {
+	var crc uint16
+	for _, b := range name {
+		crc = crc<<8 ^ crcTable[byte(crc>>8)^b]
+	}
+	return topology.Slot(crc % topology.Slots)
+}
+
+// Hash returns a hash of a partition's name that is independent of its slot.
+// It picks first homes, so it is part of the stored format.
+func Hash(name []byte) uint64 { return xxhash.Sum64(name) }
+
+// crcTable drives CRC-16/XMODEM.
+var crcTable = func() (table [256]uint16) {
+	for i := range table {
+		crc := uint16(i) << 8
+		for range 8 {
+			crc = crc<<1 ^ 0x1021*(crc>>15)
+		}
+		table[i] = crc
+	}
+	return table
+}()

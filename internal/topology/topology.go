@@ -1,0 +1,111 @@
+// Package topology names the parts of a cluster: regions, nodes, hash slots
+// and shards.
+package topology
+
+import (
+	"cmp"
+	"math/bits"
+	"slices"
+	"time"
+)
+
+const (
+	// MaxRegions is the most regions that a cluster can have.
+	MaxRegions = 8
+	// Slots is the number of hash slots, as in Redis Cluster.
+	Slots = 16384
+	// CellSize is the number of replicas in a cell.
+	CellSize = 3
+)
+
+// Region is an index into Cluster.Regions.
+type Region uint8
+
+// NodeID identifies a node within its cluster. Zero is no node.
+type NodeID uint32
+
+// Slot is a hash slot. All keys of a partition share one.
+type Slot uint16
+
+// Shard is the number of a range of slots. Every region holds every shard.
+type Shard uint16
+
+// SlotRange is the slots from First up to, but not including, End.
+type SlotRange struct{ First, End Slot }
+
+// Node describes one storage process.
+type Node struct {
+	ID         NodeID
+	Name       string
+	Region     Region
+	Zone       string // failure zone within the region; may be empty
+	ClientAddr string // host:port that Redis clients dial
+	PeerAddr   string // host:port that other nodes and gateways dial
+}
+
+// Cluster describes a cluster as it was founded. It is immutable.
+type Cluster struct {
+	// ID tells this cluster's nodes, disks and session tokens from another's.
+	ID      string
+	Regions []string
+	// RTT is the expected round trip between each pair of regions. It only
+	// guides choices; no promise depends on it.
+	RTT    [][]time.Duration
+	Shards int
+	Nodes  []Node
+}
+
+// ShardOf returns the shard that holds a slot.
+func (c *Cluster) ShardOf(slot Slot) Shard {
+	return Shard(int(slot) * c.Shards / Slots)
+}
+
+// SlotsOf returns the slots that a shard holds.
+func (c *Cluster) SlotsOf(shard Shard) SlotRange {
+	first := func(s int) Slot { return Slot((s*Slots + c.Shards - 1) / c.Shards) }
+	return SlotRange{first(int(shard)), first(int(shard) + 1)}
+}
+
+// RegionNamed looks a region up by its name.
+func (c *Cluster) RegionNamed(name string) (Region, bool) {
+	i := slices.Index(c.Regions, name)
+	return Region(i), i >= 0
+}
+
+// ByDistance lists all regions by their round trip from the given one, which
+// comes first.
+func (c *Cluster) ByDistance(from Region) []Region {
+	order := []Region{from}
+	for r := range Region(len(c.Regions)) {
+		if r != from {
+			order = append(order, r)
+		}
+	}
+	slices.SortStableFunc(order[1:], func(a, b Region) int {
+		return cmp.Compare(c.RTT[from][a], c.RTT[from][b])
+	})
+	return order
+}
+
+// NodesIn lists a region's nodes.
+func (c *Cluster) NodesIn(region Region) []Node {
+	var nodes []Node
+	for _, n := range c.Nodes {
+		if n.Region == region {
+			nodes = append(nodes, n)
+		}
+	}
+	return nodes
+}
+
+// RegionSet is a set of regions.
+type RegionSet uint8
+
+// Has reports whether r is in the set.
+func (s RegionSet) Has(r Region) bool { return s&(1<<r) != 0 }
+
+// With returns the set with r added.
+func (s RegionSet) With(r Region) RegionSet { return s | 1<<r }
+
+// Len returns the number of regions in the set.
+func (s RegionSet) Len() int { return bits.OnesCount8(uint8(s)) }

@@ -1,0 +1,145 @@
+// Package wire is the binary encoding of messages, log records and
+// checkpoints.
+//
+// A type describes its layout once, in a Code method that names its fields in
+// order. The same method encodes and decodes, so the two cannot drift apart.
+package wire
+
+import (
+	"encoding/binary"
+	"errors"
+	"math"
+)
+
+// ErrMalformed reports input that is not the encoding of the expected type.
+var ErrMalformed = errors.New("malformed encoding")
+
+// A Value can be encoded and decoded.
+type Value interface {
+	Code(c *Codec)
+}
+
+// A Codec either appends fields to a buffer or takes them from one. After the
+// first decoding error, the remaining fields decode as zero.
+type Codec struct {
+	buf      []byte
+	decoding bool
+	failed   bool
+}
+
+// Append appends the encoding of v to buf.
+func Append(buf []byte, v Value) []byte {
+	c := Codec{buf: buf}
+	v.Code(&c)
+	return c.buf
+}
+
+// Decode fills v from buf, which must hold nothing else. Byte slices in v
+// alias buf.
+func Decode(buf []byte, v Value) error {
+	rest, err := DecodePrefix(buf, v)
+	if err == nil && len(rest) > 0 {
+		return ErrMalformed
+	}
+	return err
+}
+
+// DecodePrefix fills v from the start of buf, and returns what follows.
+func DecodePrefix(buf []byte, v Value) (rest []byte, err error) {
+	c := Codec{buf: buf, decoding: true}
+	v.Code(&c)
+	if c.failed {
+		return nil, ErrMalformed
+	}
+	return c.buf, nil
+}
+
+// Decoding reports whether the codec fills fields, rather than reading them.
+func (c *Codec) Decoding() bool { return c.decoding }
+
+// Require fails the decoding unless ok.
+func (c *Codec) Require(ok bool) {
+	if c.decoding && !ok {
+		c.failed, c.buf = true, nil
+	}
+}
+
+// Integer is any integer type that Int can code.
+type Integer interface {
+	~uint8 | ~uint16 | ~uint32 | ~uint64 | ~int32 | ~int64 | ~int
+}
+
+// Int codes an integer as a varint. Negative numbers take ten bytes.
+func Int[T Integer](c *Codec, p *T) {
+	if !c.decoding {
+		c.buf = binary.AppendUvarint(c.buf, uint64(*p))
+		return
+	}
+	v, n := binary.Uvarint(c.buf)
+	if n <= 0 || uint64(T(v)) != v {
+		c.Require(false)
+		*p = 0
+		return
+	}
+	*p, c.buf = T(v), c.buf[n:]
+}
+
+// Bool codes a flag.
+func (c *Codec) Bool(p *bool) {
+	var b uint8
+	if *p {
+		b = 1
+	}
+	Int(c, &b)
+	if c.decoding {
+		c.Require(b <= 1)
+		*p = b == 1
+	}
+}
+
+// Bytes codes a byte string. A decoded one aliases the input.
+func (c *Codec) Bytes(p *[]byte) {
+	n := c.length(len(*p), math.MaxInt)
+	if c.decoding {
+		*p, c.buf = c.buf[:n:n], c.buf[n:]
+	} else {
+		c.buf = append(c.buf, *p...)
+	}
+}
+
+// String codes a string.
+func (c *Codec) String(p *string) {
+	b := []byte(*p)
+	c.Bytes(&b)
+	if c.decoding {
+		*p = string(b)
+	}
+}
+
+// Slice codes a list of at most limit elements, each of which takes at least
+// one byte.
+func Slice[T any](c *Codec, p *[]T, limit int, code func(*T, *Codec)) {
+	n := c.length(len(*p), limit)
+	if c.decoding {
+		*p = make([]T, n)
+	}
+	for i := range *p {
+		code(&(*p)[i], c)
+	}
+}
+
+// Ints codes a list of at most limit integers.
+func Ints[T Integer](c *Codec, p *[]T, limit int) {
+	Slice(c, p, limit, func(v *T, c *Codec) { Int(c, v) })
+}
+
+// length codes a count. A decoded one never exceeds the bytes that remain, so
+// that short input cannot cause a large allocation.
+func (c *Codec) length(n, limit int) int {
+	Int(c, &n)
+	c.Require(n >= 0 && n <= limit && n <= len(c.buf))
+	if c.failed {
+		return 0
+	}
+	return n
+}
