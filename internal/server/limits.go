@@ -1,0 +1,3 @@
+package server
+
+const maxPasswordBytes = 1024

@@ -1,0 +1,2 @@
+// Package server turns clients' RESP requests into calls.
+package server

@@ -1,0 +1,116 @@
+package server
+
+import (
+	"crypto/pbkdf2"
+	"crypto/rand"
+	"crypto/sha256"
+	"crypto/subtle"
+	"encoding/base64"
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+)
+
+// A User is a name that clients can authenticate as. AUTH with only a password
+// means the user named "default".
+type User struct {
+	Name string
+	// PasswordHash comes from HashPassword.
+	PasswordHash string
+	Right        Right
+}
+
+// Right is what a user may do. Each right includes the ones before it.
+type Right uint8
+
+// The rights. A connection that has yet to authenticate has none.
+const (
+	Read Right = iota + 1
+	Write
+	Admin
+)
+
+var rightNames = []string{"none", "read", "write", "admin"}
+
+func (r Right) String() string {
+	if r > Admin {
+		return "invalid"
+	}
+	return rightNames[r]
+}
+
+// MarshalText implements encoding.TextMarshaler.
+func (r Right) MarshalText() ([]byte, error) { return []byte(r.String()), nil }
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (r *Right) UnmarshalText(text []byte) error {
+	i := slices.Index(rightNames, string(text))
+	if i < int(Read) {
+		return fmt.Errorf("right %q is not one of read, write and admin", text)
+	}
+	*r = Right(i)
+	return nil
+}
+
+// Validate reports what is wrong with the user, without quoting the hash.
+func (u User) Validate() error {
+	if u.Name == "" || !isPlainWord([]byte(u.Name)) {
+		return fmt.Errorf("user name %q must be printable ASCII without spaces", u.Name)
+	}
+	if u.Right < Read || u.Right > Admin {
+		return fmt.Errorf("user %q needs a right: read, write or admin", u.Name)
+	}
+	if _, err := parsePasswordHash(u.PasswordHash); err != nil {
+		return fmt.Errorf("user %q: %w", u.Name, err)
+	}
+	return nil
+}
+
+const (
+	hashScheme     = "pbkdf2-sha256"
+	hashIterations = 600_000
+)
+
+// HashPassword returns a salted hash of the password, for User.PasswordHash.
+func HashPassword(password string) (string, error) { return hashPassword(password, hashIterations) }
+
+func hashPassword(password string, iterations int) (string, error) {
+	if password == "" || len(password) > maxPasswordBytes {
+		return "", fmt.Errorf("a password must have 1 to %d bytes", maxPasswordBytes)
+	}
+	salt := []byte(rand.Text())
+	key, err := pbkdf2.Key(sha256.New, password, salt, iterations, sha256.Size)
+	if err != nil {
+		return "", err
+	}
+	return fmt.Sprintf("%s:%d:%s:%s", hashScheme, iterations, salt, base64.RawURLEncoding.EncodeToString(key)), nil
+}
+
+type passwordHash struct {
+	iterations int
+	salt, key  []byte
+}
+
+func parsePasswordHash(text string) (passwordHash, error) {
+	if parts := strings.Split(text, ":"); len(parts) == 4 && parts[0] == hashScheme {
+		iterations, _ := strconv.Atoi(parts[1])
+		key, err := base64.RawURLEncoding.DecodeString(parts[3])
+		if err == nil && len(key) == sha256.Size && 0 < iterations && iterations <= 10*hashIterations {
+			return passwordHash{iterations, []byte(parts[2]), key}, nil
+		}
+	}
+	return passwordHash{}, errors.New("the password hash is not of the form " + hashScheme + ":ITERATIONS:SALT:KEY")
+}
+
+// matches is slow by design.
+func (h passwordHash) matches(password string) bool {
+	key, err := pbkdf2.Key(sha256.New, password, h.salt, h.iterations, sha256.Size)
+	return err == nil && subtle.ConstantTimeCompare(key, h.key) == 1
+}
+
+// isPlainWord reports whether s can stand as one field of a line of text.
+func isPlainWord(s []byte) bool {
+	return !slices.ContainsFunc(s, func(c byte) bool { return c < '!' || c > '~' })
+}
