@@ -1,0 +1,64 @@
+package workload
+
+import (
+	"fmt"
+	"strconv"
+	"strings"
+)
+
+// Action is what a fault does.
+type Action string
+
+// The faults that a workload can ask for.
+const (
+	KillNode   Action = "kill_node"
+	WipeNode   Action = "wipe_node"
+	PauseNode  Action = "pause_node"
+	KillRegion Action = "kill_region"
+	WipeRegion Action = "wipe_region"
+	CutRegion  Action = "cut_region"
+	CutLink    Action = "cut_link"
+	CapLink    Action = "cap_link"
+)
+
+// Fault is one failure, and the time until it is undone.
+type Fault struct {
+	AtSeconds  float64 `json:"at_s"`
+	Do         Action  `json:"do"`
+	Target     string  `json:"target"`
+	ForSeconds float64 `json:"for_s"`
+	// CapRatio is a capped link's speed, relative to its first phase's traffic.
+	CapRatio float64 `json:"cap_ratio,omitempty"`
+}
+
+// Target is what a fault strikes.
+type Target struct {
+	Region int
+	Peer   int // a link's other end
+	Node   int // a node's index in its region
+}
+
+// TargetOf parses a fault's target, whose form depends on its action.
+func (w *Workload) TargetOf(f Fault) (Target, error) {
+	var t Target
+	switch f.Do {
+	case KillNode, WipeNode, PauseNode:
+		region, index, _ := strings.Cut(f.Target, "/")
+		node, err := strconv.Atoi(index)
+		if t.Region, t.Node = w.RegionIndex(region), node; t.Region < 0 || err != nil || node < 0 {
+			return t, fmt.Errorf("target %q must be region/index", f.Target)
+		}
+	case KillRegion, WipeRegion, CutRegion:
+		if t.Region = w.RegionIndex(f.Target); t.Region < 0 {
+			return t, fmt.Errorf("target %q must be a region", f.Target)
+		}
+	case CutLink, CapLink:
+		a, b, _ := strings.Cut(f.Target, ":")
+		if t.Region, t.Peer = w.RegionIndex(a), w.RegionIndex(b); t.Region < 0 || t.Peer < 0 || a == b {
+			return t, fmt.Errorf("target %q must be two regions, as region:region", f.Target)
+		}
+	default:
+		return t, fmt.Errorf("%q is not a known fault", f.Do)
+	}
+	return t, nil
+}

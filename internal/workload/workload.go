@@ -1,0 +1,179 @@
+// Package workload reads the JSON files that describe a map of regions, its
+// users, their load, the faults to inject and the limits that a run must meet.
+// docs/benchmarking.md explains every field.
+package workload
+
+import (
+	"bytes"
+	_ "embed" // the reference workload
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"slices"
+)
+
+// Workload is one workload file.
+type Workload struct {
+	Name string `json:"name"`
+	Seed uint64 `json:"seed"`
+
+	Regions      []string    `json:"regions"`
+	RTTMillis    [][]float64 `json:"rtt_ms"`
+	LossPercent  float64     `json:"loss_percent"`
+	JitterMillis float64     `json:"jitter_ms"`
+
+	Users       int       `json:"users"`
+	RegionShare []float64 `json:"region_share"`
+	Zipf        float64   `json:"zipf"`
+	HotUsers    int       `json:"hot_users"`
+	HotShare    float64   `json:"hot_share"`
+
+	ReadsPerWrite float64  `json:"reads_per_write"`
+	ReadMix       ReadMix  `json:"read_mix"`
+	WriteMix      WriteMix `json:"write_mix"`
+	CartItemBytes int      `json:"cart_item_bytes"`
+	OrderBytes    int      `json:"order_bytes"`
+
+	VisitOps     float64 `json:"visit_ops"`
+	ThinkMillis  float64 `json:"think_ms"`
+	Travel       Travel  `json:"travel"`
+	NewUserShare float64 `json:"new_user_share"`
+
+	Phases []Phase `json:"phases"`
+	Faults []Fault `json:"faults"`
+	Pass   Pass    `json:"pass"`
+}
+
+// ReadMix weighs the kinds of read.
+type ReadMix struct {
+	Cart    float64 `json:"cart"`
+	Balance float64 `json:"balance"`
+	Order   float64 `json:"order"`
+}
+
+// WriteMix weighs the kinds of write.
+type WriteMix struct {
+	CartSet    float64 `json:"cart_set"`
+	CartRemove float64 `json:"cart_remove"`
+	TopUp      float64 `json:"top_up"`
+	Checkout   float64 `json:"checkout"`
+}
+
+// Travel describes the visits that users make away from home.
+type Travel struct {
+	Share          float64 `json:"share"`
+	VisitsPerTrip  int     `json:"visits_per_trip"`
+	TwoRegionShare float64 `json:"two_region_share"`
+}
+
+// Phase is a stretch of the run at a steady load.
+type Phase struct {
+	Seconds   float64 `json:"seconds"`
+	ReadLoad  float64 `json:"read_load"`
+	WriteLoad float64 `json:"write_load"`
+	// NewUserShare overrides the workload's, unless it is nil.
+	NewUserShare *float64 `json:"new_user_share,omitempty"`
+}
+
+// Pass holds the limits of a run. A nil field sets no limit.
+type Pass struct {
+	SafetyViolations     *int64    `json:"safety_violations,omitempty"`
+	WriteP99Millis       *float64  `json:"write_p99_ms,omitempty"`
+	WindowWriteP99Millis *float64  `json:"window_write_p99_ms,omitempty"`
+	ReadP99Millis        *float64  `json:"read_p99_ms,omitempty"`
+	HomeWriteP99Millis   []float64 `json:"home_write_p99_ms,omitempty"`
+	AwayWriteP99Millis   *float64  `json:"away_write_p99_ms,omitempty"`
+	FirstWriteP99Millis  *float64  `json:"first_write_p99_ms,omitempty"`
+	RefusedShare         *float64  `json:"refused_share,omitempty"`
+	RecoverSeconds       *float64  `json:"recover_s,omitempty"`
+	// DegradedHomeWriteP99Millis gives, for a fault's target, each region's
+	// limit while that fault lasts.
+	DegradedHomeWriteP99Millis map[string][]*float64 `json:"degraded_home_write_p99_ms,omitempty"`
+}
+
+//go:embed reference.json
+var reference []byte
+
+// Reference returns a fresh copy of the reference workload.
+func Reference() *Workload {
+	w, err := Parse(reference)
+	if err != nil {
+		panic("workload: the built-in reference is invalid: " + err.Error())
+	}
+	return w
+}
+
+// Load reads and validates a workload file.
+func Load(path string) (*Workload, error) {
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	w, err := Parse(data)
+	if err != nil {
+		return nil, fmt.Errorf("workload %s: %w", path, err)
+	}
+	return w, nil
+}
+
+// Parse decodes and validates a workload. An unknown field is an error, so
+// that a misspelt limit cannot go unchecked.
+func Parse(data []byte) (*Workload, error) {
+	decoder := json.NewDecoder(bytes.NewReader(data))
+	decoder.DisallowUnknownFields()
+	var w Workload
+	if err := decoder.Decode(&w); err != nil {
+		return nil, err
+	}
+	if _, err := decoder.Token(); !errors.Is(err, io.EOF) {
+		return nil, errors.New("text follows the workload's closing brace")
+	}
+	if err := w.Validate(); err != nil {
+		return nil, err
+	}
+	return &w, nil
+}
+
+// Seconds returns the length of all phases together.
+func (w *Workload) Seconds() float64 {
+	var total float64
+	for _, p := range w.Phases {
+		total += p.Seconds
+	}
+	return total
+}
+
+// SetSeconds stretches or shrinks the phases to the given total. Faults keep
+// their place and length in proportion.
+func (w *Workload) SetSeconds(seconds float64) {
+	total := w.Seconds()
+	for i := range w.Phases {
+		w.Phases[i].Seconds = w.Phases[i].Seconds * seconds / total
+	}
+	for i := range w.Faults {
+		w.Faults[i].AtSeconds = w.Faults[i].AtSeconds * seconds / total
+		w.Faults[i].ForSeconds = w.Faults[i].ForSeconds * seconds / total
+	}
+}
+
+// StayHome turns travel and new users off, along with the limits on them.
+func (w *Workload) StayHome() {
+	w.Travel, w.NewUserShare = Travel{}, 0
+	w.Pass.AwayWriteP99Millis, w.Pass.FirstWriteP99Millis = nil, nil
+	for i := range w.Phases {
+		w.Phases[i].NewUserShare = nil
+	}
+}
+
+// NewUserShareIn returns the share of a phase's visits that new users make.
+func (w *Workload) NewUserShareIn(p Phase) float64 {
+	if p.NewUserShare != nil {
+		return *p.NewUserShare
+	}
+	return w.NewUserShare
+}
+
+// RegionIndex returns a region's place in Regions, or -1.
+func (w *Workload) RegionIndex(name string) int { return slices.Index(w.Regions, name) }
