@@ -1,0 +1,4 @@
+package command
+
+// A Runner runs programs.
+type Runner struct{}

@@ -1,0 +1,153 @@
+package command
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+)
+
+// Flags describe a command to the server.
+type Flags uint16
+
+// The flags of a command.
+const (
+	// Write marks a command that may change data. It runs at the home.
+	Write Flags = 1 << iota
+	// ReadOnly marks a command that reads data and changes none.
+	ReadOnly
+	// Admin marks a command that needs the admin right.
+	Admin
+	// Connection marks a command that the server handles itself.
+	Connection
+	// Fanout marks a read whose keys may be in several partitions.
+	Fanout
+	// Surveys marks a read of a whole shard, which Runner.Survey runs.
+	Surveys
+	// Guard marks a command that is valid only inside HS.DO or MULTI.
+	Guard
+)
+
+// A Spec describes one command.
+type Spec struct {
+	// Name is in lower case.
+	Name string
+	// Arity counts words, the name included. Negative means at least that many.
+	Arity int
+	Flags Flags
+	// FirstKey, LastKey and KeyStep locate keys as Valkey's COMMAND does.
+	FirstKey, LastKey, KeyStep int
+	// KeyCount, unless zero, is the index of a word that counts further keys,
+	// which follow it.
+	KeyCount int
+	// Syntax lists the arguments, without the name.
+	Group, Syntax, Summary string
+
+	run handler
+}
+
+// A handler runs a command whose arity has been checked.
+type handler func(r *Runner, args [][]byte) error
+
+// CheckArity reports whether the command can be n words long.
+func (s *Spec) CheckArity(n int) bool {
+	return n == s.Arity || s.Arity < 0 && n >= -s.Arity
+}
+
+// Transactional reports whether the command can be part of a Program.
+func (s *Spec) Transactional() bool { return s.run != nil }
+
+// Keys appends the command's keys to dst. If a count of keys is malformed, the
+// word after it stands for them, so that the command can be routed to where it
+// gets its error.
+func (s *Spec) Keys(args [][]byte, dst [][]byte) [][]byte {
+	if s.FirstKey > 0 {
+		last := s.LastKey
+		if last < 0 {
+			last += len(args)
+		}
+		for i := s.FirstKey; i <= last && i < len(args); i += s.KeyStep {
+			dst = append(dst, args[i])
+		}
+	}
+	if s.KeyCount > 0 && s.KeyCount+1 < len(args) {
+		keys := args[s.KeyCount+1:]
+		n, ok := parseInt(args[s.KeyCount])
+		if !ok || n < 1 || n > int64(len(keys)) {
+			n = 1
+		}
+		dst = append(dst, keys[:n]...)
+	}
+	return dst
+}
+
+// All returns every command, ordered by name. Callers must not change it.
+func All() []*Spec { return all }
+
+// Lookup finds a command by its name in any case, or returns nil.
+func Lookup(name []byte) *Spec {
+	for i := nameHash(name); index[i] != nil; i = (i + 1) % len(index) {
+		if is(name, index[i].Name) {
+			return index[i]
+		}
+	}
+	return nil
+}
+
+// Unsupported reports whether name is a Valkey command that Homestead lacks.
+func Unsupported(name []byte) bool {
+	return slices.ContainsFunc(unsupported, func(u string) bool { return is(name, u) })
+}
+
+var (
+	all []*Spec
+	// index is an open-addressed hash table. Unlike a map, it needs no
+	// lower-case copy of the name.
+	index       [1024]*Spec
+	unsupported []string
+)
+
+func init() {
+	for _, g := range table {
+		for _, row := range g.rows {
+			spec := &Spec{
+				Name: row.name, Arity: row.arity, Flags: row.flags,
+				FirstKey: row.keys.first, LastKey: row.keys.last, KeyStep: row.keys.step, KeyCount: row.keys.count,
+				Group: g.name, Syntax: row.syntax, Summary: row.summary, run: row.run,
+			}
+			all = append(all, spec)
+			i := nameHash([]byte(spec.Name))
+			for index[i] != nil {
+				i = (i + 1) % len(index)
+			}
+			index[i] = spec
+		}
+	}
+	slices.SortFunc(all, func(a, b *Spec) int { return cmp.Compare(a.Name, b.Name) })
+	for _, g := range unsupportedTable {
+		unsupported = append(unsupported, strings.Fields(g.names)...)
+	}
+}
+
+func nameHash(name []byte) int {
+	var h uint32
+	for _, b := range name[:min(len(name), 32)] {
+		h = h*31 + uint32(b|0x20)
+	}
+	return int(h % uint32(len(index)))
+}
+
+// is reports whether word is the lower-case keyword, ignoring ASCII case.
+func is(word []byte, keyword string) bool {
+	if len(word) != len(keyword) {
+		return false
+	}
+	for i, b := range word {
+		if 'A' <= b && b <= 'Z' {
+			b += 'a' - 'A'
+		}
+		if b != keyword[i] {
+			return false
+		}
+	}
+	return true
+}

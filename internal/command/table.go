@@ -1,0 +1,219 @@
+package command
+
+// keySpec locates a command's keys; see Spec.
+type keySpec struct{ first, last, step, count int }
+
+var (
+	noKeys           = keySpec{}
+	oneKey           = keySpec{1, 1, 1, 0}
+	twoKeys          = keySpec{1, 2, 1, 0}
+	allKeys          = keySpec{1, -1, 1, 0}
+	pairedKeys       = keySpec{1, -1, 2, 0}
+	countedKeys      = keySpec{0, 0, 0, 1}
+	targetAndCounted = keySpec{1, 1, 1, 2}
+)
+
+type row struct {
+	name            string
+	arity           int
+	flags           Flags
+	keys            keySpec
+	run             handler
+	syntax, summary string
+}
+
+const (
+	expireOptions  = " [NX|XX|GT|LT]"
+	scanOptions    = "cursor [MATCH pattern] [COUNT count]"
+	limitOption    = " [LIMIT offset count]"
+	combineOptions = "numkeys key [key ...] [WEIGHTS weight ...] [AGGREGATE SUM|MIN|MAX]"
+	expiryOptions  = "EX seconds|PX milliseconds|EXAT unix-seconds|PXAT unix-milliseconds"
+)
+
+// table lists every command, in the order of the reference.
+var table = []struct {
+	name string
+	rows []row
+}{
+	{"homestead", []row{
+		{"hs.do", -5, Connection | Write, oneKey, nil, "key [SESSION token] [ONCE id] [READ session|bounded|strong] RUN n command [arg ...] [n command [arg ...] ...]", "Runs commands in the key's partition, all or nothing."},
+		{"hs.require", 4, ReadOnly | Guard, oneKey, nil, "key =|!=|<|<=|>|>= integer", "Aborts the enclosing HS.DO or MULTI unless the comparison holds. A missing key counts as 0."},
+		{"hs.home", 2, Connection | ReadOnly, oneKey, nil, "key", "Tells where the key's partition has its home."},
+		{"hs.move", -3, Connection | Write, oneKey, nil, "key region [PIN]", "Moves the partition's home. PIN stops automatic moves."},
+		{"hs.admin", -2, Connection | Admin, noKeys, nil, "subcommand [arg ...]", "Carries an operator's request."},
+	}},
+	{"string", []row{
+		{"get", 2, ReadOnly, oneKey, nil, "key", "Returns a string."},
+		{"set", -3, Write, oneKey, nil, "key value [NX|XX|IFEQ value] [GET] [" + expiryOptions + "|KEEPTTL]", "Stores a string, replacing a key of any type."},
+		{"setnx", 3, Write, oneKey, nil, "key value", "Stores a string unless the key exists."},
+		{"setex", 4, Write, oneKey, nil, "key seconds value", "Stores a string that expires."},
+		{"psetex", 4, Write, oneKey, nil, "key milliseconds value", "Stores a string that expires."},
+		{"getset", 3, Write, oneKey, nil, "key value", "Stores a string and returns the old one."},
+		{"getdel", 2, Write, oneKey, nil, "key", "Returns a string and deletes it."},
+		{"getex", -2, Write, oneKey, nil, "key [" + expiryOptions + "|PERSIST]", "Returns a string and changes its expiry."},
+		{"delifeq", 3, Write, oneKey, nil, "key value", "Deletes a string if it has the given value."},
+		{"mget", -2, ReadOnly | Fanout, allKeys, nil, "key [key ...]", "Returns several strings, from any partitions."},
+		{"mset", -3, Write, pairedKeys, nil, "key value [key value ...]", "Stores several strings."},
+		{"msetnx", -3, Write, pairedKeys, nil, "key value [key value ...]", "Stores several strings unless any of the keys exists."},
+		{"append", 3, Write, oneKey, nil, "key value", "Extends a string."},
+		{"strlen", 2, ReadOnly, oneKey, nil, "key", "Returns a string's length."},
+		{"getrange", 4, ReadOnly, oneKey, nil, "key start end", "Returns part of a string."},
+		{"substr", 4, ReadOnly, oneKey, nil, "key start end", "Older name of GETRANGE."},
+		{"setrange", 4, Write, oneKey, nil, "key offset value", "Overwrites part of a string."},
+		{"incr", 2, Write, oneKey, nil, "key", "Adds one to a counter."},
+		{"decr", 2, Write, oneKey, nil, "key", "Takes one from a counter."},
+		{"incrby", 3, Write, oneKey, nil, "key increment", "Adds to a counter."},
+		{"decrby", 3, Write, oneKey, nil, "key decrement", "Takes from a counter."},
+		{"incrbyfloat", 3, Write, oneKey, nil, "key increment", "Adds to a decimal number."},
+	}},
+	{"generic", []row{
+		{"del", -2, Write, allKeys, nil, "key [key ...]", "Deletes keys, in constant time each."},
+		{"unlink", -2, Write, allKeys, nil, "key [key ...]", "Same as DEL."},
+		{"exists", -2, ReadOnly | Fanout, allKeys, nil, "key [key ...]", "Counts the keys that exist, in any partitions."},
+		{"touch", -2, ReadOnly | Fanout, allKeys, nil, "key [key ...]", "Same as EXISTS."},
+		{"type", 2, ReadOnly, oneKey, nil, "key", "Returns a key's type."},
+		{"rename", 3, Write, twoKeys, nil, "key newkey", "Renames a key."},
+		{"renamenx", 3, Write, twoKeys, nil, "key newkey", "Renames a key unless the new name is taken."},
+		{"copy", -3, Write, twoKeys, nil, "source destination [DB 0] [REPLACE]", "Copies a key."},
+		{"expire", -3, Write, oneKey, nil, "key seconds" + expireOptions, "Sets a key's time to live."},
+		{"pexpire", -3, Write, oneKey, nil, "key milliseconds" + expireOptions, "Sets a key's time to live."},
+		{"expireat", -3, Write, oneKey, nil, "key unix-seconds" + expireOptions, "Sets when a key expires."},
+		{"pexpireat", -3, Write, oneKey, nil, "key unix-milliseconds" + expireOptions, "Sets when a key expires."},
+		{"ttl", 2, ReadOnly, oneKey, nil, "key", "Returns the seconds that a key has left."},
+		{"pttl", 2, ReadOnly, oneKey, nil, "key", "Returns the milliseconds that a key has left."},
+		{"expiretime", 2, ReadOnly, oneKey, nil, "key", "Returns when a key expires, in Unix seconds."},
+		{"pexpiretime", 2, ReadOnly, oneKey, nil, "key", "Returns when a key expires, in Unix milliseconds."},
+		{"persist", 2, Write, oneKey, nil, "key", "Removes a key's expiry."},
+		{"scan", -2, ReadOnly | Surveys, noKeys, nil, scanOptions + " [TYPE type]", "Walks over all keys of the database, from any node."},
+	}},
+	{"hash", []row{
+		{"hset", -4, Write, oneKey, nil, "key field value [field value ...]", "Stores fields."},
+		{"hmset", -4, Write, oneKey, nil, "key field value [field value ...]", "Older form of HSET."},
+		{"hsetnx", 4, Write, oneKey, nil, "key field value", "Stores a field unless it exists."},
+		{"hget", 3, ReadOnly, oneKey, nil, "key field", "Returns a field's value."},
+		{"hmget", -3, ReadOnly, oneKey, nil, "key field [field ...]", "Returns several fields' values."},
+		{"hgetall", 2, ReadOnly, oneKey, nil, "key", "Returns all fields and values."},
+		{"hkeys", 2, ReadOnly, oneKey, nil, "key", "Returns all fields."},
+		{"hvals", 2, ReadOnly, oneKey, nil, "key", "Returns all values."},
+		{"hdel", -3, Write, oneKey, nil, "key field [field ...]", "Deletes fields."},
+		{"hlen", 2, ReadOnly, oneKey, nil, "key", "Counts the fields."},
+		{"hexists", 3, ReadOnly, oneKey, nil, "key field", "Tells whether a field exists."},
+		{"hstrlen", 3, ReadOnly, oneKey, nil, "key field", "Returns the length of a field's value."},
+		{"hincrby", 4, Write, oneKey, nil, "key field increment", "Adds to a counter in a field."},
+		{"hincrbyfloat", 4, Write, oneKey, nil, "key field increment", "Adds to a decimal number in a field."},
+		{"hrandfield", -2, ReadOnly, oneKey, nil, "key [count [WITHVALUES]]", "Returns random fields."},
+		{"hscan", -3, ReadOnly, oneKey, nil, "key " + scanOptions + " [NOVALUES]", "Walks over the fields."},
+	}},
+	{"list", []row{
+		{"lpush", -3, Write, oneKey, nil, "key element [element ...]", "Adds elements at the head."},
+		{"rpush", -3, Write, oneKey, nil, "key element [element ...]", "Adds elements at the tail."},
+		{"lpushx", -3, Write, oneKey, nil, "key element [element ...]", "Adds elements at the head of a list that exists."},
+		{"rpushx", -3, Write, oneKey, nil, "key element [element ...]", "Adds elements at the tail of a list that exists."},
+		{"lpop", -2, Write, oneKey, nil, "key [count]", "Takes elements from the head."},
+		{"rpop", -2, Write, oneKey, nil, "key [count]", "Takes elements from the tail."},
+		{"lmpop", -4, Write, countedKeys, nil, "numkeys key [key ...] LEFT|RIGHT [COUNT count]", "Takes elements from the first list that has any."},
+		{"llen", 2, ReadOnly, oneKey, nil, "key", "Counts the elements."},
+		{"lindex", 3, ReadOnly, oneKey, nil, "key index", "Returns an element."},
+		{"lset", 4, Write, oneKey, nil, "key index element", "Replaces an element."},
+		{"lrange", 4, ReadOnly, oneKey, nil, "key start stop", "Returns a range of elements."},
+		{"ltrim", 4, Write, oneKey, nil, "key start stop", "Keeps only a range of elements."},
+		{"lrem", 4, Write, oneKey, nil, "key count element", "Removes elements by value."},
+		{"linsert", 5, Write, oneKey, nil, "key BEFORE|AFTER pivot element", "Adds an element beside another."},
+		{"lpos", -3, ReadOnly, oneKey, nil, "key element [RANK rank] [COUNT count] [MAXLEN length]", "Finds elements by value."},
+		{"lmove", 5, Write, twoKeys, nil, "source destination LEFT|RIGHT LEFT|RIGHT", "Moves an element between lists."},
+		{"rpoplpush", 3, Write, twoKeys, nil, "source destination", "Older form of LMOVE RIGHT LEFT."},
+	}},
+	{"set", []row{
+		{"sadd", -3, Write, oneKey, nil, "key member [member ...]", "Adds members."},
+		{"srem", -3, Write, oneKey, nil, "key member [member ...]", "Removes members."},
+		{"scard", 2, ReadOnly, oneKey, nil, "key", "Counts the members."},
+		{"sismember", 3, ReadOnly, oneKey, nil, "key member", "Tests for a member."},
+		{"smismember", -3, ReadOnly, oneKey, nil, "key member [member ...]", "Tests for several members."},
+		{"smembers", 2, ReadOnly, oneKey, nil, "key", "Returns all members."},
+		{"spop", -2, Write, oneKey, nil, "key [count]", "Takes random members."},
+		{"srandmember", -2, ReadOnly, oneKey, nil, "key [count]", "Returns random members."},
+		{"smove", 4, Write, twoKeys, nil, "source destination member", "Moves a member between sets."},
+		{"sinter", -2, ReadOnly, allKeys, nil, "key [key ...]", "Returns the members common to all the sets."},
+		{"sunion", -2, ReadOnly, allKeys, nil, "key [key ...]", "Returns the members of any of the sets."},
+		{"sdiff", -2, ReadOnly, allKeys, nil, "key [key ...]", "Returns the members of only the first set."},
+		{"sinterstore", -3, Write, allKeys, nil, "destination key [key ...]", "Stores what SINTER returns."},
+		{"sunionstore", -3, Write, allKeys, nil, "destination key [key ...]", "Stores what SUNION returns."},
+		{"sdiffstore", -3, Write, allKeys, nil, "destination key [key ...]", "Stores what SDIFF returns."},
+		{"sintercard", -3, ReadOnly, countedKeys, nil, "numkeys key [key ...] [LIMIT limit]", "Counts what SINTER returns."},
+		{"sscan", -3, ReadOnly, oneKey, nil, "key " + scanOptions, "Walks over the members."},
+	}},
+	{"sorted-set", []row{
+		{"zadd", -4, Write, oneKey, nil, "key [NX|XX] [GT|LT] [CH] [INCR] score member [score member ...]", "Adds members or changes their scores."},
+		{"zincrby", 4, Write, oneKey, nil, "key increment member", "Adds to a member's score."},
+		{"zrem", -3, Write, oneKey, nil, "key member [member ...]", "Removes members."},
+		{"zcard", 2, ReadOnly, oneKey, nil, "key", "Counts the members."},
+		{"zscore", 3, ReadOnly, oneKey, nil, "key member", "Returns a member's score."},
+		{"zmscore", -3, ReadOnly, oneKey, nil, "key member [member ...]", "Returns several members' scores."},
+		{"zrank", -3, ReadOnly, oneKey, nil, "key member [WITHSCORE]", "Returns a member's rank, lowest score first."},
+		{"zrevrank", -3, ReadOnly, oneKey, nil, "key member [WITHSCORE]", "Returns a member's rank, highest score first."},
+		{"zcount", 4, ReadOnly, oneKey, nil, "key min max", "Counts the members in a range of scores."},
+		{"zlexcount", 4, ReadOnly, oneKey, nil, "key min max", "Counts the members in a range of names."},
+		{"zrange", -4, ReadOnly, oneKey, nil, "key start stop [BYSCORE|BYLEX] [REV]" + limitOption + " [WITHSCORES]", "Returns a range of members."},
+		{"zrangestore", -5, Write, twoKeys, nil, "destination source start stop [BYSCORE|BYLEX] [REV]" + limitOption, "Stores a range of members."},
+		{"zrevrange", -4, ReadOnly, oneKey, nil, "key start stop [WITHSCORES]", "Older form of ZRANGE REV."},
+		{"zrangebyscore", -4, ReadOnly, oneKey, nil, "key min max [WITHSCORES]" + limitOption, "Older form of ZRANGE BYSCORE."},
+		{"zrevrangebyscore", -4, ReadOnly, oneKey, nil, "key max min [WITHSCORES]" + limitOption, "Older form of ZRANGE BYSCORE REV."},
+		{"zrangebylex", -4, ReadOnly, oneKey, nil, "key min max" + limitOption, "Older form of ZRANGE BYLEX."},
+		{"zrevrangebylex", -4, ReadOnly, oneKey, nil, "key max min" + limitOption, "Older form of ZRANGE BYLEX REV."},
+		{"zremrangebyrank", 4, Write, oneKey, nil, "key start stop", "Removes a range of ranks."},
+		{"zremrangebyscore", 4, Write, oneKey, nil, "key min max", "Removes a range of scores."},
+		{"zremrangebylex", 4, Write, oneKey, nil, "key min max", "Removes a range of names."},
+		{"zpopmin", -2, Write, oneKey, nil, "key [count]", "Takes the members with the lowest scores."},
+		{"zpopmax", -2, Write, oneKey, nil, "key [count]", "Takes the members with the highest scores."},
+		{"zmpop", -4, Write, countedKeys, nil, "numkeys key [key ...] MIN|MAX [COUNT count]", "Takes members from the first sorted set that has any."},
+		{"zrandmember", -2, ReadOnly, oneKey, nil, "key [count [WITHSCORES]]", "Returns random members."},
+		{"zinter", -3, ReadOnly, countedKeys, nil, combineOptions + " [WITHSCORES]", "Returns the members common to all the keys."},
+		{"zunion", -3, ReadOnly, countedKeys, nil, combineOptions + " [WITHSCORES]", "Returns the members of any of the keys."},
+		{"zdiff", -3, ReadOnly, countedKeys, nil, "numkeys key [key ...] [WITHSCORES]", "Returns the members of only the first key."},
+		{"zinterstore", -4, Write, targetAndCounted, nil, "destination " + combineOptions, "Stores what ZINTER returns."},
+		{"zunionstore", -4, Write, targetAndCounted, nil, "destination " + combineOptions, "Stores what ZUNION returns."},
+		{"zdiffstore", -4, Write, targetAndCounted, nil, "destination numkeys key [key ...]", "Stores what ZDIFF returns."},
+		{"zintercard", -3, ReadOnly, countedKeys, nil, "numkeys key [key ...] [LIMIT limit]", "Counts what ZINTER returns."},
+		{"zscan", -3, ReadOnly, oneKey, nil, "key " + scanOptions + " [NOSCORES]", "Walks over the members."},
+	}},
+	{"transactions", []row{
+		{"multi", 1, Connection, noKeys, nil, "", "Starts a transaction in one partition."},
+		{"exec", 1, Connection, noKeys, nil, "", "Runs the transaction."},
+		{"discard", 1, Connection, noKeys, nil, "", "Abandons the transaction."},
+		{"watch", -2, Connection | ReadOnly, allKeys, nil, "key [key ...]", "Makes the next transaction depend on keys being unchanged."},
+		{"unwatch", 1, Connection, noKeys, nil, "", "Forgets the watched keys."},
+	}},
+	{"connection", []row{
+		{"hello", -1, Connection, noKeys, nil, "[2|3 [AUTH username password] [SETNAME name]]", "Chooses the protocol and describes the server."},
+		{"auth", -2, Connection, noKeys, nil, "[username] password", "Signs in."},
+		{"ping", -1, Connection, noKeys, nil, "[message]", "Answers PONG, or the message."},
+		{"echo", 2, Connection, noKeys, nil, "message", "Answers the message."},
+		{"select", 2, Connection, noKeys, nil, "0", "Accepts database 0, the only one."},
+		{"client", -2, Connection, noKeys, nil, "subcommand [arg ...]", "Names and describes connections."},
+		{"readonly", 1, Connection, noKeys, nil, "", "Lets any fresh replica answer this connection's reads."},
+		{"readwrite", 1, Connection, noKeys, nil, "", "Undoes READONLY."},
+		{"reset", 1, Connection, noKeys, nil, "", "Returns the connection to its first state."},
+		{"quit", -1, Connection, noKeys, nil, "", "Closes the connection."},
+	}},
+	{"server", []row{
+		{"cluster", -2, Connection, noKeys, nil, "subcommand [arg ...]", "Describes the nodes of the caller's region."},
+		{"command", -1, Connection, noKeys, nil, "[subcommand [arg ...]]", "Describes commands."},
+		{"config", -2, Connection, noKeys, nil, "GET parameter [parameter ...]", "Reports the settings that stock tools ask about."},
+		{"info", -1, Connection, noKeys, nil, "[section ...]", "Describes the server."},
+		{"time", 1, Connection, noKeys, nil, "", "Returns the server's clock."},
+	}},
+}
+
+// unsupportedTable lists the Valkey commands that Homestead lacks.
+var unsupportedTable = []struct{ what, names string }{
+	{"Scripts", "eval eval_ro evalsha evalsha_ro fcall fcall_ro function script"},
+	{"Blocking commands", "blmove blmpop blpop brpop brpoplpush bzmpop bzpopmax bzpopmin wait waitaof"},
+	{"Publish and subscribe", "psubscribe publish pubsub punsubscribe spublish ssubscribe subscribe sunsubscribe unsubscribe"},
+	{"Streams", "xack xadd xautoclaim xclaim xdel xgroup xinfo xlen xpending xrange xread xreadgroup xrevrange xsetid xtrim"},
+	{"Bitmaps and HyperLogLog", "bitcount bitfield bitfield_ro bitop bitpos getbit setbit pfadd pfcount pfdebug pfmerge pfselftest"},
+	{"Geospatial indexes", "geoadd geodist geohash geopos georadius georadius_ro georadiusbymember georadiusbymember_ro geosearch geosearchstore"},
+	{"Expiry of hash fields", "hexpire hexpireat hexpiretime hgetex hpersist hpexpire hpexpireat hpexpiretime hpttl hsetex httl"},
+	{"Whole databases", "clusterscan dbsize flushall flushdb keys move randomkey swapdb"},
+	{"Other data commands", "dump hgetdel lcs migrate msetex object restore restore-asking sort sort_ro"},
+	{"Running a Valkey server", "acl asking bgrewriteaof bgsave commandlog debug failover lastsave latency lolwut memory module monitor psync replconf replicaof role save shutdown slaveof slowlog sync"},
+}
