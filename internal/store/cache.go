@@ -1,0 +1,177 @@
+package store
+
+import "hash/maphash"
+
+// An entry of the index packs, from the top: 27 bits of the name's hash, a
+// flag set by reads, a chunk's id, and the record's offset in that chunk. The
+// hash is never zero, so zero marks a free place.
+type entry uint64
+
+const (
+	offsetBits = 16
+	chunkBits  = 20
+
+	addressMask entry = 1<<(chunkBits+offsetBits) - 1
+	wasRead           = addressMask + 1
+	hashShift         = chunkBits + offsetBits + 1
+
+	entryBytes      = 8
+	minIndexEntries = 16
+)
+
+type chunkID uint32
+
+// hashSeed is random so that users cannot choose keys that collide. It affects
+// only where entries lie in memory.
+var hashSeed = maphash.MakeSeed()
+
+func hashName(space Space, key []byte) entry {
+	hash := maphash.Bytes(hashSeed, key) + uint64(space)*0x9e3779b97f4a7c15
+	return entry(max(hash>>hashShift, 1) << hashShift)
+}
+
+func address(id chunkID, offset int) entry { return entry(id)<<offsetBits | entry(offset) }
+
+// A cache finds the newest record of a name, whether that lies in a dirty
+// generation or in a clean chunk. It is a hash table with linear probing whose
+// entries hold no pointers, so the garbage collector skips them.
+type cache struct {
+	entries []entry // a power of two of them, at most three quarters in use
+	used    int
+	chunks  [][]byte // by id
+	freeIDs []chunkID
+
+	filling    chunkID // the clean chunk that takes new records, if hasFilling
+	hasFilling bool
+	cleanBytes int
+}
+
+func (c *cache) addChunk(chunk []byte) chunkID {
+	if last := len(c.freeIDs) - 1; last >= 0 {
+		id := c.freeIDs[last]
+		c.freeIDs, c.chunks[id] = c.freeIDs[:last], chunk
+		return id
+	}
+	c.chunks = append(c.chunks, chunk)
+	return chunkID(len(c.chunks) - 1)
+}
+
+func (c *cache) removeChunk(id chunkID) {
+	c.chunks[id], c.freeIDs = nil, append(c.freeIDs, id)
+	if c.filling == id {
+		c.hasFilling = false
+	}
+}
+
+// crowded reports that half of the possible chunk ids are taken.
+func (c *cache) crowded() bool { return len(c.chunks)-len(c.freeIDs) >= 1<<(chunkBits-1) }
+
+// at returns the bytes from an entry's record to the end of its chunk.
+func (c *cache) at(e entry) record {
+	return c.chunks[e&addressMask>>offsetBits][e&(1<<offsetBits-1):]
+}
+
+func (c *cache) home(e entry) int { return int(e>>hashShift) & (len(c.entries) - 1) }
+func (c *cache) after(i int) int  { return (i + 1) & (len(c.entries) - 1) }
+
+// probe returns the place of a name's entry, or the free place where it belongs.
+func (c *cache) probe(hash entry, space Space, key []byte) *entry {
+	for i := c.home(hash); ; i = c.after(i) {
+		if e := c.entries[i]; e == 0 || ((e^hash)>>hashShift == 0 && c.at(e).is(space, key)) {
+			return &c.entries[i]
+		}
+	}
+}
+
+// get returns bytes that start with the name's record, or nil.
+func (c *cache) get(space Space, key []byte) record {
+	if c.used == 0 {
+		return nil
+	}
+	e := c.probe(hashName(space, key), space, key)
+	if *e == 0 {
+		return nil
+	}
+	if *e&wasRead == 0 { // keeps the cache line shared between cores
+		*e |= wasRead
+	}
+	return c.at(*e)
+}
+
+// set points the record's name at its address.
+func (c *cache) set(r record, at entry) {
+	if c.used*4 >= len(c.entries)*3 {
+		c.resize(max(minIndexEntries, 2*len(c.entries)))
+	}
+	name := r.name()
+	hash := hashName(Space(name[0]), name[1:])
+	e := c.probe(hash, Space(name[0]), name[1:])
+	if *e == 0 {
+		c.used++
+	}
+	*e = hash | *e&wasRead | at
+}
+
+// locate returns the place of the entry for the record at an address. There is
+// none if a newer record has replaced it.
+func (c *cache) locate(r record, at entry) (place int, ok bool) {
+	if c.used == 0 {
+		return 0, false
+	}
+	name := r.name()
+	for i := c.home(hashName(Space(name[0]), name[1:])); c.entries[i] != 0; i = c.after(i) {
+		if c.entries[i]&addressMask == at {
+			return i, true
+		}
+	}
+	return 0, false
+}
+
+// remove frees a place, and closes the gap in its run of entries.
+func (c *cache) remove(gap int) {
+	mask := len(c.entries) - 1
+	for i := c.after(gap); c.entries[i] != 0; i = c.after(i) {
+		if (i-c.home(c.entries[i]))&mask >= (i-gap)&mask {
+			c.entries[gap], gap = c.entries[i], i
+		}
+	}
+	c.entries[gap] = 0
+	if c.used--; c.used*8 < len(c.entries) && len(c.entries) > minIndexEntries {
+		c.resize(len(c.entries) / 2)
+	}
+}
+
+func (c *cache) resize(size int) {
+	old := c.entries
+	c.entries = make([]entry, size)
+	for _, e := range old {
+		if e == 0 {
+			continue
+		}
+		i := c.home(e)
+		for c.entries[i] != 0 {
+			i = c.after(i)
+		}
+		c.entries[i] = e
+	}
+}
+
+// index brings the cache up to date with a generation's log.
+func (c *cache) index(g *generation) {
+	if g.indexed == g.end() {
+		return
+	}
+	for i := g.indexed.chunk; i <= len(g.sealed); i++ {
+		if i < len(g.chunkIDs) {
+			c.chunks[g.chunkIDs[i]] = g.chunk(i) // it has grown
+		} else {
+			g.chunkIDs = append(g.chunkIDs, c.addChunk(g.chunk(i)))
+		}
+	}
+	for at, r := range g.since(g.indexed) {
+		if r.operation() != opDrop {
+			c.set(r, address(g.chunkIDs[at.chunk], at.offset))
+		}
+	}
+	g.indexed = g.end()
+}

@@ -1,0 +1,137 @@
+package store
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+)
+
+// A Checkpoint is what a shard applied between two calls of Freeze.
+type Checkpoint struct {
+	shard    *Shard
+	meta     []byte
+	slots    []frozenSlot
+	erasures uint64
+	erases   bool
+}
+
+type frozenSlot struct {
+	slot       *slot
+	generation *generation
+}
+
+// Freeze captures the writes since the last checkpoint, without copying them.
+// That checkpoint's Write must have succeeded.
+func (sh *Shard) Freeze(meta []byte) *Checkpoint {
+	if sh.freezing.Swap(true) {
+		panic("store: Freeze before the previous checkpoint was written")
+	}
+	sh.mu.Lock()
+	cp := &Checkpoint{shard: sh, meta: append(metaPrefix(sh.bounds), meta...), erasures: sh.erasures, erases: sh.erased()}
+	sh.mu.Unlock()
+	cp.slots = make([]frozenSlot, len(sh.written))
+	for i, s := range sh.written {
+		s.mu.Lock()
+		cp.slots[i] = frozenSlot{s, s.freeze()}
+		s.mu.Unlock()
+	}
+	sh.written, sh.dirtyBytes = sh.written[:0], 0
+	return cp
+}
+
+// Write makes the data and the meta durable, both or neither. Any goroutine may
+// call it. After an error the shard is as before, and Write may be tried again.
+func (cp *Checkpoint) Write() error {
+	sh := cp.shard
+	var erase *span
+	if cp.erases {
+		whole := spanOf(sh.bounds)
+		erase = &whole
+	}
+	if err := sh.store.base.write(erase, cp.fill); err != nil {
+		return err
+	}
+	if cp.erases {
+		sh.mu.Lock()
+		if sh.durableErasures = cp.erasures; !sh.erased() {
+			sh.eachSlot(func(s *slot) { s.erased = false })
+		}
+		sh.mu.Unlock()
+	}
+	for _, f := range cp.slots {
+		f.slot.mu.Lock()
+		f.slot.retire(f.generation, sh.warm.Load())
+		f.slot.mu.Unlock()
+		sh.store.budget.trim(evictionsFor(f.generation.capacityBytes))
+	}
+	cp.slots = nil
+	sh.freezing.Store(false)
+	return nil
+}
+
+func (cp *Checkpoint) fill(b batch) error {
+	if err := b.Set(metaKey(cp.shard.bounds), cp.meta); err != nil {
+		return err
+	}
+	slices.SortFunc(cp.slots, func(a, b frozenSlot) int { return cmp.Compare(a.slot.number, b.slot.number) })
+	var w slotWriter
+	for _, f := range cp.slots {
+		if err := w.write(b, f); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// A slotWriter is scratch memory for writing one slot after another.
+type slotWriter struct {
+	writes []loggedWrite
+	key    []byte
+}
+
+type loggedWrite struct {
+	name   []byte
+	record record
+	order  int
+}
+
+// write adds the newest record of each name to the batch. It reads only the
+// generation's log, which no longer changes, and so takes no lock.
+func (w *slotWriter) write(b batch, f frozenSlot) error {
+	var drops []record
+	w.writes = w.writes[:0]
+	for _, r := range f.generation.since(position{}) {
+		if r.operation() == opDrop {
+			drops = append(drops, r)
+		} else {
+			w.writes = append(w.writes, loggedWrite{r.name(), r, len(w.writes)})
+		}
+	}
+	slices.SortFunc(w.writes, func(a, b loggedWrite) int {
+		return cmp.Or(bytes.Compare(a.name, b.name), b.order-a.order)
+	})
+
+	dropped := newDropSet(drops)
+	for _, prefix := range dropped {
+		start := appendKey(nil, f.slot.number, prefix)
+		if err := b.DeleteRange(start, prefixEnd(start)); err != nil {
+			return err
+		}
+	}
+	for i, write := range w.writes {
+		if (i > 0 && bytes.Equal(write.name, w.writes[i-1].name)) || dropped.covers(write.name) {
+			continue
+		}
+		w.key = appendKey(w.key[:0], f.slot.number, write.name)
+		var err error
+		if write.record.operation() == opPut {
+			err = b.Set(w.key, write.record.value())
+		} else {
+			err = b.Delete(w.key)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}

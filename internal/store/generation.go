@@ -1,0 +1,138 @@
+package store
+
+import (
+	"bytes"
+	"iter"
+	"slices"
+
+	"github.com/tidwall/btree"
+)
+
+// maxChunkBytes bounds the work of evicting one chunk, and an offset in the
+// index. A larger record gets a chunk to itself.
+const maxChunkBytes = 1 << offsetBits
+
+// newChunk returns an empty chunk with room for need bytes. Chunks grow with
+// what the slot already holds, so that quiet slots waste little.
+func newChunk(need, heldBytes int) []byte {
+	if need >= maxChunkBytes {
+		return make([]byte, 0, need)
+	}
+	return slices.Grow([]byte(nil), min(max(2*need, heldBytes/4), maxChunkBytes))
+}
+
+// A generation is what one slot was told to write between two checkpoints: an
+// append-only log of records in pointer-free chunks. Written bytes never
+// change, so a copy of the struct is a snapshot of the log.
+type generation struct {
+	tail          []byte   // the chunk being filled; nil while the log is empty
+	sealed        [][]byte // the chunks before it
+	capacityBytes int
+
+	// The newest record of each name, in order, as far as the position sorted.
+	// Only scans need it, so most slots never build it.
+	tree   *btree.BTreeG[record]
+	drops  []record
+	sorted position
+
+	// How far the slot's cache has indexed the log, and its ids for the chunks.
+	indexed  position
+	chunkIDs []chunkID
+}
+
+// A position is a place in a generation's log.
+type position struct{ chunk, offset int }
+
+func (g *generation) empty() bool { return g.tail == nil }
+
+func (g *generation) end() position { return position{len(g.sealed), len(g.tail)} }
+
+func (g *generation) chunk(i int) []byte {
+	if i < len(g.sealed) {
+		return g.sealed[i]
+	}
+	return g.tail
+}
+
+// append copies well-formed records to the log.
+func (g *generation) append(body []byte) {
+	if len(body) <= cap(g.tail)-len(g.tail) {
+		g.tail = append(g.tail, body...)
+		return
+	}
+	for _, r := range records(body, 0) {
+		if len(r) > cap(g.tail)-len(g.tail) {
+			if !g.empty() {
+				g.sealed = append(g.sealed, g.tail)
+			}
+			g.tail = newChunk(len(r), g.capacityBytes)
+			g.capacityBytes += cap(g.tail)
+		}
+		g.tail = append(g.tail, r...)
+	}
+}
+
+// since yields the records from a position on, oldest first.
+func (g *generation) since(from position) iter.Seq2[position, record] {
+	return func(yield func(position, record) bool) {
+		for ; from.chunk <= len(g.sealed); from = (position{chunk: from.chunk + 1}) {
+			for offset, r := range records(g.chunk(from.chunk), from.offset) {
+				if !yield(position{from.chunk, offset}, r) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// sort brings the tree up to date with the log.
+func (g *generation) sort() {
+	if g.sorted == g.end() {
+		return
+	}
+	if g.tree == nil {
+		g.tree = newTree(compareRecords)
+	}
+	for _, r := range g.since(g.sorted) {
+		if r.operation() == opDrop {
+			g.drops = append(g.drops, r)
+		} else {
+			g.tree.Set(r)
+		}
+	}
+	g.sorted = g.end()
+}
+
+// clone returns, in constant time, a copy that later writes do not reach.
+func (g *generation) clone() generation {
+	c := *g
+	c.drops = slices.Clip(c.drops)
+	if g.tree != nil {
+		c.tree = g.tree.Copy()
+	}
+	return c
+}
+
+func newTree[T any](compare func(a, b T) int) *btree.BTreeG[T] {
+	less := func(a, b T) bool { return compare(a, b) < 0 }
+	return btree.NewBTreeGOptions(less, btree.Options{Degree: 16, NoLocks: true})
+}
+
+// A dropSet is dropped prefixes in order, none of them a prefix of another.
+type dropSet [][]byte
+
+func newDropSet(drops []record) dropSet {
+	slices.SortFunc(drops, compareRecords)
+	var set dropSet
+	for _, r := range drops {
+		if !set.covers(r.name()) {
+			set = append(set, r.name())
+		}
+	}
+	return set
+}
+
+func (s dropSet) covers(name []byte) bool {
+	i, found := slices.BinarySearchFunc(s, name, bytes.Compare)
+	return found || (i > 0 && bytes.HasPrefix(name, s[i-1]))
+}

@@ -1,0 +1,232 @@
+package store
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"strconv"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// Options configure Open.
+type Options struct {
+	// FS is the file system. The default is the operating system's.
+	FS vfs.FS
+	// MemoryBytes bounds the caches, and the writes that await a checkpoint for
+	// as long as those stay under half of it. The default is 256 MiB.
+	MemoryBytes int64
+	Logger      *slog.Logger
+	// Fatal is told of a failure in the background, such as a full disk, a
+	// failed fsync or damage. It must not return. The default panics.
+	Fatal func(error)
+}
+
+const (
+	defaultMemoryBytes = 256 << 20
+
+	formatVersion = "1"
+	stagingDir    = "staging" // for tables not yet ingested
+
+	// syncEveryBytes starts writeback in small steps. A table flushed all at once
+	// would queue ahead of the write-ahead log's next fsync.
+	syncEveryBytes = 512 << 10
+)
+
+// formatKey lies beyond every slot.
+var formatKey = []byte("\xff\xffformat")
+
+// Open opens the store in dir, creating it if need be.
+func Open(dir string, o Options) (*Store, error) {
+	if o.FS == nil {
+		o.FS = vfs.Default
+	}
+	if o.Fatal == nil {
+		o.Fatal = func(err error) { panic(err) }
+	}
+	o.Logger = cmp.Or(o.Logger, slog.New(slog.DiscardHandler))
+	o.MemoryBytes = cmp.Or(o.MemoryBytes, defaultMemoryBytes)
+	blockCacheBytes := o.MemoryBytes / 4
+
+	options := pebbleOptions(o, blockCacheBytes)
+	db, err := pebble.Open(dir, options)
+	if err != nil {
+		return nil, fmt.Errorf("store: open %s: %w", dir, markDamage(err))
+	}
+	b := &pebbleBase{db: db, fs: o.FS, staging: o.FS.PathJoin(dir, stagingDir), table: options.MakeWriterOptions(0, db.TableFormat())}
+	if err := b.prepare(); err != nil {
+		return nil, errors.Join(fmt.Errorf("store: open %s: %w", dir, err), db.Close())
+	}
+	return newStore(b, o.MemoryBytes-blockCacheBytes), nil
+}
+
+func pebbleOptions(o Options, blockCacheBytes int64) *pebble.Options {
+	options := &pebble.Options{
+		FS:                 o.FS,
+		Logger:             pebbleLogger{o.Logger, o.Fatal},
+		FormatMajorVersion: pebble.FormatValueSeparation,
+		CacheSize:          blockCacheBytes,
+		BytesPerSync:       syncEveryBytes,
+
+		// Everything arrives by ingestion, so the log and memtable stay empty.
+		DisableWAL:   true,
+		MemTableSize: 256 << 10,
+
+		L0CompactionThreshold:      8,
+		L0StopWritesThreshold:      1000,
+		LBaseMaxBytes:              4 << 30,
+		CompactionConcurrencyRange: func() (int, int) { return 1, 2 },
+
+		EventListener: &pebble.EventListener{
+			BackgroundError: func(err error) { o.Fatal(markDamage(err)) },
+			// The read or the compaction that met the damage reports it.
+			DataCorruption: func(pebble.DataCorruptionInfo) {},
+		},
+	}
+	options.TargetFileSizes[0] = 32 << 20
+	options.Levels[0] = pebble.LevelOptions{
+		BlockSize:      8 << 10,
+		IndexBlockSize: 128 << 10,
+		FilterPolicy:   bloom.FilterPolicy(10),
+		Compression:    func() *sstable.CompressionProfile { return sstable.NoCompression },
+	}
+	options.Experimental.DisableIngestAsFlushable = func() bool { return true }
+	options.Experimental.ReadSamplingMultiplier = -1
+	options.Experimental.ValueSeparationPolicy = func() pebble.ValueSeparationPolicy {
+		return pebble.ValueSeparationPolicy{
+			Enabled:               true,
+			MinimumSize:           512,
+			MaxBlobReferenceDepth: 20,
+			RewriteMinimumAge:     10 * time.Minute,
+			TargetGarbageRatio:    0.3,
+		}
+	}
+	options.EnsureDefaults()
+	return options
+}
+
+type pebbleLogger struct {
+	log   *slog.Logger
+	fatal func(error)
+}
+
+func (l pebbleLogger) Infof(format string, args ...any) {
+	l.log.Debug("pebble", "message", fmt.Sprintf(format, args...))
+}
+
+func (l pebbleLogger) Errorf(format string, args ...any) {
+	l.log.Error("pebble", "message", fmt.Sprintf(format, args...))
+}
+
+func (l pebbleLogger) Fatalf(format string, args ...any) { l.fatal(fmt.Errorf(format, args...)) }
+
+// markDamage makes Pebble's reports of corruption match ErrDamaged.
+func markDamage(err error) error {
+	if err != nil && pebble.IsCorruptionError(err) {
+		return fmt.Errorf("%w: %w", ErrDamaged, err)
+	}
+	return err
+}
+
+// A pebbleBase writes each batch as a table, which Pebble then ingests.
+type pebbleBase struct {
+	db      *pebble.DB
+	fs      vfs.FS
+	staging string
+	table   sstable.WriterOptions
+	tables  atomic.Uint64 // numbers the staged files
+}
+
+// prepare clears what a crash left staged, and checks or records the format.
+func (p *pebbleBase) prepare() error {
+	if err := p.fs.RemoveAll(p.staging); err != nil {
+		return err
+	}
+	if err := p.fs.MkdirAll(p.staging, 0o750); err != nil {
+		return err
+	}
+	var version []byte
+	switch err := p.get(formatKey, func(value []byte) { version = bytes.Clone(value) }); {
+	case err != nil:
+		return err
+	case version == nil:
+		return p.write(nil, func(b batch) error { return b.Set(formatKey, []byte(formatVersion)) })
+	case string(version) != formatVersion:
+		return fmt.Errorf("the data has format %q, and this build reads only format %q", version, formatVersion)
+	}
+	return nil
+}
+
+func (p *pebbleBase) get(key []byte, found func(value []byte)) error {
+	value, closer, err := p.db.Get(key)
+	if errors.Is(err, pebble.ErrNotFound) {
+		return nil
+	} else if err != nil {
+		return markDamage(err)
+	}
+	found(value)
+	return markDamage(closer.Close())
+}
+
+func (p *pebbleBase) write(erase *span, fill func(batch) error) error {
+	path := p.fs.PathJoin(p.staging, strconv.FormatUint(p.tables.Add(1), 10)+".sst")
+	err := p.stage(path, fill)
+	if err == nil && erase == nil {
+		err = p.db.Ingest(context.Background(), []string{path})
+	} else if err == nil {
+		_, err = p.db.IngestAndExcise(context.Background(), []string{path}, nil, nil, pebble.KeyRange{Start: erase.start, End: erase.end})
+	}
+	if err != nil {
+		_ = p.fs.Remove(path) // or else the next Open does
+		return fmt.Errorf("store: checkpoint: %w", markDamage(err))
+	}
+	return nil
+}
+
+// stage writes a table and syncs it.
+func (p *pebbleBase) stage(path string, fill func(batch) error) error {
+	file, err := p.fs.Create(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	file = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: syncEveryBytes})
+	table := sstable.NewWriter(objstorageprovider.NewFileWritable(file), p.table)
+	return errors.Join(fill(table), table.Close())
+}
+
+func (p *pebbleBase) close() error { return p.db.Close() }
+
+// pin uses an iterator rather than a Pebble snapshot, because an erasure also
+// removes data from snapshots.
+func (p *pebbleBase) pin(within span) (pinned, error) {
+	it, err := p.db.NewIter(within.options())
+	if err != nil {
+		return nil, markDamage(err)
+	}
+	return pinnedIterator{it}, nil
+}
+
+func (s span) options() *pebble.IterOptions {
+	return &pebble.IterOptions{LowerBound: s.start, UpperBound: s.end}
+}
+
+type pinnedIterator struct{ origin *pebble.Iterator }
+
+func (p pinnedIterator) iterate(within span) (iterator, error) {
+	it, err := p.origin.Clone(pebble.CloneOptions{IterOptions: within.options()})
+	if err != nil {
+		return nil, markDamage(err)
+	}
+	return it, nil
+}
+
+func (p pinnedIterator) close() error { return markDamage(p.origin.Close()) }

@@ -1,0 +1,84 @@
+// Package store holds a node's applied state.
+//
+// It is a write-back layer in front of Pebble. Applying a write appends it to a
+// log in memory, one log for each hash slot. Every so often a checkpoint sorts
+// a shard's logs into one table, which Pebble ingests together with a note of
+// how far the shard had got. Whatever was applied after that is lost in a
+// crash, and comes back from the node's write-ahead log.
+//
+// A transaction reads one slot through these layers, newest first:
+//
+//	Pending    writes that are ordered but not yet applied (writers only)
+//	active     applied since the last Freeze
+//	frozen     being written by a checkpoint
+//	base       Pebble, or a tree in memory for simulations
+//
+// One goroutine, "the loop", changes a shard. Any goroutine may read it.
+package store
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"sync/atomic"
+
+	"github.com/homestead-db/homestead/internal/topology"
+)
+
+// ErrDamaged is wrapped by every error that reports corrupt data on disk.
+var ErrDamaged = errors.New("stored data is damaged")
+
+// A Store is the state of all the shards that a node hosts.
+type Store struct {
+	base   base
+	budget budget
+}
+
+func newStore(b base, limitBytes int64) *Store {
+	return &Store{base: b, budget: budget{limitBytes: limitBytes}}
+}
+
+// Close releases the store without a checkpoint. Transactions, snapshots and
+// checkpoints must have ended.
+func (s *Store) Close() error { return s.base.close() }
+
+// Shard opens a range of slots, and returns the meta of its last written
+// checkpoint, or nil if there was none. A range is opened once.
+func (s *Store) Shard(slots topology.SlotRange) (sh *Shard, meta []byte, err error) {
+	if slots.First >= slots.End || slots.End > topology.Slots {
+		return nil, nil, fmt.Errorf("store: no shard has the slots from %d up to %d", slots.First, slots.End)
+	}
+	var stored []byte
+	if err := s.base.get(metaKey(slots), func(value []byte) { stored = bytes.Clone(value) }); err != nil {
+		return nil, nil, err
+	}
+	if stored != nil {
+		var ok bool
+		if meta, ok = bytes.CutPrefix(stored, metaPrefix(slots)); !ok {
+			return nil, nil, fmt.Errorf("store: the shard at slot %d was written with another number of slots", slots.First)
+		}
+	}
+	return &Shard{
+		store:      s,
+		bounds:     slots,
+		slots:      make([]atomic.Pointer[slot], slots.End-slots.First),
+		beganEmpty: stored == nil,
+	}, meta, nil
+}
+
+// metaPrefix is stored before a shard's meta, to catch a change of layout.
+func metaPrefix(slots topology.SlotRange) []byte {
+	return binary.BigEndian.AppendUint16(nil, uint16(slots.End))
+}
+
+// Stats describes a store's memory.
+type Stats struct {
+	DirtyBytes  int64 // held by writes that await a checkpoint
+	CachedBytes int64 // held by data that is also on disk
+}
+
+// Stats may be called from any goroutine.
+func (s *Store) Stats() Stats {
+	return Stats{DirtyBytes: s.budget.dirtyBytes.Load(), CachedBytes: s.budget.cleanBytes.Load()}
+}
