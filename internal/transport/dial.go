@@ -1,0 +1,89 @@
+package transport
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"time"
+)
+
+const (
+	minRedialPause = 10 * time.Millisecond
+	maxRedialPause = 200 * time.Millisecond
+	connectTimeout = 2 * time.Second
+)
+
+// dialLoop runs while frames are waiting for a connection.
+func (ch *channel) dialLoop() {
+	for pause := minRedialPause; ; pause = min(2*pause, maxRedialPause) {
+		if err := ch.dial(); err != nil {
+			ch.dialFailed(err)
+			ch.transport.pause(pause)
+		}
+		ch.mu.Lock()
+		ch.dialling = len(ch.held) > 0 && !ch.closed
+		again := ch.dialling
+		ch.mu.Unlock()
+		if !again {
+			return
+		}
+	}
+}
+
+func (ch *channel) dial() error {
+	t := ch.transport
+	node, ok := t.options.Lookup(ch.peer)
+	if !ok {
+		return errors.New("no such node")
+	}
+	raw, err := t.connect(node.PeerAddr)
+	if err != nil {
+		return err
+	}
+	if err := t.introduce(raw, ch); err != nil {
+		return fmt.Errorf("%s at %s: %w", node.Name, node.PeerAddr, err)
+	}
+	return nil
+}
+
+func (ch *channel) dialFailed(err error) {
+	ch.mu.Lock()
+	ch.dropHeldBefore(clock())
+	news := !ch.unreachable && len(ch.connections) == 0 && ch.transport.ctx.Err() == nil
+	ch.unreachable = ch.unreachable || news
+	ch.mu.Unlock()
+	if news {
+		ch.transport.options.Logger.Warn("cannot reach peer", "peer", ch.peer, "class", ch.class, "error", err)
+	}
+}
+
+// connect opens a TCP connection. The kernel repeats a lost SYN only after a
+// second, so further attempts start meanwhile, and the first outcome counts.
+func (t *Transport) connect(address string) (net.Conn, error) {
+	type outcome struct {
+		conn net.Conn
+		err  error
+	}
+	ctx, cancel := context.WithTimeout(t.ctx, connectTimeout)
+	defer cancel()
+	outcomes, decided := make(chan outcome), make(chan struct{})
+	defer close(decided)
+	for {
+		t.workers.Go(func() {
+			conn, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+			select {
+			case outcomes <- outcome{conn, err}:
+			case <-decided:
+				if err == nil {
+					_ = conn.Close()
+				}
+			}
+		})
+		select {
+		case first := <-outcomes:
+			return first.conn, first.err
+		case <-time.After(maxRedialPause):
+		}
+	}
+}

@@ -1,0 +1,136 @@
+package transport
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/homestead-db/homestead/internal/topology"
+)
+
+// emulate gives the network links, and returns another mapping of them, as
+// another process would have.
+func (n *testNetwork) emulate() *Links {
+	path := filepath.Join(n.t.TempDir(), "links")
+	n.links = must(CreateLinks(path))
+	return must(OpenLinks(path))
+}
+
+func TestDelayIsNeverShort(t *testing.T) {
+	withAndWithoutTLS(t, func(t *testing.T, n *testNetwork) {
+		const delay, count = 20 * time.Millisecond, 200
+		link := n.emulate().Between(0, 1)
+		link.Shape(delay, 2*time.Millisecond, 0)
+		a, b := n.start(1), n.start(11)
+		var sent [count]time.Time
+		for i := range sent {
+			sent[i] = time.Now()
+			a.Send(11, Control, numbered(i, 100))
+			time.Sleep(100 * time.Microsecond)
+		}
+		for i := range sent {
+			r := b.next(t)
+			if got, took := numberOf(t, r.frame), r.at.Sub(sent[i]); got != i || took < delay {
+				t.Fatalf("frame %d came in place %d after %v", got, i, took)
+			}
+		}
+		if got, want := link.Bytes(), uint64(count*(100+frameHeaderBytes)); got != want {
+			t.Errorf("counted %d bytes, want %d", got, want)
+		}
+	})
+}
+
+func TestCutIsOneWayAndSparesTheRegion(t *testing.T) {
+	n := &testNetwork{t: t}
+	link := n.emulate().Between(0, 1)
+	a, neighbour, far := n.start(1), n.start(2), n.start(11)
+	a.Send(11, Control, nil)
+	far.next(t)
+
+	link.SetCut(true)
+	a.Send(11, Control, numbered(1, 0))
+	a.Send(2, Control, nil)
+	neighbour.next(t)
+	far.Send(1, Control, nil)
+	a.next(t)
+
+	link.SetCut(false)
+	a.Send(11, Control, numbered(2, 0))
+	if got := numberOf(t, far.next(t).frame); got != 2 {
+		t.Errorf("frame %d crossed the cut", got)
+	}
+}
+
+func TestCapIsSharedFairly(t *testing.T) {
+	const capacity, size = 1 << 20, 256 << 10
+	n := &testNetwork{t: t}
+	n.emulate().Between(0, 1).SetCapacity(capacity)
+	a, b, far := n.start(1), n.start(2), n.start(11)
+	a.Send(11, Control, nil)
+	far.next(t)
+
+	began := time.Now()
+	a.Send(11, Bulk, make([]byte, size))
+	b.Send(11, Bulk, make([]byte, size))
+	await(t, "the link to be busy", func() bool { return n.links.Between(0, 1).busyUntil.Load() > int64(clock()) })
+	a.Send(11, Control, nil)
+	if far.next(t).class != Control {
+		t.Error("a small frame waited for another connection's large one")
+	}
+	far.next(t)
+	if took, least := far.next(t).at.Sub(began), 2*size*time.Second/capacity; took < least {
+		t.Errorf("took %v, but the cap allows no less than %v", took, least)
+	}
+}
+
+func TestLossIsDrawnPerPacket(t *testing.T) {
+	const delay, frames, packets = 30 * time.Millisecond, 20_000, 10
+	var link Link
+	link.Shape(delay, 0, 0.01)
+	total := 0
+	for range frames {
+		sent := clock()
+		at, retransmitted := link.streamArrival(packets*packetPayloadBytes - frameHeaderBytes)
+		if retransmitted > 0 && at-sent < 3*delay {
+			t.Fatalf("a frame that lost a packet took only %v", at-sent)
+		}
+		total += retransmitted
+	}
+	// The mean is 2,020, and the bounds are over eight deviations from it.
+	if total < 1600 || total > 2400 {
+		t.Errorf("%d of %d packets were lost", total, frames*packets)
+	}
+}
+
+func TestOpenLinksRefusesOtherFiles(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "links")
+	if err := os.WriteFile(path, []byte(linksMagic), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := OpenLinks(path); err == nil {
+		t.Error("opened a truncated file")
+	}
+}
+
+// BenchmarkDelayLine reports how late frames are, on average, at 2,000 a second.
+func BenchmarkDelayLine(b *testing.B) {
+	const delay = 15 * time.Millisecond
+	n := &testNetwork{t: b}
+	n.emulate().Between(0, 1).Shape(delay, 0, 0)
+	const far topology.NodeID = 11
+	from, to := n.start(1), n.start(far)
+	pace := must(newAlarm())
+	defer pace.close()
+	var sent []time.Time
+	for b.Loop() {
+		sent = append(sent, time.Now())
+		from.Send(far, Control, nil)
+		pace.sleepUntil(clock() + 500*time.Microsecond)
+	}
+	var late time.Duration
+	for _, at := range sent {
+		late += to.next(b).at.Sub(at) - delay
+	}
+	b.ReportMetric(float64(late.Microseconds())/float64(len(sent)), "µs-late")
+}

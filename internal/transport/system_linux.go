@@ -1,0 +1,104 @@
+package transport
+
+import (
+	"os"
+	"strconv"
+	"strings"
+	"sync"
+	"syscall"
+	"time"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// The socket options set here are optimisations. A kernel that refuses one
+// still carries the traffic, so their errors are ignored.
+
+// readNow and writeNow cannot block, so they do not tell the scheduler about
+// the system call, which would wake its monitor thread.
+func readNow(fd uintptr, b []byte) (int, error)  { return transferNow(unix.SYS_READ, fd, b) }
+func writeNow(fd uintptr, b []byte) (int, error) { return transferNow(unix.SYS_WRITE, fd, b) }
+
+func transferNow(trap, fd uintptr, b []byte) (int, error) {
+	for {
+		n, _, errno := syscall.RawSyscall(trap, fd, uintptr(unsafe.Pointer(unsafe.SliceData(b))), uintptr(len(b)))
+		if errno == 0 {
+			return int(n), nil
+		} else if errno != syscall.EINTR {
+			return 0, errno
+		}
+	}
+}
+
+// giveUpAfter fails a connection whose data stays unacknowledged. Otherwise
+// TCP's backoff would keep it silent long after a broken network has healed.
+func giveUpAfter(fd int, d time.Duration) {
+	_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(d.Milliseconds()))
+}
+
+// tuneForDistance lets a connection fill a long link that loses some packets.
+func tuneForDistance(fd int) {
+	_ = unix.SetsockoptString(fd, unix.IPPROTO_TCP, unix.TCP_CONGESTION, "bbr")
+	// A backlog belongs in our queue, which is bounded in time.
+	_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, 256<<10)
+	// Asking for a size turns the kernel's own tuning off, which reaches 4 MiB,
+	// so it pays only where the limit on asking was raised.
+	if limit := sendBufferLimit(); limit >= 4<<20 {
+		_ = unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_SNDBUF, min(limit, 16<<20))
+	}
+}
+
+var sendBufferLimit = sync.OnceValue(func() int {
+	text, _ := os.ReadFile("/proc/sys/net/core/wmem_max")
+	limit, _ := strconv.Atoi(strings.TrimSpace(string(text)))
+	return limit
+})
+
+// muteArrivals stops arriving data from waking the process until a few
+// megabytes are waiting, and makes room for them.
+func muteArrivals(fd int, mute bool) {
+	bytes := 1
+	if mute {
+		bytes = 8 << 20
+	}
+	_ = unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_RCVLOWAT, bytes)
+}
+
+// An alarm sleeps precisely. Go's own timers are up to a millisecond late in
+// an idle process.
+type alarm struct {
+	file  *os.File
+	raw   syscall.RawConn
+	until time.Duration
+	poll  func(fd uintptr) bool
+}
+
+func newAlarm() (*alarm, error) {
+	fd, err := unix.TimerfdCreate(unix.CLOCK_MONOTONIC, unix.TFD_NONBLOCK|unix.TFD_CLOEXEC)
+	if err != nil {
+		return nil, os.NewSyscallError("timerfd_create", err)
+	}
+	a := &alarm{file: os.NewFile(uintptr(fd), "alarm")}
+	a.poll = a.rangOrArm
+	a.raw, err = a.file.SyscallConn()
+	return a, err
+}
+
+// sleepUntil returns at the given reading of the clock, or once closed.
+func (a *alarm) sleepUntil(t time.Duration) {
+	a.until = t
+	_ = a.raw.Read(a.poll)
+}
+
+func (a *alarm) rangOrArm(fd uintptr) bool {
+	if clock() >= a.until {
+		return true
+	}
+	// Setting the timer also clears its last expiry, which saves a read.
+	setting := unix.ItimerSpec{Value: unix.NsecToTimespec(int64(a.until + clockError))}
+	_, _, errno := syscall.RawSyscall6(unix.SYS_TIMERFD_SETTIME, fd, unix.TFD_TIMER_ABSTIME, uintptr(unsafe.Pointer(&setting)), 0, 0, 0)
+	return errno != 0
+}
+
+func (a *alarm) close() { _ = a.file.Close() }

@@ -1,0 +1,237 @@
+// Package transport carries frames between a cluster's processes.
+//
+// Frames may be lost, when a peer is dead or a queue is full, but within a
+// class they are never duplicated or reordered, and they are not kept for long
+// while a peer is unreachable.
+//
+// Each pair of processes has a channel per class, and each channel runs over
+// one TCP connection at a time, dialled by whichever end first needs it.
+package transport
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"log/slog"
+	"math"
+	"math/rand/v2"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/homestead-db/homestead/internal/topology"
+)
+
+// Class is a kind of traffic. Classes have separate connections, so that one
+// never queues behind another.
+type Class uint8
+
+// The classes of traffic.
+const (
+	Control Class = iota // Raft and lanes: latency-critical
+	Calls                // gateway to leader and back
+	Bulk                 // catch-up and snapshots
+	classCount
+)
+
+// patience is how long the class's data may wait, in a queue or
+// unacknowledged, before it is given up.
+func (c Class) patience() time.Duration {
+	if c == Bulk {
+		return 10 * time.Second
+	}
+	return time.Second
+}
+
+const (
+	// MaxFrameBytes is the size of the largest frame.
+	MaxFrameBytes = 64 << 20
+	// FirstGatewayID is the least id of a gateway. Nodes have lower ones.
+	FirstGatewayID topology.NodeID = 1 << 24
+
+	maxQueuedBytes = MaxFrameBytes + 16<<20 // per channel
+	maxHandshakes  = 1024                   // incoming, at once
+	idleTimeout    = time.Minute
+	sweepInterval  = 5 * time.Second
+)
+
+// NewGatewayID draws an id for a gateway.
+func NewGatewayID() topology.NodeID {
+	return FirstGatewayID + rand.N(math.MaxUint32-FirstGatewayID)
+}
+
+// Options configure a Transport.
+type Options struct {
+	ClusterID string
+	Self      topology.NodeID
+	Region    topology.Region
+	// Listener is nil for a gateway. The transport closes it.
+	Listener net.Listener
+	// Lookup finds a node to dial. Any goroutine may call it.
+	Lookup func(topology.NodeID) (topology.Node, bool)
+	// TLS serves both ends of a connection, and must verify both. Nil is plain.
+	TLS *tls.Config
+	// Links is the emulated network between regions, or nil for the real one.
+	Links *Links
+	// Receive is given each frame, to keep. Calls for one sender and class do
+	// not overlap, and one that blocks holds up only those. Close waits for it.
+	Receive func(from topology.NodeID, class Class, frame []byte)
+	Logger  *slog.Logger
+}
+
+// Stats are a transport's counters.
+type Stats struct {
+	FramesSent, BytesSent         uint64
+	FramesReceived, BytesReceived uint64
+	FramesDropped                 uint64 // for want of a connection or of room in a queue
+	Connections                   int    // open now
+}
+
+// A Transport is one process's end of all its channels.
+type Transport struct {
+	options Options
+	ctx     context.Context
+	cancel  context.CancelFunc
+	workers sync.WaitGroup
+
+	mu       sync.RWMutex
+	channels map[channelKey]*channel
+
+	framesSent, bytesSent         atomic.Uint64
+	framesReceived, bytesReceived atomic.Uint64
+	framesDropped                 atomic.Uint64
+	connections                   atomic.Int64
+	lastComplaint                 atomic.Int64 // clock reading
+}
+
+// New starts a transport.
+func New(o Options) *Transport {
+	if o.Logger == nil {
+		o.Logger = slog.New(slog.DiscardHandler)
+	}
+	t := &Transport{options: o, channels: map[channelKey]*channel{}}
+	t.ctx, t.cancel = context.WithCancel(context.Background())
+	if o.Listener != nil {
+		t.workers.Go(t.acceptLoop)
+	}
+	t.workers.Go(t.sweepLoop)
+	return t
+}
+
+// Send sends a frame of at most MaxFrameBytes, or drops it. It never blocks,
+// and does not keep the frame. Any goroutine may call it.
+func (t *Transport) Send(to topology.NodeID, class Class, frame []byte) {
+	if len(frame) > MaxFrameBytes {
+		t.complain("dropped an oversized frame", "to", to, "bytes", len(frame))
+	} else if ch := t.channel(channelKey{to, class}); ch != nil && ch.send(frame) {
+		t.framesSent.Add(1)
+		t.bytesSent.Add(uint64(len(frame)))
+		return
+	}
+	t.framesDropped.Add(1)
+}
+
+// Close ends all connections. Receive is not called after it returns.
+func (t *Transport) Close() error {
+	t.cancel()
+	var err error
+	if t.options.Listener != nil {
+		if err = t.options.Listener.Close(); errors.Is(err, net.ErrClosed) {
+			err = nil
+		}
+	}
+	t.mu.Lock()
+	channels := t.channels
+	t.channels = nil
+	t.mu.Unlock()
+	for _, ch := range channels {
+		ch.close()
+	}
+	t.workers.Wait()
+	return err
+}
+
+// Stats returns the counters.
+func (t *Transport) Stats() Stats {
+	return Stats{
+		FramesSent: t.framesSent.Load(), BytesSent: t.bytesSent.Load(),
+		FramesReceived: t.framesReceived.Load(), BytesReceived: t.bytesReceived.Load(),
+		FramesDropped: t.framesDropped.Load(), Connections: int(t.connections.Load()),
+	}
+}
+
+// channel finds or makes a channel. It returns nil after Close.
+func (t *Transport) channel(key channelKey) *channel {
+	t.mu.RLock()
+	ch := t.channels[key]
+	t.mu.RUnlock()
+	if ch != nil {
+		return ch
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if ch = t.channels[key]; ch == nil && t.channels != nil {
+		ch = newChannel(t, key)
+		t.channels[key] = ch
+	}
+	return ch
+}
+
+func (t *Transport) acceptLoop() {
+	handshakes := make(chan struct{}, maxHandshakes)
+	for {
+		raw, err := t.options.Listener.Accept()
+		if err != nil {
+			if errors.Is(err, net.ErrClosed) || !t.pause(maxRedialPause) {
+				return
+			}
+			t.complain("cannot accept peers", "error", err)
+			continue
+		}
+		handshakes <- struct{}{}
+		t.workers.Go(func() {
+			defer func() { <-handshakes }()
+			if err := t.welcome(raw); err != nil && t.ctx.Err() == nil {
+				t.complain("refused a connection", "from", raw.RemoteAddr(), "error", err)
+			}
+		})
+	}
+}
+
+// sweepLoop closes idle connections, and forgets gateways that have left.
+func (t *Transport) sweepLoop() {
+	for t.pause(sweepInterval) {
+		t.sweep(idleTimeout)
+	}
+}
+
+func (t *Transport) sweep(idle time.Duration) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for key, ch := range t.channels {
+		if ch.closeIfIdle(idle) && key.peer >= FirstGatewayID {
+			ch.close()
+			delete(t.channels, key)
+		}
+	}
+}
+
+// pause waits, and reports whether the transport is still open.
+func (t *Transport) pause(d time.Duration) bool {
+	select {
+	case <-t.ctx.Done():
+		return false
+	case <-time.After(d):
+		return true
+	}
+}
+
+// complain logs at most one warning a second, for faults that others can
+// cause at any rate.
+func (t *Transport) complain(message string, args ...any) {
+	last, now := t.lastComplaint.Load(), clock()
+	if now-time.Duration(last) > time.Second && t.lastComplaint.CompareAndSwap(last, int64(now)) {
+		t.options.Logger.Warn(message, args...)
+	}
+}

@@ -1,0 +1,326 @@
+package transport
+
+import (
+	"bytes"
+	"crypto/ecdsa"
+	"crypto/elliptic"
+	cryptorand "crypto/rand"
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/binary"
+	"log/slog"
+	"math/rand/v2"
+	"net"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/homestead-db/homestead/internal/topology"
+)
+
+const testTimeout = 30 * time.Second
+
+type received struct {
+	from  topology.NodeID
+	class Class
+	frame []byte
+	at    time.Time
+}
+
+// A testNetwork is a set of transports on loopback. Node n is in region n/10.
+type testNetwork struct {
+	t         testing.TB
+	tls       *tls.Config
+	links     *Links
+	addresses sync.Map
+}
+
+type testNode struct {
+	*Transport
+	frames chan received
+	log    lockedBuffer
+}
+
+type lockedBuffer struct {
+	mu   sync.Mutex
+	text strings.Builder
+}
+
+func (b *lockedBuffer) Write(p []byte) (int, error) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.text.Write(p)
+}
+
+func (b *lockedBuffer) contains(s string) bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return strings.Contains(b.text.String(), s)
+}
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
+
+func (n *testNetwork) start(id topology.NodeID, adjust ...func(*Options)) *testNode {
+	node := &testNode{frames: make(chan received, 1<<16)}
+	o := Options{
+		ClusterID: "test", Self: id, TLS: n.tls, Links: n.links,
+		Logger: slog.New(slog.NewTextHandler(&node.log, nil)),
+		Lookup: func(id topology.NodeID) (topology.Node, bool) {
+			address, ok := n.addresses.Load(id)
+			text, _ := address.(string)
+			return topology.Node{ID: id, PeerAddr: text}, ok
+		},
+		Receive: func(from topology.NodeID, class Class, frame []byte) {
+			node.frames <- received{from, class, frame, time.Now()}
+		},
+	}
+	if id < FirstGatewayID {
+		o.Region = topology.Region(id / 10)
+		o.Listener = must(net.Listen("tcp", "127.0.0.1:0"))
+		n.addresses.Store(id, o.Listener.Addr().String())
+	}
+	for _, f := range adjust {
+		f(&o)
+	}
+	node.Transport = New(o)
+	n.t.Cleanup(func() { _ = node.Close() })
+	return node
+}
+
+func (n *testNode) next(t testing.TB) received {
+	t.Helper()
+	select {
+	case r := <-n.frames:
+		return r
+	case <-time.After(testTimeout):
+		t.Fatal("no frame arrived")
+		panic("unreachable")
+	}
+}
+
+func await(t testing.TB, what string, condition func() bool) {
+	t.Helper()
+	for deadline := time.Now().Add(testTimeout); !condition(); time.Sleep(time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatal("timed out waiting for", what)
+		}
+	}
+}
+
+// mutualTLS returns a configuration that trusts only itself.
+func mutualTLS() *tls.Config {
+	key := must(ecdsa.GenerateKey(elliptic.P256(), cryptorand.Reader))
+	template := &x509.Certificate{DNSNames: []string{"peer"}, NotAfter: time.Now().Add(time.Hour)}
+	der := must(x509.CreateCertificate(cryptorand.Reader, template, template, key.Public(), key))
+	pool := x509.NewCertPool()
+	pool.AddCert(must(x509.ParseCertificate(der)))
+	return &tls.Config{
+		Certificates: []tls.Certificate{{Certificate: [][]byte{der}, PrivateKey: key}},
+		RootCAs:      pool, ClientCAs: pool, ClientAuth: tls.RequireAndVerifyClientCert,
+		ServerName: "peer", MinVersion: tls.VersionTLS13,
+	}
+}
+
+func withAndWithoutTLS(t *testing.T, test func(*testing.T, *testNetwork)) {
+	t.Run("plain", func(t *testing.T) { test(t, &testNetwork{t: t}) })
+	t.Run("tls", func(t *testing.T) { test(t, &testNetwork{t: t, tls: mutualTLS()}) })
+}
+
+// numbered returns a frame of at least 8 bytes that its number determines.
+func numbered(number, size int) []byte {
+	frame := make([]byte, max(size, 8))
+	var seed [32]byte
+	binary.BigEndian.PutUint64(seed[:], uint64(number))
+	_, _ = rand.NewChaCha8(seed).Read(frame)
+	copy(frame, seed[:8])
+	return frame
+}
+
+func numberOf(t testing.TB, frame []byte) int {
+	t.Helper()
+	number := int(binary.BigEndian.Uint64(frame))
+	if !bytes.Equal(frame, numbered(number, len(frame))) {
+		t.Fatalf("frame %d is damaged", number)
+	}
+	return number
+}
+
+func TestFramesArriveInOrderWhenBothEndsDialAtOnce(t *testing.T) {
+	withAndWithoutTLS(t, func(t *testing.T, n *testNetwork) {
+		const count = 300
+		a, b := n.start(1), n.start(12)
+		for to, from := range map[topology.NodeID]*testNode{12: a, 1: b} {
+			for class := range classCount {
+				go func() {
+					random := rand.New(rand.NewPCG(uint64(to), uint64(class)))
+					for i := range count {
+						from.Send(to, class, numbered(i, random.IntN(1<<random.IntN(18))))
+					}
+				}()
+			}
+		}
+		for _, node := range []*testNode{a, b} {
+			var want [classCount]int
+			for range count * int(classCount) {
+				r := node.next(t)
+				if got := numberOf(t, r.frame); got != want[r.class] {
+					t.Fatalf("class %d: got frame %d, want %d", r.class, got, want[r.class])
+				}
+				want[r.class]++
+			}
+		}
+	})
+}
+
+func TestFrameSizeLimits(t *testing.T) {
+	n := &testNetwork{t: t}
+	a, b := n.start(1), n.start(2)
+	for _, size := range []int{0, MaxFrameBytes + 1, MaxFrameBytes} {
+		a.Send(2, Bulk, make([]byte, size))
+	}
+	if first, second := b.next(t), b.next(t); len(first.frame) != 0 || len(second.frame) != MaxFrameBytes {
+		t.Errorf("got frames of %d and %d bytes", len(first.frame), len(second.frame))
+	}
+	if dropped := a.Stats().FramesDropped; dropped != 1 {
+		t.Errorf("dropped %d frames, want 1", dropped)
+	}
+}
+
+func TestGatewayIsAnsweredOnItsOwnConnectionAndForgotten(t *testing.T) {
+	withAndWithoutTLS(t, func(t *testing.T, n *testNetwork) {
+		id := NewGatewayID()
+		node, gateway := n.start(1), n.start(id)
+		for round := range 2 {
+			gateway.Send(1, Calls, []byte("ask"))
+			node.Send(node.next(t).from, Calls, numbered(round, 0))
+			if r := gateway.next(t); r.from != 1 || numberOf(t, r.frame) != round {
+				t.Fatalf("got %+v", r)
+			}
+			node.sweep(0)
+			node.sweep(0)
+			await(t, "the idle connection to close", func() bool { return gateway.Stats().Connections == 0 })
+			if len(node.channels) != 0 {
+				t.Error("the node still remembers the gateway")
+			}
+		}
+	})
+}
+
+func TestTrafficResumesAfterRestart(t *testing.T) {
+	withAndWithoutTLS(t, func(t *testing.T, n *testNetwork) {
+		a := n.start(1)
+		for life := range 3 {
+			b := n.start(2)
+			await(t, "a frame to get through", func() bool {
+				a.Send(2, Control, numbered(life, 0))
+				return len(b.frames) > 0
+			})
+			b.Send(1, Control, numbered(life, 0))
+			if got := numberOf(t, a.next(t).frame); got != life {
+				t.Fatalf("got frame %d, want %d", got, life)
+			}
+			_ = b.Close()
+		}
+	})
+}
+
+func TestStrangersAreRefused(t *testing.T) {
+	for name, c := range map[string]struct {
+		adjust func(*Options)
+		to     topology.NodeID
+		want   string
+	}{
+		"another cluster": {func(o *Options) { o.ClusterID = "other" }, 1, "a member of cluster"},
+		"wrong node":      {func(*Options) {}, 3, "meant for node 3 reached node 1"},
+		"no TLS":          {func(o *Options) { o.TLS = nil }, 1, "cannot reach peer"},
+		"foreign certificate": {func(o *Options) {
+			o.TLS = o.TLS.Clone()
+			o.TLS.Certificates = mutualTLS().Certificates
+		}, 1, "cannot reach peer"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			n := &testNetwork{t: t, tls: mutualTLS()}
+			node, stranger := n.start(1), n.start(2, c.adjust)
+			n.addresses.Store(c.to, node.options.Listener.Addr().String())
+			stranger.Send(c.to, Control, []byte("hello"))
+			await(t, "both logs to tell of it", func() bool {
+				return stranger.log.contains(c.want) && node.log.contains("refused a connection")
+			})
+			if len(node.frames) != 0 {
+				t.Error("the frame was delivered")
+			}
+		})
+	}
+}
+
+func TestStalledReceiverCostsBoundedMemoryAndOnlyItsClass(t *testing.T) {
+	n := &testNetwork{t: t}
+	release := make(chan struct{})
+	a, b := n.start(1), n.start(2, func(o *Options) {
+		receive := o.Receive
+		o.Receive = func(from topology.NodeID, class Class, frame []byte) {
+			receive(from, class, frame)
+			if class == Bulk {
+				<-release
+			}
+		}
+	})
+	defer close(release)
+	frame := make([]byte, 1<<20)
+	a.Send(2, Bulk, frame)
+	b.next(t)
+	for range 2 * maxQueuedBytes / len(frame) {
+		a.Send(2, Bulk, frame)
+	}
+	if a.Stats().FramesDropped == 0 {
+		t.Error("the queue took everything")
+	}
+	a.Send(2, Control, nil)
+	if r := b.next(t); r.class != Control {
+		t.Errorf("got a frame of class %d", r.class)
+	}
+}
+
+func FuzzStream(f *testing.F) {
+	var stream bytes.Buffer
+	_ = writeHello(&stream, hello{ClusterID: "c", From: 1, To: 2, Class: Bulk, Incarnation: 7})
+	f.Add(append(frameHeader{length: 2, sequence: 1}.append(stream.Bytes()), "hi"...))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		r := bytes.NewReader(data)
+		h, err := readHello(r)
+		if err == nil && (h.Class >= classCount || h.Region >= topology.MaxRegions) {
+			t.Fatalf("accepted %+v", h)
+		}
+		for err == nil {
+			rest := data[len(data)-r.Len():]
+			var header frameHeader
+			var frame []byte
+			header, frame, err = readFrame(r, new([frameHeaderBytes]byte))
+			if err == nil && !bytes.HasPrefix(rest, append(header.append(nil), frame...)) {
+				t.Fatalf("%+v does not encode to what it was read from", header)
+			}
+		}
+	})
+}
+
+func BenchmarkRoundTrip(b *testing.B) {
+	for name, config := range map[string]*tls.Config{"plain": nil, "tls": mutualTLS()} {
+		b.Run(name, func(b *testing.B) {
+			n := &testNetwork{t: b, tls: config}
+			near, far := n.start(1), n.start(2)
+			frame := make([]byte, 1000)
+			b.ReportAllocs()
+			for b.Loop() {
+				near.Send(2, Control, frame)
+				far.Send(1, Control, (<-far.frames).frame)
+				<-near.frames
+			}
+		})
+	}
+}
