@@ -10,6 +10,8 @@ import (
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/homestead-db/homestead/internal/directio"
 )
 
 const (
@@ -220,8 +222,8 @@ func (d *directory) readFrame(h header, at Location, direct bool) ([]byte, error
 	start, end := int(at.Offset), int(at.Offset)+frameHeaderBytes+int(at.Length)
 	var buf []byte
 	if direct {
-		start, end = roundDown(start), roundUp(end)
-		buf = growBlocks(nil, end-start)
+		start, end = directio.RoundDown(start), directio.RoundUp(end)
+		buf = directio.Grow(nil, end-start)
 	} else {
 		buf = make([]byte, end-start)
 	}
@@ -243,7 +245,7 @@ func (d *directory) readAt(segment uint32, buf []byte, offset int, direct bool) 
 		return nil, err
 	}
 	if direct {
-		bypassCache(file)
+		directio.Use(file, true)
 	}
 	n, err := file.ReadAt(buf, int64(offset))
 	if errors.Is(err, io.EOF) {

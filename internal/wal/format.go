@@ -4,7 +4,8 @@ import (
 	"encoding/binary"
 	"fmt"
 	"hash/crc32"
-	"unsafe"
+
+	"github.com/homestead-db/homestead/internal/directio"
 )
 
 // A segment is a header block followed by batches, one for each Sync:
@@ -18,7 +19,7 @@ import (
 // random salt, so what a recycled file held before never passes for a frame,
 // and neither does anything inside a record.
 const (
-	blockBytes       = 4096
+	blockBytes       = directio.BlockBytes
 	frameHeaderBytes = 8
 	batchHeaderBytes = frameHeaderBytes + 8
 
@@ -105,19 +106,4 @@ func (h header) batchAt(segment []byte, offset int) (end int, ok bool) {
 		return 0, false
 	}
 	return offset + int(order.Uint32(payload[4:])), true
-}
-
-func roundDown(n int) int { return n &^ (blockBytes - 1) }
-func roundUp(n int) int   { return roundDown(n + blockBytes - 1) }
-
-// growBlocks returns buf with room for so many more bytes, in memory that is
-// aligned to blocks at both ends, as direct I/O requires.
-func growBlocks(buf []byte, more int) []byte {
-	if more <= cap(buf)-len(buf) {
-		return buf
-	}
-	size := roundUp(max(len(buf)+more, 2*len(buf)))
-	memory := make([]byte, size+blockBytes)
-	skip := int(-uintptr(unsafe.Pointer(&memory[0])) % blockBytes)
-	return append(memory[skip:skip:skip+size], buf...)
 }

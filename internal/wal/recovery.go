@@ -5,6 +5,8 @@ import (
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/homestead-db/homestead/internal/directio"
 )
 
 // A recovery is what reading a log found.
@@ -57,7 +59,7 @@ func recoverLog(d *directory, numbers []uint32, replay func([]byte, Location) er
 
 // readHeaders stops at the first segment that is missing or has a bad header.
 func readHeaders(d *directory, numbers []uint32) (headers []header, err error) {
-	buf := growBlocks(nil, blockBytes)[:blockBytes]
+	buf := directio.Grow(nil, blockBytes)[:blockBytes]
 	for i, number := range numbers {
 		block, err := d.readAt(number, buf, 0, true)
 		if err != nil {
@@ -94,7 +96,7 @@ func replaySegment(h header, segment []byte, replay func([]byte, Location) error
 			}
 			end = offset + frameHeaderBytes + len(record)
 		}
-		stoppedAt = roundUp(batchEnd)
+		stoppedAt = directio.RoundUp(batchEnd)
 	}
 }
 
@@ -141,7 +143,7 @@ func startPrefetch(d *directory, headers []header) prefetch {
 		for i, h := range headers {
 			limit := maxSegmentBytes + 2*blockBytes
 			if i+1 < len(headers) {
-				limit = min(limit, roundUp(int(headers[i+1].previousEnd)))
+				limit = min(limit, directio.RoundUp(int(headers[i+1].previousEnd)))
 			}
 			data, err := loadSegment(d, h.number, limit, buffers[i%2][:0])
 			buffers[i%2] = data
@@ -160,8 +162,8 @@ func loadSegment(d *directory, number uint32, limit int, buf []byte) ([]byte, er
 	if err != nil {
 		return nil, err
 	}
-	size := roundUp(int(min(info.Size(), int64(limit))))
-	return d.readAt(number, growBlocks(buf, size)[:size], 0, true)
+	size := directio.RoundUp(int(min(info.Size(), int64(limit))))
+	return d.readAt(number, directio.Grow(buf, size)[:size], 0, true)
 }
 
 // next returns the next segment, which is valid until the call after.

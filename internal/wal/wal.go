@@ -10,6 +10,8 @@ import (
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/homestead-db/homestead/internal/directio"
 )
 
 // MaxRecordBytes is the size of the largest record.
@@ -133,9 +135,9 @@ func (l *Log) Append(head, body []byte) Location {
 	}
 	at := Location{Segment: b.segment, Offset: uint32(b.end()), Length: uint32(length)}
 	if len(b.data) == 0 {
-		b.data, l.idle = growBlocks(l.idle, batchHeaderBytes)[:batchHeaderBytes], nil
+		b.data, l.idle = directio.Grow(l.idle, batchHeaderBytes)[:batchHeaderBytes], nil
 	}
-	b.data = growBlocks(b.data, frameHeaderBytes+length)
+	b.data = directio.Grow(b.data, frameHeaderBytes+length)
 	b.data = order.AppendUint32(order.AppendUint32(b.data, 0), uint32(length)) // Sync adds the checksum
 	b.data = append(append(b.data, head...), body...)
 	return at
@@ -160,7 +162,7 @@ func (l *Log) Sync() error {
 func (l *Log) sync() error {
 	l.mu.Lock()
 	if len(l.open.data) > 0 {
-		l.endBatch(l.open.segment, roundUp(l.open.end()))
+		l.endBatch(l.open.segment, directio.RoundUp(l.open.end()))
 	}
 	batches, err := l.full, l.failure
 	l.full = nil
@@ -217,7 +219,7 @@ func (l *Log) Close() error {
 	l.mu.Unlock()
 	if err == nil && last.offset > blockBytes {
 		// An empty batch proves that the one before it was not torn.
-		last.data = growBlocks(nil, batchHeaderBytes)[:batchHeaderBytes]
+		last.data = directio.Grow(nil, batchHeaderBytes)[:batchHeaderBytes]
 		err = l.writer.write(last)
 	}
 	err = errors.Join(err, l.writer.close(), l.segments.close())

@@ -4,6 +4,8 @@ import (
 	"crypto/rand"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/homestead-db/homestead/internal/directio"
 )
 
 // Syncing blocks that a file has never written costs a metadata update, and
@@ -56,13 +58,13 @@ func (w *writer) begin(path string, number uint32, recycled bool) error {
 	if recycled {
 		w.written = w.segmentBytes
 	}
-	bypassCache(file)
-	reserve(file, roundUp(w.segmentBytes))
+	directio.Use(file, true)
+	directio.Reserve(file, directio.RoundUp(w.segmentBytes))
 
 	var salt [4]byte
 	_, _ = rand.Read(salt[:]) // never fails
 	w.header = header{number: number, salt: order.Uint32(salt[:]), previousEnd: uint32(w.end)}
-	block := growBlocks(nil, blockBytes)[:blockBytes]
+	block := directio.Grow(nil, blockBytes)[:blockBytes]
 	w.header.encode(block)
 	_, err = file.WriteAt(block, 0)
 	return err
@@ -70,11 +72,11 @@ func (w *writer) begin(path string, number uint32, recycled bool) error {
 
 func (w *writer) writeBatch(b batch) error {
 	w.header.seal(b.data, b.offset)
-	size := roundUp(len(b.data))
+	size := directio.RoundUp(len(b.data))
 	if size <= smallBatchBytes && b.offset+size > w.written {
-		size = max(size, min(zeroAheadBytes, roundDown(w.segmentBytes-b.offset)))
+		size = max(size, min(zeroAheadBytes, directio.RoundDown(w.segmentBytes-b.offset)))
 	}
-	blocks := growBlocks(b.data, size-len(b.data))[:size]
+	blocks := directio.Grow(b.data, size-len(b.data))[:size]
 	clear(blocks[len(b.data):])
 	if _, err := w.file.WriteAt(blocks, int64(b.offset)); err != nil {
 		return err

@@ -1,0 +1,11 @@
+//go:build !linux
+
+package directio
+
+import "github.com/cockroachdb/pebble/v2/vfs"
+
+// Use does nothing: only Linux gets direct I/O.
+func Use(vfs.File, bool) {}
+
+// Reserve gives a file its blocks. If that fails, writes allocate.
+func Reserve(f vfs.File, sizeBytes int) { _ = f.Preallocate(0, int64(sizeBytes)) }
