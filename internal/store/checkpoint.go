@@ -3,6 +3,7 @@ package store
 import (
 	"bytes"
 	"cmp"
+	"encoding/binary"
 	"slices"
 )
 
@@ -89,26 +90,42 @@ type slotWriter struct {
 	key    []byte
 }
 
+// A loggedWrite stands for a record during sorting. It carries the start of the
+// name, which settles most comparisons without a visit to the log.
 type loggedWrite struct {
-	name   []byte
-	record record
-	order  int
+	high, low     uint64
+	chunk, offset int32
 }
+
+func newLoggedWrite(r record, at position) loggedWrite {
+	var start [16]byte
+	copy(start[:], r.name())
+	return loggedWrite{binary.BigEndian.Uint64(start[:]), binary.BigEndian.Uint64(start[8:]), int32(at.chunk), int32(at.offset)}
+}
+
+func (w loggedWrite) in(g *generation) record { return g.chunk(int(w.chunk))[w.offset:] }
 
 // write adds the newest record of each name to the batch. It reads only the
 // generation's log, which no longer changes, and so takes no lock.
 func (w *slotWriter) write(b batch, f frozenSlot) error {
+	g := f.generation
 	var drops []record
 	w.writes = w.writes[:0]
-	for _, r := range f.generation.since(position{}) {
+	for at, r := range g.since(position{}) {
 		if r.operation() == opDrop {
 			drops = append(drops, r)
 		} else {
-			w.writes = append(w.writes, loggedWrite{r.name(), r, len(w.writes)})
+			w.writes = append(w.writes, newLoggedWrite(r, at))
 		}
 	}
 	slices.SortFunc(w.writes, func(a, b loggedWrite) int {
-		return cmp.Or(bytes.Compare(a.name, b.name), b.order-a.order)
+		if a.high != b.high {
+			return cmp.Compare(a.high, b.high)
+		}
+		if a.low != b.low {
+			return cmp.Compare(a.low, b.low)
+		}
+		return cmp.Or(compareRecords(a.in(g), b.in(g)), int(b.chunk-a.chunk), int(b.offset-a.offset))
 	})
 
 	dropped := newDropSet(drops)
@@ -118,14 +135,17 @@ func (w *slotWriter) write(b batch, f frozenSlot) error {
 			return err
 		}
 	}
-	for i, write := range w.writes {
-		if (i > 0 && bytes.Equal(write.name, w.writes[i-1].name)) || dropped.covers(write.name) {
+	var previous []byte
+	for _, write := range w.writes {
+		r := write.in(g)
+		name := r.name()
+		if bytes.Equal(name, previous) || dropped.covers(name) {
 			continue
 		}
-		w.key = appendKey(w.key[:0], f.slot.number, write.name)
+		previous, w.key = name, appendKey(w.key[:0], f.slot.number, name)
 		var err error
-		if write.record.operation() == opPut {
-			err = b.Set(w.key, write.record.value())
+		if r.operation() == opPut {
+			err = b.Set(w.key, r.value())
 		} else {
 			err = b.Delete(w.key)
 		}

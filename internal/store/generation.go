@@ -26,8 +26,9 @@ func newChunk(need, heldBytes int) []byte {
 // change, so a copy of the struct is a snapshot of the log.
 type generation struct {
 	tail          []byte   // the chunk being filled; nil while the log is empty
-	sealed        [][]byte // the chunks before it
-	capacityBytes int
+	capacityBytes int      // of all chunks
+	expectedBytes int      // judging by the generation before
+	sealed        [][]byte // the chunks before the tail
 
 	// The newest record of each name, in order, as far as the position sorted.
 	// Only scans need it, so most slots never build it.
@@ -65,7 +66,7 @@ func (g *generation) append(body []byte) {
 			if !g.empty() {
 				g.sealed = append(g.sealed, g.tail)
 			}
-			g.tail = newChunk(len(r), g.capacityBytes)
+			g.tail = newChunk(len(r), max(g.capacityBytes, g.expectedBytes))
 			g.capacityBytes += cap(g.tail)
 		}
 		g.tail = append(g.tail, r...)

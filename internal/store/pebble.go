@@ -37,9 +37,8 @@ const (
 	formatVersion = "1"
 	stagingDir    = "staging" // for tables not yet ingested
 
-	// syncEveryBytes starts writeback in small steps. A table flushed all at once
-	// would queue ahead of the write-ahead log's next fsync.
-	syncEveryBytes = 512 << 10
+	// The writer of the newer, columnar format wakes a goroutine for each block.
+	checkpointFormat = sstable.TableFormatPebblev4
 )
 
 // formatKey lies beyond every slot.
@@ -50,6 +49,7 @@ func Open(dir string, o Options) (*Store, error) {
 	if o.FS == nil {
 		o.FS = vfs.Default
 	}
+	o.FS = tableFS{o.FS}
 	if o.Fatal == nil {
 		o.Fatal = func(err error) { panic(err) }
 	}
@@ -62,7 +62,7 @@ func Open(dir string, o Options) (*Store, error) {
 	if err != nil {
 		return nil, fmt.Errorf("store: open %s: %w", dir, markDamage(err))
 	}
-	b := &pebbleBase{db: db, fs: o.FS, staging: o.FS.PathJoin(dir, stagingDir), table: options.MakeWriterOptions(0, db.TableFormat())}
+	b := &pebbleBase{db: db, fs: o.FS, staging: o.FS.PathJoin(dir, stagingDir), table: options.MakeWriterOptions(0, checkpointFormat)}
 	if err := b.prepare(); err != nil {
 		return nil, errors.Join(fmt.Errorf("store: open %s: %w", dir, err), db.Close())
 	}
@@ -75,13 +75,14 @@ func pebbleOptions(o Options, blockCacheBytes int64) *pebble.Options {
 		Logger:             pebbleLogger{o.Logger, o.Fatal},
 		FormatMajorVersion: pebble.FormatValueSeparation,
 		CacheSize:          blockCacheBytes,
-		BytesPerSync:       syncEveryBytes,
 
 		// Everything arrives by ingestion, so the log and memtable stay empty.
 		DisableWAL:   true,
 		MemTableSize: 256 << 10,
 
-		L0CompactionThreshold:      8,
+		// A shard's checkpoints pile up eight deep before they are merged, which
+		// spares rewrites. Pebble counts each layer twice.
+		L0CompactionThreshold:      16,
 		L0StopWritesThreshold:      1000,
 		LBaseMaxBytes:              4 << 30,
 		CompactionConcurrencyRange: func() (int, int) { return 1, 2 },
@@ -94,8 +95,8 @@ func pebbleOptions(o Options, blockCacheBytes int64) *pebble.Options {
 	}
 	options.TargetFileSizes[0] = 32 << 20
 	options.Levels[0] = pebble.LevelOptions{
-		BlockSize:      8 << 10,
-		IndexBlockSize: 128 << 10,
+		BlockSize:      16 << 10,
+		IndexBlockSize: 1216 << 10,
 		FilterPolicy:   bloom.FilterPolicy(10),
 		Compression:    func() *sstable.CompressionProfile { return sstable.NoCompression },
 	}
@@ -198,7 +199,6 @@ func (p *pebbleBase) stage(path string, fill func(batch) error) error {
 	if err != nil {
 		return err
 	}
-	file = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: syncEveryBytes})
 	table := sstable.NewWriter(objstorageprovider.NewFileWritable(file), p.table)
 	return errors.Join(fill(table), table.Close())
 }

@@ -13,8 +13,8 @@ const eagerBytes = 256 << 10
 // A slot is the memory in front of one hash slot's data in the base. From the
 // newest layer to the oldest, its content is: active, frozen, the base.
 type slot struct {
+	// What Apply touches comes first, to share a cache line.
 	mu     sync.Mutex
-	active generation
 	number topology.Slot
 
 	// erased: what the base holds is void, until a checkpoint replaces it.
@@ -25,6 +25,7 @@ type slot struct {
 	// unindexed: a generation holds records that the cache has not seen.
 	unindexed bool
 
+	active generation
 	cache  cache
 	frozen *generation // being written by a checkpoint, or nil
 
@@ -122,7 +123,7 @@ func (s *slot) evict(id chunkID) {
 // freeze starts a new generation, and returns the one that it ends.
 func (s *slot) freeze() *generation {
 	ended := s.active
-	s.active, s.frozen = generation{}, &ended
+	s.active, s.frozen = generation{expectedBytes: ended.capacityBytes}, &ended
 	return s.frozen
 }
 

@@ -93,7 +93,7 @@ func (sn *Snapshot) findDirty(slot topology.Slot) (int, bool) {
 	return slices.BinarySearchFunc(sn.dirty, slot, func(v view, slot topology.Slot) int { return cmp.Compare(v.slot, slot) })
 }
 
-// scan visits a slot's records from a name on, leaving out dropped members.
+// scan visits a slot's puts from a name on, leaving out dropped members.
 func (sn *Snapshot) scan(slot topology.Slot, from record, visit func(record) bool) error {
 	v := &view{slot: slot}
 	if i, ok := sn.findDirty(slot); ok {
@@ -104,7 +104,7 @@ func (sn *Snapshot) scan(slot topology.Slot, from record, visit func(record) boo
 	v.frozen.sort()
 	dropped := newDropSet(slices.Concat(v.active.drops, v.frozen.drops))
 	return v.scan(bounds{lower: from, upper: sn.memory.bound(Members+1, nil)}, nil, &sn.memory, func(r record) bool {
-		return dropped.covers(r.name()) || visit(r)
+		return r.operation() != opPut || dropped.covers(r.name()) || visit(r)
 	})
 }
 

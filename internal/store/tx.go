@@ -141,7 +141,7 @@ func (tx *Tx) Scan(space Space, from, to []byte, reverse bool, visit func(key, v
 	tx.openView()
 	tx.fail(tx.view.scan(b, top, &tx.memory, func(r record) bool {
 		tx.step()
-		return visit(r.name()[1:], r.value())
+		return r.operation() != opPut || visit(r.name()[1:], r.value())
 	}))
 }
 

@@ -41,8 +41,8 @@ func (b bounds) contains(r record) bool {
 // A cursor returns one layer's records within some bounds, and then nil.
 type cursor func() record
 
-// scan visits the puts within bounds that no newer record hides, until visit
-// returns false. The layer top, if given, is newer than the view's own.
+// scan visits the newest record of each name within bounds, deletions included,
+// until visit returns false. The layer top, if given, is the newest of all.
 func (v *view) scan(b bounds, top cursor, memory *slab, visit func(record) bool) error {
 	if compareRecords(b.lower, b.upper) >= 0 {
 		return nil
@@ -68,7 +68,7 @@ func (v *view) scan(b bounds, top cursor, memory *slab, visit func(record) bool)
 	return markDamage(it.Close())
 }
 
-// merge visits the puts of the layers, which are listed newest first, in order.
+// merge visits the layers' names in order. The first layer to have one wins.
 func merge(layers []cursor, reverse bool, visit func(record) bool) {
 	heads := make([]record, len(layers), 4)
 	for i, next := range layers {
@@ -81,7 +81,7 @@ func merge(layers []cursor, reverse bool, visit func(record) bool) {
 				first = head
 			}
 		}
-		if first == nil || (first.operation() == opPut && !visit(first)) {
+		if first == nil || !visit(first) {
 			return
 		}
 		for i, head := range heads {

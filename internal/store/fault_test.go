@@ -1,0 +1,194 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"math/rand/v2"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/homestead-db/homestead/internal/topology"
+)
+
+const testDir = "node/store"
+
+var testSlots = topology.SlotRange{First: 10, End: 12}
+
+// putMany applies keys that start with label, and adds them to want.
+func putMany(sh *Shard, want content, label string) {
+	for i := range 60 {
+		slot, key, value := testSlots.First+topology.Slot(i%2), fmt.Append(nil, label, i), strings.Repeat(label, i*20)
+		check(sh.Apply(appendPut(nil, slot, Records, key, []byte(value))))
+		want[contentKey(slot, Records, key)] = value
+	}
+}
+
+func compact(s *Store) {
+	whole := spanOf(testSlots)
+	check(s.base.(*pebbleBase).db.Compact(context.Background(), whole.start, whole.end, false))
+}
+
+// recovered opens a disk, and returns its meta and content.
+func recovered(fs vfs.FS) (meta string, all content, err error) {
+	// Damage that Pebble meets in the background is left for the reads to find.
+	s, err := Open(testDir, Options{FS: fs, Fatal: func(err error) {
+		if !errors.Is(err, ErrDamaged) {
+			panic(err)
+		}
+	}})
+	if err != nil {
+		return "", nil, err
+	}
+	defer func() { check(s.Close()) }()
+	sh, stored, err := s.Shard(testSlots)
+	if err != nil {
+		return "", nil, err
+	}
+	all, err = dump(sh)
+	return string(stored), all, err
+}
+
+func TestPowerLossLeavesAWholeCheckpoint(t *testing.T) {
+	type crash struct {
+		disk    *vfs.MemFS
+		written int32
+	}
+	var written atomic.Int32
+	disk, crashes := vfs.NewCrashableMem(), make(chan crash, 10_000)
+	s := must(Open(testDir, Options{FS: errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind.ReadOrWrite() == errorfs.OpIsWrite && written.Load() > 0 {
+			before, random := written.Load(), rand.New(rand.NewPCG(uint64(len(crashes)), 0))
+			crashes <- crash{disk.CrashClone(vfs.CrashCloneCfg{}), before}
+			crashes <- crash{disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50, RNG: random}), before}
+		}
+		return nil
+	}))}))
+	sh, want, states := openShard(s, testSlots), content{}, map[string]content{}
+	for _, meta := range []string{"1", "2", "3", "4"} {
+		if meta == "3" {
+			compact(s)
+			sh.Erase()
+			clear(want)
+		}
+		putMany(sh, want, meta)
+		states[meta] = maps.Clone(want)
+		check(sh.Freeze([]byte(meta)).Write())
+		written.Add(1)
+	}
+	check(s.Close())
+	close(crashes)
+	for c := range crashes {
+		meta, got, err := recovered(c.disk)
+		if err != nil || meta < fmt.Sprint(c.written) || !maps.Equal(got, states[meta]) {
+			t.Fatalf("after %d checkpoints, recovered meta %q with %d keys, %v", c.written, meta, len(got), err)
+		}
+	}
+}
+
+func TestFailedCheckpointLosesNothing(t *testing.T) {
+	for kind, failure := range map[errorfs.OpKind]error{
+		errorfs.OpCreate: syscall.ENOSPC, errorfs.OpFileWrite: syscall.ENOSPC, errorfs.OpFileSync: syscall.EIO,
+	} {
+		var failing atomic.Bool
+		disk := vfs.NewCrashableMem()
+		s := must(Open(testDir, Options{FS: errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if failing.Load() && op.Kind == kind {
+				return failure
+			}
+			return nil
+		}))}))
+		sh, want := openShard(s, testSlots), content{}
+		putMany(sh, want, "a")
+		cp := sh.Freeze([]byte("meta"))
+		failing.Store(true)
+		if err := cp.Write(); !errors.Is(err, failure) {
+			t.Fatalf("operation %d: Write returned %v", kind, err)
+		}
+		failing.Store(false)
+		if !maps.Equal(must(dump(sh)), want) {
+			t.Fatalf("operation %d: the shard changed", kind)
+		}
+		check(cp.Write())
+		if meta, got, err := recovered(disk.CrashClone(vfs.CrashCloneCfg{})); meta != "meta" || !maps.Equal(got, want) {
+			t.Fatalf("operation %d: recovered meta %q with %d keys, %v", kind, meta, len(got), err)
+		}
+		check(s.Close())
+	}
+}
+
+func TestFailedManifestSyncIsFatal(t *testing.T) {
+	var failing atomic.Bool
+	fs := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if failing.Load() && op.Kind == errorfs.OpFileSync && strings.Contains(op.Path, "MANIFEST") {
+			return syscall.EIO
+		}
+		return nil
+	}))
+	outcome := make(chan string)
+	s := must(Open(testDir, Options{FS: fs, Fatal: func(err error) {
+		outcome <- "fatal: " + err.Error()
+		select {}
+	}}))
+	failing.Store(true)
+	go func() { outcome <- fmt.Sprint("returned: ", openShard(s, testSlots).Freeze(nil).Write()) }()
+	if got := <-outcome; !strings.HasPrefix(got, "fatal") || !strings.Contains(got, syscall.EIO.Error()) {
+		t.Fatal(got)
+	}
+}
+
+func TestFlippedBitIsNeverServed(t *testing.T) {
+	disk := vfs.NewCrashableMem()
+	s := must(Open(testDir, Options{FS: disk}))
+	sh, want := openShard(s, testSlots), content{}
+	for _, label := range []string{"a", "b", "c"} {
+		if label == "c" {
+			compact(s) // moves large values to a blob file
+		}
+		putMany(sh, want, label)
+		check(sh.Freeze([]byte("meta")).Write())
+	}
+	check(s.Close())
+
+	random, noticed := rand.New(rand.NewPCG(1, 1)), map[string]int{}
+	for _, name := range must(disk.List(testDir)) {
+		_, kind, _ := strings.Cut(name, ".")
+		for trial := 0; trial < 12 && (kind == "sst" || kind == "blob"); trial++ {
+			fs := disk.CrashClone(vfs.CrashCloneCfg{})
+			file := must(fs.OpenReadWrite(testDir+"/"+name, vfs.WriteCategoryUnspecified))
+			data := must(io.ReadAll(file))
+			at := []int{random.IntN(len(data)), len(data) - 1 - random.IntN(min(len(data), 900))}[trial%2]
+			must(file.WriteAt([]byte{data[at] ^ 1<<random.IntN(8)}, int64(at)))
+			check(file.Close())
+			if meta, got, err := recovered(fs); errors.Is(err, ErrDamaged) {
+				noticed[kind]++
+			} else if err != nil || meta != "meta" || !maps.Equal(got, want) {
+				t.Errorf("%s, byte %d of %d: recovered meta %q with %d keys, %v", name, at, len(data), meta, len(got), err)
+			}
+		}
+	}
+	if noticed["sst"] == 0 || noticed["blob"] == 0 {
+		t.Fatalf("damage was noticed in only %v", noticed)
+	}
+}
+
+func TestAnotherFormatOrLayoutIsRefused(t *testing.T) {
+	dir := t.TempDir()
+	s := must(Open(dir, Options{}))
+	check(openShard(s, testSlots).Freeze(nil).Write())
+	if _, _, err := s.Shard(topology.SlotRange{First: testSlots.First, End: testSlots.End + 1}); err == nil {
+		t.Error("a shard opened with another number of slots")
+	}
+	check(s.base.write(nil, func(b batch) error { return b.Set(formatKey, []byte("2")) }))
+	check(s.Close())
+	if _, err := Open(dir, Options{}); err == nil || errors.Is(err, ErrDamaged) {
+		t.Errorf("Open returned %v", err)
+	}
+}

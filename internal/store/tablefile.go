@@ -1,0 +1,75 @@
+package store
+
+import (
+	"errors"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/homestead-db/homestead/internal/directio"
+)
+
+// tableWriteBytes is large enough to make system calls rare, and small enough
+// that the write-ahead log's next sync never has much queued ahead of it.
+const tableWriteBytes = 512 << 10
+
+// tableFS creates tables and blob files as tableFiles.
+type tableFS struct{ vfs.FS }
+
+func (fs tableFS) Unwrap() vfs.FS { return fs.FS }
+
+func (fs tableFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	file, err := fs.FS.Create(name, category)
+	if err != nil || (!strings.HasSuffix(name, ".sst") && !strings.HasSuffix(name, ".blob")) {
+		return file, err
+	}
+	directio.Use(file, true)
+	return &tableFile{File: file}, nil
+}
+
+// A tableFile is written once, from start to end. Pebble would hand it to the
+// page cache a block at a time, and flush it all at once. Direct writes take a
+// fraction of the CPU and, since each waits for the disk, pace themselves.
+type tableFile struct {
+	vfs.File
+	buffer []byte
+}
+
+func (f *tableFile) Write(p []byte) (int, error) {
+	for rest := p; len(rest) > 0; {
+		n := min(len(rest), tableWriteBytes-len(f.buffer))
+		f.buffer, rest = append(directio.Grow(f.buffer, n), rest[:n]...), rest[n:]
+		if len(f.buffer) == tableWriteBytes {
+			if err := f.flush(); err != nil {
+				return 0, err
+			}
+		}
+	}
+	return len(p), nil
+}
+
+func (f *tableFile) flush() error {
+	if len(f.buffer) == 0 {
+		return nil
+	}
+	if len(f.buffer) < tableWriteBytes {
+		directio.Use(f.File, false) // the end of the file is not aligned
+	}
+	_, err := f.File.Write(f.buffer)
+	f.buffer = f.buffer[:0]
+	return err
+}
+
+func (f *tableFile) flushThen(next func() error) error {
+	if err := f.flush(); err != nil {
+		return err
+	}
+	return next()
+}
+
+func (f *tableFile) Sync() error     { return f.flushThen(f.File.Sync) }
+func (f *tableFile) SyncData() error { return f.flushThen(f.File.SyncData) }
+func (f *tableFile) Close() error    { return errors.Join(f.flush(), f.File.Close()) }
+
+// SyncTo is a hint to start writing back, and direct writes need none.
+func (f *tableFile) SyncTo(int64) (fullSync bool, err error) { return false, nil }
