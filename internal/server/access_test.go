@@ -1,0 +1,128 @@
+package server
+
+import (
+	"crypto/ed25519"
+	"crypto/rand"
+	"crypto/tls"
+	"crypto/x509"
+	"strings"
+	"testing"
+	"time"
+)
+
+func testUsers(t *testing.T) (users []User) {
+	for name, right := range map[string]Right{"reader": Read, "default": Write, "root": Admin} {
+		hash, err := hashPassword(name+"-secret", 10)
+		must(t, err)
+		users = append(users, User{name, hash, right})
+	}
+	return users
+}
+
+func TestRights(t *testing.T) {
+	t.Parallel()
+	r := startRig(t, func(o *Options, _ *limits) { o.Users = testUsers(t) })
+	p := r.dial()
+	p.play(`
+		GET k -> -NOAUTH…
+		MULTI -> -NOAUTH…
+		INFO -> -NOAUTH…
+		HELLO 3 -> -NOAUTH…
+		AUTH reader root-secret -> -WRONGPASS…
+		AUTH nobody root-secret -> -WRONGPASS…
+		GET k -> -NOAUTH…
+		HELLO 3 AUTH reader reader-secret -> […"proto" 3 …]
+		AUTH root reader-secret -> -WRONGPASS…
+		AUTH reader wrong -> -WRONGPASS…
+		GET k -> nil
+		HS.DO k RUN 2 GET k -> ["…" [nil]]
+		SET k 1 -> -NOPERM User reader has no permissions to run 'set', which needs the write right
+		HS.DO k RUN 2 GET k 2 INCR k -> -NOPERM…
+		HS.DO k ONCE id RUN 2 GET k -> -NOPERM…
+		HS.MOVE k east -> -NOPERM…
+		MULTI -> OK
+		INCR k -> -NOPERM…
+		EXEC -> -EXECABORT…
+		AUTH default-secret -> OK
+		INCR k -> 1
+		HS.ADMIN echo hi -> -NOPERM…
+		CLIENT LIST -> -NOPERM…
+		AUTH root root-secret -> OK
+		HS.ADMIN echo hi -> "hi"
+		RESET -> RESET
+		GET k -> -NOAUTH…`)
+	if failures := r.Stats().AuthFailures; failures != 4 {
+		t.Errorf("%d failures were counted", failures)
+	}
+	large := "ECHO " + strings.Repeat("x", 20_000)
+	p.play(large + " -> -ERR Protocol error: request exceeds the limit of 16384 bytes")
+	p = r.dial()
+	p.send("AUTH default-secret", large)
+	p.expect("OK", `"xxx…"`)
+}
+
+func TestAnonymousClientIsDropped(t *testing.T) {
+	p := startRig(t, func(o *Options, l *limits) { o.Users, l.patience = testUsers(t), 60*time.Millisecond }).dial()
+	p.expect("-NOAUTH not authenticated within the limit of 60ms")
+	p.expectEnd()
+}
+
+func TestKnownPasswordsNeedNoTurnAtTheSlowHash(t *testing.T) {
+	t.Parallel()
+	r := startRig(t, func(o *Options, _ *limits) { o.Users = testUsers(t) })
+	r.dial().play("AUTH root root-secret -> OK")
+	r.passwords.turn <- struct{}{} // as during a flood of guesses
+	r.dial().play(`
+		AUTH root guess -> -WRONGPASS…
+		AUTH root root-secret -> OK
+		AUTH reader guess -> -TRYAGAIN…`)
+}
+
+func TestHashPassword(t *testing.T) {
+	t.Parallel()
+	text, err := HashPassword("secret")
+	must(t, err)
+	hash, err := parsePasswordHash(text)
+	must(t, err)
+	if !hash.matches("secret") || hash.matches("Secret") {
+		t.Error("the hash does not tell the password from another")
+	}
+	for _, user := range []User{{"a", "secret", Read}, {"a b", text, Read}, {"a", text, 0}} {
+		if err := user.Validate(); err == nil || strings.Contains(err.Error(), user.PasswordHash) {
+			t.Errorf("%+v: got %v", user, err)
+		}
+	}
+}
+
+func startTLSRig(t *testing.T) (dial func() *peer) {
+	public, private, err := ed25519.GenerateKey(rand.Reader)
+	must(t, err)
+	template := &x509.Certificate{DNSNames: []string{"localhost"}, NotAfter: time.Now().Add(time.Hour)}
+	der, err := x509.CreateCertificate(rand.Reader, template, template, public, private)
+	must(t, err)
+	certificate, err := x509.ParseCertificate(der)
+	must(t, err)
+	roots := x509.NewCertPool()
+	roots.AddCert(certificate)
+	r := startRig(t, func(o *Options, _ *limits) {
+		o.TLS = &tls.Config{Certificates: []tls.Certificate{{Certificate: [][]byte{der}, PrivateKey: private}}}
+	})
+	return func() *peer {
+		p := r.dial()
+		p.Conn = tls.Client(p.Conn, &tls.Config{RootCAs: roots, ServerName: "localhost"})
+		return p
+	}
+}
+
+func TestTLSIsRequired(t *testing.T) {
+	dial := startTLSRig(t)
+	plain := dial()
+	plain.Conn = plain.Conn.(*tls.Conn).NetConn()
+	plain.send("INCR k")
+	if reply, err := plain.next(); err == nil {
+		t.Errorf("a plain client got %s", reply)
+	}
+	p := dial()
+	p.play("INCR k -> 1\nQUIT -> OK")
+	p.expectEnd()
+}

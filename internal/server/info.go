@@ -1,0 +1,90 @@
+package server
+
+import (
+	"fmt"
+	"os"
+	"path"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+)
+
+// info runs INFO [section ...].
+func (c *conn) info(wanted [][]byte) error {
+	s := c.server
+	stats, self := s.Stats(), c.primaryOf(s.options.Self)
+	sections := []struct {
+		name   string
+		fields fields
+	}{
+		{"Server", fields{
+			"redis_version", compatibleVersion, "server_name", "homestead", "homestead_version", s.options.Version,
+			"redis_mode", "cluster", "region", s.options.Cluster.Regions[s.options.Self.Region], "node", s.options.Self.Name,
+			"process_id", os.Getpid(), "tcp_port", self.port, "uptime_in_seconds", int(time.Since(s.started).Seconds()),
+		}},
+		{"Clients", fields{
+			"connected_clients", stats.Connections, "maxclients", s.limits.connections,
+			"client_buffered_bytes", stats.BufferedBytes,
+		}},
+		{"Persistence", fields{"loading", 0}},
+		{"Stats", fields{
+			"total_connections_received", stats.Accepted, "total_commands_processed", stats.Commands,
+			"rejected_connections", stats.Rejected, "evicted_clients", stats.Dropped,
+			"acl_access_denied_auth", stats.AuthFailures, "tryagain_replies", stats.Refused, "unknown_replies", stats.Unknown,
+		}},
+		{"Replication", fields{"role", "master", "connected_slaves", 0}},
+		{"Cluster", fields{"cluster_enabled", 1}},
+	}
+	var out []byte
+	for _, section := range sections {
+		selects := func(word []byte) bool {
+			return slices.Contains([]string{strings.ToLower(section.name), "all", "default", "everything"}, lower(word))
+		}
+		if len(wanted) > 0 && !slices.ContainsFunc(wanted, selects) {
+			continue
+		}
+		if len(out) > 0 {
+			out = append(out, "\r\n"...)
+		}
+		out = appendInfoLines(fmt.Appendf(out, "# %s\r\n", section.name), section.fields)
+	}
+	return c.replyWith(text(out))
+}
+
+func appendInfoLines(out []byte, lines fields) []byte {
+	for line := range slices.Chunk(lines, 2) {
+		out = fmt.Appendf(out, "%s:%v\r\n", line[0], line[1])
+	}
+	return out
+}
+
+// config runs CONFIG GET, for the settings that stock tools ask about.
+func (c *conn) config(args [][]byte) error {
+	if !is(args[1], "get") || len(args) < 3 {
+		return unsupportedSubcommand(args, "only GET")
+	}
+	limits := &c.server.limits
+	var found fields
+	for _, setting := range [][2]string{
+		{"appendfsync", "always"},
+		{"appendonly", "yes"},
+		{"cluster-enabled", "yes"},
+		{"databases", "1"},
+		{"maxclients", strconv.Itoa(limits.connections)},
+		{"maxmemory", "0"},
+		{"maxmemory-policy", "noeviction"},
+		{"proto-max-bulk-len", strconv.Itoa(limits.request.Bytes)},
+		{"save", ""},
+		{"timeout", "0"},
+	} {
+		matches := func(pattern []byte) bool {
+			ok, _ := path.Match(lower(pattern), setting[0]) // a bad pattern matches nothing
+			return ok
+		}
+		if slices.ContainsFunc(args[2:], matches) {
+			found = append(found, setting[0], setting[1])
+		}
+	}
+	return c.replyWith(found)
+}

@@ -1,0 +1,174 @@
+package server
+
+import (
+	"errors"
+	"os"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/homestead-db/homestead/internal/call"
+	"github.com/homestead-db/homestead/internal/session"
+)
+
+const (
+	// readBytes is the most that is read at once, outside a large request.
+	readBytes = 32 << 10
+	// idleInputBytes is the input buffer that a connection may keep while idle.
+	idleInputBytes = 4 << 10
+	// flushBytes of replies are sent without waiting for the end of their batch.
+	flushBytes = 64 << 10
+)
+
+var errWouldBlock = errors.New("the socket is not ready")
+
+// A workspace is the memory for running one batch of requests. Connections
+// borrow one only while they have work, so an idle one costs little.
+type workspace struct {
+	in []byte
+	// out holds replies. Those up to sendable come before any call in the queue.
+	out      []byte
+	sendable int
+
+	// The request in hand.
+	call     call.Call
+	session  session.Session
+	commands [][][]byte
+	keys     [][]byte
+	reply    []byte
+}
+
+var workspaces = sync.Pool{New: func() any { return &workspace{in: make([]byte, 0, readBytes)} }}
+
+func borrowWorkspace() *workspace { return workspaces.Get().(*workspace) }
+
+func (w *workspace) release() {
+	const maxRetainedBytes, maxRetainedWords = 4 * flushBytes, 4096
+	if max(cap(w.out), cap(w.reply)) <= maxRetainedBytes && max(cap(w.commands), cap(w.keys)) <= maxRetainedWords {
+		workspaces.Put(w)
+	}
+}
+
+func (c *conn) readsDirectly() bool { return c.socket.direct != nil && c.server.options.TLS == nil }
+
+// readRequests runs requests until the stream ends or the reader is stopped.
+func (c *conn) readRequests() {
+	if !c.readsDirectly() {
+		c.readStream()
+		return
+	}
+	for !c.stopped.Load() && errors.Is(c.socket.direct.Read(c.readReady), os.ErrDeadlineExceeded) {
+		_ = c.socket.SetReadDeadline(time.Time{}) // set by wakeReader
+	}
+}
+
+// readReady runs what the socket holds. It returns false to be called again
+// when more arrives.
+//
+// A read that leaves room in the buffer has emptied the socket, so the usual
+// second read, which only finds that out, is skipped. No later arrival is
+// missed, because the runtime remembers readiness for as long as one
+// RawConn.Read lasts. An end of stream that came with the data can be, and is
+// left for the patrol to find.
+func (c *conn) readReady(fd uintptr) (done bool) {
+	w := borrowWorkspace()
+	defer w.release()
+	for !c.stopped.Load() {
+		var buf []byte
+		if len(c.input) <= readBytes/2 {
+			buf = append(w.in, c.input...)
+		} else if buf = c.growInput(); buf == nil {
+			break
+		}
+		n, err := c.socket.direct.read(fd, buf[len(buf):cap(buf)])
+		if n == 0 {
+			return err != errWouldBlock
+		}
+		buf = buf[:len(buf)+n]
+		c.runBatch(w, buf)
+		if len(buf) < cap(buf) && len(c.input) == 0 {
+			return c.stopped.Load()
+		}
+	}
+	return true
+}
+
+// readStream serves a connection whose reads block, such as one with TLS.
+func (c *conn) readStream() {
+	for !c.stopped.Load() {
+		buf := c.growInput()
+		if buf == nil {
+			return
+		}
+		n, err := c.stream.Read(buf[len(buf):cap(buf)])
+		if n > 0 {
+			w := borrowWorkspace()
+			c.runBatch(w, buf[:len(buf)+n])
+			w.release()
+		}
+		if err != nil {
+			return
+		}
+	}
+}
+
+// growInput returns the connection's own buffer with room for more, or else
+// drops the connection and returns nil.
+func (c *conn) growInput() []byte {
+	if len(c.input) < cap(c.input) {
+		return c.input
+	}
+	if budget := c.server.budget; budget.refuses(len(c.input) + 1) {
+		c.drop("TRYAGAIN " + budget.cause())
+		return nil
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.input = slices.Grow(c.input, max(len(c.input), idleInputBytes))
+	c.settle()
+	return c.input
+}
+
+// runBatch runs the whole requests in buf, and keeps the rest for later.
+func (c *conn) runBatch(w *workspace, buf []byte) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.work = w
+	var requests uint64
+	for len(buf) > 0 && !c.stopped.Load() {
+		args, size, err := c.parser.Parse(buf)
+		if err != nil {
+			c.drop("ERR " + err.Error())
+		}
+		if size == 0 {
+			break
+		}
+		if requests++; requests == 1 && c.midRequest.Load() {
+			c.midRequest.Store(false)
+		}
+		if buf = buf[size:]; len(args) > 0 {
+			c.execute(args)
+			c.throttle()
+		}
+	}
+	c.requests.Add(requests)
+	c.parser.Release()
+
+	c.keepInput(buf)
+	c.flush()
+	c.work = nil
+}
+
+func (c *conn) keepInput(rest []byte) {
+	switch {
+	case len(rest) > 0 && len(c.input) > 0 && &rest[0] == &c.input[0]: // read in place
+		c.input = rest
+	case cap(c.input) > idleInputBytes && len(rest) < cap(c.input)/4:
+		c.input = append([]byte(nil), rest...)
+	default:
+		c.input = append(c.input[:0], rest...)
+	}
+	if len(rest) > 0 {
+		c.midRequest.Store(true)
+	}
+}
