@@ -1,6 +1,11 @@
 package command
 
-import "math"
+import (
+	"bytes"
+	"math"
+	"math/big"
+	"strconv"
+)
 
 // parseInt reads an integer as Valkey does: only in the form in which it would
 // print one.
@@ -23,4 +28,135 @@ func parseInt(b []byte) (int64, bool) {
 		return -int64(n), n <= -math.MinInt64
 	}
 	return int64(n), n <= math.MaxInt64
+}
+
+// parseInts reads the two ends of a range.
+func parseInts(a, b []byte) (start, stop int64, err error) {
+	start, startOK := parseInt(a)
+	stop, stopOK := parseInt(b)
+	if !startOK || !stopOK {
+		return 0, 0, errNotInteger
+	}
+	return start, stop, nil
+}
+
+// parseAtLeast reads an integer, and fails with problem if it is not one or is
+// below least.
+func parseAtLeast(b []byte, least int64, problem error) (int, error) {
+	n, ok := parseInt(b)
+	if !ok || n < least {
+		return 0, problem
+	}
+	return int(n), nil
+}
+
+// parseSigned reads an integer whose sign is a flag, so it must be negatable.
+func parseSigned(b []byte) (int, error) {
+	n, ok := parseInt(b)
+	switch {
+	case !ok:
+		return 0, errNotInteger
+	case n == math.MinInt64:
+		return 0, errAsymmetric
+	}
+	return int(n), nil
+}
+
+// addInts returns a+b, and whether it fits.
+func addInts(a, b int64) (int64, bool) {
+	sum := a + b
+	return sum, (sum > a) == (b > 0)
+}
+
+// parseBound reads a decimal number or an infinity. Numbers out of range become
+// infinite or zero.
+func parseBound(b []byte) (float64, bool) {
+	if n, ok := parseInt(b); ok {
+		return float64(n), true
+	}
+	if bytes.ContainsAny(b, "_xX") {
+		return 0, false
+	}
+	f, err := strconv.ParseFloat(string(b), 64)
+	return f, (err == nil || math.IsInf(f, 0)) && !math.IsNaN(f)
+}
+
+// parseDouble is parseBound, but refuses numbers out of range.
+func parseDouble(b []byte) (float64, bool) {
+	f, ok := parseBound(b)
+	if ok && (f == 0 || math.IsInf(f, 0)) {
+		if i := bytes.IndexAny(b, "eE"); i >= 0 {
+			b = b[:i]
+		}
+		ok = !bytes.ContainsAny(b, "123456789")
+	}
+	return f, ok
+}
+
+// appendDouble prints a score as Valkey does: the shortest digits that read
+// back, with an exponent only if many zeros would be needed.
+func appendDouble(b []byte, f float64) []byte {
+	switch {
+	case math.IsInf(f, 1):
+		return append(b, "inf"...)
+	case math.IsInf(f, -1):
+		return append(b, "-inf"...)
+	case f == 0 && math.Signbit(f):
+		return append(b, "-0"...)
+	case f == math.Trunc(f) && math.Abs(f) <= 1<<62:
+		return strconv.AppendInt(b, int64(f), 10)
+	}
+	scientific := strconv.AppendFloat(make([]byte, 0, 32), math.Abs(f), 'e', -1, 64)
+	e := bytes.IndexByte(scientific, 'e')
+	exponent, _ := strconv.Atoi(string(scientific[e+1:]))
+	digits := max(e-1, 1)
+	zeros := exponent + 1 - digits // negative: that many decimal places
+	if -7 < zeros && zeros < 8 || zeros < 0 && -4 < exponent && exponent < 4 {
+		return strconv.AppendFloat(b, f, 'f', -1, 64)
+	}
+	if f < 0 {
+		b = append(b, '-')
+	}
+	return strconv.AppendInt(append(b, scientific[:e+2]...), int64(max(exponent, -exponent)), 10)
+}
+
+// INCRBYFLOAT computes in C's long double, which is why it adds 0.1 and 0.2 to
+// 0.3. These describe that type on x86-64.
+const (
+	extendedPrecision   = 64
+	extendedMaxExponent = 16384
+	extendedMinExponent = -16444
+	extendedMaxText     = 5 << 10
+)
+
+// parseExtended reads a long double.
+func parseExtended(b []byte) (*big.Float, bool) {
+	f := new(big.Float).SetPrec(extendedPrecision)
+	if len(b) >= extendedMaxText {
+		return nil, false
+	}
+	approximate, ok := parseBound(b)
+	switch {
+	case !ok:
+		return nil, false
+	case !bytes.ContainsAny(b, "0123456789"):
+		return f.SetInf(approximate < 0), true
+	}
+	if _, _, err := f.Parse(string(b), 10); err != nil || f.IsInf() {
+		return nil, false
+	}
+	exponent := f.MantExp(nil)
+	return f, extendedMinExponent <= exponent && exponent <= extendedMaxExponent
+}
+
+// addExtended returns a+b in print, to 17 decimal places.
+func addExtended(a, b *big.Float) ([]byte, error) {
+	if a.IsInf() || b.IsInf() || a.Add(a, b).MantExp(nil) > extendedMaxExponent {
+		return nil, errNotFinite
+	}
+	text := bytes.TrimSuffix(bytes.TrimRight(a.Append(nil, 'f', 17), "0"), []byte("."))
+	if string(text) == "-0" {
+		text = text[1:]
+	}
+	return text, nil
 }

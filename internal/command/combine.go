@@ -1,0 +1,294 @@
+package command
+
+import (
+	"cmp"
+	"math"
+	"slices"
+)
+
+// This file has unions, intersections and differences of sets and sorted sets.
+
+type operation uint8
+
+const (
+	union operation = iota
+	intersection
+	difference
+)
+
+// An operand is a set or sorted set, and the weight of its scores.
+type operand struct {
+	*object
+	weight float64
+}
+
+// score weighs a member's value. A set's members score one.
+func (o operand) score(value []byte) float64 {
+	if o.kind != zsetKind {
+		return o.weight
+	}
+	return o.weight * entry{value: value}.score()
+}
+
+// A combination is an operation with everything it needs.
+type combination struct {
+	operation
+	operands []operand
+	// aggregate merges two scores. It is nil if the result is a plain set.
+	aggregate func(a, b float64) float64
+	// limit, unless zero, ends an intersection early.
+	limit int
+}
+
+func sumScores(a, b float64) float64 { return orZeroScore(a + b) }
+
+// Unlike min and max, these keep the first of two zeros, and ignore a NaN.
+func lowerScore(a, b float64) float64 {
+	if b < a {
+		return b
+	}
+	return a
+}
+
+func higherScore(a, b float64) float64 { return -lowerScore(-a, -b) }
+
+// orZeroScore settles sums and products of infinities as Valkey does.
+func orZeroScore(f float64) float64 {
+	if math.IsNaN(f) {
+		return 0
+	}
+	return f
+}
+
+func (c *combination) open(r *Runner, keys [][]byte) error {
+	for _, key := range keys {
+		o := r.open(key)
+		if o.exists && o.kind != setKind && (o.kind != zsetKind || c.aggregate == nil) {
+			return errWrongType
+		}
+		c.operands = append(c.operands, operand{o, 1})
+	}
+	return nil
+}
+
+// compute returns the members of the result, sorted if they have scores.
+func (c *combination) compute(r *Runner) []entry {
+	if c.operation != difference {
+		slices.SortStableFunc(c.operands, func(a, b operand) int { return cmp.Compare(a.count, b.count) })
+	}
+	var members []entry
+	var scores []float64
+	if c.operation == union {
+		members, scores = c.unite(r)
+	} else {
+		members, scores = c.filter(r)
+	}
+	if c.aggregate != nil {
+		for i, score := range scores {
+			members[i].value = appendScore(nil, score)
+		}
+		slices.SortFunc(members, compareScored)
+	}
+	return members
+}
+
+func (c *combination) unite(r *Runner) (members []entry, scores []float64) {
+	var g gathering
+	position := map[string]int{}
+	for _, o := range c.operands {
+		for e := range o.all {
+			score := orZeroScore(o.score(e.value))
+			if i, ok := position[string(e.name)]; !ok {
+				position[string(e.name)] = len(scores)
+				scores = append(scores, score)
+				g.add(r, entry{name: e.name})
+			} else if c.aggregate != nil {
+				scores[i] = c.aggregate(scores[i], score)
+			}
+			if !r.step() {
+				return nil, nil
+			}
+		}
+	}
+	return g.entries, scores
+}
+
+// filter keeps the first operand's members that all the others have, or for a
+// difference, that none has.
+func (c *combination) filter(r *Runner) (members []entry, scores []float64) {
+	var g gathering
+	first := c.operands[0]
+candidates:
+	for e := range first.all {
+		score := orZeroScore(first.score(e.value))
+		for _, o := range c.operands[1:] {
+			value, found := o.lookup(e.name)
+			if !o.spread() && !r.step() {
+				return nil, nil
+			}
+			if found == (c.operation == difference) {
+				continue candidates
+			}
+			if found && c.aggregate != nil {
+				score = c.aggregate(score, o.score(value))
+			}
+		}
+		scores = append(scores, score)
+		if !g.add(r, entry{name: e.name}) || len(scores) == c.limit {
+			break
+		}
+	}
+	return g.entries, scores
+}
+
+func combineSets(op operation) handler {
+	return func(r *Runner, args [][]byte) error {
+		c := combination{operation: op}
+		if err := c.open(r, args[1:]); err != nil {
+			return err
+		}
+		members := c.compute(r)
+		r.setOf(len(members))
+		for _, e := range members {
+			r.addBulk(e.name)
+		}
+		return nil
+	}
+}
+
+func storeSets(op operation) handler {
+	return func(r *Runner, args [][]byte) error {
+		c := combination{operation: op}
+		if err := c.open(r, args[2:]); err != nil {
+			return err
+		}
+		return r.replace(args[1], setKind, c.compute(r))
+	}
+}
+
+func sintercard(r *Runner, args [][]byte) error {
+	keyCount, err := parseAtLeast(args[1], 1, errKeyCount)
+	if err != nil {
+		return err
+	}
+	if keyCount > len(args)-2 {
+		return replyError("ERR Number of keys can't be greater than number of args")
+	}
+	c := combination{operation: intersection}
+	if err := c.parseLimit(args[2+keyCount:]); err != nil {
+		return err
+	}
+	if err := c.open(r, args[2:2+keyCount]); err != nil {
+		return err
+	}
+	return r.count(len(c.compute(r)))
+}
+
+func (c *combination) parseLimit(options [][]byte) (err error) {
+	for ; len(options) > 0 && err == nil; options = options[2:] {
+		if len(options) < 2 || !is(options[0], "limit") {
+			return errSyntax
+		}
+		c.limit, err = parseAtLeast(options[1], 0, replyError("ERR LIMIT can't be negative"))
+	}
+	return err
+}
+
+// openCounted opens the keys that args[0] counts, as operands with scores, and
+// returns the words after them.
+func (c *combination) openCounted(r *Runner, args [][]byte) (options [][]byte, err error) {
+	keyCount, ok := parseInt(args[0])
+	switch {
+	case !ok:
+		return nil, errNotInteger
+	case keyCount < 1:
+		return nil, replyError("ERR at least 1 input key is needed for '" + r.command.Name + "' command")
+	case keyCount >= int64(len(args)):
+		return nil, errSyntax
+	}
+	c.aggregate = sumScores
+	return args[1+keyCount:], c.open(r, args[1:1+keyCount])
+}
+
+// parseSorted reads the arguments of ZUNION and its relatives, from numkeys on.
+func (c *combination) parseSorted(r *Runner, args [][]byte, stores bool) (withScores bool, err error) {
+	options, err := c.openCounted(r, args)
+	for len(options) > 0 && err == nil {
+		word, weighs := options[0], c.operation != difference
+		switch options = options[1:]; {
+		case weighs && is(word, "weights") && len(options) >= len(c.operands):
+			err, options = c.parseWeights(options), options[len(c.operands):]
+		case weighs && is(word, "aggregate") && len(options) >= 1:
+			err, options = c.parseAggregate(options[0]), options[1:]
+		case !stores && is(word, "withscores"):
+			withScores = true
+		default:
+			err = errSyntax
+		}
+	}
+	return withScores, err
+}
+
+func (c *combination) parseWeights(words [][]byte) error {
+	for i := range c.operands {
+		weight, ok := parseDouble(words[i])
+		if !ok {
+			return replyError("ERR weight value is not a float")
+		}
+		c.operands[i].weight = weight
+	}
+	return nil
+}
+
+func (c *combination) parseAggregate(word []byte) error {
+	switch {
+	case is(word, "sum"):
+		c.aggregate = sumScores
+	case is(word, "min"):
+		c.aggregate = lowerScore
+	case is(word, "max"):
+		c.aggregate = higherScore
+	default:
+		return errSyntax
+	}
+	return nil
+}
+
+func combineSorted(op operation) handler {
+	return func(r *Runner, args [][]byte) error {
+		c := combination{operation: op}
+		withScores, err := c.parseSorted(r, args[1:], false)
+		if err != nil {
+			return err
+		}
+		members := c.compute(r)
+		r.members(len(members), withScores)
+		for _, e := range members {
+			r.addMember(zsetKind, e, withScores)
+		}
+		return nil
+	}
+}
+
+func storeSorted(op operation) handler {
+	return func(r *Runner, args [][]byte) error {
+		c := combination{operation: op}
+		if _, err := c.parseSorted(r, args[2:], true); err != nil {
+			return err
+		}
+		return r.replace(args[1], zsetKind, c.compute(r))
+	}
+}
+
+func zintercard(r *Runner, args [][]byte) error {
+	c := combination{operation: intersection}
+	options, err := c.openCounted(r, args[1:])
+	if err != nil {
+		return err
+	}
+	if err := c.parseLimit(options); err != nil {
+		return err
+	}
+	c.aggregate = nil
+	return r.count(len(c.compute(r)))
+}

@@ -1,0 +1,26 @@
+package command
+
+import "time"
+
+// Limits on one program. Writes run on the node's event loop, so these also
+// bound how long one client can hold up the others. A program that passes one
+// is refused whole.
+const (
+	// MaxKeyBytes bounds a key, a ONCE id and a sorted set's member.
+	MaxKeyBytes = 64 << 10
+	// MaxValueBytes bounds a string, an element, a field and a field's value.
+	MaxValueBytes = 8 << 20
+	// MaxWrittenBytes bounds what a program adds to the log.
+	MaxWrittenBytes = 16 << 20
+	// MaxReplyBytes bounds a reply, and the members gathered to compute one.
+	MaxReplyBytes = 64 << 20
+	// MaxHomeSteps bounds the work of a program that runs at the home, and
+	// MaxReadSteps that of a local read. A step reads, edits or writes one stored
+	// entry.
+	MaxHomeSteps = 250_000
+	MaxReadSteps = 5_000_000
+)
+
+// outcomeRetention is how long a ONCE outcome is kept: the promised day, and a
+// margin for the clocks of the node that stores it and the one that deletes it.
+const outcomeRetention = 27 * time.Hour

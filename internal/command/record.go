@@ -1,0 +1,132 @@
+package command
+
+import (
+	"encoding/binary"
+	"math"
+
+	"github.com/cespare/xxhash/v2"
+)
+
+// The stored layout, within a slot:
+//
+//	Records   hash(key), key             record
+//	Members   id, 'b', hash(name)        a bucket of a hash, set or sorted set
+//	Members   id, 'p', number            a tree page of a list or sorted set
+//	Members   id 0, deadline, key        nothing: the index of expiring keys
+//	Outcomes  partition, ONCE id         outcome
+//
+// Ordering by hash is what lets a number be a SCAN cursor.
+const (
+	hashBytes = 4
+	idBytes   = 8
+	bucketTag = 'b'
+	pageTag   = 'p'
+	// deadlineBytes is the length of an index entry's key before the user's key.
+	deadlineBytes = idBytes + 8
+)
+
+func appendRecordKey(b, key []byte) []byte {
+	return append(binary.BigEndian.AppendUint32(b, uint32(xxhash.Sum64(key))), key...)
+}
+
+func appendID(b []byte, id uint64) []byte { return binary.BigEndian.AppendUint64(b, id) }
+
+func appendDeadlineKey(b []byte, deadline int64, key []byte) []byte {
+	return append(binary.BigEndian.AppendUint64(appendID(b, 0), uint64(deadline)), key...)
+}
+
+// kind is the type of a key's value. The numbers are stored.
+type kind uint8
+
+const (
+	noKind kind = iota
+	stringKind
+	hashKind
+	setKind
+	listKind
+	zsetKind
+)
+
+var kindNames = [...]string{"none", "string", "hash", "set", "list", "zset"}
+
+// ordered reports whether the kind's members have ranks.
+func (k kind) ordered() bool { return k == listKind || k == zsetKind }
+
+// A record's first byte is its kind and these flags. The other bits are zero in
+// this version of the format.
+const (
+	kindMask    = 0x07
+	expiresFlag = 0x08
+	spreadFlag  = 0x10
+)
+
+// A record is the stored value of a key.
+type record struct {
+	kind kind
+	// version changes with every write of the key.
+	version uint64
+	// deadline is the Unix millisecond after which the key is overdue, or zero.
+	deadline int64
+	// count is the number of a collection's members.
+	count int
+	// id names a spread collection in the Members space. It is zero while the
+	// collection is packed into payload.
+	id uint64
+	// height counts a tree's levels below its root, and lastPage the page numbers
+	// that it has used.
+	height   int
+	lastPage uint64
+	// payload is a string, a packed collection's page, or a tree's root.
+	payload []byte
+}
+
+func (c *record) spread() bool { return c.id != 0 }
+
+func (c *record) overdue(nowMillis int64) bool { return c.deadline != 0 && c.deadline < nowMillis }
+
+func (c *record) append(b []byte) []byte {
+	tag := byte(c.kind)
+	if c.deadline != 0 {
+		tag |= expiresFlag
+	}
+	if c.spread() {
+		tag |= spreadFlag
+	}
+	b = binary.LittleEndian.AppendUint64(append(b, tag), c.version)
+	if c.deadline != 0 {
+		b = binary.AppendUvarint(b, uint64(c.deadline))
+	}
+	if c.kind != stringKind {
+		b = binary.AppendUvarint(b, uint64(c.count))
+	}
+	if c.spread() {
+		b = binary.AppendUvarint(b, c.id)
+		b = binary.AppendUvarint(b, uint64(c.height))
+		b = binary.AppendUvarint(b, c.lastPage)
+	}
+	return append(b, c.payload...)
+}
+
+// parse fills a zero record from b, which the payload then aliases.
+func (c *record) parse(b []byte) bool {
+	const maxHeight = 16
+	if len(b) < 9 || b[0]&^(kindMask|expiresFlag|spreadFlag) != 0 {
+		return false
+	}
+	tag := b[0]
+	c.kind, c.version, b = kind(tag&kindMask), binary.LittleEndian.Uint64(b[1:]), b[9:]
+	var deadline, count, height uint64
+	if tag&expiresFlag != 0 {
+		deadline, b = cutUvarint(b)
+	}
+	if c.kind != stringKind {
+		count, b = cutUvarint(b)
+	}
+	if tag&spreadFlag != 0 {
+		c.id, b = cutUvarint(b)
+		height, b = cutUvarint(b)
+		c.lastPage, b = cutUvarint(b)
+	}
+	c.deadline, c.count, c.height, c.payload = int64(deadline), int(count), int(height), b
+	return b != nil && c.kind >= stringKind && c.kind <= zsetKind && count <= math.MaxInt64/4 && height <= maxHeight
+}

@@ -1,0 +1,336 @@
+package command
+
+import (
+	"bytes"
+	"math"
+	"strconv"
+)
+
+func get(r *Runner, args [][]byte) error {
+	o, err := r.openAs(args[1], stringKind)
+	if err != nil {
+		return err
+	}
+	return r.optional(o.payload, o.exists)
+}
+
+// setString makes the key a string that does not expire.
+func (o *object) setString(value []byte) {
+	o.become(stringKind)
+	o.setPayload(value)
+}
+
+// stringOptions are the options of SET and GETEX.
+type stringOptions struct {
+	nx, xx, ifEqual, get, keepTTL, persist bool
+
+	expected []byte
+	// timed says that time and unit were given.
+	timed bool
+	time  []byte
+	unit  timeUnit
+}
+
+func parseStringOptions(args [][]byte, forSet bool) (s stringOptions, err error) {
+	for i := 0; i < len(args); i++ {
+		word, hasValue := args[i], i+1 < len(args)
+		unit, isUnit := parseTimeUnit(word)
+		switch {
+		case isUnit && hasValue && !s.keepTTL && !s.persist && (!s.timed || s.unit == unit):
+			i++
+			s.timed, s.time, s.unit = true, args[i], unit
+		case !forSet && is(word, "persist") && !s.timed:
+			s.persist = true
+		case !forSet:
+			return s, errSyntax
+		case is(word, "nx") && !s.xx && !s.ifEqual:
+			s.nx = true
+		case is(word, "xx") && !s.nx && !s.ifEqual:
+			s.xx = true
+		case is(word, "ifeq") && hasValue && !s.nx && !s.xx && !s.ifEqual:
+			i++
+			s.ifEqual, s.expected = true, args[i]
+		case is(word, "get"):
+			s.get = true
+		case is(word, "keepttl") && !s.timed:
+			s.keepTTL = true
+		default:
+			return s, errSyntax
+		}
+	}
+	return s, nil
+}
+
+// deadline returns the time that the options give, which must be positive.
+func (s *stringOptions) deadline(r *Runner) (int64, error) {
+	if !s.timed {
+		return 0, nil
+	}
+	return r.parseDeadline(s.time, s.unit, 1)
+}
+
+func set(r *Runner, args [][]byte) error {
+	s, err := parseStringOptions(args[3:], true)
+	if err != nil {
+		return err
+	}
+	return r.setWith(args[1], args[2], &s)
+}
+
+func (r *Runner) setWith(key, value []byte, s *stringOptions) error {
+	deadline, err := s.deadline(r)
+	if err != nil {
+		return err
+	}
+	o := r.open(key)
+	if (s.get || s.ifEqual) && o.exists && o.kind != stringKind {
+		return errWrongType
+	}
+	old, oldDeadline := o.payload, o.deadline
+	refused := s.nx && o.exists || (s.xx || s.ifEqual) && !o.exists || s.ifEqual && !bytes.Equal(old, s.expected)
+	if !refused {
+		o.setString(value)
+		if s.timed {
+			o.expireAt(deadline)
+		} else if s.keepTTL {
+			o.deadline = oldDeadline
+		}
+	}
+	switch {
+	case s.get:
+		return r.optional(old, o.exists)
+	case refused:
+		return r.null()
+	}
+	return r.ok()
+}
+
+func setex(unit timeUnit) handler {
+	return func(r *Runner, args [][]byte) error {
+		return r.setWith(args[1], args[3], &stringOptions{timed: true, time: args[2], unit: unit})
+	}
+}
+
+func getset(r *Runner, args [][]byte) error {
+	return r.setWith(args[1], args[2], &stringOptions{get: true})
+}
+
+func getdel(r *Runner, args [][]byte) error {
+	o, err := r.openAs(args[1], stringKind)
+	if err != nil {
+		return err
+	}
+	r.addOptional(o.payload, o.exists)
+	o.remove()
+	return nil
+}
+
+func getex(r *Runner, args [][]byte) error {
+	s, err := parseStringOptions(args[2:], false)
+	if err != nil {
+		return err
+	}
+	o, err := r.openAs(args[1], stringKind)
+	if err != nil {
+		return err
+	}
+	if !o.exists {
+		return r.null()
+	}
+	deadline, err := s.deadline(r)
+	switch {
+	case err != nil:
+		return err
+	case s.timed:
+		o.expireAt(deadline)
+	case s.persist:
+		o.persist()
+	}
+	return r.bulk(o.payload)
+}
+
+func delifeq(r *Runner, args [][]byte) error {
+	o, err := r.openAs(args[1], stringKind)
+	if err != nil {
+		return err
+	}
+	equal := o.exists && bytes.Equal(o.payload, args[2])
+	if equal {
+		o.remove()
+	}
+	return r.boolean(equal)
+}
+
+func mget(r *Runner, args [][]byte) error {
+	r.array(len(args) - 1)
+	for _, key := range args[1:] {
+		o := r.open(key)
+		r.addOptional(o.payload, o.kind == stringKind)
+		r.closeObjects()
+	}
+	return nil
+}
+
+func mset(r *Runner, args [][]byte) error {
+	if len(args)%2 == 0 {
+		return errArity(r.command.Name)
+	}
+	r.setPairs(args[1:])
+	return r.ok()
+}
+
+// setnx is SETNX and MSETNX.
+func setnx(r *Runner, args [][]byte) error {
+	if len(args)%2 == 0 {
+		return errArity(r.command.Name)
+	}
+	for i := 1; i < len(args); i += 2 {
+		if r.versionOf(args[i]) != 0 {
+			return r.boolean(false)
+		}
+	}
+	r.setPairs(args[1:])
+	return r.boolean(true)
+}
+
+func (r *Runner) setPairs(pairs [][]byte) {
+	for i := 0; i < len(pairs); i += 2 {
+		r.open(pairs[i]).setString(pairs[i+1])
+		r.closeObjects()
+	}
+}
+
+func appendString(r *Runner, args [][]byte) error {
+	o, err := r.openAs(args[1], stringKind)
+	if err != nil {
+		return err
+	}
+	o.own()
+	o.payload = append(o.payload, args[2]...)
+	return r.count(len(o.payload))
+}
+
+func strlen(r *Runner, args [][]byte) error {
+	o, err := r.openAs(args[1], stringKind)
+	if err != nil {
+		return err
+	}
+	return r.count(len(o.payload))
+}
+
+func getrange(r *Runner, args [][]byte) error {
+	start, end, err := parseInts(args[2], args[3])
+	if err != nil {
+		return err
+	}
+	o, err := r.openAs(args[1], stringKind)
+	if err != nil {
+		return err
+	}
+	if start < 0 && end < 0 && start > end {
+		return r.bulk(nil)
+	}
+	// Unlike a list's range, one that ends before the start has the first byte.
+	from, n := span(start, max(end, -int64(len(o.payload))), len(o.payload))
+	return r.bulk(o.payload[from : from+n])
+}
+
+func setrange(r *Runner, args [][]byte) error {
+	offset, ok := parseInt(args[2])
+	if !ok {
+		return errNotInteger
+	}
+	if offset < 0 {
+		return replyError("ERR offset is out of range")
+	}
+	o, err := r.openAs(args[1], stringKind)
+	if err != nil {
+		return err
+	}
+	if value := args[3]; len(value) > 0 {
+		if offset > int64(MaxValueBytes-len(value)) {
+			r.refuse(errValueTooLong)
+			return errValueTooLong
+		}
+		o.own()
+		o.payload = append(o.payload, make([]byte, max(int(offset)+len(value)-len(o.payload), 0))...)
+		copy(o.payload[offset:], value)
+	}
+	return r.count(len(o.payload))
+}
+
+func incr(r *Runner, args [][]byte) error { return r.addToCounter(args[1], 1) }
+func decr(r *Runner, args [][]byte) error { return r.addToCounter(args[1], -1) }
+
+func incrby(r *Runner, args [][]byte) error {
+	n, ok := parseInt(args[2])
+	if !ok {
+		return errNotInteger
+	}
+	return r.addToCounter(args[1], n)
+}
+
+func decrby(r *Runner, args [][]byte) error {
+	n, ok := parseInt(args[2])
+	switch {
+	case !ok:
+		return errNotInteger
+	case n == math.MinInt64:
+		return replyError("ERR decrement would overflow")
+	}
+	return r.addToCounter(args[1], -n)
+}
+
+// openCounter opens a key that must hold an integer. A missing one holds zero.
+func (r *Runner) openCounter(key []byte) (*object, int64, error) {
+	o, err := r.openAs(key, stringKind)
+	if err != nil || !o.exists {
+		return o, 0, err
+	}
+	n, ok := parseInt(o.payload)
+	if !ok {
+		return nil, 0, errNotInteger
+	}
+	return o, n, nil
+}
+
+func (r *Runner) addToCounter(key []byte, increment int64) error {
+	o, n, err := r.openCounter(key)
+	if err != nil {
+		return err
+	}
+	n, ok := addInts(n, increment)
+	if !ok {
+		return errOverflow
+	}
+	o.setPayload(strconv.AppendInt(r.digits[:0], n, 10))
+	return r.integer(n)
+}
+
+func incrbyfloat(r *Runner, args [][]byte) error {
+	o, err := r.openAs(args[1], stringKind)
+	if err != nil {
+		return err
+	}
+	old, oldOK := parseExtended(orZero(o.payload, o.exists))
+	increment, ok := parseExtended(args[2])
+	if !oldOK || !ok {
+		return errNotFloat
+	}
+	sum, err := addExtended(old, increment)
+	if err != nil {
+		return err
+	}
+	o.setPayload(sum)
+	return r.bulk(sum)
+}
+
+var zeroText = []byte("0")
+
+// orZero stands in for a missing number.
+func orZero(number []byte, present bool) []byte {
+	if present {
+		return number
+	}
+	return zeroText
+}
