@@ -38,7 +38,15 @@ To try it, run "homestead dev". To deploy it, start with "homestead init".`,
 		return fmt.Errorf("%w (see %q)", err, cmd.CommandPath()+" --help")
 	})
 	root.AddCommand(
-	// subcommands
+		newDevCommand(),
+		newFaultCommand(),
+		newBenchCommand(),
+		newVerifyCommand(),
+		newInitCommand(),
+		newHashPasswordCommand(),
+		newDrainCommand(),
+		newUndrainCommand(),
+		newDeclareLostCommand(),
 	)
 	return root
 }

@@ -1,0 +1,283 @@
+package driver
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+)
+
+const (
+	// silenceLimit is how long a server may owe a reply and say nothing before it
+	// is taken for dead. Homestead answers within 1.8 s.
+	silenceLimit = 2 * time.Second
+	// ReplyLimit is the longest that an attempt can take, however busy its server.
+	ReplyLimit = 5 * time.Second
+	// worryAfter is the silence after which the slot map is checked.
+	worryAfter    = 300 * time.Millisecond
+	sweepInterval = 20 * time.Millisecond
+
+	defaultPoolSize = 512
+	// bulkStripes multiplies whatever a server lets one connection have in flight.
+	bulkStripes = 4
+)
+
+// A Client sends requests, and passes on exactly one reply for each. It never
+// blocks, and belongs to one goroutine.
+type Client struct {
+	router *Router
+	done   func(request *Request, reply *Reply, at time.Duration)
+	// unpipelined, if not zero, is the size of the single pool of Exclusive
+	// connections that serves all of a server's lanes but Bulk.
+	unpipelined int
+
+	pools   [][lanes]*pool // by server
+	opened  []*pool
+	dirty   []*conn
+	backlog []*pool // those with waiting calls
+	sweptAt time.Duration
+	reply   Reply
+
+	inbox   inbox
+	spare   mail
+	running sync.WaitGroup
+}
+
+// A pool is one lane's connections to one server.
+type pool struct {
+	server  *server
+	sharing Sharing
+	size    int
+	eager   bool // whether to open all connections before reusing any
+	conns   []*conn
+	idle    Queue[*conn] // may hold dead ones
+	waiting Queue[call]
+	listed  bool // in Client.backlog
+}
+
+var barrier = &Request{Kind: Barrier}
+
+// NewClient returns a client that calls done from Poll, and never from Send.
+// If unpipelined is not zero, the client keeps that many connections to each
+// server that it uses, with one request at a time on each.
+func NewClient(router *Router, unpipelined int, done func(request *Request, reply *Reply, at time.Duration)) *Client {
+	return &Client{router: router, unpipelined: unpipelined, done: done, pools: make([][lanes]*pool, router.servers)}
+}
+
+// Close drops all connections, and the requests on them.
+func (c *Client) Close() {
+	for _, p := range c.opened {
+		for _, conn := range p.conns {
+			conn.close()
+		}
+	}
+	c.running.Wait()
+}
+
+// Send queues a request until the next Flush. The client keeps it until its
+// reply is passed on.
+func (c *Client) Send(request *Request, region int, lane Lane, now time.Duration) {
+	p := c.pool(c.router.pick(region, request.Slot), lane)
+	if p.sharing == Pipelined {
+		if len(p.conns) < p.size {
+			c.dial(p)
+		}
+		conn := p.conns[int(request.Slot)%len(p.conns)]
+		if conn.pending.Len() == 0 || now-conn.pending.Front().sentAt < silenceLimit {
+			c.encode(conn, call{request, now})
+			return
+		}
+		// The server is far behind. More requests would only time out with the
+		// ones that it is still answering, so these are refused by the next sweep.
+	}
+	p.waiting.Push(call{request, now})
+	if !p.listed && p.sharing != Pipelined {
+		p.listed, c.backlog = true, append(c.backlog, p)
+	}
+}
+
+func (c *Client) pool(s *server, lane Lane) *pool {
+	eager := c.unpipelined > 0 && lane != Bulk
+	if eager {
+		lane = Unpredictable
+	}
+	if p := c.pools[s.index][lane]; p != nil {
+		return p
+	}
+	p := &pool{server: s, sharing: c.router.Protocol.Sharing(lane), size: 1, eager: eager}
+	switch {
+	case eager:
+		p.sharing, p.size = Exclusive, c.unpipelined
+	case lane == Bulk:
+		p.size = bulkStripes
+	case p.sharing != Pipelined:
+		p.size = defaultPoolSize
+	}
+	c.pools[s.index][lane], c.opened = p, append(c.opened, p)
+	return p
+}
+
+func (c *Client) dial(p *pool) *conn {
+	ctx, cancel := context.WithCancel(context.Background())
+	conn := &conn{pool: p, wake: make(chan struct{}, 1), cancel: cancel}
+	p.conns = append(p.conns, conn)
+	c.running.Go(func() { c.inbox.post(conn, nil, conn.write(ctx, c, p.server.addr)) })
+	return conn
+}
+
+func (c *Client) encode(conn *conn, call call) {
+	if len(conn.output) == 0 {
+		c.dirty = append(c.dirty, conn)
+	}
+	conn.output = c.router.Protocol.AppendRequest(conn.output, call.request)
+	conn.pending.Push(call)
+}
+
+// Flush starts sending everything that is queued and has a connection.
+func (c *Client) Flush(now time.Duration) {
+	c.backlog = slices.DeleteFunc(c.backlog, func(p *pool) bool {
+		c.dispatch(p, now)
+		p.listed = p.waiting.Len() > 0
+		return !p.listed
+	})
+	for _, conn := range c.dirty {
+		if !conn.dead {
+			conn.flush()
+		}
+	}
+	c.dirty = c.dirty[:0]
+}
+
+// dispatch gives a pool's waiting calls to its free connections.
+func (c *Client) dispatch(p *pool, now time.Duration) {
+	for p.waiting.Len() > 0 {
+		var conn *conn
+		switch {
+		case len(p.conns) < p.size && (p.eager || p.idle.Len() == 0):
+			conn = c.dial(p)
+		case p.idle.Len() == 0:
+			return
+		default:
+			if conn = p.idle.Pop(); conn.dead {
+				continue
+			}
+		}
+		c.encode(conn, call{p.waiting.Pop().request, now})
+		if p.sharing == Batched {
+			for p.waiting.Len() > 0 {
+				c.encode(conn, call{p.waiting.Pop().request, now})
+			}
+			c.encode(conn, call{barrier, now})
+		}
+	}
+}
+
+// Poll passes on the replies that have arrived, and ends the attempts that
+// have waited too long. The callback must not call Send.
+func (c *Client) Poll() {
+	now := Now()
+	c.spare = c.inbox.swap(c.spare)
+	bytes := c.spare.bytes
+	for _, a := range c.spare.arrivals {
+		if !a.conn.dead {
+			if err := errors.Join(c.receive(a.conn, bytes[:a.size], a.at), a.err); err != nil {
+				c.fail(a.conn, "connection failed", a.at)
+			}
+		}
+		bytes = bytes[a.size:]
+	}
+	if now-c.sweptAt >= sweepInterval {
+		c.sweptAt = now
+		for _, p := range c.opened {
+			c.sweep(p, now)
+		}
+	}
+}
+
+func (c *Client) receive(conn *conn, data []byte, at time.Duration) error {
+	conn.heardAt = at
+	if len(conn.partial) > 0 {
+		conn.partial = append(conn.partial, data...)
+		data = conn.partial
+	}
+	for len(data) > 0 {
+		if conn.pending.Len() == 0 {
+			return errors.New("a reply to no request")
+		}
+		c.reply = Reply{Items: c.reply.Items[:0]}
+		size, err := c.router.Protocol.ParseReply(data, conn.pending.Front().request, &c.reply)
+		if err != nil {
+			return err
+		}
+		if size == 0 {
+			break
+		}
+		data = data[size:]
+		c.deliver(conn, conn.pending.Pop().request, at)
+	}
+	conn.partial = append(conn.partial[:0], data...)
+	return nil
+}
+
+func (c *Client) deliver(conn *conn, request *Request, at time.Duration) {
+	p := conn.pool
+	switch {
+	case request == barrier:
+		for _, held := range conn.held {
+			if c.reply.Status != Answered {
+				held.reply = Reply{Status: Unknown, Cause: c.reply.Cause}
+			}
+			c.done(held.request, &held.reply, at)
+		}
+		conn.held = conn.held[:0]
+	case p.sharing == Batched && request.Kind.IsWrite():
+		conn.held = append(conn.held, heldReply{request, Reply{Status: c.reply.Status, Cause: c.reply.Cause, Balance: c.reply.Balance}})
+	default:
+		if c.reply.Status == Refused || c.reply.Status == Unknown {
+			p.server.region.suspect()
+		}
+		c.done(request, &c.reply, at)
+	}
+	if p.sharing != Pipelined && conn.pending.Len() == 0 {
+		p.idle.Push(conn)
+	}
+}
+
+func (c *Client) sweep(p *pool, now time.Duration) {
+	for p.waiting.Len() > 0 && (p.sharing == Pipelined || now-p.waiting.Front().sentAt > silenceLimit) {
+		c.done(p.waiting.Pop().request, &Reply{Status: Refused, Cause: "no connection was free"}, now)
+	}
+	for i := len(p.conns) - 1; i >= 0; i-- {
+		conn := p.conns[i]
+		if conn.pending.Len() == 0 {
+			continue
+		}
+		oldest := conn.pending.Front().sentAt
+		if silence := now - max(oldest, conn.heardAt); silence > silenceLimit || now-oldest > ReplyLimit {
+			c.fail(conn, "timed out", now)
+		} else if silence > worryAfter {
+			p.server.region.suspect()
+		}
+	}
+}
+
+// fail closes a connection and ends every attempt on it.
+func (c *Client) fail(failed *conn, cause string, at time.Duration) {
+	p := failed.pool
+	p.conns = slices.DeleteFunc(p.conns, func(other *conn) bool { return other == failed })
+	p.server.down.Store(true)
+	p.server.region.suspect()
+	reply := Reply{Status: Refused, Cause: cause}
+	if failed.close() {
+		reply.Status = Unknown
+	}
+	for _, held := range failed.held {
+		c.done(held.request, &reply, at)
+	}
+	for failed.pending.Len() > 0 {
+		if request := failed.pending.Pop().request; request != barrier {
+			c.done(request, &reply, at)
+		}
+	}
+}

@@ -1,0 +1,58 @@
+package ledger
+
+import (
+	"encoding/binary"
+	"math/bits"
+	"slices"
+)
+
+// A payload is a four-byte serial number, followed by noise that is a function
+// of that number and of where the payload belongs. So it cannot be compressed,
+// says which write made it, and can be checked without having been kept.
+const serialBytes = 4
+
+// orderPlace stands for "an order" where a cart item would give its field.
+const orderPlace = MaxFields
+
+// noise is the wyrand generator.
+type noise uint64
+
+func newNoise(key uint64, place uint8, serial uint32) noise {
+	n := noise(key ^ uint64(place)<<32 ^ uint64(serial))
+	return noise(n.next())
+}
+
+func (n *noise) next() uint64 {
+	*n += 0xa0761d6478bd642f
+	high, low := bits.Mul64(uint64(*n), uint64(*n)^0xe7037ed1a0b428db)
+	return high ^ low
+}
+
+// Mix scrambles a number.
+func Mix(x uint64) uint64 { return (*noise)(&x).next() }
+
+func appendPayload(b []byte, size int, key uint64, place uint8, serial uint32) []byte {
+	end := len(b) + size
+	b = binary.LittleEndian.AppendUint32(slices.Grow(b, size+8), serial)
+	for n := newNoise(key, place, serial); len(b) < end; {
+		b = binary.LittleEndian.AppendUint64(b, n.next())
+	}
+	return b[:end]
+}
+
+// readPayload returns a payload's serial number, if every byte of it is right.
+func readPayload(payload []byte, size int, key uint64, place uint8) (serial uint32, ok bool) {
+	if len(payload) != size {
+		return 0, false
+	}
+	serial, payload = binary.LittleEndian.Uint32(payload), payload[serialBytes:]
+	n := newNoise(key, place, serial)
+	for ; len(payload) >= 8; payload = payload[8:] {
+		if binary.LittleEndian.Uint64(payload) != n.next() {
+			return 0, false
+		}
+	}
+	var last [8]byte
+	binary.LittleEndian.PutUint64(last[:], n.next())
+	return serial, string(last[:len(payload)]) == string(payload)
+}

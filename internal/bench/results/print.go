@@ -1,0 +1,102 @@
+package results
+
+import (
+	"encoding/json"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"strings"
+)
+
+const mebibyte = 1 << 20
+
+// Print writes the report for people, and then as one line of JSON.
+func (r *Report) Print(out io.Writer) error {
+	var text page
+	text.line("\n%s: %d users, %.0f operations a second answered over %g s\n", r.Workload, r.Users, r.OpsPerSecond, r.Seconds)
+	r.printWaits(&text)
+	r.printChecks(&text)
+	r.printCosts(&text)
+	for _, failure := range r.Failures {
+		text.line("FAIL: %s", failure)
+	}
+	if r.Pass {
+		text.line("PASS")
+	}
+	if _, err := io.WriteString(out, text.String()); err != nil {
+		return err
+	}
+	return json.NewEncoder(out).Encode(r)
+}
+
+type page struct{ strings.Builder }
+
+func (p *page) line(format string, args ...any) { fmt.Fprintf(p, format+"\n", args...) }
+
+func (p *page) row(name string, w Waits) {
+	if w.Count > 0 {
+		p.line("%-28s %12d %9d %9s %9s %9s", name, w.Count, w.Refused, w.P50, w.P99, w.P999)
+	}
+}
+
+func (r *Report) printWaits(p *page) {
+	p.line("%-28s %12s %9s %9s %9s %9s", "", "count", "refused", "p50 ms", "p99 ms", "p99.9 ms")
+	p.row("reads", r.Reads)
+	p.row("writes", r.Writes)
+	p.row("  at home", r.HomeWrites)
+	p.row("  away", r.AwayWrites)
+	p.row("  a new user's first", r.FirstWrites)
+	p.row("probes", r.Probes)
+	for _, region := range r.Regions {
+		p.row(region.Region+" reads", region.Reads)
+		p.row(region.Region+" writes", region.Writes)
+		p.row("  at home", region.HomeWrites)
+	}
+	for i, phase := range r.Phases {
+		if len(r.Phases) > 1 {
+			p.row(fmt.Sprintf("phases[%d] reads", i), phase.Reads)
+			p.row(fmt.Sprintf("phases[%d] writes", i), phase.Writes)
+		}
+	}
+	p.line("\nworst %d s       write p99 %s ms, from second %d", windowSeconds, r.WorstWindow.WriteP99, r.WorstWindow.FromSecond)
+}
+
+func (r *Report) printChecks(p *page) {
+	for _, f := range r.Recoveries {
+		p.line("fault            %s %s: writable %s after it began and %s after it ended; all nodes ready %s after it ended",
+			f.Do, f.Target, showSeconds(f.WritableSeconds), showSeconds(f.WritableAgainSeconds), showSeconds(f.ReadySeconds))
+	}
+	p.line("wrong answers    %d, with %d reads in the final audit", r.SafetyViolations, r.Audited)
+	p.counts(r.Violations)
+	p.line("retries          %d", r.Retries)
+	p.counts(r.Causes)
+}
+
+func (p *page) counts(counts map[string]int64) {
+	for _, name := range slices.Sorted(maps.Keys(counts)) {
+		p.line("  %12d   %q", counts[name], name)
+	}
+}
+
+func (r *Report) printCosts(p *page) {
+	if r.MovesPerTrip != nil {
+		p.line("moves            %.2f a trip, over %d trips", *r.MovesPerTrip, r.Trips)
+	}
+	if r.HopsPerWrite != nil {
+		p.line("forwarding       %.4f hops between regions a write", *r.HopsPerWrite)
+	}
+	p.line("generator        %.1f cores; sent %.2f%% of its schedule, late by %s ms at p99",
+		r.GeneratorCores, 100*r.SentShare, r.Lateness.P99)
+	if r.OpsPerCoreSecond > 0 {
+		p.line("servers          %.1f cores; %.0f operations a core-second; peak memory %d MiB in all, %d MiB in one",
+			r.ServerCores, r.OpsPerCoreSecond, r.PeakRSSBytes/mebibyte, r.PeakNodeRSSBytes/mebibyte)
+	}
+}
+
+func showSeconds(seconds *float64) string {
+	if seconds == nil {
+		return "never"
+	}
+	return fmt.Sprintf("%.2f s", *seconds)
+}

@@ -1,0 +1,179 @@
+package results
+
+import (
+	"math"
+	"slices"
+)
+
+// windowSeconds is the length of the window whose write p99 is tracked.
+const windowSeconds = 10
+
+// A Report is the outcome of a run. Its waits include those that no limit
+// applied to.
+type Report struct {
+	Pass     bool     `json:"pass"`
+	Void     bool     `json:"void"` // the generator fell behind, so the figures mean little
+	Failures []string `json:"failures"`
+
+	Workload string  `json:"workload"`
+	Users    int     `json:"users"`
+	Rate     float64 `json:"rate"`
+	Summary
+	Regions     []RegionSummary `json:"regions"`
+	Phases      []Summary       `json:"phases"`
+	WorstWindow Window          `json:"worst_window"`
+	Recoveries  []Recovery      `json:"recoveries,omitempty"`
+
+	SafetyViolations int64 `json:"safety_violations"`
+	Counts
+	Lateness       Waits   `json:"lateness"`
+	SentShare      float64 `json:"sent_share"`
+	GeneratorCores float64 `json:"generator_cores"`
+
+	// These are absent if the servers could not be observed.
+	ServerCores      float64  `json:"server_cores,omitempty"`
+	OpsPerCoreSecond float64  `json:"ops_per_core_second,omitempty"`
+	PeakRSSBytes     int64    `json:"peak_rss_bytes,omitempty"`
+	PeakNodeRSSBytes int64    `json:"peak_node_rss_bytes,omitempty"`
+	MovesPerTrip     *float64 `json:"moves_per_trip,omitempty"`
+	HopsPerWrite     *float64 `json:"hops_per_write,omitempty"`
+
+	Series []Point `json:"series"`
+}
+
+// A Summary describes the requests of some stretch or region.
+type Summary struct {
+	Seconds      float64 `json:"seconds"`
+	OpsPerSecond float64 `json:"ops_per_second"` // answered reads and writes
+	Reads        Waits   `json:"reads"`
+	Writes       Waits   `json:"writes"`
+	HomeWrites   Waits   `json:"home_writes"`
+	AwayWrites   Waits   `json:"away_writes"`
+	FirstWrites  Waits   `json:"first_writes"`
+	Probes       Waits   `json:"probes"`
+}
+
+// A RegionSummary describes the requests made in one region.
+type RegionSummary struct {
+	Region string `json:"region"`
+	Summary
+}
+
+// A Window is the write p99 of ten consecutive seconds.
+type Window struct {
+	FromSecond int    `json:"from_s"`
+	WriteP99   Millis `json:"write_p99_ms"`
+}
+
+// A Point describes one second.
+type Point struct {
+	Reads       Waits   `json:"reads"`
+	Writes      Waits   `json:"writes"`
+	ServerCores float64 `json:"server_cores,omitempty"`
+	RSSBytes    int64   `json:"rss_bytes,omitempty"`
+}
+
+// anyRegion selects the requests of all regions.
+const anyRegion = -1
+
+// summarize describes a region's requests under the conditions that match.
+func (r *Recording) summarize(region int, seconds float64, match func(Condition) bool) Summary {
+	var totals [classes]Histogram
+	for _, group := range r.Groups {
+		for class := range classes {
+			for from := range group.Waits[class] {
+				if match(group.Condition) && (region == anyRegion || region == from) {
+					totals[class].Add(&group.Waits[class][from])
+				}
+			}
+		}
+	}
+	writes := sum(&totals[HomeWrite], &totals[AwayWrite], &totals[FirstWrite])
+	return Summary{
+		Seconds:      seconds,
+		OpsPerSecond: math.Round(float64(totals[Read].answered+writes.answered) / seconds),
+		Reads:        totals[Read].Waits(),
+		Writes:       writes.Waits(),
+		HomeWrites:   totals[HomeWrite].Waits(),
+		AwayWrites:   totals[AwayWrite].Waits(),
+		FirstWrites:  totals[FirstWrite].Waits(),
+		Probes:       totals[Probe].Waits(),
+	}
+}
+
+// worstWindows returns the worst of all windows, and of the undisturbed ones.
+// A shorter run is one window.
+func (r *Recording) worstWindows() (worst, worstUndisturbed Window) {
+	for from := 0; from == 0 || from+windowSeconds <= len(r.Seconds); from++ {
+		seconds := r.Seconds[from:min(from+windowSeconds, len(r.Seconds))]
+		var writes Histogram
+		for _, second := range seconds {
+			writes.Add(&second.Writes)
+		}
+		window := Window{from, writes.Waits().P99}
+		if window.WriteP99 > worst.WriteP99 {
+			worst = window
+		}
+		if window.WriteP99 > worstUndisturbed.WriteP99 && !slices.ContainsFunc(seconds, func(s *Second) bool { return s.Disturbed }) {
+			worstUndisturbed = window
+		}
+	}
+	return worst, worstUndisturbed
+}
+
+// Report summarises the recording, and judges it by its workload's limits.
+func (r *Recording) Report() *Report {
+	w, always := r.Workload, func(Condition) bool { return true }
+	report := &Report{
+		Workload: w.Name, Users: w.Users, Rate: r.Rate,
+		Summary:        r.summarize(anyRegion, w.Seconds(), always),
+		Recoveries:     r.Recoveries,
+		Counts:         r.Counts,
+		Lateness:       r.Lateness.Waits(),
+		SentShare:      float64(r.Lateness.answered) / float64(max(r.Lateness.Count(), 1)),
+		GeneratorCores: r.GeneratorCPUSeconds / w.Seconds(),
+	}
+	for region, name := range w.Regions {
+		report.Regions = append(report.Regions, RegionSummary{name, r.summarize(region, w.Seconds(), always)})
+	}
+	for i, phase := range w.Phases {
+		report.Phases = append(report.Phases, r.summarize(anyRegion, phase.Seconds, func(c Condition) bool { return c.Phase == i }))
+	}
+	for _, n := range r.Violations {
+		report.SafetyViolations += n
+	}
+	for _, second := range r.Seconds {
+		report.Series = append(report.Series, Point{Reads: second.Reads.Waits(), Writes: second.Writes.Waits()})
+	}
+	r.reportServers(report)
+	var undisturbed Window
+	report.WorstWindow, undisturbed = r.worstWindows()
+	r.judge(report, undisturbed)
+	return report
+}
+
+func (r *Recording) reportServers(report *Report) {
+	var last Usage
+	for i, usage := range r.Usage {
+		if i < len(report.Series) {
+			report.Series[i].ServerCores = math.Round(100*(usage.CPUSeconds-last.CPUSeconds)) / 100
+			report.Series[i].RSSBytes = usage.RSSBytes
+		}
+		report.PeakRSSBytes = max(report.PeakRSSBytes, usage.RSSBytes)
+		report.PeakNodeRSSBytes = max(report.PeakNodeRSSBytes, usage.NodeRSSBytes)
+		last = usage
+	}
+	report.ServerCores = last.CPUSeconds / report.Seconds
+	if !r.Complete() {
+		return // the servers also worked for the other generators
+	}
+	if report.ServerCores > 0 {
+		report.OpsPerCoreSecond = math.Round(report.OpsPerSecond / report.ServerCores)
+	}
+	if r.Mobility != nil && r.Trips > 0 {
+		report.MovesPerTrip = new(float64(r.Mobility.Moves) / float64(r.Trips))
+	}
+	if r.Mobility != nil && report.Writes.Count > 0 {
+		report.HopsPerWrite = new(float64(r.Mobility.Hops) / float64(report.Writes.Count))
+	}
+}
