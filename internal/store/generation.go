@@ -30,15 +30,20 @@ type generation struct {
 	expectedBytes int      // judging by the generation before
 	sealed        [][]byte // the chunks before the tail
 
-	// The newest record of each name, in order, as far as the position sorted.
-	// Only scans need it, so most slots never build it.
-	tree   *btree.BTreeG[record]
-	drops  []record
-	sorted position
+	// Only scans need order, so most slots never sort most spaces.
+	spaces *[Members]sortedSpace
+	drops  []record // found while sorting Members
 
 	// How far the slot's cache has indexed the log, and its ids for the chunks.
 	indexed  position
 	chunkIDs []chunkID
+}
+
+// A sortedSpace is the newest record of each name in one space, for the part of
+// a generation's log that comes before upTo.
+type sortedSpace struct {
+	tree *btree.BTreeG[record]
+	upTo position
 }
 
 // A position is a place in a generation's log.
@@ -86,30 +91,45 @@ func (g *generation) since(from position) iter.Seq2[position, record] {
 	}
 }
 
-// sort brings the tree up to date with the log.
-func (g *generation) sort() {
-	if g.sorted == g.end() {
-		return
+// sort returns a space's records in order, or nil if it has none.
+func (g *generation) sort(space Space) *btree.BTreeG[record] {
+	if g == nil || g.empty() {
+		return nil
 	}
-	if g.tree == nil {
-		g.tree = newTree(compareRecords)
+	if g.spaces == nil {
+		g.spaces = new([Members]sortedSpace)
 	}
-	for _, r := range g.since(g.sorted) {
-		if r.operation() == opDrop {
+	sorted := &g.spaces[space-Headers]
+	for _, r := range g.since(sorted.upTo) {
+		switch {
+		case r.space() != space:
+		case r.operation() == opDrop:
 			g.drops = append(g.drops, r)
-		} else {
-			g.tree.Set(r)
+		default:
+			if sorted.tree == nil {
+				sorted.tree = newTree(compareRecords)
+			}
+			sorted.tree.Set(r)
 		}
 	}
-	g.sorted = g.end()
+	sorted.upTo = g.end()
+	return sorted.tree
 }
 
 // clone returns, in constant time, a copy that later writes do not reach.
 func (g *generation) clone() generation {
+	if g == nil {
+		return generation{}
+	}
 	c := *g
 	c.drops = slices.Clip(c.drops)
-	if g.tree != nil {
-		c.tree = g.tree.Copy()
+	if g.spaces != nil {
+		c.spaces = new(*g.spaces)
+		for i, sorted := range g.spaces {
+			if sorted.tree != nil {
+				c.spaces[i].tree = sorted.tree.Copy()
+			}
+		}
 	}
 	return c
 }

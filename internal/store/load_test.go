@@ -146,5 +146,4 @@ func runLoad(b *testing.B, base *pebbleBase, target loadTarget) {
 	b.ReportMetric(checkpointing.Seconds()/seconds, "checkpoint-s/op")
 	b.ReportMetric(float64(total.TableBytesFlushed+total.TableBytesCompacted+total.BlobBytesFlushed+total.BlobBytesCompacted)/1e6/seconds, "written-MB/op")
 	b.ReportMetric(float64(metrics.DiskSpaceUsage())/1e6, "disk-MB")
-	b.Log(metrics)
 }

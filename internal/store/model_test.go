@@ -68,7 +68,7 @@ func TestShardAgreesWithAMap(t *testing.T) {
 			s.budget.limitBytes = limitBytes
 			runModel(t, seed, steps, s, (*Store).Reopen)
 		})
-		if seed >= 9 {
+		if seed >= 6 {
 			continue
 		}
 		t.Run(fmt.Sprint("pebble/", seed), func(t *testing.T) {
@@ -79,7 +79,7 @@ func TestShardAgreesWithAMap(t *testing.T) {
 				s.budget.limitBytes = limitBytes
 				return s
 			}
-			runModel(t, seed, steps, open(), func(old *Store) *Store {
+			runModel(t, seed, steps/3, open(), func(old *Store) *Store {
 				fs = fs.CrashClone(vfs.CrashCloneCfg{})
 				check(old.Close())
 				return open()

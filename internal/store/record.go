@@ -81,6 +81,8 @@ func (r record) name() []byte {
 	return r[name:value:value]
 }
 
+func (r record) space() Space { return Space(r.name()[0]) }
+
 func (r record) value() []byte {
 	_, value, end := r.layout()
 	return r[value:end:end]

@@ -43,7 +43,9 @@ func (s *slot) apply(body []byte, warm bool) {
 	}
 	if warm && s.active.capacityBytes >= eagerBytes {
 		s.index()
-		s.active.sort()
+		for space := Headers; space <= Members; space++ {
+			s.active.sort(space)
+		}
 	}
 }
 

@@ -62,8 +62,8 @@ func (sn *Snapshot) Chunk(cursor []byte, maxBytes int) (effects, next []byte, er
 		}
 		slot, from = slotOfKey(cursor), sn.memory.bound(Space(cursor[slotKeyBytes]), cursor[slotKeyBytes+1:])
 	}
+	limit := max(maxBytes, transactionHeaderBytes+1) // so that each chunk makes progress
 	for slot < sn.bounds.End {
-		limit := max(maxBytes, transactionHeaderBytes+1) // so that each chunk makes progress
 		effects = appendTransaction(effects, slot, func(buf []byte) []byte {
 			err = sn.scan(slot, from, func(r record) bool {
 				if len(buf) >= limit {
@@ -100,12 +100,20 @@ func (sn *Snapshot) scan(slot topology.Slot, from record, visit func(record) boo
 		v = &sn.dirty[i]
 	}
 	v.base = sn.base
-	v.active.sort()
-	v.frozen.sort()
+	v.active.sort(Members)
+	v.frozen.sort(Members)
 	dropped := newDropSet(slices.Concat(v.active.drops, v.frozen.drops))
-	return v.scan(bounds{lower: from, upper: sn.memory.bound(Members+1, nil)}, nil, &sn.memory, func(r record) bool {
-		return r.operation() != opPut || dropped.covers(r.name()) || visit(r)
-	})
+	more := true
+	for space, key := from.space(), from.name()[1:]; more && space <= Members; space, key = space+1, nil {
+		err := v.scan(newBounds(&sn.memory, space, key, nil), nil, &sn.memory, func(r record) bool {
+			more = r.operation() != opPut || dropped.covers(r.name()) || visit(r)
+			return more
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // occupiedFrom returns the first slot from the given one on that may hold data,

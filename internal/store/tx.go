@@ -117,8 +117,7 @@ func (tx *Tx) load(space Space, key []byte) record {
 
 func (tx *Tx) findInView(space Space, key []byte) (found record) {
 	tx.key = append(append(tx.key[:0], key...), 0)
-	only := bounds{lower: tx.memory.bound(space, key), upper: tx.memory.bound(space, tx.key)}
-	tx.fail(tx.view.scan(only, nil, &tx.memory, func(r record) bool {
+	tx.fail(tx.view.scan(newBounds(&tx.memory, space, key, tx.key), nil, &tx.memory, func(r record) bool {
 		found = r
 		return false
 	}))
@@ -128,35 +127,32 @@ func (tx *Tx) findInView(space Space, key []byte) (found record) {
 // Scan visits the keys from from up to, but not including, to, until visit
 // returns false. A nil bound is no bound. Visit may read but must not write.
 func (tx *Tx) Scan(space Space, from, to []byte, reverse bool, visit func(key, value []byte) bool) {
-	b := bounds{lower: tx.memory.bound(space, from), reverse: reverse}
-	if to == nil {
-		b.upper = tx.memory.bound(space+1, nil)
-	} else {
-		b.upper = tx.memory.bound(space, to)
-	}
+	b := newBounds(&tx.memory, space, from, to)
+	b.reverse = reverse
 	var top cursor
 	if tx.pending != nil {
 		top = tx.pendingCursor(b)
 	}
-	tx.openView()
+	if !tx.detached {
+		// Sorting the originals, rather than the view's copies, keeps the work
+		// for later transactions.
+		tx.slot.active.sort(space)
+		tx.slot.frozen.sort(space)
+		tx.captureView()
+	}
 	tx.fail(tx.view.scan(b, top, &tx.memory, func(r record) bool {
 		tx.step()
 		return r.operation() != opPut || visit(r.name()[1:], r.value())
 	}))
 }
 
-func (tx *Tx) openView() {
-	if tx.view != nil {
-		return
-	}
+// captureView runs under the slot's lock, so each call sees the same content.
+func (tx *Tx) captureView() {
 	s := tx.slot
-	// Sorting the originals, rather than the copies, keeps the work for others.
-	s.active.sort()
-	if s.frozen != nil {
-		s.frozen.sort()
-	}
 	v := s.capture()
-	if !s.erased {
+	if tx.view != nil {
+		v.base = tx.view.base
+	} else if !s.erased {
 		var err error
 		v.base, err = tx.shard.store.base.pin(spanOf(topology.SlotRange{First: s.number, End: s.number + 1}))
 		tx.fail(err)
@@ -168,7 +164,7 @@ func (tx *Tx) openView() {
 // much. A writable transaction runs on the loop, and so has no one to yield to.
 func (tx *Tx) step() {
 	if tx.steps++; tx.steps == lockedSteps && tx.pending == nil {
-		tx.openView()
+		tx.captureView()
 		tx.detached = true
 		tx.slot.mu.Unlock()
 	}

@@ -21,17 +21,22 @@ type view struct {
 
 // capture starts a view of the slot, whose lock the caller holds.
 func (s *slot) capture() view {
-	v := view{slot: s.number, active: s.active.clone()}
-	if s.frozen != nil {
-		v.frozen = s.frozen.clone()
-	}
-	return v
+	return view{slot: s.number, active: s.active.clone(), frozen: s.frozen.clone()}
 }
 
-// bounds select the names from lower up to, but not including, upper.
+// bounds select the names of one space from lower up to, but not including,
+// upper.
 type bounds struct {
 	lower, upper record
 	reverse      bool
+}
+
+// newBounds takes a nil key as no bound.
+func newBounds(memory *slab, space Space, from, to []byte) bounds {
+	if to == nil {
+		return bounds{lower: memory.bound(space, from), upper: memory.bound(space+1, nil)}
+	}
+	return bounds{lower: memory.bound(space, from), upper: memory.bound(space, to)}
 }
 
 func (b bounds) contains(r record) bool {
@@ -52,8 +57,8 @@ func (v *view) scan(b bounds, top cursor, memory *slab, visit func(record) bool)
 		layers = append(layers, top)
 	}
 	for _, g := range [...]*generation{&v.active, &v.frozen} {
-		if g.sort(); g.tree != nil {
-			layers = append(layers, treeCursor(g.tree, b))
+		if tree := g.sort(b.lower.space()); tree != nil {
+			layers = append(layers, treeCursor(tree, b))
 		}
 	}
 	if v.base == nil {
