@@ -1,0 +1,198 @@
+package config
+
+import (
+	"cmp"
+	"maps"
+	"net"
+	"path"
+	"slices"
+	"strconv"
+
+	"github.com/homestead-db/homestead/internal/topology"
+)
+
+const (
+	defaultPort   = 7100
+	defaultDir    = "/var/lib/homestead"
+	shardsPerNode = 4
+)
+
+// A description is the one file that an operator writes.
+type description struct {
+	Shards   int    `toml:"shards"`
+	TLS      *bool  `toml:"tls"`
+	Dir      string `toml:"dir"`
+	Memory   string `toml:"memory"`
+	KeptLog  string `toml:"kept_log"`
+	HTTPHost string `toml:"http_host"`
+
+	Regions []regionDescription `toml:"region"`
+	Users   []user              `toml:"user"`
+}
+
+type regionDescription struct {
+	Name      string             `toml:"name"`
+	RTTMillis map[string]float64 `toml:"rtt_ms"`
+	Nodes     []member           `toml:"nodes"`
+	Gateways  []member           `toml:"gateways"`
+}
+
+// A member is a node or gateway. It takes three ports, from Port up.
+type member struct {
+	Name string `toml:"name"`
+	Host string `toml:"host"`
+	Port int    `toml:"port"`
+	Zone string `toml:"zone"`
+}
+
+const (
+	clientPort = iota
+	peerPort
+	httpPort
+)
+
+func (m member) address(host string, port int) string {
+	return net.JoinHostPort(host, strconv.Itoa(cmp.Or(m.Port, defaultPort)+port))
+}
+
+// listen is where the member binds. It takes every interface, because the
+// address that others dial may belong to a router.
+func (m member) listen(port int) string {
+	if isLoopback(m.Host) {
+		return m.address(m.Host, port)
+	}
+	return m.address("", port)
+}
+
+// A plan is everything that a description stands for.
+type plan struct {
+	cluster   *topology.Cluster
+	processes []plannedProcess
+}
+
+type plannedProcess struct {
+	member
+	file File
+}
+
+// plan validates the description. If the cluster has been founded already, its
+// regions and nodes keep their numbers, in whatever order they are now listed.
+func (d *description) plan(founded *topology.Cluster) (*plan, error) {
+	var p problems
+	p.require(d.Dir == "" || path.IsAbs(d.Dir), "dir must be an absolute path, not %q", d.Dir)
+	f := d.clusterFile(&p, founded)
+	if len(p) > 0 {
+		return nil, p.err()
+	}
+	cluster, err := f.cluster()
+	if err != nil {
+		return nil, err
+	}
+
+	result := &plan{cluster: cluster}
+	names, addresses := map[string]bool{}, map[string]string{}
+	for _, region := range d.Regions {
+		for i, m := range slices.Concat(region.Nodes, region.Gateways) {
+			file := d.processFile(m, region.Name, i >= len(region.Nodes))
+			if _, err := file.settings(cluster); err != nil {
+				return nil, inFile("the settings of "+strconv.Quote(m.Name), err)
+			}
+			p.require(!names[m.Name], "the name %q is used twice", m.Name)
+			names[m.Name] = true
+			for port := range httpPort + 1 {
+				address := m.address(m.Host, port)
+				p.require(addresses[address] == "", "%q and %q both need %s, since each takes three ports", addresses[address], m.Name, address)
+				addresses[address] = m.Name
+			}
+			result.processes = append(result.processes, plannedProcess{m, file})
+		}
+	}
+	return result, p.err()
+}
+
+func (d *description) clusterFile(p *problems, founded *topology.Cluster) *clusterFile {
+	f := &clusterFile{Version: formatVersion, ID: NewClusterID(), Shards: d.Shards}
+	largest := 1
+	for _, region := range d.Regions {
+		f.Regions = append(f.Regions, region.Name)
+		largest = max(largest, len(region.Nodes))
+		for _, m := range region.Nodes {
+			f.Nodes = append(f.Nodes, nodeEntry{
+				topology.NodeID(len(f.Nodes) + 1), m.Name, region.Name, m.Zone, m.address(m.Host, clientPort), m.address(m.Host, peerPort),
+			})
+		}
+	}
+	if founded != nil {
+		f.keepIdentities(p, founded)
+	}
+	f.Shards = cmp.Or(f.Shards, min(shardsPerNode*largest, topology.Slots))
+	if len(f.Regions) <= topology.MaxRegions { // else the count is the error to report
+		f.RTTMillis = d.roundTrips(p, f.Regions)
+	}
+	return f
+}
+
+// keepIdentities carries over what the nodes have recorded on their disks.
+func (f *clusterFile) keepIdentities(p *problems, founded *topology.Cluster) {
+	f.ID, f.Shards = founded.ID, cmp.Or(f.Shards, founded.Shards)
+	p.require(f.Shards == founded.Shards, "the cluster was founded with %d shards, which cannot change", founded.Shards)
+	if !slices.Equal(slices.Sorted(slices.Values(f.Regions)), slices.Sorted(slices.Values(founded.Regions))) {
+		p.add("the cluster was founded with the regions %q, which cannot change", founded.Regions)
+		return
+	}
+	f.Regions = founded.Regions
+	for i, n := range f.Nodes {
+		old, ok := nodeNamed(founded, n.Name)
+		p.require(ok, "the cluster was founded without node %q, and nodes cannot be added", n.Name)
+		p.require(!ok || founded.Regions[old.Region] == n.Region && old.Zone == n.Zone, "node %q cannot change its region or zone", n.Name)
+		f.Nodes[i].ID = old.ID
+	}
+	for _, old := range founded.Nodes {
+		p.require(slices.ContainsFunc(f.Nodes, func(n nodeEntry) bool { return n.Name == old.Name }),
+			"the cluster was founded with node %q, which cannot be left out", old.Name)
+	}
+	slices.SortFunc(f.Nodes, func(a, b nodeEntry) int { return cmp.Compare(a.ID, b.ID) })
+}
+
+// roundTrips builds the table. Either region of a pair may give their figure.
+func (d *description) roundTrips(p *problems, regions []string) [][]float64 {
+	given := map[[2]string]float64{}
+	for _, region := range d.Regions {
+		for _, other := range slices.Sorted(maps.Keys(region.RTTMillis)) {
+			p.require(slices.Contains(regions, other), "region %q: rtt_ms names %q, which is not a region", region.Name, other)
+			given[[2]string{region.Name, other}] = region.RTTMillis[other]
+		}
+	}
+	table := make([][]float64, len(regions))
+	for a, from := range regions {
+		for b, to := range regions {
+			rtt, ok := given[[2]string{from, to}]
+			if !ok {
+				rtt, ok = given[[2]string{to, from}]
+			}
+			p.require(ok || a >= b || from == to, "rtt_ms between %q and %q is missing", from, to)
+			table[a] = append(table[a], rtt)
+		}
+	}
+	return table
+}
+
+func (d *description) processFile(m member, region string, gateway bool) File {
+	f := File{
+		ClusterFile: clusterFileName, TokenKeyFile: tokenKeyFileName, Users: d.Users,
+		ClientListen: m.listen(clientPort), HTTPListen: m.address(cmp.Or(d.HTTPHost, "127.0.0.1"), httpPort),
+	}
+	if d.HTTPHost == "" && isLoopback(m.Host) {
+		f.HTTPListen = m.listen(httpPort)
+	}
+	if gateway {
+		f.Gateway = &Gateway{m.Name, region, m.address(m.Host, clientPort)}
+	} else {
+		f.Node, f.PeerListen = m.Name, m.listen(peerPort)
+		f.Dir, f.Memory, f.KeptLog = path.Join(cmp.Or(d.Dir, defaultDir), m.Name), d.Memory, d.KeptLog
+	}
+	if d.TLS == nil || *d.TLS {
+		f.ClientTLS, f.PeerTLS = &memberFiles, &mutualTLS{memberFiles, authorityFiles.CertFile}
+	}
+	return f
+}
