@@ -1,0 +1,43 @@
+package dev
+
+import (
+	"fmt"
+	"os"
+	"strconv"
+	"strings"
+	"syscall"
+)
+
+// canShareBoundPorts says that a node can listen on a port that is reserved.
+const canShareBoundPorts = true
+
+// childAttributes have the kernel kill a node when its supervisor dies, even a
+// paused one. Its own process group spares it the terminal's Ctrl-C, so that
+// the supervisor can stop it in good order.
+func childAttributes() *syscall.SysProcAttr {
+	return &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL, Setpgid: true}
+}
+
+// isBeingKilled reports whether a process is gone or was sent SIGKILL. A large
+// one takes a while to end, and whoever killed it may already ask for its start.
+func isBeingKilled(pid int) bool {
+	status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", pid))
+	if err != nil {
+		return true
+	}
+	for line := range strings.Lines(string(status)) {
+		key, value, _ := strings.Cut(strings.TrimSpace(line), ":\t")
+		if key == "State" && strings.HasPrefix(value, "Z") {
+			return true
+		}
+		if key == "ShdPnd" {
+			pending, _ := strconv.ParseUint(value, 16, 64)
+			return pending&(1<<(syscall.SIGKILL-1)) != 0
+		}
+	}
+	return false
+}
+
+// shortPath names an open folder briefly, since a socket's path has room for
+// only about 100 bytes.
+func shortPath(dir *os.File) string { return fmt.Sprintf("/proc/self/fd/%d", dir.Fd()) }
