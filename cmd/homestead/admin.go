@@ -1,0 +1,117 @@
+package main
+
+import (
+	"crypto/tls"
+	"fmt"
+	"os"
+	"time"
+
+	"github.com/redis/go-redis/v9"
+	"github.com/redis/go-redis/v9/logging"
+	"github.com/spf13/cobra"
+
+	"github.com/homestead-db/homestead/internal/config"
+)
+
+const (
+	passwordVariable = "HOMESTEAD_PASSWORD"
+	adminTimeout     = 30 * time.Second
+)
+
+func newDrainCommand() *cobra.Command {
+	return newAdminCommand("DRAIN", &cobra.Command{
+		Use:   "drain --addr NODE",
+		Short: "Hand a region's lanes to other regions, before maintenance",
+		Long: `Hand a region's lanes to other regions, before maintenance.
+
+The region is that of the node at --addr. It stays drained until "homestead undrain".`,
+		Args: cobra.NoArgs,
+	})
+}
+
+func newUndrainCommand() *cobra.Command {
+	return newAdminCommand("UNDRAIN", &cobra.Command{
+		Use:   "undrain --addr NODE",
+		Short: "Let a drained region take its lanes back",
+		Long: `Let a drained region take its lanes back.
+
+The region is that of the node at --addr.`,
+		Args: cobra.NoArgs,
+	})
+}
+
+func newDeclareLostCommand() *cobra.Command {
+	return newAdminCommand("LOST", &cobra.Command{
+		Use:   "declare-lost REGION --addr NODE",
+		Short: "Tell a recovering region to stop waiting for one that is gone",
+		Long: `Tell a recovering region to stop waiting for one that is gone.
+
+A region that may have forgotten data waits to hear from all the others. This
+tells the region of the node at --addr to go on without REGION. Writes that only
+those two regions held may be lost, so use it only if REGION will not come back
+with its data.`,
+		Args: cobra.ExactArgs(1),
+	})
+}
+
+// newAdminCommand makes a command send HS.ADMIN with a verb and its arguments.
+func newAdminCommand(verb string, cmd *cobra.Command) *cobra.Command {
+	var target adminTarget
+	target.addFlags(cmd)
+	_ = cmd.MarkFlagRequired("addr")
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		reply, err := target.ask(cmd, append([]string{verb}, args...)...)
+		if err == nil {
+			_, err = fmt.Fprintln(cmd.OutOrStdout(), reply)
+		}
+		return err
+	}
+	return cmd
+}
+
+// An adminTarget is the node that an operator's command talks to.
+type adminTarget struct {
+	address, user, caFile string
+	useTLS                bool
+}
+
+func (a *adminTarget) addFlags(cmd *cobra.Command) {
+	flags := cmd.Flags()
+	flags.StringVar(&a.address, "addr", a.address, "a node's client address, as `host:port`")
+	flags.StringVar(&a.user, "user", "", "the `name` of a user with the admin right; the password comes from $"+passwordVariable+", or else standard input")
+	flags.BoolVar(&a.useTLS, "tls", false, "use TLS, trusting the system's certificate authorities")
+	flags.StringVar(&a.caFile, "ca-file", "", "use TLS, trusting the authority in this `file`, such as the cluster's ca.pem")
+}
+
+// ask sends HS.ADMIN, once, and returns its reply.
+func (a *adminTarget) ask(cmd *cobra.Command, words ...string) (reply string, err error) {
+	options := &redis.Options{
+		Addr: a.address, Username: a.user, Password: os.Getenv(passwordVariable),
+		MaxRetries: -1, DialerRetries: 1, ReadTimeout: adminTimeout, DisableIdentity: true,
+	}
+	if a.user != "" && options.Password == "" {
+		if options.Password, err = readPassword(cmd); err != nil {
+			return "", err
+		}
+	}
+	if a.useTLS || a.caFile != "" {
+		options.TLSConfig = &tls.Config{MinVersion: tls.VersionTLS12}
+	}
+	if a.caFile != "" {
+		if options.TLSConfig.RootCAs, err = config.ReadAuthorities(a.caFile); err != nil {
+			return "", err
+		}
+	}
+	logging.Disable()
+	client := redis.NewClient(options)
+	defer func() { _ = client.Close() }()
+
+	request := []any{"HS.ADMIN"}
+	for _, word := range words {
+		request = append(request, word)
+	}
+	if reply, err = client.Do(cmd.Context(), request...).Text(); err != nil {
+		return "", fmt.Errorf("%s: %w", a.address, err)
+	}
+	return reply, nil
+}

@@ -1,0 +1,56 @@
+package main
+
+import (
+	"path/filepath"
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	"github.com/homestead-db/homestead/internal/dev"
+)
+
+func newFaultCommand() *cobra.Command {
+	var dir string
+	cmd := &cobra.Command{
+		Use:   "fault VERB [TARGET...]",
+		Short: "Break or mend part of a dev cluster",
+		Long: `Break or mend part of a dev cluster. The fault is in force when this returns.
+
+A TARGET is a node's name, a region, or region/index, counted from 0:
+
+  kill TARGET...      end with SIGKILL, keeping the data
+  wipe TARGET...      kill, and erase the data
+  start TARGET...     launch again, without waiting for readiness
+  pause TARGET...     freeze with SIGSTOP
+  resume TARGET...    thaw
+
+A and B are regions, and "A B" may be written A:B:
+
+  cut A [B]           lose all traffic between A and B, or all other regions
+  cut-from A [B]      lose only what A sends
+  cut-to A [B]        lose only what A is sent
+  cap A B RATE        limit each direction to RATE bytes a second, such as 2MB
+  heal [A [B]]        end the cuts and caps of a link, of a region, or everywhere`,
+		Example: `  homestead fault kill us-west-1
+  homestead fault cut eu-west eu-north
+  homestead fault heal`,
+		Args: cobra.MinimumNArgs(1),
+		ValidArgsFunction: func(_ *cobra.Command, args []string, _ string) ([]string, cobra.ShellCompDirective) {
+			if len(args) == 0 {
+				return dev.Verbs, cobra.ShellCompDirectiveNoFileComp
+			}
+			var targets []string
+			if m, err := dev.ReadManifest(filepath.Join(dir, dev.ManifestName)); err == nil {
+				targets = slices.Clone(m.Regions)
+				for _, n := range m.Nodes {
+					targets = append(targets, n.Name)
+				}
+			}
+			return targets, cobra.ShellCompDirectiveNoFileComp
+		},
+		RunE: func(_ *cobra.Command, args []string) error { return dev.Fault(dir, args[0], args[1:]...) },
+	}
+	cmd.Flags().StringVar(&dir, "dir", defaultDevDir, "the dev cluster's `folder`")
+	_ = cmd.MarkFlagDirname("dir")
+	return cmd
+}

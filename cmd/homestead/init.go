@@ -1,0 +1,56 @@
+package main
+
+import (
+	"fmt"
+	"path/filepath"
+
+	"github.com/spf13/cobra"
+
+	"github.com/homestead-db/homestead/internal/config"
+)
+
+func newInitCommand() *cobra.Command {
+	var (
+		out     string
+		example bool
+	)
+	cmd := &cobra.Command{
+		Use:   "init DESCRIPTION",
+		Short: "Generate every node's and gateway's configuration and certificates",
+		Long: `Generate every node's and gateway's configuration and certificates from one
+description of the cluster.
+
+Run it again, with the same --out, to change users, addresses or round trips, or
+to renew certificates. The cluster keeps its identity and its secrets.`,
+		Example: `  homestead init --example > cluster.toml
+  homestead init cluster.toml`,
+		Args: func(cmd *cobra.Command, args []string) error {
+			if !example && len(args) != 1 {
+				return fmt.Errorf("name one description of the cluster (%q prints one to start from)", "homestead init --example")
+			}
+			return cobra.MaximumNArgs(1)(cmd, args)
+		},
+		RunE: func(cmd *cobra.Command, args []string) error {
+			if example {
+				_, err := fmt.Fprint(cmd.OutOrStdout(), config.ExampleDescription)
+				return err
+			}
+			names, err := config.Generate(args[0], out)
+			if err != nil {
+				return err
+			}
+			_, err = fmt.Fprintf(cmd.OutOrStdout(), `Wrote a folder for each of %d nodes and gateways in %s.
+Copy each to its host, and start it there, as in:
+
+  homestead node --config %s
+
+Keep %[2]s, and keep it private: it holds the cluster's secrets.
+`, len(names), out, filepath.Join(out, names[0], config.FileName))
+			return err
+		},
+	}
+	cmd.Flags().StringVar(&out, "out", "homestead-config", "the `folder` to write")
+	cmd.Flags().BoolVar(&example, "example", false, "print an example description instead")
+	_ = cmd.MarkFlagDirname("out")
+	return cmd
+}
