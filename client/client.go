@@ -1,0 +1,147 @@
+// Package client is a thin Go client for Homestead, on top of go-redis.
+//
+// Any Redis client can talk to Homestead. This one adds what an application would
+// otherwise write for itself: sessions that follow a user between regions, writes
+// that are retried until their outcome is known and never run twice, typed errors,
+// and a move to the next region when its own fails.
+package client
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"github.com/redis/go-redis/v9"
+)
+
+// The pause before a retry starts at firstBackoff and doubles up to maxBackoff.
+const (
+	firstBackoff = 10 * time.Millisecond
+	maxBackoff   = 250 * time.Millisecond
+)
+
+// Region is one region of a cluster.
+type Region struct {
+	// Name is what the cluster calls the region.
+	Name string
+	// Addrs holds the host:port of some of its nodes or gateways.
+	Addrs []string
+}
+
+// Options say how to reach a cluster.
+type Options struct {
+	// Regions lists the caller's own region, then the others from near to far.
+	// Requests go to the first one that works.
+	Regions  []Region
+	Username string
+	Password string
+	// TLS is nil for plain connections.
+	TLS *tls.Config
+}
+
+// Client holds pools of connections to a cluster. It is safe for concurrent use,
+// and a process needs only one.
+type Client struct {
+	regions []*region
+	closed  context.Context
+	close   context.CancelFunc
+}
+
+// New returns a client. It connects when it is first used.
+func New(options Options) (*Client, error) {
+	if len(options.Regions) == 0 {
+		return nil, errors.New("homestead: no regions given")
+	}
+	for _, r := range options.Regions {
+		if r.Name == "" || len(r.Addrs) == 0 {
+			return nil, fmt.Errorf("homestead: region %q needs a name and an address", r.Name)
+		}
+	}
+	c := &Client{}
+	c.closed, c.close = context.WithCancel(context.Background())
+	for _, r := range options.Regions {
+		c.regions = append(c.regions, newRegion(r, options))
+	}
+	return c, nil
+}
+
+// Close ends all requests and closes the connections.
+func (c *Client) Close() error {
+	c.close()
+	var errs []error
+	for _, r := range c.regions {
+		for _, n := range r.nodes {
+			errs = append(errs, n.quick.Close(), n.slow.Close())
+		}
+	}
+	return errors.Join(errs...)
+}
+
+// request is one HS.DO command.
+type request struct {
+	args []any
+	// crossesRegions is set for writes and strong reads.
+	crossesRegions bool
+	// once is the ONCE id of a write, and empty for a read.
+	once string
+}
+
+// do sends a request until it gets an answer, or ctx ends.
+func (c *Client) do(ctx context.Context, r request) ([]any, error) {
+	var failure error
+	inDoubt := false
+	for backoff := firstBackoff; ctx.Err() == nil && c.closed.Err() == nil; backoff = min(2*backoff, maxBackoff) {
+		n := c.pick()
+		pool := n.quick
+		if r.crossesRegions {
+			pool = n.slow
+		}
+		reply := pool.Do(ctx, r.args...)
+		switch failure = reply.Err(); {
+		case failure == nil:
+			return reply.Slice()
+		case !retryable(failure) && inDoubt && rejectedUnseen(failure):
+			return nil, &UnknownError{ID: r.once, Cause: failure}
+		case !retryable(failure):
+			return nil, typed(failure)
+		}
+		inDoubt = inDoubt || r.once != "" && mayHaveRun(failure)
+		if ctx.Err() == nil {
+			n.region.suspect(c.closed, n, failure)
+		}
+		pause(ctx, backoff/2+rand.N(backoff/2))
+	}
+	stopped := ctx.Err()
+	if stopped == nil {
+		stopped = redis.ErrClosed
+	}
+	if failure != nil {
+		stopped = fmt.Errorf("%w, after: %w", stopped, failure)
+	}
+	if inDoubt {
+		return nil, &UnknownError{ID: r.once, Cause: stopped}
+	}
+	return nil, fmt.Errorf("%w: %w", ErrUnavailable, stopped)
+}
+
+// pick returns a working node of the nearest region that has one. If none is
+// known to work, any may be the first to recover.
+func (c *Client) pick() *node {
+	for _, r := range c.regions {
+		if n := r.pick(); n != nil {
+			return n
+		}
+	}
+	nodes := c.regions[rand.N(len(c.regions))].nodes
+	return nodes[rand.N(len(nodes))]
+}
+
+func pause(ctx context.Context, d time.Duration) {
+	select {
+	case <-ctx.Done():
+	case <-time.After(d):
+	}
+}

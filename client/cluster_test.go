@@ -1,0 +1,60 @@
+package client_test
+
+import (
+	"context"
+	"io"
+	"log"
+	"os"
+	"slices"
+	"sync"
+	"testing"
+
+	"github.com/homestead-db/homestead/client"
+	"github.com/homestead-db/homestead/internal/dev"
+	"github.com/homestead-db/homestead/internal/dev/devtest"
+)
+
+// examples stands in for the testing.TB that devtest needs and examples lack.
+type examples struct {
+	testing.TB
+	cleanups []func()
+}
+
+func (*examples) Helper()                  {}
+func (*examples) Failed() bool             { return false }
+func (*examples) Context() context.Context { return context.Background() }
+func (*examples) Error(args ...any)        { log.Fatal(args...) }
+func (*examples) Fatal(args ...any)        { log.Fatal(args...) }
+func (e *examples) Cleanup(f func())       { e.cleanups = append(e.cleanups, f) }
+
+var allExamples examples
+
+func TestMain(m *testing.M) {
+	m.Run()
+	for _, cleanup := range slices.Backward(allExamples.cleanups) {
+		cleanup()
+	}
+}
+
+// cluster is started by the first example that runs.
+var cluster = sync.OnceValue(func() *dev.Manifest {
+	dir, err := os.MkdirTemp("", "homestead-examples-")
+	if err != nil {
+		log.Fatal(err)
+	}
+	allExamples.Cleanup(func() { _ = os.RemoveAll(dir) })
+	return devtest.Start(&allExamples, dev.Options{Dir: dir, Log: io.Discard}).Manifest()
+})
+
+// nearestFirst gives the addresses that an application has in its configuration.
+func nearestFirst(names ...string) []client.Region {
+	var regions []client.Region
+	for _, name := range names {
+		region := client.Region{Name: name}
+		for _, node := range cluster().NodesIn(name) {
+			region.Addrs = append(region.Addrs, node.Addr)
+		}
+		regions = append(regions, region)
+	}
+	return regions
+}

@@ -1,0 +1,80 @@
+package client
+
+import (
+	"errors"
+	"fmt"
+	"net"
+	"strings"
+
+	"github.com/redis/go-redis/v9"
+)
+
+// Errors to test for with errors.Is. Each means that nothing was written.
+var (
+	// ErrAborted means that a guard failed.
+	ErrAborted = errors.New("homestead: a guard failed")
+	// ErrCrossPartition means that a command's key is outside the request's partition.
+	ErrCrossPartition = errors.New("homestead: the keys are in more than one partition")
+	// ErrBadToken means that the session's token is corrupt, forged or from another
+	// cluster. Start a new session.
+	ErrBadToken = errors.New("homestead: bad session token")
+	// ErrUnavailable means that the context ended, or the client was closed, before
+	// any region took the request.
+	ErrUnavailable = errors.New("homestead: unavailable")
+)
+
+// UnknownError means that a write may or may not take effect, and that retrying
+// had to stop before that was settled. Pass ID and the same commands to
+// Session.WriteOnce to find out.
+type UnknownError struct {
+	ID    string
+	Cause error
+}
+
+func (e *UnknownError) Error() string {
+	return fmt.Sprintf("homestead: the outcome of write %q is unknown: %v", e.ID, e.Cause)
+}
+
+func (e *UnknownError) Unwrap() error { return e.Cause }
+
+var errorsByCode = map[string]error{"ABORTED": ErrAborted, "CROSSSLOT": ErrCrossPartition, "BADTOKEN": ErrBadToken}
+
+// code returns the first word of an error reply, or "" if no reply came.
+func code(err error) string {
+	reply, ok := errors.AsType[redis.Error](err)
+	if !ok {
+		return ""
+	}
+	word, _, _ := strings.Cut(reply.Error(), " ")
+	return word
+}
+
+func typed(err error) error {
+	if known := errorsByCode[code(err)]; known != nil {
+		return fmt.Errorf("%w: %w", known, err)
+	}
+	return fmt.Errorf("homestead: %w", err)
+}
+
+func retryable(err error) bool {
+	c := code(err)
+	return c == "" || c == "TRYAGAIN" || c == "UNKNOWN"
+}
+
+// silent reports whether a node was asked, or dialled, and did not answer.
+func silent(err error) bool { return code(err) == "" && !errors.Is(err, redis.ErrPoolTimeout) }
+
+// mayHaveRun reports whether a retryable failure leaves a write in doubt.
+func mayHaveRun(err error) bool {
+	if network, ok := errors.AsType[*net.OpError](err); ok && network.Op == "dial" {
+		return false
+	}
+	return silent(err) || code(err) == "UNKNOWN"
+}
+
+// rejectedUnseen reports whether an attempt was turned away before its ONCE id
+// was looked up, so that the error says nothing about earlier attempts.
+func rejectedUnseen(err error) bool {
+	c := code(err)
+	return c == "NOAUTH" || c == "WRONGPASS" || c == "NOPERM" || c == "BADTOKEN"
+}

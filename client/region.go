@@ -1,0 +1,105 @@
+package client
+
+import (
+	"context"
+	"math/rand/v2"
+	"sync/atomic"
+	"time"
+
+	"github.com/redis/go-redis/v9"
+	"github.com/redis/go-redis/v9/maintnotifications"
+)
+
+const (
+	// replyTimeout is the 1.8 s within which a node answers, plus the way there
+	// and back from a far region.
+	replyTimeout = 2200 * time.Millisecond
+	dialTimeout  = time.Second
+	// poolSize bounds the requests in flight in each pool. A write holds its
+	// connection for a round trip between regions, so it is generous.
+	poolSize      = 256
+	probeInterval = 250 * time.Millisecond
+)
+
+type region struct {
+	nodes []*node
+	// probeKey has its first home here, so the region can read it exactly when it
+	// is in touch with the rest of the cluster.
+	probeKey string
+}
+
+type node struct {
+	region *region
+	// Local reads have a pool of their own, so that they never queue behind
+	// requests that are waiting for another region.
+	quick, slow *redis.Client
+	down        atomic.Bool
+	probing     atomic.Bool
+}
+
+func newRegion(description Region, options Options) *region {
+	r := &region{probeKey: "{" + description.Name + "/homestead-client-probe}"}
+	for _, addr := range description.Addrs {
+		r.nodes = append(r.nodes, &node{region: r, quick: newPool(addr, options), slow: newPool(addr, options)})
+	}
+	return r
+}
+
+func newPool(addr string, options Options) *redis.Client {
+	return redis.NewClient(&redis.Options{
+		Addr:      addr,
+		Username:  options.Username,
+		Password:  options.Password,
+		TLSConfig: options.TLS,
+		Protocol:  2,
+		PoolSize:  poolSize,
+		// Client.do retries, because it has to know what became of each attempt.
+		MaxRetries:               -1,
+		DialerRetries:            1,
+		DialTimeout:              dialTimeout,
+		ReadTimeout:              replyTimeout,
+		ContextTimeoutEnabled:    true,
+		DisableIdentity:          true,
+		MaintNotificationsConfig: &maintnotifications.Config{Mode: maintnotifications.ModeDisabled},
+	})
+}
+
+// pick returns a node that is not known to be down, or nil.
+func (r *region) pick() *node {
+	first := rand.N(len(r.nodes))
+	for i := range r.nodes {
+		if n := r.nodes[(first+i)%len(r.nodes)]; !n.down.Load() {
+			return n
+		}
+	}
+	return nil
+}
+
+// suspect reacts to a failed attempt. A refusal may concern just one partition, so
+// only silence counts against the node at once. Either way the whole region is
+// probed, so that requests need not discover its nodes' deaths one by one.
+func (r *region) suspect(ctx context.Context, culprit *node, failure error) {
+	if silent(failure) {
+		culprit.down.Store(true)
+	}
+	for _, n := range r.nodes {
+		if n.probing.CompareAndSwap(false, true) {
+			go n.probe(ctx)
+		}
+	}
+}
+
+// probe keeps the node out of use until it serves a read.
+func (n *node) probe(ctx context.Context) {
+	key := n.region.probeKey
+	for ctx.Err() == nil {
+		err := n.quick.Do(ctx, "HS.DO", key, "READ", "bounded", "RUN", 2, "EXISTS", key).Err()
+		n.down.Store(err != nil && retryable(err))
+		pause(ctx, probeInterval)
+		// A request may have marked the node down meanwhile, and left it to us.
+		n.probing.Store(false)
+		if !n.down.Load() || !n.probing.CompareAndSwap(false, true) {
+			return
+		}
+	}
+}

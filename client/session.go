@@ -1,0 +1,126 @@
+package client
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"strconv"
+
+	"github.com/redis/go-redis/v9"
+)
+
+// Command is one Redis command, word by word.
+type Command []string
+
+// Require returns a guard: unless the integer at key compares with n as op says,
+// the request writes nothing and fails with ErrAborted. A missing key counts as 0.
+// The operators are = != < <= > and >=.
+func Require(key, op string, n int64) Command {
+	return Command{"HS.REQUIRE", key, op, strconv.FormatInt(n, 10)}
+}
+
+// Session is one user's view of the cluster: its reads show its own writes and
+// never go backward, in any region. It is cheap, so make one for each request
+// that you serve. It is not safe for concurrent use.
+type Session struct {
+	client *Client
+	token  string
+}
+
+// Session continues the session that a token stands for. The empty token starts
+// a new one.
+func (c *Client) Session(token string) *Session { return &Session{client: c, token: token} }
+
+// Token returns what the session has seen so far, as ASCII that fits a cookie.
+func (s *Session) Token() string { return s.token }
+
+// Read runs commands that write nothing on one consistent view of key's
+// partition, in the nearest working region. It shows the session's own writes,
+// and everyone else's that are more than two seconds old. A read is retried
+// without an id, so never put a write in one.
+func (s *Session) Read(ctx context.Context, key string, commands ...Command) ([]Reply, error) {
+	return s.read(ctx, key, "session", commands)
+}
+
+// ReadStrong is a Read at the partition's home, which shows every confirmed write.
+func (s *Session) ReadStrong(ctx context.Context, key string, commands ...Command) ([]Reply, error) {
+	return s.read(ctx, key, "strong", commands)
+}
+
+func (s *Session) read(ctx context.Context, key, level string, commands []Command) ([]Reply, error) {
+	return s.run(ctx, request{args: []any{"HS.DO", key, "READ", level}, crossesRegions: level == "strong"}, commands)
+}
+
+// Write runs commands in key's partition, all or nothing, and exactly once. It
+// retries until it knows the outcome, so give ctx a deadline. If that passes first
+// the error is ErrUnavailable or an *UnknownError.
+func (s *Session) Write(ctx context.Context, key string, commands ...Command) ([]Reply, error) {
+	return s.WriteOnce(ctx, key, rand.Text(), commands...)
+}
+
+// WriteOnce is a Write under an id that the caller chose, such as a payment's. A
+// repeat, from any process, gets the first outcome, even if that was ErrAborted.
+// The cluster remembers an id for a day, separately for each partition.
+func (s *Session) WriteOnce(ctx context.Context, key, id string, commands ...Command) ([]Reply, error) {
+	if id == "" {
+		return nil, errors.New("homestead: a write's id must not be empty")
+	}
+	return s.run(ctx, request{args: []any{"HS.DO", key, "ONCE", id}, crossesRegions: true, once: id}, commands)
+}
+
+func (s *Session) run(ctx context.Context, r request, commands []Command) ([]Reply, error) {
+	r.args = append(r.args, "SESSION", s.token, "RUN")
+	for _, words := range commands {
+		r.args = append(r.args, len(words))
+		for _, word := range words {
+			r.args = append(r.args, word)
+		}
+	}
+	answer, err := s.client.do(ctx, r)
+	if err != nil {
+		return nil, err
+	}
+	if len(answer) == 2 {
+		token, isToken := answer[0].(string)
+		if values, _ := answer[1].([]any); isToken && len(values) == len(commands) {
+			s.token = token
+			return replies(values), nil
+		}
+	}
+	return nil, fmt.Errorf("homestead: unexpected reply %v", answer)
+}
+
+// Reply is one command's reply. It has go-redis's conversions, such as Text, Int64
+// and StringSlice, which return redis.Nil for a missing value.
+type Reply struct{ *redis.Cmd }
+
+func replies(values []any) []Reply {
+	all := make([]Reply, len(values))
+	for i, value := range values {
+		all[i] = Reply{redis.NewCmdResult(value, nil)}
+		if value == nil {
+			all[i].SetErr(redis.Nil)
+		}
+	}
+	return all
+}
+
+// Missing reports whether the reply is null, as for a GET of an absent key.
+func (r Reply) Missing() bool { return r.Val() == nil }
+
+// Map converts a reply of fields and values, such as HGETALL's.
+func (r Reply) Map() (map[string]string, error) {
+	words, err := r.StringSlice()
+	if err != nil {
+		return nil, err
+	}
+	if len(words)%2 != 0 {
+		return nil, errors.New("homestead: the reply is not a list of pairs")
+	}
+	fields := make(map[string]string, len(words)/2)
+	for i := 0; i < len(words); i += 2 {
+		fields[words[i]] = words[i+1]
+	}
+	return fields, nil
+}

@@ -1,0 +1,76 @@
+package main
+
+import (
+	"io"
+	"net/http"
+	"net/http/cookiejar"
+	"net/http/httptest"
+	"net/url"
+	"strings"
+	"testing"
+
+	"github.com/homestead-db/homestead/internal/dev"
+	"github.com/homestead-db/homestead/internal/dev/devtest"
+)
+
+func TestATripAndARegionsDeath(t *testing.T) {
+	must := func(err error) {
+		t.Helper()
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	cluster := devtest.Start(t, dev.Options{})
+	open := func(region string) string {
+		store, err := connect(cluster.ManifestPath(), region)
+		must(err)
+		shop := httptest.NewServer(newShop(store))
+		t.Cleanup(func() { shop.Close(); _ = store.Close() })
+		return shop.URL
+	}
+	west, north := open("us-west"), open("eu-north")
+
+	// Cookies ignore ports, so this browser shows both shops the same one.
+	jar, err := cookiejar.New(nil)
+	must(err)
+	browser := &http.Client{Jar: jar}
+	visit := func(shop, method, path string, status int, want string) {
+		t.Helper()
+		request, err := http.NewRequestWithContext(t.Context(), method, shop+"/users/ada"+path, nil)
+		must(err)
+		response, err := browser.Do(request)
+		must(err)
+		body, err := io.ReadAll(response.Body)
+		must(err)
+		must(response.Body.Close())
+		if response.StatusCode != status || strings.TrimSpace(string(body)) != want {
+			t.Fatalf("%s %s gave %d %s, want %d %s", method, path, response.StatusCode, body, status, want)
+		}
+	}
+
+	visit(west, "PUT", "/top-ups/p1?cents=2000", 200, `{"balance_cents":2000}`)
+	visit(west, "PUT", "/cart/tulips?quantity=2", 200, `{"tulips":2}`)
+
+	// Ada is in Europe before her writes are.
+	visit(north, "GET", "", 200, `{"balance_cents":2000,"cart":{"tulips":2}}`)
+	visit(north, "PUT", "/top-ups/p1?cents=2000", 200, `{"balance_cents":2000}`)
+	visit(north, "PUT", "/orders/o1", 200, `{"items":{"tulips":2},"total_cents":1000}`)
+	visit(north, "PUT", "/cart/trowel?quantity=1", 200, `{"trowel":1}`)
+	visit(north, "PUT", "/orders/o2", 402, "the balance is too low")
+	visit(north, "PUT", "/top-ups/p2?cents=300", 200, `{"balance_cents":1300}`)
+
+	// The region that she is using is lost, disks and all. Its shop carries on.
+	must(cluster.Fault("wipe", "eu-north"))
+	visit(north, "PUT", "/orders/o2", 200, `{"items":{"trowel":1},"total_cents":1200}`)
+	visit(west, "PUT", "/orders/o1", 200, `{"items":{"tulips":2},"total_cents":1000}`)
+	visit(west, "PUT", "/orders/o3", 409, "the cart is empty")
+	visit(west, "GET", "", 200, `{"balance_cents":100,"cart":{}}`)
+
+	// Bad input is turned away, and a mangled cookie just starts a new session.
+	visit(west, "PUT", "/cart/tulips?quantity=-1", 400, "quantity must be a number from 0 to 99")
+	visit(west, "PUT", "/cart/orchids?quantity=1", 404, "we do not sell that")
+	address, err := url.Parse(west)
+	must(err)
+	jar.SetCookies(address, []*http.Cookie{{Name: tokenCookie, Value: "mangled", Path: "/"}})
+	visit(west, "PUT", "/cart/seeds?quantity=1", 200, `{"seeds":1}`)
+}
