@@ -4,6 +4,9 @@ package command
 // run of bytes, ? any byte, [a-c] and [^a-c] a class, and \ quotes the next
 // byte. It gives up, and reports false, once it has used up effort.
 func matches(pattern, text []byte, effort *int) bool {
+	if len(text) == 0 { // as in Valkey, "**" does not match it
+		return len(pattern) == 0 || string(pattern) == "*"
+	}
 	// After a mismatch, only the latest star needs to take one more byte.
 	var afterStar, starText []byte
 	starred := false

@@ -130,17 +130,16 @@ func getex(r *Runner, args [][]byte) error {
 	if err != nil {
 		return err
 	}
-	o, err := r.openAs(args[1], stringKind)
+	deadline, err := s.deadline(r)
 	if err != nil {
 		return err
 	}
-	if !o.exists {
-		return r.null()
-	}
-	deadline, err := s.deadline(r)
+	o, err := r.openAs(args[1], stringKind)
 	switch {
 	case err != nil:
 		return err
+	case !o.exists:
+		return r.null()
 	case s.timed:
 		o.expireAt(deadline)
 	case s.persist:

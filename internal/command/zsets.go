@@ -11,6 +11,9 @@ import (
 // appendScore encodes a score as a varint of its bytes in reverse, which is
 // short for round numbers.
 func appendScore(b []byte, score float64) []byte {
+	if score == 0 {
+		score = 0 // drops the sign
+	}
 	return binary.AppendUvarint(b, bits.ReverseBytes64(math.Float64bits(score)))
 }
 
