@@ -30,7 +30,8 @@ type pinned interface {
 	close() error
 }
 
-// An iterator is the part of Pebble's that scans use.
+// An iterator is the part of Pebble's that scans use. Close returns the first
+// error that it met.
 type iterator interface {
 	First() bool
 	Last() bool

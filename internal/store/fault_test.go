@@ -47,7 +47,7 @@ func recovered(fs vfs.FS) (meta string, all content, err error) {
 	if err != nil {
 		return "", nil, err
 	}
-	defer func() { check(s.Close()) }()
+	defer func() { err = errors.Join(err, s.Close()) }()
 	sh, stored, err := s.Shard(testSlots)
 	if err != nil {
 		return "", nil, err
@@ -124,6 +124,30 @@ func TestFailedCheckpointLosesNothing(t *testing.T) {
 	}
 }
 
+func TestFullDiskDuringCompactionIsFatal(t *testing.T) {
+	fs := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpFileWrite && strings.HasSuffix(op.Path, ".blob") {
+			return syscall.ENOSPC
+		}
+		return nil
+	}))
+	fatal := make(chan error)
+	s := must(Open(testDir, Options{FS: fs, Fatal: func(err error) {
+		fatal <- err
+		select {}
+	}}))
+	go func() {
+		sh := openShard(s, testSlots)
+		for range 20 {
+			putMany(sh, content{}, "a")
+			check(sh.Freeze(nil).Write())
+		}
+	}()
+	if err := <-fatal; !errors.Is(err, syscall.ENOSPC) {
+		t.Fatal(err)
+	}
+}
+
 func TestFailedManifestSyncIsFatal(t *testing.T) {
 	var failing atomic.Bool
 	fs := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
@@ -144,7 +168,8 @@ func TestFailedManifestSyncIsFatal(t *testing.T) {
 	}
 }
 
-func TestFlippedBitIsNeverServed(t *testing.T) {
+// filledDisk returns a closed store that has tables and a blob file.
+func filledDisk() (*vfs.MemFS, content) {
 	disk := vfs.NewCrashableMem()
 	s := must(Open(testDir, Options{FS: disk}))
 	sh, want := openShard(s, testSlots), content{}
@@ -156,7 +181,31 @@ func TestFlippedBitIsNeverServed(t *testing.T) {
 		check(sh.Freeze([]byte("meta")).Write())
 	}
 	check(s.Close())
+	return disk, want
+}
 
+func TestLostOrTruncatedFileIsDamage(t *testing.T) {
+	disk, _ := filledDisk()
+	for _, name := range must(disk.List(testDir)) {
+		for _, truncate := range []bool{false, true} {
+			if !strings.HasSuffix(name, ".sst") && !strings.HasSuffix(name, ".blob") && !strings.HasPrefix(name, "MANIFEST") {
+				continue
+			}
+			fs, path := disk.CrashClone(vfs.CrashCloneCfg{}), testDir+"/"+name
+			data := must(io.ReadAll(must(fs.Open(path))))
+			check(fs.Remove(path))
+			if truncate {
+				must(must(fs.Create(path, vfs.WriteCategoryUnspecified)).Write(data[:len(data)/2]))
+			}
+			if _, _, err := recovered(fs); !errors.Is(err, ErrDamaged) {
+				t.Errorf("%s, truncated %v: %v", name, truncate, err)
+			}
+		}
+	}
+}
+
+func TestFlippedBitIsNeverServed(t *testing.T) {
+	disk, want := filledDisk()
 	random, noticed := rand.New(rand.NewPCG(1, 1)), map[string]int{}
 	for _, name := range must(disk.List(testDir)) {
 		_, kind, _ := strings.Cut(name, ".")

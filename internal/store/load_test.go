@@ -72,42 +72,21 @@ func cpuTime() time.Duration {
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
 
-// A loadTarget is what the load runs against.
-type loadTarget interface {
-	apply(shard int, effects []byte)
-	read(shard int, slot topology.Slot, key []byte)
-	checkpoint(shard int)
-}
-
-type shardsTarget struct {
-	shards [loadShards]*Shard
-	tx     Tx
-}
-
-func (t *shardsTarget) apply(shard int, effects []byte) { check(t.shards[shard].Apply(effects)) }
-func (t *shardsTarget) checkpoint(shard int)            { check(t.shards[shard].Freeze(nil).Write()) }
-func (t *shardsTarget) read(shard int, slot topology.Slot, key []byte) {
-	t.shards[shard].Begin(&t.tx, slot)
-	t.tx.Get(Records, key)
-	check(t.tx.End())
-}
-
 // BenchmarkNodeLoad reports the cores that a node's storage takes, the making
 // of the load included. An operation is one second of load, run as fast as
 // compactions keep up. Try -benchtime 300x, which needs 10 GB of disk.
 func BenchmarkNodeLoad(b *testing.B) {
 	s := must(Open(b.TempDir(), Options{MemoryBytes: loadMemoryBytes}))
 	defer func() { check(s.Close()) }()
-	target := &shardsTarget{}
-	for i := range target.shards {
-		target.shards[i] = openShard(s, loadShardSlots(i))
-		target.shards[i].SetWarm(i < loadWarmShards)
+	db := s.base.(*pebbleBase).db
+	var shards [loadShards]*Shard
+	for i := range shards {
+		shards[i] = openShard(s, loadShardSlots(i))
+		shards[i].SetWarm(i < loadWarmShards)
 	}
-	runLoad(b, s.base.(*pebbleBase), target)
-}
 
-func runLoad(b *testing.B, base *pebbleBase, target loadTarget) {
 	const rounds = 200 // a second
+	var tx Tx
 	var effects []byte
 	var applying, reading, checkpointing time.Duration
 	shop, second, start := newShop(), 0, cpuTime()
@@ -119,26 +98,28 @@ func runLoad(b *testing.B, base *pebbleBase, target loadTarget) {
 					effects = shop.appendWrite(effects, loadShardSlots(shard))
 				}
 				began := time.Now()
-				target.apply(shard, effects)
+				check(shards[shard].Apply(effects))
 				applying += time.Since(began)
 			}
 			began := time.Now()
 			for i := range loadReadsPerSecond / rounds {
 				user, slot := shop.user(loadShardSlots(i % loadWarmShards))
-				target.read(i%loadWarmShards, slot, shop.name([]string{"cart", "cart", "balance"}[i%3], user))
+				shards[i%loadWarmShards].Begin(&tx, slot)
+				tx.Get(Records, shop.name([]string{"cart", "cart", "balance"}[i%3], user))
+				check(tx.End())
 			}
 			reading += time.Since(began)
 		}
 		if shard := second % loadCheckpointEvery; shard < loadShards {
 			began := time.Now()
-			target.checkpoint(shard)
+			check(shards[shard].Freeze(nil).Write())
 			checkpointing += time.Since(began)
 		}
-		for base.db.Metrics().Compact.NumInProgress > 0 {
+		for db.Metrics().Compact.NumInProgress > 0 {
 			time.Sleep(5 * time.Millisecond)
 		}
 	}
-	seconds, metrics := float64(second), base.db.Metrics()
+	seconds, metrics := float64(second), db.Metrics()
 	total := metrics.Total()
 	b.ReportMetric((cpuTime()-start).Seconds()/seconds, "cores")
 	b.ReportMetric(applying.Seconds()/seconds, "apply-s/op")

@@ -7,7 +7,9 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"os"
 	"strconv"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -49,7 +51,6 @@ func Open(dir string, o Options) (*Store, error) {
 	if o.FS == nil {
 		o.FS = vfs.Default
 	}
-	o.FS = tableFS{o.FS}
 	if o.Fatal == nil {
 		o.Fatal = func(err error) { panic(err) }
 	}
@@ -62,7 +63,12 @@ func Open(dir string, o Options) (*Store, error) {
 	if err != nil {
 		return nil, fmt.Errorf("store: open %s: %w", dir, markDamage(err))
 	}
-	b := &pebbleBase{db: db, fs: o.FS, staging: o.FS.PathJoin(dir, stagingDir), table: options.MakeWriterOptions(0, checkpointFormat)}
+	b := &pebbleBase{
+		db:      db,
+		fs:      &tableFS{FS: o.FS},
+		staging: o.FS.PathJoin(dir, stagingDir),
+		table:   options.MakeWriterOptions(0, checkpointFormat),
+	}
 	if err := b.prepare(); err != nil {
 		return nil, errors.Join(fmt.Errorf("store: open %s: %w", dir, err), db.Close())
 	}
@@ -71,7 +77,7 @@ func Open(dir string, o Options) (*Store, error) {
 
 func pebbleOptions(o Options, blockCacheBytes int64) *pebble.Options {
 	options := &pebble.Options{
-		FS:                 o.FS,
+		FS:                 &tableFS{o.FS, o.Fatal},
 		Logger:             pebbleLogger{o.Logger, o.Fatal},
 		FormatMajorVersion: pebble.FormatValueSeparation,
 		CacheSize:          blockCacheBytes,
@@ -93,6 +99,7 @@ func pebbleOptions(o Options, blockCacheBytes int64) *pebble.Options {
 			DataCorruption: func(pebble.DataCorruptionInfo) {},
 		},
 	}
+	// Deeper levels inherit these.
 	options.TargetFileSizes[0] = 32 << 20
 	options.Levels[0] = pebble.LevelOptions{
 		BlockSize:      16 << 10,
@@ -100,8 +107,11 @@ func pebbleOptions(o Options, blockCacheBytes int64) *pebble.Options {
 		FilterPolicy:   bloom.FilterPolicy(10),
 		Compression:    func() *sstable.CompressionProfile { return sstable.NoCompression },
 	}
+	// Without a log, an ingestion that is queued behind a memtable is not durable.
 	options.Experimental.DisableIngestAsFlushable = func() bool { return true }
+	// Reads never start a compaction: the hot ones do not reach Pebble.
 	options.Experimental.ReadSamplingMultiplier = -1
+	// Large values move to blob files once, and later compactions leave them be.
 	options.Experimental.ValueSeparationPolicy = func() pebble.ValueSeparationPolicy {
 		return pebble.ValueSeparationPolicy{
 			Enabled:               true,
@@ -130,12 +140,29 @@ func (l pebbleLogger) Errorf(format string, args ...any) {
 
 func (l pebbleLogger) Fatalf(format string, args ...any) { l.fatal(fmt.Errorf(format, args...)) }
 
-// markDamage makes Pebble's reports of corruption match ErrDamaged.
+// markDamage makes Pebble's reports of corrupt, missing and truncated files
+// match ErrDamaged. The last has no type to recognise it by.
 func markDamage(err error) error {
-	if err != nil && pebble.IsCorruptionError(err) {
+	if err == nil {
+		return nil
+	}
+	if pebble.IsCorruptionError(err) || errors.Is(err, os.ErrNotExist) || errors.Is(err, pebble.ErrDBNotPristine) ||
+		strings.Contains(err.Error(), "object size mismatch") {
 		return fmt.Errorf("%w: %w", ErrDamaged, err)
 	}
 	return err
+}
+
+// catchBadBlobFile is deferred around reads of values. Pebble panics while
+// reporting a blob file that is missing or has a bad footer.
+func catchBadBlobFile(err *error) {
+	switch complaint := recover(); complaint {
+	case nil:
+	case "unknown metadata type: <nil>":
+		*err = fmt.Errorf("%w: a blob file is missing or unreadable", ErrDamaged)
+	default:
+		panic(complaint)
+	}
 }
 
 // A pebbleBase writes each batch as a table, which Pebble then ingests.
@@ -167,7 +194,8 @@ func (p *pebbleBase) prepare() error {
 	return nil
 }
 
-func (p *pebbleBase) get(key []byte, found func(value []byte)) error {
+func (p *pebbleBase) get(key []byte, found func(value []byte)) (err error) {
+	defer catchBadBlobFile(&err)
 	value, closer, err := p.db.Get(key)
 	if errors.Is(err, pebble.ErrNotFound) {
 		return nil
@@ -203,7 +231,16 @@ func (p *pebbleBase) stage(path string, fill func(batch) error) error {
 	return errors.Join(fill(table), table.Close())
 }
 
-func (p *pebbleBase) close() error { return p.db.Close() }
+func (p *pebbleBase) close() (err error) {
+	// Pebble leaks its reference to a blob file that it failed to open, and
+	// panics on finding that here.
+	defer func() {
+		if complaint := recover(); complaint != nil {
+			err = fmt.Errorf("store: close: %v", complaint)
+		}
+	}()
+	return p.db.Close()
+}
 
 // pin uses an iterator rather than a Pebble snapshot, because an erasure also
 // removes data from snapshots.
@@ -226,7 +263,20 @@ func (p pinnedIterator) iterate(within span) (iterator, error) {
 	if err != nil {
 		return nil, markDamage(err)
 	}
-	return it, nil
+	return &pebbleIterator{Iterator: it}, nil
 }
 
 func (p pinnedIterator) close() error { return markDamage(p.origin.Close()) }
+
+type pebbleIterator struct {
+	*pebble.Iterator
+	err error
+}
+
+func (it *pebbleIterator) ValueAndErr() (value []byte, err error) {
+	defer func() { it.err = err }()
+	defer catchBadBlobFile(&err)
+	return it.Iterator.ValueAndErr()
+}
+
+func (it *pebbleIterator) Close() error { return cmp.Or(markDamage(it.Iterator.Close()), it.err) }

@@ -133,7 +133,7 @@ func (sn *Snapshot) occupiedFrom(slot topology.Slot) (topology.Slot, error) {
 	if it.First() {
 		found = slotOfKey(it.Key())
 	}
-	return found, markDamage(it.Close())
+	return found, it.Close()
 }
 
 // Digest hashes the content. Shards that hold the same keys and values agree,

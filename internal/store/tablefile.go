@@ -14,17 +14,22 @@ import (
 const tableWriteBytes = 512 << 10
 
 // tableFS creates tables and blob files as tableFiles.
-type tableFS struct{ vfs.FS }
+type tableFS struct {
+	vfs.FS
+	// failed, if set, hears of a failure to write before the writer does. Pebble
+	// crashes while cleaning up after a blob file that it could not finish.
+	failed func(error)
+}
 
-func (fs tableFS) Unwrap() vfs.FS { return fs.FS }
+func (fs *tableFS) Unwrap() vfs.FS { return fs.FS }
 
-func (fs tableFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+func (fs *tableFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	file, err := fs.FS.Create(name, category)
 	if err != nil || (!strings.HasSuffix(name, ".sst") && !strings.HasSuffix(name, ".blob")) {
 		return file, err
 	}
 	directio.Use(file, true)
-	return &tableFile{File: file}, nil
+	return &tableFile{File: file, failed: fs.failed}, nil
 }
 
 // A tableFile is written once, from start to end. Pebble would hand it to the
@@ -33,6 +38,14 @@ func (fs tableFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File,
 type tableFile struct {
 	vfs.File
 	buffer []byte
+	failed func(error)
+}
+
+func (f *tableFile) report(err error) error {
+	if err != nil && f.failed != nil {
+		f.failed(err)
+	}
+	return err
 }
 
 func (f *tableFile) Write(p []byte) (int, error) {
@@ -57,19 +70,19 @@ func (f *tableFile) flush() error {
 	}
 	_, err := f.File.Write(f.buffer)
 	f.buffer = f.buffer[:0]
-	return err
+	return f.report(err)
 }
 
 func (f *tableFile) flushThen(next func() error) error {
 	if err := f.flush(); err != nil {
 		return err
 	}
-	return next()
+	return f.report(next())
 }
 
 func (f *tableFile) Sync() error     { return f.flushThen(f.File.Sync) }
 func (f *tableFile) SyncData() error { return f.flushThen(f.File.SyncData) }
-func (f *tableFile) Close() error    { return errors.Join(f.flush(), f.File.Close()) }
+func (f *tableFile) Close() error    { return errors.Join(f.flush(), f.report(f.File.Close())) }
 
 // SyncTo is a hint to start writing back, and direct writes need none.
 func (f *tableFile) SyncTo(int64) (fullSync bool, err error) { return false, nil }

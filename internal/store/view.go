@@ -70,7 +70,7 @@ func (v *view) scan(b bounds, top cursor, memory *slab, visit func(record) bool)
 		return err
 	}
 	merge(append(layers, baseCursor(it, b.reverse, memory)), b.reverse, visit)
-	return markDamage(it.Close())
+	return it.Close()
 }
 
 // merge visits the layers' names in order. The first layer to have one wins.

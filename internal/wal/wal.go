@@ -124,7 +124,7 @@ func (l *Log) Damaged() bool { return l.damaged }
 func (l *Log) Append(head, body []byte) Location {
 	length := len(head) + len(body)
 	if length > MaxRecordBytes {
-		l.fail(fmt.Errorf("a record of %d bytes exceeds the limit of %d", length, MaxRecordBytes))
+		_ = l.fail(fmt.Errorf("a record of %d bytes exceeds the limit of %d", length, MaxRecordBytes))
 		return Location{}
 	}
 	l.mu.Lock()
