@@ -1,0 +1,88 @@
+// Package clients runs stock clients, with their default settings, against a
+// real cluster.
+package clients
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/redis/go-redis/v9"
+
+	"github.com/homestead-db/homestead/internal/dev"
+	"github.com/homestead-db/homestead/internal/dev/devtest"
+)
+
+// usersPerRound is enough for every node to lead some user's shard.
+const usersPerRound = 12
+
+func TestCheckoutOutlivesANode(t *testing.T) {
+	cluster := devtest.Start(t, dev.Options{})
+	manifest := cluster.Manifest()
+	region := manifest.Regions[len(manifest.Regions)-1]
+	nodes := manifest.NodesIn(region)
+	entry, witness := nodes[0], redis.NewClient(&redis.Options{Addr: nodes[2].Addr})
+	t.Cleanup(func() { _ = witness.Close() })
+
+	shoppers := make(map[string]shopper)
+	for name, connect := range libraries(t) {
+		for _, cluster := range []bool{false, true} {
+			shoppers[name+"-"+modeName(cluster)] = connect(t, entry.Addr, cluster)
+		}
+	}
+	// Without retries, a round fails at a client's first error.
+	round := func(name string, retry bool) {
+		t.Run(name, func(t *testing.T) {
+			ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+			defer cancel()
+			var running sync.WaitGroup
+			for client, shop := range shoppers {
+				running.Go(func() {
+					start := time.Now()
+					for i := range usersPerRound {
+						user := fmt.Sprintf("%s/%s-%s-%d", region, client, name, i)
+						if err := shopAndCheck(ctx, shop, witness, user, retry); err != nil {
+							t.Errorf("%s: %v", user, err)
+							return
+						}
+					}
+					t.Logf("%s took %v", client, time.Since(start).Round(time.Millisecond))
+				})
+			}
+			running.Wait()
+		})
+	}
+
+	round("healthy", false)
+	must(t, cluster.Fault("kill", nodes[1].Name))
+	round("another-node-dead", true)
+	must(t, cluster.Fault("start", nodes[1].Name))
+	round("another-node-back", true)
+	must(t, cluster.Fault("kill", entry.Name))
+	must(t, cluster.Fault("start", entry.Name))
+	round("own-node-restarted", true)
+}
+
+// shopAndCheck sees that the user pays exactly once, however many tries it takes.
+func shopAndCheck(ctx context.Context, shop shopper, witness *redis.Client, user string, retry bool) error {
+	for {
+		balance, err := shop(ctx, user)
+		var order string
+		if err == nil {
+			order, err = witness.Get(ctx, "order:{"+user+"}").Result()
+		}
+		switch {
+		case err == redis.Nil || err == nil && (balance != "400" || order != "kettle"):
+			return fmt.Errorf("the balance is %q and the order %q", balance, order)
+		case err == nil || !retry:
+			return err
+		}
+		select {
+		case <-ctx.Done():
+			return err
+		case <-time.After(100 * time.Millisecond):
+		}
+	}
+}
