@@ -101,3 +101,22 @@ type Handler interface {
 	// to, and ends it within Timeout. It does not wait for the result.
 	Submit(c *Call)
 }
+
+// Local reports whether calls of this kind are answered from the caller's
+// region's copy of the data.
+func (k Kind) Local() bool { return k == Read || k == BoundedRead || k == Home || k == Survey }
+
+// Changes reports whether calls of this kind may change a partition.
+func (k Kind) Changes() bool { return k == Write || k == Move }
+
+// ForCell reports whether calls of this kind are an operator's orders to a cell.
+func (k Kind) ForCell() bool { return k >= Drain }
+
+// Failure returns the result of a call that ended without an answer. It is
+// Unknown only if the call could change something and may have arrived.
+func (k Kind) Failure(sent bool, cause string) Result {
+	if sent && k.Changes() {
+		return Result{Outcome: Unknown, Reply: []byte(cause)}
+	}
+	return Result{Outcome: Refused, Reply: []byte(cause)}
+}

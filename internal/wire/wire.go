@@ -143,3 +143,21 @@ func (c *Codec) length(n, limit int) int {
 	}
 	return n
 }
+
+// Decoder returns a codec that reads buf. Calling a Code method with it
+// directly, rather than through Decode, keeps both off the heap.
+func Decoder(buf []byte) Codec { return Codec{buf: buf, decoding: true} }
+
+// Err reports whether decoding has failed.
+func (c *Codec) Err() error {
+	if c.failed {
+		return ErrMalformed
+	}
+	return nil
+}
+
+// Buffer returns what has been encoded. The zero Codec is an empty encoder.
+func (c *Codec) Buffer() []byte { return c.buf }
+
+// Reset empties an encoder, and keeps its memory.
+func (c *Codec) Reset() { c.buf = c.buf[:0] }

@@ -1,0 +1,27 @@
+package call
+
+import (
+	"github.com/homestead-db/homestead/internal/topology"
+	"github.com/homestead-db/homestead/internal/wire"
+)
+
+// Code implements wire.Value.
+func (r *Request) Code(c *wire.Codec) {
+	wire.Int(c, &r.Kind)
+	wire.Int(c, &r.Stream)
+	wire.Int(c, &r.Slot)
+	c.Bytes(&r.Partition)
+	r.Program.Code(c)
+	r.After.Code(c)
+	wire.Int(c, &r.Region)
+	c.Bool(&r.Pin)
+	c.Require(r.Kind <= DeclareLost && r.Slot < topology.Slots && r.Region < topology.MaxRegions)
+}
+
+// Code implements wire.Value.
+func (r *Result) Code(c *wire.Codec) {
+	wire.Int(c, &r.Outcome)
+	c.Bytes(&r.Reply)
+	r.Seen.Code(c)
+	c.Require(r.Outcome <= Unknown)
+}

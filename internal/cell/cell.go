@@ -1,0 +1,184 @@
+// Package cell is one replica of one shard in one region.
+//
+// It joins the parts: a Raft group orders records, the lanes' state takes them,
+// and entries that are final go into the store. On the leader, an envoy speaks
+// to the other regions, and calls are served:
+//
+//   - reads.go answers reads from the local store, on the caller's goroutine.
+//   - tickets.go and channel.go take every other call to its partition's home,
+//     which may be this cell, and work out how it ended.
+//   - desk.go is that home's side: it runs the call and orders its effects.
+//
+// Except for TryRead and Warm, a Cell belongs to its host's one goroutine.
+package cell
+
+import (
+	"log/slog"
+	"sync/atomic"
+	"time"
+
+	"github.com/homestead-db/homestead/internal/group"
+	"github.com/homestead-db/homestead/internal/lane"
+	"github.com/homestead-db/homestead/internal/store"
+	"github.com/homestead-db/homestead/internal/topology"
+	"github.com/homestead-db/homestead/internal/wire"
+)
+
+// Env is what a cell needs from its host. Now, UnixMillis, Post and Fail are
+// called from any goroutine.
+type Env interface {
+	group.Env
+	UnixMillis() int64
+	// SendBulk is Send for messages that must not delay the others.
+	SendBulk(to topology.NodeID, message wire.Value)
+	// Placement returns the nodes that a region's cell is expected to be on.
+	Placement(region topology.Region) []topology.NodeID
+	// Background runs work on another goroutine, and then done on the host's.
+	Background(work, done func())
+	// Post runs f on the host's goroutine, unless the host is too busy.
+	Post(f func())
+	// Announce tells the routers nearby who serves the cell.
+	Announce(a *Announcement)
+	// Fail stops the node, and does not return.
+	Fail(err error)
+}
+
+// Limits are the sizes that a cell works with. Simulations shrink them.
+type Limits struct {
+	// DirtyBytes of applied effects, or CheckpointInterval, cause a checkpoint.
+	DirtyBytes         int64
+	CheckpointInterval time.Duration
+	// ChunkBytes is the unit in which a copy of the data travels.
+	ChunkBytes int
+	// Remembered is the number of partitions that the policy on moves tracks.
+	Remembered int
+}
+
+// Config describes a replica as it starts.
+type Config struct {
+	Cluster *topology.Cluster
+	Self    topology.Node
+	Shard   topology.Shard
+	// Members are the cell's, for a replica without a checkpoint.
+	Members    group.Members
+	Store      *store.Shard
+	Checkpoint []byte
+	Log        *group.Log
+	LogDamaged bool
+	Limits     *Limits
+	Env        Env
+	Logger     *slog.Logger
+}
+
+// A Cell is one replica of a cell.
+type Cell struct {
+	cluster *topology.Cluster
+	self    topology.Node
+	shard   topology.Shard
+	limits  *Limits
+	env     Env
+	logger  *slog.Logger
+
+	group *group.Group
+	log   *group.Log
+	lanes *lane.State
+	store *store.Shard
+
+	leader  *leader // set while this replica leads
+	tickets tickets
+	saving  saving
+	rebuild *download // set while this replica copies another's data
+	uploads []*upload
+	scratch scratch
+
+	// view is nil unless this replica serves reads.
+	view atomic.Pointer[view]
+	// reflected covers all that the store holds: it moves before an entry is
+	// applied, whereas the view moves after.
+	reflected [topology.MaxRegions]atomic.Uint64
+}
+
+// New opens a replica from what its node had on disk.
+func New(cfg Config) (*Cell, error) {
+	c := &Cell{
+		cluster: cfg.Cluster, self: cfg.Self, shard: cfg.Shard, limits: cfg.Limits, env: cfg.Env,
+		logger: cfg.Logger.With("shard", cfg.Shard), log: cfg.Log, store: cfg.Store,
+	}
+	saved := c.emptyCheckpoint(cfg.Members)
+	if cfg.Checkpoint != nil {
+		if err := c.decodeCheckpoint(cfg.Checkpoint, saved); err != nil {
+			return nil, err
+		}
+		if saved.Group.Applied.Index == 0 {
+			c.store.Erase() // a rebuild was cut short
+		}
+	}
+	c.tickets.streams = make(map[streamKey]*stream)
+	c.adopt(saved.Lanes)
+	c.noteSaved(saved.Group.Applied.Index)
+	c.group = group.New(group.Config{
+		Self: cfg.Self.ID, Checkpoint: saved.Group, Log: cfg.Log, Damaged: cfg.LogDamaged,
+		Env: cfg.Env, Machine: machine{c}, Logger: c.logger,
+	})
+	c.lanes.Forget(lane.Source(c.log.First()))
+	return c, nil
+}
+
+// Shard returns the cell's shard.
+func (c *Cell) Shard() topology.Shard { return c.shard }
+
+// Group returns the cell's Raft group, for its placement and leadership.
+func (c *Cell) Group() *group.Group { return c.group }
+
+// Receive handles a message from another node.
+func (c *Cell) Receive(from topology.NodeID, message wire.Value) {
+	switch m := message.(type) {
+	case *Letter:
+		if c.leader != nil {
+			c.leader.onLetter(from, m)
+		}
+	case *Pull:
+		c.onPull(m, false, func(chunk *Chunk) { c.env.SendBulk(from, chunk) })
+	case *Chunk:
+		c.onRebuildChunk(m)
+	default:
+		c.group.Receive(from, message)
+	}
+}
+
+// Tick acts on the passing of time. It wants a call every 10 ms or so.
+func (c *Cell) Tick() {
+	now := c.env.Now()
+	c.group.Tick()
+	if c.leader != nil {
+		c.leader.tick(now)
+	}
+	c.tickTickets(now)
+	c.tickRebuild(now)
+	c.expireUploads(now)
+	c.tickCheckpoint(now)
+}
+
+// HasProposal reports whether Propose has anything to do.
+func (c *Cell) HasProposal() bool { return c.leader != nil && c.leader.hasProposal() }
+
+// Propose puts all that has gathered since the last call into the cell's log.
+// The host paces these calls, as each costs every replica a sync.
+func (c *Cell) Propose() {
+	if c.leader != nil {
+		c.leader.propose()
+	}
+}
+
+// Advance does the work that earlier calls have caused. It reports whether it
+// left some for another call.
+func (c *Cell) Advance() (more bool) {
+	more = c.group.Advance()
+	if l := c.leader; l != nil {
+		c.applyFinal()
+		l.envoy.Flush()
+		l.reconcile()
+		c.retryHeld(c.env.Now())
+	}
+	return more
+}

@@ -1,0 +1,93 @@
+package cell
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/homestead-db/homestead/internal/group"
+	"github.com/homestead-db/homestead/internal/lane"
+	"github.com/homestead-db/homestead/internal/wire"
+)
+
+// formatVersion covers checkpoints and all that a cell's log holds.
+const formatVersion = 1
+
+// A checkpoint describes the data that it is saved with.
+type checkpoint struct {
+	Version int
+	Group   group.Checkpoint
+	Lanes   *lane.State
+}
+
+func (cp *checkpoint) Code(c *wire.Codec) {
+	wire.Int(c, &cp.Version)
+	c.Require(cp.Version == formatVersion)
+	cp.Group.Code(c)
+	cp.Lanes.Code(c)
+}
+
+func (c *Cell) emptyCheckpoint(members group.Members) *checkpoint {
+	return &checkpoint{formatVersion, group.Checkpoint{Members: members}, lane.NewState(c.self.Region, len(c.cluster.Regions))}
+}
+
+func (c *Cell) encodeCheckpoint(lanes *lane.State) []byte {
+	return wire.Append(nil, &checkpoint{formatVersion, c.group.Checkpoint(), lanes})
+}
+
+func (c *Cell) decodeCheckpoint(data []byte, cp *checkpoint) error {
+	err := wire.Decode(data, cp)
+	switch {
+	case cp.Version != formatVersion:
+		return fmt.Errorf("shard %d is in format %d, and this version reads format %d", c.shard, cp.Version, formatVersion)
+	case err != nil:
+		return fmt.Errorf("checkpoint of shard %d: %w", c.shard, err)
+	case len(cp.Lanes.Logs) != len(c.cluster.Regions):
+		return fmt.Errorf("shard %d was saved with %d regions, not %d", c.shard, len(cp.Lanes.Logs), len(c.cluster.Regions))
+	}
+	return nil
+}
+
+// saving is the state of a replica's checkpoints.
+type saving struct {
+	index group.Index // of the last that is durable
+	at    time.Duration
+	due   bool
+	busy  bool
+}
+
+func (c *Cell) noteSaved(index group.Index) {
+	// Spread out, or all of a cluster's replicas would write in the same second.
+	interval := c.limits.CheckpointInterval
+	c.saving.index, c.saving.at = index, c.env.Now()+interval/2+time.Duration(c.env.Random()%uint64(interval))
+}
+
+func (c *Cell) tickCheckpoint(now time.Duration) {
+	s, applied := &c.saving, c.group.Checkpoint().Applied.Index
+	old := now >= s.at && applied != s.index
+	if !s.busy && (s.due || old || c.store.DirtyBytes() > c.limits.DirtyBytes) {
+		c.save(c.encodeCheckpoint(c.lanes), func() { c.noteSaved(min(applied, c.group.Checkpoint().Applied.Index)) })
+	}
+}
+
+// save makes the applied data durable along with meta, and then calls done.
+func (c *Cell) save(meta []byte, done func()) {
+	c.saving.busy, c.saving.due = true, false
+	frozen := c.store.Freeze(meta)
+	c.env.Background(func() { c.must(frozen.Write()) }, func() {
+		c.saving.busy = false
+		done()
+	})
+}
+
+// Trim lets go of the log before one disk segment, and hurries a checkpoint if
+// the replica would need anything before another to restart. It returns the
+// first segment that it does need, if any.
+func (c *Cell) Trim(keep, hurry uint32) (segment uint32, needed bool) {
+	c.log.Compact(keep, c.saving.index)
+	c.lanes.Forget(lane.Source(c.log.First()))
+	segment, needed = c.log.SegmentAfter(c.saving.index)
+	if needed && segment < hurry {
+		c.saving.at = 0
+	}
+	return segment, needed
+}

@@ -1,0 +1,234 @@
+package cell
+
+import (
+	"bytes"
+	"slices"
+	"time"
+
+	"github.com/homestead-db/homestead/internal/call"
+	"github.com/homestead-db/homestead/internal/command"
+	"github.com/homestead-db/homestead/internal/lane"
+	"github.com/homestead-db/homestead/internal/partition"
+	"github.com/homestead-db/homestead/internal/resp"
+	"github.com/homestead-db/homestead/internal/store"
+	"github.com/homestead-db/homestead/internal/topology"
+	"github.com/homestead-db/homestead/internal/wire"
+)
+
+const (
+	// entryBytes is the size at which writes stop sharing an entry.
+	entryBytes = 256 << 10
+	// forwardedReplyBytes bounds a reply that travels between regions.
+	forwardedReplyBytes = 32 << 20
+	// maxParked bounds the orders that have overtaken their partition's handoff.
+	maxParked = 16384
+)
+
+// A desk is where one tenure of an owned lane takes orders.
+//
+// It runs each against the applied state plus the lane's unapplied entries, and
+// adds the effects to the lane's next entry. Nothing waits at the desk, so one
+// user's writes cross the slow link together.
+type desk struct {
+	*leader
+	lane    lane.ID
+	tenure  lane.Position
+	pending *store.Pending
+
+	open    bool // whether the next entry has anything that someone waits for
+	entry   payload
+	bytes   int // of the entry's receipts
+	after   lane.Vector
+	named   lane.Vector // the handoffs that earlier entries have named
+	waiting topology.RegionSet
+
+	next    map[uint64]uint64 // the sequence number that each channel sends next
+	parked  []parkedOrder
+	replies []reply // in order of position
+	load    workload
+}
+
+// parkedOrder waits for the handoff that brings its partition to this lane.
+type parkedOrder struct {
+	from  topology.Region
+	order *order
+	until time.Duration
+}
+
+type reply struct {
+	to topology.Region
+	answer
+}
+
+func (l *leader) newDesk(id lane.ID, tenure lane.Position) *desk {
+	return &desk{leader: l, lane: id, tenure: tenure, pending: l.store.NewPending(), next: make(map[uint64]uint64)}
+}
+
+// nextPosition returns the position of the entry that writes are going into.
+func (d *desk) nextPosition() lane.Position { return d.envoy.Head(d.lane) + 1 }
+
+// receive takes an order from another region.
+func (d *desk) receive(from topology.Region, o *order) {
+	if o.Sequence != 0 {
+		if next := max(d.next[o.Ticket.Channel], o.Floor, 1); o.Sequence != next {
+			return // a repeat, or one before it was lost and all will be sent again
+		}
+		d.next[o.Ticket.Channel] = o.Sequence + 1
+	}
+	if d.cluster.ShardOf(o.Request.Slot) == d.shard {
+		d.run(from, o, nil)
+	}
+}
+
+// run carries out an order. It has a ticket if it comes from this cell.
+func (d *desk) run(from topology.Region, o *order, t *ticket) {
+	r, tx := o.Request, &d.scratch.tx
+	hash := partition.Hash(r.Partition)
+	d.pending.Begin(tx, r.Slot)
+	header := d.header(tx, r.Partition, hash)
+	if header.Moves != o.Moves || header.Lane != d.lane {
+		d.must(tx.End())
+		if header.Moves < o.Moves && t == nil && len(d.parked) < maxParked {
+			d.parked = append(d.parked, parkedOrder{from, o, d.env.Now() + call.Timeout})
+		}
+		return
+	}
+
+	result := &receipt{Ticket: o.Ticket}
+	if t != nil {
+		result.Reply = t.Reply[:0]
+	}
+	d.execute(from, o, &header, hash, result)
+	wrote := tx.WrittenBytes() > 0
+	if wrote {
+		d.commit(&header)
+	}
+	d.must(tx.End())
+
+	// The lane has the last word on a logged order, so any result will do. A read
+	// has only the lease to show that no other region has written meanwhile.
+	logged := o.Sequence != 0
+	if !logged && !d.envoy.Leased(d.lane) {
+		if t != nil {
+			d.recallTicket(t)
+		}
+		return
+	}
+	position := d.lanes.Logs[d.lane].Applied
+	switch {
+	case logged || wrote || tx.DependsOn() >= uint64(d.nextPosition()):
+		position, d.open = d.nextPosition(), true
+	case tx.DependsOn() > uint64(position):
+		position = d.envoy.Head(d.lane)
+	}
+	if t != nil {
+		d.settleLocally(t, result, position)
+	} else {
+		d.settleRemotely(from, logged, result, position)
+	}
+	if len(d.entry.Effects)+d.bytes >= entryBytes {
+		d.closeEntry()
+	}
+}
+
+// execute runs an order's request in the open transaction.
+func (d *desk) execute(from topology.Region, o *order, header *partition.Header, hash uint64, result *receipt) {
+	r, tx := o.Request, &d.scratch.tx
+	if cause := d.admit(r, hash); cause != "" {
+		result.Outcome, result.Reply = call.Refused, []byte(cause)
+		return
+	}
+	if r.Kind == call.Move {
+		if cause := d.move(r, *header); cause != "" {
+			result.Outcome, result.Reply = call.Refused, []byte(cause)
+		} else {
+			result.Reply = resp.AppendSimple(result.Reply, "OK")
+		}
+		return
+	}
+	start := tx.Mark()
+	env := command.Env{Partition: r.Partition, NowMillis: d.env.UnixMillis(), Seed: d.env.Random()}
+	result.Reply, _ = d.scratch.runner.Run(&r.Program, tx, env, result.Reply)
+	if from != d.self.Region && len(result.Reply) > forwardedReplyBytes {
+		tx.Rollback(start)
+		result.Reply = resp.AppendError(nil, "ERR the reply is over the 32 MiB limit for one from another region")
+	} else if r.Kind == call.Write && !o.Incidental {
+		d.follow(from, r.Partition, *header, hash)
+	}
+}
+
+// commit adds the open transaction's writes to the next entry, which must then
+// be applied after the handoff that brought the partition here.
+func (d *desk) commit(header *partition.Header) {
+	d.entry.Effects = d.pending.Commit(&d.scratch.tx, uint64(d.nextPosition()), d.entry.Effects)
+	d.open = true
+	if header.At > d.named[header.From] {
+		d.named[header.From], d.after[header.From] = header.At, header.At
+	}
+}
+
+func (d *desk) settleLocally(t *ticket, result *receipt, position lane.Position) {
+	t.result, t.position = result, position
+	if ch := t.channel; result.Outcome == call.Answered && position > d.lanes.Logs[d.lane].Applied {
+		ch.settling = append(ch.settling, t)
+	} else {
+		t.position = 0
+		d.conclude(t, result)
+	}
+}
+
+func (d *desk) settleRemotely(from topology.Region, logged bool, result *receipt, position lane.Position) {
+	if logged {
+		d.entry.Receipts, d.bytes = append(d.entry.Receipts, *result), d.bytes+len(result.Reply)
+		d.waiting = d.waiting.With(from)
+	}
+	r := reply{from, answer{Lane: d.lane, Position: position, receipt: *result}}
+	if result.Outcome == call.Answered && position > d.lanes.Logs[d.lane].Applied {
+		d.replies = append(d.replies, r)
+	} else {
+		d.Send(from, &r.answer)
+	}
+}
+
+// closeEntry appends the gathered writes to the lane.
+func (d *desk) closeEntry() {
+	if !d.open {
+		return
+	}
+	size := len(d.entry.Effects) + d.bytes + 24*len(d.entry.Receipts) + 16
+	d.envoy.Append(d.lane, d.after, wire.Append(make([]byte, 0, size), &d.entry), d.waiting)
+	d.load.appended(d.envoy.Head(d.lane), size, d.env.Now())
+	effects := d.entry.Effects[:0]
+	if cap(effects) > 4*entryBytes {
+		effects = nil
+	}
+	d.open, d.entry, d.bytes, d.after, d.waiting = false, payload{Effects: effects}, 0, lane.Vector{}, 0
+}
+
+// applied acts on the lane having been applied up to a position.
+func (d *desk) applied(position lane.Position) {
+	d.pending.Release(uint64(position))
+	d.load.applied(position)
+	for len(d.replies) > 0 && d.replies[0].Position <= position {
+		r := d.replies[0]
+		d.replies[0], d.replies = reply{}, d.replies[1:]
+		d.Send(r.to, &r.answer)
+	}
+}
+
+// unpark runs the orders that were waiting for a partition to arrive.
+func (d *desk) unpark(name []byte) {
+	parked := d.parked
+	d.parked = nil
+	for _, p := range parked {
+		if bytes.Equal(p.order.Request.Partition, name) {
+			d.run(p.from, p.order, nil)
+		} else {
+			d.parked = append(d.parked, p)
+		}
+	}
+}
+
+func (d *desk) expireParked(now time.Duration) {
+	d.parked = slices.DeleteFunc(d.parked, func(p parkedOrder) bool { return now >= p.until })
+}

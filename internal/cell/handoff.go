@@ -1,0 +1,77 @@
+package cell
+
+import (
+	"bytes"
+
+	"github.com/homestead-db/homestead/internal/call"
+	"github.com/homestead-db/homestead/internal/lane"
+	"github.com/homestead-db/homestead/internal/mobility"
+	"github.com/homestead-db/homestead/internal/partition"
+	"github.com/homestead-db/homestead/internal/topology"
+)
+
+// handOff makes the next entry the partition's last in this lane. The new
+// lane's owner writes for it once it has applied that entry.
+func (d *desk) handOff(name []byte, header partition.Header, to topology.Region) {
+	header.Lane, header.Moves = lane.ID(to), header.Moves+1
+	header.From, header.At = d.lane, d.nextPosition()
+	putHeader(&d.scratch.tx, name, header)
+	d.entry.Handoffs = append(d.entry.Handoffs, handoff{bytes.Clone(name), header.Lane})
+	d.waiting = d.waiting.With(to)
+}
+
+// welcomes reports whether a region can take partitions: it owns its own lane.
+func (d *desk) welcomes(region topology.Region) bool {
+	if int(region) >= len(d.cluster.Regions) {
+		return false
+	}
+	owner, serving := d.envoy.Owner(lane.ID(region))
+	return serving && owner == region
+}
+
+// move carries out HS.MOVE, or says why it cannot.
+func (d *desk) move(r *call.Request, header partition.Header) (cause string) {
+	header.Pinned = r.Pin
+	switch {
+	case !d.welcomes(r.Region):
+		return "that region is down, drained or still catching up"
+	case lane.ID(r.Region) == d.lane:
+		putHeader(&d.scratch.tx, r.Partition, header)
+	default:
+		d.handOff(r.Partition, header, r.Region)
+	}
+	return ""
+}
+
+// follow moves a partition to where it has just been written from, if it should
+// be. The handoff shares the write's entry, and so its trip.
+func (d *desk) follow(writer topology.Region, name []byte, header partition.Header, hash uint64) {
+	home, tx := d.self.Region, &d.scratch.tx
+	wanted := d.policy.Write(hash, writer, d.env.Now()) && mobility.Worthwhile(d.cluster, home, writer)
+	first := !header.Chosen && tx.WrittenBytes() > 0
+	switch {
+	case header.Pinned:
+	case (wanted && header.Chosen || first) && lane.ID(writer) != d.lane && d.welcomes(writer):
+		d.handOff(name, header, writer)
+	case first:
+		putHeader(tx, name, header)
+	}
+}
+
+// visit moves a partition to where it is being read, if it should be.
+func (d *desk) visit(reader topology.Region, name []byte) {
+	slot, hash := partition.Slot(name), partition.Hash(name)
+	if d.cluster.ShardOf(slot) != d.shard || !d.policy.Visit(hash, reader, d.env.Now()) {
+		return
+	}
+	if lane.ID(reader) == d.lane || !d.welcomes(reader) || d.load.strained(d.env.Now()) {
+		return
+	}
+	tx := &d.scratch.tx
+	d.pending.Begin(tx, slot)
+	if header := d.header(tx, name, hash); header.Lane == d.lane && !header.Pinned {
+		d.handOff(name, header, reader)
+		d.commit(&header)
+	}
+	d.must(tx.End())
+}

@@ -1,0 +1,135 @@
+package cell
+
+import (
+	"slices"
+	"time"
+
+	"github.com/homestead-db/homestead/internal/group"
+	"github.com/homestead-db/homestead/internal/lane"
+	"github.com/homestead-db/homestead/internal/topology"
+	"github.com/homestead-db/homestead/internal/wire"
+)
+
+// contactTime without a letter makes a link suspect. Beacons send one more than
+// twice as often.
+const contactTime = 250 * time.Millisecond
+
+// contact is what a leader knows about reaching another region's cell.
+//
+// Letters go around a cut link through a third cell. Everything between regions
+// travels in them, so nothing else has to know that a link is cut.
+type contact struct {
+	leader  topology.NodeID
+	term    group.Term
+	members []topology.NodeID
+
+	heardAt  time.Duration // by any path
+	directAt time.Duration
+	hears    topology.RegionSet
+	reaches  topology.RegionSet
+}
+
+// reaches reports whether letters sent straight to a region are arriving.
+func (l *leader) reaches(region topology.Region, now time.Duration) bool {
+	c := &l.contacts[region]
+	return now-c.heardAt < contactTime && c.hears.Has(l.self.Region)
+}
+
+func (l *leader) Send(to topology.Region, body wire.Value)     { l.post(to, body, false) }
+func (l *leader) SendBulk(to topology.Region, body wire.Value) { l.post(to, body, true) }
+
+func (l *leader) post(to topology.Region, body wire.Value, bulk bool) {
+	now := l.env.Now()
+	m := &Letter{From: l.self.Region, To: to, Leader: l.self.ID, Term: l.office.Term, Bulk: bulk, Body: body}
+	for region := range topology.Region(len(l.contacts)) {
+		if now-max(l.contacts[region].directAt, l.since) < contactTime {
+			m.Hears = m.Hears.With(region)
+		}
+		if l.reaches(region, now) {
+			m.Reaches = m.Reaches.With(region)
+		}
+	}
+	_, beacon := body.(*lane.Beacon)
+	if beacon {
+		m.Members = l.group.Members().Voters
+	}
+	if m.Reaches.Has(to) {
+		l.deliver(l.contacts[to].leader, m)
+		return
+	}
+	relay, relayed := l.relayTo(m)
+	if relayed {
+		l.deliver(relay, m)
+	}
+	if !relayed || beacon { // beacons find out when the link is back
+		l.deliverBlindly(m)
+	}
+}
+
+// relayTo picks the cell that gives a letter the shortest way around.
+func (l *leader) relayTo(m *Letter) (relay topology.NodeID, found bool) {
+	var shortest time.Duration
+	for via := range topology.Region(len(l.contacts)) {
+		c, way := &l.contacts[via], l.cluster.RTT[m.From][via]+l.cluster.RTT[via][m.To]
+		if m.Reaches.Has(via) && c.reaches.Has(m.To) && (!found || way < shortest) {
+			relay, shortest, found = c.leader, way, true
+		}
+	}
+	return relay, found
+}
+
+// deliverBlindly sends a letter to whichever node may lead its cell. Batches
+// are too large for that, and can be fetched later.
+func (l *leader) deliverBlindly(m *Letter) {
+	c := &l.contacts[m.To]
+	if b, ok := m.Body.(*lane.Batch); m.Bulk || ok && b.Entries != nil && c.leader != 0 {
+		l.deliver(c.leader, m)
+		return
+	}
+	for _, node := range c.members {
+		l.deliver(node, m)
+	}
+	for _, node := range l.env.Placement(m.To) {
+		if !slices.Contains(c.members, node) {
+			l.deliver(node, m)
+		}
+	}
+}
+
+func (l *leader) deliver(to topology.NodeID, m *Letter) {
+	switch {
+	case to == 0:
+	case m.Bulk:
+		l.env.SendBulk(to, m)
+	default:
+		l.env.Send(to, m)
+	}
+}
+
+// noteLetter learns from a letter's envelope, and passes it on if it is for
+// another cell. It reports whether the letter is for this one.
+func (l *leader) noteLetter(from topology.NodeID, m *Letter) bool {
+	if int(max(m.From, m.To)) >= len(l.contacts) || m.From == l.self.Region {
+		return false
+	}
+	if m.To != l.self.Region {
+		if from == m.Leader {
+			l.deliver(l.contacts[m.To].leader, m)
+		}
+		return false
+	}
+	// A deposed leader's orders must not land after its successor's. But a cell
+	// that was founded again may have started from a lower term.
+	c, now := &l.contacts[m.From], l.env.Now()
+	if m.Term < c.term && now-c.heardAt < contactTime {
+		return false
+	}
+	c.leader, c.term, c.heardAt, c.hears, c.reaches = m.Leader, m.Term, now, m.Hears, m.Reaches
+	if from == m.Leader {
+		c.directAt = now
+	}
+	if len(m.Members) > 0 {
+		c.members = m.Members
+	}
+	return true
+}

@@ -1,0 +1,115 @@
+package cell
+
+import (
+	"fmt"
+
+	"github.com/homestead-db/homestead/internal/group"
+	"github.com/homestead-db/homestead/internal/lane"
+	"github.com/homestead-db/homestead/internal/topology"
+	"github.com/homestead-db/homestead/internal/wire"
+)
+
+// machine presents a Cell to its Raft group.
+type machine struct{ *Cell }
+
+func (m machine) Apply(at group.Point, data []byte) {
+	generation := at.Term.Generation()
+	m.lanes.Enter(lane.Generation(generation), generation.Whole())
+	for _, record := range m.decodeRecords(data) {
+		accepted := m.applyRecord(record, lane.Source(at.Index))
+		if m.leader != nil {
+			m.leader.applied(record, accepted)
+		}
+	}
+	m.applyFinal()
+}
+
+// Saturated holds entries back while checkpoints cannot keep up.
+func (m machine) Saturated() bool { return m.store.DirtyBytes() > 2*m.limits.DirtyBytes }
+
+func (m machine) Lead() {
+	m.store.SetWarm(true)
+	m.beginLeading()
+}
+
+func (m machine) Follow() {
+	m.view.Store(nil)
+	m.leader = nil
+	m.store.SetWarm(false)
+	m.returnTickets()
+}
+
+func (m machine) Rebuild(from topology.NodeID) {
+	m.erase()
+	m.rebuild = m.newDownload(func(pull *Pull) { m.env.SendBulk(from, pull) })
+}
+
+func (m machine) Retire() {
+	m.erase()
+	m.saving.due = true
+}
+
+// erase leaves the replica empty.
+func (c *Cell) erase() {
+	c.store.Erase()
+	c.adopt(lane.NewState(c.self.Region, len(c.cluster.Regions)))
+	c.saving.index = 0
+}
+
+// adopt takes on lanes that do not continue from the present ones.
+func (c *Cell) adopt(lanes *lane.State) {
+	c.lanes = lanes
+	for id := range lanes.Logs {
+		c.reflected[id].Store(uint64(lanes.Logs[id].Applied))
+	}
+	c.abandonTickets()
+}
+
+func (c *Cell) decodeRecords(data []byte) (r records) {
+	if len(data) > 0 {
+		c.must(wire.Decode(data, &r))
+	}
+	return r
+}
+
+func (c *Cell) applyRecord(record wire.Value, source lane.Source) (accepted bool) {
+	switch r := record.(type) {
+	case *freeze:
+		c.view.Store(nil)
+		c.lanes.Loading = true
+	case *Chunk:
+		c.applyLoadChunk(r)
+	default:
+		accepted, err := c.lanes.Apply(record, source)
+		c.must(err)
+		return accepted
+	}
+	return true
+}
+
+// applyFinal applies every entry that is ready.
+func (c *Cell) applyFinal() {
+	for {
+		id, entry, ok := c.lanes.Next()
+		if !ok {
+			return
+		}
+		c.reflected[id].Store(uint64(entry.Position))
+		var p payload
+		if !entry.Opens {
+			c.must(wire.Decode(entry.Payload, &p))
+			c.must(c.store.Apply(p.Effects))
+		}
+		if c.leader != nil {
+			c.leader.entryApplied(id, entry.Position, &p)
+		}
+		c.settle(id, &entry, &p)
+	}
+}
+
+// must stops the node on an error that leaves it unable to give right answers.
+func (c *Cell) must(err error) {
+	if err != nil {
+		c.env.Fail(fmt.Errorf("shard %d: %w", c.shard, err))
+	}
+}

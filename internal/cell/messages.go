@@ -1,0 +1,232 @@
+package cell
+
+import (
+	"math"
+
+	"github.com/homestead-db/homestead/internal/call"
+	"github.com/homestead-db/homestead/internal/group"
+	"github.com/homestead-db/homestead/internal/lane"
+	"github.com/homestead-db/homestead/internal/topology"
+	"github.com/homestead-db/homestead/internal/wire"
+)
+
+// Office names an unbroken spell in which one replica serves a cell's calls, or
+// declines them. A call is addressed to an office, so once one call of a stream
+// has been sent back, all that follow it will be too.
+type Office struct {
+	Term  group.Term
+	Count uint32
+}
+
+// Before orders offices in time.
+func (o Office) Before(p Office) bool {
+	return o.Term < p.Term || o.Term == p.Term && o.Count < p.Count
+}
+
+// Code implements wire.Value.
+func (o *Office) Code(c *wire.Codec) {
+	wire.Int(c, &o.Term)
+	wire.Int(c, &o.Count)
+}
+
+// An Announcement is a leader's word on how to reach its cell.
+type Announcement struct {
+	Region topology.Region
+	Office Office
+	// Serving is false while the cell recovers, or loads its data.
+	Serving bool
+	Members []topology.NodeID
+}
+
+// Code implements wire.Value.
+func (m *Announcement) Code(c *wire.Codec) {
+	wire.Int(c, &m.Region)
+	m.Office.Code(c)
+	c.Bool(&m.Serving)
+	wire.Ints(c, &m.Members, topology.CellSize+1)
+}
+
+// A Letter carries a message from one cell's leader to another's, perhaps by
+// way of a third.
+type Letter struct {
+	From, To topology.Region
+	Leader   topology.NodeID
+	Term     group.Term
+	// Hears and Reaches are the regions that the sender gets letters from, and
+	// gets them to, without a relay.
+	Hears, Reaches topology.RegionSet
+	// Members come with beacons only.
+	Members []topology.NodeID
+	Bulk    bool
+	Body    wire.Value
+}
+
+var letterBodies = wire.NewUnion(
+	&lane.Batch{}, &lane.Ack{}, &lane.Beacon{}, &lane.Fetch{}, &lane.Bid{}, &lane.Consent{},
+	&lane.Inquiry{}, &lane.Report{}, &order{}, &answer{}, &visit{}, &Pull{}, &Chunk{},
+)
+
+// Code implements wire.Value.
+func (m *Letter) Code(c *wire.Codec) {
+	wire.Int(c, &m.From)
+	wire.Int(c, &m.To)
+	wire.Int(c, &m.Leader)
+	wire.Int(c, &m.Term)
+	wire.Int(c, &m.Hears)
+	wire.Int(c, &m.Reaches)
+	wire.Ints(c, &m.Members, topology.CellSize+1)
+	c.Bool(&m.Bulk)
+	letterBodies.Code(c, &m.Body)
+}
+
+// An order is a call on its way to its partition's home.
+type order struct {
+	// Lane, Tenure and Moves are the route as the sender has applied it. The home
+	// ignores an order whose route is out of date: the sender will see why in the
+	// lane itself.
+	Lane   lane.ID
+	Tenure lane.Position
+	Moves  uint32
+	Ticket ticketID
+	// Sequence numbers the channel's orders that need a receipt, from 1. The home
+	// runs those once each, in order, but skips any below Floor.
+	Sequence, Floor uint64
+	// Incidental says that the call is no sign of where the user is.
+	Incidental bool
+	Request    *call.Request
+}
+
+func (m *order) Code(c *wire.Codec) {
+	wire.Int(c, &m.Lane)
+	wire.Int(c, &m.Tenure)
+	wire.Int(c, &m.Moves)
+	m.Ticket.Code(c)
+	wire.Int(c, &m.Sequence)
+	wire.Int(c, &m.Floor)
+	c.Bool(&m.Incidental)
+	if c.Decoding() {
+		m.Request = new(call.Request)
+	}
+	m.Request.Code(c)
+}
+
+// ticketID identifies an order to its sender.
+type ticketID struct{ Channel, Number uint64 }
+
+func (id *ticketID) Code(c *wire.Codec) {
+	wire.Int(c, &id.Channel)
+	wire.Int(c, &id.Number)
+}
+
+// A receipt is an order's result.
+type receipt struct {
+	Ticket  ticketID
+	Outcome call.Outcome
+	Reply   []byte
+}
+
+func (r *receipt) Code(c *wire.Codec) {
+	r.Ticket.Code(c)
+	wire.Int(c, &r.Outcome)
+	c.Bytes(&r.Reply)
+}
+
+// An answer brings a receipt straight to its sender, once the lane is final up
+// to the position that the receipt reflects.
+type answer struct {
+	Lane     lane.ID
+	Position lane.Position
+	receipt
+}
+
+func (m *answer) Code(c *wire.Codec) {
+	wire.Int(c, &m.Lane)
+	wire.Int(c, &m.Position)
+	m.receipt.Code(c)
+}
+
+// A visit tells a home that one of its partitions is being read elsewhere.
+type visit struct {
+	Lane      lane.ID
+	Partition []byte
+}
+
+func (m *visit) Code(c *wire.Codec) {
+	wire.Int(c, &m.Lane)
+	c.Bytes(&m.Partition)
+}
+
+// Pull asks for the next part of a copy of the cell's data.
+type Pull struct {
+	Nonce  uint64
+	Cursor []byte
+	// Needs is what a copy for another region must reflect.
+	Needs []lane.Point
+}
+
+// Code implements wire.Value.
+func (m *Pull) Code(c *wire.Codec) {
+	wire.Int(c, &m.Nonce)
+	c.Bytes(&m.Cursor)
+	wire.Slice(c, &m.Needs, topology.MaxRegions, (*lane.Point).Code)
+}
+
+// Chunk answers a Pull. Stored in a cell's log, it also loads another region's
+// data into every replica.
+type Chunk struct {
+	Nonce uint64
+	// Cursor is empty on the first chunk, and Next on the last.
+	Cursor, Next []byte
+	Effects      []byte
+	// Checkpoint comes with the last chunk, and describes the copy.
+	Checkpoint []byte
+}
+
+// Code implements wire.Value.
+func (m *Chunk) Code(c *wire.Codec) {
+	wire.Int(c, &m.Nonce)
+	c.Bytes(&m.Cursor)
+	c.Bytes(&m.Next)
+	c.Bytes(&m.Effects)
+	c.Bytes(&m.Checkpoint)
+}
+
+// freeze is the record that begins a load.
+type freeze struct{}
+
+func (*freeze) Code(*wire.Codec) {}
+
+// records are the data of one entry of the cell's Raft log.
+type records []wire.Value
+
+var recordKinds = wire.NewUnion(
+	&lane.Batch{}, &lane.Seal{}, &lane.Recovered{}, &lane.Drain{}, &lane.Lost{}, &freeze{}, &Chunk{},
+)
+
+func (r *records) Code(c *wire.Codec) {
+	wire.Slice(c, (*[]wire.Value)(r), math.MaxInt, func(v *wire.Value, c *wire.Codec) { recordKinds.Code(c, v) })
+}
+
+// A payload is the content of a lane's entry.
+type payload struct {
+	Effects []byte
+	// Receipts make a write's result as durable as the write, and let the region
+	// that sent it confirm it without waiting for the home to hear back.
+	Receipts []receipt
+	// Handoffs are the partitions that leave the lane with this entry.
+	Handoffs []handoff
+}
+
+type handoff struct {
+	Partition []byte
+	To        lane.ID
+}
+
+func (p *payload) Code(c *wire.Codec) {
+	c.Bytes(&p.Effects)
+	wire.Slice(c, &p.Receipts, math.MaxInt, (*receipt).Code)
+	wire.Slice(c, &p.Handoffs, math.MaxInt, func(h *handoff, c *wire.Codec) {
+		c.Bytes(&h.Partition)
+		wire.Int(c, &h.To)
+	})
+}

@@ -1,0 +1,211 @@
+package cell
+
+import (
+	"bytes"
+	"sync"
+	"time"
+
+	"github.com/homestead-db/homestead/internal/call"
+	"github.com/homestead-db/homestead/internal/command"
+	"github.com/homestead-db/homestead/internal/lane"
+	"github.com/homestead-db/homestead/internal/mobility"
+	"github.com/homestead-db/homestead/internal/partition"
+	"github.com/homestead-db/homestead/internal/resp"
+	"github.com/homestead-db/homestead/internal/store"
+	"github.com/homestead-db/homestead/internal/topology"
+	"github.com/homestead-db/homestead/internal/wire"
+)
+
+// A view is what a leader publishes so that reads can be served without it. It
+// is immutable, and never claims more than the store holds.
+type view struct {
+	office  Office
+	policy  *mobility.Policy
+	applied lane.Vector
+	// until is when each lane stops being readable: its copy gets too old, or the
+	// leader's lease ends.
+	until  [topology.MaxRegions]time.Duration
+	epochs [topology.MaxRegions]lane.Epoch
+}
+
+// publish replaces the view, if it has changed.
+func (l *leader) publish() {
+	if !l.serving || l.lanes.Loading {
+		l.view.Store(nil)
+		return
+	}
+	v := view{office: l.office, policy: l.policy, applied: l.lanes.Applied()}
+	for id := range l.lanes.Logs {
+		log := &l.lanes.Logs[id]
+		v.epochs[id] = log.PointAt(log.Applied).Epoch
+		if log.Applied >= l.floors[id] {
+			v.until[id] = min(l.envoy.FreshUntil(lane.ID(id)), l.group.LeaseEnd())
+		}
+	}
+	if old := l.view.Load(); old == nil || *old != v {
+		l.view.Store(new(v))
+	}
+}
+
+// scratch is the memory for running one program.
+type scratch struct {
+	tx     store.Tx
+	runner command.Runner
+}
+
+var scratches = sync.Pool{New: func() any { return new(scratch) }}
+
+// readResult says whether a local read was answered, or why not.
+type readResult uint8
+
+const (
+	answered readResult = iota
+	behind              // the local copy is too old, for the bound or for the session
+	overdue             // a key has expired, which only its home may act on
+)
+
+// TryRead answers a call of a Local kind if the local copy is good enough, and
+// reports whether it did. A call that was addressed to an office names it. Any
+// goroutine may call TryRead.
+func (c *Cell) TryRead(call *call.Call, hash uint64, office *Office) bool {
+	v := c.view.Load()
+	if v == nil || office != nil && *office != v.office {
+		return false
+	}
+	s := scratches.Get().(*scratch)
+	result := c.read(v, s, call, hash)
+	scratches.Put(s)
+	return result == answered
+}
+
+func (c *Cell) read(v *view, s *scratch, q *call.Call, hash uint64) readResult {
+	if q.Kind == call.Survey {
+		return c.survey(v, s, q)
+	}
+	c.store.Begin(&s.tx, q.Slot)
+	header := c.header(&s.tx, q.Partition, hash)
+	id, owner := header.Lane, v.epochs[header.Lane].Owner()
+	reply, report := q.Reply, command.Report{}
+	// If the session saw the partition in a later lane, it also saw the handoff
+	// out of this one. So this lane's position is all that matters.
+	caughtUp := v.applied[id] >= q.After[id]
+	switch {
+	case !caughtUp:
+	case q.Kind == call.Home:
+		reply = c.appendRoute(reply, &header, v.epochs[id], q.Program.RESP3)
+	default:
+		env := command.Env{Partition: q.Partition, NowMillis: c.env.UnixMillis(), Seed: hash ^ uint64(c.env.Now())}
+		reply, report = s.runner.Run(&q.Program, &s.tx, env, reply)
+	}
+	c.must(s.tx.End())
+
+	// The clock is read after the data, in case the process paused in between.
+	now := c.env.Now()
+	switch {
+	case !caughtUp || !c.stillReadable(v, id, now):
+		return behind
+	case report.Overdue:
+		return overdue
+	}
+	q.Result = call.Result{Reply: reply, Seen: c.seen()}
+	if q.Kind == call.Read && report.Found {
+		if owner == c.self.Region {
+			v.policy.Read(hash, now)
+		} else if !header.Pinned && mobility.Worthwhile(c.cluster, owner, c.self.Region) && v.policy.Ask(hash, now) {
+			c.reportVisit(owner, &visit{Lane: id, Partition: bytes.Clone(q.Partition)})
+		}
+	}
+	return answered
+}
+
+// stillReadable reports whether what was read under a view may be returned. A
+// long read may outlast the view's lease, yet be covered by its renewal.
+func (c *Cell) stillReadable(v *view, id lane.ID, now time.Duration) bool {
+	current := c.view.Load()
+	if current == nil || current.office != v.office {
+		return false
+	}
+	return now < v.until[id] || v.until[id] != 0 && now < current.until[id] && current.applied[id] == v.applied[id]
+}
+
+// survey answers a call that looks at the whole shard, and so at every lane.
+func (c *Cell) survey(v *view, s *scratch, q *call.Call) readResult {
+	if !v.applied.Covers(&q.After) {
+		return behind
+	}
+	reply, err := s.runner.Survey(&q.Program, c.store, c.cluster.SlotsOf(c.shard), c.env.UnixMillis(), q.Reply)
+	c.must(err)
+	for id := range c.cluster.Regions {
+		if !c.stillReadable(v, lane.ID(id), c.env.Now()) {
+			return behind
+		}
+	}
+	q.Result = call.Result{Reply: reply, Seen: c.seen()}
+	return answered
+}
+
+func (c *Cell) seen() (v lane.Vector) {
+	for id := range c.cluster.Regions {
+		v[id] = lane.Position(c.reflected[id].Load())
+	}
+	return v
+}
+
+func (c *Cell) reportVisit(home topology.Region, m *visit) {
+	c.env.Post(func() {
+		if c.leader != nil {
+			c.leader.Send(home, m)
+		}
+	})
+}
+
+// Warm brings what a call will look at into memory, so that the host's goroutine
+// does not wait for the disk. Any goroutine may call it.
+func (c *Cell) Warm(r *call.Request) {
+	if c.view.Load() == nil || r.Kind != call.Write && r.Kind != call.StrongRead {
+		return
+	}
+	s := scratches.Get().(*scratch)
+	c.store.Begin(&s.tx, r.Slot)
+	s.tx.Get(store.Headers, r.Partition)
+	s.runner.Warm(&r.Program, &s.tx, r.Partition)
+	c.must(s.tx.End())
+	scratches.Put(s)
+}
+
+// header returns a partition's header, as a transaction sees it.
+func (c *Cell) header(tx *store.Tx, name []byte, hash uint64) partition.Header {
+	stored, ok := tx.Get(store.Headers, name)
+	if !ok {
+		return partition.First(c.cluster, name, hash)
+	}
+	header, err := partition.DecodeHeader(stored)
+	c.must(err)
+	return header
+}
+
+// appliedHeader returns a partition's header as of the applied entries.
+func (c *Cell) appliedHeader(slot topology.Slot, name []byte, hash uint64) partition.Header {
+	c.store.Begin(&c.scratch.tx, slot)
+	header := c.header(&c.scratch.tx, name, hash)
+	c.must(c.scratch.tx.End())
+	return header
+}
+
+func putHeader(tx *store.Tx, name []byte, header partition.Header) {
+	tx.Put(store.Headers, name, wire.Append(nil, &header))
+}
+
+// appendRoute writes the reply to HS.HOME.
+func (c *Cell) appendRoute(b []byte, h *partition.Header, epoch lane.Epoch, resp3 bool) []byte {
+	var pinned int64
+	if h.Pinned {
+		pinned = 1
+	}
+	b = resp.AppendMap(b, 5, resp3)
+	b = resp.AppendBulkString(resp.AppendBulkString(b, "region"), c.cluster.Regions[epoch.Owner()])
+	b = resp.AppendInt(resp.AppendBulkString(b, "epoch"), h.Epoch(epoch))
+	b = resp.AppendBulkString(resp.AppendBulkString(b, "lane"), c.cluster.Regions[h.Lane])
+	b = resp.AppendInt(resp.AppendBulkString(b, "moves"), int64(h.Moves))
+	return resp.AppendInt(resp.AppendBulkString(b, "pinned"), pinned)
+}

@@ -1,0 +1,96 @@
+package cell
+
+import (
+	"fmt"
+	"strings"
+
+	"github.com/homestead-db/homestead/internal/lane"
+	"github.com/homestead-db/homestead/internal/store"
+	"github.com/homestead-db/homestead/internal/topology"
+)
+
+// Status describes a replica to operators.
+type Status struct {
+	Shard   topology.Shard    `json:"shard"`
+	Members []topology.NodeID `json:"members"`
+	Leader  topology.NodeID   `json:"leader"`
+	Leads   bool              `json:"leads"`
+	Drained bool              `json:"drained"`
+	// Waiting says what keeps the replica from being ready, if anything.
+	Waiting string       `json:"waiting,omitempty"`
+	Calls   int          `json:"calls"`
+	Lanes   []LaneStatus `json:"lanes"`
+}
+
+// LaneStatus describes a replica's copy of a lane.
+type LaneStatus struct {
+	Lane    string        `json:"lane"`
+	Owner   string        `json:"owner"`
+	Epoch   lane.Epoch    `json:"epoch"`
+	Applied lane.Position `json:"applied"`
+	Last    lane.Position `json:"last"`
+	// The rest is known only to the leader. LagMillis bounds the age of its copy.
+	Writable  bool  `json:"writable"`
+	Fresh     bool  `json:"fresh"`
+	LagMillis int64 `json:"lag_ms"`
+}
+
+// Status describes the replica.
+func (c *Cell) Status() Status {
+	s := Status{
+		Shard: c.shard, Members: c.group.Members().Voters, Leader: c.group.Leader(),
+		Leads: c.leader != nil, Drained: c.lanes.Drained, Calls: c.tickets.count,
+	}
+	for id := range c.lanes.Logs {
+		log := &c.lanes.Logs[id]
+		ls := LaneStatus{
+			Lane: c.cluster.Regions[id], Epoch: log.PointAt(log.Applied).Epoch, Applied: log.Applied, Last: log.Last().Position,
+		}
+		if ls.Epoch != 0 {
+			ls.Owner = c.cluster.Regions[ls.Epoch.Owner()]
+		}
+		if l, now := c.leader, c.env.Now(); l != nil {
+			until := l.envoy.FreshUntil(lane.ID(id))
+			_, ls.Writable = l.envoy.Owner(lane.ID(id))
+			ls.Fresh, ls.LagMillis = now < until, (now - max(until-lane.Staleness, l.since)).Milliseconds()
+		}
+		s.Lanes = append(s.Lanes, ls)
+	}
+	s.Waiting = c.waiting(s.Lanes)
+	return s
+}
+
+func (c *Cell) waiting(lanes []LaneStatus) string {
+	if waiting := c.group.Waiting(); waiting != "" {
+		return waiting
+	}
+	if c.lanes.Loading {
+		return "a copy of another region's data"
+	}
+	l := c.leader
+	if l != nil && len(l.envoy.Awaited()) > 0 {
+		var names []string
+		for _, region := range l.envoy.Awaited() {
+			names = append(names, c.cluster.Regions[region])
+		}
+		return "word from " + strings.Join(names, " and ") + " on what the cell may have forgotten"
+	}
+	if c.lanes.InDoubt() {
+		return "the entries that the cell may have forgotten"
+	}
+	for _, ls := range lanes {
+		if l != nil && !ls.Writable {
+			return fmt.Sprintf("an owner for lane %s", ls.Lane)
+		} else if l != nil && !ls.Fresh {
+			return fmt.Sprintf("recent entries of lane %s", ls.Lane)
+		}
+	}
+	return ""
+}
+
+// Snapshot returns the replica's data, and how far it has applied each lane.
+// The caller closes it.
+func (c *Cell) Snapshot() (*store.Snapshot, []lane.Position) {
+	applied := c.lanes.Applied()
+	return c.store.Snapshot(), applied[:len(c.lanes.Logs)]
+}

@@ -1,0 +1,80 @@
+package cell
+
+import (
+	"bytes"
+	"errors"
+	"time"
+
+	"github.com/homestead-db/homestead/internal/call"
+	"github.com/homestead-db/homestead/internal/command"
+	"github.com/homestead-db/homestead/internal/partition"
+	"github.com/homestead-db/homestead/internal/store"
+)
+
+const (
+	// sweepKeys are looked at each sweepInterval, or each busySweepInterval while
+	// many of them turn out to have expired.
+	sweepKeys         = 1000
+	sweepInterval     = time.Second
+	busySweepInterval = 20 * time.Millisecond
+)
+
+// sweep is a leader's slow walk over the shard for expired keys that nobody
+// reads. Deleting one is a write like any other, by the key's home.
+type sweep struct {
+	cursor command.SweepCursor
+	at     time.Duration
+	busy   bool
+}
+
+func (l *leader) tickSweep(now time.Duration) {
+	s := &l.sweep
+	if s.busy || now < max(s.at, l.since+sweepInterval) || !l.serving {
+		return
+	}
+	s.busy = true
+	var found []*call.Call
+	var err error
+	l.env.Background(func() {
+		s.cursor, err = command.Sweep(l.store, l.cluster.SlotsOf(l.shard), s.cursor, sweepKeys, l.env.UnixMillis(),
+			func(name []byte, p command.Program) {
+				found = append(found, &call.Call{Request: call.Request{
+					Kind: call.Write, Slot: partition.Slot(name), Partition: bytes.Clone(name), Program: p.Clone(),
+				}})
+			})
+	}, func() {
+		l.failIfDamaged(err)
+		s.busy, s.at = false, l.env.Now()+sweepInterval
+		if l.leader == l && l.reap(found) > sweepKeys/50 {
+			s.at = l.env.Now() + busySweepInterval
+		}
+	})
+}
+
+// reap submits the calls whose partitions are homed here, and counts them.
+func (l *leader) reap(calls []*call.Call) (n int) {
+	for _, c := range calls {
+		hash := partition.Hash(c.Partition)
+		if l.desk(l.appliedHeader(c.Slot, c.Partition, hash).Lane) != nil {
+			n++
+			l.Submit(l.office, &Job{
+				Call: c, Hash: hash, Deadline: l.env.Now() + call.Timeout, Incidental: true, Owner: nobody{},
+			})
+		}
+	}
+	return n
+}
+
+// failIfDamaged is must for background work, which may also fail because its
+// data has been erased.
+func (c *Cell) failIfDamaged(err error) {
+	if errors.Is(err, store.ErrDamaged) {
+		c.must(err)
+	}
+}
+
+// nobody owns the jobs whose results do not matter.
+type nobody struct{}
+
+func (nobody) Finished(call.Result) {}
+func (nobody) Returned()            {}

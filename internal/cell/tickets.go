@@ -1,0 +1,271 @@
+package cell
+
+import (
+	"bytes"
+	"slices"
+	"time"
+
+	"github.com/homestead-db/homestead/internal/call"
+	"github.com/homestead-db/homestead/internal/lane"
+)
+
+const (
+	// readPatience is how long a read waits for the local copy before it asks
+	// the home.
+	readPatience = 250 * time.Millisecond
+	// maxTickets bounds the calls in progress in one cell.
+	maxTickets = 100_000
+	// maxDetours bounds the reads that wait for one other region because the
+	// local copy is behind.
+	maxDetours = 2048
+	// Held tickets are tried again after retryInterval, plus retryCost for each,
+	// so that many of them cannot take up the host's goroutine.
+	retryInterval = time.Millisecond
+	retryCost     = 2 * time.Microsecond
+)
+
+// A Job is a call as a router hands it to a cell.
+type Job struct {
+	*call.Call
+	Hash     uint64 // of the partition
+	Deadline time.Duration
+	// Incidental says that the call is no sign of where the user is.
+	Incidental bool
+	Owner      Owner
+}
+
+// An Owner is told once how its job ended. It must not call the cell.
+type Owner interface {
+	Finished(result call.Result)
+	// Returned says that the cell did nothing with the job, and never will.
+	Returned()
+}
+
+// Detach gives the job its own copy of the call, for an owner that stops waiting.
+func (j *Job) Detach() {
+	j.Call = &call.Call{Request: j.Request}
+	j.Partition, j.Program = bytes.Clone(j.Partition), j.Program.Clone()
+}
+
+// A ticket follows a job through the cell. It is held until it can be answered
+// from the local copy or sent to its home, and is held again if the lane shows
+// that the home will never run it.
+type ticket struct {
+	*Job
+	stream  *stream
+	arrived time.Duration
+
+	channel *channel // set while it is sent
+	order   order
+	sentAt  time.Duration
+	// result is known, and stands once the lane is applied up to position.
+	result     *receipt
+	position   lane.Position
+	answeredAt time.Duration
+}
+
+// logged reports whether the lane will record how a sent ticket ended.
+func (t *ticket) logged() bool { return t.order.Sequence != 0 }
+
+// A stream is one connection's tickets for one partition, in order. Those that
+// are sent come before those that are held.
+type stream struct {
+	key     streamKey
+	tickets []*ticket
+	sent    int
+	listed  bool          // in tickets.held
+	seen    lane.Position // the furthest that a home's answer to a read reflected
+}
+
+type streamKey struct {
+	stream call.Stream
+	hash   uint64
+}
+
+// tickets are the calls in progress in a cell.
+type tickets struct {
+	count    int
+	streams  map[streamKey]*stream
+	held     []*stream
+	retryAt  time.Duration
+	channels []*channel // by lane
+}
+
+// Submit takes a job that was addressed to an office.
+func (c *Cell) Submit(office Office, job *Job) {
+	l := c.leader
+	switch {
+	case l == nil || l.office != office || !l.serving && !job.Kind.ForCell():
+		job.Owner.Returned()
+	case job.Kind.ForCell():
+		l.command(job)
+	case c.tickets.count >= maxTickets:
+		job.Owner.Finished(job.Kind.Failure(false, "overloaded: too many calls are in progress"))
+	default:
+		key := streamKey{job.Stream, job.Hash}
+		s := c.tickets.streams[key]
+		if s == nil {
+			s = &stream{key: key}
+			c.tickets.streams[key] = s
+		}
+		s.tickets = append(s.tickets, &ticket{Job: job, stream: s, arrived: c.env.Now()})
+		c.tickets.count++
+		if !s.listed {
+			c.dispatch(s)
+		}
+	}
+}
+
+// dispatch moves a stream's held tickets on, in order, as far as they can go.
+func (c *Cell) dispatch(s *stream) {
+	for s.sent < len(s.tickets) {
+		t := s.tickets[s.sent]
+		if l := c.leader; l == nil || !l.serving {
+			c.remove(t)
+			t.Owner.Returned()
+		} else if !l.advance(t) {
+			c.hold(s)
+			return
+		}
+	}
+}
+
+func (c *Cell) hold(s *stream) {
+	if !s.listed {
+		s.listed, c.tickets.held = true, append(c.tickets.held, s)
+	}
+}
+
+// advance answers, refuses or sends the first held ticket of a stream. It
+// reports false if the ticket has to wait.
+func (l *leader) advance(t *ticket) bool {
+	now, s := l.env.Now(), t.stream
+	detour := false
+	if t.Kind.Local() && s.sent == 0 {
+		l.publish()
+		result := behind
+		if v := l.view.Load(); v != nil {
+			result = l.read(v, &l.scratch, t.Call, t.Hash)
+		}
+		if result == answered {
+			l.finish(t, t.Result)
+			return true
+		}
+		detour = result == behind
+	}
+	if now >= t.Deadline || l.envoy.Isolated() {
+		l.finish(t, t.Kind.Failure(false, l.whyHeld(t, detour)))
+		return true
+	}
+	if t.Kind == call.Home || t.Kind == call.Survey {
+		return false
+	}
+
+	// A read that goes to the home alone is not logged, as it can be asked again.
+	// That would break the order if a write had followed it, so a write waits.
+	logged := t.Kind.Changes() || s.sent > 0 && s.tickets[s.sent-1].logged()
+	if logged && s.sent > 0 && !s.tickets[s.sent-1].logged() {
+		return false
+	}
+	header := l.appliedHeader(t.Slot, t.Partition, t.Hash)
+	ch := l.tickets.channels[header.Lane]
+	owner, serving := l.envoy.Owner(header.Lane)
+	if detour {
+		freshUntil := max(l.envoy.FreshUntil(header.Lane), l.since)
+		recent := now-t.arrived < readPatience && (now-freshUntil < readPatience)
+		if recent || ch.unlogged >= maxDetours {
+			return false
+		}
+	}
+	if !serving || !l.Leads() || s.sent > 0 && s.tickets[s.sent-1].channel != ch {
+		return false
+	}
+	if owner == l.self.Region && (l.desk(header.Lane) == nil || !logged && !l.envoy.Leased(header.Lane)) {
+		return false
+	}
+	ch.enter(t, header.Moves, logged, now)
+	if owner == l.self.Region {
+		l.desks[header.Lane].run(owner, &t.order, t)
+	} else {
+		l.Send(owner, &t.order)
+	}
+	return true
+}
+
+func (l *leader) whyHeld(t *ticket, behind bool) string {
+	switch {
+	case l.envoy.Isolated():
+		return "this region is cut off from the others"
+	case behind || t.Kind.Local():
+		return "this region's copy is not fresh enough, and the home cannot be asked"
+	}
+	return "the partition's home is unreachable or changing"
+}
+
+// finish ends a ticket with a result.
+func (c *Cell) finish(t *ticket, result call.Result) {
+	c.remove(t)
+	t.Owner.Finished(result)
+}
+
+func (c *Cell) remove(t *ticket) {
+	s := t.stream
+	if t.channel != nil {
+		t.channel.leave(t)
+	}
+	if i := slices.Index(s.tickets, t); i > 0 {
+		s.tickets = slices.Delete(s.tickets, i, i+1)
+	} else {
+		s.tickets[0], s.tickets = nil, s.tickets[1:]
+	}
+	c.tickets.count--
+	if len(s.tickets) == 0 {
+		delete(c.tickets.streams, s.key)
+	}
+}
+
+func (c *Cell) retryHeld(now time.Duration) {
+	held := c.tickets.held
+	if len(held) == 0 || now < c.tickets.retryAt {
+		return
+	}
+	c.tickets.held, c.tickets.retryAt = nil, now+retryInterval+time.Duration(len(held))*retryCost
+	for _, s := range held {
+		s.listed = false
+		c.dispatch(s)
+	}
+}
+
+// RetryAt returns when Advance next has held tickets to try, or zero.
+func (c *Cell) RetryAt() time.Duration {
+	if len(c.tickets.held) == 0 || c.leader == nil {
+		return 0
+	}
+	return max(c.tickets.retryAt, 1)
+}
+
+// returnTickets gives back what no home can have seen, or can see again. Logged
+// tickets stay: even a follower learns from the lanes how they ended.
+func (c *Cell) returnTickets() {
+	for _, ch := range c.tickets.channels {
+		c.recall(ch, func(t *ticket) bool { return !t.logged() })
+	}
+	c.tickets.retryAt = 0
+	c.retryHeld(c.env.Now())
+}
+
+// abandonTickets ends all that were sent, as the entries that would tell how
+// they ended are not going to be applied here.
+func (c *Cell) abandonTickets() {
+	for _, ch := range c.tickets.channels {
+		for _, t := range slices.Clone(ch.sent) {
+			if t != nil {
+				c.finish(t, t.Kind.Failure(true, "the replica lost track of the call"))
+			}
+		}
+	}
+	c.tickets.channels = make([]*channel, len(c.lanes.Logs))
+	for id := range c.tickets.channels {
+		c.openChannel(lane.ID(id))
+	}
+}

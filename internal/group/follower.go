@@ -1,0 +1,126 @@
+package group
+
+import (
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/homestead-db/homestead/internal/topology"
+)
+
+const (
+	// campaignStagger separates the members' campaigns, in order of preference.
+	campaignStagger = 30 * time.Millisecond
+	// floorPatience is how long an unsure replica waits without a leader before
+	// it suspects that no member holds its floor any more.
+	floorPatience = 2 * time.Second
+	// settledEntries is how far a settled replica's machine may trail its log.
+	settledEntries = 256
+)
+
+// follower is the state of a replica that does not lead.
+type follower struct {
+	ticket     uint64
+	leader     topology.NodeID
+	heardAt    time.Duration
+	loyalUntil time.Duration // it helps no rival before this; the leader's lease rests on that
+	campaignAt time.Duration
+}
+
+func (f *follower) start(ticket uint64, now time.Duration) { f.ticket, f.heardAt = ticket, now }
+
+func (g *Group) scheduleCampaign(earliest time.Duration) {
+	rank := time.Duration(max(0, slices.Index(g.members.Voters, g.self)))
+	jitter := time.Duration(g.env.Random() % uint64(campaignStagger))
+	g.follower.campaignAt = earliest + rank*campaignStagger + jitter
+}
+
+func (g *Group) tickFollower(now time.Duration) {
+	f := &g.follower
+	leaderless := now-f.heardAt > floorPatience
+	switch {
+	case !g.sure() || !g.members.votes(g.self):
+		if leaderless {
+			g.stopRaft()
+			g.startRejoin()
+		}
+	case now >= f.campaignAt && now >= f.loyalUntil && !g.env.DiskStalled():
+		g.scheduleCampaign(now + heartbeatInterval)
+		g.step(&raftMessage{Type: raftpb.MsgHup.Enum()})
+		if leaderless {
+			g.askIfRetired()
+		}
+	}
+}
+
+func (g *Group) onHeartbeat(from topology.NodeID, m *Heartbeat) {
+	if g.retired && m.Members.Has(g.self) && m.Members.Version > g.members.Version {
+		g.retired, g.members = false, m.Members
+		g.startRejoin()
+	}
+	if g.retired || g.rejoin != nil || g.env.DiskStalled() {
+		return
+	}
+	f := &g.follower
+	if m.Term < g.term {
+		g.env.Send(from, &Pulse{Term: g.term})
+		return
+	}
+	now := g.env.Now()
+	f.leader, f.heardAt, f.loyalUntil = from, now, now+loyaltyTime
+	g.scheduleCampaign(now + electionTimeout)
+	if g.rebuilding {
+		g.term = m.Term
+		return
+	}
+
+	var commit uint64
+	if m.Ticket == f.ticket {
+		commit = uint64(m.Commit)
+	}
+	g.step(&raftMessage{
+		Type: raftpb.MsgHeartbeat.Enum(), From: new(uint64(from)), Term: new(uint64(m.Term)), Commit: &commit,
+	})
+	if m.Ticket == f.ticket && m.Rebuild {
+		g.rebuild(from)
+		return
+	}
+	// Raft may have committed entries that it has yet to hand to the log.
+	last := g.log.last().Index
+	committed := min(Index(g.raft.BasicStatus().GetCommit()), last)
+	g.env.Send(from, &Pulse{
+		Term: g.term, SentAt: m.SentAt, Ticket: f.ticket,
+		Committed: g.log.pointAt(committed),
+		Settled:   g.sure() && !g.withdrawn && last-g.applied.Index < settledEntries,
+	})
+}
+
+func (g *Group) rebuild(from topology.NodeID) {
+	g.logger.Info("rebuilding the replica from its leader", "applied", g.applied.Index)
+	g.discard()
+	g.rebuilding = true
+	g.machine.Rebuild(from)
+}
+
+func (g *Group) discard() {
+	g.stopRaft()
+	g.log.reset(Point{})
+	g.applied, g.intact = Point{}, false
+}
+
+// mayVote says whether Raft may consider a request for a vote.
+func (g *Group) mayVote(m *Raft) bool {
+	if (Point{Term(m.LogTerm), Index(m.Index)}).Before(g.floor) {
+		return false
+	}
+	now := g.env.Now()
+	// A context marks a handover, for which the leader has given up its lease.
+	if handover := len(m.Context) > 0; !handover && (g.leader != nil || now < g.follower.loyalUntil) {
+		return false
+	}
+	if m.Type == raftpb.MsgVote {
+		g.scheduleCampaign(now + heartbeatInterval)
+	}
+	return true
+}

@@ -1,0 +1,232 @@
+// Package group keeps three replicas in one region in step, with etcd's Raft,
+// on disks that may forget.
+//
+// Raft orders and commits the entries. This package adds what it leaves out:
+//
+//   - Rejoining (rejoin.go). A node cannot tell that its disk is old, so every
+//     start asks the other members what this one may have promised. As that
+//     recovers terms and votes, they are never written down.
+//   - Heartbeats, a timed lease and election timers (leader.go, follower.go).
+//     Raft's own clock never ticks, so runs are repeatable from a seed.
+//   - Changes of membership (members.go).
+//
+// A Group is a state machine without goroutines. Its host calls Receive and
+// Tick, then Advance.
+package group
+
+import (
+	"log/slog"
+	"time"
+
+	"go.etcd.io/raft/v3"
+
+	"github.com/homestead-db/homestead/internal/topology"
+	"github.com/homestead-db/homestead/internal/wire"
+)
+
+// A leader's lease runs from when it sent a heartbeat, and a follower's loyalty
+// from when that arrived. The gap between the two covers clock drift.
+const (
+	heartbeatInterval = 50 * time.Millisecond
+	leaseTime         = 250 * time.Millisecond
+	loyaltyTime       = 280 * time.Millisecond
+	electionTimeout   = 300 * time.Millisecond
+)
+
+// Env is what a group needs from its host.
+type Env interface {
+	// Now reads a monotonic clock, on which zero is long ago.
+	Now() time.Duration
+	Random() uint64
+	// Send may lose, repeat or reorder messages.
+	Send(to topology.NodeID, message wire.Value)
+	// AfterSync calls done once all that has been appended to the Disk so far is
+	// durable.
+	AfterSync(done func())
+	// DiskStalled reports whether a sync is long overdue.
+	DiskStalled() bool
+}
+
+// Machine is the state that a group replicates.
+type Machine interface {
+	// Apply takes the next committed entry. Its data may be empty.
+	Apply(at Point, data []byte)
+	// Saturated reports that the machine wants no entries for now.
+	Saturated() bool
+	// Lead reports that this replica leads, and has applied all that earlier
+	// leaders committed. Follow reports the end of that.
+	Lead()
+	Follow()
+	// Rebuild reports that the log cannot bring the machine up to date. The
+	// machine discards its state, copies the given member's, and calls Restore.
+	// If that fails, it restores an empty state.
+	Rebuild(from topology.NodeID)
+	// Retire reports that this replica is no longer a member. The machine
+	// discards its state, and saves a checkpoint.
+	Retire()
+}
+
+// Checkpoint is the group's part of a machine's saved state.
+type Checkpoint struct {
+	Applied Point
+	Members Members
+}
+
+// Code implements wire.Value.
+func (cp *Checkpoint) Code(c *wire.Codec) {
+	cp.Applied.Code(c)
+	cp.Members.Code(c)
+}
+
+// Config describes a replica as it starts.
+type Config struct {
+	Self       topology.NodeID
+	Checkpoint Checkpoint
+	Log        *Log
+	// Damaged says that the disk is known to have lost part of the log.
+	Damaged bool
+	Env     Env
+	Machine Machine
+	Logger  *slog.Logger
+}
+
+// A Group is one replica's view of its Raft group.
+type Group struct {
+	self    topology.NodeID
+	env     Env
+	machine Machine
+	logger  *slog.Logger
+
+	log     *Log
+	applied Point
+	members Members
+	wanted  []topology.NodeID // see Place
+
+	// raft is nil while the replica is rejoining or rebuilding. It then neither
+	// votes nor acknowledges.
+	raft     *raft.RawNode
+	term     Term
+	applying []*raftMessage // committed entries that the machine has yet to take
+
+	rejoin     *rejoin // set while asking the other members
+	rebuilding bool
+	retired    bool // it only tells stragglers who the members are now
+	// floor is the best log that this replica may once have held. Until its own
+	// log reaches it the replica is unsure: it votes as if it held floor.
+	floor  Point
+	intact bool // it started with its data, or has since become sure
+
+	withdrawn bool
+	follower  follower
+	leader    *leader // set while Raft says that this replica leads
+}
+
+// New starts a replica, which begins by rejoining.
+func New(cfg Config) *Group {
+	g := &Group{
+		self: cfg.Self, env: cfg.Env, machine: cfg.Machine, logger: cfg.Logger,
+		log: cfg.Log, applied: cfg.Checkpoint.Applied, members: cfg.Checkpoint.Members,
+	}
+	g.intact = !cfg.Damaged
+	if !g.log.holds(g.applied) {
+		g.intact = g.intact && g.log.last().Before(g.applied)
+		g.log.reset(g.applied)
+	}
+	g.intact = g.intact && g.log.last().Index > 0
+	g.term = g.log.last().Term
+	// The previous process may have just acknowledged a heartbeat.
+	g.follower.loyalUntil = g.env.Now() + loyaltyTime
+	if g.retired = !g.members.Has(g.self); !g.retired {
+		g.startRejoin()
+	}
+	return g
+}
+
+// Receive handles one of this package's messages.
+func (g *Group) Receive(from topology.NodeID, message wire.Value) {
+	switch m := message.(type) {
+	case *Hello:
+		g.onHello(from, m)
+	case *Welcome:
+		g.onWelcome(from, m)
+	case *Heartbeat:
+		g.onHeartbeat(from, m)
+	case *Pulse:
+		g.onPulse(from, m)
+	case *Raft:
+		g.onRaft(from, m)
+	}
+}
+
+// Tick acts on the passing of time. It wants a call every 10 ms or so.
+func (g *Group) Tick() {
+	now := g.env.Now()
+	switch {
+	case g.rejoin != nil:
+		g.tickRejoin(now)
+	case g.leader != nil:
+		g.tickLeader(now)
+	case g.raft != nil:
+		g.tickFollower(now)
+	}
+}
+
+// Propose appends data to the log. It may only be called between the machine's
+// Lead and Follow. If Follow comes before the entry is applied, it may be lost.
+func (g *Group) Propose(data []byte) {
+	if err := g.raft.Propose(data); err != nil {
+		g.abdicate("proposal dropped: " + err.Error())
+	}
+}
+
+// Checkpoint returns what must be saved along with the machine's present state.
+func (g *Group) Checkpoint() Checkpoint { return Checkpoint{g.applied, g.members} }
+
+// Restore ends a rebuild, once the machine's copied state is durable.
+func (g *Group) Restore(cp Checkpoint) {
+	g.applied, g.members, g.rebuilding = cp.Applied, cp.Members, false
+	g.log.reset(cp.Applied)
+	g.term = max(g.term, cp.Applied.Term)
+	g.startRaft()
+}
+
+// Term returns the highest term that the replica knows of.
+func (g *Group) Term() Term { return g.term }
+
+// Members returns the group's members, as of the last applied entry.
+func (g *Group) Members() Members { return g.members }
+
+// Leader returns the member that is believed to lead, or zero.
+func (g *Group) Leader() topology.NodeID {
+	switch {
+	case g.leader != nil:
+		return g.self
+	case g.env.Now() < g.follower.loyalUntil:
+		return g.follower.leader
+	}
+	return 0
+}
+
+// Retired reports whether the replica has left the group.
+func (g *Group) Retired() bool { return g.retired }
+
+// Waiting says what keeps the replica from being a full member, if anything.
+func (g *Group) Waiting() string {
+	switch {
+	case g.rejoin != nil:
+		return "answers from the cell's other members"
+	case g.rebuilding:
+		return "a copy of the cell's data"
+	case g.Leader() == 0:
+		return "the election of a leader"
+	case !g.sure():
+		return "the cell's log"
+	}
+	return ""
+}
+
+// sure reports whether the replica holds all that it may ever have promised.
+func (g *Group) sure() bool { return g.raft != nil && !g.log.last().Before(g.floor) }
+
+// nonce returns a random number that is not zero.
+func (g *Group) nonce() uint64 { return g.env.Random() | 1 }

@@ -1,0 +1,229 @@
+package group
+
+import (
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/homestead-db/homestead/internal/topology"
+)
+
+const (
+	// isolationTimeout is how long a leader stays one without a lease.
+	isolationTimeout = 500 * time.Millisecond
+	// steadyTime is how long a member is settled before it is preferred again.
+	steadyTime = 3 * time.Second
+)
+
+// leader is the state of a replica that leads in the present term.
+type leader struct {
+	term      Term
+	since     time.Duration
+	beatAt    time.Duration
+	leaseEnd  time.Duration
+	peers     []*peer
+	serving   bool // the machine has been told to lead
+	changing  bool // a change of members is in the log, and not yet applied
+	resigned  bool // it is handing over, and will never serve in this term
+	resignEnd time.Duration
+}
+
+// peer is what a leader knows of another member.
+type peer struct {
+	id topology.NodeID
+	// ticket is zero until the member's committed entries are known to be in the
+	// leader's log. Raft takes that for granted, which after a new generation it
+	// must not.
+	ticket       uint64
+	rebuild      bool
+	loyalAsOf    time.Duration // when the last heartbeat that it answered was sent
+	settledSince time.Duration // zero if it is not settled
+	match        Index
+	probe        bool // Raft's next append must go out even if empty
+}
+
+func (l *leader) peer(id topology.NodeID) *peer {
+	if l != nil {
+		for _, p := range l.peers {
+			if p.id == id {
+				return p
+			}
+		}
+	}
+	return nil
+}
+
+// wants filters Raft's appends. Those that only carry a commit index would
+// double the traffic; the next append or heartbeat carries it instead.
+func (p *peer) wants(m *raftMessage) bool {
+	wanted := p.ticket != 0 && !p.rebuild && (p.probe || len(m.GetEntries()) > 0)
+	p.probe = false
+	return wanted
+}
+
+// acknowledged notes a response to an append, and says whether Raft may see it.
+func (l *leader) acknowledged(from topology.NodeID, m *Raft) bool {
+	p := l.peer(from)
+	if p == nil || p.ticket != m.Ticket || Term(m.Term) != l.term {
+		return false
+	}
+	if m.Reject {
+		p.probe = true
+	} else {
+		p.match = max(p.match, Index(m.Index))
+	}
+	return true
+}
+
+func (p *peer) settledFor(d, now time.Duration) bool {
+	return p != nil && p.settledSince != 0 && now-p.settledSince >= d && now-p.loyalAsOf < leaseTime
+}
+
+func (g *Group) beginLeadership() {
+	g.logger.Info("leading the cell", "term", g.term)
+	g.leader = &leader{term: g.term, since: g.env.Now()}
+	g.trackMembers()
+	g.beat(g.env.Now())
+}
+
+func (g *Group) endLeadership() {
+	if g.leader != nil {
+		g.stopServing()
+		g.leader, g.follower.leader, g.follower.heardAt = nil, 0, g.env.Now()
+		g.scheduleCampaign(g.env.Now() + electionTimeout)
+	}
+}
+
+func (g *Group) stopServing() {
+	if g.leader.serving {
+		g.leader.serving = false
+		g.machine.Follow()
+	}
+}
+
+func (g *Group) abdicate(cause string) {
+	g.logger.Warn("giving up the lead of the cell", "cause", cause)
+	g.raiseTerm(g.term + 1)
+}
+
+// LeaseEnd returns the time until which no other replica can lead. It is zero
+// outside the machine's Lead and Follow.
+func (g *Group) LeaseEnd() time.Duration {
+	if g.leader == nil || !g.leader.serving {
+		return 0
+	}
+	return g.leader.leaseEnd
+}
+
+func (g *Group) tickLeader(now time.Duration) {
+	l := g.leader
+	switch {
+	case g.env.DiskStalled():
+		g.abdicate("the disk does not respond")
+	case now > max(l.leaseEnd, l.since)+isolationTimeout:
+		g.abdicate("no quorum answers")
+	case l.resigned && now > l.resignEnd:
+		g.abdicate("the successor did not take over")
+	case now >= l.beatAt:
+		g.beat(now)
+		if l.serving && !g.changeMembers(now) {
+			g.preferLeader(now)
+		}
+	}
+}
+
+// beat sends heartbeats. All of a node's groups do so in the same instant, so
+// that they share frames.
+func (g *Group) beat(now time.Duration) {
+	g.leader.beatAt = now.Truncate(heartbeatInterval) + heartbeatInterval
+	for _, p := range g.leader.peers {
+		g.beatTo(p, now)
+	}
+}
+
+func (g *Group) beatTo(p *peer, now time.Duration) {
+	g.env.Send(p.id, &Heartbeat{
+		Term: g.term, SentAt: now, Members: g.members,
+		Ticket: p.ticket, Rebuild: p.rebuild, Commit: min(p.match, g.applied.Index),
+	})
+}
+
+func (g *Group) onPulse(from topology.NodeID, m *Pulse) {
+	p := g.leader.peer(from)
+	switch {
+	case p == nil || m.Term < g.term:
+		return
+	case m.Term > g.term:
+		g.raiseTerm(m.Term)
+		return
+	case m.SentAt < p.loyalAsOf || m.SentAt < g.leader.since:
+		return
+	}
+	now := g.env.Now()
+	p.loyalAsOf = m.SentAt
+	g.renewLease()
+	if !m.Settled || p.ticket != m.Ticket {
+		p.settledSince = 0
+	} else if p.settledSince == 0 {
+		p.settledSince = now
+	}
+
+	// An empty replica cannot replay changes of members: it does not know the
+	// members that they started from.
+	rebuild := !g.log.holds(m.Committed) || m.Committed.Index == 0 && g.members.Version > 0
+	if p.ticket != m.Ticket {
+		p.ticket, p.match = m.Ticket, 0
+		g.forgetProgress(from)
+	}
+	if p.rebuild = rebuild; rebuild {
+		g.beatTo(p, now)
+		return
+	}
+	p.probe = true // finds any append that was lost
+	g.step(&raftMessage{Type: raftpb.MsgHeartbeatResp.Enum(), From: new(uint64(from)), Term: new(uint64(g.term))})
+}
+
+func (g *Group) renewLease() {
+	var loyal []time.Duration
+	for _, p := range g.leader.peers {
+		if g.members.votes(p.id) {
+			loyal = append(loyal, p.loyalAsOf)
+		}
+	}
+	slices.Sort(loyal)
+	others := g.members.quorum() - 1
+	g.leader.leaseEnd = loyal[len(loyal)-others] + leaseTime
+}
+
+// preferLeader hands the lead to the first of the wanted members.
+func (g *Group) preferLeader(now time.Duration) {
+	if len(g.wanted) > 0 && g.members.votes(g.wanted[0]) && g.leader.peer(g.wanted[0]).settledFor(steadyTime, now) {
+		g.handOver(g.wanted[0], now)
+	}
+}
+
+// Withdraw prepares for a shutdown: the replica hands the lead over, and does not
+// offer to take it again.
+func (g *Group) Withdraw() {
+	g.withdrawn = true
+	g.resign()
+}
+
+// resign hands the lead, if this replica has it, to any member that is fit.
+func (g *Group) resign() {
+	now := g.env.Now()
+	for _, id := range g.members.Voters {
+		if g.leader.peer(id).settledFor(0, now) && !g.leader.resigned {
+			g.handOver(id, now)
+			return
+		}
+	}
+}
+
+func (g *Group) handOver(to topology.NodeID, now time.Duration) {
+	g.logger.Info("handing over the lead of the cell", "to", to)
+	g.leader.resigned, g.leader.resignEnd = true, now+electionTimeout
+	g.stopServing()
+	g.raft.TransferLeader(uint64(to))
+}

@@ -1,0 +1,231 @@
+package group
+
+import (
+	"fmt"
+	"slices"
+	"sort"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/homestead-db/homestead/internal/topology"
+	"github.com/homestead-db/homestead/internal/wal"
+	"github.com/homestead-db/homestead/internal/wire"
+)
+
+const (
+	// cachedBytes of applied entries stay in memory for a follower that is a
+	// little behind.
+	cachedBytes = 2 << 20
+	// entryOverheadBytes is charged for each entry on top of its data.
+	entryOverheadBytes = 256
+	// maxEntries bounds the memory that the index of a log of tiny entries takes.
+	maxEntries = 1 << 18
+)
+
+// Disk is the write-ahead log that all of a node's groups share.
+type Disk interface {
+	Append(head, body []byte) wal.Location
+	Read(at wal.Location) ([]byte, error)
+}
+
+// Header precedes an entry's data on the Disk. It names the preceding entry,
+// so replay can start anywhere and needs no record of truncations.
+type Header struct {
+	Shard    topology.Shard
+	Point    Point
+	PrevTerm Term
+	Type     raftpb.EntryType
+}
+
+// Code implements wire.Value.
+func (h *Header) Code(c *wire.Codec) {
+	wire.Int(c, &h.Shard)
+	h.Point.Code(c)
+	wire.Int(c, &h.PrevTerm)
+	wire.Int(c, &h.Type)
+	c.Require(h.Point.Index > 0)
+}
+
+// A Log is one group's entries on the shared Disk.
+type Log struct {
+	shard topology.Shard
+	disk  Disk
+	fail  func(error)
+
+	base    Point    // the entry before the first
+	entries []stored // from base.Index+1
+
+	cache      []*raftpb.Entry // the last entries, all unsynced ones among them
+	cacheBytes int
+	synced     wal.Location // of the last entry known to be durable
+	head       []byte       // scratch
+}
+
+type stored struct {
+	term Term
+	at   wal.Location
+}
+
+// NewLog returns an empty log. If the disk cannot be read it calls fail, which
+// must not return.
+func NewLog(shard topology.Shard, disk Disk, fail func(error)) *Log {
+	return &Log{shard: shard, disk: disk, fail: fail}
+}
+
+// Replay adds an entry that is on the disk, replacing any that it overwrote.
+func (l *Log) Replay(h Header, at wal.Location) {
+	if prev := (Point{h.PrevTerm, h.Point.Index - 1}); !l.holds(prev) {
+		l.reset(prev)
+	}
+	l.entries = append(l.entries[:h.Point.Index-1-l.base.Index], stored{h.Point.Term, at})
+}
+
+// First returns the index of the first entry that the log still has.
+func (l *Log) First() Index { return l.base.Index + 1 }
+
+// Data returns the data of an entry, or nil if the log does not have it.
+func (l *Log) Data(index Index) []byte {
+	if index < l.First() || index > l.last().Index {
+		return nil
+	}
+	return l.entry(index).GetData()
+}
+
+// SegmentAfter returns the first disk segment with an entry after index.
+func (l *Log) SegmentAfter(index Index) (segment uint32, ok bool) {
+	index = max(index, l.base.Index)
+	if index >= l.last().Index {
+		return 0, false
+	}
+	return l.entries[index-l.base.Index].at.Segment, true
+}
+
+// Compact forgets the entries in segments before the given one, and any beyond
+// maxEntries, but none after the checkpoint.
+func (l *Log) Compact(segment uint32, checkpoint Index) {
+	n := sort.Search(len(l.entries), func(i int) bool { return l.entries[i].at.Segment >= segment })
+	n = min(max(n, len(l.entries)-maxEntries), len(l.entries), int(checkpoint)-int(l.base.Index))
+	if n > 0 {
+		l.base, l.entries = Point{l.entries[n-1].term, l.base.Index + Index(n)}, l.entries[n:]
+		for len(l.cache) > len(l.entries) {
+			l.evict()
+		}
+	}
+}
+
+func (l *Log) last() Point { return l.pointAt(l.base.Index + Index(len(l.entries))) }
+
+func (l *Log) covers(index Index) bool {
+	return index >= l.base.Index && index-l.base.Index <= Index(len(l.entries))
+}
+
+func (l *Log) pointAt(index Index) Point {
+	if index == l.base.Index {
+		return l.base
+	}
+	return Point{l.entries[index-l.First()].term, index}
+}
+
+func (l *Log) holds(p Point) bool { return l.covers(p.Index) && l.pointAt(p.Index) == p }
+
+func (l *Log) reset(base Point) {
+	l.base, l.entries, l.cache, l.cacheBytes = base, nil, nil, 0
+}
+
+// append writes entries, which replace any from the first one's index on. It
+// returns where the last one went.
+func (l *Log) append(entries []*raftpb.Entry) (at wal.Location) {
+	prev := l.pointAt(Index(entries[0].GetIndex()) - 1)
+	for n := len(l.cache); n > 0 && Index(l.cache[n-1].GetIndex()) > prev.Index; n-- {
+		l.cacheBytes -= weigh(l.cache[n-1])
+		l.cache = slices.Clip(l.cache[:n-1]) // Raft may still hold the old slice
+	}
+	for _, e := range entries {
+		h := Header{Shard: l.shard, Point: pointOf(e), PrevTerm: prev.Term, Type: e.GetType()}
+		l.head = wire.Append(l.head[:0], &h)
+		at = l.disk.Append(l.head, e.GetData())
+		l.Replay(h, at)
+		l.cache, l.cacheBytes, prev = append(l.cache, e), l.cacheBytes+weigh(e), h.Point
+	}
+	return at
+}
+
+// trimCache evicts the oldest entries that are both applied and durable.
+func (l *Log) trimCache(applied Index) {
+	for l.cacheBytes > cachedBytes {
+		index := Index(l.cache[0].GetIndex())
+		at := l.entries[index-l.First()].at
+		durable := at.Segment < l.synced.Segment || at.Segment == l.synced.Segment && at.Offset <= l.synced.Offset
+		if index > applied || !durable {
+			return
+		}
+		l.evict()
+	}
+}
+
+func (l *Log) evict() {
+	l.cacheBytes -= weigh(l.cache[0])
+	l.cache[0], l.cache = nil, l.cache[1:]
+}
+
+func weigh(e *raftpb.Entry) int { return len(e.GetData()) + entryOverheadBytes }
+
+func (l *Log) entry(index Index) *raftpb.Entry {
+	if back := int(l.last().Index - index); back < len(l.cache) {
+		return l.cache[len(l.cache)-1-back]
+	}
+	var h Header
+	record, err := l.disk.Read(l.entries[index-l.First()].at)
+	if err == nil {
+		record, err = wire.DecodePrefix(record, &h)
+	}
+	if err != nil {
+		l.fail(fmt.Errorf("reading entry %d of shard %d from the log: %w", index, l.shard, err))
+	}
+	return newEntry(h.Point, h.Type, record)
+}
+
+// storage presents a Log to Raft.
+type storage struct {
+	log     *Log
+	state   *raftpb.HardState
+	members *raftpb.ConfState
+}
+
+func (s storage) InitialState() (*raftpb.HardState, *raftpb.ConfState, error) {
+	return s.state, s.members, nil
+}
+
+func (s storage) FirstIndex() (uint64, error) { return uint64(s.log.First()), nil }
+func (s storage) LastIndex() (uint64, error)  { return uint64(s.log.last().Index), nil }
+
+func (s storage) Term(index uint64) (uint64, error) {
+	switch {
+	case Index(index) < s.log.base.Index:
+		return 0, raft.ErrCompacted
+	case !s.log.covers(Index(index)):
+		return 0, raft.ErrUnavailable
+	}
+	return uint64(s.log.pointAt(Index(index)).Term), nil
+}
+
+func (s storage) Entries(from, end, maxBytes uint64) ([]*raftpb.Entry, error) {
+	if Index(from) < s.log.First() {
+		return nil, raft.ErrCompacted
+	}
+	var entries []*raftpb.Entry
+	for index, bytes := from, uint64(0); index < end; index++ {
+		e := s.log.entry(Index(index))
+		if bytes += uint64(weigh(e)); bytes > maxBytes && index > from {
+			break
+		}
+		entries = append(entries, e)
+	}
+	return entries, nil
+}
+
+// Snapshot never has one: a follower that needs it is told to rebuild.
+func (s storage) Snapshot() (*raftpb.Snapshot, error) {
+	return nil, raft.ErrSnapshotTemporarilyUnavailable
+}

@@ -1,0 +1,205 @@
+package group
+
+import (
+	"fmt"
+	"io"
+	"log"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/homestead-db/homestead/internal/topology"
+	"github.com/homestead-db/homestead/internal/wal"
+)
+
+const (
+	messageBytes  = 1 << 20
+	inflightBytes = 8 << 20
+	// applyBytes bounds the entries that one Advance applies, so that a replica
+	// that is catching up does not hold up its host's other groups.
+	applyBytes = 1 << 20
+)
+
+// raftLogger drops Raft's running commentary. Its panics still panic.
+var raftLogger = quietLogger{&raft.DefaultLogger{Logger: log.New(io.Discard, "", 0)}}
+
+type quietLogger struct{ raft.Logger }
+
+func (quietLogger) Infof(string, ...any) {}
+
+// startRaft lets the replica take part, with its vote in the present term
+// counted as spent.
+func (g *Group) startRaft() {
+	state := &raftpb.HardState{
+		Term: new(uint64(g.term)), Vote: new(uint64(g.self)), Commit: new(uint64(g.applied.Index)),
+	}
+	node, err := raft.NewRawNode(&raft.Config{
+		ID:                        uint64(g.self),
+		Storage:                   storage{g.log, state, g.members.confState()},
+		Applied:                   uint64(g.applied.Index),
+		ElectionTick:              2, // unused, but required
+		HeartbeatTick:             1,
+		PreVote:                   true,
+		AsyncStorageWrites:        true,
+		DisableProposalForwarding: true,
+		MaxSizePerMsg:             messageBytes,
+		MaxCommittedSizePerReady:  applyBytes,
+		MaxInflightMsgs:           1024,
+		MaxInflightBytes:          inflightBytes,
+		Logger:                    raftLogger,
+	})
+	if err != nil {
+		panic(fmt.Sprintf("group: configuring Raft: %v", err))
+	}
+	g.raft = node
+	g.follower.start(g.nonce(), g.env.Now())
+	g.scheduleCampaign(max(g.env.Now(), g.follower.loyalUntil))
+}
+
+// stopRaft takes the replica out of the group. What it has acknowledged lives
+// on in its floor.
+func (g *Group) stopRaft() {
+	g.endLeadership()
+	if g.floor.Before(g.log.last()) {
+		g.floor = g.log.last()
+	}
+	g.raft, g.applying = nil, nil
+}
+
+// step gives Raft a message, and notes any change of role at once, so that a
+// deposed leader's lease ends before its vote leaves.
+func (g *Group) step(m *raftMessage) {
+	_ = g.raft.Step(m) // fails only for messages from strangers, which are best ignored
+	status := g.raft.BasicStatus()
+	leads := status.RaftState == raft.StateLeader
+	if term := Term(status.GetTerm()); term != g.term || !leads {
+		g.term = term
+		g.endLeadership()
+	}
+	if leads && g.leader == nil {
+		g.beginLeadership()
+	}
+}
+
+// raiseTerm makes the replica a follower in a later term.
+func (g *Group) raiseTerm(term Term) {
+	g.step(&raftMessage{Type: raftpb.MsgAppResp.Enum(), From: new(uint64(g.self)), Term: new(uint64(term))})
+}
+
+func (g *Group) onRaft(from topology.NodeID, m *Raft) {
+	if g.raft == nil || m.Term == 0 {
+		return
+	}
+	var accept bool
+	switch m.Type {
+	case raftpb.MsgApp:
+		accept = m.Ticket == g.follower.ticket && !g.env.DiskStalled()
+	case raftpb.MsgAppResp:
+		accept = g.leader != nil && g.leader.acknowledged(from, m)
+	case raftpb.MsgPreVote, raftpb.MsgVote:
+		accept = g.mayVote(m)
+	case raftpb.MsgPreVoteResp, raftpb.MsgVoteResp:
+		accept = true
+	case raftpb.MsgTimeoutNow:
+		accept = g.sure()
+	}
+	if accept {
+		g.step(m.unwrap(uint64(from)))
+	}
+}
+
+// Advance does the work that earlier calls have caused: it writes entries,
+// sends messages and applies what is committed. It reports whether it left
+// some for another call.
+func (g *Group) Advance() (more bool) {
+	for budget := applyBytes; g.raft != nil; {
+		switch {
+		case g.raft.HasReady():
+			for _, m := range g.raft.Ready().Messages {
+				g.route(m)
+			}
+		case len(g.applying) == 0 || g.machine.Saturated():
+			return false
+		case budget <= 0:
+			return true
+		default:
+			budget -= g.applyNext()
+		}
+	}
+	return false
+}
+
+func (g *Group) route(m *raftMessage) {
+	switch m.GetType() {
+	case raftpb.MsgStorageAppend:
+		g.store(m)
+	case raftpb.MsgStorageApply:
+		g.applying = append(g.applying, m)
+	case raftpb.MsgHeartbeatResp: // a Pulse stands in for it
+	case raftpb.MsgApp:
+		if p := g.leader.peer(topology.NodeID(m.GetTo())); p != nil && p.wants(m) {
+			g.env.Send(p.id, wrap(m, p.ticket))
+		}
+	default:
+		if to := topology.NodeID(m.GetTo()); to != g.self {
+			g.env.Send(to, wrap(m, g.follower.ticket))
+		} else {
+			g.step(m)
+		}
+	}
+}
+
+// store appends entries. Raft may read them back at once, but nothing that
+// acknowledges them goes out before they are durable.
+func (g *Group) store(m *raftMessage) {
+	var at wal.Location
+	if len(m.GetEntries()) > 0 {
+		at = g.log.append(m.GetEntries())
+	}
+	responses := m.GetResponses()
+	if n := len(responses) - 1; n >= 0 && responses[n].GetType() == raftpb.MsgStorageAppendResp {
+		_ = g.raft.Step(responses[n]) // local, so never refused
+		responses = responses[:n]
+	}
+	if len(responses) == 0 && at == (wal.Location{}) {
+		return
+	}
+	node := g.raft
+	g.env.AfterSync(func() {
+		if at != (wal.Location{}) {
+			g.log.synced = at
+		}
+		for _, response := range responses {
+			if g.raft == node {
+				g.route(response)
+			}
+		}
+	})
+}
+
+func (g *Group) applyNext() (bytes int) {
+	m, node := g.applying[0], g.raft
+	g.applying = g.applying[1:]
+	for _, e := range m.GetEntries() {
+		bytes += weigh(e)
+		g.applied = pointOf(e)
+		if e.GetType() == raftpb.EntryNormal {
+			g.machine.Apply(g.applied, e.GetData())
+		} else {
+			g.applyMembers(e)
+		}
+		if g.raft != node {
+			return bytes
+		}
+	}
+	for _, response := range m.GetResponses() {
+		_ = g.raft.Step(response) // local, so never refused
+	}
+	g.log.trimCache(g.applied.Index)
+	g.intact = g.intact || g.sure()
+	if l := g.leader; l != nil && !l.serving && !l.resigned && g.applied.Term == g.term {
+		l.serving = true
+		g.machine.Lead()
+	}
+	return bytes
+}

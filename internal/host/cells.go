@@ -1,0 +1,95 @@
+package host
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/homestead-db/homestead/internal/cell"
+	"github.com/homestead-db/homestead/internal/group"
+	"github.com/homestead-db/homestead/internal/topology"
+	"github.com/homestead-db/homestead/internal/transport"
+	"github.com/homestead-db/homestead/internal/wire"
+)
+
+// openCell starts the node's replica of a shard, if it has saved one or is among
+// the members.
+func (h *Host) openCell(shard topology.Shard, members group.Members) error {
+	data, err := h.log.shard(shard)
+	if err != nil {
+		return fmt.Errorf("opening shard %d: %w", shard, err)
+	}
+	if data.checkpoint == nil && !members.Has(h.cfg.Self.ID) {
+		return nil
+	}
+	c, err := cell.New(cell.Config{
+		Cluster: h.cfg.Cluster, Self: h.cfg.Self, Shard: shard, Members: members,
+		Store: data.store, Checkpoint: data.checkpoint, Log: data.log, LogDamaged: h.log.disk.Damaged(),
+		Limits: &h.cfg.Limits, Env: cellEnv{h.env, h, shard}, Logger: h.cfg.Logger,
+	})
+	if err != nil {
+		return err
+	}
+	c.Group().Place(h.placement[h.cfg.Self.Region][shard])
+	h.cells = append(h.cells, c)
+	h.byShard[shard].Store(c)
+	return nil
+}
+
+// cellFor returns the replica that a message is for. A leader's word that this
+// node is a member makes one.
+func (h *Host) cellFor(shard topology.Shard, message wire.Value) *cell.Cell {
+	if m, ok := message.(*group.Heartbeat); ok && h.byShard[shard].Load() == nil && h.cfg.Store != nil {
+		if err := h.openCell(shard, m.Members); err != nil {
+			h.env.Fail(err)
+		}
+	}
+	return h.byShard[shard].Load()
+}
+
+// cellEnv presents a host to one of its cells.
+type cellEnv struct {
+	Env
+	host  *Host
+	shard topology.Shard
+}
+
+func (e cellEnv) Send(to topology.NodeID, message wire.Value) {
+	e.host.outbox.add(to, transport.Control, e.shard, message)
+}
+
+func (e cellEnv) SendBulk(to topology.NodeID, message wire.Value) {
+	e.host.outbox.add(to, transport.Bulk, e.shard, message)
+}
+
+func (e cellEnv) AfterSync(done func()) { e.host.log.afterSync(done) }
+func (e cellEnv) DiskStalled() bool     { return e.host.log.stalled() }
+
+func (e cellEnv) Placement(region topology.Region) []topology.NodeID {
+	return e.host.placement[region][e.shard]
+}
+
+func (e cellEnv) Announce(a *cell.Announcement) {
+	for _, member := range a.Members {
+		routerEnv{e.host}.Send(member, e.shard, a)
+	}
+}
+
+// routerEnv presents a host to its router.
+type routerEnv struct{ host *Host }
+
+func (e routerEnv) Now() time.Duration { return e.host.env.Now() }
+func (e routerEnv) Random() uint64     { return e.host.env.Random() }
+
+func (e routerEnv) Cell(shard topology.Shard) *cell.Cell { return e.host.byShard[shard].Load() }
+
+func (e routerEnv) Placement(region topology.Region, shard topology.Shard) []topology.NodeID {
+	return e.host.placement[region][shard]
+}
+
+func (e routerEnv) Send(to topology.NodeID, shard topology.Shard, message wire.Value) {
+	if to == e.host.cfg.Self.ID {
+		e.host.outbox.loopBack(Event{from: to, shard: shard, message: message})
+	} else {
+		e.host.outbox.add(to, transport.Calls, shard, message)
+	}
+}

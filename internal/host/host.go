@@ -1,0 +1,223 @@
+// Package host is all of a node that decides anything: its replicas of many
+// cells, and its router.
+//
+// A Host is a state machine. It has no goroutines, sockets or clock of its own,
+// so the same code runs in a process and in a simulation. Its driver hands it
+// Events, one goroutine at a time, and then calls Advance.
+//
+// What the host adds to its cells is sharing. One sync of one log covers them
+// all, one frame carries all their messages to a peer, and their proposals are
+// paced so that both happen together.
+package host
+
+import (
+	"fmt"
+	"log/slog"
+	"sync/atomic"
+	"time"
+
+	"github.com/homestead-db/homestead/internal/call"
+	"github.com/homestead-db/homestead/internal/cell"
+	"github.com/homestead-db/homestead/internal/group"
+	"github.com/homestead-db/homestead/internal/router"
+	"github.com/homestead-db/homestead/internal/store"
+	"github.com/homestead-db/homestead/internal/topology"
+	"github.com/homestead-db/homestead/internal/transport"
+	"github.com/homestead-db/homestead/internal/wire"
+)
+
+const (
+	tickInterval = 10 * time.Millisecond
+	// pace is the least time between a node's proposals. An idle node proposes at
+	// once, and a busy one gathers for this long.
+	pace = 2 * time.Millisecond
+)
+
+// Env is the world as a host sees it. Any goroutine may call its methods, except
+// for Random.
+type Env interface {
+	// Now reads a monotonic clock, on which zero is long ago.
+	Now() time.Duration
+	// UnixMillis is the time by which keys expire.
+	UnixMillis() int64
+	Random() uint64
+	// Send sends a frame, which it does not keep, as transport.Transport does.
+	Send(to topology.NodeID, class transport.Class, frame []byte)
+	// Background runs work on another goroutine, and then hands done to the host
+	// as an Event.
+	Background(work, done func())
+	// Post hands f to the host as an Event, unless the host is too busy.
+	Post(f func())
+	// Fail stops the node, and does not return.
+	Fail(err error)
+}
+
+// Config describes a node as it starts.
+type Config struct {
+	Cluster *topology.Cluster
+	// Self is the node. A gateway has an ID outside the cluster's, and no Store.
+	Self  topology.Node
+	Store *store.Store
+	// OpenDisk opens the node's log, and replays it.
+	OpenDisk func(replay Replay) (Disk, error)
+	// KeptSegments of the log are kept for replicas and regions that lag.
+	KeptSegments uint32
+	Limits       cell.Limits
+	Env          Env
+	Logger       *slog.Logger
+}
+
+// A Host is one node, or one gateway.
+type Host struct {
+	cfg Config
+	env Env
+
+	cells     []*cell.Cell
+	byShard   []atomic.Pointer[cell.Cell]
+	placement [][][]topology.NodeID // by region and shard
+	router    *router.Router
+	log       sharedLog
+	outbox    outbox
+
+	tickAt    time.Duration
+	proposeAt time.Duration
+}
+
+// New opens a host, with a replica of each cell that the node founded or has
+// data for.
+func New(cfg Config) (*Host, error) {
+	h := &Host{cfg: cfg, env: cfg.Env, byShard: make([]atomic.Pointer[cell.Cell], cfg.Cluster.Shards)}
+	for region := range cfg.Cluster.Regions {
+		h.placement = append(h.placement, cfg.Cluster.Founders(topology.Region(region)))
+	}
+	h.router = router.New(cfg.Cluster, cfg.Self, routerEnv{h})
+	h.outbox.init(cfg.Env)
+	if cfg.Store == nil {
+		return h, nil
+	}
+	if err := h.log.open(cfg); err != nil {
+		return nil, fmt.Errorf("opening the log: %w", err)
+	}
+	for shard, founders := range h.placement[cfg.Self.Region] {
+		if err := h.openCell(topology.Shard(shard), group.Members{Voters: founders}); err != nil {
+			return nil, err
+		}
+	}
+	return h, nil
+}
+
+// An Event is something for a host to handle.
+type Event struct {
+	from    topology.NodeID
+	shard   topology.Shard
+	message wire.Value
+	flight  *router.Flight
+	task    func()
+}
+
+// Task returns an event that runs f on the host's goroutine.
+func Task(f func()) Event { return Event{task: f} }
+
+// TryRead answers a read if that needs no waiting. Any goroutine may call it.
+func (h *Host) TryRead(c *call.Call) bool { return h.router.TryRead(c) }
+
+// Prepare returns the event that submits a call. Any goroutine may call it.
+func (h *Host) Prepare(c *call.Call) Event { return Event{flight: h.router.Prepare(c)} }
+
+// Reject refuses a prepared call instead. Any goroutine may call it.
+func (h *Host) Reject(e Event, cause string) { h.router.Reject(e.flight, cause) }
+
+// Handle acts on an event. Its effects wait for Advance.
+func (h *Host) Handle(e Event) {
+	switch e.message.(type) {
+	case nil:
+		if e.flight != nil {
+			h.router.Submit(e.flight)
+		} else {
+			e.task()
+		}
+	case *router.Dispatch, *router.Outcome, *router.Locate, *cell.Announcement:
+		h.router.Receive(e.from, e.shard, e.message)
+	default:
+		if c := h.cellFor(e.shard, e.message); c != nil {
+			c.Receive(e.from, e.message)
+		}
+	}
+}
+
+// Advance does the work that events and the passing of time have caused. It
+// returns when it next wants to be called, which may be at once.
+func (h *Host) Advance() (next time.Duration) {
+	now := h.env.Now()
+	if now >= h.tickAt {
+		h.tickAt = now.Truncate(tickInterval) + tickInterval
+		for _, c := range h.cells {
+			c.Tick()
+		}
+		h.log.trim(h.cells, now)
+	}
+	h.router.Advance()
+	more := h.advanceCells()
+	if now >= h.proposeAt && h.hasProposal() {
+		h.proposeAt = now + pace
+		for _, c := range h.cells {
+			c.Propose()
+		}
+		more = h.advanceCells()
+	}
+	h.log.sync()
+	more = h.outbox.flush(h.Handle) || more
+
+	next = h.tickAt
+	if more {
+		return now
+	}
+	if now < h.proposeAt || h.hasProposal() {
+		next = min(next, h.proposeAt)
+	}
+	for _, c := range h.cells {
+		if at := c.RetryAt(); at != 0 {
+			next = min(next, max(at, now+pace))
+		}
+	}
+	return next
+}
+
+func (h *Host) advanceCells() (more bool) {
+	for _, c := range h.cells {
+		more = c.Advance() || more
+	}
+	return more
+}
+
+func (h *Host) hasProposal() bool {
+	for _, c := range h.cells {
+		if c.HasProposal() {
+			return true
+		}
+	}
+	return false
+}
+
+// Gathering reports whether a write submitted now would wait for the next call
+// of Advance anyway, and so need not cause one.
+func (h *Host) Gathering() bool { return h.env.Now() < h.proposeAt }
+
+// Cells returns the node's replicas.
+func (h *Host) Cells() []*cell.Cell { return h.cells }
+
+// Layout returns the members of a shard's cell in this region, as far as the
+// host knows them, with the leader first.
+func (h *Host) Layout(shard topology.Shard) []topology.NodeID {
+	members, leader := h.placement[h.cfg.Self.Region][shard], h.router.Leader(shard)
+	if c := h.byShard[shard].Load(); c != nil && !c.Group().Retired() {
+		members, leader = c.Group().Members().Voters, c.Group().Leader()
+	}
+	layout := make([]topology.NodeID, 0, len(members))
+	for _, id := range members {
+		if layout = append(layout, id); id == leader {
+			layout[0], layout[len(layout)-1] = id, layout[0]
+		}
+	}
+	return layout
+}

@@ -1,0 +1,128 @@
+package host
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/homestead-db/homestead/internal/cell"
+	"github.com/homestead-db/homestead/internal/group"
+	"github.com/homestead-db/homestead/internal/store"
+	"github.com/homestead-db/homestead/internal/topology"
+	"github.com/homestead-db/homestead/internal/wal"
+	"github.com/homestead-db/homestead/internal/wire"
+)
+
+const (
+	// stallTime is how long a sync may take before the node stops counting as a
+	// member of its cells.
+	stallTime = time.Second
+	// trimInterval is how often old segments of the log are let go of.
+	trimInterval = 500 * time.Millisecond
+)
+
+// Disk is a node's write-ahead log, as wal.Log provides it.
+type Disk interface {
+	group.Disk
+	Sync() error
+	Release(before uint32)
+	Damaged() bool
+}
+
+// Replay is given each record of a Disk as it opens.
+type Replay = func(record []byte, at wal.Location) error
+
+// sharedLog is the one log of all of a node's cells. Syncs do not overlap: each
+// covers whatever was appended while the last one ran.
+type sharedLog struct {
+	cfg     Config
+	disk    Disk
+	shards  []shardData
+	segment uint32 // the newest
+	trimAt  time.Duration
+
+	waiting   []func()
+	syncingAt time.Duration // zero unless a sync is running
+}
+
+// shardData is what a node has on disk for one shard.
+type shardData struct {
+	log        *group.Log
+	store      *store.Shard
+	checkpoint []byte
+}
+
+func (l *sharedLog) open(cfg Config) (err error) {
+	l.cfg, l.shards = cfg, make([]shardData, cfg.Cluster.Shards)
+	for shard := range l.shards {
+		l.shards[shard].log = group.NewLog(topology.Shard(shard), l, cfg.Env.Fail)
+	}
+	l.disk, err = cfg.OpenDisk(func(record []byte, at wal.Location) error {
+		var h group.Header
+		if _, err := wire.DecodePrefix(record, &h); err != nil || int(h.Shard) >= len(l.shards) {
+			return fmt.Errorf("segment %d has a record that is not of this cluster or version", at.Segment)
+		}
+		l.shards[h.Shard].log.Replay(h, at)
+		l.segment = at.Segment
+		return nil
+	})
+	return err
+}
+
+func (l *sharedLog) shard(shard topology.Shard) (data *shardData, err error) {
+	if data = &l.shards[shard]; data.store == nil {
+		data.store, data.checkpoint, err = l.cfg.Store.Shard(l.cfg.Cluster.SlotsOf(shard))
+	}
+	return data, err
+}
+
+// Append implements group.Disk.
+func (l *sharedLog) Append(head, body []byte) wal.Location {
+	at := l.disk.Append(head, body)
+	l.segment = at.Segment
+	return at
+}
+
+// Read implements group.Disk.
+func (l *sharedLog) Read(at wal.Location) ([]byte, error) { return l.disk.Read(at) }
+
+func (l *sharedLog) afterSync(done func()) { l.waiting = append(l.waiting, done) }
+
+func (l *sharedLog) stalled() bool {
+	return l.syncingAt != 0 && l.cfg.Env.Now()-l.syncingAt > stallTime
+}
+
+// sync starts a sync, if any is wanted and none is running.
+func (l *sharedLog) sync() {
+	if l.syncingAt != 0 || len(l.waiting) == 0 {
+		return
+	}
+	covered := l.waiting
+	l.waiting, l.syncingAt = nil, l.cfg.Env.Now()
+	l.cfg.Env.Background(func() {
+		if err := l.disk.Sync(); err != nil {
+			l.cfg.Env.Fail(fmt.Errorf("writing the log: %w", err))
+		}
+	}, func() {
+		l.syncingAt = 0
+		for _, done := range covered {
+			done()
+		}
+	})
+}
+
+// trim releases the segments that are beyond the budget and that no cell needs.
+func (l *sharedLog) trim(cells []*cell.Cell, now time.Duration) {
+	if l.disk == nil || now < l.trimAt {
+		return
+	}
+	l.trimAt = now + trimInterval
+	back := func(segments uint32) uint32 { return l.segment - min(l.segment, segments) }
+	keep, hurry := back(l.cfg.KeptSegments), back(l.cfg.KeptSegments/2)
+	release := keep
+	for _, c := range cells {
+		if segment, needed := c.Trim(keep, hurry); needed {
+			release = min(release, segment)
+		}
+	}
+	l.disk.Release(release)
+}

@@ -1,0 +1,173 @@
+package lane
+
+import (
+	"time"
+
+	"github.com/homestead-db/homestead/internal/topology"
+)
+
+const (
+	beaconInterval = 100 * time.Millisecond
+	// silenceTime without a beacon is taken as a sign that a cell is down.
+	silenceTime = 350 * time.Millisecond
+	// leaseTime is how long a cell that grants a lease withholds its consent to a
+	// takeover. The owner counts from when it asked, and a little less.
+	leaseTime = time.Second
+	// steadyTime is how long a cell keeps up before it is given lanes back.
+	steadyTime = 3 * time.Second
+)
+
+// shorten returns a span on another machine's clock as one that is no longer on
+// this machine's, if their rates are within 3% of each other.
+func shorten(d time.Duration) time.Duration { return d - d/32 }
+
+// peer is what an envoy knows of another region's cell.
+type peer struct {
+	region topology.Region
+	rtt    time.Duration
+
+	heardAt   time.Duration
+	beacon    Beacon  // the last one; Lanes has an element for every lane
+	granted   []Epoch // by lane, in answer to that beacon
+	hearsUsAt time.Duration
+	seen      Vector // see Testimony
+	beaconDue bool
+
+	inquiry *Inquiry // to be answered once its seals are committed
+}
+
+func newPeer(region topology.Region, rtt time.Duration, lanes int) *peer {
+	return &peer{region: region, rtt: rtt, beacon: Beacon{Lanes: make([]Standing, lanes)}, granted: make([]Epoch, lanes)}
+}
+
+func (p *peer) live(now time.Duration) bool { return now-p.heardAt < silenceTime }
+
+// inTouch reports whether messages have lately gone both ways.
+func (p *peer) inTouch(now time.Duration) bool {
+	return p.live(now) && now-p.hearsUsAt < p.rtt+2*silenceTime
+}
+
+// grant is the lease that this cell last granted on a lane.
+type grant struct {
+	epoch Epoch
+	until time.Duration
+	// assumed says that an earlier leader may have granted it, on any epoch.
+	assumed bool
+}
+
+func (e *Envoy) sendBeacon(p *peer, now time.Duration) {
+	p.beaconDue = false
+	b := &Beacon{
+		Sent: Stamp{e.id, now}, Echo: p.beacon.Sent, Held: now - p.heardAt,
+		Able: e.able(now), Steady: e.steady(now), Drained: e.state.Drained,
+		Lanes: make([]Standing, len(e.lanes)),
+	}
+	for _, t := range e.lanes {
+		b.Lanes[t.id] = Standing{
+			Promised: t.log.Promised, First: t.log.first(),
+			Final: t.log.PointAt(t.log.Final), Last: t.log.Last(),
+			Owning: t.tenure != nil, Leased: t.tenure.leased(now),
+			Granted: p.granted[t.id],
+		}
+	}
+	e.env.Send(p.region, b)
+}
+
+func (e *Envoy) onBeacon(p *peer, b *Beacon) {
+	sameEnvoy := b.Sent.Envoy == p.beacon.Sent.Envoy
+	if len(b.Lanes) != len(e.lanes) || sameEnvoy && b.Sent.Time < p.beacon.Sent.Time {
+		return
+	}
+	now, previous := e.env.Now(), p.beacon.Lanes
+	p.beacon, p.heardAt = *b, now
+	p.beaconDue = p.beaconDue || !sameEnvoy // a new leader is waiting for an echo
+	echoed := b.Echo.Envoy == e.id
+	if echoed {
+		p.hearsUsAt = max(p.hearsUsAt, b.Echo.Time)
+	}
+	for _, t := range e.lanes {
+		s := &b.Lanes[t.id]
+		p.seen[t.id] = max(p.seen[t.id], s.Final.Position)
+		e.considerLease(t, p, s, now)
+		p.beaconDue = p.beaconDue || s.Owning && !previous[t.id].Owning // so is a new owner
+		if echoed && s.Leased {
+			t.fresh.expect(b.Echo.Time+shorten(b.Held), s.Last)
+		}
+		if t.tenure != nil && echoed && s.Granted == t.tenure.epoch {
+			e.renewLease(t, b.Echo.Time+shorten(leaseTime), now)
+		}
+		if s.Promised > t.log.Promised && e.active() {
+			// That cell takes nothing from a lower epoch, so the lane needs a
+			// higher one in any case.
+			e.seal(t, s.Promised, now)
+		}
+		e.learnFinal(t, p, s.Final, s.Promised)
+		t.intake.notice(t.log, s, now)
+	}
+}
+
+// considerLease grants, or frees this cell from, a lease of the beacon's sender.
+func (e *Envoy) considerLease(t *track, p *peer, s *Standing, now time.Duration) {
+	p.granted[t.id] = 0
+	g := &t.grant
+	switch epoch := s.Last.Epoch; {
+	case s.Owning && epoch >= max(t.log.Promised, g.epoch) && e.active() && e.env.Leads():
+		assumed := g.assumed && now < g.until && epoch > t.log.Promised
+		*g = grant{epoch: epoch, until: now + leaseTime, assumed: assumed}
+		p.granted[t.id] = epoch
+	case !g.assumed && g.epoch.Owner() == p.region && s.Promised > g.epoch:
+		g.until = min(g.until, now) // the owner has sealed itself
+	}
+}
+
+// Isolated reports whether the cell is out of touch with every other.
+func (e *Envoy) Isolated() bool {
+	now := e.env.Now()
+	for _, p := range e.peers {
+		if now-max(e.started, min(p.heardAt, p.hearsUsAt+p.rtt)) < leaseTime {
+			return false
+		}
+	}
+	return true
+}
+
+// able reports whether the cell could complete a takeover.
+func (e *Envoy) able(now time.Duration) bool {
+	cells := 1
+	for _, p := range e.peers {
+		if p.inTouch(now) {
+			cells++
+		}
+	}
+	return e.active() && cells >= e.takeoverQuorum()
+}
+
+func (e *Envoy) trackSteadiness(now time.Duration) {
+	keepingUp := e.able(now)
+	for _, t := range e.lanes {
+		keepingUp = keepingUp && now-t.fresh.asOf < Staleness
+	}
+	if !keepingUp {
+		e.steadySince = 0
+	} else if e.steadySince == 0 {
+		e.steadySince = now
+	}
+}
+
+func (e *Envoy) steady(now time.Duration) bool {
+	return e.steadySince != 0 && now-e.steadySince >= steadyTime
+}
+
+// Owner returns the region that holds a lane's last applied tenure, and whether
+// it still seems to: it has been heard from lately, and has not been fenced.
+func (e *Envoy) Owner(id ID) (owner topology.Region, serving bool) {
+	t := e.lanes[id]
+	epoch := t.log.PointAt(t.log.Tenure).Epoch
+	if p := e.peer(epoch.Owner()); p != nil {
+		s := &p.beacon.Lanes[id]
+		serving = p.live(e.env.Now()) && s.Owning && s.Last.Epoch == epoch
+	} else {
+		serving = e.Tenure(id) != 0
+	}
+	return epoch.Owner(), serving && epoch != 0 && epoch == t.log.Promised
+}

@@ -1,0 +1,134 @@
+package lane
+
+import "time"
+
+// pull fetches what the cell is missing of a lane, one batch at a time.
+func (e *Envoy) pull(t *track, now time.Duration) {
+	in := &t.intake
+	if in.fetch != nil && now >= in.fetch.deadline {
+		in.slowPeer, in.fetch = in.fetch.from, nil
+	}
+	if in.adopt != nil && !t.log.Last().Before(in.adopt.last) {
+		in.adopt = nil
+	}
+	missing := in.adopt != nil || !e.state.InDoubt() && now >= in.wantedAt && !in.reached(t.log, in.wanted)
+	if !missing || t.tenure != nil || e.state.Loading {
+		in.goneAt, in.matched = 0, Point{}
+		return
+	}
+	if in.fetch != nil || in.proposedBytes > 4*batchBytes {
+		return
+	}
+
+	// Only what is final, or was just fetched, is sure to match another's log.
+	prev := max(t.log.Final, in.matched.Position)
+	from, adopt := e.pickSource(t, prev, now)
+	if from == nil {
+		e.loadIfGone(t, prev, now)
+		return
+	}
+	in.goneAt = 0
+	in.fetch = &fetch{nonce: e.env.Random() | 1, from: from, deadline: now + from.rtt + fetchTimeout, adopt: adopt}
+	request := &Fetch{Lane: t.id, Nonce: in.fetch.nonce, Prev: prev}
+	if adopt != nil {
+		request.Adopt = adopt.last
+	}
+	e.env.Send(from.region, request)
+}
+
+// pickSource chooses a cell that can send the entries after prev.
+func (e *Envoy) pickSource(t *track, prev Position, now time.Duration) (*peer, *adoption) {
+	in := &t.intake
+	canSend := func(p *peer) bool { return p.live(now) && p.beacon.Lanes[t.id].First <= prev+1 }
+	if a := in.adopt; a != nil && canSend(a.from) {
+		if prev < a.last.Position || in.proposedBytes == 0 {
+			return a.from, a
+		}
+		return nil, nil // the rest is on its way into the log
+	}
+	var best *peer
+	for _, p := range e.peers {
+		s := &p.beacon.Lanes[t.id]
+		owner := s.Owning && s.Last.Epoch >= t.log.Promised && !e.state.InDoubt()
+		if !canSend(p) || s.Final.Position <= prev && !owner {
+			continue
+		}
+		// The nearest will do, but only the owner can reach a stashed batch.
+		if best == nil || best == in.slowPeer || owner && len(in.stash) > 0 && p != in.slowPeer {
+			best = p
+		}
+	}
+	return best, nil
+}
+
+// loadIfGone falls back on a copy of another region's data, once it is
+// clear that nobody has kept the entries after prev.
+func (e *Envoy) loadIfGone(t *track, prev Position, now time.Duration) {
+	in := &t.intake
+	for _, p := range e.peers {
+		if !p.live(now) || p.beacon.Lanes[t.id].First <= prev+1 {
+			continue
+		}
+		if in.goneAt == 0 {
+			in.goneAt = now
+		} else if now-in.goneAt >= loadPatience {
+			in.goneAt = 0
+			e.env.Load()
+		}
+		return
+	}
+	in.goneAt = 0
+}
+
+func (e *Envoy) onFetch(t *track, p *peer, m *Fetch) {
+	adopting, owning := m.Adopt != Point{}, t.tenure != nil && t.log.last >= t.tenure.opening
+	end := t.log.Final
+	if adopting || owning {
+		end = t.log.last
+	}
+	if m.Prev > end || m.Prev+1 < t.log.first() || t.log.Last().Before(m.Adopt) {
+		return
+	}
+	b := e.read(t, m.Prev, end)
+	b.Request = m.Nonce
+	if owning && !adopting {
+		b.Epoch, b.Shipped = t.tenure.epoch, true
+	}
+	e.env.SendBulk(p.region, b)
+}
+
+// read returns a batch of the entries after prev, up to end or batchBytes.
+func (e *Envoy) read(t *track, prev, end Position) *Batch {
+	b := &Batch{Lane: t.id, Prev: t.log.PointAt(prev), Final: t.log.Final, Promised: t.log.Promised}
+	var archived []Entry
+	for position, bytes := prev+1, 0; position <= end && bytes < batchBytes; position++ {
+		entry := t.log.cached(position)
+		if entry == nil {
+			if len(archived) == 0 || archived[0].Point != t.log.PointAt(position) {
+				archived = e.unarchive(t, position)
+			}
+			if len(archived) == 0 {
+				break
+			}
+			entry, archived = &archived[0], archived[1:]
+		}
+		b.Entries, bytes = append(b.Entries, *entry), bytes+entry.weight()
+	}
+	return b
+}
+
+// unarchive reads the entry at a position back from the cell's log, along with
+// any that followed it in its batch.
+func (e *Envoy) unarchive(t *track, position Position) []Entry {
+	sources, point := t.log.sources, t.log.PointAt(position)
+	source := sources[len(sources)-1-int(t.log.last-position)]
+	var found []Entry
+	for _, record := range e.env.Archived(source) {
+		if b, ok := record.(*Batch); ok && b.Lane == t.id && b.Prev.Position < position && position <= b.End().Position {
+			if rest := b.Entries[position-b.Prev.Position-1:]; rest[0].Point == point {
+				found = rest
+			}
+		}
+	}
+	return found
+}

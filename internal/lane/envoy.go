@@ -1,0 +1,193 @@
+package lane
+
+import (
+	"log/slog"
+	"time"
+
+	"github.com/homestead-db/homestead/internal/topology"
+	"github.com/homestead-db/homestead/internal/wire"
+)
+
+// Env is what an envoy needs from its cell.
+type Env interface {
+	// Now reads a monotonic clock, on which zero is long ago.
+	Now() time.Duration
+	Random() uint64
+	// Leads reports whether the replica provably still leads its cell.
+	Leads() bool
+	// Propose appends a record to the cell's log. Records are applied in order,
+	// and none is lost while the envoy lasts.
+	Propose(record wire.Value)
+	// Send may lose, repeat or reorder messages. SendBulk is for those that must
+	// not delay the others.
+	Send(to topology.Region, message wire.Value)
+	SendBulk(to topology.Region, message wire.Value)
+	// Archived returns the records that the cell's log has at a source.
+	Archived(source Source) []wire.Value
+	// Load replaces the cell's data with a copy of another region's.
+	Load()
+	// Reform starts a new generation of the cell, above the given one.
+	Reform(above Generation)
+	// Fail stops the node.
+	Fail(err error)
+}
+
+// An Envoy speaks for a cell to the other regions, for as long as one replica
+// leads it. Its cell calls Receive, Applied and Tick as things happen, and
+// Flush once it has dealt with them.
+type Envoy struct {
+	env     Env
+	state   *State
+	cluster *topology.Cluster
+	logger  *slog.Logger
+	self    topology.Region
+	id      uint64 // see Stamp
+
+	peers []*peer // nearest first
+	lanes []*track
+
+	started     time.Duration
+	beaconAt    time.Duration
+	steadySince time.Duration // zero while some lane is not keeping up
+	recovery    *recovery     // set while the cell is in doubt
+}
+
+// track is an envoy's work on one lane.
+type track struct {
+	id  ID
+	log *Log
+
+	tenure   *tenure   // set while this cell owns the lane
+	takeover *takeover // set while it tries to
+	intake   intake
+	grant    grant
+	fresh    freshness
+
+	recorded Position // how far the cell's followers know the lane to be final
+
+	owed       *owedConsent  // for a seal that waits to be committed, or for a lease to end
+	quietUntil time.Duration // before which it supports no new bid
+}
+
+// NewEnvoy starts an envoy. The state must reflect all that earlier leaders of
+// the cell committed.
+func NewEnvoy(cluster *topology.Cluster, state *State, env Env, logger *slog.Logger) *Envoy {
+	e := &Envoy{env: env, state: state, cluster: cluster, logger: logger, self: state.Region, id: env.Random() | 1}
+	now := env.Now()
+	e.started = now
+	for _, region := range cluster.ByDistance(e.self)[1:] {
+		e.peers = append(e.peers, newPeer(region, cluster.RTT[e.self][region], len(state.Logs)))
+	}
+	for id := range state.Logs {
+		t := &track{id: ID(id), log: &state.Logs[id]}
+		t.intake.expected = t.log.Last()
+		t.grant = grant{until: now + leaseTime, assumed: true} // the last leader may have just granted one
+		e.lanes = append(e.lanes, t)
+		if last := t.log.Last(); e.active() && last.Position > 0 && last.Epoch == t.log.Promised && last.Epoch.Owner() == e.self {
+			e.beginTenure(t, last.Epoch)
+		}
+	}
+	if state.InDoubt() {
+		e.startRecovery()
+	}
+	return e
+}
+
+// active reports whether the cell takes full part in the protocol.
+func (e *Envoy) active() bool { return !e.state.InDoubt() && !e.state.Loading }
+
+// Receive handles one of this package's messages.
+func (e *Envoy) Receive(from topology.Region, message wire.Value) {
+	p := e.peer(from)
+	if p == nil {
+		return
+	}
+	switch m := message.(type) {
+	case *Beacon:
+		e.onBeacon(p, m)
+	case *Inquiry:
+		e.onInquiry(p, m)
+	case *Report:
+		e.onReport(p, m)
+	case *Batch:
+		onLane(e, m.Lane, p, m, e.onBatch)
+	case *Ack:
+		onLane(e, m.Lane, p, m, e.onAck)
+	case *Fetch:
+		onLane(e, m.Lane, p, m, e.onFetch)
+	case *Bid:
+		onLane(e, m.Lane, p, m, e.onBid)
+	case *Consent:
+		onLane(e, m.Lane, p, m, e.onConsent)
+	}
+}
+
+func onLane[M any](e *Envoy, id ID, from *peer, message M, handle func(*track, *peer, M)) {
+	if int(id) < len(e.lanes) {
+		handle(e.lanes[id], from, message)
+	}
+}
+
+// Applied tells the envoy that State has taken a record.
+func (e *Envoy) Applied(record wire.Value, accepted bool) {
+	if b, ok := record.(*Batch); ok {
+		e.stored(e.lanes[b.Lane], b, accepted)
+	}
+	for _, t := range e.lanes {
+		if t.tenure != nil && (t.log.Promised > t.tenure.epoch || !e.active()) {
+			e.endTenure(t, "the lane is sealed")
+		}
+	}
+}
+
+// Tick acts on the passing of time. It wants a call every 10 ms or so.
+func (e *Envoy) Tick() {
+	now := e.env.Now()
+	if !e.env.Leads() {
+		return
+	}
+	for _, t := range e.lanes {
+		e.tickTenure(t, now)
+		e.tickTakeover(t, now)
+		e.pull(t, now)
+	}
+	e.tickRecovery(now)
+	e.trackSteadiness(now)
+	if now >= e.beaconAt {
+		e.beaconAt = now.Truncate(beaconInterval) + beaconInterval
+		e.beaconAll()
+		e.recordFinals()
+	}
+}
+
+// Flush sends what has become due.
+func (e *Envoy) Flush() {
+	now, leads := e.env.Now(), e.env.Leads()
+	for _, t := range e.lanes {
+		t.fresh.advance(t.log)
+		e.ship(t, now)
+		e.acknowledge(t)
+		if leads {
+			e.payConsent(t, now)
+			e.advanceTakeover(t, now)
+		}
+	}
+	if !leads {
+		return
+	}
+	for _, p := range e.peers {
+		e.payReport(p)
+		if p.beaconDue {
+			e.sendBeacon(p, now)
+		}
+	}
+}
+
+func (e *Envoy) peer(region topology.Region) *peer {
+	for _, p := range e.peers {
+		if p.region == region {
+			return p
+		}
+	}
+	return nil
+}

@@ -1,0 +1,53 @@
+package lane
+
+import "fmt"
+
+// confirm acts on having accepted a batch from its owner. Two cells now hold
+// it, which makes it final, but only if it ends in the owner's own epoch: a
+// takeover picks the log with the highest last epoch, and might otherwise pass
+// over both.
+//
+// The leader that proposed the batch draws this conclusion, rather than State.
+// A batch that was never committed can come back from an old disk, after the
+// cell has promised and forgotten a higher epoch.
+func confirm(t *track, b *Batch) {
+	if end := b.End(); end.Epoch == b.Epoch {
+		t.log.finalize(end)
+	}
+	t.intake.ackDue = true
+}
+
+func (e *Envoy) acknowledge(t *track) {
+	if owner := t.log.Promised.Owner(); t.intake.ackDue && owner != e.self {
+		e.env.Send(owner, &Ack{Lane: t.id, Final: t.log.PointAt(t.log.Final), Promised: t.log.Promised})
+	}
+	t.intake.ackDue = false
+}
+
+func (e *Envoy) onAck(t *track, p *peer, m *Ack) { e.learnFinal(t, p, m.Final, m.Promised) }
+
+// learnFinal acts on another cell's word that a point is final.
+func (e *Envoy) learnFinal(t *track, p *peer, final Point, promised Epoch) {
+	if final.Position <= t.log.Final && t.log.PointAt(final.Position).Epoch < final.Epoch {
+		// Of the two cells, this one has the history that was overruled.
+		e.env.Fail(fmt.Errorf("%w: %s has %v in lane %s", ErrDiverged, e.cluster.Regions[p.region], final, e.cluster.Regions[t.id]))
+		return
+	}
+	if t.tenure != nil {
+		s := &t.tenure.streams[p.region]
+		s.final = max(s.final, final.Position)
+	}
+	if promised <= t.log.Promised && e.active() {
+		t.log.finalize(final)
+	}
+}
+
+// recordFinals tells the followers what is final, in lanes where no later batch
+// is about to.
+func (e *Envoy) recordFinals() {
+	for _, t := range e.lanes {
+		if t.recorded < t.log.Final && !e.state.Loading {
+			e.env.Propose(&Batch{Lane: t.id, Prev: t.log.PointAt(t.log.Final), Final: t.log.Final})
+		}
+	}
+}

@@ -1,0 +1,54 @@
+package lane
+
+import "time"
+
+// Staleness is the oldest that a cell's copy of a lane may be for it to serve
+// reads. It is well inside the promised 2 s, because a write that bypasses its
+// region's cell waits this long before it is confirmed.
+const Staleness = 1200 * time.Millisecond
+
+// maxMarks bounds what a cell that is far behind remembers.
+const maxMarks = 32
+
+// freshness tracks how recent this cell's applied copy of a lane is.
+type freshness struct {
+	// asOf is a time such that every write confirmed before it is applied here.
+	asOf  time.Duration
+	marks []mark
+}
+
+// mark is the owner's word that at some time the lane ended at some point.
+type mark struct {
+	at   time.Duration
+	last Point
+}
+
+func (f *freshness) expect(at time.Duration, last Point) {
+	if len(f.marks) == maxMarks {
+		f.marks = f.marks[:maxMarks-1]
+	}
+	f.marks = append(f.marks, mark{at, last})
+}
+
+// advance passes the marks that the log has reached. A later epoch reaches an
+// earlier one's marks, as it starts from all that was confirmed before it.
+func (f *freshness) advance(log *Log) {
+	applied, waiting := log.PointAt(log.Applied), f.marks[:0]
+	for _, m := range f.marks {
+		if applied.Before(m.last) {
+			waiting = append(waiting, m)
+		} else {
+			f.asOf = max(f.asOf, m.at)
+		}
+	}
+	f.marks = waiting
+}
+
+// FreshUntil returns the time until which the applied copy of a lane may be
+// read. That copy includes all that was confirmed before this envoy started.
+func (e *Envoy) FreshUntil(id ID) time.Duration {
+	if asOf := e.lanes[id].fresh.asOf; asOf != 0 && e.active() {
+		return asOf + Staleness
+	}
+	return 0
+}

@@ -1,0 +1,178 @@
+package lane
+
+import (
+	"time"
+
+	"github.com/homestead-db/homestead/internal/topology"
+	"github.com/homestead-db/homestead/internal/wire"
+)
+
+// Ack tells a lane's owner how far the lane is final. As that is a fact about
+// the lane, it holds whoever says it, and however late it arrives.
+type Ack struct {
+	Lane     ID
+	Final    Point
+	Promised Epoch
+}
+
+// Code implements wire.Value.
+func (m *Ack) Code(c *wire.Codec) {
+	wire.Int(c, &m.Lane)
+	m.Final.Code(c)
+	wire.Int(c, &m.Promised)
+}
+
+// Stamp is a reading of one envoy's clock. It means nothing to any other.
+type Stamp struct {
+	Envoy uint64
+	Time  time.Duration
+}
+
+// Code implements wire.Value.
+func (s *Stamp) Code(c *wire.Codec) {
+	wire.Int(c, &s.Envoy)
+	wire.Int(c, &s.Time)
+}
+
+// A Beacon goes from each cell to each other ten times a second. It is the
+// failure detector, the request for leases and their grant, and the probe for
+// freshness and its answer.
+type Beacon struct {
+	Sent Stamp
+	// Echo is the Sent of the last beacon from the addressee, which arrived Held
+	// ago. So the addressee knows a time, on its own clock, that this beacon is
+	// no older than.
+	Echo Stamp
+	Held time.Duration
+	// Able says that the cell could own a lane, and Steady that it has been
+	// keeping up for a while.
+	Able, Steady, Drained bool
+	Lanes                 []Standing
+}
+
+// Standing is how a cell stands in one lane.
+type Standing struct {
+	Promised    Epoch
+	First       Position // the oldest entry that it can send
+	Final, Last Point
+	// Owning asks for a lease on the epoch of Last. Leased says that the cell has
+	// one, so that no write beyond Last had been confirmed when it sent this.
+	Owning, Leased bool
+	// Granted is the epoch that got a lease in answer to the echoed beacon.
+	Granted Epoch
+}
+
+// Code implements wire.Value.
+func (m *Beacon) Code(c *wire.Codec) {
+	m.Sent.Code(c)
+	m.Echo.Code(c)
+	wire.Int(c, &m.Held)
+	c.Bool(&m.Able)
+	c.Bool(&m.Steady)
+	c.Bool(&m.Drained)
+	wire.Slice(c, &m.Lanes, topology.MaxRegions, func(s *Standing, c *wire.Codec) {
+		wire.Int(c, &s.Promised)
+		wire.Int(c, &s.First)
+		s.Final.Code(c)
+		s.Last.Code(c)
+		c.Bool(&s.Owning)
+		c.Bool(&s.Leased)
+		wire.Int(c, &s.Granted)
+	})
+}
+
+// Fetch asks for the entries after Prev. The answer is a Batch.
+type Fetch struct {
+	Lane  ID
+	Nonce uint64
+	Prev  Position
+	// Adopt, if set, asks for entries that are not final too, from a log that
+	// reaches at least this far.
+	Adopt Point
+}
+
+// Code implements wire.Value.
+func (m *Fetch) Code(c *wire.Codec) {
+	wire.Int(c, &m.Lane)
+	wire.Int(c, &m.Nonce)
+	wire.Int(c, &m.Prev)
+	m.Adopt.Code(c)
+}
+
+// Bid asks a cell to let the sender take a lane over. Without an Epoch it only
+// asks whether the cell would; with one, the cell seals the lane.
+type Bid struct {
+	Lane  ID
+	Nonce uint64
+	Epoch Epoch
+	// Planned says that the owner is alive, and the sender is the better home.
+	Planned bool
+}
+
+// Code implements wire.Value.
+func (m *Bid) Code(c *wire.Codec) {
+	wire.Int(c, &m.Lane)
+	wire.Int(c, &m.Nonce)
+	wire.Int(c, &m.Epoch)
+	c.Bool(&m.Planned)
+}
+
+// Consent agrees to the Bid with the same Nonce and Epoch.
+type Consent struct {
+	Lane     ID
+	Nonce    uint64
+	Epoch    Epoch
+	Promised Epoch
+	Last     Point
+}
+
+// Code implements wire.Value.
+func (m *Consent) Code(c *wire.Codec) {
+	wire.Int(c, &m.Lane)
+	wire.Int(c, &m.Nonce)
+	wire.Int(c, &m.Epoch)
+	wire.Int(c, &m.Promised)
+	m.Last.Code(c)
+}
+
+// Inquiry is a recovering cell's question. In the second round it has Seals,
+// one for each lane, which the addressee commits before it answers.
+type Inquiry struct {
+	Nonce      uint64
+	Generation Generation
+	Seals      []Epoch
+}
+
+// Code implements wire.Value.
+func (m *Inquiry) Code(c *wire.Codec) {
+	wire.Int(c, &m.Nonce)
+	wire.Int(c, &m.Generation)
+	wire.Ints(c, &m.Seals, topology.MaxRegions)
+}
+
+// Report answers the Inquiry with the same Nonce.
+type Report struct {
+	Nonce uint64
+	// Generation is the latest in which the inquirer is known to have lived.
+	Generation Generation
+	Lanes      []Testimony
+}
+
+// Testimony is what a cell knows of one lane.
+type Testimony struct {
+	Promised Epoch
+	Last     Point
+	// Seen is the furthest that the inquirer has said the lane to be final.
+	Seen Position
+}
+
+// Code implements wire.Value.
+func (m *Report) Code(c *wire.Codec) {
+	wire.Int(c, &m.Nonce)
+	wire.Int(c, &m.Generation)
+	wire.Slice(c, &m.Lanes, topology.MaxRegions, func(t *Testimony, c *wire.Codec) {
+		wire.Int(c, &t.Promised)
+		t.Last.Code(c)
+		wire.Int(c, &t.Seen)
+	})
+}

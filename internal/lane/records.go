@@ -1,0 +1,105 @@
+package lane
+
+import (
+	"math"
+
+	"github.com/homestead-db/homestead/internal/topology"
+	"github.com/homestead-db/homestead/internal/wire"
+)
+
+// Generation tells apart the lives of a cell: it grows whenever the cell may
+// have forgotten something.
+type Generation uint64
+
+// A Batch is a run of a lane's entries. It is both the message that carries
+// them between cells and the record that stores them.
+type Batch struct {
+	Lane ID
+	// Epoch is the authority for entries that are not yet final. A cell that has
+	// promised a higher one takes the batch only if all of it is final.
+	Epoch   Epoch
+	Prev    Point
+	Entries []Entry
+	// Final is how far the sender knew the lane to be final, and Promised is the
+	// sender's promise, which comes with that knowledge: see Log.Final.
+	Final    Position
+	Promised Epoch
+	// Shipped says that the owner of Epoch holds these entries and sent them.
+	Shipped bool
+	// Request is the nonce of the Fetch that the batch answers, if any.
+	Request uint64
+}
+
+// Code implements wire.Value.
+func (b *Batch) Code(c *wire.Codec) {
+	wire.Int(c, &b.Lane)
+	wire.Int(c, &b.Epoch)
+	b.Prev.Code(c)
+	wire.Slice(c, &b.Entries, math.MaxInt, (*Entry).Code)
+	wire.Int(c, &b.Final)
+	wire.Int(c, &b.Promised)
+	c.Bool(&b.Shipped)
+	wire.Int(c, &b.Request)
+	if c.Decoding() {
+		prev := b.Prev
+		for i := range b.Entries {
+			next := b.Entries[i].Point
+			c.Require(next.Position == prev.Position+1 && next.Epoch >= prev.Epoch)
+			prev = next
+		}
+	}
+}
+
+// End returns the point of the batch's last entry, or Prev if it has none.
+func (b *Batch) End() Point {
+	if n := len(b.Entries); n > 0 {
+		return b.Entries[n-1].Point
+	}
+	return b.Prev
+}
+
+func (b *Batch) weight() (bytes int) {
+	for i := range b.Entries {
+		bytes += b.Entries[i].weight()
+	}
+	return bytes
+}
+
+// Seal is the record of a promise to accept nothing from a lower epoch.
+type Seal struct {
+	Lane  ID
+	Epoch Epoch
+}
+
+// Code implements wire.Value.
+func (s *Seal) Code(c *wire.Codec) {
+	wire.Int(c, &s.Lane)
+	wire.Int(c, &s.Epoch)
+}
+
+// Recovered is the record that a region's cell has recovered in a generation:
+// this cell, which is then no longer in doubt, or one that it has helped.
+type Recovered struct {
+	Region     topology.Region
+	Generation Generation
+}
+
+// Code implements wire.Value.
+func (r *Recovered) Code(c *wire.Codec) {
+	wire.Int(c, &r.Region)
+	wire.Int(c, &r.Generation)
+}
+
+// Drain is the record of an operator's wish that the cell own no lanes, or of
+// its withdrawal.
+type Drain struct{ On bool }
+
+// Code implements wire.Value.
+func (d *Drain) Code(c *wire.Codec) { c.Bool(&d.On) }
+
+// Lost is the record of an operator's word that a recovery need not wait for a
+// region. It lapses when the recovery ends.
+type Lost struct{ Region topology.Region }
+
+// Code implements wire.Value.
+func (l *Lost) Code(c *wire.Codec) { wire.Int(c, &l.Region) }

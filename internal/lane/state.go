@@ -1,0 +1,170 @@
+package lane
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/homestead-db/homestead/internal/topology"
+	"github.com/homestead-db/homestead/internal/wire"
+)
+
+// ErrDiverged reports that two cells hold different final entries. That takes
+// the loss of more than one region's data, or a bug, and the cell must stop.
+var ErrDiverged = errors.New("final entries conflict")
+
+// State is what a cell has durably agreed to about its shard's lanes.
+type State struct {
+	Region topology.Region
+	Logs   []Log
+	// Drained says that an operator wants the lanes owned elsewhere.
+	Drained bool
+	// Loading says that the cell's data is being replaced by another region's.
+	// It applies and accepts no entries meanwhile.
+	Loading bool
+
+	generation Generation
+	recovered  []Generation       // by region
+	intact     bool               // since it last recovered, every generation began with all the data
+	lost       topology.RegionSet // see Lost
+}
+
+// NewState returns the state of an empty cell.
+func NewState(region topology.Region, regions int) *State {
+	return &State{Region: region, Logs: make([]Log, regions), recovered: make([]Generation, regions)}
+}
+
+// Code implements wire.Value.
+func (s *State) Code(c *wire.Codec) {
+	wire.Int(c, &s.Region)
+	wire.Slice(c, &s.Logs, topology.MaxRegions, (*Log).Code)
+	c.Bool(&s.Drained)
+	c.Bool(&s.Loading)
+	wire.Int(c, &s.generation)
+	wire.Ints(c, &s.recovered, topology.MaxRegions)
+	c.Bool(&s.intact)
+	wire.Int(c, &s.lost)
+	c.Require(len(s.recovered) == len(s.Logs) && int(s.Region) < len(s.Logs))
+}
+
+// Enter notes the generation of the records that follow.
+func (s *State) Enter(generation Generation, whole bool) {
+	if generation != s.generation {
+		s.generation, s.intact = generation, s.intact && whole
+	}
+}
+
+// InDoubt reports whether the cell may have forgotten, and has yet to recover.
+func (s *State) InDoubt() bool { return s.generation == 0 || s.recovered[s.Region] != s.generation }
+
+// Apply takes a committed record. It reports whether the record was accepted,
+// which every replica decides alike.
+func (s *State) Apply(record wire.Value, source Source) (accepted bool, err error) {
+	switch r := record.(type) {
+	case *Batch:
+		return s.accept(r, source)
+	case *Seal:
+		s.Logs[r.Lane].Promised = max(s.Logs[r.Lane].Promised, r.Epoch)
+	case *Recovered:
+		s.recovered[r.Region] = max(s.recovered[r.Region], r.Generation)
+		if r.Region == s.Region && !s.InDoubt() {
+			s.intact, s.lost = true, 0
+		}
+	case *Drain:
+		s.Drained = r.On
+	case *Lost:
+		if s.InDoubt() {
+			s.lost = s.lost.With(r.Region)
+		}
+	}
+	return true, nil
+}
+
+func (s *State) accept(b *Batch, source Source) (bool, error) {
+	log, end := &s.Logs[b.Lane], b.End()
+	fenced := b.Epoch < log.Promised
+	if s.Loading || fenced && end.Position > b.Final || !log.Holds(b.Prev) {
+		return false, nil
+	}
+	if position, found := log.conflict(b.Entries); found && position <= log.Final {
+		if position <= b.Final {
+			return false, fmt.Errorf("%w at position %d of lane %d", ErrDiverged, position, b.Lane)
+		}
+		return false, nil // a recovery is adopting a log that has since been overruled
+	}
+	log.Promised = max(log.Promised, b.Epoch, b.Promised, end.Epoch)
+	log.extend(b.Entries, source)
+	log.finalize(log.PointAt(min(b.Final, end.Position)))
+	return true, nil
+}
+
+// Next returns an entry that is ready to be applied, and counts it as applied.
+func (s *State) Next() (ID, Entry, bool) {
+	applied := s.Applied()
+	for id := range s.Logs {
+		log := &s.Logs[id]
+		if !s.Loading && log.Applied < log.Final && applied.Covers(&log.cached(log.Applied+1).After) {
+			return ID(id), log.advance(), true
+		}
+	}
+	return 0, Entry{}, false
+}
+
+// Applied returns how far each lane has been applied.
+func (s *State) Applied() (v Vector) {
+	for id := range s.Logs {
+		v[id] = s.Logs[id].Applied
+	}
+	return v
+}
+
+// Forget notes that the cell's log no longer has what was stored before first.
+func (s *State) Forget(first Source) {
+	for id := range s.Logs {
+		log := &s.Logs[id]
+		n, _ := slices.BinarySearch(log.sources, first)
+		log.sources = log.sources[n:]
+	}
+}
+
+// Needs returns, for each lane, the point that another region must have applied
+// for its data to replace this cell's data and logs.
+func (s *State) Needs() []Point {
+	needs := make([]Point, len(s.Logs))
+	for id := range s.Logs {
+		needs[id] = s.Logs[id].Last()
+	}
+	return needs
+}
+
+// Meets reports whether the applied data satisfies another cell's Needs.
+func (s *State) Meets(needs []Point) bool {
+	for id := range min(len(needs), len(s.Logs)) {
+		if log := &s.Logs[id]; log.PointAt(log.Applied).Before(needs[id]) {
+			return false
+		}
+	}
+	return !s.Loading
+}
+
+// Summary returns the part of the state that describes the applied data.
+func (s *State) Summary() *State {
+	summary := NewState(s.Region, len(s.Logs))
+	for id := range s.Logs {
+		log := &s.Logs[id]
+		summary.Logs[id] = Log{
+			Promised: log.Promised, Applied: log.Applied, Final: log.Applied, Tenure: log.Tenure,
+			last: log.Applied, starts: log.startsUpTo(log.Applied),
+		}
+	}
+	return summary
+}
+
+// Loaded ends Loading: the cell's data is now what the summary describes.
+func (s *State) Loaded(summary *State) {
+	s.Loading = false
+	for id, loaded := range summary.Logs {
+		loaded.Promised = max(loaded.Promised, s.Logs[id].Promised)
+		s.Logs[id] = loaded
+	}
+}

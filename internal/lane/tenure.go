@@ -1,0 +1,169 @@
+package lane
+
+import (
+	"time"
+
+	"github.com/homestead-db/homestead/internal/topology"
+)
+
+const (
+	// farInterval is how long entries gather for the regions that no write is
+	// waiting for.
+	farInterval = 20 * time.Millisecond
+	// batchBytes bounds a batch, unless its only entry is larger.
+	batchBytes = 1 << 20
+	// lagAllowance is how far, beyond two round trips, a cell may trail before it
+	// is left to fetch entries at its own pace.
+	lagAllowance = 400 * time.Millisecond
+)
+
+// tenure is this leader's ownership of a lane.
+type tenure struct {
+	epoch   Epoch
+	opening Position
+	head    Point // the last entry proposed
+
+	leaseEnd time.Duration
+	graceEnd time.Duration // by when the first lease must arrive
+
+	streams [topology.MaxRegions]stream
+	history []mark // where the log ended at each recent tick, oldest first
+}
+
+// stream is the flow of a lane's new entries to one region. Nothing is ever
+// sent twice: a cell that misses some fetches them.
+type stream struct {
+	sent   Position
+	final  Position // as far as that cell has said
+	needed Position // a caller there is waiting for the entries up to this one
+	dueAt  time.Duration
+}
+
+func (t *tenure) leased(now time.Duration) bool { return t != nil && now < t.leaseEnd }
+
+// beginTenure appends the entry that opens a tenure. Once that is final, so is
+// all that the log held before.
+func (e *Envoy) beginTenure(t *track, epoch Epoch) {
+	last := t.log.Last()
+	t.tenure = &tenure{epoch: epoch, opening: last.Position + 1, head: last, graceEnd: e.env.Now() + leaseTime}
+	for _, p := range e.peers {
+		t.tenure.streams[p.region] = stream{sent: t.log.Final, final: t.log.Final, needed: last.Position + 1}
+	}
+	e.append(t, Entry{Opens: true})
+}
+
+func (e *Envoy) endTenure(t *track, cause string) {
+	e.logger.Info("no longer owning the lane", "lane", e.cluster.Regions[t.id], "epoch", t.tenure.epoch, "cause", cause)
+	t.tenure, t.intake.expected = nil, t.log.Last()
+	e.beaconAll()
+}
+
+func (e *Envoy) beaconAll() {
+	for _, p := range e.peers {
+		p.beaconDue = true
+	}
+}
+
+// Tenure returns the position that opened this leader's ownership of a lane, or
+// zero if it does not own the lane or has yet to apply that entry.
+func (e *Envoy) Tenure(id ID) Position {
+	if t := e.lanes[id]; t.tenure != nil && t.log.Applied >= t.tenure.opening {
+		return t.tenure.opening
+	}
+	return 0
+}
+
+// Leased reports whether no other region can have taken the lane over.
+func (e *Envoy) Leased(id ID) bool { return e.lanes[id].tenure.leased(e.env.Now()) && e.env.Leads() }
+
+// Head returns the position of the last entry appended to an owned lane.
+func (e *Envoy) Head(id ID) Position { return e.lanes[id].tenure.head.Position }
+
+// Append adds an entry to an owned lane. The regions in waiting get it at once.
+func (e *Envoy) Append(id ID, after Vector, payload []byte, waiting topology.RegionSet) {
+	t := e.lanes[id]
+	e.append(t, Entry{After: after, Payload: payload})
+	for _, p := range e.peers {
+		if waiting.Has(p.region) {
+			t.tenure.streams[p.region].needed = t.tenure.head.Position
+		}
+	}
+}
+
+func (e *Envoy) append(t *track, entry Entry) {
+	own := t.tenure
+	entry.Point = Point{own.epoch, own.head.Position + 1}
+	e.env.Propose(&Batch{Lane: t.id, Epoch: own.epoch, Prev: own.head, Entries: []Entry{entry}, Final: t.log.Final})
+	own.head = entry.Point
+}
+
+func (e *Envoy) renewLease(t *track, until, now time.Duration) {
+	if !t.tenure.leased(now) {
+		e.beaconAll() // every region is waiting to hear that it is fresh
+	}
+	t.tenure.leaseEnd = max(t.tenure.leaseEnd, until)
+	e.vouch(t, now)
+}
+
+// vouch makes the owner's own copy fresh, as its beacons do the others'.
+// Another region may have confirmed entries that are not yet applied here.
+func (e *Envoy) vouch(t *track, now time.Duration) {
+	if t.tenure.leased(now) && e.env.Leads() {
+		t.fresh.expect(now, t.log.Last())
+	}
+}
+
+func (e *Envoy) tickTenure(t *track, now time.Duration) {
+	own := t.tenure
+	if own == nil {
+		return
+	}
+	if now >= max(own.leaseEnd, own.graceEnd) {
+		// It stops asking too, or a cell that hears it but cannot answer would
+		// keep on granting, and block a takeover.
+		e.endTenure(t, "the lease has run out")
+		return
+	}
+	if n := len(own.history); n == 0 || now-own.history[n-1].at >= beaconInterval {
+		own.history = append(own.history[max(0, n-maxMarks):], mark{now, t.log.Last()})
+	}
+}
+
+// lagging reports whether a region lacks entries that it should long have had.
+func (t *tenure) lagging(p *peer, now time.Duration) bool {
+	for i := len(t.history) - 1; i >= 0; i-- {
+		if m := t.history[i]; now-m.at >= 2*p.rtt+lagAllowance {
+			return t.streams[p.region].final < m.last.Position
+		}
+	}
+	return false
+}
+
+// ship sends newly committed entries: at once to the nearest region that is
+// keeping up, whose answer will confirm them, and now and then to the others.
+func (e *Envoy) ship(t *track, now time.Duration) {
+	own, last := t.tenure, t.log.last
+	if own == nil || last < own.opening {
+		return
+	}
+	partnered := false
+	for _, p := range e.peers {
+		s := &own.streams[p.region]
+		if own.lagging(p, now) {
+			s.sent = last
+			continue
+		}
+		urgent := !partnered || s.needed > s.sent
+		partnered = partnered || p.live(now) && p.beacon.Able
+		if s.sent == last || !urgent && now < s.dueAt && !p.beaconDue {
+			continue
+		}
+		s.dueAt = now.Truncate(farInterval) + farInterval
+		for s.sent = max(s.sent, t.log.last-Position(len(t.log.recent))); s.sent < last; {
+			b := e.read(t, s.sent, last)
+			b.Epoch, b.Shipped = own.epoch, true
+			e.env.Send(p.region, b)
+			s.sent = b.End().Position
+		}
+	}
+}

@@ -1,0 +1,145 @@
+package node
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"strings"
+
+	"github.com/homestead-db/homestead/internal/call"
+	"github.com/homestead-db/homestead/internal/cell"
+	"github.com/homestead-db/homestead/internal/lane"
+	"github.com/homestead-db/homestead/internal/server"
+	"github.com/homestead-db/homestead/internal/store"
+	"github.com/homestead-db/homestead/internal/topology"
+)
+
+// backend presents a node to its server.
+type backend struct{ *node }
+
+func (b backend) TryRead(c *call.Call) bool { return b.host.TryRead(c) }
+
+func (b backend) Submit(c *call.Call) {
+	patient := c.Kind == call.Write
+	if e := b.host.Prepare(c); !b.loop.offer(e, patient) {
+		b.host.Reject(e, "overloaded: the node's queue is full")
+	}
+}
+
+func (b backend) Layout() []server.ShardLayout {
+	layout := make([]server.ShardLayout, b.config.Cluster.Shards)
+	b.onHost(func() {
+		for i := range layout {
+			shard := topology.Shard(i)
+			layout[i].Slots = b.config.Cluster.SlotsOf(shard)
+			for _, id := range b.host.Layout(shard) {
+				if node, ok := b.lookup(id); ok {
+					layout[i].Nodes = append(layout[i].Nodes, node)
+				}
+			}
+		}
+	})
+	return layout
+}
+
+// Admin carries out HS.ADMIN.
+func (b backend) Admin(ctx context.Context, args [][]byte) ([]byte, error) {
+	var verb string
+	if len(args) > 0 {
+		verb = strings.ToUpper(string(args[0]))
+	}
+	switch {
+	case verb == "STATUS" && len(args) == 1:
+		return json.Marshal(b.status())
+	case verb == "DIGEST" && len(args) == 1:
+		return b.digests()
+	case verb == "DRAIN" && len(args) == 1:
+		return b.orderCells(ctx, call.Drain, 0)
+	case verb == "UNDRAIN" && len(args) == 1:
+		return b.orderCells(ctx, call.Undrain, 0)
+	case verb == "LOST" && len(args) == 2:
+		region, ok := b.config.Cluster.RegionNamed(string(args[1]))
+		if !ok {
+			return nil, fmt.Errorf("the cluster has no region %q", args[1])
+		}
+		return b.orderCells(ctx, call.DeclareLost, region)
+	}
+	return nil, errors.New("HS.ADMIN takes STATUS, DIGEST, DRAIN, UNDRAIN or LOST region")
+}
+
+// orderCells gives an operator's order to all of this region's cells.
+func (b backend) orderCells(ctx context.Context, kind call.Kind, region topology.Region) ([]byte, error) {
+	cluster := b.config.Cluster
+	ended := make(chan *call.Call, cluster.Shards)
+	for shard := range topology.Shard(cluster.Shards) {
+		b.Submit(&call.Call{
+			Request: call.Request{Kind: kind, Slot: cluster.SlotsOf(shard).First, Region: region},
+			Done:    func(c *call.Call) { ended <- c },
+		})
+	}
+	for range cluster.Shards {
+		select {
+		case c := <-ended:
+			if c.Outcome != call.Answered {
+				return nil, fmt.Errorf("shard %d may not have taken the order, so repeat it: %s", cluster.ShardOf(c.Slot), c.Reply)
+			}
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
+	return []byte("OK"), nil
+}
+
+// Status describes a node to operators.
+type Status struct {
+	Node    string `json:"node"`
+	Region  string `json:"region"`
+	Version string `json:"version"`
+	// Ready is true if no replica is waiting for anything.
+	Ready bool          `json:"ready"`
+	Cells []cell.Status `json:"cells"`
+}
+
+func (n *node) status() Status {
+	s := Status{Node: n.self.Name, Region: n.config.Cluster.Regions[n.self.Region], Version: n.version}
+	n.onHost(func() {
+		s.Ready = true
+		for _, c := range n.host.Cells() {
+			if !c.Group().Retired() {
+				status := c.Status()
+				s.Cells, s.Ready = append(s.Cells, status), s.Ready && status.Waiting == ""
+			}
+		}
+	})
+	return s
+}
+
+// digests hashes each replica's data, so that replicas can be compared.
+func (n *node) digests() ([]byte, error) {
+	type digest struct {
+		Shard    topology.Shard  `json:"shard"`
+		Applied  []lane.Position `json:"applied"`
+		Digest   string          `json:"digest"`
+		snapshot *store.Snapshot
+	}
+	digests := []digest{}
+	n.onHost(func() {
+		for _, c := range n.host.Cells() {
+			if !c.Group().Retired() {
+				snapshot, applied := c.Snapshot()
+				digests = append(digests, digest{Shard: c.Shard(), Applied: applied, snapshot: snapshot})
+			}
+		}
+	})
+	var failure error
+	for i, d := range digests {
+		sum, err := d.snapshot.Digest()
+		d.snapshot.Close()
+		digests[i].Digest, failure = fmt.Sprintf("%016x", sum), errors.Join(failure, err)
+	}
+	if failure != nil {
+		return nil, failure
+	}
+	return json.Marshal(digests)
+}

@@ -1,0 +1,67 @@
+package node
+
+import (
+	"errors"
+	"math/rand/v2"
+	"os"
+	"time"
+
+	"github.com/homestead-db/homestead/internal/host"
+	"github.com/homestead-db/homestead/internal/store"
+	"github.com/homestead-db/homestead/internal/topology"
+	"github.com/homestead-db/homestead/internal/transport"
+)
+
+// uptimeAtStart makes zero on the node's clock long ago.
+const uptimeAtStart = time.Hour
+
+// world is a node's host.Env: the real clock, network and goroutines.
+type world struct{ *node }
+
+func (n *node) now() time.Duration { return time.Since(n.started) + uptimeAtStart }
+
+func (w world) Now() time.Duration { return w.now() }
+
+// UnixMillis counts on from the wall clock at the start, so that a jump of that
+// clock does not expire keys or revive them.
+func (w world) UnixMillis() int64 { return (w.started.UnixNano() + int64(time.Since(w.started))) / 1e6 }
+
+func (w world) Random() uint64 { return rand.Uint64() }
+
+func (w world) Send(to topology.NodeID, class transport.Class, frame []byte) {
+	w.transport.Send(to, class, frame)
+}
+
+func (w world) Background(work, done func()) {
+	job := func() {
+		work()
+		w.loop.deliver(host.Task(done))
+	}
+	select {
+	case w.idleWorkers <- job:
+	default:
+		w.workers.Go(func() { w.work(job) })
+	}
+}
+
+// work runs jobs until the node stops. Workers are kept, with their grown
+// stacks, because a sync is a job and comes a thousand times a second.
+func (n *node) work(job func()) {
+	for ; job != nil; job = <-n.idleWorkers {
+		job()
+	}
+}
+
+func (w world) Post(f func()) { w.loop.offer(host.Task(f), true) }
+
+// Fail exits at once. A node that cannot trust its disk or its state must not
+// answer or vote again, not even to shut down.
+func (w world) Fail(err error) {
+	if errors.Is(err, store.ErrDamaged) {
+		err = errors.Join(err, markDamaged(w.config.Dir))
+		w.logger.Error("stopping: the data is damaged, and will be rebuilt from the other nodes at the next start", "error", err)
+	} else {
+		w.logger.Error("stopping: this node cannot go on safely, and the others will serve without it", "error", err)
+	}
+	os.Exit(1)
+}

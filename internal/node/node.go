@@ -1,0 +1,234 @@
+// Package node runs a host in a process: it gives it sockets, a folder, a clock
+// and goroutines, and serves clients and operators from it.
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"runtime/debug"
+	"sync"
+	"time"
+
+	"github.com/homestead-db/homestead/internal/cell"
+	"github.com/homestead-db/homestead/internal/config"
+	"github.com/homestead-db/homestead/internal/host"
+	"github.com/homestead-db/homestead/internal/server"
+	"github.com/homestead-db/homestead/internal/store"
+	"github.com/homestead-db/homestead/internal/topology"
+	"github.com/homestead-db/homestead/internal/transport"
+	"github.com/homestead-db/homestead/internal/wal"
+)
+
+// shutdownTime bounds each step of a clean shutdown.
+const shutdownTime = 2 * time.Second
+
+// A node is a running node or gateway.
+type node struct {
+	config  *config.Process
+	self    topology.Node // with an ID even for a gateway
+	nodes   map[topology.NodeID]topology.Node
+	version string
+	logger  *slog.Logger
+	started time.Time
+
+	store     *store.Store
+	log       *wal.Log
+	host      *host.Host
+	loop      *loop
+	transport *transport.Transport
+	server    *server.Server
+
+	workers     sync.WaitGroup
+	idleWorkers chan func()
+}
+
+// Run runs a node or a gateway. When ctx ends it hands over the cells that it
+// leads, finishes its calls, and returns.
+func Run(ctx context.Context, p *config.Process, version string, logger *slog.Logger) error {
+	n := &node{
+		config: p, self: p.Self, nodes: make(map[topology.NodeID]topology.Node), version: version,
+		logger: logger, started: time.Now(), idleWorkers: make(chan func()),
+	}
+	for _, node := range p.Cluster.Nodes {
+		n.nodes[node.ID] = node
+	}
+	n.loop = newLoop(n.now)
+	tuneCollector()
+
+	defer n.closeStorage()
+	if err := n.openHost(); err != nil {
+		return err
+	}
+	stopHost, err := n.startHost()
+	if err != nil {
+		return err
+	}
+	defer stopHost()
+	return n.serve(ctx)
+}
+
+// tuneCollector suits the garbage collector to a heap that is mostly caches
+// without pointers: collecting is cheap, and doubling the heap is not.
+func tuneCollector() { debug.SetGCPercent(50) }
+
+func (n *node) openHost() (err error) {
+	p := n.config
+	if p.IsGateway() {
+		n.self.ID = transport.NewGatewayID()
+	} else if err := n.openStore(); err != nil {
+		return err
+	}
+	replicas := max(1, topology.CellSize*p.Cluster.Shards/len(p.Cluster.NodesIn(p.Self.Region)))
+	n.host, err = host.New(host.Config{
+		Cluster: p.Cluster, Self: n.self, Store: n.store, OpenDisk: n.openLog,
+		KeptSegments: uint32(max(2, p.LogBytes/segmentBytes)),
+		Limits: cell.Limits{
+			DirtyBytes:         p.MemoryBytes / int64(4*replicas),
+			CheckpointInterval: 30 * time.Second,
+			ChunkBytes:         2 << 20,
+			Remembered:         1 << 16,
+		},
+		Env: world{n}, Logger: n.logger,
+	})
+	if errors.Is(err, store.ErrDamaged) {
+		world{n}.Fail(err)
+	}
+	return err
+}
+
+// startHost connects the host to its peers, and starts its loop.
+func (n *node) startHost() (stop func(), err error) {
+	p := n.config
+	options := transport.Options{
+		ClusterID: p.Cluster.ID, Self: n.self.ID, Region: n.self.Region, TLS: p.PeerTLS,
+		Lookup: n.lookup, Logger: n.logger,
+	}
+	if p.LinksFile != "" {
+		if options.Links, err = transport.OpenLinks(p.LinksFile); err != nil {
+			return nil, err
+		}
+	}
+	if !p.IsGateway() {
+		if options.Listener, err = net.Listen("tcp", p.PeerListen); err != nil {
+			return nil, fmt.Errorf("listening for peers: %w", err)
+		}
+	}
+	connected := make(chan struct{})
+	options.Receive = func(from topology.NodeID, _ transport.Class, frame []byte) {
+		<-connected
+		n.receive(from, frame)
+	}
+	n.transport = transport.New(options)
+	close(connected)
+
+	stopping := make(chan struct{})
+	go n.loop.run(n.host, stopping)
+	return func() {
+		close(stopping)
+		<-n.loop.done
+		_ = n.transport.Close() // nothing is left to tell of an error
+	}, nil
+}
+
+func (n *node) lookup(id topology.NodeID) (topology.Node, bool) {
+	node, ok := n.nodes[id]
+	return node, ok
+}
+
+func (n *node) receive(from topology.NodeID, frame []byte) {
+	var few [8]host.Event
+	events, err := n.host.Accept(from, frame, few[:0])
+	if err != nil {
+		n.logger.Warn("a peer sent a frame that cannot be read", "peer", from, "error", err)
+	}
+	if len(events) > 0 {
+		n.loop.deliver(events...)
+	}
+}
+
+// serve answers clients and operators until ctx ends.
+func (n *node) serve(ctx context.Context) (err error) {
+	p := n.config
+	n.server, err = server.New(server.Options{
+		Cluster: p.Cluster, Self: p.Self, Backend: backend{n}, TokenKey: p.TokenKey,
+		Users: p.Users, TLS: p.ClientTLS, Version: n.version, Logger: n.logger,
+	})
+	if err != nil {
+		return err
+	}
+	stopHTTP, err := n.startHTTP()
+	if err != nil {
+		return err
+	}
+	defer stopHTTP()
+	listener, err := net.Listen("tcp", p.ClientListen)
+	if err != nil {
+		return fmt.Errorf("listening for clients: %w", err)
+	}
+	failed := make(chan error, 1)
+	go func() { failed <- n.server.Serve(listener) }()
+	n.logger.Info("started", "version", n.version, "clients", p.ClientListen)
+
+	select {
+	case err = <-failed:
+	case <-ctx.Done():
+		n.logger.Info("shutting down")
+	}
+	n.handOver()
+	grace, cancel := context.WithTimeout(context.WithoutCancel(ctx), shutdownTime)
+	defer cancel()
+	_ = n.server.Shutdown(grace) // clients that are still waiting by then are cut off
+	return err
+}
+
+// handOver gives the lead of this node's cells to other members, if any is fit.
+func (n *node) handOver() {
+	for deadline := time.Now().Add(shutdownTime / 2); time.Now().Before(deadline); time.Sleep(10 * time.Millisecond) {
+		leading := false
+		n.onHost(func() {
+			for _, c := range n.host.Cells() {
+				c.Group().Withdraw()
+				leading = leading || c.Group().Leader() == n.self.ID
+			}
+		})
+		if !leading {
+			return
+		}
+	}
+}
+
+// onHost runs f on the host's goroutine, and waits for it.
+func (n *node) onHost(f func()) {
+	done := make(chan struct{})
+	n.loop.deliver(host.Task(func() {
+		defer close(done)
+		f()
+	}))
+	select {
+	case <-done:
+	case <-n.loop.done:
+	}
+}
+
+func (n *node) closeStorage() {
+	close(n.idleWorkers)
+	n.workers.Wait()
+	if n.host != nil {
+		for _, c := range n.host.Cells() {
+			c.Close()
+		}
+	}
+	var err error
+	if n.log != nil {
+		err = n.log.Close()
+	}
+	if n.store != nil {
+		err = errors.Join(err, n.store.Close())
+	}
+	if err != nil {
+		n.logger.Warn("closing the node's folder", "error", err)
+	}
+}

@@ -1,0 +1,62 @@
+package router
+
+import (
+	"github.com/homestead-db/homestead/internal/call"
+	"github.com/homestead-db/homestead/internal/cell"
+	"github.com/homestead-db/homestead/internal/partition"
+	"github.com/homestead-db/homestead/internal/topology"
+)
+
+// Intercept is the first step with another router's Dispatch, and is called in
+// the order of their arrival, from any goroutine. It returns the outcome of a
+// read that needs no waiting. Otherwise the message must go on to Receive.
+func (r *Router) Intercept(shard topology.Shard, m *Dispatch) *Outcome {
+	c := &m.Call
+	if r.cluster.ShardOf(c.Slot) == shard && r.tryRead(shard, c, &m.Office) {
+		return &Outcome{Number: m.Number, Result: c.Result}
+	}
+	r.busy.add(c.Stream, partition.Hash(c.Partition), 1)
+	if replica := r.env.Cell(r.cluster.ShardOf(c.Slot)); replica != nil {
+		replica.Warm(&c.Request)
+	}
+	return nil
+}
+
+// guest is another router's call.
+type guest struct {
+	job    cell.Job
+	router *Router
+	from   topology.NodeID
+	shard  topology.Shard
+	number uint64
+}
+
+func (r *Router) onDispatch(from topology.NodeID, shard topology.Shard, m *Dispatch) {
+	g := &guest{router: r, from: from, shard: shard, number: m.Number}
+	g.job = cell.Job{
+		Call: &m.Call, Hash: partition.Hash(m.Call.Partition), Owner: g,
+		Deadline: r.env.Now() + min(m.Budget, call.Timeout), Incidental: m.Incidental,
+	}
+	if replica := r.env.Cell(shard); replica != nil && r.cluster.ShardOf(m.Call.Slot) == shard {
+		replica.Submit(m.Office, &g.job)
+	} else {
+		g.Returned()
+	}
+}
+
+func (g *guest) Finished(result call.Result) { g.reply(&Outcome{Result: result}) }
+func (g *guest) Returned()                   { g.reply(&Outcome{Returned: true}) }
+
+func (g *guest) reply(m *Outcome) {
+	m.Number, m.ForCell = g.number, g.job.Kind.ForCell()
+	g.router.busy.add(g.job.Stream, g.job.Hash, -1)
+	g.router.env.Send(g.from, g.shard, m)
+}
+
+func (r *Router) onLocate(from topology.NodeID, shard topology.Shard) {
+	if replica := r.env.Cell(shard); replica != nil {
+		if a := replica.Announcement(); a != nil {
+			r.env.Send(from, shard, a)
+		}
+	}
+}

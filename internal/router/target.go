@@ -1,0 +1,102 @@
+package router
+
+import (
+	"slices"
+	"time"
+
+	"github.com/homestead-db/homestead/internal/cell"
+	"github.com/homestead-db/homestead/internal/topology"
+)
+
+const (
+	// locateInterval is how often a router that is in any doubt asks who leads.
+	locateInterval = 40 * time.Millisecond
+	// trustTime, beyond a round trip, is how long a silent leader is believed in.
+	trustTime = 300 * time.Millisecond
+	// electionPatience is how long calls wait for the local cell to get a leader
+	// before they go to another region.
+	electionPatience = 700 * time.Millisecond
+)
+
+// target is where a route's calls go.
+type target struct {
+	region topology.Region
+	node   topology.NodeID
+	office cell.Office
+}
+
+// contact is the last word from a cell's leader.
+type contact struct {
+	target
+	serving bool
+	members []topology.NodeID
+	heardAt time.Duration // zero once the office has returned a call
+}
+
+func (rt *route) rtt(region topology.Region) time.Duration {
+	return rt.cluster.RTT[rt.self.Region][region]
+}
+
+func (rt *route) onAnnouncement(from topology.NodeID, m *cell.Announcement) {
+	if int(m.Region) >= len(rt.contacts) {
+		return
+	}
+	// A cell that was founded again may have started from a lower term.
+	if c, now := &rt.contacts[m.Region], rt.env.Now(); !m.Office.Before(c.office) || !rt.trusts(c, now) {
+		*c = contact{target{m.Region, from, m.Office}, m.Serving, m.Members, now}
+	}
+}
+
+func (rt *route) trusts(c *contact, now time.Duration) bool {
+	if c.node == rt.self.ID {
+		replica := rt.env.Cell(rt.shard)
+		return replica != nil && replica.Holds(c.office)
+	}
+	return c.heardAt != 0 && now-c.heardAt < rt.rtt(c.region)+trustTime
+}
+
+// choose returns the nearest cell that serves, and asks around if that is not a
+// local one that has been heard from lately.
+func (rt *route) choose(now time.Duration) (chosen target, ok bool) {
+	local := &rt.contacts[rt.self.Region]
+	known := rt.trusts(local, now)
+	if known && (local.serving || rt.orders) {
+		rt.lostAt = 0
+		if local.node != rt.self.ID && now-local.heardAt > 2*locateInterval {
+			rt.locate(rt.regions[:1], now)
+		}
+		return local.target, true
+	}
+	if rt.lostAt == 0 || now-rt.locatedAt > electionPatience {
+		rt.lostAt = now
+	}
+	if rt.orders || !known && now-rt.lostAt < electionPatience {
+		rt.locate(rt.regions[:1], now)
+		return target{}, false
+	}
+	rt.locate(rt.regions, now)
+	for _, region := range rt.regions[1:] {
+		if c := &rt.contacts[region]; rt.trusts(c, now) && c.serving {
+			return c.target, true
+		}
+	}
+	return target{}, false
+}
+
+func (rt *route) locate(regions []topology.Region, now time.Duration) {
+	if now-rt.locatedAt < locateInterval {
+		return
+	}
+	rt.locatedAt = now
+	for _, region := range regions {
+		known := rt.contacts[region].members
+		for _, node := range known {
+			rt.env.Send(node, rt.shard, &Locate{})
+		}
+		for _, node := range rt.env.Placement(region, rt.shard) {
+			if !slices.Contains(known, node) {
+				rt.env.Send(node, rt.shard, &Locate{})
+			}
+		}
+	}
+}
