@@ -49,3 +49,4 @@ Nothing walks a whole slot. Memory is evicted a chunk at a time, from one queue 
 - The first read of a slot on a new leader indexes what the slot applied as a follower.
 - A scan steps over deleted keys until a compaction removes them.
 - Large values live in Pebble's blob files, whose failure paths are young. Our fault tests made version 2.1.7 panic in three ways: on a failed write, on reading a missing file, and on closing after that. The store guards against each. A compaction that meets a missing blob file can still panic.
+- Pebble takes a damaged end of its manifest for a torn write, and a fault test caught it opening an older checkpoint. A small file for each shard now counts checkpoints, so that this is reported as damage.

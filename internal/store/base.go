@@ -19,6 +19,10 @@ type base interface {
 	// write makes durable, all or nothing, what fill puts in the batch. The span
 	// erase, if given, is emptied first.
 	write(erase *span, fill func(batch) error) error
+	// witness notes, apart from the data, how many checkpoints of the shard that
+	// starts at a slot are durable. witnessed returns that number, or a lower one.
+	witness(shard topology.Slot, checkpoints uint64) error
+	witnessed(shard topology.Slot) (checkpoints uint64, err error)
 	close() error
 }
 

@@ -5,12 +5,14 @@ import (
 	"cmp"
 	"encoding/binary"
 	"slices"
+
+	"github.com/homestead-db/homestead/internal/wire"
 )
 
 // A Checkpoint is what a shard applied between two calls of Freeze.
 type Checkpoint struct {
 	shard    *Shard
-	meta     []byte
+	stamp    stamp
 	slots    []frozenSlot
 	erasures uint64
 	erases   bool
@@ -27,8 +29,10 @@ func (sh *Shard) Freeze(meta []byte) *Checkpoint {
 	if sh.freezing.Swap(true) {
 		panic("store: Freeze before the previous checkpoint was written")
 	}
+	sh.checkpoints++
+	cp := &Checkpoint{shard: sh, stamp: stamp{sh.bounds.End, sh.checkpoints, bytes.Clone(meta)}}
 	sh.mu.Lock()
-	cp := &Checkpoint{shard: sh, meta: append(metaPrefix(sh.bounds), meta...), erasures: sh.erasures, erases: sh.erased()}
+	cp.erasures, cp.erases = sh.erasures, sh.erased()
 	sh.mu.Unlock()
 	cp.slots = make([]frozenSlot, len(sh.written))
 	for i, s := range sh.written {
@@ -52,6 +56,9 @@ func (cp *Checkpoint) Write() error {
 	if err := sh.store.base.write(erase, cp.fill); err != nil {
 		return err
 	}
+	if err := sh.store.base.witness(sh.bounds.First, cp.stamp.count); err != nil {
+		return err
+	}
 	if cp.erases {
 		sh.mu.Lock()
 		if sh.durableErasures = cp.erasures; !sh.erased() {
@@ -71,7 +78,7 @@ func (cp *Checkpoint) Write() error {
 }
 
 func (cp *Checkpoint) fill(b batch) error {
-	if err := b.Set(metaKey(cp.shard.bounds), cp.meta); err != nil {
+	if err := b.Set(metaKey(cp.shard.bounds), wire.Append(nil, &cp.stamp)); err != nil {
 		return err
 	}
 	slices.SortFunc(cp.slots, func(a, b frozenSlot) int { return cmp.Compare(a.slot.number, b.slot.number) })

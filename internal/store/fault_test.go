@@ -181,6 +181,10 @@ func filledDisk() (*vfs.MemFS, content) {
 		check(sh.Freeze([]byte("meta")).Write())
 	}
 	check(s.Close())
+	// The system gets round to writing the witness, which the store never syncs.
+	for _, path := range []string{testDir, testDir + "/witness", testDir + "/witness/10"} {
+		check(must(disk.Open(path)).Sync())
+	}
 	return disk, want
 }
 
@@ -201,6 +205,20 @@ func TestLostOrTruncatedFileIsDamage(t *testing.T) {
 				t.Errorf("%s, truncated %v: %v", name, truncate, err)
 			}
 		}
+	}
+}
+
+func TestDamagedManifestDoesNotHideACheckpoint(t *testing.T) {
+	disk, _ := filledDisk()
+	for _, name := range must(disk.List(testDir)) {
+		if strings.HasPrefix(name, "MANIFEST") {
+			file := must(disk.OpenReadWrite(testDir+"/"+name, vfs.WriteCategoryUnspecified))
+			data := must(io.ReadAll(file))
+			must(file.WriteAt([]byte{^data[len(data)-2]}, int64(len(data)-2)))
+		}
+	}
+	if _, got, err := recovered(disk); !errors.Is(err, ErrDamaged) {
+		t.Fatalf("recovered %d keys, %v", len(got), err)
 	}
 }
 

@@ -5,6 +5,8 @@ import (
 	"sync"
 
 	"github.com/tidwall/btree"
+
+	"github.com/homestead-db/homestead/internal/topology"
 )
 
 // memoryLimitBytes is small, so that simulations exercise eviction too.
@@ -62,6 +64,10 @@ func (m *memoryBase) write(erase *span, fill func(batch) error) error {
 	m.tree = next.tree
 	return nil
 }
+
+// Memory suffers no damage, and so needs no witness.
+func (m *memoryBase) witness(topology.Slot, uint64) error     { return nil }
+func (m *memoryBase) witnessed(topology.Slot) (uint64, error) { return 0, nil }
 
 func (m *memoryBase) close() error { return nil }
 

@@ -64,10 +64,11 @@ func Open(dir string, o Options) (*Store, error) {
 		return nil, fmt.Errorf("store: open %s: %w", dir, markDamage(err))
 	}
 	b := &pebbleBase{
-		db:      db,
-		fs:      &tableFS{FS: o.FS},
-		staging: o.FS.PathJoin(dir, stagingDir),
-		table:   options.MakeWriterOptions(0, checkpointFormat),
+		db:        db,
+		fs:        &tableFS{FS: o.FS},
+		staging:   o.FS.PathJoin(dir, stagingDir),
+		witnesses: o.FS.PathJoin(dir, witnessDir),
+		table:     options.MakeWriterOptions(0, checkpointFormat),
 	}
 	if err := b.prepare(); err != nil {
 		return nil, errors.Join(fmt.Errorf("store: open %s: %w", dir, err), db.Close())
@@ -167,11 +168,12 @@ func catchBadBlobFile(err *error) {
 
 // A pebbleBase writes each batch as a table, which Pebble then ingests.
 type pebbleBase struct {
-	db      *pebble.DB
-	fs      vfs.FS
-	staging string
-	table   sstable.WriterOptions
-	tables  atomic.Uint64 // numbers the staged files
+	db        *pebble.DB
+	fs        vfs.FS
+	staging   string
+	witnesses string
+	table     sstable.WriterOptions
+	tables    atomic.Uint64 // numbers the staged files
 }
 
 // prepare clears what a crash left staged, and checks or records the format.
@@ -179,7 +181,7 @@ func (p *pebbleBase) prepare() error {
 	if err := p.fs.RemoveAll(p.staging); err != nil {
 		return err
 	}
-	if err := p.fs.MkdirAll(p.staging, 0o750); err != nil {
+	if err := errors.Join(p.fs.MkdirAll(p.staging, 0o750), p.fs.MkdirAll(p.witnesses, 0o750)); err != nil {
 		return err
 	}
 	var version []byte

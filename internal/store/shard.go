@@ -16,8 +16,9 @@ type Shard struct {
 	warm   atomic.Bool
 
 	// The loop's own.
-	written    []*slot // those with records in their active generation
-	dirtyBytes int64
+	written     []*slot // those with records in their active generation
+	dirtyBytes  int64
+	checkpoints uint64 // frozen since the shard was created
 
 	freezing atomic.Bool // a checkpoint is outstanding
 

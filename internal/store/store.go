@@ -18,12 +18,12 @@ package store
 
 import (
 	"bytes"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"sync/atomic"
 
 	"github.com/homestead-db/homestead/internal/topology"
+	"github.com/homestead-db/homestead/internal/wire"
 )
 
 // ErrDamaged is wrapped by every error that reports corrupt data on disk.
@@ -49,27 +49,48 @@ func (s *Store) Shard(slots topology.SlotRange) (sh *Shard, meta []byte, err err
 	if slots.First >= slots.End || slots.End > topology.Slots {
 		return nil, nil, fmt.Errorf("store: no shard has the slots from %d up to %d", slots.First, slots.End)
 	}
-	var stored []byte
-	if err := s.base.get(metaKey(slots), func(value []byte) { stored = bytes.Clone(value) }); err != nil {
+	last, err := s.lastCheckpoint(slots)
+	if err != nil {
 		return nil, nil, err
 	}
-	if stored != nil {
-		var ok bool
-		if meta, ok = bytes.CutPrefix(stored, metaPrefix(slots)); !ok {
-			return nil, nil, fmt.Errorf("store: the shard at slot %d was written with another number of slots", slots.First)
-		}
-	}
 	return &Shard{
-		store:      s,
-		bounds:     slots,
-		slots:      make([]atomic.Pointer[slot], slots.End-slots.First),
-		beganEmpty: stored == nil,
-	}, meta, nil
+		store:       s,
+		bounds:      slots,
+		slots:       make([]atomic.Pointer[slot], slots.End-slots.First),
+		checkpoints: last.count,
+		beganEmpty:  last.count == 0,
+	}, last.meta, nil
 }
 
-// metaPrefix is stored before a shard's meta, to catch a change of layout.
-func metaPrefix(slots topology.SlotRange) []byte {
-	return binary.BigEndian.AppendUint16(nil, uint16(slots.End))
+// A stamp is what a checkpoint stores under the shard's meta key.
+type stamp struct {
+	end   topology.Slot // of the shard, to catch a change of layout
+	count uint64        // of checkpoints, this one included
+	meta  []byte
+}
+
+func (s *stamp) Code(c *wire.Codec) {
+	wire.Int(c, &s.end)
+	wire.Int(c, &s.count)
+	c.Bytes(&s.meta)
+}
+
+func (s *Store) lastCheckpoint(slots topology.SlotRange) (stamp, error) {
+	last := stamp{end: slots.End}
+	var malformed error
+	if err := s.base.get(metaKey(slots), func(value []byte) { malformed = wire.Decode(bytes.Clone(value), &last) }); err != nil {
+		return stamp{}, err
+	}
+	witnessed, err := s.base.witnessed(slots.First)
+	switch {
+	case err != nil:
+		return stamp{}, err
+	case malformed != nil || last.count < witnessed:
+		return stamp{}, fmt.Errorf("%w: the shard at slot %d has lost its last checkpoint", ErrDamaged, slots.First)
+	case last.end != slots.End:
+		return stamp{}, fmt.Errorf("store: the shard at slot %d was written with another number of slots", slots.First)
+	}
+	return last, nil
 }
 
 // Stats describes a store's memory.
