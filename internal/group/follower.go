@@ -47,7 +47,7 @@ func (g *Group) tickFollower(now time.Duration) {
 		}
 	case now >= f.campaignAt && now >= f.loyalUntil && !g.env.DiskStalled():
 		g.scheduleCampaign(now + heartbeatInterval)
-		g.step(&raftMessage{Type: raftpb.MsgHup.Enum()})
+		_ = g.raft.Campaign() // only asks for pre-votes, which changes no role and cannot fail
 		if leaderless {
 			g.askIfRetired()
 		}

@@ -1,0 +1,42 @@
+package main
+
+import (
+	"fmt"
+	"log/slog"
+
+	"github.com/spf13/cobra"
+
+	"github.com/homestead-db/homestead/internal/config"
+	"github.com/homestead-db/homestead/internal/node"
+)
+
+func newNodeCommand() *cobra.Command {
+	return newProcessCommand("node", "Run a node, which stores data and serves clients")
+}
+
+func newGatewayCommand() *cobra.Command {
+	return newProcessCommand("gateway", "Run a gateway, which serves clients and stores nothing")
+}
+
+func newProcessCommand(kind, summary string) *cobra.Command {
+	var path string
+	cmd := &cobra.Command{
+		Use:   kind + " --config FILE",
+		Short: summary,
+		Args:  cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			p, err := config.Load(path)
+			if err != nil {
+				return err
+			}
+			if p.IsGateway() != (kind == "gateway") {
+				return fmt.Errorf("%s does not configure a %s", path, kind)
+			}
+			logger := slog.New(slog.NewJSONHandler(cmd.ErrOrStderr(), nil)).With(kind, p.Self.Name)
+			return node.Run(cmd.Context(), p, version(), logger)
+		},
+	}
+	cmd.Flags().StringVar(&path, "config", "", `the file that "homestead init" wrote for this process`)
+	cobra.CheckErr(cmd.MarkFlagRequired("config"))
+	return cmd
+}
