@@ -53,7 +53,11 @@ func (g *Group) startRaft() {
 	}
 	g.raft = node
 	g.follower.start(g.nonce(), g.env.Now())
-	g.scheduleCampaign(max(g.env.Now(), g.follower.loyalUntil))
+	earliest := max(g.env.Now(), g.follower.loyalUntil)
+	if g.members.Voters[0] != g.self {
+		earliest += electionTimeout // if all start together, the preferred member should win
+	}
+	g.scheduleCampaign(earliest)
 }
 
 // stopRaft takes the replica out of the group. What it has acknowledged lives
