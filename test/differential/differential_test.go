@@ -5,17 +5,30 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"testing"
+
+	"github.com/homestead-db/homestead/internal/dev"
+	"github.com/homestead-db/homestead/internal/dev/devtest"
 )
 
 var seeds = flag.Int("seeds", 6, "how many random sequences to send")
 
 func TestRunnerAgreesWithValkey(t *testing.T) {
-	compareSeeds(t, 60, func(t *testing.T, resp3 bool) target { return newRunner(t, resp3) })
+	compareSeeds(t, 60, func(t *testing.T, _ int, resp3 bool) target { return newRunner(t, resp3) })
+}
+
+// TestClusterAgreesWithValkey takes each seed through another node, so most
+// writes are forwarded to a home in another region.
+func TestClusterAgreesWithValkey(t *testing.T) {
+	findValkey(t)
+	nodes := devtest.Start(t, dev.Options{}).Manifest().Nodes
+	compareSeeds(t, 10, func(t *testing.T, seed int, resp3 bool) target {
+		return connect(t, "tcp", nodes[seed*5%len(nodes)].Addr, resp3)
+	})
 }
 
 // compareSeeds covers both protocols, and collections of three sizes: packed,
 // about to spread, and with trees of several levels.
-func compareSeeds(t *testing.T, batches int, open func(t *testing.T, resp3 bool) target) {
+func compareSeeds(t *testing.T, batches int, open func(t *testing.T, seed int, resp3 bool) target) {
 	for seed := range *seeds {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
@@ -25,7 +38,7 @@ func compareSeeds(t *testing.T, batches int, open func(t *testing.T, resp3 bool)
 				tag:   fmt.Sprintf("{seed%d}", seed),
 				names: []int{8, 200, 3000}[seed%3],
 			}
-			homestead, r := open(t, resp3), referee{t, connect(t, "unix", startValkey(t), resp3)}
+			homestead, r := open(t, seed, resp3), referee{t, connect(t, "unix", startValkey(t), resp3)}
 			for range batches {
 				requests := make([]request, 200)
 				for i := range requests {

@@ -94,9 +94,7 @@ func (g *generator) command() []string {
 				syntax = strings.Replace(syntax, "start stop", "min max", 1)
 			}
 		}
-		syntax = strings.Replace(syntax, "numkeys key [key ...]", "counted-keys", 1)
-		syntax = strings.Replace(syntax, "weight ...", "weights", 1)
-		words := g.expand([]string{g.spec.Name}, strings.Fields(strings.NewReplacer("[", " [ ", "]", " ] ").Replace(syntax)))
+		words := g.expand([]string{g.spec.Name}, strings.Fields(toGrammar.Replace(syntax)))
 		if g.oneIn(10) && !g.lexical {
 			words = g.spoil(words)
 		}
@@ -105,6 +103,10 @@ func (g *generator) command() []string {
 		}
 	}
 }
+
+// toGrammar sets brackets apart, and names the phrases that expand cannot make.
+var toGrammar = strings.NewReplacer(
+	"numkeys key [key ...]", "counted-keys", "weight ...", "weights", "SUM|MIN|MAX", "aggregate", "[", " [ ", "]", " ] ")
 
 // expand appends one sentence of a grammar. Outside brackets, | separates
 // words; inside, phrases.
@@ -190,6 +192,8 @@ func (g *generator) word(symbol string) string {
 			future *= 1000
 		}
 		return strconv.FormatInt(future, 10)
+	case "aggregate":
+		return g.pick("sum", "MIN", "max")
 	case "cursor":
 		return "0"
 	case "pattern":
@@ -251,7 +255,7 @@ func (g *generator) pattern() string {
 
 // spoil drops, repeats, adds or replaces one argument.
 func (g *generator) spoil(words []string) []string {
-	junk := g.pick("junk", "", "-1", "nan", "1e999", "1.5", "nx", "xx", "gt", "withscores", "limit", "count", "keepttl", "persist", "novalues", "noscores")
+	junk := g.pick("junk", "", "-1", "nan", "1e999", "1e-999", "1.5", "nx", "xx", "gt", "withscores", "limit", "count", "keepttl", "persist", "novalues", "noscores")
 	if len(words) == 1 || g.oneIn(4) {
 		return append(words, junk)
 	}

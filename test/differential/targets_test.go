@@ -93,8 +93,8 @@ func (c *connection) receive() resp.Value {
 	}
 }
 
-// startValkey returns the socket of a new server, or skips the test.
-func startValkey(t *testing.T) string {
+// findValkey returns the server's path, or skips the test.
+func findValkey(t *testing.T) string {
 	t.Helper()
 	named := os.Getenv("VALKEY_SERVER")
 	binary, err := exec.LookPath(cmp.Or(named, "valkey-server"))
@@ -103,7 +103,17 @@ func startValkey(t *testing.T) string {
 	} else if err != nil {
 		t.Fatal(err)
 	}
-	dir := t.TempDir()
+	return binary
+}
+
+// startValkey returns the socket of a new server.
+func startValkey(t *testing.T) string {
+	t.Helper()
+	binary := findValkey(t)
+	dir, err := os.MkdirTemp("", "valkey") // t.TempDir can be too long for a socket
+	if err != nil {
+		t.Fatal(err)
+	}
 	socket := filepath.Join(dir, "socket")
 	server := exec.Command(binary, "--port", "0", "--unixsocket", "socket", "--save", "", "--dir", dir)
 	if err := server.Start(); err != nil {
@@ -112,6 +122,7 @@ func startValkey(t *testing.T) string {
 	t.Cleanup(func() {
 		_ = server.Process.Kill()
 		_ = server.Wait() // reports the kill
+		_ = os.RemoveAll(dir)
 	})
 	for deadline := time.Now().Add(time.Minute); ; time.Sleep(5 * time.Millisecond) {
 		conn, err := net.Dial("unix", socket)
