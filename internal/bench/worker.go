@@ -74,8 +74,11 @@ func (w *worker) measuring() bool { return w.now >= w.origin }
 // loop runs step once a tick, or at once if step says that it is behind, until
 // step is done and nothing is left in flight.
 func (w *worker) loop(ctx context.Context, step func() (done, behind bool)) error {
-	ticker := time.NewTicker(tick)
-	defer ticker.Stop()
+	metronome, err := newMetronome(tick)
+	if err != nil {
+		return err
+	}
+	defer metronome.stop()
 	for w.err == nil && ctx.Err() == nil {
 		w.client.Poll()
 		w.now = driver.Now()
@@ -92,7 +95,7 @@ func (w *worker) loop(ctx context.Context, step func() (done, behind bool)) erro
 			return w.err
 		}
 		if !behind {
-			<-ticker.C
+			metronome.await()
 		}
 	}
 	if w.err != nil {

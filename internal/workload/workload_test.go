@@ -1,6 +1,7 @@
 package workload
 
 import (
+	"path/filepath"
 	"strings"
 	"testing"
 )
@@ -51,4 +52,16 @@ func FuzzParse(f *testing.F) {
 			t.Fatal("accepted a workload of no length")
 		}
 	})
+}
+
+func TestShippedWorkloadsAreValid(t *testing.T) {
+	paths, _ := filepath.Glob("../../workloads/*.json")
+	if len(paths) == 0 {
+		t.Fatal("found no workloads")
+	}
+	for _, path := range paths {
+		if _, err := Load(path); err != nil {
+			t.Error(err)
+		}
+	}
 }

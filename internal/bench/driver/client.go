@@ -17,10 +17,8 @@ const (
 	// worryAfter is the silence after which the slot map is checked.
 	worryAfter    = 300 * time.Millisecond
 	sweepInterval = 20 * time.Millisecond
-
-	defaultPoolSize = 512
-	// bulkStripes multiplies whatever a server lets one connection have in flight.
-	bulkStripes = 4
+	// maxUnaskedBytes bounds what a server may send while it owes no reply.
+	maxUnaskedBytes = 1 << 10
 )
 
 // A Client sends requests, and passes on exactly one reply for each. It never
@@ -105,14 +103,9 @@ func (c *Client) pool(s *server, lane Lane) *pool {
 	if p := c.pools[s.index][lane]; p != nil {
 		return p
 	}
-	p := &pool{server: s, sharing: c.router.Protocol.Sharing(lane), size: 1, eager: eager}
-	switch {
-	case eager:
-		p.sharing, p.size = Exclusive, c.unpipelined
-	case lane == Bulk:
-		p.size = bulkStripes
-	case p.sharing != Pipelined:
-		p.size = defaultPoolSize
+	p := &pool{server: s, sharing: Exclusive, size: c.unpipelined, eager: eager}
+	if !eager {
+		p.sharing, p.size = c.router.Protocol.Pool(lane)
 	}
 	c.pools[s.index][lane], c.opened = p, append(c.opened, p)
 	return p
@@ -142,9 +135,10 @@ func (c *Client) Flush(now time.Duration) {
 		return !p.listed
 	})
 	for _, conn := range c.dirty {
-		if !conn.dead {
-			conn.flush()
+		if conn.pool.sharing == Pipelined {
+			conn.output = c.router.Protocol.AppendFlush(conn.output)
 		}
+		conn.flush()
 	}
 	c.dirty = c.dirty[:0]
 }
@@ -181,7 +175,9 @@ func (c *Client) Poll() {
 	bytes := c.spare.bytes
 	for _, a := range c.spare.arrivals {
 		if !a.conn.dead {
-			if err := errors.Join(c.receive(a.conn, bytes[:a.size], a.at), a.err); err != nil {
+			if err := c.receive(a.conn, bytes[:a.size], a.at); err != nil {
+				c.fail(a.conn, err.Error(), a.at)
+			} else if a.err != nil {
 				c.fail(a.conn, "connection failed", a.at)
 			}
 		}
@@ -201,10 +197,7 @@ func (c *Client) receive(conn *conn, data []byte, at time.Duration) error {
 		conn.partial = append(conn.partial, data...)
 		data = conn.partial
 	}
-	for len(data) > 0 {
-		if conn.pending.Len() == 0 {
-			return errors.New("a reply to no request")
-		}
+	for len(data) > 0 && conn.pending.Len() > 0 {
 		c.reply = Reply{Items: c.reply.Items[:0]}
 		size, err := c.router.Protocol.ParseReply(data, conn.pending.Front().request, &c.reply)
 		if err != nil {
@@ -215,6 +208,9 @@ func (c *Client) receive(conn *conn, data []byte, at time.Duration) error {
 		}
 		data = data[size:]
 		c.deliver(conn, conn.pending.Pop().request, at)
+	}
+	if conn.pending.Len() == 0 && len(data) > maxUnaskedBytes {
+		return errors.New("a reply to no request")
 	}
 	conn.partial = append(conn.partial[:0], data...)
 	return nil

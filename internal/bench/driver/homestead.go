@@ -25,13 +25,19 @@ func (h Homestead) Greet(conn net.Conn) error {
 	return err
 }
 
-// Sharing implements Protocol.
-func (Homestead) Sharing(lane Lane) Sharing {
-	if lane == Unpredictable {
-		return Exclusive
+// Pool implements Protocol.
+func (Homestead) Pool(lane Lane) (Sharing, int) {
+	switch lane {
+	case Unpredictable:
+		return Exclusive, 512
+	case Bulk:
+		return Pipelined, 2
 	}
-	return Pipelined
+	return Pipelined, 1
 }
+
+// AppendFlush implements Protocol.
+func (Homestead) AppendFlush(b []byte) []byte { return b }
 
 // Ask sends one command on an otherwise idle connection, and awaits its reply.
 func Ask(conn net.Conn, words ...string) (resp.Value, error) {

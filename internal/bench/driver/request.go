@@ -134,8 +134,13 @@ const (
 type Protocol interface {
 	// Greet readies a new connection, and fails unless the server answers.
 	Greet(conn net.Conn) error
-	Sharing(lane Lane) Sharing
+	// Pool says how a worker's requests in one lane share connections to a
+	// server, and how many connections they may have.
+	Pool(lane Lane) (sharing Sharing, size int)
 	AppendRequest(buffer []byte, request *Request) []byte
+	// AppendFlush appends whatever makes the server answer the Pipelined requests
+	// so far. ParseReply must skip any acknowledgement of it.
+	AppendFlush(buffer []byte) []byte
 	// ParseReply takes the reply to request from the start of buffer, and returns
 	// its size, or zero if it is incomplete. An error ends the connection.
 	ParseReply(buffer []byte, request *Request, reply *Reply) (size int, err error)

@@ -60,6 +60,11 @@ func (r *Report) printWaits(p *page) {
 		}
 	}
 	p.line("\nworst %d s       write p99 %s ms, from second %d", windowSeconds, r.WorstWindow.WriteP99, r.WorstWindow.FromSecond)
+	for i, phase := range r.Phases {
+		if len(r.Phases) > 1 {
+			p.line("%-16s %.0f operations a second answered", fmt.Sprintf("phases[%d]", i), phase.OpsPerSecond)
+		}
+	}
 }
 
 func (r *Report) printChecks(p *page) {

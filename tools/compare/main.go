@@ -1,0 +1,178 @@
+// Compare runs one workload on Homestead, Valkey and PostgreSQL at rising
+// rates, prints a table and draws p99 against load. docs/benchmarking.md says
+// how each store is set up.
+//
+//	go run -C tools/compare .
+package main
+
+import (
+	"context"
+	"errors"
+	"flag"
+	"fmt"
+	"os"
+	"os/signal"
+	"slices"
+	"strconv"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/homestead-db/homestead/internal/bench"
+	"github.com/homestead-db/homestead/internal/bench/results"
+	"github.com/homestead-db/homestead/internal/workload"
+)
+
+// A store is one contender.
+type store struct {
+	name, label string
+	programs    []string // needed on the PATH
+	// start sets the store up in an empty lab, and points the options at it.
+	start func(ctx context.Context, lab *lab, o *bench.Options) error
+}
+
+var stores = []store{
+	{"homestead", "Homestead", []string{"go"}, startHomestead},
+	{"valkey", "Valkey", []string{"valkey-server"}, startValkey},
+	{"postgres", "PostgreSQL", postgresPrograms, postgres{}.start},
+	{"postgres-early", "PostgreSQL, early commit", postgresPrograms, postgres{earlyCommit: true}.start},
+}
+
+// ladder holds the rates that each store climbs until it fails one.
+var ladder = []float64{100_000, 150_000, 200_000, 300_000, 400_000, 600_000, 800_000, 1_100_000, 1_500_000}
+
+type plan struct {
+	workload *workload.Workload
+	stores   []store
+	rates    []float64 // nil: the ladder
+	warmup   time.Duration
+	plotPath string
+}
+
+// A trial is one store's run at one rate.
+type trial struct {
+	store string
+	*results.Report
+}
+
+func main() {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	defer stop()
+	p, err := parseFlags()
+	if err == nil {
+		err = p.run(ctx)
+	}
+	if err != nil {
+		fmt.Fprintln(os.Stderr, "compare:", err)
+		os.Exit(1)
+	}
+}
+
+func parseFlags() (*plan, error) {
+	p := &plan{workload: workload.Reference()}
+	names := flag.String("stores", "homestead,valkey,postgres,postgres-early", "which stores to run")
+	flag.Func("rates", "operations a second, comma-separated (default: rising until a store fails)", func(list string) error {
+		for word := range strings.SplitSeq(list, ",") {
+			rate, err := strconv.ParseFloat(word, 64)
+			if err != nil {
+				return err
+			}
+			p.rates = append(p.rates, rate)
+		}
+		return nil
+	})
+	flag.IntVar(&p.workload.Users, "users", p.workload.Users, "users to preload")
+	flag.Float64Var(&p.workload.Phases[0].Seconds, "seconds", 20, "length of each measurement")
+	flag.DurationVar(&p.warmup, "warmup", 5*time.Second, "unmeasured load before each measurement")
+	flag.StringVar(&p.plotPath, "plot", "comparison.svg", "`file` for the plot")
+	if flag.Parse(); flag.NArg() > 0 {
+		return nil, fmt.Errorf("unexpected argument %q", flag.Arg(0))
+	}
+	p.workload.StayHome()
+	for name := range strings.SplitSeq(*names, ",") {
+		i := slices.IndexFunc(stores, func(s store) bool { return s.name == name })
+		if i < 0 {
+			return nil, fmt.Errorf("no store is called %q", name)
+		}
+		if err := requirePrograms(stores[i].programs); err != nil {
+			return nil, err
+		}
+		p.stores = append(p.stores, stores[i])
+	}
+	return p, p.workload.Validate()
+}
+
+// run reports the trials that it completed, even if another could not be.
+func (p *plan) run(ctx context.Context) error {
+	var (
+		trials   []trial
+		failures error
+	)
+	rates := p.rates
+	if rates == nil {
+		rates = ladder
+	}
+	for _, s := range p.stores {
+		for _, rate := range rates {
+			if ctx.Err() != nil {
+				break
+			}
+			fmt.Fprintf(os.Stderr, "\n%s at %.0f operations a second\n", s.label, rate)
+			report, err := p.try(ctx, s, rate)
+			if err != nil {
+				failures = errors.Join(failures, fmt.Errorf("%s at %.0f: %w", s.label, rate, err))
+				break
+			}
+			trials = append(trials, trial{s.label, report})
+			if !report.Pass && p.rates == nil {
+				break
+			}
+		}
+	}
+	fmt.Print(tableHead)
+	for _, t := range trials {
+		fmt.Print(tableRow(t))
+	}
+	return errors.Join(failures, os.WriteFile(p.plotPath, plot(trials, p.workload.Pass), 0o644))
+}
+
+// try runs one rate on a fresh copy of a store.
+func (p *plan) try(ctx context.Context, s store, rate float64) (_ *results.Report, err error) {
+	o := bench.Options{Workload: p.workload, Rate: rate, Warmup: p.warmup, Light: true, Progress: os.Stderr}
+	if err := o.Check(); err != nil {
+		return nil, err
+	}
+	lab, err := newLab(p.workload)
+	if err != nil {
+		return nil, err
+	}
+	defer func() { err = errors.Join(err, lab.close()) }()
+	if err := s.start(ctx, lab, &o); err != nil {
+		return nil, err
+	}
+	recording, err := bench.Run(ctx, o)
+	if err != nil {
+		return nil, err
+	}
+	report := recording.Report()
+	fmt.Fprint(os.Stderr, tableRow(trial{s.label, report}))
+	for _, failure := range report.Failures {
+		fmt.Fprintln(os.Stderr, "FAIL:", failure)
+	}
+	return report, nil
+}
+
+const tableHead = `| Store | Operations/s | Write p99, ms | Read p99, ms | Refused | Wrong | Server cores | Operations per core-second | Passes |
+|---|--:|--:|--:|--:|--:|--:|--:|---|
+`
+
+func tableRow(t trial) string {
+	verdict := "no"
+	if t.Pass {
+		verdict = "yes"
+	} else if t.Void {
+		verdict = "void"
+	}
+	return fmt.Sprintf("| %s | %.0f | %s | %s | %d | %d | %.1f | %.0f | %s |\n", t.store, t.Rate, t.Writes.P99, t.Reads.P99,
+		t.Reads.Refused+t.Writes.Refused, t.SafetyViolations, t.ServerCores, t.OpsPerCoreSecond, verdict)
+}
