@@ -169,7 +169,10 @@ func (l *Log) Code(c *wire.Codec) {
 	wire.Int(c, &l.Tenure)
 	wire.Slice(c, &l.starts, math.MaxInt, (*Point).Code)
 
-	unapplied := l.recent[len(l.recent)-int(l.last-l.Applied):]
+	var unapplied []Entry
+	if !c.Decoding() {
+		unapplied = l.recent[len(l.recent)-int(l.last-l.Applied):]
+	}
 	wire.Slice(c, &unapplied, math.MaxInt, (*Entry).Code)
 	var previous Source
 	wire.Slice(c, &l.sources, math.MaxInt, func(s *Source, c *wire.Codec) {
