@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"crypto/tls"
 	"fmt"
 	"os"
@@ -85,33 +86,43 @@ func (a *adminTarget) addFlags(cmd *cobra.Command) {
 
 // ask sends HS.ADMIN, once, and returns its reply.
 func (a *adminTarget) ask(cmd *cobra.Command, words ...string) (reply string, err error) {
-	options := &redis.Options{
+	options, err := a.options(cmd)
+	if err != nil {
+		return "", err
+	}
+	if reply, err = askAdmin(cmd.Context(), options, words...); err != nil {
+		return "", fmt.Errorf("%s: %w", a.address, err)
+	}
+	return reply, nil
+}
+
+// options says how to connect to the target. It may prompt for a password.
+func (a *adminTarget) options(cmd *cobra.Command) (options redis.Options, err error) {
+	logging.Disable()
+	options = redis.Options{
 		Addr: a.address, Username: a.user, Password: os.Getenv(passwordVariable),
-		MaxRetries: -1, DialerRetries: 1, ReadTimeout: adminTimeout, DisableIdentity: true,
+		MaxRetries: -1, DialerRetries: 1, ReadTimeout: adminTimeout, ContextTimeoutEnabled: true, DisableIdentity: true,
 	}
 	if a.user != "" && options.Password == "" {
 		if options.Password, err = readPassword(cmd); err != nil {
-			return "", err
+			return options, err
 		}
 	}
 	if a.useTLS || a.caFile != "" {
 		options.TLSConfig = &tls.Config{MinVersion: tls.VersionTLS12}
 	}
 	if a.caFile != "" {
-		if options.TLSConfig.RootCAs, err = config.ReadAuthorities(a.caFile); err != nil {
-			return "", err
-		}
+		options.TLSConfig.RootCAs, err = config.ReadAuthorities(a.caFile)
 	}
-	logging.Disable()
-	client := redis.NewClient(options)
-	defer func() { _ = client.Close() }()
+	return options, err
+}
 
+func askAdmin(ctx context.Context, options redis.Options, words ...string) (reply string, err error) {
+	client := redis.NewClient(&options)
+	defer func() { _ = client.Close() }()
 	request := []any{"HS.ADMIN"}
 	for _, word := range words {
 		request = append(request, word)
 	}
-	if reply, err = client.Do(cmd.Context(), request...).Text(); err != nil {
-		return "", fmt.Errorf("%s: %w", a.address, err)
-	}
-	return reply, nil
+	return client.Do(ctx, request...).Text()
 }

@@ -2,7 +2,6 @@ package main
 
 import (
 	"fmt"
-	"log/slog"
 
 	"github.com/spf13/cobra"
 
@@ -32,7 +31,7 @@ func newProcessCommand(kind, summary string) *cobra.Command {
 			if p.IsGateway() != (kind == "gateway") {
 				return fmt.Errorf("%s does not configure a %s", path, kind)
 			}
-			logger := slog.New(slog.NewJSONHandler(cmd.ErrOrStderr(), nil)).With(kind, p.Self.Name)
+			logger := node.NewLogger(cmd.ErrOrStderr(), p.Cluster).With(kind, p.Self.Name)
 			return node.Run(cmd.Context(), p, version(), logger)
 		},
 	}

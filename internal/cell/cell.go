@@ -91,6 +91,8 @@ type Cell struct {
 	uploads []*upload
 	scratch scratch
 
+	counters Counters
+
 	// view is nil unless this replica serves reads.
 	view atomic.Pointer[view]
 	// reflected covers all that the store holds: it moves before an entry is

@@ -18,6 +18,9 @@ func (d *desk) handOff(name []byte, header partition.Header, to topology.Region)
 	putHeader(&d.scratch.tx, name, header)
 	d.entry.Handoffs = append(d.entry.Handoffs, handoff{bytes.Clone(name), header.Lane})
 	d.waiting = d.waiting.With(to)
+	if header.Chosen {
+		d.counters.Moves++
+	}
 }
 
 // welcomes reports whether a region can take partitions: it owns its own lane.

@@ -29,17 +29,20 @@ func (m machine) Saturated() bool { return m.store.DirtyBytes() > 2*m.limits.Dir
 
 func (m machine) Lead() {
 	m.store.SetWarm(true)
+	m.counters.Elections++
 	m.beginLeading()
 }
 
 func (m machine) Follow() {
 	m.view.Store(nil)
+	m.counters = m.Counters() // keeps the envoy's
 	m.leader = nil
 	m.store.SetWarm(false)
 	m.returnTickets()
 }
 
 func (m machine) Rebuild(from topology.NodeID) {
+	m.counters.Rebuilds++
 	m.erase()
 	m.rebuild = m.newDownload(func(pull *Pull) { m.env.SendBulk(from, pull) })
 }

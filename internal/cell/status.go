@@ -88,6 +88,36 @@ func (c *Cell) waiting(lanes []LaneStatus) string {
 	return ""
 }
 
+// Counters say what a replica has done since its node started.
+type Counters struct {
+	Elections uint64 // that it won
+	Rebuilds  uint64 // from another member's data
+	Takeovers lane.Takeovers
+	Moves     uint64 // handoffs of partitions that already had a home
+	// Calls sent to a home in another region.
+	ForwardedWrites, ForwardedReads uint64
+}
+
+// Add adds other counts to these.
+func (c *Counters) Add(more Counters) {
+	c.Elections += more.Elections
+	c.Rebuilds += more.Rebuilds
+	c.Takeovers.Planned += more.Takeovers.Planned
+	c.Takeovers.Forced += more.Takeovers.Forced
+	c.Moves += more.Moves
+	c.ForwardedWrites += more.ForwardedWrites
+	c.ForwardedReads += more.ForwardedReads
+}
+
+// Counters returns the replica's counters.
+func (c *Cell) Counters() Counters {
+	counters := c.counters
+	if c.leader != nil {
+		counters.Add(Counters{Takeovers: c.leader.envoy.Takeovers()})
+	}
+	return counters
+}
+
 // Snapshot returns the replica's data, and how far it has applied each lane.
 // The caller closes it.
 func (c *Cell) Snapshot() (*store.Snapshot, []lane.Position) {

@@ -187,6 +187,11 @@ func (l *leader) advance(t *ticket) bool {
 	if owner == l.self.Region {
 		l.desks[header.Lane].run(owner, &t.order, t)
 	} else {
+		if t.Kind.Changes() {
+			l.counters.ForwardedWrites++
+		} else {
+			l.counters.ForwardedReads++
+		}
 		l.Send(owner, &t.order)
 	}
 	return true

@@ -213,6 +213,8 @@ func (g *Group) Retired() bool { return g.retired }
 // Waiting says what keeps the replica from being a full member, if anything.
 func (g *Group) Waiting() string {
 	switch {
+	case g.env.DiskStalled():
+		return "the disk, which does not respond"
 	case g.rejoin != nil:
 		return "answers from the cell's other members"
 	case g.rebuilding:

@@ -3,6 +3,7 @@ package group
 import (
 	"cmp"
 	"fmt"
+	"log/slog"
 
 	"github.com/homestead-db/homestead/internal/wire"
 )
@@ -46,6 +47,9 @@ func (g Generation) successor(whole bool, random uint64) Term {
 func (t Term) String() string {
 	return fmt.Sprintf("%d.%d", t.Generation()/counterUnit, t%(1<<electionBits))
 }
+
+// LogValue shows a term in logs as its generation and its election.
+func (t Term) LogValue() slog.Value { return slog.StringValue(t.String()) }
 
 // Point identifies an entry of the Raft log.
 type Point struct {

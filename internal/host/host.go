@@ -21,6 +21,7 @@ import (
 	"github.com/homestead-db/homestead/internal/group"
 	"github.com/homestead-db/homestead/internal/router"
 	"github.com/homestead-db/homestead/internal/store"
+	"github.com/homestead-db/homestead/internal/tally"
 	"github.com/homestead-db/homestead/internal/topology"
 	"github.com/homestead-db/homestead/internal/transport"
 	"github.com/homestead-db/homestead/internal/wire"
@@ -202,6 +203,15 @@ func (h *Host) hasProposal() bool {
 // Gathering reports whether a write submitted now would wait for the next call
 // of Advance anyway, and so need not cause one.
 func (h *Host) Gathering() bool { return h.env.Now() < h.proposeAt }
+
+// Router returns the host's router, for its counters and what it can reach.
+func (h *Host) Router() *router.Router { return h.router }
+
+// SyncTimes returns how long the log's syncs took. Any goroutine may call it.
+func (h *Host) SyncTimes() *tally.Histogram { return &h.log.syncTimes }
+
+// DiskStalled reports whether a sync is long overdue.
+func (h *Host) DiskStalled() bool { return h.log.stalled() }
 
 // Cells returns the node's replicas.
 func (h *Host) Cells() []*cell.Cell { return h.cells }

@@ -7,6 +7,7 @@ import (
 	"github.com/homestead-db/homestead/internal/cell"
 	"github.com/homestead-db/homestead/internal/group"
 	"github.com/homestead-db/homestead/internal/store"
+	"github.com/homestead-db/homestead/internal/tally"
 	"github.com/homestead-db/homestead/internal/topology"
 	"github.com/homestead-db/homestead/internal/wal"
 	"github.com/homestead-db/homestead/internal/wire"
@@ -42,6 +43,8 @@ type sharedLog struct {
 
 	waiting   []func()
 	syncingAt time.Duration // zero unless a sync is running
+	warnedOf  time.Duration // the start of the last sync that stalled
+	syncTimes tally.Histogram
 }
 
 // shardData is what a node has on disk for one shard.
@@ -103,6 +106,10 @@ func (l *sharedLog) sync() {
 			l.cfg.Env.Fail(fmt.Errorf("writing the log: %w", err))
 		}
 	}, func() {
+		took := l.cfg.Env.Now() - l.syncingAt
+		if l.syncTimes.Observe(took); took > stallTime {
+			l.cfg.Logger.Info("the disk responds again", "sync_time", took.String())
+		}
 		l.syncingAt = 0
 		for _, done := range covered {
 			done()
@@ -116,6 +123,10 @@ func (l *sharedLog) trim(cells []*cell.Cell, now time.Duration) {
 		return
 	}
 	l.trimAt = now + trimInterval
+	if l.stalled() && l.warnedOf != l.syncingAt {
+		l.warnedOf = l.syncingAt
+		l.cfg.Logger.Warn("the disk does not respond, so the other nodes will serve without this one until it does")
+	}
 	back := func(segments uint32) uint32 { return l.segment - min(l.segment, segments) }
 	keep, hurry := back(l.cfg.KeptSegments), back(l.cfg.KeptSegments/2)
 	release := keep

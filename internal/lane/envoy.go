@@ -50,6 +50,8 @@ type Envoy struct {
 	beaconAt    time.Duration
 	steadySince time.Duration // zero while some lane is not keeping up
 	recovery    *recovery     // set while the cell is in doubt
+
+	takeovers Takeovers
 }
 
 // track is an envoy's work on one lane.

@@ -39,6 +39,12 @@ type takeover struct {
 	final    Position // when the deadline was last extended
 }
 
+// Takeovers counts the lanes taken with their owners' consent, and without it.
+type Takeovers struct{ Planned, Forced uint64 }
+
+// Takeovers returns how many this envoy has completed.
+func (e *Envoy) Takeovers() Takeovers { return e.takeovers }
+
 type owedConsent struct {
 	to  topology.Region
 	bid Bid
@@ -141,6 +147,11 @@ func (e *Envoy) advanceTakeover(t *track, now time.Duration) {
 
 	if o.phase == adopting && !t.log.Last().Before(o.best.last) && t.intake.proposedBytes == 0 {
 		e.logger.Info("taking the lane over", "lane", e.cluster.Regions[t.id], "epoch", o.epoch, "planned", o.planned)
+		if o.planned {
+			e.takeovers.Planned++
+		} else if t.log.Last().Position > 0 { // a lane's first owner takes it from nobody
+			e.takeovers.Forced++
+		}
 		t.takeover, t.intake = nil, intake{}
 		e.beginTenure(t, o.epoch)
 	}

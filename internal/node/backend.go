@@ -8,7 +8,6 @@ import (
 	"strings"
 
 	"github.com/homestead-db/homestead/internal/call"
-	"github.com/homestead-db/homestead/internal/cell"
 	"github.com/homestead-db/homestead/internal/lane"
 	"github.com/homestead-db/homestead/internal/server"
 	"github.com/homestead-db/homestead/internal/store"
@@ -52,6 +51,8 @@ func (b backend) Admin(ctx context.Context, args [][]byte) ([]byte, error) {
 	switch {
 	case verb == "STATUS" && len(args) == 1:
 		return json.Marshal(b.status())
+	case verb == "NODES" && len(args) == 1:
+		return json.Marshal(b.roster())
 	case verb == "DIGEST" && len(args) == 1:
 		return b.digests()
 	case verb == "DRAIN" && len(args) == 1:
@@ -65,7 +66,7 @@ func (b backend) Admin(ctx context.Context, args [][]byte) ([]byte, error) {
 		}
 		return b.orderCells(ctx, call.DeclareLost, region)
 	}
-	return nil, errors.New("HS.ADMIN takes STATUS, DIGEST, DRAIN, UNDRAIN or LOST region")
+	return nil, errors.New("HS.ADMIN takes STATUS, NODES, DIGEST, DRAIN, UNDRAIN or LOST region")
 }
 
 // orderCells gives an operator's order to all of this region's cells.
@@ -89,30 +90,6 @@ func (b backend) orderCells(ctx context.Context, kind call.Kind, region topology
 		}
 	}
 	return []byte("OK"), nil
-}
-
-// Status describes a node to operators.
-type Status struct {
-	Node    string `json:"node"`
-	Region  string `json:"region"`
-	Version string `json:"version"`
-	// Ready is true if no replica is waiting for anything.
-	Ready bool          `json:"ready"`
-	Cells []cell.Status `json:"cells"`
-}
-
-func (n *node) status() Status {
-	s := Status{Node: n.self.Name, Region: n.config.Cluster.Regions[n.self.Region], Version: n.version}
-	n.onHost(func() {
-		s.Ready = true
-		for _, c := range n.host.Cells() {
-			if !c.Group().Retired() {
-				status := c.Status()
-				s.Cells, s.Ready = append(s.Cells, status), s.Ready && status.Waiting == ""
-			}
-		}
-	})
-	return s
 }
 
 // digests hashes each replica's data, so that replicas can be compared.

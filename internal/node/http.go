@@ -5,10 +5,11 @@ import (
 	"net"
 	"net/http"
 	"net/http/pprof"
+	"net/netip"
 	"time"
 )
 
-// startHTTP serves health checks and profiles.
+// startHTTP serves metrics, health checks and profiles.
 func (n *node) startHTTP() (stop func(), err error) {
 	if n.config.HTTPListen == "" {
 		return func() {}, nil
@@ -18,27 +19,42 @@ func (n *node) startHTTP() (stop func(), err error) {
 		return nil, fmt.Errorf("listening for HTTP: %w", err)
 	}
 	mux := http.NewServeMux()
-	mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) {
-		n.onHost(func() {})
-		_, _ = fmt.Fprintln(w, "ok")
-	})
-	mux.HandleFunc("GET /readyz", func(w http.ResponseWriter, _ *http.Request) {
-		s := n.status()
-		if s.Ready {
-			_, _ = fmt.Fprintln(w, "ready")
-			return
-		}
-		w.WriteHeader(http.StatusServiceUnavailable)
-		for _, c := range s.Cells {
-			if c.Waiting != "" {
-				_, _ = fmt.Fprintf(w, "shard %d is waiting for %s\n", c.Shard, c.Waiting)
-			}
-		}
-	})
-	mux.HandleFunc("/debug/pprof/", pprof.Index)
-	mux.HandleFunc("/debug/pprof/profile", pprof.Profile)
-	mux.HandleFunc("/debug/pprof/trace", pprof.Trace)
-	server := &http.Server{Handler: mux, ReadHeaderTimeout: 5 * time.Second}
+	mux.Handle("GET /metrics", n.metricsHandler())
+	mux.HandleFunc("GET /healthz", n.serveHealth)
+	mux.HandleFunc("GET /readyz", n.serveReadiness)
+	mux.Handle("GET /debug/pprof/", loopbackOnly(pprof.Index))
+	mux.Handle("GET /debug/pprof/profile", loopbackOnly(pprof.Profile))
+	mux.Handle("GET /debug/pprof/trace", loopbackOnly(pprof.Trace))
+	server := &http.Server{Handler: mux, ReadHeaderTimeout: 5 * time.Second, IdleTimeout: 2 * time.Minute}
 	go func() { _ = server.Serve(listener) }() // ends only on Close
 	return func() { _ = server.Close() }, nil
+}
+
+// serveHealth answers for as long as the host takes turns.
+func (n *node) serveHealth(w http.ResponseWriter, _ *http.Request) {
+	n.onHost(func() {})
+	_, _ = fmt.Fprintln(w, "ok")
+}
+
+func (n *node) serveReadiness(w http.ResponseWriter, _ *http.Request) {
+	s := n.status()
+	if s.Ready {
+		_, _ = fmt.Fprintln(w, "ready")
+		return
+	}
+	w.WriteHeader(http.StatusServiceUnavailable)
+	for _, wait := range s.Waiting {
+		_, _ = fmt.Fprintln(w, wait)
+	}
+}
+
+// loopbackOnly guards profiles, which slow the node down and take no password.
+func loopbackOnly(handler http.HandlerFunc) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		if from, err := netip.ParseAddrPort(r.RemoteAddr); err != nil || !from.Addr().IsLoopback() {
+			http.Error(w, "profiles are served only over loopback", http.StatusForbidden)
+			return
+		}
+		handler(w, r)
+	}
 }

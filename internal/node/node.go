@@ -10,6 +10,7 @@ import (
 	"net"
 	"runtime/debug"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/homestead-db/homestead/internal/cell"
@@ -40,6 +41,7 @@ type node struct {
 	loop      *loop
 	transport *transport.Transport
 	server    *server.Server
+	stopping  atomic.Bool
 
 	workers     sync.WaitGroup
 	idleWorkers chan func()
@@ -177,6 +179,7 @@ func (n *node) serve(ctx context.Context) (err error) {
 	case <-ctx.Done():
 		n.logger.Info("shutting down")
 	}
+	n.stopping.Store(true)
 	n.handOver()
 	grace, cancel := context.WithTimeout(context.WithoutCancel(ctx), shutdownTime)
 	defer cancel()

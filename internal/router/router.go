@@ -48,6 +48,8 @@ type Router struct {
 	// The local cell must not answer them from less.
 	floors []atomic.Pointer[lane.Vector]
 	busy   busyTable
+
+	counters Counters
 }
 
 // New returns a router for a node, or for a gateway, whose ID no cell has.
@@ -118,6 +120,7 @@ func (r *Router) finish(f *Flight, result call.Result) {
 		c.Outcome = call.Unknown
 	}
 	r.busy.add(c.Stream, f.job.Hash, -1)
+	r.count(f)
 	c.Done(c)
 }
 
@@ -170,6 +173,13 @@ func (r *Router) Leader(shard topology.Shard) topology.NodeID {
 		return rt.contacts[r.self.Region].node
 	}
 	return 0
+}
+
+// Reaches reports whether some cell is known to serve a shard. If none is, it
+// asks around, so a later call may do better.
+func (r *Router) Reaches(shard topology.Shard) bool {
+	_, ok := r.route(shard, false).choose(r.env.Now())
+	return ok
 }
 
 // busyTable counts the calls in progress by stream and partition, so that a read

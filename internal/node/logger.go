@@ -1,0 +1,34 @@
+package node
+
+import (
+	"io"
+	"log/slog"
+	"slices"
+	"strconv"
+
+	"github.com/homestead-db/homestead/internal/topology"
+)
+
+// NewLogger returns a logger that writes lines of JSON, and calls the cluster's
+// nodes by their names.
+func NewLogger(w io.Writer, cluster *topology.Cluster) *slog.Logger {
+	nameOf := func(id topology.NodeID) string {
+		if i := slices.IndexFunc(cluster.Nodes, func(n topology.Node) bool { return n.ID == id }); i >= 0 {
+			return cluster.Nodes[i].Name
+		}
+		return strconv.FormatUint(uint64(id), 10)
+	}
+	return slog.New(slog.NewJSONHandler(w, &slog.HandlerOptions{ReplaceAttr: func(_ []string, a slog.Attr) slog.Attr {
+		switch value := a.Value.Any().(type) {
+		case topology.NodeID:
+			return slog.String(a.Key, nameOf(value))
+		case []topology.NodeID:
+			var names []string
+			for _, id := range value {
+				names = append(names, nameOf(id))
+			}
+			return slog.Any(a.Key, names)
+		}
+		return a
+	}}))
+}

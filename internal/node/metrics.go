@@ -1,0 +1,161 @@
+package node
+
+import (
+	"net/http"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"github.com/homestead-db/homestead/internal/call"
+	"github.com/homestead-db/homestead/internal/cell"
+	"github.com/homestead-db/homestead/internal/status"
+	"github.com/homestead-db/homestead/internal/tally"
+)
+
+// metricsHandler serves /metrics. The parts of a node keep plain counters, which
+// only a scrape turns into metrics.
+func (n *node) metricsHandler() http.Handler {
+	registry := prometheus.NewRegistry()
+	registry.MustRegister(metrics{n}, collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	return promhttp.HandlerFor(registry, promhttp.HandlerOpts{MaxRequestsInFlight: 8, Timeout: 10 * time.Second})
+}
+
+// metrics presents a node to Prometheus.
+type metrics struct{ *node }
+
+// Describe names nothing, so that each metric is defined once, where it is read.
+func (metrics) Describe(chan<- *prometheus.Desc) {}
+
+func (m metrics) Collect(out chan<- prometheus.Metric) {
+	s, now := scrape(out), m.status()
+	s.gauge("info", "Always 1; the labels describe the process.", 1, "node", now.Node, "region", now.Region, "version", now.Version)
+	s.gauge("ready", "Whether /readyz succeeds.", oneIf(now.Ready))
+	m.collectClients(s)
+	m.collectPeers(s)
+	if !m.config.IsGateway() {
+		m.collectCells(s, now)
+		m.collectEvents(s)
+		m.collectDisk(s)
+	}
+}
+
+func (m metrics) collectClients(s scrape) {
+	calls := m.host.Router().Counters()
+	for outcome, name := range [...]string{call.Answered: "answered", call.Refused: "refused", call.Unknown: "unknown"} {
+		const help = "Writes, and reads that could not be answered on the spot, by how they ended."
+		s.counter("calls_total", help, calls.Reads[outcome].Load(), "kind", "read", "outcome", name)
+		s.counter("calls_total", help, calls.Writes[outcome].Load(), "kind", "write", "outcome", name)
+	}
+	s.histogram("write_wait_seconds", "Time from a write's arrival to its confirmation.", &calls.WriteWait)
+
+	stats := m.server.Stats()
+	s.counter("commands_total", "Clients' requests of every kind.", stats.Commands)
+	s.gauge("client_connections", "Open connections from clients.", float64(stats.Connections))
+	s.gauge("client_buffered_bytes", "Memory held for clients' large requests and unread replies.", float64(stats.BufferedBytes))
+	s.counter("client_connections_accepted_total", "Connections accepted from clients.", stats.Accepted)
+	s.counter("client_connections_rejected_total", "Connections turned away at the limit.", stats.Rejected)
+	s.counter("client_connections_dropped_total", "Connections closed for bad input, or for passing a limit.", stats.Dropped)
+	s.counter("auth_failures_total", "Failed attempts to authenticate.", stats.AuthFailures)
+}
+
+func (m metrics) collectPeers(s scrape) {
+	stats := m.transport.Stats()
+	s.gauge("peer_connections", "Open connections with other nodes and gateways.", float64(stats.Connections))
+	s.counter("peer_sent_bytes_total", "Bytes sent to peers.", stats.BytesSent)
+	s.counter("peer_received_bytes_total", "Bytes received from peers.", stats.BytesReceived)
+	s.counter("peer_sent_frames_total", "Frames sent to peers.", stats.FramesSent)
+	s.counter("peer_received_frames_total", "Frames received from peers.", stats.FramesReceived)
+	s.counter("peer_dropped_frames_total", "Frames not sent, for want of a connection or of room in a queue.", stats.FramesDropped)
+}
+
+// collectCells sums over shards, so that the number of series does not grow with
+// them.
+func (m metrics) collectCells(s scrape, now status.Node) {
+	var led, drained, calls float64
+	lanes := make([]struct{ owned, unwritable, stale, lagMillis float64 }, len(m.config.Cluster.Regions))
+	for _, c := range now.Cells {
+		calls += float64(c.Calls)
+		if !c.Leads {
+			continue
+		}
+		led, drained = led+1, drained+oneIf(c.Drained)
+		for id, l := range c.Lanes {
+			sum := &lanes[id]
+			sum.owned += oneIf(l.Writable && l.Owner == now.Region)
+			sum.unwritable += oneIf(!l.Writable)
+			sum.stale += oneIf(!l.Fresh)
+			sum.lagMillis = max(sum.lagMillis, float64(l.LagMillis))
+		}
+	}
+	s.gauge("shards", "Shards in the cluster, and so cells in each region.", float64(m.config.Cluster.Shards))
+	s.gauge("replicas", "Replicas on this node.", float64(len(now.Cells)))
+	s.gauge("cells_led", "Cells that this node leads.", led)
+	s.gauge("cells_drained", "Cells that this node leads, and that an operator has drained.", drained)
+	s.gauge("calls_in_progress", "Calls that this node's replicas are working on.", calls)
+	for id, name := range m.config.Cluster.Regions {
+		s.gauge("lanes_owned", "Lanes whose writes this node orders.", lanes[id].owned, "lane", name)
+		s.gauge("lanes_unwritable", "Lanes for which a cell led here knows no live owner.", lanes[id].unwritable, "lane", name)
+		s.gauge("lanes_stale", "Lanes whose copy in a cell led here is too old to read.", lanes[id].stale, "lane", name)
+		s.gauge("lane_lag_seconds", "Upper bound on the age of the oldest copy in a cell led here.", lanes[id].lagMillis/1e3, "lane", name)
+	}
+}
+
+func (m metrics) collectEvents(s scrape) {
+	var sum cell.Counters
+	m.onHost(func() {
+		for _, c := range m.host.Cells() {
+			sum.Add(c.Counters())
+		}
+	})
+	const takeovers = "Lanes taken over: planned with the owner's consent, or forced by its silence."
+	s.counter("takeovers_total", takeovers, sum.Takeovers.Planned, "kind", "planned")
+	s.counter("takeovers_total", takeovers, sum.Takeovers.Forced, "kind", "forced")
+	s.counter("elections_total", "Elections that this node's replicas won.", sum.Elections)
+	s.counter("rebuilds_total", "Replicas discarded, to be copied from their cell's leader.", sum.Rebuilds)
+	s.counter("moves_total", "Partitions handed off to another region.", sum.Moves)
+	s.counter("forwarded_writes_total", "Writes sent to a home in another region.", sum.ForwardedWrites)
+	s.counter("forwarded_reads_total", "Reads sent to a home in another region.", sum.ForwardedReads)
+}
+
+func (m metrics) collectDisk(s scrape) {
+	var stalled bool
+	m.onHost(func() { stalled = m.host.DiskStalled() })
+	s.gauge("disk_stalled", "Whether a sync of the log is over a second late.", oneIf(stalled))
+	s.histogram("log_sync_seconds", "Time to write and sync a batch of the log.", m.host.SyncTimes())
+	stats := m.store.Stats()
+	s.gauge("store_dirty_bytes", "Memory held by writes that await a checkpoint.", float64(stats.DirtyBytes))
+	s.gauge("store_cached_bytes", "Memory held by data that is also on disk.", float64(stats.CachedBytes))
+}
+
+// A scrape takes the metrics of one request. Labels are given as name, value, ….
+type scrape chan<- prometheus.Metric
+
+func (s scrape) gauge(name, help string, value float64, labels ...string) {
+	s <- prometheus.MustNewConstMetric(describe(name, help, labels), prometheus.GaugeValue, value)
+}
+
+func (s scrape) counter(name, help string, value uint64, labels ...string) {
+	s <- prometheus.MustNewConstMetric(describe(name, help, labels), prometheus.CounterValue, float64(value))
+}
+
+func (s scrape) histogram(name, help string, h *tally.Histogram) {
+	count, sum, buckets := h.Read()
+	s <- prometheus.MustNewConstHistogram(describe(name, help, nil), count, sum, buckets)
+}
+
+func describe(name, help string, labels []string) *prometheus.Desc {
+	named := prometheus.Labels{}
+	for i := 0; i < len(labels); i += 2 {
+		named[labels[i]] = labels[i+1]
+	}
+	return prometheus.NewDesc("homestead_"+name, help, nil, named)
+}
+
+func oneIf(condition bool) float64 {
+	if condition {
+		return 1
+	}
+	return 0
+}

@@ -1,0 +1,64 @@
+package node
+
+import (
+	"slices"
+	"time"
+
+	"github.com/homestead-db/homestead/internal/status"
+	"github.com/homestead-db/homestead/internal/topology"
+)
+
+// A gateway looks for cells for reachTime, which is long enough to turn to
+// another region's and short enough for a health check that allows a second.
+const (
+	reachTime     = 900 * time.Millisecond
+	reachInterval = 10 * time.Millisecond
+)
+
+func (n *node) status() status.Node {
+	s := status.Node{Node: n.self.Name, Region: n.config.Cluster.Regions[n.self.Region], Version: n.version}
+	if n.stopping.Load() {
+		s.Waiting = append(s.Waiting, status.Wait{For: "its shutdown to finish"})
+	}
+	if n.config.IsGateway() {
+		for _, shard := range n.unreachableShards() {
+			s.Await(shard, "a cell that this gateway can reach")
+		}
+	}
+	n.onHost(func() {
+		for _, c := range n.host.Cells() {
+			if !c.Group().Retired() {
+				s.Cells = append(s.Cells, c.Status())
+			}
+		}
+	})
+	for _, c := range s.Cells {
+		if c.Waiting != "" {
+			s.Await(c.Shard, c.Waiting)
+		}
+	}
+	s.Ready = len(s.Waiting) == 0
+	return s
+}
+
+// unreachableShards returns the shards for which no region's cell answers.
+func (n *node) unreachableShards() (shards []topology.Shard) {
+	for shard := range topology.Shard(n.config.Cluster.Shards) {
+		shards = append(shards, shard)
+	}
+	for deadline := time.Now().Add(reachTime); ; time.Sleep(reachInterval) {
+		n.onHost(func() { shards = slices.DeleteFunc(shards, n.host.Router().Reaches) })
+		if len(shards) == 0 || time.Now().After(deadline) {
+			return shards
+		}
+	}
+}
+
+func (n *node) roster() status.Roster {
+	cluster := n.config.Cluster
+	r := status.Roster{Cluster: cluster.ID, Regions: cluster.Regions, Shards: cluster.Shards}
+	for _, node := range cluster.Nodes {
+		r.Nodes = append(r.Nodes, status.Member{Name: node.Name, Region: cluster.Regions[node.Region], Addr: node.ClientAddr})
+	}
+	return r
+}

@@ -1,0 +1,70 @@
+package status
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"text/tabwriter"
+)
+
+// String lays the cluster out for a terminal: a line for each region, and then
+// one for each thing that is wrong.
+func (c Cluster) String() string {
+	var b strings.Builder
+	verdict := "healthy"
+	if !c.Healthy {
+		verdict = "NOT healthy"
+	}
+	fmt.Fprintf(&b, "Cluster %s is %s.\n\n", c.Cluster, verdict)
+
+	table := tabwriter.NewWriter(&b, 0, 0, 3, ' ', 0)
+	_, _ = fmt.Fprintln(table, "REGION\tNODES READY\tCELLS LED\tLAG\tITS LANES ARE OWNED BY")
+	for i, r := range c.Regions {
+		name, lag := r.Name, "-"
+		if r.DrainedCells > 0 {
+			name += " (drained)"
+		}
+		if r.LedCells > 0 {
+			lag = fmt.Sprintf("%d ms", r.LagMillis)
+		}
+		_, _ = fmt.Fprintf(table, "%s\t%d/%d\t%d/%d\t%s\t%s\n", name, r.ReadyNodes, len(r.Nodes), r.LedCells, c.Shards, lag, c.Lanes[i].owners())
+	}
+	_ = table.Flush() // a Builder takes everything
+
+	if troubles := c.troubles(); len(troubles) > 0 {
+		fmt.Fprintf(&b, "\n%s\n", strings.Join(troubles, "\n"))
+	}
+	return b.String()
+}
+
+func (l Lane) owners() string {
+	var parts []string
+	for _, region := range slices.Sorted(maps.Keys(l.Owners)) {
+		parts = append(parts, fmt.Sprintf("%s (%d)", region, l.Owners[region]))
+	}
+	if l.Unowned > 0 {
+		parts = append(parts, fmt.Sprintf("NOBODY (%d)", l.Unowned))
+	}
+	return strings.Join(parts, ", ")
+}
+
+func (c Cluster) troubles() (lines []string) {
+	versions := map[string]bool{}
+	for _, r := range c.Regions {
+		for _, n := range r.Nodes {
+			if n.Unreachable != "" {
+				lines = append(lines, fmt.Sprintf("%s: unreachable: %s", n.Name, n.Unreachable))
+				continue
+			}
+			versions[n.Version] = true
+			for _, wait := range n.Waiting {
+				lines = append(lines, fmt.Sprintf("%s: %s", n.Name, wait))
+			}
+		}
+	}
+	if len(versions) > 1 {
+		lines = append(lines, "Nodes run different versions: "+strings.Join(slices.Sorted(maps.Keys(versions)), ", "))
+	}
+	return lines
+}
