@@ -50,6 +50,9 @@ type Limits struct {
 	CheckpointInterval time.Duration
 	// ChunkBytes is the unit in which a copy of the data travels.
 	ChunkBytes int
+	// BatchBytes is the unit in which entries travel. About as much of each log
+	// stays in memory once it is applied, for those that are a little behind.
+	BatchBytes int
 	// Remembered is the number of partitions that the policy on moves tracks.
 	Remembered int
 }
@@ -119,7 +122,7 @@ func New(cfg Config) (*Cell, error) {
 	c.adopt(saved.Lanes)
 	c.noteSaved(saved.Group.Applied.Index)
 	c.group = group.New(group.Config{
-		Self: cfg.Self.ID, Checkpoint: saved.Group, Log: cfg.Log, Damaged: cfg.LogDamaged,
+		Self: cfg.Self.ID, Checkpoint: saved.Group, Log: cfg.Log, Damaged: cfg.LogDamaged, BatchBytes: cfg.Limits.BatchBytes,
 		Env: cfg.Env, Machine: machine{c}, Logger: c.logger,
 	})
 	c.lanes.Forget(lane.Source(c.log.First()))

@@ -45,7 +45,7 @@ func (c *Cell) beginLeading() {
 		contacts: make([]contact, regions), desks: make([]*desk, regions),
 		policy: mobility.New(c.self.Region, now, c.limits.Remembered),
 	}
-	l.envoy = lane.NewEnvoy(c.cluster, c.lanes, l, c.logger)
+	l.envoy = lane.NewEnvoy(c.cluster, c.lanes, c.limits.BatchBytes, l, c.logger)
 	c.leader = l
 	l.envoy.Tick()
 }

@@ -93,7 +93,7 @@ func (c *Cell) applyRecord(record wire.Value, source lane.Source) (accepted bool
 // applyFinal applies every entry that is ready.
 func (c *Cell) applyFinal() {
 	for {
-		id, entry, ok := c.lanes.Next()
+		id, entry, ok := c.lanes.Next(c.limits.BatchBytes)
 		if !ok {
 			return
 		}

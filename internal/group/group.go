@@ -85,9 +85,12 @@ type Config struct {
 	Log        *Log
 	// Damaged says that the disk is known to have lost part of the log.
 	Damaged bool
-	Env     Env
-	Machine Machine
-	Logger  *slog.Logger
+	// BatchBytes bounds the entries in a message. Twice as much of the applied log
+	// stays in memory, for a follower that is a little behind.
+	BatchBytes int
+	Env        Env
+	Machine    Machine
+	Logger     *slog.Logger
 }
 
 // A Group is one replica's view of its Raft group.
@@ -96,6 +99,8 @@ type Group struct {
 	env     Env
 	machine Machine
 	logger  *slog.Logger
+
+	batchBytes int
 
 	log     *Log
 	applied Point
@@ -124,7 +129,7 @@ type Group struct {
 // New starts a replica, which begins by rejoining.
 func New(cfg Config) *Group {
 	g := &Group{
-		self: cfg.Self, env: cfg.Env, machine: cfg.Machine, logger: cfg.Logger,
+		self: cfg.Self, env: cfg.Env, machine: cfg.Machine, logger: cfg.Logger, batchBytes: cfg.BatchBytes,
 		log: cfg.Log, applied: cfg.Checkpoint.Applied, members: cfg.Checkpoint.Members,
 	}
 	g.intact = !cfg.Damaged

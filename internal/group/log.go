@@ -14,9 +14,6 @@ import (
 )
 
 const (
-	// cachedBytes of applied entries stay in memory for a follower that is a
-	// little behind.
-	cachedBytes = 2 << 20
 	// entryOverheadBytes is charged for each entry on top of its data.
 	entryOverheadBytes = 256
 	// maxEntries bounds the memory that the index of a log of tiny entries takes.
@@ -152,8 +149,8 @@ func (l *Log) append(entries []*raftpb.Entry) (at wal.Location) {
 }
 
 // trimCache evicts the oldest entries that are both applied and durable.
-func (l *Log) trimCache(applied Index) {
-	for l.cacheBytes > cachedBytes {
+func (l *Log) trimCache(applied Index, keptBytes int) {
+	for l.cacheBytes > keptBytes {
 		index := Index(l.cache[0].GetIndex())
 		at := l.entries[index-l.First()].at
 		durable := at.Segment < l.synced.Segment || at.Segment == l.synced.Segment && at.Offset <= l.synced.Offset

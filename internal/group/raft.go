@@ -13,7 +13,6 @@ import (
 )
 
 const (
-	messageBytes  = 1 << 20
 	inflightBytes = 8 << 20
 	// applyBytes bounds the entries that one Advance applies, so that a replica
 	// that is catching up does not hold up its host's other groups.
@@ -42,7 +41,7 @@ func (g *Group) startRaft() {
 		PreVote:                   true,
 		AsyncStorageWrites:        true,
 		DisableProposalForwarding: true,
-		MaxSizePerMsg:             messageBytes,
+		MaxSizePerMsg:             uint64(g.batchBytes),
 		MaxCommittedSizePerReady:  applyBytes,
 		MaxInflightMsgs:           1024,
 		MaxInflightBytes:          inflightBytes,
@@ -199,7 +198,7 @@ func (g *Group) applyNext() (bytes int) {
 	for _, response := range m.GetResponses() {
 		_ = g.raft.Step(response) // local, so never refused
 	}
-	g.log.trimCache(g.applied.Index)
+	g.log.trimCache(g.applied.Index, 2*g.batchBytes)
 	g.intact = g.intact || g.sure()
 	if l := g.leader; l != nil && !l.serving && !l.resigned && g.applied.Term == g.term {
 		l.serving = true

@@ -16,7 +16,7 @@ func (e *Envoy) pull(t *track, now time.Duration) {
 		in.goneAt, in.matched = 0, Point{}
 		return
 	}
-	if in.fetch != nil || in.proposedBytes > 4*batchBytes {
+	if in.fetch != nil || in.proposedBytes > 4*e.batchBytes {
 		return
 	}
 
@@ -101,7 +101,7 @@ func (e *Envoy) onFetch(t *track, p *peer, m *Fetch) {
 func (e *Envoy) read(t *track, prev, end Position) *Batch {
 	b := &Batch{Lane: t.id, Prev: t.log.PointAt(prev), Final: t.log.Final, Promised: t.log.Promised}
 	var archived []Entry
-	for position, bytes := prev+1, 0; position <= end && bytes < batchBytes; position++ {
+	for position, bytes := prev+1, 0; position <= end && bytes < e.batchBytes; position++ {
 		entry := t.log.cached(position)
 		if entry == nil {
 			if len(archived) == 0 || archived[0].Point != t.log.PointAt(position) {

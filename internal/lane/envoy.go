@@ -42,6 +42,8 @@ type Envoy struct {
 	logger  *slog.Logger
 	self    topology.Region
 	id      uint64 // see Stamp
+	// batchBytes bounds a batch, unless its only entry is larger.
+	batchBytes int
 
 	peers []*peer // nearest first
 	lanes []*track
@@ -73,8 +75,11 @@ type track struct {
 
 // NewEnvoy starts an envoy. The state must reflect all that earlier leaders of
 // the cell committed.
-func NewEnvoy(cluster *topology.Cluster, state *State, env Env, logger *slog.Logger) *Envoy {
-	e := &Envoy{env: env, state: state, cluster: cluster, logger: logger, self: state.Region, id: env.Random() | 1}
+func NewEnvoy(cluster *topology.Cluster, state *State, batchBytes int, env Env, logger *slog.Logger) *Envoy {
+	e := &Envoy{
+		env: env, state: state, cluster: cluster, logger: logger,
+		self: state.Region, id: env.Random() | 1, batchBytes: batchBytes,
+	}
 	now := env.Now()
 	e.started = now
 	for _, region := range cluster.ByDistance(e.self)[1:] {

@@ -8,13 +8,8 @@ import (
 	"github.com/homestead-db/homestead/internal/wire"
 )
 
-const (
-	// recentBytes of applied entries stay in memory, for regions that have yet
-	// to be sent them.
-	recentBytes = 1 << 20
-	// entryOverheadBytes is charged for each entry on top of its payload.
-	entryOverheadBytes = 128
-)
+// entryOverheadBytes is charged for each entry on top of its payload.
+const entryOverheadBytes = 128
 
 // An Entry is a batch of writes.
 type Entry struct {
@@ -146,7 +141,7 @@ func (l *Log) finalize(p Point) {
 }
 
 // advance marks the next entry as applied, and returns it.
-func (l *Log) advance() Entry {
+func (l *Log) advance(keptBytes int) Entry {
 	l.Applied++
 	e := *l.cached(l.Applied)
 	if e.Opens {
@@ -154,7 +149,7 @@ func (l *Log) advance() Entry {
 	}
 	l.unappliedBytes -= e.weight()
 	l.appliedBytes += e.weight()
-	for l.appliedBytes > recentBytes {
+	for l.appliedBytes > keptBytes {
 		l.appliedBytes -= l.recent[0].weight()
 		l.recent[0], l.recent = Entry{}, l.recent[1:]
 	}

@@ -99,12 +99,14 @@ func (s *State) accept(b *Batch, source Source) (bool, error) {
 }
 
 // Next returns an entry that is ready to be applied, and counts it as applied.
-func (s *State) Next() (ID, Entry, bool) {
+// Up to keptBytes of a lane's applied entries stay in memory, for regions that
+// have yet to be sent them.
+func (s *State) Next(keptBytes int) (ID, Entry, bool) {
 	applied := s.Applied()
 	for id := range s.Logs {
 		log := &s.Logs[id]
 		if !s.Loading && log.Applied < log.Final && applied.Covers(&log.cached(log.Applied+1).After) {
-			return ID(id), log.advance(), true
+			return ID(id), log.advance(keptBytes), true
 		}
 	}
 	return 0, Entry{}, false

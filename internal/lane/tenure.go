@@ -10,8 +10,6 @@ const (
 	// farInterval is how long entries gather for the regions that no write is
 	// waiting for.
 	farInterval = 20 * time.Millisecond
-	// batchBytes bounds a batch, unless its only entry is larger.
-	batchBytes = 1 << 20
 	// lagAllowance is how far, beyond two round trips, a cell may trail before it
 	// is left to fetch entries at its own pace.
 	lagAllowance = 400 * time.Millisecond

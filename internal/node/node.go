@@ -91,6 +91,7 @@ func (n *node) openHost() (err error) {
 			DirtyBytes:         p.MemoryBytes / int64(4*replicas),
 			CheckpointInterval: 30 * time.Second,
 			ChunkBytes:         2 << 20,
+			BatchBytes:         1 << 20,
 			Remembered:         1 << 16,
 		},
 		Env: world{n}, Logger: n.logger,
