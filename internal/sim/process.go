@@ -1,0 +1,195 @@
+package sim
+
+import (
+	"log/slog"
+	"time"
+
+	"github.com/homestead-db/homestead/internal/cell"
+	"github.com/homestead-db/homestead/internal/host"
+	"github.com/homestead-db/homestead/internal/topology"
+	"github.com/homestead-db/homestead/internal/transport"
+)
+
+// maxBusyTurns in a row, each asking for the next at once, mean that a host spins.
+const maxBusyTurns = 10_000
+
+// A process is a node or a gateway, over all its starts.
+type process struct {
+	*world
+	node   topology.Node
+	folder *folder // nil for a gateway
+	life   *life   // nil while it is down
+}
+
+// A life is a process from its start to its crash. It is its host's Env, and
+// drives the host as package node does.
+type life struct {
+	*process
+	host *host.Host
+
+	born   time.Duration
+	origin time.Duration // its clock's reading then
+	rate   float64
+
+	inbox     []host.Event
+	turnAt    time.Duration // zero if no turn is scheduled
+	busyTurns int
+
+	paused, frozen gate
+}
+
+// A gate holds actions back while anyone keeps it shut.
+type gate struct {
+	shut int
+	held []func()
+}
+
+func (p *process) start() {
+	if p.life != nil {
+		return
+	}
+	p.tracef(p, "starts")
+	l := &life{
+		process: p, born: p.now, origin: p.between(time.Hour, 2*time.Hour),
+		rate: 1 + p.drift*pick(p.random, -1, 1, 2*p.random.Float64()-1),
+	}
+	cfg := host.Config{
+		Cluster: p.cluster, Self: p.node, KeptSegments: p.keptSegments, Limits: p.limits,
+		Env: l, Logger: slog.New(logHandler{process: p}),
+	}
+	if p.folder != nil {
+		cfg.Store = p.folder.store
+		cfg.OpenDisk = func(replay host.Replay) (host.Disk, error) { return p.folder.log.open(p.segmentBytes, replay) }
+	}
+	var err error
+	if l.host, err = host.New(cfg); err != nil {
+		l.Fail(err)
+	}
+	p.life = l
+	l.wake(0)
+}
+
+// crash cuts the power: memory is gone, and so is any part of what was not synced.
+func (p *process) crash() {
+	if p.life == nil {
+		return
+	}
+	p.tracef(p, "crashes")
+	p.life = nil
+	if p.folder != nil {
+		log := &p.folder.log
+		p.folder = p.folder.copy(pick(p.random, 0, 0, p.random.IntN(log.unsynced()+1)))
+	}
+	p.disconnect(p)
+}
+
+func (p *process) cells() []*cell.Cell {
+	if p.life == nil {
+		return nil
+	}
+	return p.life.host.Cells()
+}
+
+// do runs an action of the process, as soon as it is not paused.
+func (l *life) do(action func()) {
+	switch {
+	case l.life != l:
+	case l.paused.shut > 0:
+		l.paused.held = append(l.paused.held, action)
+	default:
+		action()
+	}
+}
+
+// open lets go of a gate, and returns what it held if nobody else keeps it shut.
+func (g *gate) open() (held []func()) {
+	if g.shut--; g.shut == 0 {
+		held, g.held = g.held, nil
+	}
+	return held
+}
+
+func (l *life) deliver(events ...host.Event) {
+	l.inbox = append(l.inbox, events...)
+	l.wake(l.between(microsecond, 60*microsecond))
+}
+
+func (l *life) receive(from *process, frame []byte) {
+	events, err := l.host.Accept(from.node.ID, frame, nil)
+	if err != nil {
+		l.Fail(err)
+	}
+	l.traceEvents(l.process, events)
+	l.deliver(events...)
+}
+
+// wake schedules a turn, unless one comes sooner.
+func (l *life) wake(delay time.Duration) {
+	at := l.now + delay + 1
+	if l.turnAt != 0 && l.turnAt <= at {
+		return
+	}
+	l.turnAt = at
+	l.queue.push(at, func() {
+		if l.turnAt == at {
+			l.turnAt = 0
+			l.do(l.turn)
+		}
+	})
+}
+
+func (l *life) turn() {
+	events := l.inbox
+	l.inbox = nil
+	for _, e := range events {
+		l.host.Handle(e)
+	}
+	wait := l.host.Advance() - l.Now()
+	if l.busyTurns++; wait > 0 {
+		l.busyTurns = 0
+	} else if l.busyTurns > maxBusyTurns {
+		l.failf("%s spins", l.node.Name)
+	}
+	l.wake(time.Duration(float64(max(0, wait))/l.rate) + microsecond)
+}
+
+// Now implements host.Env.
+func (l *life) Now() time.Duration {
+	return l.origin + time.Duration(float64(l.now-l.born)*l.rate)
+}
+
+// UnixMillis implements host.Env. No two machines agree on it.
+func (l *life) UnixMillis() int64 { return 1_800_000_000_000 + l.Now().Milliseconds() }
+
+// Random implements host.Env.
+func (l *life) Random() uint64 { return l.random.Uint64() }
+
+// Send implements host.Env.
+func (l *life) Send(to topology.NodeID, class transport.Class, frame []byte) {
+	if to != 0 && int(to) <= len(l.processes) {
+		l.transmit(l.process, l.processes[to-1], class, frame)
+	}
+}
+
+// Background implements host.Env. All such work needs the disk.
+func (l *life) Background(work, done func()) {
+	log := &l.folder.log
+	appended := log.appended()
+	var job func()
+	job = func() {
+		if l.frozen.shut > 0 {
+			l.frozen.held = append(l.frozen.held, func() { l.do(job) })
+			return
+		}
+		log.syncable = appended
+		work()
+		l.deliver(host.Task(done))
+	}
+	l.after(l.between(l.diskTime/4, l.diskTime), func() { l.do(job) })
+}
+
+// Post implements host.Env.
+func (l *life) Post(f func()) { l.deliver(host.Task(f)) }
+
+// Fail implements host.Env. No fault that is simulated gives a node cause.
+func (l *life) Fail(err error) { l.failf("a node stopped: %v\n  on %s", err, l.node.Name) }

@@ -1,0 +1,94 @@
+package sim
+
+import (
+	"flag"
+	"fmt"
+	"maps"
+	"os"
+	"runtime"
+	"runtime/debug"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+)
+
+var (
+	seedsFlag    = flag.String("seeds", "", "run the seeds `FIRST-LAST`, or one, instead of the fixed set")
+	traceFlag    = flag.Bool("trace", false, "print faults, requests and the nodes' logs")
+	messagesFlag = flag.Bool("messages", false, "print every message too")
+)
+
+// fixedSeeds are what a plain go test runs.
+const fixedSeeds = 400
+
+func TestMain(m *testing.M) {
+	debug.SetGCPercent(800) // a world is a few megabytes, and short-lived
+	os.Exit(m.Run())
+}
+
+func flaggedTrace() Trace {
+	if *traceFlag || *messagesFlag {
+		return Trace{To: os.Stdout, Messages: *messagesFlag}
+	}
+	return Trace{}
+}
+
+func TestSeeds(t *testing.T) {
+	first, last := uint64(1), uint64(fixedSeeds)
+	if *seedsFlag != "" {
+		if n, err := fmt.Sscanf(*seedsFlag, "%d-%d", &first, &last); n == 1 {
+			last = first
+		} else if err != nil {
+			t.Fatalf("-seeds %s: %v", *seedsFlag, err)
+		}
+	}
+
+	var mu sync.Mutex
+	var taken atomic.Uint64
+	var workers sync.WaitGroup
+	coverage, failed := Coverage{}, map[string][]uint64{}
+	for range runtime.GOMAXPROCS(0) {
+		workers.Go(func() {
+			for seed := first + taken.Add(1) - 1; seed <= last; seed = first + taken.Add(1) - 1 {
+				result := Run(seed, flaggedTrace())
+				mu.Lock()
+				if coverage.Add(result.Coverage); result.Err != nil {
+					kind := kindOf(result.Err)
+					if failed[kind] = append(failed[kind], seed); len(failed[kind]) == 1 {
+						t.Errorf("seed %d: %v\nreplay: go test ./internal/sim -run TestSeeds -seeds %d -trace", seed, result.Err, seed)
+					}
+				}
+				mu.Unlock()
+			}
+		})
+	}
+	workers.Wait()
+
+	for _, kind := range slices.Sorted(maps.Keys(failed)) {
+		seeds := slices.Sorted(slices.Values(failed[kind]))
+		t.Errorf("%d seeds, such as %v: %s", len(seeds), seeds[:min(len(seeds), 8)], kind)
+	}
+	if testing.Verbose() {
+		for _, event := range slices.Sorted(maps.Keys(coverage)) {
+			t.Logf("%9d  %s", coverage[event], event)
+		}
+	}
+}
+
+// kindOf returns the first line of a failure, without its numbers.
+func kindOf(err error) string {
+	line, _, _ := strings.Cut(err.Error(), "\n")
+	return strings.Join(strings.FieldsFunc(line, func(r rune) bool { return '0' <= r && r <= '9' }), "N")
+}
+
+func TestRunsRepeatExactly(t *testing.T) {
+	for seed := range uint64(8) {
+		var trace strings.Builder
+		plain, traced := Run(seed, Trace{}), Run(seed, Trace{To: &trace})
+		if plain.Fingerprint != traced.Fingerprint || !maps.Equal(plain.Coverage, traced.Coverage) || trace.Len() == 0 {
+			t.Errorf("seed %d ran differently the second time", seed)
+		}
+	}
+}
