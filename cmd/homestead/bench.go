@@ -4,10 +4,10 @@ import (
 	"cmp"
 	"context"
 	"crypto/tls"
-	"crypto/x509"
 	"errors"
 	"fmt"
 	"os"
+	"runtime"
 	"strconv"
 	"strings"
 	"time"
@@ -17,6 +17,7 @@ import (
 	"github.com/homestead-db/homestead/internal/bench"
 	"github.com/homestead-db/homestead/internal/bench/driver"
 	"github.com/homestead-db/homestead/internal/bench/results"
+	"github.com/homestead-db/homestead/internal/config"
 	"github.com/homestead-db/homestead/internal/dev"
 	"github.com/homestead-db/homestead/internal/workload"
 )
@@ -27,7 +28,7 @@ type benchFlags struct {
 	nodes, users, connections  int
 	seconds                    float64
 	noTravel, noPipeline       bool
-	anyNode                    bool
+	anyNode, useTLS            bool
 	gateways                   []string
 	read, part, start          string
 	caFile, user, passwordFile string
@@ -82,9 +83,10 @@ to stderr, and the last line of stdout is the report as JSON. The exit status is
 	flags.StringArrayVar(&f.gateways, "gateway", nil, "send a region's load through `REGION=ADDR`; repeat for every region")
 	flags.BoolVar(&f.noPipeline, "no-pipeline", false, "keep one request at a time on each connection")
 	flags.IntVar(&f.connections, "connections", 5000, "how many unpipelined connections; implies --no-pipeline")
-	flags.StringVar(&f.caFile, "tls-ca", "", "use TLS, and trust the authority in this PEM `file`")
-	flags.StringVar(&f.user, "user", "", "authenticate as this user")
-	flags.StringVar(&f.passwordFile, "password-file", "", "`file` that holds the password")
+	flags.BoolVar(&f.useTLS, "tls", false, "use TLS, trusting the system's certificate authorities")
+	flags.StringVar(&f.caFile, "ca-file", "", "use TLS, trusting the authority in this `file`, such as the cluster's ca.pem")
+	flags.StringVar(&f.user, "user", "", "the user to log in as")
+	flags.StringVar(&f.passwordFile, "password-file", "", "`file` that holds the user's password (default $"+passwordVariable+")")
 	flags.StringVar(&f.part, "part", "0/1", "generate share `i/n` of the users, with i from 0")
 	flags.StringVar(&o.Part.Region, "region", "", "this generator sits in one region, and --part divides that region's users")
 	flags.StringVar(&f.start, "start", "", "`time` at which all parts begin the warm-up, as RFC 3339 or Unix seconds")
@@ -99,7 +101,7 @@ to stderr, and the last line of stdout is the report as JSON. The exit status is
 // apply turns the flags into options, and checks them before anything starts.
 func (f *benchFlags) apply(cmd *cobra.Command, o *bench.Options) (err error) {
 	given := cmd.Flags().Changed
-	for _, name := range []string{"gateway", "tls-ca", "user", "password-file", "part", "region", "external-faults"} {
+	for _, name := range []string{"gateway", "tls", "ca-file", "user", "password-file", "part", "region", "external-faults"} {
 		if given(name) && f.cluster == "" {
 			return fmt.Errorf("--%s needs --cluster", name)
 		}
@@ -153,29 +155,22 @@ func (f *benchFlags) applyPart(o *bench.Options) error {
 	return nil
 }
 
-func (f *benchFlags) applyCredentials(target *driver.Target) error {
-	var protocol driver.Homestead
+func (f *benchFlags) applyCredentials(target *driver.Target) (err error) {
+	protocol := driver.Homestead{User: f.user, Password: os.Getenv(passwordVariable)}
 	if f.passwordFile != "" {
 		password, err := os.ReadFile(f.passwordFile)
 		if err != nil {
 			return err
 		}
 		protocol = driver.Homestead{User: cmp.Or(f.user, "default"), Password: strings.TrimRight(string(password), "\r\n")}
-	} else if f.user != "" {
-		return errors.New("--user needs --password-file")
 	}
-	if target.Protocol = protocol; f.caFile == "" {
-		return nil
+	if target.Protocol = protocol; f.useTLS || f.caFile != "" {
+		target.TLS = &tls.Config{}
 	}
-	authority, err := os.ReadFile(f.caFile)
-	if err != nil {
-		return err
+	if f.caFile != "" {
+		target.TLS.RootCAs, err = config.ReadAuthorities(f.caFile)
 	}
-	target.TLS = &tls.Config{RootCAs: x509.NewCertPool()}
-	if !target.TLS.RootCAs.AppendCertsFromPEM(authority) {
-		return fmt.Errorf("%s holds no PEM certificate", f.caFile)
-	}
-	return nil
+	return err
 }
 
 func (f *benchFlags) run(ctx context.Context, o bench.Options) (_ *results.Recording, err error) {
@@ -207,6 +202,7 @@ func (f *benchFlags) run(ctx context.Context, o bench.Options) (_ *results.Recor
 	if err := o.UseCluster(manifest, gateways); err != nil {
 		return nil, err
 	}
+	runtime.GOMAXPROCS(o.Threads())
 	return bench.Run(ctx, o)
 }
 

@@ -103,6 +103,11 @@ func testHonestStore(t *testing.T) {
 	if report.AwayWrites.Count == 0 || report.FirstWrites.Count == 0 || report.Probes.Count == 0 || report.Trips == 0 {
 		t.Errorf("some kind of request was never made: %+v", report.Summary)
 	}
+	store.mu.Lock()
+	if moves := store.commands["HS.MOVE"]; moves < 120 || moves > 180 {
+		t.Errorf("the preload moved %d users, want the 150 or so whom the store has in the wrong region", moves)
+	}
+	store.mu.Unlock()
 	o.Workload.Phases[0].Seconds = 0.3
 	requireSafe(t, mustRun(t, o)) // over what the first run left behind
 }

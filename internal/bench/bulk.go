@@ -2,6 +2,7 @@ package bench
 
 import (
 	"context"
+	"fmt"
 	"iter"
 
 	"github.com/homestead-db/homestead/internal/bench/driver"
@@ -48,6 +49,26 @@ func (w *worker) preload(ctx context.Context) error {
 			}
 		}
 	})
+}
+
+// continuePreload brings a loaded user home, in case an earlier run ended in
+// the middle of their trip.
+func (w *worker) continuePreload(done *operation, reply *driver.Reply) {
+	home, next := w.Workload.Regions[done.from], driver.Locate
+	switch {
+	case reply.Status != driver.Answered:
+		w.err = fmt.Errorf("preloading user %s: %s", done.Tag, reply.Cause)
+		return
+	case done.Kind == driver.Load && !w.Light:
+	case done.Kind == driver.Locate && string(reply.Region) != home:
+		next = driver.Move
+		w.broughtHome.Add(1)
+	default:
+		return
+	}
+	op := w.newOperation(forPreload, next, nil, done.from, w.now)
+	op.Tag, op.Slot, op.Payload = append(op.Tag, done.Tag...), done.Slot, append(op.Payload, home...)
+	w.followUps.Push(w.complete(op))
 }
 
 // audit reads back the cart, balance and last order of every user who was

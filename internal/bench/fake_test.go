@@ -124,6 +124,10 @@ func (s *fakeStore) answer(words []string, region int) []byte {
 		return nil
 	case words[0] == "PING":
 		return []byte("+PONG\r\n")
+	case words[0] == "HS.HOME":
+		return resp.AppendCommand(nil, "epoch", "1", "region", "0")
+	case words[0] == "HS.MOVE":
+		return []byte("+OK\r\n")
 	case words[0] == "CLUSTER":
 		host, port, _ := net.SplitHostPort(s.addrs[region][0])
 		return append(resp.AppendBulkString([]byte("*1\r\n*3\r\n:0\r\n:16383\r\n*2\r\n"), host), ":"+port+"\r\n"...)

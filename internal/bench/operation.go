@@ -114,29 +114,25 @@ func (w *worker) send(op *operation) {
 }
 
 func (op *operation) lane() driver.Lane {
-	detour := op.attempts > 1 || op.note.Region != op.from
 	switch {
 	case op.purpose == forProbe:
 		return driver.Probes
+	case op.Kind == driver.Locate:
+		return driver.Reads
 	case op.purpose != forVisit:
 		return driver.Bulk
-	case op.Kind.IsWrite() || op.Level == driver.Strong:
-		// A strong read goes to the home, as a write does, but is quicker.
-		if a := op.account; a.onTrip || a.unsettled > 0 {
-			return driver.Unpredictable
-		}
-		if op.Kind.IsWrite() && detour {
-			return driver.DetourWrites
-		}
-		if op.Kind.IsWrite() {
-			return driver.Writes
-		}
 	}
+	write, detour := op.Kind.IsWrite(), op.attempts > 1 || op.note.Region != op.from
+	needsHome, homeMayBeFar := write || op.Level == driver.Strong, op.account.onTrip || op.account.unsettled > 0
 	switch {
+	case needsHome && homeMayBeFar, op.foreignToken && !detour:
+		return driver.Unpredictable
+	case write && detour:
+		return driver.DetourWrites
+	case write:
+		return driver.Writes
 	case detour:
 		return driver.DetourReads
-	case op.foreignToken:
-		return driver.Unpredictable
 	}
 	return driver.Reads
 }
@@ -159,9 +155,7 @@ func (w *worker) onReply(request *driver.Request, reply *driver.Reply, at time.D
 	}
 	switch {
 	case op.purpose == forPreload:
-		if reply.Status != driver.Answered {
-			w.err = fmt.Errorf("preloading user %s: %s", op.Tag, reply.Cause)
-		}
+		w.continuePreload(op, reply)
 	case op.purpose == forAudit && answered:
 		w.counts.Audited++
 	case op.purpose == forAudit:
@@ -242,7 +236,7 @@ func (w *worker) report(violation ledger.Violation, op *operation, reply *driver
 }
 
 func (op *operation) String() string {
-	kinds := [...]string{"read cart", "read balance", "read order", "set item", "remove item", "top up", "check out", "load"}
+	kinds := [...]string{"read cart", "read balance", "read order", "set item", "remove item", "top up", "check out"}
 	purposes := [...]string{"visit", "probe", "preload", "audit"}
 	return fmt.Sprintf("%s {%s} (%s, token %q)", kinds[op.Kind], op.Tag, purposes[op.purpose], op.Token)
 }

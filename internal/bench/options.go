@@ -143,7 +143,11 @@ func (o *Options) partShare() float64 {
 // workers returns as few workers as will do, for the largest batches. Two at
 // least make the preload quick.
 func (o *Options) workers() int {
-	return min(max(2, int(math.Ceil(o.peakRate()*o.partShare()/workerRate))), runtime.GOMAXPROCS(0))
+	return min(max(2, int(math.Ceil(o.peakRate()*o.partShare()/workerRate))), runtime.NumCPU())
 }
+
+// Threads returns the GOMAXPROCS that suits the run. Spare threads are woken
+// for every batch and find nothing to do, which doubles the generator's CPU.
+func (o *Options) Threads() int { return min(o.workers()+2, runtime.NumCPU()) }
 
 func seconds(s float64) time.Duration { return time.Duration(s * float64(time.Second)) }

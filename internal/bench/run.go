@@ -27,9 +27,10 @@ type run struct {
 	cartFields int
 	// distances holds, for a generator that sits in one region, its round trip to
 	// each of the others. That is no part of the wait of a caller who is there.
-	distances []time.Duration
-	workers   []*worker
-	visited   atomic.Int64 // users, by the preload or the audit
+	distances   []time.Duration
+	workers     []*worker
+	visited     atomic.Int64 // users, by the preload or the audit
+	broughtHome atomic.Int64 // users, by the preload
 
 	origin    time.Duration // when the measurement begins, on driver.Now's clock
 	recording *results.Recording
@@ -84,6 +85,9 @@ func Run(ctx context.Context, o Options) (*results.Recording, error) {
 func (r *run) execute(ctx context.Context) error {
 	if err := r.inBulk(ctx, "preload", (*worker).preload); err != nil {
 		return err
+	}
+	if moved := r.broughtHome.Load(); moved > 0 {
+		r.say("preload: moved %d users home from other regions", moved)
 	}
 	start := time.Now().Add(r.settlingTime())
 	if !r.Start.IsZero() {

@@ -47,7 +47,7 @@ type worker struct {
 	inFlight      int // operations begun and not ended
 	inFlightBytes int
 	spare         []*operation
-	probes        driver.Queue[*operation]
+	followUps     driver.Queue[*operation] // probes, and the later steps of a preload
 	retries       [len(backoffs)]driver.Queue[*operation]
 	retryBudget   float64
 
@@ -82,7 +82,7 @@ func (w *worker) loop(ctx context.Context, step func() (done, behind bool)) erro
 	for w.err == nil && ctx.Err() == nil {
 		w.client.Poll()
 		w.now = driver.Now()
-		w.sendDue(&w.probes)
+		w.sendDue(&w.followUps)
 		for i := range w.retries {
 			w.sendDue(&w.retries[i])
 		}
@@ -191,10 +191,10 @@ func (w *worker) arrive(scheduled time.Duration) {
 // moment when it is owed to them.
 func (w *worker) probe(write *operation, confirmedAt time.Duration) {
 	kind := driver.ReadCart
-	switch {
-	case write.Kind == driver.TopUp:
+	switch write.Kind {
+	case driver.TopUp:
 		kind = driver.ReadBalance
-	case write.Kind == driver.Checkout:
+	case driver.Checkout:
 		kind = []driver.Kind{driver.ReadCart, driver.ReadBalance, driver.ReadOrder}[w.random.IntN(3)]
 	}
 	due := confirmedAt + ledger.StalenessBound + time.Microsecond
@@ -203,7 +203,7 @@ func (w *worker) probe(write *operation, confirmedAt time.Duration) {
 			op := w.newOperation(forProbe, kind, write.account, region, due)
 			op.class, op.phase = results.Probe, write.phase
 			op.note.Level, op.note.Order = driver.Bounded, write.note.Order
-			w.probes.Push(w.complete(op))
+			w.followUps.Push(w.complete(op))
 		}
 	}
 }

@@ -12,6 +12,7 @@ import (
 	"fmt"
 	"os"
 	"os/signal"
+	"runtime"
 	"slices"
 	"strconv"
 	"strings"
@@ -150,6 +151,7 @@ func (p *plan) try(ctx context.Context, s store, rate float64) (_ *results.Repor
 	if err := s.start(ctx, lab, &o); err != nil {
 		return nil, err
 	}
+	runtime.GOMAXPROCS(o.Threads() + relayThreads)
 	recording, err := bench.Run(ctx, o)
 	if err != nil {
 		return nil, err

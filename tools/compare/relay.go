@@ -10,6 +10,9 @@ import (
 // is far more than any link here has in flight.
 const relayChunks = 16_384
 
+// relayThreads is the room that relays get beside the generator.
+const relayThreads = 2
+
 // startRelay forwards connections to addr, with the given delay each way.
 func startRelay(addr string, delay time.Duration) (net.Listener, error) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")

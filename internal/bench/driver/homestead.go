@@ -70,7 +70,7 @@ var scripts = [...]struct{ commands, words int }{
 }
 
 func needsDo(r *Request) bool {
-	return r.Kind >= Checkout || r.Session || len(r.Once) > 0 || r.Level != Default
+	return r.Kind == Checkout || r.Kind == Load || r.Session || len(r.Once) > 0 || r.Level != Default
 }
 
 // AppendRequest implements Protocol.
@@ -105,6 +105,10 @@ func (Homestead) AppendRequest(b []byte, r *Request) []byte {
 		}
 		s.command(3, "SET").balance().number(TopUpAmount)
 		s.command(3, "SET").order().bytes(r.Payload)
+	case Locate:
+		s.command(2, "HS.HOME").cart()
+	case Move:
+		s.command(3, "HS.MOVE").cart().bytes(r.Payload)
 	}
 	return s.b
 }
@@ -257,6 +261,15 @@ func decode(value resp.Value, kind Kind, reply *Reply) bool {
 	case TopUp, Checkout:
 		reply.Balance = value.Int
 		return value.Kind == resp.Integer
+	case Locate:
+		for value.Len >= 2 {
+			if name, content := value.Next(), value.Next(); string(name.Bytes) == "region" {
+				reply.Region = content.Bytes
+			}
+		}
+		return reply.Region != nil
+	case Move:
+		return value.Kind == resp.Simple
 	default:
 		return value.Kind == resp.Integer && (value.Int == 0 || value.Int == 1)
 	}

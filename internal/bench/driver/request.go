@@ -29,9 +29,11 @@ const (
 	Checkout // if the balance covers Price: debits it, stores the order, empties the cart, and returns the balance
 	Load     // replaces the cart with Items and the balance with TopUpAmount, and stores the order
 	Barrier  // waits until the connection's earlier writes are durable; see Batched
+	Locate   // returns the name of the user's home region
+	Move     // makes the region named in Payload the user's home
 )
 
-// IsWrite reports whether the kind changes data.
+// IsWrite reports whether the kind is anything but a read of a user's data.
 func (k Kind) IsWrite() bool { return k >= SetItem }
 
 // IsPayment reports whether the kind moves money, and so must not run twice.
@@ -91,6 +93,7 @@ type Reply struct {
 	Balance int64
 	Order   []byte // nil if there is none
 	Items   []Item
+	Region  []byte
 }
 
 // An Item is one entry of a cart.

@@ -32,7 +32,7 @@ func (r *Report) Print(out io.Writer) error {
 
 type page struct{ strings.Builder }
 
-func (p *page) line(format string, args ...any) { fmt.Fprintf(p, format+"\n", args...) }
+func (p *page) line(format string, args ...any) { fmt.Fprintf(&p.Builder, format+"\n", args...) }
 
 func (p *page) row(name string, w Waits) {
 	if w.Count > 0 {
