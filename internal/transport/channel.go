@@ -75,8 +75,13 @@ func (ch *channel) send(frame []byte) bool {
 	}
 	c := ch.connections[0]
 	queued := ch.enqueue(c, frame)
+	sequence := ch.sequence
 	ch.mu.Unlock()
 	c.socket.flush()
+	// Loss must be noticed even while it keeps the queue full.
+	if c.repeater != nil && c.repeater.isNeeded() && queued && c.repeater.repeat(sequence, frame) {
+		ch.transport.framesRepeated.Add(1)
+	}
 	return queued
 }
 
@@ -136,6 +141,7 @@ func (ch *channel) attach(c *connection) {
 		return dead
 	})
 	ch.connections = append(ch.connections, c)
+	c.inbox = &ch.inbox
 	if ch.unreachable {
 		ch.unreachable = false
 		ch.transport.options.Logger.Info("reached peer", "peer", ch.peer, "class", ch.class)
@@ -150,7 +156,7 @@ func (ch *channel) attach(c *connection) {
 
 	ch.transport.connections.Add(1)
 	ch.transport.workers.Go(func() {
-		err := c.readLoop(&ch.inbox)
+		err := c.readLoop()
 		ch.transport.options.Logger.Debug("connection ended", "peer", ch.peer, "class", ch.class, "error", err)
 		ch.detach(c)
 	})

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -13,15 +14,19 @@ const frameHeaderBytes = 20
 
 // A frameHeader precedes each frame in a connection's stream.
 type frameHeader struct {
-	length   int
+	length   uint32
 	sequence uint64
 	due      time.Duration // when an emulated link lets the frame arrive; else 0
 }
 
 func (h frameHeader) append(b []byte) []byte {
-	b = binary.BigEndian.AppendUint32(b, uint32(h.length))
+	b = binary.BigEndian.AppendUint32(b, h.length)
 	b = binary.BigEndian.AppendUint64(b, h.sequence)
 	return binary.BigEndian.AppendUint64(b, uint64(h.due))
+}
+
+func parseFrameHeader(b []byte) frameHeader {
+	return frameHeader{binary.BigEndian.Uint32(b), binary.BigEndian.Uint64(b[4:]), time.Duration(binary.BigEndian.Uint64(b[12:]))}
 }
 
 // readFrame reads a frame into new memory, using scratch for its header.
@@ -29,12 +34,11 @@ func readFrame(r io.Reader, scratch *[frameHeaderBytes]byte) (frameHeader, []byt
 	if _, err := io.ReadFull(r, scratch[:]); err != nil {
 		return frameHeader{}, nil, err
 	}
-	length := binary.BigEndian.Uint32(scratch[:])
-	if length > MaxFrameBytes {
-		return frameHeader{}, nil, fmt.Errorf("a frame of %d bytes is over the limit of %d", length, MaxFrameBytes)
+	h := parseFrameHeader(scratch[:])
+	if h.length > MaxFrameBytes {
+		return frameHeader{}, nil, fmt.Errorf("a frame of %d bytes is over the limit of %d", h.length, MaxFrameBytes)
 	}
-	h := frameHeader{int(length), binary.BigEndian.Uint64(scratch[4:]), time.Duration(binary.BigEndian.Uint64(scratch[12:]))}
-	frame := make([]byte, length)
+	frame := make([]byte, h.length)
 	_, err := io.ReadFull(r, frame)
 	return h, frame, err
 }
@@ -46,9 +50,14 @@ type connection struct {
 	peer     hello
 	accepted bool // the peer dialled
 	opened   time.Duration
+	inbox    *inbox
+
+	token    uint64    // that the peer's datagrams must bear, or 0
+	repeater *repeater // or nil
 
 	// Set if the peer is in another region of an emulated network.
-	outward, inward *Link
+	outward, inward            *Link
+	emulatedSent, emulatedLost atomic.Uint32 // packets
 
 	scratch []byte // guarded by the channel's mutex
 
@@ -57,18 +66,25 @@ type connection struct {
 }
 
 // prepare sets the connection up for its peer and class, after the handshake.
-func (c *connection) prepare(o *Options) error {
+func (c *connection) prepare(t *Transport) (err error) {
+	o := &t.options
 	distant := c.peer.Region != o.Region
 	if distant && o.Links != nil {
 		c.outward = o.Links.Between(o.Region, c.peer.Region)
 		c.inward = o.Links.Between(c.peer.Region, o.Region)
 	}
+	if distant && c.peer.Class != Bulk {
+		if c.repeater, err = newRepeater(t, c); err != nil {
+			return err
+		}
+	}
 	patience := c.peer.Class.patience()
 	c.socket.startQueueing(patience)
 	return c.socket.control(func(fd int) {
 		giveUpAfter(fd, patience)
-		if distant && o.Links == nil {
-			tuneForDistance(fd)
+		tolerateLoss(fd, distant && c.outward == nil && c.peer.Class == Bulk)
+		if distant && c.outward == nil {
+			sizeForDistance(fd)
 		}
 	})
 }
@@ -82,12 +98,15 @@ func (c *connection) enqueue(sequence uint64, frame []byte) bool {
 	if !c.socket.hasRoom(len(frame)) {
 		return false
 	}
-	header := frameHeader{length: len(frame), sequence: sequence}
+	header := frameHeader{length: uint32(len(frame)), sequence: sequence}
 	if c.outward != nil {
 		if c.outward.IsCut() {
 			return false
 		}
-		header.due, _ = c.outward.streamArrival(len(frame))
+		var packets packetCounts
+		header.due, packets = c.outward.streamArrival(len(frame))
+		c.emulatedSent.Add(packets.sent)
+		c.emulatedLost.Add(packets.retransmitted)
 	}
 	first := min(len(frame), firstWriteBytes)
 	c.scratch = append(header.append(c.scratch[:0]), frame[:first]...)
@@ -101,8 +120,20 @@ func (c *connection) enqueue(sequence uint64, frame []byte) bool {
 	return err == nil
 }
 
+func (c *connection) countPackets() (counts packetCounts) {
+	if c.outward != nil {
+		return packetCounts{c.emulatedSent.Load(), c.emulatedLost.Load()}
+	}
+	_ = c.socket.control(func(fd int) { counts = countPackets(fd) })
+	return counts
+}
+
 // readLoop delivers frames until the connection fails.
-func (c *connection) readLoop(in *inbox) error {
+func (c *connection) readLoop() error {
+	if r := c.repeater; r != nil && r.endpoint != nil {
+		r.endpoint.repeaters.Store(c.token, r)
+		defer r.endpoint.repeaters.Delete(c.token)
+	}
 	var line *delayLine
 	if c.inward != nil {
 		var err error
@@ -118,7 +149,7 @@ func (c *connection) readLoop(in *inbox) error {
 			return err
 		}
 		if line == nil || line.await(header) {
-			in.deliver(c, header.sequence, frame)
+			c.inbox.deliver(c, header.sequence, frame)
 		}
 	}
 }

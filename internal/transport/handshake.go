@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"net"
 	"time"
 
@@ -30,6 +31,7 @@ type hello struct {
 	Region      topology.Region
 	Class       Class
 	Incarnation uint64
+	Token       uint64 // to put on datagrams for this connection; 0: send none
 	Emulated    bool
 	Refusal     string // in an answer: why the connection is about to close
 }
@@ -41,6 +43,7 @@ func (h *hello) Code(c *wire.Codec) {
 	wire.Int(c, &h.Region)
 	wire.Int(c, &h.Class)
 	wire.Int(c, &h.Incarnation)
+	wire.Int(c, &h.Token)
 	c.Bool(&h.Emulated)
 	c.String(&h.Refusal)
 	c.Require(h.Region < topology.MaxRegions && h.Class < classCount)
@@ -74,10 +77,13 @@ func readHello(r io.Reader) (h hello, err error) {
 	return h, err
 }
 
-func (t *Transport) hello(ch *channel) hello {
+func (t *Transport) hello(ch *channel, c *connection) hello {
+	if t.endpoint != nil && ch.class != Bulk {
+		c.token = rand.Uint64()
+	}
 	return hello{
 		ClusterID: t.options.ClusterID, From: t.options.Self, To: ch.peer, Region: t.options.Region,
-		Class: ch.class, Incarnation: ch.incarnation, Emulated: t.options.Links != nil,
+		Class: ch.class, Incarnation: ch.incarnation, Token: c.token, Emulated: t.options.Links != nil,
 	}
 }
 
@@ -99,7 +105,7 @@ func (t *Transport) check(h hello) error {
 // introduce runs the dialler's side of the handshake.
 func (t *Transport) introduce(raw net.Conn, ch *channel) error {
 	return t.handshake(raw, false, func(c *connection) (_ *channel, err error) {
-		if err := writeHello(c.stream, t.hello(ch)); err != nil {
+		if err := writeHello(c.stream, t.hello(ch, c)); err != nil {
 			return nil, err
 		}
 		if c.peer, err = readHello(c.stream); err != nil {
@@ -123,7 +129,7 @@ func (t *Transport) welcome(raw net.Conn) error {
 		if ch == nil {
 			return nil, net.ErrClosed
 		}
-		return ch, writeHello(c.stream, t.hello(ch))
+		return ch, writeHello(c.stream, t.hello(ch, c))
 	})
 }
 
@@ -149,7 +155,7 @@ func (t *Transport) handshake(raw net.Conn, accepted bool, greet func(*connectio
 		return fmt.Errorf("handshake: %w", ctx.Err())
 	}
 	if err == nil {
-		err = c.prepare(&t.options)
+		err = c.prepare(t)
 	}
 	if err == nil && keep() {
 		ch.attach(c)

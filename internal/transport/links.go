@@ -135,21 +135,38 @@ func (l *Link) loses() bool {
 }
 
 // streamArrival draws the time at which TCP has brought over all of a frame
-// sent now, and the number of packets that it had to send again. A loss is
+// sent now, and counts the packets that this took. A loss is
 // noticed after a round trip and a quarter; losing the same packet again takes
 // a timeout.
-func (l *Link) streamArrival(frameBytes int) (at time.Duration, retransmitted int) {
+func (l *Link) streamArrival(frameBytes int) (at time.Duration, packets packetCounts) {
 	roundTrip := 2 * time.Duration(l.delay.Load())
 	var worst time.Duration
 	for sent := 0; sent < frameHeaderBytes+frameBytes; sent += packetPayloadBytes {
 		var late time.Duration
 		for wait := roundTrip * 5 / 4; late < Bulk.patience() && l.loses(); wait = late + minRetransmitTimer {
 			late += wait
-			retransmitted++
+			packets.sent++
+			packets.retransmitted++
 		}
+		packets.sent++
 		worst = max(worst, late)
 	}
-	return l.arrival() + worst, retransmitted
+	return l.arrival() + worst, packets
+}
+
+// datagramArrival draws the time at which a burst of datagrams arrives. On a
+// capped link they get only capacity that the streams leave idle.
+func (l *Link) datagramArrival(bytes int) (at time.Duration, ok bool) {
+	at = l.arrival()
+	if capacity := l.capacity.Load(); capacity > 0 {
+		now := clock()
+		if time.Duration(l.busyUntil.Load()) > now {
+			return 0, false
+		}
+		at += l.reserve(int64(bytes), capacity, now) - now
+	}
+	l.bytes.Add(uint64(bytes))
+	return at, true
 }
 
 // reserve takes the next turn on a capped link for bytes that are ready at the

@@ -91,11 +91,11 @@ func TestLossIsDrawnPerPacket(t *testing.T) {
 	total := 0
 	for range frames {
 		sent := clock()
-		at, retransmitted := link.streamArrival(packets*packetPayloadBytes - frameHeaderBytes)
-		if retransmitted > 0 && at-sent < 3*delay {
+		at, counts := link.streamArrival(packets*packetPayloadBytes - frameHeaderBytes)
+		if counts.retransmitted > 0 && at-sent < 3*delay {
 			t.Fatalf("a frame that lost a packet took only %v", at-sent)
 		}
-		total += retransmitted
+		total += int(counts.retransmitted)
 	}
 	// The mean is 2,020, and the bounds are over eight deviations from it.
 	if total < 1600 || total > 2400 {

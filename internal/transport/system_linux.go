@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"errors"
 	"os"
 	"strconv"
 	"strings"
@@ -37,9 +38,20 @@ func giveUpAfter(fd int, d time.Duration) {
 	_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(d.Milliseconds()))
 }
 
-// tuneForDistance lets a connection fill a long link that loses some packets.
-func tuneForDistance(fd int) {
-	_ = unix.SetsockoptString(fd, unix.IPPROTO_TCP, unix.TCP_CONGESTION, "bbr")
+// tolerateLoss picks the congestion control. Only BBR keeps its speed on a link
+// that loses packets, but every ten seconds it all but stops for 200 ms, to
+// measure the round trip.
+func tolerateLoss(fd int, tolerate bool) {
+	use := func(name string) error { return unix.SetsockoptString(fd, unix.IPPROTO_TCP, unix.TCP_CONGESTION, name) }
+	if tolerate {
+		_ = use("bbr")
+	} else if use("cubic") != nil {
+		_ = use("reno") // which is always allowed
+	}
+}
+
+// sizeForDistance lets a connection fill a long link.
+func sizeForDistance(fd int) {
 	// A backlog belongs in our queue, which is bounded in time.
 	_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, 256<<10)
 	// Asking for a size turns the kernel's own tuning off, which reaches 4 MiB,
@@ -54,6 +66,27 @@ var sendBufferLimit = sync.OnceValue(func() int {
 	limit, _ := strconv.Atoi(strings.TrimSpace(string(text)))
 	return limit
 })
+
+func countPackets(fd int) packetCounts {
+	info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO)
+	if err != nil {
+		return packetCounts{}
+	}
+	return packetCounts{info.Data_segs_out, info.Total_retrans}
+}
+
+// sendSegmented has the kernel cut a batch into datagrams of one size, in one
+// system call. It reports false if the kernel or the device cannot.
+func sendSegmented(fd int, batch []byte, size int, to unix.Sockaddr) bool {
+	var control struct {
+		unix.Cmsghdr
+		size uint16
+	}
+	control.Level, control.Type, control.size = unix.IPPROTO_UDP, unix.UDP_SEGMENT, uint16(size)
+	control.SetLen(unix.CmsgLen(2))
+	_, err := unix.SendmsgN(fd, batch, unsafe.Slice((*byte)(unsafe.Pointer(&control)), unsafe.Sizeof(control)), to, 0)
+	return !errors.Is(err, unix.EIO) && !errors.Is(err, unix.EINVAL)
+}
 
 // muteArrivals stops arriving data from waking the process until a few
 // megabytes are waiting, and makes room for them.

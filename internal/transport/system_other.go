@@ -5,6 +5,8 @@ package transport
 import (
 	"syscall"
 	"time"
+
+	"golang.org/x/sys/unix"
 )
 
 // Other systems are for development: they work, without Linux's tuning.
@@ -13,8 +15,12 @@ func readNow(fd uintptr, b []byte) (int, error)  { return syscall.Read(int(fd), 
 func writeNow(fd uintptr, b []byte) (int, error) { return syscall.Write(int(fd), b) }
 
 func giveUpAfter(int, time.Duration) {}
-func tuneForDistance(int)            {}
+func tolerateLoss(int, bool)         {}
+func sizeForDistance(int)            {}
 func muteArrivals(int, bool)         {}
+
+func countPackets(int) packetCounts                      { return packetCounts{} }
+func sendSegmented(int, []byte, int, unix.Sockaddr) bool { return false }
 
 type alarm struct{}
 

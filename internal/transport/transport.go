@@ -6,6 +6,7 @@
 //
 // Each pair of processes has a channel per class, and each channel runs over
 // one TCP connection at a time, dialled by whichever end first needs it.
+// On a lossy link between regions, Control and Calls frames also go over UDP.
 package transport
 
 import (
@@ -66,7 +67,8 @@ type Options struct {
 	ClusterID string
 	Self      topology.NodeID
 	Region    topology.Region
-	// Listener is nil for a gateway. The transport closes it.
+	// Listener is nil for a gateway. The transport closes it, and also takes
+	// the UDP port of the same address.
 	Listener net.Listener
 	// Lookup finds a node to dial. Any goroutine may call it.
 	Lookup func(topology.NodeID) (topology.Node, bool)
@@ -75,7 +77,8 @@ type Options struct {
 	// Links is the emulated network between regions, or nil for the real one.
 	Links *Links
 	// Receive is given each frame, to keep. Calls for one sender and class do
-	// not overlap, and one that blocks holds up only those. Close waits for it.
+	// not overlap. One that blocks pushes back on that sender, and Close waits
+	// for it.
 	Receive func(from topology.NodeID, class Class, frame []byte)
 	Logger  *slog.Logger
 }
@@ -85,22 +88,24 @@ type Stats struct {
 	FramesSent, BytesSent         uint64
 	FramesReceived, BytesReceived uint64
 	FramesDropped                 uint64 // for want of a connection or of room in a queue
+	FramesRepeated                uint64 // also sent over UDP, because a link was losing packets
 	Connections                   int    // open now
 }
 
 // A Transport is one process's end of all its channels.
 type Transport struct {
-	options Options
-	ctx     context.Context
-	cancel  context.CancelFunc
-	workers sync.WaitGroup
+	options  Options
+	ctx      context.Context
+	cancel   context.CancelFunc
+	workers  sync.WaitGroup
+	endpoint *endpoint // or nil
 
 	mu       sync.RWMutex
 	channels map[channelKey]*channel
 
 	framesSent, bytesSent         atomic.Uint64
 	framesReceived, bytesReceived atomic.Uint64
-	framesDropped                 atomic.Uint64
+	framesDropped, framesRepeated atomic.Uint64
 	connections                   atomic.Int64
 	lastComplaint                 atomic.Int64 // clock reading
 }
@@ -113,6 +118,12 @@ func New(o Options) *Transport {
 	t := &Transport{options: o, channels: map[channelKey]*channel{}}
 	t.ctx, t.cancel = context.WithCancel(context.Background())
 	if o.Listener != nil {
+		var err error
+		if t.endpoint, err = t.listenForDatagrams(); err != nil {
+			o.Logger.Warn("cannot listen for UDP, so packet loss between regions will delay writes", "error", err)
+		} else {
+			t.workers.Go(t.endpoint.readLoop)
+		}
 		t.workers.Go(t.acceptLoop)
 	}
 	t.workers.Go(t.sweepLoop)
@@ -141,6 +152,9 @@ func (t *Transport) Close() error {
 			err = nil
 		}
 	}
+	if t.endpoint != nil {
+		_ = t.endpoint.conn.Close()
+	}
 	t.mu.Lock()
 	channels := t.channels
 	t.channels = nil
@@ -157,7 +171,8 @@ func (t *Transport) Stats() Stats {
 	return Stats{
 		FramesSent: t.framesSent.Load(), BytesSent: t.bytesSent.Load(),
 		FramesReceived: t.framesReceived.Load(), BytesReceived: t.bytesReceived.Load(),
-		FramesDropped: t.framesDropped.Load(), Connections: int(t.connections.Load()),
+		FramesDropped: t.framesDropped.Load(), FramesRepeated: t.framesRepeated.Load(),
+		Connections: int(t.connections.Load()),
 	}
 }
 

@@ -205,9 +205,11 @@ func TestGatewayIsAnsweredOnItsOwnConnectionAndForgotten(t *testing.T) {
 			node.sweep(0)
 			node.sweep(0)
 			await(t, "the idle connection to close", func() bool { return gateway.Stats().Connections == 0 })
+			node.mu.RLock()
 			if len(node.channels) != 0 {
 				t.Error("the node still remembers the gateway")
 			}
+			node.mu.RUnlock()
 		}
 	})
 }

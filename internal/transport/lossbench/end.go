@@ -24,7 +24,7 @@ func runEnd(side int, b briefing) report {
 	configure(side, b.Device)
 	var r report
 	lastArrival := b.Start
-	send, stop := connectStriped(side, b, func(frame []byte) {
+	send, stop := connect(side, b, func(frame []byte) {
 		now, sent := time.Now(), sentAt(frame)
 		if measured(b.Start, sent) {
 			r.Lateness = append(r.Lateness, now.Sub(sent)-*roundTrip/2)
@@ -57,7 +57,7 @@ func runEnd(side int, b briefing) report {
 
 func sentAt(frame []byte) time.Time { return time.Unix(0, int64(binary.BigEndian.Uint64(frame))) }
 
-func connect(side, port int, b briefing, receive func([]byte)) (send func([]byte), stop func()) {
+func connect(side int, b briefing, receive func([]byte)) (send func([]byte), stop func()) {
 	address := func(side int) string { return net.JoinHostPort(host(side), fmt.Sprint(port)) }
 	trusted := x509.NewCertPool()
 	trusted.AddCert(must(x509.ParseCertificate(b.Certificate)))

@@ -56,6 +56,7 @@ func (l *link) relay(from, to *os.File) {
 			_, _ = to.Write(p.data) // fails while the far end is down
 		}
 	}()
+	var busyUntil time.Time
 	buffer := make([]byte, 1500)
 	for {
 		n, err := from.Read(buffer)
@@ -66,9 +67,15 @@ func (l *link) relay(from, to *os.File) {
 		if measured(l.start, now) {
 			l.bytes.Add(int64(n))
 		}
-		if sinceHalfway := now.Sub(l.start) - *duration/2; sinceHalfway < 0 || sinceHalfway >= *outage {
-			inFlight <- packet{bytes.Clone(buffer[:n]), now.Add(*roundTrip / 2)}
+		sinceHalfway, queueing := now.Sub(l.start)-*duration/2, max(busyUntil.Sub(now), 0)
+		if sinceHalfway >= 0 && sinceHalfway < *outage || queueing > *roundTrip {
+			continue
 		}
+		busyUntil = now.Add(queueing)
+		if *capacity > 0 {
+			busyUntil = busyUntil.Add(time.Duration(float64(n) / *capacity * float64(time.Second)))
+		}
+		inFlight <- packet{bytes.Clone(buffer[:n]), busyUntil.Add(*roundTrip / 2)}
 	}
 }
 

@@ -25,16 +25,15 @@ var (
 	frameBytes = flag.Int("bytes", 300, "the mean size of a frame; sizes are uniform from half of it to one and a half")
 	loss       = flag.Float64("loss", 1, "percent of packets lost, each way")
 	roundTrip  = flag.Duration("rtt", 60*time.Millisecond, "the link's round trip")
+	warmUp     = flag.Duration("warm-up", 20*time.Second, "how long to run before measuring")
 	duration   = flag.Duration("duration", time.Minute, "how long to measure")
+	capacity   = flag.Float64("capacity", 0, "the link's bytes a second, each way, behind a queue of one round trip; 0 is unlimited")
 	outage     = flag.Duration("outage", 0, "lose every packet for this long, halfway through")
 	noUDP      = flag.Bool("no-udp", false, "drop all UDP, as a firewall might")
 	side       = flag.Int("side", -1, "internal: run one end")
 )
 
-const (
-	warmUp   = 5 * time.Second
-	coolDown = 3 * time.Second
-)
+const coolDown = 3 * time.Second
 
 func host(side int) string { return fmt.Sprintf("192.0.2.%d", side+1) }
 
@@ -81,7 +80,7 @@ func main() {
 		return
 	}
 
-	b := briefing{Start: time.Now().Add(warmUp)}
+	b := briefing{Start: time.Now().Add(*warmUp)}
 	b.Certificate, b.Key = newCertificate()
 	var devices [2]*os.File
 	var reports [2]*json.Decoder

@@ -1,0 +1,55 @@
+package transport
+
+import "time"
+
+const (
+	// Two losses within lossWindow make a link count as lossy for lossyTime.
+	// Rarer ones stall a connection for well under 1% of the time.
+	lossWindow = 20 * time.Second
+	lossyTime  = time.Minute
+
+	// A link is full, rather than lossy, if it loses a tenth of a sample of
+	// packets, or if the socket's queue does not empty for longer than one of
+	// BBR's pauses explains. Repeats would make that worse.
+	samplePackets  = 300
+	congestedAfter = 2 * time.Second
+	restTime       = 10 * time.Second
+)
+
+// packetCounts are a connection's running totals, which may wrap around.
+type packetCounts struct{ sent, retransmitted uint32 }
+
+// A lossDetector judges a link by what TCP has had to send again.
+type lossDetector struct {
+	counts, sampleStart packetCounts
+
+	suspectUntil, lossyUntil time.Duration
+	resting                  bool // after congestion
+	restUntil                time.Duration
+}
+
+// observe takes the counts, and the time since the socket's queue was empty.
+func (d *lossDetector) observe(now time.Duration, counts packetCounts, busyFor time.Duration) {
+	if counts.retransmitted != d.counts.retransmitted {
+		if now < d.suspectUntil {
+			d.lossyUntil = now + lossyTime
+		}
+		d.suspectUntil = now + lossWindow
+		// Only loss that goes on without repeats is a reason to take them up again.
+		d.resting = d.resting && now < d.restUntil
+	}
+	d.counts = counts
+
+	congested := busyFor > congestedAfter
+	if sent := counts.sent - d.sampleStart.sent; sent >= samplePackets {
+		congested = congested || counts.retransmitted-d.sampleStart.retransmitted > sent/10
+		d.sampleStart = counts
+	}
+	if congested {
+		d.resting, d.restUntil = true, now+restTime
+	}
+}
+
+func (d *lossDetector) isLossy(now time.Duration) bool { return now < d.lossyUntil }
+
+func (d *lossDetector) wantsRepeats(now time.Duration) bool { return d.isLossy(now) && !d.resting }

@@ -1,0 +1,151 @@
+package transport
+
+import (
+	"crypto/aes"
+	"crypto/cipher"
+	"crypto/tls"
+	"net"
+	"net/netip"
+	"sync"
+	"time"
+)
+
+const lossPollInterval = 50 * time.Millisecond
+
+// A repeater hides packet loss on a latency-critical connection between regions.
+//
+// TCP needs a round trip to replace a lost packet, and holds back everything
+// behind it. So while a connection is losing packets, each frame is also sent
+// over UDP, with enough parity to survive, and the inbox takes whichever copy
+// is first. TCP still carries everything and still paces the sender, so a
+// failure or a firewall on the UDP side costs nothing but the gain.
+type repeater struct {
+	connection *connection
+	endpoint   *endpoint // nil if either end has none, as a gateway does
+	address    netip.AddrPort
+
+	mu       sync.Mutex
+	loss     lossDetector
+	polled   time.Duration
+	sealer   seal
+	shredder shredder
+	batch    []byte
+
+	// These belong to the endpoint's reader.
+	opener    seal
+	assembler assembler
+}
+
+func newRepeater(t *Transport, c *connection) (*repeater, error) {
+	node, _ := t.options.Lookup(c.peer.From)
+	address, ok := datagramAddress(node.PeerAddr, c.socket.RemoteAddr())
+	if !ok || c.token == 0 || c.peer.Token == 0 {
+		return &repeater{connection: c}, nil
+	}
+	r := &repeater{connection: c, endpoint: t.endpoint, address: address}
+	if secure, ok := c.stream.(*tls.Conn); ok {
+		const keyBytes = 16
+		state := secure.ConnectionState()
+		keys, err := state.ExportKeyingMaterial("EXPORTER-homestead-datagrams", nil, 2*keyBytes)
+		if err != nil {
+			return nil, err
+		}
+		r.sealer, r.opener = newSeal(keys[:keyBytes]), newSeal(keys[keyBytes:])
+		if c.accepted {
+			r.sealer, r.opener = r.opener, r.sealer
+		}
+	}
+	return r, nil
+}
+
+// datagramAddress is a node's peer address. For a host name it takes the IP
+// address of the connection, which saves a lookup.
+func datagramAddress(peerAddr string, remote net.Addr) (netip.AddrPort, bool) {
+	address, err := netip.ParseAddrPort(peerAddr)
+	if err != nil {
+		_, port, _ := net.SplitHostPort(peerAddr)
+		host, _, _ := net.SplitHostPort(remote.String())
+		address, err = netip.ParseAddrPort(net.JoinHostPort(host, port))
+	}
+	return address, err == nil
+}
+
+func newSeal(key []byte) seal {
+	block, _ := aes.NewCipher(key) // fails only for a key of the wrong size
+	aead, _ := cipher.NewGCM(block)
+	return seal{cipher: aead}
+}
+
+// repeat sends the shards of a frame that has just gone out on the stream,
+// and reports whether it did.
+func (r *repeater) repeat(sequence uint64, frame []byte) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	c := r.connection
+	if len(frame) > maxRepeatedBytes {
+		return false
+	}
+
+	h := datagramHeader{token: c.peer.Token, frameHeader: frameHeader{length: uint32(len(frame)), sequence: sequence}}
+	shards := r.shredder.shred(frame)
+	if c.outward != nil {
+		var ok bool
+		if h.due, ok = c.outward.datagramArrival(len(shards) * (datagramHeaderBytes + len(shards[0]))); !ok {
+			return false
+		}
+	}
+	r.batch = r.batch[:0]
+	count := 0
+	for i, shard := range shards {
+		if c.outward == nil || !c.outward.loses() {
+			h.index = uint8(i)
+			r.batch = r.sealer.appendDatagram(r.batch, h, shard)
+			count++
+		}
+	}
+	if count > 0 {
+		r.endpoint.send(r.address, r.batch, len(r.batch)/count)
+	}
+	return true
+}
+
+// isNeeded reports whether to repeat frames now. It also keeps TCP tuned to the
+// state of the link.
+func (r *repeater) isNeeded() bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	c, now := r.connection, clock()
+	if now-r.polled > lossPollInterval {
+		was := r.loss.isLossy(r.polled)
+		r.polled = now
+		r.loss.observe(now, c.countPackets(), c.socket.busyFor())
+		if r.loss.isLossy(now) != was && c.outward == nil {
+			_ = c.socket.control(func(fd int) { tolerateLoss(fd, !was) })
+		}
+	}
+	return r.loss.wantsRepeats(now) && r.endpoint != nil
+}
+
+// receive takes a datagram that claims to belong to this connection.
+func (r *repeater) receive(h datagramHeader, datagram []byte) {
+	c := r.connection
+	if !c.inbox.awaits(c, h.sequence) {
+		return
+	}
+	shard := r.opener.open(h, datagram)
+	if shard == nil {
+		return
+	}
+	frame, ok := r.assembler.add(h, shard)
+	switch t := r.endpoint.transport; {
+	case !ok:
+	case c.inward == nil:
+		c.inbox.deliverRepeat(c, h.sequence, frame)
+	default:
+		t.workers.Go(func() {
+			if t.pause(h.due-clock()) && !c.inward.IsCut() {
+				c.inbox.deliverRepeat(c, h.sequence, frame)
+			}
+		})
+	}
+}

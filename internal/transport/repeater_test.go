@@ -1,0 +1,170 @@
+package transport
+
+import (
+	"bytes"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+)
+
+func TestAnyEnoughShardsRebuildAFrame(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	sealer, opener := newSeal(make([]byte, 16)), newSeal(make([]byte, 16))
+	var s shredder
+	var a assembler
+	for i, size := range []int{0, 1, maxShardBytes, maxShardBytes + 1, 30_001, maxRepeatedBytes, 7} {
+		frame := numbered(i, size)[:size]
+		shards := s.shred(frame)
+		data, _, _ := shardLayout(size)
+		for arrived, index := range random.Perm(len(shards)) {
+			sent := datagramHeader{9, frameHeader{length: uint32(size), sequence: uint64(1 + i*assemblies)}, uint8(index)}
+			datagram := sealer.appendDatagram(nil, sent, shards[index])
+			h, ok := parseDatagramHeader(datagram)
+			if !ok || h != sent || len(datagram) > maxDatagramBytes {
+				t.Fatalf("%+v came out as %+v, in %d bytes", sent, h, len(datagram))
+			}
+			shard := opener.open(h, datagram)
+			got, ok := a.add(h, shard)
+			if ok != (arrived+1 == data) || ok && !bytes.Equal(got, frame) {
+				t.Fatalf("%d bytes: wrong result from %d shards, of %d needed", size, arrived+1, data)
+			}
+			if _, ok := a.add(h, shard); ok {
+				t.Fatal("a duplicate completed a frame")
+			}
+		}
+	}
+}
+
+func TestSealedDatagramsAreSecretAndTamperProof(t *testing.T) {
+	s := newSeal(make([]byte, 16))
+	secret := []byte("a user's balance")
+	datagram := s.appendDatagram(nil, datagramHeader{1, frameHeader{length: uint32(len(secret)), sequence: 1}, 0}, secret)
+	if bytes.Contains(datagram, secret) {
+		t.Error("the shard is in the clear")
+	}
+	for i := range datagram {
+		changed := bytes.Clone(datagram)
+		changed[i] ^= 1
+		if h, ok := parseDatagramHeader(changed); ok && s.open(h, changed) != nil {
+			t.Errorf("a change to byte %d went unnoticed", i)
+		}
+	}
+}
+
+func TestInboxMergesStreamAndRepeats(t *testing.T) {
+	var got []byte
+	in := inbox{receive: func(frame []byte) { got = append(got, frame[0]) }}
+	old, restarted := &connection{peer: hello{Incarnation: 1}}, &connection{peer: hello{Incarnation: 2}}
+	stream, repeat := in.deliver, in.deliverRepeat
+	for i, step := range []struct {
+		take     func(*connection, uint64, []byte)
+		from     *connection
+		sequence byte
+		want     []byte
+	}{
+		{stream, old, 1, []byte{1}},
+		{repeat, old, 1, nil},
+		{repeat, old, 2, []byte{2}},
+		{repeat, old, 4, nil},
+		{repeat, old, 5, nil},
+		{stream, old, 2, nil},
+		{stream, old, 3, []byte{3, 4, 5}},
+		{repeat, old, 7, nil},
+		{stream, old, 8, []byte{8}},
+		{repeat, old, 10, nil},
+		{stream, restarted, 9, []byte{9}},
+		{repeat, old, 10, nil},
+	} {
+		got = nil
+		if step.take(step.from, uint64(step.sequence), []byte{step.sequence}); !slices.Equal(got, step.want) {
+			t.Fatalf("step %d delivered %v, want %v", i, got, step.want)
+		}
+	}
+}
+
+func TestLossDetector(t *testing.T) {
+	var d lossDetector
+	var counts packetCounts
+	for _, step := range []struct {
+		why                    string
+		second, busy           int
+		lostOfThousand         uint32
+		wantLossy, wantRepeats bool
+	}{
+		{"no loss", 1, 0, 0, false, false},
+		{"one burst", 2, 0, 5, false, false},
+		{"another, much later", 30, 0, 1, false, false},
+		{"a second one soon", 31, 0, 1, true, true},
+		{"quiet for a while", 90, 0, 0, true, true},
+		{"quiet for a minute", 92, 0, 0, false, false},
+		{"loss again", 100, 0, 10, false, false},
+		{"and again", 101, 1, 10, true, true},
+		{"heavy loss", 102, 0, 300, true, false},
+		{"its aftermath", 103, 0, 10, true, false},
+		{"the repeats had caused it", 120, 0, 0, true, false},
+		{"loss without repeats", 121, 0, 10, true, true},
+		{"a standing queue", 122, 3, 10, true, false},
+	} {
+		now := time.Duration(step.second) * time.Second
+		counts = packetCounts{counts.sent + 1000, counts.retransmitted + step.lostOfThousand}
+		d.observe(now, counts, time.Duration(step.busy)*time.Second)
+		if d.isLossy(now) != step.wantLossy || d.wantsRepeats(now) != step.wantRepeats {
+			t.Errorf("%s: lossy is %v, and repeating is %v", step.why, d.isLossy(now), d.wantsRepeats(now))
+		}
+	}
+}
+
+func TestRepeatsOvertakeAStalledStream(t *testing.T) {
+	withAndWithoutTLS(t, func(t *testing.T, n *testNetwork) {
+		link := n.emulate().Between(0, 1)
+		a, b := n.start(1), n.start(11)
+		sent := 0
+		exchange := func() {
+			a.Send(11, Control, numbered(sent, sent*997%20_000))
+			if got := numberOf(t, b.next(t).frame); got != sent {
+				t.Fatalf("got frame %d, want %d", got, sent)
+			}
+			sent++
+		}
+		for range 20 {
+			exchange()
+		}
+		if a.Stats().FramesRepeated != 0 {
+			t.Error("repeated frames on a lossless link")
+		}
+		link.Shape(0, 0, 0.01)
+		await(t, "the loss to be noticed", func() bool {
+			exchange()
+			return a.Stats().FramesRepeated > 0
+		})
+
+		// Stall the stream for an hour, behind a second copy of the first frame.
+		link.Shape(time.Hour, 0, 0)
+		ch := a.channel(channelKey{11, Control})
+		ch.mu.Lock()
+		ch.connections[0].enqueue(1, nil)
+		ch.mu.Unlock()
+		link.Shape(0, 0, 0)
+		for range 20 {
+			exchange()
+		}
+	})
+}
+
+func FuzzDatagrams(f *testing.F) {
+	var plain seal
+	shards := new(shredder).shred([]byte("frame"))
+	datagram := plain.appendDatagram(nil, datagramHeader{1, frameHeader{length: 5, sequence: 1}, 2}, shards[2])
+	f.Add(datagram, datagram)
+	f.Fuzz(func(t *testing.T, first, second []byte) {
+		var a assembler
+		for _, datagram := range [][]byte{first, second} {
+			if h, ok := parseDatagramHeader(datagram); ok && plain.open(h, datagram) != nil {
+				if frame, ok := a.add(h, plain.open(h, datagram)); ok && len(frame) != int(h.length) {
+					t.Errorf("%+v gave a frame of %d bytes", h, len(frame))
+				}
+			}
+		}
+	})
+}
