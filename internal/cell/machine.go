@@ -49,7 +49,7 @@ func (m machine) Rebuild(from topology.NodeID) {
 
 func (m machine) Retire() {
 	m.erase()
-	m.saving.due = true
+	m.rebuild, m.saving.due = nil, true
 }
 
 // erase leaves the replica empty.
@@ -80,6 +80,8 @@ func (c *Cell) applyRecord(record wire.Value, source lane.Source) (accepted bool
 	case *freeze:
 		c.view.Store(nil)
 		c.lanes.Loading = true
+	case *thaw:
+		c.lanes.Loading = c.lanes.Erased
 	case *Chunk:
 		c.applyLoadChunk(r)
 	default:

@@ -8,6 +8,7 @@ import (
 	"github.com/homestead-db/homestead/internal/group"
 	"github.com/homestead-db/homestead/internal/lane"
 	"github.com/homestead-db/homestead/internal/store"
+	"github.com/homestead-db/homestead/internal/wire"
 )
 
 // When the logs cannot bring a replica or a whole cell up to date, it pulls a
@@ -35,7 +36,7 @@ type upload struct {
 func (c *Cell) onPull(m *Pull, otherRegion bool, send func(*Chunk)) {
 	i := slices.IndexFunc(c.uploads, func(u *upload) bool { return u.nonce == m.Nonce })
 	if i < 0 {
-		if len(m.Cursor) > 0 || len(c.uploads) == maxUploads || c.rebuild != nil || otherRegion && !c.lanes.Meets(m.Needs) {
+		if len(m.Cursor) > 0 || len(c.uploads) == maxUploads || c.rebuild != nil || c.group.Retired() || otherRegion && !c.lanes.Meets(m.Needs) {
 			return
 		}
 		lanes := c.lanes
@@ -139,6 +140,9 @@ func (c *Cell) tickRebuild(now time.Duration) {
 	c.must(c.decodeCheckpoint(d.checkpoint, cp))
 	d.saving = true
 	c.save(d.checkpoint, func() {
+		if c.rebuild != d {
+			return // the replica has retired
+		}
 		c.rebuild = nil
 		c.adopt(cp.Lanes)
 		c.noteSaved(cp.Group.Applied.Index)
@@ -151,42 +155,47 @@ func (c *Cell) tickRebuild(now time.Duration) {
 type load struct {
 	*download
 	attempts  int
-	proposed  bool // the record that freezes the lanes
-	unapplied int  // chunks
+	unapplied int // records: the freeze, chunks or a thaw
 }
 
 func (l *leader) Load() {
-	if !l.load.proposed {
+	if l.load.unapplied == 0 {
 		l.logger.Warn("too far behind for the logs, so loading a copy of the data")
-		l.load.proposed = true
-		l.Propose(&freeze{})
+		l.load = load{}
+		l.proposeLoad(&freeze{})
 	}
+}
+
+func (l *leader) proposeLoad(record wire.Value) {
+	l.load.unapplied++
+	l.Propose(record)
 }
 
 func (l *leader) tickLoad(now time.Duration) {
 	d := &l.load
-	if !l.lanes.Loading {
-		if d.download != nil {
-			*d = load{}
-		}
+	if !l.lanes.Loading || d.download != nil && d.ask(d.unapplied < 2, now) || d.unapplied > 0 {
 		return
 	}
-	if d.download == nil || !d.ask(d.unapplied < 2, now) {
-		// The nearest region first, and each of the others if that one fails.
-		others := l.cluster.ByDistance(l.self.Region)[1:]
-		from := others[d.attempts%len(others)]
-		if d.attempts++; now-l.contacts[from].heardAt >= contactTime {
-			return
-		}
+	d.download = nil
+	needs, gone := l.envoy.Needs()
+	if !gone && !l.lanes.Erased {
+		// This may be the only cell that can catch up in every lane.
+		l.logger.Info("the logs will do after all, so not loading a copy of the data")
+		l.proposeLoad(&thaw{})
+		return
+	}
+	// The nearest region first, and each of the others if that one fails.
+	others := l.cluster.ByDistance(l.self.Region)[1:]
+	from := others[d.attempts%len(others)]
+	if d.attempts++; now-l.contacts[from].heardAt < contactTime && l.envoy.Offers(from, needs) {
 		d.download = l.newDownload(func(pull *Pull) { l.Send(from, pull) })
-		d.pull.Needs = l.lanes.Needs()
+		d.pull.Needs = needs
 	}
 }
 
 func (l *leader) onLoadChunk(m *Chunk) {
 	if now := l.env.Now(); l.lanes.Loading && l.load.take(m, now) {
-		l.load.unapplied++
-		l.Propose(m)
+		l.proposeLoad(m)
 		l.tickLoad(now)
 	}
 }
@@ -196,6 +205,7 @@ func (l *leader) onLoadChunk(m *Chunk) {
 func (c *Cell) applyLoadChunk(m *Chunk) {
 	if len(m.Cursor) == 0 {
 		c.store.Erase()
+		c.lanes.Erased = true
 	}
 	c.must(c.store.Apply(m.Effects))
 	if len(m.Next) == 0 {

@@ -55,9 +55,10 @@ func (g *Group) tickFollower(now time.Duration) {
 }
 
 func (g *Group) onHeartbeat(from topology.NodeID, m *Heartbeat) {
-	if g.retired && m.Members.Has(g.self) && m.Members.Version > g.members.Version {
-		g.retired, g.members = false, m.Members
-		g.startRejoin()
+	g.learn(m.Members)
+	if !g.members.Has(from) { // it leads members that have been replaced
+		g.env.Send(from, &Hello{Members: g.members})
+		return
 	}
 	if g.retired || g.rejoin != nil || g.env.DiskStalled() {
 		return

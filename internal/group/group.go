@@ -62,7 +62,7 @@ type Machine interface {
 	// If that fails, it restores an empty state.
 	Rebuild(from topology.NodeID)
 	// Retire reports that this replica is no longer a member. The machine
-	// discards its state, and saves a checkpoint.
+	// ends any rebuild, discards its state, and saves a checkpoint.
 	Retire()
 }
 
@@ -105,7 +105,7 @@ type Group struct {
 	log     *Log
 	applied Point
 	members Members
-	wanted  []topology.NodeID // see Place
+	plan    Plan
 
 	// raft is nil while the replica is rejoining or rebuilding. It then neither
 	// votes nor acknowledges.
@@ -141,7 +141,9 @@ func New(cfg Config) *Group {
 	g.term = g.log.last().Term
 	// The previous process may have just acknowledged a heartbeat.
 	g.follower.loyalUntil = g.env.Now() + loyaltyTime
-	if g.retired = !g.members.Has(g.self); !g.retired {
+	if g.retired = !g.members.Has(g.self); g.retired {
+		g.discard()
+	} else {
 		g.startRejoin()
 	}
 	return g
@@ -166,6 +168,7 @@ func (g *Group) Receive(from topology.NodeID, message wire.Value) {
 // Tick acts on the passing of time. It wants a call every 10 ms or so.
 func (g *Group) Tick() {
 	now := g.env.Now()
+	g.learn(g.plan.Settled)
 	switch {
 	case g.rejoin != nil:
 		g.tickRejoin(now)
@@ -189,10 +192,11 @@ func (g *Group) Checkpoint() Checkpoint { return Checkpoint{g.applied, g.members
 
 // Restore ends a rebuild, once the machine's copied state is durable.
 func (g *Group) Restore(cp Checkpoint) {
-	g.applied, g.members, g.rebuilding = cp.Applied, cp.Members, false
+	g.applied, g.rebuilding = cp.Applied, false
 	g.log.reset(cp.Applied)
 	g.term = max(g.term, cp.Applied.Term)
 	g.startRaft()
+	g.learn(cp.Members)
 }
 
 // Term returns the highest term that the replica knows of.

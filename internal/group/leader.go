@@ -169,9 +169,7 @@ func (g *Group) onPulse(from topology.NodeID, m *Pulse) {
 		p.settledSince = now
 	}
 
-	// An empty replica cannot replay changes of members: it does not know the
-	// members that they started from.
-	rebuild := !g.log.holds(m.Committed) || m.Committed.Index == 0 && g.members.Version > 0
+	rebuild := !g.log.holds(m.Committed)
 	if p.ticket != m.Ticket {
 		p.ticket, p.match = m.Ticket, 0
 		g.forgetProgress(from)
@@ -198,8 +196,8 @@ func (g *Group) renewLease() {
 
 // preferLeader hands the lead to the first of the wanted members.
 func (g *Group) preferLeader(now time.Duration) {
-	if len(g.wanted) > 0 && g.members.votes(g.wanted[0]) && g.leader.peer(g.wanted[0]).settledFor(steadyTime, now) {
-		g.handOver(g.wanted[0], now)
+	if wanted := g.wanted(); len(wanted) > 0 && g.members.votes(wanted[0]) && g.leader.peer(wanted[0]).settledFor(steadyTime, now) {
+		g.handOver(wanted[0], now)
 	}
 }
 
@@ -213,8 +211,8 @@ func (g *Group) Withdraw() {
 // resign hands the lead, if this replica has it, to any member that is fit.
 func (g *Group) resign() {
 	now := g.env.Now()
-	for _, id := range g.members.Voters {
-		if g.leader.peer(id).settledFor(0, now) && !g.leader.resigned {
+	for _, id := range slices.Concat(g.wanted(), g.members.Voters) {
+		if g.members.votes(id) && g.leader.peer(id).settledFor(0, now) && !g.leader.resigned {
 			g.handOver(id, now)
 			return
 		}

@@ -1,7 +1,9 @@
 package group
 
 import (
+	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -15,8 +17,12 @@ import (
 // Members lists a group's replicas. A member is replaced in three steps, each
 // a Raft entry: the new one joins as a learner, becomes a fourth voter once it
 // has caught up, and then the old one leaves.
+//
+// A replica only ever passes on members that were committed. So whoever hears of
+// a later version may take it on at once, without waiting for the log.
 type Members struct {
 	Version uint64 // counts the steps
+	Plan    uint64 // the Number of the plan that the last step followed
 	Voters  []topology.NodeID
 	Learner topology.NodeID
 }
@@ -24,6 +30,7 @@ type Members struct {
 // Code implements wire.Value.
 func (m *Members) Code(c *wire.Codec) {
 	wire.Int(c, &m.Version)
+	wire.Int(c, &m.Plan)
 	wire.Ints(c, &m.Voters, topology.CellSize+1)
 	wire.Int(c, &m.Learner)
 	c.Require(len(m.Voters) >= topology.CellSize)
@@ -33,6 +40,16 @@ func (m *Members) Code(c *wire.Codec) {
 func (m Members) Has(id topology.NodeID) bool { return m.votes(id) || id == m.Learner }
 
 func (m Members) votes(id topology.NodeID) bool { return slices.Contains(m.Voters, id) }
+
+// Steady reports whether no replacement is under way.
+func (m Members) Steady() bool { return len(m.Voters) == topology.CellSize && m.Learner == 0 }
+
+func (m Members) all() []topology.NodeID {
+	if m.Learner == 0 {
+		return m.Voters
+	}
+	return append(slices.Clip(m.Voters), m.Learner)
+}
 
 func (m Members) quorum() int { return len(m.Voters)/2 + 1 }
 
@@ -47,53 +64,60 @@ func (m Members) confState() *raftpb.ConfState {
 	return state
 }
 
-// after returns the members once a change has been applied.
-func (m Members) after(kind raftpb.ConfChangeType, id topology.NodeID) Members {
-	next := Members{Version: m.Version + 1, Voters: slices.Clone(m.Voters)}
-	switch kind {
-	case raftpb.ConfChangeAddLearnerNode:
-		next.Learner = id
-	case raftpb.ConfChangeAddNode:
-		next.Voters = append(next.Voters, id)
-	case raftpb.ConfChangeRemoveNode:
-		next.Voters = slices.DeleteFunc(next.Voters, func(v topology.NodeID) bool { return v == id })
-	}
-	return next
+// A Plan says where a group is, and where it should be.
+type Plan struct {
+	// Number orders plans, so that a leader with an old one undoes nothing.
+	Number uint64
+	// Settled are members that the group is known to have reached.
+	Settled Members
+	// Wanted are the nodes to be on, the preferred leader first.
+	Wanted []topology.NodeID
 }
 
-// Place says which nodes the group should be on, the preferred leader first.
-// Whoever leads moves it there, one member at a time.
-func (g *Group) Place(wanted []topology.NodeID) { g.wanted = wanted }
+// Place gives the group a plan. Whoever leads follows it, one member at a time.
+func (g *Group) Place(plan Plan) { g.plan = plan }
+
+// wanted returns the nodes to be on, or none if the plan is out of date.
+func (g *Group) wanted() []topology.NodeID {
+	if g.plan.Number < g.members.Plan {
+		return nil
+	}
+	return g.plan.Wanted
+}
 
 // changeMembers takes the next step toward the wanted members, and reports
 // whether it did.
 func (g *Group) changeMembers(now time.Duration) bool {
-	m := g.members
-	if g.leader.changing || len(g.wanted) != topology.CellSize {
+	m, wanted := g.members, g.wanted()
+	if g.leader.changing || len(wanted) != topology.CellSize {
 		return g.leader.changing
 	}
-	unwanted := func(id topology.NodeID) bool { return !slices.Contains(g.wanted, id) }
-	missing := slices.IndexFunc(g.wanted, func(id topology.NodeID) bool { return !m.Has(id) })
+	missing := slices.IndexFunc(wanted, func(id topology.NodeID) bool { return !m.Has(id) })
 	switch {
 	case len(m.Voters) > topology.CellSize:
-		if leaver := g.leaver(now); leaver != g.self {
-			g.proposeChange(raftpb.ConfChangeRemoveNode, leaver)
-		} else {
+		leaver := g.leaver(now)
+		if leaver == g.self {
 			g.resign()
+			return true
 		}
-	case m.Learner != 0 && unwanted(m.Learner):
-		g.proposeChange(raftpb.ConfChangeRemoveNode, m.Learner)
+		m.Voters = slices.DeleteFunc(slices.Clone(m.Voters), func(id topology.NodeID) bool { return id == leaver })
+	case m.Learner != 0 && !slices.Contains(wanted, m.Learner):
+		m.Learner = 0
 	case m.Learner != 0:
 		p := g.leader.peer(m.Learner)
 		if !p.settledFor(0, now) || p.match+settledEntries < g.applied.Index || p.match == 0 {
 			return false
 		}
-		g.proposeChange(raftpb.ConfChangeAddNode, m.Learner)
+		m.Voters, m.Learner = m.all(), 0
 	case missing >= 0:
-		g.proposeChange(raftpb.ConfChangeAddLearnerNode, g.wanted[missing])
+		m.Learner = wanted[missing]
 	default:
 		return false
 	}
+	m.Version, m.Plan = m.Version+1, g.plan.Number
+	// Raft only has to know that this is a change. The entry lists all members, so
+	// that a replica can replay it whichever members it started from.
+	g.leader.changing = g.raft.ProposeConfChange(&raftpb.ConfChange{Context: wire.Append(nil, &m)}) == nil
 	return true
 }
 
@@ -102,46 +126,88 @@ func (g *Group) changeMembers(now time.Duration) bool {
 func (g *Group) leaver(now time.Duration) topology.NodeID {
 	leaver := g.self
 	for _, id := range g.members.Voters {
-		if id != g.self && !slices.Contains(g.wanted, id) && (leaver == g.self || !g.leader.peer(id).settledFor(0, now)) {
+		if id != g.self && !slices.Contains(g.wanted(), id) && (leaver == g.self || !g.leader.peer(id).settledFor(0, now)) {
 			leaver = id
 		}
 	}
 	return leaver
 }
 
-func (g *Group) proposeChange(kind raftpb.ConfChangeType, id topology.NodeID) {
-	g.leader.changing = g.raft.ProposeConfChange(confChange(kind, id)) == nil
-}
-
-func confChange(kind raftpb.ConfChangeType, id topology.NodeID) *raftpb.ConfChange {
-	return &raftpb.ConfChange{Type: &kind, NodeId: new(uint64(id))}
-}
-
 func (g *Group) applyMembers(e *raftpb.Entry) {
 	var change raftpb.ConfChange
-	if err := proto.Unmarshal(e.GetData(), &change); err != nil {
+	var next Members
+	if err := errors.Join(proto.Unmarshal(e.GetData(), &change), wire.Decode(change.GetContext(), &next)); err != nil {
 		panic(fmt.Sprintf("group: entry %d is not a change of members: %v", e.GetIndex(), err))
 	}
-	g.raft.ApplyConfChange(&change)
-	g.members = g.members.after(change.GetType(), topology.NodeID(change.GetNodeId()))
-	g.logger.Info("the cell's members changed", "voters", g.members.Voters, "learner", g.members.Learner)
-	if !g.members.Has(g.self) {
-		// Replay may find that it was added again, so a leader has the last word.
+	if g.leader != nil {
+		g.leader.changing = false
+	}
+	if next.Version > g.members.Version {
+		g.setMembers(next)
+	}
+}
+
+// learn takes on members that another node knows of, if they are later.
+func (g *Group) learn(members Members) {
+	switch l := g.leader; {
+	case members.Version <= g.members.Version:
+	case l == nil:
+		g.setMembers(members)
+	case l.serving && !l.changing: // otherwise it may be about to apply them
+		g.logger.Warn("the cell has moved on without this leader")
 		g.stopRaft()
 		g.startRejoin()
-	} else if g.leader != nil {
-		g.leader.changing = false
+		g.setMembers(members)
+	}
+}
+
+func (g *Group) setMembers(next Members) {
+	old := g.members
+	g.members = next
+	switch {
+	case !next.Has(g.self):
+		g.retire()
+		return
+	case g.retired:
+		g.retired = false
+		g.startRejoin()
+	case g.raft != nil:
+		for _, id := range next.all() {
+			g.admit(id)
+		}
+		for _, id := range old.all() {
+			if !next.Has(id) {
+				g.configure(raftpb.ConfChangeRemoveNode, id)
+			}
+		}
+	}
+	g.logger.Info("the cell's members changed", "voters", next.Voters, "learner", next.Learner)
+	if g.leader != nil {
+		g.beat(g.env.Now()) // which tells a member that has left
 		g.trackMembers()
+	}
+}
+
+func (g *Group) configure(kind raftpb.ConfChangeType, id topology.NodeID) {
+	g.raft.ApplyConfChange(&raftpb.ConfChange{Type: &kind, NodeId: new(uint64(id))})
+}
+
+// admit gives Raft a member, in the role that it has.
+func (g *Group) admit(id topology.NodeID) {
+	if id == g.members.Learner {
+		g.configure(raftpb.ConfChangeAddLearnerNode, id)
+	} else {
+		g.configure(raftpb.ConfChangeAddNode, id)
 	}
 }
 
 // trackMembers brings the leader's peers in line with the members.
 func (g *Group) trackMembers() {
 	var peers []*peer
-	for _, id := range append(slices.Clone(g.members.Voters), g.members.Learner) {
+	for _, id := range g.members.all() {
 		if p := g.leader.peer(id); p != nil {
 			peers = append(peers, p)
-		} else if id != 0 && id != g.self {
+		} else if id != g.self {
 			peers = append(peers, &peer{id: id})
 		}
 	}
@@ -150,15 +216,13 @@ func (g *Group) trackMembers() {
 
 // forgetProgress makes Raft find out afresh how much of the log a member has.
 // Raft only does that for new members, so the member is removed and added
-// again, here alone. The brief smaller quorum commits nothing that is not
-// durable on two nodes.
+// again, here alone. A silent stand-in keeps the quorum from shrinking meanwhile.
 func (g *Group) forgetProgress(id topology.NodeID) {
-	kind := raftpb.ConfChangeAddNode
-	if id == g.members.Learner {
-		kind = raftpb.ConfChangeAddLearnerNode
-	}
-	g.raft.ApplyConfChange(confChange(raftpb.ConfChangeRemoveNode, id))
-	g.raft.ApplyConfChange(confChange(kind, id))
+	const standIn = math.MaxUint32
+	g.configure(raftpb.ConfChangeAddNode, standIn)
+	g.configure(raftpb.ConfChangeRemoveNode, id)
+	g.admit(id)
+	g.configure(raftpb.ConfChangeRemoveNode, standIn)
 }
 
 // askIfRetired lets a replica that nobody follows or leads find out whether it
@@ -171,9 +235,12 @@ func (g *Group) askIfRetired() {
 	}
 }
 
-func (g *Group) retire(members Members) {
+func (g *Group) retire() {
+	if g.retired {
+		return
+	}
 	g.logger.Info("the replica has left its cell")
 	g.discard()
-	g.retired, g.members, g.rejoin = true, members, nil
+	g.retired, g.rebuilding, g.rejoin, g.follower.leader = true, false, nil, 0
 	g.machine.Retire()
 }

@@ -27,7 +27,6 @@ type rejoin struct {
 	nonce    uint64
 	deadline time.Duration
 	askAt    time.Duration
-	members  Members // the latest that anyone knows of
 	answers  map[topology.NodeID]*Welcome
 }
 
@@ -35,7 +34,6 @@ func (g *Group) startRejoin() {
 	g.rejoin = &rejoin{
 		nonce:    g.nonce(),
 		deadline: g.env.Now() + rejoinPatience,
-		members:  g.members,
 		answers:  make(map[topology.NodeID]*Welcome),
 	}
 }
@@ -44,9 +42,9 @@ func (g *Group) tickRejoin(now time.Duration) {
 	r := g.rejoin
 	if now >= r.askAt {
 		r.askAt = now + helloInterval
-		for _, id := range r.members.Voters {
+		for _, id := range g.members.Voters {
 			if id != g.self && r.answers[id] == nil {
-				g.env.Send(id, &Hello{Nonce: r.nonce, Members: r.members})
+				g.env.Send(id, &Hello{Nonce: r.nonce, Members: g.members})
 			}
 		}
 	}
@@ -54,6 +52,7 @@ func (g *Group) tickRejoin(now time.Duration) {
 }
 
 func (g *Group) onHello(from topology.NodeID, m *Hello) {
+	g.learn(m.Members)
 	g.env.Send(from, &Welcome{
 		Nonce: m.Nonce, Term: g.term, Last: g.log.last(), Members: g.members,
 		Sure: g.sure(), Intact: g.intact,
@@ -62,23 +61,15 @@ func (g *Group) onHello(from topology.NodeID, m *Hello) {
 }
 
 func (g *Group) onWelcome(from topology.NodeID, m *Welcome) {
+	g.learn(m.Members)
 	r := g.rejoin
 	if r == nil || m.Nonce != r.nonce {
-		if m.Nonce == g.follower.ticket && g.raft != nil && m.Current && !m.Members.Has(g.self) {
-			g.retire(m.Members)
-		}
 		return
 	}
 	r.answers[from] = m
-	if m.Members.Version > r.members.Version {
-		r.members = m.Members
-	}
-	switch {
-	case m.Current && !m.Members.Has(g.self):
-		g.retire(m.Members)
-	case m.Current && m.Members.Learner == g.self:
+	if m.Current && m.Members.Learner == g.self && g.members.Learner == g.self {
 		g.finishRejoin(m.Term, Point{}) // a learner has promised nothing
-	default:
+	} else {
 		g.concludeRejoin(g.env.Now())
 	}
 }
@@ -87,7 +78,7 @@ func (g *Group) concludeRejoin(now time.Duration) {
 	r := g.rejoin
 	term, best := g.term, g.log.last()
 	present, sure, intact := 0, true, g.intact
-	for _, id := range r.members.Voters {
+	for _, id := range g.members.Voters {
 		if id == g.self {
 			present++
 		} else if m := r.answers[id]; m != nil {
@@ -98,16 +89,13 @@ func (g *Group) concludeRejoin(now time.Duration) {
 			}
 		}
 	}
-	all := present == len(r.members.Voters)
+	all := present == len(g.members.Voters)
 	switch {
-	case !r.members.votes(g.self): // only a leader can say what it is now
-		if now >= r.deadline {
-			g.startRejoin()
-			g.rejoin.members = r.members
-		}
+	case !g.members.votes(g.self): // only a leader can say what it is now
+		clear(r.answers)
 	case all && sure:
 		g.finishRejoin(term, best)
-	case all || now >= r.deadline && present >= r.members.quorum():
+	case all || now >= r.deadline && present >= g.members.quorum():
 		term = term.Generation().successor(all && intact, g.env.Random())
 		g.logger.Info("re-forming the cell, which may have forgotten", "members_heard", present, "term", term)
 		g.finishRejoin(term, best)

@@ -29,7 +29,7 @@ func (h *Host) openCell(shard topology.Shard, members group.Members) error {
 	if err != nil {
 		return err
 	}
-	c.Group().Place(h.placement[h.cfg.Self.Region][shard])
+	c.Group().Place(group.Plan{Wanted: h.placement[h.cfg.Self.Region][shard]})
 	h.cells = append(h.cells, c)
 	h.byShard[shard].Store(c)
 	return nil
