@@ -39,5 +39,8 @@ func (d *desk) admit(r *call.Request, _ uint64) (cause string) {
 	if r.Kind.Changes() && d.load.strained(d.env.Now()) {
 		return "overloaded: too many writes await confirmation"
 	}
+	if r.Kind.Changes() && d.saving.overBudget && d.envoy.Confined(d.lane) {
+		return "the log is full of writes that two regions have yet to receive"
+	}
 	return ""
 }

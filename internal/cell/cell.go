@@ -55,6 +55,8 @@ type Limits struct {
 	BatchBytes int
 	// Remembered is the number of partitions that the policy on moves tracks.
 	Remembered int
+	// SweepKeys is the number of keys in one step of the search for expired ones.
+	SweepKeys int
 }
 
 // Config describes a replica as it starts.

@@ -53,6 +53,8 @@ type saving struct {
 	at    time.Duration
 	due   bool
 	busy  bool
+	// overBudget says that the log is kept beyond its budget for other regions.
+	overBudget bool
 }
 
 func (c *Cell) noteSaved(index group.Index) {
@@ -83,11 +85,16 @@ func (c *Cell) save(meta []byte, done func()) {
 // the replica would need anything before another to restart. It returns the
 // first segment that it does need, if any.
 func (c *Cell) Trim(keep, hurry uint32) (segment uint32, needed bool) {
-	c.log.Compact(keep, c.saving.index)
-	c.lanes.Forget(lane.Source(c.log.First()))
-	segment, needed = c.log.SegmentAfter(c.saving.index)
-	if needed && segment < hurry {
+	if segment, needed = c.log.SegmentAfter(c.saving.index); needed && segment < hurry {
 		c.saving.at = 0
 	}
+	spare := c.saving.index
+	if first, retained := c.lanes.Retained(); retained {
+		spare = min(spare, group.Index(first)-1)
+	}
+	c.log.Compact(keep, spare)
+	c.lanes.Forget(lane.Source(c.log.First()))
+	segment, needed = c.log.SegmentAfter(spare)
+	c.saving.overBudget = needed && segment < keep
 	return segment, needed
 }

@@ -123,7 +123,7 @@ func (l *leader) applied(record wire.Value, accepted bool) {
 	l.envoy.Applied(record, accepted)
 	l.reconcileDesks()
 	switch record.(type) {
-	case *Chunk:
+	case *freeze, *Chunk, *thaw:
 		l.load.unapplied--
 	case *lane.Drain, *lane.Lost:
 		job := l.orders[0]

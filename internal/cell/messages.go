@@ -161,14 +161,14 @@ type Pull struct {
 	Nonce  uint64
 	Cursor []byte
 	// Needs is what a copy for another region must reflect.
-	Needs []lane.Point
+	Needs lane.Vector
 }
 
 // Code implements wire.Value.
 func (m *Pull) Code(c *wire.Codec) {
 	wire.Int(c, &m.Nonce)
 	c.Bytes(&m.Cursor)
-	wire.Slice(c, &m.Needs, topology.MaxRegions, (*lane.Point).Code)
+	m.Needs.Code(c)
 }
 
 // Chunk answers a Pull. Stored in a cell's log, it also loads another region's
@@ -196,11 +196,17 @@ type freeze struct{}
 
 func (*freeze) Code(*wire.Codec) {}
 
+// thaw is the record that calls a load off, if it has yet to touch the data.
+type thaw struct{}
+
+func (*thaw) Code(*wire.Codec) {}
+
 // records are the data of one entry of the cell's Raft log.
 type records []wire.Value
 
 var recordKinds = wire.NewUnion(
 	&lane.Batch{}, &lane.Seal{}, &lane.Recovered{}, &lane.Drain{}, &lane.Lost{}, &freeze{}, &Chunk{},
+	&lane.Spread{}, &thaw{},
 )
 
 func (r *records) Code(c *wire.Codec) {

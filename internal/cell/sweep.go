@@ -12,9 +12,8 @@ import (
 )
 
 const (
-	// sweepKeys are looked at each sweepInterval, or each busySweepInterval while
-	// many of them turn out to have expired.
-	sweepKeys         = 1000
+	// Limits.SweepKeys are looked at each sweepInterval, or each busySweepInterval
+	// while many of them turn out to have expired.
 	sweepInterval     = time.Second
 	busySweepInterval = 20 * time.Millisecond
 )
@@ -36,7 +35,7 @@ func (l *leader) tickSweep(now time.Duration) {
 	var found []*call.Call
 	var err error
 	l.env.Background(func() {
-		s.cursor, err = command.Sweep(l.store, l.cluster.SlotsOf(l.shard), s.cursor, sweepKeys, l.env.UnixMillis(),
+		s.cursor, err = command.Sweep(l.store, l.cluster.SlotsOf(l.shard), s.cursor, l.limits.SweepKeys, l.env.UnixMillis(),
 			func(name []byte, p command.Program) {
 				found = append(found, &call.Call{Request: call.Request{
 					Kind: call.Write, Slot: partition.Slot(name), Partition: bytes.Clone(name), Program: p.Clone(),
@@ -45,7 +44,7 @@ func (l *leader) tickSweep(now time.Duration) {
 	}, func() {
 		l.failIfDamaged(err)
 		s.busy, s.at = false, l.env.Now()+sweepInterval
-		if l.leader == l && l.reap(found) > sweepKeys/50 {
+		if l.leader == l && l.reap(found) > l.limits.SweepKeys/50 {
 			s.at = l.env.Now() + busySweepInterval
 		}
 	})

@@ -1,6 +1,11 @@
 package lane
 
-import "time"
+import (
+	"slices"
+	"time"
+
+	"github.com/homestead-db/homestead/internal/topology"
+)
 
 // pull fetches what the cell is missing of a lane, one batch at a time.
 func (e *Envoy) pull(t *track, now time.Duration) {
@@ -64,20 +69,42 @@ func (e *Envoy) pickSource(t *track, prev Position, now time.Duration) (*peer, *
 // loadIfGone falls back on a copy of another region's data, once it is
 // clear that nobody has kept the entries after prev.
 func (e *Envoy) loadIfGone(t *track, prev Position, now time.Duration) {
-	in := &t.intake
-	for _, p := range e.peers {
-		if !p.live(now) || p.beacon.Lanes[t.id].First <= prev+1 {
-			continue
-		}
-		if in.goneAt == 0 {
-			in.goneAt = now
-		} else if now-in.goneAt >= loadPatience {
-			in.goneAt = 0
-			e.env.Load()
-		}
-		return
+	switch in := &t.intake; {
+	case !e.trimmed(t, prev, now):
+		in.goneAt = 0
+	case in.goneAt == 0:
+		in.goneAt = now
+	case now-in.goneAt >= loadPatience:
+		in.goneAt = 0
+		e.env.Load()
 	}
-	in.goneAt = 0
+}
+
+// trimmed reports whether some cell no longer has the entry after prev.
+func (e *Envoy) trimmed(t *track, prev Position, now time.Duration) bool {
+	return slices.ContainsFunc(e.peers, func(p *peer) bool { return p.live(now) && p.beacon.Lanes[t.id].First > prev+1 })
+}
+
+// Needs returns how far a copy of another region's data must have applied each
+// lane to replace this cell's: no less far, and further where the next entry is
+// gone. It also reports whether any is.
+func (e *Envoy) Needs() (needs Vector, gone bool) {
+	now, needs := e.env.Now(), e.state.Applied()
+	for _, t := range e.lanes {
+		if from, _ := e.pickSource(t, t.log.Final, now); from == nil && e.trimmed(t, t.log.Final, now) {
+			needs[t.id], gone = t.log.Final+1, true
+		}
+	}
+	return needs, gone
+}
+
+// Offers reports whether a region's last beacon showed all that a copy needs.
+func (e *Envoy) Offers(region topology.Region, needs Vector) bool {
+	var final Vector
+	for id, s := range e.peer(region).beacon.Lanes {
+		final[id] = s.Final.Position
+	}
+	return final.Covers(&needs)
 }
 
 func (e *Envoy) onFetch(t *track, p *peer, m *Fetch) {

@@ -50,6 +50,7 @@ type Envoy struct {
 
 	started     time.Duration
 	beaconAt    time.Duration
+	spreadAt    time.Duration
 	steadySince time.Duration // zero while some lane is not keeping up
 	recovery    *recovery     // set while the cell is in doubt
 
@@ -67,7 +68,8 @@ type track struct {
 	grant    grant
 	fresh    freshness
 
-	recorded Position // how far the cell's followers know the lane to be final
+	recorded Position      // how far the cell's followers know the lane to be final
+	spreadAt time.Duration // when the other regions last made progress, or had no need to
 
 	owed       *owedConsent  // for a seal that waits to be committed, or for a lease to end
 	quietUntil time.Duration // before which it supports no new bid
@@ -160,6 +162,7 @@ func (e *Envoy) Tick() {
 	}
 	e.tickRecovery(now)
 	e.trackSteadiness(now)
+	e.tickSpread(now)
 	if now >= e.beaconAt {
 		e.beaconAt = now.Truncate(beaconInterval) + beaconInterval
 		e.beaconAll()

@@ -90,6 +90,13 @@ func (r *Recovered) Code(c *wire.Codec) {
 	wire.Int(c, &r.Generation)
 }
 
+// Spread is the record that all regions but one have the lanes up to some
+// positions, so that the cell need not keep those entries beyond its budget.
+type Spread struct{ Positions Vector }
+
+// Code implements wire.Value.
+func (s *Spread) Code(c *wire.Codec) { s.Positions.Code(c) }
+
 // Drain is the record of an operator's wish that the cell own no lanes, or of
 // its withdrawal.
 type Drain struct{ On bool }

@@ -20,13 +20,15 @@ type State struct {
 	// Drained says that an operator wants the lanes owned elsewhere.
 	Drained bool
 	// Loading says that the cell's data is being replaced by another region's.
-	// It applies and accepts no entries meanwhile.
-	Loading bool
+	// It applies and accepts no entries meanwhile. Erased says that the old data is
+	// gone, so that there is no way back.
+	Loading, Erased bool
 
 	generation Generation
 	recovered  []Generation       // by region
 	intact     bool               // since it last recovered, every generation began with all the data
 	lost       topology.RegionSet // see Lost
+	spread     Vector             // see Spread
 }
 
 // NewState returns the state of an empty cell.
@@ -40,10 +42,12 @@ func (s *State) Code(c *wire.Codec) {
 	wire.Slice(c, &s.Logs, topology.MaxRegions, (*Log).Code)
 	c.Bool(&s.Drained)
 	c.Bool(&s.Loading)
+	c.Bool(&s.Erased)
 	wire.Int(c, &s.generation)
 	wire.Ints(c, &s.recovered, topology.MaxRegions)
 	c.Bool(&s.intact)
 	wire.Int(c, &s.lost)
+	s.spread.Code(c)
 	c.Require(len(s.recovered) == len(s.Logs) && int(s.Region) < len(s.Logs))
 }
 
@@ -70,6 +74,8 @@ func (s *State) Apply(record wire.Value, source Source) (accepted bool, err erro
 		if r.Region == s.Region && !s.InDoubt() {
 			s.intact, s.lost = true, 0
 		}
+	case *Spread:
+		s.spread.Merge(&r.Positions)
 	case *Drain:
 		s.Drained = r.On
 	case *Lost:
@@ -129,24 +135,10 @@ func (s *State) Forget(first Source) {
 	}
 }
 
-// Needs returns, for each lane, the point that another region must have applied
-// for its data to replace this cell's data and logs.
-func (s *State) Needs() []Point {
-	needs := make([]Point, len(s.Logs))
-	for id := range s.Logs {
-		needs[id] = s.Logs[id].Last()
-	}
-	return needs
-}
-
-// Meets reports whether the applied data satisfies another cell's Needs.
-func (s *State) Meets(needs []Point) bool {
-	for id := range min(len(needs), len(s.Logs)) {
-		if log := &s.Logs[id]; log.PointAt(log.Applied).Before(needs[id]) {
-			return false
-		}
-	}
-	return !s.Loading
+// Meets reports whether the applied data satisfies another cell's Envoy.Needs.
+func (s *State) Meets(needs Vector) bool {
+	applied := s.Applied()
+	return !s.Loading && applied.Covers(&needs)
 }
 
 // Summary returns the part of the state that describes the applied data.
@@ -162,11 +154,22 @@ func (s *State) Summary() *State {
 	return summary
 }
 
-// Loaded ends Loading: the cell's data is now what the summary describes.
+// Loaded ends Loading: the cell's data is now what the summary describes. A log
+// that goes on from there is kept, as it may hold writes that the cell confirmed.
+// Any other is shorter than the summary's, or has been overruled.
 func (s *State) Loaded(summary *State) {
-	s.Loading = false
+	s.Loading, s.Erased = false, false
 	for id, loaded := range summary.Logs {
-		loaded.Promised = max(loaded.Promised, s.Logs[id].Promised)
-		s.Logs[id] = loaded
+		log := &s.Logs[id]
+		promised := max(log.Promised, loaded.Promised)
+		if log.Holds(loaded.Last()) {
+			log.finalize(loaded.Last())
+			for log.Applied < loaded.Applied {
+				log.advance(0)
+			}
+		} else {
+			*log = loaded
+		}
+		log.Promised = promised
 	}
 }

@@ -48,7 +48,8 @@ func referenceLayout() layout {
 	return layout{
 		regions: 4, nodesPerRegion: 3, shards: 1,
 		limits: cell.Limits{
-			DirtyBytes: 16 << 10, CheckpointInterval: 2 * second, ChunkBytes: 1 << 10, BatchBytes: 4 << 10, Remembered: 64,
+			DirtyBytes: 16 << 10, CheckpointInterval: 2 * second, ChunkBytes: 1 << 10, BatchBytes: 4 << 10,
+			Remembered: 64, SweepKeys: 4,
 		},
 		segmentBytes: 8 << 10, keptSegments: 4, diskTime: millisecond,
 	}
@@ -65,6 +66,7 @@ func randomLayout(random *rand.Rand) layout {
 			ChunkBytes:         pick(random, 512, 4<<10, 1<<20),
 			BatchBytes:         pick(random, 256, 1<<10, 4<<10, 1<<20),
 			Remembered:         pick(random, 2, 64),
+			SweepKeys:          4,
 		},
 		segmentBytes: pick(random, 1<<10, 4<<10, 1<<20),
 		keptSegments: pick[uint32](random, 2, 4),

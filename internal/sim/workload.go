@@ -110,7 +110,7 @@ func (c *connection) pipeline() {
 			r.Session, r.Step, r.Ordered = c.session, c.step, true
 		}
 		c.after(delay, func() {
-			if c.to.life == c.to {
+			if c.to.life == c.to && !c.stopped {
 				c.send(c.to.process, r)
 			} else {
 				c.ended(r)

@@ -1,0 +1,70 @@
+package lane
+
+import (
+	"slices"
+	"time"
+)
+
+// A cell that is behind every log loads a copy of another region's data, which
+// must be no older than its own in any lane. After a split into two halves that
+// both went on writing, no copy is. So entries that two regions lack are kept
+// whatever the logs' budget, and only a region that lags alone has to load.
+
+const (
+	// spreadInterval is how often a cell records what it no longer has to keep.
+	spreadInterval = time.Second
+	// confinementTime is how long two regions may make no progress in a lane before
+	// they are taken to be out of reach.
+	confinementTime = 10 * time.Second
+)
+
+// spread returns how far each lane is known to be final in all regions but one.
+func (e *Envoy) spread() (v Vector) {
+	finals := make([]Position, 0, len(e.lanes))
+	for _, t := range e.lanes {
+		finals = append(finals[:0], t.log.Final)
+		for _, p := range e.peers {
+			finals = append(finals, p.beacon.Lanes[t.id].Final.Position)
+		}
+		slices.Sort(finals)
+		v[t.id] = finals[1]
+	}
+	return v
+}
+
+func (e *Envoy) tickSpread(now time.Duration) {
+	if now < e.spreadAt {
+		return
+	}
+	e.spreadAt = now.Truncate(spreadInterval) + spreadInterval
+	spread, recorded := e.spread(), &e.state.spread
+	for _, t := range e.lanes {
+		if spread[t.id] > recorded[t.id] || recorded[t.id] >= t.log.Applied {
+			t.spreadAt = now
+		}
+	}
+	if !recorded.Covers(&spread) {
+		e.env.Propose(&Spread{spread})
+	}
+}
+
+// Confined reports whether a lane has entries that two regions have long lacked.
+func (e *Envoy) Confined(id ID) bool {
+	return e.env.Now()-max(e.started, e.lanes[id].spreadAt) > confinementTime
+}
+
+// Retained returns the first source that the cell's log must keep for the other
+// regions, if any.
+func (s *State) Retained() (first Source, found bool) {
+	for id := range s.Logs {
+		log := &s.Logs[id]
+		if s.spread[id] >= log.Applied || len(log.sources) == 0 {
+			continue
+		}
+		source := log.sources[max(0, len(log.sources)-int(log.last-s.spread[id]))]
+		if !found || source < first {
+			first, found = source, true
+		}
+	}
+	return first, found
+}
