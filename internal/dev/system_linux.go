@@ -27,7 +27,8 @@ func isBeingKilled(pid int) bool {
 	}
 	for line := range strings.Lines(string(status)) {
 		key, value, _ := strings.Cut(strings.TrimSpace(line), ":\t")
-		if key == "State" && strings.HasPrefix(value, "Z") {
+		// A process that is being reaped shows no threads, and no signals.
+		if key == "State" && strings.HasPrefix(value, "Z") || key == "Threads" && value == "0" {
 			return true
 		}
 		if key == "ShdPnd" {
