@@ -3,7 +3,9 @@ package main
 import (
 	"context"
 	"crypto/tls"
+	"errors"
 	"fmt"
+	"io"
 	"os"
 	"time"
 
@@ -124,5 +126,9 @@ func askAdmin(ctx context.Context, options redis.Options, words ...string) (repl
 	for _, word := range words {
 		request = append(request, word)
 	}
-	return client.Do(ctx, request...).Text()
+	reply, err = client.Do(ctx, request...).Text()
+	if errors.Is(err, io.EOF) && options.TLSConfig == nil {
+		err = errors.New("the connection was closed; if the node uses TLS, give --ca-file or --tls")
+	}
+	return reply, err
 }

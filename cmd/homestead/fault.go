@@ -1,8 +1,10 @@
 package main
 
 import (
+	"fmt"
 	"path/filepath"
 	"slices"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -34,7 +36,12 @@ A and B are regions, and "A B" may be written A:B:
 		Example: `  homestead fault kill us-west-1
   homestead fault cut eu-west eu-north
   homestead fault heal`,
-		Args: cobra.MinimumNArgs(1),
+		Args: func(_ *cobra.Command, args []string) error {
+			if len(args) == 0 {
+				return fmt.Errorf("name a fault: %s", strings.Join(dev.Verbs, ", "))
+			}
+			return nil
+		},
 		ValidArgsFunction: func(_ *cobra.Command, args []string, _ string) ([]string, cobra.ShellCompDirective) {
 			if len(args) == 0 {
 				return dev.Verbs, cobra.ShellCompDirectiveNoFileComp
