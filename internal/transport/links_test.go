@@ -65,22 +65,24 @@ func TestCutIsOneWayAndSparesTheRegion(t *testing.T) {
 func TestCapIsSharedFairly(t *testing.T) {
 	const capacity, size = 1 << 20, 256 << 10
 	n := &testNetwork{t: t}
-	n.emulate().Between(0, 1).SetCapacity(capacity)
+	link := n.emulate().Between(0, 1)
+	link.SetCapacity(capacity)
 	a, b, far := n.start(1), n.start(2), n.start(11)
-	a.Send(11, Control, nil)
-	far.next(t)
 
 	began := time.Now()
 	a.Send(11, Bulk, make([]byte, size))
 	b.Send(11, Bulk, make([]byte, size))
-	await(t, "the link to be busy", func() bool { return n.links.Between(0, 1).busyUntil.Load() > int64(clock()) })
-	a.Send(11, Control, nil)
-	if far.next(t).class != Control {
-		t.Error("a small frame waited for another connection's large one")
-	}
 	far.next(t)
 	if took, least := far.next(t).at.Sub(began), 2*size*time.Second/capacity; took < least {
 		t.Errorf("took %v, but the cap allows no less than %v", took, least)
+	}
+
+	link.SetCapacity(capacity / 100) // so that the large frame takes 25 s
+	a.Send(11, Bulk, make([]byte, size))
+	await(t, "the link to be busy", func() bool { return link.busyUntil.Load() != 0 })
+	b.Send(11, Bulk, nil)
+	if far.next(t).from != 2 {
+		t.Error("a small frame waited for another connection's large one")
 	}
 }
 

@@ -36,6 +36,11 @@ const (
 	classCount
 )
 
+// LogValue names the class in logs.
+func (c Class) LogValue() slog.Value {
+	return slog.StringValue([classCount]string{"control", "calls", "bulk"}[c])
+}
+
 // patience is how long the class's data may wait, in a queue or
 // unacknowledged, before it is given up.
 func (c Class) patience() time.Duration {

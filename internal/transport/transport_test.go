@@ -181,11 +181,12 @@ func TestFramesArriveInOrderWhenBothEndsDialAtOnce(t *testing.T) {
 func TestFrameSizeLimits(t *testing.T) {
 	n := &testNetwork{t: t}
 	a, b := n.start(1), n.start(2)
-	for _, size := range []int{0, MaxFrameBytes + 1, MaxFrameBytes} {
+	a.Send(2, Bulk, make([]byte, MaxFrameBytes+1))
+	for _, size := range []int{0, MaxFrameBytes} {
 		a.Send(2, Bulk, make([]byte, size))
-	}
-	if first, second := b.next(t), b.next(t); len(first.frame) != 0 || len(second.frame) != MaxFrameBytes {
-		t.Errorf("got frames of %d and %d bytes", len(first.frame), len(second.frame))
+		if got := len(b.next(t).frame); got != size {
+			t.Errorf("got a frame of %d bytes, want %d", got, size)
+		}
 	}
 	if dropped := a.Stats().FramesDropped; dropped != 1 {
 		t.Errorf("dropped %d frames, want 1", dropped)
