@@ -5,6 +5,8 @@ package config
 import (
 	"crypto/tls"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/homestead-db/homestead/internal/server"
 	"github.com/homestead-db/homestead/internal/topology"
 )
@@ -30,6 +32,8 @@ type Process struct {
 
 	// LinksFile names the emulated network of a dev cluster.
 	LinksFile string
+	// FS holds the log and the store. Only tests set it, to give a node a bad disk.
+	FS vfs.FS
 }
 
 // IsGateway reports whether the process only routes requests, and stores nothing.

@@ -29,7 +29,7 @@ func (n *node) openStore() (err error) {
 	if err := n.claimFolder(); err != nil {
 		return err
 	}
-	options := store.Options{MemoryBytes: n.config.MemoryBytes, Logger: n.logger, Fatal: world{n}.Fail}
+	options := store.Options{FS: n.config.FS, MemoryBytes: n.config.MemoryBytes, Logger: n.logger, Fatal: world{n}.Fail}
 	if _, err := os.Stat(filepath.Join(dir, damagedFile)); err != nil {
 		if n.store, err = store.Open(filepath.Join(dir, storeFolder), options); !errors.Is(err, store.ErrDamaged) {
 			return err
@@ -69,6 +69,6 @@ func (n *node) claimFolder() error {
 }
 
 func (n *node) openLog(replay host.Replay) (disk host.Disk, err error) {
-	n.log, err = wal.Open(filepath.Join(n.config.Dir, logFolder), wal.Options{SegmentBytes: segmentBytes, Logger: n.logger}, replay)
+	n.log, err = wal.Open(filepath.Join(n.config.Dir, logFolder), wal.Options{FS: n.config.FS, SegmentBytes: segmentBytes, Logger: n.logger}, replay)
 	return n.log, err
 }

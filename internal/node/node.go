@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"net"
 	"runtime/debug"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -23,8 +24,12 @@ import (
 	"github.com/homestead-db/homestead/internal/wal"
 )
 
-// shutdownTime bounds each step of a clean shutdown.
-const shutdownTime = 2 * time.Second
+const (
+	// shutdownTime bounds each step of a clean shutdown.
+	shutdownTime = 2 * time.Second
+	// lingerTime is longer than any router believes in a leader that is silent.
+	lingerTime = 500 * time.Millisecond
+)
 
 // A node is a running node or gateway.
 type node struct {
@@ -92,6 +97,7 @@ func (n *node) openHost() (err error) {
 			CheckpointInterval: 30 * time.Second,
 			ChunkBytes:         2 << 20,
 			BatchBytes:         1 << 20,
+			SweepKeys:          1000,
 			Remembered:         1 << 16,
 		},
 		Env: world{n}, Logger: n.logger,
@@ -184,7 +190,9 @@ func (n *node) serve(ctx context.Context) (err error) {
 	n.handOver()
 	grace, cancel := context.WithTimeout(context.WithoutCancel(ctx), shutdownTime)
 	defer cancel()
+	forgotten := time.Now().Add(lingerTime)
 	_ = n.server.Shutdown(grace) // clients that are still waiting by then are cut off
+	n.finishGuests(grace, forgotten)
 	return err
 }
 
@@ -201,6 +209,19 @@ func (n *node) handOver() {
 		if !leading {
 			return
 		}
+	}
+}
+
+// finishGuests stays for other routers. They need to hear how their calls ended,
+// and that any they send before learning of the new leader did not start. From a
+// node that had simply gone, both would be UNKNOWN.
+func (n *node) finishGuests(ctx context.Context, forgotten time.Time) {
+	for wasIdle := false; ctx.Err() == nil && !n.config.IsGateway(); time.Sleep(10 * time.Millisecond) {
+		idle := !slices.ContainsFunc(n.status().Cells, func(c cell.Status) bool { return c.Calls > 0 })
+		if idle && wasIdle && time.Now().After(forgotten) { // twice, for the last replies to leave
+			return
+		}
+		wasIdle = idle
 	}
 }
 

@@ -44,6 +44,9 @@ func (rt *route) onAnnouncement(from topology.NodeID, m *cell.Announcement) {
 	// A cell that was founded again may have started from a lower term.
 	if c, now := &rt.contacts[m.Region], rt.env.Now(); !m.Office.Before(c.office) || !rt.trusts(c, now) {
 		*c = contact{target{m.Region, from, m.Office}, m.Serving, m.Members, now}
+		if m.Region == rt.self.Region && m.Serving {
+			rt.lostAt = 0
+		}
 	}
 }
 
@@ -67,7 +70,9 @@ func (rt *route) choose(now time.Duration) (chosen target, ok bool) {
 		}
 		return local.target, true
 	}
-	if rt.lostAt == 0 || now-rt.locatedAt > electionPatience {
+	// The patience is spent once, however long the route then lies idle. With the
+	// wait of a write that bypasses the cell, it would outlast every call.
+	if rt.lostAt == 0 {
 		rt.lostAt = now
 	}
 	if rt.orders || !known && now-rt.lostAt < electionPatience {

@@ -44,13 +44,15 @@ type world struct {
 // one, and would set off takeovers that no test asked for.
 var room = make(chan struct{}, max(1, runtime.NumCPU()/4))
 
-func start(tb testing.TB) world {
+func start(tb testing.TB) world { return startWith(tb, dev.Options{}) }
+
+func startWith(tb testing.TB, o dev.Options) world {
 	if t, ok := tb.(*testing.T); ok {
 		t.Parallel()
 	}
 	room <- struct{}{}
 	tb.Cleanup(func() { <-room })
-	cluster, err := verify.Open(devtest.Start(tb, dev.Options{}).ManifestPath())
+	cluster, err := verify.Open(devtest.Start(tb, o).ManifestPath())
 	w := world{tb, cluster, map[string]*redis.Client{}}
 	w.must(err)
 	for _, n := range cluster.Nodes {

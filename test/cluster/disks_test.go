@@ -1,0 +1,207 @@
+package cluster
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/homestead-db/homestead/internal/dev"
+	"github.com/homestead-db/homestead/internal/verify"
+)
+
+// Empty and old disks are in nodes_test.go, as they need no special node.
+
+func TestADiskStopsWorking(t *testing.T) {
+	w := startOnBadDisks(t, sound, dev.Options{})
+	w.underLoad(func() {
+		for _, fault := range []struct {
+			condition condition
+			message   string
+		}{
+			{full, "no space left on device"},
+			{failingSync, "input/output error"},
+			{frozen, "the disk does not respond"},
+		} {
+			keys := newKeys(usEast)
+			w.incrementAll(usEast, keys...)
+			victim := w.leaderOf(usEast, keys[0])
+			w.setDisk(victim, fault.condition)
+			w.awaitLog(victim, fault.message)
+			w.incrementAll(w.followersOf(usEast, victim)[0], keys...)
+			if fault.condition == frozen {
+				w.awaitPage(victim, "/readyz", "waiting for the disk")
+				w.expectAll(victim, "session", 2, keys...) // as a gateway
+			} else {
+				w.awaitExit(victim)
+			}
+			w.setDisk(victim, sound)
+			w.fault("start", victim)
+			w.expectAll(victim, "session", 2, keys...)
+			w.awaitReady()
+		}
+	})
+}
+
+func TestTwoOfACellsDisksFreeze(t *testing.T) {
+	w := startOnBadDisks(t, sound, dev.Options{})
+	w.underLoad(func() {
+		keys := newKeys(usEast)
+		w.incrementAll(usEast, keys...)
+		survivor := w.leaderOf(usEast, keys[0])
+		for _, name := range w.followersOf(usEast, survivor) {
+			w.setDisk(name, frozen)
+		}
+		w.awaitHome(euWest, usEast, false, keys...)
+		w.incrementAll(survivor, keys...)
+		for _, name := range w.followersOf(usEast, survivor) {
+			w.setDisk(name, sound)
+			w.expectAll(name, "strong", 2, keys...)
+		}
+	})
+}
+
+func TestEveryDiskDropsWhatWasNotSynced(t *testing.T) {
+	w := startOnBadDisks(t, volatile, dev.Options{})
+	w.underLoad(func() {
+		var keys []string
+		for _, region := range w.cluster.Regions {
+			keys = append(keys, newKeys(region)...)
+		}
+		w.fillTables()
+		w.incrementAll(euWest, keys...)
+		w.cutPower()
+		w.fault("start", w.cluster.Regions...)
+		w.expectEverywhere(1, keys...)
+	})
+	for _, n := range w.cluster.Nodes {
+		if strings.Contains(w.logOf(n.Name), "damaged") {
+			t.Errorf("%s took a loss of power for damage", n.Name)
+		}
+	}
+}
+
+func TestFilesAreDamaged(t *testing.T) {
+	w := startOnBadDisks(t, sound, dev.Options{Shards: 3})
+	const logDamage, storeDamage = "the log is damaged", "discarding damaged data"
+	for _, damage := range []struct {
+		name, files string
+		spoil       func([]byte) []byte
+		message     string // empty where the node cannot tell the damage from a crash
+	}{
+		{"torn log", "log/*.log", tear, ""},
+		{"flipped log", "log/*.log", flip, logDamage},
+		{"missing log", "log/*.log", nil, ""},
+		{"flipped tables", "store/*.sst", flip, storeDamage},
+		{"torn tables", "store/*.sst", tear, storeDamage},
+		{"missing tables", "store/*.sst", nil, storeDamage},
+		{"flipped manifest", "store/MANIFEST-*", flip, storeDamage},
+		{"missing manifest", "store/MANIFEST-*", nil, storeDamage},
+		{"flipped options", "store/OPTIONS-*", flip, ""},
+		{"missing markers", "store/marker.*", nil, storeDamage},
+	} {
+		w.run(damage.name, func(w world) {
+			victim, keys := w.cluster.NodesOf(usEast)[0], newKeys(usEast)
+			w.incrementAll(usEast, keys...)
+			w.fillTables()
+			w.incrementAll(usEast, keys...)
+			w.fault("kill", victim.Name)
+			w.spoil(filepath.Join(victim.Dir, damage.files), damage.spoil)
+			w.must(os.Truncate(victim.Log, 0))
+
+			// Some damage shows only when it is read, which comparing replicas does.
+			w.eventually("the node to repair itself", func() error {
+				w.fault("start", victim.Name) // as a service manager would
+				if err := w.do(victim.Name, "HS.ADMIN", "DIGEST").Err(); err != nil {
+					return err
+				}
+				return w.expectPage(victim.Name, "/readyz", "ready")
+			})
+			w.expectAll(victim.Name, "session", 2, keys...)
+			w.must(verify.CompareReplicas(w.Context(), w.cluster.Target()))
+			w.awaitLog(victim.Name, damage.message)
+			w.awaitReady()
+		})
+	}
+}
+
+// fillTables writes enough for every replica to make several checkpoints.
+func (w world) fillTables() {
+	w.Helper()
+	for range 4 {
+		keys := slices.Concat(newKeys(usEast), newKeys(usEast), newKeys(usEast))
+		w.eventually("large writes", func() error {
+			return w.pipeline(usEast, keys, func(key string) []any { return []any{"SET", key, strings.Repeat(key, 400)} }).err
+		})
+	}
+}
+
+// spoil changes the files that match a pattern, or deletes them if change is nil.
+func (w world) spoil(pattern string, change func([]byte) []byte) {
+	w.Helper()
+	paths, err := filepath.Glob(pattern)
+	if err != nil || len(paths) == 0 {
+		w.Fatalf("no file matches %s: %v", pattern, err)
+	}
+	for _, path := range paths {
+		if change == nil {
+			w.must(os.Remove(path))
+			continue
+		}
+		data, err := os.ReadFile(path)
+		w.must(err)
+		w.must(os.WriteFile(path, change(data), 0o600))
+	}
+}
+
+// written leaves out the zeros that a file has in reserve.
+func written(data []byte) []byte { return bytes.TrimRight(data, "\x00") }
+
+func tear(data []byte) []byte { return data[:len(written(data))*2/3] }
+
+// flip changes one bit a third of the way in, and not in padding.
+func flip(data []byte) []byte {
+	if rest := bytes.TrimLeft(data[len(written(data))/3:], "\x00"); len(rest) > 0 {
+		rest[0] ^= 0x10
+	}
+	return data
+}
+
+func (w world) logOf(name string) string {
+	w.Helper()
+	log, err := os.ReadFile(w.cluster.NodesOf(name)[0].Log)
+	w.must(err)
+	return string(log)
+}
+
+func (w world) awaitLog(name, message string) {
+	w.Helper()
+	w.eventually(fmt.Sprintf("%s to log %q", name, message), func() error {
+		if !strings.Contains(w.logOf(name), message) {
+			return errors.New("it has not")
+		}
+		return nil
+	})
+}
+
+// process returns a node as it is now, whereas w.cluster has it as it began.
+func (w world) process(name string) dev.ManifestNode {
+	w.Helper()
+	now, err := verify.Open(filepath.Join(w.cluster.Nodes[0].Dir, "..", "..", dev.ManifestName))
+	w.must(err)
+	return now.NodesOf(name)[0]
+}
+
+func (w world) awaitExit(name string) {
+	w.Helper()
+	w.eventually(name+" to exit", func() error {
+		if state := w.process(name).State; state != dev.Stopped {
+			return fmt.Errorf("it is %s", state)
+		}
+		return nil
+	})
+}
