@@ -35,7 +35,7 @@ func TestCheckoutOutlivesANode(t *testing.T) {
 	// Without retries, a round fails at a client's first error.
 	round := func(name string, retry bool) {
 		t.Run(name, func(t *testing.T) {
-			ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 			defer cancel()
 			var running sync.WaitGroup
 			for client, shop := range shoppers {

@@ -59,6 +59,10 @@ func goRedis(t *testing.T, addr string, cluster bool) shopper {
 	t.Cleanup(func() { _ = client.Close() })
 	return func(ctx context.Context, user string) (string, error) {
 		balance, cart := keysOf(user)
+		// A transaction alone would not refresh the slot map; see docs/clients.md.
+		if err := client.HGetAll(ctx, cart).Err(); err != nil {
+			return "", err
+		}
 		_, err := client.TxPipelined(ctx, func(tx redis.Pipeliner) error {
 			tx.SetNX(ctx, balance, 700, 0)
 			tx.HSet(ctx, cart, "kettle", 1)
