@@ -39,6 +39,10 @@ type route struct {
 	sent        []slot // by number, from first
 	first       uint64
 	outstanding int
+	// fences hold up a stream's calls on a partition while a cell that the route
+	// has left may still run an earlier write of theirs.
+	fences      map[orderKey]time.Duration
+	fencedUntil time.Duration
 
 	// delayed are writes that another region has confirmed, and whose replies wait
 	// until the local cell could not serve a read without them.
@@ -65,9 +69,10 @@ func (rt *route) advance(now time.Duration) {
 		return
 	}
 	chosen, ok := rt.choose(now)
-	if chosen == rt.target && ok {
-		rt.heardAt = max(rt.heardAt, rt.contacts[chosen.region].heardAt)
-	} else if rt.drainingAt == 0 {
+	if c := &rt.contacts[rt.target.region]; c.target == rt.target {
+		rt.heardAt = max(rt.heardAt, c.heardAt)
+	}
+	if (chosen != rt.target || !ok) && rt.drainingAt == 0 {
 		rt.drainingAt = now
 	}
 	if rt.drainingAt != 0 {
@@ -76,16 +81,20 @@ func (rt *route) advance(now time.Duration) {
 			return
 		}
 		if chosen != rt.target || rt.outstanding < rt.unfinished() {
-			rt.takeBack()
+			rt.takeBack(chosen)
 		}
 		rt.target, rt.heardAt, rt.drainingAt = chosen, now, 0
 	}
-	n := 0
-	for ; n < len(rt.waiting) && rt.drainingAt == 0; n++ {
-		rt.send(rt.waiting[n], now)
-	}
-	rt.waiting = slices.Delete(rt.waiting, 0, n)
+	rt.waiting = slices.DeleteFunc(rt.waiting, func(f *Flight) bool {
+		if rt.drainingAt != 0 || now < rt.fences[f.key()] {
+			return false
+		}
+		rt.send(f, now)
+		return true
+	})
 }
+
+func (f *Flight) key() orderKey { return orderKey{f.job.Stream, f.job.Hash} }
 
 func (rt *route) unfinished() (n int) {
 	for _, s := range rt.sent {
@@ -99,7 +108,7 @@ func (rt *route) unfinished() (n int) {
 func (rt *route) send(f *Flight, now time.Duration) {
 	job := &f.job
 	f.number = rt.first + uint64(len(rt.sent))
-	rt.sent, rt.outstanding = append(rt.sent, slot{flight: f, key: orderKey{job.Stream, job.Hash}}), rt.outstanding+1
+	rt.sent, rt.outstanding = append(rt.sent, slot{flight: f, key: f.key()}), rt.outstanding+1
 	if floor := rt.floors[rt.shard].Load(); floor != nil {
 		job.After.Merge(floor)
 	}
@@ -207,7 +216,10 @@ func (rt *route) disown(f *Flight) *Flight {
 
 // takeBack puts the calls that the old target has not finished in front of the
 // waiting ones, if they can safely be sent again, and ends the others.
-func (rt *route) takeBack() {
+//
+// A cell's next office keeps the order that its last one began. Another cell
+// cannot, so it gets nothing that could overtake a write that was given up on.
+func (rt *route) takeBack(next target) {
 	var again []*Flight
 	overtaken := make(map[orderKey]bool) // a later call may have taken effect
 	for _, s := range slices.Backward(rt.sent) {
@@ -221,6 +233,9 @@ func (rt *route) takeBack() {
 			f = rt.disown(f)
 			changes := f.job.Kind.Changes()
 			if overtaken[s.key] || changes && len(f.job.Program.Once) == 0 {
+				if changes && next.region != rt.target.region {
+					rt.fence(s.key, f.deadline)
+				}
 				rt.finish(f, f.job.Kind.Failure(true, "the node that had the call has stopped answering"))
 			} else {
 				again = append(again, f)
@@ -233,16 +248,28 @@ func (rt *route) takeBack() {
 	rt.first, rt.sent, rt.outstanding = rt.first+uint64(len(rt.sent)), nil, 0
 }
 
+func (rt *route) fence(key orderKey, until time.Duration) {
+	if rt.fences == nil {
+		rt.fences = make(map[orderKey]time.Duration)
+	}
+	rt.fences[key], rt.fencedUntil = max(rt.fences[key], until), max(rt.fencedUntil, until)
+}
+
 // expire ends the calls whose time is up.
 func (rt *route) expire(now time.Duration) {
 	const unreachable = "no replica of the shard is serving"
-	for len(rt.sent) > 0 && now >= rt.sent[0].flight.deadline {
-		s := rt.sent[0]
-		rt.vacate(&rt.sent[0])
-		if !s.returned {
-			s.flight = rt.disown(s.flight)
+	// Calls are sent in the order of their deadlines, unless a fence held them up.
+	inOrder := now >= rt.fencedUntil+call.Timeout
+	for sent, i := rt.sent, 0; i < len(sent); i++ {
+		if s := sent[i]; s.flight != nil && now >= s.flight.deadline {
+			rt.vacate(&sent[i])
+			if !s.returned {
+				s.flight = rt.disown(s.flight)
+			}
+			rt.Reject(s.flight, unreachable)
+		} else if s.flight != nil && inOrder {
+			break
 		}
-		rt.Reject(s.flight, unreachable)
 	}
 	for len(rt.waiting) > 0 && now >= rt.waiting[0].deadline {
 		rt.Reject(rt.waiting[0], unreachable)
@@ -259,6 +286,9 @@ func (rt *route) expire(now time.Duration) {
 		}
 		return true
 	})
+	if now >= rt.fencedUntil {
+		rt.fences = nil
+	}
 	if rt.floorUntil != 0 && now >= rt.floorUntil {
 		rt.floors[rt.shard].Store(nil)
 		rt.floorUntil = 0
