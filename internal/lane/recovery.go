@@ -121,10 +121,12 @@ func (e *Envoy) tickRecovery(now time.Duration) {
 }
 
 func (e *Envoy) finishRecovery(now time.Duration) {
-	r, adopted, overruled := e.recovery, !e.state.Loading, false
+	r, adopted := e.recovery, !e.state.Loading
 	for _, t := range e.lanes {
 		if best := &r.best[t.id]; t.log.Last().Before(best.last) {
-			adopted, overruled = false, overruled || t.log.Promised > best.epoch
+			// A promise made meanwhile is no obstacle: the cell acknowledges none of
+			// these entries, and takes them only as long as its own log is lower.
+			adopted, best.epoch = false, max(best.epoch, t.log.Promised)
 		}
 	}
 	switch {
@@ -134,7 +136,8 @@ func (e *Envoy) finishRecovery(now time.Duration) {
 		e.env.Propose(&Recovered{Region: e.self, Generation: e.state.generation})
 	case e.state.Loading:
 		r.progress(now)
-	case overruled || now >= r.deadline:
+	case now >= r.deadline:
+		e.logger.Debug("starting the recovery again, as its source has stopped sending")
 		e.startRecovery()
 	}
 }

@@ -54,7 +54,7 @@ func (s *State) Code(c *wire.Codec) {
 // Enter notes the generation of the records that follow.
 func (s *State) Enter(generation Generation, whole bool) {
 	if generation != s.generation {
-		s.generation, s.intact = generation, s.intact && whole
+		s.generation, s.intact, s.lost = generation, s.intact && whole, 0
 	}
 }
 
