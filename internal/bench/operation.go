@@ -17,10 +17,11 @@ const (
 	patience = 3 * time.Second
 	// bulkPatience is the same for the preload and the audit.
 	bulkPatience = 30 * time.Second
-	// Retries draw on a budget that holds one second's load, so that they ride out
-	// a failover but cannot multiply an overload.
+	// Each region's retries draw on a budget that holds two seconds of its load, so
+	// that they ride out a failover but cannot multiply an overload.
 	retriesPerOperation = 0.1
-	minRetryBurst       = 1000
+	retryBudgetSeconds  = 2
+	minRetryBudget      = 1000
 )
 
 // backoffs are the pauses before each retry. The last one repeats.
@@ -171,6 +172,10 @@ func (w *worker) onReply(request *driver.Request, reply *driver.Reply, at time.D
 	w.spare = append(w.spare, op)
 }
 
+func (w *worker) fullRetryBudget() float64 {
+	return max(retryBudgetSeconds*w.rate/float64(len(w.Workload.Regions)), minRetryBudget)
+}
+
 func (w *worker) retry(op *operation, at time.Duration) bool {
 	step := min(op.attempts, len(backoffs)) - 1
 	op.due = at + backoffs[step]
@@ -181,10 +186,10 @@ func (w *worker) retry(op *operation, at time.Duration) bool {
 		if op.due > op.scheduled+bulkPatience {
 			return false
 		}
-	case op.due > op.scheduled+patience || w.retryBudget < 1:
+	case op.due > op.scheduled+patience || w.retryBudgets[op.from] < 1:
 		return false
 	default:
-		w.retryBudget--
+		w.retryBudgets[op.from]--
 	}
 	w.counts.Retries++
 	w.retries[step].Push(op)

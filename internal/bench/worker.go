@@ -10,6 +10,7 @@ import (
 	"github.com/homestead-db/homestead/internal/bench/driver"
 	"github.com/homestead-db/homestead/internal/bench/ledger"
 	"github.com/homestead-db/homestead/internal/bench/results"
+	"github.com/homestead-db/homestead/internal/topology"
 )
 
 const (
@@ -49,7 +50,7 @@ type worker struct {
 	spare         []*operation
 	followUps     driver.Queue[*operation] // probes, and the later steps of a preload
 	retries       [len(backoffs)]driver.Queue[*operation]
-	retryBudget   float64
+	retryBudgets  [topology.MaxRegions]float64 // by the caller's own region
 
 	samples []results.Sample
 	counts  results.Counts
@@ -113,6 +114,9 @@ func (w *worker) sendDue(queue *driver.Queue[*operation]) {
 // generate sends the warm-up and the phases.
 func (w *worker) generate(ctx context.Context) error {
 	w.enterPhase(0)
+	for region := range w.retryBudgets {
+		w.retryBudgets[region] = w.fullRetryBudget()
+	}
 	next := w.arrivalAfter(w.origin - w.Warmup)
 	return w.loop(ctx, func() (done, behind bool) {
 		for range maxBurst {
@@ -182,7 +186,7 @@ func (w *worker) arrive(scheduled time.Duration) {
 	} else {
 		op.note.Level = w.ReadLevel
 	}
-	w.retryBudget = min(w.retryBudget+retriesPerOperation, max(w.rate, minRetryBurst))
+	w.retryBudgets[op.from] = min(w.retryBudgets[op.from]+retriesPerOperation, w.fullRetryBudget())
 	w.send(w.complete(op))
 	w.maybeFinish(v)
 }

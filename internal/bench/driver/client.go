@@ -17,6 +17,8 @@ const (
 	// worryAfter is the silence after which the slot map is checked.
 	worryAfter    = 300 * time.Millisecond
 	sweepInterval = 20 * time.Millisecond
+	// maxPipelined bounds the requests in flight on one connection.
+	maxPipelined = 16_384
 	// maxUnaskedBytes bounds what a server may send while it owes no reply.
 	maxUnaskedBytes = 1 << 10
 )
@@ -82,7 +84,7 @@ func (c *Client) Send(request *Request, region int, lane Lane, now time.Duration
 			c.dial(p)
 		}
 		conn := p.conns[int(request.Slot)%len(p.conns)]
-		if conn.pending.Len() == 0 || now-conn.pending.Front().sentAt < silenceLimit {
+		if n := conn.pending.Len(); n == 0 || n < maxPipelined && now-conn.pending.Front().sentAt < silenceLimit {
 			c.encode(conn, call{request, now})
 			return
 		}
@@ -242,7 +244,7 @@ func (c *Client) deliver(conn *conn, request *Request, at time.Duration) {
 
 func (c *Client) sweep(p *pool, now time.Duration) {
 	for p.waiting.Len() > 0 && (p.sharing == Pipelined || now-p.waiting.Front().sentAt > silenceLimit) {
-		c.done(p.waiting.Pop().request, &Reply{Status: Refused, Cause: "no connection was free"}, now)
+		c.done(p.waiting.Pop().request, &Reply{Status: Refused, Cause: "the client had no connection with room"}, now)
 	}
 	for i := len(p.conns) - 1; i >= 0; i-- {
 		conn := p.conns[i]
