@@ -25,6 +25,7 @@ A TARGET is a node's name, a region, or region/index, counted from 0:
   start TARGET...     launch again, without waiting for readiness
   pause TARGET...     freeze with SIGSTOP
   resume TARGET...    thaw
+  spawn REGION...     start a new node in each, on standby for "homestead nodes add"
 
 A and B are regions, and "A B" may be written A:B:
 

@@ -20,8 +20,8 @@ func newInitCommand() *cobra.Command {
 		Long: `Generate every node's and gateway's configuration and certificates from one
 description of the cluster.
 
-Run it again, with the same --out, to change users, addresses or round trips, or
-to renew certificates. The cluster keeps its identity and its secrets.`,
+Run it again, with the same --out, to add or leave out nodes, to change users,
+addresses or round trips, or to renew certificates. The cluster keeps its identity and its secrets.`,
 		Example: `  homestead init --example > cluster.toml
   homestead init cluster.toml`,
 		Args: func(cmd *cobra.Command, args []string) error {

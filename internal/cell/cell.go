@@ -33,6 +33,8 @@ type Env interface {
 	SendBulk(to topology.NodeID, message wire.Value)
 	// Placement returns the nodes that a region's cell is expected to be on.
 	Placement(region topology.Region) []topology.NodeID
+	// SettledVersion returns a version of members that a region's cell has reached.
+	SettledVersion(region topology.Region) uint64
 	// Background runs work on another goroutine, and then done on the host's.
 	Background(work, done func())
 	// Post runs f on the host's goroutine, unless the host is too busy.

@@ -49,10 +49,11 @@ func (c *Cell) decodeCheckpoint(data []byte, cp *checkpoint) error {
 
 // saving is the state of a replica's checkpoints.
 type saving struct {
-	index group.Index // of the last that is durable
-	at    time.Duration
-	due   bool
-	busy  bool
+	index   group.Index // of the last that is durable
+	at      time.Duration
+	due     bool
+	members uint64 // their version, in the last that was begun
+	busy    bool
 	// overBudget says that the log is kept beyond its budget for other regions.
 	overBudget bool
 }
@@ -66,6 +67,9 @@ func (c *Cell) noteSaved(index group.Index) {
 func (c *Cell) tickCheckpoint(now time.Duration) {
 	s, applied := &c.saving, c.group.Checkpoint().Applied.Index
 	old := now >= s.at && applied != s.index
+	if version := c.group.Members().Version; version != s.members && c.rebuild == nil {
+		s.members, s.due = version, true
+	}
 	if !s.busy && (s.due || old || c.store.DirtyBytes() > c.limits.DirtyBytes) {
 		c.save(c.encodeCheckpoint(c.lanes), func() { c.noteSaved(min(applied, c.group.Checkpoint().Applied.Index)) })
 	}

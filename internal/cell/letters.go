@@ -14,6 +14,10 @@ import (
 // twice as often.
 const contactTime = 250 * time.Millisecond
 
+// rivalTime is how long a cell's latest members may be silent before earlier ones
+// are believed. It is ample for the directory to say which are right.
+const rivalTime = 10 * time.Second
+
 // contact is what a leader knows about reaching another region's cell.
 //
 // Letters go around a cut link through a third cell. Everything between regions
@@ -21,6 +25,7 @@ const contactTime = 250 * time.Millisecond
 type contact struct {
 	leader  topology.NodeID
 	term    group.Term
+	version uint64 // of its members
 	members []topology.NodeID
 
 	heardAt  time.Duration // by any path
@@ -41,6 +46,7 @@ func (l *leader) SendBulk(to topology.Region, body wire.Value) { l.post(to, body
 func (l *leader) post(to topology.Region, body wire.Value, bulk bool) {
 	now := l.env.Now()
 	m := &Letter{From: l.self.Region, To: to, Leader: l.self.ID, Term: l.office.Term, Bulk: bulk, Body: body}
+	m.Version = l.group.Members().Version
 	for region := range topology.Region(len(l.contacts)) {
 		if now-max(l.contacts[region].directAt, l.since) < contactTime {
 			m.Hears = m.Hears.With(region)
@@ -121,9 +127,15 @@ func (l *leader) noteLetter(from topology.NodeID, m *Letter) bool {
 	// A deposed leader's orders must not land after its successor's. But a cell
 	// that was founded again may have started from a lower term.
 	c, now := &l.contacts[m.From], l.env.Now()
-	if m.Term < c.term && now-c.heardAt < contactTime {
+	if m.Term < c.term && m.Version <= c.version && now-c.heardAt < contactTime {
 		return false
 	}
+	// Former members on old or empty disks may have formed the cell a second time.
+	// They start in doubt, and stay so for as long as no region answers them.
+	if m.Version < l.env.SettledVersion(m.From) || m.Version < c.version && now-c.heardAt < rivalTime {
+		return false
+	}
+	c.version = m.Version
 	c.leader, c.term, c.heardAt, c.hears, c.reaches = m.Leader, m.Term, now, m.Hears, m.Reaches
 	if from == m.Leader {
 		c.directAt = now

@@ -52,6 +52,8 @@ type Letter struct {
 	From, To topology.Region
 	Leader   topology.NodeID
 	Term     group.Term
+	// Version is that of the members that the sender leads.
+	Version uint64
 	// Hears and Reaches are the regions that the sender gets letters from, and
 	// gets them to, without a relay.
 	Hears, Reaches topology.RegionSet
@@ -72,6 +74,7 @@ func (m *Letter) Code(c *wire.Codec) {
 	wire.Int(c, &m.To)
 	wire.Int(c, &m.Leader)
 	wire.Int(c, &m.Term)
+	wire.Int(c, &m.Version)
 	wire.Int(c, &m.Hears)
 	wire.Int(c, &m.Reaches)
 	wire.Ints(c, &m.Members, topology.CellSize+1)

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strconv"
 
+	"github.com/homestead-db/homestead/internal/partition"
 	"github.com/homestead-db/homestead/internal/resp"
 	"github.com/homestead-db/homestead/internal/store"
 	"github.com/homestead-db/homestead/internal/topology"
@@ -209,6 +210,9 @@ func (s *survey) scanSlot(r *Runner, tx *store.Tx) {
 		finished = s.count > 0 || hash == s.hash
 		if s.hash = hash; !finished {
 			return false
+		}
+		if partition.Hidden(s.slot, key) {
+			return true
 		}
 		s.count -= 1 + len(key)/bytesPerCount
 		var c record

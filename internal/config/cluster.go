@@ -32,8 +32,13 @@ type nodeEntry struct {
 	Name       string          `toml:"name"`
 	Region     string          `toml:"region"`
 	Zone       string          `toml:"zone,omitempty"`
-	ClientAddr string          `toml:"client_address"`
-	PeerAddr   string          `toml:"peer_address"`
+	ClientAddr string          `toml:"client_address,omitempty"`
+	PeerAddr   string          `toml:"peer_address,omitempty"`
+	// Newcomer marks a node that is not one of the founders.
+	Newcomer bool `toml:"newcomer,omitempty"`
+	// Gone marks a node that has left. Its id is never used again, and a founder
+	// still decides where the cells started.
+	Gone bool `toml:"gone,omitempty"`
 }
 
 func readCluster(path string) (*topology.Cluster, error) {
@@ -47,7 +52,7 @@ func readCluster(path string) (*topology.Cluster, error) {
 
 // WriteCluster writes the file that File.ClusterFile names.
 func WriteCluster(path string, c *topology.Cluster) error {
-	return writeTOML(path, "Generated. Every node and gateway of the cluster has the same copy.", newClusterFile(c))
+	return writeTOML(path, "Generated. A copy from before later nodes were added is still good.", newClusterFile(c))
 }
 
 // CheckCluster reports why processes would refuse the cluster's file.
@@ -65,8 +70,11 @@ func newClusterFile(c *topology.Cluster) *clusterFile {
 		}
 		f.RTTMillis = append(f.RTTMillis, millis)
 	}
-	for _, n := range c.Nodes {
-		f.Nodes = append(f.Nodes, nodeEntry{n.ID, n.Name, c.Regions[n.Region], n.Zone, n.ClientAddr, n.PeerAddr})
+	for i, n := range slices.Concat(c.Nodes, c.Newcomers) {
+		f.Nodes = append(f.Nodes, nodeEntry{
+			ID: n.ID, Name: n.Name, Region: c.Regions[n.Region], Zone: n.Zone, ClientAddr: n.ClientAddr, PeerAddr: n.PeerAddr,
+			Newcomer: i >= len(c.Nodes), Gone: n.ClientAddr+n.PeerAddr == "",
+		})
 	}
 	return f
 }
@@ -113,13 +121,19 @@ func (f *clusterFile) cluster() (*topology.Cluster, error) {
 		}
 		unique(fmt.Sprintf("node id %d", n.ID))
 		unique(fmt.Sprintf("node name %q", n.Name))
-		for _, address := range []string{n.ClientAddr, n.PeerAddr} {
-			p.check(fmt.Sprintf("node %q", n.Name), checkDialAddress(address))
-			unique(fmt.Sprintf("address %q", address))
+		node := topology.Node{ID: n.ID, Name: n.Name, Region: region, Zone: n.Zone}
+		if !n.Gone {
+			node.ClientAddr, node.PeerAddr = n.ClientAddr, n.PeerAddr
+			for _, address := range []string{n.ClientAddr, n.PeerAddr} {
+				p.check(fmt.Sprintf("node %q", n.Name), checkDialAddress(address))
+				unique(fmt.Sprintf("address %q", address))
+			}
 		}
-		c.Nodes = append(c.Nodes, topology.Node{
-			ID: n.ID, Name: n.Name, Region: region, Zone: n.Zone, ClientAddr: n.ClientAddr, PeerAddr: n.PeerAddr,
-		})
+		if n.Newcomer {
+			c.Newcomers = append(c.Newcomers, node)
+		} else {
+			c.Nodes = append(c.Nodes, node)
+		}
 	}
 	for r, name := range c.Regions {
 		count := len(c.NodesIn(topology.Region(r)))

@@ -118,7 +118,8 @@ func (d *description) clusterFile(p *problems, founded *topology.Cluster) *clust
 		largest = max(largest, len(region.Nodes))
 		for _, m := range region.Nodes {
 			f.Nodes = append(f.Nodes, nodeEntry{
-				topology.NodeID(len(f.Nodes) + 1), m.Name, region.Name, m.Zone, m.address(m.Host, clientPort), m.address(m.Host, peerPort),
+				ID: topology.NodeID(len(f.Nodes) + 1), Name: m.Name, Region: region.Name, Zone: m.Zone,
+				ClientAddr: m.address(m.Host, clientPort), PeerAddr: m.address(m.Host, peerPort),
 			})
 		}
 	}
@@ -141,15 +142,24 @@ func (f *clusterFile) keepIdentities(p *problems, founded *topology.Cluster) {
 		return
 	}
 	f.Regions = founded.Regions
-	for i, n := range f.Nodes {
-		old, ok := nodeNamed(founded, n.Name)
-		p.require(ok, "the cluster was founded without node %q, and nodes cannot be added", n.Name)
-		p.require(!ok || founded.Regions[old.Region] == n.Region && old.Zone == n.Zone, "node %q cannot change its region or zone", n.Name)
-		f.Nodes[i].ID = old.ID
+	known, described := newClusterFile(founded).Nodes, f.Nodes
+	var lastID topology.NodeID
+	for i, old := range known {
+		lastID = max(lastID, old.ID)
+		known[i].Gone, known[i].ClientAddr, known[i].PeerAddr = true, "", ""
 	}
-	for _, old := range founded.Nodes {
-		p.require(slices.ContainsFunc(f.Nodes, func(n nodeEntry) bool { return n.Name == old.Name }),
-			"the cluster was founded with node %q, which cannot be left out", old.Name)
+	f.Nodes = known
+	for _, n := range described {
+		i := slices.IndexFunc(f.Nodes, func(old nodeEntry) bool { return old.Name == n.Name && old.Gone })
+		if i < 0 {
+			lastID++
+			n.ID, n.Newcomer = lastID, true
+			f.Nodes = append(f.Nodes, n)
+			continue
+		}
+		old := &f.Nodes[i]
+		p.require(old.Region == n.Region && old.Zone == n.Zone, "node %q cannot change its region or zone", n.Name)
+		old.Gone, old.ClientAddr, old.PeerAddr = false, n.ClientAddr, n.PeerAddr
 	}
 	slices.SortFunc(f.Nodes, func(a, b nodeEntry) int { return cmp.Compare(a.ID, b.ID) })
 }

@@ -159,18 +159,19 @@ func (f *File) identify(cluster *topology.Cluster) (topology.Node, error) {
 		return topology.Node{Name: g.Name, Region: region, ClientAddr: g.Address}, p.err()
 	}
 	self, ok := nodeNamed(cluster, f.Node)
-	if !ok {
+	if !ok || self.PeerAddr == "" {
 		return self, fmt.Errorf("%s lists no node %q", f.ClusterFile, f.Node)
 	}
 	return self, nil
 }
 
 func nodeNamed(cluster *topology.Cluster, name string) (topology.Node, bool) {
-	i := slices.IndexFunc(cluster.Nodes, func(n topology.Node) bool { return n.Name == name })
+	nodes := slices.Concat(cluster.Nodes, cluster.Newcomers)
+	i := slices.IndexFunc(nodes, func(n topology.Node) bool { return n.Name == name })
 	if i < 0 {
 		return topology.Node{}, false
 	}
-	return cluster.Nodes[i], true
+	return nodes[i], true
 }
 
 // checkListen keeps an unprotected process off the network.

@@ -13,7 +13,7 @@ import (
 )
 
 // Verbs lists the faults. docs/dev.md describes them.
-var Verbs = []string{"kill", "start", "pause", "resume", "wipe", "cut", "cut-from", "cut-to", "cap", "heal"}
+var Verbs = []string{"kill", "start", "pause", "resume", "wipe", "cut", "cut-from", "cut-to", "cap", "heal", "spawn"}
 
 // Fault applies a fault, which is in force when it returns. If any target is
 // wrong, it does nothing.
@@ -25,6 +25,9 @@ func (c *Cluster) Fault(verb string, targets ...string) error {
 	}
 	if !slices.Contains(Verbs, verb) {
 		return fmt.Errorf("%q is not one of %s", verb, strings.Join(Verbs, ", "))
+	}
+	if verb == "spawn" {
+		return c.spawnNodes(targets)
 	}
 	act := map[string]func([]int) error{
 		"kill": c.kill, "start": c.launch, "pause": c.pause, "resume": c.resume, "wipe": c.wipe,

@@ -42,16 +42,19 @@ func layOut(o Options) (*Manifest, error) {
 		m.RTTMillis, m.LossPercent, m.JitterMillis = w.RTTMillis, w.LossPercent, w.JitterMillis
 	}
 	for i := range m.Nodes {
-		n := &m.Nodes[i]
-		n.State = Stopped
-		n.Dir = filepath.Join(o.Dir, "data", n.Name)
-		n.Config = filepath.Join(o.Dir, "config", n.Name+".toml")
-		n.Log = filepath.Join(o.Dir, "logs", n.Name+".log")
+		m.Nodes[i].settleIn(o.Dir)
 	}
 	for i, g := range m.Gateways {
 		m.Gateways[i].Config = filepath.Join(o.Dir, "gateway-"+g.Region+".toml")
 	}
 	return m, nil
+}
+
+func (n *ManifestNode) settleIn(dir string) {
+	n.State = Stopped
+	n.Dir = filepath.Join(dir, "data", n.Name)
+	n.Config = filepath.Join(dir, "config", n.Name+".toml")
+	n.Log = filepath.Join(dir, "logs", n.Name+".log")
 }
 
 func found(o Options) (*Manifest, error) {
@@ -76,7 +79,8 @@ func found(o Options) (*Manifest, error) {
 }
 
 func (m *Manifest) checkResume(o Options) error {
-	switch nodes := len(m.Nodes) / max(len(m.Regions), 1); {
+	founders := slices.DeleteFunc(slices.Clone(m.Nodes), func(n ManifestNode) bool { return n.Added })
+	switch nodes := len(founders) / max(len(m.Regions), 1); {
 	case o.Nodes != 0 && o.Nodes != nodes:
 		return fmt.Errorf("of %d nodes a region, not %d", nodes, o.Nodes)
 	case o.Shards != 0 && o.Shards != m.Shards:
@@ -95,9 +99,12 @@ func (m *Manifest) writeConfiguration(dir string) error {
 		if err != nil {
 			return err
 		}
-		cluster.Nodes = append(cluster.Nodes, topology.Node{
-			ID: topology.NodeID(i + 1), Name: n.Name, Region: region, ClientAddr: n.Addr, PeerAddr: n.Peer,
-		})
+		node := topology.Node{ID: topology.NodeID(i + 1), Name: n.Name, Region: region, ClientAddr: n.Addr, PeerAddr: n.Peer}
+		if n.Added {
+			cluster.Newcomers = append(cluster.Newcomers, node)
+		} else {
+			cluster.Nodes = append(cluster.Nodes, node)
+		}
 	}
 	if err := config.CheckCluster(cluster); err != nil {
 		return err

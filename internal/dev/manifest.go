@@ -52,6 +52,8 @@ type ManifestNode struct {
 	Peer   string `json:"peer"`
 	Config string `json:"config"`
 	Log    string `json:"log"`
+	// Added marks a node that is not one of the founders.
+	Added bool `json:"added,omitempty"`
 }
 
 // ManifestGateway describes a gateway that is configured, but not started.

@@ -19,6 +19,7 @@ func (h *Host) openCell(shard topology.Shard, members group.Members) error {
 		return fmt.Errorf("opening shard %d: %w", shard, err)
 	}
 	if data.checkpoint == nil && !members.Has(h.cfg.Self.ID) {
+		h.log.forget(shard)
 		return nil
 	}
 	c, err := cell.New(cell.Config{
@@ -29,17 +30,29 @@ func (h *Host) openCell(shard topology.Shard, members group.Members) error {
 	if err != nil {
 		return err
 	}
-	c.Group().Place(group.Plan{Wanted: h.placement[h.cfg.Self.Region][shard]})
+	c.Group().Place(h.directory.Plan(shard))
 	h.cells = append(h.cells, c)
 	h.byShard[shard].Store(c)
 	return nil
 }
 
-// cellFor returns the replica that a message is for. A leader's word that this
-// node is a member makes one.
+// cellFor returns the replica that a message is for. A member's word that this
+// node is one too makes it.
 func (h *Host) cellFor(shard topology.Shard, message wire.Value) *cell.Cell {
-	if m, ok := message.(*group.Heartbeat); ok && h.byShard[shard].Load() == nil && h.cfg.Store != nil {
-		if err := h.openCell(shard, m.Members); err != nil {
+	switch m := message.(type) {
+	case *group.Heartbeat:
+		return h.joinCell(shard, m.Members)
+	case *group.Hello:
+		return h.joinCell(shard, m.Members)
+	}
+	return h.byShard[shard].Load()
+}
+
+// joinCell returns the node's replica of a shard, which it starts if it has none
+// and is among the members.
+func (h *Host) joinCell(shard topology.Shard, members group.Members) *cell.Cell {
+	if h.byShard[shard].Load() == nil && h.cfg.Store != nil && members.Has(h.cfg.Self.ID) {
+		if err := h.openCell(shard, members); err != nil {
 			h.env.Fail(err)
 		}
 	}
@@ -65,7 +78,11 @@ func (e cellEnv) AfterSync(done func()) { e.host.log.afterSync(done) }
 func (e cellEnv) DiskStalled() bool     { return e.host.log.stalled() }
 
 func (e cellEnv) Placement(region topology.Region) []topology.NodeID {
-	return e.host.placement[region][e.shard]
+	return e.host.placement(region, e.shard).Holders()
+}
+
+func (e cellEnv) SettledVersion(region topology.Region) uint64 {
+	return e.host.placement(region, e.shard).Settled.Version
 }
 
 func (e cellEnv) Announce(a *cell.Announcement) {
@@ -83,7 +100,7 @@ func (e routerEnv) Random() uint64     { return e.host.env.Random() }
 func (e routerEnv) Cell(shard topology.Shard) *cell.Cell { return e.host.byShard[shard].Load() }
 
 func (e routerEnv) Placement(region topology.Region, shard topology.Shard) []topology.NodeID {
-	return e.host.placement[region][shard]
+	return e.host.placement(region, shard).Holders()
 }
 
 func (e routerEnv) Send(to topology.NodeID, shard topology.Shard, message wire.Value) {

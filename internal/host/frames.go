@@ -2,6 +2,7 @@ package host
 
 import (
 	"github.com/homestead-db/homestead/internal/cell"
+	"github.com/homestead-db/homestead/internal/directory"
 	"github.com/homestead-db/homestead/internal/group"
 	"github.com/homestead-db/homestead/internal/router"
 	"github.com/homestead-db/homestead/internal/topology"
@@ -18,6 +19,7 @@ var messages = wire.NewUnion(
 	&group.Raft{}, &group.Heartbeat{}, &group.Pulse{}, &group.Hello{}, &group.Welcome{},
 	&cell.Letter{}, &cell.Pull{}, &cell.Chunk{}, &cell.Announcement{},
 	&router.Dispatch{}, &router.Outcome{}, &router.Locate{},
+	&directory.Ping{}, &directory.Fetch{}, &directory.Record{}, &directory.News{},
 )
 
 // codeMessage codes one element of a frame, which is a plain run of them.

@@ -18,7 +18,7 @@ import (
 
 	"github.com/homestead-db/homestead/internal/call"
 	"github.com/homestead-db/homestead/internal/cell"
-	"github.com/homestead-db/homestead/internal/group"
+	"github.com/homestead-db/homestead/internal/directory"
 	"github.com/homestead-db/homestead/internal/router"
 	"github.com/homestead-db/homestead/internal/store"
 	"github.com/homestead-db/homestead/internal/tally"
@@ -64,8 +64,12 @@ type Config struct {
 	// KeptSegments of the log are kept for replicas and regions that lag.
 	KeptSegments uint32
 	Limits       cell.Limits
-	Env          Env
-	Logger       *slog.Logger
+	// SavedDirectory, SaveDirectory and LostAfter are optional; see directory.Config.
+	SavedDirectory []byte
+	SaveDirectory  func([]byte)
+	LostAfter      time.Duration
+	Env            Env
+	Logger         *slog.Logger
 }
 
 // A Host is one node, or one gateway.
@@ -75,7 +79,7 @@ type Host struct {
 
 	cells     []*cell.Cell
 	byShard   []atomic.Pointer[cell.Cell]
-	placement [][][]topology.NodeID // by region and shard
+	directory *directory.Directory
 	router    *router.Router
 	log       sharedLog
 	outbox    outbox
@@ -84,13 +88,11 @@ type Host struct {
 	proposeAt time.Duration
 }
 
-// New opens a host, with a replica of each cell that the node founded or has
+// New opens a host, with a replica of each cell that the node is placed in or has
 // data for.
 func New(cfg Config) (*Host, error) {
 	h := &Host{cfg: cfg, env: cfg.Env, byShard: make([]atomic.Pointer[cell.Cell], cfg.Cluster.Shards)}
-	for region := range cfg.Cluster.Regions {
-		h.placement = append(h.placement, cfg.Cluster.Founders(topology.Region(region)))
-	}
+	h.openDirectory()
 	h.router = router.New(cfg.Cluster, cfg.Self, routerEnv{h})
 	h.outbox.init(cfg.Env)
 	if cfg.Store == nil {
@@ -99,8 +101,8 @@ func New(cfg Config) (*Host, error) {
 	if err := h.log.open(cfg); err != nil {
 		return nil, fmt.Errorf("opening the log: %w", err)
 	}
-	for shard, founders := range h.placement[cfg.Self.Region] {
-		if err := h.openCell(topology.Shard(shard), group.Members{Voters: founders}); err != nil {
+	for shard := range topology.Shard(cfg.Cluster.Shards) {
+		if err := h.openCell(shard, h.directory.Plan(shard).Settled); err != nil {
 			return nil, err
 		}
 	}
@@ -139,6 +141,8 @@ func (h *Host) Handle(e Event) {
 		}
 	case *router.Dispatch, *router.Outcome, *router.Locate, *cell.Announcement:
 		h.router.Receive(e.from, e.shard, e.message)
+	case *directory.Ping, *directory.Fetch, *directory.Record, *directory.News:
+		h.directory.Receive(e.from, e.message)
 	default:
 		if c := h.cellFor(e.shard, e.message); c != nil {
 			c.Receive(e.from, e.message)
@@ -155,6 +159,7 @@ func (h *Host) Advance() (next time.Duration) {
 		for _, c := range h.cells {
 			c.Tick()
 		}
+		h.tickDirectory(now)
 		h.log.trim(h.cells, now)
 	}
 	h.router.Advance()
@@ -215,19 +220,3 @@ func (h *Host) DiskStalled() bool { return h.log.stalled() }
 
 // Cells returns the node's replicas.
 func (h *Host) Cells() []*cell.Cell { return h.cells }
-
-// Layout returns the members of a shard's cell in this region, as far as the
-// host knows them, with the leader first.
-func (h *Host) Layout(shard topology.Shard) []topology.NodeID {
-	members, leader := h.placement[h.cfg.Self.Region][shard], h.router.Leader(shard)
-	if c := h.byShard[shard].Load(); c != nil && !c.Group().Retired() {
-		members, leader = c.Group().Members().Voters, c.Group().Leader()
-	}
-	layout := make([]topology.NodeID, 0, len(members))
-	for _, id := range members {
-		if layout = append(layout, id); id == leader {
-			layout[0], layout[len(layout)-1] = id, layout[0]
-		}
-	}
-	return layout
-}

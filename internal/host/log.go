@@ -78,6 +78,12 @@ func (l *sharedLog) shard(shard topology.Shard) (data *shardData, err error) {
 	return data, err
 }
 
+// forget drops the entries of a shard that has no replica here. Nothing keeps their
+// segments from being released.
+func (l *sharedLog) forget(shard topology.Shard) {
+	l.shards[shard].log = group.NewLog(shard, l, l.cfg.Env.Fail)
+}
+
 // Append implements group.Disk.
 func (l *sharedLog) Append(head, body []byte) wal.Location {
 	at := l.disk.Append(head, body)

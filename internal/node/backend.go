@@ -53,6 +53,14 @@ func (b backend) Admin(ctx context.Context, args [][]byte) ([]byte, error) {
 		return json.Marshal(b.status())
 	case verb == "NODES" && len(args) == 1:
 		return json.Marshal(b.roster())
+	case verb == "REGION" && len(args) == 1:
+		return json.Marshal(b.regionStatus())
+	case verb == "ADD-NODES" && len(args) > 1:
+		return b.reassign(ctx, names(args[1:]), nil)
+	case verb == "DRAIN-NODES" && len(args) > 1:
+		return b.reassign(ctx, nil, names(args[1:]))
+	case verb == "REPLACE-NODE" && len(args) == 3:
+		return b.reassign(ctx, names(args[2:]), names(args[1:2]))
 	case verb == "DIGEST" && len(args) == 1:
 		return b.digests()
 	case verb == "DRAIN" && len(args) == 1:
@@ -66,7 +74,7 @@ func (b backend) Admin(ctx context.Context, args [][]byte) ([]byte, error) {
 		}
 		return b.orderCells(ctx, call.DeclareLost, region)
 	}
-	return nil, errors.New("HS.ADMIN takes STATUS, NODES, DIGEST, DRAIN, UNDRAIN or LOST region")
+	return nil, errors.New("HS.ADMIN takes STATUS, NODES, DIGEST, DRAIN, UNDRAIN, LOST region, REGION, ADD-NODES name…, DRAIN-NODES name… or REPLACE-NODE old new")
 }
 
 // orderCells gives an operator's order to all of this region's cells.

@@ -35,7 +35,6 @@ const (
 type node struct {
 	config  *config.Process
 	self    topology.Node // with an ID even for a gateway
-	nodes   map[topology.NodeID]topology.Node
 	version string
 	logger  *slog.Logger
 	started time.Time
@@ -56,11 +55,8 @@ type node struct {
 // leads, finishes its calls, and returns.
 func Run(ctx context.Context, p *config.Process, version string, logger *slog.Logger) error {
 	n := &node{
-		config: p, self: p.Self, nodes: make(map[topology.NodeID]topology.Node), version: version,
+		config: p, self: p.Self, version: version,
 		logger: logger, started: time.Now(), idleWorkers: make(chan func()),
-	}
-	for _, node := range p.Cluster.Nodes {
-		n.nodes[node.ID] = node
 	}
 	n.loop = newLoop(n.now)
 	tuneCollector()
@@ -89,6 +85,7 @@ func (n *node) openHost() (err error) {
 		return err
 	}
 	replicas := max(1, topology.CellSize*p.Cluster.Shards/len(p.Cluster.NodesIn(p.Self.Region)))
+	saved, save := n.savedDirectory()
 	n.host, err = host.New(host.Config{
 		Cluster: p.Cluster, Self: n.self, Store: n.store, OpenDisk: n.openLog,
 		KeptSegments: uint32(max(2, p.LogBytes/segmentBytes)),
@@ -100,6 +97,7 @@ func (n *node) openHost() (err error) {
 			SweepKeys:          1000,
 			Remembered:         1 << 16,
 		},
+		SavedDirectory: saved, SaveDirectory: save,
 		Env: world{n}, Logger: n.logger,
 	})
 	if errors.Is(err, store.ErrDamaged) {
@@ -140,11 +138,6 @@ func (n *node) startHost() (stop func(), err error) {
 		<-n.loop.done
 		_ = n.transport.Close() // nothing is left to tell of an error
 	}, nil
-}
-
-func (n *node) lookup(id topology.NodeID) (topology.Node, bool) {
-	node, ok := n.nodes[id]
-	return node, ok
 }
 
 func (n *node) receive(from topology.NodeID, frame []byte) {

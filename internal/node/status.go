@@ -27,7 +27,7 @@ func (n *node) status() status.Node {
 	}
 	n.onHost(func() {
 		for _, c := range n.host.Cells() {
-			if !c.Group().Retired() {
+			if g := c.Group(); !g.Retired() && g.Members().Learner != n.self.ID { // nothing waits for a learner
 				s.Cells = append(s.Cells, c.Status())
 			}
 		}
@@ -57,8 +57,13 @@ func (n *node) unreachableShards() (shards []topology.Shard) {
 func (n *node) roster() status.Roster {
 	cluster := n.config.Cluster
 	r := status.Roster{Cluster: cluster.ID, Regions: cluster.Regions, Shards: cluster.Shards}
-	for _, node := range cluster.Nodes {
-		r.Nodes = append(r.Nodes, status.Member{Name: node.Name, Region: cluster.Regions[node.Region], Addr: node.ClientAddr})
-	}
+	n.onHost(func() {
+		for region, name := range cluster.Regions {
+			for _, listed := range n.host.Directory().Record(topology.Region(region)).Nodes {
+				node, _ := n.lookup(listed.ID)
+				r.Nodes = append(r.Nodes, status.Member{Name: node.Name, Region: name, Addr: node.ClientAddr})
+			}
+		}
+	})
 	return r
 }

@@ -44,3 +44,16 @@ var crcTable = func() (table [256]uint16) {
 	}
 	return table
 }()
+
+// ReservedSlot holds the partitions that Homestead keeps for itself.
+const ReservedSlot topology.Slot = 0
+
+// Reserved names a region's reserved partition, whose first home is that region,
+// and is a prefix of its keys. No client can reach it: a name with a tag inside is
+// neither a key's tag nor a whole key's partition, and that tag has another slot.
+func Reserved(region string) []byte { return []byte(region + "/{homestead}") }
+
+// Hidden reports whether a key that is stored in a slot is a reserved partition's.
+func Hidden(slot topology.Slot, key []byte) bool {
+	return slot == ReservedSlot && Slot(Of(key)) != slot
+}

@@ -167,14 +167,6 @@ func (r *Router) Advance() {
 	r.active = active
 }
 
-// Leader returns the node last known to lead a shard's local cell, or zero.
-func (r *Router) Leader(shard topology.Shard) topology.NodeID {
-	if rt := r.routes[shard]; rt != nil {
-		return rt.contacts[r.self.Region].node
-	}
-	return 0
-}
-
 // Reaches reports whether some cell is known to serve a shard. If none is, it
 // asks around, so a later call may do better.
 func (r *Router) Reaches(shard topology.Shard) bool {

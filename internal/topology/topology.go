@@ -53,6 +53,9 @@ type Cluster struct {
 	RTT    [][]time.Duration
 	Shards int
 	Nodes  []Node
+	// Newcomers are the later nodes that this process's copy of the cluster's file
+	// lists. The directory knows of all that are running.
+	Newcomers []Node
 }
 
 // ShardOf returns the shard that holds a slot.
