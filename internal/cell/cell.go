@@ -168,8 +168,24 @@ func (c *Cell) Tick() {
 	c.tickCheckpoint(now)
 }
 
-// HasProposal reports whether Propose has anything to do.
-func (c *Cell) HasProposal() bool { return c.leader != nil && c.leader.hasProposal() }
+// Urgency says how soon a cell wants to Propose.
+type Urgency uint8
+
+// The urgencies, from the least.
+const (
+	None      Urgency = iota
+	Leisurely         // nobody is waiting
+	Gathering         // writes are waiting to start out, and more may join them
+	Pressing          // another region is waiting
+)
+
+// Urgency returns how soon the cell wants to Propose.
+func (c *Cell) Urgency() Urgency {
+	if c.leader == nil {
+		return None
+	}
+	return c.leader.urgency
+}
 
 // Propose puts all that has gathered since the last call into the cell's log.
 // The host paces these calls, as each costs every replica a sync.

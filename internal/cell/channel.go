@@ -8,6 +8,7 @@ import (
 	"github.com/homestead-db/homestead/internal/call"
 	"github.com/homestead-db/homestead/internal/lane"
 	"github.com/homestead-db/homestead/internal/partition"
+	"github.com/homestead-db/homestead/internal/topology"
 )
 
 const (
@@ -233,6 +234,11 @@ func (l *leader) resend(ch *channel, now time.Duration) {
 			floor = t.order.Sequence
 		}
 		t.order.Floor, t.order.Request, t.sentAt = floor, &t.Request, now
-		l.Send(owner, &t.order)
+		l.forward(t, owner)
 	}
+}
+
+func (l *leader) forward(t *ticket, home topology.Region) {
+	t.order.Expiry = l.envoy.Translate(t.Deadline, home)
+	l.Send(home, &t.order)
 }

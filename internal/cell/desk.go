@@ -45,7 +45,7 @@ type desk struct {
 	next    map[uint64]uint64 // the sequence number that each channel sends next
 	parked  []parkedOrder
 	replies []reply // in order of position
-	load    workload
+	gate    gate
 }
 
 // parkedOrder waits for the handoff that brings its partition to this lane.
@@ -70,6 +70,9 @@ func (d *desk) nextPosition() lane.Position { return d.envoy.Head(d.lane) + 1 }
 // receive takes an order from another region.
 func (d *desk) receive(from topology.Region, o *order) {
 	if o.Sequence != 0 {
+		if !d.envoy.Stamped(o.Expiry) {
+			return // it will be sent again, once the sender has heard from this leader
+		}
 		if next := max(d.next[o.Ticket.Channel], o.Floor, 1); o.Sequence != next {
 			return // a repeat, or one before it was lost and all will be sent again
 		}
@@ -101,6 +104,7 @@ func (d *desk) run(from topology.Region, o *order, t *ticket) {
 	d.execute(from, o, &header, hash, result)
 	wrote := tx.WrittenBytes() > 0
 	if wrote {
+		d.gate.charge(hash, tx.WrittenBytes())
 		d.commit(&header)
 	}
 	d.must(tx.End())
@@ -117,7 +121,8 @@ func (d *desk) run(from topology.Region, o *order, t *ticket) {
 	position := d.lanes.Logs[d.lane].Applied
 	switch {
 	case logged || wrote || tx.DependsOn() >= uint64(d.nextPosition()):
-		position, d.open = d.nextPosition(), true
+		position = d.nextPosition()
+		d.openEntry()
 	case tx.DependsOn() > uint64(position):
 		position = d.envoy.Head(d.lane)
 	}
@@ -134,6 +139,11 @@ func (d *desk) run(from topology.Region, o *order, t *ticket) {
 // execute runs an order's request in the open transaction.
 func (d *desk) execute(from topology.Region, o *order, header *partition.Header, hash uint64, result *receipt) {
 	r, tx := o.Request, &d.scratch.tx
+	if from != d.self.Region && r.Kind.Changes() && d.env.Now() >= o.Expiry.Time {
+		d.logger.Debug("refusing a write that arrived after its deadline")
+		result.Outcome, result.Reply = call.Refused, []byte("the write reached the partition's home too late")
+		return
+	}
 	if cause := d.admit(r, hash); cause != "" {
 		result.Outcome, result.Reply = call.Refused, []byte(cause)
 		return
@@ -161,7 +171,7 @@ func (d *desk) execute(from topology.Region, o *order, header *partition.Header,
 // be applied after the handoff that brought the partition here.
 func (d *desk) commit(header *partition.Header) {
 	d.entry.Effects = d.pending.Commit(&d.scratch.tx, uint64(d.nextPosition()), d.entry.Effects)
-	d.open = true
+	d.openEntry()
 	if header.At > d.named[header.From] {
 		d.named[header.From], d.after[header.From] = header.At, header.At
 	}
@@ -190,6 +200,8 @@ func (d *desk) settleRemotely(from topology.Region, logged bool, result *receipt
 	}
 }
 
+func (d *desk) openEntry() { d.open, d.urgency = true, max(d.urgency, Gathering) }
+
 // closeEntry appends the gathered writes to the lane.
 func (d *desk) closeEntry() {
 	if !d.open {
@@ -197,7 +209,7 @@ func (d *desk) closeEntry() {
 	}
 	size := len(d.entry.Effects) + d.bytes + 24*len(d.entry.Receipts) + 16
 	d.envoy.Append(d.lane, d.after, wire.Append(make([]byte, 0, size), &d.entry), d.waiting)
-	d.load.appended(d.envoy.Head(d.lane), size, d.env.Now())
+	d.gate.appended(d.envoy.Head(d.lane), size)
 	effects := d.entry.Effects[:0]
 	if cap(effects) > 4*entryBytes {
 		effects = nil
@@ -208,7 +220,7 @@ func (d *desk) closeEntry() {
 // applied acts on the lane having been applied up to a position.
 func (d *desk) applied(position lane.Position) {
 	d.pending.Release(uint64(position))
-	d.load.applied(position)
+	d.gate.applied(position)
 	for len(d.replies) > 0 && d.replies[0].Position <= position {
 		r := d.replies[0]
 		d.replies[0], d.replies = reply{}, d.replies[1:]

@@ -67,7 +67,7 @@ func (d *desk) visit(reader topology.Region, name []byte) {
 	if d.cluster.ShardOf(slot) != d.shard || !d.policy.Visit(hash, reader, d.env.Now()) {
 		return
 	}
-	if lane.ID(reader) == d.lane || !d.welcomes(reader) || d.load.strained(d.env.Now()) {
+	if lane.ID(reader) == d.lane || !d.welcomes(reader) || d.gate.limited() {
 		return
 	}
 	tx := &d.scratch.tx

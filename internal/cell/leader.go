@@ -32,10 +32,12 @@ type leader struct {
 	// No read is served from less.
 	floors lane.Vector
 
-	proposal records
-	orders   []*Job // from operators, waiting for their records
-	load     load
-	sweep    sweep
+	proposal   records
+	urgency    Urgency // of the proposal, and of the desks' open entries
+	congestion congestion
+	orders     []*Job // from operators, waiting for their records
+	load       load
+	sweep      sweep
 }
 
 func (c *Cell) beginLeading() {
@@ -55,22 +57,19 @@ func (l *leader) Random() uint64     { return l.env.Random() }
 func (l *leader) Leads() bool        { return l.leader == l && l.env.Now() < l.group.LeaseEnd() }
 func (l *leader) Fail(err error)     { l.must(err) }
 
-func (l *leader) Propose(record wire.Value) { l.proposal = append(l.proposal, record) }
+func (l *leader) Propose(record wire.Value) {
+	urgency := Pressing
+	if b, ok := record.(*lane.Batch); ok && !b.Urgent && b.Request == 0 {
+		urgency = Leisurely
+	}
+	l.proposal, l.urgency = append(l.proposal, record), max(l.urgency, urgency)
+}
 
 func (l *leader) Archived(source lane.Source) []wire.Value {
 	return l.decodeRecords(l.log.Data(group.Index(source)))
 }
 
 func (l *leader) Reform(above lane.Generation) { l.group.Reform(group.Generation(above)) }
-
-func (l *leader) hasProposal() bool {
-	for _, d := range l.desks {
-		if d != nil && d.open {
-			return true
-		}
-	}
-	return len(l.proposal) > 0
-}
 
 func (l *leader) propose() {
 	l.reconcileDesks()
@@ -86,10 +85,11 @@ func (l *leader) propose() {
 		}
 		batch := rest[:n]
 		l.group.Propose(wire.Append(make([]byte, 0, bytes), &batch))
+		l.congestion.proposed(l.env.Now())
 		rest = rest[n:]
 	}
 	clear(l.proposal)
-	l.proposal = l.proposal[:0]
+	l.proposal, l.urgency = l.proposal[:0], None
 }
 
 // sizeOf estimates a record's encoded size, from above.
@@ -112,6 +112,7 @@ func (l *leader) tick(now time.Duration) {
 	for _, d := range l.desks {
 		if d != nil {
 			d.expireParked(now)
+			d.gate.adjust(max(l.Delay(), l.envoy.CommonDelay()), now)
 		}
 	}
 	l.tickLoad(now)

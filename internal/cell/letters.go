@@ -40,6 +40,12 @@ func (l *leader) reaches(region topology.Region, now time.Duration) bool {
 	return now-c.heardAt < contactTime && c.hears.Has(l.self.Region)
 }
 
+// relays reports whether a region is heard from, yet not reached directly.
+func (l *leader) relays(region topology.Region) bool {
+	now := l.env.Now()
+	return now-l.contacts[region].heardAt < contactTime && !l.reaches(region, now)
+}
+
 func (l *leader) Send(to topology.Region, body wire.Value)     { l.post(to, body, false) }
 func (l *leader) SendBulk(to topology.Region, body wire.Value) { l.post(to, body, true) }
 

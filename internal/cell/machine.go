@@ -21,6 +21,9 @@ func (m machine) Apply(at group.Point, data []byte) {
 			m.leader.applied(record, accepted)
 		}
 	}
+	if m.leader != nil && len(data) > 0 {
+		m.leader.congestion.applied()
+	}
 	m.applyFinal()
 }
 

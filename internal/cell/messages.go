@@ -94,6 +94,9 @@ type order struct {
 	// Sequence numbers the channel's orders that need a receipt, from 1. The home
 	// runs those once each, in order, but skips any below Floor.
 	Sequence, Floor uint64
+	// Expiry is the call's deadline, on the home's clock. A write that came later
+	// could land behind the next one of its connection, sent by another way.
+	Expiry lane.Stamp
 	// Incidental says that the call is no sign of where the user is.
 	Incidental bool
 	Request    *call.Request
@@ -106,6 +109,7 @@ func (m *order) Code(c *wire.Codec) {
 	m.Ticket.Code(c)
 	wire.Int(c, &m.Sequence)
 	wire.Int(c, &m.Floor)
+	m.Expiry.Code(c)
 	c.Bool(&m.Incidental)
 	if c.Decoding() {
 		m.Request = new(call.Request)

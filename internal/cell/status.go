@@ -20,6 +20,8 @@ type Status struct {
 	Waiting string       `json:"waiting,omitempty"`
 	Calls   int          `json:"calls"`
 	Lanes   []LaneStatus `json:"lanes"`
+	// Relayed are the regions that a leader's letters reach only through a third.
+	Relayed []string `json:"relayed,omitempty"`
 }
 
 // LaneStatus describes a replica's copy of a lane.
@@ -56,6 +58,11 @@ func (c *Cell) Status() Status {
 		}
 		s.Lanes = append(s.Lanes, ls)
 	}
+	for region, name := range c.cluster.Regions {
+		if l := c.leader; l != nil && l.relays(topology.Region(region)) {
+			s.Relayed = append(s.Relayed, name)
+		}
+	}
 	s.Waiting = c.waiting(s.Lanes)
 	return s
 }
@@ -77,6 +84,9 @@ func (c *Cell) waiting(lanes []LaneStatus) string {
 	}
 	if c.lanes.InDoubt() {
 		return "the entries that the cell may have forgotten"
+	}
+	if l != nil && l.envoy.Isolated() {
+		return "contact with any other region"
 	}
 	for _, ls := range lanes {
 		if l != nil && !ls.Writable {

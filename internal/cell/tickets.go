@@ -192,7 +192,7 @@ func (l *leader) advance(t *ticket) bool {
 		} else {
 			l.counters.ForwardedReads++
 		}
-		l.Send(owner, &t.order)
+		l.forward(t, owner)
 	}
 	return true
 }

@@ -23,9 +23,10 @@ type leader struct {
 	beatAt    time.Duration
 	leaseEnd  time.Duration
 	peers     []*peer
-	serving   bool // the machine has been told to lead
-	changing  bool // a change of members is in the log, and not yet applied
-	resigned  bool // it is handing over, and will never serve in this term
+	runner    *peer // see thrift.go
+	serving   bool  // the machine has been told to lead
+	changing  bool  // a change of members is in the log, and not yet applied
+	resigned  bool  // it is handing over, and will never serve in this term
 	resignEnd time.Duration
 }
 
@@ -41,6 +42,9 @@ type peer struct {
 	settledSince time.Duration // zero if it is not settled
 	match        Index
 	probe        bool // Raft's next append must go out even if empty
+	flowing      bool // its last response accepted an append
+	held         *Raft
+	heldBytes    int
 }
 
 func (l *leader) peer(id topology.NodeID) *peer {
@@ -68,7 +72,7 @@ func (l *leader) acknowledged(from topology.NodeID, m *Raft) bool {
 	if p == nil || p.ticket != m.Ticket || Term(m.Term) != l.term {
 		return false
 	}
-	if m.Reject {
+	if p.flowing = !m.Reject; m.Reject {
 		p.probe = true
 	} else {
 		p.match = max(p.match, Index(m.Index))
@@ -118,6 +122,9 @@ func (g *Group) LeaseEnd() time.Duration {
 
 func (g *Group) tickLeader(now time.Duration) {
 	l := g.leader
+	for _, p := range l.peers {
+		g.sendHeld(p)
+	}
 	switch {
 	case g.env.DiskStalled():
 		g.abdicate("the disk does not respond")
@@ -171,7 +178,7 @@ func (g *Group) onPulse(from topology.NodeID, m *Pulse) {
 
 	rebuild := !g.log.holds(m.Committed)
 	if p.ticket != m.Ticket {
-		p.ticket, p.match = m.Ticket, 0
+		p.ticket, p.match, p.flowing, p.held, p.heldBytes = m.Ticket, 0, false, nil, 0
 		g.forgetProgress(from)
 	}
 	if p.rebuild = rebuild; rebuild {

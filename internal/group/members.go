@@ -211,7 +211,7 @@ func (g *Group) trackMembers() {
 			peers = append(peers, &peer{id: id})
 		}
 	}
-	g.leader.peers = peers
+	g.leader.peers, g.leader.runner = peers, nil
 }
 
 // forgetProgress makes Raft find out afresh how much of the log a member has.

@@ -98,7 +98,9 @@ func (g *Group) onRaft(from topology.NodeID, m *Raft) {
 	case raftpb.MsgApp:
 		accept = m.Ticket == g.follower.ticket && !g.env.DiskStalled()
 	case raftpb.MsgAppResp:
-		accept = g.leader != nil && g.leader.acknowledged(from, m)
+		if accept = g.leader != nil && g.leader.acknowledged(from, m); accept {
+			g.chooseRunner(g.leader.peer(from))
+		}
 	case raftpb.MsgPreVote, raftpb.MsgVote:
 		accept = g.mayVote(m)
 	case raftpb.MsgPreVoteResp, raftpb.MsgVoteResp:
@@ -141,7 +143,7 @@ func (g *Group) route(m *raftMessage) {
 	case raftpb.MsgHeartbeatResp: // a Pulse stands in for it
 	case raftpb.MsgApp:
 		if p := g.leader.peer(topology.NodeID(m.GetTo())); p != nil && p.wants(m) {
-			g.env.Send(p.id, wrap(m, p.ticket))
+			g.sendAppend(p, m)
 		}
 	default:
 		if to := topology.NodeID(m.GetTo()); to != g.self {

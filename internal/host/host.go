@@ -13,6 +13,7 @@ package host
 import (
 	"fmt"
 	"log/slog"
+	"math"
 	"sync/atomic"
 	"time"
 
@@ -27,12 +28,18 @@ import (
 	"github.com/homestead-db/homestead/internal/wire"
 )
 
-const (
-	tickInterval = 10 * time.Millisecond
-	// pace is the least time between a node's proposals. An idle node proposes at
-	// once, and a busy one gathers for this long.
-	pace = 2 * time.Millisecond
-)
+const tickInterval = 10 * time.Millisecond
+
+// pace is the least time between a node's proposals, by their urgency. An idle
+// node thus proposes at once, and a busy one gathers.
+//
+// A partner's batch is let in sooner than the node's own writes. They then ride
+// along with it, so partners fall into step, and a write seldom waits twice.
+var pace = [...]time.Duration{
+	cell.Leisurely: 10 * time.Millisecond,
+	cell.Gathering: 4 * time.Millisecond,
+	cell.Pressing:  2 * time.Millisecond,
+}
 
 // Env is the world as a host sees it. Any goroutine may call its methods, except
 // for Random.
@@ -84,8 +91,8 @@ type Host struct {
 	log       sharedLog
 	outbox    outbox
 
-	tickAt    time.Duration
-	proposeAt time.Duration
+	tickAt     time.Duration
+	proposedAt time.Duration
 }
 
 // New opens a host, with a replica of each cell that the node is placed in or has
@@ -164,8 +171,8 @@ func (h *Host) Advance() (next time.Duration) {
 	}
 	h.router.Advance()
 	more := h.advanceCells()
-	if now >= h.proposeAt && h.hasProposal() {
-		h.proposeAt = now + pace
+	if now >= h.proposeAt() {
+		h.proposedAt = now
 		for _, c := range h.cells {
 			c.Propose()
 		}
@@ -178,12 +185,13 @@ func (h *Host) Advance() (next time.Duration) {
 	if more {
 		return now
 	}
-	if now < h.proposeAt || h.hasProposal() {
-		next = min(next, h.proposeAt)
+	next = min(next, h.proposeAt())
+	if h.Gathering() {
+		next = min(next, h.proposedAt+pace[cell.Gathering])
 	}
 	for _, c := range h.cells {
 		if at := c.RetryAt(); at != 0 {
-			next = min(next, max(at, now+pace))
+			next = min(next, max(at, now+pace[cell.Pressing]))
 		}
 	}
 	return next
@@ -196,18 +204,21 @@ func (h *Host) advanceCells() (more bool) {
 	return more
 }
 
-func (h *Host) hasProposal() bool {
+// proposeAt returns when the cells' gathered records are next to be proposed.
+func (h *Host) proposeAt() time.Duration {
+	urgency := cell.None
 	for _, c := range h.cells {
-		if c.HasProposal() {
-			return true
-		}
+		urgency = max(urgency, c.Urgency())
 	}
-	return false
+	if urgency == cell.None {
+		return math.MaxInt64
+	}
+	return h.proposedAt + pace[urgency]
 }
 
 // Gathering reports whether a write submitted now would wait for the next call
 // of Advance anyway, and so need not cause one.
-func (h *Host) Gathering() bool { return h.env.Now() < h.proposeAt }
+func (h *Host) Gathering() bool { return h.env.Now() < h.proposedAt+pace[cell.Gathering] }
 
 // Router returns the host's router, for its counters and what it can reach.
 func (h *Host) Router() *router.Router { return h.router }

@@ -58,7 +58,7 @@ type grant struct {
 func (e *Envoy) sendBeacon(p *peer, now time.Duration) {
 	p.beaconDue = false
 	b := &Beacon{
-		Sent: Stamp{e.id, now}, Echo: p.beacon.Sent, Held: now - p.heardAt,
+		Sent: Stamp{e.id, now}, Echo: p.beacon.Sent, Held: now - p.heardAt, Delay: e.env.Delay(),
 		Able: e.able(now), Steady: e.steady(now), Drained: e.state.Drained,
 		Lanes: make([]Standing, len(e.lanes)),
 	}
@@ -120,6 +120,16 @@ func (e *Envoy) considerLease(t *track, p *peer, s *Standing, now time.Duration)
 	}
 }
 
+// Translate returns a time on this machine's clock as one on the clock of
+// another region's envoy, erring early.
+func (e *Envoy) Translate(at time.Duration, region topology.Region) Stamp {
+	p := e.peer(region)
+	return Stamp{p.beacon.Sent.Envoy, p.beacon.Sent.Time + shorten(at-p.heardAt)}
+}
+
+// Stamped reports whether a stamp is on this envoy's clock.
+func (e *Envoy) Stamped(s Stamp) bool { return s.Envoy == e.id }
+
 // Isolated reports whether the cell is out of touch with every other.
 func (e *Envoy) Isolated() bool {
 	now := e.env.Now()
@@ -170,4 +180,17 @@ func (e *Envoy) Owner(id ID) (owner topology.Region, serving bool) {
 		serving = e.Tenure(id) != 0
 	}
 	return epoch.Owner(), serving && epoch != 0 && epoch == t.log.Promised
+}
+
+// CommonDelay returns how long records are waiting in at least two other cells.
+// One cell that is slow for reasons of its own is left to lag.
+func (e *Envoy) CommonDelay() time.Duration {
+	var worst, second time.Duration
+	for _, p := range e.peers {
+		if p.live(e.env.Now()) && p.beacon.Able {
+			second = max(second, min(worst, p.beacon.Delay))
+			worst = max(worst, p.beacon.Delay)
+		}
+	}
+	return second
 }

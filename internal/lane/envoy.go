@@ -15,6 +15,8 @@ type Env interface {
 	Random() uint64
 	// Leads reports whether the replica provably still leads its cell.
 	Leads() bool
+	// Delay returns how long records are waiting to be applied.
+	Delay() time.Duration
 	// Propose appends a record to the cell's log. Records are applied in order,
 	// and none is lost while the envoy lasts.
 	Propose(record wire.Value)

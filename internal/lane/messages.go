@@ -44,6 +44,8 @@ type Beacon struct {
 	// no older than.
 	Echo Stamp
 	Held time.Duration
+	// Delay is how long records are waiting to be applied in the sender's cell.
+	Delay time.Duration
 	// Able says that the cell could own a lane, and Steady that it has been
 	// keeping up for a while.
 	Able, Steady, Drained bool
@@ -67,6 +69,7 @@ func (m *Beacon) Code(c *wire.Codec) {
 	m.Sent.Code(c)
 	m.Echo.Code(c)
 	wire.Int(c, &m.Held)
+	wire.Int(c, &m.Delay)
 	c.Bool(&m.Able)
 	c.Bool(&m.Steady)
 	c.Bool(&m.Drained)

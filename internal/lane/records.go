@@ -26,6 +26,8 @@ type Batch struct {
 	Promised Epoch
 	// Shipped says that the owner of Epoch holds these entries and sent them.
 	Shipped bool
+	// Urgent says that writes are waiting for this cell to accept the batch.
+	Urgent bool
 	// Request is the nonce of the Fetch that the batch answers, if any.
 	Request uint64
 }
@@ -39,6 +41,7 @@ func (b *Batch) Code(c *wire.Codec) {
 	wire.Int(c, &b.Final)
 	wire.Int(c, &b.Promised)
 	c.Bool(&b.Shipped)
+	c.Bool(&b.Urgent)
 	wire.Int(c, &b.Request)
 	if c.Decoding() {
 		prev := b.Prev
@@ -105,7 +108,7 @@ type Drain struct{ On bool }
 func (d *Drain) Code(c *wire.Codec) { c.Bool(&d.On) }
 
 // Lost is the record of an operator's word that a recovery need not wait for a
-// region. It lapses when the recovery ends.
+// region. It lapses when the recovery ends, or the cell may have forgotten anew.
 type Lost struct{ Region topology.Region }
 
 // Code implements wire.Value.

@@ -10,6 +10,7 @@ import (
 	"os"
 	"strconv"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -173,7 +174,9 @@ type pebbleBase struct {
 	staging   string
 	witnesses string
 	table     sstable.WriterOptions
-	tables    atomic.Uint64 // numbers the staged files
+	// oneAtATime keeps checkpoints from crowding the log out of the disk's queue.
+	oneAtATime sync.Mutex
+	tables     atomic.Uint64 // numbers the staged files
 }
 
 // prepare clears what a crash left staged, and checks or records the format.
@@ -210,7 +213,9 @@ func (p *pebbleBase) get(key []byte, found func(value []byte)) (err error) {
 
 func (p *pebbleBase) write(erase *span, fill func(batch) error) error {
 	path := p.fs.PathJoin(p.staging, strconv.FormatUint(p.tables.Add(1), 10)+".sst")
+	p.oneAtATime.Lock()
 	err := p.stage(path, fill)
+	p.oneAtATime.Unlock()
 	if err == nil && erase == nil {
 		err = p.db.Ingest(context.Background(), []string{path})
 	} else if err == nil {

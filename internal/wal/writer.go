@@ -9,11 +9,12 @@ import (
 )
 
 // Syncing blocks that a file has never written costs a metadata update, and
-// nearly twice the CPU. So in a new file, a small batch brings a run of zeros
-// with it for its successors to overwrite. A large one does not, as that would
-// double the traffic to the disk when it can least spare it.
+// nearly twice the CPU. So in a new file, a run of small batches writes zeros
+// ahead for its successors to overwrite. Large ones do not, as that would double
+// the traffic to the disk when it can least spare it.
 const (
-	smallBatchBytes = 16 << 10
+	smallBatchBytes = 8 << 10
+	smallRunBatches = 8
 	zeroAheadBytes  = 256 << 10
 )
 
@@ -23,10 +24,11 @@ type writer struct {
 	segments     *directory
 	segmentBytes int
 
-	file    vfs.File // of the newest segment; nil before the first write
-	header  header
-	end     int // of that segment's last record
-	written int // how much of the file has been written, in this or a past life
+	file     vfs.File // of the newest segment; nil before the first write
+	header   header
+	end      int // of that segment's last record
+	smallRun int // how many batches in a row have been small
+	written  int // how much of the file has been written, in this or a past life
 }
 
 func (w *writer) write(b batch) error {
@@ -73,7 +75,10 @@ func (w *writer) begin(path string, number uint32, recycled bool) error {
 func (w *writer) writeBatch(b batch) error {
 	w.header.seal(b.data, b.offset)
 	size := directio.RoundUp(len(b.data))
-	if size <= smallBatchBytes && b.offset+size > w.written {
+	if w.smallRun++; size > smallBatchBytes {
+		w.smallRun = 0
+	}
+	if w.smallRun >= smallRunBatches && b.offset+size > w.written {
 		size = max(size, min(zeroAheadBytes, directio.RoundDown(w.segmentBytes-b.offset)))
 	}
 	blocks := directio.Grow(b.data, size-len(b.data))[:size]

@@ -1,0 +1,42 @@
+package group
+
+import "go.etcd.io/raft/v3/raftpb"
+
+// A commit needs only one follower, so only one, the runner, is sent entries at
+// once. The other gets what has gathered at each tick, which spares it most of
+// its syncs and wake-ups. If the runner stalls, the other's acknowledgement
+// commits the entries a tick later, and makes it the runner.
+
+// sendAppend sends, or holds back, one of Raft's appends.
+func (g *Group) sendAppend(p *peer, m *raftMessage) {
+	if held := p.held; held != nil && held.Index+uint64(len(held.Entries)) == m.GetIndex() {
+		held.Entries, held.Commit = append(held.Entries, m.GetEntries()...), m.GetCommit()
+	} else {
+		g.sendHeld(p)
+		p.held = wrap(m, p.ticket)
+		p.held.Entries = append([]*raftpb.Entry(nil), p.held.Entries...)
+	}
+	for _, e := range m.GetEntries() {
+		p.heldBytes += weigh(e)
+	}
+	l := g.leader
+	if l.runner == nil || l.runner == p || g.members.quorum() > 2 || p.heldBytes >= g.batchBytes/2 || !p.flowing {
+		g.sendHeld(p)
+	}
+}
+
+func (g *Group) sendHeld(p *peer) {
+	if p.held != nil {
+		g.env.Send(p.id, p.held)
+		p.held, p.heldBytes = nil, 0
+	}
+}
+
+// chooseRunner makes a voter that has acknowledged more than the runner the new
+// one.
+func (g *Group) chooseRunner(p *peer) {
+	if l := g.leader; g.members.votes(p.id) && (l.runner == nil || p.match > l.runner.match) {
+		l.runner = p
+		g.sendHeld(p)
+	}
+}
