@@ -74,6 +74,7 @@ func (m metrics) collectPeers(s scrape) {
 // them.
 func (m metrics) collectCells(s scrape, now status.Node) {
 	var led, drained, calls float64
+	relayed := map[string]float64{}
 	lanes := make([]struct{ owned, unwritable, stale, lagMillis float64 }, len(m.config.Cluster.Regions))
 	for _, c := range now.Cells {
 		calls += float64(c.Calls)
@@ -81,6 +82,9 @@ func (m metrics) collectCells(s scrape, now status.Node) {
 			continue
 		}
 		led, drained = led+1, drained+oneIf(c.Drained)
+		for _, region := range c.Relayed {
+			relayed[region]++
+		}
 		for id, l := range c.Lanes {
 			sum := &lanes[id]
 			sum.owned += oneIf(l.Writable && l.Owner == now.Region)
@@ -95,6 +99,7 @@ func (m metrics) collectCells(s scrape, now status.Node) {
 	s.gauge("cells_drained", "Cells that this node leads, and that an operator has drained.", drained)
 	s.gauge("calls_in_progress", "Calls that this node's replicas are working on.", calls)
 	for id, name := range m.config.Cluster.Regions {
+		s.gauge("cells_relaying", "Cells led here that reach a region only through a third.", relayed[name], "to", name)
 		s.gauge("lanes_owned", "Lanes whose writes this node orders.", lanes[id].owned, "lane", name)
 		s.gauge("lanes_unwritable", "Lanes for which a cell led here knows no live owner.", lanes[id].unwritable, "lane", name)
 		s.gauge("lanes_stale", "Lanes whose copy in a cell led here is too old to read.", lanes[id].stale, "lane", name)

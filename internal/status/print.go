@@ -52,6 +52,9 @@ func (l Lane) owners() string {
 func (c Cluster) troubles() (lines []string) {
 	versions := map[string]bool{}
 	for _, r := range c.Regions {
+		for _, other := range r.Relayed {
+			lines = append(lines, fmt.Sprintf("%s: reaches %s only through a third region", r.Name, other))
+		}
 		for _, n := range r.Nodes {
 			if n.Unreachable != "" {
 				lines = append(lines, fmt.Sprintf("%s: unreachable: %s", n.Name, n.Unreachable))

@@ -58,8 +58,10 @@ type Region struct {
 	LedCells     int    `json:"led_cells"`
 	DrainedCells int    `json:"drained_cells"`
 	// LagMillis bounds the age of the oldest copy that one of its leaders holds.
-	LagMillis int64        `json:"lag_ms"`
-	Nodes     []NodeHealth `json:"nodes"`
+	LagMillis int64 `json:"lag_ms"`
+	// Relayed are the regions that it reaches only through a third.
+	Relayed []string     `json:"relayed,omitempty"`
+	Nodes   []NodeHealth `json:"nodes"`
 }
 
 // NodeHealth describes one node of a Region.
@@ -115,12 +117,13 @@ func summarizeRegion(name string, roster Roster, answers []Answer) Region {
 			if c.Leads {
 				node.Leads, led[int(c.Shard)] = node.Leads+1, true
 				oldest := slices.MaxFunc(c.Lanes, func(a, b cell.LaneStatus) int { return cmp.Compare(a.LagMillis, b.LagMillis) })
-				r.LagMillis = max(r.LagMillis, oldest.LagMillis)
+				r.LagMillis, r.Relayed = max(r.LagMillis, oldest.LagMillis), append(r.Relayed, c.Relayed...)
 			}
 		}
 		r.Nodes = append(r.Nodes, node)
 	}
-	r.LedCells, r.DrainedCells = len(led), len(drained)
+	slices.Sort(r.Relayed)
+	r.LedCells, r.DrainedCells, r.Relayed = len(led), len(drained), slices.Compact(r.Relayed)
 	return r
 }
 

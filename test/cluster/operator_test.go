@@ -78,6 +78,12 @@ func TestWhatAnOperatorSees(t *testing.T) {
 		return c.Healthy && c.Lanes[0].Owners[usWest] == c.Shards
 	})
 
+	w.fault("cut", usWest, usEast)
+	w.awaitStatus("the cut link to show", func(c status.Cluster) bool {
+		return strings.Contains(c.String(), "us-west: reaches us-east only through a third region")
+	})
+	w.fault("heal")
+
 	w.fault("kill", usWest)
 	w.awaitStatus("a takeover", func(c status.Cluster) bool {
 		return !c.Healthy && c.Regions[0].Nodes[0].Unreachable != "" && c.Lanes[0].Unowned == 0 && c.Lanes[0].Owners[usWest] == 0

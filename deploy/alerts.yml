@@ -1,0 +1,102 @@
+# Example Prometheus rules. They expect one cluster, scraped by a job named
+# "homestead". docs/failures.md says what to do about each.
+groups:
+  - name: homestead
+    rules:
+      - alert: HomesteadProcessDown
+        expr: up{job="homestead"} == 0
+        for: 2m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} does not answer"
+          description: Its cells cannot lose another node without a takeover. Start it, or replace it.
+
+      - alert: HomesteadProcessNotReady
+        expr: homestead_ready == 0
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} is not ready"
+          description: '"homestead status" says what it is waiting for.'
+
+      - alert: HomesteadProcessRestarting
+        expr: changes(process_start_time_seconds{job="homestead"}[30m]) > 3
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} keeps restarting"
+          description: Look for "stopping" in its log. A full or failing disk is the usual cause.
+
+      - alert: HomesteadLaneWithoutOwner
+        expr: sum by (lane) (homestead_lanes_owned) < scalar(max(homestead_shards))
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "Some users of {{ $labels.lane }} cannot write"
+          description: A takeover needs all regions but one. Bring a region back.
+
+      - alert: HomesteadLaneAwayFromHome
+        expr: |
+          sum by (lane) (
+            homestead_lanes_owned * on (instance) group_left (region) homestead_info
+            unless on (instance, lane) label_replace(homestead_info, "lane", "$1", "region", "(.*)")
+          ) > 0
+        for: 10m
+        labels: {severity: page}
+        annotations:
+          summary: "Another region is standing in for {{ $labels.lane }}"
+          description: That region is down, behind or drained, and the cluster cannot lose a second one.
+
+      - alert: HomesteadCopiesStale
+        expr: max by (lane) (homestead_lane_lag_seconds) > 1
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: "Some region's copy of lane {{ $labels.lane }} is over a second old"
+          description: From 1.2 s on, its reads go to the home or are refused.
+
+      - alert: HomesteadWritesSlow
+        expr: |
+          sum(rate(homestead_write_wait_seconds_bucket{le="0.08"}[5m]))
+            / sum(rate(homestead_write_wait_seconds_count[5m])) < 0.99
+        for: 10m
+        labels: {severity: page}
+        annotations:
+          summary: Over 1% of writes wait for more than 80 ms
+
+      - alert: HomesteadWritesFailing
+        expr: |
+          sum(rate(homestead_calls_total{kind="write", outcome!="answered"}[5m]))
+            / sum(rate(homestead_calls_total{kind="write"}[5m])) > 0.001
+        for: 6m
+        labels: {severity: page}
+        annotations:
+          summary: Over 0.1% of writes end in TRYAGAIN or UNKNOWN
+
+      - alert: HomesteadLinkCut
+        expr: sum by (to) (homestead_cells_relaying) > 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "Traffic to {{ $labels.to }} is going through a third region"
+
+      - alert: HomesteadLeadersUnstable
+        expr: sum(increase(homestead_elections_total[15m])) > 8 * max(homestead_shards)
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: Cells keep electing new leaders
+          description: Look for nodes that are short of CPU, or whose disks stall.
+
+      - alert: HomesteadDiskSlow
+        expr: homestead_disk_stalled == 1 or histogram_quantile(0.99, rate(homestead_log_sync_seconds_bucket[5m])) > 0.02
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The disk of {{ $labels.instance }} takes over 20 ms to sync"
+
+      - alert: HomesteadClientsTurnedAway
+        expr: rate(homestead_client_connections_rejected_total[5m]) > 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} is at its limit on connections"
