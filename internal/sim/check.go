@@ -114,6 +114,7 @@ func (w *world) insist(region topology.Region, kind call.Kind, about topology.Re
 // write for every partition, and has kept its promises.
 func (w *world) conclude() {
 	w.await(2*call.Timeout, w.unanswered)
+	w.await(recoveryTime, w.unplaced)
 	w.await(recoveryTime, w.unsettled)
 	used := make(map[string]bool)
 	for i := range w.history.Ops {

@@ -11,8 +11,9 @@ import (
 
 // A folder is all that a node has on disk.
 type folder struct {
-	store *store.Store
-	log   log
+	store     *store.Store
+	log       log
+	directory []byte
 }
 
 func newFolder() *folder { return &folder{store: store.NewMemory()} }
@@ -21,7 +22,7 @@ func newFolder() *folder { return &folder{store: store.NewMemory()} }
 func (f *folder) copy(unsynced int) *folder {
 	l := &f.log
 	kept := l.synced - l.dropped + unsynced
-	return &folder{store: f.store.Reopen(), log: log{records: slices.Clone(l.records[:kept]), synced: kept}}
+	return &folder{store: f.store.Reopen(), directory: f.directory, log: log{records: slices.Clone(l.records[:kept]), synced: kept}}
 }
 
 // tear loses the last records of a log that is not open, although they were

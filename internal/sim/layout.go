@@ -40,6 +40,8 @@ type layout struct {
 	diskTime time.Duration
 	// drift is the most by which a clock runs fast or slow.
 	drift float64
+	// lostAfter is how long a node is down before it is replaced; zero is the default.
+	lostAfter time.Duration
 }
 
 // referenceLayout is the reference map on healthy machines, with sizes that a
@@ -58,7 +60,7 @@ func referenceLayout() layout {
 func randomLayout(random *rand.Rand) layout {
 	return layout{
 		regions:        pick(random, 3, 3, 4, 4, 4, 4, 4, 5),
-		nodesPerRegion: pick(random, 3, 3, 3, 3, 3, 3, 4, 5),
+		nodesPerRegion: pick(random, 3, 3, 3, 3, 3, 4, 5, 6),
 		shards:         pick(random, 1, 1, 1, 2),
 		limits: cell.Limits{
 			DirtyBytes:         pick[int64](random, 2<<10, 16<<10, 1<<20),
@@ -72,6 +74,7 @@ func randomLayout(random *rand.Rand) layout {
 		keptSegments: pick[uint32](random, 2, 4),
 		diskTime:     pick(random, 300*microsecond, 2*millisecond, 20*millisecond),
 		drift:        pick(random, 0, 0.01, 0.01),
+		lostAfter:    pick(random, 0, second),
 	}
 }
 

@@ -34,6 +34,8 @@ type faultKind struct {
 	cause func(*nemesis) (end func()) // nil if the fault is not possible now
 }
 
+var reshuffling = faultKind{"nodes added and drained", (*nemesis).reshuffle}
+
 var faultKinds = []faultKind{
 	{"crash of a node", func(n *nemesis) func() { return n.kill(n.victim()) }},
 	{"crash of two nodes", func(n *nemesis) func() { return n.kill(n.victim(), n.victim()) }},
@@ -54,6 +56,7 @@ var faultKinds = []faultKind{
 	{"cut between nodes", func(n *nemesis) func() { return n.cut([]*process{n.victim()}, n.direction(), []*process{n.victim()}) }},
 	{"storm", (*nemesis).storm},
 	{"drain", (*nemesis).drain},
+	reshuffling,
 	{"empty disk", func(n *nemesis) func() { return n.forget(n.wipe, false, n.victim()) }},
 	{"torn disk", func(n *nemesis) func() { return n.forget(n.tear, false, n.victim()) }},
 	{"old disk", func(n *nemesis) func() { return n.forget(n.restore, false, n.victim()) }},
@@ -68,6 +71,9 @@ func (w *world) torment(span time.Duration) {
 	n := &nemesis{world: w, restore: w.backUp()}
 	for range pick(w.random, 2, 4, 8, 30) {
 		n.kinds = append(n.kinds, pick(w.random, faultKinds...))
+	}
+	if w.nodesPerRegion > topology.CellSize { // few layouts allow it, so those must
+		n.kinds = append(n.kinds, slices.Repeat([]faultKind{reshuffling}, 1+len(n.kinds)/4)...)
 	}
 	gap := pick(w.random, 400*millisecond, 1500*millisecond, 3*second)
 	for end := w.now + span; w.now < end; w.run(pick(w.random, w.between(0, 100*millisecond), w.between(0, gap), gap)) {

@@ -58,7 +58,8 @@ func (p *process) start() {
 		Env: l, Logger: slog.New(logHandler{process: p}),
 	}
 	if p.folder != nil {
-		cfg.Store = p.folder.store
+		cfg.Store, cfg.LostAfter = p.folder.store, p.lostAfter
+		cfg.SavedDirectory, cfg.SaveDirectory = p.folder.directory, func(saved []byte) { p.folder.directory = saved }
 		cfg.OpenDisk = func(replay host.Replay) (host.Disk, error) { return p.folder.log.open(p.segmentBytes, replay) }
 	}
 	var err error
