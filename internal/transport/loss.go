@@ -9,11 +9,11 @@ const (
 	lossyTime  = time.Minute
 
 	// A link is full, rather than lossy, if it loses a tenth of a sample of
-	// packets, or if the socket's queue does not empty for longer than one of
-	// BBR's pauses explains. Repeats would make that worse.
-	samplePackets  = 300
-	congestedAfter = 2 * time.Second
-	restTime       = 10 * time.Second
+	// packets, or if the socket's queue overflows. Repeats would make that worse.
+	// A shorter backlog proves nothing: each of BBR's pauses leaves one.
+	samplePackets = 300
+	sampleTime    = time.Second
+	restTime      = 10 * time.Second
 )
 
 // packetCounts are a connection's running totals, which may wrap around.
@@ -22,14 +22,15 @@ type packetCounts struct{ sent, retransmitted uint32 }
 // A lossDetector judges a link by what TCP has had to send again.
 type lossDetector struct {
 	counts, sampleStart packetCounts
+	sampleSince         time.Duration
 
 	suspectUntil, lossyUntil time.Duration
 	resting                  bool // after congestion
 	restUntil                time.Duration
 }
 
-// observe takes the counts, and the time since the socket's queue was empty.
-func (d *lossDetector) observe(now time.Duration, counts packetCounts, busyFor time.Duration) {
+// observe takes the counts, and whether the socket's queue is overflowing.
+func (d *lossDetector) observe(now time.Duration, counts packetCounts, overflowing bool) {
 	if counts.retransmitted != d.counts.retransmitted {
 		if now < d.suspectUntil {
 			d.lossyUntil = now + lossyTime
@@ -40,10 +41,10 @@ func (d *lossDetector) observe(now time.Duration, counts packetCounts, busyFor t
 	}
 	d.counts = counts
 
-	congested := busyFor > congestedAfter
-	if sent := counts.sent - d.sampleStart.sent; sent >= samplePackets {
+	congested := overflowing
+	if sent := counts.sent - d.sampleStart.sent; sent >= samplePackets && now-d.sampleSince >= sampleTime {
 		congested = congested || counts.retransmitted-d.sampleStart.retransmitted > sent/10
-		d.sampleStart = counts
+		d.sampleStart, d.sampleSince = counts, now
 	}
 	if congested {
 		d.resting, d.restUntil = true, now+restTime

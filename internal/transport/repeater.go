@@ -118,7 +118,7 @@ func (r *repeater) isNeeded() bool {
 	if now-r.polled > lossPollInterval {
 		was := r.loss.isLossy(r.polled)
 		r.polled = now
-		r.loss.observe(now, c.countPackets(), c.socket.busyFor())
+		r.loss.observe(now, c.countPackets(), !c.socket.hasRoom(0))
 		if r.loss.isLossy(now) != was && c.outward == nil {
 			_ = c.socket.control(func(fd int) { tolerateLoss(fd, !was) })
 		}

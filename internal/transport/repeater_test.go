@@ -88,27 +88,28 @@ func TestLossDetector(t *testing.T) {
 	var counts packetCounts
 	for _, step := range []struct {
 		why                    string
-		second, busy           int
+		second                 int
+		overflowing            bool
 		lostOfThousand         uint32
 		wantLossy, wantRepeats bool
 	}{
-		{"no loss", 1, 0, 0, false, false},
-		{"one burst", 2, 0, 5, false, false},
-		{"another, much later", 30, 0, 1, false, false},
-		{"a second one soon", 31, 0, 1, true, true},
-		{"quiet for a while", 90, 0, 0, true, true},
-		{"quiet for a minute", 92, 0, 0, false, false},
-		{"loss again", 100, 0, 10, false, false},
-		{"and again", 101, 1, 10, true, true},
-		{"heavy loss", 102, 0, 300, true, false},
-		{"its aftermath", 103, 0, 10, true, false},
-		{"the repeats had caused it", 120, 0, 0, true, false},
-		{"loss without repeats", 121, 0, 10, true, true},
-		{"a standing queue", 122, 3, 10, true, false},
+		{"no loss", 1, false, 0, false, false},
+		{"one burst", 2, false, 5, false, false},
+		{"another, much later", 30, false, 1, false, false},
+		{"a second one soon", 31, false, 1, true, true},
+		{"quiet for a while", 90, false, 0, true, true},
+		{"quiet for a minute", 92, false, 0, false, false},
+		{"loss again", 100, false, 10, false, false},
+		{"and again", 101, false, 10, true, true},
+		{"heavy loss", 102, false, 300, true, false},
+		{"its aftermath", 103, false, 10, true, false},
+		{"the repeats had caused it", 120, false, 0, true, false},
+		{"loss without repeats", 121, false, 10, true, true},
+		{"an overflow", 122, true, 10, true, false},
 	} {
 		now := time.Duration(step.second) * time.Second
 		counts = packetCounts{counts.sent + 1000, counts.retransmitted + step.lostOfThousand}
-		d.observe(now, counts, time.Duration(step.busy)*time.Second)
+		d.observe(now, counts, step.overflowing)
 		if d.isLossy(now) != step.wantLossy || d.wantsRepeats(now) != step.wantRepeats {
 			t.Errorf("%s: lossy is %v, and repeating is %v", step.why, d.isLossy(now), d.wantsRepeats(now))
 		}

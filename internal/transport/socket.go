@@ -36,7 +36,6 @@ type socket struct {
 	patience     time.Duration // zero during the handshake, when writes do block
 	queue, spare []byte
 	queuedSince  time.Duration
-	busySince    time.Duration
 	// While writing is set, one goroutine owns out and batch.
 	writing    bool
 	batch      []byte
@@ -124,16 +123,6 @@ func (s *socket) hasRoom(bytes int) bool {
 	return !stale && len(s.batch)+len(s.queue)+bytes <= maxQueuedBytes
 }
 
-// busyFor returns the time since the queue was last empty.
-func (s *socket) busyFor() time.Duration {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if !s.writing {
-		return 0
-	}
-	return clock() - s.busySince
-}
-
 func (s *socket) Write(b []byte) (int, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -151,9 +140,6 @@ func (s *socket) Write(b []byte) (int, error) {
 func (s *socket) flush() {
 	s.mu.Lock()
 	mine := !s.writing && s.nextBatch()
-	if mine {
-		s.busySince = s.batchSince
-	}
 	s.mu.Unlock()
 	if !mine {
 		return
