@@ -3,6 +3,7 @@ package main
 import (
 	"fmt"
 	"net"
+	"slices"
 	"strings"
 	"text/tabwriter"
 
@@ -82,7 +83,9 @@ func welcome(m *dev.Manifest, dir string) string {
 		_, port, _ := net.SplitHostPort(n.Addr)
 		return port
 	}
-	home, away := m.Nodes[0], m.Nodes[len(m.Nodes)-1]
+	// The nearest region has a write by the time it is confirmed; others may lag.
+	nearest := 1 + slices.Index(m.RTTMillis[0][1:], slices.Min(m.RTTMillis[0][1:]))
+	home, away := m.Nodes[0], m.NodesIn(m.Regions[nearest])[0]
 	key := fmt.Sprintf("'balance:{%s/u42}'", home.Region)
 	dirFlag := ""
 	if dir != defaultDevDir {
