@@ -117,7 +117,12 @@ func TestGeneratingAgainKeepsIdentities(t *testing.T) {
 	}
 	wantError(t, generate(t, "shards = 5\n"+example, out), "founded with 12 shards")
 	wantError(t, generate(t, strings.ReplaceAll(example, "us-east", "asia"), out), "founded with the regions")
-	wantError(t, generate(t, strings.Replace(example, `"eu-3"`, `"eu-4"`, 1), out), `"eu-3", which cannot be left out`)
+	if err := generate(t, strings.Replace(example, `"eu-3"`, `"eu-4"`, 1), out); err != nil {
+		t.Fatal(err)
+	}
+	if newcomer := load(out, "eu-4"); newcomer.Self.ID != 10 || len(newcomer.Cluster.Nodes) != 9 || newcomer.Cluster.Nodes[8].Name != "eu-3" {
+		t.Errorf("replacing a node reused an id or changed the founders: %+v", newcomer.Cluster)
+	}
 	if err := os.Remove(filepath.Join(out, "ca.pem")); err != nil {
 		t.Fatal(err)
 	}
