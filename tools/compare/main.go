@@ -39,7 +39,7 @@ var stores = []store{
 	{"postgres-early", "PostgreSQL, early commit", postgresPrograms, postgres{earlyCommit: true}.start},
 }
 
-// ladder holds the rates that each store climbs until it fails one.
+// ladder holds the rates that each store climbs until it fails two in a row.
 var ladder = []float64{100_000, 150_000, 200_000, 300_000, 400_000, 600_000, 800_000, 1_100_000, 1_500_000}
 
 type plan struct {
@@ -72,7 +72,7 @@ func main() {
 func parseFlags() (*plan, error) {
 	p := &plan{workload: workload.Reference()}
 	names := flag.String("stores", "homestead,valkey,postgres,postgres-early", "which stores to run")
-	flag.Func("rates", "operations a second, comma-separated (default: rising until a store fails)", func(list string) error {
+	flag.Func("rates", "operations a second, comma-separated (default: rising until a store fails twice in a row)", func(list string) error {
 		for word := range strings.SplitSeq(list, ",") {
 			rate, err := strconv.ParseFloat(word, 64)
 			if err != nil {
@@ -114,6 +114,7 @@ func (p *plan) run(ctx context.Context) error {
 		rates = ladder
 	}
 	for _, s := range p.stores {
+		failedLast := false
 		for _, rate := range rates {
 			if ctx.Err() != nil {
 				break
@@ -125,9 +126,10 @@ func (p *plan) run(ctx context.Context) error {
 				break
 			}
 			trials = append(trials, trial{s.label, report})
-			if !report.Pass && p.rates == nil {
+			if !report.Pass && failedLast && p.rates == nil {
 				break
 			}
+			failedLast = !report.Pass
 		}
 	}
 	fmt.Print(tableHead)
