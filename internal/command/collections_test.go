@@ -45,10 +45,16 @@ func TestListAgreesWithASlice(t *testing.T) {
 		case choice < 40:
 			h.do("lpush l " + element)
 			model = slices.Insert(model, 0, element)
-		case choice < 70:
+		case choice < 48:
+			h.check("lpop l", fmt.Sprint("$", len(model[0]), " ", model[0]))
+			model = model[1:]
+		case choice < 56:
+			h.do("rpop l")
+			model = model[:len(model)-1]
+		case choice < 80:
 			h.do("linsert l before " + model[at] + " " + element)
 			model = slices.Insert(model, at, element)
-		case choice < 80:
+		case choice < 90:
 			h.do(fmt.Sprint("lset l ", at, " ", element))
 			model[at] = element
 		case choice < 99 || step%4 != 0:
@@ -115,6 +121,21 @@ func TestWorkDoesNotGrowWithTheCollection(t *testing.T) {
 	}
 	if n := h.stored(store.Members) + h.stored(store.Records); n != 0 {
 		t.Errorf("%d entries remain", n)
+	}
+}
+
+func TestAQueueRarelyTouchesItsTree(t *testing.T) {
+	const n = 5000
+	h := newHome(t)
+	h.fill("rpush", "l", n)
+	steps := 0
+	for i := range 2 * n {
+		element := fmt.Sprint("m", i%n)
+		h.expect(program(Atomic, "lpop l; rpush l "+element), fmt.Sprintf("*2 $%d %s :%d", len(element), element, n))
+		steps += MaxHomeSteps - h.runner.stepsLeft
+	}
+	if average := float64(steps) / (2 * n); average > 7 { // each command reads, edits and writes the record
+		t.Errorf("a pop and a push take %.1f steps", average)
 	}
 }
 

@@ -83,6 +83,12 @@ func (p page) offset(n int) int {
 	return len(p) - len(rest)
 }
 
+// splice replaces cut entries, starting at rank, in place.
+func (p page) splice(rank, cut int, add page) page {
+	from := p.offset(rank)
+	return slices.Replace(p, from, from+p[from:].offset(cut), add...)
+}
+
 // find returns the named entry's value and its extent. If there is no such
 // entry, the extent is empty and at the page's end.
 func (p page) find(name []byte) (value []byte, from, to int) {

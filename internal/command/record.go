@@ -58,6 +58,7 @@ const (
 	kindMask    = 0x07
 	expiresFlag = 0x08
 	spreadFlag  = 0x10
+	endsFlag    = 0x20
 )
 
 // A record is the stored value of a key.
@@ -76,6 +77,8 @@ type record struct {
 	// that it has used.
 	height   int
 	lastPage uint64
+	// head and tail are the ends of a spread list, which are not in its tree.
+	head, tail page
 	// payload is a string, a packed collection's page, or a tree's root.
 	payload []byte
 }
@@ -92,6 +95,9 @@ func (c *record) append(b []byte) []byte {
 	if c.spread() {
 		tag |= spreadFlag
 	}
+	if len(c.head)+len(c.tail) > 0 {
+		tag |= endsFlag
+	}
 	b = binary.LittleEndian.AppendUint64(append(b, tag), c.version)
 	if c.deadline != 0 {
 		b = binary.AppendUvarint(b, uint64(c.deadline))
@@ -104,13 +110,16 @@ func (c *record) append(b []byte) []byte {
 		b = binary.AppendUvarint(b, uint64(c.height))
 		b = binary.AppendUvarint(b, c.lastPage)
 	}
+	if tag&endsFlag != 0 {
+		b = appendField(appendField(b, c.head), c.tail)
+	}
 	return append(b, c.payload...)
 }
 
 // parse fills a zero record from b, which the payload then aliases.
 func (c *record) parse(b []byte) bool {
 	const maxHeight = 16
-	if len(b) < 9 || b[0]&^(kindMask|expiresFlag|spreadFlag) != 0 {
+	if len(b) < 9 || b[0]&^(kindMask|expiresFlag|spreadFlag|endsFlag) != 0 {
 		return false
 	}
 	tag := b[0]
@@ -126,6 +135,10 @@ func (c *record) parse(b []byte) bool {
 		c.id, b = cutUvarint(b)
 		height, b = cutUvarint(b)
 		c.lastPage, b = cutUvarint(b)
+	}
+	if tag&endsFlag != 0 {
+		c.head, b = cutField(b)
+		c.tail, b = cutField(b)
 	}
 	c.deadline, c.count, c.height, c.payload = int64(deadline), int(count), int(height), b
 	return b != nil && c.kind >= stringKind && c.kind <= zsetKind && count <= math.MaxInt64/4 && height <= maxHeight

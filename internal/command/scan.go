@@ -6,6 +6,7 @@ import (
 	"math"
 	"slices"
 	"strconv"
+	"strings"
 
 	"github.com/homestead-db/homestead/internal/partition"
 	"github.com/homestead-db/homestead/internal/resp"
@@ -83,7 +84,7 @@ func (s *scanOptions) admits(r *Runner, name []byte) bool {
 }
 
 func parseCursor(word []byte) (uint64, error) {
-	cursor, err := strconv.ParseUint(string(word), 10, 64)
+	cursor, err := strconv.ParseUint(strings.TrimPrefix(string(word), "+"), 10, 64)
 	if err != nil {
 		return 0, errCursor
 	}

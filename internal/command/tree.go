@@ -42,7 +42,13 @@ func (p page) appendLink(l link) page {
 
 // walk yields members in one direction, after skipping some.
 func (o *object) walk(skip int, dir direction, yield func(entry) bool) {
-	o.walkPage(o.payload, o.height, skip, dir, yield)
+	first, last := o.head, o.tail
+	if dir == descending {
+		first, last = last, first
+	}
+	if o.walkPage(first, 0, skip, dir, yield) && o.walkPage(o.payload, o.height, max(skip-first.length(), 0), dir, yield) {
+		o.walkPage(last, 0, max(skip+last.length()-o.count, 0), dir, yield)
+	}
 }
 
 func (o *object) walkPage(p page, height, skip int, dir direction, yield func(entry) bool) bool {
@@ -116,9 +122,19 @@ func (o *object) splice(rank, cut int, add ...entry) {
 	if cut+len(add) == 0 || !o.r.step() {
 		return
 	}
-	o.own()
+	o.changed = true
+	if o.kind == listKind && o.spread() {
+		o.spliceList(rank, cut, o.r.encode(add), len(add))
+		return
+	}
 	o.count += len(add) - cut
-	root := o.splicePage(o.payload, o.height, rank, cut, o.r.encode(add))
+	o.spliceTree(rank, cut, o.r.encode(add))
+}
+
+// spliceTree edits the tree, and makes it as tall as it needs to be.
+func (o *object) spliceTree(rank, cut int, add page) {
+	o.own()
+	root := o.splicePage(o.payload, o.height, rank, cut, add)
 	for overfull(root, o.height) {
 		if o.payload = root; !o.spread() {
 			o.spreadOut()
@@ -144,8 +160,7 @@ func (o *object) splice(rank, cut int, add ...entry) {
 // splicePage edits p in place. The result may be empty or overfull.
 func (o *object) splicePage(p page, height, rank, cut int, add page) page {
 	if height == 0 {
-		from := p.offset(rank)
-		return slices.Replace(p, from, from+p[from:].offset(cut), add...)
+		return p.splice(rank, cut, add)
 	}
 	links := make(page, 0, 128)
 	from, rest := 0, p
