@@ -123,7 +123,7 @@ candidates:
 		score := orZeroScore(first.score(e.value))
 		for _, o := range c.operands[1:] {
 			value, found := o.lookup(e.name)
-			if !o.spread() && !r.step() {
+			if r.refusal != nil {
 				return nil, nil
 			}
 			if found == (c.operation == difference) {

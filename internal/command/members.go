@@ -23,9 +23,11 @@ const (
 
 // lookup returns a member's value.
 func (o *object) lookup(name []byte) (value []byte, ok bool) {
-	p := page(o.payload)
+	var p page
 	if o.spread() {
 		p, _ = o.r.load(store.Members, o.bucketKey(o.hash(name)))
+	} else if o.r.step() {
+		p = o.payload
 	}
 	value, from, to := p.find(name)
 	return value, from < to
@@ -77,6 +79,9 @@ func (o *object) delete(name []byte) bool {
 func (o *object) edit(name []byte, replacement ...entry) {
 	if o.spread() {
 		o.count += o.editBucket(name, replacement...)
+		return
+	}
+	if !o.r.step() {
 		return
 	}
 	_, from, to := page(o.payload).find(name)

@@ -154,6 +154,9 @@ func addExtended(a, b *big.Float) ([]byte, error) {
 	if a.IsInf() || b.IsInf() || a.Add(a, b).MantExp(nil) > extendedMaxExponent {
 		return nil, errNotFinite
 	}
+	if a.MantExp(nil) < -extendedPrecision { // prints as zero, but slowly
+		return zeroText, nil
+	}
 	text := bytes.TrimSuffix(bytes.TrimRight(a.Append(nil, 'f', 17), "0"), []byte("."))
 	if string(text) == "-0" {
 		text = text[1:]

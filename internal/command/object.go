@@ -100,7 +100,7 @@ func (o *object) save() {
 		o.savePages()
 		o.index(o.deadline)
 		o.version = r.draw()
-		r.value = o.record.append(r.value[:0])
+		r.value = o.append(r.value[:0])
 		r.put(store.Records, o.storeKey, r.value)
 	}
 }

@@ -22,15 +22,12 @@ const (
 	// maxScanCount caps COUNT, and maxScanSlots the slots of one SCAN step.
 	maxScanCount = 10_000
 	maxScanSlots = 1024
-	// matchEffort bounds the bytes that one step compares with its pattern.
-	matchEffort = 50_000_000
 )
 
 type scanOptions struct {
 	count         int
 	pattern       []byte
 	patterned     bool
-	effort        int
 	typeName      []byte
 	typed         bool
 	withoutValues bool
@@ -39,7 +36,7 @@ type scanOptions struct {
 // parseScanOptions reads the options for a collection of kind k, or for keys if
 // k is noKind.
 func parseScanOptions(args [][]byte, k kind) (s scanOptions, err error) {
-	s.count, s.effort = 10, matchEffort
+	s.count = 10
 	for i := 0; i < len(args); i++ {
 		word, hasValue := args[i], i+1 < len(args)
 		switch {
@@ -76,11 +73,11 @@ func parseScanOptions(args [][]byte, k kind) (s scanOptions, err error) {
 }
 
 func (s *scanOptions) admits(r *Runner, name []byte) bool {
-	admitted := !s.patterned || matches(s.pattern, name, &s.effort)
-	if s.effort <= 0 {
-		r.refuse(replyError("ERR pattern exceeds the limit on matching work; simplify it or lower COUNT"))
-	}
-	return admitted
+	const comparisonsPerStep = 32
+	effort := r.stepsLeft * comparisonsPerStep
+	admitted := !s.patterned || matches(s.pattern, name, &effort)
+	r.stepsLeft = effort / comparisonsPerStep
+	return r.step() && admitted
 }
 
 func parseCursor(word []byte) (uint64, error) {
@@ -162,7 +159,7 @@ func (r *Runner) Survey(p *Program, sh *store.Shard, slots topology.SlotRange, n
 	if err != nil {
 		return resp.AppendError(reply, err.Error()), nil
 	}
-	r.run = run{env: Env{NowMillis: nowMillis}, out: reply, outStart: len(reply)}
+	r.run = run{env: Env{NowMillis: nowMillis}, out: reply, outStart: len(reply), stepsLeft: MaxReadSteps}
 	defer r.end()
 	var tx store.Tx
 	for end := min(slots.End, s.slot+maxScanSlots); s.slot < end && s.count > 0; {
@@ -212,10 +209,10 @@ func (s *survey) scanSlot(r *Runner, tx *store.Tx) {
 		if s.hash = hash; !finished {
 			return false
 		}
+		s.count -= 1 + len(key)/bytesPerCount
 		if partition.Hidden(s.slot, key) {
 			return true
 		}
-		s.count -= 1 + len(key)/bytesPerCount
 		var c record
 		if !c.parse(stored) {
 			r.refuse(errDamaged)

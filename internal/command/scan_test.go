@@ -94,7 +94,7 @@ func TestACostlyPatternIsRefused(t *testing.T) {
 	h := newHome(t)
 	h.do("sadd s " + strings.Repeat("a", 100_000))
 	h.check("sscan s 0 match "+strings.Repeat("*a", 1000)+"b", "*2 $1 0 *0")
-	h.check("sscan s 0 match *"+strings.Repeat("a", 50_000)+"b", "-ERR pattern exceeds…")
+	h.check("sscan s 0 match *"+strings.Repeat("a", 50_000)+"b", "-"+string(errTooManySteps))
 }
 
 // sweep makes a few laps over the partition's slot and its neighbours, and
