@@ -110,9 +110,10 @@ func (w *world) insist(region topology.Region, kind call.Kind, about topology.Re
 	})
 }
 
-// conclude demands that a cluster without faults or clients recovers, takes a
-// write for every partition, and has kept its promises.
+// conclude ends all faults, and demands that the cluster recovers, takes a write
+// for every partition, and has kept its promises. Clients must have stopped.
 func (w *world) conclude() {
+	w.endFaults()
 	w.await(2*call.Timeout, w.unanswered)
 	w.await(recoveryTime, w.unplaced)
 	w.await(recoveryTime, w.unsettled)
@@ -124,7 +125,7 @@ func (w *world) conclude() {
 
 	var writes, audits []history.Op
 	for _, name := range partitions {
-		writes = append(writes, history.Op{Kind: history.Write, Partition: name, ID: history.ID(w.nextID())})
+		writes = append(writes, history.Op{Kind: history.Write, Partition: name, ID: w.nextWrite()})
 		for _, level := range []history.Level{history.Strong, history.Session, history.Bounded} {
 			audits = append(audits, history.Op{Kind: history.Audit, Partition: name, Level: level})
 		}
@@ -141,7 +142,7 @@ func (w *world) conclude() {
 func (w *world) complete(ops []history.Op) {
 	var requests []*request
 	for _, op := range ops {
-		requests = append(requests, &request{Op: op, once: true})
+		requests = append(requests, &request{Op: op, once: op.Kind == history.Write})
 	}
 	w.await(recoveryTime, func() (lack string) {
 		for _, r := range requests {

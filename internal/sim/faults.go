@@ -18,11 +18,20 @@ func (w *world) record(f history.Fault, undo func()) (end func()) {
 	f.Start, f.End = w.now, math.MaxInt64/2
 	i := len(w.history.Faults)
 	w.history.Faults = append(w.history.Faults, f)
-	return sync.OnceFunc(func() {
+	end = sync.OnceFunc(func() {
 		w.tracef(nil, "fault ends: %s", f.Name)
 		w.history.Faults[i].End = w.now
 		undo()
 	})
+	w.faultEnds = append(w.faultEnds, end)
+	return end
+}
+
+func (w *world) endFaults() {
+	for _, end := range w.faultEnds {
+		end()
+	}
+	w.faultEnds = nil
 }
 
 func names(processes []*process) (list []string) {

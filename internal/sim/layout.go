@@ -44,19 +44,6 @@ type layout struct {
 	lostAfter time.Duration
 }
 
-// referenceLayout is the reference map on healthy machines, with sizes that a
-// few seconds of light load exceed.
-func referenceLayout() layout {
-	return layout{
-		regions: 4, nodesPerRegion: 3, shards: 1,
-		limits: cell.Limits{
-			DirtyBytes: 16 << 10, CheckpointInterval: 2 * second, ChunkBytes: 1 << 10, BatchBytes: 4 << 10,
-			Remembered: 64, SweepKeys: 4,
-		},
-		segmentBytes: 8 << 10, keptSegments: 4, diskTime: millisecond,
-	}
-}
-
 func randomLayout(random *rand.Rand) layout {
 	return layout{
 		regions:        pick(random, 3, 3, 4, 4, 4, 4, 4, 5),

@@ -19,7 +19,6 @@ import (
 type nemesis struct {
 	*world
 	kinds []faultKind // each run has only some, which makes their meetings likelier
-	ends  []func()
 	// focus is the region that the last fault hit, and the next may hit again.
 	focus topology.Region
 
@@ -79,7 +78,7 @@ func (w *world) torment(span time.Duration) {
 	for end := w.now + span; w.now < end; w.run(pick(w.random, w.between(0, 100*millisecond), w.between(0, gap), gap)) {
 		n.strike()
 	}
-	n.endAll()
+	n.endFaults()
 	for region := range topology.Region(w.regions) {
 		if n.drained.Has(region) {
 			w.insist(region, call.Undrain, 0)
@@ -103,16 +102,8 @@ func (n *nemesis) strike() {
 	kind := pick(n.random, n.kinds...)
 	if end := kind.cause(n); end != nil {
 		n.cover("fault: " + kind.name)
-		n.ends = append(n.ends, end)
 		n.after(n.between(0, pick(n.random, 100*millisecond, second, 3*second, 6*second)), end)
 	}
-}
-
-func (n *nemesis) endAll() {
-	for _, end := range n.ends {
-		end()
-	}
-	n.ends = nil
 }
 
 func (n *nemesis) victim() *process {
@@ -130,7 +121,7 @@ func (n *nemesis) forget(lose func(...*process) func(), alone bool, nodes ...*pr
 	}
 	n.forgetful, n.holdOff = nodes, alone
 	if alone {
-		n.endAll()
+		n.endFaults()
 	}
 	return lose(nodes...)
 }
@@ -155,7 +146,12 @@ func (n *nemesis) shutDown() (end func()) {
 			}
 		})
 	})
-	return func() { l.do(func() { n.kill(l.process)() }) }
+	return n.record(history.Fault{Name: "shut down " + l.node.Name}, func() {
+		if l.life == l {
+			l.crash()
+			n.after(n.between(0, 100*millisecond), l.start)
+		}
+	})
 }
 
 func (n *nemesis) storm() (end func()) {

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"log/slog"
+	"slices"
 	"time"
 
 	"github.com/homestead-db/homestead/internal/cell"
@@ -19,6 +20,8 @@ type process struct {
 	node   topology.Node
 	folder *folder // nil for a gateway
 	life   *life   // nil while it is down
+	// ignores, unless nil, picks the messages that never reach it.
+	ignores func(host.Event) bool
 }
 
 // A life is a process from its start to its crash. It is its host's Env, and
@@ -119,6 +122,9 @@ func (l *life) receive(from *process, frame []byte) {
 	events, err := l.host.Accept(from.node.ID, frame, nil)
 	if err != nil {
 		l.Fail(err)
+	}
+	if l.ignores != nil {
+		events = slices.DeleteFunc(events, l.ignores)
 	}
 	l.traceEvents(l.process, events)
 	l.deliver(events...)

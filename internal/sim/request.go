@@ -63,7 +63,7 @@ func (w *world) callFor(r *request) *call.Call {
 	c.Partition, c.Stream = []byte(r.Partition), r.stream
 	c.Slot = partition.Slot(c.Partition)
 	if c.Stream == 0 {
-		c.Stream = call.Stream(w.nextID())
+		c.Stream = call.Stream(w.nextStream())
 	}
 	if r.token != nil {
 		c.After = r.token[w.cluster.ShardOf(c.Slot)]

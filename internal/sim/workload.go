@@ -37,7 +37,7 @@ func (w *world) startWorkload(think time.Duration, moves float64) *workload {
 		l.later((&connection{workload: l, region: region}).pipeline)
 	}
 	for range 3 {
-		t := &traveller{workload: l, session: w.nextID(), token: make([]lane.Vector, w.shards)}
+		t := &traveller{workload: l, session: w.nextStream(), token: make([]lane.Vector, w.shards)}
 		t.region, t.partition = w.anyRegion(), pick(w.random, l.partitions...)
 		l.later(t.request)
 	}
@@ -60,7 +60,7 @@ func (l *workload) draw(partition string) *request {
 	case share < l.moves:
 		r.Kind, r.Home = history.Move, pick(l.random, l.cluster.Regions...)
 	case share < 0.45:
-		r.Kind, r.ID, r.once = history.Write, history.ID(l.nextID()), l.chance(0.5)
+		r.Kind, r.ID, r.once = history.Write, l.nextWrite(), l.chance(0.5)
 		if r.Guarded = l.chance(0.25); r.Guarded {
 			r.Expect = l.guarded[partition]
 		}
@@ -95,7 +95,7 @@ type connection struct {
 
 func (c *connection) pipeline() {
 	if c.to == nil || c.to.life != c.to || c.chance(0.1) {
-		if c.to, c.session = pick(c.random, c.in(c.region)...).life, c.nextID(); c.to == nil {
+		if c.to, c.session = pick(c.random, c.in(c.region)...).life, c.nextStream(); c.to == nil {
 			c.after(50*millisecond, func() { c.later(c.pipeline) })
 			return
 		}
@@ -143,7 +143,7 @@ func (t *traveller) request() {
 		t.region = t.anyRegion()
 	}
 	if t.chance(0.03) {
-		t.partition = pick(t.random, pick(t.random, t.partitions...), fmt.Sprintf("new%d", t.nextID()))
+		t.partition = pick(t.random, pick(t.random, t.partitions...), fmt.Sprintf("new%d", t.nextStream()))
 	}
 	r := t.draw(t.partition)
 	if r.Level != history.Bounded {

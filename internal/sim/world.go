@@ -36,9 +36,12 @@ type world struct {
 	processes []*process
 	network   network
 
+	faultEnds []func()
+
 	history  history.History
 	pending  []*request
-	lastID   uint64         // of any write, session or stream
+	writes   history.ID
+	streams  uint64
 	guarded  map[string]int // by partition, the most guarded writes seen
 	coverage Coverage
 	Trace
@@ -116,9 +119,15 @@ func (w *world) attempt(script func()) (err error) {
 	return nil
 }
 
-func (w *world) nextID() uint64 {
-	w.lastID++
-	return w.lastID
+func (w *world) nextWrite() history.ID {
+	w.writes++
+	return w.writes
+}
+
+// nextStream returns a new number for a connection or a session.
+func (w *world) nextStream() uint64 {
+	w.streams++
+	return w.streams
 }
 
 func (w *world) chance(probability float64) bool {

@@ -1,0 +1,147 @@
+package sim
+
+import (
+	"fmt"
+	"reflect"
+	"slices"
+	"testing"
+
+	"github.com/homestead-db/homestead/internal/directory"
+	"github.com/homestead-db/homestead/internal/host"
+	"github.com/homestead-db/homestead/internal/topology"
+)
+
+// playRoomy runs a script with six nodes a region, of which the last three start
+// without a replica.
+func playRoomy(t *testing.T, script func(w *world, founders, spares []*process)) {
+	t.Helper()
+	l := crampedLayout()
+	l.nodesPerRegion, l.lostAfter = 6, 5*second
+	playOn(t, l, scriptSeeds, func(w *world) { script(w, w.nodesIn(usEast)[:3:3], w.nodesIn(usEast)[3:]) })
+}
+
+func holders(nodes []*process) []*process {
+	return slices.DeleteFunc(slices.Clone(nodes), func(p *process) bool {
+		return len(p.cells()) == 0 || p.cells()[0].Group().Retired()
+	})
+}
+
+// awaitHolders waits until just the given nodes of us-east have replicas.
+func (w *world) awaitHolders(want ...*process) {
+	w.await(recoveryTime, func() string {
+		if got := holders(w.nodesIn(usEast)); !slices.Equal(got, want) {
+			return fmt.Sprintf("the cell is on %v", names(got))
+		}
+		return w.unplaced()
+	})
+}
+
+// evacuate drains the founders, and lets all regions hear that it is done.
+func (w *world) evacuate(founders, spares []*process) {
+	w.reassign(spares[0], nil, founders)
+	w.awaitHolders(spares...)
+	w.run(3 * second)
+}
+
+func TestACellMovesWithoutARefusal(t *testing.T) {
+	playRoomy(t, func(w *world, founders, spares []*process) {
+		p := w.probe(w.gateway(usEast), w.homed(usEast, "user"), true)
+		w.evacuate(founders, spares)
+		w.reassign(founders[0], founders, spares)
+		w.awaitHolders(founders...)
+		w.stop(p)
+		w.expect(p.failure() == "", "a request failed: %s", p.failure())
+		w.expect(w.coverage["re-forming the cell, which may have forgotten"] == 0, "a move made the cell start again")
+	})
+}
+
+// The founders can reach neither the cell's members nor any copy of the directory,
+// so only the other regions' cells can stop them.
+func TestFormerMembersCannotFoundTheCellAgain(t *testing.T) {
+	for _, old := range []bool{false, true} {
+		playRoomy(t, func(w *world, founders, spares []*process) {
+			lose := w.wipe
+			if restore := w.backUp(); old {
+				lose = restore
+			}
+			w.evacuate(founders, spares)
+			heal := w.cut(founders, bothWays, append(slices.Clone(spares), w.gateway(usEast)))
+			for _, p := range founders {
+				p.ignores = func(e host.Event) bool {
+					return reflect.ValueOf(e).FieldByName("message").Elem().Type() == reflect.TypeFor[*directory.Record]()
+				}
+			}
+			// With the real members silent too, nothing but the directory speaks for them.
+			thaw := w.pause(spares...)
+			lose(founders...)()
+			for range 400 {
+				w.run(50 * millisecond)
+				for _, p := range holders(founders) {
+					a := p.cells()[0].Announcement()
+					w.expect(a == nil || !a.Serving, "%s serves as the cell", p.node.Name)
+				}
+			}
+			w.expectSeen("re-forming the cell, which may have forgotten")
+			thaw()
+			heal()
+			for _, p := range founders {
+				p.ignores = nil
+			}
+			w.awaitHolders(spares...)
+		})
+	}
+}
+
+func TestARegionThatHasMovedComesBackFromNothing(t *testing.T) {
+	playRoomy(t, func(w *world, founders, spares []*process) {
+		partition := w.homed(usEast, "user")
+		w.evacuate(founders, spares)
+		last := w.must(w.write(w.gateway(usEast), partition))
+		w.wipe(w.nodesIn(usEast)...)()
+		w.run(second)
+		w.awaitHolders(spares...)
+		w.askAll(w.in(usEast), last)
+	})
+}
+
+func TestADeadNodeIsReplacedAndRetiresOnItsReturn(t *testing.T) {
+	playRoomy(t, func(w *world, founders, spares []*process) {
+		restart := w.kill(founders[0])
+		w.run(4 * second)
+		w.expect(len(holders(spares)) == 0, "the node was replaced too soon")
+		w.awaitHolders(founders[1], founders[2], spares[0])
+		restart()
+		w.run(second)
+		w.awaitHolders(founders[1], founders[2], spares[0])
+	})
+}
+
+func TestNoNodeIsReplacedInARegionThatIsCutOff(t *testing.T) {
+	playRoomy(t, func(w *world, founders, spares []*process) {
+		heal, restart := w.isolate(usEast, bothWays), w.kill(founders[0])
+		w.run(20 * second)
+		w.expect(len(holders(spares)) == 0, "the node was replaced")
+		restart()
+		w.run(second)
+		heal()
+	})
+}
+
+func TestEveryProcessKnowsTheLeader(t *testing.T) {
+	playRoomy(t, func(w *world, _, _ []*process) {
+		expectLeader := func(want topology.NodeID) {
+			for _, p := range w.in(usEast) {
+				if p.life != nil {
+					w.expect(p.life.host.Layout(0)[0] == want, "%s has the layout %v", p.node.Name, p.life.host.Layout(0))
+				}
+			}
+		}
+		old := w.leader(usEast)
+		expectLeader(old.node.ID)
+		restart := w.kill(old)
+		w.run(second)
+		expectLeader(w.leader(usEast).node.ID)
+		restart()
+		w.run(second)
+	})
+}
