@@ -195,6 +195,7 @@ func (c *Cell) concludeAnswered(ch *channel) {
 			if l == nil || c.env.Now()-t.answeredAt < answerPatience || !l.Leads() {
 				return false
 			}
+			l.logger.Debug("holding up a lane's reads until they catch up with an answer")
 			l.floors[ch.lane] = max(l.floors[ch.lane], t.position)
 			l.publish()
 		}
@@ -224,6 +225,7 @@ func (l *leader) resend(ch *channel, now time.Duration) {
 	if !serving || owner == l.self.Region || now-ch.sent[0].sentAt < timeout {
 		return
 	}
+	l.logger.Debug("repeating orders that seem lost")
 	ch.resendAt = now + timeout
 	var floor uint64
 	for _, t := range ch.sent {

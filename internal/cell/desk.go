@@ -92,6 +92,7 @@ func (d *desk) run(from topology.Region, o *order, t *ticket) {
 	if header.Moves != o.Moves || header.Lane != d.lane {
 		d.must(tx.End())
 		if header.Moves < o.Moves && t == nil && len(d.parked) < maxParked {
+			d.logger.Debug("parking an order that overtook its handoff")
 			d.parked = append(d.parked, parkedOrder{from, o, d.env.Now() + call.Timeout})
 		}
 		return

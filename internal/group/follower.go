@@ -42,6 +42,7 @@ func (g *Group) tickFollower(now time.Duration) {
 	switch {
 	case !g.sure() || !g.members.votes(g.self):
 		if leaderless {
+			g.logger.Debug("rejoining, as no leader has brought the replica up to date")
 			g.stopRaft()
 			g.startRejoin()
 		}
@@ -113,6 +114,7 @@ func (g *Group) discard() {
 // mayVote says whether Raft may consider a request for a vote.
 func (g *Group) mayVote(m *Raft) bool {
 	if (Point{Term(m.LogTerm), Index(m.Index)}).Before(g.floor) {
+		g.logger.Debug("refusing a vote for a log that lacks what the replica may have forgotten")
 		return false
 	}
 	now := g.env.Now()

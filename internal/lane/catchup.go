@@ -147,6 +147,7 @@ func (e *Envoy) read(t *track, prev, end Position) *Batch {
 // unarchive reads the entry at a position back from the cell's log, along with
 // any that followed it in its batch.
 func (e *Envoy) unarchive(t *track, position Position) []Entry {
+	e.logger.Debug("reading entries back from the log")
 	sources, point := t.log.sources, t.log.PointAt(position)
 	source := sources[len(sources)-1-int(t.log.last-position)]
 	var found []Entry

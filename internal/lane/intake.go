@@ -95,6 +95,7 @@ func (e *Envoy) onBatch(t *track, _ *peer, b *Batch) {
 	}
 	if !in.follows(t.log, b.Prev) {
 		if b.Request == 0 {
+			e.logger.Debug("holding a batch that came early")
 			in.hold(b, e.env.Now())
 		}
 	} else if e.take(t, b) && fetched {
@@ -112,11 +113,15 @@ func (e *Envoy) take(t *track, b *Batch) bool {
 		in.ackDue = true
 		return false
 	case b.Epoch < t.log.Promised && end.Position > b.Final:
+		e.logger.Debug("fencing a batch from a lower epoch")
 		return false
 	case in.proposedBytes > intakeBytes:
 		return false
 	case t.log.unappliedBytes > intakeBytes && t.log.Applied < t.log.Final:
 		return false
+	}
+	if _, conflicts := t.log.conflict(b.Entries); conflicts {
+		e.logger.Debug("replacing entries that were never final")
 	}
 	if !t.log.Holds(end) && (in.expected.Before(end) || in.expected == b.Prev || in.proposedBytes == 0) {
 		in.expected = end

@@ -109,6 +109,9 @@ func (e *Envoy) tickRecovery(now time.Duration) {
 			e.env.Propose(&Seal{Lane: t.id, Epoch: epoch})
 		}
 	default:
+		if len(e.Awaited()) > 0 || e.state.lost != 0 {
+			e.logger.Warn("recovering without word from every region")
+		}
 		r.adopting = true
 		r.progress(now)
 		for _, t := range e.lanes {
@@ -158,6 +161,7 @@ func (e *Envoy) onReport(p *peer, m *Report) {
 	}
 	if m.Generation > e.state.generation {
 		// A member from that generation could return and outrank this one.
+		e.logger.Debug("re-forming the cell above a generation that it had forgotten")
 		e.env.Reform(m.Generation)
 		return
 	}

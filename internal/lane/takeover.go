@@ -104,6 +104,9 @@ func (e *Envoy) startTakeover(t *track, planned bool, now time.Duration) {
 }
 
 func (e *Envoy) abandonTakeover(t *track, now time.Duration) {
+	if t.takeover.phase != canvassing {
+		e.logger.Debug("abandoning a takeover after sealing")
+	}
 	t.takeover, t.intake.adopt = nil, nil
 	t.quietUntil = max(t.quietUntil, now+time.Duration(e.env.Random()%uint64(beaconInterval)))
 }
@@ -126,6 +129,7 @@ func (e *Envoy) advanceTakeover(t *track, now time.Duration) {
 	agreed := o.consents.Len()+1 >= e.takeoverQuorum()
 	switch {
 	case o.phase == canvassing && agreed && (!o.planned || o.consents.Has(t.log.Promised.Owner())):
+		e.logger.Debug("sealing the lane, to take it over")
 		o.phase, o.epoch = sealing, max(o.promised, t.log.Promised).Next(e.self)
 		o.consents, o.bidAt, o.deadline = 0, 0, now+phaseTimeout
 		e.env.Propose(&Seal{Lane: t.id, Epoch: o.epoch})
@@ -134,6 +138,9 @@ func (e *Envoy) advanceTakeover(t *track, now time.Duration) {
 		// epoch that others know, recovery could not rule out its using it twice.
 	case o.phase == sealing && agreed && now >= t.grant.until:
 		o.phase, o.best.epoch, o.deadline = adopting, o.epoch, now+phaseTimeout
+		if t.log.Last().Before(o.best.last) {
+			e.logger.Debug("adopting another region's log, to take the lane over")
+		}
 		t.intake.adopt = &o.best
 		e.pull(t, now)
 	case o.phase != adopting && now >= o.bidAt:

@@ -10,6 +10,8 @@ import (
 	"github.com/homestead-db/homestead/internal/topology"
 )
 
+const maxAmbushes = 12
+
 // A nemesis causes random faults, within what the promises allow for.
 //
 // Crashes, pauses and cuts are unlimited. Losing data is not: one node or one
@@ -20,7 +22,9 @@ type nemesis struct {
 	*world
 	kinds []faultKind // each run has only some, which makes their meetings likelier
 	// focus is the region that the last fault hit, and the next may hit again.
-	focus topology.Region
+	focus    topology.Region
+	ambushes int
+	over     bool
 
 	forgetful []*process // nodes that have lost data, and have yet to recover
 	holdOff   bool       // from all other faults until then
@@ -49,6 +53,11 @@ var faultKinds = []faultKind{
 	{"frozen disks", func(n *nemesis) func() { return n.freeze(n.victim(), n.victim(), n.victim()) }},
 	{"cut of a region", func(n *nemesis) func() { return n.isolate(n.focus, n.direction()) }},
 	{"cut of a link", func(n *nemesis) func() { return n.cut(n.in(n.focus), n.direction(), n.in(n.anyRegionBut(n.focus))) }},
+	{"split", func(n *nemesis) func() {
+		side := append(n.in(n.focus), n.in(n.anyRegionBut(n.focus))...)
+		rest := slices.DeleteFunc(slices.Clone(n.processes), func(p *process) bool { return slices.Contains(side, p) })
+		return n.cut(side, n.direction(), rest)
+	}},
 	{"cut of a node", func(n *nemesis) func() {
 		return n.cut([]*process{n.victim()}, n.direction(), pick(n.random, n.processes, n.nodesIn(n.focus), n.outside(n.focus)))
 	}},
@@ -74,10 +83,21 @@ func (w *world) torment(span time.Duration) {
 	if w.nodesPerRegion > topology.CellSize { // few layouts allow it, so those must
 		n.kinds = append(n.kinds, slices.Repeat([]faultKind{reshuffling}, 1+len(n.kinds)/4)...)
 	}
+	if w.chance(0.25) {
+		n.storm() // for the whole run
+	}
+	clear(w.coverage) // founding a cluster is nothing rare
 	gap := pick(w.random, 400*millisecond, 1500*millisecond, 3*second)
+	if w.chance(0.5) {
+		w.overhear = n.ambush
+	}
 	for end := w.now + span; w.now < end; w.run(pick(w.random, w.between(0, 100*millisecond), w.between(0, gap), gap)) {
+		if w.chance(0.6) {
+			n.focus = w.anyRegion()
+		}
 		n.strike()
 	}
+	n.over = true
 	n.endFaults()
 	for region := range topology.Region(w.regions) {
 		if n.drained.Has(region) {
@@ -90,19 +110,28 @@ func (n *nemesis) strike() {
 	if n.forgetful != nil && n.unready(n.nodesIn(n.forgetful[0].node.Region)) == "" {
 		n.forgetful, n.holdOff = nil, false
 	}
-	if n.holdOff {
+	if n.holdOff || n.over {
 		return
 	}
 	if n.chance(0.15) {
 		n.restore = n.backUp()
 	}
-	if n.chance(0.6) {
-		n.focus = n.anyRegion()
-	}
 	kind := pick(n.random, n.kinds...)
 	if end := kind.cause(n); end != nil {
 		n.cover("fault: " + kind.name)
 		n.after(n.between(0, pick(n.random, 100*millisecond, second, 3*second, 6*second)), end)
+	}
+}
+
+// ambush strikes at a region, or at its neighbour, just as it does something
+// noteworthy, such as taking a lane over. The rarer the event, the likelier that is.
+func (n *nemesis) ambush(p *process, event string) {
+	if n.ambushes < maxAmbushes && n.chance(0.5/float64(1+n.coverage[event])) {
+		n.ambushes++
+		n.after(n.between(0, pick(n.random, 3*millisecond, 200*millisecond)), func() {
+			n.focus = n.cluster.ByDistance(p.node.Region)[pick(n.random, 0, 0, 1)]
+			n.strike()
+		})
 	}
 }
 

@@ -111,6 +111,9 @@ func (h logHandler) WithAttrs(attrs []slog.Attr) slog.Handler {
 }
 
 func (h logHandler) Handle(_ context.Context, r slog.Record) error {
+	if h.process.overhear != nil {
+		h.process.overhear(h.process, r.Message)
+	}
 	if h.process.cover(r.Message); h.process.To != nil {
 		attrs := slices.Clone(h.attrs)
 		for attr := range r.Attrs {

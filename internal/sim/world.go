@@ -37,6 +37,8 @@ type world struct {
 	network   network
 
 	faultEnds []func()
+	// overhear, if set, is told of everything that a process logs.
+	overhear func(p *process, message string)
 
 	history  history.History
 	pending  []*request
