@@ -60,7 +60,6 @@ func Run(ctx context.Context, p *config.Process, version string, logger *slog.Lo
 	}
 	n.loop = newLoop(n.now)
 	tuneCollector()
-	preferHugePages(p.MemoryBytes * 3 / 2)
 
 	defer n.closeStorage()
 	if err := n.openHost(); err != nil {
