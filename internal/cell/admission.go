@@ -1,6 +1,7 @@
 package cell
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/homestead-db/homestead/internal/call"
@@ -16,8 +17,10 @@ import (
 // or failed partner. The gate then cuts the lane's rate, and lets it grow back
 // once the queue is gone.
 const (
-	tolerableDelay = 25 * time.Millisecond
+	tolerableDelay = 50 * time.Millisecond
 	gatePeriod     = 200 * time.Millisecond
+	// usualPeriod is how long the quickest commit is remembered.
+	usualPeriod = 10 * time.Second
 	// writeCostBytes is charged for a write on top of its effects.
 	writeCostBytes = 256
 	// leastAllowance is what a lane may write in a period however bad things are.
@@ -29,22 +32,35 @@ const (
 )
 
 // congestion times a leader's entries from proposal to application.
-type congestion struct{ proposedAt []time.Duration }
+type congestion struct {
+	proposedAt []time.Duration
+	// quickest is the least time taken in this period and in the last. It is what
+	// the disks and the network need without a queue.
+	quickest  [2]time.Duration
+	periodEnd time.Duration
+}
 
 func (c *congestion) proposed(now time.Duration) { c.proposedAt = append(c.proposedAt, now) }
 
-func (c *congestion) applied() {
-	if len(c.proposedAt) > 0 {
-		c.proposedAt = c.proposedAt[1:]
+func (c *congestion) applied(now time.Duration) {
+	if len(c.proposedAt) == 0 {
+		return
+	}
+	took := now - c.proposedAt[0]
+	c.proposedAt, c.quickest[0] = c.proposedAt[1:], min(c.quickest[0], took)
+	if now >= c.periodEnd {
+		c.quickest, c.periodEnd = [2]time.Duration{took, cmp.Or(c.quickest[0], took)}, now+usualPeriod
 	}
 }
 
-// Delay returns how long the oldest entry in the cell's queue has been there.
+// Delay returns how much longer than usual the oldest entry in the cell's queue
+// has been there. An entry may have to wait out one sync before its own.
 func (l *leader) Delay() time.Duration {
-	if len(l.congestion.proposedAt) == 0 {
+	c := &l.congestion
+	if len(c.proposedAt) == 0 {
 		return 0
 	}
-	return l.env.Now() - l.congestion.proposedAt[0]
+	return max(0, l.env.Now()-c.proposedAt[0]-2*min(c.quickest[0], c.quickest[1]))
 }
 
 // A gate limits the rate of one lane's writes.

@@ -22,7 +22,7 @@ func (m machine) Apply(at group.Point, data []byte) {
 		}
 	}
 	if m.leader != nil && len(data) > 0 {
-		m.leader.congestion.applied()
+		m.leader.congestion.applied(m.env.Now())
 	}
 	m.applyFinal()
 }

@@ -12,9 +12,11 @@ import (
 )
 
 const (
-	// Limits.SweepKeys are looked at each sweepInterval, or each busySweepInterval
-	// while many of them turn out to have expired.
+	// After a step over Limits.SweepKeys, the sweep rests for sweepInterval, or
+	// longer if that keeps it to one part in sweepRest of a core. While many keys
+	// turn out to have expired it rests much less.
 	sweepInterval     = time.Second
+	sweepRest         = 500
 	busySweepInterval = 20 * time.Millisecond
 )
 
@@ -43,9 +45,10 @@ func (l *leader) tickSweep(now time.Duration) {
 			})
 	}, func() {
 		l.failIfDamaged(err)
-		s.busy, s.at = false, l.env.Now()+sweepInterval
+		took := l.env.Now() - now
+		s.busy, s.at = false, l.env.Now()+min(max(sweepInterval, sweepRest*took), 30*sweepInterval)
 		if l.leader == l && l.reap(found) > l.limits.SweepKeys/50 {
-			s.at = l.env.Now() + busySweepInterval
+			s.at = l.env.Now() + max(busySweepInterval, 4*took)
 		}
 	})
 }

@@ -105,7 +105,7 @@ func pebbleOptions(o Options, blockCacheBytes int64) *pebble.Options {
 	options.TargetFileSizes[0] = 32 << 20
 	options.Levels[0] = pebble.LevelOptions{
 		BlockSize:      16 << 10,
-		IndexBlockSize: 1216 << 10,
+		IndexBlockSize: 128 << 10,
 		FilterPolicy:   bloom.FilterPolicy(10),
 		Compression:    func() *sstable.CompressionProfile { return sstable.NoCompression },
 	}
