@@ -129,6 +129,20 @@ func TestGeneratingAgainKeepsIdentities(t *testing.T) {
 	wantError(t, generate(t, example, out), "ca.pem")
 }
 
+func TestReplacingANodeKeepsTheFounders(t *testing.T) {
+	out := generated(t, example)
+	before := load(out, "eu-1").Cluster
+	for i, name := range []string{"eu-4", "eu-5"} { // each on the host of the one before
+		if err := generate(t, strings.Replace(example, `"eu-3"`, `"`+name+`"`, 1), out); err != nil {
+			t.Fatal(err)
+		}
+		after := load(out, name)
+		if int(after.Self.ID) != 10+i || !reflect.DeepEqual(after.Cluster.Founders(2), before.Founders(2)) {
+			t.Errorf("%s is %+v, in %+v", name, after.Self, after.Cluster)
+		}
+	}
+}
+
 func TestDescriptionsAsEditorsSaveThem(t *testing.T) {
 	windows := strings.ReplaceAll(example, "\n", "\r\n")
 	for _, text := range []string{

@@ -14,6 +14,13 @@ import (
 	"github.com/homestead-db/homestead/internal/wire"
 )
 
+const (
+	stepBits = 16
+	// partingTime is how long a new leader keeps a member that is leaving. That may
+	// be its predecessor, which learns from the log how its last calls ended.
+	partingTime = time.Second
+)
+
 // Members lists a group's replicas. A member is replaced in three steps, each
 // a Raft entry: the new one joins as a learner, becomes a fourth voter once it
 // has caught up, and then the old one leaves.
@@ -21,8 +28,9 @@ import (
 // A replica only ever passes on members that were committed. So whoever hears of
 // a later version may take it on at once, without waiting for the log.
 type Members struct {
-	Version uint64 // counts the steps
-	Plan    uint64 // the Number of the plan that the last step followed
+	// Version grows with each step. Its high bits are the Number of the plan that the
+	// step followed, so a cell that has forgotten some steps does not reuse theirs.
+	Version uint64
 	Voters  []topology.NodeID
 	Learner topology.NodeID
 }
@@ -30,11 +38,13 @@ type Members struct {
 // Code implements wire.Value.
 func (m *Members) Code(c *wire.Codec) {
 	wire.Int(c, &m.Version)
-	wire.Int(c, &m.Plan)
 	wire.Ints(c, &m.Voters, topology.CellSize+1)
 	wire.Int(c, &m.Learner)
 	c.Require(len(m.Voters) >= topology.CellSize)
 }
+
+// Plan returns the Number of the plan that the last step followed.
+func (m Members) Plan() uint64 { return m.Version >> stepBits }
 
 // Has reports whether a node is a voter or the learner.
 func (m Members) Has(id topology.NodeID) bool { return m.votes(id) || id == m.Learner }
@@ -79,7 +89,7 @@ func (g *Group) Place(plan Plan) { g.plan = plan }
 
 // wanted returns the nodes to be on, or none if the plan is out of date.
 func (g *Group) wanted() []topology.NodeID {
-	if g.plan.Number < g.members.Plan {
+	if g.plan.Number < g.members.Plan() {
 		return nil
 	}
 	return g.plan.Wanted
@@ -98,6 +108,8 @@ func (g *Group) changeMembers(now time.Duration) bool {
 		leaver := g.leaver(now)
 		if leaver == g.self {
 			g.resign()
+		}
+		if leaver == g.self || now-g.leader.since < partingTime {
 			return true
 		}
 		m.Voters = slices.DeleteFunc(slices.Clone(m.Voters), func(id topology.NodeID) bool { return id == leaver })
@@ -114,7 +126,7 @@ func (g *Group) changeMembers(now time.Duration) bool {
 	default:
 		return false
 	}
-	m.Version, m.Plan = m.Version+1, g.plan.Number
+	m.Version = max(m.Version+1, g.plan.Number<<stepBits)
 	// Raft only has to know that this is a change. The entry lists all members, so
 	// that a replica can replay it whichever members it started from.
 	g.leader.changing = g.raft.ProposeConfChange(&raftpb.ConfChange{Context: wire.Append(nil, &m)}) == nil

@@ -12,9 +12,10 @@ import (
 // NewLogger returns a logger that writes lines of JSON, and calls the cluster's
 // nodes by their names.
 func NewLogger(w io.Writer, cluster *topology.Cluster) *slog.Logger {
+	nodes := slices.Concat(cluster.Nodes, cluster.Newcomers)
 	nameOf := func(id topology.NodeID) string {
-		if i := slices.IndexFunc(cluster.Nodes, func(n topology.Node) bool { return n.ID == id }); i >= 0 {
-			return cluster.Nodes[i].Name
+		if i := slices.IndexFunc(nodes, func(n topology.Node) bool { return n.ID == id }); i >= 0 {
+			return nodes[i].Name
 		}
 		return strconv.FormatUint(uint64(id), 10)
 	}

@@ -33,6 +33,15 @@ func Open(manifestPath string) (*Cluster, error) {
 	return &Cluster{manifest, filepath.Dir(manifestPath)}, nil
 }
 
+// Reload reads a dev cluster's nodes again, after some have been spawned.
+func (c *Cluster) Reload() error {
+	manifest, err := dev.ReadManifest(filepath.Join(c.dir, dev.ManifestName))
+	if err == nil {
+		c.Manifest = manifest
+	}
+	return err
+}
+
 // Target returns the cluster's nodes, without credentials.
 func (c *Cluster) Target() *Target { return &Target{Endpoints: endpointsOf(c.Nodes)} }
 
