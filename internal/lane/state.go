@@ -64,6 +64,9 @@ func (s *State) InDoubt() bool { return s.generation == 0 || s.recovered[s.Regio
 // Apply takes a committed record. It reports whether the record was accepted,
 // which every replica decides alike.
 func (s *State) Apply(record wire.Value, source Source) (accepted bool, err error) {
+	if int(regionOf(record)) >= len(s.Logs) {
+		return false, fmt.Errorf("a record is about region %d, and the cluster has %d", regionOf(record), len(s.Logs))
+	}
 	switch r := record.(type) {
 	case *Batch:
 		return s.accept(r, source)
@@ -84,6 +87,19 @@ func (s *State) Apply(record wire.Value, source Source) (accepted bool, err erro
 		}
 	}
 	return true, nil
+}
+
+// regionOf returns the region, or the lane's, that a record changes the state of.
+func regionOf(record wire.Value) topology.Region {
+	switch r := record.(type) {
+	case *Batch:
+		return r.Lane.Native()
+	case *Seal:
+		return r.Lane.Native()
+	case *Recovered:
+		return r.Region
+	}
+	return 0
 }
 
 func (s *State) accept(b *Batch, source Source) (bool, error) {

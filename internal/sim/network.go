@@ -15,6 +15,8 @@ type network struct {
 	weather
 	// fingerprint covers every frame and its time, to show that runs repeat.
 	fingerprint uint64
+	// eavesdrop, if set, gets a copy of every frame, even one that is lost.
+	eavesdrop func(from, to *process, frame []byte)
 }
 
 // A link is one direction between two processes.
@@ -43,6 +45,9 @@ func (n *network) link(from, to *process) *link { return &n.links[from.node.ID-1
 func (w *world) transmit(from, to *process, class transport.Class, frame []byte) {
 	n := &w.network
 	n.fingerprint = n.fingerprint*31 + xxhash.Sum64(frame) + uint64(w.now)
+	if n.eavesdrop != nil {
+		n.eavesdrop(from, to, bytes.Clone(frame))
+	}
 	link := n.link(from, to)
 	if link.cuts > 0 || w.chance(n.loss) {
 		return

@@ -1,0 +1,177 @@
+package lane
+
+import (
+	"log/slog"
+	"math/rand/v2"
+	"reflect"
+	"testing"
+	"time"
+
+	"github.com/homestead-db/homestead/internal/topology"
+	"github.com/homestead-db/homestead/internal/wire"
+)
+
+// The tests here show one rule of the protocol each, on four cells whose every
+// message and commit they control. Package sim tests the whole.
+
+// A shard is four cells in a row, each lane with its native owner at first.
+type shard struct {
+	t       *testing.T
+	cluster *topology.Cluster
+	random  *rand.Rand
+	now     time.Duration
+	cells   []*testCell
+
+	mail []letter
+	sent []letter // lost or not
+	lose func(letter) bool
+}
+
+type letter struct {
+	from, to topology.Region
+	body     wire.Value
+}
+
+// A testCell is a cell of one replica, and its envoy's Env.
+type testCell struct {
+	*shard
+	region topology.Region
+	state  *State
+	envoy  *Envoy
+
+	proposed []wire.Value
+	stalled  bool // it commits nothing
+}
+
+func newShard(t *testing.T) *shard {
+	s := &shard{t: t, random: rand.New(rand.NewPCG(1, 2)), now: time.Hour}
+	s.cluster = &topology.Cluster{Regions: []string{"a", "b", "c", "d"}}
+	for from := range time.Duration(4) {
+		var row []time.Duration
+		for to := range time.Duration(4) {
+			row = append(row, 20*time.Millisecond+(from-to).Abs())
+		}
+		s.cluster.RTT = append(s.cluster.RTT, row)
+	}
+	for region := range topology.Region(4) {
+		c := &testCell{shard: s, region: region}
+		s.cells = append(s.cells, c)
+		c.wipe()
+	}
+	s.run(3 * time.Second)
+	for id, c := range s.cells {
+		if c.envoy.Tenure(ID(id)) == 0 {
+			t.Fatalf("cell %d has not taken its lane", id)
+		}
+	}
+	s.sent = nil
+	return s
+}
+
+// wipe starts the cell again, with nothing.
+func (c *testCell) wipe() {
+	c.state, c.proposed = NewState(c.region, len(c.cluster.Regions)), nil
+	c.reform()
+}
+
+// reform starts the cell again, in doubt.
+func (c *testCell) reform() {
+	c.state.Enter(Generation(c.now), false)
+	c.envoy = NewEnvoy(c.cluster, c.state, 1<<20, c, slog.New(slog.DiscardHandler))
+}
+
+// run lets time pass. A message and a commit each take a tick.
+func (s *shard) run(span time.Duration) {
+	for end := s.now + span; s.now < end; s.now += 10 * time.Millisecond {
+		mail := s.mail
+		s.mail = nil
+		for _, m := range mail {
+			s.cells[m.to].envoy.Receive(m.from, m.body)
+		}
+		for _, c := range s.cells {
+			c.commit()
+			c.envoy.Tick()
+			c.envoy.Flush()
+		}
+	}
+}
+
+func (c *testCell) commit() {
+	for ; len(c.proposed) > 0 && !c.stalled; c.proposed = c.proposed[1:] {
+		accepted, err := c.state.Apply(c.proposed[0], 1)
+		if err != nil {
+			c.Fail(err)
+		}
+		c.envoy.Applied(c.proposed[0], accepted)
+	}
+	for more := true; more; {
+		_, _, more = c.state.Next(1 << 20)
+	}
+}
+
+func (c *testCell) Now() time.Duration           { return c.now }
+func (c *testCell) Random() uint64               { return c.random.Uint64() }
+func (c *testCell) Leads() bool                  { return true }
+func (c *testCell) Delay() time.Duration         { return 0 }
+func (c *testCell) Propose(record wire.Value)    { c.proposed = append(c.proposed, c.clone(record)) }
+func (c *testCell) Archived(Source) []wire.Value { return nil }
+func (c *testCell) Load()                        { c.t.Fatalf("cell %d wants a copy of the data", c.region) }
+func (c *testCell) Reform(Generation)            { c.reform() }
+func (c *testCell) Fail(err error)               { c.t.Fatalf("cell %d stopped: %v", c.region, err) }
+
+func (c *testCell) SendBulk(to topology.Region, body wire.Value) { c.Send(to, body) }
+
+func (c *testCell) Send(to topology.Region, body wire.Value) {
+	m := letter{c.region, to, c.clone(body)}
+	if c.sent = append(c.sent, m); c.lose == nil || !c.lose(m) {
+		c.mail = append(c.mail, m)
+	}
+}
+
+func (s *shard) clone(v wire.Value) wire.Value {
+	clone := reflect.New(reflect.TypeOf(v).Elem()).Interface().(wire.Value)
+	if err := wire.Decode(wire.Append(nil, v), clone); err != nil {
+		s.t.Fatalf("%#v does not decode: %v", v, err)
+	}
+	return clone
+}
+
+// log returns the cell's copy of lane 0, which all tests are about.
+func (c *testCell) log() *Log { return &c.state.Logs[0] }
+
+func (c *testCell) write(text string) { c.envoy.Append(0, Vector{}, []byte(text), 0) }
+
+func (c *testCell) has(text string) bool {
+	for _, e := range c.log().recent {
+		if string(e.Payload) == text {
+			return true
+		}
+	}
+	return false
+}
+
+// said returns the messages of one type that a cell has sent.
+func said[M wire.Value](c *testCell) (messages []M) {
+	for _, m := range c.sent {
+		if body, ok := m.body.(M); ok && m.from == c.region {
+			messages = append(messages, body)
+		}
+	}
+	return messages
+}
+
+func is[M wire.Value](m letter) bool {
+	_, ok := m.body.(M)
+	return ok
+}
+
+func (m letter) involves(region topology.Region) bool { return m.from == region || m.to == region }
+
+// batch returns lane 0's entries after prev, one for each of the given epochs.
+func batch(sender Epoch, prev Point, epochs ...Epoch) *Batch {
+	b := &Batch{Epoch: sender, Prev: prev, Shipped: true}
+	for i, epoch := range epochs {
+		b.Entries = append(b.Entries, Entry{Point: Point{epoch, prev.Position + Position(i) + 1}})
+	}
+	return b
+}

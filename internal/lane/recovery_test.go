@@ -1,0 +1,141 @@
+package lane
+
+import (
+	"testing"
+	"time"
+)
+
+func TestCellInDoubtWaitsForEveryOther(t *testing.T) {
+	s := newShard(t)
+	s.lose = func(m letter) bool { return m.involves(3) }
+	c := s.cells[1]
+	c.wipe()
+	if s.run(10 * time.Second); !c.state.InDoubt() {
+		t.Fatal("the cell recovered without cell 3")
+	}
+	s.lose = nil
+	if s.run(time.Second); c.state.InDoubt() {
+		t.Fatal("the cell did not recover")
+	}
+}
+
+func TestCellInDoubtNeitherAcknowledgesNorConsentsNorGrants(t *testing.T) {
+	s := newShard(t)
+	s.lose = is[*Inquiry]
+	owner, c := s.cells[0], s.cells[1]
+	c.reform()
+	s.run(2 * time.Second)
+	s.lose = func(m letter) bool { return is[*Inquiry](m) || m.from == 0 && m.to != 1 }
+	s.sent = nil
+	owner.write("unconfirmed")
+	s.run(300 * time.Millisecond)
+	if owner.log().Final == owner.log().last {
+		t.Fatal("the cell confirmed a write")
+	}
+	for _, b := range said[*Beacon](c) {
+		if b.Lanes[0].Granted != 0 {
+			t.Fatal("the cell granted a lease")
+		}
+	}
+	if c.envoy.FreshUntil(0) != 0 {
+		t.Fatal("the cell would answer reads")
+	}
+	c.envoy.Receive(2, &Bid{Epoch: c.log().Promised.Next(2)})
+	if s.run(1500 * time.Millisecond); len(said[*Consent](c)) > 0 {
+		t.Fatal("the cell consented to a takeover")
+	}
+}
+
+func TestRecoveryCountsOnlyAnswersToItsOwnNonce(t *testing.T) {
+	s := newShard(t)
+	c := s.cells[1]
+	c.wipe()
+	s.run(time.Second)
+	earlier := s.sent
+
+	s.lose = is[*Inquiry]
+	c.wipe()
+	for range 10 {
+		for _, m := range earlier {
+			if m.to == 1 && is[*Report](m) {
+				c.envoy.Receive(m.from, m.body)
+			}
+		}
+		s.run(100 * time.Millisecond)
+	}
+	if !c.state.InDoubt() {
+		t.Fatal("the cell recovered on the answers to an earlier start")
+	}
+}
+
+func TestRecoveredOwnerNeverUsesItsEpochAgain(t *testing.T) {
+	s := newShard(t)
+	owner := s.cells[0]
+	epoch, last := owner.log().Promised, owner.log().Last()
+	owner.wipe()
+	for owner.state.InDoubt() {
+		s.run(10 * time.Millisecond)
+	}
+	// A batch of its former life is still on its way, to whichever cell.
+	for _, c := range s.cells[1:] {
+		expectAccepted(t, c.state, batch(epoch, last, epoch), false)
+	}
+	if owner.log().Promised <= epoch {
+		t.Fatalf("the owner would resume its epoch: %v", owner.log())
+	}
+}
+
+func TestRecoveryRenewsAForgottenPromise(t *testing.T) {
+	s := newShard(t)
+	s.lose = is[*Beacon]
+	bidder, c := s.cells[2], s.cells[1]
+	epoch := bidder.log().Promised.Next(2)
+	expectAccepted(t, bidder.state, &Seal{Epoch: epoch}, true)
+	c.wipe()
+	for s.run(10 * time.Millisecond); c.envoy.recovery != nil && !c.envoy.recovery.adopting; {
+		s.run(10 * time.Millisecond)
+	}
+	if c.log().Promised < epoch {
+		t.Fatalf("the cell may have promised epoch %d, and now has %v", epoch, c.log())
+	}
+}
+
+func TestRecoveryAdoptsTheHighestLogFinalOrNot(t *testing.T) {
+	s := newShard(t)
+	owner, c := s.cells[0], s.cells[1]
+	// Cell 1 confirms a write to its own caller, and nobody else learns of that.
+	s.lose = func(m letter) bool { return m.from == 0 && m.to != 1 || m.from == 1 }
+	owner.write("confirmed")
+	if s.run(50 * time.Millisecond); c.log().Final != owner.log().last {
+		t.Fatalf("cell 1 has not confirmed the write: %v", c.log())
+	}
+	s.lose = func(m letter) bool { return m.from == 0 && m.to != 1 && is[*Batch](m) }
+	c.wipe()
+	for c.state.InDoubt() {
+		s.run(10 * time.Millisecond)
+	}
+	if !c.has("confirmed") {
+		t.Fatalf("the cell recovered without the write: %v", c.log())
+	}
+}
+
+func TestRecoveryOutlastsAnotherCellsHigherPromise(t *testing.T) {
+	s := newShard(t)
+	owner, c := s.cells[0], s.cells[1]
+	s.lose = func(m letter) bool { return is[*Batch](m) }
+	owner.write("tail")
+	c.wipe()
+	for !c.envoy.recovery.adopting {
+		s.run(10 * time.Millisecond)
+	}
+	recovery := c.envoy.recovery
+	s.run(50 * time.Millisecond)
+	expectAccepted(t, c.state, &Seal{Epoch: c.log().Promised.Next(2)}, true)
+	if s.run(50 * time.Millisecond); c.envoy.recovery != recovery {
+		t.Fatal("the recovery began again, so two at once could go on for ever")
+	}
+	s.lose = nil
+	if s.run(time.Second); c.state.InDoubt() || !c.has("tail") {
+		t.Fatalf("the cell did not recover: %v", c.log())
+	}
+}

@@ -1,0 +1,109 @@
+package lane
+
+import (
+	"slices"
+	"testing"
+	"time"
+)
+
+func TestOnlyABatchThatEndsInItsSendersEpochIsFinal(t *testing.T) {
+	s := newShard(t)
+	s.lose = func(letter) bool { return true }
+	s.run(20 * time.Millisecond)
+	c, old := s.cells[3], s.cells[3].log().Last()
+	taker := old.Epoch.Next(1)
+
+	c.envoy.Receive(1, batch(taker, old, old.Epoch))
+	c.commit()
+	if c.log().last != old.Position+1 || c.log().Final != old.Position {
+		t.Fatalf("after an older epoch's entry, the log is %v", c.log())
+	}
+	c.envoy.Receive(1, batch(taker, c.log().Last(), taker))
+	c.commit()
+	if c.log().Final != old.Position+2 {
+		t.Fatalf("after the sender's own entry, the log is %v", c.log())
+	}
+}
+
+func TestSealedOwnerAppendsNothing(t *testing.T) {
+	s := newShard(t)
+	owner := s.cells[0]
+	owner.envoy.Receive(1, &Bid{Epoch: owner.log().Promised.Next(1)})
+	owner.write("too late") // behind the seal in the cell's log, though neither is committed yet
+	s.run(10 * time.Millisecond)
+	if owner.has("too late") || owner.envoy.Tenure(0) != 0 {
+		t.Fatalf("the owner went on: %v", owner.log())
+	}
+}
+
+func sealingBids(c *testCell) []*Bid {
+	return slices.DeleteFunc(said[*Bid](c), func(b *Bid) bool { return b.Epoch == 0 })
+}
+
+func TestTakerSealsItselfFirst(t *testing.T) {
+	s := newShard(t)
+	s.lose = func(m letter) bool { return m.involves(0) }
+	taker := s.cells[1]
+	taker.stalled = true
+	s.run(1500 * time.Millisecond)
+	if len(said[*Bid](taker)) == 0 || len(sealingBids(taker)) > 0 {
+		t.Fatalf("before its own seal was durable, the taker asked %d cells for theirs", len(sealingBids(taker)))
+	}
+	taker.stalled = false
+	s.run(200 * time.Millisecond)
+	if taker.envoy.Tenure(0) == 0 {
+		t.Fatal("the taker did not go on")
+	}
+}
+
+func TestConsentWaitsForTheSealToBeDurable(t *testing.T) {
+	s := newShard(t)
+	s.lose = func(m letter) bool { return m.involves(0) }
+	c := s.cells[2]
+	c.stalled = true
+	s.run(1500 * time.Millisecond)
+	if len(sealingBids(s.cells[1])) == 0 || slices.ContainsFunc(said[*Consent](c), func(m *Consent) bool { return m.Epoch != 0 }) {
+		t.Fatal("the cell consented before its seal was durable, or was not asked")
+	}
+	if s.cells[1].log().Last().Epoch.Owner() != 0 {
+		t.Fatal("two cells were enough for a takeover")
+	}
+}
+
+func TestConsentWaitsForTheLeaseToEnd(t *testing.T) {
+	s := newShard(t)
+	s.lose = func(m letter) bool { return m.involves(0) }
+	c := s.cells[2]
+	c.envoy.Receive(1, &Bid{Epoch: c.log().Promised.Next(1)})
+	for s.cells[0].envoy.Leased(0) {
+		if len(said[*Consent](c)) > 0 {
+			t.Fatal("the cell consented while the owner still had its lease")
+		}
+		s.run(10 * time.Millisecond)
+	}
+}
+
+func TestTakerAdoptsTheHighestLog(t *testing.T) {
+	s := newShard(t)
+	// Cell 3 confirms the write, and then restarts before it has noted that.
+	s.lose = func(m letter) bool { return m.involves(0) }
+	s.run(20 * time.Millisecond)
+	tail := batch(s.cells[0].log().Promised, s.cells[0].log().Last(), s.cells[0].log().Promised)
+	tail.Entries[0].Payload = []byte("confirmed")
+	expectAccepted(t, s.cells[3].state, tail, true)
+
+	s.run(2 * time.Second)
+	if taker := s.cells[1]; taker.envoy.Tenure(0) == 0 || !taker.has("confirmed") {
+		t.Fatalf("the taker's log is %v", taker.log())
+	}
+}
+
+func TestTakerWritesOnlyOnceItHasAppliedItsOpening(t *testing.T) {
+	s := newShard(t)
+	s.lose = func(m letter) bool { return m.involves(0) || m.from == 1 && is[*Batch](m) }
+	taker := s.cells[1]
+	s.run(1500 * time.Millisecond)
+	if taker.log().Last().Epoch.Owner() != 1 || taker.envoy.Tenure(0) != 0 {
+		t.Fatalf("the taker is open for writes, or never took over: %v", taker.log())
+	}
+}

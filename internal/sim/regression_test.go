@@ -1,0 +1,88 @@
+package sim
+
+import (
+	"testing"
+
+	"github.com/homestead-db/homestead/internal/call"
+	"github.com/homestead-db/homestead/internal/history"
+	"github.com/homestead-db/homestead/internal/topology"
+)
+
+// Each test here is a script for a bug that random seeds found. Those that need
+// no whole cluster are in package lane.
+
+const loaded = "loaded a copy of the data"
+
+// Each half was ahead in its own lanes and beyond the logs in the other's, so no
+// copy of the data could replace any other.
+func TestHalvesOfALongSplitCatchUp(t *testing.T) {
+	playOn(t, crampedLayout(), 1, func(w *world) {
+		heal := w.apart(regions(usWest, usEast), bothWays, euWest, euNorth)
+		probers := []*prober{
+			w.probe(w.gateway(usWest), w.homed(usWest, "user"), false),
+			w.probe(w.gateway(euWest), w.homed(euWest, "user"), false),
+		}
+		w.run(5 * second)
+		w.expect(w.coverage["write refused"] == 0, "a half stopped taking writes early")
+		w.run(7 * second)
+		w.stop(probers...)
+		w.expectSeen("the log is full of writes that two regions have yet to receive")
+		heal()
+	})
+}
+
+func TestRegionThatLagsAloneLoadsACopyUnderLoad(t *testing.T) {
+	playOn(t, crampedLayout(), scriptSeeds, func(w *world) {
+		clients := w.startWorkload(400*millisecond, 0.02)
+		heal := w.isolate(euNorth, bothWays)
+		w.run(6 * second)
+		heal()
+		w.await(20*second, w.unsettled)
+		w.expectSeen(loaded)
+		clients.stopped = true
+	})
+}
+
+// While regions come back one after another, routers turn from cell to cell. A
+// write that was left behind in one used to run after its connection's next, and
+// the first fix for that answered the next too late.
+func TestConnectionKeepsItsOrderWhenItsCallsTurnToAnotherCell(t *testing.T) {
+	playOn(t, referenceLayout(), 10, func(w *world) {
+		w.kill(w.nodes()...)()
+		streams := make([]uint64, 10*w.regions)
+		for i := range streams {
+			streams[i] = w.nextStream()
+		}
+		for step := range 60 {
+			for i, stream := range streams {
+				if region := topology.Region(i % w.regions); w.chance(0.2) {
+					w.send(w.gateway(region), &request{stream: call.Stream(stream), Op: history.Op{
+						Kind: history.Write, Partition: w.homed(region, "user"), ID: w.nextWrite(),
+						Session: stream, Step: step, Ordered: true,
+					}})
+				}
+			}
+			w.run(50 * millisecond)
+		}
+	})
+}
+
+func TestWriteThatReachesItsHomeAfterItsDeadlineIsRefused(t *testing.T) {
+	play(t, func(w *world) {
+		partition, sender, home := w.homed(usWest, "user"), w.leader(euNorth), w.leader(usWest)
+		var stragglers [][]byte
+		w.network.eavesdrop = func(from, to *process, frame []byte) {
+			if from == sender && to == home {
+				stragglers = append(stragglers, frame)
+			}
+		}
+		w.isolate(euNorth, outward)
+		w.expect(w.wait(w.write(sender, partition)).Outcome == history.Unknown, "the write was never sent")
+		w.run(100 * millisecond)
+		for _, frame := range stragglers {
+			home.life.arrive(sender, frame)
+		}
+		w.run(second)
+		w.expect(w.must(w.write(home, partition)).Position == 1, "the write took effect after its caller had gone on")
+	})
+}
