@@ -26,11 +26,19 @@ func (e *Envoy) acknowledge(t *track) {
 
 func (e *Envoy) onAck(t *track, p *peer, m *Ack) { e.learnFinal(t, p, m.Final, m.Promised) }
 
+// stopIfOverruled stops the node if a point that is final in another cell has
+// replaced one that is final here, and reports whether it did.
+func (e *Envoy) stopIfOverruled(t *track, p *peer, final Point) bool {
+	overruled := final.Position <= t.log.Final && t.log.PointAt(final.Position).Epoch < final.Epoch
+	if overruled {
+		e.env.Fail(fmt.Errorf("%w: %s has %v in lane %s", ErrDiverged, e.cluster.Regions[p.region], final, e.cluster.Regions[t.id]))
+	}
+	return overruled
+}
+
 // learnFinal acts on another cell's word that a point is final.
 func (e *Envoy) learnFinal(t *track, p *peer, final Point, promised Epoch) {
-	if final.Position <= t.log.Final && t.log.PointAt(final.Position).Epoch < final.Epoch {
-		// Of the two cells, this one has the history that was overruled.
-		e.env.Fail(fmt.Errorf("%w: %s has %v in lane %s", ErrDiverged, e.cluster.Regions[p.region], final, e.cluster.Regions[t.id]))
+	if e.stopIfOverruled(t, p, final) {
 		return
 	}
 	if t.tenure != nil {

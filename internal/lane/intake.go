@@ -78,7 +78,10 @@ func (in *intake) notice(log *Log, s *Standing, now time.Duration) {
 	}
 }
 
-func (e *Envoy) onBatch(t *track, _ *peer, b *Batch) {
+func (e *Envoy) onBatch(t *track, p *peer, b *Batch) {
+	if b.Prev.Position <= b.Final && e.stopIfOverruled(t, p, b.Prev) {
+		return
+	}
 	in := &t.intake
 	fetched := in.fetch != nil && b.Request == in.fetch.nonce
 	if fetched {
