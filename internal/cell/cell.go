@@ -35,8 +35,6 @@ type Env interface {
 	Placement(region topology.Region) []topology.NodeID
 	// SettledVersion returns a version of members that a region's cell has reached.
 	SettledVersion(region topology.Region) uint64
-	// Background runs work on another goroutine, and then done on the host's.
-	Background(work, done func())
 	// Post runs f on the host's goroutine, unless the host is too busy.
 	Post(f func())
 	// Announce tells the routers nearby who serves the cell.

@@ -43,6 +43,8 @@ type Env interface {
 	// AfterSync calls done once all that has been appended to the Disk so far is
 	// durable.
 	AfterSync(done func())
+	// Background runs work on another goroutine, and then done on the host's.
+	Background(work, done func())
 	// DiskStalled reports whether a sync is long overdue.
 	DiskStalled() bool
 }

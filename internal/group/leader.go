@@ -176,7 +176,8 @@ func (g *Group) onPulse(from topology.NodeID, m *Pulse) {
 		p.settledSince = now
 	}
 
-	rebuild := !g.log.holds(m.Committed)
+	// A new member is quicker to copy the data than to replay all that made it.
+	rebuild := !g.log.holds(m.Committed) || from == g.members.Learner && m.Committed.Index == 0 && !g.log.cached(1)
 	if p.ticket != m.Ticket {
 		p.ticket, p.match, p.flowing, p.held, p.heldBytes = m.Ticket, 0, false, nil, 0
 		g.forgetProgress(from)
@@ -186,7 +187,12 @@ func (g *Group) onPulse(from topology.NodeID, m *Pulse) {
 		return
 	}
 	p.probe = true // finds any append that was lost
-	g.step(&raftMessage{Type: raftpb.MsgHeartbeatResp.Enum(), From: new(uint64(from)), Term: new(uint64(g.term))})
+	g.prompt(from)
+}
+
+// prompt makes Raft send a member what it lacks.
+func (g *Group) prompt(id topology.NodeID) {
+	g.step(&raftMessage{Type: raftpb.MsgHeartbeatResp.Enum(), From: new(uint64(id)), Term: new(uint64(g.term))})
 }
 
 func (g *Group) renewLease() {

@@ -168,24 +168,36 @@ func (l *Log) evict() {
 
 func weigh(e *raftpb.Entry) int { return len(e.GetData()) + entryOverheadBytes }
 
+func (l *Log) cached(index Index) bool { return int(l.last().Index-index) < len(l.cache) }
+
 func (l *Log) entry(index Index) *raftpb.Entry {
-	if back := int(l.last().Index - index); back < len(l.cache) {
-		return l.cache[len(l.cache)-1-back]
+	if l.cached(index) {
+		return l.cache[len(l.cache)-1-int(l.last().Index-index)]
 	}
+	e, err := l.read(l.entries[index-l.First()].at)
+	if err != nil {
+		l.fail(err)
+	}
+	return e
+}
+
+// read reads an entry from the disk. Any goroutine may call it.
+func (l *Log) read(at wal.Location) (*raftpb.Entry, error) {
 	var h Header
-	record, err := l.disk.Read(l.entries[index-l.First()].at)
+	record, err := l.disk.Read(at)
 	if err == nil {
 		record, err = wire.DecodePrefix(record, &h)
 	}
 	if err != nil {
-		l.fail(fmt.Errorf("reading entry %d of shard %d from the log: %w", index, l.shard, err))
+		return nil, fmt.Errorf("reading an entry of shard %d from the log: %w", l.shard, err)
 	}
-	return newEntry(h.Point, h.Type, record)
+	return newEntry(h.Point, h.Type, record), nil
 }
 
 // storage presents a Log to Raft.
 type storage struct {
 	log     *Log
+	backlog *backlog
 	state   *raftpb.HardState
 	members *raftpb.ConfState
 }
@@ -210,6 +222,9 @@ func (s storage) Term(index uint64) (uint64, error) {
 func (s storage) Entries(from, end, maxBytes uint64) ([]*raftpb.Entry, error) {
 	if Index(from) < s.log.First() {
 		return nil, raft.ErrCompacted
+	}
+	if s.backlog.serves(Index(from)) {
+		return s.backlog.take(Index(from), Index(end))
 	}
 	var entries []*raftpb.Entry
 	for index, bytes := from, uint64(0); index < end; index++ {

@@ -34,7 +34,7 @@ func (g *Group) startRaft() {
 	}
 	node, err := raft.NewRawNode(&raft.Config{
 		ID:                        uint64(g.self),
-		Storage:                   storage{g.log, state, g.members.confState()},
+		Storage:                   storage{g.log, &backlog{Group: g}, state, g.members.confState()},
 		Applied:                   uint64(g.applied.Index),
 		ElectionTick:              2, // unused, but required
 		HeartbeatTick:             1,

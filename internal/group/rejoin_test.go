@@ -37,6 +37,7 @@ func newReplica(t *testing.T) *replica {
 func (r *replica) Now() time.Duration                   { return r.now }
 func (r *replica) Random() uint64                       { return 7 }
 func (r *replica) Send(_ topology.NodeID, m wire.Value) { r.sent = append(r.sent, m) }
+func (r *replica) Background(work, done func())         { r.AfterSync(func() { work(); done() }) }
 func (r *replica) AfterSync(done func())                { r.syncing = append(r.syncing, done) }
 func (r *replica) DiskStalled() bool                    { return false }
 func (r *replica) Append(_, _ []byte) wal.Location      { return wal.Location{Segment: 1} }
