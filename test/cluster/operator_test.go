@@ -95,8 +95,18 @@ func TestWhatAnOperatorSees(t *testing.T) {
 	w.fault("wipe", usEast)
 	w.fault("start", usEast)
 	w.awaitPage(usEast, "/readyz", "waiting for word from us-west")
-	w.awaitStatus("the wait to show", func(c status.Cluster) bool {
-		return strings.Contains(c.String(), "waiting for word from us-west")
+	// A declaration covers one generation, and a cell that was founded again starts
+	// another when it first hears from the live regions.
+	w.awaitStatus("every cell to wait for us-west alone", func(c status.Cluster) bool {
+		waiting := 0
+		for _, n := range c.Regions[1].Nodes {
+			for _, wait := range n.Waiting {
+				if strings.HasPrefix(wait.For, "word from us-west on") {
+					waiting += len(wait.Shards)
+				}
+			}
+		}
+		return waiting == c.Shards
 	})
 	w.must(w.cluster.Admin(t.Context(), usEast, "LOST", usWest))
 	w.expectAll(usEast, "strong", 2, key)
