@@ -17,14 +17,14 @@ import (
 // or failed partner. The gate then cuts the lane's rate, and lets it grow back
 // once the queue is gone.
 const (
-	tolerableDelay = 50 * time.Millisecond
+	tolerableDelay = 80 * time.Millisecond
 	gatePeriod     = 200 * time.Millisecond
 	// usualPeriod is how long the quickest commit is remembered.
 	usualPeriod = 10 * time.Second
 	// writeCostBytes is charged for a write on top of its effects.
 	writeCostBytes = 256
 	// leastAllowance is what a lane may write in a period however bad things are.
-	leastAllowance = 32 << 10
+	leastAllowance = 64 << 10
 	// backlogBytes bounds a lane's entries that are ordered and not yet applied.
 	backlogBytes = 32 << 20
 	// A partition that writes over 1/heavyShare of a lane's bytes is refused first.
@@ -119,7 +119,7 @@ func (g *gate) adjust(delay, now time.Duration) {
 	case g.allowance > 2*g.charged:
 		g.allowance = 0
 	default:
-		g.allowance += g.allowance / 8
+		g.allowance += g.allowance / 6
 	}
 	g.periodEnd, g.relieved, g.charged = now+gatePeriod, false, 0
 	for i := range g.usage {

@@ -51,6 +51,7 @@ func (l *leader) publish() {
 type scratch struct {
 	tx     store.Tx
 	runner command.Runner
+	reads  uint64 // varies the draws of commands such as SRANDMEMBER
 }
 
 var scratches = sync.Pool{New: func() any { return new(scratch) }}
@@ -94,7 +95,8 @@ func (c *Cell) read(v *view, s *scratch, q *call.Call, hash uint64) readResult {
 	case q.Kind == call.Home:
 		reply = c.appendRoute(reply, &header, v.epochs[id], q.Program.RESP3)
 	default:
-		env := command.Env{Partition: q.Partition, NowMillis: c.env.UnixMillis(), Seed: hash ^ uint64(c.env.Now())}
+		s.reads++
+		env := command.Env{Partition: q.Partition, NowMillis: c.env.UnixMillis(), Seed: hash + s.reads}
 		reply, report = s.runner.Run(&q.Program, &s.tx, env, reply)
 	}
 	c.must(s.tx.End())

@@ -18,10 +18,10 @@ const (
 	// maxDetours bounds the reads that wait for one other region because the
 	// local copy is behind.
 	maxDetours = 2048
-	// Held tickets are tried again after retryInterval, plus retryCost for each,
-	// so that many of them cannot take up the host's goroutine.
-	retryInterval = time.Millisecond
-	retryCost     = 2 * time.Microsecond
+	// Held streams are tried again retryBatch at a time, with retryInterval in
+	// between if none could go on. However many there are, heartbeats get a turn.
+	retryInterval = 2 * time.Millisecond
+	retryBatch    = 512
 )
 
 // A Job is a call as a router hands it to a cell.
@@ -230,13 +230,23 @@ func (c *Cell) remove(t *ticket) {
 }
 
 func (c *Cell) retryHeld(now time.Duration) {
-	held := c.tickets.held
-	if len(held) == 0 || now < c.tickets.retryAt {
+	t := &c.tickets
+	if len(t.held) == 0 || now < t.retryAt {
 		return
 	}
-	c.tickets.held, c.tickets.retryAt = nil, now+retryInterval+time.Duration(len(held))*retryCost
-	for _, s := range held {
-		s.listed = false
+	waiting := len(t.held)
+	c.retry(min(waiting, retryBatch))
+	if len(t.held) >= waiting || waiting <= retryBatch {
+		t.retryAt = now + retryInterval
+	}
+}
+
+// retry dispatches the streams that have been held the longest.
+func (c *Cell) retry(n int) {
+	batch := c.tickets.held[:n]
+	c.tickets.held = c.tickets.held[n:]
+	for i, s := range batch {
+		batch[i], s.listed = nil, false
 		c.dispatch(s)
 	}
 }
@@ -255,8 +265,7 @@ func (c *Cell) returnTickets() {
 	for _, ch := range c.tickets.channels {
 		c.recall(ch, func(t *ticket) bool { return !t.logged() })
 	}
-	c.tickets.retryAt = 0
-	c.retryHeld(c.env.Now())
+	c.retry(len(c.tickets.held))
 }
 
 // abandonTickets ends all that were sent, as the entries that would tell how

@@ -7,6 +7,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"runtime"
+	"strconv"
 	"syscall"
 	"time"
 )
@@ -14,6 +15,9 @@ import (
 // signalTimeout is how long the kernel gets to act on a signal that cannot be
 // caught. A process in the middle of disk I/O finishes that first.
 const signalTimeout = time.Minute
+
+// minThreads lets a node answer its peers while it reads, saves and collects.
+const minThreads = 4
 
 // A process is one life of a node. Nodes are named by their index in the
 // manifest.
@@ -106,6 +110,10 @@ func (c *Cluster) spawn(n ManifestNode) (*os.Process, error) {
 	defer func() { _ = log.Close() }()
 	command := exec.Command(c.binary, "node", "--config", n.Config)
 	command.Stdout, command.Stderr = log, log
+	// Nodes that each took the whole machine for theirs would burn it in idle
+	// threads, and hold each other up with their garbage collectors.
+	threads := max(minThreads, 2*runtime.NumCPU()/len(c.Manifest().Nodes))
+	command.Env = append([]string{"GOMAXPROCS=" + strconv.Itoa(threads)}, os.Environ()...)
 	command.ExtraFiles = []*os.File{c.lock}
 	command.SysProcAttr = childAttributes()
 	err = command.Start()

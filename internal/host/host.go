@@ -169,14 +169,14 @@ func (h *Host) Advance() (next time.Duration) {
 		h.tickDirectory(now)
 		h.log.trim(h.cells, now)
 	}
-	h.router.Advance()
-	more := h.advanceCells()
+	more := h.router.Advance()
+	more = h.advanceCells() || more
 	if now >= h.proposeAt() {
 		h.proposedAt = now
 		for _, c := range h.cells {
 			c.Propose()
 		}
-		more = h.advanceCells()
+		more = h.advanceCells() || more
 	}
 	h.log.sync()
 	more = h.outbox.flush(h.Handle) || more
@@ -191,7 +191,7 @@ func (h *Host) Advance() (next time.Duration) {
 	}
 	for _, c := range h.cells {
 		if at := c.RetryAt(); at != 0 {
-			next = min(next, max(at, now+pace[cell.Pressing]))
+			next = min(next, at)
 		}
 	}
 	return next

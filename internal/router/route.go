@@ -13,6 +13,8 @@ const (
 	// drainTime is how long a former leader that is still heard from gets to say
 	// how its calls ended.
 	drainTime = 500 * time.Millisecond
+	// sendBatch bounds the calls that a route sends in one turn of its host.
+	sendBatch = 1024
 	// replyMargin lets a cell's own refusal arrive before the router gives up.
 	replyMargin = 40 * time.Millisecond
 	// bypassTime is how long after a write that bypassed the local cell that cell
@@ -63,10 +65,10 @@ type orderKey struct {
 	hash   uint64
 }
 
-func (rt *route) advance(now time.Duration) {
+func (rt *route) advance(now time.Duration) (more bool) {
 	rt.expire(now)
 	if len(rt.waiting)+len(rt.sent) == 0 {
-		return
+		return false
 	}
 	chosen, ok := rt.choose(now)
 	if c := &rt.contacts[rt.target.region]; c.target == rt.target {
@@ -78,20 +80,23 @@ func (rt *route) advance(now time.Duration) {
 	if rt.drainingAt != 0 {
 		silent := rt.target.node != rt.self.ID && now-rt.heardAt > rt.rtt(rt.target.region)+trustTime
 		if !ok || rt.outstanding > 0 && !silent && now-rt.drainingAt < drainTime {
-			return
+			return false
 		}
 		if chosen != rt.target || rt.outstanding < rt.unfinished() {
 			rt.takeBack(chosen)
 		}
 		rt.target, rt.heardAt, rt.drainingAt = chosen, now, 0
 	}
+	room := sendBatch
 	rt.waiting = slices.DeleteFunc(rt.waiting, func(f *Flight) bool {
-		if rt.drainingAt != 0 || now < rt.fences[f.key()] {
+		if room == 0 || rt.drainingAt != 0 || now < rt.fences[f.key()] {
 			return false
 		}
+		room--
 		rt.send(f, now)
 		return true
 	})
+	return room == 0
 }
 
 func (f *Flight) key() orderKey { return orderKey{f.job.Stream, f.job.Hash} }

@@ -156,15 +156,17 @@ func (r *Router) Receive(from topology.NodeID, shard topology.Shard, message wir
 }
 
 // Advance sends the calls that can go, and acts on the passing of time.
-func (r *Router) Advance() {
+// It reports whether it left some for another call.
+func (r *Router) Advance() (more bool) {
 	now, active := r.env.Now(), r.active[:0]
 	for _, rt := range r.active {
-		rt.advance(now)
+		more = rt.advance(now) || more
 		if rt.listed = len(rt.waiting)+len(rt.sent)+len(rt.delayed) > 0 || rt.floorUntil != 0; rt.listed {
 			active = append(active, rt)
 		}
 	}
 	r.active = active
+	return more
 }
 
 // Reaches reports whether some cell is known to serve a shard. If none is, it
