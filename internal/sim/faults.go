@@ -2,6 +2,7 @@ package sim
 
 import (
 	"math"
+	"slices"
 	"strings"
 	"sync"
 
@@ -145,6 +146,12 @@ func (w *world) isolate(region topology.Region, d direction) (heal func()) {
 	name := w.cluster.Regions[region]
 	f := history.Fault{Name: "cut " + name + " " + d.String() + " all others", Isolated: name}
 	return w.sever(f, w.in(region), d, w.outside(region))
+}
+
+// split cuts two regions off from the rest.
+func (w *world) split(a, b topology.Region, d direction) (heal func()) {
+	rest := slices.DeleteFunc(w.outside(a), func(p *process) bool { return p.node.Region == b })
+	return w.cut(append(w.in(a), w.in(b)...), d, rest)
 }
 
 func (w *world) sever(f history.Fault, side []*process, d direction, other []*process) (heal func()) {

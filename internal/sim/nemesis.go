@@ -10,7 +10,11 @@ import (
 	"github.com/homestead-db/homestead/internal/topology"
 )
 
-const maxAmbushes = 12
+const (
+	maxAmbushes = 12
+	// takeover is what a cell logs as it becomes a lane's owner.
+	takeover = "taking the lane over"
+)
 
 // A nemesis causes random faults, within what the promises allow for.
 //
@@ -22,9 +26,10 @@ type nemesis struct {
 	*world
 	kinds []faultKind // each run has only some, which makes their meetings likelier
 	// focus is the region that the last fault hit, and the next may hit again.
-	focus    topology.Region
-	ambushes int
-	over     bool
+	focus      topology.Region
+	ambushes   int // that are left
+	onTakeover func(taker *process)
+	over       bool
 
 	forgetful []*process // nodes that have lost data, and have yet to recover
 	holdOff   bool       // from all other faults until then
@@ -53,11 +58,7 @@ var faultKinds = []faultKind{
 	{"frozen disks", func(n *nemesis) func() { return n.freeze(n.victim(), n.victim(), n.victim()) }},
 	{"cut of a region", func(n *nemesis) func() { return n.isolate(n.focus, n.direction()) }},
 	{"cut of a link", func(n *nemesis) func() { return n.cut(n.in(n.focus), n.direction(), n.in(n.anyRegionBut(n.focus))) }},
-	{"split", func(n *nemesis) func() {
-		side := append(n.in(n.focus), n.in(n.anyRegionBut(n.focus))...)
-		rest := slices.DeleteFunc(slices.Clone(n.processes), func(p *process) bool { return slices.Contains(side, p) })
-		return n.cut(side, n.direction(), rest)
-	}},
+	{"split", func(n *nemesis) func() { return n.split(n.focus, n.anyRegionBut(n.focus), n.direction()) }},
 	{"cut of a node", func(n *nemesis) func() {
 		return n.cut([]*process{n.victim()}, n.direction(), pick(n.random, n.processes, n.nodesIn(n.focus), n.outside(n.focus)))
 	}},
@@ -77,7 +78,10 @@ var faultKinds = []faultKind{
 // torment causes faults for a while, and then ends them all.
 func (w *world) torment(span time.Duration) {
 	n := &nemesis{world: w, restore: w.backUp()}
-	for range pick(w.random, 2, 4, 8, 30) {
+	if w.chance(0.4) {
+		n.kinds = append(n.kinds, pick(w.random, traps...))
+	}
+	for range pick(w.random, 1, 2, 4, 8, 30) {
 		n.kinds = append(n.kinds, pick(w.random, faultKinds...))
 	}
 	if w.nodesPerRegion > topology.CellSize { // few layouts allow it, so those must
@@ -88,9 +92,7 @@ func (w *world) torment(span time.Duration) {
 	}
 	clear(w.coverage) // founding a cluster is nothing rare
 	gap := pick(w.random, 400*millisecond, 1500*millisecond, 3*second)
-	if w.chance(0.5) {
-		w.overhear = n.ambush
-	}
+	n.ambushes, w.overhear = pick(w.random, 0, maxAmbushes), n.ambush
 	for end := w.now + span; w.now < end; w.run(pick(w.random, w.between(0, 100*millisecond), w.between(0, gap), gap)) {
 		if w.chance(0.6) {
 			n.focus = w.anyRegion()
@@ -119,6 +121,12 @@ func (n *nemesis) strike() {
 	kind := pick(n.random, n.kinds...)
 	if end := kind.cause(n); end != nil {
 		n.cover("fault: " + kind.name)
+		n.endLater(end)
+	}
+}
+
+func (n *nemesis) endLater(end func()) {
+	if end != nil {
 		n.after(n.between(0, pick(n.random, 100*millisecond, second, 3*second, 6*second)), end)
 	}
 }
@@ -126,8 +134,11 @@ func (n *nemesis) strike() {
 // ambush strikes at a region, or at its neighbour, just as it does something
 // noteworthy, such as taking a lane over. The rarer the event, the likelier that is.
 func (n *nemesis) ambush(p *process, event string) {
-	if n.ambushes < maxAmbushes && n.chance(0.5/float64(1+n.coverage[event])) {
-		n.ambushes++
+	if event == takeover && n.onTakeover != nil {
+		n.onTakeover(p)
+	}
+	if n.ambushes > 0 && n.chance(0.5/float64(1+n.coverage[event])) {
+		n.ambushes--
 		n.after(n.between(0, pick(n.random, 3*millisecond, 200*millisecond)), func() {
 			n.focus = n.cluster.ByDistance(p.node.Region)[pick(n.random, 0, 0, 1)]
 			n.strike()

@@ -10,8 +10,6 @@ import (
 	"github.com/homestead-db/homestead/internal/topology"
 )
 
-const takeover = "taking the lane over"
-
 var regionFaults = map[string]func(*world, topology.Region) (end func()){
 	"wipe":     func(w *world, r topology.Region) func() { return w.wipe(w.nodesIn(r)...) },
 	"pause":    func(w *world, r topology.Region) func() { return w.pause(w.in(r)...) },
