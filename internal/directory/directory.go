@@ -157,8 +157,7 @@ func (d *Directory) Claim(shard topology.Shard, members group.Members) {
 	if shard == d.Cluster.ShardOf(recordSlot) {
 		d.manager.appointed = true
 	}
-	if known := d.table.leads[shard]; known.Leader != d.Self.ID ||
-		known.Members.Version != members.Version || !slices.Equal(known.Members.Voters, members.Voters) {
+	if known := d.table.leads[shard]; known.Leader != d.Self.ID || known.Members.Version != members.Version {
 		d.table.noteLead(Lead{Shard: shard, Serial: known.Serial + 1, Leader: d.Self.ID, Members: members})
 	}
 }

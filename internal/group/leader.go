@@ -72,6 +72,11 @@ func (l *leader) acknowledged(from topology.NodeID, m *Raft) bool {
 	if p == nil || p.ticket != m.Ticket || Term(m.Term) != l.term {
 		return false
 	}
+	// That is how a member answers a straggler from an earlier term. Raft would take
+	// it for an empty log, and wait for ever to send entries that it has compacted.
+	if !m.Reject && m.Index == 0 {
+		return false
+	}
 	if p.flowing = !m.Reject; m.Reject {
 		p.probe = true
 	} else {

@@ -15,7 +15,8 @@ import (
 )
 
 const (
-	stepBits = 16
+	stepUnit = 1 << 16
+	planUnit = stepUnit << 12
 	// partingTime is how long a new leader keeps a member that is leaving. That may
 	// be its predecessor, which learns from the log how its last calls ended.
 	partingTime = time.Second
@@ -28,8 +29,9 @@ const (
 // A replica only ever passes on members that were committed. So whoever hears of
 // a later version may take it on at once, without waiting for the log.
 type Members struct {
-	// Version grows with each step. Its high bits are the Number of the plan that the
-	// step followed, so a cell that has forgotten some steps does not reuse theirs.
+	// Version grows with each step. It is the Number of the plan that the step
+	// followed, a count, and random bits. So a cell that has forgotten some steps
+	// gives none of their versions to other members.
 	Version uint64
 	Voters  []topology.NodeID
 	Learner topology.NodeID
@@ -44,7 +46,7 @@ func (m *Members) Code(c *wire.Codec) {
 }
 
 // Plan returns the Number of the plan that the last step followed.
-func (m Members) Plan() uint64 { return m.Version >> stepBits }
+func (m Members) Plan() uint64 { return m.Version / planUnit }
 
 // Has reports whether a node is a voter or the learner.
 func (m Members) Has(id topology.NodeID) bool { return m.votes(id) || id == m.Learner }
@@ -126,7 +128,7 @@ func (g *Group) changeMembers(now time.Duration) bool {
 	default:
 		return false
 	}
-	m.Version = max(m.Version+1, g.plan.Number<<stepBits)
+	m.Version = max((m.Version/stepUnit+1)*stepUnit, g.plan.Number*planUnit) + g.env.Random()%stepUnit
 	// Raft only has to know that this is a change. The entry lists all members, so
 	// that a replica can replay it whichever members it started from.
 	g.leader.changing = g.raft.ProposeConfChange(&raftpb.ConfChange{Context: wire.Append(nil, &m)}) == nil
