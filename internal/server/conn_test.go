@@ -47,6 +47,27 @@ func TestFailedCalls(t *testing.T) {
 	}
 }
 
+// go-redis returns a connection to its pool without UNWATCH when WATCH has failed.
+func TestARefusedWatchDoesNotSpoilThePooledConnection(t *testing.T) {
+	r := startRig(t, nil)
+	p := r.dial()
+	r.backend.locked(func() { r.backend.far = true })
+	refuseWatch := func() {
+		r.backend.hold()
+		p.send("WATCH a")
+		endAs(r.backend.take(t, 1)[0], call.Refused, "stale")
+		p.expect("-TRYAGAIN stale")
+	}
+
+	refuseWatch()
+	p.send("MULTI", "INCR b", "EXEC")
+	p.expect("OK", "QUEUED", "-TRYAGAIN the transaction's WATCH had failed")
+
+	refuseWatch()
+	p.send("WATCH b", "MULTI", "INCR b", "EXEC")
+	p.expect("OK", "OK", "QUEUED", "[1]")
+}
+
 // TestRepliesKeepTheirOrder sends random pipelines in random pieces, while calls
 // end in whatever order the scheduler picks.
 func TestRepliesKeepTheirOrder(t *testing.T) {

@@ -88,7 +88,7 @@ func (c *conn) enqueue(spec *command.Spec, args [][]byte, rejection error) error
 	case tx.spoiled:
 	case runsInPartition(spec):
 		// As in Valkey's cluster, it is EXEC that reports keys that don't go together.
-		if !tx.join(c.keysOf(spec, args)) {
+		if !tx.join(c.keysOf(spec, args)) && tx.obstacle == nil {
 			tx.obstacle = errCrossSlot
 		}
 		tx.commands = append(tx.commands, cloneWords(args))
@@ -140,6 +140,9 @@ func (c *conn) watch(keys [][]byte) error {
 	if c.inMulti() {
 		return refusal("ERR WATCH inside MULTI is not allowed")
 	}
+	if c.tx != nil && c.tx.abandonedFor(keys) {
+		c.tx = nil
+	}
 	tx := c.transaction()
 	err := c.reserve(keys)
 	if err == nil && !tx.join(keys) {
@@ -154,6 +157,12 @@ func (c *conn) watch(keys [][]byte) error {
 	c.prepareCommand(call.Read, tx.partition, keys).Program.Mode = command.Versions
 	c.dispatch(shape{render: func(out []byte, result *call.Result) []byte { return tx.captured(out, keys, result) }})
 	return nil
+}
+
+// abandonedFor reports whether every WATCH so far has failed, and the client has
+// gone on to another partition. Pools reuse such a connection without UNWATCH.
+func (tx *transaction) abandonedFor(keys [][]byte) bool {
+	return tx.capturing == 0 && len(tx.watches) == 0 && !allIn(tx.partition, keys)
 }
 
 func (tx *transaction) captured(out []byte, keys [][]byte, result *call.Result) []byte {
