@@ -44,8 +44,7 @@ func TestRegionThatLagsAloneLoadsACopyUnderLoad(t *testing.T) {
 }
 
 // While regions come back one after another, routers turn from cell to cell. A
-// write that was left behind in one used to run after its connection's next, and
-// the first fix for that answered the next too late.
+// write that was left behind in one used to run after its connection's next.
 func TestConnectionKeepsItsOrderWhenItsCallsTurnToAnotherCell(t *testing.T) {
 	playOn(t, referenceLayout(), 10, func(w *world) {
 		w.kill(w.nodes()...)()
@@ -64,6 +63,27 @@ func TestConnectionKeepsItsOrderWhenItsCallsTurnToAnotherCell(t *testing.T) {
 			}
 			w.run(50 * millisecond)
 		}
+	})
+}
+
+// A call that waits for its connection's order is sent behind younger ones, whose
+// later deadlines used to hide its own.
+func TestCallThatWasHeldUpStillEndsInTime(t *testing.T) {
+	play(t, func(w *world) {
+		gateway, partition, stream := w.gateway(usWest), w.homed(usEast, "user"), call.Stream(w.nextStream())
+		write := func() *request {
+			return w.send(gateway, &request{stream: stream, Op: history.Op{Kind: history.Write, Partition: partition, ID: w.nextWrite()}})
+		}
+		w.must(write())
+		w.kill(w.nodesIn(usWest)...)
+		write()
+		w.run(500 * millisecond)
+		heldUp := write()
+		w.run(1100 * millisecond)
+		w.cut([]*process{gateway}, inward, w.processes)
+		w.write(gateway, partition)
+		w.expect(w.wait(heldUp).Outcome == history.Unknown, "the call was never sent")
+		w.expect(heldUp.End-heldUp.Start <= history.AnswerBound, "the call took %v", heldUp.End-heldUp.Start)
 	})
 }
 

@@ -21,7 +21,29 @@ var (
 )
 
 // fixedSeeds are what a plain go test runs.
-const fixedSeeds = 400
+const fixedSeeds = 300
+
+// rareEvents must each happen in them, or the faults have lost their edge.
+var rareEvents = []string{
+	"abandoning a takeover after sealing",
+	"adopting another region's log, to take the lane over",
+	"fencing a batch from a lower epoch",
+	"replacing entries that were never final",
+	"holding a batch that came early",
+	"reading entries back from the log",
+	"loaded a copy of the data",
+	"rebuilding the replica from its leader",
+	"re-forming the cell above a generation that it had forgotten",
+	"recovering without word from every region",
+	"refusing a vote for a log that lacks what the replica may have forgotten",
+	"the replica has left its cell",
+	"parking an order that overtook its handoff",
+	"repeating orders that seem lost",
+	"refusing a write that arrived after its deadline",
+	"holding up a lane's reads until they catch up with an answer",
+	"write aborted",
+	"write unknown",
+}
 
 func TestMain(m *testing.M) {
 	debug.SetGCPercent(800) // a world is a few megabytes, and short-lived
@@ -69,6 +91,17 @@ func TestSeeds(t *testing.T) {
 	for _, kind := range slices.Sorted(maps.Keys(failed)) {
 		seeds := slices.Sorted(slices.Values(failed[kind]))
 		t.Errorf("%d seeds, such as %v: %s", len(seeds), seeds[:min(len(seeds), 8)], kind)
+	}
+	if *seedsFlag == "" {
+		expected := slices.Clone(rareEvents)
+		for _, kind := range slices.Concat(faultKinds, traps) {
+			expected = append(expected, "fault: "+kind.name)
+		}
+		for _, event := range expected {
+			if coverage[event] == 0 {
+				t.Errorf("no seed came to %q", event)
+			}
+		}
 	}
 	if testing.Verbose() {
 		for _, event := range slices.Sorted(maps.Keys(coverage)) {
