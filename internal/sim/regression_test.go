@@ -75,6 +75,7 @@ func TestCallThatWasHeldUpStillEndsInTime(t *testing.T) {
 			return w.send(gateway, &request{stream: stream, Op: history.Op{Kind: history.Write, Partition: partition, ID: w.nextWrite()}})
 		}
 		w.must(write())
+		w.cut([]*process{gateway}, bothWays, append(w.in(euWest), w.in(euNorth)...)) // which leaves it one other cell
 		w.kill(w.nodesIn(usWest)...)
 		write()
 		w.run(500 * millisecond)

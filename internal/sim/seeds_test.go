@@ -16,7 +16,7 @@ import (
 
 var (
 	seedsFlag    = flag.String("seeds", "", "run the seeds `FIRST-LAST`, or one, instead of the fixed set")
-	traceFlag    = flag.Bool("trace", false, "print faults, requests and the nodes' logs")
+	eventsFlag   = flag.Bool("events", false, "print faults, requests and the nodes' logs")
 	messagesFlag = flag.Bool("messages", false, "print every message too")
 )
 
@@ -51,7 +51,7 @@ func TestMain(m *testing.M) {
 }
 
 func flaggedTrace() Trace {
-	if *traceFlag || *messagesFlag {
+	if *eventsFlag || *messagesFlag {
 		return Trace{To: os.Stdout, Messages: *messagesFlag}
 	}
 	return Trace{}
@@ -79,7 +79,7 @@ func TestSeeds(t *testing.T) {
 				if coverage.Add(result.Coverage); result.Err != nil {
 					kind := kindOf(result.Err)
 					if failed[kind] = append(failed[kind], seed); len(failed[kind]) == 1 {
-						t.Errorf("seed %d: %v\nreplay: go test ./internal/sim -run TestSeeds -seeds %d -trace", seed, result.Err, seed)
+						t.Errorf("seed %d: %v\nreplay: go test ./internal/sim -run TestSeeds -seeds %d -v -events", seed, result.Err, seed)
 					}
 				}
 				mu.Unlock()
