@@ -9,7 +9,7 @@ import (
 
 // FuzzRecords takes the data of a Raft entry as far as the store.
 func FuzzRecords(f *testing.F) {
-	write := wire.Append(nil, &payload{Receipts: []receipt{{Reply: []byte("+OK\r\n")}}, Handoffs: []handoff{{[]byte("u"), 1}}})
+	write := wire.Append(nil, &payload{Receipts: []receipt{{Reply: []byte("+OK\r\n")}}, Handoffs: []handoff{{Partition: []byte("u"), To: 1}}})
 	entries := []lane.Entry{{Point: lane.Point{Epoch: 8, Position: 1}, Opens: true}, {Point: lane.Point{Epoch: 8, Position: 2}, Payload: write}}
 	f.Add(wire.Append(nil, &records{
 		&lane.Seal{Epoch: 8}, &lane.Batch{Epoch: 8, Entries: entries, Final: 1},

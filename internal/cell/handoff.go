@@ -12,11 +12,11 @@ import (
 
 // handOff makes the next entry the partition's last in this lane. The new
 // lane's owner writes for it once it has applied that entry.
-func (d *desk) handOff(name []byte, header partition.Header, to topology.Region) {
+func (d *desk) handOff(name []byte, header partition.Header, to topology.Region, why mobility.Reason) {
 	header.Lane, header.Moves = lane.ID(to), header.Moves+1
 	header.From, header.At = d.lane, d.nextPosition()
 	putHeader(&d.scratch.tx, name, header)
-	d.entry.Handoffs = append(d.entry.Handoffs, handoff{bytes.Clone(name), header.Lane})
+	d.entry.Handoffs = append(d.entry.Handoffs, handoff{bytes.Clone(name), header.Lane, why})
 	d.waiting = d.waiting.With(to)
 	if header.Chosen {
 		d.counters.Moves++
@@ -41,7 +41,7 @@ func (d *desk) move(r *call.Request, header partition.Header) (cause string) {
 	case lane.ID(r.Region) == d.lane:
 		putHeader(&d.scratch.tx, r.Partition, header)
 	default:
-		d.handOff(r.Partition, header, r.Region)
+		d.handOff(r.Partition, header, r.Region, mobility.Ordered)
 	}
 	return ""
 }
@@ -49,13 +49,15 @@ func (d *desk) move(r *call.Request, header partition.Header) (cause string) {
 // follow moves a partition to where it has just been written from, if it should
 // be. The handoff shares the write's entry, and so its trip.
 func (d *desk) follow(writer topology.Region, name []byte, header partition.Header, hash uint64) {
-	home, tx := d.self.Region, &d.scratch.tx
-	wanted := d.policy.Write(hash, writer, d.env.Now()) && mobility.Worthwhile(d.cluster, home, writer)
+	tx, why := &d.scratch.tx, d.policy.Write(hash, writer, d.env.Now())
 	first := !header.Chosen && tx.WrittenBytes() > 0
+	if first {
+		why = mobility.Placed
+	}
 	switch {
 	case header.Pinned:
-	case (wanted && header.Chosen || first) && lane.ID(writer) != d.lane && d.welcomes(writer):
-		d.handOff(name, header, writer)
+	case (why != mobility.Stay && header.Chosen || first) && lane.ID(writer) != d.lane && d.welcomes(writer):
+		d.handOff(name, header, writer, why)
 	case first:
 		putHeader(tx, name, header)
 	}
@@ -64,16 +66,17 @@ func (d *desk) follow(writer topology.Region, name []byte, header partition.Head
 // visit moves a partition to where it is being read, if it should be.
 func (d *desk) visit(reader topology.Region, name []byte) {
 	slot, hash := partition.Slot(name), partition.Hash(name)
-	if d.cluster.ShardOf(slot) != d.shard || !d.policy.Visit(hash, reader, d.env.Now()) {
+	if d.cluster.ShardOf(slot) != d.shard {
 		return
 	}
-	if lane.ID(reader) == d.lane || !d.welcomes(reader) || d.gate.limited() {
+	why := d.policy.Visit(hash, reader, d.env.Now())
+	if why == mobility.Stay || lane.ID(reader) == d.lane || !d.welcomes(reader) || d.gate.limited() {
 		return
 	}
 	tx := &d.scratch.tx
 	d.pending.Begin(tx, slot)
 	if header := d.header(tx, name, hash); header.Lane == d.lane && !header.Pinned {
-		d.handOff(name, header, reader)
+		d.handOff(name, header, reader, why)
 		d.commit(&header)
 	}
 	d.must(tx.End())

@@ -45,7 +45,7 @@ func (c *Cell) beginLeading() {
 	l := &leader{
 		Cell: c, since: now, office: Office{Term: c.group.Term()},
 		contacts: make([]contact, regions), desks: make([]*desk, regions),
-		policy: mobility.New(c.self.Region, now, c.limits.Remembered),
+		policy: mobility.New(c.cluster, c.self.Region, now, c.limits.Remembered),
 	}
 	l.envoy = lane.NewEnvoy(c.cluster, c.lanes, c.limits.BatchBytes, l, c.logger)
 	c.leader = l
@@ -151,7 +151,7 @@ func (l *leader) entryApplied(id lane.ID, position lane.Position, p *payload) {
 	}
 	for _, h := range p.Handoffs {
 		if d := l.desks[h.To]; d != nil {
-			l.policy.Arrived(partition.Hash(h.Partition), l.env.Now())
+			l.policy.Arrived(partition.Hash(h.Partition), topology.Region(id), h.Why, l.env.Now())
 			d.unpark(h.Partition)
 		}
 	}

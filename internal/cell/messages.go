@@ -6,6 +6,7 @@ import (
 	"github.com/homestead-db/homestead/internal/call"
 	"github.com/homestead-db/homestead/internal/group"
 	"github.com/homestead-db/homestead/internal/lane"
+	"github.com/homestead-db/homestead/internal/mobility"
 	"github.com/homestead-db/homestead/internal/topology"
 	"github.com/homestead-db/homestead/internal/wire"
 )
@@ -233,6 +234,7 @@ type payload struct {
 type handoff struct {
 	Partition []byte
 	To        lane.ID
+	Why       mobility.Reason
 }
 
 func (p *payload) Code(c *wire.Codec) {
@@ -241,5 +243,6 @@ func (p *payload) Code(c *wire.Codec) {
 	wire.Slice(c, &p.Handoffs, math.MaxInt, func(h *handoff, c *wire.Codec) {
 		c.Bytes(&h.Partition)
 		wire.Int(c, &h.To)
+		wire.Int(c, &h.Why)
 	})
 }

@@ -113,7 +113,8 @@ func (c *Cell) read(v *view, s *scratch, q *call.Call, hash uint64) readResult {
 	if q.Kind == call.Read && report.Found {
 		if owner == c.self.Region {
 			v.policy.Read(hash, now)
-		} else if !header.Pinned && mobility.Worthwhile(c.cluster, owner, c.self.Region) && v.policy.Ask(hash, now) {
+		} else if !header.Pinned && mobility.Worthwhile(c.cluster, owner, c.self.Region) &&
+			v.policy.Ask(hash, header.Moves > 0 && header.From == lane.ID(c.self.Region), now) {
 			c.reportVisit(owner, &visit{Lane: id, Partition: bytes.Clone(q.Partition)})
 		}
 	}
