@@ -92,9 +92,6 @@ func (p *Policy) Read(hash uint64, now time.Duration) { p.reads.note(hash, now) 
 // to tell its home. One that was last homed here is asked for more often, as its
 // user may be back.
 func (p *Policy) Ask(hash uint64, wasHere bool, now time.Duration) bool {
-	if rival != "" {
-		return false
-	}
 	interval := askInterval
 	if wasHere {
 		interval = returnAskInterval
@@ -156,9 +153,6 @@ func (p *Policy) Visit(hash uint64, from topology.Region, now time.Duration) Rea
 // Write notes a write to a partition that is homed here, and says whether the
 // partition should move to the writer.
 func (p *Policy) Write(hash uint64, from topology.Region, now time.Duration) Reason {
-	if rival != "" && rival != "first-write-guarded" {
-		return p.rivalWrite(hash, from, now)
-	}
 	p.budget.writes++
 	u := p.uses.touch(hash, now)
 	idle := p.idleGap(u, from)

@@ -19,15 +19,6 @@ const (
 	tableSize = 1 << 16
 )
 
-// rules is what the model needs of a policy.
-type rules interface {
-	Read(hash uint64, now time.Duration)
-	Ask(hash uint64, wasHere bool, now time.Duration) bool
-	Arrived(hash uint64, from topology.Region, why Reason, now time.Duration)
-	Visit(hash uint64, from topology.Region, now time.Duration) Reason
-	Write(hash uint64, from topology.Region, now time.Duration) Reason
-}
-
 // A scenario is a workload, and what happens beside it.
 type scenario struct {
 	*workload.Workload
@@ -81,7 +72,7 @@ type model struct {
 	scenario
 	tally
 	cluster    *topology.Cluster
-	policies   []rules
+	policies   []*Policy
 	random     *rand.Rand
 	now        time.Duration
 	agenda     agenda
@@ -113,7 +104,7 @@ func newModel(s scenario) *model {
 func (m *model) elect() {
 	m.policies = nil
 	for region := range topology.Region(len(m.Regions)) {
-		m.policies = append(m.policies, newRules(m.cluster, region, m.now))
+		m.policies = append(m.policies, New(m.cluster, region, m.now, tableSize))
 	}
 }
 

@@ -1,19 +1,11 @@
 package mobility
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
-	"github.com/homestead-db/homestead/internal/topology"
 	"github.com/homestead-db/homestead/internal/workload"
 )
-
-var newRules = current
-
-func current(cluster *topology.Cluster, home topology.Region, now time.Duration) rules {
-	return New(cluster, home, now, tableSize)
-}
 
 // variant returns the reference workload at 110,000 operations a second, changed.
 func variant(name string, change func(*scenario)) scenario {
@@ -58,33 +50,16 @@ func scenarios() []scenario {
 // BenchmarkStudy reports what the model makes of each scenario.
 func BenchmarkStudy(b *testing.B) {
 	for _, s := range scenarios() {
-		for _, name := range []string{"never", "3-writes", "first-write", "first-write-guarded", "original", "current"} {
-			b.Run(fmt.Sprint(s.name, "/", name), func(b *testing.B) {
-				if rival = name; name == "current" {
-					rival = ""
-				} else if name == "original" {
-					newRules = func(c *topology.Cluster, home topology.Region, now time.Duration) rules {
-						return originalRules{newOriginal(home, now, tableSize), c}
-					}
-				}
-				var t tally
-				for b.Loop() {
-					t = play(s)
-				}
-				rival, newRules = "", current
-				b.ReportMetric(100*t.slow/t.writes, "%slow")
-				b.ReportMetric(100*t.hops/t.writes, "hops/100writes")
-				b.ReportMetric(t.moves/t.trips, "moves/trip")
-				b.ReportMetric(t.moves/s.duration.Seconds(), "moves/s")
-				b.ReportMetric(t.asks/s.duration.Seconds(), "asks/s")
-			})
-		}
-	}
-}
-
-func BenchmarkOriginalRead(b *testing.B) {
-	p := newOriginal(usWest, 0, tableSize)
-	for i := uint64(0); b.Loop(); i++ {
-		p.Read(i%20_000*0x9e3779b97f4a7c15, time.Duration(i)*50*time.Microsecond)
+		b.Run(s.name, func(b *testing.B) {
+			var t tally
+			for b.Loop() {
+				t = play(s)
+			}
+			b.ReportMetric(100*t.slow/t.writes, "%slow")
+			b.ReportMetric(100*t.hops/t.writes, "hops/100writes")
+			b.ReportMetric(t.moves/t.trips, "moves/trip")
+			b.ReportMetric(t.moves/s.duration.Seconds(), "moves/s")
+			b.ReportMetric(t.asks/s.duration.Seconds(), "asks/s")
+		})
 	}
 }
