@@ -5,8 +5,10 @@ import (
 	"reflect"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/homestead-db/homestead/internal/directory"
+	"github.com/homestead-db/homestead/internal/history"
 	"github.com/homestead-db/homestead/internal/host"
 	"github.com/homestead-db/homestead/internal/topology"
 )
@@ -51,6 +53,12 @@ func TestACellMovesWithoutARefusal(t *testing.T) {
 		w.awaitHolders(founders...)
 		w.stop(p)
 		w.expect(p.failure() == "", "a request failed: %s", p.failure())
+		slowest := make(map[history.Kind]time.Duration)
+		for _, r := range p.requests {
+			slowest[r.Kind] = max(slowest[r.Kind], r.End-r.Start)
+		}
+		t.Logf("the slowest of %d requests: %v", len(p.requests), slowest)
+		w.expect(slowest[history.Write] < 400*millisecond, "a move held a write up for %v", slowest[history.Write])
 		w.expect(w.coverage["re-forming the cell, which may have forgotten"] == 0, "a move made the cell start again")
 	})
 }
