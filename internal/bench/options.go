@@ -18,6 +18,7 @@ import (
 
 	"github.com/homestead-db/homestead/internal/bench/driver"
 	"github.com/homestead-db/homestead/internal/bench/results"
+	"github.com/homestead-db/homestead/internal/topology"
 	"github.com/homestead-db/homestead/internal/workload"
 )
 
@@ -81,8 +82,8 @@ func (o *Options) Check() error {
 		return fmt.Errorf("a run can have %d faults at most", maxFaults)
 	case away > float64(w.Users-firstTravellerRank(w))/2:
 		return fmt.Errorf("this rate keeps %.0f users on trips at once, which needs over twice as many users", away)
-	case part.Index < 0 || part.Index >= part.Count:
-		return errors.New("a part must be i/n, with i from 0 to n-1")
+	case part.Index < 0 || part.Index >= part.Count || part.Count > topology.Slots:
+		return fmt.Errorf("a part must be i/n, with i from 0 to n-1, and n at most %d", topology.Slots)
 	case part.Region != "" && w.RegionIndex(part.Region) < 0:
 		return fmt.Errorf("the workload has no region %q", part.Region)
 	case (part.Count > 1 || part.Region != "") && o.Start.IsZero():
@@ -143,7 +144,7 @@ func (o *Options) partShare() float64 {
 // workers returns as few workers as will do, for the largest batches. Two at
 // least make the preload quick.
 func (o *Options) workers() int {
-	return min(max(2, int(math.Ceil(o.peakRate()*o.partShare()/workerRate))), runtime.NumCPU())
+	return min(max(2, int(math.Ceil(o.peakRate()*o.partShare()/workerRate))), runtime.NumCPU(), topology.Slots/o.part().Count)
 }
 
 // Threads returns the GOMAXPROCS that suits the run. Spare threads are woken

@@ -39,13 +39,14 @@ type crowd struct {
 func firstTravellerRank(w *workload.Workload) int { return min(w.Users, w.HotUsers+w.Users/100) }
 
 // divideUsers returns the crowds of this generator's workers. Every generator
-// walks all users, from the seed alone, and keeps only its own.
+// walks all users, from the seed alone, and keeps only its own. Parts, like
+// workers, own ranges of slots, so each talks to few nodes of a large cluster.
 func divideUsers(o *Options, workers int) []*crowd {
 	w, part := o.Workload, o.part()
 	crowds := make([]*crowd, workers)
-	layout := topology.Cluster{Shards: workers}
+	layout, first := topology.Cluster{Shards: part.Count * workers}, part.Index*workers
 	for i := range crowds {
-		crowds[i] = &crowd{slots: layout.SlotsOf(topology.Shard(i)), newShare: o.partShare() / float64(workers)}
+		crowds[i] = &crowd{slots: layout.SlotsOf(topology.Shard(first + i)), newShare: o.partShare() / float64(workers)}
 	}
 	var (
 		idOf        = shuffle(w.Users, w.Seed)
@@ -64,12 +65,16 @@ func divideUsers(o *Options, workers int) []*crowd {
 		u := user{id: idOf(rank)}
 		hash := ledger.Mix(ledger.Mix(w.Seed) + uint64(u.id))
 		u.home = uint8(homes.choose(float64(hash>>32) / (1 << 32)))
-		if rank%part.Count != part.Index || onlyHome >= 0 && int(u.home) != onlyHome {
+		if onlyHome >= 0 && int(u.home) != onlyHome {
 			continue
 		}
 		tag = o.appendTag(tag[:0], &u)
 		u.slot = partition.Slot(tag)
-		c := crowds[layout.ShardOf(u.slot)]
+		worker := int(layout.ShardOf(u.slot)) - first
+		if worker < 0 || worker >= workers {
+			continue
+		}
+		c := crowds[worker]
 		c.users = append(c.users, u)
 		if rank < firstQuiet {
 			c.quiet++
