@@ -61,6 +61,7 @@ var faultKinds = []faultKind{
 	{"kill-all", lone, func(a aim) fault { return a.stop("kill", "start", a.cluster.Regions...) }},
 	{"wipe-node", lone, func(a aim) fault { return a.stop("wipe", "start", a.node) }},
 	{"wipe-region", lone, func(a aim) fault { return a.stop("wipe", "start", a.region) }},
+	{"cut-and-wipe", lone, aim.cutAndWipe},
 	{"old-node", lone, func(a aim) fault { return a.rewind(a.node) }},
 	{"old-region", lone, func(a aim) fault { return a.rewind(a.region) }},
 	{"cut-region", network, func(a aim) fault { return a.isolate("cut") }},
@@ -124,6 +125,21 @@ func (a aim) rewind(target string) fault {
 		}
 		sleep(a.ctx, 3*time.Second)
 		return a.cluster.RestoreDisks(target)
+	}
+	return f
+}
+
+// cutAndWipe erases a region that has just been cut off. A plain wipe loses too
+// little, since the messages in flight still arrive.
+func (a aim) cutAndWipe() fault {
+	f := a.stop("wipe", "start", a.region)
+	wipe := f.inject
+	f.inject = func() error {
+		if err := a.cluster.Fault("cut", a.region); err != nil {
+			return err
+		}
+		sleep(a.ctx, 500*time.Millisecond)
+		return errors.Join(wipe(), a.cluster.Fault("heal", a.region))
 	}
 	return f
 }

@@ -18,7 +18,7 @@ type habit func(c *client, ctx context.Context, region string)
 var habits = []habit{
 	(*client).pipeline, (*client).pipeline, (*client).pipeline,
 	(*client).pool, (*client).pool,
-	(*client).hop, (*client).trip,
+	(*client).hop, (*client).trip, (*client).stay, (*client).arrive,
 	(*client).readLocally, (*client).readLocally, (*client).readStrongly,
 	(*client).move,
 }
@@ -63,6 +63,22 @@ func (c *client) pool(ctx context.Context, region string) {
 	if c.send(ctx, c.endpointIn(region), c.write(partition)) {
 		c.send(ctx, c.endpointIn(region), read(partition, history.Session), route(partition))
 	}
+}
+
+// stay is a user who writes only at home. Every other writer is soon waiting for a
+// far home when its region is cut off, and would leave the local one unasked.
+func (c *client) stay(ctx context.Context, region string) {
+	partition := fmt.Sprintf("%s/%s-resident-%d", region, c.name, c.now()/partitionLifetime)
+	c.send(ctx, c.endpointIn(region), c.write(partition))
+}
+
+// arrive is a new user whose first write brings the home along, and whose second
+// follows that handoff at once. Nothing else is written, so a region that applies
+// the two in the wrong order is still wrong at the audit.
+func (c *client) arrive(ctx context.Context, region string) {
+	partition := fmt.Sprintf("%s/%s-%x", c.anyRegion(), c.name, c.nextID())
+	c.send(ctx, c.endpointIn(region), c.write(partition), c.write(partition))
+	c.think(ctx, 200*time.Millisecond)
 }
 
 func (c *client) readLocally(ctx context.Context, region string) {
