@@ -112,10 +112,11 @@ func (g *gate) adjust(delay, now time.Duration) {
 	}
 	switch {
 	case !g.relieved && g.periodEnd != 0:
+		cut := max(min(cmp.Or(g.allowance, g.charged), g.charged)*7/8, leastAllowance)
 		if !g.limited() {
-			g.allowance, g.tokens = g.charged, g.charged/4
+			g.tokens = cut / 2
 		}
-		g.allowance = max(min(g.allowance, g.charged)*7/8, leastAllowance)
+		g.allowance = cut
 	case g.allowance > 2*g.charged:
 		g.allowance = 0
 	default:

@@ -34,7 +34,7 @@ func (r *Runner) open(key []byte) *object {
 	}
 	o := r.objects[r.opened]
 	r.opened++
-	o.key, o.storeKey = key, appendRecordKey(o.storeKey, key)
+	o.key, o.storeKey = key, AppendRecordKey(o.storeKey, key)
 	stored, found := r.load(store.Records, o.storeKey)
 	if !found {
 		return o

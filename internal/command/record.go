@@ -25,7 +25,8 @@ const (
 	deadlineBytes = idBytes + 8
 )
 
-func appendRecordKey(b, key []byte) []byte {
+// AppendRecordKey appends the key in store.Records of a user's key.
+func AppendRecordKey(b, key []byte) []byte {
 	return append(binary.BigEndian.AppendUint32(b, uint32(xxhash.Sum64(key))), key...)
 }
 

@@ -263,7 +263,7 @@ func FuzzRecord(f *testing.F) {
 		parseOutcome(stored)
 		h := seedHome(t)
 		h.pending.Begin(&h.tx, h.slot)
-		h.tx.Put(store.Records, appendRecordKey(nil, []byte("k")), stored)
+		h.tx.Put(store.Records, AppendRecordKey(nil, []byte("k")), stored)
 		h.runner.Run(p, &h.tx, h.env, nil)
 		_ = h.tx.End() // memory does not fail
 	})

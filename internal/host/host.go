@@ -128,6 +128,9 @@ type Event struct {
 // Task returns an event that runs f on the host's goroutine.
 func Task(f func()) Event { return Event{task: f} }
 
+// Expect is a hint that calls on these keys are coming. Any goroutine may call it.
+func (h *Host) Expect(keys [][]byte) { h.router.Expect(keys) }
+
 // TryRead answers a read if that needs no waiting. Any goroutine may call it.
 func (h *Host) TryRead(c *call.Call) bool { return h.router.TryRead(c) }
 

@@ -4,6 +4,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/homestead-db/homestead/internal/prefetch"
 	"github.com/homestead-db/homestead/internal/topology"
 )
 
@@ -71,4 +72,10 @@ func (b *moveBudget) spend(to topology.Region, useReserve bool, now time.Duratio
 	}
 	b.spent[to] = spent + 1
 	return true
+}
+
+// Expect is a hint that a partition is about to be read.
+func (p *Policy) Expect(hash uint64) {
+	i, _ := locate(hash, len(p.reads))
+	prefetch.Value(&p.reads[i])
 }

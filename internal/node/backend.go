@@ -17,6 +17,8 @@ import (
 // backend presents a node to its server.
 type backend struct{ *node }
 
+func (b backend) Expect(keys [][]byte) { b.host.Expect(keys) }
+
 func (b backend) TryRead(c *call.Call) bool { return b.host.TryRead(c) }
 
 func (b backend) Submit(c *call.Call) {

@@ -4,7 +4,6 @@
 package resp
 
 import (
-	"math"
 	"strconv"
 )
 
@@ -72,35 +71,6 @@ func AppendNullArray(b []byte, resp3 bool) []byte {
 		return append(b, "_\r\n"...)
 	}
 	return append(b, "*-1\r\n"...)
-}
-
-// AppendDouble appends a number, which is a string in RESP2.
-func AppendDouble(b []byte, f float64, resp3 bool) []byte {
-	if resp3 {
-		return append(FormatDouble(append(b, ','), f), '\r', '\n')
-	}
-	var digits [32]byte
-	return AppendBulk(b, FormatDouble(digits[:0], f))
-}
-
-// FormatDouble appends the shortest digits that read back as f, without any
-// framing.
-func FormatDouble(b []byte, f float64) []byte {
-	switch {
-	case math.IsInf(f, 1):
-		return append(b, "inf"...)
-	case math.IsInf(f, -1):
-		return append(b, "-inf"...)
-	case math.IsNaN(f):
-		return append(b, "nan"...)
-	case f == 0 || 1e-6 <= math.Abs(f) && math.Abs(f) < 1<<62:
-		return strconv.AppendFloat(b, f, 'f', -1, 64)
-	}
-	b = strconv.AppendFloat(b, f, 'e', -1, 64)
-	if n := len(b); b[n-2] == '0' && b[n-4] == 'e' { // Go pads exponents to two digits
-		b = append(b[:n-2], b[n-1])
-	}
-	return b
 }
 
 // AppendCommand appends a request, as a client sends it.

@@ -60,6 +60,9 @@ func (p *RequestParser) Parse(buf []byte) (words [][]byte, size int, err error) 
 	return p.words, size, nil
 }
 
+// Reset forgets an incomplete request, and sets the limits.
+func (p *RequestParser) Reset(limits Limits) { p.Limits, p.missing = limits, 0 }
+
 // Release lets go of the last request, so that an idle parser pins no buffer.
 func (p *RequestParser) Release() {
 	if cap(p.words) > retainedWords {

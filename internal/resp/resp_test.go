@@ -108,8 +108,6 @@ var replyCases = []struct {
 	{AppendNull(nil, false), "nil"},
 	{AppendNullArray(nil, false), "nil"},
 	{AppendNull(nil, true), "nil"},
-	{AppendDouble(nil, 1.5, false), `"1.5"`},
-	{AppendDouble(nil, math.Inf(-1), true), "-inf"},
 	{AppendSet(nil, 0, true), "[]"},
 	{AppendCommand(AppendInt(AppendMap(nil, 1, true), 1), "a", "b"), `[1 ["a" "b"]]`},
 	{AppendInt(AppendCommand(AppendMap(nil, 1, false), "a"), 2), `[["a"] 2]`},

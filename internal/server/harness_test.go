@@ -51,6 +51,8 @@ func (b *fakeBackend) locked(f func()) {
 	f()
 }
 
+func (*fakeBackend) Expect([][]byte) {}
+
 func (b *fakeBackend) TryRead(c *call.Call) (ok bool) {
 	b.locked(func() {
 		if ok = !b.far; ok {

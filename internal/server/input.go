@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/homestead-db/homestead/internal/call"
+	"github.com/homestead-db/homestead/internal/resp"
 	"github.com/homestead-db/homestead/internal/session"
 )
 
@@ -29,6 +30,8 @@ type workspace struct {
 	// out holds replies. Those up to sendable come before any call in the queue.
 	out      []byte
 	sendable int
+
+	scout resp.RequestParser // see lookAhead
 
 	// The request in hand.
 	call     call.Call
@@ -135,7 +138,10 @@ func (c *conn) runBatch(w *workspace, buf []byte) {
 	defer c.mu.Unlock()
 	c.work = w
 	var requests uint64
-	for len(buf) > 0 && !c.stopped.Load() {
+	for announced := 0; len(buf) > 0 && !c.stopped.Load(); {
+		if announced <= 0 && c.right != 0 {
+			announced = c.lookAhead(w, buf)
+		}
 		args, size, err := c.parser.Parse(buf)
 		if err != nil {
 			c.drop("ERR " + err.Error())
@@ -146,6 +152,7 @@ func (c *conn) runBatch(w *workspace, buf []byte) {
 		if requests++; requests == 1 && c.midRequest.Load() {
 			c.midRequest.Store(false)
 		}
+		announced -= size
 		if buf = buf[size:]; len(args) > 0 {
 			c.execute(args)
 			c.throttle()
@@ -153,6 +160,7 @@ func (c *conn) runBatch(w *workspace, buf []byte) {
 	}
 	c.requests.Add(requests)
 	c.parser.Release()
+	w.scout.Release()
 
 	c.keepInput(buf)
 	c.flush()

@@ -32,6 +32,9 @@ func hashName(space Space, key []byte) entry {
 
 func address(id chunkID, offset int) entry { return entry(id)<<offsetBits | entry(offset) }
 
+func (e entry) chunk() chunkID { return chunkID(e & addressMask >> offsetBits) }
+func (e entry) offset() int    { return int(e & (1<<offsetBits - 1)) }
+
 // A cache finds the newest record of a name, whether that lies in a dirty
 // generation or in a clean chunk. It is a hash table with linear probing whose
 // entries hold no pointers, so the garbage collector skips them.
@@ -67,9 +70,7 @@ func (c *cache) removeChunk(id chunkID) {
 func (c *cache) crowded() bool { return len(c.chunks)-len(c.freeIDs) >= 1<<(chunkBits-1) }
 
 // at returns the bytes from an entry's record to the end of its chunk.
-func (c *cache) at(e entry) record {
-	return c.chunks[e&addressMask>>offsetBits][e&(1<<offsetBits-1):]
-}
+func (c *cache) at(e entry) record { return c.chunks[e.chunk()][e.offset():] }
 
 func (c *cache) home(e entry) int { return int(e>>hashShift) & (len(c.entries) - 1) }
 func (c *cache) after(i int) int  { return (i + 1) & (len(c.entries) - 1) }

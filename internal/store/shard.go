@@ -18,6 +18,7 @@ type Shard struct {
 	// The loop's own.
 	written     []*slot // those with records in their active generation
 	dirtyBytes  int64
+	lookahead   Lookahead
 	checkpoints uint64 // frozen since the shard was created
 
 	freezing atomic.Bool // a checkpoint is outstanding
@@ -69,7 +70,10 @@ func (sh *Shard) Apply(effects []byte) error {
 	}
 	sh.dirtyBytes += int64(len(effects))
 	warm := sh.warm.Load()
-	for len(effects) > 0 {
+	for ahead := 0; len(effects) > 0; {
+		if ahead == 0 {
+			ahead = sh.lookAhead(effects, warm)
+		}
 		number, body, rest, _ := cutTransaction(effects)
 		s := sh.slot(number)
 		s.mu.Lock()
@@ -78,7 +82,7 @@ func (sh *Shard) Apply(effects []byte) error {
 		}
 		s.apply(body, warm)
 		s.mu.Unlock()
-		effects = rest
+		ahead, effects = ahead-(len(effects)-len(rest)), rest
 	}
 	return nil
 }

@@ -37,12 +37,16 @@ type slot struct {
 func (s *slot) apply(body []byte, warm bool) {
 	before := s.active.capacityBytes
 	s.active.append(body)
+	backlog := s.unindexed
 	s.unindexed = true
 	if grown := s.active.capacityBytes - before; grown > 0 {
 		s.budget.dirtyBytes.Add(int64(grown))
 	}
-	if warm && s.active.capacityBytes >= eagerBytes {
+	large := s.active.capacityBytes >= eagerBytes
+	if warm && (large || !backlog) { // while the records are in the processor's cache
 		s.index()
+	}
+	if warm && large {
 		for space := Headers; space <= Members; space++ {
 			s.active.sort(space)
 		}
