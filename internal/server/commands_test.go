@@ -72,9 +72,11 @@ var transcripts = map[string]string{
 		EXEC -> -ERR EXEC without MULTI
 		DISCARD -> -ERR DISCARD without MULTI
 		MULTI -> OK
+		MULTI -> -ERR MULTI calls can not be nested
+		EXEC -> -EXECABORT…
+		MULTI -> OK
 		PING -> QUEUED
 		SET a{1} x -> QUEUED
-		MULTI -> -ERR MULTI calls can not be nested
 		WATCH a{1} -> -ERR WATCH inside MULTI is not allowed
 		INCR a{1} -> QUEUED
 		ECHO hi -> QUEUED

@@ -58,6 +58,7 @@ func (c *conn) transaction() *transaction {
 
 func (c *conn) multi() error {
 	if c.inMulti() {
+		c.tx.spoiled = true
 		return refusal("ERR MULTI calls can not be nested")
 	}
 	c.transaction().open = true
