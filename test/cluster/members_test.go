@@ -47,11 +47,9 @@ func TestADeadNodeIsReplacedByAnOperator(t *testing.T) {
 	w.incrementAll(successor, keys...)
 	w.expectAll(founders[2], "strong", 2, keys...)
 	w.eventually("the two that are left to lead", func() error {
-		slots, err := w.at(founders[2]).ClusterSlots(t.Context()).Result()
-		for _, slot := range slots {
-			if addr := slot.Nodes[0].Addr; addr != w.cluster.NodesOf(founders[1])[0].Addr && addr != w.cluster.NodesOf(successor)[0].Addr {
-				return fmt.Errorf("CLUSTER SLOTS lists %s", addr)
-			}
+		advertised, err := w.advertised(founders[2])
+		if advertised[founders[1]]+advertised[successor] != w.cluster.Shards {
+			return fmt.Errorf("clients are sent to %v (%v)", advertised, err)
 		}
 		return err
 	})
@@ -62,11 +60,12 @@ func TestADeadNodeIsReplacedByAnOperator(t *testing.T) {
 	var scanned []string
 	w.eventually("a scan", func() error {
 		scanned = nil
-		all := w.at(successor).Scan(t.Context(), 0, "", 1000).Iterator()
-		for all.Next(t.Context()) {
-			scanned = append(scanned, all.Val())
+		for cursor := uint64(0); ; {
+			some, next, err := w.at(successor).Scan(t.Context(), cursor, "", 1000).Result()
+			if scanned, cursor = append(scanned, some...), next; err != nil || cursor == 0 {
+				return err
+			}
 		}
-		return all.Err()
 	})
 	if len(scanned) != len(keys) {
 		t.Errorf("SCAN shows more than the %d keys that clients wrote: %q", len(keys), scanned)
@@ -124,21 +123,31 @@ func (w world) awaitShares(region string, replicas int, holders []string) {
 				return err
 			}
 			w.must(json.Unmarshal([]byte(reply), &s))
-			slots, err := w.at(at).ClusterSlots(w.Context()).Result()
-			advertised := make(map[string]int)
-			for _, slot := range slots {
-				advertised[slot.Nodes[0].Addr]++
-			}
+			advertised, err := w.advertised(at)
 			for _, n := range s.Nodes {
 				want := 0
 				if slices.Contains(holders, n.Name) {
 					want = replicas
 				}
-				if n.Down || n.Replicas != want || n.Leads != want/3 || advertised[n.Address] != want/3 {
-					return fmt.Errorf("%+v, and CLUSTER SLOTS has %v", n, advertised)
+				if n.Down || n.Replicas != want || n.Leads != want/3 || advertised[n.Name] != want/3 {
+					return fmt.Errorf("%+v, and clients are sent to %v", n, advertised)
 				}
 			}
 			return err
 		})
 	}
+}
+
+// advertised counts the shards for which a node sends cluster clients to each node.
+func (w world) advertised(at string) (map[string]int, error) {
+	shards, err := w.at(at).ClusterShards(w.Context()).Result()
+	counts := make(map[string]int)
+	for _, shard := range shards {
+		for _, n := range w.cluster.Nodes {
+			if n.Addr == fmt.Sprint(shard.Nodes[0].IP, ":", shard.Nodes[0].Port) {
+				counts[n.Name] += len(shard.Slots)
+			}
+		}
+	}
+	return counts, err
 }
