@@ -46,7 +46,7 @@ type layout struct {
 
 func randomLayout(random *rand.Rand) layout {
 	return layout{
-		regions:        pick(random, 3, 3, 4, 4, 4, 4, 4, 5),
+		regions:        pick(random, 2, 3, 3, 3, 4, 4, 4, 4, 4, 4, 5, 5),
 		nodesPerRegion: pick(random, 3, 3, 3, 3, 3, 4, 5, 6),
 		shards:         pick(random, 1, 1, 1, 2),
 		limits: cell.Limits{

@@ -165,8 +165,10 @@ func (l *life) Now() time.Duration {
 	return l.origin + time.Duration(float64(l.now-l.born)*l.rate)
 }
 
-// UnixMillis implements host.Env. No two machines agree on it.
-func (l *life) UnixMillis() int64 { return 1_800_000_000_000 + l.Now().Milliseconds() }
+// UnixMillis implements host.Env. Machines disagree on it by up to a second.
+func (l *life) UnixMillis() int64 {
+	return 1_800_000_000_000 + (l.now + l.origin%second).Milliseconds()
+}
 
 // Random implements host.Env.
 func (l *life) Random() uint64 { return l.random.Uint64() }

@@ -21,8 +21,10 @@ const entryDigits = 4
 // A request is one attempt at an operation.
 type request struct {
 	history.Op
-	once   bool
-	stream call.Stream // zero for a connection of its own
+	once bool
+	// fleeting adds a key that soon expires, which a replica must ask the home about.
+	fleeting bool
+	stream   call.Stream // zero for a connection of its own
 	// token is what the request's session has seen, by shard, if it has a token.
 	token []lane.Vector
 	then  func(*request)
@@ -101,6 +103,11 @@ func (w *world) callFor(r *request) *call.Call {
 		run("GETRANGE", journal, strconv.Itoa(first), "-1")
 		run("GET", guard)
 	}
+	if key := "t{" + r.Partition + "}"; r.fleeting && r.Kind == history.Write {
+		run("SET", key, "1", "PX", "200")
+	} else if r.fleeting {
+		run("EXISTS", key)
+	}
 	return c
 }
 
@@ -156,7 +163,7 @@ func (w *world) decode(r *request, reply resp.Value) bool {
 			w.guarded[r.Partition] = max(w.guarded[r.Partition], r.Expect+1)
 		}
 		return r.Position > 0
-	case len(parts) != 2:
+	case len(parts) < 2:
 		return false
 	}
 	count, _ := strconv.Atoi(string(parts[1].Bytes)) // missing counts as 0

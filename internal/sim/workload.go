@@ -55,7 +55,7 @@ func (l *workload) later(step func()) {
 
 // draw returns a request of any kind.
 func (l *workload) draw(partition string) *request {
-	r := &request{Op: history.Op{Partition: partition}}
+	r := &request{Op: history.Op{Partition: partition}, fleeting: l.chance(0.2)}
 	switch share := l.random.Float64(); {
 	case share < l.moves:
 		r.Kind, r.Home = history.Move, pick(l.random, l.cluster.Regions...)
@@ -78,7 +78,7 @@ func (l *workload) repeat(r *request) {
 	if !r.once || !l.chance(map[history.Outcome]float64{history.Unknown: 0.9, history.Refused: 0.3, history.OK: 0.05}[r.Outcome]) {
 		return
 	}
-	again := &request{Op: r.Op, once: true, then: l.repeat}
+	again := &request{Op: r.Op, once: true, fleeting: r.fleeting, then: l.repeat}
 	again.Session, again.Step, again.Ordered, again.Position = 0, 0, false, 0
 	l.later(func() { l.send(pick(l.random, l.processes...), again) })
 }
