@@ -4,15 +4,16 @@ import (
 	"context"
 	"fmt"
 	"iter"
+	"slices"
 
 	"github.com/homestead-db/homestead/internal/bench/driver"
 	"github.com/homestead-db/homestead/internal/bench/ledger"
 )
 
 const (
-	// bulkWindowBytes is what a generator keeps in flight during the preload and
-	// the audit: enough to fill the slow link.
-	bulkWindowBytes = 48 << 20
+	// bulkBytesPerServer is what all generators together keep in flight during
+	// the preload and the audit. More would only queue up in the servers.
+	bulkBytesPerServer = 1 << 20
 	// auditOneIn is the sample of unwritten users that the audit reads as well.
 	auditOneIn = 64
 )
@@ -21,9 +22,11 @@ const (
 func (w *worker) inBulk(ctx context.Context, operations iter.Seq[*operation]) error {
 	next, stop := iter.Pull(operations)
 	defer stop()
+	servers := len(slices.Concat(w.Target.Addrs...))
+	windowBytes := max(1, int(float64(servers*bulkBytesPerServer)*w.partShare())/len(w.workers))
 	return w.loop(ctx, func() (done, behind bool) {
 		for range maxBurst {
-			if w.inFlightBytes >= bulkWindowBytes/len(w.workers) {
+			if w.inFlightBytes >= windowBytes {
 				return false, false
 			}
 			op, more := next()
