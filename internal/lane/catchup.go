@@ -7,6 +7,10 @@ import (
 	"github.com/homestead-db/homestead/internal/topology"
 )
 
+// readBackTime bounds how long one batch is read back from the disk. A batch of
+// tiny entries takes thousands of reads, during which the node answers nobody.
+const readBackTime = 20 * time.Millisecond
+
 // pull fetches what the cell is missing of a lane, one batch at a time.
 func (e *Envoy) pull(t *track, now time.Duration) {
 	in := &t.intake
@@ -124,14 +128,19 @@ func (e *Envoy) onFetch(t *track, p *peer, m *Fetch) {
 	e.env.SendBulk(p.region, b)
 }
 
-// read returns a batch of the entries after prev, up to end or batchBytes.
+// read returns a batch of the entries after prev, up to end, batchBytes or
+// readBackTime.
 func (e *Envoy) read(t *track, prev, end Position) *Batch {
 	b := &Batch{Lane: t.id, Prev: t.log.PointAt(prev), Final: t.log.Final, Promised: t.log.Promised}
 	var archived []Entry
+	deadline := e.env.Now() + readBackTime
 	for position, bytes := prev+1, 0; position <= end && bytes < e.batchBytes; position++ {
 		entry := t.log.cached(position)
 		if entry == nil {
 			if len(archived) == 0 || archived[0].Point != t.log.PointAt(position) {
+				if len(b.Entries) > 0 && e.env.Now() >= deadline {
+					break
+				}
 				archived = e.unarchive(t, position)
 			}
 			if len(archived) == 0 {

@@ -3,6 +3,8 @@ package lane
 import (
 	"testing"
 	"time"
+
+	"github.com/homestead-db/homestead/internal/wire"
 )
 
 // A copy used to need the cell's unfinished tail applied, which can take a takeover
@@ -27,6 +29,37 @@ func TestCopyMustFillTheGapButNeedNotCoverTheTail(t *testing.T) {
 	want[0]++
 	if needs, gone := c.envoy.Needs(); !gone || needs != want {
 		t.Fatalf("the cell needs %v (%v), not %v", needs, gone, want)
+	}
+}
+
+// slowArchive is a cell whose log takes a millisecond to give back each entry.
+type slowArchive struct {
+	*testCell
+	batches []*Batch // by position, from 1
+}
+
+func (a slowArchive) Archived(source Source) []wire.Value {
+	a.now += time.Millisecond
+	return []wire.Value{a.batches[source-1]}
+}
+
+// Answering an empty region used to hold healthy nodes up until they lost their leases.
+func TestReadingBackTinyEntriesDoesNotHoldUpTheHost(t *testing.T) {
+	c := newShard(t).cells[0]
+	archive, lane := slowArchive{testCell: c}, &track{log: new(Log)}
+	for source := range Source(1000) {
+		b := batch(8, lane.log.Last(), 8)
+		archive.batches = append(archive.batches, b)
+		lane.log.extend(b.Entries, source+1)
+	}
+	lane.log.recent, c.envoy.env = nil, archive
+	for prev := Position(0); prev < lane.log.last; {
+		began := c.now
+		b := c.envoy.read(lane, prev, lane.log.last)
+		if took := c.now - began; len(b.Entries) == 0 || took > readBackTime {
+			t.Fatalf("reading %d entries after %d took %v", len(b.Entries), prev, took)
+		}
+		prev = b.End().Position
 	}
 }
 
