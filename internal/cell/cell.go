@@ -185,6 +185,12 @@ func (c *Cell) Urgency() Urgency {
 	return c.leader.urgency
 }
 
+// Idle reports whether the replica has nothing to time but heartbeats and beacons.
+func (c *Cell) Idle() bool {
+	settled := c.group.Retired() || c.group.Waiting() == ""
+	return settled && c.tickets.count == 0 && c.Urgency() == None && (c.leader == nil || c.leader.envoy.Steady())
+}
+
 // Propose puts all that has gathered since the last call into the cell's log.
 // The host paces these calls, as each costs every replica a sync.
 func (c *Cell) Propose() {

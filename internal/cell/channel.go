@@ -36,6 +36,8 @@ type channel struct {
 	unlogged int
 	byHash   map[uint64]int // how many tickets each partition has in sent
 
+	gate gate
+
 	settling []*ticket // run by this cell, in order of position
 	answered []*ticket // by another region
 	resendAt time.Duration
@@ -60,6 +62,10 @@ func (ch *channel) enter(t *ticket, moves uint32, logged bool, now time.Duration
 	} else {
 		ch.unlogged++
 	}
+	if t.Kind.Changes() {
+		t.charge = t.Program.Size()
+		ch.gate.charge(t.Hash, t.charge)
+	}
 	ch.sent = append(ch.sent, t)
 	ch.byHash[t.Hash]++
 	t.stream.sent++
@@ -82,6 +88,7 @@ func (ch *channel) leave(t *ticket) {
 	} else {
 		delete(ch.byHash, t.Hash)
 	}
+	ch.gate.confirmed += t.charge
 	t.stream.sent--
 	t.channel, t.result = nil, nil
 }

@@ -45,7 +45,7 @@ type desk struct {
 	next    map[uint64]uint64 // the sequence number that each channel sends next
 	parked  []parkedOrder
 	replies []reply // in order of position
-	gate    gate
+	backlog backlog
 }
 
 // parkedOrder waits for the handoff that brings its partition to this lane.
@@ -105,7 +105,6 @@ func (d *desk) run(from topology.Region, o *order, t *ticket) {
 	d.execute(from, o, &header, hash, result)
 	wrote := tx.WrittenBytes() > 0
 	if wrote {
-		d.gate.charge(hash, tx.WrittenBytes())
 		d.commit(&header)
 	}
 	d.must(tx.End())
@@ -145,7 +144,7 @@ func (d *desk) execute(from topology.Region, o *order, header *partition.Header,
 		result.Outcome, result.Reply = call.Refused, []byte("the write reached the partition's home too late")
 		return
 	}
-	if cause := d.admit(r, hash); cause != "" {
+	if cause := d.admit(r); cause != "" {
 		result.Outcome, result.Reply = call.Refused, []byte(cause)
 		return
 	}
@@ -210,7 +209,7 @@ func (d *desk) closeEntry() {
 	}
 	size := len(d.entry.Effects) + d.bytes + 24*len(d.entry.Receipts) + 16
 	d.envoy.Append(d.lane, d.after, wire.Append(make([]byte, 0, size), &d.entry), d.waiting)
-	d.gate.appended(d.envoy.Head(d.lane), size)
+	d.backlog.appended(size)
 	effects := d.entry.Effects[:0]
 	if cap(effects) > 4*entryBytes {
 		effects = nil
@@ -221,7 +220,7 @@ func (d *desk) closeEntry() {
 // applied acts on the lane having been applied up to a position.
 func (d *desk) applied(position lane.Position) {
 	d.pending.Release(uint64(position))
-	d.gate.applied(position)
+	d.backlog.applied()
 	for len(d.replies) > 0 && d.replies[0].Position <= position {
 		r := d.replies[0]
 		d.replies[0], d.replies = reply{}, d.replies[1:]

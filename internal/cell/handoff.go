@@ -70,7 +70,7 @@ func (d *desk) visit(reader topology.Region, name []byte) {
 		return
 	}
 	why := d.policy.Visit(hash, reader, d.env.Now())
-	if why == mobility.Stay || lane.ID(reader) == d.lane || !d.welcomes(reader) || d.gate.limited() {
+	if why == mobility.Stay || lane.ID(reader) == d.lane || !d.welcomes(reader) || !d.tickets.channels[d.lane].gate.hasRoom(hash) {
 		return
 	}
 	tx := &d.scratch.tx

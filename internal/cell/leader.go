@@ -112,8 +112,12 @@ func (l *leader) tick(now time.Duration) {
 	for _, d := range l.desks {
 		if d != nil {
 			d.expireParked(now)
-			d.gate.adjust(max(l.Delay(), l.envoy.CommonDelay()), now)
 		}
+	}
+	partnerTrip, othersDelay := l.envoy.PartnerTrip(), l.envoy.CommonDelay()
+	for _, ch := range l.tickets.channels {
+		owner, _ := l.envoy.Owner(ch.lane)
+		ch.gate.tick(now, max(partnerTrip, l.cluster.RTT[l.self.Region][owner]), othersDelay)
 	}
 	l.tickLoad(now)
 	l.tickSweep(now)

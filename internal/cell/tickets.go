@@ -58,6 +58,7 @@ type ticket struct {
 	channel *channel // set while it is sent
 	order   order
 	sentAt  time.Duration
+	charge  int // at the channel's gate
 	// result is known, and stands once the lane is applied up to position.
 	result     *receipt
 	position   lane.Position
@@ -182,6 +183,13 @@ func (l *leader) advance(t *ticket) bool {
 	}
 	if owner == l.self.Region && (l.desk(header.Lane) == nil || !logged && !l.envoy.Leased(header.Lane)) {
 		return false
+	}
+	if t.Kind.Changes() && !ch.gate.hasRoom(t.Hash) {
+		if !ch.gate.givesUp(now-t.arrived, now) {
+			return false
+		}
+		l.finish(t, t.Kind.Failure(false, overloaded))
+		return true
 	}
 	ch.enter(t, header.Moves, logged, now)
 	if owner == l.self.Region {

@@ -18,6 +18,8 @@ const (
 	entryOverheadBytes = 256
 	// maxEntries bounds the memory that the index of a log of tiny entries takes.
 	maxEntries = 1 << 18
+	// maxColdReads bounds the entries read from the disk in one step of a replay.
+	maxColdReads = 64
 )
 
 // Disk is the write-ahead log that all of a node's groups share.
@@ -228,6 +230,9 @@ func (s storage) Entries(from, end, maxBytes uint64) ([]*raftpb.Entry, error) {
 	}
 	var entries []*raftpb.Entry
 	for index, bytes := from, uint64(0); index < end; index++ {
+		if len(entries) == maxColdReads && !s.log.cached(Index(index)) {
+			break
+		}
 		e := s.log.entry(Index(index))
 		if bytes += uint64(weigh(e)); bytes > maxBytes && index > from {
 			break

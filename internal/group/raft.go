@@ -1,9 +1,11 @@
 package group
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"log"
+	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -14,9 +16,10 @@ import (
 
 const (
 	inflightBytes = 8 << 20
-	// applyBytes bounds the entries that one Advance applies, so that a replica
-	// that is catching up does not hold up its host's other groups.
+	// One Advance applies entries applyBytes at a time, for about applyTime, so that
+	// a replica that is catching up does not hold up its host's other groups.
 	applyBytes = 1 << 20
+	applyTime  = 2 * time.Millisecond
 )
 
 // raftLogger drops Raft's running commentary. Its panics still panic.
@@ -117,7 +120,8 @@ func (g *Group) onRaft(from topology.NodeID, m *Raft) {
 // sends messages and applies what is committed. It reports whether it left
 // some for another call.
 func (g *Group) Advance() (more bool) {
-	for budget := applyBytes; g.raft != nil; {
+	var deadline time.Duration
+	for g.raft != nil {
 		switch {
 		case g.raft.HasReady():
 			for _, m := range g.raft.Ready().Messages {
@@ -125,10 +129,11 @@ func (g *Group) Advance() (more bool) {
 			}
 		case len(g.applying) == 0 || g.machine.Saturated():
 			return false
-		case budget <= 0:
+		case deadline != 0 && g.env.Now() >= deadline:
 			return true
 		default:
-			budget -= g.applyNext()
+			deadline = cmp.Or(deadline, g.env.Now()+applyTime)
+			g.applyNext()
 		}
 	}
 	return false
@@ -182,11 +187,10 @@ func (g *Group) store(m *raftMessage) {
 	})
 }
 
-func (g *Group) applyNext() (bytes int) {
+func (g *Group) applyNext() {
 	m, node := g.applying[0], g.raft
 	g.applying = g.applying[1:]
 	for _, e := range m.GetEntries() {
-		bytes += weigh(e)
 		g.applied = pointOf(e)
 		if e.GetType() == raftpb.EntryNormal {
 			g.machine.Apply(g.applied, e.GetData())
@@ -194,7 +198,7 @@ func (g *Group) applyNext() (bytes int) {
 			g.applyMembers(e)
 		}
 		if g.raft != node {
-			return bytes
+			return
 		}
 	}
 	for _, response := range m.GetResponses() {
@@ -206,5 +210,4 @@ func (g *Group) applyNext() (bytes int) {
 		l.serving = true
 		g.machine.Lead()
 	}
-	return bytes
 }

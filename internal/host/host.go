@@ -14,6 +14,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -28,7 +29,11 @@ import (
 	"github.com/homestead-db/homestead/internal/wire"
 )
 
-const tickInterval = 10 * time.Millisecond
+// A host that has nothing in hand ticks only for heartbeats.
+const (
+	tickInterval     = 10 * time.Millisecond
+	idleTickInterval = 50 * time.Millisecond
+)
 
 // pace is the least time between a node's proposals, by their urgency. An idle
 // node thus proposes at once, and a busy one gathers.
@@ -184,11 +189,13 @@ func (h *Host) Advance() (next time.Duration) {
 	h.log.sync()
 	more = h.outbox.flush(h.Handle) || more
 
-	next = h.tickAt
 	if more {
 		return now
 	}
-	next = min(next, h.proposeAt())
+	next = min(h.tickAt, h.proposeAt())
+	if next == h.tickAt && h.idle(now) {
+		next = now.Truncate(idleTickInterval) + idleTickInterval
+	}
 	if h.Gathering() {
 		next = min(next, h.proposedAt+pace[cell.Gathering])
 	}
@@ -205,6 +212,11 @@ func (h *Host) advanceCells() (more bool) {
 		more = c.Advance() || more
 	}
 	return more
+}
+
+func (h *Host) idle(now time.Duration) bool {
+	busy := func(c *cell.Cell) bool { return !c.Idle() }
+	return now-h.proposedAt > idleTickInterval && h.router.Idle() && !slices.ContainsFunc(h.cells, busy)
 }
 
 // proposeAt returns when the cells' gathered records are next to be proposed.

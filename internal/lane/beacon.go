@@ -1,6 +1,7 @@
 package lane
 
 import (
+	"slices"
 	"time"
 
 	"github.com/homestead-db/homestead/internal/topology"
@@ -193,4 +194,23 @@ func (e *Envoy) CommonDelay() time.Duration {
 		}
 	}
 	return second
+}
+
+// PartnerTrip returns the round trip to the nearest cell that can confirm writes.
+func (e *Envoy) PartnerTrip() (trip time.Duration) {
+	for _, p := range e.peers {
+		if trip = p.rtt; p.live(e.env.Now()) && p.beacon.Able {
+			break
+		}
+	}
+	return trip
+}
+
+// Steady reports whether the cell has been keeping up with every lane, and none
+// is changing hands.
+func (e *Envoy) Steady() bool {
+	now := e.env.Now()
+	return e.steady(now) && !slices.ContainsFunc(e.lanes, func(t *track) bool {
+		return t.takeover != nil || t.tenure == nil && now >= t.grant.until-leaseTime/2
+	})
 }

@@ -75,7 +75,10 @@ func Run(ctx context.Context, p *config.Process, version string, logger *slog.Lo
 
 // tuneCollector suits the garbage collector to a heap that is mostly caches
 // without pointers: collecting is cheap, and doubling the heap is not.
-func tuneCollector() { debug.SetGCPercent(50) }
+func tuneCollector() {
+	debug.SetGCPercent(50)
+	debug.SetMemoryLimit(3 * config.DefaultMemoryBytes()) // three quarters of the machine
+}
 
 func (n *node) openHost() (err error) {
 	p := n.config

@@ -198,3 +198,6 @@ func (b *busyTable) has(stream call.Stream, hash uint64) bool {
 	ofStream, ofPair := b.counters(stream, hash)
 	return ofStream.Load() != 0 && ofPair.Load() != 0
 }
+
+// Idle reports whether the router has no calls.
+func (r *Router) Idle() bool { return len(r.active) == 0 }

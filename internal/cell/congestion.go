@@ -1,0 +1,41 @@
+package cell
+
+import (
+	"cmp"
+	"time"
+)
+
+// usualPeriod is how long the quickest commit is remembered.
+const usualPeriod = 10 * time.Second
+
+// congestion times a leader's entries from proposal to application.
+type congestion struct {
+	proposedAt []time.Duration
+	// quickest is the least time taken in this period and in the last. It is what
+	// the disks and the network need without a queue.
+	quickest  [2]time.Duration
+	periodEnd time.Duration
+}
+
+func (c *congestion) proposed(now time.Duration) { c.proposedAt = append(c.proposedAt, now) }
+
+func (c *congestion) applied(now time.Duration) {
+	if len(c.proposedAt) == 0 {
+		return
+	}
+	took := now - c.proposedAt[0]
+	c.proposedAt, c.quickest[0] = c.proposedAt[1:], min(c.quickest[0], took)
+	if now >= c.periodEnd {
+		c.quickest, c.periodEnd = [2]time.Duration{took, cmp.Or(c.quickest[0], took)}, now+usualPeriod
+	}
+}
+
+// Delay returns how much longer than usual the oldest entry in the cell's queue
+// has been there. An entry may have to wait out one sync before its own.
+func (l *leader) Delay() time.Duration {
+	c := &l.congestion
+	if len(c.proposedAt) == 0 {
+		return 0
+	}
+	return max(0, l.env.Now()-c.proposedAt[0]-2*min(c.quickest[0], c.quickest[1]))
+}
