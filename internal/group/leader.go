@@ -191,6 +191,14 @@ func (g *Group) onPulse(from topology.NodeID, m *Pulse) {
 		g.beatTo(p, now)
 		return
 	}
+	if m.Committed.Index > p.match {
+		// This stands in for a lost acknowledgement. Raft might otherwise go on
+		// probing from an entry that the log no longer has.
+		p.match = m.Committed.Index
+		g.step(&raftMessage{
+			Type: raftpb.MsgAppResp.Enum(), From: new(uint64(from)), Term: new(uint64(g.term)), Index: new(uint64(p.match)),
+		})
+	}
 	p.probe = true // finds any append that was lost
 	g.prompt(from)
 }

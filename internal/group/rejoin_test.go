@@ -16,7 +16,6 @@ import (
 // speak for the other two. Package sim tests whole groups.
 type replica struct {
 	*Group
-	Machine // never called, as nothing is committed
 	now     time.Duration
 	sent    []wire.Value
 	syncing []func()
@@ -28,7 +27,7 @@ func newReplica(t *testing.T) *replica {
 	r := &replica{now: time.Hour}
 	r.Group = New(Config{
 		Self: 3, Checkpoint: Checkpoint{Members: founders}, Log: NewLog(0, r, func(err error) { t.Fatal(err) }),
-		BatchBytes: 1 << 20, Env: r, Machine: r.Machine, Logger: slog.New(slog.DiscardHandler),
+		BatchBytes: 1 << 20, Env: r, Machine: idleMachine{}, Logger: slog.New(slog.DiscardHandler),
 	})
 	r.now += time.Second // past any loyalty from before the start
 	return r
@@ -42,6 +41,15 @@ func (r *replica) AfterSync(done func())                { r.syncing = append(r.s
 func (r *replica) DiskStalled() bool                    { return false }
 func (r *replica) Append(_, _ []byte) wal.Location      { return wal.Location{Segment: 1} }
 func (r *replica) Read(wal.Location) ([]byte, error)    { return nil, wal.ErrReleased }
+
+type idleMachine struct{}
+
+func (idleMachine) Apply(Point, []byte)     {}
+func (idleMachine) Saturated() bool         { return false }
+func (idleMachine) Lead()                   {}
+func (idleMachine) Follow()                 {}
+func (idleMachine) Rebuild(topology.NodeID) {}
+func (idleMachine) Retire()                 {}
 
 func (r *replica) welcome(from topology.NodeID, term Term, last Point) {
 	r.Receive(from, &Welcome{Nonce: r.nonce(), Term: term, Last: last, Members: founders, Sure: true, Intact: true})
