@@ -236,7 +236,7 @@ func (l *leader) resend(ch *channel, now time.Duration) {
 	ch.resendAt = now + timeout
 	var floor uint64
 	for _, t := range ch.sent {
-		if t == nil || t.result != nil {
+		if t == nil || t.result != nil || t.office != l.office {
 			continue
 		}
 		if floor == 0 {

@@ -52,6 +52,9 @@ func (j *Job) Detach() {
 // that the home will never run it.
 type ticket struct {
 	*Job
+	// office is the only one that may send it. By the next, its connection may have
+	// given up on it and gone on.
+	office  Office
 	stream  *stream
 	arrived time.Duration
 
@@ -109,7 +112,7 @@ func (c *Cell) Submit(office Office, job *Job) {
 			s = &stream{key: key}
 			c.tickets.streams[key] = s
 		}
-		s.tickets = append(s.tickets, &ticket{Job: job, stream: s, arrived: c.env.Now()})
+		s.tickets = append(s.tickets, &ticket{Job: job, office: office, stream: s, arrived: c.env.Now()})
 		c.tickets.count++
 		if !s.listed {
 			c.dispatch(s)
@@ -121,7 +124,7 @@ func (c *Cell) Submit(office Office, job *Job) {
 func (c *Cell) dispatch(s *stream) {
 	for s.sent < len(s.tickets) {
 		t := s.tickets[s.sent]
-		if l := c.leader; l == nil || !l.serving {
+		if l := c.leader; l == nil || l.office != t.office {
 			c.remove(t)
 			t.Owner.Returned()
 		} else if !l.advance(t) {

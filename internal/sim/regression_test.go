@@ -88,6 +88,32 @@ func TestCallThatWasHeldUpStillEndsInTime(t *testing.T) {
 	})
 }
 
+// A replica that led again used to repeat the orders of its last office, although
+// their connections had gone on through the leader in between.
+func TestLeaderDoesNotRepeatOrdersFromItsLastOffice(t *testing.T) {
+	play(t, func(w *world) {
+		nodes, partition, stream := w.nodesIn(euNorth), w.homed(euWest, "user"), w.nextStream()
+		write := func(step int) *request {
+			return w.send(w.gateway(euNorth), &request{stream: call.Stream(stream), Op: history.Op{
+				Kind: history.Write, Partition: partition, ID: w.nextWrite(), Session: stream, Step: step, Ordered: true,
+			}})
+		}
+		w.must(write(1))
+		heal := w.cut(nodes[:1], outward, w.outside(euNorth))
+		lost := write(2)
+		w.run(5 * millisecond)
+		resume := w.pause(nodes[0])
+		w.expect(w.wait(lost).Outcome == history.Unknown, "the write was not given up on")
+		heal()
+		resume()
+		w.must(write(3))
+		w.run(200 * millisecond)
+		w.leader(euNorth).cells()[0].Group().Withdraw()
+		w.run(500 * millisecond)
+		w.expect(w.leader(euNorth) == nodes[0] && w.now-lost.Start < 1500*millisecond, "the first node did not lead again in time")
+	})
+}
+
 func TestWriteThatReachesItsHomeAfterItsDeadlineIsRefused(t *testing.T) {
 	play(t, func(w *world) {
 		partition, sender, home := w.homed(usWest, "user"), w.leader(euNorth), w.leader(usWest)
