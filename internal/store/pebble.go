@@ -59,13 +59,15 @@ func Open(dir string, o Options) (*Store, error) {
 	o.MemoryBytes = cmp.Or(o.MemoryBytes, defaultMemoryBytes)
 	blockCacheBytes := o.MemoryBytes / 4
 
-	options := pebbleOptions(o, blockCacheBytes)
+	compactions := new(pacer)
+	options := pebbleOptions(o, blockCacheBytes, compactions)
 	db, err := pebble.Open(dir, options)
 	if err != nil {
 		return nil, fmt.Errorf("store: open %s: %w", dir, markDamage(err))
 	}
 	b := &pebbleBase{
 		db:        db,
+		pacer:     compactions,
 		fs:        &tableFS{FS: o.FS},
 		staging:   o.FS.PathJoin(dir, stagingDir),
 		witnesses: o.FS.PathJoin(dir, witnessDir),
@@ -77,9 +79,9 @@ func Open(dir string, o Options) (*Store, error) {
 	return newStore(b, o.MemoryBytes-blockCacheBytes), nil
 }
 
-func pebbleOptions(o Options, blockCacheBytes int64) *pebble.Options {
+func pebbleOptions(o Options, blockCacheBytes int64, compactions *pacer) *pebble.Options {
 	options := &pebble.Options{
-		FS:                 &tableFS{o.FS, o.Fatal},
+		FS:                 &tableFS{o.FS, o.Fatal, compactions},
 		Logger:             pebbleLogger{o.Logger, o.Fatal},
 		FormatMajorVersion: pebble.FormatValueSeparation,
 		CacheSize:          blockCacheBytes,
@@ -88,9 +90,8 @@ func pebbleOptions(o Options, blockCacheBytes int64) *pebble.Options {
 		DisableWAL:   true,
 		MemTableSize: 256 << 10,
 
-		// A shard's checkpoints pile up eight deep before they are merged, which
-		// spares rewrites. Pebble counts each layer twice.
-		L0CompactionThreshold:      16,
+		// Letting checkpoints pile up spares rewrites. Pebble counts each layer twice.
+		L0CompactionThreshold:      2 * mergeDepth,
 		L0StopWritesThreshold:      1000,
 		LBaseMaxBytes:              4 << 30,
 		CompactionConcurrencyRange: func() (int, int) { return 1, 2 },
@@ -170,6 +171,7 @@ func catchBadBlobFile(err *error) {
 // A pebbleBase writes each batch as a table, which Pebble then ingests.
 type pebbleBase struct {
 	db        *pebble.DB
+	pacer     *pacer
 	fs        vfs.FS
 	staging   string
 	witnesses string
@@ -225,6 +227,7 @@ func (p *pebbleBase) write(erase *span, fill func(batch) error) error {
 		_ = p.fs.Remove(path) // or else the next Open does
 		return fmt.Errorf("store: checkpoint: %w", markDamage(err))
 	}
+	p.pacer.setDepth(int(p.db.Metrics().Levels[0].Sublevels))
 	return nil
 }
 
@@ -239,6 +242,7 @@ func (p *pebbleBase) stage(path string, fill func(batch) error) error {
 }
 
 func (p *pebbleBase) close() (err error) {
+	p.pacer.release()
 	// Pebble leaks its reference to a blob file that it failed to open, and
 	// panics on finding that here.
 	defer func() {

@@ -19,6 +19,7 @@ type tableFS struct {
 	// failed, if set, hears of a failure to write before the writer does. Pebble
 	// crashes while cleaning up after a blob file that it could not finish.
 	failed func(error)
+	pacer  *pacer
 }
 
 func (fs *tableFS) Unwrap() vfs.FS { return fs.FS }
@@ -29,15 +30,16 @@ func (fs *tableFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File
 		return file, err
 	}
 	directio.Use(file, true)
-	return &tableFile{File: file, failed: fs.failed}, nil
+	return &tableFile{File: file, failed: fs.failed, pacer: fs.pacer}, nil
 }
 
 // A tableFile is written once, from start to end. Pebble would hand it to the
 // page cache a block at a time, and flush it all at once. Direct writes take a
-// fraction of the CPU and, since each waits for the disk, pace themselves.
+// fraction of the CPU, and can be paced.
 type tableFile struct {
 	vfs.File
 	buffer []byte
+	pacer  *pacer
 	failed func(error)
 }
 
@@ -69,6 +71,7 @@ func (f *tableFile) flush() error {
 		directio.Use(f.File, false) // the end of the file is not aligned
 	}
 	_, err := f.File.Write(f.buffer)
+	f.pacer.wrote(len(f.buffer))
 	f.buffer = f.buffer[:0]
 	return f.report(err)
 }
