@@ -201,7 +201,7 @@ func (l *leader) onLetter(from topology.NodeID, m *Letter) {
 	}
 	switch body := m.Body.(type) {
 	case *order:
-		if d := l.desk(body.Lane); d != nil && d.tenure == body.Tenure {
+		if d := l.desk(body.Lane); d != nil && d.tenure == body.Tenure && l.contacts[m.From].takesOrder(m.Term, l.Now()) {
 			d.receive(m.From, body)
 		}
 	case *visit:

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/homestead-db/homestead/internal/call"
 	"github.com/homestead-db/homestead/internal/group"
 	"github.com/homestead-db/homestead/internal/lane"
 	"github.com/homestead-db/homestead/internal/topology"
@@ -32,6 +33,19 @@ type contact struct {
 	directAt time.Duration
 	hears    topology.RegionSet
 	reaches  topology.RegionSet
+
+	orderTerm group.Term // of the last order taken
+	orderAt   time.Duration
+}
+
+// takesOrder keeps a deposed leader's orders from landing behind its successor's,
+// for as long as they may not have expired.
+func (c *contact) takesOrder(term group.Term, now time.Duration) bool {
+	if term < c.orderTerm && now-c.orderAt < call.Timeout {
+		return false
+	}
+	c.orderTerm, c.orderAt = term, now
+	return true
 }
 
 // reaches reports whether letters sent straight to a region are arriving.
@@ -130,8 +144,8 @@ func (l *leader) noteLetter(from topology.NodeID, m *Letter) bool {
 		}
 		return false
 	}
-	// A deposed leader's orders must not land after its successor's. But a cell
-	// that was founded again may have started from a lower term.
+	// A deposed leader must not draw the answers to itself. But a cell that was
+	// founded again may have started from a lower term.
 	c, now := &l.contacts[m.From], l.env.Now()
 	if m.Term < c.term && m.Version <= c.version && now-c.heardAt < contactTime {
 		return false

@@ -3,13 +3,12 @@ package sim
 import (
 	"testing"
 
-	"github.com/homestead-db/homestead/internal/call"
 	"github.com/homestead-db/homestead/internal/history"
 	"github.com/homestead-db/homestead/internal/topology"
 )
 
-// Each test here is a script for a bug that random seeds found. Those that need
-// no whole cluster are in package lane.
+// Each test here is a script for a bug that was found, nearly all by random seeds.
+// Those that need no whole cluster are in packages lane and group.
 
 const loaded = "loaded a copy of the data"
 
@@ -48,17 +47,15 @@ func TestRegionThatLagsAloneLoadsACopyUnderLoad(t *testing.T) {
 func TestConnectionKeepsItsOrderWhenItsCallsTurnToAnotherCell(t *testing.T) {
 	playOn(t, referenceLayout(), 10, func(w *world) {
 		w.kill(w.nodes()...)()
-		streams := make([]uint64, 10*w.regions)
-		for i := range streams {
-			streams[i] = w.nextStream()
+		var connections []func() *request
+		for i := range 10 * w.regions {
+			region := topology.Region(i % w.regions)
+			connections = append(connections, w.connect(w.gateway(region), w.homed(region, "user")))
 		}
-		for step := range 60 {
-			for i, stream := range streams {
-				if region := topology.Region(i % w.regions); w.chance(0.2) {
-					w.send(w.gateway(region), &request{stream: call.Stream(stream), Op: history.Op{
-						Kind: history.Write, Partition: w.homed(region, "user"), ID: w.nextWrite(),
-						Session: stream, Step: step, Ordered: true,
-					}})
+		for range 60 {
+			for _, write := range connections {
+				if w.chance(0.2) {
+					write()
 				}
 			}
 			w.run(50 * millisecond)
@@ -70,10 +67,8 @@ func TestConnectionKeepsItsOrderWhenItsCallsTurnToAnotherCell(t *testing.T) {
 // later deadlines used to hide its own.
 func TestCallThatWasHeldUpStillEndsInTime(t *testing.T) {
 	play(t, func(w *world) {
-		gateway, partition, stream := w.gateway(usWest), w.homed(usEast, "user"), call.Stream(w.nextStream())
-		write := func() *request {
-			return w.send(gateway, &request{stream: stream, Op: history.Op{Kind: history.Write, Partition: partition, ID: w.nextWrite()}})
-		}
+		gateway, partition := w.gateway(usWest), w.homed(usEast, "user")
+		write := w.connect(gateway, partition)
 		w.must(write())
 		w.cut([]*process{gateway}, bothWays, append(w.in(euWest), w.in(euNorth)...)) // which leaves it one other cell
 		w.kill(w.nodesIn(usWest)...)
@@ -92,21 +87,16 @@ func TestCallThatWasHeldUpStillEndsInTime(t *testing.T) {
 // their connections had gone on through the leader in between.
 func TestLeaderDoesNotRepeatOrdersFromItsLastOffice(t *testing.T) {
 	play(t, func(w *world) {
-		nodes, partition, stream := w.nodesIn(euNorth), w.homed(euWest, "user"), w.nextStream()
-		write := func(step int) *request {
-			return w.send(w.gateway(euNorth), &request{stream: call.Stream(stream), Op: history.Op{
-				Kind: history.Write, Partition: partition, ID: w.nextWrite(), Session: stream, Step: step, Ordered: true,
-			}})
-		}
-		w.must(write(1))
+		nodes, write := w.nodesIn(euNorth), w.connect(w.gateway(euNorth), w.homed(euWest, "user"))
+		w.must(write())
 		heal := w.cut(nodes[:1], outward, w.outside(euNorth))
-		lost := write(2)
+		lost := write()
 		w.run(5 * millisecond)
 		resume := w.pause(nodes[0])
 		w.expect(w.wait(lost).Outcome == history.Unknown, "the write was not given up on")
 		heal()
 		resume()
-		w.must(write(3))
+		w.must(write())
 		w.run(200 * millisecond)
 		w.leader(euNorth).cells()[0].Group().Withdraw()
 		w.run(500 * millisecond)
@@ -114,21 +104,35 @@ func TestLeaderDoesNotRepeatOrdersFromItsLastOffice(t *testing.T) {
 	})
 }
 
+// A home that had not heard from a cell's new leader for a moment used to take the
+// old one's orders again.
+func TestDeposedLeadersOrderDoesNotLandBehindItsSuccessors(t *testing.T) {
+	play(t, func(w *world) {
+		write := w.connect(w.gateway(euNorth), w.homed(euWest, "user"))
+		old := w.leader(euNorth)
+		w.must(write())
+		deliver := w.waylay(old, w.leader(euWest))
+		w.cut([]*process{old}, outward, w.outside(euNorth))
+		lost := write()
+		w.run(5 * millisecond)
+		w.kill(old)
+		w.expect(w.wait(lost).Outcome == history.Unknown, "the write was not given up on")
+		w.must(write())
+		w.isolate(euNorth, outward)
+		w.run(400 * millisecond)
+		deliver()
+		w.run(200 * millisecond)
+	})
+}
+
 func TestWriteThatReachesItsHomeAfterItsDeadlineIsRefused(t *testing.T) {
 	play(t, func(w *world) {
 		partition, sender, home := w.homed(usWest, "user"), w.leader(euNorth), w.leader(usWest)
-		var stragglers [][]byte
-		w.network.eavesdrop = func(from, to *process, frame []byte) {
-			if from == sender && to == home {
-				stragglers = append(stragglers, frame)
-			}
-		}
+		deliver := w.waylay(sender, home)
 		w.isolate(euNorth, outward)
 		w.expect(w.wait(w.write(sender, partition)).Outcome == history.Unknown, "the write was never sent")
 		w.run(100 * millisecond)
-		for _, frame := range stragglers {
-			home.life.arrive(sender, frame)
-		}
+		deliver()
 		w.run(second)
 		w.expect(w.must(w.write(home, partition)).Position == 1, "the write took effect after its caller had gone on")
 	})

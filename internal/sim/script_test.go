@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/homestead-db/homestead/internal/call"
 	"github.com/homestead-db/homestead/internal/cell"
 	"github.com/homestead-db/homestead/internal/history"
 	"github.com/homestead-db/homestead/internal/lane"
@@ -82,6 +83,32 @@ func (w *world) move(via *process, partition string, to topology.Region) *reques
 // home asks a process for a partition's home.
 func (w *world) home(via *process, partition string) string {
 	return w.must(w.send(via, &request{Op: history.Op{Kind: history.Route, Partition: partition}})).Home
+}
+
+// connect opens a connection, and returns what sends its next write.
+func (w *world) connect(via *process, partition string) (write func() *request) {
+	stream, step := w.nextStream(), 0
+	return func() *request {
+		step++
+		return w.send(via, &request{stream: call.Stream(stream), Op: history.Op{
+			Kind: history.Write, Partition: partition, ID: w.nextWrite(), Session: stream, Step: step, Ordered: true,
+		}})
+	}
+}
+
+// waylay copies the frames from one process to another, to deliver them late.
+func (w *world) waylay(sender, receiver *process) (deliver func()) {
+	var frames [][]byte
+	w.network.eavesdrop = func(from, to *process, frame []byte) {
+		if from == sender && to == receiver {
+			frames = append(frames, frame)
+		}
+	}
+	return func() {
+		for _, frame := range frames {
+			receiver.life.arrive(sender, frame)
+		}
+	}
 }
 
 // A session makes requests with a token.
