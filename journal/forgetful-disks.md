@@ -1,0 +1,34 @@
+# Forgetful disks: a floor and a generation, not a new member
+
+## Problem
+
+A node cannot tell that its disk is old, so every start is suspect. The starting design had a restarted replica copy the best log of the three, and an empty one join under a new id. Both fit etcd's Raft badly. Its leader never lowers what it believes a follower to hold, a heartbeat that commits past the follower's end panics it, and an append below the commit index is acknowledged without a look at the log.
+
+This was decided by argument, not by measurement. The simulation then tested the result: see `simulation.md` and `mutations.md`.
+
+## Options
+
+| For a restarted replica | Cost |
+|---|---|
+| Copy the best log before taking part | A second log transfer beside Raft's own. |
+| Rejoin under a new id | A change of members, and so a quorum, for every restart. A whole region that restarts has none. |
+| **Vote as if it held the best log (a floor), and let Raft fill it in** | One comparison in the handling of votes, and a way to reset the leader's progress. |
+
+| When two members are unsure at once | Cost |
+|---|---|
+| Found a new Raft group from one member's data | A full copy for the other two, even after a plain restart of the region. |
+| **Jump the term into a new generation** | Members check once that their committed entries are in the leader's log, and only those that differ are rebuilt. |
+
+## What followed
+
+- If every start recovers the term and counts its vote as spent, neither needs to be on disk. The log holds only entries.
+- The first start of a cluster is the same as three wiped disks in every region, so there is no bootstrap code. Every `homestead dev` exercises recovery.
+- Raft only resets its progress for a new member, so the leader removes and adds the member again, locally. Heartbeats are our own, and carry a commit index only to a follower whose ticket the leader has checked.
+
+## Two traps found while writing it
+
+**A generation can be forgotten too.** Two members may re-form with the same counter that an absent third already used, and lose to it when it returns. Random bits keep the terms distinct, and other regions record each recovered generation, so that a later one is always higher.
+
+**Finality cannot be a function of the cell's log alone.** The design says that a batch is final once a second cell accepts it, and the obvious place to say so is the state machine. But a batch that was never committed can come back from an old disk after the cell has promised, and forgotten, a higher epoch. The state machine would then apply an entry that a takeover had dropped. So only the leader that proposed the batch draws that conclusion, and records carry finality only as a known fact. The price is that followers apply up to one round trip later, which nobody waits for.
+
+That in turn lets replicas differ in what they know to be final, while they must still accept the same records. They do, because a cell takes another's word on finality only together with its promise.

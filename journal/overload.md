@@ -1,0 +1,21 @@
+# Overload: a window, not a rate
+
+## Problem
+
+The first version refused writes only once 32 MiB of a lane was unconfirmed. Offered 1,100,000 operations a second on a host whose disk gave about 440 MB/s, it did not slow down; it collapsed. 96% of reads were refused. On another host the logs showed the chain: syncs took over a second, leaders gave up their cells, lanes lost their leases, and every read took the slow path, which kept the nodes too busy to recover.
+
+## Options
+
+**A rate limit, cut by an eighth whenever the cell's commit queue stood for 200 ms** (commit 0f86a21). It failed in three ways.
+
+- It cuts when the queue is somebody else's. On a host shared with other work, a threshold of 25 ms refused 46% of writes at 1,100,000 a second, and starved a preload for 30 s. Measuring against the usual commit time and raising the threshold to 80 ms only moved the problem.
+- It refused a lone sequential client, which is 100% of its lane and so counted as a flood. Two of Valkey's own tests failed on that.
+- It reacts after 200 ms. A bulk load put 48 MiB in flight before that, beacons queued behind it, and leases ran out.
+
+**A window that confirmations clock** (kept). A channel may have in flight what was confirmed in the last round trip plus 60 ms, and some slack. It needs no estimate of capacity and no threshold on the disk, and it bounds the queue before the first byte is sent. When the delay is somebody else's, writes wait rather than fail. On the same shared host and load, it refused none of 1,500,000 writes in one run, and 0.3% in a worse one.
+
+A write waits up to a second for room, because a bulk load is a closed loop and only needs pacing. An open loop would make every accepted write wait that second, so after the first refusal the wait drops to 20 ms.
+
+## The other half: bounded turns
+
+Admission alone did not stop the collapse when the processor was the bottleneck. With one thread a node, 1,100,000 operations a second left 0.2% answered while the nodes used only 7 of 12 cores. A lapsed lease turns reads into held tickets, and one turn that retries 100,000 of them outlasts the next lease. A turn now routes at most 1,024 calls a shard, retries at most 512 streams, and applies entries for about 2 ms.
