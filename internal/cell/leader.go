@@ -65,8 +65,17 @@ func (l *leader) Propose(record wire.Value) {
 	l.proposal, l.urgency = append(l.proposal, record), max(l.urgency, urgency)
 }
 
-func (l *leader) Archived(source lane.Source) []wire.Value {
-	return l.decodeRecords(l.log.Data(group.Index(source)))
+func (l *leader) ReadBack(sources []lane.Source, done func(lane.Archive)) {
+	indexes := func(yield func(group.Index) bool) {
+		for i := 0; i < len(sources) && yield(group.Index(sources[i])); i++ {
+		}
+	}
+	// The cell's entries hold the other lanes' batches too.
+	l.group.ReadBack(indexes, len(l.desks)*l.limits.BatchBytes, func(data map[group.Index][]byte) {
+		if l.leader == l {
+			done(func(source lane.Source) []wire.Value { return l.decodeRecords(data[group.Index(source)]) })
+		}
+	})
 }
 
 func (l *leader) Reform(above lane.Generation) { l.group.Reform(group.Generation(above)) }

@@ -5,10 +5,8 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 )
 
-// A backlog reads old entries for a member that is far behind. Each is a read of
-// the disk, and thousands of those on the host's goroutine would cost the node
-// its leases. So Raft is told that they are gone, and is prompted again once they
-// have been read in the background.
+// A backlog reads old entries for a member that is far behind. Raft is told that
+// they are gone, and is prompted again once they have been read back.
 type backlog struct {
 	*Group
 	reading bool
@@ -28,27 +26,13 @@ func (b *backlog) take(from, end Index) ([]*raftpb.Entry, error) {
 	return nil, raft.ErrCompacted
 }
 
-// read fetches one message's worth of applied entries, which can no longer change.
+// read fetches one message's worth of applied entries.
 func (b *backlog) read(from Index) {
-	var batch []stored
-	for index, bytes := from, 0; b.serves(index) && bytes < b.batchBytes; index++ {
-		s := b.log.entries[index-b.log.First()]
-		batch, bytes = append(batch, s), bytes+int(s.at.Length)+entryOverheadBytes
-	}
-	entries, node := make([]*raftpb.Entry, len(batch)), b.raft
-	var err error
+	node := b.raft
 	b.reading = true
-	b.env.Background(func() {
-		for i := 0; i < len(batch) && err == nil; i++ {
-			entries[i], err = b.log.read(batch[i].at)
-		}
-	}, func() {
-		b.reading = false
-		if b.raft != node || b.leader == nil || from < b.log.First() {
-			return // then their segment may have been released, which is no failure
-		}
-		if err != nil {
-			b.log.fail(err)
+	b.readBack(b.log.coldRun(from, b.applied.Index), b.batchBytes, func(entries []*raftpb.Entry) {
+		if b.reading = false; b.raft != node || b.leader == nil {
+			return
 		}
 		b.entries = entries
 		for _, p := range b.leader.peers {

@@ -46,7 +46,7 @@ func (g *Group) tickFollower(now time.Duration) {
 			g.stopRaft()
 			g.startRejoin()
 		}
-	case now >= f.campaignAt && now >= f.loyalUntil && !g.env.DiskStalled():
+	case now >= f.campaignAt && now >= f.loyalUntil && !g.env.DiskStalled() && !g.farBehind():
 		g.scheduleCampaign(now + heartbeatInterval)
 		_ = g.raft.Campaign() // only asks for pre-votes, which changes no role and cannot fail
 		if leaderless {
@@ -126,4 +126,10 @@ func (g *Group) mayVote(m *Raft) bool {
 		g.scheduleCampaign(now + heartbeatInterval)
 	}
 	return true
+}
+
+// farBehind reports whether many committed entries are yet to be applied. Raft
+// would read them all before it campaigned, and they come first in any case.
+func (g *Group) farBehind() bool {
+	return Index(g.raft.BasicStatus().GetCommit()) > g.applied.Index+settledEntries
 }

@@ -111,9 +111,10 @@ type Group struct {
 
 	// raft is nil while the replica is rejoining or rebuilding. It then neither
 	// votes nor acknowledges.
-	raft     *raft.RawNode
-	term     Term
-	applying []*raftMessage // committed entries that the machine has yet to take
+	raft      *raft.RawNode
+	term      Term
+	applying  []*raftMessage // committed entries that the machine has yet to take
+	replaying bool           // the entries after those are being read back
 
 	rejoin     *rejoin // set while asking the other members
 	rebuilding bool

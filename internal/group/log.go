@@ -18,7 +18,7 @@ const (
 	entryOverheadBytes = 256
 	// maxEntries bounds the memory that the index of a log of tiny entries takes.
 	maxEntries = 1 << 18
-	// maxColdReads bounds the entries read from the disk in one step of a replay.
+	// maxColdReads bounds the unapplied entries that a leader reads for one append.
 	maxColdReads = 64
 )
 
@@ -57,8 +57,9 @@ type Log struct {
 
 	cache      []*raftpb.Entry // the last entries, all unsynced ones among them
 	cacheBytes int
-	synced     wal.Location // of the last entry known to be durable
-	head       []byte       // scratch
+	ahead      []*raftpb.Entry // see readyToReplay
+	synced     wal.Location    // of the last entry known to be durable
+	head       []byte          // scratch
 }
 
 type stored struct {
@@ -82,14 +83,6 @@ func (l *Log) Replay(h Header, at wal.Location) {
 
 // First returns the index of the first entry that the log still has.
 func (l *Log) First() Index { return l.base.Index + 1 }
-
-// Data returns the data of an entry, or nil if the log does not have it.
-func (l *Log) Data(index Index) []byte {
-	if index < l.First() || index > l.last().Index {
-		return nil
-	}
-	return l.entry(index).GetData()
-}
 
 // SegmentAfter returns the first disk segment with an entry after index.
 func (l *Log) SegmentAfter(index Index) (segment uint32, ok bool) {
@@ -129,7 +122,7 @@ func (l *Log) pointAt(index Index) Point {
 func (l *Log) holds(p Point) bool { return l.covers(p.Index) && l.pointAt(p.Index) == p }
 
 func (l *Log) reset(base Point) {
-	l.base, l.entries, l.cache, l.cacheBytes = base, nil, nil, 0
+	l.base, l.entries, l.cache, l.cacheBytes, l.ahead = base, nil, nil, 0, nil
 }
 
 // append writes entries, which replace any from the first one's index on. It
@@ -152,6 +145,9 @@ func (l *Log) append(entries []*raftpb.Entry) (at wal.Location) {
 
 // trimCache evicts the oldest entries that are both applied and durable.
 func (l *Log) trimCache(applied Index, keptBytes int) {
+	if l.readAhead(applied+1) == nil {
+		l.ahead = nil
+	}
 	for l.cacheBytes > keptBytes {
 		index := Index(l.cache[0].GetIndex())
 		at := l.entries[index-l.First()].at
@@ -175,6 +171,9 @@ func (l *Log) cached(index Index) bool { return int(l.last().Index-index) < len(
 func (l *Log) entry(index Index) *raftpb.Entry {
 	if l.cached(index) {
 		return l.cache[len(l.cache)-1-int(l.last().Index-index)]
+	}
+	if e := l.readAhead(index); e != nil {
+		return e
 	}
 	e, err := l.read(l.entries[index-l.First()].at)
 	if err != nil {
@@ -230,7 +229,7 @@ func (s storage) Entries(from, end, maxBytes uint64) ([]*raftpb.Entry, error) {
 	}
 	var entries []*raftpb.Entry
 	for index, bytes := from, uint64(0); index < end; index++ {
-		if len(entries) == maxColdReads && !s.log.cached(Index(index)) {
+		if index > from && (bytes >= maxBytes || len(entries) >= maxColdReads && !s.log.cached(Index(index))) {
 			break
 		}
 		e := s.log.entry(Index(index))

@@ -16,10 +16,9 @@ import (
 
 const (
 	inflightBytes = 8 << 20
-	// One Advance applies entries applyBytes at a time, for about applyTime, so that
-	// a replica that is catching up does not hold up its host's other groups.
-	applyBytes = 1 << 20
-	applyTime  = 2 * time.Millisecond
+	// applyTime bounds the applying in one Advance, so that a replica that is
+	// catching up does not hold up its host's other groups.
+	applyTime = 2 * time.Millisecond
 )
 
 // raftLogger drops Raft's running commentary. Its panics still panic.
@@ -45,7 +44,7 @@ func (g *Group) startRaft() {
 		AsyncStorageWrites:        true,
 		DisableProposalForwarding: true,
 		MaxSizePerMsg:             uint64(g.batchBytes),
-		MaxCommittedSizePerReady:  applyBytes,
+		MaxCommittedSizePerReady:  1, // an entry at a time, so that a replay can be paused
 		MaxInflightMsgs:           1024,
 		MaxInflightBytes:          inflightBytes,
 		Logger:                    raftLogger,
@@ -127,7 +126,7 @@ func (g *Group) Advance() (more bool) {
 			for _, m := range g.raft.Ready().Messages {
 				g.route(m)
 			}
-		case len(g.applying) == 0 || g.machine.Saturated():
+		case len(g.applying) == 0 || g.machine.Saturated() || !g.readyToReplay(g.applied.Index+1):
 			return false
 		case deadline != 0 && g.env.Now() >= deadline:
 			return true

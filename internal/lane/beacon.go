@@ -34,6 +34,8 @@ type peer struct {
 	seen      Vector // see Testimony
 	beaconDue bool
 
+	readingBack [topology.MaxRegions]bool // for its Fetch, by lane
+
 	inquiry *Inquiry // to be answered once its seals are committed
 }
 

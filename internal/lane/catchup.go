@@ -7,9 +7,8 @@ import (
 	"github.com/homestead-db/homestead/internal/topology"
 )
 
-// readBackTime bounds how long one batch is read back from the disk. A batch of
-// tiny entries takes thousands of reads, during which the node answers nobody.
-const readBackTime = 20 * time.Millisecond
+// readBackEntries bounds the entries that are read back for one Fetch.
+const readBackEntries = 4096
 
 // pull fetches what the cell is missing of a lane, one batch at a time.
 func (e *Envoy) pull(t *track, now time.Duration) {
@@ -112,6 +111,21 @@ func (e *Envoy) Offers(region topology.Region, needs Vector) bool {
 }
 
 func (e *Envoy) onFetch(t *track, p *peer, m *Fetch) {
+	next := m.Prev + 1
+	if next > t.log.last || next < t.log.first() || t.log.cached(next) != nil {
+		e.answerFetch(t, p, m, nil)
+	} else if !p.readingBack[t.id] {
+		e.logger.Debug("reading entries back from the log")
+		p.readingBack[t.id] = true
+		sources := t.log.sourcesFrom(next)
+		e.env.ReadBack(slices.Compact(slices.Clone(sources[:min(len(sources), readBackEntries)])), func(archive Archive) {
+			p.readingBack[t.id] = false
+			e.answerFetch(t, p, m, archive)
+		})
+	}
+}
+
+func (e *Envoy) answerFetch(t *track, p *peer, m *Fetch, archive Archive) {
 	adopting, owning := m.Adopt != Point{}, t.tenure != nil && t.log.last >= t.tenure.opening
 	end := t.log.Final
 	if adopting || owning {
@@ -120,7 +134,7 @@ func (e *Envoy) onFetch(t *track, p *peer, m *Fetch) {
 	if m.Prev > end || m.Prev+1 < t.log.first() || t.log.Last().Before(m.Adopt) {
 		return
 	}
-	b := e.read(t, m.Prev, end)
+	b := e.read(t, m.Prev, end, archive)
 	b.Request = m.Nonce
 	if owning && !adopting {
 		b.Epoch, b.Shipped = t.tenure.epoch, true
@@ -128,20 +142,16 @@ func (e *Envoy) onFetch(t *track, p *peer, m *Fetch) {
 	e.env.SendBulk(p.region, b)
 }
 
-// read returns a batch of the entries after prev, up to end, batchBytes or
-// readBackTime.
-func (e *Envoy) read(t *track, prev, end Position) *Batch {
+// read returns a batch of the entries after prev, up to end, batchBytes or the
+// first that is neither in memory nor in the archive.
+func (e *Envoy) read(t *track, prev, end Position, archive Archive) *Batch {
 	b := &Batch{Lane: t.id, Prev: t.log.PointAt(prev), Final: t.log.Final, Promised: t.log.Promised}
 	var archived []Entry
-	deadline := e.env.Now() + readBackTime
 	for position, bytes := prev+1, 0; position <= end && bytes < e.batchBytes; position++ {
 		entry := t.log.cached(position)
 		if entry == nil {
 			if len(archived) == 0 || archived[0].Point != t.log.PointAt(position) {
-				if len(b.Entries) > 0 && e.env.Now() >= deadline {
-					break
-				}
-				archived = e.unarchive(t, position)
+				archived = unarchive(t, position, archive)
 			}
 			if len(archived) == 0 {
 				break
@@ -153,14 +163,12 @@ func (e *Envoy) read(t *track, prev, end Position) *Batch {
 	return b
 }
 
-// unarchive reads the entry at a position back from the cell's log, along with
-// any that followed it in its batch.
-func (e *Envoy) unarchive(t *track, position Position) []Entry {
-	e.logger.Debug("reading entries back from the log")
-	sources, point := t.log.sources, t.log.PointAt(position)
-	source := sources[len(sources)-1-int(t.log.last-position)]
+// unarchive finds the entry at a position, along with any that followed it in its
+// batch.
+func unarchive(t *track, position Position, archive Archive) []Entry {
+	source, point := t.log.sourcesFrom(position)[0], t.log.PointAt(position)
 	var found []Entry
-	for _, record := range e.env.Archived(source) {
+	for _, record := range archive(source) {
 		if b, ok := record.(*Batch); ok && b.Lane == t.id && b.Prev.Position < position && position <= b.End().Position {
 			if rest := b.Entries[position-b.Prev.Position-1:]; rest[0].Point == point {
 				found = rest

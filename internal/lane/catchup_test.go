@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/homestead-db/homestead/internal/topology"
 	"github.com/homestead-db/homestead/internal/wire"
 )
 
@@ -32,34 +33,41 @@ func TestCopyMustFillTheGapButNeedNotCoverTheTail(t *testing.T) {
 	}
 }
 
-// slowArchive is a cell whose log takes a millisecond to give back each entry.
+// slowArchive is a cell whose log gives entries back only when the test says so.
 type slowArchive struct {
 	*testCell
-	batches []*Batch // by position, from 1
+	reads   []func(Archive)
+	answers []*Batch
 }
 
-func (a slowArchive) Archived(source Source) []wire.Value {
-	a.now += time.Millisecond
-	return []wire.Value{a.batches[source-1]}
+func (a *slowArchive) ReadBack(_ []Source, done func(Archive)) { a.reads = append(a.reads, done) }
+
+func (a *slowArchive) SendBulk(_ topology.Region, m wire.Value) {
+	a.answers = append(a.answers, m.(*Batch))
 }
 
 // Answering an empty region used to hold healthy nodes up until they lost their leases.
 func TestReadingBackTinyEntriesDoesNotHoldUpTheHost(t *testing.T) {
 	c := newShard(t).cells[0]
-	archive, lane := slowArchive{testCell: c}, &track{log: new(Log)}
+	env, lane := &slowArchive{testCell: c}, &track{log: new(Log)}
+	var stored []*Batch // by position, from 1
 	for source := range Source(1000) {
-		b := batch(8, lane.log.Last(), 8)
-		archive.batches = append(archive.batches, b)
-		lane.log.extend(b.Entries, source+1)
+		stored = append(stored, batch(8, lane.log.Last(), 8))
+		lane.log.extend(stored[source].Entries, source+1)
 	}
-	lane.log.recent, c.envoy.env = nil, archive
-	for prev := Position(0); prev < lane.log.last; {
-		began := c.now
-		b := c.envoy.read(lane, prev, lane.log.last)
-		if took := c.now - began; len(b.Entries) == 0 || took > readBackTime {
-			t.Fatalf("reading %d entries after %d took %v", len(b.Entries), prev, took)
+	lane.log.recent, lane.log.Final, c.envoy.env = nil, lane.log.last, env
+	for prev := Position(0); prev < lane.log.last; env.reads, env.answers = nil, nil {
+		for range 2 { // a repeat must not start a second read
+			c.envoy.onFetch(lane, c.envoy.peers[0], &Fetch{Nonce: 1, Prev: prev})
 		}
-		prev = b.End().Position
+		if len(env.reads) != 1 || len(env.answers) != 0 {
+			t.Fatalf("a fetch after %d caused %d reads, and %d answers before any ended", prev, len(env.reads), len(env.answers))
+		}
+		env.reads[0](func(source Source) []wire.Value { return []wire.Value{stored[source-1]} })
+		if len(env.answers) != 1 || env.answers[0].Prev.Position != prev || len(env.answers[0].Entries) == 0 {
+			t.Fatalf("a fetch after %d was answered with %v", prev, env.answers)
+		}
+		prev = env.answers[0].End().Position
 	}
 }
 

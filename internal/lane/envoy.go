@@ -24,8 +24,9 @@ type Env interface {
 	// not delay the others.
 	Send(to topology.Region, message wire.Value)
 	SendBulk(to topology.Region, message wire.Value)
-	// Archived returns the records that the cell's log has at a source.
-	Archived(source Source) []wire.Value
+	// ReadBack reads the first few sources from the cell's log in the background.
+	// It calls done unless the envoy has ended.
+	ReadBack(sources []Source, done func(Archive))
 	// Load replaces the cell's data with a copy of another region's.
 	Load()
 	// Reform starts a new generation of the cell, above the given one.
@@ -33,6 +34,9 @@ type Env interface {
 	// Fail stops the node.
 	Fail(err error)
 }
+
+// An Archive returns the records at a source that was read back, or else none.
+type Archive func(Source) []wire.Value
 
 // An Envoy speaks for a cell to the other regions, for as long as one replica
 // leads it. Its cell calls Receive, Applied and Tick as things happen, and

@@ -109,15 +109,15 @@ func (c *testCell) commit() {
 	}
 }
 
-func (c *testCell) Now() time.Duration           { return c.now }
-func (c *testCell) Random() uint64               { return c.random.Uint64() }
-func (c *testCell) Leads() bool                  { return true }
-func (c *testCell) Delay() time.Duration         { return 0 }
-func (c *testCell) Propose(record wire.Value)    { c.proposed = append(c.proposed, c.clone(record)) }
-func (c *testCell) Archived(Source) []wire.Value { return nil }
-func (c *testCell) Load()                        { c.t.Fatalf("cell %d wants a copy of the data", c.region) }
-func (c *testCell) Reform(Generation)            { c.reform() }
-func (c *testCell) Fail(err error)               { c.t.Fatalf("cell %d stopped: %v", c.region, err) }
+func (c *testCell) Now() time.Duration               { return c.now }
+func (c *testCell) Random() uint64                   { return c.random.Uint64() }
+func (c *testCell) Leads() bool                      { return true }
+func (c *testCell) Delay() time.Duration             { return 0 }
+func (c *testCell) Propose(record wire.Value)        { c.proposed = append(c.proposed, c.clone(record)) }
+func (c *testCell) ReadBack([]Source, func(Archive)) {}
+func (c *testCell) Load()                            { c.t.Fatalf("cell %d wants a copy of the data", c.region) }
+func (c *testCell) Reform(Generation)                { c.reform() }
+func (c *testCell) Fail(err error)                   { c.t.Fatalf("cell %d stopped: %v", c.region, err) }
 
 func (c *testCell) SendBulk(to topology.Region, body wire.Value) { c.Send(to, body) }
 

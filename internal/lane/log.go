@@ -87,6 +87,11 @@ func (l *Log) cached(position Position) *Entry {
 	return nil
 }
 
+// sourcesFrom returns the sources of the entries from a position that is not cached.
+func (l *Log) sourcesFrom(position Position) []Source {
+	return l.sources[len(l.sources)-1-int(l.last-position):]
+}
+
 // conflict returns the first position at which entries differ from the log.
 func (l *Log) conflict(entries []Entry) (Position, bool) {
 	for i := range entries {
