@@ -11,11 +11,12 @@ import (
 // Pending is writes that are ordered but not yet applied, layered over a shard
 // so that later writes can build on them. It belongs to the loop.
 type Pending struct {
-	shard  *Shard
-	newest *btree.BTreeG[pendingWrite] // of each name
-	queue  []queuedWrite               // oldest first; an open transaction's are last
-	first  uint64                      // the number of queue[0]
-	memory slab
+	shard   *Shard
+	newest  *btree.BTreeG[pendingWrite] // of each name
+	queue   []queuedWrite               // oldest first; an open transaction's are last
+	first   uint64                      // the number of queue[0]
+	perSlot []int32                     // writes in the queue; most lookups need look no further
+	memory  slab
 }
 
 type pendingWrite struct {
@@ -31,13 +32,15 @@ type queuedWrite struct {
 
 // NewPending returns an empty layer over the shard.
 func (sh *Shard) NewPending() *Pending {
-	return &Pending{shard: sh, newest: newTree(func(a, b pendingWrite) int {
+	return &Pending{shard: sh, perSlot: make([]int32, len(sh.slots)), newest: newTree(func(a, b pendingWrite) int {
 		if a.slot != b.slot {
 			return cmp.Compare(a.slot, b.slot)
 		}
 		return compareRecords(a.record, b.record)
 	})}
 }
+
+func (p *Pending) count(slot topology.Slot) *int32 { return &p.perSlot[slot-p.shard.bounds.First] }
 
 // Begin starts a writable transaction, which sees the pending writes.
 func (p *Pending) Begin(tx *Tx, slot topology.Slot) {
@@ -69,9 +72,10 @@ func (p *Pending) Commit(tx *Tx, tag uint64, effects []byte) []byte {
 func (p *Pending) Release(tag uint64) {
 	for len(p.queue) > 0 && p.queue[0].tag <= tag {
 		w := p.queue[0].pendingWrite
-		if newest, ok := p.newest.Get(w); ok && newest.number == w.number {
-			p.newest.Delete(w)
+		if newest, ok := p.newest.Delete(w); ok && newest.number != w.number {
+			p.newest.Set(newest)
 		}
+		*p.count(w.slot)--
 		p.queue[0] = queuedWrite{}
 		p.queue, p.first = p.queue[1:], p.first+1
 	}
@@ -96,6 +100,7 @@ func (tx *Tx) write(op operation, space Space, key, value []byte) {
 	w := pendingWrite{tx.slot.number, p.first + uint64(len(p.queue)), p.memory.record(op, space, key, value)}
 	replaced, _ := p.newest.Set(w)
 	p.queue = append(p.queue, queuedWrite{pendingWrite: w})
+	*p.count(w.slot)++
 	tx.undo = append(tx.undo, replaced)
 	tx.writtenBytes += len(w.record)
 }
@@ -118,6 +123,7 @@ func (tx *Tx) Rollback(m Mark) {
 		} else {
 			p.newest.Delete(w.pendingWrite)
 		}
+		*p.count(w.slot)--
 		tx.writtenBytes -= len(w.record)
 	}
 }
@@ -139,6 +145,9 @@ func (tx *Tx) read(w pendingWrite) record {
 }
 
 func (tx *Tx) findPending(space Space, key []byte) record {
+	if *tx.pending.count(tx.slot.number) == 0 {
+		return nil
+	}
 	tx.key = appendRecord(tx.key[:0], opDelete, space, key, nil)
 	if w, ok := tx.pending.newest.Get(pendingWrite{slot: tx.slot.number, record: tx.key}); ok {
 		return tx.read(w)
