@@ -68,7 +68,9 @@ func (ch *channel) enter(t *ticket, moves uint32, logged bool, now time.Duration
 	}
 	ch.sent = append(ch.sent, t)
 	ch.byHash[t.Hash]++
-	t.stream.sent++
+	if t.stream.sent++; t.stream.sent == 1 {
+		t.stream.turn = 0 // it may be of another tenure
+	}
 	t.order.Floor = ch.floor()
 }
 
@@ -111,7 +113,6 @@ func (c *Cell) recall(ch *channel, match func(*ticket) bool) {
 
 func (c *Cell) recallTicket(t *ticket) {
 	t.channel.leave(t)
-	t.stream.seen = 0
 	c.hold(t.stream)
 	c.tickets.retryAt = 0
 }
@@ -173,7 +174,7 @@ func (l *leader) onAnswer(m *answer) {
 	case m.Outcome != call.Answered:
 		l.conclude(t, &m.receipt)
 	default:
-		t.result, t.position, t.answeredAt = &m.receipt, m.Position, l.env.Now()
+		t.result, t.position, t.turn, t.answeredAt = &m.receipt, m.Position, m.Turn, l.env.Now()
 		ch.answered = append(ch.answered, t)
 		if len(ch.answered) == 1 {
 			l.concludeAnswered(ch)
@@ -194,7 +195,7 @@ func (c *Cell) concludeAnswered(ch *channel) {
 		if !t.logged() && s.tickets[0] != t {
 			return false
 		}
-		if !t.logged() && t.position < s.seen {
+		if !t.logged() && t.turn < s.turn {
 			t.result, t.sentAt = nil, 0 // it ran before the read ahead of it, so ask again
 			return true
 		}
@@ -206,7 +207,7 @@ func (c *Cell) concludeAnswered(ch *channel) {
 			l.floors[ch.lane] = max(l.floors[ch.lane], t.position)
 			l.publish()
 		}
-		s.seen = max(s.seen, t.position)
+		s.turn = max(s.turn, t.turn)
 		c.conclude(t, t.result)
 		return true
 	})

@@ -45,6 +45,7 @@ type desk struct {
 	next    map[uint64]uint64 // the sequence number that each channel sends next
 	parked  []parkedOrder
 	replies []reply // in order of position
+	turns   uint64  // see answer.Turn
 	backlog backlog
 }
 
@@ -118,12 +119,16 @@ func (d *desk) run(from topology.Region, o *order, t *ticket) {
 		}
 		return
 	}
-	position := d.lanes.Logs[d.lane].Applied
+	position, awaited := d.lanes.Logs[d.lane].Applied, lane.Position(tx.DependsOn())
+	if t != nil && t.stream.sent > 1 {
+		// It must not end before the read ahead of it, which may yet be run again.
+		awaited = max(awaited, t.stream.tickets[t.stream.sent-2].position)
+	}
 	switch {
-	case logged || wrote || tx.DependsOn() >= uint64(d.nextPosition()):
+	case logged || wrote || awaited >= d.nextPosition():
 		position = d.nextPosition()
 		d.openEntry()
-	case tx.DependsOn() > uint64(position):
+	case awaited > position:
 		position = d.envoy.Head(d.lane)
 	}
 	if t != nil {
@@ -192,7 +197,8 @@ func (d *desk) settleRemotely(from topology.Region, logged bool, result *receipt
 		d.entry.Receipts, d.bytes = append(d.entry.Receipts, *result), d.bytes+len(result.Reply)
 		d.waiting = d.waiting.With(from)
 	}
-	r := reply{from, answer{Lane: d.lane, Position: position, receipt: *result}}
+	d.turns++
+	r := reply{from, answer{Lane: d.lane, Position: position, Turn: d.turns, receipt: *result}}
 	if result.Outcome == call.Answered && position > d.lanes.Logs[d.lane].Applied {
 		d.replies = append(d.replies, r)
 	} else {

@@ -144,12 +144,16 @@ func (r *receipt) Code(c *wire.Codec) {
 type answer struct {
 	Lane     lane.ID
 	Position lane.Position
+	// Turn counts the tenure's answers, in the order in which they were run.
+	// Positions cannot tell that, as many share one.
+	Turn uint64
 	receipt
 }
 
 func (m *answer) Code(c *wire.Codec) {
 	wire.Int(c, &m.Lane)
 	wire.Int(c, &m.Position)
+	wire.Int(c, &m.Turn)
 	m.receipt.Code(c)
 }
 

@@ -65,6 +65,7 @@ type ticket struct {
 	// result is known, and stands once the lane is applied up to position.
 	result     *receipt
 	position   lane.Position
+	turn       uint64
 	answeredAt time.Duration
 }
 
@@ -77,8 +78,8 @@ type stream struct {
 	key     streamKey
 	tickets []*ticket
 	sent    int
-	listed  bool          // in tickets.held
-	seen    lane.Position // the furthest that a home's answer to a read reflected
+	listed  bool   // in tickets.held
+	turn    uint64 // the latest of the home's answers
 }
 
 type streamKey struct {

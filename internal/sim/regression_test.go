@@ -125,6 +125,51 @@ func TestDeposedLeadersOrderDoesNotLandBehindItsSuccessors(t *testing.T) {
 	})
 }
 
+// pipelinedRead sends a connection's next strong read.
+func (w *world) pipelinedRead(via *process, partition string, step int, fleeting bool) *request {
+	const stream = 1 << 32
+	return w.send(via, &request{stream: stream, fleeting: fleeting, Op: history.Op{
+		Kind: history.Read, Partition: partition, Level: history.Strong, Session: stream, Step: step, Ordered: true,
+	}})
+}
+
+// The first read waits for the expiry that it caused, and would be run again after
+// a change of leader. The second used not to wait for it.
+func TestReadAtTheHomeDoesNotEndBeforeTheOneAheadOfIt(t *testing.T) {
+	play(t, func(w *world) {
+		home, partition := w.leader(usWest), w.homed(usWest, "user")
+		w.must(w.send(home, &request{fleeting: true, Op: history.Op{Kind: history.Write, Partition: partition, ID: w.nextWrite()}}))
+		w.run(150 * millisecond)
+		first, next := w.pipelinedRead(home, partition, 1, true), w.pipelinedRead(home, partition, 2, false)
+		w.expect(w.must(next).End >= w.must(first).End, "the second read overtook the first")
+	})
+}
+
+// Two reads ran in the wrong order with a write between them. All shared one entry,
+// so their positions did not show that.
+func TestReadsThatReachTheHomeOutOfOrderDoNotGoBackward(t *testing.T) {
+	play(t, func(w *world) {
+		home, partition := w.leader(usWest), w.homed(usWest, "user")
+		w.must(w.move(home, partition, usWest))
+		w.run(second)
+		heal := w.cut([]*process{home}, inward, w.outside(usWest))
+		held := func(sender *process, send func(*process)) (deliver func()) {
+			deliver = w.waylay(sender, home)
+			send(sender)
+			w.run(2 * millisecond)
+			return deliver
+		}
+		write := func(via *process) { w.write(via, partition) }
+		write1, write2 := held(w.leader(usEast), write), held(w.leader(usEast), write)
+		read1 := held(w.leader(euNorth), func(via *process) { w.pipelinedRead(via, partition, 1, false) })
+		read2 := held(w.leader(euNorth), func(via *process) { w.pipelinedRead(via, partition, 2, false) })
+		heal()
+		for _, deliver := range []func(){write1, read2, write2, read1} {
+			deliver()
+		}
+	})
+}
+
 func TestWriteThatReachesItsHomeAfterItsDeadlineIsRefused(t *testing.T) {
 	play(t, func(w *world) {
 		partition, sender, home := w.homed(usWest, "user"), w.leader(euNorth), w.leader(usWest)
