@@ -21,7 +21,10 @@ func (e *Envoy) pull(t *track, now time.Duration) {
 	}
 	missing := in.adopt != nil || !e.state.InDoubt() && now >= in.wantedAt && !in.reached(t.log, in.wanted)
 	if !missing || t.tenure != nil || e.state.Loading {
-		in.goneAt, in.matched = 0, Point{}
+		// A batch on its way into the log may only seem to end the gap.
+		if in.goneAt = 0; in.proposedBytes == 0 {
+			in.matched = Point{}
+		}
 		return
 	}
 	if in.fetch != nil || in.proposedBytes > 4*e.batchBytes {

@@ -71,6 +71,34 @@ func TestReadingBackTinyEntriesDoesNotHoldUpTheHost(t *testing.T) {
 	}
 }
 
+// The cell forgot how far it had fetched whenever a batch was on its way into its
+// log, and so fetched the first one for ever.
+func TestHeldTailOfSeveralBatchesBecomesFinal(t *testing.T) {
+	s := newShard(t)
+	owner := s.cells[0]
+	s.lose = func(m letter) bool { return is[*Batch](m) }
+	owner.write("first")
+	owner.write("second")
+	s.run(20 * time.Millisecond)
+	owner.envoy = NewEnvoy(s.cluster, owner.state, 1, owner, owner.envoy.logger)
+	owner.log().Promised = owner.log().Promised.Next(0)
+	owner.proposed = nil
+	owner.envoy.beginTenure(owner.envoy.lanes[0], owner.log().Promised)
+	s.run(20 * time.Millisecond)
+
+	// The others hold it all, but their leaders changed before any had confirmed it.
+	log := owner.log()
+	tail := &Batch{Epoch: log.Promised, Prev: log.PointAt(log.Final), Entries: log.recent[log.Final:]}
+	for _, c := range s.cells[1:] {
+		expectAccepted(t, c.state, tail, true)
+		c.envoy = NewEnvoy(s.cluster, c.state, 1, c, c.envoy.logger)
+	}
+	s.lose = nil
+	if s.run(500 * time.Millisecond); owner.envoy.Tenure(0) == 0 {
+		t.Fatalf("the owner's log is still %v", owner.log())
+	}
+}
+
 func TestLogIsRetainedWhileTwoRegionsLackIt(t *testing.T) {
 	s := newShard(t)
 	owner := s.cells[0]
