@@ -15,6 +15,10 @@ const (
 	drainTime = 500 * time.Millisecond
 	// sendBatch bounds the calls that a route sends in one turn of its host.
 	sendBatch = 1024
+	// strayTime is how long after its deadline another cell may still run a call.
+	// Its time starts when a leader reads it, and one that is paused for longer
+	// than this has lost its office.
+	strayTime = 750 * time.Millisecond
 	// replyMargin lets a cell's own refusal arrive before the router gives up.
 	replyMargin = 40 * time.Millisecond
 	// bypassTime is how long after a write that bypassed the local cell that cell
@@ -237,10 +241,8 @@ func (rt *route) takeBack(next target) {
 		default:
 			f = rt.disown(f)
 			changes := f.job.Kind.Changes()
+			f.strayed = f.strayed || changes && next.region != rt.target.region
 			if overtaken[s.key] || changes && len(f.job.Program.Once) == 0 {
-				if changes && next.region != rt.target.region {
-					rt.fence(s.key, f.deadline)
-				}
 				rt.finish(f, f.job.Kind.Failure(true, "the node that had the call has stopped answering"))
 			} else {
 				again = append(again, f)

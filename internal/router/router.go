@@ -87,6 +87,8 @@ type Flight struct {
 	number   uint64
 	// uncertain says that an earlier copy of the call may have taken effect.
 	uncertain bool
+	// strayed says that such a copy was left in a cell that the route turned from.
+	strayed   bool
 	releaseAt time.Duration // see route.delayed
 }
 
@@ -118,6 +120,9 @@ func (r *Router) finish(f *Flight, result call.Result) {
 	c := f.job.Call
 	if c.Result = result; f.uncertain && result.Outcome == call.Refused {
 		c.Outcome = call.Unknown
+	}
+	if f.strayed && c.Outcome == call.Unknown {
+		f.route.fence(f.key(), f.deadline+strayTime)
 	}
 	r.busy.add(c.Stream, f.job.Hash, -1)
 	r.count(f)

@@ -3,6 +3,7 @@ package sim
 import (
 	"testing"
 
+	"github.com/homestead-db/homestead/internal/call"
 	"github.com/homestead-db/homestead/internal/history"
 	"github.com/homestead-db/homestead/internal/topology"
 )
@@ -73,13 +74,37 @@ func TestCallThatWasHeldUpStillEndsInTime(t *testing.T) {
 		w.cut([]*process{gateway}, bothWays, append(w.in(euWest), w.in(euNorth)...)) // which leaves it one other cell
 		w.kill(w.nodesIn(usWest)...)
 		write()
-		w.run(500 * millisecond)
+		w.run(second)
 		heldUp := write()
-		w.run(1100 * millisecond)
+		w.run(1350 * millisecond)
 		w.cut([]*process{gateway}, inward, w.processes)
 		w.write(gateway, partition)
 		w.expect(w.wait(heldUp).Outcome == history.Unknown, "the call was never sent")
 		w.expect(heldUp.End-heldUp.Start <= history.AnswerBound, "the call took %v", heldUp.End-heldUp.Start)
+	})
+}
+
+// A call's time starts again when a paused node reads it. The fence behind it used
+// not to allow for that, and was not put up for a ONCE write at all.
+func TestOnceWriteLeftInAnotherCellHoldsUpItsConnection(t *testing.T) {
+	play(t, func(w *world) {
+		gateway, partition, stream := w.gateway(usWest), w.homed(usEast, "user"), w.nextStream()
+		write := func(step int) *request {
+			return w.send(gateway, &request{once: true, stream: call.Stream(stream), Op: history.Op{
+				Kind: history.Write, Partition: partition, ID: w.nextWrite(), Session: stream, Step: step, Ordered: true,
+			}})
+		}
+		w.must(write(1))
+		deliver := w.waylay(gateway, w.leader(usWest))
+		w.cut([]*process{gateway}, bothWays, w.nodesIn(usWest))
+		stray := write(2)
+		w.run(1050 * millisecond) // the gateway has found another cell, but not yet heard from it
+		heal := w.cut([]*process{gateway}, outward, w.processes)
+		w.expect(w.wait(stray).Outcome == history.Unknown, "the write was not given up on")
+		heal()
+		write(3)
+		w.run(400 * millisecond)
+		deliver()
 	})
 }
 
