@@ -33,17 +33,17 @@ func (w *world) keepWatch() {
 	v := &watch{make(map[cellName]*lane.Vector), make(map[entryName]lane.Epoch)}
 	var round func()
 	round = func() {
-		leaders := make(map[cellName]*process)
+		leaders := make(map[cellName]*cell.Cell)
 		for _, p := range w.nodes() {
 			for _, c := range p.cells() {
 				if p.life.Now() >= c.Group().LeaseEnd() {
 					continue
 				}
 				name := cellName{p.node.Region, c.Shard()}
-				if rival := leaders[name]; rival != nil {
-					w.failf("a cell has two leaders with leases\n  %s and %s", rival.node.Name, p.node.Name)
+				if rival := leaders[name]; rival != nil && clash(c, rival) {
+					w.failf("a cell has two leaders with leases\n  nodes %d and %d", rival.Group().Leader(), p.node.ID)
 				}
-				leaders[name] = p
+				leaders[name] = c
 				v.inspect(p, c, name)
 			}
 		}
@@ -52,13 +52,25 @@ func (w *world) keepWatch() {
 	round()
 }
 
+// clash reports whether two leaders of one cell must not coexist. Former members
+// on empty disks cannot know that they were replaced, so they may elect a leader of
+// their own. It must then never serve alongside the true one.
+func clash(a, b *cell.Cell) bool {
+	return a.Group().Members().Version == b.Group().Members().Version || serves(a) && serves(b)
+}
+
+func serves(c *cell.Cell) bool {
+	announcement := c.Announcement()
+	return announcement != nil && announcement.Serving
+}
+
 func (v *watch) inspect(p *process, c *cell.Cell, name cellName) {
 	if v.applied[name] == nil {
 		v.applied[name] = new(lane.Vector)
 	}
-	applied, announcement := v.applied[name], c.Announcement()
+	applied := v.applied[name]
 	for id, l := range c.Status().Lanes {
-		if announcement != nil && announcement.Serving && l.Last < applied[id] {
+		if serves(c) && l.Last < applied[id] {
 			p.failf("a cell serves without entries that it once applied\n  %s has %+v, and had %d", p.node.Name, l, applied[id])
 		}
 		applied[id] = max(applied[id], l.Applied)

@@ -1,0 +1,50 @@
+# What the simulation found
+
+## The problem
+
+The core has two layers of consensus, disks that forget, and routers that retry. Its bugs need three or four faults in the right order, which a real cluster meets a few times an hour and never twice alike. So the production state machines run in [a seeded simulation](../docs/simulation.md), at about 15 simulated seconds in 0.12 s of one core.
+
+## The bugs
+
+No seed lost a confirmed write or ran one twice. The bugs were in catching up, and in the order of one connection's commands. Each has a test that was seen to fail without its fix, except where noted.
+
+| Bug | Found by | Test |
+|---|---|---|
+| **Catching up** | | |
+| A load wanted a copy that had applied the cell's unfinished tail. That took a takeover, which the loading cell held up. | Progress check; 7 of the first 2,000 seeds, with the next | `TestCopyMustFillTheGapButNeedNotCoverTheTail`, `TestLoadKeepsEntriesBeyondTheCopy` (not run without the fix) |
+| Two lagging cells loaded from each other for ever. | The same | The first of those |
+| After a long split into halves, no copy was new enough in every lane. | Reasoning about those two | `TestHalvesOfALongSplitCatchUp` |
+| Two recovering cells each raised an epoch, and so restarted the other, for ever. | Progress check; 1 seed in 4,000 | `TestRecoveryOutlastsAnotherCellsHigherPromise` |
+| A follower whose acknowledgement was lost just before a compaction never got another entry. | Progress check; 1 in 81,250 | `TestFollowerWhoseAcknowledgementWasLostOutlivesCompaction` |
+| A cell fetched the first batch of a long unconfirmed tail for ever. | Progress check; 2 in 32,500, both with two regions | `TestHeldTailOfSeveralBatchesBecomesFinal` |
+| An old disk could bring back an operator's word that a region was lost. | Review | `TestWordThatARegionIsLostEndsWithTheGeneration` (not run without the fix) |
+| **A write that ended in `UNKNOWN` ran after its connection's next** | | |
+| The router had left it in one cell, and turned to another. | Order check; 42 in 2,000 | `TestConnectionKeepsItsOrderWhenItsCallsTurnToAnotherCell` |
+| It reached its home after its deadline. | Order check; 2 in 4,000 | `TestWriteThatReachesItsHomeAfterItsDeadlineIsRefused` |
+| A replica led again, and repeated its last office's orders. | Order check; 1 in 81,250 | `TestLeaderDoesNotRepeatOrdersFromItsLastOffice` |
+| A deposed leader's order arrived after 250 ms of its successor's silence. | Reasoning about that one | `TestDeposedLeadersOrderDoesNotLandBehindItsSuccessors` |
+| It had a `ONCE` id, and its first copy sat in a paused leader's socket. | Order check; 1 in 32,500 | `TestOnceWriteLeftInAnotherCellHoldsUpItsConnection` |
+| The first of these fixes let a held-up call be answered after 1.8 s. | Answer check; 11 in 4,000 | `TestCallThatWasHeldUpStillEndsInTime` |
+| **Pipelined reads went backward** | | |
+| Two ran out of order at the home, within one entry. | Session check; 4 in 32,500, with the next | `TestReadsThatReachTheHomeOutOfOrderDoNotGoBackward` |
+| The second ended first, and the first was then run again. | The same | `TestReadAtTheHomeDoesNotEndBeforeTheOneAheadOfIt` |
+| **Decoding** | | |
+| A record about a lane that does not exist was a panic. | `FuzzRecords` | Its corpus |
+
+## Two choices
+
+**A split into halves.** The options were to merge two regions' data partition by partition, or to keep the log. A merge that is interrupted leaves each slot at a different position, and the store cannot list a partition's keys. So entries that two regions lack outlive the log's budget, and writes are refused once that has gone on for 10 s. The merge was not built.
+
+**Order after `UNKNOWN`.** The checker could have excused such writes, as their clients were told nothing. But a stock client sends `SET` again with a newer value, and the old one must not win. So a router holds the connection's next calls on that partition until the stray write has expired, and orders carry their deadline on the home's clock. The cost falls only on a connection that got `UNKNOWN` while its router changed regions.
+
+## Wrong guesses
+
+- **That passing seeds meant a sharp simulation.** 29,000 passed while [removing whole rules](mutations.md) went unnoticed. The traps and the watch came from that.
+- **That expiring keys had nothing to do with the protocol.** The reads that went backward appeared only once they were added, after 81,250 seeds without a sign.
+- **That a cell never has two leaders with leases.** When a region that has replaced its members is wiped, the founders may elect one too. That is by design: it stays in doubt, as no region answers it. The watch was narrowed to two leaders of the same members, or two that serve. No other check was changed to pass a seed.
+
+## What is left
+
+- The hold on a connection lasts 750 ms past the stray write's deadline, which covers any pause that a leader's office survives. A call that the network delays for longer, on its way to a leader in office, could still run out of order. The simulation does not delay that class of frame.
+- Three regions that each fall behind the logs in a different lane, one after another, would again have no copy to load. No seed has done it.
+- The dark-region shortcut trusts a cell whose three disks all look intact. Seeds therefore never combine a region's old disks with another fault.
