@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"net"
 	"slices"
 	"strconv"
@@ -166,7 +167,8 @@ func (r *Router) discover(ctx context.Context, region *region) error {
 
 func (r *Router) watch(ctx context.Context, region *region) {
 	var conn net.Conn // to the server that last gave a map
-	for turn := 0; ctx.Err() == nil; {
+	// Many generators must not all ask the same server.
+	for turn := rand.IntN(len(region.servers)); ctx.Err() == nil; {
 		select {
 		case <-region.worry:
 		case <-time.After(refreshInterval):
