@@ -10,7 +10,6 @@ import (
 	"os"
 	"strconv"
 	"strings"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -59,19 +58,20 @@ func Open(dir string, o Options) (*Store, error) {
 	o.MemoryBytes = cmp.Or(o.MemoryBytes, defaultMemoryBytes)
 	blockCacheBytes := o.MemoryBytes / 4
 
-	compactions := new(pacer)
+	compactions, checkpoints := new(pacer), new(checkpointPacer)
 	options := pebbleOptions(o, blockCacheBytes, compactions)
 	db, err := pebble.Open(dir, options)
 	if err != nil {
 		return nil, fmt.Errorf("store: open %s: %w", dir, markDamage(err))
 	}
 	b := &pebbleBase{
-		db:        db,
-		pacer:     compactions,
-		fs:        &tableFS{FS: o.FS},
-		staging:   o.FS.PathJoin(dir, stagingDir),
-		witnesses: o.FS.PathJoin(dir, witnessDir),
-		table:     options.MakeWriterOptions(0, checkpointFormat),
+		db:          db,
+		compactions: compactions,
+		checkpoints: checkpoints,
+		fs:          &tableFS{FS: o.FS, pacer: &checkpoints.pacer},
+		staging:     o.FS.PathJoin(dir, stagingDir),
+		witnesses:   o.FS.PathJoin(dir, witnessDir),
+		table:       options.MakeWriterOptions(0, checkpointFormat),
 	}
 	if err := b.prepare(); err != nil {
 		return nil, errors.Join(fmt.Errorf("store: open %s: %w", dir, err), db.Close())
@@ -170,15 +170,14 @@ func catchBadBlobFile(err *error) {
 
 // A pebbleBase writes each batch as a table, which Pebble then ingests.
 type pebbleBase struct {
-	db        *pebble.DB
-	pacer     *pacer
-	fs        vfs.FS
-	staging   string
-	witnesses string
-	table     sstable.WriterOptions
-	// oneAtATime keeps checkpoints from crowding the log out of the disk's queue.
-	oneAtATime sync.Mutex
-	tables     atomic.Uint64 // numbers the staged files
+	db          *pebble.DB
+	compactions *pacer
+	checkpoints *checkpointPacer
+	fs          vfs.FS
+	staging     string
+	witnesses   string
+	table       sstable.WriterOptions
+	tables      atomic.Uint64 // numbers the staged files
 }
 
 // prepare clears what a crash left staged, and checks or records the format.
@@ -215,9 +214,7 @@ func (p *pebbleBase) get(key []byte, found func(value []byte)) (err error) {
 
 func (p *pebbleBase) write(erase *span, fill func(batch) error) error {
 	path := p.fs.PathJoin(p.staging, strconv.FormatUint(p.tables.Add(1), 10)+".sst")
-	p.oneAtATime.Lock()
-	err := p.stage(path, fill)
-	p.oneAtATime.Unlock()
+	err := p.checkpoints.run(func() error { return p.stage(path, fill) })
 	if err == nil && erase == nil {
 		err = p.db.Ingest(context.Background(), []string{path})
 	} else if err == nil {
@@ -227,7 +224,8 @@ func (p *pebbleBase) write(erase *span, fill func(batch) error) error {
 		_ = p.fs.Remove(path) // or else the next Open does
 		return fmt.Errorf("store: checkpoint: %w", markDamage(err))
 	}
-	p.pacer.setDepth(int(p.db.Metrics().Levels[0].Sublevels))
+	// Each layer too many doubles the speed of compactions, so they always keep up.
+	p.compactions.set(int(p.db.Metrics().Levels[0].Sublevels) - mergeDepth)
 	return nil
 }
 
@@ -242,7 +240,7 @@ func (p *pebbleBase) stage(path string, fill func(batch) error) error {
 }
 
 func (p *pebbleBase) close() (err error) {
-	p.pacer.release()
+	p.compactions.set(maxDoublings)
 	// Pebble leaks its reference to a blob file that it failed to open, and
 	// panics on finding that here.
 	defer func() {

@@ -3,6 +3,7 @@ package store
 import (
 	"errors"
 	"strings"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -11,7 +12,7 @@ import (
 
 // tableWriteBytes is large enough to make system calls rare, and small enough
 // that the write-ahead log's next sync never has much queued ahead of it.
-const tableWriteBytes = 512 << 10
+const tableWriteBytes = 256 << 10
 
 // tableFS creates tables and blob files as tableFiles.
 type tableFS struct {
@@ -38,9 +39,10 @@ func (fs *tableFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File
 // fraction of the CPU, and can be paced.
 type tableFile struct {
 	vfs.File
-	buffer []byte
-	pacer  *pacer
-	failed func(error)
+	buffer    []byte
+	flushedAt time.Time
+	pacer     *pacer
+	failed    func(error)
 }
 
 func (f *tableFile) report(err error) error {
@@ -71,8 +73,8 @@ func (f *tableFile) flush() error {
 		directio.Use(f.File, false) // the end of the file is not aligned
 	}
 	_, err := f.File.Write(f.buffer)
-	f.pacer.wrote(len(f.buffer))
-	f.buffer = f.buffer[:0]
+	f.pacer.wrote(len(f.buffer), f.flushedAt)
+	f.buffer, f.flushedAt = f.buffer[:0], time.Now()
 	return f.report(err)
 }
 
