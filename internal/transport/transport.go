@@ -51,8 +51,9 @@ func (c Class) patience() time.Duration {
 }
 
 const (
-	// MaxFrameBytes is the size of the largest frame.
-	MaxFrameBytes = 64 << 20
+	// MaxFrameBytes is the size of the largest frame. It has room for the largest
+	// reply to a client, and for the messages that share its frame.
+	MaxFrameBytes = 68 << 20
 	// FirstGatewayID is the least id of a gateway. Nodes have lower ones.
 	FirstGatewayID topology.NodeID = 1 << 24
 
