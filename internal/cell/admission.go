@@ -3,7 +3,7 @@ package cell
 import (
 	"time"
 
-	"github.com/homestead-db/homestead/internal/call"
+	"github.com/homestead-db/homestead/internal/topology"
 )
 
 const (
@@ -117,11 +117,12 @@ func (b *backlog) applied() {
 	}
 }
 
-// admit decides whether to order a write, and gives the cause if not. The write
-// has passed its sender's gate, which could not know how large its effects are.
-func (d *desk) admit(r *call.Request) (cause string) {
+// admit decides whether to run an order, and gives the cause if not. Its sender's
+// gate could not know how much it adds to the lane: a write's effects, or the reply
+// in the receipt for another region's logged read.
+func (d *desk) admit(from topology.Region, o *order) (cause string) {
 	switch {
-	case !r.Kind.Changes():
+	case !o.Request.Kind.Changes() && (o.Sequence == 0 || from == d.self.Region):
 	case d.backlog.bytes > backlogBytes:
 		return overloaded
 	case d.saving.overBudget && d.envoy.Confined(d.lane):

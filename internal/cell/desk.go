@@ -149,7 +149,7 @@ func (d *desk) execute(from topology.Region, o *order, header *partition.Header,
 		result.Outcome, result.Reply = call.Refused, []byte("the write reached the partition's home too late")
 		return
 	}
-	if cause := d.admit(r); cause != "" {
+	if cause := d.admit(from, o); cause != "" {
 		result.Outcome, result.Reply = call.Refused, []byte(cause)
 		return
 	}
