@@ -9,7 +9,7 @@
 //     which may be this cell, and work out how it ended.
 //   - desk.go is that home's side: it runs the call and orders its effects.
 //
-// Except for TryRead and Warm, a Cell belongs to its host's one goroutine.
+// Except for TryRead, Warm and Lookahead, a Cell belongs to its host's one goroutine.
 package cell
 
 import (

@@ -67,7 +67,10 @@ func (l *leader) Propose(record wire.Value) {
 
 func (l *leader) ReadBack(sources []lane.Source, done func(lane.Archive)) {
 	indexes := func(yield func(group.Index) bool) {
-		for i := 0; i < len(sources) && yield(group.Index(sources[i])); i++ {
+		for _, source := range sources {
+			if !yield(group.Index(source)) {
+				return
+			}
 		}
 	}
 	// The cell's entries hold the other lanes' batches too.

@@ -9,6 +9,8 @@
 //   - Heartbeats, a timed lease and election timers (leader.go, follower.go).
 //     Raft's own clock never ticks, so runs are repeatable from a seed.
 //   - Changes of membership (members.go).
+//   - Sending entries at once to just one follower (thrift.go), and reading old
+//     ones in the background (readback.go, backlog.go).
 //
 // A Group is a state machine without goroutines. Its host calls Receive and
 // Tick, then Advance.

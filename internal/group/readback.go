@@ -59,7 +59,10 @@ func (g *Group) ReadBack(indexes iter.Seq[Index], maxBytes int, done func(map[In
 // the disk.
 func (l *Log) coldRun(first, last Index) iter.Seq[Index] {
 	return func(yield func(Index) bool) {
-		for index := first; index <= last && !l.cached(index) && yield(index); index++ {
+		for index := first; index <= last && !l.cached(index); index++ {
+			if !yield(index) {
+				return
+			}
 		}
 	}
 }

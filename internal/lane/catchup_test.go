@@ -1,6 +1,7 @@
 package lane
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -36,11 +37,14 @@ func TestCopyMustFillTheGapButNeedNotCoverTheTail(t *testing.T) {
 // slowArchive is a cell whose log gives entries back only when the test says so.
 type slowArchive struct {
 	*testCell
+	asked   []Source // by the last read
 	reads   []func(Archive)
 	answers []*Batch
 }
 
-func (a *slowArchive) ReadBack(_ []Source, done func(Archive)) { a.reads = append(a.reads, done) }
+func (a *slowArchive) ReadBack(sources []Source, done func(Archive)) {
+	a.asked, a.reads = sources, append(a.reads, done)
+}
 
 func (a *slowArchive) SendBulk(_ topology.Region, m wire.Value) {
 	a.answers = append(a.answers, m.(*Batch))
@@ -51,7 +55,7 @@ func TestReadingBackTinyEntriesDoesNotHoldUpTheHost(t *testing.T) {
 	c := newShard(t).cells[0]
 	env, lane := &slowArchive{testCell: c}, &track{log: new(Log)}
 	var stored []*Batch // by position, from 1
-	for source := range Source(1000) {
+	for source := range Source(2 * readBackEntries) {
 		stored = append(stored, batch(8, lane.log.Last(), 8))
 		lane.log.extend(stored[source].Entries, source+1)
 	}
@@ -63,8 +67,17 @@ func TestReadingBackTinyEntriesDoesNotHoldUpTheHost(t *testing.T) {
 		if len(env.reads) != 1 || len(env.answers) != 0 {
 			t.Fatalf("a fetch after %d caused %d reads, and %d answers before any ended", prev, len(env.reads), len(env.answers))
 		}
-		env.reads[0](func(source Source) []wire.Value { return []wire.Value{stored[source-1]} })
-		if len(env.answers) != 1 || env.answers[0].Prev.Position != prev || len(env.answers[0].Entries) == 0 {
+		if len(env.asked) > readBackEntries {
+			t.Fatalf("a fetch after %d asked for %d entries, which the host would decode in one turn", prev, len(env.asked))
+		}
+		read := env.asked[:min(len(env.asked), 1000)] // a read may stop short
+		env.reads[0](func(source Source) []wire.Value {
+			if !slices.Contains(read, source) {
+				return nil
+			}
+			return []wire.Value{stored[source-1]}
+		})
+		if len(env.answers) != 1 || env.answers[0].Prev.Position != prev || len(env.answers[0].Entries) != len(read) || len(read) == 0 {
 			t.Fatalf("a fetch after %d was answered with %v", prev, env.answers)
 		}
 		prev = env.answers[0].End().Position

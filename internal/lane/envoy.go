@@ -24,7 +24,7 @@ type Env interface {
 	// not delay the others.
 	Send(to topology.Region, message wire.Value)
 	SendBulk(to topology.Region, message wire.Value)
-	// ReadBack reads the first few sources from the cell's log in the background.
+	// ReadBack reads the sources, or the first few, from the cell's log in the background.
 	// It calls done unless the envoy has ended.
 	ReadBack(sources []Source, done func(Archive))
 	// Load replaces the cell's data with a copy of another region's.
