@@ -53,15 +53,13 @@ func (r *Runner) pushAll(args [][]byte, end direction, create bool) error {
 }
 
 func pop(end direction) handler {
-	return func(r *Runner, args [][]byte) (err error) {
-		n, counted := 1, len(args) == 3
+	return func(r *Runner, args [][]byte) error {
 		if len(args) > 3 {
 			return errArity(r.command.Name)
 		}
-		if counted {
-			if n, err = parseAtLeast(args[2], 0, errNegative); err != nil {
-				return err
-			}
+		n, counted, err := parsePopCount(args)
+		if err != nil {
+			return err
 		}
 		o, err := r.openAs(args[1], listKind)
 		switch {

@@ -50,6 +50,19 @@ func parseAtLeast(b []byte, least int64, problem error) (int, error) {
 	return int(n), nil
 }
 
+// parsePopCount reads the count that may follow the key of a pop, which is 1 if
+// there is none.
+func parsePopCount(args [][]byte) (n int, counted bool, err error) {
+	switch len(args) {
+	case 2:
+		return 1, false, nil
+	case 3:
+		n, err = parseAtLeast(args[2], 0, errNegative)
+		return n, true, err
+	}
+	return 0, false, errSyntax
+}
+
 // parseSigned reads an integer whose sign is a flag, so it must be negatable.
 func parseSigned(b []byte) (int, error) {
 	n, ok := parseInt(b)

@@ -49,15 +49,10 @@ func smembers(r *Runner, args [][]byte) error {
 	return nil
 }
 
-func spop(r *Runner, args [][]byte) (err error) {
-	n, counted := 1, len(args) == 3
-	if len(args) > 3 {
-		return errSyntax
-	}
-	if counted {
-		if n, err = parseAtLeast(args[2], 0, errNegative); err != nil {
-			return err
-		}
+func spop(r *Runner, args [][]byte) error {
+	n, counted, err := parsePopCount(args)
+	if err != nil {
+		return err
 	}
 	o, err := r.openAs(args[1], setKind)
 	if err != nil {

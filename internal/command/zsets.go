@@ -197,15 +197,10 @@ func zrank(dir direction) handler {
 }
 
 func zpop(end direction) handler {
-	return func(r *Runner, args [][]byte) (err error) {
-		n, counted := 1, len(args) == 3
-		if len(args) > 3 {
-			return errSyntax
-		}
-		if counted {
-			if n, err = parseAtLeast(args[2], 0, errNegative); err != nil {
-				return err
-			}
+	return func(r *Runner, args [][]byte) error {
+		n, counted, err := parsePopCount(args)
+		if err != nil {
+			return err
 		}
 		o, err := r.openAs(args[1], zsetKind)
 		if err != nil {
