@@ -18,4 +18,4 @@ A write waits up to a second for room, because a bulk load is a closed loop and 
 
 ## The other half: bounded turns
 
-Admission alone did not stop the collapse when the processor was the bottleneck. With one thread a node, 1,100,000 operations a second left 0.2% answered while the nodes used only 7 of 12 cores. A lapsed lease turns reads into held tickets, and one turn that retries 100,000 of them outlasts the next lease. A turn now routes at most 1,024 calls a shard, retries at most 512 streams, and applies entries for about 2 ms.
+Admission alone did not stop the collapse when the processor was the bottleneck. With one thread a node, 1,100,000 operations a second left 0.2% answered while the nodes used only 7 of 12 cores. A lapsed lease turns reads into held tickets, and one turn that retries 100,000 of them outlasts the next lease. Bounding a turn by counts cured that, but failed again on 40 million users, where each call could miss the cache. A turn now spends about a millisecond each on routing, retrying and applying, for each shard.

@@ -223,7 +223,7 @@ func (c *Cell) tickTickets(now time.Duration) {
 			c.leader.resend(ch, now)
 		}
 	}
-	c.retryHeld(now)
+	c.retryHeld(c.env.Now())
 }
 
 // resend repeats a channel's orders, if the oldest seems to have been lost.

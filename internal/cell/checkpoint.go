@@ -49,11 +49,12 @@ func (c *Cell) decodeCheckpoint(data []byte, cp *checkpoint) error {
 
 // saving is the state of a replica's checkpoints.
 type saving struct {
-	index   group.Index // of the last that is durable
-	at      time.Duration
-	due     bool
-	members uint64 // their version, in the last that was begun
-	busy    bool
+	index      group.Index // of the last that is durable
+	at         time.Duration
+	dirtyBytes int64 // that cause the next
+	due        bool
+	members    uint64 // their version, in the last that was begun
+	busy       bool
 	// overBudget says that the log is kept beyond its budget for other regions.
 	overBudget bool
 }
@@ -62,6 +63,7 @@ func (c *Cell) noteSaved(index group.Index) {
 	// Spread out, or all of a cluster's replicas would write in the same second.
 	interval := c.limits.CheckpointInterval
 	c.saving.index, c.saving.at = index, c.env.Now()+interval/2+time.Duration(c.env.Random()%uint64(interval))
+	c.saving.dirtyBytes = c.limits.DirtyBytes/2 + int64(c.env.Random()%uint64(c.limits.DirtyBytes*3/4))
 }
 
 func (c *Cell) tickCheckpoint(now time.Duration) {
@@ -70,7 +72,7 @@ func (c *Cell) tickCheckpoint(now time.Duration) {
 	if version := c.group.Members().Version; version != s.members && c.rebuild == nil {
 		s.members, s.due = version, true
 	}
-	if !s.busy && (s.due || old || c.store.DirtyBytes() > c.limits.DirtyBytes) {
+	if !s.busy && (s.due || old || c.store.DirtyBytes() > s.dirtyBytes) {
 		c.save(c.encodeCheckpoint(c.lanes), func() { c.noteSaved(min(applied, c.group.Checkpoint().Applied.Index)) })
 	}
 }
@@ -102,3 +104,7 @@ func (c *Cell) Trim(keep, hurry uint32) (segment uint32, needed bool) {
 	c.saving.overBudget = needed && segment < keep
 	return segment, needed
 }
+
+// savingLags reports that checkpoints are falling behind, well before the replica
+// would have to stop applying entries, and so to serve reads.
+func (c *Cell) savingLags() bool { return c.store.DirtyBytes() > c.limits.DirtyBytes*3/2 }

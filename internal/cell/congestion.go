@@ -31,9 +31,13 @@ func (c *congestion) applied(now time.Duration) {
 }
 
 // Delay returns how much longer than usual the oldest entry in the cell's queue
-// has been there. An entry may have to wait out one sync before its own.
+// has been there. An entry may have to wait out one sync before its own. Checkpoints
+// that lag count as a long delay, as they are about to cause one.
 func (l *leader) Delay() time.Duration {
 	c := &l.congestion
+	if l.savingLags() {
+		return 2 * laggingDelay
+	}
 	if len(c.proposedAt) == 0 {
 		return 0
 	}

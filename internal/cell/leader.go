@@ -126,10 +126,13 @@ func (l *leader) tick(now time.Duration) {
 			d.expireParked(now)
 		}
 	}
-	partnerTrip, othersDelay := l.envoy.PartnerTrip(), l.envoy.CommonDelay()
+	partnerTrip, lag := l.envoy.PartnerTrip(), l.envoy.CommonDelay()
+	if l.savingLags() {
+		lag = l.Delay()
+	}
 	for _, ch := range l.tickets.channels {
 		owner, _ := l.envoy.Owner(ch.lane)
-		ch.gate.tick(now, max(partnerTrip, l.cluster.RTT[l.self.Region][owner]), othersDelay)
+		ch.gate.tick(now, max(partnerTrip, l.cluster.RTT[l.self.Region][owner]), lag)
 	}
 	l.tickLoad(now)
 	l.tickSweep(now)

@@ -165,7 +165,7 @@ func (c *Cell) reportVisit(home topology.Region, m *visit) {
 // Warm brings what a call will look at into memory, so that the host's goroutine
 // does not wait for the disk. Any goroutine may call it.
 func (c *Cell) Warm(r *call.Request) {
-	if c.view.Load() == nil || r.Kind != call.Write && r.Kind != call.StrongRead {
+	if c.view.Load() == nil || r.Kind == call.Survey || len(r.Program.Commands) == 0 {
 		return
 	}
 	s := scratches.Get().(*scratch)

@@ -18,10 +18,10 @@ const (
 	// maxDetours bounds the reads that wait for one other region because the
 	// local copy is behind.
 	maxDetours = 2048
-	// Held streams are tried again retryBatch at a time, with retryInterval in
+	// Held streams are tried again for retryTime at a time, with retryInterval in
 	// between if none could go on. However many there are, heartbeats get a turn.
 	retryInterval = 2 * time.Millisecond
-	retryBatch    = 512
+	retryTime     = time.Millisecond
 )
 
 // A Job is a call as a router hands it to a cell.
@@ -246,21 +246,21 @@ func (c *Cell) retryHeld(now time.Duration) {
 	if len(t.held) == 0 || now < t.retryAt {
 		return
 	}
-	waiting := len(t.held)
-	c.retry(min(waiting, retryBatch))
-	if len(t.held) >= waiting || waiting <= retryBatch {
-		t.retryAt = now + retryInterval
+	waiting, tried := len(t.held), 0
+	for ; tried < waiting && c.env.Now()-now < retryTime; tried++ {
+		c.retryOldest()
+	}
+	if len(t.held) >= waiting || tried == waiting {
+		t.retryAt = c.env.Now() + retryInterval
 	}
 }
 
-// retry dispatches the streams that have been held the longest.
-func (c *Cell) retry(n int) {
-	batch := c.tickets.held[:n]
-	c.tickets.held = c.tickets.held[n:]
-	for i, s := range batch {
-		batch[i], s.listed = nil, false
-		c.dispatch(s)
-	}
+// retryOldest dispatches the stream that has been held the longest.
+func (c *Cell) retryOldest() {
+	t := &c.tickets
+	s := t.held[0]
+	t.held[0], t.held, s.listed = nil, t.held[1:], false
+	c.dispatch(s)
 }
 
 // RetryAt returns when Advance next has held tickets to try, or zero.
@@ -277,7 +277,9 @@ func (c *Cell) returnTickets() {
 	for _, ch := range c.tickets.channels {
 		c.recall(ch, func(t *ticket) bool { return !t.logged() })
 	}
-	c.retry(len(c.tickets.held))
+	for range len(c.tickets.held) {
+		c.retryOldest()
+	}
 }
 
 // abandonTickets ends all that were sent, as the entries that would tell how

@@ -13,12 +13,9 @@ const (
 	// drainTime is how long a former leader that is still heard from gets to say
 	// how its calls ended.
 	drainTime = 500 * time.Millisecond
-	// sendBatch bounds the calls that a route sends in one turn of its host.
-	sendBatch = 1024
-	// strayTime is how long after its deadline another cell may still run a call.
-	// Its time starts when a leader reads it, and one that is paused for longer
-	// than this has lost its office.
-	strayTime = 750 * time.Millisecond
+	// sendTime bounds a route's sending in one turn of its host. This node's cell
+	// runs calls as they are sent, and each may have to read the disk.
+	sendTime = time.Millisecond
 	// replyMargin lets a cell's own refusal arrive before the router gives up.
 	replyMargin = 40 * time.Millisecond
 	// bypassTime is how long after a write that bypassed the local cell that cell
@@ -91,16 +88,16 @@ func (rt *route) advance(now time.Duration) (more bool) {
 		}
 		rt.target, rt.heardAt, rt.drainingAt = chosen, now, 0
 	}
-	room := sendBatch
+	began := rt.env.Now()
 	rt.waiting = slices.DeleteFunc(rt.waiting, func(f *Flight) bool {
-		if room == 0 || rt.drainingAt != 0 || now < rt.fences[f.key()] {
+		if more || rt.drainingAt != 0 || now < rt.fences[f.key()] {
 			return false
 		}
-		room--
 		rt.send(f, now)
+		more = rt.env.Now()-began >= sendTime
 		return true
 	})
-	return room == 0
+	return more
 }
 
 func (f *Flight) key() orderKey { return orderKey{f.job.Stream, f.job.Hash} }
