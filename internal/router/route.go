@@ -16,6 +16,10 @@ const (
 	// sendTime bounds a route's sending in one turn of its host. This node's cell
 	// runs calls as they are sent, and each may have to read the disk.
 	sendTime = time.Millisecond
+	// strayTime is how long after its deadline another cell may still run a call.
+	// Its time starts when a leader reads it, and one that is paused for longer
+	// than this has lost its office.
+	strayTime = 750 * time.Millisecond
 	// replyMargin lets a cell's own refusal arrive before the router gives up.
 	replyMargin = 40 * time.Millisecond
 	// bypassTime is how long after a write that bypassed the local cell that cell
