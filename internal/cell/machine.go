@@ -104,7 +104,7 @@ func (c *Cell) applyFinal() {
 		}
 		c.reflected[id].Store(uint64(entry.Position))
 		var p payload
-		if !entry.Opens && !c.group.Witness() {
+		if !entry.Opens {
 			c.must(wire.Decode(entry.Payload, &p))
 			c.must(c.store.Apply(p.Effects))
 		}

@@ -36,7 +36,7 @@ type upload struct {
 func (c *Cell) onPull(m *Pull, otherRegion bool, send func(*Chunk)) {
 	i := slices.IndexFunc(c.uploads, func(u *upload) bool { return u.nonce == m.Nonce })
 	if i < 0 {
-		if len(m.Cursor) > 0 || len(c.uploads) == maxUploads || c.rebuild != nil || c.group.Retired() || c.group.Witness() || otherRegion && !c.lanes.Meets(m.Needs) {
+		if len(m.Cursor) > 0 || len(c.uploads) == maxUploads || c.rebuild != nil || c.group.Retired() || otherRegion && !c.lanes.Meets(m.Needs) {
 			return
 		}
 		lanes := c.lanes

@@ -137,8 +137,6 @@ func (g *Group) tickLeader(now time.Duration) {
 		g.abdicate("no quorum answers")
 	case l.resigned && now > l.resignEnd:
 		g.abdicate("the successor did not take over")
-	case g.Witness() && !l.resigned && slices.ContainsFunc(l.peers, func(p *peer) bool { return p.settledFor(0, now) }):
-		g.resign()
 	case now >= l.beatAt:
 		g.beat(now)
 		if l.serving && !g.changeMembers(now) {

@@ -205,7 +205,7 @@ func (g *Group) applyNext() {
 	}
 	g.log.trimCache(g.applied.Index, 2*g.batchBytes)
 	g.intact = g.intact || g.sure()
-	if l := g.leader; l != nil && !l.serving && !l.resigned && g.applied.Term == g.term && !g.Witness() {
+	if l := g.leader; l != nil && !l.serving && !l.resigned && g.applied.Term == g.term {
 		l.serving = true
 		g.machine.Lead()
 	}
