@@ -7,9 +7,6 @@ import "go.etcd.io/raft/v3/raftpb"
 // its syncs and wake-ups. If the runner stalls, the other's acknowledgement
 // commits the entries a tick later, and makes it the runner.
 
-// sendToAll does without a runner: both followers are sent entries at once.
-const sendToAll = false
-
 // sendAppend sends, or holds back, one of Raft's appends.
 func (g *Group) sendAppend(p *peer, m *raftMessage) {
 	if held := p.held; held != nil && held.Index+uint64(len(held.Entries)) == m.GetIndex() {
@@ -23,7 +20,7 @@ func (g *Group) sendAppend(p *peer, m *raftMessage) {
 		p.heldBytes += weigh(e)
 	}
 	l := g.leader
-	if sendToAll || l.runner == nil || l.runner == p || g.members.quorum() > 2 || p.heldBytes >= g.batchBytes/2 || !p.flowing {
+	if l.runner == nil || l.runner == p || g.members.quorum() > 2 || p.heldBytes >= g.batchBytes/2 || !p.flowing {
 		g.sendHeld(p)
 	}
 }

@@ -46,10 +46,6 @@ var pace = [...]time.Duration{
 	cell.Pressing:  2 * time.Millisecond,
 }
 
-// fixedWindow, unless it is zero, replaces the pace: every proposal waits that
-// long after its first record, however idle the node or urgent the record.
-const fixedWindow time.Duration = 0
-
 // Env is the world as a host sees it. Any goroutine may call its methods, except
 // for Random.
 type Env interface {
@@ -102,7 +98,6 @@ type Host struct {
 
 	tickAt     time.Duration
 	proposedAt time.Duration
-	windowEnd  time.Duration // zero unless a fixed window is open
 }
 
 // New opens a host, with a replica of each cell that the node is placed in or has
@@ -185,7 +180,7 @@ func (h *Host) Advance() (next time.Duration) {
 	more := h.router.Advance()
 	more = h.advanceCells() || more
 	if now >= h.proposeAt() {
-		h.proposedAt, h.windowEnd = now, 0
+		h.proposedAt = now
 		for _, c := range h.cells {
 			c.Propose()
 		}
@@ -201,7 +196,7 @@ func (h *Host) Advance() (next time.Duration) {
 	if next == h.tickAt && h.idle(now) {
 		next = now.Truncate(idleTickInterval) + idleTickInterval
 	}
-	if fixedWindow == 0 && h.Gathering() {
+	if h.Gathering() {
 		next = min(next, h.proposedAt+pace[cell.Gathering])
 	}
 	for _, c := range h.cells {
@@ -231,26 +226,14 @@ func (h *Host) proposeAt() time.Duration {
 		urgency = max(urgency, c.Urgency())
 	}
 	if urgency == cell.None {
-		h.windowEnd = 0
 		return math.MaxInt64
-	}
-	if fixedWindow != 0 {
-		if h.windowEnd == 0 {
-			h.windowEnd = h.env.Now() + fixedWindow
-		}
-		return h.windowEnd
 	}
 	return h.proposedAt + pace[urgency]
 }
 
 // Gathering reports whether a write submitted now would wait for the next call
 // of Advance anyway, and so need not cause one.
-func (h *Host) Gathering() bool {
-	if fixedWindow != 0 {
-		return h.windowEnd != 0
-	}
-	return h.env.Now() < h.proposedAt+pace[cell.Gathering]
-}
+func (h *Host) Gathering() bool { return h.env.Now() < h.proposedAt+pace[cell.Gathering] }
 
 // Router returns the host's router, for its counters and what it can reach.
 func (h *Host) Router() *router.Router { return h.router }
