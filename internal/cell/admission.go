@@ -2,8 +2,6 @@ package cell
 
 import (
 	"time"
-
-	"github.com/homestead-db/homestead/internal/topology"
 )
 
 const (
@@ -65,7 +63,7 @@ func (g *gate) charge(hash uint64, bytes int) {
 func (g *gate) tick(now, trip, othersDelay time.Duration) {
 	horizon := trip + queueTime
 	if g.squeezed = othersDelay > laggingDelay; g.squeezed {
-		horizon = trip / 2
+		horizon = trip
 	}
 	g.history = append(g.history, confirmation{now, g.confirmed})
 	for len(g.history) > 1 && now-g.history[1].at >= horizon {
@@ -81,17 +79,17 @@ func (g *gate) tick(now, trip, othersDelay time.Duration) {
 
 // hasRoom reports whether a partition may write now.
 func (g *gate) hasRoom(hash uint64) bool {
-	window := slackBytes
+	slack, credit := slackBytes, 0
 	if g.usage[uint8(hash>>32)] <= g.allUsage/heavyShare {
-		window *= 2
-	}
-	if g.squeezed {
-		window /= 8
+		slack *= 2
 	}
 	if len(g.history) > 0 {
-		window += g.confirmed - g.history[0].confirmed
+		credit = g.confirmed - g.history[0].confirmed
 	}
-	return g.charged-g.confirmed <= window
+	if g.squeezed {
+		slack, credit = slack/8, credit/2
+	}
+	return g.charged-g.confirmed <= slack+credit
 }
 
 // givesUp reports whether a write that has waited for room should be refused.
@@ -119,10 +117,10 @@ func (b *backlog) applied() {
 
 // admit decides whether to run an order, and gives the cause if not. Its sender's
 // gate could not know how much it adds to the lane: a write's effects, or the reply
-// in the receipt for another region's logged read.
-func (d *desk) admit(from topology.Region, o *order) (cause string) {
+// to a logged read, which is kept until the lane reaches it.
+func (d *desk) admit(o *order) (cause string) {
 	switch {
-	case !o.Request.Kind.Changes() && (o.Sequence == 0 || from == d.self.Region):
+	case !o.Request.Kind.Changes() && o.Sequence == 0:
 	case d.backlog.bytes > backlogBytes:
 		return overloaded
 	case d.saving.overBudget && d.envoy.Confined(d.lane):

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/homestead-db/homestead/internal/call"
-	"github.com/homestead-db/homestead/internal/topology"
 )
 
 const (
@@ -159,28 +158,24 @@ func TestLaggingRegionsShrinkTheWindow(t *testing.T) {
 	}
 }
 
-// Reads behind a forwarded write leave their replies in the lane. Nothing used to
+// Reads behind a write leave their replies in the lane, or waiting for it. Nothing used to
 // bound those, so one short pipeline could fill the memory of every replica.
 func TestFullBacklogRefusesAllThatWouldAddToIt(t *testing.T) {
-	const here, elsewhere = 0, 1
 	for _, c := range []struct {
-		from     topology.Region
 		kind     call.Kind
 		sequence uint64
 		adds     bool
 	}{
-		{here, call.Write, 1, true},
-		{elsewhere, call.Write, 1, true},
-		{elsewhere, call.Read, 1, true},
-		{elsewhere, call.StrongRead, 0, false},
-		{here, call.Read, 1, false},
+		{call.Write, 1, true},
+		{call.Read, 1, true},
+		{call.StrongRead, 0, false},
 	} {
 		d, o := &desk{leader: &leader{Cell: new(Cell)}}, &order{Sequence: c.sequence, Request: &call.Request{Kind: c.kind}}
 		d.backlog.appended(backlogBytes + 1)
-		if refused := d.admit(c.from, o) != ""; refused != c.adds {
+		if refused := d.admit(o) != ""; refused != c.adds {
 			t.Errorf("%+v: refused is %v", c, refused)
 		}
-		if d.backlog.applied(); d.admit(c.from, o) != "" {
+		if d.backlog.applied(); d.admit(o) != "" {
 			t.Errorf("%+v: refused by an empty backlog", c)
 		}
 	}

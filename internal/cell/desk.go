@@ -35,12 +35,13 @@ type desk struct {
 	tenure  lane.Position
 	pending *store.Pending
 
-	open    bool // whether the next entry has anything that someone waits for
-	entry   payload
-	bytes   int // of the entry's receipts
-	after   lane.Vector
-	named   lane.Vector // the handoffs that earlier entries have named
-	waiting topology.RegionSet
+	open      bool // whether the next entry has anything that someone waits for
+	entry     payload
+	bytes     int // of the entry's receipts
+	heldBytes int // of the replies that wait for it in this cell
+	after     lane.Vector
+	named     lane.Vector // the handoffs that earlier entries have named
+	waiting   topology.RegionSet
 
 	next    map[uint64]uint64 // the sequence number that each channel sends next
 	parked  []parkedOrder
@@ -136,7 +137,7 @@ func (d *desk) run(from topology.Region, o *order, t *ticket) {
 	} else {
 		d.settleRemotely(from, logged, result, position)
 	}
-	if len(d.entry.Effects)+d.bytes >= entryBytes {
+	if len(d.entry.Effects)+d.bytes+d.heldBytes >= entryBytes {
 		d.closeEntry()
 	}
 }
@@ -149,7 +150,7 @@ func (d *desk) execute(from topology.Region, o *order, header *partition.Header,
 		result.Outcome, result.Reply = call.Refused, []byte("the write reached the partition's home too late")
 		return
 	}
-	if cause := d.admit(from, o); cause != "" {
+	if cause := d.admit(o); cause != "" {
 		result.Outcome, result.Reply = call.Refused, []byte(cause)
 		return
 	}
@@ -186,6 +187,7 @@ func (d *desk) settleLocally(t *ticket, result *receipt, position lane.Position)
 	t.result, t.position = result, position
 	if ch := t.channel; result.Outcome == call.Answered && position > d.lanes.Logs[d.lane].Applied {
 		ch.settling = append(ch.settling, t)
+		d.heldBytes += len(result.Reply)
 	} else {
 		t.position = 0
 		d.conclude(t, result)
@@ -215,7 +217,8 @@ func (d *desk) closeEntry() {
 	}
 	size := len(d.entry.Effects) + d.bytes + 24*len(d.entry.Receipts) + 16
 	d.envoy.Append(d.lane, d.after, wire.Append(make([]byte, 0, size), &d.entry), d.waiting)
-	d.backlog.appended(size)
+	d.backlog.appended(size + d.heldBytes)
+	d.heldBytes = 0
 	effects := d.entry.Effects[:0]
 	if cap(effects) > 4*entryBytes {
 		effects = nil
