@@ -24,6 +24,7 @@ No seed lost a confirmed write or ran one twice. The bugs were in catching up, a
 | A replica led again, and repeated its last office's orders. | Order check; 1 in 81,250 | `TestLeaderDoesNotRepeatOrdersFromItsLastOffice` |
 | A deposed leader's order arrived after 250 ms of its successor's silence. | Reasoning about that one | `TestDeposedLeadersOrderDoesNotLandBehindItsSuccessors` |
 | It had a `ONCE` id, and its first copy sat in a paused leader's socket. | Order check; 1 in 32,500 | `TestOnceWriteLeftInAnotherCellHoldsUpItsConnection` |
+| Its cell loaded a copy of the data, and went on under the same leader. | Order check; 1 in 56750 | `TestOrderFromALeadersEarlierOfficeIsNotTaken` (the seed was run without the fix, not the test) |
 | The first of these fixes let a held-up call be answered after 1.8 s. | Answer check; 11 in 4,000 | `TestCallThatWasHeldUpStillEndsInTime` |
 | **Pipelined reads went backward** | | |
 | Two ran out of order at the home, within one entry. | Session check; 4 in 32,500, with the next | `TestReadsThatReachTheHomeOutOfOrderDoNotGoBackward` |
@@ -42,6 +43,16 @@ No seed lost a confirmed write or ran one twice. The bugs were in catching up, a
 - **That passing seeds meant a sharp simulation.** 29,000 passed while [removing whole rules](mutations.md) went unnoticed. The traps and the watch came from that.
 - **That expiring keys had nothing to do with the protocol.** The reads that went backward appeared only once they were added, after 81,250 seeds without a sign.
 - **That a cell never has two leaders with leases.** When a region that has replaced its members is wiped, the founders may elect one too. That is by design: it stays in doubt, as no region answers it. The watch was narrowed to two leaders of the same members, or two that serve. No other check was changed to pass a seed.
+
+## The long runs
+
+| Code | Seeds | Failed |
+|---|---|---|
+| 5301168 | 81,250 | 2 |
+| 09504f5, with expiring keys and two-region maps | 32,500 | 8, one of them the watch's own mistake |
+| 4b8e3fd | 56750 | 1 |
+
+All of those failures are fixed above. No single version has yet passed 100,000.
 
 ## What is left
 

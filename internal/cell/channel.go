@@ -249,6 +249,6 @@ func (l *leader) resend(ch *channel, now time.Duration) {
 }
 
 func (l *leader) forward(t *ticket, home topology.Region) {
-	t.order.Expiry = l.envoy.Translate(t.Deadline, home)
+	t.order.Expiry, t.order.OfficeCount = l.envoy.Translate(t.Deadline, home), t.office.Count
 	l.Send(home, &t.order)
 }

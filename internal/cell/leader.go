@@ -216,7 +216,7 @@ func (l *leader) onLetter(from topology.NodeID, m *Letter) {
 	}
 	switch body := m.Body.(type) {
 	case *order:
-		if d := l.desk(body.Lane); d != nil && d.tenure == body.Tenure && l.contacts[m.From].takesOrder(m.Term, l.Now()) {
+		if d := l.desk(body.Lane); d != nil && d.tenure == body.Tenure && l.contacts[m.From].takesOrder(Office{m.Term, body.OfficeCount}, l.Now()) {
 			d.receive(m.From, body)
 		}
 	case *visit:

@@ -34,17 +34,17 @@ type contact struct {
 	hears    topology.RegionSet
 	reaches  topology.RegionSet
 
-	orderTerm group.Term // of the last order taken
-	orderAt   time.Duration
+	orderOffice Office // of the last order taken
+	orderAt     time.Duration
 }
 
-// takesOrder keeps a deposed leader's orders from landing behind its successor's,
+// takesOrder keeps an earlier office's orders from landing behind a later one's,
 // for as long as they may not have expired.
-func (c *contact) takesOrder(term group.Term, now time.Duration) bool {
-	if term < c.orderTerm && now-c.orderAt < call.Timeout {
+func (c *contact) takesOrder(office Office, now time.Duration) bool {
+	if office.Before(c.orderOffice) && now-c.orderAt < call.Timeout {
 		return false
 	}
-	c.orderTerm, c.orderAt = term, now
+	c.orderOffice, c.orderAt = office, now
 	return true
 }
 

@@ -98,6 +98,8 @@ type order struct {
 	// Expiry is the call's deadline, on the home's clock. A write that came later
 	// could land behind the next one of its connection, sent by another way.
 	Expiry lane.Stamp
+	// OfficeCount, with the letter's term, names the office that sent the order.
+	OfficeCount uint32
 	// Incidental says that the call is no sign of where the user is.
 	Incidental bool
 	Request    *call.Request
@@ -111,6 +113,7 @@ func (m *order) Code(c *wire.Codec) {
 	wire.Int(c, &m.Sequence)
 	wire.Int(c, &m.Floor)
 	m.Expiry.Code(c)
+	wire.Int(c, &m.OfficeCount)
 	c.Bool(&m.Incidental)
 	if c.Decoding() {
 		m.Request = new(call.Request)
