@@ -49,6 +49,13 @@ func (s *State) Code(c *wire.Codec) {
 	wire.Int(c, &s.lost)
 	s.spread.Code(c)
 	c.Require(len(s.recovered) == len(s.Logs) && int(s.Region) < len(s.Logs))
+	for id := range s.Logs {
+		log := &s.Logs[id]
+		c.Require(int(max(log.Promised.Owner(), highestOwner(log.recent))) < len(s.Logs))
+		for _, start := range log.starts {
+			c.Require(int(start.Epoch.Owner()) < len(s.Logs))
+		}
+	}
 }
 
 // Enter notes the generation of the records that follow.
@@ -89,17 +96,24 @@ func (s *State) Apply(record wire.Value, source Source) (accepted bool, err erro
 	return true, nil
 }
 
-// regionOf returns the region, or the lane's, that a record changes the state of.
+// regionOf returns the highest region that a record names, as a lane or an owner.
 func regionOf(record wire.Value) topology.Region {
 	switch r := record.(type) {
 	case *Batch:
-		return r.Lane.Native()
+		return max(r.Lane.Native(), r.Epoch.Owner(), r.Promised.Owner(), highestOwner(r.Entries))
 	case *Seal:
-		return r.Lane.Native()
+		return max(r.Lane.Native(), r.Epoch.Owner())
 	case *Recovered:
 		return r.Region
 	}
 	return 0
+}
+
+func highestOwner(entries []Entry) (owner topology.Region) {
+	for i := range entries {
+		owner = max(owner, entries[i].Epoch.Owner())
+	}
+	return owner
 }
 
 func (s *State) accept(b *Batch, source Source) (bool, error) {
