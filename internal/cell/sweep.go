@@ -16,7 +16,7 @@ const (
 	// longer if that keeps it to one part in sweepRest of a core. While many keys
 	// turn out to have expired it rests much less.
 	sweepInterval     = time.Second
-	sweepRest         = 500
+	sweepRest         = 2000
 	busySweepInterval = 20 * time.Millisecond
 )
 

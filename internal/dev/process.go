@@ -112,7 +112,7 @@ func (c *Cluster) spawn(n ManifestNode) (*os.Process, error) {
 	command.Stdout, command.Stderr = log, log
 	// Nodes that each took the whole machine for theirs would burn it in idle
 	// threads, and hold each other up with their garbage collectors.
-	threads := max(minThreads, 2*runtime.NumCPU()/len(c.Manifest().Nodes))
+	threads := max(minThreads, runtime.NumCPU()*3/2/len(c.Manifest().Nodes))
 	command.Env = append([]string{"GOMAXPROCS=" + strconv.Itoa(threads)}, os.Environ()...)
 	command.ExtraFiles = []*os.File{c.lock}
 	command.SysProcAttr = childAttributes()

@@ -42,8 +42,8 @@ const (
 // along with it, so partners fall into step, and a write seldom waits twice.
 var pace = [...]time.Duration{
 	cell.Leisurely: 10 * time.Millisecond,
-	cell.Gathering: 4 * time.Millisecond,
-	cell.Pressing:  2 * time.Millisecond,
+	cell.Gathering: 5 * time.Millisecond,
+	cell.Pressing:  3500 * time.Microsecond,
 }
 
 // Env is the world as a host sees it. Any goroutine may call its methods, except
