@@ -27,6 +27,9 @@ func (g *Group) sendAppend(p *peer, m *raftMessage) {
 
 func (g *Group) sendHeld(p *peer) {
 	if p.held != nil {
+		// A follower must not apply ahead of its leader. It may confirm a write that
+		// it took when it led, and the next read of that goes to the leader.
+		p.held.Commit = min(p.held.Commit, uint64(g.applied.Index))
 		g.env.Send(p.id, p.held)
 		p.held, p.heldBytes = nil, 0
 	}
