@@ -43,11 +43,12 @@ var stores = []store{
 var ladder = []float64{100_000, 150_000, 200_000, 300_000, 400_000, 600_000, 800_000, 1_100_000, 1_500_000}
 
 type plan struct {
-	workload *workload.Workload
-	stores   []store
-	rates    []float64 // nil: the ladder
-	warmup   time.Duration
-	plotPath string
+	workload  *workload.Workload
+	stores    []store
+	rates     []float64 // nil: the ladder
+	warmup    time.Duration
+	plotPath  string
+	tablePath string // if set, nothing is run
 }
 
 // A trial is one store's run at one rate.
@@ -86,10 +87,13 @@ func parseFlags() (*plan, error) {
 	flag.Float64Var(&p.workload.Phases[0].Seconds, "seconds", 20, "length of each measurement")
 	flag.DurationVar(&p.warmup, "warmup", 5*time.Second, "unmeasured load before each measurement")
 	flag.StringVar(&p.plotPath, "plot", "comparison.svg", "`file` for the plot")
+	flag.StringVar(&p.tablePath, "table", "", "run nothing, and plot the table saved in this `file`")
 	if flag.Parse(); flag.NArg() > 0 {
 		return nil, fmt.Errorf("unexpected argument %q", flag.Arg(0))
 	}
-	p.workload.StayHome()
+	if p.workload.StayHome(); p.tablePath != "" {
+		return p, nil
+	}
 	for name := range strings.SplitSeq(*names, ",") {
 		i := slices.IndexFunc(stores, func(s store) bool { return s.name == name })
 		if i < 0 {
@@ -105,6 +109,13 @@ func parseFlags() (*plan, error) {
 
 // run reports the trials that it completed, even if another could not be.
 func (p *plan) run(ctx context.Context) error {
+	if p.tablePath != "" {
+		trials, err := readTable(p.tablePath)
+		if err != nil {
+			return err
+		}
+		return p.savePlot(trials)
+	}
 	var (
 		trials   []trial
 		failures error
@@ -136,7 +147,11 @@ func (p *plan) run(ctx context.Context) error {
 	for _, t := range trials {
 		fmt.Print(tableRow(t))
 	}
-	return errors.Join(failures, os.WriteFile(p.plotPath, plot(trials, p.workload.Pass), 0o644))
+	return errors.Join(failures, p.savePlot(trials))
+}
+
+func (p *plan) savePlot(trials []trial) error {
+	return os.WriteFile(p.plotPath, plot(trials, p.workload.Pass), 0o644)
 }
 
 // try runs one rate on a fresh copy of a store.
