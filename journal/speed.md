@@ -1,0 +1,41 @@
+# Where the CPU and the p99 went
+
+The aim was 1,100,000 operations a second on one 32-core host, within 80 ms, at 65,000 or more for each core. [Performance](../docs/performance.md) has today's figures, and [the baseline](baseline.md) the alternated runs against the first version. This is how we got there. Unless it says otherwise, a figure is one run, on one of two virtual machines: "Intel" or "AMD".
+
+## The cost is waking up
+
+We expected the twelve copies of each write to dominate. The [write-back store](write-back-store.md) had already dealt with that. Instead twelve nodes used 10.5 cores at 110,000 operations a second (AMD), and about 17 at ten times that. At the low rate 64% of the time was in the kernel, and 38% in just switching tasks and waking them: 320,000 context switches a second.
+
+So the design spends little on each request and counts events. Reads run on the connection's goroutine. A frame or a finished sync is handled by the goroutine that it woke.
+
+| Step | Commit | Effect |
+|---|---|---|
+| Only one follower gets entries at once; proposals paced by urgency | 0f86a21 | 10.5 to 9.0 cores at 110,000 (AMD, with fewer users) |
+| Huge pages for the heap | 0f86a21, removed in 8b94f77 | Lost. Clearing them was 28% of all CPU while the heap grew, on the goroutine that touched them (Intel) |
+| The expiry sweep rests in proportion to its cost | 246647d | It had been 4.3% of a busy node |
+| A share of the cores for each node of `dev` | 0faf1e7 | 18.7 cores with 32 threads a node, 17.5 with 3, 16.2 with 2 (AMD). Two threads raised the read p99 from 8 to 17 ms, and one collapsed |
+| Loading a pipeline's memory ahead | 2ef6b55 | 57,500 and 58,600 a core without, 60,500 and 61,800 with (Intel, 800,000, alternately). On AMD, nothing: medians of 46,760 and 46,830 over three runs each |
+| Proposals gather for 5 and 3.5 ms, not 4 and 2 | 33e05ff | 74,000 to 79,900 a core, and a p99 of 75.1 against 75.3 ms (Intel) |
+
+Cache misses were a quarter of the profile, so we expected a fifth from loading ahead. It gave a twentieth: a prefetch that misses the TLB still waits for the page walk.
+
+## A busy machine flatters the figure
+
+With twelve other cores kept busy, the same load cost 10.0 to 11.0 cores, or 100,000 to 110,000 operations for each. On the idle machine it cost 13 to 15. Waking a halted processor is dear, and a late wake-up finds a larger batch. We nearly reported the first figure. Only idle machines count.
+
+## The p99 is the disk
+
+At 1,100,000 operations a second nearly every second has a write p99 of 72 to 74 ms. The nodes write about 400 MB/s of log and 200 MB/s of checkpoints, all to one virtual disk. That disk takes 1.6 GB/s, except for spells of five seconds or more at about 500 MB/s, which `dd` meets too. In a spell, syncs take 25 to 50 ms, and a minute's p99 is lost.
+
+| Tried | Effect |
+|---|---|
+| Fewer zeros written ahead in new log segments | Kept |
+| One checkpoint at a time, paced, at sizes spread at random; paced compactions | Kept. Equal loads had made all 72 replicas save at once, at 2 GB/s |
+| Keeping 640 MiB of log rather than 2 GiB, to reuse blocks sooner | No better: it forces more checkpoints |
+| A [window on writes](overload.md) | A spell now costs latency, where it used to cost leases |
+
+What is left is to write less. Two ways were worked out and not built. Logging a cart's change rather than its new value would save about 38% of the log, but then a follower must read the old value, which it otherwise never does. And a third replica that logged nothing while the other two are healthy would save a third.
+
+## What is left in the profile
+
+At 1,100,000 (Intel): the host's turns 32%, clients' connections 23%, the scheduler 19%, the log's syncs 8%, checkpoints 7%. Each sync still wakes a thread, and the runtime's monitor with it; asynchronous I/O would avoid both.
