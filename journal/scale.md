@@ -31,7 +31,7 @@ Two ways of buying latency were tried side by side on four cores, as throwaway s
 
 **Cold reads starved the protocol.** With 40 million users, 48 nodes answered 1,650,000 operations a second, but offered 2,750,000 they answered 117,000. A node's syncs fell from 800 a second to about ten, so its turns were taking over 100 ms, and leaders lost their quorums. A third of the profile was lookups in Pebble, some of them inside the turn, which ran up to 1,024 calls for each shard. No run with the data in memory had shown this on four cores. `f9ce856` bounds a turn by time. With it, 96 nodes took the whole load, but a burst still set off elections that went on after it ended. That is unsolved, and 48 nodes were not tried again.
 
-**Two reads were too old.** In those elections, two reads of one user's balance, without a token, showed fewer payments than `bench` thought they were owed. Nothing was lost. The cause is not established. One candidate is that the visit had earlier read through another region, whose copy was newer, and then moved to a node that knew nothing of that read.
+**Two reads were too old.** In those elections, two reads of one user's balance, without a token, showed fewer payments than `bench` thought they were owed. Nothing was lost. The cause is not established. One candidate is that the visit had earlier read through another region, whose copy was newer, and then moved to a node that knew nothing of that read. The promises allow that without a token, and now say so. Looking for others turned up a real gap: a former leader could apply an entry, and confirm its write, before a saturated successor had. `64b18af` closes it. Which of the two it was is not known, and the run was not repeated.
 
 **Generators did not scale either.** A part owned every n-th user, so every generator talked to every node of its region. Parts now own ranges of slots. They also all asked the same node for the slot map, and now pick one at random. The first generator still polls every node's metrics each second; that was switched off for the runs on 96 nodes and more, and the preload's patience was raised to two minutes.
 

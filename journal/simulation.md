@@ -17,6 +17,8 @@ No seed lost a confirmed write or ran one twice. The bugs were in catching up, a
 | Two recovering cells each raised an epoch, and so restarted the other, for ever. | Progress check; 1 seed in 4,000 | `TestRecoveryOutlastsAnotherCellsHigherPromise` |
 | A follower whose acknowledgement was lost just before a compaction never got another entry. | Progress check; 1 in 81,250 | `TestFollowerWhoseAcknowledgementWasLostOutlivesCompaction` |
 | A cell fetched the first batch of a long unconfirmed tail for ever. | Progress check; 2 in 32,500, both with two regions | `TestHeldTailOfSeveralBatchesBecomesFinal` |
+| Two of three regions each dropped entries that the other lacked, and the third then lost its disks. | Progress check; 1 in 46,000 | `TestLogIsRetainedWhileTheCellItselfLags` |
+| A forgotten generation's 17 random bits were drawn again, so a term was used twice. A leader believed a pulse from its last life, and ignored a follower for ever. | Progress check; 1 in 46,000 | `TestGenerationsWithOneCounterDiffer` (not run without the fix) |
 | An old disk could bring back an operator's word that a region was lost. | Review | `TestWordThatARegionIsLostEndsWithTheGeneration` (not run without the fix) |
 | **A write that ended in `UNKNOWN` ran after its connection's next** | | |
 | The router had left it in one cell, and turned to another. | Order check; 42 in 2,000 | `TestConnectionKeepsItsOrderWhenItsCallsTurnToAnotherCell` |
@@ -50,12 +52,12 @@ No seed lost a confirmed write or ran one twice. The bugs were in catching up, a
 |---|---|---|
 | 5301168 | 81,250 | 2 |
 | 09504f5, with expiring keys and two-region maps | 32,500 | 8, one of them the watch's own mistake |
-| 4b8e3fd | 56750 | 1 |
+| 4b8e3fd | 56,750 | 1 |
+| 6d2a97c | 46,000 | 2 |
 
 All of those failures are fixed above. No single version has yet passed 100,000.
 
 ## What is left
 
 - The hold on a connection lasts 750 ms past the stray write's deadline, which covers any pause that a leader's office survives. A call that the network delays for longer, on its way to a leader in office, could still run out of order. The simulation does not delay that class of frame.
-- Three regions that each fall behind the logs in a different lane, one after another, would again have no copy to load. No seed has done it.
 - The dark-region shortcut trusts a cell whose three disks all look intact. Seeds therefore never combine a region's old disks with another fault.

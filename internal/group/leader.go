@@ -169,7 +169,7 @@ func (g *Group) onPulse(from topology.NodeID, m *Pulse) {
 	case m.Term > g.term:
 		g.raiseTerm(m.Term)
 		return
-	case m.SentAt < p.loyalAsOf || m.SentAt < g.leader.since:
+	case m.SentAt < p.loyalAsOf || m.SentAt < g.leader.since || m.SentAt > g.env.Now():
 		return
 	}
 	now := g.env.Now()

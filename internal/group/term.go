@@ -22,8 +22,8 @@ type Term uint64
 type Generation uint64
 
 const (
-	electionBits = 24
-	randomBits   = 17
+	electionBits = 14 // more elections than that only look like a new generation
+	randomBits   = 29
 	wholeFlag    = 1 << randomBits
 	counterUnit  = wholeFlag << 1
 )

@@ -127,3 +127,17 @@ func TestLogIsRetainedWhileTwoRegionsLackIt(t *testing.T) {
 		t.Fatal("one lagging region holds the log up")
 	}
 }
+
+// Two of three regions once dropped what the other lacked, and could not catch up
+// after the third lost its disks.
+func TestLogIsRetainedWhileTheCellItselfLags(t *testing.T) {
+	s := newShard(t)
+	s.lose = func(m letter) bool { return is[*Batch](m) && m.to == 0 }
+	s.cells[1].envoy.Append(1, Vector{}, []byte("missed by region 0"), 0)
+	s.run(2 * spreadInterval)
+	s.cells[0].write("held by all")
+	s.run(4 * spreadInterval)
+	if _, retained := s.cells[0].state.Retained(); !retained {
+		t.Fatal("a cell that lags in one lane would drop entries of another")
+	}
+}

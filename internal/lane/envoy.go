@@ -57,6 +57,7 @@ type Envoy struct {
 	started     time.Duration
 	beaconAt    time.Duration
 	spreadAt    time.Duration
+	found       finding       // see retention.go
 	steadySince time.Duration // zero while some lane is not keeping up
 	recovery    *recovery     // set while the cell is in doubt
 

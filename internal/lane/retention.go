@@ -9,6 +9,11 @@ import (
 // must be no older than its own in any lane. After a split into two halves that
 // both went on writing, no copy is. So entries that two regions lack are kept
 // whatever the logs' budget, and only a region that lags alone has to load.
+//
+// Two regions may each take the other for the one that lags. If the rest then lose
+// their data, again no copy will do. So a cell lets entries go only once it has
+// itself caught up, in every lane, with the time at which it found them spread.
+// Of any two cells, one then has all that either has let go.
 
 const (
 	// spreadInterval is how often a cell records what it no longer has to keep.
@@ -17,6 +22,12 @@ const (
 	// they are taken to be out of reach.
 	confinementTime = 10 * time.Second
 )
+
+// finding is how far the lanes were spread at some time.
+type finding struct {
+	spread Vector
+	at     time.Duration
+}
 
 // spread returns how far each lane is known to be final in all regions but one.
 func (e *Envoy) spread() (v Vector) {
@@ -37,7 +48,10 @@ func (e *Envoy) tickSpread(now time.Duration) {
 		return
 	}
 	e.spreadAt = now.Truncate(spreadInterval) + spreadInterval
-	spread, recorded := e.spread(), &e.state.spread
+	spread, recorded := e.state.spread, &e.state.spread
+	if !slices.ContainsFunc(e.lanes, func(t *track) bool { return t.fresh.asOf < e.found.at }) {
+		spread, e.found = e.found.spread, finding{e.spread(), now}
+	}
 	for _, t := range e.lanes {
 		if spread[t.id] > recorded[t.id] || recorded[t.id] >= t.log.Applied {
 			t.spreadAt = now

@@ -1,0 +1,20 @@
+package group
+
+import (
+	"math/rand/v2"
+	"testing"
+)
+
+// Members that forget a generation use its counter again. With 17 random bits they
+// once drew the same term too, and a leader took a pulse from its last life for one
+// from this.
+func TestGenerationsWithOneCounterDiffer(t *testing.T) {
+	random, drawn := rand.New(rand.NewPCG(1, 2)), map[Term]bool{}
+	for range 2000 {
+		term := Generation(0).successor(true, random.Uint64())
+		if drawn[term] || !term.Generation().Whole() {
+			t.Fatalf("drew %d twice, or without its flag", term)
+		}
+		drawn[term] = true
+	}
+}
