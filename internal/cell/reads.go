@@ -35,10 +35,13 @@ func (l *leader) publish() {
 		return
 	}
 	v := view{office: l.office, policy: l.policy, applied: l.lanes.Applied()}
+	// A region that hears the others but cannot answer stays fresh. It refuses reads
+	// all the same, so that its callers move to one that also takes their writes.
+	isolated := l.envoy.Isolated()
 	for id := range l.lanes.Logs {
 		log := &l.lanes.Logs[id]
 		v.epochs[id] = log.PointAt(log.Applied).Epoch
-		if log.Applied >= l.floors[id] {
+		if log.Applied >= l.floors[id] && !isolated {
 			v.until[id] = min(l.envoy.FreshUntil(lane.ID(id)), l.group.LeaseEnd())
 		}
 	}
