@@ -54,8 +54,9 @@ No seed lost a confirmed write or ran one twice. The bugs were in catching up, a
 | 09504f5, with expiring keys and two-region maps | 32,500 | 8, one of them the watch's own mistake |
 | 4b8e3fd | 56,750 | 1 |
 | 6d2a97c | 46,000 | 2 |
+| 2de1091 | 100,000 | 0 |
 
-All of those failures are fixed above. No single version has yet passed 100,000.
+All of those failures are fixed above.
 
 ## What is left
 
