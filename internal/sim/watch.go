@@ -2,6 +2,7 @@ package sim
 
 import (
 	"github.com/homestead-db/homestead/internal/cell"
+	"github.com/homestead-db/homestead/internal/group"
 	"github.com/homestead-db/homestead/internal/lane"
 	"github.com/homestead-db/homestead/internal/topology"
 )
@@ -13,11 +14,19 @@ type watch struct {
 	applied map[cellName]*lane.Vector
 	// epochs are those of the entries that some replica was seen to have applied.
 	epochs map[entryName]lane.Epoch
+	// recovered holds the generations in which a cell was seen to serve, and so to
+	// have left doubt.
+	recovered map[generationName]bool
 }
 
 type cellName struct {
 	region topology.Region
 	shard  topology.Shard
+}
+
+type generationName struct {
+	cell       cellName
+	generation group.Generation
 }
 
 type entryName struct {
@@ -30,21 +39,23 @@ const watchInterval = 25 * millisecond
 
 // keepWatch checks every cell that has a leader, from now on.
 func (w *world) keepWatch() {
-	v := &watch{make(map[cellName]*lane.Vector), make(map[entryName]lane.Epoch)}
+	v := &watch{make(map[cellName]*lane.Vector), make(map[entryName]lane.Epoch), make(map[generationName]bool)}
 	var round func()
 	round = func() {
-		leaders := make(map[cellName]*cell.Cell)
+		leaders := make(map[cellName][]*cell.Cell)
 		for _, p := range w.nodes() {
 			for _, c := range p.cells() {
 				if p.life.Now() >= c.Group().LeaseEnd() {
 					continue
 				}
 				name := cellName{p.node.Region, c.Shard()}
-				if rival := leaders[name]; rival != nil && clash(c, rival) {
-					w.failf("a cell has two leaders with leases\n  nodes %d and %d", rival.Group().Leader(), p.node.ID)
-				}
-				leaders[name] = c
 				v.inspect(p, c, name)
+				for _, rival := range leaders[name] {
+					if !v.harmless(name, c, rival) && !v.harmless(name, rival, c) {
+						w.failf("a cell has two leaders with leases\n  nodes %d and %d", rival.Group().Leader(), p.node.ID)
+					}
+				}
+				leaders[name] = append(leaders[name], c)
 			}
 		}
 		w.after(watchInterval, round)
@@ -52,11 +63,16 @@ func (w *world) keepWatch() {
 	round()
 }
 
-// clash reports whether two leaders of one cell must not coexist. Former members
-// on empty disks cannot know that they were replaced, so they may elect a leader of
-// their own. It must then never serve alongside the true one.
-func clash(a, b *cell.Cell) bool {
-	return a.Group().Members().Version == b.Group().Members().Version || serves(a) && serves(b)
+// harmless reports whether a leader may hold a lease beside a rival. Former members
+// on empty or old disks cannot know that they were replaced, so they may elect one.
+// It must never have left doubt: even one that does not serve just now could
+// consent to a takeover.
+func (v *watch) harmless(name cellName, c, rival *cell.Cell) bool {
+	return c.Group().Members().Version < rival.Group().Members().Version && !v.recovered[generationOf(name, c)]
+}
+
+func generationOf(name cellName, c *cell.Cell) generationName {
+	return generationName{name, c.Group().Term().Generation()}
 }
 
 func serves(c *cell.Cell) bool {
@@ -67,6 +83,9 @@ func serves(c *cell.Cell) bool {
 func (v *watch) inspect(p *process, c *cell.Cell, name cellName) {
 	if v.applied[name] == nil {
 		v.applied[name] = new(lane.Vector)
+	}
+	if serves(c) {
+		v.recovered[generationOf(name, c)] = true
 	}
 	applied := v.applied[name]
 	for id, l := range c.Status().Lanes {
