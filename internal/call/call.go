@@ -100,8 +100,9 @@ type Handler interface {
 	// it can do so without waiting. It then appends to c.Reply, sets c.Seen and
 	// returns true. It keeps nothing of c, so the call may borrow its memory.
 	TryRead(c *Call) bool
-	// Submit takes over a call of any kind, along with the memory that it refers
-	// to, and ends it within Timeout. It does not wait for the result.
+	// Submit takes over a call of any kind, and ends it within Timeout. It does not
+	// wait for the result. The memory behind the request may be read even after
+	// that, so it must never change.
 	Submit(c *Call)
 }
 

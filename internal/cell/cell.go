@@ -8,6 +8,7 @@
 //   - tickets.go and channel.go take every other call to its partition's home,
 //     which may be this cell, and work out how it ended.
 //   - desk.go is that home's side: it runs the call and orders its effects.
+//   - loader.go reads the disk for both, so that the host's goroutine never waits.
 //
 // Except for TryRead, Warm and Lookahead, a Cell belongs to its host's one goroutine.
 package cell
@@ -208,6 +209,7 @@ func (c *Cell) Advance() (more bool) {
 		l.envoy.Flush()
 		l.reconcile()
 		c.retryHeld(c.env.Now())
+		l.startLoads()
 	}
 	return more
 }

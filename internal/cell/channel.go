@@ -95,6 +95,12 @@ func (ch *channel) leave(t *ticket) {
 	t.channel, t.result = nil, nil
 }
 
+// withdraw undoes enter, for a ticket that has not run.
+func (ch *channel) withdraw(t *ticket) {
+	ch.gate.charged, t.charge = ch.gate.charged-t.charge, 0
+	ch.leave(t)
+}
+
 func (ch *channel) find(id ticketID) *ticket {
 	if id.Channel != ch.id || id.Number < ch.first || id.Number-ch.first >= uint64(len(ch.sent)) {
 		return nil

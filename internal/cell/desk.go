@@ -1,10 +1,6 @@
 package cell
 
 import (
-	"bytes"
-	"slices"
-	"time"
-
 	"github.com/homestead-db/homestead/internal/call"
 	"github.com/homestead-db/homestead/internal/command"
 	"github.com/homestead-db/homestead/internal/lane"
@@ -20,8 +16,6 @@ const (
 	entryBytes = 256 << 10
 	// forwardedReplyBytes bounds a reply that travels between regions.
 	forwardedReplyBytes = 32 << 20
-	// maxParked bounds the orders that have overtaken their partition's handoff.
-	maxParked = 16384
 )
 
 // A desk is where one tenure of an owned lane takes orders.
@@ -44,17 +38,10 @@ type desk struct {
 	waiting   topology.RegionSet
 
 	next    map[uint64]uint64 // the sequence number that each channel sends next
-	parked  []parkedOrder
+	lobby   lobby
 	replies []reply // in order of position
 	turns   uint64  // see answer.Turn
 	backlog backlog
-}
-
-// parkedOrder waits for the handoff that brings its partition to this lane.
-type parkedOrder struct {
-	from  topology.Region
-	order *order
-	until time.Duration
 }
 
 type reply struct {
@@ -63,8 +50,14 @@ type reply struct {
 }
 
 func (l *leader) newDesk(id lane.ID, tenure lane.Position) *desk {
-	return &desk{leader: l, lane: id, tenure: tenure, pending: l.store.NewPending(), next: make(map[uint64]uint64)}
+	return &desk{
+		leader: l, lane: id, tenure: tenure, pending: l.store.NewPending(),
+		next: make(map[uint64]uint64), lobby: lobby{queues: make(map[uint64][]parkedOrder)},
+	}
 }
+
+// current reports whether the desk's tenure still runs.
+func (d *desk) current() bool { return d.desk(d.lane) == d }
 
 // nextPosition returns the position of the entry that writes are going into.
 func (d *desk) nextPosition() lane.Position { return d.envoy.Head(d.lane) + 1 }
@@ -81,23 +74,34 @@ func (d *desk) receive(from topology.Region, o *order) {
 		d.next[o.Ticket.Channel] = o.Sequence + 1
 	}
 	if d.cluster.ShardOf(o.Request.Slot) == d.shard {
-		d.run(from, o, nil)
+		d.take(parkedOrder{from: from, order: o, until: d.env.Now() + call.Timeout})
 	}
 }
 
+// A runResult says whether a desk is done with an order, or what it has to wait for.
+type runResult uint8
+
+const (
+	dealtWith    runResult = iota
+	needsLoad              // of what the transaction missed
+	needsHandoff           // which the order has overtaken
+)
+
 // run carries out an order. It has a ticket if it comes from this cell.
-func (d *desk) run(from topology.Region, o *order, t *ticket) {
+func (d *desk) run(from topology.Region, o *order, t *ticket, a attempt) runResult {
 	r, tx := o.Request, &d.scratch.tx
 	hash := partition.Hash(r.Partition)
 	d.pending.Begin(tx, r.Slot)
+	a.limit(tx)
 	header := d.header(tx, r.Partition, hash)
 	if header.Moves != o.Moves || header.Lane != d.lane {
-		d.must(tx.End())
-		if header.Moves < o.Moves && t == nil && len(d.parked) < maxParked {
-			d.logger.Debug("parking an order that overtook its handoff")
-			d.parked = append(d.parked, parkedOrder{from, o, d.env.Now() + call.Timeout})
+		switch {
+		case d.endedCold(tx):
+			return needsLoad
+		case header.Moves < o.Moves:
+			return needsHandoff
 		}
-		return
+		return dealtWith // the lane shows its sender that the partition has left
 	}
 
 	result := &receipt{Ticket: o.Ticket}
@@ -106,10 +110,12 @@ func (d *desk) run(from topology.Region, o *order, t *ticket) {
 	}
 	d.execute(from, o, &header, hash, result)
 	wrote := tx.WrittenBytes() > 0
-	if wrote {
+	if wrote && tx.Err() == nil {
 		d.commit(&header)
 	}
-	d.must(tx.End())
+	if d.endedCold(tx) {
+		return needsLoad
+	}
 
 	// The lane has the last word on a logged order, so any result will do. A read
 	// has only the lease to show that no other region has written meanwhile.
@@ -118,7 +124,7 @@ func (d *desk) run(from topology.Region, o *order, t *ticket) {
 		if t != nil {
 			d.recallTicket(t)
 		}
-		return
+		return dealtWith
 	}
 	position, awaited := d.lanes.Logs[d.lane].Applied, lane.Position(tx.DependsOn())
 	if t != nil && t.stream.sent > 1 {
@@ -140,6 +146,7 @@ func (d *desk) run(from topology.Region, o *order, t *ticket) {
 	if len(d.entry.Effects)+d.bytes+d.heldBytes >= entryBytes {
 		d.closeEntry()
 	}
+	return dealtWith
 }
 
 // execute runs an order's request in the open transaction.
@@ -154,7 +161,9 @@ func (d *desk) execute(from topology.Region, o *order, header *partition.Header,
 		result.Outcome, result.Reply = call.Refused, []byte(cause)
 		return
 	}
-	if r.Kind == call.Move {
+	if r.Kind == call.Move && tx.Err() != nil {
+		return
+	} else if r.Kind == call.Move {
 		if cause := d.move(r, *header); cause != "" {
 			result.Outcome, result.Reply = call.Refused, []byte(cause)
 		} else {
@@ -168,7 +177,7 @@ func (d *desk) execute(from topology.Region, o *order, header *partition.Header,
 	if from != d.self.Region && len(result.Reply) > forwardedReplyBytes {
 		tx.Rollback(start)
 		result.Reply = resp.AppendError(nil, "ERR the reply is over the 32 MiB limit for one from another region")
-	} else if r.Kind == call.Write && !o.Incidental {
+	} else if r.Kind == call.Write && !o.Incidental && tx.Err() == nil {
 		d.follow(from, r.Partition, *header, hash)
 	}
 }
@@ -235,21 +244,4 @@ func (d *desk) applied(position lane.Position) {
 		d.replies[0], d.replies = reply{}, d.replies[1:]
 		d.Send(r.to, &r.answer)
 	}
-}
-
-// unpark runs the orders that were waiting for a partition to arrive.
-func (d *desk) unpark(name []byte) {
-	parked := d.parked
-	d.parked = nil
-	for _, p := range parked {
-		if bytes.Equal(p.order.Request.Partition, name) {
-			d.run(p.from, p.order, nil)
-		} else {
-			d.parked = append(d.parked, p)
-		}
-	}
-}
-
-func (d *desk) expireParked(now time.Duration) {
-	d.parked = slices.DeleteFunc(d.parked, func(p parkedOrder) bool { return now >= p.until })
 }

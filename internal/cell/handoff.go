@@ -65,19 +65,28 @@ func (d *desk) follow(writer topology.Region, name []byte, header partition.Head
 
 // visit moves a partition to where it is being read, if it should be.
 func (d *desk) visit(reader topology.Region, name []byte) {
-	slot, hash := partition.Slot(name), partition.Hash(name)
-	if d.cluster.ShardOf(slot) != d.shard {
+	if d.cluster.ShardOf(partition.Slot(name)) != d.shard {
 		return
 	}
-	why := d.policy.Visit(hash, reader, d.env.Now())
-	if why == mobility.Stay || lane.ID(reader) == d.lane || !d.welcomes(reader) || !d.tickets.channels[d.lane].gate.hasRoom(hash) {
+	why := d.policy.Visit(partition.Hash(name), reader, d.env.Now())
+	if why != mobility.Stay && lane.ID(reader) != d.lane {
+		d.sendAway(name, reader, why, 0)
+	}
+}
+
+// sendAway hands a partition off, in a transaction of its own.
+func (d *desk) sendAway(name []byte, to topology.Region, why mobility.Reason, a attempt) {
+	tx, hash := &d.scratch.tx, partition.Hash(name)
+	if !d.current() || !d.welcomes(to) || !d.tickets.channels[d.lane].gate.hasRoom(hash) {
 		return
 	}
-	tx := &d.scratch.tx
-	d.pending.Begin(tx, slot)
-	if header := d.header(tx, name, hash); header.Lane == d.lane && !header.Pinned {
-		d.handOff(name, header, reader, why)
+	d.pending.Begin(tx, partition.Slot(name))
+	a.limit(tx)
+	if header := d.header(tx, name, hash); tx.Err() == nil && header.Lane == d.lane && !header.Pinned {
+		d.handOff(name, header, to, why)
 		d.commit(&header)
 	}
-	d.must(tx.End())
+	if d.endedCold(tx) && !d.loader.congested(d.env.Now()) {
+		d.fetch(tx.Misses(), func() { d.sendAway(name, to, why, a+1) })
+	}
 }

@@ -38,6 +38,7 @@ type leader struct {
 	orders     []*Job // from operators, waiting for their records
 	load       load
 	sweep      sweep
+	loader     loader
 }
 
 func (c *Cell) beginLeading() {
@@ -171,7 +172,7 @@ func (l *leader) entryApplied(id lane.ID, position lane.Position, p *payload) {
 	for _, h := range p.Handoffs {
 		if d := l.desks[h.To]; d != nil {
 			l.policy.Arrived(partition.Hash(h.Partition), topology.Region(id), h.Why, l.env.Now())
-			d.unpark(h.Partition)
+			d.unpark(partition.Hash(h.Partition))
 		}
 	}
 }

@@ -66,43 +66,66 @@ const (
 	answered readResult = iota
 	behind              // the local copy is too old, for the bound or for the session
 	overdue             // a key has expired, which only its home may act on
+	cold                // the read was to stay in memory, and needs the disk
+)
+
+// Reach says how far a read may go for its data.
+type Reach bool
+
+// A goroutine that others depend on reads only InMemory.
+const (
+	InMemory Reach = false
+	OnDisk   Reach = true
 )
 
 // TryRead answers a call of a Local kind if the local copy is good enough, and
 // reports whether it did. A call that was addressed to an office names it. Any
 // goroutine may call TryRead.
-func (c *Cell) TryRead(call *call.Call, hash uint64, office *Office) bool {
+func (c *Cell) TryRead(call *call.Call, hash uint64, office *Office, reach Reach) bool {
 	v := c.view.Load()
 	if v == nil || office != nil && *office != v.office {
 		return false
 	}
-	s := scratches.Get().(*scratch)
-	result := c.read(v, s, call, hash)
-	scratches.Put(s)
-	return result == answered
+	return c.read(v, call, hash, reach) == answered
 }
 
-func (c *Cell) read(v *view, s *scratch, q *call.Call, hash uint64) readResult {
+func (c *Cell) read(v *view, q *call.Call, hash uint64, reach Reach) readResult {
+	s := scratches.Get().(*scratch)
+	defer scratches.Put(s)
 	if q.Kind == call.Survey {
-		return c.survey(v, s, q)
+		return c.survey(v, s, q, reach)
 	}
-	c.store.Begin(&s.tx, q.Slot)
-	header := c.header(&s.tx, q.Partition, hash)
+	var (
+		header   partition.Header
+		caughtUp bool
+		reply    []byte
+		report   command.Report
+	)
+	run := func() {
+		header = c.header(&s.tx, q.Partition, hash)
+		// If the session saw the partition in a later lane, it also saw the handoff
+		// out of this one. So this lane's position is all that matters.
+		caughtUp = v.applied[header.Lane] >= q.After[header.Lane]
+		switch {
+		case !caughtUp:
+		case q.Kind == call.Home:
+			reply = c.appendRoute(q.Reply, &header, v.epochs[header.Lane], q.Program.RESP3)
+		default:
+			s.reads++
+			env := command.Env{Partition: q.Partition, NowMillis: c.env.UnixMillis(), Seed: hash + s.reads}
+			reply, report = s.runner.Run(&q.Program, &s.tx, env, q.Reply)
+		}
+	}
+	if reach == OnDisk {
+		c.must(c.store.Read(&s.tx, q.Slot, run))
+	} else {
+		c.store.Begin(&s.tx, q.Slot)
+		s.tx.StayInMemory()
+		if run(); c.endedCold(&s.tx) {
+			return cold
+		}
+	}
 	id, owner := header.Lane, v.epochs[header.Lane].Owner()
-	reply, report := q.Reply, command.Report{}
-	// If the session saw the partition in a later lane, it also saw the handoff
-	// out of this one. So this lane's position is all that matters.
-	caughtUp := v.applied[id] >= q.After[id]
-	switch {
-	case !caughtUp:
-	case q.Kind == call.Home:
-		reply = c.appendRoute(reply, &header, v.epochs[id], q.Program.RESP3)
-	default:
-		s.reads++
-		env := command.Env{Partition: q.Partition, NowMillis: c.env.UnixMillis(), Seed: hash + s.reads}
-		reply, report = s.runner.Run(&q.Program, &s.tx, env, reply)
-	}
-	c.must(s.tx.End())
 
 	// The clock is read after the data, in case the process paused in between.
 	now := c.env.Now()
@@ -135,9 +158,11 @@ func (c *Cell) stillReadable(v *view, id lane.ID, now time.Duration) bool {
 }
 
 // survey answers a call that looks at the whole shard, and so at every lane.
-func (c *Cell) survey(v *view, s *scratch, q *call.Call) readResult {
+func (c *Cell) survey(v *view, s *scratch, q *call.Call, reach Reach) readResult {
 	if !v.applied.Covers(&q.After) {
 		return behind
+	} else if reach == InMemory {
+		return cold
 	}
 	reply, err := s.runner.Survey(&q.Program, c.store, c.cluster.SlotsOf(c.shard), c.env.UnixMillis(), q.Reply)
 	c.must(err)
@@ -165,17 +190,17 @@ func (c *Cell) reportVisit(home topology.Region, m *visit) {
 	})
 }
 
-// Warm brings what a call will look at into memory, so that the host's goroutine
-// does not wait for the disk. Any goroutine may call it.
+// Warm brings what a call will look at into memory, which spares it a trip to the
+// loader. Any goroutine may call it.
 func (c *Cell) Warm(r *call.Request) {
 	if c.view.Load() == nil || r.Kind == call.Survey || len(r.Program.Commands) == 0 {
 		return
 	}
 	s := scratches.Get().(*scratch)
-	c.store.Begin(&s.tx, r.Slot)
-	s.tx.Get(store.Headers, r.Partition)
-	s.runner.Warm(&r.Program, &s.tx, r.Partition)
-	c.must(s.tx.End())
+	c.must(c.store.Read(&s.tx, r.Slot, func() {
+		s.tx.Get(store.Headers, r.Partition)
+		s.runner.Warm(&r.Program, &s.tx, r.Partition)
+	}))
 	scratches.Put(s)
 }
 
@@ -187,14 +212,6 @@ func (c *Cell) header(tx *store.Tx, name []byte, hash uint64) partition.Header {
 	}
 	header, err := partition.DecodeHeader(stored)
 	c.must(err)
-	return header
-}
-
-// appliedHeader returns a partition's header as of the applied entries.
-func (c *Cell) appliedHeader(slot topology.Slot, name []byte, hash uint64) partition.Header {
-	c.store.Begin(&c.scratch.tx, slot)
-	header := c.header(&c.scratch.tx, name, hash)
-	c.must(c.scratch.tx.End())
 	return header
 }
 

@@ -7,6 +7,7 @@ import (
 
 	"github.com/homestead-db/homestead/internal/call"
 	"github.com/homestead-db/homestead/internal/command"
+	"github.com/homestead-db/homestead/internal/lane"
 	"github.com/homestead-db/homestead/internal/partition"
 	"github.com/homestead-db/homestead/internal/store"
 )
@@ -28,39 +29,49 @@ type sweep struct {
 	busy   bool
 }
 
+// overdueKeys is a call that deletes some, and the lane that their partition is in.
+type overdueKeys struct {
+	call *call.Call
+	lane lane.ID
+}
+
 func (l *leader) tickSweep(now time.Duration) {
 	s := &l.sweep
 	if s.busy || now < max(s.at, l.since+sweepInterval) || !l.serving {
 		return
 	}
 	s.busy = true
-	var found []*call.Call
+	var found []overdueKeys
 	var err error
 	l.env.Background(func() {
 		s.cursor, err = command.Sweep(l.store, l.cluster.SlotsOf(l.shard), s.cursor, l.limits.SweepKeys, l.env.UnixMillis(),
 			func(name []byte, p command.Program) {
-				found = append(found, &call.Call{Request: call.Request{
+				found = append(found, overdueKeys{call: &call.Call{Request: call.Request{
 					Kind: call.Write, Slot: partition.Slot(name), Partition: bytes.Clone(name), Program: p.Clone(),
-				}})
+				}}})
 			})
+		var tx store.Tx
+		for i := 0; i < len(found) && err == nil; i++ {
+			c := found[i].call
+			err = l.store.Read(&tx, c.Slot, func() { found[i].lane = l.header(&tx, c.Partition, partition.Hash(c.Partition)).Lane })
+		}
 	}, func() {
 		l.failIfDamaged(err)
 		took := l.env.Now() - now
 		s.busy, s.at = false, l.env.Now()+min(max(sweepInterval, sweepRest*took), 30*sweepInterval)
-		if l.leader == l && l.reap(found) > l.limits.SweepKeys/50 {
+		if l.leader == l && err == nil && l.reap(found) > l.limits.SweepKeys/50 {
 			s.at = l.env.Now() + max(busySweepInterval, 4*took)
 		}
 	})
 }
 
 // reap submits the calls whose partitions are homed here, and counts them.
-func (l *leader) reap(calls []*call.Call) (n int) {
-	for _, c := range calls {
-		hash := partition.Hash(c.Partition)
-		if l.desk(l.appliedHeader(c.Slot, c.Partition, hash).Lane) != nil {
+func (l *leader) reap(found []overdueKeys) (n int) {
+	for _, keys := range found {
+		if c := keys.call; l.desk(keys.lane) != nil {
 			n++
 			l.Submit(l.office, &Job{
-				Call: c, Hash: hash, Deadline: l.env.Now() + call.Timeout, Incidental: true, Owner: nobody{},
+				Call: c, Hash: partition.Hash(c.Partition), Deadline: l.env.Now() + call.Timeout, Incidental: true, Owner: nobody{},
 			})
 		}
 	}

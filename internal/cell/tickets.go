@@ -1,7 +1,6 @@
 package cell
 
 import (
-	"bytes"
 	"slices"
 	"time"
 
@@ -42,10 +41,7 @@ type Owner interface {
 }
 
 // Detach gives the job its own copy of the call, for an owner that stops waiting.
-func (j *Job) Detach() {
-	j.Call = &call.Call{Request: j.Request}
-	j.Partition, j.Program = bytes.Clone(j.Partition), j.Program.Clone()
-}
+func (j *Job) Detach() { j.Call = &call.Call{Request: j.Request} }
 
 // A ticket follows a job through the cell. It is held until it can be answered
 // from the local copy or sent to its home, and is held again if the lane shows
@@ -57,6 +53,10 @@ type ticket struct {
 	office  Office
 	stream  *stream
 	arrived time.Duration
+
+	loading  bool // it is held until the loader is done
+	attempts attempt
+	diskRead *diskRead // what the loader made of a read, until that is acted on
 
 	channel *channel // set while it is sent
 	order   order
@@ -146,23 +146,23 @@ func (c *Cell) hold(s *stream) {
 func (l *leader) advance(t *ticket) bool {
 	now, s := l.env.Now(), t.stream
 	detour := false
-	if t.Kind.Local() && s.sent == 0 {
-		l.publish()
-		result := behind
-		if v := l.view.Load(); v != nil {
-			result = l.read(v, &l.scratch, t.Call, t.Hash)
-		}
-		if result == answered {
+	if t.Kind.Local() && s.sent == 0 && !t.loading {
+		switch l.readLocally(t) {
+		case answered:
 			l.finish(t, t.Result)
 			return true
+		case cold:
+			return l.readFromDisk(t)
+		case behind:
+			detour = true
+		case overdue:
 		}
-		detour = result == behind
 	}
 	if now >= t.Deadline || l.envoy.Isolated() {
 		l.finish(t, t.Kind.Failure(false, l.whyHeld(t, detour)))
 		return true
 	}
-	if t.Kind == call.Home || t.Kind == call.Survey {
+	if t.loading || t.Kind == call.Home || t.Kind == call.Survey {
 		return false
 	}
 
@@ -172,7 +172,13 @@ func (l *leader) advance(t *ticket) bool {
 	if logged && s.sent > 0 && !s.tickets[s.sent-1].logged() {
 		return false
 	}
-	header := l.appliedHeader(t.Slot, t.Partition, t.Hash)
+	tx := &l.scratch.tx
+	l.store.Begin(tx, t.Slot)
+	t.attempts.limit(tx)
+	header := l.header(tx, t.Partition, t.Hash)
+	if l.endedCold(tx) {
+		return l.loadFor(t, tx.Misses())
+	}
 	ch := l.tickets.channels[header.Lane]
 	owner, serving := l.envoy.Owner(header.Lane)
 	if detour {
@@ -197,7 +203,10 @@ func (l *leader) advance(t *ticket) bool {
 	}
 	ch.enter(t, header.Moves, logged, now)
 	if owner == l.self.Region {
-		l.desks[header.Lane].run(owner, &t.order, t)
+		if l.desks[header.Lane].run(owner, &t.order, t, t.attempts) == needsLoad {
+			ch.withdraw(t)
+			return l.loadFor(t, tx.Misses())
+		}
 	} else {
 		if t.Kind.Changes() {
 			l.counters.ForwardedWrites++
@@ -211,6 +220,8 @@ func (l *leader) advance(t *ticket) bool {
 
 func (l *leader) whyHeld(t *ticket, behind bool) string {
 	switch {
+	case t.loading:
+		return "the disk was not read in time"
 	case l.envoy.Isolated():
 		return "this region is cut off from the others"
 	case behind || t.Kind.Local():

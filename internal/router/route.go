@@ -14,7 +14,7 @@ const (
 	// how its calls ended.
 	drainTime = 500 * time.Millisecond
 	// sendTime bounds a route's sending in one turn of its host. This node's cell
-	// runs calls as they are sent, and each may have to read the disk.
+	// runs calls as they are sent, and some are long.
 	sendTime = time.Millisecond
 	// strayTime is how long after its deadline another cell may still run a call.
 	// Its time starts when a leader reads it, and one that is paused for longer
@@ -213,7 +213,7 @@ func (rt *route) vacate(s *slot) {
 
 // disown stops waiting for an outstanding call, and returns a flight to go on
 // with. This node's own cell may still be working on the old one, so that is
-// left a copy of the call, whose memory is about to go back to its caller.
+// left a copy of the call, which is about to go back to its caller.
 func (rt *route) disown(f *Flight) *Flight {
 	next := new(*f)
 	next.job.Owner, next.uncertain = next, f.uncertain || f.job.Kind.Changes()

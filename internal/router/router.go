@@ -67,16 +67,16 @@ func (r *Router) TryRead(c *call.Call) bool {
 	if floor := r.floors[shard].Load(); floor != nil {
 		c.After.Merge(floor)
 	}
-	return r.tryRead(shard, c, nil)
+	return r.tryRead(shard, c, nil, cell.OnDisk)
 }
 
-func (r *Router) tryRead(shard topology.Shard, c *call.Call, office *cell.Office) bool {
+func (r *Router) tryRead(shard topology.Shard, c *call.Call, office *cell.Office, reach cell.Reach) bool {
 	replica := r.env.Cell(shard)
 	if replica == nil || !c.Kind.Local() {
 		return false
 	}
 	hash := partition.Hash(c.Partition)
-	return !r.busy.has(c.Stream, hash) && replica.TryRead(c, hash, office)
+	return !r.busy.has(c.Stream, hash) && replica.TryRead(c, hash, office, reach)
 }
 
 // A Flight is a call in a router's care.

@@ -9,16 +9,13 @@ import (
 
 // Intercept is the first step with another router's Dispatch, and is called in
 // the order of their arrival, from any goroutine. It returns the outcome of a
-// read that needs no waiting. Otherwise the message must go on to Receive.
+// read that needs no waiting, not even for the disk. Otherwise the message must go on to Receive.
 func (r *Router) Intercept(shard topology.Shard, m *Dispatch) *Outcome {
 	c := &m.Call
-	if r.cluster.ShardOf(c.Slot) == shard && r.tryRead(shard, c, &m.Office) {
+	if r.cluster.ShardOf(c.Slot) == shard && r.tryRead(shard, c, &m.Office, cell.InMemory) {
 		return &Outcome{Number: m.Number, Result: c.Result}
 	}
 	r.busy.add(c.Stream, partition.Hash(c.Partition), 1)
-	if replica := r.env.Cell(r.cluster.ShardOf(c.Slot)); replica != nil {
-		replica.Warm(&c.Request)
-	}
 	return nil
 }
 

@@ -16,7 +16,10 @@ type folder struct {
 	directory []byte
 }
 
-func newFolder() *folder { return &folder{store: store.NewMemory()} }
+// newFolder returns an empty one. The smallest layouts leave its store next to no cache.
+func (l layout) newFolder() *folder {
+	return &folder{store: store.NewMemoryWithCache(l.limits.DirtyBytes / 4)}
+}
 
 // copy returns what is durable, and the given number of records that are not.
 func (f *folder) copy(unsynced int) *folder {

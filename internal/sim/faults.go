@@ -70,7 +70,7 @@ func (w *world) replace(change func(*process) *folder, nodes ...*process) (resta
 // wipe kills nodes and erases their disks.
 func (w *world) wipe(nodes ...*process) (restart func()) {
 	w.tracef(nil, "%s", describe("wipe", nodes))
-	return w.replace(func(*process) *folder { return newFolder() }, nodes...)
+	return w.replace(func(*process) *folder { return w.newFolder() }, nodes...)
 }
 
 // backUp copies every node's disk. It returns the fault that kills nodes and puts

@@ -38,6 +38,8 @@ var rareEvents = []string{
 	"refusing a vote for a log that lacks what the replica may have forgotten",
 	"the replica has left its cell",
 	"parking an order that overtook its handoff",
+	"parking an order until its data is loaded",
+	"holding a call until its data is loaded",
 	"repeating orders that seem lost",
 	"refusing a write that arrived after its deadline",
 	"holding up a lane's reads until they catch up with an answer",

@@ -56,7 +56,7 @@ func newWorld(random *rand.Rand, l layout, trace Trace) *world {
 		guarded: make(map[string]int), coverage: make(Coverage), Trace: trace,
 	}
 	for _, node := range w.cluster.Nodes {
-		w.processes = append(w.processes, &process{world: w, node: node, folder: newFolder()})
+		w.processes = append(w.processes, &process{world: w, node: node, folder: w.newFolder()})
 	}
 	for region, name := range w.cluster.Regions {
 		id := topology.NodeID(len(w.processes) + 1)

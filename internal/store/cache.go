@@ -84,8 +84,9 @@ func (c *cache) probe(hash entry, space Space, key []byte) *entry {
 	}
 }
 
-// get returns bytes that start with the name's record, or nil.
-func (c *cache) get(space Space, key []byte) record {
+// get returns bytes that start with the name's record, or nil. A lookup that counts
+// gives the record a second chance against eviction.
+func (c *cache) get(space Space, key []byte, counts bool) record {
 	if c.used == 0 {
 		return nil
 	}
@@ -93,7 +94,7 @@ func (c *cache) get(space Space, key []byte) record {
 	if *e == 0 {
 		return nil
 	}
-	if *e&wasRead == 0 { // keeps the cache line shared between cores
+	if counts && *e&wasRead == 0 { // keeps the cache line shared between cores
 		*e |= wasRead
 	}
 	return c.at(*e)

@@ -9,14 +9,17 @@ import (
 	"github.com/homestead-db/homestead/internal/topology"
 )
 
-// memoryLimitBytes is small, so that simulations exercise eviction too.
+// memoryLimitBytes is small, so that tests exercise eviction too.
 const memoryLimitBytes = 256 << 10
 
 // NewMemory returns an empty store whose checkpoints go to memory. It starts no
 // goroutine, and reads no clock.
-func NewMemory() *Store {
+func NewMemory() *Store { return NewMemoryWithCache(memoryLimitBytes) }
+
+// NewMemoryWithCache is NewMemory with a limit on what counts as in memory.
+func NewMemoryWithCache(limitBytes int64) *Store {
 	tree := newTree(func(a, b pair) int { return bytes.Compare(a.key, b.key) })
-	return newStore(&memoryBase{tree: tree}, memoryLimitBytes)
+	return newStore(&memoryBase{tree: tree}, limitBytes)
 }
 
 // Reopen returns what a store from NewMemory would hold after a crash: an

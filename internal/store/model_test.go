@@ -254,10 +254,11 @@ func (m *model) apply() {
 
 func (m *model) read() {
 	slot, state := m.slot(), m.applied
-	m.shard.Begin(&m.tx, slot)
-	if m.random.IntN(4) == 0 {
-		m.tx.steps = lockedSteps - 1 - m.random.IntN(5) // about to detach
+	if m.random.IntN(2) == 0 {
+		m.loadAhead(slot)
+		state = m.applied
 	}
+	m.shard.Begin(&m.tx, slot)
 	m.checkReads(slot, state)
 	if m.tx.detached {
 		m.apply()
@@ -266,6 +267,23 @@ func (m *model) read() {
 		m.checkReads(slot, state)
 	}
 	check(m.tx.End())
+}
+
+// loadAhead loads some misses, which may be out of date by then.
+func (m *model) loadAhead(slot topology.Slot) {
+	m.shard.Begin(&m.tx, slot)
+	m.tx.StayInMemory()
+	for range 6 {
+		space := m.space()
+		m.tx.Get(space, m.key(space))
+	}
+	if err := m.tx.End(); (err == nil) != m.tx.Misses().Empty() {
+		m.t.Fatalf("ended in %v with %d misses", err, len(m.tx.missed))
+	}
+	misses := m.tx.Misses()
+	m.apply()
+	m.advanceCheckpoint()
+	check(misses.Load())
 }
 
 func (m *model) checkReads(slot topology.Slot, state content) {

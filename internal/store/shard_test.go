@@ -18,7 +18,7 @@ func numberKey(n int) []byte { return binary.BigEndian.AppendUint32(nil, uint32(
 // Each transaction gives all keys of a slot one value. Readers race with the
 // loop, checkpoints and eviction, and must never see two values, or go back.
 func TestReadersSeeWholeTransactions(t *testing.T) {
-	const keys, rounds = 2 * lockedSteps, 400
+	const keys, rounds = 512, 400
 	s := must(Open(t.TempDir(), Options{MemoryBytes: 1 << 20}))
 	s.budget.limitBytes = 16 << 10
 	sh := openShard(s, testSlots)
@@ -31,21 +31,23 @@ func TestReadersSeeWholeTransactions(t *testing.T) {
 			var tx Tx
 			var newest []byte
 			for random := rand.New(rand.NewPCG(uint64(reader), 0)); !done.Load(); {
-				sh.Begin(&tx, testSlots.First+topology.Slot(reader%2))
-				first, _ := tx.Get(Members, numberKey(random.IntN(keys)))
-				same := true
-				if random.IntN(10) == 0 {
-					tx.Scan(Members, nil, nil, reader > 1, func(_, value []byte) bool {
-						same = bytes.Equal(value, first)
-						return same
-					})
-				}
-				last, _ := tx.Get(Members, numberKey(random.IntN(keys)))
+				var first, last []byte
+				same, scans := true, random.IntN(10) == 0
+				keyA, keyB := numberKey(random.IntN(keys)), numberKey(random.IntN(keys))
+				check(sh.Read(&tx, testSlots.First+topology.Slot(reader%2), func() {
+					first, _ = tx.Get(Members, keyA)
+					if scans {
+						tx.Scan(Members, nil, nil, reader > 1, func(_, value []byte) bool {
+							same = bytes.Equal(value, first)
+							return same
+						})
+					}
+					last, _ = tx.Get(Members, keyB)
+				}))
 				if !same || !bytes.Equal(first, last) || bytes.Compare(first, newest) < 0 {
 					t.Errorf("after %x, read %x and then %x; the scan agreed: %v", newest, first, last, same)
 				}
 				newest = bytes.Clone(first)
-				check(tx.End())
 			}
 		})
 	}
@@ -78,13 +80,13 @@ func filledShard(s *Store, members int) *Shard {
 }
 
 func TestLongScanDoesNotHoldUpApply(t *testing.T) {
-	const members = 3 * lockedSteps
+	const members = 768
 	sh := filledShard(NewMemory(), members)
 	var tx Tx
 	seen := 0
 	sh.Begin(&tx, testSlots.First)
 	tx.Scan(Members, nil, nil, false, func(_, _ []byte) bool {
-		if seen++; seen == lockedSteps {
+		if seen++; seen == 1 {
 			// This would deadlock if the scan still held the slot.
 			check(sh.Apply(appendPut(nil, testSlots.First, Members, numberKey(members), nil)))
 			sh.Erase()
@@ -97,21 +99,49 @@ func TestLongScanDoesNotHoldUpApply(t *testing.T) {
 	}
 }
 
+// slowBase runs a function after each lookup, before its answer is used.
+type slowBase struct {
+	base
+	meanwhile func()
+}
+
+func (b *slowBase) get(key []byte, found func(value []byte)) error {
+	defer b.meanwhile()
+	return b.base.get(key, found)
+}
+
+func TestReadingTheDiskNeitherHoldsUpApplyNorCachesAnOldValue(t *testing.T) {
+	s := NewMemory()
+	sh := openShard(s, testSlots) // which is cold, so each checkpoint empties its cache
+	put := func(value string) {
+		check(sh.Apply(appendPut(nil, testSlots.First, Records, []byte("key"), []byte(value))))
+		check(sh.Freeze(nil).Write())
+	}
+	put("old")
+	s.base = &slowBase{s.base, sync.OnceFunc(func() { put("new") })}
+	var tx Tx
+	var value []byte
+	check(sh.Read(&tx, testSlots.First, func() { value, _ = tx.Get(Records, []byte("key")) }))
+	if string(value) != "new" {
+		t.Fatalf("read %q", value)
+	}
+}
+
 func TestCacheStaysInBudgetAndKeepsHotKeys(t *testing.T) {
 	const members = 10 * memoryLimitBytes / 100
 	s := NewMemory()
 	sh := filledShard(s, members)
 	var tx Tx
 	for i := range members {
-		sh.Begin(&tx, testSlots.First)
-		_, hot := tx.Get(Members, numberKey(0))
-		if i > 0 && tx.filledBytes > 0 {
-			t.Fatalf("the hot key was evicted by read %d", i)
-		}
-		if _, cold := tx.Get(Members, numberKey(i)); !hot || !cold {
-			t.Fatalf("read %d missed a key", i)
-		}
-		check(tx.End())
+		check(sh.Read(&tx, testSlots.First, func() {
+			_, hot := tx.Get(Members, numberKey(0))
+			if i > 0 && !hot {
+				t.Fatalf("the hot key was evicted by read %d", i)
+			}
+			if _, cold := tx.Get(Members, numberKey(i)); tx.Err() == nil && (!hot || !cold) {
+				t.Fatalf("read %d missed a key", i)
+			}
+		}))
 		if stats := s.Stats(); stats.CachedBytes > memoryLimitBytes || stats.DirtyBytes != 0 {
 			t.Fatalf("after read %d: %+v", i, stats)
 		}

@@ -31,6 +31,7 @@ type slot struct {
 
 	budget     *budget
 	resets     uint32 // of the cache; tells its tickets from older ones
+	rewrites   uint32 // of what the base holds for the slot
 	indexBytes int    // as last charged to the budget
 }
 
@@ -70,17 +71,22 @@ func (s *slot) chargeIndex() {
 }
 
 // get returns bytes that start with the name's newest record in memory, or nil.
-func (s *slot) get(space Space, key []byte) record {
+func (s *slot) get(space Space, key []byte, counts bool) record {
 	if s.unindexed {
 		s.index()
 	}
-	return s.cache.get(space, key)
+	return s.cache.get(space, key, counts)
 }
 
-// fill caches what the base answered after get had found nothing.
-func (s *slot) fill(r record) {
+// fill caches what the base answered after get had found nothing, even if that
+// is "missing". It returns the bytes that it added.
+func (s *slot) fill(r record) int {
+	if s.cache.crowded() {
+		return 0
+	}
 	s.cache.set(r, s.keep(r))
 	s.chargeIndex()
+	return len(r)
 }
 
 // keep copies a clean record into the cache's chunks, and returns its address.
@@ -140,6 +146,7 @@ func (s *slot) retire(g *generation, warm bool) {
 		return // erased meanwhile
 	}
 	s.frozen = nil
+	s.rewrites++
 	s.budget.dirtyBytes.Add(-int64(g.capacityBytes))
 	if !warm || s.cache.crowded() {
 		s.resetCache()
@@ -169,5 +176,6 @@ func (s *slot) erase() {
 	s.budget.dirtyBytes.Add(-int64(dirtyBytes))
 	s.active, s.frozen = generation{}, nil
 	s.erased, s.complete = true, true
+	s.rewrites++
 	s.resetCache()
 }

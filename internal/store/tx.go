@@ -2,13 +2,12 @@ package store
 
 import "github.com/homestead-db/homestead/internal/topology"
 
-// lockedSteps is how many records a read-only transaction may look at before it
-// lets go of its slot's lock, so that a long read never holds up the loop.
-const lockedSteps = 256
-
 // A Tx is a consistent view of one slot. The zero value is ready for Begin, and
 // so is a Tx that has ended. It holds the slot's lock, so a goroutine has one
 // open at a time, and does not call the shard's methods meanwhile.
+//
+// A read-only transaction lets go of the lock before it reads the disk, so it
+// never holds up the loop for that long.
 //
 // Everything that a Tx returns is immutable and stays valid until End. After a
 // storage error, reads report keys as missing, and End returns the error.
@@ -18,8 +17,10 @@ type Tx struct {
 	err   error
 
 	view     *view // made by the first Scan
-	steps    int
-	detached bool // the lock is released, and every read goes to the view
+	detached bool  // the lock is released, and every read goes to the view
+	inMemory bool
+	repeats  bool     // an earlier run, so its lookups are no sign of use
+	missed   []record // names
 
 	filledBytes int // added to the cache
 	memory      slab
@@ -34,7 +35,7 @@ type Tx struct {
 
 // Begin starts a read-only transaction. Any goroutine may call it.
 func (sh *Shard) Begin(tx *Tx, slot topology.Slot) {
-	tx.shard, tx.slot, tx.dependsOn = sh, sh.slot(slot), 0
+	tx.shard, tx.slot, tx.dependsOn, tx.missed = sh, sh.slot(slot), 0, nil
 	tx.slot.mu.Lock()
 }
 
@@ -55,7 +56,7 @@ func (tx *Tx) End() error {
 	}
 	err := tx.err
 	tx.err, tx.view, tx.pending = nil, nil, nil
-	tx.steps, tx.detached, tx.filledBytes = 0, false, 0
+	tx.detached, tx.inMemory, tx.repeats, tx.filledBytes = false, false, false, 0
 	return err
 }
 
@@ -86,32 +87,22 @@ func (tx *Tx) find(space Space, key []byte) record {
 			return r
 		}
 	}
-	if r := tx.slot.get(space, key); r != nil || tx.slot.complete {
+	if r := tx.slot.get(space, key, !tx.repeats); r != nil || tx.slot.complete {
 		return r
 	}
-	return tx.load(space, key)
-}
-
-// load reads a key from the base, and caches the answer, even if that is
-// "missing".
-func (tx *Tx) load(space Space, key []byte) record {
-	var r record
-	tx.key = append(appendKey(tx.key[:0], tx.slot.number, []byte{byte(space)}), key...)
-	err := tx.shard.store.base.get(tx.key, func(value []byte) {
-		r = tx.memory.record(opPut, space, tx.key[slotKeyBytes+1:], value)
-	})
-	if err != nil {
-		tx.fail(err)
+	switch {
+	case tx.inMemory:
+		tx.missed = append(tx.missed, tx.memory.bound(space, key))
+		tx.fail(ErrCold)
 		return nil
+	case tx.pending == nil:
+		tx.captureView()
+		return tx.findInView(space, key)
 	}
-	if r == nil {
-		r = tx.memory.record(opDelete, space, key, nil)
+	r, err := tx.shard.fetch(tx.slot, tx.memory.bound(space, key), &tx.memory)
+	if tx.fail(err); err == nil {
+		tx.filledBytes += tx.slot.fill(r)
 	}
-	if !tx.slot.cache.crowded() {
-		tx.slot.fill(r)
-		tx.filledBytes += len(r)
-	}
-	tx.step()
 	return r
 }
 
@@ -127,6 +118,10 @@ func (tx *Tx) findInView(space Space, key []byte) (found record) {
 // Scan visits the keys from from up to, but not including, to, until visit
 // returns false. A nil bound is no bound. Visit may read but must not write.
 func (tx *Tx) Scan(space Space, from, to []byte, reverse bool, visit func(key, value []byte) bool) {
+	if tx.inMemory {
+		tx.fail(ErrCold)
+		return
+	}
 	b := newBounds(&tx.memory, space, from, to)
 	b.reverse = reverse
 	var top cursor
@@ -141,12 +136,12 @@ func (tx *Tx) Scan(space Space, from, to []byte, reverse bool, visit func(key, v
 		tx.captureView()
 	}
 	tx.fail(tx.view.scan(b, top, &tx.memory, func(r record) bool {
-		tx.step()
 		return r.operation() != opPut || visit(r.name()[1:], r.value())
 	}))
 }
 
-// captureView runs under the slot's lock, so each call sees the same content.
+// captureView runs under the slot's lock, so each call sees the same content. A
+// read-only transaction then has no more need of the lock.
 func (tx *Tx) captureView() {
 	s := tx.slot
 	v := s.capture()
@@ -157,15 +152,8 @@ func (tx *Tx) captureView() {
 		v.base, err = tx.shard.store.base.pin(spanOf(topology.SlotRange{First: s.number, End: s.number + 1}))
 		tx.fail(err)
 	}
-	tx.view = &v
-}
-
-// step counts work done under the slot's lock, and detaches once there was too
-// much. A writable transaction runs on the loop, and so has no one to yield to.
-func (tx *Tx) step() {
-	if tx.steps++; tx.steps == lockedSteps && tx.pending == nil {
-		tx.captureView()
+	if tx.view = &v; tx.pending == nil {
 		tx.detached = true
-		tx.slot.mu.Unlock()
+		s.mu.Unlock()
 	}
 }

@@ -1,0 +1,93 @@
+package store
+
+import (
+	"errors"
+
+	"github.com/homestead-db/homestead/internal/topology"
+)
+
+// ErrCold ends a transaction that was to stay in memory, and needed the disk.
+var ErrCold = errors.New("store: the data is not in memory")
+
+// LoadRounds is how often it is worth loading a transaction's misses and trying
+// again. Each round gets one step further along a chain of lookups.
+const LoadRounds = 4
+
+// StayInMemory keeps an open transaction from the disk. What is not in memory
+// seems to be missing, and the transaction then ends in ErrCold.
+func (tx *Tx) StayInMemory() { tx.inMemory = true }
+
+// Misses are the keys that a transaction did not find in memory.
+type Misses struct {
+	shard *Shard
+	slot  *slot
+	names []record
+}
+
+// Misses stays valid after End.
+func (tx *Tx) Misses() Misses { return Misses{tx.shard, tx.slot, tx.missed} }
+
+// Empty reports that there is nothing to load. Scans cannot be loaded ahead.
+func (m Misses) Empty() bool { return len(m.names) == 0 }
+
+// Load reads the keys into the cache. Any goroutine may call it, and none waits
+// for it.
+func (m Misses) Load() error {
+	s, filledBytes := m.slot, 0
+	var memory slab
+	for _, name := range m.names {
+		lacks := func() bool { return !s.complete && s.get(name.space(), name.name()[1:], false) == nil }
+		s.mu.Lock()
+		wanted, rewrites := lacks(), s.rewrites
+		s.mu.Unlock()
+		if !wanted {
+			continue
+		}
+		r, err := m.shard.fetch(s, name, &memory)
+		if err != nil {
+			return err
+		}
+		// A later write is still in memory, unless a checkpoint has taken it.
+		s.mu.Lock()
+		if s.rewrites == rewrites && lacks() {
+			filledBytes += s.fill(r)
+		}
+		s.mu.Unlock()
+	}
+	m.shard.store.budget.trim(evictionsFor(filledBytes))
+	return nil
+}
+
+// fetch returns the base's record of a name, which is a deletion if it has none.
+func (sh *Shard) fetch(s *slot, name record, memory *slab) (record, error) {
+	found := name
+	err := sh.store.base.get(appendKey(nil, s.number, name.name()), func(value []byte) {
+		found = memory.record(opPut, name.space(), name.name()[1:], value)
+	})
+	if err != nil {
+		return nil, err
+	}
+	return found, nil
+}
+
+// Read runs read in a read-only transaction, and leaves what it looked up in the
+// cache. It may take several runs, of which only the last counts.
+func (sh *Shard) Read(tx *Tx, slot topology.Slot, read func()) error {
+	for round := range LoadRounds {
+		sh.Begin(tx, slot)
+		tx.inMemory, tx.repeats = true, round > 0
+		read()
+		if err := tx.End(); !errors.Is(err, ErrCold) {
+			return err
+		}
+		if tx.Misses().Empty() {
+			break
+		}
+		if err := tx.Misses().Load(); err != nil {
+			return err
+		}
+	}
+	sh.Begin(tx, slot)
+	read()
+	return tx.End()
+}
