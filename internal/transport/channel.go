@@ -1,7 +1,6 @@
 package transport
 
 import (
-	"bytes"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -10,9 +9,6 @@ import (
 
 	"github.com/homestead-db/homestead/internal/topology"
 )
-
-// holdTime is how long a frame waits for a connection.
-const holdTime = time.Second
 
 type channelKey struct {
 	peer  topology.NodeID
@@ -35,21 +31,16 @@ type channel struct {
 	mu          sync.Mutex
 	connections []*connection // oldest first
 	sequence    uint64        // of the last frame sent
-	held        []heldFrame   // waiting for a connection, oldest first
-	heldBytes   int
+	held        queue         // waiting for a connection
 	dialling    bool
 	unreachable bool // the last dial failed, and the log says so
 	idleSince   time.Duration
 	closed      bool
 }
 
-type heldFrame struct {
-	frame []byte
-	since time.Duration
-}
-
 func newChannel(t *Transport, key channelKey) *channel {
 	ch := &channel{transport: t, channelKey: key, incarnation: rand.Uint64(), idleSince: clock()}
+	ch.held.classBytes = &t.queuedBytes[key.class]
 	ch.inbox.receive = func(frame []byte) {
 		ch.markUsed()
 		t.framesReceived.Add(1)
@@ -68,34 +59,39 @@ func (ch *channel) markUsed() {
 // send reports whether the frame was written or queued.
 func (ch *channel) send(frame []byte) bool {
 	ch.markUsed()
+	f := outgoing{frame: frame}
+	if len(frame) > directBytes {
+		f.keep() // here, so that no other caller waits for the copy
+	}
 	ch.mu.Lock()
 	if len(ch.connections) == 0 {
 		defer ch.mu.Unlock()
-		return ch.hold(frame)
+		return ch.hold(f)
 	}
 	c := ch.connections[0]
-	queued := ch.enqueue(c, frame)
-	sequence := ch.sequence
+	accepted, direct := ch.enqueue(c, &f)
 	ch.mu.Unlock()
-	c.socket.flush()
+	if direct {
+		c.writeDirectly(&f)
+	}
 	// Loss must be noticed even while it keeps the queue full.
-	if c.repeater != nil && c.repeater.isNeeded() && queued && c.repeater.repeat(sequence, frame) {
+	if c.repeater != nil && c.repeater.isNeeded() && accepted && c.repeater.repeat(f.sequence, frame) {
 		ch.transport.framesRepeated.Add(1)
 	}
-	return queued
+	return accepted
 }
 
-// enqueue numbers a frame and queues it on a connection. The caller holds mu.
-func (ch *channel) enqueue(c *connection, frame []byte) bool {
-	if !c.enqueue(ch.sequence+1, frame) {
-		return false
+// enqueue numbers a frame and offers it to a connection. The caller holds mu.
+func (ch *channel) enqueue(c *connection, f *outgoing) (accepted, direct bool) {
+	f.length, f.sequence = uint32(len(f.frame)), ch.sequence+1
+	if accepted, direct = c.enqueue(f); accepted {
+		ch.sequence++
 	}
-	ch.sequence++
-	return true
+	return accepted, direct
 }
 
 // hold keeps a frame until there is a connection. The caller holds mu.
-func (ch *channel) hold(frame []byte) bool {
+func (ch *channel) hold(f outgoing) bool {
 	if ch.closed || ch.peer >= FirstGatewayID {
 		return false
 	}
@@ -103,21 +99,18 @@ func (ch *channel) hold(frame []byte) bool {
 		ch.dialling = true
 		ch.transport.workers.Go(ch.dialLoop)
 	}
-	now := clock()
-	ch.dropHeldBefore(now - holdTime)
-	if ch.heldBytes+len(frame) > maxQueuedBytes {
+	ch.dropHeldOver(holdTime)
+	if !ch.held.hasRoom(len(f.frame)) {
 		return false
 	}
-	ch.held = append(ch.held, heldFrame{bytes.Clone(frame), now})
-	ch.heldBytes += len(frame)
+	ch.held.push(f)
 	return true
 }
 
-func (ch *channel) dropHeldBefore(limit time.Duration) {
-	for len(ch.held) > 0 && ch.held[0].since < limit {
-		ch.heldBytes -= len(ch.held[0].frame)
-		ch.held[0] = heldFrame{}
-		ch.held = ch.held[1:]
+// dropHeldOver drops the frames that have waited for longer than d.
+func (ch *channel) dropHeldOver(d time.Duration) {
+	for ch.held.waitedOver(d) {
+		ch.held.pop()
 		ch.transport.framesDropped.Add(1)
 	}
 }
@@ -147,12 +140,11 @@ func (ch *channel) attach(c *connection) {
 		ch.transport.options.Logger.Info("reached peer", "peer", ch.peer, "class", ch.class)
 	}
 
-	ch.dropHeldBefore(clock() - holdTime)
-	for _, h := range ch.held {
-		ch.enqueue(c, h.frame)
+	for ch.dropHeldOver(holdTime); len(ch.held.frames) > 0; {
+		if accepted, _ := ch.enqueue(c, new(ch.held.pop())); !accepted {
+			ch.transport.framesDropped.Add(1)
+		}
 	}
-	ch.held, ch.heldBytes = nil, 0
-	c.socket.flush()
 
 	ch.transport.connections.Add(1)
 	ch.transport.workers.Go(func() {
@@ -190,6 +182,7 @@ func (ch *channel) close() {
 	ch.mu.Lock()
 	defer ch.mu.Unlock()
 	ch.closed = true
+	ch.dropHeldOver(0)
 	ch.disconnect()
 }
 

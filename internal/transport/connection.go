@@ -51,6 +51,7 @@ type connection struct {
 	accepted bool // the peer dialled
 	opened   time.Duration
 	inbox    *inbox
+	writer   writer
 
 	token    uint64    // that the peer's datagrams must bear, or 0
 	repeater *repeater // or nil
@@ -58,8 +59,6 @@ type connection struct {
 	// Set if the peer is in another region of an emulated network.
 	outward, inward            *Link
 	emulatedSent, emulatedLost atomic.Uint32 // packets
-
-	scratch []byte // guarded by the channel's mutex
 
 	closeOnce sync.Once
 	closed    chan struct{}
@@ -78,46 +77,15 @@ func (c *connection) prepare(t *Transport) (err error) {
 			return err
 		}
 	}
-	patience := c.peer.Class.patience()
-	c.socket.startQueueing(patience)
+	c.writer.queue.classBytes = &t.queuedBytes[c.peer.Class]
+	c.socket.startBuffering()
 	return c.socket.control(func(fd int) {
-		giveUpAfter(fd, patience)
+		giveUpAfter(fd, c.peer.Class.patience())
 		tolerateLoss(fd, distant && c.outward == nil && c.peer.Class == Bulk)
 		if distant && c.outward == nil {
 			sizeForDistance(fd)
 		}
 	})
-}
-
-// firstWriteBytes is how much of a frame shares a write, and so a TLS record,
-// with its header.
-const firstWriteBytes = 16<<10 - frameHeaderBytes
-
-// enqueue adds a frame to the socket's queue, if there is room.
-func (c *connection) enqueue(sequence uint64, frame []byte) bool {
-	if !c.socket.hasRoom(len(frame)) {
-		return false
-	}
-	header := frameHeader{length: uint32(len(frame)), sequence: sequence}
-	if c.outward != nil {
-		if c.outward.IsCut() {
-			return false
-		}
-		var packets packetCounts
-		header.due, packets = c.outward.streamArrival(len(frame))
-		c.emulatedSent.Add(packets.sent)
-		c.emulatedLost.Add(packets.retransmitted)
-	}
-	first := min(len(frame), firstWriteBytes)
-	c.scratch = append(header.append(c.scratch[:0]), frame[:first]...)
-	_, err := c.stream.Write(c.scratch)
-	if err == nil && first < len(frame) {
-		_, err = c.stream.Write(frame[first:])
-	}
-	if err != nil {
-		c.close()
-	}
-	return err == nil
 }
 
 func (c *connection) countPackets() (counts packetCounts) {
@@ -133,6 +101,7 @@ func (c *connection) readLoop() error {
 	if r := c.repeater; r != nil && r.endpoint != nil {
 		r.endpoint.repeaters.Store(c.token, r)
 		defer r.endpoint.repeaters.Delete(c.token)
+		r.endpoint.transport.workers.Go(r.deliverLoop)
 	}
 	var line *delayLine
 	if c.inward != nil {

@@ -22,7 +22,7 @@ func (ch *channel) dialLoop() {
 			ch.transport.pause(pause)
 		}
 		ch.mu.Lock()
-		ch.dialling = len(ch.held) > 0 && !ch.closed
+		ch.dialling = len(ch.held.frames) > 0 && !ch.closed
 		again := ch.dialling
 		ch.mu.Unlock()
 		if !again {
@@ -49,7 +49,7 @@ func (ch *channel) dial() error {
 
 func (ch *channel) dialFailed(err error) {
 	ch.mu.Lock()
-	ch.dropHeldBefore(clock())
+	ch.dropHeldOver(0)
 	news := !ch.unreachable && len(ch.connections) == 0 && ch.transport.ctx.Err() == nil
 	ch.unreachable = ch.unreachable || news
 	ch.mu.Unlock()

@@ -10,7 +10,11 @@ import (
 	"time"
 )
 
-const lossPollInterval = 50 * time.Millisecond
+const (
+	lossPollInterval = 50 * time.Millisecond
+	// maxRebuiltFrames, of at most maxRepeatedBytes, may wait for a connection's inbox.
+	maxRebuiltFrames = 256
+)
 
 // A repeater hides packet loss on a latency-critical connection between regions.
 //
@@ -34,6 +38,13 @@ type repeater struct {
 	// These belong to the endpoint's reader.
 	opener    seal
 	assembler assembler
+
+	rebuilt chan rebuiltFrame
+}
+
+type rebuiltFrame struct {
+	frameHeader
+	frame []byte
 }
 
 func newRepeater(t *Transport, c *connection) (*repeater, error) {
@@ -42,7 +53,7 @@ func newRepeater(t *Transport, c *connection) (*repeater, error) {
 	if !ok || c.token == 0 || c.peer.Token == 0 {
 		return &repeater{connection: c}, nil
 	}
-	r := &repeater{connection: c, endpoint: t.endpoint, address: address}
+	r := &repeater{connection: c, endpoint: t.endpoint, address: address, rebuilt: make(chan rebuiltFrame, maxRebuiltFrames)}
 	if secure, ok := c.stream.(*tls.Conn); ok {
 		const keyBytes = 16
 		state := secure.ConnectionState()
@@ -118,7 +129,7 @@ func (r *repeater) isNeeded() bool {
 	if now-r.polled > lossPollInterval {
 		was := r.loss.isLossy(r.polled)
 		r.polled = now
-		r.loss.observe(now, c.countPackets(), !c.socket.hasRoom(0))
+		r.loss.observe(now, c.countPackets(), c.isOverflowing())
 		if r.loss.isLossy(now) != was && c.outward == nil {
 			_ = c.socket.control(func(fd int) { tolerateLoss(fd, !was) })
 		}
@@ -136,16 +147,25 @@ func (r *repeater) receive(h datagramHeader, datagram []byte) {
 	if shard == nil {
 		return
 	}
-	frame, ok := r.assembler.add(h, shard)
-	switch t := r.endpoint.transport; {
-	case !ok:
-	case c.inward == nil:
-		c.inbox.deliverRepeat(c, h.sequence, frame)
-	default:
-		t.workers.Go(func() {
-			if t.pause(h.due-clock()) && !c.inward.IsCut() {
-				c.inbox.deliverRepeat(c, h.sequence, frame)
+	if frame, ok := r.assembler.add(h, shard); ok {
+		select {
+		case r.rebuilt <- rebuiltFrame{h.frameHeader, frame}:
+		default: // the stream will bring it
+		}
+	}
+}
+
+// deliverLoop hands rebuilt frames to the inbox. That can block, so it is not left
+// to the endpoint's reader, which serves every peer and class.
+func (r *repeater) deliverLoop() {
+	for c := r.connection; ; {
+		select {
+		case <-c.closed:
+			return
+		case f := <-r.rebuilt:
+			if c.inward == nil || r.endpoint.transport.pause(f.due-clock()) && !c.inward.IsCut() {
+				c.inbox.deliverRepeat(c, f.sequence, f.frame)
 			}
-		})
+		}
 	}
 }

@@ -144,13 +144,23 @@ func TestRepeatsOvertakeAStalledStream(t *testing.T) {
 		link.Shape(time.Hour, 0, 0)
 		ch := a.channel(channelKey{11, Control})
 		ch.mu.Lock()
-		ch.connections[0].enqueue(1, nil)
+		ch.connections[0].enqueue(&outgoing{frameHeader: frameHeader{sequence: 1}, kept: true})
 		ch.mu.Unlock()
 		link.Shape(0, 0, 0)
 		for range 20 {
 			exchange()
 		}
 	})
+}
+
+func TestRepeatsOfOneClassDoNotWaitForAnother(t *testing.T) {
+	full := &repeater{connection: &connection{inbox: new(inbox)}, rebuilt: make(chan rebuiltFrame)}
+	full.connection.inbox.mu.Lock() // as while Receive blocks
+	h := datagramHeader{frameHeader: frameHeader{length: 1, sequence: 1}}
+	full.receive(h, full.sealer.appendDatagram(nil, h, []byte{7})) // on the reader that all classes share
+	if rebuilt := full.assembler[1]; rebuilt.sequence != 1 || rebuilt.missing != 0 {
+		t.Errorf("the datagram was not used: %+v", rebuilt)
+	}
 }
 
 func FuzzDatagrams(f *testing.F) {

@@ -8,20 +8,15 @@ import (
 	"net"
 	"sync"
 	"syscall"
-	"time"
 )
 
 const (
 	readBufferBytes = 64 << 10
-	keptBufferBytes = 256 << 10 // a write buffer that grew larger is freed after use
+	keptBufferBytes = 512 << 10 // a write buffer that grew larger is freed after use
 )
 
-// A socket is a TCP connection whose writes never block.
-//
-// It lies below TLS, which cannot resume a partial write. Write only queues.
-// Then flush makes one system call on the caller's goroutine, which usually
-// takes everything, so that no other goroutine has to wake. What is left goes
-// to a goroutine that lasts until the queue is empty.
+// A socket is a TCP connection whose Write, after the handshake, only fills a
+// buffer. It lies below TLS, which cannot resume a partial write.
 type socket struct {
 	net.Conn
 	raw    syscall.RawConn
@@ -32,15 +27,10 @@ type socket struct {
 	aroundWait func(fd int, waiting bool)
 	waiting    bool
 
-	mu           sync.Mutex
-	patience     time.Duration // zero during the handshake, when writes do block
-	queue, spare []byte
-	queuedSince  time.Duration
-	// While writing is set, one goroutine owns out and batch.
-	writing    bool
-	batch      []byte
-	batchSince time.Duration
-	out        transfer
+	mu        sync.Mutex // TLS also writes as it reads, to send alerts
+	buffering bool
+	buffer    []byte
+	out       transfer
 }
 
 // A transfer holds the arguments and results of a system call, so that making
@@ -107,80 +97,47 @@ func (s *socket) tryWrite(fd uintptr) bool {
 	return true
 }
 
-// startQueueing ends the handshake's blocking writes.
-func (s *socket) startQueueing(patience time.Duration) {
+// startBuffering ends the handshake's blocking writes.
+func (s *socket) startBuffering() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.patience = patience
-}
-
-// hasRoom reports whether the queue is short enough, in bytes and in time, to
-// take more.
-func (s *socket) hasRoom(bytes int) bool {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	stale := s.writing && clock()-s.batchSince > s.patience
-	return !stale && len(s.batch)+len(s.queue)+bytes <= maxQueuedBytes
+	s.buffering = true
 }
 
 func (s *socket) Write(b []byte) (int, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.patience == 0 {
+	if !s.buffering {
 		return s.Conn.Write(b)
 	}
-	if len(s.queue) == 0 {
-		s.queuedSince = clock()
-	}
-	s.queue = append(s.queue, b...)
+	s.buffer = append(s.buffer, b...)
 	return len(b), nil
 }
 
-// flush sends the queue, unless another goroutine is already doing so.
-func (s *socket) flush() {
-	s.mu.Lock()
-	mine := !s.writing && s.nextBatch()
-	s.mu.Unlock()
-	if !mine {
-		return
-	}
-	s.out.buffer = s.batch
-	written := 0
-	if err := s.raw.Write(s.out.call); err == nil && s.out.err == nil {
-		written = s.out.n
-	}
-	s.out.buffer = nil
-	if written < len(s.batch) {
-		go s.drain(written) // which meets any error again
-	} else if s.finishBatch() {
-		go s.drain(0)
-	}
-}
-
-// drain writes the rest of the batch, and further ones until none is left.
-func (s *socket) drain(written int) {
-	for more := true; more; more, written = s.finishBatch(), 0 {
-		if _, err := s.Conn.Write(s.batch[written:]); err != nil {
-			_ = s.Close()
-		}
-	}
-}
-
-func (s *socket) finishBatch() (more bool) {
+// tryFlush sends what the kernel takes at once, and reports whether that was all.
+// It leaves any error for flushBeyond to meet again.
+func (s *socket) tryFlush() bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if cap(s.batch) <= keptBufferBytes {
-		s.spare = s.batch[:0]
+	s.out.buffer = s.buffer
+	if err := s.raw.Write(s.out.call); err == nil && s.out.err == nil {
+		s.buffer = append(s.buffer[:0], s.buffer[s.out.n:]...)
 	}
-	s.batch = nil
-	return s.nextBatch()
+	s.out.buffer = nil
+	return len(s.buffer) == 0
 }
 
-// nextBatch makes the queue the batch, if it holds anything. The caller holds mu.
-func (s *socket) nextBatch() bool {
-	if s.writing = len(s.queue) > 0; s.writing {
-		s.batch, s.batchSince = s.queue, s.queuedSince
-		s.queue, s.spare = s.spare, nil
+// flushBeyond sends the buffer if it holds more than the given bytes, and waits
+// for the peer if need be.
+func (s *socket) flushBeyond(bytes int) (err error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if len(s.buffer) > bytes {
+		_, err = s.Conn.Write(s.buffer)
+		s.buffer = s.buffer[:0]
 	}
-	return s.writing
+	if bytes == 0 && cap(s.buffer) > keptBufferBytes {
+		s.buffer = nil
+	}
+	return err
 }

@@ -24,8 +24,8 @@ import (
 	"github.com/homestead-db/homestead/internal/topology"
 )
 
-// Class is a kind of traffic. Classes have separate connections, so that one
-// never queues behind another.
+// Class is a kind of traffic. Classes have separate connections, queues and limits,
+// so that one never waits behind another.
 type Class uint8
 
 // The classes of traffic.
@@ -41,13 +41,17 @@ func (c Class) LogValue() slog.Value {
 	return slog.StringValue([classCount]string{"control", "calls", "bulk"}[c])
 }
 
+// holdTime is how long a frame waits for a connection. Tests lengthen it, so that
+// a slow machine loses none.
+var holdTime = time.Second
+
 // patience is how long the class's data may wait, in a queue or
 // unacknowledged, before it is given up.
 func (c Class) patience() time.Duration {
 	if c == Bulk {
-		return 10 * time.Second
+		return 10 * holdTime
 	}
-	return time.Second
+	return holdTime
 }
 
 const (
@@ -57,10 +61,9 @@ const (
 	// FirstGatewayID is the least id of a gateway. Nodes have lower ones.
 	FirstGatewayID topology.NodeID = 1 << 24
 
-	maxQueuedBytes = MaxFrameBytes + 16<<20 // per channel
-	maxHandshakes  = 1024                   // incoming, at once
-	idleTimeout    = time.Minute
-	sweepInterval  = 5 * time.Second
+	maxHandshakes = 1024 // incoming, at once
+	idleTimeout   = time.Minute
+	sweepInterval = 5 * time.Second
 )
 
 // NewGatewayID draws an id for a gateway.
@@ -108,6 +111,8 @@ type Transport struct {
 
 	mu       sync.RWMutex
 	channels map[channelKey]*channel
+
+	queuedBytes [classCount]atomic.Int64
 
 	framesSent, bytesSent         atomic.Uint64
 	framesReceived, bytesReceived atomic.Uint64

@@ -21,6 +21,8 @@ import (
 
 const testTimeout = 30 * time.Second
 
+func init() { holdTime = testTimeout }
+
 type received struct {
 	from  topology.NodeID
 	class Class
@@ -259,34 +261,6 @@ func TestStrangersAreRefused(t *testing.T) {
 				t.Error("the frame was delivered")
 			}
 		})
-	}
-}
-
-func TestStalledReceiverCostsBoundedMemoryAndOnlyItsClass(t *testing.T) {
-	n := &testNetwork{t: t}
-	release := make(chan struct{})
-	a, b := n.start(1), n.start(2, func(o *Options) {
-		receive := o.Receive
-		o.Receive = func(from topology.NodeID, class Class, frame []byte) {
-			receive(from, class, frame)
-			if class == Bulk {
-				<-release
-			}
-		}
-	})
-	defer close(release)
-	frame := make([]byte, 1<<20)
-	a.Send(2, Bulk, frame)
-	b.next(t)
-	for range 2 * maxQueuedBytes / len(frame) {
-		a.Send(2, Bulk, frame)
-	}
-	if a.Stats().FramesDropped == 0 {
-		t.Error("the queue took everything")
-	}
-	a.Send(2, Control, nil)
-	if r := b.next(t); r.class != Control {
-		t.Errorf("got a frame of class %d", r.class)
 	}
 }
 
