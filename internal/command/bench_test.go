@@ -2,6 +2,7 @@ package command
 
 import (
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -10,29 +11,33 @@ import (
 // A write's time includes committing and applying its effects, and logged-B is
 // their size.
 
+// BenchmarkShop has the reference workload's keys, ids and sizes.
 func BenchmarkShop(b *testing.B) {
-	item := strings.Repeat("i", 60)
+	const user = "us-west/u123456"
+	item, order := strings.Repeat("i", 48), strings.Repeat("o", 600)
+	keyed := strings.NewReplacer("@", ":{"+user+"}").Replace
 	for _, c := range []struct {
 		name string
 		p    *Program
 	}{
-		{"balance", program(Single, "get balance")},
-		{"cart-of-3", program(Single, "hgetall cart")},
-		{"cart-of-30", program(Single, "hgetall full")},
-		{"cart-set", program(Single, "hset cart 1 "+item)},
-		{"top-up", once("id", "incrby balance 500")},
-		{"checkout", once("id", checkout)},
+		{"balance", program(Single, keyed("get balance@"))},
+		{"cart-of-3", program(Single, keyed("hgetall cart@"))},
+		{"cart-of-30", program(Single, keyed("hgetall full@"))},
+		{"cart-set", program(Single, keyed("hset cart@ 1 "+item))},
+		{"top-up", once("id", keyed("incrby balance@ 500"))},
+		{"checkout", once("id", keyed("hs.require balance@ >= 500; decrby balance@ 500; set order@:7 "+order+"; del cart@"))},
 	} {
 		b.Run(c.name, func(b *testing.B) {
 			h := newHome(b)
-			h.do("set balance 1000000000000")
+			h.enter([]byte(user))
+			h.do(keyed("set balance@ 100000000000"))
 			for i := range 30 {
-				h.do(fmt.Sprint("hset full ", i, " ", item))
-				h.do(fmt.Sprint("hset cart ", i%3, " ", item))
+				h.do(keyed(fmt.Sprint("hset full@ ", i, " ", item)))
+				h.do(keyed(fmt.Sprint("hset cart@ ", i%3, " ", item)))
 			}
 			h.measure(b, func(i int) *Program {
 				if c.p.Once != nil {
-					c.p.Once = strconv.AppendInt(c.p.Once[:0], int64(i), 10)
+					c.p.Once = strconv.AppendInt(c.p.Once[:0], 1e11+int64(i), 10)
 				}
 				return c.p
 			})
@@ -40,44 +45,71 @@ func BenchmarkShop(b *testing.B) {
 	}
 }
 
-// In these commands, # is the number of a member. Those that change the size
-// come in pairs that keep it.
+// In these commands, # is the number of a member, and @ a value of 64 KiB. Those
+// that change the size come in pairs that keep it.
 func BenchmarkHash(b *testing.B) {
-	benchmarkFamily(b, "hset", "hget k m#", "hset k m# #", "hrandfield k", "hscan k 0")
+	benchmarkFamily(b, "hset", []string{"hget k m#", "hset k m# #", "hrandfield k", "hscan k 0"}, "hgetall k", "copy k c replace")
 }
 
 func BenchmarkSet(b *testing.B) {
-	benchmarkFamily(b, "sadd", "sismember k m#", "srem k m#;sadd k m#", "srandmember k")
+	benchmarkFamily(b, "sadd", []string{"sismember k m#", "srem k m#;sadd k m#", "srandmember k"},
+		"smembers k", "sinter k k", "sunionstore c k k")
 }
 
 func BenchmarkList(b *testing.B) {
-	benchmarkFamily(b, "rpush", "lindex k #", "lrange k -10 -1", "lset k # m#", "lpop k;rpush k m#")
+	benchmarkFamily(b, "rpush", []string{"lindex k #", "lrange k -10 -1", "lset k # a#;lset k # m#", "lpop k;rpush k m#", "lpush k m#;ltrim k 0 -2"},
+		"lpos k absent", "copy k c replace")
 }
 
 func BenchmarkSortedSet(b *testing.B) {
-	benchmarkFamily(b, "zadd", "zscore k m#", "zrank k m#", "zcount k # +inf", "zrange k # #", "zincrby k 1000 m#")
+	benchmarkFamily(b, "zadd", []string{
+		"zscore k m#", "zrank k m#", "zcount k # +inf", "zrange k # #", "zrevrange k 0 9 withscores",
+		"zincrby k 1 m#", "zincrby k 1000 m#", "zrem k m#;zadd k # m#",
+	}, "zrange k 0 -1", "zunionstore c 2 k k")
 }
 
-func benchmarkFamily(b *testing.B, fill string, texts ...string) {
-	for _, members := range []int{10, 1_000_000} {
+func BenchmarkLargeValues(b *testing.B) {
+	h := newHome(b)
+	for _, text := range []string{
+		"set s @", "get s", "setrange s 5 x;setrange s 5 y", "expire s 100", "getrange s 0 -1", "hset h f @", "hget h f", "hgetall h", "hset h g small", "rpush l @;rpush l @;lpop l;lpop l",
+	} {
+		h.measureText(b, text, 1)
+	}
+}
+
+// benchmarkFamily times commands on a few members, and then those that read a
+// whole collection, which stop at 10,000.
+func benchmarkFamily(b *testing.B, fill string, partial []string, whole ...string) {
+	for _, members := range []int{10, 100, 1000, 10_000, 1_000_000} {
 		b.Run(strconv.Itoa(members), func(b *testing.B) {
 			h := newHome(b)
 			h.fill(fill, "k", members)
+			texts := partial
+			if members <= 10_000 {
+				texts = slices.Concat(partial, whole)
+			}
 			for _, text := range texts {
-				var programs []*Program
-				for i := range uint64(20_000) {
-					number := strconv.FormatUint(mix(i)%uint64(members), 10)
-					for line := range strings.SplitSeq(strings.ReplaceAll(text, "#", number), ";") {
-						programs = append(programs, program(Single, line))
-					}
-				}
-				b.Run(strings.Fields(text)[0], func(b *testing.B) {
-					h.measure(b, func(i int) *Program { return programs[i%len(programs)] })
-				})
+				h.measureText(b, text, members)
 			}
 		})
 	}
 }
+
+func (h *home) measureText(b *testing.B, text string, members int) {
+	b.Run(text, func(b *testing.B) {
+		var programs []*Program
+		for i := range min(members, 20_000) {
+			number := strconv.FormatUint(mix(uint64(i))%uint64(members), 10)
+			filled := strings.ReplaceAll(strings.ReplaceAll(text, "#", number), "@", largeValue)
+			for line := range strings.SplitSeq(filled, ";") {
+				programs = append(programs, program(Single, line))
+			}
+		}
+		h.measure(b, func(i int) *Program { return programs[i%len(programs)] })
+	})
+}
+
+var largeValue = strings.Repeat("v", 64<<10)
 
 func (h *home) measure(b *testing.B, next func(i int) *Program) {
 	b.ReportAllocs()

@@ -89,8 +89,8 @@ func parseRandomOptions(k kind, args [][]byte) (n int, withValues bool, err erro
 // withValuesOption is the word that asks for members' values too.
 var withValuesOption = [...]string{hashKind: "withvalues", zsetKind: "withscores"}
 
-// pickWindow is how many buckets pick chooses among. Hashes are unevenly
-// spaced, so the first bucket after a random point would be an unfair choice.
+// pickWindow is how many members pick chooses among. Hashes are unevenly
+// spaced, so the first member after a random point would be an unfair choice.
 const pickWindow = 16
 
 // pick returns a random member.
@@ -101,17 +101,19 @@ func (o *object) pick() entry {
 	case o.kind.ordered() || !o.spread():
 		return o.at(o.r.drawBelow(o.count))
 	}
-	from := o.r.draw() & math.MaxUint32
-	if o.count <= pickWindow {
-		from = 0
+	var window [pickWindow]entry
+	filled := 0
+	fill := func(_ uint32, bucket page) bool {
+		return bucket.each(ascending, func(e entry) bool {
+			window[filled] = e
+			filled++
+			return filled < min(o.count, pickWindow)
+		})
 	}
-	p, next := o.buckets(from, pickWindow)
-	if missing := pickWindow - p.length(); missing > 0 && next == 0 && from > 0 {
-		wrapped, _ := o.buckets(0, missing)
-		p = append(p, wrapped...)
+	if o.buckets(uint32(o.r.draw()), fill); filled < min(o.count, pickWindow) {
+		o.buckets(0, fill)
 	}
-	e, _ := p[p.offset(o.r.drawBelow(max(p.length(), 1))):].next()
-	return e
+	return window[o.r.drawBelow(max(filled, 1))]
 }
 
 // worthGathering reports whether reading every member is cheaper than n picks.
@@ -197,6 +199,7 @@ func (r *Runner) popFirst(args [][]byte, k kind, ends [2]string, add func(entry)
 			o.take(n, end, add)
 			return nil
 		}
+		r.closeObjects()
 	}
 	return r.nullArray()
 }

@@ -1,6 +1,7 @@
 package command
 
 import (
+	"bytes"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -168,11 +169,7 @@ func TestDrawsReachEveryMemberAboutEqually(t *testing.T) {
 func TestMembersThatShareABucket(t *testing.T) {
 	h := newHome(t)
 	h.fill("hset", "h", 200)
-	h.shard.Begin(&h.tx, h.slot)
-	h.runner.begin(&h.tx, h.env, nil, false)
-	o := object{record: h.runner.open([]byte("h")).record}
-	h.runner.end()
-	_ = h.tx.End() // memory does not fail
+	o := object{record: h.recordOf("h")}
 	var a, b string
 	for i, seen := 0, map[uint32]string{}; a == ""; i++ {
 		b = strconv.Itoa(i)
@@ -196,4 +193,45 @@ func TestScoresAndDecimalsPrintAsInValkey(t *testing.T) {
 	h.check("incrbyfloat f 0.1", "$3 0.1")
 	h.check("incrbyfloat f 0.2", "$3 0.3")
 	h.check("incrbyfloat f 1e5000", "-"+string(errNotFloat))
+}
+
+func TestPagesThatEndAsTheyBeganAreNotLogged(t *testing.T) {
+	h := newHome(t)
+	h.fill("zadd", "z", 50_000)
+	h.fill("rpush", "l", 50_000)
+	for _, text := range []string{"zincrby z 0.5 m25001", "lset l 25001 v"} {
+		h.do(text)
+		pages := bytes.Count(h.effects, append(appendID(nil, h.recordOf(strings.Fields(text)[1]).id), pageTag))
+		if pages != 1 {
+			t.Errorf("%s logged %d pages, not just its leaf", text, pages)
+		}
+	}
+}
+
+func TestAStoredResultIsWrittenWithoutReadingIt(t *testing.T) {
+	const n = 5000
+	h := newHome(t)
+	h.fill("zadd", "z", n)
+	h.check("zrangestore c z 0 -1 rev", fmt.Sprint(":", n))
+	if steps := MaxHomeSteps - h.runner.stepsLeft; steps > n+n/4 {
+		t.Errorf("storing %d members took %d steps", n, steps)
+	}
+	h.expect(program(Atomic, "zrank c m4000; zscore c m17; zrange c -1 -1"), "*3 :4000 $2 17 *1 $5 m4999")
+}
+
+func TestLongNamesCountAsMoreWork(t *testing.T) {
+	h := newHome(t)
+	h.do("sadd s " + strings.Repeat("m", MaxValueBytes))
+	for _, name := range []string{"sunionstore", "sinterstore"} {
+		h.check(name+" c"+strings.Repeat(" s", 500), "-"+string(errTooManySteps))
+	}
+}
+
+func TestManyKeysAreNotHeldOpen(t *testing.T) {
+	h := newHome(t)
+	h.check("sunion"+strings.Repeat(" s", maxOperands+1), "-"+string(errTooManyKeys))
+	p := program(Single, "lmpop 1000"+strings.Repeat(" l", 1000)+" left")
+	if allocations := testing.AllocsPerRun(5, func() { h.write(p) }); allocations > 10 {
+		t.Errorf("a pop from 1000 missing lists made %v allocations", allocations)
+	}
 }

@@ -61,6 +61,10 @@ func orZeroScore(f float64) float64 {
 }
 
 func (c *combination) open(r *Runner, keys [][]byte) error {
+	if len(keys) > maxOperands {
+		r.refuse(errTooManyKeys)
+		return errTooManyKeys
+	}
 	for _, key := range keys {
 		o := r.open(key)
 		if o.exists && o.kind != setKind && (o.kind != zsetKind || c.aggregate == nil) {
@@ -84,8 +88,11 @@ func (c *combination) compute(r *Runner) []entry {
 		members, scores = c.filter(r)
 	}
 	if c.aggregate != nil {
+		var values []byte
 		for i, score := range scores {
-			members[i].value = appendScore(nil, score)
+			start := len(values)
+			values = appendScore(values, score)
+			members[i].value = values[start:]
 		}
 		slices.SortFunc(members, compareScored)
 	}

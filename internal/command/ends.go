@@ -7,8 +7,8 @@ import "slices"
 // touch the tree only once per leaf.
 
 // spliceList is splice for a spread list, which is head, tree and tail in a row.
-func (o *object) spliceList(rank, cut int, add page, added int) {
-	if popping := cut == 1 && added == 0; popping && rank == 0 && len(o.head) == 0 {
+func (o *object) spliceList(rank, cut int, add page) {
+	if popping := cut == 1 && len(add) == 0; popping && rank == 0 && len(o.head) == 0 {
 		o.head = o.detachLeaf(ascending)
 	} else if popping && rank == o.count-1 && len(o.tail) == 0 {
 		o.tail = o.detachLeaf(descending)
@@ -37,7 +37,7 @@ func (o *object) spliceList(rank, cut int, add page, added int) {
 	if from, n := within(treeEnd, o.count); n+len(toTail) > 0 {
 		o.tail = slices.Clone(o.tail).splice(from, n, toTail)
 	}
-	o.count += added - cut
+	o.count += add.length() - cut
 
 	if overfull(o.head, 0) {
 		o.spliceTree(0, 0, o.head)

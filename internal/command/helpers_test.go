@@ -137,3 +137,15 @@ func (h *home) fill(name, key string, n int) {
 		h.expect(&Program{Commands: [][][]byte{args}}, ":…")
 	}
 }
+
+// recordOf returns a key's record, without its contents.
+func (h *home) recordOf(key string) record {
+	h.shard.Begin(&h.tx, h.slot)
+	stored, _ := h.tx.Get(store.Records, AppendRecordKey(nil, []byte(key)))
+	var c record
+	if ok := c.parse(stored); h.tx.End() != nil || !ok {
+		h.Fatalf("%s has no record", key)
+	}
+	c.head, c.tail, c.payload = nil, nil, nil
+	return c
+}

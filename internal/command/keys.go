@@ -44,7 +44,7 @@ func renamenx(r *Runner, args [][]byte) error {
 	return r.boolean(moved)
 }
 
-// move renames a key. A spread collection's members stay where they are.
+// move renames a key. The parts of a spread value stay where they are.
 func (r *Runner) move(from, to []byte, replace bool) (moved bool, err error) {
 	source := r.open(from)
 	if !source.exists {
@@ -73,13 +73,13 @@ func copyKey(r *Runner, args [][]byte) error {
 		return r.boolean(false)
 	}
 	target.become(source.kind)
-	if !source.spread() {
+	switch target.deadline = source.deadline; {
+	case !source.spread():
 		target.record = source.record
-		return r.boolean(true)
-	}
-	target.deadline = source.deadline
-	for e := range source.all {
-		target.put(e)
+	case source.kind == stringKind:
+		target.setPayload(source.text())
+	default:
+		target.fill(source.gather())
 	}
 	return r.boolean(true)
 }

@@ -6,7 +6,7 @@ import "time"
 // bound how long one client can hold up the others. A program that passes one
 // is refused whole.
 const (
-	// MaxKeyBytes bounds a key, a ONCE id and a sorted set's member.
+	// MaxKeyBytes bounds a key and a sorted set's member.
 	MaxKeyBytes = 64 << 10
 	// MaxValueBytes bounds a string, an element, a field and a field's value.
 	MaxValueBytes = 8 << 20
@@ -16,9 +16,13 @@ const (
 	MaxReplyBytes = 64 << 20
 	// MaxHomeSteps bounds the work of a program that runs at the home, and
 	// MaxReadSteps that of a local read. A step reads, edits or writes one stored
-	// entry.
+	// entry, and reading a member takes one more for every stepBytes.
 	MaxHomeSteps = 250_000
 	MaxReadSteps = 5_000_000
+	stepBytes    = 4 << 10
+	// maxOperands bounds the keys of a union, intersection or difference, which are
+	// all open at once.
+	maxOperands = 65_536
 )
 
 // outcomeRetention is how long a ONCE outcome is kept: the promised day, and a

@@ -14,18 +14,28 @@ const (
 
 var listEnds = [2]string{"left", "right"}
 
-func (o *object) push(end direction, element []byte) {
-	rank := 0
-	if end == right {
-		rank = o.count
+// push adds elements at one end, each outside those before it.
+func (o *object) push(end direction, elements ...[]byte) {
+	add := page(o.r.value[:0])
+	for i := range elements {
+		if end == left {
+			i = len(elements) - 1 - i
+		}
+		if e := (entry{name: elements[i]}); o.admits(e) {
+			add = add.append(e)
+		}
 	}
-	o.place(rank, 0, element)
+	if o.r.value = add; end == left {
+		o.splice(0, 0, add)
+	} else {
+		o.splice(o.count, 0, add)
+	}
 }
 
 // place puts an element at rank, in place of cut others.
 func (o *object) place(rank, cut int, element []byte) {
 	if e := (entry{name: element}); o.admits(e) {
-		o.splice(rank, cut, e)
+		o.splice(rank, cut, o.r.encode(e))
 	}
 }
 
@@ -45,9 +55,7 @@ func (r *Runner) pushAll(args [][]byte, end direction, create bool) error {
 		return err
 	}
 	if o.exists || create {
-		for _, element := range args[2:] {
-			o.push(end, element)
-		}
+		o.push(end, args[2:]...)
 	}
 	return r.count(o.count)
 }
@@ -321,7 +329,7 @@ func (r *Runner) moveElement(sourceKey, targetKey []byte, from, to direction) er
 		rank = source.count - 1
 	}
 	element := source.at(rank).name
-	source.splice(rank, 1)
+	source.splice(rank, 1, nil)
 	target.push(to, element)
 	return r.bulk(element)
 }

@@ -1,8 +1,8 @@
 package command
 
 import (
+	"cmp"
 	"encoding/binary"
-	"math"
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
@@ -25,7 +25,7 @@ const (
 func (o *object) lookup(name []byte) (value []byte, ok bool) {
 	var p page
 	if o.spread() {
-		p, _ = o.r.load(store.Members, o.bucketKey(o.hash(name)))
+		p, _ = o.r.loadMember(o.bucketKey(o.hash(name)))
 	} else if o.r.step() {
 		p = o.payload
 	}
@@ -33,17 +33,14 @@ func (o *object) lookup(name []byte) (value []byte, ok bool) {
 	return value, from < to
 }
 
-// put adds a member or replaces its value, and reports whether it is new. For a
-// list, it adds an element at the tail.
+// put adds a member or replaces its value, and reports whether it is new.
 func (o *object) put(e entry) (added bool) {
 	before := o.count
 	switch {
 	case !o.admits(e):
-	case o.kind == listKind:
-		o.splice(o.count, 0, e)
 	case o.kind == zsetKind:
 		o.unrank(e.name)
-		o.splice(o.rankOf(e), 0, e)
+		o.splice(o.rankOf(e), 0, o.r.encode(e))
 		if o.spread() {
 			o.editBucket(e.name, e)
 		}
@@ -89,16 +86,37 @@ func (o *object) edit(name []byte, replacement ...entry) {
 		return
 	}
 	o.own()
-	o.payload = slices.Replace(o.payload, from, to, o.r.encode(replacement)...)
+	o.payload = slices.Replace(o.payload, from, to, o.r.encode(replacement...)...)
 	o.count += len(replacement) - min(to-from, 1)
+	o.spreadIfLarge()
+}
+
+func (o *object) spreadIfLarge() {
 	if len(o.payload) > packedBytes || o.count > packedMembers {
 		o.spreadOut()
 		o.payload = nil
 	}
 }
 
+// fill gives an empty collection all its members at once. They must differ, and
+// be in order if the kind has one.
+func (o *object) fill(members []entry) {
+	for _, e := range members {
+		if !o.admits(e) {
+			return
+		}
+	}
+	if o.kind.ordered() {
+		o.splice(0, 0, o.r.encode(members...))
+		return
+	}
+	o.own()
+	o.payload, o.count = append(o.payload, o.r.encode(members...)...), len(members)
+	o.spreadIfLarge()
+}
+
 // encode returns entries as a page, valid until the next use of r.value.
-func (r *Runner) encode(entries []entry) page {
+func (r *Runner) encode(entries ...entry) page {
 	r.value = r.value[:0]
 	for _, e := range entries {
 		r.value = page(r.value).append(e)
@@ -106,12 +124,27 @@ func (r *Runner) encode(entries []entry) page {
 	return r.value
 }
 
-// spreadOut gives a packed collection an id, and its members their buckets.
+// spreadOut gives a packed collection an id, and its members their buckets. The
+// id is new, so no bucket needs reading.
 func (o *object) spreadOut() {
-	o.id = o.r.draw()
-	if o.kind != listKind {
-		for e := range page(o.payload).all {
-			o.editBucket(e.name, e)
+	r := o.r
+	if o.id = r.draw(); o.kind == listKind {
+		return
+	}
+	type hashed struct {
+		entry
+		hash uint32
+	}
+	var members []hashed
+	for e := range page(o.payload).all {
+		members = append(members, hashed{e, o.hash(e.name)})
+	}
+	slices.SortFunc(members, func(a, b hashed) int { return cmp.Compare(a.hash, b.hash) })
+	r.value = r.value[:0]
+	for i, m := range members {
+		if r.value = page(r.value).append(m.entry); i+1 == len(members) || members[i+1].hash != m.hash {
+			r.put(store.Members, o.bucketKey(m.hash), r.value)
+			r.value = r.value[:0]
 		}
 	}
 }
@@ -121,13 +154,13 @@ func (o *object) spreadOut() {
 func (o *object) editBucket(name []byte, replacement ...entry) int {
 	r := o.r
 	key := o.bucketKey(o.hash(name))
-	bucket, _ := r.load(store.Members, key)
-	_, from, to := page(bucket).find(name)
+	bucket, _ := r.loadMember(key)
+	_, from, to := bucket.find(name)
 	if from == to && len(replacement) == 0 {
 		return 0
 	}
 	o.changed = true
-	if r.value = append(append(r.encode(replacement), bucket[:from]...), bucket[to:]...); len(r.value) > 0 {
+	if r.value = append(append(r.encode(replacement...), bucket[:from]...), bucket[to:]...); len(r.value) > 0 {
 		r.put(store.Members, key, r.value)
 	} else {
 		r.delete(store.Members, key)
@@ -149,38 +182,26 @@ func (o *object) bucketKey(hash uint32) []byte {
 	return o.r.key
 }
 
-// buckets copies up to limit buckets into one page, starting at the hash that
-// cursor names. The next cursor is zero at the end.
-func (o *object) buckets(cursor uint64, limit int) (p page, next uint64) {
-	const enoughBytes = 1 << 20
-	if cursor > math.MaxUint32 || !o.r.step() {
-		return nil, 0
+// buckets visits buckets in the order of their hashes, starting at from, until
+// visit returns false. It must not write.
+func (o *object) buckets(from uint32, visit func(hash uint32, bucket page) bool) {
+	r := o.r
+	if !r.step() {
+		return
 	}
 	end := append(appendID(make([]byte, 0, idBytes+1), o.id), bucketTag+1)
-	p = make(page, 0, 32*min(limit, 1024))
-	o.r.tx.Scan(store.Members, o.bucketKey(uint32(cursor)), end, false, func(key, bucket []byte) bool {
-		if limit == 0 || len(p) >= enoughBytes {
-			next = uint64(binary.BigEndian.Uint32(key[len(key)-hashBytes:]))
-			return false
-		}
-		p = append(p, bucket...)
-		limit--
-		return o.r.step()
+	r.tx.Scan(store.Members, o.bucketKey(from), end, false, func(key, bucket []byte) bool {
+		r.stepsLeft -= len(bucket) / stepBytes
+		return r.step() && visit(binary.BigEndian.Uint32(key[len(key)-hashBytes:]), bucket)
 	})
-	return p, next
 }
 
-// all yields every member, in order if the kind has one.
+// all yields every member, in order if the kind has one. yield must not write.
 func (o *object) all(yield func(entry) bool) {
 	if o.kind.ordered() || !o.spread() {
 		o.walk(0, ascending, yield)
-		return
-	}
-	for cursor, limit := uint64(0), 64; ; limit = min(4*limit, 4096) {
-		var p page
-		if p, cursor = o.buckets(cursor, limit); !p.each(ascending, yield) || cursor == 0 {
-			return
-		}
+	} else {
+		o.buckets(0, func(_ uint32, bucket page) bool { return bucket.each(ascending, yield) })
 	}
 }
 
@@ -202,8 +223,8 @@ type gathering struct {
 }
 
 func (g *gathering) add(r *Runner, e entry) bool {
-	const leastReplyBytes = len("$0\r\n\r\n")
-	if g.bytes += leastReplyBytes + len(e.name) + len(e.value); g.bytes > MaxReplyBytes {
+	const entryBytes = 48
+	if g.bytes += entryBytes + len(e.name) + len(e.value); g.bytes > MaxReplyBytes {
 		r.refuse(errReplyTooLarge)
 	}
 	g.entries = append(g.entries, e)
@@ -215,8 +236,6 @@ func (g *gathering) add(r *Runner, e entry) bool {
 func (r *Runner) replace(key []byte, k kind, entries []entry) error {
 	o := r.open(key)
 	o.become(k)
-	for _, e := range entries {
-		o.put(e)
-	}
+	o.fill(entries)
 	return r.count(o.count)
 }

@@ -1,6 +1,10 @@
 package command
 
-import "github.com/homestead-db/homestead/internal/store"
+import (
+	"slices"
+
+	"github.com/homestead-db/homestead/internal/store"
+)
 
 // An object is a key that the current command has open. The command changes it
 // in memory, and the runner saves it if the command succeeds. A command that
@@ -16,11 +20,13 @@ type object struct {
 	// the index of expiring keys has for it.
 	exists  bool
 	indexed int64
-	changed bool
+	// changed says that the object must be saved, and replaced that nothing is left
+	// of the stored value.
+	changed, replaced bool
 	// owned says that payload may be edited in place.
 	owned bool
-	// edited holds the tree pages to write, by number. An empty one is deleted.
-	edited map[uint64]page
+	// drafts holds the edited pages, by number.
+	drafts map[uint64]draft
 
 	// These buffers outlive the command.
 	storeKey, buffer []byte
@@ -97,6 +103,9 @@ func (o *object) save() {
 	case o.kind == stringKind && len(o.payload) > MaxValueBytes:
 		r.refuse(errValueTooLong)
 	default:
+		if o.kind == stringKind && len(o.payload) > chunkBytes && o.exists && !o.replaced {
+			o.spreadText()
+		}
 		o.savePages()
 		o.index(o.deadline)
 		o.version = r.draw()
@@ -122,7 +131,7 @@ func (o *object) become(k kind) {
 		r.tx.DropMembers(r.key)
 	}
 	o.record = record{kind: k}
-	o.changed, o.owned, o.edited = true, false, nil
+	o.changed, o.replaced, o.owned, o.drafts = true, true, false, nil
 }
 
 // expireAt sets the deadline. One that has come makes save delete the key.
@@ -156,9 +165,7 @@ func (o *object) setPayload(b []byte) { o.payload, o.owned, o.changed = b, false
 // own makes the payload editable, with room to grow.
 func (o *object) own() {
 	if !o.owned {
-		if o.buffer == nil {
-			o.buffer = make([]byte, 0, 2*packedBytes)
-		}
-		o.payload, o.owned, o.changed = append(o.buffer, o.payload...), true, true
+		o.buffer = append(slices.Grow(o.buffer[:0], len(o.payload)+packedBytes), o.payload...)
+		o.payload, o.owned, o.changed = o.buffer, true, true
 	}
 }

@@ -46,10 +46,6 @@ func (r *Runner) outcomeKey(id []byte) []byte {
 // runOnce replays the outcome that p's id has, or runs p and stores one.
 func (r *Runner) runOnce(p *Program) {
 	start := r.savepoint()
-	if len(p.Once) > MaxKeyBytes {
-		r.fail(start, errKeyTooLong)
-		return
-	}
 	digest := r.digest(p)
 	stored, found := r.tx.Get(store.Outcomes, r.outcomeKey(p.Once))
 	first, ok := parseOutcome(stored)

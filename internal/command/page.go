@@ -117,6 +117,9 @@ func cutField(b []byte) (field, rest []byte) {
 
 // cutUvarint takes a varint off b. If there is none, rest is nil.
 func cutUvarint(b []byte) (n uint64, rest []byte) {
+	if len(b) > 0 && b[0] < 0x80 {
+		return uint64(b[0]), b[1:]
+	}
 	n, size := binary.Uvarint(b)
 	if size <= 0 {
 		return 0, nil

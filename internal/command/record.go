@@ -11,7 +11,7 @@ import (
 //
 //	Records   hash(key), key             record
 //	Members   id, 'b', hash(name)        a bucket of a hash, set or sorted set
-//	Members   id, 'p', number            a tree page of a list or sorted set
+//	Members   id, 'p', number            a tree page of a list or sorted set, or a string's chunk
 //	Members   id 0, deadline, key        nothing: the index of expiring keys
 //	Outcomes  partition, ONCE id         outcome
 //
@@ -69,10 +69,10 @@ type record struct {
 	version uint64
 	// deadline is the Unix millisecond after which the key is overdue, or zero.
 	deadline int64
-	// count is the number of a collection's members.
+	// count is the number of a collection's members, or of a spread string's bytes.
 	count int
-	// id names a spread collection in the Members space. It is zero while the
-	// collection is packed into payload.
+	// id names a spread value in the Members space. It is zero while the value is
+	// packed into payload.
 	id uint64
 	// height counts a tree's levels below its root, and lastPage the page numbers
 	// that it has used.
@@ -103,7 +103,7 @@ func (c *record) append(b []byte) []byte {
 	if c.deadline != 0 {
 		b = binary.AppendUvarint(b, uint64(c.deadline))
 	}
-	if c.kind != stringKind {
+	if c.kind != stringKind || c.spread() {
 		b = binary.AppendUvarint(b, uint64(c.count))
 	}
 	if c.spread() {
@@ -129,7 +129,7 @@ func (c *record) parse(b []byte) bool {
 	if tag&expiresFlag != 0 {
 		deadline, b = cutUvarint(b)
 	}
-	if c.kind != stringKind {
+	if c.kind != stringKind || tag&spreadFlag != 0 {
 		count, b = cutUvarint(b)
 	}
 	if tag&spreadFlag != 0 {

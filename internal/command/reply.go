@@ -1,10 +1,6 @@
 package command
 
-import (
-	"strconv"
-
-	"github.com/homestead-db/homestead/internal/resp"
-)
+import "github.com/homestead-db/homestead/internal/resp"
 
 // The methods here append to the reply. Those that can be a command's whole
 // reply return a nil error, so that a handler can end with them.
@@ -87,10 +83,6 @@ func (r *Runner) addDouble(f float64) {
 }
 
 func (r *Runner) addCount(n int) { r.out = resp.AppendInt(r.out, int64(n)) }
-
-func (r *Runner) addCursor(cursor uint64) {
-	r.addBulk(strconv.AppendUint(r.digits[:0], cursor, 10))
-}
 
 // members starts a list of n members. With their values, it is flat in RESP2
 // and a list of pairs in RESP3.

@@ -106,7 +106,8 @@ func (r *Runner) end() ([]byte, Report) {
 
 // recycle empties a buffer, and drops it if it is too large to keep.
 func recycle(b []byte) []byte {
-	if cap(b) > 16<<10 {
+	const keptBytes = 128 << 10
+	if cap(b) > keptBytes {
 		return nil
 	}
 	return b[:0]
@@ -251,6 +252,14 @@ func (r *Runner) load(space store.Space, key []byte) ([]byte, bool) {
 		return nil, false
 	}
 	return r.tx.Get(space, key)
+}
+
+// loadMember also charges for the size of what it finds, since a name is hashed
+// and compared whole.
+func (r *Runner) loadMember(key []byte) (page, bool) {
+	p, ok := r.load(store.Members, key)
+	r.stepsLeft -= len(p) / stepBytes
+	return p, ok
 }
 
 func (r *Runner) put(space store.Space, key, value []byte) {

@@ -202,6 +202,7 @@ func TestCloneSharesNothing(t *testing.T) {
 func seedHome(tb testing.TB) *home {
 	h := newHome(tb)
 	h.do("set s 5 ex 100")
+	h.expect(program(Atomic, "setrange long 9000 x; append long x"), "*2…")
 	for _, name := range []string{"hset", "sadd", "rpush", "zadd"} {
 		h.fill(name, name[:1]+"1", 3)
 		h.fill(name, name[:1]+"2", 150)
@@ -257,7 +258,7 @@ func FuzzRecord(f *testing.F) {
 		return true
 	})
 	_ = h.tx.End() // memory does not fail
-	p := program(Multi, "append k x; hgetall k; hset k a b; hrandfield k 2; spop k 2; lrange k 0 -1; lpop k 70; rpush k a;"+
+	p := program(Multi, "getrange k 8000 8500; setrange k 17000 x; append k x; hgetall k; hset k a b; hrandfield k 2; spop k 2; lrange k 0 -1; lpop k 70; rpush k a;"+
 		"lindex k -2; zadd k 1 a; zrank k m1; zrange k 0 -1 rev; zremrangebyscore k 1 50; sunion k k; copy k c")
 	f.Fuzz(func(t *testing.T, stored []byte) {
 		parseOutcome(stored)

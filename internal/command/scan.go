@@ -1,7 +1,6 @@
 package command
 
 import (
-	"bytes"
 	"encoding/binary"
 	"math"
 	"slices"
@@ -80,6 +79,12 @@ func (s *scanOptions) admits(r *Runner, name []byte) bool {
 	return r.step() && admitted
 }
 
+// charge takes one visit from the count. Long ones take more, to bound the reply.
+func (s *scanOptions) charge(visited []byte) {
+	const bytesPerCount = 1024
+	s.count -= 1 + len(visited)/bytesPerCount
+}
+
 func parseCursor(word []byte) (uint64, error) {
 	cursor, err := strconv.ParseUint(strings.TrimPrefix(string(word), "+"), 10, 64)
 	if err != nil {
@@ -103,34 +108,51 @@ func scanMembers(k kind) handler {
 		if err != nil && o.exists {
 			return err
 		}
-		p, next := page(o.payload), uint64(0)
-		if o.spread() {
-			p, next = o.buckets(cursor, s.count)
-		}
-		var words [][]byte
-		for e := range p.all {
-			switch {
-			case !s.admits(r, e.name):
-			case k == setKind || s.withoutValues:
-				words = append(words, e.name)
-			case k == zsetKind:
-				words = append(words, e.name, appendDouble(nil, e.score()))
-			default:
-				words = append(words, e.name, e.value)
+		start, words, next := len(r.out), 0, uint64(0)
+		add := func(p page) {
+			for e := range p.all {
+				if s.admits(r, e.name) {
+					words += r.addScanned(k, e, !s.withoutValues)
+				}
 			}
 		}
-		r.scanReply(next, words)
+		if !o.spread() {
+			add(o.payload)
+		} else if cursor <= math.MaxUint32 {
+			o.buckets(uint32(cursor), func(hash uint32, bucket page) bool {
+				if s.count <= 0 {
+					next = uint64(hash)
+					return false
+				}
+				s.charge(bucket)
+				add(bucket)
+				return true
+			})
+		}
+		r.finishScan(start, next, words)
 		return nil
 	}
 }
 
-func (r *Runner) scanReply(cursor uint64, words [][]byte) {
-	r.array(2)
-	r.addCursor(cursor)
-	r.array(len(words))
-	for _, word := range words {
-		r.addBulk(word)
+// addScanned replies with a member, and returns the number of words that it took.
+func (r *Runner) addScanned(k kind, e entry, withValue bool) int {
+	r.addBulk(e.name)
+	switch {
+	case k == setKind || !withValue:
+		return 1
+	case k == zsetKind: // a string in RESP3 too
+		r.addBulk(appendDouble(r.digits[:0], e.score()))
+	default:
+		r.addBulk(e.value)
 	}
+	return 2
+}
+
+// finishScan turns the words that follow r.out[:start] into a scan's reply.
+func (r *Runner) finishScan(start int, cursor uint64, words int) {
+	r.value = resp.AppendArray(r.value[:0], 2)
+	r.value = resp.AppendBulk(r.value, strconv.AppendUint(r.digits[:0], cursor, 10))
+	r.out = slices.Insert(r.out, start, resp.AppendArray(r.value, words)...)
 }
 
 // SurveySlot returns the slot at which a SCAN command's cursor points. An
@@ -169,7 +191,7 @@ func (r *Runner) Survey(p *Program, sh *store.Shard, slots topology.SlotRange, n
 			return reply, err
 		}
 	}
-	r.scanReply(uint64(s.slot%topology.Slots)<<cursorSlotShift|uint64(s.hash), s.keys)
+	r.finishScan(len(reply), uint64(s.slot%topology.Slots)<<cursorSlotShift|uint64(s.hash), s.found)
 	if r.refusal != nil {
 		return resp.AppendError(reply, r.refusal.Error()), nil
 	}
@@ -179,9 +201,9 @@ func (r *Runner) Survey(p *Program, sh *store.Shard, slots topology.SlotRange, n
 // A survey is a SCAN step under way. Its count runs down as keys are visited.
 type survey struct {
 	scanOptions
-	slot topology.Slot
-	hash uint32
-	keys [][]byte
+	slot  topology.Slot
+	hash  uint32
+	found int
 }
 
 func newSurvey(p *Program, slots topology.SlotRange) (s survey, err error) {
@@ -201,7 +223,6 @@ func newSurvey(p *Program, slots topology.SlotRange) (s survey, err error) {
 // scanSlot advances to the next slot, or until the count runs out. It never
 // stops between keys that share a hash.
 func (s *survey) scanSlot(r *Runner, tx *store.Tx) {
-	const bytesPerCount = 1024 // long keys count for more, to bound the reply
 	finished := true
 	tx.Scan(store.Records, binary.BigEndian.AppendUint32(nil, s.hash), nil, false, func(storeKey, stored []byte) bool {
 		hash, key := binary.BigEndian.Uint32(storeKey), storeKey[hashBytes:]
@@ -209,7 +230,7 @@ func (s *survey) scanSlot(r *Runner, tx *store.Tx) {
 		if s.hash = hash; !finished {
 			return false
 		}
-		s.count -= 1 + len(key)/bytesPerCount
+		s.charge(key)
 		if partition.Hidden(s.slot, key) {
 			return true
 		}
@@ -217,7 +238,8 @@ func (s *survey) scanSlot(r *Runner, tx *store.Tx) {
 		if !c.parse(stored) {
 			r.refuse(errDamaged)
 		} else if !c.overdue(r.env.NowMillis) && (!s.typed || is(s.typeName, kindNames[c.kind])) && s.admits(r, key) {
-			s.keys = append(s.keys, bytes.Clone(key))
+			r.addBulk(key)
+			s.found++
 		}
 		return true
 	})

@@ -1,7 +1,6 @@
 package command
 
 import (
-	"bytes"
 	"math"
 	"strconv"
 )
@@ -11,13 +10,7 @@ func get(r *Runner, args [][]byte) error {
 	if err != nil {
 		return err
 	}
-	return r.optional(o.payload, o.exists)
-}
-
-// setString makes the key a string that does not expire.
-func (o *object) setString(value []byte) {
-	o.become(stringKind)
-	o.setPayload(value)
+	return r.optional(o.text(), o.exists)
 }
 
 // stringOptions are the options of SET and GETEX.
@@ -86,10 +79,13 @@ func (r *Runner) setWith(key, value []byte, s *stringOptions) error {
 	if (s.get || s.ifEqual) && o.exists && o.kind != stringKind {
 		return errWrongType
 	}
-	old, oldDeadline := o.payload, o.deadline
-	refused := s.nx && o.exists || (s.xx || s.ifEqual) && !o.exists || s.ifEqual && !bytes.Equal(old, s.expected)
+	if s.get {
+		r.addOptional(o.text(), o.exists)
+	}
+	refused := s.nx && o.exists || (s.xx || s.ifEqual) && !o.exists || s.ifEqual && !o.equals(s.expected)
 	if !refused {
-		o.setString(value)
+		oldDeadline := o.deadline
+		o.setText(value)
 		if s.timed {
 			o.expireAt(deadline)
 		} else if s.keepTTL {
@@ -98,7 +94,7 @@ func (r *Runner) setWith(key, value []byte, s *stringOptions) error {
 	}
 	switch {
 	case s.get:
-		return r.optional(old, o.exists)
+		return nil
 	case refused:
 		return r.null()
 	}
@@ -120,7 +116,7 @@ func getdel(r *Runner, args [][]byte) error {
 	if err != nil {
 		return err
 	}
-	r.addOptional(o.payload, o.exists)
+	r.addOptional(o.text(), o.exists)
 	o.remove()
 	return nil
 }
@@ -145,7 +141,7 @@ func getex(r *Runner, args [][]byte) error {
 	case s.persist:
 		o.persist()
 	}
-	return r.bulk(o.payload)
+	return r.bulk(o.text())
 }
 
 func delifeq(r *Runner, args [][]byte) error {
@@ -153,7 +149,7 @@ func delifeq(r *Runner, args [][]byte) error {
 	if err != nil {
 		return err
 	}
-	equal := o.exists && bytes.Equal(o.payload, args[2])
+	equal := o.exists && o.equals(args[2])
 	if equal {
 		o.remove()
 	}
@@ -163,8 +159,11 @@ func delifeq(r *Runner, args [][]byte) error {
 func mget(r *Runner, args [][]byte) error {
 	r.array(len(args) - 1)
 	for _, key := range args[1:] {
-		o := r.open(key)
-		r.addOptional(o.payload, o.kind == stringKind)
+		if o := r.open(key); o.kind == stringKind {
+			r.addBulk(o.text())
+		} else {
+			r.addOptional(nil, false)
+		}
 		r.closeObjects()
 	}
 	return nil
@@ -194,7 +193,7 @@ func setnx(r *Runner, args [][]byte) error {
 
 func (r *Runner) setPairs(pairs [][]byte) {
 	for i := 0; i < len(pairs); i += 2 {
-		r.open(pairs[i]).setString(pairs[i+1])
+		r.open(pairs[i]).setText(pairs[i+1])
 		r.closeObjects()
 	}
 }
@@ -204,9 +203,8 @@ func appendString(r *Runner, args [][]byte) error {
 	if err != nil {
 		return err
 	}
-	o.own()
-	o.payload = append(o.payload, args[2]...)
-	return r.count(len(o.payload))
+	o.overwrite(int64(o.size()), args[2])
+	return r.count(o.size())
 }
 
 func strlen(r *Runner, args [][]byte) error {
@@ -214,7 +212,7 @@ func strlen(r *Runner, args [][]byte) error {
 	if err != nil {
 		return err
 	}
-	return r.count(len(o.payload))
+	return r.count(o.size())
 }
 
 func getrange(r *Runner, args [][]byte) error {
@@ -230,8 +228,8 @@ func getrange(r *Runner, args [][]byte) error {
 		return r.bulk(nil)
 	}
 	// Unlike a list's range, one that ends before the start has the first byte.
-	from, n := span(start, max(end, -int64(len(o.payload))), len(o.payload))
-	return r.bulk(o.payload[from : from+n])
+	from, n := span(start, max(end, -int64(o.size())), o.size())
+	return r.bulk(o.substring(from, from+n))
 }
 
 func setrange(r *Runner, args [][]byte) error {
@@ -246,16 +244,10 @@ func setrange(r *Runner, args [][]byte) error {
 	if err != nil {
 		return err
 	}
-	if value := args[3]; len(value) > 0 {
-		if offset > int64(MaxValueBytes-len(value)) {
-			r.refuse(errValueTooLong)
-			return errValueTooLong
-		}
-		o.own()
-		o.payload = append(o.payload, make([]byte, max(int(offset)+len(value)-len(o.payload), 0))...)
-		copy(o.payload[offset:], value)
+	if len(args[3]) > 0 {
+		o.overwrite(offset, args[3])
 	}
-	return r.count(len(o.payload))
+	return r.count(o.size())
 }
 
 func incr(r *Runner, args [][]byte) error { return r.addToCounter(args[1], 1) }

@@ -2,10 +2,7 @@ package command
 
 import (
 	"encoding/binary"
-	"maps"
 	"slices"
-
-	"github.com/homestead-db/homestead/internal/store"
 )
 
 // This file keeps members in order, for lists and sorted sets.
@@ -94,7 +91,9 @@ func (o *object) search(before func(entry) bool) (rank int) {
 	p := page(o.payload)
 	for range o.height {
 		var child link
-		for e := range p.all {
+		for len(p) > 0 {
+			var e entry
+			e, p = p.next()
 			l := e.link()
 			if !before(l.first) {
 				break
@@ -118,17 +117,17 @@ func (o *object) search(before func(entry) bool) (rank int) {
 
 // splice removes cut members, starting at rank, and puts others in their place.
 // It leaves a sorted set's buckets to the caller.
-func (o *object) splice(rank, cut int, add ...entry) {
+func (o *object) splice(rank, cut int, add page) {
 	if cut+len(add) == 0 || !o.r.step() {
 		return
 	}
 	o.changed = true
 	if o.kind == listKind && o.spread() {
-		o.spliceList(rank, cut, o.r.encode(add), len(add))
+		o.spliceList(rank, cut, add)
 		return
 	}
-	o.count += len(add) - cut
-	o.spliceTree(rank, cut, o.r.encode(add))
+	o.count += add.length() - cut
+	o.spliceTree(rank, cut, add)
 }
 
 // spliceTree edits the tree, and makes it as tall as it needs to be.
@@ -202,21 +201,16 @@ func overfull(p page, height int) bool {
 // appendLinks stores p, in halves if it is overfull, and appends the links to
 // it. A number of zero asks for a new one.
 func (o *object) appendLinks(links page, number uint64, p page, height int) page {
-	var l link
-	for e := range p.all {
-		below := link{count: 1, first: e}
-		if height > 0 {
-			below = e.link()
-		}
-		if l.count == 0 && o.kind == zsetKind {
-			l.first = below.first
-		}
-		l.count += below.count
-	}
-	if l.count > 1 && overfull(p, height) {
+	if overfull(p, height) && p.offset(1) < len(p) {
 		half := p.offset(p.length() / 2)
 		links = o.appendLinks(links, number, p[:half:half], height)
 		return o.appendLinks(links, 0, p[half:], height)
+	}
+	l := link{count: membersBelow(p, height)}
+	if o.kind == zsetKind {
+		if l.first, _ = p.next(); height > 0 {
+			l.first = l.first.link().first
+		}
 	}
 	if l.number = number; number == 0 {
 		o.lastPage++
@@ -224,6 +218,18 @@ func (o *object) appendLinks(links page, number uint64, p page, height int) page
 	}
 	o.setPage(l.number, p)
 	return links.appendLink(l)
+}
+
+func membersBelow(p page, height int) (n int) {
+	if height == 0 {
+		return p.length()
+	}
+	for len(p) > 0 {
+		var e entry
+		e, p = p.next()
+		n += e.link().count
+	}
+	return n
 }
 
 // dropPages frees a subtree, without reading its leaves.
@@ -236,54 +242,6 @@ func (o *object) dropPages(number uint64, height int) {
 	o.setPage(number, nil)
 }
 
-func (o *object) page(number uint64) page {
-	if p, ok := o.edited[number]; ok {
-		return p
-	}
-	p, ok := o.r.load(store.Members, o.pageKey(number))
-	if !ok {
-		o.r.refuse(errDamaged)
-	}
-	return p
-}
-
-func (o *object) editablePage(number uint64) page {
-	if p, ok := o.edited[number]; ok {
-		return p
-	}
-	const room = 64
-	p := o.page(number)
-	return append(make(page, 0, len(p)+room), p...)
-}
-
-// setPage defers the write, so that a command that changes a page many times
-// logs it once.
-func (o *object) setPage(number uint64, p page) {
-	if o.edited == nil {
-		o.edited = map[uint64]page{}
-	}
-	o.edited[number] = p
-}
-
-func (o *object) savePages() {
-	if o.edited == nil {
-		return
-	}
-	for _, number := range slices.Sorted(maps.Keys(o.edited)) {
-		if p := o.edited[number]; len(p) > 0 {
-			o.r.put(store.Members, o.pageKey(number), p)
-		} else {
-			o.r.delete(store.Members, o.pageKey(number))
-		}
-	}
-}
-
-// pageKey is valid until the next use of r.key.
-func (o *object) pageKey(number uint64) []byte {
-	o.r.key = binary.AppendUvarint(append(appendID(o.r.key[:0], o.id), pageTag), number)
-	return o.r.key
-}
-
 // cut removes n members of a list or sorted set, starting at rank.
 func (o *object) cut(rank, n int) {
 	if n > 0 && n == o.count {
@@ -293,7 +251,7 @@ func (o *object) cut(rank, n int) {
 	if o.kind == zsetKind && o.spread() {
 		o.visit(rank, n, ascending, func(e entry) { o.editBucket(e.name) })
 	}
-	o.splice(rank, n)
+	o.splice(rank, n, nil)
 }
 
 // take calls f for up to n members from one end, and removes them.

@@ -48,14 +48,25 @@ func (r *Runner) warmCommand(args [][]byte) {
 	clear(r.keys)
 }
 
-// warm reads the parts of a spread collection that a command with these
-// arguments is likely to need: the members that they may name, or a list's ends.
+// warm reads the parts of a spread value that a command with these arguments is
+// likely to need: the members that they may name, a list's ends, or a string's
+// last chunks.
 func (o *object) warm(args [][]byte) {
-	if o.kind == listKind {
+	switch o.kind {
+	case stringKind:
+		const likelyBytes = 32 * chunkBytes
+		for offset := o.count - 1; offset >= max(o.count-likelyBytes, 0); offset -= chunkBytes {
+			o.page(chunkAt(offset))
+		}
+	case listKind:
 		o.at(0)
 		o.at(o.count - 1)
-		return
+	default:
+		o.warmMembers(args)
 	}
+}
+
+func (o *object) warmMembers(args [][]byte) {
 	const likelyNames = 64
 	for _, name := range args[:min(len(args), likelyNames)] {
 		if value, ok := o.lookup(name); ok && o.kind == zsetKind {

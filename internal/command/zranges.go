@@ -3,6 +3,7 @@ package command
 import (
 	"bytes"
 	"cmp"
+	"slices"
 )
 
 // This file has the commands on ranges of a sorted set. Whatever a range is
@@ -172,6 +173,9 @@ func zrangestore(r *Runner, args [][]byte) error {
 	}
 	var g gathering
 	o.walk(skip, s.dir, func(e entry) bool { return len(g.entries) < n && g.add(r, e) })
+	if s.dir == descending {
+		slices.Reverse(g.entries)
+	}
 	return r.replace(args[1], zsetKind, g.entries)
 }
 

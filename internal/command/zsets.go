@@ -42,7 +42,7 @@ func (o *object) rankOf(member entry) int {
 // unrank takes a member out of the order, if it is there.
 func (o *object) unrank(name []byte) {
 	if value, ok := o.lookup(name); ok {
-		o.splice(o.rankOf(entry{name, value}), 1)
+		o.splice(o.rankOf(entry{name, value}), 1, nil)
 	}
 }
 

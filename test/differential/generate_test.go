@@ -164,6 +164,9 @@ func (g *generator) word(symbol string) string {
 	case "member", "field", "element", "pivot", "message":
 		return g.member()
 	case "value":
+		if g.oneIn(8) { // long enough to be kept in chunks
+			return strings.Repeat("0123456789x", 1000*(1+g.IntN(2)))
+		}
 		return g.pick(g.member(), g.integer(), g.decimal())
 	case "increment", "decrement":
 		if strings.HasSuffix(g.spec.Name, "float") || g.spec.Group == "sorted-set" {
