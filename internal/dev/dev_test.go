@@ -249,6 +249,21 @@ func TestResume(t *testing.T) {
 	wantError(t, err, "my disk is on fire")
 }
 
+func TestResumingLeavesAnotherClustersPortsAlone(t *testing.T) {
+	if !canShareBoundPorts {
+		t.Skip("only Linux keeps ports reserved")
+	}
+	var other, resumed reservation
+	defer other.release()
+	defer resumed.release()
+	taken := must(other.reserve(0)).String() // as for a node that is down
+	m := &Manifest{Nodes: []ManifestNode{{Peer: taken}}}
+	check(t, resumed.assign(m, 0))
+	if m.Nodes[0].Peer == taken {
+		t.Errorf("two clusters have %s", taken)
+	}
+}
+
 func TestNoNodeOutlivesAKilledSupervisor(t *testing.T) {
 	if runtime.GOOS != "linux" {
 		t.Skip("only Linux can tie a process to its parent")

@@ -3,6 +3,7 @@ package dev
 import (
 	"errors"
 	"fmt"
+	"io"
 	"net/netip"
 	"os"
 	"syscall"
@@ -14,7 +15,10 @@ var loopback = netip.AddrFrom4([4]byte{127, 0, 0, 1})
 // A reservation keeps the cluster's ports from being handed to other programs
 // while a node is down. Its sockets are bound but do not listen, so on Linux a
 // node can still listen there, and clients of a dead node are refused.
-type reservation struct{ sockets []int }
+type reservation struct {
+	sockets []int
+	claims  []io.Closer // see claimPort
+}
 
 // assign gives every node and gateway its addresses. With a base port, nodes'
 // client ports count up from it. Others stay as they were, if they are free.
@@ -71,8 +75,24 @@ func (r *reservation) insistOn(port int) (netip.AddrPort, error) {
 	}
 }
 
-// reserve binds a port, or any free one for 0.
+// reserve takes a port, or any free one for 0.
 func (r *reservation) reserve(port int) (netip.AddrPort, error) {
+	for {
+		address, err := r.bind(port)
+		if err != nil {
+			return address, err
+		}
+		claim, err := claimPort(address.Port())
+		if err == nil {
+			r.claims = append(r.claims, claim)
+		}
+		if port != 0 || !errors.Is(err, syscall.EADDRINUSE) {
+			return address, err
+		}
+	}
+}
+
+func (r *reservation) bind(port int) (netip.AddrPort, error) {
 	syscall.ForkLock.RLock()
 	fd, err := syscall.Socket(syscall.AF_INET, syscall.SOCK_STREAM, 0)
 	if err == nil {
@@ -100,5 +120,8 @@ func (r *reservation) release() {
 	for _, fd := range r.sockets {
 		_ = syscall.Close(fd)
 	}
-	r.sockets = nil
+	for _, claim := range r.claims {
+		_ = claim.Close()
+	}
+	*r = reservation{}
 }

@@ -3,6 +3,7 @@
 package dev
 
 import (
+	"io"
 	"os"
 	"syscall"
 )
@@ -15,3 +16,5 @@ const canShareBoundPorts = false
 func childAttributes() *syscall.SysProcAttr { return &syscall.SysProcAttr{Setpgid: true} }
 func isBeingKilled(pid int) bool            { return syscall.Kill(pid, 0) != nil }
 func shortPath(dir *os.File) string         { return dir.Name() }
+
+func claimPort(uint16) (io.Closer, error) { return io.NopCloser(nil), nil }
