@@ -63,14 +63,13 @@ func askReady(client *http.Client, n ManifestNode) error {
 func (c *Cluster) checkAllAlive() error {
 	for _, n := range c.Manifest().Nodes {
 		if n.State == Stopped {
-			return fmt.Errorf("%s stopped before the cluster was ready; %s ends with:\n%s", n.Name, n.Log, n.LogTail())
+			return fmt.Errorf("%s stopped before the cluster was ready; %s ends with:\n%s", n.Name, n.Log, n.logTail())
 		}
 	}
 	return nil
 }
 
-// LogTail returns the end of the node's log.
-func (n ManifestNode) LogTail() string {
+func (n ManifestNode) logTail() string {
 	log, err := os.ReadFile(n.Log)
 	if err != nil {
 		return err.Error()

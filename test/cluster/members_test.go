@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"context"
 	"encoding/json"
 	"fmt"
 	"os/exec"
@@ -106,7 +107,9 @@ func (w world) spawn(region string, count int) (names []string) {
 func (w world) nodes(region, verb string, names ...string) {
 	w.Helper()
 	args := slices.Concat([]string{"nodes", verb, "--addr", w.cluster.NodesOf(region)[0].Addr}, names)
-	if output, err := exec.CommandContext(w.Context(), devtest.Binary(w), args...).CombinedOutput(); err != nil {
+	ctx, cancel := context.WithTimeout(w.Context(), 3*patience) // for a dozen moves and more
+	defer cancel()
+	if output, err := exec.CommandContext(ctx, devtest.Binary(w), args...).CombinedOutput(); err != nil {
 		w.Fatalf("homestead %v: %v\n%s", args, err, output)
 	}
 }
@@ -144,7 +147,7 @@ func (w world) advertised(at string) (map[string]int, error) {
 	counts := make(map[string]int)
 	for _, shard := range shards {
 		for _, n := range w.cluster.Nodes {
-			if n.Addr == fmt.Sprint(shard.Nodes[0].IP, ":", shard.Nodes[0].Port) {
+			if leads(n, shard) {
 				counts[n.Name] += len(shard.Slots)
 			}
 		}

@@ -24,6 +24,7 @@ func TestARollingRestartCostsNoErrors(t *testing.T) {
 		// Callers beside the node and far from it, writing at home and away.
 		ctx, stop := context.WithCancel(t.Context())
 		var callers sync.WaitGroup
+		t.Cleanup(callers.Wait) // after a failure, they must not outlive the test
 		for _, at := range append(w.followersOf(usEast, victim.Name), usWest) {
 			for _, home := range []string{usEast, usEast, usWest, euNorth} {
 				keys := newKeys(home)
@@ -31,7 +32,7 @@ func TestARollingRestartCostsNoErrors(t *testing.T) {
 				callers.Go(func() {
 					for count := int64(1); ctx.Err() == nil; count++ {
 						got := w.pipeline(at, keys, increment)
-						if last := got.at(len(keys) - 1).Val(); got.err != nil || last != count {
+						if last := got.at(len(keys) - 1).Val(); t.Context().Err() == nil && (got.err != nil || last != count) {
 							t.Errorf("as %s stopped, write %d from %s to %s gave %v, %v", victim.Name, count, at, home, last, got.err)
 							return
 						}

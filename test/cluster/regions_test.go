@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -142,8 +143,10 @@ func TestRandomFaults(t *testing.T) {
 	for seed := range uint64(2) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			w := start(t)
+			var faults strings.Builder
+			defer func() { t.Logf("the faults were:\n%s", &faults) }() // after any failure
 			_, report, err := verify.Run(t.Context(), w.cluster, verify.Options{
-				Duration: 25 * time.Second, Seed: seed, Faults: verify.FaultNames(), Binary: devtest.Binary(t), Check: untimed, Log: t.Output(),
+				Duration: 25 * time.Second, Seed: seed, Faults: verify.FaultNames(), Binary: devtest.Binary(t), Check: untimed, Log: &faults,
 			})
 			w.must(err)
 			w.expectPass(report)

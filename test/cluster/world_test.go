@@ -229,13 +229,17 @@ func (w world) leaderOf(region, key string) string {
 			continue
 		}
 		for _, n := range w.cluster.NodesOf(region) {
-			if strings.HasSuffix(n.Addr, fmt.Sprint(":", shard.Nodes[0].Port)) {
+			if leads(n, shard) {
 				return n.Name
 			}
 		}
 	}
 	w.Fatalf("no node of %s leads slot %d: %v", region, slot, shards)
 	return ""
+}
+
+func leads(n dev.ManifestNode, shard redis.ClusterShard) bool {
+	return len(shard.Nodes) > 0 && n.Addr == fmt.Sprint(shard.Nodes[0].IP, ":", shard.Nodes[0].Port)
 }
 
 // followersOf returns the other nodes of a node's region.
@@ -266,8 +270,8 @@ func (w world) underLoad(scenario func()) {
 
 func (w world) expectPass(report *verify.Report) {
 	w.Helper()
-	report.Print(w.Output())
 	if !report.Passed() {
+		report.Print(w.Output())
 		w.FailNow()
 	}
 }

@@ -2,14 +2,18 @@
 package devtest
 
 import (
+	"cmp"
 	"fmt"
+	"io"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"runtime"
+	"strings"
 	"sync"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/homestead-db/homestead/internal/dev"
 )
@@ -19,7 +23,8 @@ import (
 const sharedCores = 16
 
 // Start starts a cluster, by default in a temporary folder and on free ports,
-// and stops it when the test ends. A failed test shows the nodes' last logs.
+// and stops it when the test ends. A failed test then sums up the nodes' logs,
+// which "go test -artifacts" keeps in full.
 func Start(t testing.TB, o dev.Options) *dev.Cluster {
 	t.Helper()
 	if o.Binary == "" {
@@ -28,9 +33,8 @@ func Start(t testing.TB, o dev.Options) *dev.Cluster {
 	if o.Dir == "" {
 		o.Dir = t.TempDir()
 	}
-	if o.Log == nil {
-		o.Log = t.Output()
-	}
+	var exits strings.Builder
+	o.Log = cmp.Or[io.Writer](o.Log, &exits)
 	TakeTurn(t)
 	cluster, err := dev.Start(t.Context(), o)
 	if err != nil {
@@ -38,12 +42,17 @@ func Start(t testing.TB, o dev.Options) *dev.Cluster {
 	}
 	t.Cleanup(func() {
 		if t.Failed() {
-			for _, n := range cluster.Manifest().Nodes {
-				t.Logf("%s (%s):\n%s", n.Name, n.State, n.LogTail())
+			nodes := cluster.Manifest().Nodes
+			t.Logf("the cluster at %s:\n%s", time.Now().Format(time.TimeOnly), postmortem(nodes))
+			if err := os.CopyFS(filepath.Join(t.ArtifactDir(), cluster.Manifest().ID), os.DirFS(filepath.Dir(nodes[0].Log))); err != nil {
+				t.Log("keep the logs:", err)
 			}
 		}
 		if err := cluster.Stop(); err != nil {
 			t.Error("stop the cluster:", err)
+		}
+		if t.Failed() && exits.Len() > 0 {
+			t.Logf("its supervisor said:\n%s", &exits)
 		}
 	})
 	return cluster
