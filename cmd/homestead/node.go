@@ -19,6 +19,7 @@ func newGatewayCommand() *cobra.Command {
 
 func newProcessCommand(kind, summary string) *cobra.Command {
 	var path string
+	var checkOnly bool
 	cmd := &cobra.Command{
 		Use:   kind + " --config FILE",
 		Short: summary,
@@ -31,11 +32,16 @@ func newProcessCommand(kind, summary string) *cobra.Command {
 			if p.IsGateway() != (kind == "gateway") {
 				return fmt.Errorf("%s does not configure a %s", path, kind)
 			}
+			if checkOnly {
+				_, err := fmt.Fprintf(cmd.OutOrStdout(), "%s is a valid configuration of the %s %s.\n", path, kind, p.Self.Name)
+				return err
+			}
 			logger := node.NewLogger(cmd.ErrOrStderr(), p.Cluster).With(kind, p.Self.Name)
 			return node.Run(cmd.Context(), p, version(), logger)
 		},
 	}
-	cmd.Flags().StringVar(&path, "config", "", `the file that "homestead init" wrote for this process`)
+	cmd.Flags().StringVar(&path, "config", "", "the `file` that \"homestead init\" wrote for this process")
+	cmd.Flags().BoolVar(&checkOnly, "check", false, "only validate the configuration, and the files that it names")
 	cobra.CheckErr(cmd.MarkFlagRequired("config"))
 	return cmd
 }

@@ -44,7 +44,8 @@ func readPassword(cmd *cobra.Command) (string, error) {
 		return promptPassword(cmd.Context(), int(file.Fd()), cmd.ErrOrStderr())
 	}
 	input, err := io.ReadAll(io.LimitReader(cmd.InOrStdin(), 1<<20))
-	password := strings.TrimSuffix(strings.TrimSuffix(string(input), "\n"), "\r")
+	password := strings.TrimPrefix(string(input), "\uFEFF") // as some editors begin a file
+	password = strings.TrimSuffix(strings.TrimSuffix(password, "\n"), "\r")
 	if err == nil && strings.Contains(password, "\n") {
 		return "", errors.New("the password must be one line")
 	}
