@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"net"
 	"slices"
@@ -116,7 +117,7 @@ func TestAWriteKeepsItsIDUntilTheOutcomeIsKnown(t *testing.T) {
 }
 
 func TestFinalErrorsAreTypedAndNotRetried(t *testing.T) {
-	for code, want := range errorsByCode {
+	for code, want := range errorsByPrefix {
 		node := &script{replies: []string{"-" + code + " because\r\n"}}
 		session := connect(t, fakeRegion(t, "west", node.answer)).Session("earlier")
 		if _, err := session.Write(t.Context(), "k", increment); !errors.Is(err, want) || len(node.options("ONCE")) != 1 || session.Token() != "earlier" {
@@ -142,6 +143,15 @@ func TestGivingUpSaysWhetherTheWriteMayHaveRun(t *testing.T) {
 			t.Errorf("after %q, got %v", first, err)
 		}
 		cancel()
+	}
+}
+
+func TestAFailedHandshakeLeavesNoDoubt(t *testing.T) {
+	plain := fakeRegion(t, "west", func([]string) string { return okReply })
+	n := newRegion(plain, Options{TLS: &tls.Config{}}).nodes[0]
+	defer func() { _, _ = n.quick.Close(), n.slow.Close() }()
+	if err := n.slow.Ping(t.Context()).Err(); err == nil || !retryable(err) || mayHaveRun(err) {
+		t.Errorf("got %v", err)
 	}
 }
 

@@ -3,7 +3,6 @@ package client
 import (
 	"errors"
 	"fmt"
-	"net"
 	"strings"
 
 	"github.com/redis/go-redis/v9"
@@ -15,6 +14,8 @@ var (
 	ErrAborted = errors.New("homestead: a guard failed")
 	// ErrCrossPartition means that a command's key is outside the request's partition.
 	ErrCrossPartition = errors.New("homestead: the keys are in more than one partition")
+	// ErrIDReused means that WriteOnce was given an id that stands for other commands.
+	ErrIDReused = errors.New("homestead: the id belongs to another write")
 	// ErrBadToken means that the session's token is corrupt, forged or from another
 	// cluster. Start a new session.
 	ErrBadToken = errors.New("homestead: bad session token")
@@ -37,7 +38,15 @@ func (e *UnknownError) Error() string {
 
 func (e *UnknownError) Unwrap() error { return e.Cause }
 
-var errorsByCode = map[string]error{"ABORTED": ErrAborted, "CROSSSLOT": ErrCrossPartition, "BADTOKEN": ErrBadToken}
+// errNoConnection marks a failure to dial, or to agree on TLS.
+var errNoConnection = errors.New("could not connect")
+
+var errorsByPrefix = map[string]error{
+	"ABORTED":                      ErrAborted,
+	"CROSSSLOT":                    ErrCrossPartition,
+	"BADTOKEN":                     ErrBadToken,
+	"ERR ONCE id was already used": ErrIDReused,
+}
 
 // code returns the first word of an error reply, or "" if no reply came.
 func code(err error) string {
@@ -50,8 +59,10 @@ func code(err error) string {
 }
 
 func typed(err error) error {
-	if known := errorsByCode[code(err)]; known != nil {
-		return fmt.Errorf("%w: %w", known, err)
+	for prefix, known := range errorsByPrefix {
+		if strings.HasPrefix(err.Error(), prefix) {
+			return fmt.Errorf("%w: %w", known, err)
+		}
 	}
 	return fmt.Errorf("homestead: %w", err)
 }
@@ -66,10 +77,7 @@ func silent(err error) bool { return code(err) == "" && !errors.Is(err, redis.Er
 
 // mayHaveRun reports whether a retryable failure leaves a write in doubt.
 func mayHaveRun(err error) bool {
-	if network, ok := errors.AsType[*net.OpError](err); ok && network.Op == "dial" {
-		return false
-	}
-	return silent(err) || code(err) == "UNKNOWN"
+	return silent(err) && !errors.Is(err, errNoConnection) || code(err) == "UNKNOWN"
 }
 
 // rejectedUnseen reports whether an attempt was turned away before its ONCE id

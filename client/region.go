@@ -2,7 +2,9 @@ package client
 
 import (
 	"context"
+	"fmt"
 	"math/rand/v2"
+	"net"
 	"sync/atomic"
 	"time"
 
@@ -46,7 +48,7 @@ func newRegion(description Region, options Options) *region {
 }
 
 func newPool(addr string, options Options) *redis.Client {
-	return redis.NewClient(&redis.Options{
+	settings := &redis.Options{
 		Addr:      addr,
 		Username:  options.Username,
 		Password:  options.Password,
@@ -61,7 +63,16 @@ func newPool(addr string, options Options) *redis.Client {
 		ContextTimeoutEnabled:    true,
 		DisableIdentity:          true,
 		MaintNotificationsConfig: &maintnotifications.Config{Mode: maintnotifications.ModeDisabled},
-	})
+	}
+	dial := redis.NewDialer(settings)
+	settings.Dialer = func(ctx context.Context, network, addr string) (net.Conn, error) {
+		conn, err := dial(ctx, network, addr)
+		if err != nil {
+			return nil, fmt.Errorf("%w: %w", errNoConnection, err)
+		}
+		return conn, nil
+	}
+	return redis.NewClient(settings)
 }
 
 // pick returns a node that is not known to be down, or nil.

@@ -68,6 +68,7 @@ func TestATripAndARegionsDeath(t *testing.T) {
 
 	// Bad input is turned away, and a mangled cookie just starts a new session.
 	visit(west, "PUT", "/cart/tulips?quantity=-1", 400, "quantity must be a number from 0 to 99")
+	visit(west, "PUT", "/top-ups/p1?cents=1", 409, "that payment was made already, with another amount")
 	visit(west, "PUT", "/cart/orchids?quantity=1", 404, "we do not sell that")
 	address, err := url.Parse(west)
 	must(err)
