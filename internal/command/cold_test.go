@@ -21,6 +21,7 @@ func TestProgramsSurviveDataThatIsPartlyInMemory(t *testing.T) {
 		"lindex l %d", "lset l %d x", "lpop l 9", "rpush l a b", "lrange l %d %d", "linsert l before m%d x", "lrem l 1 m%d", "lmove l l left right",
 		"zadd z %d m%d", "zincrby z %d m%d", "zrem z m%d", "zrank z m%d", "zrange z %d %d", "zcount z %d %d", "zpopmin z 4", "zpopmax z",
 		"set k%d x ex 100", "copy t v replace", "rename v w", "del w u",
+		"setrange text %d0 x", "append text m%d", "getrange text %d %d0",
 	}
 	warm, cold, random := newHome(t), newHome(t), rand.New(rand.NewPCG(1, 2))
 	for _, h := range []*home{warm, cold} {

@@ -20,6 +20,29 @@ const (
 type operand struct {
 	*object
 	weight float64
+	// values, unless nil, holds every member's value by name.
+	values map[string][]byte
+}
+
+func (o operand) find(name []byte) (value []byte, ok bool) {
+	if o.values == nil || !o.r.step() {
+		return o.lookup(name)
+	}
+	value, ok = o.values[string(name)]
+	return value, ok
+}
+
+// memorize reads the whole operand, if it fits, and returns the room that is left.
+func (o *operand) memorize(roomBytes int) int {
+	values := map[string][]byte{}
+	for e := range o.all {
+		if roomBytes -= entryBytes + len(e.name); roomBytes < 0 {
+			return 0
+		}
+		values[string(e.name)] = e.value
+	}
+	o.values = values
+	return roomBytes
 }
 
 // score weighs a member's value. A set's members score one.
@@ -70,7 +93,7 @@ func (c *combination) open(r *Runner, keys [][]byte) error {
 		if o.exists && o.kind != setKind && (o.kind != zsetKind || c.aggregate == nil) {
 			return errWrongType
 		}
-		c.operands = append(c.operands, operand{o, 1})
+		c.operands = append(c.operands, operand{object: o, weight: 1})
 	}
 	return nil
 }
@@ -125,11 +148,19 @@ func (c *combination) unite(r *Runner) (members []entry, scores []float64) {
 func (c *combination) filter(r *Runner) (members []entry, scores []float64) {
 	var g gathering
 	first := c.operands[0]
+	if first.kind == setKind && first.spread() && c.limit == 0 {
+		// During a scan, the store finds members by name far more slowly than it lists them.
+		for i, roomBytes := 1, 16<<20; i < len(c.operands) && roomBytes > 0; i++ {
+			if o := &c.operands[i]; o.spread() && o.count <= 4*first.count && o.count < r.stepsLeft/4 {
+				roomBytes = o.memorize(roomBytes)
+			}
+		}
+	}
 candidates:
 	for e := range first.all {
 		score := orZeroScore(first.score(e.value))
 		for _, o := range c.operands[1:] {
-			value, found := o.lookup(e.name)
+			value, found := o.find(e.name)
 			if r.refusal != nil {
 				return nil, nil
 			}

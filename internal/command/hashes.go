@@ -83,26 +83,20 @@ func hgetall(r *Runner, args [][]byte) error {
 	return nil
 }
 
-func hkeys(r *Runner, args [][]byte) error {
-	o, err := r.openAs(args[1], hashKind)
-	if err != nil {
-		return err
-	}
-	r.array(o.count)
-	for e := range o.all {
-		r.addBulk(e.name)
-	}
-	return nil
-}
+func hkeys(r *Runner, args [][]byte) error { return r.listFields(args[1], r.addName) }
 
 func hvals(r *Runner, args [][]byte) error {
-	o, err := r.openAs(args[1], hashKind)
+	return r.listFields(args[1], func(e entry) { r.addBulk(e.value) })
+}
+
+func (r *Runner) listFields(key []byte, add func(entry)) error {
+	o, err := r.openAs(key, hashKind)
 	if err != nil {
 		return err
 	}
 	r.array(o.count)
 	for e := range o.all {
-		r.addBulk(e.value)
+		add(e)
 	}
 	return nil
 }

@@ -223,7 +223,6 @@ type gathering struct {
 }
 
 func (g *gathering) add(r *Runner, e entry) bool {
-	const entryBytes = 48
 	if g.bytes += entryBytes + len(e.name) + len(e.value); g.bytes > MaxReplyBytes {
 		r.refuse(errReplyTooLarge)
 	}

@@ -11,6 +11,9 @@ import (
 // list's element.
 type entry struct{ name, value []byte }
 
+// entryBytes is the memory that an entry takes, beside its name and value.
+const entryBytes = 48
+
 // A page is a run of entries, each as two length-prefixed fields. It is the one
 // format of packed collections, buckets and tree nodes. A malformed page reads
 // as if it ended early.

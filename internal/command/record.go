@@ -142,5 +142,8 @@ func (c *record) parse(b []byte) bool {
 		c.tail, b = cutField(b)
 	}
 	c.deadline, c.count, c.height, c.payload = int64(deadline), int(count), int(height), b
-	return b != nil && c.kind >= stringKind && c.kind <= zsetKind && count <= math.MaxInt64/4 && height <= maxHeight
+	if c.kind == stringKind {
+		return b != nil && count <= MaxValueBytes
+	}
+	return b != nil && c.kind > stringKind && c.kind <= zsetKind && count <= math.MaxInt64/4 && height <= maxHeight
 }

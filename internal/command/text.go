@@ -27,19 +27,22 @@ func (o *object) equals(value []byte) bool {
 	return o.size() == len(value) && bytes.Equal(o.text(), value)
 }
 
-// substring returns the bytes between two offsets, valid until its next call.
+// substring returns the bytes between two offsets, as they were before the
+// command. They are valid until its next call.
 func (o *object) substring(from, to int) []byte {
 	if !o.spread() {
 		return o.payload[from:to]
 	}
+	// A chunk may be missing only from memory. Going on past it lets the store learn
+	// of them all in one run.
 	o.buffer = o.buffer[:0]
 	for start := from - from%chunkBytes; start < to && o.r.refusal == nil; start += chunkBytes {
-		chunk := o.page(chunkAt(start))
-		if len(chunk) != min(chunkBytes, o.count-start) {
-			o.r.refuse(errDamaged)
-			break
+		if chunk, _ := o.r.loadMember(o.pageKey(chunkAt(start))); len(chunk) == min(chunkBytes, o.count-start) {
+			o.buffer = append(o.buffer, chunk[max(from-start, 0):min(to-start, len(chunk))]...)
 		}
-		o.buffer = append(o.buffer, chunk[max(from-start, 0):min(to-start, len(chunk))]...)
+	}
+	if len(o.buffer) != to-from {
+		o.r.refuse(errDamaged)
 	}
 	return o.buffer
 }
