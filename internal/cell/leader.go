@@ -212,7 +212,7 @@ func (c *Cell) Announcement() *Announcement {
 }
 
 func (l *leader) onLetter(from topology.NodeID, m *Letter) {
-	if !l.noteLetter(from, m) {
+	if !l.noteLetter(from, m) || !l.envoy.Admits(m.From, lane.Generation(m.Term.Generation()), m.Body) {
 		return
 	}
 	switch body := m.Body.(type) {

@@ -153,7 +153,8 @@ func (m *Inquiry) Code(c *wire.Codec) {
 	wire.Ints(c, &m.Seals, topology.MaxRegions)
 }
 
-// Report answers the Inquiry with the same Nonce.
+// Report answers the Inquiry with the same Nonce. One with only a Generation
+// answers a cell that is in an earlier one: see Envoy.Admits.
 type Report struct {
 	Nonce uint64
 	// Generation is the latest in which the inquirer is known to have lived.

@@ -155,14 +155,14 @@ func (e *Envoy) sealed(epochs []Epoch) bool {
 }
 
 func (e *Envoy) onReport(p *peer, m *Report) {
-	r := e.recovery
-	if r == nil || r.adopting || m.Nonce != r.inquiry.Nonce || len(m.Lanes) != len(e.lanes) {
-		return
-	}
 	if m.Generation > e.state.generation {
 		// A member from that generation could return and outrank this one.
 		e.logger.Debug("re-forming the cell above a generation that it had forgotten")
 		e.env.Reform(m.Generation)
+		return
+	}
+	r := e.recovery
+	if r == nil || r.adopting || m.Nonce != r.inquiry.Nonce || len(m.Lanes) != len(e.lanes) {
 		return
 	}
 	r.answered = r.answered.With(p.region)

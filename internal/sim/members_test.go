@@ -153,3 +153,37 @@ func TestEveryProcessKnowsTheLeader(t *testing.T) {
 		w.run(second)
 	})
 }
+
+// Nothing tells the other regions that a founder was replaced, so they let it and
+// another recover. The real members then lack what those two have confirmed.
+func TestMembersThatWereSupplantedRecoverBeforeTheyAct(t *testing.T) {
+	playRoomy(t, func(w *world, founders, spares []*process) {
+		partition, former := w.homed(usEast, "user"), founders[1:]
+		w.reassign(spares[0], nil, founders[2:])
+		for began := w.now; len(holders(founders)) == topology.CellSize; w.run(millisecond) {
+			w.expect(w.now-began < recoveryTime, "the founder has not left")
+		}
+		current := append([]*process{founders[0], w.gateway(usEast)}, spares...)
+		reconnect := w.cut(current, bothWays, append(w.outside(usEast), former...))
+		thaw := w.pause(current...)
+		for _, p := range current {
+			p.supplanted = true
+		}
+		w.wipe(former...)()
+		w.run(20 * second)
+		w.expect(w.home(former[0], partition) == w.cluster.Regions[usEast], "the former members do not serve")
+
+		heal := w.split(usWest, usEast, bothWays)
+		last := w.must(w.write(former[0], partition)) // which only us-west has too
+		w.isolate(usWest, bothWays)
+		w.kill(former...)
+		heal()
+		reconnect()
+		thaw()
+		w.run(5 * second)
+		w.wait(w.read(founders[0], partition, history.Strong))
+		w.endFaults()
+		w.run(5 * second)
+		w.askAll(w.in(usEast), last)
+	})
+}

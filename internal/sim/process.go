@@ -22,6 +22,8 @@ type process struct {
 	life   *life   // nil while it is down
 	// ignores, unless nil, picks the messages that never reach it.
 	ignores func(host.Event) bool
+	// supplanted says that a script has let former members take over its cell.
+	supplanted bool
 }
 
 // A life is a process from its start to its crash. It is its host's Env, and

@@ -89,7 +89,9 @@ func (v *watch) inspect(p *process, c *cell.Cell, name cellName) {
 	}
 	applied := v.applied[name]
 	for id, l := range c.Status().Lanes {
-		if serves(c) && l.Last < applied[id] {
+		// Members that were supplanted cannot know it, and take calls until they are
+		// told. They must still run none.
+		if serves(c) && l.Last < applied[id] && (!p.supplanted || l.Fresh || l.Writable) {
 			p.failf("a cell serves without entries that it once applied\n  %s has %+v, and had %d", p.node.Name, l, applied[id])
 		}
 		applied[id] = max(applied[id], l.Applied)
