@@ -61,7 +61,6 @@ with its data.`,
 func newAdminCommand(verb string, cmd *cobra.Command) *cobra.Command {
 	var target adminTarget
 	target.addFlags(cmd)
-	_ = cmd.MarkFlagRequired("addr")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		reply, err := target.ask(cmd, append([]string{verb}, args...)...)
 		if err == nil {
@@ -80,7 +79,8 @@ type adminTarget struct {
 
 func (a *adminTarget) addFlags(cmd *cobra.Command) {
 	flags := cmd.Flags()
-	flags.StringVar(&a.address, "addr", a.address, "a node's client address, as `host:port`")
+	flags.StringVar(&a.address, "addr", "", "a node's client address, as `host:port`")
+	cobra.CheckErr(cmd.MarkFlagRequired("addr"))
 	flags.StringVar(&a.user, "user", "", "the `name` of a user with the admin right; the password comes from $"+passwordVariable+", or else standard input")
 	flags.BoolVar(&a.useTLS, "tls", false, "use TLS, trusting the system's certificate authorities")
 	flags.StringVar(&a.caFile, "ca-file", "", "use TLS, trusting the authority in this `file`, such as the cluster's ca.pem")
@@ -127,8 +127,11 @@ func askAdmin(ctx context.Context, options redis.Options, words ...string) (repl
 		request = append(request, word)
 	}
 	reply, err = client.Do(ctx, request...).Text()
-	if errors.Is(err, io.EOF) && options.TLSConfig == nil {
+	switch {
+	case errors.Is(err, io.EOF) && options.TLSConfig == nil:
 		err = errors.New("the connection was closed; if the node uses TLS, give --ca-file or --tls")
+	case redis.HasErrorPrefix(err, "NOAUTH"):
+		err = errors.New("the node wants a password; give --user, and the password in $" + passwordVariable + " or on standard input")
 	}
 	return reply, err
 }

@@ -50,7 +50,6 @@ the first time is on standby: it passes calls on, and holds nothing until added.
 		},
 	}
 	target.addFlags(cmd)
-	cobra.CheckErr(cmd.MarkFlagRequired("addr"))
 	cmd.Flags().BoolVar(&asJSON, "json", false, "print JSON")
 	cmd.AddCommand(
 		newReassignCommand("ADD-NODES", &cobra.Command{
@@ -74,7 +73,6 @@ func newReassignCommand(verb string, cmd *cobra.Command) *cobra.Command {
 	var target adminTarget
 	var detach bool
 	target.addFlags(cmd)
-	cobra.CheckErr(cmd.MarkFlagRequired("addr"))
 	cmd.Flags().BoolVar(&detach, "no-wait", false, "return once the order is stored; the moves go on either way")
 	cmd.RunE = func(cmd *cobra.Command, names []string) error {
 		ctx := cmd.Context()

@@ -53,7 +53,6 @@ of them. The exit status is 1 unless the whole cluster is healthy.`,
 		},
 	}
 	target.addFlags(cmd)
-	cobra.CheckErr(cmd.MarkFlagRequired("addr"))
 	cmd.Flags().BoolVar(&asJSON, "json", false, "print JSON, with a record for each node")
 	return cmd
 }

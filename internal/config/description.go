@@ -80,6 +80,8 @@ type plannedProcess struct {
 func (d *description) plan(founded *topology.Cluster) (*plan, error) {
 	var p problems
 	p.require(d.Dir == "" || path.IsAbs(d.Dir), "dir must be an absolute path, not %q", d.Dir)
+	convertUsers(&p, d.Users)
+	d.checkHosts(&p)
 	f := d.clusterFile(&p, founded)
 	if len(p) > 0 {
 		return nil, p.err()
@@ -109,6 +111,21 @@ func (d *description) plan(founded *topology.Cluster) (*plan, error) {
 	}
 	return result, p.err()
 }
+
+// checkHosts says in the description's own terms what a process would refuse.
+func (d *description) checkHosts(p *problems) {
+	exposed := d.HTTPHost != "" && !isLoopback(d.HTTPHost)
+	for _, region := range d.Regions {
+		for _, m := range slices.Concat(region.Nodes, region.Gateways) {
+			p.check("the host and port of "+strconv.Quote(m.Name), checkDialAddress(m.address(m.Host, clientPort)))
+			exposed = exposed || !isLoopback(m.Host)
+		}
+	}
+	p.require(!exposed || d.usesTLS(), "tls = false is allowed only if every host is a loopback address")
+	p.require(!exposed || len(d.Users) > 0, "at least one [[user]] is needed, unless every host is a loopback address")
+}
+
+func (d *description) usesTLS() bool { return d.TLS == nil || *d.TLS }
 
 func (d *description) clusterFile(p *problems, founded *topology.Cluster) *clusterFile {
 	f := &clusterFile{Version: formatVersion, ID: NewClusterID(), Shards: d.Shards}
@@ -201,7 +218,7 @@ func (d *description) processFile(m member, region string, gateway bool) File {
 		f.Node, f.PeerListen = m.Name, m.listen(peerPort)
 		f.Dir, f.Memory, f.KeptLog = path.Join(cmp.Or(d.Dir, defaultDir), m.Name), d.Memory, d.KeptLog
 	}
-	if d.TLS == nil || *d.TLS {
+	if d.usesTLS() {
 		f.ClientTLS, f.PeerTLS = &memberFiles, &mutualTLS{memberFiles, authorityFiles.CertFile}
 	}
 	return f

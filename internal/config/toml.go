@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"regexp"
 	"strings"
 
 	"github.com/pelletier/go-toml/v2"
@@ -16,6 +17,9 @@ import (
 
 // formatVersion is the version of the files that this package generates.
 const formatVersion = 1
+
+// wrongType matches the library's message that names our Go types.
+var wrongType = regexp.MustCompile(`^cannot decode TOML (\w+) into struct field \S+ of type \*?(\w+)$`)
 
 func readTOML(path string, into any) error {
 	data, err := os.ReadFile(path)
@@ -43,7 +47,8 @@ func decodeTOML(data []byte, into any) error {
 	}
 	if syntax, ok := errors.AsType[*toml.DecodeError](err); ok {
 		line, column := syntax.Position()
-		return fmt.Errorf("line %d, column %d: %s", line, column, strings.TrimPrefix(syntax.Error(), "toml: "))
+		cause := wrongType.ReplaceAllString(strings.TrimPrefix(syntax.Error(), "toml: "), "the value must be of type $2, not $1")
+		return fmt.Errorf("line %d, column %d: %s", line, column, cause)
 	}
 	return err
 }

@@ -196,6 +196,9 @@ func TestOrdersThatCannotBeMet(t *testing.T) {
 			t.Errorf("draining %v was accepted", drain)
 		}
 	}
+	if err := r.clone().Reassign([]string{"n1"}, []string{"n1"}); err == nil {
+		t.Error("a node replaced itself")
+	}
 }
 
 func TestDamagedRecordsAreRefused(t *testing.T) {

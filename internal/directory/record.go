@@ -139,6 +139,9 @@ func (r *Record) Reassign(add, drain []string) error {
 		if at < 0 {
 			return fmt.Errorf("this region has no node %q; a new node is known a few seconds after it starts", name)
 		}
+		if i < len(add) && slices.Contains(drain, name) {
+			return fmt.Errorf("node %q cannot replace itself; to rebuild it, empty its folder and start it", name)
+		}
 		r.Nodes[at].Active = i < len(add)
 	}
 	active := 0
