@@ -32,7 +32,19 @@ The first plan was to have replicas read the directory before forming a cell aga
 
 But a cell that was formed again already does nothing until the other regions have answered it. So they are the fence. Each letter carries the version of its sender's members, and is ignored if the directory, or a recent letter, has shown a later one. False founders may elect a leader, but it never serves, and they retire once any peer tells them the members. `TestFormerMembersCannotFoundTheCellAgain` fails without that check.
 
-One case is left. Two members go back to old disks during a move, before the directory has noted its end, while the true members have been silent to all other regions for 10 s. The old members then recover as a wiped cell would, from the other regions.
+That keeps false founders out only while somebody knows of the later members. Two old members may come back empty before the directory has noted the end of a move, while the true members are silent. Nothing can tell them from a cell that was wiped, so they recover and serve.
+
+We took that for harmless, as they recover as a wiped cell would. The harm comes when the true members return. Their version is higher, they have lost nothing and so are in no doubt, and they lack all that the others confirmed meanwhile. In the simulation they took their lane back and overwrote a confirmed write.
+
+| Option | Why not, or why |
+|---|---|
+| Remove no voter until the directory has noted the new one | Other regions hear of the record by gossip, so the window shrinks but stays. Every move would also wait for the directory. |
+| Store each cell's version in the other regions' logs | It has the same window, between a step and the first letter. And a region that is really wiped must be let in with a lower version. |
+| **Let either recover, and fence whichever came before** | The other regions already store the generation in which a cell last recovered. |
+
+Only the last was built. A letter from an earlier generation is ignored, and its sender is told to form again. It thus recovers, and learns all that its rival did. Whichever members are the true ones, one generation at a time is heard. `TestMembersThatWereSupplantedRecoverBeforeTheyAct` fails without that.
+
+Reads need one more rule, since silent members serve them for up to 1.2 s. A leader that has heard them ignores their rival for 10 s. One that is too new to know answers no new generation in its first 1.2 s.
 
 ## What went wrong
 
