@@ -133,7 +133,7 @@ func hincrbyfloat(r *Runner, args [][]byte) error {
 	if err != nil {
 		return err
 	}
-	old, ok := parseExtended(orZero(o.lookup(args[2])))
+	old, ok := r.parseStoredExtended(o.lookup(args[2]))
 	if !ok {
 		return replyError("ERR hash value is not a float")
 	}

@@ -162,6 +162,16 @@ func parseExtended(b []byte) (*big.Float, bool) {
 	return f, extendedMinExponent <= exponent && exponent <= extendedMaxExponent
 }
 
+// parseStoredExtended takes a missing number as zero. It charges for the digits,
+// since a short command can have thousands of them converted.
+func (r *Runner) parseStoredExtended(number []byte, present bool) (*big.Float, bool) {
+	const digitsPerStep = 32
+	if r.stepsLeft -= min(len(number), extendedMaxText) / digitsPerStep; !r.step() {
+		return nil, false
+	}
+	return parseExtended(orZero(number, present))
+}
+
 // addExtended returns a+b in print, to 17 decimal places.
 func addExtended(a, b *big.Float) ([]byte, error) {
 	if a.IsInf() || b.IsInf() || a.Add(a, b).MantExp(nil) > extendedMaxExponent {

@@ -159,6 +159,12 @@ func TestAProgramPastALimitWritesNothing(t *testing.T) {
 	h.check("exists n", ":0")
 }
 
+func TestLongNumbersCountAsMoreWork(t *testing.T) {
+	h := newHome(t)
+	h.do("incrbyfloat f 1e4000")
+	h.expect(program(Multi, "ping"+strings.Repeat("; incrbyfloat f inf", 2500)), "-"+string(errTooManySteps))
+}
+
 func TestHotCommandsDoNotAllocate(t *testing.T) {
 	h := newHome(t)
 	h.do("set balance 1000")

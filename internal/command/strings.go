@@ -303,7 +303,7 @@ func incrbyfloat(r *Runner, args [][]byte) error {
 	if err != nil {
 		return err
 	}
-	old, oldOK := parseExtended(orZero(o.payload, o.exists))
+	old, oldOK := r.parseStoredExtended(o.payload, o.exists)
 	increment, ok := parseExtended(args[2])
 	if !oldOK || !ok {
 		return errNotFloat
