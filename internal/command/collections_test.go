@@ -213,7 +213,7 @@ func TestAStoredResultIsWrittenWithoutReadingIt(t *testing.T) {
 	h := newHome(t)
 	h.fill("zadd", "z", n)
 	h.check("zrangestore c z 0 -1 rev", fmt.Sprint(":", n))
-	if steps := MaxHomeSteps - h.runner.stepsLeft; steps > n+n/4 {
+	if steps := MaxHomeSteps - h.runner.stepsLeft; steps > n+n/3 {
 		t.Errorf("storing %d members took %d steps", n, steps)
 	}
 	h.expect(program(Atomic, "zrank c m4000; zscore c m17; zrange c -1 -1"), "*3 :4000 $2 17 *1 $5 m4999")

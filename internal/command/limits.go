@@ -16,8 +16,10 @@ const (
 	MaxReplyBytes = 64 << 20
 	// MaxHomeSteps bounds the work of a program that runs at the home, and
 	// MaxReadSteps that of a local read. A step reads, edits or writes one stored
-	// entry, and reading a member takes one more for every stepBytes.
-	MaxHomeSteps = 250_000
+	// entry, and reading a member takes one more for every stepBytes. That is up to
+	// 2 µs, and the home must be done well within an election timeout, or its node
+	// loses the lead of every shard.
+	MaxHomeSteps = 100_000
 	MaxReadSteps = 5_000_000
 	stepBytes    = 4 << 10
 	// maxOperands bounds the keys of a union, intersection or difference, which are

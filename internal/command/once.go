@@ -68,15 +68,14 @@ func (r *Runner) runOnce(p *Program) {
 // runFirst runs p and stores its outcome. A repeat may come over the other
 // protocol, and one reply cannot be derived from the other without knowing the
 // commands. So in the rare case that they differ, p is undone and run again,
-// with the same draws, to get the second reply.
+// with the same draws, to get the second reply. Both runs count as its work.
 func (r *Runner) runFirst(p *Program, start savepoint, digest uint64) {
 	first := outcome{digest: digest, deadline: r.env.NowMillis + outcomeRetention.Milliseconds()}
 	r.runProgram(p)
 	end := len(r.out)
 	if r.shaped && r.refusal == nil {
 		r.undo(start)
-		r.refill()
-		r.resp3 = !r.resp3
+		r.draws, r.resp3 = 0, !r.resp3
 		r.runProgram(p)
 	}
 	first.resp2, first.resp3 = r.out[start.out:end], r.out[end:]

@@ -79,13 +79,7 @@ func (r *Runner) Run(p *Program, tx *store.Tx, env Env, reply []byte) ([]byte, R
 
 func (r *Runner) begin(tx *store.Tx, env Env, reply []byte, resp3 bool) {
 	r.run = run{tx: tx, env: env, writable: tx.Writable(), out: reply, outStart: len(reply), resp3: resp3}
-	r.refill()
-}
-
-// refill gives the program a fresh allowance, and restarts its random draws.
-func (r *Runner) refill() {
-	r.refusal, r.draws, r.stepsLeft = nil, 0, MaxReadSteps
-	if r.writable {
+	if r.stepsLeft = MaxReadSteps; r.writable {
 		r.stepsLeft = MaxHomeSteps
 	}
 }

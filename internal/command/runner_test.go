@@ -3,6 +3,7 @@ package command
 import (
 	"bytes"
 	"encoding/binary"
+	"fmt"
 	"reflect"
 	"strings"
 	"testing"
@@ -143,6 +144,7 @@ func TestAProgramPastALimitWritesNothing(t *testing.T) {
 		"set " + long + " v":                              errKeyTooLong,
 		"zadd z 1 " + long:                                errKeyTooLong,
 		"copy big a; copy big b":                          errWriteTooLarge,
+		"rpush l" + strings.Repeat(" v", 1_000_000):       errTooManySteps,
 		"srandmember crowd -99999999":                     errTooManySteps,
 		"mget" + strings.Repeat(" big", 8):                errReplyTooLarge,
 		"rpush l " + strings.Repeat("v", MaxValueBytes+1): errValueTooLong,
@@ -157,6 +159,16 @@ func TestAProgramPastALimitWritesNothing(t *testing.T) {
 		h.expect(once("id", "incr n; mget big big"), "-"+string(errWriteTooLarge))
 	}
 	h.check("exists n", ":0")
+}
+
+func TestBothRunsOfOnceShareOneAllowance(t *testing.T) {
+	h := newHome(t)
+	h.do("sadd s m")
+	text := fmt.Sprint("incr n; get missing; srandmember s ", -MaxHomeSteps*2/3)
+	for range 2 {
+		h.expect(once("id", text), "-"+string(errTooManySteps))
+	}
+	h.expect(program(Atomic, text), "*3 :1 $-1…")
 }
 
 func TestLongNumbersCountAsMoreWork(t *testing.T) {

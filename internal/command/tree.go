@@ -118,7 +118,9 @@ func (o *object) search(before func(entry) bool) (rank int) {
 // splice removes cut members, starting at rank, and puts others in their place.
 // It leaves a sorted set's buckets to the caller.
 func (o *object) splice(rank, cut int, add page) {
-	if cut+len(add) == 0 || !o.r.step() {
+	const membersPerStep = 8
+	added := add.length()
+	if o.r.stepsLeft -= added / membersPerStep; cut+added == 0 || !o.r.step() {
 		return
 	}
 	o.changed = true
@@ -126,12 +128,13 @@ func (o *object) splice(rank, cut int, add page) {
 		o.spliceList(rank, cut, add)
 		return
 	}
-	o.count += add.length() - cut
+	o.count += added - cut
 	o.spliceTree(rank, cut, add)
 }
 
 // spliceTree edits the tree, and makes it as tall as it needs to be.
 func (o *object) spliceTree(rank, cut int, add page) {
+	o.r.stepsLeft -= min(o.height, 1) // for the path
 	o.own()
 	root := o.splicePage(o.payload, o.height, rank, cut, add)
 	for overfull(root, o.height) {
