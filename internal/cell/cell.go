@@ -174,8 +174,7 @@ type Urgency uint8
 const (
 	None      Urgency = iota
 	Leisurely         // nobody is waiting
-	Gathering         // writes are waiting to start out, and more may join them
-	Pressing          // another region is waiting
+	Pressing          // a write is waiting, here or in another region
 )
 
 // Urgency returns how soon the cell wants to Propose.

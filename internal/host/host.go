@@ -7,13 +7,12 @@
 //
 // What the host adds to its cells is sharing. One sync of one log covers them
 // all, one frame carries all their messages to a peer, and their proposals are
-// paced so that both happen together.
+// gathered into rounds so that both happen together.
 package host
 
 import (
 	"fmt"
 	"log/slog"
-	"math"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -21,6 +20,7 @@ import (
 	"github.com/homestead-db/homestead/internal/call"
 	"github.com/homestead-db/homestead/internal/cell"
 	"github.com/homestead-db/homestead/internal/directory"
+	"github.com/homestead-db/homestead/internal/group"
 	"github.com/homestead-db/homestead/internal/router"
 	"github.com/homestead-db/homestead/internal/store"
 	"github.com/homestead-db/homestead/internal/tally"
@@ -34,17 +34,6 @@ const (
 	tickInterval     = 10 * time.Millisecond
 	idleTickInterval = 50 * time.Millisecond
 )
-
-// pace is the least time between a node's proposals, by their urgency. An idle
-// node thus proposes at once, and a busy one gathers.
-//
-// A partner's batch is let in sooner than the node's own writes. They then ride
-// along with it, so partners fall into step, and a write seldom waits twice.
-var pace = [...]time.Duration{
-	cell.Leisurely: 10 * time.Millisecond,
-	cell.Gathering: 5 * time.Millisecond,
-	cell.Pressing:  3500 * time.Microsecond,
-}
 
 // Env is the world as a host sees it. Any goroutine may call its methods, except
 // for Random.
@@ -96,8 +85,8 @@ type Host struct {
 	log       sharedLog
 	outbox    outbox
 
-	tickAt     time.Duration
-	proposedAt time.Duration
+	tickAt time.Duration
+	round  round
 }
 
 // New opens a host, with a replica of each cell that the node is placed in or has
@@ -159,6 +148,9 @@ func (h *Host) Handle(e Event) {
 	case *directory.Ping, *directory.Fetch, *directory.Record, *directory.News:
 		h.directory.Receive(e.from, e.message)
 	default:
+		if m, ok := e.message.(*group.Raft); ok && len(m.Entries) > 0 {
+			h.round.heard(e.from, h.env.Now())
+		}
 		if c := h.cellFor(e.shard, e.message); c != nil {
 			c.Receive(e.from, e.message)
 		}
@@ -180,24 +172,32 @@ func (h *Host) Advance() (next time.Duration) {
 	more := h.router.Advance()
 	more = h.advanceCells() || more
 	if now >= h.proposeAt() {
-		h.proposedAt = now
+		h.round.propose(now)
 		for _, c := range h.cells {
 			c.Propose()
 		}
 		more = h.advanceCells() || more
 	}
-	h.log.sync()
+	// Frames go first: the neighbours' rounds are waiting for them.
 	more = h.outbox.flush(h.Handle) || more
+	if now >= h.round.syncAt() {
+		h.round.synced = true
+		h.log.sync()
+	}
 
 	if more {
 		return now
 	}
-	next = min(h.tickAt, h.proposeAt())
-	if next == h.tickAt && h.idle(now) {
+	next = h.proposeAt()
+	switch {
+	case !h.round.synced:
+		next = h.round.syncAt()
+	case h.Gathering():
+		next = h.round.began + roundInterval // which is soon enough for a tick too
+	case h.idle(now):
 		next = now.Truncate(idleTickInterval) + idleTickInterval
-	}
-	if h.Gathering() {
-		next = min(next, h.proposedAt+pace[cell.Gathering])
+	default:
+		next = min(next, h.tickAt)
 	}
 	for _, c := range h.cells {
 		if at := c.RetryAt(); at != 0 {
@@ -216,7 +216,7 @@ func (h *Host) advanceCells() (more bool) {
 
 func (h *Host) idle(now time.Duration) bool {
 	busy := func(c *cell.Cell) bool { return !c.Idle() }
-	return now-h.proposedAt > idleTickInterval && h.router.Idle() && !slices.ContainsFunc(h.cells, busy)
+	return now-h.round.began > idleTickInterval && h.router.Idle() && !slices.ContainsFunc(h.cells, busy)
 }
 
 // proposeAt returns when the cells' gathered records are next to be proposed.
@@ -225,15 +225,12 @@ func (h *Host) proposeAt() time.Duration {
 	for _, c := range h.cells {
 		urgency = max(urgency, c.Urgency())
 	}
-	if urgency == cell.None {
-		return math.MaxInt64
-	}
-	return h.proposedAt + pace[urgency]
+	return h.round.proposeAt(urgency)
 }
 
 // Gathering reports whether a write submitted now would wait for the next call
 // of Advance anyway, and so need not cause one.
-func (h *Host) Gathering() bool { return h.env.Now() < h.proposedAt+pace[cell.Gathering] }
+func (h *Host) Gathering() bool { return h.env.Now() < h.round.began+roundInterval }
 
 // Router returns the host's router, for its counters and what it can reach.
 func (h *Host) Router() *router.Router { return h.router }

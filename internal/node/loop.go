@@ -4,6 +4,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/homestead-db/homestead/internal/alarm"
 	"github.com/homestead-db/homestead/internal/host"
 )
 
@@ -11,17 +12,20 @@ import (
 // refused and peers' connections are not read.
 const inboxEvents = 1 << 16
 
+// borrowedTurns in a row are the most that a goroutine with other duties takes.
+const borrowedTurns = 3
+
 // A loop drives a host, one turn at a time.
 //
 // A turn is taken by whichever goroutine finds the host idle. A frame or a sync
 // is thus handled by the goroutine that it woke, and the cost of waking another
-// is saved thousands of times a second. If more work arrives meanwhile, or time
-// is what calls for a turn, the loop's own goroutine takes it.
+// is saved thousands of times a second. If work keeps arriving meanwhile, the
+// loop's own goroutine takes over.
 type loop struct {
 	host  *host.Host
 	now   func() time.Duration
 	wake  chan struct{} // hands the next turn to the loop's goroutine
-	timer *time.Timer
+	alarm *alarm.Alarm
 	done  chan struct{} // closed once no more turns will be taken
 
 	mu        sync.Mutex
@@ -30,32 +34,31 @@ type loop struct {
 	taken     bool // some goroutine has the turn
 	again     bool // and another is wanted after it
 	stopped   bool
-	gathering bool // writes can wait for the timer
-	timerAt   time.Duration
+	gathering bool // writes can wait for the alarm
+	alarmAt   time.Duration
 
 	spare []host.Event // belongs to whoever has the turn
 }
 
 // newLoop returns a loop that takes events, but no turn until run is called.
-func newLoop(now func() time.Duration) *loop {
-	l := &loop{now: now, wake: make(chan struct{}, 1), timer: time.NewTimer(time.Hour), done: make(chan struct{}), taken: true}
+func newLoop(now func() time.Duration) (l *loop, err error) {
+	l = &loop{now: now, wake: make(chan struct{}, 1), done: make(chan struct{}), taken: true}
 	l.room.L = &l.mu
-	return l
+	l.alarm, err = alarm.New()
+	return l, err
 }
 
 // run takes turns until stop is closed and no other goroutine has one.
 func (l *loop) run(h *host.Host, stop <-chan struct{}) {
 	defer close(l.done)
+	defer l.alarm.Close()
 	l.host = h
+	go l.keepTime()
 	l.turn()
 	for {
 		select {
 		case <-l.wake:
 			l.turn()
-		case <-l.timer.C:
-			l.mu.Lock()
-			l.timerAt = 0
-			l.claimAndUnlock(true)
 		case <-stop:
 			l.mu.Lock()
 			taken := l.taken
@@ -67,6 +70,14 @@ func (l *loop) run(h *host.Host, stop <-chan struct{}) {
 			}
 			return
 		}
+	}
+}
+
+func (l *loop) keepTime() {
+	for l.alarm.Wait() {
+		l.mu.Lock()
+		l.alarmAt = 0
+		l.claimAndUnlock(true)
 	}
 }
 
@@ -111,7 +122,17 @@ func (l *loop) claimAndUnlock(here bool) {
 	}
 }
 
+// turn takes turns until the host is idle, or else passes the next one on.
 func (l *loop) turn() {
+	for range borrowedTurns {
+		if l.turnOnce() {
+			return
+		}
+	}
+	l.wake <- struct{}{}
+}
+
+func (l *loop) turnOnce() (idle bool) {
 	l.mu.Lock()
 	events := l.inbox
 	l.inbox, l.again = l.spare, false
@@ -130,12 +151,12 @@ func (l *loop) turn() {
 	defer l.mu.Unlock()
 	l.gathering = gathering
 	if l.again || wait <= 0 || l.stopped || len(l.inbox) > 0 && !gathering {
-		l.wake <- struct{}{}
-		return
+		return false
 	}
 	l.taken = false
-	if next != l.timerAt {
-		l.timerAt = next
-		l.timer.Reset(wait)
+	if next != l.alarmAt {
+		l.alarmAt = next
+		l.alarm.Set(wait)
 	}
+	return true
 }

@@ -53,12 +53,14 @@ type node struct {
 
 // Run runs a node or a gateway. When ctx ends it hands over the cells that it
 // leads, finishes its calls, and returns.
-func Run(ctx context.Context, p *config.Process, version string, logger *slog.Logger) error {
+func Run(ctx context.Context, p *config.Process, version string, logger *slog.Logger) (err error) {
 	n := &node{
 		config: p, self: p.Self, version: version,
 		logger: logger, started: time.Now(), idleWorkers: make(chan func()),
 	}
-	n.loop = newLoop(n.now)
+	if n.loop, err = newLoop(n.now); err != nil {
+		return err
+	}
 	tuneCollector()
 
 	defer n.closeStorage()
