@@ -13,7 +13,7 @@ generator also shares a host with twelve nodes, so what it burns, they lose.
    alone. It cannot order overlapping writes, so it misses some anomalies among
    them, but adds nothing to the wire.
 
-The second catches each of twelve kinds of lying store in `bench_test.go`. In the
+The second catches each of thirteen kinds of lying store in `bench_test.go`. In the
 model in `ledger_test.go` it raises no alarm on 600 seeds of a store that takes
 every allowed liberty, and notices reads one version too old on all of 30.
 
@@ -28,6 +28,16 @@ the Go scheduler's spare threads.
 
 With both, 1,500,000 a second against an in-memory stub took 5.9 cores and was late
 by 1.5 ms at p99. All figures are single runs on a 32-core host that had other work.
+
+What is left is mostly the kernel's. At 220,000 a second against a real cluster,
+35% of the profile is one `write` for each connection and millisecond, 23% is the
+scheduler, 10% is reading sockets, and 20% is making and checking requests. Fewer,
+larger writes would cut that, but would also make the servers look better than they are.
+
+**Checking too much.** A visit without a token was at first held to its earlier reads
+on any connection. A region promises that only of writes, and while a cell fails
+over, two routers can rightly answer from different regions. Reads are now held to
+earlier reads on the same connection, whichever visit made them.
 
 **A wrong assumption.** Overwriting the users was expected to reset a cluster for
 the next run. But a run ends with trips under way, and one write does not always

@@ -1,9 +1,7 @@
 package main
 
 import (
-	"cmp"
 	"context"
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"os"
@@ -17,21 +15,21 @@ import (
 	"github.com/homestead-db/homestead/internal/bench"
 	"github.com/homestead-db/homestead/internal/bench/driver"
 	"github.com/homestead-db/homestead/internal/bench/results"
-	"github.com/homestead-db/homestead/internal/config"
 	"github.com/homestead-db/homestead/internal/dev"
 	"github.com/homestead-db/homestead/internal/workload"
 )
 
 // benchFlags holds the flags that are not simply fields of bench.Options.
 type benchFlags struct {
-	cluster, workload, record  string
-	nodes, users, connections  int
-	seconds                    float64
-	noTravel, noPipeline       bool
-	anyNode, useTLS            bool
-	gateways                   []string
-	read, part, start          string
-	caFile, user, passwordFile string
+	cluster, workload, record string
+	nodes, users, connections int
+	seconds                   float64
+	noTravel, noPipeline      bool
+	anyNode                   bool
+	gateways                  []string
+	read, part, start         string
+	user, passwordFile        string
+	tlsFlags
 }
 
 func newBenchCommand() *cobra.Command {
@@ -83,8 +81,7 @@ to stderr, and the last line of stdout is the report as JSON. The exit status is
 	flags.StringArrayVar(&f.gateways, "gateway", nil, "send a region's load through `REGION=ADDR`; repeat for every region")
 	flags.BoolVar(&f.noPipeline, "no-pipeline", false, "keep one request at a time on each connection")
 	flags.IntVar(&f.connections, "connections", 5000, "how many unpipelined connections; implies --no-pipeline")
-	flags.BoolVar(&f.useTLS, "tls", false, "use TLS, trusting the system's certificate authorities")
-	flags.StringVar(&f.caFile, "ca-file", "", "use TLS, trusting the authority in this `file`, such as the cluster's ca.pem")
+	f.bindTLS(cmd)
 	flags.StringVar(&f.user, "user", "", "the user to log in as")
 	flags.StringVar(&f.passwordFile, "password-file", "", "`file` that holds the user's password (default $"+passwordVariable+")")
 	flags.StringVar(&f.part, "part", "0/1", "generate share `i/n` of the users, with i from 0")
@@ -156,20 +153,18 @@ func (f *benchFlags) applyPart(o *bench.Options) error {
 }
 
 func (f *benchFlags) applyCredentials(target *driver.Target) (err error) {
-	protocol := driver.Homestead{User: f.user, Password: os.Getenv(passwordVariable)}
+	protocol := driver.Homestead{User: f.user}
 	if f.passwordFile != "" {
 		password, err := os.ReadFile(f.passwordFile)
 		if err != nil {
 			return err
 		}
-		protocol = driver.Homestead{User: cmp.Or(f.user, "default"), Password: strings.TrimRight(string(password), "\r\n")}
+		protocol.Password = strings.TrimRight(string(password), "\r\n")
+	} else if f.cluster != "" { // a temporary cluster has no password
+		protocol.Password = os.Getenv(passwordVariable)
 	}
-	if target.Protocol = protocol; f.useTLS || f.caFile != "" {
-		target.TLS = &tls.Config{}
-	}
-	if f.caFile != "" {
-		target.TLS.RootCAs, err = config.ReadAuthorities(f.caFile)
-	}
+	target.Protocol = protocol
+	target.TLS, err = f.tlsConfig()
 	return err
 }
 

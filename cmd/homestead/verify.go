@@ -140,17 +140,38 @@ func verdict(cmd *cobra.Command, report *verify.Report) error {
 	return nil
 }
 
+// tlsFlags say whether a client uses TLS, and whom it trusts.
+type tlsFlags struct {
+	useTLS bool
+	caFile string
+}
+
+func (f *tlsFlags) bindTLS(cmd *cobra.Command) {
+	cmd.Flags().BoolVar(&f.useTLS, "tls", false, "use TLS, trusting the system's certificate authorities")
+	cmd.Flags().StringVar(&f.caFile, "ca-file", "", "use TLS, trusting the authority in this `file`, such as the cluster's ca.pem")
+}
+
+// tlsConfig returns nil for plain TCP.
+func (f *tlsFlags) tlsConfig() (settings *tls.Config, err error) {
+	if f.useTLS || f.caFile != "" {
+		settings = &tls.Config{}
+	}
+	if f.caFile != "" {
+		settings.RootCAs, err = config.ReadAuthorities(f.caFile)
+	}
+	return settings, err
+}
+
 // verifyAccess holds the flags that say how to reach a deployed cluster.
 type verifyAccess struct {
-	manifest, user, caFile string
-	useTLS                 bool
+	manifest, user string
+	tlsFlags
 }
 
 func (a *verifyAccess) bind(cmd *cobra.Command, purpose string) {
 	cmd.Flags().StringVar(&a.manifest, "cluster", "", "the cluster.json `file` of the cluster "+purpose)
 	cmd.Flags().StringVar(&a.user, "user", "", "the user to log in as; the password comes from $"+passwordVariable)
-	cmd.Flags().BoolVar(&a.useTLS, "tls", false, "use TLS, trusting the system's certificate authorities")
-	cmd.Flags().StringVar(&a.caFile, "ca-file", "", "use TLS, trusting the authority in this `file`, such as the cluster's ca.pem")
+	a.bindTLS(cmd)
 }
 
 func (a *verifyAccess) target() (*verify.Target, error) {
@@ -160,12 +181,7 @@ func (a *verifyAccess) target() (*verify.Target, error) {
 	}
 	target := cluster.Target()
 	target.User, target.Password = a.user, os.Getenv(passwordVariable)
-	if a.useTLS || a.caFile != "" {
-		target.TLS = &tls.Config{}
-	}
-	if a.caFile != "" {
-		target.TLS.RootCAs, err = config.ReadAuthorities(a.caFile)
-	}
+	target.TLS, err = a.tlsConfig()
 	return target, err
 }
 

@@ -4,11 +4,14 @@ import (
 	"fmt"
 	"maps"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"strings"
 	"sync"
 	"testing"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/homestead-db/homestead/internal/bench/driver"
 	"github.com/homestead-db/homestead/internal/bench/ledger"
@@ -26,7 +29,7 @@ func busyOptions(store *fakeStore) Options {
 	w.Phases[0].Seconds, w.Pass = 2, workload.Pass{SafetyViolations: new(int64(0))}
 	return Options{
 		Workload: w, Rate: 1200, Untagged: true, Injector: store,
-		Target: driver.Target{Protocol: driver.Homestead{}, Addrs: store.addrs, FollowSlots: true},
+		Target: driver.Target{Protocol: fewConnections{}, Addrs: store.addrs, FollowSlots: true},
 	}
 }
 
@@ -46,50 +49,63 @@ func requireSafe(t *testing.T, report *results.Report) {
 	}
 }
 
-// TestRuns runs its cases all at once, however few the cores: each spends most
-// of its time waiting out the staleness bound.
+// TestRuns runs several cases on each core: each spends most of its time
+// waiting out the staleness bound.
 func TestRuns(t *testing.T) {
 	cases := map[string]func(*testing.T){
-		"honest":            testHonestStore,
-		"unreliable":        testUnreliableStore,
-		"strong":            func(t *testing.T) { testReadLevel(t, driver.Strong) },
-		"bounded":           func(t *testing.T) { testReadLevel(t, driver.Bounded) },
-		"unpipelined":       testUnpipelined,
-		"region is killed":  testRegionIsKilled,
-		"parts in a region": testPartsMerge,
+		"honest":                                testHonestStore,
+		"unreliable":                            testUnreliableStore,
+		"reads that differ between connections": testConnectionsDiffer,
+		"faults that meet":                      testFaultsThatMeet,
+		"strong":                                func(t *testing.T) { testReadLevel(t, driver.Strong) },
+		"bounded":                               func(t *testing.T) { testReadLevel(t, driver.Bounded) },
+		"unpipelined":                           testUnpipelined,
+		"region is killed":                      testRegionIsKilled,
+		"parts in a region":                     testPartsMerge,
 	}
 	stale := []ledger.Violation{ledger.StaleItem, ledger.LostItem, ledger.StaleBalance}
 	for name, c := range map[string]struct {
 		flaw flaw
 		want []ledger.Violation // any of them
 	}{
-		"corrupts values":      {corruptsValues, []ledger.Violation{ledger.Corrupt}},
-		"mixes up users":       {mixesUpUsers, []ledger.Violation{ledger.Corrupt}},
-		"loses writes":         {losesWrites, stale},
-		"ignores ONCE":         {ignoresOnce, []ledger.Violation{ledger.ExtraPayment}},
-		"applies refused":      {appliesRefused, []ledger.Violation{ledger.RefusedWrite, ledger.StaleItem}},
-		"ignores tokens":       {ignoresTokens, stale},
-		"lags too far":         {lagsTooFar, stale},
-		"forgets local writes": {forgetsLocalWrites, stale},
-		"goes backward":        {goesBackward, stale},
-		"splits checkouts":     {splitsCheckouts, []ledger.Violation{ledger.LostOrder}},
-		"aborts checkouts":     {abortsCheckouts, []ledger.Violation{ledger.WrongGuard}},
-		"talks nonsense":       {talksNonsense, []ledger.Violation{ledger.UnexpectedErr}},
+		"corrupts values":                 {corruptsValues, []ledger.Violation{ledger.Corrupt}},
+		"mixes up users":                  {mixesUpUsers, []ledger.Violation{ledger.Corrupt}},
+		"loses writes":                    {losesWrites, stale},
+		"ignores ONCE":                    {ignoresOnce, []ledger.Violation{ledger.ExtraPayment}},
+		"applies refused":                 {appliesRefused, []ledger.Violation{ledger.RefusedWrite, ledger.StaleItem}},
+		"ignores tokens":                  {ignoresTokens, stale},
+		"lags too far":                    {lagsTooFar, stale},
+		"forgets local writes":            {forgetsLocalWrites, stale},
+		"goes backward":                   {goesBackward, stale},
+		"goes backward on one connection": {connectionsGoBackward, stale},
+		"splits checkouts":                {splitsCheckouts, []ledger.Violation{ledger.LostOrder}},
+		"aborts checkouts":                {abortsCheckouts, []ledger.Violation{ledger.WrongGuard}},
+		"talks nonsense":                  {talksNonsense, []ledger.Violation{ledger.UnexpectedErr}},
 	} {
-		cases["catches a store that "+name] = func(t *testing.T) {
-			o := busyOptions(startFake(t, 4, c.flaw))
-			o.Workload.WriteMix.Checkout, o.Workload.WriteMix.TopUp = 40, 30
-			report := mustRun(t, o)
-			if report.Pass || !slices.ContainsFunc(c.want, func(v ledger.Violation) bool { return report.Violations[string(v)] > 0 }) {
-				t.Fatalf("found %v, want one of %q", report.Violations, c.want)
-			}
+		cases["catches a store that "+name] = func(t *testing.T) { testCatches(t, c.flaw, c.want) }
+	}
+	var running errgroup.Group
+	running.SetLimit(4 * runtime.GOMAXPROCS(0))
+	for _, name := range slices.Sorted(maps.Keys(cases)) {
+		running.Go(func() error { t.Run(name, cases[name]); return nil })
+	}
+	_ = running.Wait()
+}
+
+// testCatches keeps the load on until a flaw shows. Some show only to a request
+// that follows another's reply, and a busy machine makes few of those.
+func testCatches(t *testing.T, f flaw, want []ledger.Violation) {
+	var report *results.Report
+	for seconds := 2.0; seconds <= 16; seconds *= 2 {
+		o := busyOptions(startFake(t, 4, f))
+		o.Workload.ReadMix.Balance, o.Workload.WriteMix.Checkout, o.Workload.WriteMix.TopUp = 60, 40, 30
+		o.Workload.Phases[0].Seconds = seconds
+		report = mustRun(t, o)
+		if !report.Pass && slices.ContainsFunc(want, func(v ledger.Violation) bool { return report.Violations[string(v)] > 0 }) {
+			return
 		}
 	}
-	var running sync.WaitGroup
-	for _, name := range slices.Sorted(maps.Keys(cases)) {
-		running.Go(func() { t.Run(name, cases[name]) })
-	}
-	running.Wait()
+	t.Fatalf("found %v, want one of %q", report.Violations, want)
 }
 
 func testHonestStore(t *testing.T) {
@@ -118,6 +134,10 @@ func testUnreliableStore(t *testing.T) {
 	if report.Retries == 0 || report.Writes.P99 < results.Millis(backoffs[0].Milliseconds()) {
 		t.Errorf("%d retries, and a write p99 of %v ms that should include them", report.Retries, report.Writes.P99)
 	}
+}
+
+func testConnectionsDiffer(t *testing.T) {
+	requireSafe(t, mustRun(t, busyOptions(startFake(t, 4, runsAhead))))
 }
 
 func testReadLevel(t *testing.T, level driver.Level) {
@@ -163,6 +183,24 @@ func testRegionIsKilled(t *testing.T) {
 	}
 	if r := report.Recoveries[0]; r.WritableSeconds == nil || r.WritableAgainSeconds == nil {
 		t.Errorf("no recovery was seen: %+v", r)
+	}
+}
+
+func testFaultsThatMeet(t *testing.T) {
+	store := startFake(t, 4, flawless)
+	o := busyOptions(store)
+	o.Workload.Faults = []workload.Fault{
+		{Do: workload.CutRegion, Target: "0", AtSeconds: 0.1, ForSeconds: 0.4},
+		{Do: workload.CutLink, Target: "0:1", AtSeconds: 0.2, ForSeconds: 100},
+		{Do: workload.KillNode, Target: "2/0", AtSeconds: 0.3, ForSeconds: 0.1},
+		{Do: workload.PauseNode, Target: "2/0", AtSeconds: 0.1, ForSeconds: 0.2},
+	}
+	requireSafe(t, mustRun(t, o))
+	store.mu.Lock()
+	defer store.mu.Unlock()
+	want := []string{"cut 0", "cut 0 1", "heal 0 1", "heal 2 0", "heal 3 0", "kill 2/0", "pause 2/0", "resume 2/0", "start 2/0"}
+	if !slices.Equal(slices.Sorted(slices.Values(store.faults)), want) || slices.Index(store.faults, "kill 2/0") < slices.Index(store.faults, "resume 2/0") {
+		t.Errorf("injected %q, want %q with the pause over before the kill", store.faults, want)
 	}
 }
 

@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/homestead-db/homestead/internal/bench/driver"
 	"github.com/homestead-db/homestead/internal/partition"
 	"github.com/homestead-db/homestead/internal/resp"
 )
@@ -23,6 +24,9 @@ const (
 	flawless flaw = iota
 	// unreliable refuses, leaves in doubt and hangs up, but keeps every promise.
 	unreliable
+	// runsAhead shows some connections more than their region has reached. It keeps
+	// every promise too, and hangs up often so that visits change connections.
+	runsAhead
 	corruptsValues
 	mixesUpUsers
 	losesWrites
@@ -32,6 +36,7 @@ const (
 	lagsTooFar
 	forgetsLocalWrites
 	goesBackward
+	connectionsGoBackward
 	splitsCheckouts
 	abortsCheckouts
 	talksNonsense
@@ -62,6 +67,15 @@ type fakePartition struct {
 type version struct {
 	at   time.Time
 	data map[string]string
+}
+
+// fewConnections keeps a fake that is short of CPU from being sent thousands of
+// new connections, which would use up the process's files.
+type fewConnections struct{ driver.Homestead }
+
+func (f fewConnections) Pool(lane driver.Lane) (driver.Sharing, int) {
+	sharing, size := f.Homestead.Pool(lane)
+	return sharing, min(size, 16)
 }
 
 func startFake(t *testing.T, regions int, flaw flaw) *fakeStore {
@@ -104,8 +118,8 @@ func (s *fakeStore) serve(conn net.Conn, region int) {
 		}
 		return size, data[:size], nil
 	})
-	for requests.Scan() {
-		reply := s.answer(words, region)
+	for shown := map[*fakePartition]int{}; requests.Scan(); {
+		reply := s.answer(words, region, shown)
 		if _, err := conn.Write(reply); reply == nil || err != nil {
 			return
 		}
@@ -114,8 +128,8 @@ func (s *fakeStore) serve(conn net.Conn, region int) {
 
 func (s *fakeStore) sometimes(f flaw) bool { return s.flaw == f && s.random.IntN(20) == 0 }
 
-// answer returns nil to hang up.
-func (s *fakeStore) answer(words []string, region int) []byte {
+// answer returns nil to hang up. shown holds the versions that the connection has read.
+func (s *fakeStore) answer(words []string, region int, shown map[*fakePartition]int) []byte {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.commands[words[0]]++
@@ -146,7 +160,7 @@ func (s *fakeStore) answer(words []string, region int) []byte {
 	}
 	p := s.partition(words[1])
 	if name := commands[0][0]; name == "GET" || name == "HGETALL" {
-		return s.read(p, words, commands, options, region)
+		return s.read(p, words, commands, options, region, shown)
 	}
 	if commands[0][0] == "DEL" { // the preload is spared
 		return s.write(p, words, commands, options, region)
@@ -164,7 +178,7 @@ func (s *fakeStore) partition(key string) *fakePartition {
 	return s.partitions[name]
 }
 
-func (s *fakeStore) read(p *fakePartition, words []string, commands [][]string, options map[string]string, region int) []byte {
+func (s *fakeStore) read(p *fakePartition, words []string, commands [][]string, options map[string]string, region int, shown map[*fakePartition]int) []byte {
 	lag := 1500 * time.Millisecond
 	if s.flaw == lagsTooFar && len(p.versions) > 2 {
 		lag = time.Hour
@@ -177,10 +191,17 @@ func (s *fakeStore) read(p *fakePartition, words []string, commands [][]string, 
 		at = max(at, token)
 	}
 	p.visible[region] = at
+	if s.flaw == runsAhead && s.random.IntN(3) == 0 {
+		shown[p] = len(p.versions) - 1
+	}
+	at = max(at, shown[p])
 	data := p.versions[at].data
+	_, hasToken := options["SESSION"]
 	switch {
-	case s.flaw == goesBackward && s.random.IntN(2) == 0: // a glimpse ahead, which the token does not cover
-		data = p.versions[len(p.versions)-1].data
+	case (s.flaw == goesBackward && hasToken || s.flaw == connectionsGoBackward && !hasToken) && s.random.IntN(2) == 0:
+		data = p.versions[len(p.versions)-1].data // a glimpse ahead, which the session does not keep
+	case s.flaw == runsAhead && words[0] != "HS.DO" && s.random.IntN(10) == 0:
+		return nil
 	case s.sometimes(unreliable):
 		return []byte("-TRYAGAIN stale\r\n")
 	case s.sometimes(talksNonsense):
@@ -208,6 +229,9 @@ func (s *fakeStore) writeBadly(p *fakePartition, words []string, commands [][]st
 		if s.random.IntN(10) == 0 {
 			return nil
 		}
+		return []byte("-UNKNOWN slow\r\n")
+	case s.flaw == connectionsGoBackward, (s.flaw == runsAhead || s.flaw == goesBackward) && s.random.IntN(2) == 0:
+		s.write(p, words, commands, options, -1) // so that there is something ahead of the region
 		return []byte("-UNKNOWN slow\r\n")
 	case s.flaw == appliesRefused && commands[0][0] == "HSET" && commands[0][2] == "7":
 		s.write(p, words, commands, options, region)

@@ -10,20 +10,10 @@ import (
 	"time"
 
 	"github.com/homestead-db/homestead/internal/bench/results"
-	"github.com/homestead-db/homestead/internal/partition"
-	"github.com/homestead-db/homestead/internal/topology"
 	"github.com/homestead-db/homestead/internal/workload"
 )
 
-const (
-	// maxCanaryRanges bounds the ranges of slots that are tried after a fault.
-	maxCanaryRanges = 64
-	canaryInterval  = 50 * time.Millisecond
-	canaryPatience  = 2 * time.Second
-	// recoveryLimit is how long canaries try before a recovery counts as never.
-	recoveryLimit = 60 * time.Second
-	readyInterval = 100 * time.Millisecond
-)
+const readyInterval = 100 * time.Millisecond
 
 // An Injector causes faults.
 type Injector interface {
@@ -66,18 +56,49 @@ func (r *run) conduct(ctx context.Context, index int) (err error) {
 	if err := r.sleepUntil(ctx, o.from); err != nil {
 		return err
 	}
+	if err := r.timeline.awaitEarlier(ctx, o); err != nil {
+		return err
+	}
 	if err = r.inject(faultVerbs[o.Do].do, append(targets, arguments...)); err == nil {
 		canaries.Go(func() { recovery.WritableSeconds = r.awaitWritable(ctx, o.from) })
 		err = r.sleepUntil(ctx, o.until)
 	}
 	// An interrupted run also leaves the cluster as it found it.
-	if err = errors.Join(err, r.inject(faultVerbs[o.Do].undo, targets)); err != nil {
+	if err = errors.Join(err, r.undo(o, targets, err != nil)); err != nil {
 		return err
 	}
+	close(o.undone)
 	canaries.Go(func() { recovery.WritableAgainSeconds = r.awaitWritable(ctx, o.until) })
 	recovery.ReadySeconds = r.awaitReady(ctx, o)
 	o.overAt.Store(int64(min(o.over(), r.elapsed())))
 	return context.Cause(ctx)
+}
+
+// undo ends a fault. Cuts may share links, so each heals only those that no other
+// goes on cutting, unless the run is being abandoned.
+func (r *run) undo(o *outage, targets []string, abandoned bool) (err error) {
+	var (
+		free   [][]string
+		shared bool
+	)
+	for a, from := range r.Workload.Regions {
+		for b, to := range r.Workload.Regions[:a] {
+			switch {
+			case !o.cuts(a, b):
+			case r.timeline.isLinkCut(a, b, o.until):
+				shared = true
+			default:
+				free = append(free, []string{from, to})
+			}
+		}
+	}
+	if !shared || abandoned {
+		return r.inject(faultVerbs[o.Do].undo, targets)
+	}
+	for _, link := range free {
+		err = errors.Join(err, r.inject("heal", link))
+	}
+	return err
 }
 
 func (r *run) injects() bool { return r.leads() && !r.ExternalFaults }
@@ -126,54 +147,4 @@ func (r *run) awaitReady(ctx context.Context, o *outage) *float64 {
 		}
 	}
 	return nil
-}
-
-// awaitWritable returns how long after the given time a write had been
-// confirmed for every home in every range of slots. It uses canaries, because
-// the load itself may be too thin to tell, and does not follow the users of a
-// region that is cut off.
-func (r *run) awaitWritable(ctx context.Context, since time.Duration) *float64 {
-	if !r.leads() {
-		return nil
-	}
-	ctx, cancel := context.WithTimeout(ctx, max(recoveryLimit, 2*r.timeline.grace))
-	defer cancel()
-	var canaries sync.WaitGroup
-	ranges := r.router.Ranges()
-	for home := range uint8(len(r.Workload.Regions)) {
-		for i := 0; i < len(ranges); i += (len(ranges) + maxCanaryRanges - 1) / maxCanaryRanges {
-			canaries.Go(func() { r.writeCanary(ctx, home, ranges[i]) })
-		}
-	}
-	if canaries.Wait(); ctx.Err() != nil {
-		return nil
-	}
-	return new((r.elapsed() - since).Seconds())
-}
-
-// writeCanary returns once a write to a new partition is confirmed. Attempts
-// overlap, so that one that hangs does not add to the time.
-func (r *run) writeCanary(ctx context.Context, home uint8, slots topology.SlotRange) {
-	var (
-		key  string
-		slot topology.Slot
-	)
-	for n := time.Now().UnixNano(); key == "" || slot < slots.First || slot >= slots.End; n++ {
-		key = fmt.Sprintf("canary:{%s/%d}", r.Workload.Regions[home], n)
-		slot = partition.Slot(partition.Of([]byte(key)))
-	}
-	ctx, confirmed := context.WithCancel(ctx)
-	defer confirmed()
-	for ctx.Err() == nil {
-		region, now := home, r.elapsed()
-		if r.timeline.isOut(home, now) || r.timeline.isCut(home, now) {
-			region = r.timeline.nearestLive(home, now)
-		}
-		go func() {
-			if _, err := r.router.Ask(ctx, r.router.Addr(int(region), slot), canaryPatience, "SET", key, "1"); err == nil {
-				confirmed()
-			}
-		}()
-		_ = r.sleepUntil(ctx, now+canaryInterval)
-	}
 }

@@ -44,8 +44,10 @@ type operation struct {
 	account *account // nil in the preload
 
 	visit        *visit
-	generation   uint32 // the visit's, when it made the operation
-	foreignToken bool   // its token is from another region, so it may have to wait
+	generation   uint32              // the visit's, when it made the operation
+	seen         ledger.Session      // likewise
+	foreignToken bool                // its token is from another region, so it may have to wait
+	connection   driver.ConnectionID // of its latest attempt
 
 	purpose   purpose
 	class     results.Class
@@ -108,10 +110,19 @@ func (w *worker) send(op *operation) {
 	}
 	op.note.Region = region
 	op.distance += w.distances[region]
+	op.connection, op.note.Session = w.client.Send(&op.Request, int(region), op.lane(), w.now), op.seen
+	if op.readsInConnection() && op.connection == op.account.readOn {
+		op.note.Session.Merge(op.account.readSeen)
+	}
 	if !op.Kind.IsWrite() {
 		op.account.BeginRead(&op.note, w.now)
 	}
-	w.client.Send(&op.Request, int(region), op.lane(), w.now)
+}
+
+// readsInConnection reports whether the operation is a read whose session is the
+// connection that it went out on.
+func (op *operation) readsInConnection() bool {
+	return !op.Kind.IsWrite() && !op.Session && op.Level == driver.Default && op.connection != 0
 }
 
 func (op *operation) lane() driver.Lane {
@@ -210,7 +221,8 @@ func (w *worker) sample(op *operation, answered bool, at time.Duration) {
 
 // continueVisit carries what an answer showed into the rest of its session.
 func (w *worker) continueVisit(op *operation, reply *driver.Reply, at time.Duration) {
-	if a := op.account; op.Kind.IsWrite() {
+	a := op.account
+	if op.Kind.IsWrite() {
 		if a.unsettled > 0 && !a.onTrip {
 			a.unsettled--
 		}
@@ -219,9 +231,16 @@ func (w *worker) continueVisit(op *operation, reply *driver.Reply, at time.Durat
 		}
 	}
 	switch v := op.visit; {
+	case op.readsInConnection():
+		if a.readOn != op.connection {
+			a.readOn, a.readSeen = op.connection, ledger.Session{}
+		}
+		a.readSeen.Merge(op.note.Session)
 	case v.generation != op.generation:
 	case !v.carryToken:
-		v.seen.Merge(op.note.Session)
+		if op.Kind.IsWrite() || op.Level == driver.Strong {
+			v.seen.Merge(op.note.Session)
+		}
 	case op.note.Session.AtLeast(v.seen):
 		// Tokens are opaque, so those of overlapping requests cannot be merged. The
 		// session keeps the one that has seen the latest write.

@@ -1,6 +1,8 @@
 package bench
 
 import (
+	"context"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -24,6 +26,7 @@ type outage struct {
 	from, until time.Duration
 	// overAt is until, except that a wiped region stays out while it is rebuilt.
 	overAt atomic.Int64
+	undone chan struct{}
 }
 
 func (o *outage) over() time.Duration { return time.Duration(o.overAt.Load()) }
@@ -32,6 +35,10 @@ func (o *outage) lasts(at time.Duration) bool { return at >= o.from && at < o.ov
 
 func (o *outage) evacuates(region uint8) bool {
 	return (o.Do == workload.KillRegion || o.Do == workload.WipeRegion) && o.target.Region == int(region)
+}
+
+func (o *outage) cuts(a, b int) bool {
+	return (o.Do == workload.CutRegion || o.Do == workload.CutLink) && o.target.Covers(a, b)
 }
 
 func newTimeline(w *workload.Workload) *timeline {
@@ -46,6 +53,7 @@ func newTimeline(w *workload.Workload) *timeline {
 	}
 	for _, fault := range w.Faults {
 		o := &outage{Fault: fault, from: seconds(fault.AtSeconds), until: seconds(min(fault.AtSeconds+fault.ForSeconds, end))}
+		o.undone = make(chan struct{})
 		o.target, _ = w.TargetOf(fault) // the workload is valid
 		o.overAt.Store(int64(o.until))
 		if fault.Do == workload.WipeRegion {
@@ -57,6 +65,21 @@ func newTimeline(w *workload.Workload) *timeline {
 }
 
 func (t *timeline) end() time.Duration { return t.phaseEnds[len(t.phaseEnds)-1] }
+
+// awaitEarlier waits for the faults that are due to end by the time that o starts,
+// so that undoing one of them does not undo o.
+func (t *timeline) awaitEarlier(ctx context.Context, o *outage) error {
+	for _, earlier := range t.outages {
+		if earlier.from < o.from && earlier.until <= o.from+time.Millisecond { // for rounding
+			select {
+			case <-earlier.undone:
+			case <-ctx.Done():
+				return context.Cause(ctx)
+			}
+		}
+	}
+	return nil
+}
 
 // mayEvacuate reports whether a region's callers ever have to move.
 func (t *timeline) mayEvacuate(region uint8) bool {
@@ -84,6 +107,10 @@ func (t *timeline) isCut(region uint8, at time.Duration) bool {
 		}
 	}
 	return false
+}
+
+func (t *timeline) isLinkCut(a, b int, at time.Duration) bool {
+	return slices.ContainsFunc(t.outages, func(o *outage) bool { return o.cuts(a, b) && o.lasts(at) })
 }
 
 // refuge returns where a region's callers are: there, unless it is out.

@@ -4,6 +4,7 @@ import (
 	"math"
 	"strconv"
 
+	"github.com/homestead-db/homestead/internal/bench/driver"
 	"github.com/homestead-db/homestead/internal/bench/ledger"
 	"github.com/homestead-db/homestead/internal/partition"
 	"github.com/homestead-db/homestead/internal/workload"
@@ -27,6 +28,11 @@ const (
 type account struct {
 	ledger.Account
 	user
+	// Without a token, reads are held to earlier reads only on the same connection.
+	// readSeen is what those on readOn have shown, in whichever visit.
+	readSeen ledger.Session
+	readOn   driver.ConnectionID
+
 	visits    uint32 // under way, apart from a trip's
 	unsettled uint8  // writes to go; see settlingWrites
 	onTrip    bool
@@ -45,8 +51,9 @@ const (
 // A visit is one session. A whole trip is one, too.
 type visit struct {
 	account *account // nil: not begun
-	seen    ledger.Session
-	// token, if the session carries one, stands for exactly what is in seen.
+	// seen is what the token stands for, if the session carries one. Otherwise it
+	// is what the visit's writes and strong reads showed, on any connection.
+	seen        ledger.Session
 	token       []byte
 	generation  uint32 // tells a session from earlier ones in the same place
 	awayVisits  uint16 // of a trip, still to finish

@@ -15,6 +15,8 @@ import (
 
 const (
 	tick = time.Millisecond
+	// submitInterval is how often a worker wakes the recorder with its samples.
+	submitInterval = 10 * time.Millisecond
 	// maxBurst bounds the operations sent between two looks at the replies.
 	maxBurst = 1024
 	// An operation is dropped unsent, which counts against the run, once the
@@ -80,7 +82,7 @@ func (w *worker) loop(ctx context.Context, step func() (done, behind bool)) erro
 		return err
 	}
 	defer metronome.stop()
-	for w.err == nil && ctx.Err() == nil {
+	for submittedAt := w.now; w.err == nil && ctx.Err() == nil; {
 		w.client.Poll()
 		w.now = driver.Now()
 		w.sendDue(&w.followUps)
@@ -89,10 +91,11 @@ func (w *worker) loop(ctx context.Context, step func() (done, behind bool)) erro
 		}
 		done, behind := step()
 		w.client.Flush(w.now)
-		if len(w.samples) > 0 {
-			w.samples = w.recorder.Submit(w.samples)
+		done = done && w.inFlight == 0
+		if len(w.samples) > 0 && (done || w.now-submittedAt >= submitInterval) {
+			w.samples, submittedAt = w.recorder.Submit(w.samples), w.now
 		}
-		if done && w.inFlight == 0 {
+		if done {
 			return w.err
 		}
 		if !behind {
@@ -161,14 +164,13 @@ func (w *worker) arrive(scheduled time.Duration) {
 	if w.now-scheduled > maxLateness || w.inFlightBytes > maxInFlightBytes {
 		w.samples = append(w.samples, results.Sample{
 			Scheduled: scheduled - w.origin, Wait: results.Refused, Late: results.Refused,
-			Condition: results.Condition{Phase: w.phase}, Class: class, Region: v.region,
+			Condition: results.Condition{Phase: w.phase}, Class: class, Region: w.timeline.refuge(v.region, scheduled-w.origin),
 		})
 		return
 	}
 
 	op := w.newOperation(forVisit, kind, a, v.region, scheduled)
-	op.class, op.visit, op.generation = class, v, v.generation
-	op.note.Session = v.seen
+	op.class, op.visit, op.generation, op.seen = class, v, v.generation, v.seen
 	if v.carryToken {
 		op.Session, op.Token = true, append(op.Token, v.token...)
 		op.foreignToken = v.tokenRegion != w.timeline.refuge(v.region, w.now-w.origin)

@@ -34,13 +34,39 @@ type Fault struct {
 // Target is what a fault strikes.
 type Target struct {
 	Region int
-	Peer   int // a link's other end
-	Node   int // a node's index in its region
+	Peer   int // a link's other end, or All
+	Node   int // a node's index in its region, or All
+}
+
+// All stands for every link, or every node, of a target's region.
+const All = -1
+
+// Covers reports whether the target includes the link between two regions.
+func (t Target) Covers(a, b int) bool {
+	return t.Region == a && (t.Peer == All || t.Peer == b) || t.Region == b && (t.Peer == All || t.Peer == a)
+}
+
+func (a Action) strikesLinks() bool { return a == CutRegion || a == CutLink || a == CapLink }
+
+// interfere reports whether ending one of two faults would end part of the
+// other. Cuts alone can be told apart, link by link.
+func (w *Workload) interfere(f, g Fault) bool {
+	s, _ := w.TargetOf(f)
+	t, _ := w.TargetOf(g)
+	switch {
+	case f.Do.strikesLinks() != g.Do.strikesLinks():
+		return false
+	case f.Do == CapLink:
+		return t.Covers(s.Region, s.Peer)
+	case g.Do == CapLink:
+		return s.Covers(t.Region, t.Peer)
+	}
+	return !f.Do.strikesLinks() && s.Region == t.Region && (s.Node == t.Node || s.Node == All || t.Node == All)
 }
 
 // TargetOf parses a fault's target, whose form depends on its action.
 func (w *Workload) TargetOf(f Fault) (Target, error) {
-	var t Target
+	t := Target{Peer: All, Node: All}
 	switch f.Do {
 	case KillNode, WipeNode, PauseNode:
 		region, index, _ := strings.Cut(f.Target, "/")
@@ -58,7 +84,8 @@ func (w *Workload) TargetOf(f Fault) (Target, error) {
 			return t, fmt.Errorf("target %q must be two regions, as region:region", f.Target)
 		}
 	default:
-		return t, fmt.Errorf("%q is not a known fault", f.Do)
+		return t, fmt.Errorf("%q is not a known fault; choose from %s", f.Do,
+			[]Action{KillNode, WipeNode, PauseNode, KillRegion, WipeRegion, CutRegion, CutLink, CapLink})
 	}
 	return t, nil
 }

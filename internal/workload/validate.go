@@ -152,7 +152,7 @@ func (w *Workload) validateFaults(p *problems) {
 		}
 		for j, earlier := range w.Faults[:i] {
 			overlap := f.AtSeconds+slack < earlier.AtSeconds+earlier.ForSeconds && earlier.AtSeconds+slack < f.AtSeconds+f.ForSeconds
-			p.require(!overlap || f.Target != earlier.Target, "%s overlaps faults[%d] on the same target", field, j)
+			p.require(!overlap || !w.interfere(f, earlier), "%s overlaps faults[%d] on the same node or link", field, j)
 		}
 	}
 }
@@ -174,9 +174,9 @@ func (w *Workload) validatePass(p *problems) {
 	optional("refused_share", pass.RefusedShare, 1)
 	optional("recover_s", pass.RecoverSeconds, MaxSeconds)
 	p.require(pass.HomeWriteP99Millis == nil || len(pass.HomeWriteP99Millis) == len(w.Regions),
-		"pass.home_write_p99_ms must have one limit for each region")
+		"pass.home_write_p99_ms must have a limit or null for each region")
 	for _, limit := range pass.HomeWriteP99Millis {
-		optional("home_write_p99_ms", &limit, maxMillis)
+		optional("home_write_p99_ms", limit, maxMillis)
 	}
 	for _, target := range slices.Sorted(maps.Keys(pass.DegradedHomeWriteP99Millis)) {
 		limits := pass.DegradedHomeWriteP99Millis[target]

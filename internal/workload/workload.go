@@ -12,6 +12,9 @@ import (
 	"io"
 	"os"
 	"slices"
+
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
 )
 
 // Workload is one workload file.
@@ -77,17 +80,28 @@ type Phase struct {
 	NewUserShare *float64 `json:"new_user_share,omitempty"`
 }
 
+// UnmarshalJSON takes a load that is left out as 1. As 0 it would silently make
+// the limits on that kind of request hold.
+func (p *Phase) UnmarshalJSON(data []byte) error {
+	type plain Phase
+	*p = Phase{ReadLoad: 1, WriteLoad: 1}
+	if err := strictDecoder(data).Decode((*plain)(p)); err != nil {
+		return fmt.Errorf("in phases: %w", err)
+	}
+	return nil
+}
+
 // Pass holds the limits of a run. A nil field sets no limit.
 type Pass struct {
-	SafetyViolations     *int64    `json:"safety_violations,omitempty"`
-	WriteP99Millis       *float64  `json:"write_p99_ms,omitempty"`
-	WindowWriteP99Millis *float64  `json:"window_write_p99_ms,omitempty"`
-	ReadP99Millis        *float64  `json:"read_p99_ms,omitempty"`
-	HomeWriteP99Millis   []float64 `json:"home_write_p99_ms,omitempty"`
-	AwayWriteP99Millis   *float64  `json:"away_write_p99_ms,omitempty"`
-	FirstWriteP99Millis  *float64  `json:"first_write_p99_ms,omitempty"`
-	RefusedShare         *float64  `json:"refused_share,omitempty"`
-	RecoverSeconds       *float64  `json:"recover_s,omitempty"`
+	SafetyViolations     *int64     `json:"safety_violations,omitempty"`
+	WriteP99Millis       *float64   `json:"write_p99_ms,omitempty"`
+	WindowWriteP99Millis *float64   `json:"window_write_p99_ms,omitempty"`
+	ReadP99Millis        *float64   `json:"read_p99_ms,omitempty"`
+	HomeWriteP99Millis   []*float64 `json:"home_write_p99_ms,omitempty"`
+	AwayWriteP99Millis   *float64   `json:"away_write_p99_ms,omitempty"`
+	FirstWriteP99Millis  *float64   `json:"first_write_p99_ms,omitempty"`
+	RefusedShare         *float64   `json:"refused_share,omitempty"`
+	RecoverSeconds       *float64   `json:"recover_s,omitempty"`
 	// DegradedHomeWriteP99Millis gives, for a fault's target, each region's
 	// limit while that fault lasts.
 	DegradedHomeWriteP99Millis map[string][]*float64 `json:"degraded_home_write_p99_ms,omitempty"`
@@ -121,10 +135,18 @@ func Load(path string) (*Workload, error) {
 // Parse decodes and validates a workload. An unknown field is an error, so
 // that a misspelt limit cannot go unchecked.
 func Parse(data []byte) (*Workload, error) {
-	decoder := json.NewDecoder(bytes.NewReader(data))
-	decoder.DisallowUnknownFields()
+	data, _, err := transform.Bytes(unicode.BOMOverride(transform.Nop), data)
+	if err != nil {
+		return nil, err
+	}
 	var w Workload
-	if err := decoder.Decode(&w); err != nil {
+	decoder := strictDecoder(data)
+	err = decoder.Decode(&w)
+	if syntax, ok := errors.AsType[*json.SyntaxError](err); ok {
+		return nil, fmt.Errorf("line %d: %w", 1+bytes.Count(data[:syntax.Offset], []byte("\n")), err)
+	} else if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
+		return nil, errors.New("the file ends before the workload's closing brace")
+	} else if err != nil {
 		return nil, err
 	}
 	if _, err := decoder.Token(); !errors.Is(err, io.EOF) {
@@ -134,6 +156,12 @@ func Parse(data []byte) (*Workload, error) {
 		return nil, err
 	}
 	return &w, nil
+}
+
+func strictDecoder(data []byte) *json.Decoder {
+	decoder := json.NewDecoder(bytes.NewReader(data))
+	decoder.DisallowUnknownFields()
+	return decoder
 }
 
 // Seconds returns the length of all phases together.

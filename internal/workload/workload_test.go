@@ -2,8 +2,12 @@ package workload
 
 import (
 	"path/filepath"
+	"reflect"
+	"slices"
 	"strings"
 	"testing"
+
+	"golang.org/x/text/encoding/unicode"
 )
 
 func TestParseRefusesBadFiles(t *testing.T) {
@@ -20,7 +24,10 @@ func TestParseRefusesBadFiles(t *testing.T) {
 		{`"hot_users": 8`, `"hot_users": 0`, "needs hot_users"},
 		{`"order_bytes": 600`, `"order_bytes": 3`, "order_bytes is 3"},
 		{`"share": 0.05`, `"share": 0.95`, "of all visits"},
-		{`"read_load": 1, "write_load": 1`, `"read_load": 0`, "no load"},
+		{`"read_load": 1, "write_load": 1`, `"read_load": 0, "write_load": 0`, "no load"},
+		{`"read_load"`, `"reed_load"`, "unknown field"},
+		{`"seed": 1,`, `"seed": 1,,`, "line 3"},
+		{"0.001}\n}", "0.001}", "ends before"},
 		{`"faults": [`, fault + `"do": "melt", "target": "us-west"}`, "not a known fault"},
 		{`"faults": [`, fault + `"do": "kill_node", "target": "us-west"}`, "region/index"},
 		{`"faults": [`, fault + `"do": "cut_link", "target": "us-west:us-west"}`, "two regions"},
@@ -32,6 +39,46 @@ func TestParseRefusesBadFiles(t *testing.T) {
 		_, err := Parse([]byte(strings.Replace(string(reference), c.old, c.new, 1)))
 		if err == nil || !strings.Contains(err.Error(), c.want) {
 			t.Errorf("with %s: got %v, want an error about %q", c.new, err, c.want)
+		}
+	}
+}
+
+func TestParseTakesFilesAsEditorsSaveThem(t *testing.T) {
+	windows := strings.ReplaceAll(string(reference), "\n", "\r\n")
+	wide, err := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(windows)
+	if err != nil {
+		t.Fatal(err)
+	}
+	terse := strings.Replace(windows, `, "read_load": 1, "write_load": 1`, "", 1)
+	for i, text := range []string{windows, "\ufeff" + windows, wide, terse} {
+		if w, err := Parse([]byte(text)); err != nil || !reflect.DeepEqual(w, Reference()) {
+			t.Errorf("file %d: got %+v, %v", i, w, err)
+		}
+	}
+}
+
+func TestFaultsOverlapUnlessOneWouldEndTheOther(t *testing.T) {
+	for pair, allowed := range map[string]bool{
+		"kill_node us-west/0 pause_node us-west/1":          true,
+		"kill_node us-west/0 pause_node us-west/0":          false,
+		"kill_node us-west/0 kill_region us-west":           false,
+		"kill_region us-west kill_region us-east":           true,
+		"cut_region us-west wipe_region us-west":            true,
+		"cut_region us-west cut_region us-east":             true,
+		"cut_region us-west cap_link us-east:us-west":       false,
+		"cap_link us-east:eu-west cut_region us-west":       true,
+		"cap_link us-east:us-west cut_link us-west:us-east": false,
+	} {
+		w := Reference()
+		for words := range slices.Chunk(strings.Fields(pair), 2) {
+			f := Fault{Do: Action(words[0]), Target: words[1], ForSeconds: 1}
+			if f.Do == CapLink {
+				f.CapRatio = 1
+			}
+			w.Faults = append(w.Faults, f)
+		}
+		if err := w.Validate(); (err == nil) != allowed {
+			t.Errorf("%s: got %v", pair, err)
 		}
 	}
 }

@@ -36,6 +36,7 @@ type Client struct {
 	opened  []*pool
 	dirty   []*conn
 	backlog []*pool // those with waiting calls
+	lastID  ConnectionID
 	sweptAt time.Duration
 	reply   Reply
 
@@ -76,8 +77,9 @@ func (c *Client) Close() {
 }
 
 // Send queues a request until the next Flush. The client keeps it until its
-// reply is passed on.
-func (c *Client) Send(request *Request, region int, lane Lane, now time.Duration) {
+// reply is passed on. It returns the connection that will carry the request, or
+// zero if that is yet to be chosen.
+func (c *Client) Send(request *Request, region int, lane Lane, now time.Duration) ConnectionID {
 	p := c.pool(c.router.pick(region, request.Slot), lane)
 	if p.sharing == Pipelined {
 		if len(p.conns) < p.size {
@@ -86,7 +88,7 @@ func (c *Client) Send(request *Request, region int, lane Lane, now time.Duration
 		conn := p.conns[int(request.Slot)%len(p.conns)]
 		if n := conn.pending.Len(); n == 0 || n < maxPipelined && now-conn.pending.Front().sentAt < silenceLimit {
 			c.encode(conn, call{request, now})
-			return
+			return conn.id
 		}
 		// The server is far behind. More requests would only time out with the
 		// ones that it is still answering, so these are refused by the next sweep.
@@ -95,6 +97,7 @@ func (c *Client) Send(request *Request, region int, lane Lane, now time.Duration
 	if !p.listed && p.sharing != Pipelined {
 		p.listed, c.backlog = true, append(c.backlog, p)
 	}
+	return 0
 }
 
 func (c *Client) pool(s *server, lane Lane) *pool {
@@ -115,7 +118,8 @@ func (c *Client) pool(s *server, lane Lane) *pool {
 
 func (c *Client) dial(p *pool) *conn {
 	ctx, cancel := context.WithCancel(context.Background())
-	conn := &conn{pool: p, wake: make(chan struct{}, 1), cancel: cancel}
+	c.lastID++
+	conn := &conn{id: c.lastID, pool: p, wake: make(chan struct{}, 1), cancel: cancel}
 	p.conns = append(p.conns, conn)
 	c.running.Go(func() { c.inbox.post(conn, nil, conn.write(ctx, c, p.server.addr)) })
 	return conn

@@ -18,11 +18,15 @@ type call struct {
 	sentAt  time.Duration
 }
 
+// A ConnectionID tells a connection from all others that its client has made.
+type ConnectionID uint32
+
 // A conn is one connection. Its client's goroutine encodes and decodes; two
 // goroutines of its own do the system calls, so that no server can block the
 // client.
 type conn struct {
 	// Only the client's goroutine uses these.
+	id      ConnectionID
 	pool    *pool
 	pending Queue[call]
 	held    []heldReply // Batched replies that await their barrier
@@ -53,6 +57,10 @@ func (c *conn) flush() {
 		c.queued, c.output = append(c.queued, c.output...), c.output[:0]
 	}
 	c.mu.Unlock()
+	c.wakeWriter()
+}
+
+func (c *conn) wakeWriter() {
 	select {
 	case c.wake <- struct{}{}:
 	default:
@@ -63,6 +71,7 @@ func (c *conn) flush() {
 func (c *conn) close() (used bool) {
 	c.dead = true
 	c.cancel()
+	c.wakeWriter()
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.queued = nil
@@ -81,9 +90,7 @@ func (c *conn) write(ctx context.Context, client *Client, addr string) error {
 	}
 	client.running.Go(func() { c.read(socket, &client.inbox) })
 	for batch := []byte(nil); ; {
-		select {
-		case <-c.wake:
-		case <-ctx.Done():
+		if <-c.wake; ctx.Err() != nil { // a select would cost twice the locks, every tick
 			return ctx.Err()
 		}
 		c.mu.Lock()

@@ -1,6 +1,7 @@
 package driver
 
 import (
+	"cmp"
 	"fmt"
 	"net"
 	"strconv"
@@ -18,8 +19,8 @@ type Homestead struct {
 // Greet implements Protocol.
 func (h Homestead) Greet(conn net.Conn) error {
 	words := []string{"PING"}
-	if h.User != "" {
-		words = []string{"AUTH", h.User, h.Password}
+	if h.User != "" || h.Password != "" {
+		words = []string{"AUTH", cmp.Or(h.User, "default"), h.Password}
 	}
 	_, err := Ask(conn, words...)
 	return err

@@ -22,6 +22,8 @@ const (
 	urgentRefreshInterval = 50 * time.Millisecond
 	// refreshPatience is short, so that a paused node delays a new map but little.
 	refreshPatience = 400 * time.Millisecond
+	// reviveInterval is the pause between attempts to reach a server that is down.
+	reviveInterval = 250 * time.Millisecond
 )
 
 // Target describes the store under test.
@@ -68,10 +70,11 @@ func (t *Target) Ask(ctx context.Context, addr string, patience time.Duration, w
 
 // A server is one address, and whether it was last found dead.
 type server struct {
-	index  int // among all regions' servers
-	addr   string
-	region *region
-	down   atomic.Bool
+	index    int // among all regions' servers
+	addr     string
+	region   *region
+	down     atomic.Bool
+	reviving atomic.Bool // whether an attempt to reach it is under way
 }
 
 type region struct {
@@ -175,7 +178,7 @@ func (r *Router) watch(ctx context.Context, region *region) {
 		case <-ctx.Done():
 		}
 		for _, s := range region.servers {
-			if s.down.Load() {
+			if s.down.Load() && !s.reviving.Swap(true) {
 				r.running.Go(func() { r.revive(ctx, s) })
 			}
 		}
@@ -212,10 +215,14 @@ func (r *Router) refresh(ctx context.Context, region *region, conn net.Conn, s *
 }
 
 func (r *Router) revive(ctx context.Context, s *server) {
-	if conn, err := r.Dial(ctx, s.addr, silenceLimit); err == nil {
-		s.down.Store(false)
-		_ = conn.Close()
+	defer s.reviving.Store(false)
+	conn, err := r.Dial(ctx, s.addr, silenceLimit)
+	if err != nil {
+		time.Sleep(reviveInterval)
+		return
 	}
+	s.down.Store(false)
+	_ = conn.Close()
 }
 
 func (r *region) readSlots(conn net.Conn) ([]topology.SlotRange, error) {

@@ -39,7 +39,7 @@ type Recorder struct {
 // NewRecorder starts a recorder that prints a line of progress each second.
 // The measurement begins at start.
 func NewRecorder(recording *Recording, start time.Time, progress io.Writer) *Recorder {
-	r := &Recorder{recording: recording, batches: make(chan []Sample, 8192), done: make(chan struct{})}
+	r := &Recorder{recording: recording, batches: make(chan []Sample, 1024), done: make(chan struct{})}
 	go func() {
 		defer close(r.done)
 		ticker := time.NewTicker(time.Second)

@@ -59,7 +59,7 @@ func TestEveryLimitActs(t *testing.T) {
 		{workload.Pass{WindowWriteP99Millis: limit}, slow(HomeWrite), "10 s from second"},
 		{workload.Pass{AwayWriteP99Millis: limit}, slow(AwayWrite), "away writes"},
 		{workload.Pass{FirstWriteP99Millis: limit}, slow(FirstWrite), "first writes"},
-		{workload.Pass{HomeWriteP99Millis: []float64{5, 5, 10, 5}}, slow(HomeWrite), "home writes in eu-west"},
+		{workload.Pass{HomeWriteP99Millis: []*float64{new(5.0), nil, new(10.0), new(5.0)}}, slow(HomeWrite), "home writes in eu-west"},
 		{workload.Pass{RefusedShare: new(0.1)}, refuse(Read), "reads were refused"},
 		{workload.Pass{RefusedShare: new(0.01)}, refuse(FirstWrite), "writes were refused"},
 		{workload.Pass{RefusedShare: new(0.1)}, refuse(Probe), "probes were refused"},

@@ -97,7 +97,7 @@ func (r *Recording) judgePhase(v *verdict, phase int) {
 	v.p99("away writes", usual.AwayWrites.P99, pass.AwayWriteP99Millis)
 	v.p99("first writes", usual.FirstWrites.P99, pass.FirstWriteP99Millis)
 	for region, limit := range pass.HomeWriteP99Millis {
-		v.p99("home writes in "+w.Regions[region], under(region, Condition{Phase: phase}).HomeWrites.P99, &limit)
+		v.p99("home writes in "+w.Regions[region], under(region, Condition{Phase: phase}).HomeWrites.P99, limit)
 	}
 	for _, group := range r.Groups {
 		if group.Phase != phase || group.Waived || group.Degraded == 0 {
