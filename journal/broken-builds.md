@@ -15,22 +15,24 @@ A checker that passes says little until it has been seen to fail. Unit tests fee
 | P4 | `FreshUntil` allows an hour | `cut-region`, 25 | P4 (33) |
 | P5 | As for P1 | `cut-region`, 15 | P5 (4), P1 (5), reads undone (3), and the region never became ready again |
 | Handoff order | `State.Next` ignores `Entry.After` | `cut-link,cap-link`, 30 | P4 (45), and replicas differ |
+| Adoption | `Envoy.onConsent` ignores the other regions' higher logs | `lag-and-kill`, 10 | Nodes stop on a conflict between final entries, so the cluster never becomes ready |
 | Token | `Cell.read` ignores the session's positions | `kill-node`, 10 | P3 (57) |
 
 ## What it missed at first
 
-Three of those builds passed. The checkers were right each time; the run never produced the evidence.
+Four of those builds passed. The checkers were right each time; the run never produced the evidence.
 
 | Passed | Why, as far as we can tell | Added |
 |---|---|---|
 | P5, with `cut-region` | Clients wait for each reply, and all of them also wrote to far homes. The moment a region was cut off they were stuck on those, and none asked the local home while its lease lasted. | The `stay` habit |
 | P1, with `wipe-region` for 25 s | The dev network delivers messages that are in flight, so a killed owner's last batch still reaches its partner. | The `cut-and-wipe` fault, along with `stay` |
 | Handoff order | Handoffs were rare, and a later write to the partition hides the damage. | The `arrive` habit: one write on each side of a handoff, and none after |
+| Adoption, with `cut-link,kill-region` for 40 s | Ordinary catch-up hid it: a cell fetches what a third region has after 150 ms, whereas a takeover waits a second for the lease and then two round trips. | The `lag-and-kill` fault, which cuts the heir off until just before the lease ends, and leaves it twelve batches behind |
 
-The wrong guess was that contention finds everything. Two of the three needed a user who does less.
+The wrong guess was that contention finds everything. Two of the four needed a user who does less.
+
+At first `lag-and-kill` could restart its victim 1.9 s after the kill, and two of three such runs passed. With at least 3.4 s, nodes stopped on the conflict in the first episode of all six seeds tried.
 
 ## What it still misses
 
-A takeover that ignores the other regions' higher logs passed 40 s of `cut-link,kill-region`, before the additions above. By the code, ordinary catch-up hides it: a cell fetches what a third region has after 150 ms, whereas a takeover waits a second for the lease and then two round trips. To lose that race takes more backlog than verify's load builds. `TestTakerAdoptsTheHighestLog` fails on that build.
-
-Removing an fsync cannot be seen either, as a killed process leaves its page cache behind.
+Removing an fsync cannot be seen, as a killed process leaves its page cache behind.

@@ -17,6 +17,11 @@ func at(region string, start, end int, op Op) Op {
 	return op
 }
 
+func far(op Op) Op {
+	op.Distance = 180 * time.Millisecond
+	return op
+}
+
 func wrote(id ID, position int) Op    { return Op{Kind: Write, ID: id, Position: position, Outcome: OK} }
 func tried(id ID, outcome Outcome) Op { return Op{Kind: Write, ID: id, Outcome: outcome} }
 func saw(level Level, id ID) Op       { return Op{Kind: Read, Level: level, ID: id, Outcome: OK} }
@@ -99,6 +104,9 @@ var scenarios = []struct {
 	{name: "an entry comes from nowhere", broken: FinalReads, shown: 1, ops: []Op{audit(9)}},
 	{name: "a healthy node is slow", broken: Answers, shown: 1,
 		ops: []Op{at("west", 0, 1801, tried(1, Refused)), audit()}},
+	{name: "a node is far away", ops: []Op{at("west", 0, 1980, far(tried(1, Refused))), audit()}},
+	{name: "a far node is slow", broken: Answers, shown: 1,
+		ops: []Op{at("west", 0, 1981, far(tried(1, Refused))), audit()}},
 	{name: "a paused node is slow", faults: []Fault{{Down: []string{"west-1"}, Start: time.Second, End: 2 * time.Second}},
 		ops: []Op{at("west", 0, 3000, tried(1, Unknown)), audit()}},
 	{name: "a reply makes no sense", broken: Answers, shown: 1, ops: []Op{at("west", 0, 1, tried(1, Invalid)), audit()}},

@@ -62,6 +62,9 @@ type Op struct {
 	// count from any origin that the whole history shares.
 	Start time.Duration `json:"start"`
 	End   time.Duration `json:"end"`
+	// Distance is the part of that time that was surely spent on the network: the
+	// quickest round trip between the recorder and the node.
+	Distance time.Duration `json:"distance,omitempty"`
 
 	// Session names the token or the connection that the request relied on, and
 	// Step orders that session's requests. Zero is no session.

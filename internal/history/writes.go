@@ -68,7 +68,7 @@ func checkAnswers(p *partition) *finding {
 			return found("a reply is not one that the request can have", op)
 		}
 		excuses := func(f Fault) bool { return f.Overlaps(op) && slices.Contains(f.Down, op.Node) }
-		if op.End-op.Start > AnswerBound+p.AnswerSlack && !slices.ContainsFunc(p.faults, excuses) {
+		if op.End-op.Start-op.Distance > AnswerBound+p.AnswerSlack && !slices.ContainsFunc(p.faults, excuses) {
 			return found("a healthy node took longer than "+AnswerBound.String(), op)
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -58,6 +59,13 @@ func (c *Cluster) NodesOf(name string) []dev.ManifestNode {
 	return slices.DeleteFunc(slices.Clone(c.Nodes), func(n dev.ManifestNode) bool { return n.Name != name && n.Region != name })
 }
 
+// nearestTo returns the other region with the shortest round trip to a region.
+func (c *Cluster) nearestTo(region string) string {
+	trips := slices.Clone(c.RTTMillis[slices.Index(c.Regions, region)])
+	trips[slices.Index(c.Regions, region)] = math.Inf(1)
+	return c.Regions[slices.Index(trips, slices.Min(trips))]
+}
+
 // Fault does what "homestead fault" does.
 func (c *Cluster) Fault(verb string, targets ...string) error {
 	return dev.Fault(c.dir, verb, targets...)
@@ -66,12 +74,13 @@ func (c *Cluster) Fault(verb string, targets ...string) error {
 // AwaitReady waits until every node says that it is ready.
 func (c *Cluster) AwaitReady(ctx context.Context) error {
 	return await(ctx, recoveryPatience, func() error {
+		var unready []error // all of them, since the first may only be waiting for another
 		for _, n := range c.Nodes {
 			if err := ready(ctx, n); err != nil {
-				return fmt.Errorf("%s is not ready: %w", n.Name, err)
+				unready = append(unready, fmt.Errorf("%s is not ready: %w", n.Name, err))
 			}
 		}
-		return nil
+		return errors.Join(unready...)
 	})
 }
 

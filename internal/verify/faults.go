@@ -40,6 +40,7 @@ type fault struct {
 type aim struct {
 	ctx           context.Context
 	cluster       *Cluster
+	recorder      *recorder
 	region, other string
 	node          string   // in region
 	gateway       *Gateway // in other
@@ -62,6 +63,7 @@ var faultKinds = []faultKind{
 	{"wipe-node", lone, func(a aim) fault { return a.stop("wipe", "start", a.node) }},
 	{"wipe-region", lone, func(a aim) fault { return a.stop("wipe", "start", a.region) }},
 	{"cut-and-wipe", lone, aim.cutAndWipe},
+	{"lag-and-kill", lone, aim.lagAndKill},
 	{"old-node", lone, func(a aim) fault { return a.rewind(a.node) }},
 	{"old-region", lone, func(a aim) fault { return a.rewind(a.region) }},
 	{"cut-region", network, func(a aim) fault { return a.isolate("cut") }},
@@ -140,6 +142,29 @@ func (a aim) cutAndWipe() fault {
 		}
 		sleep(a.ctx, 500*time.Millisecond)
 		return errors.Join(wipe(), a.cluster.Fault("heal", a.region))
+	}
+	return f
+}
+
+// lagAndKill kills a region whose heir lacks confirmed writes, which only the other
+// regions then hold. The heir is cut off until just before the lease ends, and has
+// ballast to fetch first, or it would catch up before its takeover asked for them.
+func (a aim) lagAndKill() fault {
+	f, heir := a.stop("kill", "start", a.region), a.cluster.nearestTo(a.region)
+	kill := f.inject
+	f.victims += ", with " + heir + " behind"
+	f.inject = func() error {
+		if err := a.cluster.Fault("cut", heir); err != nil {
+			return err
+		}
+		c := a.recorder.newClient(0, 0)
+		c.writeBehindBallast(a.ctx, a.region)
+		c.close()
+		err := kill()
+		sleep(a.ctx, 600*time.Millisecond)
+		err = errors.Join(err, a.cluster.Fault("heal", heir))
+		sleep(a.ctx, 2500*time.Millisecond) // however short the hold, the takeover ends
+		return err
 	}
 	return f
 }

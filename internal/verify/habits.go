@@ -3,6 +3,8 @@ package verify
 import (
 	"context"
 	"fmt"
+	"strconv"
+	"strings"
 	"sync"
 	"time"
 
@@ -119,6 +121,25 @@ func (c *client) trip(ctx context.Context, region string) {
 		}
 		c.send(ctx, c.endpointIn(stop), route(t.partition))
 	}
+}
+
+// writeBehindBallast makes a write that a region which lacks it can reach only after
+// many round trips, as each value before it fills a batch. If the ballast is
+// refused, the write is merely less telling.
+func (c *client) writeBehindBallast(ctx context.Context, region string) {
+	const (
+		batches    = 12
+		batchBytes = 1 << 20
+	)
+	e, partition := c.endpointIn(region), fmt.Sprintf("%s/%s-%x", region, c.name, c.nextID())
+	key := "ballast:{" + partition + "}"
+	line, err := c.line(e)
+	for i := 0; i < batches && err == nil && ctx.Err() == nil; i++ {
+		_, err = line.call(replyTimeout, "SET", key, strings.Repeat(strconv.Itoa(i%10), batchBytes))
+	}
+	_, _ = c.target.call(e, "DEL", key)
+	c.close() // a reply may still be on its way
+	c.send(ctx, e, c.write(partition))
 }
 
 // traveller is a session that a token carries between regions.

@@ -95,7 +95,7 @@ type injection struct {
 func (in *injector) aim(ctx context.Context, kind faultKind) *injection {
 	regions := in.cluster.Regions
 	order := in.random.Perm(len(regions))
-	a := aim{ctx: ctx, cluster: in.cluster, region: regions[order[0]], other: regions[order[1]], random: in.random}
+	a := aim{ctx: ctx, cluster: in.cluster, recorder: in.recorder, region: regions[order[0]], other: regions[order[1]], random: in.random}
 	a.node = pick(in.random, in.cluster.NodesOf(a.region)...).Name
 	a.gateway = in.gateways[a.other]
 	f := kind.make(a)

@@ -1,6 +1,7 @@
 package verify
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math/rand/v2"
@@ -41,12 +42,14 @@ type recorder struct {
 	history history.History
 	// guardCounts holds the highest count seen in each partition that was used.
 	guardCounts map[string]int
+	// distances holds the quickest PING to each endpoint that is watched, by name.
+	distances map[string]time.Duration
 }
 
 func newRecorder(target *Target, name string) *recorder {
 	r := &recorder{
 		target: target, name: name, regions: target.regions(), epoch: time.Now(),
-		endpoints: map[string][]Endpoint{}, guardCounts: map[string]int{},
+		endpoints: map[string][]Endpoint{}, guardCounts: map[string]int{}, distances: map[string]time.Duration{},
 	}
 	r.lastID.Store(uint64(rand.Uint32()) << 32)
 	for _, i := range rand.Perm(len(target.Endpoints)) {
@@ -92,6 +95,12 @@ func (r *recorder) guardCount(partition string) int {
 	return r.guardCounts[partition]
 }
 
+func (r *recorder) noteRoundTrip(e Endpoint, trip time.Duration) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.distances[e.Name] = min(trip, cmp.Or(r.distances[e.Name], trip))
+}
+
 func (r *recorder) recordFault(f history.Fault) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
@@ -117,7 +126,7 @@ func (r *recorder) watchSelf(ctx context.Context) {
 }
 
 // watchEndpoint finds out when a node is down, for runs whose faults are caused
-// by someone else.
+// by someone else, and how far away it is.
 func (r *recorder) watchEndpoint(ctx context.Context, e Endpoint) {
 	c := r.newClient(0, 0)
 	defer c.close()
@@ -126,8 +135,11 @@ func (r *recorder) watchEndpoint(ctx context.Context, e Endpoint) {
 		start := r.now()
 		line, err := c.line(e)
 		if err == nil {
+			sent := r.now()
 			if _, err = line.call(pingTimeout, "PING"); err != nil {
 				c.hangUp(e)
+			} else {
+				r.noteRoundTrip(e, r.now()-sent)
 			}
 		}
 		if err != nil && failedSince == 0 {

@@ -91,24 +91,27 @@ func Run(ctx context.Context, cluster *Cluster, options Options) (*history.Histo
 }
 
 // Record loads any cluster until during returns, and gives what the clients saw,
-// for a later Judge. It causes no faults.
-// Recorders that run at the same time under the
-// same name share their partitions. There is a history even if there is an error.
+// for a later Judge. It causes no faults. Recorders that run at the same time under
+// the same name share their partitions. There is a history even if there is an error.
 func Record(ctx context.Context, target *Target, name string, seed uint64, during func()) (*history.History, error) {
 	r := newRecorder(target, name)
 	if _, err := target.call(target.Endpoints[0], "HS.HOME", name); err != nil {
 		return &r.history, fmt.Errorf("%s: %w", target.Endpoints[0].Name, err)
 	}
 	var watchers sync.WaitGroup
-	defer watchers.Wait()
 	watching, stop := context.WithCancel(ctx)
-	defer stop()
 	for _, region := range r.regions {
 		for _, e := range r.endpoints[region] {
 			watchers.Go(func() { r.watchEndpoint(watching, e) })
 		}
 	}
-	return &r.history, r.recordWhile(ctx, seed, func() error { during(); return nil })
+	err := r.recordWhile(ctx, seed, func() error { during(); return nil })
+	stop()
+	watchers.Wait()
+	for i := range r.history.Ops {
+		r.history.Ops[i].Distance = r.distances[r.history.Ops[i].Node]
+	}
+	return &r.history, err
 }
 
 // recordWhile keeps the load on until during returns, and then audits.
