@@ -44,7 +44,7 @@ No seed lost a confirmed write or ran one twice. The bugs were in catching up, a
 
 - **That passing seeds meant a sharp simulation.** 29,000 passed while [removing whole rules](mutations.md) went unnoticed. The traps and the watch came from that.
 - **That expiring keys had nothing to do with the protocol.** The reads that went backward appeared only once they were added, after 81,250 seeds without a sign.
-- **That a cell never has two leaders with leases.** When a region that has replaced its members is wiped, the founders may elect one too. That is by design: it stays in doubt, as no region answers it. The watch was narrowed to two leaders of the same members, or two that serve. No other check was changed to pass a seed.
+- **That a cell never has two leaders with leases.** When a region that has replaced its members is wiped, the founders may elect one too. That is by design: it stays in doubt, as no region answers it. The watch was first narrowed to two leaders of the same members, or two that serve. A review found that too lax: it excused any leader that was loading a copy, which can still consent to a takeover. Now the leader of the earlier members is excused only if its generation was never seen to serve. That held in 232 scripted runs that had such a pair. No other check was changed to pass a seed.
 
 ## The long runs
 
