@@ -137,7 +137,9 @@ func testUnreliableStore(t *testing.T) {
 }
 
 func testConnectionsDiffer(t *testing.T) {
-	requireSafe(t, mustRun(t, busyOptions(startFake(t, 4, runsAhead))))
+	o := busyOptions(startFake(t, 4, runsAhead))
+	o.Workload.ReadMix.Balance, o.Workload.WriteMix.TopUp = 200, 200
+	requireSafe(t, mustRun(t, o))
 }
 
 func testReadLevel(t *testing.T, level driver.Level) {

@@ -230,7 +230,7 @@ func (s *fakeStore) writeBadly(p *fakePartition, words []string, commands [][]st
 			return nil
 		}
 		return []byte("-UNKNOWN slow\r\n")
-	case s.flaw == connectionsGoBackward, (s.flaw == runsAhead || s.flaw == goesBackward) && s.random.IntN(2) == 0:
+	case s.flaw == connectionsGoBackward, s.flaw == runsAhead, s.flaw == goesBackward && s.random.IntN(2) == 0:
 		s.write(p, words, commands, options, -1) // so that there is something ahead of the region
 		return []byte("-UNKNOWN slow\r\n")
 	case s.flaw == appliesRefused && commands[0][0] == "HSET" && commands[0][2] == "7":
