@@ -8,6 +8,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -56,13 +57,32 @@ func recovered(fs vfs.FS) (meta string, all content, err error) {
 	return string(stored), all, err
 }
 
+// crashableDisk may be cloned at any moment. Pebble's takes a read lock twice in
+// Link, and deadlocks with a clone that comes in between.
+type crashableDisk struct {
+	*vfs.MemFS
+	mu sync.Mutex
+}
+
+func (d *crashableDisk) Link(from, to string) error {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.MemFS.Link(from, to)
+}
+
+func (d *crashableDisk) CrashClone(cfg vfs.CrashCloneCfg) *vfs.MemFS {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.MemFS.CrashClone(cfg)
+}
+
 func TestPowerLossLeavesAWholeCheckpoint(t *testing.T) {
 	type crash struct {
 		disk    *vfs.MemFS
 		written int32
 	}
 	var written atomic.Int32
-	disk, crashes := vfs.NewCrashableMem(), make(chan crash, 10_000)
+	disk, crashes := &crashableDisk{MemFS: vfs.NewCrashableMem()}, make(chan crash, 10_000)
 	s := must(Open(testDir, Options{FS: errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
 		if op.Kind.ReadOrWrite() == errorfs.OpIsWrite && written.Load() > 0 {
 			before, random := written.Load(), rand.New(rand.NewPCG(uint64(len(crashes)), 0))

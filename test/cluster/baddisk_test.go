@@ -121,7 +121,7 @@ func (d badDisk) before(op errorfs.Op) error {
 			return syscall.ENOSPC
 		case c == failingSync && syncs:
 			return syscall.EIO
-		case c == frozen, c == unplugged && syncs:
+		case c == frozen, c == unplugged && (syncs || op.Kind == errorfs.OpLink): // Pebble's Link can deadlock with a clone
 		default:
 			return nil
 		}
