@@ -27,7 +27,8 @@ type pendingWrite struct {
 
 type queuedWrite struct {
 	pendingWrite
-	tag uint64 // zero until committed
+	tag        uint64 // zero until committed
+	superseded bool   // by a later write of its own transaction
 }
 
 // NewPending returns an empty layer over the shard.
@@ -56,12 +57,19 @@ func (p *Pending) Commit(tx *Tx, tag uint64, effects []byte) []byte {
 		return effects
 	}
 	writes := p.queue[len(p.queue)-len(tx.undo):]
+	first := p.first + uint64(len(p.queue)-len(writes))
+	for _, replaced := range tx.undo {
+		if replaced.record != nil && replaced.number >= first {
+			writes[replaced.number-first].superseded = true
+		}
+	}
 	clear(tx.undo)
 	tx.undo, tx.writtenBytes = tx.undo[:0], 0
 	return appendTransaction(effects, tx.slot.number, func(buf []byte) []byte {
 		for i := range writes {
-			writes[i].tag = tag
-			buf = append(buf, writes[i].record...)
+			if writes[i].tag = tag; !writes[i].superseded {
+				buf = append(buf, writes[i].record...)
+			}
 		}
 		return buf
 	})
