@@ -106,6 +106,9 @@ func (c *Cell) read(v *view, q *call.Call, hash uint64, reach Reach) readResult 
 		// If the session saw the partition in a later lane, it also saw the handoff
 		// out of this one. So this lane's position is all that matters.
 		caughtUp = v.applied[header.Lane] >= q.After[header.Lane]
+		if reach == InMemory && c.env.Now() >= v.until[header.Lane] {
+			caughtUp = false // a ticket is tried again and again, so spare it the work
+		}
 		switch {
 		case !caughtUp:
 		case q.Kind == call.Home:
@@ -159,20 +162,28 @@ func (c *Cell) stillReadable(v *view, id lane.ID, now time.Duration) bool {
 
 // survey answers a call that looks at the whole shard, and so at every lane.
 func (c *Cell) survey(v *view, s *scratch, q *call.Call, reach Reach) readResult {
-	if !v.applied.Covers(&q.After) {
+	// A survey takes milliseconds, and one that waits is tried again and again.
+	if !v.applied.Covers(&q.After) || !c.allReadable(v) {
 		return behind
 	} else if reach == InMemory {
 		return cold
 	}
 	reply, err := s.runner.Survey(&q.Program, c.store, c.cluster.SlotsOf(c.shard), c.env.UnixMillis(), q.Reply)
 	c.must(err)
-	for id := range c.cluster.Regions {
-		if !c.stillReadable(v, lane.ID(id), c.env.Now()) {
-			return behind
-		}
+	if !c.allReadable(v) {
+		return behind
 	}
 	q.Result = call.Result{Reply: reply, Seen: c.seen()}
 	return answered
+}
+
+func (c *Cell) allReadable(v *view) bool {
+	for id := range c.cluster.Regions {
+		if !c.stillReadable(v, lane.ID(id), c.env.Now()) {
+			return false
+		}
+	}
+	return true
 }
 
 func (c *Cell) seen() (v lane.Vector) {

@@ -122,6 +122,13 @@ type Event struct {
 // Task returns an event that runs f on the host's goroutine.
 func Task(f func()) Event { return Event{task: f} }
 
+// IsCall reports whether an event brings a call. Calls must be handled in their
+// order, but other events may overtake them.
+func (e Event) IsCall() bool {
+	_, dispatched := e.message.(*router.Dispatch)
+	return dispatched || e.flight != nil
+}
+
 // Expect is a hint that calls on these keys are coming. Any goroutine may call it.
 func (h *Host) Expect(keys [][]byte) { h.router.Expect(keys) }
 

@@ -8,9 +8,13 @@ import (
 	"github.com/homestead-db/homestead/internal/host"
 )
 
-// inboxEvents bounds the events that wait for the host. Past it, calls are
+// inboxEvents bounds each queue of events that wait for the host. Past it, calls are
 // refused and peers' connections are not read.
 const inboxEvents = 1 << 16
+
+// callTime bounds a turn's work on calls. All other events go first, so a flood of
+// calls delays no heartbeat.
+const callTime = time.Millisecond
 
 // borrowedTurns in a row are the most that a goroutine with other duties takes.
 const borrowedTurns = 3
@@ -31,13 +35,17 @@ type loop struct {
 	mu        sync.Mutex
 	room      sync.Cond
 	inbox     []host.Event
+	calls     []host.Event
 	taken     bool // some goroutine has the turn
 	again     bool // and another is wanted after it
 	stopped   bool
 	gathering bool // writes can wait for the alarm
 	alarmAt   time.Duration
 
-	spare []host.Event // belongs to whoever has the turn
+	// These belong to whoever has the turn.
+	spare        []host.Event
+	takenCalls   []host.Event
+	handledCalls int // of those taken
 }
 
 // newLoop returns a loop that takes events, but no turn until run is called.
@@ -81,14 +89,24 @@ func (l *loop) keepTime() {
 	}
 }
 
+func (l *loop) queueFor(e host.Event) *[]host.Event {
+	if e.IsCall() {
+		return &l.calls
+	}
+	return &l.inbox
+}
+
 // deliver hands over events, and handles them itself if the host is idle.
 func (l *loop) deliver(events ...host.Event) {
 	l.mu.Lock()
-	for len(l.inbox) >= inboxEvents && !l.stopped {
-		l.room.Wait()
-	}
-	if !l.stopped {
-		l.inbox = append(l.inbox, events...)
+	for _, e := range events {
+		queue := l.queueFor(e)
+		for len(*queue) >= inboxEvents && !l.stopped {
+			l.room.Wait()
+		}
+		if !l.stopped {
+			*queue = append(*queue, e)
+		}
 	}
 	l.claimAndUnlock(true)
 }
@@ -97,11 +115,12 @@ func (l *loop) deliver(events ...host.Event) {
 // A patient event does not cause a turn if one is coming soon.
 func (l *loop) offer(e host.Event, patient bool) bool {
 	l.mu.Lock()
-	if len(l.inbox) >= inboxEvents || l.stopped {
+	queue := l.queueFor(e)
+	if len(*queue) >= inboxEvents || l.stopped {
 		l.mu.Unlock()
 		return false
 	}
-	l.inbox = append(l.inbox, e)
+	*queue = append(*queue, e)
 	if patient && l.gathering {
 		l.mu.Unlock()
 	} else {
@@ -136,6 +155,10 @@ func (l *loop) turnOnce() (idle bool) {
 	l.mu.Lock()
 	events := l.inbox
 	l.inbox, l.again = l.spare, false
+	if l.handledCalls == len(l.takenCalls) {
+		clear(l.takenCalls)
+		l.takenCalls, l.calls, l.handledCalls = l.calls, l.takenCalls[:0], 0
+	}
 	l.room.Broadcast()
 	l.mu.Unlock()
 
@@ -144,19 +167,31 @@ func (l *loop) turnOnce() (idle bool) {
 	}
 	clear(events)
 	l.spare = events[:0]
+	finished := l.handleCalls()
 	next := l.host.Advance()
 	gathering, wait := l.host.Gathering(), next-l.now()
 
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.gathering = gathering
-	if l.again || wait <= 0 || l.stopped || len(l.inbox) > 0 && !gathering {
+	if l.again || wait <= 0 || l.stopped || !finished || len(l.inbox)+len(l.calls) > 0 && !gathering {
 		return false
 	}
 	l.taken = false
 	if next != l.alarmAt {
 		l.alarmAt = next
 		l.alarm.Set(wait)
+	}
+	return true
+}
+
+// handleCalls reports whether it got through all that were taken.
+func (l *loop) handleCalls() (finished bool) {
+	for deadline := l.now() + callTime; l.handledCalls < len(l.takenCalls); {
+		l.host.Handle(l.takenCalls[l.handledCalls])
+		if l.handledCalls++; l.now() >= deadline {
+			return false
+		}
 	}
 	return true
 }

@@ -21,6 +21,8 @@ type Dispatch struct {
 	Budget     time.Duration
 	Incidental bool
 	Call       call.Call
+
+	arrived time.Duration // at the receiver
 }
 
 // Code implements wire.Value.

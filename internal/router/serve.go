@@ -15,6 +15,7 @@ func (r *Router) Intercept(shard topology.Shard, m *Dispatch) *Outcome {
 	if r.cluster.ShardOf(c.Slot) == shard && r.tryRead(shard, c, &m.Office, cell.InMemory) {
 		return &Outcome{Number: m.Number, Result: c.Result}
 	}
+	m.arrived = r.env.Now()
 	r.busy.add(c.Stream, partition.Hash(c.Partition), 1)
 	return nil
 }
@@ -32,7 +33,7 @@ func (r *Router) onDispatch(from topology.NodeID, shard topology.Shard, m *Dispa
 	g := &guest{router: r, from: from, shard: shard, number: m.Number}
 	g.job = cell.Job{
 		Call: &m.Call, Hash: partition.Hash(m.Call.Partition), Owner: g,
-		Deadline: r.env.Now() + min(m.Budget, call.Timeout), Incidental: m.Incidental,
+		Deadline: m.arrived + min(m.Budget, call.Timeout), Incidental: m.Incidental,
 	}
 	if replica := r.env.Cell(shard); replica != nil && r.cluster.ShardOf(m.Call.Slot) == shard {
 		replica.Submit(m.Office, &g.job)
