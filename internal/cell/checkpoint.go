@@ -87,21 +87,38 @@ func (c *Cell) save(meta []byte, done func()) {
 	})
 }
 
-// Trim lets go of the log before one disk segment, and hurries a checkpoint if
-// the replica would need anything before another to restart. It returns the
-// first segment that it does need, if any.
-func (c *Cell) Trim(keep, hurry uint32) (segment uint32, needed bool) {
-	if segment, needed = c.log.SegmentAfter(c.saving.index); needed && segment < hurry {
+// A Horizon divides a node's log by segment, from the oldest to the newest.
+type Horizon struct {
+	// Budget begins what is kept for members and regions that lag.
+	Budget uint32
+	// Hurry begins what a replica may need in order to restart.
+	Hurry uint32
+	// Recent begins what is kept even if nobody seems to need it.
+	Recent uint32
+}
+
+// Trim lets go of old entries, or else hurries the checkpoint that will allow it.
+// It returns the first segment that the replica still needs, if any.
+func (c *Cell) Trim(h Horizon) (segment uint32, needed bool) {
+	if segment, needed = c.log.SegmentAfter(c.saving.index); needed && segment < h.Hurry {
 		c.saving.at = 0
+	}
+	if l := c.leader; l != nil {
+		spent := c.group.Checkpoint().Applied.Index
+		if first, lacked := l.envoy.Lacked(); lacked {
+			spent = min(spent, group.Index(first)-1)
+		}
+		c.group.Spend(spent)
 	}
 	spare := c.saving.index
 	if first, retained := c.lanes.Retained(); retained {
 		spare = min(spare, group.Index(first)-1)
 	}
-	c.log.Compact(keep, spare)
+	c.log.Compact(h.Budget, spare)
+	c.log.Compact(h.Recent, min(spare, c.group.Spent()))
 	c.lanes.Forget(lane.Source(c.log.First()))
-	segment, needed = c.log.SegmentAfter(spare)
-	c.saving.overBudget = needed && segment < keep
+	segment, needed = c.log.SegmentAfter(0)
+	c.saving.overBudget = needed && segment < h.Budget
 	return segment, needed
 }
 

@@ -71,6 +71,7 @@ func (g *Group) onHeartbeat(from topology.NodeID, m *Heartbeat) {
 	}
 	now := g.env.Now()
 	f.leader, f.heardAt, f.loyalUntil = from, now, now+loyaltyTime
+	g.spent = m.Spent
 	g.scheduleCampaign(now + electionTimeout)
 	if g.rebuilding {
 		g.term = m.Term

@@ -108,6 +108,7 @@ type Group struct {
 
 	log     *Log
 	applied Point
+	spent   Index // see Spend
 	members Members
 	plan    Plan
 
@@ -191,6 +192,18 @@ func (g *Group) Propose(data []byte) {
 		g.abdicate("proposal dropped: " + err.Error())
 	}
 }
+
+// Spend says that a leader's machine has no more use for the entries up to index.
+func (g *Group) Spend(index Index) {
+	for _, p := range g.leader.peers {
+		index = min(index, p.match)
+	}
+	g.spent = index
+}
+
+// Spent returns how much of the log every member holds, and the leader's machine
+// has no more use for. It is a hint: whoever needs more can copy the data instead.
+func (g *Group) Spent() Index { return g.spent }
 
 // Checkpoint returns what must be saved along with the machine's present state.
 func (g *Group) Checkpoint() Checkpoint { return Checkpoint{g.applied, g.members} }

@@ -50,6 +50,8 @@ type Heartbeat struct {
 	Term    Term
 	SentAt  time.Duration
 	Members Members
+	// Spent is how much of the log nobody is waiting for.
+	Spent Index
 	// Ticket is the follower's, from its last Pulse. The next two fields only
 	// hold for the follower that still has it.
 	Ticket  uint64
@@ -62,6 +64,7 @@ func (m *Heartbeat) Code(c *wire.Codec) {
 	wire.Int(c, &m.Term)
 	wire.Int(c, &m.SentAt)
 	m.Members.Code(c)
+	wire.Int(c, &m.Spent)
 	wire.Int(c, &m.Ticket)
 	c.Bool(&m.Rebuild)
 	wire.Int(c, &m.Commit)

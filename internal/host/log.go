@@ -19,6 +19,8 @@ const (
 	stallTime = time.Second
 	// trimInterval is how often old segments of the log are let go of.
 	trimInterval = 500 * time.Millisecond
+	// recentSegments, before the newest, are kept even if no replica needs them.
+	recentSegments = 2
 )
 
 // Disk is a node's write-ahead log, as wal.Log provides it.
@@ -123,7 +125,8 @@ func (l *sharedLog) sync() {
 	})
 }
 
-// trim releases the segments that are beyond the budget and that no cell needs.
+// trim releases the segments that no cell needs. The sooner they are recycled, the
+// fewer blocks the log touches, and the less a restart has to read.
 func (l *sharedLog) trim(cells []*cell.Cell, now time.Duration) {
 	if l.disk == nil || now < l.trimAt {
 		return
@@ -134,10 +137,10 @@ func (l *sharedLog) trim(cells []*cell.Cell, now time.Duration) {
 		l.cfg.Logger.Warn("the disk does not respond, so the other nodes will serve without this one until it does")
 	}
 	back := func(segments uint32) uint32 { return l.segment - min(l.segment, segments) }
-	keep, hurry := back(l.cfg.KeptSegments), back(l.cfg.KeptSegments/2)
-	release := keep
+	horizon := cell.Horizon{Budget: back(l.cfg.KeptSegments), Hurry: back(l.cfg.KeptSegments / 2), Recent: back(recentSegments)}
+	release := horizon.Recent
 	for _, c := range cells {
-		if segment, needed := c.Trim(keep, hurry); needed {
+		if segment, needed := c.Trim(horizon); needed {
 			release = min(release, segment)
 		}
 	}

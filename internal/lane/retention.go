@@ -29,8 +29,8 @@ type finding struct {
 	at     time.Duration
 }
 
-// spread returns how far each lane is known to be final in all regions but one.
-func (e *Envoy) spread() (v Vector) {
+// spread returns how far each lane is known to be final in all regions but so many.
+func (e *Envoy) spread(exceptions int) (v Vector) {
 	finals := make([]Position, 0, len(e.lanes))
 	for _, t := range e.lanes {
 		finals = append(finals[:0], t.log.Final)
@@ -38,7 +38,7 @@ func (e *Envoy) spread() (v Vector) {
 			finals = append(finals, p.beacon.Lanes[t.id].Final.Position)
 		}
 		slices.Sort(finals)
-		v[t.id] = finals[1]
+		v[t.id] = finals[exceptions]
 	}
 	return v
 }
@@ -50,7 +50,7 @@ func (e *Envoy) tickSpread(now time.Duration) {
 	e.spreadAt = now.Truncate(spreadInterval) + spreadInterval
 	spread, recorded := e.state.spread, &e.state.spread
 	if !slices.ContainsFunc(e.lanes, func(t *track) bool { return t.fresh.asOf < e.found.at }) {
-		spread, e.found = e.found.spread, finding{e.spread(), now}
+		spread, e.found = e.found.spread, finding{e.spread(1), now}
 	}
 	for _, t := range e.lanes {
 		if spread[t.id] > recorded[t.id] || recorded[t.id] >= t.log.Applied {
@@ -69,13 +69,20 @@ func (e *Envoy) Confined(id ID) bool {
 
 // Retained returns the first source that the cell's log must keep for the other
 // regions, if any.
-func (s *State) Retained() (first Source, found bool) {
+func (s *State) Retained() (first Source, found bool) { return s.firstAfter(s.spread) }
+
+// Lacked returns the first source that some region may yet fetch, if any. It is
+// worth keeping for as long as there is room.
+func (e *Envoy) Lacked() (first Source, found bool) { return e.state.firstAfter(e.spread(0)) }
+
+// firstAfter returns the first source of an applied entry beyond some positions.
+func (s *State) firstAfter(v Vector) (first Source, found bool) {
 	for id := range s.Logs {
 		log := &s.Logs[id]
-		if s.spread[id] >= log.Applied || len(log.sources) == 0 {
+		if v[id] >= log.Applied || len(log.sources) == 0 {
 			continue
 		}
-		source := log.sources[max(0, len(log.sources)-int(log.last-s.spread[id]))]
+		source := log.sources[max(0, len(log.sources)-int(log.last-v[id]))]
 		if !found || source < first {
 			first, found = source, true
 		}

@@ -19,7 +19,7 @@ const (
 	spareSuffix   = ".spare"
 
 	// maxSpares is how many released files wait to be recycled.
-	maxSpares = 8
+	maxSpares = 16
 )
 
 // A directory keeps track of a log's files. Its segments on disk are always
@@ -104,7 +104,8 @@ func (d *directory) takeSpare() (path string, recycled bool) {
 		d.lastSpare++
 		return d.pathOf(d.lastSpare, spareSuffix), false
 	}
-	path, d.spares = d.pathOf(d.spares[0], spareSuffix), d.spares[1:]
+	last := len(d.spares) - 1 // the newest, so that files beyond the need lie idle
+	path, d.spares = d.pathOf(d.spares[last], spareSuffix), d.spares[:last]
 	return path, true
 }
 
