@@ -15,8 +15,9 @@ Whatever a write stores is logged by twelve replicas, so bytes count as well as 
 - Large lists and sorted sets keep order in a **counted B+ tree** whose root is in the record. A packed one is just a
   tree of one leaf.
 - A large list's **two ends** stay in the record.
+- A long string is cut into **chunks** of 8 KiB, but only once something edits it or changes its expiry.
 
-All of these are made of the same page format. Members live under a random id, so `DEL` and `RENAME` never touch them.
+The collections are all made of the same page format. Members live under a random id, so `DEL` and `RENAME` never touch them.
 
 The figures below come from this package's Go benchmarks: the median of three runs, on the in-memory store, on a busy
 32-core Xeon. A write's time includes applying its effects. The first two tables vary constants in `members.go` and
@@ -53,8 +54,41 @@ Each one rewrote a whole path, and every page then paid again to be applied and 
 With the ends in the record, the benchmark fell from 12.0 to 5.5 µs and from 676 to 572 bytes. In the cluster, the long
 list costs 1.4 times the short one. The price is a larger record, so `LSET` in the middle logs 900 bytes, up from 643.
 
+## Logging only what changed
+
+Timing every family on five sizes and on 64 KiB values showed that the widest gaps were bytes logged again unchanged,
+and results stored one member at a time. Before is commit b4a3a68.
+
+| | Before | Its bytes | After | Its bytes | Change |
+|---|--:|--:|--:|--:|---|
+| `EXPIRE`, 64 KiB string | 73 µs | 65,568 | 1.1 µs | 45 | Chunks |
+| `SETRANGE`, the same | 107 µs | 65,562 | 13 µs | 8,246 | Chunks |
+| Reading it back in full | 1.9 µs | | 5.6 µs | | Their price |
+| `LSET`, a million | 17 µs | 900 | 10 µs | 428 | Unchanged pages are not written |
+| `ZINCRBY` by one place, a million | 32 µs | 1,266 | 24 µs | 629 | The same |
+| `ZINCRBY` by a thousand places | 44 µs | 1,851 | 43 µs | 1,673 | The same |
+| `ZUNIONSTORE`, 10,000 | 100 ms | | 31 ms | | The tree is built in one go |
+| `COPY`, list of 10,000 | 9.3 ms | | 2.9 ms | | The same |
+| `SINTER`, 10,000 | 16 ms | | 5.6 ms | | Both sets are listed |
+
+`SET` does not cut a string up, because most long strings are only ever set and read whole, and would pay for chunks
+without gaining from them.
+
+A far `ZINCRBY` barely gained. Exact ranks need a count on every level of both paths, and each page is then paid for
+again in the store's sorted layers. In a profile of a cluster's leader, the whole command was 37% of the time.
+
+## How much work one write may do
+
+The first limit, 250,000 steps, was a guess. On a `dev` cluster, a `ZADD` of 45,000 members was within it, yet held
+its node past the 300 ms election timeout. It failed, and the node lost the lead of its shards, three times in three. With
+100,000, and with bulk pushes and tree paths charged at their cost, twelve writes near or past the limit caused no
+election.
+
 ## Not built
 
+- **A shorter `ONCE` record.** With the reference workload's keys, a top-up logs 124 bytes, a checkout 779 and a change
+  to a cart of three 200. Halving the digest and packing the reply would take about a dozen bytes from a quarter of
+  the writes: 1% of the total.
 - **One entry per list element, at dense positions.** Pushes would log less, but `LINSERT`, `LREM` and `LTRIM` would
   write an entry per element moved or removed, and pass the 16 MiB limit on a large list.
 - **The tree for hashes and sets too.** It would give exactly uniform random members and less code. But an `HSET` into a
