@@ -72,6 +72,9 @@ func (c *Cell) tickCheckpoint(now time.Duration) {
 	if version := c.group.Members().Version; version != s.members && c.rebuild == nil {
 		s.members, s.due = version, true
 	}
+	if s.busy {
+		c.store.SetBehind(float64(c.store.DirtyBytes()) / float64(c.limits.DirtyBytes*5/4))
+	}
 	if !s.busy && (s.due || old || c.store.DirtyBytes() > s.dirtyBytes) {
 		c.save(c.encodeCheckpoint(c.lanes), func() { c.noteSaved(min(applied, c.group.Checkpoint().Applied.Index)) })
 	}
@@ -83,6 +86,7 @@ func (c *Cell) save(meta []byte, done func()) {
 	frozen := c.store.Freeze(meta)
 	c.env.Background(func() { c.must(frozen.Write()) }, func() {
 		c.saving.busy = false
+		c.store.SetBehind(0)
 		done()
 	})
 }

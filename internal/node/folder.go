@@ -20,7 +20,7 @@ const (
 	logFolder    = "log"
 )
 
-const segmentBytes = 64 << 20
+const segmentBytes = 32 << 20
 
 // openStore opens the node's store. A damaged one is discarded along with the
 // log, which makes the node an empty member that its peers rebuild.

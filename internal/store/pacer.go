@@ -1,55 +1,45 @@
 package store
 
 import (
-	"sync"
 	"sync/atomic"
 	"time"
 )
 
 const (
-	// mergeDepth is how many of a shard's checkpoints pile up before they are merged.
-	mergeDepth = 8
-	// gentleBytesPerSecond is the speed of a writer that is not behind.
-	gentleBytesPerSecond = 16 << 20
-	// maxDoublings of that speed leave a writer unpaced.
-	maxDoublings = 7
-	// Checkpoints never go slower than this many doublings.
-	checkpointDoublings = 2
+	// A writer that is not behind rests 2^gentleDoublings times as long as it writes.
+	gentleDoublings = 3
+	// maxRest keeps one stalled write from holding up those after it.
+	maxRest = 250 * time.Millisecond
 )
 
-// A pacer spreads background writes out. Left alone they go as fast as the disk
-// can, and the log's syncs, which every client's write waits for, queue behind them.
-type pacer struct{ doublings atomic.Int32 }
+// A pacer makes background writes yield to the log, whose syncs every client's write
+// waits for. After each, it rests for a multiple of the time that the write took.
+// It thus takes a small share of any disk, and all but stops while one is congested.
+type pacer struct {
+	// behind says how far the writer has fallen behind. Each step halves its rests.
+	behind  func() int
+	hurried *atomic.Bool
+}
 
-func (p *pacer) set(doublings int) { p.doublings.Store(int32(min(max(0, doublings), maxDoublings))) }
-
-// wrote waits until the bytes have taken as long as they should since began.
-func (p *pacer) wrote(bytes int, began time.Time) {
-	if doublings := p.doublings.Load(); doublings < maxDoublings {
-		time.Sleep(time.Duration(bytes)*time.Second/(gentleBytesPerSecond<<doublings) - time.Since(began))
+func (p pacer) rest(wrote time.Duration) {
+	if doublings := gentleDoublings - max(0, p.behind()); doublings > 0 && !p.hurried.Load() {
+		time.Sleep(min(wrote<<doublings, maxRest))
 	}
 }
 
-// A checkpointPacer lets one checkpoint write at a time, just fast enough that
-// checkpoints take up well under half of the time.
-type checkpointPacer struct {
-	pacer
-	mu      sync.Mutex
-	endedAt time.Time
-	took    time.Duration
-}
+// Hurry ends the pacing of checkpoints and compactions, for a node that is stopping.
+func (s *Store) Hurry() { s.hurried.Store(true) }
 
-func (p *checkpointPacer) run(write func() error) error {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	began, doublings := time.Now(), int(p.doublings.Load())
-	if rest := began.Sub(p.endedAt); rest < p.took/2 {
-		doublings++
-	} else if rest > 2*p.took {
-		doublings--
+// SetBehind says how urgent the shard's outstanding checkpoint is, from zero to one.
+func (sh *Shard) SetBehind(share float64) { sh.behind.Store(int32(share * gentleDoublings)) }
+
+// checkpointsBehind is the most that any shard is. Checkpoints are written one at a
+// time, so each holds up the others.
+func (s *Store) checkpointsBehind() (most int) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, sh := range s.shards {
+		most = max(most, int(sh.behind.Load()))
 	}
-	p.set(max(doublings, checkpointDoublings))
-	err := write()
-	p.endedAt, p.took = time.Now(), time.Since(began)
-	return err
+	return most
 }

@@ -10,6 +10,7 @@ import (
 	"os"
 	"strconv"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -36,6 +37,9 @@ type Options struct {
 const (
 	defaultMemoryBytes = 256 << 20
 
+	// mergeDepth is how many of a shard's checkpoints pile up before they are merged.
+	mergeDepth = 24
+
 	formatVersion = "1"
 	stagingDir    = "staging" // for tables not yet ingested
 
@@ -58,28 +62,22 @@ func Open(dir string, o Options) (*Store, error) {
 	o.MemoryBytes = cmp.Or(o.MemoryBytes, defaultMemoryBytes)
 	blockCacheBytes := o.MemoryBytes / 4
 
-	compactions, checkpoints := new(pacer), new(checkpointPacer)
-	options := pebbleOptions(o, blockCacheBytes, compactions)
+	b := &pebbleBase{staging: o.FS.PathJoin(dir, stagingDir), witnesses: o.FS.PathJoin(dir, witnessDir)}
+	s := newStore(b, o.MemoryBytes-blockCacheBytes)
+	options := pebbleOptions(o, blockCacheBytes, pacer{b.compactionsBehind, &s.hurried})
 	db, err := pebble.Open(dir, options)
 	if err != nil {
 		return nil, fmt.Errorf("store: open %s: %w", dir, markDamage(err))
 	}
-	b := &pebbleBase{
-		db:          db,
-		compactions: compactions,
-		checkpoints: checkpoints,
-		fs:          &tableFS{FS: o.FS, pacer: &checkpoints.pacer},
-		staging:     o.FS.PathJoin(dir, stagingDir),
-		witnesses:   o.FS.PathJoin(dir, witnessDir),
-		table:       options.MakeWriterOptions(0, checkpointFormat),
-	}
+	b.db, b.table = db, options.MakeWriterOptions(0, checkpointFormat)
+	b.fs = &tableFS{FS: o.FS, pacer: pacer{s.checkpointsBehind, &s.hurried}}
 	if err := b.prepare(); err != nil {
 		return nil, errors.Join(fmt.Errorf("store: open %s: %w", dir, err), db.Close())
 	}
-	return newStore(b, o.MemoryBytes-blockCacheBytes), nil
+	return s, nil
 }
 
-func pebbleOptions(o Options, blockCacheBytes int64, compactions *pacer) *pebble.Options {
+func pebbleOptions(o Options, blockCacheBytes int64, compactions pacer) *pebble.Options {
 	options := &pebble.Options{
 		FS:                 &tableFS{o.FS, o.Fatal, compactions},
 		Logger:             pebbleLogger{o.Logger, o.Fatal},
@@ -170,14 +168,14 @@ func catchBadBlobFile(err *error) {
 
 // A pebbleBase writes each batch as a table, which Pebble then ingests.
 type pebbleBase struct {
-	db          *pebble.DB
-	compactions *pacer
-	checkpoints *checkpointPacer
-	fs          vfs.FS
-	staging     string
-	witnesses   string
-	table       sstable.WriterOptions
-	tables      atomic.Uint64 // numbers the staged files
+	db        *pebble.DB
+	fs        vfs.FS
+	staging   string
+	witnesses string
+	table     sstable.WriterOptions
+	tables    atomic.Uint64 // numbers the staged files
+	layers    atomic.Int32  // of checkpoints that have yet to be merged
+	staged    sync.Mutex    // held while a table is written
 }
 
 // prepare clears what a crash left staged, and checks or records the format.
@@ -214,7 +212,7 @@ func (p *pebbleBase) get(key []byte, found func(value []byte)) (err error) {
 
 func (p *pebbleBase) write(erase *span, fill func(batch) error) error {
 	path := p.fs.PathJoin(p.staging, strconv.FormatUint(p.tables.Add(1), 10)+".sst")
-	err := p.checkpoints.run(func() error { return p.stage(path, fill) })
+	err := p.stage(path, fill)
 	if err == nil && erase == nil {
 		err = p.db.Ingest(context.Background(), []string{path})
 	} else if err == nil {
@@ -224,13 +222,17 @@ func (p *pebbleBase) write(erase *span, fill func(batch) error) error {
 		_ = p.fs.Remove(path) // or else the next Open does
 		return fmt.Errorf("store: checkpoint: %w", markDamage(err))
 	}
-	// Each layer too many doubles the speed of compactions, so they always keep up.
-	p.compactions.set(int(p.db.Metrics().Levels[0].Sublevels) - mergeDepth)
+	p.layers.Store(p.db.Metrics().Levels[0].Sublevels)
 	return nil
 }
 
+// compactionsBehind counts each layer too many, so that compactions always keep up.
+func (p *pebbleBase) compactionsBehind() int { return int(p.layers.Load()) - mergeDepth }
+
 // stage writes a table and syncs it.
 func (p *pebbleBase) stage(path string, fill func(batch) error) error {
+	p.staged.Lock()
+	defer p.staged.Unlock()
 	file, err := p.fs.Create(path, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
@@ -240,7 +242,6 @@ func (p *pebbleBase) stage(path string, fill func(batch) error) error {
 }
 
 func (p *pebbleBase) close() (err error) {
-	p.compactions.set(maxDoublings)
 	// Pebble leaks its reference to a blob file that it failed to open, and
 	// panics on finding that here.
 	defer func() {

@@ -21,7 +21,8 @@ type Shard struct {
 	lookahead   Lookahead
 	checkpoints uint64 // frozen since the shard was created
 
-	freezing atomic.Bool // a checkpoint is outstanding
+	freezing atomic.Bool  // a checkpoint is outstanding
+	behind   atomic.Int32 // see pacer
 
 	mu         sync.Mutex // guards what follows; taken before a slot's
 	made       []*slot

@@ -20,6 +20,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"sync"
 	"sync/atomic"
 
 	"github.com/homestead-db/homestead/internal/topology"
@@ -31,8 +32,12 @@ var ErrDamaged = errors.New("stored data is damaged")
 
 // A Store is the state of all the shards that a node hosts.
 type Store struct {
-	base   base
-	budget budget
+	base    base
+	budget  budget
+	hurried atomic.Bool
+
+	mu     sync.Mutex
+	shards []*Shard
 }
 
 func newStore(b base, limitBytes int64) *Store {
@@ -41,7 +46,10 @@ func newStore(b base, limitBytes int64) *Store {
 
 // Close releases the store without a checkpoint. Transactions, snapshots and
 // checkpoints must have ended.
-func (s *Store) Close() error { return s.base.close() }
+func (s *Store) Close() error {
+	s.Hurry()
+	return s.base.close()
+}
 
 // Shard opens a range of slots, and returns the meta of its last written
 // checkpoint, or nil if there was none. A range is opened once.
@@ -53,13 +61,17 @@ func (s *Store) Shard(slots topology.SlotRange) (sh *Shard, meta []byte, err err
 	if err != nil {
 		return nil, nil, err
 	}
-	return &Shard{
+	sh = &Shard{
 		store:       s,
 		bounds:      slots,
 		slots:       make([]atomic.Pointer[slot], slots.End-slots.First),
 		checkpoints: last.count,
 		beganEmpty:  last.count == 0,
-	}, last.meta, nil
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.shards = append(s.shards, sh)
+	return sh, last.meta, nil
 }
 
 // A stamp is what a checkpoint stores under the shard's meta key.

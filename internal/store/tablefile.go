@@ -20,7 +20,7 @@ type tableFS struct {
 	// failed, if set, hears of a failure to write before the writer does. Pebble
 	// crashes while cleaning up after a blob file that it could not finish.
 	failed func(error)
-	pacer  *pacer
+	pacer  pacer
 }
 
 func (fs *tableFS) Unwrap() vfs.FS { return fs.FS }
@@ -40,8 +40,8 @@ func (fs *tableFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File
 type tableFile struct {
 	vfs.File
 	buffer    []byte
-	flushedAt time.Time
-	pacer     *pacer
+	lastWrite time.Duration
+	pacer     pacer
 	failed    func(error)
 }
 
@@ -72,9 +72,10 @@ func (f *tableFile) flush() error {
 	if len(f.buffer) < tableWriteBytes {
 		directio.Use(f.File, false) // the end of the file is not aligned
 	}
+	f.pacer.rest(f.lastWrite)
+	began := time.Now()
 	_, err := f.File.Write(f.buffer)
-	f.pacer.wrote(len(f.buffer), f.flushedAt)
-	f.buffer, f.flushedAt = f.buffer[:0], time.Now()
+	f.buffer, f.lastWrite = f.buffer[:0], time.Since(began)
 	return f.report(err)
 }
 

@@ -116,7 +116,7 @@ func TestFilesAreDamaged(t *testing.T) {
 			// Some damage shows only when it is read, which comparing replicas does.
 			w.eventually("the node to repair itself", func() error {
 				w.fault("start", victim.Name) // as a service manager would
-				if err := w.do(victim.Name, "HS.ADMIN", "DIGEST").Err(); err != nil {
+				if err := w.at(victim.Name).WithTimeout(patience).Do(w.Context(), "HS.ADMIN", "DIGEST").Err(); err != nil {
 					return err
 				}
 				return w.expectPage(victim.Name, "/readyz", "ready")
