@@ -1,28 +1,29 @@
 package cell
 
 import (
+	"slices"
 	"time"
+
+	"github.com/homestead-db/homestead/internal/call"
 )
 
 const (
 	// queueTime is how long entries may queue, beyond the trip to the partner.
 	queueTime = 60 * time.Millisecond
-	// slackBytes may be in flight on top of that, which lets the rate grow.
-	slackBytes = 384 << 10
-	// A partition that writes over 1/heavyShare of a lane's bytes gets no second
-	// helping of slack, so a flood holds up only its own source.
+	// slackBytes may be in flight on top of that, which lets the rate grow. Once
+	// the queue is that long there is no call for growth, and trickleBytes will do.
+	slackBytes   = 384 << 10
+	trickleBytes = 16 << 10
+	// While a partition writes over 1/heavyShare of a lane's bytes, the others get a
+	// second helping of slack, so a flood holds up only its own source.
 	heavyShare = 16
 	// backlogBytes bounds a lane's entries that are ordered and not yet applied.
 	backlogBytes = 32 << 20
 	// laggingDelay in several other regions means that they are not keeping up.
 	laggingDelay = 200 * time.Millisecond
 
-	// A write waits gatePatience for room, which rides out a stall and paces a bulk
-	// load. Once one has waited in vain the lane is overloaded, and for overloadTime
-	// writes wait only overloadPatience.
-	gatePatience     = time.Second
-	overloadPatience = 20 * time.Millisecond
-	overloadTime     = 500 * time.Millisecond
+	// usageHalfLife is how soon a flood is forgotten.
+	usageHalfLife = 500 * time.Millisecond
 
 	overloaded = "overloaded: writes are arriving faster than the regions can store them"
 )
@@ -35,16 +36,19 @@ const (
 // the bottleneck is, a disk, a processor or a link, the queue before it is then
 // about that long, and never long enough to cost a lease.
 type gate struct {
+	call.Patience // of the writes that wait for room
+
+	full     bool // the oldest write has queued for queueTime
+	flooded  bool // some partition is heavy
 	squeezed bool // other regions lag
 
 	charged   int            // bytes of writes, since the channel opened
 	confirmed int            // of those, that have ended
 	history   []confirmation // within the horizon, and one before
 
-	usage     [256]int // recent charges, by partition
-	allUsage  int
-	halveAt   time.Duration
-	refusedAt time.Duration
+	usage    [256]int // recent charges, by partition
+	allUsage int
+	halveAt  time.Duration
 }
 
 type confirmation struct {
@@ -60,8 +64,9 @@ func (g *gate) charge(hash uint64, bytes int) {
 
 // tick moves the window on. The partner's own queue is in its confirmations, but
 // the other regions' is not: while they lag, the window is made to shrink.
-func (g *gate) tick(now, trip, othersDelay time.Duration) {
+func (g *gate) tick(now, trip, oldestAge, othersDelay time.Duration) {
 	horizon := trip + queueTime
+	g.full, g.flooded = oldestAge > horizon, slices.Max(g.usage[:]) > g.allUsage/heavyShare
 	if g.squeezed = othersDelay > laggingDelay; g.squeezed {
 		horizon = trip
 	}
@@ -70,7 +75,7 @@ func (g *gate) tick(now, trip, othersDelay time.Duration) {
 		g.history = g.history[1:]
 	}
 	if now >= g.halveAt {
-		g.halveAt, g.allUsage = now+overloadTime, g.allUsage/2
+		g.halveAt, g.allUsage = now+usageHalfLife, g.allUsage/2
 		for i := range g.usage {
 			g.usage[i] /= 2
 		}
@@ -80,25 +85,19 @@ func (g *gate) tick(now, trip, othersDelay time.Duration) {
 // hasRoom reports whether a partition may write now.
 func (g *gate) hasRoom(hash uint64) bool {
 	slack, credit := slackBytes, 0
-	if g.usage[uint8(hash>>32)] <= g.allUsage/heavyShare {
-		slack *= 2
+	if g.full || g.squeezed {
+		slack = trickleBytes
+	}
+	if g.flooded && !g.squeezed && g.usage[uint8(hash>>32)] <= g.allUsage/heavyShare {
+		slack += slackBytes
 	}
 	if len(g.history) > 0 {
 		credit = g.confirmed - g.history[0].confirmed
 	}
 	if g.squeezed {
-		slack, credit = slack/8, credit/2
+		credit /= 2
 	}
 	return g.charged-g.confirmed <= slack+credit
-}
-
-// givesUp reports whether a write that has waited for room should be refused.
-func (g *gate) givesUp(waited, now time.Duration) bool {
-	if waited < overloadPatience || waited < gatePatience && now-g.refusedAt > overloadTime {
-		return false
-	}
-	g.refusedAt = now
-	return true
 }
 
 // backlog counts a lane's entries that are ordered and not yet applied.

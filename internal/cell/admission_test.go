@@ -10,6 +10,11 @@ import (
 const (
 	testTick = 10 * time.Millisecond
 	testTrip = 60 * time.Millisecond
+
+	// These are what docs/failures.md promises of call.Patience.
+	gatePatience     = time.Second
+	overloadPatience = 20 * time.Millisecond
+	overloadTime     = 500 * time.Millisecond
 )
 
 // A bottleneck is a gate in front of a link that carries so many bytes a tick.
@@ -23,6 +28,7 @@ type bottleneck struct {
 	queued       int   // bytes that the link has yet to take
 	crossing     []int // bytes that it took in each tick of the last trip
 	longestQueue time.Duration
+	sent         []confirmation // what had been charged by each tick that is not yet confirmed
 }
 
 // A writer's writes pass the gate in order, as a stream's tickets do.
@@ -49,7 +55,11 @@ func (b *bottleneck) addWriter(bytes, perTick int) *writer {
 func (b *bottleneck) run(span time.Duration) {
 	for end := b.now + span; b.now < end; b.now += testTick {
 		b.confirmed += b.crossing[0]
-		b.tick(b.now, testTrip, b.othersDelay)
+		b.sent = append(b.sent, confirmation{b.now - testTick, b.charged})
+		for len(b.sent) > 1 && b.sent[0].confirmed <= b.confirmed {
+			b.sent = b.sent[1:]
+		}
+		b.tick(b.now, testTrip, b.now-b.sent[0].at, b.othersDelay)
 		for _, w := range b.writers {
 			w.offer(w.perTick, b.now)
 			b.serve(w)
@@ -68,7 +78,7 @@ func (b *bottleneck) serve(w *writer) {
 			b.charge(w.hash, w.bytes)
 			b.queued += w.bytes
 			w.admitted++
-		case b.givesUp(waited, b.now):
+		case b.RunsOut(waited, b.now):
 			w.refused++
 		default:
 			return
@@ -139,6 +149,20 @@ func TestOverloadRefusesPromptlyAndEnds(t *testing.T) {
 	b.run(2 * time.Second)
 	if w.refused > 0 || w.longestWait <= overloadPatience || len(w.waiting) > 0 {
 		t.Errorf("after the overload, a stall had %d writes refused, and the longest wait was %v", w.refused, w.longestWait)
+	}
+}
+
+// The slack alone is most of a second's work for such a link.
+func TestOverloadLeavesNoLongQueueAtASlowLink(t *testing.T) {
+	const linkBytes = 10 << 10
+	b := newBottleneck(linkBytes)
+	w := b.addWriter(256, 3*linkBytes/256)
+	b.run(5 * time.Second)
+	w.forget()
+	b.longestQueue = 0
+	b.run(5 * time.Second)
+	if b.longestQueue > 3*queueTime || w.admitted*256 < linkBytes*450 {
+		t.Errorf("%d writes were admitted, and queued for up to %v", w.admitted, b.longestQueue)
 	}
 }
 

@@ -46,8 +46,10 @@ type Env interface {
 
 // Limits are the sizes that a cell works with. Simulations shrink them.
 type Limits struct {
-	// DirtyBytes of applied effects, or CheckpointInterval, cause a checkpoint.
-	DirtyBytes         int64
+	// DirtyBytes of applied effects may await a checkpoint. With half as much again
+	// writes are throttled, and with twice as much entries are not applied.
+	DirtyBytes int64
+	// CheckpointInterval causes a checkpoint if DirtyBytes, or checkpointBytes, has not.
 	CheckpointInterval time.Duration
 	// ChunkBytes is the unit in which a copy of the data travels.
 	ChunkBytes int

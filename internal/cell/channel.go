@@ -74,6 +74,14 @@ func (ch *channel) enter(t *ticket, moves uint32, logged bool, now time.Duration
 	t.order.Floor = ch.floor()
 }
 
+// oldestAge returns how long the first of the sent tickets has been on its way.
+func (ch *channel) oldestAge(now time.Duration) time.Duration {
+	if len(ch.sent) == 0 {
+		return 0
+	}
+	return now - ch.sent[0].sentAt
+}
+
 // floor returns a sequence number below which no order is still wanted.
 func (ch *channel) floor() uint64 { return ch.sent[0].order.Sequence }
 

@@ -12,6 +12,10 @@ import (
 // formatVersion covers checkpoints and all that a cell's log holds.
 const formatVersion = 1
 
+// checkpointBytes of applied effects cause a checkpoint even where memory would allow
+// more. The log then stays short, and so does a restart.
+const checkpointBytes = 32 << 20
+
 // A checkpoint describes the data that it is saved with.
 type checkpoint struct {
 	Version int
@@ -63,7 +67,8 @@ func (c *Cell) noteSaved(index group.Index) {
 	// Spread out, or all of a cluster's replicas would write in the same second.
 	interval := c.limits.CheckpointInterval
 	c.saving.index, c.saving.at = index, c.env.Now()+interval/2+time.Duration(c.env.Random()%uint64(interval))
-	c.saving.dirtyBytes = c.limits.DirtyBytes/2 + int64(c.env.Random()%uint64(c.limits.DirtyBytes*3/4))
+	bytes := min(c.limits.DirtyBytes, checkpointBytes)
+	c.saving.dirtyBytes = bytes/2 + int64(c.env.Random()%uint64(bytes*3/4))
 }
 
 func (c *Cell) tickCheckpoint(now time.Duration) {
@@ -73,7 +78,7 @@ func (c *Cell) tickCheckpoint(now time.Duration) {
 		s.members, s.due = version, true
 	}
 	if s.busy {
-		c.store.SetBehind(float64(c.store.DirtyBytes()) / float64(c.limits.DirtyBytes*5/4))
+		c.store.SetBehind(float64(c.store.DirtyBytes()) / float64(c.limits.DirtyBytes))
 	}
 	if !s.busy && (s.due || old || c.store.DirtyBytes() > s.dirtyBytes) {
 		c.save(c.encodeCheckpoint(c.lanes), func() { c.noteSaved(min(applied, c.group.Checkpoint().Applied.Index)) })

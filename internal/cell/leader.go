@@ -133,7 +133,7 @@ func (l *leader) tick(now time.Duration) {
 	}
 	for _, ch := range l.tickets.channels {
 		owner, _ := l.envoy.Owner(ch.lane)
-		ch.gate.tick(now, max(partnerTrip, l.cluster.RTT[l.self.Region][owner]), lag)
+		ch.gate.tick(now, max(partnerTrip, l.cluster.RTT[l.self.Region][owner]), ch.oldestAge(now), lag)
 	}
 	l.tickLoad(now)
 	l.tickSweep(now)

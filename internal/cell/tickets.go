@@ -56,6 +56,7 @@ type ticket struct {
 
 	loading  bool // it is held until the loader is done
 	attempts attempt
+	gated    *channel  // at whose gate it last found no room
 	diskRead *diskRead // what the loader made of a read, until that is acted on
 
 	channel *channel // set while it is sent
@@ -145,6 +146,9 @@ func (c *Cell) hold(s *stream) {
 // reports false if the ticket has to wait.
 func (l *leader) advance(t *ticket) bool {
 	now, s := l.env.Now(), t.stream
+	if ch := t.gated; ch != nil && ch == l.tickets.channels[ch.lane] && !ch.gate.hasRoom(t.Hash) {
+		return l.waitAtGate(t, now) // there may be many, so it is spared the rest
+	}
 	detour := false
 	if t.Kind.Local() && s.sent == 0 && !t.loading {
 		switch l.readLocally(t) {
@@ -195,12 +199,10 @@ func (l *leader) advance(t *ticket) bool {
 		return false
 	}
 	if t.Kind.Changes() && !ch.gate.hasRoom(t.Hash) {
-		if !ch.gate.givesUp(now-t.arrived, now) {
-			return false
-		}
-		l.finish(t, t.Kind.Failure(false, overloaded))
-		return true
+		t.gated = ch
+		return l.waitAtGate(t, now)
 	}
+	t.gated = nil
 	ch.enter(t, header.Moves, logged, now)
 	if owner == l.self.Region {
 		if l.desks[header.Lane].run(owner, &t.order, t, t.attempts) == needsLoad {
@@ -216,6 +218,13 @@ func (l *leader) advance(t *ticket) bool {
 		l.forward(t, owner)
 	}
 	return true
+}
+
+func (l *leader) waitAtGate(t *ticket, now time.Duration) (refused bool) {
+	if refused = t.gated.gate.RunsOut(now-t.arrived, now) || now >= t.Deadline; refused {
+		l.finish(t, t.Kind.Failure(false, overloaded))
+	}
+	return refused
 }
 
 func (l *leader) whyHeld(t *ticket, behind bool) string {

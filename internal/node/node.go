@@ -25,9 +25,6 @@ import (
 )
 
 const (
-	// maxDirtyBytes keeps checkpoints frequent even where memory would allow more. The
-	// log then stays short, and so does a restart.
-	maxDirtyBytes = 32 << 20
 	// shutdownTime bounds each step of a clean shutdown.
 	shutdownTime = 2 * time.Second
 	// lingerTime is longer than any router believes in a leader that is silent.
@@ -98,7 +95,7 @@ func (n *node) openHost() (err error) {
 		Cluster: p.Cluster, Self: n.self, Store: n.store, OpenDisk: n.openLog,
 		KeptSegments: uint32(max(2, p.LogBytes/segmentBytes)),
 		Limits: cell.Limits{
-			DirtyBytes:         min(p.MemoryBytes/int64(4*replicas), maxDirtyBytes),
+			DirtyBytes:         p.MemoryBytes / int64(4*replicas),
 			CheckpointInterval: 30 * time.Second,
 			ChunkBytes:         2 << 20,
 			BatchBytes:         1 << 20,

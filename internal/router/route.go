@@ -42,6 +42,7 @@ type route struct {
 	target      target
 	heardAt     time.Duration // from the target
 	drainingAt  time.Duration // since when the target has been the wrong one
+	openedAt    time.Duration // since when it has been the right one
 	waiting     []*Flight
 	sent        []slot // by number, from first
 	first       uint64
@@ -90,17 +91,34 @@ func (rt *route) advance(now time.Duration) (more bool) {
 		if chosen != rt.target || rt.outstanding < rt.unfinished() {
 			rt.takeBack(chosen)
 		}
-		rt.target, rt.heardAt, rt.drainingAt = chosen, now, 0
+		rt.target, rt.heardAt, rt.drainingAt, rt.openedAt = chosen, now, 0, now
 	}
-	began := rt.env.Now()
-	rt.waiting = slices.DeleteFunc(rt.waiting, func(f *Flight) bool {
-		if more || rt.drainingAt != 0 || now < rt.fences[f.key()] {
-			return false
+	return rt.sendWaiting(now)
+}
+
+// sendWaiting reports whether it ran out of time.
+func (rt *route) sendWaiting(now time.Duration) (more bool) {
+	var fenced []*Flight
+	taken, until := 0, rt.env.Now()+sendTime
+	for ; taken < len(rt.waiting) && !more && rt.drainingAt == 0; taken++ {
+		f := rt.waiting[taken]
+		switch queuedAt := max(f.deadline-call.Timeout, rt.openedAt, rt.fencedUntil); {
+		case now < rt.fences[f.key()]:
+			fenced = append(fenced, f)
+		case rt.patience.RunsOut(now-queuedAt, now):
+			rt.Reject(f, overloaded)
+		default:
+			rt.send(f, now)
+			more = rt.env.Now() >= until
 		}
-		rt.send(f, now)
-		more = rt.env.Now()-began >= sendTime
-		return true
-	})
+	}
+	taken -= len(fenced)
+	clear(rt.waiting[:taken])
+	if copy(rt.waiting[taken:], fenced); taken == len(rt.waiting) {
+		rt.waiting = rt.waiting[:0]
+	} else {
+		rt.waiting = rt.waiting[taken:]
+	}
 	return more
 }
 

@@ -22,6 +22,8 @@ import (
 	"github.com/homestead-db/homestead/internal/wire"
 )
 
+const overloaded = "overloaded: calls are arriving faster than the node can run them"
+
 // Env is what a router needs from its host. Now and Cell are called from any
 // goroutine.
 type Env interface {
@@ -48,6 +50,8 @@ type Router struct {
 	// The local cell must not answer them from less.
 	floors []atomic.Pointer[lane.Vector]
 	busy   busyTable
+	// patience is that of the calls that wait only for the host to get to them.
+	patience call.Patience
 
 	counters Counters
 }

@@ -35,10 +35,13 @@ func (r *Router) onDispatch(from topology.NodeID, shard topology.Shard, m *Dispa
 		Call: &m.Call, Hash: partition.Hash(m.Call.Partition), Owner: g,
 		Deadline: m.arrived + min(m.Budget, call.Timeout), Incidental: m.Incidental,
 	}
-	if replica := r.env.Cell(shard); replica != nil && r.cluster.ShardOf(m.Call.Slot) == shard {
-		replica.Submit(m.Office, &g.job)
-	} else {
+	switch replica, now := r.env.Cell(shard), r.env.Now(); {
+	case replica == nil || r.cluster.ShardOf(m.Call.Slot) != shard:
 		g.Returned()
+	case replica.Holds(m.Office) && r.patience.RunsOut(now-m.arrived, now):
+		g.Finished(m.Call.Kind.Failure(false, overloaded))
+	default:
+		replica.Submit(m.Office, &g.job)
 	}
 }
 

@@ -21,10 +21,28 @@ type pacer struct {
 	hurried *atomic.Bool
 }
 
+// doublings returns how long to rest, as a power of two. Zero means not at all.
+func (p pacer) doublings() int {
+	if p.hurried.Load() {
+		return 0
+	}
+	return gentleDoublings - min(max(0, p.behind()), gentleDoublings)
+}
+
 func (p pacer) rest(wrote time.Duration) {
-	if doublings := gentleDoublings - max(0, p.behind()); doublings > 0 && !p.hurried.Load() {
+	if doublings := p.doublings(); doublings > 0 {
 		time.Sleep(min(wrote<<doublings, maxRest))
 	}
+}
+
+// writeBytes returns the size of the next write. A small one leaves the log's next
+// sync little to queue behind. But a congested disk serves its writers in turn, so
+// one that must catch up needs large ones.
+func (p pacer) writeBytes() int {
+	if p.doublings() == 0 {
+		return 4 << 20
+	}
+	return 256 << 10
 }
 
 // Hurry ends the pacing of checkpoints and compactions, for a node that is stopping.

@@ -10,10 +10,6 @@ import (
 	"github.com/homestead-db/homestead/internal/directio"
 )
 
-// tableWriteBytes is large enough to make system calls rare, and small enough
-// that the write-ahead log's next sync never has much queued ahead of it.
-const tableWriteBytes = 256 << 10
-
 // tableFS creates tables and blob files as tableFiles.
 type tableFS struct {
 	vfs.FS
@@ -40,6 +36,7 @@ func (fs *tableFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File
 type tableFile struct {
 	vfs.File
 	buffer    []byte
+	fullBytes int // of the buffer
 	lastWrite time.Duration
 	pacer     pacer
 	failed    func(error)
@@ -54,9 +51,12 @@ func (f *tableFile) report(err error) error {
 
 func (f *tableFile) Write(p []byte) (int, error) {
 	for rest := p; len(rest) > 0; {
-		n := min(len(rest), tableWriteBytes-len(f.buffer))
+		if len(f.buffer) == 0 {
+			f.fullBytes = f.pacer.writeBytes()
+		}
+		n := min(len(rest), f.fullBytes-len(f.buffer))
 		f.buffer, rest = append(directio.Grow(f.buffer, n), rest[:n]...), rest[n:]
-		if len(f.buffer) == tableWriteBytes {
+		if len(f.buffer) == f.fullBytes {
 			if err := f.flush(); err != nil {
 				return 0, err
 			}
@@ -69,7 +69,7 @@ func (f *tableFile) flush() error {
 	if len(f.buffer) == 0 {
 		return nil
 	}
-	if len(f.buffer) < tableWriteBytes {
+	if len(f.buffer) < f.fullBytes {
 		directio.Use(f.File, false) // the end of the file is not aligned
 	}
 	f.pacer.rest(f.lastWrite)
