@@ -1,7 +1,6 @@
 package cell
 
 import (
-	"slices"
 	"time"
 
 	"github.com/homestead-db/homestead/internal/call"
@@ -39,7 +38,6 @@ type gate struct {
 	call.Patience // of the writes that wait for room
 
 	full     bool // the oldest write has queued for queueTime
-	flooded  bool // some partition is heavy
 	squeezed bool // other regions lag
 
 	charged   int            // bytes of writes, since the channel opened
@@ -47,6 +45,7 @@ type gate struct {
 	history   []confirmation // within the horizon, and one before
 
 	usage    [256]int // recent charges, by partition
+	topUsage int
 	allUsage int
 	halveAt  time.Duration
 }
@@ -60,13 +59,14 @@ func (g *gate) charge(hash uint64, bytes int) {
 	g.charged += bytes
 	g.allUsage += bytes
 	g.usage[uint8(hash>>32)] += bytes
+	g.topUsage = max(g.topUsage, g.usage[uint8(hash>>32)])
 }
 
 // tick moves the window on. The partner's own queue is in its confirmations, but
 // the other regions' is not: while they lag, the window is made to shrink.
 func (g *gate) tick(now, trip, oldestAge, othersDelay time.Duration) {
 	horizon := trip + queueTime
-	g.full, g.flooded = oldestAge > horizon, slices.Max(g.usage[:]) > g.allUsage/heavyShare
+	g.full = oldestAge > horizon
 	if g.squeezed = othersDelay > laggingDelay; g.squeezed {
 		horizon = trip
 	}
@@ -75,7 +75,7 @@ func (g *gate) tick(now, trip, oldestAge, othersDelay time.Duration) {
 		g.history = g.history[1:]
 	}
 	if now >= g.halveAt {
-		g.halveAt, g.allUsage = now+usageHalfLife, g.allUsage/2
+		g.halveAt, g.topUsage, g.allUsage = now+usageHalfLife, g.topUsage/2, g.allUsage/2
 		for i := range g.usage {
 			g.usage[i] /= 2
 		}
@@ -88,7 +88,7 @@ func (g *gate) hasRoom(hash uint64) bool {
 	if g.full || g.squeezed {
 		slack = trickleBytes
 	}
-	if g.flooded && !g.squeezed && g.usage[uint8(hash>>32)] <= g.allUsage/heavyShare {
+	if heavy := g.allUsage / heavyShare; g.topUsage > heavy && g.usage[uint8(hash>>32)] <= heavy && !g.squeezed {
 		slack += slackBytes
 	}
 	if len(g.history) > 0 {
