@@ -10,9 +10,11 @@ import (
 
 const (
 	// A leader reads its disk on up to maxLoaders goroutines, each of which takes up
-	// to loadBatch tasks at a time.
-	maxLoaders = 4
-	loadBatch  = 16
+	// to loadBatch tasks at a time. While loads are quick they only need a processor,
+	// and quickLoaders will do.
+	maxLoaders   = 32
+	quickLoaders = 2
+	loadBatch    = 16
 	// loadPatience is how long a queue for the disk may get before calls that would
 	// join it are refused.
 	loadPatience = 100 * time.Millisecond
@@ -47,8 +49,12 @@ func (l *leader) fetch(misses store.Misses, done func()) {
 
 // startLoads runs once a turn, so that the turn's tasks share goroutines.
 func (l *leader) startLoads() {
-	for q := &l.loader; len(q.queue) > 0 && q.running < maxLoaders; q.running++ {
-		n := min(len(q.queue), loadBatch)
+	q, loaders := &l.loader, maxLoaders
+	if l.store.Quick() {
+		loaders = quickLoaders
+	}
+	for ; len(q.queue) > 0 && q.running < loaders; q.running++ {
+		n := min(1+(len(q.queue)-1)/(loaders-q.running), loadBatch)
 		batch := q.queue[:n:n]
 		q.queue = q.queue[n:]
 		l.env.Background(func() {

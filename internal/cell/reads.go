@@ -86,6 +86,9 @@ func (c *Cell) TryRead(call *call.Call, hash uint64, office *Office, reach Reach
 	if v == nil || office != nil && *office != v.office {
 		return false
 	}
+	if !c.store.Quick() {
+		reach = InMemory // the loader can have many of a pipeline's reads under way
+	}
 	return c.read(v, call, hash, reach) == answered
 }
 
@@ -204,7 +207,7 @@ func (c *Cell) reportVisit(home topology.Region, m *visit) {
 // Warm brings what a call will look at into memory, which spares it a trip to the
 // loader. Any goroutine may call it.
 func (c *Cell) Warm(r *call.Request) {
-	if c.view.Load() == nil || r.Kind == call.Survey || len(r.Program.Commands) == 0 {
+	if c.view.Load() == nil || !c.store.Quick() || r.Kind == call.Survey || len(r.Program.Commands) == 0 {
 		return
 	}
 	s := scratches.Get().(*scratch)

@@ -3,6 +3,7 @@ package server
 import (
 	"errors"
 	"os"
+	"runtime"
 	"slices"
 	"sync"
 	"time"
@@ -19,6 +20,9 @@ const (
 	idleInputBytes = 4 << 10
 	// flushBytes of replies are sent without waiting for the end of their batch.
 	flushBytes = 64 << 10
+	// After yieldRequests in a row, a reader lets others run. Go would give each busy
+	// one 10 ms, and the node's heartbeats would wait behind them all.
+	yieldRequests = 128
 )
 
 var errWouldBlock = errors.New("the socket is not ready")
@@ -156,6 +160,9 @@ func (c *conn) runBatch(w *workspace, buf []byte) {
 		if buf = buf[size:]; len(args) > 0 {
 			c.execute(args)
 			c.throttle()
+		}
+		if requests%yieldRequests == 0 {
+			runtime.Gosched()
 		}
 	}
 	c.requests.Add(requests)

@@ -14,6 +14,8 @@ import (
 type base interface {
 	// get calls found with the key's value, if it has one.
 	get(key []byte, found func(value []byte)) error
+	// quick reports whether gets have lately been so.
+	quick() bool
 	// pin returns the present content of a span, which later writes leave alone.
 	pin(within span) (pinned, error)
 	// write makes durable, all or nothing, what fill puts in the batch. The span

@@ -17,6 +17,10 @@ const LoadRounds = 4
 // seems to be missing, and the transaction then ends in ErrCold.
 func (tx *Tx) StayInMemory() { tx.inMemory = true }
 
+// Quick reports whether loads are taking so little time, as from the system's own
+// cache, that it is cheaper to wait for one than to do other work meanwhile.
+func (sh *Shard) Quick() bool { return sh.store.base.quick() }
+
 // Misses are the keys that a transaction did not find in memory.
 type Misses struct {
 	shard *Shard

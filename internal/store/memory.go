@@ -52,6 +52,8 @@ func (m *memoryBase) get(key []byte, found func(value []byte)) error {
 	return nil
 }
 
+func (m *memoryBase) quick() bool { return true }
+
 func (m *memoryBase) pin(span) (pinned, error) { return m.copy(), nil }
 
 func (m *memoryBase) write(erase *span, fill func(batch) error) error {

@@ -6,8 +6,10 @@ import (
 )
 
 const (
-	// A writer that is not behind rests 2^gentleDoublings times as long as it writes.
-	gentleDoublings = 3
+	// A writer that is not behind rests for so many doublings of the time that it
+	// writes. Checkpoints free memory and the log, whereas compactions can wait.
+	checkpointDoublings = 3
+	compactionDoublings = 6
 	// maxRest keeps one stalled write from holding up those after it.
 	maxRest = 250 * time.Millisecond
 )
@@ -16,6 +18,7 @@ const (
 // waits for. After each, it rests for a multiple of the time that the write took.
 // It thus takes a small share of any disk, and all but stops while one is congested.
 type pacer struct {
+	gentle int // doublings
 	// behind says how far the writer has fallen behind. Each step halves its rests.
 	behind  func() int
 	hurried *atomic.Bool
@@ -26,7 +29,7 @@ func (p pacer) doublings() int {
 	if p.hurried.Load() {
 		return 0
 	}
-	return gentleDoublings - min(max(0, p.behind()), gentleDoublings)
+	return p.gentle - min(max(0, p.behind()), p.gentle)
 }
 
 func (p pacer) rest(wrote time.Duration) {
@@ -49,7 +52,7 @@ func (p pacer) writeBytes() int {
 func (s *Store) Hurry() { s.hurried.Store(true) }
 
 // SetBehind says how urgent the shard's outstanding checkpoint is, from zero to one.
-func (sh *Shard) SetBehind(share float64) { sh.behind.Store(int32(share * gentleDoublings)) }
+func (sh *Shard) SetBehind(share float64) { sh.behind.Store(int32(share * checkpointDoublings)) }
 
 // checkpointsBehind is the most that any shard is. Checkpoints are written one at a
 // time, so each holds up the others.

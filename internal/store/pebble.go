@@ -38,7 +38,10 @@ const (
 	defaultMemoryBytes = 256 << 20
 
 	// mergeDepth is how many of a shard's checkpoints pile up before they are merged.
-	mergeDepth = 24
+	mergeDepth = 16
+
+	// quickGet is about what it costs to hand a lookup to another goroutine, and back.
+	quickGet = 200 * time.Microsecond
 
 	formatVersion = "1"
 	stagingDir    = "staging" // for tables not yet ingested
@@ -64,13 +67,13 @@ func Open(dir string, o Options) (*Store, error) {
 
 	b := &pebbleBase{staging: o.FS.PathJoin(dir, stagingDir), witnesses: o.FS.PathJoin(dir, witnessDir)}
 	s := newStore(b, o.MemoryBytes-blockCacheBytes)
-	options := pebbleOptions(o, blockCacheBytes, pacer{b.compactionsBehind, &s.hurried})
+	options := pebbleOptions(o, blockCacheBytes, pacer{compactionDoublings, b.compactionsBehind, &s.hurried})
 	db, err := pebble.Open(dir, options)
 	if err != nil {
 		return nil, fmt.Errorf("store: open %s: %w", dir, markDamage(err))
 	}
 	b.db, b.table = db, options.MakeWriterOptions(0, checkpointFormat)
-	b.fs = &tableFS{FS: o.FS, pacer: pacer{s.checkpointsBehind, &s.hurried}}
+	b.fs = &tableFS{FS: o.FS, pacer: pacer{checkpointDoublings, s.checkpointsBehind, &s.hurried}}
 	if err := b.prepare(); err != nil {
 		return nil, errors.Join(fmt.Errorf("store: open %s: %w", dir, err), db.Close())
 	}
@@ -174,8 +177,9 @@ type pebbleBase struct {
 	witnesses string
 	table     sstable.WriterOptions
 	tables    atomic.Uint64 // numbers the staged files
-	layers    atomic.Int32  // of checkpoints that have yet to be merged
-	staged    sync.Mutex    // held while a table is written
+	getNanos  atomic.Int64
+	layers    atomic.Int32 // of checkpoints that have yet to be merged
+	staged    sync.Mutex   // held while a table is written
 }
 
 // prepare clears what a crash left staged, and checks or records the format.
@@ -200,7 +204,9 @@ func (p *pebbleBase) prepare() error {
 
 func (p *pebbleBase) get(key []byte, found func(value []byte)) (err error) {
 	defer catchBadBlobFile(&err)
+	began := time.Now()
 	value, closer, err := p.db.Get(key)
+	p.noteGet(time.Since(began))
 	if errors.Is(err, pebble.ErrNotFound) {
 		return nil
 	} else if err != nil {
@@ -209,6 +215,14 @@ func (p *pebbleBase) get(key []byte, found func(value []byte)) (err error) {
 	found(value)
 	return markDamage(closer.Close())
 }
+
+// noteGet keeps a moving average, from which a race may lose a sample.
+func (p *pebbleBase) noteGet(took time.Duration) {
+	average := p.getNanos.Load()
+	p.getNanos.Store(average + (int64(min(took, 10*quickGet))-average)/32)
+}
+
+func (p *pebbleBase) quick() bool { return p.getNanos.Load() < int64(quickGet) }
 
 func (p *pebbleBase) write(erase *span, fill func(batch) error) error {
 	path := p.fs.PathJoin(p.staging, strconv.FormatUint(p.tables.Add(1), 10)+".sst")
