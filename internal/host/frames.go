@@ -1,6 +1,9 @@
 package host
 
 import (
+	"slices"
+	"sync"
+
 	"github.com/homestead-db/homestead/internal/cell"
 	"github.com/homestead-db/homestead/internal/directory"
 	"github.com/homestead-db/homestead/internal/group"
@@ -32,31 +35,68 @@ func codeMessage(c *wire.Codec, shard *topology.Shard, message *wire.Value) {
 // frame. It answers that process's reads on the spot where it can. Any goroutine
 // may call it, but one sender's frames of one class must come in order.
 func (h *Host) Accept(from topology.NodeID, frame []byte, events []Event) ([]Event, error) {
-	var replies wire.Codec
-	c := wire.Decoder(frame)
+	first, c := len(events), wire.Decoder(frame)
 	for c.More() {
-		e := Event{from: from}
+		events = append(events, Event{from: from})
+		e := &events[len(events)-1]
 		codeMessage(&c, &e.shard, &e.message)
 		if c.Require(int(e.shard) < len(h.byShard)); c.Err() != nil {
+			events = events[:len(events)-1]
 			break
 		}
-		if m, ok := e.message.(*router.Dispatch); ok {
-			if outcome := h.router.Intercept(e.shard, m); outcome != nil {
-				e.message = outcome
-				codeMessage(&replies, &e.shard, &e.message)
-				if len(replies.Buffer()) >= frameBytes {
-					h.env.Send(from, transport.Calls, replies.Buffer())
-					replies.Reset()
-				}
-				continue
-			}
-		}
-		events = append(events, e)
 	}
-	if len(replies.Buffer()) > 0 {
-		h.env.Send(from, transport.Calls, replies.Buffer())
+	if slices.ContainsFunc(events[first:], Event.IsCall) {
+		events = events[:first+len(h.intercept(from, events[first:]))]
 	}
 	return events, c.Err()
+}
+
+// lookaheadCalls are announced to the router at a time.
+const lookaheadCalls = 32
+
+// An interception is the memory for answering one frame's reads.
+type interception struct {
+	replies wire.Codec
+	outcome router.Outcome
+	message wire.Value
+	keys    [][]byte
+}
+
+var interceptions = sync.Pool{New: func() any { return new(interception) }}
+
+// intercept answers the reads that need no waiting, and returns the other events.
+func (h *Host) intercept(from topology.NodeID, events []Event) (rest []Event) {
+	s := interceptions.Get().(*interception)
+	rest, s.message = events[:0], &s.outcome
+	for some := range slices.Chunk(events, lookaheadCalls) {
+		h.router.Expect(s.firstKeys(some))
+		for _, e := range some {
+			if m, ok := e.message.(*router.Dispatch); !ok || !h.router.Intercept(e.shard, m, &s.outcome) {
+				rest = append(rest, e)
+			} else if codeMessage(&s.replies, &e.shard, &s.message); len(s.replies.Buffer()) >= frameBytes {
+				h.env.Send(from, transport.Calls, s.replies.Buffer())
+				s.replies, s.outcome = wire.Codec{}, router.Outcome{}
+			}
+		}
+	}
+	if len(s.replies.Buffer()) > 0 {
+		h.env.Send(from, transport.Calls, s.replies.Buffer())
+		s.replies.Reset()
+	}
+	clear(s.keys[:cap(s.keys)])
+	interceptions.Put(s)
+	return rest
+}
+
+// firstKeys returns the first argument of each call's first command.
+func (s *interception) firstKeys(events []Event) [][]byte {
+	s.keys = s.keys[:0]
+	for _, e := range events {
+		if m, ok := e.message.(*router.Dispatch); ok && len(m.Call.Program.Commands) > 0 && len(m.Call.Program.Commands[0]) > 1 {
+			s.keys = append(s.keys, m.Call.Program.Commands[0][1])
+		}
+	}
+	return s.keys
 }
 
 // outbox gathers all cells' messages into one frame for each peer and class.

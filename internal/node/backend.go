@@ -28,6 +28,10 @@ func (b backend) Submit(c *call.Call) {
 	}
 }
 
+func (b backend) Flush() { b.loop.flush() }
+
+func (b backend) Soon(f func()) { b.loop.afterTurn(f) }
+
 func (b backend) Layout() []server.ShardLayout {
 	layout := make([]server.ShardLayout, b.config.Cluster.Shards)
 	b.onHost(func() {
@@ -89,6 +93,7 @@ func (b backend) orderCells(ctx context.Context, kind call.Kind, region topology
 			Done:    func(c *call.Call) { ended <- c },
 		})
 	}
+	b.Flush()
 	for range cluster.Shards {
 		select {
 		case c := <-ended:

@@ -17,7 +17,11 @@ const inboxEvents = 1 << 16
 const callTime = time.Millisecond
 
 // borrowedTurns in a row are the most that a goroutine with other duties takes.
-const borrowedTurns = 3
+// After them it runs up to borrowedErrands, and starts a goroutine for each of the rest.
+const (
+	borrowedTurns   = 3
+	borrowedErrands = 4
+)
 
 // A loop drives a host, one turn at a time.
 //
@@ -36,9 +40,12 @@ type loop struct {
 	room      sync.Cond
 	inbox     []host.Event
 	calls     []host.Event
-	taken     bool // some goroutine has the turn
-	again     bool // and another is wanted after it
+	errands   []func() // see afterTurn
+	taken     bool     // some goroutine has the turn
+	inTurn    bool     // and is in the middle of it
+	again     bool     // another is wanted after it
 	stopped   bool
+	impatient bool // an event was offered that must not wait for the alarm
 	gathering bool // writes can wait for the alarm
 	alarmAt   time.Duration
 
@@ -111,22 +118,50 @@ func (l *loop) deliver(events ...host.Event) {
 	l.claimAndUnlock(true)
 }
 
-// offer hands over an event without waiting, and reports whether there was room.
-// A patient event does not cause a turn if one is coming soon.
+// offer hands over an event without waiting, and reports whether there was room. A
+// flush must follow.
 func (l *loop) offer(e host.Event, patient bool) bool {
 	l.mu.Lock()
+	defer l.mu.Unlock()
 	queue := l.queueFor(e)
 	if len(*queue) >= inboxEvents || l.stopped {
-		l.mu.Unlock()
 		return false
 	}
-	*queue = append(*queue, e)
-	if patient && l.gathering {
-		l.mu.Unlock()
-	} else {
-		l.claimAndUnlock(false)
-	}
+	*queue, l.impatient = append(*queue, e), l.impatient || !patient
 	return true
+}
+
+// flush handles what was offered, unless all of it is patient and a turn is coming soon.
+func (l *loop) flush() {
+	if l.mu.Lock(); l.wanted() {
+		l.claimAndUnlock(true)
+	} else {
+		l.mu.Unlock()
+	}
+}
+
+// post offers a patient event, for a goroutine that cannot take a turn.
+func (l *loop) post(e host.Event) {
+	l.offer(e, true)
+	if l.mu.Lock(); l.wanted() {
+		l.claimAndUnlock(false)
+	} else {
+		l.mu.Unlock()
+	}
+}
+
+func (l *loop) wanted() bool { return len(l.inbox)+len(l.calls) > 0 && (l.impatient || !l.gathering) }
+
+// afterTurn has f run by the goroutine that has the turn, once it has given that up.
+// Replies thus leave without a wake-up, and without holding up the host.
+func (l *loop) afterTurn(f func()) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.inTurn && len(l.errands) < borrowedErrands {
+		l.errands = append(l.errands, f)
+	} else {
+		go f()
+	}
 }
 
 func (l *loop) claimAndUnlock(here bool) {
@@ -154,10 +189,11 @@ func (l *loop) turn() {
 func (l *loop) turnOnce() (idle bool) {
 	l.mu.Lock()
 	events := l.inbox
-	l.inbox, l.again = l.spare, false
+	l.inbox, l.again, l.inTurn = l.spare, false, true
 	if l.handledCalls == len(l.takenCalls) {
 		clear(l.takenCalls)
 		l.takenCalls, l.calls, l.handledCalls = l.calls, l.takenCalls[:0], 0
+		l.impatient = false
 	}
 	l.room.Broadcast()
 	l.mu.Unlock()
@@ -171,18 +207,26 @@ func (l *loop) turnOnce() (idle bool) {
 	next := l.host.Advance()
 	gathering, wait := l.host.Gathering(), next-l.now()
 
+	var errands [borrowedErrands]func()
 	l.mu.Lock()
-	defer l.mu.Unlock()
-	l.gathering = gathering
-	if l.again || wait <= 0 || l.stopped || !finished || len(l.inbox)+len(l.calls) > 0 && !gathering {
-		return false
+	n := copy(errands[:], l.errands)
+	l.errands, l.inTurn, l.gathering = l.errands[:0], false, gathering
+	if idle = finished && wait > 0 && !l.again && !l.stopped && !l.wanted(); idle {
+		if l.taken = false; next != l.alarmAt {
+			l.alarmAt = next
+			l.alarm.Set(wait)
+		}
 	}
-	l.taken = false
-	if next != l.alarmAt {
-		l.alarmAt = next
-		l.alarm.Set(wait)
+	l.mu.Unlock()
+
+	for _, f := range errands[:n] {
+		if idle {
+			f()
+		} else {
+			go f()
+		}
 	}
-	return true
+	return idle
 }
 
 // handleCalls reports whether it got through all that were taken.

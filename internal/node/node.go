@@ -145,14 +145,23 @@ func (n *node) startHost() (stop func(), err error) {
 	}, nil
 }
 
+const maxKeptEvents = 256
+
+var eventLists = sync.Pool{New: func() any { return new([]host.Event) }}
+
 func (n *node) receive(from topology.NodeID, frame []byte) {
-	var few [8]host.Event
-	events, err := n.host.Accept(from, frame, few[:0])
+	memory := eventLists.Get().(*[]host.Event)
+	events, err := n.host.Accept(from, frame, *memory)
 	if err != nil {
 		n.logger.Warn("a peer sent a frame that cannot be read", "peer", from, "error", err)
 	}
 	if len(events) > 0 {
 		n.loop.deliver(events...)
+	}
+	if cap(events) <= maxKeptEvents {
+		clear(events[:cap(events)])
+		*memory = events[:0]
+		eventLists.Put(memory)
 	}
 }
 

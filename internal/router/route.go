@@ -145,7 +145,8 @@ func (rt *route) send(f *Flight, now time.Duration) {
 		rt.env.Cell(rt.shard).Submit(rt.target.office, job)
 		return
 	}
-	m := &Dispatch{Number: f.number, Office: rt.target.office, Budget: max(0, job.Deadline-now)}
+	m := &rt.dispatch
+	*m = Dispatch{Number: f.number, Office: rt.target.office, Budget: max(0, job.Deadline-now)}
 	m.Call.Request = job.Request
 	if m.Incidental = rt.bypassing(); m.Incidental && (job.Kind == call.Read || job.Kind == call.BoundedRead) {
 		m.Call.Kind = call.StrongRead // that region's copy may lack what this one has confirmed

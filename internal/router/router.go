@@ -29,7 +29,8 @@ const overloaded = "overloaded: calls are arriving faster than the node can run 
 type Env interface {
 	Now() time.Duration
 	Random() uint64
-	// Send may lose messages, but neither repeats nor reorders them.
+	// Send may lose messages, but neither repeats nor reorders them. It keeps none
+	// that is for another process.
 	Send(to topology.NodeID, shard topology.Shard, message wire.Value)
 	// Cell returns this node's replica of a shard, or nil.
 	Cell(shard topology.Shard) *cell.Cell
@@ -53,6 +54,7 @@ type Router struct {
 	// patience is that of the calls that wait only for the host to get to them.
 	patience call.Patience
 
+	dispatch Dispatch // on its way to Send
 	counters Counters
 }
 

@@ -8,16 +8,18 @@ import (
 )
 
 // Intercept is the first step with another router's Dispatch, and is called in
-// the order of their arrival, from any goroutine. It returns the outcome of a
-// read that needs no waiting, not even for the disk. Otherwise the message must go on to Receive.
-func (r *Router) Intercept(shard topology.Shard, m *Dispatch) *Outcome {
+// the order of their arrival, from any goroutine. If it is a read that needs no
+// waiting, not even for the disk, Intercept puts the outcome in memory that it
+// reuses. Otherwise the message must go on to Receive.
+func (r *Router) Intercept(shard topology.Shard, m *Dispatch, outcome *Outcome) (answered bool) {
 	c := &m.Call
-	if r.cluster.ShardOf(c.Slot) == shard && r.tryRead(shard, c, &m.Office, cell.InMemory) {
-		return &Outcome{Number: m.Number, Result: c.Result}
+	if c.Reply = outcome.Result.Reply[:0]; r.cluster.ShardOf(c.Slot) == shard && r.tryRead(shard, c, &m.Office, cell.InMemory) {
+		*outcome = Outcome{Number: m.Number, Result: c.Result}
+		return true
 	}
-	m.arrived = r.env.Now()
+	c.Reply, m.arrived = nil, r.env.Now()
 	r.busy.add(c.Stream, partition.Hash(c.Partition), 1)
-	return nil
+	return false
 }
 
 // guest is another router's call.

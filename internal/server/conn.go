@@ -14,7 +14,7 @@ import (
 // A conn is one client's connection.
 //
 // Its reader goroutine runs the requests. When the oldest submitted call ends,
-// a short-lived goroutine delivers the replies that this unblocks. Each holds
+// another goroutine delivers the replies that this unblocks. Each holds
 // mu while it works, and neither waits for the network while holding it.
 type conn struct {
 	server  *Server

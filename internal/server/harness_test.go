@@ -299,3 +299,6 @@ func must(t testing.TB, err error) {
 		t.Fatal(err)
 	}
 }
+
+func (*fakeBackend) Flush()        {}
+func (*fakeBackend) Soon(f func()) { go f() }

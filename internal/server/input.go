@@ -32,8 +32,9 @@ var errWouldBlock = errors.New("the socket is not ready")
 type workspace struct {
 	in []byte
 	// out holds replies. Those up to sendable come before any call in the queue.
-	out      []byte
-	sendable int
+	out       []byte
+	sendable  int
+	submitted bool // since the last flush
 
 	scout resp.RequestParser // see lookAhead
 

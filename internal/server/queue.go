@@ -117,6 +117,7 @@ func (c *conn) submit(s shape) {
 	c.stow()
 	c.queue.push(p)
 	c.server.options.Backend.Submit(&p.Call)
+	w.submitted = true
 }
 
 // end runs on the backend's goroutine.
@@ -128,7 +129,7 @@ func (p *pending) end(*call.Call) {
 		p.replyAccount.settle(budget, len(p.Reply))
 	}
 	if p.state.Swap(ended) == awaited {
-		go c.deliver()
+		c.server.options.Backend.Soon(c.deliver)
 	}
 }
 
@@ -144,16 +145,33 @@ func (c *conn) stow() {
 	}
 }
 
-// flush sends all the replies that are in turn. Only the reader calls it.
+// flush sends all the replies that are in turn, and starts the calls that were
+// submitted. Only the reader calls it.
 func (c *conn) flush() {
+	w := c.work
 	c.stow()
-	c.work.sendable = 0
-	c.sendInTurn(c.work)
+	w.sendable = 0
+	c.sendInTurn(w)
+	if w.submitted {
+		w.submitted = false
+		c.server.options.Backend.Flush()
+	}
 }
 
+// deliverReplies runs on a borrowed goroutine, and so leaves any waiting to another.
 func (c *conn) deliverReplies() {
+	if c.mu.TryLock() {
+		c.deliverAndUnlock()
+		return
+	}
+	go func() {
+		c.mu.Lock()
+		c.deliverAndUnlock()
+	}()
+}
+
+func (c *conn) deliverAndUnlock() {
 	w := borrowWorkspace()
-	c.mu.Lock()
 	c.sendInTurn(w)
 	c.mu.Unlock()
 	w.release()

@@ -29,6 +29,12 @@ import (
 // A Backend is the node or gateway behind a server.
 type Backend interface {
 	call.Handler
+	// Flush must follow a run of submissions, which may wait for it. It may do a few
+	// milliseconds of their work.
+	Flush()
+	// Soon runs f, which must be brief, on another goroutine or once the calls that are
+	// ending with this one have. It is for a call's Done.
+	Soon(f func())
 	// Layout describes this region's shards, in the order of their slots.
 	Layout() []ShardLayout
 	// Admin answers HS.ADMIN, given the words after that name. It may block.

@@ -90,3 +90,6 @@ func benchmarkRequests(b *testing.B, request string, connections, depth int) {
 	clients.Wait()
 	b.StopTimer()
 }
+
+func (instantBackend) Flush()        {}
+func (instantBackend) Soon(f func()) { go f() }
