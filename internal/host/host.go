@@ -206,9 +206,6 @@ func (h *Host) Advance() (next time.Duration) {
 	default:
 		next = min(next, h.tickAt)
 	}
-	if at := h.router.SendAt(); at != 0 {
-		next = min(next, at)
-	}
 	for _, c := range h.cells {
 		if at := c.RetryAt(); at != 0 {
 			next = min(next, at)

@@ -71,7 +71,7 @@ type orderKey struct {
 	hash   uint64
 }
 
-func (rt *route) advance(now time.Duration, gathering bool) (more bool) {
+func (rt *route) advance(now time.Duration) (more bool) {
 	rt.expire(now)
 	if len(rt.waiting)+len(rt.sent) == 0 {
 		return false
@@ -92,10 +92,6 @@ func (rt *route) advance(now time.Duration, gathering bool) (more bool) {
 			rt.takeBack(chosen)
 		}
 		rt.target, rt.heardAt, rt.drainingAt, rt.openedAt = chosen, now, 0, now
-	}
-	if gathering && rt.target.node != rt.self.ID {
-		rt.pace.holding = rt.pace.holding || len(rt.waiting) > 0
-		return false
 	}
 	return rt.sendWaiting(now)
 }
@@ -149,7 +145,6 @@ func (rt *route) send(f *Flight, now time.Duration) {
 		rt.env.Cell(rt.shard).Submit(rt.target.office, job)
 		return
 	}
-	rt.pace.sent(now)
 	m := &rt.dispatch
 	*m = Dispatch{Number: f.number, Office: rt.target.office, Budget: max(0, job.Deadline-now)}
 	m.Call.Request = job.Request

@@ -54,7 +54,6 @@ type Router struct {
 	// patience is that of the calls that wait only for the host to get to them.
 	patience call.Patience
 
-	pace     pace
 	dispatch Dispatch // on its way to Send
 	counters Counters
 }
@@ -171,10 +170,8 @@ func (r *Router) Receive(from topology.NodeID, shard topology.Shard, message wir
 // It reports whether it left some for another call.
 func (r *Router) Advance() (more bool) {
 	now, active := r.env.Now(), r.active[:0]
-	gathering := now < r.pace.sendAt
-	r.pace.holding = false
 	for _, rt := range r.active {
-		more = rt.advance(now, gathering) || more
+		more = rt.advance(now) || more
 		if rt.listed = len(rt.waiting)+len(rt.sent)+len(rt.delayed) > 0 || rt.floorUntil != 0; rt.listed {
 			active = append(active, rt)
 		}
