@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"runtime"
 	"runtime/debug"
 	"slices"
 	"sync"
@@ -61,7 +62,7 @@ func Run(ctx context.Context, p *config.Process, version string, logger *slog.Lo
 	if n.loop, err = newLoop(n.now); err != nil {
 		return err
 	}
-	tuneCollector()
+	defer runtime.KeepAlive(tuneCollector(p.MemoryBytes))
 
 	defer n.closeStorage()
 	if err := n.openHost(); err != nil {
@@ -77,9 +78,13 @@ func Run(ctx context.Context, p *config.Process, version string, logger *slog.Lo
 
 // tuneCollector suits the garbage collector to a heap that is mostly caches
 // without pointers: collecting is cheap, and doubling the heap is not.
-func tuneCollector() {
+//
+// A gateway's heap, or a new node's, is so small that it would then be collected
+// hundreds of times a second. The ballast counts toward it, and is never touched.
+func tuneCollector(memoryBytes int64) (ballast []byte) {
 	debug.SetGCPercent(50)
 	debug.SetMemoryLimit(3 * config.DefaultMemoryBytes()) // three quarters of the machine
+	return make([]byte, min(memoryBytes/8, 64<<20))
 }
 
 func (n *node) openHost() (err error) {
