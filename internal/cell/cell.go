@@ -95,6 +95,7 @@ type Cell struct {
 	leader  *leader // set while this replica leads
 	tickets tickets
 	saving  saving
+	warmth  warmth
 	rebuild *download // set while this replica copies another's data
 	uploads []*upload
 	scratch scratch
@@ -167,6 +168,7 @@ func (c *Cell) Tick() {
 	c.tickRebuild(now)
 	c.expireUploads(now)
 	c.tickCheckpoint(now)
+	c.tickWarmth(now)
 }
 
 // Urgency says how soon a cell wants to Propose.

@@ -112,6 +112,7 @@ func (c *Cell) Trim(h Horizon) (segment uint32, needed bool) {
 	if segment, needed = c.log.SegmentAfter(c.saving.index); needed && segment < h.Hurry {
 		c.saving.at = 0
 	}
+	c.group.Saved(c.saving.index)
 	if l := c.leader; l != nil {
 		spent := c.group.Checkpoint().Applied.Index
 		if first, lacked := l.envoy.Lacked(); lacked {

@@ -94,8 +94,8 @@ func (g *Group) onHeartbeat(from topology.NodeID, m *Heartbeat) {
 	committed := min(Index(g.raft.BasicStatus().GetCommit()), last)
 	g.env.Send(from, &Pulse{
 		Term: g.term, SentAt: m.SentAt, Ticket: f.ticket,
-		Committed: g.log.pointAt(committed),
-		Settled:   g.sure() && !g.withdrawn && last-g.applied.Index < settledEntries,
+		Committed: g.log.pointAt(committed), Saved: g.saved, Warming: g.machine.Warming(),
+		Settled: g.sure() && !g.withdrawn && last-g.applied.Index < settledEntries,
 	})
 }
 

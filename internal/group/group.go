@@ -57,6 +57,8 @@ type Machine interface {
 	Apply(at Point, data []byte)
 	// Saturated reports that the machine wants no entries for now.
 	Saturated() bool
+	// Warming reports that the machine would rather not be handed the lead just yet.
+	Warming() bool
 	// Lead reports that this replica leads, and has applied all that earlier
 	// leaders committed. Follow reports the end of that.
 	Lead()
@@ -108,6 +110,7 @@ type Group struct {
 
 	log     *Log
 	applied Point
+	saved   Index
 	spent   Index // see Spend
 	members Members
 	plan    Plan
@@ -193,16 +196,20 @@ func (g *Group) Propose(data []byte) {
 	}
 }
 
-// Spend says that a leader's machine has no more use for the entries up to index.
+// Saved says how much of the log the machine's last durable checkpoint covers.
+func (g *Group) Saved(index Index) { g.saved = index }
+
+// Spend says that a leader's machine has no more use for the entries up to index. A
+// member may have: if it restarts, it knows only its checkpoint to be committed.
 func (g *Group) Spend(index Index) {
 	for _, p := range g.leader.peers {
-		index = min(index, p.match)
+		index = min(index, p.saved)
 	}
 	g.spent = index
 }
 
-// Spent returns how much of the log every member holds, and the leader's machine
-// has no more use for. It is a hint: whoever needs more can copy the data instead.
+// Spent returns how much of the log no member has any more use for.
+// It is a hint: whoever needs more can copy the data instead.
 func (g *Group) Spent() Index { return g.spent }
 
 // Checkpoint returns what must be saved along with the machine's present state.
@@ -230,6 +237,21 @@ func (g *Group) Leader() topology.NodeID {
 		return g.self
 	case g.env.Now() < g.follower.loyalUntil:
 		return g.follower.leader
+	}
+	return 0
+}
+
+// Heir returns the member that is likeliest to lead next: the one that the leader
+// would hand over to, or else the first to campaign.
+func (g *Group) Heir() topology.NodeID {
+	leader := g.Leader()
+	if wanted := g.wanted(); len(wanted) > 0 && wanted[0] != leader {
+		return wanted[0]
+	}
+	for _, id := range g.members.Voters {
+		if id != leader {
+			return id
+		}
 	}
 	return 0
 }

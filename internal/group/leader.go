@@ -40,7 +40,8 @@ type peer struct {
 	rebuild      bool
 	loyalAsOf    time.Duration // when the last heartbeat that it answered was sent
 	settledSince time.Duration // zero if it is not settled
-	match        Index
+	match, saved Index
+	warming      bool
 	probe        bool // Raft's next append must go out even if empty
 	flowing      bool // its last response accepted an append
 	held         *Raft
@@ -173,7 +174,7 @@ func (g *Group) onPulse(from topology.NodeID, m *Pulse) {
 		return
 	}
 	now := g.env.Now()
-	p.loyalAsOf = m.SentAt
+	p.loyalAsOf, p.saved, p.warming = m.SentAt, m.Saved, m.Warming
 	g.renewLease()
 	if !m.Settled || p.ticket != m.Ticket {
 		p.settledSince = 0
@@ -222,8 +223,10 @@ func (g *Group) renewLease() {
 
 // preferLeader hands the lead to the first of the wanted members.
 func (g *Group) preferLeader(now time.Duration) {
-	if wanted := g.wanted(); len(wanted) > 0 && g.members.votes(wanted[0]) && g.leader.peer(wanted[0]).settledFor(steadyTime, now) {
-		g.handOver(wanted[0], now)
+	if wanted := g.wanted(); len(wanted) > 0 && g.members.votes(wanted[0]) {
+		if p := g.leader.peer(wanted[0]); p.settledFor(steadyTime, now) && !p.warming {
+			g.handOver(p.id, now)
+		}
 	}
 }
 

@@ -80,6 +80,9 @@ type Pulse struct {
 	Committed Point
 	// Settled says that the follower is sure, and has applied nearly all its log.
 	Settled bool
+	// Saved and Warming are the machine's.
+	Saved   Index
+	Warming bool
 }
 
 // Code implements wire.Value.
@@ -89,6 +92,8 @@ func (m *Pulse) Code(c *wire.Codec) {
 	wire.Int(c, &m.Ticket)
 	m.Committed.Code(c)
 	c.Bool(&m.Settled)
+	wire.Int(c, &m.Saved)
+	c.Bool(&m.Warming)
 }
 
 type raftMessage = raftpb.Message

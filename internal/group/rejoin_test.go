@@ -45,6 +45,7 @@ func (r *replica) Read(wal.Location) ([]byte, error)    { return nil, wal.ErrRel
 type idleMachine struct{}
 
 func (idleMachine) Apply(Point, []byte)     {}
+func (idleMachine) Warming() bool           { return false }
 func (idleMachine) Saturated() bool         { return false }
 func (idleMachine) Lead()                   {}
 func (idleMachine) Follow()                 {}

@@ -36,9 +36,13 @@ func (g *Group) sendHeld(p *peer) {
 }
 
 // chooseRunner makes a voter that has acknowledged more than the runner the new
-// one.
+// one. The heir needs only as much: it could not win an election with a shorter log.
 func (g *Group) chooseRunner(p *peer) {
-	if l := g.leader; g.members.votes(p.id) && (l.runner == nil || p.match > l.runner.match) {
+	l := g.leader
+	if l.runner == p || !g.members.votes(p.id) {
+		return
+	}
+	if l.runner == nil || p.match > l.runner.match || p.match == l.runner.match && p.id == g.Heir() {
 		l.runner = p
 		g.sendHeld(p)
 	}

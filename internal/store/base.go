@@ -16,6 +16,8 @@ type base interface {
 	get(key []byte, found func(value []byte)) error
 	// quick reports whether gets have lately been so.
 	quick() bool
+	// size estimates the bytes in a span.
+	size(within span) (int64, error)
 	// pin returns the present content of a span, which later writes leave alone.
 	pin(within span) (pinned, error)
 	// write makes durable, all or nothing, what fill puts in the batch. The span

@@ -12,6 +12,7 @@ type budget struct {
 	limitBytes int64
 	dirtyBytes atomic.Int64 // generations
 	cleanBytes atomic.Int64 // clean chunks and indexes
+	liveBytes  atomic.Int64 // indexed records that no later one has replaced
 
 	mu    sync.Mutex // taken after a slot's, never before
 	queue []ticket
@@ -52,6 +53,9 @@ func (b *budget) dequeue() (t ticket, ok bool) {
 func (b *budget) exceeded() bool {
 	return b.cleanBytes.Load() > max(b.limitBytes-b.dirtyBytes.Load(), b.limitBytes/4)
 }
+
+// roomy reports that dropping replaced records is enough to stay within the limit.
+func (b *budget) roomy() bool { return b.liveBytes.Load() < (b.limitBytes-b.dirtyBytes.Load())*5/8 }
 
 // trim evicts until memory is within the limit, but at most so many chunks. It
 // passes over slots that are in use, so it never waits. The caller holds no

@@ -39,10 +39,11 @@ func (e entry) offset() int    { return int(e & (1<<offsetBits - 1)) }
 // generation or in a clean chunk. It is a hash table with linear probing whose
 // entries hold no pointers, so the garbage collector skips them.
 type cache struct {
-	entries []entry // a power of two of them, at most three quarters in use
-	used    int
-	chunks  [][]byte // by id
-	freeIDs []chunkID
+	entries   []entry // a power of two of them, at most three quarters in use
+	used      int
+	liveBytes int      // of the records that the entries point to
+	chunks    [][]byte // by id
+	freeIDs   []chunkID
 
 	filling    chunkID // the clean chunk that takes new records, if hasFilling
 	hasFilling bool
@@ -110,7 +111,10 @@ func (c *cache) set(r record, at entry) {
 	e := c.probe(hash, Space(name[0]), name[1:])
 	if *e == 0 {
 		c.used++
+	} else {
+		c.liveBytes -= len(firstRecord(c.at(*e)))
 	}
+	c.liveBytes += len(r)
 	*e = hash | *e&wasRead | at
 }
 

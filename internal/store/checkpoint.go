@@ -68,7 +68,7 @@ func (cp *Checkpoint) Write() error {
 	}
 	for _, f := range cp.slots {
 		f.slot.mu.Lock()
-		f.slot.retire(f.generation, sh.warm.Load())
+		f.slot.retire(f.generation, sh.keeps())
 		f.slot.mu.Unlock()
 		sh.store.budget.trim(evictionsFor(f.generation.capacityBytes))
 	}

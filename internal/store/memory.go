@@ -54,6 +54,14 @@ func (m *memoryBase) get(key []byte, found func(value []byte)) error {
 
 func (m *memoryBase) quick() bool { return true }
 
+func (m *memoryBase) size(within span) (bytes int64, err error) {
+	it := memoryIterator{iter: m.copy().tree.Iter(), within: within}
+	for ok := it.First(); ok; ok = it.Next() {
+		bytes += int64(len(it.Key()) + len(it.iter.Item().value))
+	}
+	return bytes, nil
+}
+
 func (m *memoryBase) pin(span) (pinned, error) { return m.copy(), nil }
 
 func (m *memoryBase) write(erase *span, fill func(batch) error) error {

@@ -281,6 +281,9 @@ func (m *model) loadAhead(slot topology.Slot) {
 		m.t.Fatalf("ended in %v with %d misses", err, len(m.tx.missed))
 	}
 	misses := m.tx.Misses()
+	if m.random.IntN(20) == 0 {
+		check(m.shard.fillSlot(m.shard.slot(slot)))
+	}
 	m.apply()
 	m.advanceCheckpoint()
 	check(misses.Load())

@@ -224,6 +224,11 @@ func (p *pebbleBase) noteGet(took time.Duration) {
 
 func (p *pebbleBase) quick() bool { return p.getNanos.Load() < int64(quickGet) }
 
+func (p *pebbleBase) size(within span) (int64, error) {
+	bytes, err := p.db.EstimateDiskUsage(within.start, within.end)
+	return int64(bytes), markDamage(err)
+}
+
 func (p *pebbleBase) write(erase *span, fill func(batch) error) error {
 	path := p.fs.PathJoin(p.staging, strconv.FormatUint(p.tables.Add(1), 10)+".sst")
 	err := p.stage(path, fill)

@@ -10,10 +10,10 @@ import (
 // A Shard is the state of a range of slots. Except for Begin, its methods
 // belong to the loop, and do no I/O.
 type Shard struct {
-	store  *Store
-	bounds topology.SlotRange
-	slots  []atomic.Pointer[slot] // made on first use
-	warm   atomic.Bool
+	store         *Store
+	bounds        topology.SlotRange
+	slots         []atomic.Pointer[slot] // made on first use
+	warm, standby atomic.Bool
 
 	// The loop's own.
 	written     []*slot // those with records in their active generation
@@ -102,6 +102,12 @@ func (sh *Shard) Erase() {
 // checkpointed in memory, as far as there is room. A cold one, as all are at
 // first, drops it.
 func (sh *Shard) SetWarm(warm bool) { sh.warm.Store(warm) }
+
+// SetStandby makes a shard that is not warm keep what it has checkpointed too. That
+// costs the loop nothing, as the checkpoint does the indexing.
+func (sh *Shard) SetStandby(standby bool) { sh.standby.Store(standby) }
+
+func (sh *Shard) keeps() bool { return sh.warm.Load() || sh.standby.Load() }
 
 // DirtyBytes returns the size of the effects applied since the last Freeze.
 func (sh *Shard) DirtyBytes() int64 { return sh.dirtyBytes }

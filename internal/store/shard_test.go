@@ -148,6 +148,32 @@ func TestCacheStaysInBudgetAndKeepsHotKeys(t *testing.T) {
 	}
 }
 
+func TestDataThatFitsStaysInMemory(t *testing.T) {
+	const members = memoryLimitBytes / 1000
+	s := NewMemory()
+	filledShard(s, members)
+	sh := openShard(s.Reopen(), testSlots)
+	sh.SetStandby(true)
+	check(sh.Fill())
+	for range 100 { // several times the limit, all of it replaced
+		for range 100 {
+			check(sh.Apply(appendPut(nil, testSlots.First, Records, []byte("cart"), make([]byte, 100))))
+		}
+		check(sh.Freeze(nil).Write())
+	}
+	var tx Tx
+	sh.Begin(&tx, testSlots.First)
+	tx.StayInMemory()
+	for i := range members + 1 {
+		if _, found := tx.Get(Members, numberKey(i)); found != (i < members) {
+			t.Errorf("member %d: found is %v", i, found)
+		}
+	}
+	if err := tx.End(); err != nil {
+		t.Fatal(err)
+	}
+}
+
 func TestColdShardKeepsNothing(t *testing.T) {
 	s := NewMemory()
 	sh := openShard(s, testSlots)

@@ -33,6 +33,7 @@ type slot struct {
 	resets     uint32 // of the cache; tells its tickets from older ones
 	rewrites   uint32 // of what the base holds for the slot
 	indexBytes int    // as last charged to the budget
+	liveBytes  int    // likewise
 }
 
 func (s *slot) apply(body []byte, warm bool) {
@@ -67,6 +68,11 @@ func (s *slot) chargeIndex() {
 	if size := len(s.cache.entries) * entryBytes; size != s.indexBytes {
 		s.budget.cleanBytes.Add(int64(size - s.indexBytes))
 		s.indexBytes = size
+	}
+	// All cores share the count, so it is not told of every record.
+	if change := s.cache.liveBytes - s.liveBytes; max(change, -change) > s.liveBytes/16 {
+		s.budget.liveBytes.Add(int64(change))
+		s.liveBytes += change
 	}
 }
 
@@ -109,10 +115,10 @@ func (s *slot) admit(id chunkID) {
 }
 
 // evict frees a clean chunk. Records that were read since they last came up
-// get a second chance in a new one.
+// get a second chance in a new one, and so do all while there is room for them.
 func (s *slot) evict(id chunkID) {
 	c := &s.cache
-	chunk := c.chunks[id]
+	chunk, roomy := c.chunks[id], s.budget.roomy()
 	if c.filling == id {
 		c.hasFilling = false
 	}
@@ -120,10 +126,11 @@ func (s *slot) evict(id chunkID) {
 		place, newest := c.locate(r, address(id, offset))
 		switch {
 		case !newest:
-		case c.entries[place]&wasRead != 0 && !c.crowded():
+		case (c.entries[place]&wasRead != 0 || roomy && r.operation() == opPut) && !c.crowded():
 			c.entries[place] = c.entries[place]&^(wasRead|addressMask) | s.keep(r)
 		default:
 			c.remove(place)
+			c.liveBytes -= len(r)
 			s.complete = s.complete && r.operation() != opPut
 		}
 	}

@@ -123,13 +123,22 @@ func (sn *Snapshot) occupiedFrom(slot topology.Slot) (topology.Slot, error) {
 	if i, _ := sn.findDirty(slot); i < len(sn.dirty) {
 		found = sn.dirty[i].slot
 	}
-	if sn.base == nil || found == slot {
+	if sn.base == nil {
 		return found, nil
 	}
-	it, err := sn.base.iterate(spanOf(topology.SlotRange{First: slot, End: found}))
-	if err != nil {
-		return 0, err
+	return firstOccupied(sn.base, topology.SlotRange{First: slot, End: found})
+}
+
+// firstOccupied returns the first of some slots that has data, or else their end.
+func firstOccupied(base pinned, slots topology.SlotRange) (topology.Slot, error) {
+	if slots.First == slots.End {
+		return slots.End, nil
 	}
+	it, err := base.iterate(spanOf(slots))
+	if err != nil {
+		return slots.End, err
+	}
+	found := slots.End
 	if it.First() {
 		found = slotOfKey(it.Key())
 	}

@@ -1,0 +1,77 @@
+package store
+
+import (
+	"cmp"
+
+	"github.com/homestead-db/homestead/internal/topology"
+)
+
+// maxFillBytes is the size of the largest slot that Fill reads. It is added to the
+// cache under the slot's lock.
+const maxFillBytes = 1 << 20
+
+// Fill reads the shard into the cache, if it is small enough to stay there. Reads
+// then never reach the disk. Any goroutine may call it.
+func (sh *Shard) Fill() error {
+	b := &sh.store.budget
+	bytes, err := sh.store.base.size(spanOf(sh.bounds))
+	if err != nil || bytes > b.limitBytes/2 {
+		return err
+	}
+	base, err := sh.store.base.pin(spanOf(sh.bounds))
+	if err != nil {
+		return err
+	}
+	for number := sh.bounds.First; err == nil && sh.keeps() && b.roomy() && !sh.store.hurried.Load(); number++ {
+		if number, err = firstOccupied(base, topology.SlotRange{First: number, End: sh.bounds.End}); number == sh.bounds.End {
+			break
+		}
+		err = cmp.Or(err, sh.fillSlot(sh.slot(number)))
+	}
+	return cmp.Or(err, base.close())
+}
+
+func (sh *Shard) fillSlot(s *slot) error {
+	s.mu.Lock()
+	complete, rewrites := s.complete, s.rewrites
+	s.mu.Unlock()
+	if complete {
+		return nil
+	}
+	all, whole, err := sh.readSlot(s.number)
+	if err != nil || !whole {
+		return err
+	}
+	filledBytes := 0
+	s.mu.Lock()
+	if s.rewrites == rewrites { // as in Misses.Load
+		for _, r := range records(all, 0) {
+			if s.get(r.space(), r.name()[1:], false) == nil {
+				filledBytes += s.fill(r)
+			}
+		}
+		s.complete = !s.cache.crowded()
+	}
+	s.mu.Unlock()
+	sh.store.budget.trim(evictionsFor(filledBytes))
+	return nil
+}
+
+// readSlot returns the base's records of a slot, unless they are too many.
+func (sh *Shard) readSlot(number topology.Slot) (all []byte, whole bool, err error) {
+	within := span{appendKey(nil, number, []byte{byte(Headers)}), appendKey(nil, number+1, nil)}
+	base, err := sh.store.base.pin(within)
+	if err != nil {
+		return nil, false, err
+	}
+	defer func() { err = cmp.Or(err, base.close()) }()
+	it, err := base.iterate(within)
+	if err != nil {
+		return nil, false, err
+	}
+	next := baseCursor(it, false, new(slab))
+	for r := next(); r != nil && len(all) <= maxFillBytes; r = next() {
+		all = append(all, r...)
+	}
+	return all, len(all) <= maxFillBytes, it.Close()
+}
