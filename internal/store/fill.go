@@ -13,6 +13,8 @@ const maxFillBytes = 1 << 20
 // Fill reads the shard into the cache, if it is small enough to stay there. Reads
 // then never reach the disk. Any goroutine may call it.
 func (sh *Shard) Fill() error {
+	sh.store.filling.Lock()
+	defer sh.store.filling.Unlock()
 	b := &sh.store.budget
 	bytes, err := sh.store.base.size(spanOf(sh.bounds))
 	if err != nil || bytes > b.limitBytes/2 {
@@ -22,13 +24,29 @@ func (sh *Shard) Fill() error {
 	if err != nil {
 		return err
 	}
-	for number := sh.bounds.First; err == nil && sh.keeps() && b.roomy() && !sh.store.hurried.Load(); number++ {
+	for number := sh.bounds.First; number < sh.bounds.End && err == nil && sh.keeps() && b.roomy() && !sh.store.hurried.Load(); number++ {
+		if sh.complete(number) {
+			continue
+		}
 		if number, err = firstOccupied(base, topology.SlotRange{First: number, End: sh.bounds.End}); number == sh.bounds.End {
 			break
 		}
 		err = cmp.Or(err, sh.fillSlot(sh.slot(number)))
 	}
 	return cmp.Or(err, base.close())
+}
+
+// complete reports whether a slot is all in memory, without making it.
+func (sh *Shard) complete(number topology.Slot) bool {
+	s := sh.slots[number-sh.bounds.First].Load()
+	if s == nil {
+		sh.mu.Lock()
+		defer sh.mu.Unlock()
+		return sh.beganEmpty
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.complete
 }
 
 func (sh *Shard) fillSlot(s *slot) error {

@@ -3,6 +3,7 @@ package store
 import (
 	"bytes"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -173,6 +174,21 @@ func TestDataThatFitsStaysInMemory(t *testing.T) {
 		t.Fatal(err)
 	}
 }
+
+// Every replica does this once a minute.
+func TestFillingWhatIsInMemoryReadsNothing(t *testing.T) {
+	s := NewMemory()
+	sh := filledShard(s, 10)
+	s.base = unreadableBase{s.base}
+	if err := sh.Fill(); err != nil {
+		t.Fatal(err)
+	}
+}
+
+type unreadableBase struct{ base }
+
+func (b unreadableBase) pin(span) (pinned, error)       { return b, nil }
+func (b unreadableBase) iterate(span) (iterator, error) { return nil, errors.New("the base was read") }
 
 func TestColdShardKeepsNothing(t *testing.T) {
 	s := NewMemory()

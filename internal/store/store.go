@@ -34,6 +34,7 @@ var ErrDamaged = errors.New("stored data is damaged")
 type Store struct {
 	base    base
 	budget  budget
+	filling sync.Mutex // one shard at a time leaves the disk to the log
 	hurried atomic.Bool
 
 	mu     sync.Mutex
