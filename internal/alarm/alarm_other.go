@@ -10,20 +10,28 @@ import (
 // An Alarm wakes one goroutine.
 type Alarm struct {
 	timer  *time.Timer
+	ticks  <-chan time.Time
 	closed chan struct{}
 }
 
 // New returns an alarm that is not set.
-func New() (*Alarm, error) { return &Alarm{time.NewTimer(math.MaxInt64), make(chan struct{})}, nil }
+func New() (*Alarm, error) {
+	return &Alarm{timer: time.NewTimer(math.MaxInt64), closed: make(chan struct{})}, nil
+}
 
 // Set makes the alarm ring after d, and at no time that it was set for before. Any
 // goroutine may call it, until Close.
 func (a *Alarm) Set(d time.Duration) { a.timer.Reset(d) }
 
+// Repeat makes the alarm ring once in every period.
+func (a *Alarm) Repeat(period time.Duration) { a.ticks = time.Tick(period) }
+
 // Wait returns true once the alarm has rung, or false once it is closed.
 func (a *Alarm) Wait() bool {
 	select {
 	case <-a.timer.C:
+		return true
+	case <-a.ticks:
 		return true
 	case <-a.closed:
 		return false

@@ -7,6 +7,7 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/homestead-db/homestead/internal/alarm"
 	"github.com/homestead-db/homestead/internal/bench/driver"
 	"github.com/homestead-db/homestead/internal/bench/ledger"
 	"github.com/homestead-db/homestead/internal/bench/results"
@@ -77,11 +78,12 @@ func (w *worker) measuring() bool { return w.now >= w.origin }
 // loop runs step once a tick, or at once if step says that it is behind, until
 // step is done and nothing is left in flight.
 func (w *worker) loop(ctx context.Context, step func() (done, behind bool)) error {
-	metronome, err := newMetronome(tick)
+	metronome, err := alarm.New()
 	if err != nil {
 		return err
 	}
-	defer metronome.stop()
+	defer metronome.Close()
+	metronome.Repeat(tick)
 	for submittedAt := w.now; w.err == nil && ctx.Err() == nil; {
 		w.client.Poll()
 		w.now = driver.Now()
@@ -99,7 +101,7 @@ func (w *worker) loop(ctx context.Context, step func() (done, behind bool)) erro
 			return w.err
 		}
 		if !behind {
-			metronome.await()
+			metronome.Wait()
 		}
 	}
 	if w.err != nil {

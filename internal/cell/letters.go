@@ -1,7 +1,6 @@
 package cell
 
 import (
-	"slices"
 	"time"
 
 	"github.com/homestead-db/homestead/internal/call"
@@ -112,13 +111,8 @@ func (l *leader) deliverBlindly(m *Letter) {
 		l.deliver(c.leader, m)
 		return
 	}
-	for _, node := range c.members {
+	for node := range topology.Either(c.members, l.env.Placement(m.To)) {
 		l.deliver(node, m)
-	}
-	for _, node := range l.env.Placement(m.To) {
-		if !slices.Contains(c.members, node) {
-			l.deliver(node, m)
-		}
 	}
 }
 

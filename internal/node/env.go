@@ -52,7 +52,10 @@ func (n *node) work(job func()) {
 	}
 }
 
-func (w world) Post(f func()) { w.loop.post(host.Task(f)) }
+func (w world) Post(f func()) {
+	w.loop.offer(host.Task(f), true)
+	w.loop.flush(false)
+}
 
 // Fail exits at once. A node that cannot trust its disk or its state must not
 // answer or vote again, not even to shut down.

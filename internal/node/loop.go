@@ -131,20 +131,11 @@ func (l *loop) offer(e host.Event, patient bool) bool {
 	return true
 }
 
-// flush handles what was offered, unless all of it is patient and a turn is coming soon.
-func (l *loop) flush() {
+// flush causes a turn, here or on the loop's goroutine, unless all that was offered is
+// patient and one is coming soon.
+func (l *loop) flush(here bool) {
 	if l.mu.Lock(); l.wanted() {
-		l.claimAndUnlock(true)
-	} else {
-		l.mu.Unlock()
-	}
-}
-
-// post offers a patient event, for a goroutine that cannot take a turn.
-func (l *loop) post(e host.Event) {
-	l.offer(e, true)
-	if l.mu.Lock(); l.wanted() {
-		l.claimAndUnlock(false)
+		l.claimAndUnlock(here)
 	} else {
 		l.mu.Unlock()
 	}

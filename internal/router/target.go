@@ -1,7 +1,6 @@
 package router
 
 import (
-	"slices"
 	"time"
 
 	"github.com/homestead-db/homestead/internal/cell"
@@ -94,14 +93,8 @@ func (rt *route) locate(regions []topology.Region, now time.Duration) {
 	}
 	rt.locatedAt = now
 	for _, region := range regions {
-		known := rt.contacts[region].members
-		for _, node := range known {
+		for node := range topology.Either(rt.contacts[region].members, rt.env.Placement(region, rt.shard)) {
 			rt.env.Send(node, rt.shard, &Locate{})
-		}
-		for _, node := range rt.env.Placement(region, rt.shard) {
-			if !slices.Contains(known, node) {
-				rt.env.Send(node, rt.shard, &Locate{})
-			}
 		}
 	}
 }

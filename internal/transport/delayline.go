@@ -1,6 +1,10 @@
 package transport
 
-import "time"
+import (
+	"time"
+
+	"github.com/homestead-db/homestead/internal/alarm"
+)
 
 const (
 	// wakeInterval is the grid on which emulated frames arrive, so that those of
@@ -16,22 +20,22 @@ const (
 type delayLine struct {
 	connection *connection
 	link       *Link
-	alarm      *alarm
+	alarm      *alarm.Alarm
 	crossed    time.Duration // when the last bytes left a capped link
 }
 
 func newDelayLine(c *connection) (*delayLine, error) {
-	alarm, err := newAlarm()
+	a, err := alarm.New()
 	if err != nil {
 		return nil, err
 	}
 	// A frame should wake the process once, when it is due, and not also when it
 	// reaches the socket.
 	c.socket.aroundWait = func(fd int, waiting bool) { muteArrivals(fd, !waiting) }
-	return &delayLine{connection: c, link: c.inward, alarm: alarm}, nil
+	return &delayLine{connection: c, link: c.inward, alarm: a}, nil
 }
 
-func (d *delayLine) close() { d.alarm.close() }
+func (d *delayLine) close() { d.alarm.Close() }
 
 // await waits for a frame to cross the link, and reports whether it did.
 func (d *delayLine) await(h frameHeader) bool {
@@ -73,7 +77,8 @@ func (d *delayLine) sleepUntil(t time.Duration) bool {
 		if d.connection.isClosed() {
 			return false
 		}
-		d.alarm.sleepUntil(min(t, now+longestSleep).Truncate(wakeInterval) + wakeInterval)
+		d.alarm.Set(min(t, now+longestSleep).Truncate(wakeInterval) + wakeInterval - now)
+		d.alarm.Wait()
 	}
 	return true
 }

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/homestead-db/homestead/internal/alarm"
 	"github.com/homestead-db/homestead/internal/topology"
 )
 
@@ -122,13 +123,14 @@ func BenchmarkDelayLine(b *testing.B) {
 	n.emulate().Between(0, 1).Shape(delay, 0, 0)
 	const far topology.NodeID = 11
 	from, to := n.start(1), n.start(far)
-	pace := must(newAlarm())
-	defer pace.close()
+	pace := must(alarm.New())
+	defer pace.Close()
+	pace.Repeat(500 * time.Microsecond)
 	var sent []time.Time
 	for b.Loop() {
 		sent = append(sent, time.Now())
 		from.Send(far, Control, nil)
-		pace.sleepUntil(clock() + 500*time.Microsecond)
+		pace.Wait()
 	}
 	var late time.Duration
 	for _, at := range sent {

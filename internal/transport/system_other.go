@@ -21,9 +21,3 @@ func muteArrivals(int, bool)         {}
 
 func countPackets(int) packetCounts                      { return packetCounts{} }
 func sendSegmented(int, []byte, int, unix.Sockaddr) bool { return false }
-
-type alarm struct{}
-
-func newAlarm() (*alarm, error)           { return new(alarm), nil }
-func (*alarm) sleepUntil(t time.Duration) { time.Sleep(t - clock()) }
-func (*alarm) close()                     {}
