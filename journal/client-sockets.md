@@ -27,3 +27,16 @@ The second. It took 10 to 24% less CPU in every pairing, and a third less memory
 The price is one blind spot. When a client's last request and its end of stream arrive together, the short read hides the end, and no further event comes. So the patrol wakes each connection once after it falls quiet.
 
 Neither option brings an unpipelined request near 5 µs on this machine, and nor does Valkey. Throughput beyond that needs several requests to a system call.
+
+## Passing calls on
+
+A gateway, or a node that a standalone client has picked, passes most calls to another process. At 400,000 operations a second through four gateways, that took the cluster from about 8 cores to 16.8. Each figure is one run.
+
+| Step | Cores, gateways included |
+|---|--:|
+| Before | 16.8 |
+| [Rounds](batching.md); a connection takes the host's turn itself at the end of its batch; replies leave on the goroutine that received them; the leader loads a frame's keys ahead | 14.2 |
+| Gathering calls for 500 µs on a busy router (commit 08d1ffd, removed by the next) | 14.3 |
+| A ballast for the garbage collector | 12.5 |
+
+We were sure that the cost was wake-ups, because everywhere else it had been. Gathering proved otherwise, and only then did we profile a gateway alone. Its heap is a few megabytes, so it was being collected constantly, for a sixth of its CPU and more in the threads that this woke.

@@ -40,3 +40,9 @@ So segments are recycled. Filling every new one with zeros would double a new no
 - A batch starts on a 4 KiB boundary, so a torn write cannot harm synced data. The padding adds 9% at 30 KB a sync, and more on a quiet node.
 - A batch begins only when the one before is durable. A sound batch after a bad one therefore proves damage, rather than a torn tail.
 - After a restart the log opens a new segment, whose header says where the last one ended. Nothing past a torn tail can come back.
+
+## How much to keep
+
+At first a node kept its whole budget of 2 GiB, whether or not anyone lagged. That is 2 GiB to read at each start, and on a quiet node minutes of writing to blocks that were never written before. Now the leader says in its heartbeats how much every member and region is done with, and segments are recycled up to there. The budget applies only while someone lags.
+
+Our first rule was that a member is done with what it has acknowledged. But commit indexes are not written down, so a member that restarts can vouch only for its checkpoint. Finding that recycled, the leader rebuilt it from scratch: right, but 15 s instead of 3. No test noticed, and a timed run did.

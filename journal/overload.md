@@ -19,3 +19,9 @@ A write waits up to a second for room, because a bulk load is a closed loop and 
 ## The other half: bounded turns
 
 Admission alone did not stop the collapse when the processor was the bottleneck. With one thread a node, 1,100,000 operations a second left 0.2% answered while the nodes used only 7 of 12 cores. A lapsed lease turns reads into held tickets, and one turn that retries 100,000 of them outlasts the next lease. Bounding a turn by counts cured that, but failed again on 40 million users, where each call could miss the cache. A turn now spends about a millisecond each on routing, retrying and applying, for each shard.
+
+## The slack was the queue
+
+Offered 2,200,000 operations a second while the disk was in a slow spell, the cluster lost no lead, yet writes waited seconds and it needed 7 to 10 s to recover. The window was doing what we had designed. Its slack, which lets the rate grow, was 768 KiB of requests for each of 24 lanes, and each byte of request becomes about two of effects on twelve disks. That is most of a second of queue on top of the 60 ms that we meant. The slack now shrinks to 16 KiB once the oldest write has queued for 60 ms.
+
+Two other queues had no rule at all. Calls that waited for the host itself only timed out, and each turn walked all of them. They now share the gate's patience. And calls shared one inbox with heartbeats' answers, which now overtake them.

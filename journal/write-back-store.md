@@ -35,7 +35,7 @@ Most of a cached read is waiting for memory, so we tried huge pages for the heap
 
 ## A huge slot
 
-Nothing walks a whole slot. Memory is evicted a chunk at a time, from one queue for the node. A leader's slot with over 256 KiB of dirty data sorts each write as it comes, so a scan meets no backlog. A read that passes 256 records moves to a snapshot and frees the slot. From `BenchmarkOneSlot`:
+Nothing walks a whole slot. Memory is evicted a chunk at a time, from one queue for the node. A leader's slot with over 256 KiB of dirty data sorts each write as it comes, so a scan meets no backlog. A read that scans moves to a snapshot and frees the slot. From `BenchmarkOneSlot`:
 
 | Members | Read | Read, write and apply | Scan of ten |
 |---|---|---|---|
@@ -45,8 +45,7 @@ Nothing walks a whole slot. Memory is evicted a chunk at a time, from one queue 
 ## The price
 
 - Up to 30 s of writes are only in memory and in the log, and a restart replays them.
-- A read that misses holds its slot's lock while it waits for the disk.
-- The first read of a slot on a new leader indexes what the slot applied as a follower.
+- A miss has to be kept off the host's goroutine, and a new leader has to be warm: see [cold data](cold-data.md).
 - A scan steps over deleted keys until a compaction removes them.
 - Large values live in Pebble's blob files, whose failure paths are young. Our fault tests made version 2.1.7 panic in three ways: on a failed write, on reading a missing file, and on closing after that. The store guards against each. A compaction that meets a missing blob file can still panic.
 - Pebble takes a damaged end of its manifest for a torn write, and a fault test caught it opening an older checkpoint. A small file for each shard now counts checkpoints, so that this is reported as damage.

@@ -1,0 +1,51 @@
+# Cold data: who waits for the disk
+
+## Problem
+
+Three failures turned out to be one.
+
+- On separate machines with 40 million users, overload set off elections that outlasted it. A profile showed the host's goroutine inside Pebble.
+- The test that freezes a disk failed about one run in ten, because the node never logged that its disk was frozen. The goroutine that would have said so was waiting for it.
+- Killing a node at 770,000 operations a second left its users with waits of over a second for four seconds, although the election took under half of one.
+
+We had meant to keep the disk off the host's goroutine, by having each connection look its keys up first. That missed two things. A lookup held its slot's lock while it read, and applying an entry needs that lock. And calls from other regions, or ones that had been held, came with nobody to look ahead for them.
+
+## Options
+
+**Bound each turn by time** (commit 044b941). It limits how many misses a turn makes, but not how long one takes. The elections stayed.
+
+**Look ahead harder.** Any guess at what a program will read has exceptions, and eviction can undo it. We did not build more of it.
+
+**Let the transaction fail instead** (kept). On the host, a transaction stays in memory. A key that is not there seems to be missing, and the run goes on, to collect more misses. Its result is thrown away, a loader fetches the misses, and it runs again. A hit costs nothing extra, and no command needs to know. Other goroutines read the disk the same way, between runs, with no lock held. A load checks that no checkpoint of the slot has ended meanwhile, or it could cache a value that had just been replaced.
+
+The frozen-disk test went from 4 failures in 40 runs to none in 40. One exception is left: a write that scans, or that is still cold after eight rounds, reads the disk on the host.
+
+## A pipeline on a slow disk
+
+Connections still read the disk themselves, since that needs no wake-up. But they did so one key after another, and nothing could refuse the requests queued in the socket behind.
+
+We offered twelve nodes on ten cores, with 192 MiB of cache each, 1,000,000 operations a second, over twice what they could pass:
+
+| | Answered a second | Leases lost | Users |
+|---|--:|--:|--:|
+| Connections always read the disk | 288,000 | 1 | 1,000,000 |
+| Only while lookups average under 200 µs, and yielding every 128 requests | 742,000 | 0 | 600,000 |
+
+These are one run each, and the second had less data, so the ratio flatters. What carries over is that slow lookups go to the loader, which has many under way, and refuses once its queue is 100 ms long. A processor that is short also makes lookups slow, so the same rule covers it.
+
+## A cold leader
+
+Followers kept no cache, to leave memory to the cells that a node leads. Tables are written past the system's cache too, so a new leader's every first read went to the device.
+
+Now the *heir*, the member that would lead next, keeps what it checkpoints. It indexes that on the checkpoint's goroutine, so the host pays nothing. A leader or heir whose shard fits in memory reads all of it in, and the lead is not handed back until it has. The heir is also the follower that is sent entries first: otherwise its log is the shorter one, and it loses the election.
+
+| After a kill at 770,000 | Write p99 in the next four seconds, ms | Users |
+|---|---|--:|
+| Cold | 434, 1,209, 1,705, 74 | 1,000,000 |
+| Warm | 505, 116, 74, 74 | 500,000 |
+
+The price is that a node caches two thirds of its shards rather than one. That filled the cache with replaced values twice as fast, and eviction then dropped live ones that nobody had read yet. So while the live records fit, eviction now keeps them all.
+
+## Layers
+
+Each checkpoint adds a layer that a miss must probe. With 192 MiB a node and 400,000 operations a second, lookups in Pebble were 21% of the CPU, and only a seventh of that was reading blocks. Merging at 10 layers or at 24 made little difference, 13.0 cores against 12.6. But at 24 the merges, when they came, swamped the disk. We merge at 16, and more gently.
