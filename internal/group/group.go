@@ -205,7 +205,7 @@ func (g *Group) Spend(index Index) {
 	for _, p := range g.leader.peers {
 		index = min(index, p.saved)
 	}
-	g.spent = index
+	g.spent = min(index, g.saved)
 }
 
 // Spent returns how much of the log no member has any more use for.
