@@ -168,7 +168,7 @@ func (c *Cell) Tick() {
 	c.tickRebuild(now)
 	c.expireUploads(now)
 	c.tickCheckpoint(now)
-	c.tickWarmth(now)
+	c.tickWarmth()
 }
 
 // Urgency says how soon a cell wants to Propose.

@@ -78,7 +78,7 @@ func (c *Cell) tickCheckpoint(now time.Duration) {
 		s.members, s.due = version, true
 	}
 	if s.busy {
-		c.store.SetBehind(float64(c.store.DirtyBytes()) / float64(c.limits.DirtyBytes))
+		c.store.SetBehind(float64(c.store.DirtyBytes()) / float64(min(c.limits.DirtyBytes, checkpointBytes)))
 	}
 	if !s.busy && (s.due || old || c.store.DirtyBytes() > s.dirtyBytes) {
 		c.save(c.encodeCheckpoint(c.lanes), func() { c.noteSaved(min(applied, c.group.Checkpoint().Applied.Index)) })

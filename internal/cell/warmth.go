@@ -1,31 +1,33 @@
 package cell
 
-import "time"
-
-// refillInterval is the least time between two attempts to fill the cache.
-const refillInterval = time.Minute
+import "github.com/homestead-db/homestead/internal/store"
 
 // warmth is a replica's care of its cache.
 //
 // A leader with a cold one reads the disk for every call, and takes seconds to catch
-// up with its load. So its heir keeps what it applies in memory too, and both read
-// the rest of the shard in, if that fits.
+// up with its load. So a replica that leads, or is about to, reads its shard into
+// memory if that fits. So does the leader's heir, if there is memory to spare.
 type warmth struct {
+	standby store.Standby
+	due     bool // a fill
 	filling bool
-	fillAt  time.Duration
 }
 
-func (c *Cell) tickWarmth(now time.Duration) {
-	w := &c.warmth
-	if c.group.Leader() == 0 {
+func (c *Cell) tickWarmth() {
+	w, standby := &c.warmth, store.Off
+	switch self := c.self.ID; {
+	case c.group.Leader() == 0:
 		return // an election is no time to drop a cache
+	case c.rebuild != nil:
+	case c.group.Leader() == self || c.group.Preferred() == self:
+		standby = store.Imminent
+	case c.group.Heir() == self:
+		standby = store.Possible
 	}
-	wanted := c.group.Leader() == c.self.ID || c.group.Heir() == c.self.ID
-	if c.store.SetStandby(wanted); !wanted {
-		w.fillAt = 0
-	}
-	if wanted && !w.filling && now >= w.fillAt && c.rebuild == nil {
-		w.filling, w.fillAt = true, now+refillInterval
+	w.due, w.standby = w.due || standby > w.standby, standby
+	c.store.SetStandby(standby)
+	if w.due && !w.filling {
+		w.due, w.filling = false, true
 		var err error
 		c.env.Background(func() { err = c.store.Fill() }, func() {
 			w.filling = false

@@ -241,12 +241,20 @@ func (g *Group) Leader() topology.NodeID {
 	return 0
 }
 
+// Preferred returns the member that should lead, or zero.
+func (g *Group) Preferred() topology.NodeID {
+	if wanted := g.wanted(); len(wanted) > 0 {
+		return wanted[0]
+	}
+	return 0
+}
+
 // Heir returns the member that is likeliest to lead next: the one that the leader
 // would hand over to, or else the first to campaign.
 func (g *Group) Heir() topology.NodeID {
 	leader := g.Leader()
-	if wanted := g.wanted(); len(wanted) > 0 && wanted[0] != leader {
-		return wanted[0]
+	if id := g.Preferred(); id != 0 && id != leader {
+		return id
 	}
 	for _, id := range g.members.Voters {
 		if id != leader {

@@ -223,10 +223,8 @@ func (g *Group) renewLease() {
 
 // preferLeader hands the lead to the first of the wanted members.
 func (g *Group) preferLeader(now time.Duration) {
-	if wanted := g.wanted(); len(wanted) > 0 && g.members.votes(wanted[0]) {
-		if p := g.leader.peer(wanted[0]); p.settledFor(steadyTime, now) && !p.warming {
-			g.handOver(p.id, now)
-		}
+	if p := g.leader.peer(g.Preferred()); p.settledFor(steadyTime, now) && g.members.votes(p.id) && !p.warming {
+		g.handOver(p.id, now)
 	}
 }
 

@@ -43,7 +43,7 @@ func (p pacer) rest(wrote time.Duration) {
 // one that must catch up needs large ones.
 func (p pacer) writeBytes() int {
 	if p.doublings() == 0 {
-		return 4 << 20
+		return 1 << 20
 	}
 	return 256 << 10
 }

@@ -38,7 +38,7 @@ const (
 	defaultMemoryBytes = 256 << 20
 
 	// mergeDepth is how many of a shard's checkpoints pile up before they are merged.
-	mergeDepth = 16
+	mergeDepth = 24
 
 	// quickGet is about what it costs to hand a lookup to another goroutine, and back.
 	quickGet = 200 * time.Microsecond

@@ -10,10 +10,11 @@ import (
 // A Shard is the state of a range of slots. Except for Begin, its methods
 // belong to the loop, and do no I/O.
 type Shard struct {
-	store         *Store
-	bounds        topology.SlotRange
-	slots         []atomic.Pointer[slot] // made on first use
-	warm, standby atomic.Bool
+	store   *Store
+	bounds  topology.SlotRange
+	slots   []atomic.Pointer[slot] // made on first use
+	warm    atomic.Bool
+	standby atomic.Uint32
 
 	// The loop's own.
 	written     []*slot // those with records in their active generation
@@ -103,11 +104,24 @@ func (sh *Shard) Erase() {
 // first, drops it.
 func (sh *Shard) SetWarm(warm bool) { sh.warm.Store(warm) }
 
-// SetStandby makes a shard that is not warm keep what it has checkpointed too. That
-// costs the loop nothing, as the checkpoint does the indexing.
-func (sh *Shard) SetStandby(standby bool) { sh.standby.Store(standby) }
+// Standby says whether a shard that is not warm keeps what it has checkpointed too.
+// That costs the loop nothing, as the checkpoint does the indexing.
+type Standby uint32
 
-func (sh *Shard) keeps() bool { return sh.warm.Load() || sh.standby.Load() }
+// A shard on Possible standby gets only memory that the node can easily spare.
+const (
+	Off Standby = iota
+	Possible
+	Imminent
+)
+
+// SetStandby says how likely the shard is to become warm.
+func (sh *Shard) SetStandby(s Standby) { sh.standby.Store(uint32(s)) }
+
+func (sh *Shard) keeps() bool {
+	s := Standby(sh.standby.Load())
+	return sh.warm.Load() || s == Imminent || s == Possible && sh.store.budget.ample()
+}
 
 // DirtyBytes returns the size of the effects applied since the last Freeze.
 func (sh *Shard) DirtyBytes() int64 { return sh.dirtyBytes }

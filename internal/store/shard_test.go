@@ -154,7 +154,7 @@ func TestDataThatFitsStaysInMemory(t *testing.T) {
 	s := NewMemory()
 	filledShard(s, members)
 	sh := openShard(s.Reopen(), testSlots)
-	sh.SetStandby(true)
+	sh.SetStandby(Imminent)
 	check(sh.Fill())
 	for range 100 { // several times the limit, all of it replaced
 		for range 100 {
@@ -175,7 +175,6 @@ func TestDataThatFitsStaysInMemory(t *testing.T) {
 	}
 }
 
-// Every replica does this once a minute.
 func TestFillingWhatIsInMemoryReadsNothing(t *testing.T) {
 	s := NewMemory()
 	sh := filledShard(s, 10)
