@@ -37,15 +37,19 @@ These are one run each, and the second had less data, so the ratio flatters. Wha
 
 Followers kept no cache, to leave memory to the cells that a node leads. Tables are written past the system's cache too, so a new leader's every first read went to the device.
 
-Now the *heir*, the member that would lead next, keeps what it checkpoints. It indexes that on the checkpoint's goroutine, so the host pays nothing. A leader or heir whose shard fits in memory reads all of it in, and the lead is not handed back until it has. The heir is also the follower that is sent entries first: otherwise its log is the shorter one, and it loses the election.
+We gave the *heir*, the member that would lead next, a cache too (commit 54a8a6a). It keeps what it checkpoints, and indexes that on the checkpoint's goroutine, so the host pays nothing. It is also the follower that is sent entries first: otherwise its log is the shorter one, and it loses the election.
 
 | After a kill at 770,000 | Write p99 in the next four seconds, ms | Users |
 |---|---|--:|
 | Cold | 434, 1,209, 1,705, 74 | 1,000,000 |
 | Warm | 505, 116, 74, 74 | 500,000 |
 
-The price is that a node caches two thirds of its shards rather than one. That filled the cache with replaced values twice as fast, and eviction then dropped live ones that nobody had read yet. So while the live records fit, eviction now keeps them all.
+But a node then caches two thirds of its shards rather than one. At 1,100,000 operations a second with a million users, the cluster's memory rose from 27 to 42 GB, its cache overflowed within two minutes, and one run in three at 110,000 missed its p99. So the heir now gets only memory that is easily spared: up to a quarter of the cache. A node that is fuller than that fails over cold, as before.
+
+The planned case is free of that trade. A replica that leads, or is about to be handed the lead, reads its shard into memory if it fits, and the handover waits for it. Eviction keeps every live record for as long as they all fit.
+
+Our first version repeated that reading every minute, and visited slots that it already had. All 48 replicas did so at once, and stalled the disk for a second. We took the first two stalls for the host's, until we saw that they were 60 s apart.
 
 ## Layers
 
-Each checkpoint adds a layer that a miss must probe. With 192 MiB a node and 400,000 operations a second, lookups in Pebble were 21% of the CPU, and only a seventh of that was reading blocks. Merging at 10 layers or at 24 made little difference, 13.0 cores against 12.6. But at 24 the merges, when they came, swamped the disk. We merge at 16, and more gently.
+Each checkpoint adds a layer that a miss must probe. With 192 MiB a node and 400,000 operations a second, lookups in Pebble were 21% of the CPU, and only a seventh of that was reading blocks. Merging at 10 layers or at 24 made little difference, 13.0 cores against 12.6. But at 24 the merges, when they came, swamped the disk. We merge at 24, which rewrites the least, and now rest 64 times as long as each write takes.
