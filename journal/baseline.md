@@ -1,10 +1,31 @@
-# The baseline, timed against a later version
+# The baseline, timed against later versions
 
-The baseline is `9a6d22a`, the first commit that ran the reference workload in four regions. It was timed alternately with `09504f5`, three times each, on an otherwise idle 32-vCPU AMD EPYC virtual machine that held twelve nodes and the generator. Each commit used its own generator.
+The baseline is `9a6d22a`, the first commit that ran the reference workload in four regions. It was timed alternately with each later commit, three times each, on an otherwise idle 32-vCPU AMD EPYC virtual machine that held twelve nodes and the generator. Each commit used its own generator.
 
 ```sh
 homestead bench --no-travel --users 300000 --warmup 3s --seconds 15 --rate RATE
 ```
+
+## Against `37ec078`
+
+These are all six runs, at 400,000 operations a second, in the order in which they ran.
+
+| Commit | Operations per core-second | Server cores | Write p99, ms | Read p99, ms | Passed |
+|---|--:|--:|--:|--:|---|
+| `9a6d22a` | 29,263 | 13.7 | 88.5 | 11.1 | no |
+| `37ec078` | 41,660 | 9.6 | 75.1 | 2.9 | yes |
+| `9a6d22a` | 30,277 | 13.2 | 78.3 | 6.5 | yes |
+| `37ec078` | 42,391 | 9.4 | 75.1 | 3.1 | yes |
+| `9a6d22a` | 31,489 | 12.7 | 77.2 | 4.9 | yes |
+| `37ec078` | 42,869 | 9.3 | 74.7 | 2.8 | yes |
+
+By the medians, a core does 40% more, the write p99 is 3 ms lower and the read p99 is halved. The ranges do not overlap. No run refused anything or gave a wrong answer.
+
+The baseline's miss may not be its own. In that run the machine's processors waited 59 s in all for the physical host's, against 1 to 11 s in the others, and the generator was 7.5 ms late at p99. In its other two runs it was 2 to 3 ms late, against 1.5 for the later commit's, and lateness counts toward every wait.
+
+## Against `09504f5`
+
+This earlier series ran on another machine of the same kind.
 
 | Operations/s | Commit | Operations per core-second | Write p99, ms | Read p99, ms | Passed |
 |--:|---|---|---|---|---|
@@ -15,7 +36,7 @@ homestead bench --no-travel --users 300000 --warmup 3s --seconds 15 --rate RATE
 
 By the medians, a core does 9% more at the lower rate and 14% more at the higher, and the ranges do not overlap. The later commit's one miss was on reads, in a run whose generator was itself 6.9 ms late at p99. The commits between the two were not timed one by one.
 
-## The highest passing rate
+### The highest passing rate
 
 These are single runs of 10 s, so they only bracket it.
 
@@ -30,4 +51,4 @@ These are single runs of 10 s, so they only bracket it.
 
 So the baseline's is 300,000 to 400,000 on this machine, and the later commit's 400,000 to 500,000. No run refused anything or gave a wrong answer: every miss was on latency.
 
-Most of the cost does not grow with load. The later commit takes 9.2 cores at 110,000 operations a second, and 13.3 at 600,000.
+Most of the cost does not grow with load. `09504f5` takes 9.2 cores at 110,000 operations a second, and 13.3 at 600,000.
