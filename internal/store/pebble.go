@@ -68,10 +68,12 @@ func Open(dir string, o Options) (*Store, error) {
 	b := &pebbleBase{staging: o.FS.PathJoin(dir, stagingDir), witnesses: o.FS.PathJoin(dir, witnessDir)}
 	s := newStore(b, o.MemoryBytes-blockCacheBytes)
 	options := pebbleOptions(o, blockCacheBytes, pacer{compactionDoublings, b.compactionsBehind, &s.hurried})
+	options.CompactionConcurrencyRange = b.compactionRange
 	db, err := pebble.Open(dir, options)
 	if err != nil {
 		return nil, fmt.Errorf("store: open %s: %w", dir, markDamage(err))
 	}
+	b.opened.Store(true)
 	b.db, b.table = db, options.MakeWriterOptions(0, checkpointFormat)
 	b.fs = &tableFS{FS: o.FS, pacer: pacer{checkpointDoublings, s.checkpointsBehind, &s.hurried}}
 	if err := b.prepare(); err != nil {
@@ -92,10 +94,9 @@ func pebbleOptions(o Options, blockCacheBytes int64, compactions pacer) *pebble.
 		MemTableSize: 256 << 10,
 
 		// Letting checkpoints pile up spares rewrites. Pebble counts each layer twice.
-		L0CompactionThreshold:      2 * mergeDepth,
-		L0StopWritesThreshold:      1000,
-		LBaseMaxBytes:              4 << 30,
-		CompactionConcurrencyRange: func() (int, int) { return 1, 2 },
+		L0CompactionThreshold: 2 * mergeDepth,
+		L0StopWritesThreshold: 1000,
+		LBaseMaxBytes:         4 << 30,
 
 		EventListener: &pebble.EventListener{
 			BackgroundError: func(err error) { o.Fatal(markDamage(err)) },
@@ -178,6 +179,7 @@ type pebbleBase struct {
 	table     sstable.WriterOptions
 	tables    atomic.Uint64 // numbers the staged files
 	getNanos  atomic.Int64
+	opened    atomic.Bool
 	layers    atomic.Int32 // of checkpoints that have yet to be merged
 	staged    sync.Mutex   // held while a table is written
 }
@@ -243,6 +245,15 @@ func (p *pebbleBase) write(erase *span, fill func(batch) error) error {
 	}
 	p.layers.Store(p.db.Metrics().Levels[0].Sublevels)
 	return nil
+}
+
+// compactionRange allows no compaction while Pebble opens. It would start one and then
+// wait for it, which can take minutes. It asks again at the first checkpoint.
+func (p *pebbleBase) compactionRange() (lower, upper int) {
+	if !p.opened.Load() {
+		return -1, -1 // Pebble divides by the upper bound
+	}
+	return 1, 2
 }
 
 // compactionsBehind counts each layer too many, so that compactions always keep up.
