@@ -95,15 +95,19 @@ func (n *node) openHost() (err error) {
 		return err
 	}
 	replicas := max(1, topology.CellSize*p.Cluster.Shards/len(p.Cluster.NodesIn(p.Self.Region)))
+	replicaBytes := p.MemoryBytes / int64(replicas)
+	// A replica keeps several batches of each of its logs, which a small machine must
+	// have room for. Smaller batches only slow its catching up.
+	batchBytes := min(max(replicaBytes/64, 128<<10), 1<<20)
 	saved, save := n.savedDirectory()
 	n.host, err = host.New(host.Config{
 		Cluster: p.Cluster, Self: n.self, Store: n.store, OpenDisk: n.openLog,
 		KeptSegments: uint32(max(2, p.LogBytes/segmentBytes)),
 		Limits: cell.Limits{
-			DirtyBytes:         p.MemoryBytes / int64(4*replicas),
+			DirtyBytes:         replicaBytes / 4,
 			CheckpointInterval: 30 * time.Second,
 			ChunkBytes:         2 << 20,
-			BatchBytes:         1 << 20,
+			BatchBytes:         int(batchBytes),
 			SweepKeys:          1000,
 			Remembered:         1 << 16,
 		},

@@ -23,6 +23,8 @@ const (
 
 	// A batch's buffer is used again unless a burst made it larger than this.
 	maxIdleBufferBytes = 8 << 20
+	// One batch fills while another is written, so two buffers take turns.
+	maxIdleBuffers = 2
 )
 
 var (
@@ -63,7 +65,7 @@ type Log struct {
 	mu      sync.Mutex // guards what follows; never held during I/O
 	open    batch      // takes the next record
 	full    []batch    // before it, ended by their segments
-	idle    []byte     // the buffer for the next batch
+	idle    [][]byte   // buffers for the next batches
 	failure error
 }
 
@@ -135,7 +137,10 @@ func (l *Log) Append(head, body []byte) Location {
 	}
 	at := Location{Segment: b.segment, Offset: uint32(b.end()), Length: uint32(length)}
 	if len(b.data) == 0 {
-		b.data, l.idle = directio.Grow(l.idle, batchHeaderBytes)[:batchHeaderBytes], nil
+		if last := len(l.idle) - 1; last >= 0 {
+			b.data, l.idle = l.idle[last], l.idle[:last]
+		}
+		b.data = directio.Grow(b.data, batchHeaderBytes)[:batchHeaderBytes]
 	}
 	b.data = directio.Grow(b.data, frameHeaderBytes+length)
 	b.data = order.AppendUint32(order.AppendUint32(b.data, 0), uint32(length)) // Sync adds the checksum
@@ -174,11 +179,11 @@ func (l *Log) sync() error {
 		if err := l.writer.write(b); err != nil {
 			return l.fail(err)
 		}
-		if cap(b.data) <= maxIdleBufferBytes {
-			l.mu.Lock()
-			l.idle = b.data[:0]
-			l.mu.Unlock()
+		l.mu.Lock()
+		if cap(b.data) <= maxIdleBufferBytes && len(l.idle) < maxIdleBuffers {
+			l.idle = append(l.idle, b.data[:0])
 		}
+		l.mu.Unlock()
 	}
 	return nil
 }
