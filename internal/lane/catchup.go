@@ -52,6 +52,13 @@ func (e *Envoy) pickSource(t *track, prev Position, now time.Duration) (*peer, *
 	in := &t.intake
 	canSend := func(p *peer) bool { return p.live(now) && p.beacon.Lanes[t.id].First <= prev+1 }
 	if a := in.adopt; a != nil && canSend(a.from) {
+		// A recovery may have far to go, and what is final can come from nearer by. An
+		// owner would send more than that.
+		for _, p := range e.peers[:slices.Index(e.peers, a.from)] {
+			if s := &p.beacon.Lanes[t.id]; e.recovery != nil && canSend(p) && p != in.slowPeer && !s.Owning && s.Final.Position > prev {
+				return p, nil
+			}
+		}
 		if prev < a.last.Position || in.proposedBytes == 0 {
 			return a.from, a
 		}
