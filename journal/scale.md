@@ -58,7 +58,7 @@ By then the host no longer read the disk, and every queue refused promptly. With
 
 **Batches scale with memory.** In a bulk load under 768 MiB, up to 190 MB of the heap was frames from peers, which the logs' recent entries keep alive. No node died, but one reached 705 MiB in the first 50 s. With batches of 256 KiB instead of 1 MiB, the highest in a whole load was 590 MiB. The fixed limits on the transport's and the server's buffers were the first suspects, and were not reached.
 
-**Two savings in a burst** came from the rehearsal's profile. The log kept one idle buffer where two take turns, which made 17% of all bytes allocated. And a quarter of the host's time went on retrying held calls, many of which a gate still had no room for, so those are now passed over without touching them. Neither was timed on its own.
+**Two savings in a burst** came from the rehearsal's profile. The log kept one idle buffer where two take turns, which made 17% of all bytes allocated. And a quarter of the host's time went on retrying held calls, many of which a gate still had no room for, so the measured build passed over those without touching them. Neither change was timed on its own. The first was kept, and the second, which adds more code, was not.
 
 ### What is still open
 
