@@ -17,6 +17,8 @@ So the design spends little on each request and counts events. Reads run on the 
 | Loading a pipeline's memory ahead | 2ef6b55 | 57,500 and 58,600 a core without, 60,500 and 61,800 with (Intel, 800,000, alternately). On AMD, nothing: medians of 46,760 and 46,830 over three runs each |
 | Proposals gather for 5 and 3.5 ms, not 4 and 2 | 33e05ff | 74,000 to 79,900 a core, and a p99 of 75.1 against 75.3 ms (Intel) |
 
+Later steps have their own pages: [rounds](batching.md) took 110,000 operations a second from 6.4 cores to 5.2, and saved nothing at 700,000; [passing calls on](client-sockets.md#passing-calls-on) became a quarter cheaper.
+
 Cache misses were a quarter of the profile, so we expected a fifth from loading ahead. It gave a twentieth: a prefetch that misses the TLB still waits for the page walk.
 
 ## A busy machine flatters the figure
@@ -25,7 +27,7 @@ With twelve other cores kept busy, the same load cost 10.0 to 11.0 cores, or 100
 
 ## The p99 is the disk
 
-At 1,100,000 operations a second nearly every second has a write p99 of 72 to 74 ms. The nodes write about 400 MB/s of log and 200 MB/s of checkpoints, all to one virtual disk. That disk takes 1.6 GB/s, except for spells of five seconds or more at about 500 MB/s, which `dd` meets too. In a spell, syncs take 25 to 50 ms, and a minute's p99 is lost.
+At 1,100,000 operations a second nearly every second had a write p99 of 72 to 74 ms. The nodes write about 400 MB/s of log and 200 MB/s of checkpoints, all to one virtual disk. That disk takes 1.6 GB/s, except for spells of five seconds or more at about 500 MB/s, which `dd` meets too. In a spell, syncs take 25 to 50 ms, and a minute's p99 is lost.
 
 | Tried | Effect |
 |---|---|
@@ -34,8 +36,37 @@ At 1,100,000 operations a second nearly every second has a write p99 of 72 to 74
 | Keeping 640 MiB of log rather than 2 GiB, to reuse blocks sooner | No better: it forces more checkpoints |
 | A [window on writes](overload.md) | A spell now costs latency, where it used to cost leases |
 
-What is left is to write less. Two ways were worked out and not built. Logging a cart's change rather than its new value would save about 38% of the log, but then a follower must read the old value, which it otherwise never does. And a third replica that logged nothing while the other two are healthy would save a third.
+### What the spells are
+
+A small program settled it: twelve writers, each with direct writes and a sync about every millisecond.
+
+| Written | Result |
+|---|---|
+| 600 MB/s, always to new blocks | A spell after 22 GB, with syncs of 100 ms |
+| 600 MB/s, around 13 GB | None in 76 s |
+| 600 MB/s, around 2.4 GB | None in 70 s, and syncs of 0.7 ms rather than 1.2 |
+| 250 MB/s, always to new blocks | None in 100 s |
+
+So what counts is not speed but how many different blocks were written lately, presumably to a cache in the physical host. Twelve logs of 2 GiB were 24 GB by themselves, and the preload writes 12 GB of tables.
+
+| Tried, at 1,100,000 with a million users | The minute's write p99, ms |
+|---|---|
+| Before | 289, 451, 1,896 |
+| [Recycling the log](node-log.md#how-much-to-keep) as soon as nobody needs it | 229 |
+| Background writes rest 32 times as long as they take, so they yield on a slow disk | 210. Checkpoints fell behind, the log grew, and the spell was longer |
+| Rests of 8 times, and a checkpoint every 32 MiB rather than every 100 | 105 |
+| That, with the later changes | 82, 90 |
+
+We had expected yielding to be the cure. It helps only while checkpoints still keep up, because they are what lets the log be recycled. The same change ended the slow seconds that had followed a preload at 110,000, where two runs in three had missed.
+
+### Merges
+
+In a ten-minute burst, all replicas reach 24 layers at about the same time. For the minute that they merge, the write p99 is 80 to 110 ms while reads are unharmed, so it is the syncs. We suspected the discarding of deleted tables, and paced deletions. We then suspected the kernel's 8 MiB of readahead on each of 24 inputs, and bounded that. Neither changed anything, and neither was kept; the figure in [performance](../docs/performance.md) is from the run with both. Our remaining guess is that old tables have left the physical host's cache, and that one virtual device makes syncs wait for its reads.
+
+### Not built
+
+Logging a cart's change rather than its new value would save about 35% of the log, but then a follower must read the old value, which it otherwise never does. A third replica that logged nothing while the other two are healthy would save a third.
 
 ## What is left in the profile
 
-At 1,100,000 (Intel): the host's turns 32%, clients' connections 23%, the scheduler 19%, the log's syncs 8%, checkpoints 7%. Each sync still wakes a thread, and the runtime's monitor with it; asynchronous I/O would avoid both.
+At 1,100,000 (Intel): the host's turns 33%, clients' connections 26%, the scheduler 14%, checkpoints 8%, the log's syncs 5%. Nothing else stands out, and most of it is waiting for memory. Each sync still wakes a thread, and the runtime's monitor with it; asynchronous I/O would avoid both.
