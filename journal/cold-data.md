@@ -44,7 +44,7 @@ We gave the *heir*, the member that would lead next, a cache too (commit 54a8a6a
 | Cold | 434, 1,209, 1,705, 74 | 1,000,000 |
 | Warm | 505, 116, 74, 74 | 500,000 |
 
-But a node then caches two thirds of its shards rather than one. At 1,100,000 operations a second with a million users, the cluster's memory rose from 27 to 42 GB, its cache overflowed within two minutes, and one run in three at 110,000 missed its p99. So the heir now gets only memory that is easily spared: up to a quarter of the cache. A node that is fuller than that fails over cold, as before.
+But a node then caches two thirds of its shards rather than one. At 1,100,000 operations a second with a million users, the cluster's memory rose from 27 to 42 GB, its cache overflowed within two minutes, and one run in three at 110,000 missed its p99, though checkpoints that lagged had a part in that. So the heir now gets only memory that is easily spared: up to a quarter of the cache. A node that is fuller than that fails over cold, as before.
 
 The planned case is free of that trade. A replica that leads, or is about to be handed the lead, reads its shard into memory if it fits, and the handover waits for it. Eviction keeps every live record for as long as they all fit.
 
