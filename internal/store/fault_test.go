@@ -158,7 +158,7 @@ func TestFullDiskDuringCompactionIsFatal(t *testing.T) {
 	}}))
 	go func() {
 		sh := openShard(s, testSlots)
-		for range 20 {
+		for range 2 * mergeDepth {
 			putMany(sh, content{}, "a")
 			check(sh.Freeze(nil).Write())
 		}
