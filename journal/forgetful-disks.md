@@ -32,3 +32,9 @@ This was decided by argument, not by measurement. The simulation then tested the
 **Finality cannot be a function of the cell's log alone.** The design says that a batch is final once a second cell accepts it, and the obvious place to say so is the state machine. But a batch that was never committed can come back from an old disk after the cell has promised, and forgotten, a higher epoch. The state machine would then apply an entry that a takeover had dropped. So only the leader that proposed the batch draws that conclusion, and records carry finality only as a known fact. The price is that followers apply up to one round trip later, which nobody waits for.
 
 That in turn lets replicas differ in what they know to be final, while they must still accept the same records. They do, because a cell takes another's word on finality only together with its promise.
+
+## One point, two entries
+
+A cell keeps its epoch when its leader changes. So a write that one leader proposed and never committed has the same epoch and position as the entry with which the next leader opens its tenure. Raft discards the write, unless all three disks go back to a moment when it was still in a log. The cell then commits it, finds that its log matches the others' point for point, and applies a write that no other region has. Two seeds in about 47,000 ended with replicas that differed in this way. An earlier run of 100,000 had found none.
+
+Dropping the unfinished tail at recovery would be simple, but it may hold the only other copy of a confirmed write. A new epoch for each leader would make every election a takeover. Instead a recovering cell fetches again whatever it holds of its own that is not final, and an opening that meets a write counts as a conflict. The first entry to differ is always an opening, so that is enough.

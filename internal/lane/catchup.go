@@ -16,7 +16,7 @@ func (e *Envoy) pull(t *track, now time.Duration) {
 	if in.fetch != nil && now >= in.fetch.deadline {
 		in.slowPeer, in.fetch = in.fetch.from, nil
 	}
-	if in.adopt != nil && !t.log.Last().Before(in.adopt.last) {
+	if in.adopt != nil && !t.log.Last().Before(in.adopt.last) && !e.mustCompare(t, in.adopt.last) {
 		in.adopt = nil
 	}
 	missing := in.adopt != nil || !e.state.InDoubt() && now >= in.wantedAt && !in.reached(t.log, in.wanted)

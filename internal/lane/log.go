@@ -93,9 +93,14 @@ func (l *Log) sourcesFrom(position Position) []Source {
 }
 
 // conflict returns the first position at which entries differ from the log.
+//
+// Points tell entries apart, with one exception. An old disk can bring back a write
+// that its cell never committed, at the very point where the next leader opened its
+// tenure.
 func (l *Log) conflict(entries []Entry) (Position, bool) {
 	for i := range entries {
-		if p := entries[i].Point; p.Position <= l.last && !l.Holds(p) {
+		p := entries[i].Point
+		if p.Position <= l.last && (!l.Holds(p) || p.Position > l.Applied && l.cached(p.Position).Opens != entries[i].Opens) {
 			return p.Position, true
 		}
 	}

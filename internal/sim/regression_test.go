@@ -207,3 +207,14 @@ func TestWriteThatReachesItsHomeAfterItsDeadlineIsRefused(t *testing.T) {
 		w.expect(w.must(w.write(home, partition)).Position == 1, "the write took effect after its caller had gone on")
 	})
 }
+
+// In the first two, a cell's old disks brought back a write that it had never committed,
+// and it applied that in place of the entry that the others held at the same point. In
+// the third, a recovery fetched a long log from the farthest region.
+func TestSeedsThatOnceFailed(t *testing.T) {
+	for _, seed := range []uint64{26619, 31783, 810} {
+		if err := Run(seed, flaggedTrace()).Err; err != nil {
+			t.Errorf("seed %d: %v", seed, err)
+		}
+	}
+}
