@@ -35,6 +35,6 @@ That in turn lets replicas differ in what they know to be final, while they must
 
 ## One point, two entries
 
-A cell keeps its epoch when its leader changes. So a write that one leader proposed and never committed has the same epoch and position as the entry with which the next leader opens its tenure. Raft discards the write, unless all three disks go back to a moment when it was still in a log. The cell then commits it, finds that its log matches the others' point for point, and applies a write that no other region has. Two seeds in about 47,000 ended with replicas that differed in this way. An earlier run of 100,000 had found none.
+A cell keeps its epoch when its leader changes. So a write that one leader proposed and never committed has the same epoch and position as the entry with which the next leader opens its tenure. Raft discards the write, unless all three disks go back to a moment when it was still in a log. The cell then commits it, finds that its log matches the others' point for point, and applies a write that no other region has. Two seeds in about 53,000 ended with replicas that differed in this way. An earlier run of 100,000 had found none.
 
 Dropping the unfinished tail at recovery would be simple, but it may hold the only other copy of a confirmed write. A new epoch for each leader would make every election a takeover. Instead a recovering cell fetches again whatever it holds of its own that is not final, and an opening that meets a write counts as a conflict. The first entry to differ is always an opening, so that is enough.

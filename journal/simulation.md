@@ -55,8 +55,11 @@ No seed lost a confirmed write or ran one twice. The bugs were in catching up, a
 | 4b8e3fd | 56,750 | 1 |
 | 6d2a97c | 46,000 | 2 |
 | 2de1091 | 100,000 | 0 |
+| 58b44df, with small caches | 24,000 | 1 |
+| 46a4f89 | 53,000 | 2 |
+| e475c07 | 21,800 | 0 |
 
-All of those failures are fixed above.
+All of those failures are fixed: the last three in `TestSeedsThatOnceFailed`, and the others above.
 
 ## What is left
 
