@@ -99,6 +99,10 @@ func Open(dir string, o Options, replay func(record []byte, at Location) error) 
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("wal: open %s: %w", dir, err), segments.close())
 	}
+	syncer, err := directio.NewSyncer()
+	if err != nil {
+		return nil, errors.Join(fmt.Errorf("wal: %w", err), segments.close())
+	}
 	if found.damaged && o.Logger != nil {
 		o.Logger.Warn("the log is damaged, and now ends early", "dir", dir, "segment", found.next-1, "offset", found.end)
 	}
@@ -108,7 +112,7 @@ func Open(dir string, o Options, replay func(record []byte, at Location) error) 
 		segments:     segments,
 		segmentBytes: o.SegmentBytes,
 		damaged:      found.damaged,
-		writer:       writer{segments: segments, segmentBytes: o.SegmentBytes, end: found.end},
+		writer:       writer{segments: segments, segmentBytes: o.SegmentBytes, syncer: syncer, end: found.end},
 		open:         batch{segment: found.next, offset: blockBytes},
 	}
 	segments.startJanitor(l.fail)
@@ -227,7 +231,7 @@ func (l *Log) Close() error {
 		last.data = directio.Grow(nil, batchHeaderBytes)[:batchHeaderBytes]
 		err = l.writer.write(last)
 	}
-	err = errors.Join(err, l.writer.close(), l.segments.close())
+	err = errors.Join(err, l.writer.close(), l.writer.syncer.Close(), l.segments.close())
 	l.mu.Lock()
 	l.failure = errClosed
 	l.mu.Unlock()

@@ -23,6 +23,7 @@ const (
 type writer struct {
 	segments     *directory
 	segmentBytes int
+	syncer       *directio.Syncer
 
 	file     vfs.File // of the newest segment; nil before the first write
 	header   header
@@ -68,8 +69,7 @@ func (w *writer) begin(path string, number uint32, recycled bool) error {
 	w.header = header{number: number, salt: order.Uint32(salt[:]), previousEnd: uint32(w.end)}
 	block := directio.Grow(nil, blockBytes)[:blockBytes]
 	w.header.encode(block)
-	_, err = file.WriteAt(block, 0)
-	return err
+	return w.syncer.Write(file, block, 0)
 }
 
 func (w *writer) writeBatch(b batch) error {
@@ -83,14 +83,11 @@ func (w *writer) writeBatch(b batch) error {
 	}
 	blocks := directio.Grow(b.data, size-len(b.data))[:size]
 	clear(blocks[len(b.data):])
-	if _, err := w.file.WriteAt(blocks, int64(b.offset)); err != nil {
-		return err
-	}
 	w.written = max(w.written, b.offset+size)
 	if len(b.data) > batchHeaderBytes {
 		w.end = b.end()
 	}
-	return w.file.SyncData()
+	return w.syncer.Write(w.file, blocks, int64(b.offset))
 }
 
 func (w *writer) close() error {
