@@ -2,11 +2,7 @@
 // saves the CPU that filling and flushing it would take.
 package directio
 
-import (
-	"unsafe"
-
-	"github.com/cockroachdb/pebble/v2/vfs"
-)
+import "unsafe"
 
 // BlockBytes is the alignment that direct I/O needs of offsets, lengths and
 // memory.
@@ -28,11 +24,4 @@ func Grow(buf []byte, more int) []byte {
 	memory := make([]byte, size+BlockBytes)
 	skip := int(-uintptr(unsafe.Pointer(&memory[0])) % BlockBytes)
 	return append(memory[skip:skip:skip+size], buf...)
-}
-
-func writeAndSync(f vfs.File, blocks []byte, offset int64) error {
-	if _, err := f.WriteAt(blocks, offset); err != nil {
-		return err
-	}
-	return f.SyncData()
 }

@@ -26,8 +26,12 @@ func (fs *tableFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File
 	if err != nil || (!strings.HasSuffix(name, ".sst") && !strings.HasSuffix(name, ".blob")) {
 		return file, err
 	}
+	disk, err := directio.NewWriter()
+	if err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
 	directio.Use(file, true)
-	return &tableFile{File: file, failed: fs.failed, pacer: fs.pacer}, nil
+	return &tableFile{File: file, disk: disk, failed: fs.failed, pacer: fs.pacer}, nil
 }
 
 // A tableFile is written once, from start to end. Pebble would hand it to the
@@ -35,6 +39,8 @@ func (fs *tableFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File
 // fraction of the CPU, and can be paced.
 type tableFile struct {
 	vfs.File
+	disk      *directio.Writer
+	offset    int64 // of the buffer
 	buffer    []byte
 	fullBytes int // of the buffer
 	lastWrite time.Duration
@@ -74,7 +80,8 @@ func (f *tableFile) flush() error {
 	}
 	f.pacer.rest(f.lastWrite)
 	began := time.Now()
-	_, err := f.File.Write(f.buffer)
+	err := f.disk.Write(f.File, f.buffer, f.offset)
+	f.offset += int64(len(f.buffer))
 	f.buffer, f.lastWrite = f.buffer[:0], time.Since(began)
 	return f.report(err)
 }
@@ -88,7 +95,11 @@ func (f *tableFile) flushThen(next func() error) error {
 
 func (f *tableFile) Sync() error     { return f.flushThen(f.File.Sync) }
 func (f *tableFile) SyncData() error { return f.flushThen(f.File.SyncData) }
-func (f *tableFile) Close() error    { return errors.Join(f.flush(), f.report(f.File.Close())) }
+
+func (f *tableFile) Close() error {
+	defer f.disk.Close()
+	return errors.Join(f.flush(), f.report(f.File.Close()))
+}
 
 // SyncTo is a hint to start writing back, and direct writes need none.
 func (f *tableFile) SyncTo(int64) (fullSync bool, err error) { return false, nil }

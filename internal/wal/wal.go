@@ -99,7 +99,7 @@ func Open(dir string, o Options, replay func(record []byte, at Location) error) 
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("wal: open %s: %w", dir, err), segments.close())
 	}
-	syncer, err := directio.NewSyncer()
+	disk, err := directio.NewWriter()
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("wal: %w", err), segments.close())
 	}
@@ -112,7 +112,7 @@ func Open(dir string, o Options, replay func(record []byte, at Location) error) 
 		segments:     segments,
 		segmentBytes: o.SegmentBytes,
 		damaged:      found.damaged,
-		writer:       writer{segments: segments, segmentBytes: o.SegmentBytes, syncer: syncer, end: found.end},
+		writer:       writer{segments: segments, segmentBytes: o.SegmentBytes, disk: disk, end: found.end},
 		open:         batch{segment: found.next, offset: blockBytes},
 	}
 	segments.startJanitor(l.fail)
@@ -231,7 +231,8 @@ func (l *Log) Close() error {
 		last.data = directio.Grow(nil, batchHeaderBytes)[:batchHeaderBytes]
 		err = l.writer.write(last)
 	}
-	err = errors.Join(err, l.writer.close(), l.writer.syncer.Close(), l.segments.close())
+	l.writer.disk.Close()
+	err = errors.Join(err, l.writer.close(), l.segments.close())
 	l.mu.Lock()
 	l.failure = errClosed
 	l.mu.Unlock()

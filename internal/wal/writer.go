@@ -23,7 +23,7 @@ const (
 type writer struct {
 	segments     *directory
 	segmentBytes int
-	syncer       *directio.Syncer
+	disk         *directio.Writer
 
 	file     vfs.File // of the newest segment; nil before the first write
 	header   header
@@ -69,7 +69,8 @@ func (w *writer) begin(path string, number uint32, recycled bool) error {
 	w.header = header{number: number, salt: order.Uint32(salt[:]), previousEnd: uint32(w.end)}
 	block := directio.Grow(nil, blockBytes)[:blockBytes]
 	w.header.encode(block)
-	return w.syncer.Write(file, block, 0)
+	_, err = file.WriteAt(block, 0)
+	return err
 }
 
 func (w *writer) writeBatch(b batch) error {
@@ -87,7 +88,7 @@ func (w *writer) writeBatch(b batch) error {
 	if len(b.data) > batchHeaderBytes {
 		w.end = b.end()
 	}
-	return w.syncer.Write(w.file, blocks, int64(b.offset))
+	return w.disk.WriteAndSync(w.file, blocks, int64(b.offset))
 }
 
 func (w *writer) close() error {

@@ -1,0 +1,137 @@
+package directio
+
+import (
+	"errors"
+	"os"
+	"runtime"
+	"sync/atomic"
+	"syscall"
+	"unsafe"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sys/unix"
+)
+
+// A Writer writes to files for one goroutine at a time.
+//
+// Each system call that may block wakes the runtime's monitor thread, which then
+// polls every 20 µs. That costs more than a write does. So a Writer has a thread of
+// its own, which to the runtime is in one system call for life. The caller gives it
+// an order through one eventfd, and waits on another as on a socket.
+type Writer struct {
+	orders   uintptr // the thread waits on this
+	results  *os.File
+	resultFd uintptr
+	awaiting syscall.RawConn
+	ended    func(uintptr) bool // hasEnded, bound once
+
+	// The order belongs to the thread for as long as busy is set.
+	busy                         atomic.Bool
+	file, buffer, length, offset uintptr
+	durable, quit                bool
+	errno                        syscall.Errno
+}
+
+// The runtime keeps these two for the use of other packages.
+
+//go:linkname entersyscallblock runtime.entersyscallblock
+func entersyscallblock()
+
+//go:linkname exitsyscall runtime.exitsyscall
+func exitsyscall()
+
+// NewWriter returns a Writer, which must be closed.
+func NewWriter() (*Writer, error) {
+	orders, err := unix.Eventfd(0, unix.EFD_CLOEXEC)
+	if err != nil {
+		return nil, os.NewSyscallError("eventfd", err)
+	}
+	results, err := unix.Eventfd(0, unix.EFD_CLOEXEC|unix.EFD_NONBLOCK)
+	if err != nil {
+		return nil, errors.Join(os.NewSyscallError("eventfd", err), unix.Close(orders))
+	}
+	w := &Writer{orders: uintptr(orders), resultFd: uintptr(results), results: os.NewFile(uintptr(results), "results")}
+	w.awaiting, _ = w.results.SyscallConn() // fails only for a nil file
+	w.ended = w.hasEnded
+	go func() {
+		w.serve()
+		_, _ = unix.Close(orders), w.results.Close()
+	}()
+	return w, nil
+}
+
+func (w *Writer) write(f vfs.File, p []byte, offset int64, durable bool) error {
+	if f.Fd() == vfs.InvalidFd {
+		return writePlainly(f, p, offset, durable)
+	}
+	var pin runtime.Pinner
+	defer pin.Unpin()
+	pin.Pin(&p[0])
+	w.file, w.buffer, w.length, w.offset = f.Fd(), uintptr(unsafe.Pointer(&p[0])), uintptr(len(p)), uintptr(offset)
+	w.durable = durable
+	w.busy.Store(true)
+	signal(syscall.SYS_WRITE, w.orders)
+	if err := w.awaiting.Read(w.ended); err != nil || w.errno == 0 {
+		return err
+	}
+	return w.errno
+}
+
+func (w *Writer) hasEnded(uintptr) bool { return !w.busy.Load() }
+
+// Close ends the Writer, which has no write under way.
+func (w *Writer) Close() {
+	w.quit = true
+	signal(syscall.SYS_WRITE, w.orders)
+}
+
+// serve is the thread. What it runs must not grow the stack, allocate, store a
+// pointer or call the race detector.
+//
+//go:nosplit
+//go:norace
+func (w *Writer) serve() {
+	entersyscallblock()
+	for signal(syscall.SYS_READ, w.orders); !w.quit; signal(syscall.SYS_READ, w.orders) {
+		w.errno = w.carryOut()
+		w.busy.Store(false)
+		signal(syscall.SYS_WRITE, w.resultFd)
+	}
+	exitsyscall()
+}
+
+//go:nosplit
+//go:norace
+func (w *Writer) carryOut() syscall.Errno {
+	for done := uintptr(0); done < w.length; {
+		n, errno := call(syscall.SYS_PWRITE64, w.file, w.buffer+done, w.length-done, w.offset+done)
+		if errno != 0 {
+			return errno
+		}
+		done += n
+	}
+	if !w.durable {
+		return 0
+	}
+	_, errno := call(syscall.SYS_FDATASYNC, w.file, 0, 0, 0)
+	return errno
+}
+
+// signal writes to an eventfd, or waits to read from it.
+//
+//go:nosplit
+//go:norace
+func signal(trap, fd uintptr) {
+	count := uint64(1)
+	_, _ = call(trap, fd, uintptr(unsafe.Pointer(&count)), unsafe.Sizeof(count), 0)
+}
+
+//go:nosplit
+//go:norace
+func call(trap, a, b, c, d uintptr) (uintptr, syscall.Errno) {
+	for {
+		if n, _, errno := syscall.RawSyscall6(trap, a, b, c, d, 0, 0); errno != syscall.EINTR {
+			return n, errno
+		}
+	}
+}
