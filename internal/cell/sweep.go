@@ -13,11 +13,15 @@ import (
 )
 
 const (
-	// After a step over Limits.SweepKeys, the sweep rests for sweepInterval, or
-	// longer if that keeps it to one part in sweepRest of a core. While many keys
-	// turn out to have expired it rests much less.
+	// A step covers as many keys as take about sweepStepTime, from minSweepKeys up to
+	// Limits.SweepKeys. A longer run of reads from the disk would hold up the log's syncs.
+	sweepStepTime = 5 * time.Millisecond
+	minSweepKeys  = 8
+	// After a step the sweep rests for sweepInterval, or longer if that keeps it to
+	// one part in sweepRest of a core. While many keys turn out to have expired it
+	// rests much less.
 	sweepInterval     = time.Second
-	sweepRest         = 2000
+	sweepRest         = 500
 	busySweepInterval = 20 * time.Millisecond
 )
 
@@ -25,6 +29,7 @@ const (
 // reads. Deleting one is a write like any other, by the key's home.
 type sweep struct {
 	cursor command.SweepCursor
+	keys   int // in the next step
 	at     time.Duration
 	busy   bool
 }
@@ -40,11 +45,11 @@ func (l *leader) tickSweep(now time.Duration) {
 	if s.busy || now < max(s.at, l.since+sweepInterval) || !l.serving {
 		return
 	}
-	s.busy = true
+	s.busy, s.keys = true, min(max(s.keys, minSweepKeys), l.limits.SweepKeys)
 	var found []overdueKeys
 	var err error
 	l.env.Background(func() {
-		s.cursor, err = command.Sweep(l.store, l.cluster.SlotsOf(l.shard), s.cursor, l.limits.SweepKeys, l.env.UnixMillis(),
+		s.cursor, err = command.Sweep(l.store, l.cluster.SlotsOf(l.shard), s.cursor, s.keys, l.env.UnixMillis(),
 			func(name []byte, p command.Program) {
 				found = append(found, overdueKeys{call: &call.Call{Request: call.Request{
 					Kind: call.Write, Slot: partition.Slot(name), Partition: bytes.Clone(name), Program: p.Clone(),
@@ -59,9 +64,10 @@ func (l *leader) tickSweep(now time.Duration) {
 		l.failIfDamaged(err)
 		took := l.env.Now() - now
 		s.busy, s.at = false, l.env.Now()+min(max(sweepInterval, sweepRest*took), 30*sweepInterval)
-		if l.leader == l && err == nil && l.reap(found) > l.limits.SweepKeys/50 {
+		if l.leader == l && err == nil && l.reap(found) > s.keys/50 {
 			s.at = l.env.Now() + max(busySweepInterval, 4*took)
 		}
+		s.keys = int(time.Duration(s.keys) * sweepStepTime / max(took, sweepStepTime/4))
 	})
 }
 
