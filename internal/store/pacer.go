@@ -9,7 +9,7 @@ const (
 	// A writer that is not behind rests for so many doublings of the time that it
 	// writes. Checkpoints free memory and the log, whereas compactions can wait.
 	checkpointDoublings = 3
-	compactionDoublings = 6
+	compactionDoublings = 8
 	// maxRest keeps one stalled write from holding up those after it.
 	maxRest = 250 * time.Millisecond
 )

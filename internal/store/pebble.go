@@ -39,6 +39,8 @@ const (
 
 	// mergeDepth is how many of a shard's checkpoints pile up before they are merged.
 	mergeDepth = 24
+	// Each so many more halve a merge's rests, so that merges always keep up.
+	layersPerDoubling = 3
 
 	// quickGet is about what it costs to hand a lookup to another goroutine, and back.
 	quickGet = 200 * time.Microsecond
@@ -112,6 +114,9 @@ func pebbleOptions(o Options, blockCacheBytes int64, compactions pacer) *pebble.
 		FilterPolicy:   bloom.FilterPolicy(10),
 		Compression:    func() *sstable.CompressionProfile { return sstable.NoCompression },
 	}
+	// The kernel's own readahead can be megabytes, which the log's syncs would queue behind.
+	options.Local.ReadaheadConfig = objstorageprovider.NewReadaheadConfig()
+	options.Local.ReadaheadConfig.Set(objstorageprovider.SysReadahead, objstorageprovider.SysReadahead)
 	// Without a log, an ingestion that is queued behind a memtable is not durable.
 	options.Experimental.DisableIngestAsFlushable = func() bool { return true }
 	// Reads never start a compaction: the hot ones do not reach Pebble.
@@ -253,11 +258,15 @@ func (p *pebbleBase) compactionRange() (lower, upper int) {
 	if !p.opened.Load() {
 		return -1, -1 // Pebble divides by the upper bound
 	}
+	if p.compactionsBehind() < compactionDoublings {
+		return 1, 1
+	}
 	return 1, 2
 }
 
-// compactionsBehind counts each layer too many, so that compactions always keep up.
-func (p *pebbleBase) compactionsBehind() int { return int(p.layers.Load()) - mergeDepth }
+func (p *pebbleBase) compactionsBehind() int {
+	return (int(p.layers.Load()) - mergeDepth) / layersPerDoubling
+}
 
 // stage writes a table and syncs it.
 func (p *pebbleBase) stage(path string, fill func(batch) error) error {
