@@ -16,8 +16,8 @@ import (
 // caught. A process in the middle of disk I/O finishes that first.
 const signalTimeout = time.Minute
 
-// minThreads lets a node answer its peers while it reads, saves and collects.
-const minThreads = 4
+// minThreads lets a node answer its peers while it saves or collects.
+const minThreads = 2
 
 // A process is one life of a node. Nodes are named by their index in the
 // manifest.
@@ -112,7 +112,7 @@ func (c *Cluster) spawn(n ManifestNode) (*os.Process, error) {
 	command.Stdout, command.Stderr = log, log
 	// Nodes that each took the whole machine for theirs would burn it in idle
 	// threads, and hold each other up with their garbage collectors.
-	threads := max(minThreads, runtime.NumCPU()*3/2/len(c.Manifest().Nodes))
+	threads := max(minThreads, runtime.NumCPU()/len(c.Manifest().Nodes))
 	command.Env = append([]string{"GOMAXPROCS=" + strconv.Itoa(threads)}, os.Environ()...)
 	command.ExtraFiles = []*os.File{c.lock}
 	command.SysProcAttr = childAttributes()
