@@ -30,6 +30,12 @@ func (e *Envoy) pull(t *track, now time.Duration) {
 	if in.fetch != nil || in.proposedBytes > 4*e.batchBytes {
 		return
 	}
+	if e.mustCompare(t, in.matched) {
+		if in.proposedBytes > 0 {
+			return
+		}
+		in.matched = Point{} // that batch was fenced on its way into the log
+	}
 
 	// Only what is final, or was just fetched, is sure to match another's log.
 	prev := max(t.log.Final, in.matched.Position)

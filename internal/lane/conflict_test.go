@@ -1,6 +1,10 @@
 package lane
 
-import "testing"
+import (
+	"strings"
+	"testing"
+	"time"
+)
 
 func TestAnOpeningReplacesAWriteAtTheSamePoint(t *testing.T) {
 	var log Log
@@ -14,4 +18,102 @@ func TestAnOpeningReplacesAWriteAtTheSamePoint(t *testing.T) {
 	if last := log.Last().Position; last != 2 || !log.cached(2).Opens {
 		t.Fatalf("the log ends at %d, and its second entry is %+v", last, log.cached(2))
 	}
+}
+
+// backUpWithStrays returns what gives the owner an old disk, on which its log ends
+// in writes that it never committed. Its next leader opens a tenure in their place.
+func (c *testCell) backUpWithStrays(writes int) (restore func()) {
+	old := c.clone(c.state).(*State)
+	last := old.Logs[0].Last()
+	strays := &Batch{Epoch: last.Epoch, Prev: last}
+	for range writes {
+		last.Position++
+		strays.Entries = append(strays.Entries, Entry{Point: last, Payload: []byte("stray")})
+	}
+	expectAccepted(c.t, old, strays, true)
+	c.envoy = NewEnvoy(c.cluster, c.state, c.envoy.batchBytes, c, c.envoy.logger)
+	c.run(50 * time.Millisecond)
+	return func() {
+		c.state, c.proposed = old, nil
+		c.reform()
+	}
+}
+
+// expectApplied ends all faults, and holds every cell to the same writes.
+func (s *shard) expectApplied(want string) {
+	s.t.Helper()
+	s.lose = nil
+	s.run(10 * time.Second)
+	for _, c := range s.cells {
+		var writes []string
+		for _, e := range c.log().recent {
+			if !e.Opens && e.Position <= c.log().Applied {
+				writes = append(writes, string(e.Payload))
+			}
+		}
+		if got := strings.Join(writes, " "); got != want || c.state.InDoubt() {
+			s.t.Errorf("cell %d has applied %q, not %q (in doubt: %v)", c.region, got, want, c.state.InDoubt())
+		}
+	}
+}
+
+func TestRecoveryReplacesStrayWrites(t *testing.T) {
+	for strays := 1; strays <= 4; strays++ { // fewer than the real entries, as many, and more
+		s := newShard(t)
+		owner := s.cells[0]
+		restore := owner.backUpWithStrays(strays)
+		owner.write("one")
+		owner.write("two")
+		s.run(200 * time.Millisecond)
+		for _, c := range s.cells {
+			c.envoy.batchBytes = 1
+		}
+		restore()
+		s.expectApplied("one two")
+	}
+}
+
+func TestFencedBatchDoesNotCountAsCompared(t *testing.T) {
+	for strays := 2; strays <= 4; strays++ {
+		s := newShard(t)
+		owner := s.cells[0]
+		restore := owner.backUpWithStrays(strays)
+		// The others hold these without knowing them to be final.
+		log := owner.log()
+		tail := batch(log.Promised, log.Last(), log.Promised, log.Promised)
+		tail.Entries[0].Payload, tail.Entries[1].Payload = []byte("one"), []byte("two")
+		for _, c := range s.cells[1:] {
+			expectAccepted(t, c.state, tail, true)
+			c.envoy.batchBytes = entryOverheadBytes + 1
+		}
+		restore()
+		s.lose = is[*Bid]
+		for owner.envoy.lanes[0].intake.fetch == nil {
+			s.run(10 * time.Millisecond)
+		}
+		// A promise gets into the cell's log just ahead of the answer.
+		owner.stalled = true
+		owner.Propose(&Seal{Epoch: owner.log().Promised.Next(1)})
+		s.run(100 * time.Millisecond)
+		owner.stalled = false
+		// Beacons reach it before any fetch that it makes once it has recovered.
+		s.lose = func(m letter) bool { return is[*Bid](m) || m.from == 0 && is[*Fetch](m) && !owner.state.InDoubt() }
+		if s.run(500 * time.Millisecond); owner.state.InDoubt() {
+			t.Errorf("with %d strays, the promise held the recovery up", strays)
+		}
+		s.expectApplied("one two")
+	}
+}
+
+func TestLateAnswerDoesNotMakeStrayWritesFinal(t *testing.T) {
+	s := newShard(t)
+	owner, other := s.cells[0], s.cells[1]
+	restore := owner.backUpWithStrays(1)
+	opening := owner.log().last
+	owner.write("confirmed")
+	s.run(200 * time.Millisecond)
+	restore()
+	// This answers a fetch from before the disks went back.
+	other.envoy.Receive(0, &Fetch{Nonce: 1, Prev: opening})
+	s.expectApplied("confirmed")
 }

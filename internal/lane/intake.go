@@ -36,6 +36,7 @@ type intake struct {
 
 	fetch    *fetch
 	matched  Point         // the end of the last batch fetched
+	compared Position      // how far the log has accepted other cells' batches
 	slowPeer *peer         // the last to let a fetch time out
 	goneAt   time.Duration // since when nobody has had the next entry
 	adopt    *adoption
@@ -56,6 +57,9 @@ type adoption struct {
 	// epoch is the authority for its entries: a higher promise ends a takeover.
 	epoch Epoch
 }
+
+// adopting reports whether an adoption has entries left to fetch or to store.
+func (in *intake) adopting() bool { return in.adopt != nil || in.proposedBytes > 0 }
 
 // follows reports whether a batch after prev would be accepted for its place.
 func (in *intake) follows(log *Log, prev Point) bool {
@@ -92,6 +96,9 @@ func (e *Envoy) onBatch(t *track, p *peer, b *Batch) {
 	}
 	if b.Shipped && !e.active() && !fetched || e.state.Loading || t.tenure != nil {
 		return
+	}
+	if e.mustCompare(t, b.Prev) {
+		return // it would vouch for the entries before it
 	}
 	if e.state.InDoubt() {
 		b.Shipped = false // its holding the entries must not count
@@ -178,6 +185,9 @@ func (e *Envoy) stored(t *track, b *Batch, accepted bool) {
 	in := &t.intake
 	if in.proposedBytes = max(0, in.proposedBytes-b.weight()); in.proposedBytes == 0 {
 		in.expected = t.log.Last()
+	}
+	if accepted {
+		in.compared = max(in.compared, b.End().Position)
 	}
 	if accepted && b.Shipped {
 		confirm(t, b)

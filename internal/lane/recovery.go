@@ -126,19 +126,18 @@ func (e *Envoy) tickRecovery(now time.Duration) {
 // mustCompare reports whether a recovering cell has to fetch up to a point that it
 // seems to hold. Its own entries may never have been committed: see Log.conflict.
 func (e *Envoy) mustCompare(t *track, p Point) bool {
-	compared := max(t.log.Final, t.intake.matched.Position)
+	compared := max(t.log.Final, t.intake.compared)
 	return e.recovery != nil && p.Epoch.Owner() == e.self && compared < p.Position && t.log.Holds(p)
 }
 
 func (e *Envoy) finishRecovery(now time.Duration) {
 	r, adopted := e.recovery, !e.state.Loading
 	for _, t := range e.lanes {
-		if best := &r.best[t.id]; t.log.Last().Before(best.last) {
+		if best := &r.best[t.id]; t.log.Last().Before(best.last) || t.intake.adopting() {
 			// A promise made meanwhile is no obstacle: the cell acknowledges none of
-			// these entries, and takes them only as long as its own log is lower.
+			// these entries, and takes them only as long as its own log is lower, or
+			// has yet to be compared.
 			adopted, best.epoch = false, max(best.epoch, t.log.Promised)
-		} else if t.intake.adopt != nil || t.intake.proposedBytes > 0 {
-			adopted = false // it is still comparing
 		}
 	}
 	switch {
