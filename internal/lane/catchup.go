@@ -147,7 +147,7 @@ func (e *Envoy) answerFetch(t *track, p *peer, m *Fetch, archive Archive) {
 	if adopting || owning {
 		end = t.log.last
 	}
-	if m.Prev > end || m.Prev+1 < t.log.first() || t.log.Last().Before(m.Adopt) {
+	if m.Prev > end || m.Prev+1 < t.log.first() || t.log.Last().Before(m.Adopt) || adopting && e.withholdsTail(t) {
 		return
 	}
 	b := e.read(t, m.Prev, end, archive)

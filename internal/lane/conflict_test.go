@@ -73,6 +73,20 @@ func TestRecoveryReplacesStrayWrites(t *testing.T) {
 	}
 }
 
+func TestStrayWritesDoNotSpreadToAnotherRecoveringCell(t *testing.T) {
+	s := newShard(t)
+	owner, restarted := s.cells[0], s.cells[1]
+	restore := owner.backUpWithStrays(3)
+	s.lose = func(m letter) bool { return m.to == 1 && is[*Batch](m) }
+	owner.write("confirmed")
+	s.run(50 * time.Millisecond)
+	restore()
+	restarted.reform()
+	s.lose = func(m letter) bool { return m.from == 0 && is[*Fetch](m) }
+	s.run(300 * time.Millisecond)
+	s.expectApplied("confirmed")
+}
+
 func TestFencedBatchDoesNotCountAsCompared(t *testing.T) {
 	for strays := 2; strays <= 4; strays++ {
 		s := newShard(t)

@@ -130,6 +130,16 @@ func (e *Envoy) mustCompare(t *track, p Point) bool {
 	return e.recovery != nil && p.Epoch.Owner() == e.self && compared < p.Position && t.log.Holds(p)
 }
 
+// withholdsTail reports whether a recovering cell has entries of its own that it has
+// yet to compare. No other cell may adopt them, as it could not tell them from those
+// that were confirmed at the same points.
+//
+// Two cells never wait for each other. One waits only for a log that is no lower than
+// its own, so if both end in their own epochs, only the lower one waits.
+func (e *Envoy) withholdsTail(t *track) bool {
+	return e.mustCompare(t, t.log.Last()) && (!e.recovery.adopting || t.intake.adopting())
+}
+
 func (e *Envoy) finishRecovery(now time.Duration) {
 	r, adopted := e.recovery, !e.state.Loading
 	for _, t := range e.lanes {
