@@ -131,3 +131,19 @@ func TestLateAnswerDoesNotMakeStrayWritesFinal(t *testing.T) {
 	other.envoy.Receive(0, &Fetch{Nonce: 1, Prev: opening})
 	s.expectApplied("confirmed")
 }
+
+func TestLoadDropsStrayWrites(t *testing.T) {
+	copied := final(batch(first, Point{}, first, first, first))
+	copied.Entries[0].Opens, copied.Entries[1].Opens = true, true
+	source, _ := stateWith(t, copied)
+	for range copied.Entries {
+		source.Next(0)
+	}
+	own := batch(first, Point{}, first, first, first, first)
+	own.Entries[0].Opens = true
+	s, log := stateWith(t, own)
+	s.Loaded(source.Summary())
+	if log.last != 3 || log.Tenure != 2 || log.first() != 4 {
+		t.Fatalf("the log is %v, in the tenure from %d, and offers entries from %d", log, log.Tenure, log.first())
+	}
+}

@@ -107,6 +107,12 @@ func (l *Log) conflict(entries []Entry) (Position, bool) {
 	return 0, false
 }
 
+// opensAt reports whether the log agrees that a tenure opens at a position, up to the
+// last. Applied entries are taken to agree.
+func (l *Log) opensAt(position Position) bool {
+	return position <= l.Applied || l.cached(position).Opens
+}
+
 // extend adds the entries that the log lacks. They replace its own from the
 // first conflict on; without one, nothing is dropped.
 func (l *Log) extend(entries []Entry, source Source) {

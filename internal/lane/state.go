@@ -51,6 +51,7 @@ func (s *State) Code(c *wire.Codec) {
 	c.Require(len(s.recovered) == len(s.Logs) && int(s.Region) < len(s.Logs))
 	for id := range s.Logs {
 		log := &s.Logs[id]
+		c.Require(log.Tenure <= log.Applied)
 		c.Require(int(max(log.Promised.Owner(), highestOwner(log.recent))) < len(s.Logs))
 		for _, start := range log.starts {
 			c.Require(int(start.Epoch.Owner()) < len(s.Logs))
@@ -186,13 +187,14 @@ func (s *State) Summary() *State {
 
 // Loaded ends Loading: the cell's data is now what the summary describes. A log
 // that goes on from there is kept, as it may hold writes that the cell confirmed.
-// Any other is shorter than the summary's, or has been overruled.
+// Any other is shorter than the summary's, has been overruled, or ends in writes
+// that were never committed: see Log.conflict.
 func (s *State) Loaded(summary *State) {
 	s.Loading, s.Erased = false, false
 	for id, loaded := range summary.Logs {
 		log := &s.Logs[id]
 		promised := max(log.Promised, loaded.Promised)
-		if log.Holds(loaded.Last()) {
+		if log.Holds(loaded.Last()) && log.opensAt(loaded.Tenure) {
 			log.finalize(loaded.Last())
 			for log.Applied < loaded.Applied {
 				log.advance(0)
