@@ -57,19 +57,6 @@ func (e *Envoy) pull(t *track, now time.Duration) {
 func (e *Envoy) pickSource(t *track, prev Position, now time.Duration) (*peer, *adoption) {
 	in := &t.intake
 	canSend := func(p *peer) bool { return p.live(now) && p.beacon.Lanes[t.id].First <= prev+1 }
-	if a := in.adopt; a != nil && canSend(a.from) {
-		// A recovery may have far to go, and what is final can come from nearer by. An
-		// owner would send more than that.
-		for _, p := range e.peers[:slices.Index(e.peers, a.from)] {
-			if s := &p.beacon.Lanes[t.id]; e.recovery != nil && canSend(p) && p != in.slowPeer && !s.Owning && s.Final.Position > prev {
-				return p, nil
-			}
-		}
-		if prev < a.last.Position || in.proposedBytes == 0 {
-			return a.from, a
-		}
-		return nil, nil // the rest is on its way into the log
-	}
 	var best *peer
 	for _, p := range e.peers {
 		s := &p.beacon.Lanes[t.id]
@@ -82,7 +69,16 @@ func (e *Envoy) pickSource(t *track, prev Position, now time.Duration) (*peer, *
 			best = p
 		}
 	}
-	return best, nil
+	a := in.adopt
+	switch {
+	case a == nil || !canSend(a.from):
+		return best, nil
+	case e.recovery != nil && best != nil && best != in.slowPeer && best.rtt < a.from.rtt:
+		return best, nil // a recovery may have far to go
+	case prev < a.last.Position || in.proposedBytes == 0:
+		return a.from, a
+	}
+	return nil, nil // the rest is on its way into the log
 }
 
 // loadIfGone falls back on a copy of another region's data, once it is

@@ -141,3 +141,23 @@ func TestLogIsRetainedWhileTheCellItselfLags(t *testing.T) {
 		t.Fatal("a cell that lags in one lane would drop entries of another")
 	}
 }
+
+func TestRecoveryFetchesOnlyTheTailFromAfar(t *testing.T) {
+	s := newShard(t)
+	owner, c := s.cells[0], s.cells[3]
+	owner.write("final")
+	s.run(200 * time.Millisecond)
+	finalTo := owner.log().Final
+	s.lose = func(m letter) bool { return is[*Batch](m) && m.from == 0 && m.to != 3 }
+	c.wipe()
+	owner.write("tail")
+	s.sent = nil
+	if s.run(500 * time.Millisecond); c.state.InDoubt() || !c.has("tail") {
+		t.Fatalf("the cell did not recover: %v", c.log())
+	}
+	for _, m := range s.sent {
+		if f, ok := m.body.(*Fetch); ok && m.from == 3 && f.Lane == 0 && f.Prev < finalTo && m.to != 2 {
+			t.Errorf("the cell asked cell %d for what the nearest had", m.to)
+		}
+	}
+}
