@@ -17,7 +17,7 @@ import (
 const signalTimeout = time.Minute
 
 // minThreads lets a node answer its peers while it saves or collects.
-const minThreads = 2
+const minThreads = 3
 
 // A process is one life of a node. Nodes are named by their index in the
 // manifest.

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"runtime"
 	"sync/atomic"
 	"time"
 )
@@ -35,6 +36,8 @@ func (p pacer) doublings() int {
 func (p pacer) rest(wrote time.Duration) {
 	if doublings := p.doublings(); doublings > 0 {
 		time.Sleep(min(wrote<<doublings, maxRest))
+	} else {
+		runtime.Gosched() // this thread was watching the sockets, and another must take that over
 	}
 }
 

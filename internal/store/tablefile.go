@@ -43,7 +43,6 @@ type tableFile struct {
 	offset    int64 // of the buffer
 	buffer    []byte
 	fullBytes int // of the buffer
-	lastWrite time.Duration
 	pacer     pacer
 	failed    func(error)
 }
@@ -78,11 +77,11 @@ func (f *tableFile) flush() error {
 	if len(f.buffer) < f.fullBytes {
 		directio.Use(f.File, false) // the end of the file is not aligned
 	}
-	f.pacer.rest(f.lastWrite)
 	began := time.Now()
 	err := f.disk.Write(f.File, f.buffer, f.offset)
 	f.offset += int64(len(f.buffer))
-	f.buffer, f.lastWrite = f.buffer[:0], time.Since(began)
+	f.buffer = f.buffer[:0]
+	f.pacer.rest(time.Since(began))
 	return f.report(err)
 }
 
