@@ -178,7 +178,8 @@ type Urgency uint8
 const (
 	None      Urgency = iota
 	Leisurely         // nobody is waiting
-	Pressing          // a write is waiting, here or in another region
+	Pressing          // a write is waiting
+	Awaited           // another region's writes are, and have already waited for a round there
 )
 
 // Urgency returns how soon the cell wants to Propose.

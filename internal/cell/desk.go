@@ -217,7 +217,7 @@ func (d *desk) settleRemotely(from topology.Region, logged bool, result *receipt
 	}
 }
 
-func (d *desk) openEntry() { d.open, d.urgency = true, Pressing }
+func (d *desk) openEntry() { d.open, d.urgency = true, max(d.urgency, Pressing) }
 
 // closeEntry appends the gathered writes to the lane.
 func (d *desk) closeEntry() {

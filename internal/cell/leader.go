@@ -60,7 +60,9 @@ func (l *leader) Fail(err error)     { l.must(err) }
 
 func (l *leader) Propose(record wire.Value) {
 	urgency := Pressing
-	if b, ok := record.(*lane.Batch); ok && !b.Urgent && b.Request == 0 {
+	if b, ok := record.(*lane.Batch); ok && b.Urgent {
+		urgency = Awaited
+	} else if ok && b.Request == 0 {
 		urgency = Leisurely
 	}
 	l.proposal, l.urgency = append(l.proposal, record), max(l.urgency, urgency)

@@ -178,7 +178,7 @@ func (h *Host) Advance() (next time.Duration) {
 	}
 	more := h.router.Advance()
 	more = h.advanceCells() || more
-	if now >= h.proposeAt() {
+	if now >= h.proposeAt(now) {
 		h.round.propose(now)
 		for _, c := range h.cells {
 			c.Propose()
@@ -195,12 +195,12 @@ func (h *Host) Advance() (next time.Duration) {
 	if more {
 		return now
 	}
-	next = h.proposeAt()
+	next = h.proposeAt(now)
 	switch {
 	case !h.round.synced:
 		next = h.round.syncAt()
 	case h.Gathering():
-		next = h.round.began + roundInterval // which is soon enough for a tick too
+		next = min(next, h.round.began+roundInterval) // which is soon enough for a tick too
 	case h.idle(now):
 		next = now.Truncate(idleTickInterval) + idleTickInterval
 	default:
@@ -227,12 +227,12 @@ func (h *Host) idle(now time.Duration) bool {
 }
 
 // proposeAt returns when the cells' gathered records are next to be proposed.
-func (h *Host) proposeAt() time.Duration {
+func (h *Host) proposeAt(now time.Duration) time.Duration {
 	urgency := cell.None
 	for _, c := range h.cells {
 		urgency = max(urgency, c.Urgency())
 	}
-	return h.round.proposeAt(urgency)
+	return h.round.proposeAt(urgency, now)
 }
 
 // Gathering reports whether a write submitted now would wait for the next call

@@ -10,14 +10,17 @@ import (
 )
 
 const (
-	// A round begins no sooner than roundInterval after the last, or than
-	// leisurelyInterval if nobody is waiting for it. An idle node thus proposes at
-	// once, and a busy one gathers.
-	roundInterval     = 4 * time.Millisecond
+	// A round begins no sooner than one of these after the last, by its urgency. An
+	// idle node thus proposes at once, and a busy one gathers. As another region's
+	// batch may begin a round before the node's own writes would, partners fall into
+	// step, and such a batch seldom waits.
+	awaitedInterval   = 3 * time.Millisecond
+	roundInterval     = 5 * time.Millisecond
 	leisurelyInterval = 10 * time.Millisecond
 	// joinAfter is the age from which a round gives way to a neighbour's next one.
-	joinAfter = 3 * time.Millisecond
-	// musterTime is the longest that a round's sync waits for neighbours' entries.
+	joinAfter = 2300 * time.Microsecond
+	// musterTime is the longest that a round's sync waits for neighbours' entries. For
+	// so long the round also takes other regions' batches, which reach each node apart.
 	musterTime = time.Millisecond
 
 	never = time.Duration(math.MaxInt64)
@@ -45,12 +48,14 @@ func (r *round) begin(now time.Duration) {
 	*r = round{began: now, awaited: r.punctual, punctual: r.awaited[:0]}
 }
 
+func (r *round) mustering(now time.Duration) bool { return now-r.began <= musterTime }
+
 // heard notes that a neighbour has sent entries.
 func (r *round) heard(from topology.NodeID, now time.Duration) {
 	if now-r.began >= joinAfter {
 		r.begin(now)
 	}
-	if now-r.began <= musterTime && !slices.Contains(r.punctual, from) {
+	if r.mustering(now) && !slices.Contains(r.punctual, from) {
 		r.punctual = append(r.punctual, from)
 	}
 	if i := slices.Index(r.awaited, from); i >= 0 {
@@ -59,12 +64,14 @@ func (r *round) heard(from topology.NodeID, now time.Duration) {
 }
 
 // proposeAt returns when records of some urgency are to be proposed.
-func (r *round) proposeAt(urgency cell.Urgency) time.Duration {
+func (r *round) proposeAt(urgency cell.Urgency, now time.Duration) time.Duration {
 	switch {
 	case urgency == cell.None:
 		return never
-	case !r.proposed && !r.synced:
+	case !r.proposed && !r.synced, urgency == cell.Awaited && r.mustering(now):
 		return r.began
+	case urgency == cell.Awaited:
+		return r.began + awaitedInterval
 	case urgency == cell.Leisurely:
 		return r.began + leisurelyInterval
 	}
@@ -72,7 +79,7 @@ func (r *round) proposeAt(urgency cell.Urgency) time.Duration {
 }
 
 func (r *round) propose(now time.Duration) {
-	if r.proposed || r.synced {
+	if (r.proposed || r.synced) && !r.mustering(now) {
 		r.begin(now)
 	}
 	r.proposed = true
