@@ -19,6 +19,6 @@ func (l *Lookahead) Add(c *Cell, slot topology.Slot, name, key []byte) {
 		l.key = command.AppendRecordKey(l.key[:0], key)
 		l.Lookahead.Add(c.store, slot, store.Headers, name)
 		l.Lookahead.Add(c.store, slot, store.Records, l.key)
-		v.policy.Expect(partition.Hash(name))
+		v.policy.Expect(&l.Batch, partition.Hash(name))
 	}
 }

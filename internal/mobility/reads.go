@@ -75,7 +75,7 @@ func (b *moveBudget) spend(to topology.Region, useReserve bool, now time.Duratio
 }
 
 // Expect is a hint that a partition is about to be read.
-func (p *Policy) Expect(hash uint64) {
+func (p *Policy) Expect(b *prefetch.Batch, hash uint64) {
 	i, _ := locate(hash, len(p.reads))
-	prefetch.Value(&p.reads[i])
+	prefetch.Value(b, &p.reads[i])
 }

@@ -7,18 +7,29 @@ import "unsafe"
 
 const lineBytes = 64
 
-// Value starts loading *p.
-func Value[T any](p *T) { lines(unsafe.Pointer(p), unsafe.Sizeof(*p)) }
+// A Batch is addresses to load together. A load ends only when its page has been
+// found, and taking a lock waits for that, so loads between locks would not overlap.
+// The zero value is ready for use.
+type Batch struct{ lines []uintptr }
 
-// Bytes starts loading b.
-func Bytes(b []byte) {
-	if len(b) > 0 {
-		lines(unsafe.Pointer(&b[0]), uintptr(len(b)))
+// Value adds *p to a batch.
+func Value[T any](b *Batch, p *T) { b.add(unsafe.Pointer(p), unsafe.Sizeof(*p)) }
+
+// Bytes adds p to the batch.
+func (b *Batch) Bytes(p []byte) {
+	if len(p) > 0 {
+		b.add(unsafe.Pointer(&p[0]), uintptr(len(p)))
 	}
 }
 
-func lines(p unsafe.Pointer, size uintptr) {
+func (b *Batch) add(p unsafe.Pointer, size uintptr) {
 	for at := uintptr(p) &^ (lineBytes - 1); at < uintptr(p)+size; at += lineBytes {
-		line(at)
+		b.lines = append(b.lines, at)
 	}
+}
+
+// Load starts loading the batch, and empties it.
+func (b *Batch) Load() {
+	load(b.lines)
+	b.lines = b.lines[:0]
 }

@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"slices"
 
+	"github.com/homestead-db/homestead/internal/prefetch"
 	"github.com/homestead-db/homestead/internal/wire"
 )
 
@@ -91,10 +92,15 @@ func (cp *Checkpoint) fill(b batch) error {
 	return nil
 }
 
+// The start of a generation is loaded ahead, since it is walked in hops too long for
+// the processor to foresee.
+const aheadChunks, aheadBytes = 16, 8 << 10
+
 // A slotWriter is scratch memory for writing one slot after another.
 type slotWriter struct {
 	writes []loggedWrite
 	key    []byte
+	ahead  prefetch.Batch
 }
 
 // A loggedWrite stands for a record during sorting. It carries the start of the
@@ -116,6 +122,12 @@ func (w loggedWrite) in(g *generation) record { return g.chunk(int(w.chunk))[w.o
 // generation's log, which no longer changes, and so takes no lock.
 func (w *slotWriter) write(b batch, f frozenSlot) error {
 	g := f.generation
+	for i := range min(len(g.sealed)+1, aheadChunks) {
+		chunk := g.chunk(i)
+		w.ahead.Bytes(chunk[:min(len(chunk), aheadBytes)])
+	}
+	w.ahead.Load()
+
 	var drops []record
 	w.writes = w.writes[:0]
 	for at, r := range g.since(position{}) {

@@ -19,7 +19,10 @@ const (
 // slot, its index, its list of chunks, the record. A lookahead takes one step for
 // all its names before the next, so their waits overlap. It changes nothing, and
 // passes over a slot that is in use. The zero value is ready for use.
-type Lookahead struct{ names []upcoming }
+type Lookahead struct {
+	Batch prefetch.Batch // for the next step
+	names []upcoming
+}
 
 type upcoming struct {
 	slot *slot
@@ -29,7 +32,9 @@ type upcoming struct {
 // Add notes a key that is about to be looked up.
 func (l *Lookahead) Add(sh *Shard, number topology.Slot, space Space, key []byte) {
 	if s := sh.slots[number-sh.bounds.First].Load(); s != nil {
-		prefetch.Value(s)
+		if n := len(l.names); n == 0 || l.names[n-1].slot != s {
+			prefetch.Value(&l.Batch, s.front())
+		}
 		l.names = append(l.names, upcoming{s, hashName(space, key)})
 	}
 }
@@ -37,7 +42,7 @@ func (l *Lookahead) Add(sh *Shard, number topology.Slot, space Space, key []byte
 // Load starts loading what the keys lead to, and forgets them.
 func (l *Lookahead) Load() {
 	l.step(func(c *cache, n *upcoming) bool {
-		prefetch.Value(&c.entries[c.home(n.hash)])
+		prefetch.Value(&l.Batch, &c.entries[c.home(n.hash)])
 		return true
 	})
 	l.step(func(c *cache, n *upcoming) bool {
@@ -46,21 +51,23 @@ func (l *Lookahead) Load() {
 			i = c.after(i)
 		}
 		if n.hash = c.entries[i]; n.hash != 0 {
-			prefetch.Value(&c.chunks[n.hash.chunk()])
+			prefetch.Value(&l.Batch, &c.chunks[n.hash.chunk()])
 		}
 		return n.hash != 0
 	})
 	l.step(func(c *cache, n *upcoming) bool {
 		if id := n.hash.chunk(); int(id) < len(c.chunks) && n.hash.offset() < len(c.chunks[id]) {
 			r := c.at(n.hash)
-			prefetch.Bytes(r[:min(len(r), lookaheadBytes)])
+			l.Batch.Bytes(r[:min(len(r), lookaheadBytes)])
 		}
 		return false
 	})
+	l.Batch.Load()
 }
 
 // step visits each name under its slot's lock, and keeps those that lead on.
 func (l *Lookahead) step(visit func(*cache, *upcoming) bool) {
+	l.Batch.Load()
 	kept := l.names[:0]
 	for i := range l.names {
 		n := &l.names[i]
@@ -78,11 +85,11 @@ func (l *Lookahead) step(visit func(*cache, *upcoming) bool) {
 // are about to be applied. It returns the size of those that it covered.
 func (sh *Shard) lookAhead(effects []byte, warm bool) (covered int) {
 	var slots [lookaheadTransactions]*slot
-	n, rest := 0, effects
+	n, rest, batch := 0, effects, &sh.lookahead.Batch
 	for ; n < len(slots) && len(rest) > 0; n++ {
 		number, body, after, _ := cutTransaction(rest)
 		slots[n], rest = sh.slot(number), after
-		prefetch.Value(slots[n])
+		prefetch.Value(batch, slots[n].front())
 		for _, r := range records(body, 0) {
 			if !warm || len(sh.lookahead.names) == lookaheadNames {
 				break
@@ -91,9 +98,10 @@ func (sh *Shard) lookAhead(effects []byte, warm bool) (covered int) {
 			sh.lookahead.names = append(sh.lookahead.names, upcoming{slots[n], hashName(Space(name[0]), name[1:])})
 		}
 	}
+	batch.Load()
 	for _, s := range slots[:n] {
 		tail := s.active.tail // which only the loop changes
-		prefetch.Bytes(tail[len(tail):min(cap(tail), len(tail)+lookaheadBytes)])
+		batch.Bytes(tail[len(tail):min(cap(tail), len(tail)+lookaheadBytes)])
 	}
 	sh.lookahead.Load()
 	return len(effects) - len(rest)

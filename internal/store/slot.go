@@ -2,6 +2,7 @@ package store
 
 import (
 	"sync"
+	"unsafe"
 
 	"github.com/homestead-db/homestead/internal/topology"
 )
@@ -13,7 +14,6 @@ const eagerBytes = 256 << 10
 // A slot is the memory in front of one hash slot's data in the base. From the
 // newest layer to the oldest, its content is: active, frozen, the base.
 type slot struct {
-	// What Apply touches comes first, to share a cache line.
 	mu     sync.Mutex
 	number topology.Slot
 
@@ -25,16 +25,21 @@ type slot struct {
 	// unindexed: a generation holds records that the cache has not seen.
 	unindexed bool
 
-	active generation
+	budget *budget
 	cache  cache
+	active generation
 	frozen *generation // being written by a checkpoint, or nil
 
-	budget     *budget
 	resets     uint32 // of the cache; tells its tickets from older ones
 	rewrites   uint32 // of what the base holds for the slot
 	indexBytes int    // as last charged to the budget
 	liveBytes  int    // likewise
 }
+
+// frontBytes of a slot hold all that a lookup or an append usually touches.
+const frontBytes = unsafe.Offsetof(slot{}.active) + unsafe.Offsetof(generation{}.expectedBytes)
+
+func (s *slot) front() *[frontBytes]byte { return (*[frontBytes]byte)(unsafe.Pointer(s)) }
 
 func (s *slot) apply(body []byte, warm bool) {
 	before := s.active.capacityBytes

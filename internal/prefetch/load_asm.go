@@ -1,0 +1,8 @@
+//go:build amd64 || arm64
+
+package prefetch
+
+// load never faults, whatever the addresses.
+//
+//go:noescape
+func load(lines []uintptr)
