@@ -36,10 +36,21 @@ func TestDelayIsNeverShort(t *testing.T) {
 				t.Fatalf("frame %d came in place %d after %v", got, i, took)
 			}
 		}
-		if got, want := link.Bytes(), uint64(count*(100+frameHeaderBytes)); got != want {
-			t.Errorf("counted %d bytes, want %d", got, want)
-		}
 	})
+}
+
+func TestLinkCountsItsBytes(t *testing.T) {
+	const count, size = 10, 100
+	n := &testNetwork{t: t}
+	link := n.emulate().Between(0, 1)
+	a, b := n.start(1), n.start(11)
+	for range count {
+		a.Send(11, Bulk, make([]byte, size)) // which is never repeated
+		b.next(t)
+	}
+	if got, want := link.Bytes(), uint64(count*(size+frameHeaderBytes)); got != want {
+		t.Errorf("counted %d bytes, want %d", got, want)
+	}
 }
 
 func TestCutIsOneWayAndSparesTheRegion(t *testing.T) {

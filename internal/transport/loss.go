@@ -8,6 +8,11 @@ const (
 	lossWindow = 20 * time.Second
 	lossyTime  = time.Minute
 
+	// A quiet connection can go for minutes without meeting its link's loss. So
+	// one that is new, or has lost a packet, repeats until it has sent proofPackets
+	// in a row without loss. At 1%, that happens once in 23,000 tries.
+	proofPackets = 1000
+
 	// A link is full, rather than lossy, if it loses a tenth of a sample of
 	// packets, or if the socket's queue overflows. Repeats would make that worse.
 	// A shorter backlog proves nothing: each of BBR's pauses leaves one.
@@ -23,6 +28,7 @@ type packetCounts struct{ sent, retransmitted uint32 }
 type lossDetector struct {
 	counts, sampleStart packetCounts
 	sampleSince         time.Duration
+	cleanPackets        uint64 // sent since the last loss
 
 	suspectUntil, lossyUntil time.Duration
 	resting                  bool // after congestion
@@ -31,7 +37,9 @@ type lossDetector struct {
 
 // observe takes the counts, and whether the socket's queue is overflowing.
 func (d *lossDetector) observe(now time.Duration, counts packetCounts, overflowing bool) {
+	d.cleanPackets += uint64(counts.sent - d.counts.sent)
 	if counts.retransmitted != d.counts.retransmitted {
+		d.cleanPackets = 0
 		if now < d.suspectUntil {
 			d.lossyUntil = now + lossyTime
 		}
@@ -53,4 +61,6 @@ func (d *lossDetector) observe(now time.Duration, counts packetCounts, overflowi
 
 func (d *lossDetector) isLossy(now time.Duration) bool { return now < d.lossyUntil }
 
-func (d *lossDetector) wantsRepeats(now time.Duration) bool { return d.isLossy(now) && !d.resting }
+func (d *lossDetector) wantsRepeats(now time.Duration) bool {
+	return (d.isLossy(now) || d.cleanPackets < proofPackets) && !d.resting
+}

@@ -19,10 +19,10 @@ const (
 // A repeater hides packet loss on a latency-critical connection between regions.
 //
 // TCP needs a round trip to replace a lost packet, and holds back everything
-// behind it. So while a connection is losing packets, each frame is also sent
-// over UDP, with enough parity to survive, and the inbox takes whichever copy
-// is first. TCP still carries everything and still paces the sender, so a
-// failure or a firewall on the UDP side costs nothing but the gain.
+// behind it. So unless a connection has shown that it loses no packets, each frame
+// is also sent over UDP, with enough parity to survive, and the inbox takes
+// whichever copy is first. TCP still carries everything and still paces the sender,
+// so a failure or a firewall on the UDP side costs nothing but the gain.
 type repeater struct {
 	connection *connection
 	endpoint   *endpoint // nil if either end has none, as a gateway does

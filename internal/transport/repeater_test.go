@@ -94,12 +94,13 @@ func TestLossDetector(t *testing.T) {
 		wantLossy, wantRepeats bool
 	}{
 		{"no loss", 1, false, 0, false, false},
-		{"one burst", 2, false, 5, false, false},
-		{"another, much later", 30, false, 1, false, false},
+		{"one burst", 2, false, 5, false, true},
+		{"and no more", 3, false, 0, false, false},
+		{"another, much later", 30, false, 1, false, true},
 		{"a second one soon", 31, false, 1, true, true},
 		{"quiet for a while", 90, false, 0, true, true},
 		{"quiet for a minute", 92, false, 0, false, false},
-		{"loss again", 100, false, 10, false, false},
+		{"loss again", 100, false, 10, false, true},
 		{"and again", 101, false, 10, true, true},
 		{"heavy loss", 102, false, 300, true, false},
 		{"its aftermath", 103, false, 10, true, false},
@@ -116,6 +117,27 @@ func TestLossDetector(t *testing.T) {
 	}
 }
 
+func TestAQuietConnectionRepeatsUntilItProvesLossless(t *testing.T) {
+	var d lossDetector
+	var counts packetCounts
+	var now time.Duration
+	for range 2 { // when new, and after a loss
+		for range proofPackets {
+			if !d.wantsRepeats(now) || d.isLossy(now) {
+				t.Fatalf("after %+v, lossy is %v, and repeating is %v", counts, d.isLossy(now), d.wantsRepeats(now))
+			}
+			now += time.Second
+			counts.sent++
+			d.observe(now, counts, false)
+		}
+		if d.wantsRepeats(now) {
+			t.Fatalf("still repeating after %+v", counts)
+		}
+		counts.retransmitted++
+		d.observe(now, counts, false)
+	}
+}
+
 func TestRepeatsOvertakeAStalledStream(t *testing.T) {
 	withAndWithoutTLS(t, func(t *testing.T, n *testNetwork) {
 		link := n.emulate().Between(0, 1)
@@ -128,17 +150,15 @@ func TestRepeatsOvertakeAStalledStream(t *testing.T) {
 			}
 			sent++
 		}
-		for range 20 {
+		isRepeated := func() bool {
+			before := a.Stats().FramesRepeated
 			exchange()
+			return a.Stats().FramesRepeated > before
 		}
-		if a.Stats().FramesRepeated != 0 {
-			t.Error("repeated frames on a lossless link")
-		}
+		await(t, "a new connection to repeat", isRepeated)
+		await(t, "the link to prove lossless", func() bool { return !isRepeated() })
 		link.Shape(0, 0, 0.01)
-		await(t, "the loss to be noticed", func() bool {
-			exchange()
-			return a.Stats().FramesRepeated > 0
-		})
+		await(t, "the loss to be noticed", isRepeated)
 
 		// Stall the stream for an hour, behind a second copy of the first frame.
 		link.Shape(time.Hour, 0, 0)

@@ -6,7 +6,7 @@
 //
 // Each pair of processes has a channel per class, and each channel runs over
 // one TCP connection at a time, dialled by whichever end first needs it.
-// On a lossy link between regions, Control and Calls frames also go over UDP.
+// On a link between regions that may be lossy, Control and Calls frames also go over UDP.
 package transport
 
 import (
@@ -97,7 +97,7 @@ type Stats struct {
 	FramesSent, BytesSent         uint64
 	FramesReceived, BytesReceived uint64
 	FramesDropped                 uint64 // for want of a connection or of room in a queue
-	FramesRepeated                uint64 // also sent over UDP, because a link was losing packets
+	FramesRepeated                uint64 // also sent over UDP, because a link might lose packets
 	Connections                   int    // open now
 }
 
