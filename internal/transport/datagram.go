@@ -9,35 +9,61 @@ import (
 	"github.com/klauspost/reedsolomon"
 )
 
-// A frame is repeated as Reed-Solomon shards, one to a datagram. Any n of them
-// rebuild a frame that fills n.
+// A frame is repeated as Reed-Solomon shards, one to a datagram.
 const (
-	maxShardBytes    = 1152 // leaves a packet within 1,280 bytes, which tunnels pass
-	maxDataShards    = 128
-	maxRepeatedBytes = maxDataShards * maxShardBytes
+	maxShardBytes = 1152 // leaves a packet within 1,280 bytes, which tunnels pass
+	// maxDataShards, in one block, keeps coding cheap: the cost of a byte grows
+	// with the block.
+	maxDataShards = 32
+	// maxRepeatedBytes has room for the frames of a flood of writes. One that is not
+	// repeated holds up all that follow, until TCP has brought it.
+	maxRepeatedBytes = 2 << 20
 
-	datagramHeaderBytes = 1 + 8 + frameHeaderBytes + 1
+	datagramHeaderBytes = 1 + 8 + frameHeaderBytes + 2
 	maxDatagramBytes    = datagramHeaderBytes + maxShardBytes + 16 // and the seal's tag
 )
 
-// shardLayout says how a frame is cut up. At 1% loss, its parity leaves about
-// one frame in 50,000 unrecoverable, or fewer.
-func shardLayout(frameBytes int) (data, parity, shardBytes int) {
-	data = max(1, (frameBytes+maxShardBytes-1)/maxShardBytes)
-	return data, 2 + (data+3)/8, max(1, (frameBytes+data-1)/data)
+// A layout says how a frame is cut up: into shards of its own bytes, in order, and
+// then shards of parity. They are dealt to the blocks in turn, which spreads a run
+// of losses. Any data of a block's shards rebuild it.
+type layout struct {
+	blocks       int
+	data, parity int // shards in each block
+	shardBytes   int
+}
+
+// layoutOf gives enough parity that 1% loss leaves about one frame in 50,000
+// unrecoverable, or fewer.
+func layoutOf(frameBytes int) layout {
+	blocks := piecesOf(frameBytes, maxDataShards*maxShardBytes)
+	data := piecesOf(frameBytes, blocks*maxShardBytes)
+	return layout{blocks, data, 2 + (data+3)/8, piecesOf(frameBytes, blocks*data)}
+}
+
+// piecesOf divides, and rounds up to at least 1.
+func piecesOf(whole, piece int) int { return max(1, (whole+piece-1)/piece) }
+
+func (l layout) shards() int { return l.blocks * (l.data + l.parity) }
+
+// appendBlock appends those of a frame's shards that make up one block.
+func (l layout) appendBlock(to, shards [][]byte, block int) [][]byte {
+	for i := block; i < len(shards); i += l.blocks {
+		to = append(to, shards[i])
+	}
+	return to
 }
 
 var codes sync.Map // data shards -> reedsolomon.Encoder
 
-func erasureCode(data, parity int) reedsolomon.Encoder {
-	code, ok := codes.Load(data)
+func (l layout) code() reedsolomon.Encoder {
+	code, ok := codes.Load(l.data)
 	if !ok {
-		made, err := reedsolomon.New(data, parity,
+		made, err := reedsolomon.New(l.data, l.parity,
 			reedsolomon.WithCauchyMatrix(), reedsolomon.WithMaxGoroutines(1), reedsolomon.WithInversionCache(false))
 		if err != nil {
-			panic(err) // shardLayout gives only valid counts
+			panic(err) // layoutOf gives only valid counts
 		}
-		code, _ = codes.LoadOrStore(data, made)
+		code, _ = codes.LoadOrStore(l.data, made)
 	}
 	return code.(reedsolomon.Encoder)
 }
@@ -46,24 +72,21 @@ func erasureCode(data, parity int) reedsolomon.Encoder {
 type datagramHeader struct {
 	token uint64 // names the connection at the receiver
 	frameHeader
-	index uint8
+	index uint16
 }
 
 func (h datagramHeader) append(b []byte) []byte {
 	b = binary.BigEndian.AppendUint64(append(b, protocolVersion), h.token)
-	return append(h.frameHeader.append(b), h.index)
+	return binary.BigEndian.AppendUint16(h.frameHeader.append(b), h.index)
 }
 
 func parseDatagramHeader(datagram []byte) (h datagramHeader, ok bool) {
 	if len(datagram) <= datagramHeaderBytes || datagram[0] != protocolVersion {
 		return h, false
 	}
-	h = datagramHeader{binary.BigEndian.Uint64(datagram[1:]), parseFrameHeader(datagram[9:]), datagram[datagramHeaderBytes-1]}
-	if h.length > maxRepeatedBytes {
-		return h, false
-	}
-	data, parity, _ := shardLayout(int(h.length))
-	return h, int(h.index) < data+parity
+	h.token, h.frameHeader = binary.BigEndian.Uint64(datagram[1:]), parseFrameHeader(datagram[9:])
+	h.index = binary.BigEndian.Uint16(datagram[9+frameHeaderBytes:])
+	return h, h.length <= maxRepeatedBytes && int(h.index) < layoutOf(int(h.length)).shards()
 }
 
 // A seal encrypts and authenticates the datagrams of one direction of one
@@ -76,7 +99,7 @@ type seal struct {
 // nonceFor never repeats under one key, because each frame is cut up once.
 func (s *seal) nonceFor(h datagramHeader) []byte {
 	binary.BigEndian.PutUint64(s.nonce[:], h.sequence)
-	s.nonce[8] = h.index
+	binary.BigEndian.PutUint16(s.nonce[8:], h.index)
 	return s.nonce[:]
 }
 
@@ -97,7 +120,7 @@ func (s *seal) open(h datagramHeader, datagram []byte) []byte {
 			return nil
 		}
 	}
-	if _, _, shardBytes := shardLayout(int(h.length)); len(shard) != shardBytes {
+	if len(shard) != layoutOf(int(h.length)).shardBytes {
 		return nil
 	}
 	return shard
@@ -105,15 +128,22 @@ func (s *seal) open(h datagramHeader, datagram []byte) []byte {
 
 // A shredder cuts frames into shards, in memory that it reuses.
 type shredder struct {
-	memory []byte
-	shards [][]byte
+	memory        []byte
+	shards, block [][]byte
+	datagrams     []byte // for its user to fill
 }
 
+// shredders are shared, so that no connection keeps the memory of its largest frame.
+var shredders = sync.Pool{New: func() any { return new(shredder) }}
+
 func (s *shredder) shred(frame []byte) [][]byte {
-	data, parity, shardBytes := shardLayout(len(frame))
-	s.memory = append(append(s.memory[:0], frame...), make([]byte, (data+parity)*shardBytes-len(frame))...)
-	s.shards = slices.AppendSeq(s.shards[:0], slices.Chunk(s.memory, shardBytes))
-	_ = erasureCode(data, parity).Encode(s.shards) // fails only if they differ in size
+	l := layoutOf(len(frame))
+	s.memory = append(append(s.memory[:0], frame...), make([]byte, l.shards()*l.shardBytes-len(frame))...)
+	s.shards = slices.AppendSeq(s.shards[:0], slices.Chunk(s.memory, l.shardBytes))
+	for block := range l.blocks {
+		s.block = l.appendBlock(s.block[:0], s.shards, block)
+		_ = l.code().Encode(s.block) // fails only if they differ in size
+	}
 	return s.shards
 }
 
@@ -126,30 +156,45 @@ type assembler [assemblies]assembly
 
 type assembly struct {
 	frameHeader
-	memory  []byte
-	shards  [][]byte // into memory; empty while missing
-	missing int
+	memory     []byte
+	shards     [][]byte // into memory; empty while missing
+	missing    []int    // shards, by block
+	incomplete int      // blocks
 }
 
 // add returns the frame, if this shard completes it.
 func (a *assembler) add(h datagramHeader, shard []byte) (frame []byte, ok bool) {
-	data, parity, shardBytes := shardLayout(int(h.length))
-	f := &a[h.sequence%assemblies]
+	l := layoutOf(int(h.length))
+	f, block := &a[h.sequence%assemblies], int(h.index)%l.blocks
 	if h.sequence > f.sequence {
-		*f = assembly{h.frameHeader, make([]byte, (data+parity)*shardBytes), f.shards[:0], data}
-		for room := range slices.Chunk(f.memory, shardBytes) {
-			f.shards = append(f.shards, room[:0])
-		}
+		f.begin(h.frameHeader, l)
 	}
-	if h.frameHeader != f.frameHeader || f.missing == 0 || len(f.shards[h.index]) > 0 {
+	if h.frameHeader != f.frameHeader || f.incomplete == 0 || f.missing[block] == 0 || len(f.shards[h.index]) > 0 {
 		return nil, false
 	}
 	f.shards[h.index] = append(f.shards[h.index], shard...)
-	if f.missing--; f.missing > 0 {
+	if f.missing[block]--; f.missing[block] > 0 {
 		return nil, false
 	}
-	err := erasureCode(data, parity).ReconstructData(f.shards) // into the room of the missing ones
+	// This fills the room of the missing shards.
+	if l.code().ReconstructData(l.appendBlock(make([][]byte, 0, l.data+l.parity), f.shards, block)) != nil {
+		return nil, false
+	}
+	if f.incomplete--; f.incomplete > 0 {
+		return nil, false
+	}
 	frame, f.memory = f.memory[:h.length:h.length], nil
 	clear(f.shards)
-	return frame, err == nil
+	return frame, true
+}
+
+func (f *assembly) begin(h frameHeader, l layout) {
+	clear(f.shards)
+	*f = assembly{h, make([]byte, l.shards()*l.shardBytes), f.shards[:0], f.missing[:0], l.blocks}
+	for room := range slices.Chunk(f.memory, l.shardBytes) {
+		f.shards = append(f.shards, room[:0])
+	}
+	for range l.blocks {
+		f.missing = append(f.missing, l.data)
+	}
 }

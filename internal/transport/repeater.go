@@ -7,13 +7,15 @@ import (
 	"net"
 	"net/netip"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
 const (
 	lossPollInterval = 50 * time.Millisecond
-	// maxRebuiltFrames, of at most maxRepeatedBytes, may wait for a connection's inbox.
+	// Limits on the rebuilt frames that wait for a connection's inbox.
 	maxRebuiltFrames = 256
+	maxRebuiltBytes  = 16 << 20
 )
 
 // A repeater hides packet loss on a latency-critical connection between regions.
@@ -28,18 +30,17 @@ type repeater struct {
 	endpoint   *endpoint // nil if either end has none, as a gateway does
 	address    netip.AddrPort
 
-	mu       sync.Mutex
-	loss     lossDetector
-	polled   time.Duration
-	sealer   seal
-	shredder shredder
-	batch    []byte
+	mu     sync.Mutex
+	loss   lossDetector
+	polled time.Duration
+	sealer seal
 
 	// These belong to the endpoint's reader.
 	opener    seal
 	assembler assembler
 
-	rebuilt chan rebuiltFrame
+	rebuilt      chan rebuiltFrame
+	rebuiltBytes atomic.Int64
 }
 
 type rebuiltFrame struct {
@@ -98,24 +99,26 @@ func (r *repeater) repeat(sequence uint64, frame []byte) bool {
 	}
 
 	h := datagramHeader{token: c.peer.Token, frameHeader: frameHeader{length: uint32(len(frame)), sequence: sequence}}
-	shards := r.shredder.shred(frame)
+	s := shredders.Get().(*shredder)
+	defer shredders.Put(s)
+	shards := s.shred(frame)
 	if c.outward != nil {
 		var ok bool
 		if h.due, ok = c.outward.datagramArrival(len(shards) * (datagramHeaderBytes + len(shards[0]))); !ok {
 			return false
 		}
 	}
-	r.batch = r.batch[:0]
+	s.datagrams = s.datagrams[:0]
 	count := 0
 	for i, shard := range shards {
 		if c.outward == nil || !c.outward.loses() {
-			h.index = uint8(i)
-			r.batch = r.sealer.appendDatagram(r.batch, h, shard)
+			h.index = uint16(i)
+			s.datagrams = r.sealer.appendDatagram(s.datagrams, h, shard)
 			count++
 		}
 	}
 	if count > 0 {
-		r.endpoint.send(r.address, r.batch, len(r.batch)/count)
+		r.endpoint.send(r.address, s.datagrams, len(s.datagrams)/count)
 	}
 	return true
 }
@@ -147,9 +150,10 @@ func (r *repeater) receive(h datagramHeader, datagram []byte) {
 	if shard == nil {
 		return
 	}
-	if frame, ok := r.assembler.add(h, shard); ok {
+	if frame, ok := r.assembler.add(h, shard); ok && r.rebuiltBytes.Load() < maxRebuiltBytes {
 		select {
 		case r.rebuilt <- rebuiltFrame{h.frameHeader, frame}:
+			r.rebuiltBytes.Add(int64(len(frame)))
 		default: // the stream will bring it
 		}
 	}
@@ -163,6 +167,7 @@ func (r *repeater) deliverLoop() {
 		case <-c.closed:
 			return
 		case f := <-r.rebuilt:
+			r.rebuiltBytes.Add(-int64(len(f.frame)))
 			if c.inward == nil || r.endpoint.transport.pause(f.due-clock()) && !c.inward.IsCut() {
 				c.inbox.deliverRepeat(c, f.sequence, f.frame)
 			}

@@ -13,12 +13,18 @@ func TestAnyEnoughShardsRebuildAFrame(t *testing.T) {
 	sealer, opener := newSeal(make([]byte, 16)), newSeal(make([]byte, 16))
 	var s shredder
 	var a assembler
-	for i, size := range []int{0, 1, maxShardBytes, maxShardBytes + 1, 30_001, maxRepeatedBytes, 7} {
+	const blockBytes = maxDataShards * maxShardBytes
+	for i, size := range []int{0, 1, maxShardBytes, maxShardBytes + 1, 30_001, blockBytes, blockBytes + 1, 500_001, maxRepeatedBytes, 7} {
 		frame := numbered(i, size)[:size]
-		shards := s.shred(frame)
-		data, _, _ := shardLayout(size)
+		shards, l := s.shred(frame), layoutOf(size)
+		arrivals, completeBlocks := make([]int, l.blocks), 0
 		for arrived, index := range random.Perm(len(shards)) {
-			sent := datagramHeader{9, frameHeader{length: uint32(size), sequence: uint64(1 + i*assemblies)}, uint8(index)}
+			completes := false
+			if arrivals[index%l.blocks]++; arrivals[index%l.blocks] == l.data {
+				completeBlocks++
+				completes = completeBlocks == l.blocks
+			}
+			sent := datagramHeader{9, frameHeader{length: uint32(size), sequence: uint64(1 + i*assemblies)}, uint16(index)}
 			datagram := sealer.appendDatagram(nil, sent, shards[index])
 			h, ok := parseDatagramHeader(datagram)
 			if !ok || h != sent || len(datagram) > maxDatagramBytes {
@@ -26,13 +32,40 @@ func TestAnyEnoughShardsRebuildAFrame(t *testing.T) {
 			}
 			shard := opener.open(h, datagram)
 			got, ok := a.add(h, shard)
-			if ok != (arrived+1 == data) || ok && !bytes.Equal(got, frame) {
-				t.Fatalf("%d bytes: wrong result from %d shards, of %d needed", size, arrived+1, data)
+			if ok != completes || ok && !bytes.Equal(got, frame) {
+				t.Fatalf("%d bytes: wrong result from %d shards of %+v", size, arrived+1, l)
 			}
 			if _, ok := a.add(h, shard); ok {
 				t.Fatal("a duplicate completed a frame")
 			}
 		}
+	}
+}
+
+func TestALargeFrameSurvivesARunOfLosses(t *testing.T) {
+	const lostFrom, lost = 100, 150
+	frame := numbered(1, 1<<20)
+	var a assembler
+	for index, shard := range new(shredder).shred(frame) {
+		if index >= lostFrom && index < lostFrom+lost {
+			continue
+		}
+		h := datagramHeader{frameHeader: frameHeader{length: uint32(len(frame)), sequence: 1}, index: uint16(index)}
+		if got, ok := a.add(h, shard); ok && bytes.Equal(got, frame) {
+			return
+		}
+	}
+	t.Error("the frame was not rebuilt")
+}
+
+func TestEveryShardOfAFrameHasItsOwnNonce(t *testing.T) {
+	var s seal
+	nonces, shards := map[string]bool{}, layoutOf(maxRepeatedBytes).shards()
+	for index := range shards {
+		nonces[string(s.nonceFor(datagramHeader{index: uint16(index)}))] = true
+	}
+	if len(nonces) != shards {
+		t.Errorf("%d shards share %d nonces", shards, len(nonces))
 	}
 }
 
@@ -178,8 +211,23 @@ func TestRepeatsOfOneClassDoNotWaitForAnother(t *testing.T) {
 	full.connection.inbox.mu.Lock() // as while Receive blocks
 	h := datagramHeader{frameHeader: frameHeader{length: 1, sequence: 1}}
 	full.receive(h, full.sealer.appendDatagram(nil, h, []byte{7})) // on the reader that all classes share
-	if rebuilt := full.assembler[1]; rebuilt.sequence != 1 || rebuilt.missing != 0 {
+	if rebuilt := full.assembler[1]; rebuilt.sequence != 1 || rebuilt.incomplete != 0 {
 		t.Errorf("the datagram was not used: %+v", rebuilt)
+	}
+}
+
+func TestRebuiltFramesWaitInBoundedMemory(t *testing.T) {
+	r := &repeater{connection: &connection{inbox: new(inbox)}, rebuilt: make(chan rebuiltFrame, maxRebuiltFrames)}
+	const room = maxRebuiltBytes / maxRepeatedBytes
+	shards := new(shredder).shred(make([]byte, maxRepeatedBytes))
+	for sequence := range uint64(room + 2) {
+		for index, shard := range shards {
+			h := datagramHeader{frameHeader: frameHeader{length: maxRepeatedBytes, sequence: sequence + 1}, index: uint16(index)}
+			r.receive(h, r.sealer.appendDatagram(nil, h, shard))
+		}
+	}
+	if len(r.rebuilt) != room {
+		t.Errorf("%d frames are waiting, want %d", len(r.rebuilt), room)
 	}
 }
 
