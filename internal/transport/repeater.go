@@ -9,6 +9,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/homestead-db/homestead/internal/alarm"
 )
 
 const (
@@ -162,13 +164,24 @@ func (r *repeater) receive(h datagramHeader, datagram []byte) {
 // deliverLoop hands rebuilt frames to the inbox. That can block, so it is not left
 // to the endpoint's reader, which serves every peer and class.
 func (r *repeater) deliverLoop() {
-	for c := r.connection; ; {
+	c := r.connection
+	var line *delayLine
+	if c.inward != nil {
+		// Go's timers would make a repeat up to a millisecond later than its link does.
+		a, err := alarm.New()
+		if err != nil {
+			return // the stream brings every frame
+		}
+		line = &delayLine{connection: c, link: c.inward, alarm: a}
+		defer line.close()
+	}
+	for {
 		select {
 		case <-c.closed:
 			return
 		case f := <-r.rebuilt:
 			r.rebuiltBytes.Add(-int64(len(f.frame)))
-			if c.inward == nil || r.endpoint.transport.pause(f.due-clock()) && !c.inward.IsCut() {
+			if line == nil || line.sleepUntil(f.due) && !c.inward.IsCut() {
 				c.inbox.deliverRepeat(c, f.sequence, f.frame)
 			}
 		}
