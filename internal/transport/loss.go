@@ -13,9 +13,10 @@ const (
 	// in a row without loss. At 1%, that happens once in 23,000 tries.
 	proofPackets = 1000
 
-	// A link is full, rather than lossy, if it loses a tenth of a sample of
-	// packets, or if the socket's queue overflows. Repeats would make that worse.
-	// A shorter backlog proves nothing: each of BBR's pauses leaves one.
+	// A link is full, rather than lossy, if it loses a tenth of two samples of
+	// packets in a row, or if the socket's queue overflows. Repeats would make that
+	// worse. One bad sample proves nothing, as an outage of 100 ms causes it. Nor does
+	// a shorter backlog: each of BBR's pauses leaves one.
 	samplePackets = 300
 	sampleTime    = time.Second
 	restTime      = 10 * time.Second
@@ -28,6 +29,7 @@ type packetCounts struct{ sent, retransmitted uint32 }
 type lossDetector struct {
 	counts, sampleStart packetCounts
 	sampleSince         time.Duration
+	lastSampleBad       bool
 	cleanPackets        uint64 // sent since the last loss
 
 	suspectUntil, lossyUntil time.Duration
@@ -51,8 +53,9 @@ func (d *lossDetector) observe(now time.Duration, counts packetCounts, overflowi
 
 	congested := overflowing
 	if sent := counts.sent - d.sampleStart.sent; sent >= samplePackets && now-d.sampleSince >= sampleTime {
-		congested = congested || counts.retransmitted-d.sampleStart.retransmitted > sent/10
-		d.sampleStart, d.sampleSince = counts, now
+		bad := counts.retransmitted-d.sampleStart.retransmitted > sent/10
+		congested = congested || bad && d.lastSampleBad
+		d.sampleStart, d.sampleSince, d.lastSampleBad = counts, now, bad
 	}
 	if congested {
 		d.resting, d.restUntil = true, now+restTime
