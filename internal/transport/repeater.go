@@ -32,10 +32,11 @@ type repeater struct {
 	endpoint   *endpoint // nil if either end has none, as a gateway does
 	address    netip.AddrPort
 
-	mu     sync.Mutex
-	loss   lossDetector
-	polled time.Duration
-	sealer seal
+	mu      sync.Mutex
+	loss    lossDetector
+	backlog backlogWatch
+	polled  time.Duration
+	sealer  seal
 
 	// These belong to the endpoint's reader.
 	opener    seal
@@ -135,11 +136,22 @@ func (r *repeater) isNeeded() bool {
 		was := r.loss.isLossy(r.polled)
 		r.polled = now
 		r.loss.observe(now, c.countPackets(), c.isOverflowing())
-		if r.loss.isLossy(now) != was && c.outward == nil {
-			_ = c.socket.control(func(fd int) { tolerateLoss(fd, !was) })
+		if lossy := r.loss.isLossy(now); (lossy || was) && c.outward == nil {
+			_ = c.socket.control(func(fd int) { r.tune(fd, now, was) })
 		}
 	}
 	return r.loss.wantsRepeats(now) && r.endpoint != nil
+}
+
+// tune steers the congestion control of a link that is lossy, or just was.
+func (r *repeater) tune(fd int, now time.Duration, wasLossy bool) {
+	if lossy := r.loss.isLossy(now); lossy != wasLossy {
+		r.backlog = backlogWatch{}
+		tolerateLoss(fd, lossy)
+	} else if r.backlog.observe(now, unsentBytes(fd)) {
+		tolerateLoss(fd, false) // so that BBR starts afresh
+		tolerateLoss(fd, true)
+	}
 }
 
 // receive takes a datagram that claims to belong to this connection.

@@ -75,6 +75,11 @@ func countPackets(fd int) packetCounts {
 	return packetCounts{info.Data_segs_out, info.Total_retrans}
 }
 
+func unsentBytes(fd int) int {
+	bytes, _ := unix.IoctlGetUint32(fd, unix.SIOCOUTQNSD)
+	return int(bytes)
+}
+
 // sendSegmented has the kernel cut a batch into datagrams of one size, in one
 // system call. It reports false if the kernel or the device cannot.
 func sendSegmented(fd int, batch []byte, size int, to unix.Sockaddr) bool {

@@ -20,4 +20,5 @@ func sizeForDistance(int)            {}
 func muteArrivals(int, bool)         {}
 
 func countPackets(int) packetCounts                      { return packetCounts{} }
+func unsentBytes(int) int                                { return 0 }
 func sendSegmented(int, []byte, int, unix.Sockaddr) bool { return false }
