@@ -2,16 +2,24 @@ package directio
 
 import "github.com/cockroachdb/pebble/v2/vfs"
 
-// Write writes all of p, which is not empty, at an offset.
-func (w *Writer) Write(f vfs.File, p []byte, offset int64) error { return w.write(f, p, offset, false) }
+// next stands for a file's own position, in place of an offset.
+const next = -1
 
-// WriteAndSync also makes the file's data durable.
+// Write writes all of p, which is not empty, after the file's last Write.
+func (w *Writer) Write(f vfs.File, p []byte) error { return w.write(f, p, next, false) }
+
+// WriteAndSync writes all of p at an offset, and makes the file's data durable.
 func (w *Writer) WriteAndSync(f vfs.File, p []byte, offset int64) error {
 	return w.write(f, p, offset, true)
 }
 
-func writePlainly(f vfs.File, p []byte, offset int64, durable bool) error {
-	if _, err := f.WriteAt(p, offset); err != nil || !durable {
+func writePlainly(f vfs.File, p []byte, offset int64, durable bool) (err error) {
+	if offset == next {
+		_, err = f.Write(p)
+	} else {
+		_, err = f.WriteAt(p, offset)
+	}
+	if err != nil || !durable {
 		return err
 	}
 	return f.SyncData()

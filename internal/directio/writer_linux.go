@@ -27,6 +27,7 @@ type Writer struct {
 
 	// The order belongs to the thread for as long as busy is set.
 	busy                         atomic.Bool
+	trap                         uintptr
 	file, buffer, length, offset uintptr
 	durable, quit                bool
 	errno                        syscall.Errno
@@ -68,7 +69,10 @@ func (w *Writer) write(f vfs.File, p []byte, offset int64, durable bool) error {
 	defer pin.Unpin()
 	pin.Pin(&p[0])
 	w.file, w.buffer, w.length, w.offset = f.Fd(), uintptr(unsafe.Pointer(&p[0])), uintptr(len(p)), uintptr(offset)
-	w.durable = durable
+	w.trap, w.durable = syscall.SYS_PWRITE64, durable
+	if offset == next {
+		w.trap = syscall.SYS_WRITE
+	}
 	w.busy.Store(true)
 	signal(syscall.SYS_WRITE, w.orders)
 	if err := w.awaiting.Read(w.ended); err != nil || w.errno == 0 {
@@ -104,7 +108,7 @@ func (w *Writer) serve() {
 //go:norace
 func (w *Writer) carryOut() syscall.Errno {
 	for done := uintptr(0); done < w.length; {
-		n, errno := call(syscall.SYS_PWRITE64, w.file, w.buffer+done, w.length-done, w.offset+done)
+		n, errno := call(w.trap, w.file, w.buffer+done, w.length-done, w.offset+done)
 		if errno != 0 {
 			return errno
 		}

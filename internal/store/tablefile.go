@@ -40,7 +40,6 @@ func (fs *tableFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File
 type tableFile struct {
 	vfs.File
 	disk      *directio.Writer
-	offset    int64 // of the buffer
 	buffer    []byte
 	fullBytes int // of the buffer
 	pacer     pacer
@@ -78,8 +77,7 @@ func (f *tableFile) flush() error {
 		directio.Use(f.File, false) // the end of the file is not aligned
 	}
 	began := time.Now()
-	err := f.disk.Write(f.File, f.buffer, f.offset)
-	f.offset += int64(len(f.buffer))
+	err := f.disk.Write(f.File, f.buffer)
 	f.buffer = f.buffer[:0]
 	f.pacer.rest(time.Since(began))
 	return f.report(err)
