@@ -31,7 +31,7 @@ type follower struct {
 func (f *follower) start(ticket uint64, now time.Duration) { f.ticket, f.heardAt = ticket, now }
 
 func (g *Group) scheduleCampaign(earliest time.Duration) {
-	rank := time.Duration(max(0, slices.Index(g.members.Voters, g.self)))
+	rank := time.Duration(max(0, slices.Index(g.succession(), g.self)))
 	jitter := time.Duration(g.env.Random() % uint64(campaignStagger))
 	g.follower.campaignAt = earliest + rank*campaignStagger + jitter
 }

@@ -18,6 +18,7 @@ package group
 
 import (
 	"log/slog"
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -120,7 +121,8 @@ type Group struct {
 	raft      *raft.RawNode
 	term      Term
 	applying  []*raftMessage // committed entries that the machine has yet to take
-	replaying bool           // the entries after those are being read back
+	backlog   *backlog
+	replaying bool // the entries after those are being read back
 
 	rejoin     *rejoin // set while asking the other members
 	rebuilding bool
@@ -256,12 +258,22 @@ func (g *Group) Heir() topology.NodeID {
 	if id := g.Preferred(); id != 0 && id != leader {
 		return id
 	}
-	for _, id := range g.members.Voters {
+	for _, id := range g.succession() {
 		if id != leader {
 			return id
 		}
 	}
 	return 0
+}
+
+// succession returns the voters in the order in which they campaign. The cells that a
+// node leads often have the same members, so it alternates, and they share its load.
+func (g *Group) succession() []topology.NodeID {
+	order := slices.Clone(g.members.Voters)
+	if len(order) > 0 && int(g.log.shard)/len(order)%2 == 1 {
+		slices.Reverse(order[1:])
+	}
+	return order
 }
 
 // Retired reports whether the replica has left the group.

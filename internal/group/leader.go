@@ -131,6 +131,7 @@ func (g *Group) tickLeader(now time.Duration) {
 	for _, p := range l.peers {
 		g.sendHeld(p)
 	}
+	g.backlog.tick()
 	switch {
 	case g.env.DiskStalled():
 		g.abdicate("the disk does not respond")

@@ -34,9 +34,10 @@ func (g *Group) startRaft() {
 	state := &raftpb.HardState{
 		Term: new(uint64(g.term)), Vote: new(uint64(g.self)), Commit: new(uint64(g.applied.Index)),
 	}
+	g.backlog = &backlog{Group: g}
 	node, err := raft.NewRawNode(&raft.Config{
 		ID:                        uint64(g.self),
-		Storage:                   storage{g.log, &backlog{Group: g}, state, g.members.confState()},
+		Storage:                   storage{g.log, g.backlog, state, g.members.confState()},
 		Applied:                   uint64(g.applied.Index),
 		ElectionTick:              2, // unused, but required
 		HeartbeatTick:             1,
@@ -191,6 +192,7 @@ func (g *Group) applyNext() {
 	g.applying = g.applying[1:]
 	for _, e := range m.GetEntries() {
 		g.applied = pointOf(e)
+		g.backlog.appliedBytes += weigh(e)
 		if e.GetType() == raftpb.EntryNormal {
 			g.machine.Apply(g.applied, e.GetData())
 		} else {
