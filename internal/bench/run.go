@@ -17,6 +17,10 @@ import (
 	"github.com/homestead-db/homestead/internal/bench/results"
 )
 
+// Under overload every pool grows to its limit. All together stay near
+// pooledConnections, or the generator would run out of files.
+const pooledConnections, minPoolSize = 8192, 32
+
 // A run is what the workers of one generator share.
 type run struct {
 	*Options
@@ -176,7 +180,9 @@ func (r *run) hire() {
 	}
 	part := uint64(r.Workload.RegionIndex(r.Part.Region)+1)<<48 | uint64(r.Part.Index)<<16
 	for i, c := range crowds {
-		r.workers = append(r.workers, newWorker(r, c, part|uint64(i), (r.Unpipelined+pools-1)/pools))
+		w := newWorker(r, c, part|uint64(i), (r.Unpipelined+pools-1)/pools)
+		w.client.MaxPoolSize = max(minPoolSize, pooledConnections/pools)
+		r.workers = append(r.workers, w)
 	}
 }
 

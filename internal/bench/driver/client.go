@@ -1,6 +1,7 @@
 package driver
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -26,6 +27,9 @@ const (
 // A Client sends requests, and passes on exactly one reply for each. It never
 // blocks, and belongs to one goroutine.
 type Client struct {
+	// MaxPoolSize, if not zero, bounds the size of pool that the protocol asks for.
+	MaxPoolSize int
+
 	router *Router
 	done   func(request *Request, reply *Reply, at time.Duration)
 	// unpipelined, if not zero, is the size of the single pool of Exclusive
@@ -111,6 +115,7 @@ func (c *Client) pool(s *server, lane Lane) *pool {
 	p := &pool{server: s, sharing: Exclusive, size: c.unpipelined, eager: eager}
 	if !eager {
 		p.sharing, p.size = c.router.Protocol.Pool(lane)
+		p.size = min(p.size, cmp.Or(c.MaxPoolSize, p.size))
 	}
 	c.pools[s.index][lane], c.opened = p, append(c.opened, p)
 	return p

@@ -163,6 +163,9 @@ func (r *Recording) reportServers(report *Report) {
 		report.PeakNodeRSSBytes = max(report.PeakNodeRSSBytes, usage.NodeRSSBytes)
 		last = usage
 	}
+	if last.RSSBytes == 0 {
+		return // the servers could not be observed to the end
+	}
 	report.ServerCores = last.CPUSeconds / report.Seconds
 	if !r.Complete() {
 		return // the servers also worked for the other generators
