@@ -10,11 +10,6 @@ import (
 const (
 	testTick = 10 * time.Millisecond
 	testTrip = 60 * time.Millisecond
-
-	// These are what docs/failures.md promises of call.Patience.
-	gatePatience     = time.Second
-	overloadPatience = 20 * time.Millisecond
-	overloadTime     = 500 * time.Millisecond
 )
 
 // A bottleneck is a gate in front of a link that carries so many bytes a tick.
@@ -115,7 +110,7 @@ func TestBulkLoadIsPacedRatherThanRefused(t *testing.T) {
 		loader.offer(inProgress-len(loader.waiting), b.now)
 		b.run(testTick)
 	}
-	if loader.refused > 0 || loader.longestWait <= overloadPatience {
+	if loader.refused > 0 || loader.longestWait <= call.OverloadPatience {
 		t.Errorf("%d writes were refused, and the longest wait was %v", loader.refused, loader.longestWait)
 	}
 	if sent, capacity := loader.admitted*writeBytes, linkBytes*int(span/testTick); sent < capacity*9/10 {
@@ -130,24 +125,24 @@ func TestOverloadRefusesPromptlyAndEnds(t *testing.T) {
 	b := newBottleneck(1 << 20)
 	w := b.addWriter(4<<10, 3*256) // three times what the link carries
 	b.run(3 * time.Second)
-	if w.refused == 0 || w.longestWait > gatePatience {
+	if w.refused == 0 || w.longestWait > call.UsualPatience {
 		t.Fatalf("at the onset, %d writes were refused, and the longest wait was %v", w.refused, w.longestWait)
 	}
 
 	w.forget()
 	b.run(time.Second)
-	if w.longestWait > overloadPatience || w.admitted < 250*int(time.Second/testTick) {
+	if w.longestWait > call.OverloadPatience || w.admitted < 250*int(time.Second/testTick) {
 		t.Fatalf("under overload, %d writes were admitted, and the longest wait was %v", w.admitted, w.longestWait)
 	}
 
 	w.perTick = 128
-	b.run(2 * overloadTime)
+	b.run(2 * call.OverloadTime)
 	w.forget()
 	b.bytesPerTick = 0
-	b.run(gatePatience / 4)
+	b.run(call.UsualPatience / 4)
 	b.bytesPerTick = 1 << 20
 	b.run(2 * time.Second)
-	if w.refused > 0 || w.longestWait <= overloadPatience || len(w.waiting) > 0 {
+	if w.refused > 0 || w.longestWait <= call.OverloadPatience || len(w.waiting) > 0 {
 		t.Errorf("after the overload, a stall had %d writes refused, and the longest wait was %v", w.refused, w.longestWait)
 	}
 }

@@ -43,8 +43,10 @@ func (l *leader) inBackground(work, done func()) {
 }
 
 // fetch queues the loading of a cold transaction's misses.
-func (l *leader) fetch(misses store.Misses, done func()) {
-	l.inBackground(func() { l.must(misses.Load()) }, done)
+func (l *leader) fetch(misses store.Misses, done func()) { l.inBackground(l.loading(misses), done) }
+
+func (l *leader) loading(misses store.Misses) (work func()) {
+	return func() { l.must(misses.Load()) }
 }
 
 // startLoads runs once a turn, so that the turn's tasks share goroutines.
@@ -139,7 +141,7 @@ func (l *leader) readFromDisk(t *ticket) (ended bool) {
 // loadFor has the loader fetch what a ticket's transaction missed.
 func (l *leader) loadFor(t *ticket, misses store.Misses) (ended bool) {
 	t.attempts = t.attempts.next(misses)
-	return l.suspend(t, func() { l.must(misses.Load()) })
+	return l.suspend(t, l.loading(misses))
 }
 
 // suspend holds a ticket until the loader has done some work, or else refuses it.

@@ -40,9 +40,8 @@ func (m Misses) Load() error {
 	s, filledBytes := m.slot, 0
 	var memory slab
 	for _, name := range m.names {
-		lacks := func() bool { return !s.complete && s.get(name.space(), name.name()[1:], false) == nil }
 		s.mu.Lock()
-		wanted, rewrites := lacks(), s.rewrites
+		wanted, rewrites := s.lacks(name), s.rewrites
 		s.mu.Unlock()
 		if !wanted {
 			continue
@@ -51,11 +50,9 @@ func (m Misses) Load() error {
 		if err != nil {
 			return err
 		}
-		// A later write is still in memory, unless a checkpoint has taken it.
 		s.mu.Lock()
-		if s.rewrites == rewrites && lacks() {
-			filledBytes += s.fill(r)
-		}
+		added, _ := s.fillSince(rewrites, r)
+		filledBytes += added
 		s.mu.Unlock()
 	}
 	m.shard.store.budget.trim(evictionsFor(filledBytes))

@@ -60,14 +60,9 @@ func (sh *Shard) fillSlot(s *slot) error {
 	if err != nil || !whole {
 		return err
 	}
-	filledBytes := 0
 	s.mu.Lock()
-	if s.rewrites == rewrites { // as in Misses.Load
-		for _, r := range records(all, 0) {
-			if s.get(r.space(), r.name()[1:], false) == nil {
-				filledBytes += s.fill(r)
-			}
-		}
+	filledBytes, current := s.fillSince(rewrites, all)
+	if current {
 		s.complete = !s.cache.crowded()
 	}
 	s.mu.Unlock()

@@ -100,6 +100,26 @@ func (s *slot) fill(r record) int {
 	return len(r)
 }
 
+// lacks reports whether only the base can tell of a record's name.
+func (s *slot) lacks(r record) bool {
+	return !s.complete && s.get(r.space(), r.name()[1:], false) == nil
+}
+
+// fillSince caches records that were read from the base without the lock, after so many
+// rewrites. A later write is still in memory, unless a checkpoint has taken it. Then the
+// records are not current, and none is cached.
+func (s *slot) fillSince(rewrites uint32, read []byte) (addedBytes int, current bool) {
+	if s.rewrites != rewrites {
+		return 0, false
+	}
+	for _, r := range records(read, 0) {
+		if s.lacks(r) {
+			addedBytes += s.fill(r)
+		}
+	}
+	return addedBytes, true
+}
+
 // keep copies a clean record into the cache's chunks, and returns its address.
 func (s *slot) keep(r record) entry {
 	c := &s.cache
