@@ -27,6 +27,9 @@ type base interface {
 	// starts at a slot are durable. witnessed returns that number, or a lower one.
 	witness(shard topology.Slot, checkpoints uint64) error
 	witnessed(shard topology.Slot) (checkpoints uint64, err error)
+	// newSpell returns a function for long work in the background to call between
+	// its steps, which lets other goroutines have the processor.
+	newSpell() (breathe func())
 	close() error
 }
 

@@ -67,11 +67,16 @@ func (cp *Checkpoint) Write() error {
 		}
 		sh.mu.Unlock()
 	}
+	breathe := sh.store.base.newSpell()
 	for _, f := range cp.slots {
 		f.slot.mu.Lock()
 		f.slot.retire(f.generation, sh.keeps())
 		f.slot.mu.Unlock()
-		sh.store.budget.trim(evictionsFor(f.generation.capacityBytes))
+		for left := evictionsFor(f.generation.capacityBytes); left > 0 && sh.store.budget.exceeded(); left-- {
+			sh.store.budget.trim(1)
+			breathe()
+		}
+		breathe()
 	}
 	cp.slots = nil
 	sh.freezing.Store(false)

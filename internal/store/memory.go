@@ -54,6 +54,8 @@ func (m *memoryBase) get(key []byte, found func(value []byte)) error {
 
 func (m *memoryBase) quick() bool { return true }
 
+func (m *memoryBase) newSpell() func() { return func() {} }
+
 func (m *memoryBase) size(within span) (bytes int64, err error) {
 	it := memoryIterator{iter: m.copy().tree.Iter(), within: within}
 	for ok := it.First(); ok; ok = it.Next() {

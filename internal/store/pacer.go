@@ -13,6 +13,8 @@ const (
 	compactionDoublings = 8
 	// maxRest keeps one stalled write from holding up those after it.
 	maxRest = 250 * time.Millisecond
+	// spellTime is how long background work keeps a processor.
+	spellTime = time.Millisecond
 )
 
 // A pacer makes background writes yield to the log, whose syncs every client's write
@@ -49,6 +51,18 @@ func (p pacer) writeBytes() int {
 		return 1 << 20
 	}
 	return 256 << 10
+}
+
+// newSpell sleeps after each spellTime of work. The runtime would let the work run for
+// 20 ms at a time, and a yield alone does not make it look at the sockets.
+func (p *pebbleBase) newSpell() (breathe func()) {
+	began := time.Now()
+	return func() {
+		if time.Since(began) > spellTime {
+			time.Sleep(spellTime / 4)
+			began = time.Now()
+		}
+	}
 }
 
 // Hurry ends the pacing of checkpoints and compactions, for a node that is stopping.
