@@ -12,7 +12,7 @@ type budget struct {
 	limitBytes int64
 	dirtyBytes atomic.Int64 // generations
 	cleanBytes atomic.Int64 // clean chunks and indexes
-	liveBytes  atomic.Int64 // indexed records that no later one has replaced
+	liveBytes  atomic.Int64 // indexes, and their records that no later one has replaced
 
 	mu    sync.Mutex // taken after a slot's, never before
 	queue []ticket
@@ -51,8 +51,12 @@ func (b *budget) dequeue() (t ticket, ok bool) {
 // exceeded reports whether clean data has to make room. It keeps a quarter of
 // the limit even when checkpoints fall behind.
 func (b *budget) exceeded() bool {
-	return b.cleanBytes.Load() > max(b.limitBytes-b.dirtyBytes.Load(), b.limitBytes/4)
+	return b.cleanBytes.Load() > max(b.limitBytes-b.dirtyBytes.Load(), b.limitBytes/4) || b.wasteful() && b.roomy()
 }
+
+// wasteful reports that replaced records take a third of the cache. Memory that is
+// used again costs far less than memory that the process has never touched.
+func (b *budget) wasteful() bool { return b.cleanBytes.Load() > b.liveBytes.Load()*3/2+b.limitBytes/16 }
 
 // roomy reports that dropping replaced records is enough to stay within the limit.
 func (b *budget) roomy() bool { return b.liveBytes.Load() < (b.limitBytes-b.dirtyBytes.Load())*5/8 }
@@ -73,7 +77,11 @@ func (b *budget) trim(chunks int) {
 			b.enqueue(t)
 			continue
 		}
-		if t.resets == t.slot.resets {
+		switch {
+		case t.resets != t.slot.resets:
+		case b.roomy() && t.slot.cache.dense(t.chunk):
+			b.enqueue(t) // others have more to give
+		default:
 			t.slot.evict(t.chunk)
 		}
 		t.slot.mu.Unlock()

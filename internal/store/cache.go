@@ -43,6 +43,7 @@ type cache struct {
 	used      int
 	liveBytes int      // of the records that the entries point to
 	chunks    [][]byte // by id
+	liveIn    []int32  // each chunk's part of liveBytes
 	freeIDs   []chunkID
 
 	filling    chunkID // the clean chunk that takes new records, if hasFilling
@@ -56,12 +57,12 @@ func (c *cache) addChunk(chunk []byte) chunkID {
 		c.freeIDs, c.chunks[id] = c.freeIDs[:last], chunk
 		return id
 	}
-	c.chunks = append(c.chunks, chunk)
+	c.chunks, c.liveIn = append(c.chunks, chunk), append(c.liveIn, 0)
 	return chunkID(len(c.chunks) - 1)
 }
 
 func (c *cache) removeChunk(id chunkID) {
-	c.chunks[id], c.freeIDs = nil, append(c.freeIDs, id)
+	c.chunks[id], c.liveIn[id], c.freeIDs = nil, 0, append(c.freeIDs, id)
 	if c.filling == id {
 		c.hasFilling = false
 	}
@@ -112,11 +113,19 @@ func (c *cache) set(r record, at entry) {
 	if *e == 0 {
 		c.used++
 	} else {
-		c.liveBytes -= len(firstRecord(c.at(*e)))
+		c.countLive(e.chunk(), -len(firstRecord(c.at(*e))))
 	}
-	c.liveBytes += len(r)
+	c.countLive(at.chunk(), len(r))
 	*e = hash | *e&wasRead | at
 }
+
+func (c *cache) countLive(id chunkID, bytes int) {
+	c.liveBytes += bytes
+	c.liveIn[id] += int32(bytes)
+}
+
+// dense reports that copying a chunk's live records would free little.
+func (c *cache) dense(id chunkID) bool { return int(c.liveIn[id]) > cap(c.chunks[id])*3/4 }
 
 // locate returns the place of the entry for the record at an address. There is
 // none if a newer record has replaced it.

@@ -72,6 +72,7 @@ func (s *slot) index() {
 func (s *slot) chargeIndex() {
 	if size := len(s.cache.entries) * entryBytes; size != s.indexBytes {
 		s.budget.cleanBytes.Add(int64(size - s.indexBytes))
+		s.budget.liveBytes.Add(int64(size - s.indexBytes))
 		s.indexBytes = size
 	}
 	// All cores share the count, so it is not told of every record.
@@ -152,7 +153,9 @@ func (s *slot) evict(id chunkID) {
 		switch {
 		case !newest:
 		case (c.entries[place]&wasRead != 0 || roomy && r.operation() == opPut) && !c.crowded():
-			c.entries[place] = c.entries[place]&^(wasRead|addressMask) | s.keep(r)
+			at := s.keep(r)
+			c.entries[place] = c.entries[place]&^(wasRead|addressMask) | at
+			c.liveIn[at.chunk()] += int32(len(r))
 		default:
 			c.remove(place)
 			c.liveBytes -= len(r)
