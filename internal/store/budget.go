@@ -61,8 +61,8 @@ func (b *budget) wasteful() bool { return b.cleanBytes.Load() > b.liveBytes.Load
 // roomy reports that dropping replaced records is enough to stay within the limit.
 func (b *budget) roomy() bool { return b.liveBytes.Load() < (b.limitBytes-b.dirtyBytes.Load())*5/8 }
 
-// ample reports that half of the memory is unused.
-func (b *budget) ample() bool { return b.liveBytes.Load() < b.limitBytes/2 }
+// ample reports that most of the memory is unused.
+func (b *budget) ample() bool { return b.liveBytes.Load() < b.limitBytes/4 }
 
 // trim evicts until memory is within the limit, but at most so many chunks. It
 // passes over slots that are in use, so it never waits. The caller holds no
