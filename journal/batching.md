@@ -70,8 +70,29 @@ Two variations were tried there, and dropped:
 - **Sending to both followers at once** in each round, rather than to one, took 5.5 cores against 5.2.
 - **Rounds of 3 ms** ran alternately with rounds of 4 ms at 1,100,000. They took 14.5 and 13.7 cores against 13.2 and 12.5, for a write p99 of 74.0 and 73.4 ms against 75.3 and 74.6. That is a tenth more CPU for little more than 1 ms.
 
+## Last: in step with the partner
+
+A write still waited for two rounds, up to 4 ms at home and up to 4 at the partner. That left home users' p99 at 73 to 75 ms, against a limit of 75.
+
+The second wait is avoidable. If a partner's batch may begin a round sooner than the node's own writes would, the batches set the pace, and rounds travel to and fro between the two regions. A batch then usually finds the last round old enough, and does not wait.
+
+Each row is one run of 7 s at 1,100,000, without travel and with 150,000 users, on the AMD host. Times are in ms, and the p99 is us-west's.
+
+| Own writes begin a round after | A partner's batch, after | A neighbour's is joined after | A late batch still joins for | Write p99 | Cores | Disk writes a second |
+|--:|--:|--:|--:|--:|--:|--:|
+| 4 | 4 | 3 | 0 | 73.7, 73.6 | 9.0, 9.2 | 11,800, 11,300 |
+| 5 | 4 | 3 | 0 | 73.3 | 8.8 | 11,400 |
+| 5 | 3.5 | 3 | 0 | 72.4 | 9.8 | 12,600 |
+| 5 | 3 | 3 | 0 | 70.8, 71.4 | 9.7, 10.5 | 17,100, 17,500 |
+| 5 | 3 | 2.3 | 0 | 71.5 | 9.9 | 13,800 |
+| **5** | **3** | **2.3** | **1** | 70.7 | 9.8 | 14,200 |
+| 5 | 2.2 | 1.5 | 0 | 70.0 | 10.5 | 16,300 |
+| 5 | 1.2 | 1.2 | 1.2 | 70.2 | 12.4 | 25,400 |
+
+We had hoped for the gain at no cost, but rounds settle near the shortest interval allowed, so there are more of them. Where joining and beginning have the same interval, neighbours miss each other half the time and sync twice. The chosen row buys 3 ms for 8% more CPU, where shortening every round had bought 1 ms for 10%. We took it, since the p99 comes first and slower hosts have no margin.
+
 ## Why rounds
 
 They are 13 to 19% cheaper at a low rate, where syncs and wake-ups are most of the cost, and about level at a high one. They need no clock in common.
 
-So an idle node proposes at once. A busy one begins a [round](../internal/host/round.go) every 4 ms, or every 10 ms if nobody is waiting, and joins a neighbour's once its own is 3 ms old. One sync covers what it leads and what it follows. One follower is sent entries at once and the other at each tick, and far regions get a batch every 20 ms.
+So an idle node proposes at once. A busy one begins a [round](../internal/host/round.go) after 3 ms for a partner's batch, 5 ms for its own writes, and 10 ms if nobody is waiting. It joins a neighbour's once its own is 2.3 ms old. One sync covers what it leads and what it follows. One follower is sent entries at once and the other at each tick, and far regions get a batch every 20 ms.

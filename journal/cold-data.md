@@ -46,10 +46,26 @@ We gave the *heir*, the member that would lead next, a cache too (commit 54a8a6a
 
 But a node then caches two thirds of its shards rather than one. At 1,100,000 operations a second with a million users, the cluster's memory rose from 27 to 42 GB, its cache overflowed within two minutes, and one run in three at 110,000 missed its p99, though checkpoints that lagged had a part in that. So the heir now gets only memory that is easily spared: up to a quarter of the cache. A node that is fuller than that fails over cold, as before.
 
+We tried half of the cache later (`4413a05`), and went back. It made a kill at 770,000 with a million users cost one second rather than three. But at 1,100,000 the cluster's memory rose from 26 to 40 GB, a core did 95,000 to 105,000 operations a second rather than about 116,000, and the p99 rose for several seconds as the cache filled. On these virtual machines the first touch of a page is dear, and dearer when the physical host is short of memory.
+
+Both cells that a node led also had the same heir, which then led four. The order of succession now alternates between them.
+
 The planned case is free of that trade. A replica that leads, or is about to be handed the lead, reads its shard into memory if it fits, and the handover waits for it. Eviction keeps every live record for as long as they all fit.
 
 Our first version repeated that reading every minute, and visited slots that it already had. All 48 replicas did so at once, and stalled the disk for a second. We took the first two stalls for the host's, until we saw that they were 60 s apart.
 
+## A node that returns
+
+With a warm heir, the kill cost one second and the restart four, with write p99s of 680 to 960 ms. The leaders sent 20 s of log as fast as they could read it, and the returning node wrote it as fast as it came.
+
+A fixed pace would be too slow for some loads and too fast for others. So a member catches up at three times the rate at which its cell is applying entries, and needs at most half as long as it was away. A cell that applies nothing is idle, or needs that member for a quorum, and sends at full speed. Pacing alone brought those seconds to 100 to 260 ms. With the heirs shared as well, on a quieter disk, they were 70 to 90 (one run each).
+
+## Making room
+
+Replaced records stayed in the cache until it was full. Then the oldest chunks went first, which were nearly all live, and were copied for nothing. A trace showed a checkpoint's goroutine doing that for 100 to 300 ms, 20 ms at a time. With two of them and the garbage collector, calls waited 16 ms for a thread.
+
+That work now sleeps after each millisecond, which alone did not remove the slow seconds. Each chunk also counts its live bytes, so one that is three quarters live is passed over, and the rest are reclaimed as soon as a third of the cache is waste.
+
 ## Layers
 
-Each checkpoint adds a layer that a miss must probe. With 192 MiB a node and 400,000 operations a second, lookups in Pebble were 21% of the CPU, and only a seventh of that was reading blocks. Merging at 10 layers or at 24 made little difference, 13.0 cores against 12.6. But at 24 the merges, when they came, swamped the disk. We merge at 24, which rewrites the least, and now rest 64 times as long as each write takes.
+Each checkpoint adds a layer that a miss must probe. With 192 MiB a node and 400,000 operations a second, lookups in Pebble were 21% of the CPU, and only a seventh of that was reading blocks. Merging at 10 layers or at 24 made little difference, 13.0 cores against 12.6. But at 24 the merges, when they came, swamped the disk. We merge at 24, which rewrites the least, and rest 256 times as long as each write takes, halving that for every three layers more.

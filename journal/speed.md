@@ -19,7 +19,17 @@ So the design spends little on each request and counts events. Reads run on the 
 
 Later steps have their own pages: [rounds](batching.md) took 110,000 operations a second from 6.4 cores to 5.2, and saved nothing at 700,000; [passing calls on](client-sockets.md#passing-calls-on) became a quarter cheaper.
 
-Cache misses were a quarter of the profile, so we expected a fifth from loading ahead. It gave a twentieth: a prefetch that misses the TLB still waits for the page walk.
+Cache misses were a quarter of the profile, so we expected a fifth from loading ahead. It gave a twentieth, and we blamed the page walks. That was half right. Each prefetch lay between a lock and an unlock, and a locked instruction waits for the walk before it, so no two overlapped.
+
+These steps came next, on a newer AMD host at 1,100,000, in short runs:
+
+| Step | Effect |
+|---|---|
+| [A thread for writes](log-writes.md), which the runtime need not watch | 12.2 to 10.5 cores |
+| Huge pages, again | Lost. 9.8 cores against 10.5, but a write p99 of 80.7 ms against 74.6: one fault clears 2 MiB in the middle of a turn |
+| [Rounds in step with the partner](batching.md#last-in-step-with-the-partner) | 3 ms off the p99, for 8% more CPU |
+| Addresses gathered under the locks, and prefetched together outside them | 11.4 and 11.6 cores to 10.3 and 10.1, alternately. Prefetching fell from 9.8% of the profile to 4.1% |
+| Profile-guided compilation | Not kept. Three pairs gave +6%, −18% and +6% on a host that grew busy, which does not justify a profile to keep current |
 
 ## A busy machine flatters the figure
 
@@ -59,9 +69,15 @@ So what counts is not speed but how many different blocks were written lately, p
 
 We had expected yielding to be the cure. It helps only while checkpoints still keep up, because they are what lets the log be recycled. The same change ended the slow seconds that had followed a preload at 110,000, where two runs in three had missed.
 
+On the newer host the same program met no spell at all at our rates, minutes after the cluster had met one. So spells also depend on the physical host's other tenants, and we can only write less, not prevent them.
+
+### The sweep
+
+The worst seconds of a spell coincided with bursts of 7,000 reads a second, in a run whose data was all in memory. They were the sweep for expired keys. A step visited 500 slots, and each visit read a block from every layer, up to 24 of them. Its rest was meant to be in proportion, but had a cap. A step now covers what takes 5 ms. Reads fell to about 100 a second, and the 3.7% of CPU went with them.
+
 ### Merges
 
-In a ten-minute burst, all replicas reach 24 layers at about the same time. For the minute that they merge, the write p99 is 80 to 110 ms while reads are unharmed, so it is the syncs. We suspected the discarding of deleted tables, and paced deletions. We then suspected the kernel's 8 MiB of readahead on each of 24 inputs, and bounded that. Neither changed anything, and neither was kept; the figure in [performance](../docs/performance.md) is from the run with both. Our remaining guess is that old tables have left the physical host's cache, and that one virtual device makes syncs wait for its reads.
+In a ten-minute burst, all replicas reach 24 layers at about the same time. For the minute that they merge, the write p99 is 80 to 110 ms while reads are unharmed, so it is the syncs. We suspected the discarding of deleted tables, and paced deletions. We then suspected the kernel's 8 MiB of readahead on each of 24 inputs, and bounded that. Neither changed anything. Later we ended the sweep's bursts, bounded readahead again, and let a node run one merge at a time at a quarter of the pace. That spread the merging over 160 s, and its worst windows still miss. Our remaining guess is that old tables have left the physical host's cache, and that one virtual device makes syncs wait for its reads.
 
 ### Not built
 
@@ -69,4 +85,6 @@ Logging a cart's change rather than its new value would save about 35% of the lo
 
 ## What is left in the profile
 
-At 1,100,000 (Intel): the host's turns 33%, clients' connections 26%, the scheduler 14%, checkpoints 8%, the log's syncs 5%. Nothing else stands out, and most of it is waiting for memory. Each sync still wakes a thread, and the runtime's monitor with it; asynchronous I/O would avoid both.
+At 1,100,000 (AMD): the host's turns 36%, clients' connections 27%, checkpoints 14%, the scheduler 11%, the log's writes 5%. About a quarter of the whole is in the kernel, and most of the rest is waiting for memory.
+
+A follower scatters each write to its slot as it arrives, and reads it all back for the checkpoint. Keeping batches whole until then might save 4%. It was not built, as an heir needs them scattered.
