@@ -1,7 +1,10 @@
+//go:build !race
+
 package directio
 
 import (
 	"errors"
+	"math"
 	"os"
 	"runtime"
 	"sync/atomic"
@@ -18,6 +21,9 @@ import (
 // polls every 20 µs. That costs more than a write does. So a Writer has a thread of
 // its own, which to the runtime is in one system call for life. The caller gives it
 // an order through one eventfd, and waits on another as on a socket.
+//
+// The race detector crashes if such a thread calls it, as coverage counters do. So
+// its builds write plainly.
 type Writer struct {
 	orders   uintptr // the thread waits on this
 	results  *os.File
@@ -25,13 +31,15 @@ type Writer struct {
 	awaiting syscall.RawConn
 	ended    func(uintptr) bool // hasEnded, bound once
 
-	// The order belongs to the thread for as long as busy is set.
-	busy                         atomic.Bool
+	// The order belongs to the thread for as long as its outcome is pending. The thread
+	// stores that one word plainly: unless inlined, package atomic may grow the stack.
+	outcome                      uint32 // or an errno
 	trap                         uintptr
 	file, buffer, length, offset uintptr
 	durable, quit                bool
-	errno                        syscall.Errno
 }
+
+const pending = math.MaxUint32
 
 // The runtime keeps these two for the use of other packages.
 
@@ -62,6 +70,9 @@ func NewWriter() (*Writer, error) {
 }
 
 func (w *Writer) write(f vfs.File, p []byte, offset int64, durable bool) error {
+	if w.quit {
+		return os.ErrClosed
+	}
 	if f.Fd() == vfs.InvalidFd {
 		return writePlainly(f, p, offset, durable)
 	}
@@ -73,32 +84,33 @@ func (w *Writer) write(f vfs.File, p []byte, offset int64, durable bool) error {
 	if offset == next {
 		w.trap = syscall.SYS_WRITE
 	}
-	w.busy.Store(true)
+	atomic.StoreUint32(&w.outcome, pending)
 	signal(syscall.SYS_WRITE, w.orders)
-	if err := w.awaiting.Read(w.ended); err != nil || w.errno == 0 {
+	if err := w.awaiting.Read(w.ended); err != nil || w.outcome == 0 {
 		return err
 	}
-	return w.errno
+	return syscall.Errno(w.outcome)
 }
 
-func (w *Writer) hasEnded(uintptr) bool { return !w.busy.Load() }
+func (w *Writer) hasEnded(uintptr) bool { return atomic.LoadUint32(&w.outcome) != pending }
 
 // Close ends the Writer, which has no write under way.
 func (w *Writer) Close() {
-	w.quit = true
-	signal(syscall.SYS_WRITE, w.orders)
+	if !w.quit { // or else the descriptor's number may be another file's by now
+		w.quit = true
+		signal(syscall.SYS_WRITE, w.orders)
+	}
 }
 
 // serve is the thread. What it runs must not grow the stack, allocate, store a
-// pointer or call the race detector.
+// pointer or call a sanitizer.
 //
 //go:nosplit
 //go:norace
 func (w *Writer) serve() {
 	entersyscallblock()
 	for signal(syscall.SYS_READ, w.orders); !w.quit; signal(syscall.SYS_READ, w.orders) {
-		w.errno = w.carryOut()
-		w.busy.Store(false)
+		w.outcome = uint32(w.carryOut())
 		signal(syscall.SYS_WRITE, w.resultFd)
 	}
 	exitsyscall()
