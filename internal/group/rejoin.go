@@ -68,7 +68,9 @@ func (g *Group) onWelcome(from topology.NodeID, m *Welcome) {
 	}
 	r.answers[from] = m
 	if m.Current && m.Members.Learner == g.self && g.members.Learner == g.self {
-		g.finishRejoin(m.Term, Point{}) // a learner has promised nothing
+		// It may have been a voter before, and still is to a member that missed its
+		// leaving. The leader's log covers all that it promised then.
+		g.finishRejoin(m.Term, m.Last)
 	} else {
 		g.concludeRejoin(g.env.Now())
 	}

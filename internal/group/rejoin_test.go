@@ -137,3 +137,18 @@ func TestEntriesAreAcknowledgedOnlyOnceDurable(t *testing.T) {
 		t.Fatal("the entry was not acknowledged")
 	}
 }
+
+// A member that missed the replica's leaving still counts its vote. The two would be
+// a quorum that lacks all that was committed meanwhile.
+func TestReturningLearnerDoesNotVoteForAMemberThatMissedItsLeaving(t *testing.T) {
+	r := newReplica(t)
+	r.Receive(1, &Hello{Members: Members{Version: 1, Voters: []topology.NodeID{1, 2, 4}}})
+	again := Members{Version: 2, Voters: []topology.NodeID{1, 2, 4}, Learner: 3}
+	r.Receive(1, &Welcome{Nonce: r.nonce(), Term: 5, Last: Point{5, 20}, Members: again, Sure: true, Current: true})
+	if r.votes(6, Point{5, 9}) {
+		t.Fatal("the replica voted for a log that lacks what it may have acknowledged as a voter")
+	}
+	if !r.votes(7, Point{5, 21}) {
+		t.Fatal("the replica does not vote, though it may have been promoted")
+	}
+}
