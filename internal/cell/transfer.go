@@ -2,6 +2,7 @@ package cell
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"slices"
 	"time"
 
@@ -29,8 +30,11 @@ type upload struct {
 	nonce      uint64
 	snapshot   *store.Snapshot
 	checkpoint []byte
-	usedAt     time.Duration
-	busy       bool
+	// mark starts each cursor, and names the snapshot. The nonce does not: after a
+	// restart, a late copy of the first Pull begins another upload.
+	mark   []byte
+	usedAt time.Duration
+	busy   bool
 }
 
 func (c *Cell) onPull(m *Pull, otherRegion bool, send func(*Chunk)) {
@@ -43,17 +47,20 @@ func (c *Cell) onPull(m *Pull, otherRegion bool, send func(*Chunk)) {
 		if otherRegion {
 			lanes = lanes.Summary()
 		}
+		checkpoint := c.encodeCheckpoint(lanes)
+		mark := sha256.Sum256(checkpoint)
 		i = len(c.uploads)
-		c.uploads = append(c.uploads, &upload{nonce: m.Nonce, snapshot: c.store.Snapshot(), checkpoint: c.encodeCheckpoint(lanes)})
+		c.uploads = append(c.uploads, &upload{nonce: m.Nonce, snapshot: c.store.Snapshot(), checkpoint: checkpoint, mark: mark[:8]})
 	}
 	u := c.uploads[i]
-	if u.busy {
+	cursor, marked := bytes.CutPrefix(m.Cursor, u.mark)
+	if u.busy || len(cursor) > 0 && !marked {
 		return
 	}
 	u.busy = true
 	chunk := &Chunk{Nonce: m.Nonce, Cursor: m.Cursor}
 	var err error
-	c.env.Background(func() { chunk.Effects, chunk.Next, err = u.snapshot.Chunk(m.Cursor, c.limits.ChunkBytes) }, func() {
+	c.env.Background(func() { chunk.Effects, chunk.Next, err = u.snapshot.Chunk(cursor, c.limits.ChunkBytes) }, func() {
 		u.busy, u.usedAt = false, c.env.Now()
 		if err != nil {
 			c.failIfDamaged(err)
@@ -61,6 +68,8 @@ func (c *Cell) onPull(m *Pull, otherRegion bool, send func(*Chunk)) {
 		}
 		if len(chunk.Next) == 0 {
 			chunk.Checkpoint = u.checkpoint
+		} else {
+			chunk.Next = slices.Concat(u.mark, chunk.Next)
 		}
 		send(chunk)
 	})

@@ -1,10 +1,14 @@
 package sim
 
 import (
+	"reflect"
+	"strconv"
 	"testing"
 
 	"github.com/homestead-db/homestead/internal/call"
+	"github.com/homestead-db/homestead/internal/cell"
 	"github.com/homestead-db/homestead/internal/history"
+	"github.com/homestead-db/homestead/internal/host"
 	"github.com/homestead-db/homestead/internal/topology"
 )
 
@@ -211,6 +215,41 @@ func TestWriteThatReachesItsHomeAfterItsDeadlineIsRefused(t *testing.T) {
 // In the first two, a cell's old disks brought back a write that it had never committed,
 // and it applied that in place of the entry that the others held at the same point. In
 // the third, a recovery fetched a long log from the farthest region.
+// The source restarts in the middle of a copy, and then gets the first request again.
+// It used to answer the later ones from its new snapshot, so the copy was of two.
+func TestCopyIsOfOneSnapshot(t *testing.T) {
+	playOn(t, crampedLayout(), scriptSeeds, func(w *world) {
+		writeAll := func() {
+			for i := range 100 {
+				w.write(w.gateway(usWest), w.homed(usWest, "user"+strconv.Itoa(i)))
+			}
+			w.run(500 * millisecond)
+		}
+		for range 10 {
+			writeAll()
+		}
+		source := w.leader(usEast)
+		copier := w.nodesIn(usEast)[2]
+		repeat, begun := w.waylay(copier, source), false
+		source.ignores = func(e host.Event) bool {
+			m := reflect.ValueOf(e).FieldByName("message").Elem()
+			later := m.Type() == reflect.TypeFor[*cell.Pull]() && m.Elem().FieldByName("Cursor").Len() > 0
+			begun = begun || later
+			return later
+		}
+		w.wipe(copier)()
+		for began := w.now; !begun; w.run(millisecond) {
+			w.expect(w.now-began < recoveryTime, "no copy has begun")
+		}
+		w.kill(source)()
+		writeAll()
+		w.run(2 * second)
+		source.ignores = nil
+		repeat()
+		w.await(recoveryTime, w.unequal) // before the closing writes hide a difference
+	})
+}
+
 func TestSeedsThatOnceFailed(t *testing.T) {
 	for _, seed := range []uint64{26619, 31783, 810} {
 		if err := Run(seed, flaggedTrace()).Err; err != nil {
