@@ -285,7 +285,7 @@ func (rt *route) fence(key orderKey, until time.Duration) {
 // expire ends the calls whose time is up.
 func (rt *route) expire(now time.Duration) {
 	const unreachable = "no replica of the shard is serving"
-	// Calls are sent in the order of their deadlines, unless a fence held them up.
+	// Calls wait and are sent in the order of their deadlines, unless a fence held them up.
 	inOrder := now >= rt.fencedUntil+call.Timeout
 	for sent, i := rt.sent, 0; i < len(sent); i++ {
 		if s := sent[i]; s.flight != nil && now >= s.flight.deadline {
@@ -301,6 +301,12 @@ func (rt *route) expire(now time.Duration) {
 	for len(rt.waiting) > 0 && now >= rt.waiting[0].deadline {
 		rt.Reject(rt.waiting[0], unreachable)
 		rt.waiting = rt.waiting[1:]
+	}
+	for i := 0; !inOrder && i < len(rt.waiting); i++ {
+		if f := rt.waiting[i]; now >= f.deadline {
+			rt.Reject(f, unreachable)
+			rt.waiting, i = slices.Delete(rt.waiting, i, i+1), i-1
+		}
 	}
 	rt.delayed = slices.DeleteFunc(rt.delayed, func(f *Flight) bool {
 		switch {

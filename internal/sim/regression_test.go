@@ -88,6 +88,28 @@ func TestCallThatWasHeldUpStillEndsInTime(t *testing.T) {
 	})
 }
 
+// Calls that are taken back go in front of an older one that a fence holds. If they
+// were then held too, they used to hide its deadline.
+func TestCallThatIsStillHeldUpEndsInTime(t *testing.T) {
+	play(t, func(w *world) {
+		gateway, partition, stream := w.gateway(usWest), w.homed(usEast, "user"), call.Stream(w.nextStream())
+		write := w.connect(gateway, partition)
+		w.must(write())
+		w.kill(w.nodesIn(usWest)...)
+		write()
+		w.run(1100 * millisecond)
+		heldUp := write()
+		w.run(200 * millisecond)
+		w.cut([]*process{gateway}, bothWays, w.nodesIn(usEast))
+		w.send(gateway, &request{stream: stream, Op: history.Op{Kind: history.Write, Partition: partition, ID: w.nextWrite()}})
+		w.send(gateway, &request{stream: stream, Op: history.Op{Kind: history.Read, Partition: partition, Level: history.Session}})
+		w.run(600 * millisecond)
+		w.cut([]*process{gateway}, bothWays, w.nodes())
+		w.expect(w.wait(heldUp).Outcome == history.Refused, "the call was sent")
+		w.expect(heldUp.End-heldUp.Start <= history.AnswerBound, "the call took %v", heldUp.End-heldUp.Start)
+	})
+}
+
 // A call's time starts again when a paused node reads it. The fence behind it used
 // not to allow for that, and was not put up for a ONCE write at all.
 func TestOnceWriteLeftInAnotherCellHoldsUpItsConnection(t *testing.T) {
