@@ -37,4 +37,21 @@ That in turn lets replicas differ in what they know to be final, while they must
 
 A cell keeps its epoch when its leader changes. So a write that one leader proposed and never committed has the same epoch and position as the entry with which the next leader opens its tenure. Raft discards the write, unless all three disks go back to a moment when it was still in a log. The cell then commits it, finds that its log matches the others' point for point, and applies a write that no other region has. Two seeds in about 53,000 ended with replicas that differed in this way. An earlier run of 100,000 had found none.
 
-Dropping the unfinished tail at recovery would be simple, but it may hold the only other copy of a confirmed write. A new epoch for each leader would make every election a takeover. Instead a recovering cell fetches again whatever it holds of its own that is not final, and an opening that meets a write counts as a conflict. The first entry to differ is always an opening, so that is enough.
+Dropping the unfinished tail at recovery would be simple, but it may hold the only other copy of a confirmed write. A new epoch for each leader would make every election a takeover. Instead a recovering cell fetches again whatever it holds of its own that is not final, and an opening that meets a write counts as a conflict. The first entry to differ is always an opening, so the comparison finds it.
+
+That was thought to be enough. An independent review found four ways for such *stray* writes to get around the comparison:
+
+| Way | Rule now | Test |
+|---|---|---|
+| A batch counted as compared once it was proposed. If a promise then fenced it, the strays stayed. | It counts once the log has accepted it. Such a promise also raises the adoption's epoch, so that the next batch is not fenced too. | `TestFencedBatchDoesNotCountAsCompared` |
+| A late answer to a fetch from before the disks went back followed on from the strays, and so made them final. | A batch that follows uncompared entries is ignored. | `TestLateAnswerDoesNotMakeStrayWritesFinal` |
+| A second recovering cell adopted the strays as the highest log, and applied them in place of confirmed writes. | An owner withholds its tail until it has compared it. | `TestStrayWritesDoNotSpreadToAnotherRecoveringCell` |
+| A cell that loaded a copy kept its log, because that held the copy's last point. | The log must also have an opening where the copy's tenure opens. | `TestLoadDropsStrayWrites` |
+
+The third rule has a price. A recovering cell can now wait for another, and so [for a dark region](../docs/failures.md#a-region-must-recover-while-another-is-dark) that it would have given up on. Two cells never wait for each other: if both logs end in their own epochs, only the lower one waits.
+
+A recovery takes what is final from the nearest cell that has it, chosen as for any catch-up, and only the tail from the holder of the highest log. That nearer cell may be the lane's owner. This is safe because a cell in doubt confirms nothing that it is sent.
+
+## A learner has a past
+
+A new member used to start without a floor, as it had promised nothing. But it may have been a voter before. A member that was cut off while it left and came back still counted it as one. The two were a quorum of the old members, and elected a log that lacked all that had been committed meanwhile. No disk had failed, so no new generation told the cell that it had forgotten. One seed in 200,000 found this. A learner now takes its leader's log as its floor.

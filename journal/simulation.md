@@ -6,7 +6,7 @@ The core has two layers of consensus, disks that forget, and routers that retry.
 
 ## The bugs
 
-No seed lost a confirmed write or ran one twice. The bugs were in catching up, and in the order of one connection's commands. Each has a test that was seen to fail without its fix, except where noted.
+No seed's clients saw a confirmed write lost or run twice, though a few seeds left a replica or a cell without one. The bugs were in catching up, and in the order of one connection's commands. Each has a test that was seen to fail without its fix, except where noted.
 
 | Bug | Found by | Test |
 |---|---|---|
@@ -20,6 +20,8 @@ No seed lost a confirmed write or ran one twice. The bugs were in catching up, a
 | Two of three regions each dropped entries that the other lacked, and the third then lost its disks. | Progress check; 1 in 46,000 | `TestLogIsRetainedWhileTheCellItselfLags` |
 | A forgotten generation's 17 random bits were drawn again, so a term was used twice. A leader believed a pulse from its last life, and ignored a follower for ever. | Progress check; 1 in 46,000 | `TestGenerationsWithOneCounterDiffer` (not run without the fix) |
 | An old disk could bring back an operator's word that a region was lost. | Review | `TestWordThatARegionIsLostEndsWithTheGeneration` (not run without the fix) |
+| A copy's source restarted, got a late repeat of the first request, and sent the rest from a new snapshot. The replica kept old values. | Digest check; 1 in 200,000 | `TestCopyIsOfOneSnapshot` |
+| A replica that had left its cell and returned voted for a member that had missed both, so the cell [lost committed entries](forgetful-disks.md#a-learner-has-a-past). | The watch; 1 in 200,000 | `TestReturningLearnerDoesNotVoteForAMemberThatMissedItsLeaving` |
 | **A write that ended in `UNKNOWN` ran after its connection's next** | | |
 | The router had left it in one cell, and turned to another. | Order check; 42 in 2,000 | `TestConnectionKeepsItsOrderWhenItsCallsTurnToAnotherCell` |
 | It reached its home after its deadline. | Order check; 2 in 4,000 | `TestWriteThatReachesItsHomeAfterItsDeadlineIsRefused` |
@@ -28,6 +30,7 @@ No seed lost a confirmed write or ran one twice. The bugs were in catching up, a
 | It had a `ONCE` id, and its first copy sat in a paused leader's socket. | Order check; 1 in 32,500 | `TestOnceWriteLeftInAnotherCellHoldsUpItsConnection` |
 | Its cell loaded a copy of the data, and went on under the same leader. | Order check; 1 in 56750 | `TestOrderFromALeadersEarlierOfficeIsNotTaken` (the seed was run without the fix, not the test) |
 | The first of these fixes let a held-up call be answered after 1.8 s. | Answer check; 11 in 4,000 | `TestCallThatWasHeldUpStillEndsInTime` |
+| So did younger calls that were taken back, and queued in front of it. | `homestead verify`, and no seed | `TestCallThatIsStillHeldUpEndsInTime` |
 | **Pipelined reads went backward** | | |
 | Two ran out of order at the home, within one entry. | Session check; 4 in 32,500, with the next | `TestReadsThatReachTheHomeOutOfOrderDoNotGoBackward` |
 | The second ended first, and the first was then run again. | The same | `TestReadAtTheHomeDoesNotEndBeforeTheOneAheadOfIt` |
