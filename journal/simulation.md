@@ -20,6 +20,7 @@ No seed's clients saw a confirmed write lost or run twice, though a few seeds le
 | Two of three regions each dropped entries that the other lacked, and the third then lost its disks. | Progress check; 1 in 46,000 | `TestLogIsRetainedWhileTheCellItselfLags` |
 | A forgotten generation's 17 random bits were drawn again, so a term was used twice. A leader believed a pulse from its last life, and ignored a follower for ever. | Progress check; 1 in 46,000 | `TestGenerationsWithOneCounterDiffer` (not run without the fix) |
 | An old disk could bring back an operator's word that a region was lost. | Review | `TestWordThatARegionIsLostEndsWithTheGeneration` (not run without the fix) |
+| Every region's cell moved to new nodes during a split. Copies come without the log, so neither half kept what the other lacked, and all four loaded for ever. | Progress check; 1 in 300,000 | `TestCellsThatMoveDuringASplitKeepWhatTheOtherHalfLacks` |
 | A copy's source restarted, got a late repeat of the first request, and sent the rest from a new snapshot. The replica kept old values. | Digest check; 1 in 200,000 | `TestCopyIsOfOneSnapshot` |
 | A replica that had left its cell and returned voted for a member that had missed both, so the cell [lost committed entries](forgetful-disks.md#a-learner-has-a-past). | The watch; 1 in 200,000 | `TestReturningLearnerDoesNotVoteForAMemberThatMissedItsLeaving` |
 | **A write that ended in `UNKNOWN` ran after its connection's next** | | |
@@ -67,4 +68,5 @@ All of those failures are fixed: the last three in `TestSeedsThatOnceFailed`, an
 ## What is left
 
 - The hold on a connection lasts 750 ms past the stray write's deadline, which covers any pause that a leader's office survives. A call that the network delays for longer, on its way to a leader in office, could still run out of order. The simulation does not delay that class of frame.
+- A replica that is rebuilt during a split lacks the entries kept for the other half. It is not promoted or handed the lead, but it can win an election. If such replicas lead a shard in every region when the split ends, the shard waits until another member leads.
 - The dark-region shortcut trusts a cell whose three disks all look intact. Seeds therefore never combine a region's old disks with another fault.

@@ -30,6 +30,8 @@ func (m machine) Apply(at group.Point, data []byte) {
 // Saturated holds entries back while checkpoints cannot keep up.
 func (m machine) Saturated() bool { return m.store.DirtyBytes() > 2*m.limits.DirtyBytes }
 
+func (m machine) Complete() bool { return m.lanes.Retains() }
+
 func (m machine) Lead() {
 	m.store.SetWarm(true)
 	m.counters.Elections++

@@ -95,7 +95,7 @@ func (g *Group) onHeartbeat(from topology.NodeID, m *Heartbeat) {
 	g.env.Send(from, &Pulse{
 		Term: g.term, SentAt: m.SentAt, Ticket: f.ticket,
 		Committed: g.log.pointAt(committed), Saved: g.saved, Warming: g.machine.Warming(),
-		Settled: g.sure() && !g.withdrawn && last-g.applied.Index < settledEntries,
+		Settled: g.sure() && !g.withdrawn && last-g.applied.Index < settledEntries && g.machine.Complete(),
 	})
 }
 

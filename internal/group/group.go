@@ -60,6 +60,9 @@ type Machine interface {
 	Saturated() bool
 	// Warming reports that the machine would rather not be handed the lead just yet.
 	Warming() bool
+	// Complete reports that the machine needs no entries from before this replica's
+	// log began. Until then the replica takes no other's place.
+	Complete() bool
 	// Lead reports that this replica leads, and has applied all that earlier
 	// leaders committed. Follow reports the end of that.
 	Lead()

@@ -78,7 +78,7 @@ type Pulse struct {
 	// leader forgets what it knew of it.
 	Ticket    uint64
 	Committed Point
-	// Settled says that the follower is sure, and has applied nearly all its log.
+	// Settled says that the follower is sure and complete, and has applied nearly all its log.
 	Settled bool
 	// Saved and Warming are the machine's.
 	Saved   Index

@@ -46,6 +46,7 @@ type idleMachine struct{}
 
 func (idleMachine) Apply(Point, []byte)     {}
 func (idleMachine) Warming() bool           { return false }
+func (idleMachine) Complete() bool          { return true }
 func (idleMachine) Saturated() bool         { return false }
 func (idleMachine) Lead()                   {}
 func (idleMachine) Follow()                 {}

@@ -71,6 +71,17 @@ func (e *Envoy) Confined(id ID) bool {
 // regions, if any.
 func (s *State) Retained() (first Source, found bool) { return s.firstAfter(s.spread) }
 
+// Retains reports whether this replica's log has all that the cell must keep. One that
+// began with a copy of the data has not, until the entries before that are spread.
+func (s *State) Retains() bool {
+	for id := range s.Logs {
+		if log := &s.Logs[id]; s.spread[id] < min(log.Applied, log.last-Position(len(log.sources))) {
+			return false
+		}
+	}
+	return true
+}
+
 // Lacked returns the first source that some region may yet fetch, if any. It is
 // worth keeping for as long as there is room.
 func (e *Envoy) Lacked() (first Source, found bool) { return e.state.firstAfter(e.spread(0)) }

@@ -187,3 +187,23 @@ func TestMembersThatWereSupplantedRecoverBeforeTheyAct(t *testing.T) {
 		w.askAll(w.in(usEast), last)
 	})
 }
+
+// A copy of the data comes without the log. Once every cell had moved, neither half
+// had the entries that the other lacked, and all four loaded for ever.
+func TestCellsThatMoveDuringASplitKeepWhatTheOtherHalfLacks(t *testing.T) {
+	playRoomy(t, func(w *world, _, _ []*process) {
+		heal := w.apart(regions(usWest, usEast), bothWays, euWest, euNorth)
+		probers := []*prober{
+			w.probe(w.gateway(usWest), w.homed(usWest, "user"), false),
+			w.probe(w.gateway(euWest), w.homed(euWest, "user"), false),
+		}
+		w.run(2 * second)
+		w.stop(probers...)
+		for region := range topology.Region(w.regions) {
+			nodes := w.nodesIn(region)
+			w.reassign(nodes[3], nil, nodes[:3])
+		}
+		w.run(15 * second)
+		heal()
+	})
+}
