@@ -67,6 +67,7 @@ func (c *client) send(ctx context.Context, e Endpoint, requests ...request) (ans
 	}
 	start := c.now()
 	err = line.send(replyTimeout, batch)
+	ended := make([]request, 0, len(requests))
 	for _, q := range requests {
 		var reply resp.Value
 		if err == nil {
@@ -79,8 +80,11 @@ func (c *client) send(ctx context.Context, e Endpoint, requests ...request) (ans
 		c.steps++
 		q.Step = c.steps
 		q.settle(reply, err)
-		c.record(&q)
+		ended = append(ended, q)
 		answered = q.Outcome == history.OK || q.Outcome == history.Aborted
+	}
+	for i := range ended { // only now, as a wait for the recorder would make later replies look late
+		c.record(&ended[i])
 	}
 	if err != nil {
 		c.hangUp(e)
