@@ -177,7 +177,8 @@ func (g *Group) onPulse(from topology.NodeID, m *Pulse) {
 	now := g.env.Now()
 	p.loyalAsOf, p.saved, p.warming = m.SentAt, m.Saved, m.Warming
 	g.renewLease()
-	if !m.Settled || p.ticket != m.Ticket {
+	// A member that is catching up has applied all that it has, and cannot tell.
+	if !m.Settled || p.ticket != m.Ticket || m.Committed.Index+settledEntries < g.applied.Index {
 		p.settledSince = 0
 	} else if p.settledSince == 0 {
 		p.settledSince = now
