@@ -20,7 +20,7 @@ No seed's clients saw a confirmed write lost or run twice, though a few seeds le
 | Two of three regions each dropped entries that the other lacked, and the third then lost its disks. | Progress check; 1 in 46,000 | `TestLogIsRetainedWhileTheCellItselfLags` |
 | A forgotten generation's 17 random bits were drawn again, so a term was used twice. A leader believed a pulse from its last life, and ignored a follower for ever. | Progress check; 1 in 46,000 | `TestGenerationsWithOneCounterDiffer` (not run without the fix) |
 | An old disk could bring back an operator's word that a region was lost. | Review | `TestWordThatARegionIsLostEndsWithTheGeneration` (not run without the fix) |
-| Every region's cell moved to new nodes during a split. Copies come without the log, so neither half kept what the other lacked, and all four loaded for ever. | Progress check; 1 in 300,000 | `TestCellsThatMoveDuringASplitKeepWhatTheOtherHalfLacks` |
+| Every region's cell moved to new nodes during a split. Copies come without the log, so neither half kept what the other lacked, and all four loaded for ever. | Progress check; 1 in 600,000 | `TestCellsThatMoveDuringASplitKeepWhatTheOtherHalfLacks` |
 | A copy's source restarted, got a late repeat of the first request, and sent the rest from a new snapshot. The replica kept old values. | Digest check; 1 in 200,000 | `TestCopyIsOfOneSnapshot` |
 | A replica that had left its cell and returned voted for a member that had missed both, so the cell [lost committed entries](forgetful-disks.md#a-learner-has-a-past). | The watch; 1 in 200,000 | `TestReturningLearnerDoesNotVoteForAMemberThatMissedItsLeaving` |
 | **A write that ended in `UNKNOWN` ran after its connection's next** | | |
@@ -62,8 +62,12 @@ No seed's clients saw a confirmed write lost or run twice, though a few seeds le
 | 58b44df, with small caches | 24,000 | 1 |
 | 46a4f89 | 53,000 | 2 |
 | e475c07 | 21,800 | 0 |
+| 4413a05 | 200,000 | 2 |
+| 511f379, with the fixes for those two | 400,000 | 1 |
+| 90eafe4, with the fixes for all three | 250,000 | 0 |
+| 9c66fcd, with the same | 140,000 | 0 |
 
-All of those failures are fixed: the last three in `TestSeedsThatOnceFailed`, and the others above.
+All of those failures are fixed: those of 58b44df and 46a4f89 in `TestSeedsThatOnceFailed`, and the others above.
 
 ## What is left
 
