@@ -46,7 +46,7 @@ We gave the *heir*, the member that would lead next, a cache too (commit 54a8a6a
 
 But a node then caches two thirds of its shards rather than one. At 1,100,000 operations a second with a million users, the cluster's memory rose from 27 to 42 GB, its cache overflowed within two minutes, and one run in three at 110,000 missed its p99, though checkpoints that lagged had a part in that. So the heir now gets only memory that is easily spared: up to a quarter of the cache. A node that is fuller than that fails over cold, as before.
 
-We tried half of the cache later (`4413a05`), and went back. It made a kill at 770,000 with a million users cost one second rather than three. But at 1,100,000 the cluster's memory rose from 26 to 40 GB, a core did 95,000 to 105,000 operations a second rather than about 116,000, and the p99 rose for several seconds as the cache filled. On these virtual machines the first touch of a page is dear, and dearer when the physical host is short of memory.
+We tried half of the cache later (`4413a05`), and went back. With it, a kill at 770,000 with a million users cost one second, and the minute passed in one run of one with the changes below. Without, it costs two or three, and the minute misses on a slow host. But at 1,100,000 the cluster's memory rose from 26 to 40 GB, a core did 95,000 to 105,000 operations a second rather than about 116,000, and the p99 rose for several seconds as the cache filled. On these virtual machines the first touch of a page is dear, and dearer when the physical host is short of memory.
 
 Both cells that a node led also had the same heir, which then led four. The order of succession now alternates between them.
 
@@ -59,6 +59,8 @@ Our first version repeated that reading every minute, and visited slots that it 
 With a warm heir, the kill cost one second and the restart four, with write p99s of 680 to 960 ms. The leaders sent 20 s of log as fast as they could read it, and the returning node wrote it as fast as it came.
 
 A fixed pace would be too slow for some loads and too fast for others. So a member catches up at three times the rate at which its cell is applying entries, and needs at most half as long as it was away. A cell that applies nothing is idle, or needs that member for a quorum, and sends at full speed. Pacing alone brought those seconds to 100 to 260 ms. With the heirs shared as well, on a quieter disk, they were 70 to 90 (one run each).
+
+Pacing uncovered a wrong assumption. A member called itself settled once it had applied all that it had been sent, and was handed the lead 3 s later. One that woke from a pause was by then still seconds behind, and its cells stopped for about a second. The leader now also compares the member's position with its own.
 
 ## Making room
 
