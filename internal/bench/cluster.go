@@ -166,9 +166,11 @@ const (
 )
 
 func (c *cluster) Usage(ctx context.Context) (usage results.Usage) {
+	usage.Unseen = true
 	c.survey(func(node dev.ManifestNode) map[string]float64 { return c.usageOf(ctx, node) },
 		func(process string, values map[string]float64) {
 			c.cpu.read(process, values[cpuMetric])
+			usage.Unseen = false
 			usage.RSSBytes += int64(values[rssMetric])
 			usage.NodeRSSBytes = max(usage.NodeRSSBytes, int64(values[rssMetric]))
 		})

@@ -61,6 +61,8 @@ type Second struct {
 // Usage is what the servers have used since the measurement began.
 type Usage struct {
 	CPUSeconds float64 `json:"cpu_s"`
+	// Unseen says that no server could be observed, so CPUSeconds is out of date.
+	Unseen bool `json:"unseen,omitempty"`
 	// These two are not cumulative: the memory of all servers, and of the largest.
 	RSSBytes     int64 `json:"rss_bytes"`
 	NodeRSSBytes int64 `json:"node_rss_bytes"`

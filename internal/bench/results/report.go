@@ -163,8 +163,8 @@ func (r *Recording) reportServers(report *Report) {
 		report.PeakNodeRSSBytes = max(report.PeakNodeRSSBytes, usage.NodeRSSBytes)
 		last = usage
 	}
-	if last.RSSBytes == 0 {
-		return // the servers could not be observed to the end
+	if last.Unseen {
+		return
 	}
 	report.ServerCores = last.CPUSeconds / report.Seconds
 	if !r.Complete() {

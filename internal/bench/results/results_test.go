@@ -150,11 +150,11 @@ func FuzzParse(f *testing.F) {
 
 func TestServersThatDroppedOutOfSightHaveNoCost(t *testing.T) {
 	recording := record(workload.Pass{}, func(*Sample) {})
-	recording.Usage = []Usage{{CPUSeconds: 1, RSSBytes: 1}, {CPUSeconds: 2, RSSBytes: 1}}
+	recording.Usage = []Usage{{CPUSeconds: 1}, {CPUSeconds: 2}}
 	if recording.Report().OpsPerCoreSecond == 0 {
 		t.Fatal("servers that were observed have no cost")
 	}
-	recording.Usage[1] = Usage{CPUSeconds: 1}
+	recording.Usage[1] = Usage{CPUSeconds: 1, Unseen: true}
 	if got := recording.Report().OpsPerCoreSecond; got != 0 {
 		t.Fatalf("part of their CPU time gave %v operations a core-second", got)
 	}
