@@ -6,6 +6,19 @@ The baseline is `9a6d22a`, the first commit that ran the reference workload in f
 homestead bench --no-travel --users 300000 --warmup 3s --seconds 15 --rate RATE
 ```
 
+## Against `9c66fcd`
+
+These ran at 400,000 operations a second. The gain in CPU is less than `37ec078` showed below. We did not time those two against each other, but [quicker rounds](batching.md#last-in-step-with-the-partner) cost most at low rates.
+
+| Commit | Operations per core-second | Write p99, ms | Read p99, ms | Passed |
+|---|---|---|---|---|
+| `9a6d22a` | 28,778, 30,782, 29,970 | 84.2, 77.8, 85.9 | 6.4, 5.8, 11.4 | 1 of 3 |
+| `9c66fcd` | 36,850, 37,851, 38,022 | 72.8, 72.1, 72.0 | 3.5, 3.1, 3.6 | 3 of 3 |
+
+By the medians, a core does 26% more, and the write p99 is 12 ms lower. In the baseline's third run the processors waited 46 s for the physical host's.
+
+At 1,100,000 with the reference workload, `68f5c07` and `a573555` also took turns. The [thread for writes](log-writes.md), the smaller sweeps and two threads a node raised a core's work from 61,500, 65,100 and 63,800 to 81,100, 78,500 and 78,000. That host's disk was in spells, and all six runs missed the p99, the later commit's by more.
+
 ## Against `37ec078`
 
 These are all six runs, at 400,000 operations a second, in the order in which they ran.
