@@ -302,11 +302,13 @@ func (rt *route) expire(now time.Duration) {
 		rt.Reject(rt.waiting[0], unreachable)
 		rt.waiting = rt.waiting[1:]
 	}
-	for i := 0; !inOrder && i < len(rt.waiting); i++ {
-		if f := rt.waiting[i]; now >= f.deadline {
-			rt.Reject(f, unreachable)
-			rt.waiting, i = slices.Delete(rt.waiting, i, i+1), i-1
-		}
+	if !inOrder {
+		rt.waiting = slices.DeleteFunc(rt.waiting, func(f *Flight) (expired bool) {
+			if expired = now >= f.deadline; expired {
+				rt.Reject(f, unreachable)
+			}
+			return expired
+		})
 	}
 	rt.delayed = slices.DeleteFunc(rt.delayed, func(f *Flight) bool {
 		switch {
