@@ -3,6 +3,7 @@ package sim
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/homestead-db/homestead/internal/cell"
@@ -107,6 +108,11 @@ func (w *world) outside(region topology.Region) (others []*process) {
 		}
 	}
 	return others
+}
+
+// others returns all but some of the processes.
+func others(processes []*process, but ...*process) []*process {
+	return slices.DeleteFunc(slices.Clone(processes), func(p *process) bool { return slices.Contains(but, p) })
 }
 
 func (w *world) anyRegion() topology.Region { return topology.Region(w.random.IntN(w.regions)) }

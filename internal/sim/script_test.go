@@ -68,6 +68,13 @@ func (w *world) expectSeen(event string) {
 	w.expect(w.coverage[event] > 0, "the script never came to %q", event)
 }
 
+// until lets time pass, in small steps, up to the moment that a script waits for.
+func (w *world) until(what string, ok func() bool) {
+	for began := w.now; !ok(); w.run(100 * microsecond) {
+		w.expect(w.now-began < recoveryTime, "the script never came to %s", what)
+	}
+}
+
 func (w *world) write(via *process, partition string) *request {
 	return w.send(via, &request{Op: history.Op{Kind: history.Write, Partition: partition, ID: w.nextWrite()}})
 }
