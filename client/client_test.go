@@ -101,7 +101,7 @@ func connect(t *testing.T, regions ...Region) *Client {
 var increment = Command{"INCR", "k"}
 
 func TestAWriteKeepsItsIDUntilTheOutcomeIsKnown(t *testing.T) {
-	node := &script{replies: []string{"-TRYAGAIN busy\r\n", hangUp, "-UNKNOWN slow\r\n", okReply}}
+	node := &script{replies: []string{"-TRYAGAIN: busy\r\n", hangUp, "-UNKNOWN slow\r\n", okReply}}
 	session := connect(t, fakeRegion(t, "west", node.answer)).Session("earlier")
 	for range 2 {
 		if replies, err := session.Write(t.Context(), "k", increment); err != nil || replies[0].Val() != int64(1) {
@@ -127,9 +127,9 @@ func TestFinalErrorsAreTypedAndNotRetried(t *testing.T) {
 }
 
 func TestGivingUpSaysWhetherTheWriteMayHaveRun(t *testing.T) {
-	for first, inDoubt := range map[string]bool{"-TRYAGAIN no\r\n": false, "-UNKNOWN slow\r\n": true, hangUp: true} {
+	for first, inDoubt := range map[string]bool{"-TRYAGAIN: no\r\n": false, "-TRYAGAIN from v0.2.0\r\n": false, "-UNKNOWN slow\r\n": true, hangUp: true} {
 		ctx, cancel := context.WithCancel(t.Context())
-		node := &script{replies: []string{first, "-TRYAGAIN no\r\n"}}
+		node := &script{replies: []string{first, "-TRYAGAIN: no\r\n"}}
 		c := connect(t, fakeRegion(t, "west", func(words []string) string {
 			reply := node.answer(words)
 			if len(node.options("ONCE")) >= 2 {
@@ -156,7 +156,7 @@ func TestAFailedHandshakeLeavesNoDoubt(t *testing.T) {
 }
 
 func TestAFailedRegionIsLeftAndThenReturnedTo(t *testing.T) {
-	for _, failure := range []string{hangUp, "-TRYAGAIN cut off\r\n"} {
+	for _, failure := range []string{hangUp, "-TRYAGAIN: cut off\r\n"} {
 		var recovered atomic.Bool
 		own := fakeRegion(t, "west", func([]string) string {
 			if recovered.Load() {

@@ -48,14 +48,14 @@ var errorsByPrefix = map[string]error{
 	"ERR ONCE id was already used": ErrIDReused,
 }
 
-// code returns the first word of an error reply, or "" if no reply came.
+// code returns the first word of an error reply, without any colon, or "" if no reply came.
 func code(err error) string {
 	reply, ok := errors.AsType[redis.Error](err)
 	if !ok {
 		return ""
 	}
 	word, _, _ := strings.Cut(reply.Error(), " ")
-	return word
+	return strings.TrimSuffix(word, ":")
 }
 
 func typed(err error) error {

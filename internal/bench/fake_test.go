@@ -203,7 +203,7 @@ func (s *fakeStore) read(p *fakePartition, words []string, commands [][]string, 
 	case s.flaw == runsAhead && words[0] != "HS.DO" && s.random.IntN(10) == 0:
 		return nil
 	case s.sometimes(unreliable):
-		return []byte("-TRYAGAIN stale\r\n")
+		return []byte("-TRYAGAIN: stale\r\n")
 	case s.sometimes(talksNonsense):
 		return []byte("+OK\r\n")
 	case s.sometimes(corruptsValues):
@@ -223,7 +223,7 @@ func (s *fakeStore) read(p *fakePartition, words []string, commands [][]string, 
 func (s *fakeStore) writeBadly(p *fakePartition, words []string, commands [][]string, options map[string]string, region int) []byte {
 	switch checkout := commands[0][0] == "HS.REQUIRE"; {
 	case s.sometimes(unreliable):
-		return [][]byte{[]byte("-TRYAGAIN busy\r\n"), []byte("-UNKNOWN lost\r\n")}[s.random.IntN(2)]
+		return [][]byte{[]byte("-TRYAGAIN: busy\r\n"), []byte("-UNKNOWN lost\r\n")}[s.random.IntN(2)]
 	case s.sometimes(unreliable), s.sometimes(ignoresOnce):
 		s.write(p, words, commands, options, region)
 		if s.random.IntN(10) == 0 {
@@ -235,7 +235,7 @@ func (s *fakeStore) writeBadly(p *fakePartition, words []string, commands [][]st
 		return []byte("-UNKNOWN slow\r\n")
 	case s.flaw == appliesRefused && commands[0][0] == "HSET" && commands[0][2] == "7":
 		s.write(p, words, commands, options, region)
-		return []byte("-TRYAGAIN busy\r\n")
+		return []byte("-TRYAGAIN: busy\r\n")
 	case s.sometimes(losesWrites):
 		return frame(words, 0, len(commands), execute(maps.Clone(p.versions[len(p.versions)-1].data), commands))
 	case checkout && s.sometimes(splitsCheckouts):

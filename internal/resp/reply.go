@@ -86,6 +86,12 @@ func (v Value) Elements() iter.Seq[Value] {
 // IsError reports whether the reply is an error.
 func (v Value) IsError() bool { return v.Kind == Error || v.Kind == BulkError }
 
+// Code returns an error's first word, without the colon that may end it.
+func (v Value) Code() string {
+	word, _, _ := bytes.Cut(v.Bytes, []byte(" "))
+	return string(bytes.TrimSuffix(word, []byte(":")))
+}
+
 // String renders the reply on one line, for people.
 func (v Value) String() string { return v.render(16) }
 

@@ -75,7 +75,7 @@ func TestKnownPasswordsNeedNoTurnAtTheSlowHash(t *testing.T) {
 	r.dial().play(`
 		AUTH root guess -> -WRONGPASS…
 		AUTH root root-secret -> OK
-		AUTH reader guess -> -TRYAGAIN…`)
+		AUTH reader guess -> -TRYAGAIN: …`)
 }
 
 func TestHashPassword(t *testing.T) {

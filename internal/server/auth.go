@@ -19,7 +19,7 @@ const (
 	turnTimeout = time.Second
 
 	errWrongPassword refusal = "WRONGPASS invalid username-password pair or user is disabled."
-	errAuthBusy      refusal = "TRYAGAIN the node is at its limit of one password check at a time"
+	errAuthBusy      refusal = tryAgain + "the node is at its limit of one password check at a time"
 )
 
 // passwords checks passwords without letting clients burn the node's CPU.

@@ -40,8 +40,8 @@ func TestFailedCalls(t *testing.T) {
 	endAs(calls[2], call.Refused, "stale")
 	r.backend.answer(calls[3:4])
 	endAs(calls[4], call.Refused, "stale")
-	p.expect("-TRYAGAIN no  leader", "-UNKNOWN timed out", "-TRYAGAIN stale",
-		"-TRYAGAIN stale", "OK", "QUEUED", "-TRYAGAIN the transaction's WATCH had failed", "nil")
+	p.expect("-TRYAGAIN: no  leader", "-UNKNOWN timed out", "-TRYAGAIN: stale",
+		"-TRYAGAIN: stale", "OK", "QUEUED", "-TRYAGAIN: the transaction's WATCH had failed", "nil")
 	if stats := r.Stats(); stats.Refused != 3 || stats.Unknown != 1 {
 		t.Errorf("got %+v", stats)
 	}
@@ -56,12 +56,12 @@ func TestARefusedWatchDoesNotSpoilThePooledConnection(t *testing.T) {
 		r.backend.hold()
 		p.send("WATCH a")
 		endAs(r.backend.take(t, 1)[0], call.Refused, "stale")
-		p.expect("-TRYAGAIN stale")
+		p.expect("-TRYAGAIN: stale")
 	}
 
 	refuseWatch()
 	p.send("MULTI", "INCR b", "EXEC")
-	p.expect("OK", "QUEUED", "-TRYAGAIN the transaction's WATCH had failed")
+	p.expect("OK", "QUEUED", "-TRYAGAIN: the transaction's WATCH had failed")
 
 	refuseWatch()
 	p.send("WATCH b", "MULTI", "INCR b", "EXEC")

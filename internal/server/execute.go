@@ -18,6 +18,13 @@ func (r refusal) Error() string { return string(r) }
 
 func refusalf(format string, args ...any) error { return refusal(fmt.Sprintf(format, args...)) }
 
+// tryAgain starts the reply to a request that did not run, and might if sent again.
+//
+// The colon keeps stock clients from doing that by themselves. They take the bare
+// word for a slot in migration, and resend whole pipelines, or a transaction without
+// its WATCH.
+const tryAgain = "TRYAGAIN: "
+
 const (
 	errSyntax    refusal = "ERR syntax error"
 	errNoAuth    refusal = "NOAUTH Authentication required."

@@ -78,7 +78,7 @@ func (g *gather) add(indexes []int, result *call.Result) {
 		g.failure = resp.AppendError(nil, fmt.Sprintf("ERR reply exceeds the limit of %d bytes", limit))
 		return
 	case budget.refuses(g.bytes):
-		g.failure = resp.AppendError(nil, "TRYAGAIN "+budget.cause())
+		g.failure = resp.AppendError(nil, tryAgain+budget.cause())
 		return
 	}
 	g.account.settle(g.server.budget, g.bytes)

@@ -127,7 +127,7 @@ func (c *conn) growInput() []byte {
 		return c.input
 	}
 	if budget := c.server.budget; budget.refuses(len(c.input) + 1) {
-		c.drop("TRYAGAIN " + budget.cause())
+		c.drop(tryAgain + budget.cause())
 		return nil
 	}
 	c.mu.Lock()

@@ -78,9 +78,9 @@ func TestExhaustedBudgetRefusesOnlyLargeRequests(t *testing.T) {
 	p.play(`
 		INCR small -> 1
 		GET small -> "1"
-		GET large -> -TRYAGAIN the node is at its limit of 4194304 bytes buffered for clients
-		HS.DO large READ strong RUN 2 GET large -> -TRYAGAIN the node is at its limit…`)
-	r.dial().play("SET other " + large + " -> -TRYAGAIN the node is at its limit…")
+		GET large -> -TRYAGAIN: the node is at its limit of 4194304 bytes buffered for clients
+		HS.DO large READ strong RUN 2 GET large -> -TRYAGAIN: the node is at its limit…`)
+	r.dial().play("SET other " + large + " -> -TRYAGAIN: the node is at its limit…")
 	r.budget.used.Add(-limit / 2)
 	if held := r.Stats().BufferedBytes; held > limit+1<<20 {
 		t.Errorf("%d bytes are buffered", held)

@@ -224,7 +224,7 @@ func appendResult(out []byte, result *call.Result) []byte {
 	case call.Answered:
 		return append(out, result.Reply...)
 	case call.Refused:
-		return resp.AppendError(out, "TRYAGAIN "+string(result.Reply))
+		return resp.AppendError(out, tryAgain+string(result.Reply))
 	default:
 		return resp.AppendError(out, "UNKNOWN "+string(result.Reply))
 	}

@@ -118,7 +118,7 @@ func (c *conn) reserve(words [][]byte) error {
 	case tx.words+len(words) > limit.Words:
 		return refusalf("ERR transaction exceeds the limit of %d words", limit.Words)
 	case c.server.budget.refuses(held):
-		return refusal("TRYAGAIN " + c.server.budget.cause())
+		return refusal(tryAgain + c.server.budget.cause())
 	}
 	tx.bytes, tx.words, tx.heldBytes = tx.bytes+size, tx.words+len(words), held
 	return nil
@@ -170,7 +170,7 @@ func (tx *transaction) captured(out []byte, keys [][]byte, result *call.Result) 
 	const versionBytes = 8
 	tx.capturing--
 	if result.Outcome != call.Answered || len(result.Reply) != versionBytes*len(keys) {
-		tx.obstacle = refusal("TRYAGAIN the transaction's WATCH had failed")
+		tx.obstacle = refusal(tryAgain + "the transaction's WATCH had failed")
 		return appendResult(out, result)
 	}
 	for i, key := range keys {

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
-	"strings"
 
 	"github.com/homestead-db/homestead/internal/history"
 	"github.com/homestead-db/homestead/internal/resp"
@@ -81,18 +80,18 @@ func (r *request) settle(reply resp.Value, err error) {
 		r.Outcome, r.Detail = history.Invalid, err.Error()
 		return
 	}
-	switch code, _, _ := strings.Cut(string(reply.Bytes[:min(len(reply.Bytes), 16)]), " "); {
+	switch {
 	case err != nil:
 		r.Outcome, r.Detail = history.Unknown, err.Error()
 	case !reply.IsError() && r.decode(reply):
 		r.Outcome = history.OK
 	case !reply.IsError():
 		r.Outcome, r.Detail = history.Invalid, reply.String()
-	case code == "TRYAGAIN":
+	case reply.Code() == "TRYAGAIN":
 		r.Outcome, r.Detail = history.Refused, string(reply.Bytes)
-	case code == "UNKNOWN":
+	case reply.Code() == "UNKNOWN":
 		r.Outcome, r.Detail = history.Unknown, string(reply.Bytes)
-	case code == "ABORTED" && r.Guarded:
+	case reply.Code() == "ABORTED" && r.Guarded:
 		r.Outcome = history.Aborted
 	default:
 		r.Outcome, r.Detail = history.Invalid, string(reply.Bytes)

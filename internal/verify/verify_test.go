@@ -79,7 +79,7 @@ func (s *fakeStore) answer(words []string, region string) []byte {
 	s.requests++
 	luck := s.requests % 50
 	if s.flaw == "refuses writes" && slices.Contains(words, "APPEND") || luck == 1 && s.flaw != "applies refused writes" {
-		return resp.AppendError(nil, "TRYAGAIN busy")
+		return resp.AppendError(nil, "TRYAGAIN: busy")
 	}
 	if luck == 2 {
 		return resp.AppendError(nil, "UNKNOWN lost on the way in")
@@ -87,7 +87,7 @@ func (s *fakeStore) answer(words []string, region string) []byte {
 	reply := s.execute(words)
 	switch luck {
 	case 1:
-		return resp.AppendError(nil, "TRYAGAIN busy")
+		return resp.AppendError(nil, "TRYAGAIN: busy")
 	case 3:
 		return resp.AppendError(nil, "UNKNOWN lost on the way out")
 	}
@@ -215,7 +215,7 @@ func TestAWrongPasswordStopsARecorderAtOnce(t *testing.T) {
 }
 
 func FuzzSettle(f *testing.F) {
-	for _, reply := range []string{":16\r\n", "*2\r\n$1\r\nt\r\n*1\r\n$-1\r\n", "-TRYAGAIN no\r\n", "*1\r\n+region\r\n"} {
+	for _, reply := range []string{":16\r\n", "*2\r\n$1\r\nt\r\n*1\r\n$-1\r\n", "-TRYAGAIN: no\r\n", "*1\r\n+region\r\n"} {
 		f.Add([]byte(reply))
 	}
 	f.Fuzz(func(t *testing.T, raw []byte) {

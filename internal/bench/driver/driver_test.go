@@ -71,7 +71,7 @@ func TestSilentServerLeavesRequestsInDoubt(t *testing.T) {
 
 func FuzzParseReply(f *testing.F) {
 	f.Add([]byte("*2\r\n$1\r\nt\r\n*1\r\n*2\r\n$1\r\n0\r\n$1\r\nx\r\n"), uint8(ReadCart), true)
-	f.Add([]byte("-TRYAGAIN busy\r\n"), uint8(Checkout), false)
+	f.Add([]byte("-TRYAGAIN: busy\r\n"), uint8(Checkout), false)
 	f.Fuzz(func(t *testing.T, data []byte, kind uint8, session bool) {
 		if size, _ := (Homestead{}).ParseReply(data, &Request{Kind: Kind(kind) % Barrier, Session: session}, &Reply{}); size > len(data) {
 			t.Fatalf("took %d bytes of %d", size, len(data))

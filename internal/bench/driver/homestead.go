@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"net"
 	"strconv"
-	"strings"
 
 	"github.com/homestead-db/homestead/internal/resp"
 )
@@ -223,7 +222,7 @@ func Interpret(value resp.Value, kind Kind, reply *Reply) {
 		return
 	}
 	reply.Cause = string(value.Bytes)
-	switch code, _, _ := strings.Cut(reply.Cause, " "); {
+	switch code := value.Code(); {
 	case code == "TRYAGAIN":
 		reply.Status = Refused
 	case code == "UNKNOWN":
