@@ -9,40 +9,33 @@ import (
 	"github.com/homestead-db/homestead/internal/wire"
 )
 
-// formatVersion covers checkpoints and all that a cell's log holds.
-const formatVersion = 1
-
 // checkpointBytes of applied effects cause a checkpoint even where memory would allow
 // more. The log then stays short, and so does a restart.
 const checkpointBytes = 32 << 20
 
 // A checkpoint describes the data that it is saved with.
 type checkpoint struct {
-	Version int
-	Group   group.Checkpoint
-	Lanes   *lane.State
+	Group group.Checkpoint
+	Lanes *lane.State
 }
 
 func (cp *checkpoint) Code(c *wire.Codec) {
-	wire.Int(c, &cp.Version)
-	c.Require(cp.Version == formatVersion)
+	c.StampNumbered()
 	cp.Group.Code(c)
 	cp.Lanes.Code(c)
 }
 
 func (c *Cell) emptyCheckpoint(members group.Members) *checkpoint {
-	return &checkpoint{formatVersion, group.Checkpoint{Members: members}, lane.NewState(c.self.Region, len(c.cluster.Regions))}
+	return &checkpoint{group.Checkpoint{Members: members}, lane.NewState(c.self.Region, len(c.cluster.Regions))}
 }
 
 func (c *Cell) encodeCheckpoint(lanes *lane.State) []byte {
-	return wire.Append(nil, &checkpoint{formatVersion, c.group.Checkpoint(), lanes})
+	return wire.Append(nil, &checkpoint{c.group.Checkpoint(), lanes})
 }
 
 func (c *Cell) decodeCheckpoint(data []byte, cp *checkpoint) error {
 	err := wire.Decode(data, cp)
 	switch {
-	case cp.Version != formatVersion:
-		return fmt.Errorf("shard %d is in format %d, and this version reads format %d", c.shard, cp.Version, formatVersion)
 	case err != nil:
 		return fmt.Errorf("checkpoint of shard %d: %w", c.shard, err)
 	case len(cp.Lanes.Logs) != len(c.cluster.Regions):

@@ -1,12 +1,9 @@
 package cell
 
 import (
-	"math"
-
 	"github.com/homestead-db/homestead/internal/call"
 	"github.com/homestead-db/homestead/internal/group"
 	"github.com/homestead-db/homestead/internal/lane"
-	"github.com/homestead-db/homestead/internal/mobility"
 	"github.com/homestead-db/homestead/internal/topology"
 	"github.com/homestead-db/homestead/internal/wire"
 )
@@ -204,52 +201,4 @@ func (m *Chunk) Code(c *wire.Codec) {
 	c.Bytes(&m.Next)
 	c.Bytes(&m.Effects)
 	c.Bytes(&m.Checkpoint)
-}
-
-// freeze is the record that begins a load.
-type freeze struct{}
-
-func (*freeze) Code(*wire.Codec) {}
-
-// thaw is the record that calls a load off, if it has yet to touch the data.
-type thaw struct{}
-
-func (*thaw) Code(*wire.Codec) {}
-
-// records are the data of one entry of the cell's Raft log.
-type records []wire.Value
-
-var recordKinds = wire.NewUnion(
-	&lane.Batch{}, &lane.Seal{}, &lane.Recovered{}, &lane.Drain{}, &lane.Lost{}, &freeze{}, &Chunk{},
-	&lane.Spread{}, &thaw{},
-)
-
-func (r *records) Code(c *wire.Codec) {
-	wire.Slice(c, (*[]wire.Value)(r), math.MaxInt, func(v *wire.Value, c *wire.Codec) { recordKinds.Code(c, v) })
-}
-
-// A payload is the content of a lane's entry.
-type payload struct {
-	Effects []byte
-	// Receipts make a write's result as durable as the write, and let the region
-	// that sent it confirm it without waiting for the home to hear back.
-	Receipts []receipt
-	// Handoffs are the partitions that leave the lane with this entry.
-	Handoffs []handoff
-}
-
-type handoff struct {
-	Partition []byte
-	To        lane.ID
-	Why       mobility.Reason
-}
-
-func (p *payload) Code(c *wire.Codec) {
-	c.Bytes(&p.Effects)
-	wire.Slice(c, &p.Receipts, math.MaxInt, (*receipt).Code)
-	wire.Slice(c, &p.Handoffs, math.MaxInt, func(h *handoff, c *wire.Codec) {
-		c.Bytes(&h.Partition)
-		wire.Int(c, &h.To)
-		wire.Int(c, &h.Why)
-	})
 }

@@ -15,11 +15,8 @@ import (
 	"github.com/homestead-db/homestead/internal/wire"
 )
 
-const (
-	formatVersion = 1
-	// maxNodes bounds a region's nodes, and so the size of its record.
-	maxNodes = 4096
-)
+// maxNodes bounds a region's nodes, and so the size of its record.
+const maxNodes = 4096
 
 // A Record is one version of one region's directory. Once shared it is immutable.
 type Record struct {
@@ -160,9 +157,7 @@ func (r *Record) Reassign(add, drain []string) error {
 type archive []*Record
 
 func (a *archive) Code(c *wire.Codec) {
-	version := formatVersion
-	wire.Int(c, &version)
-	c.Require(version == formatVersion)
+	c.StampNumbered()
 	wire.Slice(c, (*[]*Record)(a), math.MaxInt8, func(r **Record, c *wire.Codec) {
 		if c.Decoding() {
 			*r = new(Record)
@@ -184,7 +179,7 @@ func unpack(data []byte) (records archive, err error) {
 		return nil, errors.New("the directory's checksum is wrong")
 	}
 	if err := wire.Decode(data[checksumBytes:], &records); err != nil {
-		return nil, fmt.Errorf("the directory is not in format %d: %w", formatVersion, err)
+		return nil, fmt.Errorf("the directory: %w", err)
 	}
 	return records, nil
 }

@@ -26,6 +26,7 @@ type Header struct {
 
 // Code implements wire.Value.
 func (h *Header) Code(c *wire.Codec) {
+	c.Stamp()
 	wire.Int(c, &h.Lane)
 	wire.Int(c, &h.Moves)
 	c.Bool(&h.Pinned)

@@ -83,6 +83,7 @@ type stamp struct {
 }
 
 func (s *stamp) Code(c *wire.Codec) {
+	c.Stamp()
 	wire.Int(c, &s.end)
 	wire.Int(c, &s.count)
 	c.Bytes(&s.meta)
@@ -98,6 +99,8 @@ func (s *Store) lastCheckpoint(slots topology.SlotRange) (stamp, error) {
 	switch {
 	case err != nil:
 		return stamp{}, err
+	case errors.As(malformed, new(*wire.VersionError)):
+		return stamp{}, fmt.Errorf("store: the shard at slot %d: %w", slots.First, malformed)
 	case malformed != nil || last.count < witnessed:
 		return stamp{}, fmt.Errorf("%w: the shard at slot %d has lost its last checkpoint", ErrDamaged, slots.First)
 	case last.end != slots.End:

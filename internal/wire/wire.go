@@ -3,6 +3,9 @@
 //
 // A type describes its layout once, in a Code method that names its fields in
 // order. The same method encodes and decodes, so the two cannot drift apart.
+//
+// A layout grows by version. Its method codes a new field only if Codec.Since
+// says so, and still reads and writes the older layouts.
 package wire
 
 import (
@@ -23,16 +26,14 @@ type Value interface {
 // first decoding error, the remaining fields decode as zero.
 type Codec struct {
 	buf      []byte
+	version  Version // zero stands for Newest
+	unknown  Version // of a stamp that failed the decoding
 	decoding bool
 	failed   bool
 }
 
-// Append appends the encoding of v to buf.
-func Append(buf []byte, v Value) []byte {
-	c := Codec{buf: buf}
-	v.Code(&c)
-	return c.buf
-}
+// Append appends the encoding of v, in the newest version, to buf.
+func Append(buf []byte, v Value) []byte { return Newest.Append(buf, v) }
 
 // Decode fills v from buf, which must hold nothing else. Byte slices in v
 // alias buf.
@@ -46,12 +47,9 @@ func Decode(buf []byte, v Value) error {
 
 // DecodePrefix fills v from the start of buf, and returns what follows.
 func DecodePrefix(buf []byte, v Value) (rest []byte, err error) {
-	c := Codec{buf: buf, decoding: true}
+	c := Decoder(buf)
 	v.Code(&c)
-	if c.failed {
-		return nil, ErrMalformed
-	}
-	return c.buf, nil
+	return c.buf, c.Err()
 }
 
 // Decoding reports whether the codec fills fields, rather than reading them.
@@ -146,14 +144,17 @@ func (c *Codec) length(n, limit int) int {
 
 // Decoder returns a codec that reads buf. Calling a Code method with it
 // directly, rather than through Decode, keeps both off the heap.
-func Decoder(buf []byte) Codec { return Codec{buf: buf, decoding: true} }
+func Decoder(buf []byte) Codec { return Newest.Decoder(buf) }
 
 // Err reports whether decoding has failed.
 func (c *Codec) Err() error {
-	if c.failed {
-		return ErrMalformed
+	switch {
+	case !c.failed:
+		return nil
+	case c.unknown != 0:
+		return &VersionError{c.unknown, c.Version()}
 	}
-	return nil
+	return ErrMalformed
 }
 
 // Buffer returns what has been encoded. The zero Codec is an empty encoder.
