@@ -1,6 +1,9 @@
 package command
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 // Limits on one program. Writes run on the node's event loop, so these also
 // bound how long one client can hold up the others. A program that passes one
@@ -30,3 +33,14 @@ const (
 // outcomeRetention is how long a ONCE outcome is kept: the promised day, and a
 // margin for the clocks of the node that stores it and the one that deletes it.
 const outcomeRetention = 27 * time.Hour
+
+// CheckSizes returns an error if a command has a word too long to be a key or a value.
+func CheckSizes(keys, args [][]byte) error {
+	switch {
+	case slices.ContainsFunc(keys, func(key []byte) bool { return len(key) > MaxKeyBytes }):
+		return errKeyTooLong
+	case slices.ContainsFunc(args, func(word []byte) bool { return len(word) > MaxValueBytes }):
+		return errValueTooLong
+	}
+	return nil
+}

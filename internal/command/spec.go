@@ -19,8 +19,11 @@ const (
 	Admin
 	// Connection marks a command that the server handles itself.
 	Connection
-	// Fanout marks a read whose keys may be in several partitions.
-	Fanout
+	// PerKey marks a command that treats each of its keys alone, so that it can be
+	// split among their partitions.
+	PerKey
+	// Deletes marks a write that only deletes keys, whatever they hold.
+	Deletes
 	// Surveys marks a read of a whole shard, which Runner.Survey runs.
 	Surveys
 	// Guard marks a command that is valid only inside HS.DO or MULTI.

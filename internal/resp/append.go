@@ -5,6 +5,7 @@ package resp
 
 import (
 	"strconv"
+	"strings"
 )
 
 // AppendSimple appends a status, such as OK. Line breaks become spaces.
@@ -12,7 +13,12 @@ func AppendSimple(b []byte, s string) []byte { return appendLine(b, '+', s) }
 
 // AppendError appends an error, whose first word is its code. Line breaks
 // become spaces, so the message may quote a client's input.
-func AppendError(b []byte, message string) []byte { return appendLine(b, '-', message) }
+//
+// go-redis resends a whole pipeline if it finds Valkey's -READONLY error anywhere in
+// another one, where a key's name could put it. So that word is put in lower case.
+func AppendError(b []byte, message string) []byte {
+	return appendLine(b, '-', strings.ReplaceAll(message, "-READONLY", "-readonly"))
+}
 
 // AppendInt appends an integer.
 func AppendInt(b []byte, n int64) []byte { return appendHeader(b, ':', n) }

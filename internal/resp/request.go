@@ -2,11 +2,20 @@ package resp
 
 import "fmt"
 
-// A ProtocolError describes input that is malformed or past a limit. The
-// stream cannot be read any further.
+// A ProtocolError describes input that is malformed. The stream cannot be read
+// any further.
 type ProtocolError string
 
 func (e ProtocolError) Error() string { return "Protocol error: " + string(e) }
+
+const errBulkLength = ProtocolError("invalid bulk length")
+
+// A LimitError describes a request that is too large. A Skipper can get past it.
+type LimitError struct{ ProtocolError }
+
+func exceeds(limit int, unit string) error {
+	return LimitError{ProtocolError(fmt.Sprintf("request exceeds the limit of %d %s", limit, unit))}
+}
 
 // Limits bound one request.
 type Limits struct {
@@ -52,7 +61,7 @@ func (p *RequestParser) Parse(buf []byte) (words [][]byte, size int, err error) 
 	case at == malformed:
 		return nil, 0, ProtocolError("invalid multibulk length")
 	case count > p.Limits.Words:
-		return nil, 0, ProtocolError(fmt.Sprintf("request exceeds the limit of %d words", p.Limits.Words))
+		return nil, 0, exceeds(p.Limits.Words, "words")
 	}
 	if size, err = p.parseWords(buf, at, count); size == 0 {
 		return nil, 0, err
@@ -84,11 +93,11 @@ func (p *RequestParser) parseWords(buf []byte, at, count int) (end int, err erro
 			break
 		}
 		if start == malformed || length < 0 {
-			return 0, ProtocolError("invalid bulk length")
+			return 0, errBulkLength
 		}
 		end := start + length
 		if end+2 > p.Limits.Bytes {
-			return 0, ProtocolError(fmt.Sprintf("request exceeds the limit of %d bytes", p.Limits.Bytes))
+			return 0, exceeds(p.Limits.Bytes, "bytes")
 		}
 		if end+2 > len(buf) {
 			break

@@ -39,7 +39,8 @@ type conn struct {
 	mu      sync.Mutex
 	work    *workspace // the reader's, while it has input to run
 	parser  resp.RequestParser
-	input   []byte // the start of an incomplete request
+	input   []byte        // the start of an incomplete request
+	skipper *resp.Skipper // while the rest of a refused request arrives
 	queue   queue
 	tx      *transaction // nil outside WATCH and MULTI
 	account account

@@ -25,6 +25,21 @@ func refusalf(format string, args ...any) error { return refusal(fmt.Sprintf(for
 // its WATCH.
 const tryAgain = "TRYAGAIN: "
 
+// unknown starts the reply to a request that may or may not take effect.
+const unknown = "UNKNOWN "
+
+// refusedRead returns the outcome to report for a read that was refused.
+//
+// rueidis resends a read after any error that starts with TRYAGAIN, once the rest of
+// its pipeline has run: GET and then DEL would find nothing. It leaves UNKNOWN to the
+// application, for which that too means sending again.
+func (c *conn) refusedRead() call.Outcome {
+	if c.identity.Load().library == "rueidis" {
+		return call.Unknown
+	}
+	return call.Refused
+}
+
 const (
 	errSyntax    refusal = "ERR syntax error"
 	errNoAuth    refusal = "NOAUTH Authentication required."
@@ -163,11 +178,7 @@ func (c *conn) executeData(spec *command.Spec, args [][]byte) error {
 	keys := c.keysOf(spec, args)
 	name := partition.Of(keys[0])
 	if !allIn(name, keys[1:]) {
-		if spec.Flags&command.Fanout == 0 {
-			return errCrossSlot
-		}
-		c.fanOut(args)
-		return nil
+		return c.scatter(command.Single, [][][]byte{args}, nil)
 	}
 	kind := call.Read
 	if spec.Flags&command.Write != 0 {
@@ -213,15 +224,6 @@ func (c *conn) prepareCommand(kind call.Kind, name []byte, args [][]byte) *call.
 func (c *conn) keysOf(spec *command.Spec, args [][]byte) [][]byte {
 	c.work.keys = spec.Keys(args, c.work.keys[:0])
 	return c.work.keys
-}
-
-func allIn(name []byte, keys [][]byte) bool {
-	for _, key := range keys {
-		if !bytes.Equal(partition.Of(key), name) {
-			return false
-		}
-	}
-	return true
 }
 
 // reply takes the output buffer with one more reply. It returns nil so that a

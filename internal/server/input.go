@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/homestead-db/homestead/internal/call"
+	"github.com/homestead-db/homestead/internal/command"
 	"github.com/homestead-db/homestead/internal/resp"
 	"github.com/homestead-db/homestead/internal/session"
 )
@@ -85,8 +86,8 @@ func (c *conn) readReady(fd uintptr) (done bool) {
 		var buf []byte
 		if len(c.input) <= readBytes/2 {
 			buf = append(w.in, c.input...)
-		} else if buf = c.growInput(); buf == nil {
-			break
+		} else {
+			buf = c.growInput()
 		}
 		n, err := c.socket.direct.read(fd, buf[len(buf):cap(buf)])
 		if n == 0 {
@@ -105,9 +106,6 @@ func (c *conn) readReady(fd uintptr) (done bool) {
 func (c *conn) readStream() {
 	for !c.stopped.Load() {
 		buf := c.growInput()
-		if buf == nil {
-			return
-		}
 		n, err := c.stream.Read(buf[len(buf):cap(buf)])
 		if n > 0 {
 			w := borrowWorkspace()
@@ -120,15 +118,10 @@ func (c *conn) readStream() {
 	}
 }
 
-// growInput returns the connection's own buffer with room for more, or else
-// drops the connection and returns nil.
+// growInput returns the connection's own buffer with room for more.
 func (c *conn) growInput() []byte {
 	if len(c.input) < cap(c.input) {
 		return c.input
-	}
-	if budget := c.server.budget; budget.refuses(len(c.input) + 1) {
-		c.drop(tryAgain + budget.cause())
-		return nil
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -144,12 +137,19 @@ func (c *conn) runBatch(w *workspace, buf []byte) {
 	c.work = w
 	var requests uint64
 	for announced := 0; len(buf) > 0 && !c.stopped.Load(); {
-		if announced <= 0 && c.right != 0 {
-			announced = c.lookAhead(w, buf)
+		var args [][]byte
+		var size int
+		if c.skipper == nil {
+			if announced <= 0 && c.right != 0 {
+				announced = c.lookAhead(w, buf)
+			}
+			var err error
+			if args, size, err = c.parser.Parse(buf); size == 0 {
+				c.vet(buf, err)
+			}
 		}
-		args, size, err := c.parser.Parse(buf)
-		if err != nil {
-			c.drop("ERR " + err.Error())
+		if c.skipper != nil {
+			buf, size = c.skip(buf)
 		}
 		if size == 0 {
 			break
@@ -175,6 +175,56 @@ func (c *conn) runBatch(w *workspace, buf []byte) {
 	c.work = nil
 }
 
+// vet refuses the unparsed request in buf if it is malformed or too large to wait for.
+//
+// It is then skipped if it can be. Closing the connection would make stock clients
+// resend the whole pipeline, with the requests that have already run.
+func (c *conn) vet(buf []byte, parseErr error) {
+	var why error
+	switch budget := c.server.budget; {
+	case parseErr != nil:
+		why = refusal("ERR " + parseErr.Error())
+	case budget.refuses(len(buf) + 1):
+		why = budget.refusal()
+	default:
+		return
+	}
+	_, tooLarge := errors.AsType[resp.LimitError](parseErr)
+	if parseErr != nil && !tooLarge || buf[0] != '*' || c.right == 0 {
+		c.drop(why.Error())
+		return
+	}
+	c.parser.Reset(c.parser.Limits)
+	c.skipper = new(resp.Skipper)
+
+	name := resp.FirstWord(buf)
+	switch spec := command.Lookup(name); {
+	case c.inMulti():
+		why = c.leaveOut(why)
+	case name == nil || is(name, "watch"):
+		c.transaction().obstacle = why
+	case parseErr == nil && spec != nil && spec.Flags&command.Write == 0 && c.refusedRead() == call.Unknown:
+		why = refusal(unknown + c.server.budget.cause())
+	}
+	if why != nil {
+		c.work.out = resp.AppendError(c.work.out, why.Error())
+	}
+}
+
+// skip passes over a refused request. If it ends in buf, skip returns buf and the size
+// up to there, as if of a blank request. Otherwise it returns what must be kept.
+func (c *conn) skip(buf []byte) (rest []byte, size int) {
+	size, done, err := c.skipper.Skip(buf)
+	if err != nil {
+		c.drop("ERR " + err.Error())
+	}
+	if !done {
+		return buf[size:], 0
+	}
+	c.skipper = nil
+	return buf, size
+}
+
 func (c *conn) keepInput(rest []byte) {
 	switch {
 	case len(rest) > 0 && len(c.input) > 0 && &rest[0] == &c.input[0]: // read in place
@@ -184,7 +234,7 @@ func (c *conn) keepInput(rest []byte) {
 	default:
 		c.input = append(c.input[:0], rest...)
 	}
-	if len(rest) > 0 {
+	if len(rest) > 0 || c.skipper != nil {
 		c.midRequest.Store(true)
 	}
 }

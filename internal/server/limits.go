@@ -17,7 +17,7 @@ type limits struct {
 	// A connection is not read while it has pipelineCalls calls in progress, or
 	// pipelineBytes in those calls and in replies that its client has not taken.
 	pipelineCalls, pipelineBytes int
-	// fanoutBytes bounds the reply to a read of several partitions.
+	// fanoutBytes bounds the reply to a request on several partitions.
 	fanoutBytes int
 	// bufferedBytes bounds the sum over all connections; see budget.
 	bufferedBytes int
@@ -69,6 +69,8 @@ func (b *budget) refuses(bytes int) bool { return bytes > allowanceBytes && b.ex
 func (b *budget) cause() string {
 	return fmt.Sprintf("the node is at its limit of %d bytes buffered for clients", b.limit)
 }
+
+func (b *budget) refusal() error { return refusal(tryAgain + b.cause()) }
 
 // An account is one holder's share of a budget. It is charged in whole
 // allowances, so that small holders never write to the shared counter.

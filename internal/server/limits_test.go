@@ -25,7 +25,6 @@ func TestSizeLimitsAreNamed(t *testing.T) {
 		MGET a b -> -ERR reply exceeds the limit of 1000 bytes`)
 	p.sendRaw("*2\r\n$3\r\nGET\r\n$1000000000\r\n") // refused without waiting for the body
 	p.expect("-ERR Protocol error: request exceeds the limit of 1000 bytes")
-	p.expectEnd()
 }
 
 func TestConnectionLimit(t *testing.T) {

@@ -33,7 +33,6 @@ type pending struct {
 	shape        shape
 	session      session.Session
 	trailer      []byte
-	readOnly     bool
 	replyAccount account
 	done         func(*call.Call) // end, bound once
 }
@@ -60,6 +59,8 @@ var pendings = sync.Pool{New: func() any {
 type shape struct {
 	// token wraps an answer with its session's next token.
 	token bool
+	// readOnly is set by dispatch.
+	readOnly bool
 	// render, if set, appends the reply. It runs under the connection's lock, in
 	// the order of requests, and must not keep the result's memory.
 	render func(out []byte, result *call.Result) []byte
@@ -69,6 +70,7 @@ type shape struct {
 func (c *conn) dispatch(s shape) {
 	w := c.work
 	k := &w.call
+	s.readOnly = !k.Kind.Changes()
 	local := k.Kind == call.Read || k.Kind == call.BoundedRead || k.Kind == call.Home
 	if !local || c.queue.calls > 0 && c.queue.perSlot[k.Slot] > 0 || !c.tryRead(s) {
 		c.submit(s)
@@ -107,7 +109,6 @@ func (c *conn) submit(s shape) {
 	p.Partition, p.Program = bytes.Clone(k.Partition), k.Program.Clone()
 	p.owner, p.shape, p.slot = c, s, k.Slot
 	p.bytes = pendingBytes + len(k.Partition) + k.Program.Size()
-	p.readOnly = k.Kind != call.Write && k.Kind != call.Move
 	if s.token {
 		p.session.CopyFrom(&w.session)
 	}
@@ -123,7 +124,7 @@ func (c *conn) submit(s shape) {
 // end runs on the backend's goroutine.
 func (p *pending) end(*call.Call) {
 	c := p.owner // p may be reused as soon as it has ended
-	if budget := c.server.budget; p.readOnly && budget.refuses(len(p.Reply)) {
+	if budget := c.server.budget; p.shape.readOnly && budget.refuses(len(p.Reply)) {
 		p.Result = call.Result{Outcome: call.Refused, Reply: []byte(budget.cause())}
 	} else {
 		p.replyAccount.settle(budget, len(p.Reply))
@@ -201,7 +202,9 @@ func (c *conn) sendInTurn(w *workspace) {
 func (c *conn) appendReply(out []byte, s shape, in *session.Session, result *call.Result) []byte {
 	switch result.Outcome {
 	case call.Refused:
-		c.server.refused.Add(1)
+		if c.server.refused.Add(1); s.readOnly {
+			result.Outcome = c.refusedRead()
+		}
 	case call.Unknown:
 		c.server.unknown.Add(1)
 	}
@@ -226,7 +229,7 @@ func appendResult(out []byte, result *call.Result) []byte {
 	case call.Refused:
 		return resp.AppendError(out, tryAgain+string(result.Reply))
 	default:
-		return resp.AppendError(out, "UNKNOWN "+string(result.Reply))
+		return resp.AppendError(out, unknown+string(result.Reply))
 	}
 }
 
@@ -254,7 +257,7 @@ func (q *queue) push(p *pending) {
 	q.calls++
 	q.bytes += p.bytes
 	q.perSlot[p.slot]++
-	if !p.readOnly {
+	if !p.shape.readOnly {
 		q.changes++
 	}
 	q.peak = max(q.peak, q.calls)
@@ -266,7 +269,7 @@ func (q *queue) pop() {
 	q.head = p.next
 	q.calls--
 	q.bytes -= p.bytes
-	if !p.readOnly {
+	if !p.shape.readOnly {
 		q.changes--
 	}
 	if n := q.perSlot[p.slot]; n > 1 {

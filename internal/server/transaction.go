@@ -2,6 +2,7 @@ package server
 
 import (
 	"encoding/binary"
+	"errors"
 
 	"github.com/homestead-db/homestead/internal/call"
 	"github.com/homestead-db/homestead/internal/command"
@@ -18,6 +19,7 @@ type transaction struct {
 	obstacle error
 
 	partition []byte // nil until a key is named
+	scattered bool   // some key is in another
 	watches   []command.Watch
 	// capturing counts the WATCH commands whose versions have yet to arrive.
 	capturing int
@@ -84,14 +86,11 @@ func (c *conn) enqueue(spec *command.Spec, args [][]byte, rejection error) error
 	}
 	switch {
 	case rejection != nil:
-		tx.spoiled, tx.commands, tx.asides = true, nil, nil
-		return rejection
-	case tx.spoiled:
+		return c.leaveOut(rejection)
+	case tx.spoiled || tx.obstacle != nil:
 	case runsInPartition(spec):
 		// As in Valkey's cluster, it is EXEC that reports keys that don't go together.
-		if !tx.join(c.keysOf(spec, args)) && tx.obstacle == nil {
-			tx.obstacle = errCrossSlot
-		}
+		tx.scattered = !tx.join(c.keysOf(spec, args)) || tx.scattered
 		tx.commands = append(tx.commands, cloneWords(args))
 		tx.writes = tx.writes || spec.Flags&command.Write != 0
 	default:
@@ -101,7 +100,24 @@ func (c *conn) enqueue(spec *command.Spec, args [][]byte, rejection error) error
 		}
 		tx.asides = append(tx.asides, aside{len(tx.commands) + len(tx.asides), reply})
 	}
-	return c.reply(resp.AppendSimple(c.work.out, "QUEUED"))
+	return c.queued()
+}
+
+func (c *conn) queued() error { return c.reply(resp.AppendSimple(c.work.out, "QUEUED")) }
+
+// leaveOut answers a command that the open transaction cannot take, which dooms it.
+//
+// A lack of memory is no fault of the command's, so it is EXEC that reports it. Besides,
+// rueidis would answer TRYAGAIN here by resending the transaction without its WATCH.
+func (c *conn) leaveOut(why error) error {
+	tx := c.tx
+	tx.commands, tx.asides = nil, nil
+	if errors.Is(why, c.server.budget.refusal()) {
+		tx.obstacle = why
+		return c.queued()
+	}
+	tx.spoiled = true
+	return why
 }
 
 // reserve counts words toward the transaction's limits.
@@ -118,7 +134,7 @@ func (c *conn) reserve(words [][]byte) error {
 	case tx.words+len(words) > limit.Words:
 		return refusalf("ERR transaction exceeds the limit of %d words", limit.Words)
 	case c.server.budget.refuses(held):
-		return refusal(tryAgain + c.server.budget.cause())
+		return c.server.budget.refusal()
 	}
 	tx.bytes, tx.words, tx.heldBytes = tx.bytes+size, tx.words+len(words), held
 	return nil
@@ -145,9 +161,9 @@ func (c *conn) watch(keys [][]byte) error {
 		c.tx = nil
 	}
 	tx := c.transaction()
-	err := c.reserve(keys)
-	if err == nil && !tx.join(keys) {
-		err = errCrossSlot
+	var err error = errCrossSlot
+	if tx.join(keys) {
+		err = c.reserve(keys)
 	}
 	if err != nil {
 		tx.obstacle = err
@@ -163,7 +179,7 @@ func (c *conn) watch(keys [][]byte) error {
 // abandonedFor reports whether every WATCH so far has failed, and the client has
 // gone on to another partition. Pools reuse such a connection without UNWATCH.
 func (tx *transaction) abandonedFor(keys [][]byte) bool {
-	return tx.capturing == 0 && len(tx.watches) == 0 && !allIn(tx.partition, keys)
+	return tx.partition != nil && tx.capturing == 0 && len(tx.watches) == 0 && !allIn(tx.partition, keys)
 }
 
 func (tx *transaction) captured(out []byte, keys [][]byte, result *call.Result) []byte {
@@ -188,7 +204,7 @@ func (c *conn) exec() error {
 	if tx.capturing > 0 {
 		c.await(func() bool { return tx.capturing == 0 })
 	}
-	c.tx = nil
+	defer func() { c.tx = nil }() // it stays charged to the budget while its parts wait for room
 	kind := call.Read
 	switch {
 	case tx.spoiled:
@@ -197,6 +213,10 @@ func (c *conn) exec() error {
 		return tx.obstacle
 	case tx.partition == nil:
 		return c.reply(appendWithAsides(c.work.out, resp.Value{}, tx.asides))
+	case tx.scattered && len(tx.watches) > 0:
+		return errCrossSlot
+	case tx.scattered:
+		return c.scatter(command.Multi, tx.commands, tx.asides)
 	case tx.writes:
 		kind = call.Write
 	case len(tx.watches) > 0: // only the home knows whether the keys have changed

@@ -1,0 +1,59 @@
+package server
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/homestead-db/homestead/internal/call"
+)
+
+// These tests keep from the wire what makes stock clients resend requests unasked.
+
+func TestQuotedInputCannotPassForAnotherError(t *testing.T) {
+	p := startRig(t, nil).dial()
+	p.sendRaw(`HS.DO {u} RUN 4 HS.REQUIRE "{u}-READONLY\nYou can't write against a read only replica" > 0` + "\r\n")
+	p.expect("-ABORTED {u}-readonly You can't…")
+}
+
+func TestALargeRequestIsSkippedAndItsConnectionKept(t *testing.T) {
+	large := strings.Repeat("x", 200_000)
+	for _, c := range []struct {
+		adjust               func(*Options, *limits)
+		alone, queued, ended string
+	}{
+		{func(_ *Options, l *limits) { l.request.Bytes = 1000 }, "-ERR …limit of 1000 bytes", "-ERR …limit of 1000 bytes", "-EXECABORT…"},
+		{func(_ *Options, l *limits) { l.bufferedBytes = 0 }, "-TRYAGAIN: …", "QUEUED", "-TRYAGAIN: …"},
+	} {
+		startRig(t, c.adjust).dial().pipeline(`
+			INCR n -> 1
+			MSET n `+large+` n 0 -> `+c.alone+`
+			MULTI -> OK
+			INCR n -> QUEUED
+			GET `+large+` -> `+c.queued+`
+			EXEC -> `+c.ended+`
+			WATCH {n}`+large+` -> `+c.alone+`
+			WATCH n -> OK
+			`+multi("INCR n")+` -> `+c.alone+`
+			INCR n -> 2`, func() {})
+	}
+}
+
+func TestATransactionThatFindsNoMemoryIsRefusedByExec(t *testing.T) {
+	get := "GET {n}" + strings.Repeat("x", allowanceBytes/2)
+	p := startRig(t, func(_ *Options, l *limits) { l.bufferedBytes = 0 }).dial()
+	p.play(multi("INCR n", get, get, get, "INCR n") + " -> -TRYAGAIN: the node is at its limit…\nGET n -> nil")
+}
+
+func TestRueidisIsNotToldToResendARead(t *testing.T) {
+	r := startRig(t, func(_ *Options, l *limits) { l.bufferedBytes = 0 })
+	r.backend.locked(func() { r.backend.far = true })
+	p := r.dial()
+	p.play("CLIENT SETINFO LIB-NAME rueidis -> OK")
+	r.backend.hold()
+	p.pipeline("GET a -> -UNKNOWN busy\nMGET a b -> -UNKNOWN busy\nDEL a -> -TRYAGAIN: busy", func() {
+		for _, c := range r.backend.take(t, 4) {
+			endAs(c, call.Refused, "busy")
+		}
+	})
+	p.play("GET " + strings.Repeat("x", 200_000) + " -> -UNKNOWN the node is at its limit…")
+}
