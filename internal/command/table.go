@@ -177,7 +177,7 @@ var table = []struct {
 		{"zscan", -3, ReadOnly, oneKey, scanMembers(zsetKind), "key " + scanSyntax + " [NOSCORES]", "Walks over the members."},
 	}},
 	{"transactions", []row{
-		{"multi", 1, Connection, noKeys, nil, "", "Starts a transaction in one partition."},
+		{"multi", 1, Connection, noKeys, nil, "", "Starts a transaction, which is atomic within a partition."},
 		{"exec", 1, Connection, noKeys, nil, "", "Runs the transaction."},
 		{"discard", 1, Connection, noKeys, nil, "", "Abandons the transaction."},
 		{"watch", -2, Connection | ReadOnly, allKeys, nil, "key [key ...]", "Makes the next transaction depend on keys being unchanged."},

@@ -1,10 +1,14 @@
 package server
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 
+	"github.com/redis/rueidis"
+
 	"github.com/homestead-db/homestead/internal/call"
+	"github.com/homestead-db/homestead/internal/topology"
 )
 
 // These tests keep from the wire what makes stock clients resend requests unasked.
@@ -42,6 +46,29 @@ func TestATransactionThatFindsNoMemoryIsRefusedByExec(t *testing.T) {
 	get := "GET {n}" + strings.Repeat("x", allowanceBytes/2)
 	p := startRig(t, func(_ *Options, l *limits) { l.bufferedBytes = 0 }).dial()
 	p.play(multi("INCR n", get, get, get, "INCR n") + " -> -TRYAGAIN: the node is at its limit…\nGET n -> nil")
+}
+
+func TestRueidisDoesNotReadAfterItsOwnLaterDelete(t *testing.T) {
+	r := startRig(t, func(o *Options, _ *limits) {
+		o.Self.ClientAddr = "" // so that every node is at the rig's address
+		o.Cluster.Nodes = []topology.Node{o.Self, o.Self}
+	})
+	r.dial().play("SET k v -> OK")
+	client, err := rueidis.NewClient(rueidis.ClientOption{InitAddress: []string{r.addr}})
+	must(t, err)
+	defer client.Close()
+	r.backend.locked(func() { r.backend.far = true })
+	r.backend.hold()
+	read := make(chan error)
+	go func() {
+		read <- client.DoMulti(t.Context(), client.B().Get().Key("k").Build(), client.B().Del().Key("k").Build())[0].Error()
+	}()
+	calls := r.backend.take(t, 2)
+	endAs(calls[0], call.Refused, "busy")
+	r.backend.answer(calls[1:])
+	if err := <-read; fmt.Sprint(err) != "UNKNOWN busy" {
+		t.Errorf("GET gave %v", err)
+	}
 }
 
 func TestRueidisIsNotToldToResendARead(t *testing.T) {

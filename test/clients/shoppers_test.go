@@ -1,12 +1,9 @@
 package clients
 
 import (
-	"bufio"
 	"context"
 	"errors"
 	"fmt"
-	"net"
-	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
@@ -14,7 +11,6 @@ import (
 	"testing"
 
 	"github.com/redis/go-redis/v9"
-	"github.com/redis/rueidis"
 )
 
 // A shopper gives a new user 700 and a cart in a transaction, sends a checkout
@@ -24,21 +20,15 @@ type shopper func(ctx context.Context, user string) (balance string, err error)
 // A library connects a stock client with its default settings.
 type library func(t *testing.T, addr string, cluster bool) shopper
 
-// libraries returns the Go clients, and the others if HOMESTEAD_TEST_CLIENTS
-// names a folder with bin/python (with redis-py), bin/valkey-cli and
-// node_modules (with ioredis and redis).
+// libraries returns the Go clients, and the others if they are installed.
 func libraries(t *testing.T) map[string]library {
 	all := map[string]library{"go-redis": goRedis, "rueidis": rueidisClient}
-	dir := os.Getenv("HOMESTEAD_TEST_CLIENTS")
-	if dir == "" {
-		t.Log("HOMESTEAD_TEST_CLIENTS is not set, so only the Go clients run")
-		return all
+	for name, words := range scripts(t, "shop") {
+		all[name] = script(words)
 	}
-	t.Setenv("NODE_PATH", filepath.Join(dir, "node_modules"))
-	all["redis-py"] = script(filepath.Join(dir, "bin", "python"), "testdata/shop.py")
-	all["ioredis"] = script("node", "testdata/shop.js", "ioredis")
-	all["node-redis"] = script("node", "testdata/shop.js", "node-redis")
-	all["valkey-cli"] = commandLine(filepath.Join(dir, "bin", "valkey-cli"))
+	if installed != "" {
+		all["valkey-cli"] = commandLine(filepath.Join(installed, "bin", "valkey-cli"))
+	}
 	return all
 }
 
@@ -55,8 +45,7 @@ func checkout(user string) []string {
 }
 
 func goRedis(t *testing.T, addr string, cluster bool) shopper {
-	client := redis.NewUniversalClient(&redis.UniversalOptions{Addrs: []string{addr}, IsClusterMode: cluster})
-	t.Cleanup(func() { _ = client.Close() })
+	client := connectGoRedis(t, addr, cluster)
 	return func(ctx context.Context, user string) (string, error) {
 		balance, cart := keysOf(user)
 		// A transaction alone would not refresh the slot map; see docs/clients.md.
@@ -68,12 +57,8 @@ func goRedis(t *testing.T, addr string, cluster bool) shopper {
 			tx.HSet(ctx, cart, "kettle", 1)
 			return nil
 		})
-		var words []any
-		for _, word := range checkout(user) {
-			words = append(words, word)
-		}
 		for i := 0; i < 2 && err == nil; i++ {
-			err = client.Do(ctx, words...).Err()
+			err = client.Do(ctx, anys(checkout(user))...).Err()
 		}
 		if err != nil {
 			return "", err
@@ -83,9 +68,7 @@ func goRedis(t *testing.T, addr string, cluster bool) shopper {
 }
 
 func rueidisClient(t *testing.T, addr string, cluster bool) shopper {
-	client, err := rueidis.NewClient(rueidis.ClientOption{InitAddress: []string{addr}, ForceSingleClient: !cluster})
-	must(t, err)
-	t.Cleanup(client.Close)
+	client := connectRueidis(t, addr, cluster)
 	return func(ctx context.Context, user string) (string, error) {
 		balance, cart := keysOf(user)
 		err := client.DoMulti(ctx,
@@ -105,28 +88,15 @@ func rueidisClient(t *testing.T, addr string, cluster bool) shopper {
 	}
 }
 
-// script runs a shopper from testdata, in one process for the whole test.
-func script(words ...string) library {
+func script(words []string) library {
 	return func(t *testing.T, addr string, cluster bool) shopper {
-		host, port, _ := net.SplitHostPort(addr)
-		process := exec.CommandContext(t.Context(), words[0], words[1:]...)
-		process.Args, process.Stderr = append(process.Args, modeName(cluster), host, port), os.Stderr
-		input, err := process.StdinPipe()
-		must(t, err)
-		output, err := process.StdoutPipe()
-		must(t, err)
-		must(t, process.Start())
-		t.Cleanup(func() { _ = process.Wait() })
-		lines := bufio.NewScanner(output)
+		ask := startScript(t, words, addr, cluster)
 		return func(ctx context.Context, user string) (string, error) {
-			defer context.AfterFunc(ctx, func() { _ = process.Process.Kill() })()
-			if _, err := fmt.Fprintln(input, user); err != nil || !lines.Scan() {
-				return "", errors.New("the script has ended")
-			}
-			if message, failed := strings.CutPrefix(lines.Text(), "error "); failed {
+			answer, err := ask(ctx, user)
+			if message, failed := strings.CutPrefix(answer, "error "); failed {
 				return "", errors.New(message)
 			}
-			return lines.Text(), nil
+			return answer, err
 		}
 	}
 }

@@ -1,0 +1,76 @@
+package clients
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"testing"
+
+	"github.com/redis/go-redis/v9"
+	"github.com/redis/rueidis"
+)
+
+// installed, unless empty, is a folder with bin/python (with redis-py), bin/valkey-cli
+// and node_modules (with ioredis and redis).
+var installed = os.Getenv("HOMESTEAD_TEST_CLIENTS")
+
+func connectGoRedis(t *testing.T, addr string, cluster bool) redis.UniversalClient {
+	client := redis.NewUniversalClient(&redis.UniversalOptions{Addrs: []string{addr}, IsClusterMode: cluster})
+	t.Cleanup(func() { _ = client.Close() })
+	return client
+}
+
+func connectRueidis(t *testing.T, addr string, cluster bool) rueidis.Client {
+	client, err := rueidis.NewClient(rueidis.ClientOption{InitAddress: []string{addr}, ForceSingleClient: !cluster})
+	must(t, err)
+	t.Cleanup(client.Close)
+	return client
+}
+
+// scripts returns the command that runs a script of testdata, for each installed client.
+func scripts(t *testing.T, name string) map[string][]string {
+	if installed == "" {
+		t.Log("HOMESTEAD_TEST_CLIENTS is not set, so only the Go clients run")
+		return nil
+	}
+	t.Setenv("NODE_PATH", filepath.Join(installed, "node_modules"))
+	path := filepath.Join("testdata", name)
+	return map[string][]string{
+		"redis-py":   {filepath.Join(installed, "bin", "python"), path + ".py"},
+		"ioredis":    {"node", path + ".js", "ioredis"},
+		"node-redis": {"node", path + ".js", "node-redis"},
+	}
+}
+
+// startScript starts one process for the whole test, which answers a line with a line.
+func startScript(t *testing.T, words []string, addr string, cluster bool) (ask func(context.Context, string) (string, error)) {
+	host, port, _ := net.SplitHostPort(addr)
+	process := exec.CommandContext(t.Context(), words[0], words[1:]...)
+	process.Args, process.Stderr = append(process.Args, modeName(cluster), host, port), os.Stderr
+	input, err := process.StdinPipe()
+	must(t, err)
+	output, err := process.StdoutPipe()
+	must(t, err)
+	must(t, process.Start())
+	t.Cleanup(func() { _ = process.Wait() })
+	lines := bufio.NewScanner(output)
+	return func(ctx context.Context, line string) (string, error) {
+		defer context.AfterFunc(ctx, func() { _ = process.Process.Kill() })()
+		if _, err := fmt.Fprintln(input, line); err != nil || !lines.Scan() {
+			return "", errors.New("the script has ended")
+		}
+		return lines.Text(), nil
+	}
+}
+
+func anys(words []string) (args []any) {
+	for _, word := range words {
+		args = append(args, word)
+	}
+	return args
+}

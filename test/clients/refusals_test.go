@@ -1,0 +1,214 @@
+package clients
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/redis/go-redis/v9"
+
+	"github.com/homestead-db/homestead/internal/dev"
+	"github.com/homestead-db/homestead/internal/dev/devtest"
+	"github.com/homestead-db/homestead/internal/partition"
+)
+
+// One user floods a region's narrow links, so that many of that user's writes are refused
+// and few of another's. Each client appends rising numbers to a list of both users.
+func TestRefusalsRepeatAndReorderNothing(t *testing.T) {
+	cluster := devtest.Start(t, dev.Options{})
+	manifest := cluster.Manifest()
+	region := manifest.Regions[0]
+	addr := manifest.NodesIn(region)[0].Addr
+	busy, calm := tagsInOneSlot(region, region) // some clients pipeline only within a slot
+
+	var trials []*trial
+	for name, connect := range senders(t) {
+		for _, cluster := range []bool{false, true} {
+			trials = append(trials, &trial{
+				name: name + "-" + modeName(cluster), send: connect(t, addr, cluster), busy: busy, calm: calm,
+				outcomes: make(map[entry]string), seen: make(map[string]int),
+			})
+		}
+	}
+	for _, other := range manifest.Regions[1:] {
+		must(t, cluster.Fault("cap", region, other, "1MB"))
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Minute)
+	var flooding, running sync.WaitGroup
+	flooder := connectGoRedis(t, addr, false)
+	flooding.Go(func() { flood(ctx, flooder, busy+"feed") })
+	for _, trial := range trials {
+		running.Go(func() {
+			if err := trial.run(ctx); err != nil {
+				t.Errorf("%s: %v, having seen %v", trial.name, err, trial.seen)
+			}
+		})
+	}
+	running.Wait()
+	cancel()
+	flooding.Wait()
+	must(t, cluster.Fault("heal"))
+
+	witness := connectGoRedis(t, addr, false)
+	for _, trial := range trials {
+		t.Logf("%s saw %v", trial.name, trial.seen)
+		for _, tag := range []string{busy, calm} {
+			if err := trial.audit(t.Context(), witness, tag+trial.name); err != nil {
+				t.Errorf("%s: %v", trial.name, err)
+			}
+		}
+	}
+}
+
+// flood writes 2 MB a second, without waiting for replies.
+func flood(ctx context.Context, client redis.UniversalClient, key string) {
+	var writes sync.WaitGroup
+	defer writes.Wait()
+	for tick := time.Tick(10 * time.Millisecond); ctx.Err() == nil; <-tick {
+		writes.Go(func() { client.Set(ctx, key, strings.Repeat("x", 20_000), 0) })
+	}
+}
+
+// A trial is one client's part in the test.
+type trial struct {
+	name       string
+	send       sender
+	busy, calm string // tags
+
+	last     int
+	outcomes map[entry]string
+	seen     map[string]int // events, by kind
+}
+
+// An entry is a number that was to be appended to a list.
+type entry struct {
+	list   string
+	number int
+}
+
+// More outcomes: the codes of errors, and that of a transaction that must not run
+// whatever the client was told.
+const (
+	refused = "TRYAGAIN"
+	unknown = "UNKNOWN"
+	spoiled = "spoiled"
+)
+
+// run sends batches until each kind of event has happened often enough to mean something.
+func (tr *trial) run(ctx context.Context) error {
+	const enough = 5
+	rare := func(event string) bool { return tr.seen[event] < enough }
+	for slices.ContainsFunc([]string{"mixed pipeline", "sound ok", "spoiled conflict", "spoiled TRYAGAIN"}, rare) {
+		for _, step := range []func(context.Context) error{tr.pipeline, tr.transactions} {
+			if err := step(ctx); err != nil {
+				return err
+			}
+		}
+		if err := ctx.Err(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (tr *trial) next(tag string) (entry, []string) {
+	tr.last++
+	e := entry{tag + tr.name, tr.last}
+	return e, []string{"RPUSH", e.list, strconv.Itoa(e.number)}
+}
+
+func (tr *trial) pipeline(ctx context.Context) error {
+	var b batch
+	var entries []entry
+	for _, tag := range []string{tr.busy, tr.calm, tr.busy, tr.calm} {
+		e, command := tr.next(tag)
+		entries, b.Commands = append(entries, e), append(b.Commands, command)
+	}
+	outcomes, err := tr.exchange(ctx, b)
+	if err != nil {
+		return err
+	}
+	for i, e := range entries {
+		tr.outcomes[e] = outcomes[i]
+	}
+	if slices.Contains(outcomes, refused) && slices.Contains(outcomes, succeeded) {
+		tr.seen["mixed pipeline"]++
+	}
+	return nil
+}
+
+func (tr *trial) transactions(ctx context.Context) error {
+	for _, kind := range []string{spoiled, "sound"} {
+		e, command := tr.next(tr.busy)
+		outcomes, err := tr.exchange(ctx, batch{Watch: e.list + ":guard", Spoil: kind == spoiled, Commands: [][]string{command}})
+		if err != nil {
+			return err
+		}
+		tr.seen[kind+" "+outcomes[0]]++
+		if tr.outcomes[e] = outcomes[0]; kind == spoiled {
+			tr.outcomes[e] = spoiled
+		}
+	}
+	return nil
+}
+
+// exchange sends a batch, and cuts the errors among its outcomes down to their codes.
+func (tr *trial) exchange(ctx context.Context, b batch) ([]string, error) {
+	outcomes, err := tr.send(ctx, b)
+	for i, outcome := range outcomes {
+		known := []string{succeeded, conflict, unsent, refused, unknown}
+		at := slices.IndexFunc(known, func(prefix string) bool { return strings.HasPrefix(outcome, prefix) })
+		if at < 0 {
+			return nil, fmt.Errorf("%v gave %q", b, outcome)
+		}
+		outcomes[i] = known[at]
+	}
+	return outcomes, err
+}
+
+// audit compares a list with what the client was told.
+func (tr *trial) audit(ctx context.Context, witness redis.UniversalClient, list string) error {
+	var numbers []int
+	if err := witness.LRange(ctx, list, 0, -1).ScanSlice(&numbers); err != nil {
+		return err
+	}
+	faults, missing := make(map[string]int), maps.Clone(tr.outcomes)
+	for i, n := range numbers {
+		switch outcome, first := missing[entry{list, n}]; {
+		case !first:
+			faults["ran twice"]++
+		case outcome == spoiled:
+			faults["ran unguarded"]++
+		case outcome != succeeded && outcome != unknown:
+			faults["ran after "+outcome]++
+		case i > 0 && n < numbers[i-1]:
+			faults["ran out of order"]++
+		}
+		delete(missing, entry{list, n})
+	}
+	for e, outcome := range missing {
+		if e.list == list && outcome == succeeded {
+			faults["lost"]++
+		}
+	}
+	if len(faults) > 0 {
+		return fmt.Errorf("%v among the %d entries of %s", faults, len(numbers), list)
+	}
+	return nil
+}
+
+// tagsInOneSlot returns two hash tags, which start out in the given regions.
+func tagsInOneSlot(firstHome, secondHome string) (first, second string) {
+	name := firstHome + "/first"
+	for i := 0; ; i++ {
+		if other := fmt.Sprint(secondHome, "/", i); partition.Slot([]byte(other)) == partition.Slot([]byte(name)) {
+			return "{" + name + "}", "{" + other + "}"
+		}
+	}
+}
