@@ -1,0 +1,45 @@
+package clock
+
+import (
+	"fmt"
+	"time"
+)
+
+// notableSkew is far more than any time service leaves.
+const notableSkew = time.Second
+
+// Status describes a process's clock to operators.
+type Status struct {
+	// Unknown says that the process cannot tell the date.
+	Unknown bool `json:"unknown,omitempty"`
+	// SkewMillis is how far its wall clock is ahead of the agreed date, at least.
+	SkewMillis int64 `json:"skew_ms"`
+	// Leaps counts the times that it was suspended, or its wall clock was set forward.
+	Leaps uint64 `json:"leaps"`
+}
+
+// Status describes the clock.
+func (c *Clock) Status() Status {
+	_, own := c.measure()
+	date, known := c.Date(own.at)
+	s := Status{Unknown: !known, Leaps: c.leaps}
+	if known {
+		ahead, behind := own.at+own.least-date.Latest, date.Earliest-own.at-own.most
+		s.SkewMillis = (max(0, ahead) - max(0, behind)).Milliseconds()
+	}
+	return s
+}
+
+// Trouble says what is wrong with the clock, if anything.
+func (s Status) Trouble() string {
+	const skewed = "its clock is %v %s the other nodes', so it goes by theirs"
+	switch skew := time.Duration(s.SkewMillis) * time.Millisecond; {
+	case s.Unknown:
+		return "it cannot tell the time, as it hears no other node whose clock agrees with its own"
+	case skew >= notableSkew:
+		return fmt.Sprintf(skewed, skew.Round(time.Second), "ahead of")
+	case skew <= -notableSkew:
+		return fmt.Sprintf(skewed, -skew.Round(time.Second), "behind")
+	}
+	return ""
+}
