@@ -130,12 +130,15 @@ func parseTimeUnit(word []byte) (timeUnit, bool) {
 	return timeUnit{}, false
 }
 
-// origin is the Unix millisecond from which a unit counts.
-func (r *Runner) origin(unit timeUnit) int64 {
-	if unit.absolute {
+// origin is the Unix millisecond from which n of a unit count.
+func (r *Runner) origin(n int64, unit timeUnit) int64 {
+	switch {
+	case unit.absolute:
 		return 0
+	case n <= 0:
+		return r.earliest() // the key is meant to go at once
 	}
-	return r.env.NowMillis
+	return r.latest()
 }
 
 // parseDeadline turns a time of at least least units into Unix milliseconds.
@@ -144,7 +147,7 @@ func (r *Runner) parseDeadline(word []byte, unit timeUnit, least int64) (int64, 
 	if !ok {
 		return 0, errNotInteger
 	}
-	deadline, ok := addInts(n*unit.millis, r.origin(unit))
+	deadline, ok := addInts(n*unit.millis, r.origin(n, unit))
 	if !ok || n < least || n > math.MaxInt64/unit.millis || n < math.MinInt64/unit.millis {
 		return 0, replyError("ERR invalid expire time in '" + r.command.Name + "' command")
 	}
@@ -197,7 +200,10 @@ func ttl(unit timeUnit) handler {
 		case o.deadline == 0:
 			return r.integer(-1)
 		}
-		left := uint64(o.deadline - r.origin(unit))
+		left := uint64(o.deadline)
+		if !unit.absolute {
+			left = uint64(max(0, o.deadline-r.latest()))
+		}
 		return r.integer(int64((left + uint64(unit.millis/2)) / uint64(unit.millis)))
 	}
 }

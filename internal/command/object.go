@@ -52,7 +52,7 @@ func (r *Runner) open(key []byte) *object {
 	}
 	o.exists, o.indexed = true, o.deadline
 	switch {
-	case !o.overdue(r.env.NowMillis):
+	case o.deadline == 0 || !o.overdue(r.earliest()):
 		r.report.Found = true
 	case r.writable:
 		r.expired = append(r.expired, key)
@@ -136,7 +136,7 @@ func (o *object) become(k kind) {
 
 // expireAt sets the deadline. One that has come makes save delete the key.
 func (o *object) expireAt(deadline int64) {
-	if deadline <= o.r.env.NowMillis {
+	if deadline <= o.r.earliest() {
 		deadline = -1
 	}
 	o.deadline, o.changed = deadline, true

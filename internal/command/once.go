@@ -70,7 +70,7 @@ func (r *Runner) runOnce(p *Program) {
 // commands. So in the rare case that they differ, p is undone and run again,
 // with the same draws, to get the second reply. Both runs count as its work.
 func (r *Runner) runFirst(p *Program, start savepoint, digest uint64) {
-	first := outcome{digest: digest, deadline: r.env.NowMillis + outcomeRetention.Milliseconds()}
+	first := outcome{digest: digest, deadline: r.latest() + outcomeRetention.Milliseconds()}
 	r.runProgram(p)
 	end := len(r.out)
 	if r.shaped && r.refusal == nil {
@@ -111,7 +111,7 @@ func (r *Runner) digest(p *Program) uint64 {
 
 func (r *Runner) forgetOutcome(id []byte) {
 	stored, _ := r.load(store.Outcomes, r.outcomeKey(id))
-	if o, ok := parseOutcome(stored); ok && o.deadline < r.env.NowMillis && r.writable {
+	if o, ok := parseOutcome(stored); ok && o.deadline < r.earliest() && r.writable {
 		r.delete(store.Outcomes, r.key)
 	}
 }

@@ -10,8 +10,10 @@ import (
 // Env is what a program may know of the world.
 type Env struct {
 	Partition []byte
-	// NowMillis is Unix time.
-	NowMillis int64
+	// Unix time is from NowMillis to SpreadMillis later, unless it is Undated. A key is
+	// overdue by the first, and a time to live counts from the last, so none is cut short.
+	NowMillis, SpreadMillis int64
+	Undated                 bool
 	// Seed is the source of versions, collection ids and random draws. No two
 	// writes may share one.
 	Seed uint64
@@ -22,6 +24,9 @@ type Report struct {
 	// Overdue means that a read-only transaction met something that only the
 	// home can settle, such as an expired key. The reply is void.
 	Overdue bool
+	// Undated means that the program needed the time, which was not known. The
+	// reply and the writes are void.
+	Undated bool
 	// Found means that some key existed.
 	Found bool
 }
@@ -226,6 +231,14 @@ func (r *Runner) fail(s savepoint, err error) {
 	}
 	r.out = resp.AppendError(r.out[:s.out], err.Error())
 }
+
+// earliest and latest bound the Unix time in milliseconds.
+func (r *Runner) earliest() int64 {
+	r.report.Undated = r.env.Undated
+	return r.env.NowMillis
+}
+
+func (r *Runner) latest() int64 { return r.earliest() + r.env.SpreadMillis }
 
 func (r *Runner) refuse(err error) {
 	if r.refusal == nil {
