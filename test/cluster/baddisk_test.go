@@ -8,6 +8,8 @@ import (
 	"os"
 	"os/signal"
 	"path/filepath"
+	"strings"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -36,6 +38,37 @@ const (
 	volatile  condition = "volatile"
 	unplugged condition = "unplugged"
 )
+
+// A part is a kind of file on a node's disk.
+type part string
+
+const (
+	anyPart   part = ""
+	theLog    part = "the log"
+	aTable    part = "a table"
+	otherPart part = "another file"
+)
+
+func partOf(path string) part {
+	switch filepath.Ext(path) {
+	case ".log", ".spare":
+		return theLog
+	case ".sst", ".blob":
+		return aTable
+	}
+	return otherPart
+}
+
+// in confines a condition to the writes and syncs of one part.
+func (c condition) in(p part) condition {
+	if p == anyPart {
+		return c
+	}
+	return c + " in " + condition(p)
+}
+
+// injection is what a disk says, in its node's log, of a write or sync that it spoilt.
+func injection(c condition, p part) string { return fmt.Sprintf("injected %s into %s", c, p) }
 
 // scantMemory makes for frequent checkpoints, and for reads that reach the disk.
 const scantMemory = 2 << 20
@@ -85,50 +118,120 @@ func (w world) cutPower() {
 	w.setDisk("all", sound)
 }
 
-type badDisk struct{ dir, node string }
+// breakDisk puts a disk in a condition, and waits until a write or sync meets it.
+func (w world) breakDisk(name string, c condition, confined, met part) {
+	w.Helper()
+	before := strings.Count(w.logOf(name), injection(c, met))
+	w.setDisk(name, c.in(confined))
+	w.eventually(name+" to have "+injection(c, met), func() error {
+		if strings.Count(w.logOf(name), injection(c, met)) > before {
+			return nil
+		}
+		region := w.cluster.NodesOf(name)[0].Region
+		return errors.Join(errors.New("it has not"), // and large values hurry the next table
+			w.do(w.othersThan(region)[0], "SET", newKey(region), strings.Repeat("x", scantMemory/64)).Err())
+	})
+}
+
+// freezeDisk stops a whole disk, with writes to a table and to the log under way.
+func (w world) freezeDisk(name string) {
+	w.Helper()
+	w.breakDisk(name, frozen, aTable, aTable)
+	w.breakDisk(name, frozen, anyPart, theLog)
+}
+
+type badDisk struct {
+	dir, node string
+
+	mu     sync.Mutex
+	last   condition
+	readAt time.Time
+}
 
 func runOnBadDisk(configPath string) error {
 	p, err := config.Load(configPath)
 	if err != nil {
 		return err
 	}
-	disk, fs := badDisk{p.Dir, p.Self.Name}, vfs.Default
+	disk, fs := &badDisk{dir: p.Dir, node: p.Self.Name}, vfs.Default
 	if disk.condition() == volatile {
 		if fs, err = disk.inMemory(); err != nil {
 			return err
 		}
 	}
-	p.FS, p.MemoryBytes = errorfs.Wrap(fs, errorfs.InjectorFunc(disk.before)), scantMemory
+	p.FS, p.MemoryBytes = opaqueFS{errorfs.Wrap(fs, errorfs.InjectorFunc(disk.before))}, scantMemory
 	ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGTERM)
 	defer stop()
 	return node.Run(ctx, p, "test", node.NewLogger(os.Stderr, p.Cluster))
 }
 
-func (d badDisk) condition() condition {
-	text, err := os.ReadFile(conditionFile(d.dir, d.node))
-	if err != nil {
-		text, _ = os.ReadFile(conditionFile(d.dir, "all"))
+// condition is at most a millisecond old. A scan makes so many reads that looking
+// before each would take longer than they do.
+func (d *badDisk) condition() condition {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if time.Since(d.readAt) > time.Millisecond {
+		text, err := os.ReadFile(conditionFile(d.dir, d.node))
+		if err != nil {
+			text, _ = os.ReadFile(conditionFile(d.dir, "all"))
+		}
+		d.last, d.readAt = condition(text), time.Now()
 	}
-	return condition(text)
+	return d.last
 }
 
-func (d badDisk) before(op errorfs.Op) error {
+func (d *badDisk) before(op errorfs.Op) error {
 	syncs := op.Kind == errorfs.OpFileSync || op.Kind == errorfs.OpFileSyncData
-	grows := op.Kind == errorfs.OpCreate || op.Kind == errorfs.OpFileWrite || op.Kind == errorfs.OpFileWriteAt
-	for ; ; time.Sleep(time.Millisecond) {
-		switch c := d.condition(); {
-		case c == full && grows:
+	writes := op.Kind == errorfs.OpFileWrite || op.Kind == errorfs.OpFileWriteAt
+	for first := true; ; first = false {
+		now := d.condition()
+		is := func(c condition) bool { return now == c || now == c.in(partOf(op.Path)) && (writes || syncs) }
+		note := func(c condition) {
+			if first && (writes || syncs) {
+				fmt.Fprintln(os.Stderr, injection(c, partOf(op.Path)))
+			}
+		}
+		switch {
+		case is(full) && (writes || op.Kind == errorfs.OpCreate):
+			note(full)
 			return syscall.ENOSPC
-		case c == failingSync && syncs:
+		case is(failingSync) && syncs:
+			note(failingSync)
 			return syscall.EIO
-		case c == frozen, c == unplugged && (syncs || op.Kind == errorfs.OpLink): // Pebble's Link can deadlock with a clone
+		case is(frozen):
+			note(frozen)
+		case is(unplugged) && (syncs || op.Kind == errorfs.OpLink): // Pebble's Link can deadlock with a clone
 		default:
 			return nil
 		}
+		time.Sleep(time.Millisecond)
 	}
 }
 
-func (d badDisk) inMemory() (vfs.FS, error) {
+// opaqueFS hides the descriptors of files that are written. Given one, package
+// directio makes its own system calls, which no condition would reach.
+type opaqueFS struct{ vfs.FS }
+
+type opaqueFile struct{ vfs.File }
+
+func (opaqueFile) Fd() uintptr { return vfs.InvalidFd }
+
+func opaque(file vfs.File, err error) (vfs.File, error) {
+	if err != nil {
+		return nil, err
+	}
+	return opaqueFile{file}, nil
+}
+
+func (fs opaqueFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	return opaque(fs.FS.Create(name, category))
+}
+
+func (fs opaqueFS) OpenReadWrite(name string, category vfs.DiskWriteCategory, options ...vfs.OpenOption) (vfs.File, error) {
+	return opaque(fs.FS.OpenReadWrite(name, category, options...))
+}
+
+func (d *badDisk) inMemory() (vfs.FS, error) {
 	memory := vfs.NewCrashableMem()
 	err := memory.MkdirAll(d.dir, 0o700)
 	for dir := d.dir; err == nil && dir != "/"; dir = filepath.Dir(dir) {

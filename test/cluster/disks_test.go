@@ -21,16 +21,29 @@ func TestADiskStopsWorking(t *testing.T) {
 	w.underLoad(func() {
 		for _, fault := range []struct {
 			condition condition
+			part      part
 			message   string
 		}{
-			{full, "no space left on device"},
-			{failingSync, "input/output error"},
-			{frozen, "the disk does not respond"},
+			{full, anyPart, "no space left on device"},
+			{full, theLog, "no space left on device"},
+			{full, aTable, "no space left on device"},
+			{failingSync, anyPart, "input/output error"},
+			{failingSync, theLog, "input/output error"},
+			{failingSync, aTable, "input/output error"},
+			{frozen, anyPart, "the disk does not respond"},
 		} {
 			keys := newKeys(usEast)
 			w.incrementAll(usEast, keys...)
 			victim := w.leaderOf(usEast, keys[0])
-			w.setDisk(victim, fault.condition)
+			w.must(os.Truncate(w.process(victim).Log, 0))
+			switch {
+			case fault.condition == frozen:
+				w.freezeDisk(victim)
+			case fault.part == anyPart: // the first file to fail stops the node
+				w.setDisk(victim, fault.condition)
+			default:
+				w.breakDisk(victim, fault.condition, fault.part, fault.part)
+			}
 			w.awaitLog(victim, fault.message)
 			w.incrementAll(w.followersOf(usEast, victim)[0], keys...)
 			if fault.condition == frozen {
@@ -54,7 +67,7 @@ func TestTwoOfACellsDisksFreeze(t *testing.T) {
 		w.incrementAll(usEast, keys...)
 		survivor := w.leaderOf(usEast, keys[0])
 		for _, name := range w.followersOf(usEast, survivor) {
-			w.setDisk(name, frozen)
+			w.freezeDisk(name)
 		}
 		w.awaitHome(euWest, usEast, false, keys...)
 		w.incrementAll(survivor, keys...)
