@@ -57,7 +57,6 @@ func (c *client) close() {
 func (c *client) send(ctx context.Context, e Endpoint, requests ...request) (answered bool) {
 	line, err := c.line(e)
 	if err != nil {
-		c.failures.Add(1)
 		sleep(ctx, failurePause)
 		return false
 	}

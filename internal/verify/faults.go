@@ -5,9 +5,13 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"net"
+	"os"
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/homestead-db/homestead/internal/dev"
@@ -25,6 +29,9 @@ const (
 	lone
 )
 
+// probeTime fits in the shortest hold.
+const probeTime = 200 * time.Millisecond
+
 // A fault is one way to hurt a cluster, aimed at particular victims.
 type fault struct {
 	victims  string
@@ -32,8 +39,9 @@ type fault struct {
 	down     []string // the nodes that it stops
 	inject   func() error
 	undo     func() error
-	// felt, if set, shows that a fault which need not disturb clients took effect.
-	felt func() bool
+	// One of these shows that the fault took effect, whatever else is going on.
+	// Seen looks for probeTime at most, within the hold, and felt looks after it.
+	seen, felt func() bool
 }
 
 // aim holds the random draws that a fault may use.
@@ -60,8 +68,8 @@ var faultKinds = []faultKind{
 	{"pause-region", process, func(a aim) fault { return a.stop("pause", "resume", a.region) }},
 	{"pause-gateway", process, aim.pauseGateway},
 	{"kill-all", lone, func(a aim) fault { return a.stop("kill", "start", a.cluster.Regions...) }},
-	{"wipe-node", lone, func(a aim) fault { return a.stop("wipe", "start", a.node) }},
-	{"wipe-region", lone, func(a aim) fault { return a.stop("wipe", "start", a.region) }},
+	{"wipe-node", lone, func(a aim) fault { return a.wipe(a.node) }},
+	{"wipe-region", lone, func(a aim) fault { return a.wipe(a.region) }},
 	{"cut-and-wipe", lone, aim.cutAndWipe},
 	{"lag-and-kill", lone, aim.lagAndKill},
 	{"old-node", lone, func(a aim) fault { return a.rewind(a.node) }},
@@ -107,15 +115,56 @@ func (a aim) do(verb string, targets ...string) func() error {
 
 func (a aim) stop(verb, undo string, targets ...string) fault {
 	f := fault{victims: strings.Join(targets, " "), inject: a.do(verb, targets...), undo: a.do(undo, targets...)}
+	var victims []Endpoint
 	for _, target := range targets {
-		f.down = append(f.down, names(endpointsOf(a.cluster.NodesOf(target)))...)
+		victims = append(victims, endpointsOf(a.cluster.NodesOf(target))...)
+	}
+	f.down, f.seen = names(victims), func() bool { return silent(victims...) }
+	return f
+}
+
+// silent reports whether none of some endpoints answers within probeTime.
+func silent(endpoints ...Endpoint) bool {
+	var probes sync.WaitGroup
+	var answered atomic.Bool
+	for _, e := range endpoints {
+		probes.Go(func() { answered.CompareAndSwap(false, answers(e)) })
+	}
+	probes.Wait()
+	return !answered.Load()
+}
+
+func answers(e Endpoint) bool {
+	deadline := time.Now().Add(probeTime)
+	socket, err := (&net.Dialer{Deadline: deadline}).Dial("tcp", e.Addr)
+	if err != nil {
+		return false
+	}
+	c := connection{socket: socket}
+	defer c.close()
+	_, err = c.call(time.Until(deadline), "PING")
+	return err == nil
+}
+
+// wipe took effect if its victims are down, and their folders empty.
+func (a aim) wipe(target string) fault {
+	f := a.stop("wipe", "start", target)
+	down := f.seen
+	f.seen = func() bool {
+		return down() && !slices.ContainsFunc(a.cluster.NodesOf(target), func(n dev.ManifestNode) bool {
+			files, err := os.ReadDir(n.Dir)
+			return err != nil || len(files) > 0
+		})
 	}
 	return f
 }
 
 // pauseGateway leaves a gateway with a stale map, since users move meanwhile.
 func (a aim) pauseGateway() fault {
-	return fault{victims: a.gateway.Name, down: []string{a.gateway.Name}, inject: a.gateway.Pause, undo: a.gateway.Resume}
+	return fault{
+		victims: a.gateway.Name, down: []string{a.gateway.Name}, inject: a.gateway.Pause, undo: a.gateway.Resume,
+		seen: func() bool { return silent(a.gateway.Endpoint) },
+	}
 }
 
 // rewind restarts its victims from disks that lack their last few seconds.
@@ -134,7 +183,7 @@ func (a aim) rewind(target string) fault {
 // cutAndWipe erases a region that has just been cut off. A plain wipe loses too
 // little, since the messages in flight still arrive.
 func (a aim) cutAndWipe() fault {
-	f := a.stop("wipe", "start", a.region)
+	f := a.wipe(a.region)
 	wipe := f.inject
 	f.inject = func() error {
 		if err := a.cluster.Fault("cut", a.region); err != nil {
@@ -169,8 +218,20 @@ func (a aim) lagAndKill() fault {
 	return f
 }
 
+// isolate took effect if a link that has been in use carries nothing the way that it is cut.
 func (a aim) isolate(verb string) fault {
-	return fault{victims: a.region, isolated: a.region, inject: a.do(verb, a.region), undo: a.do("heal", a.region)}
+	carried := func() uint64 {
+		out, in, _ := dev.LinkBytes(a.cluster.dir, a.region, a.other) // zero shows no effect
+		return map[string]uint64{"cut": out + in, "cut-from": out, "cut-to": in}[verb]
+	}
+	return fault{
+		victims: a.region, isolated: a.region, inject: a.do(verb, a.region), undo: a.do("heal", a.region),
+		seen: func() bool {
+			before := carried()
+			sleep(a.ctx, probeTime)
+			return before > 0 && carried() == before
+		},
+	}
 }
 
 // choke cuts or caps one link. That took effect if the link's traffic halved.
@@ -191,7 +252,7 @@ func (a aim) choke(verb string, capacity ...string) fault {
 func (a aim) linkBytesPerSecond() float64 {
 	start := time.Now()
 	outBefore, inBefore, errBefore := dev.LinkBytes(a.cluster.dir, a.region, a.other)
-	sleep(a.ctx, 200*time.Millisecond)
+	sleep(a.ctx, probeTime)
 	out, in, err := dev.LinkBytes(a.cluster.dir, a.region, a.other)
 	if errors.Join(errBefore, err) != nil {
 		return 0

@@ -20,6 +20,7 @@ type Gateway struct {
 	process *os.Process
 	log     string
 	exited  chan struct{}
+	exit    *os.ProcessState // set before exited is closed
 }
 
 // StartGateway runs a region's gateway, and waits until it answers.
@@ -47,7 +48,8 @@ func (c *Cluster) StartGateway(ctx context.Context, region, binary string) (*Gat
 		defer close(g.exited)
 		err := command.Start()
 		if started <- err; err == nil {
-			_ = command.Wait()
+			_ = command.Wait() // the state says more
+			g.exit = command.ProcessState
 		}
 	}()
 	if err := <-started; err != nil {
@@ -71,7 +73,7 @@ func (g *Gateway) Stop() error {
 	err := g.process.Kill()
 	<-g.exited
 	if err != nil {
-		return fmt.Errorf("%s had exited; its log is %s", g.Name, g.log)
+		return fmt.Errorf("%s had exited (%v); its log is %s", g.Name, g.exit, g.log)
 	}
 	return nil
 }

@@ -24,8 +24,8 @@ type injector struct {
 	kinds    []faultKind
 	random   *rand.Rand
 	log      func(format string, args ...any)
-	// felt counts the faults that demonstrably took effect.
-	felt int
+	// felt says, of each kind that was drawn, whether it has demonstrably taken effect.
+	felt map[string]bool
 }
 
 // run goes through all kinds, in a new order each time, until a deadline. It
@@ -37,7 +37,7 @@ func (in *injector) run(ctx context.Context, deadline time.Time) error {
 			if ctx.Err() != nil || time.Now().After(deadline) {
 				return ctx.Err()
 			}
-			if err := in.episode(ctx, in.kinds[i]); err != nil {
+			if err := in.episode(ctx, in.withCompanion(in.kinds[i]), holds); err != nil {
 				return err
 			}
 		}
@@ -45,19 +45,45 @@ func (in *injector) run(ctx context.Context, deadline time.Time) error {
 	return nil
 }
 
-// episode injects a fault, sometimes a second on top, undoes them in either order,
-// and waits for the cluster to recover.
-func (in *injector) episode(ctx context.Context, first faultKind) error {
+// confirm fails unless every kind that was drawn has taken effect. A brief fault may
+// not have, nor one that another hid, so such a kind first runs alone and at length.
+func (in *injector) confirm(ctx context.Context) error {
+	if len(in.kinds) > 0 && len(in.felt) == 0 {
+		return errors.New("no fault took effect")
+	}
+	var idle []error
+	for _, kind := range in.kinds {
+		if felt, drawn := in.felt[kind.name]; felt || !drawn {
+			continue
+		}
+		if err := in.episode(ctx, []faultKind{kind}, holds[len(holds)-1:]); err != nil {
+			return err
+		}
+		if !in.felt[kind.name] {
+			idle = append(idle, fmt.Errorf("%s took no effect", kind.name))
+		}
+	}
+	return errors.Join(idle...)
+}
+
+// withCompanion sometimes draws a second kind, to go on top of the first.
+func (in *injector) withCompanion(first faultKind) []faultKind {
 	kinds := []faultKind{first}
 	if second := pick(in.random, in.kinds...); first.class != lone && second.class != lone && second.class != first.class {
 		kinds = append(kinds, second)
 	}
+	return kinds
+}
+
+// episode injects one or two faults, undoes them in either order, and waits for the
+// cluster to recover.
+func (in *injector) episode(ctx context.Context, kinds []faultKind, holds []time.Duration) error {
 	var active []*injection
 	var err error
 	for _, kind := range kinds {
 		if err == nil {
 			active = append(active, in.aim(ctx, kind))
-			err = in.inject(ctx, active[len(active)-1])
+			err = in.inject(ctx, active[len(active)-1], pick(in.random, holds...))
 		}
 	}
 	if in.random.IntN(2) == 0 {
@@ -88,7 +114,7 @@ func (in *injector) episode(ctx context.Context, first faultKind) error {
 // injection is a fault, and the times at which it was asked for and in force.
 type injection struct {
 	fault
-	name           string
+	kind, name     string
 	begun, inForce time.Duration
 }
 
@@ -99,22 +125,24 @@ func (in *injector) aim(ctx context.Context, kind faultKind) *injection {
 	a.node = pick(in.random, in.cluster.NodesOf(a.region)...).Name
 	a.gateway = in.gateways[a.other]
 	f := kind.make(a)
-	return &injection{fault: f, name: kind.name + " " + f.victims}
+	return &injection{fault: f, kind: kind.name, name: kind.name + " " + f.victims}
 }
 
-func (in *injector) inject(ctx context.Context, f *injection) error {
-	hold := pick(in.random, holds...)
+func (in *injector) inject(ctx context.Context, f *injection, hold time.Duration) error {
 	in.log("%s, for %v", f.name, hold)
-	failures := in.failures.Load()
 	f.begun = in.now()
 	err := f.inject()
 	f.inForce = in.now()
 	if err != nil {
 		return err
 	}
-	sleep(ctx, hold)
-	if f.felt != nil && f.felt() || in.failures.Load() > failures {
-		in.felt++
+	end := time.Now().Add(hold)
+	sleep(ctx, hold-probeTime)
+	felt := f.seen != nil && f.seen()
+	sleep(ctx, time.Until(end))
+	if felt = felt || f.felt != nil && f.felt(); !felt {
+		in.log("%s showed no effect", f.name)
 	}
+	in.felt[f.kind] = in.felt[f.kind] || felt
 	return nil
 }

@@ -35,8 +35,7 @@ type recorder struct {
 	epoch     time.Time
 	// lastID starts at a random multiple of 2³², so that machines need not agree
 	// on who uses which ids.
-	lastID   atomic.Uint64
-	failures atomic.Int64 // requests that were refused or left in doubt
+	lastID atomic.Uint64
 
 	mutex   sync.Mutex
 	history history.History
@@ -80,9 +79,6 @@ func (r *recorder) sharedPartition(seat int) string {
 }
 
 func (r *recorder) record(q *request) {
-	if q.Outcome == history.Refused || q.Outcome == history.Unknown {
-		r.failures.Add(1)
-	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.history.Ops = append(r.history.Ops, q.Op)

@@ -61,6 +61,7 @@ func Run(ctx context.Context, cluster *Cluster, options Options) (*history.Histo
 		cluster:  cluster,
 		gateways: gateways,
 		kinds:    kinds,
+		felt:     map[string]bool{},
 		random:   mathrand.New(mathrand.NewPCG(options.Seed, 0)),
 		log: func(format string, args ...any) {
 			_, _ = fmt.Fprintf(options.Log, "%7.1f s  %s\n", time.Since(start).Seconds(), fmt.Sprintf(format, args...))
@@ -72,7 +73,7 @@ func Run(ctx context.Context, cluster *Cluster, options Options) (*history.Histo
 			return err
 		}
 		sleep(ctx, time.Until(deadline))
-		return nil
+		return in.confirm(ctx)
 	})
 	if problem == nil {
 		in.log("comparing replicas")
@@ -84,9 +85,6 @@ func Run(ctx context.Context, cluster *Cluster, options Options) (*history.Histo
 	report := Judge(&in.history, options.Check)
 	report.Add(problem)
 	report.Add(stopGateways())
-	if len(kinds) > 0 && in.felt == 0 {
-		report.Add(errors.New("no fault took effect"))
-	}
 	return &in.history, report, nil
 }
 
