@@ -4,6 +4,7 @@ import (
 	"archive/zip"
 	"bytes"
 	"encoding/json"
+	"errors"
 	"flag"
 	"fmt"
 	"os"
@@ -12,6 +13,7 @@ import (
 	"testing"
 
 	"github.com/homestead-db/homestead/internal/dev"
+	"github.com/homestead-db/homestead/internal/directory"
 	"github.com/homestead-db/homestead/internal/verify"
 	"github.com/homestead-db/homestead/internal/workload"
 )
@@ -40,6 +42,20 @@ var fixtureData = []struct{ write, read, want string }{
 }
 
 var fixtureTags = []string{"{us-west/tables}", "{us-west/log}"}
+
+// The files of a fixture that say what its clients were told. v0.1.0's has none.
+const (
+	fixtureReceipts = "receipts.json"
+	fixtureTokenKey = "token.key"
+)
+
+// A receipt is what a client keeps of the charge that it made in one partition.
+type receipt struct{ Tag, Token string }
+
+// charge takes 30 from a balance of 100, once.
+func charge(tag string) []any {
+	return words("HS.DO balance@ ONCE order-1 RUN 4 HS.REQUIRE balance@ >= 100 3 DECRBY balance@ 30", tag)
+}
 
 func numbers(count int) string {
 	var text strings.Builder
@@ -73,7 +89,11 @@ func TestFoldersOfEarlierVersionsOpen(t *testing.T) {
 			if err := os.CopyFS(dir, archive); err != nil {
 				t.Fatal(err)
 			}
-			startWith(t, dev.Options{Dir: dir}).expectFixtureData()
+			w := startWith(t, dev.Options{Dir: dir})
+			w.expectFixtureData()
+			if filepath.Base(path) != "v0.1.0.zip" {
+				w.expectReceiptsHonoured(filepath.Join(dir, fixtureReceipts))
+			}
 		})
 	}
 }
@@ -86,14 +106,7 @@ func (w world) expectFixtureData() {
 	}
 	for _, tag := range fixtureTags {
 		for _, data := range fixtureData {
-			var got any
-			w.eventually(data.read, func() (err error) {
-				if got, err = w.do(usWest, words(data.read, tag)...).Result(); hasCode(err, "TRYAGAIN") {
-					return err
-				}
-				return nil
-			})
-			if !strings.HasSuffix(fmt.Sprint(got), data.want) {
+			if got := w.answer(usWest, words(data.read, tag)...); !strings.HasSuffix(fmt.Sprint(got), data.want) {
 				w.Errorf("%s in %s gave %v, want %s", data.read, tag, got, data.want)
 			}
 		}
@@ -103,21 +116,81 @@ func (w world) expectFixtureData() {
 	w.must(verify.CompareReplicas(w.Context(), w.cluster.Target()))
 }
 
-// TestWriteFixture keeps what a loss of power leaves of the smallest cluster.
+// answer repeats a command until it is not refused, and returns its reply or error.
+func (w world) answer(at string, args ...any) (got any) {
+	w.Helper()
+	w.eventually(fmt.Sprint(args[0], " ", args[1]), func() (err error) {
+		if got, err = w.do(at, args...).Result(); hasCode(err, "TRYAGAIN") {
+			return err
+		} else if err != nil {
+			got = err
+		}
+		return nil
+	})
+	return got
+}
+
+func (w world) expectReceiptsHonoured(path string) {
+	var receipts []receipt
+	text, err := os.ReadFile(path)
+	w.must(err)
+	if w.must(json.Unmarshal(text, &receipts)); len(receipts) != len(fixtureTags) {
+		w.Fatalf("the receipts are %s", text)
+	}
+	for _, r := range receipts {
+		for _, region := range w.cluster.Regions {
+			expect := func(want string, args ...any) {
+				if got := w.answer(region, args...); !strings.HasSuffix(fmt.Sprint(got), want) {
+					w.Errorf("%v in %s gave %v, want %s", args, region, got, want)
+				}
+			}
+			expect(" [OK 70]]", charge(r.Tag)...) // run again, it would be aborted
+			expect(" [70]]", "HS.DO", r.Tag, "SESSION", r.Token, "RUN", 2, "GET", "balance"+r.Tag)
+			expect("0", "EXISTS", "overdue"+r.Tag)
+		}
+	}
+	for _, n := range w.regionStatus(usWest).Nodes {
+		if replaced := n.Name == "us-west-1"; replaced != (n.State == directory.Standby) {
+			w.Errorf("the directory has forgotten a replacement: %+v", n)
+		}
+	}
+}
+
+func (w world) regionStatus(at string) (s directory.Status) {
+	w.Helper()
+	reply, err := w.do(at, "HS.ADMIN", "REGION").Text()
+	w.must(err)
+	w.must(json.Unmarshal([]byte(reply), &s))
+	return s
+}
+
+// TestWriteFixture keeps what a loss of power leaves of a small cluster with a past.
 func TestWriteFixture(t *testing.T) {
 	if *fixtureName == "" {
 		t.Skip("runs only with -fixture")
 	}
-	regions := &workload.Workload{Regions: []string{usWest, usEast}, RTTMillis: [][]float64{{0, 10}, {10, 0}}}
+	regions := &workload.Workload{Regions: []string{usWest, usEast, euWest}, RTTMillis: [][]float64{{0, 10, 20}, {10, 0, 15}, {20, 15, 0}}}
 	w := startOnBadDisks(t, volatile, dev.Options{Shards: 1, Workload: regions})
+	w.nodes(usWest, "replace", "us-west-1", w.spawn(usWest, 1)[0])
+	var receipts []receipt
 	write := func(tag string) {
+		for _, verb := range []string{"DRAIN", "UNDRAIN"} { // two takeovers
+			w.must(w.cluster.Admin(w.Context(), usWest, verb))
+			w.awaitHome(usWest, usWest, verb == "UNDRAIN", newKey(usWest))
+		}
 		for _, data := range fixtureData {
 			w.must(w.do(usWest, words(data.write, tag)...).Err())
 		}
-		w.incrementAll(usWest, "once"+tag) // leaves an outcome
+		w.must(w.do(usWest, "SET", "overdue"+tag, "x", "PX", 2000).Err())
+		w.must(w.do(usWest, "SET", "balance"+tag, 100).Err())
+		reply, err := w.do(euWest, charge(tag)...).Slice() // forwarded, which puts its reply in the lane
+		w.must(err)
+		receipts = append(receipts, receipt{tag, reply[0].(string)})
 	}
 	write(fixtureTags[0])
-	w.must(w.do(usWest, "SET", "ballast", strings.Repeat("x", scantMemory/4)).Err()) // sets off a checkpoint
+	for range 2 { // sets off a checkpoint
+		w.must(w.do(usWest, "SET", "ballast", strings.Repeat("x", scantMemory/4)).Err())
+	}
 	w.must(verify.CompareReplicas(w.Context(), w.cluster.Target()))
 	write(fixtureTags[1])
 	w.must(verify.CompareReplicas(w.Context(), w.cluster.Target()))
@@ -125,13 +198,15 @@ func TestWriteFixture(t *testing.T) {
 
 	layout := dev.Manifest{Version: w.cluster.Version, ID: w.cluster.ID, Shards: 1, Regions: regions.Regions, RTTMillis: regions.RTTMillis}
 	for _, n := range w.cluster.Nodes {
-		layout.Nodes = append(layout.Nodes, dev.ManifestNode{Name: n.Name, Region: n.Region})
+		layout.Nodes = append(layout.Nodes, dev.ManifestNode{Name: n.Name, Region: n.Region, Added: n.Added})
 	}
-	text, err := json.Marshal(layout)
-	w.must(err)
-	folder := t.TempDir()
-	w.must(os.WriteFile(filepath.Join(folder, "layout.json"), text, 0o600))
-	w.must(os.CopyFS(filepath.Join(folder, "data"), os.DirFS(filepath.Dir(w.cluster.Nodes[0].Dir))))
+	folder, data := t.TempDir(), filepath.Dir(w.cluster.Nodes[0].Dir)
+	for name, content := range map[string]any{"layout.json": layout, fixtureReceipts: receipts} {
+		text, err := json.Marshal(content)
+		w.must(errors.Join(err, os.WriteFile(filepath.Join(folder, name), text, 0o600)))
+	}
+	w.must(os.Link(filepath.Join(data, "..", fixtureTokenKey), filepath.Join(folder, fixtureTokenKey)))
+	w.must(os.CopyFS(filepath.Join(folder, "data"), os.DirFS(data)))
 
 	var zipped bytes.Buffer
 	archive := zip.NewWriter(&zipped)
