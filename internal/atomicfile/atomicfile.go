@@ -18,7 +18,12 @@ func WriteDurably(path string, data []byte, mode os.FileMode) error {
 	if err := write(path, data, mode, (*os.File).Sync); err != nil {
 		return err
 	}
-	dir, err := os.Open(filepath.Dir(path))
+	return SyncEntry(path)
+}
+
+// SyncEntry waits until the creation or removal of a file or folder is on disk.
+func SyncEntry(path string) error {
+	dir, err := os.Open(filepath.Dir(filepath.Clean(path)))
 	if err != nil {
 		return err
 	}

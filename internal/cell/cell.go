@@ -73,6 +73,7 @@ type Config struct {
 	Checkpoint []byte
 	Log        *group.Log
 	LogDamaged bool
+	Format     *wire.Format
 	Limits     *Limits
 	Env        Env
 	Logger     *slog.Logger
@@ -83,6 +84,7 @@ type Cell struct {
 	cluster *topology.Cluster
 	self    topology.Node
 	shard   topology.Shard
+	format  *wire.Format
 	limits  *Limits
 	env     Env
 	logger  *slog.Logger
@@ -112,7 +114,7 @@ type Cell struct {
 // New opens a replica from what its node had on disk.
 func New(cfg Config) (*Cell, error) {
 	c := &Cell{
-		cluster: cfg.Cluster, self: cfg.Self, shard: cfg.Shard, limits: cfg.Limits, env: cfg.Env,
+		cluster: cfg.Cluster, self: cfg.Self, shard: cfg.Shard, format: cfg.Format, limits: cfg.Limits, env: cfg.Env,
 		logger: cfg.Logger.With("shard", cfg.Shard), log: cfg.Log, store: cfg.Store,
 	}
 	saved := c.emptyCheckpoint(cfg.Members)

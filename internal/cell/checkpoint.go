@@ -30,11 +30,11 @@ func (c *Cell) emptyCheckpoint(members group.Members) *checkpoint {
 }
 
 func (c *Cell) encodeCheckpoint(lanes *lane.State) []byte {
-	return wire.Append(nil, &checkpoint{c.group.Checkpoint(), lanes})
+	return c.format.Append(nil, &checkpoint{c.group.Checkpoint(), lanes})
 }
 
 func (c *Cell) decodeCheckpoint(data []byte, cp *checkpoint) error {
-	err := wire.Decode(data, cp)
+	err := c.format.Decode(data, cp)
 	switch {
 	case err != nil:
 		return fmt.Errorf("checkpoint of shard %d: %w", c.shard, err)

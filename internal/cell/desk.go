@@ -8,7 +8,6 @@ import (
 	"github.com/homestead-db/homestead/internal/resp"
 	"github.com/homestead-db/homestead/internal/store"
 	"github.com/homestead-db/homestead/internal/topology"
-	"github.com/homestead-db/homestead/internal/wire"
 )
 
 const (
@@ -225,7 +224,7 @@ func (d *desk) closeEntry() {
 		return
 	}
 	size := len(d.entry.Effects) + d.bytes + 24*len(d.entry.Receipts) + 16
-	d.envoy.Append(d.lane, d.after, wire.Append(make([]byte, 0, size), &d.entry), d.waiting)
+	d.envoy.Append(d.lane, d.after, d.format.Append(make([]byte, 0, size), &d.entry), d.waiting)
 	d.backlog.appended(size + d.heldBytes)
 	d.heldBytes = 0
 	effects := d.entry.Effects[:0]

@@ -99,7 +99,7 @@ func (l *leader) propose() {
 			bytes += sizeOf(rest[n])
 		}
 		batch := rest[:n]
-		l.group.Propose(wire.Append(make([]byte, 0, bytes), &batch))
+		l.group.Propose(l.format.Append(make([]byte, 0, bytes), &batch))
 		l.congestion.proposed(l.env.Now())
 		rest = rest[n:]
 	}

@@ -70,7 +70,7 @@ func (d *Directory) finish(err error) {
 
 func (d *Directory) revise(a *amendment, stored resp.Value) {
 	if stored.Kind != resp.Null {
-		records, err := unpack(stored.Bytes)
+		records, err := unpack(d.Format, stored.Bytes)
 		if err != nil {
 			d.finish(err)
 			return
@@ -79,12 +79,12 @@ func (d *Directory) revise(a *amendment, stored resp.Value) {
 			d.adopt(r)
 		}
 	}
-	base, next := d.local(), d.local().clone()
+	base, next, version := d.local(), d.local().clone(), d.Format.Version()
 	var err error
 	var changed bool
 	d.Env.Background(func() {
 		err = a.change(next)
-		changed = !bytes.Equal(pack(base), pack(next))
+		changed = !bytes.Equal(pack(version, base), pack(version, next))
 	}, func() {
 		if err != nil || !changed {
 			d.finish(err)
@@ -95,7 +95,7 @@ func (d *Directory) revise(a *amendment, stored resp.Value) {
 		d.run(a, call.Write, [][][]byte{
 			{[]byte("HS.REQUIRE"), d.key("version"), []byte("<="), strconv.AppendUint(nil, base.Version, 10)},
 			{[]byte("SET"), d.key("version"), strconv.AppendUint(nil, next.Version, 10)},
-			{[]byte("SET"), d.key("record"), pack(next)},
+			{[]byte("SET"), d.key("record"), pack(version, next)},
 		}, func(resp.Value) {
 			d.adopt(next)
 			d.finish(nil)

@@ -11,6 +11,8 @@
 // record, and a table of who leads and who is down in its own (table.go). Both
 // spread by gossip among a fixed number of peers (gossip.go).
 //
+// The records also settle which format the cluster writes in (format.go).
+//
 // A Directory is a state machine without goroutines.
 package directory
 
@@ -52,8 +54,10 @@ type Config struct {
 	Save func([]byte)
 	// LostAfter is how long a node is down before its replicas are rebuilt elsewhere.
 	LostAfter time.Duration
-	Env       Env
-	Logger    *slog.Logger
+	// Format is raised as the records allow.
+	Format *wire.Format
+	Env    Env
+	Logger *slog.Logger
 }
 
 // A Directory is one process's view of the cluster.
@@ -77,7 +81,7 @@ func New(cfg Config) *Directory {
 		d.records = append(d.records, foundingRecord(cfg.Cluster, topology.Region(region)))
 	}
 	if len(cfg.Saved) > 0 {
-		saved, err := unpack(cfg.Saved)
+		saved, err := unpack(d.Format, cfg.Saved)
 		if err != nil {
 			d.Logger.Warn("ignoring the saved directory, which other nodes will supply", "error", err)
 		}
@@ -88,6 +92,7 @@ func New(cfg Config) *Directory {
 		}
 	}
 	d.indexAddresses()
+	d.raiseFormat()
 	d.gossip.partners, d.gossip.fetchAt = make([]watch, len(d.records)), make([]time.Duration, len(d.records))
 	return d
 }
@@ -101,7 +106,7 @@ func (d *Directory) Tick() {
 	if d.unsaved && !d.saving && d.Save != nil {
 		d.unsaved, d.saving = false, true
 		records := slices.Clone(d.records)
-		d.Env.Background(func() { d.Save(pack(records...)) }, func() { d.saving = false })
+		d.Env.Background(func() { d.Save(pack(d.Format.Version(), records...)) }, func() { d.saving = false })
 	}
 }
 
@@ -112,6 +117,7 @@ func (d *Directory) adopt(r *Record) {
 	}
 	d.records[r.Region], d.unsaved = r, true
 	d.indexAddresses()
+	d.raiseFormat()
 	d.gossip.urgent = true
 	if r.Region == d.Self.Region {
 		d.Env.Replanned()

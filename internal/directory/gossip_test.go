@@ -51,7 +51,7 @@ func newCrowd(t testing.TB, nodesPerRegion int) *crowd {
 
 func (c *crowd) start(self topology.Node, gateway bool) *member {
 	m := &member{crowd: c, peers: make(map[topology.NodeID]bool)}
-	m.Directory = New(Config{Cluster: c.cluster, Self: self, Gateway: gateway, Env: m, Logger: slog.New(slog.DiscardHandler)})
+	m.Directory = New(Config{Cluster: c.cluster, Self: self, Gateway: gateway, Format: new(wire.Format), Env: m, Logger: slog.New(slog.DiscardHandler)})
 	c.members = append(c.members, m)
 	return m
 }
@@ -123,7 +123,7 @@ func TestNewsReachesALargeClusterQuickly(t *testing.T) {
 
 	next := leader.local().clone()
 	next.Version++
-	if err := next.register(topology.Node{ID: 501, PeerAddr: "new:1"}); err != nil {
+	if err := next.register(topology.Node{ID: 501, PeerAddr: "new:1"}, wire.Newest); err != nil {
 		t.Fatal(err)
 	}
 	leader.adopt(next)

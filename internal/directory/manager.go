@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/homestead-db/homestead/internal/topology"
+	"github.com/homestead-db/homestead/internal/wire"
 )
 
 const (
@@ -50,13 +51,14 @@ func (d *Directory) tickManager(now time.Duration) {
 	}
 	state := [2]uint64{d.local().Version, d.table.digest}
 	switch listed := d.local().node(d.Self.ID); {
-	case (listed == nil || listed.Node != d.Self) && now >= m.registerAt:
-		d.Amend(func(r *Record) error { return r.register(d.Self) }, d.complain)
+	case (listed == nil || listed.Node != d.Self || listed.Reads != wire.Newest) && now >= m.registerAt:
+		d.Amend(func(r *Record) error { return r.register(d.Self, wire.Newest) }, d.complain)
 	case appointed && (state != m.planned || now >= m.reviewAt):
 		m.planned, m.reviewAt = state, now+reviewInterval
-		seen := d.survey(now)
+		seen, readable := d.survey(now), d.readEverywhere()
 		d.Amend(func(r *Record) error {
 			r.replan(seen)
+			r.raiseFormat(readable)
 			return nil
 		}, d.complain)
 	}

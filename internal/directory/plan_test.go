@@ -8,6 +8,7 @@ import (
 
 	"github.com/homestead-db/homestead/internal/group"
 	"github.com/homestead-db/homestead/internal/topology"
+	"github.com/homestead-db/homestead/internal/wire"
 )
 
 // region is a record whose cells do at once whatever it plans.
@@ -40,7 +41,7 @@ func (r *region) describe(id topology.NodeID) topology.Node {
 func (r *region) grow(count int) (names []string) {
 	for range count {
 		n := r.describe(r.Nodes[len(r.Nodes)-1].ID + 1)
-		r.must(r.register(n))
+		r.must(r.register(n, wire.Newest))
 		names = append(names, n.Name)
 	}
 	return names
@@ -64,9 +65,9 @@ func (r *region) settle() (moves int) {
 				l.Members = group.Members{Version: p.Settled.Version + 3, Voters: p.Wanted}
 			}
 		}
-		before := pack(r.Record)
+		before := pack(wire.Newest, r.Record)
 		r.replan(r.seen)
-		if slices.Equal(before, pack(r.Record)) {
+		if slices.Equal(before, pack(wire.Newest, r.Record)) {
 			return moves
 		}
 		busy := make(map[string]bool)
@@ -202,11 +203,11 @@ func TestOrdersThatCannotBeMet(t *testing.T) {
 }
 
 func TestDamagedRecordsAreRefused(t *testing.T) {
-	packed := pack(newRegion(t, 4, 4, 2).Record)
+	packed := pack(wire.Newest, newRegion(t, 4, 4, 2).Record)
 	for i := range packed {
 		damaged := slices.Clone(packed)
 		damaged[i] ^= 1
-		if _, err := unpack(damaged); err == nil {
+		if _, err := unpack(new(wire.Format), damaged); err == nil {
 			t.Errorf("a flipped bit in byte %d went unnoticed", i)
 		}
 	}
@@ -220,7 +221,7 @@ func BenchmarkReplan(b *testing.B) {
 			for b.Loop() {
 				r.clone().replan(r.seen)
 			}
-			b.ReportMetric(float64(len(pack(r.Record))), "record-bytes")
+			b.ReportMetric(float64(len(pack(wire.Newest, r.Record))), "record-bytes")
 		})
 	}
 }

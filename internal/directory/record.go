@@ -25,6 +25,8 @@ type Record struct {
 	Version uint64
 	Nodes   []Node      // by ID
 	Cells   []Placement // by shard
+	// Format is a version that all of the region's nodes read, and always will.
+	Format wire.Version
 }
 
 // A Node is a node that the directory knows.
@@ -33,6 +35,8 @@ type Node struct {
 	// Active nodes are given replicas. The others give theirs up, and then only
 	// pass calls on.
 	Active bool
+	// Reads is the newest version that the node knows.
+	Reads wire.Version
 }
 
 // A Placement says where a cell is, and where it is going.
@@ -60,9 +64,9 @@ func (p *Placement) Holders() []topology.NodeID {
 }
 
 func foundingRecord(cluster *topology.Cluster, region topology.Region) *Record {
-	r := &Record{Region: region}
+	r := &Record{Region: region, Format: wire.Oldest}
 	for _, n := range cluster.NodesIn(region) {
-		r.Nodes = append(r.Nodes, Node{n, true})
+		r.Nodes = append(r.Nodes, Node{n, true, wire.Oldest})
 	}
 	slices.SortFunc(r.Nodes, func(a, b Node) int { return cmp.Compare(a.ID, b.ID) })
 	for _, founders := range cluster.Founders(region) {
@@ -83,6 +87,7 @@ func (r *Record) Code(c *wire.Codec) {
 		c.String(&n.ClientAddr)
 		c.String(&n.PeerAddr)
 		c.Bool(&n.Active)
+		codeVersion(c, &n.Reads)
 		c.Require(n.Region == r.Region)
 	})
 	wire.Slice(c, &r.Cells, topology.Slots, func(p *Placement, c *wire.Codec) {
@@ -90,6 +95,16 @@ func (r *Record) Code(c *wire.Codec) {
 		wire.Ints(c, &p.Wanted, topology.CellSize)
 		c.Require(p.Settled.Steady() && len(p.Wanted) == topology.CellSize)
 	})
+	codeVersion(c, &r.Format)
+}
+
+// codeVersion codes what nodes read. Those that go on from version 1 all read 2.
+func codeVersion(c *wire.Codec, v *wire.Version) {
+	if c.Since(2) {
+		wire.Int(c, v)
+	} else if c.Decoding() {
+		*v = 2
+	}
 }
 
 // fits reports whether a record from elsewhere can be this cluster's.
@@ -101,7 +116,7 @@ func (r *Record) fits(cluster *topology.Cluster) bool {
 
 // clone returns a copy whose nodes and placements can be replaced.
 func (r *Record) clone() *Record {
-	return &Record{r.Region, r.Version, slices.Clone(r.Nodes), slices.Clone(r.Cells)}
+	return &Record{r.Region, r.Version, slices.Clone(r.Nodes), slices.Clone(r.Cells), r.Format}
 }
 
 func (r *Record) find(id topology.NodeID) (i int, found bool) {
@@ -116,15 +131,17 @@ func (r *Record) node(id topology.NodeID) *Node {
 }
 
 // register lists a node as it describes itself. A new one is not active.
-func (r *Record) register(self topology.Node) error {
+func (r *Record) register(self topology.Node, reads wire.Version) error {
 	i, found := r.find(self.ID)
 	switch {
+	case reads < r.Format:
+		return fmt.Errorf("the region has gone on to format %d, so this node needs a later release", r.Format)
 	case found:
-		r.Nodes[i].Node = self
+		r.Nodes[i].Node, r.Nodes[i].Reads = self, reads
 	case len(r.Nodes) == maxNodes:
 		return fmt.Errorf("a region has at most %d nodes", maxNodes)
 	default:
-		r.Nodes = slices.Insert(r.Nodes, i, Node{Node: self})
+		r.Nodes = slices.Insert(r.Nodes, i, Node{Node: self, Reads: reads})
 	}
 	return nil
 }
@@ -168,17 +185,17 @@ func (a *archive) Code(c *wire.Codec) {
 
 // pack encodes records behind a checksum. Without one, a damaged version number
 // on a single disk would spread to the whole cluster.
-func pack(records ...*Record) []byte {
-	body := wire.Append(nil, (*archive)(&records))
+func pack(version wire.Version, records ...*Record) []byte {
+	body := version.Append(nil, (*archive)(&records))
 	return append(binary.BigEndian.AppendUint64(nil, xxhash.Sum64(body)), body...)
 }
 
-func unpack(data []byte) (records archive, err error) {
+func unpack(format *wire.Format, data []byte) (records archive, err error) {
 	const checksumBytes = 8
 	if len(data) < checksumBytes || binary.BigEndian.Uint64(data) != xxhash.Sum64(data[checksumBytes:]) {
 		return nil, errors.New("the directory's checksum is wrong")
 	}
-	if err := wire.Decode(data[checksumBytes:], &records); err != nil {
+	if err := format.Decode(data[checksumBytes:], &records); err != nil {
 		return nil, fmt.Errorf("the directory: %w", err)
 	}
 	return records, nil

@@ -4,12 +4,15 @@ import (
 	"slices"
 
 	"github.com/homestead-db/homestead/internal/topology"
+	"github.com/homestead-db/homestead/internal/wire"
 )
 
 // Status describes a region's nodes to operators.
 type Status struct {
 	Region  string `json:"region"`
 	Version uint64 `json:"version"`
+	// Format is the version that the cluster writes in.
+	Format wire.Version `json:"format"`
 	// Moves counts the cells that are replacing a member now.
 	Moves int          `json:"moves"`
 	Nodes []NodeStatus `json:"nodes"`
@@ -25,6 +28,8 @@ type NodeStatus struct {
 	Down     bool            `json:"down"`
 	Replicas int             `json:"replicas"`
 	Leads    int             `json:"leads"`
+	// Reads is the newest format that the node knows.
+	Reads wire.Version `json:"reads_format"`
 }
 
 // State says what a node is for.
@@ -40,7 +45,7 @@ const (
 // Status describes this process's region.
 func (d *Directory) Status() Status {
 	r := d.local()
-	s := Status{Region: d.Cluster.Regions[r.Region], Version: r.Version}
+	s := Status{Region: d.Cluster.Regions[r.Region], Version: r.Version, Format: d.Format.Version()}
 	replicas, leads := make(map[topology.NodeID]int), make(map[topology.NodeID]int)
 	for shard, p := range r.Cells {
 		for _, id := range p.Holders() {
@@ -60,7 +65,7 @@ func (d *Directory) Status() Status {
 		} else if replicas[n.ID] > 0 {
 			state = Draining
 		}
-		s.Nodes = append(s.Nodes, NodeStatus{n.ID, n.Name, n.Zone, n.ClientAddr, state, d.Down(n.ID), replicas[n.ID], leads[n.ID]})
+		s.Nodes = append(s.Nodes, NodeStatus{n.ID, n.Name, n.Zone, n.ClientAddr, state, d.Down(n.ID), replicas[n.ID], leads[n.ID], n.Reads})
 	}
 	return s
 }

@@ -19,12 +19,15 @@ func (h *Host) openDirectory() {
 	h.directory = directory.New(directory.Config{
 		Cluster: h.cfg.Cluster, Self: h.cfg.Self, Gateway: h.cfg.Store == nil,
 		Saved: h.cfg.SavedDirectory, Save: h.cfg.SaveDirectory, LostAfter: cmp.Or(h.cfg.LostAfter, defaultLostAfter),
-		Env: directoryEnv{h.env, h}, Logger: h.cfg.Logger,
+		Format: &h.format, Env: directoryEnv{h.env, h}, Logger: h.cfg.Logger,
 	})
 }
 
 // Directory returns the host's view of the cluster's nodes.
 func (h *Host) Directory() *directory.Directory { return h.directory }
+
+// Format returns the version that the cluster writes in. Any goroutine may call it.
+func (h *Host) Format() wire.Version { return h.format.Version() }
 
 func (h *Host) tickDirectory(now time.Duration) {
 	for _, c := range h.cells {

@@ -16,8 +16,7 @@ import (
 // frameBytes is the size at which a frame leaves without waiting for more.
 const frameBytes = 1 << 20
 
-// messages are all that nodes say to each other. The transport's handshake
-// carries the version of this list, and of their layouts.
+// messages are all that nodes say to each other.
 var messages = wire.NewUnion(
 	&group.Raft{}, &group.Heartbeat{}, &group.Pulse{}, &group.Hello{}, &group.Welcome{},
 	&cell.Letter{}, &cell.Pull{}, &cell.Chunk{}, &cell.Announcement{},
@@ -25,7 +24,8 @@ var messages = wire.NewUnion(
 	&directory.Ping{}, &directory.Fetch{}, &directory.Record{}, &directory.News{},
 )
 
-// codeMessage codes one element of a frame, which is a plain run of them.
+// codeMessage codes one element of a frame, which is a stamp and then a plain run
+// of them.
 func codeMessage(c *wire.Codec, shard *topology.Shard, message *wire.Value) {
 	wire.Int(c, shard)
 	messages.Code(c, message)
@@ -36,6 +36,11 @@ func codeMessage(c *wire.Codec, shard *topology.Shard, message *wire.Value) {
 // may call it, but one sender's frames of one class must come in order.
 func (h *Host) Accept(from topology.NodeID, frame []byte, events []Event) ([]Event, error) {
 	first, c := len(events), wire.Decoder(frame)
+	c.Stamp()
+	if c.Require(c.Since(wire.Oldest)); c.Err() != nil {
+		return events, c.Err()
+	}
+	h.format.Raise(c.Version())
 	for c.More() {
 		events = append(events, Event{from: from})
 		e := &events[len(events)-1]
@@ -56,7 +61,7 @@ const lookaheadCalls = 32
 
 // An interception is the memory for answering one frame's reads.
 type interception struct {
-	replies wire.Codec
+	replies frame
 	outcome router.Outcome
 	message wire.Value
 	keys    [][]byte
@@ -67,22 +72,18 @@ var interceptions = sync.Pool{New: func() any { return new(interception) }}
 // intercept answers the reads that need no waiting, and returns the other events.
 func (h *Host) intercept(from topology.NodeID, events []Event) (rest []Event) {
 	s := interceptions.Get().(*interception)
-	rest, s.message = events[:0], &s.outcome
+	rest, s.message, s.replies.address = events[:0], &s.outcome, address{from, transport.Calls}
 	for some := range slices.Chunk(events, lookaheadCalls) {
 		h.router.Expect(s.firstKeys(some))
 		for _, e := range some {
 			if m, ok := e.message.(*router.Dispatch); !ok || !h.router.Intercept(e.shard, m, &s.outcome) {
 				rest = append(rest, e)
-			} else if codeMessage(&s.replies, &e.shard, &s.message); len(s.replies.Buffer()) >= frameBytes {
-				h.env.Send(from, transport.Calls, s.replies.Buffer())
-				s.replies, s.outcome = wire.Codec{}, router.Outcome{}
+			} else if h.outbox.put(&s.replies, &e.shard, &s.message) {
+				s.outcome = router.Outcome{}
 			}
 		}
 	}
-	if len(s.replies.Buffer()) > 0 {
-		h.env.Send(from, transport.Calls, s.replies.Buffer())
-		s.replies.Reset()
-	}
+	h.outbox.send(&s.replies)
 	clear(s.keys[:cap(s.keys)])
 	interceptions.Put(s)
 	return rest
@@ -102,6 +103,8 @@ func (s *interception) firstKeys(events []Event) [][]byte {
 // outbox gathers all cells' messages into one frame for each peer and class.
 type outbox struct {
 	env    Env
+	format *wire.Format
+	reads  func(topology.NodeID, transport.Class) wire.Version // or nil
 	frames map[address]*frame
 	filled []*frame
 	local  []Event // this node's messages to itself
@@ -115,10 +118,13 @@ type address struct {
 type frame struct {
 	address
 	wire.Codec
+	format wire.Version // the cluster's, when the frame was begun
 	listed bool
 }
 
-func (o *outbox) init(env Env) { o.env, o.frames = env, make(map[address]*frame) }
+func (o *outbox) init(cfg Config, format *wire.Format) {
+	*o = outbox{env: cfg.Env, format: format, reads: cfg.PeerReads, frames: make(map[address]*frame)}
+}
 
 func (o *outbox) add(to topology.NodeID, class transport.Class, shard topology.Shard, message wire.Value) {
 	f := o.frames[address{to, class}]
@@ -129,10 +135,41 @@ func (o *outbox) add(to topology.NodeID, class transport.Class, shard topology.S
 	if !f.listed {
 		f.listed, o.filled = true, append(o.filled, f)
 	}
-	codeMessage(&f.Codec, &shard, &message)
-	if len(f.Buffer()) >= frameBytes {
-		o.env.Send(to, class, f.Buffer())
+	o.put(f, &shard, &message)
+}
+
+// put adds a message to a frame, and reports whether that filled and sent it. Any
+// goroutine may call it, and send, with a frame of its own.
+func (o *outbox) put(f *frame, shard *topology.Shard, message *wire.Value) (filled bool) {
+	if format := o.format.Version(); len(f.Buffer()) == 0 || format != f.format {
+		o.begin(f, format)
+	}
+	if f.Version() < f.format && !messages.Has(f.Version(), *message) {
+		return false // a gateway of the previous release does without it
+	}
+	codeMessage(&f.Codec, shard, message)
+	if filled = len(f.Buffer()) >= frameBytes; filled {
+		o.send(f)
 		f.Codec = wire.Codec{}
+	}
+	return filled
+}
+
+// begin starts a frame in the cluster's format, or in the last that its peer reads.
+func (o *outbox) begin(f *frame, format wire.Version) {
+	o.send(f)
+	version := format
+	if format > wire.Oldest && o.reads != nil {
+		version = min(format, o.reads(f.node, f.class))
+	}
+	f.format, f.Codec = format, version.Encoder(f.Buffer())
+	f.Stamp()
+}
+
+func (o *outbox) send(f *frame) {
+	if len(f.Buffer()) > 0 {
+		o.env.Send(f.node, f.class, f.Buffer())
+		f.Reset()
 	}
 }
 
@@ -142,10 +179,7 @@ func (o *outbox) loopBack(e Event) { o.local = append(o.local, e) }
 // reports whether there were any.
 func (o *outbox) flush(handle func(Event)) bool {
 	for _, f := range o.filled {
-		if len(f.Buffer()) > 0 {
-			o.env.Send(f.node, f.class, f.Buffer())
-		}
-		f.Reset()
+		o.send(f)
 		f.listed = false
 	}
 	o.filled = o.filled[:0]

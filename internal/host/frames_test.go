@@ -8,6 +8,7 @@ import (
 	"github.com/homestead-db/homestead/internal/router"
 	"github.com/homestead-db/homestead/internal/topology"
 	"github.com/homestead-db/homestead/internal/transport"
+	"github.com/homestead-db/homestead/internal/wire"
 )
 
 // frameSizes is an Env that can only send.
@@ -23,7 +24,7 @@ func (f *frameSizes) Send(_ topology.NodeID, _ transport.Class, frame []byte) {
 // The transport used to drop the frame, and other clients' replies with it.
 func TestLargestReplyFitsInAFrameThatIsNearlyFull(t *testing.T) {
 	env, out := new(frameSizes), new(outbox)
-	out.init(env)
+	out.init(Config{Env: env}, new(wire.Format))
 	for _, bytes := range []int{frameBytes - 64, command.MaxReplyBytes} {
 		out.add(1, transport.Calls, 0, &router.Outcome{Result: call.Result{Reply: make([]byte, bytes)}})
 	}

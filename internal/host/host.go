@@ -69,14 +69,18 @@ type Config struct {
 	SavedDirectory []byte
 	SaveDirectory  func([]byte)
 	LostAfter      time.Duration
-	Env            Env
-	Logger         *slog.Logger
+	// PeerReads returns the newest version that a peer reads, and may be nil if all
+	// are of this release. Any goroutine may call it.
+	PeerReads func(topology.NodeID, transport.Class) wire.Version
+	Env       Env
+	Logger    *slog.Logger
 }
 
 // A Host is one node, or one gateway.
 type Host struct {
-	cfg Config
-	env Env
+	cfg    Config
+	env    Env
+	format wire.Format
 
 	cells     []*cell.Cell
 	byShard   []atomic.Pointer[cell.Cell]
@@ -95,7 +99,7 @@ func New(cfg Config) (*Host, error) {
 	h := &Host{cfg: cfg, env: cfg.Env, byShard: make([]atomic.Pointer[cell.Cell], cfg.Cluster.Shards)}
 	h.openDirectory()
 	h.router = router.New(cfg.Cluster, cfg.Self, routerEnv{h})
-	h.outbox.init(cfg.Env)
+	h.outbox.init(cfg, &h.format)
 	if cfg.Store == nil {
 		return h, nil
 	}

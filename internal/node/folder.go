@@ -6,9 +6,12 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strings"
 
+	"github.com/homestead-db/homestead/internal/atomicfile"
 	"github.com/homestead-db/homestead/internal/host"
 	"github.com/homestead-db/homestead/internal/store"
+	"github.com/homestead-db/homestead/internal/topology"
 	"github.com/homestead-db/homestead/internal/wal"
 )
 
@@ -26,7 +29,7 @@ const segmentBytes = 32 << 20
 // log, which makes the node an empty member that its peers rebuild.
 func (n *node) openStore() (err error) {
 	dir := n.config.Dir
-	if err := n.claimFolder(); err != nil {
+	if err := claimFolder(dir, n.config.Cluster, n.config.Self); err != nil {
 		return err
 	}
 	options := store.Options{FS: n.config.FS, MemoryBytes: n.config.MemoryBytes, Logger: n.logger, Fatal: world{n}.Fail}
@@ -40,7 +43,10 @@ func (n *node) openStore() (err error) {
 		return err
 	}
 	for _, name := range []string{logFolder, storeFolder, damagedFile} {
-		if err := os.RemoveAll(filepath.Join(dir, name)); err != nil {
+		// A marker that went too early would leave half a store, and one that came
+		// back would discard the new one.
+		path := filepath.Join(dir, name)
+		if err := errors.Join(os.RemoveAll(path), atomicfile.SyncEntry(path)); err != nil {
 			return err
 		}
 	}
@@ -48,24 +54,46 @@ func (n *node) openStore() (err error) {
 	return err
 }
 
-func markDamaged(dir string) error { return os.WriteFile(filepath.Join(dir, damagedFile), nil, 0o600) }
+func markDamaged(dir string) error {
+	return atomicfile.WriteDurably(filepath.Join(dir, damagedFile), nil, 0o600)
+}
 
-// claimFolder makes sure that the folder is this node's, or nobody's yet.
-func (n *node) claimFolder() error {
-	c := n.config
-	identity := fmt.Sprintf("cluster %s with %d shards, node %s\n", c.Cluster.ID, c.Cluster.Shards, c.Self.Name)
-	if err := os.MkdirAll(c.Dir, 0o700); err != nil {
-		return err
-	}
-	path := filepath.Join(c.Dir, identityFile)
+// claimFolder makes sure that a folder is the node's, or nobody's yet. Its identity
+// covers all that gives meaning to the numbers in its data.
+func claimFolder(dir string, c *topology.Cluster, self topology.Node) error {
+	// Up to v0.2.0 the file had only the first line. They refuse one that has more,
+	// which keeps them from formats that they would misread.
+	brief := fmt.Sprintf("cluster %s with %d shards, node %s\n", c.ID, c.Shards, self.Name)
+	identity := fmt.Sprintf("%sid %d in %s, of the regions %s\n", brief, self.ID, c.Regions[self.Region], strings.Join(c.Regions, " "))
+
+	path := filepath.Join(dir, identityFile)
 	found, err := os.ReadFile(path)
 	switch {
-	case errors.Is(err, fs.ErrNotExist) || err == nil && len(found) == 0:
-		return os.WriteFile(path, []byte(identity), 0o600)
-	case err == nil && string(found) != identity:
-		return fmt.Errorf("%s holds the data of %q, not of %q: use another folder, or empty this one", c.Dir, found, identity)
+	case err != nil && !errors.Is(err, fs.ErrNotExist):
+		return err
+	case string(found) == identity:
+		return nil
+	case len(found) > 0 && string(found) != brief:
+		return fmt.Errorf("%s holds the data of %q, not of %q: mend the cluster's file, use another folder, or empty this one", dir, found, identity)
 	}
-	return err
+	if err := makeFolder(dir); err != nil {
+		return err
+	}
+	return atomicfile.WriteDurably(path, []byte(identity), 0o600)
+}
+
+// makeFolder is os.MkdirAll, made to outlast a loss of power.
+func makeFolder(dir string) error {
+	if _, err := os.Stat(dir); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if err := makeFolder(filepath.Dir(filepath.Clean(dir))); err != nil {
+		return err
+	}
+	if err := os.MkdirAll(dir, 0o700); err != nil { // another node may have made a parent meanwhile
+		return err
+	}
+	return atomicfile.SyncEntry(dir)
 }
 
 func (n *node) openLog(replay host.Replay) (disk host.Disk, err error) {

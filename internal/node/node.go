@@ -23,6 +23,7 @@ import (
 	"github.com/homestead-db/homestead/internal/topology"
 	"github.com/homestead-db/homestead/internal/transport"
 	"github.com/homestead-db/homestead/internal/wal"
+	"github.com/homestead-db/homestead/internal/wire"
 )
 
 const (
@@ -112,7 +113,8 @@ func (n *node) openHost() (err error) {
 			Remembered:         1 << 16,
 		},
 		SavedDirectory: saved, SaveDirectory: save,
-		Env: world{n}, Logger: n.logger,
+		PeerReads: func(peer topology.NodeID, class transport.Class) wire.Version { return n.transport.Reads(peer, class) },
+		Env:       world{n}, Logger: n.logger,
 	})
 	if errors.Is(err, store.ErrDamaged) {
 		world{n}.Fail(err)
@@ -125,7 +127,7 @@ func (n *node) startHost() (stop func(), err error) {
 	p := n.config
 	options := transport.Options{
 		ClusterID: p.Cluster.ID, Self: n.self.ID, Region: n.self.Region, TLS: p.PeerTLS,
-		Lookup: n.lookup, Logger: n.logger,
+		Settings: settingsOf(p.Cluster), Format: n.host.Format, Lookup: n.lookup, Logger: n.logger,
 	}
 	if p.LinksFile != "" {
 		if options.Links, err = transport.OpenLinks(p.LinksFile); err != nil {

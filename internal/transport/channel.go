@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/homestead-db/homestead/internal/topology"
+	"github.com/homestead-db/homestead/internal/wire"
 )
 
 type channelKey struct {
@@ -25,7 +26,8 @@ type channel struct {
 	channelKey
 	// incarnation tells the peer when the numbering has started again.
 	incarnation uint64
-	used        atomic.Bool // since the last sweep
+	used        atomic.Bool   // since the last sweep
+	reads       atomic.Uint32 // a wire.Version, from the last hello
 	inbox       inbox
 
 	mu          sync.Mutex
@@ -40,6 +42,7 @@ type channel struct {
 
 func newChannel(t *Transport, key channelKey) *channel {
 	ch := &channel{transport: t, channelKey: key, incarnation: rand.Uint64(), idleSince: clock()}
+	ch.reads.Store(uint32(wire.Newest))
 	ch.held.classBytes = &t.queuedBytes[key.class]
 	ch.inbox.receive = func(frame []byte) {
 		ch.markUsed()
@@ -134,6 +137,7 @@ func (ch *channel) attach(c *connection) {
 		return dead
 	})
 	ch.connections = append(ch.connections, c)
+	ch.reads.Store(uint32(c.peer.Reads))
 	c.inbox = &ch.inbox
 	if ch.unreachable {
 		ch.unreachable = false

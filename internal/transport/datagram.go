@@ -19,6 +19,10 @@ const (
 	// repeated holds up all that follow, until TCP has brought it.
 	maxRepeatedBytes = 2 << 20
 
+	// datagramVersion covers the header and the layout. A datagram of another is
+	// ignored, and TCP still brings its frame.
+	datagramVersion = 2
+
 	datagramHeaderBytes = 1 + 8 + frameHeaderBytes + 2
 	maxDatagramBytes    = datagramHeaderBytes + maxShardBytes + 16 // and the seal's tag
 )
@@ -68,7 +72,7 @@ func (l layout) code() reedsolomon.Encoder {
 	return code.(reedsolomon.Encoder)
 }
 
-// A datagramHeader precedes each shard, after the protocol's version.
+// A datagramHeader precedes each shard, after datagramVersion.
 type datagramHeader struct {
 	token uint64 // names the connection at the receiver
 	frameHeader
@@ -76,12 +80,12 @@ type datagramHeader struct {
 }
 
 func (h datagramHeader) append(b []byte) []byte {
-	b = binary.BigEndian.AppendUint64(append(b, protocolVersion), h.token)
+	b = binary.BigEndian.AppendUint64(append(b, datagramVersion), h.token)
 	return binary.BigEndian.AppendUint16(h.frameHeader.append(b), h.index)
 }
 
 func parseDatagramHeader(datagram []byte) (h datagramHeader, ok bool) {
-	if len(datagram) <= datagramHeaderBytes || datagram[0] != protocolVersion {
+	if len(datagram) <= datagramHeaderBytes || datagram[0] != datagramVersion {
 		return h, false
 	}
 	h.token, h.frameHeader = binary.BigEndian.Uint64(datagram[1:]), parseFrameHeader(datagram[9:])

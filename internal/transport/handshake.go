@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"math/rand/v2"
 	"net"
 	"time"
@@ -17,23 +18,31 @@ import (
 
 const (
 	helloMagic       = "HSTD"
-	protocolVersion  = 1
-	maxHelloBytes    = 1024
+	maxHelloBytes    = 4096
 	handshakeTimeout = 3 * time.Second
+	// helloVersion codes every release's hello. It is the first that has Needs.
+	helloVersion wire.Version = 2
 )
 
+// A Setting is something that all of a cluster's processes must have alike.
+type Setting struct{ Name, Value string }
+
 // A hello opens a connection in each direction: first the dialler's, then the
-// answer. On the wire it follows the magic, the version and its length, whose
-// layout no version may change.
+// answer. On the wire it follows the magic, Reads and its length. No release may
+// change that or these fields, but one may add more, which others skip.
 type hello struct {
-	ClusterID   string
-	From, To    topology.NodeID
-	Region      topology.Region
-	Class       Class
-	Incarnation uint64
-	Token       uint64 // to put on datagrams for this connection; 0: send none
-	Emulated    bool
-	Refusal     string // in an answer: why the connection is about to close
+	// Reads is the newest version that the sender knows, and Needs the oldest that
+	// the other end may have as its newest.
+	Reads, Needs wire.Version
+	ClusterID    string
+	From, To     topology.NodeID
+	Region       topology.Region
+	Class        Class
+	Incarnation  uint64
+	Token        uint64 // to put on datagrams for this connection; 0: send none
+	Emulated     bool
+	Refusal      string // in an answer: why the connection is about to close
+	Settings     []Setting
 }
 
 func (h *hello) Code(c *wire.Codec) {
@@ -46,12 +55,17 @@ func (h *hello) Code(c *wire.Codec) {
 	wire.Int(c, &h.Token)
 	c.Bool(&h.Emulated)
 	c.String(&h.Refusal)
+	wire.Int(c, &h.Needs)
+	wire.Slice(c, &h.Settings, maxHelloBytes, func(s *Setting, c *wire.Codec) {
+		c.String(&s.Name)
+		c.String(&s.Value)
+	})
 	c.Require(h.Region < topology.MaxRegions && h.Class < classCount)
 }
 
 func writeHello(w io.Writer, h hello) error {
-	body := wire.Append(nil, &h)
-	message := binary.BigEndian.AppendUint16([]byte(helloMagic), protocolVersion)
+	body := helloVersion.Append(nil, &h)
+	message := binary.BigEndian.AppendUint16([]byte(helloMagic), uint16(h.Reads))
 	message = binary.BigEndian.AppendUint16(message, uint16(len(body)))
 	_, err := w.Write(append(message, body...))
 	return err
@@ -62,19 +76,20 @@ func readHello(r io.Reader) (h hello, err error) {
 	if _, err := io.ReadFull(r, head[:]); err != nil {
 		return h, fmt.Errorf("no greeting: %w", err)
 	}
-	version, length := binary.BigEndian.Uint16(head[4:]), binary.BigEndian.Uint16(head[6:])
-	switch {
-	case string(head[:4]) != helloMagic || length > maxHelloBytes:
+	reads, length := binary.BigEndian.Uint16(head[4:]), binary.BigEndian.Uint16(head[6:])
+	if string(head[:4]) != helloMagic || reads > math.MaxUint8 || length > maxHelloBytes {
 		return h, errors.New("not a Homestead peer, or only one end uses TLS")
-	case version != protocolVersion:
-		return h, fmt.Errorf("peer protocol version %d is not the supported version %d", version, protocolVersion)
 	}
 	body := make([]byte, length)
 	if _, err := io.ReadFull(r, body); err != nil {
 		return h, err
 	}
-	err = wire.Decode(body, &h)
-	return h, err
+	if h.Reads = wire.Version(reads); h.Reads < helloVersion {
+		return h, errors.New("the peer runs Homestead v0.2.0 or older, which cannot work with this release: stop it, and upgrade it")
+	}
+	c := helloVersion.Decoder(body)
+	h.Code(&c)
+	return h, c.Err()
 }
 
 func (t *Transport) hello(ch *channel, c *connection) hello {
@@ -82,14 +97,27 @@ func (t *Transport) hello(ch *channel, c *connection) hello {
 		c.token = rand.Uint64()
 	}
 	return hello{
+		Reads: wire.Newest, Needs: t.needs(ch.peer), Settings: t.options.Settings,
 		ClusterID: t.options.ClusterID, From: t.options.Self, To: ch.peer, Region: t.options.Region,
 		Class: ch.class, Incarnation: ch.incarnation, Token: c.token, Emulated: t.options.Links != nil,
 	}
 }
 
+// needs returns the version that a peer must read. A node must read what others
+// store, but a gateway only what is written for it.
+func (t *Transport) needs(peer topology.NodeID) wire.Version {
+	if peer >= FirstGatewayID || t.options.Format == nil {
+		return wire.Oldest
+	}
+	return t.options.Format()
+}
+
 // check says why this process will not talk to the sender of a hello.
 func (t *Transport) check(h hello) error {
-	switch {
+	outdated := func(id topology.NodeID, reads, needed wire.Version) error {
+		return fmt.Errorf("process %d reads formats up to %d, and format %d is in use: upgrade it", id, reads, needed)
+	}
+	switch needed := t.needs(h.From); {
 	case h.Refusal != "":
 		return fmt.Errorf("refused: %q", h.Refusal)
 	case h.ClusterID != t.options.ClusterID:
@@ -98,6 +126,18 @@ func (t *Transport) check(h hello) error {
 		return fmt.Errorf("a connection meant for node %d reached node %d", h.To, t.options.Self)
 	case h.Emulated != (t.options.Links != nil):
 		return errors.New("only one end emulates the network")
+	case h.Reads < needed:
+		return outdated(h.From, h.Reads, needed)
+	case wire.Newest < h.Needs:
+		return outdated(h.To, wire.Newest, h.Needs)
+	}
+	for _, theirs := range h.Settings {
+		for _, ours := range t.options.Settings {
+			if theirs.Name == ours.Name && theirs.Value != ours.Value {
+				return fmt.Errorf("the cluster's files disagree on %s: process %d has %.600q, and process %d has %q",
+					ours.Name, h.From, theirs.Value, h.To, ours.Value)
+			}
+		}
 	}
 	return nil
 }
@@ -122,7 +162,7 @@ func (t *Transport) welcome(raw net.Conn) error {
 			err = t.check(c.peer)
 		}
 		if err != nil {
-			_ = writeHello(c.stream, hello{Refusal: err.Error()})
+			_ = writeHello(c.stream, hello{Reads: wire.Newest, Refusal: err.Error()})
 			return nil, err
 		}
 		ch := t.channel(channelKey{c.peer.From, c.peer.Class})

@@ -22,6 +22,7 @@ import (
 	"time"
 
 	"github.com/homestead-db/homestead/internal/topology"
+	"github.com/homestead-db/homestead/internal/wire"
 )
 
 // Class is a kind of traffic. Classes have separate connections, queues and limits,
@@ -76,6 +77,11 @@ type Options struct {
 	ClusterID string
 	Self      topology.NodeID
 	Region    topology.Region
+	// Settings are compared with each peer's. One that only one end has is ignored.
+	Settings []Setting
+	// Format returns the version that the cluster writes in, and may be nil. Any
+	// goroutine may call it.
+	Format func() wire.Version
 	// Listener is nil for a gateway. The transport closes it, and also takes
 	// the UDP port of the same address.
 	Listener net.Listener
@@ -152,6 +158,16 @@ func (t *Transport) Send(to topology.NodeID, class Class, frame []byte) {
 		return
 	}
 	t.framesDropped.Add(1)
+}
+
+// Reads returns the newest version that a peer has said it reads. For one that has
+// yet to say, it is this release's: a node that reads too little is refused, and
+// nothing is kept for a gateway.
+func (t *Transport) Reads(peer topology.NodeID, class Class) wire.Version {
+	if ch := t.channel(channelKey{peer, class}); ch != nil {
+		return wire.Version(ch.reads.Load())
+	}
+	return wire.Newest
 }
 
 // Close ends all connections. Receive is not called after it returns.

@@ -266,7 +266,7 @@ func TestStrangersAreRefused(t *testing.T) {
 
 func FuzzStream(f *testing.F) {
 	var stream bytes.Buffer
-	_ = writeHello(&stream, hello{ClusterID: "c", From: 1, To: 2, Class: Bulk, Incarnation: 7})
+	_ = writeHello(&stream, hello{Reads: 2, ClusterID: "c", From: 1, To: 2, Class: Bulk, Incarnation: 7})
 	f.Add(append(frameHeader{length: 2, sequence: 1}.append(stream.Bytes()), "hi"...))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		r := bytes.NewReader(data)

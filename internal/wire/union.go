@@ -9,27 +9,43 @@ import (
 // list that made the union. New types therefore go at the end of the list.
 type Union struct {
 	types []reflect.Type
+	since []Version // by tag
 	tags  map[reflect.Type]int
 }
 
 // NewUnion returns the union of the types that the given pointers have.
 func NewUnion(examples ...Value) *Union {
-	u := &Union{tags: make(map[reflect.Type]int)}
-	for tag, example := range examples {
+	return (&Union{tags: make(map[reflect.Type]int)}).Since(1, examples...)
+}
+
+// Since adds the types that came with a version, and returns the union. They must
+// not be used until the cluster's Format has risen to it.
+func (u *Union) Since(v Version, examples ...Value) *Union {
+	for _, example := range examples {
 		t := reflect.TypeOf(example)
-		u.types, u.tags[t] = append(u.types, t.Elem()), tag
+		u.tags[t] = len(u.types)
+		u.types, u.since = append(u.types, t.Elem()), append(u.since, v)
 	}
 	return u
 }
 
+// Has reports whether a version has a value's type.
+func (u *Union) Has(v Version, value Value) bool {
+	tag, known := u.tags[reflect.TypeOf(value)]
+	return known && u.since[tag] <= v
+}
+
+// Types returns the union's types, by tag.
+func (u *Union) Types() []reflect.Type { return u.types }
+
 // Code codes a value of one of the union's types.
 func (u *Union) Code(c *Codec, p *Value) {
 	tag, known := u.tags[reflect.TypeOf(*p)]
-	if !known && !c.decoding {
-		panic(fmt.Sprintf("wire: %T is not in the union", *p))
+	if !c.decoding && (!known || !c.Since(u.since[tag])) {
+		panic(fmt.Sprintf("wire: %T is not in version %d of the union", *p, c.Version()))
 	}
 	Int(c, &tag)
-	c.Require(tag >= 0 && tag < len(u.types))
+	c.Require(tag >= 0 && tag < len(u.types) && c.Since(u.since[tag]))
 	if c.failed {
 		return
 	}

@@ -5,21 +5,26 @@ import "fmt"
 // A Version numbers a set of layouts: one for every message and record.
 type Version uint8
 
-// Newest is the last version that this release knows. It decodes all before it.
-const Newest Version = 2
+const (
+	// Newest is the last version that this release knows. It decodes all before it.
+	Newest Version = 2
+	// Oldest is the first that it writes or speaks, and does until a Format rises.
+	// It is no later than the previous release's Newest, so that the two can meet.
+	Oldest Version = 2
+)
 
 // A VersionError reports input that a later release wrote.
-type VersionError struct{ Found, Newest Version }
+type VersionError struct{ Found Version }
 
 func (e *VersionError) Error() string {
-	return fmt.Sprintf("format %d is of a later release, as this one reads formats up to %d", e.Found, e.Newest)
+	return fmt.Sprintf("format %d is of a later release, as this one reads formats up to %d", e.Found, Newest)
 }
 
 // Encoder returns a codec that appends to buf, in version v.
 func (v Version) Encoder(buf []byte) Codec { return Codec{buf: buf, version: v} }
 
-// Decoder returns a codec that reads buf in version v, or in an earlier one that
-// a stamp names.
+// Decoder returns a codec that reads buf in version v, or in the one that a
+// stamp names.
 func (v Version) Decoder(buf []byte) Codec { return Codec{buf: buf, version: v, decoding: true} }
 
 // Append appends the encoding of value, in version v, to buf.
@@ -32,7 +37,7 @@ func (v Version) Append(buf []byte, value Value) []byte {
 // Version returns the version that the codec codes.
 func (c *Codec) Version() Version {
 	if c.version == 0 {
-		return Newest
+		return Oldest
 	}
 	return c.version
 }
@@ -56,13 +61,8 @@ func (c *Codec) Stamp() {
 	case len(c.buf) < 2 || c.buf[0] < continued || c.buf[1] != 0:
 		c.version = 1
 	default:
-		found := Version(c.buf[0] - continued)
-		if c.buf = c.buf[2:]; found > c.Version() {
-			c.unknown = found
-		} else {
-			c.version = found
-		}
-		c.Require(found >= 2 && c.unknown == 0)
+		c.version, c.buf = Version(c.buf[0]-continued), c.buf[2:]
+		c.Require(c.version >= 2 && c.version <= Newest)
 	}
 }
 

@@ -25,20 +25,16 @@ func (g *grown) Code(c *Codec) {
 func TestAStampedValueIsReadInTheVersionThatWroteIt(t *testing.T) {
 	// Whatever number version 1 begins with, it is not taken for a stamp.
 	for first := range uint64(1 << 15) {
-		for _, version := range []Version{1, 2, Newest + 1} {
+		for _, version := range []Version{1, 2} {
 			whole := grown{First: first}
 			whole.Inner.Second, whole.Inner.Third = 7, 8
-			want := whole
-			if version < 2 {
-				want.Inner.Second = 0
-			}
-			if version <= Newest {
-				want.Inner.Third = 0
+			want := grown{First: first}
+			if version == 2 {
+				want.Inner.Second = 7
 			}
 			var got grown
-			c := (Newest + 1).Decoder(version.Append(nil, &whole))
-			if got.Code(&c); c.Err() != nil || c.More() || got != want {
-				t.Fatalf("version %d: %+v came back as %+v (%v)", version, want, got, c.Err())
+			if err := Decode(version.Append(nil, &whole), &got); err != nil || got != want {
+				t.Fatalf("version %d: %+v came back as %+v (%v)", version, want, got, err)
 			}
 		}
 	}
@@ -54,4 +50,26 @@ func TestALaterVersionIsRefusedByName(t *testing.T) {
 			t.Errorf("the stamp %x: got %v", impossible, err)
 		}
 	}
+}
+
+func TestAKindIsConfinedToItsVersions(t *testing.T) {
+	kinds := NewUnion(&nothing{}).Since(Newest+1, &number{})
+	var sent, got Value = &number{7}, nil
+	if kinds.Has(Newest, sent) || !kinds.Has(Newest+1, sent) || !kinds.Has(1, &nothing{}) {
+		t.Error("the kinds are in the wrong versions")
+	}
+	out := (Newest + 1).Encoder(nil)
+	kinds.Code(&out, &sent)
+	for version, want := range map[Version]error{Newest: ErrMalformed, Newest + 1: nil} {
+		in := version.Decoder(out.Buffer())
+		if kinds.Code(&in, &got); !errors.Is(in.Err(), want) {
+			t.Errorf("version %d: got %v", version, in.Err())
+		}
+	}
+	defer func() {
+		if recover() == nil {
+			t.Error("it was written for a reader that would not know it")
+		}
+	}()
+	kinds.Code(new(Codec), &sent)
 }

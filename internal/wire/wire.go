@@ -26,23 +26,26 @@ type Value interface {
 // first decoding error, the remaining fields decode as zero.
 type Codec struct {
 	buf      []byte
-	version  Version // zero stands for Newest
-	unknown  Version // of a stamp that failed the decoding
+	version  Version // zero stands for Oldest
 	decoding bool
 	failed   bool
 }
 
-// Append appends the encoding of v, in the newest version, to buf.
-func Append(buf []byte, v Value) []byte { return Newest.Append(buf, v) }
+// Append appends the encoding of v, in the version that every peer reads, to buf.
+func Append(buf []byte, v Value) []byte { return Oldest.Append(buf, v) }
 
 // Decode fills v from buf, which must hold nothing else. Byte slices in v
 // alias buf.
 func Decode(buf []byte, v Value) error {
-	rest, err := DecodePrefix(buf, v)
-	if err == nil && len(rest) > 0 {
-		return ErrMalformed
-	}
+	_, err := decode(buf, v)
 	return err
+}
+
+func decode(buf []byte, v Value) (Version, error) {
+	c := Decoder(buf)
+	v.Code(&c)
+	c.Require(!c.More())
+	return c.Version(), c.Err()
 }
 
 // DecodePrefix fills v from the start of buf, and returns what follows.
@@ -144,15 +147,15 @@ func (c *Codec) length(n, limit int) int {
 
 // Decoder returns a codec that reads buf. Calling a Code method with it
 // directly, rather than through Decode, keeps both off the heap.
-func Decoder(buf []byte) Codec { return Newest.Decoder(buf) }
+func Decoder(buf []byte) Codec { return Oldest.Decoder(buf) }
 
 // Err reports whether decoding has failed.
 func (c *Codec) Err() error {
 	switch {
 	case !c.failed:
 		return nil
-	case c.unknown != 0:
-		return &VersionError{c.unknown, c.Version()}
+	case c.version > Newest:
+		return &VersionError{c.version}
 	}
 	return ErrMalformed
 }

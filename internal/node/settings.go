@@ -1,0 +1,26 @@
+package node
+
+import (
+	"fmt"
+	"strconv"
+	"strings"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/homestead-db/homestead/internal/topology"
+	"github.com/homestead-db/homestead/internal/transport"
+)
+
+// settingsOf returns what peers must agree on. Messages name regions and shards by
+// number, and processes that saw different founders could found a cell twice.
+func settingsOf(c *topology.Cluster) []transport.Setting {
+	founders := xxhash.New()
+	for region := range topology.Region(len(c.Regions)) {
+		_, _ = fmt.Fprint(founders, c.Founders(region)) // a hash never fails
+	}
+	return []transport.Setting{
+		{Name: "the regions and their order", Value: strings.Join(c.Regions, " ")},
+		{Name: "the number of shards", Value: strconv.Itoa(c.Shards)},
+		{Name: "the founding nodes, their order and zones (as a hash)", Value: strconv.FormatUint(founders.Sum64(), 16)},
+	}
+}

@@ -1,0 +1,35 @@
+package wire
+
+import "sync/atomic"
+
+// A Format is the version that a cluster writes in, as far as one process knows.
+// It only rises, and only to a version that every node reads. So whatever comes
+// in a later version shows that it has risen, and the process follows before it
+// could write any of that down again, with fields missing.
+//
+// The zero Format is at Oldest. Any goroutine may use it.
+type Format struct{ risen atomic.Uint32 }
+
+// Version returns the version to write in.
+func (f *Format) Version() Version { return max(Oldest, Version(f.risen.Load())) }
+
+// Raise notes that every node reads a version. A gateway may not, and then goes
+// as far as it can.
+func (f *Format) Raise(to Version) {
+	to = min(to, Newest)
+	for old := f.risen.Load(); to > max(Oldest, Version(old)); old = f.risen.Load() {
+		f.risen.CompareAndSwap(old, uint32(to))
+	}
+}
+
+// Append appends the encoding of a stamped value to buf.
+func (f *Format) Append(buf []byte, v Value) []byte { return f.Version().Append(buf, v) }
+
+// Decode is the package's Decode for a stamped value, whose version it follows.
+func (f *Format) Decode(buf []byte, v Value) error {
+	version, err := decode(buf, v)
+	if err == nil {
+		f.Raise(version)
+	}
+	return err
+}
