@@ -84,6 +84,7 @@ var checkers = []struct {
 	{Linearizability, checkOneHome},
 	{Linearizability, checkLinearizability},
 	{SessionOrder, checkSessions},
+	{SessionOrder, checkRoutes},
 	{Freshness, checkFreshness},
 	{Fencing, checkIsolatedRegions},
 	{Fencing, checkRehoming},

@@ -26,6 +26,7 @@ func wrote(id ID, position int) Op    { return Op{Kind: Write, ID: id, Position:
 func tried(id ID, outcome Outcome) Op { return Op{Kind: Write, ID: id, Outcome: outcome} }
 func saw(level Level, id ID) Op       { return Op{Kind: Read, Level: level, ID: id, Outcome: OK} }
 func home(region, epoch string) Op    { return Op{Kind: Route, Home: region, Epoch: epoch, Outcome: OK} }
+func scan(id ID, found bool) Op       { return Op{Kind: Scan, ID: id, Found: found, Outcome: OK} }
 
 func audit(journal ...ID) Op {
 	return at("west", 900_000, 900_001, Op{Kind: Audit, Level: Strong, Journal: journal, Outcome: OK})
@@ -73,6 +74,20 @@ var scenarios = []struct {
 		ops: []Op{at("west", 0, 60, token(1, wrote(1, 1))), at("east", 61, 62, token(2, saw(Session, 0))), audit(1)}},
 	{name: "a session's reads go backward", broken: SessionOrder, shown: 2,
 		ops: []Op{at("north", 0, 60, wrote(1, 1)), at("west", 61, 62, token(1, saw(Session, 1))), at("east", 63, 64, token(2, saw(Session, 0))), audit(1)}},
+	{name: "a scan misses what its connection read", broken: SessionOrder, shown: 2,
+		ops: []Op{at("north", 0, 60, wrote(1, 1)), at("west", 61, 62, piped(1, saw(Session, 1))), at("west", 63, 64, piped(2, scan(1, false))), audit(1)}},
+	{name: "a read misses what its connection's scan found", broken: SessionOrder, shown: 2,
+		ops: []Op{at("north", 0, 60, wrote(1, 1)), at("west", 61, 62, piped(1, scan(1, true))), at("west", 63, 64, piped(2, saw(Session, 0))), audit(1)}},
+	{name: "a scan misses a later write than its connection read",
+		ops: []Op{at("north", 0, 60, wrote(1, 1)), at("north", 0, 60, wrote(2, 2)), at("west", 61, 62, piped(1, saw(Session, 1))), at("west", 63, 64, piped(2, scan(2, false))), audit(1, 2)}},
+	{name: "a scan misses a write of its region", broken: RegionOrder, shown: 2,
+		ops: []Op{at("west", 0, 60, wrote(1, 1)), at("west", 61, 62, scan(1, false)), audit(1)}},
+	{name: "a scan finds a write that is undone", broken: FinalReads, shown: 2,
+		ops: []Op{at("west", 0, 60, tried(1, Unknown)), at("west", 30, 31, scan(1, true)), audit()}},
+	{name: "a connection's epochs go backward", broken: SessionOrder, shown: 2,
+		ops: []Op{at("west", 0, 1, piped(1, home("east", "10"))), at("west", 5, 6, piped(2, home("west", "9"))), audit()}},
+	{name: "another connection sees an older epoch",
+		ops: []Op{at("west", 0, 1, piped(1, home("east", "10"))), at("north", 5, 6, home("west", "9")), audit()}},
 	{name: "a read is too old", broken: Freshness, shown: 2,
 		ops: []Op{at("west", 0, 60, wrote(1, 1)), at("east", 2061, 2062, saw(Bounded, 0)), audit(1)}},
 	{name: "a read is just fresh enough",

@@ -25,6 +25,7 @@ const (
 	Write Kind = "write" // append ID to the journal
 	Read  Kind = "read"  // return the journal's last entry as ID
 	Audit Kind = "audit" // a Read that returns the whole Journal
+	Scan  Kind = "scan"  // walk over the keys, for one that the write ID made
 	Route Kind = "route" // return the partition's Home and Epoch
 	Move  Kind = "move"  // re-home the partition to Home
 )
@@ -75,7 +76,8 @@ type Op struct {
 	Ordered bool  `json:"ordered,omitempty"`
 	Level   Level `json:"level,omitempty"`
 
-	// ID is the entry that a write appends, or the one that a read found last.
+	// ID is the entry that a write appends, the one that a read found last, or the
+	// write whose key a scan looks for.
 	ID ID `json:"id,omitempty"`
 	// A Guarded write aborts unless exactly Expect guarded writes precede it.
 	Guarded bool `json:"guarded,omitempty"`
@@ -85,6 +87,7 @@ type Op struct {
 	// Position is the journal's length after a confirmed write.
 	Position int    `json:"position,omitempty"`
 	Journal  []ID   `json:"journal,omitempty"`
+	Found    bool   `json:"found,omitempty"`
 	Home     string `json:"home,omitempty"`
 	Epoch    string `json:"epoch,omitempty"`
 	// Detail is the text of an error, for people.
@@ -124,7 +127,13 @@ func (op *Op) confirmed() bool { return op.Kind == Write && op.Outcome == OK }
 // observed reports whether the operation is a read or an audit that was answered.
 func (op *Op) observed() bool { return (op.Kind == Read || op.Kind == Audit) && op.Outcome == OK }
 
-// last returns the newest entry that a read or an audit saw.
+// scanned reports whether the operation is a scan that was answered.
+func (op *Op) scanned() bool { return op.Kind == Scan && op.Outcome == OK }
+
+// sighted reports whether the operation shows that the journal held its last entry.
+func (op *Op) sighted() bool { return op.observed() || op.scanned() && op.Found }
+
+// last returns the newest entry that a read or an audit saw, or a scan's ID.
 func (op *Op) last() ID {
 	if len(op.Journal) > 0 {
 		return op.Journal[len(op.Journal)-1]
@@ -162,6 +171,8 @@ func (op *Op) request() string {
 		return "move to " + op.Home
 	case op.Kind == Route:
 		return "route"
+	case op.Kind == Scan:
+		return fmt.Sprintf("scan for write %x", op.ID)
 	}
 	return fmt.Sprintf("%s %s", op.Level, op.Kind)
 }
@@ -174,6 +185,8 @@ func (op *Op) answer() string {
 		return fmt.Sprintf(", saw %x", op.ID)
 	case Audit:
 		return fmt.Sprintf(", saw %d entries ending in %x", len(op.Journal), op.last())
+	case Scan:
+		return fmt.Sprintf(", found: %t", op.Found)
 	case Route:
 		return fmt.Sprintf(", home %s in epoch %s", op.Home, op.Epoch)
 	}

@@ -71,11 +71,11 @@ func (p *partition) addAttempt(op *Op) {
 
 func (op *Op) answered() bool { return op.Outcome == OK || op.Outcome == Aborted }
 
-// reached returns how far along the true order a confirmed write or an answered
-// read got. It returns false for other operations, and for entries that are not
+// reached returns how far along the true order a confirmed write, an answered read
+// or a scan that found its key got. It returns false for other operations, and for entries that are not
 // in that order, which checkDurability and checkFinalReads report.
 func (p *partition) reached(op *Op) (position int, ok bool) {
-	if !op.confirmed() && !op.observed() {
+	if !op.confirmed() && !op.sighted() {
 		return 0, false
 	}
 	if op.last() == 0 {
@@ -86,6 +86,17 @@ func (p *partition) reached(op *Op) (position int, ok bool) {
 		return 0, false
 	}
 	return w.position, true
+}
+
+// misses reports whether the operation is a read or a scan that shows the journal
+// to be shorter than a position.
+func (p *partition) misses(op *Op, position int) bool {
+	if op.scanned() {
+		w := p.byID[op.ID]
+		return !op.Found && w != nil && w.position != 0 && w.position <= position
+	}
+	reached, ok := p.reached(op)
+	return ok && op.observed() && reached < position
 }
 
 // mark is the furthest position that some set of operations reached.

@@ -3,6 +3,7 @@ package history
 import (
 	"cmp"
 	"slices"
+	"strconv"
 	"time"
 )
 
@@ -15,7 +16,7 @@ func checkFinalReads(p *partition) *finding {
 		}
 	}
 	for _, op := range p.ops {
-		if !op.observed() || op.last() == 0 {
+		if !op.sighted() || op.last() == 0 {
 			continue
 		}
 		switch w := p.byID[op.last()]; {
@@ -61,7 +62,7 @@ func (p *partition) missedWrite(ops []*Op, age time.Duration) (write, read *Op) 
 		for ; len(confirmed) > 0 && confirmed[0].End+age+p.Uncertainty < op.Start; confirmed = confirmed[1:] {
 			due.raise(p.byID[confirmed[0].ID].position, confirmed[0])
 		}
-		if position, ok := p.reached(op); ok && op.observed() && position < due.position {
+		if p.misses(op, due.position) {
 			return due.by, op
 		}
 	}
@@ -73,14 +74,33 @@ func checkSessions(p *partition) *finding {
 	for _, ops := range p.sessions() {
 		var seen mark
 		for _, op := range ops {
-			position, ok := p.reached(op)
-			if !ok {
-				continue
-			}
-			if op.observed() && position < seen.position {
+			if p.misses(op, seen.position) {
 				return found("a read shows less than its session had written or seen", seen.by, op)
 			}
+			position, _ := p.reached(op)
 			seen.raise(position, op)
+		}
+	}
+	return nil
+}
+
+// checkRoutes finds a connection that was shown an epoch, and then a lower one.
+func checkRoutes(p *partition) *finding {
+	for _, ops := range p.sessions() {
+		var highest int64
+		var by *Op
+		for _, op := range ops {
+			if op.Kind != Route || op.Outcome != OK || !op.Ordered {
+				continue
+			}
+			switch epoch, err := strconv.ParseInt(op.Epoch, 10, 64); {
+			case err != nil || epoch < 0:
+				return found("an epoch is not a number", op)
+			case epoch < highest:
+				return found("a route is older than one that its connection had seen", by, op)
+			default:
+				highest, by = epoch, op
+			}
 		}
 	}
 	return nil
