@@ -16,8 +16,8 @@ var (
 	ErrCrossPartition = errors.New("homestead: the keys are in more than one partition")
 	// ErrIDReused means that WriteOnce was given an id that stands for other commands.
 	ErrIDReused = errors.New("homestead: the id belongs to another write")
-	// ErrBadToken means that the session's token is corrupt, forged or from another
-	// cluster. Start a new session.
+	// ErrBadToken means that the session's token is corrupt, forged, from another
+	// cluster, or ahead of this one's data, as after a restore. Start a new session.
 	ErrBadToken = errors.New("homestead: bad session token")
 	// ErrUnavailable means that the context ended, or the client was closed, before
 	// any region took the request.

@@ -125,7 +125,7 @@ func (l *leader) readLocally(t *ticket) readResult {
 		return r.result
 	}
 	l.publish()
-	if v := l.view.Load(); v != nil {
+	if v := l.viewFor(t); v != nil {
 		return l.read(v, t.Call, t.Hash, InMemory)
 	}
 	return behind
@@ -133,7 +133,7 @@ func (l *leader) readLocally(t *ticket) readResult {
 
 // readFromDisk has the loader run a ticket's read.
 func (l *leader) readFromDisk(t *ticket) (ended bool) {
-	r, v, hash := &diskRead{call: call.Call{Request: t.Request}}, l.view.Load(), t.Hash
+	r, v, hash := &diskRead{call: call.Call{Request: t.Request}}, l.viewFor(t), t.Hash
 	t.diskRead = r
 	return l.suspend(t, func() { r.result = l.read(v, &r.call, hash, OnDisk) })
 }

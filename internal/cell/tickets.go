@@ -28,7 +28,8 @@ type Job struct {
 	*call.Call
 	Hash     uint64 // of the partition
 	Deadline time.Duration
-	// Incidental says that the call is no sign of where the user is.
+	// Incidental says that the call has bypassed its own region's cell, and so is no
+	// sign of where the user is.
 	Incidental bool
 	Owner      Owner
 }
@@ -158,6 +159,11 @@ func (l *leader) advance(t *ticket) bool {
 		case cold:
 			return l.readFromDisk(t)
 		case behind:
+			if l.refuseIfAhead(t) {
+				return true
+			} else if l.waiveToken(t) {
+				return l.advance(t)
+			}
 			detour = true
 		case overdue:
 		}
@@ -166,7 +172,8 @@ func (l *leader) advance(t *ticket) bool {
 		l.finish(t, t.Kind.Failure(false, l.whyHeld(t, detour)))
 		return true
 	}
-	if t.loading || t.Kind == call.Home || t.Kind == call.Survey {
+	awaitsToken := detour && t.Kind == call.BoundedRead && t.After != lane.Vector{}
+	if t.loading || awaitsToken || t.Kind == call.Home || t.Kind == call.Survey {
 		return false
 	}
 

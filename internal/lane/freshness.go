@@ -52,3 +52,15 @@ func (e *Envoy) FreshUntil(id ID) time.Duration {
 	}
 	return 0
 }
+
+// HeardOf returns how far each lane goes in this cell's log, or in another's by its
+// last beacon.
+func (e *Envoy) HeardOf() (ends Vector) {
+	for _, t := range e.lanes {
+		ends[t.id] = t.log.Last().Position
+		for _, p := range e.peers {
+			ends[t.id] = max(ends[t.id], p.beacon.Lanes[t.id].Last.Position)
+		}
+	}
+	return ends
+}

@@ -13,7 +13,7 @@ import (
 // reuses. Otherwise the message must go on to Receive.
 func (r *Router) Intercept(shard topology.Shard, m *Dispatch, outcome *Outcome) (answered bool) {
 	c := &m.Call
-	if c.Reply = outcome.Result.Reply[:0]; r.cluster.ShardOf(c.Slot) == shard && r.tryRead(shard, c, &m.Office, cell.InMemory) {
+	if c.Reply = outcome.Result.Reply[:0]; !m.Incidental && r.cluster.ShardOf(c.Slot) == shard && r.tryRead(shard, c, &m.Office, cell.InMemory) {
 		*outcome = Outcome{Number: m.Number, Result: c.Result}
 		return true
 	}

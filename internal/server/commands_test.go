@@ -224,8 +224,8 @@ func TestSessionCrossesServers(t *testing.T) {
 	token := home.dial().do("k", "", "RUN 2 INCR k")
 	p := away.dial()
 	token = p.do("k", token, "READ bounded RUN 2 GET k")
-	if after := away.backend.lastRequest().After; after != (lane.Vector{}) {
-		t.Errorf("a bounded read waited for %v", after)
+	if after := away.backend.lastRequest().After; after != (lane.Vector{1}) {
+		t.Errorf("a bounded read had its token checked as %v", after)
 	}
 	p.do("k", token, "RUN 2 GET k")
 	if after := away.backend.lastRequest().After; after != (lane.Vector{1}) {
@@ -244,6 +244,26 @@ func TestOverflowedSessionReadsAtTheHome(t *testing.T) {
 	away.dial().do("key0", token, "RUN 2 GET key0")
 	if kind := away.backend.lastRequest().Kind; kind != call.StrongRead {
 		t.Errorf("got kind %d", kind)
+	}
+}
+
+// The backend sees to the order within a partition, and a scan is in none.
+func TestScanRunsAloneOnItsConnection(t *testing.T) {
+	r := startRig(t, nil)
+	p := r.dial()
+	r.backend.hold()
+	p.send("HS.DO k READ strong RUN 2 GET k", "SCAN 0", "SET k 1")
+	for _, kind := range []call.Kind{call.StrongRead, call.Survey, call.Write} {
+		var calls []*call.Call
+		eventually(t, "a call is submitted", func() bool {
+			r.backend.locked(func() { calls, r.backend.held = r.backend.held, nil })
+			return len(calls) > 0
+		})
+		if len(calls) != 1 || calls[0].Kind != kind {
+			t.Fatalf("%d calls ran at once, the first of kind %d; want one of kind %d", len(calls), calls[0].Kind, kind)
+		}
+		r.backend.answer(calls)
+		p.receive()
 	}
 }
 

@@ -195,12 +195,11 @@ func (c *conn) survey(args [][]byte) error {
 	if err != nil {
 		return err
 	}
-	// Only calls on one partition keep their order, and this one reads many.
-	if c.queue.changes > 0 {
-		c.await(func() bool { return c.queue.changes == 0 })
-	}
+	// Only calls on one partition keep their order. This one reads many, so it runs alone.
+	c.awaitCalls()
 	c.prepareCommand(call.Survey, nil, args).Slot = slot
 	c.dispatch(shape{})
+	c.awaitCalls()
 	return nil
 }
 

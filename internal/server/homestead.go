@@ -7,7 +7,6 @@ import (
 
 	"github.com/homestead-db/homestead/internal/call"
 	"github.com/homestead-db/homestead/internal/command"
-	"github.com/homestead-db/homestead/internal/lane"
 	"github.com/homestead-db/homestead/internal/partition"
 	"github.com/homestead-db/homestead/internal/resp"
 )
@@ -32,10 +31,7 @@ func (c *conn) hsDo(args [][]byte) error {
 	if err := c.server.tokens.Open(&w.session, token, c.server.options.Cluster.ShardOf(k.Slot)); err != nil {
 		return refusal("BADTOKEN " + err.Error())
 	}
-	switch k.After = w.session.After; {
-	case k.Kind == call.BoundedRead:
-		k.After = lane.Vector{}
-	case k.Kind == call.Read && w.session.Strong:
+	if k.After = w.session.After; k.Kind == call.Read && w.session.Strong {
 		k.Kind = call.StrongRead
 	}
 	c.dispatch(shape{token: true})
@@ -122,7 +118,7 @@ func (c *conn) hsMove(args [][]byte) error {
 
 // hsAdmin passes an operator's request on, after the connection's earlier ones.
 func (c *conn) hsAdmin(args [][]byte) error {
-	c.await(func() bool { return c.queue.calls == 0 })
+	c.awaitCalls()
 	ctx, cancel := context.WithTimeout(c.server.stopping, adminTimeout)
 	defer cancel()
 	words := cloneWords(args[1:]) // the backend may outlive its context

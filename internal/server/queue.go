@@ -15,7 +15,6 @@ import (
 type queue struct {
 	head, tail   *pending
 	calls, bytes int
-	changes      int // calls that are not reads
 	peak         int // the most calls that perSlot has had to count
 	// perSlot counts the calls on each slot. A read must not overtake them.
 	perSlot map[topology.Slot]int32
@@ -133,6 +132,9 @@ func (p *pending) end(*call.Call) {
 		c.server.options.Backend.Soon(c.deliver)
 	}
 }
+
+// awaitCalls holds the reader until all the connection's calls have ended.
+func (c *conn) awaitCalls() { c.await(func() bool { return c.queue.calls == 0 }) }
 
 // stow moves the replies that have to wait behind the newest call.
 func (c *conn) stow() {
@@ -257,9 +259,6 @@ func (q *queue) push(p *pending) {
 	q.calls++
 	q.bytes += p.bytes
 	q.perSlot[p.slot]++
-	if !p.shape.readOnly {
-		q.changes++
-	}
 	q.peak = max(q.peak, q.calls)
 }
 
@@ -269,9 +268,6 @@ func (q *queue) pop() {
 	q.head = p.next
 	q.calls--
 	q.bytes -= p.bytes
-	if !p.shape.readOnly {
-		q.changes--
-	}
 	if n := q.perSlot[p.slot]; n > 1 {
 		q.perSlot[p.slot] = n - 1
 	} else {

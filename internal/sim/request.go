@@ -24,7 +24,9 @@ type request struct {
 	once bool
 	// fleeting adds a key that soon expires, which a replica must ask the home about.
 	fleeting bool
-	stream   call.Stream // zero for a connection of its own
+	// marked has a write add a key of its own, for scans to look for.
+	marked bool
+	stream call.Stream // zero for a connection of its own
 	// token is what the request's session has seen, by shard, if it has a token.
 	token []lane.Vector
 	then  func(*request)
@@ -79,9 +81,14 @@ func (w *world) callFor(r *request) *call.Call {
 		c.Program.Commands = append(c.Program.Commands, args)
 	}
 	journal, guard := "j{"+r.Partition+"}", "g{"+r.Partition+"}"
+	mark := fmt.Sprintf("m%x{%s}", r.ID, r.Partition)
 	switch r.Kind {
 	case history.Route:
 		c.Kind = call.Home
+	case history.Scan:
+		c.Kind, c.Partition, c.Program.Mode = call.Survey, nil, 0
+		run("SCAN", strconv.FormatUint(uint64(c.Slot)<<32, 10), "MATCH", mark, "COUNT", "10000")
+		return c
 	case history.Move:
 		c.Kind = call.Move
 		c.Region, _ = w.cluster.RegionNamed(r.Home)
@@ -93,6 +100,9 @@ func (w *world) callFor(r *request) *call.Call {
 		if run("APPEND", journal, id); r.Guarded {
 			run("HS.REQUIRE", guard, "=", strconv.Itoa(r.Expect))
 			run("INCR", guard)
+		}
+		if r.marked {
+			run("SET", mark, "1")
 		}
 	default:
 		c.Kind = readKinds[r.Level]
@@ -157,6 +167,9 @@ func (w *world) decode(r *request, reply resp.Value) bool {
 		return string(reply.Bytes) == "OK"
 	case r.Kind == history.Route && len(parts) >= 4:
 		r.Home, r.Epoch = string(parts[1].Bytes), strconv.FormatInt(parts[3].Int, 10)
+		return true
+	case r.Kind == history.Scan && len(parts) == 2:
+		r.Found = parts[1].Len > 0
 		return true
 	case r.Kind == history.Write && len(parts) > 0:
 		if r.Position = int(parts[0].Int / entryDigits); r.Guarded {

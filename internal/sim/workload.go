@@ -17,7 +17,9 @@ type workload struct {
 	// think is the longest that a client waits between requests.
 	think time.Duration
 	// moves is the share of requests that are HS.MOVE.
-	moves   float64
+	moves float64
+	// marks are each partition's latest marked writes.
+	marks   map[string][]history.ID
 	stopped bool
 }
 
@@ -30,6 +32,7 @@ func (w *world) homed(region topology.Region, name string) string {
 // share a partition from each region, and two that have no first home.
 func (w *world) startWorkload(think time.Duration, moves float64) *workload {
 	l := &workload{world: w, think: think, moves: moves, partitions: []string{"anna", "bo"}}
+	l.marks = make(map[string][]history.ID)
 	for region := range topology.Region(w.regions) {
 		l.partitions = append(l.partitions, w.homed(region, "shop"))
 	}
@@ -64,6 +67,10 @@ func (l *workload) draw(partition string) *request {
 		if r.Guarded = l.chance(0.25); r.Guarded {
 			r.Expect = l.guarded[partition]
 		}
+		if r.marked = l.chance(0.3); r.marked {
+			marks := l.marks[partition]
+			l.marks[partition] = append(marks[max(0, len(marks)-2):], r.ID)
+		}
 	case share < 0.95:
 		r.Kind, r.Level = history.Read, pick(l.random, history.Session, history.Session, history.Bounded, history.Strong)
 	default:
@@ -78,7 +85,7 @@ func (l *workload) repeat(r *request) {
 	if !r.once || !l.chance(map[history.Outcome]float64{history.Unknown: 0.9, history.Refused: 0.3, history.OK: 0.05}[r.Outcome]) {
 		return
 	}
-	again := &request{Op: r.Op, once: true, fleeting: r.fleeting, then: l.repeat}
+	again := &request{Op: r.Op, once: true, fleeting: r.fleeting, marked: r.marked, then: l.repeat}
 	again.Session, again.Step, again.Ordered, again.Position = 0, 0, false, 0
 	l.later(func() { l.send(pick(l.random, l.processes...), again) })
 }
@@ -102,9 +109,16 @@ func (c *connection) pipeline() {
 	}
 	partition := pick(c.random, c.homed(c.region, "shop"), pick(c.random, c.partitions...))
 	c.waiting = pick(c.random, 1, 1, 2, 5)
+	// A server runs a scan by itself, between the connection's other requests.
+	scans := c.waiting == 1 && len(c.marks[partition]) > 0 && c.chance(0.2)
 	var delay time.Duration
 	for range c.waiting {
-		r := c.draw(partition)
+		r := &request{Op: history.Op{Kind: history.Scan, Partition: partition}}
+		if scans {
+			r.ID = pick(c.random, c.marks[partition]...)
+		} else {
+			r = c.draw(partition)
+		}
 		if r.stream, r.then = call.Stream(c.session), c.ended; r.Level != history.Bounded {
 			c.step++
 			r.Session, r.Step, r.Ordered = c.session, c.step, true
@@ -146,9 +160,9 @@ func (t *traveller) request() {
 		t.partition = pick(t.random, pick(t.random, t.partitions...), fmt.Sprintf("new%d", t.nextStream()))
 	}
 	r := t.draw(t.partition)
-	if r.Level != history.Bounded {
+	if r.token = t.token; r.Level != history.Bounded {
 		t.step++
-		r.Session, r.Step, r.token = t.session, t.step, t.token
+		r.Session, r.Step = t.session, t.step
 	}
 	r.then = func(r *request) {
 		t.repeat(r)
