@@ -26,9 +26,6 @@ func (h *Host) openDirectory() {
 // Directory returns the host's view of the cluster's nodes.
 func (h *Host) Directory() *directory.Directory { return h.directory }
 
-// Format returns the version that the cluster writes in. Any goroutine may call it.
-func (h *Host) Format() wire.Version { return h.format.Version() }
-
 func (h *Host) tickDirectory(now time.Duration) {
 	for _, c := range h.cells {
 		if g := c.Group(); now < g.LeaseEnd() {
