@@ -156,6 +156,11 @@ func (d *desk) execute(from topology.Region, o *order, header *partition.Header,
 		result.Outcome, result.Reply = call.Refused, []byte("the write reached the partition's home too late")
 		return
 	}
+	// A deposed owner may be wrong in this, but then no answer of its own stands.
+	if r.After[d.lane] >= d.nextPosition() {
+		result.Reply = resp.AppendError(result.Reply, errTokenAhead)
+		return
+	}
 	if cause := d.admit(o); cause != "" {
 		result.Outcome, result.Reply = call.Refused, []byte(cause)
 		return
