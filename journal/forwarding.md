@@ -30,4 +30,4 @@ In the simulation a cut link refuses nothing, and a takeover takes 1.4 to 2.5 s.
 
 ## What we got wrong
 
-We first let an `UNKNOWN` write land at any time, as the interface allows. The history checker demanded that it not land after a later command on the same connection, and that is what a user would expect. It took three fences: a deposed leader's letters are dropped, orders expire, and a router holds a stream back after an `UNKNOWN` when it changes cells.
+We first let an `UNKNOWN` write land at any time, as the interface allows. The history checker demanded that it not land after a later command on the same connection, and that is what a user would expect. It took three fences: a deposed leader's letters are dropped, orders expire, and a router holds a stream back after an `UNKNOWN` when it changes cells. Even those [left gaps](connection-order.md).

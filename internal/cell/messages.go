@@ -1,6 +1,8 @@
 package cell
 
 import (
+	"time"
+
 	"github.com/homestead-db/homestead/internal/call"
 	"github.com/homestead-db/homestead/internal/group"
 	"github.com/homestead-db/homestead/internal/lane"
@@ -34,6 +36,9 @@ type Announcement struct {
 	// Serving is false while the cell recovers, or loads its data.
 	Serving bool
 	Members []topology.NodeID
+	// Clock is the leader's, on which calls to it give their deadlines. Its router
+	// adds that for one that has asked.
+	Clock time.Duration
 }
 
 // Code implements wire.Value.
@@ -42,6 +47,7 @@ func (m *Announcement) Code(c *wire.Codec) {
 	m.Office.Code(c)
 	c.Bool(&m.Serving)
 	wire.Ints(c, &m.Members, topology.CellSize+1)
+	wire.Int(c, &m.Clock)
 }
 
 // A Letter carries a message from one cell's leader to another's, perhaps by

@@ -18,9 +18,9 @@ const (
 	steadyTime = 3 * time.Second
 )
 
-// shorten returns a span on another machine's clock as one that is no longer on
+// Shorten returns a span on another machine's clock as one that is no longer on
 // this machine's, if their rates are within 3% of each other.
-func shorten(d time.Duration) time.Duration { return d - d/32 }
+func Shorten(d time.Duration) time.Duration { return d - d/32 }
 
 // peer is what an envoy knows of another region's cell.
 type peer struct {
@@ -94,10 +94,10 @@ func (e *Envoy) onBeacon(p *peer, b *Beacon) {
 		e.considerLease(t, p, s, now)
 		p.beaconDue = p.beaconDue || s.Owning && !previous[t.id].Owning // so is a new owner
 		if echoed && s.Leased {
-			t.fresh.expect(b.Echo.Time+shorten(b.Held), s.Last)
+			t.fresh.expect(b.Echo.Time+Shorten(b.Held), s.Last)
 		}
 		if t.tenure != nil && echoed && s.Granted == t.tenure.epoch {
-			e.renewLease(t, b.Echo.Time+shorten(leaseTime), now)
+			e.renewLease(t, b.Echo.Time+Shorten(leaseTime), now)
 		}
 		if s.Promised > t.log.Promised && e.active() {
 			// That cell takes nothing from a lower epoch, so the lane needs a
@@ -127,7 +127,7 @@ func (e *Envoy) considerLease(t *track, p *peer, s *Standing, now time.Duration)
 // another region's envoy, erring early.
 func (e *Envoy) Translate(at time.Duration, region topology.Region) Stamp {
 	p := e.peer(region)
-	return Stamp{p.beacon.Sent.Envoy, p.beacon.Sent.Time + shorten(at-p.heardAt)}
+	return Stamp{p.beacon.Sent.Envoy, p.beacon.Sent.Time + Shorten(at-p.heardAt)}
 }
 
 // Stamped reports whether a stamp is on this envoy's clock.

@@ -16,9 +16,10 @@ func (*Locate) Code(*wire.Codec) {}
 
 // Dispatch hands a call to a cell's leader.
 type Dispatch struct {
-	Number     uint64
-	Office     cell.Office
-	Budget     time.Duration
+	Number uint64
+	Office cell.Office
+	// Deadline is on the clock of the node that holds the office.
+	Deadline   time.Duration
 	Incidental bool
 	Call       call.Call
 
@@ -29,7 +30,7 @@ type Dispatch struct {
 func (m *Dispatch) Code(c *wire.Codec) {
 	wire.Int(c, &m.Number)
 	m.Office.Code(c)
-	wire.Int(c, &m.Budget)
+	wire.Int(c, &m.Deadline)
 	c.Bool(&m.Incidental)
 	m.Call.Request.Code(c)
 }
@@ -39,7 +40,9 @@ type Outcome struct {
 	Number   uint64
 	ForCell  bool
 	Returned bool
-	Result   call.Result
+	// Clock, unless zero, is the sender's.
+	Clock  time.Duration
+	Result call.Result
 }
 
 // Code implements wire.Value.
@@ -47,5 +50,6 @@ func (m *Outcome) Code(c *wire.Codec) {
 	wire.Int(c, &m.Number)
 	c.Bool(&m.ForCell)
 	c.Bool(&m.Returned)
+	wire.Int(c, &m.Clock)
 	m.Result.Code(c)
 }

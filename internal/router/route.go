@@ -16,10 +16,6 @@ const (
 	// sendTime bounds a route's sending in one turn of its host. This node's cell
 	// runs calls as they are sent, and some are long.
 	sendTime = time.Millisecond
-	// strayTime is how long after its deadline another cell may still run a call.
-	// Its time starts when a leader reads it, and one that is paused for longer
-	// than this has lost its office.
-	strayTime = 750 * time.Millisecond
 	// replyMargin lets a cell's own refusal arrive before the router gives up.
 	replyMargin = 40 * time.Millisecond
 	// bypassTime is how long after a write that bypassed the local cell that cell
@@ -47,10 +43,7 @@ type route struct {
 	sent        []slot // by number, from first
 	first       uint64
 	outstanding int
-	// fences hold up a stream's calls on a partition while a cell that the route
-	// has left may still run an earlier write of theirs.
-	fences      map[orderKey]time.Duration
-	fencedUntil time.Duration
+	fences      fences
 
 	// delayed are writes that another region has confirmed, and whose replies wait
 	// until the local cell could not serve a read without them.
@@ -89,7 +82,7 @@ func (rt *route) advance(now time.Duration) (more bool) {
 			return false
 		}
 		if chosen != rt.target || rt.outstanding < rt.unfinished() {
-			rt.takeBack(chosen)
+			rt.takeBack()
 		}
 		rt.target, rt.heardAt, rt.drainingAt, rt.openedAt = chosen, now, 0, now
 	}
@@ -102,13 +95,13 @@ func (rt *route) sendWaiting(now time.Duration) (more bool) {
 	taken, until := 0, rt.env.Now()+sendTime
 	for ; taken < len(rt.waiting) && !more && rt.drainingAt == 0; taken++ {
 		f := rt.waiting[taken]
-		switch queuedAt := max(f.deadline-call.Timeout, rt.openedAt, rt.fencedUntil); {
-		case now < rt.fences[f.key()]:
+		switch queuedAt := max(f.deadline-call.Timeout, rt.openedAt, rt.fences.heldAt); {
+		case rt.fences.hold(f.key(), rt.target.region, now):
 			fenced = append(fenced, f)
 		case rt.patience.RunsOut(now-queuedAt, now):
 			rt.Reject(f, overloaded)
 		default:
-			rt.send(f, now)
+			rt.send(f)
 			more = rt.env.Now() >= until
 		}
 	}
@@ -133,23 +126,26 @@ func (rt *route) unfinished() (n int) {
 	return n
 }
 
-func (rt *route) send(f *Flight, now time.Duration) {
+func (rt *route) send(f *Flight) {
 	job := &f.job
 	f.number = rt.first + uint64(len(rt.sent))
 	rt.sent, rt.outstanding = append(rt.sent, slot{flight: f, key: f.key()}), rt.outstanding+1
 	if floor := rt.floors[rt.shard].Load(); floor != nil {
 		job.After.Merge(floor)
 	}
-	job.Deadline = f.deadline - rt.rtt(rt.target.region) - replyMargin
+	rt.fences.sent(f, rt.target.region)
+	job.Deadline = f.deadline - replyMargin
 	if rt.target.node == rt.self.ID {
 		rt.env.Cell(rt.shard).Submit(rt.target.office, job)
 		return
 	}
 	m := &rt.dispatch
-	*m = Dispatch{Number: f.number, Office: rt.target.office, Budget: max(0, job.Deadline-now)}
+	*m = Dispatch{Number: f.number, Office: rt.target.office, Deadline: max(0, rt.contacts[rt.target.region].clock.translate(job.Deadline))}
 	m.Call.Request = job.Request
+	// Another region's copy may lack what this one has shown, so reads go on to the
+	// home. For those that no home can answer, that cell catches up first.
 	if m.Incidental = rt.bypassing(); m.Incidental && (job.Kind == call.Read || job.Kind == call.BoundedRead) {
-		m.Call.Kind = call.StrongRead // that region's copy may lack what this one has confirmed
+		m.Call.Kind = call.StrongRead
 	}
 	rt.env.Send(rt.target.node, rt.shard, m)
 }
@@ -170,8 +166,9 @@ func (rt *route) onOutcome(from topology.NodeID, m *Outcome) {
 		return
 	}
 	rt.heardAt = rt.env.Now()
-	if c := &rt.contacts[rt.target.region]; c.target == rt.target && c.heardAt != 0 {
+	if c := &rt.contacts[rt.target.region]; c.target == rt.target && c.heardAt != 0 && !m.Returned {
 		c.heardAt = rt.heardAt
+		c.clock.note(m.Clock, rt.heardAt)
 	}
 	if m.Returned {
 		s.flight.Returned()
@@ -204,6 +201,13 @@ func (f *Flight) Finished(result call.Result) {
 		return
 	}
 	rt.vacate(rt.slot(f.number))
+	switch result.Outcome {
+	case call.Answered:
+		f.strays = 0 // ONCE makes them harmless
+	case call.Unknown:
+		f.strays = f.strays.With(rt.target.region)
+	case call.Refused:
+	}
 	if rt.bypassing() && result.Outcome == call.Answered {
 		now, floor := rt.env.Now(), result.Seen
 		if old := rt.floors[rt.shard].Load(); old != nil {
@@ -224,6 +228,7 @@ func (rt *route) vacate(s *slot) {
 	if !s.returned {
 		rt.outstanding--
 	}
+	rt.fences.landed(s.flight, rt.target.region)
 	s.flight, s.returned = nil, false
 	for len(rt.sent) > 0 && rt.sent[0].flight == nil {
 		rt.sent, rt.first = rt.sent[1:], rt.first+1
@@ -235,8 +240,10 @@ func (rt *route) vacate(s *slot) {
 // left a copy of the call, which is about to go back to its caller.
 func (rt *route) disown(f *Flight) *Flight {
 	next := new(*f)
-	next.job.Owner, next.uncertain = next, f.uncertain || f.job.Kind.Changes()
-	f.route = nil
+	next.job.Owner, f.route = next, nil
+	if f.job.Kind.Changes() {
+		next.strays = f.strays.With(rt.target.region)
+	}
 	if rt.target.node == rt.self.ID {
 		f.job.Detach()
 	}
@@ -245,10 +252,7 @@ func (rt *route) disown(f *Flight) *Flight {
 
 // takeBack puts the calls that the old target has not finished in front of the
 // waiting ones, if they can safely be sent again, and ends the others.
-//
-// A cell's next office keeps the order that its last one began. Another cell
-// cannot, so it gets nothing that could overtake a write that was given up on.
-func (rt *route) takeBack(next target) {
+func (rt *route) takeBack() {
 	var again []*Flight
 	overtaken := make(map[orderKey]bool) // a later call may have taken effect
 	for _, s := range slices.Backward(rt.sent) {
@@ -261,7 +265,6 @@ func (rt *route) takeBack(next target) {
 		default:
 			f = rt.disown(f)
 			changes := f.job.Kind.Changes()
-			f.strayed = f.strayed || changes && next.region != rt.target.region
 			if overtaken[s.key] || changes && len(f.job.Program.Once) == 0 {
 				rt.finish(f, f.job.Kind.Failure(true, "the node that had the call has stopped answering"))
 			} else {
@@ -273,20 +276,14 @@ func (rt *route) takeBack(next target) {
 	slices.Reverse(again)
 	rt.waiting = append(again, rt.waiting...)
 	rt.first, rt.sent, rt.outstanding = rt.first+uint64(len(rt.sent)), nil, 0
-}
-
-func (rt *route) fence(key orderKey, until time.Duration) {
-	if rt.fences == nil {
-		rt.fences = make(map[orderKey]time.Duration)
-	}
-	rt.fences[key], rt.fencedUntil = max(rt.fences[key], until), max(rt.fencedUntil, until)
+	rt.fences.repeated = nil
 }
 
 // expire ends the calls whose time is up.
 func (rt *route) expire(now time.Duration) {
 	const unreachable = "no replica of the shard is serving"
 	// Calls wait and are sent in the order of their deadlines, unless a fence held them up.
-	inOrder := now >= rt.fencedUntil+call.Timeout
+	inOrder := now >= rt.fences.heldAt+call.Timeout
 	for sent, i := rt.sent, 0; i < len(sent); i++ {
 		if s := sent[i]; s.flight != nil && now >= s.flight.deadline {
 			rt.vacate(&sent[i])
@@ -321,9 +318,7 @@ func (rt *route) expire(now time.Duration) {
 		}
 		return true
 	})
-	if now >= rt.fencedUntil {
-		rt.fences = nil
-	}
+	rt.fences.sweep(now)
 	if rt.floorUntil != 0 && now >= rt.floorUntil {
 		rt.floors[rt.shard].Store(nil)
 		rt.floorUntil = 0

@@ -4,7 +4,8 @@
 //
 // It keeps one connection's calls on one partition in order across changes of
 // leader, sends a write twice only if ONCE deduplicates it, and reports a call
-// as refused only if every copy certainly was.
+// as refused only if every copy certainly was. A write that it gives up on never
+// takes effect behind a later one of its connection: see reading and fences.
 //
 // A Router is a state machine without goroutines. Methods that may be called
 // from other goroutines than its host's say so.
@@ -91,10 +92,8 @@ type Flight struct {
 	deadline time.Duration
 	route    *route
 	number   uint64
-	// uncertain says that an earlier copy of the call may have taken effect.
-	uncertain bool
-	// strayed says that such a copy was left in a cell that the route turned from.
-	strayed   bool
+	// strays are the cells with a copy of the call that may have taken effect, or may yet.
+	strays    topology.RegionSet
 	releaseAt time.Duration // see route.delayed
 }
 
@@ -124,11 +123,9 @@ func (r *Router) Reject(f *Flight, cause string) { r.finish(f, f.job.Kind.Failur
 
 func (r *Router) finish(f *Flight, result call.Result) {
 	c := f.job.Call
-	if c.Result = result; f.uncertain && result.Outcome == call.Refused {
+	if c.Result = result; f.strays != 0 {
 		c.Outcome = call.Unknown
-	}
-	if f.strayed && c.Outcome == call.Unknown {
-		f.route.fence(f.key(), f.deadline+strayTime)
+		f.route.fences.raise(f)
 	}
 	r.busy.add(c.Stream, f.job.Hash, -1)
 	r.count(f)

@@ -7,6 +7,10 @@ import (
 	"github.com/homestead-db/homestead/internal/topology"
 )
 
+// clockEvery is how many of the reads that are intercepted share the cost of telling
+// their router the time.
+const clockEvery = 16
+
 // Intercept is the first step with another router's Dispatch, and is called in
 // the order of their arrival, from any goroutine. If it is a read that needs no
 // waiting, not even for the disk, Intercept puts the outcome in memory that it
@@ -15,6 +19,9 @@ func (r *Router) Intercept(shard topology.Shard, m *Dispatch, outcome *Outcome) 
 	c := &m.Call
 	if c.Reply = outcome.Result.Reply[:0]; !m.Incidental && r.cluster.ShardOf(c.Slot) == shard && r.tryRead(shard, c, &m.Office, cell.InMemory) {
 		*outcome = Outcome{Number: m.Number, Result: c.Result}
+		if m.Number%clockEvery == 0 {
+			outcome.Clock = r.env.Now()
+		}
 		return true
 	}
 	c.Reply, m.arrived = nil, r.env.Now()
@@ -35,13 +42,15 @@ func (r *Router) onDispatch(from topology.NodeID, shard topology.Shard, m *Dispa
 	g := &guest{router: r, from: from, shard: shard, number: m.Number}
 	g.job = cell.Job{
 		Call: &m.Call, Hash: partition.Hash(m.Call.Partition), Owner: g,
-		Deadline: m.arrived + min(m.Budget, call.Timeout), Incidental: m.Incidental,
+		Deadline: min(m.Deadline, m.arrived+call.Timeout), Incidental: m.Incidental,
 	}
 	switch replica, now := r.env.Cell(shard), r.env.Now(); {
-	case replica == nil || r.cluster.ShardOf(m.Call.Slot) != shard:
+	case replica == nil || r.cluster.ShardOf(m.Call.Slot) != shard || !replica.Holds(m.Office):
 		g.Returned()
-	case replica.Holds(m.Office) && r.patience.RunsOut(now-m.arrived, now):
+	case r.patience.RunsOut(now-m.arrived, now):
 		g.Finished(m.Call.Kind.Failure(false, overloaded))
+	case now >= m.Deadline:
+		g.Finished(m.Call.Kind.Failure(false, "the call reached the shard's replica too late"))
 	default:
 		replica.Submit(m.Office, &g.job)
 	}
@@ -51,7 +60,7 @@ func (g *guest) Finished(result call.Result) { g.reply(&Outcome{Result: result})
 func (g *guest) Returned()                   { g.reply(&Outcome{Returned: true}) }
 
 func (g *guest) reply(m *Outcome) {
-	m.Number, m.ForCell = g.number, g.job.Kind.ForCell()
+	m.Number, m.ForCell, m.Clock = g.number, g.job.Kind.ForCell(), g.router.env.Now()
 	g.router.busy.add(g.job.Stream, g.job.Hash, -1)
 	g.router.env.Send(g.from, g.shard, m)
 }
@@ -59,6 +68,7 @@ func (g *guest) reply(m *Outcome) {
 func (r *Router) onLocate(from topology.NodeID, shard topology.Shard) {
 	if replica := r.env.Cell(shard); replica != nil {
 		if a := replica.Announcement(); a != nil {
+			a.Clock = r.env.Now()
 			r.env.Send(from, shard, a)
 		}
 	}

@@ -30,6 +30,7 @@ type contact struct {
 	serving bool
 	members []topology.NodeID
 	heardAt time.Duration // zero once the office has returned a call
+	clock   reading
 }
 
 func (rt *route) rtt(region topology.Region) time.Duration {
@@ -40,9 +41,17 @@ func (rt *route) onAnnouncement(from topology.NodeID, m *cell.Announcement) {
 	if int(m.Region) >= len(rt.contacts) {
 		return
 	}
+	if m.Clock == 0 && from != rt.self.ID {
+		rt.env.Send(from, rt.shard, &Locate{}) // no call can go there without a reading
+		return
+	}
 	// A cell that was founded again may have started from a lower term.
 	if c, now := &rt.contacts[m.Region], rt.env.Now(); !m.Office.Before(c.office) || !rt.trusts(c, now) {
-		*c = contact{target{m.Region, from, m.Office}, m.Serving, m.Members, now}
+		if announced := (target{m.Region, from, m.Office}); announced != c.target {
+			*c = contact{target: announced}
+		}
+		c.serving, c.members, c.heardAt = m.Serving, m.Members, now
+		c.clock.note(m.Clock, now)
 		if m.Region == rt.self.Region && m.Serving {
 			rt.lostAt = 0
 		}
