@@ -100,7 +100,7 @@ func (ch *channel) leave(t *ticket) {
 	}
 	ch.gate.confirmed += t.charge
 	t.stream.sent--
-	t.channel, t.result = nil, nil
+	t.channel, t.result, t.position = nil, nil, 0
 }
 
 // withdraw undoes enter, for a ticket that has not run.
