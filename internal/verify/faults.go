@@ -39,7 +39,7 @@ type fault struct {
 	down     []string // the nodes that it stops
 	inject   func() error
 	undo     func() error
-	// One of these shows that the fault took effect, whatever else is going on.
+	// One of these shows that the fault took effect.
 	// Seen looks for probeTime at most, within the hold, and felt looks after it.
 	seen, felt func() bool
 }

@@ -82,8 +82,12 @@ func (in *injector) episode(ctx context.Context, kinds []faultKind, holds []time
 	var err error
 	for _, kind := range kinds {
 		if err == nil {
-			active = append(active, in.aim(ctx, kind))
-			err = in.inject(ctx, active[len(active)-1], pick(in.random, holds...))
+			f := in.aim(ctx, kind)
+			if len(active) > 0 && kind.class == network {
+				f.seen, f.felt = nil, nil // a link goes quiet too when its processes stop
+			}
+			active = append(active, f)
+			err = in.inject(ctx, f, pick(in.random, holds...))
 		}
 	}
 	if in.random.IntN(2) == 0 {
@@ -141,7 +145,7 @@ func (in *injector) inject(ctx context.Context, f *injection, hold time.Duration
 	felt := f.seen != nil && f.seen()
 	sleep(ctx, time.Until(end))
 	if felt = felt || f.felt != nil && f.felt(); !felt {
-		in.log("%s showed no effect", f.name)
+		in.log("%s is not known to have taken effect", f.name)
 	}
 	in.felt[f.kind] = in.felt[f.kind] || felt
 	return nil
