@@ -45,15 +45,33 @@ The region is that of the node at --addr.`,
 
 func newDeclareLostCommand() *cobra.Command {
 	return newAdminCommand("LOST", &cobra.Command{
-		Use:   "declare-lost REGION --addr NODE",
-		Short: "Tell a recovering region to stop waiting for one that is gone",
-		Long: `Tell a recovering region to stop waiting for one that is gone.
+		Use:   "declare-lost REGION|NODE --addr NODE",
+		Short: "Tell a recovering region to stop waiting for a region or a node that is gone",
+		Long: `Tell a recovering region to stop waiting for a region or a node that is gone.
 
-A region that may have forgotten data waits to hear from all the others. This
-tells the region of the node at --addr to go on without REGION. Writes that only
-those two regions held may be lost, so use it only if REGION will not come back
-with its data.`,
+A region that may have forgotten data waits for whoever could be the only holder
+of a confirmed write, and "homestead status" names them. This tells the region of
+the node at --addr to go on without another region, or without one of its own nodes.
+
+The writes that only they still had are lost. If they come back, they discard
+their data.`,
 		Args: cobra.ExactArgs(1),
+	})
+}
+
+func newVouchCommand() *cobra.Command {
+	return newAdminCommand("VOUCH", &cobra.Command{
+		Use:   "vouch --addr NODE",
+		Short: "Tell a rebooted region that its disks are not old",
+		Long: `Tell a rebooted region that its disks are not old.
+
+After a reboot, nodes cannot tell their disks from older copies, so the region
+asks the others, and waits for any that is silent. This tells the region of the
+node at --addr to believe its disks instead.
+
+Use it only if none of them has been replaced or restored since the region last
+served. If one has, confirmed writes may be lost.`,
+		Args: cobra.NoArgs,
 	})
 }
 

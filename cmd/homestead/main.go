@@ -51,6 +51,7 @@ To try it, run "homestead dev". To deploy it, start with "homestead init".`,
 		newDrainCommand(),
 		newUndrainCommand(),
 		newDeclareLostCommand(),
+		newVouchCommand(),
 	)
 	return root
 }

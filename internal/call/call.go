@@ -34,11 +34,13 @@ const (
 	Move
 	// Survey runs Program over the whole shard that holds Slot, as SCAN does.
 	Survey
-	// Drain, Undrain and DeclareLost are an operator's orders to the caller's
-	// region's cell for the shard that holds Slot. DeclareLost names Region.
+	// The rest are an operator's orders to the caller's region's cell for the shard that
+	// holds Slot. DeclareLost names Region, and DeclareNodeLost names Node.
 	Drain
 	Undrain
 	DeclareLost
+	DeclareNodeLost
+	Vouch
 )
 
 // Outcome says how a call ended.
@@ -71,6 +73,7 @@ type Request struct {
 	After  lane.Vector
 	Region topology.Region
 	Pin    bool
+	Node   topology.NodeID
 }
 
 // Result is how a call ended.

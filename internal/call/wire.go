@@ -15,7 +15,10 @@ func (r *Request) Code(c *wire.Codec) {
 	r.After.Code(c)
 	wire.Int(c, &r.Region)
 	c.Bool(&r.Pin)
-	c.Require(r.Kind <= DeclareLost && r.Slot < topology.Slots && r.Region < topology.MaxRegions)
+	if r.Kind == DeclareNodeLost {
+		wire.Int(c, &r.Node)
+	}
+	c.Require(r.Kind <= Vouch && r.Slot < topology.Slots && r.Region < topology.MaxRegions)
 }
 
 // Code implements wire.Value.

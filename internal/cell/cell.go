@@ -34,6 +34,8 @@ type Env interface {
 	SendBulk(to topology.NodeID, message wire.Value)
 	// Placement returns the nodes that a region's cell is expected to be on.
 	Placement(region topology.Region) []topology.NodeID
+	// Lookup describes a node of any region.
+	Lookup(id topology.NodeID) (topology.Node, bool)
 	// SettledVersion returns a version of members that a region's cell has reached.
 	SettledVersion(region topology.Region) uint64
 	// Post runs f on the host's goroutine, unless the host is too busy.
@@ -73,6 +75,7 @@ type Config struct {
 	Checkpoint []byte
 	Log        *group.Log
 	LogDamaged bool
+	Marks      group.Marks
 	Format     *wire.Format
 	Limits     *Limits
 	Env        Env
@@ -131,7 +134,7 @@ func New(cfg Config) (*Cell, error) {
 	c.noteSaved(saved.Group.Applied.Index)
 	c.group = group.New(group.Config{
 		Self: cfg.Self.ID, Checkpoint: saved.Group, Log: cfg.Log, Damaged: cfg.LogDamaged, BatchBytes: cfg.Limits.BatchBytes,
-		Env: cfg.Env, Machine: machine{c}, Logger: c.logger,
+		Marks: cfg.Marks, Env: cfg.Env, Machine: machine{c}, Logger: c.logger,
 	})
 	c.lanes.Forget(lane.Source(c.log.First()))
 	return c, nil

@@ -3,12 +3,10 @@ package cell
 import (
 	"time"
 
-	"github.com/homestead-db/homestead/internal/call"
 	"github.com/homestead-db/homestead/internal/group"
 	"github.com/homestead-db/homestead/internal/lane"
 	"github.com/homestead-db/homestead/internal/mobility"
 	"github.com/homestead-db/homestead/internal/partition"
-	"github.com/homestead-db/homestead/internal/resp"
 	"github.com/homestead-db/homestead/internal/topology"
 	"github.com/homestead-db/homestead/internal/wire"
 )
@@ -84,8 +82,6 @@ func (l *leader) ReadBack(sources []lane.Source, done func(lane.Archive)) {
 	})
 }
 
-func (l *leader) Reform(above lane.Generation) { l.group.Reform(group.Generation(above)) }
-
 func (l *leader) propose() {
 	l.reconcileDesks()
 	for _, d := range l.desks {
@@ -148,20 +144,8 @@ func (l *leader) applied(record wire.Value, accepted bool) {
 	switch record.(type) {
 	case *freeze, *Chunk, *thaw:
 		l.load.unapplied--
-	case *lane.Drain, *lane.Lost:
-		job := l.orders[0]
-		l.orders = l.orders[1:]
-		job.Owner.Finished(call.Result{Reply: resp.AppendSimple(nil, "OK")})
-	}
-}
-
-// command proposes an operator's order.
-func (l *leader) command(job *Job) {
-	l.orders = append(l.orders, job)
-	if job.Kind == call.DeclareLost {
-		l.Propose(&lane.Lost{Region: job.Region})
-	} else {
-		l.Propose(&lane.Drain{On: job.Kind == call.Drain})
+	case *barrier:
+		l.passBarrier()
 	}
 }
 
@@ -194,7 +178,7 @@ func (l *leader) reconcileDesks() {
 // reconcile brings what callers see in line with the cell's state.
 func (l *leader) reconcile() {
 	l.reconcileDesks()
-	if serving := !l.lanes.InDoubt() && !l.lanes.Loading; serving != l.serving || l.office.Count == 0 {
+	if serving := !l.inDoubt() && !l.lanes.Loading; serving != l.serving || l.office.Count == 0 {
 		l.serving = serving
 		l.office.Count++
 		l.returnTickets()
@@ -214,7 +198,7 @@ func (c *Cell) Announcement() *Announcement {
 }
 
 func (l *leader) onLetter(from topology.NodeID, m *Letter) {
-	if !l.noteLetter(from, m) || !l.envoy.Admits(m.From, lane.Generation(m.Term.Generation()), m.Body) {
+	if !l.noteLetter(from, m) || !l.envoy.Admits(m.From, m.Lineages, m.Body) {
 		return
 	}
 	switch body := m.Body.(type) {

@@ -64,7 +64,7 @@ func (l *leader) SendBulk(to topology.Region, body wire.Value) { l.post(to, body
 
 func (l *leader) post(to topology.Region, body wire.Value, bulk bool) {
 	now := l.env.Now()
-	m := &Letter{From: l.self.Region, To: to, Leader: l.self.ID, Term: l.office.Term, Bulk: bulk, Body: body}
+	m := &Letter{From: l.self.Region, To: to, Leader: l.self.ID, Term: l.office.Term, Lineages: l.envoy.LineagesFor(to), Bulk: bulk, Body: body}
 	m.Version = l.group.Members().Version
 	for region := range topology.Region(len(l.contacts)) {
 		if now-max(l.contacts[region].directAt, l.since) < contactTime {

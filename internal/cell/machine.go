@@ -13,8 +13,6 @@ import (
 type machine struct{ *Cell }
 
 func (m machine) Apply(at group.Point, data []byte) {
-	generation := at.Term.Generation()
-	m.lanes.Enter(lane.Generation(generation), generation.Whole())
 	for _, record := range m.decodeRecords(data) {
 		accepted := m.applyRecord(record, lane.Source(at.Index))
 		if m.leader != nil {
@@ -31,6 +29,8 @@ func (m machine) Apply(at group.Point, data []byte) {
 func (m machine) Saturated() bool { return m.store.DirtyBytes() > 2*m.limits.DirtyBytes }
 
 func (m machine) Complete() bool { return m.lanes.Retains() }
+
+func (m machine) InDoubt() bool { return m.lanes.Doubt }
 
 func (m machine) Lead() {
 	m.store.SetWarm(true)
@@ -52,7 +52,7 @@ func (m machine) Rebuild(from topology.NodeID) {
 	m.rebuild = m.newDownload(func(pull *Pull) { m.env.SendBulk(from, pull) })
 }
 
-func (m machine) Retire() {
+func (m machine) Erase() {
 	m.erase()
 	m.rebuild, m.saving.due = nil, true
 }
@@ -75,7 +75,7 @@ func (c *Cell) adopt(lanes *lane.State) {
 
 func (c *Cell) decodeRecords(data []byte) (r records) {
 	if len(data) > 0 {
-		c.must(wire.Decode(data, &r))
+		c.must(c.format.Decode(data, &r))
 	}
 	return r
 }
@@ -89,6 +89,12 @@ func (c *Cell) applyRecord(record wire.Value, source lane.Source) (accepted bool
 		c.lanes.Loading = c.lanes.Erased
 	case *Chunk:
 		c.applyLoadChunk(r)
+	case *lane.Forsaken:
+		c.view.Store(nil)
+		c.store.Erase()
+		_, err := c.lanes.Apply(record, source)
+		c.must(err)
+		c.adopt(c.lanes)
 	default:
 		accepted, err := c.lanes.Apply(record, source)
 		c.must(err)

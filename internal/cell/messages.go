@@ -57,7 +57,8 @@ type Letter struct {
 	Leader   topology.NodeID
 	Term     group.Term
 	// Version is that of the members that the sender leads.
-	Version uint64
+	Version  uint64
+	Lineages lane.Lineages
 	// Hears and Reaches are the regions that the sender gets letters from, and
 	// gets them to, without a relay.
 	Hears, Reaches topology.RegionSet
@@ -79,6 +80,7 @@ func (m *Letter) Code(c *wire.Codec) {
 	wire.Int(c, &m.Leader)
 	wire.Int(c, &m.Term)
 	wire.Int(c, &m.Version)
+	m.Lineages.Code(c)
 	wire.Int(c, &m.Hears)
 	wire.Int(c, &m.Reaches)
 	wire.Ints(c, &m.Members, topology.CellSize+1)

@@ -18,14 +18,24 @@ type thaw struct{}
 
 func (*thaw) Code(*wire.Codec) {}
 
+// barrier is the record that follows an operator's order.
+type barrier struct{}
+
+func (*barrier) Code(*wire.Codec) {}
+
+// lapsed is version 1's declaration of a lost region, which a restart ended.
+type lapsed struct{}
+
+func (*lapsed) Code(c *wire.Codec) { wire.Int(c, new(uint8)) }
+
 // records are the data of one entry of the cell's Raft log. Members pass it on as
 // it was written, however many releases ago.
 type records []wire.Value
 
 var recordKinds = wire.NewUnion(
-	&lane.Batch{}, &lane.Seal{}, &lane.Recovered{}, &lane.Drain{}, &lane.Lost{}, &freeze{}, &Chunk{},
+	&lane.Batch{}, &lane.Seal{}, &lane.Recovered{}, &lane.Drain{}, &lapsed{}, &freeze{}, &Chunk{},
 	&lane.Spread{}, &thaw{},
-)
+).Since(2, &barrier{}, &lane.LostRegion{}, &lane.LostNode{}, &lane.Doubt{}, &lane.Forsaken{})
 
 func (r *records) Code(c *wire.Codec) {
 	c.Stamp()

@@ -2,7 +2,6 @@ package cell
 
 import (
 	"fmt"
-	"strings"
 
 	"github.com/homestead-db/homestead/internal/lane"
 	"github.com/homestead-db/homestead/internal/store"
@@ -75,14 +74,10 @@ func (c *Cell) waiting(lanes []LaneStatus) string {
 		return "a copy of another region's data"
 	}
 	l := c.leader
-	if l != nil && len(l.envoy.Awaited()) > 0 {
-		var names []string
-		for _, region := range l.envoy.Awaited() {
-			names = append(names, c.cluster.Regions[region])
-		}
-		return "word from " + strings.Join(names, " and ") + " on what the cell may have forgotten"
+	if l != nil && l.awaited() != "" {
+		return l.awaited()
 	}
-	if c.lanes.InDoubt() {
+	if c.inDoubt() {
 		return "the entries that the cell may have forgotten"
 	}
 	if l != nil && l.envoy.Isolated() {

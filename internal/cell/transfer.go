@@ -204,6 +204,12 @@ func (l *leader) tickLoad(now time.Duration) {
 
 func (l *leader) onLoadChunk(m *Chunk) {
 	if now := l.env.Now(); l.lanes.Loading && l.load.take(m, now) {
+		if len(m.Next) == 0 {
+			cp := l.emptyCheckpoint(group.Members{})
+			l.must(l.decodeCheckpoint(m.Checkpoint, cp))
+			l.lanes.Continue(cp.Lanes)
+			m.Checkpoint = l.encodeCheckpoint(cp.Lanes)
+		}
 		l.proposeLoad(m)
 		l.tickLoad(now)
 	}

@@ -30,6 +30,8 @@ type follower struct {
 
 func (f *follower) start(ticket uint64, now time.Duration) { f.ticket, f.heardAt = ticket, now }
 
+func (f *follower) leaderless(now time.Duration) bool { return now-f.heardAt > floorPatience }
+
 func (g *Group) scheduleCampaign(earliest time.Duration) {
 	rank := time.Duration(max(0, slices.Index(g.succession(), g.self)))
 	jitter := time.Duration(g.env.Random() % uint64(campaignStagger))
@@ -38,19 +40,16 @@ func (g *Group) scheduleCampaign(earliest time.Duration) {
 
 func (g *Group) tickFollower(now time.Duration) {
 	f := &g.follower
-	leaderless := now-f.heardAt > floorPatience
+	eligible := g.sure() && g.members.votes(g.self)
 	switch {
-	case !g.sure() || !g.members.votes(g.self):
-		if leaderless {
-			g.logger.Debug("rejoining, as no leader has brought the replica up to date")
-			g.stopRaft()
-			g.startRejoin()
-		}
-	case now >= f.campaignAt && now >= f.loyalUntil && !g.env.DiskStalled() && !g.farBehind():
+	case f.leaderless(now) && (!eligible || !g.established()):
+		g.logger.Debug("rejoining, as no leader has brought the replica up to date")
+		g.startRejoin()
+	case eligible && now >= f.campaignAt && now >= f.loyalUntil && !g.env.DiskStalled() && !g.farBehind():
 		g.scheduleCampaign(now + heartbeatInterval)
 		_ = g.raft.Campaign() // only asks for pre-votes, which changes no role and cannot fail
-		if leaderless {
-			g.askIfRetired()
+		if f.leaderless(now) {
+			g.greetAll(f.ticket) // the answers show if it was removed while it was away
 		}
 	}
 }
@@ -64,12 +63,18 @@ func (g *Group) onHeartbeat(from topology.NodeID, m *Heartbeat) {
 	if g.retired || g.rejoin != nil || g.env.DiskStalled() {
 		return
 	}
-	f := &g.follower
-	if m.Term < g.term {
+	f, now := &g.follower, g.env.Now()
+	switch {
+	case m.Term.Generation() < g.term.Generation() && g.leader == nil && f.leaderless(now):
+		g.logger.Debug("rejoining, as only an earlier generation has a leader")
+		g.startRejoin()
+		return
+	case m.Term < g.term:
 		g.env.Send(from, &Pulse{Term: g.term})
 		return
+	case !g.inGeneration(m.Term):
+		return
 	}
-	now := g.env.Now()
 	f.leader, f.heardAt, f.loyalUntil = from, now, now+loyaltyTime
 	g.spent = m.Spent
 	g.scheduleCampaign(now + electionTimeout)
@@ -109,7 +114,15 @@ func (g *Group) rebuild(from topology.NodeID) {
 func (g *Group) discard() {
 	g.stopRaft()
 	g.log.reset(Point{})
-	g.applied, g.intact = Point{}, false
+	g.resume(Checkpoint{})
+	g.setMark(Mark{Term: g.term})
+}
+
+// erase leaves the replica and its machine empty.
+func (g *Group) erase() {
+	g.discard()
+	g.rebuilding = false
+	g.machine.Erase()
 }
 
 // mayVote says whether Raft may consider a request for a vote.

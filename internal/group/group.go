@@ -6,6 +6,8 @@
 //   - Rejoining (rejoin.go). A node cannot tell that its disk is old, so every
 //     start asks the other members what this one may have promised. As that
 //     recovers terms and votes, they are never written down.
+//   - Generations, for when the others cannot tell it (formation.go, standing.go).
+//     A mark outside the disk may show that nothing was forgotten after all (mark.go).
 //   - Heartbeats, a timed lease and election timers (leader.go, follower.go).
 //     Raft's own clock never ticks, so runs are repeatable from a seed.
 //   - Changes of membership (members.go).
@@ -63,6 +65,9 @@ type Machine interface {
 	// Complete reports that the machine needs no entries from before this replica's
 	// log began. Until then the replica takes no other's place.
 	Complete() bool
+	// InDoubt reports that the machine may lack what the group once committed. The
+	// members then stay as they are, since one of them may have it.
+	InDoubt() bool
 	// Lead reports that this replica leads, and has applied all that earlier
 	// leaders committed. Follow reports the end of that.
 	Lead()
@@ -71,21 +76,27 @@ type Machine interface {
 	// machine discards its state, copies the given member's, and calls Restore.
 	// If that fails, it restores an empty state.
 	Rebuild(from topology.NodeID)
-	// Retire reports that this replica is no longer a member. The machine
-	// ends any rebuild, discards its state, and saves a checkpoint.
-	Retire()
+	// Erase makes the machine end any rebuild, discard its state, and save a checkpoint.
+	Erase()
 }
 
 // Checkpoint is the group's part of a machine's saved state.
 type Checkpoint struct {
 	Applied Point
 	Members Members
+	// Standing is that of the log up to Applied.
+	Standing Standing
 }
 
 // Code implements wire.Value.
 func (cp *Checkpoint) Code(c *wire.Codec) {
 	cp.Applied.Code(c)
 	cp.Members.Code(c)
+	if c.Since(2) {
+		cp.Standing.Code(c)
+	} else {
+		cp.Standing.Point = cp.Applied
+	}
 }
 
 // Config describes a replica as it starts.
@@ -95,6 +106,7 @@ type Config struct {
 	Log        *Log
 	// Damaged says that the disk is known to have lost part of the log.
 	Damaged bool
+	Marks   Marks
 	// BatchBytes bounds the entries in a message. Twice as much of the applied log
 	// stays in memory, for a follower that is a little behind.
 	BatchBytes int
@@ -108,12 +120,16 @@ type Group struct {
 	self    topology.NodeID
 	env     Env
 	machine Machine
+	marks   Marks
 	logger  *slog.Logger
 
 	batchBytes int
 
-	log     *Log
-	applied Point
+	log      *Log
+	applied  Point
+	kept     Point    // the last applied entry that is not blank
+	standing Standing // of the applied entries
+
 	saved   Index
 	spent   Index // see Spend
 	members Members
@@ -132,8 +148,11 @@ type Group struct {
 	retired    bool // it only tells stragglers who the members are now
 	// floor is the best log that this replica may once have held. Until its own
 	// log reaches it the replica is unsure: it votes as if it held floor.
-	floor  Point
-	intact bool // it started with its data, or has since become sure
+	floor Point
+	trust Trust
+	// life changes whenever the replica's term may have gone back.
+	life      uint64
+	formation *Formation // of the present generation, if this replica is a founder
 
 	withdrawn bool
 	follower  follower
@@ -143,16 +162,17 @@ type Group struct {
 // New starts a replica, which begins by rejoining.
 func New(cfg Config) *Group {
 	g := &Group{
-		self: cfg.Self, env: cfg.Env, machine: cfg.Machine, logger: cfg.Logger, batchBytes: cfg.BatchBytes,
-		log: cfg.Log, applied: cfg.Checkpoint.Applied, members: cfg.Checkpoint.Members,
+		self: cfg.Self, env: cfg.Env, machine: cfg.Machine, marks: cfg.Marks, logger: cfg.Logger,
+		batchBytes: cfg.BatchBytes, log: cfg.Log, members: cfg.Checkpoint.Members,
 	}
-	g.intact = !cfg.Damaged
+	g.resume(cfg.Checkpoint)
+	damaged := cfg.Damaged
 	if !g.log.holds(g.applied) {
-		g.intact = g.intact && g.log.last().Before(g.applied)
+		damaged = damaged || !g.log.last().Before(g.applied)
 		g.log.reset(g.applied)
 	}
-	g.intact = g.intact && g.log.last().Index > 0
-	g.term = g.log.last().Term
+	g.judgeDisk(damaged)
+	g.life = g.nonce()
 	// The previous process may have just acknowledged a heartbeat.
 	g.follower.loyalUntil = g.env.Now() + loyaltyTime
 	if g.retired = !g.members.Has(g.self); g.retired {
@@ -170,6 +190,8 @@ func (g *Group) Receive(from topology.NodeID, message wire.Value) {
 		g.onHello(from, m)
 	case *Welcome:
 		g.onWelcome(from, m)
+	case *Formation:
+		g.onFormation(from, m)
 	case *Heartbeat:
 		g.onHeartbeat(from, m)
 	case *Pulse:
@@ -186,6 +208,8 @@ func (g *Group) Tick() {
 	switch {
 	case g.rejoin != nil:
 		g.tickRejoin(now)
+	case g.raft != nil && g.term.late():
+		g.Reform(0)
 	case g.leader != nil:
 		g.tickLeader(now)
 	case g.raft != nil:
@@ -218,15 +242,25 @@ func (g *Group) Spend(index Index) {
 func (g *Group) Spent() Index { return g.spent }
 
 // Checkpoint returns what must be saved along with the machine's present state.
-func (g *Group) Checkpoint() Checkpoint { return Checkpoint{g.applied, g.members} }
+func (g *Group) Checkpoint() Checkpoint { return Checkpoint{g.kept, g.members, g.standing} }
 
 // Restore ends a rebuild, once the machine's copied state is durable.
 func (g *Group) Restore(cp Checkpoint) {
-	g.applied, g.rebuilding = cp.Applied, false
+	g.resume(cp)
 	g.log.reset(cp.Applied)
-	g.term = max(g.term, cp.Applied.Term)
-	g.startRaft()
+	g.rebuilding = false
+	if cp.Applied.Term.Generation() > g.term.Generation() { // the source has moved on
+		g.term = cp.Applied.Term
+		g.startRejoin()
+	} else {
+		g.term = max(g.term, cp.Applied.Term)
+		g.startRaft()
+	}
 	g.learn(cp.Members)
+}
+
+func (g *Group) resume(cp Checkpoint) {
+	g.applied, g.kept, g.standing = cp.Applied, cp.Applied, cp.Standing
 }
 
 // Term returns the highest term that the replica knows of.

@@ -105,6 +105,15 @@ func (g *Group) endLeadership() {
 	}
 }
 
+// beginServing follows the applying of the leader's first entry. If a quorum of the
+// founders had forgotten nothing, then nor has the group, and the machine need not know.
+func (g *Group) beginServing() {
+	if !g.leader.changing && !g.Believe(Unbroken) {
+		g.leader.serving = true
+		g.machine.Lead()
+	}
+}
+
 func (g *Group) stopServing() {
 	if g.leader.serving {
 		g.leader.serving = false
@@ -141,7 +150,7 @@ func (g *Group) tickLeader(now time.Duration) {
 		g.abdicate("the successor did not take over")
 	case now >= l.beatAt:
 		g.beat(now)
-		if l.serving && !g.changeMembers(now) {
+		if l.serving && !g.Believe(Unbroken) && !g.changeMembers(now) {
 			g.preferLeader(now)
 		}
 	}
@@ -169,7 +178,9 @@ func (g *Group) onPulse(from topology.NodeID, m *Pulse) {
 	case p == nil || m.Term < g.term:
 		return
 	case m.Term > g.term:
-		g.raiseTerm(m.Term)
+		if g.inGeneration(m.Term) {
+			g.raiseTerm(m.Term)
+		}
 		return
 	case m.SentAt < p.loyalAsOf || m.SentAt < g.leader.since || m.SentAt > g.env.Now():
 		return

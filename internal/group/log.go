@@ -35,6 +35,7 @@ type Header struct {
 	Point    Point
 	PrevTerm Term
 	Type     raftpb.EntryType
+	class    class
 }
 
 // Code implements wire.Value.
@@ -42,8 +43,11 @@ func (h *Header) Code(c *wire.Codec) {
 	wire.Int(c, &h.Shard)
 	h.Point.Code(c)
 	wire.Int(c, &h.PrevTerm)
-	wire.Int(c, &h.Type)
-	c.Require(h.Point.Index > 0)
+	const types = 4 // the two share a byte
+	kind := uint8(h.class)*types + uint8(h.Type)
+	wire.Int(c, &kind)
+	h.Type, h.class = raftpb.EntryType(kind%types), class(kind/types)
+	c.Require(h.Point.Index > 0 && h.class <= blank)
 }
 
 // A Log is one group's entries on the shared Disk.
@@ -63,8 +67,9 @@ type Log struct {
 }
 
 type stored struct {
-	term Term
-	at   wal.Location
+	term  Term
+	at    wal.Location
+	class class
 }
 
 // NewLog returns an empty log. If the disk cannot be read it calls fail, which
@@ -78,7 +83,7 @@ func (l *Log) Replay(h Header, at wal.Location) {
 	if prev := (Point{h.PrevTerm, h.Point.Index - 1}); !l.holds(prev) {
 		l.reset(prev)
 	}
-	l.entries = append(l.entries[:h.Point.Index-1-l.base.Index], stored{h.Point.Term, at})
+	l.entries = append(l.entries[:h.Point.Index-1-l.base.Index], stored{h.Point.Term, at, h.class})
 }
 
 // First returns the index of the first entry that the log still has.
@@ -119,22 +124,43 @@ func (l *Log) pointAt(index Index) Point {
 	return Point{l.entries[index-l.First()].term, index}
 }
 
+func (l *Log) classAt(index Index) class { return l.entries[index-l.First()].class }
+
 func (l *Log) holds(p Point) bool { return l.covers(p.Index) && l.pointAt(p.Index) == p }
 
 func (l *Log) reset(base Point) {
 	l.base, l.entries, l.cache, l.cacheBytes, l.ahead = base, nil, nil, 0, nil
 }
 
-// append writes entries, which replace any from the first one's index on. It
-// returns where the last one went.
-func (l *Log) append(entries []*raftpb.Entry) (at wal.Location) {
-	prev := l.pointAt(Index(entries[0].GetIndex()) - 1)
-	for n := len(l.cache); n > 0 && Index(l.cache[n-1].GetIndex()) > prev.Index; n-- {
+// truncate drops the entries after an index. They stay on the disk until others replace them.
+func (l *Log) truncate(last Index) {
+	for n := len(l.cache); n > 0 && Index(l.cache[n-1].GetIndex()) > last; n-- {
 		l.cacheBytes -= weigh(l.cache[n-1])
 		l.cache = slices.Clip(l.cache[:n-1]) // Raft may still hold the old slice
 	}
+	if last < l.last().Index {
+		l.entries, l.ahead = l.entries[:last-l.base.Index], nil
+	}
+}
+
+// append writes entries, which replace any from the first one's index on. The log before
+// them has its standing in the given generation. It returns where the last one went.
+func (l *Log) append(entries []*raftpb.Entry, standing Generation) (at wal.Location) {
+	prev := l.pointAt(Index(entries[0].GetIndex()) - 1)
+	l.truncate(prev.Index)
 	for _, e := range entries {
 		h := Header{Shard: l.shard, Point: pointOf(e), PrevTerm: prev.Term, Type: e.GetType()}
+		switch generation := h.Point.Term.Generation(); {
+		case h.Type != raftpb.EntryNormal:
+			if standing = generation; len(changeIn(e).data) > 0 {
+				h.class = root
+			}
+		case generation == standing:
+		case len(e.GetData()) > 0:
+			h.class = provisional
+		default:
+			h.class = blank
+		}
 		l.head = wire.Append(l.head[:0], &h)
 		at = l.disk.Append(l.head, e.GetData())
 		l.Replay(h, at)

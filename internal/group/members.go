@@ -1,7 +1,6 @@
 package group
 
 import (
-	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -101,7 +100,7 @@ func (g *Group) wanted() []topology.NodeID {
 // whether it did.
 func (g *Group) changeMembers(now time.Duration) bool {
 	m, wanted := g.members, g.wanted()
-	if g.leader.changing || len(wanted) != topology.CellSize {
+	if g.leader.changing || len(wanted) != topology.CellSize || g.Provisional() || g.machine.InDoubt() {
 		return g.leader.changing
 	}
 	missing := slices.IndexFunc(wanted, func(id topology.NodeID) bool { return !m.Has(id) })
@@ -129,10 +128,34 @@ func (g *Group) changeMembers(now time.Duration) bool {
 		return false
 	}
 	m.Version = max((m.Version/stepUnit+1)*stepUnit, g.plan.Number*planUnit) + g.env.Random()%stepUnit
-	// Raft only has to know that this is a change. The entry lists all members, so
-	// that a replica can replay it whichever members it started from.
-	g.leader.changing = g.raft.ProposeConfChange(&raftpb.ConfChange{Context: wire.Append(nil, &m)}) == nil
+	g.proposeChange(change{members: m})
 	return true
+}
+
+// A change is the content of an entry that changes the members, or that establishes a
+// generation. Raft only has to know that it is one. It lists all members, so that a
+// replica can replay it whichever members it started from.
+type change struct {
+	members Members
+	data    []byte // for the machine
+}
+
+func (g *Group) proposeChange(c change) (proposed bool) {
+	context := append(wire.Append(nil, &c.members), c.data...)
+	g.leader.changing = g.raft.ProposeConfChange(&raftpb.ConfChange{Context: context}) == nil
+	return g.leader.changing
+}
+
+func changeIn(e *raftpb.Entry) (c change) {
+	var outer raftpb.ConfChange
+	err := proto.Unmarshal(e.GetData(), &outer)
+	if err == nil {
+		c.data, err = wire.DecodePrefix(outer.GetContext(), &c.members)
+	}
+	if err != nil {
+		panic(fmt.Sprintf("group: entry %d is not a change of members: %v", e.GetIndex(), err))
+	}
+	return c
 }
 
 // leaver picks the voter to remove: an unwanted one, a dead one before a live
@@ -147,17 +170,15 @@ func (g *Group) leaver(now time.Duration) topology.NodeID {
 	return leaver
 }
 
-func (g *Group) applyMembers(e *raftpb.Entry) {
-	var change raftpb.ConfChange
-	var next Members
-	if err := errors.Join(proto.Unmarshal(e.GetData(), &change), wire.Decode(change.GetContext(), &next)); err != nil {
-		panic(fmt.Sprintf("group: entry %d is not a change of members: %v", e.GetIndex(), err))
-	}
+func (g *Group) applyChange(c change) {
 	if g.leader != nil {
 		g.leader.changing = false
 	}
-	if next.Version > g.members.Version {
-		g.setMembers(next)
+	if len(c.data) > 0 {
+		g.machine.Apply(g.applied, c.data)
+	}
+	if c.members.Version > g.members.Version {
+		g.setMembers(c.members)
 	}
 }
 
@@ -169,7 +190,6 @@ func (g *Group) learn(members Members) {
 		g.setMembers(members)
 	case l.serving && !l.changing: // otherwise it may be about to apply them
 		g.logger.Warn("the cell has moved on without this leader")
-		g.stopRaft()
 		g.startRejoin()
 		g.setMembers(members)
 	}
@@ -239,22 +259,11 @@ func (g *Group) forgetProgress(id topology.NodeID) {
 	g.configure(raftpb.ConfChangeRemoveNode, standIn)
 }
 
-// askIfRetired lets a replica that nobody follows or leads find out whether it
-// was removed while it was away.
-func (g *Group) askIfRetired() {
-	for _, id := range g.members.Voters {
-		if id != g.self {
-			g.env.Send(id, &Hello{Nonce: g.follower.ticket, Members: g.members})
-		}
-	}
-}
-
 func (g *Group) retire() {
 	if g.retired {
 		return
 	}
 	g.logger.Info("the replica has left its cell")
-	g.discard()
-	g.retired, g.rebuilding, g.rejoin, g.follower.leader = true, false, nil, 0
-	g.machine.Retire()
+	g.retired, g.rejoin, g.follower.leader = true, nil, 0
+	g.erase()
 }

@@ -25,12 +25,22 @@ func (m *Hello) Code(c *wire.Codec) {
 type Welcome struct {
 	Nonce   uint64
 	Term    Term
-	Last    Point
 	Members Members
-	// Sure is false if the sender may itself have forgotten something.
-	Sure   bool
-	Intact bool
-	// Current is set by a leader that can vouch for Members being the latest.
+	// Standing and then Last rank the sender's log. Last leaves out blank entries.
+	Standing Standing
+	Last     Point
+	Life     uint64
+	Trust    Trust
+	// Joined says that Term covers all the sender's votes. Sure says that its log
+	// covers all that it acknowledged too, and that its generation is established.
+	Joined, Sure bool
+	// Led says that the sender would accept no formation from the addressee.
+	Led bool
+	// Forming says that it is in a provisional generation that may yet come to something,
+	// and Intact that this needs no recovery.
+	Forming, Intact bool
+	// Current is set by the leader of an established generation that can vouch for
+	// Members being the latest.
 	Current bool
 }
 
@@ -38,9 +48,15 @@ type Welcome struct {
 func (m *Welcome) Code(c *wire.Codec) {
 	wire.Int(c, &m.Nonce)
 	wire.Int(c, &m.Term)
-	m.Last.Code(c)
 	m.Members.Code(c)
+	m.Standing.Code(c)
+	m.Last.Code(c)
+	wire.Int(c, &m.Life)
+	wire.Int(c, &m.Trust)
+	c.Bool(&m.Joined)
 	c.Bool(&m.Sure)
+	c.Bool(&m.Led)
+	c.Bool(&m.Forming)
 	c.Bool(&m.Intact)
 	c.Bool(&m.Current)
 }

@@ -60,6 +60,7 @@ func (g *Group) startRaft() {
 		earliest += electionTimeout // if all start together, the preferred member should win
 	}
 	g.scheduleCampaign(earliest)
+	g.onceDurable(wal.Location{}, nil)
 }
 
 // stopRaft takes the replica out of the group. What it has acknowledged lives
@@ -93,7 +94,7 @@ func (g *Group) raiseTerm(term Term) {
 }
 
 func (g *Group) onRaft(from topology.NodeID, m *Raft) {
-	if g.raft == nil || m.Term == 0 {
+	if g.raft == nil || m.Term == 0 || !g.inGeneration(Term(m.Term)) {
 		return
 	}
 	var accept bool
@@ -163,21 +164,29 @@ func (g *Group) route(m *raftMessage) {
 // acknowledges them goes out before they are durable.
 func (g *Group) store(m *raftMessage) {
 	var at wal.Location
-	if len(m.GetEntries()) > 0 {
-		at = g.log.append(m.GetEntries())
+	if entries := m.GetEntries(); len(entries) > 0 {
+		at = g.log.append(entries, g.establishedUpTo(Index(entries[0].GetIndex())-1).Term.Generation())
 	}
 	responses := m.GetResponses()
 	if n := len(responses) - 1; n >= 0 && responses[n].GetType() == raftpb.MsgStorageAppendResp {
 		_ = g.raft.Step(responses[n]) // local, so never refused
 		responses = responses[:n]
 	}
-	if len(responses) == 0 && at == (wal.Location{}) {
-		return
+	if len(responses) > 0 || at != (wal.Location{}) {
+		g.onceDurable(at, responses)
 	}
-	node := g.raft
+}
+
+// onceDurable waits for all that has been appended, the last of it at some place. It
+// then moves the mark, and only after that sends the responses.
+func (g *Group) onceDurable(at wal.Location, responses []*raftMessage) {
+	node, mark := g.raft, g.nextMark()
 	g.env.AfterSync(func() {
 		if at != (wal.Location{}) {
 			g.log.synced = at
+		}
+		if g.raft == node {
+			g.setMark(mark)
 		}
 		for _, response := range responses {
 			if g.raft == node {
@@ -191,12 +200,12 @@ func (g *Group) applyNext() {
 	m, node := g.applying[0], g.raft
 	g.applying = g.applying[1:]
 	for _, e := range m.GetEntries() {
-		g.applied = pointOf(e)
+		g.noteApplied(pointOf(e))
 		g.backlog.appliedBytes += weigh(e)
 		if e.GetType() == raftpb.EntryNormal {
 			g.machine.Apply(g.applied, e.GetData())
 		} else {
-			g.applyMembers(e)
+			g.applyChange(changeIn(e))
 		}
 		if g.raft != node {
 			return
@@ -206,9 +215,7 @@ func (g *Group) applyNext() {
 		_ = g.raft.Step(response) // local, so never refused
 	}
 	g.log.trimCache(g.applied.Index, 2*g.batchBytes)
-	g.intact = g.intact || g.sure()
 	if l := g.leader; l != nil && !l.serving && !l.resigned && g.applied.Term == g.term {
-		l.serving = true
-		g.machine.Lead()
+		g.beginServing()
 	}
 }

@@ -1,6 +1,8 @@
 package group
 
 import (
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/homestead-db/homestead/internal/topology"
@@ -8,9 +10,13 @@ import (
 
 const (
 	helloInterval = 30 * time.Millisecond
-	// rejoinPatience is how long a replica waits for a silent member before it
-	// re-forms the group with the others.
+	// answerLife is how long a member's last answer speaks for it.
+	answerLife = time.Second
+	// rejoinPatience is how long a replica waits for a silent member before it forms
+	// the group without it. That is safe at any time, but may cost a rebuild.
 	rejoinPatience = 3 * time.Second
+	// briefPatience takes its place where little is at stake.
+	briefPatience = 100 * time.Millisecond
 )
 
 // rejoin is a replica's attempt to learn what it may have forgotten.
@@ -20,21 +26,31 @@ const (
 // takes their highest term, counts its vote in that term as spent, and takes
 // their best log as its floor.
 //
-// That reasoning fails if another member is unsure too, or stays silent. The
-// replica then starts a new generation, which tells the machine that committed
-// entries may be gone.
+// That reasoning fails if another member may have forgotten too, or stays silent.
+// The members then form a new generation: see formation.go.
 type rejoin struct {
-	nonce    uint64
-	deadline time.Duration
-	askAt    time.Duration
-	answers  map[topology.NodeID]*Welcome
+	nonce   uint64
+	since   time.Duration
+	askAt   time.Duration
+	answers map[topology.NodeID]answer
+	// above, if set, is a generation that the group must get past.
+	above Generation
 }
 
+type answer struct {
+	*Welcome
+	at time.Duration
+}
+
+// startRejoin takes the replica out of the group, if it is in.
 func (g *Group) startRejoin() {
+	if g.stopRaft(); g.rebuilding {
+		g.erase()
+	}
 	g.rejoin = &rejoin{
-		nonce:    g.nonce(),
-		deadline: g.env.Now() + rejoinPatience,
-		answers:  make(map[topology.NodeID]*Welcome),
+		nonce:   g.nonce(),
+		since:   g.env.Now(),
+		answers: make(map[topology.NodeID]answer),
 	}
 }
 
@@ -42,22 +58,52 @@ func (g *Group) tickRejoin(now time.Duration) {
 	r := g.rejoin
 	if now >= r.askAt {
 		r.askAt = now + helloInterval
-		for _, id := range g.members.Voters {
-			if id != g.self && r.answers[id] == nil {
-				g.env.Send(id, &Hello{Nonce: r.nonce, Members: g.members})
-			}
+		g.greetAll(r.nonce)
+	}
+	maps.DeleteFunc(r.answers, func(_ topology.NodeID, a answer) bool { return now-a.at > answerLife })
+	g.concludeRejoin(now)
+}
+
+func (g *Group) greetAll(nonce uint64) {
+	for _, id := range g.members.Voters {
+		if id != g.self {
+			g.env.Send(id, &Hello{Nonce: nonce, Members: g.members})
 		}
 	}
-	g.concludeRejoin(now)
 }
 
 func (g *Group) onHello(from topology.NodeID, m *Hello) {
 	g.learn(m.Members)
-	g.env.Send(from, &Welcome{
-		Nonce: m.Nonce, Term: g.term, Last: g.log.last(), Members: g.members,
-		Sure: g.sure(), Intact: g.intact,
-		Current: g.env.Now() < g.LeaseEnd() && !g.leader.changing,
-	})
+	if g.raft != nil && g.formation.founder(from) != nil && !g.established() {
+		g.env.Send(from, g.formation) // which it may have missed
+	}
+	welcome := g.describe()
+	welcome.Nonce, welcome.Led = m.Nonce, g.ledByOtherThan(from)
+	g.env.Send(from, welcome)
+}
+
+// describe returns what the replica tells a member that rejoins.
+func (g *Group) describe() *Welcome {
+	return &Welcome{
+		Term: g.term, Standing: g.logStanding(), Last: g.lastKept(), Members: g.members,
+		Life: g.life, Trust: g.trust, Joined: g.raft != nil || g.rebuilding, Sure: g.sure() && g.established(),
+		Current: g.env.Now() < g.LeaseEnd() && !g.leader.changing && !g.Provisional(),
+		Forming: g.raft != nil && !g.established() && (g.leader != nil || !g.follower.leaderless(g.env.Now())),
+		Intact:  g.formation.intact(g.members),
+	}
+}
+
+// ledByOtherThan reports whether the replica is in an established generation that has
+// a live leader, other than the given member. It then has no need of a new one.
+func (g *Group) ledByOtherThan(id topology.NodeID) bool {
+	now := g.env.Now()
+	switch {
+	case g.raft == nil || !g.established():
+		return false
+	case g.leader != nil:
+		return now < max(g.leader.leaseEnd, g.leader.since+leaseTime)
+	}
+	return g.Leader() != 0 && g.Leader() != id
 }
 
 func (g *Group) onWelcome(from topology.NodeID, m *Welcome) {
@@ -66,11 +112,11 @@ func (g *Group) onWelcome(from topology.NodeID, m *Welcome) {
 	if r == nil || m.Nonce != r.nonce {
 		return
 	}
-	r.answers[from] = m
+	r.answers[from] = answer{m, g.env.Now()}
 	if m.Current && m.Members.Learner == g.self && g.members.Learner == g.self {
 		// It may have been a voter before, and still is to a member that missed its
 		// leaving. The leader's log covers all that it promised then.
-		g.finishRejoin(m.Term, m.Last)
+		g.join(m.Term, m.Last)
 	} else {
 		g.concludeRejoin(g.env.Now())
 	}
@@ -78,39 +124,101 @@ func (g *Group) onWelcome(from topology.NodeID, m *Welcome) {
 
 func (g *Group) concludeRejoin(now time.Duration) {
 	r := g.rejoin
-	term, best := g.term, g.log.last()
-	present, sure, intact := 0, true, g.intact
+	if !g.members.votes(g.self) {
+		return // only a leader can say what it is now
+	}
+	var others []*Welcome
+	led := false
 	for _, id := range g.members.Voters {
-		if id == g.self {
-			present++
-		} else if m := r.answers[id]; m != nil {
-			present, sure, intact = present+1, sure && m.Sure, intact && m.Intact
-			term = max(term, m.Term)
-			if best.Before(m.Last) {
-				best = m.Last
-			}
+		if a, ok := r.answers[id]; ok {
+			others, led = append(others, a.Welcome), led || a.Led
 		}
 	}
-	all := present == len(g.members.Voters)
+	all := len(others) == len(g.members.Voters)-1
+	term, floor, sound := vouchedBy(others)
 	switch {
-	case !g.members.votes(g.self): // only a leader can say what it is now
-		clear(r.answers)
-	case all && sure:
-		g.finishRejoin(term, best)
-	case all || now >= r.deadline && present >= g.members.quorum():
-		term = term.Generation().successor(all && intact, g.env.Random())
-		g.logger.Info("re-forming the cell, which may have forgotten", "members_heard", present, "term", term)
-		g.finishRejoin(term, best)
+	case all && sound && (led || term.Generation() > r.above || r.above == 0):
+		g.join(term, floor)
+	case !led && len(others)+1 >= g.members.quorum():
+		if f := g.draftFormation(); all || g.mayFormShort(f, others, now) {
+			g.form(f)
+		}
 	}
 }
 
-func (g *Group) finishRejoin(term Term, floor Point) {
-	g.rejoin, g.term, g.floor = nil, max(g.term, term), floor
+// mayFormShort says whether to form without a silent member. Two members that hear only
+// the third would take it from each other for ever, so a live attempt must be bettered.
+func (g *Group) mayFormShort(f *Formation, others []*Welcome, now time.Duration) bool {
+	intact, patience := f.intact(g.members), rejoinPatience
+	if intact || g.rejoin.above != 0 {
+		patience = briefPatience
+	}
+	return now-g.rejoin.since >= patience && !slices.ContainsFunc(others, func(m *Welcome) bool {
+		return m.Forming && m.Term.Generation() != g.term.Generation() && (m.Intact || !intact)
+	})
+}
+
+// vouchedBy returns the highest term and the best log among some members. It reports
+// whether those cover all that was promised to any of them: they are in one established
+// generation, and either its leader is among them, or none has anything left to relearn.
+func vouchedBy(members []*Welcome) (term Term, floor Point, sound bool) {
+	for _, m := range members {
+		term = max(term, m.Term)
+	}
+	sure, current := true, false
+	for _, m := range members {
+		if !m.Joined || m.Term.Generation() != term.Generation() {
+			return 0, Point{}, false
+		}
+		if floor.Before(m.Last) {
+			floor = m.Last
+		}
+		sure, current = sure && m.Sure, current || m.Current && m.Term == term
+	}
+	return term, floor, sure || current
+}
+
+// join enters an established generation. The replica's own may be higher, if it came
+// to nothing, or if the replica was declared lost.
+func (g *Group) join(term Term, floor Point) {
+	g.life, g.formation = g.nonce(), nil // so that no formation is accepted twice
+	if g.term.Generation() == term.Generation() {
+		term = max(term, g.term)
+	}
+	g.enter(term, floor, g.lastKept().Term.Generation() > term.Generation())
+}
+
+// enter starts Raft in a term, which may be of another generation. A log that is
+// outranked has later terms than the floor, and so would win elections that it must not.
+func (g *Group) enter(term Term, floor Point, outranked bool) {
+	g.stopRaft()
+	if outranked {
+		g.logger.Warn("discarding the replica's data, which is from a generation that the cell has given up")
+	}
+	if outranked || g.rebuilding {
+		g.erase()
+	}
+	if term.Generation() != g.term.Generation() {
+		g.dropBlanks()
+	}
+	g.rejoin, g.term, g.floor = nil, term, floor
 	g.startRaft()
 }
 
-// Reform makes a leader start a generation above the given one.
+// inGeneration reports whether a message's term is of this replica's generation. Raft
+// must see no other, as the replica may have voted in it and forgotten. A later one is a
+// reason to rejoin.
+func (g *Group) inGeneration(term Term) bool {
+	if term.Generation() > g.term.Generation() && !g.ledByOtherThan(0) {
+		g.logger.Debug("rejoining, as a member is in a later generation")
+		g.startRejoin()
+		return false
+	}
+	return term.Generation() == g.term.Generation()
+}
+
+// Reform makes the members form a generation above the given one, and above their own.
 func (g *Group) Reform(above Generation) {
-	g.raiseTerm(max(above, g.term.Generation()).successor(false, g.env.Random()))
-	g.scheduleCampaign(g.env.Now())
+	g.startRejoin()
+	g.rejoin.above = max(above, g.term.Generation())
 }

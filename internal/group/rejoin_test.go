@@ -19,14 +19,33 @@ type replica struct {
 	now     time.Duration
 	sent    []wire.Value
 	syncing []func()
+	marks   memoryMarks
+}
+
+type memoryMarks map[topology.Shard]Mark
+
+func (m memoryMarks) Store(shard topology.Shard, mark Mark) { m[shard] = mark }
+
+func (m memoryMarks) Load(shard topology.Shard) (Mark, bool) {
+	mark, found := m[shard]
+	return mark, found
 }
 
 var founders = Members{Voters: []topology.NodeID{1, 2, 3}}
 
 func newReplica(t *testing.T) *replica {
-	r := &replica{now: time.Hour}
+	return startReplica(t, memoryMarks{})
+}
+
+// startReplica starts one whose log has entries of some terms.
+func startReplica(t *testing.T, marks memoryMarks, terms ...Term) *replica {
+	r := &replica{now: time.Hour, marks: marks}
+	log := NewLog(0, r, func(err error) { t.Fatal(err) })
+	for i, term := range terms {
+		log.Replay(Header{Point: Point{term, Index(i + 1)}, PrevTerm: log.last().Term}, wal.Location{Segment: 1})
+	}
 	r.Group = New(Config{
-		Self: 3, Checkpoint: Checkpoint{Members: founders}, Log: NewLog(0, r, func(err error) { t.Fatal(err) }),
+		Self: 3, Checkpoint: Checkpoint{Members: founders}, Log: log, Marks: marks,
 		BatchBytes: 1 << 20, Env: r, Machine: idleMachine{}, Logger: slog.New(slog.DiscardHandler),
 	})
 	r.now += time.Second // past any loyalty from before the start
@@ -51,10 +70,11 @@ func (idleMachine) Saturated() bool         { return false }
 func (idleMachine) Lead()                   {}
 func (idleMachine) Follow()                 {}
 func (idleMachine) Rebuild(topology.NodeID) {}
-func (idleMachine) Retire()                 {}
+func (idleMachine) InDoubt() bool           { return false }
+func (idleMachine) Erase()                  {}
 
 func (r *replica) welcome(from topology.NodeID, term Term, last Point) {
-	r.Receive(from, &Welcome{Nonce: r.nonce(), Term: term, Last: last, Members: founders, Sure: true, Intact: true})
+	r.Receive(from, &Welcome{Nonce: r.nonce(), Term: term, Last: last, Members: founders, Joined: true, Sure: true})
 }
 
 func (r *replica) sync() {
@@ -85,8 +105,8 @@ func (r *replica) votes(term Term, last Point) bool {
 func TestReplicaVotesOnlyAfterHearingFromBothOthers(t *testing.T) {
 	r := newReplica(t)
 	r.welcome(2, 5, Point{5, 9})
-	r.Receive(1, &Welcome{Nonce: r.nonce() + 2, Members: founders, Sure: true}) // to an earlier start
-	if r.Tick(); r.votes(Term(1)<<62, Point{5, 9}) {
+	r.Receive(1, &Welcome{Nonce: r.nonce() + 2, Members: founders, Joined: true, Sure: true}) // to an earlier start
+	if r.Tick(); r.votes(6, Point{5, 9}) {
 		t.Fatal("the replica voted with a member unheard")
 	}
 	r.welcome(1, 5, Point{5, 9})
@@ -120,7 +140,7 @@ func TestTwoUnsureMembersStartANewGeneration(t *testing.T) {
 	r := newReplica(t)
 	r.welcome(1, 5, Point{5, 9})
 	r.Receive(2, &Welcome{Nonce: r.nonce(), Members: founders})
-	if generation := r.Term().Generation(); generation == 0 || generation.Whole() {
+	if generation := r.Term().Generation(); generation == 0 || !r.Provisional() {
 		t.Fatalf("the term is %v, so the cell would not know that it may have forgotten", r.Term())
 	}
 }

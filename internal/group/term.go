@@ -15,33 +15,24 @@ type Index uint64
 // elections within it.
 type Term uint64
 
-// Generation numbers a span of terms during which the group forgot nothing.
-// Members start a new one when they cannot rule that out. It is a counter, a
-// flag (see Whole) and random bits, which keep terms unique even if the
-// members forgot the last counter too.
+// Generation numbers a span of terms that began with one Formation. It is a counter and
+// random bits, which keep terms unique even if the members forgot the last counter.
 type Generation uint64
 
 const (
-	electionBits = 14 // more elections than that only look like a new generation
-	randomBits   = 29
-	wholeFlag    = 1 << randomBits
-	counterUnit  = wholeFlag << 1
+	electionBits = 14
+	counterUnit  = 1 << 30
 )
 
 // Generation returns the generation that the term is part of.
 func (t Term) Generation() Generation { return Generation(t >> electionBits) }
 
-// Whole reports whether every member took part in starting the generation, and
-// each had its data.
-func (g Generation) Whole() bool { return g&wholeFlag != 0 }
+// late reports whether the term's generation is running out of elections.
+func (t Term) late() bool { return t%(1<<electionBits) >= 1<<electionBits/2 }
 
 // successor returns the first term of a new generation above g.
-func (g Generation) successor(whole bool, random uint64) Term {
-	next := (g/counterUnit+1)*counterUnit + Generation(random%wholeFlag)
-	if whole {
-		next |= wholeFlag
-	}
-	return Term(next << electionBits)
+func (g Generation) successor(random uint64) Term {
+	return Term((g/counterUnit+1)*counterUnit+Generation(random%counterUnit)) << electionBits
 }
 
 func (t Term) String() string {
@@ -58,8 +49,10 @@ type Point struct {
 }
 
 // Before orders logs by their last points, as Raft's elections do.
-func (p Point) Before(q Point) bool {
-	return cmp.Or(cmp.Compare(p.Term, q.Term), cmp.Compare(p.Index, q.Index)) < 0
+func (p Point) Before(q Point) bool { return p.compare(q) < 0 }
+
+func (p Point) compare(q Point) int {
+	return cmp.Or(cmp.Compare(p.Term, q.Term), cmp.Compare(p.Index, q.Index))
 }
 
 // Code implements wire.Value.

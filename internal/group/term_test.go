@@ -11,9 +11,9 @@ import (
 func TestGenerationsWithOneCounterDiffer(t *testing.T) {
 	random, drawn := rand.New(rand.NewPCG(1, 2)), map[Term]bool{}
 	for range 2000 {
-		term := Generation(0).successor(true, random.Uint64())
-		if drawn[term] || !term.Generation().Whole() {
-			t.Fatalf("drew %d twice, or without its flag", term)
+		term := Generation(0).successor(random.Uint64())
+		if drawn[term] {
+			t.Fatalf("drew %d twice", term)
 		}
 		drawn[term] = true
 	}

@@ -25,7 +25,7 @@ func (h *Host) openCell(shard topology.Shard, members group.Members) error {
 	c, err := cell.New(cell.Config{
 		Cluster: h.cfg.Cluster, Self: h.cfg.Self, Shard: shard, Members: members,
 		Store: data.store, Checkpoint: data.checkpoint, Log: data.log, LogDamaged: h.log.disk.Damaged(),
-		Format: &h.format, Limits: &h.cfg.Limits, Env: cellEnv{h.env, h, shard}, Logger: h.cfg.Logger,
+		Marks: h.cfg.Marks, Format: &h.format, Limits: &h.cfg.Limits, Env: cellEnv{h.env, h, shard}, Logger: h.cfg.Logger,
 	})
 	if err != nil {
 		return err
@@ -80,6 +80,8 @@ func (e cellEnv) DiskStalled() bool     { return e.host.log.stalled() }
 func (e cellEnv) Placement(region topology.Region) []topology.NodeID {
 	return e.host.placement(region, e.shard).Holders()
 }
+
+func (e cellEnv) Lookup(id topology.NodeID) (topology.Node, bool) { return e.host.directory.Lookup(id) }
 
 func (e cellEnv) SettledVersion(region topology.Region) uint64 {
 	return e.host.placement(region, e.shard).Settled.Version

@@ -21,7 +21,7 @@ var messages = wire.NewUnion(
 	&group.Raft{}, &group.Heartbeat{}, &group.Pulse{}, &group.Hello{}, &group.Welcome{},
 	&cell.Letter{}, &cell.Pull{}, &cell.Chunk{}, &cell.Announcement{},
 	&router.Dispatch{}, &router.Outcome{}, &router.Locate{},
-	&directory.Ping{}, &directory.Fetch{}, &directory.Record{}, &directory.News{},
+	&directory.Ping{}, &directory.Fetch{}, &directory.Record{}, &directory.News{}, &group.Formation{},
 )
 
 // codeMessage codes one element of a frame, which is a stamp and then a plain run

@@ -57,9 +57,10 @@ type Env interface {
 // Config describes a node as it starts.
 type Config struct {
 	Cluster *topology.Cluster
-	// Self is the node. A gateway has an ID outside the cluster's, and no Store.
+	// Self is the node. A gateway has an ID outside the cluster's, and no Store or Marks.
 	Self  topology.Node
 	Store *store.Store
+	Marks group.Marks
 	// OpenDisk opens the node's log, and replays it.
 	OpenDisk func(replay Replay) (Disk, error)
 	// KeptSegments of the log are kept for replicas and regions that lag.

@@ -31,7 +31,6 @@ type peer struct {
 	beacon    Beacon  // the last one; Lanes has an element for every lane
 	granted   []Epoch // by lane, in answer to that beacon
 	hearsUsAt time.Duration
-	seen      Vector // see Testimony
 	beaconDue bool
 
 	readingBack [topology.MaxRegions]bool // for its Fetch, by lane
@@ -90,7 +89,6 @@ func (e *Envoy) onBeacon(p *peer, b *Beacon) {
 	}
 	for _, t := range e.lanes {
 		s := &b.Lanes[t.id]
-		p.seen[t.id] = max(p.seen[t.id], s.Final.Position)
 		e.considerLease(t, p, s, now)
 		p.beaconDue = p.beaconDue || s.Owning && !previous[t.id].Owning // so is a new owner
 		if echoed && s.Leased {

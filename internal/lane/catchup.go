@@ -16,10 +16,10 @@ func (e *Envoy) pull(t *track, now time.Duration) {
 	if in.fetch != nil && now >= in.fetch.deadline {
 		in.slowPeer, in.fetch = in.fetch.from, nil
 	}
-	if in.adopt != nil && !t.log.Last().Before(in.adopt.last) && !e.mustCompare(t, in.adopt.last) {
+	if in.adopt != nil && !t.log.Last().Before(in.adopt.last) {
 		in.adopt = nil
 	}
-	missing := in.adopt != nil || !e.state.InDoubt() && now >= in.wantedAt && !in.reached(t.log, in.wanted)
+	missing := in.adopt != nil || !e.InDoubt() && now >= in.wantedAt && !in.reached(t.log, in.wanted)
 	if !missing || t.tenure != nil || e.state.Loading {
 		// A batch on its way into the log may only seem to end the gap.
 		if in.goneAt = 0; in.proposedBytes == 0 {
@@ -29,12 +29,6 @@ func (e *Envoy) pull(t *track, now time.Duration) {
 	}
 	if in.fetch != nil || in.proposedBytes > 4*e.batchBytes {
 		return
-	}
-	if e.mustCompare(t, in.matched) {
-		if in.proposedBytes > 0 {
-			return
-		}
-		in.matched = Point{} // that batch was fenced on its way into the log
 	}
 
 	// Only what is final, or was just fetched, is sure to match another's log.
@@ -60,7 +54,7 @@ func (e *Envoy) pickSource(t *track, prev Position, now time.Duration) (*peer, *
 	var best *peer
 	for _, p := range e.peers {
 		s := &p.beacon.Lanes[t.id]
-		owner := s.Owning && s.Last.Epoch >= t.log.Promised && !e.state.InDoubt()
+		owner := s.Owning && s.Last.Epoch >= t.log.Promised && !e.InDoubt()
 		if !canSend(p) || s.Final.Position <= prev && !owner {
 			continue
 		}
@@ -143,7 +137,7 @@ func (e *Envoy) answerFetch(t *track, p *peer, m *Fetch, archive Archive) {
 	if adopting || owning {
 		end = t.log.last
 	}
-	if m.Prev > end || m.Prev+1 < t.log.first() || t.log.Last().Before(m.Adopt) || adopting && e.withholdsTail(t) {
+	if m.Prev > end || m.Prev+1 < t.log.first() || t.log.Last().Before(m.Adopt) {
 		return
 	}
 	b := e.read(t, m.Prev, end, archive)

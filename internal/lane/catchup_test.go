@@ -152,7 +152,7 @@ func TestRecoveryFetchesOnlyTheTailFromAfar(t *testing.T) {
 	c.wipe()
 	owner.write("tail")
 	s.sent = nil
-	if s.run(500 * time.Millisecond); c.state.InDoubt() || !c.has("tail") {
+	if s.run(500 * time.Millisecond); c.envoy.InDoubt() || !c.has("tail") {
 		t.Fatalf("the cell did not recover: %v", c.log())
 	}
 	for _, m := range s.sent {

@@ -6,15 +6,15 @@ import (
 	"time"
 )
 
-func TestAnOpeningReplacesAWriteAtTheSamePoint(t *testing.T) {
+func TestAnOpeningReplacesAnEarlierLeadersWrite(t *testing.T) {
 	var log Log
 	epoch := Epoch(0).Next(0)
 	log.extend([]Entry{
-		{Point: Point{epoch, 1}, Opens: true},
-		{Point: Point{epoch, 2}, Payload: []byte("never committed")},
-		{Point: Point{epoch, 3}, Payload: []byte("nor this")},
+		{Point: point(epoch, 1), Opens: true},
+		{Point: point(epoch, 2), Payload: []byte("never committed")},
+		{Point: point(epoch, 3), Payload: []byte("nor this")},
 	}, 1)
-	log.extend([]Entry{{Point: Point{epoch, 2}, Opens: true}}, 2)
+	log.extend([]Entry{{Point: Point{epoch, 1, 2}, Opens: true}}, 2)
 	if last := log.Last().Position; last != 2 || !log.cached(2).Opens {
 		t.Fatalf("the log ends at %d, and its second entry is %+v", last, log.cached(2))
 	}
@@ -31,7 +31,7 @@ func (c *testCell) backUpWithStrays(writes int) (restore func()) {
 		strays.Entries = append(strays.Entries, Entry{Point: last, Payload: []byte("stray")})
 	}
 	expectAccepted(c.t, old, strays, true)
-	c.envoy = NewEnvoy(c.cluster, c.state, c.envoy.batchBytes, c, c.envoy.logger)
+	c.elect()
 	c.run(50 * time.Millisecond)
 	return func() {
 		c.state, c.proposed = old, nil
@@ -51,8 +51,8 @@ func (s *shard) expectApplied(want string) {
 				writes = append(writes, string(e.Payload))
 			}
 		}
-		if got := strings.Join(writes, " "); got != want || c.state.InDoubt() {
-			s.t.Errorf("cell %d has applied %q, not %q (in doubt: %v)", c.region, got, want, c.state.InDoubt())
+		if got := strings.Join(writes, " "); got != want || c.envoy.InDoubt() {
+			s.t.Errorf("cell %d has applied %q, not %q (in doubt: %v)", c.region, got, want, c.envoy.InDoubt())
 		}
 	}
 }
@@ -87,7 +87,7 @@ func TestStrayWritesDoNotSpreadToAnotherRecoveringCell(t *testing.T) {
 	s.expectApplied("confirmed")
 }
 
-func TestFencedBatchDoesNotCountAsCompared(t *testing.T) {
+func TestStrayWritesGoThoughTheFirstBatchIsFenced(t *testing.T) {
 	for strays := 2; strays <= 4; strays++ {
 		s := newShard(t)
 		owner := s.cells[0]
@@ -111,8 +111,8 @@ func TestFencedBatchDoesNotCountAsCompared(t *testing.T) {
 		s.run(100 * time.Millisecond)
 		owner.stalled = false
 		// Beacons reach it before any fetch that it makes once it has recovered.
-		s.lose = func(m letter) bool { return is[*Bid](m) || m.from == 0 && is[*Fetch](m) && !owner.state.InDoubt() }
-		if s.run(500 * time.Millisecond); owner.state.InDoubt() {
+		s.lose = func(m letter) bool { return is[*Bid](m) || m.from == 0 && is[*Fetch](m) && !owner.envoy.InDoubt() }
+		if s.run(500 * time.Millisecond); owner.envoy.InDoubt() {
 			t.Errorf("with %d strays, the promise held the recovery up", strays)
 		}
 		s.expectApplied("one two")
@@ -135,6 +135,7 @@ func TestLateAnswerDoesNotMakeStrayWritesFinal(t *testing.T) {
 func TestLoadDropsStrayWrites(t *testing.T) {
 	copied := final(batch(first, Point{}, first, first, first))
 	copied.Entries[0].Opens, copied.Entries[1].Opens = true, true
+	copied.Entries[1].Term, copied.Entries[2].Term = 1, 1
 	source, _ := stateWith(t, copied)
 	for range copied.Entries {
 		source.Next(0)

@@ -29,6 +29,16 @@ type Env interface {
 	ReadBack(sources []Source, done func(Archive))
 	// Load replaces the cell's data with a copy of another region's.
 	Load()
+	// Term and Generation are those in which the replica leads.
+	Term() Term
+	Generation() Generation
+	// Provisional reports whether the cell's log may lack what earlier generations committed.
+	// If so, Absent returns the members that have no part in this one.
+	Provisional() bool
+	Absent() []topology.NodeID
+	// Establish is Propose for a record that makes the cell's log supersede those of all
+	// members, and so ends a provisional generation. It reports false if that has to wait.
+	Establish(record wire.Value) bool
 	// Reform starts a new generation of the cell, above the given one.
 	Reform(above Generation)
 	// Fail stops the node.
@@ -60,6 +70,7 @@ type Envoy struct {
 	found       finding       // see retention.go
 	steadySince time.Duration // zero while some lane is not keeping up
 	recovery    *recovery     // set while the cell is in doubt
+	superseded  bool          // it has proposed the record that says so
 
 	takeovers Takeovers
 }
@@ -99,18 +110,15 @@ func NewEnvoy(cluster *topology.Cluster, state *State, batchBytes int, env Env, 
 		t.intake.expected = t.log.Last()
 		t.grant = grant{until: now + leaseTime, assumed: true} // the last leader may have just granted one
 		e.lanes = append(e.lanes, t)
-		if last := t.log.Last(); e.active() && last.Position > 0 && last.Epoch == t.log.Promised && last.Epoch.Owner() == e.self {
-			e.beginTenure(t, last.Epoch)
-		}
 	}
-	if state.InDoubt() {
+	if e.resumeTenures(); e.InDoubt() {
 		e.startRecovery()
 	}
 	return e
 }
 
 // active reports whether the cell takes full part in the protocol.
-func (e *Envoy) active() bool { return !e.state.InDoubt() && !e.state.Loading }
+func (e *Envoy) active() bool { return !e.InDoubt() && !e.state.Loading }
 
 // Receive handles one of this package's messages.
 func (e *Envoy) Receive(from topology.Region, message wire.Value) {
@@ -146,8 +154,15 @@ func onLane[M any](e *Envoy, id ID, from *peer, message M, handle func(*track, *
 
 // Applied tells the envoy that State has taken a record.
 func (e *Envoy) Applied(record wire.Value, accepted bool) {
-	if b, ok := record.(*Batch); ok {
-		e.stored(e.lanes[b.Lane], b, accepted)
+	switch r := record.(type) {
+	case *Batch:
+		e.stored(e.lanes[r.Lane], r, accepted)
+	case *Doubt:
+		e.superseded = false
+		e.startRecovery()
+	case *Forsaken:
+		e.env.Reform(0) // for all else that this envoy knows is out of date
+		return
 	}
 	for _, t := range e.lanes {
 		if t.tenure != nil && (t.log.Promised > t.tenure.epoch || !e.active()) {

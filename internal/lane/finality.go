@@ -29,7 +29,7 @@ func (e *Envoy) onAck(t *track, p *peer, m *Ack) { e.learnFinal(t, p, m.Final, m
 // stopIfOverruled stops the node if a point that is final in another cell has
 // replaced one that is final here, and reports whether it did.
 func (e *Envoy) stopIfOverruled(t *track, p *peer, final Point) bool {
-	overruled := final.Position <= t.log.Final && t.log.PointAt(final.Position).Epoch < final.Epoch
+	overruled := final.Position <= t.log.Final && t.log.PointAt(final.Position).Before(final)
 	if overruled {
 		e.env.Fail(fmt.Errorf("%w: %s has %v in lane %s", ErrDiverged, e.cluster.Regions[p.region], final, e.cluster.Regions[t.id]))
 	}
@@ -51,10 +51,10 @@ func (e *Envoy) learnFinal(t *track, p *peer, final Point, promised Epoch) {
 }
 
 // recordFinals tells the followers what is final, in lanes where no later batch
-// is about to.
+// is about to. A cell in doubt has learnt of nothing.
 func (e *Envoy) recordFinals() {
 	for _, t := range e.lanes {
-		if t.recorded < t.log.Final && !e.state.Loading {
+		if t.recorded < t.log.Final && e.active() {
 			e.env.Propose(&Batch{Lane: t.id, Prev: t.log.PointAt(t.log.Final), Final: t.log.Final})
 		}
 	}

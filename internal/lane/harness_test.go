@@ -29,6 +29,7 @@ type shard struct {
 
 type letter struct {
 	from, to topology.Region
+	lineages Lineages
 	body     wire.Value
 }
 
@@ -38,6 +39,12 @@ type testCell struct {
 	region topology.Region
 	state  *State
 	envoy  *Envoy
+
+	term        Term
+	generation  Generation
+	provisional bool
+	absent      []topology.NodeID
+	establisher wire.Value // the record that will end its being provisional
 
 	proposed []wire.Value
 	stalled  bool // it commits nothing
@@ -76,7 +83,13 @@ func (c *testCell) wipe() {
 
 // reform starts the cell again, in doubt.
 func (c *testCell) reform() {
-	c.state.Enter(Generation(c.now), false)
+	c.generation, c.provisional, c.proposed = max(c.generation+1, Generation(c.now)), true, nil
+	c.elect()
+}
+
+// elect gives the cell its next leader.
+func (c *testCell) elect() {
+	c.term = max(c.term+1, Term(c.now))
 	c.envoy = NewEnvoy(c.cluster, c.state, 1<<20, c, slog.New(slog.DiscardHandler))
 }
 
@@ -86,7 +99,9 @@ func (s *shard) run(span time.Duration) {
 		mail := s.mail
 		s.mail = nil
 		for _, m := range mail {
-			s.cells[m.to].envoy.Receive(m.from, m.body)
+			if e := s.cells[m.to].envoy; e.Admits(m.from, m.lineages, m.body) {
+				e.Receive(m.from, m.body)
+			}
 		}
 		for _, c := range s.cells {
 			c.commit()
@@ -97,12 +112,16 @@ func (s *shard) run(span time.Duration) {
 }
 
 func (c *testCell) commit() {
-	for ; len(c.proposed) > 0 && !c.stalled; c.proposed = c.proposed[1:] {
-		accepted, err := c.state.Apply(c.proposed[0], 1)
+	for len(c.proposed) > 0 && !c.stalled {
+		record := c.proposed[0]
+		if c.proposed = c.proposed[1:]; record == c.establisher {
+			c.provisional, c.absent = false, nil
+		}
+		accepted, err := c.state.Apply(record, 1)
 		if err != nil {
 			c.Fail(err)
 		}
-		c.envoy.Applied(c.proposed[0], accepted)
+		c.envoy.Applied(record, accepted)
 	}
 	for more := true; more; {
 		_, _, more = c.state.Next(1 << 20)
@@ -119,10 +138,20 @@ func (c *testCell) Load()                            { c.t.Fatalf("cell %d wants
 func (c *testCell) Reform(Generation)                { c.reform() }
 func (c *testCell) Fail(err error)                   { c.t.Fatalf("cell %d stopped: %v", c.region, err) }
 
+func (c *testCell) Term() Term                { return c.term }
+func (c *testCell) Generation() Generation    { return c.generation }
+func (c *testCell) Provisional() bool         { return c.provisional }
+func (c *testCell) Absent() []topology.NodeID { return c.absent }
+
+func (c *testCell) Establish(record wire.Value) bool {
+	c.proposed, c.establisher = append(c.proposed, record), record
+	return true
+}
+
 func (c *testCell) SendBulk(to topology.Region, body wire.Value) { c.Send(to, body) }
 
 func (c *testCell) Send(to topology.Region, body wire.Value) {
-	m := letter{c.region, to, c.clone(body)}
+	m := letter{c.region, to, c.envoy.LineagesFor(to), c.clone(body)}
 	if c.sent = append(c.sent, m); c.lose == nil || !c.lose(m) {
 		c.mail = append(c.mail, m)
 	}
@@ -167,11 +196,18 @@ func is[M wire.Value](m letter) bool {
 
 func (m letter) involves(region topology.Region) bool { return m.from == region || m.to == region }
 
+// point returns that of an entry by the only leader of an epoch.
+func point(epoch Epoch, position Position) Point { return Point{Epoch: epoch, Position: position} }
+
 // batch returns lane 0's entries after prev, one for each of the given epochs.
 func batch(sender Epoch, prev Point, epochs ...Epoch) *Batch {
 	b := &Batch{Epoch: sender, Prev: prev, Shipped: true}
 	for i, epoch := range epochs {
-		b.Entries = append(b.Entries, Entry{Point: Point{epoch, prev.Position + Position(i) + 1}})
+		next := point(epoch, prev.Position+Position(i)+1)
+		if epoch == prev.Epoch {
+			next.Term = prev.Term
+		}
+		b.Entries = append(b.Entries, Entry{Point: next})
 	}
 	return b
 }

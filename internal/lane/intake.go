@@ -36,7 +36,6 @@ type intake struct {
 
 	fetch    *fetch
 	matched  Point         // the end of the last batch fetched
-	compared Position      // how far the log has accepted other cells' batches
 	slowPeer *peer         // the last to let a fetch time out
 	goneAt   time.Duration // since when nobody has had the next entry
 	adopt    *adoption
@@ -94,13 +93,10 @@ func (e *Envoy) onBatch(t *track, p *peer, b *Batch) {
 		}
 		in.fetch, in.matched = nil, Point{}
 	}
-	if b.Shipped && !e.active() && !fetched || e.state.Loading || t.tenure != nil {
+	if !e.active() && !fetched || e.state.Loading || t.tenure != nil {
 		return
 	}
-	if e.mustCompare(t, b.Prev) {
-		return // it would vouch for the entries before it
-	}
-	if e.state.InDoubt() {
+	if e.InDoubt() {
 		b.Shipped = false // its holding the entries must not count
 	}
 	if !in.follows(t.log, b.Prev) {
@@ -185,9 +181,6 @@ func (e *Envoy) stored(t *track, b *Batch, accepted bool) {
 	in := &t.intake
 	if in.proposedBytes = max(0, in.proposedBytes-b.weight()); in.proposedBytes == 0 {
 		in.expected = t.log.Last()
-	}
-	if accepted {
-		in.compared = max(in.compared, b.End().Position)
 	}
 	if accepted && b.Shipped {
 		confirm(t, b)

@@ -50,7 +50,7 @@ type Log struct {
 	Tenure Position
 
 	last   Position
-	starts []Point // the first entry of each epoch; never trimmed
+	starts []Point // the first entry of each tenure; never trimmed
 
 	// Both of these end at last. Entries that are only in sources are read back
 	// from the cell's log for regions that lag.
@@ -67,7 +67,7 @@ func (l *Log) Last() Point { return l.PointAt(l.last) }
 func (l *Log) PointAt(position Position) Point {
 	for i := len(l.starts) - 1; i >= 0; i-- {
 		if l.starts[i].Position <= position {
-			return Point{l.starts[i].Epoch, position}
+			return l.starts[i].at(position)
 		}
 	}
 	return Point{}
@@ -93,24 +93,13 @@ func (l *Log) sourcesFrom(position Position) []Source {
 }
 
 // conflict returns the first position at which entries differ from the log.
-//
-// Points tell entries apart, with one exception. An old disk can bring back a write
-// that its cell never committed, at the very point where the next leader opened its
-// tenure.
 func (l *Log) conflict(entries []Entry) (Position, bool) {
 	for i := range entries {
-		p := entries[i].Point
-		if p.Position <= l.last && (!l.Holds(p) || p.Position > l.Applied && l.cached(p.Position).Opens != entries[i].Opens) {
+		if p := entries[i].Point; p.Position <= l.last && !l.Holds(p) {
 			return p.Position, true
 		}
 	}
 	return 0, false
-}
-
-// opensAt reports whether the log agrees that a tenure opens at a position, up to the
-// last. Applied entries are taken to agree.
-func (l *Log) opensAt(position Position) bool {
-	return position <= l.Applied || l.cached(position).Opens
 }
 
 // extend adds the entries that the log lacks. They replace its own from the
@@ -123,7 +112,7 @@ func (l *Log) extend(entries []Entry, source Source) {
 		if e.Position <= l.last {
 			continue
 		}
-		if e.Epoch != l.Last().Epoch {
+		if e.Point != l.Last().at(e.Position) {
 			l.starts = append(l.starts, e.Point)
 		}
 		l.last++

@@ -138,45 +138,46 @@ func (m *Consent) Code(c *wire.Codec) {
 	m.Last.Code(c)
 }
 
-// Inquiry is a recovering cell's question. In the second round it has Seals,
-// one for each lane, which the addressee commits before it answers.
+// Inquiry is a recovering cell's question. In the second round it has Seals by lane
+// and Lineages by region, which the addressee commits before it answers.
 type Inquiry struct {
-	Nonce      uint64
-	Generation Generation
-	Seals      []Epoch
+	Nonce    uint64
+	Seals    []Epoch
+	Lineages []Lineage
 }
 
 // Code implements wire.Value.
 func (m *Inquiry) Code(c *wire.Codec) {
 	wire.Int(c, &m.Nonce)
-	wire.Int(c, &m.Generation)
 	wire.Ints(c, &m.Seals, topology.MaxRegions)
+	wire.Slice(c, &m.Lineages, topology.MaxRegions, (*Lineage).Code)
 }
 
-// Report answers the Inquiry with the same Nonce. One with only a Generation
-// answers a cell that is in an earlier one: see Envoy.Admits.
+// Report answers the Inquiry with the same Nonce.
 type Report struct {
-	Nonce uint64
-	// Generation is the latest in which the inquirer is known to have lived.
-	Generation Generation
-	Lanes      []Testimony
+	Nonce   uint64
+	InDoubt bool
+	// Absent are the members that the cell has formed without. If there are any, it has
+	// committed nothing for the inquirer.
+	Absent   []topology.NodeID
+	Lineages []Lineage
+	Lanes    []Testimony
 }
 
 // Testimony is what a cell knows of one lane.
 type Testimony struct {
 	Promised Epoch
 	Last     Point
-	// Seen is the furthest that the inquirer has said the lane to be final.
-	Seen Position
 }
 
 // Code implements wire.Value.
 func (m *Report) Code(c *wire.Codec) {
 	wire.Int(c, &m.Nonce)
-	wire.Int(c, &m.Generation)
+	c.Bool(&m.InDoubt)
+	wire.Ints(c, &m.Absent, topology.CellSize)
+	wire.Slice(c, &m.Lineages, topology.MaxRegions, (*Lineage).Code)
 	wire.Slice(c, &m.Lanes, topology.MaxRegions, func(t *Testimony, c *wire.Codec) {
 		wire.Int(c, &t.Promised)
 		t.Last.Code(c)
-		wire.Int(c, &t.Seen)
 	})
 }

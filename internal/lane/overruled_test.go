@@ -14,8 +14,9 @@ type mortalCell struct {
 
 func (c *mortalCell) Fail(err error) { c.stopped = err }
 
-func TestCellThatWasDeclaredLostStopsIfItReturnsWithOverruledEntries(t *testing.T) {
-	s := newShard(t)
+// giveUp leaves cell 0 with a confirmed write that the others have gone on without.
+func giveUp(t *testing.T) (s *shard, lost *testCell) {
+	s = newShard(t)
 	lost, partner := s.cells[0], s.cells[1]
 	s.lose = func(m letter) bool { return m.from < 2 != (m.to < 2) }
 	lost.write("given up")
@@ -26,14 +27,27 @@ func TestCellThatWasDeclaredLostStopsIfItReturnsWithOverruledEntries(t *testing.
 
 	s.lose = func(m letter) bool { return m.involves(0) }
 	partner.wipe()
-	partner.Propose(&Lost{Region: 0})
+	s.run(2 * time.Second)
+	if err := partner.envoy.DeclareLost(0); err != nil {
+		t.Fatal(err)
+	}
 	s.run(5 * time.Second)
 	for range 5 { // so that the new history is the longer, and beacons do not give it away
 		partner.write("newer")
 	}
 	s.run(time.Second)
-
 	s.lose = nil
+	return s, lost
+}
+
+func TestCellThatWasDeclaredLostEmptiesItself(t *testing.T) {
+	s, _ := giveUp(t)
+	s.expectApplied("newer newer newer newer newer")
+}
+
+func TestCellStopsIfItsFinalEntriesWereOverruled(t *testing.T) {
+	s, lost := giveUp(t)
+	lost.state.lineages[0].Losses++ // as if the others had forgotten the declaration
 	lost.reform()
 	returned := &mortalCell{testCell: lost}
 	lost.envoy.env = returned

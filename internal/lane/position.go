@@ -30,23 +30,36 @@ func (e Epoch) Next(owner topology.Region) Epoch {
 // Position counts a lane's entries, from 1.
 type Position uint64
 
+// Term orders the leaders of an owning cell, which keeps its epoch when they change.
+type Term uint64
+
 // Point identifies an entry. Two logs that hold the same point hold the same
 // entries up to it.
+//
+// That takes the term. An old disk can bring back entries that a leader never committed,
+// at the very positions where the next one went on.
 type Point struct {
 	Epoch    Epoch
+	Term     Term
 	Position Position
 }
 
-// Before orders logs by their last points: by epoch, then by position.
+// Before orders logs by their last points: by epoch, then by term, then by position.
 func (p Point) Before(q Point) bool {
-	return cmp.Or(cmp.Compare(p.Epoch, q.Epoch), cmp.Compare(p.Position, q.Position)) < 0
+	return cmp.Or(cmp.Compare(p.Epoch, q.Epoch), cmp.Compare(p.Term, q.Term), cmp.Compare(p.Position, q.Position)) < 0
 }
+
+// at returns the point that the same leader's entry has at another position.
+func (p Point) at(position Position) Point { return Point{p.Epoch, p.Term, position} }
 
 func (p Point) String() string { return fmt.Sprintf("%d/%d", p.Epoch, p.Position) }
 
 // Code implements wire.Value.
 func (p *Point) Code(c *wire.Codec) {
 	wire.Int(c, &p.Epoch)
+	if c.Since(2) {
+		wire.Int(c, &p.Term)
+	}
 	wire.Int(c, &p.Position)
 }
 

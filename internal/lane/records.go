@@ -7,10 +7,6 @@ import (
 	"github.com/homestead-db/homestead/internal/wire"
 )
 
-// Generation tells apart the lives of a cell: it grows whenever the cell may
-// have forgotten something.
-type Generation uint64
-
 // A Batch is a run of a lane's entries. It is both the message that carries
 // them between cells and the record that stores them.
 type Batch struct {
@@ -47,7 +43,7 @@ func (b *Batch) Code(c *wire.Codec) {
 		prev := b.Prev
 		for i := range b.Entries {
 			next := b.Entries[i].Point
-			c.Require(next.Position == prev.Position+1 && next.Epoch >= prev.Epoch)
+			c.Require(next.Position == prev.Position+1 && prev.Before(next))
 			prev = next
 		}
 	}
@@ -80,18 +76,30 @@ func (s *Seal) Code(c *wire.Codec) {
 	wire.Int(c, &s.Epoch)
 }
 
-// Recovered is the record that a region's cell has recovered in a generation:
-// this cell, which is then no longer in doubt, or one that it has helped.
+// Recovered is the record that a region's cell has recovered: this cell, which is then no
+// longer in doubt, or another.
 type Recovered struct {
-	Region     topology.Region
-	Generation Generation
+	Region  topology.Region
+	Lineage Lineage
 }
 
 // Code implements wire.Value.
 func (r *Recovered) Code(c *wire.Codec) {
 	wire.Int(c, &r.Region)
-	wire.Int(c, &r.Generation)
+	r.Lineage.Code(c)
 }
+
+// Doubt is the record that the cell has to recover, though its members forgot nothing.
+type Doubt struct{}
+
+// Code implements wire.Value.
+func (*Doubt) Code(*wire.Codec) {}
+
+// Forsaken is the record that the cell's region was declared lost. It empties the cell.
+type Forsaken struct{ Losses uint32 }
+
+// Code implements wire.Value.
+func (f *Forsaken) Code(c *wire.Codec) { wire.Int(c, &f.Losses) }
 
 // Spread is the record that all regions but one have the lanes up to some
 // positions, so that the cell need not keep those entries beyond its budget.
@@ -107,9 +115,22 @@ type Drain struct{ On bool }
 // Code implements wire.Value.
 func (d *Drain) Code(c *wire.Codec) { c.Bool(&d.On) }
 
-// Lost is the record of an operator's word that a recovery need not wait for a
-// region. It lapses when the recovery ends, or the cell may have forgotten anew.
-type Lost struct{ Region topology.Region }
+// LostRegion is the record of an operator's word that a recovery need not wait for a
+// region. It holds until the recovery ends, or the region has begun one of its own.
+type LostRegion struct {
+	Region topology.Region
+	// Lineage is the region's last, with this loss counted.
+	Lineage Lineage
+}
 
 // Code implements wire.Value.
-func (l *Lost) Code(c *wire.Codec) { wire.Int(c, &l.Region) }
+func (l *LostRegion) Code(c *wire.Codec) {
+	wire.Int(c, &l.Region)
+	l.Lineage.Code(c)
+}
+
+// LostNode is the same for a member of this cell. It holds until the recovery ends.
+type LostNode struct{ Node topology.NodeID }
+
+// Code implements wire.Value.
+func (l *LostNode) Code(c *wire.Codec) { wire.Int(c, &l.Node) }

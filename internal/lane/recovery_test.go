@@ -1,8 +1,13 @@
 package lane
 
 import (
+	"errors"
+	"slices"
+	"strings"
 	"testing"
 	"time"
+
+	"github.com/homestead-db/homestead/internal/topology"
 )
 
 func TestCellInDoubtWaitsForEveryOther(t *testing.T) {
@@ -10,11 +15,11 @@ func TestCellInDoubtWaitsForEveryOther(t *testing.T) {
 	s.lose = func(m letter) bool { return m.involves(3) }
 	c := s.cells[1]
 	c.wipe()
-	if s.run(10 * time.Second); !c.state.InDoubt() {
+	if s.run(10 * time.Second); !c.envoy.InDoubt() {
 		t.Fatal("the cell recovered without cell 3")
 	}
 	s.lose = nil
-	if s.run(time.Second); c.state.InDoubt() {
+	if s.run(time.Second); c.envoy.InDoubt() {
 		t.Fatal("the cell did not recover")
 	}
 }
@@ -63,7 +68,7 @@ func TestRecoveryCountsOnlyAnswersToItsOwnNonce(t *testing.T) {
 		}
 		s.run(100 * time.Millisecond)
 	}
-	if !c.state.InDoubt() {
+	if !c.envoy.InDoubt() {
 		t.Fatal("the cell recovered on the answers to an earlier start")
 	}
 }
@@ -73,7 +78,7 @@ func TestRecoveredOwnerNeverUsesItsEpochAgain(t *testing.T) {
 	owner := s.cells[0]
 	epoch, last := owner.log().Promised, owner.log().Last()
 	owner.wipe()
-	for owner.state.InDoubt() {
+	for owner.envoy.InDoubt() {
 		s.run(10 * time.Millisecond)
 	}
 	// A batch of its former life is still on its way, to whichever cell.
@@ -111,7 +116,7 @@ func TestRecoveryAdoptsTheHighestLogFinalOrNot(t *testing.T) {
 	}
 	s.lose = func(m letter) bool { return m.from == 0 && m.to != 1 && is[*Batch](m) }
 	c.wipe()
-	for c.state.InDoubt() {
+	for c.envoy.InDoubt() {
 		s.run(10 * time.Millisecond)
 	}
 	if !c.has("confirmed") {
@@ -135,7 +140,68 @@ func TestRecoveryOutlastsAnotherCellsHigherPromise(t *testing.T) {
 		t.Fatal("the recovery began again, so two at once could go on for ever")
 	}
 	s.lose = nil
-	if s.run(time.Second); c.state.InDoubt() || !c.has("tail") {
+	if s.run(time.Second); c.envoy.InDoubt() || !c.has("tail") {
 		t.Fatalf("the cell did not recover: %v", c.log())
+	}
+}
+
+func TestCellShortOfAMemberRecoversFromCellsThatAreNotInDoubt(t *testing.T) {
+	s := newShard(t)
+	c := s.cells[1]
+	c.absent = []topology.NodeID{7}
+	c.wipe()
+	if s.run(time.Second); c.envoy.InDoubt() {
+		t.Fatal("the cell waits for a member that cannot be a write's only holder")
+	}
+}
+
+func TestCellsInDoubtWaitForAMemberOfEither(t *testing.T) {
+	s := newShard(t)
+	short, other := s.cells[1], s.cells[2]
+	short.absent = []topology.NodeID{7}
+	short.wipe()
+	other.wipe()
+	s.run(time.Minute)
+	for _, c := range []*testCell{short, other} {
+		if regions, nodes := c.envoy.Awaited(); !c.envoy.InDoubt() || len(regions) > 0 || !slices.Equal(nodes, short.absent) {
+			t.Fatalf("cell %d waits for the regions %v and the nodes %v", c.region, regions, nodes)
+		}
+	}
+	if err := short.envoy.DeclareNodeLost(7); err != nil {
+		t.Fatal(err)
+	}
+	if s.run(time.Second); short.envoy.InDoubt() || other.envoy.InDoubt() {
+		t.Fatal("the declaration did not end the waits")
+	}
+}
+
+func TestCellShortOfAMemberWaitsForItOnceARegionIsDeclaredLost(t *testing.T) {
+	s := newShard(t)
+	s.lose = func(m letter) bool { return m.involves(3) }
+	c := s.cells[1]
+	c.absent = []topology.NodeID{7}
+	c.wipe()
+	s.run(2 * time.Second)
+	if err := errors.Join(c.envoy.DeclareLost(2), c.envoy.DeclareLost(1)); len(strings.Split(err.Error(), "\n")) != 2 {
+		t.Fatalf("declaring a live region and itself lost gave %v", err)
+	}
+	if err := c.envoy.DeclareLost(3); err != nil {
+		t.Fatal(err)
+	}
+	s.run(time.Minute)
+	if regions, nodes := c.envoy.Awaited(); len(regions) > 0 || !slices.Equal(nodes, c.absent) {
+		t.Fatalf("the cell waits for the regions %v and the nodes %v", regions, nodes)
+	}
+}
+
+// Its members went back to their last generation, after the others had heard of the next.
+func TestSupersededCellTakesNoWriteAsFinal(t *testing.T) {
+	s := newShard(t)
+	owner, c := s.cells[0], s.cells[1]
+	expectAccepted(t, owner.state, &Recovered{1, Lineage{Root: c.generation + 1}}, true)
+	s.lose = func(m letter) bool { return m.from == 0 && m.to != 1 || m.from == 1 }
+	owner.write("unconfirmed")
+	if s.run(300 * time.Millisecond); c.has("unconfirmed") || !c.envoy.InDoubt() {
+		t.Fatalf("the cell has %v (in doubt: %v)", c.log(), c.envoy.InDoubt())
 	}
 }

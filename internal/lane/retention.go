@@ -44,7 +44,7 @@ func (e *Envoy) spread(exceptions int) (v Vector) {
 }
 
 func (e *Envoy) tickSpread(now time.Duration) {
-	if now < e.spreadAt {
+	if now < e.spreadAt || e.InDoubt() {
 		return
 	}
 	e.spreadAt = now.Truncate(spreadInterval) + spreadInterval

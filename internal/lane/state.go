@@ -23,17 +23,18 @@ type State struct {
 	// It applies and accepts no entries meanwhile. Erased says that the old data is
 	// gone, so that there is no way back.
 	Loading, Erased bool
+	// Doubt says that the cell has to recover, even if its members have forgotten nothing.
+	Doubt bool
 
-	generation Generation
-	recovered  []Generation       // by region
-	intact     bool               // since it last recovered, every generation began with all the data
-	lost       topology.RegionSet // see Lost
-	spread     Vector             // see Spread
+	lineages []Lineage          // by region
+	lost     topology.RegionSet // see LostRegion
+	lostNode topology.NodeID
+	spread   Vector // see Spread
 }
 
 // NewState returns the state of an empty cell.
 func NewState(region topology.Region, regions int) *State {
-	return &State{Region: region, Logs: make([]Log, regions), recovered: make([]Generation, regions)}
+	return &State{Region: region, Logs: make([]Log, regions), Doubt: true, lineages: make([]Lineage, regions)}
 }
 
 // Code implements wire.Value.
@@ -43,12 +44,16 @@ func (s *State) Code(c *wire.Codec) {
 	c.Bool(&s.Drained)
 	c.Bool(&s.Loading)
 	c.Bool(&s.Erased)
-	wire.Int(c, &s.generation)
-	wire.Ints(c, &s.recovered, topology.MaxRegions)
-	c.Bool(&s.intact)
-	wire.Int(c, &s.lost)
+	if c.Since(2) {
+		c.Bool(&s.Doubt)
+		wire.Slice(c, &s.lineages, topology.MaxRegions, (*Lineage).Code)
+		wire.Int(c, &s.lost)
+		wire.Int(c, &s.lostNode)
+	} else {
+		s.decodeFirstRecovery(c)
+	}
 	s.spread.Code(c)
-	c.Require(len(s.recovered) == len(s.Logs) && int(s.Region) < len(s.Logs))
+	c.Require(len(s.lineages) == len(s.Logs) && int(s.Region) < len(s.Logs))
 	for id := range s.Logs {
 		log := &s.Logs[id]
 		c.Require(log.Tenure <= log.Applied)
@@ -59,15 +64,16 @@ func (s *State) Code(c *wire.Codec) {
 	}
 }
 
-// Enter notes the generation of the records that follow.
-func (s *State) Enter(generation Generation, whole bool) {
-	if generation != s.generation {
-		s.generation, s.intact, s.lost = generation, s.intact && whole, 0
-	}
+// decodeFirstRecovery reads what version 1 knew of recoveries. Its declarations lapsed
+// at a restart.
+func (s *State) decodeFirstRecovery(c *wire.Codec) {
+	var generation Generation
+	wire.Int(c, &generation)
+	wire.Slice(c, &s.lineages, topology.MaxRegions, (*Lineage).Code)
+	c.Bool(new(bool))
+	wire.Int(c, new(topology.RegionSet))
+	s.Doubt = generation == 0 || int(s.Region) >= len(s.lineages) || s.lineages[s.Region].Root != generation
 }
-
-// InDoubt reports whether the cell may have forgotten, and has yet to recover.
-func (s *State) InDoubt() bool { return s.generation == 0 || s.recovered[s.Region] != s.generation }
 
 // Apply takes a committed record. It reports whether the record was accepted,
 // which every replica decides alike.
@@ -81,18 +87,27 @@ func (s *State) Apply(record wire.Value, source Source) (accepted bool, err erro
 	case *Seal:
 		s.Logs[r.Lane].Promised = max(s.Logs[r.Lane].Promised, r.Epoch)
 	case *Recovered:
-		s.recovered[r.Region] = max(s.recovered[r.Region], r.Generation)
-		if r.Region == s.Region && !s.InDoubt() {
-			s.intact, s.lost = true, 0
+		if r.Region == s.Region {
+			s.Doubt, s.lost, s.lostNode = false, 0, 0
+		} else if r.Lineage.Root > s.lineages[r.Region].Root {
+			s.lost &^= topology.RegionSet(0).With(r.Region) // an old disk has brought the declaration back
 		}
+		s.lineages[r.Region].merge(r.Lineage)
+	case *Doubt:
+		s.Doubt = true
+	case *Forsaken:
+		clear(s.Logs)
+		s.Doubt, s.Loading, s.Erased, s.spread = true, false, false, Vector{}
+		s.lineages[s.Region].Losses = r.Losses
 	case *Spread:
 		s.spread.Merge(&r.Positions)
 	case *Drain:
 		s.Drained = r.On
-	case *Lost:
-		if s.InDoubt() {
-			s.lost = s.lost.With(r.Region)
-		}
+	case *LostRegion:
+		s.Doubt, s.lost = true, s.lost.With(r.Region)
+		s.lineages[r.Region].merge(r.Lineage)
+	case *LostNode:
+		s.Doubt, s.lostNode = true, r.Node
 	}
 	return true, nil
 }
@@ -105,6 +120,8 @@ func regionOf(record wire.Value) topology.Region {
 	case *Seal:
 		return max(r.Lane.Native(), r.Epoch.Owner())
 	case *Recovered:
+		return r.Region
+	case *LostRegion:
 		return r.Region
 	}
 	return 0
@@ -185,22 +202,38 @@ func (s *State) Summary() *State {
 	return summary
 }
 
-// Loaded ends Loading: the cell's data is now what the summary describes. A log
-// that goes on from there is kept, as it may hold writes that the cell confirmed.
-// Any other is shorter than the summary's, has been overruled, or ends in writes
-// that were never committed: see Log.conflict.
+// Continue adds this cell's entries to a summary that meets its needs, where they go on
+// from there. They may be writes that the cell confirmed.
+func (s *State) Continue(summary *State) {
+	for id := range summary.Logs {
+		if log, loaded := &s.Logs[id], &summary.Logs[id]; log.Holds(loaded.Last()) {
+			loaded.extend(log.recent[len(log.recent)-int(log.last-loaded.last):], 0)
+			loaded.sources = nil
+		}
+	}
+}
+
+// Loaded ends Loading: the cell's data is now what a continued summary describes. A log
+// that goes on from there is kept. Any other is shorter, or has been overruled.
+//
+// A former leader may have applied more than the one that asked for the copy. It goes
+// back, and takes the entries that it has let go of from the summary.
 func (s *State) Loaded(summary *State) {
 	s.Loading, s.Erased = false, false
 	for id, loaded := range summary.Logs {
-		log := &s.Logs[id]
+		log, copied := &s.Logs[id], loaded.PointAt(loaded.Applied)
 		promised := max(log.Promised, loaded.Promised)
-		if log.Holds(loaded.Last()) && log.opensAt(loaded.Tenure) {
-			log.finalize(loaded.Last())
+		switch {
+		case !log.Holds(copied):
+			*log = loaded
+		case log.Applied > loaded.Applied:
+			loaded.sources = log.sources
+			*log = loaded
+		default:
+			log.finalize(copied)
 			for log.Applied < loaded.Applied {
 				log.advance(0)
 			}
-		} else {
-			*log = loaded
 		}
 		log.Promised = promised
 	}

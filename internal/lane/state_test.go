@@ -55,9 +55,9 @@ func TestSealOutlivesTheLog(t *testing.T) {
 
 func TestBatchNeedsThePrecedingEntryByEpochAndPosition(t *testing.T) {
 	s, _ := stateWith(t, batch(first, Point{}, first, first))
-	expectAccepted(t, s, batch(third, Point{second, 2}, third), false)
-	expectAccepted(t, s, batch(third, Point{first, 3}, third), false)
-	expectAccepted(t, s, batch(third, Point{first, 2}, third), true)
+	expectAccepted(t, s, batch(third, point(second, 2), third), false)
+	expectAccepted(t, s, batch(third, point(first, 3), third), false)
+	expectAccepted(t, s, batch(third, point(first, 2), third), true)
 }
 
 func TestAcceptingAHigherEpochSeals(t *testing.T) {
@@ -75,11 +75,11 @@ func TestFetchingFromAHigherEpochSeals(t *testing.T) {
 
 func TestEntriesAreDroppedOnlyForTheirReplacements(t *testing.T) {
 	s, log := stateWith(t, batch(first, Point{}, first, first, first), &Seal{Epoch: second}, batch(second, Point{}, first))
-	if log.Last() != (Point{first, 3}) {
+	if log.Last() != point(first, 3) {
 		t.Fatalf("a seal and a batch without a conflict left %v", log)
 	}
 	expectAccepted(t, s, batch(second, Point{}, first, second), true)
-	if log.Last() != (Point{second, 2}) || !log.Holds(Point{first, 1}) {
+	if log.Last() != point(second, 2) || !log.Holds(point(first, 1)) {
 		t.Fatalf("a conflict at 2 left %v", log)
 	}
 }
@@ -114,15 +114,37 @@ func TestLoadKeepsEntriesBeyondTheCopy(t *testing.T) {
 	source.Next(0)
 	s, log := stateWith(t, batch(first, Point{}, first, first, first))
 	s.Loaded(source.Summary())
-	if log.Applied != 2 || log.Last() != (Point{first, 3}) {
+	if log.Applied != 2 || log.Last() != point(first, 3) {
 		t.Fatalf("the log is %v", log)
 	}
 }
 
-func TestWordThatARegionIsLostEndsWithTheGeneration(t *testing.T) {
-	s, _ := stateWith(t, &Lost{Region: 1})
-	s.Enter(2, false)
-	if s.lost != 0 {
-		t.Fatal("a cell that may have forgotten anew would not wait for the region")
+func TestFormerLeaderGoesBackToAnOlderCopy(t *testing.T) {
+	source, _ := stateWith(t, final(batch(first, Point{}, first)))
+	source.Next(0)
+	entries := batch(first, Point{}, first, first, first)
+	leader, _ := stateWith(t, entries)
+	former, log := stateWith(t, final(entries))
+	for range entries.Entries {
+		former.Next(0)
+	}
+	summary := source.Summary()
+	leader.Continue(summary)
+	if former.Loaded(summary); log.Applied != 1 || log.Last() != point(first, 3) {
+		t.Fatalf("the log is %v", log)
+	}
+	expectAccepted(t, former, final(batch(first, log.Last())), true)
+	if _, next, _ := former.Next(0); next.Position != 2 {
+		t.Fatalf("entry %d is applied next", next.Position)
+	}
+}
+
+func TestWordThatARegionIsLostLapsesOnceItRecovers(t *testing.T) {
+	s, _ := stateWith(t, &LostRegion{1, Lineage{Root: 5, Losses: 1}}, &Recovered{1, Lineage{Root: 5, Losses: 1}})
+	if !s.lost.Has(1) {
+		t.Fatal("the declaration did not hold")
+	}
+	if expectAccepted(t, s, &Recovered{1, Lineage{Root: 6, Losses: 1}}, true); s.lost.Has(1) {
+		t.Fatal("a cell on old disks would not wait for a region that has been rebuilt")
 	}
 }

@@ -178,7 +178,7 @@ func (e *Envoy) onConsent(t *track, p *peer, m *Consent) {
 func (e *Envoy) onBid(t *track, p *peer, m *Bid) {
 	now := e.env.Now()
 	switch {
-	case e.state.InDoubt() || !e.env.Leads():
+	case e.InDoubt() || !e.env.Leads():
 	case m.Epoch == 0:
 		if e.wouldConsent(t, p, m, now) {
 			e.env.Send(p.region, &Consent{Lane: t.id, Nonce: m.Nonce, Promised: t.log.Promised})

@@ -39,6 +39,15 @@ type stream struct {
 
 func (t *tenure) leased(now time.Duration) bool { return t != nil && now < t.leaseEnd }
 
+// resumeTenures carries on in the lanes that the cell's last leader owned.
+func (e *Envoy) resumeTenures() {
+	for _, t := range e.lanes {
+		if last := t.log.Last(); e.active() && last.Position > 0 && last.Epoch == t.log.Promised && last.Epoch.Owner() == e.self {
+			e.beginTenure(t, last.Epoch)
+		}
+	}
+}
+
 // beginTenure appends the entry that opens a tenure. Once that is final, so is
 // all that the log held before.
 func (e *Envoy) beginTenure(t *track, epoch Epoch) {
@@ -90,7 +99,7 @@ func (e *Envoy) Append(id ID, after Vector, payload []byte, waiting topology.Reg
 
 func (e *Envoy) append(t *track, entry Entry) {
 	own := t.tenure
-	entry.Point = Point{own.epoch, own.head.Position + 1}
+	entry.Point = Point{own.epoch, e.env.Term(), own.head.Position + 1}
 	e.env.Propose(&Batch{Lane: t.id, Epoch: own.epoch, Prev: own.head, Entries: []Entry{entry}, Final: t.log.Final})
 	own.head = entry.Point
 }

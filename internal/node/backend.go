@@ -70,35 +70,50 @@ func (b backend) Admin(ctx context.Context, args [][]byte) ([]byte, error) {
 	case verb == "DIGEST" && len(args) == 1:
 		return b.digests()
 	case verb == "DRAIN" && len(args) == 1:
-		return b.orderCells(ctx, call.Drain, 0)
+		return b.orderCells(ctx, call.Request{Kind: call.Drain})
 	case verb == "UNDRAIN" && len(args) == 1:
-		return b.orderCells(ctx, call.Undrain, 0)
+		return b.orderCells(ctx, call.Request{Kind: call.Undrain})
 	case verb == "LOST" && len(args) == 2:
-		region, ok := b.config.Cluster.RegionNamed(string(args[1]))
-		if !ok {
-			return nil, fmt.Errorf("the cluster has no region %q", args[1])
-		}
-		return b.orderCells(ctx, call.DeclareLost, region)
+		return b.declareLost(ctx, string(args[1]))
+	case verb == "VOUCH" && len(args) == 1:
+		return b.orderCells(ctx, call.Request{Kind: call.Vouch})
 	}
-	return nil, errors.New("HS.ADMIN takes STATUS, NODES, DIGEST, DRAIN, UNDRAIN, LOST region, REGION, ADD-NODES name…, DRAIN-NODES name… or REPLACE-NODE old new")
+	return nil, errors.New("HS.ADMIN takes STATUS, NODES, DIGEST, DRAIN, UNDRAIN, LOST name, VOUCH, REGION, ADD-NODES name…, DRAIN-NODES name… or REPLACE-NODE old new")
+}
+
+// declareLost declares the loss of another region, or of one of this region's nodes.
+func (b backend) declareLost(ctx context.Context, name string) ([]byte, error) {
+	if region, ok := b.config.Cluster.RegionNamed(name); ok {
+		return b.orderCells(ctx, call.Request{Kind: call.DeclareLost, Region: region})
+	}
+	order := call.Request{Kind: call.DeclareNodeLost}
+	b.onHost(func() {
+		for _, n := range b.host.Directory().Record(b.self.Region).Nodes {
+			if n.Name == name {
+				order.Node = n.ID
+			}
+		}
+	})
+	if order.Node == 0 {
+		return nil, fmt.Errorf("the cluster has no region %[1]q, and this region no node %[1]q", name)
+	}
+	return b.orderCells(ctx, order)
 }
 
 // orderCells gives an operator's order to all of this region's cells.
-func (b backend) orderCells(ctx context.Context, kind call.Kind, region topology.Region) ([]byte, error) {
+func (b backend) orderCells(ctx context.Context, order call.Request) ([]byte, error) {
 	cluster := b.config.Cluster
 	ended := make(chan *call.Call, cluster.Shards)
 	for shard := range topology.Shard(cluster.Shards) {
-		b.Submit(&call.Call{
-			Request: call.Request{Kind: kind, Slot: cluster.SlotsOf(shard).First, Region: region},
-			Done:    func(c *call.Call) { ended <- c },
-		})
+		order.Slot = cluster.SlotsOf(shard).First
+		b.Submit(&call.Call{Request: order, Done: func(c *call.Call) { ended <- c }})
 	}
 	b.Flush()
 	for range cluster.Shards {
 		select {
 		case c := <-ended:
 			if c.Outcome != call.Answered {
-				return nil, fmt.Errorf("shard %d may not have taken the order, so repeat it: %s", cluster.ShardOf(c.Slot), c.Reply)
+				return nil, fmt.Errorf("shard %d has not confirmed the order, which is safe to repeat: %s", cluster.ShardOf(c.Slot), c.Reply)
 			}
 		case <-ctx.Done():
 			return nil, ctx.Err()

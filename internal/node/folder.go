@@ -10,6 +10,7 @@ import (
 
 	"github.com/homestead-db/homestead/internal/atomicfile"
 	"github.com/homestead-db/homestead/internal/host"
+	"github.com/homestead-db/homestead/internal/marks"
 	"github.com/homestead-db/homestead/internal/store"
 	"github.com/homestead-db/homestead/internal/topology"
 	"github.com/homestead-db/homestead/internal/wal"
@@ -31,6 +32,9 @@ func (n *node) openStore() (err error) {
 	dir := n.config.Dir
 	if err := claimFolder(dir, n.config.Cluster, n.config.Self); err != nil {
 		return err
+	}
+	if n.marks, err = marks.Open(dir, n.config.Cluster.ID+" "+n.self.Name, n.config.Cluster.Shards); err != nil {
+		return fmt.Errorf("keeping the marks that tell a crash from an old disk: %w", err)
 	}
 	options := store.Options{FS: n.config.FS, MemoryBytes: n.config.MemoryBytes, Logger: n.logger, Fatal: world{n}.Fail}
 	if _, err := os.Stat(filepath.Join(dir, damagedFile)); err != nil {

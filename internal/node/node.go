@@ -18,6 +18,7 @@ import (
 	"github.com/homestead-db/homestead/internal/cell"
 	"github.com/homestead-db/homestead/internal/config"
 	"github.com/homestead-db/homestead/internal/host"
+	"github.com/homestead-db/homestead/internal/marks"
 	"github.com/homestead-db/homestead/internal/server"
 	"github.com/homestead-db/homestead/internal/store"
 	"github.com/homestead-db/homestead/internal/topology"
@@ -43,6 +44,7 @@ type node struct {
 
 	store     *store.Store
 	log       *wal.Log
+	marks     *marks.Table
 	host      *host.Host
 	loop      *loop
 	transport *transport.Transport
@@ -102,7 +104,7 @@ func (n *node) openHost() (err error) {
 	batchBytes := min(max(replicaBytes/64, 128<<10), 1<<20)
 	saved, save := n.savedDirectory()
 	n.host, err = host.New(host.Config{
-		Cluster: p.Cluster, Self: n.self, Store: n.store, OpenDisk: n.openLog,
+		Cluster: p.Cluster, Self: n.self, Store: n.store, Marks: n.marks, OpenDisk: n.openLog,
 		KeptSegments: uint32(max(2, p.LogBytes/segmentBytes)),
 		Limits: cell.Limits{
 			DirtyBytes:         replicaBytes / 4,
@@ -273,6 +275,9 @@ func (n *node) closeStorage() {
 	}
 	if n.store != nil {
 		err = errors.Join(err, n.store.Close())
+	}
+	if n.marks != nil {
+		err = errors.Join(err, n.marks.Close())
 	}
 	if err != nil {
 		n.logger.Warn("closing the node's folder", "error", err)

@@ -51,7 +51,7 @@ func TestConfirmedWritesSurviveAPowerCutEverywhere(t *testing.T) {
 			unsynced += p.folder.log.unsynced()
 		}
 		w.expect(unsynced > 0, "the disks have nothing to lose")
-		restart := w.kill(w.processes...)
+		restart := w.reboot(w.processes...)
 		w.stop(probers...)
 		w.expectSeen("write ok")
 		restart()
@@ -113,23 +113,25 @@ func TestOldDiskDoesNotOutvoteTheOnlyCopy(t *testing.T) {
 
 func TestCellThatMayHaveForgottenWaitsForADarkRegion(t *testing.T) {
 	waiting := func(w *world) string { return w.leader(usEast).cells()[0].Status().Waiting }
-	t.Run("for a pause, if all its members have their data", func(t *testing.T) {
+	t.Run("but not if its members show that they forgot nothing", func(t *testing.T) {
 		play(t, func(w *world) {
 			w.kill(w.nodesIn(euNorth)...)
 			w.kill(w.nodesIn(usEast)...)()
-			w.run(2 * second)
-			w.expect(strings.Contains(waiting(w), "word from eu-north"), "the cell waits for %q", waiting(w))
-			w.await(10*second, func() string { return w.unready(w.nodesIn(usEast)) })
+			w.await(5*second, func() string { return w.unready(w.nodesIn(usEast)) })
 		})
 	})
-	t.Run("or else until it is declared lost", func(t *testing.T) {
+	t.Run("or else until it is declared lost, along with any silent member", func(t *testing.T) {
 		play(t, func(w *world) {
 			w.wipe(w.nodesIn(euNorth)...)
-			w.kill(w.nodesIn(usEast)[2])
-			w.kill(w.nodesIn(usEast)[:2]...)()
+			w.wipe(w.nodesIn(usEast)[2])
+			w.reboot(w.nodesIn(usEast)[:2]...)()
 			w.run(15 * second)
 			w.expect(strings.Contains(waiting(w), "word from eu-north"), "the cell waits for %q", waiting(w))
 			w.insist(usEast, call.DeclareLost, euNorth)
+			w.run(5 * second)
+			silent := w.nodesIn(usEast)[2].node
+			w.expect(strings.Contains(waiting(w), "word from "+silent.Name), "the cell waits for %q", waiting(w))
+			w.command(usEast, call.Request{Kind: call.DeclareNodeLost, Node: silent.ID})
 			w.await(5*second, func() string { return w.unready(w.nodesIn(usEast)[:2]) })
 			w.must(w.write(w.gateway(usEast), w.homed(euNorth, "user")))
 		})

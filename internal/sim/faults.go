@@ -58,6 +58,16 @@ func (w *world) kill(processes ...*process) (restart func()) {
 	})
 }
 
+// reboot is kill for whole machines, whose memory is gone too.
+func (w *world) reboot(processes ...*process) (restart func()) {
+	w.tracef(nil, "%s", describe("reboot", processes))
+	restart = w.kill(processes...)
+	for _, p := range processes {
+		p.marks = nil
+	}
+	return restart
+}
+
 // replace kills nodes, and gives each the folder that change makes for it.
 func (w *world) replace(change func(*process) *folder, nodes ...*process) (restart func()) {
 	restart = w.kill(nodes...)

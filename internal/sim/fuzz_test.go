@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/homestead-db/homestead/internal/host"
+	"github.com/homestead-db/homestead/internal/marks"
 	"github.com/homestead-db/homestead/internal/store"
 )
 
@@ -51,7 +52,7 @@ func open(t *testing.T, p *process, folder *folder) {
 	env := &life{process: &process{world: p.world, node: p.node, folder: folder}, origin: second}
 	err := p.attempt(func() {
 		h, err := host.New(host.Config{
-			Cluster: p.cluster, Self: p.node, Store: folder.store, KeptSegments: p.keptSegments, Limits: p.limits,
+			Cluster: p.cluster, Self: p.node, Store: folder.store, Marks: marks.Private(p.shards), KeptSegments: p.keptSegments, Limits: p.limits,
 			OpenDisk:      func(replay host.Replay) (host.Disk, error) { return folder.log.open(p.segmentBytes, replay) },
 			SaveDirectory: func([]byte) {}, Env: env, Logger: slog.New(slog.DiscardHandler),
 		})

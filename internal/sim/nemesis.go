@@ -45,10 +45,10 @@ type faultKind struct {
 var reshuffling = faultKind{"nodes added and drained", (*nemesis).reshuffle}
 
 var faultKinds = []faultKind{
-	{"crash of a node", func(n *nemesis) func() { return n.kill(n.victim()) }},
-	{"crash of two nodes", func(n *nemesis) func() { return n.kill(n.victim(), n.victim()) }},
-	{"crash of a region", func(n *nemesis) func() { return n.kill(n.nodesIn(n.focus)...) }},
-	{"crash of everything", func(n *nemesis) func() { return n.kill(n.processes...) }},
+	{"crash of a node", func(n *nemesis) func() { return n.crash(n.victim()) }},
+	{"crash of two nodes", func(n *nemesis) func() { return n.crash(n.victim(), n.victim()) }},
+	{"crash of a region", func(n *nemesis) func() { return n.crash(n.nodesIn(n.focus)...) }},
+	{"crash of everything", func(n *nemesis) func() { return n.crash(n.processes...) }},
 	{"crash of a region but for one node", (*nemesis).restartWithoutOne},
 	{"clean shutdown", (*nemesis).shutDown},
 	{"pause of a node", func(n *nemesis) func() { return n.pause(n.victim()) }},
@@ -146,6 +146,11 @@ func (n *nemesis) ambush(p *process, event string) {
 	}
 }
 
+// crash stops processes, and often their machines too.
+func (n *nemesis) crash(processes ...*process) (restart func()) {
+	return pick(n.random, n.kill, n.reboot)(processes...)
+}
+
 func (n *nemesis) victim() *process {
 	if n.chance(0.5) {
 		return n.leader(n.focus)
@@ -170,8 +175,8 @@ func (n *nemesis) forget(lose func(...*process) func(), alone bool, nodes ...*pr
 func (n *nemesis) restartWithoutOne() (end func()) {
 	straggler := n.victim()
 	others := slices.DeleteFunc(slices.Clone(n.nodesIn(n.focus)), func(p *process) bool { return p == straggler })
-	n.kill(others...)()
-	return n.kill(straggler)
+	n.crash(others...)()
+	return n.crash(straggler)
 }
 
 func (n *nemesis) shutDown() (end func()) {
@@ -210,12 +215,13 @@ func (n *nemesis) drain() (end func()) {
 	return n.record(history.Fault{Name: "drain " + n.cluster.Regions[region]}, func() { n.order(region, call.Undrain, 0) })
 }
 
-// declareLost wipes a region, and tells the others not to wait for it.
+// declareLost wipes a region, restarts another, and tells the others not to wait for it.
 func (n *nemesis) declareLost() (end func()) {
 	lost := n.focus
 	restart := n.forget(n.wipe, false, n.nodesIn(lost)...)
 	if restart != nil {
-		n.after(n.between(0, 2*second), func() {
+		n.crash(n.nodesIn(n.anyRegionBut(lost))...)()
+		n.after(n.between(0, 3*second), func() {
 			for region := range topology.Region(n.regions) {
 				if region != lost && n.nodesIn(lost)[0].life == nil {
 					n.order(region, call.DeclareLost, lost)

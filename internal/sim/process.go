@@ -7,6 +7,7 @@ import (
 
 	"github.com/homestead-db/homestead/internal/cell"
 	"github.com/homestead-db/homestead/internal/host"
+	"github.com/homestead-db/homestead/internal/marks"
 	"github.com/homestead-db/homestead/internal/topology"
 	"github.com/homestead-db/homestead/internal/transport"
 )
@@ -20,6 +21,8 @@ type process struct {
 	node   topology.Node
 	folder *folder // nil for a gateway
 	life   *life   // nil while it is down
+	// marks are in the machine's memory. It is nil until the first start after a boot.
+	marks *marks.Table
 	// ignores, unless nil, picks the messages that never reach it.
 	ignores func(host.Event) bool
 	// supplanted says that a script has let former members take over its cell.
@@ -63,7 +66,10 @@ func (p *process) start() {
 		Env: l, Logger: slog.New(logHandler{process: p}),
 	}
 	if p.folder != nil {
-		cfg.Store, cfg.LostAfter = p.folder.store, p.lostAfter
+		if p.marks == nil {
+			p.marks = marks.Private(p.shards)
+		}
+		cfg.Store, cfg.Marks, cfg.LostAfter = p.folder.store, p.marks, p.lostAfter
 		cfg.SavedDirectory, cfg.SaveDirectory = p.folder.directory, func(saved []byte) { p.folder.directory = saved }
 		cfg.OpenDisk = func(replay host.Replay) (host.Disk, error) { return p.folder.log.open(p.segmentBytes, replay) }
 	}
@@ -75,7 +81,7 @@ func (p *process) start() {
 	l.wake(0)
 }
 
-// crash cuts the power: memory is gone, and so is any part of what was not synced.
+// crash ends the process, and loses any part of what it had not synced.
 func (p *process) crash() {
 	if p.life == nil {
 		return

@@ -219,9 +219,14 @@ func (w *world) disconnect(p *process) {
 // order gives an operator's order to each of a region's cells, through its
 // gateway, and counts those that took it.
 func (w *world) order(region topology.Region, kind call.Kind, about topology.Region) (taken *int) {
+	return w.command(region, call.Request{Kind: kind, Region: about})
+}
+
+func (w *world) command(region topology.Region, order call.Request) (taken *int) {
 	taken = new(int)
 	for shard := range topology.Shard(w.shards) {
-		c := &call.Call{Request: call.Request{Kind: kind, Slot: w.cluster.SlotsOf(shard).First, Region: about}}
+		order.Slot = w.cluster.SlotsOf(shard).First
+		c := &call.Call{Request: order}
 		c.Done = func(c *call.Call) {
 			if c.Outcome == call.Answered {
 				*taken++

@@ -1,0 +1,107 @@
+package cell
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+
+	"github.com/homestead-db/homestead/internal/call"
+	"github.com/homestead-db/homestead/internal/group"
+	"github.com/homestead-db/homestead/internal/lane"
+	"github.com/homestead-db/homestead/internal/resp"
+	"github.com/homestead-db/homestead/internal/topology"
+	"github.com/homestead-db/homestead/internal/wire"
+)
+
+// A recovery joins what the group knows of its members' disks to what the envoy hears from
+// the other regions, and to what an operator says.
+
+func (l *leader) Term() lane.Term              { return lane.Term(l.office.Term) }
+func (l *leader) Generation() lane.Generation  { return lane.Generation(l.office.Term.Generation()) }
+func (l *leader) Provisional() bool            { return l.group.Provisional() }
+func (l *leader) Absent() []topology.NodeID    { return l.group.Absent() }
+func (l *leader) Reform(above lane.Generation) { l.group.Reform(group.Generation(above)) }
+
+func (l *leader) Establish(record wire.Value) bool {
+	l.propose() // what was proposed earlier comes first
+	if l.leader != l || !l.group.Establish(l.format.Append(nil, &records{record})) {
+		return false
+	}
+	l.congestion.proposed(l.env.Now())
+	return true
+}
+
+func (c *Cell) inDoubt() bool { return c.lanes.Doubt || c.group.Provisional() }
+
+// command carries out an operator's order. It is answered once that has been applied.
+func (l *leader) command(job *Job) {
+	var err error
+	switch job.Kind {
+	case call.DeclareLost:
+		err = l.envoy.DeclareLost(job.Region)
+	case call.DeclareNodeLost:
+		err = l.envoy.DeclareNodeLost(job.Node)
+	case call.Vouch:
+		err = l.vouch()
+	default:
+		l.Propose(&lane.Drain{On: job.Kind == call.Drain})
+	}
+	switch {
+	case err != nil:
+		job.Owner.Finished(job.Kind.Failure(false, err.Error()))
+	case job.Kind != call.Drain && job.Kind != call.Undrain && len(l.proposal) == 0 && !l.group.Establishing():
+		job.Owner.Finished(orderTaken()) // and a cell that only waits keeps a blank log
+	default:
+		l.orders = append(l.orders, job)
+		l.Propose(&barrier{})
+	}
+}
+
+// vouchable reports whether the cell is in doubt only because its members have rebooted.
+func (l *leader) vouchable() bool {
+	return l.Provisional() && !l.lanes.Doubt && l.group.Trust() >= group.Rebooted
+}
+
+func (l *leader) vouch() error {
+	switch {
+	case !l.inDoubt() || l.group.Establishing():
+	case !l.vouchable():
+		return errors.New("the cell is known to have lost data, so it must hear from the other regions")
+	case l.group.Believe(group.Rebooted):
+		l.logger.Warn("going on, on an operator's word that the disks are not old")
+	}
+	return nil
+}
+
+func (l *leader) passBarrier() {
+	job := l.orders[0]
+	l.orders = l.orders[1:]
+	job.Owner.Finished(orderTaken())
+}
+
+func orderTaken() call.Result { return call.Result{Reply: resp.AppendSimple(nil, "OK")} }
+
+// awaited says whom a recovery waits for, if anyone, and what an operator can do instead.
+func (l *leader) awaited() string {
+	regions, nodes := l.envoy.Awaited()
+	var names, orders []string
+	if len(regions)+len(nodes) > 0 && l.vouchable() {
+		orders = append(orders, "if no disk in this region has been replaced or restored since it last served, "+
+			"`homestead vouch` goes on, and loses writes if one has")
+	}
+	for _, region := range regions {
+		name := l.cluster.Regions[region]
+		names = append(names, name)
+		orders = append(orders, fmt.Sprintf("if %[1]s is gone for good, `homestead declare-lost %[1]s` gives up the writes that only it still has", name))
+	}
+	for _, id := range nodes {
+		node, _ := l.env.Lookup(id)
+		names = append(names, node.Name)
+		orders = append(orders, fmt.Sprintf("if %[1]s is gone for good, `homestead declare-lost %[1]s` in %[2]s gives up the writes that only it still has",
+			node.Name, l.cluster.Regions[node.Region]))
+	}
+	if names == nil {
+		return ""
+	}
+	return fmt.Sprintf("word from %s on what the cell may have forgotten (%s)", strings.Join(names, " and "), strings.Join(orders, "; "))
+}

@@ -1,0 +1,138 @@
+package group
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"github.com/homestead-db/homestead/internal/topology"
+	"github.com/homestead-db/homestead/internal/wire"
+)
+
+// A Formation founds a generation, which is a Raft group of its own that starts from
+// the best of its founders' logs. Any member that cannot rejoin may send one.
+//
+// Only founders take part until the generation is established. So none of them can have
+// forgotten a vote in it, and the log of a member that was silent stays as it is. If that
+// one returns in time, all form again, and its log may turn out to be the best.
+type Formation struct {
+	Term Term
+	// Floor ends the best log.
+	Floor    Point
+	Founders []Founder
+}
+
+// A Founder is a member as it described itself. It accepts the formation only while that
+// is still true, so an earlier generation can have committed nothing since.
+type Founder struct {
+	ID    topology.NodeID
+	Life  uint64
+	Last  Point
+	Trust Trust
+}
+
+// Code implements wire.Value.
+func (f *Formation) Code(c *wire.Codec) {
+	wire.Int(c, &f.Term)
+	f.Floor.Code(c)
+	wire.Slice(c, &f.Founders, math.MaxInt8, func(m *Founder, c *wire.Codec) {
+		wire.Int(c, &m.ID)
+		wire.Int(c, &m.Life)
+		m.Last.Code(c)
+		wire.Int(c, &m.Trust)
+	})
+}
+
+func (f *Formation) founder(id topology.NodeID) *Founder {
+	if f != nil {
+		if i := slices.IndexFunc(f.Founders, func(m Founder) bool { return m.ID == id }); i >= 0 {
+			return &f.Founders[i]
+		}
+	}
+	return nil
+}
+
+// trust returns the best that a quorum of some voters brought to the formation.
+func (f *Formation) trust(voters []topology.NodeID, quorum int) Trust {
+	var trusts []Trust
+	for _, id := range voters {
+		if m := f.founder(id); m != nil {
+			trusts = append(trusts, m.Trust)
+		}
+	}
+	if slices.Sort(trusts); len(trusts) < quorum {
+		return Broken
+	}
+	return trusts[len(trusts)-quorum]
+}
+
+// intact reports whether the formation's founders will need no recovery, if they all accept.
+func (f *Formation) intact(members Members) bool {
+	return f.trust(members.Voters, members.quorum()) == Unbroken
+}
+
+// draftFormation returns a formation of this replica and the voters that have answered it.
+// Its term is only the highest of theirs.
+func (g *Group) draftFormation() *Formation {
+	f, best := new(Formation), new(Welcome)
+	for _, id := range g.members.Voters {
+		m := g.rejoin.answers[id].Welcome
+		if id == g.self {
+			m = g.describe()
+		} else if m == nil {
+			continue
+		}
+		if cmp.Or(best.Standing.compare(m.Standing), best.Last.compare(m.Last)) < 0 {
+			best = m
+		}
+		f.Term, f.Founders = max(f.Term, m.Term), append(f.Founders, Founder{id, m.Life, m.Last, m.Trust})
+	}
+	f.Floor = best.Last
+	return f
+}
+
+func (g *Group) form(f *Formation) {
+	f.Term = max(f.Term.Generation(), g.rejoin.above).successor(g.env.Random())
+	g.logger.Info("re-forming the cell, which may have forgotten", "members_heard", len(f.Founders), "term", f.Term)
+	for _, m := range f.Founders {
+		if m.ID != g.self {
+			g.env.Send(m.ID, f)
+		}
+	}
+	g.onFormation(g.self, f)
+}
+
+func (g *Group) onFormation(from topology.NodeID, f *Formation) {
+	m := f.founder(g.self)
+	if m != nil && m.Life == g.life && m.Last == g.lastKept() && f.Term > g.term && !g.retired && !g.ledByOtherThan(from) {
+		g.formation = f
+		g.enter(f.Term, f.Floor, f.Floor.Before(m.Last))
+	}
+}
+
+// present reports whether a leader has heard a voter in its generation. One that is only
+// listed as a founder may have refused, for having committed more since.
+func (g *Group) present(id topology.NodeID) bool {
+	return id == g.self || g.leader.peer(id).loyalAsOf != 0
+}
+
+// Absent returns the voters that have no part in a leader's provisional generation. Their
+// disks may hold committed entries that its log lacks.
+func (g *Group) Absent() []topology.NodeID {
+	if !g.Provisional() {
+		return nil
+	}
+	return slices.DeleteFunc(slices.Clone(g.members.Voters), g.present)
+}
+
+// Trust returns the best that a quorum brought to a leader's provisional generation.
+func (g *Group) Trust() Trust {
+	absent := func(id topology.NodeID) bool { return !g.present(id) }
+	return g.formation.trust(slices.DeleteFunc(slices.Clone(g.members.Voters), absent), g.members.quorum())
+}
+
+// Believe makes a leader establish its generation as the continuation of the last, if a
+// quorum has some trust or more. It reports whether that is under way.
+func (g *Group) Believe(trust Trust) bool {
+	return g.Provisional() && !g.leader.changing && g.Trust() >= trust && g.proposeChange(change{members: g.members})
+}

@@ -1,0 +1,42 @@
+package lane
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/homestead-db/homestead/internal/topology"
+)
+
+// An operator's orders end a recovery's waits. Each proposes what it takes, and does
+// nothing in a cell that is not waiting.
+
+var errBusy = errors.New("the cell has only just begun to recover")
+
+func (e *Envoy) waiting() bool { return e.recovery != nil && !e.recovery.proposed && !e.superseded }
+
+// DeclareLost lets the recovery go on without a region, whose data is then never used again.
+func (e *Envoy) DeclareLost(region topology.Region) error {
+	switch p, now := e.peer(region), e.env.Now(); {
+	case p == nil:
+		return errors.New("a region cannot declare itself lost")
+	case !e.waiting() || e.state.lost.Has(region):
+	case p.inTouch(now):
+		return fmt.Errorf("%s is answering", e.cluster.Regions[region])
+	case now-e.started < leaseTime:
+		return errBusy
+	default:
+		lineage := e.reportedLineages()[region]
+		lineage.Losses++
+		e.env.Propose(&LostRegion{region, lineage})
+	}
+	return nil
+}
+
+// DeclareNodeLost lets recoveries go on without a member that the cell has formed without.
+func (e *Envoy) DeclareNodeLost(node topology.NodeID) error {
+	if e.waiting() && slices.Contains(e.env.Absent(), node) && !e.env.Establish(&LostNode{node}) {
+		return errBusy
+	}
+	return nil
+}

@@ -1,0 +1,60 @@
+// Package marks keeps a node's group.Marks in shared memory, which outlives the process
+// and is gone after a reboot.
+package marks
+
+import (
+	"encoding/binary"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/homestead-db/homestead/internal/group"
+	"github.com/homestead-db/homestead/internal/topology"
+)
+
+// A slot is a checksum, and then a mark's four numbers. A process that is killed while it
+// stores one leaves no mark, which only costs it trust.
+const (
+	wordBytes = 8
+	slotBytes = 5 * wordBytes
+)
+
+// A Table has a slot for each shard. It implements group.Marks.
+type Table struct {
+	slots   []byte
+	release func() error
+}
+
+func (t *Table) slot(shard topology.Shard) (checksum, mark []byte) {
+	slot := t.slots[int(shard)*slotBytes:][:slotBytes]
+	return slot[:wordBytes], slot[wordBytes:]
+}
+
+// Load returns the last mark that was stored for a shard.
+func (t *Table) Load(shard topology.Shard) (group.Mark, bool) {
+	checksum, mark := t.slot(shard)
+	if binary.NativeEndian.Uint64(checksum) != xxhash.Sum64(mark) {
+		return group.Mark{}, false
+	}
+	word := func(i int) uint64 { return binary.NativeEndian.Uint64(mark[i*wordBytes:]) }
+	return group.Mark{
+		Trust: group.Trust(word(0)), Term: group.Term(word(1)),
+		Last: group.Point{Term: group.Term(word(2)), Index: group.Index(word(3))},
+	}, true
+}
+
+// Store replaces a shard's mark. It makes no system call.
+func (t *Table) Store(shard topology.Shard, m group.Mark) {
+	checksum, mark := t.slot(shard)
+	for i, word := range [...]uint64{uint64(m.Trust), uint64(m.Term), uint64(m.Last.Term), uint64(m.Last.Index)} {
+		binary.NativeEndian.PutUint64(mark[i*wordBytes:], word)
+	}
+	binary.NativeEndian.PutUint64(checksum, xxhash.Sum64(mark))
+}
+
+// Close leaves the marks for the next process.
+func (t *Table) Close() error { return t.release() }
+
+// Private returns a table that ends with the process, as if every start followed a reboot.
+func Private(shards int) *Table {
+	return &Table{slots: make([]byte, shards*slotBytes), release: func() error { return nil }}
+}

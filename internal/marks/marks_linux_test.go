@@ -1,0 +1,71 @@
+package marks
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/homestead-db/homestead/internal/group"
+)
+
+var example = group.Mark{Trust: group.Unbroken, Term: 1 << 50, Last: group.Point{Term: 1 << 49, Index: 7}}
+
+// marked returns a folder whose node has stored a mark for shard 2, and stopped.
+func marked(t *testing.T) (folder string) {
+	folder = filepath.Join(t.TempDir(), "node")
+	if err := os.Mkdir(folder, 0o700); err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _ = Forget(folder) })
+	open(t, folder, "a").Store(2, example)
+	return folder
+}
+
+func open(t *testing.T, folder, identity string) *Table {
+	table, err := Open(folder, identity, 3)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _ = table.Close() })
+	return table
+}
+
+func TestAMarkOutlivesItsTable(t *testing.T) {
+	table := open(t, marked(t), "a")
+	if mark, found := table.Load(2); !found || mark != example {
+		t.Errorf("the mark is %+v (found: %v)", mark, found)
+	}
+	if _, found := table.Load(1); found {
+		t.Error("another shard has a mark")
+	}
+}
+
+func TestNoMarkIsFound(t *testing.T) {
+	for name, reopen := range map[string]func(t *testing.T, folder string) *Table{
+		"by another node": func(t *testing.T, folder string) *Table { return open(t, folder, "b") },
+		"after a reboot": func(t *testing.T, folder string) *Table {
+			if err := Forget(folder); err != nil {
+				t.Fatal(err)
+			}
+			return open(t, folder, "a")
+		},
+		"once the folder is gone": func(t *testing.T, folder string) *Table {
+			if err := os.Remove(folder); err != nil {
+				t.Fatal(err)
+			}
+			return open(t, folder, "a")
+		},
+		"if it was half stored": func(t *testing.T, folder string) *Table {
+			table := open(t, folder, "a")
+			_, mark := table.slot(2)
+			mark[len(mark)-wordBytes]++
+			return table
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			if mark, found := reopen(t, marked(t)).Load(2); found {
+				t.Errorf("the mark is %+v", mark)
+			}
+		})
+	}
+}

@@ -1,0 +1,92 @@
+package marks
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"syscall"
+)
+
+// A file is a header with the path of its node's folder, and then the slots.
+const (
+	sharedMemory = "/dev/shm"
+	filePattern  = "homestead-%s.marks"
+	headerBytes  = 4096
+)
+
+// Open returns the table of the node that has some identity, and its data in some folder.
+func Open(folder, identity string, shards int) (*Table, error) {
+	folder, err := filepath.Abs(folder)
+	if err != nil {
+		return nil, err
+	}
+	removeOrphans()
+	file, err := os.OpenFile(pathFor(folder, identity), os.O_RDWR|os.O_CREATE|syscall.O_NOFOLLOW, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	defer func() { _ = file.Close() }() // the mapping stays
+	info, err := file.Stat()
+	if err != nil {
+		return nil, err
+	}
+	if !ours(info) {
+		return nil, fmt.Errorf("%s belongs to another user, so remove it", file.Name())
+	}
+	size := headerBytes + shards*slotBytes
+	if info.Size() != int64(size) {
+		// Written out, so that a lack of memory is an error now and not a fault later.
+		fresh := make([]byte, size)
+		copy(fresh[:headerBytes], folder)
+		if _, err := file.WriteAt(fresh, 0); err != nil {
+			return nil, err
+		}
+	}
+	memory, err := syscall.Mmap(int(file.Fd()), 0, size, syscall.PROT_READ|syscall.PROT_WRITE, syscall.MAP_SHARED)
+	if err != nil {
+		return nil, fmt.Errorf("mapping %s: %w", file.Name(), err)
+	}
+	return &Table{slots: memory[headerBytes:], release: func() error { return syscall.Munmap(memory) }}, nil
+}
+
+// Forget does to a folder's marks what a reboot would.
+func Forget(folder string) error {
+	folder, err := filepath.Abs(folder)
+	if err == nil {
+		remove(func(of string) bool { return of == folder })
+	}
+	return err
+}
+
+func pathFor(folder, identity string) string {
+	sum := sha256.Sum256([]byte(folder + "\x00" + identity))
+	return filepath.Join(sharedMemory, fmt.Sprintf(filePattern, fmt.Sprintf("%x", sum[:16])))
+}
+
+func ours(info fs.FileInfo) bool { return info.Sys().(*syscall.Stat_t).Uid == uint32(os.Geteuid()) }
+
+// removeOrphans frees the memory of nodes whose folders are gone.
+func removeOrphans() {
+	remove(func(folder string) bool {
+		_, err := os.Stat(folder)
+		return errors.Is(err, fs.ErrNotExist)
+	})
+}
+
+// remove removes this user's tables for some folders. A table that stays does no harm.
+func remove(unwanted func(folder string) bool) {
+	paths, _ := filepath.Glob(filepath.Join(sharedMemory, fmt.Sprintf(filePattern, "*")))
+	for _, path := range paths {
+		if info, err := os.Lstat(path); err != nil || !info.Mode().IsRegular() || !ours(info) {
+			continue
+		}
+		content, _ := os.ReadFile(path)
+		if folder, _, whole := bytes.Cut(content, []byte{0}); whole && unwanted(string(folder)) {
+			_ = os.Remove(path)
+		}
+	}
+}
