@@ -33,53 +33,47 @@ func (l *leader) Establish(record wire.Value) bool {
 
 func (c *Cell) inDoubt() bool { return c.lanes.Doubt || c.group.Provisional() }
 
-// command carries out an operator's order. It is answered once that has been applied.
+// command carries out an operator's order, which is answered once it is committed.
 func (l *leader) command(job *Job) {
 	var err error
+	proposed := len(l.proposal)
 	switch job.Kind {
 	case call.DeclareLost:
 		err = l.envoy.DeclareLost(job.Region)
 	case call.DeclareNodeLost:
-		err = l.envoy.DeclareNodeLost(job.Node)
+		l.envoy.DeclareNodeLost(job.Node)
 	case call.Vouch:
-		err = l.vouch()
+		if l.inDoubt() && !l.vouchable() {
+			err = errors.New("the cell is known to have lost data, so it must hear from the other regions")
+		}
 	default:
 		l.Propose(&lane.Drain{On: job.Kind == call.Drain})
 	}
 	switch {
 	case err != nil:
 		job.Owner.Finished(job.Kind.Failure(false, err.Error()))
-	case job.Kind != call.Drain && job.Kind != call.Undrain && len(l.proposal) == 0 && !l.group.Establishing():
-		job.Owner.Finished(orderTaken()) // and a cell that only waits keeps a blank log
+	case l.Provisional() && len(l.proposal) == proposed && job.Kind != call.Vouch:
+		job.Owner.Finished(orderTaken()) // which keeps the log of a cell that only waits blank
 	default:
 		l.orders = append(l.orders, job)
 		l.Propose(&barrier{})
 	}
 }
 
-// vouchable reports whether the cell is in doubt only because its members have rebooted.
-func (l *leader) vouchable() bool {
-	return l.Provisional() && !l.lanes.Doubt && l.group.Trust() >= group.Rebooted
-}
-
-func (l *leader) vouch() error {
-	switch {
-	case !l.inDoubt() || l.group.Establishing():
-	case !l.vouchable():
-		return errors.New("the cell is known to have lost data, so it must hear from the other regions")
-	case l.group.Believe(group.Rebooted):
-		l.logger.Warn("going on, on an operator's word that the disks are not old")
-	}
-	return nil
-}
-
 func (l *leader) passBarrier() {
 	job := l.orders[0]
-	l.orders = l.orders[1:]
+	if l.orders = l.orders[1:]; job.Kind == call.Vouch && l.vouchable() {
+		l.envoy.Vouch()
+	}
 	job.Owner.Finished(orderTaken())
 }
 
 func orderTaken() call.Result { return call.Result{Reply: resp.AppendSimple(nil, "OK")} }
+
+// vouchable reports whether the cell is in doubt only because its members have rebooted.
+func (l *leader) vouchable() bool {
+	return l.Provisional() && !l.lanes.Doubt && l.group.Trust() >= group.Rebooted
+}
 
 // awaited says whom a recovery waits for, if anyone, and what an operator can do instead.
 func (l *leader) awaited() string {

@@ -79,7 +79,7 @@ func (g *Group) draftFormation() *Formation {
 		m := g.rejoin.answers[id].Welcome
 		if id == g.self {
 			m = g.describe()
-		} else if m == nil {
+		} else if m == nil || m.Life == 0 {
 			continue
 		}
 		if cmp.Or(best.Standing.compare(m.Standing), best.Last.compare(m.Last)) < 0 {
@@ -88,6 +88,11 @@ func (g *Group) draftFormation() *Formation {
 		f.Term, f.Founders = max(f.Term, m.Term), append(f.Founders, Founder{id, m.Life, m.Last, m.Trust})
 	}
 	f.Floor = best.Last
+	for i, m := range f.Founders {
+		if f.Floor.Before(m.Last) { // it is going to discard its data
+			f.Founders[i].Trust = Broken
+		}
+	}
 	return f
 }
 
@@ -131,8 +136,8 @@ func (g *Group) Trust() Trust {
 	return g.formation.trust(slices.DeleteFunc(slices.Clone(g.members.Voters), absent), g.members.quorum())
 }
 
-// Believe makes a leader establish its generation as the continuation of the last, if a
-// quorum has some trust or more. It reports whether that is under way.
-func (g *Group) Believe(trust Trust) bool {
-	return g.Provisional() && !g.leader.changing && g.Trust() >= trust && g.proposeChange(change{members: g.members})
+// establishIfIntact makes a leader establish its generation as the continuation of the last,
+// if a quorum has forgotten nothing. It reports whether it did.
+func (g *Group) establishIfIntact() bool {
+	return g.Provisional() && !g.leader.changing && g.Trust() == Unbroken && g.proposeChange(change{members: g.members})
 }

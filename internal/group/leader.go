@@ -108,7 +108,7 @@ func (g *Group) endLeadership() {
 // beginServing follows the applying of the leader's first entry. If a quorum of the
 // founders had forgotten nothing, then nor has the group, and the machine need not know.
 func (g *Group) beginServing() {
-	if !g.leader.changing && !g.Believe(Unbroken) {
+	if !g.leader.changing && !g.establishIfIntact() {
 		g.leader.serving = true
 		g.machine.Lead()
 	}
@@ -150,7 +150,7 @@ func (g *Group) tickLeader(now time.Duration) {
 		g.abdicate("the successor did not take over")
 	case now >= l.beatAt:
 		g.beat(now)
-		if l.serving && !g.Believe(Unbroken) && !g.changeMembers(now) {
+		if l.serving && !g.establishIfIntact() && !g.changeMembers(now) {
 			g.preferLeader(now)
 		}
 	}

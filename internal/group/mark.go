@@ -49,7 +49,12 @@ func (g *Group) judgeDisk(damaged bool) {
 // nextMark returns the mark that will hold once the log is durable.
 func (g *Group) nextMark() Mark {
 	mark := Mark{g.trust, g.term, g.lastKept()}
-	if g.sure() && g.established() {
+	switch standing := g.establishedUpTo(g.log.last().Index); {
+	case mark.Last != standing:
+		// The machine has begun to make a new root, which may yet be established elsewhere.
+		// No quorum may now go on from the old one as if nothing had happened.
+		mark.Trust = min(mark.Trust, Rebooted)
+	case g.sure() && g.established():
 		mark.Trust = Unbroken
 	}
 	return mark

@@ -29,8 +29,9 @@ type Welcome struct {
 	// Standing and then Last rank the sender's log. Last leaves out blank entries.
 	Standing Standing
 	Last     Point
-	Life     uint64
-	Trust    Trust
+	// Life is zero if the sender cannot be a founder, as its disk does not respond.
+	Life  uint64
+	Trust Trust
 	// Joined says that Term covers all the sender's votes. Sure says that its log
 	// covers all that it acknowledged too, and that its generation is established.
 	Joined, Sure bool

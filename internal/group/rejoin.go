@@ -79,6 +79,9 @@ func (g *Group) onHello(from topology.NodeID, m *Hello) {
 	}
 	welcome := g.describe()
 	welcome.Nonce, welcome.Led = m.Nonce, g.ledByOtherThan(from)
+	if g.env.DiskStalled() {
+		welcome.Life = 0 // its log could be the best, and yet never lead
+	}
 	g.env.Send(from, welcome)
 }
 
@@ -134,21 +137,20 @@ func (g *Group) concludeRejoin(now time.Duration) {
 			others, led = append(others, a.Welcome), led || a.Led
 		}
 	}
-	all := len(others) == len(g.members.Voters)-1
 	term, floor, sound := vouchedBy(others)
-	switch {
-	case all && sound && (led || term.Generation() > r.above || r.above == 0):
+	if len(others)+1 == len(g.members.Voters) && sound && (led || term.Generation() > r.above || r.above == 0) {
 		g.join(term, floor)
-	case !led && len(others)+1 >= g.members.quorum():
-		if f := g.draftFormation(); all || g.mayFormShort(f, others, now) {
-			g.form(f)
-		}
+	} else if f := g.draftFormation(); !led && !g.env.DiskStalled() && g.mayForm(f, others, now) {
+		g.form(f)
 	}
 }
 
-// mayFormShort says whether to form without a silent member. Two members that hear only
-// the third would take it from each other for ever, so a live attempt must be bettered.
-func (g *Group) mayFormShort(f *Formation, others []*Welcome, now time.Duration) bool {
+// mayForm says whether a formation has founders enough. Two members that hear only the
+// third would take it from each other for ever, so they must better a live attempt.
+func (g *Group) mayForm(f *Formation, others []*Welcome, now time.Duration) bool {
+	if n := len(f.Founders); n == len(g.members.Voters) || n < g.members.quorum() {
+		return n >= g.members.quorum()
+	}
 	intact, patience := f.intact(g.members), rejoinPatience
 	if intact || g.rejoin.above != 0 {
 		patience = briefPatience

@@ -74,7 +74,7 @@ func (idleMachine) InDoubt() bool           { return false }
 func (idleMachine) Erase()                  {}
 
 func (r *replica) welcome(from topology.NodeID, term Term, last Point) {
-	r.Receive(from, &Welcome{Nonce: r.nonce(), Term: term, Last: last, Members: founders, Joined: true, Sure: true})
+	r.Receive(from, &Welcome{Nonce: r.nonce(), Term: term, Last: last, Members: founders, Life: 1, Joined: true, Sure: true})
 }
 
 func (r *replica) sync() {
@@ -139,7 +139,7 @@ func TestRejoinedReplicaVotesAsIfItHeldTheBestLog(t *testing.T) {
 func TestTwoUnsureMembersStartANewGeneration(t *testing.T) {
 	r := newReplica(t)
 	r.welcome(1, 5, Point{5, 9})
-	r.Receive(2, &Welcome{Nonce: r.nonce(), Members: founders})
+	r.Receive(2, &Welcome{Nonce: r.nonce(), Life: 1, Members: founders})
 	if generation := r.Term().Generation(); generation == 0 || !r.Provisional() {
 		t.Fatalf("the term is %v, so the cell would not know that it may have forgotten", r.Term())
 	}

@@ -47,9 +47,6 @@ func (g *Group) Establish(data []byte) bool {
 	return !g.leader.changing && g.proposeChange(change{g.members, data})
 }
 
-// Establishing reports whether such an entry is on its way.
-func (g *Group) Establishing() bool { return g.Provisional() && g.leader.changing }
-
 // Provisional reports whether the replica has yet to apply the establishment of its generation.
 func (g *Group) Provisional() bool { return g.standing.Term.Generation() != g.term.Generation() }
 

@@ -38,6 +38,8 @@ type Env interface {
 	Absent() []topology.NodeID
 	// Establish is Propose for a record that makes the cell's log supersede those of all
 	// members, and so ends a provisional generation. It reports false if that has to wait.
+	// Some record of the generation must be committed first, so that no quorum of members
+	// can go on from the last generation without a recovery.
 	Establish(record wire.Value) bool
 	// Reform starts a new generation of the cell, above the given one.
 	Reform(above Generation)

@@ -11,8 +11,6 @@ import (
 // An operator's orders end a recovery's waits. Each proposes what it takes, and does
 // nothing in a cell that is not waiting.
 
-var errBusy = errors.New("the cell has only just begun to recover")
-
 func (e *Envoy) waiting() bool { return e.recovery != nil && !e.recovery.proposed && !e.superseded }
 
 // DeclareLost lets the recovery go on without a region, whose data is then never used again.
@@ -24,7 +22,7 @@ func (e *Envoy) DeclareLost(region topology.Region) error {
 	case p.inTouch(now):
 		return fmt.Errorf("%s is answering", e.cluster.Regions[region])
 	case now-e.started < leaseTime:
-		return errBusy
+		return errors.New("the cell has only just begun to recover")
 	default:
 		lineage := e.reportedLineages()[region]
 		lineage.Losses++
@@ -34,9 +32,17 @@ func (e *Envoy) DeclareLost(region topology.Region) error {
 }
 
 // DeclareNodeLost lets recoveries go on without a member that the cell has formed without.
-func (e *Envoy) DeclareNodeLost(node topology.NodeID) error {
-	if e.waiting() && slices.Contains(e.env.Absent(), node) && !e.env.Establish(&LostNode{node}) {
-		return errBusy
+func (e *Envoy) DeclareNodeLost(node topology.NodeID) {
+	if e.waiting() && slices.Contains(e.env.Absent(), node) {
+		e.env.Propose(&LostNode{node})
 	}
-	return nil
+}
+
+// Vouch ends the recovery, on the word that the members' disks are not old. The cell must
+// have committed some record in this generation: see Env.Establish.
+func (e *Envoy) Vouch() {
+	if e.waiting() {
+		e.logger.Warn("going on, on an operator's word that the disks are not old")
+		e.recovery.vouched = true
+	}
 }

@@ -35,6 +35,7 @@ type recovery struct {
 	promised []Epoch
 	best     []adoption
 
+	vouched  bool
 	adopting bool
 	deadline time.Duration
 	proposed bool // the record that ends it
@@ -96,10 +97,12 @@ func (e *Envoy) tickRecovery(now time.Duration) {
 	case r.proposed:
 	case r.lost != e.state.lost:
 		e.startRecovery()
+	case r.vouched && !e.state.Doubt:
+		r.proposed = e.env.Establish(&Recovered{e.self, e.lineage()})
 	case r.adopting:
 		e.finishRecovery(now)
 	case e.state.lostNode != 0 && slices.Contains(e.env.Absent(), e.state.lostNode):
-		e.env.Establish(&LostNode{e.state.lostNode}) // in this generation too
+		e.env.Establish(&LostNode{e.state.lostNode})
 	case !e.obeyed(&r.inquiry): // itself first, as in a takeover
 	default:
 		e.advanceRound(r, now)

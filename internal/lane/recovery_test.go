@@ -167,9 +167,7 @@ func TestCellsInDoubtWaitForAMemberOfEither(t *testing.T) {
 			t.Fatalf("cell %d waits for the regions %v and the nodes %v", c.region, regions, nodes)
 		}
 	}
-	if err := short.envoy.DeclareNodeLost(7); err != nil {
-		t.Fatal(err)
-	}
+	short.envoy.DeclareNodeLost(7)
 	if s.run(time.Second); short.envoy.InDoubt() || other.envoy.InDoubt() {
 		t.Fatal("the declaration did not end the waits")
 	}

@@ -381,3 +381,18 @@ func TestVouchingIsRefusedForDisksThatAreKnownToBeOld(t *testing.T) {
 		w.expectWait(usEast, partition, "word from eu-north")
 	})
 }
+
+// Its log is the best, but it cannot lead.
+func TestCellFormsWithoutAMemberWhoseDiskIsFrozen(t *testing.T) {
+	eitherWay(t, scriptSeeds, func(w *world, stop stop) {
+		leader := w.leader(usEast)
+		rest := others(w.nodesIn(usEast), leader)
+		w.freeze(leader)
+		restart := stop(w, rest...)
+		w.write(leader, w.homed(usEast, "user"))
+		w.run(10 * millisecond)
+		restart()
+		w.run(second)
+		w.await(10*second, func() string { return w.unready(rest) })
+	})
+}
