@@ -1,5 +1,7 @@
 # Forgetful disks: a floor and a generation, not a new member
 
+This is the first design. [Its recovery was later reworked](silent-holders.md), and the comparison of stray writes removed.
+
 ## Problem
 
 A node cannot tell that its disk is old, so every start is suspect. The starting design had a restarted replica copy the best log of the three, and an empty one join under a new id. Both fit etcd's Raft badly. Its leader never lowers what it believes a follower to hold, a heartbeat that commits past the follower's end panics it, and an append below the commit index is acknowledged without a look at the log.
@@ -48,7 +50,7 @@ That was thought to be enough. An independent review found four ways for such *s
 | A second recovering cell adopted the strays as the highest log, and applied them in place of confirmed writes. | An owner withholds its tail until it has compared it. | `TestStrayWritesDoNotSpreadToAnotherRecoveringCell` |
 | A cell that loaded a copy kept its log, because that held the copy's last point. | The log must also have an opening where the copy's tenure opens. | `TestLoadDropsStrayWrites` |
 
-The third rule has a price. A recovering cell can now wait for another, and so [for a dark region](../docs/failures.md#a-region-must-recover-while-another-is-dark) that it would have given up on. Two cells never wait for each other: if both logs end in their own epochs, only the lower one waits.
+The third rule has a price. A recovering cell can now wait for another, and so for a dark region that it would have given up on. Two cells never wait for each other: if both logs end in their own epochs, only the lower one waits.
 
 A recovery takes what is final from the nearest cell that has it, chosen as for any catch-up, and only the tail from the holder of the highest log. That nearer cell may be the lane's owner. This is safe because a cell in doubt confirms nothing that it is sent.
 
