@@ -94,6 +94,14 @@ groups:
         annotations:
           summary: "The disk of {{ $labels.instance }} takes over 20 ms to sync"
 
+      - alert: HomesteadClockWrong
+        expr: abs(homestead_clock_skew_seconds) > 1 or homestead_clock_agreed == 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The clock of {{ $labels.instance }} disagrees with the other nodes'"
+          description: One wrong clock is outvoted, but a second near it could expire keys early. Set it; no restart is needed.
+
       - alert: HomesteadClientsTurnedAway
         expr: rate(homestead_client_connections_rejected_total[5m]) > 0
         for: 5m

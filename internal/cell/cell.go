@@ -18,6 +18,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/homestead-db/homestead/internal/clock"
 	"github.com/homestead-db/homestead/internal/group"
 	"github.com/homestead-db/homestead/internal/lane"
 	"github.com/homestead-db/homestead/internal/store"
@@ -25,11 +26,10 @@ import (
 	"github.com/homestead-db/homestead/internal/wire"
 )
 
-// Env is what a cell needs from its host. Now, UnixMillis, Post and Fail are
-// called from any goroutine.
+// Env is what a cell needs from its host. Now, Post and Fail are called from any
+// goroutine.
 type Env interface {
 	group.Env
-	UnixMillis() int64
 	// SendBulk is Send for messages that must not delay the others.
 	SendBulk(to topology.NodeID, message wire.Value)
 	// Placement returns the nodes that a region's cell is expected to be on.
@@ -78,6 +78,7 @@ type Config struct {
 	Marks      group.Marks
 	Format     *wire.Format
 	Limits     *Limits
+	Clock      *clock.Clock
 	Env        Env
 	Logger     *slog.Logger
 }
@@ -89,6 +90,7 @@ type Cell struct {
 	shard   topology.Shard
 	format  *wire.Format
 	limits  *Limits
+	clock   *clock.Clock
 	env     Env
 	logger  *slog.Logger
 
@@ -117,7 +119,7 @@ type Cell struct {
 // New opens a replica from what its node had on disk.
 func New(cfg Config) (*Cell, error) {
 	c := &Cell{
-		cluster: cfg.Cluster, self: cfg.Self, shard: cfg.Shard, format: cfg.Format, limits: cfg.Limits, env: cfg.Env,
+		cluster: cfg.Cluster, self: cfg.Self, shard: cfg.Shard, format: cfg.Format, limits: cfg.Limits, clock: cfg.Clock, env: cfg.Env,
 		logger: cfg.Logger.With("shard", cfg.Shard), log: cfg.Log, store: cfg.Store,
 	}
 	saved := c.emptyCheckpoint(cfg.Members)
@@ -153,6 +155,8 @@ func (c *Cell) Receive(from topology.NodeID, message wire.Value) {
 		if c.leader != nil {
 			c.leader.onLetter(from, m)
 		}
+	case *Roll:
+		c.onRoll(from, m)
 	case *Pull:
 		c.onPull(m, false, func(chunk *Chunk) { c.env.SendBulk(from, chunk) })
 	case *Chunk:
@@ -218,6 +222,7 @@ func (c *Cell) Advance() (more bool) {
 		l.envoy.Flush()
 		l.reconcile()
 		c.retryHeld(c.env.Now())
+		l.callRoll()
 		l.startLoads()
 	}
 	return more

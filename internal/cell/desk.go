@@ -2,7 +2,6 @@ package cell
 
 import (
 	"github.com/homestead-db/homestead/internal/call"
-	"github.com/homestead-db/homestead/internal/command"
 	"github.com/homestead-db/homestead/internal/lane"
 	"github.com/homestead-db/homestead/internal/partition"
 	"github.com/homestead-db/homestead/internal/resp"
@@ -73,7 +72,7 @@ func (d *desk) receive(from topology.Region, o *order) {
 		d.next[o.Ticket.Channel] = o.Sequence + 1
 	}
 	if d.cluster.ShardOf(o.Request.Slot) == d.shard {
-		d.take(parkedOrder{from: from, order: o, until: d.env.Now() + call.Timeout})
+		d.take(parkedOrder{from: from, order: o, until: d.env.Now() + call.Timeout, roll: d.roll.next()})
 	}
 }
 
@@ -84,11 +83,17 @@ const (
 	dealtWith    runResult = iota
 	needsLoad              // of what the transaction missed
 	needsHandoff           // which the order has overtaken
+	needsWord              // from other nodes: on who leads the cell, or on the date
 )
 
-// run carries out an order. It has a ticket if it comes from this cell.
-func (d *desk) run(from topology.Region, o *order, t *ticket, a attempt) runResult {
+// run carries out an order. It has a ticket if it comes from this cell, and roll is
+// the first roll call since it arrived.
+func (d *desk) run(from topology.Region, o *order, t *ticket, a attempt, roll rollNumber) runResult {
 	r, tx := o.Request, &d.scratch.tx
+	logged := o.Sequence != 0
+	if r.Kind == call.StrongRead && !logged && !d.roll.passed(roll) {
+		return needsWord
+	}
 	hash := partition.Hash(r.Partition)
 	d.pending.Begin(tx, r.Slot)
 	a.limit(tx)
@@ -107,18 +112,19 @@ func (d *desk) run(from topology.Region, o *order, t *ticket, a attempt) runResu
 	if t != nil {
 		result.Reply = t.Reply[:0]
 	}
-	d.execute(from, o, &header, hash, result)
+	undated := d.execute(from, o, &header, hash, result)
 	wrote := tx.WrittenBytes() > 0
 	if wrote && tx.Err() == nil {
 		d.commit(&header)
 	}
 	if d.endedCold(tx) {
 		return needsLoad
+	} else if undated {
+		return needsWord
 	}
 
 	// The lane has the last word on a logged order, so any result will do. A read
 	// has only the lease to show that no other region has written meanwhile.
-	logged := o.Sequence != 0
 	if !logged && !d.envoy.Leased(d.lane) {
 		if t != nil {
 			d.recallTicket(t)
@@ -148,42 +154,46 @@ func (d *desk) run(from topology.Region, o *order, t *ticket, a attempt) runResu
 	return dealtWith
 }
 
-// execute runs an order's request in the open transaction.
-func (d *desk) execute(from topology.Region, o *order, header *partition.Header, hash uint64, result *receipt) {
+// execute runs an order's request in the open transaction, unless it needs the date
+// and that is unknown.
+func (d *desk) execute(from topology.Region, o *order, header *partition.Header, hash uint64, result *receipt) (undated bool) {
 	r, tx := o.Request, &d.scratch.tx
-	if from != d.self.Region && r.Kind.Changes() && d.env.Now() >= o.Expiry.Time {
+	if from != d.self.Region && r.Kind.Changes() && (d.env.Now() >= o.Expiry.Time || !d.envoy.Stamped(o.Expiry)) {
 		d.logger.Debug("refusing a write that arrived after its deadline")
 		result.Outcome, result.Reply = call.Refused, []byte("the write reached the partition's home too late")
-		return
+		return false
 	}
 	// A deposed owner may be wrong in this, but then no answer of its own stands.
 	if r.After[d.lane] >= d.nextPosition() {
 		result.Reply = resp.AppendError(result.Reply, errTokenAhead)
-		return
+		return false
 	}
 	if cause := d.admit(o); cause != "" {
 		result.Outcome, result.Reply = call.Refused, []byte(cause)
-		return
+		return false
 	}
 	if r.Kind == call.Move && tx.Err() != nil {
-		return
+		return false
 	} else if r.Kind == call.Move {
 		if cause := d.move(r, *header); cause != "" {
 			result.Outcome, result.Reply = call.Refused, []byte(cause)
 		} else {
 			result.Reply = resp.AppendSimple(result.Reply, "OK")
 		}
-		return
+		return false
 	}
 	start := tx.Mark()
-	env := command.Env{Partition: r.Partition, NowMillis: d.env.UnixMillis(), Seed: d.env.Random()}
-	result.Reply, _ = d.scratch.runner.Run(&r.Program, tx, env, result.Reply)
-	if from != d.self.Region && len(result.Reply) > forwardedReplyBytes {
+	reply, report := d.scratch.runner.Run(&r.Program, tx, d.programEnv(r.Partition, d.env.Random(), d.env.Now()), result.Reply)
+	if result.Reply = reply; report.Undated {
+		d.logger.Debug("holding a call until the date is known")
+		tx.Rollback(start)
+	} else if from != d.self.Region && len(result.Reply) > forwardedReplyBytes {
 		tx.Rollback(start)
 		result.Reply = resp.AppendError(nil, "ERR the reply is over the 32 MiB limit for one from another region")
 	} else if r.Kind == call.Write && !o.Incidental && tx.Err() == nil {
 		d.follow(from, r.Partition, *header, hash)
 	}
+	return report.Undated
 }
 
 // commit adds the open transaction's writes to the next entry, which must then

@@ -22,6 +22,7 @@ type leader struct {
 	office  Office
 	serving bool
 
+	roll     rollCall
 	envoy    *lane.Envoy
 	contacts []contact // by region
 	desks    []*desk   // by lane; nil for lanes that it does not own
@@ -42,7 +43,7 @@ type leader struct {
 func (c *Cell) beginLeading() {
 	now, regions := c.env.Now(), len(c.cluster.Regions)
 	l := &leader{
-		Cell: c, since: now, office: Office{Term: c.group.Term()},
+		Cell: c, since: now, office: Office{Term: c.group.Term()}, roll: newRollCall(c.env.Random()),
 		contacts: make([]contact, regions), desks: make([]*desk, regions),
 		policy: mobility.New(c.cluster, c.self.Region, now, c.limits.Remembered),
 	}
@@ -53,8 +54,12 @@ func (c *Cell) beginLeading() {
 
 func (l *leader) Now() time.Duration { return l.env.Now() }
 func (l *leader) Random() uint64     { return l.env.Random() }
-func (l *leader) Leads() bool        { return l.leader == l && l.env.Now() < l.group.LeaseEnd() }
 func (l *leader) Fail(err error)     { l.must(err) }
+
+func (l *leader) Leads() bool {
+	now, ok := l.clock.In(l.clock.Era())
+	return ok && l.leader == l && now < l.group.LeaseEnd()
+}
 
 func (l *leader) Propose(record wire.Value) {
 	urgency := Pressing
@@ -125,6 +130,7 @@ func (l *leader) tick(now time.Duration) {
 			d.expireParked(now)
 		}
 	}
+	l.retryStalled()
 	partnerTrip, lag := l.envoy.PartnerTrip(), l.envoy.CommonDelay()
 	if l.savingLags() {
 		lag = l.Delay()
@@ -180,11 +186,15 @@ func (l *leader) reconcile() {
 	l.reconcileDesks()
 	if serving := !l.inDoubt() && !l.lanes.Loading; serving != l.serving || l.office.Count == 0 {
 		l.serving = serving
-		l.office.Count++
-		l.returnTickets()
-		l.env.Announce(l.Announcement())
+		l.nextOffice()
 	}
 	l.publish()
+}
+
+func (l *leader) nextOffice() {
+	l.office.Count++
+	l.returnTickets()
+	l.env.Announce(l.Announcement())
 }
 
 // Announcement returns how to reach the cell, or nil if this replica does not

@@ -12,10 +12,12 @@ import (
 const maxParked = 16384
 
 // A lobby holds other regions' orders that a desk cannot run yet. Each partition
-// has a queue, whose first order waits for the loader or for a handoff.
+// has a queue, whose first order waits for the loader, a handoff or other nodes' word.
 type lobby struct {
 	queues map[uint64][]parkedOrder // by the partition's hash
 	count  int
+	// stalled are the partitions that wait for word.
+	stalled []uint64
 }
 
 type parkedOrder struct {
@@ -23,6 +25,7 @@ type parkedOrder struct {
 	order    *order
 	until    time.Duration
 	attempts attempt
+	roll     rollNumber
 }
 
 // take runs another region's order, or parks it. One that finds no room is
@@ -32,7 +35,7 @@ func (d *desk) take(p parkedOrder) {
 	queue := d.lobby.queues[hash]
 	result := needsHandoff
 	if queue == nil {
-		result = d.run(p.from, p.order, nil, p.attempts)
+		result = d.run(p.from, p.order, nil, p.attempts, p.roll)
 	}
 	if result == dealtWith || d.lobby.count >= maxParked {
 		return
@@ -42,6 +45,8 @@ func (d *desk) take(p parkedOrder) {
 		misses := d.scratch.tx.Misses()
 		p.attempts = p.attempts.next(misses)
 		d.fetch(misses, func() { d.unpark(hash) })
+	} else if result == needsWord {
+		d.lobby.stalled = append(d.lobby.stalled, hash)
 	} else if queue == nil {
 		d.logger.Debug("parking an order that overtook its handoff")
 	}
@@ -57,6 +62,19 @@ func (d *desk) unpark(hash uint64) {
 	for _, p := range queue {
 		if d.current() && d.env.Now() < p.until {
 			d.take(p)
+		}
+	}
+}
+
+// retryStalled tries the orders again that were waiting for other nodes' word.
+func (l *leader) retryStalled() {
+	for _, d := range l.desks {
+		if d != nil {
+			stalled := d.lobby.stalled
+			d.lobby.stalled = nil
+			for _, hash := range stalled {
+				d.unpark(hash)
+			}
 		}
 	}
 }

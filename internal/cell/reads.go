@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/homestead-db/homestead/internal/call"
+	"github.com/homestead-db/homestead/internal/clock"
 	"github.com/homestead-db/homestead/internal/command"
 	"github.com/homestead-db/homestead/internal/lane"
 	"github.com/homestead-db/homestead/internal/mobility"
@@ -20,6 +21,7 @@ import (
 // is immutable, and never claims more than the store holds.
 type view struct {
 	office  Office
+	era     clock.Era
 	policy  *mobility.Policy
 	applied lane.Vector
 	// until is when each lane stops being readable: its copy gets too old, or the
@@ -34,7 +36,7 @@ func (l *leader) publish() {
 		l.view.Store(nil)
 		return
 	}
-	v := view{office: l.office, policy: l.policy, applied: l.lanes.Applied()}
+	v := view{office: l.office, era: l.clock.Era(), policy: l.policy, applied: l.lanes.Applied()}
 	// A region that hears the others but cannot answer stays fresh. It refuses reads
 	// all the same, so that its callers move to one that also takes their writes.
 	isolated := l.envoy.Isolated()
@@ -65,7 +67,7 @@ type readResult uint8
 const (
 	answered readResult = iota
 	behind              // the local copy is too old, for the bound or for the session
-	overdue             // a key has expired, which only its home may act on
+	overdue             // a key has expired, or may have, which only its home may act on
 	cold                // the read was to stay in memory, and needs the disk
 )
 
@@ -109,7 +111,8 @@ func (c *Cell) read(v *view, q *call.Call, hash uint64, reach Reach) readResult 
 		// If the session saw the partition in a later lane, it also saw the handoff
 		// out of this one. So this lane's position is all that matters.
 		caughtUp = v.applied[header.Lane] >= q.After[header.Lane]
-		if reach == InMemory && c.env.Now() >= v.until[header.Lane] {
+		now := c.env.Now()
+		if reach == InMemory && now >= v.until[header.Lane] {
 			caughtUp = false // a ticket is tried again and again, so spare it the work
 		}
 		switch {
@@ -118,8 +121,7 @@ func (c *Cell) read(v *view, q *call.Call, hash uint64, reach Reach) readResult 
 			reply = c.appendRoute(q.Reply, &header, v.epochs[header.Lane], q.Program.RESP3)
 		default:
 			s.reads++
-			env := command.Env{Partition: q.Partition, NowMillis: c.env.UnixMillis(), Seed: hash + s.reads}
-			reply, report = s.runner.Run(&q.Program, &s.tx, env, q.Reply)
+			reply, report = s.runner.Run(&q.Program, &s.tx, c.programEnv(q.Partition, hash+s.reads, now), q.Reply)
 		}
 	}
 	if reach == OnDisk {
@@ -133,12 +135,12 @@ func (c *Cell) read(v *view, q *call.Call, hash uint64, reach Reach) readResult 
 	}
 	id, owner := header.Lane, v.epochs[header.Lane].Owner()
 
-	// The clock is read after the data, in case the process paused in between.
-	now := c.env.Now()
+	// The clocks are read after the data, in case the machine stopped in between.
+	now, timely := c.clock.In(v.era)
 	switch {
-	case !caughtUp || !c.stillReadable(v, id, now):
+	case !caughtUp || !timely || !c.stillReadable(v, id, now):
 		return behind
-	case report.Overdue:
+	case report.Overdue || report.Undated:
 		return overdue
 	}
 	q.Result = call.Result{Reply: reply, Seen: c.seen()}
@@ -157,7 +159,7 @@ func (c *Cell) read(v *view, q *call.Call, hash uint64, reach Reach) readResult 
 // long read may outlast the view's lease, yet be covered by its renewal.
 func (c *Cell) stillReadable(v *view, id lane.ID, now time.Duration) bool {
 	current := c.view.Load()
-	if current == nil || current.office != v.office {
+	if current == nil || current.office != v.office || current.era != v.era {
 		return false
 	}
 	return now < v.until[id] || v.until[id] != 0 && now < current.until[id] && current.applied[id] == v.applied[id]
@@ -166,12 +168,13 @@ func (c *Cell) stillReadable(v *view, id lane.ID, now time.Duration) bool {
 // survey answers a call that looks at the whole shard, and so at every lane.
 func (c *Cell) survey(v *view, s *scratch, q *call.Call, reach Reach) readResult {
 	// A survey takes milliseconds, and one that waits is tried again and again.
-	if !v.applied.Covers(&q.After) || !c.allReadable(v) {
+	date, known := c.clock.Date(c.env.Now())
+	if !known || !v.applied.Covers(&q.After) || !c.allReadable(v) {
 		return behind
 	} else if reach == InMemory {
 		return cold
 	}
-	reply, err := s.runner.Survey(&q.Program, c.store, c.cluster.SlotsOf(c.shard), c.env.UnixMillis(), q.Reply)
+	reply, err := s.runner.Survey(&q.Program, c.store, c.cluster.SlotsOf(c.shard), date.Earliest.Milliseconds(), q.Reply)
 	c.must(err)
 	if !c.allReadable(v) {
 		return behind
@@ -181,12 +184,13 @@ func (c *Cell) survey(v *view, s *scratch, q *call.Call, reach Reach) readResult
 }
 
 func (c *Cell) allReadable(v *view) bool {
+	now, timely := c.clock.In(v.era)
 	for id := range c.cluster.Regions {
-		if !c.stillReadable(v, lane.ID(id), c.env.Now()) {
+		if !c.stillReadable(v, lane.ID(id), now) {
 			return false
 		}
 	}
-	return true
+	return timely
 }
 
 func (c *Cell) seen() (v lane.Vector) {

@@ -46,10 +46,11 @@ func (l *leader) tickSweep(now time.Duration) {
 		return
 	}
 	s.busy, s.keys = true, min(max(s.keys, minSweepKeys), l.limits.SweepKeys)
+	date, _ := l.clock.Date(now) // if it is unknown, nothing is overdue
 	var found []overdueKeys
 	var err error
 	l.env.Background(func() {
-		s.cursor, err = command.Sweep(l.store, l.cluster.SlotsOf(l.shard), s.cursor, s.keys, l.env.UnixMillis(),
+		s.cursor, err = command.Sweep(l.store, l.cluster.SlotsOf(l.shard), s.cursor, s.keys, date.Earliest.Milliseconds(),
 			func(name []byte, p command.Program) {
 				found = append(found, overdueKeys{call: &call.Call{Request: call.Request{
 					Kind: call.Write, Slot: partition.Slot(name), Partition: bytes.Clone(name), Program: p.Clone(),

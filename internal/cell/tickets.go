@@ -54,6 +54,7 @@ type ticket struct {
 	office  Office
 	stream  *stream
 	arrived time.Duration
+	roll    rollNumber // the first since then
 
 	loading  bool // it is held until the loader is done
 	attempts attempt
@@ -115,7 +116,7 @@ func (c *Cell) Submit(office Office, job *Job) {
 			s = &stream{key: key}
 			c.tickets.streams[key] = s
 		}
-		s.tickets = append(s.tickets, &ticket{Job: job, office: office, stream: s, arrived: c.env.Now()})
+		s.tickets = append(s.tickets, &ticket{Job: job, office: office, stream: s, arrived: c.env.Now(), roll: l.roll.next()})
 		c.tickets.count++
 		if !s.listed {
 			c.dispatch(s)
@@ -212,9 +213,9 @@ func (l *leader) advance(t *ticket) bool {
 	t.gated = nil
 	ch.enter(t, header.Moves, logged, now)
 	if owner == l.self.Region {
-		if l.desks[header.Lane].run(owner, &t.order, t, t.attempts) == needsLoad {
+		if result := l.desks[header.Lane].run(owner, &t.order, t, t.attempts, t.roll); result != dealtWith {
 			ch.withdraw(t)
-			return l.loadFor(t, tx.Misses())
+			return result == needsLoad && l.loadFor(t, tx.Misses())
 		}
 	} else {
 		if t.Kind.Changes() {
@@ -240,6 +241,8 @@ func (l *leader) whyHeld(t *ticket, behind bool) string {
 		return "the disk was not read in time"
 	case l.envoy.Isolated():
 		return "this region is cut off from the others"
+	case !l.dated():
+		return "the node cannot tell the time, as it hears no other whose clock agrees with its own"
 	case behind || t.Kind.Local():
 		return "this region's copy is not fresh enough, and the home cannot be asked"
 	}

@@ -68,6 +68,9 @@ type directoryEnv struct {
 // can only be answered on the connection that it opened.
 func (e directoryEnv) Send(to topology.NodeID, message wire.Value) {
 	e.host.outbox.add(to, transport.Control, 0, message)
+	if ping, ok := message.(*directory.Ping); ok && !ping.Answer {
+		e.host.askTime(to) // in the same frame, as are the answers
+	}
 }
 
 func (e directoryEnv) Submit(c *call.Call) { e.host.router.Submit(e.host.router.Prepare(c)) }

@@ -5,6 +5,7 @@ import (
 	"sync"
 
 	"github.com/homestead-db/homestead/internal/cell"
+	"github.com/homestead-db/homestead/internal/clock"
 	"github.com/homestead-db/homestead/internal/directory"
 	"github.com/homestead-db/homestead/internal/group"
 	"github.com/homestead-db/homestead/internal/router"
@@ -22,6 +23,7 @@ var messages = wire.NewUnion(
 	&cell.Letter{}, &cell.Pull{}, &cell.Chunk{}, &cell.Announcement{},
 	&router.Dispatch{}, &router.Outcome{}, &router.Locate{},
 	&directory.Ping{}, &directory.Fetch{}, &directory.Record{}, &directory.News{}, &group.Formation{},
+	&clock.Query{}, &clock.Answer{}, &cell.Roll{},
 )
 
 // codeMessage codes one element of a frame, which is a stamp and then a plain run

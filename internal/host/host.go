@@ -19,6 +19,7 @@ import (
 
 	"github.com/homestead-db/homestead/internal/call"
 	"github.com/homestead-db/homestead/internal/cell"
+	"github.com/homestead-db/homestead/internal/clock"
 	"github.com/homestead-db/homestead/internal/directory"
 	"github.com/homestead-db/homestead/internal/group"
 	"github.com/homestead-db/homestead/internal/router"
@@ -38,11 +39,7 @@ const (
 // Env is the world as a host sees it. Any goroutine may call its methods, except
 // for Random.
 type Env interface {
-	// Now reads a monotonic clock, on which zero is long ago.
-	Now() time.Duration
-	// UnixMillis is the time by which keys expire.
-	UnixMillis() int64
-	Random() uint64
+	clock.Env
 	// Send sends a frame, which it does not keep, as transport.Transport does.
 	Send(to topology.NodeID, class transport.Class, frame []byte)
 	// Background runs work on another goroutine, and then hands done to the host
@@ -83,6 +80,7 @@ type Host struct {
 	env    Env
 	format wire.Format
 
+	clock     *clock.Clock
 	cells     []*cell.Cell
 	byShard   []atomic.Pointer[cell.Cell]
 	directory *directory.Directory
@@ -90,14 +88,15 @@ type Host struct {
 	log       sharedLog
 	outbox    outbox
 
-	tickAt time.Duration
-	round  round
+	tickAt, canvassAt time.Duration
+	round             round
 }
 
 // New opens a host, with a replica of each cell that the node is placed in or has
 // data for.
 func New(cfg Config) (*Host, error) {
 	h := &Host{cfg: cfg, env: cfg.Env, byShard: make([]atomic.Pointer[cell.Cell], cfg.Cluster.Shards)}
+	h.clock = clock.New(cfg.Env, cfg.Logger)
 	h.openDirectory()
 	h.router = router.New(cfg.Cluster, cfg.Self, routerEnv{h})
 	h.outbox.init(cfg, &h.format)
@@ -148,7 +147,8 @@ func (h *Host) Reject(e Event, cause string) { h.router.Reject(e.flight, cause) 
 
 // Handle acts on an event. Its effects wait for Advance.
 func (h *Host) Handle(e Event) {
-	switch e.message.(type) {
+	h.watchClock()
+	switch m := e.message.(type) {
 	case nil:
 		if e.flight != nil {
 			h.router.Submit(e.flight)
@@ -159,6 +159,10 @@ func (h *Host) Handle(e Event) {
 		h.router.Receive(e.from, e.shard, e.message)
 	case *directory.Ping, *directory.Fetch, *directory.Record, *directory.News:
 		h.directory.Receive(e.from, e.message)
+	case *clock.Query:
+		h.outbox.add(e.from, transport.Control, 0, h.clock.Answer(m))
+	case *clock.Answer:
+		h.clock.Hear(e.from, m)
 	default:
 		if m, ok := e.message.(*group.Raft); ok && len(m.Entries) > 0 {
 			h.round.heard(e.from, h.env.Now())
@@ -172,9 +176,11 @@ func (h *Host) Handle(e Event) {
 // Advance does the work that events and the passing of time have caused. It
 // returns when it next wants to be called, which may be at once.
 func (h *Host) Advance() (next time.Duration) {
+	h.watchClock()
 	now := h.env.Now()
 	if now >= h.tickAt {
 		h.tickAt = now.Truncate(tickInterval) + tickInterval
+		h.tickClock(now)
 		for _, c := range h.cells {
 			c.Tick()
 		}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"time"
 
 	"github.com/homestead-db/homestead/internal/call"
 	"github.com/homestead-db/homestead/internal/lane"
@@ -31,6 +32,14 @@ func (b backend) Submit(c *call.Call) {
 func (b backend) Flush() { b.loop.flush(true) }
 
 func (b backend) Soon(f func()) { b.loop.afterTurn(f) }
+
+// Time falls back on the machine's own clock, which is then as good as any.
+func (b backend) Time() time.Time {
+	if date, known := b.host.Clock().Date(b.Now()); known {
+		return time.Unix(0, int64(date.Latest))
+	}
+	return time.Now()
+}
 
 func (b backend) Layout() []server.ShardLayout {
 	layout := make([]server.ShardLayout, b.config.Cluster.Shards)

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"math/rand/v2"
 	"os"
-	"time"
 
 	"github.com/homestead-db/homestead/internal/host"
 	"github.com/homestead-db/homestead/internal/store"
@@ -12,19 +11,8 @@ import (
 	"github.com/homestead-db/homestead/internal/transport"
 )
 
-// uptimeAtStart makes zero on the node's clock long ago.
-const uptimeAtStart = time.Hour
-
 // world is a node's host.Env: the real clock, network and goroutines.
 type world struct{ *node }
-
-func (n *node) now() time.Duration { return time.Since(n.started) + uptimeAtStart }
-
-func (w world) Now() time.Duration { return w.now() }
-
-// UnixMillis counts on from the wall clock at the start, so that a jump of that
-// clock does not expire keys or revive them.
-func (w world) UnixMillis() int64 { return (w.started.UnixNano() + int64(time.Since(w.started))) / 1e6 }
 
 func (w world) Random() uint64 { return rand.Uint64() }
 

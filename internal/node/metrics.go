@@ -32,6 +32,9 @@ func (m metrics) Collect(out chan<- prometheus.Metric) {
 	s, now := scrape(out), m.status()
 	s.gauge("info", "Always 1; the labels describe the process.", 1, "node", now.Node, "region", now.Region, "version", now.Version)
 	s.gauge("ready", "Whether /readyz succeeds.", oneIf(now.Ready))
+	s.gauge("clock_agreed", "Whether the process knows the date, from its own clock and other nodes'.", oneIf(!now.Clock.Unknown))
+	s.gauge("clock_skew_seconds", "How far its wall clock is ahead of that date.", float64(now.Clock.SkewMillis)/1e3)
+	s.counter("clock_leaps_total", "Times that the machine was suspended, or its wall clock set forward.", now.Clock.Leaps)
 	m.collectClients(s)
 	m.collectPeers(s)
 	if !m.config.IsGateway() {

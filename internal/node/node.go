@@ -40,7 +40,7 @@ type node struct {
 	self    topology.Node // with an ID even for a gateway
 	version string
 	logger  *slog.Logger
-	started time.Time
+	*clocks
 
 	store     *store.Store
 	log       *wal.Log
@@ -60,9 +60,9 @@ type node struct {
 func Run(ctx context.Context, p *config.Process, version string, logger *slog.Logger) (err error) {
 	n := &node{
 		config: p, self: p.Self, version: version,
-		logger: logger, started: time.Now(), idleWorkers: make(chan func()),
+		logger: logger, clocks: newClocks(), idleWorkers: make(chan func()),
 	}
-	if n.loop, err = newLoop(n.now); err != nil {
+	if n.loop, err = newLoop(n.Now); err != nil {
 		return err
 	}
 	defer runtime.KeepAlive(tuneCollector(p.MemoryBytes))

@@ -26,6 +26,7 @@ func (n *node) status() status.Node {
 		}
 	}
 	n.onHost(func() {
+		s.Clock = n.host.Clock().Status()
 		for _, c := range n.host.Cells() {
 			if g := c.Group(); !g.Retired() && g.Members().Learner != n.self.ID { // nothing waits for a learner
 				s.Cells = append(s.Cells, c.Status())

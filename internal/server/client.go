@@ -22,7 +22,7 @@ func isStateless(spec *command.Spec) bool {
 }
 
 // appendStateless answers a command that neither needs nor changes any state.
-func appendStateless(out []byte, spec *command.Spec, args [][]byte) ([]byte, error) {
+func (s *Server) appendStateless(out []byte, spec *command.Spec, args [][]byte) ([]byte, error) {
 	switch spec.Name {
 	case "ping", "echo":
 		if len(args) > 2 {
@@ -33,7 +33,7 @@ func appendStateless(out []byte, spec *command.Spec, args [][]byte) ([]byte, err
 		}
 		return resp.AppendBulk(out, args[1]), nil
 	case "time":
-		now := time.Now()
+		now := s.options.Backend.Time()
 		return resp.AppendCommand(out, strconv.FormatInt(now.Unix(), 10), strconv.Itoa(now.Nanosecond()/1000)), nil
 	case "select":
 		if string(args[1]) != "0" {

@@ -162,7 +162,7 @@ func (c *conn) executeOwn(spec *command.Spec, args [][]byte) error {
 	case "info":
 		return c.info(args[1:])
 	}
-	out, err := appendStateless(c.work.out, spec, args)
+	out, err := c.server.appendStateless(c.work.out, spec, args)
 	c.work.out = out
 	return err
 }

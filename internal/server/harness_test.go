@@ -102,6 +102,8 @@ func (b *fakeBackend) run(c *call.Call) {
 	c.Seen = lane.Vector{b.position}
 }
 
+func (*fakeBackend) Time() time.Time { return time.UnixMicro(1_800_000_000_000_042) }
+
 func (b *fakeBackend) Layout() []ShardLayout {
 	var layout []ShardLayout
 	for shard := range topology.Shard(b.cluster.Shards) {

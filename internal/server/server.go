@@ -35,6 +35,8 @@ type Backend interface {
 	// Soon runs f, which must be brief, on another goroutine or once the calls that are
 	// ending with this one have. It is for a call's Done.
 	Soon(f func())
+	// Time returns the date by which keys expire.
+	Time() time.Time
 	// Layout describes this region's shards, in the order of their slots.
 	Layout() []ShardLayout
 	// Admin answers HS.ADMIN, given the words after that name. It may block.

@@ -94,7 +94,7 @@ func (c *conn) enqueue(spec *command.Spec, args [][]byte, rejection error) error
 		tx.commands = append(tx.commands, cloneWords(args))
 		tx.writes = tx.writes || spec.Flags&command.Write != 0
 	default:
-		reply, err := appendStateless(nil, spec, args)
+		reply, err := c.server.appendStateless(nil, spec, args)
 		if err != nil {
 			reply = resp.AppendError(nil, err.Error())
 		}

@@ -35,6 +35,7 @@ type nemesis struct {
 	holdOff   bool       // from all other faults until then
 	restore   func(...*process) func()
 	drained   topology.RegionSet
+	culprit   *process // whose wall clock goes wrong
 }
 
 type faultKind struct {
@@ -54,6 +55,8 @@ var faultKinds = []faultKind{
 	{"pause of a node", func(n *nemesis) func() { return n.pause(n.victim()) }},
 	{"pause of a region", func(n *nemesis) func() { return n.pause(n.nodesIn(n.focus)...) }},
 	{"pause of a gateway", func(n *nemesis) func() { return n.pause(n.gateway(n.focus)) }},
+	{"suspension", (*nemesis).suspendSome},
+	{"wrong clock", (*nemesis).skewClock},
 	{"frozen disk", func(n *nemesis) func() { return n.freeze(n.victim()) }},
 	{"frozen disks", func(n *nemesis) func() { return n.freeze(n.victim(), n.victim(), n.victim()) }},
 	{"cut of a region", func(n *nemesis) func() { return n.isolate(n.focus, n.direction()) }},
@@ -228,6 +231,10 @@ func (n *nemesis) declareLost() (end func()) {
 				}
 			}
 		})
+		if n.chance(0.7) { // most faults end too soon for a recovery to go on without it
+			n.after(5*second, restart)
+			return func() {}
+		}
 	}
 	return restart
 }

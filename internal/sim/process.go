@@ -21,6 +21,8 @@ type process struct {
 	node   topology.Node
 	folder *folder // nil for a gateway
 	life   *life   // nil while it is down
+	// skew is how far its wall clock has been set ahead.
+	skew time.Duration
 	// marks are in the machine's memory. It is nil until the first start after a boot.
 	marks *marks.Table
 	// ignores, unless nil, picks the messages that never reach it.
@@ -38,6 +40,9 @@ type life struct {
 	born   time.Duration
 	origin time.Duration // its clock's reading then
 	rate   float64
+
+	suspended bool
+	sleep     sleep
 
 	inbox     []host.Event
 	turnAt    time.Duration // zero if no turn is scheduled
@@ -166,16 +171,6 @@ func (l *life) turn() {
 		l.failf("%s spins", l.node.Name)
 	}
 	l.wake(time.Duration(float64(max(0, wait))/l.rate) + microsecond)
-}
-
-// Now implements host.Env.
-func (l *life) Now() time.Duration {
-	return l.origin + time.Duration(float64(l.now-l.born)*l.rate)
-}
-
-// UnixMillis implements host.Env. Machines disagree on it by up to a second.
-func (l *life) UnixMillis() int64 {
-	return 1_800_000_000_000 + (l.now + l.origin%second).Milliseconds()
 }
 
 // Random implements host.Env.

@@ -43,6 +43,7 @@ var rareEvents = []string{
 	"repeating orders that seem lost",
 	"refusing a write that arrived after its deadline",
 	"holding up a lane's reads until they catch up with an answer",
+	"a deadline was checked",
 	"write aborted",
 	"write unknown",
 }

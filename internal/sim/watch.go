@@ -45,7 +45,7 @@ func (w *world) keepWatch() {
 		leaders := make(map[cellName][]*cell.Cell)
 		for _, p := range w.nodes() {
 			for _, c := range p.cells() {
-				if p.life.Now() >= c.Group().LeaseEnd() {
+				if !p.life.leases(c) {
 					continue
 				}
 				name := cellName{p.node.Region, c.Shard()}

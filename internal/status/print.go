@@ -61,6 +61,9 @@ func (c Cluster) troubles() (lines []string) {
 				continue
 			}
 			versions[n.Version] = true
+			if n.Clock != "" {
+				lines = append(lines, fmt.Sprintf("%s: %s", n.Name, n.Clock))
+			}
 			for _, wait := range n.Waiting {
 				lines = append(lines, fmt.Sprintf("%s: %s", n.Name, wait))
 			}

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/homestead-db/homestead/internal/cell"
+	"github.com/homestead-db/homestead/internal/clock"
 )
 
 // A Member is a node, as HS.ADMIN NODES lists it.
@@ -33,6 +34,7 @@ type Node struct {
 	Ready   bool          `json:"ready"`
 	Waiting []Wait        `json:"waiting"`
 	Cells   []cell.Status `json:"cells"`
+	Clock   clock.Status  `json:"clock"`
 }
 
 // An Answer is a node's status, or else why there is none.
@@ -72,6 +74,8 @@ type NodeHealth struct {
 	Replicas int    `json:"replicas"`
 	Leads    int    `json:"leads"`
 	Waiting  []Wait `json:"waiting,omitempty"`
+	// Clock says what is wrong with the node's clock, if anything.
+	Clock string `json:"clock,omitempty"`
 	// Unreachable says why the node gave no answer.
 	Unreachable string `json:"unreachable,omitempty"`
 }
@@ -105,6 +109,7 @@ func summarizeRegion(name string, roster Roster, answers []Answer) Region {
 		}
 		s := answers[i].Status
 		node := NodeHealth{Member: member, Version: s.Version, Ready: s.Ready, Replicas: len(s.Cells), Waiting: s.Waiting}
+		node.Clock = s.Clock.Trouble()
 		if err := answers[i].Err; err != nil {
 			node.Unreachable = err.Error()
 		} else if s.Ready {

@@ -1,0 +1,16 @@
+package group
+
+// VoidLease gives up a leader's lease, as its clock may have missed some time, and asks
+// for a new one. Answers to earlier heartbeats no longer count. A follower's loyalty
+// stands: missed time only makes that last longer.
+func (g *Group) VoidLease() {
+	l := g.leader
+	if l == nil {
+		return
+	}
+	l.since, l.leaseEnd = g.env.Now()+1, 0
+	for _, p := range l.peers {
+		p.loyalAsOf = 0
+	}
+	g.beat(l.since)
+}

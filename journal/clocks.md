@@ -1,0 +1,44 @@
+# Clocks that are wrong, or stop
+
+## Problem
+
+Version 0.2.0 read the wall clock once, at start. A node that started 2 hours fast deleted a fresh key in every region, and one that started 50 hours fast forgot a `ONCE` id and ran its write twice. Leases ran on the monotonic clock alone, so in the simulation a leader that was suspended for a minute woke and served minute-old reads.
+
+## The date
+
+| Option | Verdict |
+|---|---|
+| Read the wall clock every time | Picks up a correction, and every error too. |
+| Replicate a time in each lane, and bound its steps | It must still start from somebody's clock, and cannot tell a long outage from a jump. |
+| The median of a cell's members, on heartbeats | Two members that disagree have nobody to ask. Gateways have no cell. |
+| The median of all that answer | Most are in other regions, which blurs the date by half a round trip: 15 to 90 ms. |
+| **The median of the node's own clock and the two that it knows most exactly** | Chosen. These are neighbours, and another region stands in for one that is down. |
+
+A clock's reading in a one-way message is only a lower bound, as the message may have waited for any time. So a node asks, and the answer bounds the other's clock between the times of question and answer. The questions travel in the frames of the directory's pings.
+
+With two clocks that disagree, the first plan was to delete by the slower and count deadlines from the faster. If the faster is 20 years off, that makes keys immortal. So it holds only up to a second, and beyond that the calls that need the date wait. They seldom do: no write is confirmed with fewer than four nodes, so a third clock is within reach. Calls on keys without a deadline never wait.
+
+Two wrong clocks among three neighbours outvote the right one. The alert is there so that the first is set before a second goes wrong.
+
+## Suspension
+
+| Option | Verdict |
+|---|---|
+| Run everything on the boot clock | Costs a system call, 580 ns here against 33 ns. A paused virtual machine may not count it. |
+| Run on whichever clock has advanced most | Unsafe. Setting a follower's wall clock forward would end its loyalty while the leader's lease still ran. |
+| Give up the lead at a leap | Safe, but each step of a time service would cost an election in every cell, and writes under way would end `UNKNOWN`. |
+| **Void what the node holds, and keep what it has promised** | Chosen. Setting a clock forward moves no lead or lane, and delays calls by about a round trip. |
+
+Voiding the leases is not enough. Answers to heartbeats and beacons wait in the sockets while the machine sleeps, and would renew them. So those from before the leap are ignored: the envoy takes a new name for its clock. A read on a client's goroutine can also run before the host has noticed anything, so it checks the clocks itself.
+
+Calls' deadlines are on the same clock, which the first version overlooked. A write that waited in a suspended leader's socket ran after its connection had given it up and confirmed the next one elsewhere. So at a leap a leader also changes its office, which hands back all that it has not run. A write that is on its way to another region may end `UNKNOWN` if the clocks at both ends leap together.
+
+The first script passed with some of these guards taken out, because the woken leader heard of its successor before it read. `TestSuspendedClock` now keeps that news from it, and fails without any one of them.
+
+A read's clocks cost 99 ns (`BenchmarkClocksOfARead`, AMD EPYC), against 68 ns for the two monotonic readings that a client's read took before. The boot clock is read at most once a millisecond.
+
+## Strong reads
+
+A strong read waits for a roll call of the cell. Heartbeats would have served, but each answer to one makes the leader probe that member's log, and wakes the follower that is meant to be sent entries only every 10 ms. The roll call has its own message, and is numbered rather than timed.
+
+Confirming the lane in the same way would free strong reads of clocks altogether, but takes a round trip to the nearest region: 30 to 60 ms instead of under one. They keep the lane's lease.
