@@ -32,6 +32,8 @@ type Options struct {
 	// Fatal is told of a failure in the background, such as a full disk, a
 	// failed fsync or damage. It must not return. The default panics.
 	Fatal func(error)
+	// Now times lookups, to tell whether the disk is quick. The default is time.Now.
+	Now func() time.Time
 }
 
 const (
@@ -63,11 +65,14 @@ func Open(dir string, o Options) (*Store, error) {
 	if o.Fatal == nil {
 		o.Fatal = func(err error) { panic(err) }
 	}
+	if o.Now == nil {
+		o.Now = time.Now
+	}
 	o.Logger = cmp.Or(o.Logger, slog.New(slog.DiscardHandler))
 	o.MemoryBytes = cmp.Or(o.MemoryBytes, defaultMemoryBytes)
 	blockCacheBytes := o.MemoryBytes / 4
 
-	b := &pebbleBase{staging: o.FS.PathJoin(dir, stagingDir), witnesses: o.FS.PathJoin(dir, witnessDir)}
+	b := &pebbleBase{staging: o.FS.PathJoin(dir, stagingDir), witnesses: o.FS.PathJoin(dir, witnessDir), now: o.Now}
 	s := newStore(b, o.MemoryBytes-blockCacheBytes)
 	options := pebbleOptions(o, blockCacheBytes, pacer{compactionDoublings, b.compactionsBehind, &s.hurried})
 	options.CompactionConcurrencyRange = b.compactionRange
@@ -183,6 +188,7 @@ type pebbleBase struct {
 	witnesses string
 	table     sstable.WriterOptions
 	tables    atomic.Uint64 // numbers the staged files
+	now       func() time.Time
 	getNanos  atomic.Int64
 	opened    atomic.Bool
 	layers    atomic.Int32 // of checkpoints that have yet to be merged
@@ -211,9 +217,9 @@ func (p *pebbleBase) prepare() error {
 
 func (p *pebbleBase) get(key []byte, found func(value []byte)) (err error) {
 	defer catchBadBlobFile(&err)
-	began := time.Now()
+	began := p.now()
 	value, closer, err := p.db.Get(key)
-	p.noteGet(time.Since(began))
+	p.noteGet(p.now().Sub(began))
 	if errors.Is(err, pebble.ErrNotFound) {
 		return nil
 	} else if err != nil {
