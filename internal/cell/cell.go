@@ -148,6 +148,9 @@ func (c *Cell) Shard() topology.Shard { return c.shard }
 // Group returns the cell's Raft group, for its placement and leadership.
 func (c *Cell) Group() *group.Group { return c.group }
 
+// Lanes returns the replica's lanes, which the caller only looks at.
+func (c *Cell) Lanes() *lane.State { return c.lanes }
+
 // Receive handles a message from another node.
 func (c *Cell) Receive(from topology.NodeID, message wire.Value) {
 	switch m := message.(type) {

@@ -266,6 +266,9 @@ func (g *Group) resume(cp Checkpoint) {
 // Term returns the highest term that the replica knows of.
 func (g *Group) Term() Term { return g.term }
 
+// Last returns the end of the replica's log.
+func (g *Group) Last() Point { return g.log.last() }
+
 // Members returns the group's members, as of the last applied entry.
 func (g *Group) Members() Members { return g.members }
 

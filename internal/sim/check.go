@@ -13,22 +13,24 @@ import (
 // recoveryTime is how long a cluster may take to get over any series of faults.
 const recoveryTime = 30 * second
 
-// unready says what one of the nodes is waiting for, if any is.
-func (w *world) unready(nodes []*process) string {
+// unready says what one of the nodes is waiting for, if any is. Those that are excused
+// only count where they lead.
+func (w *world) unready(nodes []*process, excused ...*process) string {
 	leaders := make(map[topology.Region]int)
 	for _, p := range nodes {
-		if p.life == nil {
+		needed := !slices.Contains(excused, p)
+		if p.life == nil && needed {
 			return p.node.Name + " is down"
 		}
 		for _, c := range p.cells() {
-			if c.Group().Retired() {
+			leads := p.life.Now() < c.Group().LeaseEnd()
+			if c.Group().Retired() || !needed && !leads {
 				continue
 			}
-			status := c.Status()
-			if status.Waiting != "" {
-				return fmt.Sprintf("a replica waits for %s\n  on %s", status.Waiting, p.node.Name)
+			if waiting := c.Status().Waiting; waiting != "" {
+				return fmt.Sprintf("a replica waits for %s\n  on %s", waiting, p.node.Name)
 			}
-			if status.Leads && p.life.Now() < c.Group().LeaseEnd() {
+			if leads {
 				leaders[p.node.Region]++
 			}
 		}

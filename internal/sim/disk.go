@@ -2,7 +2,10 @@ package sim
 
 import (
 	"errors"
+	"math/rand/v2"
 	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/homestead-db/homestead/internal/host"
 	"github.com/homestead-db/homestead/internal/store"
@@ -11,29 +14,71 @@ import (
 
 // A folder is all that a node has on disk.
 type folder struct {
-	store     *store.Store
-	log       log
+	disk
 	directory []byte
 }
 
+// A disk holds a node's store and its log.
+type disk interface {
+	open(layout) (*store.Store, openLog, error)
+	// queue notes that a job is asked for, and returns what begins it.
+	queue() (begin func())
+	// copy returns what is durable, and crash may add some of what is not.
+	copy() disk
+	crash(*rand.Rand) disk
+	// tear loses the last records of a log that is not open, although they were synced.
+	tear(*rand.Rand)
+	close()
+}
+
+type openLog = func(host.Replay) (host.Disk, error)
+
 // newFolder returns an empty one. The smallest layouts leave its store next to no cache.
 func (l layout) newFolder() *folder {
-	return &folder{store: store.NewMemoryWithCache(l.limits.DirtyBytes / 4)}
+	if l.realFiles {
+		return &folder{disk: &files{fs: vfs.NewCrashableMem()}}
+	}
+	return &folder{disk: &model{store: store.NewMemoryWithCache(l.limits.DirtyBytes / 4)}}
 }
 
-// copy returns what is durable, and the given number of records that are not.
-func (f *folder) copy(unsynced int) *folder {
-	l := &f.log
+func (f *folder) copy() *folder { return &folder{f.disk.copy(), f.directory} }
+
+// A model is a disk without files, which is many times cheaper to simulate.
+type model struct {
+	store *store.Store
+	log   log
+}
+
+func (m *model) open(l layout) (*store.Store, openLog, error) {
+	return m.store, func(replay host.Replay) (host.Disk, error) { return m.log.open(l.segmentBytes, replay) }, nil
+}
+
+func (m *model) queue() (begin func()) {
+	appended := m.log.appended()
+	return func() { m.log.syncable = appended }
+}
+
+func (m *model) copy() disk { return m.keep(0) }
+
+func (m *model) crash(random *rand.Rand) disk {
+	return m.keep(pick(random, 0, 0, random.IntN(m.log.unsynced()+1)))
+}
+
+// keep returns what is durable, and the given number of records that are not.
+func (m *model) keep(unsynced int) *model {
+	l := &m.log
 	kept := l.synced - l.dropped + unsynced
-	return &folder{store: f.store.Reopen(), directory: f.directory, log: log{records: slices.Clone(l.records[:kept]), synced: kept}}
+	return &model{m.store.Reopen(), log{records: slices.Clone(l.records[:kept]), synced: kept}}
 }
 
-// tear loses the last records of a log that is not open, although they were
-// synced. The real log notices that unless it looks like a crash's torn tail.
-func (f *folder) tear(records int, noticed bool) {
-	l := &f.log
-	l.records, l.synced, l.damaged = l.records[:l.synced-records], l.synced-records, noticed
+// tear is noticed, as by the real log, unless it looks like a crash's torn tail.
+func (m *model) tear(random *rand.Rand) {
+	l := &m.log
+	l.synced -= random.IntN(min(l.synced, pick(random, 3, l.synced)) + 1)
+	l.records, l.damaged = l.records[:l.synced], random.Float64() < 0.7
 }
+
+func (m *model) close() {}
 
 // A log is a host.Disk in memory. It gives no more than wal.Log promises.
 type log struct {

@@ -48,7 +48,7 @@ func TestConfirmedWritesSurviveAPowerCutEverywhere(t *testing.T) {
 		w.run(w.between(500*millisecond, second))
 		var unsynced int
 		for _, p := range w.nodes() {
-			unsynced += p.folder.log.unsynced()
+			unsynced += p.model().log.unsynced()
 		}
 		w.expect(unsynced > 0, "the disks have nothing to lose")
 		restart := w.reboot(w.processes...)

@@ -73,6 +73,7 @@ func (w *world) replace(change func(*process) *folder, nodes ...*process) (resta
 	restart = w.kill(nodes...)
 	for _, p := range nodes {
 		p.folder = change(p)
+		w.custody.forget(p)
 	}
 	return restart
 }
@@ -89,11 +90,11 @@ func (w *world) backUp() (restore func(nodes ...*process) (restart func())) {
 	w.tracef(nil, "every disk is backed up")
 	var copies []*folder
 	for _, p := range w.nodes() {
-		copies = append(copies, p.folder.copy(0))
+		copies = append(copies, p.folder.copy())
 	}
 	return func(nodes ...*process) func() {
 		w.tracef(nil, "%s", describe("restore old disks of", nodes))
-		return w.replace(func(p *process) *folder { return copies[p.node.ID-1].copy(0) }, nodes...)
+		return w.replace(func(p *process) *folder { return copies[p.node.ID-1].copy() }, nodes...)
 	}
 }
 
@@ -101,8 +102,7 @@ func (w *world) backUp() (restore func(nodes ...*process) (restart func())) {
 func (w *world) tear(nodes ...*process) (restart func()) {
 	w.tracef(nil, "%s", describe("tear the logs of", nodes))
 	return w.replace(func(p *process) *folder {
-		records := len(p.folder.log.records)
-		p.folder.tear(w.random.IntN(min(records, pick(w.random, 3, records))+1), w.chance(0.7))
+		p.folder.tear(w.random)
 		return p.folder
 	}, nodes...)
 }

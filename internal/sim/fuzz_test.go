@@ -48,12 +48,12 @@ func FuzzFrame(f *testing.F) {
 }
 
 // open starts a host on a folder. It may refuse to, but not panic.
-func open(t *testing.T, p *process, folder *folder) {
-	env := &life{process: &process{world: p.world, node: p.node, folder: folder}, origin: second}
+func open(t *testing.T, p *process, disk *model) {
+	env := &life{process: &process{world: p.world, node: p.node, folder: &folder{disk: disk}}, origin: second}
 	err := p.attempt(func() {
 		h, err := host.New(host.Config{
-			Cluster: p.cluster, Self: p.node, Store: folder.store, Marks: marks.Private(p.shards), KeptSegments: p.keptSegments, Limits: p.limits,
-			OpenDisk:      func(replay host.Replay) (host.Disk, error) { return folder.log.open(p.segmentBytes, replay) },
+			Cluster: p.cluster, Self: p.node, Store: disk.store, Marks: marks.Private(p.shards), KeptSegments: p.keptSegments, Limits: p.limits,
+			OpenDisk:      func(replay host.Replay) (host.Disk, error) { return disk.log.open(p.segmentBytes, replay) },
 			SaveDirectory: func([]byte) {}, Env: env, Logger: slog.New(slog.DiscardHandler),
 		})
 		if err == nil {
@@ -72,13 +72,13 @@ func open(t *testing.T, p *process, folder *folder) {
 func FuzzLogRecord(f *testing.F) {
 	w, _ := eventfulWorld(f)
 	p := w.leader(usWest)
-	for i, r := range p.folder.log.records {
+	for i, r := range p.model().log.records {
 		f.Add(uint8(i), r.data)
 	}
 	f.Fuzz(func(t *testing.T, place uint8, data []byte) {
-		folder := p.folder.copy(0)
-		folder.log.records[int(place)%len(folder.log.records)].data = data
-		open(t, p, folder)
+		disk := p.model().keep(0)
+		disk.log.records[int(place)%len(disk.log.records)].data = data
+		open(t, p, disk)
 	})
 }
 
@@ -92,16 +92,16 @@ func FuzzCheckpoint(f *testing.F) {
 		return shard, checkpoint
 	}
 	for _, p := range w.nodes() {
-		_, checkpoint := shardOf(f, p.folder.store.Reopen())
+		_, checkpoint := shardOf(f, p.model().store.Reopen())
 		f.Add(checkpoint)
 	}
 	p := w.leader(usWest)
 	f.Fuzz(func(t *testing.T, checkpoint []byte) {
-		folder := p.folder.copy(0)
-		shard, _ := shardOf(t, folder.store)
+		disk := p.model().keep(0)
+		shard, _ := shardOf(t, disk.store)
 		if err := shard.Freeze(checkpoint).Write(); err != nil {
 			t.Fatal(err)
 		}
-		open(t, p, folder.copy(0))
+		open(t, p, disk.keep(0))
 	})
 }

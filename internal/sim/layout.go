@@ -37,6 +37,8 @@ type layout struct {
 	limits       cell.Limits
 	segmentBytes int
 	keptSegments uint32
+	// realFiles puts the real log and store in place of their models.
+	realFiles bool
 	// diskTime is the longest that a healthy disk takes over a job.
 	diskTime time.Duration
 	// drift is the most by which a clock runs fast or slow.
@@ -114,6 +116,8 @@ func (w *world) outside(region topology.Region) (others []*process) {
 func others(processes []*process, but ...*process) []*process {
 	return slices.DeleteFunc(slices.Clone(processes), func(p *process) bool { return slices.Contains(but, p) })
 }
+
+func (w *world) nearest(to topology.Region) topology.Region { return w.cluster.ByDistance(to)[1] }
 
 func (w *world) anyRegion() topology.Region { return topology.Region(w.random.IntN(w.regions)) }
 

@@ -2,7 +2,6 @@ package sim
 
 import (
 	"fmt"
-	"slices"
 
 	"github.com/homestead-db/homestead/internal/directory"
 	"github.com/homestead-db/homestead/internal/topology"
@@ -28,11 +27,10 @@ func (w *world) reassign(via *process, add, drain []*process) (stored *bool) {
 
 // reshuffle leaves some of a region's nodes active, and drains the rest.
 func (n *nemesis) reshuffle() (end func()) {
-	nodes := slices.Clone(n.nodesIn(n.focus))
+	nodes := n.shuffled(n.nodesIn(n.focus))
 	if len(nodes) == topology.CellSize {
 		return nil
 	}
-	n.random.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
 	active := pick(n.random, topology.CellSize, topology.CellSize, len(nodes))
 	n.reassign(n.victim(), nodes[:active], nodes[active:])
 	return func() {}

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/homestead-db/homestead/internal/call"
 	"github.com/homestead-db/homestead/internal/history"
 	"github.com/homestead-db/homestead/internal/topology"
@@ -16,26 +18,28 @@ const (
 	takeover = "taking the lane over"
 )
 
-// A nemesis causes random faults, within what the promises allow for.
-//
-// Crashes, pauses and cuts are unlimited. Losing data is not: one node or one
-// region at a time, until it has recovered. And a region whose disks have all
-// gone back in time looks intact to itself, so it is only safe while the other
-// regions are there to ask.
+// A nemesis causes random faults, in any combination. Its one limit is that every
+// confirmed write keeps a holder: see custody.
 type nemesis struct {
 	*world
 	kinds []faultKind // each run has only some, which makes their meetings likelier
 	// focus is the region that the last fault hit, and the next may hit again.
-	focus      topology.Region
-	ambushes   int // that are left
-	onTakeover func(taker *process)
-	over       bool
+	focus topology.Region
+	over  bool
 
-	forgetful []*process // nodes that have lost data, and have yet to recover
-	holdOff   bool       // from all other faults until then
-	restore   func(...*process) func()
-	drained   topology.RegionSet
+	ambushes   int    // that are left
+	taste      uint64 // picks the events that it finds noteworthy, however common
+	onTakeover func(taker *process)
+	onEvent    func(actor *process, event string)
+
+	backups []func(...*process) func()
+	// exiles end the absences that last until a trap needs nodes that are out of date.
+	exiles []func()
+
 	culprit   *process // whose wall clock goes wrong
+	drained   topology.RegionSet
+	forgetful topology.RegionSet // have lost data
+	vouched   topology.RegionSet // and so never will
 }
 
 type faultKind struct {
@@ -46,10 +50,12 @@ type faultKind struct {
 var reshuffling = faultKind{"nodes added and drained", (*nemesis).reshuffle}
 
 var faultKinds = []faultKind{
-	{"crash of a node", func(n *nemesis) func() { return n.crash(n.victim()) }},
-	{"crash of two nodes", func(n *nemesis) func() { return n.crash(n.victim(), n.victim()) }},
-	{"crash of a region", func(n *nemesis) func() { return n.crash(n.nodesIn(n.focus)...) }},
-	{"crash of everything", func(n *nemesis) func() { return n.crash(n.processes...) }},
+	{"crash of a node", func(n *nemesis) func() { return n.kill(n.victim()) }},
+	{"reboot of a node", func(n *nemesis) func() { return n.reboot(n.victim()) }},
+	{"crash of two nodes", func(n *nemesis) func() { return n.halt(n.victim(), n.victim()) }},
+	{"crash of a region", func(n *nemesis) func() { return n.kill(n.nodesIn(n.focus)...) }},
+	{"reboot of a region", func(n *nemesis) func() { return n.reboot(n.nodesIn(n.focus)...) }},
+	{"crash of everything", func(n *nemesis) func() { return n.halt(n.processes...) }},
 	{"crash of a region but for one node", (*nemesis).restartWithoutOne},
 	{"clean shutdown", (*nemesis).shutDown},
 	{"pause of a node", func(n *nemesis) func() { return n.pause(n.victim()) }},
@@ -69,21 +75,22 @@ var faultKinds = []faultKind{
 	{"storm", (*nemesis).storm},
 	{"drain", (*nemesis).drain},
 	reshuffling,
-	{"empty disk", func(n *nemesis) func() { return n.forget(n.wipe, false, n.victim()) }},
-	{"torn disk", func(n *nemesis) func() { return n.forget(n.tear, false, n.victim()) }},
-	{"old disk", func(n *nemesis) func() { return n.forget(n.restore, false, n.victim()) }},
-	{"empty region", func(n *nemesis) func() { return n.forget(n.wipe, false, n.nodesIn(n.focus)...) }},
-	{"torn region", func(n *nemesis) func() { return n.forget(n.tear, true, n.nodesIn(n.focus)...) }},
-	{"old region", func(n *nemesis) func() { return n.forget(n.restore, true, n.nodesIn(n.focus)...) }},
-	{"region declared lost", (*nemesis).declareLost},
+	{"empty disk", func(n *nemesis) func() { return n.empty(n.victim()) }},
+	{"torn disk", func(n *nemesis) func() { return n.damage(n.victim()) }},
+	{"old disk", func(n *nemesis) func() { return n.age(n.victim()) }},
+	{"empty region", func(n *nemesis) func() { return n.empty(n.nodesIn(n.focus)...) }},
+	{"torn region", func(n *nemesis) func() { return n.damage(n.nodesIn(n.focus)...) }},
+	{"old region", func(n *nemesis) func() { return n.age(n.nodesIn(n.focus)...) }},
+	{"fates in a region", func(n *nemesis) func() { return n.scatter(n.focus) }},
+	{"fates in two regions", func(n *nemesis) func() { return n.scatter(n.focus, n.nearest(n.focus)) }},
+	{"fates everywhere", func(n *nemesis) func() { return n.scatter(n.cluster.ByDistance(n.focus)...) }},
 }
 
-// torment causes faults for a while, and then ends them all.
-func (w *world) torment(span time.Duration) {
-	n := &nemesis{world: w, restore: w.backUp()}
-	if w.chance(0.4) {
-		n.kinds = append(n.kinds, pick(w.random, traps...))
-	}
+// torment causes faults for a while, and then ends them all. Trapping is the share of
+// its moves that set the trap.
+func (w *world) torment(span time.Duration, trap trap, trapping float64) {
+	n := &nemesis{world: w, taste: w.random.Uint64()}
+	n.backups = append(n.backups, w.backUp())
 	for range pick(w.random, 1, 2, 4, 8, 30) {
 		n.kinds = append(n.kinds, pick(w.random, faultKinds...))
 	}
@@ -96,62 +103,73 @@ func (w *world) torment(span time.Duration) {
 	clear(w.coverage) // founding a cluster is nothing rare
 	gap := pick(w.random, 400*millisecond, 1500*millisecond, 3*second)
 	n.ambushes, w.overhear = pick(w.random, 0, maxAmbushes), n.ambush
+	if w.chance(0.3) {
+		n.operate()
+	}
 	for end := w.now + span; w.now < end; w.run(pick(w.random, w.between(0, 100*millisecond), w.between(0, gap), gap)) {
 		if w.chance(0.6) {
 			n.focus = w.anyRegion()
 		}
-		n.strike()
+		if w.chance(trapping) {
+			w.cover("fault: " + trap.name)
+			trap.set(n)
+		} else {
+			n.strike()
+		}
 	}
 	n.over = true
 	n.endFaults()
 	for region := range topology.Region(w.regions) {
 		if n.drained.Has(region) {
+			// A cell in doubt may yet go back to a member's log that lacks the order.
+			w.await(recoveryTime, func() string { return w.unready(w.nodesIn(region)) })
 			w.insist(region, call.Undrain, 0)
 		}
 	}
 }
 
 func (n *nemesis) strike() {
-	if n.forgetful != nil && n.unready(n.nodesIn(n.forgetful[0].node.Region)) == "" {
-		n.forgetful, n.holdOff = nil, false
-	}
-	if n.holdOff || n.over {
+	if n.over {
 		return
 	}
 	if n.chance(0.15) {
-		n.restore = n.backUp()
+		n.backups = append(n.backups, n.backUp())
 	}
 	kind := pick(n.random, n.kinds...)
 	if end := kind.cause(n); end != nil {
 		n.cover("fault: " + kind.name)
-		n.endLater(end)
-	}
-}
-
-func (n *nemesis) endLater(end func()) {
-	if end != nil {
 		n.after(n.between(0, pick(n.random, 100*millisecond, second, 3*second, 6*second)), end)
 	}
 }
 
-// ambush strikes at a region, or at its neighbour, just as it does something
-// noteworthy, such as taking a lane over. The rarer the event, the likelier that is.
+// ambush strikes at a node, its region or the nearest one, just as the node does
+// something noteworthy, such as taking a lane over. The rarer the event, the likelier
+// that is, but each run has a taste for some of the common ones too.
 func (n *nemesis) ambush(p *process, event string) {
 	if event == takeover && n.onTakeover != nil {
 		n.onTakeover(p)
 	}
-	if n.ambushes > 0 && n.chance(0.5/float64(1+n.coverage[event])) {
+	odds := 0.5 / float64(1+n.coverage[event])
+	if (xxhash.Sum64String(event)^n.taste)%4 == 0 {
+		odds = 0.5
+	}
+	if n.warnings[event] {
+		odds = 1
+	}
+	switch {
+	case n.onEvent != nil:
+		n.onEvent(p, event)
+	case !n.chance(odds):
+	case n.ambushes > 0 && p.folder != nil && n.chance(0.3):
+		n.ambushes--
+		n.singleOut(p)
+	case n.ambushes > 0:
 		n.ambushes--
 		n.after(n.between(0, pick(n.random, 3*millisecond, 200*millisecond)), func() {
 			n.focus = n.cluster.ByDistance(p.node.Region)[pick(n.random, 0, 0, 1)]
 			n.strike()
 		})
 	}
-}
-
-// crash stops processes, and often their machines too.
-func (n *nemesis) crash(processes ...*process) (restart func()) {
-	return pick(n.random, n.kill, n.reboot)(processes...)
 }
 
 func (n *nemesis) victim() *process {
@@ -163,23 +181,16 @@ func (n *nemesis) victim() *process {
 
 func (n *nemesis) direction() direction { return pick(n.random, outward, inward, bothWays, bothWays) }
 
-func (n *nemesis) forget(lose func(...*process) func(), alone bool, nodes ...*process) (restart func()) {
-	if n.forgetful != nil {
-		return nil
-	}
-	n.forgetful, n.holdOff = nodes, alone
-	if alone {
-		n.endFaults()
-	}
-	return lose(nodes...)
+// halt crashes processes, or reboots their machines.
+func (n *nemesis) halt(processes ...*process) (restart func()) {
+	return pick(n.random, n.kill, n.reboot)(processes...)
 }
 
 // restartWithoutOne makes two members re-form their cell without the third.
 func (n *nemesis) restartWithoutOne() (end func()) {
 	straggler := n.victim()
-	others := slices.DeleteFunc(slices.Clone(n.nodesIn(n.focus)), func(p *process) bool { return p == straggler })
-	n.crash(others...)()
-	return n.crash(straggler)
+	n.halt(others(n.nodesIn(n.focus), straggler)...)()
+	return n.halt(straggler)
 }
 
 func (n *nemesis) shutDown() (end func()) {
@@ -216,25 +227,4 @@ func (n *nemesis) drain() (end func()) {
 	n.drained = n.drained.With(region)
 	n.order(region, call.Drain, 0)
 	return n.record(history.Fault{Name: "drain " + n.cluster.Regions[region]}, func() { n.order(region, call.Undrain, 0) })
-}
-
-// declareLost wipes a region, restarts another, and tells the others not to wait for it.
-func (n *nemesis) declareLost() (end func()) {
-	lost := n.focus
-	restart := n.forget(n.wipe, false, n.nodesIn(lost)...)
-	if restart != nil {
-		n.crash(n.nodesIn(n.anyRegionBut(lost))...)()
-		n.after(n.between(0, 3*second), func() {
-			for region := range topology.Region(n.regions) {
-				if region != lost && n.nodesIn(lost)[0].life == nil {
-					n.order(region, call.DeclareLost, lost)
-				}
-			}
-		})
-		if n.chance(0.7) { // most faults end too soon for a recovery to go on without it
-			n.after(5*second, restart)
-			return func() {}
-		}
-	}
-	return restart
 }

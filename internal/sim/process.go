@@ -49,6 +49,8 @@ type life struct {
 	busyTurns int
 
 	paused, frozen gate
+	// syncable is what had been appended when the present job was asked for.
+	syncable []logEnd
 }
 
 // A gate holds actions back while anyone keeps it shut.
@@ -74,9 +76,16 @@ func (p *process) start() {
 		if p.marks == nil {
 			p.marks = marks.Private(p.shards)
 		}
-		cfg.Store, cfg.Marks, cfg.LostAfter = p.folder.store, p.marks, p.lostAfter
+		store, openLog, err := p.folder.open(p.layout)
+		if err != nil {
+			l.Fail(err)
+		}
+		cfg.Store, cfg.Marks, cfg.LostAfter = store, p.marks, p.lostAfter
 		cfg.SavedDirectory, cfg.SaveDirectory = p.folder.directory, func(saved []byte) { p.folder.directory = saved }
-		cfg.OpenDisk = func(replay host.Replay) (host.Disk, error) { return p.folder.log.open(p.segmentBytes, replay) }
+		cfg.OpenDisk = func(replay host.Replay) (host.Disk, error) {
+			disk, err := openLog(replay)
+			return tappedDisk{disk, l}, err
+		}
 	}
 	var err error
 	if l.host, err = host.New(cfg); err != nil {
@@ -92,12 +101,21 @@ func (p *process) crash() {
 		return
 	}
 	p.tracef(p, "crashes")
-	p.life = nil
 	if p.folder != nil {
-		log := &p.folder.log
-		p.folder = p.folder.copy(pick(p.random, 0, 0, p.random.IntN(log.unsynced()+1)))
+		left := p.folder.crash(p.random)
+		p.closeDisk()
+		p.folder.disk = left
 	}
+	p.life = nil
 	p.disconnect(p)
+}
+
+// closeDisk ends the goroutines of a running node's disk, if it has any.
+func (p *process) closeDisk() {
+	for _, c := range p.cells() {
+		c.Close()
+	}
+	p.folder.close()
 }
 
 func (p *process) cells() []*cell.Cell {
@@ -106,6 +124,8 @@ func (p *process) cells() []*cell.Cell {
 	}
 	return p.life.host.Cells()
 }
+
+func (p *process) silent() bool { return p.life == nil || p.life.paused.shut > 0 }
 
 // do runs an action of the process, as soon as it is not paused.
 func (l *life) do(action func()) {
@@ -165,6 +185,9 @@ func (l *life) turn() {
 		l.host.Handle(e)
 	}
 	wait := l.host.Advance() - l.Now()
+	for _, c := range l.cells() {
+		l.custody.observe(l.process, c)
+	}
 	if l.busyTurns++; wait > 0 {
 		l.busyTurns = 0
 	} else if l.busyTurns > maxBusyTurns {
@@ -185,15 +208,15 @@ func (l *life) Send(to topology.NodeID, class transport.Class, frame []byte) {
 
 // Background implements host.Env. All such work needs the disk.
 func (l *life) Background(work, done func()) {
-	log := &l.folder.log
-	appended := log.appended()
+	begin, ends := l.folder.queue(), l.logEnds()
 	var job func()
 	job = func() {
 		if l.frozen.shut > 0 {
 			l.frozen.held = append(l.frozen.held, func() { l.do(job) })
 			return
 		}
-		log.syncable = appended
+		l.syncable = ends
+		begin()
 		work()
 		l.deliver(host.Task(done))
 	}

@@ -15,8 +15,6 @@ import (
 // Each test here is a script for a bug that was found, nearly all by random seeds.
 // Those that need no whole cluster are in packages lane and group.
 
-const loaded = "loaded a copy of the data"
-
 // Each half was ahead in its own lanes and beyond the logs in the other's, so no
 // copy of the data could replace any other.
 func TestHalvesOfALongSplitCatchUp(t *testing.T) {

@@ -18,6 +18,8 @@ import (
 // A partition's journal is one string of ids, each this many hexadecimal digits.
 const entryDigits = 4
 
+func journalKey(partition string) string { return "j{" + partition + "}" }
+
 // A request is one attempt at an operation.
 type request struct {
 	history.Op
@@ -80,7 +82,7 @@ func (w *world) callFor(r *request) *call.Call {
 		}
 		c.Program.Commands = append(c.Program.Commands, args)
 	}
-	journal, guard := "j{"+r.Partition+"}", "g{"+r.Partition+"}"
+	journal, guard := journalKey(r.Partition), "g{"+r.Partition+"}"
 	mark := fmt.Sprintf("m%x{%s}", r.ID, r.Partition)
 	switch r.Kind {
 	case history.Route:
@@ -153,6 +155,9 @@ func (w *world) settle(r *request, c *call.Call) {
 	case err == nil && r.Guarded && reply.IsError() && strings.HasPrefix(string(reply.Bytes), "ABORTED"):
 		w.end(r, history.Aborted, "")
 	case err == nil && !reply.IsError() && w.decode(r, reply):
+		if r.Kind == history.Write {
+			w.receipts = append(w.receipts, receipt{r.Partition, r.Position, c.Seen})
+		}
 		w.end(r, history.OK, "")
 	default:
 		w.end(r, history.Invalid, string(c.Reply))

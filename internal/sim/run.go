@@ -2,6 +2,13 @@ package sim
 
 import (
 	"math/rand/v2"
+	"time"
+)
+
+// Seeds take turns at what is costly, so that any few hundred cover all of it.
+const (
+	ordealEvery    = 12
+	realFilesEvery = 31
 )
 
 // Result is what came of a run.
@@ -19,18 +26,56 @@ func newRandom(seed uint64) *rand.Rand { return rand.New(rand.NewPCG(seed, 0x686
 // Runs share nothing, so many may go on at once.
 func Run(seed uint64, trace Trace) Result {
 	random := newRandom(seed)
-	w := newWorld(random, randomLayout(random), trace)
+	l := randomLayout(random)
+	l.realFiles = seed%realFilesEvery == 0
+	var script func(*world)
+	if seed%ordealEvery == 0 {
+		script = drawOrdeal(seed/ordealEvery, &l)
+	} else {
+		script = drawTorment(random, &l)
+	}
+
+	w := newWorld(random, l, trace)
 	w.tracef(nil, "seed %d: %+v", seed, w.layout)
 	err := w.attempt(func() {
+		script(w)
+		w.conclude()
+	})
+	for _, p := range w.nodes() {
+		if p.life != nil {
+			p.closeDisk()
+		}
+	}
+	return Result{err, w.coverage, w.network.fingerprint}
+}
+
+// drawOrdeal returns faults that last, and fits the layout to them.
+func drawOrdeal(turn uint64, l *layout) func(*world) {
+	fault := lastingFaults[turn%uint64(len(lastingFaults))]
+	if fault.scope != oneNode {
+		l.regions = max(l.regions, 3) // or else nothing can go on
+	}
+	return func(w *world) { w.endure(fault) }
+}
+
+// drawTorment returns clients and passing faults, and fits the layout to them.
+func drawTorment(random *rand.Rand, l *layout) func(*world) {
+	trap, trapping := pick(random, traps...), pick(random, 0, 0, 0.2, 0.8, 0.8)
+	if trapping > 0 && trap.cramped {
+		l.segmentBytes = 1 << 10
+	}
+	return func(w *world) {
 		if w.chance(0.9) { // or else the faults hit a cluster that is being founded
 			w.await(recoveryTime, func() string { return w.unready(w.nodes()) })
 		}
-		clients := w.startWorkload(pick(random, 100*millisecond, 400*millisecond, second), pick(random, 0, 0.02, 0.15))
+		think := pick(random, 100*millisecond, 400*millisecond, second)
+		if w.chance(0.75 * trapping) {
+			think = time.Minute // a trap brings its own writes, and other lanes may lie idle
+		}
+		clients := w.startWorkload(think, pick(random, 0, 0.02, 0.15))
 		w.run(w.between(0, second))
-		w.torment(w.between(2*second, 12*second))
-		w.run(w.between(0, 4*second))
+		w.torment(w.between(2*second, 12*second), trap, trapping)
+		w.run(w.between(0, 2*second))
 		clients.stopped = true
-		w.conclude()
-	})
-	return Result{err, w.coverage, w.network.fingerprint}
+	}
 }

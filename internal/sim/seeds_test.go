@@ -35,6 +35,12 @@ var rareEvents = []string{
 	"rebuilding the replica from its leader",
 	"re-forming the cell above a generation that it had forgotten",
 	"recovering without word from every region",
+	"going on, on an operator's word that the disks are not old",
+	"discarding the cell's data, as its region was declared lost",
+	"the disk lacks entries that the replica acknowledged, so it will fetch them again",
+	"rejoining, as a member is in a later generation",
+	"operator: declare a node lost",
+	"a loss was called off",
 	"refusing a vote for a log that lacks what the replica may have forgotten",
 	"the replica has left its cell",
 	"parking an order that overtook its handoff",
@@ -97,8 +103,14 @@ func TestSeeds(t *testing.T) {
 	}
 	if *seedsFlag == "" {
 		expected := slices.Clone(rareEvents)
-		for _, kind := range slices.Concat(faultKinds, traps) {
+		for _, kind := range faultKinds {
 			expected = append(expected, "fault: "+kind.name)
+		}
+		for _, kind := range lastingFaults {
+			expected = append(expected, "fault: lasting "+kind.name)
+		}
+		for _, trap := range traps {
+			expected = append(expected, "fault: "+trap.name)
 		}
 		for _, event := range expected {
 			if coverage[event] == 0 {
@@ -120,7 +132,7 @@ func kindOf(err error) string {
 }
 
 func TestRunsRepeatExactly(t *testing.T) {
-	for seed := range uint64(8) {
+	for _, seed := range []uint64{1, 2, 3, 4, 5, 6, ordealEvery, realFilesEvery, 2 * realFilesEvery} {
 		var trace strings.Builder
 		plain, traced := Run(seed, Trace{}), Run(seed, Trace{To: &trace})
 		if plain.Fingerprint != traced.Fingerprint || !maps.Equal(plain.Coverage, traced.Coverage) || trace.Len() == 0 {

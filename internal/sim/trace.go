@@ -111,6 +111,12 @@ func (h logHandler) WithAttrs(attrs []slog.Attr) slog.Handler {
 }
 
 func (h logHandler) Handle(_ context.Context, r slog.Record) error {
+	if r.Level >= slog.LevelWarn {
+		h.process.warnings[r.Message] = true
+	}
+	if r.Message == loaded || r.Message == elected {
+		h.process.after(0, h.process.audit)
+	}
 	if h.process.overhear != nil {
 		h.process.overhear(h.process, r.Message)
 	}

@@ -3,67 +3,182 @@ package sim
 import (
 	"slices"
 	"time"
+
+	"github.com/homestead-db/homestead/internal/history"
+	"github.com/homestead-db/homestead/internal/lane"
+	"github.com/homestead-db/homestead/internal/topology"
 )
 
-// traps are faults in a row. The first leaves recent writes with as few copies as
-// the protocol allows, and the others go for those copies.
-var traps = []faultKind{
-	{"trap for regions", (*nemesis).trapRegions},
-	{"trap for nodes", (*nemesis).trapNodes},
-	{"trap for takers", (*nemesis).trapTakers},
+// A trap is faults in a row, between which time passes. The first ones bring the
+// cluster to where it has the least to spare, and the last go for what is left.
+type trap struct {
+	name string
+	set  func(*nemesis)
+	// cramped says that it needs logs that are soon overrun.
+	cramped bool
 }
 
-// spring ends a trap's first fault after a while, and causes the others.
-func (n *nemesis) spring(first func(), wait time.Duration, others func() []func()) {
-	n.after(n.between(0, wait), func() {
-		if first(); n.holdOff || n.over {
-			return
-		}
-		for _, end := range others() {
-			n.endLater(end)
-		}
-	})
+var traps = []trap{
+	{name: "trap for copies", set: func(n *nemesis) {
+		n.trapCopies(n.focus, pick(n.random, n.nearest(n.focus), n.anyRegionBut(n.focus)))
+	}},
+	{name: "trap for recoveries", set: (*nemesis).trapRecovery},
+	{name: "trap for laggards", set: (*nemesis).trapLaggard, cramped: true},
+	{name: "trap for nodes", set: (*nemesis).trapNodes},
+	{name: "trap for takers", set: (*nemesis).trapTakers},
 }
 
-// trapRegions leaves writes with only two regions. One of them then loses its
-// disks, while the other is out of reach.
-func (n *nemesis) trapRegions() (end func()) {
-	loser := n.focus
-	holder := pick(n.random, n.cluster.ByDistance(loser)[1], n.anyRegionBut(loser))
-	n.spring(n.split(loser, holder, bothWays), 1500*millisecond, func() []func() {
-		return []func(){n.forget(n.wipe, false, n.nodesIn(loser)...), n.isolate(holder, n.direction())}
+// trapCopies has writes confirmed with as few copies as the protocol allows: in two
+// regions, and often on two nodes of each. It then goes for those copies, just as
+// everyone who lacks them comes back.
+func (n *nemesis) trapCopies(home, partner topology.Region) {
+	n.backups = append(n.backups, n.backUp())
+	thinning := []func(){n.split(home, partner, pick(n.random, outward, bothWays))}
+	for _, region := range []topology.Region{home, partner} {
+		if nodes := n.nodesIn(region); n.chance(0.5) && !slices.ContainsFunc(nodes, (*process).silent) {
+			thinning = append(thinning, pick(n.random, absences...)(n, pick(n.random, others(nodes, n.leader(region))...)))
+		}
+	}
+	s := n.surge(home)
+	n.runUntil(5*second, func() bool { return s.confirmed > 0 })
+	actor := n.lurk(pick(n.random, n.between(0, 300*millisecond), 2*second), home, partner)
+	s.stopped = true
+
+	returning := slices.Concat(thinning, n.exiles)
+	n.exiles = nil
+	raided := []topology.Region{home, partner}
+	n.random.Shuffle(len(raided), func(i, j int) { raided[i], raided[j] = raided[j], raided[i] })
+	for _, region := range raided {
+		if actor != nil && actor.node.Region == region && n.chance(0.7) {
+			n.singleOut(actor)
+		} else {
+			n.raid(region, lane.ID(home))
+		}
+	}
+	for _, end := range returning {
+		n.after(n.between(0, pick(n.random, 0, 0, 0, second, 5*second)), end)
+	}
+	n.run(n.between(2*second, 8*second))
+}
+
+// raid goes for a region's copies of the latest writes in a lane.
+func (n *nemesis) raid(region topology.Region, id lane.ID) {
+	nodes := n.nodesIn(region)
+	switch n.random.IntN(8) {
+	case 0, 1:
+		n.hide(nodes...)
+	case 2, 3:
+		n.destroy(nodes...)
+	case 4:
+		n.scatter(region)
+	default:
+		holders := slices.DeleteFunc(n.holders(topology.Shard(n.random.IntN(n.shards)), id), func(p *process) bool { return p.node.Region != region })
+		for i, p := range n.shuffled(holders) {
+			if i == 0 && n.chance(0.5) {
+				n.hide(p)
+			} else {
+				n.destroy(p)
+			}
+		}
+	}
+}
+
+// trapRecovery strikes a region again while it gets over a restart, and then relies
+// on what is left of it.
+func (n *nemesis) trapRecovery() {
+	region, nodes := n.focus, n.nodesIn(n.focus)
+	n.halt(nodes...)()
+	if actor := n.lurk(second, region); actor != nil {
+		pick(n.random, n.singleOut, n.strand)(actor)
+	}
+	n.run(second)
+	n.runUntil(6*second, func() bool {
+		return n.unready(nodes, nodes...) == ""
 	})
-	return func() {}
+	n.trapCopies(n.anyRegionBut(region), region)
+}
+
+// trapLaggard leaves a region far behind, and relies on it while it catches up.
+func (n *nemesis) trapLaggard() {
+	laggard := n.focus
+	heal, s := n.isolate(laggard, bothWays), n.surge(n.anyRegionBut(laggard))
+	n.run(n.between(3*second, 6*second))
+	s.stopped = true
+	heal()
+	n.run(n.between(0, 700*millisecond))
+	n.trapCopies(n.anyRegionBut(laggard), laggard)
 }
 
 // trapNodes leaves a cell's entries with only its leader and one follower. A
 // follower then loses data, while the leader is away.
-func (n *nemesis) trapNodes() (end func()) {
+func (n *nemesis) trapNodes() {
 	leader := n.leader(n.focus)
-	followers := slices.DeleteFunc(slices.Clone(n.nodesIn(n.focus)), func(p *process) bool { return p == leader })
-	n.random.Shuffle(len(followers), func(i, j int) { followers[i], followers[j] = followers[j], followers[i] })
-	n.spring(n.cut([]*process{leader}, outward, followers[:1]), 400*millisecond, func() []func() {
-		if restart := n.forget(pick(n.random, n.wipe, n.tear, n.restore), false, followers[1]); restart != nil {
-			restart()
-		}
-		return []func(){pick(n.random, n.kill, n.pause)(leader)}
-	})
-	return func() {}
+	followers := n.shuffled(others(n.nodesIn(n.focus), leader))
+	heal := n.cut([]*process{leader}, outward, followers[:1])
+	n.run(n.between(0, 400*millisecond))
+	heal()
+	n.destroy(followers[1])
+	n.hide(leader)
 }
 
 // trapTakers cuts off each region that takes a lane over, just as it does, and lets
 // the last one back. That leaves regions with rival tails, from many epochs.
-func (n *nemesis) trapTakers() (end func()) {
+func (n *nemesis) trapTakers() {
 	heal, left := n.isolate(n.focus, bothWays), 4
 	n.onTakeover = func(taker *process) {
 		if left--; left == 0 {
 			n.onTakeover = nil
 		}
 		n.after(n.between(0, pick(n.random, 0, 100*millisecond)), func() {
-			if heal(); !n.holdOff && !n.over {
+			if heal(); !n.over {
 				heal = n.isolate(taker.node.Region, n.direction())
 			}
 		})
 	}
-	return func() {}
+}
+
+// lurk lets time pass until a node of the regions logs something, and
+// returns that node at once. It returns nil if none has in time.
+func (n *nemesis) lurk(patience time.Duration, regions ...topology.Region) (actor *process) {
+	// Some wait for a warning, and some pass over the first few kinds of event.
+	wary, passed, passing := n.chance(0.4), make(map[string]bool), n.random.IntN(4)
+	n.onEvent = func(p *process, event string) {
+		if p.folder == nil || !slices.Contains(regions, p.node.Region) {
+			return
+		}
+		if len(passed) < passing && !wary {
+			passed[event] = true
+		} else if !passed[event] && (!wary || n.warnings[event]) {
+			actor = p
+		}
+	}
+	n.runUntil(patience, func() bool { return actor != nil })
+	n.onEvent = nil
+	return actor
+}
+
+// A surge is a client that writes at home as fast as a few users would.
+type surge struct {
+	confirmed int
+	stopped   bool
+}
+
+func (w *world) surge(home topology.Region) *surge {
+	s := new(surge)
+	var write func()
+	write = func() {
+		if s.stopped {
+			return
+		}
+		r := &request{Op: history.Op{Kind: history.Write, Partition: w.homed(home, "sale"), ID: w.nextWrite()}}
+		r.then = func(r *request) {
+			if r.Outcome == history.OK {
+				s.confirmed++
+			}
+		}
+		w.send(w.leader(home), r)
+		w.after(w.between(0, 100*millisecond), write)
+	}
+	write()
+	return s
 }

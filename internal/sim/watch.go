@@ -10,7 +10,7 @@ import (
 // Most mistakes need several strokes of bad luck before a client can see them. A
 // watch looks inside the cells, so that one is enough.
 type watch struct {
-	// applied is the furthest that each cell has ever applied each lane.
+	// applied is the furthest that each cell has ever applied each lane, while not in doubt.
 	applied map[cellName]*lane.Vector
 	// epochs are those of the entries that some replica was seen to have applied.
 	epochs map[entryName]lane.Epoch
@@ -94,7 +94,9 @@ func (v *watch) inspect(p *process, c *cell.Cell, name cellName) {
 		if serves(c) && l.Last < applied[id] && (!p.supplanted || l.Fresh || l.Writable) {
 			p.failf("a cell serves without entries that it once applied\n  %s has %+v, and had %d", p.node.Name, l, applied[id])
 		}
-		applied[id] = max(applied[id], l.Applied)
+		if !inDoubt(c.Group().Checkpoint(), c.Lanes()) { // or else a returning member may yet undo it
+			applied[id] = max(applied[id], l.Applied)
+		}
 
 		entry := entryName{name.shard, lane.ID(id), l.Applied}
 		if epoch, seen := v.epochs[entry]; seen && epoch != l.Epoch {

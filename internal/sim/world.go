@@ -35,6 +35,7 @@ type world struct {
 	// plus one.
 	processes []*process
 	network   network
+	custody   *custody
 
 	faultEnds []func()
 	// overhear, if set, is told of everything that a process logs.
@@ -42,18 +43,20 @@ type world struct {
 
 	history  history.History
 	pending  []*request
+	receipts []receipt
 	writes   history.ID
 	streams  uint64
 	guarded  map[string]int // by partition, the most guarded writes seen
 	coverage Coverage
+	warnings map[string]bool // the events that were logged as such
 	Trace
 }
 
 // newWorld starts every process of a new cluster.
 func newWorld(random *rand.Rand, l layout, trace Trace) *world {
 	w := &world{
-		layout: l, cluster: l.describe(), random: random,
-		guarded: make(map[string]int), coverage: make(Coverage), Trace: trace,
+		layout: l, cluster: l.describe(), random: random, custody: newCustody(),
+		guarded: make(map[string]int), coverage: make(Coverage), warnings: make(map[string]bool), Trace: trace,
 	}
 	for _, node := range w.cluster.Nodes {
 		w.processes = append(w.processes, &process{world: w, node: node, folder: w.newFolder()})
@@ -76,12 +79,17 @@ func newWorld(random *rand.Rand, l layout, trace Trace) *world {
 func (w *world) after(delay time.Duration, action func()) { w.queue.push(w.now+delay, action) }
 
 // run lets time pass.
-func (w *world) run(span time.Duration) {
+func (w *world) run(span time.Duration) { w.runUntil(span, func() bool { return false }) }
+
+// runUntil lets time pass, but stops after the very event that makes done true.
+func (w *world) runUntil(span time.Duration, done func() bool) {
 	end := w.now + span
 	for len(w.queue.events) > 0 && w.queue.events[0].at <= end {
 		e := w.queue.pop()
 		w.now = e.at
-		e.action()
+		if e.action(); done() {
+			return
+		}
 	}
 	w.now = end
 }
