@@ -1,0 +1,146 @@
+package recovery
+
+// inquire gathers reports from some cells. A report on its way is an inquirer that has yet to act.
+func (x *step) inquire(r region) {
+	c := &x.from.cells[r]
+	if c.status == certain || c.phase == adopting {
+		return
+	}
+	var able regions
+	for other := range x.from.regions() {
+		if other != r && !c.answered.has(other) && x.from.heeds(other, r) && (!x.PartialIsMute || x.from.cells[other].status != partial) {
+			able |= 1 << other
+		}
+	}
+	for some := able; some != 0; some = (some - 1) & able {
+		s, next := x.begin(r)
+		for reporter := range s.regions() {
+			if some.has(reporter) {
+				x.report(reporter, r)
+			}
+		}
+		if x.advance(r); next.phase != c.phase || s.delay() {
+			x.offer("%v hears from %v in round %d", r, some, c.phase)
+		}
+	}
+}
+
+// delay spends one, if any is left.
+func (s *state) delay() bool {
+	s.left.Delays--
+	return s.left.Delays+1 != 0
+}
+
+// report has a cell obey an inquiry, and answer it.
+func (x *step) report(reporter, r region) {
+	s := &x.next
+	c, other := &s.cells[r], &s.cells[reporter]
+	if c.phase == sealing {
+		other.promised = max(other.promised, c.seal)
+		x.learn(reporter, &c.lineages)
+	}
+	if !s.heeds(r, reporter) {
+		return
+	}
+	if c.highest = max(c.highest, other.promised); c.phase == sealing {
+		s.noteLog(c, reporter)
+	} else {
+		c.reported.merge(&other.lineages, r)
+	}
+	if !x.wary(c) || other.status == certain {
+		c.answered |= 1 << reporter
+	}
+	// v0.2.0 noticed that it had forgotten only by what it had itself sent.
+	c.hasty = c.hasty && (other.promised.owner() != r || other.promised <= c.promised) &&
+		(s.tree[other.log].epoch.owner() != r || !s.tree.before(c.log, other.log))
+}
+
+// learn commits the other regions' lineages. A declaration lapses if its region has a later root.
+func (x *step) learn(r region, news *lineages) {
+	c := &x.next.cells[r]
+	for other := range x.next.regions() {
+		if x.Lapse && c.lost.has(other) && news[other].root > c.lineages[other].root {
+			c.lost &^= 1 << other
+			c.attempt = attempt{phase: learning}
+		}
+	}
+	c.lineages.merge(news, r)
+}
+
+func (x *step) wary(c *cell) bool { return x.PartialIsWary && c.status == partial }
+
+// advance ends a round, if enough cells have answered it.
+func (x *step) advance(r region) {
+	s := &x.next
+	c := &s.cells[r]
+	awaited := int(s.regions()) - 1 - (c.answered | c.lost).count()
+	if x.wary(c) && c.lost != 0 || awaited > 1 || awaited == 1 && !c.hasty {
+		return
+	}
+	c.promised = max(c.promised, c.highest)
+	if c.phase == learning {
+		if c.promised != 0 && c.promised.owner() == r {
+			c.promised = c.promised.next(r)
+		}
+		reported := c.reported
+		c.attempt = attempt{phase: sealing, seal: c.promised, hasty: c.hasty}
+		if x.learn(r, &reported); c.phase == sealing {
+			x.advance(r)
+		}
+	} else {
+		c.attempt = attempt{phase: adopting, best: c.best, source: c.source, hasty: c.hasty}
+		s.finish(r)
+	}
+}
+
+// declare is an operator's order that a recovery go on without a region. The region may
+// in truth be running, and may be heard from at any time.
+func (x *step) declare(r, lost region) {
+	if c := &x.from.cells[r]; x.from.left.Orders == 0 || c.status == certain || c.lost.has(lost) {
+		return
+	}
+	s, c := x.begin(r)
+	s.left.Orders--
+	if c.lost |= 1 << lost; x.Losses {
+		known, reported := c.lineages[lost], c.reported[lost]
+		c.lineages[lost] = lineage{max(known.root, reported.root), max(known.losses, reported.losses) + 1}
+	}
+	c.attempt = attempt{phase: learning, hasty: c.hasty}
+	other := &s.cells[lost]
+	other.declared, other.absent.declared = true, other.status == partial
+	s.condemned &^= 1 << lost
+	s.forfeit()
+	x.advance(r)
+	x.offer("an operator declares to %v that %v is lost", r, lost)
+}
+
+// forsake erases a cell that is told that its region was declared lost.
+func (x *step) forsake(r, teller region) {
+	c, losses := &x.from.cells[r], x.from.cells[teller].lineages[r].losses
+	if losses <= c.lineages[r].losses || x.from.cells[teller].lineages[teller].losses < c.lineages[teller].losses {
+		return
+	}
+	s, c := x.begin(r)
+	empty := disk{lineages: c.lineages, lost: c.lost}
+	empty.lineages[r].losses = losses
+	c.past, c.forsaken = 0, c.forsaken|c.past
+	c.lineages[r].root++
+	s.restart(r, empty, max(c.status, complete))
+	s.forfeit()
+	x.offer("%v hears from %v that it was declared lost, and erases its data", r, teller)
+}
+
+// forgetDeclarations excuses the return of a region once no other's disk says that it was lost.
+func (s *state) forgetDeclarations() {
+	for lost := range s.regions() {
+		var losses uint8
+		for r := range s.regions() {
+			if c := &s.cells[r]; r != lost {
+				losses = max(losses, c.lineages[lost].losses, c.absent.lineages[lost].losses)
+			}
+		}
+		if losses == 0 {
+			s.condemned &^= 1 << lost
+		}
+	}
+}
