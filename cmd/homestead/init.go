@@ -3,6 +3,7 @@ package main
 import (
 	"fmt"
 	"path/filepath"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -21,7 +22,8 @@ func newInitCommand() *cobra.Command {
 description of the cluster.
 
 Run it again, with the same --out, to add or leave out nodes, to change users,
-addresses or round trips, or to renew certificates. The cluster keeps its identity and its secrets.`,
+addresses or round trips, or to renew certificates. The cluster keeps its identity and its secrets.
+The certificates of a node or gateway that is left out are revoked.`,
 		Example: `  homestead init --example > cluster.toml
   homestead init cluster.toml`,
 		Args: func(cmd *cobra.Command, args []string) error {
@@ -35,7 +37,7 @@ addresses or round trips, or to renew certificates. The cluster keeps its identi
 				_, err := fmt.Fprint(cmd.OutOrStdout(), config.ExampleDescription)
 				return err
 			}
-			names, err := config.Generate(args[0], out)
+			generated, err := config.Generate(args[0], out)
 			if err != nil {
 				return err
 			}
@@ -45,7 +47,13 @@ Copy each to its host, and start it there, as in:
   homestead node --config %s
 
 Keep %[2]s, and keep it private: it holds the cluster's secrets.
-`, len(names), out, filepath.Join(out, names[0], config.FileName))
+`, len(generated.Members), out, filepath.Join(out, generated.Members[0], config.FileName))
+			if err == nil && len(generated.Removed) > 0 {
+				_, err = fmt.Fprintf(cmd.OutOrStdout(), `
+Revoked the certificates of: %s.
+Each node and gateway refuses them once it has been restarted with its new folder.
+`, strings.Join(generated.Removed, ", "))
+			}
 			return err
 		},
 	}

@@ -25,6 +25,7 @@ type clusterFile struct {
 	Regions   []string    `toml:"regions"`
 	RTTMillis [][]float64 `toml:"rtt_ms"`
 	Nodes     []nodeEntry `toml:"node"`
+	Roll      *roll       `toml:"certificates,omitempty"`
 }
 
 type nodeEntry struct {
@@ -41,18 +42,22 @@ type nodeEntry struct {
 	Gone bool `toml:"gone,omitempty"`
 }
 
-func readCluster(path string) (*topology.Cluster, error) {
+func readCluster(path string) (*topology.Cluster, *roll, error) {
 	var f clusterFile
 	if err := readTOML(path, &f); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	c, err := f.cluster()
-	return c, inFile(path, err)
+	return c, f.Roll, inFile(path, err)
 }
 
 // WriteCluster writes the file that File.ClusterFile names.
-func WriteCluster(path string, c *topology.Cluster) error {
-	return writeTOML(path, "Generated. A copy from before later nodes were added is still good.", newClusterFile(c))
+func WriteCluster(path string, c *topology.Cluster) error { return writeCluster(path, c, nil) }
+
+func writeCluster(path string, c *topology.Cluster, members *roll) error {
+	f := newClusterFile(c)
+	f.Roll = members
+	return writeTOML(path, "Generated. An older copy admits members that were added since, and also those that were removed.", f)
 }
 
 // CheckCluster reports why processes would refuse the cluster's file.

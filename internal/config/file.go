@@ -8,7 +8,6 @@ import (
 	"path/filepath"
 	"slices"
 
-	"github.com/KimMachineGun/automemlimit/memlimit"
 	"github.com/dustin/go-humanize"
 
 	"github.com/homestead-db/homestead/internal/server"
@@ -95,7 +94,7 @@ func (f *File) load(base folder) (*Process, error) {
 	if len(p) > 0 {
 		return nil, p.err()
 	}
-	cluster, err := readCluster(base.resolve(f.ClusterFile))
+	cluster, members, err := readCluster(base.resolve(f.ClusterFile))
 	if err != nil {
 		return nil, err
 	}
@@ -103,6 +102,7 @@ func (f *File) load(base folder) (*Process, error) {
 	if err != nil {
 		return nil, err
 	}
+	p.checkMemory(process.MemoryBytes)
 	process.Dir, process.LinksFile = base.resolve(f.Dir), base.resolve(f.LinksFile)
 	process.TokenKey, err = readTokenKey(base.resolve(f.TokenKeyFile))
 	p.check("token_key_file", err)
@@ -112,6 +112,9 @@ func (f *File) load(base folder) (*Process, error) {
 	}
 	if f.PeerTLS != nil {
 		process.PeerTLS, err = f.PeerTLS.load(base)
+		if err == nil {
+			err = members.enforce(process.PeerTLS, cluster.ID)
+		}
 		p.check("peer_tls", err)
 	}
 	if len(p) > 0 {
@@ -219,14 +222,4 @@ func ParseBytes(text string) (int64, error) {
 		return 0, fmt.Errorf("%q is not a size such as 512MiB or 1.5GB", text)
 	}
 	return int64(bytes), nil
-}
-
-// DefaultMemoryBytes is a quarter of the machine's memory, or of the control
-// group's limit if that is lower.
-func DefaultMemoryBytes() int64 {
-	total, _ := memlimit.FromSystem()
-	if limit, err := memlimit.FromCgroup(); err == nil {
-		total = min(total, limit)
-	}
-	return max(int64(total/4), MinMemoryBytes)
 }

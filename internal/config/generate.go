@@ -33,16 +33,20 @@ var ExampleDescription string
 // NewClusterID draws the id of a new cluster.
 func NewClusterID() string { return strings.ToLower(rand.Text()[:16]) }
 
+// Generated names the nodes and gateways that Generate wrote folders for, and those
+// whose certificates it revoked.
+type Generated struct{ Members, Removed []string }
+
 // Generate turns a cluster's description into a self-contained folder for each
-// node and gateway, under out, and returns their names. Run again on the same
-// out, it keeps the cluster's identity, node ids, authority and token key.
-func Generate(descriptionPath, out string) ([]string, error) {
+// node and gateway, under out. Run again on the same out, it keeps
+// the cluster's identity, node ids, authority and token key.
+func Generate(descriptionPath, out string) (*Generated, error) {
 	var d description
 	if err := readTOML(descriptionPath, &d); err != nil {
 		return nil, err
 	}
 	base := folder(out)
-	founded, err := readCluster(base.resolve(clusterFileName))
+	founded, before, err := readCluster(base.resolve(clusterFileName))
 	if err != nil && !errors.Is(err, os.ErrNotExist) {
 		return nil, err
 	}
@@ -67,17 +71,21 @@ func Generate(descriptionPath, out string) ([]string, error) {
 	if err != nil {
 		return nil, fmt.Errorf("the cluster's secrets: %w", err)
 	}
-	if err := WriteCluster(base.resolve(clusterFileName), plan.cluster); err != nil {
+	result := new(Generated)
+	for _, p := range plan.processes {
+		result.Members = append(result.Members, p.Name)
+	}
+	members := before.next(result.Members)
+	result.Removed = before.without(members)
+	if err := writeCluster(base.resolve(clusterFileName), plan.cluster, members); err != nil {
 		return nil, err
 	}
-	var names []string
 	for _, p := range plan.processes {
-		if err := p.write(base, &authority.Certificates[0]); err != nil {
+		if err := p.write(base, &authority.Certificates[0], members.Edition); err != nil {
 			return nil, err
 		}
-		names = append(names, p.Name)
 	}
-	return names, nil
+	return result, nil
 }
 
 func createSecrets(base folder, clusterID string) error {
@@ -91,7 +99,7 @@ func createSecrets(base folder, clusterID string) error {
 	return issue(base, authorityFiles, authorityCertificate(clusterID), nil)
 }
 
-func (p plannedProcess) write(base folder, authority *tls.Certificate) error {
+func (p plannedProcess) write(base folder, authority *tls.Certificate, issued edition) error {
 	own := folder(base.resolve(p.Name))
 	if err := os.MkdirAll(string(own), 0o700); err != nil {
 		return err
@@ -99,7 +107,7 @@ func (p plannedProcess) write(base folder, authority *tls.Certificate) error {
 	shared := []string{clusterFileName, tokenKeyFileName}
 	if p.file.PeerTLS != nil {
 		shared = append(shared, authorityFiles.CertFile)
-		if err := issue(own, memberFiles, memberCertificate(p.Name, p.Host), authority); err != nil {
+		if err := issue(own, memberFiles, memberCertificate(p.Name, p.Host, issued), authority); err != nil {
 			return err
 		}
 	}

@@ -15,6 +15,7 @@ import (
 	"fmt"
 	"net"
 	"os"
+	"strconv"
 	"time"
 
 	"github.com/homestead-db/homestead/internal/atomicfile"
@@ -110,18 +111,21 @@ func ReadAuthorities(path string) (*x509.CertPool, error) {
 	return pool, nil
 }
 
+func authorityName(clusterID string) string { return "Homestead " + clusterID }
+
 func authorityCertificate(clusterID string) *x509.Certificate {
 	return &x509.Certificate{
-		Subject: pkix.Name{CommonName: "Homestead " + clusterID}, NotAfter: time.Now().AddDate(authorityYears, 0, 0),
+		Subject: pkix.Name{CommonName: authorityName(clusterID)}, NotAfter: time.Now().AddDate(authorityYears, 0, 0),
 		IsCA: true, BasicConstraintsValid: true, MaxPathLenZero: true, KeyUsage: x509.KeyUsageCertSign | x509.KeyUsageCRLSign,
 	}
 }
 
 // memberCertificate describes the certificate that a node or gateway shows to
 // peers and to clients.
-func memberCertificate(name, host string) *x509.Certificate {
+func memberCertificate(name, host string, issued edition) *x509.Certificate {
 	template := &x509.Certificate{
-		Subject: pkix.Name{CommonName: name}, NotAfter: time.Now().AddDate(certificateYears, 0, 0),
+		Subject:  pkix.Name{CommonName: name, SerialNumber: strconv.FormatInt(int64(issued), 10)},
+		NotAfter: time.Now().AddDate(certificateYears, 0, 0),
 		DNSNames: []string{peerName, "localhost"}, IPAddresses: []net.IP{net.IPv4(127, 0, 0, 1), net.IPv6loopback},
 		KeyUsage:    x509.KeyUsageDigitalSignature,
 		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth},

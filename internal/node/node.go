@@ -9,7 +9,6 @@ import (
 	"log/slog"
 	"net"
 	"runtime"
-	"runtime/debug"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -77,17 +76,6 @@ func Run(ctx context.Context, p *config.Process, version string, logger *slog.Lo
 	}
 	defer stopHost()
 	return n.serve(ctx)
-}
-
-// tuneCollector suits the garbage collector to a heap that is mostly caches
-// without pointers: collecting is cheap, and doubling the heap is not.
-//
-// A gateway's heap, or a new node's, is so small that it would then be collected
-// hundreds of times a second. The ballast counts toward it, and is never touched.
-func tuneCollector(memoryBytes int64) (ballast []byte) {
-	debug.SetGCPercent(50)
-	debug.SetMemoryLimit(3 * config.DefaultMemoryBytes()) // three quarters of the machine
-	return make([]byte, min(memoryBytes/8, 64<<20))
 }
 
 func (n *node) openHost() (err error) {
