@@ -38,6 +38,8 @@ type Env interface {
 	Lookup(id topology.NodeID) (topology.Node, bool)
 	// SettledVersion returns a version of members that a region's cell has reached.
 	SettledVersion(region topology.Region) uint64
+	// PlanNumber returns that of the last known plan for a region's cells.
+	PlanNumber(region topology.Region) uint64
 	// Post runs f on the host's goroutine, unless the host is too busy.
 	Post(f func())
 	// Announce tells the routers nearby who serves the cell.

@@ -22,6 +22,13 @@ func (l *leader) Provisional() bool            { return l.group.Provisional() }
 func (l *leader) Absent() []topology.NodeID    { return l.group.Absent() }
 func (l *leader) Reform(above lane.Generation) { l.group.Reform(group.Generation(above)) }
 
+func (l *leader) Plans() (numbers []uint64) {
+	for region := range topology.Region(len(l.cluster.Regions)) {
+		numbers = append(numbers, l.env.PlanNumber(region))
+	}
+	return numbers
+}
+
 func (l *leader) Establish(record wire.Value) bool {
 	l.propose() // what was proposed earlier comes first
 	if l.leader != l || !l.group.Establish(l.format.Append(nil, &records{record})) {
@@ -85,7 +92,9 @@ func (l *leader) awaited() string {
 	}
 	for _, region := range regions {
 		name := l.cluster.Regions[region]
-		names = append(names, name)
+		if names = append(names, name); region == l.self.Region {
+			continue // its directory, which is on its way
+		}
 		orders = append(orders, fmt.Sprintf("if %[1]s is gone for good, `homestead declare-lost %[1]s` gives up the writes that only it still has", name))
 	}
 	for _, id := range nodes {

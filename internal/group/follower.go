@@ -49,7 +49,7 @@ func (g *Group) tickFollower(now time.Duration) {
 		g.scheduleCampaign(now + heartbeatInterval)
 		_ = g.raft.Campaign() // only asks for pre-votes, which changes no role and cannot fail
 		if f.leaderless(now) {
-			g.greetAll(f.ticket) // the answers show if it was removed while it was away
+			g.greet(g.members.Voters, f.ticket) // the answers show if it was removed while it was away
 		}
 	}
 }

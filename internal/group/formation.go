@@ -118,16 +118,24 @@ func (g *Group) onFormation(from topology.NodeID, f *Formation) {
 // present reports whether a leader has heard a voter in its generation. One that is only
 // listed as a founder may have refused, for having committed more since.
 func (g *Group) present(id topology.NodeID) bool {
-	return id == g.self || g.leader.peer(id).loyalAsOf != 0
+	return id == g.self || g.leader.peer(id).ticket != 0
 }
 
-// Absent returns the voters that have no part in a leader's provisional generation. Their
+// Absent returns the nodes that have no part in a leader's provisional generation, and whose
 // disks may hold committed entries that its log lacks.
 func (g *Group) Absent() []topology.NodeID {
 	if !g.Provisional() {
 		return nil
 	}
-	return slices.DeleteFunc(slices.Clone(g.members.Voters), g.present)
+	return append(slices.DeleteFunc(slices.Clone(g.members.Voters), g.present), g.unasked()...)
+}
+
+// unasked returns the nodes that the group is to move to, and that have yet to say that they
+// know of no later members. The founders may have forgotten that it did move.
+func (g *Group) unasked() []topology.NodeID {
+	return slices.DeleteFunc(slices.Clone(g.wanted()), func(id topology.NodeID) bool {
+		return g.members.votes(id) || slices.Contains(g.leader.asked, id)
+	})
 }
 
 // Trust returns the best that a quorum brought to a leader's provisional generation.
@@ -137,7 +145,9 @@ func (g *Group) Trust() Trust {
 }
 
 // establishIfIntact makes a leader establish its generation as the continuation of the last,
-// if a quorum has forgotten nothing. It reports whether it did.
+// if a quorum has forgotten nothing. It reports whether it did. That is too late once the
+// machine has begun to make a new root, which an earlier leader may have appended.
 func (g *Group) establishIfIntact() bool {
-	return g.Provisional() && !g.leader.changing && g.Trust() == Unbroken && g.proposeChange(change{members: g.members})
+	begun := g.lastKept().Term.Generation() == g.term.Generation()
+	return g.Provisional() && !begun && !g.leader.changing && g.Trust() == Unbroken && g.proposeChange(change{members: g.members})
 }

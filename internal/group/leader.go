@@ -23,10 +23,11 @@ type leader struct {
 	beatAt    time.Duration
 	leaseEnd  time.Duration
 	peers     []*peer
-	runner    *peer // see thrift.go
-	serving   bool  // the machine has been told to lead
-	changing  bool  // a change of members is in the log, and not yet applied
-	resigned  bool  // it is handing over, and will never serve in this term
+	asked     []topology.NodeID // see unasked
+	runner    *peer             // see thrift.go
+	serving   bool              // the machine has been told to lead
+	changing  bool              // a change of members is in the log, and not yet applied
+	resigned  bool              // it is handing over, and will never serve in this term
 	resignEnd time.Duration
 }
 
@@ -162,6 +163,9 @@ func (g *Group) beat(now time.Duration) {
 	g.leader.beatAt = now.Truncate(heartbeatInterval) + heartbeatInterval
 	for _, p := range g.leader.peers {
 		g.beatTo(p, now)
+	}
+	if g.Provisional() {
+		g.greet(g.unasked(), g.follower.ticket)
 	}
 }
 

@@ -58,19 +58,22 @@ func (g *Group) tickRejoin(now time.Duration) {
 	r := g.rejoin
 	if now >= r.askAt {
 		r.askAt = now + helloInterval
-		g.greetAll(r.nonce)
+		g.greet(g.members.Voters, r.nonce)
 	}
 	maps.DeleteFunc(r.answers, func(_ topology.NodeID, a answer) bool { return now-a.at > answerLife })
 	g.concludeRejoin(now)
 }
 
-func (g *Group) greetAll(nonce uint64) {
-	for _, id := range g.members.Voters {
+func (g *Group) greet(nodes []topology.NodeID, nonce uint64) {
+	for _, id := range nodes {
 		if id != g.self {
 			g.env.Send(id, &Hello{Nonce: nonce, Members: g.members})
 		}
 	}
 }
+
+// Answer returns what a node without a replica says to a Hello.
+func (m *Hello) Answer() *Welcome { return &Welcome{Nonce: m.Nonce, Members: m.Members} }
 
 func (g *Group) onHello(from topology.NodeID, m *Hello) {
 	g.learn(m.Members)
@@ -111,6 +114,9 @@ func (g *Group) ledByOtherThan(id topology.NodeID) bool {
 
 func (g *Group) onWelcome(from topology.NodeID, m *Welcome) {
 	g.learn(m.Members)
+	if l := g.leader; l != nil && m.Nonce == g.follower.ticket && m.Members.Version <= g.members.Version {
+		l.asked = append(l.asked, from)
+	}
 	r := g.rejoin
 	if r == nil || m.Nonce != r.nonce {
 		return

@@ -87,6 +87,10 @@ func (e cellEnv) SettledVersion(region topology.Region) uint64 {
 	return e.host.placement(region, e.shard).Settled.Version
 }
 
+func (e cellEnv) PlanNumber(region topology.Region) uint64 {
+	return e.host.directory.Record(region).Version
+}
+
 func (e cellEnv) Announce(a *cell.Announcement) {
 	for _, member := range a.Members {
 		routerEnv{e.host}.Send(member, e.shard, a)

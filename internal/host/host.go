@@ -169,6 +169,8 @@ func (h *Host) Handle(e Event) {
 		}
 		if c := h.cellFor(e.shard, e.message); c != nil {
 			c.Receive(e.from, e.message)
+		} else if m, ok := m.(*group.Hello); ok {
+			h.outbox.add(e.from, transport.Control, e.shard, m.Answer())
 		}
 	}
 }

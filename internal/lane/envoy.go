@@ -36,6 +36,9 @@ type Env interface {
 	// If so, Absent returns the members that have no part in this one.
 	Provisional() bool
 	Absent() []topology.NodeID
+	// Plans returns, by region, the number of the last known plan for where its cell should
+	// be. A cell that lacks its own latest may not know who its members were.
+	Plans() []uint64
 	// Establish is Propose for a record that makes the cell's log supersede those of all
 	// members, and so ends a provisional generation. It reports false if that has to wait.
 	// Some record of the generation must be committed first, so that no quorum of members

@@ -159,7 +159,9 @@ type Report struct {
 	InDoubt bool
 	// Absent are the members that the cell has formed without. If there are any, it has
 	// committed nothing for the inquirer.
-	Absent   []topology.NodeID
+	Absent []topology.NodeID
+	// Plans are the sender's Env.Plans.
+	Plans    []uint64
 	Lineages []Lineage
 	Lanes    []Testimony
 }
@@ -174,7 +176,8 @@ type Testimony struct {
 func (m *Report) Code(c *wire.Codec) {
 	wire.Int(c, &m.Nonce)
 	c.Bool(&m.InDoubt)
-	wire.Ints(c, &m.Absent, topology.CellSize)
+	wire.Ints(c, &m.Absent, 2*topology.CellSize)
+	wire.Ints(c, &m.Plans, topology.MaxRegions)
 	wire.Slice(c, &m.Lineages, topology.MaxRegions, (*Lineage).Code)
 	wire.Slice(c, &m.Lanes, topology.MaxRegions, func(t *Testimony, c *wire.Codec) {
 		wire.Int(c, &t.Promised)

@@ -74,7 +74,7 @@ func (e *Envoy) Awaited() (regions []topology.Region, nodes []topology.NodeID) {
 	for _, p := range e.peers {
 		switch m := r.reports[p.region]; {
 		case r.lost.Has(p.region):
-		case m == nil:
+		case m == nil || m.InDoubt && m.Plans[p.region] < e.latestPlan(p.region):
 			regions = append(regions, p.region)
 		default:
 			alone, nodes = alone && !m.InDoubt, append(nodes, m.Absent...)
@@ -82,8 +82,21 @@ func (e *Envoy) Awaited() (regions []topology.Region, nodes []topology.NodeID) {
 	}
 	if !alone {
 		nodes = append(nodes, e.env.Absent()...)
+		if e.env.Plans()[e.self] < e.latestPlan(e.self) {
+			regions = append(regions, e.self)
+		}
 	}
 	return regions, nodes
+}
+
+func (e *Envoy) latestPlan(region topology.Region) uint64 {
+	plan := e.env.Plans()[region]
+	for _, m := range e.recovery.reports {
+		if m != nil {
+			plan = max(plan, m.Plans[region])
+		}
+	}
+	return plan
 }
 
 func (e *Envoy) tickRecovery(now time.Duration) {
@@ -101,8 +114,8 @@ func (e *Envoy) tickRecovery(now time.Duration) {
 		r.proposed = e.env.Establish(&Recovered{e.self, e.lineage()})
 	case r.adopting:
 		e.finishRecovery(now)
-	case e.state.lostNode != 0 && slices.Contains(e.env.Absent(), e.state.lostNode):
-		e.env.Establish(&LostNode{e.state.lostNode})
+	case e.state.excuses(e.env.Absent()):
+		e.env.Establish(&LostNode{e.state.lostNodes[0]})
 	case !e.obeyed(&r.inquiry): // itself first, as in a takeover
 	default:
 		e.advanceRound(r, now)
@@ -206,7 +219,7 @@ func (e *Envoy) obeyed(m *Inquiry) bool {
 
 func (e *Envoy) onReport(p *peer, m *Report) {
 	r := e.recovery
-	if r == nil || r.adopting || m.Nonce != r.inquiry.Nonce || len(m.Lanes) != len(e.lanes) || len(m.Lineages) != len(e.lanes) {
+	if n := len(e.lanes); r == nil || r.adopting || m.Nonce != r.inquiry.Nonce || len(m.Lanes) != n || len(m.Lineages) != n || len(m.Plans) != n {
 		return
 	}
 	if r.reports[p.region] = m; len(m.Absent) > 0 {
@@ -242,7 +255,7 @@ func (e *Envoy) payReport(p *peer) {
 		return
 	}
 	p.inquiry = nil
-	report := &Report{Nonce: m.Nonce, InDoubt: e.InDoubt(), Absent: absent, Lineages: e.state.lineages}
+	report := &Report{Nonce: m.Nonce, InDoubt: e.InDoubt(), Absent: absent, Plans: e.env.Plans(), Lineages: e.state.lineages}
 	for _, t := range e.lanes {
 		report.Lanes = append(report.Lanes, Testimony{Promised: t.log.Promised, Last: t.log.Last()})
 	}

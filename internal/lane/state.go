@@ -3,6 +3,7 @@ package lane
 import (
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 
 	"github.com/homestead-db/homestead/internal/topology"
@@ -26,10 +27,10 @@ type State struct {
 	// Doubt says that the cell has to recover, even if its members have forgotten nothing.
 	Doubt bool
 
-	lineages []Lineage          // by region
-	lost     topology.RegionSet // see LostRegion
-	lostNode topology.NodeID
-	spread   Vector // see Spread
+	lineages  []Lineage          // by region
+	lost      topology.RegionSet // see LostRegion
+	lostNodes []topology.NodeID
+	spread    Vector // see Spread
 }
 
 // NewState returns the state of an empty cell.
@@ -48,7 +49,7 @@ func (s *State) Code(c *wire.Codec) {
 		c.Bool(&s.Doubt)
 		wire.Slice(c, &s.lineages, topology.MaxRegions, (*Lineage).Code)
 		wire.Int(c, &s.lost)
-		wire.Int(c, &s.lostNode)
+		wire.Ints(c, &s.lostNodes, math.MaxInt)
 	} else {
 		s.decodeFirstRecovery(c)
 	}
@@ -88,7 +89,7 @@ func (s *State) Apply(record wire.Value, source Source) (accepted bool, err erro
 		s.Logs[r.Lane].Promised = max(s.Logs[r.Lane].Promised, r.Epoch)
 	case *Recovered:
 		if r.Region == s.Region {
-			s.Doubt, s.lost, s.lostNode = false, 0, 0
+			s.Doubt, s.lost, s.lostNodes = false, 0, nil
 		} else if r.Lineage.Root > s.lineages[r.Region].Root {
 			s.lost &^= topology.RegionSet(0).With(r.Region) // an old disk has brought the declaration back
 		}
@@ -107,9 +108,16 @@ func (s *State) Apply(record wire.Value, source Source) (accepted bool, err erro
 		s.Doubt, s.lost = true, s.lost.With(r.Region)
 		s.lineages[r.Region].merge(r.Lineage)
 	case *LostNode:
-		s.Doubt, s.lostNode = true, r.Node
+		if s.Doubt = true; !slices.Contains(s.lostNodes, r.Node) {
+			s.lostNodes = append(s.lostNodes, r.Node)
+		}
 	}
 	return true, nil
+}
+
+// excuses reports whether there are some nodes, and all have been declared lost.
+func (s *State) excuses(nodes []topology.NodeID) bool {
+	return len(nodes) > 0 && !slices.ContainsFunc(nodes, func(id topology.NodeID) bool { return !slices.Contains(s.lostNodes, id) })
 }
 
 // regionOf returns the highest region that a record names, as a lane or an owner.

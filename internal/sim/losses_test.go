@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -35,7 +36,7 @@ func (w *world) expectWait(region topology.Region, partition string, reasons ...
 	}
 	var waiting string
 	for _, p := range w.nodesIn(region) {
-		if p.life != nil && p.life.paused.shut == 0 && p.cells()[0].Announcement() != nil {
+		if p.life != nil && p.life.paused.shut == 0 && len(p.cells()) > 0 && p.cells()[0].Announcement() != nil {
 			waiting = p.cells()[0].Status().Waiting
 		}
 	}
@@ -394,5 +395,27 @@ func TestCellFormsWithoutAMemberWhoseDiskIsFrozen(t *testing.T) {
 		restart()
 		w.run(second)
 		w.await(10*second, func() string { return w.unready(rest) })
+	})
+}
+
+// The cell has just replaced a founder, which the directory has yet to record. All the
+// founders then lose their disks, and so does the partner. The write is on the new member.
+func TestFoundersWaitForTheNodeThatTheCellWasMovingTo(t *testing.T) {
+	playRoomy(t, func(w *world, founders, spares []*process) {
+		partition := w.homed(usWest, "user")
+		w.must(w.write(w.gateway(usWest), partition))
+		w.reassign(spares[0], nil, founders[2:])
+		w.until("the move", func() bool { return len(holders(founders)) < topology.CellSize })
+		holder := holders(spares)[0]
+		heal := w.apart(regions(usWest, usEast), outward, euWest, euNorth)
+		w.kill(founders[1])
+		w.must(w.write(w.gateway(usWest), partition))
+		resume := w.pause(holder)
+		w.wipe(slices.Concat(founders, w.nodesIn(usWest))...)()
+		heal()
+		w.run(30 * second)
+		w.expectWait(usWest, partition, holder.node.Name)
+		resume()
+		w.expectNext(usWest, partition, 2)
 	})
 }
