@@ -42,3 +42,5 @@ A read's clocks cost 99 ns (`BenchmarkClocksOfARead`, AMD EPYC), against 68 ns f
 A strong read waits for a roll call of the cell. Heartbeats would have served, but each answer to one makes the leader probe that member's log, and wakes the follower that is meant to be sent entries only every 10 ms. The roll call has its own message, and is numbered rather than timed.
 
 Confirming the lane in the same way would free strong reads of clocks altogether, but takes a round trip to the nearest region: 30 to 60 ms instead of under one. They keep the lane's lease.
+
+With every read strong (`bench --rate 10000 --users 20000 --seconds 8 --no-travel --read strong`, twelve nodes on a busy 32-vCPU machine, three runs each), the median read went from 0.9, 1.0 and 1.3 ms to 1.1, 1.5 and 1.2 ms, and the servers from 3.2, 3.3 and 2.9 cores to 4.8, 4.1 and 4.7. At that rate nearly every read has a roll call to itself.
