@@ -19,6 +19,9 @@ var (
 	// ErrBadToken means that the session's token is corrupt, forged, from another
 	// cluster, or ahead of this one's data, as after a restore. Start a new session.
 	ErrBadToken = errors.New("homestead: bad session token")
+	// ErrDiskFull means that a region's disks are nearly full. Until there is room
+	// again, a write is taken only if it deletes something and adds nothing.
+	ErrDiskFull = errors.New("homestead: the disks are full")
 	// ErrUnavailable means that the context ended, or the client was closed, before
 	// any region took the request.
 	ErrUnavailable = errors.New("homestead: unavailable")
@@ -45,6 +48,7 @@ var errorsByPrefix = map[string]error{
 	"ABORTED":                      ErrAborted,
 	"CROSSSLOT":                    ErrCrossPartition,
 	"BADTOKEN":                     ErrBadToken,
+	"DISKFULL":                     ErrDiskFull,
 	"ERR ONCE id was already used": ErrIDReused,
 }
 
@@ -81,8 +85,8 @@ func mayHaveRun(err error) bool {
 }
 
 // rejectedUnseen reports whether an attempt was turned away before its ONCE id
-// was looked up, so that the error says nothing about earlier attempts.
+// was used, so that an earlier attempt may have run, or may yet.
 func rejectedUnseen(err error) bool {
 	c := code(err)
-	return c == "NOAUTH" || c == "WRONGPASS" || c == "NOPERM" || c == "BADTOKEN"
+	return c == "NOAUTH" || c == "WRONGPASS" || c == "NOPERM" || c == "BADTOKEN" || c == "DISKFULL"
 }

@@ -20,6 +20,8 @@ type object struct {
 	// the index of expiring keys has for it.
 	exists  bool
 	indexed int64
+	// counted is how many members the store has for it.
+	counted int
 	// changed says that the object must be saved, and replaced that nothing is left
 	// of the stored value.
 	changed, replaced bool
@@ -50,7 +52,7 @@ func (r *Runner) open(key []byte) *object {
 		o.record = record{}
 		return o
 	}
-	o.exists, o.indexed = true, o.deadline
+	o.exists, o.indexed, o.counted = true, o.deadline, o.count
 	switch {
 	case o.deadline == 0 || !o.overdue(r.earliest()):
 		r.report.Found = true
@@ -106,6 +108,7 @@ func (o *object) save() {
 		if o.kind == stringKind && len(o.payload) > chunkBytes && o.exists && !o.replaced {
 			o.spreadText()
 		}
+		r.freed = r.freed || o.count < o.counted
 		o.savePages()
 		o.index(o.deadline)
 		o.version = r.draw()
@@ -120,6 +123,7 @@ func (o *object) remove() {
 	o.index(0)
 	if o.exists {
 		o.r.delete(store.Records, o.storeKey)
+		o.r.freed = true
 	}
 	o.exists, o.changed = false, false
 }

@@ -72,6 +72,10 @@ func (r *Runner) runOnce(p *Program) {
 func (r *Runner) runFirst(p *Program, start savepoint, digest uint64) {
 	first := outcome{digest: digest, deadline: r.latest() + outcomeRetention.Milliseconds()}
 	r.runProgram(p)
+	if r.lacksRoomForOutcome(len(r.out) - start.out) {
+		r.fail(start, r.errFull())
+		return
+	}
 	end := len(r.out)
 	if r.shaped && r.refusal == nil {
 		r.undo(start)

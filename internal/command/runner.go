@@ -17,6 +17,8 @@ type Env struct {
 	// Seed is the source of versions, collection ids and random draws. No two
 	// writes may share one.
 	Seed uint64
+	// Full names a region that has no room for more data, if there is one.
+	Full string
 }
 
 // A Report tells what a program met.
@@ -56,6 +58,7 @@ type run struct {
 	command  *Spec
 	opened   int
 	draws    uint64
+	freed    bool // a key or some members have been removed, and that is not undone
 
 	stepsLeft int
 	// refusal is the first limit that the program passed. From then on, reads
@@ -183,6 +186,9 @@ func (r *Runner) runCommand(args [][]byte, inTransaction bool) error {
 		return errLoneGuard
 	case spec.Flags&Write != 0 && !r.writable:
 		return errNotAtHome
+	case r.lacksRoomFor(spec):
+		r.refuse(r.errFull())
+		return r.refusal
 	}
 	if err := spec.run(r, args); err != nil {
 		r.abandonObjects()
@@ -202,10 +208,11 @@ func (r *Runner) versionOf(key []byte) uint64 {
 type savepoint struct {
 	mark         store.Mark
 	out, expired int
+	freed        bool
 }
 
 func (r *Runner) savepoint() savepoint {
-	s := savepoint{out: len(r.out), expired: len(r.expired)}
+	s := savepoint{out: len(r.out), expired: len(r.expired), freed: r.freed}
 	if r.writable {
 		s.mark = r.tx.Mark()
 	}
@@ -214,7 +221,7 @@ func (r *Runner) savepoint() savepoint {
 
 // undo takes back what was written since s.
 func (r *Runner) undo(s savepoint) {
-	r.expired = r.expired[:s.expired]
+	r.expired, r.freed = r.expired[:s.expired], s.freed
 	if r.writable {
 		r.tx.Rollback(s.mark)
 	}

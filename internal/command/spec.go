@@ -24,6 +24,9 @@ const (
 	PerKey
 	// Deletes marks a write that only deletes keys, whatever they hold.
 	Deletes
+	// Frees marks a write that runs even when disks are full, as it only removes
+	// data or says when that is to go.
+	Frees
 	// Surveys marks a read of a whole shard, which Runner.Survey runs.
 	Surveys
 	// Guard marks a command that is valid only inside HS.DO or MULTI.

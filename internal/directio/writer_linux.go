@@ -36,6 +36,7 @@ type Writer struct {
 	outcome                      uint32 // or an errno
 	trap                         uintptr
 	file, buffer, length, offset uintptr
+	done                         uintptr // of the length
 	durable, quit                bool
 }
 
@@ -89,7 +90,14 @@ func (w *Writer) write(f vfs.File, p []byte, offset int64, durable bool) error {
 	if err := w.awaiting.Read(w.ended); err != nil || w.outcome == 0 {
 		return err
 	}
-	return syscall.Errno(w.outcome)
+	if failure := syscall.Errno(w.outcome); w.done == w.length || failure != syscall.ENOSPC && failure != syscall.EDQUOT {
+		return failure
+	}
+	// The file's own methods may know how to wait for room.
+	if offset == next {
+		p = p[w.done:]
+	}
+	return writePlainly(f, p, offset, durable)
 }
 
 func (w *Writer) hasEnded(uintptr) bool { return atomic.LoadUint32(&w.outcome) != pending }
@@ -119,12 +127,12 @@ func (w *Writer) serve() {
 //go:nosplit
 //go:norace
 func (w *Writer) carryOut() syscall.Errno {
-	for done := uintptr(0); done < w.length; {
-		n, errno := call(w.trap, w.file, w.buffer+done, w.length-done, w.offset+done)
+	for w.done = 0; w.done < w.length; {
+		n, errno := call(w.trap, w.file, w.buffer+w.done, w.length-w.done, w.offset+w.done)
 		if errno != 0 {
 			return errno
 		}
-		done += n
+		w.done += n
 	}
 	if !w.durable {
 		return 0

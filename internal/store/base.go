@@ -1,6 +1,7 @@
 package store
 
 import (
+	"context"
 	"encoding/binary"
 
 	"github.com/homestead-db/homestead/internal/topology"
@@ -23,6 +24,8 @@ type base interface {
 	// write makes durable, all or nothing, what fill puts in the batch. The span
 	// erase, if given, is emptied first.
 	write(erase *span, fill func(batch) error) error
+	// merge drops what has been deleted or replaced in a span.
+	merge(ctx context.Context, within span) error
 	// witness notes, apart from the data, how many checkpoints of the shard that
 	// starts at a slot are durable. witnessed returns that number, or a lower one.
 	witness(shard topology.Slot, checkpoints uint64) error

@@ -69,6 +69,7 @@ func (cp *Checkpoint) Write() error {
 	}
 	breathe := sh.store.base.newSpell()
 	for _, f := range cp.slots {
+		sh.unreclaimed.Add(int64(f.generation.capacityBytes))
 		f.slot.mu.Lock()
 		f.slot.retire(f.generation, sh.keeps())
 		f.slot.mu.Unlock()

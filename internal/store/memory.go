@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"context"
 	"sync"
 
 	"github.com/tidwall/btree"
@@ -79,6 +80,8 @@ func (m *memoryBase) write(erase *span, fill func(batch) error) error {
 	m.tree = next.tree
 	return nil
 }
+
+func (m *memoryBase) merge(context.Context, span) error { return nil }
 
 // Memory suffers no damage, and so needs no witness.
 func (m *memoryBase) witness(topology.Slot, uint64) error     { return nil }

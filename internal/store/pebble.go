@@ -29,8 +29,8 @@ type Options struct {
 	// as long as those stay under half of it. The default is 256 MiB.
 	MemoryBytes int64
 	Logger      *slog.Logger
-	// Fatal is told of a failure in the background, such as a full disk, a
-	// failed fsync or damage. It must not return. The default panics.
+	// Fatal is told of a failure in the background, such as a failed write or
+	// fsync, or damage. It must not return. The default panics.
 	Fatal func(error)
 	// Now times lookups, to tell whether the disk is quick. The default is time.Now.
 	Now func() time.Time
@@ -43,6 +43,9 @@ const (
 	mergeDepth = 24
 	// Each so many more halve a merge's rests, so that merges always keep up.
 	layersPerDoubling = 3
+
+	// Blob files are rewritten while over this share of their values is dead.
+	deadShare, thriftyDeadShare = 0.3, 0.01
 
 	// quickGet is about what it costs to hand a lookup to another goroutine, and back.
 	quickGet = 200 * time.Microsecond
@@ -74,7 +77,13 @@ func Open(dir string, o Options) (*Store, error) {
 
 	b := &pebbleBase{staging: o.FS.PathJoin(dir, stagingDir), witnesses: o.FS.PathJoin(dir, witnessDir), now: o.Now}
 	s := newStore(b, o.MemoryBytes-blockCacheBytes)
-	options := pebbleOptions(o, blockCacheBytes, pacer{compactionDoublings, b.compactionsBehind, &s.hurried})
+	behind := func() int {
+		if s.thrifty.Load() {
+			return max(b.compactionsBehind(), compactionDoublings-1)
+		}
+		return b.compactionsBehind()
+	}
+	options := pebbleOptions(o, blockCacheBytes, pacer{compactionDoublings, behind, &s.hurried}, &s.thrifty)
 	options.CompactionConcurrencyRange = b.compactionRange
 	db, err := pebble.Open(dir, options)
 	if err != nil {
@@ -89,7 +98,7 @@ func Open(dir string, o Options) (*Store, error) {
 	return s, nil
 }
 
-func pebbleOptions(o Options, blockCacheBytes int64, compactions pacer) *pebble.Options {
+func pebbleOptions(o Options, blockCacheBytes int64, compactions pacer, thrifty *atomic.Bool) *pebble.Options {
 	options := &pebble.Options{
 		FS:                 &tableFS{o.FS, o.Fatal, compactions},
 		Logger:             pebbleLogger{o.Logger, o.Fatal},
@@ -128,13 +137,12 @@ func pebbleOptions(o Options, blockCacheBytes int64, compactions pacer) *pebble.
 	options.Experimental.ReadSamplingMultiplier = -1
 	// Large values move to blob files once, and later compactions leave them be.
 	options.Experimental.ValueSeparationPolicy = func() pebble.ValueSeparationPolicy {
-		return pebble.ValueSeparationPolicy{
-			Enabled:               true,
-			MinimumSize:           512,
-			MaxBlobReferenceDepth: 20,
-			RewriteMinimumAge:     10 * time.Minute,
-			TargetGarbageRatio:    0.3,
+		// There is no least age for a rewrite, as Pebble would read that only once.
+		policy := pebble.ValueSeparationPolicy{Enabled: true, MinimumSize: 512, MaxBlobReferenceDepth: 20, TargetGarbageRatio: deadShare}
+		if thrifty.Load() {
+			policy.TargetGarbageRatio = thriftyDeadShare
 		}
+		return policy
 	}
 	options.EnsureDefaults()
 	return options
@@ -256,6 +264,15 @@ func (p *pebbleBase) write(erase *span, fill func(batch) error) error {
 	}
 	p.layers.Store(p.db.Metrics().Levels[0].Sublevels)
 	return nil
+}
+
+// merge goes in as many steps as it can, each of which frees its inputs.
+func (p *pebbleBase) merge(ctx context.Context, within span) error {
+	err := p.db.Compact(ctx, within.start, within.end, true)
+	if err == nil {
+		p.layers.Store(p.db.Metrics().Levels[0].Sublevels)
+	}
+	return markDamage(err)
 }
 
 // compactionRange allows no compaction while Pebble opens. It would start one and then

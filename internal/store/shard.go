@@ -24,6 +24,8 @@ type Shard struct {
 
 	freezing atomic.Bool  // a checkpoint is outstanding
 	behind   atomic.Int32 // see pacer
+	// unreclaimed is roughly the bytes that were checkpointed since Reclaim last merged it.
+	unreclaimed atomic.Int64
 
 	mu         sync.Mutex // guards what follows; taken before a slot's
 	made       []*slot

@@ -36,6 +36,7 @@ type Store struct {
 	budget  budget
 	filling sync.Mutex // one shard at a time leaves the disk to the log
 	hurried atomic.Bool
+	thrifty atomic.Bool
 
 	mu     sync.Mutex
 	shards []*Shard
@@ -69,6 +70,7 @@ func (s *Store) Shard(slots topology.SlotRange) (sh *Shard, meta []byte, err err
 		checkpoints: last.count,
 		beganEmpty:  last.count == 0,
 	}
+	sh.unreclaimed.Store(int64(last.count)) // anything but zero, unless it is empty
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.shards = append(s.shards, sh)

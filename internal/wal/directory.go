@@ -37,6 +37,7 @@ type directory struct {
 	keepFrom  uint32
 	spares    []uint32
 	lastSpare uint32
+	thrifty   bool
 	closed    bool
 }
 
@@ -142,10 +143,29 @@ func (d *directory) release(before uint32) {
 	}
 	d.keepFrom = max(d.keepFrom, min(before, d.headers[len(d.headers)-1].number))
 	if d.headers[0].number < d.keepFrom {
-		select {
-		case d.wake <- struct{}{}:
-		default:
-		}
+		d.wakeJanitor()
+	}
+}
+
+func (d *directory) setThrifty(thrifty bool) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.thrifty = thrifty; !d.closed && len(d.spares) > d.wantedSpares() {
+		d.wakeJanitor()
+	}
+}
+
+func (d *directory) wantedSpares() int {
+	if d.thrifty {
+		return 1
+	}
+	return maxSpares
+}
+
+func (d *directory) wakeJanitor() {
+	select {
+	case d.wake <- struct{}{}:
+	default:
 	}
 }
 
@@ -153,7 +173,7 @@ func (d *directory) release(before uint32) {
 func (d *directory) startJanitor(fail func(error) error) {
 	d.janitor.Go(func() {
 		for range d.wake {
-			if err := d.retireReleased(); err != nil {
+			if err := errors.Join(d.retireReleased(), d.removeSurplus()); err != nil {
 				_ = fail(err) // the next Sync reports it
 				return
 			}
@@ -164,14 +184,14 @@ func (d *directory) startJanitor(fail func(error) error) {
 func (d *directory) retireReleased() error {
 	for {
 		d.mu.Lock()
-		oldest := d.headers[0].number
-		if oldest >= d.keepFrom {
+		if len(d.headers) == 0 || d.headers[0].number >= d.keepFrom {
 			d.mu.Unlock()
 			return nil
 		}
+		oldest := d.headers[0].number
 		d.headers = d.headers[1:]
 		d.lastSpare++
-		spare, wanted := d.lastSpare, len(d.spares) < maxSpares
+		spare, wanted := d.lastSpare, len(d.spares) < d.wantedSpares()
 		d.mu.Unlock()
 
 		if !wanted {
@@ -187,6 +207,18 @@ func (d *directory) retireReleased() error {
 		d.spares = append(d.spares, spare)
 		d.mu.Unlock()
 	}
+}
+
+func (d *directory) removeSurplus() (err error) {
+	d.mu.Lock()
+	n := max(0, len(d.spares)-d.wantedSpares())
+	surplus := d.spares[:n]
+	d.spares = d.spares[n:]
+	d.mu.Unlock()
+	for _, spare := range surplus {
+		err = errors.Join(err, d.fs.Remove(d.pathOf(spare, spareSuffix)))
+	}
+	return err
 }
 
 // kept returns the header of a segment that has not been released.

@@ -215,6 +215,10 @@ func (l *Log) Read(at Location) ([]byte, error) {
 // disk. They go in the background, oldest first, so a crash may bring some back.
 func (l *Log) Release(before uint32) { l.segments.release(before) }
 
+// SetThrifty says whether room matters more than speed. If so, the log deletes the
+// files that it would keep for recycling, but for one.
+func (l *Log) SetThrifty(thrifty bool) { l.segments.setThrifty(thrifty) }
+
 // Close syncs the log and closes it.
 func (l *Log) Close() error {
 	l.syncing.Lock()

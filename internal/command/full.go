@@ -1,0 +1,24 @@
+package command
+
+// While some region's disks are full, a program is refused as a whole at its first
+// command that may add data. What it had deleted by then stays too, so that a
+// transaction is never half done.
+
+// FullCode starts the error of a program that was refused for lack of room.
+const FullCode = "DISKFULL"
+
+func (r *Runner) errFull() error {
+	return replyError(FullCode + " the disks of " + r.env.Full + " are nearly full, so only writes that delete data are taken")
+}
+
+// lacksRoomFor reports whether a command is one that must wait for room.
+func (r *Runner) lacksRoomFor(spec *Spec) bool {
+	return r.env.Full != "" && spec.Flags&(Write|Frees) == Write
+}
+
+// lacksRoomForOutcome reports whether a ONCE id must go unused. An outcome is data
+// too, kept for a day, so it has to be small, and paid for with something deleted.
+func (r *Runner) lacksRoomForOutcome(replyBytes int) bool {
+	const smallBytes = 4 << 10
+	return r.env.Full != "" && (!r.freed || replyBytes > smallBytes)
+}

@@ -1,0 +1,100 @@
+package headroom
+
+import (
+	"errors"
+	"io"
+	"slices"
+	"sync/atomic"
+	"syscall"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+func TestAFillingDiskPassesEveryLevel(t *testing.T) {
+	for _, diskBytes := range []int64{1 << 30, 500 << 30} {
+		var levels []Level
+		usedAt := map[Level]int64{}
+		for used, level := int64(0), Ample; used <= diskBytes; used += 1 << 20 {
+			u := Usage{FreeBytes: diskBytes - used, StoredBytes: used, ShardBytes: used / 12}
+			if level = u.levelAfter(level); !slices.Contains(levels, level) {
+				levels, usedAt[level] = append(levels, level), used
+			}
+		}
+		if !slices.Equal(levels, []Level{Ample, Low, Tight, Full, Exhausted}) {
+			t.Errorf("a disk of %d bytes went through %v", diskBytes, levels)
+		}
+		if usedAt[Full]-usedAt[Low] < diskBytes/7 || usedAt[Full] < diskBytes*2/3 {
+			t.Errorf("a disk of %d bytes reached the levels at %v", diskBytes, usedAt)
+		}
+	}
+}
+
+func TestALevelOutlastsASmallGain(t *testing.T) {
+	u := Usage{DirtyBytes: 1 << 30}
+	u.FreeBytes = u.ReserveBytes() + 1
+	if got := []Level{u.levelAfter(Ample), u.levelAfter(Full), u.levelAfter(Exhausted)}; !slices.Equal(got, []Level{Tight, Full, Full}) {
+		t.Errorf("just above the reserve, the levels are %v", got)
+	}
+	if u.FreeBytes += slackBytes; u.levelAfter(Full) != Tight {
+		t.Error("the disk stays full")
+	}
+}
+
+// A quotaFS takes only so many more bytes, and writes in part what does not fit.
+type quotaFS struct {
+	vfs.FS
+	left *atomic.Int64
+}
+
+type quotaFile struct {
+	vfs.File
+	left *atomic.Int64
+}
+
+func (fs quotaFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	file, err := fs.FS.Create(name, category)
+	return quotaFile{file, fs.left}, err
+}
+
+func (f quotaFile) Write(p []byte) (int, error) {
+	n, err := f.File.Write(slices.Clone(p[:min(int64(len(p)), f.left.Load())]))
+	if f.left.Add(-int64(n)); n < len(p) {
+		err = syscall.EDQUOT
+	}
+	return n, err
+}
+
+func TestAWriteWaitsForRoom(t *testing.T) {
+	fs, waits, ended := quotaFS{vfs.NewMem(), new(atomic.Int64)}, make(chan error), make(chan error)
+	disk := NewDisk(fs, "", func(err error) { waits <- err })
+	file, err := disk.FS().Create("file", vfs.WriteCategoryUnspecified)
+	if err != nil {
+		t.Fatal(err)
+	}
+	write := func(text string) {
+		go func() {
+			_, err := file.Write([]byte(text))
+			ended <- err
+		}()
+		if <-waits; disk.Level() != Exhausted {
+			t.Errorf("the level is %d while a write waits", disk.Level())
+		}
+	}
+	fs.left.Store(4)
+	write("homestead")
+	fs.left.Store(5)
+	if err := <-ended; err != nil || disk.Level() != Ample {
+		t.Errorf("with room again, the write gave %v, and the level is %d", err, disk.Level())
+	}
+	write("!")
+	if disk.GiveUp(); !errors.Is(<-ended, syscall.EDQUOT) {
+		t.Error("a write that gave up did not say why")
+	}
+	if file, err = fs.Open("file"); err != nil {
+		t.Fatal(err)
+	}
+	if text, err := io.ReadAll(file); string(text) != "homestead" {
+		t.Errorf("the file holds %q, %v", text, err)
+	}
+}

@@ -1,0 +1,75 @@
+// Package headroom keeps a node's disk from filling up, and a node whose disk fills
+// anyway from failing.
+//
+// All that the rest of the node learns is a Level.
+package headroom
+
+// A Level says how short of room a disk is. Each has the effects of those before it.
+type Level uint8
+
+// The levels, from the most room to the least.
+const (
+	Ample Level = iota
+	// Low is only a warning.
+	Low
+	// Tight makes the node give up what it keeps for speed's sake: most of its log,
+	// and deleted data that awaits a merge.
+	Tight
+	// Full means that only the reserve is left. A cell that cannot do without the
+	// node has every region refuse the writes that add data.
+	Full
+	// Exhausted means that the reserve is gone too. The disk counts as stalled.
+	Exhausted
+)
+
+const (
+	// floorBytes are not spent on new entries, so that work under way can end.
+	floorBytes = 32 << 20
+	// flightBytes is for the writes that are ordered before every region has heard
+	// that a disk is full, and for the log that deletes go through afterwards.
+	flightBytes = 224 << 20
+	// tightBytes before the reserve are time for freed room to show.
+	tightBytes = 128 << 20
+	// slackBytes must be gained beyond a level's bound to leave it.
+	slackBytes = 8 << 20
+)
+
+// Usage is what a level is judged by. The size of the disk is not part of it: a
+// small node is at ease on a large disk that is mostly someone else's.
+type Usage struct {
+	FreeBytes int64
+	// DirtyBytes are in memory, and on their way to the store.
+	DirtyBytes int64
+	// StoredBytes are in the store, and ShardBytes in the largest of its shards.
+	StoredBytes, ShardBytes int64
+}
+
+// ReserveBytes returns the free space below which the disk is Full. Deleting takes
+// room before it gives any, as a merge writes a shard anew and then drops the old.
+func (u Usage) ReserveBytes() int64 {
+	return floorBytes + flightBytes + u.DirtyBytes + max(u.ShardBytes, u.StoredBytes/20)
+}
+
+// MergeBytes returns how much a merge may write.
+func (u Usage) MergeBytes() int64 { return u.FreeBytes - floorBytes }
+
+func (u Usage) level() Level {
+	switch spare := u.FreeBytes - u.ReserveBytes(); {
+	case u.FreeBytes < floorBytes:
+		return Exhausted
+	case spare < 0:
+		return Full
+	case spare < tightBytes:
+		return Tight
+	case spare < 2*tightBytes+u.StoredBytes/4:
+		return Low
+	}
+	return Ample
+}
+
+// levelAfter returns the level of a disk that was at another.
+func (u Usage) levelAfter(last Level) Level {
+	now := u.level()
+	u.FreeBytes -= slackBytes
+	return max(now, min(last, u.level()))
+}
