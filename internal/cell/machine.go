@@ -88,7 +88,9 @@ func (c *Cell) applyRecord(record wire.Value, source lane.Source) (accepted bool
 	case *thaw:
 		c.lanes.Loading = c.lanes.Erased
 	case *Chunk:
-		c.applyLoadChunk(r)
+		if c.lanes.Loading { // or else the cell has been emptied since
+			c.applyLoadChunk(r)
+		}
 	case *lane.Forsaken:
 		c.view.Store(nil)
 		c.store.Erase()

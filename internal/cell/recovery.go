@@ -3,6 +3,7 @@ package cell
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/homestead-db/homestead/internal/call"
@@ -20,6 +21,7 @@ func (l *leader) Term() lane.Term              { return lane.Term(l.office.Term)
 func (l *leader) Generation() lane.Generation  { return lane.Generation(l.office.Term.Generation()) }
 func (l *leader) Provisional() bool            { return l.group.Provisional() }
 func (l *leader) Absent() []topology.NodeID    { return l.group.Absent() }
+func (l *leader) Plausible() bool              { return l.group.Trust() >= group.Rebooted }
 func (l *leader) Reform(above lane.Generation) { l.group.Reform(group.Generation(above)) }
 
 func (l *leader) Plans() (numbers []uint64) {
@@ -54,7 +56,11 @@ func (l *leader) command(job *Job) {
 			err = errors.New("the cell is known to have lost data, so it must hear from the other regions")
 		}
 	default:
-		l.Propose(&lane.Drain{On: job.Kind == call.Drain})
+		if l.Provisional() {
+			err = errors.New("the cell is recovering, and might not keep the order")
+		} else {
+			l.Propose(&lane.Drain{On: job.Kind == call.Drain})
+		}
 	}
 	switch {
 	case err != nil:
@@ -78,9 +84,7 @@ func (l *leader) passBarrier() {
 func orderTaken() call.Result { return call.Result{Reply: resp.AppendSimple(nil, "OK")} }
 
 // vouchable reports whether the cell is in doubt only because its members have rebooted.
-func (l *leader) vouchable() bool {
-	return l.Provisional() && !l.lanes.Doubt && l.group.Trust() >= group.Rebooted
-}
+func (l *leader) vouchable() bool { return l.Provisional() && !l.lanes.Doubt && l.Plausible() }
 
 // awaited says whom a recovery waits for, if anyone, and what an operator can do instead.
 func (l *leader) awaited() string {
@@ -97,7 +101,10 @@ func (l *leader) awaited() string {
 		}
 		orders = append(orders, fmt.Sprintf("if %[1]s is gone for good, `homestead declare-lost %[1]s` gives up the writes that only it still has", name))
 	}
-	for _, id := range nodes {
+	if len(regions) > 0 { // a region can be declared lost only after them
+		nodes = append(nodes, l.Absent()...)
+	}
+	for _, id := range slices.Compact(slices.Sorted(slices.Values(nodes))) {
 		node, _ := l.env.Lookup(id)
 		names = append(names, node.Name)
 		orders = append(orders, fmt.Sprintf("if %[1]s is gone for good, `homestead declare-lost %[1]s` in %[2]s gives up the writes that only it still has",

@@ -26,6 +26,9 @@ type follower struct {
 	heardAt    time.Duration
 	loyalUntil time.Duration // it helps no rival before this; the leader's lease rests on that
 	campaignAt time.Duration
+
+	source   topology.NodeID // of a rebuild
+	remindAt time.Duration
 }
 
 func (f *follower) start(ticket uint64, now time.Duration) { f.ticket, f.heardAt = ticket, now }
@@ -107,8 +110,17 @@ func (g *Group) onHeartbeat(from topology.NodeID, m *Heartbeat) {
 func (g *Group) rebuild(from topology.NodeID) {
 	g.logger.Info("rebuilding the replica from its leader", "applied", g.applied.Index)
 	g.discard()
-	g.rebuilding = true
+	g.rebuilding, g.follower.source = true, from
 	g.machine.Rebuild(from)
+}
+
+// tickRebuild tells the source that a member is on its way. It may have no quorum
+// meanwhile, and must not give the generation up for that.
+func (g *Group) tickRebuild(now time.Duration) {
+	if f := &g.follower; now >= f.remindAt {
+		f.remindAt = now + leaseTime
+		g.env.Send(f.source, &Pulse{Term: g.term})
+	}
 }
 
 func (g *Group) discard() {

@@ -66,9 +66,10 @@ func (f *Formation) trust(voters []topology.NodeID, quorum int) Trust {
 	return trusts[len(trusts)-quorum]
 }
 
-// intact reports whether the formation's founders will need no recovery, if they all accept.
-func (f *Formation) intact(members Members) bool {
-	return f.trust(members.Voters, members.quorum()) == Unbroken
+// intactWithout reports whether the founders need no recovery, if all but one accept.
+func (f *Formation) intactWithout(one topology.NodeID, members Members) bool {
+	rest := slices.DeleteFunc(slices.Clone(members.Voters), func(id topology.NodeID) bool { return id == one })
+	return f.trust(rest, members.quorum()) == Unbroken
 }
 
 // draftFormation returns a formation of this replica and the voters that have answered it.

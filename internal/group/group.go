@@ -208,6 +208,8 @@ func (g *Group) Tick() {
 	switch {
 	case g.rejoin != nil:
 		g.tickRejoin(now)
+	case g.rebuilding:
+		g.tickRebuild(now)
 	case g.raft != nil && g.term.late():
 		g.Reform(0)
 	case g.leader != nil:

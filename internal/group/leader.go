@@ -179,6 +179,9 @@ func (g *Group) beatTo(p *peer, now time.Duration) {
 func (g *Group) onPulse(from topology.NodeID, m *Pulse) {
 	p := g.leader.peer(from)
 	switch {
+	case g.leader == nil && m.Term.Generation() == g.term.Generation():
+		g.follower.heardAt = g.env.Now() // see tickRebuild
+		return
 	case p == nil || m.Term < g.term:
 		return
 	case m.Term > g.term:

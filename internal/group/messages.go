@@ -38,7 +38,7 @@ type Welcome struct {
 	// Led says that the sender would accept no formation from the addressee.
 	Led bool
 	// Forming says that it is in a provisional generation that may yet come to something,
-	// and Intact that this needs no recovery.
+	// and Intact that this needs no recovery, even without the addressee.
 	Forming, Intact bool
 	// Current is set by the leader of an established generation that can vouch for
 	// Members being the latest.

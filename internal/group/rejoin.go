@@ -82,6 +82,7 @@ func (g *Group) onHello(from topology.NodeID, m *Hello) {
 	}
 	welcome := g.describe()
 	welcome.Nonce, welcome.Led = m.Nonce, g.ledByOtherThan(from)
+	welcome.Intact = g.formation.intactWithout(from, g.members)
 	if g.env.DiskStalled() {
 		welcome.Life = 0 // its log could be the best, and yet never lead
 	}
@@ -95,7 +96,6 @@ func (g *Group) describe() *Welcome {
 		Life: g.life, Trust: g.trust, Joined: g.raft != nil || g.rebuilding, Sure: g.sure() && g.established(),
 		Current: g.env.Now() < g.LeaseEnd() && !g.leader.changing && !g.Provisional(),
 		Forming: g.raft != nil && !g.established() && (g.leader != nil || !g.follower.leaderless(g.env.Now())),
-		Intact:  g.formation.intact(g.members),
 	}
 }
 
@@ -157,7 +157,7 @@ func (g *Group) mayForm(f *Formation, others []*Welcome, now time.Duration) bool
 	if n := len(f.Founders); n == len(g.members.Voters) || n < g.members.quorum() {
 		return n >= g.members.quorum()
 	}
-	intact, patience := f.intact(g.members), rejoinPatience
+	intact, patience := f.intactWithout(0, g.members), rejoinPatience
 	if intact || g.rejoin.above != 0 {
 		patience = briefPatience
 	}

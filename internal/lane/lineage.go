@@ -76,7 +76,7 @@ func (e *Envoy) Admits(from topology.Region, l Lineages, message wire.Value) boo
 			e.learnLineage(from, l.From)
 		}
 	}
-	return l.From.covers(known)
+	return l.From.covers(known) && !e.superseded
 }
 
 func (e *Envoy) learnLineage(region topology.Region, lineage Lineage) {

@@ -21,6 +21,8 @@ func (e *Envoy) DeclareLost(region topology.Region) error {
 	case !e.waiting() || e.state.lost.Has(region):
 	case p.inTouch(now):
 		return fmt.Errorf("%s is answering", e.cluster.Regions[region])
+	case len(e.env.Absent()) > 0: // whose log could yet outrank the record
+		return errors.New("a node of this region is silent too, so first bring that back or declare it lost")
 	case now-e.started < leaseTime:
 		return errors.New("the cell has only just begun to recover")
 	default:
@@ -34,8 +36,21 @@ func (e *Envoy) DeclareLost(region topology.Region) error {
 // DeclareNodeLost lets recoveries go on without a member that the cell has formed without.
 func (e *Envoy) DeclareNodeLost(node topology.NodeID) {
 	if e.waiting() && slices.Contains(e.env.Absent(), node) {
-		e.env.Propose(&LostNode{node})
+		e.env.Propose(&LostNode{node, e.env.Generation()})
 	}
+}
+
+// excused reports whether there are some nodes, and all have been declared lost. Disks that
+// are known to be old may have brought back a declaration whose recovery has ended.
+func (e *Envoy) excused(nodes []topology.NodeID) bool {
+	for _, id := range nodes {
+		if !slices.ContainsFunc(e.state.lostNodes, func(l LostNode) bool {
+			return l.Node == id && (l.Generation == e.env.Generation() || e.env.Plausible())
+		}) {
+			return false
+		}
+	}
+	return len(nodes) > 0
 }
 
 // Vouch ends the recovery, on the word that the members' disks are not old. The cell must

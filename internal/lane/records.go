@@ -130,7 +130,13 @@ func (l *LostRegion) Code(c *wire.Codec) {
 }
 
 // LostNode is the same for a member of this cell. It holds until the recovery ends.
-type LostNode struct{ Node topology.NodeID }
+type LostNode struct {
+	Node       topology.NodeID
+	Generation Generation
+}
 
 // Code implements wire.Value.
-func (l *LostNode) Code(c *wire.Codec) { wire.Int(c, &l.Node) }
+func (l *LostNode) Code(c *wire.Codec) {
+	wire.Int(c, &l.Node)
+	wire.Int(c, &l.Generation)
+}

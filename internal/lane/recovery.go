@@ -101,7 +101,11 @@ func (e *Envoy) latestPlan(region topology.Region) uint64 {
 
 func (e *Envoy) tickRecovery(now time.Duration) {
 	switch r := e.recovery; {
-	case r == nil || e.superseded:
+	case e.superseded:
+	case r == nil:
+		if e.InDoubt() {
+			e.startRecovery()
+		}
 	case !e.InDoubt():
 		e.logger.Info("the cell has recovered")
 		e.endRecovery()
@@ -114,8 +118,8 @@ func (e *Envoy) tickRecovery(now time.Duration) {
 		r.proposed = e.env.Establish(&Recovered{e.self, e.lineage()})
 	case r.adopting:
 		e.finishRecovery(now)
-	case e.state.excuses(e.env.Absent()):
-		e.env.Establish(&LostNode{e.state.lostNodes[0]})
+	case e.excused(e.env.Absent()):
+		e.env.Establish(new(e.state.lostNodes[0]))
 	case !e.obeyed(&r.inquiry): // itself first, as in a takeover
 	default:
 		e.advanceRound(r, now)

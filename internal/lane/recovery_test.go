@@ -1,9 +1,7 @@
 package lane
 
 import (
-	"errors"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -173,22 +171,25 @@ func TestCellsInDoubtWaitForAMemberOfEither(t *testing.T) {
 	}
 }
 
-func TestCellShortOfAMemberWaitsForItOnceARegionIsDeclaredLost(t *testing.T) {
+func TestRegionIsDeclaredLostOnlyIfSilentAndAfterAnyMember(t *testing.T) {
 	s := newShard(t)
 	s.lose = func(m letter) bool { return m.involves(3) }
 	c := s.cells[1]
 	c.absent = []topology.NodeID{7}
 	c.wipe()
 	s.run(2 * time.Second)
-	if err := errors.Join(c.envoy.DeclareLost(2), c.envoy.DeclareLost(1)); len(strings.Split(err.Error(), "\n")) != 2 {
-		t.Fatalf("declaring a live region and itself lost gave %v", err)
+	if c.envoy.DeclareLost(3) == nil {
+		t.Fatal("a region was declared lost while a member might hold its writes")
+	}
+	c.envoy.DeclareNodeLost(7)
+	if s.run(time.Second); c.envoy.DeclareLost(2) == nil || c.envoy.DeclareLost(1) == nil {
+		t.Fatal("a live region was declared lost")
 	}
 	if err := c.envoy.DeclareLost(3); err != nil {
 		t.Fatal(err)
 	}
-	s.run(time.Minute)
-	if regions, nodes := c.envoy.Awaited(); len(regions) > 0 || !slices.Equal(nodes, c.absent) {
-		t.Fatalf("the cell waits for the regions %v and the nodes %v", regions, nodes)
+	if s.run(time.Second); c.envoy.InDoubt() {
+		t.Fatal("the declarations did not end the wait")
 	}
 }
 

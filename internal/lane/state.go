@@ -29,7 +29,7 @@ type State struct {
 
 	lineages  []Lineage          // by region
 	lost      topology.RegionSet // see LostRegion
-	lostNodes []topology.NodeID
+	lostNodes []LostNode
 	spread    Vector // see Spread
 }
 
@@ -49,7 +49,7 @@ func (s *State) Code(c *wire.Codec) {
 		c.Bool(&s.Doubt)
 		wire.Slice(c, &s.lineages, topology.MaxRegions, (*Lineage).Code)
 		wire.Int(c, &s.lost)
-		wire.Ints(c, &s.lostNodes, math.MaxInt)
+		wire.Slice(c, &s.lostNodes, math.MaxInt, (*LostNode).Code)
 	} else {
 		s.decodeFirstRecovery(c)
 	}
@@ -98,7 +98,8 @@ func (s *State) Apply(record wire.Value, source Source) (accepted bool, err erro
 		s.Doubt = true
 	case *Forsaken:
 		clear(s.Logs)
-		s.Doubt, s.Loading, s.Erased, s.spread = true, false, false, Vector{}
+		clear(s.lineages) // which may have its own declarations, that nobody else has heard of
+		*s = State{Region: s.Region, Logs: s.Logs, Drained: s.Drained, Doubt: true, lineages: s.lineages}
 		s.lineages[s.Region].Losses = r.Losses
 	case *Spread:
 		s.spread.Merge(&r.Positions)
@@ -108,16 +109,11 @@ func (s *State) Apply(record wire.Value, source Source) (accepted bool, err erro
 		s.Doubt, s.lost = true, s.lost.With(r.Region)
 		s.lineages[r.Region].merge(r.Lineage)
 	case *LostNode:
-		if s.Doubt = true; !slices.Contains(s.lostNodes, r.Node) {
-			s.lostNodes = append(s.lostNodes, r.Node)
+		if s.Doubt = true; !slices.Contains(s.lostNodes, *r) {
+			s.lostNodes = append(s.lostNodes, *r)
 		}
 	}
 	return true, nil
-}
-
-// excuses reports whether there are some nodes, and all have been declared lost.
-func (s *State) excuses(nodes []topology.NodeID) bool {
-	return len(nodes) > 0 && !slices.ContainsFunc(nodes, func(id topology.NodeID) bool { return !slices.Contains(s.lostNodes, id) })
 }
 
 // regionOf returns the highest region that a record names, as a lane or an owner.
