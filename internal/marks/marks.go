@@ -4,6 +4,7 @@ package marks
 
 import (
 	"encoding/binary"
+	"math/rand/v2"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -20,8 +21,10 @@ const (
 
 // A Table has a slot for each shard. It implements group.Marks.
 type Table struct {
-	slots   []byte
-	release func() error
+	// Instance is drawn when a table is made, and so tells it from its node's others.
+	Instance uint64
+	slots    []byte
+	release  func() error
 }
 
 func (t *Table) slot(shard topology.Shard) (checksum, mark []byte) {
@@ -54,7 +57,9 @@ func (t *Table) Store(shard topology.Shard, m group.Mark) {
 // Close leaves the marks for the next process.
 func (t *Table) Close() error { return t.release() }
 
+func newInstance() uint64 { return rand.Uint64() | 1 }
+
 // Private returns a table that ends with the process, as if every start followed a reboot.
 func Private(shards int) *Table {
-	return &Table{slots: make([]byte, shards*slotBytes), release: func() error { return nil }}
+	return &Table{Instance: newInstance(), slots: make([]byte, shards*slotBytes), release: func() error { return nil }}
 }

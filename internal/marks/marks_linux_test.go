@@ -3,6 +3,7 @@ package marks
 import (
 	"os"
 	"path/filepath"
+	"sync"
 	"testing"
 
 	"github.com/homestead-db/homestead/internal/group"
@@ -17,7 +18,9 @@ func marked(t *testing.T) (folder string) {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { _ = Forget(folder) })
-	open(t, folder, "a").Store(2, example)
+	table := open(t, folder, "a")
+	table.Store(2, example)
+	_ = table.Close()
 	return folder
 }
 
@@ -26,6 +29,7 @@ func open(t *testing.T, folder, identity string) *Table {
 	if err != nil {
 		t.Fatal(err)
 	}
+	table.release = sync.OnceValue(table.release)
 	t.Cleanup(func() { _ = table.Close() })
 	return table
 }
@@ -37,6 +41,21 @@ func TestAMarkOutlivesItsTable(t *testing.T) {
 	}
 	if _, found := table.Load(1); found {
 		t.Error("another shard has a mark")
+	}
+}
+
+func TestAnInstanceLastsAsLongAsItsMarks(t *testing.T) {
+	folder := marked(t)
+	first := open(t, folder, "a")
+	if _, err := Open(folder, "a", 3); err == nil {
+		t.Error("two processes have the table at once")
+	}
+	_ = first.Close()
+	if restarted := open(t, folder, "a"); restarted.Instance != first.Instance {
+		t.Error("a restart changed the instance")
+	}
+	if err := Forget(folder); err != nil || open(t, folder, "a").Instance == first.Instance {
+		t.Errorf("a reboot kept the instance (%v)", err)
 	}
 }
 

@@ -3,6 +3,7 @@ package marks
 import (
 	"bytes"
 	"crypto/sha256"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -11,7 +12,7 @@ import (
 	"syscall"
 )
 
-// A file is a header with the path of its node's folder, and then the slots.
+// A file is a header with the path of its node's folder, then the instance, and then the slots.
 const (
 	sharedMemory = "/dev/shm"
 	filePattern  = "homestead-%s.marks"
@@ -37,11 +38,17 @@ func Open(folder, identity string, shards int) (*Table, error) {
 	if !ours(info) {
 		return nil, fmt.Errorf("%s belongs to another user, so remove it", file.Name())
 	}
-	size := headerBytes + shards*slotBytes
+	// The lock lasts as long as the mapping. The folder has one too, but two containers
+	// can each have a folder of this name, and yet share their memory.
+	if err := syscall.Flock(int(file.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
+		return nil, fmt.Errorf("another process is running as this node, in %s: %w", folder, err)
+	}
+	size := headerBytes + wordBytes + shards*slotBytes
 	if info.Size() != int64(size) {
 		// Written out, so that a lack of memory is an error now and not a fault later.
 		fresh := make([]byte, size)
 		copy(fresh[:headerBytes], folder)
+		binary.NativeEndian.PutUint64(fresh[headerBytes:], newInstance())
 		if _, err := file.WriteAt(fresh, 0); err != nil {
 			return nil, err
 		}
@@ -50,7 +57,10 @@ func Open(folder, identity string, shards int) (*Table, error) {
 	if err != nil {
 		return nil, fmt.Errorf("mapping %s: %w", file.Name(), err)
 	}
-	return &Table{slots: memory[headerBytes:], release: func() error { return syscall.Munmap(memory) }}, nil
+	return &Table{
+		Instance: binary.NativeEndian.Uint64(memory[headerBytes:]), slots: memory[headerBytes+wordBytes:],
+		release: func() error { return syscall.Munmap(memory) },
+	}, nil
 }
 
 // Forget does to a folder's marks what a reboot would.

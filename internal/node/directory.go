@@ -2,35 +2,10 @@ package node
 
 import (
 	"context"
-	"errors"
-	"io/fs"
-	"os"
-	"path/filepath"
 
-	"github.com/homestead-db/homestead/internal/atomicfile"
 	"github.com/homestead-db/homestead/internal/directory"
 	"github.com/homestead-db/homestead/internal/topology"
 )
-
-// directoryFile holds the last copy of the directory. A node that lacks it starts
-// from the cluster's file, and catches up from its peers.
-const directoryFile = "directory"
-
-func (n *node) savedDirectory() (saved []byte, save func([]byte)) {
-	if n.config.IsGateway() {
-		return nil, nil
-	}
-	path := filepath.Join(n.config.Dir, directoryFile)
-	saved, err := os.ReadFile(path)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		n.logger.Warn("cannot read the saved directory", "error", err)
-	}
-	return saved, func(data []byte) {
-		if err := atomicfile.WriteDurably(path, data, 0o600); err != nil {
-			n.logger.Warn("cannot save the directory", "error", err)
-		}
-	}
-}
 
 func (n *node) lookup(id topology.NodeID) (topology.Node, bool) { return n.host.Directory().Lookup(id) }
 

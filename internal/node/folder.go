@@ -22,6 +22,9 @@ const (
 	damagedFile  = "damaged" // says that the store is to be discarded
 	storeFolder  = "store"
 	logFolder    = "log"
+	// A node can start without either of these, and learns them again from its peers.
+	directoryFile = "directory"
+	holdersFile   = "holders" // which instance has each name in the region
 )
 
 const segmentBytes = 32 << 20
@@ -56,6 +59,23 @@ func (n *node) openStore() (err error) {
 	}
 	n.store, err = store.Open(filepath.Join(dir, storeFolder), options)
 	return err
+}
+
+// keptFile returns what a small file in the folder holds, and a way to replace that.
+func (n *node) keptFile(name string) (saved []byte, save func([]byte)) {
+	if n.config.IsGateway() {
+		return nil, nil
+	}
+	path := filepath.Join(n.config.Dir, name)
+	saved, err := os.ReadFile(path)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		n.logger.Warn("cannot read the saved "+name, "error", err)
+	}
+	return saved, func(data []byte) {
+		if err := atomicfile.WriteDurably(path, data, 0o600); err != nil {
+			n.logger.Warn("cannot save the "+name, "error", err)
+		}
+	}
 }
 
 func markDamaged(dir string) error {

@@ -49,6 +49,7 @@ type node struct {
 	transport *transport.Transport
 	server    *server.Server
 	stopping  atomic.Bool
+	evicted   chan error // a peer has refused this process its name
 
 	workers     sync.WaitGroup
 	idleWorkers chan func()
@@ -56,9 +57,23 @@ type node struct {
 
 // Run runs a node or a gateway. When ctx ends it hands over the cells that it
 // leads, finishes its calls, and returns.
-func Run(ctx context.Context, p *config.Process, version string, logger *slog.Logger) (err error) {
+func Run(ctx context.Context, p *config.Process, version string, logger *slog.Logger) error {
+	for {
+		err := runOnce(ctx, p, version, logger)
+		if !errors.Is(err, transport.Superseded) {
+			return err
+		}
+		// Its marks show only that its disk has all that it acknowledged itself.
+		logger.Warn("starting again, as after a reboot with an old disk", "cause", err)
+		if err := marks.Forget(p.Dir); err != nil || ctx.Err() != nil {
+			return err
+		}
+	}
+}
+
+func runOnce(ctx context.Context, p *config.Process, version string, logger *slog.Logger) (err error) {
 	n := &node{
-		config: p, self: p.Self, version: version,
+		config: p, self: p.Self, version: version, evicted: make(chan error, 1),
 		logger: logger, clocks: newClocks(), idleWorkers: make(chan func()),
 	}
 	if n.loop, err = newLoop(n.Now); err != nil {
@@ -90,7 +105,7 @@ func (n *node) openHost() (err error) {
 	// A replica keeps several batches of each of its logs, which a small machine must
 	// have room for. Smaller batches only slow its catching up.
 	batchBytes := min(max(replicaBytes/64, 128<<10), 1<<20)
-	saved, save := n.savedDirectory()
+	saved, save := n.keptFile(directoryFile)
 	n.host, err = host.New(host.Config{
 		Cluster: p.Cluster, Self: n.self, Store: n.store, Marks: n.marks, OpenDisk: n.openLog,
 		KeptSegments: uint32(max(2, p.LogBytes/segmentBytes)),
@@ -125,6 +140,9 @@ func (n *node) startHost() (stop func(), err error) {
 		}
 	}
 	if !p.IsGateway() {
+		options.Claim = transport.Claim{Instance: transport.Instance(n.marks.Instance), Address: n.self.PeerAddr}
+		options.SavedHolders, options.SaveHolders = n.keptFile(holdersFile)
+		options.Evicted = func(why error) { n.evicted <- why }
 		if options.Listener, err = net.Listen("tcp", p.PeerListen); err != nil {
 			return nil, fmt.Errorf("listening for peers: %w", err)
 		}
@@ -191,17 +209,25 @@ func (n *node) serve(ctx context.Context) (err error) {
 
 	select {
 	case err = <-failed:
+	case why := <-n.evicted:
+		n.stopServer(ctx) // there is no peer left to hand anything to
+		<-failed          // so that the port is free
+		return fmt.Errorf("%s was refused its name: %w", n.self.Name, why)
 	case <-ctx.Done():
 		n.logger.Info("shutting down")
 	}
 	n.stopping.Store(true)
 	n.handOver()
+	began := time.Now()
+	n.stopServer(ctx)
+	n.finishGuests(began.Add(lingerTime), began.Add(shutdownTime))
+	return err
+}
+
+func (n *node) stopServer(ctx context.Context) {
 	grace, cancel := context.WithTimeout(context.WithoutCancel(ctx), shutdownTime)
 	defer cancel()
-	forgotten := time.Now().Add(lingerTime)
 	_ = n.server.Shutdown(grace) // clients that are still waiting by then are cut off
-	n.finishGuests(grace, forgotten)
-	return err
 }
 
 // handOver gives the lead of this node's cells to other members, if any is fit.
@@ -223,8 +249,8 @@ func (n *node) handOver() {
 // finishGuests stays for other routers. They need to hear how their calls ended,
 // and that any they send before learning of the new leader did not start. From a
 // node that had simply gone, both would be UNKNOWN.
-func (n *node) finishGuests(ctx context.Context, forgotten time.Time) {
-	for wasIdle := false; ctx.Err() == nil && !n.config.IsGateway(); time.Sleep(10 * time.Millisecond) {
+func (n *node) finishGuests(forgotten, deadline time.Time) {
+	for wasIdle := false; time.Now().Before(deadline) && !n.config.IsGateway(); time.Sleep(10 * time.Millisecond) {
 		idle := !slices.ContainsFunc(n.status().Cells, func(c cell.Status) bool { return c.Calls > 0 })
 		if idle && wasIdle && time.Now().After(forgotten) { // twice, for the last replies to leave
 			return

@@ -37,6 +37,9 @@ func (ch *channel) dial() error {
 	if !ok {
 		return errors.New("no such node")
 	}
+	if node.Region != t.options.Region {
+		t.registry.awaitVetting()
+	}
 	raw, err := t.connect(node.PeerAddr)
 	if err != nil {
 		return err

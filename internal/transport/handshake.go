@@ -43,6 +43,9 @@ type hello struct {
 	Emulated     bool
 	Refusal      string // in an answer: why the connection is about to close
 	Settings     []Setting
+	Claim                 // none for a gateway
+	Probe        bool     // the dialler only asks for the answer's Claim
+	Eviction     Eviction // with a Refusal, if that is of the dialler's name
 }
 
 func (h *hello) Code(c *wire.Codec) {
@@ -60,6 +63,10 @@ func (h *hello) Code(c *wire.Codec) {
 		c.String(&s.Name)
 		c.String(&s.Value)
 	})
+	wire.Int(c, &h.Instance)
+	c.String(&h.Address)
+	c.Bool(&h.Probe)
+	wire.Int(c, &h.Eviction)
 	c.Require(h.Region < topology.MaxRegions && h.Class < classCount)
 }
 
@@ -92,15 +99,21 @@ func readHello(r io.Reader) (h hello, err error) {
 	return h, c.Err()
 }
 
+// greeting is the part of a hello that does not depend on a connection.
+func (t *Transport) greeting(peer topology.NodeID) hello {
+	return hello{
+		Reads: wire.Newest, Needs: t.needs(peer), Settings: t.options.Settings, Claim: t.options.Claim,
+		ClusterID: t.options.ClusterID, From: t.options.Self, To: peer, Region: t.options.Region, Emulated: t.options.Links != nil,
+	}
+}
+
 func (t *Transport) hello(ch *channel, c *connection) hello {
 	if t.endpoint != nil && ch.class != Bulk {
 		c.token = rand.Uint64()
 	}
-	return hello{
-		Reads: wire.Newest, Needs: t.needs(ch.peer), Settings: t.options.Settings,
-		ClusterID: t.options.ClusterID, From: t.options.Self, To: ch.peer, Region: t.options.Region,
-		Class: ch.class, Incarnation: ch.incarnation, Token: c.token, Emulated: t.options.Links != nil,
-	}
+	h := t.greeting(ch.peer)
+	h.Class, h.Incarnation, h.Token = ch.class, ch.incarnation, c.token
+	return h
 }
 
 // needs returns the version that a peer must read. A node must read what others
@@ -144,15 +157,26 @@ func (t *Transport) check(h hello) error {
 
 // introduce runs the dialler's side of the handshake.
 func (t *Transport) introduce(raw net.Conn, ch *channel) error {
-	return t.handshake(raw, false, func(c *connection) (_ *channel, err error) {
-		if err := writeHello(c.stream, t.hello(ch, c)); err != nil {
+	return t.handshake(raw, false, func(c *connection) (*channel, error) {
+		if err := t.ask(c, t.hello(ch, c)); err != nil {
 			return nil, err
 		}
-		if c.peer, err = readHello(c.stream); err != nil {
-			return nil, err
-		}
-		return ch, t.check(c.peer)
+		return ch, t.vet(c)
 	})
+}
+
+// ask sends the dialler's hello, and checks the answer.
+func (t *Transport) ask(c *connection, h hello) (err error) {
+	if err := writeHello(c.stream, h); err != nil {
+		return err
+	}
+	if c.peer, err = readHello(c.stream); err != nil {
+		return err
+	}
+	if c.peer.Eviction != 0 && t.options.Claim.Instance != 0 {
+		t.evict(c.peer)
+	}
+	return t.check(c.peer)
 }
 
 // welcome runs the listener's side of the handshake.
@@ -161,8 +185,15 @@ func (t *Transport) welcome(raw net.Conn) error {
 		if c.peer, err = readHello(c.stream); err == nil {
 			err = t.check(c.peer)
 		}
+		if err == nil && c.peer.Probe {
+			return nil, writeHello(c.stream, t.greeting(c.peer.From))
+		}
+		if err == nil {
+			err = t.vet(c)
+		}
 		if err != nil {
-			_ = writeHello(c.stream, hello{Reads: wire.Newest, Refusal: err.Error()})
+			eviction, _ := errors.AsType[Eviction](err)
+			_ = writeHello(c.stream, hello{Reads: wire.Newest, Refusal: err.Error(), Eviction: eviction})
 			return nil, err
 		}
 		ch := t.channel(channelKey{c.peer.From, c.peer.Class})
@@ -194,11 +225,11 @@ func (t *Transport) handshake(raw net.Conn, accepted bool, greet func(*connectio
 	if ctx.Err() != nil {
 		return fmt.Errorf("handshake: %w", ctx.Err())
 	}
-	if err == nil {
-		err = c.prepare(t)
+	if err != nil || ch == nil {
+		return err
 	}
-	if err == nil && keep() {
-		ch.attach(c)
+	if err := c.prepare(t); err != nil || !keep() {
+		return err
 	}
-	return err
+	return t.attachHolder(ch, c)
 }

@@ -77,6 +77,15 @@ type Options struct {
 	ClusterID string
 	Self      topology.NodeID
 	Region    topology.Region
+	// Claim sets this node apart from others that use its name. A gateway has none.
+	Claim Claim
+	// SavedHolders is what was last given to SaveHolders, which may be nil. That keeps
+	// the holders of the region's names for the next start, one call at a time.
+	SavedHolders []byte
+	SaveHolders  func([]byte)
+	// Evicted is called once, with an Eviction, if a peer refuses the Claim. The transport
+	// has then fallen silent.
+	Evicted func(why error)
 	// Settings are compared with each peer's. One that only one end has is ignored.
 	Settings []Setting
 	// Format returns the version that the cluster writes in, and may be nil. Any
@@ -114,6 +123,7 @@ type Transport struct {
 	cancel   context.CancelFunc
 	workers  sync.WaitGroup
 	endpoint *endpoint // or nil
+	registry registry
 
 	mu       sync.RWMutex
 	channels map[channelKey]*channel
@@ -134,6 +144,7 @@ func New(o Options) *Transport {
 	}
 	t := &Transport{options: o, channels: map[channelKey]*channel{}}
 	t.ctx, t.cancel = context.WithCancel(context.Background())
+	t.registry.init(&o)
 	if o.Listener != nil {
 		var err error
 		if t.endpoint, err = t.listenForDatagrams(); err != nil {
@@ -172,7 +183,7 @@ func (t *Transport) Reads(peer topology.NodeID, class Class) wire.Version {
 
 // Close ends all connections. Receive is not called after it returns.
 func (t *Transport) Close() error {
-	t.cancel()
+	t.disconnect()
 	var err error
 	if t.options.Listener != nil {
 		if err = t.options.Listener.Close(); errors.Is(err, net.ErrClosed) {
@@ -182,6 +193,13 @@ func (t *Transport) Close() error {
 	if t.endpoint != nil {
 		_ = t.endpoint.conn.Close()
 	}
+	t.workers.Wait()
+	return err
+}
+
+// disconnect ends all connections, and lets no more begin.
+func (t *Transport) disconnect() {
+	t.cancel()
 	t.mu.Lock()
 	channels := t.channels
 	t.channels = nil
@@ -189,8 +207,6 @@ func (t *Transport) Close() error {
 	for _, ch := range channels {
 		ch.close()
 	}
-	t.workers.Wait()
-	return err
 }
 
 // Stats returns the counters.
