@@ -204,7 +204,9 @@ func (c *Cell) Announcement() *Announcement {
 	if l == nil || l.office.Count == 0 {
 		return nil
 	}
-	return &Announcement{Region: c.self.Region, Office: l.office, Serving: l.serving, Members: c.group.Members().Voters}
+	return &Announcement{
+		Region: c.self.Region, Office: l.office, Serving: l.serving, Members: c.group.Members().Voters, Clock: c.env.Now(),
+	}
 }
 
 func (l *leader) onLetter(from topology.NodeID, m *Letter) {

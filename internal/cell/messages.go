@@ -36,8 +36,7 @@ type Announcement struct {
 	// Serving is false while the cell recovers, or loads its data.
 	Serving bool
 	Members []topology.NodeID
-	// Clock is the leader's, on which calls to it give their deadlines. Its router
-	// adds that for one that has asked.
+	// Clock is the leader's, on which calls to it give their deadlines.
 	Clock time.Duration
 }
 

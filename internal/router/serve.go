@@ -68,7 +68,6 @@ func (g *guest) reply(m *Outcome) {
 func (r *Router) onLocate(from topology.NodeID, shard topology.Shard) {
 	if replica := r.env.Cell(shard); replica != nil {
 		if a := replica.Announcement(); a != nil {
-			a.Clock = r.env.Now()
 			r.env.Send(from, shard, a)
 		}
 	}

@@ -41,10 +41,6 @@ func (rt *route) onAnnouncement(from topology.NodeID, m *cell.Announcement) {
 	if int(m.Region) >= len(rt.contacts) {
 		return
 	}
-	if m.Clock == 0 && from != rt.self.ID {
-		rt.env.Send(from, rt.shard, &Locate{}) // no call can go there without a reading
-		return
-	}
 	// A cell that was founded again may have started from a lower term.
 	if c, now := &rt.contacts[m.Region], rt.env.Now(); !m.Office.Before(c.office) || !rt.trusts(c, now) {
 		if announced := (target{m.Region, from, m.Office}); announced != c.target {
