@@ -8,7 +8,10 @@ type ProtocolError string
 
 func (e ProtocolError) Error() string { return "Protocol error: " + string(e) }
 
-const errBulkLength = ProtocolError("invalid bulk length")
+const (
+	errBulkLength = ProtocolError("invalid bulk length")
+	errBulkEnd    = ProtocolError("bulk string is longer than its stated length")
+)
 
 // A LimitError describes a request that is too large. A Skipper can get past it.
 type LimitError struct{ ProtocolError }
@@ -103,7 +106,7 @@ func (p *RequestParser) parseWords(buf []byte, at, count int) (end int, err erro
 			break
 		}
 		if buf[end] != '\r' || buf[end+1] != '\n' {
-			return 0, ProtocolError("bulk string is longer than its stated length")
+			return 0, errBulkEnd
 		}
 		words = append(words, buf[start:end:end])
 		at = end + 2

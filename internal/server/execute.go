@@ -32,9 +32,9 @@ const unknown = "UNKNOWN "
 //
 // rueidis resends a read after any error that starts with TRYAGAIN, once the rest of
 // its pipeline has run: GET and then DEL would find nothing. It leaves UNKNOWN to the
-// application, for which that too means sending again.
+// application, for which that too means sending again. So does its fork, valkey-go.
 func (c *conn) refusedRead() call.Outcome {
-	if c.identity.Load().library == "rueidis" {
+	if library := c.identity.Load().library; library == "rueidis" || library == "valkey" {
 		return call.Unknown
 	}
 	return call.Refused

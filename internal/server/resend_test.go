@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/redis/rueidis"
 
@@ -42,6 +43,35 @@ func TestALargeRequestIsSkippedAndItsConnectionKept(t *testing.T) {
 	}
 }
 
+// What follows a word that is longer than it said must not run as commands.
+func TestSkippingEndsWithAMalformedOrEndlessRequest(t *testing.T) {
+	r := startRig(t, func(_ *Options, l *limits) { l.request.Bytes, l.patience = 1000, 300*time.Millisecond })
+	const start, refused = "*2\r\n$3\r\nGET\r\n$", "-ERR …limit of 1000 bytes"
+	p := r.dial()
+	p.sendRaw(start + "2000\r\n" + strings.Repeat("x", 2002) + "SET k v\r\n")
+	p.expect(refused, "-ERR Protocol error: bulk string is longer than its stated length")
+	p.expectEnd()
+
+	p = r.dial()
+	p.sendRaw(start + "999999999999999999\r\n")
+	go func() {
+		for piece, err := make([]byte, 1000), error(nil); err == nil; {
+			_, err = p.Write(piece)
+		}
+	}()
+	p.expect(refused, "-ERR request not completed within the limit of 300ms")
+	p.expectEnd()
+	must(t, p.Close())
+	r.dial().play("GET k -> nil")
+}
+
+func TestNothingIsSkippedBeforeAuthentication(t *testing.T) {
+	p := startRig(t, func(o *Options, _ *limits) { o.Users = testUsers(t) }).dial()
+	p.sendRaw("*2\r\n$3\r\nGET\r\n$1000000000\r\n")
+	p.expect("-ERR …limit of 16384 bytes")
+	p.expectEnd()
+}
+
 func TestATransactionThatFindsNoMemoryIsRefusedByExec(t *testing.T) {
 	get := "GET {n}" + strings.Repeat("x", allowanceBytes/2)
 	p := startRig(t, func(_ *Options, l *limits) { l.bufferedBytes = 0 }).dial()
@@ -74,13 +104,15 @@ func TestRueidisDoesNotReadAfterItsOwnLaterDelete(t *testing.T) {
 func TestRueidisIsNotToldToResendARead(t *testing.T) {
 	r := startRig(t, func(_ *Options, l *limits) { l.bufferedBytes = 0 })
 	r.backend.locked(func() { r.backend.far = true })
-	p := r.dial()
-	p.play("CLIENT SETINFO LIB-NAME rueidis -> OK")
-	r.backend.hold()
-	p.pipeline("GET a -> -UNKNOWN busy\nMGET a b -> -UNKNOWN busy\nDEL a -> -TRYAGAIN: busy", func() {
-		for _, c := range r.backend.take(t, 4) {
-			endAs(c, call.Refused, "busy")
-		}
-	})
-	p.play("GET " + strings.Repeat("x", 200_000) + " -> -UNKNOWN the node is at its limit…")
+	for library, code := range map[string]string{"rueidis": "-UNKNOWN", "valkey": "-UNKNOWN", "valkey-py": "-TRYAGAIN:"} {
+		p := r.dial()
+		p.play("CLIENT SETINFO LIB-NAME " + library + " -> OK")
+		r.backend.hold()
+		p.pipeline("GET a -> "+code+" busy\nMGET a b -> "+code+" busy\nDEL a -> -TRYAGAIN: busy", func() {
+			for _, c := range r.backend.take(t, 4) {
+				endAs(c, call.Refused, "busy")
+			}
+		})
+		p.play("GET " + strings.Repeat("x", 200_000) + " -> " + code + " the node is at its limit…")
+	}
 }
