@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"net"
 	"os"
@@ -255,7 +256,7 @@ func (a aim) linkBytesPerSecond() float64 {
 	sleep(a.ctx, probeTime)
 	out, in, err := dev.LinkBytes(a.cluster.dir, a.region, a.other)
 	if errors.Join(errBefore, err) != nil {
-		return 0
+		return math.NaN() // which shows no effect, where zero would
 	}
 	return float64(out+in-outBefore-inBefore) / time.Since(start).Seconds()
 }
