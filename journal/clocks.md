@@ -33,6 +33,8 @@ Voiding the leases is not enough. Answers to heartbeats and beacons wait in the 
 
 Calls' deadlines are on the same clock, which the first version overlooked. A write that waited in a suspended leader's socket ran after its connection had given it up and confirmed the next one elsewhere. So at a leap a leader also changes its office, which hands back all that it has not run. A write that is on its way to another region may end `UNKNOWN` if the clocks at both ends leap together.
 
+Voiding alone also let one machine take its shards down. With its clock set forward every 20 ms, a leader kept its office but never a lane's lease, and its region's gateway had 92 of 99 writes and every read refused. So a node whose clock leaps twice in half a second hands its leads to members whose clocks do not, and declines them for 5 s. In the same script nothing is then refused.
+
 The first script passed with some of these guards taken out, because the woken leader heard of its successor before it read. `TestSuspendedClock` now keeps that news from it, and fails without any one of them.
 
 A read's clocks cost 99 ns (`BenchmarkClocksOfARead`, AMD EPYC), against 68 ns for the two monotonic readings that a client's read took before. The boot clock is read at most once a millisecond.

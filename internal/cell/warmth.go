@@ -36,4 +36,5 @@ func (c *Cell) tickWarmth() {
 	}
 }
 
-func (m machine) Warming() bool { return m.warmth.filling }
+// Warming also keeps the lead from a machine that could not hold on to its leases.
+func (m machine) Warming() bool { return m.warmth.filling || m.clock.Restless() }

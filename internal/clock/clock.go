@@ -22,6 +22,13 @@ const (
 	creep    = 64
 )
 
+// A clock that leaps twice within restTime leaves little of it for holding leases, which
+// take a round trip between regions to renew. It counts as restless for calmTime.
+const (
+	restTime = 500 * time.Millisecond
+	calmTime = 5 * time.Second
+)
+
 // Readings are those of a machine's clocks.
 type Readings struct {
 	// Wall counts from the Unix epoch. It may be wrong, and may be set either way.
@@ -57,6 +64,8 @@ type Clock struct {
 
 	witnesses []witness // the narrowest first
 	leaps     uint64
+
+	leaptAt, restlessUntil time.Duration
 }
 
 // state is what a clock publishes at each tick. It is immutable.
@@ -112,14 +121,22 @@ func (c *Clock) In(era Era) (now time.Duration, ok bool) {
 // Leapt begins a new era if the last one is over, and reports whether it did. The
 // caller must then give up whatever it holds for a limited time.
 func (c *Clock) Leapt() bool {
-	if _, ok := c.In(c.Era()); ok {
+	now, ok := c.In(c.Era())
+	if ok {
 		return false
 	}
+	if now-c.leaptAt < restTime {
+		c.restlessUntil = now + calmTime
+	}
+	c.leaptAt = now
 	c.logger.Warn("renewing all leases, as the machine was suspended or its clock was set forward")
 	c.leaps++
 	c.beginEra()
 	return true
 }
+
+// Restless reports whether the machine's clocks keep leaping.
+func (c *Clock) Restless() bool { return c.env.Now() < c.restlessUntil }
 
 // Tick follows the machine's clocks. It wants a call every 50 ms or sooner.
 func (c *Clock) Tick() {

@@ -155,6 +155,32 @@ func TestSettingClocksForwardFailsNoCall(t *testing.T) {
 	})
 }
 
+// Its leases are voided sooner than it can renew them, so it is of no use as a leader.
+func TestALeaderWhoseClockKeepsJumpingStepsAside(t *testing.T) {
+	for _, interval := range []time.Duration{2 * millisecond, 20 * millisecond, 100 * millisecond} {
+		play(t, func(w *world) {
+			home, over := w.leader(usWest), false
+			var jump func()
+			jump = func() {
+				if home.skew += time.Minute; !over {
+					w.after(interval, jump)
+				}
+			}
+			jump()
+			w.run(2 * second)
+			for range 50 {
+				w.must(w.write(w.gateway(usWest), w.homed(usWest, "user")))
+				r := w.must(w.read(w.gateway(usWest), w.homed(euWest, "user"), history.Session))
+				w.expect(r.End-r.Start < 5*millisecond, "a local read took %v", r.End-r.Start)
+				w.run(100 * millisecond)
+			}
+			over = true
+			w.run(10 * second)
+			w.expect(w.leader(usWest) == home, "the lead has not come back")
+		})
+	}
+}
+
 // The leader is cut off, and reads on under its leases. Those who granted them must
 // wait them out, however far their wall clocks jump.
 func TestAClockSetForwardEndsNoPromiseEarly(t *testing.T) {
