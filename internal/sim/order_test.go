@@ -285,6 +285,7 @@ func TestBoundedReadDoesNotWaitForItsToken(t *testing.T) {
 		r := readIn(euWest)
 		w.expect(r.ID == 0 && r.End-r.Start < 5*millisecond, "a region that had heard of the write waited for it: %+v", r.Op)
 		thaw()
-		w.expect(readIn(euNorth).ID == 0, "the write reached a region that was cut off")
+		r = readIn(euNorth)
+		w.expect(r.ID == 0 && r.End-r.Start < 510*millisecond, "a region that was cut off waited for over half a second: %+v", r.Op)
 	})
 }
