@@ -10,9 +10,10 @@ import (
 const (
 	// uptimeAtStart makes zero on the node's clock long ago.
 	uptimeAtStart = time.Hour
-	// sleepCheckInterval spares reads the system calls that the boot clock costs. Going
-	// to sleep and waking up take a machine far longer, on the monotonic clock.
-	sleepCheckInterval = time.Millisecond
+	// The boot clock costs system calls. The kernel adds a sleep to it and to the wall
+	// clock together, so it is read when that has shifted, and otherwise seldom.
+	wallShift          = time.Millisecond
+	sleepCheckInterval = 100 * time.Millisecond
 )
 
 // clocks are the machine's.
@@ -21,11 +22,11 @@ type clocks struct {
 	asleep  atomic.Pointer[sleepCheck]
 }
 
-type sleepCheck struct{ at, total time.Duration }
+type sleepCheck struct{ at, wallAhead, total time.Duration }
 
 func newClocks() *clocks {
 	c := &clocks{started: time.Now()}
-	c.asleep.Store(&sleepCheck{at: c.Now(), total: timeAsleep()})
+	c.asleep.Store(new(sleepCheck))
 	return c
 }
 
@@ -33,10 +34,10 @@ func (c *clocks) Now() time.Duration { return time.Since(c.started) + uptimeAtSt
 
 func (c *clocks) Clocks() clock.Readings {
 	t := time.Now() // which reads the wall clock, and then the monotonic one
-	now, asleep := t.Sub(c.started)+uptimeAtStart, c.asleep.Load()
-	if now-asleep.at >= sleepCheckInterval {
-		asleep = &sleepCheck{at: now, total: max(asleep.total, timeAsleep())}
+	wall, now, asleep := time.Duration(t.UnixNano()), t.Sub(c.started)+uptimeAtStart, c.asleep.Load()
+	if now-asleep.at >= sleepCheckInterval || (wall-now-asleep.wallAhead).Abs() >= wallShift {
+		asleep = &sleepCheck{at: now, wallAhead: wall - now, total: max(asleep.total, timeAsleep())}
 		c.asleep.Store(asleep)
 	}
-	return clock.Readings{Wall: time.Duration(t.UnixNano()), Boot: now + asleep.total, Monotonic: now}
+	return clock.Readings{Wall: wall, Boot: now + asleep.total, Monotonic: now}
 }

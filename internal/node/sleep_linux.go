@@ -2,14 +2,19 @@ package node
 
 import (
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
 
 // timeAsleep returns how long the machine has been suspended since it booted, at least.
 func timeAsleep() time.Duration {
-	var boot, monotonic unix.Timespec
-	_ = unix.ClockGettime(unix.CLOCK_BOOTTIME, &boot) // fails only for a clock that Linux lacks
-	_ = unix.ClockGettime(unix.CLOCK_MONOTONIC, &monotonic)
-	return time.Duration(boot.Nano() - monotonic.Nano())
+	return readClock(unix.CLOCK_BOOTTIME) - readClock(unix.CLOCK_MONOTONIC)
+}
+
+// readClock cannot block, so it does not tell the scheduler, which would wake a thread.
+func readClock(id uintptr) time.Duration {
+	var t unix.Timespec
+	_, _, _ = unix.RawSyscall(unix.SYS_CLOCK_GETTIME, id, uintptr(unsafe.Pointer(&t)), 0) // fails only for bad arguments
+	return time.Duration(t.Nano())
 }
