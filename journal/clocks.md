@@ -37,7 +37,9 @@ Voiding alone also let one machine take its shards down. With its clock set forw
 
 The first script passed with some of these guards taken out, because the woken leader heard of its successor before it read. `TestSuspendedClock` now keeps that news from it, and fails without any one of them.
 
-A read's clocks cost 99 ns (`BenchmarkClocksOfARead`, AMD EPYC), against 68 ns for the two monotonic readings that a client's read took before. The boot clock is read at most once a millisecond.
+A read's clocks cost about 105 ns (`BenchmarkClocksOfARead`, AMD EPYC), against 68 ns for the two monotonic readings that a client's read took before.
+
+Reading the boot clock once a millisecond looked free in that benchmark, and was not: each system call woke a thread of Go's scheduler. At 22,000 operations a second, twelve nodes used 3.8 to 4.5 cores instead of 3.2 to 3.6. It is now read with a raw call, when the wall clock has shifted or every 100 ms, and they use 3.4 to 3.9 against 3.5 to 3.8.
 
 ## Strong reads
 
@@ -45,4 +47,4 @@ A strong read waits for a roll call of the cell. Heartbeats would have served, b
 
 Confirming the lane in the same way would free strong reads of clocks altogether, but takes a round trip to the nearest region: 30 to 60 ms instead of under one. They keep the lane's lease.
 
-With every read strong (`bench --rate 10000 --users 20000 --seconds 8 --no-travel --read strong`, twelve nodes on a busy 32-vCPU machine, three runs each), the median read went from 0.9, 1.0 and 1.3 ms to 1.1, 1.5 and 1.2 ms, and the servers from 3.2, 3.3 and 2.9 cores to 4.8, 4.1 and 4.7. At that rate nearly every read has a roll call to itself.
+With every read strong (`bench --rate 10000 --users 20000 --seconds 8 --no-travel --read strong`, twelve nodes on an overloaded 32-vCPU machine, three runs each), the median read went from 1.8, 1.9 and 1.7 ms to 2.6, 4.0 and 2.8 ms, and the servers from 3.5, 3.2 and 3.4 cores to 3.8, 3.7 and 4.0. With the machine less busy, the median rose by about 0.2 ms.
