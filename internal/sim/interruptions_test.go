@@ -1,0 +1,156 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/homestead-db/homestead/internal/call"
+	"github.com/homestead-db/homestead/internal/topology"
+)
+
+// These scripts interrupt formations, copies and operators' orders with each other.
+
+const forsaken = "discarding the cell's data, as its region was declared lost"
+
+// fill writes so many partitions in a region, and waits until the logs have let go of them.
+func (w *world) fill(region topology.Region, partitions int) {
+	for i := range partitions {
+		w.write(w.gateway(region), w.homed(region, fmt.Sprint("filler", i)))
+		w.run(5 * millisecond)
+	}
+	w.run(6 * second)
+}
+
+// No quorum answers the only member with data until a copy of it is whole.
+func TestSlowRebuildOutlastsAGenerationWithoutALeader(t *testing.T) {
+	l := crampedLayout()
+	l.limits.ChunkBytes, l.diskTime = 64, 20*millisecond
+	for name, fault := range map[string]func(w *world, nodes []*process) (up []*process){
+		"two empty disks": func(w *world, nodes []*process) []*process {
+			w.wipe(nodes[1:]...)()
+			return nodes
+		},
+		"an empty disk and a dead node": func(w *world, nodes []*process) []*process {
+			w.kill(nodes[2])
+			w.wipe(nodes[1])()
+			return nodes[:2]
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			playOn(t, l, 1, func(w *world) {
+				w.fill(usWest, 1500)
+				up := fault(w, w.nodesIn(usEast))
+				w.run(second)
+				took := w.await(recoveryTime, func() string { return w.unready(up) })
+				w.expect(took > 7*second, "a rebuild of %v is too quick to show anything", took)
+			})
+		})
+	}
+}
+
+// A record of the order would keep the two members that never stopped from going on.
+func TestDrainDoesNotCostAWaitingCellItsMarks(t *testing.T) {
+	play(t, func(w *world) {
+		w.kill(w.nodesIn(euNorth)...)
+		w.run(5 * second)
+		followers := others(w.nodesIn(usEast), w.leader(usEast))
+		resume := w.pause(followers[0])
+		w.reboot(followers[1])()
+		w.run(6 * second)
+		w.order(usEast, call.Drain, 0)
+		w.run(second)
+		resume()
+		w.run(10 * second)
+		w.expectServed(w.gateway(usEast), w.homed(usEast, "user"))
+	})
+}
+
+// us-west is loading a copy from a region that has yet to hear that it was declared lost.
+// It is told between the two chunks, and gets the last before it has emptied itself.
+func TestDeclarationInterruptsALoad(t *testing.T) {
+	l := crampedLayout()
+	l.limits.ChunkBytes = 8 << 10
+	playOn(t, l, scriptSeeds, func(w *world) {
+		reconnect := w.isolate(usWest, bothWays)
+		w.fill(euWest, 200)
+		heal := w.isolate(euNorth, bothWays)
+		w.reboot(w.nodesIn(euNorth)...)()
+		w.insist(euNorth, call.DeclareLost, usWest)
+		loader := w.leader(usWest)
+		tell := w.waylay(w.leader(euNorth), loader)
+		reconnect()
+		w.until("the first chunk", func() bool { return loader.cells()[0].Lanes().Erased })
+		w.after(100*millisecond, w.freeze(w.nodesIn(usWest)...))
+		tell()
+		w.run(50 * millisecond)
+		w.expectSeen(forsaken)
+		heal()
+		w.await(recoveryTime, w.unsettled)
+		w.await(recoveryTime, w.unequal) // before any write can hide a missing key
+	})
+}
+
+// The late member's log would outrank any record of the order that the other two made.
+func TestDeclarationIsNotTakenUntilItWillHold(t *testing.T) {
+	play(t, func(w *world) {
+		partition, late := w.homed(usEast, "user"), w.leader(usEast)
+		w.must(w.write(w.gateway(usEast), partition))
+		w.wipe(w.nodesIn(euNorth)...)
+		back := w.reboot(late)
+		w.wipe(others(w.nodesIn(usEast), late)...)()
+		w.run(12 * second)
+		taken := w.order(usEast, call.DeclareLost, euNorth)
+		w.expectWait(usEast, partition, "declare-lost "+late.node.Name)
+		w.expect(*taken == 0, "the order was taken")
+
+		heal := w.isolate(usEast, bothWays) // so that the recovery outlasts a reboot
+		back()
+		w.run(second)
+		w.insist(usEast, call.DeclareLost, euNorth)
+		w.reboot(w.nodesIn(usEast)...)()
+		heal()
+		w.expectNext(usEast, partition, 1)
+	})
+}
+
+// us-west declares us-east lost, and goes dark before anyone has heard. It is then
+// declared lost itself, and its word must go with its data.
+func TestRegionThatWasDeclaredLostDeclaresNoOther(t *testing.T) {
+	play(t, func(w *world) {
+		partition := w.homed(usEast, "user")
+		back := w.isolate(usWest, bothWays)
+		w.reboot(w.nodesIn(usWest)...)()
+		w.insist(usWest, call.DeclareLost, usEast)
+		w.reboot(w.nodesIn(usEast)...)()
+		w.insist(usEast, call.DeclareLost, usWest)
+		w.expectNext(usEast, partition, 0)
+		w.overhear = func(p *process, event string) {
+			w.expect(event != forsaken || p.node.Region == usWest, "%s gives its data up", p.node.Name)
+		}
+		back()
+		w.run(5 * second)
+		w.expectSeen(forsaken)
+	})
+}
+
+// Two members only ever crash. One of them misses the formation that lists it, and cannot
+// hear the third, which has rebooted.
+func TestFounderThatMissedAnIntactFormationFormsAgain(t *testing.T) {
+	play(t, func(w *world) {
+		nodes := w.nodesIn(usEast)
+		w.kill(w.nodesIn(euNorth)...)
+		w.cut(nodes[:1], outward, nodes[2:])
+		last := w.kill(nodes[1])
+		w.reboot(nodes[0])()
+		w.kill(nodes[2])()
+		w.run(200 * millisecond)
+		w.overhear = func(*process, string) {
+			w.overhear = nil
+			w.after(0, func() { w.kill(nodes[2])() })
+		}
+		last()
+		w.run(15 * second)
+		w.expectServed(w.gateway(usEast), w.homed(usEast, "user"))
+	})
+}
