@@ -123,7 +123,7 @@ func TestCellThatMayHaveForgottenWaitsForADarkRegion(t *testing.T) {
 	t.Run("or else until it is declared lost, along with any silent member", func(t *testing.T) {
 		play(t, func(w *world) {
 			w.wipe(w.nodesIn(euNorth)...)
-			w.wipe(w.nodesIn(usEast)[2])
+			w.kill(w.nodesIn(usEast)[2])
 			w.reboot(w.nodesIn(usEast)[:2]...)()
 			w.run(15 * second)
 			w.expect(strings.Contains(waiting(w), "word from eu-north"), "the cell waits for %q", waiting(w))

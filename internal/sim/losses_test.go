@@ -181,6 +181,7 @@ func TestReformedGenerationLosesToTheOldOne(t *testing.T) {
 				heal := w.apart(regions(usWest, usEast), outward, euWest, euNorth)
 				w.must(w.write(w.gateway(usWest), partition))
 				reconnect := w.isolate(usWest, bothWays)
+				stop(w, others(nodes, third)...) // only a reboot makes them forget their terms
 				w.wipe(others(nodes, third)...)()
 				if late < 5*second { // or else us-east is still cut off when the third returns
 					heal()
@@ -209,6 +210,7 @@ func (w *world) strandInAPausedNode(stop stop, partition string) (holder *proces
 	heal := w.apart(regions(usWest, usEast), outward, euWest, euNorth)
 	w.must(w.write(w.gateway(usWest), partition))
 	resume = w.pause(holder)
+	stop(w, append(w.nodesIn(usWest), rest[0])...)
 	w.wipe(w.nodesIn(usWest)...)()
 	w.wipe(rest[0])()
 	back()
@@ -243,6 +245,7 @@ func TestOneEmptyDiskInEachOfTwoCells(t *testing.T) {
 		heal := w.apart(regions(usWest, usEast), outward, euWest, euNorth)
 		w.must(w.write(w.gateway(usWest), partition))
 		resume := w.pause(a, b)
+		stop(w, as[0], bs[0])
 		w.wipe(as[0], bs[0])()
 		back()
 		heal()
