@@ -24,7 +24,7 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.instance }} keeps restarting"
-          description: Look for "stopping" in its log. A full or failing disk is the usual cause.
+          description: Look for "stopping" in its log. A failing disk is the usual cause.
 
       - alert: HomesteadLaneWithoutOwner
         expr: sum by (lane) (homestead_lanes_owned) < scalar(max(homestead_shards))
@@ -87,8 +87,24 @@ groups:
           summary: Cells keep electing new leaders
           description: Look for nodes that are short of CPU, or whose disks stall.
 
+      - alert: HomesteadDiskFilling
+        expr: homestead_disk_level >= 1
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The disk of {{ $labels.instance }} is filling up"
+          description: Enlarge it, add nodes or delete data. Equal disks fill together, and writes are then refused.
+
+      - alert: HomesteadDisksFull
+        expr: max(homestead_refusing_for_room) == 1
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: Writes that add data are refused
+          description: '"homestead status" names the regions that lack room. Reads and deletes still work.'
+
       - alert: HomesteadDiskSlow
-        expr: homestead_disk_stalled == 1 or histogram_quantile(0.99, rate(homestead_log_sync_seconds_bucket[5m])) > 0.02
+        expr: (homestead_disk_stalled == 1 and homestead_disk_level < 4) or histogram_quantile(0.99, rate(homestead_log_sync_seconds_bucket[5m])) > 0.02
         for: 5m
         labels: {severity: ticket}
         annotations:

@@ -20,6 +20,7 @@ import (
 
 	"github.com/homestead-db/homestead/internal/clock"
 	"github.com/homestead-db/homestead/internal/group"
+	"github.com/homestead-db/homestead/internal/headroom"
 	"github.com/homestead-db/homestead/internal/lane"
 	"github.com/homestead-db/homestead/internal/store"
 	"github.com/homestead-db/homestead/internal/topology"
@@ -32,6 +33,8 @@ type Env interface {
 	group.Env
 	// SendBulk is Send for messages that must not delay the others.
 	SendBulk(to topology.NodeID, message wire.Value)
+	// Headroom says how short of room the disk is.
+	Headroom() headroom.Level
 	// Placement returns the nodes that a region's cell is expected to be on.
 	Placement(region topology.Region) []topology.NodeID
 	// Lookup describes a node of any region.
@@ -109,7 +112,8 @@ type Cell struct {
 	uploads []*upload
 	scratch scratch
 
-	counters Counters
+	shortages shortages
+	counters  Counters
 
 	// view is nil unless this replica serves reads.
 	view atomic.Pointer[view]
@@ -162,6 +166,8 @@ func (c *Cell) Receive(from topology.NodeID, message wire.Value) {
 		}
 	case *Roll:
 		c.onRoll(from, m)
+	case *Shortage:
+		c.onShortage(from)
 	case *Pull:
 		c.onPull(m, false, func(chunk *Chunk) { c.env.SendBulk(from, chunk) })
 	case *Chunk:
@@ -175,6 +181,7 @@ func (c *Cell) Receive(from topology.NodeID, message wire.Value) {
 func (c *Cell) Tick() {
 	now := c.env.Now()
 	c.group.Tick()
+	c.tickShortage(now)
 	if c.leader != nil {
 		c.leader.tick(now)
 	}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/homestead-db/homestead/internal/group"
+	"github.com/homestead-db/homestead/internal/headroom"
 	"github.com/homestead-db/homestead/internal/lane"
 	"github.com/homestead-db/homestead/internal/wire"
 )
@@ -66,6 +67,9 @@ func (c *Cell) noteSaved(index group.Index) {
 
 func (c *Cell) tickCheckpoint(now time.Duration) {
 	s, applied := &c.saving, c.group.Checkpoint().Applied.Index
+	if c.env.Headroom() >= headroom.Tight { // a delete frees nothing until it is saved
+		s.at = min(s.at, now+c.limits.CheckpointInterval/10)
+	}
 	old := now >= s.at && applied != s.index
 	if version := c.group.Members().Version; version != s.members && c.rebuild == nil {
 		s.members, s.due = version, true

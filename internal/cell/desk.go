@@ -182,8 +182,10 @@ func (d *desk) execute(from topology.Region, o *order, header *partition.Header,
 		}
 		return false
 	}
-	start := tx.Mark()
-	reply, report := d.scratch.runner.Run(&r.Program, tx, d.programEnv(r.Partition, d.env.Random(), d.env.Now()), result.Reply)
+	start, now := tx.Mark(), d.env.Now()
+	env := d.programEnv(r.Partition, d.env.Random(), now)
+	env.Full = d.barredBy(r, now)
+	reply, report := d.scratch.runner.Run(&r.Program, tx, env, result.Reply)
 	if result.Reply = reply; report.Undated {
 		d.logger.Debug("holding a call until the date is known")
 		tx.Rollback(start)

@@ -32,6 +32,7 @@ type contact struct {
 	directAt time.Duration
 	hears    topology.RegionSet
 	reaches  topology.RegionSet
+	full     bool
 
 	orderOffice Office // of the last order taken
 	orderAt     time.Duration
@@ -65,7 +66,7 @@ func (l *leader) SendBulk(to topology.Region, body wire.Value) { l.post(to, body
 func (l *leader) post(to topology.Region, body wire.Value, bulk bool) {
 	now := l.env.Now()
 	m := &Letter{From: l.self.Region, To: to, Leader: l.self.ID, Term: l.office.Term, Lineages: l.envoy.LineagesFor(to), Bulk: bulk, Body: body}
-	m.Version = l.group.Members().Version
+	m.Version, m.Full = l.group.Members().Version, l.shortages.full
 	for region := range topology.Region(len(l.contacts)) {
 		if now-max(l.contacts[region].directAt, l.since) < contactTime {
 			m.Hears = m.Hears.With(region)
@@ -149,7 +150,7 @@ func (l *leader) noteLetter(from topology.NodeID, m *Letter) bool {
 	if m.Version < l.env.SettledVersion(m.From) || m.Version < c.version && now-c.heardAt < rivalTime {
 		return false
 	}
-	c.version = m.Version
+	c.version, c.full = m.Version, m.Full
 	c.leader, c.term, c.heardAt, c.hears, c.reaches = m.Leader, m.Term, now, m.Hears, m.Reaches
 	if from == m.Leader {
 		c.directAt = now

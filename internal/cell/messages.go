@@ -63,8 +63,10 @@ type Letter struct {
 	Hears, Reaches topology.RegionSet
 	// Members come with beacons only.
 	Members []topology.NodeID
-	Bulk    bool
-	Body    wire.Value
+	// Full says that the sender's cell has no room for more data.
+	Full bool
+	Bulk bool
+	Body wire.Value
 }
 
 var letterBodies = wire.NewUnion(
@@ -83,6 +85,7 @@ func (m *Letter) Code(c *wire.Codec) {
 	wire.Int(c, &m.Hears)
 	wire.Int(c, &m.Reaches)
 	wire.Ints(c, &m.Members, topology.CellSize+1)
+	c.Bool(&m.Full)
 	c.Bool(&m.Bulk)
 	letterBodies.Code(c, &m.Body)
 }

@@ -3,6 +3,7 @@ package cell
 import (
 	"fmt"
 
+	"github.com/homestead-db/homestead/internal/headroom"
 	"github.com/homestead-db/homestead/internal/lane"
 	"github.com/homestead-db/homestead/internal/store"
 	"github.com/homestead-db/homestead/internal/topology"
@@ -21,6 +22,8 @@ type Status struct {
 	Lanes   []LaneStatus `json:"lanes"`
 	// Relayed are the regions that a leader's letters reach only through a third.
 	Relayed []string `json:"relayed,omitempty"`
+	// Full is a region whose lack of room makes a leader refuse the writes that add data.
+	Full string `json:"full,omitempty"`
 }
 
 // LaneStatus describes a replica's copy of a lane.
@@ -62,11 +65,17 @@ func (c *Cell) Status() Status {
 			s.Relayed = append(s.Relayed, name)
 		}
 	}
+	if c.leader != nil {
+		s.Full = c.leader.fullRegion(c.env.Now())
+	}
 	s.Waiting = c.waiting(s.Lanes)
 	return s
 }
 
 func (c *Cell) waiting(lanes []LaneStatus) string {
+	if c.env.Headroom() == headroom.Exhausted {
+		return "room on the disk"
+	}
 	if waiting := c.group.Waiting(); waiting != "" {
 		return waiting
 	}

@@ -23,7 +23,7 @@ var messages = wire.NewUnion(
 	&cell.Letter{}, &cell.Pull{}, &cell.Chunk{}, &cell.Announcement{},
 	&router.Dispatch{}, &router.Outcome{}, &router.Locate{},
 	&directory.Ping{}, &directory.Fetch{}, &directory.Record{}, &directory.News{}, &group.Formation{},
-	&clock.Query{}, &clock.Answer{}, &cell.Roll{},
+	&clock.Query{}, &clock.Answer{}, &cell.Roll{}, &cell.Shortage{},
 )
 
 // codeMessage codes one element of a frame, which is a stamp and then a plain run

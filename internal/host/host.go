@@ -22,6 +22,7 @@ import (
 	"github.com/homestead-db/homestead/internal/clock"
 	"github.com/homestead-db/homestead/internal/directory"
 	"github.com/homestead-db/homestead/internal/group"
+	"github.com/homestead-db/homestead/internal/headroom"
 	"github.com/homestead-db/homestead/internal/router"
 	"github.com/homestead-db/homestead/internal/store"
 	"github.com/homestead-db/homestead/internal/tally"
@@ -47,6 +48,8 @@ type Env interface {
 	Background(work, done func())
 	// Post hands f to the host as an Event, unless the host is too busy.
 	Post(f func())
+	// Headroom says how short of room the disk is.
+	Headroom() headroom.Level
 	// Fail stops the node, and does not return.
 	Fail(err error)
 }
@@ -258,7 +261,7 @@ func (h *Host) Router() *router.Router { return h.router }
 // SyncTimes returns how long the log's syncs took. Any goroutine may call it.
 func (h *Host) SyncTimes() *tally.Histogram { return &h.log.syncTimes }
 
-// DiskStalled reports whether a sync is long overdue.
+// DiskStalled reports whether a sync is long overdue, or the disk has no room for one.
 func (h *Host) DiskStalled() bool { return h.log.stalled() }
 
 // Cells returns the node's replicas.

@@ -6,6 +6,7 @@ import (
 
 	"github.com/homestead-db/homestead/internal/cell"
 	"github.com/homestead-db/homestead/internal/group"
+	"github.com/homestead-db/homestead/internal/headroom"
 	"github.com/homestead-db/homestead/internal/store"
 	"github.com/homestead-db/homestead/internal/tally"
 	"github.com/homestead-db/homestead/internal/topology"
@@ -21,6 +22,8 @@ const (
 	trimInterval = 500 * time.Millisecond
 	// recentSegments, before the newest, are kept even if no replica needs them.
 	recentSegments = 2
+	// tightSegments are the most that a disk which is short of room keeps for those that lag.
+	tightSegments = 4
 )
 
 // Disk is a node's write-ahead log, as wal.Log provides it.
@@ -98,7 +101,12 @@ func (l *sharedLog) Read(at wal.Location) ([]byte, error) { return l.disk.Read(a
 
 func (l *sharedLog) afterSync(done func()) { l.waiting = append(l.waiting, done) }
 
+// stalled reports whether the disk cannot be counted on to take entries.
 func (l *sharedLog) stalled() bool {
+	return l.overdue() || l.cfg.Env.Headroom() == headroom.Exhausted
+}
+
+func (l *sharedLog) overdue() bool {
 	return l.syncingAt != 0 && l.cfg.Env.Now()-l.syncingAt > stallTime
 }
 
@@ -132,12 +140,16 @@ func (l *sharedLog) trim(cells []*cell.Cell, now time.Duration) {
 		return
 	}
 	l.trimAt = now + trimInterval
-	if l.stalled() && l.warnedOf != l.syncingAt {
+	if l.overdue() && l.warnedOf != l.syncingAt {
 		l.warnedOf = l.syncingAt
 		l.cfg.Logger.Warn("the disk does not respond, so the other nodes will serve without this one until it does")
 	}
+	kept := l.cfg.KeptSegments
+	if l.cfg.Env.Headroom() >= headroom.Tight {
+		kept = min(kept, tightSegments)
+	}
 	back := func(segments uint32) uint32 { return l.segment - min(l.segment, segments) }
-	horizon := cell.Horizon{Budget: back(l.cfg.KeptSegments), Hurry: back(l.cfg.KeptSegments / 2), Recent: back(recentSegments)}
+	horizon := cell.Horizon{Budget: back(kept), Hurry: back(kept / 2), Recent: back(recentSegments)}
 	release := horizon.Recent
 	for _, c := range cells {
 		if segment, needed := c.Trim(horizon); needed {

@@ -39,7 +39,7 @@ func (n *node) openStore() (err error) {
 	if n.marks, err = marks.Open(dir, n.config.Cluster.ID+" "+n.self.Name, n.config.Cluster.Shards); err != nil {
 		return fmt.Errorf("keeping the marks that tell a crash from an old disk: %w", err)
 	}
-	options := store.Options{FS: n.config.FS, MemoryBytes: n.config.MemoryBytes, Logger: n.logger, Fatal: world{n}.Fail}
+	options := store.Options{FS: n.disk.FS(), MemoryBytes: n.config.MemoryBytes, Logger: n.logger, Fatal: world{n}.Fail}
 	if _, err := os.Stat(filepath.Join(dir, damagedFile)); err != nil {
 		if n.store, err = store.Open(filepath.Join(dir, storeFolder), options); !errors.Is(err, store.ErrDamaged) {
 			return err
@@ -121,6 +121,6 @@ func makeFolder(dir string) error {
 }
 
 func (n *node) openLog(replay host.Replay) (disk host.Disk, err error) {
-	n.log, err = wal.Open(filepath.Join(n.config.Dir, logFolder), wal.Options{FS: n.config.FS, SegmentBytes: segmentBytes, Logger: n.logger}, replay)
+	n.log, err = wal.Open(filepath.Join(n.config.Dir, logFolder), wal.Options{FS: n.disk.FS(), SegmentBytes: segmentBytes, Logger: n.logger}, replay)
 	return n.log, err
 }

@@ -2,6 +2,7 @@ package node
 
 import (
 	"net/http"
+	"slices"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -40,7 +41,7 @@ func (m metrics) Collect(out chan<- prometheus.Metric) {
 	if !m.config.IsGateway() {
 		m.collectCells(s, now)
 		m.collectEvents(s)
-		m.collectDisk(s)
+		m.collectDisk(s, now)
 	}
 }
 
@@ -127,10 +128,15 @@ func (m metrics) collectEvents(s scrape) {
 	s.counter("forwarded_reads_total", "Reads sent to a home in another region.", sum.ForwardedReads)
 }
 
-func (m metrics) collectDisk(s scrape) {
+func (m metrics) collectDisk(s scrape, now status.Node) {
 	var stalled bool
 	m.onHost(func() { stalled = m.host.DiskStalled() })
-	s.gauge("disk_stalled", "Whether a sync of the log is over a second late.", oneIf(stalled))
+	s.gauge("disk_stalled", "Whether a sync of the log is over a second late, or the disk has no room for one.", oneIf(stalled))
+	usage, full := m.disk.Usage(), slices.ContainsFunc(now.Cells, func(c cell.Status) bool { return c.Full != "" })
+	s.gauge("disk_free_bytes", "Room on the disk.", float64(usage.FreeBytes))
+	s.gauge("disk_reserve_bytes", "The room below which the disk counts as full.", float64(usage.ReserveBytes()))
+	s.gauge("disk_level", "0 with ample room, 1 low, 2 tight, 3 down to the reserve, 4 exhausted.", float64(m.disk.Level()))
+	s.gauge("refusing_for_room", "Whether a cell that the node leads refuses writes because some region's disks are full.", oneIf(full))
 	s.histogram("log_sync_seconds", "Time to write and sync a batch of the log.", m.host.SyncTimes())
 	stats := m.store.Stats()
 	s.gauge("store_dirty_bytes", "Memory held by writes that await a checkpoint.", float64(stats.DirtyBytes))

@@ -16,6 +16,7 @@ import (
 
 	"github.com/homestead-db/homestead/internal/cell"
 	"github.com/homestead-db/homestead/internal/config"
+	"github.com/homestead-db/homestead/internal/headroom"
 	"github.com/homestead-db/homestead/internal/host"
 	"github.com/homestead-db/homestead/internal/marks"
 	"github.com/homestead-db/homestead/internal/server"
@@ -41,6 +42,7 @@ type node struct {
 	logger  *slog.Logger
 	*clocks
 
+	disk      *headroom.Disk
 	store     *store.Store
 	log       *wal.Log
 	marks     *marks.Table
@@ -82,8 +84,11 @@ func runOnce(ctx context.Context, p *config.Process, version string, logger *slo
 	defer runtime.KeepAlive(tuneCollector(p.MemoryBytes))
 
 	defer n.closeStorage()
-	if err := n.openHost(); err != nil {
+	if err := n.open(ctx); err != nil {
 		return err
+	}
+	if !p.IsGateway() {
+		defer n.startSteward()()
 	}
 	stopHost, err := n.startHost()
 	if err != nil {
@@ -91,6 +96,15 @@ func runOnce(ctx context.Context, p *config.Process, version string, logger *slo
 	}
 	defer stopHost()
 	return n.serve(ctx)
+}
+
+// open may have to wait for room on the disk, which it does until ctx ends.
+func (n *node) open(ctx context.Context) error {
+	if !n.config.IsGateway() {
+		n.openDisk()
+		defer context.AfterFunc(ctx, n.disk.GiveUp)()
+	}
+	return n.openHost()
 }
 
 func (n *node) openHost() (err error) {

@@ -25,6 +25,7 @@ func (n *node) status() status.Node {
 			s.Await(shard, "a cell that this gateway can reach")
 		}
 	}
+	s.Disk = n.diskTrouble()
 	n.onHost(func() {
 		s.Clock = n.host.Clock().Status()
 		for _, c := range n.host.Cells() {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/homestead-db/homestead/internal/cell"
+	"github.com/homestead-db/homestead/internal/headroom"
 	"github.com/homestead-db/homestead/internal/host"
 	"github.com/homestead-db/homestead/internal/marks"
 	"github.com/homestead-db/homestead/internal/topology"
@@ -25,6 +26,8 @@ type process struct {
 	skew time.Duration
 	// marks are in the machine's memory. It is nil until the first start after a boot.
 	marks *marks.Table
+	// room is how full its disk is.
+	room headroom.Level
 	// ignores, unless nil, picks the messages that never reach it.
 	ignores func(host.Event) bool
 	// supplanted says that a script has let former members take over its cell.
@@ -222,6 +225,9 @@ func (l *life) Background(work, done func()) {
 	}
 	l.after(l.between(l.diskTime/4, l.diskTime), func() { l.do(job) })
 }
+
+// Headroom implements host.Env.
+func (l *life) Headroom() headroom.Level { return l.room }
 
 // Post implements host.Env.
 func (l *life) Post(f func()) { l.deliver(host.Task(f)) }

@@ -154,6 +154,8 @@ func (w *world) settle(r *request, c *call.Call) {
 	switch reply, _, err := resp.ParseReply(c.Reply); {
 	case err == nil && r.Guarded && reply.IsError() && strings.HasPrefix(string(reply.Bytes), "ABORTED"):
 		w.end(r, history.Aborted, "")
+	case err == nil && reply.IsError() && reply.Code() == command.FullCode:
+		w.end(r, history.Refused, string(reply.Bytes))
 	case err == nil && !reply.IsError() && w.decode(r, reply):
 		if r.Kind == history.Write {
 			w.receipts = append(w.receipts, receipt{r.Partition, r.Position, c.Seen})

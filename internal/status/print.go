@@ -50,6 +50,9 @@ func (l Lane) owners() string {
 }
 
 func (c Cluster) troubles() (lines []string) {
+	if len(c.Full) > 0 {
+		lines = append(lines, "Writes that add data are refused, for lack of room in "+strings.Join(c.Full, ", "))
+	}
 	versions := map[string]bool{}
 	for _, r := range c.Regions {
 		for _, other := range r.Relayed {
@@ -63,6 +66,9 @@ func (c Cluster) troubles() (lines []string) {
 			versions[n.Version] = true
 			if n.Clock != "" {
 				lines = append(lines, fmt.Sprintf("%s: %s", n.Name, n.Clock))
+			}
+			if n.Disk != "" {
+				lines = append(lines, fmt.Sprintf("%s: %s", n.Name, n.Disk))
 			}
 			for _, wait := range n.Waiting {
 				lines = append(lines, fmt.Sprintf("%s: %s", n.Name, wait))

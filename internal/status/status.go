@@ -35,6 +35,8 @@ type Node struct {
 	Waiting []Wait        `json:"waiting"`
 	Cells   []cell.Status `json:"cells"`
 	Clock   clock.Status  `json:"clock"`
+	// Disk says how short of room the node is, if at all.
+	Disk string `json:"disk,omitempty"`
 }
 
 // An Answer is a node's status, or else why there is none.
@@ -47,10 +49,12 @@ type Answer struct {
 type Cluster struct {
 	Cluster string `json:"cluster"`
 	Shards  int    `json:"shards"`
-	// Healthy is true if every node is ready, and every cell has a leader.
+	// Healthy is true if every node is ready, and every cell has a leader and room.
 	Healthy bool     `json:"healthy"`
 	Regions []Region `json:"regions"`
 	Lanes   []Lane   `json:"lanes"`
+	// Full are the regions whose lack of room has writes refused.
+	Full []string `json:"full,omitempty"`
 }
 
 // Region describes a region's nodes and cells.
@@ -76,6 +80,7 @@ type NodeHealth struct {
 	Waiting  []Wait `json:"waiting,omitempty"`
 	// Clock says what is wrong with the node's clock, if anything.
 	Clock string `json:"clock,omitempty"`
+	Disk  string `json:"disk,omitempty"`
 	// Unreachable says why the node gave no answer.
 	Unreachable string `json:"unreachable,omitempty"`
 }
@@ -90,7 +95,8 @@ type Lane struct {
 
 // Summarize puts together the answers of a roster's nodes, given in its order.
 func Summarize(roster Roster, answers []Answer) Cluster {
-	c := Cluster{Cluster: roster.Cluster, Shards: roster.Shards, Healthy: true}
+	c := Cluster{Cluster: roster.Cluster, Shards: roster.Shards, Full: fullRegions(answers)}
+	c.Healthy = len(c.Full) == 0
 	for _, name := range roster.Regions {
 		region := summarizeRegion(name, roster, answers)
 		c.Regions = append(c.Regions, region)
@@ -98,6 +104,18 @@ func Summarize(roster Roster, answers []Answer) Cluster {
 		c.Healthy = c.Healthy && region.ReadyNodes == len(region.Nodes) && region.LedCells == roster.Shards
 	}
 	return c
+}
+
+func fullRegions(answers []Answer) (names []string) {
+	for _, a := range answers {
+		for _, c := range a.Status.Cells {
+			if c.Full != "" && !slices.Contains(names, c.Full) {
+				names = append(names, c.Full)
+			}
+		}
+	}
+	slices.Sort(names)
+	return names
 }
 
 func summarizeRegion(name string, roster Roster, answers []Answer) Region {
@@ -109,7 +127,7 @@ func summarizeRegion(name string, roster Roster, answers []Answer) Region {
 		}
 		s := answers[i].Status
 		node := NodeHealth{Member: member, Version: s.Version, Ready: s.Ready, Replicas: len(s.Cells), Waiting: s.Waiting}
-		node.Clock = s.Clock.Trouble()
+		node.Clock, node.Disk = s.Clock.Trouble(), s.Disk
 		if err := answers[i].Err; err != nil {
 			node.Unreachable = err.Error()
 		} else if s.Ready {

@@ -87,7 +87,7 @@ func (r *request) settle(reply resp.Value, err error) {
 		r.Outcome = history.OK
 	case !reply.IsError():
 		r.Outcome, r.Detail = history.Invalid, reply.String()
-	case reply.Code() == "TRYAGAIN":
+	case reply.Code() == "TRYAGAIN", reply.Code() == "DISKFULL":
 		r.Outcome, r.Detail = history.Refused, string(reply.Bytes)
 	case reply.Code() == "UNKNOWN":
 		r.Outcome, r.Detail = history.Unknown, string(reply.Bytes)

@@ -39,6 +39,11 @@ const (
 	unplugged condition = "unplugged"
 )
 
+const holdingFormat = "holding %d bytes"
+
+// holding is the condition of a disk of some size, which the node has to itself.
+func holding(bytes int64) condition { return condition(fmt.Sprintf(holdingFormat, bytes)) }
+
 // A part is a kind of file on a node's disk.
 type part string
 
@@ -146,6 +151,8 @@ type badDisk struct {
 	mu     sync.Mutex
 	last   condition
 	readAt time.Time
+	used   int64
+	usedAt time.Time
 }
 
 func runOnBadDisk(configPath string) error {
@@ -159,7 +166,10 @@ func runOnBadDisk(configPath string) error {
 			return err
 		}
 	}
-	p.FS, p.MemoryBytes = opaqueFS{errorfs.Wrap(fs, errorfs.InjectorFunc(disk.before))}, scantMemory
+	p.FS = sizedFS{opaqueFS{errorfs.Wrap(fs, errorfs.InjectorFunc(disk.before))}, disk}
+	if _, sized := disk.room(); !sized {
+		p.MemoryBytes = scantMemory
+	}
 	ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGTERM)
 	defer stop()
 	return node.Run(ctx, p, "test", node.NewLogger(os.Stderr, p.Cluster))
@@ -180,6 +190,47 @@ func (d *badDisk) condition() condition {
 	return d.last
 }
 
+// room returns the use of a disk that has a size, as of the last few milliseconds.
+func (d *badDisk) room() (usage vfs.DiskUsage, sized bool) {
+	var size int64
+	if _, err := fmt.Sscanf(string(d.condition()), holdingFormat, &size); err != nil {
+		return usage, false
+	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if time.Since(d.usedAt) > 10*time.Millisecond {
+		d.used, d.usedAt = folderBytes(d.dir), time.Now()
+	}
+	return vfs.DiskUsage{AvailBytes: uint64(max(0, size-d.used)), TotalBytes: uint64(max(size, d.used))}, true
+}
+
+func folderBytes(dir string) (bytes int64) {
+	_ = filepath.Walk(dir, func(_ string, info os.FileInfo, err error) error {
+		if err == nil && !info.IsDir() { // files come and go
+			bytes += info.Size()
+		}
+		return nil
+	})
+	return bytes
+}
+
+type sizedFS struct {
+	vfs.FS
+	disk *badDisk
+}
+
+func (fs sizedFS) GetDiskUsage(path string) (vfs.DiskUsage, error) {
+	if usage, sized := fs.disk.room(); sized {
+		return usage, nil
+	}
+	return fs.FS.GetDiskUsage(path)
+}
+
+func (d *badDisk) filled() bool {
+	usage, sized := d.room()
+	return sized && usage.AvailBytes == 0
+}
+
 func (d *badDisk) before(op errorfs.Op) error {
 	syncs := op.Kind == errorfs.OpFileSync || op.Kind == errorfs.OpFileSyncData
 	writes := op.Kind == errorfs.OpFileWrite || op.Kind == errorfs.OpFileWriteAt
@@ -192,7 +243,7 @@ func (d *badDisk) before(op errorfs.Op) error {
 			}
 		}
 		switch {
-		case is(full) && (writes || op.Kind == errorfs.OpCreate):
+		case (writes || op.Kind == errorfs.OpCreate) && (is(full) || d.filled()):
 			note(full)
 			return syscall.ENOSPC
 		case is(failingSync) && syncs:

@@ -23,14 +23,15 @@ func TestADiskStopsWorking(t *testing.T) {
 			condition condition
 			part      part
 			message   string
+			awaited   string // by a node that does not exit
 		}{
-			{full, anyPart, "no space left on device"},
-			{full, theLog, "no space left on device"},
-			{full, aTable, "no space left on device"},
-			{failingSync, anyPart, "input/output error"},
-			{failingSync, theLog, "input/output error"},
-			{failingSync, aTable, "input/output error"},
-			{frozen, anyPart, "the disk does not respond"},
+			{full, anyPart, "no space left on device", "room on the disk"},
+			{full, theLog, "no space left on device", "room on the disk"},
+			{full, aTable, "no space left on device", "room on the disk"},
+			{failingSync, anyPart, "input/output error", ""},
+			{failingSync, theLog, "input/output error", ""},
+			{failingSync, aTable, "input/output error", ""},
+			{frozen, anyPart, "the disk does not respond", "the disk"},
 		} {
 			keys := newKeys(usEast)
 			w.incrementAll(usEast, keys...)
@@ -39,21 +40,22 @@ func TestADiskStopsWorking(t *testing.T) {
 			switch {
 			case fault.condition == frozen:
 				w.freezeDisk(victim)
-			case fault.part == anyPart: // the first file to fail stops the node
+			case fault.part == anyPart: // the first file to fail is enough
 				w.setDisk(victim, fault.condition)
 			default:
 				w.breakDisk(victim, fault.condition, fault.part, fault.part)
 			}
 			w.awaitLog(victim, fault.message)
 			w.incrementAll(w.followersOf(usEast, victim)[0], keys...)
-			if fault.condition == frozen {
-				w.awaitPage(victim, "/readyz", "waiting for the disk")
+			if fault.awaited != "" {
+				w.awaitPage(victim, "/readyz", "waiting for "+fault.awaited)
 				w.expectAll(victim, "session", 2, keys...) // as a gateway
+				w.setDisk(victim, sound)
 			} else {
 				w.awaitExit(victim)
+				w.setDisk(victim, sound)
+				w.fault("start", victim)
 			}
-			w.setDisk(victim, sound)
-			w.fault("start", victim)
 			w.expectAll(victim, "session", 2, keys...)
 			w.awaitReady()
 		}

@@ -223,7 +223,7 @@ func Interpret(value resp.Value, kind Kind, reply *Reply) {
 	}
 	reply.Cause = string(value.Bytes)
 	switch code := value.Code(); {
-	case code == "TRYAGAIN":
+	case code == "TRYAGAIN", code == "DISKFULL":
 		reply.Status = Refused
 	case code == "UNKNOWN":
 		reply.Status = Unknown

@@ -1,0 +1,127 @@
+package node
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/homestead-db/homestead/internal/headroom"
+)
+
+const (
+	// The free space is measured often, as the reserve must take all that is written
+	// between two looks. The store's size changes slowly.
+	measureInterval = 100 * time.Millisecond
+	tendInterval    = time.Second
+	// thriftTime is how long the store goes on reclaiming once there is room again.
+	// Whoever made that room is probably still deleting.
+	thriftTime = time.Minute
+)
+
+// openDisk makes the node's disk ready for its store and its log, even if it is full.
+func (n *node) openDisk() {
+	fs := n.config.FS
+	if fs == nil {
+		fs = vfs.Default
+	}
+	n.disk = headroom.NewDisk(fs, n.config.Dir, func(err error) { n.logger.Warn("waiting for room on the disk", "error", err) })
+	n.disk.DropBallast()
+}
+
+// A steward looks after the room on a node's disk.
+type steward struct {
+	*node
+	storedBytes, shardBytes atomic.Int64
+
+	trouble string // as last logged
+
+	ballasted    bool
+	thriftyUntil time.Duration
+}
+
+// startSteward returns once the disk's level is known.
+func (n *node) startSteward() (stop func()) {
+	s := &steward{node: n, ballasted: n.disk.TakeBallast()}
+	s.weighStore()
+	s.measure()
+	ctx, cancel := context.WithCancel(context.Background())
+	var running sync.WaitGroup
+	running.Go(func() { every(ctx, measureInterval, s.measure) })
+	running.Go(func() { every(ctx, tendInterval, func() { s.tend(ctx) }) })
+	return func() {
+		cancel()
+		n.disk.GiveUp()
+		n.store.Hurry()
+		running.Wait()
+	}
+}
+
+func every(ctx context.Context, interval time.Duration, f func()) {
+	for ticks := time.Tick(interval); ; f() {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticks:
+		}
+	}
+}
+
+func (s *steward) weighStore() {
+	total, largest := s.store.Footprint()
+	s.storedBytes.Store(total)
+	s.shardBytes.Store(largest)
+}
+
+func (s *steward) measure() {
+	s.disk.Measure(headroom.Usage{DirtyBytes: s.store.Stats().DirtyBytes, StoredBytes: s.storedBytes.Load(), ShardBytes: s.shardBytes.Load()})
+	level, usage := s.disk.Level(), s.disk.Usage()
+	s.log.SetThrifty(level >= headroom.Tight)
+	switch trouble := diskTroubles[level]; trouble {
+	case s.trouble:
+	case "":
+		s.logger.Info("the disk has ample room again", "free_mib", usage.FreeBytes>>20)
+	default:
+		s.logger.Warn(trouble, "free_mib", usage.FreeBytes>>20, "reserve_mib", usage.ReserveBytes()>>20)
+	}
+	s.trouble = diskTroubles[level]
+}
+
+// tend does the work that may keep the disk busy for long.
+func (s *steward) tend(ctx context.Context) {
+	s.weighStore()
+	if s.disk.Level() >= headroom.Tight {
+		s.thriftyUntil = s.Now() + thriftTime
+	} else if !s.ballasted {
+		s.ballasted = s.disk.TakeBallast()
+	}
+	thrifty := s.Now() < s.thriftyUntil
+	if s.store.SetThrifty(thrifty); !thrifty {
+		return
+	}
+	if err := s.store.Reclaim(ctx, func() int64 { return s.disk.Usage().MergeBytes() }); err != nil && ctx.Err() == nil {
+		world{s.node}.Fail(fmt.Errorf("reclaiming room: %w", err))
+	}
+}
+
+var diskTroubles = map[headroom.Level]string{
+	headroom.Low:       "the disk is filling up",
+	headroom.Tight:     "the disk is filling up",
+	headroom.Full:      "the disk is down to its reserve",
+	headroom.Exhausted: "the disk is full, so the other nodes serve without this one",
+}
+
+// diskTrouble says how short of room the node is, if at all.
+func (n *node) diskTrouble() string {
+	if n.config.IsGateway() || n.disk.Level() == headroom.Ample {
+		return ""
+	}
+	u := n.disk.Usage()
+	return fmt.Sprintf("%s (%d MiB are free, and the reserve is %d MiB)", diskTroubles[n.disk.Level()], u.FreeBytes>>20, u.ReserveBytes()>>20)
+}
+
+// Headroom is asked only of a node.
+func (w world) Headroom() headroom.Level { return w.disk.Level() }

@@ -1,0 +1,49 @@
+# Disks that fill together
+
+## The problem
+
+A node exited when its disk was full, on the theory that its peers would serve without it. But every region stores every write, so equal disks fill in the same minute. On disks of 1 GiB every node exited, and nothing was left running that could delete.
+
+## Who is out of room
+
+| Option | Verdict |
+|---|---|
+| Each owner looks at its own disk | Misses followers, and a region that is smaller than the rest. |
+| Any full disk stops writes | One runaway log file on one machine stops the world. |
+| Flags in the directory | A write, needed just when writes are in trouble, and spread too slowly for the reserve. |
+| **A cell is full if it has no quorum without its full members** | Chosen. One full disk costs what a dead one does, and the second is what would have stopped the cell. |
+
+The word travels on the envelopes of letters, so it goes round cut links, and it is believed for only a second. Writing it to the cell's log would have outlived elections, but a full region that then died would have held the others up for good. The simulation holds every owner to knowing within 400 ms.
+
+## What a full disk does
+
+Making Pebble and the log survive `ENOSPC` would have meant an error path through each, and Pebble crashes in cleaning up after a blob file. Instead the file system waits and tries again. To both, a full disk is then a frozen one, which was already tested. A failed sync is still fatal, as its pages may be gone.
+
+Waiting alone is not enough. The log recycles its files, so its syncs go on succeeding while checkpoints are stuck, and the node would lead on until its memory ran out. So any write that waits, or under 32 MiB of room, counts as a stalled disk.
+
+Opening Pebble writes a manifest. A ballast file of 4 MiB holds the room for that.
+
+## The reserve
+
+A share of the disk is the usual rule. It would call a new node full on a laptop with 50 GB free of 1 TB. So the reserve goes by what the node holds: 256 MiB for what is in flight and for the log, the writes that await a checkpoint, and the largest shard. Each checkpoint spans its shard, so a merge may write all of that before it frees any. Rewriting narrow ranges would not have helped, since a table's file goes only with its last range.
+
+The price is paid by small disks and few shards. A disk of 1 GiB with six shards is full at 472 MiB of values. For 12 replicas of 20 GB the reserve is 8% of the data.
+
+## Which writes go on
+
+Measuring each write's net size was tempting, and would let a counter be incremented. But a dropped collection's size is not known, an overwrite takes room until it is merged, and an application cannot foresee which of its writes will pass. So commands are marked in the table, much as Valkey does for memory, and a transaction that reaches an unmarked write is undone whole.
+
+`ONCE` was the hard case. The Go client gives every write an id, so deletes with one must work, yet an outcome is stored for a day. Running a write without recording it would break the promise. So it is taken if it deletes something and its reply is under 4 KiB, and is otherwise refused without using the id.
+
+The error is a new word. `TRYAGAIN:` would have had programs retry for hours, and `OOM` would send operators to look at memory.
+
+## Reclaiming
+
+Pebble merges when more is written, and rewrites blob files when 30% of their values are dead and they are ten minutes old. A full cluster writes nothing, so deleting would free nothing. A node that is short of room now saves every 3 s, merges each shard that has changed, and lowers the 30% to 1%. Pebble reads the ten minutes only as it opens, so that delay is gone for all disks.
+
+## What is left
+
+- A single disk that is too small for its node's data steps aside for good, as it cannot reach the deletes without the writes before them. The same goes for a region that returns to more than fits.
+- A merge's output counts as used, so near the limit writes can be refused while one runs.
+- Outcomes of very small deletes are larger than what they delete. Some three million would use up the reserve.
+- Placement takes no account of room.

@@ -1,0 +1,127 @@
+package cluster
+
+import (
+	"errors"
+	"fmt"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/homestead-db/homestead/client"
+	"github.com/homestead-db/homestead/internal/dev"
+)
+
+// smallDisk has the reserve of 256 MiB, and room for a little data and its log.
+const smallDisk = 336 << 20
+
+func orderOf(key string) string { return strings.Repeat(key, 4096/len(key)) }
+
+// fillDisks stores orders through every region, until all refuse them for lack of room.
+func (w world) fillDisks() (stored []string) {
+	w.eventually("the disks to fill", func() error {
+		full := true
+		for _, region := range w.cluster.Regions {
+			var keys []string
+			for range 4 {
+				keys = append(keys, newKeys(region)...)
+			}
+			got := w.pipeline(region, keys, func(key string) []any { return []any{"SET", key, orderOf(key)} })
+			for i, key := range keys {
+				if full = full && hasCode(got.at(i).Err(), "DISKFULL"); got.at(i).Err() == nil {
+					stored = append(stored, key)
+				}
+			}
+		}
+		if !full {
+			return fmt.Errorf("%d orders are stored", len(stored))
+		}
+		return nil
+	})
+	return stored
+}
+
+func (w world) expectOrders(at string, keys []string) {
+	w.Helper()
+	w.eventually("the orders through "+at, func() error {
+		got := w.pipeline(at, keys, func(key string) []any { return []any{"GET", key} })
+		for i, key := range keys {
+			if err := got.at(i).Err(); !hasCode(err, "TRYAGAIN") && got.at(i).Val() != orderOf(key) {
+				w.Fatalf("%s is lost in %s: %v", key, at, err)
+			}
+		}
+		return got.err
+	})
+}
+
+func TestEqualDisksFillTogether(t *testing.T) {
+	w := startOnBadDisks(t, holding(smallDisk), dev.Options{})
+	w.underLoad(func() {
+		stored := w.fillDisks()
+		kept, doomed := stored[:len(stored)/4], stored[len(stored)/4:]
+		for _, region := range w.cluster.Regions {
+			w.expectOrders(region, kept)
+		}
+		w.awaitPage(w.leaderOf(usWest, kept[0]), "/metrics", "homestead_refusing_for_room 1")
+
+		shop, err := client.New(client.Options{Regions: []client.Region{{Name: usWest, Addrs: []string{w.cluster.NodesOf(usWest)[0].Addr}}}})
+		w.must(err)
+		defer func() { w.must(shop.Close()) }()
+		_, err = shop.Session("").Write(w.Context(), doomed[0], client.Command{"DEL", doomed[0]})
+		w.must(err)
+		w.eventually("a refusal", func() error { // a merge may just have made a little room
+			doomed = append(doomed, w.fillDisks()...)
+			if _, err := shop.Session("").Write(w.Context(), doomed[0], client.Command{"SET", doomed[0], "1"}); !errors.Is(err, client.ErrDiskFull) {
+				return fmt.Errorf("the client's write gave %v", err)
+			}
+			return nil
+		})
+
+		w.eventually("deletes", func() error {
+			err := w.pipeline(euWest, doomed, func(key string) []any { return []any{"DEL", key} }).err
+			if hasCode(err, "DISKFULL") {
+				t.Fatal(err)
+			}
+			return err
+		})
+		for _, n := range w.cluster.Nodes {
+			w.eventually(n.Name+" to reclaim the room", func() error {
+				if bytes := folderBytes(filepath.Join(n.Dir, "store")); bytes > int64(len(stored))*4096/2 {
+					return fmt.Errorf("its store has %d bytes, for %d orders", bytes, len(kept))
+				}
+				return nil
+			})
+		}
+		for _, region := range w.cluster.Regions {
+			w.incrementAll(region, newKeys(region)...)
+			w.expectOrders(region, kept)
+		}
+	})
+	for _, n := range w.cluster.Nodes {
+		log := w.logOf(n.Name)
+		if now := w.process(n.Name); now.State == dev.Stopped || !strings.Contains(log, "the disk is filling up") || strings.Contains(log, "the disk is full") {
+			t.Errorf("%s is %s, and has logged:\n%s", n.Name, now.State, log)
+		}
+	}
+}
+
+func TestSomethingElseFillsOneDisk(t *testing.T) {
+	w := startOnBadDisks(t, sound, dev.Options{})
+	w.underLoad(func() {
+		keys := newKeys(usEast)
+		w.incrementAll(usEast, keys...)
+		victim := w.cluster.NodesOf(w.leaderOf(usEast, keys[0]))[0]
+		w.setDisk(victim.Name, holding(0))
+		w.awaitPage(victim.Name, "/readyz", "room on the disk")
+		w.incrementAll(victim.Name, keys...)
+
+		w.fault("kill", victim.Name)
+		w.setDisk(victim.Name, holding(folderBytes(victim.Dir)))
+		w.fault("start", victim.Name)
+		w.awaitPage(victim.Name, "/readyz", "room on the disk")
+		w.incrementAll(victim.Name, keys...)
+
+		w.setDisk(victim.Name, sound)
+		w.awaitReady()
+		w.expectAll(victim.Name, "session", 3, keys...)
+	})
+}
