@@ -21,7 +21,6 @@ func (l *leader) Term() lane.Term              { return lane.Term(l.office.Term)
 func (l *leader) Generation() lane.Generation  { return lane.Generation(l.office.Term.Generation()) }
 func (l *leader) Provisional() bool            { return l.group.Provisional() }
 func (l *leader) Absent() []topology.NodeID    { return l.group.Absent() }
-func (l *leader) Plausible() bool              { return l.group.Trust() >= group.Rebooted }
 func (l *leader) Reform(above lane.Generation) { l.group.Reform(group.Generation(above)) }
 
 func (l *leader) Plans() (numbers []uint64) {
@@ -38,6 +37,13 @@ func (l *leader) Establish(record wire.Value) bool {
 	}
 	l.congestion.proposed(l.env.Now())
 	return true
+}
+
+func (m machine) Disowned() (members []group.Disowned) {
+	for _, l := range m.lanes.LostNodes() {
+		members = append(members, group.Disowned{Node: l.Node, In: group.Generation(l.Generation)})
+	}
+	return members
 }
 
 func (c *Cell) inDoubt() bool { return c.lanes.Doubt || c.group.Provisional() }
@@ -84,7 +90,9 @@ func (l *leader) passBarrier() {
 func orderTaken() call.Result { return call.Result{Reply: resp.AppendSimple(nil, "OK")} }
 
 // vouchable reports whether the cell is in doubt only because its members have rebooted.
-func (l *leader) vouchable() bool { return l.Provisional() && !l.lanes.Doubt && l.Plausible() }
+func (l *leader) vouchable() bool {
+	return l.Provisional() && !l.lanes.Doubt && l.group.Trust() >= group.Rebooted
+}
 
 // awaited says whom a recovery waits for, if anyone, and what an operator can do instead.
 func (l *leader) awaited() string {

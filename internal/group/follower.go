@@ -26,9 +26,7 @@ type follower struct {
 	heardAt    time.Duration
 	loyalUntil time.Duration // it helps no rival before this; the leader's lease rests on that
 	campaignAt time.Duration
-
-	source   topology.NodeID // of a rebuild
-	remindAt time.Duration
+	remindAt   time.Duration // see tickRebuild
 }
 
 func (f *follower) start(ticket uint64, now time.Duration) { f.ticket, f.heardAt = ticket, now }
@@ -59,11 +57,11 @@ func (g *Group) tickFollower(now time.Duration) {
 
 func (g *Group) onHeartbeat(from topology.NodeID, m *Heartbeat) {
 	g.learn(m.Members)
-	if !g.members.Has(from) { // it leads members that have been replaced
+	if !g.members.Has(from) || g.retired { // it leads members that have been replaced
 		g.env.Send(from, &Hello{Members: g.members})
 		return
 	}
-	if g.retired || g.rejoin != nil || g.env.DiskStalled() {
+	if g.rejoin != nil || g.env.DiskStalled() {
 		return
 	}
 	f, now := &g.follower, g.env.Now()
@@ -110,16 +108,16 @@ func (g *Group) onHeartbeat(from topology.NodeID, m *Heartbeat) {
 func (g *Group) rebuild(from topology.NodeID) {
 	g.logger.Info("rebuilding the replica from its leader", "applied", g.applied.Index)
 	g.discard()
-	g.rebuilding, g.follower.source = true, from
+	g.rebuilding = true
 	g.machine.Rebuild(from)
 }
 
-// tickRebuild tells the source that a member is on its way. It may have no quorum
+// tickRebuild tells the others that a member is on its way. They may have no quorum
 // meanwhile, and must not give the generation up for that.
 func (g *Group) tickRebuild(now time.Duration) {
 	if f := &g.follower; now >= f.remindAt {
 		f.remindAt = now + leaseTime
-		g.env.Send(f.source, &Pulse{Term: g.term})
+		g.send(g.members.Voters, &Pulse{Term: g.term})
 	}
 }
 
@@ -127,7 +125,7 @@ func (g *Group) discard() {
 	g.stopRaft()
 	g.log.reset(Point{})
 	g.resume(Checkpoint{})
-	g.setMark(Mark{Term: g.term})
+	g.setMark(Broken, Point{})
 }
 
 // erase leaves the replica and its machine empty.

@@ -72,21 +72,40 @@ func (f *Formation) intactWithout(one topology.NodeID, members Members) bool {
 	return f.trust(rest, members.quorum()) == Unbroken
 }
 
+// Disowned names a member that was declared lost in some generation.
+type Disowned struct {
+	Node topology.NodeID
+	In   Generation
+}
+
+// disowns reports whether a member's log is one that was given up, and yet has the higher
+// root. That takes every region to have forgotten it.
+func (w *Welcome) disowns(id topology.NodeID, m *Welcome) bool {
+	return m.Standing.Root > w.Standing.Root && slices.ContainsFunc(w.Disowned, func(d Disowned) bool {
+		return d.Node == id && !slices.Contains(m.Disowned, d)
+	})
+}
+
 // draftFormation returns a formation of this replica and the voters that have answered it.
 // Its term is only the highest of theirs.
 func (g *Group) draftFormation() *Formation {
 	f, best := new(Formation), new(Welcome)
+	var heard []*Welcome
 	for _, id := range g.members.Voters {
 		m := g.rejoin.answers[id].Welcome
 		if id == g.self {
 			m = g.describe()
-		} else if m == nil || m.Life == 0 {
-			continue
 		}
-		if cmp.Or(best.Standing.compare(m.Standing), best.Last.compare(m.Last)) < 0 {
+		if m != nil && m.Life != 0 {
+			heard, f.Term, f.Founders = append(heard, m), max(f.Term, m.Term), append(f.Founders, Founder{id, m.Life, m.Last, m.Trust})
+		}
+	}
+	for i, m := range heard {
+		if slices.ContainsFunc(heard, func(w *Welcome) bool { return w.disowns(f.Founders[i].ID, m) }) {
+			f.Founders[i].Trust = Broken
+		} else if cmp.Or(best.Standing.compare(m.Standing), best.Last.compare(m.Last)) < 0 {
 			best = m
 		}
-		f.Term, f.Founders = max(f.Term, m.Term), append(f.Founders, Founder{id, m.Life, m.Last, m.Trust})
 	}
 	f.Floor = best.Last
 	for i, m := range f.Founders {

@@ -30,8 +30,8 @@ func TestTrustAtAStart(t *testing.T) {
 	} {
 		_, found := c.marks[0]
 		r := startReplica(t, c.marks, c.log...)
-		if r.trust != c.want || c.marks[0].Trust != c.want || found && r.term != later {
-			t.Errorf("%s: the trust is %d, not %d, in term %v, with the mark %+v", name, r.trust, c.want, r.term, c.marks[0])
+		if r.mark.Trust != c.want || c.marks[0].Trust != c.want || found && r.term != later {
+			t.Errorf("%s: the trust is %d, not %d, in term %v, with the mark %+v", name, r.mark.Trust, c.want, r.term, c.marks[0])
 		}
 	}
 }

@@ -68,6 +68,8 @@ type Machine interface {
 	// InDoubt reports that the machine may lack what the group once committed. The
 	// members then stay as they are, since one of them may have it.
 	InDoubt() bool
+	// Disowned returns the members whose logs an operator has ever given up.
+	Disowned() []Disowned
 	// Lead reports that this replica leads, and has applied all that earlier
 	// leaders committed. Follow reports the end of that.
 	Lead()
@@ -149,7 +151,7 @@ type Group struct {
 	// floor is the best log that this replica may once have held. Until its own
 	// log reaches it the replica is unsure: it votes as if it held floor.
 	floor Point
-	trust Trust
+	mark  Mark
 	// life changes whenever the replica's term may have gone back.
 	life      uint64
 	formation *Formation // of the present generation, if this replica is a founder
@@ -340,6 +342,15 @@ func (g *Group) Waiting() string {
 
 // sure reports whether the replica holds all that it may ever have promised.
 func (g *Group) sure() bool { return g.raft != nil && !g.log.last().Before(g.floor) }
+
+// send sends a message to some nodes, other than this one.
+func (g *Group) send(nodes []topology.NodeID, message wire.Value) {
+	for _, id := range nodes {
+		if id != g.self {
+			g.env.Send(id, message)
+		}
+	}
+}
 
 // nonce returns a random number that is not zero.
 func (g *Group) nonce() uint64 { return g.env.Random() | 1 }

@@ -43,24 +43,23 @@ func (g *Group) judgeDisk(damaged bool) {
 		mark.Trust, mark.Last = Rebooted, g.lastKept()
 	}
 	g.term = max(mark.Term, g.log.last().Term)
-	g.setMark(mark)
+	g.setMark(mark.Trust, mark.Last)
 }
 
-// nextMark returns the mark that will hold once the log is durable.
-func (g *Group) nextMark() Mark {
-	mark := Mark{g.trust, g.term, g.lastKept()}
-	switch standing := g.establishedUpTo(g.log.last().Index); {
-	case mark.Last != standing:
+// nextTrust returns the trust that the replica will have once its log is durable.
+func (g *Group) nextTrust() Trust {
+	switch {
+	case g.lastKept() != g.establishedUpTo(g.log.last().Index):
 		// The machine has begun to make a new root, which may yet be established elsewhere.
 		// No quorum may now go on from the old one as if nothing had happened.
-		mark.Trust = min(mark.Trust, Rebooted)
+		return min(g.mark.Trust, Rebooted)
 	case g.sure() && g.established():
-		mark.Trust = Unbroken
+		return Unbroken
 	}
-	return mark
+	return g.mark.Trust
 }
 
-func (g *Group) setMark(mark Mark) {
-	g.trust = mark.Trust
-	g.marks.Store(g.log.shard, mark)
+func (g *Group) setMark(trust Trust, last Point) {
+	g.mark = Mark{trust, g.term, last}
+	g.marks.Store(g.log.shard, g.mark)
 }

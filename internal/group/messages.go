@@ -30,8 +30,9 @@ type Welcome struct {
 	Standing Standing
 	Last     Point
 	// Life is zero if the sender cannot be a founder, as its disk does not respond.
-	Life  uint64
-	Trust Trust
+	Life     uint64
+	Trust    Trust
+	Disowned []Disowned
 	// Joined says that Term covers all the sender's votes. Sure says that its log
 	// covers all that it acknowledged too, and that its generation is established.
 	Joined, Sure bool
@@ -54,6 +55,10 @@ func (m *Welcome) Code(c *wire.Codec) {
 	m.Last.Code(c)
 	wire.Int(c, &m.Life)
 	wire.Int(c, &m.Trust)
+	wire.Slice(c, &m.Disowned, math.MaxInt, func(d *Disowned, c *wire.Codec) {
+		wire.Int(c, &d.Node)
+		wire.Int(c, &d.In)
+	})
 	c.Bool(&m.Joined)
 	c.Bool(&m.Sure)
 	c.Bool(&m.Led)

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"log"
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -172,28 +173,37 @@ func (g *Group) store(m *raftMessage) {
 		_ = g.raft.Step(responses[n]) // local, so never refused
 		responses = responses[:n]
 	}
-	if len(responses) > 0 || at != (wal.Location{}) {
+	acknowledges := func(m *raftMessage) bool { return m.GetType() == raftpb.MsgAppResp }
+	if at != (wal.Location{}) || slices.ContainsFunc(responses, acknowledges) {
 		g.onceDurable(at, responses)
+		return
 	}
+	// Votes are never written down, and an election must not wait for a slow disk.
+	g.setMark(g.mark.Trust, g.mark.Last)
+	g.respond(g.raft, responses)
 }
 
 // onceDurable waits for all that has been appended, the last of it at some place. It
 // then moves the mark, and only after that sends the responses.
 func (g *Group) onceDurable(at wal.Location, responses []*raftMessage) {
-	node, mark := g.raft, g.nextMark()
+	node, trust, last := g.raft, g.nextTrust(), g.lastKept()
 	g.env.AfterSync(func() {
 		if at != (wal.Location{}) {
 			g.log.synced = at
 		}
 		if g.raft == node {
-			g.setMark(mark)
+			g.setMark(trust, last)
 		}
-		for _, response := range responses {
-			if g.raft == node {
-				g.route(response)
-			}
-		}
+		g.respond(node, responses)
 	})
+}
+
+func (g *Group) respond(node *raft.RawNode, responses []*raftMessage) {
+	for _, response := range responses {
+		if g.raft == node {
+			g.route(response)
+		}
+	}
 }
 
 func (g *Group) applyNext() {

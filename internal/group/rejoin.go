@@ -65,11 +65,7 @@ func (g *Group) tickRejoin(now time.Duration) {
 }
 
 func (g *Group) greet(nodes []topology.NodeID, nonce uint64) {
-	for _, id := range nodes {
-		if id != g.self {
-			g.env.Send(id, &Hello{Nonce: nonce, Members: g.members})
-		}
-	}
+	g.send(nodes, &Hello{Nonce: nonce, Members: g.members})
 }
 
 // Answer returns what a node without a replica says to a Hello.
@@ -93,7 +89,7 @@ func (g *Group) onHello(from topology.NodeID, m *Hello) {
 func (g *Group) describe() *Welcome {
 	return &Welcome{
 		Term: g.term, Standing: g.logStanding(), Last: g.lastKept(), Members: g.members,
-		Life: g.life, Trust: g.trust, Joined: g.raft != nil || g.rebuilding, Sure: g.sure() && g.established(),
+		Life: g.life, Trust: g.mark.Trust, Disowned: g.machine.Disowned(), Joined: g.raft != nil || g.rebuilding, Sure: g.sure() && g.established(),
 		Current: g.env.Now() < g.LeaseEnd() && !g.leader.changing && !g.Provisional(),
 		Forming: g.raft != nil && !g.established() && (g.leader != nil || !g.follower.leaderless(g.env.Now())),
 	}
@@ -118,6 +114,9 @@ func (g *Group) onWelcome(from topology.NodeID, m *Welcome) {
 		l.asked = append(l.asked, from)
 	}
 	r := g.rejoin
+	if g.raft != nil && m.Joined {
+		g.inGeneration(m.Term) // whose leader it may not hear
+	}
 	if r == nil || m.Nonce != r.nonce {
 		return
 	}

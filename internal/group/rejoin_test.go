@@ -67,6 +67,7 @@ func (idleMachine) Apply(Point, []byte)     {}
 func (idleMachine) Warming() bool           { return false }
 func (idleMachine) Complete() bool          { return true }
 func (idleMachine) Saturated() bool         { return false }
+func (idleMachine) Disowned() []Disowned    { return nil }
 func (idleMachine) Lead()                   {}
 func (idleMachine) Follow()                 {}
 func (idleMachine) Rebuild(topology.NodeID) {}

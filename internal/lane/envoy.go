@@ -33,11 +33,9 @@ type Env interface {
 	Term() Term
 	Generation() Generation
 	// Provisional reports whether the cell's log may lack what earlier generations committed.
-	// If so, Absent returns the members that have no part in this one, and Plausible reports
-	// whether a quorum have disks that are not known to be old.
+	// If so, Absent returns the members that have no part in this one.
 	Provisional() bool
 	Absent() []topology.NodeID
-	Plausible() bool
 	// Plans returns, by region, the number of the last known plan for where its cell should
 	// be. A cell that lacks its own latest may not know who its members were.
 	Plans() []uint64

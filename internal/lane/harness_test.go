@@ -143,7 +143,6 @@ func (c *testCell) Generation() Generation    { return c.generation }
 func (c *testCell) Provisional() bool         { return c.provisional }
 func (c *testCell) Absent() []topology.NodeID { return c.absent }
 
-func (c *testCell) Plausible() bool { return false }
 func (c *testCell) Plans() []uint64 { return make([]uint64, len(c.cells)) }
 
 func (c *testCell) Establish(record wire.Value) bool {

@@ -40,17 +40,24 @@ func (e *Envoy) DeclareNodeLost(node topology.NodeID) {
 	}
 }
 
-// excused reports whether there are some nodes, and all have been declared lost. Disks that
-// are known to be old may have brought back a declaration whose recovery has ended.
-func (e *Envoy) excused(nodes []topology.NodeID) bool {
+// excuse returns a declaration that one of some nodes is lost, if there is one for each.
+//
+// One from an earlier generation holds only if its recovery has not ended. An old disk
+// cannot tell, but the other regions can: they would have been told its root.
+func (e *Envoy) excuse(nodes []topology.NodeID) (declaration *LostNode) {
+	silent, _ := e.Awaited()
 	for _, id := range nodes {
-		if !slices.ContainsFunc(e.state.lostNodes, func(l LostNode) bool {
-			return l.Node == id && (l.Generation == e.env.Generation() || e.env.Plausible())
-		}) {
-			return false
+		i := slices.IndexFunc(e.state.lostNodes, func(l LostNode) bool {
+			told := func(m *Report) bool { return m != nil && m.Lineages[e.self].Root >= l.Generation }
+			open := l.Generation > e.state.lineages[e.self].Root && len(silent) == 0 && !slices.ContainsFunc(e.recovery.reports[:], told)
+			return l.Node == id && (l.Generation == e.env.Generation() || open)
+		})
+		if i < 0 {
+			return nil
 		}
+		declaration = new(e.state.lostNodes[i])
 	}
-	return len(nodes) > 0
+	return declaration
 }
 
 // Vouch ends the recovery, on the word that the members' disks are not old. The cell must

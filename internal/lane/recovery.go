@@ -118,8 +118,8 @@ func (e *Envoy) tickRecovery(now time.Duration) {
 		r.proposed = e.env.Establish(&Recovered{e.self, e.lineage()})
 	case r.adopting:
 		e.finishRecovery(now)
-	case e.excused(e.env.Absent()):
-		e.env.Establish(new(e.state.lostNodes[0]))
+	case e.excuse(e.env.Absent()) != nil:
+		e.env.Establish(e.excuse(e.env.Absent()))
 	case !e.obeyed(&r.inquiry): // itself first, as in a takeover
 	default:
 		e.advanceRound(r, now)

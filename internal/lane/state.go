@@ -29,8 +29,8 @@ type State struct {
 
 	lineages  []Lineage          // by region
 	lost      topology.RegionSet // see LostRegion
-	lostNodes []LostNode
-	spread    Vector // see Spread
+	lostNodes []LostNode         // never forgotten
+	spread    Vector             // see Spread
 }
 
 // NewState returns the state of an empty cell.
@@ -89,7 +89,7 @@ func (s *State) Apply(record wire.Value, source Source) (accepted bool, err erro
 		s.Logs[r.Lane].Promised = max(s.Logs[r.Lane].Promised, r.Epoch)
 	case *Recovered:
 		if r.Region == s.Region {
-			s.Doubt, s.lost, s.lostNodes = false, 0, nil
+			s.Doubt, s.lost = false, 0
 		} else if r.Lineage.Root > s.lineages[r.Region].Root {
 			s.lost &^= topology.RegionSet(0).With(r.Region) // an old disk has brought the declaration back
 		}
@@ -115,6 +115,9 @@ func (s *State) Apply(record wire.Value, source Source) (accepted bool, err erro
 	}
 	return true, nil
 }
+
+// LostNodes returns every declaration that a member of the cell was lost.
+func (s *State) LostNodes() []LostNode { return s.lostNodes }
 
 // regionOf returns the highest region that a record names, as a lane or an owner.
 func regionOf(record wire.Value) topology.Region {
