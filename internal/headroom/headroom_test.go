@@ -77,8 +77,8 @@ func TestAWriteWaitsForRoom(t *testing.T) {
 			_, err := file.Write([]byte(text))
 			ended <- err
 		}()
-		if <-waits; disk.Level() != Exhausted {
-			t.Errorf("the level is %d while a write waits", disk.Level())
+		if cause := <-waits; !noRoom(cause) || disk.Level() != Exhausted {
+			t.Errorf("the level is %d while a write waits on %v", disk.Level(), cause)
 		}
 	}
 	fs.left.Store(4)
