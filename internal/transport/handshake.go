@@ -43,7 +43,8 @@ type hello struct {
 	Emulated     bool
 	Refusal      string // in an answer: why the connection is about to close
 	Settings     []Setting
-	Claim                 // none for a gateway
+	Claim        // none for a gateway
+	Predecessors predecessors
 	Probe        bool     // the dialler only asks for the answer's Claim
 	Eviction     Eviction // with a Refusal, if that is of the dialler's name
 }
@@ -65,6 +66,8 @@ func (h *hello) Code(c *wire.Codec) {
 	})
 	wire.Int(c, &h.Instance)
 	c.String(&h.Address)
+	wire.Ints(c, &h.Predecessors.Own, keptInstances)
+	wire.Ints(c, &h.Predecessors.Yours, keptInstances)
 	c.Bool(&h.Probe)
 	wire.Int(c, &h.Eviction)
 	c.Require(h.Region < topology.MaxRegions && h.Class < classCount)
@@ -103,7 +106,8 @@ func readHello(r io.Reader) (h hello, err error) {
 func (t *Transport) greeting(peer topology.NodeID) hello {
 	return hello{
 		Reads: wire.Newest, Needs: t.needs(peer), Settings: t.options.Settings, Claim: t.options.Claim,
-		ClusterID: t.options.ClusterID, From: t.options.Self, To: peer, Region: t.options.Region, Emulated: t.options.Links != nil,
+		Predecessors: predecessors{t.registry.holder(t.options.Self).Former, t.registry.holder(peer).Former},
+		ClusterID:    t.options.ClusterID, From: t.options.Self, To: peer, Region: t.options.Region, Emulated: t.options.Links != nil,
 	}
 }
 

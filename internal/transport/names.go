@@ -19,7 +19,8 @@ import (
 //   - They take a new one only if no other answers, either at the node's listed address
 //     or at the one that the last holder gave.
 //   - They never take an old one back, since it knows nothing of what was promised in its
-//     name meanwhile, and its memory and its marks would both say that it does.
+//     name meanwhile, and its memory and its marks would both say that it does. A holder
+//     keeps the list of its own predecessors too, for peers that have lost theirs.
 
 const (
 	// probeTimeout is how long a name's holder has to answer for it.
@@ -59,6 +60,9 @@ func (e Eviction) Error() string {
 	}
 	return "another process has run as this node in the meantime"
 }
+
+// predecessors are the former holders of a hello's sender's name, and of its addressee's.
+type predecessors struct{ Own, Yours []Instance }
 
 var errHolderChanged = errors.New("another process has just taken the node's name")
 
@@ -138,8 +142,23 @@ func (t *Transport) vet(c *connection) error {
 	if err := t.transfer(id, last.Instance, claim); err != nil {
 		return err
 	}
+	t.registry.retire(id, claim.Instance, c.peer.Predecessors.Own)
+	t.registry.retire(t.options.Self, t.options.Claim.Instance, c.peer.Predecessors.Yours)
 	t.saveHolder(id)
+	t.saveHolder(t.options.Self)
 	return nil
+}
+
+// retire adds to a name's former holders, unless its present one is said to be among them.
+func (r *registry) retire(id topology.NodeID, present Instance, former []Instance) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	h := r.holders[id]
+	unknown := slices.DeleteFunc(slices.Clone(former), func(i Instance) bool { return slices.Contains(h.Former, i) })
+	if room := keptInstances - len(h.Former); len(unknown) > 0 && room > 0 && !slices.Contains(former, present) {
+		r.version++
+		r.holders[id] = holder{h.Claim, slices.Concat(unknown[max(0, len(unknown)-room):], h.Former), r.version}
+	}
 }
 
 // findRival returns an address at which some other instance answers to a name.

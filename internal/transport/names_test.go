@@ -122,3 +122,19 @@ func TestAFormerHolderIsNeverTakenBack(t *testing.T) {
 	_ = old.expectEvicted(t, peer, Superseded)
 	n.claim(2, 22).expectHeard(t, peer)
 }
+
+func TestAPeerThatLostItsDiskLearnsOfFormerHolders(t *testing.T) {
+	n := &testNetwork{t: t}
+	peer := n.claim(1, 10)
+	first := n.claim(2, 20)
+	first.expectHeard(t, peer)
+	_ = first.Close()
+	second := n.claim(2, 21)
+	second.expectHeard(t, peer)
+
+	_ = peer.Close()
+	peer = n.claim(1, 11)
+	peer.expectHeard(t, second)
+	_ = second.Close()
+	_ = n.claim(2, 20).expectEvicted(t, peer, Superseded)
+}
