@@ -21,19 +21,26 @@ func (w *world) fill(region topology.Region, partitions int) {
 	w.run(6 * second)
 }
 
-// No quorum answers the only member with data until a copy of it is whole.
+// The members that have data are no quorum until a copy of it is whole.
 func TestSlowRebuildOutlastsAGenerationWithoutALeader(t *testing.T) {
 	l := crampedLayout()
-	l.limits.ChunkBytes, l.diskTime = 64, 20*millisecond
+	l.limits.ChunkBytes, l.diskTime, l.nodesPerRegion = 64, 20*millisecond, 4
 	for name, fault := range map[string]func(w *world, nodes []*process) (up []*process){
 		"two empty disks": func(w *world, nodes []*process) []*process {
-			w.wipe(nodes[1:]...)()
-			return nodes
+			w.wipe(nodes[1:3]...)()
+			return nodes[:3]
 		},
 		"an empty disk and a dead node": func(w *world, nodes []*process) []*process {
 			w.kill(nodes[2])
 			w.wipe(nodes[1])()
 			return nodes[:2]
+		},
+		"the same among four voters": func(w *world, nodes []*process) []*process {
+			w.reassign(nodes[3], nil, nodes[2:3])
+			w.until("four voters", func() bool { return len(nodes[0].cells()[0].Group().Members().Voters) == 4 })
+			w.kill(nodes[2])
+			w.wipe(nodes[3])()
+			return others(nodes, nodes[2])
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -152,5 +159,72 @@ func TestFounderThatMissedAnIntactFormationFormsAgain(t *testing.T) {
 		last()
 		w.run(15 * second)
 		w.expectServed(w.gateway(usEast), w.homed(usEast, "user"))
+	})
+}
+
+// The member that was paused cannot hear the new leader, so only a follower can tell it
+// of the new generation. Those two have never stopped.
+func TestMemberLearnsOfALaterGenerationFromAFollower(t *testing.T) {
+	play(t, func(w *world) {
+		nodes := w.nodesIn(usEast)
+		w.kill(w.nodesIn(euNorth)...)
+		w.cut(nodes[:1], bothWays, nodes[2:])
+		resume := w.pause(nodes[2])
+		w.reboot(nodes[0])()
+		w.run(8 * second)
+		w.expect(w.leader(usEast) == nodes[0], "the member that rebooted does not lead")
+		resume()
+		w.run(10 * second)
+		w.expectServed(w.gateway(usEast), w.homed(usEast, "user"))
+	})
+}
+
+// A sync outlasts a campaign, but is too quick to count as stalled.
+func TestCellWithSlowDisksElectsALeader(t *testing.T) {
+	play(t, func(w *world) {
+		healthy := w.diskTime
+		w.diskTime = 300 * millisecond
+		w.kill(w.nodesIn(usEast)...)()
+		w.run(second)
+		w.until("an election", func() bool { return w.leader(usEast).cells()[0].Announcement() != nil })
+		w.diskTime = healthy
+	})
+}
+
+func (w *world) declareLost(p *process) {
+	taken := w.command(p.node.Region, call.Request{Kind: call.DeclareNodeLost, Node: p.node.ID})
+	w.until("the declaration", func() bool { return *taken == w.shards })
+}
+
+// The backup is from a recovery that went on without the node. That node has returned since.
+func TestOldDisksBringBackNoDeclarationOfANode(t *testing.T) {
+	play(t, func(w *world) {
+		partition, nodes := w.homed(usWest, "user"), w.nodesIn(usEast)
+		w.must(w.write(w.gateway(usWest), partition))
+		dark := w.isolate(euNorth, bothWays)
+		back := w.wipe(nodes[2])
+		w.reboot(nodes[:2]...)()
+		w.run(6 * second)
+		w.declareLost(nodes[2])
+		w.run(second)
+		restore := w.backUp()
+		back()
+		dark()
+		w.run(second)
+		w.await(recoveryTime, w.unsettled)
+		w.run(2 * second)
+
+		heal := w.apart(regions(usWest, usEast), outward, euWest, euNorth)
+		w.must(w.write(w.gateway(usWest), partition))
+		w.run(30 * millisecond)
+		resume := w.pause(nodes[2])
+		w.reboot(nodes[:2]...)
+		restore(nodes[:2]...)()
+		w.wipe(w.nodesIn(usWest)...)()
+		heal()
+		w.run(10 * second)
+		w.expectWait(usEast, partition, nodes[2].node.Name)
+		resume()
+		w.expectNext(usEast, partition, 2)
 	})
 }
