@@ -9,6 +9,7 @@ import (
 
 	"github.com/homestead-db/homestead/internal/config"
 	"github.com/homestead-db/homestead/internal/node"
+	"github.com/homestead-db/homestead/internal/openfiles"
 )
 
 func newNodeCommand() *cobra.Command {
@@ -37,6 +38,9 @@ func newProcessCommand(kind, summary string) *cobra.Command {
 			}
 			if checkOnly {
 				_, err := fmt.Fprintf(cmd.OutOrStdout(), "%s is a valid configuration of the %s %s.\n", path, kind, p.Self.Name)
+				return err
+			}
+			if err := openfiles.Current().Check(len(p.Cluster.Nodes) + len(p.Cluster.Newcomers)); err != nil {
 				return err
 			}
 			logger := node.NewLogger(cmd.ErrOrStderr(), p.Cluster).With(kind, p.Self.Name)

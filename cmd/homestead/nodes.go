@@ -93,6 +93,9 @@ func newReassignCommand(verb string, cmd *cobra.Command) *cobra.Command {
 		if err != nil {
 			return err
 		}
+		if verb == "DRAIN-NODES" && len(names) > 1 {
+			_, _ = fmt.Fprintln(cmd.ErrOrStderr(), "Stop drained nodes one at a time, 10 s apart: some clients ask the rest for a slot map only when one is gone.")
+		}
 		return printRegion(cmd.OutOrStdout(), region)
 	}
 	return cmd

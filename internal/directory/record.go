@@ -63,6 +63,11 @@ func (p *Placement) Holders() []topology.NodeID {
 	return holders
 }
 
+// Places reports whether a node may have a replica of any cell.
+func (r *Record) Places(id topology.NodeID) bool {
+	return slices.ContainsFunc(r.Cells, func(p Placement) bool { return slices.Contains(p.Holders(), id) })
+}
+
 func foundingRecord(cluster *topology.Cluster, region topology.Region) *Record {
 	r := &Record{Region: region, Format: wire.Oldest}
 	for _, n := range cluster.NodesIn(region) {

@@ -57,6 +57,11 @@ func (b backend) Layout() []server.ShardLayout {
 	return layout
 }
 
+func (b backend) Holds() (holds bool) {
+	b.onHost(func() { holds = b.host.Directory().Record(b.self.Region).Places(b.self.ID) })
+	return holds
+}
+
 // Admin carries out HS.ADMIN.
 func (b backend) Admin(ctx context.Context, args [][]byte) ([]byte, error) {
 	var verb string

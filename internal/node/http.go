@@ -6,7 +6,10 @@ import (
 	"net/http"
 	"net/http/pprof"
 	"net/netip"
+	"sync"
 	"time"
+
+	"github.com/homestead-db/homestead/internal/openfiles"
 )
 
 // startHTTP serves metrics, health checks and profiles.
@@ -25,9 +28,24 @@ func (n *node) startHTTP() (stop func(), err error) {
 	mux.Handle("GET /debug/pprof/", loopbackOnly(pprof.Index))
 	mux.Handle("GET /debug/pprof/profile", loopbackOnly(pprof.Profile))
 	mux.Handle("GET /debug/pprof/trace", loopbackOnly(pprof.Trace))
-	server := &http.Server{Handler: mux, ReadHeaderTimeout: 5 * time.Second, IdleTimeout: 2 * time.Minute}
+	server := &http.Server{Handler: mux, ReadHeaderTimeout: 5 * time.Second, IdleTimeout: 2 * time.Minute, ConnState: boundConnections()}
 	go func() { _ = server.Serve(listener) }() // ends only on Close
 	return func() { _ = server.Close() }, nil
+}
+
+// boundConnections keeps the port to its share of files. The connection that goes is the
+// one that has been as it is for longest.
+func boundConnections() func(net.Conn, http.ConnState) {
+	var lobby openfiles.Lobby
+	var leaves sync.Map // by connection
+	return func(conn net.Conn, state http.ConnState) {
+		if leave, ok := leaves.LoadAndDelete(conn); ok {
+			leave.(func())()
+		}
+		if state != http.StateClosed {
+			leaves.Store(conn, lobby.Enter(openfiles.Current().HTTP(), func() { _ = conn.Close() }))
+		}
+	}
 }
 
 // serveHealth answers for as long as the host takes turns.

@@ -31,10 +31,12 @@ type conn struct {
 	requests   atomic.Uint64
 	midRequest atomic.Bool
 
-	stopped  atomic.Bool            // no more requests are to be taken
-	farewell atomic.Pointer[string] // why the connection was dropped
+	stopped  atomic.Bool // no more requests are to be taken
+	farewell atomic.Pointer[farewell]
 
-	sightings sightings // the patrol's
+	sightings  sightings // the patrol's
+	seated     bool      // under the server's lock
+	leaveLobby func()    // the reader's; nil outside the lobby
 
 	mu      sync.Mutex
 	work    *workspace // the reader's, while it has input to run
@@ -46,7 +48,17 @@ type conn struct {
 	account account
 	resp3   bool
 	right   Right
+
+	dismissal dismissal
 }
+
+// A farewell tells a client why its connection ends.
+type farewell struct {
+	message string
+	linger  time.Duration // how long the client gets to finish sending
+}
+
+const briefLinger = 50 * time.Millisecond
 
 // identity is what a connection has said about itself. It is immutable.
 type identity struct {
@@ -105,10 +117,11 @@ func (c *conn) finish() {
 	c.input, c.tx = nil, nil
 	c.settle()
 
-	linger := 50 * time.Millisecond
+	c.stopWithholding()
+	linger := briefLinger
 	if farewell := c.farewell.Load(); farewell != nil {
-		c.send(resp.AppendError(nil, *farewell))
-		linger = 2 * time.Second
+		c.send(resp.AppendError(nil, farewell.message))
+		linger = farewell.linger
 	}
 	if secure, ok := c.stream.(*tls.Conn); ok {
 		_ = secure.CloseWrite()
@@ -127,11 +140,16 @@ func (c *conn) finish() {
 // drop ends the connection for the client's fault. The message is its last
 // reply, if it can still be sent one.
 func (c *conn) drop(message string) {
-	if c.farewell.CompareAndSwap(nil, &message) {
+	if c.end(farewell{message, 2 * time.Second}) {
 		c.server.dropped.Add(1)
 		c.server.options.Logger.Debug("dropping a client", "client", c.socket.RemoteAddr(), "reason", message)
-		c.stopReading()
 	}
+}
+
+// end reports whether this is the connection's first farewell, and so the one that is sent.
+func (c *conn) end(f farewell) bool {
+	defer c.stopReading()
+	return c.farewell.CompareAndSwap(nil, &f)
 }
 
 // stopReading makes the reader finish. Only the reader can close the socket,
@@ -203,6 +221,13 @@ func (c *conn) settle() {
 }
 
 func (c *conn) send(replies []byte) {
+	if c.dismissal.withholding && len(replies) > 0 {
+		replies = c.withhold(replies)
+	}
+	c.write(replies)
+}
+
+func (c *conn) write(replies []byte) {
 	if len(replies) > 0 {
 		_, _ = c.stream.Write(replies) // a socket that fails stops the reader
 	}

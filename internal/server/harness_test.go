@@ -302,5 +302,6 @@ func must(t testing.TB, err error) {
 	}
 }
 
+func (*fakeBackend) Holds() bool   { return true }
 func (*fakeBackend) Flush()        {}
 func (*fakeBackend) Soon(f func()) { go f() }

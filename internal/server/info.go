@@ -24,7 +24,7 @@ func (c *conn) info(wanted [][]byte) error {
 			"process_id", os.Getpid(), "tcp_port", self.port, "uptime_in_seconds", int(time.Since(s.started).Seconds()),
 		}},
 		{"Clients", fields{
-			"connected_clients", stats.Connections, "maxclients", s.limits.connections,
+			"connected_clients", stats.Connections, "maxclients", s.seats(),
 			"client_buffered_bytes", stats.BufferedBytes,
 		}},
 		{"Persistence", fields{"loading", 0}},
@@ -71,7 +71,7 @@ func (c *conn) config(args [][]byte) error {
 		{"appendonly", "yes"},
 		{"cluster-enabled", "yes"},
 		{"databases", "1"},
-		{"maxclients", strconv.Itoa(limits.connections)},
+		{"maxclients", strconv.Itoa(c.server.seats())},
 		{"maxmemory", "0"},
 		{"maxmemory-policy", "noeviction"},
 		{"proto-max-bulk-len", strconv.Itoa(limits.request.Bytes)},

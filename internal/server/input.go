@@ -134,6 +134,9 @@ func (c *conn) growInput() []byte {
 func (c *conn) runBatch(w *workspace, buf []byte) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	if c.dismissal.due && c.tx == nil {
+		c.stopReading()
+	}
 	c.work = w
 	var requests uint64
 	for announced := 0; len(buf) > 0 && !c.stopped.Load(); {
@@ -158,7 +161,7 @@ func (c *conn) runBatch(w *workspace, buf []byte) {
 			c.midRequest.Store(false)
 		}
 		announced -= size
-		if buf = buf[size:]; len(args) > 0 {
+		if buf = buf[size:]; len(args) > 0 && (c.leaveLobby == nil || c.mayRunFromLobby(args)) {
 			c.execute(args)
 			c.throttle()
 		}

@@ -6,12 +6,15 @@ import (
 	"time"
 
 	"github.com/homestead-db/homestead/internal/command"
+	"github.com/homestead-db/homestead/internal/openfiles"
 	"github.com/homestead-db/homestead/internal/resp"
 )
 
 // limits bound what clients can make a node hold. docs/limits.md lists them.
 type limits struct {
 	connections int
+	// files may leave room for fewer.
+	files func() openfiles.Limit
 	// request also bounds a transaction, with its watched keys.
 	request resp.Limits
 	// A connection is not read while it has pipelineCalls calls in progress, or
@@ -28,6 +31,7 @@ type limits struct {
 
 var defaultLimits = limits{
 	connections:   20_000,
+	files:         openfiles.Current,
 	request:       resp.Limits{Bytes: 16 << 20, Words: 1 << 20},
 	pipelineCalls: 16_384,
 	pipelineBytes: 64 << 20,

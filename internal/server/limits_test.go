@@ -31,7 +31,7 @@ func TestConnectionLimit(t *testing.T) {
 	r := startRig(t, func(_ *Options, l *limits) { l.connections = 1 })
 	first := r.dial()
 	first.play("PING -> PONG")
-	r.dial().expect("-ERR max number of clients reached: the limit is 1 connections")
+	r.dial().play("PING -> -ERR max number of clients reached: the limit is 1 connections")
 	must(t, first.Close())
 	eventually(t, "the first connection is gone", func() bool { return r.Stats().Connections == 0 })
 	r.dial().play("PING -> PONG")

@@ -8,15 +8,22 @@ import (
 // patrolsPerPatience sets how often connections are looked at: once a second.
 const patrolsPerPatience = 30
 
+// shedInterval is brief, since the store may find no file to open until then.
+const shedInterval = 50 * time.Millisecond
+
 // patrol times all connections from one goroutine, so that serving a request
 // takes no timer and no clock.
 func (s *Server) patrol() {
 	ticker := time.NewTicker(s.limits.patience / patrolsPerPatience)
 	defer ticker.Stop()
+	files := time.NewTicker(shedInterval)
+	defer files.Stop()
 	for {
 		select {
 		case <-s.stopping.Done():
 			return
+		case <-files.C:
+			s.shed()
 		case <-ticker.C:
 			for _, c := range s.connections() {
 				c.inspect()

@@ -10,7 +10,6 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
-	"fmt"
 	"log/slog"
 	"maps"
 	"math/rand/v2"
@@ -21,7 +20,7 @@ import (
 	"time"
 
 	"github.com/homestead-db/homestead/internal/call"
-	"github.com/homestead-db/homestead/internal/resp"
+	"github.com/homestead-db/homestead/internal/openfiles"
 	"github.com/homestead-db/homestead/internal/session"
 	"github.com/homestead-db/homestead/internal/topology"
 )
@@ -39,6 +38,8 @@ type Backend interface {
 	Time() time.Time
 	// Layout describes this region's shards, in the order of their slots.
 	Layout() []ShardLayout
+	// Holds reports whether this process has any replica, or is about to.
+	Holds() bool
 	// Admin answers HS.ADMIN, given the words after that name. It may block.
 	Admin(ctx context.Context, args [][]byte) ([]byte, error)
 }
@@ -96,8 +97,11 @@ type Server struct {
 	stop     context.CancelFunc
 	running  sync.WaitGroup
 
+	lobby openfiles.Lobby // see seats.go
+
 	mu             sync.Mutex
 	conns          map[*conn]struct{}
+	seated         int
 	accepted       uint64
 	closedCommands uint64 // of connections that have ended
 }
@@ -129,6 +133,7 @@ func newServer(o Options, l limits) (*Server, error) {
 	}
 	s.stopping, s.stop = context.WithCancel(context.Background())
 	s.running.Go(s.patrol)
+	go s.dismissWhenDrained() // not awaited, as a backend that is stuck would hold it up
 	return s, nil
 }
 
@@ -152,33 +157,6 @@ func (s *Server) Serve(l net.Listener) error {
 			time.Sleep(250 * time.Millisecond)
 		}
 	}
-}
-
-func (s *Server) admit(accepted net.Conn) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if s.stopping.Err() != nil {
-		_ = accepted.Close()
-		return
-	}
-	if len(s.conns) >= s.limits.connections {
-		s.rejected.Add(1)
-		// Clients know Valkey's words. A new socket has room for them.
-		message := fmt.Sprintf("ERR max number of clients reached: the limit is %d connections", s.limits.connections)
-		_, _ = accepted.Write(resp.AppendError(nil, message))
-		_ = accepted.Close()
-		return
-	}
-	s.accepted++
-	c := newConn(s, accepted, s.accepted)
-	s.conns[c] = struct{}{}
-	s.running.Go(func() {
-		c.serve()
-		s.mu.Lock()
-		defer s.mu.Unlock()
-		delete(s.conns, c)
-		s.closedCommands += c.requests.Load()
-	})
 }
 
 // Shutdown stops taking requests, sends the replies to those already taken and

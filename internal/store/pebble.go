@@ -19,6 +19,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/homestead-db/homestead/internal/openfiles"
 )
 
 // Options configure Open.
@@ -104,6 +106,7 @@ func pebbleOptions(o Options, blockCacheBytes int64, compactions pacer, thrifty 
 		Logger:             pebbleLogger{o.Logger, o.Fatal},
 		FormatMajorVersion: pebble.FormatValueSeparation,
 		CacheSize:          blockCacheBytes,
+		MaxOpenFiles:       openfiles.Tables(),
 
 		// Everything arrives by ingestion, so the log and memtable stay empty.
 		DisableWAL:   true,

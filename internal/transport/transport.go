@@ -21,6 +21,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/homestead-db/homestead/internal/openfiles"
 	"github.com/homestead-db/homestead/internal/topology"
 	"github.com/homestead-db/homestead/internal/wire"
 )
@@ -62,7 +63,6 @@ const (
 	// FirstGatewayID is the least id of a gateway. Nodes have lower ones.
 	FirstGatewayID topology.NodeID = 1 << 24
 
-	maxHandshakes = 1024 // incoming, at once
 	idleTimeout   = time.Minute
 	sweepInterval = 5 * time.Second
 )
@@ -237,7 +237,7 @@ func (t *Transport) channel(key channelKey) *channel {
 }
 
 func (t *Transport) acceptLoop() {
-	handshakes := make(chan struct{}, maxHandshakes)
+	var handshakes openfiles.Lobby
 	for {
 		raw, err := t.options.Listener.Accept()
 		if err != nil {
@@ -247,9 +247,9 @@ func (t *Transport) acceptLoop() {
 			t.complain("cannot accept peers", "error", err)
 			continue
 		}
-		handshakes <- struct{}{}
+		leave := handshakes.Enter(openfiles.Current().Handshakes(), func() { _ = raw.Close() })
 		t.workers.Go(func() {
-			defer func() { <-handshakes }()
+			defer leave()
 			if err := t.welcome(raw); err != nil && t.ctx.Err() == nil {
 				t.complain("refused a connection", "from", raw.RemoteAddr(), "error", err)
 			}

@@ -10,6 +10,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/redis/go-redis/v9"
 	"github.com/redis/rueidis"
@@ -19,7 +20,16 @@ import (
 // and node_modules (with ioredis and redis).
 var installed = os.Getenv("HOMESTEAD_TEST_CLIENTS")
 
+// tunedVariable, if set, gives cluster clients the settings that the manual advises for
+// programs that send nothing but transactions.
+const tunedVariable = "HOMESTEAD_TEST_TUNED"
+
 func connectGoRedis(t *testing.T, addr string, cluster bool) redis.UniversalClient {
+	if cluster && os.Getenv(tunedVariable) != "" {
+		client := redis.NewClusterClient(&redis.ClusterOptions{Addrs: []string{addr}, ClusterStateReloadInterval: time.Second})
+		t.Cleanup(func() { _ = client.Close() })
+		return client
+	}
 	client := redis.NewUniversalClient(&redis.UniversalOptions{Addrs: []string{addr}, IsClusterMode: cluster})
 	t.Cleanup(func() { _ = client.Close() })
 	return client

@@ -5,12 +5,14 @@ is answered with its outcomes.
 """
 
 import json
+import os
 import sys
 
 import redis
 
 mode, host, port = sys.argv[1:]
-client = (redis.RedisCluster if mode == "cluster" else redis.Redis)(host=host, port=int(port))
+settings = {"reinitialize_steps": 1} if os.environ.get("HOMESTEAD_TEST_TUNED") else {}
+client = (redis.RedisCluster if mode == "cluster" else redis.Redis)(host=host, port=int(port), **settings)
 
 
 def outcome(reply):
@@ -18,7 +20,16 @@ def outcome(reply):
     return str(reply).split("caused error: ")[-1] if isinstance(reply, Exception) else "ok"
 
 
+def single(words):
+    try:
+        return outcome(client.execute_command(*words))
+    except redis.RedisError as error:
+        return outcome(error)
+
+
 def pipeline(commands):
+    if len(commands) == 1:
+        return [single(commands[0])]
     with client.pipeline(transaction=False) as pipe:
         for words in commands:
             pipe.execute_command(*words)

@@ -1,0 +1,54 @@
+// Package openfiles divides up the files that a process may have open, so that nothing
+// which arrives over the network can take those that its data needs.
+package openfiles
+
+import (
+	"fmt"
+	"math"
+	"sync"
+	"syscall"
+)
+
+// A Limit is the most files that the process may have open.
+type Limit int
+
+// Current returns the limit, which another process can change at any time.
+func Current() Limit {
+	var limit syscall.Rlimit
+	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit); err != nil {
+		return math.MaxInt32
+	}
+	return Limit(min(limit.Cur, math.MaxInt32))
+}
+
+// Tables is the share of the store's cache of open tables. That cannot be resized, so
+// it follows the limit at the start.
+var Tables = sync.OnceValue(func() int { return min(int(Current())/4, 1000) })
+
+// own is the share of the connections to peers, the log, and files that are being written.
+func (l Limit) own() int { return min(int(l)/4, 8192) }
+
+// Handshakes is the share of peers that have yet to show who they are.
+func (l Limit) Handshakes() int { return min(int(l)/16, 1024) }
+
+// HTTP is the share of the monitoring port.
+func (l Limit) HTTP() int { return min(int(l)/32, 64) }
+
+// Overflow is the share of clients that find no room: operators, and those who are
+// being told so.
+func (l Limit) Overflow() int { return min(int(l)/16, 512) }
+
+// Clients is what is left. A few are let in even if the limit has fallen below what the
+// store was promised.
+func (l Limit) Clients() int {
+	return max(int(l)-Tables()-l.own()-l.Handshakes()-l.HTTP()-l.Overflow(), int(l)/16)
+}
+
+// Check says why the limit is too low for a cluster of some number of nodes.
+func (l Limit) Check(nodes int) error {
+	const connectionsPerPeer, otherFiles = 3, 64
+	if needed := 4 * (connectionsPerPeer*nodes + otherFiles); int(l) < needed {
+		return fmt.Errorf("the process may open %d files, and needs at least %d: raise its limit (ulimit -n, or LimitNOFILE)", l, needed)
+	}
+	return nil
+}

@@ -1,0 +1,36 @@
+package openfiles
+
+import (
+	"slices"
+	"testing"
+)
+
+func TestSharesStayWithinTheLimit(t *testing.T) {
+	for _, l := range []Limit{2048, 4096, 20_000, 32_768, 1 << 20} {
+		if sum := Tables() + l.own() + l.Handshakes() + l.HTTP() + l.Overflow() + l.Clients(); sum != int(l) {
+			t.Errorf("the shares of %d add up to %d", l, sum)
+		}
+	}
+	if clients := Limit(32_768).Clients(); clients < 20_000 {
+		t.Errorf("the limit that the manual advises has room for %d clients", clients)
+	}
+	if Limit(1024).Check(12) != nil || Limit(1024).Check(1000) == nil {
+		t.Error("1,024 files must do for 12 nodes, and not for 1,000")
+	}
+}
+
+func TestALobbyEvictsTheOldest(t *testing.T) {
+	var lobby Lobby
+	var evicted []int
+	enter := func(room, id int) func() { return lobby.Enter(room, func() { evicted = append(evicted, id) }) }
+	first, second := enter(3, 1), enter(3, 2)
+	enter(3, 3)
+	second()
+	enter(3, 4)
+	enter(3, 5)
+	first() // too late to make room
+	enter(2, 6)
+	if !slices.Equal(evicted, []int{1, 3, 4}) {
+		t.Errorf("it evicted %v", evicted)
+	}
+}

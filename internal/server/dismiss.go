@@ -1,0 +1,114 @@
+package server
+
+import (
+	"slices"
+	"strings"
+	"time"
+)
+
+// A cluster client asks for a new slot map only when a request fails, and a node without
+// data still answers them all. So a drained node fails one request on each connection, by
+// closing that instead of running it. Closing an idle one would not do: pools replace
+// those in silence.
+//
+// Many clients then send their whole pipeline again, so the request must be a pipeline's
+// first. The only sign of that is a silence before it, which a busy client never leaves.
+// But it does wait for its replies, so the node withholds their last byte until it has.
+
+const (
+	drainInterval = 250 * time.Millisecond
+	pollInterval  = 25 * time.Millisecond
+	// dismissalPolls of silence outlast a lost packet. They are counted rather than timed, so
+	// that a pause of this process is no silence.
+	dismissalPolls = 12
+	// restlessPolls is how long a client gets to fall silent. One that does not shares its
+	// connection between callers, and sends without waiting.
+	restlessPolls = 80
+)
+
+// A dismissal is a connection's way to being closed. The connection's lock guards it.
+type dismissal struct {
+	withholding bool
+	withheld    []byte // the last byte of the replies so far
+	due         bool   // the next request outside a transaction ends the connection
+
+	requests            uint64
+	quietFor, lastedFor int // in polls
+}
+
+func (s *Server) dismissWhenDrained() {
+	for held := false; s.pause(drainInterval); {
+		holds := s.options.Backend.Holds()
+		if held && !holds {
+			s.options.Logger.Info("closing clients' connections once each, as the node holds nothing any more")
+			s.dismiss()
+		}
+		held = holds
+	}
+}
+
+// pause waits, and reports whether the server is still running.
+func (s *Server) pause(d time.Duration) bool {
+	select {
+	case <-s.stopping.Done():
+		return false
+	case <-time.After(d):
+		return true
+	}
+}
+
+// dismiss makes the clients that are connected now ask for the slot map again.
+func (s *Server) dismiss() {
+	conns := slices.DeleteFunc(s.connections(), func(c *conn) bool {
+		// These two reconnect without asking, and so would only see an error.
+		return c.uses("go-redis", "node-redis")
+	})
+	for len(conns) > 0 && s.pause(pollInterval) {
+		conns = slices.DeleteFunc(conns, (*conn).pollDismissal)
+	}
+}
+
+func (c *conn) uses(libraries ...string) bool {
+	name := c.identity.Load().library
+	return slices.ContainsFunc(libraries, func(library string) bool { return strings.HasPrefix(name, library) })
+}
+
+// pollDismissal takes a dismissal one step further, and reports whether it was the last.
+func (c *conn) pollDismissal() (done bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	d, requests := &c.dismissal, c.requests.Load()
+	silent := d.withholding && requests == d.requests && c.work == nil && !c.midRequest.Load()
+	d.withholding, d.requests = true, requests
+	d.quietFor, d.lastedFor = countWhile(d.quietFor, silent && c.tx == nil), d.lastedFor+1
+	switch {
+	case d.quietFor >= dismissalPolls:
+		d.due = true
+	case d.lastedFor < restlessPolls && !c.stopped.Load():
+		return false
+	default:
+		// These two match replies to requests one by one, and resend none that was answered.
+		d.due = c.uses("ioredis", "rueidis")
+	}
+	c.stopWithholding()
+	return true
+}
+
+// withhold returns the part of some replies that may leave now, having sent what was kept
+// back before them. A transaction is let through, as its connection must outlive it.
+func (c *conn) withhold(replies []byte) []byte {
+	d := &c.dismissal
+	c.write(d.withheld)
+	if d.withheld = nil; c.tx != nil {
+		return replies
+	}
+	last := len(replies) - 1
+	d.withheld = []byte{replies[last]}
+	return replies[:last]
+}
+
+func (c *conn) stopWithholding() {
+	d := &c.dismissal
+	c.write(d.withheld)
+	d.withholding, d.withheld = false, nil
+}

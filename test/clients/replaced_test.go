@@ -1,0 +1,196 @@
+package clients
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"os/exec"
+	"slices"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/redis/go-redis/v9"
+
+	"github.com/homestead-db/homestead/internal/dev"
+	"github.com/homestead-db/homestead/internal/dev/devtest"
+)
+
+// An appender has a stock client push rising numbers to the lists of users in every shard.
+type appender struct {
+	name      string
+	send      sender
+	lists     []string
+	confirmed map[string][]string // by list
+	rounds    atomic.Int64        // in which every write was confirmed
+}
+
+// startAppenders keeps them busy until stop is called.
+func startAppenders(t *testing.T, region string, clients map[string]sender, shape func(round int, b batch) batch) (all []*appender, stop func()) {
+	var stopped atomic.Bool
+	var running sync.WaitGroup
+	ctx, cancel := context.WithCancel(t.Context())
+	for name, send := range clients {
+		a := &appender{name: name, send: send, confirmed: map[string][]string{}}
+		for user := range 2 * usersPerRound {
+			a.lists = append(a.lists, fmt.Sprintf("list:{%s/%d}:%s", region, user, name))
+		}
+		all = append(all, a)
+		running.Go(func() {
+			for round := 0; !stopped.Load(); round++ {
+				if err := a.round(ctx, round, shape); err != nil {
+					t.Errorf("%s: %v", name, err)
+					return
+				}
+			}
+		})
+	}
+	stop = sync.OnceFunc(func() {
+		stopped.Store(true)
+		defer time.AfterFunc(time.Minute, cancel).Stop()
+		running.Wait()
+	})
+	t.Cleanup(func() { stop(); cancel() })
+	return all, stop
+}
+
+func (a *appender) round(ctx context.Context, round int, shape func(int, batch) batch) error {
+	const pushes = 3
+	flawless := true
+	for i, list := range a.lists {
+		var b batch
+		for n := range pushes {
+			b.Commands = append(b.Commands, []string{"RPUSH", list, strconv.Itoa(round*pushes + n)})
+		}
+		b = shape(round+i, b)
+		outcomes, err := a.send(ctx, b)
+		if err != nil {
+			return err
+		}
+		for n, words := range b.Commands {
+			if outcomes[min(n, len(outcomes)-1)] == succeeded {
+				a.confirmed[list] = append(a.confirmed[list], words[2])
+			} else {
+				flawless = false
+			}
+		}
+	}
+	if flawless {
+		a.rounds.Add(1)
+	}
+	return nil
+}
+
+// awaitRounds waits until each has gone through a whole round, from now, without a failure.
+func awaitRounds(t *testing.T, when string, within time.Duration, appenders []*appender) {
+	t.Helper()
+	began, before := time.Now(), map[*appender]int64{}
+	for _, a := range appenders {
+		before[a] = a.rounds.Load()
+	}
+	for _, a := range appenders {
+		for ; a.rounds.Load() < before[a]+2; time.Sleep(10 * time.Millisecond) {
+			if time.Since(began) > within {
+				t.Errorf("%s, %s is stuck", when, a.name)
+				break
+			}
+		}
+	}
+}
+
+func (a *appender) expectEachWriteOnce(t *testing.T, witness redis.UniversalClient) {
+	for _, list := range a.lists {
+		got, err := witness.LRange(t.Context(), list, 0, -1).Result()
+		must(t, err)
+		if distinct := slices.Compact(slices.Sorted(slices.Values(got))); len(distinct) != len(got) {
+			t.Errorf("a write ran twice: %s is %v", list, got)
+		}
+		if i := slices.IndexFunc(a.confirmed[list], func(n string) bool { return !slices.Contains(got, n) }); i >= 0 {
+			t.Errorf("%s lacks %s", list, a.confirmed[list][i])
+		}
+	}
+}
+
+func asTransaction(_ int, b batch) batch {
+	b.Watch = b.Commands[0][1]
+	return b
+}
+
+func asOneCommand(_ int, b batch) batch { return batch{Commands: b.Commands[:1]} }
+
+func inEveryShape(turn int, b batch) batch {
+	switch turn % 3 {
+	case 0:
+		return asOneCommand(turn, b)
+	case 1:
+		return asTransaction(turn, b)
+	}
+	return b
+}
+
+func TestClientsOutliveAllTheirNodes(t *testing.T) {
+	cluster := devtest.Start(t, dev.Options{})
+	region := cluster.Manifest().Regions[2]
+	must(t, cluster.Fault("spawn", region, region, region))
+	nodes := cluster.Manifest().NodesIn(region)
+	old, added := nodes[:3], nodes[3:]
+	reassign := func(verb string, nodes []dev.ManifestNode) {
+		output, err := exec.Command(devtest.Binary(t), "nodes", verb, nodes[0].Name, nodes[1].Name, nodes[2].Name, "--addr", added[0].Addr).CombinedOutput()
+		if err != nil {
+			t.Fatalf("nodes %s: %v\n%s", verb, err, output)
+		}
+	}
+
+	mixed, standalone, plain := map[string]sender{}, map[string]sender{}, map[string]sender{}
+	for name, connect := range senders(t) {
+		mixed[name], standalone[name+"-standalone"] = connect(t, old[0].Addr, true), connect(t, old[0].Addr, false)
+		if name != "go-redis" && name != "node-redis" {
+			plain[name+"-plain"] = connect(t, old[0].Addr, true)
+		}
+	}
+	busy, stopBusy := startAppenders(t, region, mixed, inEveryShape)
+	direct, stopDirect := startAppenders(t, region, standalone, inEveryShape)
+	simple, stopSimple := startAppenders(t, region, plain, asOneCommand)
+	all := slices.Concat(busy, direct, simple)
+	reassign("add", added)
+	reassign("drain", old)
+	awaitRounds(t, "after the drain", time.Minute, all)
+	stopBusy()
+	stopDirect()
+	stopSimple()
+	witness := connectGoRedis(t, added[0].Addr, false)
+	for _, a := range all {
+		a.expectEachWriteOnce(t, witness)
+	}
+
+	goOn := func(when string) {
+		appenders, stop := startAppenders(t, region, mixed, inEveryShape)
+		defer stop()
+		awaitRounds(t, when, time.Minute, appenders)
+	}
+	// Any client asks for a map once a node is gone. The plain ones rest until all are, and
+	// so go on only if the drain has told them of the new nodes.
+	must(t, cluster.Fault("kill", old[0].Name))
+	goOn("with one old node stopped")
+	must(t, cluster.Fault("kill", old[1].Name, old[2].Name))
+	maps.Copy(mixed, plain)
+	goOn("with all old nodes stopped")
+}
+
+func TestClientsThatSendOnlyTransactionsOutliveANode(t *testing.T) {
+	t.Setenv(tunedVariable, "1")
+	cluster := devtest.Start(t, dev.Options{})
+	region := cluster.Manifest().Regions[2]
+	nodes, clients := cluster.Manifest().NodesIn(region), map[string]sender{}
+	for name, connect := range senders(t) {
+		clients[name] = connect(t, nodes[0].Addr, true)
+	}
+	appenders, stop := startAppenders(t, region, clients, asTransaction)
+	defer stop()
+	awaitRounds(t, "at the start", time.Minute, appenders)
+	must(t, cluster.Fault("kill", nodes[1].Name))
+	// Without its setting, go-redis takes a minute from its start.
+	awaitRounds(t, "with a node dead", 40*time.Second, appenders)
+}
