@@ -111,13 +111,6 @@ func (n *nemesis) singleOut(p *process) {
 	}
 }
 
-// strand leaves a node alone with what it has just done, and then takes it away.
-func (n *nemesis) strand(p *process) {
-	n.after(n.between(0, second), n.halt(others(n.nodesIn(p.node.Region), p)...))
-	n.run(n.between(0, 4*n.diskTime))
-	n.exiles = append(n.exiles, pick(n.random, absences...)(n, p))
-}
-
 func (w *world) shuffled(processes []*process) []*process {
 	processes = slices.Clone(processes)
 	w.random.Shuffle(len(processes), func(i, j int) { processes[i], processes[j] = processes[j], processes[i] })

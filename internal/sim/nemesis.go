@@ -88,7 +88,7 @@ var faultKinds = []faultKind{
 
 // torment causes faults for a while, and then ends them all. Trapping is the share of
 // its moves that set the trap.
-func (w *world) torment(span time.Duration, trap trap, trapping float64) {
+func (w *world) torment(span time.Duration, trap trap, trapping float64) (undrain func()) {
 	n := &nemesis{world: w, taste: w.random.Uint64()}
 	n.backups = append(n.backups, w.backUp())
 	for range pick(w.random, 1, 2, 4, 8, 30) {
@@ -119,11 +119,16 @@ func (w *world) torment(span time.Duration, trap trap, trapping float64) {
 	}
 	n.over = true
 	n.endFaults()
-	for region := range topology.Region(w.regions) {
+	return n.undrain
+}
+
+// undrain takes back the operator's drains, some of which were never withdrawn in time.
+func (n *nemesis) undrain() {
+	for region := range topology.Region(n.regions) {
 		if n.drained.Has(region) {
 			// A cell in doubt may yet go back to a member's log that lacks the order.
-			w.await(recoveryTime, func() string { return w.unready(w.nodesIn(region)) })
-			w.insist(region, call.Undrain, 0)
+			n.await(recoveryTime, func() string { return n.unready(n.nodesIn(region)) })
+			n.insist(region, call.Undrain, 0)
 		}
 	}
 }

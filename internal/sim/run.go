@@ -74,8 +74,9 @@ func drawTorment(random *rand.Rand, l *layout) func(*world) {
 		}
 		clients := w.startWorkload(think, pick(random, 0, 0.02, 0.15))
 		w.run(w.between(0, second))
-		w.torment(w.between(2*second, 12*second), trap, trapping)
+		undrain := w.torment(w.between(2*second, 12*second), trap, trapping)
 		w.run(w.between(0, 2*second))
 		clients.stopped = true
+		undrain()
 	}
 }

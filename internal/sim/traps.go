@@ -41,7 +41,7 @@ func (n *nemesis) trapCopies(home, partner topology.Region) {
 	}
 	s := n.surge(home)
 	n.runUntil(5*second, func() bool { return s.confirmed > 0 })
-	actor := n.lurk(pick(n.random, n.between(0, 300*millisecond), 2*second), home, partner)
+	actor := n.lurk(pick(n.random, n.between(0, 300*millisecond), 2*second), pick(n.random, n.skipping(4), n.alarming), home, partner)
 	s.stopped = true
 
 	returning := slices.Concat(thinning, n.exiles)
@@ -64,13 +64,14 @@ func (n *nemesis) trapCopies(home, partner topology.Region) {
 // raid goes for a region's copies of the latest writes in a lane.
 func (n *nemesis) raid(region topology.Region, id lane.ID) {
 	nodes := n.nodesIn(region)
-	switch n.random.IntN(8) {
+	switch n.random.IntN(9) {
 	case 0, 1:
 		n.hide(nodes...)
 	case 2, 3:
 		n.destroy(nodes...)
 	case 4:
 		n.scatter(region)
+	case 5: // the faults so far may be enough
 	default:
 		holders := slices.DeleteFunc(n.holders(topology.Shard(n.random.IntN(n.shards)), id), func(p *process) bool { return p.node.Region != region })
 		for i, p := range n.shuffled(holders) {
@@ -86,10 +87,15 @@ func (n *nemesis) raid(region topology.Region, id lane.ID) {
 // trapRecovery strikes a region again while it gets over a restart, and then relies
 // on what is left of it.
 func (n *nemesis) trapRecovery() {
-	region, nodes := n.focus, n.nodesIn(n.focus)
-	n.halt(nodes...)()
-	if actor := n.lurk(second, region); actor != nil {
-		pick(n.random, n.singleOut, n.strand)(actor)
+	region, nodes, halt := n.focus, n.nodesIn(n.focus), pick(n.random, n.kill, n.reboot, n.reboot)
+	halt(nodes...)()
+	if actor := n.lurk(second, n.skipping(3), region); actor != nil && n.chance(0.4) {
+		n.singleOut(actor)
+	} else if actor != nil {
+		// It is left alone with what it has just done, and then taken away.
+		n.after(n.between(0, second), halt(others(nodes, actor)...))
+		n.run(n.between(0, 4*n.diskTime))
+		n.exiles = append(n.exiles, pick(n.random, absences...)(n, actor))
 	}
 	n.run(second)
 	n.runUntil(6*second, func() bool {
@@ -137,24 +143,30 @@ func (n *nemesis) trapTakers() {
 	}
 }
 
-// lurk lets time pass until a node of the regions logs something, and
+// lurk lets time pass until a node of the regions logs an event that is wanted, and
 // returns that node at once. It returns nil if none has in time.
-func (n *nemesis) lurk(patience time.Duration, regions ...topology.Region) (actor *process) {
-	// Some wait for a warning, and some pass over the first few kinds of event.
-	wary, passed, passing := n.chance(0.4), make(map[string]bool), n.random.IntN(4)
+func (n *nemesis) lurk(patience time.Duration, wanted func(event string) bool, regions ...topology.Region) (actor *process) {
 	n.onEvent = func(p *process, event string) {
-		if p.folder == nil || !slices.Contains(regions, p.node.Region) {
-			return
-		}
-		if len(passed) < passing && !wary {
-			passed[event] = true
-		} else if !passed[event] && (!wary || n.warnings[event]) {
+		if p.folder != nil && slices.Contains(regions, p.node.Region) && wanted(event) {
 			actor = p
 		}
 	}
 	n.runUntil(patience, func() bool { return actor != nil })
 	n.onEvent = nil
 	return actor
+}
+
+func (n *nemesis) alarming(event string) bool { return n.warnings[event] }
+
+// skipping wants one of the first few kinds of event to come, each as much as another.
+func (n *nemesis) skipping(kinds int) (wanted func(event string) bool) {
+	skipped, count := make(map[string]bool), n.random.IntN(kinds)
+	return func(event string) bool {
+		if len(skipped) < count {
+			skipped[event] = true
+		}
+		return !skipped[event]
+	}
 }
 
 // A surge is a client that writes at home as fast as a few users would.
