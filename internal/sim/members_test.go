@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"reflect"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -205,5 +206,21 @@ func TestCellsThatMoveDuringASplitKeepWhatTheOtherHalfLacks(t *testing.T) {
 		}
 		w.run(15 * second)
 		heal()
+	})
+}
+
+// The two that stayed come back empty, and form the cell with the one that left. That one
+// alone knows better, and used to ignore their leader, which waited for it for ever.
+func TestFormerMemberTellsACellThatWaitsForIt(t *testing.T) {
+	playRoomy(t, func(w *world, founders, spares []*process) {
+		w.reassign(spares[0], nil, founders[2:])
+		w.until("the move", func() bool { return founders[2].cells()[0].Group().Retired() })
+		resume := w.pause(founders[2])
+		w.wipe(others(w.nodesIn(usEast), founders[2])...)()
+		w.reboot(w.nodesIn(euWest)...)() // so that the cell cannot recover short of a member
+		w.cut(founders[2:], inward, w.processes)
+		w.run(5 * second)
+		w.expect(strings.Contains(w.leader(usEast).cells()[0].Status().Waiting, founders[2].node.Name), "the cell does not wait for it")
+		resume()
 	})
 }
