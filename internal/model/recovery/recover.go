@@ -13,13 +13,13 @@ func (x *step) inquire(r region) {
 		}
 	}
 	for some := able; some != 0; some = (some - 1) & able {
-		s, next := x.begin(r)
+		s, _ := x.begin(r)
 		for reporter := range s.regions() {
 			if some.has(reporter) {
 				x.report(reporter, r)
 			}
 		}
-		if x.advance(r); next.phase != c.phase || s.delay() {
+		if x.advance(r) || s.delay() {
 			x.offer("%v hears from %v in round %d", r, some, c.phase)
 		}
 	}
@@ -69,13 +69,13 @@ func (x *step) learn(r region, news *lineages) {
 
 func (x *step) wary(c *cell) bool { return x.PartialIsWary && c.status == partial }
 
-// advance ends a round, if enough cells have answered it.
-func (x *step) advance(r region) {
+// advance ends a round, if enough cells have answered it, and reports whether they have.
+func (x *step) advance(r region) bool {
 	s := &x.next
 	c := &s.cells[r]
 	awaited := int(s.regions()) - 1 - (c.answered | c.lost).count()
 	if x.wary(c) && c.lost != 0 || awaited > 1 || awaited == 1 && !c.hasty {
-		return
+		return false
 	}
 	c.promised = max(c.promised, c.highest)
 	if c.phase == learning {
@@ -91,6 +91,7 @@ func (x *step) advance(r region) {
 		c.attempt = attempt{phase: adopting, best: c.best, source: c.source, hasty: c.hasty}
 		s.finish(r)
 	}
+	return true
 }
 
 // declare is an operator's order that a recovery go on without a region. The region may
