@@ -36,10 +36,11 @@ func (f facts) include(other facts) bool { return other&^f == 0 }
 type kind uint8
 
 const (
-	opening kind = iota // a leader's first entry
-	write               // an entry of a lane, or a promise to another region
-	order               // an operator's
-	refusal             // the other regions know of a later root
+	opening   kind = iota // a leader's first entry
+	write                 // an entry of a lane, or a promise to another region
+	order                 // an operator's, to vouch for the disks
+	dismissal             // one that declares the absent member lost
+	refusal               // the other regions know of a later root
 	// The verdicts. All but the first begin a root.
 	intact
 	vouched
@@ -48,7 +49,7 @@ const (
 )
 
 func (k kind) String() string {
-	return [...]string{"open", "write", "order", "refusal", "Intact", "Vouched", "Recovered", "Declared"}[k]
+	return [...]string{"open", "write", "order", "dismissal", "refusal", "Intact", "Vouched", "Recovered", "Declared"}[k]
 }
 
 // A log is named by its last entry, and zero is empty. All the logs of a state share one
@@ -62,11 +63,12 @@ type entry struct {
 	kind   kind
 
 	// The rest describes the log that ends here.
-	facts    facts
-	root     generation
-	standing log  // without its provisional tail
-	kept     log  // without the openings that end such a tail
-	doubt    bool // its standing leaves the cell in doubt
+	facts     facts
+	root      generation
+	standing  log        // without its provisional tail
+	kept      log        // without the openings that end such a tail
+	doubt     bool       // the cell has to recover, even if its members have forgotten nothing
+	dismissed generation // of its last dismissal, unless a recovery follows that
 }
 
 type tree [20]entry
@@ -121,7 +123,14 @@ func (t *tree) extend(parent log, at term, k kind, learned facts) log {
 	if k > intact {
 		e.root = at.generation
 	}
-	e.doubt = e.doubt && k != recovered || k == declared || k == refusal
+	switch k {
+	case dismissal:
+		e.doubt, e.dismissed = true, at.generation
+	case refusal:
+		e.doubt = true
+	case recovered:
+		e.doubt, e.dismissed = false, 0
+	}
 	t[l] = e
 	return l
 }

@@ -127,6 +127,7 @@ func (x *step) commit(l *member, point log) {
 	s, t := &x.next, &x.next.tree
 	s.forked = s.forked || t[s.committed].term.generation == l.term.generation && !t.holds(point, s.committed)
 	earlier := t.prefixes(s.committed)
+	s.ordered = s.ordered && t.inDoubt(point)
 	l.role, s.committed, s.testifies = serving, point, x.testifies(s, l, point)
 	if !s.testifies {
 		return

@@ -28,6 +28,8 @@ type Rules struct {
 	Renounce bool
 	// Begun keeps a generation that has such records from being found intact after all.
 	Begun bool
+	// Lapse renews a dismissal in a later generation only if no region has heard of its root.
+	Lapse bool
 	// Accepted counts a founder only once it has been heard in the generation.
 	Accepted bool
 	// Absence keeps a cell that was formed without a member from speaking for it.
@@ -37,7 +39,7 @@ type Rules struct {
 // Current are the rules that the code follows.
 var Current = Rules{
 	Formations: true, Standing: true, Marks: true, MarkedLog: true, MarkedTerm: true,
-	Roots: true, Fence: true, Renounce: true, Begun: true, Accepted: true, Absence: true,
+	Roots: true, Fence: true, Renounce: true, Begun: true, Lapse: true, Accepted: true, Absence: true,
 }
 
 // A Budget bounds how often each thing happens in a run. All else is unbounded.
@@ -124,10 +126,10 @@ func (s *state) onDisks() (all facts) {
 // that a cell needs to come back.
 func (s state) calmed() state {
 	s.calm, s.left = true, Budget{Timeouts: 3, Formations: 3, Elections: 3}
-	s.testifies, s.confirmed, s.held = false, 0, 0
+	s.testifies, s.confirmed, s.held, s.ordered = false, 0, 0, false
 	for i := range s.members {
 		m := &s.members[i]
-		m.invitations, m.ticket, m.said, m.forgot, m.proven = [2]formation{}, 0, [2]answer{}, false, false
+		m.invitations, m.ticket, m.said, m.forgot, m.proven, m.named = [2]formation{}, 0, [2]answer{}, false, false, false
 	}
 	for l := range s.tree {
 		s.tree[l].facts = 0
@@ -143,12 +145,12 @@ func (s state) without(i id) state {
 
 func withoutAMember(s state) []state { return []state{s.without(0), s.without(1), s.without(2)} }
 
-// inTheDark supposes any two members that forgot nothing, unless a root is being made.
+// inTheDark supposes any two members that forgot nothing, unless a recovery or an order is under way.
 func inTheDark(s state) (cases []state) {
 	s.dark = true
-	root := s.known
-	for _, m := range s.members {
-		root = max(root, s.tree[m.log].root)
+	root := s.tree[s.committed].root
+	if root < s.known || s.tree[s.committed].doubt || some(&s, func(m member) bool { return s.tree[m.log].root > root }) {
+		return nil
 	}
 	able := func(i id) bool {
 		m := s.members[i]

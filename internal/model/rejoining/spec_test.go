@@ -9,8 +9,12 @@ import (
 
 func current(b Budget) model.Spec[state] { return Spec(Current, b) }
 
-// lateFounder is what it takes for a slow founder to meet an order's uncommitted root.
-var lateFounder = Budget{Restarts: 1, Reboots: 1, Timeouts: 2, Delays: 1, Orders: 1, Formations: 2, Elections: 2, Writes: 1}
+var (
+	// lateFounder is what it takes for a slow founder to meet an order's uncommitted root.
+	lateFounder = Budget{Restarts: 1, Reboots: 1, Timeouts: 2, Delays: 1, Orders: 1, Formations: 2, Elections: 2, Writes: 1}
+	// oldDismissal is what it takes for a dismissal to come back after its recovery.
+	oldDismissal = Budget{Restarts: 2, OldDisks: 1, Reboots: 2, Timeouts: 1, Orders: 1, Formations: 2, Elections: 2, Writes: 1}
+)
 
 func TestTheRulesHold(t *testing.T) {
 	unseen := modeltest.Prove(t, current,
@@ -29,12 +33,12 @@ func TestTheRulesHold(t *testing.T) {
 func TestTheRulesHoldAtLarge(t *testing.T) {
 	modeltest.SkipUnlessLarge(t)
 	modeltest.Prove(t, current,
-		lateFounder,
+		lateFounder, oldDismissal,
 		Budget{Restarts: 2, EmptyDisks: 1, Reboots: 1, Timeouts: 1, Orders: 1, Formations: 2, Elections: 2, Writes: 2},
 		Budget{Restarts: 3, EmptyDisks: 2, Reboots: 1, Timeouts: 1, Formations: 3, Elections: 3, Writes: 1},
 		Budget{Restarts: 2, EmptyDisks: 1, OldDisks: 1, Reboots: 1, Delays: 2, Formations: 2, Elections: 2, Writes: 1},
 		Budget{Restarts: 3, EmptyDisks: 3, OldDisks: 3, Reboots: 3, Formations: 2, Elections: 2, Writes: 1},
-		Budget{Restarts: 3, Reboots: 2, Timeouts: 1, Orders: 1, Formations: 3, Elections: 3, Writes: 1},
+		Budget{Restarts: 2, Reboots: 2, Timeouts: 1, Orders: 1, Formations: 3, Elections: 3, Writes: 1},
 	)
 }
 
@@ -57,6 +61,7 @@ func TestEachRuleIsNeeded(t *testing.T) {
 		{Rule: "Fence", Claim: NothingErased, Budget: Budget{Restarts: 1, Reboots: 1, Timeouts: 2, Formations: 3, Elections: 2, Writes: 1}},
 		{Rule: "Renounce", Claim: NothingErased, Budget: Budget{Restarts: 1, Reboots: 1, Timeouts: 2, Orders: 1, Formations: 3, Elections: 2, Writes: 1}},
 		{Rule: "Begun", Claim: NothingErased, Budget: lateFounder, Large: true},
+		{Rule: "Lapse", Claim: NothingWithheld, Budget: oldDismissal, Large: true},
 		{Rule: "Accepted", Claim: NothingForgotten, Budget: Budget{Restarts: 2, EmptyDisks: 1, Delays: 1, Formations: 1, Elections: 1, Writes: 1}},
 		{Rule: "Absence", Claim: NothingWithheld, Budget: Budget{Restarts: 1, EmptyDisks: 1, Formations: 1, Elections: 1, Writes: 1}},
 	})

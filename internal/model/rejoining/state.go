@@ -63,6 +63,7 @@ type member struct {
 	said   [2]answer
 
 	// The rest is known only to the model.
+	named  bool // a dismissal is of this member
 	past   logs // every log that its disk has had
 	forgot bool // its disk has lost something since it was last found unbroken
 	proven bool // no reboot or loss has cost it its mark since then
@@ -120,6 +121,7 @@ type state struct {
 	confirmed facts
 	held      facts // confirmed by a cell not in doubt, and on some disk ever since
 	forked    bool
+	ordered   bool // a dismissal is in force: no recovery has been committed since
 }
 
 // rename passes every reference to a log through a function.

@@ -49,36 +49,55 @@ func (x *step) hearOfLaterRoot(i id) {
 	x.offer("%v hears that another region knows of %v", i, x.from.known)
 }
 
-// obey takes an operator's order. One that vouches for the disks is true.
+// obey takes an operator's order, with the help of a follower. One that vouches for the
+// disks is true. A dismissal may instead be found in the log.
 func (x *step) obey(i id) {
-	l := &x.from.members[i]
-	if x.from.left.Orders == 0 || !x.from.settled(l) || x.from.established(l) {
+	l, ordering := &x.from.members[i], x.from.left.Orders > 0
+	if !x.from.settled(l) || x.from.established(l) {
 		return
 	}
 	for _, j := range i.others() {
-		if m := &x.from.members[j]; !m.inRaft() || m.term != l.term {
+		m, third, last := &x.from.members[j], size-i-j, x.from.tree[l.log]
+		if !m.inRaft() || m.term != l.term {
 			continue
 		}
-		if l.founding.honest >= quorum && !x.from.tree[l.log].doubt {
-			s, l := x.commitOrder(i, j)
+		if ordering && l.founding.honest >= quorum && !last.doubt {
+			s, l := x.commitOrder(i, j, order)
 			s.append(l, vouched, 0)
 			x.offer("an operator vouches to %v for the rebooted disks, and %v logs the order", i, j)
 		}
-		if l.founding.all < size {
-			s, l := x.commitOrder(i, j)
-			s.held &= s.tree[l.log].facts
-			s.append(l, declared, declaration)
-			x.offer("an operator declares to %v that the absent member is lost, and %v logs the order", i, j)
+		if l.founding.all == size {
+			continue
+		}
+		if ordering {
+			s, l := x.commitOrder(i, j, dismissal)
+			s.members[third].named, s.ordered = true, true
+			s.declare(l)
+			x.offer("an operator declares to %v that %v is lost, and %v logs the order", i, third, j)
+		}
+		open := last.dismissed == l.term.generation || !x.Lapse || !x.from.dark && x.from.known < last.dismissed
+		if last.dismissed != 0 && x.from.members[third].named && open {
+			s, l := x.begin(i)
+			s.declare(l)
+			x.offer("%v finds that %v was declared lost, and goes on without it", i, third)
 		}
 	}
 }
 
 // commitOrder begins a step with the record that must precede an order's root.
-func (x *step) commitOrder(leader, follower id) (*state, *member) {
+func (x *step) commitOrder(leader, follower id, k kind) (*state, *member) {
 	s, l := x.begin(leader)
 	s.left.Orders--
-	s.append(l, order, 0)
+	s.append(l, k, 0)
 	s.setLog(&s.members[follower], l.log)
 	x.commit(l, l.log)
 	return s, l
+}
+
+// declare gives up what only the absent member has. That is excused while the order is in force.
+func (s *state) declare(l *member) {
+	if s.ordered {
+		s.held &= s.tree[l.log].facts
+	}
+	s.append(l, declared, declaration)
 }

@@ -1,0 +1,56 @@
+# Model checking: three small models, bounded by faults
+
+## Problem
+
+Five ways to lose a write had survived 140,000 seeds, and the rules that replaced them were argued just as the old ones had been. Such a loss takes three or four faults, each in a window of milliseconds. A seed draws that by luck, and a search does not need any.
+
+The model was written beside the code, from its design and then from the code itself. [Silent holders](silent-holders.md) has the rules that it overturned. This is about the model.
+
+## Options
+
+| Tool | Verdict |
+|---|---|
+| TLA+ and TLC | The field's own notation. But the tests need only Go, and a check that needs Java would be run less. Not tried. |
+| Search the real code's states | No gap between model and product. A cell's state has Raft's, a store and timers in it, and can be neither copied nor compared. Not tried. |
+| **A checker in Go, of about 300 lines** | 1.6 million states a second on 8 cores, or about half that while it also searches for progress from each. |
+
+| Shape | Verdict |
+|---|---|
+| Every member of every region | The product of the sizes below. Not tried. |
+| **A cell, the regions and a load, apart** | Each assumes what another shows. The seam is the weak place: a promise made in doubt had to be added to the cell's model before it could see one being lost. |
+
+## Keeping it small
+
+The first version made every message a step of its own. Two restarts, two formations and two elections took 5.8 million states, and several of the losses need three of each.
+
+| Change | Effect |
+|---|---|
+| A formation, an election and a round happen at once, unless a *delay* is spent on one of their messages | 0.6 million states for the same budget without delays. With one they were 20 million, when a timeout was allowed too. The worst hole needed just one. |
+| All logs of a state are paths in one tree, so a log, a point and an old disk are each a byte | "Any earlier disk" is a set of bits, and needs no step that takes a snapshot. |
+| No member names another: a slow answer is kept by its sender, under the asker's ticket | Symmetry is a sort. |
+| The cell starts one formation after its last recovery | A generation that no region knows of is there from the start. Finding the loss that roots prevent went from not within 12 s to 1.4 million states. |
+
+Progress is checked as reachability, from every state, with the faults ended. That search first took over 40 s where the plain one took 3. It spent its elections on cells that had a leader. It now respects loyalty and hears every member that is there, which is also the stronger claim.
+
+## What it found, and what I did
+
+Three holes were found by argument while reading the design for the model: an intact generation that no region knows of, a mark without its term, and a superseded cell that takes others' writes. The model confirmed each. It also confirmed a fourth, from reading the code: an old declaration that renews itself. I had offered a cheap cure for that, and it refuted the cure in 17 steps. It found four more itself:
+
+| Hole | Steps |
+|---|---|
+| A founder that answered, and then committed more, counted although it never accepted | 8 |
+| An order's uncommitted root outranked writes that were confirmed later | 13 |
+| A vouch that kept its root lost to an intact generation that never committed | 14 |
+| A slow founder made a generation intact after an order had been committed in it | 14 |
+
+The third of these was my own cure for the second. I proposed it before the run that refuted it had been made.
+
+The last shows the limit of a budget. I suspected it, and two runs passed. It took four restarts, only because the model had no other way to make three healthy members form again. The code has one, and with that step one restart is enough.
+
+Several alarms were the model's own faults. A partial cell's restored disk counted as a holder. A write that was turned away was confirmed by a later commit. A round that ended in the lapse of a declaration was skipped. That last one hid states rather than inventing them, and only the search for progress showed it.
+
+The claim about a dark region was narrowed four times, each after a run that broke it. In all of them a recovery or an order had begun to make a new root, and two members with good marks then had to wait for the region. That is intended, and the claim now says so. One of them took 51 million states.
+
+## Not settled
+
+With two declarations in one run, an operator can give up both other regions of three while one of them is recovering from the other. The cell then serves alone, and tells nobody. No write that a disk holds is overwritten in those 13 million states, but what was given up is taken again.
