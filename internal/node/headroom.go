@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/homestead-db/homestead/internal/headroom"
+	"github.com/homestead-db/homestead/internal/openfiles"
 )
 
 const (
@@ -28,7 +29,7 @@ func (n *node) openDisk() {
 	if fs == nil {
 		fs = vfs.Default
 	}
-	n.disk = headroom.NewDisk(fs, n.config.Dir, func(err error) { n.logger.Warn("waiting for room on the disk", "error", err) })
+	n.disk = headroom.NewDisk(openfiles.Patient(fs), n.config.Dir, func(err error) { n.logger.Warn("waiting for room on the disk", "error", err) })
 	n.disk.DropBallast()
 }
 

@@ -225,8 +225,7 @@ func (n *node) serve(ctx context.Context) (err error) {
 	case err = <-failed:
 	case why := <-n.evicted:
 		n.stopServer(ctx) // there is no peer left to hand anything to
-		<-failed          // so that the port is free
-		return fmt.Errorf("%s was refused its name: %w", n.self.Name, why)
+		return errors.Join(fmt.Errorf("%s was refused its name: %w", n.self.Name, why), <-failed)
 	case <-ctx.Done():
 		n.logger.Info("shutting down")
 	}

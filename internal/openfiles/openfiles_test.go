@@ -1,8 +1,13 @@
 package openfiles
 
 import (
+	"errors"
 	"slices"
+	"syscall"
 	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 )
 
 func TestSharesStayWithinTheLimit(t *testing.T) {
@@ -16,6 +21,27 @@ func TestSharesStayWithinTheLimit(t *testing.T) {
 	}
 	if Limit(1024).Check(12) != nil || Limit(1024).Check(1000) == nil {
 		t.Error("1,024 files must do for 12 nodes, and not for 1,000")
+	}
+}
+
+func TestOpeningWaitsForAFile(t *testing.T) {
+	tries := 0
+	fs := Patient(errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(errorfs.Op) error {
+		if tries++; tries%3 != 0 {
+			return syscall.EMFILE
+		}
+		return nil
+	})))
+	_, created := fs.Create("file", vfs.WriteCategoryUnspecified)
+	_, read := fs.Open("file")
+	_, written := fs.OpenReadWrite("file", vfs.WriteCategoryUnspecified)
+	_, synced := fs.OpenDir("")
+	_, listed := fs.List("")
+	if err := errors.Join(created, read, written, synced, listed); err != nil {
+		t.Error(err)
+	}
+	if _, err := fs.Open("absent"); err == nil || tries != 18 {
+		t.Errorf("an absent file gave %v, after %d tries in all", err, tries)
 	}
 }
 
