@@ -6,12 +6,14 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/homestead-db/homestead/internal/topology"
 	"github.com/homestead-db/homestead/internal/transport"
 )
 
 // A network is the links between all processes.
 type network struct {
 	links [][]link // by sender and receiver
+	pipes [topology.MaxRegions][topology.MaxRegions]pipe
 	weather
 	// fingerprint covers every frame and its time, to show that runs repeat.
 	fingerprint uint64
@@ -22,7 +24,7 @@ type network struct {
 // A link is one direction between two processes.
 type link struct {
 	cuts    int
-	arrives [transport.Bulk + 1]time.Duration // the last frame of each class that kept its order
+	sockets [transport.Bulk + 1]socket
 }
 
 // weather is the chance of each accident that a frame can have. The real
@@ -53,6 +55,20 @@ func (w *world) transmit(from, to *process, class transport.Class, frame []byte)
 		return
 	}
 	frame = bytes.Clone(frame)
+	patience, receiver := second, to.life
+	if class == transport.Bulk {
+		patience *= 10
+	}
+	w.carry(w.pipe(from.node.Region, to.node.Region), &link.sockets[class], len(frame), patience, func() {
+		if link.cuts == 0 {
+			w.propagate(from, to, receiver, class, frame)
+		}
+	})
+}
+
+// propagate takes a frame that has left its sender to the life that it is meant for.
+func (w *world) propagate(from, to *process, receiver *life, class transport.Class, frame []byte) {
+	n := &w.network
 	latency := w.cluster.RTT[from.node.Region][to.node.Region]/2 + w.between(50*microsecond, 250*microsecond)
 	if class != transport.Calls {
 		straggles := w.chance(n.straggle)
@@ -64,9 +80,9 @@ func (w *world) transmit(from, to *process, class transport.Class, frame []byte)
 			return
 		}
 	}
-	link.arrives[class] = max(link.arrives[class], w.now+latency)
-	receiver := to.life
-	w.queue.push(link.arrives[class], func() { receiver.arrive(from, frame) })
+	s := &n.link(from, to).sockets[class]
+	s.arrives = max(s.arrives, w.now+latency)
+	w.queue.push(s.arrives, func() { receiver.arrive(from, frame) })
 }
 
 func (l *life) arrive(from *process, frame []byte) {

@@ -10,7 +10,6 @@ import (
 	"github.com/homestead-db/homestead/internal/history"
 	"github.com/homestead-db/homestead/internal/lane"
 	"github.com/homestead-db/homestead/internal/topology"
-	"github.com/homestead-db/homestead/internal/transport"
 )
 
 // These scripts are about the order of a connection, and of a session. Most need no
@@ -55,9 +54,9 @@ func (w *world) persist(send func(request) *request, r request) (last *request) 
 // stall holds up all that a process sends to another from now on, in order, as a
 // connection does whose packets are being lost.
 func (w *world) stall(from, to *process, d time.Duration) {
-	arrives := &w.network.link(from, to).arrives
-	for class := range transport.Bulk + 1 {
-		arrives[class] = max(arrives[class], w.now+d)
+	sockets := &w.network.link(from, to).sockets
+	for class := range sockets {
+		sockets[class].arrives = max(sockets[class].arrives, w.now+d)
 	}
 }
 
