@@ -27,7 +27,9 @@ Opening Pebble writes a manifest. A ballast file of 4 MiB holds the room for tha
 
 A share of the disk is the usual rule. It would call a new node full on a laptop with 50 GB free of 1 TB. So the reserve goes by what the node holds: 256 MiB for what is in flight and for the log, the writes that await a checkpoint, and the largest shard. Each checkpoint spans its shard, so a merge may write all of that before it frees any. Rewriting narrow ranges would not have helped, since a table's file goes only with its last range.
 
-The price is paid by small disks and few shards. A disk of 1 GiB with six shards is full at 472 MiB of values. For 12 replicas of 20 GB the reserve is 8% of the data.
+The price is paid by small disks and few shards. A disk of 1 GiB with six shards was full at 472 and 514 MiB of values, in two runs. For 12 replicas of 20 GB the reserve is 8% of the data.
+
+With one region on 800 MiB and the rest on 1 GiB, sixteen connections wrote up to 37 MiB a second. No disk fell below 301 MiB free, and writes resumed 2 to 3 s after the deletes.
 
 ## Which writes go on
 
@@ -45,5 +47,5 @@ Pebble merges when more is written, and rewrites blob files when 30% of their va
 
 - A single disk that is too small for its node's data steps aside for good, as it cannot reach the deletes without the writes before them. The same goes for a region that returns to more than fits.
 - A merge's output counts as used, so near the limit writes can be refused while one runs.
-- Outcomes of very small deletes are larger than what they delete. Some three million would use up the reserve.
+- Outcomes of very small deletes are larger than what they delete. At some 80 bytes each, three million would use up the reserve.
 - Placement takes no account of room.
