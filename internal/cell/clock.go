@@ -12,9 +12,6 @@ import (
 // That includes the calls that it has yet to run: their deadlines may have passed unseen.
 // It hands them back by leaving its office, and routers send again those still wanted.
 func (c *Cell) VoidLeases() {
-	if c.clock.Restless() {
-		c.group.StepAside()
-	}
 	c.group.VoidLease()
 	if l := c.leader; l != nil {
 		l.envoy.VoidLeases()

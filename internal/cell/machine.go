@@ -32,6 +32,16 @@ func (m machine) Complete() bool { return m.lanes.Retains() }
 
 func (m machine) InDoubt() bool { return m.lanes.Doubt }
 
+func (m machine) Troubled() bool {
+	l, now := m.leader, m.env.Now()
+	for region := range topology.Region(len(l.contacts)) {
+		if region != m.self.Region && now-l.since > contactTime && !l.reaches(region, now) {
+			return true
+		}
+	}
+	return false
+}
+
 func (m machine) Lead() {
 	m.store.SetWarm(true)
 	m.counters.Elections++

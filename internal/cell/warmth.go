@@ -36,5 +36,4 @@ func (c *Cell) tickWarmth() {
 	}
 }
 
-// Warming also keeps the lead from a machine that could not hold on to its leases.
-func (m machine) Warming() bool { return m.warmth.filling || m.clock.Restless() }
+func (m machine) Warming() bool { return m.warmth.filling }

@@ -47,8 +47,8 @@ func (g *Group) tickFollower(now time.Duration) {
 		g.logger.Debug("rejoining, as no leader has brought the replica up to date")
 		g.startRejoin()
 	case eligible && now >= f.campaignAt && now >= f.loyalUntil && !g.env.DiskStalled() && !g.farBehind():
-		g.scheduleCampaign(now + heartbeatInterval)
-		_ = g.raft.Campaign() // only asks for pre-votes, which changes no role and cannot fail
+		g.scheduleCampaign(now + heartbeatInterval + 8*g.env.Fitness().Delay) // time for the answers
+		_ = g.raft.Campaign()                                                 // only asks for pre-votes, which changes no role and cannot fail
 		if f.leaderless(now) {
 			g.greet(g.members.Voters, f.ticket) // the answers show if it was removed while it was away
 		}
@@ -76,6 +76,16 @@ func (g *Group) onHeartbeat(from topology.NodeID, m *Heartbeat) {
 	case !g.inGeneration(m.Term):
 		return
 	}
+	if m.Farewell {
+		if f.leader == from {
+			f.leader, f.loyalUntil = 0, now
+			g.scheduleCampaign(now)
+		}
+		return
+	}
+	if m.Scout {
+		g.env.Scout()
+	}
 	f.leader, f.heardAt, f.loyalUntil = from, now, now+loyaltyTime
 	g.spent = m.Spent
 	g.scheduleCampaign(now + electionTimeout)
@@ -100,8 +110,9 @@ func (g *Group) onHeartbeat(from topology.NodeID, m *Heartbeat) {
 	committed := min(Index(g.raft.BasicStatus().GetCommit()), last)
 	g.env.Send(from, &Pulse{
 		Term: g.term, SentAt: m.SentAt, Ticket: f.ticket,
-		Committed: g.log.pointAt(committed), Saved: g.saved, Warming: g.machine.Warming(),
-		Settled: g.sure() && !g.withdrawn && last-g.applied.Index < settledEntries && g.machine.Complete(),
+		Committed: g.log.pointAt(committed), Saved: g.saved,
+		Reluctant: g.machine.Warming() || now < g.rest.until, Fitness: g.env.Fitness(),
+		Settled: g.sure() && !g.withdrawn && last-g.applied.Index < settledEntries, Complete: g.machine.Complete(),
 	})
 }
 

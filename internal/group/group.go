@@ -10,7 +10,7 @@
 //     A mark outside the disk may show that nothing was forgotten after all (mark.go).
 //   - Heartbeats, a timed lease and election timers (leader.go, follower.go).
 //     Raft's own clock never ticks, so runs are repeatable from a seed.
-//   - Changes of membership (members.go).
+//   - Changes of membership (members.go), and of the leader (fitness.go).
 //   - Sending entries at once to just one follower (thrift.go), and reading old
 //     ones in the background (readback.go, backlog.go).
 //
@@ -52,6 +52,10 @@ type Env interface {
 	Background(work, done func())
 	// DiskStalled reports whether a sync is long overdue.
 	DiskStalled() bool
+	// Fitness measures the node. It knows which regions that reaches only for a moment
+	// after each call of Scout.
+	Fitness() Fitness
+	Scout()
 }
 
 // Machine is the state that a group replicates.
@@ -65,6 +69,8 @@ type Machine interface {
 	// Complete reports that the machine needs no entries from before this replica's
 	// log began. Until then the replica takes no other's place.
 	Complete() bool
+	// Troubled reports that a leader's machine does not reach every other region.
+	Troubled() bool
 	// InDoubt reports that the machine may lack what the group once committed. The
 	// members then stay as they are, since one of them may have it.
 	InDoubt() bool
@@ -157,6 +163,7 @@ type Group struct {
 	formation *Formation // of the present generation, if this replica is a founder
 
 	withdrawn bool
+	rest      rest
 	follower  follower
 	leader    *leader // set while Raft says that this replica leads
 }

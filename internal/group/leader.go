@@ -9,12 +9,9 @@ import (
 	"github.com/homestead-db/homestead/internal/topology"
 )
 
-const (
-	// isolationTimeout is how long a leader stays one without a lease.
-	isolationTimeout = 500 * time.Millisecond
-	// steadyTime is how long a member is settled before it is preferred again.
-	steadyTime = 3 * time.Second
-)
+// isolationTimeout is how long a leader stays one without a lease. Its successor must be
+// heard in the other regions before their leases to the cell run out.
+const isolationTimeout = 250 * time.Millisecond
 
 // leader is the state of a replica that leads in the present term.
 type leader struct {
@@ -29,6 +26,8 @@ type leader struct {
 	changing  bool              // a change of members is in the log, and not yet applied
 	resigned  bool              // it is handing over, and will never serve in this term
 	resignEnd time.Duration
+	moving    bool // a change of members is due
+	scouting  bool // it wants to know which regions the members reach
 }
 
 // peer is what a leader knows of another member.
@@ -42,9 +41,13 @@ type peer struct {
 	loyalAsOf    time.Duration // when the last heartbeat that it answered was sent
 	settledSince time.Duration // zero if it is not settled
 	match, saved Index
-	warming      bool
-	probe        bool // Raft's next append must go out even if empty
-	flowing      bool // its last response accepted an append
+	heardAt      time.Duration
+	complete     bool
+	reluctant    bool
+	fitness      Fitness
+	fartherSince time.Duration // it seems to reach more regions than the leader
+	probe        bool          // Raft's next append must go out even if empty
+	flowing      bool          // its last response accepted an append
 	held         *Raft
 	heldBytes    int
 }
@@ -88,7 +91,7 @@ func (l *leader) acknowledged(from topology.NodeID, m *Raft) bool {
 }
 
 func (p *peer) settledFor(d, now time.Duration) bool {
-	return p != nil && p.settledSince != 0 && now-p.settledSince >= d && now-p.loyalAsOf < leaseTime
+	return p != nil && p.settledSince != 0 && now-p.settledSince >= d && now-p.heardAt < leaseTime
 }
 
 func (g *Group) beginLeadership() {
@@ -124,7 +127,9 @@ func (g *Group) stopServing() {
 
 func (g *Group) abdicate(cause string) {
 	g.logger.Warn("giving up the lead of the cell", "cause", cause)
+	farewell := &Heartbeat{Term: g.term, Members: g.members, Farewell: true}
 	g.raiseTerm(g.term + 1)
+	g.send(g.members.Voters, farewell)
 }
 
 // LeaseEnd returns the time until which no other replica can lead. It is zero
@@ -142,18 +147,24 @@ func (g *Group) tickLeader(now time.Duration) {
 		g.sendHeld(p)
 	}
 	g.backlog.tick()
+	lapsed := now > max(l.leaseEnd, l.since)+isolationTimeout
 	switch {
 	case g.env.DiskStalled():
 		g.abdicate("the disk does not respond")
-	case now > max(l.leaseEnd, l.since)+isolationTimeout:
+	case lapsed && now > g.quorumAsOf(func(p *peer) time.Duration { return p.heardAt })+leaseTime+isolationTimeout:
 		g.abdicate("no quorum answers")
+	case lapsed && len(g.successors(now)) > 0:
+		g.abdicate("answers come too late for a lease")
 	case l.resigned && now > l.resignEnd:
 		g.abdicate("the successor did not take over")
 	case now >= l.beatAt:
 		g.beat(now)
-		if l.serving && !g.establishIfIntact() && !g.changeMembers(now) {
-			g.preferLeader(now)
+		if l.serving && !g.establishIfIntact() {
+			l.moving = g.changeMembers(now)
 		}
+	}
+	if g.leader == l && l.serving && !l.changing {
+		g.chooseLeader(now)
 	}
 }
 
@@ -171,7 +182,7 @@ func (g *Group) beat(now time.Duration) {
 
 func (g *Group) beatTo(p *peer, now time.Duration) {
 	g.env.Send(p.id, &Heartbeat{
-		Term: g.term, SentAt: now, Members: g.members, Spent: g.spent,
+		Term: g.term, SentAt: now, Members: g.members, Spent: g.spent, Scout: g.leader.scouting,
 		Ticket: p.ticket, Rebuild: p.rebuild, Commit: min(p.match, g.applied.Index),
 	})
 }
@@ -193,7 +204,8 @@ func (g *Group) onPulse(from topology.NodeID, m *Pulse) {
 		return
 	}
 	now := g.env.Now()
-	p.loyalAsOf, p.saved, p.warming = m.SentAt, m.Saved, m.Warming
+	p.loyalAsOf, p.saved, p.reluctant, p.fitness = m.SentAt, m.Saved, m.Reluctant, m.Fitness
+	p.heardAt, p.complete = now, m.Complete
 	g.renewLease()
 	// A member that is catching up has applied all that it has, and cannot tell.
 	if !m.Settled || p.ticket != m.Ticket || m.Committed.Index+settledEntries < g.applied.Index {
@@ -230,45 +242,17 @@ func (g *Group) prompt(id topology.NodeID) {
 }
 
 func (g *Group) renewLease() {
-	var loyal []time.Duration
+	g.leader.leaseEnd = g.quorumAsOf(func(p *peer) time.Duration { return p.loyalAsOf }) + leaseTime
+}
+
+// quorumAsOf returns the latest time that enough voters have reached to make a quorum with the leader.
+func (g *Group) quorumAsOf(timeOf func(*peer) time.Duration) time.Duration {
+	var times []time.Duration
 	for _, p := range g.leader.peers {
 		if g.members.votes(p.id) {
-			loyal = append(loyal, p.loyalAsOf)
+			times = append(times, timeOf(p))
 		}
 	}
-	slices.Sort(loyal)
-	others := g.members.quorum() - 1
-	g.leader.leaseEnd = loyal[len(loyal)-others] + leaseTime
-}
-
-// preferLeader hands the lead to the first of the wanted members.
-func (g *Group) preferLeader(now time.Duration) {
-	if p := g.leader.peer(g.Preferred()); p.settledFor(steadyTime, now) && g.members.votes(p.id) && !p.warming {
-		g.handOver(p.id, now)
-	}
-}
-
-// Withdraw prepares for a shutdown: the replica hands the lead over, and does not
-// offer to take it again.
-func (g *Group) Withdraw() {
-	g.withdrawn = true
-	g.resign()
-}
-
-// resign hands the lead, if this replica has it, to any member that is fit.
-func (g *Group) resign() {
-	now := g.env.Now()
-	for _, id := range slices.Concat(g.wanted(), g.members.Voters) {
-		if g.members.votes(id) && g.leader.peer(id).settledFor(0, now) && !g.leader.resigned {
-			g.handOver(id, now)
-			return
-		}
-	}
-}
-
-func (g *Group) handOver(to topology.NodeID, now time.Duration) {
-	g.logger.Info("handing over the lead of the cell", "to", to)
-	g.leader.resigned, g.leader.resignEnd = true, now+electionTimeout
-	g.stopServing()
-	g.raft.TransferLeader(uint64(to))
+	slices.Sort(times)
+	return times[len(times)-(g.members.quorum()-1)]
 }

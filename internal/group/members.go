@@ -118,7 +118,7 @@ func (g *Group) changeMembers(now time.Duration) bool {
 		m.Learner = 0
 	case m.Learner != 0:
 		p := g.leader.peer(m.Learner)
-		if !p.settledFor(0, now) || p.match+settledEntries < g.applied.Index || p.match == 0 {
+		if !p.settledFor(0, now) || !p.complete || p.match+settledEntries < g.applied.Index || p.match == 0 {
 			return false
 		}
 		m.Voters, m.Learner = m.all(), 0

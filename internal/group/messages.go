@@ -74,6 +74,9 @@ type Heartbeat struct {
 	Members Members
 	// Spent is how much of the log nobody is waiting for.
 	Spent Index
+	// Scout asks the follower to find out which regions it reaches. Farewell says instead
+	// that the leader has given up the term, and its lease.
+	Scout, Farewell bool
 	// Ticket is the follower's, from its last Pulse. The next two fields only
 	// hold for the follower that still has it.
 	Ticket  uint64
@@ -87,6 +90,8 @@ func (m *Heartbeat) Code(c *wire.Codec) {
 	wire.Int(c, &m.SentAt)
 	m.Members.Code(c)
 	wire.Int(c, &m.Spent)
+	c.Bool(&m.Scout)
+	c.Bool(&m.Farewell)
 	wire.Int(c, &m.Ticket)
 	c.Bool(&m.Rebuild)
 	wire.Int(c, &m.Commit)
@@ -100,11 +105,14 @@ type Pulse struct {
 	// leader forgets what it knew of it.
 	Ticket    uint64
 	Committed Point
-	// Settled says that the follower is sure and complete, and has applied nearly all its log.
+	// Settled says that the follower is sure, and has applied nearly all its log.
 	Settled bool
-	// Saved and Warming are the machine's.
-	Saved   Index
-	Warming bool
+	// Complete is the machine's.
+	Complete bool
+	// Reluctant says that it would rather not be handed the lead, unless the leader is ill.
+	Reluctant bool
+	Fitness   Fitness
+	Saved     Index // by the machine
 }
 
 // Code implements wire.Value.
@@ -115,7 +123,9 @@ func (m *Pulse) Code(c *wire.Codec) {
 	m.Committed.Code(c)
 	c.Bool(&m.Settled)
 	wire.Int(c, &m.Saved)
-	c.Bool(&m.Warming)
+	c.Bool(&m.Complete)
+	c.Bool(&m.Reluctant)
+	m.Fitness.Code(c)
 }
 
 type raftMessage = raftpb.Message

@@ -57,6 +57,8 @@ func (r *replica) Random() uint64                       { return 7 }
 func (r *replica) Send(_ topology.NodeID, m wire.Value) { r.sent = append(r.sent, m) }
 func (r *replica) Background(work, done func())         { r.AfterSync(func() { work(); done() }) }
 func (r *replica) AfterSync(done func())                { r.syncing = append(r.syncing, done) }
+func (r *replica) Fitness() Fitness                     { return Fitness{} }
+func (r *replica) Scout()                               {}
 func (r *replica) DiskStalled() bool                    { return false }
 func (r *replica) Append(_, _ []byte) wal.Location      { return wal.Location{Segment: 1} }
 func (r *replica) Read(wal.Location) ([]byte, error)    { return nil, wal.ErrReleased }
@@ -68,6 +70,7 @@ func (idleMachine) Warming() bool           { return false }
 func (idleMachine) Complete() bool          { return true }
 func (idleMachine) Saturated() bool         { return false }
 func (idleMachine) Disowned() []Disowned    { return nil }
+func (idleMachine) Troubled() bool          { return false }
 func (idleMachine) Lead()                   {}
 func (idleMachine) Follow()                 {}
 func (idleMachine) Rebuild(topology.NodeID) {}

@@ -14,15 +14,3 @@ func (g *Group) VoidLease() {
 	}
 	g.beat(l.since)
 }
-
-// StepAside hands the lead, if this replica has it, to a member that does not mind
-// taking it. So members that are all in the same trouble do not pass it around.
-func (g *Group) StepAside() {
-	now := g.env.Now()
-	for _, id := range g.succession() {
-		if p := g.leader.peer(id); p.settledFor(0, now) && !p.warming && g.members.votes(id) && !g.leader.resigned {
-			g.handOver(id, now)
-			return
-		}
-	}
-}

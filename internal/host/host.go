@@ -23,6 +23,7 @@ import (
 	"github.com/homestead-db/homestead/internal/directory"
 	"github.com/homestead-db/homestead/internal/group"
 	"github.com/homestead-db/homestead/internal/headroom"
+	"github.com/homestead-db/homestead/internal/health"
 	"github.com/homestead-db/homestead/internal/router"
 	"github.com/homestead-db/homestead/internal/store"
 	"github.com/homestead-db/homestead/internal/tally"
@@ -88,10 +89,12 @@ type Host struct {
 	byShard   []atomic.Pointer[cell.Cell]
 	directory *directory.Directory
 	router    *router.Router
+	health    *health.Monitor
 	log       sharedLog
 	outbox    outbox
 
 	tickAt, canvassAt time.Duration
+	dueAt             time.Duration // when Advance asked to be called
 	round             round
 }
 
@@ -102,11 +105,12 @@ func New(cfg Config) (*Host, error) {
 	h.clock = clock.New(cfg.Env, cfg.Logger)
 	h.openDirectory()
 	h.router = router.New(cfg.Cluster, cfg.Self, routerEnv{h})
+	h.health = health.New(cfg.Cluster, cfg.Self.Region, healthEnv{h})
 	h.outbox.init(cfg, &h.format)
 	if cfg.Store == nil {
 		return h, nil
 	}
-	if err := h.log.open(cfg); err != nil {
+	if err := h.log.open(cfg, h.health); err != nil {
 		return nil, fmt.Errorf("opening the log: %w", err)
 	}
 	for shard := range topology.Shard(cfg.Cluster.Shards) {
@@ -166,6 +170,7 @@ func (h *Host) Handle(e Event) {
 		h.outbox.add(e.from, transport.Control, 0, h.clock.Answer(m))
 	case *clock.Answer:
 		h.clock.Hear(e.from, m)
+		h.noteAnswer(e.from)
 	default:
 		if m, ok := e.message.(*group.Raft); ok && len(m.Entries) > 0 {
 			h.round.heard(e.from, h.env.Now())
@@ -183,9 +188,20 @@ func (h *Host) Handle(e Event) {
 func (h *Host) Advance() (next time.Duration) {
 	h.watchClock()
 	now := h.env.Now()
+	if h.dueAt != 0 {
+		h.health.Turned(now - h.dueAt)
+	}
+	h.dueAt = max(now, h.advance(now))
+	return h.dueAt
+}
+
+func (h *Host) advance(now time.Duration) (next time.Duration) {
 	if now >= h.tickAt {
 		h.tickAt = now.Truncate(tickInterval) + tickInterval
 		h.tickClock(now)
+		if len(h.cells) > 0 {
+			h.health.Tick(now)
+		}
 		for _, c := range h.cells {
 			c.Tick()
 		}

@@ -7,6 +7,7 @@ import (
 	"github.com/homestead-db/homestead/internal/cell"
 	"github.com/homestead-db/homestead/internal/group"
 	"github.com/homestead-db/homestead/internal/headroom"
+	"github.com/homestead-db/homestead/internal/health"
 	"github.com/homestead-db/homestead/internal/store"
 	"github.com/homestead-db/homestead/internal/tally"
 	"github.com/homestead-db/homestead/internal/topology"
@@ -41,6 +42,7 @@ type Replay = func(record []byte, at wal.Location) error
 // covers whatever was appended while the last one ran.
 type sharedLog struct {
 	cfg     Config
+	health  *health.Monitor
 	disk    Disk
 	shards  []shardData
 	segment uint32 // the newest
@@ -59,8 +61,8 @@ type shardData struct {
 	checkpoint []byte
 }
 
-func (l *sharedLog) open(cfg Config) (err error) {
-	l.cfg, l.shards = cfg, make([]shardData, cfg.Cluster.Shards)
+func (l *sharedLog) open(cfg Config, health *health.Monitor) (err error) {
+	l.cfg, l.health, l.shards = cfg, health, make([]shardData, cfg.Cluster.Shards)
 	for shard := range l.shards {
 		l.shards[shard].log = group.NewLog(topology.Shard(shard), l, cfg.Env.Fail)
 	}
@@ -123,6 +125,7 @@ func (l *sharedLog) sync() {
 		}
 	}, func() {
 		took := l.cfg.Env.Now() - l.syncingAt
+		l.health.Synced(took)
 		if l.syncTimes.Observe(took); took > stallTime {
 			l.cfg.Logger.Info("the disk responds again", "sync_time", took.String())
 		}

@@ -12,6 +12,9 @@ import (
 // cleanRounds of requests in a row show that a cluster has gone on, and does not flap.
 const cleanRounds = 3
 
+// nodeOutage is how long one node's fault may hold any user up.
+const nodeOutage = 5 * second
+
 // An ordeal is faults that never end, and passing ones on top of them. After each,
 // the cluster must go on by itself.
 type ordeal struct {
@@ -49,6 +52,14 @@ var lastingFaults = slices.Concat(nodeFailures, []lastingFault{
 	{"cut of a node from its region", oneNode, func(o *ordeal, p *process) {
 		o.cut([]*process{p}, o.direction(), others(o.in(o.focus), p))
 	}},
+	{"cut of a node from other regions", oneNode, func(o *ordeal, p *process) {
+		o.cut([]*process{p}, o.direction(), o.outside(o.focus))
+	}},
+	{"cut of a node from one region", oneNode, func(o *ordeal, p *process) {
+		o.cut([]*process{p}, o.direction(), o.in(o.anyRegionBut(o.focus)))
+	}},
+	{"slow processor", oneNode, func(o *ordeal, p *process) { o.slow(p, slowness{turn: o.between(20*millisecond, 600*millisecond)}) }},
+	{"slow disk", oneNode, func(o *ordeal, p *process) { o.slow(p, slowness{disk: o.between(20*millisecond, 1500*millisecond)}) }},
 	{"cut between nodes", oneNode, func(o *ordeal, p *process) {
 		other := pick(o.random, others(o.nodesIn(o.focus), p)...)
 		o.impaired = append(o.impaired, other)
@@ -86,7 +97,8 @@ func (w *world) endure(fault lastingFault) {
 
 func (o *ordeal) inflict(f lastingFault) {
 	o.cover("fault: lasting " + f.name)
-	o.underLoad(func() {
+	alone, takeovers := f.scope == oneNode && o.dark == 0, o.coverage[takeover]
+	outage := o.underLoad(func() {
 		victim := o.victim()
 		switch f.cause(o, victim); f.scope {
 		case oneNode:
@@ -96,16 +108,23 @@ func (o *ordeal) inflict(f lastingFault) {
 		case oneLink:
 		}
 	})
+	if alone && outage > nodeOutage {
+		o.failf("one node's fault held users up for too long\n  %v", outage)
+	} else if alone && o.coverage[takeover] > takeovers {
+		o.failf("one node's fault caused a takeover")
+	}
 }
 
-// underLoad causes a fault while clients are at work, and then demands progress.
-func (o *ordeal) underLoad(fault func()) {
+// underLoad causes a fault while clients are at work, and then demands progress. It returns
+// how long that took.
+func (o *ordeal) underLoad(fault func()) time.Duration {
 	clients := o.startWorkload(400*millisecond, 0.02)
 	o.run(o.between(0, 500*millisecond))
+	began := o.now
 	fault()
 	o.run(o.between(0, second))
 	clients.stopped = true // or the smallest layouts might never catch up
-	o.demandProgress()
+	return o.demandProgress() - began
 }
 
 // passingFault gives nodes of the region in focus any fates that the cluster must get
@@ -133,8 +152,8 @@ func (o *ordeal) passingFault() {
 }
 
 // demandProgress waits until every region that is not dark has its cells in order,
-// and serves all users.
-func (o *ordeal) demandProgress() {
+// and serves all users. It returns since when it has.
+func (o *ordeal) demandProgress() (since time.Duration) {
 	lit := slices.DeleteFunc(slices.Clone(o.nodes()), func(p *process) bool { return o.dark.Has(p.node.Region) })
 	var round []*request
 	clean, lack := 0, "requests are not answered"
@@ -155,9 +174,12 @@ func (o *ordeal) demandProgress() {
 		if clean == cleanRounds {
 			return ""
 		}
-		round = o.askEverywhere()
+		if round = o.askEverywhere(); clean == 0 {
+			since = o.now
+		}
 		return lack
 	})
+	return since
 }
 
 // askEverywhere has each gateway that is not dark write and read a user of each region.

@@ -27,7 +27,8 @@ type process struct {
 	// marks are in the machine's memory. It is nil until the first start after a boot.
 	marks *marks.Table
 	// room is how full its disk is.
-	room headroom.Level
+	room     headroom.Level
+	slowness slowness
 	// ignores, unless nil, picks the messages that never reach it.
 	ignores func(host.Event) bool
 	// supplanted says that a script has let former members take over its cell.
@@ -50,6 +51,7 @@ type life struct {
 	inbox     []host.Event
 	turnAt    time.Duration // zero if no turn is scheduled
 	busyTurns int
+	busyUntil time.Duration // before which a slow machine takes no turn
 
 	paused, frozen gate
 	// syncable is what had been appended when the present job was asked for.
@@ -168,7 +170,7 @@ func (l *life) receive(from *process, frame []byte) {
 
 // wake schedules a turn, unless one comes sooner.
 func (l *life) wake(delay time.Duration) {
-	at := l.now + delay + 1
+	at := max(l.now+delay+1, l.busyUntil)
 	if l.turnAt != 0 && l.turnAt <= at {
 		return
 	}
@@ -196,6 +198,7 @@ func (l *life) turn() {
 	} else if l.busyTurns > maxBusyTurns {
 		l.failf("%s spins", l.node.Name)
 	}
+	l.busyUntil = l.now + l.sluggish(l.slowness.turn)
 	l.wake(time.Duration(float64(max(0, wait))/l.rate) + microsecond)
 }
 
@@ -223,7 +226,7 @@ func (l *life) Background(work, done func()) {
 		work()
 		l.deliver(host.Task(done))
 	}
-	l.after(l.between(l.diskTime/4, l.diskTime), func() { l.do(job) })
+	l.after(l.between(l.diskTime/4, l.diskTime)+l.sluggish(l.slowness.disk), func() { l.do(job) })
 }
 
 // Headroom implements host.Env.

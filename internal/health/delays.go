@@ -1,0 +1,58 @@
+package health
+
+import (
+	"slices"
+	"time"
+)
+
+// A node is as slow as the better of its last two windows, so one stall counts for nothing.
+const (
+	window  = time.Second
+	windows = 2
+	// Two turns in a row that are each crippling leave no time to wait for that: the
+	// node is about to lose its leases.
+	crippling = 120 * time.Millisecond
+)
+
+// delays is how long a write would wait for the node's processor and for its disk.
+type delays struct {
+	began time.Duration
+	// waiting sums the wait of whatever might have arrived during a late turn, in s².
+	waiting   float64
+	lateTurns [2]time.Duration // the last two
+	syncs     int
+	syncing   time.Duration
+	recent    [windows]time.Duration
+}
+
+// Turned notes by how much one of the host's turns came later than it asked for.
+func (m *Monitor) Turned(late time.Duration) {
+	d := &m.delays
+	late = max(late, 0)
+	d.waiting += late.Seconds() * late.Seconds() / 2
+	d.lateTurns = [...]time.Duration{late, d.lateTurns[0]}
+}
+
+// Synced notes how long a sync of the log took.
+func (m *Monitor) Synced(took time.Duration) {
+	m.delays.syncs++
+	m.delays.syncing += took
+}
+
+func (d *delays) delay() time.Duration {
+	delay := slices.Min(d.recent[:])
+	if late := slices.Min(d.lateTurns[:]); late >= crippling {
+		return max(delay, late/2)
+	}
+	return delay
+}
+
+func (d *delays) tick(now time.Duration) {
+	span := now - d.began
+	if span < window {
+		return
+	}
+	copy(d.recent[1:], d.recent[:])
+	d.recent[0] = d.syncing/time.Duration(max(d.syncs, 1)) + time.Duration(d.waiting/span.Seconds()*float64(time.Second))
+	d.began, d.waiting, d.syncs, d.syncing = now, 0, 0, 0
+}

@@ -1,0 +1,34 @@
+package host
+
+import (
+	"time"
+
+	"github.com/homestead-db/homestead/internal/group"
+	"github.com/homestead-db/homestead/internal/topology"
+)
+
+// healthEnv presents a host to its monitor. Asking the time serves as a probe.
+type healthEnv struct{ *Host }
+
+func (e healthEnv) Probe(node topology.NodeID) { e.askTime(node) }
+
+// Witnesses are the holders of one shard, which differs from node to node.
+func (e healthEnv) Witnesses(region topology.Region) []topology.NodeID {
+	return e.placement(region, topology.Shard(int(e.cfg.Self.ID)%len(e.byShard))).Holders()
+}
+
+func (h *Host) noteAnswer(from topology.NodeID) {
+	if node, known := h.directory.Lookup(from); known {
+		h.health.Heard(from, node.Region, h.env.Now())
+	}
+}
+
+func (e cellEnv) Fitness() group.Fitness {
+	f := e.host.health.Fitness(e.Now())
+	if e.host.clock.Restless() {
+		f.Delay += time.Second // calls wait for leases that keep being voided
+	}
+	return f
+}
+
+func (e cellEnv) Scout() { e.host.health.Scout(e.Now()) }

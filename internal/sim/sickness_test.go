@@ -1,0 +1,111 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/homestead-db/homestead/internal/history"
+	"github.com/homestead-db/homestead/internal/topology"
+)
+
+const handover = "handing over the lead of the cell"
+
+func TestLeaderWithoutARouteKeepsTheLead(t *testing.T) {
+	play(t, func(w *world) {
+		sick := w.leader(usEast)
+		heal := w.cut([]*process{sick}, bothWays, w.outside(usEast))
+		w.run(5 * time.Minute)
+		w.expectServed(w.gateway(usEast), w.homed(usEast, "user"))
+		w.expect(w.coverage[handover] == 1 && w.coverage[takeover] == 0, "%d handovers and %d takeovers", w.coverage[handover], w.coverage[takeover])
+		heal()
+		w.until("its return to the lead", func() bool { return w.leader(usEast) == sick })
+	})
+}
+
+// Each region's leader is rebuilt during a split, and leads again.
+func TestRebuiltLeadersAfterASplit(t *testing.T) {
+	playOn(t, crampedLayout(), scriptSeeds, func(w *world) {
+		heal := w.apart(regions(usWest, usEast), bothWays, euWest, euNorth)
+		probers := []*prober{
+			w.probe(w.gateway(usWest), w.homed(usWest, "user"), false),
+			w.probe(w.gateway(euWest), w.homed(euWest, "user"), false),
+		}
+		w.run(4 * second)
+		w.stop(probers...)
+		// Two regions' entries are kept, so a wiped member replays them unless the log's start is gone.
+		for region := range topology.Region(4) {
+			w.wipe(w.nodesIn(region)[0])()
+		}
+		w.run(4 * second)
+		for region := range topology.Region(4) {
+			// The pauses go on until it has won an election. It need not keep the lead.
+			won := false
+			w.overhear = func(p *process, event string) { won = won || p == w.nodesIn(region)[0] && event == "leading the cell" }
+			for !won && w.leader(region) != w.nodesIn(region)[0] {
+				resume := w.pause(w.leader(region))
+				w.run(600 * millisecond)
+				resume()
+				w.run(500 * millisecond)
+			}
+		}
+		w.expectSeen("rebuilding the replica from its leader")
+		heal()
+		w.await(recoveryTime, w.unsettled)
+	})
+}
+
+func TestSlowLeaderHandsOverUntilItIsWell(t *testing.T) {
+	for name, s := range map[string]slowness{"processor": {turn: 150 * millisecond}, "disk": {disk: 400 * millisecond}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			play(t, func(w *world) {
+				sick, partition := w.leader(usEast), w.homed(usEast, "user")
+				background := w.probe(w.gateway(usEast), partition, true)
+				cure := w.slow(sick, s)
+				w.run(nodeOutage)
+				p := w.probe(w.gateway(usEast), partition, true)
+				w.run(20 * second)
+				w.stop(p, background)
+				for _, r := range p.requests {
+					w.expect(r.Outcome == history.OK && r.End-r.Start < 80*millisecond, "a request was held up: %+v", r.Op)
+				}
+				w.expect(w.coverage[handover] == 1 && w.coverage[takeover] == 0, "%d handovers and %d takeovers", w.coverage[handover], w.coverage[takeover])
+				cure()
+				w.until("its return to the lead", func() bool { return w.leader(usEast) == sick })
+			})
+		})
+	}
+}
+
+func TestNodeThatIsSlowOnlyWhileItLeadsIsTriedEverMoreRarely(t *testing.T) {
+	playOn(t, referenceLayout(), 1, func(w *world) {
+		sick, leads := w.leader(usEast), 0
+		for range 3000 {
+			if w.run(100 * millisecond); w.leader(usEast) != sick {
+				sick.slowness = slowness{}
+			} else if sick.slowness.turn == 0 {
+				sick.slowness.turn, leads = 150*millisecond, leads+1
+			}
+		}
+		sick.slowness = slowness{}
+		w.expect(leads >= 3 && leads <= 8, "it led %d times in five minutes", leads)
+	})
+}
+
+// Every member sees the same, if not at the same instant.
+func TestNoLeadChangesHandsOverARegionsFault(t *testing.T) {
+	playOn(t, referenceLayout(), 10, func(w *world) {
+		for _, fault := range []func() func(){
+			func() func() { return w.isolate(usEast, pick(w.random, outward, inward, bothWays)) },
+			func() func() { return w.apart(regions(usWest), bothWays, usEast) },
+		} {
+			leaders := w.leader(usWest).node.Name + w.leader(euWest).node.Name
+			end := fault()
+			w.run(w.between(second, 3*second))
+			end()
+			w.run(2 * second)
+			w.expect(leaders == w.leader(usWest).node.Name+w.leader(euWest).node.Name, "a healthy leader handed over")
+		}
+		w.expect(w.coverage["another member would serve the cell better"] == 0, "a leader was found ill")
+	})
+}

@@ -1,0 +1,34 @@
+# Sick leaders: one comparison, by the same measure on every member
+
+## Problem
+
+Raft keeps a leader for as long as its followers hear it. One that had lost its route to the other regions refused its shards for five minutes of a script, and would have for ever. So did one that had been rebuilt during a split, and lacked the entries that the other half needed. A slow one held its users up without limit. The bar was 5 s for any one fault of a node, with no takeover, so a new leader must be heard abroad within the lane's lease of 1 s.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| A leader that is isolated, slow or incomplete steps down | It cannot tell its own fault from its region's. When a region is cut off, the lead would go round and round, just as the cell has most to do. |
+| Compare what leaders achieve, by trying each member in turn | Each trial of a sick member costs its users a second. |
+| Every node probes every region ten times a second | Always ready, but about doubles an idle node's frames between regions. |
+| **Members measure the same things, and probe only while the leader asks** | Nothing while all is well, except one probe in 20 s that keeps the connections open. |
+
+The measures are the node's, not the leader's: which regions answer it, how late its turns come, and how long its syncs take. A leader's own letters would not do for the first. They also fail when the *other* region's leader is the sick one, and then both cells would hand over.
+
+Reach is a pair of bounds, since a far region's answer takes 180 ms. The leader hands over once a member is known to reach more regions than it possibly can. That is true of the real counts, so two members cannot each seem better than the other.
+
+A node may be ill only while it leads. It then looks well as a follower, so the rest before it is preferred again doubles each time. Such a node led at most eight times in five minutes.
+
+## What failed
+
+Of 2,500 seeds with a lasting fault, 18 failed the first version.
+
+| Seeds | Cause | Change |
+|--:|---|---|
+| 9 | Turns of 160 to 340 ms leave a leader half a lease. It sent too few beacons, and lost its lane before two windows of a second had shown it to be slow. | Two turns in a row that are 120 ms late count at once. |
+| 6 | Both other members had been rebuilt, so neither counted as settled, and a leader without a route kept the lead. | Being complete is a measure of its own, which reach outranks. |
+| 3 | The slow member had the only good log, and campaigned again before it had read its votes. | The interval grows with its delay, and a leader without a lease stays while nobody could succeed it. |
+
+A leader that gives up also tells its followers, so that they need not wait out their loyalty. With that and 250 ms in place of 500 without a lease, one that cannot hear its region is replaced before the other regions' leases end.
+
+A clock that keeps jumping had its own way of stepping aside for a few commits. It is now a delay like any other.
