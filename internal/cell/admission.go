@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/homestead-db/homestead/internal/call"
+	"github.com/homestead-db/homestead/internal/lane"
 )
 
 const (
@@ -55,11 +56,15 @@ type confirmation struct {
 	confirmed int
 }
 
-func (g *gate) charge(hash uint64, bytes int) {
-	g.charged += bytes
+// charge returns how much of the window a write takes. Freight answers to its links'
+// gauges, and takes too little to shut the other partitions out.
+func (g *gate) charge(hash uint64, bytes int) (taken int) {
+	taken = min(bytes, lane.LargeBytes)
+	g.charged += taken
 	g.allUsage += bytes
 	g.usage[uint8(hash>>32)] += bytes
 	g.topUsage = max(g.topUsage, g.usage[uint8(hash>>32)])
+	return taken
 }
 
 // tick moves the window on. The partner's own queue is in its confirmations, but

@@ -19,6 +19,7 @@ import (
 	"time"
 
 	"github.com/homestead-db/homestead/internal/clock"
+	"github.com/homestead-db/homestead/internal/gauge"
 	"github.com/homestead-db/homestead/internal/group"
 	"github.com/homestead-db/homestead/internal/headroom"
 	"github.com/homestead-db/homestead/internal/lane"
@@ -33,6 +34,8 @@ type Env interface {
 	group.Env
 	// SendBulk is Send for messages that must not delay the others.
 	SendBulk(to topology.NodeID, message wire.Value)
+	// Gauges measure the node's links, for all of its cells.
+	Gauges() *gauge.Gauges
 	// Headroom says how short of room the disk is.
 	Headroom() headroom.Level
 	// Placement returns the nodes that a region's cell is expected to be on.

@@ -54,7 +54,7 @@ func (ch *channel) enter(t *ticket, moves uint32, logged bool, now time.Duration
 	t.channel, t.sentAt = ch, now
 	t.order = order{
 		Lane: ch.lane, Tenure: ch.tenure, Moves: moves, Incidental: t.Incidental, Request: &t.Request,
-		Ticket: ticketID{ch.id, ch.first + uint64(len(ch.sent))},
+		Ticket: ticketID{ch.id, ch.first + uint64(len(ch.sent))}, cargo: t.order.cargo,
 	}
 	if logged {
 		ch.sequence++
@@ -63,8 +63,7 @@ func (ch *channel) enter(t *ticket, moves uint32, logged bool, now time.Duration
 		ch.unlogged++
 	}
 	if t.Kind.Changes() {
-		t.charge = t.Program.Size()
-		ch.gate.charge(t.Hash, t.charge)
+		t.charge = ch.gate.charge(t.Hash, t.Program.Size())
 	}
 	ch.sent = append(ch.sent, t)
 	ch.byHash[t.Hash]++
@@ -264,5 +263,8 @@ func (l *leader) resend(ch *channel, now time.Duration) {
 
 func (l *leader) forward(t *ticket, home topology.Region) {
 	t.order.Expiry, t.order.OfficeCount = l.envoy.Translate(t.Deadline, home), t.office.Count
+	if _, freight := Classify(&t.order); freight { // it takes long, there and back
+		t.channel.resendAt = l.env.Now() + 2*lane.CarryTime
+	}
 	l.Send(home, &t.order)
 }

@@ -2,6 +2,7 @@ package cell
 
 import (
 	"github.com/homestead-db/homestead/internal/call"
+	"github.com/homestead-db/homestead/internal/gauge"
 	"github.com/homestead-db/homestead/internal/lane"
 	"github.com/homestead-db/homestead/internal/partition"
 	"github.com/homestead-db/homestead/internal/resp"
@@ -40,6 +41,8 @@ type desk struct {
 	replies []reply // in order of position
 	turns   uint64  // see answer.Turn
 	backlog backlog
+
+	shipments []shipment
 }
 
 type reply struct {
@@ -83,7 +86,7 @@ const (
 	dealtWith    runResult = iota
 	needsLoad              // of what the transaction missed
 	needsHandoff           // which the order has overtaken
-	needsWord              // from other nodes: on who leads the cell, or on the date
+	needsWord              // from other nodes: on who leads the cell, on the date, or on a link's speed
 )
 
 // run carries out an order. It has a ticket if it comes from this cell, and roll is
@@ -92,6 +95,11 @@ func (d *desk) run(from topology.Region, o *order, t *ticket, a attempt, roll ro
 	r, tx := o.Request, &d.scratch.tx
 	logged := o.Sequence != 0
 	if r.Kind == call.StrongRead && !logged && !d.roll.passed(roll) {
+		return needsWord
+	}
+	if d.isShipping(o.Ticket) {
+		return dealtWith
+	} else if d.awaitsLinks(from, o, t) {
 		return needsWord
 	}
 	hash := partition.Hash(r.Partition)
@@ -112,14 +120,14 @@ func (d *desk) run(from topology.Region, o *order, t *ticket, a attempt, roll ro
 	if t != nil {
 		result.Reply = t.Reply[:0]
 	}
-	undated := d.execute(from, o, &header, hash, result)
+	early := d.execute(from, o, t, &header, hash, result)
 	wrote := tx.WrittenBytes() > 0
 	if wrote && tx.Err() == nil {
 		d.commit(&header)
 	}
 	if d.endedCold(tx) {
 		return needsLoad
-	} else if undated {
+	} else if early {
 		return needsWord
 	}
 
@@ -154,9 +162,9 @@ func (d *desk) run(from topology.Region, o *order, t *ticket, a attempt, roll ro
 	return dealtWith
 }
 
-// execute runs an order's request in the open transaction, unless it needs the date
-// and that is unknown.
-func (d *desk) execute(from topology.Region, o *order, header *partition.Header, hash uint64, result *receipt) (undated bool) {
+// execute runs an order's request in the open transaction, unless it is too early to
+// know the date, or the speed of a link, and it needs that.
+func (d *desk) execute(from topology.Region, o *order, t *ticket, header *partition.Header, hash uint64, result *receipt) (early bool) {
 	r, tx := o.Request, &d.scratch.tx
 	if from != d.self.Region && r.Kind.Changes() && (d.env.Now() >= o.Expiry.Time || !d.envoy.Stamped(o.Expiry)) {
 		d.logger.Debug("refusing a write that arrived after its deadline")
@@ -192,6 +200,9 @@ func (d *desk) execute(from topology.Region, o *order, header *partition.Header,
 	} else if from != d.self.Region && len(result.Reply) > forwardedReplyBytes {
 		tx.Rollback(start)
 		result.Reply = resp.AppendError(nil, "ERR the reply is over the 32 MiB limit for one from another region")
+	} else if verdict := d.weigh(from, o, t, result); verdict != gauge.InTime {
+		tx.Rollback(start)
+		return verdict == gauge.NotYet
 	} else if r.Kind == call.Write && !o.Incidental && tx.Err() == nil {
 		d.follow(from, r.Partition, *header, hash)
 	}
@@ -223,6 +234,8 @@ func (d *desk) settleRemotely(from topology.Region, logged bool, result *receipt
 	if logged {
 		d.entry.Receipts, d.bytes = append(d.entry.Receipts, *result), d.bytes+len(result.Reply)
 		d.waiting = d.waiting.With(from)
+	} else if len(result.Reply) >= lane.LargeBytes {
+		d.noteShipment(from, result.Ticket)
 	}
 	d.turns++
 	r := reply{from, answer{Lane: d.lane, Position: position, Turn: d.turns, receipt: *result}}

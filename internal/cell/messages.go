@@ -71,7 +71,7 @@ type Letter struct {
 
 var letterBodies = wire.NewUnion(
 	&lane.Batch{}, &lane.Ack{}, &lane.Beacon{}, &lane.Fetch{}, &lane.Bid{}, &lane.Consent{},
-	&lane.Inquiry{}, &lane.Report{}, &order{}, &answer{}, &visit{}, &Pull{}, &Chunk{},
+	&lane.Inquiry{}, &lane.Report{}, &order{}, &answer{}, &visit{}, &Pull{}, &Chunk{}, &lane.Tail{},
 )
 
 // Code implements wire.Value.
@@ -110,6 +110,8 @@ type order struct {
 	// Incidental says that the call is no sign of where the user is.
 	Incidental bool
 	Request    *call.Request
+
+	cargo cargo // as of the home's last attempt to run it
 }
 
 func (m *order) Code(c *wire.Codec) {

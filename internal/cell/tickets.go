@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/homestead-db/homestead/internal/call"
+	"github.com/homestead-db/homestead/internal/gauge"
 	"github.com/homestead-db/homestead/internal/lane"
 )
 
@@ -211,6 +212,14 @@ func (l *leader) advance(t *ticket) bool {
 		return l.waitAtGate(t, now)
 	}
 	t.gated = nil
+	if owner != l.self.Region {
+		if verdict, cause := l.mayForward(t, owner); verdict == gauge.NotYet {
+			return false
+		} else if verdict == gauge.TooSlow {
+			l.finish(t, t.Kind.Failure(false, cause))
+			return true
+		}
+	}
 	ch.enter(t, header.Moves, logged, now)
 	if owner == l.self.Region {
 		if result := l.desks[header.Lane].run(owner, &t.order, t, t.attempts, t.roll); result != dealtWith {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/homestead-db/homestead/internal/cell"
+	"github.com/homestead-db/homestead/internal/gauge"
 	"github.com/homestead-db/homestead/internal/group"
 	"github.com/homestead-db/homestead/internal/topology"
 	"github.com/homestead-db/homestead/internal/transport"
@@ -67,8 +68,10 @@ type cellEnv struct {
 }
 
 func (e cellEnv) Send(to topology.NodeID, message wire.Value) {
-	e.host.outbox.add(to, transport.Control, e.shard, message)
+	e.host.outbox.post(to, e.shard, message)
 }
+
+func (e cellEnv) Gauges() *gauge.Gauges { return e.host.outbox.gauges }
 
 func (e cellEnv) SendBulk(to topology.NodeID, message wire.Value) {
 	e.host.outbox.add(to, transport.Bulk, e.shard, message)

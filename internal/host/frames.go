@@ -3,10 +3,12 @@ package host
 import (
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/homestead-db/homestead/internal/cell"
 	"github.com/homestead-db/homestead/internal/clock"
 	"github.com/homestead-db/homestead/internal/directory"
+	"github.com/homestead-db/homestead/internal/gauge"
 	"github.com/homestead-db/homestead/internal/group"
 	"github.com/homestead-db/homestead/internal/router"
 	"github.com/homestead-db/homestead/internal/topology"
@@ -23,7 +25,7 @@ var messages = wire.NewUnion(
 	&cell.Letter{}, &cell.Pull{}, &cell.Chunk{}, &cell.Announcement{},
 	&router.Dispatch{}, &router.Outcome{}, &router.Locate{},
 	&directory.Ping{}, &directory.Fetch{}, &directory.Record{}, &directory.News{}, &group.Formation{},
-	&clock.Query{}, &clock.Answer{}, &cell.Roll{}, &cell.Shortage{},
+	&clock.Query{}, &clock.Answer{}, &cell.Roll{}, &cell.Shortage{}, &gauge.Probe{}, &gauge.Echo{},
 )
 
 // codeMessage codes one element of a frame, which is a stamp and then a plain run
@@ -51,6 +53,7 @@ func (h *Host) Accept(from topology.NodeID, frame []byte, events []Event) ([]Eve
 			events = events[:len(events)-1]
 			break
 		}
+		h.clockProbe(e)
 	}
 	if slices.ContainsFunc(events[first:], Event.IsCall) {
 		events = events[:first+len(h.intercept(from, events[first:]))]
@@ -110,6 +113,10 @@ type outbox struct {
 	frames map[address]*frame
 	filled []*frame
 	local  []Event // this node's messages to itself
+
+	gauges    *gauge.Gauges
+	convoys   map[convoy]time.Duration // and when each ends
+	disbandAt time.Duration            // those that have
 }
 
 type address struct {
@@ -126,6 +133,7 @@ type frame struct {
 
 func (o *outbox) init(cfg Config, format *wire.Format) {
 	*o = outbox{env: cfg.Env, format: format, reads: cfg.PeerReads, frames: make(map[address]*frame)}
+	o.gauges, o.convoys = gauge.New(gaugeEnv{cfg.Env, o}), make(map[convoy]time.Duration)
 }
 
 func (o *outbox) add(to topology.NodeID, class transport.Class, shard topology.Shard, message wire.Value) {

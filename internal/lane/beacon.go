@@ -73,6 +73,7 @@ func (e *Envoy) sendBeacon(p *peer, now time.Duration) {
 		}
 	}
 	e.env.Send(p.region, b)
+	e.sendTails(p, now)
 }
 
 func (e *Envoy) onBeacon(p *peer, b *Beacon) {
@@ -103,7 +104,9 @@ func (e *Envoy) onBeacon(p *peer, b *Beacon) {
 			e.seal(t, s.Promised, now)
 		}
 		e.learnFinal(t, p, s.Final, s.Promised)
-		t.intake.notice(t.log, s, now)
+		if !s.Owning || s.Last.Epoch < t.log.Promised { // the owner sends a Tail
+			t.intake.notice(t.log, s, now)
+		}
 	}
 }
 

@@ -140,6 +140,8 @@ func (e *Envoy) Receive(from topology.Region, message wire.Value) {
 		e.onReport(p, m)
 	case *Batch:
 		onLane(e, m.Lane, p, m, e.onBatch)
+	case *Tail:
+		onLane(e, m.Lane, p, m, e.onTail)
 	case *Ack:
 		onLane(e, m.Lane, p, m, e.onAck)
 	case *Fetch:

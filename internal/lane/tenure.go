@@ -26,6 +26,8 @@ type tenure struct {
 
 	streams [topology.MaxRegions]stream
 	history []mark // where the log ended at each recent tick, oldest first
+	// patientUntil is when the last large entry no longer excuses a region for trailing.
+	patientUntil time.Duration
 }
 
 // stream is the flow of a lane's new entries to one region. Nothing is ever
@@ -90,6 +92,9 @@ func (e *Envoy) Head(id ID) Position { return e.lanes[id].tenure.head.Position }
 func (e *Envoy) Append(id ID, after Vector, payload []byte, waiting topology.RegionSet) {
 	t := e.lanes[id]
 	e.append(t, Entry{After: after, Payload: payload})
+	if len(payload) >= LargeBytes {
+		t.tenure.patientUntil = e.env.Now() + 2*CarryTime + lagAllowance
+	}
 	for _, p := range e.peers {
 		if waiting.Has(p.region) {
 			t.tenure.streams[p.region].needed = t.tenure.head.Position
@@ -138,8 +143,12 @@ func (e *Envoy) tickTenure(t *track, now time.Duration) {
 
 // lagging reports whether a region lacks entries that it should long have had.
 func (t *tenure) lagging(p *peer, now time.Duration) bool {
+	allowance := 2*p.rtt + lagAllowance
+	if now < t.patientUntil {
+		allowance += CarryTime
+	}
 	for i := len(t.history) - 1; i >= 0; i-- {
-		if m := t.history[i]; now-m.at >= 2*p.rtt+lagAllowance {
+		if m := t.history[i]; now-m.at >= allowance {
 			return t.streams[p.region].final < m.last.Position
 		}
 	}

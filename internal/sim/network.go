@@ -24,7 +24,7 @@ type network struct {
 // A link is one direction between two processes.
 type link struct {
 	cuts    int
-	sockets [transport.Bulk + 1]socket
+	sockets [transport.Classes]socket
 }
 
 // weather is the chance of each accident that a frame can have. The real

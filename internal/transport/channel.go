@@ -98,10 +98,7 @@ func (ch *channel) hold(f outgoing) bool {
 	if ch.closed || ch.peer >= FirstGatewayID {
 		return false
 	}
-	if !ch.dialling {
-		ch.dialling = true
-		ch.transport.workers.Go(ch.dialLoop)
-	}
+	ch.startDialling()
 	ch.dropHeldOver(holdTime)
 	if !ch.held.hasRoom(len(f.frame)) {
 		return false
@@ -164,6 +161,12 @@ func (ch *channel) detach(c *connection) {
 	ch.connections = slices.DeleteFunc(ch.connections, func(other *connection) bool { return other == c })
 	ch.mu.Unlock()
 	ch.transport.connections.Add(-1)
+}
+
+func (ch *channel) isConnected() bool {
+	ch.mu.Lock()
+	defer ch.mu.Unlock()
+	return len(ch.connections) > 0
 }
 
 // closeIfIdle closes the connections of a channel that has carried nothing for

@@ -72,7 +72,7 @@ func (c *connection) prepare(t *Transport) (err error) {
 		c.outward = o.Links.Between(o.Region, c.peer.Region)
 		c.inward = o.Links.Between(c.peer.Region, o.Region)
 	}
-	if distant && c.peer.Class != Bulk {
+	if distant && !c.peer.Class.wantsThroughput() {
 		if c.repeater, err = newRepeater(t, c); err != nil {
 			return err
 		}
@@ -81,7 +81,7 @@ func (c *connection) prepare(t *Transport) (err error) {
 	c.socket.startBuffering()
 	return c.socket.control(func(fd int) {
 		giveUpAfter(fd, c.peer.Class.patience())
-		tolerateLoss(fd, distant && c.outward == nil && c.peer.Class == Bulk)
+		tolerateLoss(fd, distant && c.outward == nil && c.peer.Class.wantsThroughput())
 		if distant && c.outward == nil {
 			sizeForDistance(fd)
 		}

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"net"
 	"time"
+
+	"github.com/homestead-db/homestead/internal/topology"
 )
 
 const (
@@ -13,6 +15,29 @@ const (
 	maxRedialPause = 200 * time.Millisecond
 	connectTimeout = 2 * time.Second
 )
+
+// startDialling needs mu to be held.
+func (ch *channel) startDialling() {
+	if !ch.dialling {
+		ch.dialling = true
+		ch.transport.workers.Go(ch.dialLoop)
+	}
+}
+
+// standBy connects to a node for Writes before there are any. Control never rests, so
+// that connection is kept for as long as Control's, and a write after a quiet spell or a
+// failover does not wait for a handshake.
+func (t *Transport) standBy(peer topology.NodeID) {
+	ch := t.channel(channelKey{peer, Writes})
+	if ch == nil {
+		return
+	}
+	ch.mu.Lock()
+	defer ch.mu.Unlock()
+	if len(ch.connections) == 0 && !ch.closed {
+		ch.startDialling()
+	}
+}
 
 // dialLoop runs while frames are waiting for a connection.
 func (ch *channel) dialLoop() {
@@ -46,6 +71,9 @@ func (ch *channel) dial() error {
 	}
 	if err := t.introduce(raw, ch); err != nil {
 		return fmt.Errorf("%s at %s: %w", node.Name, node.PeerAddr, err)
+	}
+	if ch.class == Control && t.options.Listener != nil {
+		t.standBy(ch.peer)
 	}
 	return nil
 }

@@ -112,7 +112,7 @@ func (t *Transport) greeting(peer topology.NodeID) hello {
 }
 
 func (t *Transport) hello(ch *channel, c *connection) hello {
-	if t.endpoint != nil && ch.class != Bulk {
+	if t.endpoint != nil && !ch.class.wantsThroughput() {
 		c.token = rand.Uint64()
 	}
 	h := t.greeting(ch.peer)

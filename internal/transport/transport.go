@@ -6,7 +6,7 @@
 //
 // Each pair of processes has a channel per class, and each channel runs over
 // one TCP connection at a time, dialled by whichever end first needs it.
-// On a link between regions that may be lossy, Control and Calls frames also go over UDP.
+// On a link between regions that may be lossy, all but Bulk and Freight also goes over UDP.
 package transport
 
 import (
@@ -32,15 +32,24 @@ type Class uint8
 
 // The classes of traffic.
 const (
-	Control Class = iota // Raft and lanes: latency-critical
+	Control Class = iota // what leases and elections depend on, and never any payload
 	Calls                // gateway to leader and back
 	Bulk                 // catch-up and snapshots
+	Writes               // Raft's and the lanes' entries, forwarded calls, and their answers
+	Freight              // those of them that are large
 	classCount
 )
 
+// Classes is the number of classes.
+const Classes = int(classCount)
+
+// wantsThroughput reports whether the class's frames are too large to be repeated
+// over UDP, and gain more from a steady rate.
+func (c Class) wantsThroughput() bool { return c == Bulk || c == Freight }
+
 // LogValue names the class in logs.
 func (c Class) LogValue() slog.Value {
-	return slog.StringValue([classCount]string{"control", "calls", "bulk"}[c])
+	return slog.StringValue([classCount]string{"control", "calls", "bulk", "writes", "freight"}[c])
 }
 
 // holdTime is how long a frame waits for a connection. Tests lengthen it, so that
@@ -268,6 +277,9 @@ func (t *Transport) sweep(idle time.Duration) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	for key, ch := range t.channels {
+		if control := t.channels[channelKey{key.peer, Control}]; key.class == Writes && control != nil && control.isConnected() {
+			continue // see standBy
+		}
 		if ch.closeIfIdle(idle) && key.peer >= FirstGatewayID {
 			ch.close()
 			delete(t.channels, key)

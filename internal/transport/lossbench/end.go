@@ -74,7 +74,7 @@ func connect(side int, b briefing, receive func([]byte)) (send func([]byte), sto
 		},
 		Receive: func(_ topology.NodeID, _ transport.Class, frame []byte) { receive(frame) },
 	})
-	return func(frame []byte) { t.Send(topology.NodeID(2-side), transport.Control, frame) }, func() { check(t.Close()) }
+	return func(frame []byte) { t.Send(topology.NodeID(2-side), transport.Writes, frame) }, func() { check(t.Close()) }
 }
 
 func newCertificate() (certificate, key []byte) {
