@@ -43,6 +43,7 @@ type gate struct {
 
 	charged   int            // bytes of writes, since the channel opened
 	confirmed int            // of those, that have ended
+	freight   int            // of the rest, in large writes
 	history   []confirmation // within the horizon, and one before
 
 	usage    [256]int // recent charges, by partition
@@ -56,15 +57,19 @@ type confirmation struct {
 	confirmed int
 }
 
-// charge returns how much of the window a write takes. Freight answers to its links'
-// gauges, and takes too little to shut the other partitions out.
-func (g *gate) charge(hash uint64, bytes int) (taken int) {
-	taken = min(bytes, lane.LargeBytes)
-	g.charged += taken
+func (g *gate) charge(hash uint64, bytes int) {
+	g.charged += bytes
+	g.freight += freightIn(bytes)
 	g.allUsage += bytes
 	g.usage[uint8(hash>>32)] += bytes
 	g.topUsage = max(g.topUsage, g.usage[uint8(hash>>32)])
-	return taken
+}
+
+func freightIn(charge int) int {
+	if charge < lane.LargeBytes {
+		return 0
+	}
+	return charge
 }
 
 // tick moves the window on. The partner's own queue is in its confirmations, but
@@ -88,7 +93,15 @@ func (g *gate) tick(now, trip, oldestAge, othersDelay time.Duration) {
 }
 
 // hasRoom reports whether a partition may write now.
-func (g *gate) hasRoom(hash uint64) bool {
+func (g *gate) hasRoom(hash uint64) bool { return g.hasRoomBeside(0, hash) }
+
+// admits is hasRoom for a ticket. One large write fills the window, but shuts out only
+// other large ones: its links have been found able to carry it.
+func (g *gate) admits(t *ticket) bool {
+	return g.hasRoom(t.Hash) || g.freight > 0 && g.hasRoomBeside(g.freight, t.Hash) && t.Program.Size() < lane.LargeBytes
+}
+
+func (g *gate) hasRoomBeside(uncounted int, hash uint64) bool {
 	slack, credit := slackBytes, 0
 	if g.full || g.squeezed {
 		slack = trickleBytes
@@ -102,7 +115,7 @@ func (g *gate) hasRoom(hash uint64) bool {
 	if g.squeezed {
 		credit /= 2
 	}
-	return g.charged-g.confirmed <= slack+credit
+	return g.charged-g.confirmed-uncounted <= slack+credit
 }
 
 // backlog counts a lane's entries that are ordered and not yet applied.

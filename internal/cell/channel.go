@@ -63,7 +63,8 @@ func (ch *channel) enter(t *ticket, moves uint32, logged bool, now time.Duration
 		ch.unlogged++
 	}
 	if t.Kind.Changes() {
-		t.charge = ch.gate.charge(t.Hash, t.Program.Size())
+		t.charge = t.Program.Size()
+		ch.gate.charge(t.Hash, t.charge)
 	}
 	ch.sent = append(ch.sent, t)
 	ch.byHash[t.Hash]++
@@ -98,12 +99,14 @@ func (ch *channel) leave(t *ticket) {
 		delete(ch.byHash, t.Hash)
 	}
 	ch.gate.confirmed += t.charge
+	ch.gate.freight -= freightIn(t.charge)
 	t.stream.sent--
 	t.channel, t.result, t.position = nil, nil, 0
 }
 
 // withdraw undoes enter, for a ticket that has not run.
 func (ch *channel) withdraw(t *ticket) {
+	ch.gate.freight -= freightIn(t.charge)
 	ch.gate.charged, t.charge = ch.gate.charged-t.charge, 0
 	ch.leave(t)
 }

@@ -149,7 +149,7 @@ func (c *Cell) hold(s *stream) {
 // reports false if the ticket has to wait.
 func (l *leader) advance(t *ticket) bool {
 	now, s := l.env.Now(), t.stream
-	if ch := t.gated; ch != nil && ch == l.tickets.channels[ch.lane] && !ch.gate.hasRoom(t.Hash) {
+	if ch := t.gated; ch != nil && ch == l.tickets.channels[ch.lane] && !ch.gate.admits(t) {
 		return l.waitAtGate(t, now) // there may be many, so it is spared the rest
 	}
 	detour := false
@@ -207,7 +207,7 @@ func (l *leader) advance(t *ticket) bool {
 	if owner == l.self.Region && (l.desk(header.Lane) == nil || !logged && !l.envoy.Leased(header.Lane)) {
 		return false
 	}
-	if t.Kind.Changes() && !ch.gate.hasRoom(t.Hash) {
+	if t.Kind.Changes() && !ch.gate.admits(t) {
 		t.gated = ch
 		return l.waitAtGate(t, now)
 	}

@@ -40,6 +40,17 @@ type queuedFrame struct {
 
 func (w *world) pipe(from, to topology.Region) *pipe { return &w.network.pipes[from][to] }
 
+// layPipes gives the links between regions the layout's bandwidth.
+func (w *world) layPipes() {
+	for from := range topology.Region(w.regions) {
+		for to := range topology.Region(w.regions) {
+			if from != to && w.bandwidth > 0 {
+				w.pipe(from, to).caps = []int{w.bandwidth}
+			}
+		}
+	}
+}
+
 // throttle caps each direction between two regions. Given one twice, it caps all
 // that its processes send each other.
 func (w *world) throttle(a, b topology.Region, bytesPerSecond int) (lift func()) {

@@ -45,6 +45,8 @@ type layout struct {
 	drift float64
 	// lostAfter is how long a node is down before it is replaced; zero is the default.
 	lostAfter time.Duration
+	// bandwidth is that of each link between regions, in bytes a second; zero is unlimited.
+	bandwidth int
 }
 
 func randomLayout(random *rand.Rand) layout {
@@ -65,6 +67,7 @@ func randomLayout(random *rand.Rand) layout {
 		diskTime:     pick(random, 300*microsecond, 2*millisecond, 20*millisecond),
 		drift:        pick(random, 0, 0.01, 0.01),
 		lostAfter:    pick(random, 0, second),
+		bandwidth:    pick(random, 0, 0, 1<<20, 10<<20),
 	}
 }
 

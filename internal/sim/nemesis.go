@@ -72,6 +72,8 @@ var faultKinds = []faultKind{
 		return n.cut([]*process{n.victim()}, n.direction(), pick(n.random, n.processes, n.nodesIn(n.focus), n.outside(n.focus)))
 	}},
 	{"cut between nodes", func(n *nemesis) func() { return n.cut([]*process{n.victim()}, n.direction(), []*process{n.victim()}) }},
+	{"narrow link", func(n *nemesis) func() { return n.throttle(n.focus, n.anyRegion(), n.narrow()) }},
+	{"narrow links", func(n *nemesis) func() { return n.throttleAll(n.narrow()) }},
 	{"storm", (*nemesis).storm},
 	{"drain", (*nemesis).drain},
 	reshuffling,
@@ -185,6 +187,9 @@ func (n *nemesis) victim() *process {
 }
 
 func (n *nemesis) direction() direction { return pick(n.random, outward, inward, bothWays, bothWays) }
+
+// narrow draws a bandwidth, from one that beacons alone overfill.
+func (n *nemesis) narrow() int { return pick(n.random, 1<<10, 10<<10, 100<<10, 1<<20) }
 
 // halt crashes processes, or reboots their machines.
 func (n *nemesis) halt(processes ...*process) (restart func()) {

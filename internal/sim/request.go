@@ -28,7 +28,9 @@ type request struct {
 	fleeting bool
 	// marked has a write add a key of its own, for scans to look for.
 	marked bool
-	stream call.Stream // zero for a connection of its own
+	// ballast has a write store so many bytes more, and a read fetch what was so stored.
+	ballast int
+	stream  call.Stream // zero for a connection of its own
 	// token is what the request's session has seen, by shard, if it has a token.
 	token []lane.Vector
 	then  func(*request)
@@ -119,6 +121,11 @@ func (w *world) callFor(r *request) *call.Call {
 		run("SET", key, "1", "PX", "200")
 	} else if r.fleeting {
 		run("EXISTS", key)
+	}
+	if key := "b{" + r.Partition + "}"; r.ballast > 0 && r.Kind == history.Write {
+		run("SET", key, strings.Repeat("b", r.ballast))
+	} else if r.ballast > 0 {
+		run("GET", key)
 	}
 	return c
 }

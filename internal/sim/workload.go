@@ -18,6 +18,8 @@ type workload struct {
 	think time.Duration
 	// moves is the share of requests that are HS.MOVE.
 	moves float64
+	// freight is the share of requests that are large.
+	freight float64
 	// marks are each partition's latest marked writes.
 	marks   map[string][]history.ID
 	stopped bool
@@ -33,6 +35,9 @@ func (w *world) homed(region topology.Region, name string) string {
 func (w *world) startWorkload(think time.Duration, moves float64) *workload {
 	l := &workload{world: w, think: think, moves: moves, partitions: []string{"anna", "bo"}}
 	l.marks = make(map[string][]history.ID)
+	if w.chance(0.1) {
+		l.freight = 0.05
+	}
 	for region := range topology.Region(w.regions) {
 		l.partitions = append(l.partitions, w.homed(region, "shop"))
 	}
@@ -59,6 +64,9 @@ func (l *workload) later(step func()) {
 // draw returns a request of any kind.
 func (l *workload) draw(partition string) *request {
 	r := &request{Op: history.Op{Partition: partition}, fleeting: l.chance(0.2)}
+	if l.chance(l.freight) {
+		r.ballast = lane.LargeBytes
+	}
 	switch share := l.random.Float64(); {
 	case share < l.moves:
 		r.Kind, r.Home = history.Move, pick(l.random, l.cluster.Regions...)
@@ -85,7 +93,7 @@ func (l *workload) repeat(r *request) {
 	if !r.once || !l.chance(map[history.Outcome]float64{history.Unknown: 0.9, history.Refused: 0.3, history.OK: 0.05}[r.Outcome]) {
 		return
 	}
-	again := &request{Op: r.Op, once: true, fleeting: r.fleeting, marked: r.marked, then: l.repeat}
+	again := &request{Op: r.Op, once: true, fleeting: r.fleeting, marked: r.marked, ballast: r.ballast, then: l.repeat}
 	again.Session, again.Step, again.Ordered, again.Position = 0, 0, false, 0
 	l.later(func() { l.send(pick(l.random, l.processes...), again) })
 }

@@ -68,6 +68,7 @@ func newWorld(random *rand.Rand, l layout, trace Trace) *world {
 		})
 	}
 	w.network.init(len(w.processes))
+	w.layPipes()
 	for _, p := range w.processes {
 		w.after(w.between(0, 20*millisecond), p.start)
 	}
