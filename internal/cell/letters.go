@@ -60,8 +60,16 @@ func (l *leader) relays(region topology.Region) bool {
 	return now-l.contacts[region].heardAt < contactTime && !l.reaches(region, now)
 }
 
-func (l *leader) Send(to topology.Region, body wire.Value)     { l.post(to, body, false) }
-func (l *leader) SendBulk(to topology.Region, body wire.Value) { l.post(to, body, true) }
+func (l *leader) Send(to topology.Region, body wire.Value) { l.post(to, body, false) }
+
+func (l *leader) SendBulk(to topology.Region, body wire.Value) {
+	if b, ok := body.(*lane.Batch); ok {
+		if waybill := b.Waybill(); waybill != nil {
+			l.Send(to, waybill)
+		}
+	}
+	l.post(to, body, true)
+}
 
 func (l *leader) post(to topology.Region, body wire.Value, bulk bool) {
 	now := l.env.Now()

@@ -71,7 +71,7 @@ type Letter struct {
 
 var letterBodies = wire.NewUnion(
 	&lane.Batch{}, &lane.Ack{}, &lane.Beacon{}, &lane.Fetch{}, &lane.Bid{}, &lane.Consent{},
-	&lane.Inquiry{}, &lane.Report{}, &order{}, &answer{}, &visit{}, &Pull{}, &Chunk{}, &lane.Tail{},
+	&lane.Inquiry{}, &lane.Report{}, &order{}, &answer{}, &visit{}, &Pull{}, &Chunk{}, &lane.Tail{}, &lane.Waybill{},
 )
 
 // Code implements wire.Value.

@@ -88,6 +88,7 @@ type track struct {
 	tenure   *tenure   // set while this cell owns the lane
 	takeover *takeover // set while it tries to
 	intake   intake
+	transit  transit
 	grant    grant
 	fresh    freshness
 
@@ -142,6 +143,8 @@ func (e *Envoy) Receive(from topology.Region, message wire.Value) {
 		onLane(e, m.Lane, p, m, e.onBatch)
 	case *Tail:
 		onLane(e, m.Lane, p, m, e.onTail)
+	case *Waybill:
+		onLane(e, m.Lane, p, m, e.onWaybill)
 	case *Ack:
 		onLane(e, m.Lane, p, m, e.onAck)
 	case *Fetch:
@@ -185,6 +188,7 @@ func (e *Envoy) Tick() {
 		return
 	}
 	for _, t := range e.lanes {
+		e.tickTransit(t, now)
 		e.tickTenure(t, now)
 		e.tickTakeover(t, now)
 		e.pull(t, now)
