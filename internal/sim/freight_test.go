@@ -61,7 +61,8 @@ func TestAWriteThatNoLinkCanCarryIsRefused(t *testing.T) {
 	for _, bandwidth := range []int{100_000, 1_000_000, 5_000_000} {
 		playOn(t, roomyLayout(), scriptSeeds, func(w *world) {
 			w.throttleAll(bandwidth)
-			w.amidNeighbours(150*millisecond, func() {
+			// Each way, a frame may wait for a packet of every other connection.
+			w.amidNeighbours(100*millisecond+6*packetBytes*second/time.Duration(bandwidth), func() {
 				w.expectTooLarge(w.writeLarge(w.gateway(usWest), w.homed(usWest, "photo"), 8*megabyte), "to other regions")
 				w.expectTooLarge(w.writeLarge(w.gateway(euNorth), w.homed(usWest, "photo"), 8*megabyte), "to us-west")
 			})
