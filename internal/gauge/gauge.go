@@ -25,8 +25,10 @@ const (
 	modestBytes = 1 << 20
 	// A probe continues a trial if it follows the last one's echo within trialGap.
 	trialGap = 100 * time.Millisecond
-	// probePatience covers a handshake and a slow start, over 100 ms of round trip.
-	probePatience = 900 * time.Millisecond
+	// trialTime covers a handshake and a slow start, over 100 ms of round trip. A probe
+	// that is sent late in a trial still has lastChance, beyond its round trip.
+	trialTime  = 900 * time.Millisecond
+	lastChance = 100 * time.Millisecond
 	// resolution is the least gap between echoes that means anything.
 	resolution = 100 * time.Microsecond
 	// maxQueueTime is how long the transport lets a frame queue.
@@ -99,7 +101,8 @@ type link struct {
 	measuredAt  time.Duration
 	settled     bool          // another probe would do no better
 	clearAt     time.Duration // when the loads that it was given should have crossed
-	probe       probe         // the last
+	trialEnd    time.Duration
+	probe       probe // the last
 }
 
 type probe struct {
@@ -151,9 +154,9 @@ func (g *Gauges) link(to topology.NodeID, now time.Duration) *link {
 		k = new(link)
 		g.links[to] = k
 	}
-	if p := &k.probe; p.awaited && now-p.sentAt > probePatience {
-		p.awaited, p.toBeat = false, 0
-		k.rate, k.sampleBytes, k.measuredAt, k.settled = 0, p.bytes, p.sentAt+probePatience, true
+	if p := &k.probe; p.awaited && now > k.trialEnd {
+		p.awaited = false
+		k.rate, k.sampleBytes, k.measuredAt, k.settled = p.toBeat, p.bytes, k.trialEnd, true
 	}
 	return k
 }
@@ -198,7 +201,10 @@ func (g *Gauges) measure(r Route, loadBytes int, now time.Duration) {
 	if k.fresh(now) && (busy || now-k.measuredAt < trialGap) {
 		p.toBeat, p.bytes = k.rate, max(p.bytes, min(2*k.sampleBytes, maxProbeBytes))
 	}
-	k.probe = p
+	if p.toBeat == 0 || busy || k.settled {
+		k.trialEnd = now + trialTime
+	}
+	k.trialEnd, k.probe = max(k.trialEnd, now+r.RTT+lastChance), p
 	g.env.Send(r.To, &Probe{Nonce: p.nonce})
 	g.env.Send(r.To, &Probe{Nonce: p.nonce, Padding: make([]byte, p.bytes)})
 }

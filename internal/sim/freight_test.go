@@ -58,11 +58,16 @@ func (w *world) expectCarriedOnce(from, to topology.Region, bytes int, act func(
 }
 
 func TestAWriteThatNoLinkCanCarryIsRefused(t *testing.T) {
-	for _, bandwidth := range []int{100_000, 1_000_000, 5_000_000} {
+	for _, c := range []struct {
+		bandwidth int
+		patience  time.Duration
+	}{
+		{5_000_000, 100 * millisecond}, {1_000_000, 100 * millisecond}, {250_000, 120 * millisecond},
+		{100_000, 500 * millisecond}, // the neighbour alone wants half of this, and shares it with a probe
+	} {
 		playOn(t, roomyLayout(), scriptSeeds, func(w *world) {
-			w.throttleAll(bandwidth)
-			// Each way, a frame may wait for a packet of every other connection.
-			w.amidNeighbours(100*millisecond+6*packetBytes*second/time.Duration(bandwidth), func() {
+			w.throttleAll(c.bandwidth)
+			w.amidNeighbours(c.patience, func() {
 				w.expectTooLarge(w.writeLarge(w.gateway(usWest), w.homed(usWest, "photo"), 8*megabyte), "to other regions")
 				w.expectTooLarge(w.writeLarge(w.gateway(euNorth), w.homed(usWest, "photo"), 8*megabyte), "to us-west")
 			})
