@@ -31,4 +31,6 @@ go-redis and node-redis are left alone, since they would reconnect and learn not
 
 ## Transactions alone
 
-With one node killed, and clients that sent only watched transactions, go-redis and redis-py were still stuck after 40 s on their defaults. The other three recovered. `ClusterStateReloadInterval` and `reinitialize_steps=1` mend the two.
+With one node killed, and clients that sent only watched transactions, go-redis and redis-py were still stuck after 40 s on their defaults. `ClusterStateReloadInterval` and `reinitialize_steps=1` mend the two.
+
+I first took the other three to be well, as they recovered. But ioredis does so only if the death interrupts a request. Otherwise it sends that node's commands to random others, and a transaction whose watched key had changed went through. `slotsRefreshInterval` alone then left it stuck in 4 runs of 8: a refresh between `WATCH` and `EXEC` strands the watch on the old connection, where each later one gets `CROSSSLOT`. It has to keep a transaction to one node's client as well.

@@ -20,11 +20,12 @@ import (
 
 // An appender has a stock client push rising numbers to the lists of users in every shard.
 type appender struct {
-	name      string
-	send      sender
-	lists     []string
-	confirmed map[string][]string // by list
-	rounds    atomic.Int64        // in which every write was confirmed
+	name        string
+	send        sender
+	lists       []string
+	confirmed   map[string][]string // by list
+	lastFailure atomic.Value        // an outcome
+	rounds      atomic.Int64        // in which every write was confirmed
 }
 
 // startAppenders keeps them busy until stop is called.
@@ -70,10 +71,11 @@ func (a *appender) round(ctx context.Context, round int, shape func(int, batch) 
 			return err
 		}
 		for n, words := range b.Commands {
-			if outcomes[min(n, len(outcomes)-1)] == succeeded {
+			if outcome := outcomes[min(n, len(outcomes)-1)]; outcome == succeeded {
 				a.confirmed[list] = append(a.confirmed[list], words[2])
 			} else {
 				flawless = false
+				a.lastFailure.Store(outcome)
 			}
 		}
 	}
@@ -93,7 +95,7 @@ func awaitRounds(t *testing.T, when string, within time.Duration, appenders []*a
 	for _, a := range appenders {
 		for ; a.rounds.Load() < before[a]+2; time.Sleep(10 * time.Millisecond) {
 			if time.Since(began) > within {
-				t.Errorf("%s, %s is stuck", when, a.name)
+				t.Errorf("%s, %s is stuck, and last got: %v", when, a.name, a.lastFailure.Load())
 				break
 			}
 		}
@@ -114,7 +116,7 @@ func (a *appender) expectEachWriteOnce(t *testing.T, witness redis.UniversalClie
 }
 
 func asTransaction(_ int, b batch) batch {
-	b.Watch = b.Commands[0][1]
+	b.Watch, b.Pinned = b.Commands[0][1], true
 	return b
 }
 
@@ -137,7 +139,7 @@ func TestClientsOutliveAllTheirNodes(t *testing.T) {
 	nodes := cluster.Manifest().NodesIn(region)
 	old, added := nodes[:3], nodes[3:]
 	reassign := func(verb string, nodes []dev.ManifestNode) {
-		output, err := exec.Command(devtest.Binary(t), "nodes", verb, nodes[0].Name, nodes[1].Name, nodes[2].Name, "--addr", added[0].Addr).CombinedOutput()
+		output, err := exec.Command(devtest.Binary(t), "nodes", verb, nodes[0].Name, nodes[1].Name, nodes[2].Name, "--addr", old[0].Addr).CombinedOutput()
 		if err != nil {
 			t.Fatalf("nodes %s: %v\n%s", verb, err, output)
 		}
@@ -170,7 +172,8 @@ func TestClientsOutliveAllTheirNodes(t *testing.T) {
 		defer stop()
 		awaitRounds(t, when, time.Minute, appenders)
 	}
-	// Any client asks for a map once a node is gone. The plain ones rest until all are, and
+	delete(mixed, "ioredis") // which asks only if a node goes while it is busy
+	// The others ask for a map once a node is gone. The plain ones rest until all are, and
 	// so go on only if the drain has told them of the new nodes.
 	must(t, cluster.Fault("kill", old[0].Name))
 	goOn("with one old node stopped")
@@ -183,14 +186,32 @@ func TestClientsThatSendOnlyTransactionsOutliveANode(t *testing.T) {
 	t.Setenv(tunedVariable, "1")
 	cluster := devtest.Start(t, dev.Options{})
 	region := cluster.Manifest().Regions[2]
-	nodes, clients := cluster.Manifest().NodesIn(region), map[string]sender{}
+	nodes, busy, idle := cluster.Manifest().NodesIn(region), map[string]sender{}, map[string]sender{}
 	for name, connect := range senders(t) {
-		clients[name] = connect(t, nodes[0].Addr, true)
+		busy[name], idle[name+"-idle"] = connect(t, nodes[0].Addr, true), connect(t, nodes[0].Addr, true)
 	}
-	appenders, stop := startAppenders(t, region, clients, asTransaction)
+	working, stop := startAppenders(t, region, busy, asTransaction)
 	defer stop()
-	awaitRounds(t, "at the start", time.Minute, appenders)
+	resting, rest := startAppenders(t, region, idle, asTransaction)
+	awaitRounds(t, "at the start", time.Minute, slices.Concat(working, resting))
+	rest()
+
 	must(t, cluster.Fault("kill", nodes[1].Name))
-	// Without its setting, go-redis takes a minute from its start.
-	awaitRounds(t, "with a node dead", 40*time.Second, appenders)
+	const within = 40 * time.Second // without its setting, go-redis takes a minute from its start
+	awaitRounds(t, "with a node dead", within, working)
+	resting, rest = startAppenders(t, region, idle, asTransaction)
+	defer rest()
+	awaitRounds(t, "with a node long dead", within, resting)
+	rest()
+
+	// A client may also get by without its node by sending each step to any other.
+	for name, send := range idle {
+		for user := range 2 * usersPerRound {
+			key := fmt.Sprintf("guard:{%s/%d}:%s", region, user, name)
+			outcomes, err := send(t.Context(), batch{Watch: key, Spoil: true, Pinned: true, Commands: [][]string{{"INCR", key}}})
+			if must(t, err); outcomes[0] != conflict {
+				t.Errorf("%s: a transaction whose watched key had changed gave %q", name, outcomes[0])
+			}
+		}
+	}
 }
