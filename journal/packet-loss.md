@@ -1,6 +1,6 @@
 # Packet loss between regions
 
-**Decision.** TCP carries every frame. Unless a connection between regions has shown that it loses no packets, its Control and Calls frames are also sent over UDP, cut into Reed-Solomon shards, and the receiver takes whichever copy is first. Those connections use CUBIC until they lose packets, and BBR while they do.
+**Decision.** TCP carries every frame. Unless a connection between regions has shown that it loses no packets, its Control, Writes and Calls frames are also sent over UDP, cut into Reed-Solomon shards, and the receiver takes whichever copy is first. Those connections use CUBIC until they lose packets, and BBR while they do.
 
 The design was chosen on a pair of processes. [Whole clusters](#whole-clusters) then found its weaknesses, which were all at changes of load.
 

@@ -46,7 +46,7 @@ func (l Limit) Clients() int {
 
 // Check says why the limit is too low for a cluster of some number of nodes.
 func (l Limit) Check(nodes int) error {
-	const connectionsPerPeer, otherFiles = 3, 64
+	const connectionsPerPeer, otherFiles = 5, 64
 	if needed := 4 * (connectionsPerPeer*nodes + otherFiles); int(l) < needed {
 		return fmt.Errorf("the process may open %d files, and needs at least %d: raise its limit (ulimit -n, or LimitNOFILE)", l, needed)
 	}
