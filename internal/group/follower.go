@@ -86,7 +86,10 @@ func (g *Group) onHeartbeat(from topology.NodeID, m *Heartbeat) {
 	if m.Scout {
 		g.env.Scout()
 	}
-	f.leader, f.heardAt, f.loyalUntil = from, now, now+loyaltyTime
+	f.leader, f.loyalUntil = from, now+loyaltyTime
+	if m.Ticket == f.ticket || g.rebuilding || g.established() { // or else the generation may be waiting for it
+		f.heardAt = now
+	}
 	g.spent = m.Spent
 	g.scheduleCampaign(now + electionTimeout)
 	if g.rebuilding {

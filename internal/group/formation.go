@@ -81,7 +81,7 @@ type Disowned struct {
 // disowns reports whether a member's log is one that was given up, and yet has the higher
 // root. That takes every region to have forgotten it.
 func (w *Welcome) disowns(id topology.NodeID, m *Welcome) bool {
-	return m.Standing.Root > w.Standing.Root && slices.ContainsFunc(w.Disowned, func(d Disowned) bool {
+	return w != nil && w.Trust != Broken && m.Standing.Root > w.Standing.Root && slices.ContainsFunc(w.Disowned, func(d Disowned) bool {
 		return d.Node == id && !slices.Contains(m.Disowned, d)
 	})
 }
@@ -89,23 +89,21 @@ func (w *Welcome) disowns(id topology.NodeID, m *Welcome) bool {
 // draftFormation returns a formation of this replica and the voters that have answered it.
 // Its term is only the highest of theirs.
 func (g *Group) draftFormation() *Formation {
-	f, best := new(Formation), new(Welcome)
-	var heard []*Welcome
-	for _, id := range g.members.Voters {
-		m := g.rejoin.answers[id].Welcome
-		if id == g.self {
-			m = g.describe()
-		}
-		if m != nil && m.Life != 0 {
-			heard, f.Term, f.Founders = append(heard, m), max(f.Term, m.Term), append(f.Founders, Founder{id, m.Life, m.Last, m.Trust})
-		}
+	heard := map[topology.NodeID]*Welcome{g.self: g.describe()}
+	for id, a := range g.rejoin.answers {
+		heard[id] = a.Welcome
 	}
-	for i, m := range heard {
-		if slices.ContainsFunc(heard, func(w *Welcome) bool { return w.disowns(f.Founders[i].ID, m) }) {
-			f.Founders[i].Trust = Broken
-		} else if cmp.Or(best.Standing.compare(m.Standing), best.Last.compare(m.Last)) < 0 {
+	f, best := new(Formation), new(Welcome)
+	for _, id := range g.members.Voters {
+		m := heard[id]
+		// A disowned log is left alone too, as the word against it may come from an old disk.
+		if m == nil || m.Life == 0 || slices.ContainsFunc(g.members.Voters, func(by topology.NodeID) bool { return heard[by].disowns(id, m) }) {
+			continue
+		}
+		if cmp.Or(best.Standing.compare(m.Standing), best.Last.compare(m.Last)) < 0 {
 			best = m
 		}
+		f.Term, f.Founders = max(f.Term, m.Term), append(f.Founders, Founder{id, m.Life, m.Last, m.Trust})
 	}
 	f.Floor = best.Last
 	for i, m := range f.Founders {

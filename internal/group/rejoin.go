@@ -145,7 +145,7 @@ func (g *Group) concludeRejoin(now time.Duration) {
 	term, floor, sound := vouchedBy(others)
 	if len(others)+1 == len(g.members.Voters) && sound && (led || term.Generation() > r.above || r.above == 0) {
 		g.join(term, floor)
-	} else if f := g.draftFormation(); !led && !g.env.DiskStalled() && g.mayForm(f, others, now) {
+	} else if f := g.draftFormation(); !led && !g.env.DiskStalled() && f.founder(g.self) != nil && g.mayForm(f, others, now) {
 		g.form(f)
 	}
 }

@@ -228,3 +228,49 @@ func TestOldDisksBringBackNoDeclarationOfANode(t *testing.T) {
 		w.expectNext(usEast, partition, 2)
 	})
 }
+
+// The node was declared lost long ago, and is a member again. Its cell has since been
+// emptied, so only an old disk knows of the declaration.
+func TestOldDiskDisownsNoMemberThatHasReturned(t *testing.T) {
+	play(t, func(w *world) {
+		partition, nodes := w.homed(usWest, "user"), w.nodesIn(usEast)
+		settle := func() {
+			w.run(second)
+			w.await(recoveryTime, w.unsettled)
+			w.run(4 * second)
+		}
+		dark, back := w.isolate(euNorth, bothWays), w.wipe(nodes[2])
+		w.reboot(nodes[:2]...)()
+		w.run(6 * second)
+		w.declareLost(nodes[2])
+		back()
+		dark()
+		settle()
+		restore := w.backUp()
+		w.wipe(nodes...)()
+		settle()
+
+		heal := w.apart(regions(usWest, usEast), outward, euWest, euNorth)
+		w.must(w.write(w.gateway(usWest), partition))
+		w.run(30 * millisecond)
+		restore(nodes[0])()
+		w.wipe(append(w.nodesIn(usWest), nodes[1])...)()
+		heal()
+		w.expectNext(usEast, partition, 1)
+	})
+}
+
+// The member that rebooted leads. Of the two that only crashed, it cannot hear one.
+func TestFounderThatItsLeaderCannotHearFormsAgain(t *testing.T) {
+	play(t, func(w *world) {
+		nodes := w.nodesIn(usEast)
+		w.kill(w.nodesIn(euNorth)...)
+		w.cut(nodes[1:2], outward, nodes[:1])
+		last := w.kill(nodes[2])
+		w.reboot(nodes[0])()
+		w.run(4 * second)
+		last()
+		w.run(15 * second)
+		w.expectServed(w.gateway(usEast), w.homed(usEast, "user"))
+	})
+}
