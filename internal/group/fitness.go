@@ -65,7 +65,7 @@ func (g *Group) ailment(own Fitness, p *peer, now time.Duration) string {
 		return ""
 	case own.Delay > 2*other.Delay+clearDelay:
 		return "it is slow"
-	case !g.machine.Complete() && g.asWell(p, own) && p.complete:
+	case p.complete && g.machine.FallsShort() && g.asWell(p, own):
 		return "it lacks entries that are kept for other regions"
 	}
 	return ""
@@ -81,7 +81,7 @@ func (g *Group) chooseLeader(now time.Duration) {
 	l, own := g.leader, g.env.Fitness()
 	preferred := l.peer(g.Preferred())
 	due := preferred.settledFor(steadyTime, now) && g.members.votes(preferred.id) && !preferred.reluctant && !l.moving
-	if scouting := due || g.machine.Troubled() || !g.machine.Complete(); scouting != l.scouting {
+	if scouting := due || g.machine.Troubled() || g.machine.FallsShort(); scouting != l.scouting {
 		l.scouting, l.beatAt = scouting, now
 	}
 	if l.scouting {

@@ -69,6 +69,8 @@ type Machine interface {
 	// Complete reports that the machine needs no entries from before this replica's
 	// log began. Until then the replica takes no other's place.
 	Complete() bool
+	// FallsShort reports that a leader's machine is not complete, and another region has need of that.
+	FallsShort() bool
 	// Troubled reports that a leader's machine does not reach every other region.
 	Troubled() bool
 	// InDoubt reports that the machine may lack what the group once committed. The

@@ -71,6 +71,7 @@ func (idleMachine) Complete() bool          { return true }
 func (idleMachine) Saturated() bool         { return false }
 func (idleMachine) Disowned() []Disowned    { return nil }
 func (idleMachine) Troubled() bool          { return false }
+func (idleMachine) FallsShort() bool        { return false }
 func (idleMachine) Lead()                   {}
 func (idleMachine) Follow()                 {}
 func (idleMachine) Rebuild(topology.NodeID) {}

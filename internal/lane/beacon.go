@@ -186,6 +186,17 @@ func (e *Envoy) Owner(id ID) (owner topology.Region, serving bool) {
 	return epoch.Owner(), serving && epoch != 0 && epoch == t.log.Promised
 }
 
+// Wanting reports whether a live cell lacks an entry that this replica can no longer send.
+func (e *Envoy) Wanting() bool {
+	now := e.env.Now()
+	for _, p := range e.peers {
+		if p.live(now) && slices.ContainsFunc(e.lanes, func(t *track) bool { return p.beacon.Lanes[t.id].Final.Position+1 < t.log.first() }) {
+			return true
+		}
+	}
+	return false
+}
+
 // CommonDelay returns how long records are waiting in at least two other cells.
 // One cell that is slow for reasons of its own is left to lag.
 func (e *Envoy) CommonDelay() time.Duration {

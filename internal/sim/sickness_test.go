@@ -38,10 +38,7 @@ func TestRebuiltLeadersAfterASplit(t *testing.T) {
 		}
 		w.run(4 * second)
 		for region := range topology.Region(4) {
-			// The pauses go on until it has won an election. It need not keep the lead.
-			won := false
-			w.overhear = func(p *process, event string) { won = won || p == w.nodesIn(region)[0] && event == "leading the cell" }
-			for !won && w.leader(region) != w.nodesIn(region)[0] {
+			for nodes := w.nodesIn(region); w.leader(region) != nodes[0]; {
 				resume := w.pause(w.leader(region))
 				w.run(600 * millisecond)
 				resume()
@@ -51,6 +48,7 @@ func TestRebuiltLeadersAfterASplit(t *testing.T) {
 		w.expectSeen("rebuilding the replica from its leader")
 		heal()
 		w.await(recoveryTime, w.unsettled)
+		w.expectSeen("another member would serve the cell better")
 	})
 }
 
