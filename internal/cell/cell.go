@@ -19,10 +19,12 @@ import (
 	"time"
 
 	"github.com/homestead-db/homestead/internal/clock"
+	"github.com/homestead-db/homestead/internal/flow"
 	"github.com/homestead-db/homestead/internal/gauge"
 	"github.com/homestead-db/homestead/internal/group"
 	"github.com/homestead-db/homestead/internal/headroom"
 	"github.com/homestead-db/homestead/internal/lane"
+	"github.com/homestead-db/homestead/internal/snapshot"
 	"github.com/homestead-db/homestead/internal/store"
 	"github.com/homestead-db/homestead/internal/topology"
 	"github.com/homestead-db/homestead/internal/wire"
@@ -38,6 +40,8 @@ type Env interface {
 	Gauges() *gauge.Gauges
 	// Headroom says how short of room the disk is.
 	Headroom() headroom.Level
+	// Link returns the way from a region, which the node's cells share to catch up.
+	Link(from topology.Region) *flow.Link
 	// Placement returns the nodes that a region's cell is expected to be on.
 	Placement(region topology.Region) []topology.NodeID
 	// Lookup describes a node of any region.
@@ -61,7 +65,7 @@ type Limits struct {
 	DirtyBytes int64
 	// CheckpointInterval causes a checkpoint if DirtyBytes, or checkpointBytes, has not.
 	CheckpointInterval time.Duration
-	// ChunkBytes is the unit in which a copy of the data travels.
+	// ChunkBytes is the largest unit in which a copy of the data travels.
 	ChunkBytes int
 	// BatchBytes is the unit in which entries travel. About as much of each log
 	// stays in memory once it is applied, for those that are a little behind.
@@ -111,8 +115,10 @@ type Cell struct {
 	tickets tickets
 	saving  saving
 	warmth  warmth
-	rebuild *download // set while this replica copies another's data
-	uploads []*upload
+	rebuild *rebuild // set while this replica copies another's data
+	loaded  loadMark
+	sender  *snapshot.Sender
+	holds   []*hold
 	scratch scratch
 
 	shortages shortages
@@ -141,7 +147,9 @@ func New(cfg Config) (*Cell, error) {
 		}
 	}
 	c.tickets.streams = make(map[streamKey]*stream)
+	c.sender = snapshot.NewSender(cfg.Env, cfg.Limits.ChunkBytes, c.failIfDamaged)
 	c.adopt(saved.Lanes)
+	c.loaded = saved.Loaded
 	c.noteSaved(saved.Group.Applied.Index)
 	c.group = group.New(group.Config{
 		Self: cfg.Self.ID, Checkpoint: saved.Group, Log: cfg.Log, Damaged: cfg.LogDamaged, BatchBytes: cfg.Limits.BatchBytes,
@@ -171,9 +179,9 @@ func (c *Cell) Receive(from topology.NodeID, message wire.Value) {
 		c.onRoll(from, m)
 	case *Shortage:
 		c.onShortage(from)
-	case *Pull:
-		c.onPull(m, false, func(chunk *Chunk) { c.env.SendBulk(from, chunk) })
-	case *Chunk:
+	case *snapshot.Request:
+		c.serveMember(from, m)
+	case *snapshot.Chunk:
 		c.onRebuildChunk(m)
 	default:
 		c.group.Receive(from, message)
@@ -190,7 +198,7 @@ func (c *Cell) Tick() {
 	}
 	c.tickTickets(now)
 	c.tickRebuild(now)
-	c.expireUploads(now)
+	c.sender.Tick(now)
 	c.tickCheckpoint(now)
 	c.tickWarmth()
 }

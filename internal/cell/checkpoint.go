@@ -16,22 +16,26 @@ const checkpointBytes = 32 << 20
 
 // A checkpoint describes the data that it is saved with.
 type checkpoint struct {
-	Group group.Checkpoint
-	Lanes *lane.State
+	Group  group.Checkpoint
+	Lanes  *lane.State
+	Loaded loadMark
 }
 
 func (cp *checkpoint) Code(c *wire.Codec) {
 	c.StampNumbered()
 	cp.Group.Code(c)
 	cp.Lanes.Code(c)
+	if c.Since(2) {
+		cp.Loaded.Code(c)
+	}
 }
 
 func (c *Cell) emptyCheckpoint(members group.Members) *checkpoint {
-	return &checkpoint{group.Checkpoint{Members: members}, lane.NewState(c.self.Region, len(c.cluster.Regions))}
+	return &checkpoint{Group: group.Checkpoint{Members: members}, Lanes: lane.NewState(c.self.Region, len(c.cluster.Regions))}
 }
 
 func (c *Cell) encodeCheckpoint(lanes *lane.State) []byte {
-	return c.format.Append(nil, &checkpoint{c.group.Checkpoint(), lanes})
+	return c.format.Append(nil, &checkpoint{c.group.Checkpoint(), lanes, c.loaded})
 }
 
 func (c *Cell) decodeCheckpoint(data []byte, cp *checkpoint) error {
@@ -117,7 +121,7 @@ func (c *Cell) Trim(h Horizon) (segment uint32, needed bool) {
 		}
 		c.group.Spend(spent)
 	}
-	spare := c.saving.index
+	spare := min(c.saving.index, c.held())
 	if first, retained := c.lanes.Retained(); retained {
 		spare = min(spare, group.Index(first)-1)
 	}

@@ -7,6 +7,7 @@ import (
 	"github.com/homestead-db/homestead/internal/lane"
 	"github.com/homestead-db/homestead/internal/mobility"
 	"github.com/homestead-db/homestead/internal/partition"
+	"github.com/homestead-db/homestead/internal/snapshot"
 	"github.com/homestead-db/homestead/internal/topology"
 	"github.com/homestead-db/homestead/internal/wire"
 )
@@ -71,7 +72,7 @@ func (l *leader) Propose(record wire.Value) {
 	l.proposal, l.urgency = append(l.proposal, record), max(l.urgency, urgency)
 }
 
-func (l *leader) ReadBack(sources []lane.Source, done func(lane.Archive)) {
+func (l *leader) ReadBack(sources []lane.Source, maxBytes int, done func(lane.Archive)) {
 	indexes := func(yield func(group.Index) bool) {
 		for _, source := range sources {
 			if !yield(group.Index(source)) {
@@ -80,7 +81,7 @@ func (l *leader) ReadBack(sources []lane.Source, done func(lane.Archive)) {
 		}
 	}
 	// The cell's entries hold the other lanes' batches too.
-	l.group.ReadBack(indexes, len(l.desks)*l.limits.BatchBytes, func(data map[group.Index][]byte) {
+	l.group.ReadBack(indexes, len(l.desks)*maxBytes, func(data map[group.Index][]byte) {
 		if l.leader == l {
 			done(func(source lane.Source) []wire.Value { return l.decodeRecords(data[group.Index(source)]) })
 		}
@@ -149,7 +150,7 @@ func (l *leader) applied(record wire.Value, accepted bool) {
 	l.reconcileDesks()
 	switch record.(type) {
 	case *freeze, *Chunk, *thaw:
-		l.load.unapplied--
+		l.loadApplied(record)
 	case *barrier:
 		l.passBarrier()
 	}
@@ -224,9 +225,9 @@ func (l *leader) onLetter(from topology.NodeID, m *Letter) {
 		}
 	case *answer:
 		l.onAnswer(body)
-	case *Pull:
-		l.onPull(body, true, func(chunk *Chunk) { l.SendBulk(m.From, chunk) })
-	case *Chunk:
+	case *snapshot.Request:
+		l.serveRegion(m.From, body)
+	case *snapshot.Chunk:
 		l.onLoadChunk(body)
 	default:
 		l.envoy.Receive(m.From, body)

@@ -51,6 +51,7 @@ func (m machine) Lead() {
 func (m machine) Follow() {
 	m.view.Store(nil)
 	m.counters = m.Counters() // keeps the envoy's
+	m.leader.load.turn.Release()
 	m.leader = nil
 	m.store.SetWarm(false)
 	m.returnTickets()
@@ -59,7 +60,7 @@ func (m machine) Follow() {
 func (m machine) Rebuild(from topology.NodeID) {
 	m.counters.Rebuilds++
 	m.erase()
-	m.rebuild = m.newDownload(func(pull *Pull) { m.env.SendBulk(from, pull) })
+	m.rebuild = &rebuild{from: from, heardAt: m.env.Now()}
 }
 
 func (m machine) Erase() {
@@ -76,7 +77,8 @@ func (c *Cell) erase() {
 
 // adopt takes on lanes that do not continue from the present ones.
 func (c *Cell) adopt(lanes *lane.State) {
-	c.lanes = lanes
+	c.lanes, c.loaded, c.holds = lanes, loadMark{}, nil
+	c.sender.Withdraw()
 	for id := range lanes.Logs {
 		c.reflected[id].Store(uint64(lanes.Logs[id].Applied))
 	}

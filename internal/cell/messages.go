@@ -6,6 +6,7 @@ import (
 	"github.com/homestead-db/homestead/internal/call"
 	"github.com/homestead-db/homestead/internal/group"
 	"github.com/homestead-db/homestead/internal/lane"
+	"github.com/homestead-db/homestead/internal/snapshot"
 	"github.com/homestead-db/homestead/internal/topology"
 	"github.com/homestead-db/homestead/internal/wire"
 )
@@ -71,7 +72,7 @@ type Letter struct {
 
 var letterBodies = wire.NewUnion(
 	&lane.Batch{}, &lane.Ack{}, &lane.Beacon{}, &lane.Fetch{}, &lane.Bid{}, &lane.Consent{},
-	&lane.Inquiry{}, &lane.Report{}, &order{}, &answer{}, &visit{}, &Pull{}, &Chunk{}, &lane.Tail{}, &lane.Waybill{},
+	&lane.Inquiry{}, &lane.Report{}, &order{}, &answer{}, &visit{}, &snapshot.Request{}, &snapshot.Chunk{}, &lane.Tail{}, &lane.Waybill{},
 )
 
 // Code implements wire.Value.
@@ -178,39 +179,4 @@ type visit struct {
 func (m *visit) Code(c *wire.Codec) {
 	wire.Int(c, &m.Lane)
 	c.Bytes(&m.Partition)
-}
-
-// Pull asks for the next part of a copy of the cell's data.
-type Pull struct {
-	Nonce  uint64
-	Cursor []byte
-	// Needs is what a copy for another region must reflect.
-	Needs lane.Vector
-}
-
-// Code implements wire.Value.
-func (m *Pull) Code(c *wire.Codec) {
-	wire.Int(c, &m.Nonce)
-	c.Bytes(&m.Cursor)
-	m.Needs.Code(c)
-}
-
-// Chunk answers a Pull. Stored in a cell's log, it also loads another region's
-// data into every replica.
-type Chunk struct {
-	Nonce uint64
-	// Cursor is empty on the first chunk, and Next on the last.
-	Cursor, Next []byte
-	Effects      []byte
-	// Checkpoint comes with the last chunk, and describes the copy.
-	Checkpoint []byte
-}
-
-// Code implements wire.Value.
-func (m *Chunk) Code(c *wire.Codec) {
-	wire.Int(c, &m.Nonce)
-	c.Bytes(&m.Cursor)
-	c.Bytes(&m.Next)
-	c.Bytes(&m.Effects)
-	c.Bytes(&m.Checkpoint)
 }

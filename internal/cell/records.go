@@ -5,6 +5,8 @@ import (
 
 	"github.com/homestead-db/homestead/internal/lane"
 	"github.com/homestead-db/homestead/internal/mobility"
+	"github.com/homestead-db/homestead/internal/snapshot"
+	"github.com/homestead-db/homestead/internal/topology"
 	"github.com/homestead-db/homestead/internal/wire"
 )
 
@@ -12,6 +14,32 @@ import (
 type freeze struct{}
 
 func (*freeze) Code(*wire.Codec) {}
+
+// Chunk is the record that loads a part of another region's data into every replica.
+type Chunk struct {
+	Snapshot snapshot.ID
+	// Cursor is empty on the first chunk, and Next on the last.
+	Cursor, Next []byte
+	Effects      []byte
+	// Checkpoint comes with the last chunk, and describes the copy.
+	Checkpoint []byte
+	// From and End say where to ask for the next. Version 1 could not resume a load.
+	From topology.Region
+	End  int64
+}
+
+// Code implements wire.Value.
+func (r *Chunk) Code(c *wire.Codec) {
+	wire.Int(c, &r.Snapshot)
+	c.Bytes(&r.Cursor)
+	c.Bytes(&r.Next)
+	c.Bytes(&r.Effects)
+	c.Bytes(&r.Checkpoint)
+	if c.Since(2) {
+		wire.Int(c, &r.From)
+		wire.Int(c, &r.End)
+	}
+}
 
 // thaw is the record that calls a load off, if it has yet to touch the data.
 type thaw struct{}

@@ -5,6 +5,7 @@ import (
 
 	"github.com/homestead-db/homestead/internal/headroom"
 	"github.com/homestead-db/homestead/internal/lane"
+	"github.com/homestead-db/homestead/internal/snapshot"
 	"github.com/homestead-db/homestead/internal/store"
 	"github.com/homestead-db/homestead/internal/topology"
 )
@@ -24,6 +25,15 @@ type Status struct {
 	Relayed []string `json:"relayed,omitempty"`
 	// Full is a region whose lack of room makes a leader refuse the writes that add data.
 	Full string `json:"full,omitempty"`
+	// Copy is set while the replica rebuilds, or leads a cell that loads.
+	Copy *CopyStatus `json:"copy,omitempty"`
+}
+
+// CopyStatus describes a copy of the data that is being received.
+type CopyStatus struct {
+	// From names a node or a region. It is empty while the copy waits for its turn.
+	From string `json:"from,omitempty"`
+	snapshot.Progress
 }
 
 // LaneStatus describes a replica's copy of a lane.
@@ -68,8 +78,21 @@ func (c *Cell) Status() Status {
 	if c.leader != nil {
 		s.Full = c.leader.fullRegion(c.env.Now())
 	}
-	s.Waiting = c.waiting(s.Lanes)
+	s.Waiting, s.Copy = c.waiting(s.Lanes), c.copyStatus()
 	return s
+}
+
+func (c *Cell) copyStatus() *CopyStatus {
+	switch l, r := c.leader, c.rebuild; {
+	case r != nil && r.download != nil:
+		node, _ := c.env.Lookup(r.from)
+		return &CopyStatus{node.Name, r.download.Progress(c.env.Now())}
+	case l != nil && l.load.download != nil:
+		return &CopyStatus{c.cluster.Regions[l.load.from], l.load.download.Progress(c.env.Now())}
+	case r != nil, l != nil && c.lanes.Loading:
+		return new(CopyStatus)
+	}
+	return nil
 }
 
 func (c *Cell) waiting(lanes []LaneStatus) string {

@@ -3,6 +3,8 @@ package group
 import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/homestead-db/homestead/internal/topology"
 )
 
 // While a group is applying entries, a member catches up at catchUpFactor times that
@@ -74,4 +76,12 @@ func (b *backlog) read(from Index) {
 		b.promptAll()
 		b.entries = nil
 	})
+}
+
+// Matched returns how much of the log a member is known to have. Only a leader knows of any.
+func (g *Group) Matched(id topology.NodeID) Index {
+	if p := g.leader.peer(id); p != nil {
+		return p.match
+	}
+	return 0
 }

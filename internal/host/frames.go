@@ -8,9 +8,11 @@ import (
 	"github.com/homestead-db/homestead/internal/cell"
 	"github.com/homestead-db/homestead/internal/clock"
 	"github.com/homestead-db/homestead/internal/directory"
+	"github.com/homestead-db/homestead/internal/flow"
 	"github.com/homestead-db/homestead/internal/gauge"
 	"github.com/homestead-db/homestead/internal/group"
 	"github.com/homestead-db/homestead/internal/router"
+	"github.com/homestead-db/homestead/internal/snapshot"
 	"github.com/homestead-db/homestead/internal/topology"
 	"github.com/homestead-db/homestead/internal/transport"
 	"github.com/homestead-db/homestead/internal/wire"
@@ -22,10 +24,11 @@ const frameBytes = 1 << 20
 // messages are all that nodes say to each other.
 var messages = wire.NewUnion(
 	&group.Raft{}, &group.Heartbeat{}, &group.Pulse{}, &group.Hello{}, &group.Welcome{},
-	&cell.Letter{}, &cell.Pull{}, &cell.Chunk{}, &cell.Announcement{},
+	&cell.Letter{}, &snapshot.Request{}, &snapshot.Chunk{}, &cell.Announcement{},
 	&router.Dispatch{}, &router.Outcome{}, &router.Locate{},
 	&directory.Ping{}, &directory.Fetch{}, &directory.Record{}, &directory.News{}, &group.Formation{},
 	&clock.Query{}, &clock.Answer{}, &cell.Roll{}, &cell.Shortage{}, &gauge.Probe{}, &gauge.Echo{},
+	&flow.TurnRequest{}, &flow.TurnGrant{},
 )
 
 // codeMessage codes one element of a frame, which is a stamp and then a plain run

@@ -21,6 +21,7 @@ import (
 	"github.com/homestead-db/homestead/internal/cell"
 	"github.com/homestead-db/homestead/internal/clock"
 	"github.com/homestead-db/homestead/internal/directory"
+	"github.com/homestead-db/homestead/internal/flow"
 	"github.com/homestead-db/homestead/internal/group"
 	"github.com/homestead-db/homestead/internal/headroom"
 	"github.com/homestead-db/homestead/internal/health"
@@ -92,6 +93,8 @@ type Host struct {
 	health    *health.Monitor
 	log       sharedLog
 	outbox    outbox
+	links     *flow.Links
+	steward   flow.Steward
 
 	tickAt, canvassAt time.Duration
 	dueAt             time.Duration // when Advance asked to be called
@@ -103,6 +106,7 @@ type Host struct {
 func New(cfg Config) (*Host, error) {
 	h := &Host{cfg: cfg, env: cfg.Env, byShard: make([]atomic.Pointer[cell.Cell], cfg.Cluster.Shards)}
 	h.clock = clock.New(cfg.Env, cfg.Logger)
+	h.links = flow.NewLinks(cfg.Cluster, cfg.Self.Region, cfg.Limits.ChunkBytes, cfg.Limits.BatchBytes)
 	h.openDirectory()
 	h.router = router.New(cfg.Cluster, cfg.Self, routerEnv{h})
 	h.health = health.New(cfg.Cluster, cfg.Self.Region, healthEnv{h})
@@ -166,6 +170,10 @@ func (h *Host) Handle(e Event) {
 		h.router.Receive(e.from, e.shard, e.message)
 	case *directory.Ping, *directory.Fetch, *directory.Record, *directory.News:
 		h.directory.Receive(e.from, e.message)
+	case *flow.TurnRequest:
+		h.outbox.add(e.from, transport.Control, 0, h.answerTurns(e.from, m))
+	case *flow.TurnGrant:
+		h.links.Granted(m, h.env.Now())
 	case *clock.Query:
 		h.outbox.add(e.from, transport.Control, 0, h.clock.Answer(m))
 	case *clock.Answer:
@@ -206,6 +214,7 @@ func (h *Host) advance(now time.Duration) (next time.Duration) {
 			c.Tick()
 		}
 		h.tickDirectory(now)
+		h.tickTurns(now)
 		h.log.trim(h.cells, now)
 	}
 	more := h.router.Advance()

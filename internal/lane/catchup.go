@@ -4,17 +4,22 @@ import (
 	"slices"
 	"time"
 
+	"github.com/homestead-db/homestead/internal/flow"
 	"github.com/homestead-db/homestead/internal/topology"
 )
 
-// readBackEntries bounds the entries that are read back for one Fetch.
-const readBackEntries = 4096
+const (
+	// readBackEntries bounds the entries that are read back for one Fetch.
+	readBackEntries = 4096
+	// maxOverdue bounds the doublings of a fetch's timeout.
+	maxOverdue = 4
+)
 
 // pull fetches what the cell is missing of a lane, one batch at a time.
 func (e *Envoy) pull(t *track, now time.Duration) {
 	in := &t.intake
 	if in.fetch != nil && now >= in.fetch.deadline {
-		in.slowPeer, in.fetch = in.fetch.from, nil
+		e.giveUpFetch(in, now)
 	}
 	if in.adopt != nil && !t.log.Last().Before(in.adopt.last) {
 		in.adopt = nil
@@ -39,12 +44,55 @@ func (e *Envoy) pull(t *track, now time.Duration) {
 		return
 	}
 	in.goneAt = 0
-	in.fetch = &fetch{nonce: e.env.Random() | 1, from: from, deadline: now + from.rtt + fetchTimeout, adopt: adopt}
-	request := &Fetch{Lane: t.id, Nonce: in.fetch.nonce, Prev: prev}
+	timeout, pressed := from.rtt+fetchTimeout, t.pressed(now)
+	if !pressed {
+		timeout = (3*from.rtt + fetchTimeout) << in.overdue // the window lets a queue build up
+	}
+	shareBytes := e.env.Link(from.region).Fetch(&in.claims[from.region], timeout, now)
+	request := &Fetch{Lane: t.id, Prev: prev, MaxBytes: shareBytes}
+	if pressed {
+		request.MaxBytes = max(shareBytes, e.batchBytes)
+	} else if shareBytes == 0 {
+		if e.recovery != nil {
+			e.recovery.progress(now)
+		}
+		return
+	}
+	request.Nonce = e.env.Random() | 1
+	in.fetch = &fetch{nonce: request.Nonce, from: from, sentAt: now, deadline: now + timeout, maxBytes: request.MaxBytes, adopt: adopt}
 	if adopt != nil {
 		request.Adopt = adopt.last
 	}
 	e.env.Send(from.region, request)
+}
+
+// pressed reports whether callers are waiting for what the cell lacks of a lane. That is
+// little, and does not queue with the lanes that have far to go.
+func (t *track) pressed(now time.Duration) bool {
+	return t.takeover != nil || t.fresh.asOf != 0 && now-t.fresh.asOf < 2*Staleness
+}
+
+// fetched ends a fetch with its answer.
+func (e *Envoy) fetched(in *intake, b *Batch) {
+	f, now := in.fetch, e.env.Now()
+	filled := f.maxBytes <= b.weight() && f.maxBytes < flow.FetchBatches*e.batchBytes
+	e.env.Link(f.from.region).Fetches.Observe(f.sentAt, filled, now)
+	if now-f.sentAt < f.from.rtt+fetchTimeout {
+		in.overdue = 0
+	}
+	in.claims[f.from.region].Release()
+	in.fetch, in.matched = nil, Point{}
+}
+
+// giveUpFetch ends one without. If its source is alive the answer may well be on its way,
+// and to ask again as soon would only fill the link with repeats.
+func (e *Envoy) giveUpFetch(in *intake, now time.Duration) {
+	f := in.fetch
+	if f.from.live(now) {
+		e.env.Link(f.from.region).Fetches.Overdue(f.sentAt, now)
+		in.overdue = max(in.overdue, 1)
+	}
+	in.slowPeer, in.fetch = f.from, nil
 }
 
 // pickSource chooses a cell that can send the entries after prev.
@@ -107,24 +155,30 @@ func (e *Envoy) Needs() (needs Vector, gone bool) {
 	return needs, gone
 }
 
-// Offers reports whether a region's last beacon showed all that a copy needs.
+// Offers reports whether a region is alive, and has all that a copy needs.
 func (e *Envoy) Offers(region topology.Region, needs Vector) bool {
-	var final Vector
+	final := e.FinalIn(region)
+	return e.peer(region).live(e.env.Now()) && final.Covers(&needs)
+}
+
+// FinalIn returns how far each lane is final in another region, by its last beacon.
+func (e *Envoy) FinalIn(region topology.Region) (final Vector) {
 	for id, s := range e.peer(region).beacon.Lanes {
 		final[id] = s.Final.Position
 	}
-	return final.Covers(&needs)
+	return final
 }
 
 func (e *Envoy) onFetch(t *track, p *peer, m *Fetch) {
 	next := m.Prev + 1
+	m.MaxBytes = min(m.MaxBytes, flow.FetchBatches*e.batchBytes)
 	if next > t.log.last || next < t.log.first() || t.log.cached(next) != nil {
 		e.answerFetch(t, p, m, nil)
 	} else if !p.readingBack[t.id] {
 		e.logger.Debug("reading entries back from the log")
 		p.readingBack[t.id] = true
 		sources := t.log.sourcesFrom(next)
-		e.env.ReadBack(slices.Compact(slices.Clone(sources[:min(len(sources), readBackEntries)])), func(archive Archive) {
+		e.env.ReadBack(slices.Compact(slices.Clone(sources[:min(len(sources), readBackEntries)])), m.MaxBytes, func(archive Archive) {
 			p.readingBack[t.id] = false
 			e.answerFetch(t, p, m, archive)
 		})
@@ -140,7 +194,7 @@ func (e *Envoy) answerFetch(t *track, p *peer, m *Fetch, archive Archive) {
 	if m.Prev > end || m.Prev+1 < t.log.first() || t.log.Last().Before(m.Adopt) {
 		return
 	}
-	b := e.read(t, m.Prev, end, archive)
+	b := e.read(t, m.Prev, end, m.MaxBytes, archive)
 	b.Request = m.Nonce
 	if owning && !adopting {
 		b.Epoch, b.Shipped = t.tenure.epoch, true
@@ -148,12 +202,12 @@ func (e *Envoy) answerFetch(t *track, p *peer, m *Fetch, archive Archive) {
 	e.env.SendBulk(p.region, b)
 }
 
-// read returns a batch of the entries after prev, up to end, batchBytes or the
+// read returns a batch of the entries after prev, up to end, maxBytes or the
 // first that is neither in memory nor in the archive.
-func (e *Envoy) read(t *track, prev, end Position, archive Archive) *Batch {
+func (e *Envoy) read(t *track, prev, end Position, maxBytes int, archive Archive) *Batch {
 	b := &Batch{Lane: t.id, Prev: t.log.PointAt(prev), Final: t.log.Final, Promised: t.log.Promised}
 	var archived []Entry
-	for position, bytes := prev+1, 0; position <= end && bytes < e.batchBytes; position++ {
+	for position, bytes := prev+1, 0; position <= end && bytes < maxBytes; position++ {
 		entry := t.log.cached(position)
 		if entry == nil {
 			if len(archived) == 0 || archived[0].Point != t.log.PointAt(position) {

@@ -2,9 +2,11 @@ package lane
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
+	"github.com/homestead-db/homestead/internal/flow"
 	"github.com/homestead-db/homestead/internal/topology"
 	"github.com/homestead-db/homestead/internal/wire"
 )
@@ -42,7 +44,7 @@ type slowArchive struct {
 	answers []*Batch
 }
 
-func (a *slowArchive) ReadBack(sources []Source, done func(Archive)) {
+func (a *slowArchive) ReadBack(sources []Source, _ int, done func(Archive)) {
 	a.asked, a.reads = sources, append(a.reads, done)
 }
 
@@ -62,7 +64,7 @@ func TestReadingBackTinyEntriesDoesNotHoldUpTheHost(t *testing.T) {
 	lane.log.recent, lane.log.Final, c.envoy.env = nil, lane.log.last, env
 	for prev := Position(0); prev < lane.log.last; env.reads, env.answers = nil, nil {
 		for range 2 { // a repeat must not start a second read
-			c.envoy.onFetch(lane, c.envoy.peers[0], &Fetch{Nonce: 1, Prev: prev})
+			c.envoy.onFetch(lane, c.envoy.peers[0], &Fetch{Nonce: 1, Prev: prev, MaxBytes: 1 << 20})
 		}
 		if len(env.reads) != 1 || len(env.answers) != 0 {
 			t.Fatalf("a fetch after %d caused %d reads, and %d answers before any ended", prev, len(env.reads), len(env.answers))
@@ -159,5 +161,37 @@ func TestRecoveryFetchesOnlyTheTailFromAfar(t *testing.T) {
 		if f, ok := m.body.(*Fetch); ok && m.from == 3 && f.Lane == 0 && f.Prev < finalTo && m.to != 2 {
 			t.Errorf("the cell asked cell %d for what the nearest had", m.to)
 		}
+	}
+}
+
+// An answer that was slow to cross its link used to be asked for again twice a second.
+func TestSlowAnswersAreNotAskedForAgainAndAgain(t *testing.T) {
+	s := newShard(t)
+	const entries, crossing = 10, 2 * time.Second
+	s.lose = func(m letter) bool { return is[*Batch](m) && m.to == 3 }
+	for range entries {
+		s.cells[0].write(strings.Repeat("x", 90<<10))
+	}
+	s.run(100 * time.Millisecond)
+	c := s.cells[3]
+	c.links = flow.NewLinks(s.cluster, 3, 1, 1) // so that each answer has one entry
+	c.elect()
+
+	var link []letter
+	answers := 0
+	s.lose = func(m letter) bool {
+		b, ok := m.body.(*Batch)
+		if ok = ok && m.to == 3 && b.Lane == 0; ok {
+			link, answers = append(link, m), answers+1
+		}
+		return ok
+	}
+	for c.log().Final < s.cells[0].log().Final && answers < 10*entries {
+		if s.run(crossing); len(link) > 0 {
+			s.mail, link = append(s.mail, link[0]), link[1:]
+		}
+	}
+	if answers > 2*entries {
+		t.Errorf("%d entries took %d answers", entries, answers)
 	}
 }

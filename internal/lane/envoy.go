@@ -4,6 +4,7 @@ import (
 	"log/slog"
 	"time"
 
+	"github.com/homestead-db/homestead/internal/flow"
 	"github.com/homestead-db/homestead/internal/topology"
 	"github.com/homestead-db/homestead/internal/wire"
 )
@@ -26,7 +27,9 @@ type Env interface {
 	SendBulk(to topology.Region, message wire.Value)
 	// ReadBack reads the sources, or the first few, from the cell's log in the background.
 	// It calls done unless the envoy has ended.
-	ReadBack(sources []Source, done func(Archive))
+	ReadBack(sources []Source, maxBytes int, done func(Archive))
+	// Link returns the way from a region, which the node's cells share to catch up.
+	Link(from topology.Region) *flow.Link
 	// Load replaces the cell's data with a copy of another region's.
 	Load()
 	// Term and Generation are those in which the replica leads.

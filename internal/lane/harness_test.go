@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/homestead-db/homestead/internal/flow"
 	"github.com/homestead-db/homestead/internal/topology"
 	"github.com/homestead-db/homestead/internal/wire"
 )
@@ -39,6 +40,7 @@ type testCell struct {
 	region topology.Region
 	state  *State
 	envoy  *Envoy
+	links  *flow.Links
 
 	term        Term
 	generation  Generation
@@ -61,7 +63,7 @@ func newShard(t *testing.T) *shard {
 		s.cluster.RTT = append(s.cluster.RTT, row)
 	}
 	for region := range topology.Region(4) {
-		c := &testCell{shard: s, region: region}
+		c := &testCell{shard: s, region: region, links: flow.NewLinks(s.cluster, region, 1<<20, 1<<20)}
 		s.cells = append(s.cells, c)
 		c.wipe()
 	}
@@ -128,15 +130,15 @@ func (c *testCell) commit() {
 	}
 }
 
-func (c *testCell) Now() time.Duration               { return c.now }
-func (c *testCell) Random() uint64                   { return c.random.Uint64() }
-func (c *testCell) Leads() bool                      { return true }
-func (c *testCell) Delay() time.Duration             { return 0 }
-func (c *testCell) Propose(record wire.Value)        { c.proposed = append(c.proposed, c.clone(record)) }
-func (c *testCell) ReadBack([]Source, func(Archive)) {}
-func (c *testCell) Load()                            { c.t.Fatalf("cell %d wants a copy of the data", c.region) }
-func (c *testCell) Reform(Generation)                { c.reform() }
-func (c *testCell) Fail(err error)                   { c.t.Fatalf("cell %d stopped: %v", c.region, err) }
+func (c *testCell) Now() time.Duration                    { return c.now }
+func (c *testCell) Random() uint64                        { return c.random.Uint64() }
+func (c *testCell) Leads() bool                           { return true }
+func (c *testCell) Delay() time.Duration                  { return 0 }
+func (c *testCell) Propose(record wire.Value)             { c.proposed = append(c.proposed, c.clone(record)) }
+func (c *testCell) ReadBack([]Source, int, func(Archive)) {}
+func (c *testCell) Load()                                 { c.t.Fatalf("cell %d wants a copy of the data", c.region) }
+func (c *testCell) Reform(Generation)                     { c.reform() }
+func (c *testCell) Fail(err error)                        { c.t.Fatalf("cell %d stopped: %v", c.region, err) }
 
 func (c *testCell) Term() Term                { return c.term }
 func (c *testCell) Generation() Generation    { return c.generation }
@@ -149,6 +151,8 @@ func (c *testCell) Establish(record wire.Value) bool {
 	c.proposed, c.establisher = append(c.proposed, record), record
 	return true
 }
+
+func (c *testCell) Link(from topology.Region) *flow.Link { return c.links.From(from) }
 
 func (c *testCell) SendBulk(to topology.Region, body wire.Value) { c.Send(to, body) }
 

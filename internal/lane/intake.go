@@ -4,6 +4,9 @@ import (
 	"cmp"
 	"slices"
 	"time"
+
+	"github.com/homestead-db/homestead/internal/flow"
+	"github.com/homestead-db/homestead/internal/topology"
 )
 
 const (
@@ -34,6 +37,8 @@ type intake struct {
 	wanted   Point
 	wantedAt time.Duration
 
+	claims   [topology.MaxRegions]flow.Claim // on the links that it fetches over
+	overdue  int                             // doublings of the timeout, since an answer came quickly
 	fetch    *fetch
 	matched  Point         // the end of the last batch fetched
 	slowPeer *peer         // the last to let a fetch time out
@@ -42,10 +47,11 @@ type intake struct {
 }
 
 type fetch struct {
-	nonce    uint64
-	from     *peer
-	deadline time.Duration
-	adopt    *adoption
+	nonce            uint64
+	from             *peer
+	sentAt, deadline time.Duration
+	maxBytes         int
+	adopt            *adoption
 }
 
 // adoption is the wish to hold a log at least as high as another cell's, final
@@ -91,7 +97,9 @@ func (e *Envoy) onBatch(t *track, p *peer, b *Batch) {
 		if adopt := in.fetch.adopt; adopt != nil && adopt == in.adopt {
 			b.Epoch = adopt.epoch
 		}
-		in.fetch, in.matched = nil, Point{}
+		e.fetched(in, b)
+	} else if b.Request != 0 {
+		in.overdue = min(in.overdue+1, maxOverdue) // the link is slow, rather than lossy
 	}
 	if !e.active() && !fetched || e.state.Loading || t.tenure != nil {
 		return

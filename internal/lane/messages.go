@@ -89,6 +89,8 @@ type Fetch struct {
 	Lane  ID
 	Nonce uint64
 	Prev  Position
+	// MaxBytes is the size at which the batch ends.
+	MaxBytes int
 	// Adopt, if set, asks for entries that are not final too, from a log that
 	// reaches at least this far.
 	Adopt Point
@@ -99,6 +101,7 @@ func (m *Fetch) Code(c *wire.Codec) {
 	wire.Int(c, &m.Lane)
 	wire.Int(c, &m.Nonce)
 	wire.Int(c, &m.Prev)
+	wire.Int(c, &m.MaxBytes)
 	m.Adopt.Code(c)
 }
 

@@ -89,8 +89,18 @@ func (e *Envoy) Lacked() (first Source, found bool) { return e.state.firstAfter(
 // firstAfter returns the first source of an applied entry beyond some positions.
 func (s *State) firstAfter(v Vector) (first Source, found bool) {
 	for id := range s.Logs {
+		if log := &s.Logs[id]; v[id] >= log.Applied {
+			v[id] = log.last
+		}
+	}
+	return s.SourceAfter(v)
+}
+
+// SourceAfter returns the first source of any entry beyond some positions.
+func (s *State) SourceAfter(v Vector) (first Source, found bool) {
+	for id := range s.Logs {
 		log := &s.Logs[id]
-		if v[id] >= log.Applied || len(log.sources) == 0 {
+		if v[id] >= log.last || len(log.sources) == 0 {
 			continue
 		}
 		source := log.sources[max(0, len(log.sources)-int(log.last-v[id]))]

@@ -176,7 +176,7 @@ func (e *Envoy) ship(t *track, now time.Duration) {
 		}
 		s.dueAt = now.Truncate(farInterval) + farInterval
 		for s.sent = max(s.sent, t.log.last-Position(len(t.log.recent))); s.sent < last; {
-			b := e.read(t, s.sent, last, nil)
+			b := e.read(t, s.sent, last, e.batchBytes, nil)
 			b.Epoch, b.Shipped, b.Urgent = own.epoch, true, urgent
 			e.env.Send(p.region, b)
 			s.sent = b.End().Position

@@ -6,9 +6,9 @@ import (
 	"testing"
 
 	"github.com/homestead-db/homestead/internal/call"
-	"github.com/homestead-db/homestead/internal/cell"
 	"github.com/homestead-db/homestead/internal/history"
 	"github.com/homestead-db/homestead/internal/host"
+	"github.com/homestead-db/homestead/internal/snapshot"
 	"github.com/homestead-db/homestead/internal/topology"
 )
 
@@ -253,7 +253,7 @@ func TestCopyIsOfOneSnapshot(t *testing.T) {
 		repeat, begun := w.waylay(copier, source), false
 		source.ignores = func(e host.Event) bool {
 			m := reflect.ValueOf(e).FieldByName("message").Elem()
-			later := m.Type() == reflect.TypeFor[*cell.Pull]() && m.Elem().FieldByName("Cursor").Len() > 0
+			later := m.Type() == reflect.TypeFor[*snapshot.Request]() && m.Elem().FieldByName("Cursor").Len() > 0
 			begun = begun || later
 			return later
 		}

@@ -55,6 +55,9 @@ func (c Cluster) troubles() (lines []string) {
 	}
 	versions := map[string]bool{}
 	for _, r := range c.Regions {
+		if r.Copying != nil {
+			lines = append(lines, fmt.Sprintf("%s: %s", r.Name, r.Copying))
+		}
 		for _, other := range r.Relayed {
 			lines = append(lines, fmt.Sprintf("%s: reaches %s only through a third region", r.Name, other))
 		}

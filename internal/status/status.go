@@ -68,6 +68,8 @@ type Region struct {
 	// Relayed are the regions that it reaches only through a third.
 	Relayed []string     `json:"relayed,omitempty"`
 	Nodes   []NodeHealth `json:"nodes"`
+	// Copying is set while any of its cells or replicas need a copy of the data.
+	Copying *Copying `json:"copying,omitempty"`
 }
 
 // NodeHealth describes one node of a Region.
@@ -121,6 +123,7 @@ func fullRegions(answers []Answer) (names []string) {
 func summarizeRegion(name string, roster Roster, answers []Answer) Region {
 	r := Region{Name: name}
 	led, drained := map[int]bool{}, map[int]bool{}
+	var copies []cell.CopyStatus
 	for i, member := range roster.Nodes {
 		if member.Region != name {
 			continue
@@ -134,6 +137,9 @@ func summarizeRegion(name string, roster Roster, answers []Answer) Region {
 			r.ReadyNodes++
 		}
 		for _, c := range s.Cells {
+			if c.Copy != nil {
+				copies = append(copies, *c.Copy)
+			}
 			if c.Drained {
 				drained[int(c.Shard)] = true
 			}
@@ -145,6 +151,7 @@ func summarizeRegion(name string, roster Roster, answers []Answer) Region {
 		}
 		r.Nodes = append(r.Nodes, node)
 	}
+	r.Copying = summarizeCopies(copies)
 	slices.Sort(r.Relayed)
 	r.LedCells, r.DrainedCells, r.Relayed = len(led), len(drained), slices.Compact(r.Relayed)
 	return r

@@ -89,6 +89,11 @@ func (sn *Snapshot) Chunk(cursor []byte, maxBytes int) (effects, next []byte, er
 	return effects, next, nil
 }
 
+// Share estimates how much of the content comes before a cursor that Chunk returned.
+func (sn *Snapshot) Share(cursor []byte) float64 {
+	return (float64(slotOfKey(cursor)-sn.bounds.First) + 0.5) / float64(sn.bounds.End-sn.bounds.First)
+}
+
 func (sn *Snapshot) findDirty(slot topology.Slot) (int, bool) {
 	return slices.BinarySearchFunc(sn.dirty, slot, func(v view, slot topology.Slot) int { return cmp.Compare(v.slot, slot) })
 }

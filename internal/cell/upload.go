@@ -1,0 +1,92 @@
+package cell
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/homestead-db/homestead/internal/group"
+	"github.com/homestead-db/homestead/internal/headroom"
+	"github.com/homestead-db/homestead/internal/lane"
+	"github.com/homestead-db/homestead/internal/snapshot"
+	"github.com/homestead-db/homestead/internal/topology"
+)
+
+// When the logs cannot bring a replica or a whole cell up to date, it is sent a snapshot
+// of another's data. This file is the sender's side. The receiver's is in rebuild.go for
+// a replica, and in load.go for a cell.
+
+// serveMember answers a replica that rebuilds.
+func (c *Cell) serveMember(id topology.NodeID, m *snapshot.Request) {
+	c.sender.Receive(m, func() *snapshot.Upload {
+		if c.rebuild != nil || c.group.Retired() {
+			return nil
+		}
+		copied := c.group.Checkpoint().Applied.Index
+		return c.upload(c.lanes, func() group.Index { return max(copied, c.group.Matched(id)) })
+	}, func(chunk *snapshot.Chunk) { c.env.SendBulk(id, chunk) })
+}
+
+// serveRegion answers a cell that loads.
+func (c *Cell) serveRegion(region topology.Region, m *snapshot.Request) {
+	c.sender.Receive(m, func() *snapshot.Upload {
+		if !c.lanes.Meets(m.Needs) {
+			return nil
+		}
+		reached := c.lanes.Applied()
+		return c.upload(c.lanes.Summary(), func() group.Index {
+			if c.leader != nil {
+				reached.Merge(new(c.leader.envoy.FinalIn(region)))
+			}
+			if first, found := c.lanes.SourceAfter(reached); found {
+				return group.Index(first) - 1
+			}
+			return c.group.Checkpoint().Applied.Index
+		})
+	}, func(chunk *snapshot.Chunk) {
+		if c.leader != nil {
+			c.leader.SendBulk(region, chunk)
+		}
+	})
+}
+
+func (c *Cell) upload(lanes *lane.State, passed func() group.Index) *snapshot.Upload {
+	u := &snapshot.Upload{Source: c.store.Snapshot(), Meta: c.encodeCheckpoint(lanes), Applied: lanes.Applied()}
+	c.holds = append(c.holds, &hold{upload: u, passed: passed})
+	return u
+}
+
+// A hold keeps the log that follows a snapshot, even beyond its budget. Without that, a
+// copy that outlasts the log would have to be made again, for ever.
+//
+// It lasts for as long as the receiver gains: first on the snapshot, and then on the end
+// of the log. One that has stalled, is too slow ever to catch up, or has caught up, does not.
+// And it ends before it could fill the disk.
+type hold struct {
+	upload *snapshot.Upload
+	// passed returns how much of the log the receiver has no need of.
+	passed   func() group.Index
+	lag      group.Index // when it last gained
+	gainedAt time.Duration
+}
+
+// held ends the holds that have lapsed, and returns how much of the log the rest can spare.
+func (c *Cell) held() group.Index {
+	now, spare := c.env.Now(), group.Index(math.MaxInt64)
+	c.holds = slices.DeleteFunc(c.holds, func(h *hold) bool {
+		passed := h.passed()
+		lag := max(passed, c.group.Checkpoint().Applied.Index) - passed
+		if lag < h.lag || h.upload.ProgressAt() >= h.gainedAt {
+			h.lag, h.gainedAt = lag, now
+		}
+		if now-h.gainedAt > snapshot.Patience || c.env.Headroom() >= headroom.Tight {
+			return true
+		}
+		spare = min(spare, passed)
+		return false
+	})
+	return spare
+}
+
+// Close lets go of the snapshots that are being uploaded.
+func (c *Cell) Close() { c.sender.Close() }

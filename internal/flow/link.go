@@ -1,0 +1,86 @@
+package flow
+
+import (
+	"slices"
+	"time"
+)
+
+const (
+	// copyQueue is the delay that a copy may add to the writes that share its link.
+	copyQueue = 10 * time.Millisecond
+	// localQueue is the same within a region. Its network is fast enough that a delay is
+	// more likely to be a busy node's, and a cell that is short of a replica is in more danger.
+	localQueue = 50 * time.Millisecond
+	// fetchQueue is the least that fetches may. A lane has one under way at a time, so
+	// it can only outrun its writes if a batch may take longer than the trip does.
+	fetchQueue = 50 * time.Millisecond
+
+	// A window starts small enough for the slowest link, and stays within so many of
+	// the units that memory is budgeted in.
+	initialCopyBytes, copyChunks     = 32 << 10, 4
+	initialFetchBytes, windowBatches = 64 << 10, 16
+	// FetchBatches is the most that one fetch may bring. A lane that is written at more than
+	// a batch in each round trip could not catch up with less.
+	FetchBatches = 4
+
+	// claimTime is how long a claim lasts unless it is made again.
+	claimTime = time.Second
+	// wantTime is the same for a place in a queue.
+	wantTime = 100 * time.Millisecond
+)
+
+// A Link is one node's use of the way from a region, which may be its own. The node
+// copies one shard over it at a time, and its lanes queue for room to fetch entries.
+type Link struct {
+	// Copies and Fetches are the windows for each.
+	Copies, Fetches Window
+
+	fetchBytes        int // the most for one
+	copying, fetching claims
+	wantedUntil       time.Duration
+	granted           bool // by the steward
+}
+
+// A Claim is a cell's share of a link. It lapses if its cell forgets it.
+type Claim struct{ until time.Duration }
+
+// Release gives the share up.
+func (c *Claim) Release() { *c = Claim{} }
+
+// claims are in the order in which they were made.
+type claims []*Claim
+
+func (cs *claims) live(now time.Duration) claims {
+	*cs = slices.DeleteFunc(*cs, func(c *Claim) bool { return now >= c.until })
+	return *cs
+}
+
+func (cs *claims) renew(c *Claim, until, now time.Duration) {
+	if !slices.Contains(cs.live(now), c) {
+		*cs = append(*cs, c)
+	}
+	c.until = until
+}
+
+// MayCopy asks for the turn to begin a copy, and reports whether it has come.
+func (l *Link) MayCopy(now time.Duration) bool {
+	l.wantedUntil = now + wantTime
+	return l.granted && len(l.copying.live(now)) == 0
+}
+
+// Copy keeps other copies from beginning, for as long as it is called at every tick.
+func (l *Link) Copy(c *Claim, now time.Duration) { l.copying.renew(c, now+claimTime, now) }
+
+// Fetch queues for a share of the window of fetches, and returns its size. That lasts until
+// the claim is released or the timeout has passed. If there are too many lanes for each to
+// have one it may return zero, and the caller keeps its place by calling at every tick.
+func (l *Link) Fetch(c *Claim, timeout, now time.Duration) (bytes int) {
+	l.fetching.renew(c, now+wantTime, now)
+	window := l.Fetches.Bytes(now)
+	share := min(max(window/len(l.fetching), minBytes), l.fetchBytes)
+	if slices.Index(l.fetching, c)*share >= window {
+		return 0
+	}
+	c.until = now + timeout
+	return share
+}
