@@ -50,6 +50,9 @@ type peer struct {
 	flowing      bool          // its last response accepted an append
 	held         *Raft
 	heldBytes    int
+	// crossingUntil is when the last append should have arrived. Heartbeats overtake it,
+	// and until appends flow, each answer to one would have Raft send its entries again.
+	crossingUntil time.Duration
 }
 
 func (l *leader) peer(id topology.NodeID) *peer {
@@ -232,8 +235,10 @@ func (g *Group) onPulse(from topology.NodeID, m *Pulse) {
 			Type: raftpb.MsgAppResp.Enum(), From: new(uint64(from)), Term: new(uint64(g.term)), Index: new(uint64(p.match)),
 		})
 	}
-	p.probe = true // finds any append that was lost
-	g.prompt(from)
+	if p.flowing || now >= p.crossingUntil {
+		p.probe = true // finds any append that was lost
+		g.prompt(from)
+	}
 }
 
 // prompt makes Raft send a member what it lacks.

@@ -1,6 +1,16 @@
 package group
 
-import "go.etcd.io/raft/v3/raftpb"
+import (
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+// An append is taken to cross a region at slowestRate bytes a second, and in maxCrossing at most.
+const (
+	slowestRate = 4 << 20
+	maxCrossing = time.Second
+)
 
 // A commit needs only one follower, so only one, the runner, is sent entries at
 // once. The other gets what has gathered at each tick, which spares it most of
@@ -31,6 +41,7 @@ func (g *Group) sendHeld(p *peer) {
 		// it took when it led, and the next read of that goes to the leader.
 		p.held.Commit = min(p.held.Commit, uint64(g.applied.Index))
 		g.env.Send(p.id, p.held)
+		p.crossingUntil = g.env.Now() + min(time.Duration(p.heldBytes)*time.Second/slowestRate, maxCrossing)
 		p.held, p.heldBytes = nil, 0
 	}
 }

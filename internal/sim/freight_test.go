@@ -198,3 +198,22 @@ func TestALargeWriteDelaysNoRelayedBeacon(t *testing.T) {
 		w.amidNeighbours(second, func() { w.must(w.writeLarge(w.gateway(usWest), w.homed(usWest, "photo"), 2*megabyte)) })
 	})
 }
+
+func TestALargeAppendThatWasLostIsRepeatedOnce(t *testing.T) {
+	playOn(t, roomyLayout(), scriptSeeds, func(w *world) {
+		w.throttle(usWest, usWest, 10_000_000)
+		leader := w.leader(usWest)
+		follower := others(w.nodesIn(usWest), leader)[0]
+		sent := 0
+		w.network.eavesdrop = func(from, to *process, frame []byte) {
+			if from == leader && to == follower && len(frame) > 2*megabyte {
+				if sent++; sent == 1 {
+					w.after(microsecond, w.cut([]*process{leader}, outward, []*process{follower}))
+				}
+			}
+		}
+		w.must(w.writeLarge(leader, w.homed(usWest, "photo"), 2*megabyte))
+		w.run(3 * second)
+		w.expect(sent == 2, "the entry was sent %d times", sent)
+	})
+}
