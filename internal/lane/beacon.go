@@ -104,9 +104,7 @@ func (e *Envoy) onBeacon(p *peer, b *Beacon) {
 			e.seal(t, s.Promised, now)
 		}
 		e.learnFinal(t, p, s.Final, s.Promised)
-		if !s.Owning || s.Last.Epoch < t.log.Promised { // the owner sends a Tail
-			t.intake.notice(t.log, s, now)
-		}
+		t.intake.notice(t.log, s, now)
 	}
 }
 

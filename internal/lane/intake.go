@@ -80,8 +80,7 @@ func (in *intake) reached(log *Log, p Point) bool {
 // notice looks in another cell's standing for entries that this one lacks.
 func (in *intake) notice(log *Log, s *Standing, now time.Duration) {
 	switch {
-	case s.Owning && s.Last.Epoch >= log.Promised && !in.reached(log, s.Last):
-		in.wanted, in.wantedAt = s.Last, now // they were sent before the beacon, so they are lost
+	case s.Owning && s.Last.Epoch >= log.Promised: // its entries may be behind the beacon; see Tail
 	case in.reached(log, in.wanted) && !in.reached(log, s.Final):
 		in.wanted, in.wantedAt = s.Final, now+gapPatience
 	}
