@@ -36,9 +36,10 @@ const (
 func Classify(message wire.Value) (_ Series, freight bool) {
 	switch m := message.(type) {
 	case *group.Raft:
-		if m.Type == raftpb.MsgApp {
+		switch m.Type {
+		case raftpb.MsgApp:
 			return Appends, slices.ContainsFunc(m.Entries, func(e *raftpb.Entry) bool { return len(e.GetData()) >= lane.LargeBytes })
-		} else if m.Type == raftpb.MsgAppResp {
+		case raftpb.MsgAppResp:
 			return Loose, false
 		}
 	case *Letter:
