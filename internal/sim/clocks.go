@@ -8,6 +8,7 @@ import (
 	"github.com/homestead-db/homestead/internal/call"
 	"github.com/homestead-db/homestead/internal/cell"
 	"github.com/homestead-db/homestead/internal/clock"
+	"github.com/homestead-db/homestead/internal/command"
 	"github.com/homestead-db/homestead/internal/history"
 	"github.com/homestead-db/homestead/internal/partition"
 	"github.com/homestead-db/homestead/internal/resp"
@@ -195,11 +196,15 @@ func (t *timer) ask(via *process, kind call.Kind, once string, commands [][]stri
 		}
 		c.Program.Commands = append(c.Program.Commands, args)
 	}
+	mayAdd := kind == call.Write && t.confirmed == 0 // a repeat needs no room
 	c.Done = func(c *call.Call) {
 		if c.Outcome != call.Answered {
 			return
 		}
 		reply, _, err := resp.ParseReply(c.Reply)
+		if err == nil && mayAdd && reply.IsError() && reply.Code() == command.FullCode {
+			return
+		}
 		if err != nil || reply.IsError() {
 			t.failf("a timer's call failed\n  %q", c.Reply)
 		}

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"sync"
 
+	"github.com/homestead-db/homestead/internal/headroom"
 	"github.com/homestead-db/homestead/internal/history"
 	"github.com/homestead-db/homestead/internal/topology"
 )
@@ -116,6 +117,17 @@ func (w *world) pause(processes ...*process) (resume func()) {
 // freeze stops nodes' disks.
 func (w *world) freeze(nodes ...*process) (thaw func()) {
 	return w.shut(history.Fault{Name: describe("freeze the disks of", nodes)}, nodes, func(l *life) *gate { return &l.frozen })
+}
+
+// fillDisks leaves nodes' disks with little room or none.
+func (w *world) fillDisks(level headroom.Level, nodes ...*process) (makeRoom func()) {
+	set := func(level headroom.Level) {
+		for _, p := range nodes {
+			p.room = level
+		}
+	}
+	set(level)
+	return w.record(history.Fault{Name: describe("fill the disks of", nodes)}, func() { set(headroom.Ample) })
 }
 
 func (w *world) shut(f history.Fault, processes []*process, gateOf func(*life) *gate) (open func()) {

@@ -8,6 +8,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/homestead-db/homestead/internal/call"
+	"github.com/homestead-db/homestead/internal/headroom"
 	"github.com/homestead-db/homestead/internal/history"
 	"github.com/homestead-db/homestead/internal/topology"
 )
@@ -65,6 +66,9 @@ var faultKinds = []faultKind{
 	{"wrong clock", (*nemesis).skewClock},
 	{"frozen disk", func(n *nemesis) func() { return n.freeze(n.victim()) }},
 	{"frozen disks", func(n *nemesis) func() { return n.freeze(n.victim(), n.victim(), n.victim()) }},
+	{"full disk", func(n *nemesis) func() { return n.fillDisks(n.shortage(), n.victim()) }},
+	{"full disks", func(n *nemesis) func() { return n.fillDisks(n.shortage(), n.nodesIn(n.focus)...) }},
+	{"slow node", func(n *nemesis) func() { return n.slow(n.victim(), n.sickness()) }},
 	{"cut of a region", func(n *nemesis) func() { return n.isolate(n.focus, n.direction()) }},
 	{"cut of a link", func(n *nemesis) func() { return n.cut(n.in(n.focus), n.direction(), n.in(n.anyRegionBut(n.focus))) }},
 	{"split", func(n *nemesis) func() { return n.split(n.focus, n.anyRegionBut(n.focus), n.direction()) }},
@@ -187,6 +191,15 @@ func (n *nemesis) victim() *process {
 }
 
 func (n *nemesis) direction() direction { return pick(n.random, outward, inward, bothWays, bothWays) }
+
+func (n *nemesis) shortage() headroom.Level {
+	return pick(n.random, headroom.Tight, headroom.Full, headroom.Exhausted)
+}
+
+func (n *nemesis) sickness() slowness {
+	most := n.between(20*millisecond, 600*millisecond)
+	return pick(n.random, slowness{turn: most}, slowness{disk: most})
+}
 
 // narrow draws a bandwidth, from one that beacons alone overfill.
 func (n *nemesis) narrow() int { return pick(n.random, 1<<10, 10<<10, 100<<10, 1<<20) }

@@ -16,17 +16,6 @@ import (
 // has to take what is written meanwhile.
 const noticeTime = 400 * millisecond
 
-// fillDisks leaves nodes' disks with little room or none.
-func (w *world) fillDisks(level headroom.Level, nodes ...*process) (makeRoom func()) {
-	set := func(level headroom.Level) {
-		for _, p := range nodes {
-			p.room = level
-		}
-	}
-	set(level)
-	return w.record(history.Fault{Name: describe("fill the disks of", nodes)}, func() { set(headroom.Ample) })
-}
-
 // expectFull has every region write a user of each home, and read it. The writes must
 // be refused for a region's sake, or taken if it is "".
 func (w *world) expectFull(full string, from ...topology.Region) {
