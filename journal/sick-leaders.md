@@ -29,6 +29,13 @@ Of 2,500 seeds with a lasting fault, 18 failed the first version.
 | 6 | Both other members had been rebuilt, so neither counted as settled, and a leader without a route kept the lead. | Being complete is a measure of its own, which reach outranks. |
 | 3 | The slow member had the only good log, and campaigned again before it had read its votes. | The interval grows with its delay, and a leader without a lease stays while nobody could succeed it. |
 
+It also moved the lead when that could not help:
+
+| Script | Handovers | Cause | Change |
+|---|--:|---|---|
+| Five bursts of writes on three equally slow disks | 4 | The members' windows begin at different times, so the leader could see a burst a second before another did. | Delay is a pair of bounds too. The leader's better window is set against a member's worse one. |
+| Five minutes of a load that slows whichever node leads | 283 | The rest kept a member from being preferred, but not from seeming quick. | A member that rests is taken to be as slow as when it gave up. |
+
 A leader that gives up also tells its followers, so that they need not wait out their loyalty. With that and 250 ms in place of 500 without a lease, one that cannot hear its region is replaced before the other regions' leases end.
 
 A clock that keeps jumping had its own way of stepping aside for a few commits. It is now a delay like any other.

@@ -29,8 +29,10 @@ const (
 type Fitness struct {
 	// It reaches at least Reached other regions, and at most Reachable.
 	Reached, Reachable uint8
-	// Delay is how long a write would wait for its processor and its disk.
-	Delay time.Duration
+	// Of late, a write would have waited for its processor and its disk at least Delay,
+	// and at most PeakDelay. Members see a common cause at different times, and the gap
+	// between the two keeps one from seeming better for that.
+	Delay, PeakDelay time.Duration
 }
 
 // Code implements wire.Value.
@@ -38,17 +40,31 @@ func (f *Fitness) Code(c *wire.Codec) {
 	wire.Int(c, &f.Reached)
 	wire.Int(c, &f.Reachable)
 	wire.Int(c, &f.Delay)
+	wire.Int(c, &f.PeakDelay)
 }
 
 // rest keeps a member that gave the lead up from being preferred.
-type rest struct{ until, span time.Duration }
+type rest struct {
+	until, span time.Duration
+	delay       time.Duration // as it gave up
+}
 
-func (r *rest) begin(now time.Duration) {
+func (r *rest) begin(now, delay time.Duration) {
 	if now-r.until > longestRest {
 		r.span = 0
 	}
 	r.span = min(max(2*r.span, steadyTime), longestRest)
-	r.until = now + r.span
+	r.until, r.delay = now+r.span, delay
+}
+
+// offer returns the fitness by which the leader is to judge this member. One that rests is
+// still taken to be as slow as when it led, or a load that slows any leader would keep moving.
+func (g *Group) offer(now time.Duration) Fitness {
+	f := g.env.Fitness()
+	if now < g.rest.until {
+		f.PeakDelay = max(f.PeakDelay, g.rest.delay)
+	}
+	return f
 }
 
 // ailment says in what a leader is clearly worse than a member, if in anything.
@@ -63,7 +79,7 @@ func (g *Group) ailment(own Fitness, p *peer, now time.Duration) string {
 		return "it reaches fewer regions"
 	case other.Reachable < own.Reached:
 		return ""
-	case own.Delay > 2*other.Delay+clearDelay:
+	case own.Delay > 2*other.PeakDelay+clearDelay:
 		return "it is slow"
 	case p.complete && g.machine.FallsShort() && g.asWell(p, own):
 		return "it lacks entries that are kept for other regions"
@@ -90,7 +106,7 @@ func (g *Group) chooseLeader(now time.Duration) {
 	for _, p := range g.successors(now) {
 		if cause := g.ailment(own, p, now); cause != "" {
 			g.logger.Warn("another member would serve the cell better", "cause", cause)
-			g.rest.begin(now)
+			g.rest.begin(now, own.Delay)
 			g.handOver(p.id, now)
 			return
 		}

@@ -114,7 +114,7 @@ func (g *Group) onHeartbeat(from topology.NodeID, m *Heartbeat) {
 	g.env.Send(from, &Pulse{
 		Term: g.term, SentAt: m.SentAt, Ticket: f.ticket,
 		Committed: g.log.pointAt(committed), Saved: g.saved,
-		Reluctant: g.machine.Warming() || now < g.rest.until, Fitness: g.env.Fitness(),
+		Reluctant: g.machine.Warming() || now < g.rest.until, Fitness: g.offer(now),
 		Settled: g.sure() && !g.withdrawn && last-g.applied.Index < settledEntries, Complete: g.machine.Complete(),
 	})
 }

@@ -39,12 +39,12 @@ func (m *Monitor) Synced(took time.Duration) {
 	m.delays.syncing += took
 }
 
-func (d *delays) delay() time.Duration {
-	delay := slices.Min(d.recent[:])
+func (d *delays) bounds() (least, most time.Duration) {
+	least = slices.Min(d.recent[:])
 	if late := slices.Min(d.lateTurns[:]); late >= crippling {
-		return max(delay, late/2)
+		least = max(least, late/2)
 	}
-	return delay
+	return least, max(least, slices.Max(d.recent[:]))
 }
 
 func (d *delays) tick(now time.Duration) {

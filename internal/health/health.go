@@ -42,7 +42,8 @@ func (m *Monitor) Tick(now time.Duration) {
 
 // Fitness returns the node's present measures.
 func (m *Monitor) Fitness(now time.Duration) group.Fitness {
-	f := group.Fitness{Delay: m.delays.delay()}
+	var f group.Fitness
+	f.Delay, f.PeakDelay = m.delays.bounds()
 	f.Reached, f.Reachable = m.scout.count(now)
 	return f
 }

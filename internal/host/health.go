@@ -26,7 +26,8 @@ func (h *Host) noteAnswer(from topology.NodeID) {
 func (e cellEnv) Fitness() group.Fitness {
 	f := e.host.health.Fitness(e.Now())
 	if e.host.clock.Restless() {
-		f.Delay += time.Second // calls wait for leases that keep being voided
+		// Calls wait for leases that keep being voided.
+		f.Delay, f.PeakDelay = f.Delay+time.Second, f.PeakDelay+time.Second
 	}
 	return f
 }

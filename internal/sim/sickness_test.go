@@ -8,7 +8,10 @@ import (
 	"github.com/homestead-db/homestead/internal/topology"
 )
 
-const handover = "handing over the lead of the cell"
+const (
+	handover = "handing over the lead of the cell"
+	foundIll = "another member would serve the cell better"
+)
 
 func TestLeaderWithoutARouteKeepsTheLead(t *testing.T) {
 	play(t, func(w *world) {
@@ -48,7 +51,7 @@ func TestRebuiltLeadersAfterASplit(t *testing.T) {
 		w.expectSeen("rebuilding the replica from its leader")
 		heal()
 		w.await(recoveryTime, w.unsettled)
-		w.expectSeen("another member would serve the cell better")
+		w.expectSeen(foundIll)
 	})
 }
 
@@ -104,6 +107,47 @@ func TestNoLeadChangesHandsOverARegionsFault(t *testing.T) {
 			w.run(2 * second)
 			w.expect(leaders == w.leader(usWest).node.Name+w.leader(euWest).node.Name, "a healthy leader handed over")
 		}
-		w.expect(w.coverage["another member would serve the cell better"] == 0, "a leader was found ill")
+		w.expect(w.coverage[foundIll] == 0, "a leader was found ill")
+	})
+}
+
+// The members' windows begin at different times, so one of them sees each burst first.
+func TestNoLeadChangesHandsOverDisksThatAreEquallySlow(t *testing.T) {
+	playOn(t, referenceLayout(), 10, func(w *world) {
+		for _, p := range w.nodesIn(usEast) {
+			w.run(w.between(0, second))
+			w.kill(p)()
+			w.run(second)
+			w.await(recoveryTime, w.unsettled)
+		}
+		w.run(5 * second)
+		for _, p := range w.nodesIn(usEast) {
+			w.slow(p, slowness{disk: 100 * millisecond})
+		}
+		for range 5 {
+			p := w.probe(w.gateway(usEast), w.homed(usEast, "user"), false)
+			w.run(3 * second)
+			w.stop(p)
+			w.run(w.between(3*second, 4*second))
+		}
+		w.expect(w.coverage[foundIll] == 0, "a leader was found ill %d times", w.coverage[foundIll])
+	})
+}
+
+// A shard that is too busy for any node gains nothing by moving, and each move empties a cache.
+func TestLeadThatSlowsWhoeverHasItSeldomMoves(t *testing.T) {
+	playOn(t, referenceLayout(), 1, func(w *world) {
+		for range 3000 {
+			w.run(100 * millisecond)
+			for _, p := range w.nodesIn(usEast) {
+				if p.slowness = (slowness{}); p == w.leader(usEast) {
+					p.slowness.turn = 150 * millisecond
+				}
+			}
+		}
+		for _, p := range w.nodesIn(usEast) {
+			p.slowness = slowness{}
+		}
+		w.expect(w.coverage[handover] <= 25, "%d handovers in five minutes", w.coverage[handover])
 	})
 }
