@@ -149,7 +149,7 @@ func (l *leader) applied(record wire.Value, accepted bool) {
 	l.envoy.Applied(record, accepted)
 	l.reconcileDesks()
 	switch record.(type) {
-	case *freeze, *Chunk, *thaw:
+	case *freeze, *Chunk, *thaw, *lane.Merge, *prune:
 		l.loadApplied(record)
 	case *barrier:
 		l.passBarrier()

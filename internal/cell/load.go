@@ -29,8 +29,11 @@ type load struct {
 	needs    lane.Vector
 	turn     flow.Claim
 	heardAt  time.Duration
+	pruning  *pruning
+	// strandedAt is since when no region has had a copy that would do.
+	strandedAt time.Duration
 
-	unapplied    int // records: the freeze, chunks or a thaw
+	unapplied    int // records: the freeze, chunks, those of a merge, or a thaw
 	backlogBytes int // in those
 
 	abandoned snapshot.ID // is not to be resumed
@@ -83,7 +86,9 @@ func (d *load) end() {
 }
 
 func (l *leader) tickLoad(now time.Duration) {
-	if d := &l.load; l.lanes.Loading && d.download == nil && d.unapplied == 0 {
+	if d := &l.load; d.pruning != nil {
+		l.prune(now)
+	} else if l.lanes.Loading && d.download == nil && d.unapplied == 0 {
 		l.beginLoad(now)
 	}
 	if d := &l.load; l.lanes.Loading && d.download != nil && !d.download.Complete() {
@@ -107,7 +112,14 @@ func (l *leader) beginLoad(now time.Duration) {
 		l.download(l.loaded, now)
 		return
 	}
-	for _, from := range l.sources(now) {
+	sources := l.sources(now)
+	if len(sources) > 0 || d.strandedAt == 0 {
+		d.strandedAt = now
+	} else if now-d.strandedAt > mergePatience {
+		d.strandedAt = 0
+		l.beginMerge()
+	}
+	for _, from := range sources {
 		if l.Link(from).MayCopy(now) {
 			l.download(loadMark{From: from}, now)
 			return
@@ -157,7 +169,7 @@ func (l *leader) onLoadChunk(m *snapshot.Chunk) {
 		return
 	}
 	if d.download.Receive(m, now) {
-		record := &Chunk{Snapshot: m.Snapshot, Cursor: m.Cursor, Next: m.Next, Effects: m.Effects, From: d.from, End: m.End().Offset}
+		record := &Chunk{Snapshot: m.Snapshot, Cursor: m.Cursor, Next: m.Next, Effects: m.Effects, From: d.from, End: m.End().Offset, Merges: d.download.Merges()}
 		if d.heardAt = now; m.Last() {
 			cp := l.emptyCheckpoint(group.Members{})
 			l.must(l.decodeCheckpoint(m.Meta, cp))
@@ -173,9 +185,9 @@ func (l *leader) onLoadChunk(m *snapshot.Chunk) {
 // applyLoadChunk runs on every replica. The old data stays until the first
 // chunk shows that there is a copy to replace it.
 func (c *Cell) applyLoadChunk(r *Chunk) {
-	if len(r.Cursor) == 0 {
+	if len(r.Cursor) == 0 && !r.Merges {
 		c.store.Erase()
-		c.lanes.Erased = true
+		c.lanes.Erase()
 	}
 	c.must(c.store.Apply(r.Effects))
 	c.loaded = loadMark{r.From, snapshot.Position{Snapshot: r.Snapshot, Cursor: slices.Clone(r.Next), Offset: r.End}}

@@ -15,6 +15,9 @@ type machine struct{ *Cell }
 func (m machine) Apply(at group.Point, data []byte) {
 	for _, record := range m.decodeRecords(data) {
 		accepted := m.applyRecord(record, lane.Source(at.Index))
+		if m.group.Last().Index == 0 {
+			return // the replica has given its data up
+		}
 		if m.leader != nil {
 			m.leader.applied(record, accepted)
 		}
@@ -52,6 +55,7 @@ func (m machine) Follow() {
 	m.view.Store(nil)
 	m.counters = m.Counters() // keeps the envoy's
 	m.leader.load.turn.Release()
+	m.leader.load.endPruning(m.env)
 	m.leader = nil
 	m.store.SetWarm(false)
 	m.returnTickets()
@@ -103,6 +107,14 @@ func (c *Cell) applyRecord(record wire.Value, source lane.Source) (accepted bool
 		if c.lanes.Loading { // or else the cell has been emptied since
 			c.applyLoadChunk(r)
 		}
+	case *lane.Merge:
+		if c.lanes.Loading {
+			c.applyMerge(r)
+		}
+	case *prune:
+		if c.lanes.Merging() {
+			c.must(c.store.Apply(r.Effects))
+		}
 	case *lane.Forsaken:
 		c.view.Store(nil)
 		c.store.Erase()
@@ -119,8 +131,12 @@ func (c *Cell) applyRecord(record wire.Value, source lane.Source) (accepted bool
 
 // applyFinal applies every entry that is ready.
 func (c *Cell) applyFinal() {
+	c.applyEach(func() (lane.ID, lane.Entry, bool) { return c.lanes.Next(c.limits.BatchBytes) })
+}
+
+func (c *Cell) applyEach(next func() (lane.ID, lane.Entry, bool)) {
 	for {
-		id, entry, ok := c.lanes.Next(c.limits.BatchBytes)
+		id, entry, ok := next()
 		if !ok {
 			return
 		}

@@ -26,6 +26,8 @@ type Chunk struct {
 	// From and End say where to ask for the next. Version 1 could not resume a load.
 	From topology.Region
 	End  int64
+	// Merges says that the first chunk erases nothing.
+	Merges bool
 }
 
 // Code implements wire.Value.
@@ -38,8 +40,14 @@ func (r *Chunk) Code(c *wire.Codec) {
 	if c.Since(2) {
 		wire.Int(c, &r.From)
 		wire.Int(c, &r.End)
+		c.Bool(&r.Merges)
 	}
 }
+
+// prune is the record that deletes some of what a merge is going to replace.
+type prune struct{ Effects []byte }
+
+func (r *prune) Code(c *wire.Codec) { c.Bytes(&r.Effects) }
 
 // thaw is the record that calls a load off, if it has yet to touch the data.
 type thaw struct{}
@@ -63,7 +71,7 @@ type records []wire.Value
 var recordKinds = wire.NewUnion(
 	&lane.Batch{}, &lane.Seal{}, &lane.Recovered{}, &lane.Drain{}, &lapsed{}, &freeze{}, &Chunk{},
 	&lane.Spread{}, &thaw{},
-).Since(2, &barrier{}, &lane.LostRegion{}, &lane.LostNode{}, &lane.Doubt{}, &lane.Forsaken{})
+).Since(2, &barrier{}, &lane.LostRegion{}, &lane.LostNode{}, &lane.Doubt{}, &lane.Forsaken{}, &lane.Merge{}, &prune{})
 
 func (r *records) Code(c *wire.Codec) {
 	c.Stamp()

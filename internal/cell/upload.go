@@ -8,6 +8,7 @@ import (
 	"github.com/homestead-db/homestead/internal/group"
 	"github.com/homestead-db/homestead/internal/headroom"
 	"github.com/homestead-db/homestead/internal/lane"
+	"github.com/homestead-db/homestead/internal/merge"
 	"github.com/homestead-db/homestead/internal/snapshot"
 	"github.com/homestead-db/homestead/internal/topology"
 )
@@ -23,18 +24,23 @@ func (c *Cell) serveMember(id topology.NodeID, m *snapshot.Request) {
 			return nil
 		}
 		copied := c.group.Checkpoint().Applied.Index
-		return c.upload(c.lanes, func() group.Index { return max(copied, c.group.Matched(id)) })
+		return c.upload(c.store.Snapshot(), c.lanes, func() group.Index { return max(copied, c.group.Matched(id)) })
 	}, func(chunk *snapshot.Chunk) { c.env.SendBulk(id, chunk) })
 }
 
 // serveRegion answers a cell that loads.
 func (c *Cell) serveRegion(region topology.Region, m *snapshot.Request) {
 	c.sender.Receive(m, func() *snapshot.Upload {
-		if !c.lanes.Meets(m.Needs) {
+		merging := m.Merging != lane.Vector{}
+		if merging && c.lanes.Frozen() != m.Needs || !merging && !c.lanes.Meets(m.Needs) {
 			return nil
 		}
-		reached := c.lanes.Applied()
-		return c.upload(c.lanes.Summary(), func() group.Index {
+		reached, data := c.lanes.Applied(), c.store.Snapshot()
+		var source snapshot.Source = data
+		if merging {
+			source = merge.Ahead(data, c.cluster, reached, m.Merging)
+		}
+		return c.upload(source, c.lanes.Summary(), func() group.Index {
 			if c.leader != nil {
 				reached.Merge(new(c.leader.envoy.FinalIn(region)))
 			}
@@ -50,8 +56,8 @@ func (c *Cell) serveRegion(region topology.Region, m *snapshot.Request) {
 	})
 }
 
-func (c *Cell) upload(lanes *lane.State, passed func() group.Index) *snapshot.Upload {
-	u := &snapshot.Upload{Source: c.store.Snapshot(), Meta: c.encodeCheckpoint(lanes), Applied: lanes.Applied()}
+func (c *Cell) upload(data snapshot.Source, lanes *lane.State, passed func() group.Index) *snapshot.Upload {
+	u := &snapshot.Upload{Source: data, Meta: c.encodeCheckpoint(lanes), Applied: lanes.Applied()}
 	c.holds = append(c.holds, &hold{upload: u, passed: passed})
 	return u
 }
@@ -88,5 +94,10 @@ func (c *Cell) held() group.Index {
 	return spare
 }
 
-// Close lets go of the snapshots that are being uploaded.
-func (c *Cell) Close() { c.sender.Close() }
+// Close lets go of the snapshots that are being read.
+func (c *Cell) Close() {
+	c.sender.Close()
+	if l := c.leader; l != nil && l.load.pruning != nil && l.load.pruning.part != nil {
+		l.load.pruning.part.Close()
+	}
+}

@@ -158,7 +158,8 @@ func (e *Envoy) Needs() (needs Vector, gone bool) {
 // Offers reports whether a region is alive, and has all that a copy needs.
 func (e *Envoy) Offers(region topology.Region, needs Vector) bool {
 	final := e.FinalIn(region)
-	return e.peer(region).live(e.env.Now()) && final.Covers(&needs)
+	p := e.peer(region)
+	return p.live(e.env.Now()) && !p.beacon.Loading && final.Covers(&needs)
 }
 
 // FinalIn returns how far each lane is final in another region, by its last beacon.

@@ -49,7 +49,10 @@ type Beacon struct {
 	// Able says that the cell could own a lane, and Steady that it has been
 	// keeping up for a while.
 	Able, Steady, Drained bool
-	Lanes                 []Standing
+	// Loading and Frozen are its State's.
+	Loading bool
+	Frozen  Vector
+	Lanes   []Standing
 }
 
 // Standing is how a cell stands in one lane.
@@ -73,6 +76,8 @@ func (m *Beacon) Code(c *wire.Codec) {
 	c.Bool(&m.Able)
 	c.Bool(&m.Steady)
 	c.Bool(&m.Drained)
+	c.Bool(&m.Loading)
+	m.Frozen.Code(c)
 	wire.Slice(c, &m.Lanes, topology.MaxRegions, func(s *Standing, c *wire.Codec) {
 		wire.Int(c, &s.Promised)
 		wire.Int(c, &s.First)

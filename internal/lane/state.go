@@ -30,6 +30,7 @@ type State struct {
 	lineages  []Lineage          // by region
 	lost      topology.RegionSet // see LostRegion
 	lostNodes []LostNode         // never forgotten
+	merging   Vector             // the Source of a Merge that is under way
 	spread    Vector             // see Spread
 }
 
@@ -50,6 +51,7 @@ func (s *State) Code(c *wire.Codec) {
 		wire.Slice(c, &s.lineages, topology.MaxRegions, (*Lineage).Code)
 		wire.Int(c, &s.lost)
 		wire.Slice(c, &s.lostNodes, math.MaxInt, (*LostNode).Code)
+		s.merging.Code(c)
 	} else {
 		s.decodeFirstRecovery(c)
 	}
@@ -101,6 +103,8 @@ func (s *State) Apply(record wire.Value, source Source) (accepted bool, err erro
 		clear(s.lineages) // which may have its own declarations, that nobody else has heard of
 		*s = State{Region: s.Region, Logs: s.Logs, Drained: s.Drained, Doubt: true, lineages: s.lineages}
 		s.lineages[s.Region].Losses = r.Losses
+	case *Merge:
+		s.Erased, s.merging = true, r.Source
 	case *Spread:
 		s.spread.Merge(&r.Positions)
 	case *Drain:
@@ -163,10 +167,18 @@ func (s *State) accept(b *Batch, source Source) (bool, error) {
 // Up to keptBytes of a lane's applied entries stay in memory, for regions that
 // have yet to be sent them.
 func (s *State) Next(keptBytes int) (ID, Entry, bool) {
+	var final Vector
+	for id := 0; id < len(s.Logs) && !s.Loading; id++ {
+		final[id] = s.Logs[id].Final
+	}
+	return s.next(final, keptBytes)
+}
+
+func (s *State) next(limit Vector, keptBytes int) (ID, Entry, bool) {
 	applied := s.Applied()
 	for id := range s.Logs {
 		log := &s.Logs[id]
-		if !s.Loading && log.Applied < log.Final && applied.Covers(&log.cached(log.Applied+1).After) {
+		if log.Applied < limit[id] && applied.Covers(&log.cached(log.Applied+1).After) {
 			return ID(id), log.advance(keptBytes), true
 		}
 	}
@@ -213,7 +225,7 @@ func (s *State) Summary() *State {
 // from there. They may be writes that the cell confirmed.
 func (s *State) Continue(summary *State) {
 	for id := range summary.Logs {
-		if log, loaded := &s.Logs[id], &summary.Logs[id]; log.Holds(loaded.Last()) {
+		if log, loaded := &s.Logs[id], &summary.Logs[id]; log.Applied <= loaded.last && log.Holds(loaded.Last()) {
 			loaded.extend(log.recent[len(log.recent)-int(log.last-loaded.last):], 0)
 			loaded.sources = nil
 		}
@@ -226,11 +238,13 @@ func (s *State) Continue(summary *State) {
 // A former leader may have applied more than the one that asked for the copy. It goes
 // back, and takes the entries that it has let go of from the summary.
 func (s *State) Loaded(summary *State) {
-	s.Loading, s.Erased = false, false
+	merged := s.Merging()
+	s.Loading, s.Erased, s.merging = false, false, Vector{}
 	for id, loaded := range summary.Logs {
 		log, copied := &s.Logs[id], loaded.PointAt(loaded.Applied)
 		promised := max(log.Promised, loaded.Promised)
 		switch {
+		case merged && log.Applied >= loaded.Applied:
 		case !log.Holds(copied):
 			*log = loaded
 		case log.Applied > loaded.Applied:

@@ -53,6 +53,14 @@ const ReservedSlot topology.Slot = 0
 // neither a key's tag nor a whole key's partition, and that tag has another slot.
 func Reserved(region string) []byte { return []byte(region + "/{homestead}") }
 
+// OfStored is Of for a key that is stored in a slot, and so may be a reserved partition's.
+func OfStored(slot topology.Slot, key []byte) []byte {
+	if Hidden(slot, key) {
+		return key[:bytes.IndexByte(key, '}')+1]
+	}
+	return Of(key)
+}
+
 // Hidden reports whether a key that is stored in a slot is a reserved partition's.
 func Hidden(slot topology.Slot, key []byte) bool {
 	return slot == ReservedSlot && Slot(Of(key)) != slot

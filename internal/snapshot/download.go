@@ -35,6 +35,12 @@ func NewDownload(from Position, needs lane.Vector, nonce uint64, window *flow.Wi
 	}
 }
 
+// MergeWith makes a new download one for a receiver that merges: see Request.Merging.
+func (d *Download) MergeWith(applied lane.Vector) { d.request.Merging = applied }
+
+// Merges reports whether it is one.
+func (d *Download) Merges() bool { return d.request.Merging != lane.Vector{} }
+
 // Receive reports whether a chunk is the next of the snapshot. If so, the caller must store it.
 func (d *Download) Receive(m *Chunk, now time.Duration) (next bool) {
 	r := &d.request

@@ -45,6 +45,9 @@ type Request struct {
 	Stream uint64
 	// Needs is how far the snapshot must have applied each lane.
 	Needs lane.Vector
+	// Merging, unless zero, is how far the receiver has. It keeps its own data, and wants only
+	// the part in which a snapshot that has applied just Needs is ahead.
+	Merging lane.Vector
 	// Limit is the offset to stop at, and ChunkBytes the size to send in.
 	Limit      int64
 	ChunkBytes int
@@ -59,6 +62,7 @@ func (m *Request) Code(c *wire.Codec) {
 	m.Position.Code(c)
 	wire.Int(c, &m.Stream)
 	m.Needs.Code(c)
+	m.Merging.Code(c)
 	wire.Int(c, &m.Limit)
 	wire.Int(c, &m.ChunkBytes)
 	wire.Int(c, &m.SentAt)

@@ -1,0 +1,59 @@
+package lane
+
+import (
+	"github.com/homestead-db/homestead/internal/topology"
+	"github.com/homestead-db/homestead/internal/wire"
+)
+
+// Disks can lose the entries that retention keeps, and yet keep the data that those made.
+// Two cells may then each be ahead in a lane that neither can send, so that no copy of one
+// could replace the other. One of them merges: it loads just the partitions in which the
+// other is ahead. Only the lower region does, so that no two spoil each other as sources.
+
+// Merge is the record that a cell which has applied Own begins to merge with one that has
+// applied Source. There is no way back from it.
+type Merge struct{ Own, Source Vector }
+
+// Code implements wire.Value.
+func (m *Merge) Code(c *wire.Codec) {
+	m.Own.Code(c)
+	m.Source.Code(c)
+}
+
+// Frozen returns how far a cell that waits for a copy has applied each lane, if its data
+// is still whole.
+func (s *State) Frozen() (v Vector) {
+	if s.Loading && !s.Erased {
+		v = s.Applied()
+	}
+	return v
+}
+
+// Merging reports whether the data is partly the cell's own, and partly erased.
+func (s *State) Merging() bool { return s.merging != Vector{} }
+
+// Erase notes that none of the data is the cell's own any more.
+func (s *State) Erase() { s.Erased, s.merging = true, Vector{} }
+
+// NextBefore is Next for the entries that a merge's leader had applied, and this replica has not.
+func (s *State) NextBefore(m *Merge) (ID, Entry, bool) {
+	for id := range s.Logs {
+		s.Logs[id].finalize(s.Logs[id].PointAt(m.Own[id]))
+	}
+	return s.next(m.Own, 0)
+}
+
+// MergeSource returns a cell that this one could merge with, if there is any.
+func (e *Envoy) MergeSource() (source topology.Region, m *Merge) {
+	own, now := e.state.Applied(), e.env.Now()
+	if e.state.Erased && !e.state.Merging() {
+		return 0, nil
+	}
+	for _, p := range e.peers {
+		frozen := p.beacon.Frozen
+		if p.region > e.self && p.live(now) && !own.Covers(&frozen) && frozen.Covers(&e.state.merging) {
+			return p.region, &Merge{own, frozen}
+		}
+	}
+	return 0, nil
+}

@@ -1,0 +1,103 @@
+// Package merge picks the partitions in which two copies of a shard differ, when each copy
+// has applied some lane further than the other.
+//
+// A partition's history runs through one lane at a time, so one copy has all that the other
+// has of it. Each copy can tell which from its own header alone, and both come to the same
+// answer. One deletes the partitions in which it is Behind, and is sent those in which the
+// other is Ahead. It has then applied each lane as far as either had.
+package merge
+
+import (
+	"errors"
+
+	"github.com/homestead-db/homestead/internal/command"
+	"github.com/homestead-db/homestead/internal/lane"
+	"github.com/homestead-db/homestead/internal/partition"
+	"github.com/homestead-db/homestead/internal/store"
+	"github.com/homestead-db/homestead/internal/topology"
+)
+
+// A Part is some of a snapshot's partitions. One goroutine at a time may read it.
+type Part struct {
+	*store.Snapshot
+	cluster *topology.Cluster
+	has     func(partition.Header) bool
+
+	// These are about one slot, which is topology.Slots before the first.
+	slot    topology.Slot
+	headers map[string]partition.Header
+	spread  map[uint64]bool // the ids of values that are in the part
+	err     error
+}
+
+// Ahead returns the partitions that a copy may have later writes of than another.
+func Ahead(data *store.Snapshot, cluster *topology.Cluster, own, other lane.Vector) *Part {
+	return &Part{Snapshot: data, cluster: cluster, slot: topology.Slots, has: func(h partition.Header) bool {
+		return other[h.From] < h.At || own[h.Lane] > other[h.Lane]
+	}}
+}
+
+// Behind returns the same partitions, as the other copy has them. It includes any that a
+// merge with an earlier state of that copy had begun to bring.
+func Behind(data *store.Snapshot, cluster *topology.Cluster, own, other lane.Vector) *Part {
+	return &Part{Snapshot: data, cluster: cluster, slot: topology.Slots, has: func(h partition.Header) bool {
+		return own[h.From] < h.At || other[h.From] >= h.At && own[h.Lane] < other[h.Lane]
+	}}
+}
+
+// Chunk is store.Snapshot.Chunk for the part. A chunk may be empty.
+func (p *Part) Chunk(cursor []byte, maxBytes int) (effects, next []byte, err error) {
+	effects, next, err = p.Snapshot.Chunk(cursor, maxBytes)
+	effects = store.Select(effects, p.includes)
+	return effects, next, errors.Join(err, p.err)
+}
+
+// A Cursor says how far the deletion of a part has got. The zero one starts.
+type Cursor struct {
+	passes store.Space
+	at     []byte
+}
+
+// Done reports whether nothing is left.
+func (c Cursor) Done() bool { return c.passes == store.Members }
+
+// Deletions returns effects that delete some more of the part. They take one space at a
+// time, from the last. So what is left after a crash can still be traced to its header.
+func (p *Part) Deletions(from Cursor, maxBytes int) (effects []byte, next Cursor, err error) {
+	effects, next.at, err = p.Snapshot.Chunk(from.at, maxBytes)
+	effects = store.Deletions(effects, func(slot topology.Slot, space store.Space, key []byte) bool {
+		return space == store.Members-from.passes && p.includes(slot, space, key)
+	})
+	if next.passes = from.passes; len(next.at) == 0 {
+		next.passes++
+	}
+	return effects, next, errors.Join(err, p.err)
+}
+
+func (p *Part) includes(slot topology.Slot, space store.Space, key []byte) bool {
+	if slot != p.slot {
+		p.enter(slot)
+	}
+	name, id := command.Owner(slot, space, key)
+	if id != 0 {
+		return p.spread[id]
+	}
+	header, stored := p.headers[string(name)]
+	if !stored {
+		header = partition.First(p.cluster, name, partition.Hash(name))
+	}
+	return p.has(header)
+}
+
+func (p *Part) enter(slot topology.Slot) {
+	p.slot, p.headers, p.spread = slot, make(map[string]partition.Header), make(map[uint64]bool)
+	unread := p.Walk(slot, store.Headers, func(name, stored []byte) {
+		header, malformed := partition.DecodeHeader(stored)
+		p.headers[string(name)], p.err = header, errors.Join(p.err, malformed)
+	})
+	p.err = errors.Join(p.err, unread, p.Walk(slot, store.Records, func(key, stored []byte) {
+		if id := command.SpreadID(stored); id != 0 {
+			p.spread[id] = p.includes(slot, store.Records, key)
+		}
+	}))
+}
