@@ -55,4 +55,4 @@ The ratio is under 1 because a shard that waits for its turn is sent no writes. 
 
 In the quietest run, at 2 MB/s, the other regions' write p99 was 74, 74 and 83 ms, against 72, 72 and 83 ms before the region returned. The last is eu-west's, whose partner was the erased region. At 20 MB/s the machine was saturated, and the p99 was over 80 ms before any copy began, so that says nothing.
 
-At 20 MB/s, a region that had been cut off for 10 s did not catch up. It fetched every lane from its nearest neighbour, and so asked one link for the writes of three.
+At 20 MB/s, a region that had been cut off for 10 s did not catch up. It fetched every lane from its nearest neighbour, and so asked one link for the writes of three. A lane is now fetched from its owner once the nearest link is full. That is tested in the simulation, and was not measured again.

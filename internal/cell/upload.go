@@ -58,37 +58,37 @@ func (c *Cell) serveRegion(region topology.Region, m *snapshot.Request) {
 
 func (c *Cell) upload(data snapshot.Source, lanes *lane.State, passed func() group.Index) *snapshot.Upload {
 	u := &snapshot.Upload{Source: data, Meta: c.encodeCheckpoint(lanes), Applied: lanes.Applied()}
-	c.holds = append(c.holds, &hold{upload: u, passed: passed})
+	c.holds = append(c.holds, &hold{upload: u, passed: passed, applied: math.MaxInt64})
 	return u
 }
 
 // A hold keeps the log that follows a snapshot, even beyond its budget. Without that, a
 // copy that outlasts the log would have to be made again, for ever.
 //
-// It lasts for as long as the receiver gains: first on the snapshot, and then on the end
-// of the log. One that has stalled, is too slow ever to catch up, or has caught up, does not.
-// And it ends before it could fill the disk.
+// It lasts until the receiver has caught up, but only while that gains: first on the snapshot,
+// and then on the end of the log. And it ends before it could fill the disk.
 type hold struct {
 	upload *snapshot.Upload
 	// passed returns how much of the log the receiver has no need of.
 	passed   func() group.Index
 	lag      group.Index // when it last gained
 	gainedAt time.Duration
+	applied  group.Index // at the last look
 }
 
 // held ends the holds that have lapsed, and returns how much of the log the rest can spare.
 func (c *Cell) held() group.Index {
-	now, spare := c.env.Now(), group.Index(math.MaxInt64)
+	now, applied, spare := c.env.Now(), c.group.Checkpoint().Applied.Index, group.Index(math.MaxInt64)
 	c.holds = slices.DeleteFunc(c.holds, func(h *hold) bool {
 		passed := h.passed()
-		lag := max(passed, c.group.Checkpoint().Applied.Index) - passed
+		lag := max(passed, applied) - passed
 		if lag < h.lag || h.upload.ProgressAt() >= h.gainedAt {
 			h.lag, h.gainedAt = lag, now
 		}
-		if now-h.gainedAt > snapshot.Patience || c.env.Headroom() >= headroom.Tight {
+		if caughtUp := h.upload.Closed() && passed >= h.applied; caughtUp || now-h.gainedAt > snapshot.Patience || c.env.Headroom() >= headroom.Tight {
 			return true
 		}
-		spare = min(spare, passed)
+		h.applied, spare = applied, min(spare, passed)
 		return false
 	})
 	return spare

@@ -41,6 +41,7 @@ type estimate struct {
 	heardAt time.Duration
 	queued  bool // at some time, which ends the doubling
 	spare   bool
+	lateAt  time.Duration // when an answer last met a queue
 
 	shortest  [2]time.Duration // in this period, and in the last
 	periodEnd time.Duration
@@ -77,6 +78,9 @@ func (w *Window) PieceBytes(now time.Duration) int {
 // Spare reports whether the link has room that the window's user cannot fill.
 func (w *Window) Spare(now time.Duration) bool { return w.spare && now-w.heardAt < time.Second }
 
+// Full reports whether the link has lately had a queue.
+func (w *Window) Full(now time.Duration) bool { return w.lateAt != 0 && now-w.lateAt < basePeriod }
+
 func (w *Window) base() time.Duration { return min(w.shortest[0], w.shortest[1]) }
 
 // Observe notes an answer that was asked for at some time. Filled says that more
@@ -87,6 +91,9 @@ func (w *Window) Observe(askedAt time.Duration, filled bool, now time.Duration) 
 		w.estimate = estimate{bytes: w.initialBytes, shortest: [2]time.Duration{trip, trip}, periodEnd: now + basePeriod}
 	}
 	w.heardAt, w.shortest[0] = now, min(w.shortest[0], trip)
+	if trip-w.base() > w.target {
+		w.lateAt = now
+	}
 	switch {
 	case askedAt < w.changedAt:
 	case w.roundEnd == 0:

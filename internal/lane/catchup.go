@@ -80,6 +80,9 @@ func (e *Envoy) fetched(in *intake, b *Batch) {
 	if now-f.sentAt < f.from.rtt+fetchTimeout {
 		in.overdue = 0
 	}
+	if e.env.Link(f.from.region).Fetches.Full(now) {
+		in.slowPeer = nil // this one is no better
+	}
 	in.claims[f.from.region].Release()
 	in.fetch, in.matched = nil, Point{}
 }
@@ -106,8 +109,9 @@ func (e *Envoy) pickSource(t *track, prev Position, now time.Duration) (*peer, *
 		if !canSend(p) || s.Final.Position <= prev && !owner {
 			continue
 		}
-		// The nearest will do, but only the owner can reach a stashed batch.
-		if best == nil || best == in.slowPeer || owner && len(in.stash) > 0 && p != in.slowPeer {
+		// The nearest will do, but only the owner can reach a stashed batch. And one link
+		// may never catch up with every lane's writes, whereas the owner's has to carry its own.
+		if best == nil || best == in.slowPeer || owner && p != in.slowPeer && (len(in.stash) > 0 || e.env.Link(best.region).Fetches.Full(now)) {
 			best = p
 		}
 	}

@@ -197,3 +197,45 @@ func TestRegionCatchesUpOverSlowLinksWithoutWaste(t *testing.T) {
 		})
 	}
 }
+
+func TestFinishedCopyHoldsNoLog(t *testing.T) {
+	playOn(t, crampedLayout(), 1, func(w *world) {
+		w.halfCopied(w.nodesIn(usEast)...)
+		w.awaitReady(usEast)
+		w.run(2 * second)
+		w.kill(w.nodesIn(usEast)...)
+		source := w.leader(usWest).cells()[0]
+		held, _ := source.Trim(cell.Horizon{})
+		w.populate(1000)
+		w.run(10 * second)
+		kept, _ := source.Trim(cell.Horizon{})
+		w.expect(kept > held+50, "the log still goes back to segment %d, from %d", kept, held)
+	})
+}
+
+// It fetched every lane from the nearest region, whose link was slower than their writes.
+func TestRegionCatchesUpWhileWritesTakeHalfOfEachLink(t *testing.T) {
+	const rate, writeBytes = 500_000, 5000
+	l := referenceLayout()
+	l.shards, l.segmentBytes = 3, 64<<20
+	playOn(t, l, 1, func(w *world) {
+		writing := true
+		var write func()
+		write = func() {
+			for region := range euNorth {
+				w.writeLarge(w.gateway(region), w.homed(region, fmt.Sprint("user", w.random.IntN(100))), writeBytes)
+			}
+			if writing {
+				w.after(2*writeBytes*second/rate, write)
+			}
+		}
+		for from := range euNorth {
+			w.throttle(from, euNorth, rate)
+		}
+		write()
+		w.after(8*second, w.isolate(euNorth, bothWays))
+		w.run(9 * second)
+		w.awaitReady(euNorth)
+		writing = false
+	})
+}

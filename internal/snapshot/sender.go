@@ -56,6 +56,9 @@ type Upload struct {
 // ProgressAt returns when the receiver last got further.
 func (u *Upload) ProgressAt() time.Duration { return u.progressAt }
 
+// Closed reports whether the snapshot has been let go of.
+func (u *Upload) Closed() bool { return u.closed }
+
 // A Sender serves one replica's snapshots.
 type Sender struct {
 	env        Env
