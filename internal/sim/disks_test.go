@@ -120,20 +120,22 @@ func TestCellThatMayHaveForgottenWaitsForADarkRegion(t *testing.T) {
 			w.await(5*second, func() string { return w.unready(w.nodesIn(usEast)) })
 		})
 	})
-	t.Run("or else until it is declared lost, along with any silent member", func(t *testing.T) {
-		play(t, func(w *world) {
-			w.wipe(w.nodesIn(euNorth)...)
-			w.kill(w.nodesIn(usEast)[2])
-			w.reboot(w.nodesIn(usEast)[:2]...)()
-			w.run(15 * second)
-			w.expect(strings.Contains(waiting(w), "word from eu-north"), "the cell waits for %q", waiting(w))
-			silent := w.nodesIn(usEast)[2].node
-			w.command(usEast, call.Request{Kind: call.DeclareNodeLost, Node: silent.ID})
-			w.run(5 * second)
-			w.expect(strings.Contains(waiting(w), "word from eu-north on"), "the cell waits for %q", waiting(w))
-			w.insist(usEast, call.DeclareLost, euNorth)
-			w.await(5*second, func() string { return w.unready(w.nodesIn(usEast)[:2]) })
-			w.must(w.write(w.gateway(usEast), w.homed(euNorth, "user")))
+	for name, silence := range map[string]stop{"that has its disk": (*world).kill, "that has none": (*world).wipe} {
+		t.Run("or else until it is declared lost, along with a silent member "+name, func(t *testing.T) {
+			play(t, func(w *world) {
+				w.wipe(w.nodesIn(euNorth)...)
+				silence(w, w.nodesIn(usEast)[2])
+				w.reboot(w.nodesIn(usEast)[:2]...)()
+				w.run(15 * second)
+				w.expect(strings.Contains(waiting(w), "word from eu-north"), "the cell waits for %q", waiting(w))
+				silent := w.nodesIn(usEast)[2].node
+				w.command(usEast, call.Request{Kind: call.DeclareNodeLost, Node: silent.ID})
+				w.run(5 * second)
+				w.expect(strings.Contains(waiting(w), "word from eu-north on"), "the cell waits for %q", waiting(w))
+				w.insist(usEast, call.DeclareLost, euNorth)
+				w.await(5*second, func() string { return w.unready(w.nodesIn(usEast)[:2]) })
+				w.must(w.write(w.gateway(usEast), w.homed(euNorth, "user")))
+			})
 		})
-	})
+	}
 }
