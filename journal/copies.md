@@ -37,7 +37,7 @@ A source that restarts has lost its snapshot, and that shard begins again. Going
 
 ## Keeping the log
 
-No multiple of `kept_log` is right, as a node's log is shared by all its shards. So the source keeps it for as long as the receiver gains, with a minute's patience, and gives up when its disk is short of room.
+No multiple of `kept_log` is right, as a node's log is shared by all its shards. So the source keeps it for as long as the receiver gains, with a minute's patience, and gives up when its disk has no room left. At first it gave up as soon as room was tight. A copy from such a disk then began again five times in 15 s, and copying to new nodes is how room is made.
 
 ## Measurements
 

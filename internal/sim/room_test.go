@@ -110,3 +110,24 @@ func TestAFullRegionThatDiesHoldsNobodyUp(t *testing.T) {
 		w.expectFull("", 0, 1, 3)
 	})
 }
+
+// Moving to other nodes is how an operator makes room, so a copy must do without much.
+func TestSourceKeepsTheLogForACopyWhileItHasAnyRoom(t *testing.T) {
+	for name, level := range map[string]headroom.Level{"ample": headroom.Ample, "tight": headroom.Tight, "full": headroom.Full} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			playOn(t, crampedLayout(), 1, func(w *world) {
+				w.halfCopied(w.nodesIn(usEast)...)
+				w.fillDisks(level, w.leader(usWest))
+				busy := w.probe(w.gateway(usWest), w.homed(usWest, "busy"), false)
+				resume := w.pause(w.nodesIn(usEast)...)
+				w.run(8 * second)
+				resume()
+				w.run(15 * second)
+				lack := w.unready(w.nodesIn(usEast))
+				w.stop(busy)
+				w.expect(lack == "" && w.coverage[loaded] == 3, "three replicas loaded %d copies, and %q", w.coverage[loaded], lack)
+			})
+		})
+	}
+}
