@@ -4,7 +4,9 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"syscall"
 	"testing"
+	"unsafe"
 
 	"github.com/homestead-db/homestead/internal/group"
 )
@@ -56,6 +58,23 @@ func TestAnInstanceLastsAsLongAsItsMarks(t *testing.T) {
 	}
 	if err := Forget(folder); err != nil || open(t, folder, "a").Instance == first.Instance {
 		t.Errorf("a reboot kept the instance (%v)", err)
+	}
+}
+
+// The kernel may free a killed process's memory only after its parent has heard of its end.
+func TestAMappingThatLingersDoesNotKeepTheNextProcessOut(t *testing.T) {
+	const mayMove = 1 // with an old size of zero, mremap maps the same pages again
+	folder, pageBytes := marked(t), uintptr(os.Getpagesize())
+	first := open(t, folder, "a")
+	page := uintptr(unsafe.Pointer(&first.slots[0])) &^ (pageBytes - 1)
+	lingering, _, errno := syscall.Syscall6(syscall.SYS_MREMAP, page, 0, pageBytes, mayMove, 0, 0)
+	if errno != 0 {
+		t.Fatal(errno)
+	}
+	defer func() { _, _, _ = syscall.Syscall(syscall.SYS_MUNMAP, lingering, pageBytes, 0) }()
+	_ = first.Close()
+	if mark, found := open(t, folder, "a").Load(2); !found || mark != example {
+		t.Errorf("the mark is %+v (found: %v)", mark, found)
 	}
 }
 

@@ -20,8 +20,8 @@ const (
 )
 
 // Open returns the table of the node that has some identity, and its data in some folder.
-func Open(folder, identity string, shards int) (*Table, error) {
-	folder, err := filepath.Abs(folder)
+func Open(folder, identity string, shards int) (_ *Table, err error) {
+	folder, err = filepath.Abs(folder)
 	if err != nil {
 		return nil, err
 	}
@@ -38,11 +38,19 @@ func Open(folder, identity string, shards int) (*Table, error) {
 	if !ours(info) {
 		return nil, fmt.Errorf("%s belongs to another user, so remove it", file.Name())
 	}
-	// The lock lasts as long as the mapping. The folder has one too, but two containers
-	// can each have a folder of this name, and yet share their memory.
-	if err := syscall.Flock(int(file.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
+	// The folder has a lock too, but two containers can each have a folder of this name,
+	// and yet share their memory.
+	held, err := lock(file.Name(), info)
+	if errors.Is(err, syscall.EWOULDBLOCK) {
 		return nil, fmt.Errorf("another process is running as this node, in %s: %w", folder, err)
+	} else if err != nil {
+		return nil, err
 	}
+	defer func() {
+		if err != nil {
+			_ = held.Close()
+		}
+	}()
 	size := headerBytes + wordBytes + shards*slotBytes
 	if info.Size() != int64(size) {
 		// Written out, so that a lack of memory is an error now and not a fault later.
@@ -59,8 +67,30 @@ func Open(folder, identity string, shards int) (*Table, error) {
 	}
 	return &Table{
 		Instance: binary.NativeEndian.Uint64(memory[headerBytes:]), slots: memory[headerBytes+wordBytes:],
-		release: func() error { return syscall.Munmap(memory) },
+		release: func() error { return errors.Join(syscall.Munmap(memory), held.Close()) },
 	}, nil
+}
+
+// lock opens a file anew, and locks it until that is closed. A lock on the descriptor that
+// is mapped would last as long as the mapping, which the kernel may free only after it has
+// reported the process's end, and so would refuse a prompt restart.
+func lock(path string, expected fs.FileInfo) (*os.File, error) {
+	file, err := os.OpenFile(path, os.O_RDWR|syscall.O_NOFOLLOW, 0)
+	if err != nil {
+		return nil, err
+	}
+	info, err := file.Stat()
+	if err == nil && !os.SameFile(info, expected) {
+		err = fmt.Errorf("%s was replaced while it was being opened", path)
+	}
+	if err == nil {
+		err = syscall.Flock(int(file.Fd()), syscall.LOCK_EX|syscall.LOCK_NB)
+	}
+	if err != nil {
+		_ = file.Close()
+		return nil, err
+	}
+	return file, nil
 }
 
 // Forget does to a folder's marks what a reboot would.
