@@ -208,15 +208,16 @@ func (n *node) serve(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	stopHTTP, err := n.startHTTP()
-	if err != nil {
-		return err
-	}
-	defer stopHTTP()
+	// This port opens first, or /readyz could send clients to one that refuses them.
 	listener, err := net.Listen("tcp", p.ClientListen)
 	if err != nil {
 		return fmt.Errorf("listening for clients: %w", err)
 	}
+	stopHTTP, err := n.startHTTP()
+	if err != nil {
+		return errors.Join(err, listener.Close())
+	}
+	defer stopHTTP()
 	failed := make(chan error, 1)
 	go func() { failed <- n.server.Serve(listener) }()
 	n.logger.Info("started", "version", n.version, "clients", p.ClientListen)
