@@ -140,9 +140,13 @@ func (l *leader) download(at loadMark, now time.Duration) {
 	d.download = snapshot.NewDownload(at.Position, d.needs, l.env.Random(), &l.Link(at.From).Copies, send, now)
 }
 
+func recopyTime(d *snapshot.Download) time.Duration {
+	return time.Duration(d.Position().Offset/slowLinkRate) * time.Second
+}
+
 func (l *leader) pursueLoad(now time.Duration) {
 	d := &l.load
-	patience := sourcePatience<<d.silences + time.Duration(d.download.Position().Offset/slowLinkRate)*time.Second
+	patience := sourcePatience<<d.silences + recopyTime(d.download)
 	if now-d.heardAt > time.Second && (d.unapplied > 0 || !slices.ContainsFunc(l.sources(now), func(r topology.Region) bool { return r != d.from })) {
 		d.heardAt = now // the delay is this cell's own, or it has nobody else to turn to
 	}

@@ -10,9 +10,14 @@ import (
 	"github.com/homestead-db/homestead/internal/topology"
 )
 
-// rebuildPatience is how long a rebuild waits for a source that neither leads nor sends.
-// It is short, as the cell may need this replica's vote.
-const rebuildPatience = 4 * time.Second
+// patience is how long a rebuild waits for a source that neither leads nor sends.
+// It is short, as the cell may need this replica's vote, and shorter while there is little to lose.
+func (r *rebuild) patience() time.Duration {
+	if r.download == nil {
+		return time.Second
+	}
+	return min(time.Second+recopyTime(r.download), sourcePatience)
+}
 
 // A rebuild copies the leader's data straight into a replica's store.
 type rebuild struct {
@@ -61,7 +66,7 @@ func (c *Cell) pursueRebuild(r *rebuild, now time.Duration) {
 	if full || c.group.Leader() == r.from {
 		r.heardAt = now
 	}
-	if now-r.heardAt > rebuildPatience || r.download != nil && r.download.Refused() {
+	if now-r.heardAt > r.patience() || r.download != nil && r.download.Refused() {
 		c.logger.Warn("the rebuild has lost its source, and will start again")
 		c.store.Erase()
 		r.end(c.encodeCheckpoint(c.lanes))

@@ -96,7 +96,7 @@ func (g *Group) asWell(p *peer, own Fitness) bool {
 func (g *Group) chooseLeader(now time.Duration) {
 	l, own := g.leader, g.env.Fitness()
 	preferred := l.peer(g.Preferred())
-	due := preferred.settledFor(steadyTime, now) && g.members.votes(preferred.id) && !preferred.reluctant && !l.moving
+	due := preferred.settledFor(steadyTime, now) && g.members.votes(preferred.id) && !preferred.reluctant && !l.moving && !l.changing
 	if scouting := due || g.machine.Troubled() || g.machine.FallsShort(); scouting != l.scouting {
 		l.scouting, l.beatAt = scouting, now
 	}
@@ -133,6 +133,13 @@ func (g *Group) successors(now time.Duration) (peers []*peer) {
 	}
 	slices.SortStableFunc(peers, func(p, q *peer) int { return drawbacks(p) - drawbacks(q) })
 	return peers
+}
+
+// indispensable reports that even the readiest successor lacks entries, and has lately
+// given the lead up. It would hand it straight back.
+func (g *Group) indispensable(now time.Duration) bool {
+	peers := g.successors(now)
+	return len(peers) > 0 && peers[0].reluctant && !peers[0].complete && g.machine.Complete()
 }
 
 // Withdraw prepares for a shutdown: the replica hands the lead over, and does not

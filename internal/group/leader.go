@@ -166,7 +166,7 @@ func (g *Group) tickLeader(now time.Duration) {
 			l.moving = g.changeMembers(now)
 		}
 	}
-	if g.leader == l && l.serving && !l.changing {
+	if g.leader == l && l.serving {
 		g.chooseLeader(now)
 	}
 }

@@ -107,7 +107,7 @@ func (g *Group) changeMembers(now time.Duration) bool {
 	switch {
 	case len(m.Voters) > topology.CellSize:
 		leaver := g.leaver(now)
-		if leaver == g.self {
+		if leaver == g.self && !g.indispensable(now) {
 			g.resign()
 		}
 		if leaver == g.self || now-g.leader.since < partingTime {
@@ -198,6 +198,9 @@ func (g *Group) learn(members Members) {
 func (g *Group) setMembers(next Members) {
 	old := g.members
 	g.members = next
+	if g.leader != nil {
+		g.beat(g.env.Now()) // which tells a member that has left, or the others if the leader has
+	}
 	switch {
 	case !next.Has(g.self):
 		g.retire()
@@ -217,7 +220,6 @@ func (g *Group) setMembers(next Members) {
 	}
 	g.logger.Info("the cell's members changed", "voters", next.Voters, "learner", next.Learner)
 	if g.leader != nil {
-		g.beat(g.env.Now()) // which tells a member that has left
 		g.trackMembers()
 	}
 }

@@ -151,3 +151,32 @@ func TestLeadThatSlowsWhoeverHasItSeldomMoves(t *testing.T) {
 		w.expect(w.coverage[handover] <= 25, "%d handovers in five minutes", w.coverage[handover])
 	})
 }
+
+// It went on from one change of members to the next, and so never got to hand over.
+func TestLeaderThatSlowsDownDuringAMoveHandsOver(t *testing.T) {
+	for delay := time.Duration(0); delay < 1500*millisecond; delay += 150 * millisecond {
+		playRoomy(t, func(w *world, founders, spares []*process) {
+			sick := w.leader(usEast)
+			w.reassign(spares[0], nil, others(founders, sick))
+			w.run(delay)
+			w.slow(sick, slowness{turn: 550 * millisecond})
+			w.run(nodeOutage)
+			w.expect(w.leader(usEast) != sick && w.coverage[takeover] == 0, "slowed %v into the move: %d takeovers", delay, w.coverage[takeover])
+		})
+	}
+}
+
+// The newcomer waited for seconds on a source that no longer led.
+func TestRebuildFromALeaderThatDiesStartsAgainSoon(t *testing.T) {
+	playRoomy(t, func(w *world, founders, spares []*process) {
+		const rebuilding = "rebuilding the replica from its leader"
+		source, before := w.leader(usEast), w.coverage[rebuilding]
+		w.populate(300)
+		w.slow(source, slowness{turn: 15 * millisecond})
+		w.reassign(spares[0], nil, others(founders, source)[:1])
+		w.until("a rebuild", func() bool { return w.coverage[rebuilding] > before })
+		w.kill(source)
+		w.run(2500 * millisecond)
+		w.expect(w.coverage[rebuilding] > before+1, "the rebuild has not started again")
+	})
+}
