@@ -39,3 +39,12 @@ It also moved the lead when that could not help:
 A leader that gives up also tells its followers, so that they need not wait out their loyalty. With that and 250 ms in place of 500 without a lease, one that cannot hear its region is replaced before the other regions' leases end.
 
 A clock that keeps jumping had its own way of stepping aside for a few commits. It is now a delay like any other.
+
+## Faults during a move
+
+Long runs found four more, each in about one seed of 20,000, and each needed a cell that was changing its members just then.
+
+- A leader did not judge itself while a change was under way, and a slow one always had a change under way. It now does.
+- A new leader could commit its own removal, and leave without a word. The rest then needed three votes of four, one of them from the slow node. It now sends a last heartbeat, which has the members. The script for the first fault found this one.
+- A leaving leader handed over to a member that lacked kept entries, which handed back: 456 times in 30 s. The leaver now stays while even its best successor is resting for that reason.
+- A newcomer waited four seconds for a deposed source. It now waits one, and longer the more it has already copied.
