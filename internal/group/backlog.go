@@ -1,6 +1,8 @@
 package group
 
 import (
+	"slices"
+
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -21,6 +23,7 @@ type backlog struct {
 	*Group
 	reading bool
 	entries []*raftpb.Entry // only while Raft is being prompted
+	more    bool            // Raft's last append stopped short of their end
 
 	owedBytes    int // read, and not yet paid for by ticks
 	appliedBytes int // since the last tick
@@ -43,17 +46,41 @@ func (b *backlog) tick() {
 func (b *backlog) promptAll() {
 	for _, p := range b.leader.peers {
 		if p.ticket != 0 && !p.rebuild {
-			b.prompt(p.id)
+			b.feed(p)
 		}
+	}
+}
+
+// feed prompts Raft until a member has been sent all that was read. Each prompt yields one append.
+func (b *backlog) feed(p *peer) {
+	for range max(len(b.entries), 1) {
+		b.more = false
+		if b.prompt(p.id); !b.more || !p.flowing {
+			return
+		}
+	}
+}
+
+// followHint asks a member that has refused an append to acknowledge what it does share with
+// the leader. Raft would go back to its last acknowledgement, which after a restart is its checkpoint.
+func (g *Group) followHint(p *peer, m *Raft) {
+	if hint := (Point{Term(m.LogTerm), Index(m.RejectHint)}); m.Reject && hint.Index > p.match && g.log.holds(hint) {
+		g.env.Send(p.id, &Raft{Ticket: p.ticket, Type: raftpb.MsgApp, Term: m.Term, LogTerm: m.LogTerm, Index: m.RejectHint})
 	}
 }
 
 // serves reports whether a read from an index is the backlog's to do.
 func (b *backlog) serves(from Index) bool { return from <= b.applied.Index && !b.log.cached(from) }
 
+// take returns one message's worth of what has been read, or else starts a read.
 func (b *backlog) take(from, end Index) ([]*raftpb.Entry, error) {
-	if len(b.entries) > 0 && Index(b.entries[0].GetIndex()) == from {
-		return b.entries[:min(len(b.entries), int(end-from))], nil
+	if i := slices.IndexFunc(b.entries, func(e *raftpb.Entry) bool { return Index(e.GetIndex()) == from }); i >= 0 {
+		rest, n := b.entries[i:min(len(b.entries), i+int(end-from))], 0
+		for bytes := 0; n < len(rest) && bytes < b.batchBytes; n++ {
+			bytes += weigh(rest[n])
+		}
+		b.more = n < len(rest)
+		return rest[:n:n], nil
 	}
 	if !b.reading && b.owedBytes <= 0 {
 		b.read(from)
@@ -61,11 +88,12 @@ func (b *backlog) take(from, end Index) ([]*raftpb.Entry, error) {
 	return nil, raft.ErrCompacted
 }
 
-// read fetches one message's worth of applied entries.
+// read fetches one message's worth of applied entries, but no less than a tick pays for.
+// On a slow node each read takes long, however small it is.
 func (b *backlog) read(from Index) {
 	node := b.raft
 	b.reading = true
-	b.readBack(b.log.coldRun(from, b.applied.Index), b.batchBytes, func(entries []*raftpb.Entry) {
+	b.readBack(b.log.coldRun(from, b.applied.Index), max(b.batchBytes, catchUpTickBytes), func(entries []*raftpb.Entry) {
 		if b.reading = false; b.raft != node || b.leader == nil {
 			return
 		}

@@ -24,12 +24,23 @@ type follower struct {
 	ticket     uint64
 	leader     topology.NodeID
 	heardAt    time.Duration
+	courted    bool          // it has been asked for its vote since it started
 	loyalUntil time.Duration // it helps no rival before this; the leader's lease rests on that
 	campaignAt time.Duration
 	remindAt   time.Duration // see tickRebuild
 }
 
-func (f *follower) start(ticket uint64, now time.Duration) { f.ticket, f.heardAt = ticket, now }
+func (f *follower) start(ticket uint64, now time.Duration) {
+	f.ticket, f.heardAt, f.courted = ticket, now, false
+}
+
+// court renews the replica's patience: the only member that can win may be slow, and needs
+// several turns more. It does so once, or elections that came to nothing could hold it for ever.
+func (f *follower) court(now time.Duration) {
+	if !f.courted {
+		f.heardAt, f.courted = now, true
+	}
+}
 
 func (f *follower) leaderless(now time.Duration) bool { return now-f.heardAt > floorPatience }
 
@@ -161,6 +172,7 @@ func (g *Group) mayVote(m *Raft) bool {
 		return false
 	}
 	if m.Type == raftpb.MsgVote {
+		g.follower.court(now)
 		g.scheduleCampaign(now + heartbeatInterval)
 	}
 	return true

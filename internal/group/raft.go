@@ -105,6 +105,7 @@ func (g *Group) onRaft(from topology.NodeID, m *Raft) {
 	case raftpb.MsgAppResp:
 		if accept = g.leader != nil && g.leader.acknowledged(from, m); accept {
 			g.chooseRunner(g.leader.peer(from))
+			g.followHint(g.leader.peer(from), m)
 		}
 	case raftpb.MsgPreVote, raftpb.MsgVote:
 		accept = g.mayVote(m)
