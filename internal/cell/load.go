@@ -115,6 +115,8 @@ func (l *leader) beginLoad(now time.Duration) {
 	sources := l.sources(now)
 	if len(sources) > 0 || d.strandedAt == 0 {
 		d.strandedAt = now
+	} else if applied := l.lanes.Applied(); !l.lanes.Erased && l.lanes.Frozen() != applied {
+		l.proposeLoad(&lane.Level{Applied: applied}) // so that others may merge with this cell
 	} else if now-d.strandedAt > mergePatience {
 		d.strandedAt = 0
 		l.beginMerge()
@@ -134,6 +136,13 @@ func (l *leader) sources(now time.Duration) []topology.Region {
 	})
 }
 
+// hasOtherSource reports whether the load could turn to another region, to copy or to merge.
+func (l *leader) hasOtherSource(now time.Duration) bool {
+	other := func(from topology.Region) bool { return from != l.load.from }
+	from, merge := l.envoy.MergeSource()
+	return merge != nil && other(from) || slices.ContainsFunc(l.sources(now), other)
+}
+
 func (l *leader) download(at loadMark, now time.Duration) {
 	d, send := &l.load, func(m *snapshot.Request) { l.Send(at.From, m) }
 	d.from, d.heardAt = at.From, now
@@ -147,7 +156,7 @@ func recopyTime(d *snapshot.Download) time.Duration {
 func (l *leader) pursueLoad(now time.Duration) {
 	d := &l.load
 	patience := sourcePatience<<d.silences + recopyTime(d.download)
-	if now-d.heardAt > time.Second && (d.unapplied > 0 || !slices.ContainsFunc(l.sources(now), func(r topology.Region) bool { return r != d.from })) {
+	if now-d.heardAt > time.Second && (d.unapplied > 0 || !l.hasOtherSource(now)) {
 		d.heardAt = now // the delay is this cell's own, or it has nobody else to turn to
 	}
 	silent := now-d.heardAt > min(patience, snapshot.Patience)

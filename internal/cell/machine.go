@@ -107,6 +107,10 @@ func (c *Cell) applyRecord(record wire.Value, source lane.Source) (accepted bool
 		if c.lanes.Loading { // or else the cell has been emptied since
 			c.applyLoadChunk(r)
 		}
+	case *lane.Level:
+		if c.lanes.Loading && !c.lanes.Erased {
+			c.applyLevel(r)
+		}
 	case *lane.Merge:
 		if c.lanes.Loading {
 			c.applyMerge(r)

@@ -29,9 +29,16 @@ func (l *leader) beginMerge() {
 	}
 }
 
+// applyLevel runs on every replica.
+func (c *Cell) applyLevel(r *lane.Level) {
+	c.applyEach(func() (lane.ID, lane.Entry, bool) { return c.lanes.NextUpTo(r.Applied) })
+	_, err := c.lanes.Apply(r, 0)
+	c.must(err)
+}
+
 // applyMerge runs on every replica, which must have just the data that the leader had.
 func (c *Cell) applyMerge(m *lane.Merge) {
-	c.applyEach(func() (lane.ID, lane.Entry, bool) { return c.lanes.NextBefore(m) })
+	c.applyLevel(&lane.Level{Applied: m.Own})
 	if c.lanes.Applied() != m.Own {
 		c.logger.Warn("discarding the replica's data, as it has applied more than the leader that merges")
 		c.group.Abandon()

@@ -71,7 +71,7 @@ type records []wire.Value
 var recordKinds = wire.NewUnion(
 	&lane.Batch{}, &lane.Seal{}, &lane.Recovered{}, &lane.Drain{}, &lapsed{}, &freeze{}, &Chunk{},
 	&lane.Spread{}, &thaw{},
-).Since(2, &barrier{}, &lane.LostRegion{}, &lane.LostNode{}, &lane.Doubt{}, &lane.Forsaken{}, &lane.Merge{}, &prune{})
+).Since(2, &barrier{}, &lane.LostRegion{}, &lane.LostNode{}, &lane.Doubt{}, &lane.Forsaken{}, &lane.Merge{}, &prune{}, &lane.Level{})
 
 func (r *records) Code(c *wire.Codec) {
 	c.Stamp()

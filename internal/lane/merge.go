@@ -20,11 +20,18 @@ func (m *Merge) Code(c *wire.Codec) {
 	m.Source.Code(c)
 }
 
+// Level is the record that has every replica of a loading cell apply as much as its leader,
+// which learns what is final ahead of them.
+type Level struct{ Applied Vector }
+
+// Code implements wire.Value.
+func (l *Level) Code(c *wire.Codec) { l.Applied.Code(c) }
+
 // Frozen returns how far a cell that waits for a copy has applied each lane, if its data
-// is still whole.
+// is still whole. It waits for a Level, since a merge depends on later leaders having as much.
 func (s *State) Frozen() (v Vector) {
-	if s.Loading && !s.Erased {
-		v = s.Applied()
+	if s.Loading && !s.Erased && s.level == s.Applied() {
+		v = s.level
 	}
 	return v
 }
@@ -35,12 +42,12 @@ func (s *State) Merging() bool { return s.merging != Vector{} }
 // Erase notes that none of the data is the cell's own any more.
 func (s *State) Erase() { s.Erased, s.merging = true, Vector{} }
 
-// NextBefore is Next for the entries that a merge's leader had applied, and this replica has not.
-func (s *State) NextBefore(m *Merge) (ID, Entry, bool) {
+// NextUpTo is Next for the entries that a loading cell's leader had applied, and this replica has not.
+func (s *State) NextUpTo(applied Vector) (ID, Entry, bool) {
 	for id := range s.Logs {
-		s.Logs[id].finalize(s.Logs[id].PointAt(m.Own[id]))
+		s.Logs[id].finalize(s.Logs[id].PointAt(applied[id]))
 	}
-	return s.next(m.Own, 0)
+	return s.next(applied, 0)
 }
 
 // MergeSource returns a cell that this one could merge with, if there is any.

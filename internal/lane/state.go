@@ -31,6 +31,7 @@ type State struct {
 	lost      topology.RegionSet // see LostRegion
 	lostNodes []LostNode         // never forgotten
 	merging   Vector             // the Source of a Merge that is under way
+	level     Vector             // the last Level, which is not saved
 	spread    Vector             // see Spread
 }
 
@@ -103,6 +104,8 @@ func (s *State) Apply(record wire.Value, source Source) (accepted bool, err erro
 		clear(s.lineages) // which may have its own declarations, that nobody else has heard of
 		*s = State{Region: s.Region, Logs: s.Logs, Drained: s.Drained, Doubt: true, lineages: s.lineages}
 		s.lineages[s.Region].Losses = r.Losses
+	case *Level:
+		s.level = r.Applied
 	case *Merge:
 		s.Erased, s.merging = true, r.Source
 	case *Spread:

@@ -60,3 +60,78 @@ func TestMergeOutlivesAnyInterruption(t *testing.T) {
 		w.must(w.read(w.gateway(usWest), w.homed(euWest, "user0"), history.Strong))
 	})
 }
+
+// It waited for that one, though the other region of its half had the same data.
+func TestMergeLeavesASourceThatHasDied(t *testing.T) {
+	playOn(t, crampedLayout(), scriptSeeds, func(w *world) {
+		w.strandHalves()()
+		w.until("a merge", func() bool { return w.coverage[merging] > 0 })
+		w.kill(w.nodesIn(euWest)...)
+		w.until("a whole copy", func() bool { return w.coverage[loaded] > 0 })
+	})
+}
+
+// strandBusyHalves splits the map, and replaces every disk in turn. The halves never stop
+// writing, so their leaders have applied more than their followers when the split heals.
+func (w *world) strandBusyHalves() (stop func()) {
+	all := regions(usWest, usEast, euWest, euNorth)
+	probeAll := func() (probers []*prober) {
+		for _, region := range all {
+			probers = append(probers, w.probe(w.gateway(region), w.homed(region, "user"), true))
+		}
+		return probers
+	}
+	heal, early := w.apart(all[:2], bothWays, all[2:]...), probeAll()
+	w.run(4 * second)
+	w.stop(early...)
+	for i := range 3 {
+		for _, region := range all {
+			w.wipe(w.nodesIn(region)[i])()
+		}
+		w.run(2 * second)
+	}
+	busy := probeAll()
+	w.run(w.between(0, 100*millisecond))
+	heal()
+	return func() { w.stop(busy...) }
+}
+
+// The next leader had applied less than the merge was promised, so that no source would do.
+func TestMergeOutlivesItsSourcesLeader(t *testing.T) {
+	playOn(t, crampedLayout(), 6, func(w *world) {
+		stop := w.strandBusyHalves()
+		w.until("a merge", func() bool { return w.coverage[merging] > 0 })
+		w.kill(w.leader(euWest), w.leader(euNorth))
+		w.until("a whole copy", func() bool { return w.coverage[loaded] > 0 })
+		stop()
+	})
+}
+
+func TestReplicaThatIsAheadOfAMergeIsRebuilt(t *testing.T) {
+	const discarding = "discarding the replica's data, as it has applied more than the leader that merges"
+	discards := 0
+	playOn(t, crampedLayout(), 8, func(w *world) {
+		stop, former := w.strandBusyHalves(), w.leader(usWest)
+		w.until("a load", func() bool { return former.cells()[0].Status().Copy != nil })
+		w.after(second, w.pause(former))
+		w.until("a whole copy", func() bool { return w.coverage[loaded] > 0 })
+		stop()
+		w.await(recoveryTime, w.unsettled)
+		discards += w.coverage[discarding]
+	})
+	if discards == 0 {
+		t.Fatal("no former leader was ahead")
+	}
+}
+
+func TestBusyHalvesMergeThroughAnyInterruption(t *testing.T) {
+	playOn(t, crampedLayout(), 8, func(w *world) {
+		stop := w.strandBusyHalves()
+		w.until("a merge", func() bool { return w.coverage[merging] > 0 })
+		w.run(w.between(0, 400*millisecond))
+		victims := pick(w.random, []*process{w.leader(usWest)}, w.nodesIn(usWest), w.nodesIn(euWest), w.nodes())
+		w.after(w.between(0, 3*second), pick(w.random, w.kill, w.reboot, w.pause)(victims...))
+		w.run(4 * second)
+		stop()
+	})
+}
