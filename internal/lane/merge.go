@@ -9,6 +9,7 @@ import (
 // Two cells may then each be ahead in a lane that neither can send, so that no copy of one
 // could replace the other. One of them merges: it loads just the partitions in which the
 // other is ahead. Only the lower region does, so that no two spoil each other as sources.
+// One that has begun is no source any more, and may go on with any region.
 
 // Merge is the record that a cell which has applied Own begins to merge with one that has
 // applied Source. There is no way back from it.
@@ -18,6 +19,15 @@ type Merge struct{ Own, Source Vector }
 func (m *Merge) Code(c *wire.Codec) {
 	m.Own.Code(c)
 	m.Source.Code(c)
+}
+
+// Floor returns how far another source must have applied each lane, to send every partition
+// that this merge may have deleted. It has to be ahead in the same lanes, but not by as much.
+func (m *Merge) Floor() (v Vector) {
+	for id := range v {
+		v[id] = min(m.Source[id], m.Own[id]+1)
+	}
+	return v
 }
 
 // Level is the record that has every replica of a loading cell apply as much as its leader,
@@ -58,7 +68,7 @@ func (e *Envoy) MergeSource() (source topology.Region, m *Merge) {
 	}
 	for _, p := range e.peers {
 		frozen := p.beacon.Frozen
-		if p.region > e.self && p.live(now) && !own.Covers(&frozen) && frozen.Covers(&e.state.merging) {
+		if (p.region > e.self || e.state.Merging()) && p.live(now) && !own.Covers(&frozen) && frozen.Covers(&e.state.merging) {
 			return p.region, &Merge{own, frozen}
 		}
 	}

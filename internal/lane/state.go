@@ -30,7 +30,7 @@ type State struct {
 	lineages  []Lineage          // by region
 	lost      topology.RegionSet // see LostRegion
 	lostNodes []LostNode         // never forgotten
-	merging   Vector             // the Source of a Merge that is under way
+	merging   Vector             // the Floor of a Merge that is under way
 	level     Vector             // the last Level, which is not saved
 	spread    Vector             // see Spread
 }
@@ -107,7 +107,7 @@ func (s *State) Apply(record wire.Value, source Source) (accepted bool, err erro
 	case *Level:
 		s.level = r.Applied
 	case *Merge:
-		s.Erased, s.merging = true, r.Source
+		s.Erased, s.merging = true, r.Floor()
 	case *Spread:
 		s.spread.Merge(&r.Positions)
 	case *Drain:

@@ -38,7 +38,7 @@ func Ahead(data *store.Snapshot, cluster *topology.Cluster, own, other lane.Vect
 }
 
 // Behind returns the same partitions, as the other copy has them. It includes any that a
-// merge with an earlier state of that copy had begun to bring.
+// merge had begun to bring, if the copy covers that one's lane.Merge.Floor.
 func Behind(data *store.Snapshot, cluster *topology.Cluster, own, other lane.Vector) *Part {
 	return &Part{Snapshot: data, cluster: cluster, slot: topology.Slots, has: func(h partition.Header) bool {
 		return own[h.From] < h.At || other[h.From] >= h.At && own[h.Lane] < other[h.Lane]

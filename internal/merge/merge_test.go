@@ -120,20 +120,24 @@ func digest(shard *store.Shard) uint64 {
 	return must(snapshot.Digest())
 }
 
-// The first attempt is cut short anywhere, and the source has gone on by the second.
+// All attempts but the last are cut short anywhere, and each has another source.
 func TestAMergeHasWhatEitherCopyHadApplied(t *testing.T) {
 	mixed := 0
 	for seed := range uint64(600) {
 		random := rand.New(rand.NewPCG(seed, 1))
 		h := drawHistory(random)
 		merged, own := h.apply(h.anyLimit(random))
-		var source lane.Vector
-		for attempt := range 2 {
-			source.Merge(new(h.anyLimit(random)))
+		var source, floor lane.Vector
+		for attempt := range 3 {
 			var other *store.Shard
-			other, source = h.apply(source)
+			for other == nil || !source.Covers(&floor) {
+				limit := h.anyLimit(random)
+				limit.Merge(&floor)
+				other, source = h.apply(limit)
+			}
+			floor = (&lane.Merge{Own: own, Source: source}).Floor()
 			all := steps(merged, other, own, source)
-			if attempt == 0 {
+			if attempt < 2 {
 				all = all[:random.IntN(len(all)+1)]
 			}
 			for _, effects := range all {

@@ -61,13 +61,15 @@ func TestMergeOutlivesAnyInterruption(t *testing.T) {
 	})
 }
 
-// It waited for that one, though the other region of its half had the same data.
+// It waited for that one, though the other region of its half had all that was confirmed.
 func TestMergeLeavesASourceThatHasDied(t *testing.T) {
-	playOn(t, crampedLayout(), scriptSeeds, func(w *world) {
-		w.strandHalves()()
+	playOn(t, crampedLayout(), 6, func(w *world) {
+		stop := w.strandBusyHalves()
 		w.until("a merge", func() bool { return w.coverage[merging] > 0 })
+		w.run(w.between(0, 400*millisecond))
 		w.kill(w.nodesIn(euWest)...)
-		w.until("a whole copy", func() bool { return w.coverage[loaded] > 0 })
+		stop()
+		w.await(recoveryTime, func() string { return w.unready(w.nodesIn(usWest)) })
 	})
 }
 
