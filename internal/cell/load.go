@@ -139,7 +139,7 @@ func (l *leader) sources(now time.Duration) []topology.Region {
 // hasOtherSource reports whether the load could turn to another region, to copy or to merge.
 func (l *leader) hasOtherSource(now time.Duration) bool {
 	other := func(from topology.Region) bool { return from != l.load.from }
-	from, merge := l.envoy.MergeSource()
+	from, merge := l.envoy.MergeSource(l.load.needs)
 	return merge != nil && other(from) || slices.ContainsFunc(l.sources(now), other)
 }
 

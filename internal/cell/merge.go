@@ -22,7 +22,7 @@ type pruning struct {
 }
 
 func (l *leader) beginMerge() {
-	if from, record := l.envoy.MergeSource(); record != nil {
+	if from, record := l.envoy.MergeSource(l.load.needs); record != nil {
 		l.logger.Warn("no region is ahead in every lane, so merging with one", "from", l.cluster.Regions[from])
 		l.load.pruning = &pruning{Merge: record, from: from}
 		l.proposeLoad(record)

@@ -60,17 +60,33 @@ func (s *State) NextUpTo(applied Vector) (ID, Entry, bool) {
 	return s.next(applied, 0)
 }
 
-// MergeSource returns a cell that this one could merge with, if there is any.
-func (e *Envoy) MergeSource() (source topology.Region, m *Merge) {
+// MergeSource returns a cell that this one could merge with, if there is any. It must
+// have some entry that is gone. One that is only a little ahead may be the other holder of
+// this cell's writes, and would be the only one while they were deleted here.
+func (e *Envoy) MergeSource(needs Vector) (source topology.Region, m *Merge) {
 	own, now := e.state.Applied(), e.env.Now()
 	if e.state.Erased && !e.state.Merging() {
 		return 0, nil
 	}
 	for _, p := range e.peers {
 		frozen := p.beacon.Frozen
-		if (p.region > e.self || e.state.Merging()) && p.live(now) && !own.Covers(&frozen) && frozen.Covers(&e.state.merging) {
+		suits := frozen.Covers(&e.state.merging)
+		if !e.state.Merging() {
+			suits = p.region > e.self && fillsGap(frozen, own, needs)
+		}
+		if suits && p.live(now) {
 			return p.region, &Merge{own, frozen}
 		}
 	}
 	return 0, nil
+}
+
+// fillsGap reports whether a copy meets a cell's needs in some lane where its own data does not.
+func fillsGap(frozen, own, needs Vector) bool {
+	for id, need := range needs {
+		if own[id] < need && need <= frozen[id] {
+			return true
+		}
+	}
+	return false
 }

@@ -14,6 +14,7 @@ func TestChoiceOfAMergesSource(t *testing.T) {
 		chosen        bool
 	}{
 		"a higher region":                   {region: 2, frozen: Vector{0, 0, 5}, chosen: true},
+		"one that has nothing that is gone": {region: 2, frozen: Vector{0, 5, 0}},
 		"a lower one, which merges instead": {region: 0, frozen: Vector{0, 0, 5}},
 		"a lower one, once it has begun":    {region: 0, frozen: Vector{0, 0, 5}, begun: Vector{0, 0, 5}, chosen: true},
 		"one that is less far ahead":        {region: 2, frozen: Vector{0, 0, 1}, begun: Vector{0, 0, 5}, chosen: true},
@@ -25,7 +26,7 @@ func TestChoiceOfAMergesSource(t *testing.T) {
 				t.Fatal(err)
 			}
 		}
-		if _, m := e.MergeSource(); (m != nil) != c.chosen {
+		if _, m := e.MergeSource(Vector{0, 0, 1}); (m != nil) != c.chosen {
 			t.Errorf("%s: got %+v", name, m)
 		}
 	}

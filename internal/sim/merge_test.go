@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/homestead-db/homestead/internal/history"
@@ -73,6 +74,20 @@ func TestMergeLeavesASourceThatHasDied(t *testing.T) {
 	})
 }
 
+// Neighbours merged with each other, which left one copy of what their half had written.
+func TestMergeOutlivesTheLossOfAnyRegion(t *testing.T) {
+	for _, lost := range regions(usWest, usEast, euNorth) {
+		playOn(t, crampedLayout(), scriptSeeds, func(w *world) {
+			stop := w.strandBusyHalves()
+			w.until("a merge", func() bool { return w.coverage[merging] > 0 })
+			w.run(w.between(0, 200*millisecond))
+			w.kill(w.nodesIn(lost)...)
+			stop()
+			w.await(recoveryTime, func() string { return w.unready(w.nodesIn(w.nearest(lost))) })
+		})
+	}
+}
+
 // strandBusyHalves splits the map, and replaces every disk in turn. The halves never stop
 // writing, so their leaders have applied more than their followers when the split heals.
 func (w *world) strandBusyHalves() (stop func()) {
@@ -109,21 +124,23 @@ func TestMergeOutlivesItsSourcesLeader(t *testing.T) {
 	})
 }
 
+// A leader proposes a load and never hears that it is committed, so its followers stay behind it.
 func TestReplicaThatIsAheadOfAMergeIsRebuilt(t *testing.T) {
-	const discarding = "discarding the replica's data, as it has applied more than the leader that merges"
-	discards := 0
-	playOn(t, crampedLayout(), 8, func(w *world) {
-		stop, former := w.strandBusyHalves(), w.leader(usWest)
-		w.until("a load", func() bool { return former.cells()[0].Status().Copy != nil })
-		w.after(second, w.pause(former))
-		w.until("a whole copy", func() bool { return w.coverage[loaded] > 0 })
+	playOn(t, crampedLayout(), scriptSeeds, func(w *world) {
+		stop, former := w.strandBusyHalves(), w.leader(usEast)
+		var heal func()
+		w.overhear = func(p *process, event string) {
+			if p == former && heal == nil && strings.HasPrefix(event, "too far behind") {
+				heal = w.cut([]*process{former}, inward, others(w.nodesIn(usEast), former))
+				w.isolate(usWest, bothWays) // which would tell the next leader what is final
+			}
+		}
+		w.until("a merge under another leader", func() bool { return heal != nil && len(copies(w.nodesIn(usEast)...)) > 0 })
+		heal()
 		stop()
-		w.await(recoveryTime, w.unsettled)
-		discards += w.coverage[discarding]
+		w.awaitReady(usEast)
+		w.expectSeen("discarding the replica's data, as it has applied more than the leader that merges")
 	})
-	if discards == 0 {
-		t.Fatal("no former leader was ahead")
-	}
 }
 
 func TestBusyHalvesMergeThroughAnyInterruption(t *testing.T) {
