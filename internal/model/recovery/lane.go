@@ -88,7 +88,7 @@ func (x *step) catchUp(r, source region) {
 func (s *state) fetch(c *cell, source region, l log) bool {
 	other := &s.cells[source]
 	s.resurrected = s.resurrected || s.condemned.has(source) && other.declared && !c.declared
-	return s.take(c, l, other.final, other.promised)
+	return s.take(c, l, s.tree.shared(l, other.final), other.promised)
 }
 
 // bid begins a takeover, at an epoch above its own promise or above them all.
@@ -161,18 +161,26 @@ func (x *step) adopt(r region) {
 		return
 	}
 	s, c := x.begin(r)
-	source := c.source
+	source, best := c.source, c.best
 	switch theirs := s.cells[source].log; {
 	case s.finish(r):
 		x.offer("%v has nothing left to fetch", r)
-	case s.heeds(r, source) && !s.tree.before(theirs, c.best):
-		if s.fetch(c, source, theirs) {
-			s.finish(r)
-			x.offer("%v adopts %v's log", r, source)
+	case s.heeds(r, source) && !s.tree.before(theirs, best):
+		x.adoptUpTo(r, theirs)
+		if theirs != best && x.from.tree.holds(theirs, best) { // the fetch may stop there
+			x.adoptUpTo(r, best)
 		}
 	case c.status != certain:
 		c.attempt = attempt{phase: learning, hasty: c.hasty}
 		x.offer("%v starts its recovery again", r)
+	}
+}
+
+func (x *step) adoptUpTo(r region, l log) {
+	s, c := x.begin(r)
+	if source := c.source; s.fetch(c, source, l) {
+		s.finish(r)
+		x.offer("%v adopts %v's log", r, source)
 	}
 }
 
@@ -186,6 +194,7 @@ func (s *state) finish(r region) bool {
 		s.append(r)
 	default:
 		s.condemned |= c.lost
+		s.forgotten = s.forgotten || !s.tree.holds(c.log, c.owed)
 		c.status, c.absent, c.lost = certain, disk{}, 0
 	}
 	s.cells[r].attempt = attempt{}

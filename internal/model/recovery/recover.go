@@ -19,10 +19,18 @@ func (x *step) inquire(r region) {
 				x.report(reporter, r)
 			}
 		}
-		if x.advance(r) || s.delay() {
+		if reborn := some & c.reborn &^ c.lost; c.phase == sealing && reborn != 0 {
+			s.cells[r].attempt = attempt{phase: learning, hasty: c.hasty}
+			x.offer("%v hears that %v may have forgotten meanwhile, and starts again", r, reborn)
+		} else if x.advance(r) || s.delay() {
 			x.offer("%v hears from %v in round %d", r, some, c.phase)
 		}
 	}
+}
+
+// betweenReports reports whether a recovery has a region's first report, and awaits its second.
+func (c *cell) betweenReports(r region) bool {
+	return c.status != certain && (c.phase == learning && c.answered.has(r) || c.phase == sealing && !c.answered.has(r))
 }
 
 // delay spends one, if any is left.
@@ -83,12 +91,12 @@ func (x *step) advance(r region) bool {
 			c.promised = c.promised.next(r)
 		}
 		reported := c.reported
-		c.attempt = attempt{phase: sealing, seal: c.promised, hasty: c.hasty}
+		c.attempt = attempt{phase: sealing, seal: c.promised, reborn: c.reborn, owed: s.held, hasty: c.hasty}
 		if x.learn(r, &reported); c.phase == sealing {
 			x.advance(r)
 		}
 	} else {
-		c.attempt = attempt{phase: adopting, best: c.best, source: c.source, hasty: c.hasty}
+		c.attempt = attempt{phase: adopting, best: c.best, source: c.source, owed: c.owed, hasty: c.hasty}
 		s.finish(r)
 	}
 	return true
@@ -126,7 +134,7 @@ func (x *step) forsake(r, teller region) {
 	empty.lineages[r].losses = losses
 	c.past, c.forsaken = 0, c.forsaken|c.past
 	c.lineages[r].root++
-	s.restart(r, empty, max(c.status, complete))
+	s.restart(r, empty, max(c.status, complete), x.SameLosses)
 	s.forfeit()
 	x.offer("%v hears from %v that it was declared lost, and erases its data", r, teller)
 }

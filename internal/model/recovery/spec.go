@@ -20,10 +20,17 @@ type Rules struct {
 	Losses bool
 	// Lapse ends a declaration once its region is recovering, with nothing of its old data.
 	Lapse bool
+	// SameGeneration starts a recovery again if a region's two reports are from different generations.
+	SameGeneration bool
+	// SameLosses does so if it erased its data between them, which need not end its generation.
+	SameLosses bool
 }
 
 // Current are the rules that the code follows.
-var Current = Rules{PartialIsMute: true, PartialIsWary: true, Patience: true, Losses: true, Lapse: true}
+var Current = Rules{
+	PartialIsMute: true, PartialIsWary: true, Patience: true, Losses: true, Lapse: true,
+	SameGeneration: true, SameLosses: true,
+}
 
 // A Budget bounds how often each thing happens in a run. All else is unbounded.
 type Budget struct {
@@ -42,6 +49,7 @@ type Budget struct {
 // The claims.
 const (
 	NothingOverwritten = "no confirmed write is overwritten while a disk holds it"
+	NothingForgotten   = "a cell recovers every earlier confirmed write that a disk holds"
 	NothingResurrected = "nothing is taken from a region that was given up"
 
 	ServesOnceAllAreBack = "all cells can serve once everybody is back"
@@ -55,6 +63,7 @@ func Spec(rules Rules, budget Budget) model.Spec[state] {
 		Next:    func(s state, steps *model.Steps[state]) { (&step{Rules: rules, from: s, steps: steps}).all() },
 		Invariants: []model.Predicate[state]{
 			{Name: NothingOverwritten, Holds: func(s *state) bool { return !s.overwritten }},
+			{Name: NothingForgotten, Holds: func(s *state) bool { return !s.forgotten }},
 			{Name: NothingResurrected, Holds: func(s *state) bool { return !s.resurrected }},
 		},
 		Prospects: []model.Prospect[state]{

@@ -13,12 +13,16 @@ var (
 	twoCells  = Budget{Regions: 3, Doubts: 2, Losses: 2, OldDisks: 2, Takeovers: 1, Writes: 1}
 	oneCell   = Budget{Regions: 4, Doubts: 1, Losses: 1, OldDisks: 1, Elections: 1, Takeovers: 1, Writes: 1}
 	declaring = Budget{Regions: 3, Doubts: 2, Losses: 2, OldDisks: 1, Orders: 1, Writes: 1}
+	// handover lets a write change hands between two reports of one round.
+	handover = Budget{Regions: 3, Doubts: 2, Losses: 2, Delays: 1, Writes: 1}
+	// erasure lets the holder that gave it away be declared lost.
+	erasure = Budget{Regions: 3, Doubts: 2, Losses: 1, Delays: 1, Orders: 1, Writes: 1}
 	// rebirth is what it takes for a declaration to outlast its region's return.
 	rebirth = Budget{Regions: 3, Doubts: 2, Losses: 2, Orders: 1, Takeovers: 1, Writes: 1}
 )
 
 func TestTheRulesHold(t *testing.T) {
-	unseen := modeltest.Prove(t, current, twoCells, oneCell, declaring,
+	unseen := modeltest.Prove(t, current, twoCells, oneCell, declaring, handover,
 		Budget{Regions: 3, Doubts: 2, Losses: 2, OldDisks: 1, Elections: 1, Delays: 1, Writes: 1},
 	)
 	if len(unseen) > 0 {
@@ -33,6 +37,9 @@ func TestTheRulesHoldAtLarge(t *testing.T) {
 		Budget{Regions: 3, Doubts: 3, Losses: 3, OldDisks: 3, Takeovers: 1, Writes: 1},
 		Budget{Regions: 3, Doubts: 2, Losses: 2, OldDisks: 2, Delays: 2, Takeovers: 1, Writes: 1},
 		Budget{Regions: 3, Doubts: 2, Losses: 2, OldDisks: 2, Orders: 1, Takeovers: 1, Writes: 1},
+		Budget{Regions: 3, Doubts: 2, Losses: 2, OldDisks: 2, Delays: 1, Orders: 1, Writes: 1},
+		Budget{Regions: 4, Doubts: 2, Losses: 2, OldDisks: 2, Delays: 1, Writes: 1},
+		Budget{Regions: 3, Doubts: 3, Losses: 3, OldDisks: 3, Delays: 1, Writes: 1},
 	)
 }
 
@@ -50,6 +57,8 @@ func TestEachRuleIsNeeded(t *testing.T) {
 		{Rule: "PartialIsMute", Claim: NothingOverwritten, Budget: twoCells},
 		{Rule: "PartialIsWary", Claim: NothingOverwritten, Budget: twoCells},
 		{Rule: "Patience", Claim: NothingOverwritten, Budget: oneCell},
+		{Rule: "SameGeneration", Claim: NothingForgotten, Budget: handover},
+		{Rule: "SameLosses", Claim: NothingForgotten, Budget: erasure, Large: true},
 		{Rule: "Losses", Claim: NothingResurrected, Budget: declaring},
 		{Rule: "Lapse", Claim: NothingOverwritten, Budget: rebirth, Large: true},
 	})

@@ -157,6 +157,10 @@ type attempt struct {
 	best     log
 	source   region
 	reported lineages
+	// reborn are the regions that have formed again since their first report, and owe their second.
+	reborn regions
+	// owed, known only to the model, is what was held as the second round began, and still is.
+	owed log
 	// hasty says that v0.2.0 would give up on a silent region.
 	hasty bool
 }
@@ -184,8 +188,8 @@ type state struct {
 	held      log // as much of that as has always been on a disk that counts
 	forfeited bool
 	// condemned are the regions whose declarations a finished recovery has acted on.
-	condemned                regions
-	overwritten, resurrected bool
+	condemned                           regions
+	overwritten, resurrected, forgotten bool
 }
 
 func (s state) String() string {

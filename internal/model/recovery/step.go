@@ -88,6 +88,9 @@ func (s *state) onDisks(l log) (most log) {
 func (s *state) forfeit() {
 	held := s.onDisks(s.held)
 	s.held, s.forfeited = held, s.forfeited || held != s.held
+	for r := range s.regions() {
+		s.cells[r].owed = s.tree.shared(s.cells[r].owed, held)
+	}
 }
 
 // doubt makes a cell form again, with each disk that it could then have.
@@ -132,7 +135,7 @@ func (x *step) form(r region, d disk, fate string, cost Budget) {
 		} else if c.status != partial {
 			c.absent = c.disk
 		}
-		s.restart(r, d, status)
+		s.restart(r, d, status, x.SameGeneration)
 		c.hasty = hasty
 		s.forfeit()
 		s.forgetDeclarations()
@@ -141,7 +144,13 @@ func (x *step) form(r region, d disk, fate string, cost Budget) {
 }
 
 // restart begins a new generation of a cell, which package rejoining shows to be its highest.
-func (s *state) restart(r region, d disk, status status) {
+// If its reports will show that, it spoils each recovery that has had only the first.
+func (s *state) restart(r region, d disk, status status, shows bool) {
+	for other := range s.regions() {
+		if inquirer := &s.cells[other]; shows && inquirer.betweenReports(r) {
+			inquirer.reborn |= 1 << r
+		}
+	}
 	c := &s.cells[r]
 	root := c.lineages[r].root
 	for _, e := range s.tree {
@@ -157,7 +166,7 @@ func (s *state) restart(r region, d disk, status status) {
 func (x *step) reunite(r region) {
 	if x.from.cells[r].status == partial && !x.from.stranded {
 		s, c := x.begin(r)
-		s.restart(r, c.absent, complete)
+		s.restart(r, c.absent, complete, x.SameGeneration)
 		c.absent = disk{}
 		x.offer("%v's absent member returns", r)
 	}
