@@ -51,6 +51,22 @@ Several alarms were the model's own faults. A partial cell's restored disk count
 
 The claim about a dark region was narrowed four times, each after a run that broke it. In all of them a recovery or an order had begun to make a new root, and two members with good marks then had to wait for the region. That is intended, and the claim now says so. One of them took 51 million states.
 
+## What it missed
+
+The simulation found a hole that the model had passed (seed 249790). A write moves to a cell that has already given its second report, its first holder forgets it and then reports, and the inquirer recovers without it. The model had such runs: a delay splits a round, and two faults are enough. But it claimed only that no write is *overwritten*, and here the other forgetful cell goes on to recover the write. It also had an adoption fetch all that the source has by then, which hid the hole when the disks were empty.
+
+It now checks what a cell has as its recovery ends, and lets an adoption stop at the reported entry. That takes about half as many states again.
+
+| Rule | Result |
+|---|---|
+| Any report counts | Fails in 9 steps |
+| Start again if a region's two reports are from different generations | Fails in 11, as a region that was declared lost can erase its data and keep its generation |
+| **And if they count its losses differently** | Holds. No witness has forgotten between its reports, so whichever held a write as the second round began reports it. |
+
+The new claim also found the forgotten epoch of [the known losses](../docs/model.md#known-losses), which has no cure yet.
+
 ## Not settled
+
+With a declaration, a delay and three cells forming again, a cell that lacks a member can be left waiting for it although no other is in doubt. It has learned of a declaration that the declared region has since obeyed and forgotten. Nothing is lost in those 81 million states, and all serve once the member is back.
 
 With two declarations in one run, an operator can give up both other regions of three while one of them is recovering from the other. The cell then serves alone, and tells nobody. No write that a disk holds is overwritten in those 13 million states, but what was given up is taken again.

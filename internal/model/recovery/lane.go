@@ -194,7 +194,11 @@ func (s *state) finish(r region) bool {
 		s.append(r)
 	default:
 		s.condemned |= c.lost
-		s.forgotten = s.forgotten || !s.tree.holds(c.log, c.owed)
+		if s.tree.before(c.log, c.owed) {
+			s.forgotten = true
+		} else if !s.tree.holds(c.log, c.owed) {
+			s.outranked = true
+		}
 		c.status, c.absent, c.lost = certain, disk{}, 0
 	}
 	s.cells[r].attempt = attempt{}

@@ -49,7 +49,8 @@ type Budget struct {
 // The claims.
 const (
 	NothingOverwritten = "no confirmed write is overwritten while a disk holds it"
-	NothingForgotten   = "a cell recovers every earlier confirmed write that a disk holds"
+	NothingForgotten   = "no cell recovers short of a confirmed write that a disk holds"
+	NothingOutranked   = "no cell recovers with a higher log that lacks such a write"
 	NothingResurrected = "nothing is taken from a region that was given up"
 
 	ServesOnceAllAreBack = "all cells can serve once everybody is back"
@@ -64,6 +65,7 @@ func Spec(rules Rules, budget Budget) model.Spec[state] {
 		Invariants: []model.Predicate[state]{
 			{Name: NothingOverwritten, Holds: func(s *state) bool { return !s.overwritten }},
 			{Name: NothingForgotten, Holds: func(s *state) bool { return !s.forgotten }},
+			{Name: NothingOutranked, Holds: func(s *state) bool { return !s.outranked }},
 			{Name: NothingResurrected, Holds: func(s *state) bool { return !s.resurrected }},
 		},
 		Prospects: []model.Prospect[state]{

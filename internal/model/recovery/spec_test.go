@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/homestead-db/homestead/internal/model"
@@ -34,12 +35,26 @@ func TestTheRulesHoldAtLarge(t *testing.T) {
 	modeltest.SkipUnlessLarge(t)
 	modeltest.Prove(t, current,
 		Budget{Regions: 4, Doubts: 2, Losses: 2, OldDisks: 2, Takeovers: 1, Writes: 1},
-		Budget{Regions: 3, Doubts: 3, Losses: 3, OldDisks: 3, Takeovers: 1, Writes: 1},
 		Budget{Regions: 3, Doubts: 2, Losses: 2, OldDisks: 2, Delays: 2, Takeovers: 1, Writes: 1},
-		Budget{Regions: 3, Doubts: 2, Losses: 2, OldDisks: 2, Orders: 1, Takeovers: 1, Writes: 1},
 		Budget{Regions: 3, Doubts: 2, Losses: 2, OldDisks: 2, Delays: 1, Orders: 1, Writes: 1},
 		Budget{Regions: 4, Doubts: 2, Losses: 2, OldDisks: 2, Delays: 1, Writes: 1},
 		Budget{Regions: 3, Doubts: 3, Losses: 3, OldDisks: 3, Delays: 1, Writes: 1},
+	)
+}
+
+// A known loss: every holder of an epoch forgets it or is given up, the last owner goes on,
+// and then an old disk brings the epoch back. The other claims are checked all the same.
+func TestAForgottenEpochCanReturn(t *testing.T) {
+	modeltest.SkipUnlessLarge(t)
+	threeCells := Budget{Regions: 3, Doubts: 3, Losses: 3, OldDisks: 3, Takeovers: 1, Writes: 1}
+	modeltest.Refute(t, current(threeCells), NothingOutranked)
+	otherClaims := func(b Budget) model.Spec[state] {
+		spec := current(b)
+		spec.Invariants = slices.DeleteFunc(spec.Invariants, func(p model.Predicate[state]) bool { return p.Name == NothingOutranked })
+		return spec
+	}
+	modeltest.Prove(t, otherClaims, threeCells,
+		Budget{Regions: 3, Doubts: 2, Losses: 2, OldDisks: 2, Orders: 1, Takeovers: 1, Writes: 1},
 	)
 }
 
@@ -58,8 +73,8 @@ func TestEachRuleIsNeeded(t *testing.T) {
 		{Rule: "PartialIsWary", Claim: NothingOverwritten, Budget: twoCells},
 		{Rule: "Patience", Claim: NothingOverwritten, Budget: oneCell},
 		{Rule: "SameGeneration", Claim: NothingForgotten, Budget: handover},
-		{Rule: "SameLosses", Claim: NothingForgotten, Budget: erasure, Large: true},
+		{Rule: "SameLosses", Claim: NothingForgotten, Budget: erasure},
 		{Rule: "Losses", Claim: NothingResurrected, Budget: declaring},
-		{Rule: "Lapse", Claim: NothingOverwritten, Budget: rebirth, Large: true},
+		{Rule: "Lapse", Claim: NothingForgotten, Budget: rebirth, Large: true},
 	})
 }

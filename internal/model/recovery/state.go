@@ -188,8 +188,10 @@ type state struct {
 	held      log // as much of that as has always been on a disk that counts
 	forfeited bool
 	// condemned are the regions whose declarations a finished recovery has acted on.
-	condemned                           regions
-	overwritten, resurrected, forgotten bool
+	condemned                regions
+	overwritten, resurrected bool
+	// A cell has recovered without what it owed, with a lower log or with a higher.
+	forgotten, outranked bool
 }
 
 func (s state) String() string {
