@@ -228,6 +228,9 @@ func (c *Cell) Idle() bool {
 	return settled && c.tickets.count == 0 && c.Urgency() == None && (c.leader == nil || c.leader.envoy.Steady())
 }
 
+// HasCalls reports whether any call is yet to end. A former leader may have some.
+func (c *Cell) HasCalls() bool { return c.tickets.count > 0 }
+
 // Propose puts all that has gathered since the last call into the cell's log.
 // The host paces these calls, as each costs every replica a sync.
 func (c *Cell) Propose() {

@@ -28,7 +28,7 @@ var messages = wire.NewUnion(
 	&router.Dispatch{}, &router.Outcome{}, &router.Locate{},
 	&directory.Ping{}, &directory.Fetch{}, &directory.Record{}, &directory.News{}, &group.Formation{},
 	&clock.Query{}, &clock.Answer{}, &cell.Roll{}, &cell.Shortage{}, &gauge.Probe{}, &gauge.Echo{},
-	&flow.TurnRequest{}, &flow.TurnGrant{},
+	&flow.TurnRequest{}, &flow.TurnGrant{}, &router.Inquiry{},
 )
 
 // codeMessage codes one element of a frame, which is a stamp and then a plain run

@@ -166,7 +166,7 @@ func (h *Host) Handle(e Event) {
 		} else {
 			e.task()
 		}
-	case *router.Dispatch, *router.Outcome, *router.Locate, *cell.Announcement:
+	case *router.Dispatch, *router.Outcome, *router.Locate, *router.Inquiry, *cell.Announcement:
 		h.router.Receive(e.from, e.shard, e.message)
 	case *directory.Ping, *directory.Fetch, *directory.Record, *directory.News:
 		h.directory.Receive(e.from, e.message)

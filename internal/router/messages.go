@@ -14,6 +14,16 @@ type Locate struct{}
 // Code implements wire.Value.
 func (*Locate) Code(*wire.Codec) {}
 
+// Inquiry asks a node that has gone quiet whether it is still working on calls. It
+// answers only if so. A former leader has no other way to show that it is alive.
+type Inquiry struct{ ForCell, Answer bool }
+
+// Code implements wire.Value.
+func (m *Inquiry) Code(c *wire.Codec) {
+	c.Bool(&m.ForCell)
+	c.Bool(&m.Answer)
+}
+
 // Dispatch hands a call to a cell's leader.
 type Dispatch struct {
 	Number uint64

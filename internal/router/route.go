@@ -13,6 +13,8 @@ const (
 	// drainTime is how long a former leader that is still heard from gets to say
 	// how its calls ended.
 	drainTime = 500 * time.Millisecond
+	// quietTime is how long a node that has calls may be silent before it is asked about them.
+	quietTime = trustTime / 3
 	// sendTime bounds a route's sending in one turn of its host. This node's cell
 	// runs calls as they are sent, and some are long.
 	sendTime = time.Millisecond
@@ -37,6 +39,7 @@ type route struct {
 
 	target      target
 	heardAt     time.Duration // from the target
+	inquiredAt  time.Duration
 	drainingAt  time.Duration // since when the target has been the wrong one
 	openedAt    time.Duration // since when it has been the right one
 	waiting     []*Flight
@@ -73,6 +76,7 @@ func (rt *route) advance(now time.Duration) (more bool) {
 	if c := &rt.contacts[rt.target.region]; c.target == rt.target {
 		rt.heardAt = max(rt.heardAt, c.heardAt)
 	}
+	rt.inquire(now)
 	if (chosen != rt.target || !ok) && rt.drainingAt == 0 {
 		rt.drainingAt = now
 	}
@@ -87,6 +91,13 @@ func (rt *route) advance(now time.Duration) (more bool) {
 		rt.target, rt.heardAt, rt.drainingAt, rt.openedAt = chosen, now, 0, now
 	}
 	return rt.sendWaiting(now)
+}
+
+func (rt *route) inquire(now time.Duration) {
+	if rt.outstanding > 0 && rt.target.node != rt.self.ID && now-rt.heardAt > quietTime && now-rt.inquiredAt >= locateInterval {
+		rt.inquiredAt = now
+		rt.env.Send(rt.target.node, rt.shard, &Inquiry{ForCell: rt.orders})
+	}
 }
 
 // sendWaiting reports whether it ran out of time.

@@ -153,6 +153,8 @@ func (r *Router) Receive(from topology.NodeID, shard topology.Shard, message wir
 		r.onDispatch(from, shard, m)
 	case *Locate:
 		r.onLocate(from, shard)
+	case *Inquiry:
+		r.onInquiry(from, shard, m)
 	case *Outcome:
 		r.route(shard, m.ForCell).onOutcome(from, m)
 	case *cell.Announcement:

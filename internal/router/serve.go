@@ -72,3 +72,13 @@ func (r *Router) onLocate(from topology.NodeID, shard topology.Shard) {
 		}
 	}
 }
+
+func (r *Router) onInquiry(from topology.NodeID, shard topology.Shard, m *Inquiry) {
+	if m.Answer {
+		if rt := r.route(shard, m.ForCell); from == rt.target.node {
+			rt.heardAt = r.env.Now()
+		}
+	} else if replica := r.env.Cell(shard); replica != nil && replica.HasCalls() {
+		r.env.Send(from, shard, &Inquiry{ForCell: m.ForCell, Answer: true})
+	}
+}
