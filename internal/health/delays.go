@@ -44,8 +44,11 @@ func (d *delays) bounds() (least, most time.Duration) {
 	if late := slices.Min(d.lateTurns[:]); late >= crippling {
 		least = max(least, late/2)
 	}
-	return least, max(least, slices.Max(d.recent[:]))
+	// The open window counts too: another member may have closed two since a common cause began.
+	return least, max(least, slices.Max(d.recent[:]), d.meanSync())
 }
+
+func (d *delays) meanSync() time.Duration { return d.syncing / time.Duration(max(d.syncs, 1)) }
 
 func (d *delays) tick(now time.Duration) {
 	span := now - d.began
@@ -53,6 +56,6 @@ func (d *delays) tick(now time.Duration) {
 		return
 	}
 	copy(d.recent[1:], d.recent[:])
-	d.recent[0] = d.syncing/time.Duration(max(d.syncs, 1)) + time.Duration(d.waiting/span.Seconds()*float64(time.Second))
+	d.recent[0] = d.meanSync() + time.Duration(d.waiting/span.Seconds()*float64(time.Second))
 	d.began, d.waiting, d.syncs, d.syncing = now, 0, 0, 0
 }
