@@ -65,6 +65,14 @@ A point is now an epoch, a Raft term and a position. A write that a leader never
 | The replica that is ahead discards itself | It then counts as having lost its disk, at a moment when the cell is already behind. |
 | **The record that ends the load carries the leader's entries after the copy** | The replica goes back, and is then like any follower. |
 
+## Reports are not simultaneous
+
+One seed in about 300,000 had a cell recover without a write that a third region held. That region had given its second-round report before the write reached it. The write's holder passed it on, was put back to an old disk, and only then reported. Each report was true when it was made.
+
+An age limit on reports would only narrow that. Each report now names its cell's generation, and a recovery starts again if one differs between the rounds. So all second-round reports are later than anything that a witness has forgotten.
+
 ## What is left
 
-An order's root is not known to any region until the cell's next beacon. If the other two machines are replaced in that moment and the third returns much later, its log can outrank a newer one. The cell is then in doubt, and recovers from the other regions.
+An order's root is not known to any region until the cell's next beacon. If the other two machines are replaced in that moment and the third returns much later, its log can outrank a newer one. The cell is then in doubt, and recovers from the other regions. Waiting until one region has recorded the order's generation would close that.
+
+A node that was declared lost can return with a higher root than the order's, if every region had forgotten that root. The cell cannot tell whether the order or the node is the older, so it waits, and its status asks for another `declare-lost`. The simulation demands progress without an operator once all nodes are back, so about one seed in 100,000 fails on this.

@@ -163,8 +163,9 @@ func (m *Inquiry) Code(c *wire.Codec) {
 
 // Report answers the Inquiry with the same Nonce.
 type Report struct {
-	Nonce   uint64
-	InDoubt bool
+	Nonce      uint64
+	Generation Generation
+	InDoubt    bool
 	// Absent are the members that the cell has formed without. If there are any, it has
 	// committed nothing for the inquirer.
 	Absent []topology.NodeID
@@ -183,6 +184,7 @@ type Testimony struct {
 // Code implements wire.Value.
 func (m *Report) Code(c *wire.Codec) {
 	wire.Int(c, &m.Nonce)
+	wire.Int(c, &m.Generation)
 	c.Bool(&m.InDoubt)
 	wire.Ints(c, &m.Absent, 2*topology.CellSize)
 	wire.Ints(c, &m.Plans, topology.MaxRegions)

@@ -26,6 +26,9 @@ const (
 // them is in doubt too, the write may be left only on a member that either cell formed
 // without. So a cell that is short of a member recovers only from cells that are not in
 // doubt, and helps none. No timer ends these waits: see orders.go.
+//
+// A cell that re-forms between the rounds makes them start again. It may have passed a write
+// to one that has already reported, and then forgotten it.
 type recovery struct {
 	askAt time.Duration
 	lost  topology.RegionSet // the regions that it goes on without
@@ -34,6 +37,8 @@ type recovery struct {
 	reports  [topology.MaxRegions]*Report
 	promised []Epoch
 	best     []adoption
+	// generations are the other cells', in the first round.
+	generations [topology.MaxRegions]Generation
 
 	vouched  bool
 	adopting bool
@@ -226,6 +231,13 @@ func (e *Envoy) onReport(p *peer, m *Report) {
 	if n := len(e.lanes); r == nil || r.adopting || m.Nonce != r.inquiry.Nonce || len(m.Lanes) != n || len(m.Lineages) != n || len(m.Plans) != n {
 		return
 	}
+	if r.inquiry.Seals == nil {
+		r.generations[p.region] = m.Generation
+	} else if m.Generation != r.generations[p.region] && !r.lost.Has(p.region) {
+		e.logger.Debug("starting the recovery again, as another cell has re-formed")
+		e.startRecovery()
+		return
+	}
 	if r.reports[p.region] = m; len(m.Absent) > 0 {
 		return // it has sealed nothing, and may yet give its log up
 	}
@@ -259,7 +271,10 @@ func (e *Envoy) payReport(p *peer) {
 		return
 	}
 	p.inquiry = nil
-	report := &Report{Nonce: m.Nonce, InDoubt: e.InDoubt(), Absent: absent, Plans: e.env.Plans(), Lineages: e.state.lineages}
+	report := &Report{
+		Nonce: m.Nonce, Generation: e.env.Generation(), InDoubt: e.InDoubt(),
+		Absent: absent, Plans: e.env.Plans(), Lineages: e.state.lineages,
+	}
 	for _, t := range e.lanes {
 		report.Lanes = append(report.Lanes, Testimony{Promised: t.log.Promised, Last: t.log.Last()})
 	}

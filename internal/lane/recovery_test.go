@@ -204,3 +204,35 @@ func TestSupersededCellTakesNoWriteAsFinal(t *testing.T) {
 		t.Fatalf("the cell has %v (in doubt: %v)", c.log(), c.envoy.InDoubt())
 	}
 }
+
+// Cell 0 has a write, and reports only after it has passed that on and forgotten it.
+func TestRecoveryFindsAWriteThatMovesBetweenTwoReports(t *testing.T) {
+	s := newShard(t)
+	owner, c := s.cells[0], s.cells[1]
+	s.lose = is[*Batch]
+	owner.write("moving")
+	secondRound := func(m letter) bool {
+		inquiry, ok := m.body.(*Inquiry)
+		return ok && m.from == 1 && m.to == 0 && len(inquiry.Seals) > 0
+	}
+	ownersBatch := func(m letter) bool {
+		batch, ok := m.body.(*Batch)
+		return ok && batch.Lane == 0
+	}
+	s.lose = func(m letter) bool { return ownersBatch(m) || secondRound(m) }
+	c.reform()
+	s.run(time.Second)
+	s.lose = func(m letter) bool { return ownersBatch(m) && m.to == 1 || secondRound(m) }
+	if s.run(3 * time.Second); !s.cells[2].has("moving") || c.has("moving") {
+		t.Fatalf("the write has not moved: %v, %v", s.cells[2].log(), c.log())
+	}
+	owner.wipe()
+	s.lose = ownersBatch
+	if s.run(time.Second); !c.envoy.InDoubt() {
+		t.Fatalf("the cell recovered without the write: %v", c.log())
+	}
+	s.lose = nil
+	if s.run(5 * time.Second); c.envoy.InDoubt() || !c.has("moving") {
+		t.Fatalf("the cell did not recover: %v", c.log())
+	}
+}

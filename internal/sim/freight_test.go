@@ -63,7 +63,7 @@ func TestAWriteThatNoLinkCanCarryIsRefused(t *testing.T) {
 		patience  time.Duration
 	}{
 		{5_000_000, 100 * millisecond}, {1_000_000, 100 * millisecond}, {250_000, 120 * millisecond},
-		{100_000, 500 * millisecond}, // the neighbour alone wants half of this, and shares it with a probe
+		{100_000, 250 * millisecond}, // the neighbour alone wants half of this, and shares it with a probe
 	} {
 		playOn(t, roomyLayout(), scriptSeeds, func(w *world) {
 			w.throttleAll(c.bandwidth)
