@@ -1,6 +1,7 @@
 package router
 
 import (
+	"bytes"
 	"slices"
 	"time"
 
@@ -212,6 +213,10 @@ func (f *Flight) Finished(result call.Result) {
 		return
 	}
 	rt.vacate(rt.slot(f.number))
+	if f.strays != 0 && result.Outcome == call.Answered && bytes.HasPrefix(result.Reply, []byte("-")) {
+		// Some errors, such as for lack of room, store no outcome that would stop the strays.
+		result = f.job.Kind.Failure(true, "an earlier attempt may yet take effect, and the last one failed")
+	}
 	switch result.Outcome {
 	case call.Answered:
 		f.strays = 0 // ONCE makes them harmless

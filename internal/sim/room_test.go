@@ -131,3 +131,18 @@ func TestSourceKeepsTheLogForACopyWhileItHasAnyRoom(t *testing.T) {
 		})
 	}
 }
+
+// The router repeats a ONCE write that a silent leader had. A refusal for room stores no
+// outcome, so it says nothing of that first attempt.
+func TestRefusalForRoomDoesNotSpeakForAnEarlierAttempt(t *testing.T) {
+	play(t, func(w *world) {
+		via, name := w.gateway(usEast), w.homed(usEast, "user")
+		w.must(w.write(via, name))
+		resume := w.pause(w.leader(usEast))
+		r := w.send(via, &request{Op: history.Op{Kind: history.Write, Partition: name, ID: w.nextWrite()}, once: true})
+		makeRoom := w.fillDisks(headroom.Full, w.nodesIn(usEast)...)
+		w.expect(w.wait(r).Outcome == history.Unknown && r.End-r.Start < second, "the write ended so: %+v", r.Op)
+		resume()
+		makeRoom()
+	})
+}
