@@ -69,7 +69,7 @@ A point is now an epoch, a Raft term and a position. A write that a leader never
 
 One seed in about 300,000 had a cell recover without a write that a third region held. That region had given its second-round report before the write reached it. The write's holder passed it on, was put back to an old disk, and only then reported. Each report was true when it was made.
 
-An age limit on reports would only narrow that. Each report now names its cell's generation, and a recovery starts again if one differs between the rounds. So all second-round reports are later than anything that a witness has forgotten.
+An age limit on reports would only narrow that. Each report now names its cell's generation, and a recovery starts again if one differs between the rounds. The model showed that the count of losses must be compared too, since a cell can be emptied within a generation. So all second-round reports are later than anything that a witness has forgotten.
 
 ## What is left
 

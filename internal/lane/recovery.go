@@ -27,8 +27,8 @@ const (
 // without. So a cell that is short of a member recovers only from cells that are not in
 // doubt, and helps none. No timer ends these waits: see orders.go.
 //
-// A cell that re-forms between the rounds makes them start again. It may have passed a write
-// to one that has already reported, and then forgotten it.
+// A cell that re-forms or is emptied between the rounds makes them start again. It may have
+// passed a write to one that has already reported, and then forgotten it.
 type recovery struct {
 	askAt time.Duration
 	lost  topology.RegionSet // the regions that it goes on without
@@ -37,8 +37,8 @@ type recovery struct {
 	reports  [topology.MaxRegions]*Report
 	promised []Epoch
 	best     []adoption
-	// generations are the other cells', in the first round.
-	generations [topology.MaxRegions]Generation
+	// lives are the other cells' generations and losses, in the first round.
+	lives [topology.MaxRegions]Lineage
 
 	vouched  bool
 	adopting bool
@@ -231,10 +231,10 @@ func (e *Envoy) onReport(p *peer, m *Report) {
 	if n := len(e.lanes); r == nil || r.adopting || m.Nonce != r.inquiry.Nonce || len(m.Lanes) != n || len(m.Lineages) != n || len(m.Plans) != n {
 		return
 	}
-	if r.inquiry.Seals == nil {
-		r.generations[p.region] = m.Generation
-	} else if m.Generation != r.generations[p.region] && !r.lost.Has(p.region) {
-		e.logger.Debug("starting the recovery again, as another cell has re-formed")
+	if life := (Lineage{m.Generation, m.Lineages[p.region].Losses}); r.inquiry.Seals == nil {
+		r.lives[p.region] = life
+	} else if life != r.lives[p.region] && !r.lost.Has(p.region) {
+		e.logger.Debug("starting the recovery again, as another cell may have forgotten")
 		e.startRecovery()
 		return
 	}
