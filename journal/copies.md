@@ -55,4 +55,16 @@ The ratio is under 1 because a shard that waits for its turn is sent no writes. 
 
 In the quietest run, at 2 MB/s, the other regions' write p99 was 74, 74 and 83 ms, against 72, 72 and 83 ms before the region returned. The last is eu-west's, whose partner was the erased region. At 20 MB/s the machine was saturated, and the p99 was over 80 ms before any copy began, so that says nothing.
 
-At 20 MB/s, a region that had been cut off for 10 s did not catch up. It fetched every lane from its nearest neighbour, and so asked one link for the writes of three. A lane is now fetched from its owner once the nearest link is full. That is tested in the simulation, and was not measured again.
+At 20 MB/s, a region that had been cut off for 10 s did not catch up. It fetched every lane from its nearest neighbour, and so asked one link for the writes of three. A lane is now fetched from its owner once the nearest link is full. That is tested in the simulation. It has not been measured at 20 MB/s: three attempts with 500 MB each filled a disk of 24 GB, which all twelve nodes shared.
+
+The 2 MB/s runs were repeated after that change, each on its own machine of 8 cores:
+
+| In the middle | Ready after | Data / spare bandwidth | Received / (data + new writes) | us-west's write p99, before and during |
+|---|---|---|---|---|
+| | 67 s | 97% | 0.90 | 94 and 115 ms |
+| | 68 s | 96% | 0.90 | 87 and 113 ms |
+| | 86 s | 75% | 0.88 | 143 and 196 ms |
+| Cut off for 10 s | 81 s | 80%, the cut included | 0.85 | 81 and 100 ms |
+| The region restarts | 90 s | 72% | 0.89 | 121 and 188 ms |
+
+The p99 was over 80 ms before any copy began, and rose by 20 ms or more in every run. These runs cannot tell whether the links or the shared cores did that. That takes a machine for each node.
