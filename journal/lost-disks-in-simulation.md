@@ -49,3 +49,30 @@ The second was taken out only in regions that had lost no disk. Without that lim
 ## The real log and store
 
 A seed on them takes about 0.6 s rather than 0.2 s, so one in 31 is. Two things would have kept them from repeating. The store times its lookups, so it is given a clock that stands still. The log deletes old segments in the background, so each copy of a disk finishes that work itself. Forty such seeds then ran twice with the same frames at the same times.
+
+## The long runs
+
+| Code | Seeds | Failed a check of progress | Failed a check of safety |
+|---|--:|--:|--:|
+| Shortly before 9703a05 | 24,000 | 2 | 0 |
+| 7aca229 | 66,000 | 10 | 0 |
+| 1c1fa6c | 165,000 | 3 | 1, fixed by 84f250c |
+| 3076126 | 75,000 | 0 | 1, fixed by dd7b813 |
+| e5a0e10, with 84f250c | 99,000 | 3 | 1, of the same kind |
+| d9b85b7 | 256,000 | 3 | 5 |
+
+The last row's failures are not fixed. They replay at that commit.
+
+| Seed | Check | What is known |
+|---|---|---|
+| 69070 | Two entries were applied at one position | Follows four declarations of a lost region. Not diagnosed. |
+| 115603 | A cell serves without entries that it once applied | Follows a declaration and a `vouch`. Not diagnosed. |
+| 172074 | The same | A leader gave up as its own change of members arrived, and a newcomer was elected. Not diagnosed. |
+| 165750, 229960 | The same | Two members formed a provisional generation, and the third returned with the better log. The watch may have counted entries that only that generation applied. That is a guess. |
+| 7672, 248308 | No progress | A recovery waits for a member that is up. In 248308 a node had been declared lost: see [what is left](silent-holders.md#what-is-left). |
+| 242736 | Requests fail while faults last | Not diagnosed. |
+
+Two failures at e5a0e10 are not fixed either, although their seeds now mean something else:
+
+- With a region dark, a member began a rebuild in a provisional generation. When the third returned, only one could show that it had forgotten nothing, so the cell waited for the dark region (55032).
+- The five seconds that one node's fault may cost include the time until every replica is ready, so a newcomer's slow copy can exceed them although no request has failed for three seconds (84624).
