@@ -86,12 +86,13 @@ func (d *load) end() {
 }
 
 func (l *leader) tickLoad(now time.Duration) {
-	if d := &l.load; d.pruning != nil {
+	d := &l.load
+	if d.pruning != nil {
 		l.prune(now)
 	} else if l.lanes.Loading && d.download == nil && d.unapplied == 0 {
 		l.beginLoad(now)
 	}
-	if d := &l.load; l.lanes.Loading && d.download != nil && !d.download.Complete() {
+	if l.lanes.Loading && d.download != nil && !d.download.Complete() {
 		l.pursueLoad(now)
 	}
 }

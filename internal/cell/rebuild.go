@@ -10,15 +10,6 @@ import (
 	"github.com/homestead-db/homestead/internal/topology"
 )
 
-// patience is how long a rebuild waits for a source that neither leads nor sends.
-// It is short, as the cell may need this replica's vote, and shorter while there is little to lose.
-func (r *rebuild) patience() time.Duration {
-	if r.download == nil {
-		return time.Second
-	}
-	return min(time.Second+recopyTime(r.download), sourcePatience)
-}
-
 // A rebuild copies the leader's data straight into a replica's store.
 type rebuild struct {
 	from     topology.NodeID
@@ -28,6 +19,15 @@ type rebuild struct {
 	// checkpoint is set once the store has all that it describes.
 	checkpoint []byte
 	saving     bool
+}
+
+// patience is how long a rebuild waits for a source that neither leads nor sends.
+// It is short, as the cell may need this replica's vote, and shorter while there is little to lose.
+func (r *rebuild) patience() time.Duration {
+	if r.download == nil {
+		return time.Second
+	}
+	return min(time.Second+recopyTime(r.download), sourcePatience)
 }
 
 func (c *Cell) onRebuildChunk(m *snapshot.Chunk) {

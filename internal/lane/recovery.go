@@ -123,11 +123,12 @@ func (e *Envoy) tickRecovery(now time.Duration) {
 		r.proposed = e.env.Establish(&Recovered{e.self, e.lineage()})
 	case r.adopting:
 		e.finishRecovery(now)
-	case e.excuse(e.env.Absent()) != nil:
-		e.env.Establish(e.excuse(e.env.Absent()))
-	case !e.obeyed(&r.inquiry): // itself first, as in a takeover
 	default:
-		e.advanceRound(r, now)
+		if excuse := e.excuse(e.env.Absent()); excuse != nil {
+			e.env.Establish(excuse)
+		} else if e.obeyed(&r.inquiry) { // itself first, as in a takeover
+			e.advanceRound(r, now)
+		}
 	}
 }
 
