@@ -17,8 +17,8 @@ import (
 
 const (
 	nodesPollInterval = 250 * time.Millisecond
-	// arrivalPatience is how long a node that has just started gets to list itself.
-	arrivalPatience = 10 * time.Second
+	// arrivalTimeout is how long a node that has just started gets to list itself.
+	arrivalTimeout = 10 * time.Second
 	// quietTime without a new plan means that the directory has no more to do.
 	quietTime = 3 * time.Second
 )
@@ -82,7 +82,7 @@ func newReassignCommand(verb string, cmd *cobra.Command) *cobra.Command {
 		}
 		began := time.Now()
 		if _, err := awaitRegion(ctx, options, func(region directory.Status) bool {
-			return lists(region, names) || time.Since(began) > arrivalPatience
+			return lists(region, names) || time.Since(began) > arrivalTimeout
 		}); err != nil {
 			return err
 		}

@@ -24,8 +24,8 @@ import (
 )
 
 const (
-	// observePatience keeps a silent node from delaying the next second's sample.
-	observePatience = 700 * time.Millisecond
+	// observeTimeout keeps a silent node from delaying the next second's sample.
+	observeTimeout  = 700 * time.Millisecond
 	maxMetricsBytes = 16 << 20
 
 	movesMetric = "homestead_moves_total"
@@ -181,7 +181,7 @@ func (c *cluster) Usage(ctx context.Context) (usage results.Usage) {
 // usageOf prefers the kernel's word to the process's own.
 func (c *cluster) usageOf(ctx context.Context, node dev.ManifestNode) map[string]float64 {
 	if node.HTTP == "" && node.PID == 0 {
-		reply, err := c.target.Ask(ctx, node.Addr, observePatience, "INFO")
+		reply, err := c.target.Ask(ctx, node.Addr, observeTimeout, "INFO")
 		if err != nil {
 			return nil
 		}
@@ -245,7 +245,7 @@ func parseNumbers(text, separator string) map[string]float64 {
 }
 
 // direct ignores any proxy in the environment.
-var direct = &http.Client{Transport: &http.Transport{IdleConnTimeout: 5 * time.Second}, Timeout: observePatience}
+var direct = &http.Client{Transport: &http.Transport{IdleConnTimeout: 5 * time.Second}, Timeout: observeTimeout}
 
 func get(ctx context.Context, node dev.ManifestNode, path string) (page string, ok bool) {
 	if node.HTTP == "" {

@@ -15,8 +15,8 @@ const (
 
 	// patience is how long after its schedule an operation may still be retried.
 	patience = 3 * time.Second
-	// bulkPatience is the same for the preload and the audit.
-	bulkPatience = 30 * time.Second
+	// bulkTimeout is the same for the preload and the audit.
+	bulkTimeout = 30 * time.Second
 	// Each region's retries draw on a budget that holds two seconds of its load, so
 	// that they ride out a failover but cannot multiply an overload.
 	retriesPerOperation = 0.1
@@ -194,7 +194,7 @@ func (w *worker) retry(op *operation, at time.Duration) bool {
 	case op.note.InDoubt && op.Kind.IsPayment() && len(op.Once) == 0:
 		return false
 	case op.purpose == forPreload || op.purpose == forAudit:
-		if op.due > op.scheduled+bulkPatience {
+		if op.due > op.scheduled+bulkTimeout {
 			return false
 		}
 	case op.due > op.scheduled+patience || w.retryBudgets[op.from] < 1:

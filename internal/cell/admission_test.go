@@ -105,15 +105,15 @@ func TestFloodHoldsUpOnlyItsSource(t *testing.T) {
 func TestBulkLoadIsPacedRatherThanRefused(t *testing.T) {
 	const linkBytes, writeBytes, inProgress, span = 1 << 20, 4 << 10, 8192, 5 * time.Second
 	b := newBottleneck(linkBytes)
-	loader := b.addWriter(writeBytes, 0)
+	diskReader := b.addWriter(writeBytes, 0)
 	for range span / testTick {
-		loader.offer(inProgress-len(loader.waiting), b.now)
+		diskReader.offer(inProgress-len(diskReader.waiting), b.now)
 		b.run(testTick)
 	}
-	if loader.refused > 0 || loader.longestWait <= call.OverloadPatience {
-		t.Errorf("%d writes were refused, and the longest wait was %v", loader.refused, loader.longestWait)
+	if diskReader.refused > 0 || diskReader.longestWait <= call.OverloadPatience {
+		t.Errorf("%d writes were refused, and the longest wait was %v", diskReader.refused, diskReader.longestWait)
 	}
-	if sent, capacity := loader.admitted*writeBytes, linkBytes*int(span/testTick); sent < capacity*9/10 {
+	if sent, capacity := diskReader.admitted*writeBytes, linkBytes*int(span/testTick); sent < capacity*9/10 {
 		t.Errorf("the load used %d of the link's %d bytes", sent, capacity)
 	}
 	if b.longestQueue > queueTime+testTick {
@@ -189,7 +189,7 @@ func TestFullBacklogRefusesAllThatWouldAddToIt(t *testing.T) {
 		{call.Read, 1, true},
 		{call.StrongRead, 0, false},
 	} {
-		d, o := &desk{leader: &leader{Cell: new(Cell)}}, &order{Sequence: c.sequence, Request: &call.Request{Kind: c.kind}}
+		d, o := &sequencer{leader: &leader{Cell: new(Cell)}}, &order{Sequence: c.sequence, Request: &call.Request{Kind: c.kind}}
 		d.backlog.appended(backlogBytes + 1)
 		if refused := d.admit(o) != ""; refused != c.adds {
 			t.Errorf("%+v: refused is %v", c, refused)

@@ -14,9 +14,9 @@ import (
 const (
 	// resendTime, beyond a round trip, is how long an order may go unanswered.
 	resendTime = 200 * time.Millisecond
-	// answerPatience is how long a home's answer waits for the local copy to
+	// answerTimeout is how long a home's answer waits for the local copy to
 	// catch up, before all reads of the lane are made to wait instead.
-	answerPatience = 50 * time.Millisecond
+	answerTimeout = 50 * time.Millisecond
 )
 
 // A channel carries tickets to one tenure of one lane.
@@ -216,7 +216,7 @@ func (c *Cell) concludeAnswered(ch *channel) {
 			return true
 		}
 		if t.position > applied {
-			if l == nil || c.env.Now()-t.answeredAt < answerPatience || !l.Leads() {
+			if l == nil || c.env.Now()-t.answeredAt < answerTimeout || !l.Leads() {
 				return false
 			}
 			l.logger.Debug("holding up a lane's reads until they catch up with an answer")
@@ -244,7 +244,7 @@ func (c *Cell) tickTickets(now time.Duration) {
 
 // resend repeats a channel's orders, if the oldest seems to have been lost.
 func (l *leader) resend(ch *channel, now time.Duration) {
-	owner, serving := l.envoy.Owner(ch.lane)
+	owner, serving := l.replicator.Owner(ch.lane)
 	timeout := l.cluster.RTT[l.self.Region][owner] + resendTime
 	if !serving || owner == l.self.Region || now-ch.sent[0].sentAt < timeout {
 		return
@@ -253,7 +253,7 @@ func (l *leader) resend(ch *channel, now time.Duration) {
 	ch.resendAt = now + timeout
 	var floor uint64
 	for _, t := range ch.sent {
-		if t == nil || t.result != nil || t.office != l.office {
+		if t == nil || t.result != nil || t.servingTerm != l.servingTerm {
 			continue
 		}
 		if floor == 0 {
@@ -265,7 +265,7 @@ func (l *leader) resend(ch *channel, now time.Duration) {
 }
 
 func (l *leader) forward(t *ticket, home topology.Region) {
-	t.order.Expiry, t.order.OfficeCount = l.envoy.Translate(t.Deadline, home), t.office.Count
+	t.order.Expiry, t.order.ServingTermCount = l.replicator.Translate(t.Deadline, home), t.servingTerm.Count
 	if _, freight := Classify(&t.order); freight { // it takes long, there and back
 		t.channel.resendAt = l.env.Now() + 2*lane.CarryTime
 	}

@@ -10,12 +10,12 @@ import (
 // anew. What it has promised to others stands.
 //
 // That includes the calls that it has yet to run: their deadlines may have passed unseen.
-// It hands them back by leaving its office, and routers send again those still wanted.
+// It hands them back by leaving its serving term, and routers send again those still wanted.
 func (c *Cell) VoidLeases() {
 	c.group.VoidLease()
 	if l := c.leader; l != nil {
-		l.envoy.VoidLeases()
-		l.nextOffice()
+		l.replicator.VoidLeases()
+		l.nextServingTerm()
 		l.publish()
 	}
 }

@@ -1,3 +1,3 @@
 package cell
 
-func (m machine) FallsShort() bool { return !m.lanes.Retains() && m.leader.envoy.Wanting() }
+func (m machine) FallsShort() bool { return !m.lanes.Retains() && m.leader.replicator.Wanting() }

@@ -46,7 +46,7 @@ func Classify(message wire.Value) (_ Series, freight bool) {
 		return Classify(m.Body)
 	case *lane.Batch:
 		return Batches, slices.ContainsFunc(m.Entries, func(e lane.Entry) bool { return len(e.Payload) >= lane.LargeBytes })
-	case *lane.Tail:
+	case *lane.LogEnd:
 		return Batches, false
 	case *order:
 		return Orders, m.Request.Program.Size() >= lane.LargeBytes
@@ -122,7 +122,7 @@ func (l *leader) legTo(region topology.Region, what string, bytes int) leg {
 
 // legsOf returns the ways that an order's cargo has to go. One follower commits an entry,
 // and any one region confirms it.
-func (d *desk) legsOf(from topology.Region, c cargo) (legs []leg) {
+func (d *sequencer) legsOf(from topology.Region, c cargo) (legs []leg) {
 	if c.replyBytes >= lane.LargeBytes {
 		legs = append(legs, d.legTo(from, "reply", c.replyBytes))
 	}
@@ -145,18 +145,18 @@ func (d *desk) legsOf(from topology.Region, c cargo) (legs []leg) {
 }
 
 // timeLeft returns how long an order's cargo may take to cross a link.
-func (d *desk) timeLeft(o *order, t *ticket) time.Duration {
+func (d *sequencer) timeLeft(o *order, t *ticket) time.Duration {
 	switch {
 	case t != nil:
-		return t.Deadline - d.Now() - d.envoy.PartnerTrip()
-	case d.envoy.Stamped(o.Expiry):
-		return o.Expiry.Time - d.Now() - d.envoy.PartnerTrip()
+		return t.Deadline - d.Now() - d.replicator.PartnerTrip()
+	case d.replicator.Stamped(o.Expiry):
+		return o.Expiry.Time - d.Now() - d.replicator.PartnerTrip()
 	}
 	return lane.CarryTime
 }
 
 // awaitsLinks reports whether an order that has shown its cargo is not worth running again yet.
-func (d *desk) awaitsLinks(from topology.Region, o *order, t *ticket) bool {
+func (d *sequencer) awaitsLinks(from topology.Region, o *order, t *ticket) bool {
 	if !o.cargo.isFreight() {
 		return false
 	}
@@ -165,7 +165,7 @@ func (d *desk) awaitsLinks(from topology.Region, o *order, t *ticket) bool {
 }
 
 // weigh judges the cargo of an order that has just run, and refuses it if that is due.
-func (d *desk) weigh(from topology.Region, o *order, t *ticket, result *receipt) gauge.Verdict {
+func (d *sequencer) weigh(from topology.Region, o *order, t *ticket, result *receipt) gauge.Verdict {
 	o.cargo = cargo{entryBytes: d.scratch.tx.WrittenBytes()}
 	if t == nil {
 		if o.cargo.replyBytes = len(result.Reply); o.Sequence != 0 {
@@ -199,12 +199,12 @@ type shipment struct {
 	until  time.Duration
 }
 
-func (d *desk) noteShipment(to topology.Region, ticket ticketID) {
+func (d *sequencer) noteShipment(to topology.Region, ticket ticketID) {
 	now := d.Now()
 	d.shipments = slices.DeleteFunc(d.shipments, func(s shipment) bool { return now >= s.until })
 	d.shipments = append(d.shipments, shipment{ticket, now + lane.CarryTime + d.cluster.RTT[d.self.Region][to]})
 }
 
-func (d *desk) isShipping(ticket ticketID) bool {
+func (d *sequencer) isShipping(ticket ticketID) bool {
 	return slices.ContainsFunc(d.shipments, func(s shipment) bool { return s.ticket == ticket && d.Now() < s.until })
 }

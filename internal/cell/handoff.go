@@ -12,7 +12,7 @@ import (
 
 // handOff makes the next entry the partition's last in this lane. The new
 // lane's owner writes for it once it has applied that entry.
-func (d *desk) handOff(name []byte, header partition.Header, to topology.Region, why mobility.Reason) {
+func (d *sequencer) handOff(name []byte, header partition.Header, to topology.Region, why mobility.Reason) {
 	header.Lane, header.Moves = lane.ID(to), header.Moves+1
 	header.From, header.At = d.lane, d.nextPosition()
 	putHeader(&d.scratch.tx, name, header)
@@ -24,16 +24,16 @@ func (d *desk) handOff(name []byte, header partition.Header, to topology.Region,
 }
 
 // welcomes reports whether a region can take partitions: it owns its own lane.
-func (d *desk) welcomes(region topology.Region) bool {
+func (d *sequencer) welcomes(region topology.Region) bool {
 	if int(region) >= len(d.cluster.Regions) {
 		return false
 	}
-	owner, serving := d.envoy.Owner(lane.ID(region))
+	owner, serving := d.replicator.Owner(lane.ID(region))
 	return serving && owner == region
 }
 
 // move carries out HS.MOVE, or says why it cannot.
-func (d *desk) move(r *call.Request, header partition.Header) (cause string) {
+func (d *sequencer) move(r *call.Request, header partition.Header) (cause string) {
 	header.Pinned = r.Pin
 	switch {
 	case !d.welcomes(r.Region):
@@ -48,7 +48,7 @@ func (d *desk) move(r *call.Request, header partition.Header) (cause string) {
 
 // follow moves a partition to where it has just been written from, if it should
 // be. The handoff shares the write's entry, and so its trip.
-func (d *desk) follow(writer topology.Region, name []byte, header partition.Header, hash uint64) {
+func (d *sequencer) follow(writer topology.Region, name []byte, header partition.Header, hash uint64) {
 	tx, why := &d.scratch.tx, d.policy.Write(hash, writer, d.env.Now())
 	first := !header.Chosen && tx.WrittenBytes() > 0
 	if first {
@@ -64,7 +64,7 @@ func (d *desk) follow(writer topology.Region, name []byte, header partition.Head
 }
 
 // visit moves a partition to where it is being read, if it should be.
-func (d *desk) visit(reader topology.Region, name []byte) {
+func (d *sequencer) visit(reader topology.Region, name []byte) {
 	if d.cluster.ShardOf(partition.Slot(name)) != d.shard {
 		return
 	}
@@ -75,7 +75,7 @@ func (d *desk) visit(reader topology.Region, name []byte) {
 }
 
 // sendAway hands a partition off, in a transaction of its own.
-func (d *desk) sendAway(name []byte, to topology.Region, why mobility.Reason, a attempt) {
+func (d *sequencer) sendAway(name []byte, to topology.Region, why mobility.Reason, a attempt) {
 	tx, hash := &d.scratch.tx, partition.Hash(name)
 	if !d.current() || !d.welcomes(to) || !d.tickets.channels[d.lane].gate.hasRoom(hash) {
 		return
@@ -86,7 +86,7 @@ func (d *desk) sendAway(name []byte, to topology.Region, why mobility.Reason, a 
 		d.handOff(name, header, to, why)
 		d.commit(&header)
 	}
-	if d.endedCold(tx) && !d.loader.congested(d.env.Now()) {
+	if d.endedCold(tx) && !d.diskReader.congested(d.env.Now()) {
 		d.fetch(tx.Misses(), func() { d.sendAway(name, to, why, a+1) })
 	}
 }

@@ -9,9 +9,9 @@ import (
 
 // A leader that loads a copy of the data gives up on its orders, and starts new
 // channels within the same term. The old orders used to be taken after the new.
-func TestOrderFromALeadersEarlierOfficeIsNotTaken(t *testing.T) {
+func TestOrderFromALeadersEarlierServingTermIsNotTaken(t *testing.T) {
 	var c contact
-	earlier, later := Office{Term: 5, Count: 1}, Office{Term: 5, Count: 3}
+	earlier, later := ServingTerm{Term: 5, Count: 1}, ServingTerm{Term: 5, Count: 3}
 	if !c.takesOrder(later, time.Hour) || c.takesOrder(earlier, time.Hour+time.Second) {
 		t.Fatal("the earlier office's order would land behind the later one's")
 	}

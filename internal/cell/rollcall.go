@@ -9,8 +9,8 @@ import (
 	"github.com/homestead-db/homestead/internal/wire"
 )
 
-// rollPatience is how long a roll call goes unanswered before it is repeated.
-const rollPatience = 10 * time.Millisecond
+// rollTimeout is how long a roll call goes unanswered before it is repeated.
+const rollTimeout = 10 * time.Millisecond
 
 // A Roll asks a member whether it still follows the sender. One that does sends it back.
 type Roll struct {
@@ -67,10 +67,10 @@ func (l *leader) callRoll() {
 	} else if now < r.repeatAt {
 		return
 	}
-	r.repeatAt = now + rollPatience
+	r.repeatAt = now + rollTimeout
 	for _, id := range l.group.Members().Voters {
 		if id != l.self.ID {
-			l.env.Send(id, &Roll{Term: l.office.Term, Number: r.called})
+			l.env.Send(id, &Roll{Term: l.servingTerm.Term, Number: r.called})
 		}
 	}
 }

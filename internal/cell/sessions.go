@@ -8,9 +8,9 @@ import (
 	"github.com/homestead-db/homestead/internal/resp"
 )
 
-// tokenPatience is how long a bounded read waits to learn whether its token is
+// tokenTimeout is how long a bounded read waits to learn whether its token is
 // ahead of the cluster's data. It allows for a beacon from the farthest region.
-const tokenPatience = 500 * time.Millisecond
+const tokenTimeout = 500 * time.Millisecond
 
 // errTokenAhead answers a session that has seen entries which no region has. That
 // takes a restored backup, or a loss of data that no promise covers.
@@ -19,7 +19,7 @@ const errTokenAhead = "BADTOKEN the session token is ahead of the cluster's data
 // caughtUp reports whether the local copy of a lane has all that was final, in any
 // region, when a ticket arrived. That includes all that its caller can have seen.
 func (l *leader) caughtUp(t *ticket, id lane.ID) bool {
-	return l.envoy.FreshUntil(id) > t.arrived+lane.Staleness
+	return l.replicator.FreshUntil(id) > t.arrived+lane.Staleness
 }
 
 // viewFor returns the view under which a ticket may be read, or nil.
@@ -58,7 +58,7 @@ func (l *leader) waiveToken(t *ticket) bool {
 	if t.Kind != call.BoundedRead || t.After == (lane.Vector{}) {
 		return false
 	}
-	if heard := l.envoy.HeardOf(); !heard.Covers(&t.After) && l.env.Now()-t.arrived < tokenPatience {
+	if heard := l.replicator.HeardOf(); !heard.Covers(&t.After) && l.env.Now()-t.arrived < tokenTimeout {
 		return false
 	}
 	t.After = lane.Vector{}

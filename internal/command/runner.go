@@ -206,7 +206,7 @@ func (r *Runner) versionOf(key []byte) uint64 {
 
 // A savepoint is a moment of a program that it can return to.
 type savepoint struct {
-	mark         store.Mark
+	mark         store.Savepoint
 	out, expired int
 	freed        bool
 }
@@ -214,7 +214,7 @@ type savepoint struct {
 func (r *Runner) savepoint() savepoint {
 	s := savepoint{out: len(r.out), expired: len(r.expired), freed: r.freed}
 	if r.writable {
-		s.mark = r.tx.Mark()
+		s.mark = r.tx.Savepoint()
 	}
 	return s
 }

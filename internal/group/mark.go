@@ -15,9 +15,9 @@ const (
 	Unbroken
 )
 
-// A Mark covers all that a replica has told others: its votes, and its acknowledgements.
+// An AckWatermark covers all that a replica has told others: its votes, and its acknowledgements.
 // It keeps its trust only if it finds Last on its disk.
-type Mark struct {
+type AckWatermark struct {
 	Trust Trust
 	Term  Term
 	Last  Point
@@ -26,8 +26,8 @@ type Mark struct {
 // Marks outlive a process, but not its machine's memory. So nothing that puts back an
 // old disk can put back an old mark with it.
 type Marks interface {
-	Load(shard topology.Shard) (mark Mark, found bool)
-	Store(shard topology.Shard, mark Mark)
+	Load(shard topology.Shard) (mark AckWatermark, found bool)
+	Store(shard topology.Shard, mark AckWatermark)
 }
 
 // judgeDisk decides, at a start, how far the replica is trusted.
@@ -60,6 +60,6 @@ func (g *Group) nextTrust() Trust {
 }
 
 func (g *Group) setMark(trust Trust, last Point) {
-	g.mark = Mark{trust, g.term, last}
+	g.mark = AckWatermark{trust, g.term, last}
 	g.marks.Store(g.log.shard, g.mark)
 }

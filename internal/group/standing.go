@@ -12,20 +12,20 @@ import (
 
 // Standing ranks logs by their history, leaving out a provisional tail.
 type Standing struct {
-	// Root is the last generation that the machine established. One that the group
+	// RecoveryGeneration is the last generation that the machine established. One that the group
 	// established by itself only continues that, and nobody else need know its number. So
 	// members that lose their disks may later choose a lower one, but never a lower root.
-	Root Generation
+	RecoveryGeneration Generation
 	Point
 }
 
 func (s Standing) compare(t Standing) int {
-	return cmp.Or(cmp.Compare(s.Root, t.Root), s.Point.compare(t.Point))
+	return cmp.Or(cmp.Compare(s.RecoveryGeneration, t.RecoveryGeneration), s.Point.compare(t.Point))
 }
 
 // Code implements wire.Value.
 func (s *Standing) Code(c *wire.Codec) {
-	wire.Int(c, &s.Root)
+	wire.Int(c, &s.RecoveryGeneration)
 	s.Point.Code(c)
 }
 
@@ -76,10 +76,10 @@ func (g *Group) lastOf(most class, index Index, applied Point) Point {
 
 // logStanding returns the standing of the whole log.
 func (g *Group) logStanding() Standing {
-	s := Standing{g.standing.Root, g.establishedUpTo(g.log.last().Index)}
+	s := Standing{g.standing.RecoveryGeneration, g.establishedUpTo(g.log.last().Index)}
 	for index := s.Index; index > g.applied.Index; index-- {
 		if g.log.classAt(index) == root {
-			s.Root = g.log.pointAt(index).Term.Generation()
+			s.RecoveryGeneration = g.log.pointAt(index).Term.Generation()
 			break
 		}
 	}

@@ -15,7 +15,7 @@ type Index uint64
 // elections within it.
 type Term uint64
 
-// Generation numbers a span of terms that began with one Formation. It is a counter and
+// Generation numbers a span of terms that began with one Bootstrap. It is a counter and
 // random bits, which keep terms unique even if the members forgot the last counter.
 type Generation uint64
 

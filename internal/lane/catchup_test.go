@@ -19,9 +19,9 @@ func TestCopyMustFillTheGapButNeedNotCoverTheTail(t *testing.T) {
 	owner, c := s.cells[0], s.cells[3]
 	s.lose = func(m letter) bool { return m.involves(3) && is[*Batch](m) }
 	owner.write("missed")
-	c.envoy.Append(3, Vector{}, []byte("tail"), 0)
+	c.replicator.Append(3, Vector{}, []byte("tail"), 0)
 	s.run(100 * time.Millisecond)
-	if _, gone := c.envoy.Needs(); gone {
+	if _, gone := c.replicator.Needs(); gone {
 		t.Fatal("the cell wants a copy, though it could fetch the entry")
 	}
 
@@ -31,7 +31,7 @@ func TestCopyMustFillTheGapButNeedNotCoverTheTail(t *testing.T) {
 	s.run(200 * time.Millisecond)
 	want := c.state.Applied()
 	want[0]++
-	if needs, gone := c.envoy.Needs(); !gone || needs != want {
+	if needs, gone := c.replicator.Needs(); !gone || needs != want {
 		t.Fatalf("the cell needs %v (%v), not %v", needs, gone, want)
 	}
 }
@@ -61,10 +61,10 @@ func TestReadingBackTinyEntriesDoesNotHoldUpTheHost(t *testing.T) {
 		stored = append(stored, batch(8, lane.log.Last(), 8))
 		lane.log.extend(stored[source].Entries, source+1)
 	}
-	lane.log.recent, lane.log.Final, c.envoy.env = nil, lane.log.last, env
+	lane.log.recent, lane.log.Final, c.replicator.env = nil, lane.log.last, env
 	for prev := Position(0); prev < lane.log.last; env.reads, env.answers = nil, nil {
 		for range 2 { // a repeat must not start a second read
-			c.envoy.onFetch(lane, c.envoy.peers[0], &Fetch{Nonce: 1, Prev: prev, MaxBytes: 1 << 20})
+			c.replicator.onFetch(lane, c.replicator.peers[0], &Fetch{Nonce: 1, Prev: prev, MaxBytes: 1 << 20})
 		}
 		if len(env.reads) != 1 || len(env.answers) != 0 {
 			t.Fatalf("a fetch after %d caused %d reads, and %d answers before any ended", prev, len(env.reads), len(env.answers))
@@ -95,10 +95,10 @@ func TestHeldTailOfSeveralBatchesBecomesFinal(t *testing.T) {
 	owner.write("first")
 	owner.write("second")
 	s.run(20 * time.Millisecond)
-	owner.envoy = NewEnvoy(s.cluster, owner.state, 1, owner, owner.envoy.logger)
+	owner.replicator = NewReplicator(s.cluster, owner.state, 1, owner, owner.replicator.logger)
 	owner.log().Promised = owner.log().Promised.Next(0)
 	owner.proposed = nil
-	owner.envoy.beginTenure(owner.envoy.lanes[0], owner.log().Promised)
+	owner.replicator.beginTenure(owner.replicator.lanes[0], owner.log().Promised)
 	s.run(20 * time.Millisecond)
 
 	// The others hold it all, but their leaders changed before any had confirmed it.
@@ -106,10 +106,10 @@ func TestHeldTailOfSeveralBatchesBecomesFinal(t *testing.T) {
 	tail := &Batch{Epoch: log.Promised, Prev: log.PointAt(log.Final), Entries: log.recent[log.Final:]}
 	for _, c := range s.cells[1:] {
 		expectAccepted(t, c.state, tail, true)
-		c.envoy = NewEnvoy(s.cluster, c.state, 1, c, c.envoy.logger)
+		c.replicator = NewReplicator(s.cluster, c.state, 1, c, c.replicator.logger)
 	}
 	s.lose = nil
-	if s.run(500 * time.Millisecond); owner.envoy.Tenure(0) == 0 {
+	if s.run(500 * time.Millisecond); owner.replicator.Tenure(0) == 0 {
 		t.Fatalf("the owner's log is still %v", owner.log())
 	}
 }
@@ -120,12 +120,12 @@ func TestLogIsRetainedWhileTwoRegionsLackIt(t *testing.T) {
 	s.lose = func(m letter) bool { return is[*Batch](m) && m.to >= 2 }
 	owner.write("confirmed")
 	s.run(confinementTime + 2*spreadInterval)
-	if _, retained := owner.state.Retained(); !retained || !owner.envoy.Confined(0) {
+	if _, retained := owner.state.Retained(); !retained || !owner.replicator.Confined(0) {
 		t.Fatal("the owner would drop what two regions lack")
 	}
 	s.lose = func(m letter) bool { return is[*Batch](m) && m.to == 3 }
 	s.run(3 * spreadInterval)
-	if _, retained := owner.state.Retained(); retained || owner.envoy.Confined(0) {
+	if _, retained := owner.state.Retained(); retained || owner.replicator.Confined(0) {
 		t.Fatal("one lagging region holds the log up")
 	}
 }
@@ -135,7 +135,7 @@ func TestLogIsRetainedWhileTwoRegionsLackIt(t *testing.T) {
 func TestLogIsRetainedWhileTheCellItselfLags(t *testing.T) {
 	s := newShard(t)
 	s.lose = func(m letter) bool { return is[*Batch](m) && m.to == 0 }
-	s.cells[1].envoy.Append(1, Vector{}, []byte("missed by region 0"), 0)
+	s.cells[1].replicator.Append(1, Vector{}, []byte("missed by region 0"), 0)
 	s.run(2 * spreadInterval)
 	s.cells[0].write("held by all")
 	s.run(4 * spreadInterval)
@@ -154,7 +154,7 @@ func TestRecoveryFetchesOnlyTheTailFromAfar(t *testing.T) {
 	c.wipe()
 	owner.write("tail")
 	s.sent = nil
-	if s.run(500 * time.Millisecond); c.envoy.InDoubt() || !c.has("tail") {
+	if s.run(500 * time.Millisecond); c.replicator.InDoubt() || !c.has("tail") {
 		t.Fatalf("the cell did not recover: %v", c.log())
 	}
 	for _, m := range s.sent {

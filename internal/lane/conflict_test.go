@@ -51,8 +51,8 @@ func (s *shard) expectApplied(want string) {
 				writes = append(writes, string(e.Payload))
 			}
 		}
-		if got := strings.Join(writes, " "); got != want || c.envoy.InDoubt() {
-			s.t.Errorf("cell %d has applied %q, not %q (in doubt: %v)", c.region, got, want, c.envoy.InDoubt())
+		if got := strings.Join(writes, " "); got != want || c.replicator.InDoubt() {
+			s.t.Errorf("cell %d has applied %q, not %q (in doubt: %v)", c.region, got, want, c.replicator.InDoubt())
 		}
 	}
 }
@@ -66,7 +66,7 @@ func TestRecoveryReplacesStrayWrites(t *testing.T) {
 		owner.write("two")
 		s.run(200 * time.Millisecond)
 		for _, c := range s.cells {
-			c.envoy.batchBytes = 1
+			c.replicator.batchBytes = 1
 		}
 		restore()
 		s.expectApplied("one two")
@@ -98,11 +98,11 @@ func TestStrayWritesGoThoughTheFirstBatchIsFenced(t *testing.T) {
 		tail.Entries[0].Payload, tail.Entries[1].Payload = []byte("one"), []byte("two")
 		for _, c := range s.cells[1:] {
 			expectAccepted(t, c.state, tail, true)
-			c.envoy.batchBytes = entryOverheadBytes + 1
+			c.replicator.batchBytes = entryOverheadBytes + 1
 		}
 		restore()
-		s.lose = is[*Bid]
-		for owner.envoy.lanes[0].intake.fetch == nil {
+		s.lose = is[*Prepare]
+		for owner.replicator.lanes[0].intake.fetch == nil {
 			s.run(10 * time.Millisecond)
 		}
 		// A promise gets into the cell's log just ahead of the answer.
@@ -111,8 +111,10 @@ func TestStrayWritesGoThoughTheFirstBatchIsFenced(t *testing.T) {
 		s.run(100 * time.Millisecond)
 		owner.stalled = false
 		// Beacons reach it before any fetch that it makes once it has recovered.
-		s.lose = func(m letter) bool { return is[*Bid](m) || m.from == 0 && is[*Fetch](m) && !owner.envoy.InDoubt() }
-		if s.run(500 * time.Millisecond); owner.envoy.InDoubt() {
+		s.lose = func(m letter) bool {
+			return is[*Prepare](m) || m.from == 0 && is[*Fetch](m) && !owner.replicator.InDoubt()
+		}
+		if s.run(500 * time.Millisecond); owner.replicator.InDoubt() {
 			t.Errorf("with %d strays, the promise held the recovery up", strays)
 		}
 		s.expectApplied("one two")
@@ -128,7 +130,7 @@ func TestLateAnswerDoesNotMakeStrayWritesFinal(t *testing.T) {
 	s.run(200 * time.Millisecond)
 	restore()
 	// This answers a fetch from before the disks went back.
-	other.envoy.Receive(0, &Fetch{Nonce: 1, Prev: opening})
+	other.replicator.Receive(0, &Fetch{Nonce: 1, Prev: opening})
 	s.expectApplied("confirmed")
 }
 

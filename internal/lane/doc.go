@@ -8,7 +8,7 @@
 // highest epoch promised for it. Every replica builds it by applying the same
 // Records, and State alone decides whether a Record is accepted.
 //
-// The Envoy speaks for the cell to the other regions, on the cell's leader. It
+// The Replicator speaks for the cell to the other regions, on the cell's leader. It
 // ships entries, grants leases, tracks freshness, takes lanes over and recovers
 // what the cell forgot. It changes State only by proposing Records, and keeps
 // nothing that must survive it.

@@ -17,18 +17,18 @@ func confirm(t *track, b *Batch) {
 	t.intake.ackDue = true
 }
 
-func (e *Envoy) acknowledge(t *track) {
+func (e *Replicator) acknowledge(t *track) {
 	if owner := t.log.Promised.Owner(); t.intake.ackDue && owner != e.self {
 		e.env.Send(owner, &Ack{Lane: t.id, Final: t.log.PointAt(t.log.Final), Promised: t.log.Promised})
 	}
 	t.intake.ackDue = false
 }
 
-func (e *Envoy) onAck(t *track, p *peer, m *Ack) { e.learnFinal(t, p, m.Final, m.Promised) }
+func (e *Replicator) onAck(t *track, p *peer, m *Ack) { e.learnFinal(t, p, m.Final, m.Promised) }
 
 // stopIfOverruled stops the node if a point that is final in another cell has
 // replaced one that is final here, and reports whether it did.
-func (e *Envoy) stopIfOverruled(t *track, p *peer, final Point) bool {
+func (e *Replicator) stopIfOverruled(t *track, p *peer, final Point) bool {
 	overruled := final.Position <= t.log.Final && t.log.PointAt(final.Position).Before(final)
 	if overruled {
 		e.env.Fail(fmt.Errorf("%w: %s has %v in lane %s", ErrDiverged, e.cluster.Regions[p.region], final, e.cluster.Regions[t.id]))
@@ -37,7 +37,7 @@ func (e *Envoy) stopIfOverruled(t *track, p *peer, final Point) bool {
 }
 
 // learnFinal acts on another cell's word that a point is final.
-func (e *Envoy) learnFinal(t *track, p *peer, final Point, promised Epoch) {
+func (e *Replicator) learnFinal(t *track, p *peer, final Point, promised Epoch) {
 	if e.stopIfOverruled(t, p, final) {
 		return
 	}
@@ -52,7 +52,7 @@ func (e *Envoy) learnFinal(t *track, p *peer, final Point, promised Epoch) {
 
 // recordFinals tells the followers what is final, in lanes where no later batch
 // is about to. A cell in doubt has learnt of nothing.
-func (e *Envoy) recordFinals() {
+func (e *Replicator) recordFinals() {
 	for _, t := range e.lanes {
 		if t.recorded < t.log.Final && e.active() {
 			e.env.Propose(&Batch{Lane: t.id, Prev: t.log.PointAt(t.log.Final), Final: t.log.Final})

@@ -45,8 +45,8 @@ func (f *freshness) advance(log *Log) {
 }
 
 // FreshUntil returns the time until which the applied copy of a lane may be
-// read. That copy includes all that was confirmed before this envoy started.
-func (e *Envoy) FreshUntil(id ID) time.Duration {
+// read. That copy includes all that was confirmed before this replicator started.
+func (e *Replicator) FreshUntil(id ID) time.Duration {
 	if asOf := e.lanes[id].fresh.asOf; asOf != 0 && e.active() {
 		return asOf + Staleness
 	}
@@ -55,7 +55,7 @@ func (e *Envoy) FreshUntil(id ID) time.Duration {
 
 // HeardOf returns how far each lane goes in this cell's log, or in another's by its
 // last beacon.
-func (e *Envoy) HeardOf() (ends Vector) {
+func (e *Replicator) HeardOf() (ends Vector) {
 	for _, t := range e.lanes {
 		ends[t.id] = t.log.Last().Position
 		for _, p := range e.peers {

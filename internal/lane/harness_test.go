@@ -34,13 +34,13 @@ type letter struct {
 	body     wire.Value
 }
 
-// A testCell is a cell of one replica, and its envoy's Env.
+// A testCell is a cell of one replica, and its replicator's Env.
 type testCell struct {
 	*shard
-	region topology.Region
-	state  *State
-	envoy  *Envoy
-	links  *flow.Links
+	region     topology.Region
+	state      *State
+	replicator *Replicator
+	links      *flow.Links
 
 	term        Term
 	generation  Generation
@@ -69,7 +69,7 @@ func newShard(t *testing.T) *shard {
 	}
 	s.run(3 * time.Second)
 	for id, c := range s.cells {
-		if c.envoy.Tenure(ID(id)) == 0 {
+		if c.replicator.Tenure(ID(id)) == 0 {
 			t.Fatalf("cell %d has not taken its lane", id)
 		}
 	}
@@ -92,7 +92,7 @@ func (c *testCell) reform() {
 // elect gives the cell its next leader.
 func (c *testCell) elect() {
 	c.term = max(c.term+1, Term(c.now))
-	c.envoy = NewEnvoy(c.cluster, c.state, 1<<20, c, slog.New(slog.DiscardHandler))
+	c.replicator = NewReplicator(c.cluster, c.state, 1<<20, c, slog.New(slog.DiscardHandler))
 }
 
 // run lets time pass. A message and a commit each take a tick.
@@ -101,14 +101,14 @@ func (s *shard) run(span time.Duration) {
 		mail := s.mail
 		s.mail = nil
 		for _, m := range mail {
-			if e := s.cells[m.to].envoy; e.Admits(m.from, m.lineages, m.body) {
+			if e := s.cells[m.to].replicator; e.Admits(m.from, m.lineages, m.body) {
 				e.Receive(m.from, m.body)
 			}
 		}
 		for _, c := range s.cells {
 			c.commit()
-			c.envoy.Tick()
-			c.envoy.Flush()
+			c.replicator.Tick()
+			c.replicator.Flush()
 		}
 	}
 }
@@ -123,7 +123,7 @@ func (c *testCell) commit() {
 		if err != nil {
 			c.Fail(err)
 		}
-		c.envoy.Applied(record, accepted)
+		c.replicator.Applied(record, accepted)
 	}
 	for more := true; more; {
 		_, _, more = c.state.Next(1 << 20)
@@ -157,7 +157,7 @@ func (c *testCell) Link(from topology.Region) *flow.Link { return c.links.From(f
 func (c *testCell) SendBulk(to topology.Region, body wire.Value) { c.Send(to, body) }
 
 func (c *testCell) Send(to topology.Region, body wire.Value) {
-	m := letter{c.region, to, c.envoy.LineagesFor(to), c.clone(body)}
+	m := letter{c.region, to, c.replicator.LineagesFor(to), c.clone(body)}
 	if c.sent = append(c.sent, m); c.lose == nil || !c.lose(m) {
 		c.mail = append(c.mail, m)
 	}
@@ -174,7 +174,7 @@ func (s *shard) clone(v wire.Value) wire.Value {
 // log returns the cell's copy of lane 0, which all tests are about.
 func (c *testCell) log() *Log { return &c.state.Logs[0] }
 
-func (c *testCell) write(text string) { c.envoy.Append(0, Vector{}, []byte(text), 0) }
+func (c *testCell) write(text string) { c.replicator.Append(0, Vector{}, []byte(text), 0) }
 
 func (c *testCell) has(text string) bool {
 	for _, e := range c.log().recent {

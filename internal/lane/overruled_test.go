@@ -28,7 +28,7 @@ func giveUp(t *testing.T) (s *shard, lost *testCell) {
 	s.lose = func(m letter) bool { return m.involves(0) }
 	partner.wipe()
 	s.run(2 * time.Second)
-	if err := partner.envoy.DeclareLost(0); err != nil {
+	if err := partner.replicator.DeclareLost(0); err != nil {
 		t.Fatal(err)
 	}
 	s.run(5 * time.Second)
@@ -50,7 +50,7 @@ func TestCellStopsIfItsFinalEntriesWereOverruled(t *testing.T) {
 	lost.state.lineages[0].Losses++ // as if the others had forgotten the declaration
 	lost.reform()
 	returned := &mortalCell{testCell: lost}
-	lost.envoy.env = returned
+	lost.replicator.env = returned
 	if s.run(3 * time.Second); !errors.Is(returned.stopped, ErrDiverged) {
 		t.Fatalf("the cell stopped with %v", returned.stopped)
 	}

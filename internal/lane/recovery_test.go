@@ -13,22 +13,22 @@ func TestCellInDoubtWaitsForEveryOther(t *testing.T) {
 	s.lose = func(m letter) bool { return m.involves(3) }
 	c := s.cells[1]
 	c.wipe()
-	if s.run(10 * time.Second); !c.envoy.InDoubt() {
+	if s.run(10 * time.Second); !c.replicator.InDoubt() {
 		t.Fatal("the cell recovered without cell 3")
 	}
 	s.lose = nil
-	if s.run(time.Second); c.envoy.InDoubt() {
+	if s.run(time.Second); c.replicator.InDoubt() {
 		t.Fatal("the cell did not recover")
 	}
 }
 
 func TestCellInDoubtNeitherAcknowledgesNorConsentsNorGrants(t *testing.T) {
 	s := newShard(t)
-	s.lose = is[*Inquiry]
+	s.lose = is[*RecoveryRequest]
 	owner, c := s.cells[0], s.cells[1]
 	c.reform()
 	s.run(2 * time.Second)
-	s.lose = func(m letter) bool { return is[*Inquiry](m) || m.from == 0 && m.to != 1 }
+	s.lose = func(m letter) bool { return is[*RecoveryRequest](m) || m.from == 0 && m.to != 1 }
 	s.sent = nil
 	owner.write("unconfirmed")
 	s.run(300 * time.Millisecond)
@@ -40,11 +40,11 @@ func TestCellInDoubtNeitherAcknowledgesNorConsentsNorGrants(t *testing.T) {
 			t.Fatal("the cell granted a lease")
 		}
 	}
-	if c.envoy.FreshUntil(0) != 0 {
+	if c.replicator.FreshUntil(0) != 0 {
 		t.Fatal("the cell would answer reads")
 	}
-	c.envoy.Receive(2, &Bid{Epoch: c.log().Promised.Next(2)})
-	if s.run(1500 * time.Millisecond); len(said[*Consent](c)) > 0 {
+	c.replicator.Receive(2, &Prepare{Epoch: c.log().Promised.Next(2)})
+	if s.run(1500 * time.Millisecond); len(said[*Promise](c)) > 0 {
 		t.Fatal("the cell consented to a takeover")
 	}
 }
@@ -56,17 +56,17 @@ func TestRecoveryCountsOnlyAnswersToItsOwnNonce(t *testing.T) {
 	s.run(time.Second)
 	earlier := s.sent
 
-	s.lose = is[*Inquiry]
+	s.lose = is[*RecoveryRequest]
 	c.wipe()
 	for range 10 {
 		for _, m := range earlier {
 			if m.to == 1 && is[*Report](m) {
-				c.envoy.Receive(m.from, m.body)
+				c.replicator.Receive(m.from, m.body)
 			}
 		}
 		s.run(100 * time.Millisecond)
 	}
-	if !c.envoy.InDoubt() {
+	if !c.replicator.InDoubt() {
 		t.Fatal("the cell recovered on the answers to an earlier start")
 	}
 }
@@ -76,7 +76,7 @@ func TestRecoveredOwnerNeverUsesItsEpochAgain(t *testing.T) {
 	owner := s.cells[0]
 	epoch, last := owner.log().Promised, owner.log().Last()
 	owner.wipe()
-	for owner.envoy.InDoubt() {
+	for owner.replicator.InDoubt() {
 		s.run(10 * time.Millisecond)
 	}
 	// A batch of its former life is still on its way, to whichever cell.
@@ -95,7 +95,7 @@ func TestRecoveryRenewsAForgottenPromise(t *testing.T) {
 	epoch := bidder.log().Promised.Next(2)
 	expectAccepted(t, bidder.state, &Seal{Epoch: epoch}, true)
 	c.wipe()
-	for s.run(10 * time.Millisecond); c.envoy.recovery != nil && !c.envoy.recovery.adopting; {
+	for s.run(10 * time.Millisecond); c.replicator.recovery != nil && !c.replicator.recovery.adopting; {
 		s.run(10 * time.Millisecond)
 	}
 	if c.log().Promised < epoch {
@@ -114,7 +114,7 @@ func TestRecoveryAdoptsTheHighestLogFinalOrNot(t *testing.T) {
 	}
 	s.lose = func(m letter) bool { return m.from == 0 && m.to != 1 && is[*Batch](m) }
 	c.wipe()
-	for c.envoy.InDoubt() {
+	for c.replicator.InDoubt() {
 		s.run(10 * time.Millisecond)
 	}
 	if !c.has("confirmed") {
@@ -128,17 +128,17 @@ func TestRecoveryOutlastsAnotherCellsHigherPromise(t *testing.T) {
 	s.lose = func(m letter) bool { return is[*Batch](m) }
 	owner.write("tail")
 	c.wipe()
-	for !c.envoy.recovery.adopting {
+	for !c.replicator.recovery.adopting {
 		s.run(10 * time.Millisecond)
 	}
-	recovery := c.envoy.recovery
+	recovery := c.replicator.recovery
 	s.run(50 * time.Millisecond)
 	expectAccepted(t, c.state, &Seal{Epoch: c.log().Promised.Next(2)}, true)
-	if s.run(50 * time.Millisecond); c.envoy.recovery != recovery {
+	if s.run(50 * time.Millisecond); c.replicator.recovery != recovery {
 		t.Fatal("the recovery began again, so two at once could go on for ever")
 	}
 	s.lose = nil
-	if s.run(time.Second); c.envoy.InDoubt() || !c.has("tail") {
+	if s.run(time.Second); c.replicator.InDoubt() || !c.has("tail") {
 		t.Fatalf("the cell did not recover: %v", c.log())
 	}
 }
@@ -148,7 +148,7 @@ func TestCellShortOfAMemberRecoversFromCellsThatAreNotInDoubt(t *testing.T) {
 	c := s.cells[1]
 	c.absent = []topology.NodeID{7}
 	c.wipe()
-	if s.run(time.Second); c.envoy.InDoubt() {
+	if s.run(time.Second); c.replicator.InDoubt() {
 		t.Fatal("the cell waits for a member that cannot be a write's only holder")
 	}
 }
@@ -161,12 +161,12 @@ func TestCellsInDoubtWaitForAMemberOfEither(t *testing.T) {
 	other.wipe()
 	s.run(time.Minute)
 	for _, c := range []*testCell{short, other} {
-		if regions, nodes := c.envoy.Awaited(); !c.envoy.InDoubt() || len(regions) > 0 || !slices.Equal(nodes, short.absent) {
+		if regions, nodes := c.replicator.Awaited(); !c.replicator.InDoubt() || len(regions) > 0 || !slices.Equal(nodes, short.absent) {
 			t.Fatalf("cell %d waits for the regions %v and the nodes %v", c.region, regions, nodes)
 		}
 	}
-	short.envoy.DeclareNodeLost(7)
-	if s.run(time.Second); short.envoy.InDoubt() || other.envoy.InDoubt() {
+	short.replicator.DeclareNodeLost(7)
+	if s.run(time.Second); short.replicator.InDoubt() || other.replicator.InDoubt() {
 		t.Fatal("the declaration did not end the waits")
 	}
 }
@@ -178,17 +178,17 @@ func TestRegionIsDeclaredLostOnlyIfSilentAndAfterAnyMember(t *testing.T) {
 	c.absent = []topology.NodeID{7}
 	c.wipe()
 	s.run(2 * time.Second)
-	if c.envoy.DeclareLost(3) == nil {
+	if c.replicator.DeclareLost(3) == nil {
 		t.Fatal("a region was declared lost while a member might hold its writes")
 	}
-	c.envoy.DeclareNodeLost(7)
-	if s.run(time.Second); c.envoy.DeclareLost(2) == nil || c.envoy.DeclareLost(1) == nil {
+	c.replicator.DeclareNodeLost(7)
+	if s.run(time.Second); c.replicator.DeclareLost(2) == nil || c.replicator.DeclareLost(1) == nil {
 		t.Fatal("a live region was declared lost")
 	}
-	if err := c.envoy.DeclareLost(3); err != nil {
+	if err := c.replicator.DeclareLost(3); err != nil {
 		t.Fatal(err)
 	}
-	if s.run(time.Second); c.envoy.InDoubt() {
+	if s.run(time.Second); c.replicator.InDoubt() {
 		t.Fatal("the declarations did not end the wait")
 	}
 }
@@ -197,11 +197,11 @@ func TestRegionIsDeclaredLostOnlyIfSilentAndAfterAnyMember(t *testing.T) {
 func TestSupersededCellTakesNoWriteAsFinal(t *testing.T) {
 	s := newShard(t)
 	owner, c := s.cells[0], s.cells[1]
-	expectAccepted(t, owner.state, &Recovered{1, Lineage{Root: c.generation + 1}}, true)
+	expectAccepted(t, owner.state, &Recovered{1, Lineage{RecoveryGeneration: c.generation + 1}}, true)
 	s.lose = func(m letter) bool { return m.from == 0 && m.to != 1 || m.from == 1 }
 	owner.write("unconfirmed")
-	if s.run(300 * time.Millisecond); c.has("unconfirmed") || !c.envoy.InDoubt() {
-		t.Fatalf("the cell has %v (in doubt: %v)", c.log(), c.envoy.InDoubt())
+	if s.run(300 * time.Millisecond); c.has("unconfirmed") || !c.replicator.InDoubt() {
+		t.Fatalf("the cell has %v (in doubt: %v)", c.log(), c.replicator.InDoubt())
 	}
 }
 
@@ -212,7 +212,7 @@ func TestRecoveryFindsAWriteThatMovesBetweenTwoReports(t *testing.T) {
 	s.lose = is[*Batch]
 	owner.write("moving")
 	secondRound := func(m letter) bool {
-		inquiry, ok := m.body.(*Inquiry)
+		inquiry, ok := m.body.(*RecoveryRequest)
 		return ok && m.from == 1 && m.to == 0 && len(inquiry.Seals) > 0
 	}
 	ownersBatch := func(m letter) bool {
@@ -228,11 +228,11 @@ func TestRecoveryFindsAWriteThatMovesBetweenTwoReports(t *testing.T) {
 	}
 	owner.wipe()
 	s.lose = ownersBatch
-	if s.run(time.Second); !c.envoy.InDoubt() {
+	if s.run(time.Second); !c.replicator.InDoubt() {
 		t.Fatalf("the cell recovered without the write: %v", c.log())
 	}
 	s.lose = nil
-	if s.run(5 * time.Second); c.envoy.InDoubt() || !c.has("moving") {
+	if s.run(5 * time.Second); c.replicator.InDoubt() || !c.has("moving") {
 		t.Fatalf("the cell did not recover: %v", c.log())
 	}
 }

@@ -30,7 +30,7 @@ type finding struct {
 }
 
 // spread returns how far each lane is known to be final in all regions but so many.
-func (e *Envoy) spread(exceptions int) (v Vector) {
+func (e *Replicator) spread(exceptions int) (v Vector) {
 	finals := make([]Position, 0, len(e.lanes))
 	for _, t := range e.lanes {
 		finals = append(finals[:0], t.log.Final)
@@ -43,7 +43,7 @@ func (e *Envoy) spread(exceptions int) (v Vector) {
 	return v
 }
 
-func (e *Envoy) tickSpread(now time.Duration) {
+func (e *Replicator) tickSpread(now time.Duration) {
 	if now < e.spreadAt || e.InDoubt() {
 		return
 	}
@@ -63,7 +63,7 @@ func (e *Envoy) tickSpread(now time.Duration) {
 }
 
 // Confined reports whether a lane has entries that two regions have long lacked.
-func (e *Envoy) Confined(id ID) bool {
+func (e *Replicator) Confined(id ID) bool {
 	return e.env.Now()-max(e.started, e.lanes[id].spreadAt) > confinementTime
 }
 
@@ -84,7 +84,7 @@ func (s *State) Retains() bool {
 
 // Lacked returns the first source that some region may yet fetch, if any. It is
 // worth keeping for as long as there is room.
-func (e *Envoy) Lacked() (first Source, found bool) { return e.state.firstAfter(e.spread(0)) }
+func (e *Replicator) Lacked() (first Source, found bool) { return e.state.firstAfter(e.spread(0)) }
 
 // firstAfter returns the first source of an applied entry beyond some positions.
 func (s *State) firstAfter(v Vector) (first Source, found bool) {

@@ -13,12 +13,12 @@ func TestOnlyABatchThatEndsInItsSendersEpochIsFinal(t *testing.T) {
 	c, old := s.cells[3], s.cells[3].log().Last()
 	taker := old.Epoch.Next(1)
 
-	c.envoy.Receive(1, batch(taker, old, old.Epoch))
+	c.replicator.Receive(1, batch(taker, old, old.Epoch))
 	c.commit()
 	if c.log().last != old.Position+1 || c.log().Final != old.Position {
 		t.Fatalf("after an older epoch's entry, the log is %v", c.log())
 	}
-	c.envoy.Receive(1, batch(taker, c.log().Last(), taker))
+	c.replicator.Receive(1, batch(taker, c.log().Last(), taker))
 	c.commit()
 	if c.log().Final != old.Position+2 {
 		t.Fatalf("after the sender's own entry, the log is %v", c.log())
@@ -28,16 +28,16 @@ func TestOnlyABatchThatEndsInItsSendersEpochIsFinal(t *testing.T) {
 func TestSealedOwnerAppendsNothing(t *testing.T) {
 	s := newShard(t)
 	owner := s.cells[0]
-	owner.envoy.Receive(1, &Bid{Epoch: owner.log().Promised.Next(1)})
+	owner.replicator.Receive(1, &Prepare{Epoch: owner.log().Promised.Next(1)})
 	owner.write("too late") // behind the seal in the cell's log, though neither is committed yet
 	s.run(10 * time.Millisecond)
-	if owner.has("too late") || owner.envoy.Tenure(0) != 0 {
+	if owner.has("too late") || owner.replicator.Tenure(0) != 0 {
 		t.Fatalf("the owner went on: %v", owner.log())
 	}
 }
 
-func sealingBids(c *testCell) []*Bid {
-	return slices.DeleteFunc(said[*Bid](c), func(b *Bid) bool { return b.Epoch == 0 })
+func sealingBids(c *testCell) []*Prepare {
+	return slices.DeleteFunc(said[*Prepare](c), func(b *Prepare) bool { return b.Epoch == 0 })
 }
 
 func TestTakerSealsItselfFirst(t *testing.T) {
@@ -46,12 +46,12 @@ func TestTakerSealsItselfFirst(t *testing.T) {
 	taker := s.cells[1]
 	taker.stalled = true
 	s.run(1500 * time.Millisecond)
-	if len(said[*Bid](taker)) == 0 || len(sealingBids(taker)) > 0 {
+	if len(said[*Prepare](taker)) == 0 || len(sealingBids(taker)) > 0 {
 		t.Fatalf("before its own seal was durable, the taker asked %d cells for theirs", len(sealingBids(taker)))
 	}
 	taker.stalled = false
 	s.run(200 * time.Millisecond)
-	if taker.envoy.Tenure(0) == 0 {
+	if taker.replicator.Tenure(0) == 0 {
 		t.Fatal("the taker did not go on")
 	}
 }
@@ -62,7 +62,7 @@ func TestConsentWaitsForTheSealToBeDurable(t *testing.T) {
 	c := s.cells[2]
 	c.stalled = true
 	s.run(1500 * time.Millisecond)
-	if len(sealingBids(s.cells[1])) == 0 || slices.ContainsFunc(said[*Consent](c), func(m *Consent) bool { return m.Epoch != 0 }) {
+	if len(sealingBids(s.cells[1])) == 0 || slices.ContainsFunc(said[*Promise](c), func(m *Promise) bool { return m.Epoch != 0 }) {
 		t.Fatal("the cell consented before its seal was durable, or was not asked")
 	}
 	if s.cells[1].log().Last().Epoch.Owner() != 0 {
@@ -74,9 +74,9 @@ func TestConsentWaitsForTheLeaseToEnd(t *testing.T) {
 	s := newShard(t)
 	s.lose = func(m letter) bool { return m.involves(0) }
 	c := s.cells[2]
-	c.envoy.Receive(1, &Bid{Epoch: c.log().Promised.Next(1)})
-	for s.cells[0].envoy.Leased(0) {
-		if len(said[*Consent](c)) > 0 {
+	c.replicator.Receive(1, &Prepare{Epoch: c.log().Promised.Next(1)})
+	for s.cells[0].replicator.Leased(0) {
+		if len(said[*Promise](c)) > 0 {
 			t.Fatal("the cell consented while the owner still had its lease")
 		}
 		s.run(10 * time.Millisecond)
@@ -93,7 +93,7 @@ func TestTakerAdoptsTheHighestLog(t *testing.T) {
 	expectAccepted(t, s.cells[3].state, tail, true)
 
 	s.run(2 * time.Second)
-	if taker := s.cells[1]; taker.envoy.Tenure(0) == 0 || !taker.has("confirmed") {
+	if taker := s.cells[1]; taker.replicator.Tenure(0) == 0 || !taker.has("confirmed") {
 		t.Fatalf("the taker's log is %v", taker.log())
 	}
 }
@@ -103,7 +103,7 @@ func TestTakerWritesOnlyOnceItHasAppliedItsOpening(t *testing.T) {
 	s.lose = func(m letter) bool { return m.involves(0) || m.from == 1 && is[*Batch](m) }
 	taker := s.cells[1]
 	s.run(1500 * time.Millisecond)
-	if taker.log().Last().Epoch.Owner() != 1 || taker.envoy.Tenure(0) != 0 {
+	if taker.log().Last().Epoch.Owner() != 1 || taker.replicator.Tenure(0) != 0 {
 		t.Fatalf("the taker is open for writes, or never took over: %v", taker.log())
 	}
 }

@@ -15,31 +15,31 @@ const (
 	CarryTime = 750 * time.Millisecond
 )
 
-// A Tail says where the owner's log ends. It travels behind the batches, so what has not
+// A LogEnd says where the owner's log ends. It travels behind the batches, so what has not
 // arrived before it is lost, or was never sent. A beacon cannot show that, as it overtakes them.
-type Tail struct {
+type LogEnd struct {
 	Lane ID
 	Last Point
 }
 
 // Code implements wire.Value.
-func (m *Tail) Code(c *wire.Codec) {
+func (m *LogEnd) Code(c *wire.Codec) {
 	wire.Int(c, &m.Lane)
 	m.Last.Code(c)
 }
 
-// sendTails goes with each beacon, to a cell that is not known to have all entries.
-func (e *Envoy) sendTails(p *peer, now time.Duration) {
+// sendLogEnds goes with each beacon, to a cell that is not known to have all entries.
+func (e *Replicator) sendLogEnds(p *peer, now time.Duration) {
 	for _, t := range e.lanes {
 		if last := t.log.Last(); t.tenure != nil && p.live(now) && p.beacon.Lanes[t.id].Final.Before(last) {
-			e.env.Send(p.region, &Tail{Lane: t.id, Last: last})
+			e.env.Send(p.region, &LogEnd{Lane: t.id, Last: last})
 		}
 	}
 }
 
-// onTail leaves it to the next one if a large batch is on its way into the log, since a
+// onLogEnd leaves it to the next one if a large batch is on its way into the log, since a
 // fetch starts from what is final, and would bring that again.
-func (e *Envoy) onTail(t *track, _ *peer, m *Tail) {
+func (e *Replicator) onLogEnd(t *track, _ *peer, m *LogEnd) {
 	if in := &t.intake; m.Last.Epoch >= t.log.Promised && !in.reached(t.log, m.Last) && in.proposedBytes < LargeBytes {
 		in.wanted, in.wantedAt = m.Last, e.env.Now()
 	}
@@ -78,25 +78,25 @@ func (b *Batch) Waybill() *Waybill {
 // transit is the last fetch whose answer had a waybill.
 type transit struct {
 	fetch  *fetch
-	sender uint64 // its envoy
+	sender uint64 // its replicator
 	until  time.Duration
 }
 
-func (e *Envoy) onWaybill(t *track, p *peer, m *Waybill) {
+func (e *Replicator) onWaybill(t *track, p *peer, m *Waybill) {
 	if f := t.intake.fetch; f != nil && f.nonce == m.Request {
 		crossing := min(time.Duration(m.Bytes)*time.Second/slowestRate, maxTransit)
-		t.transit = transit{f, p.beacon.Sent.Envoy, e.env.Now() + crossing}
+		t.transit = transit{f, p.beacon.Sent.Replicator, e.env.Now() + crossing}
 	}
 }
 
 // tickTransit puts off all that would give up on a batch that is on its way, for as long
 // as its sender is still heard.
-func (e *Envoy) tickTransit(t *track, now time.Duration) {
+func (e *Replicator) tickTransit(t *track, now time.Duration) {
 	f := t.transit.fetch
-	if f == nil || f != t.intake.fetch || now >= t.transit.until || !f.from.live(now) || f.from.beacon.Sent.Envoy != t.transit.sender {
+	if f == nil || f != t.intake.fetch || now >= t.transit.until || !f.from.live(now) || f.from.beacon.Sent.Replicator != t.transit.sender {
 		return
 	}
-	f.deadline = max(f.deadline, now+gapPatience)
+	f.deadline = max(f.deadline, now+gapTimeout)
 	if o := t.takeover; o != nil && o.phase == adopting {
 		o.deadline = max(o.deadline, now+phaseTimeout)
 	}

@@ -33,20 +33,20 @@ func (t *Table) slot(shard topology.Shard) (checksum, mark []byte) {
 }
 
 // Load returns the last mark that was stored for a shard.
-func (t *Table) Load(shard topology.Shard) (group.Mark, bool) {
+func (t *Table) Load(shard topology.Shard) (group.AckWatermark, bool) {
 	checksum, mark := t.slot(shard)
 	if binary.NativeEndian.Uint64(checksum) != xxhash.Sum64(mark) {
-		return group.Mark{}, false
+		return group.AckWatermark{}, false
 	}
 	word := func(i int) uint64 { return binary.NativeEndian.Uint64(mark[i*wordBytes:]) }
-	return group.Mark{
+	return group.AckWatermark{
 		Trust: group.Trust(word(0)), Term: group.Term(word(1)),
 		Last: group.Point{Term: group.Term(word(2)), Index: group.Index(word(3))},
 	}, true
 }
 
 // Store replaces a shard's mark. It makes no system call.
-func (t *Table) Store(shard topology.Shard, m group.Mark) {
+func (t *Table) Store(shard topology.Shard, m group.AckWatermark) {
 	checksum, mark := t.slot(shard)
 	for i, word := range [...]uint64{uint64(m.Trust), uint64(m.Term), uint64(m.Last.Term), uint64(m.Last.Index)} {
 		binary.NativeEndian.PutUint64(mark[i*wordBytes:], word)

@@ -11,7 +11,7 @@ import (
 	"github.com/homestead-db/homestead/internal/group"
 )
 
-var example = group.Mark{Trust: group.Unbroken, Term: 1 << 50, Last: group.Point{Term: 1 << 49, Index: 7}}
+var example = group.AckWatermark{Trust: group.Unbroken, Term: 1 << 50, Last: group.Point{Term: 1 << 49, Index: 7}}
 
 // marked returns a folder whose node has stored a mark for shard 2, and stopped.
 func marked(t *testing.T) (folder string) {

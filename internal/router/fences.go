@@ -10,12 +10,12 @@ import (
 
 // strayTime is how long after its deadline a stray is still feared. A leader whose
 // clock stood still may run it late, but one that stopped for longer than this has
-// lost its office.
+// lost its serving term.
 const strayTime = 750 * time.Millisecond
 
 // fences keep a stream's calls on a partition from overtaking a stray: a copy of an
 // earlier write of theirs that was left in a cell, which may run it until its
-// deadline. That cell keeps the order by itself, from one office to the next. So
+// deadline. That cell keeps the order by itself, from one serving term to the next. So
 // only the way to any other is barred.
 type fences struct {
 	// ended are the strays of writes that ended as unknown.

@@ -26,9 +26,9 @@ func (m *Inquiry) Code(c *wire.Codec) {
 
 // Dispatch hands a call to a cell's leader.
 type Dispatch struct {
-	Number uint64
-	Office cell.Office
-	// Deadline is on the clock of the node that holds the office.
+	Number      uint64
+	ServingTerm cell.ServingTerm
+	// Deadline is on the clock of the node that holds the serving term.
 	Deadline   time.Duration
 	Incidental bool
 	Call       call.Call
@@ -39,7 +39,7 @@ type Dispatch struct {
 // Code implements wire.Value.
 func (m *Dispatch) Code(c *wire.Codec) {
 	wire.Int(c, &m.Number)
-	m.Office.Code(c)
+	m.ServingTerm.Code(c)
 	wire.Int(c, &m.Deadline)
 	c.Bool(&m.Incidental)
 	m.Call.Request.Code(c)

@@ -26,7 +26,7 @@ const (
 	bypassTime = lane.Staleness + lane.Staleness/32
 )
 
-// A route is the way to one shard. Its calls go to one office at a time: before
+// A route is the way to one shard. Its calls go to one serving term at a time: before
 // it turns to another, all that it sent must have ended or come back.
 type route struct {
 	*Router
@@ -148,11 +148,11 @@ func (rt *route) send(f *Flight) {
 	rt.fences.sent(f, rt.target.region)
 	job.Deadline = f.deadline - replyMargin
 	if rt.target.node == rt.self.ID {
-		rt.env.Cell(rt.shard).Submit(rt.target.office, job)
+		rt.env.Cell(rt.shard).Submit(rt.target.servingTerm, job)
 		return
 	}
 	m := &rt.dispatch
-	*m = Dispatch{Number: f.number, Office: rt.target.office, Deadline: max(0, rt.contacts[rt.target.region].clock.translate(job.Deadline))}
+	*m = Dispatch{Number: f.number, ServingTerm: rt.target.servingTerm, Deadline: max(0, rt.contacts[rt.target.region].clock.translate(job.Deadline))}
 	m.Call.Request = job.Request
 	// Another region's copy may lack what this one has shown, so reads go on to the
 	// home. For those that no home can answer, that cell catches up first.

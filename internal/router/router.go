@@ -77,13 +77,13 @@ func (r *Router) TryRead(c *call.Call) bool {
 	return r.tryRead(shard, c, nil, cell.OnDisk)
 }
 
-func (r *Router) tryRead(shard topology.Shard, c *call.Call, office *cell.Office, reach cell.Reach) bool {
+func (r *Router) tryRead(shard topology.Shard, c *call.Call, servingTerm *cell.ServingTerm, reach cell.Reach) bool {
 	replica := r.env.Cell(shard)
 	if replica == nil || !c.Kind.Local() {
 		return false
 	}
 	hash := partition.Hash(c.Partition)
-	return !r.busy.has(c.Stream, hash) && replica.TryRead(c, hash, office, reach)
+	return !r.busy.has(c.Stream, hash) && replica.TryRead(c, hash, servingTerm, reach)
 }
 
 // A Flight is a call in a router's care.

@@ -17,7 +17,7 @@ const clockEvery = 16
 // reuses. Otherwise the message must go on to Receive.
 func (r *Router) Intercept(shard topology.Shard, m *Dispatch, outcome *Outcome) (answered bool) {
 	c := &m.Call
-	if c.Reply = outcome.Result.Reply[:0]; !m.Incidental && r.cluster.ShardOf(c.Slot) == shard && r.tryRead(shard, c, &m.Office, cell.InMemory) {
+	if c.Reply = outcome.Result.Reply[:0]; !m.Incidental && r.cluster.ShardOf(c.Slot) == shard && r.tryRead(shard, c, &m.ServingTerm, cell.InMemory) {
 		*outcome = Outcome{Number: m.Number, Result: c.Result}
 		if m.Number%clockEvery == 0 {
 			outcome.Clock = r.env.Now()
@@ -45,14 +45,14 @@ func (r *Router) onDispatch(from topology.NodeID, shard topology.Shard, m *Dispa
 		Deadline: min(m.Deadline, m.arrived+call.Timeout), Incidental: m.Incidental,
 	}
 	switch replica, now := r.env.Cell(shard), r.env.Now(); {
-	case replica == nil || r.cluster.ShardOf(m.Call.Slot) != shard || !replica.Holds(m.Office):
+	case replica == nil || r.cluster.ShardOf(m.Call.Slot) != shard || !replica.Holds(m.ServingTerm):
 		g.Returned()
 	case r.patience.RunsOut(now-m.arrived, now):
 		g.Finished(m.Call.Kind.Failure(false, overloaded))
 	case now >= m.Deadline:
 		g.Finished(m.Call.Kind.Failure(false, "the call reached the shard's replica too late"))
 	default:
-		replica.Submit(m.Office, &g.job)
+		replica.Submit(m.ServingTerm, &g.job)
 	}
 }
 

@@ -12,16 +12,16 @@ const (
 	locateInterval = 40 * time.Millisecond
 	// trustTime, beyond a round trip, is how long a silent leader is believed in.
 	trustTime = 300 * time.Millisecond
-	// electionPatience is how long calls wait for the local cell to get a leader
+	// electionTimeout is how long calls wait for the local cell to get a leader
 	// before they go to another region.
-	electionPatience = 700 * time.Millisecond
+	electionTimeout = 700 * time.Millisecond
 )
 
 // target is where a route's calls go.
 type target struct {
-	region topology.Region
-	node   topology.NodeID
-	office cell.Office
+	region      topology.Region
+	node        topology.NodeID
+	servingTerm cell.ServingTerm
 }
 
 // contact is the last word from a cell's leader.
@@ -29,7 +29,7 @@ type contact struct {
 	target
 	serving bool
 	members []topology.NodeID
-	heardAt time.Duration // zero once the office has returned a call
+	heardAt time.Duration // zero once the serving term has returned a call
 	clock   reading
 }
 
@@ -42,8 +42,8 @@ func (rt *route) onAnnouncement(from topology.NodeID, m *cell.Announcement) {
 		return
 	}
 	// A cell that was founded again may have started from a lower term.
-	if c, now := &rt.contacts[m.Region], rt.env.Now(); !m.Office.Before(c.office) || !rt.trusts(c, now) {
-		if announced := (target{m.Region, from, m.Office}); announced != c.target {
+	if c, now := &rt.contacts[m.Region], rt.env.Now(); !m.ServingTerm.Before(c.servingTerm) || !rt.trusts(c, now) {
+		if announced := (target{m.Region, from, m.ServingTerm}); announced != c.target {
 			*c = contact{target: announced}
 		}
 		c.serving, c.members, c.heardAt = m.Serving, m.Members, now
@@ -57,7 +57,7 @@ func (rt *route) onAnnouncement(from topology.NodeID, m *cell.Announcement) {
 func (rt *route) trusts(c *contact, now time.Duration) bool {
 	if c.node == rt.self.ID {
 		replica := rt.env.Cell(rt.shard)
-		return replica != nil && replica.Holds(c.office)
+		return replica != nil && replica.Holds(c.servingTerm)
 	}
 	return c.heardAt != 0 && now-c.heardAt < rt.rtt(c.region)+trustTime
 }
@@ -79,7 +79,7 @@ func (rt *route) choose(now time.Duration) (chosen target, ok bool) {
 	if rt.lostAt == 0 {
 		rt.lostAt = now
 	}
-	if rt.orders || !known && now-rt.lostAt < electionPatience {
+	if rt.orders || !known && now-rt.lostAt < electionTimeout {
 		rt.locate(rt.regions[:1], now)
 		return target{}, false
 	}

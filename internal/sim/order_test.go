@@ -60,7 +60,7 @@ func (w *world) stall(from, to *process, d time.Duration) {
 	}
 }
 
-// A call is held up between a gateway and a leader that stays in office. Its time
+// A call is held up between a gateway and a leader that goes on serving. Its time
 // used to start when it arrived.
 func TestDelayedCall(t *testing.T) {
 	play(t, func(w *world) {
@@ -96,7 +96,7 @@ func TestDelayedMove(t *testing.T) {
 	})
 }
 
-// The write is given up on for the cell's next office, which would keep it in its
+// The write is given up on for the cell's next serving term, which would keep it in its
 // place. But the connection's next write goes through another region.
 func TestWriteLeftWithAFormerLeaderHoldsUpTheWayToOtherCells(t *testing.T) {
 	play(t, func(w *world) {

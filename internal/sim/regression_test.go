@@ -132,9 +132,9 @@ func TestOnceWriteLeftInAnotherCellHoldsUpItsConnection(t *testing.T) {
 	})
 }
 
-// A replica that led again used to repeat the orders of its last office, although
+// A replica that led again used to repeat the orders of its last serving term, although
 // their connections had gone on through the leader in between.
-func TestLeaderDoesNotRepeatOrdersFromItsLastOffice(t *testing.T) {
+func TestLeaderDoesNotRepeatOrdersFromItsLastServingTerm(t *testing.T) {
 	play(t, func(w *world) {
 		nodes, write := w.nodesIn(euNorth), w.connect(w.gateway(euNorth), w.homed(euWest, "user"))
 		w.must(write())

@@ -187,7 +187,7 @@ func (m *model) write() {
 	m.checkDependency(slot, state)
 	mutate(state, touched, m.random.IntN([]int{3, 3, 10, 80}[m.random.IntN(4)]))
 	if m.random.IntN(4) == 0 {
-		mark, size, undone := tx.Mark(), tx.WrittenBytes(), maps.Clone(state)
+		mark, size, undone := tx.Savepoint(), tx.WrittenBytes(), maps.Clone(state)
 		mutate(undone, map[string]bool{}, 5)
 		m.checkReads(slot, undone)
 		tx.DropMembers(m.prefix(Members))

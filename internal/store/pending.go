@@ -116,14 +116,14 @@ func (tx *Tx) write(op operation, space Space, key, value []byte) {
 // WrittenBytes returns the size of the uncommitted writes.
 func (tx *Tx) WrittenBytes() int { return tx.writtenBytes }
 
-// A Mark is a point in a transaction's writes.
-type Mark int
+// A Savepoint is a point in a transaction's writes.
+type Savepoint int
 
-// Mark returns the present point.
-func (tx *Tx) Mark() Mark { return Mark(len(tx.undo)) }
+// Savepoint returns the present point.
+func (tx *Tx) Savepoint() Savepoint { return Savepoint(len(tx.undo)) }
 
 // Rollback undoes the writes made since a mark.
-func (tx *Tx) Rollback(m Mark) {
+func (tx *Tx) Rollback(m Savepoint) {
 	for p := tx.pending; len(tx.undo) > int(m); {
 		w, replaced := pop(&p.queue), pop(&tx.undo)
 		if replaced.record != nil {

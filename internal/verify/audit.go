@@ -15,9 +15,9 @@ import (
 )
 
 const (
-	// recoveryPatience is how long a cluster may take to get over a fault.
-	recoveryPatience = 2 * time.Minute
-	auditors         = 32
+	// recoveryTimeout is how long a cluster may take to get over a fault.
+	recoveryTimeout = 2 * time.Minute
+	auditors        = 32
 )
 
 // audit reads the whole journal of every partition that was used: from its home,
@@ -45,7 +45,7 @@ func (r *recorder) audit(ctx context.Context) error {
 func (c *client) audit(ctx context.Context, partition string) error {
 	auditAt := func(level history.Level, region func() string) error {
 		q := request{Op: history.Op{Kind: history.Audit, Partition: partition, Level: level}}
-		return await(ctx, recoveryPatience, func() error {
+		return await(ctx, recoveryTimeout, func() error {
 			if e := c.endpointIn(region()); !c.send(ctx, e, q) {
 				return fmt.Errorf("%s does not answer a %s read of {%s}", e.Name, level, partition)
 			}
@@ -64,7 +64,7 @@ func (c *client) audit(ctx context.Context, partition string) error {
 // CompareReplicas waits until every shard has all its replicas, with equal content.
 // The target's endpoints must be all of the cluster's nodes, and nobody may write.
 func CompareReplicas(ctx context.Context, target *Target) error {
-	return await(ctx, recoveryPatience, func() error { return compareReplicas(target) })
+	return await(ctx, recoveryTimeout, func() error { return compareReplicas(target) })
 }
 
 func compareReplicas(target *Target) error {

@@ -73,7 +73,7 @@ func (c *Cluster) Fault(verb string, targets ...string) error {
 
 // AwaitReady waits until every node says that it is ready.
 func (c *Cluster) AwaitReady(ctx context.Context) error {
-	return await(ctx, recoveryPatience, func() error {
+	return await(ctx, recoveryTimeout, func() error {
 		var unready []error // all of them, since the first may only be waiting for another
 		for _, n := range c.Nodes {
 			if err := ready(ctx, n); err != nil {
@@ -129,7 +129,7 @@ func (c *Cluster) RestoreDisks(name string) error {
 
 // Admin sends HS.ADMIN to the first node of a region, until it is accepted.
 func (c *Cluster) Admin(ctx context.Context, region string, words ...string) error {
-	return await(ctx, recoveryPatience, func() error {
+	return await(ctx, recoveryTimeout, func() error {
 		_, err := c.Target().call(endpointsOf(c.NodesOf(region))[0], slices.Concat([]string{"HS.ADMIN"}, words)...)
 		return err
 	})

@@ -56,7 +56,7 @@ func (c *Cluster) StartGateway(ctx context.Context, region, binary string) (*Gat
 		return nil, err
 	}
 	g.process = command.Process
-	if err := await(ctx, recoveryPatience, ping); err != nil {
+	if err := await(ctx, recoveryTimeout, ping); err != nil {
 		return nil, errors.Join(err, g.Stop())
 	}
 	return g, nil

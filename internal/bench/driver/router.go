@@ -20,8 +20,8 @@ import (
 const (
 	refreshInterval       = time.Second
 	urgentRefreshInterval = 50 * time.Millisecond
-	// refreshPatience is short, so that a paused node delays a new map but little.
-	refreshPatience = 400 * time.Millisecond
+	// refreshTimeout is short, so that a paused node delays a new map but little.
+	refreshTimeout = 400 * time.Millisecond
 	// reviveInterval is the pause between attempts to reach a server that is down.
 	reviveInterval = 250 * time.Millisecond
 )
@@ -204,7 +204,7 @@ func (r *Router) refresh(ctx context.Context, region *region, conn net.Conn, s *
 			return nil
 		}
 	}
-	if err = conn.SetDeadline(time.Now().Add(refreshPatience)); err == nil {
+	if err = conn.SetDeadline(time.Now().Add(refreshTimeout)); err == nil {
 		_, err = region.readSlots(conn)
 	}
 	if err != nil {

@@ -2,7 +2,7 @@ package rejoining
 
 // hears reports whether a member's Raft would see a message of some term.
 func (x *step) hears(m *member, t term) bool {
-	return m.inRaft() && (!x.Formations || m.term.generation == t.generation)
+	return m.inRaft() && (!x.Bootstraps || m.term.generation == t.generation)
 }
 
 // favours reports whether a member finds a candidate's log good enough.

@@ -50,13 +50,13 @@ type member struct {
 	trust trust
 	term  term
 	floor log
-	// founding is what it knows of its generation's formation, until that is established.
+	// founding is what it knows of its generation's bootstrap, until that is established.
 	founding founding
-	// above is a generation that its next formation must get past.
+	// above is a generation that its next bootstrap must get past.
 	above generation
 
-	// invitations are the formations on their way to it that it could still accept.
-	invitations [2]formation
+	// invitations are the bootstraps on their way to it that it could still accept.
+	invitations [2]bootstrap
 	// It asks with a ticket if some answers are slow, and has given the answers in
 	// said to the holders of those tickets. So no member names another.
 	ticket uint8
@@ -82,7 +82,7 @@ type answer struct {
 	forgot   bool // known only to the model
 }
 
-type formation struct {
+type bootstrap struct {
 	generation generation
 	floor      log
 	founding

@@ -9,20 +9,20 @@ import (
 	"github.com/homestead-db/homestead/internal/wire"
 )
 
-// A Formation founds a generation, which is a Raft group of its own that starts from
+// A Bootstrap founds a generation, which is a Raft group of its own that starts from
 // the best of its founders' logs. Any member that cannot rejoin may send one.
 //
 // Only founders take part until the generation is established. So none of them can have
 // forgotten a vote in it, and the log of a member that was silent stays as it is. If that
 // one returns in time, all form again, and its log may turn out to be the best.
-type Formation struct {
+type Bootstrap struct {
 	Term Term
 	// Floor ends the best log.
 	Floor    Point
 	Founders []Founder
 }
 
-// A Founder is a member as it described itself. It accepts the formation only while that
+// A Founder is a member as it described itself. It accepts the bootstrap only while that
 // is still true, so an earlier generation can have committed nothing since.
 type Founder struct {
 	ID    topology.NodeID
@@ -32,7 +32,7 @@ type Founder struct {
 }
 
 // Code implements wire.Value.
-func (f *Formation) Code(c *wire.Codec) {
+func (f *Bootstrap) Code(c *wire.Codec) {
 	wire.Int(c, &f.Term)
 	f.Floor.Code(c)
 	wire.Slice(c, &f.Founders, math.MaxInt8, func(m *Founder, c *wire.Codec) {
@@ -43,7 +43,7 @@ func (f *Formation) Code(c *wire.Codec) {
 	})
 }
 
-func (f *Formation) founder(id topology.NodeID) *Founder {
+func (f *Bootstrap) founder(id topology.NodeID) *Founder {
 	if f != nil {
 		if i := slices.IndexFunc(f.Founders, func(m Founder) bool { return m.ID == id }); i >= 0 {
 			return &f.Founders[i]
@@ -52,8 +52,8 @@ func (f *Formation) founder(id topology.NodeID) *Founder {
 	return nil
 }
 
-// trust returns the best that a quorum of some voters brought to the formation.
-func (f *Formation) trust(voters []topology.NodeID, quorum int) Trust {
+// trust returns the best that a quorum of some voters brought to the bootstrap.
+func (f *Bootstrap) trust(voters []topology.NodeID, quorum int) Trust {
 	var trusts []Trust
 	for _, id := range voters {
 		if m := f.founder(id); m != nil {
@@ -67,19 +67,19 @@ func (f *Formation) trust(voters []topology.NodeID, quorum int) Trust {
 }
 
 // intactWithout reports whether the founders need no recovery, if all but one accept.
-func (f *Formation) intactWithout(one topology.NodeID, members Members) bool {
+func (f *Bootstrap) intactWithout(one topology.NodeID, members Members) bool {
 	rest := slices.DeleteFunc(slices.Clone(members.Voters), func(id topology.NodeID) bool { return id == one })
 	return f.trust(rest, members.quorum()) == Unbroken
 }
 
-// draftFormation returns a formation of this replica and the voters that have answered it.
+// draftBootstrap returns a bootstrap of this replica and the voters that have answered it.
 // Its term is only the highest of theirs.
-func (g *Group) draftFormation() *Formation {
+func (g *Group) draftBootstrap() *Bootstrap {
 	heard := map[topology.NodeID]*Welcome{g.self: g.describe()}
 	for id, a := range g.rejoin.answers {
 		heard[id] = a.Welcome
 	}
-	f, best := new(Formation), new(Welcome)
+	f, best := new(Bootstrap), new(Welcome)
 	for _, id := range g.members.Voters {
 		m := heard[id]
 		if m == nil || m.Life == 0 {
@@ -92,14 +92,14 @@ func (g *Group) draftFormation() *Formation {
 	}
 	f.Floor = best.Last
 	for i, m := range f.Founders {
-		if f.Floor.Before(m.Last) || heard[m.ID].Standing.Root != best.Standing.Root { // it is going to discard its data
+		if f.Floor.Before(m.Last) || heard[m.ID].Standing.RecoveryGeneration != best.Standing.RecoveryGeneration { // it is going to discard its data
 			f.Founders[i].Trust = Broken
 		}
 	}
 	return f
 }
 
-func (g *Group) form(f *Formation) {
+func (g *Group) form(f *Bootstrap) {
 	f.Term = max(f.Term.Generation(), g.rejoin.above).successor(g.env.Random())
 	g.logger.Info("re-forming the cell, which may have forgotten", "members_heard", len(f.Founders), "term", f.Term)
 	for _, m := range f.Founders {
@@ -107,13 +107,13 @@ func (g *Group) form(f *Formation) {
 			g.env.Send(m.ID, f)
 		}
 	}
-	g.onFormation(g.self, f)
+	g.onBootstrap(g.self, f)
 }
 
-func (g *Group) onFormation(from topology.NodeID, f *Formation) {
+func (g *Group) onBootstrap(from topology.NodeID, f *Bootstrap) {
 	m := f.founder(g.self)
 	if m != nil && m.Life == g.life && m.Last == g.lastKept() && f.Term > g.term && !g.retired && !g.ledByOtherThan(from) {
-		g.formation = f
+		g.bootstrap = f
 		g.enter(f.Term, f.Floor, f.Floor.Before(m.Last))
 	}
 }
@@ -144,7 +144,7 @@ func (g *Group) unasked() []topology.NodeID {
 // Trust returns the best that a quorum brought to a leader's provisional generation.
 func (g *Group) Trust() Trust {
 	absent := func(id topology.NodeID) bool { return !g.present(id) }
-	return g.formation.trust(slices.DeleteFunc(slices.Clone(g.members.Voters), absent), g.members.quorum())
+	return g.bootstrap.trust(slices.DeleteFunc(slices.Clone(g.members.Voters), absent), g.members.quorum())
 }
 
 // establishIfIntact makes a leader establish its generation as the continuation of the last,

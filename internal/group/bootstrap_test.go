@@ -45,7 +45,7 @@ func TestTheMarkMovesBeforeAnAcknowledgementLeaves(t *testing.T) {
 	}
 	r.Receive(1, &Raft{Ticket: r.nonce(), Type: raftpb.MsgApp, Term: 5, Entries: []*raftpb.Entry{newEntry(Point{5, 1}, raftpb.EntryNormal, nil)}})
 	r.Advance()
-	if r.sync(); r.marks[0] != (Mark{Unbroken, 5, Point{5, 1}}) {
+	if r.sync(); r.marks[0] != (AckWatermark{Unbroken, 5, Point{5, 1}}) {
 		t.Fatalf("the mark is %+v", r.marks[0])
 	}
 }
@@ -59,14 +59,14 @@ func TestTheBestLogIsChosenByRootThenStanding(t *testing.T) {
 	}
 }
 
-func TestAFormationIsAcceptedOnlyAsTheFounderDescribedItself(t *testing.T) {
+func TestABootstrapIsAcceptedOnlyAsTheFounderDescribedItself(t *testing.T) {
 	r := startReplica(t, memoryMarks{}, 5, 5)
 	for _, stale := range []Founder{{3, r.life + 1, Point{5, 2}, Rebooted}, {3, r.life, Point{5, 1}, Rebooted}} {
-		if r.Receive(1, &Formation{Term: later, Floor: Point{5, 2}, Founders: []Founder{stale}}); r.term == later {
+		if r.Receive(1, &Bootstrap{Term: later, Floor: Point{5, 2}, Founders: []Founder{stale}}); r.term == later {
 			t.Fatalf("the replica accepted a formation that lists it as %+v", stale)
 		}
 	}
-	r.Receive(1, &Formation{Term: later, Floor: Point{5, 2}, Founders: []Founder{{3, r.life, Point{5, 2}, Rebooted}}})
+	r.Receive(1, &Bootstrap{Term: later, Floor: Point{5, 2}, Founders: []Founder{{3, r.life, Point{5, 2}, Rebooted}}})
 	if !r.votes(later+1, Point{5, 2}) {
 		t.Fatal("the replica does not vote")
 	}

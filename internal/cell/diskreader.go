@@ -9,25 +9,25 @@ import (
 )
 
 const (
-	// A leader reads its disk on up to maxLoaders goroutines, each of which takes up
+	// A leader reads its disk on up to maxDiskReaders goroutines, each of which takes up
 	// to loadBatch tasks at a time. While loads are quick they only need a processor,
-	// and quickLoaders will do.
-	maxLoaders   = 32
-	quickLoaders = 2
-	loadBatch    = 16
-	// loadPatience is how long a queue for the disk may get before calls that would
+	// and quickDiskReaders will do.
+	maxDiskReaders   = 32
+	quickDiskReaders = 2
+	loadBatch        = 16
+	// loadTimeout is how long a queue for the disk may get before calls that would
 	// join it are refused.
-	loadPatience = 100 * time.Millisecond
+	loadTimeout = 100 * time.Millisecond
 
 	diskOverloaded = "overloaded: calls are arriving faster than the disk can be read"
 )
 
-// A loader reads the disk for a leader.
+// A diskReader reads the disk for a leader.
 //
 // The host's goroutine also sends every cell's heartbeats, so it must not wait for
 // a disk. Its transactions stay in memory. One that ends cold is set aside, and
-// runs again once the loader has fetched what it missed.
-type loader struct {
+// runs again once the disk reader has fetched what it missed.
+type diskReader struct {
 	queue   []loadTask
 	running int
 }
@@ -39,7 +39,7 @@ type loadTask struct {
 
 // inBackground queues work, after which done runs if the replica still leads.
 func (l *leader) inBackground(work, done func()) {
-	l.loader.queue = append(l.loader.queue, loadTask{l.env.Now(), work, done})
+	l.diskReader.queue = append(l.diskReader.queue, loadTask{l.env.Now(), work, done})
 }
 
 // fetch queues the loading of a cold transaction's misses.
@@ -51,12 +51,12 @@ func (l *leader) loading(misses store.Misses) (work func()) {
 
 // startLoads runs once a turn, so that the turn's tasks share goroutines.
 func (l *leader) startLoads() {
-	q, loaders := &l.loader, maxLoaders
+	q, diskReaders := &l.diskReader, maxDiskReaders
 	if l.store().Quick() {
-		loaders = quickLoaders
+		diskReaders = quickDiskReaders
 	}
-	for ; len(q.queue) > 0 && q.running < loaders; q.running++ {
-		n := min(1+(len(q.queue)-1)/(loaders-q.running), loadBatch)
+	for ; len(q.queue) > 0 && q.running < diskReaders; q.running++ {
+		n := min(1+(len(q.queue)-1)/(diskReaders-q.running), loadBatch)
 		batch := q.queue[:n:n]
 		q.queue = q.queue[n:]
 		l.env.Background(func() {
@@ -76,8 +76,8 @@ func (l *leader) startLoads() {
 }
 
 // congested reports that the disk is not keeping up.
-func (q *loader) congested(now time.Duration) bool {
-	return len(q.queue) > 0 && now-q.queue[0].queuedAt > loadPatience
+func (q *diskReader) congested(now time.Duration) bool {
+	return len(q.queue) > 0 && now-q.queue[0].queuedAt > loadTimeout
 }
 
 // An attempt counts the runs of something that may end cold.
@@ -110,7 +110,7 @@ func (c *Cell) endedCold(tx *store.Tx) bool {
 	return err != nil
 }
 
-// A diskRead is a ticket's read, run by the loader on a copy of the call.
+// A diskRead is a ticket's read, run by the disk reader on a copy of the call.
 type diskRead struct {
 	call   call.Call
 	result readResult
@@ -131,22 +131,22 @@ func (l *leader) readLocally(t *ticket) readResult {
 	return behind
 }
 
-// readFromDisk has the loader run a ticket's read.
+// readFromDisk has the disk reader run a ticket's read.
 func (l *leader) readFromDisk(t *ticket) (ended bool) {
 	r, v, hash := &diskRead{call: call.Call{Request: t.Request}}, l.viewFor(t), t.Hash
 	t.diskRead = r
 	return l.suspend(t, func() { r.result = l.read(v, &r.call, hash, OnDisk) })
 }
 
-// loadFor has the loader fetch what a ticket's transaction missed.
+// loadFor has the disk reader fetch what a ticket's transaction missed.
 func (l *leader) loadFor(t *ticket, misses store.Misses) (ended bool) {
 	t.attempts = t.attempts.next(misses)
 	return l.suspend(t, l.loading(misses))
 }
 
-// suspend holds a ticket until the loader has done some work, or else refuses it.
+// suspend holds a ticket until the disk reader has done some work, or else refuses it.
 func (l *leader) suspend(t *ticket, work func()) (ended bool) {
-	if now := l.env.Now(); l.loader.congested(now) || now >= t.Deadline {
+	if now := l.env.Now(); l.diskReader.congested(now) || now >= t.Deadline {
 		l.finish(t, t.Kind.Failure(false, diskOverloaded))
 		return true
 	}

@@ -17,12 +17,12 @@ const (
 	forwardedReplyBytes = 32 << 20
 )
 
-// A desk is where one tenure of an owned lane takes orders.
+// A sequencer is where one tenure of an owned lane takes orders.
 //
 // It runs each against the applied state plus the lane's unapplied entries, and
-// adds the effects to the lane's next entry. Nothing waits at the desk, so one
+// adds the effects to the lane's next entry. Nothing waits at the sequencer, so one
 // user's writes cross the slow link together.
-type desk struct {
+type sequencer struct {
 	*leader
 	lane    lane.ID
 	tenure  lane.Position
@@ -36,11 +36,11 @@ type desk struct {
 	named     lane.Vector // the handoffs that earlier entries have named
 	waiting   topology.RegionSet
 
-	next    map[uint64]uint64 // the sequence number that each channel sends next
-	lobby   lobby
-	replies []reply // in order of position
-	turns   uint64  // see answer.Turn
-	backlog backlog
+	next      map[uint64]uint64 // the sequence number that each channel sends next
+	waitQueue waitQueue
+	replies   []reply // in order of position
+	turns     uint64  // see answer.Turn
+	backlog   backlog
 
 	shipments []shipment
 }
@@ -50,23 +50,23 @@ type reply struct {
 	answer
 }
 
-func (l *leader) newDesk(id lane.ID, tenure lane.Position) *desk {
-	return &desk{
+func (l *leader) newSequencer(id lane.ID, tenure lane.Position) *sequencer {
+	return &sequencer{
 		leader: l, lane: id, tenure: tenure, pending: l.store().NewPending(),
-		next: make(map[uint64]uint64), lobby: lobby{queues: make(map[uint64][]parkedOrder)},
+		next: make(map[uint64]uint64), waitQueue: waitQueue{queues: make(map[uint64][]parkedOrder)},
 	}
 }
 
-// current reports whether the desk's tenure still runs.
-func (d *desk) current() bool { return d.desk(d.lane) == d }
+// current reports whether the sequencer's tenure still runs.
+func (d *sequencer) current() bool { return d.sequencer(d.lane) == d }
 
 // nextPosition returns the position of the entry that writes are going into.
-func (d *desk) nextPosition() lane.Position { return d.envoy.Head(d.lane) + 1 }
+func (d *sequencer) nextPosition() lane.Position { return d.replicator.Head(d.lane) + 1 }
 
 // receive takes an order from another region.
-func (d *desk) receive(from topology.Region, o *order) {
+func (d *sequencer) receive(from topology.Region, o *order) {
 	if o.Sequence != 0 {
-		if !d.envoy.Stamped(o.Expiry) {
+		if !d.replicator.Stamped(o.Expiry) {
 			return // it will be sent again, once the sender has heard from this leader
 		}
 		if next := max(d.next[o.Ticket.Channel], o.Floor, 1); o.Sequence != next {
@@ -79,7 +79,7 @@ func (d *desk) receive(from topology.Region, o *order) {
 	}
 }
 
-// A runResult says whether a desk is done with an order, or what it has to wait for.
+// A runResult says whether a sequencer is done with an order, or what it has to wait for.
 type runResult uint8
 
 const (
@@ -91,7 +91,7 @@ const (
 
 // run carries out an order. It has a ticket if it comes from this cell, and roll is
 // the first roll call since it arrived.
-func (d *desk) run(from topology.Region, o *order, t *ticket, a attempt, roll rollNumber) runResult {
+func (d *sequencer) run(from topology.Region, o *order, t *ticket, a attempt, roll rollNumber) runResult {
 	r, tx := o.Request, &d.scratch.tx
 	logged := o.Sequence != 0
 	if r.Kind == call.StrongRead && !logged && !d.roll.passed(roll) {
@@ -133,7 +133,7 @@ func (d *desk) run(from topology.Region, o *order, t *ticket, a attempt, roll ro
 
 	// The lane has the last word on a logged order, so any result will do. A read
 	// has only the lease to show that no other region has written meanwhile.
-	if !logged && !d.envoy.Leased(d.lane) {
+	if !logged && !d.replicator.Leased(d.lane) {
 		if t != nil {
 			d.recallTicket(t)
 		}
@@ -149,7 +149,7 @@ func (d *desk) run(from topology.Region, o *order, t *ticket, a attempt, roll ro
 		position = d.nextPosition()
 		d.openEntry()
 	case awaited > position:
-		position = d.envoy.Head(d.lane)
+		position = d.replicator.Head(d.lane)
 	}
 	if t != nil {
 		d.settleLocally(t, result, position)
@@ -164,9 +164,9 @@ func (d *desk) run(from topology.Region, o *order, t *ticket, a attempt, roll ro
 
 // execute runs an order's request in the open transaction, unless it is too early to
 // know the date, or the speed of a link, and it needs that.
-func (d *desk) execute(from topology.Region, o *order, t *ticket, header *partition.Header, hash uint64, result *receipt) (early bool) {
+func (d *sequencer) execute(from topology.Region, o *order, t *ticket, header *partition.Header, hash uint64, result *receipt) (early bool) {
 	r, tx := o.Request, &d.scratch.tx
-	if from != d.self.Region && r.Kind.Changes() && (d.env.Now() >= o.Expiry.Time || !d.envoy.Stamped(o.Expiry)) {
+	if from != d.self.Region && r.Kind.Changes() && (d.env.Now() >= o.Expiry.Time || !d.replicator.Stamped(o.Expiry)) {
 		d.logger.Debug("refusing a write that arrived after its deadline")
 		result.Outcome, result.Reply = call.Refused, []byte("the write reached the partition's home too late")
 		return false
@@ -190,7 +190,7 @@ func (d *desk) execute(from topology.Region, o *order, t *ticket, header *partit
 		}
 		return false
 	}
-	start, now := tx.Mark(), d.env.Now()
+	start, now := tx.Savepoint(), d.env.Now()
 	env := d.programEnv(r.Partition, d.env.Random(), now)
 	env.Full = d.barredBy(r, now)
 	reply, report := d.scratch.runner.Run(&r.Program, tx, env, result.Reply)
@@ -211,7 +211,7 @@ func (d *desk) execute(from topology.Region, o *order, t *ticket, header *partit
 
 // commit adds the open transaction's writes to the next entry, which must then
 // be applied after the handoff that brought the partition here.
-func (d *desk) commit(header *partition.Header) {
+func (d *sequencer) commit(header *partition.Header) {
 	d.entry.Effects = d.pending.Commit(&d.scratch.tx, uint64(d.nextPosition()), d.entry.Effects)
 	d.openEntry()
 	if header.At > d.named[header.From] {
@@ -219,7 +219,7 @@ func (d *desk) commit(header *partition.Header) {
 	}
 }
 
-func (d *desk) settleLocally(t *ticket, result *receipt, position lane.Position) {
+func (d *sequencer) settleLocally(t *ticket, result *receipt, position lane.Position) {
 	t.result, t.position = result, position
 	if ch := t.channel; result.Outcome == call.Answered && position > d.lanes.Logs[d.lane].Applied {
 		ch.settling = append(ch.settling, t)
@@ -230,7 +230,7 @@ func (d *desk) settleLocally(t *ticket, result *receipt, position lane.Position)
 	}
 }
 
-func (d *desk) settleRemotely(from topology.Region, logged bool, result *receipt, position lane.Position) {
+func (d *sequencer) settleRemotely(from topology.Region, logged bool, result *receipt, position lane.Position) {
 	if logged {
 		d.entry.Receipts, d.bytes = append(d.entry.Receipts, *result), d.bytes+len(result.Reply)
 		d.waiting = d.waiting.With(from)
@@ -246,15 +246,15 @@ func (d *desk) settleRemotely(from topology.Region, logged bool, result *receipt
 	}
 }
 
-func (d *desk) openEntry() { d.open, d.urgency = true, max(d.urgency, Pressing) }
+func (d *sequencer) openEntry() { d.open, d.urgency = true, max(d.urgency, Pressing) }
 
 // closeEntry appends the gathered writes to the lane.
-func (d *desk) closeEntry() {
+func (d *sequencer) closeEntry() {
 	if !d.open {
 		return
 	}
 	size := len(d.entry.Effects) + d.bytes + 24*len(d.entry.Receipts) + 16
-	d.envoy.Append(d.lane, d.after, d.format.Append(make([]byte, 0, size), &d.entry), d.waiting)
+	d.replicator.Append(d.lane, d.after, d.format.Append(make([]byte, 0, size), &d.entry), d.waiting)
 	d.backlog.appended(size + d.heldBytes)
 	d.heldBytes = 0
 	effects := d.entry.Effects[:0]
@@ -265,7 +265,7 @@ func (d *desk) closeEntry() {
 }
 
 // applied acts on the lane having been applied up to a position.
-func (d *desk) applied(position lane.Position) {
+func (d *sequencer) applied(position lane.Position) {
 	d.pending.Release(uint64(position))
 	d.backlog.applied()
 	for len(d.replies) > 0 && d.replies[0].Position <= position {

@@ -9,7 +9,7 @@ import (
 	"github.com/homestead-db/homestead/internal/wire"
 )
 
-// Env is what an envoy needs from its cell.
+// Env is what a replicator needs from its cell.
 type Env interface {
 	// Now reads a monotonic clock, on which zero is long ago.
 	Now() time.Duration
@@ -19,14 +19,14 @@ type Env interface {
 	// Delay returns how long records are waiting to be applied.
 	Delay() time.Duration
 	// Propose appends a record to the cell's log. Records are applied in order,
-	// and none is lost while the envoy lasts.
+	// and none is lost while the replicator lasts.
 	Propose(record wire.Value)
 	// Send may lose, repeat or reorder messages. SendBulk is for those that must
 	// not delay the others.
 	Send(to topology.Region, message wire.Value)
 	SendBulk(to topology.Region, message wire.Value)
 	// ReadBack reads the sources, or the first few, from the cell's log in the background.
-	// It calls done unless the envoy has ended.
+	// It calls done unless the replicator has ended.
 	ReadBack(sources []Source, maxBytes int, done func(Archive))
 	// Link returns the way from a region, which the node's cells share to catch up.
 	Link(from topology.Region) *flow.Link
@@ -56,10 +56,10 @@ type Env interface {
 // An Archive returns the records at a source that was read back, or else none.
 type Archive func(Source) []wire.Value
 
-// An Envoy speaks for a cell to the other regions, for as long as one replica
+// A Replicator speaks for a cell to the other regions, for as long as one replica
 // leads it. Its cell calls Receive, Applied and Tick as things happen, and
 // Flush once it has dealt with them.
-type Envoy struct {
+type Replicator struct {
 	env     Env
 	state   *State
 	cluster *topology.Cluster
@@ -84,7 +84,7 @@ type Envoy struct {
 	takeovers Takeovers
 }
 
-// track is an envoy's work on one lane.
+// track is a replicator's work on one lane.
 type track struct {
 	id  ID
 	log *Log
@@ -103,10 +103,10 @@ type track struct {
 	quietUntil time.Duration // before which it supports no new bid
 }
 
-// NewEnvoy starts an envoy. The state must reflect all that earlier leaders of
+// NewReplicator starts a replicator. The state must reflect all that earlier leaders of
 // the cell committed.
-func NewEnvoy(cluster *topology.Cluster, state *State, batchBytes int, env Env, logger *slog.Logger) *Envoy {
-	e := &Envoy{
+func NewReplicator(cluster *topology.Cluster, state *State, batchBytes int, env Env, logger *slog.Logger) *Replicator {
+	e := &Replicator{
 		env: env, state: state, cluster: cluster, logger: logger,
 		self: state.Region, id: env.Random() | 1, batchBytes: batchBytes,
 	}
@@ -128,10 +128,10 @@ func NewEnvoy(cluster *topology.Cluster, state *State, batchBytes int, env Env, 
 }
 
 // active reports whether the cell takes full part in the protocol.
-func (e *Envoy) active() bool { return !e.InDoubt() && !e.state.Loading }
+func (e *Replicator) active() bool { return !e.InDoubt() && !e.state.Loading }
 
 // Receive handles one of this package's messages.
-func (e *Envoy) Receive(from topology.Region, message wire.Value) {
+func (e *Replicator) Receive(from topology.Region, message wire.Value) {
 	p := e.peer(from)
 	if p == nil {
 		return
@@ -139,35 +139,35 @@ func (e *Envoy) Receive(from topology.Region, message wire.Value) {
 	switch m := message.(type) {
 	case *Beacon:
 		e.onBeacon(p, m)
-	case *Inquiry:
-		e.onInquiry(p, m)
+	case *RecoveryRequest:
+		e.onRecoveryRequest(p, m)
 	case *Report:
 		e.onReport(p, m)
 	case *Batch:
 		onLane(e, m.Lane, p, m, e.onBatch)
-	case *Tail:
-		onLane(e, m.Lane, p, m, e.onTail)
+	case *LogEnd:
+		onLane(e, m.Lane, p, m, e.onLogEnd)
 	case *Waybill:
 		onLane(e, m.Lane, p, m, e.onWaybill)
 	case *Ack:
 		onLane(e, m.Lane, p, m, e.onAck)
 	case *Fetch:
 		onLane(e, m.Lane, p, m, e.onFetch)
-	case *Bid:
-		onLane(e, m.Lane, p, m, e.onBid)
-	case *Consent:
-		onLane(e, m.Lane, p, m, e.onConsent)
+	case *Prepare:
+		onLane(e, m.Lane, p, m, e.onPrepare)
+	case *Promise:
+		onLane(e, m.Lane, p, m, e.onPromise)
 	}
 }
 
-func onLane[M any](e *Envoy, id ID, from *peer, message M, handle func(*track, *peer, M)) {
+func onLane[M any](e *Replicator, id ID, from *peer, message M, handle func(*track, *peer, M)) {
 	if int(id) < len(e.lanes) {
 		handle(e.lanes[id], from, message)
 	}
 }
 
-// Applied tells the envoy that State has taken a record.
-func (e *Envoy) Applied(record wire.Value, accepted bool) {
+// Applied tells the replicator that State has taken a record.
+func (e *Replicator) Applied(record wire.Value, accepted bool) {
 	switch r := record.(type) {
 	case *Batch:
 		e.stored(e.lanes[r.Lane], r, accepted)
@@ -175,7 +175,7 @@ func (e *Envoy) Applied(record wire.Value, accepted bool) {
 		e.superseded = false
 		e.startRecovery()
 	case *Forsaken:
-		e.env.Reform(0) // for all else that this envoy knows is out of date
+		e.env.Reform(0) // for all else that this replicator knows is out of date
 		return
 	}
 	for _, t := range e.lanes {
@@ -186,7 +186,7 @@ func (e *Envoy) Applied(record wire.Value, accepted bool) {
 }
 
 // Tick acts on the passing of time. It wants a call every 10 ms or so.
-func (e *Envoy) Tick() {
+func (e *Replicator) Tick() {
 	now := e.env.Now()
 	if !e.env.Leads() {
 		return
@@ -208,7 +208,7 @@ func (e *Envoy) Tick() {
 }
 
 // Flush sends what has become due.
-func (e *Envoy) Flush() {
+func (e *Replicator) Flush() {
 	now, leads := e.env.Now(), e.env.Leads()
 	for _, t := range e.lanes {
 		t.fresh.advance(t.log)
@@ -230,7 +230,7 @@ func (e *Envoy) Flush() {
 	}
 }
 
-func (e *Envoy) peer(region topology.Region) *peer {
+func (e *Replicator) peer(region topology.Region) *peer {
 	for _, p := range e.peers {
 		if p.region == region {
 			return p

@@ -8,12 +8,12 @@ import (
 	"github.com/homestead-db/homestead/internal/topology"
 )
 
-// maxParked bounds the orders in a lobby.
+// maxParked bounds the orders in a wait queue.
 const maxParked = 16384
 
-// A lobby holds other regions' orders that a desk cannot run yet. Each partition
-// has a queue, whose first order waits for the loader, a handoff or other nodes' word.
-type lobby struct {
+// A wait queue holds other regions' orders that a sequencer cannot run yet. Each partition
+// has a queue, whose first order waits for the disk reader, a handoff or other nodes' word.
+type waitQueue struct {
 	queues map[uint64][]parkedOrder // by the partition's hash
 	count  int
 	// stalled are the partitions that wait for word.
@@ -30,14 +30,14 @@ type parkedOrder struct {
 
 // take runs another region's order, or parks it. One that finds no room is
 // dropped, and its sender ends it as unknown.
-func (d *desk) take(p parkedOrder) {
+func (d *sequencer) take(p parkedOrder) {
 	hash := partition.Hash(p.order.Request.Partition)
-	queue := d.lobby.queues[hash]
+	queue := d.waitQueue.queues[hash]
 	result := needsHandoff
 	if queue == nil {
 		result = d.run(p.from, p.order, nil, p.attempts, p.roll)
 	}
-	if result == dealtWith || d.lobby.count >= maxParked {
+	if result == dealtWith || d.waitQueue.count >= maxParked {
 		return
 	}
 	if result == needsLoad {
@@ -46,19 +46,19 @@ func (d *desk) take(p parkedOrder) {
 		p.attempts = p.attempts.next(misses)
 		d.fetch(misses, func() { d.unpark(hash) })
 	} else if result == needsWord {
-		d.lobby.stalled = append(d.lobby.stalled, hash)
+		d.waitQueue.stalled = append(d.waitQueue.stalled, hash)
 	} else if queue == nil {
 		d.logger.Debug("parking an order that overtook its handoff")
 	}
-	d.lobby.queues[hash] = append(queue, p)
-	d.lobby.count++
+	d.waitQueue.queues[hash] = append(queue, p)
+	d.waitQueue.count++
 }
 
 // unpark tries a partition's orders again, except for those whose time is up.
-func (d *desk) unpark(hash uint64) {
-	queue := d.lobby.queues[hash]
-	delete(d.lobby.queues, hash)
-	d.lobby.count -= len(queue)
+func (d *sequencer) unpark(hash uint64) {
+	queue := d.waitQueue.queues[hash]
+	delete(d.waitQueue.queues, hash)
+	d.waitQueue.count -= len(queue)
 	for _, p := range queue {
 		if d.current() && d.env.Now() < p.until {
 			d.take(p)
@@ -68,10 +68,10 @@ func (d *desk) unpark(hash uint64) {
 
 // retryStalled tries the orders again that were waiting for other nodes' word.
 func (l *leader) retryStalled() {
-	for _, d := range l.desks {
+	for _, d := range l.sequencers {
 		if d != nil {
-			stalled := d.lobby.stalled
-			d.lobby.stalled = nil
+			stalled := d.waitQueue.stalled
+			d.waitQueue.stalled = nil
 			for _, hash := range stalled {
 				d.unpark(hash)
 			}
@@ -79,9 +79,9 @@ func (l *leader) retryStalled() {
 	}
 }
 
-func (d *desk) expireParked(now time.Duration) {
+func (d *sequencer) expireParked(now time.Duration) {
 	var expired []uint64
-	for hash, queue := range d.lobby.queues {
+	for hash, queue := range d.waitQueue.queues {
 		if now >= queue[0].until {
 			expired = append(expired, hash)
 		}
