@@ -12,7 +12,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/homestead-db/homestead/internal/resp"
+	"github.com/homestead-db/homestead/internal/redis/resp"
 )
 
 const (

@@ -10,8 +10,8 @@ import (
 	"testing"
 
 	"github.com/homestead-db/homestead/client"
-	"github.com/homestead-db/homestead/internal/dev"
-	"github.com/homestead-db/homestead/internal/dev/devtest"
+	"github.com/homestead-db/homestead/internal/lab/dev"
+	"github.com/homestead-db/homestead/internal/lab/dev/devtest"
 )
 
 // examples stands in for the testing.TB that devtest needs and examples lack.

@@ -34,7 +34,7 @@ The 5 ms window is the cheapest, by 13%, but adds 4 to 7 ms to a p99 that has ab
 Each node still kept its own pace, by then 3.5, 5 and 10 ms. So it synced for its own proposals, and again for each leader that it followed: 615 times a second, at only 110,000 operations a second.
 
 - **Each on its own**, as above (`a400ca2`).
-- **Shared rounds** (`f81438e`). A node that is sent entries must sync anyway, so it makes its own proposals then, and holds the sync for up to 1 ms for its other neighbours' entries. The nodes fall into step. Go's timers can be late by that whole millisecond, so the loop's timer became a timerfd ([`internal/alarm`](../internal/alarm)).
+- **Shared rounds** (`f81438e`). A node that is sent entries must sync anyway, so it makes its own proposals then, and holds the sync for up to 1 ms for its other neighbours' entries. The nodes fall into step. Go's timers can be late by that whole millisecond, so the loop's timer became a timerfd ([`internal/sys/alarm`](../internal/sys/alarm)).
 - **A grid on the wall clock**, with every node proposing at the same instants. It was not built, since it needs clocks that agree to a fraction of a millisecond.
 
 The two commits ran alternately, three times each, on a 32-vCPU AMD EPYC virtual machine. Twelve other commits lie between them, and the timer was not timed apart from the rounds.
@@ -95,4 +95,4 @@ We had hoped for the gain at no cost, but rounds settle near the shortest interv
 
 They are 13 to 19% cheaper at a low rate, where syncs and wake-ups are most of the cost, and about level at a high one. They need no clock in common.
 
-So an idle node proposes at once. A busy one begins a [round](../internal/host/round.go) after 3 ms for a partner's batch, 5 ms for its own writes, and 10 ms if nobody is waiting. It joins a neighbour's once its own is 2.3 ms old. One sync covers what it leads and what it follows. One follower is sent entries at once and the other at each tick, and far regions get a batch every 20 ms.
+So an idle node proposes at once. A busy one begins a [round](../internal/core/host/round.go) after 3 ms for a partner's batch, 5 ms for its own writes, and 10 ms if nobody is waiting. It joins a neighbour's once its own is 2.3 ms old. One sync covers what it leads and what it follows. One follower is sent entries at once and the other at each tick, and far regions get a batch every 20 ms.

@@ -2,7 +2,7 @@
 
 ## The problem
 
-A client that does not pipeline pays for system calls and little else. `BenchmarkRequests` in `internal/server`, on one core with a backend that does nothing, put a read at 0.14 µs in a pipeline of 256, and at 11.8 µs on one of 5,000 unpipelined connections (both include the client's work).
+A client that does not pipeline pays for system calls and little else. `BenchmarkRequests` in `internal/redis/server`, on one core with a backend that does nothing, put a read at 0.14 µs in a pipeline of 256, and at 11.8 µs on one of 5,000 unpipelined connections (both include the client's work).
 
 Go's usual loop makes three system calls for such a request: a read, a write, and a second read that finds nothing and parks the goroutine. It also pins a buffer to every parked connection.
 

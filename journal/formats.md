@@ -28,7 +28,7 @@ The directory was already replicated, gossiped and changed by compare-and-set, s
 
 ## Cost
 
-`BenchmarkFrame` in `internal/host` codes a frame of eight replies of 100 bytes. These are the least of 80 alternate runs of 20 ms on a busy 32-vCPU virtual machine, with the medians in brackets.
+`BenchmarkFrame` in `internal/core/host` codes a frame of eight replies of 100 bytes. These are the least of 80 alternate runs of 20 ms on a busy 32-vCPU virtual machine, with the medians in brackets.
 
 | ns a frame | v0.2.0 | With versions |
 |---|---|---|

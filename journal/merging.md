@@ -40,4 +40,4 @@ A cell waits two seconds for an ordinary copy before it merges.
 
 ## How it is checked
 
-`TestAMergeHasWhatEitherCopyHadApplied` draws 600 histories with moves, large values, expiry and `ONCE` records. It cuts a first merge short anywhere, lets the source go on, merges again, and compares digests with a copy that applied both vectors. Scripts in `internal/sim/merge_test.go` run it through Raft, with crashes. It is not in the model, which has no copies of data.
+`TestAMergeHasWhatEitherCopyHadApplied` draws 600 histories with moves, large values, expiry and `ONCE` records. It cuts a first merge short anywhere, lets the source go on, merges again, and compares digests with a copy that applied both vectors. Scripts in `internal/lab/sim/merge_test.go` run it through Raft, with crashes. It is not in the model, which has no copies of data.

@@ -2,7 +2,7 @@
 
 ## The problem
 
-A rule that no test needs is either useless or untested, and a passing simulation cannot say which. So each rule of the protocol was removed once, in a copy, and the tests of `internal/lane`, `internal/group` and `internal/sim` were run. The two disk syncs were run against their own packages' tests.
+A rule that no test needs is either useless or untested, and a passing simulation cannot say which. So each rule of the protocol was removed once, in a copy, and the tests of `internal/core/lane`, `internal/core/group` and `internal/lab/sim` were run. The two disk syncs were run against their own packages' tests.
 
 ## The results
 

@@ -10,7 +10,7 @@ A write may take one round trip and 15 ms. TCP needs more than another round tri
 
 ## Method
 
-`go run ./internal/transport/lossbench`, as root. Two processes in network namespaces each send 400 frames a second over TLS, at random times, for 60 s after a warm-up of 20 s. A relay delays each IP packet, at an MTU of 1,500 without offloads, and nftables drops packets independently. The round trip is 60 ms unless stated.
+`go run ./internal/lab/lossbench`, as root. Two processes in network namespaces each send 400 frames a second over TLS, at random times, for 60 s after a warm-up of 20 s. A relay delays each IP packet, at an MTU of 1,500 without offloads, and nftables drops packets independently. The round trip is 60 ms unless stated.
 
 Lateness is the time from sending to delivery in order, less the link's delay. CPU is that of both processes, with the generator's timers, and without the kernel's receiving, which runs in the relay. Bytes are all those on the wire, for each byte of frames. Each row is one run of 48,000 frames. The host had 32 cores and other work, with load averages of 25 to 45, which accounts for a few milliseconds at p99.9.
 

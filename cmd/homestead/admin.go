@@ -13,7 +13,7 @@ import (
 	"github.com/redis/go-redis/v9/logging"
 	"github.com/spf13/cobra"
 
-	"github.com/homestead-db/homestead/internal/config"
+	"github.com/homestead-db/homestead/internal/node/config"
 )
 
 const (

@@ -12,11 +12,11 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/homestead-db/homestead/internal/bench"
-	"github.com/homestead-db/homestead/internal/bench/driver"
-	"github.com/homestead-db/homestead/internal/bench/results"
-	"github.com/homestead-db/homestead/internal/dev"
-	"github.com/homestead-db/homestead/internal/workload"
+	"github.com/homestead-db/homestead/internal/lab/bench"
+	"github.com/homestead-db/homestead/internal/lab/bench/driver"
+	"github.com/homestead-db/homestead/internal/lab/bench/results"
+	"github.com/homestead-db/homestead/internal/lab/dev"
+	"github.com/homestead-db/homestead/internal/lab/workload"
 )
 
 // benchFlags holds the flags that are not simply fields of bench.Options.

@@ -9,8 +9,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/homestead-db/homestead/internal/dev"
-	"github.com/homestead-db/homestead/internal/workload"
+	"github.com/homestead-db/homestead/internal/lab/dev"
+	"github.com/homestead-db/homestead/internal/lab/workload"
 )
 
 const defaultDevDir = "./homestead-dev"

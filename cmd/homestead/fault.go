@@ -8,7 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/homestead-db/homestead/internal/dev"
+	"github.com/homestead-db/homestead/internal/lab/dev"
 )
 
 func newFaultCommand() *cobra.Command {

@@ -7,7 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/homestead-db/homestead/internal/config"
+	"github.com/homestead-db/homestead/internal/node/config"
 )
 
 func newInitCommand() *cobra.Command {

@@ -7,9 +7,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/homestead-db/homestead/internal/config"
 	"github.com/homestead-db/homestead/internal/node"
-	"github.com/homestead-db/homestead/internal/openfiles"
+	"github.com/homestead-db/homestead/internal/node/config"
+	"github.com/homestead-db/homestead/internal/sys/openfiles"
 )
 
 func newNodeCommand() *cobra.Command {

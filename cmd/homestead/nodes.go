@@ -12,7 +12,7 @@ import (
 	"github.com/redis/go-redis/v9"
 	"github.com/spf13/cobra"
 
-	"github.com/homestead-db/homestead/internal/directory"
+	"github.com/homestead-db/homestead/internal/core/directory"
 )
 
 const (

@@ -11,7 +11,7 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/term"
 
-	"github.com/homestead-db/homestead/internal/server"
+	"github.com/homestead-db/homestead/internal/redis/server"
 )
 
 func newHashPasswordCommand() *cobra.Command {

@@ -11,7 +11,7 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/homestead-db/homestead/internal/status"
+	"github.com/homestead-db/homestead/internal/node/status"
 )
 
 const (

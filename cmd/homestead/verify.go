@@ -16,10 +16,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/homestead-db/homestead/internal/config"
-	"github.com/homestead-db/homestead/internal/dev"
-	"github.com/homestead-db/homestead/internal/history"
-	"github.com/homestead-db/homestead/internal/verify"
+	"github.com/homestead-db/homestead/internal/lab/dev"
+	"github.com/homestead-db/homestead/internal/lab/history"
+	"github.com/homestead-db/homestead/internal/lab/verify"
+	"github.com/homestead-db/homestead/internal/node/config"
 )
 
 // verifyLoad holds the flags of the commands that load a cluster.

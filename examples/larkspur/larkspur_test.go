@@ -9,8 +9,8 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/homestead-db/homestead/internal/dev"
-	"github.com/homestead-db/homestead/internal/dev/devtest"
+	"github.com/homestead-db/homestead/internal/lab/dev"
+	"github.com/homestead-db/homestead/internal/lab/dev/devtest"
 )
 
 func TestATripAndARegionsDeath(t *testing.T) {

@@ -4,7 +4,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/homestead-db/homestead/internal/clock"
+	"github.com/homestead-db/homestead/internal/core/clock"
 )
 
 const (

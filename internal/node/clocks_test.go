@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/homestead-db/homestead/internal/clock"
+	"github.com/homestead-db/homestead/internal/core/clock"
 )
 
 func TestTheClocksAreTheMachines(t *testing.T) {

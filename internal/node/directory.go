@@ -3,8 +3,8 @@ package node
 import (
 	"context"
 
-	"github.com/homestead-db/homestead/internal/directory"
-	"github.com/homestead-db/homestead/internal/topology"
+	"github.com/homestead-db/homestead/internal/base/topology"
+	"github.com/homestead-db/homestead/internal/core/directory"
 )
 
 func (n *node) lookup(id topology.NodeID) (topology.Node, bool) { return n.host.Directory().Lookup(id) }

@@ -5,9 +5,9 @@ import (
 	"math/rand/v2"
 	"os"
 
-	"github.com/homestead-db/homestead/internal/host"
-	"github.com/homestead-db/homestead/internal/store"
-	"github.com/homestead-db/homestead/internal/topology"
+	"github.com/homestead-db/homestead/internal/base/topology"
+	"github.com/homestead-db/homestead/internal/core/host"
+	"github.com/homestead-db/homestead/internal/storage/store"
 	"github.com/homestead-db/homestead/internal/transport"
 )
 

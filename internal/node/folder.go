@@ -8,12 +8,12 @@ import (
 	"path/filepath"
 	"strings"
 
-	"github.com/homestead-db/homestead/internal/atomicfile"
-	"github.com/homestead-db/homestead/internal/host"
-	"github.com/homestead-db/homestead/internal/marks"
-	"github.com/homestead-db/homestead/internal/store"
-	"github.com/homestead-db/homestead/internal/topology"
-	"github.com/homestead-db/homestead/internal/wal"
+	"github.com/homestead-db/homestead/internal/base/topology"
+	"github.com/homestead-db/homestead/internal/core/host"
+	"github.com/homestead-db/homestead/internal/storage/marks"
+	"github.com/homestead-db/homestead/internal/storage/store"
+	"github.com/homestead-db/homestead/internal/storage/wal"
+	"github.com/homestead-db/homestead/internal/sys/atomicfile"
 )
 
 // The contents of a node's folder.

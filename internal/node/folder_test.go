@@ -6,7 +6,7 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/homestead-db/homestead/internal/topology"
+	"github.com/homestead-db/homestead/internal/base/topology"
 )
 
 func smallCluster() *topology.Cluster {

@@ -9,8 +9,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/homestead-db/homestead/internal/headroom"
-	"github.com/homestead-db/homestead/internal/openfiles"
+	"github.com/homestead-db/homestead/internal/storage/headroom"
+	"github.com/homestead-db/homestead/internal/sys/openfiles"
 )
 
 const (

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"strconv"
 
-	"github.com/homestead-db/homestead/internal/topology"
+	"github.com/homestead-db/homestead/internal/base/topology"
 )
 
 // NewLogger returns a logger that writes lines of JSON, and calls the cluster's

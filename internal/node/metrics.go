@@ -9,10 +9,10 @@ import (
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
-	"github.com/homestead-db/homestead/internal/call"
-	"github.com/homestead-db/homestead/internal/cell"
-	"github.com/homestead-db/homestead/internal/status"
-	"github.com/homestead-db/homestead/internal/tally"
+	"github.com/homestead-db/homestead/internal/base/tally"
+	"github.com/homestead-db/homestead/internal/core/call"
+	"github.com/homestead-db/homestead/internal/core/cell"
+	"github.com/homestead-db/homestead/internal/node/status"
 )
 
 // metricsHandler serves /metrics. The parts of a node keep plain counters, which

@@ -4,8 +4,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/homestead-db/homestead/internal/status"
-	"github.com/homestead-db/homestead/internal/topology"
+	"github.com/homestead-db/homestead/internal/base/topology"
+	"github.com/homestead-db/homestead/internal/node/status"
 )
 
 // A gateway looks for cells for reachTime, which is long enough to turn to

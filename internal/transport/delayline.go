@@ -3,7 +3,7 @@ package transport
 import (
 	"time"
 
-	"github.com/homestead-db/homestead/internal/alarm"
+	"github.com/homestead-db/homestead/internal/sys/alarm"
 )
 
 const (

@@ -7,7 +7,7 @@ import (
 	"net"
 	"time"
 
-	"github.com/homestead-db/homestead/internal/topology"
+	"github.com/homestead-db/homestead/internal/base/topology"
 )
 
 const (

@@ -12,8 +12,8 @@ import (
 	"net"
 	"time"
 
-	"github.com/homestead-db/homestead/internal/topology"
-	"github.com/homestead-db/homestead/internal/wire"
+	"github.com/homestead-db/homestead/internal/base/topology"
+	"github.com/homestead-db/homestead/internal/base/wire"
 )
 
 const (

@@ -9,7 +9,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/homestead-db/homestead/internal/wire"
+	"github.com/homestead-db/homestead/internal/base/wire"
 )
 
 // What v0.2.0 sends: node 2's hello to node 1, its answer to a later release's, and

@@ -6,8 +6,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/homestead-db/homestead/internal/alarm"
-	"github.com/homestead-db/homestead/internal/topology"
+	"github.com/homestead-db/homestead/internal/base/topology"
+	"github.com/homestead-db/homestead/internal/sys/alarm"
 )
 
 // emulate gives the network links, and returns another mapping of them, as

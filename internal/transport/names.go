@@ -9,7 +9,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/homestead-db/homestead/internal/topology"
+	"github.com/homestead-db/homestead/internal/base/topology"
 )
 
 // A node's name must have one holder at a time, or its cells would count two votes as one.

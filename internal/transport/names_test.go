@@ -8,7 +8,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/homestead-db/homestead/internal/topology"
+	"github.com/homestead-db/homestead/internal/base/topology"
 )
 
 // A claimant is a node that has a claim to its name.

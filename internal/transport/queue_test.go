@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/homestead-db/homestead/internal/topology"
+	"github.com/homestead-db/homestead/internal/base/topology"
 )
 
 // stallOn makes a process stop reading a class after its first frame, until release

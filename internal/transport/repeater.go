@@ -10,7 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/homestead-db/homestead/internal/alarm"
+	"github.com/homestead-db/homestead/internal/sys/alarm"
 )
 
 const (

@@ -21,9 +21,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/homestead-db/homestead/internal/openfiles"
-	"github.com/homestead-db/homestead/internal/topology"
-	"github.com/homestead-db/homestead/internal/wire"
+	"github.com/homestead-db/homestead/internal/base/topology"
+	"github.com/homestead-db/homestead/internal/base/wire"
+	"github.com/homestead-db/homestead/internal/sys/openfiles"
 )
 
 // Class is a kind of traffic. Classes have separate connections, queues and limits,

@@ -16,7 +16,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/homestead-db/homestead/internal/topology"
+	"github.com/homestead-db/homestead/internal/base/topology"
 )
 
 const testTimeout = 30 * time.Second

@@ -13,9 +13,9 @@ import (
 
 	"github.com/redis/go-redis/v9"
 
-	"github.com/homestead-db/homestead/internal/dev"
-	"github.com/homestead-db/homestead/internal/dev/devtest"
-	"github.com/homestead-db/homestead/internal/partition"
+	"github.com/homestead-db/homestead/internal/base/partition"
+	"github.com/homestead-db/homestead/internal/lab/dev"
+	"github.com/homestead-db/homestead/internal/lab/dev/devtest"
 )
 
 // One user floods a region's narrow links, so that many of that user's writes are refused

@@ -14,8 +14,8 @@ import (
 
 	"github.com/redis/go-redis/v9"
 
-	"github.com/homestead-db/homestead/internal/dev"
-	"github.com/homestead-db/homestead/internal/dev/devtest"
+	"github.com/homestead-db/homestead/internal/lab/dev"
+	"github.com/homestead-db/homestead/internal/lab/dev/devtest"
 )
 
 // An appender has a stock client push rising numbers to the lists of users in every shard.

@@ -18,10 +18,10 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/redis/go-redis/v9/logging"
 
-	"github.com/homestead-db/homestead/internal/atomicfile"
-	"github.com/homestead-db/homestead/internal/config"
-	"github.com/homestead-db/homestead/internal/dev"
+	"github.com/homestead-db/homestead/internal/lab/dev"
 	"github.com/homestead-db/homestead/internal/node"
+	"github.com/homestead-db/homestead/internal/node/config"
+	"github.com/homestead-db/homestead/internal/sys/atomicfile"
 )
 
 // A condition is what is wrong with a node's disk. Tests put it in a file beside

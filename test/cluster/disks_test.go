@@ -10,8 +10,8 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/homestead-db/homestead/internal/dev"
-	"github.com/homestead-db/homestead/internal/verify"
+	"github.com/homestead-db/homestead/internal/lab/dev"
+	"github.com/homestead-db/homestead/internal/lab/verify"
 )
 
 // Empty and old disks are in nodes_test.go, as they need no special node.

@@ -8,7 +8,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/homestead-db/homestead/internal/status"
+	"github.com/homestead-db/homestead/internal/node/status"
 )
 
 func TestIdleConnectionsLeaveFilesForTheStore(t *testing.T) {

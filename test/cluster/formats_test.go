@@ -12,10 +12,10 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/homestead-db/homestead/internal/dev"
-	"github.com/homestead-db/homestead/internal/directory"
-	"github.com/homestead-db/homestead/internal/verify"
-	"github.com/homestead-db/homestead/internal/workload"
+	"github.com/homestead-db/homestead/internal/core/directory"
+	"github.com/homestead-db/homestead/internal/lab/dev"
+	"github.com/homestead-db/homestead/internal/lab/verify"
+	"github.com/homestead-db/homestead/internal/lab/workload"
 )
 
 var fixtureName = flag.String("fixture", "", "write testdata/folders/`name`.zip; see the README there")

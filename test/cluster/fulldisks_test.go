@@ -8,7 +8,7 @@ import (
 	"testing"
 
 	"github.com/homestead-db/homestead/client"
-	"github.com/homestead-db/homestead/internal/dev"
+	"github.com/homestead-db/homestead/internal/lab/dev"
 )
 
 // smallDisk has the reserve of 256 MiB, and room for a little data and its log.

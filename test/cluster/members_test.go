@@ -8,9 +8,9 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/homestead-db/homestead/internal/dev"
-	"github.com/homestead-db/homestead/internal/dev/devtest"
-	"github.com/homestead-db/homestead/internal/directory"
+	"github.com/homestead-db/homestead/internal/core/directory"
+	"github.com/homestead-db/homestead/internal/lab/dev"
+	"github.com/homestead-db/homestead/internal/lab/dev/devtest"
 )
 
 func TestARegionGrowsAndShrinksUnderLoad(t *testing.T) {

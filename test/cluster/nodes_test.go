@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/homestead-db/homestead/internal/history"
+	"github.com/homestead-db/homestead/internal/lab/history"
 )
 
 func TestANodeDiesOrFreezes(t *testing.T) {

@@ -14,8 +14,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/homestead-db/homestead/internal/dev/devtest"
-	"github.com/homestead-db/homestead/internal/status"
+	"github.com/homestead-db/homestead/internal/lab/dev/devtest"
+	"github.com/homestead-db/homestead/internal/node/status"
 )
 
 func TestARollingRestartCostsNoErrors(t *testing.T) {

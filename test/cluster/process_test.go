@@ -8,7 +8,7 @@ import (
 	"syscall"
 	"testing"
 
-	"github.com/homestead-db/homestead/internal/dev/devtest"
+	"github.com/homestead-db/homestead/internal/lab/dev/devtest"
 )
 
 // A stray is a node's process that the cluster's supervisor knows nothing of.

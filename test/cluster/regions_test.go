@@ -6,9 +6,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/homestead-db/homestead/internal/dev/devtest"
-	"github.com/homestead-db/homestead/internal/history"
-	"github.com/homestead-db/homestead/internal/verify"
+	"github.com/homestead-db/homestead/internal/lab/dev/devtest"
+	"github.com/homestead-db/homestead/internal/lab/history"
+	"github.com/homestead-db/homestead/internal/lab/verify"
 )
 
 // regionFaults are the ways in which a region goes dark, and comes back.

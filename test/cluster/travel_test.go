@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/homestead-db/homestead/internal/dev/devtest"
+	"github.com/homestead-db/homestead/internal/lab/dev/devtest"
 )
 
 // idleEnoughToMove is how long a user must be idle to be free to move.

@@ -11,8 +11,8 @@ import (
 
 	"github.com/pelletier/go-toml/v2"
 
-	"github.com/homestead-db/homestead/internal/config"
-	"github.com/homestead-db/homestead/internal/dev"
+	"github.com/homestead-db/homestead/internal/lab/dev"
+	"github.com/homestead-db/homestead/internal/node/config"
 )
 
 func (w world) freeAddress() string {

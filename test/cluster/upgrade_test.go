@@ -11,18 +11,18 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/homestead-db/homestead/internal/dev"
-	"github.com/homestead-db/homestead/internal/dev/devtest"
-	"github.com/homestead-db/homestead/internal/directory"
-	"github.com/homestead-db/homestead/internal/wire"
+	"github.com/homestead-db/homestead/internal/base/wire"
+	"github.com/homestead-db/homestead/internal/core/directory"
+	"github.com/homestead-db/homestead/internal/lab/dev"
+	"github.com/homestead-db/homestead/internal/lab/dev/devtest"
 )
 
 // nextRelease is a pretend one, as edits to this one's source. Its format adds a
 // field before every integer, so that no message or record is laid out as before,
 // and a kind of message, which it sends to all with its gossip.
 var nextRelease = []struct{ file, old, new string }{
-	{"wire/version.go", fmt.Sprint("Newest Version = ", wire.Newest), fmt.Sprint("Newest Version = ", wire.Newest+1)},
-	{"wire/wire.go", "func Int[", `
+	{"base/wire/version.go", fmt.Sprint("Newest Version = ", wire.Newest), fmt.Sprint("Newest Version = ", wire.Newest+1)},
+	{"base/wire/wire.go", "func Int[", `
 		func Int[T Integer](c *Codec, p *T) {
 			if added := 77; c.Since(Newest) {
 				oldInt(c, &added)
@@ -32,7 +32,7 @@ var nextRelease = []struct{ file, old, new string }{
 		}
 
 		func oldInt[`},
-	{"host/directory.go", "func (e directoryEnv) Send(", `
+	{"core/host/directory.go", "func (e directoryEnv) Send(", `
 		type novelty struct{}
 
 		func (*novelty) Code(*wire.Codec) {}

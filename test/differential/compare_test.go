@@ -8,7 +8,7 @@ import (
 	"strconv"
 	"testing"
 
-	"github.com/homestead-db/homestead/internal/resp"
+	"github.com/homestead-db/homestead/internal/redis/resp"
 )
 
 // A referee repeats each of Homestead's requests on Valkey.

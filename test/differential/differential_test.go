@@ -6,8 +6,8 @@ import (
 	"math/rand/v2"
 	"testing"
 
-	"github.com/homestead-db/homestead/internal/dev"
-	"github.com/homestead-db/homestead/internal/dev/devtest"
+	"github.com/homestead-db/homestead/internal/lab/dev"
+	"github.com/homestead-db/homestead/internal/lab/dev/devtest"
 )
 
 var seeds = flag.Int("seeds", 6, "how many random sequences to send")

@@ -10,10 +10,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/homestead-db/homestead/internal/command"
-	"github.com/homestead-db/homestead/internal/resp"
-	"github.com/homestead-db/homestead/internal/store"
-	"github.com/homestead-db/homestead/internal/topology"
+	"github.com/homestead-db/homestead/internal/base/topology"
+	"github.com/homestead-db/homestead/internal/redis/command"
+	"github.com/homestead-db/homestead/internal/redis/resp"
+	"github.com/homestead-db/homestead/internal/storage/store"
 )
 
 // A target answers a pipeline of requests, with one reply each.

@@ -8,9 +8,9 @@ import (
 	"path/filepath"
 	"strings"
 
-	"github.com/homestead-db/homestead/internal/bench"
-	"github.com/homestead-db/homestead/internal/bench/driver"
-	"github.com/homestead-db/homestead/internal/dev"
+	"github.com/homestead-db/homestead/internal/lab/bench"
+	"github.com/homestead-db/homestead/internal/lab/bench/driver"
+	"github.com/homestead-db/homestead/internal/lab/dev"
 )
 
 // startHomestead builds this checkout, and starts it with default settings.

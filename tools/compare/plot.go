@@ -7,8 +7,8 @@ import (
 	"math"
 	"strings"
 
-	"github.com/homestead-db/homestead/internal/bench/results"
-	"github.com/homestead-db/homestead/internal/workload"
+	"github.com/homestead-db/homestead/internal/lab/bench/results"
+	"github.com/homestead-db/homestead/internal/lab/workload"
 )
 
 // The plot's geometry, in pixels.

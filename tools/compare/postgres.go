@@ -9,8 +9,8 @@ import (
 
 	"github.com/jackc/pgx/v5/pgconn"
 
-	"github.com/homestead-db/homestead/internal/bench"
-	"github.com/homestead-db/homestead/internal/bench/driver"
+	"github.com/homestead-db/homestead/internal/lab/bench"
+	"github.com/homestead-db/homestead/internal/lab/bench/driver"
 )
 
 var postgresPrograms = []string{"initdb", "postgres", "pg_basebackup"}

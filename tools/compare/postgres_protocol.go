@@ -11,7 +11,7 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgproto3"
 
-	"github.com/homestead-db/homestead/internal/bench/driver"
+	"github.com/homestead-db/homestead/internal/lab/bench/driver"
 )
 
 // statements holds one prepared statement for each kind of request. Its

@@ -8,7 +8,7 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/homestead-db/homestead/internal/bench/results"
+	"github.com/homestead-db/homestead/internal/lab/bench/results"
 )
 
 // readTable reads back as much of a printed table as the plot needs. It skips

@@ -1,0 +1,60 @@
+package partition
+
+import (
+	"bytes"
+
+	"github.com/homestead-db/homestead/internal/base/topology"
+	"github.com/homestead-db/homestead/internal/base/wire"
+	"github.com/homestead-db/homestead/internal/core/lane"
+)
+
+// A Header says which lane a partition belongs to. It is stored with the
+// partition's data, so it is replicated with it, and it outlives it.
+type Header struct {
+	Lane lane.ID
+	// Moves counts the partition's handoffs.
+	Moves uint32
+	// Pinned stops automatic moves.
+	Pinned bool
+	// From and At are the lane and position of the last handoff, if any.
+	From lane.ID
+	At   lane.Position
+	// Chosen is false while the lane is only the one that the partition's hash
+	// picked. It is not stored, as a header is only stored once it is true.
+	Chosen bool
+}
+
+// Code implements wire.Value.
+func (h *Header) Code(c *wire.Codec) {
+	c.Stamp()
+	wire.Int(c, &h.Lane)
+	wire.Int(c, &h.Moves)
+	c.Bool(&h.Pinned)
+	wire.Int(c, &h.From)
+	wire.Int(c, &h.At)
+	h.Chosen = true
+}
+
+// First returns the header of a partition that has none stored: the lane of the
+// region that its name starts with, or else one picked by its hash.
+func First(cluster *topology.Cluster, name []byte, hash uint64) Header {
+	if slash := bytes.IndexByte(name, '/'); slash > 0 {
+		for region, regionName := range cluster.Regions {
+			if string(name[:slash]) == regionName {
+				return Header{Lane: lane.ID(region), Chosen: true}
+			}
+		}
+	}
+	return Header{Lane: lane.ID(hash % uint64(len(cluster.Regions)))}
+}
+
+// Epoch returns the partition's epoch, given its lane's. It only grows.
+func (h *Header) Epoch(laneEpoch lane.Epoch) int64 { return int64(h.Moves)<<32 | int64(laneEpoch) }
+
+// DecodeHeader reads a stored header. It is on the path of every read, so it
+// avoids the allocations of wire.Decode.
+func DecodeHeader(stored []byte) (h Header, err error) {
+	c := wire.Decoder(stored)
+	h.Code(&c)
+	return h, c.Err()
+}

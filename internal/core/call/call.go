@@ -1,0 +1,129 @@
+// Package call defines the request that travels from a client's connection to
+// the cell that answers it.
+package call
+
+import (
+	"time"
+
+	"github.com/homestead-db/homestead/internal/base/topology"
+	"github.com/homestead-db/homestead/internal/core/lane"
+	"github.com/homestead-db/homestead/internal/redis/command"
+)
+
+// Timeout is how long a call may take before it ends as Refused or Unknown. It
+// leaves room to reply within the 1.8 s that clients are promised.
+const Timeout = 1700 * time.Millisecond
+
+// Kind says what a call asks for.
+type Kind uint8
+
+// The kinds of call.
+const (
+	// Read runs Program, which writes nothing, in the caller's region.
+	Read Kind = iota
+	// BoundedRead is a Read from outside any session. It never draws the
+	// partition's home toward the reader.
+	BoundedRead
+	// StrongRead runs Program, which writes nothing, at the partition's home.
+	StrongRead
+	// Write runs Program at the partition's home.
+	Write
+	// Home reports the partition's route, in the protocol that Program names.
+	Home
+	// Move re-homes the partition to Region, and pins it there if Pin is set.
+	Move
+	// Survey runs Program over the whole shard that holds Slot, as SCAN does.
+	Survey
+	// The rest are an operator's orders to the caller's region's cell for the shard that
+	// holds Slot. DeclareLost names Region, and DeclareNodeLost names Node.
+	Drain
+	Undrain
+	DeclareLost
+	DeclareNodeLost
+	Vouch
+)
+
+// Outcome says how a call ended.
+type Outcome uint8
+
+// The outcomes of a call.
+const (
+	// Answered means that Reply holds the answer in RESP, which may be an error.
+	Answered Outcome = iota
+	// Refused means that the call had no effect and never will. Reply holds the
+	// cause as plain text.
+	Refused
+	// Unknown means that the call may or may not take effect. Reply holds the
+	// cause as plain text.
+	Unknown
+)
+
+// Stream identifies a client's connection, uniquely across the cluster. Calls
+// of one stream on one partition take effect in the order of their submission.
+type Stream uint64
+
+// Request is what a call asks.
+type Request struct {
+	Kind      Kind
+	Stream    Stream
+	Slot      topology.Slot
+	Partition []byte
+	Program   command.Program
+	// After is what the caller's session has already seen of the shard.
+	After  lane.Vector
+	Region topology.Region
+	Pin    bool
+	Node   topology.NodeID
+}
+
+// Result is how a call ended.
+type Result struct {
+	Outcome Outcome
+	Reply   []byte
+	// Seen covers everything that an answer reflects. A session passes it on as
+	// a later call's After.
+	Seen lane.Vector
+}
+
+// A Call is a request on its way to a result.
+type Call struct {
+	Request
+	Result
+	// Done is told of the result of a submitted call. It is called once, from
+	// any goroutine, and must not block.
+	Done func(*Call)
+}
+
+// A Handler answers calls. It is safe for concurrent use.
+type Handler interface {
+	// Expect is a hint that calls on these keys are about to be made. It keeps
+	// none of them.
+	Expect(keys [][]byte)
+	// TryRead answers a Read, BoundedRead or Home on the caller's goroutine if
+	// it can do so without waiting. It then appends to c.Reply, sets c.Seen and
+	// returns true. It keeps nothing of c, so the call may borrow its memory.
+	TryRead(c *Call) bool
+	// Submit takes over a call of any kind, and ends it within Timeout. It does not
+	// wait for the result. The memory behind the request may be read even after
+	// that, so it must never change.
+	Submit(c *Call)
+}
+
+// Local reports whether calls of this kind are answered from the caller's
+// region's copy of the data.
+func (k Kind) Local() bool { return k == Read || k == BoundedRead || k == Home || k == Survey }
+
+// Changes reports whether calls of this kind may change a partition.
+func (k Kind) Changes() bool { return k == Write || k == Move }
+
+// ForCell reports whether calls of this kind are an operator's orders to a cell.
+func (k Kind) ForCell() bool { return k >= Drain }
+
+// Failure returns the result of a call that ended without an answer. It is
+// Unknown only if the call could change something and may have arrived.
+func (k Kind) Failure(sent bool, cause string) Result {
+	if sent && k.Changes() {
+		return Result{Outcome: Unknown, Reply: []byte(cause)}
+	}
+	return Result{Outcome: Refused, Reply: []byte(cause)}
+}

@@ -1,0 +1,30 @@
+package call
+
+import (
+	"github.com/homestead-db/homestead/internal/base/topology"
+	"github.com/homestead-db/homestead/internal/base/wire"
+)
+
+// Code implements wire.Value.
+func (r *Request) Code(c *wire.Codec) {
+	wire.Int(c, &r.Kind)
+	wire.Int(c, &r.Stream)
+	wire.Int(c, &r.Slot)
+	c.Bytes(&r.Partition)
+	r.Program.Code(c)
+	r.After.Code(c)
+	wire.Int(c, &r.Region)
+	c.Bool(&r.Pin)
+	if r.Kind == DeclareNodeLost {
+		wire.Int(c, &r.Node)
+	}
+	c.Require(r.Kind <= Vouch && r.Slot < topology.Slots && r.Region < topology.MaxRegions)
+}
+
+// Code implements wire.Value.
+func (r *Result) Code(c *wire.Codec) {
+	wire.Int(c, &r.Outcome)
+	c.Bytes(&r.Reply)
+	r.Seen.Code(c)
+	c.Require(r.Outcome <= Unknown)
+}

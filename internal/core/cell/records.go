@@ -1,0 +1,101 @@
+package cell
+
+import (
+	"math"
+
+	"github.com/homestead-db/homestead/internal/base/topology"
+	"github.com/homestead-db/homestead/internal/base/wire"
+	"github.com/homestead-db/homestead/internal/core/lane"
+	"github.com/homestead-db/homestead/internal/core/mobility"
+	"github.com/homestead-db/homestead/internal/core/snapshot"
+)
+
+// freeze is the record that begins a load.
+type freeze struct{}
+
+func (*freeze) Code(*wire.Codec) {}
+
+// Chunk is the record that stages a part of another region's data in every replica.
+type Chunk struct {
+	Snapshot snapshot.ID
+	// Cursor is empty on the first chunk, and Next on the last.
+	Cursor, Next []byte
+	Effects      []byte
+	// Checkpoint comes with the last chunk, and describes the copy.
+	Checkpoint []byte
+	// From and End say where to ask for the next. Version 1 could not resume a load.
+	From topology.Region
+	End  int64
+	// Merges says that only this leader can go on, as the rest comes from its own data.
+	Merges bool
+}
+
+// Code implements wire.Value.
+func (r *Chunk) Code(c *wire.Codec) {
+	wire.Int(c, &r.Snapshot)
+	c.Bytes(&r.Cursor)
+	c.Bytes(&r.Next)
+	c.Bytes(&r.Effects)
+	c.Bytes(&r.Checkpoint)
+	if c.Since(2) {
+		wire.Int(c, &r.From)
+		wire.Int(c, &r.End)
+		c.Bool(&r.Merges)
+	}
+}
+
+// thaw is the record that calls a load off, and drops what was staged.
+type thaw struct{}
+
+func (*thaw) Code(*wire.Codec) {}
+
+// barrier is the record that follows an operator's order.
+type barrier struct{}
+
+func (*barrier) Code(*wire.Codec) {}
+
+// lapsed is version 1's declaration of a lost region, which a restart ended.
+type lapsed struct{}
+
+func (*lapsed) Code(c *wire.Codec) { wire.Int(c, new(uint8)) }
+
+// records are the data of one entry of the cell's Raft log. Members pass it on as
+// it was written, however many releases ago.
+type records []wire.Value
+
+var recordKinds = wire.NewUnion(
+	&lane.Batch{}, &lane.Seal{}, &lane.Recovered{}, &lane.Drain{}, &lapsed{}, &freeze{}, &Chunk{},
+	&lane.Spread{}, &thaw{},
+).Since(2, &barrier{}, &lane.Doubt{}, &lane.Forsaken{})
+
+func (r *records) Code(c *wire.Codec) {
+	c.Stamp()
+	wire.Slice(c, (*[]wire.Value)(r), math.MaxInt, func(v *wire.Value, c *wire.Codec) { recordKinds.Code(c, v) })
+}
+
+// A payload is the content of a lane's entry. Regions pass it on as it was written.
+type payload struct {
+	Effects []byte
+	// Receipts make a write's result as durable as the write, and let the region
+	// that sent it confirm it without waiting for the home to hear back.
+	Receipts []receipt
+	// Handoffs are the partitions that leave the lane with this entry.
+	Handoffs []handoff
+}
+
+type handoff struct {
+	Partition []byte
+	To        lane.ID
+	Why       mobility.Reason
+}
+
+func (p *payload) Code(c *wire.Codec) {
+	c.Stamp()
+	c.Bytes(&p.Effects)
+	wire.Slice(c, &p.Receipts, math.MaxInt, (*receipt).Code)
+	wire.Slice(c, &p.Handoffs, math.MaxInt, func(h *handoff, c *wire.Codec) {
+		c.Bytes(&h.Partition)
+		wire.Int(c, &h.To)
+		wire.Int(c, &h.Why)
+	})
+}

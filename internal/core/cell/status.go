@@ -1,0 +1,163 @@
+package cell
+
+import (
+	"fmt"
+
+	"github.com/homestead-db/homestead/internal/base/topology"
+	"github.com/homestead-db/homestead/internal/core/lane"
+	"github.com/homestead-db/homestead/internal/core/snapshot"
+	"github.com/homestead-db/homestead/internal/storage/headroom"
+	"github.com/homestead-db/homestead/internal/storage/store"
+)
+
+// Status describes a replica to operators.
+type Status struct {
+	Shard   topology.Shard    `json:"shard"`
+	Members []topology.NodeID `json:"members"`
+	Leader  topology.NodeID   `json:"leader"`
+	Leads   bool              `json:"leads"`
+	Drained bool              `json:"drained"`
+	// Waiting says what keeps the replica from being ready, if anything.
+	Waiting string       `json:"waiting,omitempty"`
+	Calls   int          `json:"calls"`
+	Lanes   []LaneStatus `json:"lanes"`
+	// Relayed are the regions that a leader's letters reach only through a third.
+	Relayed []string `json:"relayed,omitempty"`
+	// Full is a region whose lack of room makes a leader refuse the writes that add data.
+	Full string `json:"full,omitempty"`
+	// Copy is set while the replica rebuilds, or leads a cell that loads.
+	Copy *CopyStatus `json:"copy,omitempty"`
+}
+
+// CopyStatus describes a copy of the data that is being received.
+type CopyStatus struct {
+	// From names a node or a region. It is empty while the copy waits for its turn.
+	From string `json:"from,omitempty"`
+	snapshot.Progress
+}
+
+// LaneStatus describes a replica's copy of a lane.
+type LaneStatus struct {
+	Lane    string        `json:"lane"`
+	Owner   string        `json:"owner"`
+	Epoch   lane.Epoch    `json:"epoch"`
+	Applied lane.Position `json:"applied"`
+	Last    lane.Position `json:"last"`
+	// The rest is known only to the leader. LagMillis bounds the age of its copy.
+	Writable  bool  `json:"writable"`
+	Fresh     bool  `json:"fresh"`
+	LagMillis int64 `json:"lag_ms"`
+}
+
+// Status describes the replica.
+func (c *Cell) Status() Status {
+	s := Status{
+		Shard: c.shard, Members: c.group.Members().Voters, Leader: c.group.Leader(),
+		Leads: c.leader != nil, Drained: c.lanes.Drained, Calls: c.tickets.count,
+	}
+	for id := range c.lanes.Logs {
+		log := &c.lanes.Logs[id]
+		ls := LaneStatus{
+			Lane: c.cluster.Regions[id], Epoch: log.PointAt(log.Applied).Epoch, Applied: log.Applied, Last: log.Last().Position,
+		}
+		if ls.Epoch != 0 {
+			ls.Owner = c.cluster.Regions[ls.Epoch.Owner()]
+		}
+		if l, now := c.leader, c.env.Now(); l != nil {
+			until := l.replicator.FreshUntil(lane.ID(id))
+			_, ls.Writable = l.replicator.Owner(lane.ID(id))
+			ls.Fresh, ls.LagMillis = now < until, (now - max(until-lane.Staleness, l.since)).Milliseconds()
+		}
+		s.Lanes = append(s.Lanes, ls)
+	}
+	for region, name := range c.cluster.Regions {
+		if l := c.leader; l != nil && l.relays(topology.Region(region)) {
+			s.Relayed = append(s.Relayed, name)
+		}
+	}
+	if c.leader != nil {
+		s.Full = c.leader.fullRegion(c.env.Now())
+	}
+	s.Waiting, s.Copy = c.waiting(s.Lanes), c.copyStatus()
+	return s
+}
+
+func (c *Cell) copyStatus() *CopyStatus {
+	switch l, r := c.leader, c.rebuild; {
+	case r != nil && r.download != nil:
+		node, _ := c.env.Lookup(r.from)
+		return &CopyStatus{node.Name, r.download.Progress(c.env.Now())}
+	case l != nil && l.load.download != nil:
+		return &CopyStatus{c.cluster.Regions[l.load.from], l.load.download.Progress(c.env.Now())}
+	case r != nil, l != nil && c.lanes.Loading:
+		return new(CopyStatus)
+	}
+	return nil
+}
+
+func (c *Cell) waiting(lanes []LaneStatus) string {
+	if c.env.Headroom() == headroom.Exhausted {
+		return "room on the disk"
+	}
+	if waiting := c.group.Waiting(); waiting != "" {
+		return waiting
+	}
+	if c.lanes.Loading {
+		return "a copy of another region's data"
+	}
+	l := c.leader
+	if l != nil && l.awaited() != "" {
+		return l.awaited()
+	}
+	if c.inDoubt() {
+		return "the entries that the cell may have forgotten"
+	}
+	if l != nil && l.replicator.Isolated() {
+		return "contact with any other region"
+	}
+	for _, ls := range lanes {
+		if l != nil && !ls.Writable {
+			return fmt.Sprintf("an owner for lane %s", ls.Lane)
+		} else if l != nil && !ls.Fresh {
+			return fmt.Sprintf("recent entries of lane %s", ls.Lane)
+		}
+	}
+	return ""
+}
+
+// Counters say what a replica has done since its node started.
+type Counters struct {
+	Elections uint64 // that it won
+	Rebuilds  uint64 // from another member's data
+	Takeovers lane.Takeovers
+	Moves     uint64 // handoffs of partitions that already had a home
+	// Calls sent to a home in another region.
+	ForwardedWrites, ForwardedReads uint64
+}
+
+// Add adds other counts to these.
+func (c *Counters) Add(more Counters) {
+	c.Elections += more.Elections
+	c.Rebuilds += more.Rebuilds
+	c.Takeovers.Planned += more.Takeovers.Planned
+	c.Takeovers.Forced += more.Takeovers.Forced
+	c.Moves += more.Moves
+	c.ForwardedWrites += more.ForwardedWrites
+	c.ForwardedReads += more.ForwardedReads
+}
+
+// Counters returns the replica's counters.
+func (c *Cell) Counters() Counters {
+	counters := c.counters
+	if c.leader != nil {
+		counters.Add(Counters{Takeovers: c.leader.replicator.Takeovers()})
+	}
+	return counters
+}
+
+// Snapshot returns the replica's data, and how far it has applied each lane.
+// The caller closes it.
+func (c *Cell) Snapshot() (*store.Snapshot, []lane.Position) {
+	applied := c.lanes.Applied()
+	return c.store().Snapshot(), applied[:len(c.lanes.Logs)]
+}

@@ -1,0 +1,100 @@
+package cell
+
+import (
+	"bytes"
+	"errors"
+	"time"
+
+	"github.com/homestead-db/homestead/internal/base/partition"
+	"github.com/homestead-db/homestead/internal/core/call"
+	"github.com/homestead-db/homestead/internal/core/lane"
+	"github.com/homestead-db/homestead/internal/redis/command"
+	"github.com/homestead-db/homestead/internal/storage/store"
+)
+
+const (
+	// A step covers as many keys as take about sweepStepTime, from minSweepKeys up to
+	// Limits.SweepKeys. A longer run of reads from the disk would hold up the log's syncs.
+	sweepStepTime = 5 * time.Millisecond
+	minSweepKeys  = 8
+	// After a step the sweep rests for sweepInterval, or longer if that keeps it to
+	// one part in sweepRest of a core. While many keys turn out to have expired it
+	// rests much less.
+	sweepInterval     = time.Second
+	sweepRest         = 500
+	busySweepInterval = 20 * time.Millisecond
+)
+
+// sweep is a leader's slow walk over the shard for expired keys that nobody
+// reads. Deleting one is a write like any other, by the key's home.
+type sweep struct {
+	cursor command.SweepCursor
+	keys   int // in the next step
+	at     time.Duration
+	busy   bool
+}
+
+// overdueKeys is a call that deletes some, and the lane that their partition is in.
+type overdueKeys struct {
+	call *call.Call
+	lane lane.ID
+}
+
+func (l *leader) tickSweep(now time.Duration) {
+	s := &l.sweep
+	if s.busy || now < max(s.at, l.since+sweepInterval) || !l.serving {
+		return
+	}
+	s.busy, s.keys = true, min(max(s.keys, minSweepKeys), l.limits.SweepKeys)
+	date, _ := l.clock.Date(now) // if it is unknown, nothing is overdue
+	var found []overdueKeys
+	var err error
+	l.env.Background(func() {
+		s.cursor, err = command.Sweep(l.store(), l.cluster.SlotsOf(l.shard), s.cursor, s.keys, date.Earliest.Milliseconds(),
+			func(name []byte, p command.Program) {
+				found = append(found, overdueKeys{call: &call.Call{Request: call.Request{
+					Kind: call.Write, Slot: partition.Slot(name), Partition: bytes.Clone(name), Program: p.Clone(),
+				}}})
+			})
+		var tx store.Tx
+		for i := 0; i < len(found) && err == nil; i++ {
+			c := found[i].call
+			err = l.store().Read(&tx, c.Slot, func() { found[i].lane = l.header(&tx, c.Partition, partition.Hash(c.Partition)).Lane })
+		}
+	}, func() {
+		l.failIfDamaged(err)
+		took := l.env.Now() - now
+		s.busy, s.at = false, l.env.Now()+min(max(sweepInterval, sweepRest*took), 30*sweepInterval)
+		if l.leader == l && err == nil && l.reap(found) > s.keys/50 {
+			s.at = l.env.Now() + max(busySweepInterval, 4*took)
+		}
+		s.keys = int(time.Duration(s.keys) * sweepStepTime / max(took, sweepStepTime/4))
+	})
+}
+
+// reap submits the calls whose partitions are homed here, and counts them.
+func (l *leader) reap(found []overdueKeys) (n int) {
+	for _, keys := range found {
+		if c := keys.call; l.sequencer(keys.lane) != nil {
+			n++
+			l.Submit(l.servingTerm, &Job{
+				Call: c, Hash: partition.Hash(c.Partition), Deadline: l.env.Now() + call.Timeout, Incidental: true, Owner: nobody{},
+			})
+		}
+	}
+	return n
+}
+
+// failIfDamaged is must for background work, which may also fail because its
+// data has been erased.
+func (c *Cell) failIfDamaged(err error) {
+	if errors.Is(err, store.ErrDamaged) {
+		c.must(err)
+	}
+}
+
+// nobody owns the jobs whose results do not matter.
+type nobody struct{}
+
+func (nobody) Finished(call.Result) {}
+func (nobody) Returned()            {}

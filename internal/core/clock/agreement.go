@@ -1,0 +1,139 @@
+package clock
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/homestead-db/homestead/internal/base/topology"
+	"github.com/homestead-db/homestead/internal/base/wire"
+)
+
+const (
+	// maxWitnesses, with the node's own clock, outvote any one that is wrong.
+	maxWitnesses = 2
+	// maxSpread is the widest that bounds on the date may be for it to count as known.
+	// It is also the most that erring late adds to a key's life, at each end.
+	maxSpread = time.Second
+	// An estimate is taken as it stands for freshTime. It then widens by one part in
+	// drift of its age, so a witness that falls silent gives way to one further off.
+	freshTime = time.Second
+	drift     = 32
+	// jitter is how far the latest bound may be left too late, rather than step back
+	// and make a key's time to live grow.
+	jitter = 5 * time.Millisecond
+)
+
+// A Query asks another node what its wall clock says.
+type Query struct {
+	Era    Era
+	SentAt time.Duration
+}
+
+// Code implements wire.Value.
+func (m *Query) Code(c *wire.Codec) {
+	wire.Int(c, &m.Era)
+	wire.Int(c, &m.SentAt)
+}
+
+// An Answer gives the sender's own wall clock, and never the agreed date: an error
+// that went round would be counted more than once.
+type Answer struct {
+	Query
+	Wall time.Duration
+}
+
+// Code implements wire.Value.
+func (m *Answer) Code(c *wire.Codec) {
+	m.Query.Code(c)
+	wire.Int(c, &m.Wall)
+}
+
+// An estimate bounds how far a wall clock was ahead of this machine's monotonic
+// clock, at some time on the latter.
+type estimate struct{ least, most, at time.Duration }
+
+// between returns what follows from a wall clock having been read between two times.
+func between(before, wall, after time.Duration) estimate {
+	return estimate{least: wall - after, most: wall - before, at: after}
+}
+
+func (e estimate) asOf(now time.Duration) estimate {
+	slack := max(0, now-e.at-freshTime) / drift
+	return estimate{e.least - slack, e.most + slack, now}
+}
+
+func (e estimate) spread() time.Duration { return e.most - e.least }
+
+// A witness is another node's wall clock.
+type witness struct {
+	node topology.NodeID
+	estimate
+}
+
+// Ask returns a query for any other node.
+func (c *Clock) Ask() *Query { return &Query{Era: c.Era(), SentAt: c.env.Now()} }
+
+// Answer answers another process's query.
+func (c *Clock) Answer(m *Query) *Answer { return &Answer{Query: *m, Wall: c.env.Clocks().Wall} }
+
+// Hear takes another node's answer. One that was long on its way is only vague, not
+// wrong. The nearest nodes give the narrowest estimates, and so become the witnesses.
+func (c *Clock) Hear(from topology.NodeID, m *Answer) {
+	now := c.env.Now()
+	if m.Era != c.Era() || m.SentAt > now {
+		return
+	}
+	heard := witness{from, between(m.SentAt, m.Wall, now)}
+	if i := slices.IndexFunc(c.witnesses, func(w witness) bool { return w.node == from }); i < 0 {
+		c.witnesses = append(c.witnesses, heard)
+	} else if old := c.witnesses[i].asOf(now); heard.spread() <= old.spread() || heard.least > old.most || heard.most < old.least {
+		c.witnesses[i] = heard
+	}
+	slices.SortStableFunc(c.witnesses, func(a, b witness) int { return cmp.Compare(a.asOf(now).spread(), b.asOf(now).spread()) })
+	c.witnesses = c.witnesses[:min(len(c.witnesses), maxWitnesses)]
+	if _, known := c.Date(now); !known {
+		c.Tick() // calls may be waiting
+	}
+}
+
+// agree returns the date that two clocks have certainly reached, and the one that two
+// have certainly not passed. Of three clocks that is the median. Of two it is the
+// span between them. Either way, a wrong one cannot move a bound past a right one.
+func (c *Clock) agree(own estimate, last *estimate) *estimate {
+	if len(c.witnesses) == 0 {
+		return nil
+	}
+	least := append(make([]time.Duration, 0, 1+maxWitnesses), own.least)
+	most := append(make([]time.Duration, 0, 1+maxWitnesses), own.most)
+	for _, w := range c.witnesses {
+		e := w.asOf(own.at)
+		least, most = append(least, e.least), append(most, e.most)
+	}
+	slices.Sort(least)
+	slices.Sort(most)
+	agreed := &estimate{least: least[len(least)-2], most: most[1], at: own.at}
+	if last != nil && last.most > agreed.most && last.most-agreed.most <= jitter {
+		agreed.most = last.most
+	}
+	return agreed
+}
+
+// A Date bounds the time since the Unix epoch. What has a deadline is overdue only
+// by Earliest, and a new deadline counts from Latest, so both err late.
+type Date struct{ Earliest, Latest time.Duration }
+
+// Date returns the agreed date at a recent reading of the monotonic clock. It is
+// unknown, and zero, while the node has heard no other, or only one that disagrees.
+// Any goroutine may call it.
+func (c *Clock) Date(now time.Duration) (date Date, known bool) {
+	agreed := c.state.Load().agreed
+	if agreed == nil {
+		return Date{}, false
+	}
+	e := agreed.asOf(now)
+	if e.spread() > maxSpread {
+		return Date{}, false
+	}
+	return Date{now + e.least, now + e.most}, true
+}

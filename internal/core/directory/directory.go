@@ -1,0 +1,175 @@
+// Package directory knows a cluster's nodes, and decides which of them hold each
+// cell.
+//
+// Each region's decisions are one versioned Record. It is stored in Homestead
+// itself, in a partition that no client can name, and is changed by
+// compare-and-set (amend.go). So it needs no consensus of its own, and outlives
+// its region's disks. Whoever leads the region's cell of that partition plans the
+// moves (manager.go, goal.go and steps.go).
+//
+// Nothing waits for that partition. Every process has a copy of every region's
+// record, and a table of who leads and who is down in its own (table.go). Both
+// spread by gossip among a fixed number of peers (gossip.go).
+//
+// The records also settle which format the cluster writes in (format.go).
+//
+// A Directory is a state machine without goroutines.
+package directory
+
+import (
+	"log/slog"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/homestead-db/homestead/internal/base/topology"
+	"github.com/homestead-db/homestead/internal/base/wire"
+	"github.com/homestead-db/homestead/internal/core/call"
+	"github.com/homestead-db/homestead/internal/core/group"
+)
+
+// Env is what a directory needs from its host.
+type Env interface {
+	Now() time.Duration
+	Random() uint64
+	// Send may lose, repeat or reorder messages.
+	Send(to topology.NodeID, message wire.Value)
+	// Submit runs a call as a client's would be, and ends it on the host's goroutine.
+	Submit(c *call.Call)
+	// Background runs work on another goroutine, and then done on the host's.
+	Background(work, done func())
+	// Replanned reports that this region has a new record.
+	Replanned()
+}
+
+// Config describes a process's directory as it starts.
+type Config struct {
+	Cluster *topology.Cluster
+	Self    topology.Node
+	Gateway bool
+	// Saved is what was last given to Save, if anything.
+	Saved []byte
+	// Save keeps the records for the next start, and may be nil. It is called in
+	// the background, one call at a time.
+	Save func([]byte)
+	// LostAfter is how long a node is down before its replicas are rebuilt elsewhere.
+	LostAfter time.Duration
+	// Format is raised as the records allow.
+	Format *wire.Format
+	Env    Env
+	Logger *slog.Logger
+}
+
+// A Directory is one process's view of the cluster.
+type Directory struct {
+	Config
+	records   []*Record // by region
+	addresses atomic.Pointer[map[topology.NodeID]topology.Node]
+	unsaved   bool
+	saving    bool
+
+	table      table
+	gossip     gossip
+	amendments []*amendment // the first is under way
+	manager    manager
+}
+
+// New returns a directory with the saved records, or else the founding ones.
+func New(cfg Config) *Directory {
+	d := &Directory{Config: cfg, table: newTable(cfg.Cluster.Shards)}
+	for region := range cfg.Cluster.Regions {
+		d.records = append(d.records, foundingRecord(cfg.Cluster, topology.Region(region)))
+	}
+	if len(cfg.Saved) > 0 {
+		saved, err := unpack(d.Format, cfg.Saved)
+		if err != nil {
+			d.Logger.Warn("ignoring the saved directory, which other nodes will supply", "error", err)
+		}
+		for _, r := range saved {
+			if r.fits(d.Cluster) && r.Version > 0 {
+				d.records[r.Region] = r
+			}
+		}
+	}
+	d.indexAddresses()
+	d.raiseFormat()
+	d.gossip.partners, d.gossip.fetchAt = make([]watch, len(d.records)), make([]time.Duration, len(d.records))
+	return d
+}
+
+// Tick acts on the passing of time. It wants a call every 10 ms or so.
+func (d *Directory) Tick() {
+	now := d.Env.Now()
+	d.tickGossip(now)
+	d.tickManager(now)
+	d.tickAmendments(now)
+	if d.unsaved && !d.saving && d.Save != nil {
+		d.unsaved, d.saving = false, true
+		records := slices.Clone(d.records)
+		d.Env.Background(func() { d.Save(pack(d.Format.Version(), records...)) }, func() { d.saving = false })
+	}
+}
+
+// adopt takes on a record, if it is news.
+func (d *Directory) adopt(r *Record) {
+	if !r.fits(d.Cluster) || r.Version <= d.records[r.Region].Version {
+		return
+	}
+	d.records[r.Region], d.unsaved = r, true
+	d.indexAddresses()
+	d.raiseFormat()
+	d.gossip.urgent = true
+	if r.Region == d.Self.Region {
+		d.Env.Replanned()
+	}
+}
+
+// indexAddresses lets the cluster's file have the last word, as that is where an
+// operator corrects an address.
+func (d *Directory) indexAddresses() {
+	addresses := make(map[topology.NodeID]topology.Node)
+	for _, r := range d.records {
+		for _, n := range r.Nodes {
+			addresses[n.ID] = n.Node
+		}
+	}
+	for _, n := range slices.Concat(d.Cluster.Nodes, d.Cluster.Newcomers) {
+		if _, listed := addresses[n.ID]; !listed || n.PeerAddr != "" {
+			addresses[n.ID] = n
+		}
+	}
+	d.addresses.Store(&addresses)
+}
+
+// Lookup describes a node of any region. Any goroutine may call it.
+func (d *Directory) Lookup(id topology.NodeID) (topology.Node, bool) {
+	n, ok := (*d.addresses.Load())[id]
+	return n, ok
+}
+
+// Record returns the latest record that this process has of a region.
+func (d *Directory) Record(region topology.Region) *Record { return d.records[region] }
+
+func (d *Directory) local() *Record { return d.records[d.Self.Region] }
+
+// Plan returns the plan for a cell of this region.
+func (d *Directory) Plan(shard topology.Shard) group.Plan {
+	p := &d.local().Cells[shard]
+	return group.Plan{Number: d.local().Version, Settled: p.Settled, Wanted: p.Wanted}
+}
+
+// Claim says that this node holds a cell's lease. It wants a call before each Tick.
+func (d *Directory) Claim(shard topology.Shard, members group.Members) {
+	if shard == d.Cluster.ShardOf(recordSlot) {
+		d.manager.appointed = true
+	}
+	if known := d.table.leads[shard]; known.Leader != d.Self.ID || known.Members.Rank() != members.Rank() {
+		d.table.noteLead(Lead{Shard: shard, Serial: known.Serial + 1, Leader: d.Self.ID, Members: members})
+	}
+}
+
+// Leader returns the last node to have claimed a cell of this region, or zero.
+func (d *Directory) Leader(shard topology.Shard) topology.NodeID { return d.table.leads[shard].Leader }
+
+// Down reports whether a node of this region has stopped answering.
+func (d *Directory) Down(id topology.NodeID) bool { return d.table.health[id].Down }

@@ -1,0 +1,207 @@
+package directory
+
+import (
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/homestead-db/homestead/internal/base/topology"
+	"github.com/homestead-db/homestead/internal/base/wire"
+	"github.com/homestead-db/homestead/internal/core/group"
+)
+
+// maxNodes bounds a region's nodes, and so the size of its record.
+const maxNodes = 4096
+
+// A Record is one version of one region's directory. Once shared it is immutable.
+type Record struct {
+	Region topology.Region
+	// Version is zero for the record that the cluster's file implies.
+	Version uint64
+	Nodes   []Node      // by ID
+	Cells   []Placement // by shard
+	// Format is a version that all of the region's nodes read, and always will.
+	Format wire.Version
+}
+
+// A Node is a node that the directory knows.
+type Node struct {
+	topology.Node
+	// Active nodes are given replicas. The others give theirs up, and then only
+	// pass calls on.
+	Active bool
+	// Reads is the newest version that the node knows.
+	Reads wire.Version
+}
+
+// A Placement says where a cell is, and where it is going.
+type Placement struct {
+	// Settled are the members as of the last move that is known to be complete.
+	Settled group.Members
+	// Wanted has the preferred leader first.
+	Wanted []topology.NodeID
+}
+
+// Moving reports whether the cell has yet to reach the wanted nodes.
+func (p *Placement) Moving() bool {
+	return slices.ContainsFunc(p.Wanted, func(id topology.NodeID) bool { return !p.Settled.Has(id) })
+}
+
+// Holders returns the nodes that may have a replica. The caller must not change it.
+func (p *Placement) Holders() []topology.NodeID {
+	holders := slices.Clip(p.Wanted)
+	for _, id := range p.Settled.Voters {
+		if !slices.Contains(holders, id) {
+			holders = append(holders, id)
+		}
+	}
+	return holders
+}
+
+// Places reports whether a node may have a replica of any cell.
+func (r *Record) Places(id topology.NodeID) bool {
+	return slices.ContainsFunc(r.Cells, func(p Placement) bool { return slices.Contains(p.Holders(), id) })
+}
+
+func foundingRecord(cluster *topology.Cluster, region topology.Region) *Record {
+	r := &Record{Region: region, Format: wire.Oldest}
+	for _, n := range cluster.NodesIn(region) {
+		r.Nodes = append(r.Nodes, Node{n, true, wire.Oldest})
+	}
+	slices.SortFunc(r.Nodes, func(a, b Node) int { return cmp.Compare(a.ID, b.ID) })
+	for _, founders := range cluster.Founders(region) {
+		r.Cells = append(r.Cells, Placement{group.Members{Voters: founders}, founders})
+	}
+	return r
+}
+
+// Code implements wire.Value.
+func (r *Record) Code(c *wire.Codec) {
+	wire.Int(c, &r.Region)
+	wire.Int(c, &r.Version)
+	wire.Slice(c, &r.Nodes, maxNodes, func(n *Node, c *wire.Codec) {
+		wire.Int(c, &n.ID)
+		c.String(&n.Name)
+		wire.Int(c, &n.Region)
+		c.String(&n.Zone)
+		c.String(&n.ClientAddr)
+		c.String(&n.PeerAddr)
+		c.Bool(&n.Active)
+		codeVersion(c, &n.Reads)
+		c.Require(n.Region == r.Region)
+	})
+	wire.Slice(c, &r.Cells, topology.Slots, func(p *Placement, c *wire.Codec) {
+		p.Settled.Code(c)
+		wire.Ints(c, &p.Wanted, topology.CellSize)
+		c.Require(p.Settled.Steady() && len(p.Wanted) == topology.CellSize)
+	})
+	codeVersion(c, &r.Format)
+}
+
+// codeVersion codes what nodes read. Those that go on from version 1 all read 2.
+func codeVersion(c *wire.Codec, v *wire.Version) {
+	if c.Since(2) {
+		wire.Int(c, v)
+	} else if c.Decoding() {
+		*v = 2
+	}
+}
+
+// fits reports whether a record from elsewhere can be this cluster's.
+func (r *Record) fits(cluster *topology.Cluster) bool {
+	unknown := func(id topology.NodeID) bool { return r.node(id) == nil }
+	return int(r.Region) < len(cluster.Regions) && len(r.Cells) == cluster.Shards &&
+		!slices.ContainsFunc(r.Cells, func(p Placement) bool { return slices.ContainsFunc(p.Wanted, unknown) })
+}
+
+// clone returns a copy whose nodes and placements can be replaced.
+func (r *Record) clone() *Record {
+	return &Record{r.Region, r.Version, slices.Clone(r.Nodes), slices.Clone(r.Cells), r.Format}
+}
+
+func (r *Record) find(id topology.NodeID) (i int, found bool) {
+	return slices.BinarySearchFunc(r.Nodes, id, func(n Node, id topology.NodeID) int { return cmp.Compare(n.ID, id) })
+}
+
+func (r *Record) node(id topology.NodeID) *Node {
+	if i, found := r.find(id); found {
+		return &r.Nodes[i]
+	}
+	return nil
+}
+
+// register lists a node as it describes itself. A new one is not active.
+func (r *Record) register(self topology.Node, reads wire.Version) error {
+	i, found := r.find(self.ID)
+	switch {
+	case reads < r.Format:
+		return fmt.Errorf("the region has gone on to format %d, so this node needs a later release", r.Format)
+	case found:
+		r.Nodes[i].Node, r.Nodes[i].Reads = self, reads
+	case len(r.Nodes) == maxNodes:
+		return fmt.Errorf("a region has at most %d nodes", maxNodes)
+	default:
+		r.Nodes = slices.Insert(r.Nodes, i, Node{Node: self, Reads: reads})
+	}
+	return nil
+}
+
+// Reassign makes the nodes named in add active, and those in drain not.
+func (r *Record) Reassign(add, drain []string) error {
+	for i, name := range slices.Concat(add, drain) {
+		at := slices.IndexFunc(r.Nodes, func(n Node) bool { return n.Name == name })
+		if at < 0 {
+			return fmt.Errorf("this region has no node %q; a new node is known a few seconds after it starts", name)
+		}
+		if i < len(add) && slices.Contains(drain, name) {
+			return fmt.Errorf("node %q cannot replace itself; to rebuild it, empty its folder and start it", name)
+		}
+		r.Nodes[at].Active = i < len(add)
+	}
+	active := 0
+	for _, n := range r.Nodes {
+		if n.Active {
+			active++
+		}
+	}
+	if active < topology.CellSize {
+		return fmt.Errorf("that would leave %d active nodes, and a region needs %d", active, topology.CellSize)
+	}
+	return nil
+}
+
+// archive is the form in which records are stored.
+type archive []*Record
+
+func (a *archive) Code(c *wire.Codec) {
+	c.StampNumbered()
+	wire.Slice(c, (*[]*Record)(a), math.MaxInt8, func(r **Record, c *wire.Codec) {
+		if c.Decoding() {
+			*r = new(Record)
+		}
+		(*r).Code(c)
+	})
+}
+
+// pack encodes records behind a checksum. Without one, a damaged version number
+// on a single disk would spread to the whole cluster.
+func pack(version wire.Version, records ...*Record) []byte {
+	body := version.Append(nil, (*archive)(&records))
+	return append(binary.BigEndian.AppendUint64(nil, xxhash.Sum64(body)), body...)
+}
+
+func unpack(format *wire.Format, data []byte) (records archive, err error) {
+	const checksumBytes = 8
+	if len(data) < checksumBytes || binary.BigEndian.Uint64(data) != xxhash.Sum64(data[checksumBytes:]) {
+		return nil, errors.New("the directory's checksum is wrong")
+	}
+	if err := format.Decode(data[checksumBytes:], &records); err != nil {
+		return nil, fmt.Errorf("the directory: %w", err)
+	}
+	return records, nil
+}

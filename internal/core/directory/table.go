@@ -1,0 +1,114 @@
+package directory
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/homestead-db/homestead/internal/base/topology"
+	"github.com/homestead-db/homestead/internal/base/wire"
+	"github.com/homestead-db/homestead/internal/core/group"
+)
+
+// A table holds what changes too fast for a record: who leads each of the
+// region's cells, and which nodes are down. No promise depends on it.
+//
+// A fact gives way to one with a higher serial, so tables agree whatever the
+// order in which facts arrive. A node that sees a false one about itself
+// outbids it.
+type table struct {
+	leads     []Lead // by shard
+	health    map[topology.NodeID]Health
+	changedAt map[topology.NodeID]time.Duration // when each node's health was noted
+	digest    uint64                            // of all facts
+	news      News                              // not yet passed on
+}
+
+// A Lead says who leads a cell.
+type Lead struct {
+	Shard   topology.Shard
+	Serial  uint64
+	Leader  topology.NodeID
+	Members group.Members
+}
+
+// Code implements wire.Value.
+func (l *Lead) Code(c *wire.Codec) {
+	wire.Int(c, &l.Shard)
+	wire.Int(c, &l.Serial)
+	wire.Int(c, &l.Leader)
+	l.Members.Code(c)
+}
+
+// Health says whether a node answers.
+type Health struct {
+	Node   topology.NodeID
+	Serial uint64
+	Down   bool
+}
+
+// Code implements wire.Value.
+func (h *Health) Code(c *wire.Codec) {
+	wire.Int(c, &h.Node)
+	wire.Int(c, &h.Serial)
+	c.Bool(&h.Down)
+}
+
+func newTable(shards int) table {
+	return table{
+		leads:  make([]Lead, shards),
+		health: make(map[topology.NodeID]Health), changedAt: make(map[topology.NodeID]time.Duration),
+	}
+}
+
+// rank orders the facts about one subject. The zero rank is no fact.
+type rank struct{ serial, hash uint64 }
+
+func rankOf(serial uint64, fact wire.Value) rank {
+	if serial == 0 {
+		return rank{}
+	}
+	return rank{serial, xxhash.Sum64(wire.Append(nil, fact))}
+}
+
+// replaces reports whether one fact replaces another, and if so counts it instead.
+func (t *table) replaces(next, old rank) bool {
+	if cmp.Or(cmp.Compare(next.serial, old.serial), cmp.Compare(next.hash, old.hash)) <= 0 {
+		return false
+	}
+	t.digest ^= next.hash ^ old.hash
+	return true
+}
+
+func (t *table) noteLead(l Lead) {
+	if int(l.Shard) >= len(t.leads) {
+		return
+	}
+	if old := &t.leads[l.Shard]; t.replaces(rankOf(l.Serial, &l), rankOf(old.Serial, old)) {
+		*old, t.news.Leads = l, append(t.news.Leads, l)
+	}
+}
+
+func (t *table) noteHealth(h Health, now time.Duration) {
+	if old := t.health[h.Node]; t.replaces(rankOf(h.Serial, &h), rankOf(old.Serial, &old)) {
+		t.health[h.Node], t.changedAt[h.Node], t.news.Health = h, now, append(t.news.Health, h)
+	}
+}
+
+// declare outbids what the table says of a node, if that is wrong.
+func (t *table) declare(id topology.NodeID, down bool, now time.Duration) {
+	if old := t.health[id]; old.Down != down {
+		t.noteHealth(Health{Node: id, Serial: old.Serial + 1, Down: down}, now)
+	}
+}
+
+func (t *table) everything() *News {
+	all := &News{Leads: slices.DeleteFunc(slices.Clone(t.leads), func(l Lead) bool { return l.Serial == 0 })}
+	for _, id := range slices.Sorted(maps.Keys(t.health)) {
+		all.Health = append(all.Health, t.health[id])
+	}
+	return all
+}

@@ -1,0 +1,137 @@
+package flow
+
+import (
+	"slices"
+	"time"
+
+	"github.com/homestead-db/homestead/internal/base/topology"
+	"github.com/homestead-db/homestead/internal/base/wire"
+)
+
+const (
+	askInterval = 100 * time.Millisecond
+	// turnTime is how long a silent node keeps a turn, and how long a node waits for a
+	// silent steward before it takes one.
+	turnTime = 2 * time.Second
+	// spareTime is how long a link has had room before one more node may copy over it.
+	spareTime = 2 * time.Second
+)
+
+// A TurnRequest tells the steward which regions a node wants to copy shards from, which
+// it is copying from, and which of those links have room to spare.
+type TurnRequest struct{ Wanted, Copying, Spare topology.RegionSet }
+
+// Code implements wire.Value.
+func (m *TurnRequest) Code(c *wire.Codec) {
+	wire.Int(c, &m.Wanted)
+	wire.Int(c, &m.Copying)
+	wire.Int(c, &m.Spare)
+}
+
+// A TurnGrant answers with the regions that the node may begin a copy from.
+type TurnGrant struct{ Regions topology.RegionSet }
+
+// Code implements wire.Value.
+func (m *TurnGrant) Code(c *wire.Codec) { wire.Int(c, &m.Regions) }
+
+// Links are a node's, by region.
+type Links struct {
+	links         []Link
+	self          topology.Region
+	askAt, hopeAt time.Duration
+}
+
+// NewLinks returns the links of a node whose copies and fetches travel in units of up
+// to chunkBytes and batchBytes.
+func NewLinks(cluster *topology.Cluster, self topology.Region, chunkBytes, batchBytes int) *Links {
+	ls := &Links{self: self}
+	for _, rtt := range cluster.RTT[self] {
+		ls.links = append(ls.links, Link{
+			Copies:     NewWindow(copyQueue, initialCopyBytes, copyChunks*chunkBytes),
+			Fetches:    NewWindow(max(fetchQueue, rtt), initialFetchBytes, windowBatches*batchBytes),
+			fetchBytes: FetchBatches * batchBytes,
+		})
+	}
+	ls.From(self).Copies.target, ls.From(self).granted = localQueue, true
+	return ls
+}
+
+// From returns the link from a region.
+func (ls *Links) From(region topology.Region) *Link { return &ls.links[region] }
+
+// Tick returns what to send to the steward, if anything.
+func (ls *Links) Tick(now time.Duration) *TurnRequest {
+	if now < ls.askAt {
+		return nil
+	}
+	var m TurnRequest
+	for region := range topology.Region(len(ls.links)) {
+		l := ls.From(region)
+		if region != ls.self && now < l.wantedUntil {
+			m.Wanted = m.Wanted.With(region)
+		}
+		if region != ls.self && len(l.copying.live(now)) > 0 {
+			m.Copying = m.Copying.With(region)
+		}
+		if l.Copies.Spare(now) {
+			m.Spare = m.Spare.With(region)
+		}
+	}
+	if m.Wanted|m.Copying == 0 {
+		ls.Granted(&TurnGrant{}, now)
+		return nil
+	}
+	if ls.askAt = now + askInterval; now >= ls.hopeAt {
+		ls.Granted(&TurnGrant{m.Wanted}, now)
+	}
+	return new(m)
+}
+
+// Granted takes the steward's answer.
+func (ls *Links) Granted(m *TurnGrant, now time.Duration) {
+	ls.hopeAt = now + turnTime
+	for region := range topology.Region(len(ls.links)) {
+		ls.From(region).granted = region == ls.self || m.Regions.Has(region)
+	}
+}
+
+// A Steward gives a region's nodes turns on the links into it.
+//
+// Copies that share a link all end late, and their sources must keep snapshots and logs
+// for that long. So a link has one copy at a time, and gets another only while those that
+// it has cannot fill it. Any node can be the steward, as requests say all that it knows.
+type Steward struct {
+	turns [topology.MaxRegions][]turn
+}
+
+type turn struct {
+	node    topology.NodeID
+	heardAt time.Duration
+	fullAt  time.Duration // when its link last had no room to spare
+}
+
+// Answer decides on a node's request. Regions are those of the links, nearest first.
+func (s *Steward) Answer(node topology.NodeID, m *TurnRequest, regions []topology.Region, now time.Duration) *TurnGrant {
+	grant, gained := new(TurnGrant), false
+	for _, region := range regions {
+		own, held := turn{node: node, fullAt: now}, false
+		others := slices.DeleteFunc(s.turns[region], func(t turn) bool {
+			if t.node == node {
+				own, held = t, true
+			}
+			return t.node == node || now-t.heardAt > turnTime
+		})
+		full := slices.ContainsFunc(others, func(t turn) bool { return t.heardAt-t.fullAt < spareTime })
+		// It gains one link at a time, which leaves the rest to other nodes.
+		if m.Wanted.Has(region) && !full && (held || !gained) {
+			grant.Regions, gained = grant.Regions.With(region), gained || !held
+		}
+		if own.heardAt = now; !m.Spare.Has(region) {
+			own.fullAt = now
+		}
+		if s.turns[region] = others; grant.Regions.Has(region) || m.Copying.Has(region) {
+			s.turns[region] = append(others, own)
+		}
+	}
+	return grant
+}

@@ -1,0 +1,306 @@
+package group
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/homestead-db/homestead/internal/base/topology"
+	"github.com/homestead-db/homestead/internal/base/wire"
+)
+
+const (
+	stepUnit = 1 << 16
+	planUnit = stepUnit << 12
+	// partingTime is how long a new leader keeps a member that is leaving. That may
+	// be its predecessor, which learns from the log how its last calls ended.
+	partingTime = time.Second
+)
+
+// Members lists a group's replicas. A member is replaced in three steps, each
+// a Raft entry: the new one joins as a learner, becomes a fourth voter once it
+// has caught up, and then the old one leaves.
+//
+// A replica only ever passes on members that were committed. So whoever hears of
+// a higher rank may take it on at once, without waiting for the log.
+type Members struct {
+	// RecoveryGeneration is the generation in which the cell last recovered. A recovery may have forgotten
+	// later steps, whose quorums its own need not meet, so it supersedes them all.
+	RecoveryGeneration Generation
+	// Version grows with each step. It is the Number of the plan that the step
+	// followed, a count, and random bits. So a cell that has forgotten some steps
+	// gives none of their versions to other members.
+	Version uint64
+	Voters  []topology.NodeID
+	Learner topology.NodeID
+}
+
+// Code implements wire.Value.
+func (m *Members) Code(c *wire.Codec) {
+	wire.Int(c, &m.Version)
+	wire.Ints(c, &m.Voters, topology.CellSize+1)
+	wire.Int(c, &m.Learner)
+	c.Require(len(m.Voters) >= topology.CellSize)
+	if c.Since(2) {
+		wire.Int(c, &m.RecoveryGeneration)
+	}
+}
+
+// A Rank orders members.
+type Rank struct {
+	RecoveryGeneration Generation
+	Version            uint64
+}
+
+// Rank returns the members' rank.
+func (m Members) Rank() Rank { return Rank{m.RecoveryGeneration, m.Version} }
+
+// Before reports whether r is the lower.
+func (r Rank) Before(s Rank) bool {
+	return r.RecoveryGeneration < s.RecoveryGeneration || r.RecoveryGeneration == s.RecoveryGeneration && r.Version < s.Version
+}
+
+// Former reports whether r is the lower, and of other members than s.
+func (r Rank) Former(s Rank) bool { return r.Version != s.Version && r.Before(s) }
+
+// Code implements wire.Value.
+func (r *Rank) Code(c *wire.Codec) {
+	wire.Int(c, &r.RecoveryGeneration)
+	wire.Int(c, &r.Version)
+}
+
+// Plan returns the Number of the plan that the last step followed.
+func (m Members) Plan() uint64 { return m.Version / planUnit }
+
+// Has reports whether a node is a voter or the learner.
+func (m Members) Has(id topology.NodeID) bool { return m.votes(id) || id == m.Learner }
+
+func (m Members) votes(id topology.NodeID) bool { return slices.Contains(m.Voters, id) }
+
+// Steady reports whether no replacement is under way.
+func (m Members) Steady() bool { return len(m.Voters) == topology.CellSize && m.Learner == 0 }
+
+func (m Members) all() []topology.NodeID {
+	if m.Learner == 0 {
+		return m.Voters
+	}
+	return append(slices.Clip(m.Voters), m.Learner)
+}
+
+func (m Members) quorum() int { return len(m.Voters)/2 + 1 }
+
+func (m Members) confState() *raftpb.ConfState {
+	state := &raftpb.ConfState{AutoLeave: new(false)}
+	for _, id := range m.Voters {
+		state.Voters = append(state.Voters, uint64(id))
+	}
+	if m.Learner != 0 {
+		state.Learners = []uint64{uint64(m.Learner)}
+	}
+	return state
+}
+
+// A Plan says where a group is, and where it should be.
+type Plan struct {
+	// Number orders plans, so that a leader with an old one undoes nothing.
+	Number uint64
+	// Settled are members that the group is known to have reached.
+	Settled Members
+	// Wanted are the nodes to be on, the preferred leader first.
+	Wanted []topology.NodeID
+}
+
+// Place gives the group a plan. Whoever leads follows it, one member at a time.
+func (g *Group) Place(plan Plan) { g.plan = plan }
+
+// wanted returns the nodes to be on, or none if the plan is out of date.
+func (g *Group) wanted() []topology.NodeID {
+	if g.plan.Number < g.members.Plan() {
+		return nil
+	}
+	return g.plan.Wanted
+}
+
+// changeMembers takes the next step toward the wanted members, and reports
+// whether it did.
+func (g *Group) changeMembers(now time.Duration) bool {
+	m, wanted := g.members, g.wanted()
+	if g.leader.changing || len(wanted) != topology.CellSize || g.Provisional() || g.machine.InDoubt() {
+		return g.leader.changing
+	}
+	missing := slices.IndexFunc(wanted, func(id topology.NodeID) bool { return !m.Has(id) })
+	switch {
+	case len(m.Voters) > topology.CellSize:
+		leaver := g.leaver(now)
+		if leaver == g.self && !g.indispensable(now) {
+			g.resign()
+		}
+		if leaver == g.self || now-g.leader.since < partingTime {
+			return true
+		}
+		m.Voters = slices.DeleteFunc(slices.Clone(m.Voters), func(id topology.NodeID) bool { return id == leaver })
+	case m.Learner != 0 && !slices.Contains(wanted, m.Learner):
+		m.Learner = 0
+	case m.Learner != 0:
+		p := g.leader.peer(m.Learner)
+		if !p.settledFor(0, now) || !p.complete || p.match+settledEntries < g.applied.Index || p.match == 0 {
+			return false
+		}
+		m.Voters, m.Learner = m.all(), 0
+	case missing >= 0:
+		m.Learner = wanted[missing]
+	default:
+		return false
+	}
+	m.Version = max((m.Version/stepUnit+1)*stepUnit, g.plan.Number*planUnit) + g.env.Random()%stepUnit
+	g.proposeChange(change{members: m})
+	return true
+}
+
+// A change is the content of an entry that changes the members, or that establishes a
+// generation. Raft only has to know that it is one. It lists all members, so that a
+// replica can replay it whichever members it started from.
+type change struct {
+	members Members
+	data    []byte // for the machine
+}
+
+// rootless is the layout of a change's members. The log before it gives their root.
+const rootless wire.Version = 1
+
+func (g *Group) proposeChange(c change) (proposed bool) {
+	context := append(rootless.Append(nil, &c.members), c.data...)
+	g.leader.changing = g.raft.ProposeConfChange(&raftpb.ConfChange{Context: context}) == nil
+	return g.leader.changing
+}
+
+func changeIn(e *raftpb.Entry) (c change) {
+	var outer raftpb.ConfChange
+	err := proto.Unmarshal(e.GetData(), &outer)
+	if err == nil {
+		in := rootless.Decoder(outer.GetContext())
+		c.members.Code(&in)
+		c.data, err = in.Buffer(), in.Err()
+	}
+	if err != nil {
+		panic(fmt.Sprintf("group: entry %d is not a change of members: %v", e.GetIndex(), err))
+	}
+	return c
+}
+
+// leaver picks the voter to remove: an unwanted one, a dead one before a live
+// one, and the leader last.
+func (g *Group) leaver(now time.Duration) topology.NodeID {
+	leaver := g.self
+	for _, id := range g.members.Voters {
+		if id != g.self && !slices.Contains(g.wanted(), id) && (leaver == g.self || !g.leader.peer(id).settledFor(0, now)) {
+			leaver = id
+		}
+	}
+	return leaver
+}
+
+func (g *Group) applyChange(c change) {
+	if g.leader != nil {
+		g.leader.changing = false
+	}
+	if len(c.data) > 0 {
+		g.machine.Apply(g.applied, c.data)
+	}
+	// An operator's order makes a root too, but no region has been asked yet.
+	if c.members.RecoveryGeneration = g.standing.RecoveryGeneration; !g.machine.InDoubt() && g.members.Rank().Before(c.members.Rank()) {
+		g.setMembers(c.members)
+	}
+}
+
+// learn takes on members that another node knows of, if they are later.
+func (g *Group) learn(members Members) {
+	switch l := g.leader; {
+	case !g.members.Rank().Before(members.Rank()):
+	case l == nil:
+		g.setMembers(members)
+	case l.serving && !l.changing: // otherwise it may be about to apply them
+		g.logger.Warn("the cell has moved on without this leader")
+		g.startRejoin()
+		g.setMembers(members)
+	}
+}
+
+func (g *Group) setMembers(next Members) {
+	old := g.members
+	g.members = next
+	if g.leader != nil {
+		g.beat(g.env.Now()) // which tells a member that has left, or the others if the leader has
+	}
+	switch {
+	case !next.Has(g.self):
+		g.retire()
+		return
+	case g.retired:
+		g.retired = false
+		g.startRejoin()
+	case g.raft != nil:
+		for _, id := range next.all() {
+			g.admit(id)
+		}
+		for _, id := range old.all() {
+			if !next.Has(id) {
+				g.configure(raftpb.ConfChangeRemoveNode, id)
+			}
+		}
+	}
+	g.logger.Info("the cell's members changed", "voters", next.Voters, "learner", next.Learner)
+	if g.leader != nil {
+		g.trackMembers()
+	}
+}
+
+func (g *Group) configure(kind raftpb.ConfChangeType, id topology.NodeID) {
+	g.raft.ApplyConfChange(&raftpb.ConfChange{Type: &kind, NodeId: new(uint64(id))})
+}
+
+// admit gives Raft a member, in the role that it has.
+func (g *Group) admit(id topology.NodeID) {
+	if id == g.members.Learner {
+		g.configure(raftpb.ConfChangeAddLearnerNode, id)
+	} else {
+		g.configure(raftpb.ConfChangeAddNode, id)
+	}
+}
+
+// trackMembers brings the leader's peers in line with the members.
+func (g *Group) trackMembers() {
+	var peers []*peer
+	for _, id := range g.members.all() {
+		if p := g.leader.peer(id); p != nil {
+			peers = append(peers, p)
+		} else if id != g.self {
+			peers = append(peers, &peer{id: id})
+		}
+	}
+	g.leader.peers, g.leader.runner = peers, nil
+}
+
+// forgetProgress makes Raft find out afresh how much of the log a member has.
+// Raft only does that for new members, so the member is removed and added
+// again, here alone. A silent stand-in keeps the quorum from shrinking meanwhile.
+func (g *Group) forgetProgress(id topology.NodeID) {
+	const standIn = math.MaxUint32
+	g.configure(raftpb.ConfChangeAddNode, standIn)
+	g.configure(raftpb.ConfChangeRemoveNode, id)
+	g.admit(id)
+	g.configure(raftpb.ConfChangeRemoveNode, standIn)
+}
+
+func (g *Group) retire() {
+	if g.retired {
+		return
+	}
+	g.logger.Info("the replica has left its cell")
+	g.retired, g.rejoin, g.follower.leader = true, nil, 0
+	g.erase()
+}

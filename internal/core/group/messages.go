@@ -1,0 +1,200 @@
+package group
+
+import (
+	"math"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/homestead-db/homestead/internal/base/wire"
+)
+
+// Hello asks a member what the sender may have promised before it restarted.
+type Hello struct {
+	Nonce   uint64
+	Members Members
+}
+
+// Code implements wire.Value.
+func (m *Hello) Code(c *wire.Codec) {
+	wire.Int(c, &m.Nonce)
+	m.Members.Code(c)
+}
+
+// Welcome answers a Hello.
+type Welcome struct {
+	Nonce   uint64
+	Term    Term
+	Members Members
+	// Standing and then Last rank the sender's log. Last leaves out blank entries.
+	Standing Standing
+	Last     Point
+	// Life is zero if the sender cannot be a founder, as its disk does not respond.
+	Life  uint64
+	Trust Trust
+	// Joined says that Term covers all the sender's votes. Sure says that its log
+	// covers all that it acknowledged too, and that its generation is established.
+	Joined, Sure bool
+	// Led says that the sender would accept no bootstrap from the addressee.
+	Led bool
+	// Forming says that it is in a provisional generation that may yet come to something,
+	// and Intact that this needs no recovery, even without the addressee.
+	Forming, Intact bool
+	// Current is set by the leader of an established generation that can vouch for
+	// Members being the latest.
+	Current bool
+}
+
+// Code implements wire.Value.
+func (m *Welcome) Code(c *wire.Codec) {
+	wire.Int(c, &m.Nonce)
+	wire.Int(c, &m.Term)
+	m.Members.Code(c)
+	m.Standing.Code(c)
+	m.Last.Code(c)
+	wire.Int(c, &m.Life)
+	wire.Int(c, &m.Trust)
+	c.Bool(&m.Joined)
+	c.Bool(&m.Sure)
+	c.Bool(&m.Led)
+	c.Bool(&m.Forming)
+	c.Bool(&m.Intact)
+	c.Bool(&m.Current)
+}
+
+// Heartbeat asks a follower for its loyalty, and tells it how it stands.
+type Heartbeat struct {
+	Term    Term
+	SentAt  time.Duration
+	Members Members
+	// Spent is how much of the log nobody is waiting for.
+	Spent Index
+	// Scout asks the follower to find out which regions it reaches. Farewell says instead
+	// that the leader has given up the term, and its lease.
+	Scout, Farewell bool
+	// Ticket is the follower's, from its last Pulse. The next two fields only
+	// hold for the follower that still has it.
+	Ticket  uint64
+	Rebuild bool
+	Commit  Index
+	// Base comes with Rebuild. It is the entry before the leader's first, and is committed.
+	Base Point
+}
+
+// Code implements wire.Value.
+func (m *Heartbeat) Code(c *wire.Codec) {
+	wire.Int(c, &m.Term)
+	wire.Int(c, &m.SentAt)
+	m.Members.Code(c)
+	wire.Int(c, &m.Spent)
+	c.Bool(&m.Scout)
+	c.Bool(&m.Farewell)
+	wire.Int(c, &m.Ticket)
+	c.Bool(&m.Rebuild)
+	wire.Int(c, &m.Commit)
+	if m.Rebuild {
+		m.Base.Code(c)
+	}
+}
+
+// Pulse answers a Heartbeat.
+type Pulse struct {
+	Term   Term
+	SentAt time.Duration // the heartbeat's
+	// Ticket changes whenever the follower's log may have shrunk, so that the
+	// leader forgets what it knew of it.
+	Ticket    uint64
+	Committed Point
+	// Settled says that the follower is sure, and has applied nearly all its log.
+	Settled bool
+	// Complete is the machine's.
+	Complete bool
+	// Reluctant says that it would rather not be handed the lead, unless the leader is ill.
+	Reluctant bool
+	Fitness   Fitness
+	Saved     Index // by the machine
+}
+
+// Code implements wire.Value.
+func (m *Pulse) Code(c *wire.Codec) {
+	wire.Int(c, &m.Term)
+	wire.Int(c, &m.SentAt)
+	wire.Int(c, &m.Ticket)
+	m.Committed.Code(c)
+	c.Bool(&m.Settled)
+	wire.Int(c, &m.Saved)
+	c.Bool(&m.Complete)
+	c.Bool(&m.Reluctant)
+	m.Fitness.Code(c)
+}
+
+type raftMessage = raftpb.Message
+
+// Raft carries a message of the Raft library. It has its own encoding, because
+// protobuf would copy every entry on the way in.
+type Raft struct {
+	// Ticket is the follower's, on appends and their acknowledgements.
+	Ticket     uint64
+	Type       raftpb.MessageType
+	Term       uint64
+	LogTerm    uint64
+	Index      uint64
+	Commit     uint64
+	Reject     bool
+	RejectHint uint64
+	Context    []byte
+	Entries    []*raftpb.Entry
+}
+
+// Code implements wire.Value.
+func (m *Raft) Code(c *wire.Codec) {
+	wire.Int(c, &m.Ticket)
+	wire.Int(c, &m.Type)
+	wire.Int(c, &m.Term)
+	wire.Int(c, &m.LogTerm)
+	wire.Int(c, &m.Index)
+	wire.Int(c, &m.Commit)
+	c.Bool(&m.Reject)
+	wire.Int(c, &m.RejectHint)
+	c.Bytes(&m.Context)
+	index := Index(m.Index)
+	wire.Slice(c, &m.Entries, math.MaxInt, func(p **raftpb.Entry, c *wire.Codec) {
+		index++
+		term, kind, data := Term((*p).GetTerm()), (*p).GetType(), (*p).GetData()
+		wire.Int(c, &term)
+		wire.Int(c, &kind)
+		c.Bytes(&data)
+		if c.Decoding() {
+			*p = newEntry(Point{term, index}, kind, data)
+		}
+	})
+}
+
+func wrap(m *raftMessage, ticket uint64) *Raft {
+	return &Raft{
+		Ticket: ticket, Type: m.GetType(), Term: m.GetTerm(), LogTerm: m.GetLogTerm(),
+		Index: m.GetIndex(), Commit: m.GetCommit(), Reject: m.GetReject(),
+		RejectHint: m.GetRejectHint(), Context: m.GetContext(), Entries: m.GetEntries(),
+	}
+}
+
+func (m *Raft) unwrap(from uint64) *raftMessage {
+	return &raftMessage{
+		From: &from, Type: &m.Type, Term: &m.Term, LogTerm: &m.LogTerm, Index: &m.Index,
+		Commit: &m.Commit, Reject: &m.Reject, RejectHint: &m.RejectHint,
+		Context: m.Context, Entries: m.Entries,
+	}
+}
+
+// newEntry builds an entry and the fields that it points to in one allocation.
+func newEntry(at Point, kind raftpb.EntryType, data []byte) *raftpb.Entry {
+	e := &struct {
+		raftpb.Entry
+		term, index uint64
+		kind        raftpb.EntryType
+	}{term: uint64(at.Term), index: uint64(at.Index), kind: kind}
+	e.Term, e.Index, e.Type, e.Data = &e.term, &e.index, &e.kind, data
+	return &e.Entry
+}
+
+func pointOf(e *raftpb.Entry) Point { return Point{Term(e.GetTerm()), Index(e.GetIndex())} }

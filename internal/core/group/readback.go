@@ -1,0 +1,98 @@
+package group
+
+import (
+	"errors"
+	"iter"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/homestead-db/homestead/internal/storage/wal"
+)
+
+// readBack reads committed entries in the background, and hands them to done in
+// order. Each is a read of the disk, and thousands of those on the host's goroutine
+// would cost the node its leases. It stops after about maxBytes, or at an entry
+// that the log has let go of.
+func (g *Group) readBack(indexes iter.Seq[Index], maxBytes int, done func([]*raftpb.Entry)) {
+	var entries []*raftpb.Entry
+	var places []wal.Location
+	for index := range indexes {
+		if maxBytes <= 0 || index < g.log.First() || index > g.log.last().Index {
+			break
+		}
+		var e *raftpb.Entry
+		if g.log.cached(index) { // and perhaps not yet on the disk
+			e = g.log.entry(index)
+		}
+		at := g.log.entries[index-g.log.First()].at
+		entries, places = append(entries, e), append(places, at)
+		maxBytes -= int(at.Length) + entryOverheadBytes
+	}
+	g.env.Background(func() {
+		for i, at := range places {
+			var err error
+			if entries[i] == nil {
+				entries[i], err = g.log.read(at)
+			}
+			if errors.Is(err, wal.ErrReleased) {
+				entries = entries[:i]
+				return
+			} else if err != nil {
+				g.log.fail(err)
+			}
+		}
+	}, func() { done(entries) })
+}
+
+// ReadBack is readBack for the machine: done gets the entries' data by index.
+func (g *Group) ReadBack(indexes iter.Seq[Index], maxBytes int, done func(map[Index][]byte)) {
+	g.readBack(indexes, maxBytes, func(entries []*raftpb.Entry) {
+		data := make(map[Index][]byte, len(entries))
+		for _, e := range entries {
+			data[Index(e.GetIndex())] = e.GetData()
+		}
+		done(data)
+	})
+}
+
+// coldRun yields the indexes from first to last for as long as they are only on
+// the disk.
+func (l *Log) coldRun(first, last Index) iter.Seq[Index] {
+	return func(yield func(Index) bool) {
+		for index := first; index <= last && !l.cached(index); index++ {
+			if !yield(index) {
+				return
+			}
+		}
+	}
+}
+
+// readyToReplay reports whether Raft can take the committed entry after index
+// without a read of the disk. If not, it has that read done in the background.
+func (g *Group) readyToReplay(index Index) bool {
+	next := index + 1
+	if next > g.log.last().Index || g.log.cached(next) || g.log.readAhead(next) != nil {
+		return true
+	}
+	committed := Index(g.raft.BasicStatus().GetCommit())
+	if next <= committed && !g.replaying {
+		node := g.raft
+		g.replaying = true
+		g.readBack(g.log.coldRun(next, committed), 4*g.batchBytes, func(entries []*raftpb.Entry) {
+			if g.replaying = false; g.raft == node {
+				g.log.ahead = entries
+			}
+		})
+	}
+	return next > committed
+}
+
+// readAhead returns an entry that a replay has read in advance, or nil.
+func (l *Log) readAhead(index Index) *raftpb.Entry {
+	if len(l.ahead) > 0 {
+		if i := index - Index(l.ahead[0].GetIndex()); i < Index(len(l.ahead)) {
+			return l.ahead[i]
+		}
+	}
+	return nil
+}

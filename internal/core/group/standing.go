@@ -1,0 +1,109 @@
+package group
+
+import (
+	"cmp"
+
+	"github.com/homestead-db/homestead/internal/base/wire"
+)
+
+// A generation is provisional until it is known to lack nothing that matters. Its leader
+// then establishes it, with an entry that changes the members to what they are. A
+// provisional generation has no other such entry, so a log can be ranked unapplied.
+
+// Standing ranks logs by their history, leaving out a provisional tail.
+type Standing struct {
+	// RecoveryGeneration is the last generation that the machine established. One that the group
+	// established by itself only continues that, and nobody else need know its number. So
+	// members that lose their disks may later choose a lower one, but never a lower root.
+	RecoveryGeneration Generation
+	Point
+}
+
+func (s Standing) compare(t Standing) int {
+	return cmp.Or(cmp.Compare(s.RecoveryGeneration, t.RecoveryGeneration), s.Point.compare(t.Point))
+}
+
+// Code implements wire.Value.
+func (s *Standing) Code(c *wire.Codec) {
+	wire.Int(c, &s.RecoveryGeneration)
+	s.Point.Code(c)
+}
+
+// class says how an entry counts toward its log's standing.
+type class uint8
+
+const (
+	established class = iota
+	root
+	provisional
+	// blank is a provisional entry without data, as each leader appends. A generation
+	// that only waited leaves nothing else, and so can be given up without a rebuild.
+	blank
+)
+
+// Establish is Propose for data that makes the log supersede all others. It reports
+// false, and does nothing, while a change of members or an earlier call is under way.
+func (g *Group) Establish(data []byte) bool {
+	return !g.leader.changing && g.proposeChange(change{g.members, data})
+}
+
+// Provisional reports whether the replica has yet to apply the establishment of its generation.
+func (g *Group) Provisional() bool { return g.standing.Term.Generation() != g.term.Generation() }
+
+// established reports whether the replica's log has that entry, committed or not.
+func (g *Group) established() bool {
+	return g.establishedUpTo(g.log.last().Index).Term.Generation() == g.term.Generation()
+}
+
+// establishedUpTo returns the last point up to an unapplied index that is not provisional.
+func (g *Group) establishedUpTo(index Index) Point {
+	return g.lastOf(root, index, g.standing.Point)
+}
+
+// lastKept returns the log's last point that is not blank.
+func (g *Group) lastKept() Point { return g.lastOf(provisional, g.log.last().Index, g.kept) }
+
+// lastOf returns the last point up to an index that is of some class or an earlier one.
+// Among the applied entries, that is the given point.
+func (g *Group) lastOf(most class, index Index, applied Point) Point {
+	for ; index > g.applied.Index; index-- {
+		if g.log.classAt(index) <= most {
+			return g.log.pointAt(index)
+		}
+	}
+	return applied
+}
+
+// logStanding returns the standing of the whole log.
+func (g *Group) logStanding() Standing {
+	s := Standing{g.standing.RecoveryGeneration, g.establishedUpTo(g.log.last().Index)}
+	for index := s.Index; index > g.applied.Index; index-- {
+		if g.log.classAt(index) == root {
+			s.RecoveryGeneration = g.log.pointAt(index).Term.Generation()
+			break
+		}
+	}
+	return s
+}
+
+// noteApplied moves on to the next entry.
+func (g *Group) noteApplied(at Point) {
+	g.applied = at
+	switch g.log.classAt(at.Index) {
+	case root:
+		g.standing, g.kept = Standing{at.Term.Generation(), at}, at
+	case established:
+		g.standing.Point, g.kept = at, at
+	case provisional:
+		g.kept = at
+	}
+}
+
+// dropBlanks ends the log at lastKept. No checkpoint covers more.
+func (g *Group) dropBlanks() {
+	last := g.lastKept()
+	g.log.truncate(last.Index)
+	if last.Index < g.applied.Index {
+		g.applied = last
+	}
+}

@@ -1,0 +1,49 @@
+// Package health measures how well a node could lead a cell, in a way that is the same
+// whether or not it does. Members compare their measures: see group.Fitness.
+//
+// A Monitor is a state machine without goroutines.
+package health
+
+import (
+	"time"
+
+	"github.com/homestead-db/homestead/internal/base/topology"
+	"github.com/homestead-db/homestead/internal/core/group"
+)
+
+// Env is what a monitor needs from its host.
+type Env interface {
+	// Probe asks a node for any answer, which the host passes to Heard.
+	Probe(node topology.NodeID)
+	// Witnesses returns a few nodes of a region, the same ones each time.
+	Witnesses(region topology.Region) []topology.NodeID
+}
+
+// A Monitor watches a node's delays, and its routes to the other regions.
+type Monitor struct {
+	delays delays
+	scout  scout
+}
+
+// New returns the monitor of a node in some region.
+func New(cluster *topology.Cluster, self topology.Region, env Env) *Monitor {
+	m := &Monitor{scout: scout{env: env}}
+	for _, region := range cluster.ByDistance(self)[1:] {
+		m.scout.routes = append(m.scout.routes, route{region: region, rtt: cluster.RTT[self][region]})
+	}
+	return m
+}
+
+// Tick acts on the passing of time. It wants a call every 50 ms at least.
+func (m *Monitor) Tick(now time.Duration) {
+	m.delays.tick(now)
+	m.scout.tick(now)
+}
+
+// Fitness returns the node's present measures.
+func (m *Monitor) Fitness(now time.Duration) group.Fitness {
+	var f group.Fitness
+	f.Delay, f.PeakDelay = m.delays.bounds()
+	f.Reached, f.Reachable = m.scout.count(now)
+	return f
+}

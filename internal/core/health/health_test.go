@@ -1,0 +1,96 @@
+package health
+
+import (
+	"testing"
+	"time"
+
+	"github.com/homestead-db/homestead/internal/base/topology"
+)
+
+const ms = time.Millisecond
+
+// A node is in region 0 of three. Each other region has one node, numbered as itself.
+type node struct {
+	*Monitor
+	now    time.Duration
+	cut    topology.RegionSet
+	probes int
+}
+
+func newNode() *node {
+	n := &node{now: time.Hour}
+	row := []time.Duration{0, 0, 0}
+	n.Monitor = New(&topology.Cluster{Regions: []string{"a", "b", "c"}, RTT: [][]time.Duration{row, row, row}}, 0, n)
+	n.run(2*window, func() {})
+	return n
+}
+
+func (n *node) Witnesses(region topology.Region) []topology.NodeID {
+	return []topology.NodeID{topology.NodeID(region)}
+}
+
+func (n *node) Probe(id topology.NodeID) {
+	if n.probes++; !n.cut.Has(topology.Region(id)) {
+		n.Heard(id, topology.Region(id), n.now)
+	}
+}
+
+func (n *node) run(span time.Duration, eachTurn func()) {
+	for end := n.now + span; n.now < end; n.now += 10 * ms {
+		n.Turned(0)
+		eachTurn()
+		n.Tick(n.now)
+	}
+}
+
+func TestOneStallIsNoIllness(t *testing.T) {
+	n := newNode()
+	n.now += 5 * time.Second
+	n.Turned(5 * time.Second)
+	n.Synced(5 * time.Second)
+	for range 300 {
+		if n.Tick(n.now); n.Fitness(n.now).Delay != 0 {
+			t.Fatalf("the delay is %v", n.Fitness(n.now).Delay)
+		}
+		n.run(10*ms, func() {})
+	}
+}
+
+func TestDelayFollowsASlowDisk(t *testing.T) {
+	n := newNode()
+	if n.run(3*window, func() { n.Synced(70 * ms) }); n.Fitness(n.now).Delay != 70*ms {
+		t.Fatalf("the delay is %v", n.Fitness(n.now).Delay)
+	}
+	if n.run(2*window, func() { n.Synced(ms) }); n.Fitness(n.now).Delay > 2*ms {
+		t.Fatalf("once it is well, the delay is %v", n.Fitness(n.now).Delay)
+	}
+}
+
+func TestTwoCripplingTurnsCountAtOnce(t *testing.T) {
+	n := newNode()
+	n.Turned(300 * ms)
+	if n.Turned(200 * ms); n.Fitness(n.now).Delay != 100*ms {
+		t.Fatalf("the delay is %v", n.Fitness(n.now).Delay)
+	}
+}
+
+func TestRoutesAreKnownOnlyWhileScouting(t *testing.T) {
+	n := newNode()
+	n.cut, n.probes = n.cut.With(2), 0
+	expect := func(reached, reachable uint8) {
+		t.Helper()
+		if f := n.Fitness(n.now); f.Reached != reached || f.Reachable != reachable {
+			t.Fatalf("it reaches %d to %d regions, not %d to %d", f.Reached, f.Reachable, reached, reachable)
+		}
+	}
+	if n.run(time.Second, func() {}); n.probes != 0 {
+		t.Fatalf("it sent %d probes unasked", n.probes)
+	}
+	expect(0, 2)
+	n.run(patience/2, func() { n.Scout(n.now) })
+	expect(1, 2)
+	n.run(patience, func() { n.Scout(n.now) })
+	expect(1, 1)
+	n.run(time.Second, func() {})
+	expect(0, 2)
+}

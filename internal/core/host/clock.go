@@ -1,0 +1,52 @@
+package host
+
+import (
+	"time"
+
+	"github.com/homestead-db/homestead/internal/base/topology"
+	"github.com/homestead-db/homestead/internal/core/clock"
+	"github.com/homestead-db/homestead/internal/transport"
+)
+
+// canvassInterval is how often a host that does not know the date asks around.
+const canvassInterval = 100 * time.Millisecond
+
+// Clock returns the host's sense of time.
+func (h *Host) Clock() *clock.Clock { return h.clock }
+
+// watchClock comes before anything else that the host does, as the machine may have
+// been suspended since the last thing.
+func (h *Host) watchClock() {
+	if h.clock.Leapt() {
+		for _, c := range h.cells {
+			c.VoidLeases()
+		}
+		h.tickAt, h.canvassAt = 0, 0
+	}
+}
+
+// tickClock looks for witnesses if the nodes that the directory pings will not do. It
+// asks one shard's replicas in every region. No write is confirmed with fewer than four
+// of those, so a cell that can write can also tell the date.
+func (h *Host) tickClock(now time.Duration) {
+	h.clock.Tick()
+	if _, known := h.clock.Date(now); known || now < h.canvassAt {
+		return
+	}
+	h.canvassAt = now + canvassInterval
+	var shard topology.Shard
+	if len(h.cells) > 0 {
+		shard = h.cells[h.env.Random()%uint64(len(h.cells))].Shard()
+	}
+	for region := range topology.Region(len(h.cfg.Cluster.Regions)) {
+		for _, id := range h.placement(region, shard).Holders() {
+			h.askTime(id)
+		}
+	}
+}
+
+func (h *Host) askTime(node topology.NodeID) {
+	if node != h.cfg.Self.ID {
+		h.outbox.add(node, transport.Control, 0, h.clock.Ask())
+	}
+}

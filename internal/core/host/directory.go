@@ -1,0 +1,85 @@
+package host
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/homestead-db/homestead/internal/base/topology"
+	"github.com/homestead-db/homestead/internal/base/wire"
+	"github.com/homestead-db/homestead/internal/core/call"
+	"github.com/homestead-db/homestead/internal/core/directory"
+	"github.com/homestead-db/homestead/internal/transport"
+)
+
+// defaultLostAfter outlasts a reboot, which is much cheaper than a rebuild.
+const defaultLostAfter = time.Minute
+
+func (h *Host) openDirectory() {
+	h.directory = directory.New(directory.Config{
+		Cluster: h.cfg.Cluster, Self: h.cfg.Self, Gateway: h.cfg.Store == nil,
+		Saved: h.cfg.SavedDirectory, Save: h.cfg.SaveDirectory, LostAfter: cmp.Or(h.cfg.LostAfter, defaultLostAfter),
+		Format: &h.format, Env: directoryEnv{h.env, h}, Logger: h.cfg.Logger,
+	})
+}
+
+// Directory returns the host's view of the cluster's nodes.
+func (h *Host) Directory() *directory.Directory { return h.directory }
+
+func (h *Host) tickDirectory(now time.Duration) {
+	for _, c := range h.cells {
+		if g := c.Group(); now < g.LeaseEnd() {
+			h.directory.Claim(c.Shard(), g.Members())
+		}
+	}
+	h.directory.Tick()
+}
+
+func (h *Host) placement(region topology.Region, shard topology.Shard) *directory.Placement {
+	return &h.directory.Record(region).Cells[shard]
+}
+
+// Layout returns the members of a shard's cell in this region that are up, as far
+// as the host knows, with the leader first.
+func (h *Host) Layout(shard topology.Shard) []topology.NodeID {
+	members, leader := h.placement(h.cfg.Self.Region, shard).Settled.Voters, h.directory.Leader(shard)
+	if c := h.byShard[shard].Load(); c != nil && !c.Group().Retired() {
+		members, leader = c.Group().Members().Voters, cmp.Or(c.Group().Leader(), leader)
+	}
+	layout := make([]topology.NodeID, 0, len(members)+1)
+	if leader != 0 && !h.directory.Down(leader) {
+		layout = append(layout, leader)
+	}
+	for _, id := range members {
+		if !h.directory.Down(id) && !slices.Contains(layout, id) {
+			layout = append(layout, id)
+		}
+	}
+	return layout
+}
+
+// directoryEnv presents a host to its directory.
+type directoryEnv struct {
+	Env
+	host *Host
+}
+
+// Send uses one class for everything. A process that the other has not heard of
+// can only be answered on the connection that it opened.
+func (e directoryEnv) Send(to topology.NodeID, message wire.Value) {
+	e.host.outbox.add(to, transport.Control, 0, message)
+	if ping, ok := message.(*directory.Ping); ok && !ping.Answer {
+		e.host.askTime(to) // in the same frame, as are the answers
+	}
+}
+
+func (e directoryEnv) Submit(c *call.Call) { e.host.router.Submit(e.host.router.Prepare(c)) }
+
+func (e directoryEnv) Replanned() {
+	for shard := range topology.Shard(len(e.host.byShard)) {
+		plan := e.host.directory.Plan(shard)
+		if c := e.host.joinCell(shard, plan.Settled); c != nil {
+			c.Group().Place(plan)
+		}
+	}
+}

@@ -1,0 +1,35 @@
+package host
+
+import (
+	"time"
+
+	"github.com/homestead-db/homestead/internal/base/topology"
+	"github.com/homestead-db/homestead/internal/core/group"
+)
+
+// healthEnv presents a host to its monitor. Asking the time serves as a probe.
+type healthEnv struct{ *Host }
+
+func (e healthEnv) Probe(node topology.NodeID) { e.askTime(node) }
+
+// Witnesses are the holders of one shard, which differs from node to node.
+func (e healthEnv) Witnesses(region topology.Region) []topology.NodeID {
+	return e.placement(region, topology.Shard(int(e.cfg.Self.ID)%len(e.byShard))).Holders()
+}
+
+func (h *Host) noteAnswer(from topology.NodeID) {
+	if node, known := h.directory.Lookup(from); known {
+		h.health.Heard(from, node.Region, h.env.Now())
+	}
+}
+
+func (e cellEnv) Fitness() group.Fitness {
+	f := e.host.health.Fitness(e.Now())
+	if e.host.clock.Restless() {
+		// Calls wait for leases that keep being voided.
+		f.Delay, f.PeakDelay = f.Delay+time.Second, f.PeakDelay+time.Second
+	}
+	return f
+}
+
+func (e cellEnv) Scout() { e.host.health.Scout(e.Now()) }

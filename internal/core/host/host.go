@@ -1,0 +1,293 @@
+// Package host is all of a node that decides anything: its replicas of many
+// cells, and its router.
+//
+// A Host is a state machine. It has no goroutines, sockets or clock of its own,
+// so the same code runs in a process and in a simulation. Its driver hands it
+// Events, one goroutine at a time, and then calls Advance.
+//
+// What the host adds to its cells is sharing. One sync of one log covers them
+// all, one frame carries all their messages to a peer, and their proposals are
+// gathered into rounds so that both happen together.
+package host
+
+import (
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/homestead-db/homestead/internal/base/tally"
+	"github.com/homestead-db/homestead/internal/base/topology"
+	"github.com/homestead-db/homestead/internal/base/wire"
+	"github.com/homestead-db/homestead/internal/core/call"
+	"github.com/homestead-db/homestead/internal/core/cell"
+	"github.com/homestead-db/homestead/internal/core/clock"
+	"github.com/homestead-db/homestead/internal/core/directory"
+	"github.com/homestead-db/homestead/internal/core/flow"
+	"github.com/homestead-db/homestead/internal/core/group"
+	"github.com/homestead-db/homestead/internal/core/health"
+	"github.com/homestead-db/homestead/internal/core/router"
+	"github.com/homestead-db/homestead/internal/storage/headroom"
+	"github.com/homestead-db/homestead/internal/storage/store"
+	"github.com/homestead-db/homestead/internal/transport"
+)
+
+// A host that has nothing in hand ticks only for heartbeats.
+const (
+	tickInterval     = 10 * time.Millisecond
+	idleTickInterval = 50 * time.Millisecond
+)
+
+// Env is the world as a host sees it. Any goroutine may call its methods, except
+// for Random.
+type Env interface {
+	clock.Env
+	// Send sends a frame, which it does not keep, as transport.Transport does.
+	Send(to topology.NodeID, class transport.Class, frame []byte)
+	// Background runs work on another goroutine, and then hands done to the host
+	// as an Event.
+	Background(work, done func())
+	// Post hands f to the host as an Event, unless the host is too busy.
+	Post(f func())
+	// Headroom says how short of room the disk is.
+	Headroom() headroom.Level
+	// Fail stops the node, and does not return.
+	Fail(err error)
+}
+
+// Config describes a node as it starts.
+type Config struct {
+	Cluster *topology.Cluster
+	// Self is the node. A gateway has an ID outside the cluster's, and no Store or Marks.
+	Self  topology.Node
+	Store *store.Store
+	Marks group.Marks
+	// OpenDisk opens the node's log, and replays it.
+	OpenDisk func(replay Replay) (Disk, error)
+	// KeptSegments of the log are kept for replicas and regions that lag.
+	KeptSegments uint32
+	Limits       cell.Limits
+	// SavedDirectory, SaveDirectory and LostAfter are optional; see directory.Config.
+	SavedDirectory []byte
+	SaveDirectory  func([]byte)
+	LostAfter      time.Duration
+	// PeerReads returns the newest version that a peer reads, and may be nil if all
+	// are of this release. Any goroutine may call it.
+	PeerReads func(topology.NodeID, transport.Class) wire.Version
+	Env       Env
+	Logger    *slog.Logger
+}
+
+// A Host is one node, or one gateway.
+type Host struct {
+	cfg    Config
+	env    Env
+	format wire.Format
+
+	clock     *clock.Clock
+	cells     []*cell.Cell
+	byShard   []atomic.Pointer[cell.Cell]
+	directory *directory.Directory
+	router    *router.Router
+	health    *health.Monitor
+	log       sharedLog
+	outbox    outbox
+	links     *flow.Links
+	steward   flow.Steward
+
+	tickAt, canvassAt time.Duration
+	dueAt             time.Duration // when Advance asked to be called
+	round             round
+}
+
+// New opens a host, with a replica of each cell that the node is placed in or has
+// data for.
+func New(cfg Config) (*Host, error) {
+	h := &Host{cfg: cfg, env: cfg.Env, byShard: make([]atomic.Pointer[cell.Cell], cfg.Cluster.Shards)}
+	h.clock = clock.New(cfg.Env, cfg.Logger)
+	h.links = flow.NewLinks(cfg.Cluster, cfg.Self.Region, cfg.Limits.ChunkBytes, cfg.Limits.BatchBytes)
+	h.openDirectory()
+	h.router = router.New(cfg.Cluster, cfg.Self, routerEnv{h})
+	h.health = health.New(cfg.Cluster, cfg.Self.Region, healthEnv{h})
+	h.outbox.init(cfg, &h.format)
+	if cfg.Store == nil {
+		return h, nil
+	}
+	if err := h.log.open(cfg, h.health); err != nil {
+		return nil, fmt.Errorf("opening the log: %w", err)
+	}
+	for shard := range topology.Shard(cfg.Cluster.Shards) {
+		if err := h.openCell(shard, h.directory.Plan(shard).Settled); err != nil {
+			return nil, err
+		}
+	}
+	return h, nil
+}
+
+// An Event is something for a host to handle.
+type Event struct {
+	from    topology.NodeID
+	shard   topology.Shard
+	message wire.Value
+	flight  *router.Flight
+	task    func()
+}
+
+// Task returns an event that runs f on the host's goroutine.
+func Task(f func()) Event { return Event{task: f} }
+
+// IsCall reports whether an event brings a call. Calls must be handled in their
+// order, but other events may overtake them.
+func (e Event) IsCall() bool {
+	_, dispatched := e.message.(*router.Dispatch)
+	return dispatched || e.flight != nil
+}
+
+// Expect is a hint that calls on these keys are coming. Any goroutine may call it.
+func (h *Host) Expect(keys [][]byte) { h.router.Expect(keys) }
+
+// TryRead answers a read if that needs no waiting. Any goroutine may call it.
+func (h *Host) TryRead(c *call.Call) bool { return h.router.TryRead(c) }
+
+// Prepare returns the event that submits a call. Any goroutine may call it.
+func (h *Host) Prepare(c *call.Call) Event { return Event{flight: h.router.Prepare(c)} }
+
+// Reject refuses a prepared call instead. Any goroutine may call it.
+func (h *Host) Reject(e Event, cause string) { h.router.Reject(e.flight, cause) }
+
+// Handle acts on an event. Its effects wait for Advance.
+func (h *Host) Handle(e Event) {
+	h.watchClock()
+	switch m := e.message.(type) {
+	case nil:
+		if e.flight != nil {
+			h.router.Submit(e.flight)
+		} else {
+			e.task()
+		}
+	case *router.Dispatch, *router.Outcome, *router.Locate, *router.Inquiry, *cell.Announcement:
+		h.router.Receive(e.from, e.shard, e.message)
+	case *directory.Ping, *directory.Fetch, *directory.Record, *directory.News:
+		h.directory.Receive(e.from, e.message)
+	case *flow.TurnRequest:
+		h.outbox.add(e.from, transport.Control, 0, h.answerTurns(e.from, m))
+	case *flow.TurnGrant:
+		h.links.Granted(m, h.env.Now())
+	case *clock.Query:
+		h.outbox.add(e.from, transport.Control, 0, h.clock.Answer(m))
+	case *clock.Answer:
+		h.clock.Hear(e.from, m)
+		h.noteAnswer(e.from)
+	default:
+		if m, ok := e.message.(*group.Raft); ok && len(m.Entries) > 0 {
+			h.round.heard(e.from, h.env.Now())
+		}
+		if c := h.cellFor(e.shard, e.message); c != nil {
+			c.Receive(e.from, e.message)
+		} else if m, ok := m.(*group.Hello); ok {
+			h.outbox.add(e.from, transport.Control, e.shard, m.Answer())
+		}
+	}
+}
+
+// Advance does the work that events and the passing of time have caused. It
+// returns when it next wants to be called, which may be at once.
+func (h *Host) Advance() (next time.Duration) {
+	h.watchClock()
+	now := h.env.Now()
+	if h.dueAt != 0 {
+		h.health.Turned(now - h.dueAt)
+	}
+	h.dueAt = max(now, h.advance(now))
+	return h.dueAt
+}
+
+func (h *Host) advance(now time.Duration) (next time.Duration) {
+	if now >= h.tickAt {
+		h.tickAt = now.Truncate(tickInterval) + tickInterval
+		h.tickClock(now)
+		if len(h.cells) > 0 {
+			h.health.Tick(now)
+		}
+		for _, c := range h.cells {
+			c.Tick()
+		}
+		h.tickDirectory(now)
+		h.tickTurns(now)
+		h.log.trim(h.cells, now)
+	}
+	more := h.router.Advance()
+	more = h.advanceCells() || more
+	if now >= h.proposeAt(now) {
+		h.round.propose(now)
+		for _, c := range h.cells {
+			c.Propose()
+		}
+		more = h.advanceCells() || more
+	}
+	// Frames go first: the neighbours' rounds are waiting for them.
+	more = h.outbox.flush(h.Handle) || more
+	if now >= h.round.syncAt() {
+		h.round.synced = true
+		h.log.sync()
+	}
+
+	if more {
+		return now
+	}
+	next = h.proposeAt(now)
+	switch {
+	case !h.round.synced:
+		next = h.round.syncAt()
+	case h.Gathering():
+		next = min(next, h.round.began+roundInterval) // which is soon enough for a tick too
+	case h.idle(now):
+		next = now.Truncate(idleTickInterval) + idleTickInterval
+	default:
+		next = min(next, h.tickAt)
+	}
+	for _, c := range h.cells {
+		if at := c.RetryAt(); at != 0 {
+			next = min(next, at)
+		}
+	}
+	return next
+}
+
+func (h *Host) advanceCells() (more bool) {
+	for _, c := range h.cells {
+		more = c.Advance() || more
+	}
+	return more
+}
+
+func (h *Host) idle(now time.Duration) bool {
+	busy := func(c *cell.Cell) bool { return !c.Idle() }
+	return now-h.round.began > idleTickInterval && h.router.Idle() && !slices.ContainsFunc(h.cells, busy)
+}
+
+// proposeAt returns when the cells' gathered records are next to be proposed.
+func (h *Host) proposeAt(now time.Duration) time.Duration {
+	urgency := cell.None
+	for _, c := range h.cells {
+		urgency = max(urgency, c.Urgency())
+	}
+	return h.round.proposeAt(urgency, now)
+}
+
+// Gathering reports whether a write submitted now would wait for the next call
+// of Advance anyway, and so need not cause one.
+func (h *Host) Gathering() bool { return h.env.Now() < h.round.began+roundInterval }
+
+// Router returns the host's router, for its counters and what it can reach.
+func (h *Host) Router() *router.Router { return h.router }
+
+// SyncTimes returns how long the log's syncs took. Any goroutine may call it.
+func (h *Host) SyncTimes() *tally.Histogram { return &h.log.syncTimes }
+
+// DiskStalled reports whether a sync is long overdue, or the disk has no room for one.
+func (h *Host) DiskStalled() bool { return h.log.stalled() }
+
+// Cells returns the node's replicas.
+func (h *Host) Cells() []*cell.Cell { return h.cells }

@@ -1,0 +1,33 @@
+package host
+
+import (
+	"time"
+
+	"github.com/homestead-db/homestead/internal/base/topology"
+	"github.com/homestead-db/homestead/internal/core/flow"
+	"github.com/homestead-db/homestead/internal/transport"
+)
+
+// tickTurns asks for turns on the links that the node's cells want to copy data over. The
+// region's steward is the first of its active nodes that is up.
+func (h *Host) tickTurns(now time.Duration) {
+	m := h.links.Tick(now)
+	if m == nil {
+		return
+	}
+	for _, n := range h.directory.Record(h.cfg.Self.Region).Nodes {
+		if n.Active && n.ID == h.cfg.Self.ID {
+			h.links.Granted(h.answerTurns(n.ID, m), now)
+			return
+		} else if n.Active && !h.directory.Down(n.ID) {
+			h.outbox.add(n.ID, transport.Control, 0, m)
+			return
+		}
+	}
+}
+
+func (h *Host) answerTurns(node topology.NodeID, m *flow.TurnRequest) *flow.TurnGrant {
+	return h.steward.Answer(node, m, h.cfg.Cluster.ByDistance(h.cfg.Self.Region)[1:], h.env.Now())
+}
+
+func (e cellEnv) Link(from topology.Region) *flow.Link { return e.host.links.From(from) }

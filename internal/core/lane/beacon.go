@@ -1,0 +1,229 @@
+package lane
+
+import (
+	"slices"
+	"time"
+
+	"github.com/homestead-db/homestead/internal/base/topology"
+)
+
+const (
+	beaconInterval = 100 * time.Millisecond
+	// silenceTime without a beacon is taken as a sign that a cell is down.
+	silenceTime = 350 * time.Millisecond
+	// leaseTime is how long a cell that grants a lease withholds its consent to a
+	// takeover. The owner counts from when it asked, and a little less.
+	leaseTime = time.Second
+	// steadyTime is how long a cell keeps up before it is given lanes back.
+	steadyTime = 3 * time.Second
+)
+
+// Shorten returns a span on another machine's clock as one that is no longer on
+// this machine's, if their rates are within 3% of each other.
+func Shorten(d time.Duration) time.Duration { return d - d/32 }
+
+// peer is what a replicator knows of another region's cell.
+type peer struct {
+	region topology.Region
+	rtt    time.Duration
+
+	heardAt   time.Duration
+	beacon    Beacon  // the last one; Lanes has an element for every lane
+	granted   []Epoch // by lane, in answer to that beacon
+	hearsUsAt time.Duration
+	beaconDue bool
+
+	readingBack [topology.MaxRegions]bool // for its Fetch, by lane
+
+	inquiry *RecoveryRequest // to be answered once its seals are committed
+}
+
+func newPeer(region topology.Region, rtt time.Duration, lanes int) *peer {
+	return &peer{region: region, rtt: rtt, beacon: Beacon{Lanes: make([]Standing, lanes)}, granted: make([]Epoch, lanes)}
+}
+
+func (p *peer) live(now time.Duration) bool { return now-p.heardAt < silenceTime }
+
+// inTouch reports whether messages have lately gone both ways.
+func (p *peer) inTouch(now time.Duration) bool {
+	return p.live(now) && now-p.hearsUsAt < p.rtt+2*silenceTime
+}
+
+// grant is the lease that this cell last granted on a lane.
+type grant struct {
+	epoch Epoch
+	until time.Duration
+	// assumed says that an earlier leader may have granted it, on any epoch.
+	assumed bool
+}
+
+func (e *Replicator) sendBeacon(p *peer, now time.Duration) {
+	p.beaconDue = false
+	b := &Beacon{
+		Sent: Stamp{e.id, now}, Echo: p.beacon.Sent, Held: now - p.heardAt, Delay: e.env.Delay(),
+		Able: e.able(now), Steady: e.steady(now), Drained: e.state.Drained,
+		Loading: e.state.Loading,
+		Lanes:   make([]Standing, len(e.lanes)),
+	}
+	for _, t := range e.lanes {
+		b.Lanes[t.id] = Standing{
+			Promised: t.log.Promised, First: t.log.first(),
+			Final: t.log.PointAt(t.log.Final), Last: t.log.Last(),
+			Owning: t.tenure != nil, Leased: t.tenure.leased(now),
+			Granted: p.granted[t.id],
+		}
+	}
+	e.env.Send(p.region, b)
+	e.sendLogEnds(p, now)
+}
+
+func (e *Replicator) onBeacon(p *peer, b *Beacon) {
+	sameReplicator := b.Sent.Replicator == p.beacon.Sent.Replicator
+	if len(b.Lanes) != len(e.lanes) || sameReplicator && b.Sent.Time < p.beacon.Sent.Time {
+		return
+	}
+	now, previous := e.env.Now(), p.beacon.Lanes
+	p.beacon, p.heardAt = *b, now
+	p.beaconDue = p.beaconDue || !sameReplicator // a new leader is waiting for an echo
+	echoed := b.Echo.Replicator == e.id
+	if echoed {
+		p.hearsUsAt = max(p.hearsUsAt, b.Echo.Time)
+	}
+	for _, t := range e.lanes {
+		s := &b.Lanes[t.id]
+		e.considerLease(t, p, s, now)
+		p.beaconDue = p.beaconDue || s.Owning && !previous[t.id].Owning // so is a new owner
+		if echoed && s.Leased {
+			t.fresh.expect(b.Echo.Time+Shorten(b.Held), s.Last)
+		}
+		if t.tenure != nil && echoed && s.Granted == t.tenure.epoch {
+			e.renewLease(t, b.Echo.Time+Shorten(leaseTime), now)
+		}
+		if s.Promised > t.log.Promised && e.active() {
+			// That cell takes nothing from a lower epoch, so the lane needs a
+			// higher one in any case.
+			e.seal(t, s.Promised, now)
+		}
+		e.learnFinal(t, p, s.Final, s.Promised)
+		t.intake.notice(t.log, s, now)
+	}
+}
+
+// considerLease grants, or frees this cell from, a lease of the beacon's sender.
+func (e *Replicator) considerLease(t *track, p *peer, s *Standing, now time.Duration) {
+	p.granted[t.id] = 0
+	g := &t.grant
+	switch epoch := s.Last.Epoch; {
+	case s.Owning && epoch >= max(t.log.Promised, g.epoch) && e.active() && e.env.Leads():
+		assumed := g.assumed && now < g.until && epoch > t.log.Promised
+		*g = grant{epoch: epoch, until: now + leaseTime, assumed: assumed}
+		p.granted[t.id] = epoch
+	case !g.assumed && g.epoch.Owner() == p.region && s.Promised > g.epoch:
+		g.until = min(g.until, now) // the owner has sealed itself
+	}
+}
+
+// Translate returns a time on this machine's clock as one on the clock of
+// another region's replicator, erring early.
+func (e *Replicator) Translate(at time.Duration, region topology.Region) Stamp {
+	p := e.peer(region)
+	return Stamp{p.beacon.Sent.Replicator, p.beacon.Sent.Time + Shorten(at-p.heardAt)}
+}
+
+// Stamped reports whether a stamp is on this replicator's clock.
+func (e *Replicator) Stamped(s Stamp) bool { return s.Replicator == e.id }
+
+// Isolated reports whether the cell is out of touch with every other.
+func (e *Replicator) Isolated() bool {
+	now := e.env.Now()
+	for _, p := range e.peers {
+		if now-max(e.started, min(p.heardAt, p.hearsUsAt+p.rtt)) < leaseTime {
+			return false
+		}
+	}
+	return true
+}
+
+// able reports whether the cell could complete a takeover.
+func (e *Replicator) able(now time.Duration) bool {
+	cells := 1
+	for _, p := range e.peers {
+		if p.inTouch(now) {
+			cells++
+		}
+	}
+	return e.active() && cells >= e.takeoverQuorum()
+}
+
+func (e *Replicator) trackSteadiness(now time.Duration) {
+	keepingUp := e.able(now)
+	for _, t := range e.lanes {
+		keepingUp = keepingUp && now-t.fresh.asOf < Staleness
+	}
+	if !keepingUp {
+		e.steadySince = 0
+	} else if e.steadySince == 0 {
+		e.steadySince = now
+	}
+}
+
+func (e *Replicator) steady(now time.Duration) bool {
+	return e.steadySince != 0 && now-e.steadySince >= steadyTime
+}
+
+// Owner returns the region that holds a lane's last applied tenure, and whether
+// it still seems to: it has been heard from lately, and has not been fenced.
+func (e *Replicator) Owner(id ID) (owner topology.Region, serving bool) {
+	t := e.lanes[id]
+	epoch := t.log.PointAt(t.log.Tenure).Epoch
+	if p := e.peer(epoch.Owner()); p != nil {
+		s := &p.beacon.Lanes[id]
+		serving = p.live(e.env.Now()) && s.Owning && s.Last.Epoch == epoch
+	} else {
+		serving = e.Tenure(id) != 0
+	}
+	return epoch.Owner(), serving && epoch != 0 && epoch == t.log.Promised
+}
+
+// Wanting reports whether a live cell lacks an entry that this replica can no longer send.
+func (e *Replicator) Wanting() bool {
+	now := e.env.Now()
+	for _, p := range e.peers {
+		if p.live(now) && slices.ContainsFunc(e.lanes, func(t *track) bool { return p.beacon.Lanes[t.id].Final.Position+1 < t.log.first() }) {
+			return true
+		}
+	}
+	return false
+}
+
+// CommonDelay returns how long records are waiting in at least two other cells.
+// One cell that is slow for reasons of its own is left to lag.
+func (e *Replicator) CommonDelay() time.Duration {
+	var worst, second time.Duration
+	for _, p := range e.peers {
+		if p.live(e.env.Now()) && p.beacon.Able {
+			second = max(second, min(worst, p.beacon.Delay))
+			worst = max(worst, p.beacon.Delay)
+		}
+	}
+	return second
+}
+
+// PartnerTrip returns the round trip to the nearest cell that can confirm writes.
+func (e *Replicator) PartnerTrip() (trip time.Duration) {
+	for _, p := range e.peers {
+		if trip = p.rtt; p.live(e.env.Now()) && p.beacon.Able {
+			break
+		}
+	}
+	return trip
+}
+
+// Steady reports whether the cell has been keeping up with every lane, and none
+// is changing hands.
+func (e *Replicator) Steady() bool {
+	now := e.env.Now()
+	return e.steady(now) && !slices.ContainsFunc(e.lanes, func(t *track) bool {
+		return t.takeover != nil || t.tenure == nil && now >= t.grant.until-leaseTime/2
+	})
+}

@@ -1,0 +1,38 @@
+package lane
+
+import (
+	"slices"
+
+	"github.com/homestead-db/homestead/internal/base/topology"
+)
+
+// Two cells may each be ahead in a lane that neither can send, so that no copy of one could
+// replace the other. Either then merges: it stages the partitions in which the other is ahead,
+// and its own for the rest. That spoils neither as a source, so both may do so at once.
+
+// Fills returns the entries of a cell's Needs that a live region has applied and let go of.
+// If any is gone, some region has.
+func (e *Replicator) Fills(region topology.Region, needs Vector) (filled Vector) {
+	p, own := e.peer(region), e.state.Applied()
+	for id, s := range p.beacon.Lanes {
+		if p.live(e.env.Now()) && own[id] < needs[id] && needs[id] < s.First {
+			filled[id] = needs[id]
+		}
+	}
+	return filled
+}
+
+// HearsAnyBut reports whether some other region is alive.
+func (e *Replicator) HearsAnyBut(region topology.Region) bool {
+	return slices.ContainsFunc(e.peers, func(p *peer) bool { return p.region != region && p.live(e.env.Now()) })
+}
+
+// Mix makes a source's summary describe a merge of its data with this cell's.
+func (s *State) Mix(summary *State) {
+	for id, own := range s.Summary().Logs {
+		if other := &summary.Logs[id]; own.Applied > other.Applied {
+			own.Promised = max(own.Promised, other.Promised)
+			*other = own
+		}
+	}
+}

@@ -1,0 +1,82 @@
+package lane
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/homestead-db/homestead/internal/base/topology"
+)
+
+// orders are an operator's, and end a recovery's waits. Each does nothing in a cell that is not
+// waiting. None is stored, so no disk can bring one back, and a new leader has to be told again.
+// What comes of one lasts only once another region has recorded it.
+type orders struct {
+	regions topology.RegionSet
+	nodes   []topology.NodeID
+}
+
+func (e *Replicator) waiting() bool {
+	return e.recovery != nil && !e.recovery.proposed && !e.superseded
+}
+
+// DeclareLost lets the recovery go on without a region, whose data is then never used again.
+func (e *Replicator) DeclareLost(region topology.Region) error {
+	switch p, now := e.peer(region), e.env.Now(); {
+	case p == nil:
+		return errors.New("a region cannot declare itself lost")
+	case !e.waiting() || e.orders.regions.Has(region):
+	case p.inTouch(now):
+		return fmt.Errorf("%s is answering", e.cluster.Regions[region])
+	case len(e.Absent()) > 0:
+		return errors.New("a node of this region is silent too, so first bring that back or declare it lost")
+	case e.orders.regions.Len()+2 >= len(e.lanes):
+		return errors.New("no other region would be left to record the order, so start one with empty folders instead")
+	case now-e.started < leaseTime:
+		return errors.New("the cell has only just begun to recover")
+	default:
+		e.orders.regions = e.orders.regions.With(region)
+		e.startRecovery()
+	}
+	return nil
+}
+
+// DeclareNodeLost lets recoveries go on without a member that the cell has formed without.
+// As for Vouch, the cell must have committed some record in this generation.
+func (e *Replicator) DeclareNodeLost(node topology.NodeID) {
+	if e.waiting() && slices.Contains(e.Absent(), node) {
+		e.orders.nodes = append(e.orders.nodes, node)
+	}
+}
+
+// Absent returns the members that the cell has formed without. One that was declared lost
+// counts as present, with an empty disk. Only a recovery's end outranks its log.
+func (e *Replicator) Absent() []topology.NodeID {
+	return slices.DeleteFunc(slices.Clone(e.env.Absent()), func(id topology.NodeID) bool { return slices.Contains(e.orders.nodes, id) })
+}
+
+// Vouch ends the recovery, on the word that the members' disks are not old. The cell must
+// have committed some record in this generation: see Env.Establish.
+func (e *Replicator) Vouch() {
+	if e.waiting() && !e.recovery.vouched {
+		e.logger.Warn("going on, on an operator's word that the disks are not old")
+		e.startRecovery()
+		r, lineages := e.recovery, make([]Lineage, len(e.lanes))
+		lineages[e.self] = e.lineage()
+		r.vouched, r.inquiry.Seals, r.inquiry.Lineages = true, make([]Epoch, len(e.lanes)), lineages
+	}
+}
+
+// finishVouching makes the generation a root once another region has recorded it. Or else
+// members that lose their disks could later recover in a lower one.
+func (e *Replicator) finishVouching(r *recovery, now time.Duration) {
+	if r.witnessed {
+		r.proposed = e.env.Establish(&Recovered{e.self, e.lineage()})
+	} else if now >= r.askAt {
+		r.askAt = now + inquiryInterval
+		for _, p := range e.peers {
+			e.env.Send(p.region, new(r.inquiry))
+		}
+	}
+}

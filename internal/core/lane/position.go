@@ -1,0 +1,109 @@
+package lane
+
+import (
+	"cmp"
+	"fmt"
+
+	"github.com/homestead-db/homestead/internal/base/topology"
+	"github.com/homestead-db/homestead/internal/base/wire"
+)
+
+// ID names one of a shard's lanes by its native region, which owns the lane
+// whenever it is healthy.
+type ID uint8
+
+// Native returns the region that the lane belongs with.
+func (id ID) Native() topology.Region { return topology.Region(id) }
+
+// Epoch numbers one ownership of a lane. Its low bits name the owner, so no
+// two regions can pick the same one. Zero is before the first owner.
+type Epoch uint32
+
+// Owner returns the only region that may append under the epoch.
+func (e Epoch) Owner() topology.Region { return topology.Region(e % topology.MaxRegions) }
+
+// Next returns an epoch above e that belongs to the region.
+func (e Epoch) Next(owner topology.Region) Epoch {
+	return (e/topology.MaxRegions+1)*topology.MaxRegions + Epoch(owner)
+}
+
+// eraEpochs is more than any run of takeovers that some region does not hear of could use up.
+const eraEpochs = topology.MaxRegions << 12
+
+// leap returns an epoch of the region's that is above all that may have followed e unseen.
+func (e Epoch) leap(owner topology.Region) Epoch { return (e + eraEpochs).Next(owner) }
+
+// Position counts a lane's entries, from 1.
+type Position uint64
+
+// Term orders the leaders of an owning cell, which keeps its epoch when they change.
+type Term uint64
+
+// Point identifies an entry. Two logs that hold the same point hold the same
+// entries up to it.
+//
+// That takes the term. An old disk can bring back entries that a leader never committed,
+// at the very positions where the next one went on.
+type Point struct {
+	Epoch    Epoch
+	Term     Term
+	Position Position
+}
+
+// Before orders logs by their last points: by epoch, then by term, then by position.
+func (p Point) Before(q Point) bool {
+	return cmp.Or(cmp.Compare(p.Epoch, q.Epoch), cmp.Compare(p.Term, q.Term), cmp.Compare(p.Position, q.Position)) < 0
+}
+
+// at returns the point that the same leader's entry has at another position.
+func (p Point) at(position Position) Point { return Point{p.Epoch, p.Term, position} }
+
+func (p Point) String() string { return fmt.Sprintf("%d/%d", p.Epoch, p.Position) }
+
+// Code implements wire.Value.
+func (p *Point) Code(c *wire.Codec) {
+	wire.Int(c, &p.Epoch)
+	if c.Since(2) {
+		wire.Int(c, &p.Term)
+	}
+	wire.Int(c, &p.Position)
+}
+
+// Vector holds a position in each lane of one shard.
+type Vector [topology.MaxRegions]Position
+
+// Merge raises each position to at least the other vector's.
+func (v *Vector) Merge(other *Vector) {
+	for i, p := range other {
+		v[i] = max(v[i], p)
+	}
+}
+
+// Covers reports whether no position is below the other vector's.
+func (v *Vector) Covers(other *Vector) bool {
+	for i, p := range other {
+		if v[i] < p {
+			return false
+		}
+	}
+	return true
+}
+
+// Code implements wire.Value. Zero positions take no space.
+func (v *Vector) Code(c *wire.Codec) {
+	var present uint8
+	for i, p := range v {
+		if p != 0 {
+			present |= 1 << i
+		}
+	}
+	wire.Int(c, &present)
+	if c.Decoding() {
+		*v = Vector{}
+	}
+	for i := range v {
+		if present&(1<<i) != 0 {
+			wire.Int(c, &v[i])
+		}
+	}
+}

@@ -1,0 +1,240 @@
+package lane
+
+import (
+	"log/slog"
+	"time"
+
+	"github.com/homestead-db/homestead/internal/base/topology"
+	"github.com/homestead-db/homestead/internal/base/wire"
+	"github.com/homestead-db/homestead/internal/core/flow"
+)
+
+// Env is what a replicator needs from its cell.
+type Env interface {
+	// Now reads a monotonic clock, on which zero is long ago.
+	Now() time.Duration
+	Random() uint64
+	// Leads reports whether the replica provably still leads its cell.
+	Leads() bool
+	// Delay returns how long records are waiting to be applied.
+	Delay() time.Duration
+	// Propose appends a record to the cell's log. Records are applied in order,
+	// and none is lost while the replicator lasts.
+	Propose(record wire.Value)
+	// Send may lose, repeat or reorder messages. SendBulk is for those that must
+	// not delay the others.
+	Send(to topology.Region, message wire.Value)
+	SendBulk(to topology.Region, message wire.Value)
+	// ReadBack reads the sources, or the first few, from the cell's log in the background.
+	// It calls done unless the replicator has ended.
+	ReadBack(sources []Source, maxBytes int, done func(Archive))
+	// Link returns the way from a region, which the node's cells share to catch up.
+	Link(from topology.Region) *flow.Link
+	// Load replaces the cell's data with a copy of another region's.
+	Load()
+	// Term and Generation are those in which the replica leads.
+	Term() Term
+	Generation() Generation
+	// Provisional reports whether the cell's log may lack what earlier generations committed.
+	// If so, Absent returns the members that have no part in this one.
+	Provisional() bool
+	Absent() []topology.NodeID
+	// Plans returns, by region, the number of the last known plan for where its cell should
+	// be. A cell that lacks its own latest may not know who its members were.
+	Plans() []uint64
+	// Establish is Propose for a record that makes the cell's log supersede those of all
+	// members, and so ends a provisional generation. It reports false if that has to wait.
+	// Some record of the generation must be committed first, so that no quorum of members
+	// can go on from the last generation without a recovery.
+	Establish(record wire.Value) bool
+	// Reform starts a new generation of the cell, above the given one.
+	Reform(above Generation)
+	// Fail stops the node.
+	Fail(err error)
+}
+
+// An Archive returns the records at a source that was read back, or else none.
+type Archive func(Source) []wire.Value
+
+// A Replicator speaks for a cell to the other regions, for as long as one replica
+// leads it. Its cell calls Receive, Applied and Tick as things happen, and
+// Flush once it has dealt with them.
+type Replicator struct {
+	env     Env
+	state   *State
+	cluster *topology.Cluster
+	logger  *slog.Logger
+	self    topology.Region
+	id      uint64 // see Stamp
+	// batchBytes bounds a batch, unless its only entry is larger.
+	batchBytes int
+
+	peers []*peer // nearest first
+	lanes []*track
+
+	started     time.Duration
+	beaconAt    time.Duration
+	spreadAt    time.Duration
+	found       finding       // see retention.go
+	steadySince time.Duration // zero while some lane is not keeping up
+	recovery    *recovery     // set while the cell is in doubt
+	orders      orders
+	superseded  bool // it has proposed the record that says so
+
+	takeovers Takeovers
+}
+
+// track is a replicator's work on one lane.
+type track struct {
+	id  ID
+	log *Log
+
+	tenure   *tenure   // set while this cell owns the lane
+	takeover *takeover // set while it tries to
+	intake   intake
+	transit  transit
+	grant    grant
+	fresh    freshness
+
+	recorded Position      // how far the cell's followers know the lane to be final
+	spreadAt time.Duration // when the other regions last made progress, or had no need to
+
+	owed       *owedConsent  // for a seal that waits to be committed, or for a lease to end
+	quietUntil time.Duration // before which it supports no new bid
+}
+
+// NewReplicator starts a replicator. The state must reflect all that earlier leaders of
+// the cell committed.
+func NewReplicator(cluster *topology.Cluster, state *State, batchBytes int, env Env, logger *slog.Logger) *Replicator {
+	e := &Replicator{
+		env: env, state: state, cluster: cluster, logger: logger,
+		self: state.Region, id: env.Random() | 1, batchBytes: batchBytes,
+	}
+	now := env.Now()
+	e.started = now
+	for _, region := range cluster.ByDistance(e.self)[1:] {
+		e.peers = append(e.peers, newPeer(region, cluster.RTT[e.self][region], len(state.Logs)))
+	}
+	for id := range state.Logs {
+		t := &track{id: ID(id), log: &state.Logs[id]}
+		t.intake.expected = t.log.Last()
+		t.grant = grant{until: now + leaseTime, assumed: true} // the last leader may have just granted one
+		e.lanes = append(e.lanes, t)
+	}
+	if e.resumeTenures(); e.InDoubt() {
+		e.startRecovery()
+	}
+	return e
+}
+
+// active reports whether the cell takes full part in the protocol.
+func (e *Replicator) active() bool { return !e.InDoubt() && !e.state.Loading }
+
+// Receive handles one of this package's messages.
+func (e *Replicator) Receive(from topology.Region, message wire.Value) {
+	p := e.peer(from)
+	if p == nil {
+		return
+	}
+	switch m := message.(type) {
+	case *Beacon:
+		e.onBeacon(p, m)
+	case *RecoveryRequest:
+		e.onRecoveryRequest(p, m)
+	case *Report:
+		e.onReport(p, m)
+	case *Batch:
+		onLane(e, m.Lane, p, m, e.onBatch)
+	case *LogEnd:
+		onLane(e, m.Lane, p, m, e.onLogEnd)
+	case *Waybill:
+		onLane(e, m.Lane, p, m, e.onWaybill)
+	case *Ack:
+		onLane(e, m.Lane, p, m, e.onAck)
+	case *Fetch:
+		onLane(e, m.Lane, p, m, e.onFetch)
+	case *Prepare:
+		onLane(e, m.Lane, p, m, e.onPrepare)
+	case *Promise:
+		onLane(e, m.Lane, p, m, e.onPromise)
+	}
+}
+
+func onLane[M any](e *Replicator, id ID, from *peer, message M, handle func(*track, *peer, M)) {
+	if int(id) < len(e.lanes) {
+		handle(e.lanes[id], from, message)
+	}
+}
+
+// Applied tells the replicator that State has taken a record.
+func (e *Replicator) Applied(record wire.Value, accepted bool) {
+	switch r := record.(type) {
+	case *Batch:
+		e.stored(e.lanes[r.Lane], r, accepted)
+	case *Doubt:
+		e.superseded = false
+		e.startRecovery()
+	case *Forsaken:
+		e.env.Reform(0) // for all else that this replicator knows is out of date
+		return
+	}
+	for _, t := range e.lanes {
+		if t.tenure != nil && (t.log.Promised > t.tenure.epoch || !e.active()) {
+			e.endTenure(t, "the lane is sealed")
+		}
+	}
+}
+
+// Tick acts on the passing of time. It wants a call every 10 ms or so.
+func (e *Replicator) Tick() {
+	now := e.env.Now()
+	if !e.env.Leads() {
+		return
+	}
+	for _, t := range e.lanes {
+		e.tickTransit(t, now)
+		e.tickTenure(t, now)
+		e.tickTakeover(t, now)
+		e.pull(t, now)
+	}
+	e.tickRecovery(now)
+	e.trackSteadiness(now)
+	e.tickSpread(now)
+	if now >= e.beaconAt {
+		e.beaconAt = now.Truncate(beaconInterval) + beaconInterval
+		e.beaconAll()
+		e.recordFinals()
+	}
+}
+
+// Flush sends what has become due.
+func (e *Replicator) Flush() {
+	now, leads := e.env.Now(), e.env.Leads()
+	for _, t := range e.lanes {
+		t.fresh.advance(t.log)
+		e.ship(t, now)
+		e.acknowledge(t)
+		if leads {
+			e.payConsent(t, now)
+			e.advanceTakeover(t, now)
+		}
+	}
+	if !leads {
+		return
+	}
+	for _, p := range e.peers {
+		e.payReport(p)
+		if p.beaconDue {
+			e.sendBeacon(p, now)
+		}
+	}
+}
+
+func (e *Replicator) peer(region topology.Region) *peer {
+	for _, p := range e.peers {
+		if p.region == region {
+			return p
+		}
+	}
+	return nil
+}

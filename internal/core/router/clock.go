@@ -1,0 +1,28 @@
+package router
+
+import (
+	"time"
+
+	"github.com/homestead-db/homestead/internal/core/lane"
+)
+
+// readingLife is how long a reading is preferred to later ones that took longer
+// to arrive. A node that has restarted has another clock.
+const readingLife = 5 * time.Second
+
+// A reading is what a leader's clock showed at some moment before this process's
+// showed at. It lets a call carry its deadline on the clock of the machine that
+// will check it, so that a delay on the way counts against the call, however long
+// it is. Only the rates of the two clocks matter.
+type reading struct{ shown, at time.Duration }
+
+// translate returns a time on this process's clock as one on the leader's,
+// erring early.
+func (r reading) translate(t time.Duration) time.Duration { return r.shown + lane.Shorten(t-r.at) }
+
+// note takes what the leader's clock showed as it sent a message that is here now.
+func (r *reading) note(shown, now time.Duration) {
+	if shown != 0 && (shown >= r.translate(now) || now-r.at > readingLife) {
+		*r = reading{shown, now}
+	}
+}

@@ -1,0 +1,111 @@
+package snapshot
+
+import (
+	"bytes"
+	"time"
+
+	"github.com/homestead-db/homestead/internal/core/flow"
+	"github.com/homestead-db/homestead/internal/core/lane"
+)
+
+// probeInterval is how long a receiver says nothing, and hears of no progress, before it
+// asks where the sender stands.
+const probeInterval = 300 * time.Millisecond
+
+// A Download is the receiving end of a transfer.
+type Download struct {
+	window *flow.Window
+	send   func(*Request)
+	// request has the position that the next chunk must begin at.
+	request           Request
+	probeAt           time.Duration
+	filled            bool // the window set the limit, and the receiver's backlog did not
+	complete, refused bool
+
+	began      Position
+	beganAt    time.Duration
+	totalBytes int64
+}
+
+// NewDownload returns a download that goes on from a position. Its nonce must be random.
+func NewDownload(from Position, needs lane.Vector, nonce uint64, window *flow.Window, send func(*Request), now time.Duration) *Download {
+	return &Download{
+		window: window, send: send, began: from, beganAt: now, probeAt: now + probeInterval,
+		request: Request{Position: from, Stream: nonce | 1, Needs: needs},
+	}
+}
+
+// MergeWith makes a new download one for a receiver that merges: see Request.Merging.
+func (d *Download) MergeWith(applied lane.Vector) { d.request.Merging = applied }
+
+// Merges reports whether it is one.
+func (d *Download) Merges() bool { return d.request.Merging != lane.Vector{} }
+
+// Receive reports whether a chunk is the next of the snapshot. If so, the caller must store it.
+func (d *Download) Receive(m *Chunk, now time.Duration) (next bool) {
+	r := &d.request
+	if d.complete || d.refused || m.Stream != r.Stream {
+		return false
+	}
+	if d.refused = m.Kind == Refusal; d.refused || r.Snapshot != 0 && m.Snapshot != r.Snapshot {
+		return false
+	}
+	r.Snapshot = m.Snapshot
+	fits := bytes.Equal(m.Cursor, r.Cursor)
+	switch {
+	case m.Kind == Data && fits:
+		d.window.Observe(m.Echo, d.filled, now)
+		r.Position, d.complete, d.totalBytes, d.probeAt = m.End(), m.Last(), m.TotalBytes, now+probeInterval
+		return true
+	case m.Kind == Data && m.Offset < r.Offset: // a repeat
+	case !fits || m.Offset != r.Offset:
+		r.Stream, r.Limit = r.Stream+2, 0
+	}
+	return false
+}
+
+// Ask sends a request if one is due. It wants a call after each chunk and at every tick.
+// The backlog is what the caller has yet to store, and full says that it wants no more.
+func (d *Download) Ask(backlogBytes int, full bool, now time.Duration) {
+	if d.complete || d.refused {
+		return
+	}
+	r, window, room := &d.request, d.window.Bytes(now), d.window.MaxBytes()-backlogBytes
+	if full {
+		room = 0
+	}
+	limit := r.Offset + int64(min(window, room))
+	d.filled, r.Probe = window <= room, now >= d.probeAt
+	if room > 0 && limit > r.Limit || r.Probe {
+		r.Limit, r.ChunkBytes, r.SentAt, d.probeAt = max(r.Limit, limit), d.window.PieceBytes(now), now, now+probeInterval
+		d.send(new(*r))
+	}
+}
+
+// Position returns where the next chunk begins.
+func (d *Download) Position() Position { return d.request.Position }
+
+// Complete reports whether the last chunk has arrived.
+func (d *Download) Complete() bool { return d.complete }
+
+// Refused reports whether the sender has no snapshot to go on with.
+func (d *Download) Refused() bool { return d.refused }
+
+// Close tells the sender that it may let go of the snapshot.
+func (d *Download) Close() {
+	d.send(&Request{Position: d.request.Position, Stream: d.request.Stream, Done: true})
+}
+
+// Progress describes a download to operators.
+type Progress struct {
+	Bytes int64 `json:"bytes"`
+	// TotalBytes is an estimate, or zero.
+	TotalBytes     int64 `json:"total_bytes"`
+	BytesPerSecond int64 `json:"bytes_per_second"`
+}
+
+// Progress returns how far the download has got.
+func (d *Download) Progress(now time.Duration) Progress {
+	rate := float64(d.request.Offset-d.began.Offset) / max(now-d.beganAt, time.Millisecond).Seconds()
+	return Progress{Bytes: d.request.Offset, TotalBytes: d.totalBytes, BytesPerSecond: int64(rate)}
+}

@@ -1,0 +1,138 @@
+package snapshot
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"strings"
+	"testing"
+
+	"github.com/homestead-db/homestead/internal/base/partition"
+	"github.com/homestead-db/homestead/internal/base/topology"
+	"github.com/homestead-db/homestead/internal/base/wire"
+	"github.com/homestead-db/homestead/internal/core/lane"
+	"github.com/homestead-db/homestead/internal/redis/command"
+	"github.com/homestead-db/homestead/internal/storage/store"
+)
+
+var cluster = &topology.Cluster{Regions: []string{"a", "b", "c"}, Shards: 1}
+
+// An entry is one write, or one handoff.
+type entry struct {
+	effects []byte
+	after   lane.Vector
+}
+
+// A history is three lanes of entries.
+type history [3][]entry
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
+
+func newShard() *store.Shard {
+	shard, _, err := store.NewMemory().Shard(cluster.SlotsOf(0))
+	return must(shard, err)
+}
+
+func words(text string) (command [][]byte) {
+	for word := range strings.FieldsSeq(text) {
+		command = append(command, []byte(word))
+	}
+	return command
+}
+
+// drawHistory writes keys of every kind to a few partitions, and moves those about.
+func drawHistory(random *rand.Rand) (h history) {
+	large := strings.Repeat("x", 3000)
+	writes := []string{"SET K:s N", "SET K:s N EX 100", "DEL K:s", "HSET K:h N " + large, "DEL K:h", "RPUSH K:l " + large, "LPOP K:l"}
+	names := []string{"u1", "u2", "a/u3", "b/u4", "c/u5"}
+	shard := newShard()
+	pending := shard.NewPending()
+	for n := range 120 {
+		name, tx := []byte(names[random.IntN(len(names))]), new(store.Tx)
+		pending.Begin(tx, partition.Slot(name))
+		header := partition.First(cluster, name, partition.Hash(name))
+		if stored, ok := tx.Get(store.Headers, name); ok {
+			header = must(partition.DecodeHeader(stored))
+		}
+		id, e := header.Lane, entry{}
+		e.after[header.From] = header.At
+		if random.IntN(6) == 0 {
+			header.Lane, header.Moves, header.From, header.At = (id+1+lane.ID(random.IntN(2)))%3, header.Moves+1, id, lane.Position(len(h[id])+1)
+			tx.Put(store.Headers, name, wire.Append(nil, &header))
+		} else {
+			text := strings.NewReplacer("K:", "{"+string(name)+"}", " N", fmt.Sprint(" ", n)).Replace(writes[random.IntN(len(writes))])
+			program := command.Program{Mode: command.Atomic, Commands: [][][]byte{words(text)}, Once: fmt.Append(nil, n)}
+			new(command.Runner).Run(&program, tx, command.Env{Partition: name, Seed: random.Uint64(), NowMillis: 1 << 40}, nil)
+		}
+		e.effects = pending.Commit(tx, uint64(n+1), nil)
+		must(0, tx.End())
+		h[id] = append(h[id], e)
+	}
+	return h
+}
+
+// apply applies the entries up to some positions, as far as their handoffs allow.
+func (h *history) apply(limit lane.Vector) (shard *store.Shard, applied lane.Vector) {
+	shard = newShard()
+	for more := true; more; {
+		more = false
+		for id, entries := range h {
+			if n := applied[id]; n < limit[id] && applied.Covers(&entries[n].after) {
+				must(0, shard.Apply(entries[n].effects))
+				applied[id], more = n+1, true
+			}
+		}
+	}
+	return shard, applied
+}
+
+func (h *history) anyLimit(random *rand.Rand) (v lane.Vector) {
+	for id := range h {
+		v[id] = lane.Position(random.IntN(len(h[id]) + 1))
+	}
+	return v
+}
+
+// merged stages both halves of a merge, a few keys at a time.
+func merged(into, from *store.Shard, own, source lane.Vector) *store.Shard {
+	for _, part := range []*Part{Ahead(from.Snapshot(), cluster, source, own), Kept(into.Snapshot(), cluster, own, source)} {
+		for cursor, first := []byte(nil), true; first || len(cursor) > 0; first = false {
+			effects, next, err := part.Chunk(cursor, 256)
+			cursor = next
+			must(0, into.Spare().Apply(must(effects, err)))
+		}
+		part.Close()
+	}
+	return into.Switch()
+}
+
+func digest(shard *store.Shard) uint64 {
+	snapshot := shard.Snapshot()
+	defer snapshot.Close()
+	return must(snapshot.Digest())
+}
+
+func TestAMergeHasWhatEitherCopyHadApplied(t *testing.T) {
+	mixed := 0
+	for seed := range uint64(600) {
+		random := rand.New(rand.NewPCG(seed, 1))
+		h := drawHistory(random)
+		into, own := h.apply(h.anyLimit(random))
+		other, source := h.apply(h.anyLimit(random))
+		got := merged(into, other, own, source)
+		if !own.Covers(&source) && !source.Covers(&own) {
+			mixed++
+		}
+		source.Merge(&own)
+		if want, _ := h.apply(source); digest(got) != digest(want) {
+			t.Fatalf("seed %d: the merge differs from a copy that has applied %v", seed, source)
+		}
+	}
+	if mixed < 50 {
+		t.Fatalf("only %d pairs were each ahead in some lane", mixed)
+	}
+}

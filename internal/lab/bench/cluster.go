@@ -1,0 +1,267 @@
+package bench
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"path/filepath"
+	"reflect"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/prometheus/procfs"
+
+	"github.com/homestead-db/homestead/internal/lab/bench/driver"
+	"github.com/homestead-db/homestead/internal/lab/bench/results"
+	"github.com/homestead-db/homestead/internal/lab/dev"
+	"github.com/homestead-db/homestead/internal/lab/workload"
+)
+
+const (
+	// observeTimeout keeps a silent node from delaying the next second's sample.
+	observeTimeout  = 700 * time.Millisecond
+	maxMetricsBytes = 16 << 20
+
+	movesMetric = "homestead_moves_total"
+	hopsMetric  = "homestead_forwarded_writes_total"
+)
+
+// A cluster is the Homestead cluster that a cluster.json describes.
+type cluster struct {
+	path     string
+	manifest *dev.Manifest
+	regions  []string
+	gateways []dev.ManifestNode
+	target   *driver.Target
+
+	cpu, moves, hops meter
+}
+
+// UseCluster points the options at the cluster that a cluster.json describes.
+// If gateways has any addresses, by region, the load goes through those alone.
+func (o *Options) UseCluster(path string, gateways map[string][]string) error {
+	manifest, err := dev.ReadManifest(path)
+	if err != nil {
+		return err
+	}
+	if err := checkManifest(manifest, o.Workload); err != nil {
+		return fmt.Errorf("%s cannot run this workload: %w", path, err)
+	}
+	c := &cluster{path: path, manifest: manifest, regions: o.Workload.Regions, target: &o.Target}
+	for region := range gateways {
+		if !slices.Contains(c.regions, region) {
+			return fmt.Errorf("the workload has no region %q for a gateway", region)
+		}
+	}
+	o.Target.Addrs = nil
+	for _, region := range c.regions {
+		addrs := gateways[region]
+		for _, addr := range addrs {
+			c.gateways = append(c.gateways, dev.ManifestNode{Addr: addr})
+		}
+		if len(gateways) == 0 {
+			for _, node := range manifest.NodesIn(region) {
+				addrs = append(addrs, node.Addr)
+			}
+		}
+		if len(addrs) == 0 {
+			return fmt.Errorf("region %s has no gateway", region)
+		}
+		o.Target.Addrs = append(o.Target.Addrs, addrs)
+	}
+	o.Target.FollowSlots = o.Target.FollowSlots && len(gateways) == 0
+	o.Servers = c
+	if dev.CanResume(filepath.Dir(path)) {
+		o.Injector = c
+	}
+	return nil
+}
+
+func checkManifest(m *dev.Manifest, w *workload.Workload) error {
+	for _, region := range w.Regions {
+		if len(m.NodesIn(region)) == 0 {
+			return fmt.Errorf("it has no nodes in %s", region)
+		}
+	}
+	for _, fault := range w.Faults {
+		target, _ := w.TargetOf(fault)
+		nodes := m.NodesIn(w.Regions[target.Region])
+		if target.Node >= len(nodes) {
+			return fmt.Errorf("it has no node %s", fault.Target)
+		}
+		if fault.Do == workload.WipeRegion && nodes[0].HTTP == "" {
+			return fmt.Errorf("it gives no http address at which to learn that %s is rebuilt", fault.Target)
+		}
+	}
+	// Only an emulated network is on record. A real one is the operator's to match.
+	emulated := slices.ContainsFunc(m.Nodes, isLocal) && m.RTTMillis != nil
+	if emulated && (!slices.Equal(m.Regions, w.Regions) || !reflect.DeepEqual(m.RTTMillis, w.RTTMillis) ||
+		m.LossPercent != w.LossPercent || m.JitterMillis != w.JitterMillis) {
+		return fmt.Errorf("its regions, round trips, loss or jitter differ; give %q the same workload", "homestead dev")
+	}
+	return nil
+}
+
+func isLocal(node dev.ManifestNode) bool {
+	host, _, _ := net.SplitHostPort(node.Addr)
+	return node.PID > 0 && net.ParseIP(host).IsLoopback()
+}
+
+func (c *cluster) Fault(verb string, targets ...string) error {
+	return dev.Fault(filepath.Dir(c.path), verb, targets...)
+}
+
+func (c *cluster) LinkBytes(a, b string) (uint64, error) {
+	there, back, err := dev.LinkBytes(filepath.Dir(c.path), a, b)
+	return there + back, err
+}
+
+// A meter adds up the counters of processes that come and go.
+type meter struct {
+	last  map[string]float64
+	total float64
+}
+
+func (m *meter) read(process string, value float64) {
+	if m.last == nil {
+		m.last = map[string]float64{}
+	}
+	if value < m.last[process] { // it has restarted
+		m.last[process] = 0
+	}
+	m.total += value - m.last[process]
+	m.last[process] = value
+}
+
+// survey asks all processes at once, and then takes their answers in turn.
+func (c *cluster) survey(ask func(dev.ManifestNode) map[string]float64, take func(process string, values map[string]float64)) {
+	nodes := c.manifest.Nodes
+	if current, err := dev.ReadManifest(c.path); err == nil {
+		nodes = current.Nodes // a restarted node has a new pid
+	}
+	nodes = slices.Concat(nodes, c.gateways)
+	answers := make([]map[string]float64, len(nodes))
+	var asking sync.WaitGroup
+	for i, node := range nodes {
+		asking.Go(func() { answers[i] = ask(node) })
+	}
+	asking.Wait()
+	for i, node := range nodes {
+		if len(answers[i]) > 0 {
+			take(fmt.Sprint(node.Addr, " ", node.PID), answers[i])
+		}
+	}
+}
+
+// The names of Prometheus's standard measures of a process.
+const (
+	cpuMetric = "process_cpu_seconds_total"
+	rssMetric = "process_resident_memory_bytes"
+)
+
+func (c *cluster) Usage(ctx context.Context) (usage results.Usage) {
+	usage.Unseen = true
+	c.survey(func(node dev.ManifestNode) map[string]float64 { return c.usageOf(ctx, node) },
+		func(process string, values map[string]float64) {
+			c.cpu.read(process, values[cpuMetric])
+			usage.Unseen = false
+			usage.RSSBytes += int64(values[rssMetric])
+			usage.NodeRSSBytes = max(usage.NodeRSSBytes, int64(values[rssMetric]))
+		})
+	usage.CPUSeconds = c.cpu.total
+	return usage
+}
+
+// usageOf prefers the kernel's word to the process's own.
+func (c *cluster) usageOf(ctx context.Context, node dev.ManifestNode) map[string]float64 {
+	if node.HTTP == "" && node.PID == 0 {
+		reply, err := c.target.Ask(ctx, node.Addr, observeTimeout, "INFO")
+		if err != nil {
+			return nil
+		}
+		info := parseNumbers(string(reply.Bytes), ":")
+		if cpu := info["used_cpu_user"] + info["used_cpu_sys"]; cpu > 0 {
+			return map[string]float64{cpuMetric: cpu, rssMetric: info["used_memory_rss"]}
+		}
+		node.PID = int(info["process_id"])
+	}
+	if isLocal(node) {
+		if process, err := procfs.NewProc(node.PID); err == nil {
+			if stat, err := process.Stat(); err == nil {
+				return map[string]float64{cpuMetric: stat.CPUTime(), rssMetric: float64(stat.ResidentMemory())}
+			}
+		}
+	}
+	return metricsOf(ctx, node)
+}
+
+func (c *cluster) Mobility(ctx context.Context) *results.Mobility {
+	known := false
+	c.survey(func(node dev.ManifestNode) map[string]float64 { return metricsOf(ctx, node) },
+		func(process string, metrics map[string]float64) {
+			_, has := metrics[movesMetric]
+			known = known || has
+			c.moves.read(process, metrics[movesMetric])
+			c.hops.read(process, metrics[hopsMetric])
+		})
+	if !known {
+		return nil
+	}
+	return &results.Mobility{Moves: int64(c.moves.total), Hops: int64(c.hops.total)}
+}
+
+func (c *cluster) Ready(ctx context.Context, region int) (ready, known bool) {
+	for _, node := range c.manifest.NodesIn(c.regions[region]) {
+		if _, ok := get(ctx, node, "/readyz"); !ok {
+			return false, node.HTTP != ""
+		}
+	}
+	return true, true
+}
+
+func metricsOf(ctx context.Context, node dev.ManifestNode) map[string]float64 {
+	page, _ := get(ctx, node, "/metrics")
+	return parseNumbers(page, " ")
+}
+
+// parseNumbers reads lines of a name and a number, and adds up the series of a
+// metric that has labels.
+func parseNumbers(text, separator string) map[string]float64 {
+	numbers := map[string]float64{}
+	for line := range strings.Lines(text) {
+		cut := strings.LastIndex(line, separator)
+		if value, err := strconv.ParseFloat(strings.TrimSpace(line[cut+1:]), 64); err == nil && cut > 0 {
+			name, _, _ := strings.Cut(line[:cut], "{")
+			numbers[name] += value
+		}
+	}
+	return numbers
+}
+
+// direct ignores any proxy in the environment.
+var direct = &http.Client{Transport: &http.Transport{IdleConnTimeout: 5 * time.Second}, Timeout: observeTimeout}
+
+func get(ctx context.Context, node dev.ManifestNode, path string) (page string, ok bool) {
+	if node.HTTP == "" {
+		return "", false
+	}
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+node.HTTP+path, nil)
+	if err != nil {
+		return "", false
+	}
+	response, err := direct.Do(request)
+	if err != nil {
+		return "", false
+	}
+	body, err := io.ReadAll(io.LimitReader(response.Body, maxMetricsBytes))
+	if cmp.Or(err, response.Body.Close()) != nil || response.StatusCode != http.StatusOK {
+		return "", false
+	}
+	return string(body), true
+}

@@ -1,0 +1,37 @@
+package bench
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/homestead-db/homestead/internal/lab/bench/driver"
+	"github.com/homestead-db/homestead/internal/lab/dev"
+	"github.com/homestead-db/homestead/internal/lab/dev/devtest"
+	"github.com/homestead-db/homestead/internal/lab/workload"
+)
+
+func TestRealClusterThroughANodesDeath(t *testing.T) {
+	load := workload.Reference()
+	load.Users, load.VisitOps, load.Phases[0].Seconds = 2000, 4, 4
+	load.Faults = []workload.Fault{{Do: workload.KillNode, Target: "eu-west/0", AtSeconds: 1, ForSeconds: 1}}
+	load.Pass = workload.Pass{SafetyViolations: new(int64(0))}
+	path := devtest.Start(t, dev.Options{Workload: load}).ManifestPath()
+
+	o := Options{Workload: load, Rate: 1000, Target: driver.Target{Protocol: driver.Homestead{}, FollowSlots: true}}
+	if err := o.UseCluster(path, nil); err != nil {
+		t.Fatal(err)
+	}
+	report := mustRun(t, o)
+	requireSafe(t, report)
+	if r := report.Recoveries[0]; r.WritableSeconds == nil || r.ReadySeconds == nil {
+		t.Errorf("no recovery was seen: %+v", r)
+	}
+	if report.OpsPerCoreSecond == 0 || report.PeakRSSBytes == 0 || report.MovesPerTrip == nil {
+		t.Errorf("the servers were not observed: %v operations a core-second, %d bytes", report.OpsPerCoreSecond, report.PeakRSSBytes)
+	}
+
+	load.LossPercent = 1
+	if err := o.UseCluster(path, nil); err == nil || !strings.Contains(err.Error(), "loss") {
+		t.Errorf("a cluster without loss was accepted for a workload with it: %v", err)
+	}
+}

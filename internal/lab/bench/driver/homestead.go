@@ -1,0 +1,276 @@
+package driver
+
+import (
+	"cmp"
+	"fmt"
+	"net"
+	"strconv"
+
+	"github.com/homestead-db/homestead/internal/redis/resp"
+)
+
+// Homestead is the Protocol of a Homestead cluster. It sends a plain command
+// wherever one will do, as an application would, and HS.DO for the rest.
+type Homestead struct {
+	User, Password string
+}
+
+// Greet implements Protocol.
+func (h Homestead) Greet(conn net.Conn) error {
+	words := []string{"PING"}
+	if h.User != "" || h.Password != "" {
+		words = []string{"AUTH", cmp.Or(h.User, "default"), h.Password}
+	}
+	_, err := Ask(conn, words...)
+	return err
+}
+
+// Pool implements Protocol.
+func (Homestead) Pool(lane Lane) (Sharing, int) {
+	switch lane {
+	case Unpredictable:
+		return Exclusive, 512
+	case Bulk:
+		return Pipelined, 2
+	}
+	return Pipelined, 1
+}
+
+// AppendFlush implements Protocol.
+func (Homestead) AppendFlush(b []byte) []byte { return b }
+
+// Ask sends one command on an otherwise idle connection, and awaits its reply.
+func Ask(conn net.Conn, words ...string) (resp.Value, error) {
+	if _, err := conn.Write(resp.AppendCommand(nil, words...)); err != nil {
+		return resp.Value{}, err
+	}
+	var received []byte
+	for chunk := make([]byte, 4096); ; {
+		n, err := conn.Read(chunk)
+		if err != nil {
+			return resp.Value{}, err
+		}
+		received = append(received, chunk[:n]...)
+		value, size, err := resp.ParseReply(received)
+		if value.IsError() {
+			return value, fmt.Errorf("%s: %s", words[0], value.Bytes)
+		}
+		if size > 0 || err != nil {
+			return value, err
+		}
+	}
+}
+
+// scripts counts the commands that make up each kind of request, and their
+// words, with the count that HS.DO wants before each.
+var scripts = [...]struct{ commands, words int }{
+	ReadCart: {1, 3}, ReadBalance: {1, 3}, ReadOrder: {1, 3},
+	SetItem: {1, 5}, RemoveItem: {1, 4}, TopUp: {1, 4},
+	Checkout: {4, 16}, Load: {4, 14},
+}
+
+func needsDo(r *Request) bool {
+	return r.Kind == Checkout || r.Kind == Load || r.Session || len(r.Once) > 0 || r.Level != Default
+}
+
+// AppendRequest implements Protocol.
+func (Homestead) AppendRequest(b []byte, r *Request) []byte {
+	s := script{b: b, request: r, nested: needsDo(r)}
+	if s.nested {
+		s.do()
+	}
+	switch r.Kind {
+	case ReadCart:
+		s.command(2, "HGETALL").cart()
+	case ReadBalance:
+		s.command(2, "GET").balance()
+	case ReadOrder:
+		s.command(2, "GET").order()
+	case SetItem:
+		s.command(4, "HSET").cart().number(int64(r.Field)).bytes(r.Payload)
+	case RemoveItem:
+		s.command(3, "HDEL").cart().number(int64(r.Field))
+	case TopUp:
+		s.command(3, "INCRBY").balance().number(TopUpAmount)
+	case Checkout:
+		s.command(4, "HS.REQUIRE").balance().word(">=").number(Price)
+		s.command(3, "DECRBY").balance().number(Price)
+		s.command(3, "SET").order().bytes(r.Payload)
+		s.command(2, "DEL").cart()
+	case Load:
+		s.command(2, "DEL").cart()
+		s.command(2+2*len(r.Items), "HSET").cart()
+		for field, payload := range r.Items {
+			s.number(int64(field)).bytes(payload)
+		}
+		s.command(3, "SET").balance().number(TopUpAmount)
+		s.command(3, "SET").order().bytes(r.Payload)
+	case Locate:
+		s.command(2, "HS.HOME").cart()
+	case Move:
+		s.command(3, "HS.MOVE").cart().bytes(r.Payload)
+	}
+	return s.b
+}
+
+// A script spells out a request's commands, alone or nested in HS.DO.
+type script struct {
+	b       []byte
+	request *Request
+	nested  bool
+}
+
+func (s *script) do() {
+	r := s.request
+	words := 3 + scripts[r.Kind].words
+	if r.Kind == Load {
+		words += 2 * len(r.Items)
+	}
+	for _, option := range [...]bool{r.Session, len(r.Once) > 0, r.Level != Default} {
+		if option {
+			words += 2
+		}
+	}
+	s.b = resp.AppendArray(s.b, words)
+	s.word("HS.DO").cart()
+	if r.Session {
+		s.word("SESSION").bytes(r.Token)
+	}
+	if len(r.Once) > 0 {
+		s.word("ONCE").bytes(r.Once)
+	}
+	switch r.Level {
+	case Bounded:
+		s.word("READ").word("bounded")
+	case Strong:
+		s.word("READ").word("strong")
+	}
+	s.word("RUN")
+}
+
+func (s *script) command(words int, name string) *script {
+	if s.nested {
+		s.number(int64(words))
+	} else {
+		s.b = resp.AppendArray(s.b, words)
+	}
+	return s.word(name)
+}
+
+func (s *script) word(word string) *script {
+	s.b = resp.AppendBulkString(s.b, word)
+	return s
+}
+
+func (s *script) bytes(word []byte) *script {
+	s.b = resp.AppendBulk(s.b, word)
+	return s
+}
+
+func (s *script) number(n int64) *script {
+	var digits [20]byte
+	return s.bytes(strconv.AppendInt(digits[:0], n, 10))
+}
+
+func (s *script) cart() *script    { return s.key("cart", nil) }
+func (s *script) balance() *script { return s.key("balance", nil) }
+func (s *script) order() *script   { return s.key("order", s.request.Order) }
+
+func (s *script) key(name string, suffix []byte) *script {
+	s.b = AppendKey(s.b, name, s.request.Tag, suffix)
+	return s
+}
+
+// AppendKey appends the word name:{tag}, or name:{tag}:suffix, to a command.
+func AppendKey(b []byte, name string, tag, suffix []byte) []byte {
+	var space [96]byte
+	key := append(append(append(append(space[:0], name...), ":{"...), tag...), '}')
+	if len(suffix) > 0 {
+		key = append(append(key, ':'), suffix...)
+	}
+	return resp.AppendBulk(b, key)
+}
+
+// ParseReply implements Protocol.
+func (Homestead) ParseReply(buffer []byte, r *Request, reply *Reply) (int, error) {
+	whole, size, err := resp.ParseReply(buffer)
+	if size == 0 || err != nil {
+		return 0, err
+	}
+	value := whole
+	if needsDo(r) && !value.IsError() {
+		token, replies := value.Next(), value.Next()
+		if token.Kind != resp.Bulk || replies.Len != scripts[r.Kind].commands {
+			reply.Status, reply.Cause = Unexpected, whole.String()
+			return size, nil
+		}
+		reply.Token, value = token.Bytes, replies.Next()
+		if r.Kind == Checkout {
+			value = replies.Next()
+		}
+	}
+	Interpret(value, r.Kind, reply)
+	return size, nil
+}
+
+// Interpret fills in a reply from the RESP value that holds a request's result.
+func Interpret(value resp.Value, kind Kind, reply *Reply) {
+	if !value.IsError() {
+		if !decode(value, kind, reply) {
+			reply.Status, reply.Cause = Unexpected, value.String()
+		}
+		return
+	}
+	reply.Cause = string(value.Bytes)
+	switch code := value.Code(); {
+	case code == "TRYAGAIN", code == "DISKFULL":
+		reply.Status = Refused
+	case code == "UNKNOWN":
+		reply.Status = Unknown
+	case code == "ABORTED" && kind == Checkout:
+		reply.Status = Aborted
+	default:
+		reply.Status = Unexpected
+	}
+}
+
+func decode(value resp.Value, kind Kind, reply *Reply) bool {
+	switch kind {
+	case ReadCart:
+		for value.Len >= 2 {
+			field, err := strconv.Atoi(string(value.Next().Bytes))
+			if err != nil {
+				return false
+			}
+			reply.Items = append(reply.Items, Item{field, value.Next().Bytes})
+		}
+		return value.Kind == resp.Array && value.Len == 0
+	case ReadBalance:
+		if value.Kind != resp.Bulk {
+			return value.Kind == resp.Null
+		}
+		var err error
+		reply.Balance, err = strconv.ParseInt(string(value.Bytes), 10, 64)
+		return err == nil
+	case ReadOrder:
+		if value.Kind != resp.Bulk {
+			return value.Kind == resp.Null
+		}
+		reply.Order = value.Bytes
+		return len(value.Bytes) > 0
+	case TopUp, Checkout:
+		reply.Balance = value.Int
+		return value.Kind == resp.Integer
+	case Locate:
+		for value.Len >= 2 {
+			if name, content := value.Next(), value.Next(); string(name.Bytes) == "region" {
+				reply.Region = content.Bytes
+			}
+		}
+		return reply.Region != nil
+	case Move:
+		return value.Kind == resp.Simple
+	default:
+		return value.Kind == resp.Integer && (value.Int == 0 || value.Int == 1)
+	}
+}

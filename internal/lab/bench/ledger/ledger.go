@@ -1,0 +1,283 @@
+// Package ledger checks every answer that the benchmark gets, as it arrives.
+//
+// It never learns the order in which a store ran writes that overlapped, and
+// does not guess. It relies on real time alone: a write that was confirmed
+// before another was sent comes before it. So whatever it reports is a true
+// violation, and it lets pass only what some order of overlapping writes, or a
+// write of unknown outcome, could explain.
+//
+// An answer has an upper bound, the writes sent so far, and a lower bound, the
+// writes that it is owed (see Operation.owed). Checking one costs time in
+// proportion to its size, and an account remembers only its last few seconds.
+package ledger
+
+import (
+	"math"
+	"time"
+
+	"github.com/homestead-db/homestead/internal/lab/bench/driver"
+)
+
+const (
+	// MaxFields is the most items that a cart holds.
+	MaxFields = 30
+	// LoadedItems is the number of items in a preloaded cart.
+	LoadedItems = 3
+	// StalenessBound is how long after its confirmation a write is owed to all.
+	StalenessBound = 2 * time.Second
+
+	// memory is how long a replaced item is remembered: until no read that may
+	// rightly return it can still be in flight.
+	memory = StalenessBound + 2*driver.ReplyLimit
+
+	allFields = 1<<MaxFields - 1
+	never     = time.Duration(math.MaxInt64)
+	longAgo   = -time.Hour
+)
+
+// A Violation names a kind of wrong answer. The empty one is none.
+type Violation string
+
+// The violations.
+const (
+	Corrupt       Violation = "corrupt value"
+	NeverWritten  Violation = "value never written"
+	RefusedWrite  Violation = "refused write applied"
+	StaleItem     Violation = "stale cart item"
+	LostItem      Violation = "missing cart item"
+	LostOrder     Violation = "missing order"
+	StaleBalance  Violation = "payment missing from balance"
+	ExtraPayment  Violation = "payment applied twice or though refused"
+	WrongGuard    Violation = "checkout aborted despite funds"
+	UnexpectedErr Violation = "unexpected reply"
+)
+
+// Sizes gives the lengths of payloads.
+type Sizes struct{ ItemBytes, OrderBytes int }
+
+// A tally counts an account's payments.
+type tally struct{ topUps, checkouts uint32 }
+
+func (t *tally) of(kind driver.Kind) *uint32 {
+	if kind == driver.TopUp {
+		return &t.topUps
+	}
+	return &t.checkouts
+}
+
+func (t tally) covers(other tally) bool {
+	return t.topUps >= other.topUps && t.checkouts >= other.checkouts
+}
+
+func (t tally) max(other tally) tally {
+	return tally{max(t.topUps, other.topUps), max(t.checkouts, other.checkouts)}
+}
+
+// A receipt says which write was confirmed, when, and through which region.
+type receipt struct {
+	at     time.Duration // never, until it is confirmed
+	serial uint32
+	region uint8
+}
+
+// A Session is what one session is known to have seen of its account. The zero
+// value has seen nothing.
+type Session struct {
+	// The latest write that it made or saw. Having seen that, it has seen
+	// everything that was confirmed before that was sent.
+	serial uint32
+	fields uint32 // those that the write set or removed
+	sentAt time.Duration
+
+	payments tally
+}
+
+// AtLeast reports whether s has seen as late a write as other has.
+func (s Session) AtLeast(other Session) bool { return s.serial >= other.serial }
+
+// Merge adds what other has seen.
+func (s *Session) Merge(other Session) {
+	s.saw(other.serial, other.fields, other.sentAt)
+	s.payments = s.payments.max(other.payments)
+}
+
+func (s *Session) saw(serial, fields uint32, sentAt time.Duration) {
+	if serial > s.serial {
+		s.serial, s.fields, s.sentAt = serial, fields, sentAt
+	}
+}
+
+// An Operation is the ledger's note of one request.
+type Operation struct {
+	Kind   driver.Kind
+	Level  driver.Level
+	Region uint8 // where the latest attempt went
+	Field  uint8
+	Order  uint32
+	// Session is what the request's session had seen when it was sent. Checking
+	// the answer adds what that showed.
+	Session Session
+	// InDoubt is set once any attempt has ended with an unknown outcome.
+	InDoubt bool
+
+	serial    uint32 // a write's number within its account
+	sentAt    time.Duration
+	least     tally // of the payments that the answer must reflect
+	orderOwed bool
+}
+
+// Serial returns a write's number, which is unique within its account.
+func (op *Operation) Serial() uint32 { return op.serial }
+
+// owed reports whether a read's answer must reflect a write.
+func (op *Operation) owed(write receipt) bool {
+	switch {
+	case write.at < op.sentAt-StalenessBound:
+		return true
+	case op.Level == driver.Bounded:
+		return false
+	case write.at < op.sentAt && (write.region == op.Region || op.Level == driver.Strong):
+		return true
+	default:
+		return write.serial == op.Session.serial || write.at < op.Session.sentAt
+	}
+}
+
+// fields returns the set of cart fields that a write sets or removes.
+func (op *Operation) fields() uint32 {
+	switch op.Kind {
+	case driver.SetItem, driver.RemoveItem:
+		return 1 << op.Field
+	case driver.Checkout:
+		return allFields
+	}
+	return 0
+}
+
+func (op *Operation) removes() bool {
+	return op.Kind == driver.RemoveItem || op.Kind == driver.Checkout
+}
+
+// An Account is what is known of one user's data.
+type Account struct {
+	key    uint64 // seeds its payloads
+	writes uint32
+	cart   cart
+	wallet wallet
+}
+
+// NewAccount returns the account of a user with no data. Its key should differ
+// from every other account's, in every run.
+func NewAccount(key uint64) Account { return Account{key: key, wallet: wallet{firstOrder: 1}} }
+
+// LoadedAccount returns the account of a user for whom the request made by
+// FillLoad was confirmed at least StalenessBound ago.
+func LoadedAccount(key uint64) Account {
+	a := Account{key: key, writes: LoadedItems}
+	a.wallet.sent.topUps, a.wallet.confirmed.topUps = 1, 1
+	a.cart.live, a.cart.assured = make([]item, LoadedItems, LoadedItems+1), 1<<LoadedItems-1
+	for field := range uint8(LoadedItems) {
+		a.cart.live[field] = item{receipt: receipt{at: longAgo, serial: uint32(field) + 1}, sentAt: longAgo, field: field}
+	}
+	return a
+}
+
+// FillLoad gives a Load request the data that LoadedAccount expects.
+func FillLoad(request *driver.Request, key uint64, sizes Sizes) {
+	b := appendPayload(request.Payload[:0], sizes.OrderBytes, key, orderPlace, 0)
+	request.Items = request.Items[:0]
+	for field := range uint8(LoadedItems) {
+		b = appendPayload(b, sizes.ItemBytes, key, field, uint32(field)+1)
+		request.Items = append(request.Items, b[len(b)-sizes.ItemBytes:])
+	}
+	request.Payload = b[:sizes.OrderBytes]
+}
+
+// Written reports whether any write was begun after the preload.
+func (a *Account) Written() bool { return a.cart.touched }
+
+// BeginRead notes what a read that is sent now is owed. Each attempt needs it.
+func (a *Account) BeginRead(op *Operation, now time.Duration) {
+	op.sentAt = now
+	if op.Kind != driver.ReadCart {
+		a.wallet.beginRead(op)
+	}
+}
+
+// BeginWrite notes a write before its first attempt, gives a checkout its order
+// number, and appends the write's payload, if it has one.
+func (a *Account) BeginWrite(op *Operation, now time.Duration, sizes Sizes, payload []byte) []byte {
+	a.writes++
+	op.serial, op.sentAt = a.writes, now
+	a.cart.begin(op)
+	if op.Kind.IsPayment() {
+		a.wallet.begin(op)
+	}
+	switch op.Kind {
+	case driver.SetItem:
+		return appendPayload(payload, sizes.ItemBytes, a.key, op.Field, op.serial)
+	case driver.Checkout:
+		return appendPayload(payload, sizes.OrderBytes, a.key, orderPlace, op.Order)
+	}
+	return payload
+}
+
+// End checks the reply to an operation's last attempt, which arrived at the
+// given time, and notes its outcome.
+func (a *Account) End(op *Operation, reply *driver.Reply, at time.Duration, sizes Sizes) Violation {
+	switch {
+	case reply.Status == driver.Answered && op.Kind.IsWrite():
+		return a.confirm(op, reply, at)
+	case reply.Status == driver.Answered:
+		return a.checkRead(op, reply, at, sizes)
+	case reply.Status == driver.Aborted:
+		if a.withdraw(op); op.least.topUps > 0 {
+			return WrongGuard
+		}
+	case reply.Status == driver.Refused && op.Kind.IsWrite() && !op.InDoubt:
+		if a.withdraw(op) {
+			return RefusedWrite
+		}
+	case reply.Status == driver.Unexpected:
+		return UnexpectedErr
+	}
+	return "" // a write in doubt stays pending for good
+}
+
+func (a *Account) confirm(op *Operation, reply *driver.Reply, at time.Duration) Violation {
+	confirmed := receipt{at, op.serial, op.Region}
+	op.Session.saw(op.serial, op.fields(), op.sentAt)
+	a.cart.confirm(op, confirmed)
+	if !op.Kind.IsPayment() {
+		return ""
+	}
+	a.wallet.confirm(op, confirmed)
+	return a.wallet.checkBalance(op, reply.Balance)
+}
+
+// withdraw forgets a write that had no effect, and reports whether a read saw it.
+func (a *Account) withdraw(op *Operation) (seen bool) {
+	if op.Kind.IsPayment() {
+		*a.wallet.sent.of(op.Kind)--
+	}
+	return a.cart.withdraw(op)
+}
+
+func (a *Account) checkRead(op *Operation, reply *driver.Reply, at time.Duration, sizes Sizes) Violation {
+	switch {
+	case op.Kind == driver.ReadCart:
+		return a.checkCart(op, reply.Items, at, sizes.ItemBytes)
+	case op.Kind == driver.ReadBalance:
+		return a.wallet.checkBalance(op, reply.Balance)
+	case reply.Order == nil && op.orderOwed:
+		return LostOrder
+	case reply.Order == nil:
+		return ""
+	case op.Order < a.wallet.firstOrder:
+		return NeverWritten
+	}
+	if number, ok := readPayload(reply.Order, sizes.OrderBytes, a.key, orderPlace); !ok || number != op.Order {
+		return Corrupt
+	}
+	return ""
+}

@@ -1,0 +1,115 @@
+package dev
+
+import (
+	"encoding/json"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/homestead-db/homestead/internal/base/topology"
+	"github.com/homestead-db/homestead/internal/sys/atomicfile"
+)
+
+// The files of a dev cluster's folder.
+const (
+	// ManifestName exists from when the cluster is ready until it stops.
+	ManifestName = "cluster.json"
+	layoutName   = "layout.json" // the manifest as of the last start, to resume from
+	topologyName = "topology.toml"
+	tokenKeyName = "token.key"
+	linksName    = "links"
+	lockName     = "lock"
+	socketName   = "control.sock"
+)
+
+const manifestVersion = 1
+
+// Manifest is the content of cluster.json.
+type Manifest struct {
+	Version      int               `json:"version"`
+	ID           string            `json:"id"`
+	Shards       int               `json:"shards"`
+	Regions      []string          `json:"regions"`
+	RTTMillis    [][]float64       `json:"rtt_ms"`
+	LossPercent  float64           `json:"loss_percent"`
+	JitterMillis float64           `json:"jitter_ms"`
+	Nodes        []ManifestNode    `json:"nodes"`
+	Gateways     []ManifestGateway `json:"gateways"`
+}
+
+// ManifestNode describes a node.
+type ManifestNode struct {
+	Name   string `json:"name"`
+	Region string `json:"region"`
+	Addr   string `json:"addr"` // for clients
+	// PID is that of the node's latest process, even if it has stopped. It is
+	// never reset to 0, which kill(2) would take for the caller's own group.
+	PID    int    `json:"pid"`
+	State  State  `json:"state"`
+	Dir    string `json:"dir"` // holds the node's data, and nothing else
+	HTTP   string `json:"http"`
+	Peer   string `json:"peer"`
+	Config string `json:"config"`
+	Log    string `json:"log"`
+	// Added marks a node that is not one of the founders.
+	Added bool `json:"added,omitempty"`
+}
+
+// ManifestGateway describes a gateway that is configured, but not started.
+type ManifestGateway struct {
+	Region string `json:"region"`
+	Addr   string `json:"addr"`
+	Config string `json:"config"`
+}
+
+// State is what a node's process is doing.
+type State string
+
+// The states of a node.
+const (
+	Running State = "running"
+	Paused  State = "paused"
+	Stopped State = "stopped"
+)
+
+// ReadManifest reads a cluster.json.
+func ReadManifest(path string) (*Manifest, error) {
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	var m Manifest
+	if err := json.Unmarshal(data, &m); err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	if m.Version > manifestVersion {
+		return nil, fmt.Errorf("%s has version %d, and this binary reads version %d", path, m.Version, manifestVersion)
+	}
+	return &m, nil
+}
+
+func (m *Manifest) write(path string, replace func(string, []byte, os.FileMode) error) error {
+	data, err := json.MarshalIndent(m, "", "  ")
+	if err != nil {
+		return err
+	}
+	return replace(path, append(data, '\n'), 0o644)
+}
+
+func (m *Manifest) publish(dir string) error {
+	return m.write(filepath.Join(dir, ManifestName), atomicfile.Write)
+}
+
+// NodesIn lists a region's nodes.
+func (m *Manifest) NodesIn(region string) []ManifestNode {
+	return slices.DeleteFunc(slices.Clone(m.Nodes), func(n ManifestNode) bool { return n.Region != region })
+}
+
+func (m *Manifest) region(name string) (topology.Region, error) {
+	i := slices.Index(m.Regions, name)
+	if i < 0 {
+		return 0, fmt.Errorf("there is no region %q, only %q", name, m.Regions)
+	}
+	return topology.Region(i), nil
+}

@@ -1,0 +1,61 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/homestead-db/homestead/internal/core/lane"
+)
+
+// A nemesis that was too shy would leave the rule untested, and no seed would say so.
+func TestAnyOneHolderOfAWriteLetsTheOthersBeDestroyed(t *testing.T) {
+	play(t, func(w *world) {
+		west, east := w.nodesIn(usWest), w.nodesIn(usEast)
+		w.freeze(west[2])
+		w.kill(east[2])
+		w.split(usWest, usEast, outward)
+		w.must(w.write(w.gateway(usWest), w.homed(usWest, "user")))
+
+		holders := slices.Concat(west[:2], east[:2])
+		got := w.holders(0, lane.ID(usWest))
+		w.expect(slices.Equal(got, holders), "the write is held by %v", names(got))
+		w.expect(!w.expendable(holders...), "all its holders may be destroyed")
+		for _, p := range holders {
+			w.expect(w.expendable(others(w.nodes(), p)...), "%s alone is not enough", p.node.Name)
+		}
+
+		w.wipe(holders[1:]...)
+		w.expect(!w.expendable(holders[0]), "its last holder may be destroyed")
+		w.reboot(holders[0])
+		w.expect(w.expendable(others(w.nodes(), holders[0])...), "a holder that is down does not count")
+	})
+}
+
+func TestAWriteThatOnlyItsHomeHasNeedsNoHolder(t *testing.T) {
+	play(t, func(w *world) {
+		w.isolate(usWest, outward)
+		before := w.last(usWest, usWest)
+		w.write(w.gateway(usWest), w.homed(usWest, "user"))
+		w.run(200 * millisecond)
+		w.expect(w.last(usWest, usWest) > before, "the home did not log the write")
+		w.expect(w.expendable(w.nodesIn(usWest)...), "the home may not be destroyed")
+	})
+}
+
+func TestNoDiskOfACellInDoubtHoldsWhatItHasFetched(t *testing.T) {
+	play(t, func(w *world) {
+		w.must(w.write(w.gateway(usWest), w.homed(usWest, "user")))
+		w.wipe(w.nodesIn(usEast)...)()
+		rest := slices.Concat(w.nodesIn(usWest), w.nodesIn(euWest), w.nodesIn(euNorth))
+		w.until("the recovery", func() bool {
+			recovered := slices.ContainsFunc(w.nodesIn(usEast), func(p *process) bool {
+				return p.life != nil && !p.cells()[0].Lanes().Doubt
+			})
+			w.expect(recovered || !w.expendable(rest...), "a cell in doubt counts as a holder")
+			return recovered
+		})
+		w.await(recoveryTime, w.unsettled)
+		w.run(second)
+		w.expect(w.expendable(rest...), "a cell that has recovered does not count")
+	})
+}

@@ -1,0 +1,142 @@
+package sim
+
+import (
+	"flag"
+	"fmt"
+	"maps"
+	"os"
+	"runtime"
+	"runtime/debug"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+)
+
+var (
+	seedsFlag    = flag.String("seeds", "", "run the seeds `FIRST-LAST`, or one, instead of the fixed set")
+	eventsFlag   = flag.Bool("events", false, "print faults, requests and the nodes' logs")
+	messagesFlag = flag.Bool("messages", false, "print every message too")
+)
+
+// fixedSeeds are what a plain go test runs.
+const fixedSeeds = 300
+
+// rareEvents must each happen in them, or the faults have lost their edge.
+var rareEvents = []string{
+	"abandoning a takeover after sealing",
+	"adopting another region's log, to take the lane over",
+	"fencing a batch from a lower epoch",
+	"replacing entries that were never final",
+	"holding a batch that came early",
+	"reading entries back from the log",
+	"loaded a copy of the data",
+	"rebuilding the replica from its leader",
+	"re-forming the cell above a generation that it had forgotten",
+	"recovering without word from every region",
+	"going on, on an operator's word that the disks are not old",
+	"discarding the cell's data, as its region was declared lost",
+	"the disk lacks entries that the replica acknowledged, so it will fetch them again",
+	"rejoining, as a member is in a later generation",
+	"operator: declare a node lost",
+	"a loss was called off",
+	"refusing a vote for a log that lacks what the replica may have forgotten",
+	"the replica has left its cell",
+	"parking an order that overtook its handoff",
+	"parking an order until its data is loaded",
+	"holding a call until its data is loaded",
+	"repeating orders that seem lost",
+	"refusing a write that arrived after its deadline",
+	"holding up a lane's reads until they catch up with an answer",
+	"a deadline was checked",
+	"write aborted",
+	"write unknown",
+}
+
+func TestMain(m *testing.M) {
+	debug.SetGCPercent(800) // a world is a few megabytes, and short-lived
+	os.Exit(m.Run())
+}
+
+func flaggedTrace() Trace {
+	if *eventsFlag || *messagesFlag {
+		return Trace{To: os.Stdout, Messages: *messagesFlag}
+	}
+	return Trace{}
+}
+
+func TestSeeds(t *testing.T) {
+	first, last := uint64(1), uint64(fixedSeeds)
+	if *seedsFlag != "" {
+		if n, err := fmt.Sscanf(*seedsFlag, "%d-%d", &first, &last); n == 1 {
+			last = first
+		} else if err != nil {
+			t.Fatalf("-seeds %s: %v", *seedsFlag, err)
+		}
+	}
+
+	var mu sync.Mutex
+	var taken atomic.Uint64
+	var workers sync.WaitGroup
+	coverage, failed := Coverage{}, map[string][]uint64{}
+	for range runtime.GOMAXPROCS(0) {
+		workers.Go(func() {
+			for seed := first + taken.Add(1) - 1; seed <= last; seed = first + taken.Add(1) - 1 {
+				result := Run(seed, flaggedTrace())
+				mu.Lock()
+				if coverage.Add(result.Coverage); result.Err != nil {
+					kind := kindOf(result.Err)
+					if failed[kind] = append(failed[kind], seed); len(failed[kind]) == 1 {
+						t.Errorf("seed %d: %v\nreplay: go test ./internal/lab/sim -run TestSeeds -seeds %d -v -events", seed, result.Err, seed)
+					}
+				}
+				mu.Unlock()
+			}
+		})
+	}
+	workers.Wait()
+
+	for _, kind := range slices.Sorted(maps.Keys(failed)) {
+		seeds := slices.Sorted(slices.Values(failed[kind]))
+		t.Errorf("%d seeds, such as %v: %s", len(seeds), seeds[:min(len(seeds), 8)], kind)
+	}
+	if *seedsFlag == "" {
+		expected := slices.Clone(rareEvents)
+		for _, kind := range faultKinds {
+			expected = append(expected, "fault: "+kind.name)
+		}
+		for _, kind := range lastingFaults {
+			expected = append(expected, "fault: lasting "+kind.name)
+		}
+		for _, trap := range traps {
+			expected = append(expected, "fault: "+trap.name)
+		}
+		for _, event := range expected {
+			if coverage[event] == 0 {
+				t.Errorf("no seed came to %q", event)
+			}
+		}
+	}
+	if testing.Verbose() {
+		for _, event := range slices.Sorted(maps.Keys(coverage)) {
+			t.Logf("%9d  %s", coverage[event], event)
+		}
+	}
+}
+
+// kindOf returns the first line of a failure, without its numbers.
+func kindOf(err error) string {
+	line, _, _ := strings.Cut(err.Error(), "\n")
+	return strings.Join(strings.FieldsFunc(line, func(r rune) bool { return '0' <= r && r <= '9' }), "N")
+}
+
+func TestRunsRepeatExactly(t *testing.T) {
+	for _, seed := range []uint64{1, 2, 3, 4, 5, 6, ordealEvery, realFilesEvery, 2 * realFilesEvery} {
+		var trace strings.Builder
+		plain, traced := Run(seed, Trace{}), Run(seed, Trace{To: &trace})
+		if plain.Fingerprint != traced.Fingerprint || !maps.Equal(plain.Coverage, traced.Coverage) || trace.Len() == 0 {
+			t.Errorf("seed %d ran differently the second time", seed)
+		}
+	}
+}

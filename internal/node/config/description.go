@@ -1,0 +1,225 @@
+package config
+
+import (
+	"cmp"
+	"maps"
+	"net"
+	"path"
+	"slices"
+	"strconv"
+
+	"github.com/homestead-db/homestead/internal/base/topology"
+)
+
+const (
+	defaultPort   = 7100
+	defaultDir    = "/var/lib/homestead"
+	shardsPerNode = 4
+)
+
+// A description is the one file that an operator writes.
+type description struct {
+	Shards   int    `toml:"shards"`
+	TLS      *bool  `toml:"tls"`
+	Dir      string `toml:"dir"`
+	Memory   string `toml:"memory"`
+	KeptLog  string `toml:"kept_log"`
+	HTTPHost string `toml:"http_host"`
+
+	Regions []regionDescription `toml:"region"`
+	Users   []user              `toml:"user"`
+}
+
+type regionDescription struct {
+	Name      string             `toml:"name"`
+	RTTMillis map[string]float64 `toml:"rtt_ms"`
+	Nodes     []member           `toml:"nodes"`
+	Gateways  []member           `toml:"gateways"`
+}
+
+// A member is a node or gateway. It takes three ports, from Port up.
+type member struct {
+	Name string `toml:"name"`
+	Host string `toml:"host"`
+	Port int    `toml:"port"`
+	Zone string `toml:"zone"`
+}
+
+const (
+	clientPort = iota
+	peerPort
+	httpPort
+)
+
+func (m member) address(host string, port int) string {
+	return net.JoinHostPort(host, strconv.Itoa(cmp.Or(m.Port, defaultPort)+port))
+}
+
+// listen is where the member binds. It takes every interface, because the
+// address that others dial may belong to a router.
+func (m member) listen(port int) string {
+	if isLoopback(m.Host) {
+		return m.address(m.Host, port)
+	}
+	return m.address("", port)
+}
+
+// A plan is everything that a description stands for.
+type plan struct {
+	cluster   *topology.Cluster
+	processes []plannedProcess
+}
+
+type plannedProcess struct {
+	member
+	file File
+}
+
+// plan validates the description. If the cluster has been founded already, its
+// regions and nodes keep their numbers, in whatever order they are now listed.
+func (d *description) plan(founded *topology.Cluster) (*plan, error) {
+	var p problems
+	p.require(d.Dir == "" || path.IsAbs(d.Dir), "dir must be an absolute path, not %q", d.Dir)
+	convertUsers(&p, d.Users)
+	d.checkHosts(&p)
+	f := d.clusterFile(&p, founded)
+	if len(p) > 0 {
+		return nil, p.err()
+	}
+	cluster, err := f.cluster()
+	if err != nil {
+		return nil, err
+	}
+
+	result := &plan{cluster: cluster}
+	names, addresses := map[string]bool{}, map[string]string{}
+	for _, region := range d.Regions {
+		for i, m := range slices.Concat(region.Nodes, region.Gateways) {
+			file := d.processFile(m, region.Name, i >= len(region.Nodes))
+			if _, err := file.settings(cluster); err != nil {
+				return nil, inFile("the settings of "+strconv.Quote(m.Name), err)
+			}
+			p.require(!names[m.Name], "the name %q is used twice", m.Name)
+			names[m.Name] = true
+			for port := range httpPort + 1 {
+				address := m.address(m.Host, port)
+				p.require(addresses[address] == "", "%q and %q both need %s, since each takes three ports", addresses[address], m.Name, address)
+				addresses[address] = m.Name
+			}
+			result.processes = append(result.processes, plannedProcess{m, file})
+		}
+	}
+	return result, p.err()
+}
+
+// checkHosts says in the description's own terms what a process would refuse.
+func (d *description) checkHosts(p *problems) {
+	exposed := d.HTTPHost != "" && !isLoopback(d.HTTPHost)
+	for _, region := range d.Regions {
+		for _, m := range slices.Concat(region.Nodes, region.Gateways) {
+			p.check("the host and port of "+strconv.Quote(m.Name), checkDialAddress(m.address(m.Host, clientPort)))
+			exposed = exposed || !isLoopback(m.Host)
+		}
+	}
+	p.require(!exposed || d.usesTLS(), "tls = false is allowed only if every host is a loopback address")
+	p.require(!exposed || len(d.Users) > 0, "at least one [[user]] is needed, unless every host is a loopback address")
+}
+
+func (d *description) usesTLS() bool { return d.TLS == nil || *d.TLS }
+
+func (d *description) clusterFile(p *problems, founded *topology.Cluster) *clusterFile {
+	f := &clusterFile{Version: formatVersion, ID: NewClusterID(), Shards: d.Shards}
+	largest := 1
+	for _, region := range d.Regions {
+		f.Regions = append(f.Regions, region.Name)
+		largest = max(largest, len(region.Nodes))
+		for _, m := range region.Nodes {
+			f.Nodes = append(f.Nodes, nodeEntry{
+				ID: topology.NodeID(len(f.Nodes) + 1), Name: m.Name, Region: region.Name, Zone: m.Zone,
+				ClientAddr: m.address(m.Host, clientPort), PeerAddr: m.address(m.Host, peerPort),
+			})
+		}
+	}
+	if founded != nil {
+		f.keepIdentities(p, founded)
+	}
+	f.Shards = cmp.Or(f.Shards, min(shardsPerNode*largest, topology.Slots))
+	if len(f.Regions) <= topology.MaxRegions { // else the count is the error to report
+		f.RTTMillis = d.roundTrips(p, f.Regions)
+	}
+	return f
+}
+
+// keepIdentities carries over what the nodes have recorded on their disks.
+func (f *clusterFile) keepIdentities(p *problems, founded *topology.Cluster) {
+	f.ID, f.Shards = founded.ID, cmp.Or(f.Shards, founded.Shards)
+	p.require(f.Shards == founded.Shards, "the cluster was founded with %d shards, which cannot change", founded.Shards)
+	if !slices.Equal(slices.Sorted(slices.Values(f.Regions)), slices.Sorted(slices.Values(founded.Regions))) {
+		p.add("the cluster was founded with the regions %q, which cannot change", founded.Regions)
+		return
+	}
+	f.Regions = founded.Regions
+	known, described := newClusterFile(founded).Nodes, f.Nodes
+	var lastID topology.NodeID
+	for i, old := range known {
+		lastID = max(lastID, old.ID)
+		known[i].Gone, known[i].ClientAddr, known[i].PeerAddr = true, "", ""
+	}
+	f.Nodes = known
+	for _, n := range described {
+		i := slices.IndexFunc(f.Nodes, func(old nodeEntry) bool { return old.Name == n.Name && old.Gone })
+		if i < 0 {
+			lastID++
+			n.ID, n.Newcomer = lastID, true
+			f.Nodes = append(f.Nodes, n)
+			continue
+		}
+		old := &f.Nodes[i]
+		p.require(old.Region == n.Region && old.Zone == n.Zone, "node %q cannot change its region or zone", n.Name)
+		old.Gone, old.ClientAddr, old.PeerAddr = false, n.ClientAddr, n.PeerAddr
+	}
+	slices.SortFunc(f.Nodes, func(a, b nodeEntry) int { return cmp.Compare(a.ID, b.ID) })
+}
+
+// roundTrips builds the table. Either region of a pair may give their figure.
+func (d *description) roundTrips(p *problems, regions []string) [][]float64 {
+	given := map[[2]string]float64{}
+	for _, region := range d.Regions {
+		for _, other := range slices.Sorted(maps.Keys(region.RTTMillis)) {
+			p.require(slices.Contains(regions, other), "region %q: rtt_ms names %q, which is not a region", region.Name, other)
+			given[[2]string{region.Name, other}] = region.RTTMillis[other]
+		}
+	}
+	table := make([][]float64, len(regions))
+	for a, from := range regions {
+		for b, to := range regions {
+			rtt, ok := given[[2]string{from, to}]
+			if !ok {
+				rtt, ok = given[[2]string{to, from}]
+			}
+			p.require(ok || a >= b || from == to, "rtt_ms between %q and %q is missing", from, to)
+			table[a] = append(table[a], rtt)
+		}
+	}
+	return table
+}
+
+func (d *description) processFile(m member, region string, gateway bool) File {
+	f := File{
+		ClusterFile: clusterFileName, TokenKeyFile: tokenKeyFileName, Users: d.Users,
+		ClientListen: m.listen(clientPort), HTTPListen: m.address(cmp.Or(d.HTTPHost, "127.0.0.1"), httpPort),
+	}
+	if d.HTTPHost == "" && isLoopback(m.Host) {
+		f.HTTPListen = m.listen(httpPort)
+	}
+	if gateway {
+		f.Gateway = &Gateway{m.Name, region, m.address(m.Host, clientPort)}
+	} else {
+		f.Node, f.PeerListen = m.Name, m.listen(peerPort)
+		f.Dir, f.Memory, f.KeptLog = path.Join(cmp.Or(d.Dir, defaultDir), m.Name), d.Memory, d.KeptLog
+	}
+	if d.usesTLS() {
+		f.ClientTLS, f.PeerTLS = &memberFiles, &mutualTLS{memberFiles, authorityFiles.CertFile}
+	}
+	return f
+}

@@ -1,0 +1,124 @@
+package config
+
+import (
+	"crypto/rand"
+	"crypto/tls"
+	_ "embed" // the example
+	"errors"
+	"fmt"
+	"os"
+	"strings"
+
+	"github.com/homestead-db/homestead/internal/sys/atomicfile"
+)
+
+// The names of generated files.
+const (
+	// FileName is the configuration in each node's and gateway's folder.
+	FileName         = "homestead.toml"
+	clusterFileName  = "topology.toml"
+	tokenKeyFileName = "token.key"
+)
+
+var (
+	authorityFiles = keyPair{"ca.pem", "ca-key.pem"}
+	memberFiles    = keyPair{"cert.pem", "key.pem"}
+)
+
+// ExampleDescription is a description of a cluster to start from.
+//
+//go:embed example.toml
+var ExampleDescription string
+
+// NewClusterID draws the id of a new cluster.
+func NewClusterID() string { return strings.ToLower(rand.Text()[:16]) }
+
+// Generated names the nodes and gateways that Generate wrote folders for, and those
+// whose certificates it revoked.
+type Generated struct{ Members, Removed []string }
+
+// Generate turns a cluster's description into a self-contained folder for each
+// node and gateway, under out. Run again on the same out, it keeps
+// the cluster's identity, node ids, authority and token key.
+func Generate(descriptionPath, out string) (*Generated, error) {
+	var d description
+	if err := readTOML(descriptionPath, &d); err != nil {
+		return nil, err
+	}
+	base := folder(out)
+	founded, before, err := readCluster(base.resolve(clusterFileName))
+	if err != nil && !errors.Is(err, os.ErrNotExist) {
+		return nil, err
+	}
+	plan, err := d.plan(founded)
+	if err != nil {
+		return nil, inFile(descriptionPath, err)
+	}
+
+	if err := os.MkdirAll(out, 0o700); err != nil {
+		return nil, err
+	}
+	if founded == nil {
+		if err := createSecrets(base, plan.cluster.ID); err != nil {
+			return nil, err
+		}
+	}
+	// Fresh secrets would cut regenerated members off from the running ones.
+	authority, err := authorityFiles.load(base)
+	if err == nil {
+		_, err = readTokenKey(base.resolve(tokenKeyFileName))
+	}
+	if err != nil {
+		return nil, fmt.Errorf("the cluster's secrets: %w", err)
+	}
+	result := new(Generated)
+	for _, p := range plan.processes {
+		result.Members = append(result.Members, p.Name)
+	}
+	members := before.next(result.Members)
+	result.Removed = before.without(members)
+	if err := writeCluster(base.resolve(clusterFileName), plan.cluster, members); err != nil {
+		return nil, err
+	}
+	for _, p := range plan.processes {
+		if err := p.write(base, &authority.Certificates[0], members.Edition); err != nil {
+			return nil, err
+		}
+	}
+	return result, nil
+}
+
+func createSecrets(base folder, clusterID string) error {
+	if _, err := os.Stat(base.resolve(authorityFiles.KeyFile)); err == nil {
+		return fmt.Errorf("%s holds %s but no %s; restore that from a node's folder, or use an empty folder for a new cluster",
+			base, authorityFiles.KeyFile, clusterFileName)
+	}
+	if err := EnsureTokenKey(base.resolve(tokenKeyFileName)); err != nil {
+		return err
+	}
+	return issue(base, authorityFiles, authorityCertificate(clusterID), nil)
+}
+
+func (p plannedProcess) write(base folder, authority *tls.Certificate, issued edition) error {
+	own := folder(base.resolve(p.Name))
+	if err := os.MkdirAll(string(own), 0o700); err != nil {
+		return err
+	}
+	shared := []string{clusterFileName, tokenKeyFileName}
+	if p.file.PeerTLS != nil {
+		shared = append(shared, authorityFiles.CertFile)
+		if err := issue(own, memberFiles, memberCertificate(p.Name, p.Host, issued), authority); err != nil {
+			return err
+		}
+	}
+	for _, name := range shared {
+		content, err := os.ReadFile(base.resolve(name))
+		if err != nil {
+			return err
+		}
+		if err := atomicfile.WriteDurably(own.resolve(name), content, 0o600); err != nil {
+			return err
+		}
+	}
+	return p.file.Write(own.resolve(FileName))
+}

@@ -1,0 +1,40 @@
+// Package config reads the files that configure nodes and gateways, and
+// generates them from a description of the cluster.
+package config
+
+import (
+	"crypto/tls"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/homestead-db/homestead/internal/base/topology"
+	"github.com/homestead-db/homestead/internal/redis/server"
+)
+
+// Process is one node's or gateway's configuration, loaded and validated.
+type Process struct {
+	Cluster *topology.Cluster
+	// Self is this node. A gateway has ID 0, and no zone or peer address.
+	Self topology.Node
+
+	ClientListen string
+	PeerListen   string // empty for a gateway
+	HTTPListen   string // empty: no metrics or health endpoints
+
+	Dir         string // empty for a gateway
+	MemoryBytes int64  // for all caches
+	LogBytes    int64  // log kept for replicas and regions that lag
+
+	TokenKey  []byte // authenticates session tokens
+	Users     []server.User
+	ClientTLS *tls.Config // nil: plain
+	PeerTLS   *tls.Config // mutual; nil: plain
+
+	// LinksFile names the emulated network of a dev cluster.
+	LinksFile string
+	// FS holds the log and the store. Only tests set it, to give a node a bad disk.
+	FS vfs.FS
+}
+
+// IsGateway reports whether the process only routes requests, and stores nothing.
+func (p *Process) IsGateway() bool { return p.Self.ID == 0 }

@@ -1,0 +1,167 @@
+package config
+
+import (
+	"bytes"
+	"crypto"
+	"crypto/ecdsa"
+	"crypto/elliptic"
+	"crypto/rand"
+	"crypto/tls"
+	"crypto/x509"
+	"crypto/x509/pkix"
+	"encoding/hex"
+	"encoding/pem"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"strconv"
+	"time"
+
+	"github.com/homestead-db/homestead/internal/sys/atomicfile"
+)
+
+const (
+	tokenKeyBytes = 32
+
+	// peerName is in every member's certificate. Peers check it, rather than the
+	// host's name, so that a node can move; the handshake says which node it is.
+	peerName = "peer.homestead"
+
+	authorityYears   = 30
+	certificateYears = 5
+)
+
+// EnsureTokenKey creates a key for session tokens, unless the file exists.
+func EnsureTokenKey(path string) error {
+	if _, err := readTokenKey(path); !errors.Is(err, os.ErrNotExist) {
+		return err
+	}
+	key := make([]byte, tokenKeyBytes)
+	_, _ = rand.Read(key) // never fails
+	return atomicfile.WriteDurably(path, fmt.Appendf(nil, "%x\n", key), 0o600)
+}
+
+func readTokenKey(path string) ([]byte, error) {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	key, err := hex.AppendDecode(nil, bytes.TrimSpace(text))
+	if err != nil || len(key) != tokenKeyBytes {
+		return nil, fmt.Errorf("%s must hold %d hexadecimal digits", path, 2*tokenKeyBytes)
+	}
+	return key, nil
+}
+
+type keyPair struct {
+	CertFile string `toml:"cert_file"`
+	KeyFile  string `toml:"key_file"`
+}
+
+type mutualTLS struct {
+	keyPair
+	CAFile string `toml:"ca_file"`
+}
+
+func (k keyPair) load(base folder) (*tls.Config, error) {
+	if k.CertFile == "" || k.KeyFile == "" {
+		return nil, errors.New("cert_file and key_file are both needed")
+	}
+	certificate, err := tls.LoadX509KeyPair(base.resolve(k.CertFile), base.resolve(k.KeyFile))
+	if err != nil {
+		return nil, err
+	}
+	return &tls.Config{Certificates: []tls.Certificate{certificate}, MinVersion: tls.VersionTLS12}, nil
+}
+
+func (m mutualTLS) load(base folder) (*tls.Config, error) {
+	config, err := m.keyPair.load(base)
+	if err != nil {
+		return nil, err
+	}
+	authorities, err := ReadAuthorities(base.resolve(m.CAFile))
+	if err != nil {
+		return nil, fmt.Errorf("ca_file: %w", err)
+	}
+	// It is kinder to stop here than to be refused by every peer.
+	for _, usage := range []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth} {
+		options := x509.VerifyOptions{DNSName: peerName, Roots: authorities, KeyUsages: []x509.ExtKeyUsage{usage}}
+		if _, err := config.Certificates[0].Leaf.Verify(options); err != nil {
+			return nil, fmt.Errorf("peers would refuse %s: %w", m.CertFile, err)
+		}
+	}
+	config.RootCAs, config.ClientCAs = authorities, authorities
+	config.ServerName, config.ClientAuth = peerName, tls.RequireAndVerifyClientCert
+	config.MinVersion = tls.VersionTLS13
+	config.DynamicRecordSizingDisabled = true // a frame is of no use until it is whole
+	return config, nil
+}
+
+// ReadAuthorities reads the certificates of the authorities to trust.
+func ReadAuthorities(path string) (*x509.CertPool, error) {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	pool := x509.NewCertPool()
+	if !pool.AppendCertsFromPEM(text) {
+		return nil, fmt.Errorf("%s holds no PEM certificate", path)
+	}
+	return pool, nil
+}
+
+func authorityName(clusterID string) string { return "Homestead " + clusterID }
+
+func authorityCertificate(clusterID string) *x509.Certificate {
+	return &x509.Certificate{
+		Subject: pkix.Name{CommonName: authorityName(clusterID)}, NotAfter: time.Now().AddDate(authorityYears, 0, 0),
+		IsCA: true, BasicConstraintsValid: true, MaxPathLenZero: true, KeyUsage: x509.KeyUsageCertSign | x509.KeyUsageCRLSign,
+	}
+}
+
+// memberCertificate describes the certificate that a node or gateway shows to
+// peers and to clients.
+func memberCertificate(name, host string, issued edition) *x509.Certificate {
+	template := &x509.Certificate{
+		Subject:  pkix.Name{CommonName: name, SerialNumber: strconv.FormatInt(int64(issued), 10)},
+		NotAfter: time.Now().AddDate(certificateYears, 0, 0),
+		DNSNames: []string{peerName, "localhost"}, IPAddresses: []net.IP{net.IPv4(127, 0, 0, 1), net.IPv6loopback},
+		KeyUsage:    x509.KeyUsageDigitalSignature,
+		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth},
+	}
+	if ip := net.ParseIP(host); ip != nil {
+		template.IPAddresses = append(template.IPAddresses, ip)
+	} else {
+		template.DNSNames = append(template.DNSNames, host)
+	}
+	return template
+}
+
+// issue writes a new key and its certificate, self-signed if issuer is nil.
+func issue(base folder, files keyPair, template *x509.Certificate, issuer *tls.Certificate) error {
+	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
+	if err != nil {
+		return err
+	}
+	parent, signer := template, crypto.PrivateKey(key)
+	if issuer != nil {
+		parent, signer = issuer.Leaf, issuer.PrivateKey
+	}
+	template.NotBefore = time.Now().AddDate(0, 0, -2) // for hosts whose clocks are behind
+	certificate, err := x509.CreateCertificate(rand.Reader, template, parent, key.Public(), signer)
+	if err != nil {
+		return err
+	}
+	encodedKey, err := x509.MarshalPKCS8PrivateKey(key)
+	if err != nil {
+		return err
+	}
+	write := func(name, kind string, der []byte, mode os.FileMode) error {
+		return atomicfile.WriteDurably(base.resolve(name), pem.EncodeToMemory(&pem.Block{Type: kind, Bytes: der}), mode)
+	}
+	if err := write(files.KeyFile, "PRIVATE KEY", encodedKey, 0o600); err != nil {
+		return err
+	}
+	return write(files.CertFile, "CERTIFICATE", certificate, 0o644)
+}

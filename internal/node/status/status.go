@@ -1,0 +1,177 @@
+// Package status is what nodes tell operators about themselves, and the picture
+// of the whole cluster that their answers add up to.
+package status
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/homestead-db/homestead/internal/core/cell"
+	"github.com/homestead-db/homestead/internal/core/clock"
+)
+
+// A Member is a node, as HS.ADMIN NODES lists it.
+type Member struct {
+	Name   string `json:"name"`
+	Region string `json:"region"`
+	Addr   string `json:"addr"`
+}
+
+// Roster is the reply to HS.ADMIN NODES.
+type Roster struct {
+	Cluster string   `json:"cluster"`
+	Regions []string `json:"regions"`
+	Shards  int      `json:"shards"`
+	Nodes   []Member `json:"nodes"`
+}
+
+// Node is the reply to HS.ADMIN STATUS.
+type Node struct {
+	Node    string `json:"node"`
+	Region  string `json:"region"`
+	Version string `json:"version"`
+	// Ready is true if the process is waiting for nothing.
+	Ready   bool          `json:"ready"`
+	Waiting []Wait        `json:"waiting"`
+	Cells   []cell.Status `json:"cells"`
+	Clock   clock.Status  `json:"clock"`
+	// Disk says how short of room the node is, if at all.
+	Disk string `json:"disk,omitempty"`
+}
+
+// An Answer is a node's status, or else why there is none.
+type Answer struct {
+	Status Node
+	Err    error
+}
+
+// Cluster describes a whole cluster.
+type Cluster struct {
+	Cluster string `json:"cluster"`
+	Shards  int    `json:"shards"`
+	// Healthy is true if every node is ready, and every cell has a leader and room.
+	Healthy bool     `json:"healthy"`
+	Regions []Region `json:"regions"`
+	Lanes   []Lane   `json:"lanes"`
+	// Full are the regions whose lack of room has writes refused.
+	Full []string `json:"full,omitempty"`
+}
+
+// Region describes a region's nodes and cells.
+type Region struct {
+	Name         string `json:"name"`
+	ReadyNodes   int    `json:"ready_nodes"`
+	LedCells     int    `json:"led_cells"`
+	DrainedCells int    `json:"drained_cells"`
+	// LagMillis bounds the age of the oldest copy that one of its leaders holds.
+	LagMillis int64 `json:"lag_ms"`
+	// Relayed are the regions that it reaches only through a third.
+	Relayed []string     `json:"relayed,omitempty"`
+	Nodes   []NodeHealth `json:"nodes"`
+	// Copying is set while any of its cells or replicas need a copy of the data.
+	Copying *Copying `json:"copying,omitempty"`
+}
+
+// NodeHealth describes one node of a Region.
+type NodeHealth struct {
+	Member
+	Version  string `json:"version,omitempty"`
+	Ready    bool   `json:"ready"`
+	Replicas int    `json:"replicas"`
+	Leads    int    `json:"leads"`
+	Waiting  []Wait `json:"waiting,omitempty"`
+	// Clock says what is wrong with the node's clock, if anything.
+	Clock string `json:"clock,omitempty"`
+	Disk  string `json:"disk,omitempty"`
+	// Unreachable says why the node gave no answer.
+	Unreachable string `json:"unreachable,omitempty"`
+}
+
+// Lane describes one region's lanes, of which each shard has one.
+type Lane struct {
+	Name string `json:"name"`
+	// Owners counts them by the region that takes their writes.
+	Owners  map[string]int `json:"owners"`
+	Unowned int            `json:"unowned"`
+}
+
+// Summarize puts together the answers of a roster's nodes, given in its order.
+func Summarize(roster Roster, answers []Answer) Cluster {
+	c := Cluster{Cluster: roster.Cluster, Shards: roster.Shards, Full: fullRegions(answers)}
+	c.Healthy = len(c.Full) == 0
+	for _, name := range roster.Regions {
+		region := summarizeRegion(name, roster, answers)
+		c.Regions = append(c.Regions, region)
+		c.Lanes = append(c.Lanes, summarizeLane(name, roster, answers))
+		c.Healthy = c.Healthy && region.ReadyNodes == len(region.Nodes) && region.LedCells == roster.Shards
+	}
+	return c
+}
+
+func fullRegions(answers []Answer) (names []string) {
+	for _, a := range answers {
+		for _, c := range a.Status.Cells {
+			if c.Full != "" && !slices.Contains(names, c.Full) {
+				names = append(names, c.Full)
+			}
+		}
+	}
+	slices.Sort(names)
+	return names
+}
+
+func summarizeRegion(name string, roster Roster, answers []Answer) Region {
+	r := Region{Name: name}
+	led, drained := map[int]bool{}, map[int]bool{}
+	var copies []cell.CopyStatus
+	for i, member := range roster.Nodes {
+		if member.Region != name {
+			continue
+		}
+		s := answers[i].Status
+		node := NodeHealth{Member: member, Version: s.Version, Ready: s.Ready, Replicas: len(s.Cells), Waiting: s.Waiting}
+		node.Clock, node.Disk = s.Clock.Trouble(), s.Disk
+		if err := answers[i].Err; err != nil {
+			node.Unreachable = err.Error()
+		} else if s.Ready {
+			r.ReadyNodes++
+		}
+		for _, c := range s.Cells {
+			if c.Copy != nil {
+				copies = append(copies, *c.Copy)
+			}
+			if c.Drained {
+				drained[int(c.Shard)] = true
+			}
+			if c.Leads {
+				node.Leads, led[int(c.Shard)] = node.Leads+1, true
+				oldest := slices.MaxFunc(c.Lanes, func(a, b cell.LaneStatus) int { return cmp.Compare(a.LagMillis, b.LagMillis) })
+				r.LagMillis, r.Relayed = max(r.LagMillis, oldest.LagMillis), append(r.Relayed, c.Relayed...)
+			}
+		}
+		r.Nodes = append(r.Nodes, node)
+	}
+	r.Copying = summarizeCopies(copies)
+	slices.Sort(r.Relayed)
+	r.LedCells, r.DrainedCells, r.Relayed = len(led), len(drained), slices.Compact(r.Relayed)
+	return r
+}
+
+// summarizeLane believes the highest epoch, as nodes answer at different moments.
+func summarizeLane(name string, roster Roster, answers []Answer) Lane {
+	claims := map[int]cell.LaneStatus{}
+	for _, a := range answers {
+		for _, c := range a.Status.Cells {
+			for _, l := range c.Lanes {
+				if l.Lane == name && l.Writable && l.Epoch > claims[int(c.Shard)].Epoch {
+					claims[int(c.Shard)] = l
+				}
+			}
+		}
+	}
+	lane := Lane{Name: name, Owners: map[string]int{}, Unowned: roster.Shards - len(claims)}
+	for _, claim := range claims {
+		lane.Owners[claim.Owner]++
+	}
+	return lane
+}

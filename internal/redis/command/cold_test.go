@@ -1,0 +1,62 @@
+package command
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"testing"
+
+	"github.com/homestead-db/homestead/internal/storage/store"
+)
+
+// A home runs programs on whatever happens to be in memory, and throws the run away
+// if that was not enough. However the holes fall, it must neither crash nor hang,
+// and the run that counts must be the same as on data that is all in memory.
+func TestProgramsSurviveDataThatIsPartlyInMemory(t *testing.T) {
+	const members = 3000
+	commands := []string{
+		"hget h m%d", "hset h m%d x m%d y", "hdel h m%d", "hincrby h m%d 1", "hrandfield h 5", "hscan h %d",
+		"sadd s m%d", "srem s m%d", "spop s 3", "smove s t m%d", "sinterstore u s t",
+		"lindex l %d", "lset l %d x", "lpop l 9", "rpush l a b", "lrange l %d %d", "linsert l before m%d x", "lrem l 1 m%d", "lmove l l left right",
+		"zadd z %d m%d", "zincrby z %d m%d", "zrem z m%d", "zrank z m%d", "zrange z %d %d", "zcount z %d %d", "zpopmin z 4", "zpopmax z",
+		"set k%d x ex 100", "copy t v replace", "rename v w", "del w u",
+		"setrange text %d0 x", "append text m%d", "getrange text %d %d0",
+	}
+	warm, cold, random := newHome(t), newHome(t), rand.New(rand.NewPCG(1, 2))
+	for _, h := range []*home{warm, cold} {
+		for _, fill := range [][2]string{{"hset", "h"}, {"sadd", "s"}, {"rpush", "l"}, {"zadd", "z"}} {
+			h.fill(fill[0], fill[1], members)
+		}
+	}
+	cold.shard.SetWarm(false) // so that each checkpoint empties its cache
+	coldRuns := 0
+	for range 3000 {
+		format := commands[random.IntN(len(commands))]
+		numbers := []any{random.IntN(members), random.IntN(members)}
+		text := fmt.Sprintf(format, numbers[:bytes.Count([]byte(format), []byte("%"))]...)
+		p := program(Single, text)
+		if random.IntN(4) == 0 {
+			if err := cold.shard.Freeze(nil).Write(); err != nil {
+				t.Fatal(err)
+			}
+		}
+		for range store.LoadRounds {
+			cold.pending.Begin(&cold.tx, cold.slot)
+			cold.tx.StayInMemory()
+			cold.runner.Run(p, &cold.tx, cold.env, nil)
+			if errors.Is(cold.tx.End(), store.ErrCold) {
+				coldRuns++
+			}
+			if err := cold.tx.Misses().Load(); err != nil {
+				t.Fatal(err)
+			}
+		}
+		if want, got := warm.write(p), cold.write(p); !bytes.Equal(got, want) || !bytes.Equal(cold.effects, warm.effects) {
+			t.Fatalf("%s: got %.100q, want %.100q", text, got, want)
+		}
+	}
+	if coldRuns < 1000 {
+		t.Fatalf("only %d runs were cold", coldRuns)
+	}
+}

@@ -1,0 +1,59 @@
+package command
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/homestead-db/homestead/internal/storage/store"
+)
+
+const refusedAsFull = "-DISKFULL the disks of eu-west are nearly full…"
+
+func newFullHome(t *testing.T) *home {
+	h := newHome(t)
+	h.check("mset {p}a 1 {p}b 2 {p}large "+strings.Repeat("x", 5000), "+OK")
+	h.check("hset {p}cart apple 1 pear 2", ":2")
+	h.check("set {p}brief 1 px 10", "+OK")
+	h.env.Full = "eu-west"
+	return h
+}
+
+func TestFullDisksTakeOnlyWritesThatDelete(t *testing.T) {
+	h := newFullHome(t)
+	for _, adds := range []string{"set {p}c 1", "incr {p}a", "hset {p}cart fig 1", "copy {p}a {p}c"} {
+		if h.check(adds, refusedAsFull); len(h.effects) > 0 {
+			t.Errorf("%s was refused, and has effects", adds)
+		}
+	}
+	h.expect(program(Multi, "del {p}a; set {p}c 1"), refusedAsFull)
+	h.expect(program(Atomic, "del {p}a; set {p}c 1"), refusedAsFull)
+	h.expect(program(Multi, "get {p}a; del {p}a; hdel {p}cart pear; expire {p}b 5"), "*4 $1 1 :1 :1 :1")
+
+	before := h.stored(store.Records)
+	h.env.NowMillis += 1000
+	if h.check("exists {p}brief", ":0"); h.stored(store.Records) != before-1 {
+		t.Error("an overdue key was not deleted")
+	}
+}
+
+func TestFullDisksRememberOnlyOutcomesThatDelete(t *testing.T) {
+	h := newFullHome(t)
+	once := func(id, text string) *Program {
+		p := program(Atomic, text)
+		p.Once = []byte(id)
+		return p
+	}
+	for _, text := range []string{"incr {p}a", "del {p}missing", "get {p}a", "getdel {p}large", "del {p}a; incr {p}b"} {
+		h.expect(once("refused", text), refusedAsFull)
+	}
+	if n := h.stored(store.Outcomes); n != 0 {
+		t.Fatalf("%d refusals were remembered", n)
+	}
+	for range 2 {
+		h.expect(once("key", "del {p}b"), "*1 :1")
+		h.expect(once("member", "hdel {p}cart pear"), "*1 :1")
+	}
+	for _, h.env.Full = range []string{"", "eu-west"} { // the id is still good, and then its outcome is
+		h.expect(once("refused", "incr {p}a"), "*1 :2")
+	}
+}

@@ -1,0 +1,175 @@
+package command
+
+import (
+	"slices"
+
+	"github.com/homestead-db/homestead/internal/storage/store"
+)
+
+// An object is a key that the current command has open. The command changes it
+// in memory, and the runner saves it if the command succeeds. A command that
+// names one key twice must not change both objects.
+//
+// What a command reads from an object stays valid until the command ends,
+// provided that it was read before the object's first change.
+type object struct {
+	record
+	r   *Runner
+	key []byte
+	// exists says whether the store has the key, and indexed is the deadline that
+	// the index of expiring keys has for it.
+	exists  bool
+	indexed int64
+	// counted is how many members the store has for it.
+	counted int
+	// changed says that the object must be saved, and replaced that nothing is left
+	// of the stored value.
+	changed, replaced bool
+	// owned says that payload may be edited in place.
+	owned bool
+	// drafts holds the edited pages, by number.
+	drafts map[uint64]draft
+
+	// These buffers outlive the command.
+	storeKey, buffer []byte
+}
+
+// open looks a key up. A missing key has noKind, and so has an overdue one,
+// which is deleted or reported.
+func (r *Runner) open(key []byte) *object {
+	if r.opened == len(r.objects) {
+		r.objects = append(r.objects, &object{r: r})
+	}
+	o := r.objects[r.opened]
+	r.opened++
+	o.key, o.storeKey = key, AppendRecordKey(o.storeKey, key)
+	stored, found := r.load(store.Records, o.storeKey)
+	if !found {
+		return o
+	}
+	if !o.parse(stored) {
+		r.refuse(errDamaged)
+		o.record = record{}
+		return o
+	}
+	o.exists, o.indexed, o.counted = true, o.deadline, o.count
+	switch {
+	case o.deadline == 0 || !o.overdue(r.earliest()):
+		r.report.Found = true
+	case r.writable:
+		r.expired = append(r.expired, key)
+		o.remove()
+	default:
+		r.report.Overdue = true
+		o.record, o.exists = record{}, false
+	}
+	return o
+}
+
+// openAs opens a key that must be of kind k, or missing. A missing one acts as
+// an empty value of that kind.
+func (r *Runner) openAs(key []byte, k kind) (*object, error) {
+	o := r.open(key)
+	if o.exists && o.kind != k {
+		return nil, errWrongType
+	}
+	o.kind = k
+	return o, nil
+}
+
+// closeObjects saves and releases the open objects.
+func (r *Runner) closeObjects() {
+	for _, o := range r.objects[:r.opened] {
+		if o.changed {
+			o.save()
+		}
+	}
+	r.abandonObjects()
+}
+
+// abandonObjects releases the open objects without saving them.
+func (r *Runner) abandonObjects() {
+	for _, o := range r.objects[:r.opened] {
+		*o = object{r: r, storeKey: recycle(o.storeKey), buffer: recycle(o.buffer)}
+	}
+	r.opened = 0
+}
+
+func (o *object) save() {
+	r := o.r
+	switch {
+	case o.kind != stringKind && o.count == 0, o.deadline < 0:
+		o.remove()
+	case len(o.key) > MaxKeyBytes:
+		r.refuse(errKeyTooLong)
+	case o.kind == stringKind && len(o.payload) > MaxValueBytes:
+		r.refuse(errValueTooLong)
+	default:
+		if o.kind == stringKind && len(o.payload) > chunkBytes && o.exists && !o.replaced {
+			o.spreadText()
+		}
+		r.freed = r.freed || o.count < o.counted
+		o.savePages()
+		o.index(o.deadline)
+		o.version = r.draw()
+		r.value = o.append(r.value[:0])
+		r.put(store.Records, o.storeKey, r.value)
+	}
+}
+
+// remove deletes the key at once.
+func (o *object) remove() {
+	o.become(noKind)
+	o.index(0)
+	if o.exists {
+		o.r.delete(store.Records, o.storeKey)
+		o.r.freed = true
+	}
+	o.exists, o.changed = false, false
+}
+
+// become replaces the value with an empty one of kind k, which does not expire.
+func (o *object) become(k kind) {
+	if r := o.r; o.spread() && r.step() {
+		r.key = appendID(r.key[:0], o.id)
+		r.tx.DropMembers(r.key)
+	}
+	o.record = record{kind: k}
+	o.changed, o.replaced, o.owned, o.drafts = true, true, false, nil
+}
+
+// expireAt sets the deadline. One that has come makes save delete the key.
+func (o *object) expireAt(deadline int64) {
+	if deadline <= o.r.earliest() {
+		deadline = -1
+	}
+	o.deadline, o.changed = deadline, true
+}
+
+// index brings the index of expiring keys up to date.
+func (o *object) index(deadline int64) {
+	r := o.r
+	if deadline == o.indexed {
+		return
+	}
+	if o.indexed != 0 {
+		r.key = appendDeadlineKey(r.key[:0], o.indexed, o.key)
+		r.delete(store.Members, r.key)
+	}
+	if deadline != 0 {
+		r.key = appendDeadlineKey(r.key[:0], deadline, o.key)
+		r.put(store.Members, r.key, nil)
+	}
+	o.indexed = deadline
+}
+
+// setPayload replaces the payload with bytes that the object does not own.
+func (o *object) setPayload(b []byte) { o.payload, o.owned, o.changed = b, false, true }
+
+// own makes the payload editable, with room to grow.
+func (o *object) own() {
+	if !o.owned {
+		o.buffer = append(slices.Grow(o.buffer[:0], len(o.payload)+packedBytes), o.payload...)
+		o.payload, o.owned, o.changed = o.buffer, true, true
+	}
+}

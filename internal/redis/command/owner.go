@@ -1,0 +1,34 @@
+package command
+
+import (
+	"encoding/binary"
+
+	"github.com/homestead-db/homestead/internal/base/partition"
+	"github.com/homestead-db/homestead/internal/base/topology"
+	"github.com/homestead-db/homestead/internal/storage/store"
+)
+
+// Owner returns what one of the store's keys belongs to: a partition, or else the spread
+// value with some id.
+func Owner(slot topology.Slot, space store.Space, key []byte) (name []byte, id uint64) {
+	switch space {
+	case store.Headers:
+		return key, 0
+	case store.Outcomes:
+		name, _ = cutField(key)
+		return name, 0
+	case store.Records:
+		return partition.OfStored(slot, key[hashBytes:]), 0
+	}
+	if id = binary.BigEndian.Uint64(key); id != 0 {
+		return nil, id
+	}
+	return partition.OfStored(slot, key[deadlineBytes:]), 0
+}
+
+// SpreadID returns the id of a value in store.Records, or zero if it is packed.
+func SpreadID(stored []byte) uint64 {
+	var c record
+	c.parse(stored)
+	return c.id
+}

@@ -1,0 +1,113 @@
+// Package command gives Valkey's commands their meaning over a store
+// transaction, and describes every command that Homestead knows in one table.
+//
+// A command runs once, at its partition's home. Replicas apply only the puts
+// and deletes that result, so nothing here has to be repeatable across
+// machines or versions. It is repeatable from a seed, though: the package reads
+// no clock and draws no randomness of its own.
+package command
+
+import (
+	"math"
+
+	"github.com/homestead-db/homestead/internal/base/wire"
+)
+
+// Mode says how a program's commands combine.
+type Mode uint8
+
+// The modes of a program.
+const (
+	// Single is one command, and its reply.
+	Single Mode = iota
+	// Multi is MULTI/EXEC. The reply is an array, and one command's error does
+	// not undo the others. A failed watch gives null and a failed guard ABORTED;
+	// neither writes anything.
+	Multi
+	// Atomic is HS.DO. The reply is an array, unless a command fails: then
+	// nothing is written, and that error is the reply.
+	Atomic
+	// Versions is WATCH. Commands[0] holds keys and nothing else, and the reply
+	// is not RESP but each key's version in eight big-endian bytes.
+	Versions
+	// forget is Sweep's. Commands[0] holds ONCE ids, whose outcomes are deleted
+	// if they are overdue. There is no reply.
+	forget
+)
+
+// A Watch makes a program depend on a key being unchanged.
+type Watch struct {
+	Key     []byte
+	Version uint64
+}
+
+// A Program is a list of commands that run together in one partition.
+type Program struct {
+	Mode  Mode
+	RESP3 bool
+	// Once, unless empty, is the id under which the outcome is remembered.
+	Once     []byte
+	Watches  []Watch
+	Commands [][][]byte
+}
+
+// Code describes the program's encoding.
+func (p *Program) Code(c *wire.Codec) {
+	wire.Int(c, &p.Mode)
+	c.Require(p.Mode <= forget)
+	c.Bool(&p.RESP3)
+	c.Bytes(&p.Once)
+	wire.Slice(c, &p.Watches, math.MaxInt, func(w *Watch, c *wire.Codec) {
+		c.Bytes(&w.Key)
+		wire.Int(c, &w.Version)
+	})
+	wire.Slice(c, &p.Commands, math.MaxInt, func(args *[][]byte, c *wire.Codec) {
+		wire.Slice(c, args, math.MaxInt, func(arg *[]byte, c *wire.Codec) { c.Bytes(arg) })
+	})
+}
+
+// Clone returns a copy that shares no memory with p.
+func (p *Program) Clone() Program {
+	words, bytes := p.measure()
+	text := make([]byte, 0, bytes)
+	keep := func(b []byte) []byte {
+		text = append(text, b...)
+		return text[len(text)-len(b) : len(text) : len(text)]
+	}
+	clone := Program{Mode: p.Mode, RESP3: p.RESP3, Commands: make([][][]byte, len(p.Commands))}
+	if len(p.Once) > 0 {
+		clone.Once = keep(p.Once)
+	}
+	for _, w := range p.Watches {
+		clone.Watches = append(clone.Watches, Watch{keep(w.Key), w.Version})
+	}
+	all := make([][]byte, words)
+	for i, args := range p.Commands {
+		clone.Commands[i], all = all[:len(args):len(args)], all[len(args):]
+		for j, arg := range args {
+			clone.Commands[i][j] = keep(arg)
+		}
+	}
+	return clone
+}
+
+// Size estimates the bytes of memory that the program refers to.
+func (p *Program) Size() int {
+	const sliceBytes = 24
+	words, bytes := p.measure()
+	return bytes + sliceBytes*(words+len(p.Commands)+len(p.Watches))
+}
+
+func (p *Program) measure() (words, bytes int) {
+	bytes = len(p.Once)
+	for _, w := range p.Watches {
+		bytes += len(w.Key)
+	}
+	for _, args := range p.Commands {
+		words += len(args)
+		for _, arg := range args {
+			bytes += len(arg)
+		}
+	}
+	return words, bytes
+}

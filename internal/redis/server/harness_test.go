@@ -1,0 +1,307 @@
+package server
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io"
+	"net"
+	"regexp"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/homestead-db/homestead/internal/base/topology"
+	"github.com/homestead-db/homestead/internal/core/call"
+	"github.com/homestead-db/homestead/internal/core/lane"
+	"github.com/homestead-db/homestead/internal/redis/command"
+	"github.com/homestead-db/homestead/internal/redis/resp"
+	"github.com/homestead-db/homestead/internal/storage/store"
+)
+
+// testTimeout is only ever reached by a test that is failing.
+const testTimeout = 30 * time.Second
+
+// A fakeBackend runs calls for real on one store, when its test lets it.
+type fakeBackend struct {
+	cluster *topology.Cluster
+
+	mu       sync.Mutex
+	shard    *store.Shard
+	writes   *store.Pending
+	runner   command.Runner
+	position lane.Position
+	far      bool // TryRead declines
+	holding  bool // Submit only collects
+	held     []*call.Call
+	last     call.Request // without its memory
+}
+
+func newFakeBackend(t testing.TB, cluster *topology.Cluster) *fakeBackend {
+	shard, _, err := store.NewMemory().Shard(topology.SlotRange{End: topology.Slots})
+	must(t, err)
+	return &fakeBackend{cluster: cluster, shard: shard, writes: shard.NewPending()}
+}
+
+func (b *fakeBackend) locked(f func()) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	f()
+}
+
+func (*fakeBackend) Expect([][]byte) {}
+
+func (b *fakeBackend) TryRead(c *call.Call) (ok bool) {
+	b.locked(func() {
+		if ok = !b.far; ok {
+			b.run(c)
+		}
+	})
+	return ok
+}
+
+func (b *fakeBackend) Submit(c *call.Call) {
+	b.locked(func() {
+		if b.holding {
+			b.held = append(b.held, c)
+			return
+		}
+		b.run(c)
+		go c.Done(c)
+	})
+}
+
+func (b *fakeBackend) run(c *call.Call) {
+	b.last = call.Request{Kind: c.Kind, After: c.After, Region: c.Region, Pin: c.Pin}
+	var tx store.Tx
+	var effects []byte
+	var err error
+	env := command.Env{Partition: c.Partition, NowMillis: 1, Seed: uint64(b.position) + 1}
+	switch c.Kind {
+	case call.Home, call.Move:
+		c.Reply = resp.AppendSimple(c.Reply, string(c.Partition))
+	case call.Survey:
+		c.Reply, err = b.runner.Survey(&c.Program, b.shard, b.cluster.SlotsOf(b.cluster.ShardOf(c.Slot)), 1, c.Reply)
+	case call.Write:
+		b.position++
+		b.writes.Begin(&tx, c.Slot)
+		c.Reply, _ = b.runner.Run(&c.Program, &tx, env, c.Reply)
+		effects = b.writes.Commit(&tx, uint64(b.position), nil)
+		err = errors.Join(tx.End(), b.shard.Apply(effects))
+		b.writes.Release(uint64(b.position))
+	default:
+		b.shard.Begin(&tx, c.Slot)
+		c.Reply, _ = b.runner.Run(&c.Program, &tx, env, c.Reply)
+		err = tx.End()
+	}
+	if err != nil {
+		panic(err)
+	}
+	c.Seen = lane.Vector{b.position}
+}
+
+func (*fakeBackend) Time() time.Time { return time.UnixMicro(1_800_000_000_000_042) }
+
+func (b *fakeBackend) Layout() []ShardLayout {
+	var layout []ShardLayout
+	for shard := range topology.Shard(b.cluster.Shards) {
+		nodes := slices.Clone(b.cluster.Nodes)
+		nodes[0], nodes[shard%2] = nodes[shard%2], nodes[0] // the third node leads nothing
+		layout = append(layout, ShardLayout{b.cluster.SlotsOf(shard), nodes})
+	}
+	return layout
+}
+
+func (b *fakeBackend) Admin(_ context.Context, args [][]byte) ([]byte, error) {
+	if !is(args[0], "echo") {
+		return nil, errors.New("no such order")
+	}
+	return bytes.Join(args[1:], []byte(" ")), nil
+}
+
+func (b *fakeBackend) hold() { b.locked(func() { b.holding = true }) }
+
+func (b *fakeBackend) lastRequest() (r call.Request) {
+	b.locked(func() { r = b.last })
+	return r
+}
+
+// take waits until n calls are held, and returns them. Later ones run at once.
+func (b *fakeBackend) take(t testing.TB, n int) (calls []*call.Call) {
+	t.Helper()
+	eventually(t, "calls are submitted", func() (ok bool) {
+		b.locked(func() {
+			if ok = len(b.held) >= n; ok {
+				calls, b.held, b.holding = b.held, nil, false
+			}
+		})
+		return ok
+	})
+	if len(calls) != n {
+		t.Fatalf("%d calls were submitted, want %d", len(calls), n)
+	}
+	return calls
+}
+
+// answer runs calls in order, and reports their results in the opposite one.
+func (b *fakeBackend) answer(calls []*call.Call) {
+	for _, c := range calls {
+		b.locked(func() { b.run(c) })
+	}
+	for _, c := range slices.Backward(calls) {
+		c.Done(c)
+	}
+}
+
+func endAs(c *call.Call, outcome call.Outcome, cause string) {
+	c.Outcome, c.Reply = outcome, []byte(cause)
+	c.Done(c)
+}
+
+// A rig is a running server.
+type rig struct {
+	*Server
+	t       testing.TB
+	backend *fakeBackend
+	addr    string
+}
+
+func startRig(t testing.TB, adjust func(*Options, *limits)) *rig {
+	cluster := &topology.Cluster{ID: "test", Regions: []string{"west", "east"}, Shards: 4, Nodes: []topology.Node{
+		{ID: 1, Name: "west-1", ClientAddr: "127.0.0.1:1"},
+		{ID: 2, Name: "west-2", ClientAddr: "127.0.0.1:2"},
+		{ID: 3, Name: "west-3", ClientAddr: "127.0.0.1:3"},
+	}}
+	r := &rig{t: t, backend: newFakeBackend(t, cluster)}
+	options, bounds := Options{Cluster: cluster, Self: cluster.Nodes[2], Backend: r.backend, TokenKey: []byte("key")}, defaultLimits
+	if adjust != nil {
+		adjust(&options, &bounds)
+	}
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	must(t, err)
+	r.addr = listener.Addr().String()
+	r.Server, err = newServer(options, bounds)
+	must(t, err)
+	served := make(chan error)
+	go func() { served <- r.Serve(listener) }()
+	t.Cleanup(func() {
+		ctx, cancel := context.WithTimeout(context.Background(), testTimeout)
+		defer cancel()
+		must(t, errors.Join(r.Shutdown(ctx), <-served))
+		if held := r.Stats().BufferedBytes; held != 0 {
+			t.Errorf("%d bytes are still charged to the budget", held)
+		}
+	})
+	return r
+}
+
+// A peer is a client that shows replies as text.
+type peer struct {
+	net.Conn
+	t   testing.TB
+	buf []byte
+}
+
+func (r *rig) dial() *peer {
+	c, err := net.Dial("tcp", r.addr)
+	must(r.t, err)
+	must(r.t, c.SetDeadline(time.Now().Add(testTimeout)))
+	r.t.Cleanup(func() { _ = c.Close() })
+	return &peer{Conn: c, t: r.t}
+}
+
+// send writes requests, whose words are separated by spaces, all at once.
+func (p *peer) send(requests ...string) {
+	p.t.Helper()
+	var out []byte
+	for _, request := range requests {
+		out = resp.AppendCommand(out, strings.Split(request, " ")...)
+	}
+	p.sendRaw(string(out))
+}
+
+func (p *peer) sendRaw(data string) {
+	p.t.Helper()
+	_, err := io.WriteString(p, data)
+	must(p.t, err)
+}
+
+func (p *peer) next() (resp.Value, error) {
+	for {
+		v, size, err := resp.ParseReply(p.buf)
+		if size > 0 || err != nil {
+			p.buf = p.buf[size:]
+			return v, err
+		}
+		p.buf = slices.Grow(p.buf, max(512, len(p.buf)))
+		n, err := p.Read(p.buf[len(p.buf):cap(p.buf)])
+		if p.buf = p.buf[:len(p.buf)+n]; n == 0 {
+			return resp.Value{}, err
+		}
+	}
+}
+
+func (p *peer) receive() resp.Value {
+	p.t.Helper()
+	v, err := p.next()
+	must(p.t, err)
+	return v
+}
+
+// expect checks the next replies. In a pattern, … stands for any text.
+func (p *peer) expect(patterns ...string) {
+	p.t.Helper()
+	for _, pattern := range patterns {
+		got := p.receive().String()
+		if got != pattern && !regexp.MustCompile("^"+strings.ReplaceAll(regexp.QuoteMeta(pattern), "…", ".*")+"$").MatchString(got) {
+			p.t.Fatalf("got %.600s, want %.600s", got, pattern)
+		}
+	}
+}
+
+func (p *peer) expectEnd() {
+	p.t.Helper()
+	if v, err := p.next(); !errors.Is(err, io.EOF) {
+		p.t.Fatalf("got %.100s, %v; want the end of the stream", v, err)
+	}
+}
+
+// play runs a transcript whose lines are "request -> reply".
+func (p *peer) play(transcript string) {
+	p.t.Helper()
+	requests, replies := parseTranscript(transcript)
+	for i := range requests {
+		p.send(requests[i])
+		p.expect(replies[i])
+	}
+}
+
+func parseTranscript(transcript string) (requests, replies []string) {
+	for line := range strings.Lines(strings.TrimSpace(transcript)) {
+		request, reply, _ := strings.Cut(strings.TrimSpace(line), " -> ")
+		requests, replies = append(requests, request), append(replies, reply)
+	}
+	return requests, replies
+}
+
+func eventually(t testing.TB, what string, holds func() bool) {
+	t.Helper()
+	for deadline := time.Now().Add(testTimeout); !holds(); time.Sleep(time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatalf("timed out waiting until %s", what)
+		}
+	}
+}
+
+func must(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func (*fakeBackend) Holds() bool   { return true }
+func (*fakeBackend) Flush()        {}
+func (*fakeBackend) Soon(f func()) { go f() }

@@ -1,0 +1,137 @@
+package server
+
+import (
+	"context"
+	"strconv"
+	"strings"
+
+	"github.com/homestead-db/homestead/internal/base/partition"
+	"github.com/homestead-db/homestead/internal/core/call"
+	"github.com/homestead-db/homestead/internal/redis/command"
+	"github.com/homestead-db/homestead/internal/redis/resp"
+)
+
+// hsDo runs HS.DO key [SESSION token] [ONCE id] [READ level] RUN n word...
+func (c *conn) hsDo(args [][]byte) error {
+	k, w := c.prepare(call.Read, partition.Of(args[1])), c.work
+	k.Program.Mode = command.Atomic
+	token, rest, err := parseDoOptions(k, args[2:])
+	if err != nil {
+		return err
+	}
+	if k.Program.Once != nil { // remembering the outcome is a write
+		if err := c.require(Write, "hs.do once"); err != nil {
+			return err
+		}
+		k.Kind = call.Write
+	}
+	if err := c.parseDoCommands(k, rest); err != nil {
+		return err
+	}
+	if err := c.server.tokens.Open(&w.session, token, c.server.options.Cluster.ShardOf(k.Slot)); err != nil {
+		return refusal("BADTOKEN " + err.Error())
+	}
+	if k.After = w.session.After; k.Kind == call.Read && w.session.Strong {
+		k.Kind = call.StrongRead
+	}
+	c.dispatch(shape{token: true})
+	return nil
+}
+
+// parseDoOptions reads up to RUN, and returns the words after it.
+func parseDoOptions(k *call.Call, words [][]byte) (token []byte, rest [][]byte, err error) {
+	var hasToken, hasLevel bool
+	for ; len(words) >= 2; words = words[2:] {
+		switch option, value := words[0], words[1]; {
+		case is(option, "run"):
+			return token, words[1:], nil
+		case is(option, "session") && !hasToken:
+			token, hasToken = value, true
+		case is(option, "once") && k.Program.Once == nil:
+			if len(value) == 0 || len(value) > maxOnceBytes {
+				return nil, nil, refusalf("ERR a ONCE id must have 1 to %d bytes", maxOnceBytes)
+			}
+			k.Program.Once = value
+		case is(option, "read") && !hasLevel:
+			switch hasLevel = true; {
+			case is(value, "bounded"):
+				k.Kind = call.BoundedRead
+			case is(value, "strong"):
+				k.Kind = call.StrongRead
+			case !is(value, "session"):
+				return nil, nil, refusal("ERR READ takes session, bounded or strong")
+			}
+		default:
+			return nil, nil, refusalf("ERR syntax error at '%s': HS.DO takes SESSION, ONCE and READ, once each, and then RUN", clip(option))
+		}
+	}
+	return nil, nil, refusal("ERR syntax error: HS.DO needs RUN and a command")
+}
+
+// parseDoCommands splits the words after RUN into the call's commands.
+func (c *conn) parseDoCommands(k *call.Call, words [][]byte) error {
+	w := c.work
+	w.commands = w.commands[:0]
+	for len(words) > 0 {
+		n, err := strconv.Atoi(string(words[0]))
+		if err != nil || n < 1 || n >= len(words) {
+			return refusalf("ERR '%s' is not the number of words in the command after it", clip(words[0]))
+		}
+		args := words[1 : 1+n]
+		spec, err := c.admit(args)
+		switch {
+		case err != nil:
+			return err
+		case !runsInPartition(spec):
+			return refusalf("ERR '%s' is not allowed inside HS.DO", spec.Name)
+		case !allIn(k.Partition, c.keysOf(spec, args)):
+			return errCrossSlot
+		case spec.Flags&command.Write != 0:
+			k.Kind = call.Write
+		}
+		w.commands, words = append(w.commands, args), words[1+n:]
+	}
+	k.Program.Commands = w.commands
+	return nil
+}
+
+func runsInPartition(spec *command.Spec) bool {
+	return spec.Flags&(command.Connection|command.Surveys) == 0
+}
+
+// hsMove runs HS.MOVE key region [PIN].
+func (c *conn) hsMove(args [][]byte) error {
+	cluster := c.server.options.Cluster
+	region, ok := cluster.RegionNamed(string(args[2]))
+	if !ok {
+		return refusalf("ERR unknown region '%s': the regions are %s", clip(args[2]), strings.Join(cluster.Regions, ", "))
+	}
+	pin := len(args) == 4 && is(args[3], "pin")
+	if len(args) > 3 && !pin {
+		return errSyntax
+	}
+	k := c.prepare(call.Move, partition.Of(args[1]))
+	k.Region, k.Pin = region, pin
+	c.dispatch(shape{})
+	return nil
+}
+
+// hsAdmin passes an operator's request on, after the connection's earlier ones.
+func (c *conn) hsAdmin(args [][]byte) error {
+	c.awaitCalls()
+	ctx, cancel := context.WithTimeout(c.server.stopping, adminTimeout)
+	defer cancel()
+	words := cloneWords(args[1:]) // the backend may outlive its context
+	var answer []byte
+	var err error
+	c.block(func() { answer, err = c.server.options.Backend.Admin(ctx, words) })
+	if err != nil {
+		return refusal("ERR " + err.Error())
+	}
+	return c.reply(resp.AppendBulk(c.work.out, answer))
+}
+
+func cloneWords(words [][]byte) [][]byte {
+	program := command.Program{Commands: [][][]byte{words}}
+	return program.Clone().Commands[0]
+}

@@ -1,0 +1,128 @@
+package server
+
+import (
+	"cmp"
+	"fmt"
+	"net"
+	"slices"
+
+	"github.com/homestead-db/homestead/internal/redis/resp"
+)
+
+// A connection needs a seat, of which there are as many as the process has files to spare.
+// One that finds none waits in the lobby, where it can log in and give an operator's
+// orders. At any other request it takes a seat if one has come free, and is else turned away.
+
+// seats returns how many there are now.
+func (s *Server) seats() int { return min(s.limits.connections, s.limits.files().Clients()) }
+
+// lobbyRoom leaves half of the overflow for those that are on their way out.
+func (s *Server) lobbyRoom() int { return s.limits.files().Overflow() / 2 }
+
+// fullMessage starts with Valkey's words, which clients know.
+func (s *Server) fullMessage() string {
+	message := fmt.Sprintf("ERR max number of clients reached: the limit is %d connections", s.seats())
+	if s.seats() < s.limits.connections {
+		message += fmt.Sprintf(", as the process may open only %d files", s.limits.files())
+	}
+	return message
+}
+
+// admit starts serving a new connection, or closes it.
+func (s *Server) admit(accepted net.Conn) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.stopping.Err() != nil {
+		_ = accepted.Close()
+		return
+	}
+	if s.seated >= s.seats() && len(s.conns)-s.seated >= s.limits.files().Overflow() {
+		s.rejected.Add(1)
+		_, _ = accepted.Write(resp.AppendError(nil, s.fullMessage())) // a new socket has room
+		_ = accepted.Close()
+		return
+	}
+	s.accepted++
+	c := newConn(s, accepted, s.accepted)
+	if s.conns[c] = struct{}{}; !s.seat(c) {
+		c.leaveLobby = s.lobby.Enter(s.lobbyRoom(), c.turnAway)
+	}
+	s.running.Go(func() {
+		c.serve()
+		if c.leaveLobby != nil {
+			c.leaveLobby()
+		}
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.unseat(c)
+		delete(s.conns, c)
+		s.closedCommands += c.requests.Load()
+	})
+}
+
+// seat reports whether a seat was free. The caller holds mu, as for unseat.
+func (s *Server) seat(c *conn) bool {
+	if c.seated = s.seated < s.seats(); c.seated {
+		s.seated++
+	}
+	return c.seated
+}
+
+func (s *Server) unseat(c *conn) {
+	if c.seated {
+		c.seated = false
+		s.seated--
+	}
+}
+
+// mayRunFromLobby reports whether a connection without a seat can go on to a request.
+func (c *conn) mayRunFromLobby(args [][]byte) bool {
+	switch lower(args[0]) {
+	case "auth", "hello", "client", "quit", "info", "hs.admin":
+		return true
+	}
+	s := c.server
+	s.mu.Lock()
+	seated := s.seat(c)
+	s.mu.Unlock()
+	if seated {
+		c.leaveLobby()
+		c.leaveLobby = nil
+	} else {
+		c.turnAway()
+	}
+	return seated
+}
+
+// turnAway ends a connection for want of room.
+func (c *conn) turnAway() {
+	if c.end(farewell{c.server.fullMessage(), briefLinger}) {
+		c.server.rejected.Add(1)
+	}
+}
+
+// shed frees files if their limit has been lowered, starting with the longest idle. Only
+// the patrol may call it.
+func (s *Server) shed() {
+	s.lobby.Trim(s.lobbyRoom())
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	excess := s.seated - s.seats()
+	if excess <= 0 {
+		return
+	}
+	s.options.Logger.Warn("closing clients' connections, as the limit on open files has fallen", "files", s.limits.files(), "closed", excess)
+	var seated []*conn
+	for c := range s.conns {
+		if c.seated {
+			seated = append(seated, c)
+		}
+	}
+	slices.SortFunc(seated, func(a, b *conn) int {
+		return cmp.Or(cmp.Compare(b.sightings.quietFor, a.sightings.quietFor), cmp.Compare(a.requests.Load(), b.requests.Load()))
+	})
+	for _, c := range seated[:excess] {
+		s.unseat(c)
+		c.turnAway()
+	}
+}

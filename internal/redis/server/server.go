@@ -1,0 +1,206 @@
+// Package server turns clients' RESP requests into calls.
+//
+// Each connection has one goroutine, which parses requests where they were
+// read and answers local reads on the spot. Any other request is copied and
+// submitted, and parsing goes on, so that pipelined writes wait together.
+// Replies leave in the order of their requests, as many to a write as are ready.
+package server
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"log/slog"
+	"maps"
+	"math/rand/v2"
+	"net"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/homestead-db/homestead/internal/base/topology"
+	"github.com/homestead-db/homestead/internal/core/call"
+	"github.com/homestead-db/homestead/internal/redis/session"
+	"github.com/homestead-db/homestead/internal/sys/openfiles"
+)
+
+// A Backend is the node or gateway behind a server.
+type Backend interface {
+	call.Handler
+	// Flush must follow a run of submissions, which may wait for it. It may do a few
+	// milliseconds of their work.
+	Flush()
+	// Soon runs f, which must be brief, on another goroutine or once the calls that are
+	// ending with this one have. It is for a call's Done.
+	Soon(f func())
+	// Time returns the date by which keys expire.
+	Time() time.Time
+	// Layout describes this region's shards, in the order of their slots.
+	Layout() []ShardLayout
+	// Holds reports whether this process has any replica, or is about to.
+	Holds() bool
+	// Admin answers HS.ADMIN, given the words after that name. It may block.
+	Admin(ctx context.Context, args [][]byte) ([]byte, error)
+}
+
+// A ShardLayout says where a shard is in this region.
+type ShardLayout struct {
+	Slots topology.SlotRange
+	// Nodes lists the shard's replicas, the current leader first.
+	Nodes []topology.Node
+}
+
+// Options configure a server.
+type Options struct {
+	Cluster *topology.Cluster
+	// Self is this process. A gateway has ID 0.
+	Self    topology.Node
+	Backend Backend
+	// TokenKey signs session tokens. The whole cluster shares it.
+	TokenKey []byte
+	// Users may connect. If there are none, anyone may do anything.
+	Users []User
+	// TLS, unless nil, is required of every connection.
+	TLS     *tls.Config
+	Version string
+	Logger  *slog.Logger
+}
+
+// Stats describe a server. The counts run from its start.
+type Stats struct {
+	Connections   int   // open now
+	BufferedBytes int64 // held for clients now, beyond their allowances
+
+	Accepted     uint64 // connections
+	Rejected     uint64 // connections, at the limit
+	Dropped      uint64 // connections closed for bad input, or for passing a limit
+	AuthFailures uint64
+	Commands     uint64 // requests of any kind
+	Refused      uint64 // calls that ended in TRYAGAIN
+	Unknown      uint64 // calls that ended in UNKNOWN
+}
+
+// A Server answers RESP clients.
+type Server struct {
+	options    Options
+	limits     limits
+	tokens     *session.Issuer
+	passwords  *passwords // nil if access is open
+	started    time.Time
+	streamBase call.Stream
+
+	budget                                            *budget
+	rejected, dropped, authFailures, refused, unknown atomic.Uint64
+
+	stopping context.Context // done once Shutdown is called
+	stop     context.CancelFunc
+	running  sync.WaitGroup
+
+	lobby openfiles.Lobby // see seats.go
+
+	mu             sync.Mutex
+	conns          map[*conn]struct{}
+	seated         int
+	accepted       uint64
+	closedCommands uint64 // of connections that have ended
+}
+
+// New returns a server, which must be shut down after use.
+func New(o Options) (*Server, error) { return newServer(o, defaultLimits) }
+
+func newServer(o Options, l limits) (*Server, error) {
+	if o.Cluster == nil || o.Backend == nil {
+		return nil, errors.New("a server needs a cluster and a backend")
+	}
+	if o.Logger == nil {
+		o.Logger = slog.New(slog.DiscardHandler)
+	}
+	tokens, err := session.NewIssuer(o.TokenKey, o.Cluster.ID)
+	if err != nil {
+		return nil, err
+	}
+	s := &Server{
+		options: o, limits: l, tokens: tokens, started: time.Now(),
+		streamBase: call.Stream(rand.Uint64()),
+		budget:     &budget{limit: int64(l.bufferedBytes)},
+		conns:      make(map[*conn]struct{}),
+	}
+	if len(o.Users) > 0 {
+		if s.passwords, err = newPasswords(o.Users); err != nil {
+			return nil, err
+		}
+	}
+	s.stopping, s.stop = context.WithCancel(context.Background())
+	s.running.Go(s.patrol)
+	go s.dismissWhenDrained() // not awaited, as a backend that is stuck would hold it up
+	return s, nil
+}
+
+// Serve accepts connections until Shutdown, and then returns nil. It closes the
+// listener.
+func (s *Server) Serve(l net.Listener) error {
+	closeListener := func() { _ = l.Close() }
+	defer closeListener()
+	defer context.AfterFunc(s.stopping, closeListener)()
+	for {
+		accepted, err := l.Accept()
+		switch {
+		case err == nil:
+			s.admit(accepted)
+		case s.stopping.Err() != nil:
+			return nil
+		case errors.Is(err, net.ErrClosed):
+			return err
+		default: // out of file descriptors, most likely, which passes
+			s.options.Logger.Warn("cannot accept a client", "error", err)
+			time.Sleep(250 * time.Millisecond)
+		}
+	}
+}
+
+// Shutdown stops taking requests, sends the replies to those already taken and
+// closes every connection. If ctx ends first, it drops the remaining replies.
+func (s *Server) Shutdown(ctx context.Context) error {
+	s.stop()
+	conns := s.connections()
+	for _, c := range conns {
+		c.stopReading()
+	}
+	stopped := make(chan struct{})
+	go func() {
+		s.running.Wait()
+		close(stopped)
+	}()
+	select {
+	case <-stopped:
+		return nil
+	case <-ctx.Done():
+		for _, c := range conns {
+			c.socket.abort(ctx.Err())
+		}
+		return ctx.Err()
+	}
+}
+
+// Stats returns the server's current figures.
+func (s *Server) Stats() Stats {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	stats := Stats{
+		Connections: len(s.conns), BufferedBytes: s.budget.used.Load(),
+		Accepted: s.accepted, Rejected: s.rejected.Load(), Dropped: s.dropped.Load(),
+		AuthFailures: s.authFailures.Load(), Commands: s.closedCommands,
+		Refused: s.refused.Load(), Unknown: s.unknown.Load(),
+	}
+	for c := range s.conns {
+		stats.Commands += c.requests.Load()
+	}
+	return stats
+}
+
+func (s *Server) connections() []*conn {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return slices.Collect(maps.Keys(s.conns))
+}

@@ -1,0 +1,209 @@
+// Package session issues and checks the tokens that carry a session from one
+// connection or region to another.
+//
+// A token lists what its session has seen of each shard, most recent first. A
+// replica answers the session once it has applied that much. No replica serves
+// data older than the staleness bound, so an entry is needed only for that
+// long. Its age is measured by the process that stamped it, on that process's
+// monotonic clock; clocks of different machines are never compared.
+package session
+
+import (
+	"crypto/hkdf"
+	"crypto/rand"
+	"crypto/sha256"
+	"encoding/base64"
+	"encoding/binary"
+	"errors"
+	"time"
+
+	"github.com/dchest/siphash"
+
+	"github.com/homestead-db/homestead/internal/base/topology"
+	"github.com/homestead-db/homestead/internal/core/lane"
+)
+
+const (
+	// MaxTokenBytes bounds a token's length. A cookie holds four times as much.
+	MaxTokenBytes = 1024
+
+	// A token is the base64url of: version, entries, MAC of those.
+	version         = 1
+	macBytes        = 8
+	maxRawBytes     = MaxTokenBytes / 4 * 3
+	maxEntriesBytes = maxRawBytes - 1 - macBytes
+
+	// lifetime is the 2 s staleness bound, with a margin for clocks' rates.
+	lifetime = 3 * time.Second
+)
+
+var encoding = base64.RawURLEncoding.Strict()
+
+// The reasons for which a token is rejected.
+var (
+	ErrMalformed = errors.New("the session token is malformed")
+	ErrVersion   = errors.New("the session token is corrupt, or from a newer version")
+	ErrForged    = errors.New("the session token is corrupt, forged or from another cluster")
+)
+
+// An Issuer signs and checks one cluster's tokens. It is safe for concurrent
+// use.
+type Issuer struct {
+	key0, key1 uint64
+	process    processID
+	uptime     func() time.Duration
+}
+
+// NewIssuer returns an issuer whose tokens are good wherever the key and the
+// cluster's ID are the same.
+func NewIssuer(key []byte, clusterID string) (*Issuer, error) {
+	if len(key) == 0 {
+		return nil, errors.New("session tokens need a key")
+	}
+	derived, err := hkdf.Key(sha256.New, key, []byte(clusterID), "homestead session token", 16)
+	if err != nil {
+		return nil, err
+	}
+	start := time.Now()
+	issuer := &Issuer{
+		key0:   binary.LittleEndian.Uint64(derived),
+		key1:   binary.LittleEndian.Uint64(derived[8:]),
+		uptime: func() time.Duration { return time.Since(start) },
+	}
+	_, _ = rand.Read(issuer.process[:]) // never fails
+	return issuer, nil
+}
+
+// A Session is an opened token, ready for one call on one shard. The zero value
+// can be opened, and opening it again reuses its memory.
+type Session struct {
+	// After is what the session has seen of the shard.
+	After lane.Vector
+	// Strong says that the token has overflowed and After may fall short, so
+	// only the home can answer a read.
+	Strong bool
+
+	shard   topology.Shard
+	entries []byte // within raw
+	raw     []byte
+	token   []byte // as it was given, or nil if it is out of date
+	scratch []byte
+}
+
+// Open checks a token and looks the shard up in it. An empty token starts a
+// session. The session refers to the token's memory until it is copied.
+func (i *Issuer) Open(s *Session, token []byte, shard topology.Shard) error {
+	s.After, s.Strong, s.shard, s.entries, s.token = lane.Vector{}, false, shard, nil, nil
+	if len(token) == 0 {
+		return nil
+	}
+	if err := i.verify(s, token); err != nil {
+		return err
+	}
+	own, overflowed, ok := find(s.entries, shard)
+	if !ok {
+		return ErrMalformed
+	}
+	s.token = token
+	if overflowed { // costly enough to be worth a look at the clock
+		if live := i.dropExpired(s.entries, i.now()); len(live) < len(s.entries) {
+			s.entries, s.token = live, nil
+			own, overflowed, _ = find(live, shard)
+		}
+	}
+	if own != nil && !own.readPositions(&s.After) {
+		return ErrMalformed
+	}
+	s.Strong = overflowed && (own == nil || own.partial())
+	return nil
+}
+
+func (i *Issuer) verify(s *Session, token []byte) (err error) {
+	if len(token) > MaxTokenBytes {
+		return ErrMalformed
+	}
+	s.raw, err = encoding.AppendDecode(s.raw[:0], token)
+	// The decoder skips line breaks, which must not be handed back for a cookie.
+	if err != nil || len(s.raw) < 1+macBytes || encoding.EncodedLen(len(s.raw)) != len(token) {
+		return ErrMalformed
+	}
+	signed, mac := s.raw[:len(s.raw)-macBytes], s.raw[len(s.raw)-macBytes:]
+	if signed[0] != version {
+		return ErrVersion
+	}
+	if siphash.Hash(i.key0, i.key1, signed) != binary.LittleEndian.Uint64(mac) {
+		return ErrForged
+	}
+	s.entries = signed[1:]
+	return nil
+}
+
+// CopyFrom makes s an independent copy of other.
+func (s *Session) CopyFrom(other *Session) {
+	s.After, s.Strong, s.shard, s.token = other.After, other.Strong, other.shard, nil
+	s.raw = append(s.raw[:0], other.entries...)
+	s.entries = s.raw
+}
+
+// Issue returns the token of a session that has now also seen the given
+// positions of its shard. The token is valid until s is used again.
+func (i *Issuer) Issue(s *Session, seen *lane.Vector) []byte {
+	advanced := !s.After.Covers(seen)
+	if !advanced && s.token != nil {
+		return s.token
+	}
+	b := append(s.scratch[:0], version)
+	if advanced {
+		b = i.appendAdvanced(b, s, seen)
+	} else {
+		b = append(b, s.entries...)
+	}
+	b = binary.LittleEndian.AppendUint64(b, siphash.Hash(i.key0, i.key1, b))
+	s.scratch = encoding.AppendEncode(b, b)
+	return s.scratch[len(b):]
+}
+
+// appendAdvanced appends a fresh entry for the session's shard, and then the
+// other entries that are still needed.
+func (i *Issuer) appendAdvanced(b []byte, s *Session, seen *lane.Vector) []byte {
+	start, now := len(b), i.now()
+	positions := s.After
+	positions.Merge(seen)
+	b = appendEntry(b, s.shard, s.Strong, now, &positions)
+
+	var replaced entry
+	for rest := i.dropExpired(s.entries, now); len(rest) > 0; {
+		var e entry
+		if e, rest = cut(rest); e.shard() == s.shard {
+			replaced = e
+			continue
+		}
+		at := len(b)
+		if at-start+len(e)+overflowBytes > maxEntriesBytes {
+			return appendEntry(b, overflowShard, false, e.stamp(), &lane.Vector{})
+		}
+		b = append(b, e...)
+		// The replaced entry's stamp vouched for all that follow. Handing it down
+		// lets them expire even if their own issuers are never visited again.
+		if replaced != nil && replaced.stamp().process == i.process && e.stamp().process != i.process {
+			entry(b[at:]).setStamp(replaced.stamp())
+		}
+		replaced = nil
+	}
+	return b
+}
+
+// dropExpired cuts the list at the first entry that this process knows to have
+// outlived its use.
+func (i *Issuer) dropExpired(entries []byte, now stamp) []byte {
+	for rest := entries; len(rest) > 0; {
+		e, next := cut(rest)
+		if then := e.stamp(); then.process == now.process && now.ticks-then.ticks > uint32(lifetime/tick) {
+			return entries[:len(entries)-len(rest)]
+		}
+		rest = next
+	}
+	return entries
+}
+
+func (i *Issuer) now() stamp { return stamp{i.process, uint32(i.uptime() / tick)} }

@@ -1,0 +1,65 @@
+// Package marks keeps a node's group.Marks in shared memory, which outlives the process
+// and is gone after a reboot.
+package marks
+
+import (
+	"encoding/binary"
+	"math/rand/v2"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/homestead-db/homestead/internal/base/topology"
+	"github.com/homestead-db/homestead/internal/core/group"
+)
+
+// A slot is a checksum, and then a mark's four numbers. A process that is killed while it
+// stores one leaves no mark, which only costs it trust.
+const (
+	wordBytes = 8
+	slotBytes = 5 * wordBytes
+)
+
+// A Table has a slot for each shard. It implements group.Marks.
+type Table struct {
+	// Instance is drawn when a table is made, and so tells it from its node's others.
+	Instance uint64
+	slots    []byte
+	release  func() error
+}
+
+func (t *Table) slot(shard topology.Shard) (checksum, mark []byte) {
+	slot := t.slots[int(shard)*slotBytes:][:slotBytes]
+	return slot[:wordBytes], slot[wordBytes:]
+}
+
+// Load returns the last mark that was stored for a shard.
+func (t *Table) Load(shard topology.Shard) (group.AckWatermark, bool) {
+	checksum, mark := t.slot(shard)
+	if binary.NativeEndian.Uint64(checksum) != xxhash.Sum64(mark) {
+		return group.AckWatermark{}, false
+	}
+	word := func(i int) uint64 { return binary.NativeEndian.Uint64(mark[i*wordBytes:]) }
+	return group.AckWatermark{
+		Trust: group.Trust(word(0)), Term: group.Term(word(1)),
+		Last: group.Point{Term: group.Term(word(2)), Index: group.Index(word(3))},
+	}, true
+}
+
+// Store replaces a shard's mark. It makes no system call.
+func (t *Table) Store(shard topology.Shard, m group.AckWatermark) {
+	checksum, mark := t.slot(shard)
+	for i, word := range [...]uint64{uint64(m.Trust), uint64(m.Term), uint64(m.Last.Term), uint64(m.Last.Index)} {
+		binary.NativeEndian.PutUint64(mark[i*wordBytes:], word)
+	}
+	binary.NativeEndian.PutUint64(checksum, xxhash.Sum64(mark))
+}
+
+// Close leaves the marks for the next process.
+func (t *Table) Close() error { return t.release() }
+
+func newInstance() uint64 { return rand.Uint64() | 1 }
+
+// Private returns a table that ends with the process, as if every start followed a reboot.
+func Private(shards int) *Table {
+	return &Table{Instance: newInstance(), slots: make([]byte, shards*slotBytes), release: func() error { return nil }}
+}

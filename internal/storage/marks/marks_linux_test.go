@@ -1,0 +1,109 @@
+package marks
+
+import (
+	"os"
+	"path/filepath"
+	"sync"
+	"syscall"
+	"testing"
+	"unsafe"
+
+	"github.com/homestead-db/homestead/internal/core/group"
+)
+
+var example = group.AckWatermark{Trust: group.Unbroken, Term: 1 << 50, Last: group.Point{Term: 1 << 49, Index: 7}}
+
+// marked returns a folder whose node has stored a mark for shard 2, and stopped.
+func marked(t *testing.T) (folder string) {
+	folder = filepath.Join(t.TempDir(), "node")
+	if err := os.Mkdir(folder, 0o700); err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _ = Forget(folder) })
+	table := open(t, folder, "a")
+	table.Store(2, example)
+	_ = table.Close()
+	return folder
+}
+
+func open(t *testing.T, folder, identity string) *Table {
+	table, err := Open(folder, identity, 3)
+	if err != nil {
+		t.Fatal(err)
+	}
+	table.release = sync.OnceValue(table.release)
+	t.Cleanup(func() { _ = table.Close() })
+	return table
+}
+
+func TestAMarkOutlivesItsTable(t *testing.T) {
+	table := open(t, marked(t), "a")
+	if mark, found := table.Load(2); !found || mark != example {
+		t.Errorf("the mark is %+v (found: %v)", mark, found)
+	}
+	if _, found := table.Load(1); found {
+		t.Error("another shard has a mark")
+	}
+}
+
+func TestAnInstanceLastsAsLongAsItsMarks(t *testing.T) {
+	folder := marked(t)
+	first := open(t, folder, "a")
+	if _, err := Open(folder, "a", 3); err == nil {
+		t.Error("two processes have the table at once")
+	}
+	_ = first.Close()
+	if restarted := open(t, folder, "a"); restarted.Instance != first.Instance {
+		t.Error("a restart changed the instance")
+	}
+	if err := Forget(folder); err != nil || open(t, folder, "a").Instance == first.Instance {
+		t.Errorf("a reboot kept the instance (%v)", err)
+	}
+}
+
+// The kernel may free a killed process's memory only after its parent has heard of its end.
+func TestAMappingThatLingersDoesNotKeepTheNextProcessOut(t *testing.T) {
+	const mayMove = 1 // with an old size of zero, mremap maps the same pages again
+	folder, pageBytes := marked(t), uintptr(os.Getpagesize())
+	first := open(t, folder, "a")
+	page := uintptr(unsafe.Pointer(&first.slots[0])) &^ (pageBytes - 1)
+	lingering, _, errno := syscall.Syscall6(syscall.SYS_MREMAP, page, 0, pageBytes, mayMove, 0, 0)
+	if errno != 0 {
+		t.Fatal(errno)
+	}
+	defer func() { _, _, _ = syscall.Syscall(syscall.SYS_MUNMAP, lingering, pageBytes, 0) }()
+	_ = first.Close()
+	if mark, found := open(t, folder, "a").Load(2); !found || mark != example {
+		t.Errorf("the mark is %+v (found: %v)", mark, found)
+	}
+}
+
+func TestNoMarkIsFound(t *testing.T) {
+	for name, reopen := range map[string]func(t *testing.T, folder string) *Table{
+		"by another node": func(t *testing.T, folder string) *Table { return open(t, folder, "b") },
+		"after a reboot": func(t *testing.T, folder string) *Table {
+			if err := Forget(folder); err != nil {
+				t.Fatal(err)
+			}
+			return open(t, folder, "a")
+		},
+		"once the folder is gone": func(t *testing.T, folder string) *Table {
+			if err := os.Remove(folder); err != nil {
+				t.Fatal(err)
+			}
+			return open(t, folder, "a")
+		},
+		"if it was half stored": func(t *testing.T, folder string) *Table {
+			table := open(t, folder, "a")
+			_, mark := table.slot(2)
+			mark[len(mark)-wordBytes]++
+			return table
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			if mark, found := reopen(t, marked(t)).Load(2); found {
+				t.Errorf("the mark is %+v", mark)
+			}
+		})
+	}
+}

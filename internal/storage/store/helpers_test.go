@@ -1,0 +1,49 @@
+package store
+
+import "github.com/homestead-db/homestead/internal/base/topology"
+
+func check(err error) {
+	if err != nil {
+		panic(err)
+	}
+}
+
+func must[T any](value T, err error) T {
+	check(err)
+	return value
+}
+
+func openShard(s *Store, slots topology.SlotRange) *Shard {
+	sh, _, err := s.Shard(slots)
+	return must(sh, err)
+}
+
+// appendPut appends a transaction that puts one key.
+func appendPut(effects []byte, slot topology.Slot, space Space, key, value []byte) []byte {
+	return appendTransaction(effects, slot, func(buf []byte) []byte { return appendRecord(buf, opPut, space, key, value) })
+}
+
+// dump reads a whole shard through transactions.
+func dump(sh *Shard) (content, error) {
+	all := content{}
+	var tx Tx
+	for slot := sh.bounds.First; slot < sh.bounds.End; slot++ {
+		sh.Begin(&tx, slot)
+		for space := Headers; space <= Members; space++ {
+			tx.Scan(space, nil, nil, false, func(key, value []byte) bool {
+				all[contentKey(slot, space, key)] = string(value)
+				return true
+			})
+		}
+		if err := tx.End(); err != nil {
+			return nil, err
+		}
+	}
+	return all, nil
+}
+
+func digest(sh *Shard) uint64 {
+	sn := sh.Snapshot()
+	defer sn.Close()
+	return must(sn.Digest())
+}

@@ -1,0 +1,193 @@
+package store
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"iter"
+	"math"
+
+	"github.com/homestead-db/homestead/internal/base/topology"
+)
+
+// A Space is one of the ordered key spaces inside each slot.
+type Space byte
+
+// The spaces. Their numbers are part of the disk and wire formats.
+const (
+	Headers  Space = iota + 1 // partitions' routes
+	Records                   // users' keys
+	Outcomes                  // replies remembered for ONCE
+	Members                   // members of large collections
+)
+
+type operation byte
+
+const (
+	opPut operation = iota + 1
+	opDelete
+	opDrop // removes every member whose key starts with the record's
+)
+
+// A record is one write. Effects, the dirty log and the cache share its
+// encoding, so that moving it from one to the next is a plain copy:
+//
+//	operation | key length | value length | space | key | value
+//
+// The lengths are varints. The space and key together are the record's name,
+// by which a slot is ordered. A record never changes once it is written.
+type record []byte
+
+var errMalformed = errors.New("store: malformed effects")
+
+func recordBytes(key, value []byte) int {
+	return 2 + varintBytes(len(key)) + varintBytes(len(value)) + len(key) + len(value)
+}
+
+func varintBytes(n int) int {
+	size := 1
+	for ; n >= 0x80; n >>= 7 {
+		size++
+	}
+	return size
+}
+
+func appendRecord(buf []byte, op operation, space Space, key, value []byte) []byte {
+	buf = append(buf, byte(op))
+	buf = binary.AppendUvarint(buf, uint64(len(key)))
+	buf = binary.AppendUvarint(buf, uint64(len(value)))
+	buf = append(buf, byte(space))
+	return append(append(buf, key...), value...)
+}
+
+// layout returns the offsets of the name, the value and the end of the
+// well-formed record at the start of r.
+func (r record) layout() (name, value, end int) {
+	keyBytes, valueBytes, name := uint64(r[1]), uint64(r[2]), 3
+	if keyBytes|valueBytes >= 0x80 {
+		var n, m int
+		keyBytes, n = binary.Uvarint(r[1:])
+		valueBytes, m = binary.Uvarint(r[1+n:])
+		name = 1 + n + m
+	}
+	value = name + 1 + int(keyBytes)
+	return name, value, value + int(valueBytes)
+}
+
+func (r record) operation() operation { return operation(r[0]) }
+
+func (r record) name() []byte {
+	name, value, _ := r.layout()
+	return r[name:value:value]
+}
+
+func (r record) space() Space { return Space(r.name()[0]) }
+
+func (r record) value() []byte {
+	_, value, end := r.layout()
+	return r[value:end:end]
+}
+
+func (r record) is(space Space, key []byte) bool {
+	name := r.name()
+	return Space(name[0]) == space && bytes.Equal(name[1:], key)
+}
+
+// firstRecord returns the well-formed record at the start of buf.
+func firstRecord(buf []byte) record {
+	_, _, end := record(buf).layout()
+	return buf[:end:end]
+}
+
+// records yields the well-formed records in buf[from:], with their offsets.
+func records(buf []byte, from int) iter.Seq2[int, record] {
+	return func(yield func(int, record) bool) {
+		for offset := from; offset < len(buf); {
+			r := firstRecord(buf[offset:])
+			if !yield(offset, r) {
+				return
+			}
+			offset += len(r)
+		}
+	}
+}
+
+// wellFormed reports whether buf is a sequence of whole records.
+func wellFormed(buf []byte) bool {
+	for len(buf) > 0 {
+		keyBytes, n := binary.Uvarint(buf[1:])
+		if n <= 0 || keyBytes > math.MaxInt32 {
+			return false
+		}
+		valueBytes, m := binary.Uvarint(buf[1+n:])
+		if m <= 0 || valueBytes > math.MaxInt32 {
+			return false
+		}
+		name := 1 + n + m
+		end := uint64(name) + 1 + keyBytes + valueBytes
+		if end > uint64(len(buf)) {
+			return false
+		}
+		op, space := operation(buf[0]), Space(buf[name])
+		if op < opPut || op > opDrop || space < Headers || space > Members || (op == opDrop && space != Members) {
+			return false
+		}
+		buf = buf[end:]
+	}
+	return true
+}
+
+// Effects are a sequence of transactions, each of them
+//
+//	slot (2 bytes) | length of the records (4 bytes) | records
+//
+// They have no version of their own: the log and the connections that carry
+// them do.
+const transactionHeaderBytes = 6
+
+// appendTransaction appends the records that fill appends, as one transaction.
+// If there are none, it appends nothing.
+func appendTransaction(effects []byte, slot topology.Slot, fill func([]byte) []byte) []byte {
+	start := len(effects)
+	effects = binary.LittleEndian.AppendUint16(effects, uint16(slot))
+	effects = fill(append(effects, 0, 0, 0, 0))
+	length := len(effects) - start - transactionHeaderBytes
+	if length == 0 {
+		return effects[:start]
+	}
+	binary.LittleEndian.PutUint32(effects[start+2:], uint32(length))
+	return effects
+}
+
+// cutTransaction splits off the first transaction of effects.
+func cutTransaction(effects []byte) (slot topology.Slot, body, rest []byte, ok bool) {
+	if len(effects) < transactionHeaderBytes {
+		return 0, nil, nil, false
+	}
+	length := uint64(binary.LittleEndian.Uint32(effects[2:]))
+	body = effects[transactionHeaderBytes:]
+	if length == 0 || length > uint64(len(body)) {
+		return 0, nil, nil, false
+	}
+	return topology.Slot(binary.LittleEndian.Uint16(effects)), body[:length], body[length:], true
+}
+
+// A slab makes records with one allocation for many. It never reuses memory,
+// so a record stays valid for as long as anything refers to it.
+type slab []byte
+
+const slabBytes = 4 << 10
+
+func (s *slab) record(op operation, space Space, key, value []byte) record {
+	if size := recordBytes(key, value); size > cap(*s)-len(*s) {
+		*s = make([]byte, 0, max(size, slabBytes))
+	}
+	start := len(*s)
+	*s = appendRecord(*s, op, space, key, value)
+	return record((*s)[start:len(*s):len(*s)])
+}
+
+// bound returns a record that stands for a name in a search.
+func (s *slab) bound(space Space, key []byte) record { return s.record(opDelete, space, key, nil) }
+
+func compareRecords(a, b record) int { return bytes.Compare(a.name(), b.name()) }

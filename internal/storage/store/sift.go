@@ -1,0 +1,36 @@
+package store
+
+import "github.com/homestead-db/homestead/internal/base/topology"
+
+// Walk visits a slot's keys in one space.
+func (sn *Snapshot) Walk(slot topology.Slot, space Space, visit func(key, value []byte)) error {
+	sn.mu.Lock()
+	defer sn.mu.Unlock()
+	if sn.err != nil {
+		return sn.err
+	}
+	return sn.scan(slot, sn.memory.bound(space, nil), func(r record) bool {
+		if r.space() == space {
+			visit(r.name()[1:], r.value())
+		}
+		return r.space() == space
+	})
+}
+
+// A Picker chooses among the keys of a snapshot.
+type Picker func(slot topology.Slot, space Space, key []byte) bool
+
+// Select returns the part of a snapshot's chunk that puts the picked keys.
+func Select(chunk []byte, pick Picker) (effects []byte) {
+	for slot, body, rest, ok := cutTransaction(chunk); ok; slot, body, rest, ok = cutTransaction(rest) {
+		effects = appendTransaction(effects, slot, func(buf []byte) []byte {
+			for _, r := range records(body, 0) {
+				if pick(slot, r.space(), r.name()[1:]) {
+					buf = append(buf, r...)
+				}
+			}
+			return buf
+		})
+	}
+	return effects
+}

@@ -1,0 +1,102 @@
+package store
+
+import (
+	"errors"
+	"strings"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/homestead-db/homestead/internal/sys/directio"
+)
+
+// tableFS creates tables and blob files as tableFiles.
+type tableFS struct {
+	vfs.FS
+	// failed, if set, hears of a failure to write before the writer does. Pebble
+	// crashes while cleaning up after a blob file that it could not finish.
+	failed func(error)
+	pacer  pacer
+}
+
+func (fs *tableFS) Unwrap() vfs.FS { return fs.FS }
+
+func (fs *tableFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	file, err := fs.FS.Create(name, category)
+	if err != nil || (!strings.HasSuffix(name, ".sst") && !strings.HasSuffix(name, ".blob")) {
+		return file, err
+	}
+	disk, err := directio.NewWriter()
+	if err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	directio.Use(file, true)
+	return &tableFile{File: file, disk: disk, failed: fs.failed, pacer: fs.pacer}, nil
+}
+
+// A tableFile is written once, from start to end. Pebble would hand it to the
+// page cache a block at a time, and flush it all at once. Direct writes take a
+// fraction of the CPU, and can be paced.
+type tableFile struct {
+	vfs.File
+	disk      *directio.Writer
+	buffer    []byte
+	fullBytes int // of the buffer
+	pacer     pacer
+	failed    func(error)
+}
+
+func (f *tableFile) report(err error) error {
+	if err != nil && f.failed != nil {
+		f.failed(err)
+	}
+	return err
+}
+
+func (f *tableFile) Write(p []byte) (int, error) {
+	for rest := p; len(rest) > 0; {
+		if len(f.buffer) == 0 {
+			f.fullBytes = f.pacer.writeBytes()
+		}
+		n := min(len(rest), f.fullBytes-len(f.buffer))
+		f.buffer, rest = append(directio.Grow(f.buffer, n), rest[:n]...), rest[n:]
+		if len(f.buffer) == f.fullBytes {
+			if err := f.flush(); err != nil {
+				return 0, err
+			}
+		}
+	}
+	return len(p), nil
+}
+
+func (f *tableFile) flush() error {
+	if len(f.buffer) == 0 {
+		return nil
+	}
+	if len(f.buffer) < f.fullBytes {
+		directio.Use(f.File, false) // the end of the file is not aligned
+	}
+	began := time.Now()
+	err := f.disk.Write(f.File, f.buffer)
+	f.buffer = f.buffer[:0]
+	f.pacer.rest(time.Since(began))
+	return f.report(err)
+}
+
+func (f *tableFile) flushThen(next func() error) error {
+	if err := f.flush(); err != nil {
+		return err
+	}
+	return f.report(next())
+}
+
+func (f *tableFile) Sync() error     { return f.flushThen(f.File.Sync) }
+func (f *tableFile) SyncData() error { return f.flushThen(f.File.SyncData) }
+
+func (f *tableFile) Close() error {
+	defer f.disk.Close()
+	return errors.Join(f.flush(), f.report(f.File.Close()))
+}
+
+// SyncTo is a hint to start writing back, and direct writes need none.
+func (f *tableFile) SyncTo(int64) (fullSync bool, err error) { return false, nil }

@@ -1,0 +1,164 @@
+package store
+
+import (
+	"bytes"
+
+	"github.com/tidwall/btree"
+
+	"github.com/homestead-db/homestead/internal/base/topology"
+)
+
+// A view is a slot's content at one moment, in order. Reading it takes no lock.
+//
+// Its base must be pinned after its generations were captured, and before the
+// slot's next freeze. The base then holds either none of the frozen generation
+// or all of it, and nothing newer.
+type view struct {
+	slot           topology.Slot
+	active, frozen generation
+	base           pinned // nil if the slot is erased
+}
+
+// capture starts a view of the slot, whose lock the caller holds.
+func (s *slot) capture() view {
+	return view{slot: s.number, active: s.active.clone(), frozen: s.frozen.clone()}
+}
+
+// bounds select the names of one space from lower up to, but not including,
+// upper.
+type bounds struct {
+	lower, upper record
+	reverse      bool
+}
+
+// newBounds takes a nil key as no bound.
+func newBounds(memory *slab, space Space, from, to []byte) bounds {
+	if to == nil {
+		return bounds{lower: memory.bound(space, from), upper: memory.bound(space+1, nil)}
+	}
+	return bounds{lower: memory.bound(space, from), upper: memory.bound(space, to)}
+}
+
+func (b bounds) contains(r record) bool {
+	return compareRecords(r, b.lower) >= 0 && compareRecords(r, b.upper) < 0
+}
+
+// A cursor returns one layer's records within some bounds, and then nil.
+type cursor func() record
+
+// scan visits the newest record of each name within bounds, deletions included,
+// until visit returns false. The layer top, if given, is the newest of all.
+func (v *view) scan(b bounds, top cursor, memory *slab, visit func(record) bool) error {
+	if compareRecords(b.lower, b.upper) >= 0 {
+		return nil
+	}
+	layers := make([]cursor, 0, 4)
+	if top != nil {
+		layers = append(layers, top)
+	}
+	for _, g := range [...]*generation{&v.active, &v.frozen} {
+		if tree := g.sort(b.lower.space()); tree != nil {
+			layers = append(layers, treeCursor(tree, b))
+		}
+	}
+	if v.base == nil {
+		merge(layers, b.reverse, visit)
+		return nil
+	}
+	it, err := v.base.iterate(span{appendKey(nil, v.slot, b.lower.name()), appendKey(nil, v.slot, b.upper.name())})
+	if err != nil {
+		return err
+	}
+	merge(append(layers, baseCursor(it, b.reverse, memory)), b.reverse, visit)
+	return it.Close()
+}
+
+// merge visits the layers' names in order. The first layer to have one wins.
+func merge(layers []cursor, reverse bool, visit func(record) bool) {
+	heads := make([]record, len(layers), 4)
+	for i, next := range layers {
+		heads[i] = next()
+	}
+	for {
+		var first record
+		for _, head := range heads {
+			if head != nil && (first == nil || precedes(head, first, reverse)) {
+				first = head
+			}
+		}
+		if first == nil || !visit(first) {
+			return
+		}
+		for i, head := range heads {
+			if head != nil && bytes.Equal(head.name(), first.name()) {
+				heads[i] = layers[i]()
+			}
+		}
+	}
+}
+
+func precedes(a, b record, reverse bool) bool {
+	if reverse {
+		a, b = b, a
+	}
+	return compareRecords(a, b) < 0
+}
+
+func treeCursor(tree *btree.BTreeG[record], b bounds) cursor {
+	next := walk(tree, b.lower, b.upper, b.reverse)
+	return func() record {
+		if r, ok := next(); ok && b.contains(r) {
+			return r
+		}
+		return nil
+	}
+}
+
+// walk returns a function that yields a tree's items upwards from lower, or in
+// reverse downwards from just below upper. The caller stops at the other bound.
+func walk[T any](tree *btree.BTreeG[T], lower, upper T, reverse bool) func() (T, bool) {
+	it, started := tree.Iter(), false
+	return func() (item T, ok bool) {
+		switch {
+		case started && reverse:
+			ok = it.Prev()
+		case started:
+			ok = it.Next()
+		case reverse:
+			ok = seekBefore(&it, upper)
+		default:
+			ok = it.Seek(lower)
+		}
+		started = true
+		return it.Item(), ok
+	}
+}
+
+// seekBefore moves to the last item below limit.
+func seekBefore[T any](it *btree.IterG[T], limit T) bool {
+	if it.Seek(limit) {
+		return it.Prev()
+	}
+	return it.Last()
+}
+
+// baseCursor copies what it returns, since the iterator reuses its memory. An
+// error ends it early, and the iterator's Close reports it.
+func baseCursor(it iterator, reverse bool, memory *slab) cursor {
+	move, then := it.First, it.Next
+	if reverse {
+		move, then = it.Last, it.Prev
+	}
+	return func() record {
+		if !move() {
+			return nil
+		}
+		move = then
+		value, err := it.ValueAndErr()
+		if err != nil {
+			return nil
+		}
+		name := it.Key()[slotKeyBytes:]
+		return memory.record(opPut, Space(name[0]), name[1:], value)
+	}
+}

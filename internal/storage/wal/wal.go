@@ -1,0 +1,244 @@
+// Package wal is a node's write-ahead log: checksummed records in a series of
+// segment files, appended by one goroutine and made durable by another.
+package wal
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/homestead-db/homestead/internal/sys/directio"
+)
+
+// MaxRecordBytes is the size of the largest record.
+const MaxRecordBytes = 64 << 20
+
+const (
+	defaultSegmentBytes = 64 << 20
+	maxSegmentBytes     = 1 << 30
+
+	// A batch's buffer is used again unless a burst made it larger than this.
+	maxIdleBufferBytes = 8 << 20
+	// One batch fills while another is written, so two buffers take turns.
+	maxIdleBuffers = 2
+)
+
+var (
+	// ErrDamaged reports a record that fails its checksum.
+	ErrDamaged = errors.New("the log is damaged")
+	// ErrReleased reports a read from a segment that the log does not keep.
+	ErrReleased = errors.New("the log does not keep that segment")
+
+	errClosed = errors.New("wal: the log is closed")
+)
+
+// A Location is where a record lies. Segments are numbered upwards from one.
+type Location struct {
+	Segment uint32
+	Offset  uint32
+	Length  uint32 // of the record
+}
+
+// Options configure Open.
+type Options struct {
+	// FS is the file system. The default is the operating system's.
+	FS vfs.FS
+	// SegmentBytes is the size at which a segment ends, by default 64 MiB. A
+	// larger record gets a segment to itself.
+	SegmentBytes int
+	Logger       *slog.Logger
+}
+
+// A Log is an open write-ahead log.
+type Log struct {
+	segments     *directory
+	segmentBytes int
+	damaged      bool
+
+	syncing sync.Mutex // guards writer; taken before mu
+	writer  writer
+
+	mu      sync.Mutex // guards what follows; never held during I/O
+	open    batch      // takes the next record
+	full    []batch    // before it, ended by their segments
+	idle    [][]byte   // buffers for the next batches
+	failure error
+}
+
+// A batch is the records that one Sync writes to one segment.
+type batch struct {
+	segment uint32
+	offset  int
+	data    []byte // empty, or room for the batch's header and then frames
+}
+
+func (b *batch) end() int { return b.offset + max(len(b.data), batchHeaderBytes) }
+
+// Open opens the log in dir, creating it if need be, and replays its records in
+// order. A record is valid only during the call of replay, and is durable by
+// the time Open returns. Damage ends the log where it is found, as a torn tail
+// does, and later segments are deleted. The caller keeps other processes out of
+// dir.
+func Open(dir string, o Options, replay func(record []byte, at Location) error) (*Log, error) {
+	if o.FS == nil {
+		o.FS = vfs.Default
+	}
+	o.SegmentBytes = cmp.Or(o.SegmentBytes, defaultSegmentBytes)
+	if o.SegmentBytes < 0 || o.SegmentBytes > maxSegmentBytes {
+		return nil, fmt.Errorf("wal: a segment cannot have %d bytes", o.SegmentBytes)
+	}
+	segments, numbers, err := openDirectory(o.FS, dir)
+	if err != nil {
+		return nil, fmt.Errorf("wal: open %s: %w", dir, err)
+	}
+	found, err := recoverLog(segments, numbers, replay)
+	if err != nil {
+		return nil, errors.Join(fmt.Errorf("wal: open %s: %w", dir, err), segments.close())
+	}
+	disk, err := directio.NewWriter()
+	if err != nil {
+		return nil, errors.Join(fmt.Errorf("wal: %w", err), segments.close())
+	}
+	if found.damaged && o.Logger != nil {
+		o.Logger.Warn("the log is damaged, and now ends early", "dir", dir, "segment", found.next-1, "offset", found.end)
+	}
+	// Old segments are never written again, so whatever lies beyond a torn tail
+	// cannot become part of the log.
+	l := &Log{
+		segments:     segments,
+		segmentBytes: o.SegmentBytes,
+		damaged:      found.damaged,
+		writer:       writer{segments: segments, segmentBytes: o.SegmentBytes, disk: disk, end: found.end},
+		open:         batch{segment: found.next, offset: blockBytes},
+	}
+	segments.startJanitor(l.fail)
+	return l, nil
+}
+
+// Damaged reports whether Open lost records that had been synced. After a
+// crash, damage to the very last Sync looks like a torn tail, and the loss of
+// whole files at either end of the log goes unnoticed.
+func (l *Log) Damaged() bool { return l.damaged }
+
+// Append adds the record head+body, which it copies. It does no I/O, and the
+// caller bounds how much waits for Sync. A record over MaxRecordBytes fails the
+// log.
+func (l *Log) Append(head, body []byte) Location {
+	length := len(head) + len(body)
+	if length > MaxRecordBytes {
+		_ = l.fail(fmt.Errorf("a record of %d bytes exceeds the limit of %d", length, MaxRecordBytes))
+		return Location{}
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	b := &l.open
+	if b.end()+frameHeaderBytes+length > l.segmentBytes && b.end() > blockBytes+batchHeaderBytes {
+		l.endBatch(b.segment+1, blockBytes)
+	}
+	at := Location{Segment: b.segment, Offset: uint32(b.end()), Length: uint32(length)}
+	if len(b.data) == 0 {
+		if last := len(l.idle) - 1; last >= 0 {
+			b.data, l.idle = l.idle[last], l.idle[:last]
+		}
+		b.data = directio.Grow(b.data, batchHeaderBytes)[:batchHeaderBytes]
+	}
+	b.data = directio.Grow(b.data, frameHeaderBytes+length)
+	b.data = order.AppendUint32(order.AppendUint32(b.data, 0), uint32(length)) // Sync adds the checksum
+	b.data = append(append(b.data, head...), body...)
+	return at
+}
+
+// endBatch queues the open batch for writing, and opens one at a new place.
+func (l *Log) endBatch(segment uint32, offset int) {
+	if len(l.open.data) > 0 {
+		l.full = append(l.full, l.open)
+	}
+	l.open = batch{segment: segment, offset: offset}
+}
+
+// Sync makes durable every record appended before the call. Once it has failed
+// it always fails: after a failed fsync, no one knows what the disk holds.
+func (l *Log) Sync() error {
+	l.syncing.Lock()
+	defer l.syncing.Unlock()
+	return l.sync()
+}
+
+func (l *Log) sync() error {
+	l.mu.Lock()
+	if len(l.open.data) > 0 {
+		l.endBatch(l.open.segment, directio.RoundUp(l.open.end()))
+	}
+	batches, err := l.full, l.failure
+	l.full = nil
+	l.mu.Unlock()
+	if err != nil {
+		return err
+	}
+	for _, b := range batches {
+		if err := l.writer.write(b); err != nil {
+			return l.fail(err)
+		}
+		l.mu.Lock()
+		if cap(b.data) <= maxIdleBufferBytes && len(l.idle) < maxIdleBuffers {
+			l.idle = append(l.idle, b.data[:0])
+		}
+		l.mu.Unlock()
+	}
+	return nil
+}
+
+// fail records the log's first failure, and returns it.
+func (l *Log) fail(err error) error {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.failure == nil {
+		l.failure = fmt.Errorf("wal: %w", err)
+	}
+	return l.failure
+}
+
+// Read returns a record that has been synced. Any goroutine may call it.
+func (l *Log) Read(at Location) ([]byte, error) {
+	record, err := l.segments.read(at)
+	if err != nil {
+		return nil, fmt.Errorf("wal: segment %d, offset %d: %w", at.Segment, at.Offset, err)
+	}
+	return record, nil
+}
+
+// Release gives up the segments numbered below before, except for the newest on
+// disk. They go in the background, oldest first, so a crash may bring some back.
+func (l *Log) Release(before uint32) { l.segments.release(before) }
+
+// SetThrifty says whether room matters more than speed. If so, the log deletes the
+// files that it would keep for recycling, but for one.
+func (l *Log) SetThrifty(thrifty bool) { l.segments.setThrifty(thrifty) }
+
+// Close syncs the log and closes it.
+func (l *Log) Close() error {
+	l.syncing.Lock()
+	defer l.syncing.Unlock()
+	err := l.sync()
+	if errors.Is(err, errClosed) {
+		return err
+	}
+	l.mu.Lock()
+	last := l.open
+	l.mu.Unlock()
+	if err == nil && last.offset > blockBytes {
+		// An empty batch proves that the one before it was not torn.
+		last.data = directio.Grow(nil, batchHeaderBytes)[:batchHeaderBytes]
+		err = l.writer.write(last)
+	}
+	l.writer.disk.Close()
+	err = errors.Join(err, l.writer.close(), l.segments.close())
+	l.mu.Lock()
+	l.failure = errClosed
+	l.mu.Unlock()
+	return err
+}
