@@ -305,3 +305,13 @@ func TestASuspendedLeaderRunsNoWriteLate(t *testing.T) {
 		w.run(2 * second)
 	})
 }
+
+// Seed 2315361. Only the wall clock runs on while a leader is suspended, and it is set back
+// meanwhile. No clock has gained on the monotonic one, so the leader keeps its leases.
+func TestWallClockSetBackDuringASuspension(t *testing.T) {
+	play(t, func(w *world) {
+		home := w.leader(usWest)
+		w.after(2*second, func() { w.setClock(home, -2*time.Hour) })
+		w.readOnWaking(wallClock, nil, usWest, history.Bounded, history.Session)
+	})
+}

@@ -59,3 +59,20 @@ func TestNoDiskOfACellInDoubtHoldsWhatItHasFetched(t *testing.T) {
 		w.expect(w.expendable(rest...), "a cell that has recovered does not count")
 	})
 }
+
+// Seeds 69070 and 115603, which are the nemesis's mistake. It destroys a write's only copy
+// while that write is on its way to a region that it has declared lost, which then applies it.
+func TestWriteOnItsWayToARegionThatWasDeclaredLost(t *testing.T) {
+	play(t, func(w *world) {
+		n := &nemesis{world: w}
+		w.expect(n.forsake(w.nodesIn(usEast)...), "us-east may not be declared lost")
+		w.apart(regions(usWest, usEast), outward, euWest, euNorth)
+		before := w.last(usEast, usWest)
+		w.write(w.leader(usWest), w.homed(usWest, "user"))
+		w.run(15 * millisecond) // half of the way
+		n.empty(w.nodesIn(usWest)...)
+		w.run(100 * millisecond)
+		w.expect(w.last(usEast, usWest) > before, "the write did not arrive")
+		w.expect(len(w.holders(0, lane.ID(usWest))) > 0, "a write that two regions have committed has no holder")
+	})
+}

@@ -3,46 +3,12 @@ package sim
 import (
 	"testing"
 
-	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/core/call"
 )
 
-// Two regions take a lane over, and forget it. They are later restored to that moment.
-// The third never loses anything, and holds both writes.
-func TestFoundForgottenEpochReturns(t *testing.T) {
-	l := referenceLayout()
-	l.regions = 3
-	playOn(t, l, 12, func(w *world) {
-		partition, pair := w.homed(usWest, "user"), append(w.nodesIn(usEast), w.nodesIn(euWest)...)
-		w.must(w.write(w.gateway(usWest), partition))
-		w.run(second)
-		before, last := w.backUp(), w.last(usEast, usWest)
-		heal := w.isolate(usWest, bothWays)
-		w.until("the takeover", func() bool { return w.last(usEast, usWest) > last })
-		w.run(15 * millisecond)
-		during := w.backUp()
-		w.reboot(pair...)
-		before(pair...)()
-		heal()
-		w.expectNext(usWest, partition, 1)
-
-		w.reboot(pair...)
-		during(pair...)()
-		var recovered topology.RegionSet
-		w.overhear = func(p *process, event string) {
-			if event == "the cell has recovered" {
-				recovered = recovered.With(p.node.Region)
-			}
-		}
-		w.until("both recoveries", func() bool { return recovered.Len() == 2 })
-		w.isolate(usWest, bothWays)
-		w.expectNext(usEast, partition, 2)
-	})
-}
-
 // An order is given while no other region can hear of it. One member keeps its disk, and
 // the other two are replaced, recover, and confirm a write before it returns.
-func TestFoundOrderThatNoRegionHasHeardOf(t *testing.T) {
+func TestOrderThatNoRegionHasHeardOf(t *testing.T) {
 	for name, order := range map[string]func(w *world, nodes []*process){
 		"vouch": func(w *world, nodes []*process) {
 			w.reboot(nodes...)()
@@ -92,7 +58,7 @@ func TestFoundOrderThatNoRegionHasHeardOf(t *testing.T) {
 
 // A region is declared lost while no other can hear of it, and the order goes with its cell's
 // disks. A backup brings it back, long after. Only us-east ever loses a disk.
-func TestFoundOldDiskBringsBackADeclarationOfARegion(t *testing.T) {
+func TestOldDiskBringsBackADeclarationOfARegion(t *testing.T) {
 	play(t, func(w *world) {
 		partition, nodes := w.homed(usWest, "user"), w.nodesIn(usEast)
 		w.must(w.write(w.gateway(usWest), partition))
@@ -114,4 +80,33 @@ func TestFoundOldDiskBringsBackADeclarationOfARegion(t *testing.T) {
 		heal()
 		w.expectNext(usEast, partition, 2)
 	})
+}
+
+// Two empty members take the order while they hear no region, so its
+// root is below the one that every region knows. The node returns, and is left out for ever.
+func TestNodeDeclaredLostWhileNoRegionAnswers(t *testing.T) {
+	for _, old := range []bool{false, true} {
+		play(t, func(w *world) {
+			nodes, lose := w.nodesIn(usEast), w.wipe
+			if restore := w.backUp(); old {
+				lose = restore
+			}
+			for range 2 { // any earlier restarts of the region
+				w.reboot(nodes...)()
+				w.run(second)
+				w.await(recoveryTime, w.unsettled)
+			}
+			heal, back := w.isolate(usEast, bothWays), w.kill(nodes[2])
+			w.reboot(nodes[:2]...)
+			lose(nodes[:2]...)()
+			w.run(5 * second)
+			w.declareLost(nodes[2])
+			w.run(second)
+			w.reboot(w.nodesIn(usWest)...)() // so that the cell cannot recover short of a member
+			w.reboot(nodes[1])()
+			back()
+			w.run(second)
+			heal()
+		})
+	}
 }

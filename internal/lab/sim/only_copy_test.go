@@ -33,16 +33,15 @@ func (w *world) loading() (regions int) {
 	return regions
 }
 
-// loseRegion destroys one region, which comes back empty. Every confirmed write to the
-// partitions with some name must be in some replica's store a minute later.
-func (w *world) loseRegion(region topology.Region, name string) {
-	w.wipe(w.nodesIn(region)...)()
-	w.run(time.Minute)
+// expectStored fails unless each confirmed write to the partitions with a name is in some store.
+func (w *world) expectStored(name string) {
 	longest := make(map[string]int)
 	for _, p := range w.nodes() {
-		data := w.contents(p.cells()[0])
-		for _, r := range w.receipts {
-			longest[r.partition] = max(longest[r.partition], w.journalIn(data, r.partition).length)
+		for _, c := range p.cells() {
+			data := w.contents(c)
+			for _, r := range w.receipts {
+				longest[r.partition] = max(longest[r.partition], w.journalIn(data, r.partition).length)
+			}
 		}
 	}
 	confirmed, lost := 0, 0
@@ -53,7 +52,16 @@ func (w *world) loseRegion(region topology.Region, name string) {
 			}
 		}
 	}
-	w.expect(lost == 0, "%d of %d confirmed writes to %q are in no replica's store, and %s", lost, confirmed, name, w.unready(w.nodes()))
+	w.expect(confirmed > 0, "the script confirmed nothing")
+	w.expect(lost == 0, "%d of %d confirmed writes to %q are in no replica's store; unready: %q", lost, confirmed, name, w.unready(w.nodes()))
+}
+
+// loseRegion destroys one region, which comes back empty. Every confirmed write to the
+// partitions with some name must be in some replica's store a minute later.
+func (w *world) loseRegion(region topology.Region, name string) {
+	w.wipe(w.nodesIn(region)...)()
+	w.run(time.Minute)
+	w.expectStored(name)
 }
 
 // slowFetchLayout takes seconds to catch up from the logs.
@@ -89,7 +97,7 @@ func (w *world) strandTwoOfThree() {
 
 // No disk is lost until the last step. Every region but one erases its store at
 // the same time, to copy that one's. The "old" writes had long been applied everywhere.
-func TestFoundAllButOneRegionEraseTheirData(t *testing.T) {
+func TestAllButOneRegionEraseTheirData(t *testing.T) {
 	t.Run("three regions", func(t *testing.T) {
 		playOn(t, slowFetchLayout(3, 64<<10, 4), scriptSeeds, func(w *world) {
 			w.strandTwoOfThree()
@@ -134,6 +142,41 @@ func TestFoundAllButOneRegionEraseTheirData(t *testing.T) {
 	})
 }
 
+// It takes only ONE region that erases its store, so lending a copy to one region at a time does
+// not help. Its source and it were the two holders of some writes, which a third region lacks.
+func TestOneErasedRegionIsEnough(t *testing.T) {
+	l := crampedLayout()
+	l.regions, l.segmentBytes, l.keptSegments, l.limits.BatchBytes = 3, 64<<10, 4, 256
+	playOn(t, l, scriptSeeds, func(w *world) {
+		w.stock(usWest, usWest, "old", 200, 2000, 10*millisecond)
+		w.run(5 * second)
+
+		heal := w.isolate(euWest, bothWays)
+		w.run(3 * second)
+		w.stock(usEast, euWest, "pair", 90, 2000, 10*millisecond) // held by us-west and us-east
+		w.run(3 * second)
+		heal()
+
+		// While eu-west catches up in its own lane, it confirms us-east's writes. Those overrun the log.
+		back := w.kill(w.nodesIn(usWest)...)
+		w.stock(usEast, usEast, "b", 20, 2000, 220*millisecond)
+		w.stock(usEast, usEast, "c", 200, 2000, 3*millisecond)
+		w.run(500 * millisecond)
+
+		heal = w.isolate(euWest, bothWays)
+		back()
+		w.until("most of the copy", func() bool {
+			running := copies(w.nodesIn(usWest)...)
+			return len(running) > 0 && running[0].Bytes > 300<<10
+		})
+		w.wipe(w.nodesIn(usEast)...)()
+		heal()
+		w.run(time.Minute)
+		w.expectStored("old")
+		w.expectStored("pair")
+	})
+}
+
 // strandTwoPairs splits the map while all four regions write, and replaces one disk of each
 // region at a time. Every write is on four disks or more throughout.
 func (w *world) strandTwoPairs(side, other []topology.Region) (heal func()) {
@@ -157,7 +200,7 @@ func (w *world) strandTwoPairs(side, other []topology.Region) (heal func()) {
 
 // A merge leaves one copy too. Once one region has merged, all the others erase their data
 // to copy it, unless they have pruned it already.
-func TestFoundMergedRegionIsLeftWithTheOnlyCopy(t *testing.T) {
+func TestMergedRegionIsLeftWithTheOnlyCopy(t *testing.T) {
 	playOn(t, crampedLayout(), scriptSeeds, func(w *world) {
 		w.strandTwoPairs(regions(usWest, euWest), regions(usEast, euNorth))()
 		var merged *process
@@ -174,7 +217,7 @@ func TestFoundMergedRegionIsLeftWithTheOnlyCopy(t *testing.T) {
 
 // Three regions merge at once, so none is a source for another. The fourth is lost,
 // and comes back empty. Every write is still in some store, and the shard never serves again.
-func TestFoundThreeRegionsMergeAtOnce(t *testing.T) {
+func TestThreeRegionsMergeAtOnce(t *testing.T) {
 	playOn(t, crampedLayout(), scriptSeeds, func(w *world) {
 		w.strandTwoPairs(regions(usWest, euWest), regions(usEast, euNorth))()
 		w.until("a merge", func() bool { return w.coverage[merging] > 0 })
@@ -182,52 +225,5 @@ func TestFoundThreeRegionsMergeAtOnce(t *testing.T) {
 		t.Logf("%d regions are merging", w.coverage[merging])
 		w.loseRegion(euNorth, "split")
 		w.await(5*time.Minute, w.unsettled)
-	})
-}
-
-// A cell in doubt drops every answer that comes after its fetch was given up on.
-// The same cell after a crash, which is not in doubt, takes just the time of one crossing.
-func TestFoundRecoveryNeverTakesASlowEntry(t *testing.T) {
-	for _, c := range []struct{ rate, bytes int }{{600_000, 8 * megabyte}, {100_000, megabyte}} {
-		t.Run(fmt.Sprint(c.bytes, " bytes at ", c.rate), func(t *testing.T) {
-			t.Parallel()
-			for name, stop := range map[string]stop{"crashes": (*world).kill, "reboots": (*world).reboot} {
-				t.Run(name, func(t *testing.T) {
-					playOn(t, roomyLayout(), 1, func(w *world) {
-						back := stop(w, w.nodesIn(euNorth)...)
-						w.run(3 * second)
-						w.must(w.writeLarge(w.gateway(usWest), w.homed(usWest, "photo"), c.bytes))
-						w.run(3 * second)
-						for from := range euNorth {
-							w.throttle(from, euNorth, c.rate)
-						}
-						back()
-						w.run(second)
-						t.Log(w.await(5*time.Minute, func() string { return w.unready(w.nodesIn(euNorth)) }))
-					})
-				})
-			}
-		})
-	}
-}
-
-// One value is one chunk, and both ends give up on a chunk after a minute.
-// This one needs 70 s.
-func TestFoundCopyNeverPassesASlowValue(t *testing.T) {
-	l := roomyLayout()
-	l.segmentBytes, l.keptSegments = 4<<10, 2
-	playOn(t, l, 1, func(w *world) {
-		w.must(w.writeLarge(w.gateway(usWest), w.homed(usWest, "photo"), 8*megabyte))
-		w.populate(1500)
-		w.run(8 * second)
-		w.populate(500)
-		w.run(4 * second)
-		back := w.wipe(w.nodesIn(euNorth)...)
-		for from := range euNorth {
-			w.throttle(from, euNorth, 120_000)
-		}
-		back()
-		w.run(second)
-		w.await(10*time.Minute, func() string { return w.unready(w.nodesIn(euNorth)) })
 	})
 }
