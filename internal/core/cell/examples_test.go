@@ -2,6 +2,7 @@ package cell_test
 
 import (
 	"fmt"
+	"math/bits"
 	"reflect"
 	"strings"
 
@@ -17,11 +18,41 @@ import (
 	"github.com/homestead-db/homestead/internal/redis/command"
 )
 
-// exampleOf returns a value with every exported field set.
+// examplesOf returns a value with every exported field set, and then enough others that any two
+// flags differ in one: the nth has set those whose place among the flags has bit n set.
+func examplesOf(t reflect.Type) []wire.Value {
+	examples := []wire.Value{exampleOf(t)}
+	for bit := range bits.Len(uint(max(len(flagsIn(reflect.ValueOf(examples[0])))-1, 0))) {
+		example := exampleOf(t)
+		for i, flag := range flagsIn(reflect.ValueOf(example)) {
+			flag.SetBool(i>>bit&1 == 1)
+		}
+		examples = append(examples, example)
+	}
+	return examples
+}
+
 func exampleOf(t reflect.Type) wire.Value {
 	v := reflect.New(t)
 	fill(v.Elem(), t.Name())
 	return v.Interface().(wire.Value)
+}
+
+// flagsIn returns the exported booleans of a value, at any depth.
+func flagsIn(v reflect.Value) (flags []reflect.Value) {
+	switch kind := v.Kind(); {
+	case kind == reflect.Bool && v.CanSet():
+		flags = append(flags, v)
+	case kind == reflect.Struct:
+		for i := range v.NumField() {
+			flags = append(flags, flagsIn(v.Field(i))...)
+		}
+	case kind == reflect.Pointer || kind == reflect.Interface:
+		return flagsIn(v.Elem())
+	case (kind == reflect.Slice || kind == reflect.Array) && v.Len() > 0:
+		return flagsIn(v.Index(0))
+	}
+	return flags
 }
 
 // fill gives each field a value that depends only on its path, so that a new

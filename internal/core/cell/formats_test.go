@@ -22,7 +22,7 @@ import (
 
 // released is the last version that a release has written. Its bytes, and those of
 // the versions before it, never change.
-const released wire.Version = 1
+const released wire.Version = 2
 
 const (
 	pinsFile = "testdata/formats.txt"
@@ -112,6 +112,11 @@ type pin struct {
 	fields  string
 }
 
+// kept reports whether the kind is found on disks, and so outlives the speaking of its version.
+func (p pin) kept() bool {
+	return p.kind == "message directory.Record" || !strings.HasPrefix(p.kind, "message ") && !strings.HasPrefix(p.kind, "letter ")
+}
+
 // read returns what a pin's bytes mean today.
 func (p pin) read(kinds []kind) (wire.Value, error) {
 	i := slices.IndexFunc(kinds, func(k kind) bool { return k.name == p.kind })
@@ -176,10 +181,12 @@ func readPins(t *testing.T) (pins []pin) {
 }
 
 func writePins(t *testing.T, kinds []kind) {
-	pins := slices.DeleteFunc(readPins(t), func(p pin) bool { return p.version > released })
+	pins := slices.DeleteFunc(readPins(t), func(p pin) bool { return p.version > released || p.version < wire.Oldest && !p.kept() })
 	for _, k := range kinds {
 		if wire.Newest > released {
-			pins = append(pins, pin{version: wire.Newest, kind: k.name, data: k.encode(wire.Newest, exampleOf(k.of))})
+			for _, example := range examplesOf(k.of) {
+				pins = append(pins, pin{version: wire.Newest, kind: k.name, data: k.encode(wire.Newest, example)})
+			}
 		}
 	}
 	text := []byte(preamble)

@@ -104,12 +104,13 @@ func (l *leader) beginLoad(now time.Duration) {
 	// The source checks these needs in any case: this leader may have applied more than
 	// the one that began. It comes before a thaw, as a new leader has yet to hear what is gone.
 	d := &l.load
+	needs.Merge(&l.lanes.Tear.Floor)
 	if d.needs = needs; l.loaded.Offset > 0 && l.loaded.Snapshot != d.abandoned {
 		l.logger.Info("resuming the copy of the data", "from", l.cluster.Regions[l.loaded.From], "bytes", l.loaded.Offset)
 		l.download(l.loaded, now)
 		return
 	}
-	if !gone {
+	if !gone && !l.lanes.Tear.Torn {
 		// This may be the only cell that can catch up in every lane.
 		l.logger.Info("the logs will do after all, so not loading a copy of the data")
 		l.proposeLoad(&thaw{})
@@ -205,6 +206,10 @@ func (c *Cell) unstage() {
 
 // applyLoadChunk runs on every replica.
 func (c *Cell) applyLoadChunk(r *Chunk) {
+	if r.inPlace {
+		c.replayChunk(r)
+		return
+	}
 	if len(r.Cursor) == 0 {
 		c.unstage()
 	}
@@ -217,8 +222,13 @@ func (c *Cell) applyLoadChunk(r *Chunk) {
 		c.saving.due = true // which frees the old data
 		cp := c.emptyCheckpoint(group.Members{})
 		c.must(c.decodeCheckpoint(r.Checkpoint, cp))
-		c.lanes.Loaded(cp.Lanes)
-		c.adopt(c.lanes)
-		c.logger.Info("loaded a copy of the data")
+		c.endLoad(cp.Lanes)
 	}
+}
+
+// endLoad goes on from the data that a summary describes.
+func (c *Cell) endLoad(summary *lane.State) {
+	c.lanes.Loaded(summary)
+	c.adopt(c.lanes)
+	c.logger.Info("loaded a copy of the data")
 }

@@ -26,12 +26,19 @@ var midway = []byte{0}
 
 // beginMerge turns to the nearest region that has any of what is gone.
 func (l *leader) beginMerge(now time.Duration) {
-	d := &l.load
+	d, tear := &l.load, l.lanes.Tear
+	if tear.Torn && tear.Floor == (lane.Vector{}) {
+		return // the cell has nothing to add
+	}
 	for _, from := range l.cluster.ByDistance(l.self.Region)[1:] {
 		filled := l.replicator.Fills(from, d.needs)
+		if final := l.replicator.FinalIn(from); tear.Torn && !final.Covers(&tear.Floor) {
+			continue
+		}
+		filled.Merge(&tear.Floor)
 		if filled != (lane.Vector{}) && now >= d.shunned[from] && l.Link(from).MayCopy(now) {
 			l.logger.Warn("no region is ahead in every lane, so merging with one", "from", l.cluster.Regions[from])
-			d.needs, d.strandedAt = filled, 0
+			d.needs = filled
 			l.download(loadMark{From: from}, now)
 			d.download.MergeWith(l.lanes.Applied())
 			return

@@ -28,6 +28,8 @@ type Chunk struct {
 	End  int64
 	// Merges says that only this leader can go on, as the rest comes from its own data.
 	Merges bool
+
+	inPlace bool // it is of a format that staged nothing
 }
 
 // Code implements wire.Value.
@@ -42,6 +44,9 @@ func (r *Chunk) Code(c *wire.Codec) {
 		wire.Int(c, &r.End)
 		c.Bool(&r.Merges)
 	}
+	if c.Decoding() {
+		r.inPlace = !c.Since(3)
+	}
 }
 
 // thaw is the record that calls a load off, and drops what was staged.
@@ -54,11 +59,6 @@ type barrier struct{}
 
 func (*barrier) Code(*wire.Codec) {}
 
-// lapsed is version 1's declaration of a lost region, which a restart ended.
-type lapsed struct{}
-
-func (*lapsed) Code(c *wire.Codec) { wire.Int(c, new(uint8)) }
-
 // records are the data of one entry of the cell's Raft log. Members pass it on as
 // it was written, however many releases ago.
 type records []wire.Value
@@ -66,7 +66,7 @@ type records []wire.Value
 var recordKinds = wire.NewUnion(
 	&lane.Batch{}, &lane.Seal{}, &lane.Recovered{}, &lane.Drain{}, &lapsed{}, &freeze{}, &Chunk{},
 	&lane.Spread{}, &thaw{},
-).Since(2, &barrier{}, &lane.Doubt{}, &lane.Forsaken{})
+).Since(2, &barrier{}, &lane.LostRegion{}, &lane.LostNode{}, &lane.Doubt{}, &lane.Forsaken{}, &lane.Merge{}, &prune{}, &lane.Level{})
 
 func (r *records) Code(c *wire.Codec) {
 	c.Stamp()

@@ -45,7 +45,7 @@ func (m *Members) Code(c *wire.Codec) {
 	wire.Ints(c, &m.Voters, topology.CellSize+1)
 	wire.Int(c, &m.Learner)
 	c.Require(len(m.Voters) >= topology.CellSize)
-	if c.Since(2) {
+	if c.Since(3) {
 		wire.Int(c, &m.RecoveryGeneration)
 	}
 }

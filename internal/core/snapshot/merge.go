@@ -38,10 +38,11 @@ func Ahead(data *store.Snapshot, cluster *topology.Cluster, own, other lane.Vect
 	}}
 }
 
-// Kept returns all other partitions, as the other copy has them.
+// Kept returns all other partitions, as the other copy has them. It leaves out any that an
+// earlier merge brought without ending: see lane.Tear.
 func Kept(data *store.Snapshot, cluster *topology.Cluster, own, other lane.Vector) *Part {
 	return &Part{Snapshot: data, cluster: cluster, slot: topology.Slots, has: func(h partition.Header) bool {
-		return other[h.From] < h.At || own[h.Lane] >= other[h.Lane]
+		return own[h.From] >= h.At && (other[h.From] < h.At || own[h.Lane] >= other[h.Lane])
 	}}
 }
 
