@@ -20,6 +20,36 @@ With two clocks that disagree, the first plan was to delete by the slower and co
 
 Two wrong clocks among three neighbours outvote the right one. The alert is there so that the first is set before a second goes wrong.
 
+### Erring late was an error too
+
+The median is known only within the witnesses' round trips, and a key was overdue by the earlier bound. A ping's answer waits for the other node's turn, so on a busy host, with a single clock for all, keys were served up to 25 ms past their deadlines, and `WATCH` missed that they had expired. Version 0.2.0 had been exact.
+
+| Option | Verdict |
+|---|---|
+| The middle of the bounds | Still off by the difference between the two ways, and now early as often as late. |
+| The node's own clock, if any witness agrees | A witness in another region agrees with a clock that is 60 ms fast, although a neighbour can see the error. |
+| **The node's own clock, while it lies within what both witnesses allow** | Chosen. If the two exclude each other, one is wrong, and either will do. |
+
+The price is that a wrong clock can now expire a key early, by as much as the nearest right witness is vague.
+
+## Slew
+
+Leases allow for rates that differ by 3%. On Linux a time service corrects the wall clock by changing its rate, and the monotonic clock's with it. chrony's default limit is 8.3%, so two machines can differ by 18%.
+
+| Option | Verdict |
+|---|---|
+| Allow for 18% | A lane's lease would lose 150 ms, a forwarded call's deadline 280, and the reply to a write that bypassed its cell would be held for 1.42 s of the 1.8 that it has. All would pay always, for a rare event. |
+| Read `CLOCK_MONOTONIC_RAW` every time | Go reaches it only by a system call, which is over ten times as dear, twice for each read. |
+| **Go's clock, less a slew that is measured every 5 ms** | Chosen. It is off by under 0.5 ms, or under 5 if the process is paused while it measures, and the errors do not add up. |
+
+The wall clock now drifts against the node's, which would look like a leap every 70 ms, and make the node restless. So leaps are judged with the slew taken out of both.
+
+## Snapshots with memory
+
+A machine that is reverted to a snapshot with its memory gets old marks along with its old disk. Its wall clock then has to be set forward, while its boot clock is not, so the table of marks records the difference, and is emptied at a start if that has grown by a second.
+
+That is no cure. The clock may not have been set yet, and a process that was running in the snapshot cannot tell a rollback from a pause. Restarting such a process as after a reboot was weighed: every step of a time service would then cost elections, and it could have voted before it noticed. So the manual says to reboot.
+
 ## Suspension
 
 | Option | Verdict |
@@ -34,6 +64,8 @@ Voiding the leases is not enough. Answers to heartbeats and beacons wait in the 
 Calls' deadlines are on the same clock, which the first version overlooked. A write that waited in a suspended leader's socket ran after its connection had given it up and confirmed the next one elsewhere. So at a leap a leader also changes its office, which hands back all that it has not run. A write that is on its way to another region may end `UNKNOWN` if the clocks at both ends leap together.
 
 Voiding alone also let one machine take its shards down. With its clock set forward every 20 ms, a leader kept its office but never a lane's lease, and its region's gateway had 92 of 99 writes and every read refused. So a node whose clock leaps twice in half a second hands its leads to members whose clocks do not, and declines them for 5 s. In the same script nothing is then refused.
+
+At first only a step forward was a leap. But a wall clock that is set back during a suspension hides it, if the boot clock stood still too, and two leaders then held leases. A step back is now a leap as well. A pause between the readings of the two clocks looks the same, so that case is measured again.
 
 The first script passed with some of these guards taken out, because the woken leader heard of its successor before it read. `TestSuspendedClock` now keeps that news from it, and fails without any one of them.
 

@@ -35,7 +35,7 @@ func (m metrics) Collect(out chan<- prometheus.Metric) {
 	s.gauge("ready", "Whether /readyz succeeds.", oneIf(now.Ready))
 	s.gauge("clock_agreed", "Whether the process knows the date, from its own clock and other nodes'.", oneIf(!now.Clock.Unknown))
 	s.gauge("clock_skew_seconds", "How far its wall clock is ahead of that date.", float64(now.Clock.SkewMillis)/1e3)
-	s.counter("clock_leaps_total", "Times that the machine was suspended, or its wall clock set forward.", now.Clock.Leaps)
+	s.counter("clock_leaps_total", "Times that the machine was suspended, or its wall clock set.", now.Clock.Leaps)
 	m.collectClients(s)
 	m.collectPeers(s)
 	if !m.config.IsGateway() {

@@ -65,6 +65,15 @@ func (e estimate) asOf(now time.Duration) estimate {
 
 func (e estimate) spread() time.Duration { return e.most - e.least }
 
+func (e estimate) overlaps(other estimate) bool {
+	return e.least <= other.most && other.least <= e.most
+}
+
+// supersedes reports whether a new estimate of a clock says more than an old one.
+func (e estimate) supersedes(old estimate) bool {
+	return e.spread() <= old.spread() || !e.overlaps(old)
+}
+
 // A witness is another node's wall clock.
 type witness struct {
 	node topology.NodeID
@@ -87,7 +96,7 @@ func (c *Clock) Hear(from topology.NodeID, m *Answer) {
 	heard := witness{from, between(m.SentAt, m.Wall, now)}
 	if i := slices.IndexFunc(c.witnesses, func(w witness) bool { return w.node == from }); i < 0 {
 		c.witnesses = append(c.witnesses, heard)
-	} else if old := c.witnesses[i].asOf(now); heard.spread() <= old.spread() || heard.least > old.most || heard.most < old.least {
+	} else if heard.supersedes(c.witnesses[i].asOf(now)) {
 		c.witnesses[i] = heard
 	}
 	slices.SortStableFunc(c.witnesses, func(a, b witness) int { return cmp.Compare(a.asOf(now).spread(), b.asOf(now).spread()) })
@@ -97,13 +106,15 @@ func (c *Clock) Hear(from topology.NodeID, m *Answer) {
 	}
 }
 
-// agree returns the date that two clocks have certainly reached, and the one that two
-// have certainly not passed. Of three clocks that is the median. Of two it is the
-// span between them. Either way, a wrong one cannot move a bound past a right one.
-func (c *Clock) agree(own estimate, last *estimate) *estimate {
+// agree returns the node's own clock, if the witnesses bear it out. Otherwise it
+// returns the date that two clocks have certainly reached, and the one that two have
+// certainly not passed. Of three clocks that is the median. Of two it is the span
+// between them. Either way, a wrong one cannot move a bound past a right one.
+func (c *Clock) agree(last *estimate) *estimate {
 	if len(c.witnesses) == 0 {
 		return nil
 	}
+	own := c.own
 	least := append(make([]time.Duration, 0, 1+maxWitnesses), own.least)
 	most := append(make([]time.Duration, 0, 1+maxWitnesses), own.most)
 	for _, w := range c.witnesses {
@@ -113,14 +124,28 @@ func (c *Clock) agree(own estimate, last *estimate) *estimate {
 	slices.Sort(least)
 	slices.Sort(most)
 	agreed := &estimate{least: least[len(least)-2], most: most[1], at: own.at}
-	if last != nil && last.most > agreed.most && last.most-agreed.most <= jitter {
+	if agreed.spread() <= maxSpread && c.borneOut(own) {
+		*agreed = own
+	} else if last != nil && last.most > agreed.most && last.most-agreed.most <= jitter {
 		agreed.most = last.most
 	}
 	return agreed
 }
 
+// borneOut reports whether a clock lies within all that the witnesses agree on, or, if
+// they agree on nothing, with one of them. It is then wrong by less than a right one
+// is vague, whereas bounds would always be late by that much.
+func (c *Clock) borneOut(own estimate) bool {
+	a, b := c.witnesses[0].asOf(own.at), c.witnesses[len(c.witnesses)-1].asOf(own.at)
+	if a.overlaps(b) {
+		return own.overlaps(a) && own.overlaps(b)
+	}
+	return own.overlaps(a) || own.overlaps(b)
+}
+
 // A Date bounds the time since the Unix epoch. What has a deadline is overdue only
-// by Earliest, and a new deadline counts from Latest, so both err late.
+// by Earliest, and a new deadline counts from Latest, so both err late. The two are
+// the same while the node goes by its own clock.
 type Date struct{ Earliest, Latest time.Duration }
 
 // Date returns the agreed date at a recent reading of the monotonic clock. It is

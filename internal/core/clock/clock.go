@@ -2,8 +2,8 @@
 //
 // Leases and timers run on the monotonic clock, which stands still while a machine
 // is suspended. This file notices that, from the machine's other clocks. Keys expire
-// by the date, which any one machine may have wrong, so agreement.go takes it from
-// three.
+// by the date, which any one machine may have wrong, so agreement.go checks it
+// against two others.
 //
 // A Clock is a state machine without goroutines. Methods that may be called from
 // other goroutines than its host's say so.
@@ -15,8 +15,8 @@ import (
 	"time"
 )
 
-// Another clock may gain leapTime on the monotonic one, and one part in creep of
-// the time that passes, before it counts as having leapt. Leases have room for both.
+// Another clock may gain or lose leapTime on the monotonic one, and one part in creep
+// of the time that passes, before it counts as having leapt. Leases have room for both.
 const (
 	leapTime = 5 * time.Millisecond
 	creep    = 64
@@ -33,6 +33,8 @@ const (
 type Readings struct {
 	// Wall counts from the Unix epoch. It may be wrong, and may be set either way.
 	Wall time.Duration
+	// Slew is how far a time service has moved Wall by changing its rate, which is no leap.
+	Slew time.Duration
 	// Boot is Monotonic, plus the time for which the machine knows that it slept.
 	Boot time.Duration
 	// Monotonic is Env.Now. It is read last, so a pause in between is no leap.
@@ -42,7 +44,7 @@ type Readings struct {
 // Env is what a clock needs from its host. Now and Clocks are called from any
 // goroutine.
 type Env interface {
-	// Now reads a monotonic clock, on which zero is long ago.
+	// Now reads a monotonic clock, on which zero is long ago. No time service slews it.
 	Now() time.Duration
 	Clocks() Readings
 	Random() uint64
@@ -62,6 +64,7 @@ type Clock struct {
 	logger *slog.Logger
 	state  atomic.Pointer[state]
 
+	own       estimate  // of the machine's wall clock
 	witnesses []witness // the narrowest first
 	leaps     uint64
 
@@ -72,10 +75,10 @@ type Clock struct {
 type state struct {
 	era Era
 	at  time.Duration
-	// wall and boot are how far ahead of the monotonic clock those may then be.
+	// wall and boot are how far ahead of the monotonic clock those may then be, without slew.
 	wall, boot time.Duration
-	// least is how far ahead the wall clock must be. Setting it back could hide a suspension.
-	least time.Duration
+	// wallFloor is how far ahead the wall clock must be. Setting it back could hide a suspension.
+	wallFloor time.Duration
 	// agreed is nil until another node has answered.
 	agreed *estimate
 }
@@ -99,16 +102,17 @@ func (c *Clock) measure() (*state, estimate) {
 	before := c.env.Now()
 	r := c.env.Clocks()
 	own := between(before, r.Wall, r.Monotonic)
-	return &state{at: r.Monotonic, wall: own.most + leapTime, boot: r.Boot - before + leapTime, least: own.least - leapTime}, own
+	return &state{
+		at: r.Monotonic, boot: r.Boot - before + leapTime,
+		wall: own.most - r.Slew + leapTime, wallFloor: own.least - r.Slew - leapTime,
+	}, own
 }
 
 // allowed returns how far ahead of the monotonic clock the others may be by now.
-func (s *state) allowed(now time.Duration) (wall, boot time.Duration) {
+func (s *state) allowed(now time.Duration) (wallFloor, wall, boot time.Duration) {
 	crept := (now - s.at) / creep
-	return s.wall + crept, s.boot + crept
+	return s.wallFloor - crept, s.wall + crept, s.boot + crept
 }
-
-func (s *state) leastAt(now time.Duration) time.Duration { return s.least - (now-s.at)/creep }
 
 // Era returns the present era.
 func (c *Clock) Era() Era { return c.state.Load().era }
@@ -118,13 +122,19 @@ func (c *Clock) Era() Era { return c.state.Load().era }
 func (c *Clock) In(era Era) (now time.Duration, ok bool) {
 	s := c.state.Load()
 	r := c.env.Clocks()
-	wall, boot := s.allowed(r.Monotonic)
-	if least := s.leastAt(r.Monotonic); r.Wall-r.Monotonic < least {
-		if _, own := c.measure(); own.most < least { // or else it was paused between the readings
-			return r.Monotonic, false
-		}
+	wallFloor, wall, boot := s.allowed(r.Monotonic)
+	ahead := r.Wall - r.Slew - r.Monotonic
+	if ahead < wallFloor && c.wallBelow(wallFloor) {
+		return r.Monotonic, false
 	}
-	return r.Monotonic, s.era == era && r.Wall-r.Monotonic <= wall && r.Boot-r.Monotonic <= boot
+	return r.Monotonic, s.era == era && ahead <= wall && r.Boot-r.Monotonic <= boot
+}
+
+// wallBelow tells a wall clock that was set back from a pause between two readings.
+func (c *Clock) wallBelow(floor time.Duration) bool {
+	before := c.env.Now()
+	r := c.env.Clocks()
+	return r.Wall-r.Slew-before < floor
 }
 
 // Leapt begins a new era if the last one is over, and reports whether it did. The
@@ -138,7 +148,7 @@ func (c *Clock) Leapt() bool {
 		c.restlessUntil = now + calmTime
 	}
 	c.leaptAt = now
-	c.logger.Warn("renewing all leases, as the machine was suspended or its clock was set forward")
+	c.logger.Warn("renewing all leases, as the machine was suspended or its clock was set")
 	c.leaps++
 	c.beginEra()
 	return true
@@ -151,10 +161,13 @@ func (c *Clock) Restless() bool { return c.env.Now() < c.restlessUntil }
 func (c *Clock) Tick() {
 	old := c.state.Load()
 	s, own := c.measure()
-	// Small gains add up, and one that Leapt has yet to see is not forgiven.
-	wall, boot := old.allowed(s.at)
-	s.era, s.wall, s.boot = old.era, min(s.wall, wall), min(s.boot, boot)
-	s.least = max(s.least, old.leastAt(s.at))
-	s.agreed = c.agree(own, old.agreed)
+	// Small steps add up, and one that Leapt has yet to see is not forgiven.
+	wallFloor, wall, boot := old.allowed(s.at)
+	s.era, s.wallFloor, s.wall, s.boot = old.era, max(s.wallFloor, wallFloor), min(s.wall, wall), min(s.boot, boot)
+	if own.supersedes(c.own) {
+		c.own = own
+	}
+	c.own.at = own.at
+	s.agreed = c.agree(old.agreed)
 	c.state.Store(s)
 }

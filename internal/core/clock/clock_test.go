@@ -3,6 +3,7 @@ package clock
 import (
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -71,7 +72,11 @@ func TestTheDateHoldsTheTruthWhateverOneClockSays(t *testing.T) {
 			node := 1 + random.IntN(len(skews)-1)
 			m.consult(topology.NodeID(node), skews[node], upTo(ms, 100*ms, 3*time.Second), upTo(ms, 100*ms))
 			if earliest, latest, known := m.bounds(); known {
-				if knowns++; earliest > 0 || latest < 0 || latest-earliest > maxSpread {
+				// The machine's own error passes only while no right witness can see it.
+				unseen := earliest == skews[0] && latest == earliest && !slices.ContainsFunc(m.witnesses, func(w witness) bool {
+					return skews[w.node] == 0 && !w.asOf(m.Now()).overlaps(m.own)
+				})
+				if knowns++; !unseen && (earliest > 0 || latest < 0) || max(earliest, -latest, latest-earliest) > maxSpread {
 					t.Fatalf("seed %d: the date is from %v to %v off, with skews %v", seed, earliest, latest, skews)
 				}
 			}
@@ -79,6 +84,28 @@ func TestTheDateHoldsTheTruthWhateverOneClockSays(t *testing.T) {
 		if knowns < 100 {
 			t.Errorf("seed %d: the date was known only %d times", seed, knowns)
 		}
+	}
+}
+
+func TestARightClockIsExactHoweverSlowTheWitnesses(t *testing.T) {
+	for _, skew := range []time.Duration{0, 10 * ms, time.Hour, -time.Hour} {
+		m := newMachine()
+		m.consult(1, 0, 5*ms, 25*ms)
+		m.consult(2, skew, 40*ms, 90*ms)
+		if earliest, latest, known := m.bounds(); !known || earliest != 0 || latest != 0 {
+			t.Errorf("beside a skew of %v, the date is from %v to %v off (known: %v)", skew, earliest, latest, known)
+		}
+	}
+}
+
+func TestAVagueWitnessDoesNotOutweighAnExactOne(t *testing.T) {
+	m := newMachine()
+	m.Wall += 20 * ms
+	m.Leapt()
+	m.consult(1, 0, ms, ms)
+	m.consult(2, 0, 40*ms, 40*ms)
+	if earliest, _, known := m.bounds(); !known || earliest > 0 {
+		t.Errorf("the date is %v ahead (known: %v)", earliest, known)
 	}
 }
 
@@ -156,8 +183,24 @@ func TestALeapEndsAnEra(t *testing.T) {
 	}
 }
 
+func TestSlewIsNoLeap(t *testing.T) {
+	for _, step := range []time.Duration{ms, -ms} {
+		m := newMachine()
+		for range 1000 {
+			m.pass(12 * ms)
+			if m.Wall, m.Slew = m.Wall+step, m.Slew+step; m.Leapt() {
+				t.Fatalf("a slew of %v was a leap", m.Slew)
+			}
+			m.Tick()
+		}
+		if m.Wall += 10 * step; !m.Leapt() {
+			t.Errorf("a slew of %v hid a leap", m.Slew)
+		}
+	}
+}
+
 func TestSmallLeapsAddUpAndDriftDoesNot(t *testing.T) {
-	for gain, want := range map[time.Duration]bool{ms: true, ms / 10: false} {
+	for gain, want := range map[time.Duration]bool{ms: true, -ms: true, ms / 10: false, -ms / 10: false} {
 		m, leapt := newMachine(), false
 		for range 1000 {
 			m.pass(10 * ms)

@@ -14,7 +14,7 @@ type Status struct {
 	Unknown bool `json:"unknown,omitempty"`
 	// SkewMillis is how far its wall clock is ahead of the agreed date, at least.
 	SkewMillis int64 `json:"skew_ms"`
-	// Leaps counts the times that it was suspended, or its wall clock was set forward.
+	// Leaps counts the times that it was suspended, or its wall clock was set.
 	Leaps uint64 `json:"leaps"`
 }
 

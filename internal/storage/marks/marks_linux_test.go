@@ -6,6 +6,7 @@ import (
 	"sync"
 	"syscall"
 	"testing"
+	"time"
 	"unsafe"
 
 	"github.com/homestead-db/homestead/internal/core/group"
@@ -58,6 +59,27 @@ func TestAnInstanceLastsAsLongAsItsMarks(t *testing.T) {
 	}
 	if err := Forget(folder); err != nil || open(t, folder, "a").Instance == first.Instance {
 		t.Errorf("a reboot kept the instance (%v)", err)
+	}
+}
+
+func TestAGapInTheClocksVoidsTheMarks(t *testing.T) {
+	folder, booted := marked(t), bootDate()
+	var instance uint64
+	for _, step := range []struct {
+		gap  time.Duration
+		kept bool
+	}{{0, true}, {100 * time.Millisecond, true}, {-time.Hour, true}, {time.Minute, false}, {0, true}} {
+		booted += step.gap
+		table, err := openAsOf(booted, folder, "a", 3)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if _, found := table.Load(2); found != step.kept || instance != 0 && (table.Instance == instance) != step.kept {
+			t.Errorf("after a gap of %v, the mark is found: %v, and the instance is the same: %v", step.gap, found, table.Instance == instance)
+		}
+		instance = table.Instance
+		table.Store(2, example)
+		_ = table.Close()
 	}
 }
 

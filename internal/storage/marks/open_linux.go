@@ -10,17 +10,39 @@ import (
 	"os"
 	"path/filepath"
 	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
 )
 
-// A file is a header with the path of its node's folder, then the instance, and then the slots.
+// A file is a header, then the instance, and then the slots. The header begins with the
+// path of its node's folder, and ends with the date of the boot as it was last reckoned.
 const (
 	sharedMemory = "/dev/shm"
 	filePattern  = "homestead-%s.marks"
 	headerBytes  = 4096
+	bootOffset   = headerBytes - wordBytes
 )
 
+// maxGap is less than it takes to revert a machine to a snapshot.
+const maxGap = time.Second
+
+// bootDate returns the wall clock less the time since the boot. It moves when the wall
+// clock is set, as it must be once a machine has been stopped without knowing it. The
+// machine may then be a snapshot of itself, with marks as old as its disk.
+func bootDate() time.Duration {
+	var uptime unix.Timespec
+	_ = unix.ClockGettime(unix.CLOCK_BOOTTIME, &uptime) // fails only for bad arguments
+	return time.Duration(time.Now().UnixNano() - uptime.Nano())
+}
+
 // Open returns the table of the node that has some identity, and its data in some folder.
-func Open(folder, identity string, shards int) (_ *Table, err error) {
+// It is empty if the clocks show that the machine's memory may have been rolled back.
+func Open(folder, identity string, shards int) (*Table, error) {
+	return openAsOf(bootDate(), folder, identity, shards)
+}
+
+func openAsOf(booted time.Duration, folder, identity string, shards int) (_ *Table, err error) {
 	folder, err = filepath.Abs(folder)
 	if err != nil {
 		return nil, err
@@ -55,7 +77,7 @@ func Open(folder, identity string, shards int) (_ *Table, err error) {
 	if info.Size() != int64(size) {
 		// Written out, so that a lack of memory is an error now and not a fault later.
 		fresh := make([]byte, size)
-		copy(fresh[:headerBytes], folder)
+		copy(fresh[:bootOffset], folder)
 		binary.NativeEndian.PutUint64(fresh[headerBytes:], newInstance())
 		if _, err := file.WriteAt(fresh, 0); err != nil {
 			return nil, err
@@ -65,6 +87,11 @@ func Open(folder, identity string, shards int) (_ *Table, err error) {
 	if err != nil {
 		return nil, fmt.Errorf("mapping %s: %w", file.Name(), err)
 	}
+	if then := time.Duration(binary.NativeEndian.Uint64(memory[bootOffset:])); then != 0 && booted-then > maxGap {
+		clear(memory[headerBytes:])
+		binary.NativeEndian.PutUint64(memory[headerBytes:], newInstance())
+	}
+	binary.NativeEndian.PutUint64(memory[bootOffset:], uint64(booted))
 	return &Table{
 		Instance: binary.NativeEndian.Uint64(memory[headerBytes:]), slots: memory[headerBytes+wordBytes:],
 		release: func() error { return errors.Join(syscall.Munmap(memory), held.Close()) },

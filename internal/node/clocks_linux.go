@@ -12,6 +12,9 @@ func timeAsleep() time.Duration {
 	return readClock(unix.CLOCK_BOOTTIME) - readClock(unix.CLOCK_MONOTONIC)
 }
 
+// readRawClock reads a monotonic clock that no time service slews.
+func readRawClock() time.Duration { return readClock(unix.CLOCK_MONOTONIC_RAW) }
+
 // readClock cannot block, so it does not tell the scheduler, which would wake a thread.
 func readClock(id uintptr) time.Duration {
 	var t unix.Timespec
