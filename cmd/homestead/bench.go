@@ -22,7 +22,8 @@ import (
 // benchFlags holds the flags that are not simply fields of bench.Options.
 type benchFlags struct {
 	cluster, workload, record string
-	nodes, users, connections int
+	temporary                 dev.Options
+	users, connections        int
 	seconds                   float64
 	noTravel, noPipeline      bool
 	anyNode                   bool
@@ -68,7 +69,8 @@ to stderr, and the last line of stdout is the report as JSON. The exit status is
 	flags := cmd.Flags()
 	flags.SortFlags = false
 	flags.StringVar(&f.cluster, "cluster", "", "the cluster.json `file` of a running cluster")
-	flags.IntVar(&f.nodes, "nodes", 3, "nodes in each region of the temporary cluster")
+	flags.IntVar(&f.temporary.Nodes, "nodes", 3, "nodes in each region of the temporary cluster")
+	bindNodeFlags(cmd, &f.temporary)
 	flags.StringVar(&f.workload, "workload", "", "workload `file` (default: the reference workload)")
 	flags.Float64Var(&o.Rate, "rate", 22_000, "operations a second at load 1")
 	flags.IntVar(&f.users, "users", 0, "override the workload's number of users")
@@ -89,7 +91,10 @@ to stderr, and the last line of stdout is the report as JSON. The exit status is
 	flags.StringVar(&f.start, "start", "", "`time` at which all parts begin the warm-up, as RFC 3339 or Unix seconds")
 	flags.BoolVar(&o.ExternalFaults, "external-faults", false, "someone else causes the workload's faults, on time")
 	flags.StringVar(&f.record, "record", "", "save the histograms in this `file`, for \"bench merge\"")
-	cmd.MarkFlagsMutuallyExclusive("cluster", "nodes")
+	flags.StringVar(&o.ProfileDir, "profile", "", "save profiles of the measurement, all nodes' merged, in this `folder`")
+	for _, name := range []string{"nodes", "shards", "memory", "binary"} {
+		cmd.MarkFlagsMutuallyExclusive("cluster", name)
+	}
 	cmd.MarkFlagsMutuallyExclusive("any-node", "gateway")
 	cmd.AddCommand(newBenchMergeCommand())
 	return cmd
@@ -188,7 +193,8 @@ func (f *benchFlags) run(ctx context.Context, o bench.Options) (_ *results.Recor
 		}
 		defer func() { err = errors.Join(err, os.RemoveAll(dir)) }()
 		_, _ = fmt.Fprintln(o.Progress, "starting a temporary cluster in", dir)
-		if cluster, err = dev.Start(ctx, dev.Options{Dir: dir, Nodes: f.nodes, Workload: o.Workload, Log: o.Progress}); err != nil {
+		f.temporary.Dir, f.temporary.Workload, f.temporary.Log = dir, o.Workload, o.Progress
+		if cluster, err = dev.Start(ctx, f.temporary); err != nil {
 			return nil, err
 		}
 		defer func() { err = errors.Join(err, cluster.Stop()) }()

@@ -11,6 +11,7 @@ import (
 
 	"github.com/homestead-db/homestead/internal/lab/dev"
 	"github.com/homestead-db/homestead/internal/lab/workload"
+	"github.com/homestead-db/homestead/internal/node/config"
 )
 
 const defaultDevDir = "./homestead-dev"
@@ -60,11 +61,22 @@ same DIR, it resumes, with the flags that it had unless you give others.`,
 	flags.StringVar(&o.Dir, "dir", defaultDevDir, "the `folder` for the cluster's data, logs and configuration")
 	flags.IntVar(&o.BasePort, "port", 7100, "the first node's client port, from which the others count up; 0 takes any free ones")
 	flags.IntVar(&o.Nodes, "nodes", 3, "nodes in each region")
-	flags.IntVar(&o.Shards, "shards", 0, "shards (default twice --nodes)")
+	bindNodeFlags(cmd, &o)
 	flags.StringVar(&workloadPath, "workload", "", "take the regions, round trips, loss and jitter from this workload `file`")
 	_ = cmd.MarkFlagDirname("dir")
 	_ = cmd.MarkFlagFilename("workload", "json")
 	return cmd
+}
+
+// bindNodeFlags adds the flags for a cluster's nodes that dev and bench share.
+func bindNodeFlags(cmd *cobra.Command, o *dev.Options) {
+	flags := cmd.Flags()
+	flags.IntVar(&o.Shards, "shards", 0, "shards (default twice --nodes)")
+	flags.Func("memory", "each node's memory setting, a `size` such as 256MiB (default: a quarter of the machine's, shared)", func(size string) (err error) {
+		o.MemoryBytes, err = config.ParseBytes(size)
+		return err
+	})
+	flags.StringVar(&o.Binary, "binary", "", "run the nodes with this `program`, such as an earlier release (default: this one)")
 }
 
 func welcome(m *dev.Manifest, dir string) string {

@@ -33,6 +33,9 @@ var statements = [...]struct{ name, sql string }{
 			stored AS (INSERT INTO orders VALUES ($1, $2, $3) ON CONFLICT DO NOTHING),
 			filled AS (INSERT INTO items VALUES ($1, 0, $4), ($1, 1, $5), ($1, 2, $6) ON CONFLICT DO NOTHING)
 		SELECT set_config('synchronous_commit', 'off', true)`, driver.TopUpAmount)},
+	driver.LoadOrder: {"load_order", `
+		WITH stored AS (INSERT INTO orders VALUES ($1, $2, $3) ON CONFLICT DO NOTHING)
+		SELECT set_config('synchronous_commit', 'off', true)`},
 	// The message gives the commit something to log, and so something to wait for.
 	driver.Barrier: {"barrier", `SELECT set_config('synchronous_commit', 'on', true), pg_logical_emit_message(true, '', '')`},
 }
@@ -90,7 +93,7 @@ func (p postgres) AppendRequest(b []byte, r *driver.Request) []byte {
 	switch r.Kind {
 	case driver.SetItem, driver.RemoveItem:
 		parameters = append(parameters, binary.BigEndian.AppendUint16(field[:0], uint16(r.Field)))
-	case driver.ReadOrder, driver.Checkout, driver.Load:
+	case driver.ReadOrder, driver.Checkout, driver.Load, driver.LoadOrder:
 		parameters = append(parameters, r.Order)
 	}
 	if len(r.Payload) > 0 {

@@ -54,6 +54,7 @@ func requireSafe(t *testing.T, report *results.Report) {
 func TestRuns(t *testing.T) {
 	cases := map[string]func(*testing.T){
 		"honest":                                testHonestStore,
+		"history":                               testHistory,
 		"unreliable":                            testUnreliableStore,
 		"reads that differ between connections": testConnectionsDiffer,
 		"faults that meet":                      testFaultsThatMeet,
@@ -126,6 +127,20 @@ func testHonestStore(t *testing.T) {
 	store.mu.Unlock()
 	o.Workload.Phases[0].Seconds = 0.3
 	requireSafe(t, mustRun(t, o)) // over what the first run left behind
+}
+
+func testHistory(t *testing.T) {
+	run := func(f flaw, historyShare float64) *results.Report {
+		o := busyOptions(startFake(t, 4, f))
+		o.Workload.OrdersPerUser, o.Workload.HistoryShare, o.Workload.OrderFormat = 10, historyShare, workload.JSON
+		o.Workload.ReadMix.Order, o.Workload.Phases[0].Seconds = 200, 1
+		return mustRun(t, o)
+	}
+	requireSafe(t, run(flawless, 0.5))
+	requireSafe(t, run(losesHistory, 0))
+	if report := run(losesHistory, 1); report.Violations[string(ledger.LostOrder)] == 0 {
+		t.Errorf("found %v in a store that lost old orders", report.Violations)
+	}
 }
 
 func testUnreliableStore(t *testing.T) {

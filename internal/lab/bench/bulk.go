@@ -39,14 +39,36 @@ func (w *worker) inBulk(ctx context.Context, operations iter.Seq[*operation]) er
 	})
 }
 
+// preloadHistory stores all orders but each user's latest. It goes round the users,
+// an order at a time, so that a user's orders arrive as far apart as in real life.
+func (w *worker) preloadHistory(ctx context.Context) error {
+	return w.inBulk(ctx, func(yield func(*operation) bool) {
+		for number := range w.shape.LastLoaded {
+			for i := range w.crowd.users {
+				u := &w.crowd.users[i]
+				op := w.newLoad(driver.LoadOrder, u, number)
+				ledger.FillHistory(&op.Request, w.keyOf(u), number, w.shape)
+				if w.visited.Add(1); !yield(op) {
+					return
+				}
+			}
+		}
+	})
+}
+
+func (w *worker) newLoad(kind driver.Kind, u *user, order uint32) *operation {
+	op := w.newOperation(forPreload, kind, nil, u.home, w.now)
+	op.Tag, op.Slot, op.note.Order = w.appendTag(op.Tag, u), u.slot, order
+	return op
+}
+
 // preload writes every user from their home, over whatever an earlier run left.
 func (w *worker) preload(ctx context.Context) error {
 	return w.inBulk(ctx, func(yield func(*operation) bool) {
 		for i := range w.crowd.users {
 			u := &w.crowd.users[i]
-			op := w.newOperation(forPreload, driver.Load, nil, u.home, w.now)
-			op.Tag, op.Slot = w.appendTag(op.Tag, u), u.slot
-			ledger.FillLoad(&op.Request, w.keyOf(u), w.sizes)
+			op := w.newLoad(driver.Load, u, w.shape.LastLoaded)
+			ledger.FillLoad(&op.Request, w.keyOf(u), w.shape)
 			if w.visited.Add(1); !yield(op) {
 				return
 			}

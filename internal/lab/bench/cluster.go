@@ -1,12 +1,9 @@
 package bench
 
 import (
-	"cmp"
 	"context"
 	"fmt"
-	"io"
 	"net"
-	"net/http"
 	"path/filepath"
 	"reflect"
 	"slices"
@@ -25,11 +22,7 @@ import (
 
 const (
 	// observeTimeout keeps a silent node from delaying the next second's sample.
-	observeTimeout  = 700 * time.Millisecond
-	maxMetricsBytes = 16 << 20
-
-	movesMetric = "homestead_moves_total"
-	hopsMetric  = "homestead_forwarded_writes_total"
+	observeTimeout = 700 * time.Millisecond
 )
 
 // A cluster is the Homestead cluster that a cluster.json describes.
@@ -40,7 +33,8 @@ type cluster struct {
 	gateways []dev.ManifestNode
 	target   *driver.Target
 
-	cpu, moves, hops meter
+	cpu      meter
+	counters map[results.Counter]*meter
 }
 
 // UseCluster points the options at the cluster that a cluster.json describes.
@@ -53,7 +47,7 @@ func (o *Options) UseCluster(path string, gateways map[string][]string) error {
 	if err := checkManifest(manifest, o.Workload); err != nil {
 		return fmt.Errorf("%s cannot run this workload: %w", path, err)
 	}
-	c := &cluster{path: path, manifest: manifest, regions: o.Workload.Regions, target: &o.Target}
+	c := &cluster{path: path, manifest: manifest, regions: o.Workload.Regions, target: &o.Target, counters: map[results.Counter]*meter{}}
 	for region := range gateways {
 		if !slices.Contains(c.regions, region) {
 			return fmt.Errorf("the workload has no region %q for a gateway", region)
@@ -76,7 +70,7 @@ func (o *Options) UseCluster(path string, gateways map[string][]string) error {
 		o.Target.Addrs = append(o.Target.Addrs, addrs)
 	}
 	o.Target.FollowSlots = o.Target.FollowSlots && len(gateways) == 0
-	o.Servers = c
+	o.Servers, o.profiled = c, manifest.Nodes
 	if dev.CanResume(filepath.Dir(path)) {
 		o.Injector = c
 	}
@@ -140,13 +134,13 @@ func (m *meter) read(process string, value float64) {
 }
 
 // survey asks all processes at once, and then takes their answers in turn.
-func (c *cluster) survey(ask func(dev.ManifestNode) map[string]float64, take func(process string, values map[string]float64)) {
+func survey[Values ~map[Name]float64, Name comparable](c *cluster, ask func(dev.ManifestNode) Values, take func(process string, values Values)) {
 	nodes := c.manifest.Nodes
 	if current, err := dev.ReadManifest(c.path); err == nil {
 		nodes = current.Nodes // a restarted node has a new pid
 	}
 	nodes = slices.Concat(nodes, c.gateways)
-	answers := make([]map[string]float64, len(nodes))
+	answers := make([]Values, len(nodes))
 	var asking sync.WaitGroup
 	for i, node := range nodes {
 		asking.Go(func() { answers[i] = ask(node) })
@@ -167,7 +161,7 @@ const (
 
 func (c *cluster) Usage(ctx context.Context) (usage results.Usage) {
 	usage.Unseen = true
-	c.survey(func(node dev.ManifestNode) map[string]float64 { return c.usageOf(ctx, node) },
+	survey(c, func(node dev.ManifestNode) map[string]float64 { return c.usageOf(ctx, node) },
 		func(process string, values map[string]float64) {
 			c.cpu.read(process, values[cpuMetric])
 			usage.Unseen = false
@@ -201,24 +195,57 @@ func (c *cluster) usageOf(ctx context.Context, node dev.ManifestNode) map[string
 	return metricsOf(ctx, node)
 }
 
-func (c *cluster) Mobility(ctx context.Context) *results.Mobility {
-	known := false
-	c.survey(func(node dev.ManifestNode) map[string]float64 { return metricsOf(ctx, node) },
-		func(process string, metrics map[string]float64) {
-			_, has := metrics[movesMetric]
-			known = known || has
-			c.moves.read(process, metrics[movesMetric])
-			c.hops.read(process, metrics[hopsMetric])
-		})
-	if !known {
-		return nil
+// counterMetrics names the metric behind each counter that nodes keep.
+var counterMetrics = map[results.Counter]string{
+	results.Allocations:    "go_memstats_mallocs_total",
+	results.AllocatedBytes: "go_memstats_alloc_bytes_total",
+	results.Syncs:          "homestead_log_sync_seconds_count",
+	results.BytesSent:      "homestead_peer_sent_bytes_total",
+	results.Frames:         "homestead_peer_sent_frames_total",
+	results.Elections:      "homestead_elections_total",
+	results.Handovers:      "homestead_handovers_total",
+	results.Takeovers:      "homestead_takeovers_total",
+	results.Rebuilds:       "homestead_rebuilds_total",
+	results.Moves:          "homestead_moves_total",
+	results.Hops:           "homestead_forwarded_writes_total",
+}
+
+func (c *cluster) Totals(ctx context.Context) results.Totals {
+	totals := results.Totals{}
+	take := func(source string, counts results.Totals) {
+		for counter, count := range counts {
+			if c.counters[counter] == nil {
+				c.counters[counter] = new(meter)
+			}
+			c.counters[counter].read(source, count)
+			totals[counter] = c.counters[counter].total
+		}
 	}
-	return &results.Mobility{Moves: int64(c.moves.total), Hops: int64(c.hops.total)}
+	survey(c, func(node dev.ManifestNode) results.Totals { return totalsOf(ctx, node) }, take)
+	for _, node := range c.manifest.Nodes {
+		if isLocal(node) {
+			take(DeviceTotals(node.Dir))
+		}
+	}
+	return totals
+}
+
+func totalsOf(ctx context.Context, node dev.ManifestNode) results.Totals {
+	totals, metrics := results.Totals{}, metricsOf(ctx, node)
+	if isLocal(node) {
+		totals = ProcessTotals(node.PID)
+	}
+	for counter, metric := range counterMetrics {
+		if value, ok := metrics[metric]; ok {
+			totals[counter] = value
+		}
+	}
+	return totals
 }
 
 func (c *cluster) Ready(ctx context.Context, region int) (ready, known bool) {
 	for _, node := range c.manifest.NodesIn(c.regions[region]) {
-		if _, ok := get(ctx, node, "/readyz"); !ok {
+		if node.CheckReady(ctx) != nil {
 			return false, node.HTTP != ""
 		}
 	}
@@ -226,8 +253,10 @@ func (c *cluster) Ready(ctx context.Context, region int) (ready, known bool) {
 }
 
 func metricsOf(ctx context.Context, node dev.ManifestNode) map[string]float64 {
-	page, _ := get(ctx, node, "/metrics")
-	return parseNumbers(page, " ")
+	ctx, cancel := context.WithTimeout(ctx, observeTimeout)
+	defer cancel()
+	page, _ := node.Get(ctx, "/metrics")
+	return parseNumbers(string(page), " ")
 }
 
 // parseNumbers reads lines of a name and a number, and adds up the series of a
@@ -242,26 +271,4 @@ func parseNumbers(text, separator string) map[string]float64 {
 		}
 	}
 	return numbers
-}
-
-// direct ignores any proxy in the environment.
-var direct = &http.Client{Transport: &http.Transport{IdleConnTimeout: 5 * time.Second}, Timeout: observeTimeout}
-
-func get(ctx context.Context, node dev.ManifestNode, path string) (page string, ok bool) {
-	if node.HTTP == "" {
-		return "", false
-	}
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+node.HTTP+path, nil)
-	if err != nil {
-		return "", false
-	}
-	response, err := direct.Do(request)
-	if err != nil {
-		return "", false
-	}
-	body, err := io.ReadAll(io.LimitReader(response.Body, maxMetricsBytes))
-	if cmp.Or(err, response.Body.Close()) != nil || response.StatusCode != http.StatusOK {
-		return "", false
-	}
-	return string(body), true
 }

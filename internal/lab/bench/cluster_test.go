@@ -1,10 +1,15 @@
 package bench
 
 import (
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
+	"github.com/google/pprof/profile"
+
 	"github.com/homestead-db/homestead/internal/lab/bench/driver"
+	"github.com/homestead-db/homestead/internal/lab/bench/results"
 	"github.com/homestead-db/homestead/internal/lab/dev"
 	"github.com/homestead-db/homestead/internal/lab/dev/devtest"
 	"github.com/homestead-db/homestead/internal/lab/workload"
@@ -13,11 +18,12 @@ import (
 func TestRealClusterThroughANodesDeath(t *testing.T) {
 	load := workload.Reference()
 	load.Users, load.VisitOps, load.Phases[0].Seconds = 2000, 4, 4
+	load.OrdersPerUser, load.HistoryShare = 3, 0.5
 	load.Faults = []workload.Fault{{Do: workload.KillNode, Target: "eu-west/0", AtSeconds: 1, ForSeconds: 1}}
 	load.Pass = workload.Pass{SafetyViolations: new(int64(0))}
 	path := devtest.Start(t, dev.Options{Workload: load}).ManifestPath()
 
-	o := Options{Workload: load, Rate: 1000, Target: driver.Target{Protocol: driver.Homestead{}, FollowSlots: true}}
+	o := Options{Workload: load, Rate: 1000, ProfileDir: t.TempDir(), Target: driver.Target{Protocol: driver.Homestead{}, FollowSlots: true}}
 	if err := o.UseCluster(path, nil); err != nil {
 		t.Fatal(err)
 	}
@@ -28,6 +34,17 @@ func TestRealClusterThroughANodesDeath(t *testing.T) {
 	}
 	if report.OpsPerCoreSecond == 0 || report.PeakRSSBytes == 0 || report.MovesPerTrip == nil {
 		t.Errorf("the servers were not observed: %v operations a core-second, %d bytes", report.OpsPerCoreSecond, report.PeakRSSBytes)
+	}
+	for counter := range counterMetrics {
+		if _, known := report.ServerTotals[counter]; !known && counter != results.Handovers {
+			t.Errorf("the nodes have no metric for %s", counter)
+		}
+	}
+	for _, name := range []string{"cpu.pprof", "allocs.pprof", "generator.pprof"} {
+		data, _ := os.ReadFile(filepath.Join(o.ProfileDir, name))
+		if p, err := profile.ParseData(data); err != nil || len(p.Sample) == 0 {
+			t.Errorf("%s has no samples: %v", name, err)
+		}
 	}
 
 	load.LossPercent = 1

@@ -30,6 +30,7 @@ const (
 	corruptsValues
 	mixesUpUsers
 	losesWrites
+	losesHistory
 	ignoresOnce
 	appliesRefused
 	ignoresTokens
@@ -162,7 +163,13 @@ func (s *fakeStore) answer(words []string, region int, shown map[*fakePartition]
 	if name := commands[0][0]; name == "GET" || name == "HGETALL" {
 		return s.read(p, words, commands, options, region, shown)
 	}
-	if commands[0][0] == "DEL" { // the preload is spared
+	if words[0] == "SET" { // the preload is spared
+		if !s.sometimes(losesHistory) {
+			p.versions[len(p.versions)-1].data[words[1]] = words[2]
+		}
+		return []byte("+OK\r\n")
+	}
+	if commands[0][0] == "DEL" {
 		return s.write(p, words, commands, options, region)
 	}
 	return s.writeBadly(p, words, commands, options, region)

@@ -12,8 +12,8 @@ import (
 type Servers interface {
 	// Usage returns their memory, and the CPU time used since any fixed moment.
 	Usage(ctx context.Context) results.Usage
-	// Mobility returns their counts since any fixed moment, or nil if unknown.
-	Mobility(ctx context.Context) *results.Mobility
+	// Totals returns their counts since any fixed moment.
+	Totals(ctx context.Context) results.Totals
 	// Ready reports whether all of a region's nodes are in full service, if that
 	// can be known.
 	Ready(ctx context.Context, region int) (ready, known bool)
@@ -34,7 +34,7 @@ func (r *run) observe(ctx context.Context) error {
 }
 
 func (r *run) observeServers(ctx context.Context) {
-	first, before := r.Servers.Usage(ctx), r.Servers.Mobility(ctx)
+	first, before := r.Servers.Usage(ctx), r.Servers.Totals(ctx)
 	for at := time.Duration(0); at < r.timeline.end(); {
 		at = min(at+time.Second, r.timeline.end())
 		if r.sleepUntil(ctx, at) != nil {
@@ -44,9 +44,7 @@ func (r *run) observeServers(ctx context.Context) {
 		usage.CPUSeconds -= first.CPUSeconds
 		r.recording.Usage = append(r.recording.Usage, usage)
 	}
-	if after := r.Servers.Mobility(ctx); before != nil && after != nil {
-		r.recording.Mobility = &results.Mobility{Moves: after.Moves - before.Moves, Hops: after.Hops - before.Hops}
-	}
+	r.recording.Totals = r.Servers.Totals(ctx).Since(before)
 }
 
 func ownCPUTime() time.Duration {

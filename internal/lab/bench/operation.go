@@ -2,6 +2,7 @@ package bench
 
 import (
 	"fmt"
+	"strconv"
 	"time"
 
 	"github.com/homestead-db/homestead/internal/lab/bench/driver"
@@ -85,9 +86,9 @@ func (w *worker) newOperation(why purpose, kind driver.Kind, a *account, from ui
 func (w *worker) complete(op *operation) *operation {
 	op.Field, op.Level = op.note.Field, op.note.Level
 	switch {
-	case op.Kind != driver.ReadOrder && op.Kind != driver.Checkout && op.Kind != driver.Load:
-	case op.note.Order == 0: // each run's preload overwrites the last one's
-		op.Order = append(op.Order, '0')
+	case op.Kind != driver.ReadOrder && op.Kind != driver.Checkout && op.Kind != driver.Load && op.Kind != driver.LoadOrder:
+	case op.note.Order <= w.shape.LastLoaded: // each run's preload overwrites the last one's
+		op.Order = strconv.AppendUint(op.Order, uint64(op.note.Order), 10)
 	default:
 		op.Order = w.appendUnique(op.Order, op.note.Order)
 	}
@@ -155,13 +156,16 @@ func (w *worker) onReply(request *driver.Request, reply *driver.Reply, at time.D
 	answered := reply.Status == driver.Answered || reply.Status == driver.Aborted
 	if !answered && reply.Status != driver.Unexpected {
 		w.counts.Fail(reply.Cause)
-		op.note.InDoubt = op.note.InDoubt || reply.Status == driver.Unknown
+		if reply.Status == driver.Unknown {
+			op.note.InDoubt = true
+			w.counts.Unknown++
+		}
 		if w.retry(op, at) {
 			return
 		}
 	}
 	if op.account != nil {
-		if violation := op.account.End(&op.note, reply, at, w.sizes); violation != "" {
+		if violation := op.account.End(&op.note, reply, at, w.shape); violation != "" {
 			w.report(violation, op, reply, at)
 		}
 	}

@@ -216,7 +216,7 @@ func (w *worker) beginTrip(v *visit, underWay bool) {
 
 func (w *worker) accountOf(u *user) *account {
 	if u.account == nil {
-		u.account = &account{Account: ledger.LoadedAccount(w.keyOf(u)), user: *u}
+		u.account = &account{Account: ledger.LoadedAccount(w.keyOf(u), w.shape), user: *u}
 	}
 	return u.account
 }
@@ -232,7 +232,7 @@ func (w *worker) newUser() *account {
 		u.id = w.lastNewID
 		u.slot = partition.Slot(w.appendTag(tag, &u))
 	}
-	u.account = &account{Account: ledger.NewAccount(w.keyOf(&u)), user: u, unsettled: settlingWrites}
+	u.account = &account{Account: ledger.NewAccount(w.keyOf(&u), w.shape), user: u, unsettled: settlingWrites}
 	w.newUsers = append(w.newUsers, u)
 	return u.account
 }

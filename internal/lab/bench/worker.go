@@ -179,14 +179,18 @@ func (w *worker) arrive(scheduled time.Duration) {
 	}
 	switch kind {
 	case driver.ReadOrder:
-		op.note.Order = a.AnyOrder(w.random.Uint32())
+		oldest := w.shape.LastLoaded
+		if w.random.Float64() < w.Workload.HistoryShare {
+			oldest = 0
+		}
+		op.note.Order = a.AnyOrder(oldest, w.random.Uint32())
 	case driver.SetItem:
 		op.note.Field = uint8(w.random.IntN(w.cartFields))
 	case driver.RemoveItem:
 		op.note.Field = a.AnyField(w.random.Uint32())
 	}
 	if kind.IsWrite() {
-		op.Payload = a.BeginWrite(&op.note, w.now, w.sizes, op.Payload)
+		op.Payload = a.BeginWrite(&op.note, w.now, w.shape, op.Payload)
 	} else {
 		op.note.Level = w.ReadLevel
 	}

@@ -18,6 +18,7 @@ import (
 
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/lab/workload"
+	"github.com/homestead-db/homestead/internal/node/config"
 	"github.com/homestead-db/homestead/internal/transport"
 )
 
@@ -35,6 +36,8 @@ type Options struct {
 	BasePort int
 	Nodes    int // in each region; 3 by default
 	Shards   int // twice Nodes by default
+	// MemoryBytes is each node's memory setting. By default they share a quarter of the machine's.
+	MemoryBytes int64
 	// Workload gives the regions and the network between them.
 	Workload *workload.Workload
 	Binary   string    // runs the nodes; this program by default
@@ -86,6 +89,8 @@ func (o *Options) complete() (err error) {
 		return errors.New("the cluster needs a folder")
 	case o.Nodes != 0 && (o.Nodes < topology.CellSize || o.Nodes > maxNodes):
 		return fmt.Errorf("a region has %d to %d nodes, not %d", topology.CellSize, maxNodes, o.Nodes)
+	case o.MemoryBytes != 0 && o.MemoryBytes < config.MinMemoryBytes:
+		return fmt.Errorf("a node needs at least %d MiB of memory", config.MinMemoryBytes>>20)
 	case o.BasePort < 0:
 		return fmt.Errorf("%d is not a port", o.BasePort)
 	}

@@ -38,6 +38,7 @@ func layOut(o Options) (*Manifest, error) {
 			return nil, fmt.Errorf("%s holds a cluster %w; use another folder, or delete that one", o.Dir, err)
 		}
 	}
+	m.MemoryBytes = cmp.Or(o.MemoryBytes, m.MemoryBytes)
 	if w := o.Workload; w != nil {
 		m.RTTMillis, m.LossPercent, m.JitterMillis = w.RTTMillis, w.LossPercent, w.JitterMillis
 	}
@@ -113,11 +114,12 @@ func (m *Manifest) writeConfiguration(dir string) error {
 		return err
 	}
 
+	share := max(config.DefaultMemoryBytes()/int64(len(m.Nodes)), config.MinMemoryBytes)
 	common := config.File{
 		ClusterFile:  filepath.Join(dir, topologyName),
 		TokenKeyFile: filepath.Join(dir, tokenKeyName),
 		LinksFile:    filepath.Join(dir, linksName),
-		Memory:       strconv.FormatInt(max(config.DefaultMemoryBytes()/int64(len(m.Nodes)), config.MinMemoryBytes), 10),
+		Memory:       strconv.FormatInt(cmp.Or(m.MemoryBytes, share), 10),
 	}
 	errs := []error{config.WriteCluster(common.ClusterFile, cluster), config.EnsureTokenKey(common.TokenKeyFile)}
 	for _, n := range m.Nodes {

@@ -34,6 +34,7 @@ type Manifest struct {
 	RTTMillis    [][]float64       `json:"rtt_ms"`
 	LossPercent  float64           `json:"loss_percent"`
 	JitterMillis float64           `json:"jitter_ms"`
+	MemoryBytes  int64             `json:"memory_bytes,omitempty"` // of each node, unless it is the default
 	Nodes        []ManifestNode    `json:"nodes"`
 	Gateways     []ManifestGateway `json:"gateways"`
 }

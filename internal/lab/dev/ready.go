@@ -16,19 +16,18 @@ const (
 	readyTimeout     = 5 * time.Minute
 	progressInterval = 10 * time.Second
 	logTailBytes     = 2000
+	maxPageBytes     = 64 << 20
 )
 
 // awaitReady waits until each node has said that it is ready.
 func (c *Cluster) awaitReady(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, readyTimeout)
 	defer cancel()
-	client := &http.Client{Timeout: time.Second, Transport: &http.Transport{}}
-	defer client.CloseIdleConnections()
 	progress := time.NewTicker(progressInterval)
 	defer progress.Stop()
 
 	for _, n := range c.Manifest().Nodes {
-		for why := askReady(client, n); why != nil; why = askReady(client, n) {
+		for why := n.CheckReady(ctx); why != nil; why = n.CheckReady(ctx) {
 			if err := c.checkAllAlive(); err != nil {
 				return err
 			}
@@ -46,18 +45,36 @@ func (c *Cluster) awaitReady(ctx context.Context) error {
 	return nil
 }
 
-// askReady returns the reason why a node is not ready.
-func askReady(client *http.Client, n ManifestNode) error {
-	response, err := client.Get("http://" + n.HTTP + "/readyz")
+// direct ignores any proxy in the environment.
+var direct = &http.Client{Transport: &http.Transport{IdleConnTimeout: 5 * time.Second}}
+
+// Get fetches a page from the node's HTTP port. If that refuses, the error is what it said.
+func (n ManifestNode) Get(ctx context.Context, path string) ([]byte, error) {
+	if n.HTTP == "" {
+		return nil, fmt.Errorf("%s has no http address", n.Name)
+	}
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+n.HTTP+path, nil)
 	if err != nil {
-		return err
+		return nil, err
+	}
+	response, err := direct.Do(request)
+	if err != nil {
+		return nil, err
 	}
 	defer func() { _ = response.Body.Close() }()
-	body, _ := io.ReadAll(io.LimitReader(response.Body, logTailBytes))
-	if response.StatusCode != http.StatusOK {
-		return errors.New(strings.TrimSpace(string(body)))
+	page, err := io.ReadAll(io.LimitReader(response.Body, maxPageBytes))
+	if err == nil && response.StatusCode != http.StatusOK {
+		return nil, errors.New(strings.TrimSpace(string(page[:min(len(page), logTailBytes)])))
 	}
-	return nil
+	return page, err
+}
+
+// CheckReady returns the reason why the node is not ready, if there is one.
+func (n ManifestNode) CheckReady(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, time.Second)
+	defer cancel()
+	_, err := n.Get(ctx, "/readyz")
+	return err
 }
 
 func (c *Cluster) checkAllAlive() error {

@@ -17,7 +17,10 @@ const (
 	// MinPayloadBytes leaves room for the stamp by which a payload is checked.
 	MinPayloadBytes = 16
 	MaxPayloadBytes = 1 << 20
-	MaxSeconds      = 6 * 60 * 60
+	// MinJSONOrderBytes leaves room for an address and an item.
+	MinJSONOrderBytes = 400
+	MaxOrdersPerUser  = 1_000_000
+	MaxSeconds        = 6 * 60 * 60
 )
 
 // slack absorbs rounding in sums of shares and of seconds.
@@ -42,6 +45,7 @@ func (w *Workload) Validate() error {
 	var p problems
 	w.validateMap(&p)
 	w.validateUsers(&p)
+	w.validateOrders(&p)
 	w.validateVisits(&p)
 	w.validatePhases(&p)
 	w.validateFaults(&p)
@@ -94,6 +98,17 @@ func (p *problems) weights(field string, weights ...float64) (sum float64) {
 	return sum
 }
 
+func (w *Workload) validateOrders(p *problems) {
+	p.require(w.OrderFormat == Noise || w.OrderFormat == JSON, "order_format must be %q or %q", Noise, JSON)
+	least := float64(MinPayloadBytes)
+	if w.OrderFormat == JSON {
+		least = MinJSONOrderBytes
+	}
+	p.between("order_bytes", float64(w.OrderBytes), least, MaxPayloadBytes)
+	p.between("orders_per_user", float64(w.OrdersPerUser), 1, MaxOrdersPerUser)
+	p.between("history_share", w.HistoryShare, 0, 1)
+}
+
 func (w *Workload) validateVisits(p *problems) {
 	p.between("reads_per_write", w.ReadsPerWrite, 0, 1e9)
 	reads := p.weights("read_mix", w.ReadMix.Cart, w.ReadMix.Balance, w.ReadMix.Order)
@@ -101,7 +116,6 @@ func (w *Workload) validateVisits(p *problems) {
 	writes := p.weights("write_mix", w.WriteMix.CartSet, w.WriteMix.CartRemove, w.WriteMix.TopUp, w.WriteMix.Checkout)
 	p.require(writes > 0, "write_mix needs a positive weight")
 	p.between("cart_item_bytes", float64(w.CartItemBytes), MinPayloadBytes, MaxPayloadBytes)
-	p.between("order_bytes", float64(w.OrderBytes), MinPayloadBytes, MaxPayloadBytes)
 	p.between("visit_ops", w.VisitOps, 1, 1e6)
 	p.between("think_ms", w.ThinkMillis, 0, 600_000)
 	p.between("travel.share", w.Travel.Share, 0, 1)

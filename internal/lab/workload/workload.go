@@ -37,7 +37,12 @@ type Workload struct {
 	ReadMix       ReadMix  `json:"read_mix"`
 	WriteMix      WriteMix `json:"write_mix"`
 	CartItemBytes int      `json:"cart_item_bytes"`
-	OrderBytes    int      `json:"order_bytes"`
+
+	OrderBytes    int         `json:"order_bytes"`
+	OrderFormat   OrderFormat `json:"order_format"`
+	OrdersPerUser int         `json:"orders_per_user"`
+	// HistoryShare is the share of order reads that go anywhere in a user's history.
+	HistoryShare float64 `json:"history_share"`
 
 	VisitOps     float64 `json:"visit_ops"`
 	ThinkMillis  float64 `json:"think_ms"`
@@ -48,6 +53,15 @@ type Workload struct {
 	Faults []Fault `json:"faults"`
 	Pass   Pass    `json:"pass"`
 }
+
+// An OrderFormat says what orders are made of.
+type OrderFormat string
+
+// The formats of orders.
+const (
+	Noise OrderFormat = "noise" // which cannot be compressed
+	JSON  OrderFormat = "json"
+)
 
 // ReadMix weighs the kinds of read.
 type ReadMix struct {
@@ -139,7 +153,7 @@ func Parse(data []byte) (*Workload, error) {
 	if err != nil {
 		return nil, err
 	}
-	var w Workload
+	w := Workload{OrderFormat: Noise, OrdersPerUser: 1}
 	decoder := strictDecoder(data)
 	err = decoder.Decode(&w)
 	if syntax, ok := errors.AsType[*json.SyntaxError](err); ok {

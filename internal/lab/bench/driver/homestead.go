@@ -66,7 +66,7 @@ func Ask(conn net.Conn, words ...string) (resp.Value, error) {
 var scripts = [...]struct{ commands, words int }{
 	ReadCart: {1, 3}, ReadBalance: {1, 3}, ReadOrder: {1, 3},
 	SetItem: {1, 5}, RemoveItem: {1, 4}, TopUp: {1, 4},
-	Checkout: {4, 16}, Load: {4, 14},
+	Checkout: {4, 16}, Load: {4, 14}, LoadOrder: {1, 4},
 }
 
 func needsDo(r *Request) bool {
@@ -104,6 +104,8 @@ func (Homestead) AppendRequest(b []byte, r *Request) []byte {
 			s.number(int64(field)).bytes(payload)
 		}
 		s.command(3, "SET").balance().number(TopUpAmount)
+		s.command(3, "SET").order().bytes(r.Payload)
+	case LoadOrder:
 		s.command(3, "SET").order().bytes(r.Payload)
 	case Locate:
 		s.command(2, "HS.HOME").cart()
@@ -268,7 +270,7 @@ func decode(value resp.Value, kind Kind, reply *Reply) bool {
 			}
 		}
 		return reply.Region != nil
-	case Move:
+	case LoadOrder, Move:
 		return value.Kind == resp.Simple
 	default:
 		return value.Kind == resp.Integer && (value.Int == 0 || value.Int == 1)

@@ -25,12 +25,13 @@ const (
 	ReadOrder
 	SetItem
 	RemoveItem
-	TopUp    // adds TopUpAmount, and returns the balance
-	Checkout // if the balance covers Price: debits it, stores the order, empties the cart, and returns the balance
-	Load     // replaces the cart with Items and the balance with TopUpAmount, and stores the order
-	Barrier  // waits until the connection's earlier writes are durable; see Batched
-	Locate   // returns the name of the user's home region
-	Move     // makes the region named in Payload the user's home
+	TopUp     // adds TopUpAmount, and returns the balance
+	Checkout  // if the balance covers Price: debits it, stores the order, empties the cart, and returns the balance
+	Load      // replaces the cart with Items and the balance with TopUpAmount, and stores the order
+	LoadOrder // stores the order, and does nothing else
+	Barrier   // waits until the connection's earlier writes are durable; see Batched
+	Locate    // returns the name of the user's home region
+	Move      // makes the region named in Payload the user's home
 )
 
 // IsWrite reports whether the kind is anything but a read of a user's data.

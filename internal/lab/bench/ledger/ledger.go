@@ -52,8 +52,13 @@ const (
 	UnexpectedErr Violation = "unexpected reply"
 )
 
-// Sizes gives the lengths of payloads.
-type Sizes struct{ ItemBytes, OrderBytes int }
+// Shape describes the users' data.
+type Shape struct {
+	ItemBytes, OrderBytes int
+	JSONOrders            bool
+	// LastLoaded is the number of a user's latest preloaded order. They count from 0.
+	LastLoaded uint32
+}
 
 // A tally counts an account's payments.
 type tally struct{ topUps, checkouts uint32 }
@@ -167,13 +172,15 @@ type Account struct {
 }
 
 // NewAccount returns the account of a user with no data. Its key should differ
-// from every other account's, in every run.
-func NewAccount(key uint64) Account { return Account{key: key, wallet: wallet{firstOrder: 1}} }
+// from every other account's.
+func NewAccount(key uint64, shape Shape) Account {
+	return Account{key: key, wallet: wallet{firstOrder: shape.LastLoaded + 1, lastOrder: shape.LastLoaded}}
+}
 
-// LoadedAccount returns the account of a user for whom the request made by
-// FillLoad was confirmed at least StalenessBound ago.
-func LoadedAccount(key uint64) Account {
-	a := Account{key: key, writes: LoadedItems}
+// LoadedAccount returns the account of a user for whom the requests made by
+// FillHistory and FillLoad were confirmed at least StalenessBound ago.
+func LoadedAccount(key uint64, shape Shape) Account {
+	a := Account{key: key, writes: LoadedItems, wallet: wallet{lastOrder: shape.LastLoaded}}
 	a.wallet.sent.topUps, a.wallet.confirmed.topUps = 1, 1
 	a.cart.live, a.cart.assured = make([]item, LoadedItems, LoadedItems+1), 1<<LoadedItems-1
 	for field := range uint8(LoadedItems) {
@@ -182,15 +189,20 @@ func LoadedAccount(key uint64) Account {
 	return a
 }
 
+// FillHistory gives a LoadOrder request one of the orders before shape.LastLoaded.
+func FillHistory(request *driver.Request, key uint64, number uint32, shape Shape) {
+	request.Payload = shape.appendOrder(request.Payload[:0], key, number)
+}
+
 // FillLoad gives a Load request the data that LoadedAccount expects.
-func FillLoad(request *driver.Request, key uint64, sizes Sizes) {
-	b := appendPayload(request.Payload[:0], sizes.OrderBytes, key, orderPlace, 0)
+func FillLoad(request *driver.Request, key uint64, shape Shape) {
+	b := shape.appendOrder(request.Payload[:0], key, shape.LastLoaded)
 	request.Items = request.Items[:0]
 	for field := range uint8(LoadedItems) {
-		b = appendPayload(b, sizes.ItemBytes, key, field, uint32(field)+1)
-		request.Items = append(request.Items, b[len(b)-sizes.ItemBytes:])
+		b = appendPayload(b, shape.ItemBytes, key, field, uint32(field)+1)
+		request.Items = append(request.Items, b[len(b)-shape.ItemBytes:])
 	}
-	request.Payload = b[:sizes.OrderBytes]
+	request.Payload = b[:shape.OrderBytes]
 }
 
 // Written reports whether any write was begun after the preload.
@@ -206,7 +218,7 @@ func (a *Account) BeginRead(op *Operation, now time.Duration) {
 
 // BeginWrite notes a write before its first attempt, gives a checkout its order
 // number, and appends the write's payload, if it has one.
-func (a *Account) BeginWrite(op *Operation, now time.Duration, sizes Sizes, payload []byte) []byte {
+func (a *Account) BeginWrite(op *Operation, now time.Duration, shape Shape, payload []byte) []byte {
 	a.writes++
 	op.serial, op.sentAt = a.writes, now
 	a.cart.begin(op)
@@ -215,21 +227,21 @@ func (a *Account) BeginWrite(op *Operation, now time.Duration, sizes Sizes, payl
 	}
 	switch op.Kind {
 	case driver.SetItem:
-		return appendPayload(payload, sizes.ItemBytes, a.key, op.Field, op.serial)
+		return appendPayload(payload, shape.ItemBytes, a.key, op.Field, op.serial)
 	case driver.Checkout:
-		return appendPayload(payload, sizes.OrderBytes, a.key, orderPlace, op.Order)
+		return shape.appendOrder(payload, a.key, op.Order)
 	}
 	return payload
 }
 
 // End checks the reply to an operation's last attempt, which arrived at the
 // given time, and notes its outcome.
-func (a *Account) End(op *Operation, reply *driver.Reply, at time.Duration, sizes Sizes) Violation {
+func (a *Account) End(op *Operation, reply *driver.Reply, at time.Duration, shape Shape) Violation {
 	switch {
 	case reply.Status == driver.Answered && op.Kind.IsWrite():
 		return a.confirm(op, reply, at)
 	case reply.Status == driver.Answered:
-		return a.checkRead(op, reply, at, sizes)
+		return a.checkRead(op, reply, at, shape)
 	case reply.Status == driver.Aborted:
 		if a.withdraw(op); op.least.topUps > 0 {
 			return WrongGuard
@@ -263,10 +275,10 @@ func (a *Account) withdraw(op *Operation) (seen bool) {
 	return a.cart.withdraw(op)
 }
 
-func (a *Account) checkRead(op *Operation, reply *driver.Reply, at time.Duration, sizes Sizes) Violation {
+func (a *Account) checkRead(op *Operation, reply *driver.Reply, at time.Duration, shape Shape) Violation {
 	switch {
 	case op.Kind == driver.ReadCart:
-		return a.checkCart(op, reply.Items, at, sizes.ItemBytes)
+		return a.checkCart(op, reply.Items, at, shape.ItemBytes)
 	case op.Kind == driver.ReadBalance:
 		return a.wallet.checkBalance(op, reply.Balance)
 	case reply.Order == nil && op.orderOwed:
@@ -275,8 +287,7 @@ func (a *Account) checkRead(op *Operation, reply *driver.Reply, at time.Duration
 		return ""
 	case op.Order < a.wallet.firstOrder:
 		return NeverWritten
-	}
-	if number, ok := readPayload(reply.Order, sizes.OrderBytes, a.key, orderPlace); !ok || number != op.Order {
+	case !shape.isOrder(reply.Order, a.key, op.Order):
 		return Corrupt
 	}
 	return ""

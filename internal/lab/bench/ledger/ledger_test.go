@@ -10,7 +10,7 @@ import (
 	"github.com/homestead-db/homestead/internal/lab/bench/driver"
 )
 
-var testSizes = Sizes{ItemBytes: 21, OrderBytes: 32}
+var testShape = Shape{ItemBytes: 21, OrderBytes: 32}
 
 // A state is one version of the modelled user's data.
 type state struct {
@@ -64,7 +64,7 @@ func (m *model) apply(op *Operation, payload []byte) (version int) {
 
 func (m *model) answer(op *Operation, reply *driver.Reply, version int, inSession bool) {
 	m.later(10, func() {
-		if violation := m.account.End(op, reply, m.now, testSizes); violation != "" {
+		if violation := m.account.End(op, reply, m.now, testShape); violation != "" {
 			m.violations = append(m.violations, violation)
 		}
 		if inSession && reply.Status == driver.Answered && op.Session.AtLeast(m.session) {
@@ -83,7 +83,7 @@ func (m *model) request() {
 		m.write(op, inSession)
 		return
 	}
-	op.Level, op.Order = driver.Level(m.random.IntN(3)), m.account.AnyOrder(m.random.Uint32())
+	op.Level, op.Order = driver.Level(m.random.IntN(3)), m.account.AnyOrder(0, m.random.Uint32())
 	m.account.BeginRead(op, m.now)
 	oldest := slices.IndexFunc(m.history, func(s state) bool { return s.at >= m.now-StalenessBound }) - 1
 	if oldest < 0 || op.Level == driver.Strong {
@@ -107,7 +107,7 @@ func (m *model) request() {
 }
 
 func (m *model) write(op *Operation, inSession bool) {
-	payload := m.account.BeginWrite(op, m.now, testSizes, nil)
+	payload := m.account.BeginWrite(op, m.now, testShape, nil)
 	m.later(10, func() {
 		fate := m.random.IntN(60)
 		if op.InDoubt = fate < 2; fate == 0 || fate == 1 && !op.Kind.IsPayment() {
@@ -125,9 +125,9 @@ func (m *model) write(op *Operation, inSession bool) {
 
 func simulate(seed uint64, cheat int) []Violation {
 	var load driver.Request
-	FillLoad(&load, seed, testSizes)
+	FillLoad(&load, seed, testShape)
 	m := &model{
-		random: rand.New(rand.NewPCG(seed, 0)), account: LoadedAccount(seed), agenda: map[time.Duration][]func(){}, cheat: cheat,
+		random: rand.New(rand.NewPCG(seed, 0)), account: LoadedAccount(seed, testShape), agenda: map[time.Duration][]func(){}, cheat: cheat,
 		history: []state{{longAgo, maps.Collect(slices.All(load.Items)), map[uint32][]byte{0: load.Payload}, driver.TopUpAmount}},
 	}
 	for gap := 1 + int(seed%30); m.now < 30*time.Second; m.now += step {
@@ -168,7 +168,7 @@ func TestCatchesReadsThatAreOneVersionTooOld(t *testing.T) {
 }
 
 func TestEveryByteOfAPayloadIsChecked(t *testing.T) {
-	payload := appendPayload(nil, testSizes.ItemBytes, 1, 2, 3)
+	payload := appendPayload(nil, testShape.ItemBytes, 1, 2, 3)
 	if serial, ok := readPayload(payload, len(payload), 1, 2); !ok || serial != 3 {
 		t.Fatalf("read back %d, %v", serial, ok)
 	}

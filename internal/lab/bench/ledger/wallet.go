@@ -15,7 +15,7 @@ type wallet struct {
 	recent    []payment // confirmed, but perhaps not yet owed to every read
 	regions   uint8     // covers the regions of the recent payments
 
-	firstOrder  uint32   // 0 if the preload stored an order, which has that number
+	firstOrder  uint32   // 0, unless the preload stored none
 	lastOrder   uint32   // the highest number given out
 	unconfirmed []uint32 // order numbers, ascending
 }
@@ -26,16 +26,17 @@ type payment struct {
 	order uint32
 }
 
-// AnyOrder returns the number of a confirmed order, chosen by draw, or else 0.
-func (a *Account) AnyOrder(draw uint32) uint32 {
+// AnyOrder returns the number of a confirmed order from oldest on, chosen by
+// draw, or else of one that does not exist.
+func (a *Account) AnyOrder(oldest, draw uint32) uint32 {
 	w := &a.wallet
-	if w.lastOrder < w.firstOrder {
-		return 0
+	if oldest = max(oldest, w.firstOrder); w.lastOrder < oldest {
+		return w.lastOrder
 	}
-	return w.confirmedOrder(w.firstOrder + draw%(w.lastOrder-w.firstOrder+1))
+	return w.confirmedOrder(oldest + draw%(w.lastOrder-oldest+1))
 }
 
-// LastOrder returns the number of the latest confirmed order, or else 0.
+// LastOrder returns the number of the latest confirmed order, if there is any.
 func (a *Account) LastOrder() uint32 { return a.wallet.confirmedOrder(a.wallet.lastOrder) }
 
 // confirmedOrder returns the last confirmed order's number up to the given one.

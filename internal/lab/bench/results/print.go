@@ -17,6 +17,8 @@ func (r *Report) Print(out io.Writer) error {
 	text.line("\n%s: %d users, %.0f operations a second answered over %g s\n", r.Workload, r.Users, r.OpsPerSecond, r.Seconds)
 	r.printWaits(&text)
 	r.printChecks(&text)
+	r.printEvents(&text)
+	r.printWork(&text)
 	r.printCosts(&text)
 	for _, failure := range r.Failures {
 		text.line("FAIL: %s", failure)
@@ -82,6 +84,30 @@ func (p *page) counts(counts map[string]int64) {
 	for _, name := range slices.Sorted(maps.Keys(counts)) {
 		p.line("  %12d   %q", counts[name], name)
 	}
+}
+
+func (r *Report) printEvents(p *page) {
+	events := []string{fmt.Sprint(r.Unknown, " attempts of unknown outcome")}
+	for _, counter := range eventCounters {
+		if total, known := r.ServerTotals[counter]; known {
+			events = append(events, fmt.Sprintf("%.0f %s", total, counter))
+		}
+	}
+	p.line("events           %s", strings.Join(events, ", "))
+}
+
+func (r *Report) printWork(p *page) {
+	if len(r.PerOperation) == 0 {
+		return
+	}
+	perSecond, perWrite := r.ServerTotals.per(r.Seconds), r.ServerTotals.per(float64(r.Writes.Count-r.Writes.Refused))
+	p.line("\n%-28s %12s %14s %14s", "all servers", "a second", "an operation", "a write")
+	for _, counter := range workCounters {
+		if perOperation, known := r.PerOperation[counter]; known {
+			p.line("%-28s %12.0f %14.3f %14.2f", counter, perSecond[counter], perOperation, perWrite[counter])
+		}
+	}
+	p.line("")
 }
 
 func (r *Report) printCosts(p *page) {

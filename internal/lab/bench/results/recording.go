@@ -16,7 +16,7 @@ import (
 )
 
 // Format is the version of a Recording's JSON.
-const Format = 1
+const Format = 2
 
 // MaxExamples bounds the wrong answers that are described, and the causes of
 // failure that are told apart.
@@ -58,22 +58,6 @@ type Second struct {
 	Disturbed bool `json:"disturbed,omitempty"`
 }
 
-// Usage is what the servers have used since the measurement began.
-type Usage struct {
-	CPUSeconds float64 `json:"cpu_s"`
-	// Unseen says that no server could be observed, so CPUSeconds is out of date.
-	Unseen bool `json:"unseen,omitempty"`
-	// These two are not cumulative: the memory of all servers, and of the largest.
-	RSSBytes     int64 `json:"rss_bytes"`
-	NodeRSSBytes int64 `json:"node_rss_bytes"`
-}
-
-// Mobility counts what the servers did to follow users.
-type Mobility struct {
-	Moves int64 `json:"moves"`
-	Hops  int64 `json:"hops"` // of writes, between regions
-}
-
 // A Recovery times the return to service after a fault began, and after it
 // ended. A time is nil if that was not seen to happen.
 type Recovery struct {
@@ -94,6 +78,7 @@ type Part struct {
 // Counts are the totals that a generator keeps besides its histograms.
 type Counts struct {
 	Retries    int64            `json:"retries"`
+	Unknown    int64            `json:"unknown"` // attempts that ended in doubt
 	Trips      int64            `json:"trips"`
 	Audited    int64            `json:"audit_reads"`
 	Unaudited  int64            `json:"audit_reads_refused"`
@@ -122,6 +107,7 @@ func tally(counts *map[string]int64, name string, n int64) {
 // Add adds other's counts.
 func (c *Counts) Add(other Counts) {
 	c.Retries += other.Retries
+	c.Unknown += other.Unknown
 	c.Trips += other.Trips
 	c.Audited += other.Audited
 	c.Unaudited += other.Unaudited
@@ -151,7 +137,7 @@ type Recording struct {
 
 	// One generator of a run watches the servers, and fills these in.
 	Usage      []Usage    `json:"usage,omitempty"` // at the end of each second
-	Mobility   *Mobility  `json:"mobility,omitempty"`
+	Totals     Totals     `json:"server_totals,omitempty"`
 	Recoveries []Recovery `json:"recoveries,omitempty"`
 }
 
@@ -250,7 +236,7 @@ func (r *Recording) Merge(other *Recording) error {
 	r.Add(other.Counts)
 	r.GeneratorCPUSeconds += other.GeneratorCPUSeconds
 	if other.Usage != nil || other.Recoveries != nil {
-		r.Usage, r.Mobility, r.Recoveries = other.Usage, other.Mobility, other.Recoveries
+		r.Usage, r.Totals, r.Recoveries = other.Usage, other.Totals, other.Recoveries
 	}
 	return nil
 }

@@ -37,6 +37,8 @@ type Report struct {
 	PeakNodeRSSBytes int64    `json:"peak_node_rss_bytes,omitempty"`
 	MovesPerTrip     *float64 `json:"moves_per_trip,omitempty"`
 	HopsPerWrite     *float64 `json:"hops_per_write,omitempty"`
+	ServerTotals     Totals   `json:"server_totals,omitempty"`
+	PerOperation     Totals   `json:"per_operation,omitempty"`
 
 	Series []Point `json:"series"`
 }
@@ -166,17 +168,18 @@ func (r *Recording) reportServers(report *Report) {
 	if last.Unseen {
 		return
 	}
-	report.ServerCores = last.CPUSeconds / report.Seconds
+	report.ServerCores, report.ServerTotals = last.CPUSeconds/report.Seconds, r.Totals
 	if !r.Complete() {
 		return // the servers also worked for the other generators
 	}
 	if report.ServerCores > 0 {
 		report.OpsPerCoreSecond = math.Round(report.OpsPerSecond / report.ServerCores)
 	}
-	if r.Mobility != nil && r.Trips > 0 {
-		report.MovesPerTrip = new(float64(r.Mobility.Moves) / float64(r.Trips))
+	report.PerOperation = r.Totals.per(report.OpsPerSecond * report.Seconds)
+	if moves, known := r.Totals[Moves]; known && r.Trips > 0 {
+		report.MovesPerTrip = new(moves / float64(r.Trips))
 	}
-	if r.Mobility != nil && report.Writes.Count > 0 {
-		report.HopsPerWrite = new(float64(r.Mobility.Hops) / float64(report.Writes.Count))
+	if hops, known := r.Totals[Hops]; known && report.Writes.Count > 0 {
+		report.HopsPerWrite = new(hops / float64(report.Writes.Count))
 	}
 }
