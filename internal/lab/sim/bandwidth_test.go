@@ -6,6 +6,7 @@ import (
 )
 
 func TestBusySocketsShareAPipe(t *testing.T) {
+	t.Parallel()
 	w := &world{}
 	p, crossed := &pipe{caps: []int{1_000_000}}, map[string]time.Duration{}
 	send := func(name string, s *socket, bytes int) {

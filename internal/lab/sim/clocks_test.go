@@ -32,6 +32,7 @@ func (w *world) expectClock(p *process, trouble string) {
 // A clock that is 2 hours fast would delete the key, and one that is 50 hours fast would
 // forget the ONCE id. A slow one would store deadlines that others find long past.
 func TestOneWrongClockExpiresNothingEarly(t *testing.T) {
+	t.Parallel()
 	for _, skew := range []time.Duration{2 * time.Hour, 50 * time.Hour, -2 * time.Hour, -50 * time.Hour, 20 * year} {
 		for _, restart := range []bool{true, false} {
 			t.Run(fmt.Sprintf("%v,restart=%v", skew, restart), func(t *testing.T) {
@@ -74,6 +75,7 @@ func TestOneWrongClockExpiresNothingEarly(t *testing.T) {
 }
 
 func TestKeysStillExpireUnderAWrongClock(t *testing.T) {
+	t.Parallel()
 	play(t, func(w *world) {
 		home := w.leader(usWest)
 		w.setClock(home, -20*year)
@@ -85,6 +87,7 @@ func TestKeysStillExpireUnderAWrongClock(t *testing.T) {
 
 // Another region's clock decides between the two.
 func TestTwoMembersDisagreeOnTheTime(t *testing.T) {
+	t.Parallel()
 	for _, skew := range []time.Duration{50 * time.Hour, -50 * time.Hour} {
 		for wrong := range 2 {
 			playOn(t, referenceLayout(), 1, func(w *world) {
@@ -106,6 +109,7 @@ func TestTwoMembersDisagreeOnTheTime(t *testing.T) {
 }
 
 func TestANodeThatHearsNoOtherDoesNotKnowTheTime(t *testing.T) {
+	t.Parallel()
 	play(t, func(w *world) {
 		p := w.leader(usWest)
 		heal := w.cut([]*process{p}, inward, w.processes)
@@ -119,6 +123,7 @@ func TestANodeThatHearsNoOtherDoesNotKnowTheTime(t *testing.T) {
 }
 
 func TestOnlyCallsThatNeedTheTimeWaitForIt(t *testing.T) {
+	t.Parallel()
 	play(t, func(w *world) {
 		home := w.leader(usWest)
 		home.ignores = func(e host.Event) bool {
@@ -139,6 +144,7 @@ func TestOnlyCallsThatNeedTheTimeWaitForIt(t *testing.T) {
 
 // Every node's leases are void each time, and no promise may end early.
 func TestSettingClocksForwardFailsNoCall(t *testing.T) {
+	t.Parallel()
 	play(t, func(w *world) {
 		local := w.probe(w.gateway(usWest), w.homed(usWest, "user"), true)
 		visitor := w.probe(w.gateway(euNorth), w.homed(usEast, "user"), true)
@@ -157,6 +163,7 @@ func TestSettingClocksForwardFailsNoCall(t *testing.T) {
 
 // Its leases are voided sooner than it can renew them, so it is of no use as a leader.
 func TestALeaderWhoseClockKeepsJumpingStepsAside(t *testing.T) {
+	t.Parallel()
 	for _, interval := range []time.Duration{2 * millisecond, 20 * millisecond, 100 * millisecond} {
 		play(t, func(w *world) {
 			home, over := w.leader(usWest), false
@@ -184,6 +191,7 @@ func TestALeaderWhoseClockKeepsJumpingStepsAside(t *testing.T) {
 // The leader is cut off, and reads on under its leases. Those who granted them must
 // wait them out, however far their wall clocks jump.
 func TestAClockSetForwardEndsNoPromiseEarly(t *testing.T) {
+	t.Parallel()
 	play(t, func(w *world) {
 		partition, home := w.homed(usWest, "user"), w.leader(usWest)
 		w.must(w.write(home, partition))
@@ -240,6 +248,7 @@ func (w *world) readOnWaking(running clockSet, others []*process, via topology.R
 }
 
 func TestSuspendedClock(t *testing.T) {
+	t.Parallel()
 	levels := []history.Level{history.Bounded, history.Session, history.Strong}
 	for name, running := range map[string]clockSet{"boot": bootClock, "wall": wallClock, "both": bootClock | wallClock} {
 		t.Run(name, func(t *testing.T) {
@@ -250,10 +259,12 @@ func TestSuspendedClock(t *testing.T) {
 }
 
 func TestAStrongReadOutlivesClocksThatAllStoodStill(t *testing.T) {
+	t.Parallel()
 	play(t, func(w *world) { w.readOnWaking(noClock, nil, usWest, history.Strong) })
 }
 
 func TestAStrongReadCostsOneTripWithinTheRegion(t *testing.T) {
+	t.Parallel()
 	play(t, func(w *world) {
 		partition, home := w.homed(usWest, "user"), w.leader(usWest)
 		w.must(w.write(home, partition))
@@ -273,6 +284,7 @@ func TestAStrongReadCostsOneTripWithinTheRegion(t *testing.T) {
 // A write keeps its deadline through a suspension, and so goes on to the next owner. The
 // position that the first gave it was never final, and must stay out of its token.
 func TestAWriteThatRunsAgainLeavesNoTraceInItsToken(t *testing.T) {
+	t.Parallel()
 	play(t, func(w *world) {
 		partition, home, s := w.homed(usWest, "user"), w.leader(usWest), w.newSession()
 		heal := w.isolate(usWest, bothWays)
@@ -293,6 +305,7 @@ func TestAWriteThatRunsAgainLeavesNoTraceInItsToken(t *testing.T) {
 
 // The first write waits in the suspended leader's socket, while its connection goes on.
 func TestASuspendedLeaderRunsNoWriteLate(t *testing.T) {
+	t.Parallel()
 	play(t, func(w *world) {
 		partition := w.homed(usEast, "user")
 		write := w.connect(w.gateway(usWest), partition)
@@ -309,6 +322,7 @@ func TestASuspendedLeaderRunsNoWriteLate(t *testing.T) {
 // Seed 2315361. Only the wall clock runs on while a leader is suspended, and it is set back
 // meanwhile. No clock has gained on the monotonic one, so the leader keeps its leases.
 func TestWallClockSetBackDuringASuspension(t *testing.T) {
+	t.Parallel()
 	play(t, func(w *world) {
 		home := w.leader(usWest)
 		w.after(2*second, func() { w.setClock(home, -2*time.Hour) })

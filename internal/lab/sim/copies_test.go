@@ -53,6 +53,7 @@ func (w *world) awaitReady(region topology.Region) {
 // The source let go of the entries after its snapshot while that was on its way, so the
 // copy was made again and again.
 func TestCopyOutlastsTheLog(t *testing.T) {
+	t.Parallel()
 	playOn(t, crampedLayout(), 2, func(w *world) {
 		w.populate(2500)
 		busy := w.probe(w.gateway(usWest), w.homed(usWest, "busy"), false)
@@ -66,6 +67,7 @@ func TestCopyOutlastsTheLog(t *testing.T) {
 }
 
 func TestRebuildOutlastsTheLog(t *testing.T) {
+	t.Parallel()
 	playOn(t, crampedLayout(), 2, func(w *world) {
 		source := w.leader(usEast)
 		copier := others(w.nodesIn(usEast), source)[:1]
@@ -81,6 +83,7 @@ func TestRebuildOutlastsTheLog(t *testing.T) {
 }
 
 func TestCopyGoesOnWhereItStopped(t *testing.T) {
+	t.Parallel()
 	for name, interrupt := range map[string]func(*world) (end func()){
 		"the region is cut off": func(w *world) func() { return w.isolate(usEast, bothWays) },
 		"its link is cut":       func(w *world) func() { return w.split(usEast, usWest, bothWays) },
@@ -107,6 +110,7 @@ func TestCopyGoesOnWhereItStopped(t *testing.T) {
 }
 
 func TestCopyLeavesASourceThatHasDied(t *testing.T) {
+	t.Parallel()
 	playOn(t, crampedLayout(), 2, func(w *world) {
 		w.halfCopied(w.nodesIn(usEast)...)
 		w.kill(w.nodesIn(usWest)...)
@@ -116,6 +120,7 @@ func TestCopyLeavesASourceThatHasDied(t *testing.T) {
 }
 
 func TestStalledCopyDoesNotHoldTheLogForEver(t *testing.T) {
+	t.Parallel()
 	playOn(t, crampedLayout(), 1, func(w *world) {
 		w.halfCopied(w.nodesIn(usEast)...)
 		w.kill(w.nodesIn(usEast)...)
@@ -131,6 +136,7 @@ func TestStalledCopyDoesNotHoldTheLogForEver(t *testing.T) {
 }
 
 func TestRegionsCellsTakeTurnsToCopy(t *testing.T) {
+	t.Parallel()
 	l := crampedLayout()
 	l.nodesPerRegion, l.shards, l.limits.ChunkBytes = 6, 12, 16<<10
 	playOn(t, l, 1, func(w *world) {
@@ -153,6 +159,7 @@ func TestRegionsCellsTakeTurnsToCopy(t *testing.T) {
 
 // Whatever had not come within a second used to be asked for again, by every cell at once.
 func TestRegionCatchesUpOverSlowLinksWithoutWaste(t *testing.T) {
+	t.Parallel()
 	const partitions, partitionBytes, rate = 1500, 10_000, 500_000
 	for name, c := range map[string]struct{ segmentBytes, loads, links int }{
 		"by copies": {64 << 10, 3 * 24, 3},
@@ -199,6 +206,7 @@ func TestRegionCatchesUpOverSlowLinksWithoutWaste(t *testing.T) {
 }
 
 func TestFinishedCopyHoldsNoLog(t *testing.T) {
+	t.Parallel()
 	playOn(t, crampedLayout(), 1, func(w *world) {
 		w.halfCopied(w.nodesIn(usEast)...)
 		w.awaitReady(usEast)
@@ -215,6 +223,7 @@ func TestFinishedCopyHoldsNoLog(t *testing.T) {
 
 // It fetched every lane from the nearest region, whose link was slower than their writes.
 func TestRegionCatchesUpWhileWritesTakeHalfOfEachLink(t *testing.T) {
+	t.Parallel()
 	const rate, writeBytes = 500_000, 5000
 	l := referenceLayout()
 	l.shards, l.segmentBytes = 3, 64<<20

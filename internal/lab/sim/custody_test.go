@@ -9,6 +9,7 @@ import (
 
 // A nemesis that was too shy would leave the rule untested, and no seed would say so.
 func TestAnyOneHolderOfAWriteLetsTheOthersBeDestroyed(t *testing.T) {
+	t.Parallel()
 	play(t, func(w *world) {
 		west, east := w.nodesIn(usWest), w.nodesIn(usEast)
 		w.freeze(west[2])
@@ -32,6 +33,7 @@ func TestAnyOneHolderOfAWriteLetsTheOthersBeDestroyed(t *testing.T) {
 }
 
 func TestAWriteThatOnlyItsHomeHasNeedsNoHolder(t *testing.T) {
+	t.Parallel()
 	play(t, func(w *world) {
 		w.isolate(usWest, outward)
 		before := w.last(usWest, usWest)
@@ -43,6 +45,7 @@ func TestAWriteThatOnlyItsHomeHasNeedsNoHolder(t *testing.T) {
 }
 
 func TestNoDiskOfACellInDoubtHoldsWhatItHasFetched(t *testing.T) {
+	t.Parallel()
 	play(t, func(w *world) {
 		w.must(w.write(w.gateway(usWest), w.homed(usWest, "user")))
 		w.wipe(w.nodesIn(usEast)...)()
@@ -63,6 +66,7 @@ func TestNoDiskOfACellInDoubtHoldsWhatItHasFetched(t *testing.T) {
 // Seeds 69070 and 115603, which are the nemesis's mistake. It destroys a write's only copy
 // while that write is on its way to a region that it has declared lost, which then applies it.
 func TestWriteOnItsWayToARegionThatWasDeclaredLost(t *testing.T) {
+	t.Parallel()
 	play(t, func(w *world) {
 		n := &nemesis{world: w}
 		w.expect(n.forsake(w.nodesIn(usEast)...), "us-east may not be declared lost")

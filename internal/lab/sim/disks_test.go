@@ -11,6 +11,7 @@ import (
 )
 
 func TestNoWriteIsConfirmedWithoutAQuorumAndAPartner(t *testing.T) {
+	t.Parallel()
 	followers := func(w *world, region topology.Region) []*process {
 		leader := w.leader(region)
 		return slices.DeleteFunc(slices.Clone(w.nodesIn(region)), func(p *process) bool { return p == leader })
@@ -41,6 +42,7 @@ func TestNoWriteIsConfirmedWithoutAQuorumAndAPartner(t *testing.T) {
 }
 
 func TestConfirmedWritesSurviveAPowerCutEverywhere(t *testing.T) {
+	t.Parallel()
 	slow := referenceLayout()
 	slow.diskTime = 20 * millisecond
 	playOn(t, slow, 10, func(w *world) {
@@ -75,6 +77,7 @@ func (w *world) askAll(processes []*process, last *request) {
 }
 
 func TestOldDisksGiveNoOldAnswers(t *testing.T) {
+	t.Parallel()
 	for name, nodes := range map[string]int{"a node": 1, "a region": 3} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -96,6 +99,7 @@ func TestOldDisksGiveNoOldAnswers(t *testing.T) {
 // The cell's only sure copy of a write is on a leader that has gone silent. The
 // member that forgot the write must not help the one that never had it.
 func TestOldDiskDoesNotOutvoteTheOnlyCopy(t *testing.T) {
+	t.Parallel()
 	play(t, func(w *world) {
 		nodes, partition := w.nodesIn(usEast), w.homed(usEast, "user")
 		restore := w.backUp()
@@ -112,6 +116,7 @@ func TestOldDiskDoesNotOutvoteTheOnlyCopy(t *testing.T) {
 }
 
 func TestCellThatMayHaveForgottenWaitsForADarkRegion(t *testing.T) {
+	t.Parallel()
 	waiting := func(w *world) string { return w.leader(usEast).cells()[0].Status().Waiting }
 	t.Run("but not if its members show that they forgot nothing", func(t *testing.T) {
 		play(t, func(w *world) {

@@ -15,6 +15,7 @@ import (
 // later version of the members. Two of those are no quorum of the ones that took a write.
 // Only us-east loses data, and no operator gives anything up.
 func TestMembersFromAForgottenHistory(t *testing.T) {
+	t.Parallel()
 	l := referenceLayout()
 	l.nodesPerRegion = 4
 	playOn(t, l, scriptSeeds, func(w *world) {
@@ -50,6 +51,7 @@ func TestMembersFromAForgottenHistory(t *testing.T) {
 // Two regions take a lane over, and forget it. They are later restored to that moment.
 // The third never loses anything, and holds both writes.
 func TestForgottenEpochReturns(t *testing.T) {
+	t.Parallel()
 	l := referenceLayout()
 	l.regions = 3
 	playOn(t, l, 12, func(w *world) {
@@ -84,6 +86,7 @@ func TestForgottenEpochReturns(t *testing.T) {
 // commits a deposed leader's tail, and applies the final entries in it. The member that had
 // overwritten that tail returns. The cell then lacks entries that it never served.
 func TestProvisionalGenerationAppliesAnOverwrittenTail(t *testing.T) {
+	t.Parallel()
 	play(t, func(w *world) {
 		old, restore := w.leader(usEast), w.backUp()
 		rest := others(w.nodesIn(usEast), old)

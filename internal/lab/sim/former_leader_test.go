@@ -5,6 +5,7 @@ import "testing"
 // A leader that has handed over announces nothing, and was taken for dead while it
 // waited to learn how a write had ended.
 func TestFormerLeaderGetsToFinishASlowWrite(t *testing.T) {
+	t.Parallel()
 	play(t, func(w *world) {
 		old, send := w.leader(euNorth), w.dial(w.gateway(euNorth), w.homed(euNorth, "user"))
 		w.must(send(aWrite))

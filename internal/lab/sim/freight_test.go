@@ -58,6 +58,7 @@ func (w *world) expectCarriedOnce(from, to topology.Region, bytes int, act func(
 }
 
 func TestAWriteThatNoLinkCanCarryIsRefused(t *testing.T) {
+	t.Parallel()
 	for _, c := range []struct {
 		bandwidth int
 		patience  time.Duration
@@ -76,6 +77,7 @@ func TestAWriteThatNoLinkCanCarryIsRefused(t *testing.T) {
 }
 
 func TestALargeWriteOnFastLinksNeedsNoWarmUp(t *testing.T) {
+	t.Parallel()
 	playOn(t, roomyLayout(), scriptSeeds, func(w *world) {
 		w.throttleAll(100_000_000)
 		w.amidNeighbours(200*millisecond, func() {
@@ -86,6 +88,7 @@ func TestALargeWriteOnFastLinksNeedsNoWarmUp(t *testing.T) {
 }
 
 func TestALargeWriteCrossesEachModestLinkOnce(t *testing.T) {
+	t.Parallel()
 	for _, to := range regions(usEast, euWest, euNorth) {
 		playOn(t, roomyLayout(), 1, func(w *world) {
 			w.throttleAll(5_000_000)
@@ -97,6 +100,7 @@ func TestALargeWriteCrossesEachModestLinkOnce(t *testing.T) {
 }
 
 func TestALargeWriteHoldsUpNoOtherShard(t *testing.T) {
+	t.Parallel()
 	l := roomyLayout()
 	l.shards = 4 // so that two have the same leaders
 	playOn(t, l, scriptSeeds, func(w *world) {
@@ -115,6 +119,7 @@ func TestALargeWriteHoldsUpNoOtherShard(t *testing.T) {
 }
 
 func TestOneSlowRegionRefusesNoWrite(t *testing.T) {
+	t.Parallel()
 	playOn(t, roomyLayout(), scriptSeeds, func(w *world) {
 		for _, region := range regions(usWest, euWest, euNorth) {
 			w.throttle(usEast, region, 2_000_000)
@@ -127,6 +132,7 @@ func TestOneSlowRegionRefusesNoWrite(t *testing.T) {
 }
 
 func TestALinkIsMeasuredAgain(t *testing.T) {
+	t.Parallel()
 	playOn(t, roomyLayout(), scriptSeeds, func(w *world) {
 		write := func() *request { return w.writeLarge(w.gateway(usWest), w.homed(usWest, "photo"), 8*megabyte) }
 		w.must(write())
@@ -140,6 +146,7 @@ func TestALinkIsMeasuredAgain(t *testing.T) {
 }
 
 func TestLargeWritesTakeTurnsAtALink(t *testing.T) {
+	t.Parallel()
 	playOn(t, roomyLayout(), scriptSeeds, func(w *world) {
 		w.throttleAll(5_000_000)
 		w.amidNeighbours(second, func() {
@@ -157,6 +164,7 @@ func TestLargeWritesTakeTurnsAtALink(t *testing.T) {
 }
 
 func TestALargeWriteOverANarrowLinkWithinItsRegion(t *testing.T) {
+	t.Parallel()
 	playOn(t, roomyLayout(), scriptSeeds, func(w *world) {
 		w.throttle(usWest, usWest, 10_000_000)
 		w.amidNeighbours(750*millisecond, func() {
@@ -167,6 +175,7 @@ func TestALargeWriteOverANarrowLinkWithinItsRegion(t *testing.T) {
 }
 
 func TestALargeWriteGoesToAFarHomeOnce(t *testing.T) {
+	t.Parallel()
 	playOn(t, roomyLayout(), scriptSeeds, func(w *world) {
 		w.throttleAll(5_000_000)
 		w.expectCarriedOnce(usEast, usWest, 2*megabyte, func() {
@@ -176,6 +185,7 @@ func TestALargeWriteGoesToAFarHomeOnce(t *testing.T) {
 }
 
 func TestALargeReplyIsSentOnceOrRefused(t *testing.T) {
+	t.Parallel()
 	playOn(t, roomyLayout(), scriptSeeds, func(w *world) {
 		small, large := w.homed(usWest, "photo"), w.homed(usWest, "film")
 		w.must(w.writeLarge(w.gateway(usWest), small, 3*megabyte))
@@ -190,6 +200,7 @@ func TestALargeReplyIsSentOnceOrRefused(t *testing.T) {
 }
 
 func TestALargeWriteDelaysNoRelayedBeacon(t *testing.T) {
+	t.Parallel()
 	playOn(t, roomyLayout(), scriptSeeds, func(w *world) {
 		w.apart(regions(usWest), bothWays, euWest, euNorth)
 		w.throttleAll(10_000_000)
@@ -200,6 +211,7 @@ func TestALargeWriteDelaysNoRelayedBeacon(t *testing.T) {
 }
 
 func TestALargeAppendThatWasLostIsRepeatedOnce(t *testing.T) {
+	t.Parallel()
 	playOn(t, roomyLayout(), scriptSeeds, func(w *world) {
 		w.throttle(usWest, usWest, 10_000_000)
 		leader := w.leader(usWest)

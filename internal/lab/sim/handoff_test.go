@@ -15,6 +15,7 @@ import (
 var handoffSteps = []time.Duration{0, 1, 2, 3, 4, 20, 31, 32, 33, 34, 35, 50, 62, 64, 66, 80, 91, 92, 93, 94, 96, 100, 115, 130, 150, 185}
 
 func TestDeathAtEachStepOfAHandoff(t *testing.T) {
+	t.Parallel()
 	victims := map[string]topology.Region{"old home": usWest, "old partner": usEast, "new home": euNorth, "new partner": euWest}
 	for name, victim := range victims {
 		t.Run(name, func(t *testing.T) {
@@ -44,6 +45,7 @@ func TestDeathAtEachStepOfAHandoff(t *testing.T) {
 }
 
 func TestWritesBehindAHandoffGoToTheNewHome(t *testing.T) {
+	t.Parallel()
 	play(t, func(w *world) {
 		partition := w.homed(usWest, "user")
 		w.move(w.gateway(usWest), partition, usEast)
@@ -55,6 +57,7 @@ func TestWritesBehindAHandoffGoToTheNewHome(t *testing.T) {
 
 // eu-north hears of the new home's write long before the handoff that it follows.
 func TestNewHomesWritesAreAppliedAfterTheHandoff(t *testing.T) {
+	t.Parallel()
 	play(t, func(w *world) {
 		partition := w.homed(usWest, "user")
 		w.must(w.write(w.gateway(usWest), partition))
@@ -71,6 +74,7 @@ func TestNewHomesWritesAreAppliedAfterTheHandoff(t *testing.T) {
 }
 
 func TestSessionReadsItsWritesInEveryRegionAtOnce(t *testing.T) {
+	t.Parallel()
 	play(t, func(w *world) {
 		s := w.newSession()
 		for from := range topology.Region(w.regions) {
@@ -85,6 +89,7 @@ func TestSessionReadsItsWritesInEveryRegionAtOnce(t *testing.T) {
 }
 
 func TestGatewayFrozenBeforeATakeoverAndManyMovesIsRight(t *testing.T) {
+	t.Parallel()
 	const partitions, rounds = 500, 200
 	playOn(t, referenceLayout(), 1, func(w *world) {
 		all := func(via *process, op history.Op) (requests []*request) {
@@ -123,6 +128,7 @@ func TestGatewayFrozenBeforeATakeoverAndManyMovesIsRight(t *testing.T) {
 }
 
 func TestCutOffRegionStopsServingReads(t *testing.T) {
+	t.Parallel()
 	play(t, func(w *world) {
 		partition := w.homed(usWest, "user")
 		w.isolate(euNorth, inward)
@@ -136,6 +142,7 @@ func TestCutOffRegionStopsServingReads(t *testing.T) {
 }
 
 func TestPausedLeaderWakesUpDeposed(t *testing.T) {
+	t.Parallel()
 	play(t, func(w *world) {
 		partition, old := w.homed(usWest, "user"), w.leader(usWest)
 		heal := w.cut([]*process{old}, inward, w.processes)

@@ -23,6 +23,7 @@ func (w *world) fill(region topology.Region, partitions int) {
 
 // The members that have data are no quorum until a copy of it is whole.
 func TestSlowRebuildOutlastsAGenerationWithoutALeader(t *testing.T) {
+	t.Parallel()
 	l := crampedLayout()
 	l.limits.ChunkBytes, l.diskTime, l.nodesPerRegion = 64, 20*millisecond, 4
 	for name, fault := range map[string]func(w *world, nodes []*process) (up []*process){
@@ -58,6 +59,7 @@ func TestSlowRebuildOutlastsAGenerationWithoutALeader(t *testing.T) {
 
 // A record of the order would keep the two members that never stopped from going on.
 func TestDrainDoesNotCostAWaitingCellItsMarks(t *testing.T) {
+	t.Parallel()
 	play(t, func(w *world) {
 		w.kill(w.nodesIn(euNorth)...)
 		w.run(5 * second)
@@ -76,6 +78,7 @@ func TestDrainDoesNotCostAWaitingCellItsMarks(t *testing.T) {
 // us-west is loading a copy from a region that has yet to hear that it was declared lost.
 // It is told between the two chunks, and gets the last before it has emptied itself.
 func TestDeclarationInterruptsALoad(t *testing.T) {
+	t.Parallel()
 	l := crampedLayout()
 	l.limits.ChunkBytes = 8 << 10
 	playOn(t, l, scriptSeeds, func(w *world) {
@@ -115,6 +118,7 @@ func TestDeclarationInterruptsALoad(t *testing.T) {
 
 // The late member's log would outrank any record of the order that the other two made.
 func TestDeclarationIsNotTakenUntilItWillHold(t *testing.T) {
+	t.Parallel()
 	play(t, func(w *world) {
 		partition, late := w.homed(usEast, "user"), w.leader(usEast)
 		w.must(w.write(w.gateway(usEast), partition))
@@ -142,6 +146,7 @@ func TestDeclarationIsNotTakenUntilItWillHold(t *testing.T) {
 // us-west declares us-east lost, and goes dark before anyone has heard. It is then
 // declared lost itself, and its word must go with its data.
 func TestRegionThatWasDeclaredLostDeclaresNoOther(t *testing.T) {
+	t.Parallel()
 	play(t, func(w *world) {
 		partition := w.homed(usEast, "user")
 		back := w.isolate(usWest, bothWays)
@@ -162,6 +167,7 @@ func TestRegionThatWasDeclaredLostDeclaresNoOther(t *testing.T) {
 // Two members only ever crash. One of them misses the bootstrap that lists it, and cannot
 // hear the third, which has rebooted.
 func TestFounderThatMissedAnIntactBootstrapFormsAgain(t *testing.T) {
+	t.Parallel()
 	play(t, func(w *world) {
 		nodes := w.nodesIn(usEast)
 		w.kill(w.nodesIn(euNorth)...)
@@ -183,6 +189,7 @@ func TestFounderThatMissedAnIntactBootstrapFormsAgain(t *testing.T) {
 // The member that was paused cannot hear the new leader, so only a follower can tell it
 // of the new generation. Those two have never stopped.
 func TestMemberLearnsOfALaterGenerationFromAFollower(t *testing.T) {
+	t.Parallel()
 	play(t, func(w *world) {
 		nodes := w.nodesIn(usEast)
 		w.kill(w.nodesIn(euNorth)...)
@@ -199,6 +206,7 @@ func TestMemberLearnsOfALaterGenerationFromAFollower(t *testing.T) {
 
 // A sync outlasts a campaign, but is too quick to count as stalled.
 func TestCellWithSlowDisksElectsALeader(t *testing.T) {
+	t.Parallel()
 	play(t, func(w *world) {
 		healthy := w.diskTime
 		w.diskTime = 300 * millisecond
@@ -216,6 +224,7 @@ func (w *world) declareLost(p *process) {
 
 // The backup is from a recovery that went on without the node. That node has returned since.
 func TestOldDisksBringBackNoDeclarationOfANode(t *testing.T) {
+	t.Parallel()
 	play(t, func(w *world) {
 		partition, nodes := w.homed(usWest, "user"), w.nodesIn(usEast)
 		w.must(w.write(w.gateway(usWest), partition))
@@ -250,6 +259,7 @@ func TestOldDisksBringBackNoDeclarationOfANode(t *testing.T) {
 // The node was declared lost long ago, and is a member again. Its cell has since been
 // emptied, so only an old disk knows of the declaration.
 func TestOldDiskDisownsNoMemberThatHasReturned(t *testing.T) {
+	t.Parallel()
 	play(t, func(w *world) {
 		partition, nodes := w.homed(usWest, "user"), w.nodesIn(usEast)
 		settle := func() {
@@ -280,6 +290,7 @@ func TestOldDiskDisownsNoMemberThatHasReturned(t *testing.T) {
 
 // The member that rebooted leads. Of the two that only crashed, it cannot hear one.
 func TestFounderThatItsLeaderCannotHearFormsAgain(t *testing.T) {
+	t.Parallel()
 	play(t, func(w *world) {
 		nodes := w.nodesIn(usEast)
 		w.kill(w.nodesIn(euNorth)...)

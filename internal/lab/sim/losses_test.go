@@ -57,6 +57,7 @@ func (w *world) expectNext(region topology.Region, partition string, writes int)
 // No disk is lost. A leader applies a write ahead of its followers, and its cell
 // then loads a copy that suits the next leader but is older than that write.
 func TestLoadedCopyIsOlderThanAFormerLeader(t *testing.T) {
+	t.Parallel()
 	playOn(t, crampedLayout(), 10, func(w *world) {
 		partition := w.homed(usWest, "user")
 		w.must(w.write(w.gateway(usWest), partition))
@@ -125,6 +126,7 @@ func (w *world) stillborn(stop stop) (back func()) {
 }
 
 func TestStillbornGenerationErasesCommittedEntries(t *testing.T) {
+	t.Parallel()
 	t.Run("and the other region is lost", func(t *testing.T) {
 		eitherWay(t, 10, func(w *world, stop stop) {
 			partition := w.homed(usWest, "user")
@@ -165,6 +167,7 @@ func TestStillbornGenerationErasesCommittedEntries(t *testing.T) {
 // Two members come back empty, and form the cell in a generation below the one that the
 // third still has. No other region loses anything, or is given up on.
 func TestReformedGenerationLosesToTheOldOne(t *testing.T) {
+	t.Parallel()
 	for _, late := range []time.Duration{3050 * millisecond, 3150 * millisecond, 3300 * millisecond, 6 * second} {
 		t.Run(fmt.Sprint("third member ", late, " late"), func(t *testing.T) {
 			eitherWay(t, 10, func(w *world, stop stop) {
@@ -220,6 +223,7 @@ func (w *world) strandInAPausedNode(stop stop, partition string) (holder *proces
 }
 
 func TestTwoCellsInDoubtVouchForEachOther(t *testing.T) {
+	t.Parallel()
 	eitherWay(t, 5, func(w *world, stop stop) {
 		partition := w.homed(usWest, "user")
 		holder, resume := w.strandInAPausedNode(stop, partition)
@@ -235,6 +239,7 @@ func TestTwoCellsInDoubtVouchForEachOther(t *testing.T) {
 // The same with no region lost: two of the write's four disks are emptied, and
 // the other two are paused.
 func TestOneEmptyDiskInEachOfTwoCells(t *testing.T) {
+	t.Parallel()
 	eitherWay(t, 5, func(w *world, stop stop) {
 		partition := w.homed(usWest, "user")
 		w.must(w.write(w.gateway(usWest), partition))
@@ -258,6 +263,7 @@ func TestOneEmptyDiskInEachOfTwoCells(t *testing.T) {
 
 // Restarted disks used to be believed after 3 s.
 func TestDarkShortcut(t *testing.T) {
+	t.Parallel()
 	for _, old := range []int{3, 2} {
 		t.Run(fmt.Sprint(old, " old disks"), func(t *testing.T) {
 			eitherWay(t, 5, func(w *world, stop stop) {
@@ -290,6 +296,7 @@ func (w *world) expectServed(via *process, partition string) {
 
 // Another region's nodes restart with all their data, the last 4 s late.
 func TestStaggeredRebootWhileARegionIsDark(t *testing.T) {
+	t.Parallel()
 	stagger := func(w *world, stop stop) {
 		w.kill(w.nodesIn(euNorth)...)
 		w.run(5 * second)
@@ -321,6 +328,7 @@ func TestStaggeredRebootWhileARegionIsDark(t *testing.T) {
 
 // One follower restarts while the other is paused for 4 s. The leader never stops.
 func TestOneRestartAndOnePauseWhileARegionIsDark(t *testing.T) {
+	t.Parallel()
 	eitherWay(t, scriptSeeds, func(w *world, stop stop) {
 		w.kill(w.nodesIn(euNorth)...)
 		w.run(5 * second)
@@ -335,6 +343,7 @@ func TestOneRestartAndOnePauseWhileARegionIsDark(t *testing.T) {
 }
 
 func TestRebootBesideADeadNodeNeedsNoOperator(t *testing.T) {
+	t.Parallel()
 	play(t, func(w *world) {
 		partition, nodes := w.homed(usEast, "user"), w.nodesIn(usEast)
 		w.must(w.write(w.gateway(usEast), partition))
@@ -349,6 +358,7 @@ func TestRebootBesideADeadNodeNeedsNoOperator(t *testing.T) {
 // The late nodes led, so their logs are the best. The others have waited in a generation of
 // their own, and give it up without copying any data.
 func TestPowerCutWithLateNodesCostsNoRebuild(t *testing.T) {
+	t.Parallel()
 	play(t, func(w *world) {
 		probers := w.probeAll(0)
 		w.run(second)
@@ -373,6 +383,7 @@ func TestPowerCutWithLateNodesCostsNoRebuild(t *testing.T) {
 const outranked = "discarding the replica's data, which is from a generation that the cell has given up"
 
 func TestVouchingIsRefusedForDisksThatAreKnownToBeOld(t *testing.T) {
+	t.Parallel()
 	play(t, func(w *world) {
 		partition, restore := w.homed(usEast, "user"), w.backUp()
 		w.must(w.write(w.gateway(usEast), partition))
@@ -388,6 +399,7 @@ func TestVouchingIsRefusedForDisksThatAreKnownToBeOld(t *testing.T) {
 
 // Its log is the best, but it cannot lead.
 func TestCellFormsWithoutAMemberWhoseDiskIsFrozen(t *testing.T) {
+	t.Parallel()
 	eitherWay(t, scriptSeeds, func(w *world, stop stop) {
 		leader := w.leader(usEast)
 		rest := others(w.nodesIn(usEast), leader)
@@ -404,6 +416,7 @@ func TestCellFormsWithoutAMemberWhoseDiskIsFrozen(t *testing.T) {
 // The cell has just replaced a founder, which the directory has yet to record. All the
 // founders then lose their disks, and so does the partner. The write is on the new member.
 func TestFoundersWaitForTheNodeThatTheCellWasMovingTo(t *testing.T) {
+	t.Parallel()
 	playRoomy(t, func(w *world, founders, spares []*process) {
 		partition := w.homed(usWest, "user")
 		w.must(w.write(w.gateway(usWest), partition))

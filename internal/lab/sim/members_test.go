@@ -47,6 +47,7 @@ func (w *world) evacuate(founders, spares []*process) {
 }
 
 func TestACellMovesWithoutARefusal(t *testing.T) {
+	t.Parallel()
 	playRoomy(t, func(w *world, founders, spares []*process) {
 		p := w.probe(w.gateway(usEast), w.homed(usEast, "user"), true)
 		w.evacuate(founders, spares)
@@ -67,6 +68,7 @@ func TestACellMovesWithoutARefusal(t *testing.T) {
 // The founders can reach neither the cell's members nor any copy of the directory,
 // so only the other regions' cells can stop them.
 func TestFormerMembersCannotFoundTheCellAgain(t *testing.T) {
+	t.Parallel()
 	for _, old := range []bool{false, true} {
 		playRoomy(t, func(w *world, founders, spares []*process) {
 			lose := w.wipe
@@ -102,6 +104,7 @@ func TestFormerMembersCannotFoundTheCellAgain(t *testing.T) {
 }
 
 func TestARegionThatHasMovedComesBackFromNothing(t *testing.T) {
+	t.Parallel()
 	playRoomy(t, func(w *world, founders, spares []*process) {
 		partition := w.homed(usEast, "user")
 		w.evacuate(founders, spares)
@@ -114,6 +117,7 @@ func TestARegionThatHasMovedComesBackFromNothing(t *testing.T) {
 }
 
 func TestADeadNodeIsReplacedAndRetiresOnItsReturn(t *testing.T) {
+	t.Parallel()
 	playRoomy(t, func(w *world, founders, spares []*process) {
 		restart := w.kill(founders[0])
 		w.run(4 * second)
@@ -126,6 +130,7 @@ func TestADeadNodeIsReplacedAndRetiresOnItsReturn(t *testing.T) {
 }
 
 func TestNoNodeIsReplacedInARegionThatIsCutOff(t *testing.T) {
+	t.Parallel()
 	playRoomy(t, func(w *world, founders, spares []*process) {
 		heal, restart := w.isolate(usEast, bothWays), w.kill(founders[0])
 		w.run(20 * second)
@@ -137,6 +142,7 @@ func TestNoNodeIsReplacedInARegionThatIsCutOff(t *testing.T) {
 }
 
 func TestEveryProcessKnowsTheLeader(t *testing.T) {
+	t.Parallel()
 	playRoomy(t, func(w *world, _, _ []*process) {
 		expectLeader := func(want topology.NodeID) {
 			for _, p := range w.in(usEast) {
@@ -158,6 +164,7 @@ func TestEveryProcessKnowsTheLeader(t *testing.T) {
 // Nothing tells the other regions that a founder was replaced, so they let it and
 // another recover. The real members then lack what those two have confirmed.
 func TestMembersThatWereSupplantedRecoverBeforeTheyAct(t *testing.T) {
+	t.Parallel()
 	playRoomy(t, func(w *world, founders, spares []*process) {
 		partition, former := w.homed(usEast, "user"), founders[1:]
 		w.reassign(spares[0], nil, founders[2:])
@@ -192,6 +199,7 @@ func TestMembersThatWereSupplantedRecoverBeforeTheyAct(t *testing.T) {
 // A copy of the data comes without the log. Once every cell had moved, neither half
 // had the entries that the other lacked, and all four loaded for ever.
 func TestCellsThatMoveDuringASplitKeepWhatTheOtherHalfLacks(t *testing.T) {
+	t.Parallel()
 	playRoomy(t, func(w *world, _, _ []*process) {
 		heal := w.apart(regions(usWest, usEast), bothWays, euWest, euNorth)
 		probers := []*prober{
@@ -212,6 +220,7 @@ func TestCellsThatMoveDuringASplitKeepWhatTheOtherHalfLacks(t *testing.T) {
 // The two that stayed come back empty, and form the cell with the one that left. That one
 // alone knows better, and used to ignore their leader, which waited for it for ever.
 func TestFormerMemberTellsACellThatWaitsForIt(t *testing.T) {
+	t.Parallel()
 	playRoomy(t, func(w *world, founders, spares []*process) {
 		w.reassign(spares[0], nil, founders[2:])
 		w.until("the move", func() bool { return founders[2].cells()[0].Group().Retired() })

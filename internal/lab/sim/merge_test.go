@@ -33,6 +33,7 @@ func (w *world) strandHalves() (heal func()) {
 
 // They used to wait for ever, each for a copy that was ahead in every lane.
 func TestHalvesThatLostTheirLogsMerge(t *testing.T) {
+	t.Parallel()
 	playOn(t, crampedLayout(), scriptSeeds, func(w *world) {
 		w.strandHalves()()
 		w.await(recoveryTime, w.unsettled)
@@ -42,6 +43,7 @@ func TestHalvesThatLostTheirLogsMerge(t *testing.T) {
 }
 
 func TestMergeOutlivesAnyInterruption(t *testing.T) {
+	t.Parallel()
 	playOn(t, crampedLayout(), 24, func(w *world) {
 		w.strandHalves()()
 		var merger *process
@@ -62,6 +64,7 @@ func TestMergeOutlivesAnyInterruption(t *testing.T) {
 
 // It waited for that one, though the other region of its half had all that was confirmed.
 func TestMergeLeavesASourceThatHasDied(t *testing.T) {
+	t.Parallel()
 	playOn(t, crampedLayout(), 6, func(w *world) {
 		stop := w.strandBusyHalves()
 		w.until("a merge", func() bool { return w.coverage[merging] > 0 })
@@ -74,6 +77,7 @@ func TestMergeLeavesASourceThatHasDied(t *testing.T) {
 
 // Neighbours merged with each other, which left one copy of what their half had written.
 func TestMergeOutlivesTheLossOfAnyRegion(t *testing.T) {
+	t.Parallel()
 	for _, lost := range regions(usWest, usEast, euNorth) {
 		playOn(t, crampedLayout(), scriptSeeds, func(w *world) {
 			stop := w.strandBusyHalves()
@@ -113,6 +117,7 @@ func (w *world) strandBusyHalves() (stop func()) {
 
 // The next leader had applied less than the merge was promised, so that no source would do.
 func TestMergeOutlivesItsSourcesLeader(t *testing.T) {
+	t.Parallel()
 	playOn(t, crampedLayout(), 6, func(w *world) {
 		stop := w.strandBusyHalves()
 		w.until("a merge", func() bool { return w.coverage[merging] > 0 })
@@ -124,6 +129,7 @@ func TestMergeOutlivesItsSourcesLeader(t *testing.T) {
 
 // A leader proposes a load and never hears that it is committed, so its followers stay behind it.
 func TestReplicaThatIsAheadOfAMergeGoesBack(t *testing.T) {
+	t.Parallel()
 	playOn(t, crampedLayout(), scriptSeeds, func(w *world) {
 		stop, former := w.strandBusyHalves(), w.leader(usEast)
 		var heal func()
@@ -141,6 +147,7 @@ func TestReplicaThatIsAheadOfAMergeGoesBack(t *testing.T) {
 }
 
 func TestBusyHalvesMergeThroughAnyInterruption(t *testing.T) {
+	t.Parallel()
 	playOn(t, crampedLayout(), 8, func(w *world) {
 		stop := w.strandBusyHalves()
 		w.until("a merge", func() bool { return w.coverage[merging] > 0 })

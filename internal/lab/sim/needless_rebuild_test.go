@@ -28,6 +28,7 @@ func productionCheckpoints() layout {
 // after that, it is told to erase everything, although its own log is complete. Both followers do
 // so at once. No disk is lost until the last step, which takes one in each region.
 func TestRestartErasesUpToDateFollowers(t *testing.T) {
+	t.Parallel()
 	lose := func(w *world, t *testing.T, restarted []*process, stop stop) {
 		w.expect(w.unsettled() == "", "the cluster is not healthy")
 		before := w.coverage[rebuilt]
@@ -73,6 +74,7 @@ func TestRestartErasesUpToDateFollowers(t *testing.T) {
 // log begins after that, so it has the member rebuilt, although that has every entry. It thus
 // loses its mark, and once the third is back, no two can show that they forgot nothing.
 func TestNeedlessRebuildCostsAMemberItsMark(t *testing.T) {
+	t.Parallel()
 	l := crampedLayout()
 	l.limits.CheckpointInterval = 5 * second
 	playOn(t, l, scriptSeeds, func(w *world) {

@@ -98,6 +98,7 @@ func (w *world) strandTwoOfThree() {
 // No disk is lost until the last step. Every region but one erases its store at
 // the same time, to copy that one's. The "old" writes had long been applied everywhere.
 func TestAllButOneRegionEraseTheirData(t *testing.T) {
+	t.Parallel()
 	t.Run("three regions", func(t *testing.T) {
 		playOn(t, slowFetchLayout(3, 64<<10, 4), scriptSeeds, func(w *world) {
 			w.strandTwoOfThree()
@@ -145,6 +146,7 @@ func TestAllButOneRegionEraseTheirData(t *testing.T) {
 // It takes only ONE region that erases its store, so lending a copy to one region at a time does
 // not help. Its source and it were the two holders of some writes, which a third region lacks.
 func TestOneErasedRegionIsEnough(t *testing.T) {
+	t.Parallel()
 	l := crampedLayout()
 	l.regions, l.segmentBytes, l.keptSegments, l.limits.BatchBytes = 3, 64<<10, 4, 256
 	playOn(t, l, scriptSeeds, func(w *world) {
@@ -201,6 +203,7 @@ func (w *world) strandTwoPairs(side, other []topology.Region) (heal func()) {
 // A merge leaves one copy too. Once one region has merged, all the others erase their data
 // to copy it, unless they have pruned it already.
 func TestMergedRegionIsLeftWithTheOnlyCopy(t *testing.T) {
+	t.Parallel()
 	playOn(t, crampedLayout(), scriptSeeds, func(w *world) {
 		w.strandTwoPairs(regions(usWest, euWest), regions(usEast, euNorth))()
 		var merged *process
@@ -218,6 +221,7 @@ func TestMergedRegionIsLeftWithTheOnlyCopy(t *testing.T) {
 // Three regions merge at once, so none is a source for another. The fourth is lost,
 // and comes back empty. Every write is still in some store, and the shard never serves again.
 func TestThreeRegionsMergeAtOnce(t *testing.T) {
+	t.Parallel()
 	playOn(t, crampedLayout(), scriptSeeds, func(w *world) {
 		w.strandTwoPairs(regions(usWest, euWest), regions(usEast, euNorth))()
 		w.until("a merge", func() bool { return w.coverage[merging] > 0 })

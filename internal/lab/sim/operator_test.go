@@ -9,6 +9,7 @@ import (
 // An order is given while no other region can hear of it. One member keeps its disk, and
 // the other two are replaced, recover, and confirm a write before it returns.
 func TestOrderThatNoRegionHasHeardOf(t *testing.T) {
+	t.Parallel()
 	for name, order := range map[string]func(w *world, nodes []*process){
 		"vouch": func(w *world, nodes []*process) {
 			w.reboot(nodes...)()
@@ -59,6 +60,7 @@ func TestOrderThatNoRegionHasHeardOf(t *testing.T) {
 // A region is declared lost while no other can hear of it, and the order goes with its cell's
 // disks. A backup brings it back, long after. Only us-east ever loses a disk.
 func TestOldDiskBringsBackADeclarationOfARegion(t *testing.T) {
+	t.Parallel()
 	play(t, func(w *world) {
 		partition, nodes := w.homed(usWest, "user"), w.nodesIn(usEast)
 		w.must(w.write(w.gateway(usWest), partition))
@@ -85,6 +87,7 @@ func TestOldDiskBringsBackADeclarationOfARegion(t *testing.T) {
 // Two empty members take the order while they hear no region, so its
 // root is below the one that every region knows. The node returns, and is left out for ever.
 func TestNodeDeclaredLostWhileNoRegionAnswers(t *testing.T) {
+	t.Parallel()
 	for _, old := range []bool{false, true} {
 		play(t, func(w *world) {
 			nodes, lose := w.nodesIn(usEast), w.wipe

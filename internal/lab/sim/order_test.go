@@ -63,6 +63,7 @@ func (w *world) stall(from, to *process, d time.Duration) {
 // A call is held up between a gateway and a leader that goes on serving. Its time
 // used to start when it arrived.
 func TestDelayedCall(t *testing.T) {
+	t.Parallel()
 	play(t, func(w *world) {
 		gateway, home := w.gateway(usWest), w.leader(usWest)
 		write := w.connect(gateway, w.homed(usWest, "user"))
@@ -84,6 +85,7 @@ func TestDelayedCall(t *testing.T) {
 }
 
 func TestDelayedMove(t *testing.T) {
+	t.Parallel()
 	play(t, func(w *world) {
 		gateway, partition := w.gateway(usWest), w.homed(usWest, "user")
 		send := w.dial(gateway, partition)
@@ -99,6 +101,7 @@ func TestDelayedMove(t *testing.T) {
 // The write is given up on for the cell's next serving term, which would keep it in its
 // place. But the connection's next write goes through another region.
 func TestWriteLeftWithAFormerLeaderHoldsUpTheWayToOtherCells(t *testing.T) {
+	t.Parallel()
 	play(t, func(w *world) {
 		gateway, old, home := w.gateway(euNorth), w.leader(euNorth), w.leader(euWest)
 		send := w.dial(gateway, w.homed(euWest, "user"))
@@ -119,6 +122,7 @@ func TestWriteLeftWithAFormerLeaderHoldsUpTheWayToOtherCells(t *testing.T) {
 
 // The repeat is lost, so nothing shows that the first copy has become harmless.
 func TestWriteDoesNotOvertakeTheFirstCopyOfARepeatedOne(t *testing.T) {
+	t.Parallel()
 	play(t, func(w *world) {
 		gateway := w.gateway(euNorth)
 		send := w.dial(gateway, w.homed(euWest, "user"))
@@ -144,6 +148,7 @@ func TestWriteDoesNotOvertakeTheFirstCopyOfARepeatedOne(t *testing.T) {
 
 // Links stall for longer than any fence, while connections turn from cell to cell.
 func TestStalledLinksKeepConnectionsInOrder(t *testing.T) {
+	t.Parallel()
 	playOn(t, referenceLayout(), 20, func(w *world) {
 		clients := w.startWorkload(100*millisecond, 0.02)
 		for range 20 {
@@ -161,6 +166,7 @@ func TestStalledLinksKeepConnectionsInOrder(t *testing.T) {
 // A deadline is translated by the last reading of the leader's clock, and errs the
 // more the older that is. Reads that the leader answers at once must renew it too.
 func TestWriteAfterAMinuteOfReadsHasItsTime(t *testing.T) {
+	t.Parallel()
 	playOn(t, referenceLayout(), 1, func(w *world) {
 		send := w.dial(w.gateway(usWest), w.homed(usWest, "user"))
 		for began := w.now; w.now-began < 60*second; w.run(50 * millisecond) {
@@ -173,6 +179,7 @@ func TestWriteAfterAMinuteOfReadsHasItsTime(t *testing.T) {
 // A gateway's cell restarts, and the nearest other one is a second behind. It is fresh
 // enough for its own callers, and used to answer these two kinds from its copy.
 func TestScansAndRoutesDoNotGoBackwardThroughAnotherRegion(t *testing.T) {
+	t.Parallel()
 	for _, kind := range []history.Kind{history.Scan, history.Route} {
 		t.Run(string(kind), func(t *testing.T) {
 			play(t, func(w *world) {
@@ -206,6 +213,7 @@ func TestScansAndRoutesDoNotGoBackwardThroughAnotherRegion(t *testing.T) {
 // No cell fails over: one gateway cannot reach its own region's leader, and so reads
 // at the home. The region's other connections are not promised what it saw there.
 func TestPoolReadsGoBackward(t *testing.T) {
+	t.Parallel()
 	play(t, func(w *world) {
 		gateway, local, partition := w.gateway(usWest), w.leader(usWest), w.homed(euNorth, "user")
 		w.must(w.write(w.gateway(euNorth), partition))
@@ -236,6 +244,7 @@ func TestPoolReadsGoBackward(t *testing.T) {
 
 // The token is one that a cluster could have issued before all its disks were restored.
 func TestTokenAheadOfTheDataIsRefused(t *testing.T) {
+	t.Parallel()
 	ops := []history.Op{
 		{Kind: history.Read, Level: history.Session}, {Kind: history.Read, Level: history.Bounded},
 		{Kind: history.Read, Level: history.Strong}, {Kind: history.Write},
@@ -269,6 +278,7 @@ func TestTokenAheadOfTheDataIsRefused(t *testing.T) {
 
 // A true token may be ahead of the local copy, and even of all news from the home.
 func TestBoundedReadDoesNotWaitForItsToken(t *testing.T) {
+	t.Parallel()
 	play(t, func(w *world) {
 		partition, s := w.homed(usWest, "user"), w.newSession()
 		readIn := func(region topology.Region) *request {

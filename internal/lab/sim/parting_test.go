@@ -9,6 +9,7 @@ import (
 // The member that is to leave has the only log of some writes. It used to resign at once, and
 // be handed the lead straight back, over and over, in terms too short to send them anywhere.
 func TestLeaverLeadsUntilItsEntriesAreSpread(t *testing.T) {
+	t.Parallel()
 	playRoomy(t, func(w *world, founders, spares []*process) {
 		leaver := founders[0]
 		p := w.probe(w.gateway(usEast), w.homed(usEast, "user"), false)

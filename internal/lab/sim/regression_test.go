@@ -18,6 +18,7 @@ import (
 // Each half was ahead in its own lanes and beyond the logs in the other's, so no
 // copy of the data could replace any other.
 func TestHalvesOfALongSplitCatchUp(t *testing.T) {
+	t.Parallel()
 	playOn(t, crampedLayout(), 1, func(w *world) {
 		heal := w.apart(regions(usWest, usEast), bothWays, euWest, euNorth)
 		probers := []*prober{
@@ -34,6 +35,7 @@ func TestHalvesOfALongSplitCatchUp(t *testing.T) {
 }
 
 func TestRegionThatLagsAloneLoadsACopyUnderLoad(t *testing.T) {
+	t.Parallel()
 	playOn(t, crampedLayout(), scriptSeeds, func(w *world) {
 		clients := w.startWorkload(400*millisecond, 0.02)
 		heal := w.isolate(euNorth, bothWays)
@@ -48,6 +50,7 @@ func TestRegionThatLagsAloneLoadsACopyUnderLoad(t *testing.T) {
 // While regions come back one after another, routers turn from cell to cell. A
 // write that was left behind in one used to run after its connection's next.
 func TestConnectionKeepsItsOrderWhenItsCallsTurnToAnotherCell(t *testing.T) {
+	t.Parallel()
 	playOn(t, referenceLayout(), 10, func(w *world) {
 		w.kill(w.nodes()...)()
 		var connections []func() *request
@@ -69,6 +72,7 @@ func TestConnectionKeepsItsOrderWhenItsCallsTurnToAnotherCell(t *testing.T) {
 // A call that waits for its connection's order is sent behind younger ones, whose
 // later deadlines used to hide its own.
 func TestCallThatWasHeldUpStillEndsInTime(t *testing.T) {
+	t.Parallel()
 	play(t, func(w *world) {
 		gateway, partition := w.gateway(usWest), w.homed(usEast, "user")
 		write := w.connect(gateway, partition)
@@ -89,6 +93,7 @@ func TestCallThatWasHeldUpStillEndsInTime(t *testing.T) {
 // Calls that are taken back go in front of an older one that a fence holds. If they
 // were then held too, they used to hide its deadline.
 func TestCallThatIsStillHeldUpEndsInTime(t *testing.T) {
+	t.Parallel()
 	play(t, func(w *world) {
 		gateway, partition, stream := w.gateway(usWest), w.homed(usEast, "user"), call.Stream(w.nextStream())
 		write := w.connect(gateway, partition)
@@ -111,6 +116,7 @@ func TestCallThatIsStillHeldUpEndsInTime(t *testing.T) {
 // A call's time starts again when a paused node reads it. The fence behind it used
 // not to allow for that, and was not put up for a ONCE write at all.
 func TestOnceWriteLeftInAnotherCellHoldsUpItsConnection(t *testing.T) {
+	t.Parallel()
 	play(t, func(w *world) {
 		gateway, partition, stream := w.gateway(usWest), w.homed(usEast, "user"), w.nextStream()
 		write := func(step int) *request {
@@ -135,6 +141,7 @@ func TestOnceWriteLeftInAnotherCellHoldsUpItsConnection(t *testing.T) {
 // A replica that led again used to repeat the orders of its last serving term, although
 // their connections had gone on through the leader in between.
 func TestLeaderDoesNotRepeatOrdersFromItsLastServingTerm(t *testing.T) {
+	t.Parallel()
 	play(t, func(w *world) {
 		nodes, write := w.nodesIn(euNorth), w.connect(w.gateway(euNorth), w.homed(euWest, "user"))
 		w.must(write())
@@ -156,6 +163,7 @@ func TestLeaderDoesNotRepeatOrdersFromItsLastServingTerm(t *testing.T) {
 // A home that had not heard from a cell's new leader for a moment used to take the
 // old one's orders again.
 func TestDeposedLeadersOrderDoesNotLandBehindItsSuccessors(t *testing.T) {
+	t.Parallel()
 	play(t, func(w *world) {
 		write := w.connect(w.gateway(euNorth), w.homed(euWest, "user"))
 		old := w.leader(euNorth)
@@ -185,6 +193,7 @@ func (w *world) pipelinedRead(via *process, partition string, step int, fleeting
 // The first read waits for the expiry that it caused, and would be run again after
 // a change of leader. The second used not to wait for it.
 func TestReadAtTheHomeDoesNotEndBeforeTheOneAheadOfIt(t *testing.T) {
+	t.Parallel()
 	play(t, func(w *world) {
 		home, partition := w.leader(usWest), w.homed(usWest, "user")
 		w.must(w.send(home, &request{fleeting: true, Op: history.Op{Kind: history.Write, Partition: partition, ID: w.nextWrite()}}))
@@ -197,6 +206,7 @@ func TestReadAtTheHomeDoesNotEndBeforeTheOneAheadOfIt(t *testing.T) {
 // Two reads ran in the wrong order with a write between them. All shared one entry,
 // so their positions did not show that.
 func TestReadsThatReachTheHomeOutOfOrderDoNotGoBackward(t *testing.T) {
+	t.Parallel()
 	play(t, func(w *world) {
 		home, partition := w.leader(usWest), w.homed(usWest, "user")
 		w.must(w.move(home, partition, usWest))
@@ -220,6 +230,7 @@ func TestReadsThatReachTheHomeOutOfOrderDoNotGoBackward(t *testing.T) {
 }
 
 func TestWriteThatReachesItsHomeAfterItsDeadlineIsRefused(t *testing.T) {
+	t.Parallel()
 	play(t, func(w *world) {
 		partition, sender, home := w.homed(usWest, "user"), w.leader(euNorth), w.leader(usWest)
 		deliver := w.waylay(sender, home)
@@ -238,6 +249,7 @@ func TestWriteThatReachesItsHomeAfterItsDeadlineIsRefused(t *testing.T) {
 // The source restarts in the middle of a copy, and then gets the first request again.
 // It used to answer the later ones from its new snapshot, so the copy was of two.
 func TestCopyIsOfOneSnapshot(t *testing.T) {
+	t.Parallel()
 	playOn(t, crampedLayout(), scriptSeeds, func(w *world) {
 		writeAll := func() {
 			for i := range 100 {
@@ -271,6 +283,7 @@ func TestCopyIsOfOneSnapshot(t *testing.T) {
 }
 
 func TestSeedsThatOnceFailed(t *testing.T) {
+	t.Parallel()
 	for _, seed := range []uint64{26619, 31783, 810} {
 		if err := Run(seed, flaggedTrace()).Err; err != nil {
 			t.Errorf("seed %d: %v", seed, err)

@@ -48,6 +48,7 @@ func (w *world) runCommand(via *process, name []byte, slot topology.Slot, words 
 }
 
 func TestOneFullRegionStopsEveryOwnerFromAdding(t *testing.T) {
+	t.Parallel()
 	play(t, func(w *world) {
 		const small = 3
 		all, name, via := regions(0, 1, 2, 3), w.cluster.Regions[small], w.gateway(0)
@@ -77,6 +78,7 @@ func TestOneFullRegionStopsEveryOwnerFromAdding(t *testing.T) {
 }
 
 func TestADiskThatAloneIsFullStopsNothing(t *testing.T) {
+	t.Parallel()
 	play(t, func(w *world) {
 		victim, all := w.leader(1), regions(0, 1, 2, 3)
 		w.fillDisks(headroom.Full, victim)
@@ -102,6 +104,7 @@ func TestADiskThatAloneIsFullStopsNothing(t *testing.T) {
 }
 
 func TestAFullRegionThatDiesHoldsNobodyUp(t *testing.T) {
+	t.Parallel()
 	play(t, func(w *world) {
 		w.fillDisks(headroom.Full, w.nodesIn(2)...)
 		w.run(noticeTime)
@@ -113,6 +116,7 @@ func TestAFullRegionThatDiesHoldsNobodyUp(t *testing.T) {
 
 // Moving to other nodes is how an operator makes room, so a copy must do without much.
 func TestSourceKeepsTheLogForACopyWhileItHasAnyRoom(t *testing.T) {
+	t.Parallel()
 	for name, level := range map[string]headroom.Level{"ample": headroom.Ample, "tight": headroom.Tight, "full": headroom.Full} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -135,6 +139,7 @@ func TestSourceKeepsTheLogForACopyWhileItHasAnyRoom(t *testing.T) {
 // The router repeats a ONCE write that a silent leader had. A refusal for room stores no
 // outcome, so it says nothing of that first attempt.
 func TestRefusalForRoomDoesNotSpeakForAnEarlierAttempt(t *testing.T) {
+	t.Parallel()
 	play(t, func(w *world) {
 		via, name := w.gateway(usEast), w.homed(usEast, "user")
 		w.must(w.write(via, name))

@@ -14,6 +14,7 @@ const (
 )
 
 func TestLeaderWithoutARouteKeepsTheLead(t *testing.T) {
+	t.Parallel()
 	play(t, func(w *world) {
 		sick := w.leader(usEast)
 		heal := w.cut([]*process{sick}, bothWays, w.outside(usEast))
@@ -27,6 +28,7 @@ func TestLeaderWithoutARouteKeepsTheLead(t *testing.T) {
 
 // Each region's leader is rebuilt during a split, and leads again.
 func TestRebuiltLeadersAfterASplit(t *testing.T) {
+	t.Parallel()
 	playOn(t, crampedLayout(), scriptSeeds, func(w *world) {
 		heal := w.apart(regions(usWest, usEast), bothWays, euWest, euNorth)
 		probers := []*prober{
@@ -56,6 +58,7 @@ func TestRebuiltLeadersAfterASplit(t *testing.T) {
 }
 
 func TestSlowLeaderHandsOverUntilItIsWell(t *testing.T) {
+	t.Parallel()
 	for name, s := range map[string]slowness{"processor": {turn: 150 * millisecond}, "disk": {disk: 400 * millisecond}} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -79,6 +82,7 @@ func TestSlowLeaderHandsOverUntilItIsWell(t *testing.T) {
 }
 
 func TestNodeThatIsSlowOnlyWhileItLeadsIsTriedEverMoreRarely(t *testing.T) {
+	t.Parallel()
 	playOn(t, referenceLayout(), 1, func(w *world) {
 		sick, leads := w.leader(usEast), 0
 		for range 3000 {
@@ -95,6 +99,7 @@ func TestNodeThatIsSlowOnlyWhileItLeadsIsTriedEverMoreRarely(t *testing.T) {
 
 // Every member sees the same, if not at the same instant.
 func TestNoLeadChangesHandsOverARegionsFault(t *testing.T) {
+	t.Parallel()
 	playOn(t, referenceLayout(), 10, func(w *world) {
 		for _, fault := range []func() func(){
 			func() func() { return w.isolate(usEast, pick(w.random, outward, inward, bothWays)) },
@@ -113,6 +118,7 @@ func TestNoLeadChangesHandsOverARegionsFault(t *testing.T) {
 
 // The members' windows begin at different times, so one of them sees each burst first.
 func TestNoLeadChangesHandsOverDisksThatAreEquallySlow(t *testing.T) {
+	t.Parallel()
 	playOn(t, referenceLayout(), 10, func(w *world) {
 		for _, p := range w.nodesIn(usEast) {
 			w.run(w.between(0, second))
@@ -136,6 +142,7 @@ func TestNoLeadChangesHandsOverDisksThatAreEquallySlow(t *testing.T) {
 
 // A shard that is too busy for any node gains nothing by moving, and each move empties a cache.
 func TestLeadThatSlowsWhoeverHasItSeldomMoves(t *testing.T) {
+	t.Parallel()
 	playOn(t, referenceLayout(), 1, func(w *world) {
 		for range 3000 {
 			w.run(100 * millisecond)
@@ -154,6 +161,7 @@ func TestLeadThatSlowsWhoeverHasItSeldomMoves(t *testing.T) {
 
 // It went on from one change of members to the next, and so never got to hand over.
 func TestLeaderThatSlowsDownDuringAMoveHandsOver(t *testing.T) {
+	t.Parallel()
 	for delay := time.Duration(0); delay < 1500*millisecond; delay += 150 * millisecond {
 		playRoomy(t, func(w *world, founders, spares []*process) {
 			sick := w.leader(usEast)
@@ -168,6 +176,7 @@ func TestLeaderThatSlowsDownDuringAMoveHandsOver(t *testing.T) {
 
 // The newcomer waited for seconds on a source that no longer led.
 func TestRebuildFromALeaderThatDiesStartsAgainSoon(t *testing.T) {
+	t.Parallel()
 	playRoomy(t, func(w *world, founders, spares []*process) {
 		const rebuilding = "rebuilding the replica from its leader"
 		source, before := w.leader(usEast), w.coverage[rebuilding]

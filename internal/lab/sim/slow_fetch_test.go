@@ -9,6 +9,7 @@ import (
 // A cell in doubt drops every answer that comes after its fetch was given up on.
 // The same cell after a crash, which is not in doubt, takes just the time of one crossing.
 func TestRecoveryNeverTakesASlowEntry(t *testing.T) {
+	t.Parallel()
 	for _, c := range []struct{ rate, bytes int }{{600_000, 8 * megabyte}, {100_000, megabyte}} {
 		t.Run(fmt.Sprint(c.bytes, " bytes at ", c.rate), func(t *testing.T) {
 			t.Parallel()

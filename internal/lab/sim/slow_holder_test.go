@@ -7,6 +7,7 @@ import (
 
 // Only the slow node has the cell's log, so only it can be elected, and that takes it many turns.
 func TestSlowNodeWithTheOnlyLogIsElected(t *testing.T) {
+	t.Parallel()
 	playOn(t, referenceLayout(), 10, func(w *world) {
 		nodes := w.nodesIn(usEast)
 		cure := w.slow(nodes[2], slowness{turn: 600 * millisecond})
@@ -20,6 +21,7 @@ func TestSlowNodeWithTheOnlyLogIsElected(t *testing.T) {
 
 // The others need hundreds of messages, and it cannot spend a turn or a read on each.
 func TestSlowNodeWithTheOnlyLogBringsTheOthersUpToDate(t *testing.T) {
+	t.Parallel()
 	l := referenceLayout()
 	l.limits.BatchBytes = 256
 	for name, s := range map[string]slowness{"processor": {turn: 300 * millisecond}, "disk": {disk: 400 * millisecond}} {
@@ -42,6 +44,7 @@ func TestSlowNodeWithTheOnlyLogBringsTheOthersUpToDate(t *testing.T) {
 
 // A member that restarts knows only its checkpoint to be committed, but has far more.
 func TestRestartedMemberIsSentOnlyWhatItLacks(t *testing.T) {
+	t.Parallel()
 	l := referenceLayout()
 	l.limits.BatchBytes, l.limits.CheckpointInterval = 256, 20*second
 	playOn(t, l, scriptSeeds, func(w *world) {

@@ -8,6 +8,7 @@ import (
 // One value is one chunk, and both ends give up on a chunk after a minute.
 // This one needs 70 s.
 func TestCopyNeverPassesASlowValue(t *testing.T) {
+	t.Parallel()
 	l := roomyLayout()
 	l.segmentBytes, l.keptSegments = 4<<10, 2
 	playOn(t, l, 1, func(w *world) {

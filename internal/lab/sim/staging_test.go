@@ -23,6 +23,7 @@ func (w *world) halfStaged() {
 
 // The log has only the later chunks, so the rebuild must bring what is staged.
 func TestFollowerIsRebuiltDuringALoad(t *testing.T) {
+	t.Parallel()
 	for _, realFiles := range []bool{false, true} {
 		l := crampedLayout()
 		l.regions, l.realFiles = 3, realFiles
@@ -61,10 +62,12 @@ func loseAnyRegion(t *testing.T, l layout, script func(*world)) {
 }
 
 func TestAnyRegionMayBeLostWhileTwoOfThreeLoad(t *testing.T) {
+	t.Parallel()
 	loseAnyRegion(t, slowFetchLayout(3, 64<<10, 4), (*world).strandTwoOfThree)
 }
 
 func TestAnyRegionMayBeLostWhileAllMerge(t *testing.T) {
+	t.Parallel()
 	loseAnyRegion(t, crampedLayout(), func(w *world) {
 		w.strandTwoPairs(regions(usWest, euWest), regions(usEast, euNorth))()
 	})

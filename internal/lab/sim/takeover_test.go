@@ -19,6 +19,7 @@ var regionFaults = map[string]func(*world, topology.Region) (end func()){
 }
 
 func TestLostRegionsUsersAreWritableWithinThreeSeconds(t *testing.T) {
+	t.Parallel()
 	for name, fault := range regionFaults {
 		for lost := range topology.Region(4) {
 			t.Run(name+"/"+regionNames[lost], func(t *testing.T) {
@@ -49,6 +50,7 @@ func TestLostRegionsUsersAreWritableWithinThreeSeconds(t *testing.T) {
 }
 
 func TestTakerFetchesWritesThatOnlyAThirdRegionHolds(t *testing.T) {
+	t.Parallel()
 	play(t, func(w *world) {
 		partition := w.homed(usWest, "user")
 		// Neither a relay nor a fetch may bring the writes to the taker early.
@@ -71,6 +73,7 @@ func TestTakerFetchesWritesThatOnlyAThirdRegionHolds(t *testing.T) {
 }
 
 func TestCutOffHomeRefusesAndItsTailNeverSurfaces(t *testing.T) {
+	t.Parallel()
 	play(t, func(w *world) {
 		partition := w.homed(euWest, "user")
 		w.must(w.write(w.gateway(euWest), partition))
@@ -94,6 +97,7 @@ func TestCutOffHomeRefusesAndItsTailNeverSurfaces(t *testing.T) {
 }
 
 func TestOneNodeHoldsItsUsersUpForASecondAtMost(t *testing.T) {
+	t.Parallel()
 	for name, fault := range map[string]func(*world, ...*process) func(){
 		"death": (*world).kill, "pause": (*world).pause, "wipe": (*world).wipe,
 	} {
@@ -145,6 +149,7 @@ func (w *world) expectNoRefusals(probers []*prober) {
 }
 
 func TestCutLinkRefusesNothing(t *testing.T) {
+	t.Parallel()
 	for a := range topology.Region(4) {
 		for b := a + 1; b < 4; b++ {
 			for _, d := range []direction{outward, inward, bothWays} {
@@ -167,6 +172,7 @@ func TestCutLinkRefusesNothing(t *testing.T) {
 }
 
 func TestLostRegionRefusesNothingHomedElsewhere(t *testing.T) {
+	t.Parallel()
 	for lost := range topology.Region(4) {
 		t.Run(regionNames[lost], func(t *testing.T) {
 			t.Parallel()
@@ -184,6 +190,7 @@ func TestLostRegionRefusesNothingHomedElsewhere(t *testing.T) {
 }
 
 func TestDrainRefusesNothing(t *testing.T) {
+	t.Parallel()
 	play(t, func(w *world) {
 		partition := w.homed(euWest, "user")
 		w.run(3 * second) // until the others are steady enough to be given lanes

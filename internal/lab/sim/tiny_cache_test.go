@@ -8,6 +8,7 @@ import (
 // With 512 bytes of cache, two partitions' writes evict each other's loads, so
 // each takes all eight attempts. The leader's disk is slow, but not enough to hand over.
 func TestSlowDiskAndNextToNoCache(t *testing.T) {
+	t.Parallel()
 	l := referenceLayout()
 	l.regions, l.diskTime, l.limits.DirtyBytes = 5, 20*millisecond, 2<<10
 	slowDisk := slices.IndexFunc(lastingFaults, func(f lastingFault) bool { return f.name == "slow disk" })
