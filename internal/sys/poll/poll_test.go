@@ -1,0 +1,217 @@
+package poll
+
+import (
+	"bytes"
+	"crypto/tls"
+	"errors"
+	"io"
+	"math/rand/v2"
+	"net"
+	"net/http/httptest"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+)
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
+
+func start(t testing.TB) *Loop {
+	l := must(New())
+	go l.Run(nil)
+	t.Cleanup(func() {
+		l.Stop()
+		<-l.Done()
+	})
+	return l
+}
+
+func await[T any](t testing.TB, from <-chan T) T {
+	t.Helper()
+	select {
+	case v := <-from:
+		return v
+	case <-time.After(30 * time.Second):
+		t.Fatal("nothing came")
+		panic("unreachable")
+	}
+}
+
+// onLoop runs f on a loop, and so waits for the start of a pass.
+func onLoop(t testing.TB, l *Loop, f func()) {
+	done := make(chan struct{})
+	l.Post(func() {
+		f()
+		close(done)
+	})
+	await(t, done)
+}
+
+func connect(t testing.TB) (net.Conn, *Socket) {
+	listener := must(net.Listen("tcp", "127.0.0.1:0"))
+	defer func() { _ = listener.Close() }()
+	client, s := must(net.Dial("tcp", listener.Addr().String())), NewSocket(must(listener.Accept()))
+	_ = client.SetDeadline(time.Now().Add(30 * time.Second))
+	t.Cleanup(func() { _, _ = client.Close(), s.Close() })
+	return client, s
+}
+
+func TestAPassHasItsOrder(t *testing.T) {
+	l := must(New())
+	var got []string
+	note := func(s string) func() { return func() { got = append(got, s) } }
+	l.Defer(note("deferred"))
+	l.Post(note("posted"))
+	l.NewTimer(note("second timer")).Set(2)
+	l.NewTimer(note("first timer")).Set(1)
+	stopped := l.NewTimer(note("stopped timer"))
+	stopped.Set(1)
+	stopped.Stop()
+	l.Stop()
+	l.Run(note("turn"))
+	if want := []string{"first timer", "second timer", "posted", "turn", "deferred"}; !slices.Equal(got, want) {
+		t.Errorf("got %q", got)
+	}
+	if l.Post(note("late")) {
+		t.Error("a stopped loop took a task")
+	}
+}
+
+func TestNoWakeUpIsLost(t *testing.T) {
+	l, count := start(t), 0
+	var posters sync.WaitGroup
+	for range 4 {
+		posters.Go(func() {
+			for range 2000 {
+				onLoop(t, l, func() { count++ })
+			}
+		})
+	}
+	if posters.Wait(); count != 8000 {
+		t.Errorf("%d tasks ran", count)
+	}
+}
+
+func TestTimersAreNeverEarly(t *testing.T) {
+	l, lateness := start(t), make(chan time.Duration, 1)
+	var at time.Duration
+	timer := l.NewTimer(func() { lateness <- Now() - at })
+	for i := range time.Duration(100) {
+		l.Post(func() {
+			timer.Set(Now() + time.Hour)
+			at = Now() + i*5*time.Microsecond
+			timer.Set(at)
+		})
+		if late := await(t, lateness); late < 0 {
+			t.Fatalf("fired %v early", -late)
+		}
+	}
+}
+
+func TestOnlyWhatIsPatientWaitsOutANap(t *testing.T) {
+	l, heard := start(t), make(chan time.Duration, 1)
+	client, s := connect(t)
+	_ = s.Attach(l, func() {
+		if n, _ := s.Read(make([]byte, 16)); n > 0 {
+			heard <- Now()
+		}
+	})
+	onLoop(t, l, func() { l.Nap(Now() + time.Hour) })
+	must(client.Write([]byte{1}))
+	await(t, heard)
+
+	until := Now() + 50*time.Millisecond
+	onLoop(t, l, func() { s.SetPatient(true) })
+	l.Post(func() {
+		l.Nap(until)
+		must(client.Write([]byte{2}))
+	})
+	if at := await(t, heard); at < until {
+		t.Errorf("woke %v early", until-at)
+	}
+	must(client.Write([]byte{3})) // and after the nap, it wakes the loop again
+	await(t, heard)
+}
+
+// The client writes everything before it reads, and hangs up with its last bytes. The
+// echo is read in small pieces.
+func TestEcho(t *testing.T) {
+	certified := httptest.NewTLSServer(nil)
+	certified.Close()
+	for _, secure := range []bool{false, true} {
+		l, sent := start(t), make([]byte, 16<<20+1)
+		_, _ = rand.NewChaCha8([32]byte{}).Read(sent)
+		raw, s := connect(t)
+		client, stream := raw, net.Conn(s)
+		if secure {
+			client, stream = tls.Client(raw, &tls.Config{InsecureSkipVerify: true}), tls.Server(s, certified.TLS)
+		}
+		echoed := make(chan []byte, 1)
+		go func() {
+			must(client.Write(sent))
+			_ = raw.(*net.TCPConn).CloseWrite()
+			all, _ := io.ReadAll(client)
+			echoed <- all
+		}()
+		if secure {
+			must(0, stream.(*tls.Conn).Handshake())
+		}
+		buffer, ended := make([]byte, 5000), false
+		must(0, s.Attach(l, func() {
+			n, err := stream.Read(buffer)
+			_, _ = stream.Write(buffer[:n])
+			ended = ended || errors.Is(err, io.EOF)
+			if s.Flush() == 0 && ended {
+				_ = s.Close()
+			} else if n > 0 {
+				s.Again()
+			}
+		}))
+		if got := await(t, echoed); !bytes.Equal(got, sent) {
+			t.Errorf("TLS %v: %d of %d bytes came back, or not as they were", secure, len(got), len(sent))
+		}
+	}
+}
+
+func TestTheHandlerHearsOfAClosingOnAnotherGoroutine(t *testing.T) {
+	l, errs := start(t), make(chan error, 16)
+	_, s := connect(t)
+	_ = s.Attach(l, func() {
+		if _, err := s.Read(make([]byte, 1)); !errors.Is(err, ErrWouldBlock) {
+			errs <- err
+		}
+	})
+	onLoop(t, l, func() {})
+	_ = s.Close()
+	if err := await(t, errs); !errors.Is(err, net.ErrClosed) {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestAnotherGoroutineMayReadAndWrite(t *testing.T) {
+	l, ready := start(t), make(chan struct{}, 1)
+	client, s := connect(t)
+	_ = s.Attach(l, func() {
+		select {
+		case ready <- struct{}{}:
+		default:
+		}
+	})
+	go func() { _, _ = io.Copy(client, client) }()
+	buffer := make([]byte, 16)
+	for i := range byte(255) {
+		s.Send([]byte{i})
+		n, err := s.Read(buffer)
+		for ; errors.Is(err, ErrWouldBlock); n, err = s.Read(buffer) {
+			await(t, ready)
+		}
+		if n != 1 || buffer[0] != i {
+			t.Fatalf("got %v and %v for %d", buffer[:n], err, i)
+		}
+	}
+}
