@@ -2,10 +2,8 @@ package cluster
 
 import (
 	"archive/zip"
-	"bytes"
 	"encoding/json"
 	"errors"
-	"flag"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -15,10 +13,7 @@ import (
 	"github.com/homestead-db/homestead/internal/core/directory"
 	"github.com/homestead-db/homestead/internal/lab/dev"
 	"github.com/homestead-db/homestead/internal/lab/verify"
-	"github.com/homestead-db/homestead/internal/lab/workload"
 )
-
-var fixtureName = flag.String("fixture", "", "write testdata/folders/`name`.zip; see the README there")
 
 const fixtureDir = "testdata/folders"
 
@@ -43,8 +38,10 @@ var fixtureData = []struct{ write, read, want string }{
 
 var fixtureTags = []string{"{us-west/tables}", "{us-west/log}"}
 
-// The files of a fixture that say what its clients were told. v0.1.0's has none.
+// The files of a fixture that say what its clients were told. v0.1.0's has none, and
+// v0.2.0's no shoppers.
 const (
+	fixtureShoppers = "shoppers.json"
 	fixtureReceipts = "receipts.json"
 	fixtureTokenKey = "token.key"
 )
@@ -55,6 +52,27 @@ type receipt struct{ Tag, Token string }
 // charge takes 30 from a balance of 100, once.
 func charge(tag string) []any {
 	return words("HS.DO balance@ ONCE order-1 RUN 4 HS.REQUIRE balance@ >= 100 3 DECRBY balance@ 30", tag)
+}
+
+// ordersOf returns the keys of a shopper's orders.
+func ordersOf(tag string) (keys []string) {
+	for i := range 30 {
+		keys = append(keys, fmt.Sprint("order:", i, tag))
+	}
+	return keys
+}
+
+// fixtureOrder returns an order's value, of 300 bytes to 100 kB.
+func fixtureOrder(key string) string {
+	if strings.HasPrefix(key, "order:0{") {
+		return strings.Repeat(key, 100_000/len(key))
+	}
+	return strings.Repeat(key, 12+10*int(key[len("order:")]-'0'))
+}
+
+// checkout stores an order, and counts it, once.
+func checkout(key string) []any {
+	return []any{"HS.DO", key, "ONCE", key, "RUN", 3, "SET", key, fixtureOrder(key), 2, "INCR", "orders" + key[strings.Index(key, "{"):]}
 }
 
 func numbers(count int) string {
@@ -90,20 +108,62 @@ func TestFoldersOfEarlierVersionsOpen(t *testing.T) {
 				t.Fatal(err)
 			}
 			w := startWith(t, dev.Options{Dir: dir})
+			release, amid, _ := strings.Cut(strings.TrimSuffix(filepath.Base(path), ".zip"), "-")
+			w.expectFoldersUsed(amid)
+			if release >= "v0.3.0" {
+				w.expectOrdersKept(filepath.Join(dir, fixtureShoppers))
+			}
 			w.expectFixtureData()
-			if filepath.Base(path) != "v0.1.0.zip" {
+			if release >= "v0.2.0" {
 				w.expectReceiptsHonoured(filepath.Join(dir, fixtureReceipts))
 			}
 		})
 	}
 }
 
-func (w world) expectFixtureData() {
+// interruptions has what some node logs if a fixture was indeed stopped amid something.
+var interruptions = map[string]string{
+	"copy":  `"merge":false`,
+	"merge": `"merge":true`,
+	"order": "as its region was declared lost",
+}
+
+func (w world) expectFoldersUsed(amid string) {
+	var all strings.Builder
 	for _, n := range w.cluster.Nodes {
-		if log := w.logOf(n.Name); strings.Contains(log, "damaged") || strings.Contains(log, "a copy of the data") {
+		log := w.logOf(n.Name)
+		if all.WriteString(log); amid == "" && (strings.Contains(log, "damaged") || strings.Contains(log, "a copy of the data")) {
 			w.Errorf("%s could not use its folder:\n%s", n.Name, log)
 		}
 	}
+	if !strings.Contains(all.String(), interruptions[amid]) {
+		w.Errorf("no node has logged %s", interruptions[amid])
+	}
+}
+
+func (w world) expectOrdersKept(path string) {
+	var shoppers []string
+	text, err := os.ReadFile(path)
+	w.must(err)
+	w.must(json.Unmarshal(text, &shoppers))
+	for i, tag := range shoppers {
+		at, keys := w.cluster.Regions[i%len(w.cluster.Regions)], ordersOf(tag)
+		var orders, repeats replies
+		w.eventually("the orders of "+tag, func() error {
+			orders = w.pipeline(at, keys, func(key string) []any { return []any{"GET", key} })
+			repeats = w.pipeline(at, keys, checkout)
+			return errors.Join(orders.err, repeats.err)
+		})
+		for i, key := range keys {
+			if orders.at(i).Val() != fixtureOrder(key) {
+				w.Fatalf("%s in %s is %.50q", key, at, orders.at(i).Val())
+			}
+		}
+		w.expectAll(at, "strong", len(keys), "orders"+tag) // no checkout has run again
+	}
+}
+
+func (w world) expectFixtureData() {
 	for _, tag := range fixtureTags {
 		for _, data := range fixtureData {
 			if got := w.answer(usWest, words(data.read, tag)...); !strings.HasSuffix(fmt.Sprint(got), data.want) {
@@ -162,55 +222,4 @@ func (w world) regionStatus(at string) (s directory.Status) {
 	w.must(err)
 	w.must(json.Unmarshal([]byte(reply), &s))
 	return s
-}
-
-// TestWriteFixture keeps what a loss of power leaves of a small cluster with a past.
-func TestWriteFixture(t *testing.T) {
-	if *fixtureName == "" {
-		t.Skip("runs only with -fixture")
-	}
-	regions := &workload.Workload{Regions: []string{usWest, usEast, euWest}, RTTMillis: [][]float64{{0, 10, 20}, {10, 0, 15}, {20, 15, 0}}}
-	w := startOnBadDisks(t, volatile, dev.Options{Shards: 1, Workload: regions})
-	w.nodes(usWest, "replace", "us-west-1", w.spawn(usWest, 1)[0])
-	var receipts []receipt
-	write := func(tag string) {
-		for _, verb := range []string{"DRAIN", "UNDRAIN"} { // two takeovers
-			w.must(w.cluster.Admin(w.Context(), usWest, verb))
-			w.awaitHome(usWest, usWest, verb == "UNDRAIN", newKey(usWest))
-		}
-		for _, data := range fixtureData {
-			w.must(w.do(usWest, words(data.write, tag)...).Err())
-		}
-		w.must(w.do(usWest, "SET", "overdue"+tag, "x", "PX", 2000).Err())
-		w.must(w.do(usWest, "SET", "balance"+tag, 100).Err())
-		reply, err := w.do(euWest, charge(tag)...).Slice() // forwarded, which puts its reply in the lane
-		w.must(err)
-		receipts = append(receipts, receipt{tag, reply[0].(string)})
-	}
-	write(fixtureTags[0])
-	for range 2 { // sets off a checkpoint
-		w.must(w.do(usWest, "SET", "ballast", strings.Repeat("x", scantMemory/4)).Err())
-	}
-	w.must(verify.CompareReplicas(w.Context(), w.cluster.Target()))
-	write(fixtureTags[1])
-	w.must(verify.CompareReplicas(w.Context(), w.cluster.Target()))
-	w.cutPower()
-
-	layout := dev.Manifest{Version: w.cluster.Version, ID: w.cluster.ID, Shards: 1, Regions: regions.Regions, RTTMillis: regions.RTTMillis}
-	for _, n := range w.cluster.Nodes {
-		layout.Nodes = append(layout.Nodes, dev.ManifestNode{Name: n.Name, Region: n.Region, Added: n.Added})
-	}
-	folder, data := t.TempDir(), filepath.Dir(w.cluster.Nodes[0].Dir)
-	for name, content := range map[string]any{"layout.json": layout, fixtureReceipts: receipts} {
-		text, err := json.Marshal(content)
-		w.must(errors.Join(err, os.WriteFile(filepath.Join(folder, name), text, 0o600)))
-	}
-	w.must(os.Link(filepath.Join(data, "..", fixtureTokenKey), filepath.Join(folder, fixtureTokenKey)))
-	w.must(os.CopyFS(filepath.Join(folder, "data"), os.DirFS(data)))
-
-	var zipped bytes.Buffer
-	archive := zip.NewWriter(&zipped)
-	w.must(archive.AddFS(os.DirFS(folder)))
-	w.must(archive.Close())
-	w.must(os.WriteFile(filepath.Join(fixtureDir, *fixtureName+".zip"), zipped.Bytes(), 0o644))
 }

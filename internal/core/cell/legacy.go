@@ -48,3 +48,9 @@ func (c *Cell) replayPrune(r *prune) {
 		c.must(c.store().Apply(r.Effects))
 	}
 }
+
+func (c *Cell) reportTear() {
+	if tear := c.lanes.Tear; tear.Torn {
+		c.logger.Warn("an earlier release left a copy half done", "merge", tear.Floor != lane.Vector{})
+	}
+}
