@@ -42,7 +42,7 @@ func (n *node) work(job func()) {
 
 func (w world) Post(f func()) {
 	w.loop.offer(host.Task(f), true)
-	w.loop.flush(false)
+	w.loop.flush()
 }
 
 // Fail exits at once. A node that cannot trust its disk or its state must not
