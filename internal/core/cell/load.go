@@ -150,7 +150,7 @@ func recopyTime(d *snapshot.Download) time.Duration {
 func (l *leader) pursueLoad(now time.Duration) {
 	d := &l.load
 	patience := sourceTimeout<<d.silences + recopyTime(d.download)
-	if now-d.heardAt > time.Second && (d.unapplied > 0 || !l.replicator.HearsAnyBut(d.from)) {
+	if d.heardAt = max(d.heardAt, d.download.ProgressAt()); now-d.heardAt > time.Second && (d.unapplied > 0 || !l.replicator.HearsAnyBut(d.from)) {
 		d.heardAt = now // the delay is this cell's own, or it has nobody else to turn to
 	}
 	silent := now-d.heardAt > min(patience, snapshot.Patience)
@@ -177,7 +177,7 @@ func (l *leader) onLoadChunk(m *snapshot.Chunk) {
 	}
 	if d.download.Receive(m, now) {
 		record := &Chunk{Snapshot: m.Snapshot, Cursor: m.Cursor, Next: m.Next, Effects: m.Effects, From: d.from, End: m.End().Offset, Merges: d.download.Merges()}
-		if d.heardAt = now; m.Last() {
+		if m.Last() {
 			cp := l.emptyCheckpoint(group.Members{})
 			l.must(l.decodeCheckpoint(m.Meta, cp))
 			source := cp.Lanes.Applied()

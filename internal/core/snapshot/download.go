@@ -21,6 +21,8 @@ type Download struct {
 	probeAt           time.Duration
 	filled            bool // the window set the limit, and the receiver's backlog did not
 	complete, refused bool
+	pieces            []byte // of the chunk that is arriving
+	progressAt        time.Duration
 
 	began      Position
 	beganAt    time.Duration
@@ -30,7 +32,7 @@ type Download struct {
 // NewDownload returns a download that goes on from a position. Its nonce must be random.
 func NewDownload(from Position, needs lane.Vector, nonce uint64, window *flow.Window, send func(*Request), now time.Duration) *Download {
 	return &Download{
-		window: window, send: send, began: from, beganAt: now, probeAt: now + probeInterval,
+		window: window, send: send, began: from, beganAt: now, progressAt: now, probeAt: now + probeInterval,
 		request: Request{Position: from, Stream: nonce | 1, Needs: needs},
 	}
 }
@@ -42,6 +44,7 @@ func (d *Download) MergeWith(applied lane.Vector) { d.request.Merging = applied 
 func (d *Download) Merges() bool { return d.request.Merging != lane.Vector{} }
 
 // Receive reports whether a chunk is the next of the snapshot. If so, the caller must store it.
+// A chunk's last piece is made into the whole of it.
 func (d *Download) Receive(m *Chunk, now time.Duration) (next bool) {
 	r := &d.request
 	if d.complete || d.refused || m.Stream != r.Stream {
@@ -51,17 +54,28 @@ func (d *Download) Receive(m *Chunk, now time.Duration) (next bool) {
 		return false
 	}
 	r.Snapshot = m.Snapshot
-	fits := bytes.Equal(m.Cursor, r.Cursor)
+	fits := bytes.Equal(m.Cursor, r.Cursor) && m.Cut == r.Cut
 	switch {
 	case m.Kind == Data && fits:
 		d.window.Observe(m.Echo, d.filled, now)
-		r.Position, d.complete, d.totalBytes, d.probeAt = m.End(), m.Last(), m.TotalBytes, now+probeInterval
-		return true
+		r.Position, r.Cut, d.complete, d.totalBytes = m.End(), m.NextCut, m.Last(), m.TotalBytes
+		d.progressAt, d.probeAt = now, now+probeInterval
+		return d.assemble(m)
 	case m.Kind == Data && m.Offset < r.Offset: // a repeat
 	case !fits || m.Offset != r.Offset:
 		r.Stream, r.Limit = r.Stream+2, 0
 	}
 	return false
+}
+
+func (d *Download) assemble(m *Chunk) (whole bool) {
+	if whole = m.NextCut == (Cut{}); !whole {
+		d.pieces = append(d.pieces, m.Effects...)
+	} else if d.pieces != nil {
+		m.Offset, m.Cut = m.Offset-int64(len(d.pieces)), Cut{}
+		m.Effects, d.pieces = append(d.pieces, m.Effects...), nil
+	}
+	return whole
 }
 
 // Ask sends a request if one is due. It wants a call after each chunk and at every tick.
@@ -82,8 +96,15 @@ func (d *Download) Ask(backlogBytes int, full bool, now time.Duration) {
 	}
 }
 
-// Position returns where the next chunk begins.
-func (d *Download) Position() Position { return d.request.Position }
+// Position returns where the next whole chunk begins.
+func (d *Download) Position() Position {
+	p := d.request.Position
+	p.Offset -= int64(len(d.pieces))
+	return p
+}
+
+// ProgressAt returns when data last arrived, or else when the download began.
+func (d *Download) ProgressAt() time.Duration { return d.progressAt }
 
 // Complete reports whether the last chunk has arrived.
 func (d *Download) Complete() bool { return d.complete }

@@ -5,6 +5,8 @@
 // heard nothing asks where the sender stands, and the answer queues behind the data. Only
 // a gap in that order shows a loss, so a link can be as slow as it likes.
 //
+// A record that is much larger than the window goes in pieces, so that both ends see it move.
+//
 // A Position is all that a receiver needs in order to go on, even on another machine,
 // for as long as the sender keeps the snapshot.
 //
@@ -38,9 +40,23 @@ func (p *Position) Code(c *wire.Codec) {
 	wire.Int(c, &p.Offset)
 }
 
+// A Cut is a place inside a chunk that travels in pieces. The zero Cut is its start.
+type Cut struct {
+	// ReadBytes is the limit that the chunk was read with, and Skip the bytes of it that came before.
+	ReadBytes, Skip int
+}
+
+// Code implements wire.Value.
+func (x *Cut) Code(c *wire.Codec) {
+	wire.Int(c, &x.ReadBytes)
+	wire.Int(c, &x.Skip)
+	c.Require(x.Skip >= 0)
+}
+
 // A Request asks for the chunks from a position on. The zero position asks for a new snapshot.
 type Request struct {
 	Position
+	Cut Cut
 	// Stream names a run of chunks. The sender goes back to the position only for a new one.
 	Stream uint64
 	// Needs is how far the snapshot must have applied each lane.
@@ -60,6 +76,7 @@ type Request struct {
 // Code implements wire.Value.
 func (m *Request) Code(c *wire.Codec) {
 	m.Position.Code(c)
+	m.Cut.Code(c)
 	wire.Int(c, &m.Stream)
 	m.Needs.Code(c)
 	m.Merging.Code(c)
@@ -83,8 +100,10 @@ const (
 // A Chunk is the part of a snapshot that begins at a position.
 type Chunk struct {
 	Position
-	Kind   Kind
-	Stream uint64
+	// Cut is where a piece begins, and NextCut where it ends, unless it is its chunk's last.
+	Cut, NextCut Cut
+	Kind         Kind
+	Stream       uint64
 	// Echo is the last request's SentAt, plus the time since that arrived.
 	Echo time.Duration
 	// TotalBytes estimates the last offset.
@@ -98,6 +117,8 @@ type Chunk struct {
 // Code implements wire.Value.
 func (m *Chunk) Code(c *wire.Codec) {
 	m.Position.Code(c)
+	m.Cut.Code(c)
+	m.NextCut.Code(c)
 	wire.Int(c, &m.Kind)
 	wire.Int(c, &m.Stream)
 	wire.Int(c, &m.Echo)
@@ -108,7 +129,7 @@ func (m *Chunk) Code(c *wire.Codec) {
 }
 
 // Last reports whether a chunk of data ends its snapshot.
-func (m *Chunk) Last() bool { return len(m.Next) == 0 }
+func (m *Chunk) Last() bool { return len(m.Next) == 0 && m.NextCut == Cut{} }
 
 // End returns the position after a chunk of data. Even an empty one moves the offset on.
 func (m *Chunk) End() Position {

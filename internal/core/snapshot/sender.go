@@ -14,11 +14,14 @@ const (
 	Patience = time.Minute
 	// maxUploads is enough for every other member and region at once.
 	maxUploads = 12
+	// minPieceBytes is the least that is worth cutting off a chunk.
+	minPieceBytes = 4 << 10
 )
 
 // A Source is a store's content at one moment. Any goroutine may use it.
 type Source interface {
 	// Chunk returns the next maxBytes or so after a cursor, and the cursor after those.
+	// The same arguments give the same chunk.
 	Chunk(cursor []byte, maxBytes int) (effects, next []byte, err error)
 	// Share estimates how much of the content comes before a cursor, from 0 to 1.
 	Share(cursor []byte) float64
@@ -46,11 +49,19 @@ type Upload struct {
 	send    func(*Chunk)
 
 	next       Position
-	ended      bool // the last chunk has been sent
+	cut        Cut
+	large      *reading // the chunk that cut is in, if it is at hand
+	ended      bool     // the last chunk has been sent
 	reading    bool
 	closed     bool
 	furthest   int64 // that the receiver has got
 	progressAt time.Duration
+}
+
+// A reading is what one read of a Source gave.
+type reading struct {
+	effects, next []byte
+	readBytes     int
 }
 
 // ProgressAt returns when the receiver last got further.
@@ -91,13 +102,13 @@ func (s *Sender) Receive(m *Request, open func() *Upload, send func(*Chunk)) {
 		return
 	}
 	if m.Stream != u.request.Stream {
-		u.next, u.ended = Position{u.next.Snapshot, m.Cursor, m.Offset}, false
+		u.next, u.cut, u.large, u.ended = Position{u.next.Snapshot, m.Cursor, m.Offset}, m.Cut, nil, false
 	} else if m.SentAt < u.request.SentAt {
 		return
 	}
 	u.request, u.heardAt, u.send = *m, now, send
 	if m.Probe {
-		send(&Chunk{Position: u.next, Kind: Mark, Stream: m.Stream})
+		send(&Chunk{Position: u.next, Cut: u.cut, Kind: Mark, Stream: m.Stream})
 	}
 	s.read(u)
 }
@@ -126,34 +137,47 @@ func (s *Sender) find(m *Request, open func() *Upload) *Upload {
 // read sends the next chunk, and so on up to the limit. They leave one by one, since
 // a window's worth in one frame would be of no use until all of it had arrived.
 func (s *Sender) read(u *Upload) {
+	for u.large != nil && u.next.Offset < u.request.Limit {
+		u.deliver(u.large, s.pieceBytes(u), s.env.Now())
+	}
 	if u.reading || u.ended || u.next.Offset >= u.request.Limit {
 		return
 	}
 	u.reading = true
-	m, maxBytes := &Chunk{Position: u.next, Stream: u.request.Stream}, min(u.request.ChunkBytes, s.chunkBytes)
+	at, stream, c := u.next, u.request.Stream, &reading{readBytes: cmp.Or(u.cut.ReadBytes, s.pieceBytes(u))}
 	var err error
-	s.env.Background(func() { m.Effects, m.Next, err = u.Source.Chunk(m.Cursor, maxBytes) }, func() {
+	s.env.Background(func() { c.effects, c.next, err = u.Source.Chunk(at.Cursor, c.readBytes) }, func() {
 		switch u.reading = false; {
 		case u.closed:
 		case err != nil:
 			s.close(u)
 			s.failed(err)
 		default:
-			if m.Stream == u.request.Stream && m.Offset == u.next.Offset {
-				u.deliver(m, s.env.Now())
+			if stream == u.request.Stream && at.Offset == u.next.Offset {
+				u.deliver(c, s.pieceBytes(u), s.env.Now())
 			}
 			s.read(u)
 		}
 	})
 }
 
-func (u *Upload) deliver(m *Chunk, now time.Duration) {
-	u.next, u.ended = m.End(), m.Last()
+func (s *Sender) pieceBytes(u *Upload) int { return max(1, min(u.request.ChunkBytes, s.chunkBytes)) }
+
+// deliver sends what is left of a chunk, or a piece if that is far more than was asked for.
+func (u *Upload) deliver(c *reading, pieceBytes int, now time.Duration) {
+	m := &Chunk{Position: u.next, Cut: u.cut, Stream: u.request.Stream, Effects: c.effects[min(u.cut.Skip, len(c.effects)):], Next: c.next}
+	if u.large = nil; len(m.Effects) > 2*max(pieceBytes, minPieceBytes) {
+		pieceBytes = max(pieceBytes, minPieceBytes)
+		u.large, m.Effects, m.Next, m.NextCut = c, m.Effects[:pieceBytes], m.Cursor, Cut{c.readBytes, u.cut.Skip + pieceBytes}
+	}
+	u.next, u.cut, u.ended = m.End(), m.NextCut, m.Last()
 	m.Echo, m.TotalBytes = u.request.SentAt+now-u.heardAt, u.next.Offset
 	if m.Last() {
 		m.Meta = u.Meta
-	} else if share := u.Source.Share(m.Next); share > 0 {
-		m.TotalBytes = int64(float64(u.next.Offset) / share)
+	} else if end := m.Offset + int64(len(c.effects)-m.Cut.Skip); len(c.next) == 0 {
+		m.TotalBytes = end
+	} else if share := u.Source.Share(c.next); share > 0 {
+		m.TotalBytes = int64(float64(end) / share)
 	}
 	u.send(m)
 }

@@ -201,10 +201,30 @@ func TestRecordsThatTakeLongToCrossAreSentOnce(t *testing.T) {
 	}
 }
 
+func TestRecordMayTakeLongerThanAnyTimeout(t *testing.T) {
+	x := newTransfer(t, 1, 16<<20, 100e3, 60*time.Millisecond)
+	x.content.recordBytes = 8 << 20
+	x.run(Patience / 2)
+	x.cut = true
+	x.run(5 * time.Second)
+	x.cut = false
+	if x.finish(); x.carriedBytes > len(x.received)*101/100 || len(x.opened) != 1 {
+		t.Errorf("%d bytes were sent for %d, from %d snapshots", x.carriedBytes, len(x.received), len(x.opened))
+	}
+}
+
+func TestAnotherReceiverTakesARecordFromItsStart(t *testing.T) {
+	x := newTransfer(t, 1, 3<<20, 1e6, 60*time.Millisecond)
+	x.content.recordBytes = 1 << 20
+	x.run(2 * time.Second)
+	x.restartReceiver(x.download.Position(), lane.Vector{})
+	x.finish()
+}
+
 func TestMessagesMayBeLostRepeatedAndLate(t *testing.T) {
 	for seed := range uint64(200) {
 		x := newTransfer(t, seed, int(seed%20)*10e3, 1e6, 30*time.Millisecond)
-		x.mishaps = 0.1
+		x.mishaps, x.content.recordBytes = 0.1, []int{500, 500, 30e3}[seed%3]
 		x.finish()
 	}
 }

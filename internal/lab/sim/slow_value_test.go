@@ -5,8 +5,7 @@ import (
 	"time"
 )
 
-// One value is one chunk, and both ends give up on a chunk after a minute.
-// This one needs 70 s.
+// The value needs 70 s to cross, and both ends give up after a minute without progress.
 func TestCopyNeverPassesASlowValue(t *testing.T) {
 	t.Parallel()
 	l := roomyLayout()
