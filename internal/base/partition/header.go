@@ -2,6 +2,7 @@ package partition
 
 import (
 	"bytes"
+	"math"
 
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/base/wire"
@@ -48,8 +49,11 @@ func First(cluster *topology.Cluster, name []byte, hash uint64) Header {
 	return Header{Lane: lane.ID(hash % uint64(len(cluster.Regions)))}
 }
 
-// Epoch returns the partition's epoch, given its lane's. It only grows.
-func (h *Header) Epoch(laneEpoch lane.Epoch) int64 { return int64(h.Moves)<<32 | int64(laneEpoch) }
+// Epoch returns the partition's epoch, given its lane's. It never falls. The lane's share
+// stops growing at 32 bits, which takes some 130,000 recoveries of several regions at once.
+func (h *Header) Epoch(laneEpoch lane.Epoch) int64 {
+	return int64(h.Moves)<<32 | int64(min(laneEpoch, math.MaxUint32))
+}
 
 // DecodeHeader reads a stored header. It is on the path of every read, so it
 // avoids the allocations of wire.Decode.

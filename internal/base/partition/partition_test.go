@@ -85,6 +85,9 @@ func TestEpochGrowsWithEachMove(t *testing.T) {
 	if before.Epoch(^lane.Epoch(0)) >= after.Epoch(8) || after.Epoch(8) >= after.Epoch(17) {
 		t.Error("a move or a takeover did not raise the epoch")
 	}
+	if after.Epoch(1<<32+8) < after.Epoch(1<<32-8) {
+		t.Error("the epoch fell as its lane's outgrew 32 bits")
+	}
 }
 
 func FuzzHeader(f *testing.F) {

@@ -180,6 +180,10 @@ func (l *leader) onLoadChunk(m *snapshot.Chunk) {
 		if m.Last() {
 			cp := l.emptyCheckpoint(group.Members{})
 			l.must(l.decodeCheckpoint(m.Meta, cp))
+			if err := l.lanes.Agrees(cp.Lanes); err != nil {
+				l.must(err)
+				return
+			}
 			source := cp.Lanes.Applied()
 			if record.Merges {
 				l.lanes.Mix(cp.Lanes)

@@ -18,7 +18,7 @@ const (
 // pull fetches what the cell is missing of a lane, one batch at a time.
 func (e *Replicator) pull(t *track, now time.Duration) {
 	in := &t.intake
-	if in.fetch != nil && now >= in.fetch.deadline {
+	if e.chase(t, now); in.fetch != nil && now >= in.fetch.deadline {
 		e.giveUpFetch(in, now)
 	}
 	if in.adopt != nil && !t.log.Last().Before(in.adopt.last) {
@@ -63,7 +63,7 @@ func (e *Replicator) pull(t *track, now time.Duration) {
 		return
 	}
 	request.Nonce = e.env.Random() | 1
-	in.fetch = &fetch{nonce: request.Nonce, from: from, sentAt: now, deadline: now + timeout, maxBytes: request.MaxBytes, adopt: adopt}
+	in.fetch = &fetch{nonce: request.Nonce, from: from, sentAt: now, deadline: now + timeout, maxBytes: request.MaxBytes, adopt: adopt, prev: prev}
 	if adopt != nil {
 		request.Adopt = adopt.last
 	}
@@ -89,6 +89,28 @@ func (e *Replicator) fetched(in *intake, b *Batch) {
 	}
 	in.claims[f.from.region].Release()
 	in.fetch, in.matched = nil, Point{}
+}
+
+// chase waits for an adoption's fetch, however long it takes to cross. Only one cell can answer
+// that, so to give up would be to start again over the same link, for ever.
+//
+// It asks for an empty batch instead. That queues behind the real one, and so becomes the
+// fetch's answer only if the real one was lost.
+func (e *Replicator) chase(t *track, now time.Duration) {
+	f := t.intake.fetch
+	if f == nil || f.adopt == nil || f.adopt != t.intake.adopt {
+		return
+	}
+	source, timeout := &f.from.beacon.Lanes[t.id], f.from.rtt+fetchTimeout
+	canAnswer := source.First <= f.prev+1 && f.prev <= source.Last.Position && !source.Last.Before(f.adopt.last)
+	if now-f.sentAt < timeout || !canAnswer || !f.from.inTouch(now) {
+		return
+	}
+	if e.prolong(t, now+phaseTimeout, now); now-f.chasedAt >= timeout {
+		e.logger.Debug("asking whether a slow batch is still on its way")
+		f.chasedAt = now
+		e.env.Send(f.from.region, &Fetch{Lane: t.id, Nonce: f.nonce, Prev: f.prev, Adopt: f.adopt.last})
+	}
 }
 
 // giveUpFetch ends one without. If its source is alive the answer may well be on its way,
@@ -181,7 +203,7 @@ func (e *Replicator) FinalIn(region topology.Region) (final Vector) {
 func (e *Replicator) onFetch(t *track, p *peer, m *Fetch) {
 	next := m.Prev + 1
 	m.MaxBytes = min(m.MaxBytes, flow.FetchBatches*e.batchBytes)
-	if next > t.log.last || next < t.log.first() || t.log.cached(next) != nil {
+	if m.MaxBytes == 0 && !p.readingBack[t.id] || next > t.log.last || next < t.log.first() || t.log.cached(next) != nil {
 		e.answerFetch(t, p, m, nil)
 	} else if !p.readingBack[t.id] {
 		e.logger.Debug("reading entries back from the log")

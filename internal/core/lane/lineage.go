@@ -117,7 +117,6 @@ func (e *Replicator) giveWay(to Lineage) {
 		e.env.Reform(to.RecoveryGeneration)
 	default:
 		e.logger.Warn("recovering, as other regions know of a later generation of the cell")
-		e.superseded = true
-		e.env.Propose(&Doubt{})
+		e.doubt()
 	}
 }

@@ -92,7 +92,7 @@ type Fetch struct {
 	Lane  ID
 	Nonce uint64
 	Prev  Position
-	// MaxBytes is the size at which the batch ends.
+	// MaxBytes is the size at which the batch ends. With zero it is empty.
 	MaxBytes int
 	// Adopt, if set, asks for entries that are not final too, from a log that
 	// reaches at least this far.

@@ -31,21 +31,26 @@ func (e *Replicator) DeclareLost(region topology.Region) error {
 		return fmt.Errorf("%s is answering", e.cluster.Regions[region])
 	case len(e.Absent()) > 0:
 		return errors.New("a node of this region is silent too, so first bring that back or declare it lost")
-	case e.orders.regions.Len()+2 >= len(e.lanes):
+	case !e.MayDeclareLost():
 		return errors.New("no other region would be left to record the order, so start one with empty folders instead")
 	case now-e.started < leaseTime:
 		return errors.New("the cell has only just begun to recover")
 	default:
+		e.logger.Warn("an operator has declared a region lost", "region", e.cluster.Regions[region])
 		e.orders.regions = e.orders.regions.With(region)
 		e.startRecovery()
 	}
 	return nil
 }
 
+// MayDeclareLost reports whether giving up one more region would leave another to record that.
+func (e *Replicator) MayDeclareLost() bool { return e.orders.regions.Len()+1 < len(e.peers) }
+
 // DeclareNodeLost lets recoveries go on without a member that the cell has formed without.
 // As for Vouch, the cell must have committed some record in this generation.
 func (e *Replicator) DeclareNodeLost(node topology.NodeID) {
 	if e.waiting() && slices.Contains(e.Absent(), node) {
+		e.logger.Warn("an operator has declared a node lost", "node", node)
 		e.orders.nodes = append(e.orders.nodes, node)
 	}
 }
@@ -64,19 +69,22 @@ func (e *Replicator) Vouch() {
 		e.startRecovery()
 		r, lineages := e.recovery, make([]Lineage, len(e.lanes))
 		lineages[e.self] = e.lineage()
-		r.vouched, r.inquiry.Seals, r.inquiry.Lineages = true, make([]Epoch, len(e.lanes)), lineages
+		r.vouched, r.request.Seals, r.request.Lineages = true, make([]Epoch, len(e.lanes)), lineages
 	}
 }
 
-// finishVouching makes the generation a root once another region has recorded it. Or else
-// members that lose their disks could later recover in a lower one.
+// Vouched reports whether the cell waits only for some region to record an operator's word.
+func (e *Replicator) Vouched() bool { return e.waiting() && e.recovery.vouched }
+
+// finishVouching ends the recovery once another region has recorded its generation. Or else
+// members that lose their disks could later recover in a lower one, and be outranked.
 func (e *Replicator) finishVouching(r *recovery, now time.Duration) {
 	if r.witnessed {
 		r.proposed = e.env.Establish(&Recovered{e.self, e.lineage()})
 	} else if now >= r.askAt {
-		r.askAt = now + inquiryInterval
+		r.askAt = now + requestInterval
 		for _, p := range e.peers {
-			e.env.Send(p.region, new(r.inquiry))
+			e.env.Send(p.region, new(r.request))
 		}
 	}
 }

@@ -17,7 +17,7 @@ func (id ID) Native() topology.Region { return topology.Region(id) }
 
 // Epoch numbers one ownership of a lane. Its low bits name the owner, so no
 // two regions can pick the same one. Zero is before the first owner.
-type Epoch uint32
+type Epoch uint64
 
 // Owner returns the only region that may append under the epoch.
 func (e Epoch) Owner() topology.Region { return topology.Region(e % topology.MaxRegions) }
@@ -27,11 +27,14 @@ func (e Epoch) Next(owner topology.Region) Epoch {
 	return (e/topology.MaxRegions+1)*topology.MaxRegions + Epoch(owner)
 }
 
-// eraEpochs is more than any run of takeovers that some region does not hear of could use up.
-const eraEpochs = topology.MaxRegions << 12
+// leapTakeovers is how many attempts at a takeover one leap passes over. It is taken to be more
+// than a region can miss in a row. Epochs never run out, as there is room for 2⁴⁹ leaps.
+const leapTakeovers = 4096
 
 // leap returns an epoch of the region's that is above all that may have followed e unseen.
-func (e Epoch) leap(owner topology.Region) Epoch { return (e + eraEpochs).Next(owner) }
+func (e Epoch) leap(owner topology.Region) Epoch {
+	return (e + leapTakeovers*topology.MaxRegions).Next(owner)
+}
 
 // Position counts a lane's entries, from 1.
 type Position uint64

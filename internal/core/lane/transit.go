@@ -96,7 +96,12 @@ func (e *Replicator) tickTransit(t *track, now time.Duration) {
 	if f == nil || f != t.intake.fetch || now >= t.transit.until || !f.from.live(now) || f.from.beacon.Sent.Replicator != t.transit.sender {
 		return
 	}
-	f.deadline = max(f.deadline, now+gapTimeout)
+	e.prolong(t, now+gapTimeout, now)
+}
+
+// prolong keeps a lane's fetch alive until some time, and with it any takeover or recovery.
+func (e *Replicator) prolong(t *track, until, now time.Duration) {
+	t.intake.fetch.deadline = max(t.intake.fetch.deadline, until)
 	if o := t.takeover; o != nil && o.phase == adopting {
 		o.deadline = max(o.deadline, now+phaseTimeout)
 	}

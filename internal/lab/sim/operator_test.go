@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/homestead-db/homestead/internal/core/call"
@@ -112,4 +113,44 @@ func TestNodeDeclaredLostWhileNoRegionAnswers(t *testing.T) {
 			heal()
 		})
 	}
+}
+
+// The cell has sealed a leap that the dark region never heard of. If it went on, takeovers would
+// build on that, and old disks could bring them back above the next leap.
+func TestVouchingIsRefusedAfterALeapThatARegionHasMissed(t *testing.T) {
+	t.Parallel()
+	play(t, func(w *world) {
+		before := w.leader(usEast).cells()[0].Lanes().Logs[0].Promised
+		w.reboot(slices.Concat(w.nodesIn(usWest), w.nodesIn(usEast))...)()
+		var leapt *process
+		w.until("a leap", func() bool {
+			for _, p := range slices.Concat(w.nodesIn(usWest), w.nodesIn(usEast)) {
+				if cells := p.cells(); len(cells) > 0 && cells[0].Lanes().Logs[0].Promised > before+1000 {
+					leapt = p
+				}
+			}
+			return leapt != nil
+		})
+		w.isolate(euNorth, bothWays)
+		w.run(2 * second)
+		taken := w.order(leapt.node.Region, call.Vouch, 0)
+		w.run(3 * second)
+		w.expect(*taken == 0, "the order was taken")
+		w.expectWait(leapt.node.Region, w.homed(leapt.node.Region, "user"), "word from eu-north")
+	})
+}
+
+func TestStatusNamesOnlyOrdersThatWouldBeTaken(t *testing.T) {
+	t.Parallel()
+	l := referenceLayout()
+	l.regions = 2
+	playOn(t, l, 1, func(w *world) {
+		partition := w.homed(usEast, "user")
+		w.kill(w.nodesIn(usWest)...)
+		w.reboot(w.nodesIn(usEast)...)()
+		w.run(5 * second)
+		w.expectWait(usEast, partition, "`homestead vouch`", "if us-west is gone for good, starting it with empty folders")
+		w.insist(usEast, call.Vouch, 0)
+		w.expectWait(usEast, partition, "any other region to record")
+	})
 }

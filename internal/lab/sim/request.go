@@ -28,6 +28,8 @@ type request struct {
 	fleeting bool
 	// marked has a write add a key of its own, for scans to look for.
 	marked bool
+	// pins has a move keep its partition there.
+	pins bool
 	// ballast has a write store so many bytes more, and a read fetch what was so stored.
 	ballast int
 	stream  call.Stream // zero for a connection of its own
@@ -94,7 +96,7 @@ func (w *world) callFor(r *request) *call.Call {
 		run("SCAN", strconv.FormatUint(uint64(c.Slot)<<32, 10), "MATCH", mark, "COUNT", "10000")
 		return c
 	case history.Move:
-		c.Kind = call.Move
+		c.Kind, c.Pin = call.Move, r.pins
 		c.Region, _ = w.cluster.RegionNamed(r.Home)
 	case history.Write:
 		id := fmt.Sprintf("%0*x", entryDigits, uint64(r.ID))

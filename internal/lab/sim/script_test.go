@@ -89,6 +89,11 @@ func (w *world) move(via *process, partition string, to topology.Region) *reques
 	return w.send(via, &request{Op: history.Op{Kind: history.Move, Partition: partition, Home: w.cluster.Regions[to]}})
 }
 
+// pin keeps a partition in a region's lane, whoever comes to own that.
+func (w *world) pin(partition string, to topology.Region) {
+	w.must(w.send(w.gateway(to), &request{Op: history.Op{Kind: history.Move, Partition: partition, Home: w.cluster.Regions[to]}, pins: true}))
+}
+
 // home asks a process for a partition's home.
 func (w *world) home(via *process, partition string) string {
 	return w.must(w.send(via, &request{Op: history.Op{Kind: history.Route, Partition: partition}})).Home

@@ -17,6 +17,8 @@ type watch struct {
 	// recovered holds the generations in which a cell was seen to serve, and so to
 	// have left doubt.
 	recovered map[generationName]bool
+	// stopped is for scripts that go beyond the fault model.
+	stopped bool
 }
 
 type cellName struct {
@@ -39,9 +41,13 @@ const watchInterval = 25 * millisecond
 
 // keepWatch checks every cell that has a leader, from now on.
 func (w *world) keepWatch() {
-	v := &watch{make(map[cellName]*lane.Vector), make(map[entryName]lane.Epoch), make(map[generationName]bool)}
+	v := &w.watch
+	v.applied, v.epochs, v.recovered = make(map[cellName]*lane.Vector), make(map[entryName]lane.Epoch), make(map[generationName]bool)
 	var round func()
 	round = func() {
+		if v.stopped {
+			return
+		}
 		leaders := make(map[cellName][]*cell.Cell)
 		for _, p := range w.nodes() {
 			for _, c := range p.cells() {
@@ -85,6 +91,9 @@ func (v *watch) inspect(p *process, c *cell.Cell, name cellName) {
 		v.applied[name] = new(lane.Vector)
 	}
 	if serves(c) {
+		if inDoubt(c) {
+			p.failf("a cell serves while in doubt\n  on %s", p.node.Name)
+		}
 		v.recovered[generationOf(name, c)] = true
 	}
 	applied := v.applied[name]
