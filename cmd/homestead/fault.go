@@ -21,8 +21,10 @@ func newFaultCommand() *cobra.Command {
 A TARGET is a node's name, a region, or region/index, counted from 0:
 
   kill TARGET...      end with SIGKILL, keeping the data
+  power-off TARGET... kill, and drop the marks that a node keeps in memory
   wipe TARGET...      kill, and erase the data
   start TARGET...     launch again, without waiting for readiness
+  reboot TARGET...    power off, and start
   pause TARGET...     freeze with SIGSTOP
   resume TARGET...    thaw
   spawn REGION...     start a new node in each, on standby for "homestead nodes add"

@@ -120,6 +120,7 @@ func (w world) cutPower() {
 	for _, n := range w.cluster.Nodes {
 		w.awaitExit(n.Name)
 	}
+	w.fault("power-off", w.cluster.Regions...) // for their marks
 	w.setDisk("all", sound)
 }
 

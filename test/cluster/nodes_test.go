@@ -49,7 +49,10 @@ func (w world) expectNoConfirmation(at, key string) {
 	}
 }
 
-func TestEveryNodeLosesPowerAtOnce(t *testing.T) {
+func TestEveryNodeCrashesAtOnce(t *testing.T)    { testEveryNodeStops(t, "kill") }
+func TestEveryNodeLosesPowerAtOnce(t *testing.T) { testEveryNodeStops(t, "power-off") }
+
+func testEveryNodeStops(t *testing.T, verb string) {
 	w := start(t)
 	w.underLoad(func() {
 		var keys []string
@@ -57,13 +60,16 @@ func TestEveryNodeLosesPowerAtOnce(t *testing.T) {
 			keys = append(keys, newKeys(region)...)
 		}
 		w.incrementAll(euWest, keys...)
-		w.fault("kill", w.cluster.Regions...)
+		w.fault(verb, w.cluster.Regions...)
 		w.fault("start", w.cluster.Regions...)
 		w.expectEverywhere(1, keys...)
 	})
 }
 
-func TestARestoreFromAnOldBackup(t *testing.T) {
+func TestARestoreFromAnOldBackup(t *testing.T)           { testRestore(t, "start") }
+func TestARestoreFromAnOldBackupAndAReboot(t *testing.T) { testRestore(t, "reboot") }
+
+func testRestore(t *testing.T, verb string) {
 	w := start(t)
 	w.underLoad(func() {
 		for _, victim := range []string{w.cluster.NodesOf(usEast)[0].Name, usEast} {
@@ -73,7 +79,7 @@ func TestARestoreFromAnOldBackup(t *testing.T) {
 			w.awaitReady()
 			w.incrementAll(usEast, keys...)
 			w.must(w.cluster.RestoreDisks(victim))
-			w.fault("start", victim)
+			w.fault(verb, victim)
 			// The first answers are the ones that an old disk could spoil.
 			w.expectAll(victim, "session", 2, keys...)
 			w.expectAll(victim, "strong", 2, keys...)

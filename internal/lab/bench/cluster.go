@@ -244,12 +244,8 @@ func totalsOf(ctx context.Context, node dev.ManifestNode) results.Totals {
 }
 
 func (c *cluster) Ready(ctx context.Context, region int) (ready, known bool) {
-	for _, node := range c.manifest.NodesIn(c.regions[region]) {
-		if node.CheckReady(ctx) != nil {
-			return false, node.HTTP != ""
-		}
-	}
-	return true, true
+	nodes := c.manifest.NodesIn(c.regions[region])
+	return dev.CheckReady(ctx, nodes...) == nil, nodes[0].HTTP != ""
 }
 
 func metricsOf(ctx context.Context, node dev.ManifestNode) map[string]float64 {

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/homestead-db/homestead/internal/lab/bench/results"
+	"github.com/homestead-db/homestead/internal/lab/dev"
 	"github.com/homestead-db/homestead/internal/lab/workload"
 )
 
@@ -23,11 +24,11 @@ type Injector interface {
 	LinkBytes(a, b string) (uint64, error)
 }
 
-// faultVerbs gives the verb that causes each fault, and the one that undoes it.
-var faultVerbs = map[workload.Action]struct{ do, undo string }{
-	workload.KillNode: {"kill", "start"}, workload.WipeNode: {"wipe", "start"}, workload.PauseNode: {"pause", "resume"},
-	workload.KillRegion: {"kill", "start"}, workload.WipeRegion: {"wipe", "start"},
-	workload.CutRegion: {"cut", "heal"}, workload.CutLink: {"cut", "heal"}, workload.CapLink: {"cap", "heal"},
+// faultVerbs gives the verb that causes each fault.
+var faultVerbs = map[workload.Action]string{
+	workload.KillNode: "kill", workload.RebootNode: "power-off", workload.WipeNode: "wipe", workload.PauseNode: "pause",
+	workload.KillRegion: "kill", workload.RebootRegion: "power-off", workload.WipeRegion: "wipe",
+	workload.CutRegion: "cut", workload.CutLink: "cut", workload.CapLink: "cap",
 }
 
 // conduct takes one fault from its start until the cluster is whole again.
@@ -59,7 +60,7 @@ func (r *run) conduct(ctx context.Context, index int) (err error) {
 	if err := r.timeline.awaitEarlier(ctx, o); err != nil {
 		return err
 	}
-	if err = r.inject(faultVerbs[o.Do].do, append(targets, arguments...)); err == nil {
+	if err = r.inject(faultVerbs[o.Do], append(targets, arguments...)); err == nil {
 		canaries.Go(func() { recovery.WritableSeconds = r.awaitWritable(ctx, o.from) })
 		err = r.sleepUntil(ctx, o.until)
 	}
@@ -93,7 +94,7 @@ func (r *run) undo(o *outage, targets []string, abandoned bool) (err error) {
 		}
 	}
 	if !shared || abandoned {
-		return r.inject(faultVerbs[o.Do].undo, targets)
+		return r.inject(dev.Undo[faultVerbs[o.Do]], targets)
 	}
 	for _, link := range free {
 		err = errors.Join(err, r.inject("heal", link))

@@ -34,7 +34,7 @@ func (o *outage) over() time.Duration { return time.Duration(o.overAt.Load()) }
 func (o *outage) lasts(at time.Duration) bool { return at >= o.from && at < o.over() }
 
 func (o *outage) evacuates(region uint8) bool {
-	return (o.Do == workload.KillRegion || o.Do == workload.WipeRegion) && o.target.Region == int(region)
+	return (o.Do == workload.KillRegion || o.Do == workload.RebootRegion || o.Do == workload.WipeRegion) && o.target.Region == int(region)
 }
 
 func (o *outage) cuts(a, b int) bool {

@@ -19,6 +19,7 @@ import (
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/lab/workload"
 	"github.com/homestead-db/homestead/internal/node/config"
+	"github.com/homestead-db/homestead/internal/storage/marks"
 )
 
 // These tests are of the supervisor, so the test binary stands in for the
@@ -137,6 +138,32 @@ func TestNodeFaultsAreInForceOnReturn(t *testing.T) {
 	check(t, Fault(dir, "wipe", "us-east"))
 	if left := must(os.ReadDir(first.Dir)); len(left) > 0 || listens(first) {
 		t.Errorf("the wiped node listens, or kept %v", left)
+	}
+}
+
+func TestOnlyALossOfPowerDropsMarks(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("marks last only on Linux")
+	}
+	dir := t.TempDir()
+	start(t, Options{Dir: dir})
+	instance := func(node int) uint64 {
+		table := must(marks.Open(published(dir).Nodes[node].Dir, "test", 1))
+		check(t, table.Close())
+		return table.Instance
+	}
+	for verb, want := range map[string]struct {
+		drops bool
+		state State
+	}{"kill": {false, Stopped}, "power-off": {true, Stopped}, "reboot": {true, Running}} {
+		victim, neighbour := instance(0), instance(1)
+		check(t, Fault(dir, verb, "us-west-1"))
+		if dropped, state := instance(0) != victim, published(dir).Nodes[0].State; dropped != want.drops || state != want.state {
+			t.Errorf("after %s the node is %s, and dropped marks is %v", verb, state, dropped)
+		}
+		if instance(1) != neighbour {
+			t.Errorf("%s dropped another node's marks", verb)
+		}
 	}
 }
 

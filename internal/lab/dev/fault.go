@@ -13,7 +13,13 @@ import (
 )
 
 // Verbs lists the faults. docs/dev.md describes them.
-var Verbs = []string{"kill", "start", "pause", "resume", "wipe", "cut", "cut-from", "cut-to", "cap", "heal", "spawn"}
+var Verbs = []string{"kill", "power-off", "wipe", "start", "reboot", "pause", "resume", "cut", "cut-from", "cut-to", "cap", "heal", "spawn"}
+
+// Undo maps each fault that lasts to the verb that ends it.
+var Undo = map[string]string{
+	"kill": "start", "power-off": "start", "wipe": "start", "pause": "resume",
+	"cut": "heal", "cut-from": "heal", "cut-to": "heal", "cap": "heal",
+}
 
 // Fault applies a fault, which is in force when it returns. If any target is
 // wrong, it does nothing.
@@ -30,7 +36,8 @@ func (c *Cluster) Fault(verb string, targets ...string) error {
 		return c.spawnNodes(targets)
 	}
 	act := map[string]func([]int) error{
-		"kill": c.kill, "start": c.launch, "pause": c.pause, "resume": c.resume, "wipe": c.wipe,
+		"kill": c.kill, "power-off": c.powerOff, "wipe": c.wipe, "start": c.launch, "reboot": c.reboot,
+		"pause": c.pause, "resume": c.resume,
 	}[verb]
 	if act == nil {
 		return c.faultLinks(verb, targets)

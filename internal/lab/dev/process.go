@@ -10,6 +10,8 @@ import (
 	"strconv"
 	"syscall"
 	"time"
+
+	"github.com/homestead-db/homestead/internal/storage/marks"
 )
 
 // signalTimeout is how long the kernel gets to act on a signal that cannot be
@@ -176,6 +178,23 @@ func (c *Cluster) drive(nodes []int, signal syscall.Signal, state State) error {
 func (c *Cluster) kill(nodes []int) error   { return c.drive(nodes, syscall.SIGKILL, Stopped) }
 func (c *Cluster) pause(nodes []int) error  { return c.drive(nodes, syscall.SIGSTOP, Paused) }
 func (c *Cluster) resume(nodes []int) error { return c.drive(nodes, syscall.SIGCONT, Running) }
+
+// powerOff ends what a machine's memory holds for a node: its process and its
+// marks. The host's page cache stays, and with it any writes that were not synced.
+func (c *Cluster) powerOff(nodes []int) error {
+	err := c.kill(nodes)
+	for _, i := range nodes {
+		err = errors.Join(err, marks.Forget(c.Manifest().Nodes[i].Dir))
+	}
+	return err
+}
+
+func (c *Cluster) reboot(nodes []int) error {
+	if err := c.powerOff(nodes); err != nil {
+		return err
+	}
+	return c.launch(nodes)
+}
 
 func (c *Cluster) wipe(nodes []int) error {
 	if err := c.kill(nodes); err != nil {

@@ -8,12 +8,14 @@ import (
 	"net/http"
 	"os"
 	"strings"
+	"sync"
 	"time"
 )
 
 const (
 	// readyTimeout leaves time to rebuild a wiped region.
 	readyTimeout     = 5 * time.Minute
+	askTimeout       = 3 * time.Second
 	progressInterval = 10 * time.Second
 	logTailBytes     = 2000
 	maxPageBytes     = 64 << 20
@@ -27,16 +29,16 @@ func (c *Cluster) awaitReady(ctx context.Context) error {
 	defer progress.Stop()
 
 	for _, n := range c.Manifest().Nodes {
-		for why := n.CheckReady(ctx); why != nil; why = n.CheckReady(ctx) {
+		for why := CheckReady(ctx, n); why != nil; why = CheckReady(ctx, n) {
 			if err := c.checkAllAlive(); err != nil {
 				return err
 			}
 			select {
 			case <-ctx.Done():
-				return fmt.Errorf("%w while waiting for %s: %w", ctx.Err(), n.Name, why)
+				return fmt.Errorf("%w: %w", ctx.Err(), why)
 			case <-progress.C:
 				c.mu.Lock()
-				c.logf("waiting for %s: %v", n.Name, why)
+				c.logf("%v", why)
 				c.mu.Unlock()
 			case <-time.After(pollInterval):
 			}
@@ -69,12 +71,22 @@ func (n ManifestNode) Get(ctx context.Context, path string) ([]byte, error) {
 	return page, err
 }
 
-// CheckReady returns the reason why the node is not ready, if there is one.
-func (n ManifestNode) CheckReady(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, time.Second)
+// CheckReady asks nodes whether they are ready. It gives the reasons of all that
+// are not, since the first may only be waiting for another.
+func CheckReady(ctx context.Context, nodes ...ManifestNode) error {
+	ctx, cancel := context.WithTimeout(ctx, askTimeout)
 	defer cancel()
-	_, err := n.Get(ctx, "/readyz")
-	return err
+	reasons := make([]error, len(nodes))
+	var asking sync.WaitGroup
+	for i, n := range nodes {
+		asking.Go(func() {
+			if _, err := n.Get(ctx, "/readyz"); err != nil {
+				reasons[i] = fmt.Errorf("%s is not ready: %w", n.Name, err)
+			}
+		})
+	}
+	asking.Wait()
+	return errors.Join(reasons...)
 }
 
 func (c *Cluster) checkAllAlive() error {

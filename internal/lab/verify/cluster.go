@@ -4,13 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"math"
-	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 
 	"github.com/homestead-db/homestead/internal/lab/dev"
 )
@@ -73,34 +70,7 @@ func (c *Cluster) Fault(verb string, targets ...string) error {
 
 // AwaitReady waits until every node says that it is ready.
 func (c *Cluster) AwaitReady(ctx context.Context) error {
-	return await(ctx, recoveryTimeout, func() error {
-		var unready []error // all of them, since the first may only be waiting for another
-		for _, n := range c.Nodes {
-			if err := ready(ctx, n); err != nil {
-				unready = append(unready, fmt.Errorf("%s is not ready: %w", n.Name, err))
-			}
-		}
-		return errors.Join(unready...)
-	})
-}
-
-func ready(ctx context.Context, n dev.ManifestNode) error {
-	ctx, cancel := context.WithTimeout(ctx, replyTimeout)
-	defer cancel()
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+n.HTTP+"/readyz", nil)
-	if err != nil {
-		return err
-	}
-	response, err := http.DefaultClient.Do(request)
-	if err != nil {
-		return err
-	}
-	defer func() { _ = response.Body.Close() }()
-	reason, _ := io.ReadAll(io.LimitReader(response.Body, 1024))
-	if response.StatusCode != http.StatusOK {
-		return errors.New(strings.TrimSpace(response.Status + " " + string(reason)))
-	}
-	return nil
+	return await(ctx, recoveryTimeout, func() error { return dev.CheckReady(ctx, c.Nodes...) })
 }
 
 func savedDisk(n dev.ManifestNode) string { return filepath.Clean(n.Dir) + ".saved" }

@@ -63,12 +63,15 @@ type faultKind struct {
 }
 
 var faultKinds = []faultKind{
-	{"kill-node", process, func(a aim) fault { return a.stop("kill", "start", a.node) }},
-	{"kill-region", process, func(a aim) fault { return a.stop("kill", "start", a.region) }},
-	{"pause-node", process, func(a aim) fault { return a.stop("pause", "resume", a.node) }},
-	{"pause-region", process, func(a aim) fault { return a.stop("pause", "resume", a.region) }},
+	{"kill-node", process, func(a aim) fault { return a.stop("kill", a.node) }},
+	{"kill-region", process, func(a aim) fault { return a.stop("kill", a.region) }},
+	{"reboot-node", process, func(a aim) fault { return a.stop("power-off", a.node) }},
+	{"reboot-region", process, func(a aim) fault { return a.stop("power-off", a.region) }},
+	{"pause-node", process, func(a aim) fault { return a.stop("pause", a.node) }},
+	{"pause-region", process, func(a aim) fault { return a.stop("pause", a.region) }},
 	{"pause-gateway", process, aim.pauseGateway},
-	{"kill-all", lone, func(a aim) fault { return a.stop("kill", "start", a.cluster.Regions...) }},
+	{"kill-all", lone, func(a aim) fault { return a.stop("kill", a.cluster.Regions...) }},
+	{"reboot-all", lone, func(a aim) fault { return a.stop("power-off", a.cluster.Regions...) }},
 	{"wipe-node", lone, func(a aim) fault { return a.wipe(a.node) }},
 	{"wipe-region", lone, func(a aim) fault { return a.wipe(a.region) }},
 	{"cut-and-wipe", lone, aim.cutAndWipe},
@@ -114,8 +117,8 @@ func (a aim) do(verb string, targets ...string) func() error {
 	return func() error { return a.cluster.Fault(verb, targets...) }
 }
 
-func (a aim) stop(verb, undo string, targets ...string) fault {
-	f := fault{victims: strings.Join(targets, " "), inject: a.do(verb, targets...), undo: a.do(undo, targets...)}
+func (a aim) stop(verb string, targets ...string) fault {
+	f := fault{victims: strings.Join(targets, " "), inject: a.do(verb, targets...), undo: a.do(dev.Undo[verb], targets...)}
 	var victims []Endpoint
 	for _, target := range targets {
 		victims = append(victims, endpointsOf(a.cluster.NodesOf(target))...)
@@ -147,9 +150,19 @@ func answers(e Endpoint) bool {
 	return err == nil
 }
 
+// loseDisks stops a target whose disks are to go. Half of the time its machines go
+// too, and with them the marks by which it would know what it has lost.
+func (a aim) loseDisks(target string) fault {
+	f := a.stop("wipe", target)
+	if a.random.IntN(2) == 0 {
+		f.victims, f.undo = f.victims+", with a reboot", a.do("reboot", target)
+	}
+	return f
+}
+
 // wipe took effect if its victims are down, and their folders empty.
 func (a aim) wipe(target string) fault {
-	f := a.stop("wipe", "start", target)
+	f := a.loseDisks(target)
 	down := f.seen
 	f.seen = func() bool {
 		return down() && !slices.ContainsFunc(a.cluster.NodesOf(target), func(n dev.ManifestNode) bool {
@@ -170,7 +183,7 @@ func (a aim) pauseGateway() fault {
 
 // rewind restarts its victims from disks that lack their last few seconds.
 func (a aim) rewind(target string) fault {
-	f := a.stop("wipe", "start", target)
+	f := a.loseDisks(target)
 	f.inject = func() error {
 		if err := a.cluster.SaveDisks(target); err != nil {
 			return err
@@ -200,7 +213,7 @@ func (a aim) cutAndWipe() fault {
 // regions then hold. The heir is cut off until just before the lease ends, and has
 // ballast to fetch first, or it would catch up before its takeover asked for them.
 func (a aim) lagAndKill() fault {
-	f, heir := a.stop("kill", "start", a.region), a.cluster.nearestTo(a.region)
+	f, heir := a.stop("kill", a.region), a.cluster.nearestTo(a.region)
 	kill := f.inject
 	f.victims += ", with " + heir + " behind"
 	f.inject = func() error {

@@ -11,14 +11,16 @@ type Action string
 
 // The faults that a workload can ask for.
 const (
-	KillNode   Action = "kill_node"
-	WipeNode   Action = "wipe_node"
-	PauseNode  Action = "pause_node"
-	KillRegion Action = "kill_region"
-	WipeRegion Action = "wipe_region"
-	CutRegion  Action = "cut_region"
-	CutLink    Action = "cut_link"
-	CapLink    Action = "cap_link"
+	KillNode     Action = "kill_node"
+	RebootNode   Action = "reboot_node"
+	WipeNode     Action = "wipe_node"
+	PauseNode    Action = "pause_node"
+	KillRegion   Action = "kill_region"
+	RebootRegion Action = "reboot_region"
+	WipeRegion   Action = "wipe_region"
+	CutRegion    Action = "cut_region"
+	CutLink      Action = "cut_link"
+	CapLink      Action = "cap_link"
 )
 
 // Fault is one failure, and the time until it is undone.
@@ -68,13 +70,13 @@ func (w *Workload) interfere(f, g Fault) bool {
 func (w *Workload) TargetOf(f Fault) (Target, error) {
 	t := Target{Peer: All, Node: All}
 	switch f.Do {
-	case KillNode, WipeNode, PauseNode:
+	case KillNode, RebootNode, WipeNode, PauseNode:
 		region, index, _ := strings.Cut(f.Target, "/")
 		node, err := strconv.Atoi(index)
 		if t.Region, t.Node = w.RegionIndex(region), node; t.Region < 0 || err != nil || node < 0 {
 			return t, fmt.Errorf("target %q must be region/index", f.Target)
 		}
-	case KillRegion, WipeRegion, CutRegion:
+	case KillRegion, RebootRegion, WipeRegion, CutRegion:
 		if t.Region = w.RegionIndex(f.Target); t.Region < 0 {
 			return t, fmt.Errorf("target %q must be a region", f.Target)
 		}
@@ -85,7 +87,7 @@ func (w *Workload) TargetOf(f Fault) (Target, error) {
 		}
 	default:
 		return t, fmt.Errorf("%q is not a known fault; choose from %s", f.Do,
-			[]Action{KillNode, WipeNode, PauseNode, KillRegion, WipeRegion, CutRegion, CutLink, CapLink})
+			[]Action{KillNode, RebootNode, WipeNode, PauseNode, KillRegion, RebootRegion, WipeRegion, CutRegion, CutLink, CapLink})
 	}
 	return t, nil
 }
