@@ -15,9 +15,12 @@ import (
 type timeline struct {
 	workload  *workload.Workload
 	phaseEnds []time.Duration
+	floods    []stretch // with the time that each has to settle
 	outages   []*outage
 	grace     time.Duration // for recovery, at each edge of a fault
 }
+
+type stretch struct{ from, until time.Duration }
 
 // An outage is a fault's place on the timeline.
 type outage struct {
@@ -43,8 +46,14 @@ func (o *outage) cuts(a, b int) bool {
 
 func newTimeline(w *workload.Workload) *timeline {
 	t := &timeline{workload: w}
-	var end float64
+	var end, settling float64
+	if w.Pass.SettleSeconds != nil {
+		settling = *w.Pass.SettleSeconds
+	}
 	for _, phase := range w.Phases {
+		if phase.Flood {
+			t.floods = append(t.floods, stretch{seconds(end), seconds(end + phase.Seconds + settling)})
+		}
 		end += phase.Seconds
 		t.phaseEnds = append(t.phaseEnds, seconds(end))
 	}
@@ -138,6 +147,11 @@ func (t *timeline) nearestLive(region uint8, at time.Duration) uint8 {
 func (t *timeline) condition(phase int, region uint8, from, to time.Duration) results.Condition {
 	c := results.Condition{Phase: phase}
 	touches := func(start, end time.Duration) bool { return to >= start && from < end }
+	for _, flood := range t.floods {
+		if touches(flood.from, flood.until) {
+			return results.Condition{Phase: phase, Waived: true}
+		}
+	}
 	for i, o := range t.outages {
 		if !touches(o.from, o.over()+t.grace) {
 			continue

@@ -187,6 +187,11 @@ func (w *Workload) validatePass(p *problems) {
 	optional("first_write_p99_ms", pass.FirstWriteP99Millis, maxMillis)
 	optional("refused_share", pass.RefusedShare, 1)
 	optional("recover_s", pass.RecoverSeconds, MaxSeconds)
+	optional("flood_load", pass.FloodLoad, 1000)
+	optional("settle_s", pass.SettleSeconds, MaxSeconds)
+	floods := slices.ContainsFunc(w.Phases, func(phase Phase) bool { return phase.Flood })
+	p.require(floods || pass.FloodLoad == nil && pass.SettleSeconds == nil, "pass.flood_load and pass.settle_s need a phase that is a flood")
+	p.require(pass.Incidents == nil || *pass.Incidents >= 0, "pass.incidents must not be negative")
 	p.require(pass.HomeWriteP99Millis == nil || len(pass.HomeWriteP99Millis) == len(w.Regions),
 		"pass.home_write_p99_ms must have a limit or null for each region")
 	for _, limit := range pass.HomeWriteP99Millis {

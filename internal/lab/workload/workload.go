@@ -10,6 +10,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"os"
 	"slices"
 
@@ -90,6 +91,8 @@ type Phase struct {
 	Seconds   float64 `json:"seconds"`
 	ReadLoad  float64 `json:"read_load"`
 	WriteLoad float64 `json:"write_load"`
+	// Flood marks a load that is meant to be too much, and waives the usual limits.
+	Flood bool `json:"flood,omitempty"`
 	// NewUserShare overrides the workload's, unless it is nil.
 	NewUserShare *float64 `json:"new_user_share,omitempty"`
 }
@@ -116,6 +119,12 @@ type Pass struct {
 	FirstWriteP99Millis  *float64   `json:"first_write_p99_ms,omitempty"`
 	RefusedShare         *float64   `json:"refused_share,omitempty"`
 	RecoverSeconds       *float64   `json:"recover_s,omitempty"`
+	// FloodLoad is the least load that a flood must complete, and SettleSeconds how
+	// soon after it the usual limits must hold again.
+	FloodLoad     *float64 `json:"flood_load,omitempty"`
+	SettleSeconds *float64 `json:"settle_s,omitempty"`
+	// Incidents limits elections, takeovers and unknown outcomes together.
+	Incidents *int64 `json:"incidents,omitempty"`
 	// DegradedHomeWriteP99Millis gives, for a fault's target, each region's
 	// limit while that fault lasts.
 	DegradedHomeWriteP99Millis map[string][]*float64 `json:"degraded_home_write_p99_ms,omitempty"`
@@ -215,6 +224,18 @@ func (w *Workload) NewUserShareIn(p Phase) float64 {
 		return *p.NewUserShare
 	}
 	return w.NewUserShare
+}
+
+// NearestRTTMillis returns the round trip from a region to the nearest other one,
+// which is the least that a write at home can take.
+func (w *Workload) NearestRTTMillis(region int) float64 {
+	nearest := math.Inf(1)
+	for other, rtt := range w.RTTMillis[region] {
+		if other != region {
+			nearest = min(nearest, rtt)
+		}
+	}
+	return nearest
 }
 
 // RegionIndex returns a region's place in Regions, or -1.

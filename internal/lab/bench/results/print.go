@@ -13,6 +13,14 @@ const mebibyte = 1 << 20
 
 // Print writes the report for people, and then as one line of JSON.
 func (r *Report) Print(out io.Writer) error {
+	if _, err := io.WriteString(out, r.Text()); err != nil {
+		return err
+	}
+	return json.NewEncoder(out).Encode(r)
+}
+
+// Text returns the report for people.
+func (r *Report) Text() string {
 	var text page
 	text.line("\n%s: %d users, %.0f operations a second answered over %g s\n", r.Workload, r.Users, r.OpsPerSecond, r.Seconds)
 	r.printWaits(&text)
@@ -26,10 +34,7 @@ func (r *Report) Print(out io.Writer) error {
 	if r.Pass {
 		text.line("PASS")
 	}
-	if _, err := io.WriteString(out, text.String()); err != nil {
-		return err
-	}
-	return json.NewEncoder(out).Encode(r)
+	return text.String()
 }
 
 type page struct{ strings.Builder }
@@ -62,6 +67,13 @@ func (r *Report) printWaits(p *page) {
 		}
 	}
 	p.line("\nworst %d s       write p99 %s ms, from second %d", windowSeconds, r.WorstWindow.WriteP99, r.WorstWindow.FromSecond)
+	var beyond []string
+	for _, region := range r.Regions {
+		if region.HomeWrites.Count > 0 {
+			beyond = append(beyond, region.Region+" "+region.HomeP99BeyondRoundTrip.String())
+		}
+	}
+	p.line("home write p99   ms beyond the nearest round trip: %s", strings.Join(beyond, ", "))
 	for i, phase := range r.Phases {
 		if len(r.Phases) > 1 {
 			p.line("%-16s %.0f operations a second answered", fmt.Sprintf("phases[%d]", i), phase.OpsPerSecond)
@@ -70,6 +82,10 @@ func (r *Report) printWaits(p *page) {
 }
 
 func (r *Report) printChecks(p *page) {
+	for _, f := range r.Floods {
+		p.line("flood            phases[%d] completed %.0f a second, a load of %.2f in reads and %.2f in writes; within the limits %s after it ended",
+			f.Phase, f.OpsPerSecond, f.ReadLoad, f.WriteLoad, showSeconds(f.SettledSeconds))
+	}
 	for _, f := range r.Recoveries {
 		p.line("fault            %s %s: writable %s after it began and %s after it ended; all nodes ready %s after it ended",
 			f.Do, f.Target, showSeconds(f.WritableSeconds), showSeconds(f.WritableAgainSeconds), showSeconds(f.ReadySeconds))

@@ -86,6 +86,9 @@ func (r *Recorder) record(batch []Sample) {
 			r.latest.writes.Record(s.Wait)
 		}
 		r.latest.lateness.Record(s.Late)
+		if s.Class != Probe && s.Wait != Refused {
+			r.recording.complete(s.Class, s.Scheduled+s.Wait)
+		}
 		if s.Scheduled < 0 {
 			continue
 		}

@@ -129,9 +129,10 @@ type Recording struct {
 	Start    time.Time          `json:"start"`
 	Parts    []Part             `json:"parts"`
 
-	Groups   []*Group  `json:"groups"`
-	Seconds  []*Second `json:"seconds"`
-	Lateness Histogram `json:"lateness"` // an operation that was never sent counts as refused
+	Groups    []*Group    `json:"groups"`
+	Seconds   []*Second   `json:"seconds"`
+	Completed []Completed `json:"completed"` // by phase
+	Lateness  Histogram   `json:"lateness"`  // an operation that was never sent counts as refused
 	Counts
 	GeneratorCPUSeconds float64 `json:"generator_cpu_s"`
 
@@ -232,6 +233,13 @@ func (r *Recording) Merge(other *Recording) error {
 		into.Disturbed = into.Disturbed || from.Disturbed
 		into.pack()
 	}
+	for i, from := range other.Completed {
+		if i == len(r.Completed) {
+			r.Completed = append(r.Completed, Completed{})
+		}
+		r.Completed[i].Reads += from.Reads
+		r.Completed[i].Writes += from.Writes
+	}
 	r.Lateness.Add(&other.Lateness)
 	r.Add(other.Counts)
 	r.GeneratorCPUSeconds += other.GeneratorCPUSeconds
@@ -246,10 +254,13 @@ func (s *Second) pack() {
 	s.Writes.pack()
 }
 
-// Complete reports whether the parts cover every user exactly once.
-func (r *Recording) Complete() bool {
+// Complete reports whether the recording is of the whole run.
+func (r *Recording) Complete() bool { return Cover(r.Parts, r.Workload) }
+
+// Cover reports whether distinct parts cover every user exactly once.
+func Cover(parts []Part, w *workload.Workload) bool {
 	byRegion := map[string][]Part{}
-	for _, part := range r.Parts {
+	for _, part := range parts {
 		byRegion[part.Region] = append(byRegion[part.Region], part)
 	}
 	for _, parts := range byRegion {
@@ -260,8 +271,8 @@ func (r *Recording) Complete() bool {
 	if byRegion[""] != nil {
 		return len(byRegion) == 1
 	}
-	for i, region := range r.Workload.Regions {
-		if byRegion[region] == nil && r.Workload.RegionShare[i] > 0 {
+	for i, region := range w.Regions {
+		if byRegion[region] == nil && w.RegionShare[i] > 0 {
 			return false
 		}
 	}

@@ -22,6 +22,7 @@ type Report struct {
 	Regions     []RegionSummary `json:"regions"`
 	Phases      []Summary       `json:"phases"`
 	WorstWindow Window          `json:"worst_window"`
+	Floods      []Flood         `json:"floods,omitempty"`
 	Recoveries  []Recovery      `json:"recoveries,omitempty"`
 
 	SafetyViolations int64 `json:"safety_violations"`
@@ -59,6 +60,9 @@ type Summary struct {
 type RegionSummary struct {
 	Region string `json:"region"`
 	Summary
+	// HomeP99BeyondRoundTrip is what the p99 of home writes adds to the least that
+	// they could take: a round trip to the nearest region.
+	HomeP99BeyondRoundTrip Millis `json:"home_p99_beyond_round_trip_ms"`
 }
 
 // A Window is the write p99 of ten consecutive seconds.
@@ -136,7 +140,11 @@ func (r *Recording) Report() *Report {
 		GeneratorCores: r.GeneratorCPUSeconds / w.Seconds(),
 	}
 	for region, name := range w.Regions {
-		report.Regions = append(report.Regions, RegionSummary{name, r.summarize(region, w.Seconds(), always)})
+		s := RegionSummary{Region: name, Summary: r.summarize(region, w.Seconds(), always)}
+		if s.HomeWrites.Count > 0 {
+			s.HomeP99BeyondRoundTrip = s.HomeWrites.P99 - Millis(w.NearestRTTMillis(region))
+		}
+		report.Regions = append(report.Regions, s)
 	}
 	for i, phase := range w.Phases {
 		report.Phases = append(report.Phases, r.summarize(anyRegion, phase.Seconds, func(c Condition) bool { return c.Phase == i }))
@@ -147,6 +155,7 @@ func (r *Recording) Report() *Report {
 	for _, second := range r.Seconds {
 		report.Series = append(report.Series, Point{Reads: second.Reads.Waits(), Writes: second.Writes.Waits()})
 	}
+	report.Floods = r.floods(report.Series)
 	r.reportServers(report)
 	var undisturbed Window
 	report.WorstWindow, undisturbed = r.worstWindows()

@@ -56,6 +56,13 @@ func (r *Recording) judge(report *Report, worstUndisturbed Window) {
 			v.recovery(recovery, *pass.RecoverSeconds)
 		}
 	}
+	for _, flood := range report.Floods {
+		r.judgeFlood(&v, flood)
+	}
+	incidents := r.Unknown + int64(r.Totals[Elections]+r.Totals[Takeovers])
+	if limit := pass.Incidents; limit != nil && incidents > *limit {
+		v.fail("there were %d elections, takeovers and unknown outcomes, over the limit of %d", incidents, *limit)
+	}
 	for phase := range r.Workload.Phases {
 		r.judgePhase(&v, phase)
 	}

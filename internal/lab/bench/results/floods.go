@@ -1,0 +1,93 @@
+package results
+
+import (
+	"math"
+	"slices"
+	"time"
+)
+
+// settledSeconds is how many seconds in a row must be within the limits before a
+// flood counts as over.
+const settledSeconds = 3
+
+// Completed counts the requests that were answered during a phase, whenever they
+// were scheduled.
+type Completed struct {
+	Reads  int64 `json:"reads"`
+	Writes int64 `json:"writes"`
+}
+
+// complete counts a request that was answered at the given time.
+func (r *Recording) complete(class Class, at time.Duration) {
+	if r.Completed == nil {
+		r.Completed = make([]Completed, len(r.Workload.Phases))
+	}
+	left := at.Seconds()
+	for i := 0; i < len(r.Completed) && left >= 0; i++ {
+		switch left -= r.Workload.Phases[i].Seconds; {
+		case left >= 0:
+		case class == Read:
+			r.Completed[i].Reads++
+		default:
+			r.Completed[i].Writes++
+		}
+	}
+}
+
+// A Flood describes a phase that offered more than the store was expected to carry.
+type Flood struct {
+	Phase        int     `json:"phase"`
+	OpsPerSecond float64 `json:"completed_per_second"`
+	// These two are what was completed, as multiples of the run's rate at load 1.
+	ReadLoad  float64 `json:"completed_read_load"`
+	WriteLoad float64 `json:"completed_write_load"`
+	// SettledSeconds is how long after its end the usual limits held again, if they did.
+	SettledSeconds *float64 `json:"settled_s"`
+}
+
+func (r *Recording) floods(series []Point) (floods []Flood) {
+	w, end := r.Workload, 0.0
+	for i, phase := range w.Phases {
+		if end += phase.Seconds; !phase.Flood || i >= len(r.Completed) {
+			continue
+		}
+		reads, writes := float64(r.Completed[i].Reads)/phase.Seconds, float64(r.Completed[i].Writes)/phase.Seconds
+		writeRate := r.Rate / (1 + w.ReadsPerWrite)
+		f := Flood{Phase: i, OpsPerSecond: math.Round(reads + writes), WriteLoad: writes / writeRate}
+		if w.ReadsPerWrite > 0 {
+			f.ReadLoad = reads / (r.Rate - writeRate)
+		}
+		for from := int(math.Ceil(end - 1e-6)); from < len(series) && f.SettledSeconds == nil; from++ {
+			if !slices.ContainsFunc(series[from:min(from+settledSeconds, len(series))], r.breaksLimits) {
+				f.SettledSeconds = new(max(0, float64(from)-end))
+			}
+		}
+		floods = append(floods, f)
+	}
+	return floods
+}
+
+func (r *Recording) breaksLimits(second Point) bool {
+	var v verdict
+	pass := r.Workload.Pass
+	v.p99("reads", second.Reads.P99, pass.ReadP99Millis)
+	v.p99("writes", second.Writes.P99, pass.WriteP99Millis)
+	v.refusals("reads", second.Reads, pass.RefusedShare)
+	v.refusals("writes", second.Writes, pass.RefusedShare)
+	return len(v.failures) > 0
+}
+
+func (r *Recording) judgeFlood(v *verdict, f Flood) {
+	w := r.Workload
+	if least := w.Pass.FloodLoad; least != nil {
+		if f.WriteLoad < min(*least, w.Phases[f.Phase].WriteLoad) {
+			v.fail("phases[%d] completed writes at a load of %.2f, under the limit of %g", f.Phase, f.WriteLoad, *least)
+		}
+		if f.ReadLoad < min(*least, w.Phases[f.Phase].ReadLoad) && w.ReadsPerWrite > 0 {
+			v.fail("phases[%d] completed reads at a load of %.2f, under the limit of %g", f.Phase, f.ReadLoad, *least)
+		}
+	}
+	if limit := w.Pass.SettleSeconds; limit != nil && (f.SettledSeconds == nil || *f.SettledSeconds > *limit) {
+		v.fail("within the limits %s after phases[%d], over the limit of %g s", showSeconds(f.SettledSeconds), f.Phase, *limit)
+	}
+}
