@@ -88,6 +88,8 @@ to stderr, and the last line of stdout is the report as JSON. The exit status is
 	flags.StringVar(&f.passwordFile, "password-file", "", "`file` that holds the user's password (default $"+passwordVariable+")")
 	flags.StringVar(&f.part, "part", "0/1", "generate share `i/n` of the users, with i from 0")
 	flags.StringVar(&o.Part.Region, "region", "", "this generator sits in one region, and --part divides that region's users")
+	flags.BoolVar(&o.Reuse, "reuse", false, "check an earlier run's preload, and write only what has changed")
+	flags.StringVar(&o.Name, "run", "", "a new `name` that all parts share, to begin together once all have loaded")
 	flags.StringVar(&f.start, "start", "", "`time` at which all parts begin the warm-up, as RFC 3339 or Unix seconds")
 	flags.BoolVar(&o.ExternalFaults, "external-faults", false, "someone else causes the workload's faults, on time")
 	flags.StringVar(&f.record, "record", "", "save the histograms in this `file`, for \"bench merge\"")
@@ -95,6 +97,7 @@ to stderr, and the last line of stdout is the report as JSON. The exit status is
 	for _, name := range []string{"nodes", "shards", "memory", "binary"} {
 		cmd.MarkFlagsMutuallyExclusive("cluster", name)
 	}
+	cmd.MarkFlagsMutuallyExclusive("run", "start")
 	cmd.MarkFlagsMutuallyExclusive("any-node", "gateway")
 	cmd.AddCommand(newBenchMergeCommand())
 	return cmd
@@ -103,7 +106,7 @@ to stderr, and the last line of stdout is the report as JSON. The exit status is
 // apply turns the flags into options, and checks them before anything starts.
 func (f *benchFlags) apply(cmd *cobra.Command, o *bench.Options) (err error) {
 	given := cmd.Flags().Changed
-	for _, name := range []string{"gateway", "tls", "ca-file", "user", "password-file", "part", "region", "external-faults"} {
+	for _, name := range []string{"gateway", "tls", "ca-file", "user", "password-file", "reuse", "part", "region", "external-faults"} {
 		if given(name) && f.cluster == "" {
 			return fmt.Errorf("--%s needs --cluster", name)
 		}

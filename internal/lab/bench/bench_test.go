@@ -59,10 +59,12 @@ func TestRuns(t *testing.T) {
 		"reads that differ between connections": testConnectionsDiffer,
 		"faults that meet":                      testFaultsThatMeet,
 		"strong":                                func(t *testing.T) { testReadLevel(t, driver.Strong) },
+		"reuse":                                 testReuse,
 		"bounded":                               func(t *testing.T) { testReadLevel(t, driver.Bounded) },
 		"unpipelined":                           testUnpipelined,
 		"region is killed":                      testRegionIsKilled,
-		"parts in a region":                     testPartsMerge,
+		"parts that start on time":              func(t *testing.T) { testPartsMerge(t, "", time.Now().Add(8*time.Second)) },
+		"parts that meet":                       func(t *testing.T) { testPartsMerge(t, "first", time.Time{}) },
 	}
 	stale := []ledger.Violation{ledger.StaleItem, ledger.LostItem, ledger.StaleBalance}
 	for name, c := range map[string]struct {
@@ -140,6 +142,25 @@ func testHistory(t *testing.T) {
 	requireSafe(t, run(losesHistory, 0))
 	if report := run(losesHistory, 1); report.Violations[string(ledger.LostOrder)] == 0 {
 		t.Errorf("found %v in a store that lost old orders", report.Violations)
+	}
+}
+
+func testReuse(t *testing.T) {
+	store := startFake(t, 4, flawless)
+	o := busyOptions(store)
+	o.Workload.OrdersPerUser, o.Workload.HistoryShare, o.Workload.Phases[0].Seconds, o.Reuse = 3, 0.5, 0.5, true
+	if _, err := Run(t.Context(), o); err == nil || !strings.Contains(err.Error(), "no preload") {
+		t.Fatalf("reusing an empty store: %v", err)
+	}
+	o.Reuse = false
+	requireSafe(t, mustRun(t, o))
+	var progress strings.Builder
+	o.Reuse, o.Progress = true, &progress
+	requireSafe(t, mustRun(t, o))
+	var reset int
+	_, count, _ := strings.Cut(progress.String(), "preload: reset ")
+	if _, err := fmt.Sscan(count, &reset); err != nil || reset == 0 || reset >= o.Workload.Users || strings.Contains(progress.String(), "history") {
+		t.Errorf("want only the changed users written again; got:\n%s", &progress)
 	}
 }
 
@@ -221,20 +242,21 @@ func testFaultsThatMeet(t *testing.T) {
 	}
 }
 
-func testPartsMerge(t *testing.T) {
-	store := startFake(t, 4, flawless)
-	start, dir := time.Now().Add(8*time.Second), t.TempDir()
+func testPartsMerge(t *testing.T, name string, start time.Time) {
+	store, dir := startFake(t, 4, flawless), t.TempDir()
+	var o Options
 	var (
 		paths      []string
 		generators sync.WaitGroup
 	)
 	for i := range 8 {
-		o := busyOptions(store)
-		o.Start, o.Part = start, results.Part{Index: i % 2, Count: 2, Region: o.Workload.Regions[i/2]}
+		o = busyOptions(store)
+		o.Name, o.Start, o.Part = name, start, results.Part{Index: i % 2, Count: 2, Region: o.Workload.Regions[i/2]}
 		path := filepath.Join(dir, fmt.Sprint(i))
 		paths = append(paths, path)
+		own := o
 		generators.Go(func() {
-			recording, err := Run(t.Context(), o)
+			recording, err := Run(t.Context(), own)
 			if err == nil {
 				err = recording.Save(path)
 			}
@@ -252,6 +274,9 @@ func testPartsMerge(t *testing.T) {
 	requireSafe(t, report)
 	if total := report.Reads.Count + report.Writes.Count; total < 2100 || total > 2700 {
 		t.Errorf("the parts scheduled %d operations, want about 2400", total)
+	}
+	if _, err := Run(t.Context(), o); err == nil {
+		t.Error("a part ran again under the same name or start")
 	}
 	for _, bad := range [][]string{paths[1:], append(paths, paths[0])} {
 		if _, err := results.MergeFiles(bad); err == nil {

@@ -2,31 +2,53 @@ package bench
 
 import (
 	"context"
-	"fmt"
 	"iter"
 	"slices"
+	"time"
 
 	"github.com/homestead-db/homestead/internal/lab/bench/driver"
-	"github.com/homestead-db/homestead/internal/lab/bench/ledger"
 )
 
 const (
-	// bulkBytesPerServer is what all generators together keep in flight during
-	// the preload and the audit. More would only queue up in the servers.
-	bulkBytesPerServer = 1 << 20
+	// What all generators together keep in flight during the preload and the audit
+	// stays within these bounds, for each server.
+	minBulkBytes, maxBulkBytes = 256 << 10, 32 << 20
+	// bulkQueue is how long, beyond its round trip, the window lets a request wait.
+	bulkQueue = 60 * time.Millisecond
 	// auditOneIn is the sample of unwritten users that the audit reads as well.
 	auditOneIn = 64
 )
+
+// A window is the bytes that a worker may have in flight in bulk. It grows while
+// the store answers promptly, and so finds the store's own speed without flooding it.
+type window struct{ bytes, least, most int }
+
+func (w *worker) newWindow() window {
+	share := float64(len(slices.Concat(w.Target.Addrs...))) * w.partShare() / float64(len(w.workers))
+	least := max(1, int(share*minBulkBytes))
+	return window{least, least, int(share*maxBulkBytes) + 1}
+}
+
+// pace changes the window by a quarter in each round of attempts that all end alike.
+func (w *worker) pace(op *operation, answered bool, at time.Duration) {
+	step := op.bytes() / 4
+	trip := seconds(w.Workload.NearestRTTMillis(int(op.from))/1000) + w.distances[op.from]
+	switch {
+	case !answered || at-op.due > trip+bulkQueue:
+		w.window.bytes = max(w.window.bytes-step, w.window.least)
+	case w.inFlightBytes > w.window.bytes/2: // else something other than the window is the limit
+		w.window.bytes = min(w.window.bytes+step, w.window.most)
+	}
+}
 
 // inBulk sends operations as fast as the store takes them.
 func (w *worker) inBulk(ctx context.Context, operations iter.Seq[*operation]) error {
 	next, stop := iter.Pull(operations)
 	defer stop()
-	servers := len(slices.Concat(w.Target.Addrs...))
-	windowBytes := max(1, int(float64(servers*bulkBytesPerServer)*w.partShare())/len(w.workers))
+	w.window = w.newWindow()
 	return w.loop(ctx, func() (done, behind bool) {
 		for range maxBurst {
-			if w.inFlightBytes >= windowBytes {
+			if w.inFlightBytes >= w.window.bytes {
 				return false, false
 			}
 			op, more := next()
@@ -37,63 +59,6 @@ func (w *worker) inBulk(ctx context.Context, operations iter.Seq[*operation]) er
 		}
 		return false, true
 	})
-}
-
-// preloadHistory stores all orders but each user's latest. It goes round the users,
-// an order at a time, so that a user's orders arrive as far apart as in real life.
-func (w *worker) preloadHistory(ctx context.Context) error {
-	return w.inBulk(ctx, func(yield func(*operation) bool) {
-		for number := range w.shape.LastLoaded {
-			for i := range w.crowd.users {
-				u := &w.crowd.users[i]
-				op := w.newLoad(driver.LoadOrder, u, number)
-				ledger.FillHistory(&op.Request, w.keyOf(u), number, w.shape)
-				if w.visited.Add(1); !yield(op) {
-					return
-				}
-			}
-		}
-	})
-}
-
-func (w *worker) newLoad(kind driver.Kind, u *user, order uint32) *operation {
-	op := w.newOperation(forPreload, kind, nil, u.home, w.now)
-	op.Tag, op.Slot, op.note.Order = w.appendTag(op.Tag, u), u.slot, order
-	return op
-}
-
-// preload writes every user from their home, over whatever an earlier run left.
-func (w *worker) preload(ctx context.Context) error {
-	return w.inBulk(ctx, func(yield func(*operation) bool) {
-		for i := range w.crowd.users {
-			u := &w.crowd.users[i]
-			op := w.newLoad(driver.Load, u, w.shape.LastLoaded)
-			ledger.FillLoad(&op.Request, w.keyOf(u), w.shape)
-			if w.visited.Add(1); !yield(op) {
-				return
-			}
-		}
-	})
-}
-
-// continuePreload brings a loaded user home, in case an earlier run ended in
-// the middle of their trip.
-func (w *worker) continuePreload(done *operation, reply *driver.Reply) {
-	home, next := w.Workload.Regions[done.from], driver.Locate
-	switch {
-	case reply.Status != driver.Answered:
-		w.err = fmt.Errorf("preloading user %s: %s", done.Tag, reply.Cause)
-		return
-	case done.Kind == driver.Load && !w.Light:
-	case done.Kind == driver.Locate && string(reply.Region) != home:
-		next = driver.Move
-		w.broughtHome.Add(1)
-	default:
-		return
-	}
-	op := w.newOperation(forPreload, next, nil, done.from, w.now)
-	op.Tag, op.Slot, op.Payload = append(op.Tag, done.Tag...), done.Slot, append(op.Payload, home...)
-	w.followUps.Push(w.complete(op))
 }
 
 // audit reads back the cart, balance and last order of every user who was

@@ -310,7 +310,7 @@ func execute(data map[string]string, commands [][]string) (b []byte) {
 			data[key] = strconv.FormatInt(result, 10)
 		case "SET":
 			data[key] = c[2]
-		case "HSET":
+		case "HSET", "HSETNX":
 			for pair := range slices.Chunk(c[2:], 2) {
 				data[key+" "+pair[0]] = pair[1]
 			}

@@ -16,8 +16,8 @@ const (
 
 	// patience is how long after its schedule an operation may still be retried.
 	patience = 3 * time.Second
-	// bulkTimeout is the same for the preload and the audit.
-	bulkTimeout = 30 * time.Second
+	// A long preload is worth more patience than the audit.
+	preloadTimeout, auditTimeout = 2 * time.Minute, 30 * time.Second
 	// Each region's retries draw on a budget that holds two seconds of its load, so
 	// that they ride out a failover but cannot multiply an overload.
 	retriesPerOperation = 0.1
@@ -43,6 +43,7 @@ type operation struct {
 	driver.Request
 	note    ledger.Operation
 	account *account // nil in the preload
+	loading *user    // nil outside it
 
 	visit        *visit
 	generation   uint32              // the visit's, when it made the operation
@@ -96,9 +97,11 @@ func (w *worker) complete(op *operation) *operation {
 		op.Once = w.appendUnique(op.Once, op.note.Serial())
 	}
 	w.inFlight++
-	w.inFlightBytes += operationBytes + len(op.Payload)
+	w.inFlightBytes += op.bytes()
 	return op
 }
+
+func (op *operation) bytes() int { return operationBytes + len(op.Payload) }
 
 // send makes an attempt.
 func (w *worker) send(op *operation) {
@@ -115,7 +118,7 @@ func (w *worker) send(op *operation) {
 	if op.readsInConnection() && op.connection == op.account.readOn {
 		op.note.Session.Merge(op.account.readSeen)
 	}
-	if !op.Kind.IsWrite() {
+	if !op.Kind.IsWrite() && op.account != nil {
 		op.account.BeginRead(&op.note, w.now)
 	}
 }
@@ -130,7 +133,7 @@ func (op *operation) lane() driver.Lane {
 	switch {
 	case op.purpose == forProbe:
 		return driver.Probes
-	case op.Kind == driver.Locate:
+	case op.Kind == driver.Locate, op.purpose == forPreload && !op.Kind.IsWrite():
 		return driver.Reads
 	case op.purpose != forVisit:
 		return driver.Bulk
@@ -154,6 +157,9 @@ func (op *operation) lane() driver.Lane {
 func (w *worker) onReply(request *driver.Request, reply *driver.Reply, at time.Duration) {
 	op := request.Owner.(*operation)
 	answered := reply.Status == driver.Answered || reply.Status == driver.Aborted
+	if op.purpose == forAudit || op.purpose == forPreload && op.Kind != driver.Locate {
+		w.pace(op, answered, at)
+	}
 	if !answered && reply.Status != driver.Unexpected {
 		w.counts.Fail(reply.Cause)
 		if reply.Status == driver.Unknown {
@@ -183,7 +189,7 @@ func (w *worker) onReply(request *driver.Request, reply *driver.Reply, at time.D
 		}
 	}
 	w.inFlight--
-	w.inFlightBytes -= operationBytes + len(op.Payload)
+	w.inFlightBytes -= op.bytes()
 	w.spare = append(w.spare, op)
 }
 
@@ -197,10 +203,9 @@ func (w *worker) retry(op *operation, at time.Duration) bool {
 	switch {
 	case op.note.InDoubt && op.Kind.IsPayment() && len(op.Once) == 0:
 		return false
+	case op.purpose == forPreload && op.due > op.scheduled+preloadTimeout, op.purpose == forAudit && op.due > op.scheduled+auditTimeout:
+		return false
 	case op.purpose == forPreload || op.purpose == forAudit:
-		if op.due > op.scheduled+bulkTimeout {
-			return false
-		}
 	case op.due > op.scheduled+patience || w.retryBudgets[op.from] < 1:
 		return false
 	default:

@@ -250,9 +250,8 @@ func (w *worker) appendUnique(b []byte, n uint32) []byte {
 }
 
 func (w *worker) keyOf(u *user) uint64 {
-	key := w.nonce + 2*uint64(u.id)
 	if u.isNew {
-		key++
+		return ledger.Mix(w.nonce + uint64(u.id))
 	}
-	return ledger.Mix(key)
+	return ledger.Mix(w.Workload.Seed<<32 + uint64(u.id))
 }

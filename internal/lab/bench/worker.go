@@ -35,7 +35,7 @@ type worker struct {
 	random *rand.Rand
 	client *driver.Client
 	now    time.Duration
-	// nonce makes this run's data differ from what earlier runs left behind.
+	// nonce keeps this run's new users, orders and ONCE ids apart from earlier runs'.
 	nonce  uint64
 	prefix string // the nonce, as text
 
@@ -50,6 +50,7 @@ type worker struct {
 
 	inFlight      int // operations begun and not ended
 	inFlightBytes int
+	window        window
 	spare         []*operation
 	followUps     driver.Queue[*operation] // probes, and the later steps of a preload
 	retries       [len(backoffs)]driver.Queue[*operation]

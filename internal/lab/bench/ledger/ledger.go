@@ -13,6 +13,7 @@ package ledger
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"github.com/homestead-db/homestead/internal/lab/bench/driver"
@@ -203,6 +204,21 @@ func FillLoad(request *driver.Request, key uint64, shape Shape) {
 		request.Items = append(request.Items, b[len(b)-shape.ItemBytes:])
 	}
 	request.Payload = b[:shape.OrderBytes]
+}
+
+// IsAsLoaded reports whether a read's answer is what the preload stored, in the
+// cart, the balance or the latest order.
+func IsAsLoaded(kind driver.Kind, reply *driver.Reply, key uint64, shape Shape) bool {
+	switch kind {
+	case driver.ReadOrder:
+		return shape.isOrder(reply.Order, key, shape.LastLoaded)
+	case driver.ReadBalance:
+		return reply.Balance == driver.TopUpAmount
+	}
+	return len(reply.Items) == LoadedItems && !slices.ContainsFunc(reply.Items, func(item driver.Item) bool {
+		serial, ok := readPayload(item.Payload, shape.ItemBytes, key, uint8(item.Field))
+		return !ok || item.Field >= LoadedItems || serial != uint32(item.Field)+1
+	})
 }
 
 // Written reports whether any write was begun after the preload.
