@@ -23,7 +23,16 @@ func startHomestead(ctx context.Context, l *lab, o *bench.Options) error {
 	if err := run(exec.CommandContext(ctx, "go", "build", "-C", strings.TrimSpace(string(root)), "-o", binary, "./cmd/homestead")); err != nil {
 		return err
 	}
-	cluster, err := dev.Start(ctx, dev.Options{Dir: filepath.Join(l.dir, "cluster"), Workload: l.workload, Binary: binary, Log: os.Stderr})
+	return build(binary).start(ctx, l, o)
+}
+
+// A build is the path of a Homestead program.
+type build string
+
+func (b build) start(ctx context.Context, l *lab, o *bench.Options) error {
+	cluster, err := dev.Start(ctx, dev.Options{
+		Dir: filepath.Join(l.dir, "cluster"), Workload: l.workload, MemoryBytes: l.memoryBytes, Binary: string(b), Log: os.Stderr,
+	})
 	if err != nil {
 		return err
 	}

@@ -20,7 +20,7 @@ const (
 )
 
 // colours can be told apart by the colour-blind.
-var colours = []string{"#0072b2", "#d55e00", "#009e73", "#cc79a7"}
+var colours = []string{"#0072b2", "#d55e00", "#009e73", "#cc79a7", "#e69f00"}
 
 // plot draws write and read p99 against load, side by side.
 func plot(trials []trial, limits workload.Pass) []byte {
@@ -39,7 +39,7 @@ func plot(trials []trial, limits workload.Pass) []byte {
 `, marginLeft+2*panelWidth+panelGap+30, marginTop+panelHeight+marginBottom)
 	for i, s := range series {
 		fmt.Fprintf(&svg, `<text x="%d" y="22" fill="%s" font-size="14">● %s</text>`+"\n",
-			marginLeft+190*i, colours[i%len(colours)], html.EscapeString(s[0].store))
+			marginLeft+160*i, colours[i%len(colours)], html.EscapeString(s[0].store))
 	}
 	step := math.Pow(10, math.Floor(math.Log10(topRate/gridLines)))
 	topRate = math.Ceil(topRate/gridLines/step) * step * gridLines
