@@ -50,7 +50,7 @@ func (w world) Post(f func()) {
 func (w world) Fail(err error) {
 	if errors.Is(err, store.ErrDamaged) {
 		err = errors.Join(err, markDamaged(w.config.Dir))
-		w.logger.Error("stopping: the data is damaged, and will be rebuilt from the other nodes at the next start", "error", err)
+		w.logger.Error("stopping: the store is too damaged to be written, and will be set aside at the next start", "error", err)
 	} else {
 		w.logger.Error("stopping: this node cannot go on safely, and the others will serve without it", "error", err)
 	}

@@ -6,9 +6,11 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"github.com/homestead-db/homestead/internal/base/topology"
+	"github.com/homestead-db/homestead/internal/core/cell"
 	"github.com/homestead-db/homestead/internal/core/host"
 	"github.com/homestead-db/homestead/internal/storage/marks"
 	"github.com/homestead-db/homestead/internal/storage/store"
@@ -19,7 +21,7 @@ import (
 // The contents of a node's folder.
 const (
 	identityFile = "identity"
-	damagedFile  = "damaged" // says that the store is to be discarded
+	damagedFile  = "damaged" // says that the store is to be set aside
 	storeFolder  = "store"
 	logFolder    = "log"
 	// A node can start without either of these, and learns them again from its peers.
@@ -29,8 +31,8 @@ const (
 
 const segmentBytes = 32 << 20
 
-// openStore opens the node's store. A damaged one is discarded along with the
-// log, which makes the node an empty member that its peers rebuild.
+// openStore opens the node's store. One that is too damaged for that is set aside,
+// which makes the node an empty member that its peers rebuild.
 func (n *node) openStore() (err error) {
 	dir := n.config.Dir
 	if err := claimFolder(dir, n.config.Cluster, n.config.Self); err != nil {
@@ -45,20 +47,32 @@ func (n *node) openStore() (err error) {
 			return err
 		}
 	}
-	n.logger.Warn("discarding damaged data, to rebuild it from the other nodes")
-	if err := markDamaged(dir); err != nil {
+	n.logger.Error("the store is too damaged to open, so setting it aside until its shards are found on other nodes")
+	// A marker that came back would set the new store aside too.
+	marker := filepath.Join(dir, damagedFile)
+	if err := store.SetAside(options.FS, filepath.Join(dir, storeFolder)); err != nil {
 		return err
-	}
-	for _, name := range []string{logFolder, storeFolder, damagedFile} {
-		// A marker that went too early would leave half a store, and one that came
-		// back would discard the new one.
-		path := filepath.Join(dir, name)
-		if err := errors.Join(os.RemoveAll(path), atomicfile.SyncEntry(path)); err != nil {
-			return err
-		}
+	} else if err := errors.Join(os.RemoveAll(marker), atomicfile.SyncEntry(marker)); err != nil {
+		return err
 	}
 	n.store, err = store.Open(filepath.Join(dir, storeFolder), options)
 	return err
+}
+
+// dropAside deletes a store that was set aside, once no replica is left without a copy.
+func (n *node) dropAside() {
+	if !n.store.HasAside() {
+		return
+	}
+	found := false
+	n.onHost(func() { found = !slices.ContainsFunc(n.host.Cells(), (*cell.Cell).Bereft) })
+	if !found {
+		return
+	}
+	n.logger.Info("deleting the damaged store, as other nodes have all its shards")
+	if err := n.store.DropAside(); err != nil {
+		n.logger.Warn("cannot delete the damaged store", "error", err)
+	}
 }
 
 // keptFile returns what a small file in the folder holds, and a way to replace that.

@@ -93,6 +93,7 @@ func (s *steward) measure() {
 
 // tend does the work that may keep the disk busy for long.
 func (s *steward) tend(ctx context.Context) {
+	s.dropAside()
 	s.weighStore()
 	if s.disk.Level() >= headroom.Tight {
 		s.thriftyUntil = s.Now() + thriftTime

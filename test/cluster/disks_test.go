@@ -102,7 +102,7 @@ func TestEveryDiskDropsWhatWasNotSynced(t *testing.T) {
 
 func TestFilesAreDamaged(t *testing.T) {
 	w := startOnBadDisks(t, sound, dev.Options{Shards: 3})
-	const logDamage, storeDamage = "the log is damaged", "discarding damaged data"
+	const logDamage, storeDamage = "the log is damaged", "damaged"
 	for _, damage := range []struct {
 		name, files string
 		spoil       func([]byte) []byte

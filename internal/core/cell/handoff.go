@@ -86,7 +86,7 @@ func (d *sequencer) sendAway(name []byte, to topology.Region, why mobility.Reaso
 		d.handOff(name, header, to, why)
 		d.commit(&header)
 	}
-	if d.endedCold(tx) && !d.diskReader.congested(d.env.Now()) {
+	if d.endedCold(tx) && a < lastAttempt && !d.diskReader.congested(d.env.Now()) {
 		d.fetch(tx.Misses(), func() { d.sendAway(name, to, why, a+1) })
 	}
 }

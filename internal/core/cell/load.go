@@ -110,7 +110,8 @@ func (l *leader) beginLoad(now time.Duration) {
 		l.download(l.loaded, now)
 		return
 	}
-	if !gone && !l.lanes.Tear.Torn {
+	gone = gone || l.lanes.Tear.Torn
+	if !gone && !l.unsound() {
 		// This may be the only cell that can catch up in every lane.
 		l.logger.Info("the logs will do after all, so not loading a copy of the data")
 		l.proposeLoad(&thaw{})
@@ -119,8 +120,11 @@ func (l *leader) beginLoad(now time.Duration) {
 	sources := l.sources(now)
 	if len(sources) > 0 || d.strandedAt == 0 {
 		d.strandedAt = now
-	} else if now-d.strandedAt > mergeTimeout {
+	} else if now-d.strandedAt > mergeTimeout && gone {
 		l.beginMerge(now)
+	} else if now-d.strandedAt > mergeTimeout {
+		l.logger.Warn("no region has offered sound data, so going on with what is not damaged")
+		l.proposeLoad(&thaw{})
 	}
 	for _, from := range sources {
 		if l.Link(from).MayCopy(now) {
@@ -166,7 +170,9 @@ func (l *leader) pursueLoad(now time.Duration) {
 		l.logger.Warn("the copy of the data has lost its source, and will start again", "from", l.cluster.Regions[d.from])
 		d.abandoned = at.Snapshot
 	}
-	d.shunned[d.from] = now + shunTime
+	if d.shunned[d.from] = now + shunTime; l.unsound() {
+		d.shunned[d.from] = now + damagedShunTime
+	}
 	d.end()
 }
 

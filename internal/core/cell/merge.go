@@ -60,7 +60,11 @@ func (l *leader) stageKept() {
 		if m.reading = false; l.leader != l || d.merging != m {
 			return
 		}
-		l.must(err)
+		if !l.readable(err) {
+			d.end()
+			d.endMerge(l.env)
+			return
+		}
 		if m.cursor = record.Next; len(record.Next) == 0 {
 			record.Checkpoint = m.checkpoint
 			d.endMerge(l.env)

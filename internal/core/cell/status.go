@@ -18,9 +18,11 @@ type Status struct {
 	Leads   bool              `json:"leads"`
 	Drained bool              `json:"drained"`
 	// Waiting says what keeps the replica from being ready, if anything.
-	Waiting string       `json:"waiting,omitempty"`
-	Calls   int          `json:"calls"`
-	Lanes   []LaneStatus `json:"lanes"`
+	Waiting string `json:"waiting,omitempty"`
+	// Damage describes what was found in its stored data, until that has been replaced.
+	Damage string       `json:"damage,omitempty"`
+	Calls  int          `json:"calls"`
+	Lanes  []LaneStatus `json:"lanes"`
 	// Relayed are the regions that a leader's letters reach only through a third.
 	Relayed []string `json:"relayed,omitempty"`
 	// Full is a region whose lack of room makes a leader refuse the writes that add data.
@@ -78,6 +80,9 @@ func (c *Cell) Status() Status {
 	if c.leader != nil {
 		s.Full = c.leader.fullRegion(c.env.Now())
 	}
+	if err := c.store().Damage(); err != nil {
+		s.Damage = err.Error()
+	}
 	s.Waiting, s.Copy = c.waiting(s.Lanes), c.copyStatus()
 	return s
 }
@@ -87,6 +92,9 @@ func (c *Cell) copyStatus() *CopyStatus {
 	case r != nil && r.download != nil:
 		node, _ := c.env.Lookup(r.from)
 		return &CopyStatus{node.Name, r.download.Progress(c.env.Now())}
+	case c.mending():
+		node, _ := c.env.Lookup(c.damage.mend.from)
+		return &CopyStatus{node.Name, c.damage.mend.download.Progress(c.env.Now())}
 	case l != nil && l.load.download != nil:
 		return &CopyStatus{c.cluster.Regions[l.load.from], l.load.download.Progress(c.env.Now())}
 	case r != nil, l != nil && c.lanes.Loading:
@@ -98,6 +106,9 @@ func (c *Cell) copyStatus() *CopyStatus {
 func (c *Cell) waiting(lanes []LaneStatus) string {
 	if c.env.Headroom() == headroom.Exhausted {
 		return "room on the disk"
+	}
+	if c.unsound() {
+		return "a sound copy in place of its damaged data"
 	}
 	if waiting := c.group.Waiting(); waiting != "" {
 		return waiting

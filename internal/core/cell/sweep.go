@@ -2,7 +2,6 @@ package cell
 
 import (
 	"bytes"
-	"errors"
 	"time"
 
 	"github.com/homestead-db/homestead/internal/base/partition"
@@ -62,7 +61,6 @@ func (l *leader) tickSweep(now time.Duration) {
 			err = l.store().Read(&tx, c.Slot, func() { found[i].lane = l.header(&tx, c.Partition, partition.Hash(c.Partition)).Lane })
 		}
 	}, func() {
-		l.failIfDamaged(err)
 		took := l.env.Now() - now
 		s.busy, s.at = false, l.env.Now()+min(max(sweepInterval, sweepRest*took), 30*sweepInterval)
 		if l.leader == l && err == nil && l.reap(found) > s.keys/50 {
@@ -83,14 +81,6 @@ func (l *leader) reap(found []overdueKeys) (n int) {
 		}
 	}
 	return n
-}
-
-// failIfDamaged is must for background work, which may also fail because its
-// data has been erased.
-func (c *Cell) failIfDamaged(err error) {
-	if errors.Is(err, store.ErrDamaged) {
-		c.must(err)
-	}
 }
 
 // nobody owns the jobs whose results do not matter.

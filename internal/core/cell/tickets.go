@@ -167,6 +167,11 @@ func (l *leader) advance(t *ticket) bool {
 				return l.advance(t)
 			}
 			detour = true
+		case unreadable:
+			if t.Kind == call.Home || t.Kind == call.Survey { // the rest may find a sound copy at the home
+				l.finish(t, t.Kind.Failure(false, dataDamaged))
+				return true
+			}
 		case overdue:
 		}
 	}

@@ -19,7 +19,7 @@ import (
 // serveMember answers a replica that rebuilds.
 func (c *Cell) serveMember(id topology.NodeID, m *snapshot.Request) {
 	c.sender.Receive(m, func() *snapshot.Upload {
-		if c.rebuild != nil || c.group.Retired() {
+		if c.rebuild != nil || c.group.Retired() || c.unsound() {
 			return nil
 		}
 		copied := c.group.Checkpoint().Applied.Index
@@ -37,7 +37,7 @@ func (c *Cell) serveMember(id topology.NodeID, m *snapshot.Request) {
 func (c *Cell) serveRegion(region topology.Region, m *snapshot.Request) {
 	c.sender.Receive(m, func() *snapshot.Upload {
 		merging := m.Merging != lane.Vector{}
-		if !c.lanes.Meets(m.Needs) {
+		if !c.lanes.Meets(m.Needs) || c.unsound() {
 			return nil
 		}
 		reached, data := c.lanes.Applied(), c.store().Snapshot()

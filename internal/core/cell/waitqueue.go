@@ -43,7 +43,9 @@ func (d *sequencer) take(p parkedOrder) {
 	if result == needsLoad {
 		d.logger.Debug("parking an order until its data is loaded")
 		misses := d.scratch.tx.Misses()
-		p.attempts = p.attempts.next(misses)
+		if p.attempts = p.attempts.next(misses); p.attempts.hopeless() {
+			return
+		}
 		d.fetch(misses, func() { d.unpark(hash) })
 	} else if result == needsWord {
 		d.waitQueue.stalled = append(d.waitQueue.stalled, hash)

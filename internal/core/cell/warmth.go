@@ -28,11 +28,7 @@ func (c *Cell) tickWarmth() {
 	c.store().SetStandby(standby)
 	if w.due && !w.filling {
 		w.due, w.filling = false, true
-		var err error
-		c.env.Background(func() { err = c.store().Fill() }, func() {
-			w.filling = false
-			c.failIfDamaged(err)
-		})
+		c.env.Background(func() { _ = c.store().Fill() }, func() { w.filling = false }) // the store notes any damage
 	}
 }
 

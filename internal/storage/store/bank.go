@@ -19,15 +19,16 @@ func (sh *Shard) Spare() *Shard { return sh.spare }
 func (sh *Shard) Switch() *Shard {
 	sh.spare.warm.Store(sh.warm.Swap(false))
 	sh.spare.standby.Store(sh.standby.Swap(uint32(Off)))
+	sh.spare.damage.Store(nil) // which a reader of its earlier data may have met
 	sh.Erase()
 	return sh.spare
 }
 
 func (sh *Shard) base() base {
 	if sh.upper {
-		return upperBase{sh.store.base}
+		return watchedBase{upperBase{sh.store.base}, sh}
 	}
-	return sh.store.base
+	return watchedBase{sh.store.base, sh}
 }
 
 // span returns where the bank really is.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"log/slog"
 	"maps"
 	"math/rand/v2"
 	"strings"
@@ -13,6 +14,8 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
@@ -39,12 +42,7 @@ func compact(s *Store) {
 
 // recovered opens a disk, and returns its meta and content.
 func recovered(fs vfs.FS) (meta string, all content, err error) {
-	// Damage that Pebble meets in the background is left for the reads to find.
-	s, err := Open(testDir, Options{FS: fs, Fatal: func(err error) {
-		if !errors.Is(err, ErrDamaged) {
-			panic(err)
-		}
-	}})
+	s, err := Open(testDir, Options{FS: fs})
 	if err != nil {
 		return "", nil, err
 	}
@@ -53,7 +51,12 @@ func recovered(fs vfs.FS) (meta string, all content, err error) {
 	if err != nil {
 		return "", nil, err
 	}
-	all, err = dump(sh)
+	if sh.Lost() {
+		return "", nil, ErrDamaged
+	}
+	if all, err = dump(sh); errors.Is(err, ErrDamaged) != (sh.Damage() != nil) {
+		panic(fmt.Sprint("a read met ", err, ", and the shard noted ", sh.Damage()))
+	}
 	return string(stored), all, err
 }
 
@@ -146,7 +149,7 @@ func TestFailedCheckpointLosesNothing(t *testing.T) {
 
 func TestFullDiskDuringCompactionIsFatal(t *testing.T) {
 	fs := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
-		if op.Kind == errorfs.OpFileWrite && strings.HasSuffix(op.Path, ".blob") {
+		if op.Kind == errorfs.OpFileWrite && strings.HasSuffix(op.Path, ".sst") && !strings.Contains(op.Path, stagingDir) {
 			return syscall.ENOSPC
 		}
 		return nil
@@ -195,7 +198,10 @@ func filledDisk() (*vfs.MemFS, content) {
 	sh, want := openShard(s, testSlots), content{}
 	for _, label := range []string{"a", "b", "c"} {
 		if label == "c" {
-			compact(s) // moves large values to a blob file
+			check(s.Close())
+			moveValuesToBlobFile(disk)
+			s = must(Open(testDir, Options{FS: disk}))
+			sh = openShard(s, testSlots)
 		}
 		putMany(sh, want, label)
 		check(sh.Freeze([]byte("meta")).Write())
@@ -208,8 +214,61 @@ func filledDisk() (*vfs.MemFS, content) {
 	return disk, want
 }
 
+// moveValuesToBlobFile merges a closed store as v0.3.0 did.
+func moveValuesToBlobFile(disk vfs.FS) {
+	options := &pebble.Options{FS: disk, DisableWAL: true, FormatMajorVersion: pebble.FormatValueSeparation}
+	options.Logger = pebbleLogger{log: slog.New(slog.DiscardHandler)}
+	options.Levels[0].Compression = func() *sstable.CompressionProfile { return sstable.NoCompression }
+	options.Experimental.ValueSeparationPolicy = func() pebble.ValueSeparationPolicy {
+		return pebble.ValueSeparationPolicy{Enabled: true, MinimumSize: 512, MaxBlobReferenceDepth: 20, TargetGarbageRatio: 1}
+	}
+	db, whole := must(pebble.Open(testDir, options)), spanOf(testSlots)
+	check(errors.Join(db.Compact(context.Background(), whole.start, whole.end, false), db.Close()))
+}
+
+// flipBit changes a bit of the first file that has some text, where it has it.
+func flipBit(disk vfs.FS, suffix, text string) {
+	for _, name := range must(disk.List(testDir)) {
+		if strings.HasSuffix(name, suffix) {
+			file := must(disk.OpenReadWrite(testDir+"/"+name, vfs.WriteCategoryUnspecified))
+			data := must(io.ReadAll(file))
+			if at := strings.Index(string(data), text); at >= 0 {
+				must(file.WriteAt([]byte{data[at] ^ 1}, int64(at)))
+				return
+			}
+		}
+	}
+	panic("no file has the text")
+}
+
+func TestDamagedShardGoesOnTakingWrites(t *testing.T) {
+	for _, suffix := range []string{".sst", ".blob"} {
+		disk, want := filledDisk()
+		flipBit(disk, suffix, strings.Repeat(map[string]string{".sst": "c", ".blob": "b"}[suffix], 1100))
+		s := must(Open(testDir, Options{FS: disk}))
+		s.Hurry()
+		sh, other := openShard(s, testSlots), openShard(s, topology.SlotRange{First: 100, End: 101})
+		for range 3 * mergeDepth { // like a follower, which only its merges make read
+			putMany(sh, want, "a")
+			check(sh.Freeze([]byte("meta")).Write())
+		}
+		check(s.Reclaim(t.Context(), func() int64 { return 1 << 30 }))
+		if _, err := dump(sh); !errors.Is(err, ErrDamaged) || sh.Damage() == nil || other.Damage() != nil {
+			t.Fatalf("%s: read %v, with damage %v, and in the other shard %v", suffix, err, sh.Damage(), other.Damage())
+		}
+
+		clear(want)
+		putMany(sh.Spare(), want, "d")
+		sh = sh.Switch()
+		check(errors.Join(sh.Damage(), sh.Freeze([]byte("meta")).Write(), s.Close()))
+		if _, got, err := recovered(disk); err != nil || !maps.Equal(got, want) {
+			t.Fatalf("%s: after a switch, recovered %d keys, %v", suffix, len(got), err)
+		}
+	}
+}
+
 func TestLostOrTruncatedFileIsDamage(t *testing.T) {
-	disk, _ := filledDisk()
+	disk, want := filledDisk()
 	for _, name := range must(disk.List(testDir)) {
 		for _, truncate := range []bool{false, true} {
 			if !strings.HasSuffix(name, ".sst") && !strings.HasSuffix(name, ".blob") && !strings.HasPrefix(name, "MANIFEST") {
@@ -221,7 +280,8 @@ func TestLostOrTruncatedFileIsDamage(t *testing.T) {
 			if truncate {
 				must(must(fs.Create(path, vfs.WriteCategoryUnspecified)).Write(data[:len(data)/2]))
 			}
-			if _, _, err := recovered(fs); !errors.Is(err, ErrDamaged) {
+			// The shard has no need of an earlier manifest, or of the table that names the format.
+			if meta, got, err := recovered(fs); !errors.Is(err, ErrDamaged) && (err != nil || meta != "meta" || !maps.Equal(got, want)) {
 				t.Errorf("%s, truncated %v: %v", name, truncate, err)
 			}
 		}

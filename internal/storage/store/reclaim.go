@@ -3,6 +3,7 @@ package store
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 )
 
@@ -19,8 +20,7 @@ func (s *Store) Footprint() (total, largest int64) {
 	return total, largest
 }
 
-// SetThrifty says whether room matters more than the disk's time. If so, merges
-// rest little, and leave next to nothing of the large values that they find dead.
+// SetThrifty says whether room matters more than the disk's time. If so, merges rest little.
 func (s *Store) SetThrifty(thrifty bool) { s.thrifty.Store(thrifty) }
 
 // Reclaim merges each shard that has been written since it last did, starting with the
@@ -40,7 +40,7 @@ func (s *Store) Reclaim(ctx context.Context, roomBytes func() int64) error {
 			sh.unreclaimed.Store(0)
 			err = sh.base().merge(ctx, spanOf(sh.bounds))
 		}
-		if err != nil {
+		if err != nil && !errors.Is(err, ErrDamaged) { // which the shard has noted
 			return err
 		}
 	}

@@ -12,7 +12,7 @@ import (
 )
 
 func TestReclaimFreesWhatWasDeletedWithoutFurtherWrites(t *testing.T) {
-	for _, valueBytes := range []int{200, 4000} { // in tables, and in blob files
+	for _, valueBytes := range []int{200, 4000} {
 		fs := vfs.NewMem()
 		s := must(Open("store", Options{FS: fs}))
 		s.SetThrifty(true)

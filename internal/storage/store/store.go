@@ -28,9 +28,6 @@ import (
 	"github.com/homestead-db/homestead/internal/base/wire"
 )
 
-// ErrDamaged is wrapped by every error that reports corrupt data on disk.
-var ErrDamaged = errors.New("stored data is damaged")
-
 // A Store is the state of all the shards that a node hosts.
 type Store struct {
 	base    base
@@ -38,6 +35,7 @@ type Store struct {
 	filling sync.Mutex // one shard at a time leaves the disk to the log
 	hurried atomic.Bool
 	thrifty atomic.Bool
+	aside   atomic.Pointer[func() error] // deletes the store that was set aside
 
 	mu     sync.Mutex
 	shards []*Shard
@@ -61,10 +59,11 @@ func (s *Store) Shard(slots topology.SlotRange) (sh *Shard, meta []byte, err err
 		return nil, nil, fmt.Errorf("store: no shard has the slots from %d up to %d", slots.First, slots.End)
 	}
 	last, err := s.lastCheckpoint(slots)
-	if err != nil {
+	unreadable := errors.Is(err, ErrDamaged)
+	if err != nil && !unreadable {
 		return nil, nil, err
 	}
-	shared := &progress{checkpoints: last.count}
+	shared := &progress{checkpoints: last.count, lost: unreadable || last.count == 0 && s.HasAside()}
 	var banks [2]*Shard
 	for i := range banks {
 		banks[i] = &Shard{
@@ -75,6 +74,10 @@ func (s *Store) Shard(slots topology.SlotRange) (sh *Shard, meta []byte, err err
 			progress:   shared,
 			beganEmpty: last.count == 0,
 			blank:      last.count == 0,
+		}
+		if unreadable {
+			banks[i].blank = false
+			banks[i].Erase()
 		}
 		banks[i].unreclaimed.Store(int64(last.count)) // anything but zero, unless it is empty
 	}
