@@ -141,7 +141,7 @@ func (h *home) fill(name, key string, n int) {
 // recordOf returns a key's record, without its contents.
 func (h *home) recordOf(key string) record {
 	h.shard.Begin(&h.tx, h.slot)
-	stored, _ := h.tx.Get(store.Records, AppendRecordKey(nil, []byte(key)))
+	stored, _, _ := h.tx.Find(AppendRecordKey(nil, []byte(key)))
 	var c record
 	if ok := c.parse(stored); h.tx.End() != nil || !ok {
 		h.Fatalf("%s has no record", key)

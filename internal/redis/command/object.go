@@ -20,6 +20,8 @@ type object struct {
 	// the index of expiring keys has for it.
 	exists  bool
 	indexed int64
+	// space is the one that has the key, if it exists.
+	space store.Space
 	// counted is how many members the store has for it.
 	counted int
 	// changed says that the object must be saved, and replaced that nothing is left
@@ -43,7 +45,10 @@ func (r *Runner) open(key []byte) *object {
 	o := r.objects[r.opened]
 	r.opened++
 	o.key, o.storeKey = key, AppendRecordKey(o.storeKey, key)
-	stored, found := r.load(store.Records, o.storeKey)
+	if !r.step() {
+		return o
+	}
+	stored, space, found := r.tx.Find(o.storeKey)
 	if !found {
 		return o
 	}
@@ -52,7 +57,7 @@ func (r *Runner) open(key []byte) *object {
 		o.record = record{}
 		return o
 	}
-	o.exists, o.indexed, o.counted = true, o.deadline, o.count
+	o.exists, o.space, o.indexed, o.counted = true, space, o.deadline, o.count
 	switch {
 	case o.deadline == 0 || !o.overdue(r.earliest()):
 		r.report.Found = true
@@ -113,8 +118,19 @@ func (o *object) save() {
 		o.index(o.deadline)
 		o.version = r.draw()
 		r.value = o.append(r.value[:0])
-		r.put(store.Records, o.storeKey, r.value)
+		r.put(o.settle(), o.storeKey, r.value)
 	}
+}
+
+// settle returns the space to save the key in, and takes it out of any other.
+func (o *object) settle() store.Space {
+	if !o.exists && o.historic() {
+		return store.History
+	}
+	if o.exists && o.space == store.History {
+		o.r.delete(store.History, o.storeKey)
+	}
+	return store.Records
 }
 
 // remove deletes the key at once.
@@ -122,7 +138,7 @@ func (o *object) remove() {
 	o.become(noKind)
 	o.index(0)
 	if o.exists {
-		o.r.delete(store.Records, o.storeKey)
+		o.r.delete(o.space, o.storeKey)
 		o.r.freed = true
 	}
 	o.exists, o.changed = false, false

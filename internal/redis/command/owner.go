@@ -17,7 +17,7 @@ func Owner(slot topology.Slot, space store.Space, key []byte) (name []byte, id u
 	case store.Outcomes:
 		name, _ = cutField(key)
 		return name, 0
-	case store.Records:
+	case store.Records, store.History:
 		return partition.OfStored(slot, key[hashBytes:]), 0
 	}
 	if id = binary.BigEndian.Uint64(key); id != 0 {

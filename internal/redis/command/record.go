@@ -10,6 +10,7 @@ import (
 // The stored layout, within a slot:
 //
 //	Records   hash(key), key             record
+//	History   hash(key), key             record, if it has never changed: see historic
 //	Members   id, 'b', hash(name)        a bucket of a hash, set or sorted set
 //	Members   id, 'p', number            a tree page of a list or sorted set, or a string's chunk
 //	Members   id 0, deadline, key        nothing: the index of expiring keys
@@ -25,7 +26,7 @@ const (
 	deadlineBytes = idBytes + 8
 )
 
-// AppendRecordKey appends the key in store.Records of a user's key.
+// AppendRecordKey appends the key in store.Records or store.History of a user's key.
 func AppendRecordKey(b, key []byte) []byte {
 	return append(binary.BigEndian.AppendUint32(b, uint32(xxhash.Sum64(key))), key...)
 }
@@ -85,6 +86,16 @@ type record struct {
 }
 
 func (c *record) spread() bool { return c.id != 0 }
+
+// historyBytes is the size from which a pointer to a record is much smaller than it is.
+const historyBytes = 256
+
+// historic reports whether a record that creates its key goes in store.History, which is
+// cheap to write, dear to change, and seldom in memory. Its first change moves it out for
+// good. So a key's tier follows from how it is used, and is the same in every replica.
+func (c *record) historic() bool {
+	return len(c.payload) >= historyBytes && c.deadline == 0 && !c.spread()
+}
 
 func (c *record) overdue(nowMillis int64) bool { return c.deadline != 0 && c.deadline < nowMillis }
 
@@ -146,4 +157,12 @@ func (c *record) parse(b []byte) bool {
 		return b != nil && count <= MaxValueBytes
 	}
 	return b != nil && c.kind > stringKind && c.kind <= zsetKind && count <= math.MaxInt64/4 && height <= maxHeight
+}
+
+// parseHead is parse for the first byte of a historic record, which is just its kind.
+func (c *record) parseHead(b []byte) bool {
+	if len(b) > 0 {
+		c.kind = kind(b[0])
+	}
+	return c.kind >= stringKind && c.kind <= zsetKind
 }

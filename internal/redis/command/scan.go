@@ -1,27 +1,20 @@
 package command
 
 import (
-	"encoding/binary"
 	"math"
 	"slices"
 	"strconv"
 	"strings"
 
-	"github.com/homestead-db/homestead/internal/base/partition"
-	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/redis/resp"
-	"github.com/homestead-db/homestead/internal/storage/store"
 )
 
 // Keys and buckets are stored in the order of a 32-bit hash, so a cursor is
-// just the next hash to visit, with SCAN's slot above it. It needs no state on
-// the server, and holds on any node however the data changes in between.
-const (
-	cursorSlotShift = 8 * hashBytes
-	// maxScanCount caps COUNT, and maxScanSlots the slots of one SCAN step.
-	maxScanCount = 10_000
-	maxScanSlots = 1024
-)
+// just the next hash to visit. It needs no state on the server, and holds on any
+// node however the data changes in between.
+
+// maxScanCount caps COUNT.
+const maxScanCount = 10_000
 
 type scanOptions struct {
 	count         int
@@ -79,10 +72,10 @@ func (s *scanOptions) admits(r *Runner, name []byte) bool {
 	return r.step() && admitted
 }
 
-// charge takes one visit from the count. Long ones take more, to bound the reply.
-func (s *scanOptions) charge(visited []byte) {
+// visitCost is what a visit takes from the count. Long ones take more, to bound the reply.
+func visitCost(visited []byte) int {
 	const bytesPerCount = 1024
-	s.count -= 1 + len(visited)/bytesPerCount
+	return 1 + len(visited)/bytesPerCount
 }
 
 func parseCursor(word []byte) (uint64, error) {
@@ -124,7 +117,7 @@ func scanMembers(k kind) handler {
 					next = uint64(hash)
 					return false
 				}
-				s.charge(bucket)
+				s.count -= visitCost(bucket)
 				add(bucket)
 				return true
 			})
@@ -153,97 +146,4 @@ func (r *Runner) finishScan(start int, cursor uint64, words int) {
 	r.value = resp.AppendArray(r.value[:0], 2)
 	r.value = resp.AppendBulk(r.value, strconv.AppendUint(r.digits[:0], cursor, 10))
 	r.out = slices.Insert(r.out, start, resp.AppendArray(r.value, words)...)
-}
-
-// SurveySlot returns the slot at which a SCAN command's cursor points. An
-// error's text is the reply.
-func SurveySlot(args [][]byte) (topology.Slot, error) {
-	slot, _, err := parseSurveyCursor(args)
-	return slot, err
-}
-
-func parseSurveyCursor(args [][]byte) (slot topology.Slot, hash uint32, err error) {
-	if len(args) < 2 {
-		return 0, 0, errArity("scan")
-	}
-	cursor, err := parseCursor(args[1])
-	if err != nil || cursor>>cursorSlotShift >= topology.Slots {
-		return 0, 0, errCursor
-	}
-	return topology.Slot(cursor >> cursorSlotShift), uint32(cursor & math.MaxUint32), nil
-}
-
-// Survey runs one step of SCAN in the shard that holds slots, and appends the
-// reply. At the shard's end, the cursor points at the next shard. Overdue keys
-// are left out. An error is the store's.
-func (r *Runner) Survey(p *Program, sh *store.Shard, slots topology.SlotRange, nowMillis int64, reply []byte) ([]byte, error) {
-	s, err := newSurvey(p, slots)
-	if err != nil {
-		return resp.AppendError(reply, err.Error()), nil
-	}
-	r.run = run{env: Env{NowMillis: nowMillis}, out: reply, outStart: len(reply), stepsLeft: MaxReadSteps}
-	defer r.end()
-	var tx store.Tx
-	for end := min(slots.End, s.slot+maxScanSlots); s.slot < end && s.count > 0; {
-		sh.Begin(&tx, s.slot)
-		s.scanSlot(r, &tx)
-		if err := tx.End(); err != nil {
-			return reply, err
-		}
-	}
-	r.finishScan(len(reply), uint64(s.slot%topology.Slots)<<cursorSlotShift|uint64(s.hash), s.found)
-	if r.refusal != nil {
-		return resp.AppendError(reply, r.refusal.Error()), nil
-	}
-	return r.out, nil
-}
-
-// A survey is a SCAN step under way. Its count runs down as keys are visited.
-type survey struct {
-	scanOptions
-	slot  topology.Slot
-	hash  uint32
-	found int
-}
-
-func newSurvey(p *Program, slots topology.SlotRange) (s survey, err error) {
-	if len(p.Commands) != 1 {
-		return s, errMalformed
-	}
-	if s.slot, s.hash, err = parseSurveyCursor(p.Commands[0]); err != nil {
-		return s, err
-	}
-	if s.slot < slots.First || s.slot >= slots.End {
-		return s, errCursor
-	}
-	s.scanOptions, err = parseScanOptions(p.Commands[0][2:], noKind)
-	return s, err
-}
-
-// scanSlot advances to the next slot, or until the count runs out. It never
-// stops between keys that share a hash.
-func (s *survey) scanSlot(r *Runner, tx *store.Tx) {
-	finished := true
-	tx.Scan(store.Records, binary.BigEndian.AppendUint32(nil, s.hash), nil, false, func(storeKey, stored []byte) bool {
-		hash, key := binary.BigEndian.Uint32(storeKey), storeKey[hashBytes:]
-		finished = s.count > 0 || hash == s.hash
-		if s.hash = hash; !finished {
-			return false
-		}
-		s.charge(key)
-		if partition.Hidden(s.slot, key) {
-			return true
-		}
-		var c record
-		if !c.parse(stored) {
-			r.refuse(errDamaged)
-		} else if !c.overdue(r.env.NowMillis) && (!s.typed || is(s.typeName, kindNames[c.kind])) && s.admits(r, key) {
-			r.addBulk(key)
-			s.found++
-		}
-		return true
-	})
-	if finished {
-		s.slot, s.hash = s.slot+1, 0
-	}
 }

@@ -29,7 +29,7 @@ func dump(sh *Shard) (content, error) {
 	var tx Tx
 	for slot := sh.bounds.First; slot < sh.bounds.End; slot++ {
 		sh.Begin(&tx, slot)
-		for space := Headers; space <= Members; space++ {
+		for space := Headers; space <= lastSpace; space++ {
 			tx.Scan(space, nil, nil, false, func(key, value []byte) bool {
 				all[contentKey(slot, space, key)] = string(value)
 				return true

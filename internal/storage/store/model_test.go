@@ -152,7 +152,7 @@ func (m *model) key(space Space) []byte {
 	return key
 }
 
-func (m *model) space() Space { return Headers + Space(m.random.IntN(4)) }
+func (m *model) space() Space { return Headers + Space(m.random.IntN(int(lastSpace))) }
 
 func (m *model) value() string {
 	size := m.random.IntN([]int{1, 20, 20, 700}[m.random.IntN(4)])

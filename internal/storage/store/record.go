@@ -16,9 +16,12 @@ type Space byte
 // The spaces. Their numbers are part of the disk and wire formats.
 const (
 	Headers  Space = iota + 1 // partitions' routes
-	Records                   // users' keys
+	Records                   // users' keys, but for those in History
 	Outcomes                  // replies remembered for ONCE
 	Members                   // members of large collections
+	History                   // users' keys that were written once, and are long
+
+	lastSpace = History
 )
 
 type operation byte
@@ -129,7 +132,7 @@ func wellFormed(buf []byte) bool {
 			return false
 		}
 		op, space := operation(buf[0]), Space(buf[name])
-		if op < opPut || op > opDrop || space < Headers || space > Members || (op == opDrop && space != Members) {
+		if op < opPut || op > opDrop || space < Headers || space > lastSpace || (op == opDrop && space != Members) {
 			return false
 		}
 		buf = buf[end:]

@@ -109,7 +109,7 @@ func (sn *Snapshot) scan(slot topology.Slot, from record, visit func(record) boo
 	v.frozen.sort(Members)
 	dropped := newDropSet(slices.Concat(v.active.drops, v.frozen.drops))
 	more := true
-	for space, key := from.space(), from.name()[1:]; more && space <= Members; space, key = space+1, nil {
+	for space, key := from.space(), from.name()[1:]; more && space <= lastSpace; space, key = space+1, nil {
 		err := v.scan(newBounds(&sn.memory, space, key, nil), nil, &sn.memory, func(r record) bool {
 			more = r.operation() != opPut || dropped.covers(r.name()) || visit(r)
 			return more

@@ -10,12 +10,12 @@ import (
 
 // A view is a slot's content at one moment, in order. Reading it takes no lock.
 //
-// Its base must be pinned after its generations were captured, and before the
-// slot's next freeze. The base then holds either none of the frozen generation
+// Its base must be pinned after its memtables were captured, and before the
+// slot's next freeze. The base then holds either none of the frozen memtable
 // or all of it, and nothing newer.
 type view struct {
 	slot           topology.Slot
-	active, frozen generation
+	active, frozen memtable
 	base           pinned // nil if the slot is erased
 }
 
@@ -56,8 +56,8 @@ func (v *view) scan(b bounds, top cursor, memory *slab, visit func(record) bool)
 	if top != nil {
 		layers = append(layers, top)
 	}
-	for _, g := range [...]*generation{&v.active, &v.frozen} {
-		if tree := g.sort(b.lower.space()); tree != nil {
+	for _, m := range [...]*memtable{&v.active, &v.frozen} {
+		if tree := m.sort(b.lower.space()); tree != nil {
 			layers = append(layers, treeCursor(tree, b))
 		}
 	}

@@ -21,17 +21,17 @@ func newChunk(need, heldBytes int) []byte {
 	return slices.Grow([]byte(nil), min(max(2*need, heldBytes/4), maxChunkBytes))
 }
 
-// A generation is what one slot was told to write between two checkpoints: an
+// A memtable is what one slot was told to write between two checkpoints: an
 // append-only log of records in pointer-free chunks. Written bytes never
 // change, so a copy of the struct is a snapshot of the log.
-type generation struct {
+type memtable struct {
 	tail          []byte   // the chunk being filled; nil while the log is empty
 	capacityBytes int      // of all chunks
-	expectedBytes int      // judging by the generation before
+	expectedBytes int      // judging by the memtable before
 	sealed        [][]byte // the chunks before the tail
 
 	// Only scans need order, so most slots never sort most spaces.
-	spaces *[Members]sortedSpace
+	spaces *[lastSpace]sortedSpace
 	drops  []record // found while sorting Members
 
 	// How far the slot's cache has indexed the log, and its ids for the chunks.
@@ -40,49 +40,49 @@ type generation struct {
 }
 
 // A sortedSpace is the newest record of each name in one space, for the part of
-// a generation's log that comes before upTo.
+// a memtable's log that comes before upTo.
 type sortedSpace struct {
 	tree *btree.BTreeG[record]
 	upTo position
 }
 
-// A position is a place in a generation's log.
+// A position is a place in a memtable's log.
 type position struct{ chunk, offset int }
 
-func (g *generation) empty() bool { return g.tail == nil }
+func (m *memtable) empty() bool { return m.tail == nil }
 
-func (g *generation) end() position { return position{len(g.sealed), len(g.tail)} }
+func (m *memtable) end() position { return position{len(m.sealed), len(m.tail)} }
 
-func (g *generation) chunk(i int) []byte {
-	if i < len(g.sealed) {
-		return g.sealed[i]
+func (m *memtable) chunk(i int) []byte {
+	if i < len(m.sealed) {
+		return m.sealed[i]
 	}
-	return g.tail
+	return m.tail
 }
 
 // append copies well-formed records to the log.
-func (g *generation) append(body []byte) {
-	if len(body) <= cap(g.tail)-len(g.tail) {
-		g.tail = append(g.tail, body...)
+func (m *memtable) append(body []byte) {
+	if len(body) <= cap(m.tail)-len(m.tail) {
+		m.tail = append(m.tail, body...)
 		return
 	}
 	for _, r := range records(body, 0) {
-		if len(r) > cap(g.tail)-len(g.tail) {
-			if !g.empty() {
-				g.sealed = append(g.sealed, g.tail)
+		if len(r) > cap(m.tail)-len(m.tail) {
+			if !m.empty() {
+				m.sealed = append(m.sealed, m.tail)
 			}
-			g.tail = newChunk(len(r), max(g.capacityBytes, g.expectedBytes))
-			g.capacityBytes += cap(g.tail)
+			m.tail = newChunk(len(r), max(m.capacityBytes, m.expectedBytes))
+			m.capacityBytes += cap(m.tail)
 		}
-		g.tail = append(g.tail, r...)
+		m.tail = append(m.tail, r...)
 	}
 }
 
 // since yields the records from a position on, oldest first.
-func (g *generation) since(from position) iter.Seq2[position, record] {
+func (m *memtable) since(from position) iter.Seq2[position, record] {
 	return func(yield func(position, record) bool) {
-		for ; from.chunk <= len(g.sealed); from = (position{chunk: from.chunk + 1}) {
-			for offset, r := range records(g.chunk(from.chunk), from.offset) {
+		for ; from.chunk <= len(m.sealed); from = (position{chunk: from.chunk + 1}) {
+			for offset, r := range records(m.chunk(from.chunk), from.offset) {
 				if !yield(position{from.chunk, offset}, r) {
 					return
 				}
@@ -92,19 +92,19 @@ func (g *generation) since(from position) iter.Seq2[position, record] {
 }
 
 // sort returns a space's records in order, or nil if it has none.
-func (g *generation) sort(space Space) *btree.BTreeG[record] {
-	if g == nil || g.empty() {
+func (m *memtable) sort(space Space) *btree.BTreeG[record] {
+	if m == nil || m.empty() {
 		return nil
 	}
-	if g.spaces == nil {
-		g.spaces = new([Members]sortedSpace)
+	if m.spaces == nil {
+		m.spaces = new([lastSpace]sortedSpace)
 	}
-	sorted := &g.spaces[space-Headers]
-	for _, r := range g.since(sorted.upTo) {
+	sorted := &m.spaces[space-Headers]
+	for _, r := range m.since(sorted.upTo) {
 		switch {
 		case r.space() != space:
 		case r.operation() == opDrop:
-			g.drops = append(g.drops, r)
+			m.drops = append(m.drops, r)
 		default:
 			if sorted.tree == nil {
 				sorted.tree = newTree(compareRecords)
@@ -112,20 +112,20 @@ func (g *generation) sort(space Space) *btree.BTreeG[record] {
 			sorted.tree.Set(r)
 		}
 	}
-	sorted.upTo = g.end()
+	sorted.upTo = m.end()
 	return sorted.tree
 }
 
 // clone returns, in constant time, a copy that later writes do not reach.
-func (g *generation) clone() generation {
-	if g == nil {
-		return generation{}
+func (m *memtable) clone() memtable {
+	if m == nil {
+		return memtable{}
 	}
-	c := *g
+	c := *m
 	c.drops = slices.Clip(c.drops)
-	if g.spaces != nil {
-		c.spaces = new(*g.spaces)
-		for i, sorted := range g.spaces {
+	if m.spaces != nil {
+		c.spaces = new(*m.spaces)
+		for i, sorted := range m.spaces {
 			if sorted.tree != nil {
 				c.spaces[i].tree = sorted.tree.Copy()
 			}

@@ -1,0 +1,139 @@
+package command
+
+import (
+	"encoding/binary"
+	"math"
+
+	"github.com/homestead-db/homestead/internal/base/partition"
+	"github.com/homestead-db/homestead/internal/base/topology"
+	"github.com/homestead-db/homestead/internal/redis/resp"
+	"github.com/homestead-db/homestead/internal/storage/store"
+)
+
+// This file is SCAN, whose cursor is a slot and then a hash within it.
+const (
+	cursorSlotShift = 8 * hashBytes
+	hashesEnd       = 1 << cursorSlotShift
+	// maxScanSlots caps the slots of one step, and maxScanBytes the values that it reads.
+	maxScanSlots = 1024
+	maxScanBytes = 4 << 20
+)
+
+// A survey is a SCAN step under way. Its count runs down as keys are visited.
+type survey struct {
+	scanOptions
+	slot      topology.Slot
+	hash      uint64
+	bytesLeft int
+	found     int
+	visits    []visit // of the slot
+}
+
+// A visit is a stored key, with what is known of its record.
+type visit struct {
+	hash uint64
+	key  []byte
+	record
+}
+
+// SurveySlot returns the slot at which a SCAN command's cursor points. An
+// error's text is the reply.
+func SurveySlot(args [][]byte) (topology.Slot, error) {
+	s, err := newSurvey(args)
+	return s.slot, err
+}
+
+func newSurvey(args [][]byte) (s survey, err error) {
+	if len(args) < 2 {
+		return s, errArity("scan")
+	}
+	cursor, err := parseCursor(args[1])
+	if err != nil || cursor>>cursorSlotShift >= topology.Slots {
+		return s, errCursor
+	}
+	s.slot, s.hash, s.bytesLeft = topology.Slot(cursor>>cursorSlotShift), cursor&math.MaxUint32, maxScanBytes
+	s.scanOptions, err = parseScanOptions(args[2:], noKind)
+	return s, err
+}
+
+// Survey runs one step of SCAN in the shard that holds slots, and appends the
+// reply. At the shard's end, the cursor points at the next shard. Overdue keys
+// are left out. An error is the store's.
+func (r *Runner) Survey(p *Program, sh *store.Shard, slots topology.SlotRange, nowMillis int64, reply []byte) ([]byte, error) {
+	if len(p.Commands) != 1 {
+		return resp.AppendError(reply, errMalformed.Error()), nil
+	}
+	s, err := newSurvey(p.Commands[0])
+	if err == nil && (s.slot < slots.First || s.slot >= slots.End) {
+		err = errCursor
+	}
+	if err != nil {
+		return resp.AppendError(reply, err.Error()), nil
+	}
+	r.run = run{env: Env{NowMillis: nowMillis}, out: reply, outStart: len(reply), stepsLeft: MaxReadSteps}
+	defer r.end()
+	var tx store.Tx
+	for end := min(slots.End, s.slot+maxScanSlots); s.slot < end && s.count > 0 && s.bytesLeft > 0; {
+		sh.Begin(&tx, s.slot)
+		s.scanSlot(r, &tx)
+		if err := tx.End(); err != nil {
+			return reply, err
+		}
+	}
+	r.finishScan(len(reply), uint64(s.slot%topology.Slots)<<cursorSlotShift|s.hash, s.found)
+	if r.refusal != nil {
+		return resp.AppendError(reply, r.refusal.Error()), nil
+	}
+	return r.out, nil
+}
+
+// scanSlot advances to the next slot, or until the count runs out. It goes equally far
+// in both tiers, so a key that moves from one to the other is still seen once.
+func (s *survey) scanSlot(r *Runner, tx *store.Tx) {
+	from, end := hashBound(s.hash), uint64(hashesEnd)
+	s.visits = s.visits[:0]
+	tx.Scan(store.Records, from, nil, false, s.visitor(r, &end, (*record).parse))
+	tx.ScanHistory(from, hashBound(end), s.visitor(r, &end, (*record).parseHead))
+	for i := range s.visits {
+		v := &s.visits[i]
+		if v.hash >= end {
+			continue
+		}
+		s.count, s.bytesLeft = s.count-visitCost(v.key), s.bytesLeft-len(v.payload)
+		if !partition.Hidden(s.slot, v.key) && !v.overdue(r.env.NowMillis) &&
+			(!s.typed || is(s.typeName, kindNames[v.kind])) && s.admits(r, v.key) {
+			r.addBulk(v.key)
+			s.found++
+		}
+	}
+	if s.hash = end; end == hashesEnd {
+		s.slot, s.hash = s.slot+1, 0
+	}
+}
+
+// visitor returns a function that notes one tier's keys. Once it has had enough it lowers
+// end, but never to between keys that share a hash.
+func (s *survey) visitor(r *Runner, end *uint64, parse func(*record, []byte) bool) func(storeKey, stored []byte) bool {
+	count, bytesLeft, last := s.count, s.bytesLeft, s.hash
+	return func(storeKey, stored []byte) bool {
+		v := visit{hash: uint64(binary.BigEndian.Uint32(storeKey)), key: storeKey[hashBytes:]}
+		if v.hash != last && (count <= 0 || bytesLeft <= 0) {
+			*end = v.hash
+			return false
+		}
+		if !parse(&v.record, stored) {
+			r.refuse(errDamaged)
+		}
+		count, bytesLeft, last = count-visitCost(v.key), bytesLeft-len(stored), v.hash
+		s.visits = append(s.visits, v)
+		return true
+	}
+}
+
+// hashBound returns the first store key with a hash.
+func hashBound(hash uint64) []byte {
+	if hash == hashesEnd {
+		return nil
+	}
+	return binary.BigEndian.AppendUint32(nil, uint32(hash))
+}
