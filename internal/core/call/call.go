@@ -83,12 +83,19 @@ type Result struct {
 	// Seen covers everything that an answer reflects. A session passes it on as
 	// a later call's After.
 	Seen lane.Vector
+	// Trip is roughly the round trip between regions that an answered call had to make.
+	Trip time.Duration
 }
 
 // A Call is a request on its way to a result.
 type Call struct {
 	Request
 	Result
+	// Waited is how much of Timeout had passed before the call was submitted.
+	Waited time.Duration
+	// Brief tells TryRead to give up on a read that takes long or has a large reply, and
+	// to set Dear.
+	Brief, Dear bool
 	// Done is told of the result of a submitted call. It is called once, from
 	// any goroutine, and must not block.
 	Done func(*Call)
