@@ -42,6 +42,8 @@ func Classify(message wire.Value) (_ Series, freight bool) {
 		case raftpb.MsgAppResp:
 			return Loose, false
 		}
+	case *group.EntryResponse:
+		return Loose, len(m.Data) >= lane.LargeBytes
 	case *Letter:
 		return Classify(m.Body)
 	case *lane.Batch:

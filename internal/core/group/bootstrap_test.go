@@ -50,7 +50,7 @@ func TestTheMarkMovesBeforeAnAcknowledgementLeaves(t *testing.T) {
 	}
 }
 
-func TestTheBestLogIsChosenByRootThenStanding(t *testing.T) {
+func TestTheBestLogIsChosenByRecoveryThenStanding(t *testing.T) {
 	r := newReplica(t)
 	r.Receive(1, &Welcome{Nonce: r.nonce(), Life: 1, Members: founders, Term: later, Standing: Standing{1, Point{later, 9}}, Last: Point{later, 9}})
 	r.Receive(2, &Welcome{Nonce: r.nonce(), Life: 1, Members: founders, Term: earlier, Standing: Standing{2, Point{earlier, 4}}, Last: Point{earlier, 4}})

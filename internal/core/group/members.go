@@ -28,7 +28,7 @@ const (
 // A replica only ever passes on members that were committed. So whoever hears of
 // a higher rank may take it on at once, without waiting for the log.
 type Members struct {
-	// RecoveryGeneration is the generation in which the cell last recovered. A recovery may have forgotten
+	// RecoveryGeneration is that in which the cell last recovered. A recovery may have forgotten
 	// later steps, whose quorums its own need not meet, so it supersedes them all.
 	RecoveryGeneration Generation
 	// Version grows with each step. It is the Number of the plan that the step
@@ -169,11 +169,11 @@ type change struct {
 	data    []byte // for the machine
 }
 
-// rootless is the layout of a change's members. The log before it gives their root.
-const rootless wire.Version = 1
+// changeLayout is that of a change's members. It lacks their RecoveryGeneration, which the log gives.
+const changeLayout wire.Version = 1
 
 func (g *Group) proposeChange(c change) (proposed bool) {
-	context := append(rootless.Append(nil, &c.members), c.data...)
+	context := append(changeLayout.Append(nil, &c.members), c.data...)
 	g.leader.changing = g.raft.ProposeConfChange(&raftpb.ConfChange{Context: context}) == nil
 	return g.leader.changing
 }
@@ -182,7 +182,7 @@ func changeIn(e *raftpb.Entry) (c change) {
 	var outer raftpb.ConfChange
 	err := proto.Unmarshal(e.GetData(), &outer)
 	if err == nil {
-		in := rootless.Decoder(outer.GetContext())
+		in := changeLayout.Decoder(outer.GetContext())
 		c.members.Code(&in)
 		c.data, err = in.Buffer(), in.Err()
 	}
@@ -211,8 +211,9 @@ func (g *Group) applyChange(c change) {
 	if len(c.data) > 0 {
 		g.machine.Apply(g.applied, c.data)
 	}
-	// An operator's order makes a root too, but no region has been asked yet.
-	if c.members.RecoveryGeneration = g.standing.RecoveryGeneration; !g.machine.InDoubt() && g.members.Rank().Before(c.members.Rank()) {
+	// A cell that is in doubt has asked no region yet, so its members must not outrank any.
+	c.members.RecoveryGeneration = g.standing.RecoveryGeneration
+	if !g.machine.InDoubt() && g.members.Rank().Before(c.members.Rank()) {
 		g.setMembers(c.members)
 	}
 }

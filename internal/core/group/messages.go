@@ -29,7 +29,9 @@ type Welcome struct {
 	// Standing and then Last rank the sender's log. Last leaves out blank entries.
 	Standing Standing
 	Last     Point
-	// Life is zero if the sender cannot be a founder, as its disk does not respond.
+	// Lost is how far it had reached before it was damaged, if it is yet to get that back.
+	Lost Point
+	// Life is zero if the sender cannot be a founder, as its disk does not respond or it is mending its log.
 	Life  uint64
 	Trust Trust
 	// Joined says that Term covers all the sender's votes. Sure says that its log
@@ -52,6 +54,7 @@ func (m *Welcome) Code(c *wire.Codec) {
 	m.Members.Code(c)
 	m.Standing.Code(c)
 	m.Last.Code(c)
+	m.Lost.Code(c)
 	wire.Int(c, &m.Life)
 	wire.Int(c, &m.Trust)
 	c.Bool(&m.Joined)
@@ -107,8 +110,8 @@ type Pulse struct {
 	Committed Point
 	// Settled says that the follower is sure, and has applied nearly all its log.
 	Settled bool
-	// Complete is the machine's.
-	Complete bool
+	// Complete and Damaged are the machine's.
+	Complete, Damaged bool
 	// Reluctant says that it would rather not be handed the lead, unless the leader is ill.
 	Reluctant bool
 	Fitness   Fitness
@@ -124,6 +127,7 @@ func (m *Pulse) Code(c *wire.Codec) {
 	c.Bool(&m.Settled)
 	wire.Int(c, &m.Saved)
 	c.Bool(&m.Complete)
+	c.Bool(&m.Damaged)
 	c.Bool(&m.Reluctant)
 	m.Fitness.Code(c)
 }

@@ -1,12 +1,9 @@
 package group
 
 import (
-	"errors"
 	"iter"
 
 	"go.etcd.io/raft/v3/raftpb"
-
-	"github.com/homestead-db/homestead/internal/storage/wal"
 )
 
 // readBack reads committed entries in the background, and hands them to done in
@@ -14,34 +11,20 @@ import (
 // would cost the node its leases. It stops after about maxBytes, or at an entry
 // that the log has let go of.
 func (g *Group) readBack(indexes iter.Seq[Index], maxBytes int, done func([]*raftpb.Entry)) {
-	var entries []*raftpb.Entry
-	var places []wal.Location
+	var links []link
 	for index := range indexes {
 		if maxBytes <= 0 || index < g.log.First() || index > g.log.last().Index {
 			break
 		}
-		var e *raftpb.Entry
+		next := link{at: g.log.placeOf(index)}
 		if g.log.cached(index) { // and perhaps not yet on the disk
-			e = g.log.entry(index)
+			next.entry = g.log.entry(index)
 		}
-		at := g.log.entries[index-g.log.First()].at
-		entries, places = append(entries, e), append(places, at)
-		maxBytes -= int(at.Length) + entryOverheadBytes
+		links = append(links, next)
+		maxBytes -= int(next.at.Length) + entryOverheadBytes
 	}
-	g.env.Background(func() {
-		for i, at := range places {
-			var err error
-			if entries[i] == nil {
-				entries[i], err = g.log.read(at)
-			}
-			if errors.Is(err, wal.ErrReleased) {
-				entries = entries[:i]
-				return
-			} else if err != nil {
-				g.log.fail(err)
-			}
-		}
-	}, func() { done(entries) })
+	var entries []*raftpb.Entry
+	g.env.Background(func() { entries = g.log.load(links) }, func() { done(entries) })
 }
 
 // ReadBack is readBack for the machine: done gets the entries' data by index.

@@ -14,7 +14,7 @@ import (
 type Standing struct {
 	// RecoveryGeneration is the last generation that the machine established. One that the group
 	// established by itself only continues that, and nobody else need know its number. So
-	// members that lose their disks may later choose a lower one, but never a lower root.
+	// members that lose their disks may later choose a lower one, but never recover in one.
 	RecoveryGeneration Generation
 	Point
 }
@@ -34,11 +34,15 @@ type class uint8
 
 const (
 	established class = iota
-	root
+	// recovered is the entry with which the machine established a generation.
+	recovered
 	provisional
 	// blank is a provisional entry without data, as each leader appends. A generation
 	// that only waited leaves nothing else, and so can be given up without a rebuild.
 	blank
+	// These are not entries. They say where a log ends, and where it did before it was damaged.
+	endNote
+	lossNote
 )
 
 // Establish is Propose for data that makes the log supersede all others. It reports
@@ -57,7 +61,7 @@ func (g *Group) established() bool {
 
 // establishedUpTo returns the last point up to an unapplied index that is not provisional.
 func (g *Group) establishedUpTo(index Index) Point {
-	return g.lastOf(root, index, g.standing.Point)
+	return g.lastOf(recovered, index, g.standing.Point)
 }
 
 // lastKept returns the log's last point that is not blank.
@@ -78,7 +82,7 @@ func (g *Group) lastOf(most class, index Index, applied Point) Point {
 func (g *Group) logStanding() Standing {
 	s := Standing{g.standing.RecoveryGeneration, g.establishedUpTo(g.log.last().Index)}
 	for index := s.Index; index > g.applied.Index; index-- {
-		if g.log.classAt(index) == root {
+		if g.log.classAt(index) == recovered {
 			s.RecoveryGeneration = g.log.pointAt(index).Term.Generation()
 			break
 		}
@@ -90,7 +94,7 @@ func (g *Group) logStanding() Standing {
 func (g *Group) noteApplied(at Point) {
 	g.applied = at
 	switch g.log.classAt(at.Index) {
-	case root:
+	case recovered:
 		g.standing, g.kept = Standing{at.Term.Generation(), at}, at
 	case established:
 		g.standing.Point, g.kept = at, at

@@ -51,6 +51,13 @@ type Point struct {
 // Before orders logs by their last points, as Raft's elections do.
 func (p Point) Before(q Point) bool { return p.compare(q) < 0 }
 
+func latest(p, q Point) Point {
+	if p.Before(q) {
+		return q
+	}
+	return p
+}
+
 func (p Point) compare(q Point) int {
 	return cmp.Or(cmp.Compare(p.Term, q.Term), cmp.Compare(p.Index, q.Index))
 }

@@ -215,6 +215,7 @@ func (h *Host) advance(now time.Duration) (next time.Duration) {
 		}
 		h.tickDirectory(now)
 		h.tickTurns(now)
+		h.log.note(h.cells, now)
 		h.log.trim(h.cells, now)
 	}
 	more := h.router.Advance()

@@ -140,10 +140,11 @@ func (c *testCell) Load()                                 { c.t.Fatalf("cell %d 
 func (c *testCell) Reform(Generation)                     { c.reform() }
 func (c *testCell) Fail(err error)                        { c.t.Fatalf("cell %d stopped: %v", c.region, err) }
 
-func (c *testCell) Term() Term                { return c.term }
-func (c *testCell) Generation() Generation    { return c.generation }
-func (c *testCell) Provisional() bool         { return c.provisional }
-func (c *testCell) Absent() []topology.NodeID { return c.absent }
+func (c *testCell) Term() Term                 { return c.term }
+func (c *testCell) Generation() Generation     { return c.generation }
+func (c *testCell) Provisional() bool          { return c.provisional }
+func (c *testCell) Damaged() []topology.NodeID { return nil }
+func (c *testCell) Absent() []topology.NodeID  { return c.absent }
 
 func (c *testCell) Plans() []uint64 { return make([]uint64, len(c.cells)) }
 

@@ -167,6 +167,8 @@ type Report struct {
 	// Absent are the members that the cell has formed without. If there are any, it has
 	// committed nothing for the inquirer.
 	Absent []topology.NodeID
+	// Damaged are the sender's Replicator.Damaged.
+	Damaged []topology.NodeID
 	// Plans are the sender's Env.Plans.
 	Plans    []uint64
 	Lineages []Lineage
@@ -185,6 +187,7 @@ func (m *Report) Code(c *wire.Codec) {
 	wire.Int(c, &m.Generation)
 	c.Bool(&m.InDoubt)
 	wire.Ints(c, &m.Absent, 2*topology.CellSize)
+	wire.Ints(c, &m.Damaged, 2*topology.CellSize)
 	wire.Ints(c, &m.Plans, topology.MaxRegions)
 	wire.Slice(c, &m.Lineages, topology.MaxRegions, (*Lineage).Code)
 	wire.Slice(c, &m.Lanes, topology.MaxRegions, func(t *Testimony, c *wire.Codec) {

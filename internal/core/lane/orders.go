@@ -49,7 +49,7 @@ func (e *Replicator) MayDeclareLost() bool { return e.orders.regions.Len()+1 < l
 // DeclareNodeLost lets recoveries go on without a member that the cell has formed without.
 // As for Vouch, the cell must have committed some record in this generation.
 func (e *Replicator) DeclareNodeLost(node topology.NodeID) {
-	if e.waiting() && slices.Contains(e.Absent(), node) {
+	if e.waiting() && e.Misses(node) {
 		e.logger.Warn("an operator has declared a node lost", "node", node)
 		e.orders.nodes = append(e.orders.nodes, node)
 	}

@@ -39,6 +39,8 @@ type Env interface {
 	// If so, Absent returns the members that have no part in this one.
 	Provisional() bool
 	Absent() []topology.NodeID
+	// Damaged returns those that damage has cost entries, if no member is whole.
+	Damaged() []topology.NodeID
 	// Plans returns, by region, the number of the last known plan for where its cell should
 	// be. A cell that lacks its own latest may not know who its members were.
 	Plans() []uint64

@@ -26,7 +26,7 @@ type disk interface {
 	// copy returns what is durable, and crash may add some of what is not.
 	copy() disk
 	crash(*rand.Rand) disk
-	// tear loses the last records of a log that is not open, although they were synced.
+	// tear loses records of a log that is not open, although they were synced.
 	tear(*rand.Rand)
 	close()
 }
@@ -68,14 +68,26 @@ func (m *model) crash(random *rand.Rand) disk {
 func (m *model) keep(unsynced int) *model {
 	l := &m.log
 	kept := l.synced - l.dropped + unsynced
-	return &model{m.store.Reopen(), log{records: slices.Clone(l.records[:kept]), synced: kept}}
+	return &model{m.store.Reopen(), log{records: slices.Clone(l.records[:kept]), synced: kept, damage: l.damage}}
 }
 
-// tear is noticed, as by the real log, unless it looks like a crash's torn tail.
+// tear either loses the log's end, which looks like a crash's torn tail, or makes a hole.
 func (m *model) tear(random *rand.Rand) {
 	l := &m.log
-	l.synced -= random.IntN(min(l.synced, pick(random, 3, l.synced)) + 1)
-	l.records, l.damaged = l.records[:l.synced], random.Float64() < 0.7
+	from := l.synced - random.IntN(min(l.synced, pick(random, 3, l.synced))+1)
+	if random.Float64() < 0.3 {
+		l.records, l.synced = l.records[:from], from
+	} else if from < l.synced {
+		l.spoil(from, min(l.synced, from+pick(random, 1, 1, 4, l.synced)))
+	}
+}
+
+// spoil damages some records of a log that is not open.
+func (l *log) spoil(from, end int) {
+	if at := l.records[end-1].at; l.damage.Before(at) {
+		l.damage = at
+	}
+	l.records, l.synced = slices.Delete(l.records, from, end), l.synced-(end-from)
 }
 
 func (m *model) close() {}
@@ -83,7 +95,7 @@ func (m *model) close() {}
 // A log is a host.Disk in memory. It gives no more than wal.Log promises.
 type log struct {
 	records []record
-	damaged bool
+	damage  wal.Location
 	// These count records from the first that the log had when it was opened.
 	dropped  int
 	synced   int
@@ -106,6 +118,7 @@ func (l *log) open(segmentBytes int, replay host.Replay) (host.Disk, error) {
 		}
 		l.next.Segment = r.at.Segment + 1
 	}
+	l.next.Segment = max(l.next.Segment, l.damage.Segment+1)
 	return l, nil
 }
 
@@ -151,7 +164,10 @@ func (l *log) Release(before uint32) {
 	for l.records[0].at.Segment < before {
 		l.records, l.dropped = l.records[1:], l.dropped+1
 	}
+	if l.damage.Segment < before {
+		l.damage = wal.Location{}
+	}
 }
 
-// Damaged implements host.Disk.
-func (l *log) Damaged() bool { return l.damaged }
+// Damage implements host.Disk.
+func (l *log) Damage() wal.Location { return l.damage }

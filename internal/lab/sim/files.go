@@ -115,10 +115,10 @@ func (f *files) tear(random *rand.Rand) {
 	}
 }
 
-// garble spoils a record's checksum, which ends the log before it.
+// garble spoils a record's checksum.
 func (f *files) garble(record int) {
 	at := f.records[record]
-	f.records, f.synced = f.records[:record], record
+	f.records, f.synced = slices.Delete(f.records, record, record+1), f.synced-1
 	file, err := f.fs.OpenReadWrite(segmentPath(at.Segment), vfs.WriteCategoryUnspecified)
 	must(err)
 	var b [1]byte

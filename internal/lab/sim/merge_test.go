@@ -25,7 +25,7 @@ func (w *world) strandHalves() (heal func()) {
 	w.run(5 * second) // for the checkpoints
 	w.replace(func(p *process) *folder {
 		disk := p.folder.disk.(*model)
-		disk.log = log{damaged: true}
+		disk.log = log{}
 		return p.folder
 	}, w.nodes()...)()
 	return heal

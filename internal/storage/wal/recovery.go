@@ -2,7 +2,6 @@ package wal
 
 import (
 	"errors"
-	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -11,104 +10,118 @@ import (
 
 // A recovery is what reading a log found.
 type recovery struct {
-	next    uint32 // the number of the segment to write next
-	end     int    // of the last record in the segment before that
-	damaged bool
+	next   uint32   // the number of the segment to write next
+	end    int      // of the last record in the segment before that
+	damage Location // the last, if any
+	replay func([]byte, Location) error
 }
 
-// recoverLog replays the segments as far as they are sound, and deletes the rest.
-func recoverLog(d *directory, numbers []uint32, replay func([]byte, Location) error) (recovery, error) {
-	headers, err := readHeaders(d, numbers)
+// recoverLog replays every sound record, and changes nothing.
+func recoverLog(d *directory, numbers []uint32, replay func([]byte, Location) error) (*recovery, error) {
+	files, err := readHeaders(d, numbers)
 	if err != nil {
-		return recovery{}, err
+		return nil, err
 	}
-	found := recovery{next: 1, damaged: len(headers) < len(numbers)}
-	if len(numbers) > 0 {
-		found.next = numbers[0]
-	}
-	reader := startPrefetch(d, headers)
+	found := &recovery{next: 1, replay: replay}
+	reader := startPrefetch(d, files)
 	defer reader.stop()
-	for i, h := range headers {
+	for i, f := range files {
 		segment, err := reader.next()
 		if err != nil {
-			return recovery{}, err
+			return nil, err
 		}
-		limit := len(segment)
-		if i+1 < len(headers) {
-			limit = min(limit, int(headers[i+1].previousEnd))
+		if f.damaged || i > 0 && f.number != found.next {
+			found.damage = Location{Segment: f.number}
 		}
-		end, stoppedAt, err := replaySegment(h, segment[:limit], replay)
-		if err != nil {
-			return recovery{}, err
+		readable := true
+		if f.damaged {
+			f.header, readable = salvageHeader(f.number, segment)
 		}
-		d.headers, found.next, found.end = headers[:i+1], h.number+1, end
-		if i+1 == len(headers) {
-			found.damaged = found.damaged || hasBatchAfter(h, segment, stoppedAt)
-		} else if end != int(headers[i+1].previousEnd) {
-			found.damaged = true
-			break
+		if d.headers, found.next, found.end = append(d.headers, f.header), f.number+1, 0; readable {
+			if err := found.replaySegment(f, segment); err != nil {
+				return nil, err
+			}
 		}
 	}
-	for _, number := range slices.Backward(numbers[len(d.headers):]) {
-		if err := d.remove(number); err != nil {
-			return recovery{}, err
-		}
+	if d.newest >= found.next {
+		found.next, found.end, found.damage = d.newest+1, 0, Location{Segment: d.newest}
 	}
 	return found, syncTail(d)
 }
 
-// readHeaders stops at the first segment that is missing or has a bad header.
-func readHeaders(d *directory, numbers []uint32) (headers []header, err error) {
-	buf := directio.Grow(nil, blockBytes)[:blockBytes]
+// A segmentFile is what the headers say of a segment.
+type segmentFile struct {
+	header
+	damaged bool // the header is, and has only its number
+	// end is where its last record ends, if ended, which takes a sound header in the next segment.
+	end   int
+	ended bool
+}
+
+func readHeaders(d *directory, numbers []uint32) ([]segmentFile, error) {
+	files, buf := make([]segmentFile, len(numbers)), directio.Grow(nil, blockBytes)[:blockBytes]
 	for i, number := range numbers {
 		block, err := d.readAt(number, buf, 0, true)
 		if err != nil {
 			return nil, err
 		}
 		h, err := decodeHeader(block)
-		if err != nil && !errors.Is(err, ErrDamaged) {
+		switch {
+		case err != nil && !errors.Is(err, ErrDamaged):
 			return nil, err
+		case err != nil || h.number != number:
+			files[i] = segmentFile{header: header{number: number}, damaged: true}
+		default:
+			if files[i].header = h; i > 0 && numbers[i-1] == number-1 {
+				files[i-1].end, files[i-1].ended = int(h.previousEnd), true
+			}
 		}
-		if err != nil || h.number != number || number != numbers[0]+uint32(i) {
-			break
-		}
-		headers = append(headers, h)
 	}
-	return headers, nil
+	return files, nil
 }
 
-// replaySegment replays records up to the first bad frame. It returns the end
-// of the last record, and the offset of the batch at which it stopped.
-func replaySegment(h header, segment []byte, replay func([]byte, Location) error) (end, stoppedAt int, err error) {
-	for stoppedAt = blockBytes; ; {
-		batchEnd, ok := h.batchAt(segment, stoppedAt)
-		if !ok {
-			return end, stoppedAt, nil
+// replaySegment replays a segment's records. A bad frame is damage if it is known to have
+// been synced, as a later batch or segment was begun. Or else it is a torn tail, and the end.
+func (r *recovery) replaySegment(f segmentFile, segment []byte) error {
+	if f.ended {
+		segment = segment[:min(len(segment), f.end)]
+	}
+	for start := blockBytes; start < len(segment); {
+		end, sound := f.batchAt(segment, start)
+		synced := func() bool {
+			_, followed := f.nextBatch(segment, start)
+			return followed || f.ended
 		}
-		batch := segment[:min(batchEnd, len(segment))]
-		for offset := stoppedAt + batchHeaderBytes; offset < batchEnd; offset = end {
-			record, ok := h.frame(batch[offset:], offset)
+		if !sound {
+			if !synced() {
+				return nil
+			}
+			end, _ = f.nextBatch(segment, start)
+			r.damage = Location{Segment: f.number, Offset: uint32(start)}
+		}
+		batch := segment[:min(end, len(segment))]
+		for offset := start + batchHeaderBytes; offset < len(batch); {
+			at := Location{Segment: f.number, Offset: uint32(offset)}
+			record, ok := f.frame(batch[offset:], offset)
 			if !ok {
-				return end, stoppedAt, nil
+				if !synced() {
+					return nil
+				}
+				r.damage, offset = at, f.nextFrame(batch, offset)
+				continue
 			}
-			if err := replay(record, Location{h.number, uint32(offset), uint32(len(record))}); err != nil {
-				return 0, 0, err
+			at.Length, offset = uint32(len(record)), offset+frameHeaderBytes+len(record)
+			if err := r.replay(record, at); err != nil {
+				return err
 			}
-			end = offset + frameHeaderBytes + len(record)
+			r.end = offset
 		}
-		stoppedAt = directio.RoundUp(batchEnd)
+		start = directio.RoundUp(end)
 	}
-}
-
-// hasBatchAfter reports whether a later batch was begun, which proves that the
-// one at offset had been synced.
-func hasBatchAfter(h header, segment []byte, offset int) bool {
-	for offset += blockBytes; offset < len(segment); offset += blockBytes {
-		if _, ok := h.batchAt(segment, offset); ok {
-			return true
-		}
+	if f.ended && r.end != f.end {
+		r.damage = Location{Segment: f.number, Offset: uint32(f.end)}
 	}
-	return false
+	return nil
 }
 
 // syncTail makes durable what a killed process wrote but did not get to sync.
@@ -135,17 +148,17 @@ type loadedSegment struct {
 	err  error
 }
 
-func startPrefetch(d *directory, headers []header) prefetch {
+func startPrefetch(d *directory, files []segmentFile) prefetch {
 	p := prefetch{make(chan loadedSegment), make(chan struct{})}
 	go func() {
 		defer close(p.loaded)
 		var buffers [2][]byte
-		for i, h := range headers {
+		for i, f := range files {
 			limit := maxSegmentBytes + 2*blockBytes
-			if i+1 < len(headers) {
-				limit = min(limit, directio.RoundUp(int(headers[i+1].previousEnd)))
+			if f.ended {
+				limit = min(limit, directio.RoundUp(f.end))
 			}
-			data, err := loadSegment(d, h.number, limit, buffers[i%2][:0])
+			data, err := loadSegment(d, f.number, limit, buffers[i%2][:0])
 			buffers[i%2] = data
 			select {
 			case p.loaded <- loadedSegment{data, err}:

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"log/slog"
 	"sync"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -43,6 +44,11 @@ type Location struct {
 	Length  uint32 // of the record
 }
 
+// Before reports whether a record was appended before another.
+func (at Location) Before(other Location) bool {
+	return at.Segment < other.Segment || at.Segment == other.Segment && at.Offset < other.Offset
+}
+
 // Options configure Open.
 type Options struct {
 	// FS is the file system. The default is the operating system's.
@@ -51,13 +57,16 @@ type Options struct {
 	// larger record gets a segment to itself.
 	SegmentBytes int
 	Logger       *slog.Logger
+	// Delay, unless nil, says how long to hold back a sync that has ended. It emulates a slow disk.
+	Delay func() time.Duration
 }
 
 // A Log is an open write-ahead log.
 type Log struct {
 	segments     *directory
 	segmentBytes int
-	damaged      bool
+	delay        func() time.Duration
+	damage       Location
 
 	syncing sync.Mutex // guards writer; taken before mu
 	writer  writer
@@ -80,9 +89,8 @@ func (b *batch) end() int { return b.offset + max(len(b.data), batchHeaderBytes)
 
 // Open opens the log in dir, creating it if need be, and replays its records in
 // order. A record is valid only during the call of replay, and is durable by
-// the time Open returns. Damage ends the log where it is found, as a torn tail
-// does, and later segments are deleted. The caller keeps other processes out of
-// dir.
+// the time Open returns. A torn tail ends the log. Damage does not: every sound
+// record after it is replayed too. The caller keeps other processes out of dir.
 func Open(dir string, o Options, replay func(record []byte, at Location) error) (*Log, error) {
 	if o.FS == nil {
 		o.FS = vfs.Default
@@ -103,15 +111,16 @@ func Open(dir string, o Options, replay func(record []byte, at Location) error) 
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("wal: %w", err), segments.close())
 	}
-	if found.damaged && o.Logger != nil {
-		o.Logger.Warn("the log is damaged, and now ends early", "dir", dir, "segment", found.next-1, "offset", found.end)
+	if found.damage != (Location{}) && o.Logger != nil {
+		o.Logger.Warn("the log is damaged, and its sound records are kept", "dir", dir, "segment", found.damage.Segment, "offset", found.damage.Offset)
 	}
 	// Old segments are never written again, so whatever lies beyond a torn tail
 	// cannot become part of the log.
 	l := &Log{
 		segments:     segments,
 		segmentBytes: o.SegmentBytes,
-		damaged:      found.damaged,
+		damage:       found.damage,
+		delay:        o.Delay,
 		writer:       writer{segments: segments, segmentBytes: o.SegmentBytes, disk: disk, end: found.end},
 		open:         batch{segment: found.next, offset: blockBytes},
 	}
@@ -119,10 +128,10 @@ func Open(dir string, o Options, replay func(record []byte, at Location) error) 
 	return l, nil
 }
 
-// Damaged reports whether Open lost records that had been synced. After a
-// crash, damage to the very last Sync looks like a torn tail, and the loss of
-// whole files at either end of the log goes unnoticed.
-func (l *Log) Damaged() bool { return l.damaged }
+// Damage returns the last place at which Open may have missed records that had been
+// synced, or zero. After a crash, damage to the very last Sync looks like a torn
+// tail, and the loss of the oldest files looks like their release.
+func (l *Log) Damage() Location { return l.damage }
 
 // Append adds the record head+body, which it copies. It does no I/O, and the
 // caller bounds how much waits for Sync. A record over MaxRecordBytes fails the
@@ -188,6 +197,9 @@ func (l *Log) sync() error {
 			l.idle = append(l.idle, b.data[:0])
 		}
 		l.mu.Unlock()
+	}
+	if l.delay != nil && len(batches) > 0 {
+		time.Sleep(l.delay())
 	}
 	return nil
 }

@@ -106,9 +106,9 @@ func TestPowerLossKeepsWhatWasSynced(t *testing.T) {
 				first = slices.Index(all, replayed[0])
 			}
 			end := first + len(replayed)
-			if l.Damaged() || first < 0 || end < synced || end > len(all) || !slices.Equal(replayed, all[first:end]) ||
+			if damaged(l) || first < 0 || end < synced || end > len(all) || !slices.Equal(replayed, all[first:end]) ||
 				(first > 0 && all[first-1].at.Segment >= released) {
-				t.Fatalf("seed %d, life %d: replayed records %d to %d of %d, %d synced; damaged: %v", seed, life, first, end, len(all), synced, l.Damaged())
+				t.Fatalf("seed %d, life %d: replayed records %d to %d of %d, %d synced; damaged: %v", seed, life, first, end, len(all), synced, damaged(l))
 			}
 			all, synced = all[:end], end
 
@@ -147,60 +147,108 @@ func TestRecycledSegmentsDoNotReplayOldRecords(t *testing.T) {
 		t.Fatal("the newest segment is not a recycled one")
 	}
 	l, got := open(crashed, testDir)
-	if !slices.Equal(got, want) || l.Damaged() {
-		t.Fatalf("replayed %v, want %v; damaged: %v", got, want, l.Damaged())
+	if !slices.Equal(got, want) || damaged(l) {
+		t.Fatalf("replayed %v, want %v; damaged: %v", got, want, damaged(l))
 	}
 	check(l.Close())
 }
 
-// expectDamage checks that the log ends before a record, says so, and goes on.
-func expectDamage(t *testing.T, fs vfs.FS, dir string, want []logged) {
+func damaged(l *Log) bool { return l.Damage() != Location{} }
+
+// expectDamage checks that the log has lost only the records that it must, that it reports
+// damage no earlier than those, and that it goes on.
+func expectDamage(t *testing.T, fs vfs.FS, dir string, all []logged, gone func(Location) bool) {
 	t.Helper()
+	want := slices.DeleteFunc(slices.Clone(all), func(r logged) bool { return gone(r.at) })
 	l, got := open(fs, dir)
-	if !slices.Equal(got, want) || !l.Damaged() {
-		t.Fatalf("replayed %d records, want %d; damaged: %v", len(got), len(want), l.Damaged())
+	if !slices.Equal(got, want) || !damaged(l) {
+		t.Fatalf("replayed %d records, want %d; damage: %v", len(got), len(want), l.Damage())
 	}
-	want = append(got, logged{"after", l.Append(nil, []byte("after"))})
+	for _, r := range got {
+		if record, err := l.Read(r.at); err != nil || string(record) != r.record {
+			t.Fatalf("Read(%v) returned %d bytes, %v", r.at, len(record), err)
+		}
+		if !r.at.Before(l.Damage()) && slices.ContainsFunc(all, func(lost logged) bool { return gone(lost.at) && r.at.Before(lost.at) }) {
+			t.Fatalf("the last damage is said to be at %v, and a record after %v is lost", l.Damage(), r.at)
+		}
+	}
+	after := logged{"after", l.Append(nil, []byte("after"))}
 	check(l.Close())
-	if l, got = open(fs, dir); !slices.Equal(got, want) || l.Damaged() {
-		t.Fatalf("after the repair, replayed %d records, want %d; damaged: %v", len(got), len(want), l.Damaged())
+	if l, got = open(fs, dir); !slices.Equal(got, append(want, after)) || !l.Damage().Before(after.at) {
+		t.Fatalf("at the next start, replayed %d records, want %d; damage: %v", len(got), len(want)+1, l.Damage())
+	}
+	l.Release(after.at.Segment)
+	check(l.Close())
+	if l, got = open(fs, dir); !slices.Equal(got, []logged{after}) || damaged(l) {
+		t.Fatalf("after a release, replayed %d records; damage: %v", len(got), l.Damage())
 	}
 	check(l.Close())
 }
 
-func TestFlippedBitEndsTheLogThere(t *testing.T) {
+func TestFlippedBitCostsOneRecord(t *testing.T) {
 	random := rand.New(rand.NewPCG(2, 2))
-	for i := range writeLog(vfs.NewMem(), testDir, 20) {
+	for i := range 2 * len(writeLog(vfs.NewMem(), testDir, 20)) {
 		fs := vfs.NewMem()
 		all := writeLog(fs, testDir, 20)
-		at := all[i].at
+		at := all[i/2].at
 		l, _ := open(fs, testDir)
 		rewrite(fs, testDir, at.Segment, func(data []byte) []byte {
-			data[at.Offset+random.Uint32N(frameHeaderBytes+at.Length)] ^= 1 << random.IntN(8)
+			data[at.Offset+random.Uint32N(frameHeaderBytes+at.Length*uint32(i%2))] ^= 1 << random.IntN(8)
 			return data
 		})
 		if _, err := l.Read(at); !errors.Is(err, ErrDamaged) {
 			t.Fatalf("Read of a damaged record: %v", err)
 		}
 		check(l.Close())
-		expectDamage(t, fs, testDir, all[:i])
+		expectDamage(t, fs, testDir, all, func(r Location) bool { return r == at })
 	}
 }
 
-func TestDamagedFileEndsTheLogThere(t *testing.T) {
-	for name, harm := range map[string]func(dir string){
-		"missing": func(dir string) { check(vfs.Default.Remove(dir + "/" + fileName(3, segmentSuffix))) },
-		"empty":   func(dir string) { rewrite(vfs.Default, dir, 3, func([]byte) []byte { return nil }) },
-		"cut":     func(dir string) { rewrite(vfs.Default, dir, 3, func(b []byte) []byte { return b[:blockBytes+19] }) },
-		"header":  func(dir string) { rewrite(vfs.Default, dir, 3, func(b []byte) []byte { b[len(magic)]++; return b }) },
-	} {
-		t.Run(name, func(t *testing.T) {
-			dir := t.TempDir()
-			all := writeLog(vfs.Default, dir, 20)
-			harm(dir)
-			expectDamage(t, vfs.Default, dir, slices.DeleteFunc(all, func(r logged) bool { return r.at.Segment >= 3 }))
-		})
+func TestFlippedBitInAHeaderCostsNothing(t *testing.T) {
+	all := writeLog(vfs.NewMem(), testDir, 20)
+	for segment := range all[len(all)-1].at.Segment {
+		for _, offset := range []int{0, 8, 12, 16, 20, 2000, headerSumOffset, blockBytes, blockBytes + 4, blockBytes + 8, blockBytes + 12} {
+			fs := vfs.NewMem()
+			writeLog(fs, testDir, 20)
+			rewrite(fs, testDir, segment+1, func(b []byte) []byte { b[offset] ^= 4; return b })
+			expectDamage(t, fs, testDir, all, func(Location) bool { return false })
+		}
 	}
+}
+
+func TestDamagedFileCostsOnlyWhatIsGone(t *testing.T) {
+	all := writeLog(vfs.NewMem(), testDir, 20)
+	for _, segment := range []uint32{3, all[len(all)-1].at.Segment} {
+		for name, harm := range map[string]struct {
+			change    func([]byte) []byte
+			from, end uint32
+		}{
+			"missing":     {nil, 0, maxSegmentBytes},
+			"empty":       {func([]byte) []byte { return nil }, 0, maxSegmentBytes},
+			"a bad block": {func(b []byte) []byte { clear(b[blockBytes : 2*blockBytes]); return b }, blockBytes, 2 * blockBytes},
+			"no header":   {func(b []byte) []byte { clear(b[:blockBytes]); return b }, 0, blockBytes},
+		} {
+			t.Run(name, func(t *testing.T) {
+				dir := t.TempDir()
+				writeLog(vfs.Default, dir, 20)
+				if harm.change == nil {
+					check(vfs.Default.Remove(dir + "/" + fileName(segment, segmentSuffix)))
+				} else {
+					rewrite(vfs.Default, dir, segment, harm.change)
+				}
+				expectDamage(t, vfs.Default, dir, all, func(at Location) bool {
+					return at.Segment == segment && at.Offset < harm.end && at.Offset+frameHeaderBytes+at.Length > harm.from
+				})
+			})
+		}
+	}
+}
+
+func TestSegmentThatIsCutShortIsDamage(t *testing.T) {
+	fs := vfs.NewMem()
+	all := writeLog(fs, testDir, 20)
+	rewrite(fs, testDir, 3, func(b []byte) []byte { return b[:blockBytes+19] })
+	expectDamage(t, fs, testDir, all, func(at Location) bool { return at.Segment == 3 })
 }
 
 func TestAnotherFormatIsRefusedAndKept(t *testing.T) {
@@ -240,8 +288,8 @@ func TestFailuresAreSticky(t *testing.T) {
 			t.Fatalf("operation %d: Close returned %v", kind, err)
 		}
 		l, got := open(disk.CrashClone(vfs.CrashCloneCfg{}), testDir)
-		if !slices.Equal(got, want) || l.Damaged() {
-			t.Fatalf("operation %d: replayed %d records; damaged: %v", kind, len(got), l.Damaged())
+		if !slices.Equal(got, want) || damaged(l) {
+			t.Fatalf("operation %d: replayed %d records; damaged: %v", kind, len(got), damaged(l))
 		}
 		check(l.Close())
 	}
@@ -291,7 +339,7 @@ func TestAppendSyncAndReadRunTogether(t *testing.T) {
 	check(l.Close())
 }
 
-// Whatever overwrites part of a segment, Open replays a prefix of the log.
+// Whatever overwrites part of a segment, Open replays only what was appended, in order.
 func FuzzOpen(f *testing.F) {
 	f.Add(uint8(0), uint16(blockBytes+4), []byte{0xff, 0xff, 0xff, 0xff})
 	f.Add(uint8(1), uint16(blockBytes+batchHeaderBytes), make([]byte, 600))
@@ -303,8 +351,8 @@ func FuzzOpen(f *testing.F) {
 			return data
 		})
 		l, got := open(fs, testDir)
-		if len(got) > len(all) || !slices.Equal(got, all[:len(got)]) {
-			t.Fatalf("replayed %d records that are not a prefix of the log", len(got))
+		if kept := slices.DeleteFunc(all, func(r logged) bool { return !slices.Contains(got, r) }); !slices.Equal(got, kept) {
+			t.Fatalf("replayed %d records, of which %d are the log's", len(got), len(kept))
 		}
 		check(l.Close())
 	})

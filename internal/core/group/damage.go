@@ -1,0 +1,121 @@
+package group
+
+import (
+	"math"
+	"slices"
+
+	"github.com/homestead-db/homestead/internal/base/wire"
+	"github.com/homestead-db/homestead/internal/storage/wal"
+)
+
+// Damage to the disk leaves holes in the logs that share it. Each entry names the one before
+// it, so a replay finds a log as a series of runs. A hole before the checkpoint costs nothing.
+// One after it cuts the later runs off, and these are kept for mending (mend.go).
+//
+// No entry would show that a log's last ones are gone. So every log's end is noted on the
+// disk from time to time. A replica that finds less than it had remembers how far it had got,
+// in the same notes, until it has caught up with an established generation. Until then it
+// is not trusted, and may keep its cell from going on: see Group.Damaged.
+
+// unknownEnd is how far a log may have reached, if nothing says.
+var unknownEnd = Point{math.MaxUint64, math.MaxUint64}
+
+// findings are what a replay has learnt of a log, beyond its entries.
+type findings struct {
+	end      Point        // by the last note, or entry that is not provisional
+	seenAt   wal.Location // where that lies
+	damageAt wal.Location // the disk's last damage, if any
+}
+
+// Replay takes a record that is on the disk. An entry replaces any that it overwrote.
+func (l *Log) Replay(h Header, at wal.Location) {
+	l.found.seenAt = at
+	switch h.class {
+	case endNote:
+		l.found.end, l.lost = h.Point, Point{}
+	case lossNote:
+		l.lost = h.Point
+	default:
+		if prev := (Point{h.PrevTerm, h.Point.Index - 1}); !l.holds(prev) {
+			l.switchTo(prev)
+		}
+		if l.add(h, at); h.class <= recovered {
+			l.found.end = h.Point
+		}
+	}
+}
+
+// Replayed ends the replay, and says where the disk's last damage lies.
+func (l *Log) Replayed(damage wal.Location) { l.found.damageAt = damage }
+
+// switchTo sets the present run aside, for the latest that holds a point or else a new one.
+func (l *Log) switchTo(p Point) {
+	if len(l.entries) > 0 {
+		l.strays = append(l.strays, l.run)
+	}
+	l.run = run{base: p}
+	for i, r := range slices.Backward(l.strays) {
+		if r.holds(p) {
+			l.run, l.strays = r, slices.Delete(l.strays, i, i+1)
+			return
+		}
+	}
+}
+
+// judgeLog makes the log continue the checkpoint, and works out what it has lost. It reports
+// whether the two belong together. Without damage, they part only in a rebuild.
+func (g *Group) judgeLog(checkpointLost bool, mark AckWatermark, marked bool) (matched bool) {
+	l, found := g.log, g.log.found
+	beheaded := g.applied.Index > 0 && l.base.Index > g.applied.Index
+	damaged := checkpointLost || beheaded || found.damageAt != wal.Location{}
+	matched = l.holds(g.applied) || l.last().Before(g.applied)
+	if !l.holds(g.applied) {
+		if !damaged && l.lost == (Point{}) {
+			l.strays = nil
+		}
+		l.switchTo(g.applied)
+	}
+	if damaged {
+		end := found.end
+		switch {
+		case marked && g.covers(mark):
+		case mark.Trust == Unbroken: // so its last entry is not provisional
+			end = latest(end, mark.Last)
+		case !checkpointLost && end == Point{} && g.standing.Index == 0: // it had yet to be founded or filled
+		case !found.damageAt.Before(found.seenAt):
+			end = unknownEnd
+		}
+		l.lost = latest(l.lost, end)
+	}
+	if !g.establishedUpTo(l.last().Index).Before(l.lost) || l.holds(l.lost) || mark.Trust == Unbroken && g.covers(mark) {
+		l.lost, l.strays = Point{}, nil
+	} else {
+		g.logger.Warn("damage has cost the replica part of its log, which it will fetch again", "sound_up_to", l.last().Index)
+		g.NoteEnd()
+		g.env.AfterSync(func() {})
+	}
+	return matched || damaged && l.lost == Point{}
+}
+
+// NoteEnd appends a note of how far the log has reached. The host calls it for every group,
+// soon after any has appended entries.
+func (g *Group) NoteEnd() {
+	l := g.log
+	h := Header{Shard: l.shard, Point: g.establishedUpTo(l.last().Index), class: endNote}
+	if g.lacking() {
+		h.Point, h.class = l.lost, lossNote
+	}
+	l.head = wire.Append(l.head[:0], &h)
+	l.disk.Append(l.head, nil)
+}
+
+// lacking reports whether the replica has yet to get back what damage has cost it.
+func (g *Group) lacking() bool { return g.log.lost != Point{} }
+
+// tickDamage forgets a loss that has been made good, or that the group has got over.
+func (g *Group) tickDamage() {
+	if l := g.log; g.lacking() && (l.holds(l.lost) || g.sure() && !g.Provisional() || g.retired) {
+		l.lost, l.strays = Point{}, nil
+		g.NoteEnd()
+	}
+}

@@ -1,0 +1,38 @@
+package lane
+
+import (
+	"slices"
+
+	"github.com/homestead-db/homestead/internal/base/topology"
+)
+
+// Damaged returns the cell's damaged members, if it has no whole one. One that was
+// declared lost counts as whole, with what is left of its data.
+func (e *Replicator) Damaged() []topology.NodeID {
+	return slices.DeleteFunc(slices.Clone(e.env.Damaged()), func(id topology.NodeID) bool { return slices.Contains(e.orders.nodes, id) })
+}
+
+// unreplaced returns the damaged members of all cells, if no cell is left to supply what they
+// have lost. A recovery would then go on without confirmed writes, so it waits for an operator.
+func (e *Replicator) unreplaced(r *recovery) (nodes []topology.NodeID) {
+	nodes = e.Damaged()
+	if len(nodes) == 0 && slices.ContainsFunc(e.state.Logs, func(l Log) bool { return l.Last() != Point{} }) {
+		return nil
+	}
+	for _, p := range e.peers {
+		m := r.reports[p.region]
+		if r.lost.Has(p.region) {
+			continue
+		}
+		if m == nil || !m.InDoubt || len(m.Damaged) == 0 && slices.ContainsFunc(m.Lanes, func(t Testimony) bool { return t.Last != Point{} }) {
+			return nil
+		}
+		nodes = append(nodes, m.Damaged...)
+	}
+	return nodes
+}
+
+// Misses reports whether the cell goes without what a member holds, or once held.
+func (e *Replicator) Misses(node topology.NodeID) bool {
+	return slices.Contains(e.Absent(), node) || slices.Contains(e.Damaged(), node)
+}
