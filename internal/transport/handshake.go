@@ -14,6 +14,7 @@ import (
 
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/base/wire"
+	"github.com/homestead-db/homestead/internal/sys/poll"
 )
 
 const (
@@ -107,7 +108,7 @@ func (t *Transport) greeting(peer topology.NodeID) hello {
 	return hello{
 		Reads: wire.Newest, Needs: t.needs(peer), Settings: t.options.Settings, Claim: t.options.Claim,
 		Predecessors: predecessors{t.registry.holder(t.options.Self).Former, t.registry.holder(peer).Former},
-		ClusterID:    t.options.ClusterID, From: t.options.Self, To: peer, Region: t.options.Region, Emulated: t.options.Links != nil,
+		ClusterID:    t.options.ClusterID, From: t.options.Self, To: peer, Region: t.options.Region, Emulated: t.options.Emulate != nil,
 	}
 }
 
@@ -141,7 +142,7 @@ func (t *Transport) check(h hello) error {
 		return fmt.Errorf("a member of cluster %.64q reached one of cluster %.64q", h.ClusterID, t.options.ClusterID)
 	case h.To != t.options.Self:
 		return fmt.Errorf("a connection meant for node %d reached node %d", h.To, t.options.Self)
-	case h.Emulated != (t.options.Links != nil):
+	case h.Emulated != (t.options.Emulate != nil):
 		return errors.New("only one end emulates the network")
 	case h.Reads < needed:
 		return outdated(h.From, h.Reads, needed)
@@ -215,11 +216,8 @@ func (t *Transport) handshake(raw net.Conn, accepted bool, greet func(*connectio
 	defer cancel()
 	keep := context.AfterFunc(ctx, func() { _ = raw.Close() })
 
-	s, err := newSocket(raw)
-	if err != nil {
-		return err
-	}
-	c := &connection{socket: s, stream: s, accepted: accepted, opened: clock(), closed: make(chan struct{})}
+	s := poll.NewSocket(raw)
+	c := &connection{socket: s, stream: s, accepted: accepted, opened: poll.Now()}
 	if config := t.options.TLS; config != nil && accepted {
 		c.stream = tls.Server(s, config)
 	} else if config != nil {
@@ -232,7 +230,7 @@ func (t *Transport) handshake(raw net.Conn, accepted bool, greet func(*connectio
 	if err != nil || ch == nil {
 		return err
 	}
-	if err := c.prepare(t); err != nil || !keep() {
+	if err := c.prepare(ch); err != nil || !keep() {
 		return err
 	}
 	return t.attachHolder(ch, c)

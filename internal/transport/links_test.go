@@ -1,21 +1,21 @@
 package transport
 
 import (
-	"os"
 	"path/filepath"
 	"testing"
 	"time"
 
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/sys/alarm"
+	"github.com/homestead-db/homestead/internal/transport/netem"
 )
 
 // emulate gives the network links, and returns another mapping of them, as
 // another process would have.
-func (n *testNetwork) emulate() *Links {
+func (n *testNetwork) emulate() *netem.Links {
 	path := filepath.Join(n.t.TempDir(), "links")
-	n.links = must(CreateLinks(path))
-	return must(OpenLinks(path))
+	n.links = must(netem.CreateLinks(path))
+	return must(netem.OpenLinks(path))
 }
 
 func TestDelayIsNeverShort(t *testing.T) {
@@ -91,39 +91,34 @@ func TestCapIsSharedFairly(t *testing.T) {
 
 	link.SetCapacity(capacity / 100) // so that the large frame takes 25 s
 	a.Send(11, Bulk, make([]byte, size))
-	await(t, "the link to be busy", func() bool { return link.busyUntil.Load() != 0 })
+	await(t, "the link to be busy", link.IsBusy)
 	b.Send(11, Bulk, nil)
 	if far.next(t).from != 2 {
 		t.Error("a small frame waited for another connection's large one")
 	}
 }
 
-func TestLossIsDrawnPerPacket(t *testing.T) {
-	const delay, frames, packets = 30 * time.Millisecond, 20_000, 10
-	var link Link
-	link.Shape(delay, 0, 0.01)
-	total := 0
-	for range frames {
-		sent := clock()
-		at, counts := link.streamArrival(packets*packetPayloadBytes - frameHeaderBytes)
-		if counts.retransmitted > 0 && at-sent < 3*delay {
-			t.Fatalf("a frame that lost a packet took only %v", at-sent)
-		}
-		total += int(counts.retransmitted)
-	}
-	// The mean is 2,020, and the bounds are over eight deviations from it.
-	if total < 1600 || total > 2400 {
-		t.Errorf("%d of %d packets were lost", total, frames*packets)
-	}
+func TestFramesOutliveTheirSender(t *testing.T) {
+	n := &testNetwork{t: t}
+	n.emulate().Between(0, 1).Shape(50*time.Millisecond, 0, 0)
+	a, b := n.start(1), n.start(11)
+	a.Send(11, Bulk, nil)
+	b.next(t)
+	a.Send(11, Bulk, numbered(1, 0))
+	_ = a.Close()
+	numberOf(t, b.next(t).frame)
+	await(t, "the connection to end", func() bool { return b.Stats().Connections == 0 })
 }
 
-func TestOpenLinksRefusesOtherFiles(t *testing.T) {
-	path := filepath.Join(t.TempDir(), "links")
-	if err := os.WriteFile(path, []byte(linksMagic), 0o600); err != nil {
-		t.Fatal(err)
-	}
-	if _, err := OpenLinks(path); err == nil {
-		t.Error("opened a truncated file")
+func TestARegionCanHaveADelayInside(t *testing.T) {
+	const delay = 20 * time.Millisecond
+	n := &testNetwork{t: t}
+	n.emulate().Between(0, 0).Shape(delay, 0, 0)
+	a, b := n.start(1), n.start(2)
+	sent := time.Now()
+	a.Send(2, Writes, nil)
+	if took := b.next(t).at.Sub(sent); took < delay {
+		t.Errorf("took %v", took)
 	}
 }
 

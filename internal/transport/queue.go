@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"sync/atomic"
 	"time"
+
+	"github.com/homestead-db/homestead/internal/sys/poll"
 )
 
 // Limits on the frames that wait to be sent.
@@ -46,12 +48,12 @@ func (q *queue) hasRoom(frameBytes int) bool {
 
 // waitedOver reports whether the oldest frame has waited for longer than d.
 func (q *queue) waitedOver(d time.Duration) bool {
-	return len(q.frames) > 0 && clock()-q.frames[0].since > d
+	return len(q.frames) > 0 && poll.Now()-q.frames[0].since > d
 }
 
 func (q *queue) push(f outgoing) {
 	f.keep()
-	f.since = clock()
+	f.since = poll.Now()
 	q.frames = append(q.frames, f)
 	q.charge(len(f.frame) + frameOverheadBytes)
 }

@@ -23,11 +23,11 @@ func stallOn(stalled Class, release <-chan struct{}) func(*Options) {
 }
 
 func TestStalledReceiverCostsBoundedMemoryAndOnlyItsClass(t *testing.T) {
-	for _, class := range []Class{Calls, Bulk} {
+	for class, sender := range map[Class]topology.NodeID{Calls: FirstGatewayID, Bulk: 1, Freight: 1} {
 		withAndWithoutTLS(t, func(t *testing.T, n *testNetwork) {
 			release := make(chan struct{})
 			defer close(release)
-			a, b := n.start(1), n.start(2, stallOn(class, release))
+			a, b := n.start(sender), n.start(2, stallOn(class, release))
 			frame := make([]byte, directBytes) // which the caller would write, if it could
 			a.Send(2, class, frame)
 			b.next(t)

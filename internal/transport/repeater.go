@@ -7,18 +7,12 @@ import (
 	"net"
 	"net/netip"
 	"sync"
-	"sync/atomic"
 	"time"
 
-	"github.com/homestead-db/homestead/internal/sys/alarm"
+	"github.com/homestead-db/homestead/internal/sys/poll"
 )
 
-const (
-	lossPollInterval = 50 * time.Millisecond
-	// Limits on the rebuilt frames that wait for a connection's inbox.
-	maxRebuiltFrames = 256
-	maxRebuiltBytes  = 16 << 20
-)
+const lossPollInterval = 50 * time.Millisecond
 
 // A repeater hides packet loss on a latency-critical connection between regions.
 //
@@ -38,17 +32,9 @@ type repeater struct {
 	polled  time.Duration
 	sealer  seal
 
-	// These belong to the endpoint's reader.
+	// These belong to the main loop.
 	opener    seal
 	assembler assembler
-
-	rebuilt      chan rebuiltFrame
-	rebuiltBytes atomic.Int64
-}
-
-type rebuiltFrame struct {
-	frameHeader
-	frame []byte
 }
 
 func newRepeater(t *Transport, c *connection) (*repeater, error) {
@@ -57,7 +43,7 @@ func newRepeater(t *Transport, c *connection) (*repeater, error) {
 	if !ok || c.token == 0 || c.peer.Token == 0 {
 		return &repeater{connection: c}, nil
 	}
-	r := &repeater{connection: c, endpoint: t.endpoint, address: address, rebuilt: make(chan rebuiltFrame, maxRebuiltFrames)}
+	r := &repeater{connection: c, endpoint: t.endpoint, address: address}
 	if secure, ok := c.stream.(*tls.Conn); ok {
 		const keyBytes = 16
 		state := secure.ConnectionState()
@@ -105,16 +91,16 @@ func (r *repeater) repeat(sequence uint64, frame []byte) bool {
 	s := shredders.Get().(*shredder)
 	defer shredders.Put(s)
 	shards := s.shred(frame)
-	if c.outward != nil {
+	if c.path != nil {
 		var ok bool
-		if h.due, ok = c.outward.datagramArrival(len(shards) * (datagramHeaderBytes + len(shards[0]))); !ok {
+		if h.stamp, ok = c.path.DepartRepeat(len(shards) * (datagramHeaderBytes + len(shards[0]))); !ok {
 			return false
 		}
 	}
 	s.datagrams = s.datagrams[:0]
 	count := 0
 	for i, shard := range shards {
-		if c.outward == nil || !c.outward.loses() {
+		if c.path == nil || !c.path.Loses() {
 			h.index = uint16(i)
 			s.datagrams = r.sealer.appendDatagram(s.datagrams, h, shard)
 			count++
@@ -131,13 +117,13 @@ func (r *repeater) repeat(sequence uint64, frame []byte) bool {
 func (r *repeater) isNeeded() bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	c, now := r.connection, clock()
+	c, now := r.connection, poll.Now()
 	if now-r.polled > lossPollInterval {
 		was := r.loss.isLossy(r.polled)
 		r.polled = now
 		r.loss.observe(now, c.countPackets(), c.isOverflowing())
-		if lossy := r.loss.isLossy(now); (lossy || was) && c.outward == nil {
-			_ = c.socket.control(func(fd int) { r.tune(fd, now, was) })
+		if lossy := r.loss.isLossy(now); (lossy || was) && c.path == nil {
+			_ = c.socket.Control(func(fd int) { r.tune(fd, now, was) })
 		}
 	}
 	return r.loss.wantsRepeats(now) && r.endpoint != nil
@@ -157,45 +143,16 @@ func (r *repeater) tune(fd int, now time.Duration, wasLossy bool) {
 // receive takes a datagram that claims to belong to this connection.
 func (r *repeater) receive(h datagramHeader, datagram []byte) {
 	c := r.connection
-	if !c.inbox.awaits(c, h.sequence) {
+	if !c.channel.inbox.awaits(c, h.sequence) {
 		return
 	}
 	shard := r.opener.open(h, datagram)
 	if shard == nil {
 		return
 	}
-	if frame, ok := r.assembler.add(h, shard); ok && r.rebuiltBytes.Load() < maxRebuiltBytes {
-		select {
-		case r.rebuilt <- rebuiltFrame{h.frameHeader, frame}:
-			r.rebuiltBytes.Add(int64(len(frame)))
-		default: // the stream will bring it
-		}
-	}
-}
-
-// deliverLoop hands rebuilt frames to the inbox. That can block, so it is not left
-// to the endpoint's reader, which serves every peer and class.
-func (r *repeater) deliverLoop() {
-	c := r.connection
-	var line *delayLine
-	if c.inward != nil {
-		// Go's timers would make a repeat up to a millisecond later than its link does.
-		a, err := alarm.New()
-		if err != nil {
-			return // the stream brings every frame
-		}
-		line = &delayLine{connection: c, link: c.inward, alarm: a}
-		defer line.close()
-	}
-	for {
-		select {
-		case <-c.closed:
-			return
-		case f := <-r.rebuilt:
-			r.rebuiltBytes.Add(-int64(len(f.frame)))
-			if line == nil || line.sleepUntil(f.due) && !c.inward.IsCut() {
-				c.inbox.deliverRepeat(c, f.sequence, f.frame)
-			}
-		}
+	if frame, ok := r.assembler.add(h, shard); ok && c.path != nil {
+		c.path.CarryRepeat(h.stamp, h.sequence, frame)
+	} else if ok {
+		c.deliverRepeat(h.sequence, frame)
 	}
 }

@@ -209,31 +209,6 @@ func TestRepeatsOvertakeAStalledStream(t *testing.T) {
 	})
 }
 
-func TestRepeatsOfOneClassDoNotWaitForAnother(t *testing.T) {
-	full := &repeater{connection: &connection{inbox: new(inbox)}, rebuilt: make(chan rebuiltFrame)}
-	full.connection.inbox.mu.Lock() // as while Receive blocks
-	h := datagramHeader{frameHeader: frameHeader{length: 1, sequence: 1}}
-	full.receive(h, full.sealer.appendDatagram(nil, h, []byte{7})) // on the reader that all classes share
-	if rebuilt := full.assembler[1]; rebuilt.sequence != 1 || rebuilt.incomplete != 0 {
-		t.Errorf("the datagram was not used: %+v", rebuilt)
-	}
-}
-
-func TestRebuiltFramesWaitInBoundedMemory(t *testing.T) {
-	r := &repeater{connection: &connection{inbox: new(inbox)}, rebuilt: make(chan rebuiltFrame, maxRebuiltFrames)}
-	const room = maxRebuiltBytes / maxRepeatedBytes
-	shards := new(shredder).shred(make([]byte, maxRepeatedBytes))
-	for sequence := range uint64(room + 2) {
-		for index, shard := range shards {
-			h := datagramHeader{frameHeader: frameHeader{length: maxRepeatedBytes, sequence: sequence + 1}, index: uint16(index)}
-			r.receive(h, r.sealer.appendDatagram(nil, h, shard))
-		}
-	}
-	if len(r.rebuilt) != room {
-		t.Errorf("%d frames are waiting, want %d", len(r.rebuilt), room)
-	}
-}
-
 func FuzzDatagrams(f *testing.F) {
 	var plain seal
 	shards := new(shredder).shred([]byte("frame"))

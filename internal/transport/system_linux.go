@@ -6,7 +6,6 @@ import (
 	"strconv"
 	"strings"
 	"sync"
-	"syscall"
 	"time"
 	"unsafe"
 
@@ -15,22 +14,6 @@ import (
 
 // The socket options set here are optimisations. A kernel that refuses one
 // still carries the traffic, so their errors are ignored.
-
-// readNow and writeNow cannot block, so they do not tell the scheduler about
-// the system call, which would wake its monitor thread.
-func readNow(fd uintptr, b []byte) (int, error)  { return transferNow(unix.SYS_READ, fd, b) }
-func writeNow(fd uintptr, b []byte) (int, error) { return transferNow(unix.SYS_WRITE, fd, b) }
-
-func transferNow(trap, fd uintptr, b []byte) (int, error) {
-	for {
-		n, _, errno := syscall.RawSyscall(trap, fd, uintptr(unsafe.Pointer(unsafe.SliceData(b))), uintptr(len(b)))
-		if errno == 0 {
-			return int(n), nil
-		} else if errno != syscall.EINTR {
-			return 0, errno
-		}
-	}
-}
 
 // giveUpAfter fails a connection whose data stays unacknowledged. Otherwise
 // TCP's backoff would keep it silent long after a broken network has healed.
@@ -91,14 +74,4 @@ func sendSegmented(fd int, batch []byte, size int, to unix.Sockaddr) bool {
 	control.SetLen(unix.CmsgLen(2))
 	_, err := unix.SendmsgN(fd, batch, unsafe.Slice((*byte)(unsafe.Pointer(&control)), unsafe.Sizeof(control)), to, 0)
 	return !errors.Is(err, unix.EIO) && !errors.Is(err, unix.EINVAL)
-}
-
-// muteArrivals stops arriving data from waking the process until a few
-// megabytes are waiting, and makes room for them.
-func muteArrivals(fd int, mute bool) {
-	bytes := 1
-	if mute {
-		bytes = 8 << 20
-	}
-	_ = unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_RCVLOWAT, bytes)
 }

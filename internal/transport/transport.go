@@ -6,6 +6,7 @@
 //
 // Each pair of processes has a channel per class, and each channel runs over
 // one TCP connection at a time, dialled by whichever end first needs it.
+// Connections have no goroutines: they are served by reactors, mostly by the caller's own.
 // On a link between regions that may be lossy, all but Bulk and Freight also goes over UDP.
 package transport
 
@@ -24,6 +25,7 @@ import (
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/base/wire"
 	"github.com/homestead-db/homestead/internal/sys/openfiles"
+	"github.com/homestead-db/homestead/internal/sys/poll"
 )
 
 // Class is a kind of traffic. Classes have separate connections, queues and limits,
@@ -107,11 +109,14 @@ type Options struct {
 	Lookup func(topology.NodeID) (topology.Node, bool)
 	// TLS serves both ends of a connection, and must verify both. Nil is plain.
 	TLS *tls.Config
-	// Links is the emulated network between regions, or nil for the real one.
-	Links *Links
-	// Receive is given each frame, to keep. Calls for one sender and class do
-	// not overlap. One that blocks pushes back on that sender, and Close waits
-	// for it.
+	// Emulate is nil on a real network. Otherwise it returns what stands in for that, if
+	// anything does, under a new connection whose frames wait for up to the timeout.
+	Emulate func(peer topology.Region, timeout time.Duration) Path
+	// Loop serves the connections that OnMainLoop names. Its owner runs it.
+	Loop *poll.Loop
+	// Receive is given each frame, to keep. Calls for one sender and class do not
+	// overlap. On the main loop it must not block. Elsewhere that pushes back on the
+	// class's senders, and Close waits for it.
 	Receive func(from topology.NodeID, class Class, frame []byte)
 	Logger  *slog.Logger
 }
@@ -133,6 +138,7 @@ type Transport struct {
 	workers  sync.WaitGroup
 	endpoint *endpoint // or nil
 	registry registry
+	loops    loops
 
 	mu       sync.RWMutex
 	channels map[channelKey]*channel
@@ -154,12 +160,11 @@ func New(o Options) *Transport {
 	t := &Transport{options: o, channels: map[channelKey]*channel{}}
 	t.ctx, t.cancel = context.WithCancel(context.Background())
 	t.registry.init(&o)
+	t.loops.main, t.loops.side = &loop{Loop: o.Loop}, map[channelKey]*loop{}
 	if o.Listener != nil {
 		var err error
 		if t.endpoint, err = t.listenForDatagrams(); err != nil {
 			o.Logger.Warn("cannot listen for UDP, so packet loss between regions will delay writes", "error", err)
-		} else {
-			t.workers.Go(t.endpoint.readLoop)
 		}
 		t.workers.Go(t.acceptLoop)
 	}
@@ -190,7 +195,8 @@ func (t *Transport) Reads(peer topology.NodeID, class Class) wire.Version {
 	return wire.Newest
 }
 
-// Close ends all connections. Receive is not called after it returns.
+// Close ends all connections. Receive is not called after it returns. The main loop
+// must be running or have stopped, and not be the caller.
 func (t *Transport) Close() error {
 	t.disconnect()
 	var err error
@@ -200,9 +206,10 @@ func (t *Transport) Close() error {
 		}
 	}
 	if t.endpoint != nil {
-		_ = t.endpoint.conn.Close()
+		_ = t.endpoint.socket.Close()
 	}
 	t.workers.Wait()
+	t.loops.close()
 	return err
 }
 
@@ -300,7 +307,7 @@ func (t *Transport) pause(d time.Duration) bool {
 // complain logs at most one warning a second, for faults that others can
 // cause at any rate.
 func (t *Transport) complain(message string, args ...any) {
-	last, now := t.lastComplaint.Load(), clock()
+	last, now := t.lastComplaint.Load(), poll.Now()
 	if now-time.Duration(last) > time.Second && t.lastComplaint.CompareAndSwap(last, int64(now)) {
 		t.options.Logger.Warn(message, args...)
 	}

@@ -17,6 +17,8 @@ import (
 	"time"
 
 	"github.com/homestead-db/homestead/internal/base/topology"
+	"github.com/homestead-db/homestead/internal/sys/poll"
+	"github.com/homestead-db/homestead/internal/transport/netem"
 )
 
 const testTimeout = 30 * time.Second
@@ -34,7 +36,7 @@ type received struct {
 type testNetwork struct {
 	t         testing.TB
 	tls       *tls.Config
-	links     *Links
+	links     *netem.Links
 	addresses sync.Map
 }
 
@@ -71,7 +73,7 @@ func must[T any](v T, err error) T {
 func (n *testNetwork) start(id topology.NodeID, adjust ...func(*Options)) *testNode {
 	node := &testNode{frames: make(chan received, 1<<16)}
 	o := Options{
-		ClusterID: "test", Self: id, TLS: n.tls, Links: n.links,
+		ClusterID: "test", Self: id, TLS: n.tls, Loop: must(poll.New()),
 		Logger: slog.New(slog.NewTextHandler(&node.log, nil)),
 		Lookup: func(id topology.NodeID) (topology.Node, bool) {
 			address, ok := n.addresses.Load(id)
@@ -87,6 +89,16 @@ func (n *testNetwork) start(id topology.NodeID, adjust ...func(*Options)) *testN
 		o.Listener = must(net.Listen("tcp", "127.0.0.1:0"))
 		n.addresses.Store(id, o.Listener.Addr().String())
 	}
+	if links := n.links; links != nil {
+		o.Emulate = func(peer topology.Region, timeout time.Duration) Path {
+			if path := links.Path(o.Region, peer, timeout); path != nil {
+				return path
+			}
+			return nil
+		}
+	}
+	go o.Loop.Run(nil)
+	n.t.Cleanup(o.Loop.Stop)
 	for _, f := range adjust {
 		f(&o)
 	}
@@ -274,14 +286,15 @@ func FuzzStream(f *testing.F) {
 		if err == nil && (h.Class >= classCount || h.Region >= topology.MaxRegions) {
 			t.Fatalf("accepted %+v", h)
 		}
-		for err == nil {
-			rest := data[len(data)-r.Len():]
-			var header frameHeader
-			var frame []byte
-			header, frame, err = readFrame(r, new([frameHeaderBytes]byte))
-			if err == nil && !bytes.HasPrefix(rest, append(header.append(nil), frame...)) {
+		rest := data[len(data)-r.Len():]
+		frames := reader{deliver: func(header frameHeader, frame []byte) {
+			var ok bool
+			if rest, ok = bytes.CutPrefix(rest, append(header.append(nil), frame...)); !ok {
 				t.Fatalf("%+v does not encode to what it was read from", header)
 			}
+		}}
+		for buffer := make([]byte, 1+len(data)%32); err == nil; {
+			_, err = frames.readSome(r, buffer)
 		}
 	})
 }

@@ -1,12 +1,10 @@
 package transport
 
-import (
-	"slices"
-	"sync"
-)
+import "sync"
 
 const (
-	// directBytes is the most that the caller of Send encrypts and writes itself.
+	// directBytes is the most that the caller of Send encrypts and writes itself, and
+	// about the most that a loop reads or writes for one connection in a pass.
 	directBytes = 256 << 10
 	// firstWriteBytes is how much of a frame shares a write, and so a TLS record,
 	// with its header.
@@ -17,7 +15,7 @@ const (
 //
 // A small frame on an idle connection is written by the caller of Send, with one
 // system call that cannot block, so that no other goroutine has to wake. Any other
-// is queued, for a goroutine that lasts until the queue is empty. So a caller waits
+// is queued, for the connection's loop. So a caller waits
 // neither for the peer nor for another caller's large frame.
 type writer struct {
 	mu      sync.Mutex
@@ -25,6 +23,11 @@ type writer struct {
 	writing bool  // some goroutine has the turn to write
 
 	scratch []byte // belongs to whoever has the turn
+
+	// These belong to the loop.
+	draining bool   // it has the turn
+	begun    bool   // the oldest frame's head is written
+	rest     []byte // and this is not
 }
 
 // enqueue accepts a numbered frame if there is room. If the frame is to be written
@@ -33,7 +36,7 @@ func (c *connection) enqueue(f *outgoing) (accepted, direct bool) {
 	w := &c.writer
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if !c.hasRoom(len(f.frame)) || !c.emulate(f) {
+	if c.isClosed() || !c.hasRoom(len(f.frame)) || !c.depart(f) {
 		return false, false
 	}
 	idle := !w.writing
@@ -43,7 +46,7 @@ func (c *connection) enqueue(f *outgoing) (accepted, direct bool) {
 	}
 	w.queue.push(*f)
 	if idle {
-		go c.drain()
+		c.passTurn()
 	}
 	return true, false
 }
@@ -61,40 +64,56 @@ func (c *connection) isOverflowing() bool {
 	return !c.hasRoom(0)
 }
 
-// emulate puts a frame on the emulated link, if there is one, and reports whether
-// it will cross.
-func (c *connection) emulate(f *outgoing) bool {
-	if c.outward == nil {
+// depart reports whether a frame will cross.
+func (c *connection) depart(f *outgoing) (ok bool) {
+	if c.path == nil {
 		return true
-	} else if c.outward.IsCut() {
-		return false
 	}
-	var packets packetCounts
-	f.due, packets = c.outward.streamArrival(len(f.frame))
-	c.emulatedSent.Add(packets.sent)
-	c.emulatedLost.Add(packets.retransmitted)
-	return true
+	f.stamp, ok = c.path.Depart(frameHeaderBytes + len(f.frame))
+	return ok
 }
 
 func (c *connection) writeDirectly(f *outgoing) {
 	c.write(c.writeHead(f))
-	if !c.socket.tryFlush() || !c.writer.endTurn() {
-		go c.drain()
+	if c.socket.Flush() > 0 || !c.writer.endTurn() {
+		c.passTurn()
 	}
 }
 
-// drain writes all that is waiting, at the peer's pace.
+// passTurn gives the loop the turn to write.
+func (c *connection) passTurn() {
+	c.loop.Post(func() {
+		c.writer.draining = true
+		c.socket.Again()
+	})
+}
+
+// drain writes some of what is waiting, if the loop has the turn and the peer keeps up.
 func (c *connection) drain() {
-	for done := false; !done; done = c.writer.endTurn() {
-		for f, ok := c.writer.oldest(); ok; f, ok = c.writer.oldest() {
-			for piece := range slices.Chunk(c.writeHead(&f), directBytes) {
-				c.closeOn(c.socket.flushBeyond(directBytes))
-				c.write(piece)
-			}
-			c.closeOn(c.socket.flushBeyond(directBytes))
-			c.writer.dropOldest()
+	w := &c.writer
+	if !w.draining || c.socket.Unsent() > 0 {
+		return
+	}
+	for budget := directBytes; budget > 0; {
+		f, ok := w.oldest()
+		if !ok {
+			break
 		}
-		c.closeOn(c.socket.flushBeyond(0))
+		if !w.begun {
+			w.begun, w.rest = true, c.writeHead(&f)
+			budget -= len(w.scratch)
+		}
+		piece := w.rest[:min(len(w.rest), max(budget, 0))]
+		c.write(piece)
+		if w.rest, budget = w.rest[len(piece):], budget-len(piece); len(w.rest) == 0 {
+			w.begun, w.rest = false, nil
+			w.dropOldest()
+		}
+	}
+	if c.socket.Flush() == 0 {
+		if w.draining = !w.endTurn(); w.draining {
+			c.socket.Again()
+		}
 	}
 }
 
@@ -109,14 +128,9 @@ func (c *connection) writeHead(f *outgoing) (rest []byte) {
 // write adds to the socket's buffer.
 func (c *connection) write(b []byte) {
 	if len(b) > 0 && !c.isClosed() {
-		_, err := c.stream.Write(b)
-		c.closeOn(err)
-	}
-}
-
-func (c *connection) closeOn(err error) {
-	if err != nil {
-		c.close()
+		if _, err := c.stream.Write(b); err != nil {
+			c.close()
+		}
 	}
 }
 
@@ -132,7 +146,18 @@ func (w *writer) oldest() (f outgoing, ok bool) {
 func (w *writer) dropOldest() {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	w.queue.pop()
+	if len(w.queue.frames) > 0 { // unless discarded
+		w.queue.pop()
+	}
+}
+
+// discard empties the queue of a connection that is closed.
+func (w *writer) discard() {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for len(w.queue.frames) > 0 {
+		w.queue.pop()
+	}
 }
 
 // endTurn gives up the turn and reports true, unless frames are waiting.

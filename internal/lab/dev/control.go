@@ -10,7 +10,7 @@ import (
 	"path/filepath"
 	"time"
 
-	"github.com/homestead-db/homestead/internal/transport"
+	"github.com/homestead-db/homestead/internal/transport/netem"
 )
 
 // Other processes ask for faults through a Unix socket, so that every node is a
@@ -64,7 +64,7 @@ func LinkBytes(dir, a, b string) (aToB, bToA uint64, err error) {
 	if err != nil {
 		return 0, 0, err
 	}
-	links, err := transport.OpenLinks(filepath.Join(dir, linksName))
+	links, err := netem.OpenLinks(filepath.Join(dir, linksName))
 	if err != nil {
 		return 0, 0, err
 	}

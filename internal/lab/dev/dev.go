@@ -19,7 +19,7 @@ import (
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/lab/workload"
 	"github.com/homestead-db/homestead/internal/node/config"
-	"github.com/homestead-db/homestead/internal/transport"
+	"github.com/homestead-db/homestead/internal/transport/netem"
 )
 
 const (
@@ -51,7 +51,7 @@ type Cluster struct {
 
 	lock     *os.File
 	ports    reservation
-	links    *transport.Links
+	links    *netem.Links
 	control  net.Listener
 	handlers sync.WaitGroup
 

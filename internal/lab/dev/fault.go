@@ -9,7 +9,7 @@ import (
 
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/node/config"
-	"github.com/homestead-db/homestead/internal/transport"
+	"github.com/homestead-db/homestead/internal/transport/netem"
 )
 
 // Verbs lists the faults. docs/dev.md describes them.
@@ -101,7 +101,7 @@ func (c *Cluster) faultLinks(verb string, targets []string) error {
 	if len(targets) > 0 {
 		words = strings.Split(strings.Join(targets, ":"), ":")
 	}
-	change := func(l *transport.Link) { l.SetCut(true) }
+	change := func(l *netem.Link) { l.SetCut(true) }
 	switch {
 	case verb == "cap":
 		if len(words) != 3 {
@@ -111,11 +111,11 @@ func (c *Cluster) faultLinks(verb string, targets []string) error {
 		if err != nil {
 			return err
 		}
-		words, change = words[:2], func(l *transport.Link) { l.SetCapacity(capacity) }
+		words, change = words[:2], func(l *netem.Link) { l.SetCapacity(capacity) }
 	case len(words) > 2 || len(words) == 0 && verb != "heal":
 		return fmt.Errorf("%s takes one region, or the two ends of a link", verb)
 	case verb == "heal":
-		change = func(l *transport.Link) {
+		change = func(l *netem.Link) {
 			l.SetCut(false)
 			l.SetCapacity(0)
 		}

@@ -13,7 +13,7 @@ import (
 	"github.com/homestead-db/homestead/internal/lab/workload"
 	"github.com/homestead-db/homestead/internal/node/config"
 	"github.com/homestead-db/homestead/internal/sys/atomicfile"
-	"github.com/homestead-db/homestead/internal/transport"
+	"github.com/homestead-db/homestead/internal/transport/netem"
 )
 
 const (
@@ -136,8 +136,8 @@ func (m *Manifest) writeConfiguration(dir string) error {
 }
 
 // createLinks sets up the network between regions, without faults.
-func (m *Manifest) createLinks(dir string) (*transport.Links, error) {
-	links, err := transport.CreateLinks(filepath.Join(dir, linksName))
+func (m *Manifest) createLinks(dir string) (*netem.Links, error) {
+	links, err := netem.CreateLinks(filepath.Join(dir, linksName))
 	if err != nil {
 		return nil, err
 	}

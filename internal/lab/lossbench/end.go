@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/homestead-db/homestead/internal/base/topology"
+	"github.com/homestead-db/homestead/internal/sys/poll"
 	"github.com/homestead-db/homestead/internal/transport"
 )
 
@@ -61,8 +62,10 @@ func connect(side int, b briefing, receive func([]byte)) (send func([]byte), sto
 	address := func(side int) string { return net.JoinHostPort(host(side), fmt.Sprint(port)) }
 	trusted := x509.NewCertPool()
 	trusted.AddCert(must(x509.ParseCertificate(b.Certificate)))
+	loop := must(poll.New())
+	go loop.Run(nil)
 	t := transport.New(transport.Options{
-		ClusterID: "lossbench", Self: topology.NodeID(side + 1), Region: topology.Region(side),
+		ClusterID: "lossbench", Self: topology.NodeID(side + 1), Region: topology.Region(side), Loop: loop,
 		Listener: must(net.Listen("tcp", address(side))),
 		Lookup: func(id topology.NodeID) (topology.Node, bool) {
 			return topology.Node{ID: id, PeerAddr: address(int(id) - 1)}, true

@@ -1,4 +1,5 @@
-package transport
+// Package netem emulates the network between regions, for processes on one host.
+package netem
 
 import (
 	"errors"
@@ -13,19 +14,20 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/homestead-db/homestead/internal/base/topology"
+	"github.com/homestead-db/homestead/internal/sys/poll"
 )
 
 const (
 	linksMagic = "HSLINKS1" // ends in the version
 
-	packetBytes        = 1500
-	packetPayloadBytes = 1448 // after the IP and TCP headers
-	minRetransmitTimer = 200 * time.Millisecond
+	packetBytes           = 1500
+	packetPayloadBytes    = 1448 // after the IP and TCP headers
+	minRetransmitTimer    = 200 * time.Millisecond
+	longestRetransmission = 10 * time.Second
 )
 
-// Links emulates the network between regions for processes on one host. It is
-// a file that they all map into memory, so a change binds every one of them at
-// once, even one that is paused or not yet started.
+// Links are a file that all processes map into memory, so a change binds every one of
+// them at once, even one that is paused or not yet started.
 type Links struct {
 	memory []byte
 	table  *linkTable
@@ -87,7 +89,8 @@ func OpenLinks(path string) (*Links, error) {
 // Close unmaps the file. Every transport that uses it must be closed first.
 func (l *Links) Close() error { return unix.Munmap(l.memory) }
 
-// Between returns the link from one region to another.
+// Between returns the link from one region to another, or inside one. That is emulated
+// only for connections that are made while it has a delay.
 func (l *Links) Between(from, to topology.Region) *Link { return &l.table.links[from][to] }
 
 // Shape sets the one-way delay, the most that is added to it at random, and the
@@ -116,12 +119,15 @@ func (l *Link) SetCapacity(bytesPerSecond int64) {
 	l.busyUntil.Store(0)
 }
 
+// IsBusy reports whether a capped link's capacity is spoken for.
+func (l *Link) IsBusy() bool { return time.Duration(l.busyUntil.Load()) > poll.Now() }
+
 // Bytes returns how much the link has carried.
 func (l *Link) Bytes() uint64 { return l.bytes.Load() }
 
 // arrival draws the time at which a packet sent now arrives.
 func (l *Link) arrival() time.Duration {
-	at := clock() + clockError + time.Duration(l.delay.Load())
+	at := poll.Now() + poll.ClockError + time.Duration(l.delay.Load())
 	if jitter := l.jitter.Load(); jitter > 0 {
 		at += time.Duration(rand.Int64N(jitter))
 	}
@@ -138,20 +144,20 @@ func (l *Link) loses() bool {
 // sent now, and counts the packets that this took. A loss is
 // noticed after a round trip and a quarter; losing the same packet again takes
 // a timeout.
-func (l *Link) streamArrival(frameBytes int) (at time.Duration, packets packetCounts) {
+func (l *Link) streamArrival(bytes int) (at time.Duration, sent, retransmitted uint32) {
 	roundTrip := 2 * time.Duration(l.delay.Load())
 	var worst time.Duration
-	for sent := 0; sent < frameHeaderBytes+frameBytes; sent += packetPayloadBytes {
+	for ; bytes > 0; bytes -= packetPayloadBytes {
 		var late time.Duration
-		for wait := roundTrip * 5 / 4; late < Bulk.patience() && l.loses(); wait = late + minRetransmitTimer {
+		for wait := roundTrip * 5 / 4; late < longestRetransmission && l.loses(); wait = late + minRetransmitTimer {
 			late += wait
-			packets.sent++
-			packets.retransmitted++
+			sent++
+			retransmitted++
 		}
-		packets.sent++
+		sent++
 		worst = max(worst, late)
 	}
-	return l.arrival() + worst, packets
+	return l.arrival() + worst, sent, retransmitted
 }
 
 // datagramArrival draws the time at which a burst of datagrams arrives. On a
@@ -159,8 +165,8 @@ func (l *Link) streamArrival(frameBytes int) (at time.Duration, packets packetCo
 func (l *Link) datagramArrival(bytes int) (at time.Duration, ok bool) {
 	at = l.arrival()
 	if capacity := l.capacity.Load(); capacity > 0 {
-		now := clock()
-		if time.Duration(l.busyUntil.Load()) > now {
+		now := poll.Now()
+		if l.IsBusy() {
 			return 0, false
 		}
 		at += l.reserve(int64(bytes), capacity, now) - now

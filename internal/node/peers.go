@@ -1,0 +1,85 @@
+package node
+
+import (
+	"fmt"
+	"net"
+	"sync"
+	"time"
+
+	"github.com/homestead-db/homestead/internal/base/topology"
+	"github.com/homestead-db/homestead/internal/core/host"
+	"github.com/homestead-db/homestead/internal/transport"
+	"github.com/homestead-db/homestead/internal/transport/netem"
+)
+
+// startHost connects the host to its peers, and starts its loop.
+func (n *node) startHost() (stop func(), err error) {
+	p := n.config
+	options := transport.Options{
+		ClusterID: p.Cluster.ID, Self: n.self.ID, Region: n.self.Region, TLS: p.PeerTLS, Loop: n.loop.Loop,
+		Settings: settingsOf(p.Cluster), Format: n.host.Format, Lookup: n.lookup, Logger: n.logger,
+	}
+	if p.LinksFile != "" {
+		if options.Emulate, err = emulate(p.LinksFile, n.self.Region); err != nil {
+			return nil, err
+		}
+	}
+	if !p.IsGateway() {
+		options.Claim = transport.Claim{Instance: transport.Instance(n.marks.Instance), Address: n.self.PeerAddr}
+		options.SavedHolders, options.SaveHolders = n.keptFile(holdersFile)
+		options.Evicted = func(why error) { n.evicted <- why }
+		if options.Listener, err = net.Listen("tcp", p.PeerListen); err != nil {
+			return nil, fmt.Errorf("listening for peers: %w", err)
+		}
+	}
+	connected := make(chan struct{})
+	options.Receive = func(from topology.NodeID, class transport.Class, frame []byte) {
+		if transport.OnMainLoop(from, class) {
+			n.receive(from, frame, n.loop.arrive)
+		} else {
+			<-connected
+			n.receive(from, frame, n.loop.deliver)
+		}
+	}
+	n.transport = transport.New(options)
+	close(connected)
+
+	stopping := make(chan struct{})
+	go n.loop.run(n.host, stopping)
+	return func() {
+		close(stopping)
+		<-n.loop.done
+		_ = n.transport.Close() // nothing is left to tell of an error
+	}, nil
+}
+
+// emulate puts the links in a file under a region's connections.
+func emulate(file string, self topology.Region) (func(topology.Region, time.Duration) transport.Path, error) {
+	links, err := netem.OpenLinks(file)
+	return func(peer topology.Region, timeout time.Duration) transport.Path {
+		if path := links.Path(self, peer, timeout); path != nil {
+			return path
+		}
+		return nil
+	}, err
+}
+
+const maxKeptEvents = 256
+
+var eventLists = sync.Pool{New: func() any { return new([]host.Event) }}
+
+func (n *node) receive(from topology.NodeID, frame []byte, deliver func(...host.Event)) {
+	memory := eventLists.Get().(*[]host.Event)
+	events, err := n.host.Accept(from, frame, *memory)
+	if err != nil {
+		n.logger.Warn("a peer sent a frame that cannot be read", "peer", from, "error", err)
+	}
+	if len(events) > 0 {
+		deliver(events...)
+	}
+	if cap(events) <= maxKeptEvents {
+		clear(events[:cap(events)])
+		*memory = events[:0]
+		eventLists.Put(memory)
+	}
+}
