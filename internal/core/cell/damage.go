@@ -53,7 +53,7 @@ type mend struct {
 func (c *Cell) unsound() bool { return c.store().Damage() != nil || c.Bereft() }
 
 // Bereft reports that the replica has lost its data, and has yet to find a copy. It then
-// saves nothing over what is left, and never lets its cell start empty.
+// saves nothing over what is left.
 func (c *Cell) Bereft() bool {
 	return c.damage.lost && c.lanes.Applied() == lane.Vector{} && !c.lanes.Loading && c.rebuild == nil && !c.group.Retired()
 }
