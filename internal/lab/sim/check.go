@@ -119,6 +119,8 @@ func (w *world) conclude() {
 	w.await(2*call.Timeout, w.unanswered)
 	w.await(recoveryTime, w.unplaced)
 	w.await(recoveryTime, w.unsettled)
+	w.await(recoveryTime, w.unequal) // before a write can hide a gap
+	w.auditStores()
 	used := make(map[string]bool)
 	for i := range w.history.Ops {
 		used[w.history.Ops[i].Partition] = true

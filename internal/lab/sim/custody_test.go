@@ -80,3 +80,30 @@ func TestWriteOnItsWayToARegionThatWasDeclaredLost(t *testing.T) {
 		w.expect(len(w.holders(0, lane.ID(usWest))) > 0, "a write that two regions have committed has no holder")
 	})
 }
+
+// The custody would veto each of these, if it were asked.
+func TestOneRegionOrOneDiskInEachMayAlwaysBeLost(t *testing.T) {
+	t.Parallel()
+	play(t, func(w *world) {
+		w.must(w.write(w.gateway(usWest), w.homed(usWest, "user")))
+		unvetoed := func(nodes ...*process) bool {
+			synced := w.custody.synced
+			defer func() { w.custody.synced = synced }()
+			w.custody.synced = nil // as if every node had discarded its data
+			return w.mayLose(nodes...)
+		}
+		west, east := w.nodesIn(usWest), w.nodesIn(usEast)
+		w.expect(unvetoed(west...) && unvetoed(w.nth(1)...), "a loss was called off")
+		w.expect(!unvetoed(west[0], west[1], east[0]), "any loss is allowed")
+
+		back := w.wipe(east[0])
+		w.run(second)
+		w.expect(unvetoed(east...) && unvetoed(w.nth(0)...), "a loss that includes the first was called off")
+		w.expect(!unvetoed(west...) && !unvetoed(w.nth(1)...), "the first loss does not count")
+
+		back()
+		w.run(2 * second)
+		w.kill(w.nodesIn(euWest)...)
+		w.expect(unvetoed(west...) && unvetoed(w.nth(1)...), "a loss that was made good still counts")
+	})
+}

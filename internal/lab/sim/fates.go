@@ -29,15 +29,13 @@ func (n *nemesis) age(nodes ...*process) func() {
 }
 
 // lose takes data from nodes' disks, under their running machines or during a reboot.
-// It never takes a write's last copy, nor makes a liar of an operator.
 func (n *nemesis) lose(how func(...*process) func(), nodes []*process) (restart func()) {
-	vouchedFor := func(p *process) bool { return n.vouched.Has(p.node.Region) }
-	if slices.ContainsFunc(nodes, vouchedFor) || !n.mayLose(nodes...) {
+	if !n.mayLose(nodes...) {
 		n.cover("a loss was called off")
 		return nil
 	}
 	for _, p := range nodes {
-		n.forgetful = n.forgetful.With(p.node.Region)
+		n.recallVouch(p.node.Region)
 	}
 	if n.chance(0.5) {
 		return all(n.reboot(nodes...), how(nodes...))

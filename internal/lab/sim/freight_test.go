@@ -18,10 +18,6 @@ func roomyLayout() layout {
 	return l
 }
 
-func (w *world) writeLarge(via *process, partition string, bytes int) *request {
-	return w.send(via, &request{Op: history.Op{Kind: history.Write, Partition: partition, ID: w.nextWrite()}, ballast: bytes})
-}
-
 func (w *world) readLarge(via *process, partition string) *request {
 	return w.send(via, &request{Op: history.Op{Kind: history.Read, Partition: partition, Level: history.Strong}, ballast: 1})
 }

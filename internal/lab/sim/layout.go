@@ -94,6 +94,14 @@ func (w *world) nodesIn(region topology.Region) []*process {
 	return w.processes[first : first+w.nodesPerRegion : first+w.nodesPerRegion]
 }
 
+// nth returns one node of each region.
+func (w *world) nth(i int) (nodes []*process) {
+	for region := range topology.Region(w.regions) {
+		nodes = append(nodes, w.nodesIn(region)[i])
+	}
+	return nodes
+}
+
 func (w *world) nodes() []*process { return w.processes[:len(w.cluster.Nodes):len(w.cluster.Nodes)] }
 
 func (w *world) gateway(region topology.Region) *process {

@@ -4,17 +4,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/storage/headroom"
 )
-
-// nth returns one node of each region.
-func (w *world) nth(i int) (nodes []*process) {
-	for region := range topology.Region(w.regions) {
-		nodes = append(nodes, w.nodesIn(region)[i])
-	}
-	return nodes
-}
 
 // productionCheckpoints come every 30 s or so, as on a real node.
 func productionCheckpoints() layout {

@@ -19,8 +19,8 @@ const (
 	takeover = "taking the lane over"
 )
 
-// A nemesis causes random faults, in any combination. Its one limit is that every
-// confirmed write keeps a holder: see custody.
+// A nemesis causes random faults, in any combination. Its one limit is the fault
+// model: see mayLose.
 type nemesis struct {
 	*world
 	kinds []faultKind // each run has only some, which makes their meetings likelier
@@ -37,10 +37,9 @@ type nemesis struct {
 	// exiles end the absences that last until a trap needs nodes that are out of date.
 	exiles []func()
 
-	culprit   *process // whose wall clock goes wrong
-	drained   topology.RegionSet
-	forgetful topology.RegionSet // have lost data
-	vouched   topology.RegionSet // and so never will
+	culprit *process // whose wall clock goes wrong
+	drained topology.RegionSet
+	vouched topology.RegionSet // may yet act on an operator's word
 }
 
 type faultKind struct {
@@ -50,7 +49,10 @@ type faultKind struct {
 
 var reshuffling = faultKind{"nodes added and drained", (*nemesis).reshuffle}
 
-var faultKinds = []faultKind{
+var faultKinds = slices.Concat(harmlessKinds, lossKinds)
+
+// harmlessKinds take no data from any disk.
+var harmlessKinds = []faultKind{
 	{"crash of a node", func(n *nemesis) func() { return n.kill(n.victim()) }},
 	{"reboot of a node", func(n *nemesis) func() { return n.reboot(n.victim()) }},
 	{"crash of two nodes", func(n *nemesis) func() { return n.halt(n.victim(), n.victim()) }},
@@ -58,9 +60,12 @@ var faultKinds = []faultKind{
 	{"reboot of a region", func(n *nemesis) func() { return n.reboot(n.nodesIn(n.focus)...) }},
 	{"crash of everything", func(n *nemesis) func() { return n.halt(n.processes...) }},
 	{"crash of a region but for one node", (*nemesis).restartWithoutOne},
+	{"crash of a node in each region", func(n *nemesis) func() { return n.halt(n.oneInEach()...) }},
+	{"crash of all followers", func(n *nemesis) func() { return n.halt(n.followers()...) }},
 	{"clean shutdown", (*nemesis).shutDown},
 	{"pause of a node", func(n *nemesis) func() { return n.pause(n.victim()) }},
 	{"pause of a region", func(n *nemesis) func() { return n.pause(n.nodesIn(n.focus)...) }},
+	{"pause of a node in each region", func(n *nemesis) func() { return n.pause(n.oneInEach()...) }},
 	{"pause of a gateway", func(n *nemesis) func() { return n.pause(n.gateway(n.focus)) }},
 	{"suspension", (*nemesis).suspendSome},
 	{"wrong clock", (*nemesis).skewClock},
@@ -68,6 +73,8 @@ var faultKinds = []faultKind{
 	{"frozen disks", func(n *nemesis) func() { return n.freeze(n.victim(), n.victim(), n.victim()) }},
 	{"full disk", func(n *nemesis) func() { return n.fillDisks(n.shortage(), n.victim()) }},
 	{"full disks", func(n *nemesis) func() { return n.fillDisks(n.shortage(), n.nodesIn(n.focus)...) }},
+	{"full disk in each region", func(n *nemesis) func() { return n.fillDisks(n.shortage(), n.oneInEach()...) }},
+	{"tight disks everywhere", func(n *nemesis) func() { return n.fillDisks(headroom.Tight, n.nodes()...) }},
 	{"slow node", func(n *nemesis) func() { return n.slow(n.victim(), n.sickness()) }},
 	{"cut of a region", func(n *nemesis) func() { return n.isolate(n.focus, n.direction()) }},
 	{"cut of a link", func(n *nemesis) func() { return n.cut(n.in(n.focus), n.direction(), n.in(n.anyRegionBut(n.focus))) }},
@@ -81,12 +88,16 @@ var faultKinds = []faultKind{
 	{"storm", (*nemesis).storm},
 	{"drain", (*nemesis).drain},
 	reshuffling,
+}
+
+var lossKinds = []faultKind{
 	{"empty disk", func(n *nemesis) func() { return n.empty(n.victim()) }},
 	{"torn disk", func(n *nemesis) func() { return n.damage(n.victim()) }},
 	{"old disk", func(n *nemesis) func() { return n.age(n.victim()) }},
 	{"empty region", func(n *nemesis) func() { return n.empty(n.nodesIn(n.focus)...) }},
 	{"torn region", func(n *nemesis) func() { return n.damage(n.nodesIn(n.focus)...) }},
 	{"old region", func(n *nemesis) func() { return n.age(n.nodesIn(n.focus)...) }},
+	{"lost disk in each region", func(n *nemesis) func() { return pick(n.random, losses...)(n, n.oneInEach()...) }},
 	{"fates in a region", func(n *nemesis) func() { return n.scatter(n.focus) }},
 	{"fates in two regions", func(n *nemesis) func() { return n.scatter(n.focus, n.nearest(n.focus)) }},
 	{"fates everywhere", func(n *nemesis) func() { return n.scatter(n.cluster.ByDistance(n.focus)...) }},
@@ -188,6 +199,19 @@ func (n *nemesis) victim() *process {
 		return n.leader(n.focus)
 	}
 	return pick(n.random, n.nodesIn(n.focus)...)
+}
+
+// oneInEach returns the same node of every region, as a rollout takes them.
+func (n *nemesis) oneInEach() []*process {
+	return n.nth(pick(n.random, 0, n.random.IntN(n.nodesPerRegion)))
+}
+
+// followers returns all nodes but a leader in each region.
+func (n *nemesis) followers() (nodes []*process) {
+	for region := range topology.Region(n.regions) {
+		nodes = append(nodes, others(n.nodesIn(region), n.leader(region))...)
+	}
+	return nodes
 }
 
 func (n *nemesis) direction() direction { return pick(n.random, outward, inward, bothWays, bothWays) }

@@ -11,14 +11,6 @@ import (
 
 // No copy and no merge may leave a region as the only holder of a write.
 
-// stock sends writes of some size, each to a partition of its own, until the names repeat.
-func (w *world) stock(via, home topology.Region, name string, writes, bytes int, gap time.Duration) {
-	for i := range writes {
-		w.writeLarge(w.gateway(via), w.homed(home, fmt.Sprint(name, i%200)), bytes)
-		w.run(gap)
-	}
-}
-
 // loading counts the regions in which all three replicas are loading a copy.
 func (w *world) loading() (regions int) {
 	for region := range topology.Region(w.regions) {

@@ -7,8 +7,10 @@ import (
 
 // Seeds take turns at what is costly, so that any few hundred cover all of it.
 const (
-	ordealEvery    = 12
-	realFilesEvery = 31
+	ordealEvery     = 12
+	attritionEvery  = 11
+	manyShardsEvery = 29
+	realFilesEvery  = 31
 )
 
 // Result is what came of a run.
@@ -28,10 +30,16 @@ func Run(seed uint64, trace Trace) Result {
 	random := newRandom(seed)
 	l := randomLayout(random)
 	l.realFiles = seed%realFilesEvery == 0
+	if seed%manyShardsEvery == 0 {
+		l.regions, l.shards = min(l.regions, 4), pick(random, 5, 8, 16)
+	}
 	var script func(*world)
-	if seed%ordealEvery == 0 {
+	switch {
+	case seed%ordealEvery == 0:
 		script = drawOrdeal(seed/ordealEvery, &l)
-	} else {
+	case seed%attritionEvery == 0:
+		script = drawAttrition(seed/attritionEvery, random, &l)
+	default:
 		script = drawTorment(random, &l)
 	}
 

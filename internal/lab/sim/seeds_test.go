@@ -41,6 +41,7 @@ var rareEvents = []string{
 	"rejoining, as a member is in a later generation",
 	"operator: declare a node lost",
 	"a loss was called off",
+	"a blow follows a destructive step",
 	"refusing a vote for a log that lacks what the replica may have forgotten",
 	"the replica has left its cell",
 	"parking an order that overtook its handoff",
@@ -109,6 +110,9 @@ func TestSeeds(t *testing.T) {
 		for _, kind := range lastingFaults {
 			expected = append(expected, "fault: lasting "+kind.name)
 		}
+		for _, relay := range relays {
+			expected = append(expected, "fault: "+relay.name)
+		}
 		for _, trap := range traps {
 			expected = append(expected, "fault: "+trap.name)
 		}
@@ -132,7 +136,7 @@ func kindOf(err error) string {
 }
 
 func TestRunsRepeatExactly(t *testing.T) {
-	for _, seed := range []uint64{1, 2, 3, 4, 5, 6, ordealEvery, realFilesEvery, 2 * realFilesEvery} {
+	for _, seed := range []uint64{1, 2, 3, 4, 5, 6, ordealEvery, attritionEvery, manyShardsEvery, realFilesEvery, 2 * realFilesEvery} {
 		var trace strings.Builder
 		plain, traced := Run(seed, Trace{}), Run(seed, Trace{To: &trace})
 		if plain.Fingerprint != traced.Fingerprint || !maps.Equal(plain.Coverage, traced.Coverage) || trace.Len() == 0 {

@@ -48,6 +48,7 @@ func (w *world) keepWatch() {
 		if v.stopped {
 			return
 		}
+		w.healWounds()
 		leaders := make(map[cellName][]*cell.Cell)
 		for _, p := range w.nodes() {
 			for _, c := range p.cells() {

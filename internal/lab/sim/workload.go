@@ -41,6 +41,9 @@ func (w *world) startWorkload(think time.Duration, moves float64) *workload {
 	for region := range topology.Region(w.regions) {
 		l.partitions = append(l.partitions, w.homed(region, "shop"))
 	}
+	for shard := 2; shard < w.shards; shard++ {
+		l.partitions = append(l.partitions, w.homed(w.anyRegion(), fmt.Sprint("stall", shard)))
+	}
 	for region := range topology.Region(w.regions) {
 		l.later((&connection{workload: l, region: region}).pipeline)
 	}
@@ -177,4 +180,16 @@ func (t *traveller) request() {
 		t.later(t.request)
 	}
 	t.send(pick(t.random, t.in(t.region)...), r)
+}
+
+func (w *world) writeLarge(via *process, partition string, bytes int) *request {
+	return w.send(via, &request{Op: history.Op{Kind: history.Write, Partition: partition, ID: w.nextWrite()}, ballast: bytes})
+}
+
+// stock sends writes of some size, each to a partition of its own, until the names repeat.
+func (w *world) stock(via, home topology.Region, name string, writes, bytes int, gap time.Duration) {
+	for i := range writes {
+		w.writeLarge(w.gateway(via), w.homed(home, fmt.Sprint(name, i%200)), bytes)
+		w.run(gap)
+	}
 }

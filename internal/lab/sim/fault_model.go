@@ -1,0 +1,72 @@
+package sim
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/homestead-db/homestead/internal/base/topology"
+	"github.com/homestead-db/homestead/internal/core/lane"
+)
+
+// This file holds the nemesis, and the nodes, to the fault model of docs/promises.md.
+
+// mayLose reports whether nodes' disks may be destroyed.
+//
+// While no other data is lost, one region's always may, and so may one in each region. The
+// holders are not consulted for those, or a node that discarded data too soon would be spared
+// the consequence. Any more may go only if every write keeps a holder.
+func (w *world) mayLose(nodes ...*process) bool {
+	var regions topology.RegionSet
+	disks := 0
+	for _, p := range w.nodes() {
+		if w.wounded(p) || w.custody.forsaken[p] || slices.Contains(nodes, p) {
+			regions, disks = regions.With(p.node.Region), disks+1
+		}
+	}
+	return regions.Len() <= 1 || regions.Len() == disks || w.expendable(nodes...)
+}
+
+// wounded reports whether a fault has taken data from a node, and that is yet to be made good.
+func (w *world) wounded(p *process) bool { return w.custody.wounds[p] != nil }
+
+// healWounds forgets the losses that have been made good: the node again holds all that its
+// cells had, or else the members that took its place do.
+func (w *world) healWounds() {
+	k := w.custody
+	maps.DeleteFunc(k.wounds, func(p *process, had []laneEnds) bool {
+		for shard := range topology.Shard(w.shards) {
+			heirs := k.ledger(cellName{p.node.Region, shard}).members.Voters
+			if slices.Contains(heirs, p.node.ID) {
+				heirs = []topology.NodeID{p.node.ID}
+			}
+			for _, id := range heirs {
+				if held := k.held(w.processes[id-1], shard); !held.covers(&had[shard]) {
+					return false
+				}
+			}
+		}
+		return true
+	})
+}
+
+// checkDiscard fails if a replica that has emptied itself was the last holder of a write.
+func (p *process) checkDiscard(shard topology.Shard) {
+	for id := range lane.ID(p.regions) {
+		if holders := p.holders(shard, id); len(holders) == 1 && holders[0] == p {
+			p.failf("a replica discarded the last copy of a write\n  %s had %v in lane %d", p.node.Name, p.owed(shard)[id], id)
+		}
+	}
+}
+
+// exposed returns a loss that the fault model allows, and that would leave some write with no
+// holder that the custody knows of. That need not be a fault, as a cell in doubt may have more.
+func (w *world) exposed() (holders []*process) {
+	for shard := range topology.Shard(w.shards) {
+		for id := range lane.ID(w.regions) {
+			if holders := w.holders(shard, id); len(holders) > 0 && w.mayLose(holders...) {
+				return holders
+			}
+		}
+	}
+	return nil
+}
