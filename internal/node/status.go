@@ -49,7 +49,9 @@ func (n *node) unreachableShards() (shards []topology.Shard) {
 		shards = append(shards, shard)
 	}
 	for deadline := time.Now().Add(reachTime); ; time.Sleep(reachInterval) {
-		n.onHost(func() { shards = slices.DeleteFunc(shards, n.host.Router().Reaches) })
+		n.onHost(func() {
+			shards = slices.DeleteFunc(shards, func(s topology.Shard) bool { return n.host.Router().Shard(s).Reaches() })
+		})
 		if len(shards) == 0 || time.Now().After(deadline) {
 			return shards
 		}

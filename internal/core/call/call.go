@@ -83,7 +83,11 @@ type Result struct {
 	// Seen covers everything that an answer reflects. A session passes it on as
 	// a later call's After.
 	Seen lane.Vector
-	// Trip is roughly the round trip between regions that an answered call had to make.
+	// Remembered says that the call's ONCE id has a stored outcome, so that no other
+	// copy of the call can take effect.
+	Remembered bool
+	// Trip is roughly the part of an answer's wait that distance accounts for: a round
+	// trip to the home or to its partner, and nothing for a local read.
 	Trip time.Duration
 }
 
@@ -111,8 +115,7 @@ type Handler interface {
 	// returns true. It keeps nothing of c, so the call may borrow its memory.
 	TryRead(c *Call) bool
 	// Submit takes over a call of any kind, and ends it within Timeout. It does not
-	// wait for the result. The memory behind the request may be read even after
-	// that, so it must never change.
+	// wait for the result. Once Done has been told, it keeps nothing of the call.
 	Submit(c *Call)
 }
 

@@ -26,5 +26,7 @@ func (r *Result) Code(c *wire.Codec) {
 	wire.Int(c, &r.Outcome)
 	c.Bytes(&r.Reply)
 	r.Seen.Code(c)
+	c.Bool(&r.Remembered)
+	wire.Int(c, &r.Trip)
 	c.Require(r.Outcome <= Unknown)
 }

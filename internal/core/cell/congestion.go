@@ -3,6 +3,8 @@ package cell
 import (
 	"cmp"
 	"time"
+
+	"github.com/homestead-db/homestead/internal/core/forward"
 )
 
 // usualPeriod is how long the quickest commit is remembered.
@@ -36,7 +38,7 @@ func (c *congestion) applied(now time.Duration) {
 func (l *leader) Delay() time.Duration {
 	c := &l.congestion
 	if l.savingLags() {
-		return 2 * laggingDelay
+		return 2 * forward.LaggingDelay
 	}
 	if len(c.proposedAt) == 0 {
 		return 0

@@ -26,8 +26,6 @@ const (
 	// damagedShunTime is how long a damaged cell does not ask a region that has failed it. That
 	// one is probably damaged too, and the cell serves nothing while it asks.
 	damagedShunTime = 30 * time.Second
-
-	dataDamaged = "the stored data is damaged, and is being mended"
 )
 
 // damage is a replica's dealings with its own.

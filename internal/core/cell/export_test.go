@@ -3,7 +3,6 @@ package cell
 // What formats_test.go pins. It is outside the package, as it needs package host too.
 type (
 	Checkpoint = checkpoint
-	Payload    = payload
 	Records    = records
 )
 

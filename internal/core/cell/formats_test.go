@@ -18,6 +18,7 @@ import (
 	"github.com/homestead-db/homestead/internal/core/group"
 	"github.com/homestead-db/homestead/internal/core/host"
 	"github.com/homestead-db/homestead/internal/core/lane"
+	"github.com/homestead-db/homestead/internal/core/sequencer"
 )
 
 // released is the last version that a release has written. Its bytes, and those of
@@ -56,7 +57,7 @@ func allKinds() (kinds []kind) {
 		})
 	}
 	// Nothing but their own bytes tells the reader of these their version.
-	for _, example := range []any{cell.Payload{}, cell.Checkpoint{}, group.Header{}, group.Members{}, partition.Header{}} {
+	for _, example := range []any{sequencer.Payload{}, cell.Checkpoint{}, group.Header{}, group.Members{}, partition.Header{}} {
 		of := reflect.TypeOf(example)
 		kinds = append(kinds, kind{
 			"stored " + of.String(), of,

@@ -4,12 +4,14 @@ import (
 	"testing"
 
 	"github.com/homestead-db/homestead/internal/base/wire"
+	"github.com/homestead-db/homestead/internal/core/call"
 	"github.com/homestead-db/homestead/internal/core/lane"
+	"github.com/homestead-db/homestead/internal/core/sequencer"
 )
 
 // FuzzRecords takes the data of a Raft entry as far as the store.
 func FuzzRecords(f *testing.F) {
-	write := wire.Append(nil, &payload{Receipts: []receipt{{Reply: []byte("+OK\r\n")}}, Handoffs: []handoff{{Partition: []byte("u"), To: 1}}})
+	write := wire.Append(nil, &sequencer.Payload{Receipts: []call.Receipt{{Reply: []byte("+OK\r\n")}}, Handoffs: []sequencer.Handoff{{Partition: []byte("u"), To: 1}}})
 	entries := []lane.Entry{{Point: lane.Point{Epoch: 8, Position: 1}, Opens: true}, {Point: lane.Point{Epoch: 8, Position: 2}, Payload: write}}
 	f.Add(wire.Append(nil, &records{
 		&lane.Seal{Epoch: 8}, &lane.Batch{Epoch: 8, Entries: entries, Final: 1},
@@ -31,7 +33,7 @@ func FuzzRecords(f *testing.F) {
 				return
 			}
 			for _, entry, ok := state.Next(0); ok; _, entry, ok = state.Next(0) {
-				_ = wire.Decode(entry.Payload, new(payload))
+				_ = wire.Decode(entry.Payload, new(sequencer.Payload))
 			}
 		}
 		state.Retained()

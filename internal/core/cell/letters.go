@@ -34,17 +34,17 @@ type contact struct {
 	reaches  topology.RegionSet
 	full     bool
 
-	orderServingTerm ServingTerm // of the last order taken
-	orderAt          time.Duration
+	requestTerm ServingTerm // of the last forwarded call taken
+	requestAt   time.Duration
 }
 
-// takesOrder keeps an earlier serving term's orders from landing behind a later one's,
+// takesRequest keeps an earlier serving term's calls from landing behind a later one's,
 // for as long as they may not have expired.
-func (c *contact) takesOrder(servingTerm ServingTerm, now time.Duration) bool {
-	if servingTerm.Before(c.orderServingTerm) && now-c.orderAt < call.Timeout {
+func (c *contact) takesRequest(servingTerm ServingTerm, now time.Duration) bool {
+	if servingTerm.Before(c.requestTerm) && now-c.requestAt < call.Timeout {
 		return false
 	}
-	c.orderServingTerm, c.orderAt = servingTerm, now
+	c.requestTerm, c.requestAt = servingTerm, now
 	return true
 }
 

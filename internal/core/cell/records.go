@@ -6,7 +6,6 @@ import (
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/base/wire"
 	"github.com/homestead-db/homestead/internal/core/lane"
-	"github.com/homestead-db/homestead/internal/core/mobility"
 	"github.com/homestead-db/homestead/internal/core/snapshot"
 )
 
@@ -71,31 +70,4 @@ var recordKinds = wire.NewUnion(
 func (r *records) Code(c *wire.Codec) {
 	c.Stamp()
 	wire.Slice(c, (*[]wire.Value)(r), math.MaxInt, func(v *wire.Value, c *wire.Codec) { recordKinds.Code(c, v) })
-}
-
-// A payload is the content of a lane's entry. Regions pass it on as it was written.
-type payload struct {
-	Effects []byte
-	// Receipts make a write's result as durable as the write, and let the region
-	// that sent it confirm it without waiting for the home to hear back.
-	Receipts []receipt
-	// Handoffs are the partitions that leave the lane with this entry.
-	Handoffs []handoff
-}
-
-type handoff struct {
-	Partition []byte
-	To        lane.ID
-	Why       mobility.Reason
-}
-
-func (p *payload) Code(c *wire.Codec) {
-	c.Stamp()
-	c.Bytes(&p.Effects)
-	wire.Slice(c, &p.Receipts, math.MaxInt, (*receipt).Code)
-	wire.Slice(c, &p.Handoffs, math.MaxInt, func(h *handoff, c *wire.Codec) {
-		c.Bytes(&h.Partition)
-		wire.Int(c, &h.To)
-		wire.Int(c, &h.Why)
-	})
 }

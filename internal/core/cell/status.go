@@ -55,7 +55,7 @@ type LaneStatus struct {
 func (c *Cell) Status() Status {
 	s := Status{
 		Shard: c.shard, Members: c.group.Members().Voters, Leader: c.group.Leader(),
-		Leads: c.leader != nil, Drained: c.lanes.Drained, Calls: c.tickets.count,
+		Leads: c.leader != nil, Drained: c.lanes.Drained, Calls: c.forwarder.Len(),
 	}
 	for id := range c.lanes.Logs {
 		log := &c.lanes.Logs[id]
@@ -159,7 +159,8 @@ func (c *Counters) Add(more Counters) {
 
 // Counters returns the replica's counters.
 func (c *Cell) Counters() Counters {
-	counters := c.counters
+	counters, forwarded := c.counters, c.forwarder.Counters()
+	counters.ForwardedWrites, counters.ForwardedReads = forwarded.Writes, forwarded.Reads
 	if c.leader != nil {
 		counters.Add(Counters{Takeovers: c.leader.replicator.Takeovers()})
 	}

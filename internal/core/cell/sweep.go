@@ -6,6 +6,7 @@ import (
 
 	"github.com/homestead-db/homestead/internal/base/partition"
 	"github.com/homestead-db/homestead/internal/core/call"
+	"github.com/homestead-db/homestead/internal/core/forward"
 	"github.com/homestead-db/homestead/internal/core/lane"
 	"github.com/homestead-db/homestead/internal/redis/command"
 	"github.com/homestead-db/homestead/internal/storage/store"
@@ -72,19 +73,14 @@ func (l *leader) tickSweep(now time.Duration) {
 
 // reap submits the calls whose partitions are homed here, and counts them.
 func (l *leader) reap(found []overdueKeys) (n int) {
+	now := l.env.Now()
 	for _, keys := range found {
 		if c := keys.call; l.sequencer(keys.lane) != nil {
 			n++
-			l.Submit(l.servingTerm, &Job{
-				Call: c, Hash: partition.Hash(c.Partition), Deadline: l.env.Now() + call.Timeout, Incidental: true, Owner: nobody{},
-			})
+			l.Submit(l.servingTerm, &forward.Request{
+				Call: c, Hash: partition.Hash(c.Partition), Deadline: now + call.Timeout, Incidental: true, Owner: forward.Nobody{},
+			}, now)
 		}
 	}
 	return n
 }
-
-// nobody owns the jobs whose results do not matter.
-type nobody struct{}
-
-func (nobody) Finished(call.Result) {}
-func (nobody) Returned()            {}

@@ -89,8 +89,9 @@ const (
 
 // Gauges measure one node's links to others.
 type Gauges struct {
-	env   GaugeEnv
-	links map[topology.NodeID]*gauge
+	env          GaugeEnv
+	links        map[topology.NodeID]*gauge
+	measurements uint64
 }
 
 // NewGauges returns gauges that know nothing yet.
@@ -140,6 +141,9 @@ func (g *Gauges) Judge(routes []Route, bytes int, within time.Duration) Verdict 
 	}
 	return verdict
 }
+
+// Measurements counts the probes that have been echoed, each of which may change a verdict.
+func (g *Gauges) Measurements() uint64 { return g.measurements }
 
 // Load notes that a load is being sent by all of the routes.
 func (g *Gauges) Load(routes []Route, bytes int) {
@@ -224,6 +228,7 @@ func (g *Gauges) Hear(from topology.NodeID, m *Echo, at time.Duration) {
 		return
 	}
 	rate := float64(p.bytes) / max(at-p.sentAt-p.trip, resolution).Seconds()
+	g.measurements++
 	k.rate, k.sampleBytes, k.measuredAt = max(rate, p.toBeat), p.bytes, at
 	k.settled, k.probe = rate < 1.5*p.toBeat, probe{}
 }

@@ -6,9 +6,11 @@ import (
 
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/base/wire"
+	"github.com/homestead-db/homestead/internal/core/call"
 	"github.com/homestead-db/homestead/internal/core/cell"
 	"github.com/homestead-db/homestead/internal/core/flow"
 	"github.com/homestead-db/homestead/internal/core/group"
+	"github.com/homestead-db/homestead/internal/core/router"
 	"github.com/homestead-db/homestead/internal/transport"
 )
 
@@ -71,6 +73,11 @@ func (e cellEnv) Send(to topology.NodeID, message wire.Value) {
 	e.host.outbox.post(to, e.shard, message)
 }
 
+// workTime bounds each part of a turn that serves calls.
+const workTime = time.Millisecond
+
+func (e cellEnv) TurnEnd() time.Duration { return e.Now() + workTime }
+
 func (e cellEnv) Gauges() *flow.Gauges { return e.host.outbox.gauges }
 
 func (e cellEnv) SendBulk(to topology.NodeID, message wire.Value) {
@@ -96,26 +103,36 @@ func (e cellEnv) PlanNumber(region topology.Region) uint64 {
 
 func (e cellEnv) Announce(a *cell.Announcement) {
 	for _, member := range a.Members {
-		routerEnv{e.host}.Send(member, e.shard, a)
+		routerEnv{e.host, e.shard}.Send(member, a)
 	}
 }
 
-// routerEnv presents a host to its router.
-type routerEnv struct{ host *Host }
-
-func (e routerEnv) Now() time.Duration { return e.host.env.Now() }
-func (e routerEnv) Random() uint64     { return e.host.env.Random() }
-
-func (e routerEnv) Cell(shard topology.Shard) *cell.Cell { return e.host.byShard[shard].Load() }
-
-func (e routerEnv) Placement(region topology.Region, shard topology.Shard) []topology.NodeID {
-	return e.host.placement(region, shard).Holders()
+// routerEnv presents a host to one shard of its router.
+type routerEnv struct {
+	host  *Host
+	shard topology.Shard
 }
 
-func (e routerEnv) Send(to topology.NodeID, shard topology.Shard, message wire.Value) {
+func (e routerEnv) Now() time.Duration     { return e.host.env.Now() }
+func (e routerEnv) TurnEnd() time.Duration { return e.Now() + workTime }
+func (e routerEnv) Random() uint64         { return e.host.env.Random() }
+func (e routerEnv) Done(c *call.Call)      { c.Done(c) }
+
+func (e routerEnv) Replica() router.Replica {
+	if c := e.host.byShard[e.shard].Load(); c != nil {
+		return c
+	}
+	return nil
+}
+
+func (e routerEnv) Placement(region topology.Region) []topology.NodeID {
+	return e.host.placement(region, e.shard).Holders()
+}
+
+func (e routerEnv) Send(to topology.NodeID, message wire.Value) {
 	if to == e.host.cfg.Self.ID {
-		e.host.outbox.loopBack(Event{from: to, shard: shard, message: message})
+		e.host.outbox.loopBack(Event{from: to, shard: e.shard, message: message})
 	} else {
-		e.host.outbox.add(to, transport.Calls, shard, message)
+		e.host.outbox.add(to, transport.Calls, e.shard, message)
 	}
 }

@@ -26,7 +26,7 @@ var messages = wire.NewUnion(
 	&cell.Letter{}, &snapshot.Request{}, &snapshot.Chunk{}, &cell.Announcement{},
 	&router.Dispatch{}, &router.Outcome{}, &router.Locate{},
 	&directory.Ping{}, &directory.Fetch{}, &directory.Record{}, &directory.News{}, &group.Bootstrap{},
-	&clock.Query{}, &clock.Answer{}, &cell.Roll{}, &cell.Shortage{}, &flow.Probe{}, &flow.Echo{},
+	&clock.Query{}, &clock.Answer{}, &cell.ReadIndex{}, &cell.Shortage{}, &flow.Probe{}, &flow.Echo{},
 	&flow.TurnRequest{}, &flow.TurnGrant{}, &router.Inquiry{}, &group.EntryRequest{}, &group.EntryResponse{},
 )
 
@@ -81,7 +81,7 @@ func (h *Host) intercept(from topology.NodeID, events []Event) (rest []Event) {
 	s := interceptions.Get().(*interception)
 	rest, s.message, s.replies.address = events[:0], &s.outcome, address{from, transport.Calls}
 	for some := range slices.Chunk(events, lookaheadCalls) {
-		h.router.Expect(s.firstKeys(some))
+		h.Expect(s.firstKeys(some))
 		for _, e := range some {
 			if m, ok := e.message.(*router.Dispatch); !ok || !h.router.Intercept(e.shard, m, &s.outcome) {
 				rest = append(rest, e)

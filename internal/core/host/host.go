@@ -25,6 +25,7 @@ import (
 	"github.com/homestead-db/homestead/internal/core/clock"
 	"github.com/homestead-db/homestead/internal/core/directory"
 	"github.com/homestead-db/homestead/internal/core/flow"
+	"github.com/homestead-db/homestead/internal/core/forward"
 	"github.com/homestead-db/homestead/internal/core/group"
 	"github.com/homestead-db/homestead/internal/core/health"
 	"github.com/homestead-db/homestead/internal/core/router"
@@ -90,6 +91,7 @@ type Host struct {
 	byShard   []atomic.Pointer[cell.Cell]
 	directory *directory.Directory
 	router    *router.Router
+	routing   []*router.Shard // those that are not idle
 	health    *health.Monitor
 	log       sharedLog
 	outbox    outbox
@@ -108,7 +110,7 @@ func New(cfg Config) (*Host, error) {
 	h.clock = clock.New(cfg.Env, cfg.Logger)
 	h.links = flow.NewLinks(cfg.Cluster, cfg.Self.Region, cfg.Limits.ChunkBytes, cfg.Limits.BatchBytes)
 	h.openDirectory()
-	h.router = router.New(cfg.Cluster, cfg.Self, routerEnv{h})
+	h.router = router.New(cfg.Cluster, cfg.Self, func(shard topology.Shard) router.Env { return routerEnv{h, shard} })
 	h.health = health.New(cfg.Cluster, cfg.Self.Region, healthEnv{h})
 	h.outbox.init(cfg, &h.format)
 	if cfg.Store == nil {
@@ -130,7 +132,7 @@ type Event struct {
 	from    topology.NodeID
 	shard   topology.Shard
 	message wire.Value
-	flight  *router.Flight
+	request *forward.Request
 	task    func()
 }
 
@@ -141,33 +143,30 @@ func Task(f func()) Event { return Event{task: f} }
 // order, but other events may overtake them.
 func (e Event) IsCall() bool {
 	_, dispatched := e.message.(*router.Dispatch)
-	return dispatched || e.flight != nil
+	return dispatched || e.request != nil
 }
-
-// Expect is a hint that calls on these keys are coming. Any goroutine may call it.
-func (h *Host) Expect(keys [][]byte) { h.router.Expect(keys) }
 
 // TryRead answers a read if that needs no waiting. Any goroutine may call it.
 func (h *Host) TryRead(c *call.Call) bool { return h.router.TryRead(c) }
 
 // Prepare returns the event that submits a call. Any goroutine may call it.
-func (h *Host) Prepare(c *call.Call) Event { return Event{flight: h.router.Prepare(c)} }
+func (h *Host) Prepare(c *call.Call) Event { return Event{request: h.router.Prepare(c)} }
 
 // Reject refuses a prepared call instead. Any goroutine may call it.
-func (h *Host) Reject(e Event, cause string) { h.router.Reject(e.flight, cause) }
+func (h *Host) Reject(e Event, cause string) { h.router.Reject(e.request, cause) }
 
 // Handle acts on an event. Its effects wait for Advance.
 func (h *Host) Handle(e Event) {
 	h.watchClock()
 	switch m := e.message.(type) {
 	case nil:
-		if e.flight != nil {
-			h.router.Submit(e.flight)
+		if e.request != nil {
+			h.submit(e.request)
 		} else {
 			e.task()
 		}
 	case *router.Dispatch, *router.Outcome, *router.Locate, *router.Inquiry, *cell.Announcement:
-		h.router.Receive(e.from, e.shard, e.message)
+		h.router.Shard(e.shard).Receive(e.from, e.message)
 	case *directory.Ping, *directory.Fetch, *directory.Record, *directory.News:
 		h.directory.Receive(e.from, e.message)
 	case *flow.TurnRequest:
@@ -218,7 +217,7 @@ func (h *Host) advance(now time.Duration) (next time.Duration) {
 		h.log.note(h.cells, now)
 		h.log.trim(h.cells, now)
 	}
-	more := h.router.Advance()
+	more := h.advanceRoutes()
 	more = h.advanceCells() || more
 	if now >= h.proposeAt(now) {
 		h.round.propose(now)
@@ -248,12 +247,23 @@ func (h *Host) advance(now time.Duration) (next time.Duration) {
 	default:
 		next = min(next, h.tickAt)
 	}
-	for _, c := range h.cells {
-		if at := c.RetryAt(); at != 0 {
-			next = min(next, at)
-		}
-	}
 	return next
+}
+
+func (h *Host) submit(r *forward.Request) {
+	s := h.router.Shard(h.cfg.Cluster.ShardOf(r.Slot))
+	if s.Idle() && !slices.Contains(h.routing, s) {
+		h.routing = append(h.routing, s)
+	}
+	s.Submit(r)
+}
+
+func (h *Host) advanceRoutes() (more bool) {
+	for _, s := range h.routing {
+		more = s.Advance() || more
+	}
+	h.routing = slices.DeleteFunc(h.routing, (*router.Shard).Idle)
+	return more
 }
 
 func (h *Host) advanceCells() (more bool) {
@@ -265,7 +275,7 @@ func (h *Host) advanceCells() (more bool) {
 
 func (h *Host) idle(now time.Duration) bool {
 	busy := func(c *cell.Cell) bool { return !c.Idle() }
-	return now-h.round.began > idleTickInterval && h.router.Idle() && !slices.ContainsFunc(h.cells, busy)
+	return now-h.round.began > idleTickInterval && len(h.routing) == 0 && !slices.ContainsFunc(h.cells, busy)
 }
 
 // proposeAt returns when the cells' gathered records are next to be proposed.

@@ -2,6 +2,7 @@ package router
 
 import (
 	"sync/atomic"
+	"time"
 
 	"github.com/homestead-db/homestead/internal/base/tally"
 	"github.com/homestead-db/homestead/internal/core/call"
@@ -19,15 +20,15 @@ type Counters struct {
 // Counters returns the router's counters.
 func (r *Router) Counters() *Counters { return &r.counters }
 
-func (r *Router) count(f *Flight) {
-	switch c := f.job.Call; {
+func (counters *Counters) count(c *call.Call, took time.Duration) {
+	switch {
 	case c.Kind.ForCell() || c.Outcome > call.Unknown:
 	case !c.Kind.Changes():
-		r.counters.Reads[c.Outcome].Add(1)
+		counters.Reads[c.Outcome].Add(1)
 	default:
-		r.counters.Writes[c.Outcome].Add(1)
+		counters.Writes[c.Outcome].Add(1)
 		if c.Outcome == call.Answered {
-			r.counters.WriteWait.Observe(r.env.Now() - (f.deadline - call.Timeout))
+			counters.WriteWait.Observe(took)
 		}
 	}
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/core/call"
+	"github.com/homestead-db/homestead/internal/core/forward"
 )
 
 // strayTime is how long after its deadline a stray is still feared. A leader whose
@@ -24,8 +25,10 @@ type fences struct {
 	// repeated are the streams whose stray, a ONCE write, has been sent again to
 	// another cell. If that cell answers, the stray can do nothing more.
 	repeated map[orderKey]bool
-	// heldAt is when a call was last held up.
-	heldAt time.Duration
+	// held are the calls that have come to a fence, in order. None can pass before liftAt.
+	held       []*forward.Request
+	liftAt     time.Duration
+	releasedAt time.Duration
 }
 
 type fence struct {
@@ -38,39 +41,57 @@ func straysOutside(cells topology.RegionSet, region topology.Region) bool {
 	return cells.With(region).Len() > 1
 }
 
-// hold reports whether a call must not go to a region's cell yet.
-func (fs *fences) hold(key orderKey, to topology.Region, now time.Duration) bool {
-	if f := fs.ended[key]; fs.repeated[key] || now < f.until && straysOutside(f.cells, to) {
-		fs.heldAt = now
-		return true
+// hold keeps a call that must not go to a region's cell yet, and reports whether it did.
+func (fs *fences) hold(r *forward.Request, to topology.Region, now time.Duration) bool {
+	if fs.ended == nil && fs.repeated == nil {
+		return false
 	}
-	return false
+	if len(fs.held) == 0 {
+		fs.liftAt = now + call.Timeout
+	}
+	if f := fs.ended[keyOf(r)]; now < f.until && straysOutside(f.cells, to) {
+		fs.liftAt = min(fs.liftAt, f.until)
+	} else if !fs.repeated[keyOf(r)] {
+		return false
+	}
+	fs.held = append(fs.held, r)
+	return true
+}
+
+// lifted reports whether some held call may be able to pass.
+func (fs *fences) lifted(now time.Duration) bool { return len(fs.held) > 0 && now >= fs.liftAt }
+
+// release returns the held calls, to be tried again before any other.
+func (fs *fences) release(now time.Duration) (held []*forward.Request) {
+	held, fs.held, fs.releasedAt = fs.held, nil, now
+	return held
 }
 
 // sent notes that a call has gone to a region's cell.
-func (fs *fences) sent(f *Flight, to topology.Region) {
-	if straysOutside(f.strays, to) {
+func (fs *fences) sent(r *forward.Request, to topology.Region) {
+	if straysOutside(r.Strays, to) {
 		if fs.repeated == nil {
 			fs.repeated = make(map[orderKey]bool)
 		}
-		fs.repeated[f.key()] = true
+		fs.repeated[keyOf(r)] = true
 	}
 }
 
 // landed notes that a call which went to a region's cell is no longer awaited.
-func (fs *fences) landed(f *Flight, to topology.Region) {
-	if straysOutside(f.strays, to) {
-		delete(fs.repeated, f.key())
+func (fs *fences) landed(r *forward.Request, to topology.Region) {
+	if straysOutside(r.Strays, to) {
+		delete(fs.repeated, keyOf(r))
+		fs.liftAt = 0
 	}
 }
 
 // raise puts a fence behind a write that has ended with strays.
-func (fs *fences) raise(f *Flight) {
+func (fs *fences) raise(r *forward.Request) {
 	if fs.ended == nil {
 		fs.ended = make(map[orderKey]fence)
 	}
-	old := fs.ended[f.key()]
-	fs.ended[f.key()] = fence{old.cells | f.strays, max(old.until, f.deadline+strayTime)}
+	old := fs.ended[keyOf(r)]
+	fs.ended[keyOf(r)] = fence{old.cells | r.Strays, max(old.until, giveUpAt(r)+strayTime)}
 }
 
 // sweep forgets the fences whose time is up.

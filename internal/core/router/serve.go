@@ -5,6 +5,7 @@ import (
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/core/call"
 	"github.com/homestead-db/homestead/internal/core/cell"
+	"github.com/homestead-db/homestead/internal/core/forward"
 )
 
 // clockEvery is how many of the reads that are intercepted share the cost of telling
@@ -16,69 +17,64 @@ const clockEvery = 16
 // waiting, not even for the disk, Intercept puts the outcome in memory that it
 // reuses. Otherwise the message must go on to Receive.
 func (r *Router) Intercept(shard topology.Shard, m *Dispatch, outcome *Outcome) (answered bool) {
-	c := &m.Call
-	if c.Reply = outcome.Result.Reply[:0]; !m.Incidental && r.cluster.ShardOf(c.Slot) == shard && r.tryRead(shard, c, &m.ServingTerm, cell.InMemory) {
+	s, c := r.shards[shard], &m.Call
+	if c.Reply = outcome.Result.Reply[:0]; !m.Incidental && r.shardOf(c) == s && s.tryRead(c, &m.ServingTerm, cell.InMemory) {
 		*outcome = Outcome{Number: m.Number, Result: c.Result}
 		if m.Number%clockEvery == 0 {
-			outcome.Clock = r.env.Now()
+			outcome.Clock = s.env.Now()
 		}
 		return true
 	}
-	c.Reply, m.arrived = nil, r.env.Now()
+	c.Reply, m.arrived = nil, s.env.Now()
 	r.busy.add(c.Stream, partition.Hash(c.Partition), 1)
 	return false
 }
 
-// guest is another router's call.
-type guest struct {
-	job    cell.Job
-	router *Router
-	from   topology.NodeID
-	shard  topology.Shard
-	number uint64
-}
-
-func (r *Router) onDispatch(from topology.NodeID, shard topology.Shard, m *Dispatch) {
-	g := &guest{router: r, from: from, shard: shard, number: m.Number}
-	g.job = cell.Job{
-		Call: &m.Call, Hash: partition.Hash(m.Call.Partition), Owner: g,
-		Deadline: min(m.Deadline, m.arrived+call.Timeout), Incidental: m.Incidental,
-	}
-	switch replica, now := r.env.Cell(shard), r.env.Now(); {
-	case replica == nil || r.cluster.ShardOf(m.Call.Slot) != shard || !replica.Holds(m.ServingTerm):
-		g.Returned()
-	case r.patience.RunsOut(now-m.arrived, now):
-		g.Finished(m.Call.Kind.Failure(false, overloaded))
+func (s *Shard) onDispatch(from topology.NodeID, m *Dispatch) {
+	r := newRequest(&m.Call)
+	r.Owner, r.From, r.Number = (*visitors)(s), from, m.Number
+	r.Deadline, r.Incidental = min(m.Deadline, m.arrived+call.Timeout), m.Incidental
+	switch replica, now := s.env.Replica(), s.env.Now(); {
+	case replica == nil || s.shardOf(r.Call) != s || !replica.Holds(m.ServingTerm):
+		r.Owner.Returned(r)
+	case s.patience.RunsOut(now-m.arrived, now):
+		r.Refuse(overloaded)
 	case now >= m.Deadline:
-		g.Finished(m.Call.Kind.Failure(false, "the call reached the shard's replica too late"))
+		r.Refuse("the call reached the shard's replica too late")
 	default:
-		replica.Submit(m.ServingTerm, &g.job)
+		replica.Submit(m.ServingTerm, r, now)
 	}
 }
 
-func (g *guest) Finished(result call.Result) { g.reply(&Outcome{Result: result}) }
-func (g *guest) Returned()                   { g.reply(&Outcome{Returned: true}) }
+// visitors is a Shard as the owner of other routers' calls.
+type visitors Shard
 
-func (g *guest) reply(m *Outcome) {
-	m.Number, m.ForCell, m.Clock = g.number, g.job.Kind.ForCell(), g.router.env.Now()
-	g.router.busy.add(g.job.Stream, g.job.Hash, -1)
-	g.router.env.Send(g.from, g.shard, m)
+func (v *visitors) Finished(r *forward.Request) { v.reply(r, Outcome{Result: r.Result}) }
+func (v *visitors) Returned(r *forward.Request) { v.reply(r, Outcome{Returned: true}) }
+
+func (v *visitors) reply(r *forward.Request, m Outcome) {
+	m.Number, m.ForCell, m.Clock = r.Number, r.Kind.ForCell(), v.env.Now()
+	v.outcome = m
+	to := r.From
+	v.forget(r)
+	v.env.Send(to, &v.outcome)
+	v.outcome.Result.Reply = nil
 }
 
-func (r *Router) onLocate(from topology.NodeID, shard topology.Shard) {
-	if replica := r.env.Cell(shard); replica != nil {
+func (s *Shard) onLocate(from topology.NodeID) {
+	if replica := s.env.Replica(); replica != nil {
 		if a := replica.Announcement(); a != nil {
-			r.env.Send(from, shard, a)
+			s.env.Send(from, a)
 		}
 	}
 }
 
-func (r *Router) onInquiry(from topology.NodeID, shard topology.Shard, m *Inquiry) {
+func (s *Shard) onInquiry(from topology.NodeID, m *Inquiry) {
 	if m.Answer {
-		if rt := r.route(shard, m.ForCell); from == rt.target.node {
-			rt.heardAt = r.env.Now()
+		if rt := s.route(m.ForCell); from == rt.target.node {
+			rt.heardAt = s.env.Now()
 		}
-	} else if replica := r.env.Cell(shard); replica != nil && replica.HasCalls() {
-		r.env.Send(from, shard, &Inquiry{ForCell: m.ForCell, Answer: true})
+	} else if replica := s.env.Replica(); replica != nil && replica.HasCalls() {
+		s.env.Send(from, &Inquiry{ForCell: m.ForCell, Answer: true})
 	}
 }

@@ -56,7 +56,7 @@ func (rt *route) onAnnouncement(from topology.NodeID, m *cell.Announcement) {
 
 func (rt *route) trusts(c *contact, now time.Duration) bool {
 	if c.node == rt.self.ID {
-		replica := rt.env.Cell(rt.shard)
+		replica := rt.env.Replica()
 		return replica != nil && replica.Holds(c.servingTerm)
 	}
 	return c.heardAt != 0 && now-c.heardAt < rt.rtt(c.region)+trustTime
@@ -67,7 +67,7 @@ func (rt *route) trusts(c *contact, now time.Duration) bool {
 func (rt *route) choose(now time.Duration) (chosen target, ok bool) {
 	local := &rt.contacts[rt.self.Region]
 	known := rt.trusts(local, now)
-	if known && (local.serving || rt.orders) {
+	if known && (local.serving || rt.forCell) {
 		rt.lostAt = 0
 		if local.node != rt.self.ID && now-local.heardAt > 2*locateInterval {
 			rt.locate(rt.regions[:1], now)
@@ -79,7 +79,7 @@ func (rt *route) choose(now time.Duration) (chosen target, ok bool) {
 	if rt.lostAt == 0 {
 		rt.lostAt = now
 	}
-	if rt.orders || !known && now-rt.lostAt < electionTimeout {
+	if rt.forCell || !known && now-rt.lostAt < electionTimeout {
 		rt.locate(rt.regions[:1], now)
 		return target{}, false
 	}
@@ -98,8 +98,8 @@ func (rt *route) locate(regions []topology.Region, now time.Duration) {
 	}
 	rt.locatedAt = now
 	for _, region := range regions {
-		for node := range topology.Either(rt.contacts[region].members, rt.env.Placement(region, rt.shard)) {
-			rt.env.Send(node, rt.shard, &Locate{})
+		for node := range topology.Either(rt.contacts[region].members, rt.env.Placement(region)) {
+			rt.env.Send(node, &Locate{})
 		}
 	}
 }

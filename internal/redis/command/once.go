@@ -49,7 +49,7 @@ func (r *Runner) runOnce(p *Program) {
 	digest := r.digest(p)
 	stored, found := r.tx.Get(store.Outcomes, r.outcomeKey(p.Once))
 	first, ok := parseOutcome(stored)
-	switch {
+	switch r.report.Remembered = found; {
 	case !found && r.writable:
 		r.runFirst(p, start, digest)
 	case !found:
@@ -76,6 +76,7 @@ func (r *Runner) runFirst(p *Program, start savepoint, digest uint64) {
 		r.fail(start, r.errFull())
 		return
 	}
+	r.report.Remembered = true
 	end := len(r.out)
 	if r.shaped && r.refusal == nil {
 		r.undo(start)

@@ -1,4 +1,4 @@
-package cell
+package forward
 
 import (
 	"testing"
@@ -26,7 +26,7 @@ type bottleneck struct {
 	sent         []confirmation // what had been charged by each tick that is not yet confirmed
 }
 
-// A writer's writes pass the gate in order, as a stream's tickets do.
+// A writer's writes pass the gate in order, as a stream's requests do.
 type writer struct {
 	hash    uint64
 	bytes   int
@@ -105,15 +105,15 @@ func TestFloodHoldsUpOnlyItsSource(t *testing.T) {
 func TestBulkLoadIsPacedRatherThanRefused(t *testing.T) {
 	const linkBytes, writeBytes, inProgress, span = 1 << 20, 4 << 10, 8192, 5 * time.Second
 	b := newBottleneck(linkBytes)
-	diskReader := b.addWriter(writeBytes, 0)
+	loader := b.addWriter(writeBytes, 0)
 	for range span / testTick {
-		diskReader.offer(inProgress-len(diskReader.waiting), b.now)
+		loader.offer(inProgress-len(loader.waiting), b.now)
 		b.run(testTick)
 	}
-	if diskReader.refused > 0 || diskReader.longestWait <= call.OverloadPatience {
-		t.Errorf("%d writes were refused, and the longest wait was %v", diskReader.refused, diskReader.longestWait)
+	if loader.refused > 0 || loader.longestWait <= call.OverloadPatience {
+		t.Errorf("%d writes were refused, and the longest wait was %v", loader.refused, loader.longestWait)
 	}
-	if sent, capacity := diskReader.admitted*writeBytes, linkBytes*int(span/testTick); sent < capacity*9/10 {
+	if sent, capacity := loader.admitted*writeBytes, linkBytes*int(span/testTick); sent < capacity*9/10 {
 		t.Errorf("the load used %d of the link's %d bytes", sent, capacity)
 	}
 	if b.longestQueue > queueTime+testTick {
@@ -171,31 +171,8 @@ func TestLaggingRegionsShrinkTheWindow(t *testing.T) {
 		b.run(time.Second)
 		return w.admitted
 	}
-	before, during, after := rate(laggingDelay), rate(2*laggingDelay), rate(0)
+	before, during, after := rate(LaggingDelay), rate(2*LaggingDelay), rate(0)
 	if during == 0 || during > before*2/3 || after < before*9/10 {
 		t.Errorf("admitted %d writes a second, then %d while the others lagged, then %d", before, during, after)
-	}
-}
-
-// Reads behind a write leave their replies in the lane, or waiting for it. Nothing used to
-// bound those, so one short pipeline could fill the memory of every replica.
-func TestFullBacklogRefusesAllThatWouldAddToIt(t *testing.T) {
-	for _, c := range []struct {
-		kind     call.Kind
-		sequence uint64
-		adds     bool
-	}{
-		{call.Write, 1, true},
-		{call.Read, 1, true},
-		{call.StrongRead, 0, false},
-	} {
-		d, o := &sequencer{leader: &leader{Cell: new(Cell)}}, &order{Sequence: c.sequence, Request: &call.Request{Kind: c.kind}}
-		d.backlog.appended(backlogBytes + 1)
-		if refused := d.admit(o) != ""; refused != c.adds {
-			t.Errorf("%+v: refused is %v", c, refused)
-		}
-		if d.backlog.applied(); d.admit(o) != "" {
-			t.Errorf("%+v: refused by an empty backlog", c)
-		}
 	}
 }

@@ -1,4 +1,4 @@
-package cell
+package forward
 
 import (
 	"time"
@@ -17,10 +17,8 @@ const (
 	// While a partition writes over 1/heavyShare of a lane's bytes, the others get a
 	// second helping of slack, so a flood holds up only its own source.
 	heavyShare = 16
-	// backlogBytes bounds a lane's entries that are ordered and not yet applied.
-	backlogBytes = 32 << 20
-	// laggingDelay in several other regions means that they are not keeping up.
-	laggingDelay = 200 * time.Millisecond
+	// LaggingDelay in several other regions means that they are not keeping up.
+	LaggingDelay = 200 * time.Millisecond
 
 	// usageHalfLife is how soon a flood is forgotten.
 	usageHalfLife = 500 * time.Millisecond
@@ -43,7 +41,7 @@ type gate struct {
 
 	charged   int            // bytes of writes, since the channel opened
 	confirmed int            // of those, that have ended
-	freight   int            // of the rest, in large writes
+	large     int            // of the rest, in large writes
 	history   []confirmation // within the horizon, and one before
 
 	usage    [256]int // recent charges, by partition
@@ -59,13 +57,18 @@ type confirmation struct {
 
 func (g *gate) charge(hash uint64, bytes int) {
 	g.charged += bytes
-	g.freight += freightIn(bytes)
+	g.large += largeIn(bytes)
 	g.allUsage += bytes
 	g.usage[uint8(hash>>32)] += bytes
 	g.topUsage = max(g.topUsage, g.usage[uint8(hash>>32)])
 }
 
-func freightIn(charge int) int {
+func (g *gate) confirm(bytes int) {
+	g.confirmed += bytes
+	g.large -= largeIn(bytes)
+}
+
+func largeIn(charge int) int {
 	if charge < lane.LargeBytes {
 		return 0
 	}
@@ -77,7 +80,7 @@ func freightIn(charge int) int {
 func (g *gate) tick(now, trip, oldestAge, othersDelay time.Duration) {
 	horizon := trip + queueTime
 	g.full = oldestAge > horizon
-	if g.squeezed = othersDelay > laggingDelay; g.squeezed {
+	if g.squeezed = othersDelay > LaggingDelay; g.squeezed {
 		horizon = trip
 	}
 	g.history = append(g.history, confirmation{now, g.confirmed})
@@ -95,10 +98,10 @@ func (g *gate) tick(now, trip, oldestAge, othersDelay time.Duration) {
 // hasRoom reports whether a partition may write now.
 func (g *gate) hasRoom(hash uint64) bool { return g.hasRoomBeside(0, hash) }
 
-// admits is hasRoom for a ticket. One large write fills the window, but shuts out only
+// admits is hasRoom for a request. One large write fills the window, but shuts out only
 // other large ones: its links have been found able to carry it.
-func (g *gate) admits(t *ticket) bool {
-	return g.hasRoom(t.Hash) || g.freight > 0 && g.hasRoomBeside(g.freight, t.Hash) && t.Program.Size() < lane.LargeBytes
+func (g *gate) admits(r *Request) bool {
+	return g.hasRoom(r.Hash) || g.large > 0 && g.hasRoomBeside(g.large, r.Hash) && r.Program.Size() < lane.LargeBytes
 }
 
 func (g *gate) hasRoomBeside(uncounted int, hash uint64) bool {
@@ -116,32 +119,4 @@ func (g *gate) hasRoomBeside(uncounted int, hash uint64) bool {
 		credit /= 2
 	}
 	return g.charged-g.confirmed-uncounted <= slack+credit
-}
-
-// backlog counts a lane's entries that are ordered and not yet applied.
-type backlog struct {
-	sizes []int // oldest first
-	bytes int
-}
-
-func (b *backlog) appended(bytes int) { b.sizes, b.bytes = append(b.sizes, bytes), b.bytes+bytes }
-
-func (b *backlog) applied() {
-	if len(b.sizes) > 0 {
-		b.sizes, b.bytes = b.sizes[1:], b.bytes-b.sizes[0]
-	}
-}
-
-// admit decides whether to run an order, and gives the cause if not. Its sender's
-// gate could not know how much it adds to the lane: a write's effects, or the reply
-// to a logged read, which is kept until the lane reaches it.
-func (d *sequencer) admit(o *order) (cause string) {
-	switch {
-	case !o.Request.Kind.Changes() && o.Sequence == 0:
-	case d.backlog.bytes > backlogBytes:
-		return overloaded
-	case d.saving.overBudget && d.replicator.Confined(d.lane):
-		return "the log is full of writes that two regions have yet to receive"
-	}
-	return ""
 }

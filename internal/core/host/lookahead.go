@@ -1,4 +1,4 @@
-package router
+package host
 
 import (
 	"sync"
@@ -11,12 +11,12 @@ var lookaheads = sync.Pool{New: func() any { return new(cell.Lookahead) }}
 
 // Expect says that calls on these keys are about to be made, so that the memory
 // behind them can be loaded all at once. Any goroutine may call it.
-func (r *Router) Expect(keys [][]byte) {
+func (h *Host) Expect(keys [][]byte) {
 	l := lookaheads.Get().(*cell.Lookahead)
 	for _, key := range keys {
 		name := partition.Of(key)
 		slot := partition.Slot(name)
-		if replica := r.env.Cell(r.cluster.ShardOf(slot)); replica != nil {
+		if replica := h.byShard[h.cfg.Cluster.ShardOf(slot)].Load(); replica != nil {
 			l.Add(replica, slot, name, key)
 		}
 	}

@@ -1,0 +1,102 @@
+package call
+
+import (
+	"github.com/homestead-db/homestead/internal/base/wire"
+	"github.com/homestead-db/homestead/internal/core/lane"
+)
+
+// TokenAhead is the error for a session that has seen entries which no region has. That
+// takes a restored backup, or a loss of data that no promise covers.
+const TokenAhead = "BADTOKEN the session token is ahead of the cluster's data: what it saw has been lost, or rolled back"
+
+// DataDamaged is the cause for refusing a call that needs what a replica cannot read.
+const DataDamaged = "the stored data is damaged, and is being mended"
+
+// An ID names a forwarded call to its sender.
+type ID struct{ Channel, Number uint64 }
+
+// Code implements wire.Value.
+func (id *ID) Code(c *wire.Codec) {
+	wire.Int(c, &id.Channel)
+	wire.Int(c, &id.Number)
+}
+
+// A ForwardRequest is a call on its way to its partition's home, which may be the
+// cell that sends it.
+type ForwardRequest struct {
+	// Lane, Tenure and Moves are the route as the sender has applied it. The home
+	// ignores a request whose route is out of date: the sender will see why in the
+	// lane itself.
+	Lane   lane.ID
+	Tenure lane.Position
+	Moves  uint32
+	ID     ID
+	// Sequence numbers the channel's requests that need a receipt, from 1. The home
+	// runs those once each, in order, but skips any below Floor.
+	Sequence, Floor uint64
+	// Expiry is the call's deadline, on the home's clock. A write that came later
+	// could land behind the next one of its connection, sent by another way.
+	Expiry lane.Stamp
+	// ServingTermCount, with the letter's term, names the serving term that sent it.
+	ServingTermCount uint32
+	// Incidental says that the call is no sign of where the user is.
+	Incidental bool
+	Request    *Request
+}
+
+// Logged reports whether the lane will record how the request ended.
+func (m *ForwardRequest) Logged() bool { return m.Sequence != 0 }
+
+// Code implements wire.Value.
+func (m *ForwardRequest) Code(c *wire.Codec) {
+	wire.Int(c, &m.Lane)
+	wire.Int(c, &m.Tenure)
+	wire.Int(c, &m.Moves)
+	m.ID.Code(c)
+	wire.Int(c, &m.Sequence)
+	wire.Int(c, &m.Floor)
+	m.Expiry.Code(c)
+	wire.Int(c, &m.ServingTermCount)
+	c.Bool(&m.Incidental)
+	if c.Decoding() {
+		m.Request = new(Request)
+	}
+	m.Request.Code(c)
+}
+
+// A Receipt is a forwarded call's result.
+type Receipt struct {
+	ID         ID
+	Outcome    Outcome
+	Reply      []byte
+	Remembered bool
+}
+
+// Code implements wire.Value. Receipts are stored in lanes.
+func (r *Receipt) Code(c *wire.Codec) {
+	r.ID.Code(c)
+	wire.Int(c, &r.Outcome)
+	c.Bytes(&r.Reply)
+	if c.Since(3) {
+		c.Bool(&r.Remembered)
+	}
+}
+
+// A ForwardResponse brings a receipt straight to its sender. It stands once the lane is
+// final up to Position, and another region is not sent it before then.
+type ForwardResponse struct {
+	Lane     lane.ID
+	Position lane.Position
+	// Turn counts the tenure's responses, in the order in which they were run.
+	// Positions cannot tell that, as many share one.
+	Turn uint64
+	Receipt
+}
+
+// Code implements wire.Value.
+func (m *ForwardResponse) Code(c *wire.Codec) {
+	wire.Int(c, &m.Lane)
+	wire.Int(c, &m.Position)
+	wire.Int(c, &m.Turn)
+	m.Receipt.Code(c)
+}

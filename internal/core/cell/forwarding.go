@@ -1,0 +1,125 @@
+package cell
+
+import (
+	"bytes"
+	"time"
+
+	"github.com/homestead-db/homestead/internal/base/partition"
+	"github.com/homestead-db/homestead/internal/base/topology"
+	"github.com/homestead-db/homestead/internal/core/call"
+	"github.com/homestead-db/homestead/internal/core/flow"
+	"github.com/homestead-db/homestead/internal/core/forward"
+	"github.com/homestead-db/homestead/internal/core/lane"
+)
+
+// Submit takes a request that was addressed to a serving term.
+func (c *Cell) Submit(servingTerm ServingTerm, r *forward.Request, now time.Duration) {
+	switch l := c.leader; {
+	case !c.Holds(servingTerm) || !l.serving && !r.Kind.ForCell():
+		r.Owner.Returned(r)
+	case r.Kind.ForCell():
+		l.command(r)
+	default:
+		c.forwarder.Submit(r, now)
+	}
+}
+
+// resetForwarder tells the forwarder of lanes that do not continue the last ones.
+func (c *Cell) resetForwarder() {
+	var tenures lane.Vector
+	for id := range c.lanes.Logs {
+		tenures[id] = c.lanes.Logs[id].Tenure
+	}
+	c.forwarder.Reset(c.lanes.Applied(), tenures)
+}
+
+// forwarding presents a leader to its forwarder.
+type forwarding struct{ *leader }
+
+func (f forwarding) Read(r *forward.Request) forward.Reading {
+	if v := f.viewFor(r); v != nil {
+		return f.read(v, r.Call, r.Hash, InMemory)
+	}
+	return forward.Behind
+}
+
+func (f forwarding) ReadInBackground(r *forward.Request, done func(forward.Reading, call.Result)) (cause string) {
+	if f.diskReader.congested(f.Now()) {
+		return diskOverloaded
+	}
+	c, v, hash := &call.Call{Request: r.Request}, f.viewFor(r), r.Hash
+	c.Partition, c.Program = bytes.Clone(c.Partition), c.Program.Clone()
+	var reading forward.Reading
+	f.inBackground(func() { reading = f.read(v, c, hash, OnDisk) }, func() { done(reading, c.Result) })
+	return ""
+}
+
+// viewFor returns the view under which a request may be read, or nil.
+//
+// A caller from another region has been answered from copies that may be ahead of
+// this one, and nothing says how far. So it is shown only lanes that have caught up.
+func (l *leader) viewFor(r *forward.Request) *view {
+	l.publish()
+	v := l.view.Load()
+	if v == nil || !r.Incidental {
+		return v
+	}
+	v = new(*v)
+	for id := range l.lanes.Logs {
+		if !r.CaughtUp(l.replicator.FreshUntil(lane.ID(id))) {
+			v.until[id] = 0
+		}
+	}
+	return v
+}
+
+func (f forwarding) Header(r *forward.Request, waitForDisk bool) (partition.Header, bool) {
+	tx := &f.tx
+	if f.store().Begin(tx, r.Slot); !waitForDisk {
+		tx.StayInMemory()
+	}
+	header := f.header(tx, r.Partition, r.Hash)
+	return header, !f.endedCold(tx)
+}
+
+func (f forwarding) LoadHeader(done func()) (cause string) { return f.fetch(f.tx.Misses(), done) }
+
+func (f forwarding) RaiseFloor(id lane.ID, position lane.Position) bool {
+	if !f.Leads() {
+		return false
+	}
+	f.logger.Debug("holding up a lane's reads until they catch up with an answer")
+	f.floors[id] = max(f.floors[id], position)
+	f.publish()
+	return true
+}
+
+func (f forwarding) Dated() bool          { return f.dated() }
+func (f forwarding) Isolated() bool       { return f.replicator.Isolated() }
+func (f forwarding) HeardOf() lane.Vector { return f.replicator.HeardOf() }
+
+func (f forwarding) Lane(id lane.ID) forward.Lane {
+	owner, serving := f.replicator.Owner(id)
+	state := forward.Lane{
+		Owner: owner, Open: serving && f.Leads(), Trip: f.cluster.RTT[f.self.Region][owner],
+		FreshUntil: f.replicator.FreshUntil(id), Applied: f.lanes.Logs[id].Applied,
+	}
+	if owner == f.self.Region {
+		state.Open = state.Open && f.sequencer(id) != nil
+		state.Leased, state.Trip = f.replicator.Leased(id), f.replicator.PartnerTrip()
+	}
+	return state
+}
+
+func (f forwarding) Clear(home topology.Region, bytes int, left time.Duration) (flow.Verdict, string) {
+	return f.consign([]leg{f.legTo(home, "request", bytes)}, left)
+}
+
+func (f forwarding) Send(home topology.Region, m *call.ForwardRequest) {
+	m.Expiry, m.ServingTermCount = f.replicator.Translate(m.Expiry.Time, home), f.servingTerm.Count
+	f.leader.Send(home, m)
+}
+
+func (f forwarding) Run(m *call.ForwardRequest, hash uint64, now time.Duration) bool {
+	return f.sequencers[m.Lane].Run(m, hash, now)
+}

@@ -1,0 +1,192 @@
+package forward
+
+import (
+	"time"
+
+	"github.com/homestead-db/homestead/internal/base/ring"
+	"github.com/homestead-db/homestead/internal/base/topology"
+	"github.com/homestead-db/homestead/internal/core/call"
+	"github.com/homestead-db/homestead/internal/core/lane"
+	"github.com/homestead-db/homestead/internal/core/wait"
+)
+
+// resendTime, beyond a round trip, is how long a request may go unanswered.
+const resendTime = 200 * time.Millisecond
+
+// A channel carries requests to one tenure of one lane.
+//
+// The lane itself says how each ends. An entry with its receipt means that it
+// ran. A handoff of its partition, or the opening of another tenure, without a
+// receipt before it, means that it never will, and may be sent elsewhere. So a
+// write is neither lost nor run twice when its home moves, dies or is cut off.
+type channel struct {
+	id     uint64
+	lane   lane.ID
+	tenure lane.Position
+
+	sent     ring.Queue[*Request] // nil for those that have left
+	sequence uint64               // of the last logged request
+	unlogged int
+	// unsettled counts, by partition, the requests that a handoff may recall. Those
+	// that this cell ran at once, as it does most, are not among them.
+	unsettled map[uint64]int
+	// These are the numbers of requests whose results are known.
+	ran       ring.Queue[uint64] // from this cell, in order of position
+	responded []uint64           // from another region
+
+	gate gate
+	room wait.Event[*Request] // at the gate
+
+	expireAt time.Duration // no deadline is earlier
+	resendAt time.Duration
+}
+
+func (f *Forwarder) openChannel(id lane.ID, tenure lane.Position) {
+	if old := f.channels[id]; old != nil {
+		f.waiting.Wake(&old.room)
+	}
+	f.channels[id] = &channel{id: f.env.Random(), lane: id, tenure: tenure, unsettled: make(map[uint64]int)}
+}
+
+// enter counts a request as sent.
+func (ch *channel) enter(r *Request, moves uint32, logged bool, now time.Duration) {
+	r.passage = passage{channel: ch, number: ch.sent.Push(r), moves: moves, sentAt: now}
+	if logged {
+		ch.sequence++
+		r.sequence = ch.sequence
+	} else {
+		ch.unlogged++
+	}
+	if r.Kind.Changes() {
+		r.charge = r.Program.Size()
+		ch.gate.charge(r.Hash, r.charge)
+	}
+	ch.expireAt = min(ch.expireAt, r.Deadline)
+}
+
+func (f *Forwarder) leave(r *Request) {
+	ch := r.channel
+	*ch.sent.At(r.number) = nil
+	for ch.sent.Len() > 0 && ch.oldest() == nil {
+		ch.sent.Pop()
+	}
+	if !r.logged() {
+		ch.unlogged--
+	}
+	if r.counted {
+		if ch.unsettled[r.Hash]--; ch.unsettled[r.Hash] == 0 {
+			delete(ch.unsettled, r.Hash)
+		}
+	}
+	if r.charge > 0 {
+		ch.gate.confirm(r.charge)
+		f.waiting.Wake(&ch.room)
+	}
+	if r.next != nil {
+		r.next.priorTurn = max(r.next.priorTurn, r.priorTurn)
+	}
+	r.passage = passage{}
+}
+
+func (ch *channel) oldest() *Request { return *ch.sent.Front() }
+
+// at returns the request with a number, unless it has left.
+func (ch *channel) at(number uint64) *Request {
+	if place := ch.sent.At(number); place != nil {
+		return *place
+	}
+	return nil
+}
+
+func (f *Forwarder) find(id lane.ID, request call.ID) *Request {
+	if int(id) >= len(f.channels) || f.channels[id].id != request.Channel {
+		return nil
+	}
+	return f.channels[id].at(request.Number)
+}
+
+// send takes a request that has just entered its channel to the lane's owner.
+func (f *Forwarder) send(r *Request, owner topology.Region, now time.Duration) {
+	ch := r.channel
+	if owner != f.region {
+		if r.Kind.Changes() {
+			f.counters.Writes++
+		} else {
+			f.counters.Reads++
+		}
+		f.sendAbroad(r, owner, ch.oldest().sequence, now)
+	} else if ran := f.leader.Run(f.messageFor(r, 0), r.Hash, now); ran {
+		return // and it may have ended
+	}
+	r.counted = true
+	ch.unsettled[r.Hash]++
+}
+
+// sendAbroad sends a request, with word that none below floor is still wanted.
+func (f *Forwarder) sendAbroad(r *Request, home topology.Region, floor uint64, now time.Duration) {
+	if r.Program.Size() >= lane.LargeBytes { // it takes long, there and back
+		r.channel.resendAt = now + 2*lane.CarryTime
+	}
+	f.leader.Send(home, f.messageFor(r, floor))
+}
+
+func (f *Forwarder) messageFor(r *Request, floor uint64) *call.ForwardRequest {
+	ch := r.channel
+	f.message = call.ForwardRequest{
+		Lane: ch.lane, Tenure: ch.tenure, Moves: r.moves, ID: call.ID{Channel: ch.id, Number: r.number},
+		Sequence: r.sequence, Floor: floor, Expiry: lane.Stamp{Time: r.Deadline}, Incidental: r.Incidental, Request: &r.Request,
+	}
+	return &f.message
+}
+
+func (f *Forwarder) tickChannel(ch *channel, now, lag time.Duration) {
+	f.concludeResponded(ch)
+	if now >= ch.expireAt {
+		f.expire(ch, now)
+	}
+	if f.leader == nil {
+		return
+	}
+	state, oldestAge := f.leader.Lane(ch.lane), time.Duration(0)
+	if ch.sent.Len() > 0 {
+		oldestAge = now - ch.oldest().sentAt
+	}
+	ch.gate.tick(now, state.Trip, oldestAge, lag)
+	f.waiting.Wake(&ch.room)
+	if timeout := state.Trip + resendTime; state.Open && state.Owner != f.region && oldestAge >= timeout && now >= ch.resendAt {
+		ch.resendAt = now + timeout
+		f.resend(ch, state.Owner, now)
+	}
+}
+
+func (f *Forwarder) expire(ch *channel, now time.Duration) {
+	ch.expireAt = now + call.Timeout
+	for _, r := range ch.sent.All() {
+		switch {
+		case r == nil:
+		case now >= r.Deadline:
+			f.fail(r, "the partition's home did not confirm in time")
+		default:
+			ch.expireAt = min(ch.expireAt, r.Deadline)
+		}
+	}
+}
+
+// resend repeats a channel's requests, as the oldest seems to have been lost.
+func (f *Forwarder) resend(ch *channel, home topology.Region, now time.Duration) {
+	f.logger.Debug("repeating forwarded calls that seem lost")
+	var floor uint64
+	for _, r := range ch.sent.All() {
+		if r == nil || r.known || r.term != f.term {
+			continue
+		}
+		if floor == 0 {
+			floor = r.sequence
+		}
+		r.sentAt = now
+		f.sendAbroad(r, home, floor, now)
+	}
+}
+
+// HasRoom reports whether a lane's gate would admit a write to a partition.
+func (f *Forwarder) HasRoom(id lane.ID, hash uint64) bool { return f.channels[id].gate.hasRoom(hash) }

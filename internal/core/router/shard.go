@@ -1,0 +1,109 @@
+package router
+
+import (
+	"sync/atomic"
+
+	"github.com/homestead-db/homestead/internal/base/partition"
+	"github.com/homestead-db/homestead/internal/base/ring"
+	"github.com/homestead-db/homestead/internal/base/topology"
+	"github.com/homestead-db/homestead/internal/base/wire"
+	"github.com/homestead-db/homestead/internal/core/call"
+	"github.com/homestead-db/homestead/internal/core/cell"
+	"github.com/homestead-db/homestead/internal/core/forward"
+	"github.com/homestead-db/homestead/internal/core/lane"
+)
+
+// A Shard routes the calls for one shard: this process's own, and those that other
+// routers send to its replica.
+type Shard struct {
+	*Router
+	shard topology.Shard
+	env   Env
+
+	calls, orders *route // of clients, and of operators; nil until used
+	// floor is what other regions have shown this process's callers. The local cell
+	// must not answer them from less.
+	floor atomic.Pointer[lane.Vector]
+	// patience is that of the calls that wait only for the host to get to them.
+	patience call.Patience
+
+	// These are on their way to Send.
+	dispatch Dispatch
+	outcome  Outcome
+}
+
+func (s *Shard) raiseToFloor(c *call.Call) {
+	if floor := s.floor.Load(); floor != nil {
+		c.After.Merge(floor)
+	}
+}
+
+func (s *Shard) tryRead(c *call.Call, servingTerm *cell.ServingTerm, reach cell.Reach) bool {
+	replica := s.env.Replica()
+	if replica == nil || !c.Kind.Local() {
+		return false
+	}
+	hash := partition.Hash(c.Partition)
+	return !s.busy.has(c.Stream, hash) && replica.TryRead(c, hash, servingTerm, reach)
+}
+
+func (s *Shard) route(orders bool) *route {
+	place := &s.calls
+	if orders {
+		place = &s.orders
+	}
+	if *place == nil {
+		*place = &route{
+			Shard: s, forCell: orders, sent: ring.From[slot](s.env.Random() >> 1),
+			contacts: make([]contact, len(s.cluster.Regions)),
+		}
+	}
+	return *place
+}
+
+// Submit starts a prepared call on its way. Advance sends it.
+func (s *Shard) Submit(r *forward.Request) {
+	rt := s.route(r.Kind.ForCell())
+	r.Owner, rt.expireAt = rt, min(rt.expireAt, giveUpAt(r))
+	rt.waiting.Push(r)
+}
+
+// Receive handles one of this package's messages, or a cell's announcement.
+func (s *Shard) Receive(from topology.NodeID, message wire.Value) {
+	switch m := message.(type) {
+	case *Dispatch:
+		s.onDispatch(from, m)
+	case *Locate:
+		s.onLocate(from)
+	case *Inquiry:
+		s.onInquiry(from, m)
+	case *Outcome:
+		s.route(m.ForCell).onOutcome(from, m)
+	case *cell.Announcement:
+		s.route(false).onAnnouncement(from, m)
+		if s.orders != nil {
+			s.orders.onAnnouncement(from, m)
+		}
+	}
+}
+
+// Advance sends the calls that can go, and acts on the passing of time. It reports whether
+// it left some for another call. Unless the shard is Idle, it wants one every 10 ms or so.
+func (s *Shard) Advance() (more bool) {
+	for _, rt := range [...]*route{s.calls, s.orders} {
+		if !rt.idle() {
+			more = rt.advance(s.env.Now()) || more
+		}
+	}
+	return more
+}
+
+// Idle reports whether the shard has nothing to send or to time.
+func (s *Shard) Idle() bool { return s.calls.idle() && s.orders.idle() }
+
+// Reaches reports whether some cell is known to serve the shard. If none is, it
+// asks around, so a later call may do better.
+func (s *Shard) Reaches() bool {
+	_, ok := s.route(false).choose(s.env.Now())
+	return ok
+}

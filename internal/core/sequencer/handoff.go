@@ -1,0 +1,94 @@
+package sequencer
+
+import (
+	"bytes"
+	"time"
+
+	"github.com/homestead-db/homestead/internal/base/partition"
+	"github.com/homestead-db/homestead/internal/base/topology"
+	"github.com/homestead-db/homestead/internal/base/wire"
+	"github.com/homestead-db/homestead/internal/core/call"
+	"github.com/homestead-db/homestead/internal/core/lane"
+	"github.com/homestead-db/homestead/internal/core/mobility"
+	"github.com/homestead-db/homestead/internal/redis/resp"
+	"github.com/homestead-db/homestead/internal/storage/store"
+)
+
+func (s *Sequencer) putHeader(name []byte, header partition.Header) {
+	s.tx.Put(store.Headers, name, wire.Append(nil, &header))
+}
+
+// handOff makes the next entry the partition's last in this lane. The new
+// lane's owner writes for it once it has applied that entry.
+func (s *Sequencer) handOff(name []byte, header partition.Header, to topology.Region, why mobility.Reason) {
+	header.Lane, header.Moves = lane.ID(to), header.Moves+1
+	header.From, header.At = s.Lane, s.nextPosition()
+	s.putHeader(name, header)
+	s.entry.Handoffs = append(s.entry.Handoffs, Handoff{bytes.Clone(name), header.Lane, why})
+	s.entry.waiting = s.entry.waiting.With(to)
+	if header.Chosen {
+		*s.Moves++
+	}
+}
+
+// move carries out HS.MOVE.
+func (s *Sequencer) move(r *call.Request, header partition.Header) status {
+	header.Pinned = r.Pin
+	switch {
+	case s.tx.Err() != nil:
+		return needsLoad
+	case !s.Regions.Welcomes(r.Region):
+		return s.refuse("that region is down, drained or still catching up")
+	case lane.ID(r.Region) == s.Lane:
+		s.putHeader(r.Partition, header)
+	default:
+		s.handOff(r.Partition, header, r.Region, mobility.Ordered)
+	}
+	s.result.Reply = resp.AppendSimple(s.result.Reply, "OK")
+	return settled
+}
+
+// follow moves a partition to where it has just been written from, if it should
+// be. The handoff shares the write's entry, and so its trip.
+func (s *Sequencer) follow(writer topology.Region, name []byte, header partition.Header, hash uint64, now time.Duration) {
+	why := s.Policy.Write(hash, writer, now)
+	first := !header.Chosen && s.tx.WrittenBytes() > 0
+	if first {
+		why = mobility.Placed
+	}
+	switch {
+	case header.Pinned:
+	case (why != mobility.Stay && header.Chosen || first) && lane.ID(writer) != s.Lane && s.Regions.Welcomes(writer):
+		s.handOff(name, header, writer, why)
+	case first:
+		s.putHeader(name, header)
+	}
+}
+
+// Visit moves a partition to where it is being read, if it should be.
+func (s *Sequencer) Visit(reader topology.Region, name []byte) {
+	if s.Cluster.ShardOf(partition.Slot(name)) != s.Shard {
+		return
+	}
+	why := s.Policy.Visit(partition.Hash(name), reader, s.Env.Now())
+	if why != mobility.Stay && lane.ID(reader) != s.Lane {
+		s.sendAway(name, reader, why, 0)
+	}
+}
+
+// sendAway hands a partition off, in a transaction of its own.
+func (s *Sequencer) sendAway(name []byte, to topology.Region, why mobility.Reason, a attempt) {
+	tx, hash := &s.tx, partition.Hash(name)
+	if !s.Regions.Welcomes(to) || !s.Local.HasRoom(s.Lane, hash) {
+		return
+	}
+	s.pending.Begin(tx, partition.Slot(name))
+	a.limit(tx)
+	if header := s.header(name, hash); tx.Err() == nil && header.Lane == s.Lane && !header.Pinned {
+		s.handOff(name, header, to, why)
+		s.commit(&header)
+	}
+	if s.endedCold() && a < lastAttempt {
+		s.Env.Fetch(tx.Misses(), func() { s.sendAway(name, to, why, a+1) })
+	}
+}

@@ -1,0 +1,69 @@
+package sequencer
+
+import (
+	"slices"
+	"time"
+
+	"github.com/homestead-db/homestead/internal/core/call"
+	"github.com/homestead-db/homestead/internal/core/flow"
+	"github.com/homestead-db/homestead/internal/core/lane"
+)
+
+// An ordered write holds up its lane until it has crossed to another region, and cannot be
+// taken back. So a large one waits until its links have been measured, and is refused if
+// they are too slow. So is a large reply.
+
+// Cargo is what running a call would send.
+type Cargo struct {
+	EntryBytes int // to the cell's followers, and then to every region
+	ReplyBytes int // to the call's region
+}
+
+func (c Cargo) large() bool { return max(c.EntryBytes, c.ReplyBytes) >= lane.LargeBytes }
+
+func (s *Sequencer) clear(t *task, leaving bool) (verdict flow.Verdict, cause string) {
+	deadline := t.until
+	if !s.isLocal(t) && s.Regions.Stamped(t.Expiry) {
+		deadline = t.Expiry.Time
+	}
+	return s.Regions.Clear(t.from, t.cargo, deadline, leaving)
+}
+
+// awaitsLinks reports whether a task that has shown its cargo is not worth running again yet.
+func (s *Sequencer) awaitsLinks(t *task) bool {
+	if !t.cargo.large() {
+		return false
+	}
+	verdict, _ := s.clear(t, false)
+	return verdict == flow.NotYet
+}
+
+// weigh judges the cargo of a task that has just run.
+func (s *Sequencer) weigh(t *task) (verdict flow.Verdict, cause string) {
+	t.cargo = Cargo{EntryBytes: s.tx.WrittenBytes()}
+	if !s.isLocal(t) {
+		if t.cargo.ReplyBytes = len(s.result.Reply); t.Logged() {
+			t.cargo.EntryBytes += len(s.result.Reply)
+		}
+	}
+	if !t.cargo.large() || s.tx.Err() != nil {
+		return flow.InTime, ""
+	}
+	return s.clear(t, true)
+}
+
+// A shipment is a read's large reply that may still be on its way. Its reader cannot know
+// that, and asks again.
+type shipment struct {
+	id    call.ID
+	until time.Duration
+}
+
+func (s *Sequencer) noteShipment(t *task, now time.Duration) {
+	s.shipments = slices.DeleteFunc(s.shipments, func(x shipment) bool { return now >= x.until })
+	s.shipments = append(s.shipments, shipment{t.ID, now + lane.CarryTime + s.Cluster.RTT[s.Region][t.from]})
+}
+
+func (s *Sequencer) isShipping(id call.ID, now time.Duration) bool {
+	return slices.ContainsFunc(s.shipments, func(x shipment) bool { return x.id == id && now < x.until })
+}

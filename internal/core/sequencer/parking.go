@@ -1,0 +1,240 @@
+package sequencer
+
+import (
+	"math"
+	"time"
+
+	"github.com/homestead-db/homestead/internal/base/ring"
+	"github.com/homestead-db/homestead/internal/core/call"
+	"github.com/homestead-db/homestead/internal/core/wait"
+)
+
+// maxParked bounds the tasks that wait in one sequencer.
+const maxParked = 16384
+
+// parking holds the tasks that cannot run yet, and those behind them in their partitions.
+type parking struct {
+	queues    map[uint64]*queue // by the partition's hash
+	count     int
+	waiting   wait.List[*queue]
+	readIndex wait.Event[*queue]
+	measured  wait.Event[*queue]
+}
+
+// A queue is one partition's parked tasks.
+type queue struct {
+	hash     uint64
+	tasks    ring.Queue[task]
+	status   status        // of the first
+	loading  bool          // and the first has to wait for that, whatever wakes it
+	expireAt time.Duration // no task's time is up before then
+	waiter   wait.Waiter[*queue]
+}
+
+// take runs a task or parks it, and reports whether it is settled.
+func (s *Sequencer) take(t *task, now time.Duration) bool {
+	if t.Request.Kind == call.StrongRead {
+		t.readIndex = s.Log.NextReadIndex()
+	}
+	var q *queue
+	if s.parked.count > 0 {
+		q = s.parked.queues[t.hash]
+	}
+	var status status
+	if q == nil {
+		if status = s.run(t, now); status == settled || status == ignored {
+			return status == settled
+		}
+	}
+	if s.parked.count >= maxParked {
+		s.reject(t, "overloaded: too many calls are waiting at the partition's home", now)
+		return true
+	}
+	if q == nil {
+		q = &queue{hash: t.hash, status: status, expireAt: t.until}
+		if q.waiter.Value = q; !s.prepare(q, t, now) {
+			return true
+		}
+		s.parked.queues[t.hash] = q
+		s.wait(q, now)
+	} else if t.until < q.expireAt {
+		q.expireAt = t.until
+		s.parked.waiting.Ready(&q.waiter)
+	}
+	q.tasks.Push(*t)
+	s.parked.count++
+	return false
+}
+
+// prepare starts what a queue's first task waits for, or else refuses the task.
+func (s *Sequencer) prepare(q *queue, t *task, now time.Duration) (waits bool) {
+	switch q.status {
+	case needsHandoff:
+		s.Logger.Debug("parking a call that overtook its handoff")
+	case needsLoad:
+		s.Logger.Debug("parking a call until its data is loaded")
+		misses := s.tx.Misses()
+		if t.attempts = t.attempts.next(misses); t.attempts.hopeless() {
+			s.reject(t, call.DataDamaged, now)
+			return false
+		}
+		cause := s.Env.Fetch(misses, func() {
+			if q.loading = false; s.parked.queues[q.hash] == q {
+				s.parked.waiting.Ready(&q.waiter)
+			}
+		})
+		if cause != "" {
+			s.reject(t, cause, now)
+			return false
+		}
+		q.loading = true
+	}
+	return true
+}
+
+func (s *Sequencer) wait(q *queue, now time.Duration) {
+	switch p := &s.parked; q.status {
+	case needsReadIndex:
+		p.waiting.Add(&q.waiter, &p.readIndex, q.expireAt)
+	case needsLoad, needsHandoff:
+		p.waiting.Add(&q.waiter, nil, q.expireAt)
+	case needsLinks: // which also clear with time
+		p.waiting.Add(&q.waiter, &p.measured, now)
+	default: // these depend on the time, so the next tick may do
+		p.waiting.Add(&q.waiter, nil, now)
+	}
+}
+
+// reject refuses a task without running it.
+func (s *Sequencer) reject(t *task, cause string, now time.Duration) {
+	s.beginResult(t)
+	s.refuse(cause)
+	s.settle(t, false, 0, now)
+}
+
+// Arrived says that a partition's handoff to this lane has been applied.
+func (s *Sequencer) Arrived(hash uint64) {
+	if q := s.parked.queues[hash]; q != nil {
+		s.parked.waiting.Ready(&q.waiter)
+	}
+}
+
+// Proved says that a quorum has confirmed the leader again.
+func (s *Sequencer) Proved() { s.parked.waiting.Wake(&s.parked.readIndex) }
+
+// Measured says that more is known about the speed of some link.
+func (s *Sequencer) Measured() { s.parked.waiting.Wake(&s.parked.measured) }
+
+// Tick acts on the passing of time. It comes before Local's, so that a call whose time is
+// up is known not to have run.
+func (s *Sequencer) Tick(now time.Duration) {
+	p := &s.parked
+	var due []*queue
+	for p.waiting.WakeDue(now); p.waiting.HasReady(); {
+		due = append(due, p.waiting.Next())
+	}
+	for _, q := range due {
+		s.expire(q, now)
+		p.waiting.Ready(&q.waiter)
+	}
+}
+
+// Advance runs the tasks whose waits have ended, and reports whether it left some for
+// another call. Partitions take turns.
+func (s *Sequencer) Advance() (more bool) {
+	waiting := &s.parked.waiting
+	if !waiting.HasReady() {
+		return false
+	}
+	for now, end := s.Env.Now(), s.Env.TurnEnd(); waiting.HasReady(); {
+		s.resume(waiting.Next(), now)
+		if now = s.Env.Now(); now >= end {
+			break
+		}
+	}
+	return waiting.HasReady()
+}
+
+// resume tries a queue's first task again.
+func (s *Sequencer) resume(q *queue, now time.Duration) {
+	s.expire(q, now)
+	if t := q.tasks.Front(); t != nil {
+		if q.loading || !s.retry(q, t, now) {
+			s.wait(q, now)
+			return
+		}
+		q.tasks.Pop()
+		s.parked.count--
+	}
+	if q.tasks.Len() > 0 {
+		s.parked.waiting.Ready(&q.waiter)
+	} else {
+		delete(s.parked.queues, q.hash)
+	}
+}
+
+func (s *Sequencer) retry(q *queue, t *task, now time.Duration) (done bool) {
+	if s.isLocal(t) {
+		if t.Request = s.Local.Pending(s.Lane, t.ID); t.Request == nil {
+			return true
+		}
+	}
+	status := s.run(t, now)
+	if status == settled || status == ignored {
+		return true
+	}
+	q.status = status
+	return !s.prepare(q, t, now)
+}
+
+// expire drops a queue's tasks whose time is up. Other regions have given up on theirs.
+func (s *Sequencer) expire(q *queue, now time.Duration) {
+	if now < q.expireAt {
+		return
+	}
+	s.filter(q, func(t *task) bool {
+		if now >= t.until && s.isLocal(t) {
+			s.reject(t, delays[q.status], now)
+		}
+		return now < t.until
+	})
+}
+
+// delays are the causes for refusing a call that has waited in vain.
+var delays = [...]string{
+	needsLoad:      "the disk was not read in time",
+	needsHandoff:   "the partition's home is changing",
+	needsReadIndex: "the shard's leader could not reach a quorum",
+	needsLease:     "the partition's home has lost touch with the other regions",
+	needsDate:      "the node cannot tell the time, as it hears no other whose clock agrees with its own",
+	needsLinks:     "the links are busy with other large writes or replies, or could not be measured",
+}
+
+// DeclineLocal gives this cell's parked calls back to it.
+func (s *Sequencer) DeclineLocal() {
+	var all []*queue
+	for s.parked.waiting.WakeAll(); s.parked.waiting.HasReady(); {
+		all = append(all, s.parked.waiting.Next())
+	}
+	for _, q := range all {
+		s.filter(q, func(t *task) bool {
+			if s.isLocal(t) {
+				s.Local.Declined(s.Lane, t.ID)
+			}
+			return !s.isLocal(t)
+		})
+		s.parked.waiting.Ready(&q.waiter)
+	}
+}
+
+func (s *Sequencer) filter(q *queue, keep func(*task) bool) {
+	q.expireAt = math.MaxInt64
+	for range q.tasks.Len() {
+		if t := q.tasks.Pop(); keep(&t) {
+			q.tasks.Push(t)
+			q.expireAt = min(q.expireAt, t.until)
+		} else {
+			s.parked.count--
+		}
+	}
+}

@@ -1,0 +1,162 @@
+// Package sequencer is a home's side of a call: it runs the calls for one tenure of an
+// owned lane, and puts their effects in order.
+//
+// Each call runs against the applied state plus the lane's unapplied entries, and its
+// effects join the lane's next entry. None waits for an earlier one to be confirmed, so
+// one user's writes cross the slow link together.
+package sequencer
+
+import (
+	"log/slog"
+	"time"
+
+	"github.com/homestead-db/homestead/internal/base/partition"
+	"github.com/homestead-db/homestead/internal/base/ring"
+	"github.com/homestead-db/homestead/internal/base/topology"
+	"github.com/homestead-db/homestead/internal/core/call"
+	"github.com/homestead-db/homestead/internal/core/flow"
+	"github.com/homestead-db/homestead/internal/core/lane"
+	"github.com/homestead-db/homestead/internal/core/mobility"
+	"github.com/homestead-db/homestead/internal/redis/command"
+	"github.com/homestead-db/homestead/internal/storage/store"
+)
+
+// Log is the owned lane.
+type Log interface {
+	// Head is the last entry appended, and Applied the last applied.
+	Head() lane.Position
+	Applied() lane.Position
+	// Opened says that someone waits for CloseEntry.
+	Opened()
+	// Append adds an entry, and keeps nothing of it. The regions in waiting get it at once.
+	Append(after lane.Vector, p *Payload, sizeHint int, waiting topology.RegionSet)
+	// Full reports that there is no room for more entries.
+	Full() bool
+	// Leased reports whether no other region can have taken the lane over.
+	Leased() bool
+	// NextReadIndex returns the proof of leadership that a strong read arriving now needs.
+	// Proven reports whether that has come, or else asks for it and then calls Proved.
+	NextReadIndex() ReadIndex
+	Proven(ReadIndex) bool
+}
+
+// A ReadIndex numbers the rounds in which a quorum confirms its leader.
+type ReadIndex uint64
+
+// Regions are the other regions, and the links to them.
+type Regions interface {
+	// Stamped reports whether a time is on this leader's clock.
+	Stamped(lane.Stamp) bool
+	// Welcomes reports whether a region can take partitions.
+	Welcomes(topology.Region) bool
+	// Clear judges whether the links can carry a call's cargo by its deadline. If so, and
+	// it is leaving, they count on it.
+	Clear(from topology.Region, cargo Cargo, deadline time.Duration, leaving bool) (verdict flow.Verdict, cause string)
+	// Respond sends a message, which it does not keep.
+	Respond(to topology.Region, m *call.ForwardResponse)
+}
+
+// Local is the cell's own forwarder. See forward.Forwarder.
+type Local interface {
+	Pending(lane.ID, call.ID) *call.Request
+	Ran(*call.ForwardResponse)
+	Declined(lane.ID, call.ID)
+	HasRoom(id lane.ID, hash uint64) bool
+}
+
+// Env is the node.
+type Env interface {
+	Now() time.Duration
+	// TurnEnd is when to leave work for a later call of Advance.
+	TurnEnd() time.Duration
+	// ProgramEnv returns the world for a call that runs now.
+	ProgramEnv(r *call.Request, now time.Duration) command.Env
+	// Fetch loads a transaction's misses and then calls done, unless it returns a cause
+	// for refusing the call.
+	Fetch(misses store.Misses, done func()) (cause string)
+	// Fail stops the node, and does not return.
+	Fail(err error)
+}
+
+// Config describes a tenure.
+type Config struct {
+	Cluster *topology.Cluster
+	Region  topology.Region
+	Shard   topology.Shard
+	Lane    lane.ID
+	Tenure  lane.Position
+	Store   *store.Shard
+	Policy  *mobility.Policy
+	// Moves counts the handoffs of partitions that already had a home.
+	Moves *uint64
+
+	Log     Log
+	Regions Regions
+	Local   Local
+	Env     Env
+	Logger  *slog.Logger
+}
+
+// A Sequencer takes one tenure's calls. It is a state machine.
+type Sequencer struct {
+	Config
+	pending *store.Pending
+	tx      store.Tx
+	runner  command.Runner
+	result  call.ForwardResponse // of the call that is running
+
+	entry   entry
+	named   lane.Vector // the handoffs that entries have named
+	backlog backlog
+
+	next      map[uint64]uint64 // the sequence number that each channel sends next
+	parked    parking
+	responses ring.Queue[response] // for other regions, in order of position
+	turns     uint64               // see ForwardResponse.Turn
+	shipments []shipment
+}
+
+type response struct {
+	to topology.Region
+	call.ForwardResponse
+}
+
+// New starts a sequencer, once its tenure's opening entry has been applied.
+func New(cfg Config) *Sequencer {
+	return &Sequencer{
+		Config: cfg, pending: cfg.Store.NewPending(),
+		next: make(map[uint64]uint64), parked: parking{queues: make(map[uint64]*queue)},
+	}
+}
+
+// Run takes a call from this cell, and keeps nothing of it. It reports whether Local has
+// had the result. If not, the call is parked, or the lane will show that its partition has left.
+func (s *Sequencer) Run(m *call.ForwardRequest, hash uint64, now time.Duration) (ran bool) {
+	return s.take(&task{ForwardRequest: *m, from: s.Region, hash: hash, until: m.Expiry.Time}, now)
+}
+
+// Receive takes a call from another region.
+func (s *Sequencer) Receive(from topology.Region, m *call.ForwardRequest) {
+	if m.Logged() {
+		if !s.Regions.Stamped(m.Expiry) {
+			return // it will be sent again, once the sender has heard from this leader
+		}
+		if next := max(s.next[m.ID.Channel], m.Floor, 1); m.Sequence != next {
+			return // a repeat, or one before it was lost and all will be sent again
+		}
+		s.next[m.ID.Channel] = m.Sequence + 1
+	}
+	if now := s.Env.Now(); s.Cluster.ShardOf(m.Request.Slot) == s.Shard {
+		s.take(&task{ForwardRequest: *m, from: from, hash: partition.Hash(m.Request.Partition), until: now + call.Timeout}, now)
+	}
+}
+
+// Applied acts on the lane's next entry having been applied.
+func (s *Sequencer) Applied(position lane.Position) {
+	s.pending.Release(uint64(position))
+	s.backlog.applied()
+	for r := s.responses.Front(); r != nil && r.Position <= position; r = s.responses.Front() {
+		s.Regions.Respond(r.to, &r.ForwardResponse)
+		s.responses.Pop()
+	}
+}
