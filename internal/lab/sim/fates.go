@@ -20,8 +20,12 @@ func (n *nemesis) unplug(nodes ...*process) func() {
 	return n.cut(nodes, bothWays, others(n.processes, nodes...))
 }
 
-func (n *nemesis) empty(nodes ...*process) func()  { return n.lose(n.wipe, nodes) }
-func (n *nemesis) damage(nodes ...*process) func() { return n.lose(n.tear, nodes) }
+func (n *nemesis) empty(nodes ...*process) func() { return n.lose(n.wipe, nodes) }
+
+func (n *nemesis) damage(nodes ...*process) func() {
+	n.custody.damage = true
+	return n.lose(n.tear, nodes)
+}
 
 // age puts back one of the backups, most often the latest.
 func (n *nemesis) age(nodes ...*process) func() {

@@ -14,16 +14,28 @@ import (
 //
 // While no other data is lost, one region's always may, and so may one in each region. The
 // holders are not consulted for those, or a node that discarded data too soon would be spared
-// the consequence. Any more may go only if every write keeps a holder.
+// the consequence. Any more may go only if every write keeps a holder. Without damage, even
+// that is all: the cluster is then held to more than it promises.
 func (w *world) mayLose(nodes ...*process) bool {
+	lost := slices.DeleteFunc(slices.Clone(w.nodes()), func(p *process) bool {
+		return !w.wounded(p) && !w.custody.forsaken[p] && !slices.Contains(nodes, p)
+	})
 	var regions topology.RegionSet
-	disks := 0
-	for _, p := range w.nodes() {
-		if w.wounded(p) || w.custody.forsaken[p] || slices.Contains(nodes, p) {
-			regions, disks = regions.With(p.node.Region), disks+1
+	for _, p := range lost {
+		regions = regions.With(p.node.Region)
+	}
+	return regions.Len() <= 1 || regions.Len() == len(lost) || w.expendable(nodes...) && (!w.custody.damage || w.sound(lost))
+}
+
+// sound reports whether each shard has a member besides some nodes.
+func (w *world) sound(lost []*process) bool {
+	for shard := range topology.Shard(w.shards) {
+		member := func(p *process) bool { return w.custody.held(p, shard) != laneEnds{} }
+		if !slices.ContainsFunc(others(w.nodes(), lost...), member) {
+			return false
 		}
 	}
-	return regions.Len() <= 1 || regions.Len() == disks || w.expendable(nodes...)
+	return true
 }
 
 // wounded reports whether a fault has taken data from a node, and that is yet to be made good.

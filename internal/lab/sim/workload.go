@@ -68,7 +68,7 @@ func (l *workload) later(step func()) {
 func (l *workload) draw(partition string) *request {
 	r := &request{Op: history.Op{Partition: partition}, fleeting: l.chance(0.2)}
 	if l.chance(l.freight) {
-		r.ballast = lane.LargeBytes
+		r.ballast, l.laden[partition] = lane.LargeBytes, true
 	}
 	switch share := l.random.Float64(); {
 	case share < l.moves:
@@ -88,6 +88,13 @@ func (l *workload) draw(partition string) *request {
 		r.Kind = history.Route
 	}
 	return r
+}
+
+// copyTime is what a workload's large values add to a copy. That is seconds in the layouts whose
+// chunks are tiny, as only a few of those are on their way at once.
+func (w *world) copyTime() time.Duration {
+	const windowChunks, longestTrip = 8, 180 * millisecond
+	return time.Duration(len(w.laden)*lane.LargeBytes/(windowChunks*w.limits.ChunkBytes)) * longestTrip
 }
 
 // repeat sends a ONCE write again from anywhere, until its outcome is known and
