@@ -247,7 +247,7 @@ func (m *model) apply() {
 	check(m.shard.Apply(effects))
 	clear(effects)
 	m.pending.Release(tag)
-	if len(m.unapplied) == 0 && m.pending.newest.Len()+len(m.pending.queue) > 0 {
+	if len(m.unapplied) == 0 && m.pending.writes.Len() > 0 {
 		m.t.Fatal("Pending holds writes after all were released")
 	}
 }
