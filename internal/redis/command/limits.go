@@ -5,9 +5,7 @@ import (
 	"time"
 )
 
-// Limits on one program. Writes run on the node's event loop, so these also
-// bound how long one client can hold up the others. A program that passes one
-// is refused whole.
+// Limits on one program. A program that passes one is refused whole.
 const (
 	// MaxKeyBytes bounds a key and a sorted set's member.
 	MaxKeyBytes = 64 << 10
@@ -20,14 +18,20 @@ const (
 	// MaxHomeSteps bounds the work of a program that runs at the home, and
 	// MaxReadSteps that of a local read. A step reads, edits or writes one stored
 	// entry, and reading a member takes one more for every stepBytes. That is up to
-	// 2 µs, and the home must be done well within an election timeout, or its node
-	// loses the lead of every shard.
+	// 2 µs. Every replica applies a write's effects between two heartbeats.
 	MaxHomeSteps = 100_000
 	MaxReadSteps = 5_000_000
 	stepBytes    = 4 << 10
 	// maxOperands bounds the keys of a union, intersection or difference, which are
 	// all open at once.
 	maxOperands = 65_536
+)
+
+// A brief program takes up to briefSteps, and no part of it is over briefBytes: its words, a
+// value that it meets, its writes or its reply. That is at most about 250 µs.
+const (
+	briefSteps = 128
+	briefBytes = 64 << 10
 )
 
 // outcomeRetention is how long a ONCE outcome is kept: the promised day, and a

@@ -223,8 +223,8 @@ type gathering struct {
 }
 
 func (g *gathering) add(r *Runner, e entry) bool {
-	if g.bytes += entryBytes + len(e.name) + len(e.value); g.bytes > MaxReplyBytes {
-		r.refuse(errReplyTooLarge)
+	if g.bytes += entryBytes + len(e.name) + len(e.value); g.bytes > r.replyLimit {
+		r.exceed(errReplyTooLarge)
 	}
 	g.entries = append(g.entries, e)
 	return r.refusal == nil

@@ -49,7 +49,7 @@ func (r *Runner) open(key []byte) *object {
 		return o
 	}
 	stored, space, found := r.tx.Find(o.storeKey)
-	if !found {
+	if r.touch(stored); !found || r.refusal != nil {
 		return o
 	}
 	if !o.parse(stored) {

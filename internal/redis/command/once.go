@@ -49,7 +49,9 @@ func (r *Runner) runOnce(p *Program) {
 	digest := r.digest(p)
 	stored, found := r.tx.Get(store.Outcomes, r.outcomeKey(p.Once))
 	first, ok := parseOutcome(stored)
+	r.touch(stored)
 	switch r.report.Remembered = found; {
+	case r.report.Dear:
 	case !found && r.writable:
 		r.runFirst(p, start, digest)
 	case !found:

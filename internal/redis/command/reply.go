@@ -59,8 +59,8 @@ func (r *Runner) setOf(n int)   { r.out = resp.AppendSet(r.out, n, r.usesRESP3()
 func (r *Runner) mapping(n int) { r.out = resp.AppendMap(r.out, n, r.usesRESP3()) }
 
 func (r *Runner) addBulk(b []byte) {
-	if len(r.out)-r.outStart+len(b) > MaxReplyBytes {
-		r.refuse(errReplyTooLarge)
+	if len(r.out)-r.outStart+len(b) > r.replyLimit {
+		r.exceed(errReplyTooLarge)
 		return
 	}
 	r.out = resp.AppendBulk(r.out, b)

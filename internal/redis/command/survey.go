@@ -70,7 +70,7 @@ func (r *Runner) Survey(p *Program, sh *store.Shard, slots topology.SlotRange, n
 	if err != nil {
 		return resp.AppendError(reply, err.Error()), nil
 	}
-	r.run = run{env: Env{NowMillis: nowMillis}, out: reply, outStart: len(reply), stepsLeft: MaxReadSteps}
+	r.run = run{env: Env{NowMillis: nowMillis}, out: reply, outStart: len(reply), stepsLeft: MaxReadSteps, replyLimit: MaxReplyBytes}
 	defer r.end()
 	var tx store.Tx
 	for end := min(slots.End, s.slot+maxScanSlots); s.slot < end && s.count > 0 && s.bytesLeft > 0; {

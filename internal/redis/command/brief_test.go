@@ -1,0 +1,52 @@
+package command
+
+import (
+	"strings"
+	"testing"
+)
+
+// dear reports whether a program gives up in a brief run, whose writes it discards.
+func (h *home) dear(p *Program) bool {
+	env := h.env
+	env.Brief = true
+	h.pending.Begin(&h.tx, h.slot)
+	_, report := h.runner.Run(p, &h.tx, env, nil)
+	if err := h.tx.End(); err != nil {
+		h.Fatal(err)
+	}
+	return report.Dear
+}
+
+func TestBriefRunGivesUpOnAllThatIsDear(t *testing.T) {
+	h := newHome(t)
+	for command, key := range map[string]string{"sadd": "s", "hset": "h", "zadd": "z", "rpush": "l"} {
+		h.fill(command, key, 20_000)
+	}
+	h.do("set big " + strings.Repeat("v", briefBytes))
+	h.do("set half " + strings.Repeat("v", briefBytes/2))
+	h.do("hset wide f " + strings.Repeat("v", briefBytes))
+	h.write(once("recalled", "get big"))
+
+	for _, text := range []string{
+		"get big", "append big x", "mget half half half", "copy half a; copy half b; copy half c", "setrange new 8000000 x; get new",
+		"hgetall h", "hrandfield h -1000", "hget wide f", "hscan h 0 count 1000",
+		"smembers s", "sintercard 2 s s", "sunionstore d s", "spop s 500", "copy s d",
+		"zrange z 0 -1", "zintercard 2 z z", "zremrangebyrank z 0 -2", "zrangestore d z 0 -1",
+		"lrange l 0 -1", "lpos l absent", "lrem l 0 absent", "linsert l before absent v",
+		"exists" + strings.Repeat(" k", 1000), "ping" + strings.Repeat("; ping", 10_000),
+	} {
+		if !h.dear(program(Multi, text)) {
+			t.Errorf("%.40s is brief", text)
+		}
+	}
+	if !h.dear(once("recalled", "get big")) {
+		t.Error("recalling a large outcome is brief")
+	}
+	for _, text := range []string{
+		"get half", "incr n; hset h f v; sadd s m; zadd z 1 m; rpush l v", "lrange l 0 99", "zrange z 0 99 withscores", "del s h z l",
+	} {
+		if h.dear(once("id", text)) {
+			t.Errorf("%s is dear", text)
+		}
+	}
+}
