@@ -1,5 +1,5 @@
 // Package copying models a cell that loads a copy of another region's data while its
-// leaders change: package cell's transfers, and State.Loaded in package lane.
+// leaders change: package cell's loads, and State.Loaded in package lane.
 //
 // There is one lane, whose owner has made some number of entries final. No disk forgets.
 package copying
@@ -18,10 +18,16 @@ type Rules struct {
 	Rewind bool
 	// Continue has the copy carry the leader's later entries, which that replica has let go of.
 	Continue bool
+	// Staged puts the chunks in a spare bank, and switches at the last. Otherwise the first erases the data.
+	Staged bool
+	// BothBanks sends a replica that is rebuilt what its leader has staged too.
+	BothBanks bool
+	// Recheck lets a new leader resume a copy only if that has all that it has applied itself.
+	Recheck bool
 }
 
 // Current are the rules that the code follows.
-var Current = Rules{Rewind: true, Continue: true}
+var Current = Rules{Rewind: true, Continue: true, Staged: true, BothBanks: true, Recheck: true}
 
 // A Budget bounds how often each thing happens in a run. All else is unbounded.
 type Budget struct {
@@ -34,6 +40,7 @@ type Budget struct {
 const (
 	NothingSkipped = "a replica's data has just the entries that it counts as applied"
 	NothingDropped = "a replica's log keeps the entries that its cell has confirmed"
+	NothingErased  = "a replica's data stays whole while it loads a copy"
 
 	CatchesUp = "every replica can come to apply the whole lane"
 )
@@ -50,7 +57,8 @@ func Spec(rules Rules, budget Budget) model.Spec[state] {
 			return s
 		},
 		Invariants: []model.Predicate[state]{
-			{Name: NothingSkipped, Holds: every(func(_ *state, r replica) bool { return r.erased || r.data == upTo(r.applied) })},
+			{Name: NothingSkipped, Holds: every(func(_ *state, r replica) bool { return r.erased || r.data == asOf(r.applied) })},
+			{Name: NothingErased, Holds: every(func(_ *state, r replica) bool { return !r.erased })},
 			{Name: NothingDropped, Holds: every(func(s *state, r replica) bool { return r.cursor < s.length || r.last >= s.confirmed })},
 		},
 		Prospects: []model.Prospect[state]{{
@@ -59,14 +67,17 @@ func Spec(rules Rules, budget Budget) model.Spec[state] {
 				s.left = Budget{Entries: s.left.Entries, Records: s.left.Entries + 4}
 				return []state{s}
 			},
-			Goal: every(func(s *state, r replica) bool { return !r.loading && r.data == upTo(position(s.left.Entries)) }),
+			Goal: every(func(s *state, r replica) bool { return !r.loading && r.data == asOf(position(s.left.Entries)) }),
 		}},
 		Witnesses: []model.Predicate[state]{
 			{Name: "a copy is older than what a follower has applied", Holds: func(s *state) bool {
 				return s.chunks > 0 && slices.ContainsFunc(s.replicas[:], func(r replica) bool { return r.applied > s.copied })
 			}},
 			{Name: "a copy is beyond the cell's log", Holds: func(s *state) bool { return s.chunks > 0 && s.copied > s.leader().last }},
-			{Name: "a new leader finds the data erased", Holds: func(s *state) bool { return s.leader().erased && !s.proposed }},
+			{Name: "a new leader resumes a copy", Holds: func(s *state) bool { return s.chunks > 0 && !s.proposed }},
+			{Name: "a new leader is ahead of what is staged", Holds: func(s *state) bool {
+				return s.leader().staging && s.leader().applied > s.leader().staged
+			}},
 		},
 	}
 }
@@ -82,7 +93,10 @@ type position uint8
 // entries is a set of positions.
 type entries uint8
 
-func upTo(p position) entries { return 1<<p - 1 }
+// A bank is a shard's data, as the two halves that a copy's two chunks bring.
+type bank [2]entries
+
+func asOf(p position) bank { return bank{1<<p - 1, 1<<p - 1} }
 
 type kind uint8
 
@@ -106,8 +120,11 @@ type replica struct {
 	cursor uint8 // how many records it has applied
 	// applied ≤ final ≤ last
 	applied, final, last position
-	data                 entries
+	data, spare          bank
 	loading, erased      bool
+	// staging says that it has applied the first chunk of a copy as of some position.
+	staging bool
+	staged  position
 }
 
 type state struct {
@@ -131,7 +148,7 @@ func (s *state) leader() replica {
 func (s state) String() string {
 	var parts []string
 	for i, r := range s.replicas {
-		part := fmt.Sprintf("%v at record %d: last %d, applied %d, data %0*b", id(i), r.cursor, r.last, r.applied, s.left.Entries, r.data)
+		part := fmt.Sprintf("%v at record %d: last %d, applied %d, data %0*b", id(i), r.cursor, r.last, r.applied, s.left.Entries, r.data[:])
 		if r.loading {
 			part += ", loading"
 		}

@@ -24,7 +24,7 @@ func TestTheRulesHoldAtLarge(t *testing.T) {
 
 func TestVersion020Loses(t *testing.T) {
 	t.Run("LoadedCopyIsOlderThanAFormerLeader", func(t *testing.T) {
-		modeltest.Refute(t, Spec(Rules{}, small), NothingSkipped)
+		modeltest.Refute(t, Spec(Rules{BothBanks: true, Recheck: true}, small), NothingSkipped)
 	})
 }
 
@@ -32,5 +32,8 @@ func TestEachRuleIsNeeded(t *testing.T) {
 	modeltest.RefuteWithout(t, Spec, Current, []modeltest.Need[Budget]{
 		{Rule: "Rewind", Claim: NothingSkipped, Budget: small},
 		{Rule: "Continue", Claim: NothingDropped, Budget: small},
+		{Rule: "Staged", Claim: NothingErased, Budget: small},
+		{Rule: "BothBanks", Claim: NothingSkipped, Budget: small},
+		{Rule: "Recheck", Claim: NothingDropped, Budget: small},
 	})
 }

@@ -37,6 +37,11 @@ func (x step) lead(i id, r replica) {
 		}
 		x.propose(record{kind: freeze}, "%v decides to load a copy", i)
 	case !x.downloading:
+		if r.staging && (r.applied <= r.staged || !x.Recheck) {
+			resumed := x.state
+			resumed.downloading, resumed.copied, resumed.chunks = true, r.staged, 1
+			x.steps.Add(&resumed, "%v resumes the copy", i)
+		}
 		if !r.erased {
 			x.propose(record{kind: thaw}, "%v calls the load off", i)
 		}
@@ -46,10 +51,10 @@ func (x step) lead(i id, r replica) {
 		}
 	case x.chunks == 0:
 		x.chunks++
-		x.propose(record{kind: firstChunk}, "%v logs the copy's first chunk", i)
+		x.propose(record{kind: firstChunk, final: x.copied}, "%v logs the copy's first chunk", i)
 	default:
 		last := record{lastChunk, x.copied, x.copied}
-		if x.Continue {
+		if x.Continue && r.applied <= x.copied { // or else it has let go of them itself
 			last.last = max(x.copied, r.last)
 		}
 		x.endDownload()
@@ -83,8 +88,12 @@ func (x step) applyRecord(i id) {
 		r.loading = true
 	case thaw:
 		r.loading = r.erased
+		r.unstage()
 	case firstChunk:
-		r.data, r.erased = 0, true
+		r.spare, r.staging, r.staged = bank{asOf(next.final)[0]}, true, next.final
+		if !x.Staged {
+			r.data, r.erased = bank{}, true
+		}
 	case lastChunk:
 		x.loaded(r, next)
 	}
@@ -92,9 +101,12 @@ func (x step) applyRecord(i id) {
 	x.steps.Add(&x.state, "%v applies a record", i)
 }
 
+func (r *replica) unstage() { r.spare, r.staging, r.staged = bank{}, false, 0 }
+
 func (x step) loaded(r *replica, summary record) {
 	copied := summary.final
-	r.loading, r.erased, r.data = false, false, upTo(copied)
+	r.loading, r.erased, r.data = false, false, bank{r.spare[0], asOf(copied)[1]}
+	r.unstage()
 	if r.last < copied || x.Rewind && r.applied > copied {
 		r.applied, r.final, r.last = copied, copied, summary.last
 	} else {
@@ -104,7 +116,8 @@ func (x step) loaded(r *replica, summary record) {
 
 func (x step) applyEntry(i id) {
 	if r := &x.replicas[i]; !r.loading && r.applied < r.final {
-		r.data |= 1 << r.applied
+		r.data[0] |= 1 << r.applied
+		r.data[1] |= 1 << r.applied
 		r.applied++
 		x.steps.Add(&x.state, "%v applies entry %d", i, r.applied)
 	}
@@ -132,6 +145,8 @@ func (x step) restart(i id) {
 	x.replicas[i] = replica{}
 	x.steps.Add(&x.state, "%v restarts, and replays the log", i)
 	x.replicas[i] = x.leader()
-	x.replicas[i].leads = false
+	if x.replicas[i].leads = false; !x.BothBanks {
+		x.replicas[i].spare = bank{}
+	}
 	x.steps.Add(&x.state, "%v is rebuilt from the leader", i)
 }

@@ -98,7 +98,7 @@ func (x *step) advance(r region) bool {
 	c.promised = max(c.promised, c.highest)
 	if c.phase == learning {
 		if x.Leap && (c.shaken || c.lost != 0) {
-			c.promised = c.promised.leap(r)
+			c.promised, c.vouchable = c.promised.leap(r), c.vouchable && !x.LeapBarsVouch
 		} else if c.promised != 0 && c.promised.owner() == r {
 			c.promised = c.promised.next(r)
 		}
@@ -149,6 +149,18 @@ func (x *step) declare(r, lost region) {
 	x.offer("an operator declares to %v that %v is lost", r, lost)
 }
 
+// vouch ends a cell's doubt on an operator's word, once another cell has recorded its generation.
+func (x *step) vouch(r, witness region) {
+	if x.from.cells[r].vouchable && x.from.cells[witness].status != partial && x.from.heeds(witness, r) && x.from.heeds(r, witness) {
+		s, c := x.begin(r)
+		s.left.Vouches--
+		s.cells[witness].lineages[r] = c.lineages[r]
+		c.status, c.absent, c.lost, c.attempt = certain, disk{}, 0, attempt{}
+		s.forgetDeclarations()
+		x.offer("an operator vouches for %v, and %v records that", r, witness)
+	}
+}
+
 // dropOrder gives a cell a new leader, which knows of no declaration.
 func (x *step) dropOrder(r region) {
 	if x.Unstored && x.from.cells[r].lost != 0 {
@@ -172,7 +184,7 @@ func (x *step) forsake(r, teller region) {
 	c.lineages[r].root++
 	s.restart(r, empty, max(c.status, complete), x.SameLosses)
 	s.forfeit()
-	c.forgot = true
+	c.vouchable = false
 	s.erased = s.erased || s.held != x.from.held
 	x.offer("%v hears from %v that it was declared lost, and erases its data", r, teller)
 }

@@ -28,6 +28,7 @@ var (
 func TestTheRulesHold(t *testing.T) {
 	unseen := modeltest.Prove(t, current, twoCells, oneCell, declaring, handover, twoOrders,
 		Budget{Regions: 3, Doubts: 2, Losses: 2, OldDisks: 1, Elections: 1, Delays: 1, Writes: 1},
+		Budget{Regions: 3, Doubts: 2, Losses: 1, OldDisks: 1, Vouches: 2, Takeovers: 1, Writes: 1, Whole: true},
 	)
 	if len(unseen) > 0 {
 		t.Errorf("it never happens that %q", unseen)
@@ -38,6 +39,8 @@ func TestTheRulesHoldAtLarge(t *testing.T) {
 	modeltest.SkipUnlessLarge(t)
 	modeltest.Prove(t, current,
 		backup, staleReport,
+		Budget{Regions: 3, Doubts: 2, Losses: 1, OldDisks: 1, Delays: 1, Orders: 1, Vouches: 1, Writes: 1},
+		Budget{Regions: 3, Doubts: 3, Losses: 2, OldDisks: 2, Vouches: 2, Takeovers: 1, Writes: 1, Whole: true},
 		Budget{Regions: 3, Doubts: 3, Losses: 3, OldDisks: 3, Takeovers: 1, Writes: 1},
 		Budget{Regions: 3, Doubts: 2, Losses: 2, OldDisks: 2, Orders: 1, Takeovers: 1, Writes: 1},
 		Budget{Regions: 4, Doubts: 2, Losses: 2, OldDisks: 2, Takeovers: 1, Writes: 1},
@@ -66,6 +69,26 @@ func TestAForgottenEpochCannotReturn(t *testing.T) {
 		modeltest.Refute(t, after(former)(b), NothingOutranked)
 		modeltest.Prove(t, after(Current), b)
 	}
+}
+
+// Y seals a leap that X never hears of. On an operator's word, a takeover builds on it. Its two
+// regions forget that, X's recovery from them only draws level, and an old disk brings it back.
+func TestAVouchAfterALeapLosesWrites(t *testing.T) {
+	leap := []string{
+		"Y forms again, complete, and its founders' disks are intact", "Z forms again, complete, and its founders' disks are intact",
+		"Y hears from XZ in round 1",
+	}
+	former, b := Current, Budget{Regions: 3, Doubts: 5, Losses: 3, OldDisks: 1, Vouches: 2, Takeovers: 2, Whole: true}
+	former.LeapBarsVouch = false
+	modeltest.Refute(t, Spec(former, b).After(leap...).After(
+		"an operator vouches for Y, and Z records that", "an operator vouches for Z, and Y records that",
+		"Z has the lane sealed by Y, to take it over",
+		"Y forms again, complete, and its founders' disks are empty", "Z forms again, complete, and its founders' disks are empty",
+	), NothingOutranked)
+	modeltest.SkipUnlessLarge(t)
+	modeltest.Prove(t, func(b Budget) model.Spec[state] {
+		return current(b).After(leap...).After("an operator vouches for Z, and Y records that")
+	}, b)
 }
 
 func TestAStoredDeclarationLosesWritesAndStalls(t *testing.T) {

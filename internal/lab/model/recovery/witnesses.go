@@ -24,6 +24,9 @@ var witnesses = []model.Predicate[state]{
 	{Name: "an old disk brings back a write that was never committed", Holds: func(s *state) bool {
 		return some(s, func(c cell) bool { return s.tree[c.log].position > 1 && !s.tree[c.log].shipped })
 	}},
+	{Name: "an operator could vouch for a cell in its second round", Holds: func(s *state) bool {
+		return some(s, func(c cell) bool { return c.vouchable && sealsInDoubt(c) })
+	}},
 	{Name: "a write is forfeited", Holds: func(s *state) bool { return s.forfeited }},
 	{Name: "a region that was given up erases its data and recovers", Holds: func(s *state) bool {
 		for r, c := range s.cells {
