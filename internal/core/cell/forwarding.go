@@ -10,6 +10,7 @@ import (
 	"github.com/homestead-db/homestead/internal/core/flow"
 	"github.com/homestead-db/homestead/internal/core/forward"
 	"github.com/homestead-db/homestead/internal/core/lane"
+	"github.com/homestead-db/homestead/internal/storage/store"
 )
 
 // Submit takes a request that was addressed to a serving term.
@@ -36,9 +37,9 @@ func (c *Cell) resetForwarder() {
 // forwarding presents a leader to its forwarder.
 type forwarding struct{ *leader }
 
-func (f forwarding) Read(r *forward.Request) forward.Reading {
+func (f forwarding) Read(r *forward.Request, loaded *store.ReadSet) forward.Reading {
 	if v := f.viewFor(r); v != nil {
-		return f.read(v, r.Call, r.Hash, InMemory)
+		return f.read(v, &f.scratch, r.Call, r.Hash, reach{loaded: loaded})
 	}
 	return forward.Behind
 }
@@ -50,7 +51,7 @@ func (f forwarding) ReadInBackground(r *forward.Request, done func(forward.Readi
 	c, v, hash := &call.Call{Request: r.Request}, f.viewFor(r), r.Hash
 	c.Partition, c.Program = bytes.Clone(c.Partition), c.Program.Clone()
 	var reading forward.Reading
-	f.inBackground(func() { reading = f.read(v, c, hash, OnDisk) }, func() { done(reading, c.Result) })
+	f.inBackground(func() { reading = f.readAside(v, c, hash, reach{disk: true}) }, func() { done(reading, c.Result) })
 	return ""
 }
 
@@ -73,16 +74,21 @@ func (l *leader) viewFor(r *forward.Request) *view {
 	return v
 }
 
-func (f forwarding) Header(r *forward.Request, waitForDisk bool) (partition.Header, bool) {
-	tx := &f.tx
-	if f.store().Begin(tx, r.Slot); !waitForDisk {
+func (f forwarding) Header(r *forward.Request, loaded *store.ReadSet) (partition.Header, bool) {
+	tx := &f.scratch.tx
+	f.store().Begin(tx, r.Slot)
+	if tx.Use(loaded); !loaded.Stalled() {
 		tx.StayInMemory()
 	}
 	header := f.header(tx, r.Partition, r.Hash)
 	return header, !f.endedCold(tx)
 }
 
-func (f forwarding) LoadHeader(done func()) (cause string) { return f.fetch(f.tx.Misses(), done) }
+func (f forwarding) Missed() *store.ReadSet { return f.scratch.tx.ReadSet() }
+
+func (f forwarding) Load(missed *store.ReadSet, done func()) (cause string) {
+	return f.fetch(missed, done)
+}
 
 func (f forwarding) RaiseFloor(id lane.ID, position lane.Position) bool {
 	if !f.Leads() {

@@ -14,8 +14,6 @@ const (
 	// maxDetours bounds the reads that wait for one other region because the
 	// local copy is behind.
 	maxDetours = 2048
-	// maxLoads is how often a header may be evicted again before it has been looked at.
-	maxLoads = 8
 )
 
 // dispatch moves a stream's held requests on, in order, as far as they can go.
@@ -44,7 +42,7 @@ func (f *Forwarder) advance(r *Request, now time.Duration) (held bool) {
 			f.finish(r)
 			return false
 		case Cold:
-			return f.readInBackground(r, now)
+			return f.readCold(r, now)
 		case Behind:
 			if f.refuseIfAhead(r) {
 				return false
@@ -83,12 +81,9 @@ func (f *Forwarder) advance(r *Request, now time.Duration) (held bool) {
 // sendHome is advance for a request that only its home can answer. A detour is a read
 // that the local copy could answer, were it not behind.
 func (f *Forwarder) sendHome(r *Request, detour bool, now time.Duration) (held bool) {
-	header, ok := f.leader.Header(r, r.loads >= maxLoads)
-	if !ok && r.loads >= maxLoads {
-		f.fail(r, call.DataDamaged)
-		return false
-	} else if !ok {
-		return f.loadHeader(r)
+	header, ok := f.leader.Header(r, r.reads)
+	if !ok {
+		return f.loadMissed(r, f.leader.Missed())
 	}
 	ch, state := f.channels[header.Lane], f.leader.Lane(header.Lane)
 	logged, local := r.Kind.Changes() || r.prev != nil && r.prev.logged(), state.Owner == f.region

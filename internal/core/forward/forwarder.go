@@ -16,6 +16,7 @@ import (
 	"github.com/homestead-db/homestead/internal/core/flow"
 	"github.com/homestead-db/homestead/internal/core/lane"
 	"github.com/homestead-db/homestead/internal/core/wait"
+	"github.com/homestead-db/homestead/internal/storage/store"
 )
 
 // maxRequests bounds the calls in progress in one cell.
@@ -37,16 +38,16 @@ type Leader interface {
 
 // Copy is the cell's own copy of the data.
 type Copy interface {
-	// Read answers a call of a Local kind from memory, if it can.
-	Read(r *Request) Reading
-	// ReadInBackground is Read for a call that was Cold. It keeps nothing of r. Like
-	// LoadHeader it calls done later, unless it returns a cause for refusing the call.
+	// Read answers a call of a Local kind, and Header returns its partition's applied header,
+	// from memory and from what has been loaded for the request.
+	Read(r *Request, loaded *store.ReadSet) Reading
+	Header(r *Request, loaded *store.ReadSet) (header partition.Header, ok bool)
+	// Missed returns that set, with what either has just lacked.
+	Missed() *store.ReadSet
+	// Load loads that. It calls done later, unless it returns a cause for refusing the call.
+	Load(missed *store.ReadSet, done func()) (cause string)
+	// ReadInBackground is like Load, for a read that loads will not do. It keeps nothing of r.
 	ReadInBackground(r *Request, done func(Reading, call.Result)) (cause string)
-	// Header returns a partition's applied header. It fails if that is not in memory,
-	// unless it is to wait for the disk.
-	Header(r *Request, waitForDisk bool) (header partition.Header, ok bool)
-	// LoadHeader loads what Header has just lacked.
-	LoadHeader(done func()) (cause string)
 	// RaiseFloor stops reads of a lane until it is applied up to a position, and reports
 	// whether that binds the whole cell.
 	RaiseFloor(id lane.ID, position lane.Position) bool

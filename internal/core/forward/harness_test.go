@@ -11,6 +11,7 @@ import (
 	"github.com/homestead-db/homestead/internal/core/call"
 	"github.com/homestead-db/homestead/internal/core/flow"
 	"github.com/homestead-db/homestead/internal/core/lane"
+	"github.com/homestead-db/homestead/internal/storage/store"
 )
 
 // The cell owns lane here, and another region owns lane there.
@@ -43,26 +44,29 @@ func newRig(t *testing.T, home lane.ID) *rig {
 	return r
 }
 
-func (r *rig) Now() time.Duration     { return r.now }
-func (r *rig) TurnEnd() time.Duration { return r.now + time.Millisecond }
-func (r *rig) Random() uint64         { r.draws++; return r.draws }
-func (r *rig) Read(*Request) Reading  { return r.reading }
-func (r *rig) Dated() bool            { return true }
-func (r *rig) Lane(id lane.ID) Lane   { return r.lanes[id] }
-func (r *rig) Isolated() bool         { return r.cutOff }
-func (r *rig) HeardOf() lane.Vector   { return lane.Vector{} }
+func (r *rig) Now() time.Duration                    { return r.now }
+func (r *rig) TurnEnd() time.Duration                { return r.now + time.Millisecond }
+func (r *rig) Random() uint64                        { r.draws++; return r.draws }
+func (r *rig) Read(*Request, *store.ReadSet) Reading { return r.reading }
+func (r *rig) Dated() bool                           { return true }
+func (r *rig) Lane(id lane.ID) Lane                  { return r.lanes[id] }
+func (r *rig) Isolated() bool                        { return r.cutOff }
+func (r *rig) HeardOf() lane.Vector                  { return lane.Vector{} }
 
 func (r *rig) ReadInBackground(_ *Request, done func(Reading, call.Result)) string {
 	r.finishBg = done
 	return ""
 }
 
-func (r *rig) Header(*Request, bool) (partition.Header, bool) {
+func (r *rig) Header(*Request, *store.ReadSet) (partition.Header, bool) {
 	r.lookups++
 	return r.header, true
 }
 
-func (r *rig) LoadHeader(func()) string { return "" }
+// Missed is stalled, as after a scan.
+func (r *rig) Missed() *store.ReadSet { return new(store.Tx).ReadSet() }
+
+func (r *rig) Load(*store.ReadSet, func()) string { return "" }
 
 func (r *rig) RaiseFloor(id lane.ID, position lane.Position) bool {
 	r.floors[id] = position

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/homestead-db/homestead/internal/core/call"
+	"github.com/homestead-db/homestead/internal/storage/store"
 )
 
 // A load is background work that a request is held for.
@@ -19,7 +20,7 @@ type load struct {
 func (f *Forwarder) read(r *Request) Reading {
 	l := r.load
 	if l == nil {
-		return f.leader.Read(r)
+		return f.leader.Read(r, r.reads)
 	}
 	if r.load = nil; l.reading == Answered {
 		r.Result = l.result
@@ -27,11 +28,19 @@ func (f *Forwarder) read(r *Request) Reading {
 	return l.reading
 }
 
-func (f *Forwarder) readInBackground(r *Request, now time.Duration) (held bool) {
+// readCold holds a read until what it missed is loaded. One that scans, or that met damage,
+// runs in the background, where it may wait for the disk.
+func (f *Forwarder) readCold(r *Request, now time.Duration) (held bool) {
 	if now >= r.Deadline {
 		f.fail(r, f.whyHeld(r, true))
 		return false
 	}
+	if r.Kind != call.Survey {
+		if missed := f.leader.Missed(); !missed.Stalled() && !missed.Failed() {
+			return f.loadMissed(r, missed)
+		}
+	}
+	r.reads = nil
 	l := &load{request: r}
 	return f.await(l, f.leader.ReadInBackground(r, func(reading Reading, result call.Result) {
 		l.done, l.reading, l.result = true, reading, result
@@ -39,10 +48,13 @@ func (f *Forwarder) readInBackground(r *Request, now time.Duration) (held bool) 
 	}))
 }
 
-func (f *Forwarder) loadHeader(r *Request) (held bool) {
-	r.loads++
+func (f *Forwarder) loadMissed(r *Request, missed *store.ReadSet) (held bool) {
+	if r.reads = missed; missed.Failed() {
+		f.fail(r, call.DataDamaged)
+		return false
+	}
 	l := &load{request: r}
-	return f.await(l, f.leader.LoadHeader(func() {
+	return f.await(l, f.leader.Load(missed, func() {
 		if l.request != nil {
 			l.request.load = nil
 		}

@@ -8,6 +8,7 @@ import (
 	"github.com/homestead-db/homestead/internal/core/call"
 	"github.com/homestead-db/homestead/internal/core/lane"
 	"github.com/homestead-db/homestead/internal/core/wait"
+	"github.com/homestead-db/homestead/internal/storage/store"
 )
 
 // A Request is a process's one record of a call in flight. A router makes it, for its own
@@ -83,8 +84,8 @@ type progress struct {
 	// waiter is listed if it is the first of its stream to be held.
 	waiter wait.Waiter[*Request]
 	load   *load
-	loads  uint8
-	gated  *channel // at whose gate it last found no room
+	reads  *store.ReadSet // what has been loaded for it
+	gated  *channel       // at whose gate it last found no room
 
 	passage
 }

@@ -152,9 +152,8 @@ type replica struct {
 	requests []*forward.Request
 }
 
-func (*replica) TryRead(*call.Call, uint64, *cell.ServingTerm, cell.Reach) bool { return true }
+func (*replica) TryRead(*call.Call, uint64, *cell.ServingTerm) bool { return true }
 
-func (*replica) Warm(*call.Request)                 {}
 func (*replica) Announcement() *cell.Announcement   { return nil }
 func (c *replica) HasCalls() bool                   { return len(c.requests) > 0 }
 func (c *replica) Holds(term cell.ServingTerm) bool { return term == c.term }

@@ -46,8 +46,7 @@ type Env interface {
 
 // A Replica is what a router uses of a cell.Cell.
 type Replica interface {
-	TryRead(c *call.Call, hash uint64, servingTerm *cell.ServingTerm, reach cell.Reach) bool
-	Warm(r *call.Request)
+	TryRead(c *call.Call, hash uint64, servingTerm *cell.ServingTerm) bool
 	Submit(servingTerm cell.ServingTerm, r *forward.Request, now time.Duration)
 	Holds(servingTerm cell.ServingTerm) bool
 	HasCalls() bool
@@ -83,7 +82,7 @@ func (r *Router) shardOf(c *call.Call) *Shard { return r.shards[r.cluster.ShardO
 func (r *Router) TryRead(c *call.Call) bool {
 	s := r.shardOf(c)
 	s.raiseToFloor(c)
-	return s.tryRead(c, nil, cell.OnDisk)
+	return s.tryRead(c, nil)
 }
 
 // Prepare does the part of submitting a call that need not be on its shard's
@@ -93,9 +92,6 @@ func (r *Router) Prepare(c *call.Call) *forward.Request {
 	request.Arrived = s.env.Now()
 	request.Deadline = request.Arrived - c.Waited + call.Timeout - replyMargin
 	r.busy.add(c.Stream, request.Hash, 1)
-	if replica := s.env.Replica(); replica != nil {
-		replica.Warm(&c.Request)
-	}
 	return request
 }
 

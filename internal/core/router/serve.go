@@ -4,7 +4,6 @@ import (
 	"github.com/homestead-db/homestead/internal/base/partition"
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/core/call"
-	"github.com/homestead-db/homestead/internal/core/cell"
 	"github.com/homestead-db/homestead/internal/core/forward"
 )
 
@@ -18,7 +17,7 @@ const clockEvery = 16
 // reuses. Otherwise the message must go on to Receive.
 func (r *Router) Intercept(shard topology.Shard, m *Dispatch, outcome *Outcome) (answered bool) {
 	s, c := r.shards[shard], &m.Call
-	if c.Reply = outcome.Result.Reply[:0]; !m.Incidental && r.shardOf(c) == s && s.tryRead(c, &m.ServingTerm, cell.InMemory) {
+	if c.Reply = outcome.Result.Reply[:0]; !m.Incidental && r.shardOf(c) == s && s.tryRead(c, &m.ServingTerm) {
 		*outcome = Outcome{Number: m.Number, Result: c.Result}
 		if m.Number%clockEvery == 0 {
 			outcome.Clock = s.env.Now()

@@ -38,13 +38,13 @@ func (s *Shard) raiseToFloor(c *call.Call) {
 	}
 }
 
-func (s *Shard) tryRead(c *call.Call, servingTerm *cell.ServingTerm, reach cell.Reach) bool {
+func (s *Shard) tryRead(c *call.Call, servingTerm *cell.ServingTerm) bool {
 	replica := s.env.Replica()
 	if replica == nil || !c.Kind.Local() {
 		return false
 	}
 	hash := partition.Hash(c.Partition)
-	return !s.busy.has(c.Stream, hash) && replica.TryRead(c, hash, servingTerm, reach)
+	return !s.busy.has(c.Stream, hash) && replica.TryRead(c, hash, servingTerm)
 }
 
 func (s *Shard) route(orders bool) *route {

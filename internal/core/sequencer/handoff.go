@@ -72,23 +72,25 @@ func (s *Sequencer) Visit(reader topology.Region, name []byte) {
 	}
 	why := s.Policy.Visit(partition.Hash(name), reader, s.Env.Now())
 	if why != mobility.Stay && lane.ID(reader) != s.Lane {
-		s.sendAway(name, reader, why, 0)
+		s.sendAway(name, reader, why, nil)
 	}
 }
 
 // sendAway hands a partition off, in a transaction of its own.
-func (s *Sequencer) sendAway(name []byte, to topology.Region, why mobility.Reason, a attempt) {
+func (s *Sequencer) sendAway(name []byte, to topology.Region, why mobility.Reason, reads *store.ReadSet) {
 	tx, hash := &s.tx, partition.Hash(name)
 	if !s.Regions.Welcomes(to) || !s.Local.HasRoom(s.Lane, hash) {
 		return
 	}
-	s.pending.Begin(tx, partition.Slot(name))
-	a.limit(tx)
+	s.begin(partition.Slot(name), reads)
 	if header := s.header(name, hash); tx.Err() == nil && header.Lane == s.Lane && !header.Pinned {
 		s.handOff(name, header, to, why)
 		s.commit(&header)
 	}
-	if s.endedCold() && a < lastAttempt {
-		s.Env.Fetch(tx.Misses(), func() { s.sendAway(name, to, why, a+1) })
+	if !s.endedCold() {
+		return
+	}
+	if reads = tx.ReadSet(); !reads.Failed() {
+		s.Env.Fetch(reads, func() { s.sendAway(name, to, why, reads) })
 	}
 }

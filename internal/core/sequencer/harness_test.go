@@ -85,7 +85,7 @@ func (r *rig) ProgramEnv(q *call.Request, _ time.Duration) command.Env {
 	return command.Env{Partition: q.Partition, Seed: r.draws, NowMillis: 1_800_000_000_000, Undated: r.undated}
 }
 
-func (r *rig) Fetch(store.Misses, func()) string { return "all is in memory" }
+func (r *rig) Fetch(*store.ReadSet, func()) string { return "all is in memory" }
 
 func (r *rig) Pending(_ lane.ID, id call.ID) *call.Request { return r.local[id.Number] }
 func (r *rig) Declined(lane.ID, call.ID)                   { r.results = append(r.results, "declined") }

@@ -73,12 +73,11 @@ func (s *Sequencer) prepare(q *queue, t *task, now time.Duration) (waits bool) {
 		s.Logger.Debug("parking a call that overtook its handoff")
 	case needsLoad:
 		s.Logger.Debug("parking a call until its data is loaded")
-		misses := s.tx.Misses()
-		if t.attempts = t.attempts.next(misses); t.attempts.hopeless() {
+		if t.reads = s.tx.ReadSet(); t.reads.Failed() {
 			s.reject(t, call.DataDamaged, now)
 			return false
 		}
-		cause := s.Env.Fetch(misses, func() {
+		cause := s.Env.Fetch(t.reads, func() {
 			if q.loading = false; s.parked.queues[q.hash] == q {
 				s.parked.waiting.Ready(&q.waiter)
 			}

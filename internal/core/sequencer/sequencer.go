@@ -73,7 +73,7 @@ type Env interface {
 	ProgramEnv(r *call.Request, now time.Duration) command.Env
 	// Fetch loads a transaction's misses and then calls done, unless it returns a cause
 	// for refusing the call.
-	Fetch(misses store.Misses, done func()) (cause string)
+	Fetch(reads *store.ReadSet, done func()) (cause string)
 	// Fail stops the node, and does not return.
 	Fail(err error)
 }

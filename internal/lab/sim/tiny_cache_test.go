@@ -5,8 +5,8 @@ import (
 	"testing"
 )
 
-// With 512 bytes of cache, two partitions' writes evict each other's loads, so
-// each takes all eight attempts. The leader's disk is slow, but not enough to hand over.
+// With 512 bytes of cache, two partitions' writes evict each other's loads, and
+// must get on without them. The leader's disk is slow, but not enough to hand over.
 func TestSlowDiskAndNextToNoCache(t *testing.T) {
 	t.Parallel()
 	l := referenceLayout()

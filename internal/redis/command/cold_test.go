@@ -23,13 +23,12 @@ func TestProgramsSurviveDataThatIsPartlyInMemory(t *testing.T) {
 		"set k%d x ex 100", "copy t v replace", "rename v w", "del w u",
 		"setrange text %d0 x", "append text m%d", "getrange text %d %d0",
 	}
-	warm, cold, random := newHome(t), newHome(t), rand.New(rand.NewPCG(1, 2))
+	warm, cold, random := newHome(t), newHomeIn(t, store.NewMemoryWithCache(1)), rand.New(rand.NewPCG(1, 2))
 	for _, h := range []*home{warm, cold} {
 		for _, fill := range [][2]string{{"hset", "h"}, {"sadd", "s"}, {"rpush", "l"}, {"zadd", "z"}} {
 			h.fill(fill[0], fill[1], members)
 		}
 	}
-	cold.shard.SetWarm(false) // so that each checkpoint empties its cache
 	coldRuns := 0
 	for range 3000 {
 		format := commands[random.IntN(len(commands))]
@@ -41,19 +40,27 @@ func TestProgramsSurviveDataThatIsPartlyInMemory(t *testing.T) {
 				t.Fatal(err)
 			}
 		}
-		for range store.LoadRounds {
+		var fromLoads []byte
+		for reads := (*store.ReadSet)(nil); !reads.Stalled(); coldRuns++ {
 			cold.pending.Begin(&cold.tx, cold.slot)
+			cold.tx.Use(reads)
 			cold.tx.StayInMemory()
-			cold.runner.Run(p, &cold.tx, cold.env, nil)
-			if errors.Is(cold.tx.End(), store.ErrCold) {
-				coldRuns++
+			env := cold.env
+			env.Seed++ // as for the run that counts
+			reply, _ := cold.runner.Run(p, &cold.tx, env, nil)
+			if !errors.Is(cold.tx.End(), store.ErrCold) {
+				fromLoads = reply
+				break
 			}
-			if err := cold.tx.Misses().Load(); err != nil {
+			reads = cold.tx.ReadSet()
+			if err := reads.Load(); err != nil {
 				t.Fatal(err)
 			}
 		}
 		if want, got := warm.write(p), cold.write(p); !bytes.Equal(got, want) || !bytes.Equal(cold.effects, warm.effects) {
 			t.Fatalf("%s: got %.100q, want %.100q", text, got, want)
+		} else if fromLoads != nil && !bytes.Equal(fromLoads, want) {
+			t.Fatalf("%s: got %.100q from its loads, want %.100q", text, fromLoads, want)
 		}
 	}
 	if coldRuns < 1000 {

@@ -28,8 +28,10 @@ type home struct {
 	effects, reply []byte
 }
 
-func newHome(tb testing.TB) *home {
-	shard, _, err := store.NewMemory().Shard(allSlots)
+func newHome(tb testing.TB) *home { return newHomeIn(tb, store.NewMemory()) }
+
+func newHomeIn(tb testing.TB, s *store.Store) *home {
+	shard, _, err := s.Shard(allSlots)
 	if err != nil {
 		tb.Fatal(err)
 	}

@@ -245,9 +245,6 @@ func FuzzProgram(f *testing.F) {
 			return
 		}
 		h := seedHome(t)
-		h.shard.Begin(&h.tx, h.slot)
-		h.runner.Warm(&p, &h.tx, h.env.Partition)
-		_ = h.tx.End() // memory does not fail
 		h.read(&p)
 		if reply := h.write(&p); p.Mode <= Atomic {
 			h.parse(reply)

@@ -18,7 +18,6 @@ func (sh *Shard) Spare() *Shard { return sh.spare }
 // durable with its next checkpoint.
 func (sh *Shard) Switch() *Shard {
 	sh.spare.warm.Store(sh.warm.Swap(false))
-	sh.spare.standby.Store(sh.standby.Swap(uint32(Off)))
 	sh.spare.damage.Store(nil) // which a reader of its earlier data may have met
 	sh.Erase()
 	return sh.spare

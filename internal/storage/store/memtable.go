@@ -21,6 +21,12 @@ func newChunk(need, heldBytes int) []byte {
 	return slices.Grow([]byte(nil), min(max(2*need, heldBytes/4), maxChunkBytes))
 }
 
+// newCleanChunk is newChunk for the cache, where what is left over stays unused for longer.
+func newCleanChunk(need, heldBytes int) []byte {
+	const minBytes = 256
+	return slices.Grow([]byte(nil), min(max(need, minBytes, heldBytes/8), maxChunkBytes))
+}
+
 // A memtable is what one slot was told to write between two checkpoints: an
 // append-only log of records in pointer-free chunks. Written bytes never
 // change, so a copy of the struct is a snapshot of the log.
@@ -48,6 +54,10 @@ type sortedSpace struct {
 
 // A position is a place in a memtable's log.
 type position struct{ chunk, offset int }
+
+func (p position) before(other position) bool {
+	return p.chunk < other.chunk || p.chunk == other.chunk && p.offset < other.offset
+}
 
 func (m *memtable) empty() bool { return m.tail == nil }
 

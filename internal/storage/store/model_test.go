@@ -2,8 +2,10 @@ package store
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"maps"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -61,14 +63,14 @@ var modelSlots = topology.SlotRange{First: 255, End: 259}
 func TestShardAgreesWithAMap(t *testing.T) {
 	const steps = 1500
 	for seed := range uint64(24) {
-		limitBytes := []int64{1, 16 << 10, 64 << 20}[seed%3]
+		limitBytes := []int64{1, 16 << 10, 128 << 10, 64 << 20}[seed%4]
 		t.Run(fmt.Sprint("memory/", seed), func(t *testing.T) {
 			t.Parallel()
 			s := NewMemory()
 			s.budget.limitBytes = limitBytes
 			runModel(t, seed, steps, s, (*Store).Reopen)
 		})
-		if seed >= 6 {
+		if seed >= 8 {
 			continue
 		}
 		t.Run(fmt.Sprint("pebble/", seed), func(t *testing.T) {
@@ -116,7 +118,22 @@ func runModel(t *testing.T, seed uint64, steps int, s *Store, crash func(*Store)
 		}
 	}
 	m.checkSnapshots()
+	m.checkBudget()
 	check(m.store.Close())
+}
+
+// checkBudget expects all memory back once the shard is erased.
+func (m *model) checkBudget() {
+	b := &m.store.budget
+	m.shard.blank = false
+	m.shard.Erase()
+	b.limitBytes = 0
+	b.trim(math.MaxInt)
+	for c := range classes {
+		if dead := b.pools[c].deadBytes.Load(); dead != 0 || m.store.Stats() != (Stats{}) {
+			m.t.Fatalf("an empty store counts %d dead bytes in class %d, and %+v", dead, c, m.store.Stats())
+		}
+	}
 }
 
 func (m *model) open(s *Store) {
@@ -173,6 +190,14 @@ func (m *model) write() {
 		for range count {
 			space := m.space()
 			key := m.key(space)
+			if other := Records + History - space; (space == Records || space == History) && m.random.IntN(2) == 0 {
+				key = m.userKey()
+				if _, there := state[contentKey(slot, other, key)]; there {
+					tx.Delete(other, key)
+					delete(state, contentKey(slot, other, key))
+					touched[contentKey(slot, other, key)] = true
+				}
+			}
 			touched[contentKey(slot, space, key)] = true
 			if m.random.IntN(4) == 0 {
 				tx.Delete(space, key)
@@ -259,40 +284,76 @@ func (m *model) read() {
 		state = m.applied
 	}
 	m.shard.Begin(&m.tx, slot)
+	if m.random.IntN(4) == 0 {
+		m.tx.Detach()
+	}
 	m.checkReads(slot, state)
-	if m.tx.detached {
-		m.apply()
-		m.advanceCheckpoint()
-		m.advanceCheckpoint()
-		m.checkReads(slot, state)
+	for range 3 {
+		if m.tx.detached {
+			m.apply()
+			m.checkReads(slot, state)
+			m.advanceCheckpoint()
+		}
 	}
 	check(m.tx.End())
 }
 
-// loadAhead loads some misses, which may be out of date by then.
+// loadAhead reads as a request that must not wait does. Its loads may be out of date by the
+// time that it runs again.
 func (m *model) loadAhead(slot topology.Slot) {
-	m.shard.Begin(&m.tx, slot)
-	m.tx.StayInMemory()
-	for range 6 {
-		space := m.space()
-		m.tx.Get(space, m.key(space))
+	seed := m.random.Uint64()
+	for rs := (*ReadSet)(nil); !rs.Stalled(); {
+		m.shard.Begin(&m.tx, slot)
+		m.tx.Use(rs)
+		m.tx.StayInMemory()
+		random := m.random
+		m.random = rand.New(rand.NewPCG(seed, 0)) // for the same keys each time
+		for range 1 + m.random.IntN(2*fewNames) {
+			space := m.space()
+			m.checkGet(slot, m.applied, space, m.key(space))
+			m.checkFind(slot, m.applied)
+		}
+		if m.random = random; m.tx.End() == nil {
+			return
+		}
+		rs = m.tx.ReadSet()
+		m.meanwhile()
+		check(rs.Load())
+		m.meanwhile()
 	}
-	if err := m.tx.End(); (err == nil) != m.tx.Misses().Empty() {
-		m.t.Fatalf("ended in %v with %d misses", err, len(m.tx.missed))
+}
+
+func (m *model) meanwhile() {
+	switch m.random.IntN(10) {
+	case 0:
+		check(m.shard.Preload())
+	case 1, 2:
+		m.apply()
+	case 3, 4:
+		m.advanceCheckpoint()
 	}
-	misses := m.tx.Misses()
-	if m.random.IntN(20) == 0 {
-		check(m.shard.fillSlot(m.shard.slot(slot)))
+}
+
+// userKey is in only one tier at a time, unlike the rest. It is one of a few groups'.
+func (m *model) userKey() []byte {
+	return fmt.Appendf(nil, "u%d%s%d", m.random.IntN(3), []string{"{tag}", ""}[m.random.IntN(2)], m.random.IntN(12))
+}
+
+func (m *model) checkFind(slot topology.Slot, state content) {
+	key := m.userKey()
+	value, space, found := m.tx.Find(key)
+	_, hot := state[contentKey(slot, Records, key)]
+	_, old := state[contentKey(slot, History, key)]
+	if want, ok := state[contentKey(slot, space, key)]; m.tx.Err() == nil && (found != (hot || old) || found != ok || string(value) != want) {
+		m.t.Fatalf("Find(%q) = %.20q, %d, %v; want %.20q", key, value, space, found, want)
 	}
-	m.apply()
-	m.advanceCheckpoint()
-	check(misses.Load())
 }
 
 func (m *model) checkReads(slot topology.Slot, state content) {
 	for range 6 {
 		space := m.space()
 		m.checkGet(slot, state, space, m.key(space))
+		m.checkFind(slot, state)
 	}
 	if m.random.IntN(3) == 0 {
 		m.checkScan(slot, state)
@@ -301,7 +362,7 @@ func (m *model) checkReads(slot topology.Slot, state content) {
 
 func (m *model) checkGet(slot topology.Slot, state content, space Space, key []byte) {
 	want, wantOK := state[contentKey(slot, space, key)]
-	if got, ok := m.tx.Get(space, key); ok != wantOK || string(got) != want {
+	if got, ok := m.tx.Get(space, key); !errors.Is(m.tx.Err(), ErrCold) && (ok != wantOK || string(got) != want) {
 		m.t.Fatalf("Get(%d, %q) = %.20q, %v; want %.20q, %v", space, key, got, ok, want, wantOK)
 	}
 }

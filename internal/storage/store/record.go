@@ -63,6 +63,10 @@ func appendRecord(buf []byte, op operation, space Space, key, value []byte) []by
 	return append(append(buf, key...), value...)
 }
 
+func newRecord(op operation, space Space, key, value []byte) record {
+	return appendRecord(make([]byte, 0, recordBytes(key, value)), op, space, key, value)
+}
+
 // layout returns the offsets of the name, the value and the end of the
 // well-formed record at the start of r.
 func (r record) layout() (name, value, end int) {
@@ -86,9 +90,19 @@ func (r record) name() []byte {
 
 func (r record) space() Space { return Space(r.name()[0]) }
 
+func (r record) key() []byte { return r.name()[1:] }
+
 func (r record) value() []byte {
 	_, value, end := r.layout()
 	return r[value:end:end]
+}
+
+// stored returns the value of a record that is a put. The record may be nil.
+func (r record) stored() (value []byte, ok bool) {
+	if r == nil || r.operation() != opPut {
+		return nil, false
+	}
+	return r.value(), true
 }
 
 func (r record) is(space Space, key []byte) bool {

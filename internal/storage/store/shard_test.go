@@ -113,7 +113,8 @@ func (b *slowBase) get(key []byte, found func(value []byte)) error {
 
 func TestReadingTheDiskNeitherHoldsUpApplyNorCachesAnOldValue(t *testing.T) {
 	s := NewMemory()
-	sh := openShard(s, testSlots) // which is cold, so each checkpoint empties its cache
+	s.budget.limitBytes = 0 // so each checkpoint empties the cache
+	sh := openShard(s, testSlots)
 	put := func(value string) {
 		check(sh.Apply(appendPut(nil, testSlots.First, Records, []byte("key"), []byte(value))))
 		check(sh.Freeze(nil).Write())
@@ -154,8 +155,7 @@ func TestDataThatFitsStaysInMemory(t *testing.T) {
 	s := NewMemory()
 	filledShard(s, members)
 	sh := openShard(s.Reopen(), testSlots)
-	sh.SetStandby(Imminent)
-	check(sh.Fill())
+	check(sh.Preload())
 	for range 100 { // several times the limit, all of it replaced
 		for range 100 {
 			check(sh.Apply(appendPut(nil, testSlots.First, Records, []byte("cart"), make([]byte, 100))))
@@ -175,11 +175,11 @@ func TestDataThatFitsStaysInMemory(t *testing.T) {
 	}
 }
 
-func TestFillingWhatIsInMemoryReadsNothing(t *testing.T) {
+func TestPreloadingWhatIsInMemoryReadsNothing(t *testing.T) {
 	s := NewMemory()
 	sh := filledShard(s, 10)
 	s.base = unreadableBase{s.base}
-	if err := sh.Fill(); err != nil {
+	if err := sh.Preload(); err != nil {
 		t.Fatal(err)
 	}
 }
@@ -189,8 +189,8 @@ type unreadableBase struct{ base }
 func (b unreadableBase) pin(span) (pinned, error)       { return b, nil }
 func (b unreadableBase) iterate(span) (iterator, error) { return nil, errors.New("the base was read") }
 
-func TestColdShardKeepsNothing(t *testing.T) {
-	s := NewMemory()
+func TestAFollowerWithoutRoomKeepsNothing(t *testing.T) {
+	s := NewMemoryWithCache(1)
 	sh := openShard(s, testSlots)
 	putMany(sh, content{}, "a")
 	if sh.DirtyBytes() == 0 || s.Stats().DirtyBytes < sh.DirtyBytes()/2 {

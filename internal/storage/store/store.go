@@ -30,12 +30,12 @@ import (
 
 // A Store is the state of all the shards that a node hosts.
 type Store struct {
-	base    base
-	budget  budget
-	filling sync.Mutex // one shard at a time leaves the disk to the log
-	hurried atomic.Bool
-	thrifty atomic.Bool
-	aside   atomic.Pointer[func() error] // deletes the store that was set aside
+	base       base
+	budget     budget
+	preloading sync.Mutex // one shard at a time leaves the disk to the log
+	hurried    atomic.Bool
+	thrifty    atomic.Bool
+	aside      atomic.Pointer[func() error] // deletes the store that was set aside
 
 	mu     sync.Mutex
 	shards []*Shard
@@ -139,5 +139,5 @@ type Stats struct {
 
 // Stats may be called from any goroutine.
 func (s *Store) Stats() Stats {
-	return Stats{DirtyBytes: s.budget.dirtyBytes.Load(), CachedBytes: s.budget.cleanBytes.Load()}
+	return Stats{DirtyBytes: s.budget.dirtyBytes.Load(), CachedBytes: s.budget.cleanBytes()}
 }
