@@ -16,6 +16,8 @@ type world struct{ *node }
 
 func (w world) Random() uint64 { return rand.Uint64() }
 
+func (w world) Parallel(n int, f func(int)) { w.loop.crew.Parallel(n, f) }
+
 func (w world) Send(to topology.NodeID, class transport.Class, frame []byte) {
 	w.transport.Send(to, class, frame)
 }

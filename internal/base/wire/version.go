@@ -46,6 +46,9 @@ func (c *Codec) Version() Version {
 // that it lacks is left out when encoding, and left alone when decoding.
 func (c *Codec) Since(v Version) bool { return c.Version() >= v }
 
+// StampBytes is the size of a stamp.
+const StampBytes = 2
+
 // Stamp codes the version, which then holds for all that follows. It comes first
 // in whatever is stored or passed on as bytes, and never in a nested value.
 //

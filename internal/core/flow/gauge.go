@@ -9,6 +9,8 @@ package flow
 // believed once a probe of twice the size has done no better.
 
 import (
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/homestead-db/homestead/internal/base/topology"
@@ -89,9 +91,10 @@ const (
 
 // Gauges measure one node's links to others.
 type Gauges struct {
+	mu           sync.Mutex // as a node's cells run side by side
 	env          GaugeEnv
 	links        map[topology.NodeID]*gauge
-	measurements uint64
+	measurements atomic.Uint64
 }
 
 // NewGauges returns gauges that know nothing yet.
@@ -121,6 +124,8 @@ type probe struct {
 // Judge says whether any of the routes can carry a load within a time, not counting
 // latency. It does not change its mind for being asked again, as it must be after NotYet.
 func (g *Gauges) Judge(routes []Route, bytes int, within time.Duration) Verdict {
+	g.mu.Lock()
+	defer g.mu.Unlock()
 	if within <= 0 {
 		return TooSlow
 	}
@@ -143,10 +148,12 @@ func (g *Gauges) Judge(routes []Route, bytes int, within time.Duration) Verdict 
 }
 
 // Measurements counts the probes that have been echoed, each of which may change a verdict.
-func (g *Gauges) Measurements() uint64 { return g.measurements }
+func (g *Gauges) Measurements() uint64 { return g.measurements.Load() }
 
 // Load notes that a load is being sent by all of the routes.
 func (g *Gauges) Load(routes []Route, bytes int) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
 	now := g.env.Now()
 	for _, r := range routes {
 		if k := g.gauge(r.To, now); k.rate > 0 {
@@ -218,6 +225,8 @@ func (g *Gauges) measure(r Route, loadBytes int, now time.Duration) {
 
 // Hear takes an echo and the time at which it arrived, even if it has been given up on.
 func (g *Gauges) Hear(from topology.NodeID, m *Echo, at time.Duration) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
 	k := g.links[from]
 	if k == nil || m.Nonce != k.probe.nonce || k.probe.bytes == 0 {
 		return
@@ -228,7 +237,7 @@ func (g *Gauges) Hear(from topology.NodeID, m *Echo, at time.Duration) {
 		return
 	}
 	rate := float64(p.bytes) / max(at-p.sentAt-p.trip, resolution).Seconds()
-	g.measurements++
+	g.measurements.Add(1)
 	k.rate, k.sampleBytes, k.measuredAt = max(rate, p.toBeat), p.bytes, at
 	k.settled, k.probe = rate < 1.5*p.toBeat, probe{}
 }

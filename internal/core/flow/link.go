@@ -2,6 +2,8 @@ package flow
 
 import (
 	"slices"
+	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -35,52 +37,72 @@ type Link struct {
 	// Copies and Fetches are the windows for each.
 	Copies, Fetches Window
 
-	fetchBytes        int // the most for one
+	fetchBytes int // the most for one
+
+	mu                sync.Mutex // as a node's cells run side by side, except in their ticks
 	copying, fetching claims
 	wantedUntil       time.Duration
 	granted           bool // by the steward
 }
 
 // A Claim is a cell's share of a link. It lapses if its cell forgets it.
-type Claim struct{ until time.Duration }
+type Claim struct{ term *claim }
+
+// A claim is the part of a Claim that other cells see.
+type claim struct{ until atomic.Int64 }
 
 // Release gives the share up.
-func (c *Claim) Release() { *c = Claim{} }
+func (c *Claim) Release() {
+	if c.term != nil {
+		c.term.until.Store(0)
+	}
+}
 
 // claims are in the order in which they were made.
-type claims []*Claim
+type claims []*claim
 
 func (cs *claims) live(now time.Duration) claims {
-	*cs = slices.DeleteFunc(*cs, func(c *Claim) bool { return now >= c.until })
+	*cs = slices.DeleteFunc(*cs, func(c *claim) bool { return int64(now) >= c.until.Load() })
 	return *cs
 }
 
 func (cs *claims) renew(c *Claim, until, now time.Duration) {
-	if !slices.Contains(cs.live(now), c) {
-		*cs = append(*cs, c)
+	if c.term == nil {
+		c.term = new(claim)
 	}
-	c.until = until
+	if !slices.Contains(cs.live(now), c.term) {
+		*cs = append(*cs, c.term)
+	}
+	c.term.until.Store(int64(until))
 }
 
 // MayCopy asks for the turn to begin a copy, and reports whether it has come.
 func (l *Link) MayCopy(now time.Duration) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
 	l.wantedUntil = now + wantTime
 	return l.granted && len(l.copying.live(now)) == 0
 }
 
 // Copy keeps other copies from beginning, for as long as it is called at every tick.
-func (l *Link) Copy(c *Claim, now time.Duration) { l.copying.renew(c, now+claimTime, now) }
+func (l *Link) Copy(c *Claim, now time.Duration) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.copying.renew(c, now+claimTime, now)
+}
 
 // Fetch queues for a share of the window of fetches, and returns its size. That lasts until
 // the claim is released or the timeout has passed. If there are too many lanes for each to
 // have one it may return zero, and the caller keeps its place by calling at every tick.
 func (l *Link) Fetch(c *Claim, timeout, now time.Duration) (bytes int) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
 	l.fetching.renew(c, now+wantTime, now)
 	window := l.Fetches.Bytes(now)
 	share := min(max(window/len(l.fetching), minBytes), l.fetchBytes)
-	if slices.Index(l.fetching, c)*share >= window {
+	if slices.Index(l.fetching, c.term)*share >= window {
 		return 0
 	}
-	c.until = now + timeout
+	c.term.until.Store(int64(now + timeout))
 	return share
 }

@@ -8,7 +8,10 @@
 // clock of its own.
 package flow
 
-import "time"
+import (
+	"sync"
+	"time"
+)
 
 const (
 	// minBytes is the smallest window, and the smallest piece worth a message.
@@ -32,6 +35,8 @@ const (
 type Window struct {
 	target                 time.Duration
 	initialBytes, maxBytes int
+
+	mu sync.Mutex // as a node's cells run side by side
 	estimate
 }
 
@@ -61,6 +66,12 @@ func (w *Window) idle(now time.Duration) bool { return w.bytes == 0 || now-w.hea
 
 // Bytes returns the size of the window.
 func (w *Window) Bytes(now time.Duration) int {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.size(now)
+}
+
+func (w *Window) size(now time.Duration) int {
 	if w.idle(now) {
 		return w.initialBytes
 	}
@@ -72,20 +83,32 @@ func (w *Window) MaxBytes() int { return w.maxBytes }
 
 // PieceBytes returns how much to send at a time: so little that it is no queue itself.
 func (w *Window) PieceBytes(now time.Duration) int {
-	return max(minBytes, int(int64(w.Bytes(now))*int64(w.target)/int64(w.base()+w.target)/4))
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return max(minBytes, int(int64(w.size(now))*int64(w.target)/int64(w.base()+w.target)/4))
 }
 
 // Spare reports whether the link has room that the window's user cannot fill.
-func (w *Window) Spare(now time.Duration) bool { return w.spare && now-w.heardAt < time.Second }
+func (w *Window) Spare(now time.Duration) bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.spare && now-w.heardAt < time.Second
+}
 
 // Full reports whether the link has lately had a queue.
-func (w *Window) Full(now time.Duration) bool { return w.lateAt != 0 && now-w.lateAt < basePeriod }
+func (w *Window) Full(now time.Duration) bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.lateAt != 0 && now-w.lateAt < basePeriod
+}
 
 func (w *Window) base() time.Duration { return min(w.shortest[0], w.shortest[1]) }
 
 // Observe notes an answer that was asked for at some time. Filled says that more
 // would have been asked for, but for the window.
 func (w *Window) Observe(askedAt time.Duration, filled bool, now time.Duration) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
 	trip := max(now-askedAt, time.Microsecond)
 	if w.idle(now) {
 		w.estimate = estimate{bytes: w.initialBytes, shortest: [2]time.Duration{trip, trip}, periodEnd: now + basePeriod}
@@ -130,6 +153,8 @@ func (w *Window) endRound(queued bool, now time.Duration) {
 
 // Overdue notes that what was asked for at some time has not come.
 func (w *Window) Overdue(askedAt, now time.Duration) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
 	if !w.idle(now) && askedAt >= w.changedAt {
 		w.queued = true
 		w.resize(w.bytes/2, now)

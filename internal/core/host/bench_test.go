@@ -26,7 +26,7 @@ func BenchmarkFrame(b *testing.B) {
 		for range 8 {
 			h.outbox.add(1, transport.Calls, 0, m)
 		}
-		h.outbox.flush(nil)
+		h.outbox.flush()
 	}
 	encode()
 	b.Run("encode", func(b *testing.B) {

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/homestead-db/homestead/internal/base/topology"
-	"github.com/homestead-db/homestead/internal/base/wire"
 	"github.com/homestead-db/homestead/internal/core/cell"
 	"github.com/homestead-db/homestead/internal/core/flow"
 	"github.com/homestead-db/homestead/internal/core/lane"
@@ -23,16 +22,12 @@ type convoy struct {
 	series cell.Series
 }
 
-// post sends one of a cell's messages in the class that suits it.
-func (o *outbox) post(to topology.NodeID, shard topology.Shard, message wire.Value) {
-	class := transport.Writes
-	switch series, freight := cell.Classify(message); {
-	case series == cell.Vital:
-		class = transport.Control
-	case series == cell.Loose && freight, series != cell.Loose && o.inConvoy(convoy{to, shard, series}, freight):
-		class = transport.Freight
+// isFreight reports whether a message must leave the class of Writes.
+func (o *outbox) isFreight(shard topology.Shard, m drafted) bool {
+	if m.series == cell.Loose {
+		return m.large
 	}
-	o.add(to, class, shard, message)
+	return o.inConvoy(convoy{m.node, shard, m.series}, m.large)
 }
 
 func (o *outbox) inConvoy(c convoy, freight bool) bool {
@@ -59,20 +54,21 @@ func (o *outbox) inConvoy(c convoy, freight bool) bool {
 func (h *Host) clockProbe(e *Event) {
 	switch m := e.message.(type) {
 	case *flow.Probe:
-		f, echo := frame{address: address{e.from, transport.Control}}, wire.Value(m.Answer())
-		h.outbox.put(&f, &e.shard, &echo)
-		h.outbox.send(&f)
+		h.outbox.sendNow(address{e.from, transport.Control}, m.Answer())
 		*e = Task(func() {})
 	case *flow.Echo:
 		from, at := e.from, h.env.Now()
-		*e = Task(func() { h.outbox.gauges.Hear(from, m, at) })
+		*e = Task(func() {
+			h.gauges.Hear(from, m, at)
+			h.stirAll()
+		})
 	}
 }
 
 // gaugeEnv presents a host to its gauges.
 type gaugeEnv struct {
 	Env
-	outbox *outbox
+	host *Host
 }
 
 func (e gaugeEnv) Send(to topology.NodeID, probe *flow.Probe) {
@@ -80,5 +76,5 @@ func (e gaugeEnv) Send(to topology.NodeID, probe *flow.Probe) {
 	if len(probe.Padding) > 0 {
 		class = transport.Freight
 	}
-	e.outbox.add(to, class, 0, probe)
+	e.host.outbox.sendNow(address{to, class}, probe)
 }

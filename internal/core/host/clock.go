@@ -21,7 +21,7 @@ func (h *Host) watchClock() {
 		for _, c := range h.cells {
 			c.VoidLeases()
 		}
-		h.tickAt, h.canvassAt = 0, 0
+		h.tickAt, h.idleTickAt, h.canvassAt = 0, 0, 0
 	}
 }
 

@@ -73,7 +73,7 @@ func (e directoryEnv) Send(to topology.NodeID, message wire.Value) {
 	}
 }
 
-func (e directoryEnv) Submit(c *call.Call) { e.host.submit(e.host.router.Prepare(c)) }
+func (e directoryEnv) Submit(c *call.Call) { e.host.Handle(e.host.Prepare(c)) }
 
 func (e directoryEnv) Replanned() {
 	for shard := range topology.Shard(len(e.host.byShard)) {

@@ -3,7 +3,6 @@ package host
 import (
 	"slices"
 	"sync"
-	"time"
 
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/base/wire"
@@ -16,9 +15,6 @@ import (
 	"github.com/homestead-db/homestead/internal/core/snapshot"
 	"github.com/homestead-db/homestead/internal/transport"
 )
-
-// frameBytes is the size at which a frame leaves without waiting for more.
-const frameBytes = 1 << 20
 
 // messages are all that nodes say to each other.
 var messages = wire.NewUnion(
@@ -68,9 +64,9 @@ const lookaheadCalls = 32
 
 // An interception is the memory for answering one frame's reads.
 type interception struct {
+	draft   draft
 	replies frame
 	outcome router.Outcome
-	message wire.Value
 	keys    [][]byte
 }
 
@@ -79,13 +75,19 @@ var interceptions = sync.Pool{New: func() any { return new(interception) }}
 // intercept answers the reads that need no waiting, and returns the other events.
 func (h *Host) intercept(from topology.NodeID, events []Event) (rest []Event) {
 	s := interceptions.Get().(*interception)
-	rest, s.message, s.replies.address = events[:0], &s.outcome, address{from, transport.Calls}
+	rest, s.replies.address = events[:0], address{from, transport.Calls}
 	for some := range slices.Chunk(events, lookaheadCalls) {
 		h.Expect(s.firstKeys(some))
 		for _, e := range some {
 			if m, ok := e.message.(*router.Dispatch); !ok || !h.router.Intercept(e.shard, m, &s.outcome) {
 				rest = append(rest, e)
-			} else if h.outbox.put(&s.replies, &e.shard, &s.message) {
+				continue
+			}
+			h.outbox.write(&s.draft, drafted{address: s.replies.address}, e.shard, &s.outcome)
+			for _, encoded := range s.draft.drain {
+				h.outbox.put(&s.replies, encoded)
+			}
+			if len(s.outcome.Result.Reply) >= frameBytes {
 				s.outcome = router.Outcome{}
 			}
 		}
@@ -106,105 +108,3 @@ func (s *interception) firstKeys(events []Event) [][]byte {
 	}
 	return s.keys
 }
-
-// outbox gathers all cells' messages into one frame for each peer and class.
-type outbox struct {
-	env    Env
-	format *wire.Format
-	reads  func(topology.NodeID, transport.Class) wire.Version // or nil
-	frames map[address]*frame
-	filled []*frame
-	local  []Event // this node's messages to itself
-
-	gauges    *flow.Gauges
-	convoys   map[convoy]time.Duration // and when each ends
-	disbandAt time.Duration            // those that have
-}
-
-type address struct {
-	node  topology.NodeID
-	class transport.Class
-}
-
-type frame struct {
-	address
-	wire.Codec
-	format wire.Version // the cluster's, when the frame was begun
-	listed bool
-}
-
-func (o *outbox) init(cfg Config, format *wire.Format) {
-	*o = outbox{env: cfg.Env, format: format, reads: cfg.PeerReads, frames: make(map[address]*frame)}
-	o.gauges, o.convoys = flow.NewGauges(gaugeEnv{cfg.Env, o}), make(map[convoy]time.Duration)
-}
-
-func (o *outbox) add(to topology.NodeID, class transport.Class, shard topology.Shard, message wire.Value) {
-	f := o.frames[address{to, class}]
-	if f == nil {
-		f = &frame{address: address{to, class}}
-		o.frames[f.address] = f
-	}
-	if !f.listed {
-		f.listed, o.filled = true, append(o.filled, f)
-	}
-	o.put(f, &shard, &message)
-}
-
-// put adds a message to a frame, and reports whether that filled and sent it. Any
-// goroutine may call it, and send, with a frame of its own.
-func (o *outbox) put(f *frame, shard *topology.Shard, message *wire.Value) (filled bool) {
-	if format := o.format.Version(); len(f.Buffer()) == 0 || format != f.format {
-		o.begin(f, format)
-	}
-	if f.Version() < f.format && !messages.Has(f.Version(), *message) {
-		return false // a gateway of the previous release does without it
-	}
-	codeMessage(&f.Codec, shard, message)
-	if filled = len(f.Buffer()) >= frameBytes; filled {
-		o.send(f)
-		f.Codec = wire.Codec{}
-	}
-	return filled
-}
-
-// begin starts a frame in the cluster's format, or in the last that its peer reads.
-func (o *outbox) begin(f *frame, format wire.Version) {
-	o.send(f)
-	version := format
-	if format > wire.Oldest && o.reads != nil {
-		version = min(format, o.reads(f.node, f.class))
-	}
-	f.format, f.Codec = format, version.Encoder(f.Buffer())
-	f.Stamp()
-}
-
-func (o *outbox) send(f *frame) {
-	if len(f.Buffer()) > 0 {
-		o.env.Send(f.node, f.class, f.Buffer())
-		f.Reset()
-	}
-}
-
-func (o *outbox) loopBack(e Event) { o.local = append(o.local, e) }
-
-// flush sends all frames. It hands this node's own messages to handle, and
-// reports whether there were any.
-func (o *outbox) flush(handle func(Event)) bool {
-	for _, f := range o.filled {
-		o.send(f)
-		f.listed = false
-	}
-	o.filled = o.filled[:0]
-	if len(o.frames) > maxIdleFrames {
-		clear(o.frames)
-	}
-	local := o.local
-	o.local = nil
-	for _, e := range local {
-		handle(e)
-	}
-	return len(local) > 0
-}
-
-// maxIdleFrames bounds the buffers kept for peers, as gateways come and go.
-const maxIdleFrames = 1024

@@ -22,13 +22,13 @@ func (f *frameSizes) Send(_ topology.NodeID, _ transport.Class, frame []byte) {
 }
 
 // The transport used to drop the frame, and other clients' replies with it.
-func TestLargestReplyFitsInAFrameThatIsNearlyFull(t *testing.T) {
+func TestLargestReplyFitsAfterAFrameThatIsNearlyFull(t *testing.T) {
 	env, out := new(frameSizes), new(outbox)
 	out.init(Config{Env: env}, new(wire.Format))
 	for _, bytes := range []int{frameBytes - 64, command.MaxReplyBytes} {
 		out.add(1, transport.Calls, 0, &router.Outcome{Result: call.Result{Reply: make([]byte, bytes)}})
 	}
-	if len(env.sent) != 1 || env.sent[0] > transport.MaxFrameBytes {
+	if len(env.sent) != 2 || env.sent[1] > transport.MaxFrameBytes {
 		t.Fatalf("sent frames of %v bytes, and the limit is %d", env.sent, transport.MaxFrameBytes)
 	}
 }

@@ -32,4 +32,4 @@ func (e cellEnv) Fitness() group.Fitness {
 	return f
 }
 
-func (e cellEnv) Scout() { e.host.health.Scout(e.Now()) }
+func (e cellEnv) Scout() { e.scouts = true }

@@ -7,13 +7,13 @@
 //
 // What the host adds to its cells is sharing. One sync of one log covers them
 // all, one frame carries all their messages to a peer, and their proposals are
-// gathered into rounds so that both happen together.
+// gathered into rounds so that both happen together. Within a turn the shards are
+// independent, so a driver may run them on as many cores.
 package host
 
 import (
 	"fmt"
 	"log/slog"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -34,14 +34,8 @@ import (
 	"github.com/homestead-db/homestead/internal/transport"
 )
 
-// A host that has nothing in hand ticks only for heartbeats.
-const (
-	tickInterval     = 10 * time.Millisecond
-	idleTickInterval = 50 * time.Millisecond
-)
-
 // Env is the world as a host sees it. Any goroutine may call its methods, except
-// for Random.
+// for Parallel.
 type Env interface {
 	clock.Env
 	// Send sends a frame, which it does not keep, as transport.Transport does.
@@ -49,6 +43,9 @@ type Env interface {
 	// Background runs work on another goroutine, and then hands done to the host
 	// as an Event.
 	Background(work, done func())
+	// Parallel calls f with each number below n, in any order and on any goroutines, and
+	// returns once they all have.
+	Parallel(n int, f func(i int))
 	// Post hands f to the host as an Event, unless the host is too busy.
 	Post(f func())
 	// Headroom says how short of room the disk is.
@@ -87,20 +84,22 @@ type Host struct {
 	format wire.Format
 
 	clock     *clock.Clock
+	shards    []shard
 	cells     []*cell.Cell
 	byShard   []atomic.Pointer[cell.Cell]
 	directory *directory.Directory
 	router    *router.Router
-	routing   []*router.Shard // those that are not idle
 	health    *health.Monitor
 	log       sharedLog
 	outbox    outbox
 	links     *flow.Links
+	gauges    *flow.Gauges
 	steward   flow.Steward
 
-	tickAt, canvassAt time.Duration
-	dueAt             time.Duration // when Advance asked to be called
-	round             round
+	turn
+	canvassAt time.Duration
+	dueAt     time.Duration // when Advance asked to be called
+	round     round
 }
 
 // New opens a host, with a replica of each cell that the node is placed in or has
@@ -110,7 +109,8 @@ func New(cfg Config) (*Host, error) {
 	h.clock = clock.New(cfg.Env, cfg.Logger)
 	h.links = flow.NewLinks(cfg.Cluster, cfg.Self.Region, cfg.Limits.ChunkBytes, cfg.Limits.BatchBytes)
 	h.openDirectory()
-	h.router = router.New(cfg.Cluster, cfg.Self, func(shard topology.Shard) router.Env { return routerEnv{h, shard} })
+	h.openShards()
+	h.gauges = flow.NewGauges(gaugeEnv{cfg.Env, h})
 	h.health = health.New(cfg.Cluster, cfg.Self.Region, healthEnv{h})
 	h.outbox.init(cfg, &h.format)
 	if cfg.Store == nil {
@@ -155,18 +155,16 @@ func (h *Host) Prepare(c *call.Call) Event { return Event{request: h.router.Prep
 // Reject refuses a prepared call instead. Any goroutine may call it.
 func (h *Host) Reject(e Event, cause string) { h.router.Reject(e.request, cause) }
 
-// Handle acts on an event. Its effects wait for Advance.
+// Handle takes an event. What is for a shard waits for Advance, as do all effects.
 func (h *Host) Handle(e Event) {
-	h.watchClock()
 	switch m := e.message.(type) {
 	case nil:
 		if e.request != nil {
-			h.submit(e.request)
+			h.shards[h.cfg.Cluster.ShardOf(e.request.Slot)].post(e)
 		} else {
+			h.watchClock()
 			e.task()
 		}
-	case *router.Dispatch, *router.Outcome, *router.Locate, *router.Inquiry, *cell.Announcement:
-		h.router.Shard(e.shard).Receive(e.from, e.message)
 	case *directory.Ping, *directory.Fetch, *directory.Record, *directory.News:
 		h.directory.Receive(e.from, e.message)
 	case *flow.TurnRequest:
@@ -174,122 +172,23 @@ func (h *Host) Handle(e Event) {
 	case *flow.TurnGrant:
 		h.links.Granted(m, h.env.Now())
 	case *clock.Query:
+		h.watchClock()
 		h.outbox.add(e.from, transport.Control, 0, h.clock.Answer(m))
 	case *clock.Answer:
+		h.watchClock()
 		h.clock.Hear(e.from, m)
 		h.noteAnswer(e.from)
 	default:
 		if m, ok := e.message.(*group.Raft); ok && len(m.Entries) > 0 {
 			h.round.heard(e.from, h.env.Now())
 		}
-		if c := h.cellFor(e.shard, e.message); c != nil {
-			c.Receive(e.from, e.message)
+		if isForRouter(e) || h.cellFor(e.shard, e.message) != nil {
+			h.shards[e.shard].post(e)
 		} else if m, ok := m.(*group.Hello); ok {
 			h.outbox.add(e.from, transport.Control, e.shard, m.Answer())
 		}
 	}
 }
-
-// Advance does the work that events and the passing of time have caused. It
-// returns when it next wants to be called, which may be at once.
-func (h *Host) Advance() (next time.Duration) {
-	h.watchClock()
-	now := h.env.Now()
-	if h.dueAt != 0 {
-		h.health.Turned(now - h.dueAt)
-	}
-	h.dueAt = max(now, h.advance(now))
-	return h.dueAt
-}
-
-func (h *Host) advance(now time.Duration) (next time.Duration) {
-	if now >= h.tickAt {
-		h.tickAt = now.Truncate(tickInterval) + tickInterval
-		h.tickClock(now)
-		if len(h.cells) > 0 {
-			h.health.Tick(now)
-		}
-		for _, c := range h.cells {
-			c.Tick()
-		}
-		h.tickDirectory(now)
-		h.tickTurns(now)
-		h.log.note(h.cells, now)
-		h.log.trim(h.cells, now)
-	}
-	more := h.advanceRoutes()
-	more = h.advanceCells() || more
-	if now >= h.proposeAt(now) {
-		h.round.propose(now)
-		for _, c := range h.cells {
-			c.Propose()
-		}
-		more = h.advanceCells() || more
-	}
-	// Frames go first: the neighbours' rounds are waiting for them.
-	more = h.outbox.flush(h.Handle) || more
-	if now >= h.round.syncAt() {
-		h.round.synced = true
-		h.log.sync()
-	}
-
-	if more {
-		return now
-	}
-	next = h.proposeAt(now)
-	switch {
-	case !h.round.synced:
-		next = h.round.syncAt()
-	case h.Gathering():
-		next = min(next, h.round.began+roundInterval) // which is soon enough for a tick too
-	case h.idle(now):
-		next = now.Truncate(idleTickInterval) + idleTickInterval
-	default:
-		next = min(next, h.tickAt)
-	}
-	return next
-}
-
-func (h *Host) submit(r *forward.Request) {
-	s := h.router.Shard(h.cfg.Cluster.ShardOf(r.Slot))
-	if s.Idle() && !slices.Contains(h.routing, s) {
-		h.routing = append(h.routing, s)
-	}
-	s.Submit(r)
-}
-
-func (h *Host) advanceRoutes() (more bool) {
-	for _, s := range h.routing {
-		more = s.Advance() || more
-	}
-	h.routing = slices.DeleteFunc(h.routing, (*router.Shard).Idle)
-	return more
-}
-
-func (h *Host) advanceCells() (more bool) {
-	for _, c := range h.cells {
-		more = c.Advance() || more
-	}
-	return more
-}
-
-func (h *Host) idle(now time.Duration) bool {
-	busy := func(c *cell.Cell) bool { return !c.Idle() }
-	return now-h.round.began > idleTickInterval && len(h.routing) == 0 && !slices.ContainsFunc(h.cells, busy)
-}
-
-// proposeAt returns when the cells' gathered records are next to be proposed.
-func (h *Host) proposeAt(now time.Duration) time.Duration {
-	urgency := cell.None
-	for _, c := range h.cells {
-		urgency = max(urgency, c.Urgency())
-	}
-	return h.round.proposeAt(urgency, now)
-}
-
-// Gathering reports whether a write submitted now would wait for the next call
-// of Advance anyway, and so need not cause one.
-func (h *Host) Gathering() bool { return h.env.Now() < h.round.began+roundInterval }
 
 // Router returns the host's router, for its counters and what it can reach.
 func (h *Host) Router() *router.Router { return h.router }

@@ -1,0 +1,107 @@
+package host
+
+import (
+	"time"
+
+	"github.com/homestead-db/homestead/internal/base/topology"
+	"github.com/homestead-db/homestead/internal/base/wire"
+	"github.com/homestead-db/homestead/internal/core/call"
+	"github.com/homestead-db/homestead/internal/core/cell"
+	"github.com/homestead-db/homestead/internal/core/flow"
+	"github.com/homestead-db/homestead/internal/core/group"
+	"github.com/homestead-db/homestead/internal/core/router"
+	"github.com/homestead-db/homestead/internal/transport"
+)
+
+// send is for a shard that is running. Outside a turn, it also causes a run.
+func (s *shard) send(m drafted, message wire.Value) {
+	s.host.outbox.write(&s.draft, m, s.id, message)
+	s.stir()
+}
+
+// cellEnv presents a host to one of its cells.
+type cellEnv struct {
+	Env
+	*shard
+}
+
+func (e cellEnv) TurnEnd() time.Duration { return e.turnEnd }
+
+// Send picks the class that suits the message.
+func (e cellEnv) Send(to topology.NodeID, message wire.Value) {
+	m := drafted{address: address{to, transport.Writes}}
+	if m.series, m.large = cell.Classify(message); m.series == cell.Vital {
+		m.class = transport.Control
+	}
+	e.send(m, message)
+}
+
+func (e cellEnv) SendBulk(to topology.NodeID, message wire.Value) {
+	e.send(drafted{address: address{to, transport.Bulk}}, message)
+}
+
+func (e cellEnv) Background(work, done func()) {
+	e.Env.Background(work, func() { e.post(Task(done)) })
+}
+
+func (e cellEnv) Post(f func()) { e.Env.Post(func() { e.post(Task(f)) }) }
+
+func (e cellEnv) AfterSync(done func()) {
+	e.unsynced.Push(done)
+	e.wantsSync = true
+	e.stir()
+}
+
+func (e cellEnv) DiskStalled() bool    { return e.host.log.stalled() }
+func (e cellEnv) Gauges() *flow.Gauges { return e.host.gauges }
+
+func (e cellEnv) Placement(region topology.Region) []topology.NodeID {
+	return e.host.placement(region, e.id).Holders()
+}
+
+func (e cellEnv) Lookup(id topology.NodeID) (topology.Node, bool) { return e.host.directory.Lookup(id) }
+
+func (e cellEnv) SettledVersion(region topology.Region) group.Rank {
+	return e.host.placement(region, e.id).Settled.Rank()
+}
+
+func (e cellEnv) PlanNumber(region topology.Region) uint64 {
+	return e.host.directory.Record(region).Version
+}
+
+func (e cellEnv) Announce(a *cell.Announcement) {
+	for _, member := range a.Members {
+		routerEnv{e.shard}.Send(member, a)
+	}
+}
+
+// routerEnv presents a host to one shard of its router.
+type routerEnv struct{ *shard }
+
+func (e routerEnv) Now() time.Duration     { return e.host.env.Now() }
+func (e routerEnv) TurnEnd() time.Duration { return e.turnEnd }
+func (e routerEnv) Random() uint64         { return e.host.env.Random() }
+
+func (e routerEnv) Done(c *call.Call) {
+	e.ended = append(e.ended, c)
+	e.stir()
+}
+
+func (e routerEnv) Replica() router.Replica {
+	if c := e.host.byShard[e.id].Load(); c != nil {
+		return c
+	}
+	return nil
+}
+
+func (e routerEnv) Placement(region topology.Region) []topology.NodeID {
+	return e.host.placement(region, e.id).Holders()
+}
+
+func (e routerEnv) Send(to topology.NodeID, message wire.Value) {
+	if to == e.host.cfg.Self.ID {
+		e.post(Event{from: to, shard: e.id, message: message})
+	} else {
+		e.send(drafted{address: address{to, transport.Calls}}, message)
+	}
+}
