@@ -69,7 +69,7 @@ The last row's failures are not fixed. They replay at that commit.
 | 115603 | A cell serves without entries that it once applied | Follows a declaration and a `vouch`. Not diagnosed. |
 | 172074 | The same | Just after a recovery, a learner brought later members, in which it voted. The leader gave up, and that learner was elected. Not diagnosed. |
 | 165750, 229960 | The same | Two members formed a provisional generation, and the third returned with the better log. The watch may have counted entries that only that generation applied. That is a guess. |
-| 7672, 248308 | No progress | A recovery waits for a member that is up. In 248308 a node had been declared lost: see [what is left](silent-holders.md#what-is-left). |
+| 7672, 248308 | No progress | A recovery waits for a member that is up. In 248308 a node had been declared lost: see [what was left](silent-holders.md#what-was-left). |
 | 242736 | Requests fail while faults last | Not diagnosed. |
 
 Two failures at e5a0e10 are not fixed either, although their seeds now mean something else:

@@ -63,10 +63,8 @@ It now checks what a cell has as its recovery ends, and lets an adoption stop at
 | Start again if a region's two reports are from different generations | Fails in 11, as a region that was declared lost can erase its data and keep its generation |
 | **And if they count its losses differently** | Holds. No witness has forgotten between its reports, so whichever held a write as the second round began reports it. |
 
-The new claim also found the forgotten epoch of [the known losses](../docs/model.md#known-losses), which has no cure yet.
+The new claim also found a forgotten epoch that an old disk brings back. [Leaps](epochs-and-orders.md) cure that.
 
-## Not settled
+Two more runs failed while declarations were stored. In one, a cell that lacked a member waited for it without need. In the other, an operator gave up both other regions of three, and what was given up was taken again. Both went with [stored orders](epochs-and-orders.md#orders-are-never-stored).
 
-With a declaration, a delay and three cells forming again, a cell that lacks a member can be left waiting for it although no other is in doubt. It has learned of a declaration that the declared region has since obeyed and forgotten. Nothing is lost in those 81 million states, and all serve once the member is back.
-
-With two declarations in one run, an operator can give up both other regions of three while one of them is recovering from the other. The cell then serves alone, and tells nobody. No write that a disk holds is overwritten in those 13 million states, but what was given up is taken again.
+It also missed the largest loss of v0.3.0, that a copy erased its receiver first. The model of a load had one cell and no lost disks, and its claim excused a replica that was erased. The model of recovery took a cell to forget nothing unless it was in doubt. Neither checked that assumption, which is just what "the seam is the weak place" had warned of. `catchup` now covers it, and finds the loss among 5,000 states.

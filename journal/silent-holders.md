@@ -71,8 +71,6 @@ One seed in about 300,000 had a cell recover without a write that a third region
 
 An age limit on reports would only narrow that. Each report now names its cell's generation, and a recovery starts again if one differs between the rounds. The model showed that the count of losses must be compared too, since a cell can be emptied within a generation. So all second-round reports are later than anything that a witness has forgotten.
 
-## What is left
+## What was left
 
-An order's root is not known to any region until the cell's next beacon. If the other two machines are replaced in that moment and the third returns much later, its log can outrank a newer one. The cell is then in doubt, and recovers from the other regions. Waiting until one region has recorded the order's generation would close that.
-
-A node that was declared lost can return with a higher root than the order's, if every region had forgotten that root. The cell cannot tell whether the order or the node is the older, so it waits, and its status asks for another `declare-lost`. The simulation demands progress without an operator once all nodes are back, so about one seed in 100,000 fails on this.
+v0.3.0 stored an operator's orders, and no region knew of one until the cell's next beacon. A member could return with such an order and outrank a newer log, or be left out for ever. [Epochs and orders](epochs-and-orders.md) has the cure.
