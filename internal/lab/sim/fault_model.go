@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/homestead-db/homestead/internal/base/topology"
+	"github.com/homestead-db/homestead/internal/core/cell"
 	"github.com/homestead-db/homestead/internal/core/lane"
 )
 
@@ -17,35 +18,46 @@ import (
 // the consequence. Any more may go only if every write keeps a holder. Without damage, even
 // that is all: the cluster is then held to more than it promises.
 func (w *world) mayLose(nodes ...*process) bool {
-	lost := slices.DeleteFunc(slices.Clone(w.nodes()), func(p *process) bool {
-		return !w.wounded(p) && !w.custody.forsaken[p] && !slices.Contains(nodes, p)
-	})
 	var regions topology.RegionSet
+	lost := w.lostWith(nodes)
 	for _, p := range lost {
 		regions = regions.With(p.node.Region)
 	}
-	return regions.Len() <= 1 || regions.Len() == len(lost) || w.expendable(nodes...) && (!w.custody.damage || w.sound(lost))
+	return regions.Len() <= 1 || regions.Len() == len(lost) || w.bearable(nodes...)
 }
 
-// sound reports whether each shard has a member besides some nodes.
-func (w *world) sound(lost []*process) bool {
+// lostWith returns some nodes, and all others whose data counts as lost.
+func (w *world) lostWith(nodes []*process) []*process {
+	return slices.DeleteFunc(slices.Clone(w.nodes()), func(p *process) bool {
+		return !w.wounded(p) && !w.custody.forsaken[p] && !slices.Contains(nodes, p)
+	})
+}
+
+// bearable reports whether, without some nodes, every write would have a holder, and after any
+// damage every shard a member that has lost nothing.
+func (w *world) bearable(nodes ...*process) bool {
+	whole := others(w.nodes(), w.lostWith(nodes)...)
 	for shard := range topology.Shard(w.shards) {
-		member := func(p *process) bool { return w.custody.held(p, shard) != laneEnds{} }
-		if !slices.ContainsFunc(others(w.nodes(), lost...), member) {
+		if w.custody.damage && !slices.ContainsFunc(whole, func(p *process) bool { return w.custody.held(p, shard) != laneEnds{} }) {
 			return false
 		}
 	}
-	return true
+	return w.expendable(nodes...)
 }
 
 // wounded reports whether a fault has taken data from a node, and that is yet to be made good.
 func (w *world) wounded(p *process) bool { return w.custody.wounds[p] != nil }
 
 // healWounds forgets the losses that have been made good: the node again holds all that its
-// cells had, or else the members that took its place do.
+// cells had, or else the members that took its place do. A node that has noticed damage cannot
+// know that until it is back in a cell that is not in doubt.
 func (w *world) healWounds() {
 	k := w.custody
 	maps.DeleteFunc(k.wounds, func(p *process, had []laneEnds) bool {
+		unsure := func(c *cell.Cell) bool { return !c.Group().Retired() && (inDoubt(c) || c.Group().Leader() == 0) }
+		if k.damage && (p.life == nil || slices.ContainsFunc(p.cells(), unsure)) {
+			return false
+		}
 		for shard := range topology.Shard(w.shards) {
 			heirs := k.ledger(cellName{p.node.Region, shard}).members.Voters
 			if slices.Contains(heirs, p.node.ID) {
