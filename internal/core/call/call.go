@@ -3,6 +3,7 @@
 package call
 
 import (
+	"bytes"
 	"time"
 
 	"github.com/homestead-db/homestead/internal/base/topology"
@@ -74,6 +75,13 @@ type Request struct {
 	Region topology.Region
 	Pin    bool
 	Node   topology.NodeID
+}
+
+// Clone returns a copy that shares no memory with r.
+func (r *Request) Clone() *Request {
+	clone := *r
+	clone.Partition, clone.Program = bytes.Clone(r.Partition), r.Program.Clone()
+	return &clone
 }
 
 // Result is how a call ended.

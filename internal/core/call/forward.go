@@ -12,6 +12,9 @@ const TokenAhead = "BADTOKEN the session token is ahead of the cluster's data: w
 // DataDamaged is the cause for refusing a call that needs what a replica cannot read.
 const DataDamaged = "the stored data is damaged, and is being mended"
 
+// TooDear is the cause for refusing a call that has waited in vain for dear ones, itself included.
+const TooDear = "overloaded: large or long requests, such as this partition's, were not done in time"
+
 // An ID names a forwarded call to its sender.
 type ID struct{ Channel, Number uint64 }
 

@@ -1,7 +1,6 @@
 package cell
 
 import (
-	"bytes"
 	"time"
 
 	"github.com/homestead-db/homestead/internal/base/partition"
@@ -44,15 +43,24 @@ func (f forwarding) Read(r *forward.Request, loaded *store.ReadSet) forward.Read
 	return forward.Behind
 }
 
-func (f forwarding) ReadInBackground(r *forward.Request, done func(forward.Reading, call.Result)) (cause string) {
-	if f.diskReader.congested(f.Now()) {
-		return diskOverloaded
+func (f forwarding) ReadInBackground(r *forward.Request, done func(forward.Reading, call.Result)) {
+	c, v, hash := &call.Call{Request: *r.Clone()}, f.viewFor(r), r.Hash
+	turn := hash
+	if r.Kind == call.Survey { // which has no partition
+		turn = uint64(r.Stream)
 	}
-	c, v, hash := &call.Call{Request: r.Request}, f.viewFor(r), r.Hash
-	c.Partition, c.Program = bytes.Clone(c.Partition), c.Program.Clone()
-	var reading forward.Reading
-	f.inBackground(func() { reading = f.readAside(v, c, hash, reach{disk: true}) }, func() { done(reading, c.Result) })
-	return ""
+	reading := forward.Dear
+	f.inTurn(turn, r.Deadline, func() { reading = f.readAside(v, c, hash, reach{disk: true}) }, func(bool) { done(reading, c.Result) })
+}
+
+// inTurn does a partition's dear work in the background. Then done runs, if the replica still leads.
+func (l *leader) inTurn(hash uint64, deadline time.Duration, work func(), done func(ran bool)) {
+	var ran bool
+	l.env.Background(func() { ran = l.env.InTurn(hash, deadline-l.env.Now(), work) }, func() {
+		if l.leader == l {
+			done(ran)
+		}
+	})
 }
 
 // viewFor returns the view under which a request may be read, or nil.

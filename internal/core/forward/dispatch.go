@@ -43,6 +43,8 @@ func (f *Forwarder) advance(r *Request, now time.Duration) (held bool) {
 			return false
 		case Cold:
 			return f.readCold(r, now)
+		case Dear:
+			return f.readInBackground(r, now)
 		case Behind:
 			if f.refuseIfAhead(r) {
 				return false
@@ -139,6 +141,8 @@ func (f *Forwarder) holdAtGate(r *Request, now time.Duration) (held bool) {
 
 func (f *Forwarder) whyHeld(r *Request, loading bool) string {
 	switch {
+	case loading && r.load != nil && r.load.dear:
+		return call.TooDear
 	case loading:
 		return "the disk was not read in time"
 	case f.leader.Isolated():

@@ -46,8 +46,8 @@ type Copy interface {
 	Missed() *store.ReadSet
 	// Load loads that. It calls done later, unless it returns a cause for refusing the call.
 	Load(missed *store.ReadSet, done func()) (cause string)
-	// ReadInBackground is like Load, for a read that loads will not do. It keeps nothing of r.
-	ReadInBackground(r *Request, done func(Reading, call.Result)) (cause string)
+	// ReadInBackground is Read for one that is dear, or that loads will not do. It keeps nothing of r.
+	ReadInBackground(r *Request, done func(Reading, call.Result))
 	// RaiseFloor stops reads of a lane until it is applied up to a position, and reports
 	// whether that binds the whole cell.
 	RaiseFloor(id lane.ID, position lane.Position) bool
@@ -80,7 +80,8 @@ const (
 	Answered   Reading = iota
 	Behind             // the local copy is too old, for the bound or for the session
 	Overdue            // a key has expired, or may have, which only its home may act on
-	Cold               // it needs the disk, or more time than it was given
+	Cold               // it needs the disk
+	Dear               // it needs more than a brief run, or else waited in vain for a turn to have that
 	Unreadable         // the local copy is damaged there
 )
 

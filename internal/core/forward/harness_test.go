@@ -53,9 +53,8 @@ func (r *rig) Lane(id lane.ID) Lane                  { return r.lanes[id] }
 func (r *rig) Isolated() bool                        { return r.cutOff }
 func (r *rig) HeardOf() lane.Vector                  { return lane.Vector{} }
 
-func (r *rig) ReadInBackground(_ *Request, done func(Reading, call.Result)) string {
+func (r *rig) ReadInBackground(_ *Request, done func(Reading, call.Result)) {
 	r.finishBg = done
-	return ""
 }
 
 func (r *rig) Header(*Request, *store.ReadSet) (partition.Header, bool) {

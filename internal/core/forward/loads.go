@@ -11,7 +11,8 @@ import (
 type load struct {
 	request *Request // nil once that has ended
 	done    bool
-	// If the work was the read itself, this is how it went.
+	// If the work is the read itself, it is dear, and this is how it went.
+	dear    bool
 	reading Reading
 	result  call.Result
 }
@@ -35,17 +36,24 @@ func (f *Forwarder) readCold(r *Request, now time.Duration) (held bool) {
 		f.fail(r, f.whyHeld(r, true))
 		return false
 	}
-	if r.Kind != call.Survey {
-		if missed := f.leader.Missed(); !missed.Stalled() && !missed.Failed() {
-			return f.loadMissed(r, missed)
-		}
+	if missed := f.leader.Missed(); !missed.Stalled() && !missed.Failed() {
+		return f.loadMissed(r, missed)
 	}
-	r.reads = nil
-	l := &load{request: r}
-	return f.await(l, f.leader.ReadInBackground(r, func(reading Reading, result call.Result) {
+	return f.readInBackground(r, now)
+}
+
+func (f *Forwarder) readInBackground(r *Request, now time.Duration) (held bool) {
+	if now >= r.Deadline {
+		f.fail(r, call.TooDear)
+		return false
+	}
+	l := &load{request: r, dear: true}
+	f.leader.ReadInBackground(r, func(reading Reading, result call.Result) {
 		l.done, l.reading, l.result = true, reading, result
 		f.resume(l)
-	}))
+	})
+	r.reads = nil
+	return f.await(l, "")
 }
 
 func (f *Forwarder) loadMissed(r *Request, missed *store.ReadSet) (held bool) {

@@ -1,7 +1,6 @@
 package forward
 
 import (
-	"bytes"
 	"time"
 
 	"github.com/homestead-db/homestead/internal/base/topology"
@@ -66,8 +65,7 @@ func (r *Request) Refuse(cause string) { r.End(r.Kind.Failure(false, cause)) }
 func (r *Request) Detach() *Request {
 	next := *r
 	next.progress, next.Reply = progress{}, r.Reply[:0]
-	r.Call, r.Owner = &call.Call{Request: r.Request}, Nobody{}
-	r.Partition, r.Program = bytes.Clone(r.Partition), r.Program.Clone()
+	r.Call, r.Owner = &call.Call{Request: *r.Clone()}, Nobody{}
 	return &next
 }
 

@@ -48,6 +48,8 @@ type Env interface {
 	Parallel(n int, f func(i int))
 	// Post hands f to the host as an Event, unless the host is too busy.
 	Post(f func())
+	// InTurn is cell.Env's.
+	InTurn(partitionHash uint64, timeout time.Duration, work func()) (done bool)
 	// Headroom says how short of room the disk is.
 	Headroom() headroom.Level
 	// Fail stops the node, and does not return.

@@ -17,6 +17,7 @@ const clockEvery = 16
 // reuses. Otherwise the message must go on to Receive.
 func (r *Router) Intercept(shard topology.Shard, m *Dispatch, outcome *Outcome) (answered bool) {
 	s, c := r.shards[shard], &m.Call
+	c.Brief = true
 	if c.Reply = outcome.Result.Reply[:0]; !m.Incidental && r.shardOf(c) == s && s.tryRead(c, &m.ServingTerm) {
 		*outcome = Outcome{Number: m.Number, Result: c.Result}
 		if m.Number%clockEvery == 0 {

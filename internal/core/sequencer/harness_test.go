@@ -38,6 +38,8 @@ type rig struct {
 	undated bool
 	links   flow.Verdict
 
+	background []func()
+
 	sequence uint64
 	local    []*call.Request // by number
 	results  []string        // replies without their line ends, causes, or "declined"
@@ -86,6 +88,21 @@ func (r *rig) ProgramEnv(q *call.Request, _ time.Duration) command.Env {
 }
 
 func (r *rig) Fetch(*store.ReadSet, func()) string { return "all is in memory" }
+
+func (r *rig) Dear(_ uint64, _ time.Duration, work func(), done func(bool)) {
+	r.background = append(r.background, func() {
+		work()
+		done(true)
+	})
+}
+
+// work does all that has been left to the background.
+func (r *rig) work() {
+	for r.s.Advance(); len(r.background) > 0; r.s.Advance() {
+		r.background[0]()
+		r.background = r.background[1:]
+	}
+}
 
 func (r *rig) Pending(_ lane.ID, id call.ID) *call.Request { return r.local[id.Number] }
 func (r *rig) Declined(lane.ID, call.ID)                   { r.results = append(r.results, "declined") }

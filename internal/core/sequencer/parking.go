@@ -26,7 +26,7 @@ type queue struct {
 	hash     uint64
 	tasks    ring.Queue[task]
 	status   status        // of the first
-	loading  bool          // and the first has to wait for that, whatever wakes it
+	busy     bool          // with work in the background, which it waits for whatever wakes it
 	expireAt time.Duration // no task's time is up before then
 	waiter   wait.Waiter[*queue]
 }
@@ -71,31 +71,39 @@ func (s *Sequencer) prepare(q *queue, t *task, now time.Duration) (waits bool) {
 	switch q.status {
 	case needsHandoff:
 		s.Logger.Debug("parking a call that overtook its handoff")
+	case needsTime:
+		s.startDraft(q, t, now)
 	case needsLoad:
-		s.Logger.Debug("parking a call until its data is loaded")
-		if t.reads = s.tx.ReadSet(); t.reads.Failed() {
-			s.reject(t, call.DataDamaged, now)
-			return false
+		t.reads = s.tx.ReadSet()
+		if t.reads.Stalled() && t.draft == nil && t.Request.Kind != call.Move {
+			q.status = needsTime
+			return s.prepare(q, t, now)
 		}
-		cause := s.Env.Fetch(t.reads, func() {
-			if q.loading = false; s.parked.queues[q.hash] == q {
-				s.parked.waiting.Ready(&q.waiter)
-			}
-		})
-		if cause != "" {
+		cause := call.DataDamaged
+		if !t.reads.Failed() {
+			s.Logger.Debug("parking a call until its data is loaded")
+			cause = s.Env.Fetch(t.reads, func() { s.wake(q) })
+		}
+		if q.busy = cause == ""; !q.busy {
 			s.reject(t, cause, now)
 			return false
 		}
-		q.loading = true
 	}
 	return true
+}
+
+// wake follows a queue's work in the background.
+func (s *Sequencer) wake(q *queue) {
+	if q.busy = false; s.parked.queues[q.hash] == q {
+		s.parked.waiting.Ready(&q.waiter)
+	}
 }
 
 func (s *Sequencer) wait(q *queue, now time.Duration) {
 	switch p := &s.parked; q.status {
 	case needsReadIndex:
 		p.waiting.Add(&q.waiter, &p.readIndex, q.expireAt)
-	case needsLoad, needsHandoff:
+	case needsLoad, needsTime, needsHandoff:
 		p.waiting.Add(&q.waiter, nil, q.expireAt)
 	case needsLinks: // which also clear with time
 		p.waiting.Add(&q.waiter, &p.measured, now)
@@ -158,7 +166,7 @@ func (s *Sequencer) Advance() (more bool) {
 func (s *Sequencer) resume(q *queue, now time.Duration) {
 	s.expire(q, now)
 	if t := q.tasks.Front(); t != nil {
-		if q.loading || !s.retry(q, t, now) {
+		if q.busy || !s.retry(q, t, now) {
 			s.wait(q, now)
 			return
 		}
@@ -202,6 +210,7 @@ func (s *Sequencer) expire(q *queue, now time.Duration) {
 // delays are the causes for refusing a call that has waited in vain.
 var delays = [...]string{
 	needsLoad:      "the disk was not read in time",
+	needsTime:      call.TooDear,
 	needsHandoff:   "the partition's home is changing",
 	needsReadIndex: "the shard's leader could not reach a quorum",
 	needsLease:     "the partition's home has lost touch with the other regions",

@@ -74,6 +74,9 @@ type Env interface {
 	// Fetch loads a transaction's misses and then calls done, unless it returns a cause
 	// for refusing the call.
 	Fetch(reads *store.ReadSet, done func()) (cause string)
+	// Dear does a partition's work in the background when its turn comes, unless that is
+	// after the deadline. Then it calls done.
+	Dear(hash uint64, deadline time.Duration, work func(), done func(ran bool))
 	// Fail stops the node, and does not return.
 	Fail(err error)
 }

@@ -157,6 +157,7 @@ func TestLargeWriteWaitsForItsLinksOrIsRefused(t *testing.T) {
 	for verdict, want := range map[flow.Verdict]string{flow.InTime: "+OK", flow.TooSlow: "too large"} {
 		r.links = flow.NotYet
 		r.write("SET here/k " + value)
+		r.work()
 		r.expect()
 		r.links = verdict
 		r.s.Measured()

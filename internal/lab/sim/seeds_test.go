@@ -46,6 +46,7 @@ var rareEvents = []string{
 	"the replica has left its cell",
 	"parking a call that overtook its handoff",
 	"parking a call until its data is loaded",
+	"running a dear call in the background",
 	"holding a call until its data is loaded",
 	"repeating forwarded calls that seem lost",
 	"refusing a write that arrived after its deadline",
