@@ -32,6 +32,8 @@ type request struct {
 	pins bool
 	// ballast has a write store so many bytes more, and a read fetch what was so stored.
 	ballast int
+	// dear has it take more steps than a brief run may.
+	dear bool
 	stream  call.Stream // zero for a connection of its own
 	// token is what the request's session has seen, by shard, if it has a token.
 	token []lane.Vector
@@ -123,6 +125,9 @@ func (w *world) callFor(r *request) *call.Call {
 		run("SET", key, "1", "PX", "200")
 	} else if r.fleeting {
 		run("EXISTS", key)
+	}
+	if r.dear {
+		run(append([]string{"EXISTS"}, slices.Repeat([]string{guard}, 200)...)...)
 	}
 	if key := "b{" + r.Partition + "}"; r.ballast > 0 && r.Kind == history.Write {
 		run("SET", key, strings.Repeat("b", r.ballast))
