@@ -9,6 +9,7 @@ package command
 
 import (
 	"math"
+	"slices"
 
 	"github.com/homestead-db/homestead/internal/base/wire"
 )
@@ -67,28 +68,44 @@ func (p *Program) Code(c *wire.Codec) {
 }
 
 // Clone returns a copy that shares no memory with p.
-func (p *Program) Clone() Program {
+func (p *Program) Clone() Program { return new(Buffer).Copy(p) }
+
+// A Buffer is the memory for one copy of a program at a time.
+type Buffer struct {
+	text     []byte
+	words    [][]byte
+	commands [][][]byte
+}
+
+// Copy returns a copy of p, which lasts until the next.
+func (b *Buffer) Copy(p *Program) Program {
 	words, bytes := p.measure()
-	text := make([]byte, 0, bytes)
-	keep := func(b []byte) []byte {
-		text = append(text, b...)
-		return text[len(text)-len(b) : len(text) : len(text)]
-	}
-	clone := Program{Mode: p.Mode, RESP3: p.RESP3, Commands: make([][][]byte, len(p.Commands))}
+	b.text = slices.Grow(b.text[:0], bytes)
+	b.words = slices.Grow(b.words[:0], words)
+	b.commands = slices.Grow(b.commands[:0], len(p.Commands))
+	clone := Program{Mode: p.Mode, RESP3: p.RESP3}
 	if len(p.Once) > 0 {
-		clone.Once = keep(p.Once)
+		clone.Once = b.keep(p.Once)
 	}
 	for _, w := range p.Watches {
-		clone.Watches = append(clone.Watches, Watch{keep(w.Key), w.Version})
+		clone.Watches = append(clone.Watches, Watch{b.keep(w.Key), w.Version})
 	}
-	all := make([][]byte, words)
-	for i, args := range p.Commands {
-		clone.Commands[i], all = all[:len(args):len(args)], all[len(args):]
-		for j, arg := range args {
-			clone.Commands[i][j] = keep(arg)
+	for _, args := range p.Commands {
+		for _, arg := range args {
+			b.words = append(b.words, b.keep(arg))
 		}
+		b.commands = append(b.commands, slices.Clip(b.words[len(b.words)-len(args):]))
 	}
+	clone.Commands = slices.Clip(b.commands)
 	return clone
+}
+
+func (b *Buffer) keep(text []byte) []byte {
+	if b.text == nil {
+		return []byte{}
+	}
+	b.text = append(b.text, text...)
+	return slices.Clip(b.text[len(b.text)-len(text):])
 }
 
 // Size estimates the bytes of memory that the program refers to.

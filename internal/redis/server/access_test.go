@@ -95,6 +95,11 @@ func TestHashPassword(t *testing.T) {
 }
 
 func startTLSRig(t *testing.T) (dial func() *peer) {
+	_, dial = startTLSServer(t)
+	return dial
+}
+
+func startTLSServer(t *testing.T) (_ *rig, dial func() *peer) {
 	public, private, err := ed25519.GenerateKey(rand.Reader)
 	must(t, err)
 	template := &x509.Certificate{DNSNames: []string{"localhost"}, NotAfter: time.Now().Add(time.Hour)}
@@ -107,7 +112,7 @@ func startTLSRig(t *testing.T) (dial func() *peer) {
 	r := startRig(t, func(o *Options, _ *limits) {
 		o.TLS = &tls.Config{Certificates: []tls.Certificate{{Certificate: [][]byte{der}, PrivateKey: private}}}
 	})
-	return func() *peer {
+	return r, func() *peer {
 		p := r.dial()
 		p.Conn = tls.Client(p.Conn, &tls.Config{RootCAs: roots, ServerName: "localhost"})
 		return p

@@ -147,6 +147,7 @@ func (c *conn) listClients() error {
 	if err := c.require(Admin, "client|list"); err != nil {
 		return err
 	}
+	c.task.LeaveLoop()
 	conns := c.server.connections()
 	slices.SortFunc(conns, func(a, b *conn) int { return cmp.Compare(a.id, b.id) })
 	var lines strings.Builder
@@ -161,5 +162,5 @@ func (c *conn) describe() string {
 	id := c.identity.Load()
 	return fmt.Sprintf("id=%d addr=%s laddr=%s name=%s age=%d flags=N db=0 omem=%d user=%s resp=%d lib-name=%s lib-ver=%s tot-cmds=%d\n",
 		c.id, c.socket.RemoteAddr(), c.socket.LocalAddr(), id.name, int(time.Since(c.opened).Seconds()),
-		c.socket.backlogged(), id.user, id.protocol(), id.library, id.libraryVersion, c.requests.Load())
+		c.output.held.Load(), id.user, id.protocol(), id.library, id.libraryVersion, c.requests.Load())
 }

@@ -2,14 +2,15 @@ package server
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net"
+	"os"
 	"slices"
 	"strings"
 	"sync"
 	"testing"
-	"time"
 
 	"github.com/homestead-db/homestead/internal/core/call"
 	"github.com/homestead-db/homestead/internal/redis/resp"
@@ -116,10 +117,9 @@ func checkRandomPipeline(p *peer, seed uint64) {
 	p.expect(replies...)
 }
 
-// TestNoArrivalIsMissed races each request with the reader going idle. The
-// patrol, which would hide a missed one, never comes.
+// TestNoArrivalIsMissed races each request with the task going idle.
 func TestNoArrivalIsMissed(t *testing.T) {
-	r := startRig(t, func(_ *Options, l *limits) { l.patience = 24 * time.Hour })
+	r := startRig(t, nil)
 	var clients sync.WaitGroup
 	for range 4 {
 		p := r.dial()
@@ -193,19 +193,15 @@ func FuzzConnection(f *testing.F) {
 		f.Add(strings.Join(requests, "\n") + "\n")
 	}
 	f.Fuzz(func(t *testing.T, stream string) {
-		client, accepted := net.Pipe()
-		r := startRig(t, nil)
-		r.admit(accepted)
+		p := startRig(t, nil).dial()
 		go func() {
-			_, _ = client.Write([]byte(stream))
-			r.stop()
-			for _, c := range r.connections() {
-				c.stopReading()
-			}
+			_, _ = p.Write([]byte(stream))
+			_ = p.Conn.(*net.TCPConn).CloseWrite()
 		}()
-		p := &peer{Conn: client, t: t}
 		for {
-			if _, err := p.next(); err != nil {
+			if _, err := p.next(); errors.Is(err, os.ErrDeadlineExceeded) {
+				t.Fatal("the stream has not ended")
+			} else if err != nil {
 				break
 			}
 		}

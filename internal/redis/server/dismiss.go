@@ -91,6 +91,7 @@ func (c *conn) pollDismissal() (done bool) {
 		d.due = c.uses("ioredis", "rueidis")
 	}
 	c.stopWithholding()
+	c.task.Wake() // in case the socket had no room
 	return true
 }
 

@@ -19,6 +19,7 @@ import (
 	"github.com/homestead-db/homestead/internal/redis/command"
 	"github.com/homestead-db/homestead/internal/redis/resp"
 	"github.com/homestead-db/homestead/internal/storage/store"
+	"github.com/homestead-db/homestead/internal/sys/poll"
 )
 
 // testTimeout is only ever reached by a test that is failing.
@@ -176,7 +177,9 @@ func startRig(t testing.TB, adjust func(*Options, *limits)) *rig {
 	}}
 	r := &rig{t: t, backend: newFakeBackend(t, cluster)}
 	options, bounds := Options{Cluster: cluster, Self: cluster.Nodes[2], Backend: r.backend, TokenKey: []byte("key")}, defaultLimits
-	if adjust != nil {
+	loop, err := poll.New()
+	must(t, err)
+	if options.Loop = loop; adjust != nil {
 		adjust(&options, &bounds)
 	}
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
@@ -184,12 +187,14 @@ func startRig(t testing.TB, adjust func(*Options, *limits)) *rig {
 	r.addr = listener.Addr().String()
 	r.Server, err = newServer(options, bounds)
 	must(t, err)
+	go loop.Run(r.Work)
 	served := make(chan error)
 	go func() { served <- r.Serve(listener) }()
 	t.Cleanup(func() {
 		ctx, cancel := context.WithTimeout(context.Background(), testTimeout)
 		defer cancel()
 		must(t, errors.Join(r.Shutdown(ctx), <-served))
+		loop.Stop()
 		if held := r.Stats().BufferedBytes; held != 0 {
 			t.Errorf("%d bytes are still charged to the budget", held)
 		}
@@ -302,6 +307,5 @@ func must(t testing.TB, err error) {
 	}
 }
 
-func (*fakeBackend) Holds() bool   { return true }
-func (*fakeBackend) Flush()        {}
-func (*fakeBackend) Soon(f func()) { go f() }
+func (*fakeBackend) Holds() bool { return true }
+func (*fakeBackend) Flush()      {}

@@ -2,16 +2,14 @@ package server
 
 import (
 	"errors"
-	"os"
-	"runtime"
 	"slices"
 	"sync"
-	"time"
 
 	"github.com/homestead-db/homestead/internal/core/call"
 	"github.com/homestead-db/homestead/internal/redis/command"
 	"github.com/homestead-db/homestead/internal/redis/resp"
 	"github.com/homestead-db/homestead/internal/redis/session"
+	"github.com/homestead-db/homestead/internal/sys/poll"
 )
 
 const (
@@ -21,12 +19,11 @@ const (
 	idleInputBytes = 4 << 10
 	// flushBytes of replies are sent without waiting for the end of their batch.
 	flushBytes = 64 << 10
-	// After yieldRequests in a row, a reader lets others run. Go would give each busy
-	// one 10 ms, and the node's heartbeats would wait behind them all.
-	yieldRequests = 128
+	// retainedBytes is the size of the largest buffer that is used again.
+	retainedBytes = 4 * flushBytes
+	// briefBytes are the most that one step handles on the node's loop.
+	briefBytes = 128 << 10
 )
-
-var errWouldBlock = errors.New("the socket is not ready")
 
 // A workspace is the memory for running one batch of requests. Connections
 // borrow one only while they have work, so an idle one costs little.
@@ -36,6 +33,7 @@ type workspace struct {
 	out       []byte
 	sendable  int
 	submitted bool // since the last flush
+	untimed   int  // requests since the clock was read
 
 	scout resp.RequestParser // see lookAhead
 
@@ -52,70 +50,48 @@ var workspaces = sync.Pool{New: func() any { return &workspace{in: make([]byte, 
 func borrowWorkspace() *workspace { return workspaces.Get().(*workspace) }
 
 func (w *workspace) release() {
-	const maxRetainedBytes, maxRetainedWords = 4 * flushBytes, 4096
-	if max(cap(w.out), cap(w.reply)) <= maxRetainedBytes && max(cap(w.commands), cap(w.keys)) <= maxRetainedWords {
+	const maxRetainedWords = 4096
+	if max(cap(w.out), cap(w.reply)) <= retainedBytes && max(cap(w.commands), cap(w.keys)) <= maxRetainedWords {
 		workspaces.Put(w)
 	}
 }
 
-func (c *conn) readsDirectly() bool { return c.socket.direct != nil && c.server.options.TLS == nil }
-
-// readRequests runs requests until the stream ends or the reader is stopped.
+// readRequests runs requests until no more have arrived, or the connection is stopped.
 func (c *conn) readRequests() {
-	if !c.readsDirectly() {
-		c.readStream()
-		return
-	}
-	for !c.stopped.Load() && errors.Is(c.socket.direct.Read(c.readReady), os.ErrDeadlineExceeded) {
-		_ = c.socket.SetReadDeadline(time.Time{}) // set by wakeReader
-	}
-}
-
-// readReady runs what the socket holds. It returns false to be called again
-// when more arrives.
-//
-// A read that leaves room in the buffer has emptied the socket, so the usual
-// second read, which only finds that out, is skipped. No later arrival is
-// missed, because the runtime remembers readiness for as long as one
-// RawConn.Read lasts. An end of stream that came with the data can be, and is
-// left for the patrol to find.
-func (c *conn) readReady(fd uintptr) (done bool) {
-	w := borrowWorkspace()
-	defer w.release()
 	for !c.stopped.Load() {
 		var buf []byte
 		if len(c.input) <= readBytes/2 {
-			buf = append(w.in, c.input...)
+			buf = append(c.work.in, c.input...)
 		} else {
+			c.leaveLoop(len(c.input))
 			buf = c.growInput()
 		}
-		n, err := c.socket.direct.read(fd, buf[len(buf):cap(buf)])
-		if n == 0 {
-			return err != errWouldBlock
+		n, err := c.receive(buf[len(buf):cap(buf)])
+		if n > 0 {
+			c.runBatch(buf[:len(buf)+n])
 		}
-		buf = buf[:len(buf)+n]
-		c.runBatch(w, buf)
-		if len(buf) < cap(buf) && len(c.input) == 0 {
-			return c.stopped.Load()
+		switch blocked := errors.Is(err, poll.ErrWouldBlock); {
+		case err != nil && !blocked:
+			c.stopReading()
+		case blocked && c.backlog.bytes == 0:
+			return
+		default:
+			c.work.untimed = requestsPerReading
+			c.throttle()
 		}
 	}
-	return true
 }
 
-// readStream serves a connection whose reads block, such as one with TLS.
-func (c *conn) readStream() {
-	for !c.stopped.Load() {
-		buf := c.growInput()
-		n, err := c.stream.Read(buf[len(buf):cap(buf)])
-		if n > 0 {
-			w := borrowWorkspace()
-			c.runBatch(w, buf[:len(buf)+n])
-			w.release()
-		}
-		if err != nil {
-			return
+// read fills buf from the socket. It returns an error unless buf is full.
+func (c *conn) read(buf []byte) (n int, err error) {
+	for size := 0; n < len(buf) && err == nil; n += size {
+		if c.secure == nil {
+			size, err = c.socket.Read(buf[n:])
+		} else {
+			size, err = c.secure.Read(buf[n:])
 		}
 	}
+	return n, err
 }
 
 // growInput returns the connection's own buffer with room for more.
@@ -123,22 +99,17 @@ func (c *conn) growInput() []byte {
 	if len(c.input) < cap(c.input) {
 		return c.input
 	}
-	c.mu.Lock()
-	defer c.mu.Unlock()
 	c.input = slices.Grow(c.input, max(len(c.input), idleInputBytes))
 	c.settle()
 	return c.input
 }
 
 // runBatch runs the whole requests in buf, and keeps the rest for later.
-func (c *conn) runBatch(w *workspace, buf []byte) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
+func (c *conn) runBatch(buf []byte) {
 	if c.dismissal.due && c.tx == nil {
 		c.stopReading()
 	}
-	c.work = w
-	var requests uint64
+	w, requests := c.work, c.requests.Load()
 	for announced := 0; len(buf) > 0 && !c.stopped.Load(); {
 		var args [][]byte
 		var size int
@@ -157,25 +128,21 @@ func (c *conn) runBatch(w *workspace, buf []byte) {
 		if size == 0 {
 			break
 		}
-		if requests++; requests == 1 && c.midRequest.Load() {
+		if requests++; c.midRequest.Load() {
 			c.midRequest.Store(false)
 		}
-		announced -= size
+		announced, c.backlog.received = announced-size, c.backlog.received+uint64(size)
+		c.backlog.run = requests
 		if buf = buf[size:]; len(args) > 0 && (c.leaveLobby == nil || c.mayRunFromLobby(args)) {
 			c.execute(args)
 			c.throttle()
 		}
-		if requests%yieldRequests == 0 {
-			runtime.Gosched()
-		}
 	}
-	c.requests.Add(requests)
+	c.requests.Store(requests)
 	c.parser.Release()
 	w.scout.Release()
 
 	c.keepInput(buf)
-	c.flush()
-	c.work = nil
 }
 
 // vet refuses the unparsed request in buf if it is malformed or too large to wait for.

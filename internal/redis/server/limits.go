@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/homestead-db/homestead/internal/core/call"
 	"github.com/homestead-db/homestead/internal/redis/command"
 	"github.com/homestead-db/homestead/internal/redis/resp"
 	"github.com/homestead-db/homestead/internal/sys/openfiles"
@@ -27,6 +28,8 @@ type limits struct {
 	// patience is how long a client may take to authenticate, to finish sending a
 	// request, or to make room for more of its replies.
 	patience time.Duration
+	// roomTimeout is how long a call waits to be let in. It rides out an election.
+	roomTimeout time.Duration
 }
 
 var defaultLimits = limits{
@@ -38,6 +41,7 @@ var defaultLimits = limits{
 	fanoutBytes:   command.MaxReplyBytes,
 	bufferedBytes: 512 << 20,
 	patience:      30 * time.Second,
+	roomTimeout:   time.Second,
 }
 
 // anonymousLimits leave room to authenticate, and for little else.
@@ -72,6 +76,10 @@ func (b *budget) refuses(bytes int) bool { return bytes > allowanceBytes && b.ex
 // cause is the text of a refusal.
 func (b *budget) cause() string {
 	return fmt.Sprintf("the node is at its limit of %d bytes buffered for clients", b.limit)
+}
+
+func (b *budget) refused() call.Result {
+	return call.Result{Outcome: call.Refused, Reply: []byte(b.cause())}
 }
 
 func (b *budget) refusal() error { return refusal(tryAgain + b.cause()) }

@@ -47,17 +47,21 @@ func (s *Server) admit(accepted net.Conn) {
 	if s.conns[c] = struct{}{}; !s.seat(c) {
 		c.leaveLobby = s.lobby.Enter(s.lobbyRoom(), c.turnAway)
 	}
-	s.running.Go(func() {
-		c.serve()
-		if c.leaveLobby != nil {
-			c.leaveLobby()
-		}
-		s.mu.Lock()
-		defer s.mu.Unlock()
-		s.unseat(c)
-		delete(s.conns, c)
-		s.closedCommands += c.requests.Load()
-	})
+	s.running.Add(1)
+	go c.open()
+}
+
+// forget follows the end of a connection.
+func (s *Server) forget(c *conn) {
+	defer s.running.Done()
+	if c.leaveLobby != nil {
+		c.leaveLobby()
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.unseat(c)
+	delete(s.conns, c)
+	s.closedCommands += c.requests.Load()
 }
 
 // seat reports whether a seat was free. The caller holds mu, as for unseat.

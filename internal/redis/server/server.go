@@ -1,9 +1,10 @@
 // Package server turns clients' RESP requests into calls.
 //
-// Each connection has one goroutine, which parses requests where they were
-// read and answers local reads on the spot. Any other request is copied and
-// submitted, and parsing goes on, so that pipelined writes wait together.
-// Replies leave in the order of their requests, as many to a write as are ready.
+// Each connection is a task, which runs in the spare time of the node's loop or, when that is
+// short, on other threads. It parses requests where they were read, and answers local reads on
+// the spot. Any other request must find room in a window, and is then copied and submitted.
+// Parsing goes on, so that pipelined writes wait together. Replies leave in the order of their
+// requests, as many to a write as are ready.
 package server
 
 import (
@@ -22,21 +23,19 @@ import (
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/core/call"
 	"github.com/homestead-db/homestead/internal/redis/session"
+	"github.com/homestead-db/homestead/internal/sys/fiber"
 	"github.com/homestead-db/homestead/internal/sys/openfiles"
+	"github.com/homestead-db/homestead/internal/sys/poll"
 )
 
 // A Backend is the node or gateway behind a server.
 type Backend interface {
 	call.Handler
-	// Flush must follow a run of submissions, which may wait for it. It may do a few
-	// milliseconds of their work.
+	// Flush must follow a run of submissions, which may wait for it.
 	Flush()
-	// Soon runs f, which must be brief, on another goroutine or once the calls that are
-	// ending with this one have. It is for a call's Done.
-	Soon(f func())
 	// Time returns the date by which keys expire.
 	Time() time.Time
-	// Layout describes this region's shards, in the order of their slots.
+	// Layout describes this region's shards, in the order of their slots. It may block.
 	Layout() []ShardLayout
 	// Holds reports whether this process has any replica, or is about to.
 	Holds() bool
@@ -57,6 +56,8 @@ type Options struct {
 	// Self is this process. A gateway has ID 0.
 	Self    topology.Node
 	Backend Backend
+	// Loop watches the sockets. It must call Work in each pass, until Shutdown has returned.
+	Loop *poll.Loop
 	// TokenKey signs session tokens. The whole cluster shares it.
 	TokenKey []byte
 	// Users may connect. If there are none, anyone may do anything.
@@ -90,6 +91,10 @@ type Server struct {
 	started    time.Time
 	streamBase call.Stream
 
+	scheduler  *fiber.Scheduler
+	windows    []windows   // by shard
+	handshakes *handshakes // nil without TLS
+
 	budget                                            *budget
 	rejected, dropped, authFailures, refused, unknown atomic.Uint64
 
@@ -110,8 +115,8 @@ type Server struct {
 func New(o Options) (*Server, error) { return newServer(o, defaultLimits) }
 
 func newServer(o Options, l limits) (*Server, error) {
-	if o.Cluster == nil || o.Backend == nil {
-		return nil, errors.New("a server needs a cluster and a backend")
+	if o.Cluster == nil || o.Backend == nil || o.Loop == nil {
+		return nil, errors.New("a server needs a cluster, a backend and a loop")
 	}
 	if o.Logger == nil {
 		o.Logger = slog.New(slog.DiscardHandler)
@@ -123,8 +128,12 @@ func newServer(o Options, l limits) (*Server, error) {
 	s := &Server{
 		options: o, limits: l, tokens: tokens, started: time.Now(),
 		streamBase: call.Stream(rand.Uint64()),
-		budget:     &budget{limit: int64(l.bufferedBytes)},
-		conns:      make(map[*conn]struct{}),
+		scheduler:  fiber.NewScheduler(o.Loop), windows: make([]windows, o.Cluster.Shards),
+		budget: &budget{limit: int64(l.bufferedBytes)},
+		conns:  make(map[*conn]struct{}),
+	}
+	if o.TLS != nil {
+		s.handshakes = newHandshakes(o.TLS)
 	}
 	if len(o.Users) > 0 {
 		if s.passwords, err = newPasswords(o.Users); err != nil {
@@ -136,6 +145,9 @@ func newServer(o Options, l limits) (*Server, error) {
 	go s.dismissWhenDrained() // not awaited, as a backend that is stuck would hold it up
 	return s, nil
 }
+
+// Work serves connections for a while, before the loop's turn and again after it.
+func (s *Server) Work() { s.scheduler.Work() }
 
 // Serve accepts connections until Shutdown, and then returns nil. It closes the
 // listener.
@@ -163,6 +175,7 @@ func (s *Server) Serve(l net.Listener) error {
 // closes every connection. If ctx ends first, it drops the remaining replies.
 func (s *Server) Shutdown(ctx context.Context) error {
 	s.stop()
+	defer s.scheduler.Close()
 	conns := s.connections()
 	for _, c := range conns {
 		c.stopReading()
@@ -177,7 +190,7 @@ func (s *Server) Shutdown(ctx context.Context) error {
 		return nil
 	case <-ctx.Done():
 		for _, c := range conns {
-			c.socket.abort(ctx.Err())
+			c.abort()
 		}
 		return ctx.Err()
 	}

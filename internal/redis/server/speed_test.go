@@ -91,5 +91,4 @@ func benchmarkRequests(b *testing.B, request string, connections, depth int) {
 	b.StopTimer()
 }
 
-func (instantBackend) Flush()        {}
-func (instantBackend) Soon(f func()) { go f() }
+func (instantBackend) Flush() {}

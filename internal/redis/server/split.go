@@ -35,7 +35,7 @@ func (c *conn) scatter(mode command.Mode, commands [][][]byte, asides []aside) e
 	parts := c.split(commands)
 	g := &gather{conn: c, mode: mode, asides: asides, replies: make([]mergedReply, len(commands)), waiting: 1}
 	g.writes = slices.ContainsFunc(parts, func(p *part) bool { return p.writes })
-	for _, p := range parts {
+	for i, p := range parts {
 		if c.throttle(); g.failure != nil {
 			break
 		}
@@ -46,7 +46,7 @@ func (c *conn) scatter(mode command.Mode, commands [][][]byte, asides []aside) e
 		program := &c.prepare(kind, p.name).Program
 		program.Mode, program.Commands = mode, p.commands
 		g.waiting++
-		c.dispatch(shape{render: func(out []byte, result *call.Result) []byte {
+		c.dispatch(shape{begun: i > 0, render: func(out []byte, result *call.Result) []byte {
 			g.add(origins, writes, result)
 			return g.finishOne(out)
 		}})

@@ -204,6 +204,7 @@ func (c *conn) exec() error {
 	if tx.capturing > 0 {
 		c.await(func() bool { return tx.capturing == 0 })
 	}
+	c.leaveLoop(tx.heldBytes)
 	defer func() { c.tx = nil }() // it stays charged to the budget while its parts wait for room
 	kind := call.Read
 	switch {

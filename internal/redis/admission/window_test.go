@@ -1,0 +1,200 @@
+package admission
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+)
+
+const ms = time.Millisecond
+
+// A plant is a shard that serves so many calls in each millisecond, in their order, and answers
+// them a round trip later.
+type plant struct {
+	Window
+	capacity int
+	trip     time.Duration
+
+	now    time.Duration
+	random *rand.Rand
+	queue  []job
+	ending map[time.Duration][]job
+}
+
+type job struct {
+	seat  Seat
+	began time.Duration
+	from  *source
+}
+
+// A source offers so many calls in each millisecond, and gives up on those that find no room.
+type source struct {
+	rate int
+	bulk bool
+	// oneUser sends all its calls to one partition. Those of a stuck source time out, and those
+	// of an instant one skip the queue.
+	oneUser, stuck, instant bool
+
+	offered, answered int
+	waits             []time.Duration
+}
+
+func newPlant(capacity int, trip time.Duration) *plant {
+	return &plant{capacity: capacity, trip: trip, now: time.Hour, random: rand.New(rand.NewPCG(1, 2)), ending: map[time.Duration][]job{}}
+}
+
+// run starts the sources' counts afresh.
+func (p *plant) run(d time.Duration, sources ...*source) {
+	for _, s := range sources {
+		s.offered, s.answered, s.waits = 0, 0, nil
+	}
+	for end := p.now + d; p.now < end; p.now += ms {
+		var offers []*source
+		for _, s := range sources {
+			offers = append(offers, slices.Repeat([]*source{s}, s.rate)...)
+		}
+		p.random.Shuffle(len(offers), func(i, j int) { offers[i], offers[j] = offers[j], offers[i] })
+		for _, s := range offers {
+			p.offer(s)
+		}
+		n := min(p.capacity, len(p.queue))
+		p.ending[p.now+p.trip], p.queue = append(p.ending[p.now+p.trip], p.queue[:n]...), p.queue[n:]
+		for _, j := range p.ending[p.now] {
+			p.end(j)
+		}
+		delete(p.ending, p.now)
+	}
+}
+
+func (p *plant) offer(s *source) {
+	a := Applicant{Bulk: s.bulk}
+	if s.offered++; !s.oneUser {
+		a.PartitionHash = p.random.Uint64()
+	}
+	seat, ok := p.Enter(a, p.now)
+	switch j := (job{seat, p.now, s}); {
+	case !ok:
+	case s.stuck:
+		p.ending[p.now+1700*ms] = append(p.ending[p.now+1700*ms], j)
+	case s.instant:
+		p.ending[p.now] = append(p.ending[p.now], j)
+	default:
+		p.queue = append(p.queue, j)
+	}
+}
+
+func (p *plant) end(j job) {
+	switch {
+	case j.from.stuck:
+		p.Abandon(j.seat, p.now)
+		return
+	case j.from.instant:
+		p.Leave(j.seat, p.now, 0)
+	default:
+		p.Leave(j.seat, p.now, p.trip)
+	}
+	j.from.answered++
+	j.from.waits = append(j.from.waits, p.now-j.began)
+}
+
+func (s *source) expect(t *testing.T, answered int, longest time.Duration) {
+	t.Helper()
+	if s.answered < answered {
+		t.Fatalf("%d of %d calls were answered, want %d", s.answered, s.offered, answered)
+	}
+	if worst := slices.Max(s.waits); worst > longest {
+		t.Errorf("a call took %v, want %v at most", worst, longest)
+	}
+}
+
+func TestOverloadKeepsThePlantBusyAndItsQueueShort(t *testing.T) {
+	for _, capacity := range []int{2, 20, 200} {
+		for _, trip := range []time.Duration{0, 30 * ms, 180 * ms} {
+			p, s := newPlant(capacity, trip), &source{rate: 2 * capacity}
+			p.run(3*time.Second, s)
+			p.run(5*time.Second, s)
+			s.expect(t, 4900*capacity, trip+2*(trip+queueTime)+tickTime)
+
+			s.rate = capacity / 2
+			p.run(time.Second, s)
+			p.run(time.Second, s)
+			s.expect(t, s.offered, trip)
+		}
+	}
+}
+
+func TestTheRateMayTrebleAtOnce(t *testing.T) {
+	p, s := newPlant(1000, 60*ms), &source{rate: 100}
+	p.run(time.Second, s)
+	s.rate = 300
+	p.run(time.Second, s)
+	s.expect(t, s.offered-60*200, 60*ms)
+}
+
+func TestOthersFindRoomBesideAFlood(t *testing.T) {
+	for name, flood := range map[string]*source{
+		"a bulk load": {rate: 200, bulk: true},
+		"one user":    {rate: 200, oneUser: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			p, others := newPlant(50, 60*ms), &source{rate: 10}
+			p.run(2*time.Second, flood, others)
+			p.run(5*time.Second, flood, others)
+			others.expect(t, others.offered*99/100, 110*ms)
+			flood.expect(t, 5000*39, 110*ms)
+		})
+	}
+}
+
+func TestStuckCallsDoNotFillTheWindow(t *testing.T) {
+	p, healthy, stuck := newPlant(50, 60*ms), &source{rate: 20}, &source{rate: 20, stuck: true}
+	p.run(time.Second, healthy)
+	p.run(5*time.Second, healthy, stuck)
+	healthy.expect(t, healthy.offered, 60*ms)
+}
+
+func TestAFewInstantAnswersDoNotOpenTheWindow(t *testing.T) {
+	p, slow, instant := newPlant(20, 60*ms), &source{rate: 40}, &source{rate: 6, instant: true}
+	p.run(5*time.Second, slow, instant)
+	p.run(10*time.Second, slow, instant)
+	slow.expect(t, 9800*20, 700*ms)
+}
+
+type counter int
+
+func (c *counter) Wake() { *c++ }
+
+func TestEveryWaiterIsWoken(t *testing.T) {
+	var w Window
+	var woken counter
+	var seats []Seat
+	const refused = 3 * slack
+	for i := range uint64(slack + refused) {
+		if seat, ok := w.Enter(Applicant{PartitionHash: i, Waiter: &woken}, 0); ok {
+			seats = append(seats, seat)
+		}
+	}
+	if len(seats) != slack || woken != 0 {
+		t.Fatalf("%d calls were seated and %d woken", len(seats), woken)
+	}
+	for _, seat := range seats {
+		w.Abandon(seat, ms)
+	}
+	if woken != refused {
+		t.Errorf("%d of %d waiters were woken", woken, refused)
+	}
+}
+
+func TestCallsThatOutlastItsMemoryLeaveTheWindowSound(t *testing.T) {
+	var w Window
+	old, _ := w.Enter(Applicant{}, 0)
+	later := rememberedTicks * tickTime
+	young, _ := w.Enter(Applicant{}, later)
+	if w.Leave(old, later, 0); w.seated != 1 {
+		t.Errorf("%d calls are seated, want the young one", w.seated)
+	}
+	if w.Leave(young, later, 0); w.seated != 0 || w.underWay[0] != 0 {
+		t.Errorf("%d calls are seated, and %d under way", w.seated, w.underWay[0])
+	}
+}

@@ -1,0 +1,127 @@
+package server
+
+import (
+	"bytes"
+	"time"
+
+	"github.com/homestead-db/homestead/internal/base/ring"
+)
+
+const (
+	// A connection that has fallen behind reads ahead by about aheadRequests, but between these
+	// bounds on their bytes.
+	aheadRequests = 32 << 10
+	minAheadBytes = 256 << 10
+	maxAheadBytes = 8 << 20
+
+	// floodTime is how far a connection may fall behind a client that keeps sending.
+	floodTime = 500 * time.Millisecond
+	// It then sheds load until it has refused nothing for sheddingTime: whatever finds no room at
+	// once, and whatever has waited for staleTime.
+	sheddingTime = 500 * time.Millisecond
+	staleTime    = 50 * time.Millisecond
+)
+
+// A backlog is what a client has sent beyond the requests that are running. It is the one queue in
+// which requests wait to be let in, be it for a window or for a processor.
+//
+// It is read ahead only to learn when it arrived, which tells three kinds of client apart:
+//
+//   - A batch arrives at once, and its sender then waits. It needs only time.
+//   - A stream, such as a file that is piped in, fills any buffer within floodTime. Reading it no
+//     faster than it is served slows its sender down.
+//   - Live traffic keeps coming at its own rate, and its senders cannot slow down. Delay would
+//     grow for as long as the overload lasts, and outlast it. So only this is refused.
+type backlog struct {
+	arrivals ring.Queue[arrival]
+	bytes    int
+	// arrived is when the oldest of the running requests did, and excused is the earliest that
+	// any counts as having done so.
+	arrived, excused time.Duration
+	// These last until the connection has caught up.
+	deep, stream bool
+
+	shedUntil time.Duration
+	// run counts the requests so far, and received their bytes.
+	run, received uint64
+}
+
+type arrival struct {
+	bytes []byte
+	at    time.Duration
+}
+
+// receive fills buf with the next input, as far as it has arrived.
+func (c *conn) receive(buf []byte) (n int, err error) {
+	b := &c.backlog
+	if b.bytes == 0 {
+		n, err = c.read(buf)
+		b.arrived, b.deep, b.stream = c.now, n == len(buf) && n >= readBytes/2, b.stream && n == len(buf)
+		return n, err
+	}
+	b.arrived = max(b.arrivals.Front().at, b.excused)
+	for n < len(buf) && b.bytes > n {
+		first := b.arrivals.Front()
+		size := copy(buf[n:], first.bytes)
+		if n, first.bytes = n+size, first.bytes[size:]; len(first.bytes) == 0 {
+			b.arrivals.Pop()
+		}
+	}
+	b.bytes -= n
+	return n, nil
+}
+
+// readAhead takes in what has arrived while the connection was waiting for its turn or for room.
+func (c *conn) readAhead() {
+	b := &c.backlog
+	if c.right == 0 || c.stopped.Load() {
+		return
+	}
+	scratch := borrowWorkspace()
+	defer scratch.release()
+	buf := scratch.in[:cap(scratch.in)]
+	full := func() bool { return b.bytes >= b.limit() || c.server.budget.refuses(b.bytes+len(buf)) }
+	for enough := b.bytes + retainedBytes; !full(); {
+		n, err := c.read(buf) // an end of the stream will be read again
+		if b.add(buf[:n], c.now); err != nil {
+			break
+		}
+		if b.bytes >= enough { // for one turn
+			c.task.Wake()
+			break
+		}
+	}
+	b.judge(full(), c.now)
+	c.settle()
+}
+
+func (b *backlog) limit() int {
+	return min(max(int(b.received/(b.run+1))*aheadRequests, minAheadBytes), maxAheadBytes)
+}
+
+func (b *backlog) add(input []byte, now time.Duration) {
+	if len(input) > 0 {
+		b.arrivals.Push(arrival{bytes.Clone(input), now})
+		b.bytes += len(input)
+	}
+}
+
+// judge decides what kind of client this is.
+func (b *backlog) judge(full bool, now time.Duration) {
+	b.deep = b.deep || b.bytes >= readBytes
+	if last := b.arrivals.Back(); last != nil && !b.stream && last.at-b.arrived > floodTime {
+		b.shed(now)
+	}
+	b.stream = b.stream || full && !b.shedding(now)
+}
+
+func (b *backlog) excuse(now time.Duration) { b.arrived, b.excused = now, now }
+
+func (b *backlog) shed(now time.Duration) { b.shedUntil = now + sheddingTime }
+
+func (b *backlog) shedding(now time.Duration) bool { return now < b.shedUntil }
+
+// stale reports whether the running requests are to be refused without a look.
+func (b *backlog) stale(now time.Duration) bool {
+	return b.shedding(now) && !b.stream && now-b.arrived > staleTime
+}

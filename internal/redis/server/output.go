@@ -1,0 +1,115 @@
+package server
+
+import (
+	"bytes"
+	"sync/atomic"
+
+	"github.com/homestead-db/homestead/internal/base/ring"
+	"github.com/homestead-db/homestead/internal/sys/poll"
+)
+
+const (
+	// chunkBytes is the most that a client has to read to count as making progress.
+	chunkBytes = 64 << 10
+	// pieceBytes is the most that is encrypted and sent in one step.
+	pieceBytes = 2 * chunkBytes
+)
+
+// An output holds the replies that a connection's socket has had no room for.
+//
+// Many clients send a whole pipeline before they read any of it, and would
+// deadlock with a server that stopped reading whenever it could not write.
+type output struct {
+	buffers ring.Queue[[]byte]
+	bytes   int   // in them
+	offset  int   // up to which the first has gone to the socket
+	unsent  int   // by the socket, which gets no more until that is nothing
+	passed  int64 // to the socket, ever
+	account account
+
+	// For other goroutines.
+	held, taken atomic.Int64
+	aborted     atomic.Bool
+}
+
+func (o *output) waiting() int { return o.bytes + o.unsent }
+
+// send sends the workspace's replies, and empties it of them.
+func (c *conn) send() {
+	w := c.work
+	replies := w.out
+	if c.dismissal.withholding && len(replies) > 0 {
+		replies = c.withhold(replies)
+	}
+	if w.out = w.out[:0]; len(replies) > retainedBytes {
+		w.out = nil // it is given away rather than copied
+		c.hold(replies)
+	} else {
+		c.write(replies)
+	}
+	c.pump()
+}
+
+// write sends replies, or keeps a copy of them for pump.
+func (c *conn) write(replies []byte) {
+	o := &c.output
+	if o.waiting() == 0 && len(replies) > 0 {
+		replies = replies[c.transmit(replies):]
+	}
+	switch last := o.buffers.Back(); {
+	case len(replies) == 0:
+	case last != nil && len(*last)+len(replies) <= chunkBytes:
+		*last, o.bytes = append(*last, replies...), o.bytes+len(replies)
+	default:
+		c.hold(bytes.Clone(replies))
+	}
+}
+
+func (c *conn) hold(replies []byte) {
+	o, budget := &c.output, c.server.budget
+	if o.waiting()+len(replies) > allowanceBytes && budget.overrun() {
+		c.drop(budget.cause())
+		c.abort()
+		return
+	}
+	o.buffers.Push(replies)
+	o.bytes += len(replies)
+}
+
+// pump passes on what the socket now has room for, until the task's turn is over.
+func (c *conn) pump() {
+	o := &c.output
+	if o.aborted.Load() {
+		o.buffers, o.bytes, o.offset = ring.Queue[[]byte]{}, 0, 0
+	}
+	if o.unsent > 0 || c.stopped.Load() { // TLS writes its own farewell
+		o.unsent = c.socket.Flush()
+	}
+	for o.unsent == 0 && o.buffers.Len() > 0 {
+		first := *o.buffers.Front()
+		if o.offset += c.transmit(first[o.offset:]); o.offset == len(first) {
+			o.bytes, o.offset = o.bytes-len(o.buffers.Pop()), 0
+		}
+		if o.buffers.Len() > 0 && c.task.Overdue(poll.Now()) {
+			c.task.Wake()
+			break
+		}
+	}
+	if held := int64(o.waiting()); held > 0 || o.held.Load() > 0 {
+		o.held.Store(held)
+		o.taken.Store(o.passed - int64(o.unsent))
+		o.account.settle(c.server.budget, int(held))
+	}
+}
+
+// transmit gives the socket the first piece of some replies, and returns its size.
+func (c *conn) transmit(replies []byte) int {
+	o, piece := &c.output, replies[:min(len(replies), pieceBytes)]
+	if o.passed += int64(len(piece)); c.secure == nil {
+		o.unsent = c.socket.Send(piece)
+	} else {
+		_, _ = c.secure.Write(piece) // a socket that has failed says so when it is read
+		o.unsent = c.socket.Flush()
+	}
+	return len(piece)
+}

@@ -1,0 +1,198 @@
+package server
+
+import (
+	"fmt"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/homestead-db/homestead/internal/core/call"
+)
+
+// increments returns requests for as many users, all of whom are in the rig's one shard.
+func increments(from, n int) (requests []string) {
+	for i := range n {
+		requests = append(requests, fmt.Sprint("INCR user", from+i))
+	}
+	return requests
+}
+
+func startOneShard(t *testing.T, roomTimeout time.Duration) *rig {
+	return startRig(t, func(o *Options, l *limits) { o.Cluster.Shards, l.roomTimeout = 1, roomTimeout })
+}
+
+func (b *fakeBackend) heldCalls() (n int) {
+	b.locked(func() { n = len(b.held) })
+	return n
+}
+
+func (b *fakeBackend) release() (n int) {
+	var calls []*call.Call
+	b.locked(func() { calls, b.held, b.holding = b.held, nil, false })
+	b.answer(calls)
+	return len(calls)
+}
+
+// expectRefusals checks that the users' first requests ran, some later ones were refused, and
+// those left no trace.
+func (p *peer) expectRefusals(users int) {
+	p.t.Helper()
+	var refused []string
+	for i := range users {
+		if reply := p.receive().String(); i > 0 && strings.HasPrefix(reply, "-TRYAGAIN: overloaded") {
+			refused = append(refused, fmt.Sprint("GET user", i))
+		} else if reply != "1" {
+			p.t.Fatalf("request %d got %s", i, reply)
+		}
+	}
+	if len(refused) == 0 {
+		p.t.Fatal("nothing was refused")
+	}
+	for _, request := range refused {
+		p.play(request + " -> nil")
+	}
+}
+
+func TestABatchWaitsForRoom(t *testing.T) {
+	const users = 3000
+	r := startOneShard(t, time.Hour)
+	p := r.dial()
+	r.backend.hold()
+	p.send(increments(0, users)...)
+	eventually(t, "the window fills", func() bool { return r.backend.heldCalls() >= 64 })
+	r.dial().play("GET other -> nil")
+	if n := r.backend.release(); n > 1024 {
+		t.Errorf("%d calls were under way before any was answered", n)
+	}
+	for range users {
+		p.expect("1")
+	}
+}
+
+func TestAShardThatAnswersNothingIsNotWaitedForLong(t *testing.T) {
+	const users = 3000
+	r := startOneShard(t, 50*time.Millisecond)
+	p := r.dial()
+	r.backend.hold()
+	p.send(increments(0, users)...)
+	eventually(t, "all are let in or refused", func() bool { return r.backend.heldCalls()+int(r.Stats().Refused) == users })
+	r.backend.release()
+	p.expectRefusals(users)
+}
+
+func TestLiveTrafficIsShed(t *testing.T) {
+	r := startOneShard(t, time.Hour)
+	p, users := r.dial(), 0
+	r.backend.hold()
+	eventually(t, "requests are refused", func() bool {
+		p.send(increments(users, 4)...)
+		users += 4
+		return r.Stats().Refused > 0
+	})
+	r.backend.release()
+	p.expectRefusals(users)
+}
+
+func TestOnlyLiveTrafficCountsAsAFlood(t *testing.T) {
+	const step = 10 * time.Millisecond
+	for _, client := range []struct {
+		name         string
+		bytesPerStep int
+		sendsFor     time.Duration
+		shed         bool
+	}{
+		{"a batch", minAheadBytes / 4, 2 * step, false},
+		{"a stream", minAheadBytes / 8, time.Hour, false},
+		{"live traffic", 100, time.Hour, true},
+		{"live traffic that fills the backlog in the end", minAheadBytes / 80, time.Hour, true},
+	} {
+		var b backlog
+		now := time.Duration(0)
+		for ; now < 5*time.Second; now += step {
+			if b.bytes >= b.limit() { // a little is served
+				b.bytes -= len(b.arrivals.Pop().bytes)
+			}
+			if now < client.sendsFor {
+				b.add(make([]byte, client.bytesPerStep), now)
+			}
+			b.judge(b.bytes >= b.limit(), now)
+		}
+		if b.stale(now) != client.shed {
+			t.Errorf("%s: shed is %v", client.name, !client.shed)
+		}
+	}
+}
+
+// A dearBackend finds the reads of one user dear, and holds them until it is told.
+type dearBackend struct {
+	*fakeBackend
+	running atomic.Int32
+	proceed chan struct{}
+}
+
+func (b *dearBackend) TryRead(c *call.Call) bool {
+	if string(c.Partition) == "dear" {
+		if c.Dear = c.Brief; c.Dear {
+			return false
+		}
+		b.running.Add(1)
+		<-b.proceed
+	}
+	return b.fakeBackend.TryRead(c)
+}
+
+func TestDearReadsHoldNobodyUp(t *testing.T) {
+	b := &dearBackend{proceed: make(chan struct{})}
+	r := startRig(t, func(o *Options, _ *limits) {
+		b.fakeBackend, o.Backend = o.Backend.(*fakeBackend), b
+	})
+	large := strings.Repeat("x", 2*retainedBytes)
+	r.dial().play("SET dear " + large + " -> OK")
+	var readers []*peer
+	for range 8 {
+		p := r.dial()
+		p.send("PING", "GET dear", "SET dear{} after", "PING")
+		p.expect("PONG")
+		readers = append(readers, p)
+	}
+	eventually(t, "all are running", func() bool { return int(b.running.Load()) == len(readers) })
+	r.dial().play("INCR k -> 1\nGET k -> \"1\"")
+	close(b.proceed)
+	for _, p := range readers {
+		p.expect(`"`+large+`"`, "OK", "PONG")
+	}
+}
+
+func TestTheNewestHandshakeGoesFirst(t *testing.T) {
+	r, dial := startTLSServer(t)
+	h := r.handshakes
+	waiting := func(n int) func() bool {
+		return func() bool {
+			h.mu.Lock()
+			defer h.mu.Unlock()
+			return len(h.waiting) == n
+		}
+	}
+	h.mu.Lock()
+	h.free = 0
+	h.mu.Unlock()
+	oldest, leaver, newest := dial(), dial(), dial()
+	for i, p := range []*peer{oldest, leaver, newest} {
+		go func() { _, _ = p.Write(nil) }()
+		eventually(t, "a handshake waits", waiting(i+1))
+	}
+	must(t, leaver.Close())
+	eventually(t, "the client that left is forgotten", waiting(2))
+
+	h.mu.Lock()
+	first := h.waiting[0]
+	h.free++
+	h.giveTurns()
+	if len(h.waiting) != 1 || h.waiting[0] != first {
+		t.Error("the oldest was given the turn")
+	}
+	h.mu.Unlock()
+	newest.play("PING -> PONG")
+	oldest.play("PING -> PONG")
+}

@@ -1,0 +1,47 @@
+package server
+
+// tryRead answers the workspace's call from this node's own data, if that needs no waiting for
+// other nodes or for the disk.
+func (c *conn) tryRead(s shape) bool {
+	w := c.work
+	k, plain := &w.call, !s.token && s.render == nil
+	if k.Reply, k.Brief = w.reply[:0], true; plain {
+		k.Reply = w.out
+	}
+	start := len(k.Reply)
+	answered := c.server.options.Backend.TryRead(k)
+	switch k.Brief = false; {
+	case !answered:
+		return k.Dear && c.tryDearRead(s)
+	case c.server.budget.refuses(len(k.Reply) - start):
+		k.Result = c.server.budget.refused()
+	case plain:
+		w.out = k.Reply
+		return true
+	default:
+		w.reply = k.Reply
+	}
+	w.out = c.appendReply(w.out, s, &w.session, &k.Result)
+	return true
+}
+
+// tryDearRead waits for the backend to give the read a turn, and charges its reply at once.
+func (c *conn) tryDearRead(s shape) (answered bool) {
+	w, budget := c.work, c.server.budget
+	k := &w.call
+	k.Reply, k.Dear = nil, false
+	var charge account
+	defer charge.settle(budget, 0)
+	c.block(func() {
+		if answered = c.server.options.Backend.TryRead(k); answered && budget.refuses(len(k.Reply)) {
+			k.Result = budget.refused()
+		}
+		charge.settle(budget, len(k.Reply))
+	})
+	if answered {
+		c.appendLargeReply(s, &w.session, &k.Result)
+		c.flush()
+	}
+	k.Reply = nil
+	return answered
+}

@@ -1,0 +1,101 @@
+package fiber
+
+import (
+	"iter"
+	"sync/atomic"
+	"time"
+)
+
+// A Task is a function that is called whenever the task has been woken, by one goroutine at a
+// time. It must not block, but it can suspend itself, and then goes on from there instead.
+// Such a call is followed by another, for the wake-ups that were about something else.
+//
+// Any goroutine may call Wake. The other methods, apart from Start, are for the function.
+type Task struct {
+	scheduler *Scheduler
+	run       func()
+	state     atomic.Uint32
+
+	coroutine *coroutine // while the function has not returned
+	onLoop    bool
+	heavy     bool // the next turn is to be a worker's
+	turnEnds  time.Duration
+}
+
+// The states of a task.
+const (
+	due    uint32 = iota // it has a turn coming that has yet to begin
+	busy                 // it is having one
+	asleep               // neither
+)
+
+// NewTask returns a task, which ignores Wake until it is started.
+func (s *Scheduler) NewTask(run func()) *Task { return &Task{scheduler: s, run: run} }
+
+// Start gives the task its first turn.
+func (t *Task) Start() { t.scheduler.add(t) }
+
+// Wake sees to it that a turn begins after this call.
+func (t *Task) Wake() {
+	if t.state.Swap(due) == asleep {
+		t.scheduler.add(t)
+	}
+}
+
+// Suspend ends the turn, and returns in the next.
+func (t *Task) Suspend() { t.coroutine.yield(false) }
+
+// Overdue reports whether others should have a turn, given a reading of poll.Now.
+func (t *Task) Overdue(now time.Duration) bool { return now >= t.turnEnds }
+
+// Yield lets the tasks that are waiting go first.
+func (t *Task) Yield() {
+	t.Wake()
+	t.Suspend()
+}
+
+// LeaveLoop moves to a goroutine that no heartbeat waits for, until the turn ends. It precedes
+// any step that takes long.
+func (t *Task) LeaveLoop() {
+	if t.onLoop {
+		t.heavy = true
+		t.Yield()
+	}
+}
+
+// resume takes a turn. If the function returns in it, so does its coroutine.
+func (t *Task) resume(onLoop bool, ends time.Duration) (done *coroutine) {
+	t.state.Store(busy)
+	if t.coroutine == nil {
+		t.coroutine = newCoroutine()
+	}
+	midway := t.coroutine.run != nil
+	t.coroutine.run, t.onLoop, t.turnEnds = t.run, onLoop, ends
+	if returned, _ := t.coroutine.next(); returned {
+		done, t.coroutine = t.coroutine, nil
+		if done.run = nil; midway {
+			t.state.Store(due)
+		}
+	}
+	return done
+}
+
+// A coroutine calls one function after another. It yields true between them.
+type coroutine struct {
+	run   func() // or nil between them
+	next  func() (returned, _ bool)
+	yield func(returned bool) bool
+	stop  func()
+}
+
+func newCoroutine() *coroutine {
+	c := new(coroutine)
+	c.next, c.stop = iter.Pull(func(yield func(bool) bool) {
+		for c.yield = yield; ; {
+			if c.run(); !yield(true) {
+				return
+			}
+		}
+	})
+	return c
+}
