@@ -79,7 +79,9 @@ func TestStrayWritesDoNotSpreadToAnotherRecoveringCell(t *testing.T) {
 	restore := owner.backUpWithStrays(3)
 	s.lose = func(m letter) bool { return m.to == 1 && is[*Batch](m) }
 	owner.write("confirmed")
-	s.run(50 * time.Millisecond)
+	for owner.log().Final < owner.replicator.Head(0) {
+		s.run(10 * time.Millisecond)
+	}
 	restore()
 	restarted.reform()
 	s.lose = func(m letter) bool { return m.from == 0 && is[*Fetch](m) }
