@@ -1,0 +1,148 @@
+package aio
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"os"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// request and event are the kernel's iocb and io_event.
+type request struct {
+	data           uint64
+	readFlags      uint64 // in the upper half, on any machine
+	opcode         uint16 // zero reads
+	priority       int16
+	fd             uint32
+	buffer, length uint64
+	offset         int64
+	_              uint64
+	flags, eventfd uint32
+}
+
+type event struct {
+	data, request uint64
+	result, _     int64
+}
+
+const signalsEventfd = 1
+
+// A Queue has a fixed number of reads under way, each with a tag. It belongs to one goroutine.
+type Queue[T any] struct {
+	context uintptr
+	eventfd int
+	memory  []byte // mapped, as it must be aligned and must not move
+	reads   []read[T]
+	free    []int
+	added   []*request
+	refused []event
+	events  []event
+}
+
+type read[T any] struct {
+	request
+	skip, length int // of the part that was asked for
+	tag          T
+}
+
+// New returns a queue for so many reads at a time.
+func New[T any](depth int) (_ *Queue[T], err error) {
+	q := &Queue[T]{reads: make([]read[T], depth), events: make([]event, depth), eventfd: -1}
+	if _, _, errno := unix.Syscall(unix.SYS_IO_SETUP, uintptr(depth), uintptr(unsafe.Pointer(&q.context)), 0); errno != 0 {
+		return nil, fmt.Errorf("io_setup: %w", errno)
+	}
+	if q.eventfd, err = unix.Eventfd(0, unix.EFD_CLOEXEC|unix.EFD_NONBLOCK); err == nil {
+		q.memory, err = unix.Mmap(-1, 0, depth*bufferBytes, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANON)
+	}
+	if err != nil {
+		return nil, errors.Join(err, q.Close())
+	}
+	for i := range depth {
+		q.free = append(q.free, depth-1-i)
+	}
+	return q, nil
+}
+
+// Open opens a file for a queue to read.
+func Open(path string) (*os.File, error) { return os.OpenFile(path, os.O_RDONLY|unix.O_DIRECT, 0) }
+
+// Signal returns an eventfd that is written to whenever a read ends.
+func (q *Queue[T]) Signal() int { return q.eventfd }
+
+// Room returns how many more reads may be added.
+func (q *Queue[T]) Room() int { return len(q.free) }
+
+// Add queues a read of up to MaxBytes, for Submit. There must be room, and the descriptor
+// must stay open until the read is collected.
+func (q *Queue[T]) Add(fd uintptr, offset int64, length int, tag T) {
+	i := q.free[len(q.free)-1]
+	q.free = q.free[:len(q.free)-1]
+	skip := int(offset % BlockBytes)
+	r := &q.reads[i]
+	*r = read[T]{skip: skip, length: length, tag: tag, request: request{
+		data: uint64(i), fd: uint32(fd), offset: offset - int64(skip),
+		buffer:    uint64(uintptr(unsafe.Pointer(&q.buffer(i)[0]))),
+		length:    uint64(min(skip+length+BlockBytes-1, bufferBytes) / BlockBytes * BlockBytes),
+		readFlags: unix.RWF_NOWAIT << 32, // or Submit might wait for a lock, or for the file's index
+		flags:     signalsEventfd, eventfd: uint32(q.eventfd),
+	}}
+	q.added = append(q.added, &r.request)
+}
+
+func (q *Queue[T]) buffer(i int) []byte { return q.memory[i*bufferBytes:][:bufferBytes] }
+
+// Submit starts the reads that were added. A read that cannot be started ends in an error.
+func (q *Queue[T]) Submit() {
+	for rest := q.added; len(rest) > 0; {
+		n, _, errno := unix.RawSyscall(unix.SYS_IO_SUBMIT, q.context, uintptr(len(rest)), uintptr(unsafe.Pointer(&rest[0])))
+		if errno != 0 { // which is about the first
+			n, q.refused = 1, append(q.refused, event{data: rest[0].data, result: -int64(errno)})
+			_, _ = unix.Write(q.eventfd, binary.NativeEndian.AppendUint64(nil, 1))
+		}
+		rest = rest[n:]
+	}
+	q.added = q.added[:0]
+}
+
+// Collect passes on the reads that have ended. Their data is valid only during the call, and
+// is short at the end of a file.
+func (q *Queue[T]) Collect(ended func(tag T, data []byte, err error)) {
+	if len(q.free)+len(q.added) == len(q.reads) {
+		return
+	}
+	var noWait unix.Timespec
+	n, _, errno := unix.RawSyscall6(unix.SYS_IO_GETEVENTS, q.context, 0, uintptr(len(q.events)),
+		uintptr(unsafe.Pointer(&q.events[0])), uintptr(unsafe.Pointer(&noWait)), 0)
+	if errno != 0 { // it fails only for bad arguments, as it does not wait
+		n = 0
+	}
+	events := append(q.events[:n], q.refused...)
+	q.refused = nil
+	for _, e := range events {
+		r := q.reads[e.data]
+		if e.result < 0 {
+			ended(r.tag, nil, unix.Errno(-e.result))
+		} else {
+			data := q.buffer(int(e.data))[:min(int(e.result), r.skip+r.length)]
+			ended(r.tag, data[min(r.skip, len(data)):], nil)
+		}
+		q.reads[e.data], q.free = read[T]{}, append(q.free, int(e.data))
+	}
+}
+
+// Close waits for the reads that are under way, and forgets them.
+func (q *Queue[T]) Close() (err error) {
+	if _, _, errno := unix.Syscall(unix.SYS_IO_DESTROY, q.context, 0, 0); errno != 0 {
+		return fmt.Errorf("io_destroy: %w", errno)
+	}
+	if q.memory != nil {
+		err = unix.Munmap(q.memory)
+	}
+	if q.eventfd >= 0 {
+		err = errors.Join(err, unix.Close(q.eventfd))
+	}
+	return err
+}
