@@ -13,7 +13,11 @@ import (
 var seeds = flag.Int("seeds", 6, "how many random sequences to send")
 
 func TestRunnerAgreesWithValkey(t *testing.T) {
-	compareSeeds(t, 60, func(t *testing.T, _ int, resp3 bool) target { return newRunner(t, resp3) })
+	compareSeeds(t, 60, func(t *testing.T, _ int, resp3 bool) target { return newRunner(t, resp3, false) })
+}
+
+func TestRunnerAgreesWithValkeyOnColdData(t *testing.T) {
+	compareSeeds(t, 20, func(t *testing.T, _ int, resp3 bool) target { return newRunner(t, resp3, true) })
 }
 
 // TestClusterAgreesWithValkey takes each seed through another node, so most

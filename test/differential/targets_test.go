@@ -2,6 +2,7 @@ package differential
 
 import (
 	"cmp"
+	"errors"
 	"net"
 	"os"
 	"os/exec"
@@ -144,14 +145,20 @@ type runner struct {
 	pending *store.Pending
 	runner  command.Runner
 	writes  uint64
+	// cold checkpoints each write, and has no cache.
+	cold bool
 }
 
-func newRunner(t *testing.T, resp3 bool) *runner {
-	shard, _, err := store.NewMemory().Shard(topology.SlotRange{End: topology.Slots})
+func newRunner(t *testing.T, resp3, cold bool) *runner {
+	s := store.NewMemory()
+	if cold {
+		s = store.NewMemoryWithCache(1)
+	}
+	shard, _, err := s.Shard(topology.SlotRange{End: topology.Slots})
 	if err != nil {
 		t.Fatal(err)
 	}
-	return &runner{t: t, resp3: resp3, shard: shard, pending: shard.NewPending()}
+	return &runner{t: t, resp3: resp3, shard: shard, pending: shard.NewPending(), cold: cold}
 }
 
 func (r *runner) send(requests []request) (replies []resp.Value) {
@@ -173,15 +180,33 @@ func (r *runner) send(requests []request) (replies []resp.Value) {
 	return replies
 }
 
+// run does as a home does, which stays in memory for as long as loads are of use.
 func (r *runner) run(p *command.Program) []byte {
 	var tx store.Tx
 	r.writes++
-	r.pending.Begin(&tx, 0)
-	reply, _ := r.runner.Run(p, &tx, command.Env{NowMillis: time.Now().UnixMilli(), Seed: r.writes}, nil)
-	effects := r.pending.Commit(&tx, r.writes, nil)
-	if err := cmp.Or(tx.End(), r.shard.Apply(effects)); err != nil {
+	for reads := (*store.ReadSet)(nil); ; {
+		r.pending.Begin(&tx, 0)
+		if tx.Use(reads); !reads.Stalled() {
+			tx.StayInMemory()
+		}
+		reply, _ := r.runner.Run(p, &tx, command.Env{NowMillis: time.Now().UnixMilli(), Seed: r.writes}, nil)
+		effects := r.pending.Commit(&tx, r.writes, nil)
+		err := tx.End()
+		if errors.Is(err, store.ErrCold) {
+			reads = tx.ReadSet()
+			r.check(reads.Load())
+			continue
+		}
+		r.check(cmp.Or(err, r.shard.Apply(effects)))
+		if r.pending.Release(r.writes); r.cold && len(effects) > 0 {
+			r.check(r.shard.Freeze(nil).Write())
+		}
+		return reply
+	}
+}
+
+func (r *runner) check(err error) {
+	if err != nil {
 		r.t.Fatal(err)
 	}
-	r.pending.Release(r.writes)
-	return reply
 }

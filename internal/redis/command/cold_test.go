@@ -17,7 +17,7 @@ func TestProgramsSurviveDataThatIsPartlyInMemory(t *testing.T) {
 	const members = 3000
 	commands := []string{
 		"hget h m%d", "hset h m%d x m%d y", "hdel h m%d", "hincrby h m%d 1", "hrandfield h 5", "hscan h %d",
-		"sadd s m%d", "srem s m%d", "spop s 3", "smove s t m%d", "sinterstore u s t",
+		"sadd s m%d", "srem s m%d", "spop s 3", "smove s t m%d", "sinterstore u s t", "smembers t", "sadd t m%d n%d", "srandmember t 3",
 		"lindex l %d", "lset l %d x", "lpop l 9", "rpush l a b", "lrange l %d %d", "linsert l before m%d x", "lrem l 1 m%d", "lmove l l left right",
 		"zadd z %d m%d", "zincrby z %d m%d", "zrem z m%d", "zrank z m%d", "zrange z %d %d", "zcount z %d %d", "zpopmin z 4", "zpopmax z",
 		"set k%d x ex 100", "copy t v replace", "rename v w", "del w u",
@@ -28,6 +28,7 @@ func TestProgramsSurviveDataThatIsPartlyInMemory(t *testing.T) {
 		for _, fill := range [][2]string{{"hset", "h"}, {"sadd", "s"}, {"rpush", "l"}, {"zadd", "z"}} {
 			h.fill(fill[0], fill[1], members)
 		}
+		h.fill("sadd", "t", 300)
 	}
 	coldRuns := 0
 	for range 3000 {
@@ -65,5 +66,38 @@ func TestProgramsSurviveDataThatIsPartlyInMemory(t *testing.T) {
 	}
 	if coldRuns < 1000 {
 		t.Fatalf("only %d runs were cold", coldRuns)
+	}
+}
+
+func TestShortScansStayInMemory(t *testing.T) {
+	h := newHomeIn(t, store.NewMemoryWithCache(64<<20))
+	h.fill("sadd", "few", fewMembers)
+	h.fill("hset", "many", 50_000)
+	h.fill("sadd", "shrunk", 30_000)
+	if err := h.shard.Freeze(nil).Write(); err != nil {
+		t.Fatal(err)
+	}
+	for i := 200; i < 30_000; i++ {
+		h.do(fmt.Sprint("srem shrunk m", i))
+	}
+	for text, stalls := range map[string]bool{
+		"smembers few": false, "spop few 3": false, "hrandfield many": false, "hscan many 0": false,
+		"hgetall many": true, "spop shrunk 20": true,
+	} {
+		var reads *store.ReadSet
+		for !reads.Stalled() {
+			h.pending.Begin(&h.tx, h.slot)
+			h.tx.Use(reads)
+			h.tx.StayInMemory()
+			if h.runner.Run(program(Single, text), &h.tx, h.env, nil); h.tx.End() == nil {
+				break
+			}
+			if reads = h.tx.ReadSet(); reads.Load() != nil {
+				t.Fatal("a load failed")
+			}
+		}
+		if reads.Stalled() != stalls {
+			t.Errorf("%s: stalled is %v", text, !stalls)
+		}
 	}
 }

@@ -3,6 +3,7 @@ package command
 import (
 	"cmp"
 	"encoding/binary"
+	"math/bits"
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
@@ -19,6 +20,10 @@ import (
 const (
 	packedBytes   = 4 << 10
 	packedMembers = 128
+	// A store.Segment has up to segmentMembers, on average. Up to fewMembers are
+	// quicker to read whole from those than to hand to another goroutine.
+	segmentMembers = 64
+	fewMembers     = 2048
 )
 
 // lookup returns a member's value.
@@ -189,17 +194,39 @@ func (o *object) buckets(from uint32, visit func(hash uint32, bucket page) bool)
 	if !r.step() {
 		return
 	}
-	end := append(appendID(make([]byte, 0, idBytes+1), o.id), bucketTag+1)
-	r.tx.Scan(store.Members, o.bucketKey(from), end, false, func(key, bucket []byte) bool {
+	more := true
+	each := func(key, bucket []byte) bool {
 		r.stepsLeft -= len(bucket) / stepBytes
-		return r.step() && visit(binary.BigEndian.Uint32(key[len(key)-hashBytes:]), bucket)
-	})
+		more = r.step() && visit(binary.BigEndian.Uint32(key[len(key)-hashBytes:]), bucket)
+		return more
+	}
+	var bounds [2][idBytes + 1 + hashBytes]byte
+	if !r.tx.InMemory() {
+		r.tx.Scan(store.Members, o.bucketKey(from), o.appendBound(bounds[0][:0], hashesEnd), false, each)
+		return
+	}
+	// Hashes are even, so equal ranges of them make segments of equal size. A small collection
+	// goes on past a missing one, so that the store learns of them all in one run.
+	width := uint64(hashesEnd) >> min(bits.Len(uint(o.count/segmentMembers)), 8*hashBytes)
+	for at := uint64(from); more && at < hashesEnd && (r.tx.Err() == nil || o.count <= fewMembers); {
+		first := at &^ (width - 1)
+		segment := store.Segment{First: o.appendBound(bounds[0][:0], first), End: o.appendBound(bounds[1][:0], first+width)}
+		r.tx.ScanSegment(segment, o.bucketKey(uint32(at)), each)
+		at = first + width
+	}
+}
+
+// appendBound appends the first key of the buckets from a hash on, which may be hashesEnd.
+func (o *object) appendBound(b []byte, hash uint64) []byte {
+	return binary.BigEndian.AppendUint32(append(appendID(b, o.id), bucketTag+byte(hash/hashesEnd)), uint32(hash))
 }
 
 // all yields every member, in order if the kind has one. yield must not write.
 func (o *object) all(yield func(entry) bool) {
 	if o.kind.ordered() || !o.spread() {
 		o.walk(0, ascending, yield)
+	} else if o.count > fewMembers && o.r.tx.InMemory() {
+		o.r.tx.Stall()
 	} else {
 		o.buckets(0, func(_ uint32, bucket page) bool { return bucket.each(ascending, yield) })
 	}

@@ -313,6 +313,7 @@ func (m *model) loadAhead(slot topology.Slot) {
 			m.checkGet(slot, m.applied, space, m.key(space))
 			m.checkFind(slot, m.applied)
 		}
+		m.checkSegment(slot, m.applied)
 		if m.random = random; m.tx.End() == nil {
 			return
 		}
@@ -320,6 +321,25 @@ func (m *model) loadAhead(slot topology.Slot) {
 		m.meanwhile()
 		check(rs.Load())
 		m.meanwhile()
+	}
+}
+
+func (m *model) checkSegment(slot topology.Slot, state content) {
+	from, first := m.key(Members), "\x00b"[m.random.IntN(2)]
+	g := Segment{append(m.prefix(Members), first), append(m.prefix(Members), 0xfe)}
+	if bytes.Compare(from, g.First) < 0 || bytes.Compare(from, g.End) >= 0 {
+		from = g.First
+	}
+	want, got := maps.Clone(state), content{}
+	maps.DeleteFunc(want, func(key, _ string) bool {
+		return key < contentKey(slot, Members, from) || key >= contentKey(slot, Members, g.End)
+	})
+	m.tx.ScanSegment(g, from, func(key, value []byte) bool {
+		got[contentKey(slot, Members, key)] = string(value)
+		return true
+	})
+	if m.tx.Err() == nil && !maps.Equal(got, want) {
+		m.t.Fatalf("a segment has %d keys from %q, and differs from the %d wanted", len(got), from, len(want))
 	}
 }
 

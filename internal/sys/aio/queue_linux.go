@@ -14,8 +14,7 @@ import (
 type request struct {
 	data           uint64
 	readFlags      uint64 // in the upper half, on any machine
-	opcode         uint16 // zero reads
-	priority       int16
+	_              uint32 // the operation, which is a read, and its priority
 	fd             uint32
 	buffer, length uint64
 	offset         int64
