@@ -43,9 +43,27 @@ The error is a new word. `TRYAGAIN:` would have had programs retry for hours, an
 
 Pebble merges when more is written, and rewrites blob files when 30% of their values are dead and they are ten minutes old. A full cluster writes nothing, so deleting would free nothing. A node that is short of room now saves every 3 s, merges each shard that has changed, and lowers the 30% to 1%. Pebble reads the ten minutes only as it opens, so that delay is gone for all disks.
 
+## Keeping the reserve
+
+That design shipped with three faults.
+
+**One region stopped all.** A nearly full disk beside a node that was being patched left a cell relying on it, and every region got `DISKFULL`. Had the region been dead, nobody would have noticed. So a cell that alone is full now bars nobody, as long as two others work.
+
+| It then | Verdict |
+|---|---|
+| Goes on until its disks are exhausted | The simplest, and what v0.2.0 did. It can never take a copy afterwards, so deleting data would not bring it back. |
+| Stops at once | A takeover for each brush with the reserve, and equal disks would shed a region just before the second one fills. |
+| **Freezes, as for a load, 128 MiB into its reserve** | No new state. It keeps a shard's worth of room, which is what a staged copy takes. |
+
+A frozen cell cannot learn that the data has shrunk. Its source's size on disk would be a poor hint, as a node with ample room is slow to drop what was deleted. So it tries a copy, at growing intervals. That costs bandwidth for as long as an operator leaves it short.
+
+**`EXPIRE` spent the reserve.** It stores a value again, faster than merges drop the old one: with 100 kB values the disks ran out, and then refused reads and deletes for good. A limit on size was the first idea, but 4 kB values do the same at 50,000 a second. Refusing `EXPIRE` altogether would take away a good way to free room. So rewrites are refused only once they have used 128 MiB, and resume when merges catch up. On disks of 1,500 MiB, three passes over 9,100 such values left 152 MiB free at the lowest. 6,576 of the 27,300 were taken.
+
+**Rebuilds spent it.** A new member now takes no data on a disk that is tight, by a copy or by the log. The first version only held back the copy, and a young cluster's log brought the same data. A voter may take back the room that its data had.
+
 ## What is left
 
-- A single disk that is too small for its node's data steps aside for good, as it cannot reach the deletes without the writes before them. The same goes for a region that returns to more than fits.
+- A single disk that is too small for its node's data steps aside for good, as it cannot reach the deletes without the writes before them.
 - A merge's output counts as used, so near the limit writes can be refused while one runs.
-- Outcomes of very small deletes are larger than what they delete. At some 80 bytes each, three million would use up the reserve.
+- A log that has been busy keeps four files of 32 MiB. A disk under 384 MiB can thus stay full with no data on it.
 - Placement takes no account of room.

@@ -113,6 +113,8 @@ var diskTroubles = map[headroom.Level]string{
 	headroom.Low:       "the disk is filling up",
 	headroom.Tight:     "the disk is filling up",
 	headroom.Full:      "the disk is down to its reserve",
+	headroom.Overdrawn: "the disk is down to its reserve",
+	headroom.Critical:  "the disk is down to its reserve",
 	headroom.Exhausted: "the disk is full, so the other nodes serve without this one",
 }
 

@@ -135,7 +135,7 @@ func (m metrics) collectDisk(s scrape, now status.Node) {
 	usage, full := m.disk.Usage(), slices.ContainsFunc(now.Cells, func(c cell.Status) bool { return c.Full != "" })
 	s.gauge("disk_free_bytes", "Room on the disk.", float64(usage.FreeBytes))
 	s.gauge("disk_reserve_bytes", "The room below which the disk counts as full.", float64(usage.ReserveBytes()))
-	s.gauge("disk_level", "0 with ample room, 1 low, 2 tight, 3 down to the reserve, 4 exhausted.", float64(m.disk.Level()))
+	s.gauge("disk_level", "0 with ample room, 1 low, 2 tight, 3 down to the reserve, 4 exhausted.", float64(m.disk.Level().Grade()))
 	s.gauge("refusing_for_room", "Whether a cell that the node leads refuses writes because some region's disks are full.", oneIf(full))
 	s.histogram("log_sync_seconds", "Time to write and sync a batch of the log.", m.host.SyncTimes())
 	stats := m.store.Stats()

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -124,4 +125,76 @@ func TestSomethingElseFillsOneDisk(t *testing.T) {
 		w.awaitReady()
 		w.expectAll(victim.Name, "session", 3, keys...)
 	})
+}
+
+func (w world) expectNoDiskExhausted() {
+	for _, n := range w.cluster.Nodes {
+		if log := w.logOf(n.Name); strings.Contains(log, "the disk is full") {
+			w.Errorf("%s has run out of room", n.Name)
+		}
+	}
+}
+
+func (w world) deleteAll(at string, keys []string) {
+	w.Helper()
+	w.eventually("deletes", func() error { return w.pipeline(at, keys, func(key string) []any { return []any{"DEL", key} }).err })
+}
+
+// Each new deadline stores the value again, which used to take all of the reserve.
+func TestRewritesDoNotSpendTheReserve(t *testing.T) {
+	w := startOnBadDisks(t, holding(smallDisk+96<<20), dev.Options{Shards: 2}) // beyond what a busy log keeps
+	stored := w.fillDisks()
+	for sent := 0; sent*4096 < 2*smallDisk; {
+		for keys := range slices.Chunk(stored, 2000) {
+			w.pipeline(usWest, keys, func(key string) []any { return []any{"EXPIRE", key, 86400 + sent} })
+			sent += len(keys)
+		}
+	}
+	w.expectOrders(usWest, stored[:100])
+	w.deleteAll(usWest, stored)
+	w.incrementAll(usWest, newKeys(usWest)...)
+	w.expectNoDiskExhausted()
+}
+
+func TestARegionWithSmallDisksStepsAsideUntilTheDataFits(t *testing.T) {
+	w := startOnBadDisks(t, holding(100*smallDisk), dev.Options{Shards: 2})
+	for _, n := range w.cluster.NodesOf(euNorth) {
+		w.setDisk(n.Name, holding(smallDisk-96<<20))
+	}
+	var stored []string
+	w.eventually("the region to step aside", func() error {
+		keys := slices.Concat(newKeys(usWest), newKeys(usWest), newKeys(usWest), newKeys(usWest))
+		err := w.pipeline(usWest, keys, func(key string) []any { return []any{"SET", key, strings.Repeat(orderOf(key), 4)} }).err
+		if hasCode(err, "DISKFULL") {
+			t.Fatal(err)
+		}
+		stored = append(stored, keys...)
+		return w.expectPage(w.leaderOf(euNorth, keys[0]), "/readyz", "room on the region's disks")
+	})
+	w.incrementAll(euNorth, newKeys(euNorth)...) // through other regions
+	w.deleteAll(usWest, stored)
+	for _, n := range w.cluster.NodesOf(euNorth) {
+		w.awaitLog(n.Name, "loaded a copy of the data")
+	}
+	w.awaitReady()
+	w.expectNoDiskExhausted()
+}
+
+func TestANodeWithoutRoomIsNotGivenADeadNodesData(t *testing.T) {
+	w := startOnBadDisks(t, holding(100*smallDisk), dev.Options{Shards: 1})
+	for range 100 {
+		keys := newKeys(usWest)
+		w.eventually("writes", func() error {
+			return w.pipeline(usWest, keys, func(key string) []any { return []any{"SET", key, strings.Repeat(orderOf(key), 10)} }).err
+		})
+	}
+	spare := w.spawn(usWest, 1)[0]
+	w.setDisk(spare, holding(smallDisk))
+	w.fault("kill", "us-west-3")
+	w.must(w.cluster.Admin(w.Context(), usWest, "REPLACE-NODE", "us-west-3", spare))
+	w.awaitPage(spare, "/readyz", "room on the disk")
+	w.incrementAll(usWest, newKeys(usWest)...)
+	w.setDisk(spare, holding(100*smallDisk))
+	w.awaitPage(spare, "/readyz", "ready")
+	w.expectNoDiskExhausted()
 }

@@ -80,13 +80,17 @@ func (c *Cell) tickDamage(now time.Duration) {
 	case c.lanes.Loading || c.rebuild != nil || c.group.Retired(): // that replaces the data too
 	case c.leader != nil:
 		c.leader.loadIfUnrelieved(now)
-	case from != 0 && from != c.self.ID && now >= d.mendAt && c.env.Headroom() < headroom.Exhausted && c.env.Link(c.self.Region).MayCopy(now):
+	case from != 0 && from != c.self.ID && now >= d.mendAt && c.hasRoomToMend(now) && c.env.Link(c.self.Region).MayCopy(now):
 		send := func(m *snapshot.Request) { c.env.SendBulk(from, m) }
 		d.mend = &mend{from: from, heardAt: now}
 		d.mend.download = snapshot.NewDownload(snapshot.Position{}, lane.Vector{}, c.env.Random(), &c.env.Link(c.self.Region).Copies, send, now)
 		c.store().Spare().Erase()
 		c.pursueMend(d.mend, now)
 	}
+}
+
+func (c *Cell) hasRoomToMend(now time.Duration) bool {
+	return c.env.Headroom() < headroom.Critical && !c.env.Bay().Taken(&c.berth, now)
 }
 
 // mending reports that the replica is to apply nothing.
@@ -100,11 +104,12 @@ func (c *Cell) pursueMend(m *mend, now time.Duration) {
 	if full {
 		m.heardAt = now
 	}
-	silent := now-m.heardAt > sourceTimeout+recopyTime(m.download)
-	if leader == 0 || leader == c.self.ID || silent || m.download.Refused() || c.env.Headroom() == headroom.Exhausted {
+	silent := now-max(m.heardAt, m.download.ProgressAt()) > sourceTimeout+recopyTime(m.download)
+	if leader == 0 || leader == c.self.ID || silent || m.download.Refused() || !c.hasRoomToMend(now) {
 		c.abandonMend() // an election may need this replica to apply what it has
 		return
 	}
+	c.occupyBay()
 	c.env.Link(c.self.Region).Copy(&m.turn, now)
 	m.download.Ask(0, full, now)
 }
@@ -116,7 +121,7 @@ func (c *Cell) onMendChunk(chunk *snapshot.Chunk) {
 	}
 	if m.download.Receive(chunk, now) {
 		c.must(c.store().Spare().Apply(chunk.Effects))
-		if m.heardAt = now; chunk.Last() {
+		if chunk.Last() {
 			m.close()
 			m.copied = c.emptyCheckpoint(group.Members{})
 			c.must(c.decodeCheckpoint(chunk.Meta, m.copied))
@@ -158,7 +163,7 @@ func (c *Cell) abandonMend() {
 		if m.copied == nil {
 			m.close()
 		}
-		c.store().Spare().Erase()
+		c.unstage()
 		c.damage.mend, c.damage.mendAt = nil, c.env.Now()+shunTime
 	}
 }

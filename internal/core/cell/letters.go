@@ -8,6 +8,7 @@ import (
 	"github.com/homestead-db/homestead/internal/core/call"
 	"github.com/homestead-db/homestead/internal/core/group"
 	"github.com/homestead-db/homestead/internal/core/lane"
+	"github.com/homestead-db/homestead/internal/storage/headroom"
 )
 
 // contactTime without a letter makes a link suspect. Beacons send one more than
@@ -32,7 +33,7 @@ type contact struct {
 	directAt time.Duration
 	hears    topology.RegionSet
 	reaches  topology.RegionSet
-	full     bool
+	shortage headroom.Level
 
 	requestTerm ServingTerm // of the last forwarded call taken
 	requestAt   time.Duration
@@ -74,7 +75,7 @@ func (l *leader) SendBulk(to topology.Region, body wire.Value) {
 func (l *leader) post(to topology.Region, body wire.Value, bulk bool) {
 	now := l.env.Now()
 	m := &Letter{From: l.self.Region, To: to, Leader: l.self.ID, Term: l.servingTerm.Term, Lineages: l.replicator.LineagesFor(to), Bulk: bulk, Body: body}
-	m.Version, m.Full = l.group.Members().Rank(), l.shortages.full
+	m.Version, m.Shortage = l.group.Members().Rank(), l.toldShortage()
 	for region := range topology.Region(len(l.contacts)) {
 		if now-max(l.contacts[region].directAt, l.since) < contactTime {
 			m.Hears = m.Hears.With(region)
@@ -158,7 +159,7 @@ func (l *leader) noteLetter(from topology.NodeID, m *Letter) bool {
 	if m.Version.Former(l.env.SettledVersion(m.From)) || m.Version.Former(c.version) && now-c.heardAt < rivalTime {
 		return false
 	}
-	c.version, c.full = m.Version, m.Full
+	c.version, c.shortage = m.Version, m.Shortage
 	c.leader, c.term, c.heardAt, c.hears, c.reaches = m.Leader, m.Term, now, m.Hears, m.Reaches
 	if from == m.Leader {
 		c.directAt = now

@@ -10,6 +10,7 @@ import (
 	"github.com/homestead-db/homestead/internal/core/group"
 	"github.com/homestead-db/homestead/internal/core/lane"
 	"github.com/homestead-db/homestead/internal/core/snapshot"
+	"github.com/homestead-db/homestead/internal/storage/headroom"
 )
 
 const (
@@ -21,9 +22,11 @@ const (
 	shunTime = time.Second
 )
 
-// A load replaces a cell's data with another region's. The chunks go through the cell's
-// log, so that they cross the link once, and every replica gets the same. They are staged
-// beside the old data, which stays whole until the last chunk switches the two.
+// A load is a leader's side of replacing its cell's data with another region's. The chunks go
+// through the cell's log, so that they cross the link once, and every replica stages the same.
+//
+// The cell is frozen meanwhile: one that went on applying entries would pass the copy. It keeps
+// its data and its log, so it is still a source, and can thaw if the logs will do after all.
 type load struct {
 	download *snapshot.Download
 	from     topology.Region
@@ -33,25 +36,14 @@ type load struct {
 	merging  *merging
 	// strandedAt is since when no region has had a copy that would do.
 	strandedAt time.Duration
+	// beginAt leaves time for the members to say whether they have room.
+	beginAt time.Duration
 
 	unapplied    int // records: the freeze, chunks, or a thaw
 	backlogBytes int // in those
 
-	abandoned snapshot.ID // is not to be resumed
-	silences  int
-	shunned   [topology.MaxRegions]time.Duration // until when
-}
-
-// A loadMark says how far a load has got. Every replica has it, so the next leader goes on
-// from there.
-type loadMark struct {
-	From topology.Region
-	snapshot.Position
-}
-
-func (m *loadMark) Code(c *wire.Codec) {
-	wire.Int(c, &m.From)
-	m.Position.Code(c)
+	silences int
+	shunned  [topology.MaxRegions]time.Duration // until when
 }
 
 func (l *leader) Link(region topology.Region) *flow.Link { return l.env.Link(region) }
@@ -59,9 +51,13 @@ func (l *leader) Link(region topology.Region) *flow.Link { return l.env.Link(reg
 func (l *leader) Load() {
 	if l.load.unapplied == 0 {
 		l.logger.Warn("too far behind for the logs, so loading a copy of the data")
-		l.load = load{}
-		l.proposeLoad(&freeze{})
+		l.freeze()
 	}
+}
+
+func (l *leader) freeze() {
+	l.load = load{}
+	l.proposeLoad(&freeze{})
 }
 
 func (l *leader) proposeLoad(record wire.Value) {
@@ -75,6 +71,9 @@ func (l *leader) loadApplied(record wire.Value) {
 	d := &l.load
 	d.unapplied--
 	d.backlogBytes -= sizeOf(record)
+	if _, froze := record.(*freeze); froze {
+		d.beginAt = l.env.Now() + shortageInterval + time.Duration(l.env.Random()%uint64(shortageInterval))
+	}
 	if d.download != nil && !l.lanes.Loading {
 		d.end()
 		d.endMerge(l.env)
@@ -89,9 +88,21 @@ func (d *load) end() {
 
 func (l *leader) tickLoad(now time.Duration) {
 	d := &l.load
-	if d.merging != nil {
+	if l.shortages.level < headroom.Full && !l.lanes.Loading {
+		l.noRoom = backoff{}
+	}
+	switch {
+	case d.unapplied == 0 && l.mustStepAside(now):
+		l.logger.Warn("stepping aside, as this region alone is short of room")
+		l.noRoom.level = headroom.Overdrawn
+		l.noRoom.extend(now)
+		l.freeze()
+	case !l.lanes.Loading:
+	case d.download != nil && (d.merging != nil || !d.download.Complete()) && !l.mayStage(now):
+		l.dropLoad(now)
+	case d.merging != nil:
 		l.stageKept()
-	} else if l.lanes.Loading && d.download == nil && d.unapplied == 0 {
+	case d.download == nil && d.unapplied == 0:
 		l.beginLoad(now)
 	}
 	if l.lanes.Loading && d.download != nil && !d.download.Complete() {
@@ -99,22 +110,65 @@ func (l *leader) tickLoad(now time.Duration) {
 	}
 }
 
+// mayStage reports whether the members have room for more of a copy.
+func (l *leader) mayStage(now time.Duration) bool {
+	for _, s := range l.shortages.members {
+		if s.Crowded && now < s.until {
+			return false
+		}
+	}
+	return l.hasRoomToStage()
+}
+
+// A copy that replaces data may use the room that is kept for freeing some. One that only adds may not.
+func (l *leader) hasRoomToStage() bool {
+	return l.shortages.level < headroom.Overdrawn || l.shortages.level < headroom.Critical && l.doubles()
+}
+
+// dropLoad gives back the room that a copy has taken.
+func (l *leader) dropLoad(now time.Duration) {
+	if l.hasRoomToStage() {
+		l.logger.Debug("putting the copy of the data off, as a member is staging another")
+	} else {
+		l.logger.Warn("dropping the copy of the data, for lack of room")
+		l.noRoom.extend(now)
+	}
+	l.abandonLoad()
+}
+
+func (l *leader) abandonLoad() {
+	d := &l.load
+	staged := d.download.Position().Offset > 0
+	d.end()
+	if d.endMerge(l.env); staged {
+		l.proposeLoad(&freeze{})
+	}
+}
+
 func (l *leader) beginLoad(now time.Duration) {
+	d, aside := &l.load, l.staysAside(now)
 	needs, gone := l.replicator.Needs()
+	needs.Merge(&l.lanes.Tear.Floor)
 	// The source checks these needs in any case: this leader may have applied more than
 	// the one that began. It comes before a thaw, as a new leader has yet to hear what is gone.
-	d := &l.load
-	needs.Merge(&l.lanes.Tear.Floor)
-	if d.needs = needs; l.loaded.Offset > 0 && l.loaded.Snapshot != d.abandoned {
+	if d.needs = needs; l.loaded.Offset > 0 {
 		l.logger.Info("resuming the copy of the data", "from", l.cluster.Regions[l.loaded.From], "bytes", l.loaded.Offset)
 		l.download(l.loaded, now)
 		return
 	}
+	if l.staged {
+		l.proposeLoad(&freeze{}) // which drops a merge that another leader began
+		return
+	}
 	gone = gone || l.lanes.Tear.Torn
-	if !gone && !l.unsound() {
+	if !gone && !aside && !l.unsound() {
 		// This may be the only cell that can catch up in every lane.
 		l.logger.Info("the logs will do after all, so not loading a copy of the data")
 		l.proposeLoad(&thaw{})
+		return
+	}
+	if now < d.beginAt || l.noRoom.holds(l.shortages.level, now) || aside && !gone && now < l.since+firstBackoff || !l.mayStage(now) {
+		d.strandedAt = 0
 		return
 	}
 	sources := l.sources(now)
@@ -122,13 +176,15 @@ func (l *leader) beginLoad(now time.Duration) {
 		d.strandedAt = now
 	} else if now-d.strandedAt > mergeTimeout && gone {
 		l.beginMerge(now)
-	} else if now-d.strandedAt > mergeTimeout {
+	} else if now-d.strandedAt > mergeTimeout && !aside {
 		l.logger.Warn("no region has offered sound data, so going on with what is not damaged")
 		l.proposeLoad(&thaw{})
 	}
 	for _, from := range sources {
 		if l.Link(from).MayCopy(now) {
-			l.download(loadMark{From: from}, now)
+			if l.download(loadMark{From: from}, now); aside {
+				l.noRoom.extend(now) // in case it frees too little
+			}
 			return
 		}
 	}
@@ -143,7 +199,7 @@ func (l *leader) sources(now time.Duration) []topology.Region {
 
 func (l *leader) download(at loadMark, now time.Duration) {
 	d, send := &l.load, func(m *snapshot.Request) { l.Send(at.From, m) }
-	d.from, d.heardAt = at.From, now
+	d.from, d.heardAt, l.noRoom.level = at.From, now, l.shortages.level
 	d.download = snapshot.NewDownload(at.Position, d.needs, l.env.Random(), &l.Link(at.From).Copies, send, now)
 }
 
@@ -166,14 +222,13 @@ func (l *leader) pursueLoad(now time.Duration) {
 	if silent && patience < snapshot.Patience {
 		d.silences++
 	}
-	if at := d.download.Position(); at.Offset > 0 {
+	if d.download.Position().Offset > 0 {
 		l.logger.Warn("the copy of the data has lost its source, and will start again", "from", l.cluster.Regions[d.from])
-		d.abandoned = at.Snapshot
 	}
 	if d.shunned[d.from] = now + shunTime; l.unsound() {
 		d.shunned[d.from] = now + damagedShunTime
 	}
-	d.end()
+	l.abandonLoad()
 }
 
 func (l *leader) onLoadChunk(m *snapshot.Chunk) {
@@ -206,39 +261,4 @@ func (l *leader) onLoadChunk(m *snapshot.Chunk) {
 		l.proposeLoad(record)
 	}
 	l.tickLoad(now)
-}
-
-// unstage drops a copy that is not whole.
-func (c *Cell) unstage() {
-	c.store().Spare().Erase()
-	c.loaded = loadMark{}
-}
-
-// applyLoadChunk runs on every replica.
-func (c *Cell) applyLoadChunk(r *Chunk) {
-	if r.inPlace {
-		c.replayChunk(r)
-		return
-	}
-	if len(r.Cursor) == 0 {
-		c.unstage()
-	}
-	c.must(c.store().Spare().Apply(r.Effects))
-	if !r.Merges {
-		c.loaded = loadMark{r.From, snapshot.Position{Snapshot: r.Snapshot, Cursor: slices.Clone(r.Next), Offset: r.End}}
-	}
-	if len(r.Next) == 0 {
-		c.live.Store(c.store().Switch())
-		c.saving.due = true // which frees the old data
-		cp := c.emptyCheckpoint(group.Members{})
-		c.must(c.decodeCheckpoint(r.Checkpoint, cp))
-		c.endLoad(cp.Lanes)
-	}
-}
-
-// endLoad goes on from the data that a summary describes.
-func (c *Cell) endLoad(summary *lane.State) {
-	c.lanes.Loaded(summary)
-	c.adopt(c.lanes)
-	c.logger.Info("loaded a copy of the data")
 }

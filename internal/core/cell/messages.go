@@ -9,6 +9,7 @@ import (
 	"github.com/homestead-db/homestead/internal/core/group"
 	"github.com/homestead-db/homestead/internal/core/lane"
 	"github.com/homestead-db/homestead/internal/core/snapshot"
+	"github.com/homestead-db/homestead/internal/storage/headroom"
 )
 
 // ServingTerm names an unbroken spell in which one replica serves a cell's calls, or
@@ -64,10 +65,10 @@ type Letter struct {
 	Hears, Reaches topology.RegionSet
 	// Members come with beacons only.
 	Members []topology.NodeID
-	// Full says that the sender's cell has no room for more data.
-	Full bool
-	Bulk bool
-	Body wire.Value
+	// Shortage says how short of room the sender's cell is, if it is Full or worse.
+	Shortage headroom.Level
+	Bulk     bool
+	Body     wire.Value
 }
 
 var letterBodies = wire.NewUnion(
@@ -86,7 +87,7 @@ func (m *Letter) Code(c *wire.Codec) {
 	wire.Int(c, &m.Hears)
 	wire.Int(c, &m.Reaches)
 	wire.Ints(c, &m.Members, topology.CellSize+1)
-	c.Bool(&m.Full)
+	wire.Int(c, &m.Shortage)
 	c.Bool(&m.Bulk)
 	letterBodies.Code(c, &m.Body)
 }

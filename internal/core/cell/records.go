@@ -9,7 +9,7 @@ import (
 	"github.com/homestead-db/homestead/internal/core/snapshot"
 )
 
-// freeze is the record that begins a load.
+// freeze is the record that begins a load, or begins it again.
 type freeze struct{}
 
 func (*freeze) Code(*wire.Codec) {}

@@ -10,74 +10,138 @@ import (
 	"github.com/homestead-db/homestead/internal/storage/headroom"
 )
 
-// Every region stores every write, so one cell that is out of room must stop all of
-// its shard's owners from adding data. A replica whose disk is Full tells the other
-// members. The cell is full if it has no quorum without such replicas, and its leader
-// then says so on every letter.
+// Every region stores every write, so a lack of room anywhere is everyone's concern. A replica
+// whose disk is Full or worse tells the other members. A cell is as short of room as the disks
+// that it has no quorum without, and its leader says so on every letter.
 //
-// One full disk of three thus stops nothing. It goes on to be Exhausted, and counts
-// as stalled. Word of a shortage is believed only while it is repeated, so a node or
-// a region that falls silent is missed like any other, and holds nobody up.
+//   - One full disk of three stops nothing. It goes on to be Exhausted, and counts as stalled.
+//   - One full cell stops nothing either, while two others work. Once it is Overdrawn it steps
+//     aside: it freezes, as for a load, which keeps the room that such a load needs.
+//   - Otherwise every owner refuses the writes that add data.
+//
+// Word of a shortage is believed only while it is repeated, so a node or a region that falls
+// silent is missed like any other, and holds nobody up.
 
 const (
 	shortageInterval = 100 * time.Millisecond
 	// shortageTime is how long word of a shortage is believed. It spans an election.
 	shortageTime = time.Second
+	// confirmingRegions is the number that a write needs.
+	confirmingRegions = 2
 )
 
-// A Shortage says that its sender's disk is down to its reserve.
-type Shortage struct{}
+// A Shortage tells the other members what its sender lacks.
+type Shortage struct {
+	Level headroom.Level
+	// Crowded says that the node is staging another shard.
+	Crowded bool
+}
 
 // Code implements wire.Value.
-func (*Shortage) Code(*wire.Codec) {}
+func (m *Shortage) Code(c *wire.Codec) {
+	wire.Int(c, &m.Level)
+	c.Bool(&m.Crowded)
+}
 
 // shortages is what a replica knows of its cell's disks.
 type shortages struct {
-	until  map[topology.NodeID]time.Duration // this replica's too
-	tellAt time.Duration
-	full   bool // the cell is, as its leader sees it
+	members map[topology.NodeID]shortage // this replica too
+	tellAt  time.Duration
+	// level is the cell's, as its leader sees it. Any below Full counts as Ample.
+	level headroom.Level
 }
 
-func (c *Cell) onShortage(from topology.NodeID) {
-	if c.shortages.until == nil {
-		c.shortages.until = make(map[topology.NodeID]time.Duration)
+type shortage struct {
+	Shortage
+	until time.Duration
+}
+
+func (c *Cell) onShortage(from topology.NodeID, m *Shortage) {
+	if c.shortages.members == nil {
+		c.shortages.members = make(map[topology.NodeID]shortage)
 	}
-	c.shortages.until[from] = c.env.Now() + shortageTime
+	c.shortages.members[from] = shortage{*m, c.env.Now() + shortageTime}
 }
 
 func (c *Cell) tickShortage(now time.Duration) {
 	s := &c.shortages
-	if now >= s.tellAt && c.env.Headroom() == headroom.Full && !c.group.Retired() {
+	if level := c.env.Headroom(); now >= s.tellAt && (level >= headroom.Full || c.lanes.Loading) && level < headroom.Exhausted && !c.group.Retired() {
+		m := &Shortage{level, c.crowded(now)}
 		s.tellAt = now + shortageInterval
-		c.onShortage(c.self.ID)
+		c.onShortage(c.self.ID, m)
 		for _, id := range c.group.Members().Voters {
 			if id != c.self.ID {
-				c.env.Send(id, &Shortage{})
+				c.env.Send(id, m)
 			}
 		}
 	}
-	s.full = c.leader != nil && s.until != nil && c.group.ReliesOn(func(id topology.NodeID) bool { return now < s.until[id] })
+	s.level = headroom.Ample
+	for level := headroom.Full; c.leader != nil && len(s.members) > 0 && level < headroom.Exhausted; level++ {
+		if !c.group.ReliesOn(func(id topology.NodeID) bool { return now < s.members[id].until && s.members[id].Level >= level }) {
+			break
+		}
+		s.level = level
+	}
 }
 
-// fullRegion names a region whose cell has no room for more data, if there is one.
-func (l *leader) fullRegion(now time.Duration) string {
-	for region := range l.contacts {
-		if c := &l.contacts[region]; c.full && now-c.heardAt < shortageTime {
-			return l.cluster.Regions[region]
+// toldShortage is what other regions are told. A cell that is frozen spends no room on their deletes.
+func (c *Cell) toldShortage() headroom.Level {
+	if c.lanes.Loading {
+		return min(c.shortages.level, headroom.Full)
+	}
+	return c.shortages.level
+}
+
+// bar names the region whose lack of room limits the shard's writes, if any does, and gives its level.
+func (l *leader) bar(now time.Duration) (name string, worst headroom.Level) {
+	working, short := l.replicator.Working(), 0
+	for region := range topology.Region(len(l.contacts)) {
+		level := l.toldShortage()
+		if c := &l.contacts[region]; region != l.self.Region {
+			if level = c.shortage; now-c.heardAt >= shortageTime {
+				continue
+			}
+		}
+		if level >= headroom.Full {
+			short, working = short+1, working&^topology.RegionSet(0).With(region)
+		}
+		if level > worst {
+			name, worst = l.cluster.Regions[region], level
 		}
 	}
-	if l.shortages.full {
-		return l.cluster.Regions[l.self.Region]
+	if short == 1 && working.Len() >= confirmingRegions {
+		return "", headroom.Ample
 	}
-	return ""
+	return name, worst
 }
 
-// barredBy names the region whose lack of room limits a request, if any. The directory
-// is never limited, since adding nodes is one way to make room.
-func (l *leader) barredBy(r *call.Request, now time.Duration) string {
-	full := l.fullRegion(now)
-	if full != "" && partition.Hidden(r.Slot, r.Partition) {
-		return ""
+// barredBy is bar for one request. The directory is never limited, since adding nodes is one
+// way to make room.
+func (l *leader) barredBy(r *call.Request, now time.Duration) (name string, level headroom.Level) {
+	if name, level = l.bar(now); name != "" && partition.Hidden(r.Slot, r.Partition) {
+		return "", headroom.Ample
 	}
-	return full
+	return name, level
+}
+
+// mustStepAside reports whether writes that add data are about to take the room that the cell
+// would need to free any.
+func (l *leader) mustStepAside(now time.Duration) bool {
+	if l.shortages.level < headroom.Overdrawn || l.lanes.Loading || l.inDoubt() {
+		return false
+	}
+	full, _ := l.bar(now)
+	return full == ""
+}
+
+// staysAside reports whether a cell that is frozen has no room to go on from the logs, and can be spared.
+func (l *leader) staysAside(now time.Duration) bool {
+	if !l.lanes.Loading || l.shortages.level < headroom.Full {
+		return false
+	}
+	if now-l.since < shortageTime { // it has yet to hear from the others
+		return true
+	}
+	full, _ := l.bar(now)
+	return l.replicator.Working().Len() >= confirmingRegions && (full == "" || l.shortages.level >= headroom.Overdrawn)
 }

@@ -29,6 +29,8 @@ type Status struct {
 	Full string `json:"full,omitempty"`
 	// Copy is set while the replica rebuilds, or leads a cell that loads.
 	Copy *CopyStatus `json:"copy,omitempty"`
+	// Staged says that the replica holds a part of a copy beside its data.
+	Staged bool `json:"staged,omitempty"`
 }
 
 // CopyStatus describes a copy of the data that is being received.
@@ -78,12 +80,12 @@ func (c *Cell) Status() Status {
 		}
 	}
 	if c.leader != nil {
-		s.Full = c.leader.fullRegion(c.env.Now())
+		s.Full, _ = c.leader.bar(c.env.Now())
 	}
 	if err := c.store().Damage(); err != nil {
 		s.Damage = err.Error()
 	}
-	s.Waiting, s.Copy = c.waiting(s.Lanes), c.copyStatus()
+	s.Waiting, s.Copy, s.Staged = c.waiting(s.Lanes), c.copyStatus(), c.staged
 	return s
 }
 
@@ -104,7 +106,7 @@ func (c *Cell) copyStatus() *CopyStatus {
 }
 
 func (c *Cell) waiting(lanes []LaneStatus) string {
-	if c.env.Headroom() == headroom.Exhausted {
+	if c.env.Headroom() == headroom.Exhausted || c.lacksRoomToJoin() || c.rebuild != nil && c.rebuild.lacksRoom {
 		return "room on the disk"
 	}
 	if c.unsound() {
@@ -113,10 +115,13 @@ func (c *Cell) waiting(lanes []LaneStatus) string {
 	if waiting := c.group.Waiting(); waiting != "" {
 		return waiting
 	}
+	l := c.leader
+	if l != nil && c.lanes.Loading && l.load.download == nil && (l.staysAside(c.env.Now()) || !l.hasRoomToStage() || c.noRoom.holds(c.shortages.level, c.env.Now())) {
+		return "room on the region's disks"
+	}
 	if c.lanes.Loading {
 		return "a copy of another region's data"
 	}
-	l := c.leader
 	if l != nil && l.awaited() != "" {
 		return l.awaited()
 	}

@@ -71,8 +71,8 @@ func (c *Cell) upload(data snapshot.Source, lanes *lane.State, passed func() gro
 // copy that outlasts the log would have to be made again, for ever.
 //
 // It lasts until the receiver has caught up, but only while that gains: first on the snapshot,
-// and then on the end of the log. It may spend the disk's reserve, since copying to other nodes
-// is how an operator makes room, but ends once that is gone.
+// and then on the end of the log. It may spend some of the disk's reserve, since copying to other
+// nodes is how an operator makes room, but not what freeing any takes.
 type hold struct {
 	upload *snapshot.Upload
 	// passed returns how much of the log the receiver has no need of.
@@ -91,7 +91,7 @@ func (c *Cell) held() group.Index {
 		if lag < h.lag || h.upload.ProgressAt() >= h.gainedAt {
 			h.lag, h.gainedAt = lag, now
 		}
-		if caughtUp := h.upload.Closed() && passed >= h.applied; caughtUp || now-h.gainedAt > snapshot.Patience || c.env.Headroom() == headroom.Exhausted {
+		if caughtUp := h.upload.Closed() && passed >= h.applied; caughtUp || now-h.gainedAt > snapshot.Patience || c.env.Headroom() >= headroom.Overdrawn {
 			return true
 		}
 		h.applied, spare = applied, min(spare, passed)

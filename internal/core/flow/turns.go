@@ -34,8 +34,10 @@ type TurnGrant struct{ Regions topology.RegionSet }
 // Code implements wire.Value.
 func (m *TurnGrant) Code(c *wire.Codec) { wire.Int(c, &m.Regions) }
 
-// Links are a node's, by region.
+// Links are a node's, by region, and the bay that their copies are staged in.
 type Links struct {
+	Bay Bay
+
 	links         []Link
 	self          topology.Region
 	askAt, hopeAt time.Duration

@@ -31,3 +31,5 @@ func (h *Host) answerTurns(node topology.NodeID, m *flow.TurnRequest) *flow.Turn
 }
 
 func (e cellEnv) Link(from topology.Region) *flow.Link { return e.host.links.From(from) }
+
+func (e cellEnv) Bay() *flow.Bay { return &e.host.links.Bay }

@@ -27,6 +27,19 @@ func (e *Replicator) HearsAnyBut(region topology.Region) bool {
 	return slices.ContainsFunc(e.peers, func(p *peer) bool { return p.region != region && p.live(e.env.Now()) })
 }
 
+// Working returns the regions, this one included, whose cells are alive and take entries.
+func (e *Replicator) Working() (regions topology.RegionSet) {
+	if !e.state.Loading {
+		regions = regions.With(e.self)
+	}
+	for _, p := range e.peers {
+		if p.live(e.env.Now()) && !p.beacon.Loading {
+			regions = regions.With(p.region)
+		}
+	}
+	return regions
+}
+
 // Mix makes a source's summary describe a merge of its data with this cell's.
 func (s *State) Mix(summary *State) {
 	for id, own := range s.Summary().Logs {

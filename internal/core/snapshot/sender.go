@@ -14,8 +14,8 @@ const (
 	Patience = time.Minute
 	// maxUploads is enough for every other member and region at once.
 	maxUploads = 12
-	// minPieceBytes is the least that is worth cutting off a chunk.
-	minPieceBytes = 4 << 10
+	// minPieceBytes is the least that is worth cutting off a chunk. Any link carries it in time.
+	minPieceBytes = 32 << 10
 )
 
 // A Source is a store's content at one moment. Any goroutine may use it.

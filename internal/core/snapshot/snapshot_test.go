@@ -224,7 +224,7 @@ func TestAnotherReceiverTakesARecordFromItsStart(t *testing.T) {
 func TestMessagesMayBeLostRepeatedAndLate(t *testing.T) {
 	for seed := range uint64(200) {
 		x := newTransfer(t, seed, int(seed%20)*10e3, 1e6, 30*time.Millisecond)
-		x.mishaps, x.content.recordBytes = 0.1, []int{500, 500, 30e3}[seed%3]
+		x.mishaps, x.content.recordBytes = 0.1, []int{500, 500, 90e3}[seed%3]
 		x.finish()
 	}
 }

@@ -217,7 +217,7 @@ func (n *nemesis) followers() (nodes []*process) {
 func (n *nemesis) direction() direction { return pick(n.random, outward, inward, bothWays, bothWays) }
 
 func (n *nemesis) shortage() headroom.Level {
-	return pick(n.random, headroom.Tight, headroom.Full, headroom.Exhausted)
+	return pick(n.random, headroom.Tight, headroom.Full, headroom.Overdrawn, headroom.Critical, headroom.Exhausted)
 }
 
 func (n *nemesis) sickness() slowness {

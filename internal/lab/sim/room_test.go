@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"strings"
 	"testing"
 
@@ -47,15 +48,15 @@ func (w *world) runCommand(via *process, name []byte, slot topology.Slot, words 
 	return reply
 }
 
-func TestOneFullRegionStopsEveryOwnerFromAdding(t *testing.T) {
+func TestTwoFullRegionsStopEveryOwnerFromAdding(t *testing.T) {
 	t.Parallel()
 	play(t, func(w *world) {
-		const small = 3
+		const small = 2
 		all, name, via := regions(0, 1, 2, 3), w.cluster.Regions[small], w.gateway(0)
 		w.expect(w.runCommand(via, []byte("k"), partition.Slot([]byte("k")), "SET", "k", "1") == "+OK\r\n", "a write failed")
 		heal := w.apart(regions(0), bothWays, small) // word gets round that
 		w.run(second)
-		makeRoom := w.fillDisks(headroom.Full, w.nodesIn(small)...)
+		makeRoom := w.fillDisks(headroom.Full, slices.Concat(w.nodesIn(small), w.nodesIn(3))...)
 		w.run(noticeTime)
 		w.expectFull(name, all...)
 		heal()
@@ -92,7 +93,8 @@ func TestADiskThatAloneIsFullStopsNothing(t *testing.T) {
 		w.must(w.write(victim, w.homed(1, "user")))
 		w.expect(victim.cells()[0].Group().Checkpoint().Applied == logged, "a full disk went on taking entries")
 
-		// The cell now has no quorum without the next disk to fill.
+		// The cell now has no quorum without the next disk to fill, and is the second to be full.
+		w.fillDisks(headroom.Full, w.nodesIn(3)...)
 		spare := w.fillDisks(headroom.Full, others(others(w.nodesIn(1), victim), w.leader(1))...)
 		w.run(noticeTime)
 		w.expectFull(w.cluster.Regions[1], all...)
@@ -106,7 +108,7 @@ func TestADiskThatAloneIsFullStopsNothing(t *testing.T) {
 func TestAFullRegionThatDiesHoldsNobodyUp(t *testing.T) {
 	t.Parallel()
 	play(t, func(w *world) {
-		w.fillDisks(headroom.Full, w.nodesIn(2)...)
+		w.fillDisks(headroom.Full, slices.Concat(w.nodesIn(2), w.nodesIn(3))...)
 		w.run(noticeTime)
 		w.kill(w.nodesIn(2)...)
 		w.run(4 * second)
@@ -145,7 +147,7 @@ func TestRefusalForRoomDoesNotSpeakForAnEarlierAttempt(t *testing.T) {
 		w.must(w.write(via, name))
 		resume := w.pause(w.leader(usEast))
 		r := w.send(via, &request{Op: history.Op{Kind: history.Write, Partition: name, ID: w.nextWrite()}, once: true})
-		makeRoom := w.fillDisks(headroom.Full, w.nodesIn(usEast)...)
+		makeRoom := w.fillDisks(headroom.Full, slices.Concat(w.nodesIn(usEast), w.nodesIn(usWest))...)
 		w.expect(w.wait(r).Outcome == history.Unknown && r.End-r.Start < second, "the write ended so: %+v", r.Op)
 		resume()
 		makeRoom()

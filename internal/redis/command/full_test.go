@@ -4,6 +4,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/homestead-db/homestead/internal/storage/headroom"
 	"github.com/homestead-db/homestead/internal/storage/store"
 )
 
@@ -34,6 +35,27 @@ func TestFullDisksTakeOnlyWritesThatDelete(t *testing.T) {
 	if h.check("exists {p}brief", ":0"); h.stored(store.Records) != before-1 {
 		t.Error("an overdue key was not deleted")
 	}
+}
+
+func TestOverdrawnDisksTakeNoWriteThatStoresAValueAgain(t *testing.T) {
+	h := newFullHome(t)
+	h.env.Full = ""
+	h.check("hset {p}wide a 1 b "+strings.Repeat("x", 600), ":2")
+	h.env.Full, h.env.Shortage = "eu-west", headroom.Overdrawn
+	for _, rewrites := range []string{"expire {p}large 100", "expire {p}a 100", "getex {p}a ex 5", "persist {p}brief", "hdel {p}wide a"} {
+		if h.check(rewrites, refusedAsFull); len(h.effects) > 0 {
+			t.Errorf("%s was refused, and has effects", rewrites)
+		}
+	}
+	h.check("hdel {p}cart pear", ":1")
+	h.check("expire {p}large 0", ":1")
+	h.check("del {p}wide", ":1")
+
+	p := program(Atomic, "del {p}a")
+	p.Once, h.env.Shortage = []byte("id"), headroom.Critical
+	h.expect(p, refusedAsFull)
+	h.env.Shortage = headroom.Overdrawn
+	h.expect(p, "*1 :1")
 }
 
 func TestFullDisksRememberOnlyOutcomesThatDelete(t *testing.T) {

@@ -21,7 +21,7 @@ func TestAFillingDiskPassesEveryLevel(t *testing.T) {
 				levels, usedAt[level] = append(levels, level), used
 			}
 		}
-		if !slices.Equal(levels, []Level{Ample, Low, Tight, Full, Exhausted}) {
+		if !slices.Equal(levels, []Level{Ample, Low, Tight, Full, Overdrawn, Critical, Exhausted}) {
 			t.Errorf("a disk of %d bytes went through %v", diskBytes, levels)
 		}
 		if usedAt[Full]-usedAt[Low] < diskBytes/7 || usedAt[Full] < diskBytes*2/3 {

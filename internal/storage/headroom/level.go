@@ -15,19 +15,31 @@ const (
 	// Tight makes the node give up what it keeps for speed's sake: most of its log,
 	// and deleted data that awaits a merge.
 	Tight
-	// Full means that only the reserve is left. A cell that cannot do without the
-	// node has every region refuse the writes that add data.
+	// Full means that only the reserve is left, so that writes which add data must stop.
 	Full
-	// Exhausted means that the reserve is gone too. The disk counts as stalled.
+	// Overdrawn leaves only the room that freeing some takes. Nothing else may use it.
+	Overdrawn
+	// Critical means that even that is nearly gone, which stops a staged copy too.
+	Critical
+	// Exhausted means that it is. The disk counts as stalled.
 	Exhausted
 )
+
+// Grade numbers the levels for operators, to whom all within the reserve are one.
+func (l Level) Grade() int {
+	if l == Exhausted {
+		return int(Full) + 1
+	}
+	return int(min(l, Full))
+}
 
 const (
 	// floorBytes are not spent on new entries, so that work under way can end.
 	floorBytes = 32 << 20
 	// flightBytes is for the writes that are ordered before every region has heard
-	// that a disk is full, and for the log that deletes go through afterwards.
-	flightBytes = 224 << 20
+	// that a disk is full, and logBytes for the log that deletes go through afterwards.
+	flightBytes = 128 << 20
+	logBytes    = 96 << 20
 	// tightBytes before the reserve are time for freed room to show.
 	tightBytes = 128 << 20
 	// slackBytes must be gained beyond a level's bound to leave it.
@@ -47,7 +59,7 @@ type Usage struct {
 // ReserveBytes returns the free space below which the disk is Full. Deleting takes
 // room before it gives any, as a merge writes a shard anew and then drops the old.
 func (u Usage) ReserveBytes() int64 {
-	return floorBytes + flightBytes + u.DirtyBytes + max(u.ShardBytes, u.StoredBytes/20)
+	return floorBytes + flightBytes + logBytes + u.DirtyBytes + max(u.ShardBytes, u.StoredBytes/20)
 }
 
 // MergeBytes returns how much a merge may write.
@@ -57,6 +69,10 @@ func (u Usage) level() Level {
 	switch spare := u.FreeBytes - u.ReserveBytes(); {
 	case u.FreeBytes < floorBytes:
 		return Exhausted
+	case u.FreeBytes < floorBytes+logBytes/2+u.DirtyBytes:
+		return Critical
+	case spare < -flightBytes:
+		return Overdrawn
 	case spare < 0:
 		return Full
 	case spare < tightBytes:
