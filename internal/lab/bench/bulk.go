@@ -12,7 +12,7 @@ import (
 const (
 	// What all generators together keep in flight during the preload and the audit
 	// stays within these bounds, for each server.
-	minBulkBytes, maxBulkBytes = 256 << 10, 32 << 20
+	minBulkBytes, maxBulkBytes = 1 << 20, 32 << 20
 	// bulkQueue is how long, beyond its round trip, the window lets a request wait.
 	bulkQueue = 60 * time.Millisecond
 	// auditOneIn is the sample of unwritten users that the audit reads as well.
