@@ -8,6 +8,7 @@ import (
 	"github.com/homestead-db/homestead/internal/lab/bench/driver"
 	"github.com/homestead-db/homestead/internal/lab/bench/ledger"
 	"github.com/homestead-db/homestead/internal/lab/bench/results"
+	"github.com/homestead-db/homestead/internal/sys/prefetch"
 )
 
 const (
@@ -62,12 +63,19 @@ type operation struct {
 	distance  time.Duration // the round trips that its attempts spent leaving the generator's region
 }
 
+// A pooledOperation has room for the usual tag beside it.
+type pooledOperation struct {
+	operation
+	tag [32]byte
+}
+
 func (w *worker) newOperation(why purpose, kind driver.Kind, a *account, from uint8, scheduled time.Duration) *operation {
 	var op *operation
 	if last := len(w.spare) - 1; last >= 0 {
 		op, w.spare = w.spare[last], w.spare[:last]
 	} else {
-		op = new(operation)
+		pooled := w.operations.next()
+		op, pooled.Tag = &pooled.operation, pooled.tag[:]
 	}
 	*op = operation{
 		Request: driver.Request{
@@ -151,6 +159,29 @@ func (op *operation) lane() driver.Lane {
 		return driver.DetourReads
 	}
 	return driver.Reads
+}
+
+// expect prefetches what checking some replies will read, a step at a time.
+func (w *worker) expect(requests []*driver.Request) {
+	step := func(want func(*operation)) {
+		for _, request := range requests {
+			if op, ok := request.Owner.(*operation); ok {
+				want(op)
+			}
+		}
+		w.wanted.Load()
+	}
+	step(func(op *operation) { prefetch.Value(&w.wanted, op) })
+	step(func(op *operation) {
+		if op.account != nil {
+			prefetch.Value(&w.wanted, op.account)
+		}
+	})
+	step(func(op *operation) {
+		if op.account != nil && op.Kind != driver.ReadBalance && op.Kind != driver.ReadOrder {
+			op.account.Prefetch(&w.wanted)
+		}
+	})
 }
 
 // onReply ends an attempt.

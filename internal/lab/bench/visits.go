@@ -8,6 +8,7 @@ import (
 	"github.com/homestead-db/homestead/internal/lab/bench/driver"
 	"github.com/homestead-db/homestead/internal/lab/bench/ledger"
 	"github.com/homestead-db/homestead/internal/lab/workload"
+	"github.com/homestead-db/homestead/internal/sys/prefetch"
 )
 
 // Visits need no timers. With exponential gaps and geometric lengths, a fixed
@@ -22,6 +23,8 @@ const (
 	settlingWrites = 3
 	// patientDraws is how often a draw is repeated to find a suitable user.
 	patientDraws = 32
+
+	visitsDrawnAhead = 32
 )
 
 // An account is the state of a user who has been visited.
@@ -106,12 +109,34 @@ func (w *worker) enterPhase(index int) {
 	for i := count; i < len(w.visits); i++ {
 		w.visits[i].leave()
 	}
-	w.visits = w.visits[:count]
+	w.visits, w.upcoming = w.visits[:count], w.upcoming[:0]
+}
+
+// drawVisits draws the visits that make the next few operations. They lie all over
+// memory, and waiting for them together takes hardly longer than for one.
+func (w *worker) drawVisits() {
+	for range visitsDrawnAhead {
+		v := &w.visits[w.random.IntN(len(w.visits))]
+		w.upcoming = append(w.upcoming, v)
+		prefetch.Value(&w.wanted, v)
+	}
+	w.wanted.Load()
+	for _, v := range w.upcoming {
+		if v.account != nil {
+			prefetch.Value(&w.wanted, v.account)
+		}
+	}
+	w.wanted.Load()
 }
 
 // nextVisit returns the visit that makes the next operation.
 func (w *worker) nextVisit() *visit {
-	v := &w.visits[w.random.IntN(len(w.visits))]
+	if len(w.upcoming) == 0 {
+		w.drawVisits()
+	}
+	last := len(w.upcoming) - 1
+	v := w.upcoming[last]
+	w.upcoming = w.upcoming[:last]
 	switch a := v.account; {
 	case a == nil:
 		w.begin(v, true)
@@ -216,7 +241,8 @@ func (w *worker) beginTrip(v *visit, underWay bool) {
 
 func (w *worker) accountOf(u *user) *account {
 	if u.account == nil {
-		u.account = &account{Account: ledger.LoadedAccount(w.keyOf(u), w.shape), user: *u}
+		u.account = w.accounts.next()
+		*u.account = account{Account: ledger.LoadedAccount(w.keyOf(u), w.shape), user: *u}
 	}
 	return u.account
 }

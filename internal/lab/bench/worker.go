@@ -12,6 +12,7 @@ import (
 	"github.com/homestead-db/homestead/internal/lab/bench/ledger"
 	"github.com/homestead-db/homestead/internal/lab/bench/results"
 	"github.com/homestead-db/homestead/internal/sys/alarm"
+	"github.com/homestead-db/homestead/internal/sys/prefetch"
 )
 
 const (
@@ -44,6 +45,10 @@ type worker struct {
 	kinds              chooser
 	underWay, starting chooser // kinds of visit
 	visits             []visit // never reallocated: operations point into it
+	accounts           slab[account]
+	operations         slab[pooledOperation]
+	upcoming           []*visit
+	wanted             prefetch.Batch
 	secondSessions     driver.Queue[*account]
 	newUsers           []user
 	lastNewID          uint32
@@ -65,12 +70,13 @@ func newWorker(r *run, c *crowd, stream uint64, unpipelined int) *worker {
 	w := &worker{run: r, crowd: c, random: rand.New(rand.NewPCG(r.Workload.Seed, stream)), nonce: rand.Uint64()}
 	w.prefix = strconv.FormatUint(w.nonce>>24, 36) + "."
 	w.client = driver.NewClient(r.router, unpipelined, w.onReply)
+	w.client.Expect = w.expect
 	all, _ := r.peakVisits()
 	var share float64
 	for _, phase := range r.Workload.Phases {
 		share = max(share, newChooser(c.visitMix(r.Workload, phase)...).total())
 	}
-	w.visits = make([]visit, 0, int(all*share)+2)
+	w.visits = makeHuge[visit](int(all*share) + 2)[:0]
 	return w
 }
 

@@ -7,6 +7,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/homestead-db/homestead/internal/sys/prefetch"
 )
 
 const (
@@ -29,6 +31,9 @@ const (
 type Client struct {
 	// MaxPoolSize, if not zero, bounds the size of pool that the protocol asks for.
 	MaxPoolSize int
+	// Expect, if not nil, is told of requests whose replies are about to be passed
+	// on, so that their owners can be prefetched.
+	Expect func(requests []*Request)
 
 	router *Router
 	done   func(request *Request, reply *Reply, at time.Duration)
@@ -36,13 +41,15 @@ type Client struct {
 	// connections that serves all of a server's lanes but Bulk.
 	unpipelined int
 
-	pools   [][lanes]*pool // by server
-	opened  []*pool
-	dirty   []*conn
-	backlog []*pool // those with waiting calls
-	lastID  ConnectionID
-	sweptAt time.Duration
-	reply   Reply
+	pools    [][lanes]*pool // by server
+	opened   []*pool
+	dirty    []*conn
+	backlog  []*pool // those with waiting calls
+	lastID   ConnectionID
+	sweptAt  time.Duration
+	reply    Reply
+	expected []*Request
+	wanted   prefetch.Batch
 
 	inbox   inbox
 	spare   mail
@@ -208,7 +215,10 @@ func (c *Client) receive(conn *conn, data []byte, at time.Duration) error {
 		conn.partial = append(conn.partial, data...)
 		data = conn.partial
 	}
-	for len(data) > 0 && conn.pending.Len() > 0 {
+	for expected := 0; len(data) > 0 && conn.pending.Len() > 0; expected-- {
+		if expected == 0 {
+			expected = c.expect(conn, data)
+		}
 		c.reply = Reply{Items: c.reply.Items[:0]}
 		size, err := c.router.Protocol.ParseReply(data, conn.pending.Front().request, &c.reply)
 		if err != nil {
@@ -225,6 +235,23 @@ func (c *Client) receive(conn *conn, data []byte, at time.Duration) error {
 	}
 	conn.partial = append(conn.partial[:0], data...)
 	return nil
+}
+
+// expect prefetches the next few requests that data may answer, and returns their
+// number. They were last touched a tick ago, and often on another core.
+func (c *Client) expect(conn *conn, data []byte) int {
+	const most, shortestReply, usualReply = 32, len(":1\r\n"), 256
+	c.expected = c.expected[:0]
+	for _, call := range conn.pending.Oldest(min(most, 1+len(data)/shortestReply)) {
+		c.expected = append(c.expected, call.request)
+		prefetch.Value(&c.wanted, call.request)
+	}
+	c.wanted.Bytes(data[:min(len(data), most*usualReply)])
+	c.wanted.Load()
+	if c.Expect != nil {
+		c.Expect(c.expected)
+	}
+	return len(c.expected)
 }
 
 func (c *Client) deliver(conn *conn, request *Request, at time.Duration) {

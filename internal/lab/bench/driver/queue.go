@@ -13,6 +13,9 @@ func (q *Queue[T]) Len() int { return len(q.items) - q.head }
 // Front returns the oldest item.
 func (q *Queue[T]) Front() *T { return &q.items[q.head] }
 
+// Oldest returns up to n items from the front.
+func (q *Queue[T]) Oldest(n int) []T { return q.items[q.head:][:min(n, q.Len())] }
+
 // Push adds an item.
 func (q *Queue[T]) Push(item T) {
 	if len(q.items) == cap(q.items) && q.head > len(q.items)/2 {

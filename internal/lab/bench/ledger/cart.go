@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/homestead-db/homestead/internal/lab/bench/driver"
+	"github.com/homestead-db/homestead/internal/sys/prefetch"
 )
 
 // An item is one write of a cart field.
@@ -40,6 +41,14 @@ type cart struct {
 	removals uint32         // how many may still take effect
 	removing uint32         // covers their fields
 	touched  bool
+}
+
+// Prefetch adds to a batch what checking the account's cart is going to read.
+func (a *Account) Prefetch(batch *prefetch.Batch) {
+	const itemsInALine = 2
+	for i := 0; i < min(len(a.cart.live), MaxFields); i += itemsInALine {
+		prefetch.Value(batch, &a.cart.live[i])
+	}
 }
 
 // AnyField returns a field that is probably in the cart, chosen by draw.

@@ -1,0 +1,7 @@
+package bench
+
+import "golang.org/x/sys/unix"
+
+func preferHugePages(memory []byte) {
+	_ = unix.Madvise(memory, unix.MADV_HUGEPAGE) // only a hint, which fails on a small allocation
+}
