@@ -1,12 +1,14 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"os/signal"
 	"syscall"
 
 	"github.com/spf13/cobra"
 
+	"github.com/homestead-db/homestead/internal/lab/dev"
 	"github.com/homestead-db/homestead/internal/node"
 	"github.com/homestead-db/homestead/internal/node/config"
 	"github.com/homestead-db/homestead/internal/sys/openfiles"
@@ -23,6 +25,7 @@ func newGatewayCommand() *cobra.Command {
 func newProcessCommand(kind, summary string) *cobra.Command {
 	var path string
 	var checkOnly bool
+	var disk dev.SlowDisk
 	cmd := &cobra.Command{
 		Use:   kind + " --config FILE",
 		Short: summary,
@@ -43,12 +46,16 @@ func newProcessCommand(kind, summary string) *cobra.Command {
 			if err := openfiles.Current().Check(len(p.Cluster.Nodes) + len(p.Cluster.Newcomers)); err != nil {
 				return err
 			}
+			p.SyncDelay = disk.Delays()
 			logger := node.NewLogger(cmd.ErrOrStderr(), p.Cluster).With(kind, p.Self.Name)
 			return node.Run(cmd.Context(), p, version(), logger)
 		},
 	}
 	cmd.Flags().StringVar(&path, "config", "", "the `file` that \"homestead init\" wrote for this process")
 	cmd.Flags().BoolVar(&checkOnly, "check", false, "only validate the configuration, and the files that it names")
+	cmd.Flags().DurationVar(&disk.Sync, "emulate-sync", 0, "for \"homestead dev\"")
+	cmd.Flags().DurationVar(&disk.Stall, "emulate-stall", 0, "for \"homestead dev\"")
+	cobra.CheckErr(errors.Join(cmd.Flags().MarkHidden("emulate-sync"), cmd.Flags().MarkHidden("emulate-stall")))
 	cobra.CheckErr(cmd.MarkFlagRequired("config"))
 	return cmd
 }

@@ -135,6 +135,6 @@ func makeFolder(dir string) error {
 }
 
 func (n *node) openLog(replay host.Replay) (disk host.Disk, err error) {
-	n.log, err = wal.Open(filepath.Join(n.config.Dir, logFolder), wal.Options{FS: n.disk.FS(), SegmentBytes: segmentBytes, Logger: n.logger}, replay)
+	n.log, err = wal.Open(filepath.Join(n.config.Dir, logFolder), wal.Options{FS: n.disk.FS(), SegmentBytes: segmentBytes, Logger: n.logger, Delay: n.config.SyncDelay}, replay)
 	return n.log, err
 }

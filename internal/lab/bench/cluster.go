@@ -96,8 +96,8 @@ func checkManifest(m *dev.Manifest, w *workload.Workload) error {
 	// Only an emulated network is on record. A real one is the operator's to match.
 	emulated := slices.ContainsFunc(m.Nodes, isLocal) && m.RTTMillis != nil
 	if emulated && (!slices.Equal(m.Regions, w.Regions) || !reflect.DeepEqual(m.RTTMillis, w.RTTMillis) ||
-		m.LossPercent != w.LossPercent || m.JitterMillis != w.JitterMillis) {
-		return fmt.Errorf("its regions, round trips, loss or jitter differ; give %q the same workload", "homestead dev")
+		m.LossPercent != w.LossPercent || m.JitterMillis != w.JitterMillis || m.Hardware != w.Hardware) {
+		return fmt.Errorf("its regions, round trips, loss, jitter or disks differ; give %q the same workload", "homestead dev")
 	}
 	return nil
 }

@@ -128,7 +128,7 @@ func (c *Cluster) faultLinks(verb string, targets []string) error {
 	}
 	for a := range topology.Region(len(m.Regions)) {
 		for b := range topology.Region(len(m.Regions)) {
-			if len(ends) > 0 && a != ends[0] || len(ends) > 1 && b != ends[1] {
+			if a == b || len(ends) > 0 && a != ends[0] || len(ends) > 1 && b != ends[1] {
 				continue
 			}
 			if verb != "cut-to" {

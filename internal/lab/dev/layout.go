@@ -40,7 +40,7 @@ func layOut(o Options) (*Manifest, error) {
 	}
 	m.MemoryBytes = cmp.Or(o.MemoryBytes, m.MemoryBytes)
 	if w := o.Workload; w != nil {
-		m.RTTMillis, m.LossPercent, m.JitterMillis = w.RTTMillis, w.LossPercent, w.JitterMillis
+		m.RTTMillis, m.LossPercent, m.JitterMillis, m.Hardware = w.RTTMillis, w.LossPercent, w.JitterMillis, w.Hardware
 	}
 	for i := range m.Nodes {
 		m.Nodes[i].settleIn(o.Dir)
@@ -144,7 +144,12 @@ func (m *Manifest) createLinks(dir string) (*netem.Links, error) {
 	jitter := config.Milliseconds(m.JitterMillis)
 	for from, row := range config.RoundTrips(m.RTTMillis) {
 		for to, rtt := range row {
-			links.Between(topology.Region(from), topology.Region(to)).Shape((rtt+1)/2, jitter/2, m.LossPercent/100)
+			link := links.Between(topology.Region(from), topology.Region(to))
+			if from == to {
+				link.Shape(config.Milliseconds(m.LocalRTTMillis)/2, 0, 0)
+			} else {
+				link.Shape((rtt+1)/2, jitter/2, m.LossPercent/100)
+			}
 		}
 	}
 	return links, nil

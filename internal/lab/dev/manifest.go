@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/homestead-db/homestead/internal/base/topology"
+	"github.com/homestead-db/homestead/internal/lab/workload"
 	"github.com/homestead-db/homestead/internal/sys/atomicfile"
 )
 
@@ -27,16 +28,17 @@ const manifestVersion = 1
 
 // Manifest is the content of cluster.json.
 type Manifest struct {
-	Version      int               `json:"version"`
-	ID           string            `json:"id"`
-	Shards       int               `json:"shards"`
-	Regions      []string          `json:"regions"`
-	RTTMillis    [][]float64       `json:"rtt_ms"`
-	LossPercent  float64           `json:"loss_percent"`
-	JitterMillis float64           `json:"jitter_ms"`
-	MemoryBytes  int64             `json:"memory_bytes,omitempty"` // of each node, unless it is the default
-	Nodes        []ManifestNode    `json:"nodes"`
-	Gateways     []ManifestGateway `json:"gateways"`
+	Version      int         `json:"version"`
+	ID           string      `json:"id"`
+	Shards       int         `json:"shards"`
+	Regions      []string    `json:"regions"`
+	RTTMillis    [][]float64 `json:"rtt_ms"`
+	LossPercent  float64     `json:"loss_percent"`
+	JitterMillis float64     `json:"jitter_ms"`
+	workload.Hardware
+	MemoryBytes int64             `json:"memory_bytes,omitempty"` // of each node, unless it is the default
+	Nodes       []ManifestNode    `json:"nodes"`
+	Gateways    []ManifestGateway `json:"gateways"`
 }
 
 // ManifestNode describes a node.

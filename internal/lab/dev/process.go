@@ -11,6 +11,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/homestead-db/homestead/internal/node/config"
 	"github.com/homestead-db/homestead/internal/storage/marks"
 )
 
@@ -110,11 +111,13 @@ func (c *Cluster) spawn(n ManifestNode) (*os.Process, error) {
 		return nil, err
 	}
 	defer func() { _ = log.Close() }()
-	command := exec.Command(c.binary, "node", "--config", n.Config)
+	m := c.Manifest()
+	disk := SlowDisk{Sync: config.Milliseconds(m.SyncMillis), Stall: config.Milliseconds(m.StallMillis)}
+	command := exec.Command(c.binary, append([]string{"node", "--config", n.Config}, disk.flags()...)...)
 	command.Stdout, command.Stderr = log, log
 	// Nodes that each took the whole machine for theirs would burn it in idle
 	// threads, and hold each other up with their garbage collectors.
-	threads := max(minThreads, runtime.NumCPU()/len(c.Manifest().Nodes))
+	threads := max(minThreads, runtime.NumCPU()/len(m.Nodes))
 	command.Env = append([]string{"GOMAXPROCS=" + strconv.Itoa(threads)}, os.Environ()...)
 	command.ExtraFiles = []*os.File{c.lock}
 	command.SysProcAttr = childAttributes()

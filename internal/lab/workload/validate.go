@@ -65,6 +65,9 @@ func (w *Workload) validateMap(p *problems) {
 	}
 	p.between("loss_percent", w.LossPercent, 0, 50)
 	p.between("jitter_ms", w.JitterMillis, 0, 10_000)
+	p.between("local_rtt_ms", w.LocalRTTMillis, 0, 1000)
+	p.between("sync_ms", w.SyncMillis, 0, 1000)
+	p.between("stall_ms", w.StallMillis, 0, 500)
 	if len(w.RTTMillis) != n || slices.ContainsFunc(w.RTTMillis, func(row []float64) bool { return len(row) != n }) {
 		p.require(false, "rtt_ms must have %d rows of %d", n, n)
 		return

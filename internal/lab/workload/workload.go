@@ -27,6 +27,7 @@ type Workload struct {
 	RTTMillis    [][]float64 `json:"rtt_ms"`
 	LossPercent  float64     `json:"loss_percent"`
 	JitterMillis float64     `json:"jitter_ms"`
+	Hardware
 
 	Users       int       `json:"users"`
 	RegionShare []float64 `json:"region_share"`
@@ -53,6 +54,15 @@ type Workload struct {
 	Phases []Phase `json:"phases"`
 	Faults []Fault `json:"faults"`
 	Pass   Pass    `json:"pass"`
+}
+
+// Hardware makes one host as slow as separate machines are.
+type Hardware struct {
+	LocalRTTMillis float64 `json:"local_rtt_ms,omitempty"` // between the nodes of a region
+	// SyncMillis is added to every sync of a node's log, which also stalls for
+	// StallMillis once a second.
+	SyncMillis  float64 `json:"sync_ms,omitempty"`
+	StallMillis float64 `json:"stall_ms,omitempty"`
 }
 
 // An OrderFormat says what orders are made of.

@@ -4,6 +4,7 @@ package config
 
 import (
 	"crypto/tls"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -34,6 +35,8 @@ type Process struct {
 	LinksFile string
 	// FS holds the log and the store. Only tests set it, to give a node a bad disk.
 	FS vfs.FS
+	// SyncDelay, unless nil, holds back the syncs of a dev cluster's logs.
+	SyncDelay func() time.Duration
 }
 
 // IsGateway reports whether the process only routes requests, and stores nothing.
