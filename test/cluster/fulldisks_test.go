@@ -192,9 +192,21 @@ func TestANodeWithoutRoomIsNotGivenADeadNodesData(t *testing.T) {
 	w.setDisk(spare, holding(smallDisk))
 	w.fault("kill", "us-west-3")
 	w.must(w.cluster.Admin(w.Context(), usWest, "REPLACE-NODE", "us-west-3", spare))
-	w.awaitPage(spare, "/readyz", "room on the disk")
-	w.incrementAll(usWest, newKeys(usWest)...)
+	w.awaitLog(spare, "waiting for room on the disk before joining")
+	for range 20 {
+		w.incrementAll(usWest, newKeys(usWest)...)
+	}
+	dir := w.cluster.NodesOf(spare)[0].Dir
+	if bytes := folderBytes(dir); bytes > smallDisk/4 {
+		t.Fatalf("%s has taken %d bytes", spare, bytes)
+	}
 	w.setDisk(spare, holding(100*smallDisk))
-	w.awaitPage(spare, "/readyz", "ready")
+	w.eventually(spare+" to have the replica", func() error {
+		status, err := w.do(spare, "HS.ADMIN", "STATUS").Text()
+		if !strings.Contains(status, `"lanes"`) {
+			return errors.Join(err, errors.New(status))
+		}
+		return nil
+	})
 	w.expectNoDiskExhausted()
 }

@@ -106,7 +106,7 @@ func (c *Cell) copyStatus() *CopyStatus {
 }
 
 func (c *Cell) waiting(lanes []LaneStatus) string {
-	if c.env.Headroom() == headroom.Exhausted || c.lacksRoomToJoin() || c.rebuild != nil && c.rebuild.lacksRoom {
+	if c.env.Headroom() == headroom.Exhausted || c.rebuild != nil && c.rebuild.lacksRoom {
 		return "room on the disk"
 	}
 	if c.unsound() {
