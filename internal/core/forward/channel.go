@@ -7,7 +7,6 @@ import (
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/core/call"
 	"github.com/homestead-db/homestead/internal/core/lane"
-	"github.com/homestead-db/homestead/internal/core/wait"
 )
 
 // resendTime, beyond a round trip, is how long a request may go unanswered.
@@ -34,18 +33,20 @@ type channel struct {
 	ran       ring.Queue[uint64] // from this cell, in order of position
 	responded []uint64           // from another region
 
-	gate gate
-	room wait.Event[*Request] // at the gate
+	window window
 
-	expireAt time.Duration // no deadline is earlier
-	resendAt time.Duration
+	expireAt    time.Duration // no deadline is earlier
+	resendAt    time.Duration
+	firstAtTick uint64 // the number of the oldest request, at the last tick
 }
 
 func (f *Forwarder) openChannel(id lane.ID, tenure lane.Position) {
 	if old := f.channels[id]; old != nil {
-		f.waiting.Wake(&old.room)
+		for c := range old.window.lines {
+			f.waiting.Wake(&old.window.lines[c])
+		}
 	}
-	f.channels[id] = &channel{id: f.env.Random(), lane: id, tenure: tenure, unsettled: make(map[uint64]int)}
+	f.channels[id] = &channel{id: f.env.Random(), lane: id, tenure: tenure, unsettled: make(map[uint64]int), window: window{limit: slackBytes}}
 }
 
 // enter counts a request as sent.
@@ -58,8 +59,7 @@ func (ch *channel) enter(r *Request, moves uint32, logged bool, now time.Duratio
 		ch.unlogged++
 	}
 	if r.Kind.Changes() {
-		r.charge = r.Program.Size()
-		ch.gate.charge(r.Hash, r.charge)
+		ch.window.enter(r.bytes)
 	}
 	ch.expireAt = min(ch.expireAt, r.Deadline)
 }
@@ -78,9 +78,8 @@ func (f *Forwarder) leave(r *Request) {
 			delete(ch.unsettled, r.Hash)
 		}
 	}
-	if r.charge > 0 {
-		ch.gate.confirm(r.charge)
-		f.waiting.Wake(&ch.room)
+	if r.Kind.Changes() {
+		ch.window.leave(r.bytes, r.known && r.Outcome == call.Answered)
 	}
 	if r.next != nil {
 		r.next.priorTurn = max(r.next.priorTurn, r.priorTurn)
@@ -124,7 +123,7 @@ func (f *Forwarder) send(r *Request, owner topology.Region, now time.Duration) {
 
 // sendAbroad sends a request, with word that none below floor is still wanted.
 func (f *Forwarder) sendAbroad(r *Request, home topology.Region, floor uint64, now time.Duration) {
-	if r.Program.Size() >= lane.LargeBytes { // it takes long, there and back
+	if r.bytes >= lane.LargeBytes { // it takes long, there and back
 		r.channel.resendAt = now + 2*lane.CarryTime
 	}
 	f.leader.Send(home, f.messageFor(r, floor))
@@ -151,8 +150,10 @@ func (f *Forwarder) tickChannel(ch *channel, now, lag time.Duration) {
 	if ch.sent.Len() > 0 {
 		oldestAge = now - ch.oldest().sentAt
 	}
-	ch.gate.tick(now, state.Trip, oldestAge, lag)
-	f.waiting.Wake(&ch.room)
+	ch.window.tick(now, state.Trip, oldestAge, lag)
+	if first := ch.sent.First(); first != ch.firstAtTick { // what is slow but moving has not been lost
+		ch.firstAtTick, ch.resendAt = first, max(ch.resendAt, now+resendTime)
+	}
 	if timeout := state.Trip + resendTime; state.Open && state.Owner != f.region && oldestAge >= timeout && now >= ch.resendAt {
 		ch.resendAt = now + timeout
 		f.resend(ch, state.Owner, now)
@@ -183,10 +184,6 @@ func (f *Forwarder) resend(ch *channel, home topology.Region, now time.Duration)
 		if floor == 0 {
 			floor = r.sequence
 		}
-		r.sentAt = now
 		f.sendAbroad(r, home, floor, now)
 	}
 }
-
-// HasRoom reports whether a lane's gate would admit a write to a partition.
-func (f *Forwarder) HasRoom(id lane.ID, hash uint64) bool { return f.channels[id].gate.hasRoom(hash) }

@@ -32,9 +32,6 @@ func (f *Forwarder) dispatch(r *Request, now time.Duration) {
 
 // advance answers, refuses, sends or holds the first held request of a stream.
 func (f *Forwarder) advance(r *Request, now time.Duration) (held bool) {
-	if ch := r.gated; ch != nil && ch == f.channels[ch.lane] && !ch.gate.admits(r) {
-		return f.holdAtGate(r, now) // there may be many, so it is spared the rest
-	}
 	loading, detour := r.load != nil && !r.load.done, false
 	if r.Kind.Local() && r.prev == nil && !loading {
 		switch f.read(r) {
@@ -87,6 +84,9 @@ func (f *Forwarder) sendHome(r *Request, detour bool, now time.Duration) (held b
 	if !ok {
 		return f.loadMissed(r, f.leader.Missed())
 	}
+	if !f.enrol(r, &f.watches[header.Lane].requests) {
+		return false
+	}
 	ch, state := f.channels[header.Lane], f.leader.Lane(header.Lane)
 	logged, local := r.Kind.Changes() || r.prev != nil && r.prev.logged(), state.Owner == f.region
 	switch patientUntil := min(r.Arrived, max(state.FreshUntil, f.servingFrom)) + readTimeout; {
@@ -99,11 +99,10 @@ func (f *Forwarder) sendHome(r *Request, detour bool, now time.Duration) (held b
 	case !state.Open || local && !logged && !state.Leased || r.prev != nil && r.prev.channel != ch:
 		f.holdForLane(r, ch.lane, r.Deadline)
 		return true
-	case r.Kind.Changes() && !ch.gate.admits(r):
-		r.gated = ch
-		return f.holdAtGate(r, now)
 	}
-	r.gated = nil
+	if w, c := &ch.window, classOf(r.bytes); r.Kind.Changes() && (!w.hasRoom(c) || !r.lined && w.lines[c].Awaited()) {
+		return f.awaitRoom(r, ch, state.Trip, now)
+	}
 	if !local {
 		if verdict, cause := f.clear(r, state, now); verdict == flow.NotYet {
 			f.hold(r, &f.measured, now) // a link also clears with time
@@ -123,20 +122,10 @@ func (f *Forwarder) sendHome(r *Request, detour bool, now time.Duration) (held b
 
 // clear judges a call's way to another region. What it writes has to come back in the lane.
 func (f *Forwarder) clear(r *Request, state Lane, now time.Duration) (verdict flow.Verdict, cause string) {
-	bytes := r.Program.Size()
-	if bytes < lane.LargeBytes {
+	if r.bytes < lane.LargeBytes {
 		return flow.InTime, ""
 	}
-	return f.leader.Clear(state.Owner, bytes, (r.Deadline-now-2*state.Trip)/2)
-}
-
-func (f *Forwarder) holdAtGate(r *Request, now time.Duration) (held bool) {
-	if r.gated.gate.RunsOut(now-r.Arrived, now) || now >= r.Deadline {
-		f.fail(r, overloaded)
-		return false
-	}
-	f.hold(r, &r.gated.room, r.Deadline)
-	return true
+	return f.leader.Clear(state.Owner, r.bytes, (r.Deadline-now-2*state.Trip)/2)
 }
 
 func (f *Forwarder) whyHeld(r *Request, loading bool) string {

@@ -19,8 +19,9 @@ import (
 	"github.com/homestead-db/homestead/internal/storage/store"
 )
 
-// maxRequests bounds the calls in progress in one cell.
-const maxRequests = 100_000
+// maxPerLane bounds the calls in progress for one lane. Those that are stuck do not count at
+// their sockets, lest they shut out the other lanes'.
+const maxPerLane = 1 << 16
 
 // Env is what a forwarder needs from any replica.
 type Env interface {
@@ -113,6 +114,7 @@ type Forwarder struct {
 	servingFrom time.Duration
 
 	count    int
+	unrouted int // of those, for no lane yet
 	streams  streams
 	channels []*channel // by lane
 	applied  lane.Vector
@@ -130,7 +132,8 @@ type Forwarder struct {
 // A watch is the event that a lane has changed since it was last seen.
 type watch struct {
 	wait.Event[*Request]
-	seen Lane
+	seen     Lane
+	requests int // that are known to be for it
 }
 
 // New returns a forwarder for one of a region's replicas. Reset must come next.
@@ -164,14 +167,29 @@ func (f *Forwarder) Serve(leader Leader) {
 
 // Submit takes a request, during a serving term.
 func (f *Forwarder) Submit(r *Request, now time.Duration) {
-	if f.count >= maxRequests {
-		r.Refuse("overloaded: too many calls are in progress")
-		return
-	}
-	r.Arrived, r.term, r.waiter.Value = now, f.term, r
+	r.Arrived, r.term, r.bytes, r.waiter.Value = now, f.term, r.Program.Size(), r
 	f.streams.push(r)
 	f.count++
-	f.dispatch(r, now)
+	tally := &f.unrouted
+	if r.prev != nil {
+		tally = r.prev.tally
+	}
+	if f.enrol(r, tally) {
+		f.dispatch(r, now)
+	}
+}
+
+// enrol counts a request in a tally and no longer in any other, or refuses it if that is full.
+func (f *Forwarder) enrol(r *Request, tally *int) (ok bool) {
+	if r.tally != nil {
+		*r.tally--
+	}
+	r.tally = tally
+	if *tally++; *tally > maxPerLane {
+		f.fail(r, "overloaded: too many calls are waiting for the same home")
+		return false
+	}
+	return true
 }
 
 // Advance moves the requests on whose waits have ended, and reports whether it left some
@@ -185,16 +203,17 @@ func (f *Forwarder) Advance() (more bool) {
 			f.look(lane.ID(id))
 		}
 	}
-	if !f.waiting.HasReady() {
+	ready := func() bool { return f.waiting.HasReady() || f.callNext() }
+	if !ready() {
 		return false
 	}
-	for now, end := f.env.Now(), f.env.TurnEnd(); f.waiting.HasReady(); {
+	for now, end := f.env.Now(), f.env.TurnEnd(); ready(); {
 		f.dispatch(f.waiting.Next(), now)
 		if now = f.env.Now(); now >= end {
 			break
 		}
 	}
-	return f.waiting.HasReady()
+	return ready()
 }
 
 // Tick acts on the passing of time. Lag is how far other regions are behind.
@@ -261,6 +280,7 @@ func (f *Forwarder) remove(r *Request) {
 	f.waiting.Remove(&r.waiter)
 	f.streams.remove(r)
 	f.count--
+	*r.tally--
 	if next := r.next; next != nil && !next.sent() {
 		f.waiting.Ready(&next.waiter)
 	}

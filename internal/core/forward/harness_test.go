@@ -14,8 +14,12 @@ import (
 	"github.com/homestead-db/homestead/internal/storage/store"
 )
 
-// The cell owns lane here, and another region owns lane there.
-const here, there lane.ID = 0, 1
+const (
+	testTick = 10 * time.Millisecond
+	testTrip = 60 * time.Millisecond
+	// The cell owns lane here, and another region owns lane there.
+	here, there lane.ID = 0, 1
+)
 
 // A rig is a forwarder, and the cell around it. All calls are for one partition.
 type rig struct {

@@ -17,7 +17,7 @@ type Request struct {
 	Hash uint64 // of the partition
 	// Deadline is when a cell gives up on it.
 	Deadline time.Duration
-	// Arrived is when it came to the router, or to the cell, that has it now.
+	// Arrived is when it came to the cell.
 	Arrived time.Duration
 	// Incidental says that the call has bypassed its own region's cell, and so is no
 	// sign of where the user is.
@@ -83,7 +83,11 @@ type progress struct {
 	waiter wait.Waiter[*Request]
 	load   *load
 	reads  *store.ReadSet // what has been loaded for it
-	gated  *channel       // at whose gate it last found no room
+	bytes  int            // of its program
+	// lined says that it has stood in a window's line, and need not again if there is room.
+	lined bool
+	// tally, unless nil, counts it among the requests for some lane.
+	tally *int
 
 	passage
 }
@@ -96,7 +100,6 @@ type passage struct {
 	moves    uint32
 	counted  bool // in channel.unsettled
 	sentAt   time.Duration
-	charge   int // at the channel's gate
 
 	// known says that the call has its result, which stands once the lane is applied
 	// up to position.

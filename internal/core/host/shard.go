@@ -11,7 +11,7 @@ import (
 )
 
 // maxWaitingCalls for one shard can be put off to later turns. Any more are handed to the
-// router, which refuses what has waited for too long.
+// router, which refuses them at their deadlines.
 const maxWaitingCalls = 1 << 16
 
 // A shard is all that a host has of one: its part of the router, and perhaps a replica.

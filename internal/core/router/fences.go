@@ -26,9 +26,8 @@ type fences struct {
 	// another cell. If that cell answers, the stray can do nothing more.
 	repeated map[orderKey]bool
 	// held are the calls that have come to a fence, in order. None can pass before liftAt.
-	held       []*forward.Request
-	liftAt     time.Duration
-	releasedAt time.Duration
+	held   []*forward.Request
+	liftAt time.Duration
 }
 
 type fence struct {
@@ -62,8 +61,8 @@ func (fs *fences) hold(r *forward.Request, to topology.Region, now time.Duration
 func (fs *fences) lifted(now time.Duration) bool { return len(fs.held) > 0 && now >= fs.liftAt }
 
 // release returns the held calls, to be tried again before any other.
-func (fs *fences) release(now time.Duration) (held []*forward.Request) {
-	held, fs.held, fs.releasedAt = fs.held, nil, now
+func (fs *fences) release() (held []*forward.Request) {
+	held, fs.held = fs.held, nil
 	return held
 }
 

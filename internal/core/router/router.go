@@ -24,8 +24,6 @@ import (
 	"github.com/homestead-db/homestead/internal/core/forward"
 )
 
-const overloaded = "overloaded: calls are arriving faster than the node can run them"
-
 // Env is what one shard of a router needs from its host. Now and Replica are called
 // from any goroutine.
 type Env interface {
@@ -89,8 +87,7 @@ func (r *Router) TryRead(c *call.Call) bool {
 // goroutine. Shard.Submit or Reject must follow.
 func (r *Router) Prepare(c *call.Call) *forward.Request {
 	s, request := r.shardOf(c), newRequest(c)
-	request.Arrived = s.env.Now()
-	request.Deadline = request.Arrived - c.Waited + call.Timeout - replyMargin
+	request.Deadline = s.env.Now() - c.Waited + call.Timeout - replyMargin
 	r.busy.add(c.Stream, request.Hash, 1)
 	return request
 }
@@ -98,7 +95,7 @@ func (r *Router) Prepare(c *call.Call) *forward.Request {
 // Reject refuses a prepared call.
 func (r *Router) Reject(request *forward.Request, cause string) {
 	request.Result = request.Kind.Failure(false, cause)
-	c := r.release(request, request.Arrived)
+	c := r.release(request, 0)
 	c.Done(c)
 }
 

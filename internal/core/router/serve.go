@@ -37,8 +37,6 @@ func (s *Shard) onDispatch(from topology.NodeID, m *Dispatch) {
 	switch replica, now := s.env.Replica(), s.env.Now(); {
 	case replica == nil || s.shardOf(r.Call) != s || !replica.Holds(m.ServingTerm):
 		r.Owner.Returned(r)
-	case s.patience.RunsOut(now-m.arrived, now):
-		r.Refuse(overloaded)
 	case now >= m.Deadline:
 		r.Refuse("the call reached the shard's replica too late")
 	default:

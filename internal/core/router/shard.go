@@ -24,8 +24,6 @@ type Shard struct {
 	// floor is what other regions have shown this process's callers. The local cell
 	// must not answer them from less.
 	floor atomic.Pointer[lane.Vector]
-	// patience is that of the calls that wait only for the host to get to them.
-	patience call.Patience
 
 	// These are on their way to Send.
 	dispatch Dispatch

@@ -55,7 +55,7 @@ func TestDraftIsDroppedIfItsPartitionLeavesOrItsTimeIsUp(t *testing.T) {
 	}
 }
 
-func TestWriteThatScansLeavesTheLoop(t *testing.T) {
+func TestWriteThatScansWaitsForTheBackground(t *testing.T) {
 	r := newRig(t)
 	r.write("SADD here/s" + strings.Repeat(" "+strings.Repeat("m", 5000), 2))
 	r.work()

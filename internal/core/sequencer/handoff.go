@@ -79,7 +79,7 @@ func (s *Sequencer) Visit(reader topology.Region, name []byte) {
 // sendAway hands a partition off, in a transaction of its own.
 func (s *Sequencer) sendAway(name []byte, to topology.Region, why mobility.Reason, reads *store.ReadSet) {
 	tx, hash := &s.tx, partition.Hash(name)
-	if !s.Regions.Welcomes(to) || !s.Local.HasRoom(s.Lane, hash) {
+	if !s.Regions.Welcomes(to) || !s.Local.HasRoom(s.Lane) {
 		return
 	}
 	s.begin(partition.Slot(name), reads)

@@ -69,7 +69,7 @@ func (r *rig) NextReadIndex() ReadIndex      { return r.proven + 1 }
 func (r *rig) Proven(n ReadIndex) bool       { return r.proven >= n }
 func (r *rig) Stamped(lane.Stamp) bool       { return true }
 func (r *rig) Welcomes(topology.Region) bool { return true }
-func (r *rig) HasRoom(lane.ID, uint64) bool  { return true }
+func (r *rig) HasRoom(lane.ID) bool          { return true }
 func (r *rig) Now() time.Duration            { return r.now }
 func (r *rig) TurnEnd() time.Duration        { return r.now + time.Millisecond }
 func (r *rig) Fail(err error)                { r.Fatal(err) }
@@ -87,7 +87,10 @@ func (r *rig) ProgramEnv(q *call.Request, _ time.Duration) command.Env {
 	return command.Env{Partition: q.Partition, Seed: r.draws, NowMillis: 1_800_000_000_000, Undated: r.undated}
 }
 
-func (r *rig) Fetch(*store.ReadSet, func()) string { return "all is in memory" }
+func (r *rig) Fetch(reads *store.ReadSet, done func()) string {
+	r.Dear(0, 0, func() { _ = reads.Load() }, func(bool) { done() })
+	return ""
+}
 
 func (r *rig) Dear(_ uint64, _ time.Duration, work func(), done func(bool)) {
 	r.background = append(r.background, func() {

@@ -21,20 +21,12 @@ type Cargo struct {
 
 func (c Cargo) large() bool { return max(c.EntryBytes, c.ReplyBytes) >= lane.LargeBytes }
 
-func (s *Sequencer) clear(t *task, leaving bool) (verdict flow.Verdict, cause string) {
-	deadline := t.until
-	if !s.isLocal(t) && s.Regions.Stamped(t.Expiry) {
-		deadline = t.Expiry.Time
-	}
-	return s.Regions.Clear(t.from, t.cargo, deadline, leaving)
-}
-
 // awaitsLinks reports whether a task that has shown its cargo is not worth running again yet.
 func (s *Sequencer) awaitsLinks(t *task) bool {
 	if !t.cargo.large() {
 		return false
 	}
-	verdict, _ := s.clear(t, false)
+	verdict, _ := s.Regions.Clear(t.from, t.cargo, t.deadline, false)
 	return verdict == flow.NotYet
 }
 
@@ -49,7 +41,7 @@ func (s *Sequencer) weigh(t *task) (verdict flow.Verdict, cause string) {
 	if !t.cargo.large() || s.tx.Err() != nil {
 		return flow.InTime, ""
 	}
-	return s.clear(t, true)
+	return s.Regions.Clear(t.from, t.cargo, t.deadline, true)
 }
 
 // A shipment is a read's large reply that may still be on its way. Its reader cannot know

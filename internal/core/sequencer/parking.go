@@ -51,14 +51,14 @@ func (s *Sequencer) take(t *task, now time.Duration) bool {
 		return true
 	}
 	if q == nil {
-		q = &queue{hash: t.hash, status: status, expireAt: t.until}
+		q = &queue{hash: t.hash, status: status, expireAt: t.until()}
 		if q.waiter.Value = q; !s.prepare(q, t, now) {
 			return true
 		}
 		s.parked.queues[t.hash] = q
 		s.wait(q, now)
-	} else if t.until < q.expireAt {
-		q.expireAt = t.until
+	} else if t.until() < q.expireAt {
+		q.expireAt = t.until()
 		s.parked.waiting.Ready(&q.waiter)
 	}
 	q.tasks.Push(*t)
@@ -194,16 +194,16 @@ func (s *Sequencer) retry(q *queue, t *task, now time.Duration) (done bool) {
 	return !s.prepare(q, t, now)
 }
 
-// expire drops a queue's tasks whose time is up. Other regions have given up on theirs.
+// expire refuses a queue's tasks whose time is up.
 func (s *Sequencer) expire(q *queue, now time.Duration) {
 	if now < q.expireAt {
 		return
 	}
 	s.filter(q, func(t *task) bool {
-		if now >= t.until && s.isLocal(t) {
+		if now >= t.until() {
 			s.reject(t, delays[q.status], now)
 		}
-		return now < t.until
+		return now < t.until()
 	})
 }
 
@@ -240,7 +240,7 @@ func (s *Sequencer) filter(q *queue, keep func(*task) bool) {
 	for range q.tasks.Len() {
 		if t := q.tasks.Pop(); keep(&t) {
 			q.tasks.Push(t)
-			q.expireAt = min(q.expireAt, t.until)
+			q.expireAt = min(q.expireAt, t.until())
 		} else {
 			s.parked.count--
 		}

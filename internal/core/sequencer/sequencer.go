@@ -61,7 +61,7 @@ type Local interface {
 	Pending(lane.ID, call.ID) *call.Request
 	Ran(*call.ForwardResponse)
 	Declined(lane.ID, call.ID)
-	HasRoom(id lane.ID, hash uint64) bool
+	HasRoom(lane.ID) bool
 }
 
 // Env is the node.
@@ -135,7 +135,7 @@ func New(cfg Config) *Sequencer {
 // Run takes a call from this cell, and keeps nothing of it. It reports whether Local has
 // had the result. If not, the call is parked, or the lane will show that its partition has left.
 func (s *Sequencer) Run(m *call.ForwardRequest, hash uint64, now time.Duration) (ran bool) {
-	return s.take(&task{ForwardRequest: *m, from: s.Region, hash: hash, until: m.Expiry.Time}, now)
+	return s.take(&task{ForwardRequest: *m, from: s.Region, hash: hash, deadline: m.Expiry.Time}, now)
 }
 
 // Receive takes a call from another region.
@@ -149,8 +149,13 @@ func (s *Sequencer) Receive(from topology.Region, m *call.ForwardRequest) {
 		}
 		s.next[m.ID.Channel] = m.Sequence + 1
 	}
-	if now := s.Env.Now(); s.Cluster.ShardOf(m.Request.Slot) == s.Shard {
-		s.take(&task{ForwardRequest: *m, from: from, hash: partition.Hash(m.Request.Partition), until: now + call.Timeout}, now)
+	now := s.Env.Now()
+	deadline := now + call.Timeout
+	if s.Regions.Stamped(m.Expiry) {
+		deadline = min(deadline, m.Expiry.Time)
+	}
+	if s.Cluster.ShardOf(m.Request.Slot) == s.Shard {
+		s.take(&task{ForwardRequest: *m, from: from, hash: partition.Hash(m.Request.Partition), deadline: deadline}, now)
 	}
 }
 

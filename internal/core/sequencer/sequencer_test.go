@@ -1,6 +1,7 @@
 package sequencer
 
 import (
+	"slices"
 	"strings"
 	"testing"
 
@@ -130,10 +131,11 @@ func TestParkedCallsExpire(t *testing.T) {
 	r.overtake()
 	r.undated = true
 	r.write("SET here/k v EX 5")
-	r.pass(call.Timeout - tick)
+	r.pass(call.Timeout - marginTime - tick)
 	r.expect()
 	r.pass(tick)
-	if r.expect(delays[needsDate]); r.last.Outcome != call.Refused {
+	slices.Sort(r.results)
+	if r.expect(delays[needsDate], delays[needsHandoff]); r.last.Outcome != call.Refused {
 		t.Errorf("a write that never ran ended as %d", r.last.Outcome)
 	}
 	if p := &r.s.parked; p.count != 0 || len(p.queues) != 0 {

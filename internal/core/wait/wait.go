@@ -74,9 +74,12 @@ func (l *List[T]) Ready(w *Waiter[T]) {
 // Wake makes all that wait for an event ready, in the order in which they came.
 func (l *List[T]) Wake(event *Event[T]) {
 	for event.Awaited() {
-		l.Ready(event.head.next)
+		l.WakeFirst(event)
 	}
 }
+
+// WakeFirst makes the one ready that has waited longest for an event, which must be awaited.
+func (l *List[T]) WakeFirst(event *Event[T]) { l.Ready(event.head.next) }
 
 // WakeDue makes those ready whose time has come.
 func (l *List[T]) WakeDue(now time.Duration) {

@@ -1,0 +1,164 @@
+package forward
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/homestead-db/homestead/internal/core/call"
+	"github.com/homestead-db/homestead/internal/core/lane"
+)
+
+// A bottleneck is a forwarder whose writes cross a link that carries so many bytes a tick.
+type bottleneck struct {
+	*rig
+	bytesPerTick int
+	lag          time.Duration
+	writers      []*writer
+
+	freeAt       time.Duration // when the link will have carried all that it has
+	crossing     []crossing
+	longestQueue time.Duration
+}
+
+type crossing struct {
+	id        call.ID
+	confirmAt time.Duration
+}
+
+// A writer starts so many writes a tick, each on its own connection, while it has fewer than depth.
+type writer struct {
+	b              *bottleneck
+	program        [][][]byte
+	perTick, depth int
+
+	underWay                   int
+	answered, refused, unknown int
+	longest                    time.Duration
+}
+
+func newBottleneck(t *testing.T, bytesPerTick int) *bottleneck {
+	return &bottleneck{rig: newRig(t, there), bytesPerTick: bytesPerTick}
+}
+
+func (b *bottleneck) addWriter(bytes, perTick, depth int) *writer {
+	w := &writer{b: b, program: [][][]byte{{make([]byte, bytes-48)}}, perTick: perTick, depth: depth}
+	b.writers = append(b.writers, w)
+	return w
+}
+
+func (w *writer) Returned(*Request) { w.b.Fatal("a write was returned") }
+
+func (w *writer) Finished(r *Request) {
+	*[]*int{&w.answered, &w.refused, &w.unknown}[r.Outcome]++
+	w.underWay, w.longest = w.underWay-1, max(w.longest, w.b.now-r.Arrived)
+}
+
+func (w *writer) forget() { w.answered, w.refused, w.longest = 0, 0, 0 }
+
+func (b *bottleneck) run(span time.Duration) {
+	var sequence uint64
+	for end := b.now + span; b.now < end; {
+		b.now += testTick
+		for ; len(b.crossing) > 0 && b.crossing[0].confirmAt <= b.now; b.crossing = b.crossing[1:] {
+			b.Applied(there, 0, []call.Receipt{{ID: b.crossing[0].id}})
+		}
+		b.Tick(b.now, b.lag)
+		b.Advance()
+		for _, w := range b.writers {
+			for range min(w.perTick, w.depth-w.underWay) {
+				r := &Request{Call: new(call.Call), Hash: b.Random(), Deadline: b.now + call.Timeout, Owner: w}
+				r.Kind, r.Program.Commands = call.Write, w.program
+				w.underWay++
+				b.Submit(r, b.now)
+			}
+		}
+		for _, m := range b.sent {
+			if m.Sequence > sequence { // or else it is a repeat
+				b.freeAt = max(b.freeAt, b.now) + testTick*time.Duration(m.Request.Program.Size())/time.Duration(b.bytesPerTick)
+				b.crossing, sequence = append(b.crossing, crossing{m.ID, b.freeAt + testTrip}), m.Sequence
+			}
+		}
+		b.sent, b.longestQueue = nil, max(b.longestQueue, b.freeAt-b.now)
+	}
+}
+
+func TestFloodOfLargerWritesHoldsUpOnlyItself(t *testing.T) {
+	b := newBottleneck(t, 200<<10)
+	flood, shopper := b.addWriter(16<<10, 100, 1<<20), b.addWriter(200, 5, 1<<20)
+	b.run(5 * time.Second)
+	if flood.refused == 0 || flood.unknown > 0 {
+		t.Fatalf("the flood had %d writes refused, and %d unknown", flood.refused, flood.unknown)
+	}
+	if shopper.refused > 0 || shopper.longest > testTrip+b.longestQueue+testTick || b.longestQueue > queueTime+4*testTick {
+		t.Errorf("another user had %d writes refused, and waited up to %v, of which %v at the link", shopper.refused, shopper.longest, b.longestQueue)
+	}
+}
+
+func TestBulkLoadIsPacedRatherThanRefused(t *testing.T) {
+	const linkBytes, writeBytes, span = 1 << 20, 4 << 10, 5 * time.Second
+	b := newBottleneck(t, linkBytes)
+	loader := b.addWriter(writeBytes, 8192, 8192)
+	b.run(span)
+	if loader.refused > 0 || loader.longest < 2*(testTrip+queueTime) {
+		t.Errorf("%d writes were refused, and the longest took %v", loader.refused, loader.longest)
+	}
+	if sent, capacity := loader.answered*writeBytes, linkBytes*int(span/testTick); sent < capacity*9/10 {
+		t.Errorf("the load used %d of the link's %d bytes", sent, capacity)
+	}
+	if b.longestQueue > queueTime+testTick {
+		t.Errorf("writes queued at the link for %v", b.longestQueue)
+	}
+}
+
+// The slack alone is most of a second's work for such a link.
+func TestOverloadLeavesNoLongQueueAtASlowLink(t *testing.T) {
+	const linkBytes = 10 << 10
+	b := newBottleneck(t, linkBytes)
+	w := b.addWriter(256, 3*linkBytes/256, 1<<20)
+	b.run(5 * time.Second)
+	w.forget()
+	b.longestQueue = 0
+	b.run(5 * time.Second)
+	if b.longestQueue > 3*queueTime || w.answered*256 < linkBytes*450 || w.unknown > 0 {
+		t.Errorf("%d writes were answered and %d unknown, and they queued for up to %v", w.answered, w.unknown, b.longestQueue)
+	}
+}
+
+func TestLaggingRegionsShrinkTheWindow(t *testing.T) {
+	b := newBottleneck(t, 1<<20)
+	w := b.addWriter(4<<10, 256, 8192) // all that the link carries
+	rate := func(lag time.Duration) int {
+		b.lag = lag
+		b.run(2 * time.Second)
+		w.forget()
+		b.run(time.Second)
+		return w.answered
+	}
+	before, during, after := rate(LaggingDelay), rate(2*LaggingDelay), rate(0)
+	if during == 0 || during > before*2/3 || after < before*9/10 {
+		t.Errorf("%d writes were answered a second, then %d while the others lagged, then %d", before, during, after)
+	}
+}
+
+func TestWriteThatTimedOutEarnsNoRoom(t *testing.T) {
+	r := newRig(t, there)
+	r.submit(call.Write, 1, strings.Repeat("v", lane.LargeBytes))
+	if r.pass(call.Timeout + testTick); r.Len() > 0 || r.channels[there].window.limit > slackBytes {
+		t.Errorf("%d calls remain, and the limit is %d", r.Len(), r.channels[there].window.limit)
+	}
+}
+
+func TestStuckLaneLeavesRoomForOthers(t *testing.T) {
+	r := newRig(t, there)
+	r.lanes[there].Open = false
+	for i := range call.Stream(maxPerLane) {
+		r.submit(call.Write, i/2, "stuck")
+	}
+	r.submit(call.Write, 1, "behind")
+	r.submit(call.Write, maxPerLane, "new")
+	r.expectEnded("behind refused", "new refused")
+	r.header.Lane = here
+	r.submit(call.Write, maxPerLane, "other")
+	r.expectSent("other")
+}
