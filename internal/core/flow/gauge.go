@@ -31,7 +31,7 @@ const (
 	// trialTime covers a handshake and a slow start, over 100 ms of round trip. A probe
 	// that is sent late in a trial still has lastChance, beyond its round trip.
 	trialTime  = 900 * time.Millisecond
-	lastChance = 100 * time.Millisecond
+	lastChance = 80 * time.Millisecond
 	// resolution is the least gap between echoes that means anything.
 	resolution = 100 * time.Microsecond
 	// maxQueueTime is how long the transport lets a frame queue.

@@ -148,7 +148,12 @@ type Raft struct {
 	RejectHint uint64
 	Context    []byte
 	Entries    []*raftpb.Entry
+	// Leisurely says that nobody waits for these entries to be acknowledged.
+	Leisurely bool
 }
+
+// end returns the index of an append's last entry.
+func (m *Raft) end() Index { return Index(m.Index) + Index(len(m.Entries)) }
 
 // Code implements wire.Value.
 func (m *Raft) Code(c *wire.Codec) {
@@ -159,6 +164,7 @@ func (m *Raft) Code(c *wire.Codec) {
 	wire.Int(c, &m.Index)
 	wire.Int(c, &m.Commit)
 	c.Bool(&m.Reject)
+	c.Bool(&m.Leisurely)
 	wire.Int(c, &m.RejectHint)
 	c.Bytes(&m.Context)
 	index := Index(m.Index)

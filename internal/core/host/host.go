@@ -110,6 +110,7 @@ func New(cfg Config) (*Host, error) {
 	h := &Host{cfg: cfg, env: cfg.Env, byShard: make([]atomic.Pointer[cell.Cell], cfg.Cluster.Shards)}
 	h.clock = clock.New(cfg.Env, cfg.Logger)
 	h.links = flow.NewLinks(cfg.Cluster, cfg.Self.Region, cfg.Limits.ChunkBytes, cfg.Limits.BatchBytes)
+	h.round = newRound(cfg.Cluster, cfg.Self.Region)
 	h.openDirectory()
 	h.openShards()
 	h.gauges = flow.NewGauges(gaugeEnv{cfg.Env, h})
@@ -181,8 +182,8 @@ func (h *Host) Handle(e Event) {
 		h.clock.Hear(e.from, m)
 		h.noteAnswer(e.from)
 	default:
-		if m, ok := e.message.(*group.Raft); ok && len(m.Entries) > 0 {
-			h.round.heard(e.from, h.env.Now())
+		if m, ok := e.message.(*group.Raft); ok && len(m.Entries) > 0 && !m.Leisurely {
+			h.round.heard(e.from, musterTime, h.env.Now())
 		}
 		if isForRouter(e) || h.cellFor(e.shard, e.message) != nil {
 			h.shards[e.shard].post(e)

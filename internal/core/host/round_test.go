@@ -4,56 +4,111 @@ import (
 	"testing"
 	"time"
 
+	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/core/cell"
 )
 
-func TestAnIdleNodeProposesAndSyncsAtOnce(t *testing.T) {
-	r, now := round{began: time.Hour, synced: true}, 2*time.Hour
-	if r.proposeAt(cell.Pressing, now) > now {
-		t.Fatal("the proposal waits")
+const ms = time.Millisecond
+
+func pairAt(trip time.Duration) *topology.Cluster {
+	return &topology.Cluster{Regions: []string{"a", "b"}, RTT: [][]time.Duration{{0, trip}, {trip, 0}}}
+}
+
+// busyRound returns the round of a node that has just proposed on a beat, and when it did.
+func busyRound(trip time.Duration, region topology.Region, dateAhead time.Duration) (r round, now time.Duration) {
+	r, now = newRound(pairAt(trip), region), time.Hour
+	for range 5 {
+		now = max(now, r.beatAt)
+		r.charge(now)
+		r.pass(now, now+dateAhead)
 	}
-	if r.propose(now); r.syncAt() > now {
-		t.Fatal("the sync waits")
+	return r, now
+}
+
+func TestRoundsAreAsWideAsTheRoundTripAllows(t *testing.T) {
+	for trip := time.Duration(0); trip < 300*ms; trip += ms / 2 {
+		width := newRound(pairAt(trip), 0).width
+		if width > maxWidth || width > trip/minRounds+2*ms || trip <= 68*ms && trip+width+workTime > targetLatency {
+			t.Errorf("at %v they are %v wide", trip, width)
+		}
+		if trip >= 30*ms && trip <= 60*ms && width < 8*ms {
+			t.Errorf("at %v they are only %v wide", trip, width)
+		}
 	}
 }
 
-func TestARoundWaitsOnlyForNeighboursThatWereInStep(t *testing.T) {
-	const punctual, late = 2, 3
-	r, now := round{synced: true}, time.Hour
-	r.heard(punctual, now)
-	if r.proposeAt(cell.Leisurely, now) > now {
-		t.Fatal("the node does not join its neighbour's round")
-	}
-	r.propose(now)
-	r.synced = true
-	r.heard(late, now+2*musterTime)
-	if at := r.proposeAt(cell.Pressing, now); at != now+roundInterval {
-		t.Fatalf("the next round is %v later", at-now)
-	}
-
-	now += roundInterval
-	if r.propose(now); r.syncAt() != now+musterTime {
-		t.Fatalf("the sync waits %v for a neighbour that has yet to send", r.syncAt()-now)
-	}
-	if r.heard(punctual, now+musterTime/4); r.syncAt() > now {
-		t.Fatal("the sync waits for the neighbour that was late")
+func TestAQuietNodeProposesAndSyncsAtOnce(t *testing.T) {
+	r, now := busyRound(60*ms, 0, 0)
+	now += 100 * ms
+	for range 20 {
+		now += 30 * ms
+		r.pass(now, now)
+		if r.proposeAt(cell.Pressing, now) > now || !r.takesWrites(now) {
+			t.Fatal("the proposal waits")
+		}
+		r.charge(now)
+		if r.proposed(1, ms, now); r.syncAt(now) > now {
+			t.Fatal("the sync waits")
+		}
+		r.syncing(now)
 	}
 }
 
-func TestAnotherRegionsBatchSetsThePace(t *testing.T) {
-	r, began := round{synced: true}, time.Hour
-	r.propose(began)
-	r.synced = true
+func TestBusyNodesProposeTogetherWhateverTheirOwnClocks(t *testing.T) {
+	const ahead = 1234567 * time.Microsecond
+	r, now := busyRound(60*ms, 0, 0)
+	other, then := busyRound(60*ms, 0, ahead)
+	at := r.proposeAt(cell.Pressing, now)
+	if apart := (at - other.proposeAt(cell.Pressing, then) - ahead) % r.width; at != now+r.width || apart != 0 {
+		t.Fatalf("the next round is %v later, and %v from a neighbour's", at-now, apart)
+	}
+}
 
-	justAfter := began + musterTime/2
-	if r.proposeAt(cell.Awaited, justAfter) > justAfter {
-		t.Fatal("a batch that just missed the round waits for the next")
+func TestAPartnersBatchArrivesJustBeforeABeat(t *testing.T) {
+	for _, trip := range []time.Duration{10 * ms, 30 * ms, 47 * ms, 60 * ms} {
+		for region := range topology.Region(2) {
+			_, sent := busyRound(trip, region, 0)
+			partner, _ := busyRound(trip, 1-region, 0)
+			arrived := sent + ms + trip/2
+			partner.beatAt, partner.owedUntil = 0, arrived+time.Second
+			partner.pass(arrived-ms, arrived-ms)
+			if at := partner.proposeAt(cell.Awaited, arrived); at != partner.beatAt || at-arrived > commitAllowance {
+				t.Errorf("at %v, it comes %v before", trip, partner.beatAt-arrived)
+			}
+		}
 	}
-	if r.propose(justAfter); r.began != began {
-		t.Fatal("it begins a round, which puts the node out of step with its neighbours")
+}
+
+func TestABatchBetweenBeatsIsProposedAtOnceAndAlone(t *testing.T) {
+	r, now := busyRound(60*ms, 0, 0)
+	if now += ms; r.proposeAt(cell.Awaited, now) > now || r.takesWrites(now) {
+		t.Fatal("it waits, or brings on the node's own writes")
 	}
-	later := began + 2*musterTime
-	if at := r.proposeAt(cell.Awaited, later); at <= later || at >= r.proposeAt(cell.Pressing, later) {
-		t.Fatalf("a later batch is proposed %v into the round", at-began)
+}
+
+func TestSlowCommitsHalveTheRounds(t *testing.T) {
+	r, now := busyRound(60*ms, 0, 0)
+	r.proposed(1, longestCommit+ms, now)
+	now = r.beatAt
+	if r.pass(now, now); r.beatAt-now > r.width/2+time.Microsecond {
+		t.Fatalf("the next round is %v later", r.beatAt-now)
+	}
+}
+
+func TestASyncWaitsOnlyForTheLastRoundsSources(t *testing.T) {
+	const self, neighbour = 1, 2
+	r, now := busyRound(60*ms, 0, 0)
+	r.proposed(self, 2*ms, now)
+	r.heard(neighbour, musterTime, now)
+	r.syncing(now)
+	if at := r.syncAt(now); at <= now+r.width {
+		t.Fatalf("what nobody waits for is synced after %v", at-now)
+	}
+	now += r.width
+	if r.proposed(self, 2*ms, now); r.syncAt(now) != now+ms {
+		t.Fatalf("the sync waits %v for a neighbour that has yet to send", r.syncAt(now)-now)
+	}
+	if r.heard(neighbour, musterTime, now); r.syncAt(now) > now {
+		t.Fatal("the sync waits although all have sent")
 	}
 }

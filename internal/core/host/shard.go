@@ -28,6 +28,7 @@ type shard struct {
 	inbox, spare       []Event
 	calls              ring.Queue[Event]
 	ticked, proposeDue bool
+	withWrites         bool // see cell.Propose
 	turnEnd            time.Duration
 
 	// What it has left.
@@ -37,6 +38,7 @@ type shard struct {
 	scouts    bool
 	more      bool
 	urgency   cell.Urgency
+	hedgeAt   time.Duration
 	idle      bool
 	activeAt  time.Duration // when it last appended to the log
 
@@ -44,7 +46,7 @@ type shard struct {
 	unsynced ring.Queue[func()]
 	synced   func() // onSynced, bound once
 
-	stirred, watched, proposing bool // it is on these lists of its host's
+	stirred, watched, proposing, hedging bool // it is on these lists of its host's
 }
 
 // post leaves an event for the shard's next run.
@@ -93,9 +95,10 @@ func (s *shard) run(turnEnd, share time.Duration) {
 	s.more = s.route.Advance()
 	if c != nil {
 		if s.proposeDue {
-			c.Propose()
+			c.Propose(s.withWrites)
 		}
 		s.more, s.urgency = c.Advance() || s.more, c.Urgency()
+		s.hedgeAt = c.Group().HedgeAt()
 	}
 	if s.idle || s.ticked {
 		s.idle = s.route.Idle() && (c == nil || c.Idle())

@@ -21,6 +21,7 @@ type turn struct {
 	stirred   []*shard // have work now
 	watched   []*shard // want ticks
 	proposing []*shard // have records for the next round
+	hedging   []*shard // have entries that are yet to be committed
 	urgency   cell.Urgency
 	restless  bool // some shard wants every tick
 
@@ -49,25 +50,20 @@ func (h *Host) advance(now time.Duration) (next time.Duration) {
 		h.tick(now)
 	}
 	if now >= h.round.proposeAt(h.urgency, now) {
-		h.round.propose(now)
 		h.propose(now)
 	}
-	// Frames go first: the neighbours' rounds are waiting for them.
+	date, _ := h.clock.Date(now)
+	h.round.pass(now, date.Earliest/2+date.Latest/2)
+	hedgeAt := h.hedge(now)
+	// Frames go first: the neighbours' syncs are waiting for them.
 	h.outbox.flush()
-	if now >= h.round.syncAt() {
-		h.round.synced = true
-		h.log.sync()
-	}
+	next = min(hedgeAt, h.sync(now), h.round.proposeAt(h.urgency, now))
 
-	if len(h.stirred) > 0 {
-		return now
-	}
-	next = h.round.proposeAt(h.urgency, now)
 	switch {
-	case !h.round.synced:
-		return h.round.syncAt()
-	case h.Gathering():
-		return min(next, h.round.began+roundInterval) // which is soon enough for a tick too
+	case len(h.stirred) > 0:
+		return now
+	case h.round.busy(now):
+		return min(next, h.round.beatAt) // which is soon enough for a tick too
 	case h.restless:
 		return min(next, h.tickAt)
 	}
@@ -76,7 +72,7 @@ func (h *Host) advance(now time.Duration) (next time.Duration) {
 
 // Gathering reports whether a write submitted now would wait for the next call
 // of Advance anyway, and so need not cause one.
-func (h *Host) Gathering() bool { return h.env.Now() < h.round.began+roundInterval }
+func (h *Host) Gathering() bool { return h.round.busy(h.env.Now()) }
 
 // tick takes the shards one at a time, as that is when they ask for turns at what they share.
 func (h *Host) tick(now time.Duration) {
@@ -101,14 +97,52 @@ func (h *Host) tick(now time.Duration) {
 	h.work(now)
 }
 
-// propose has the cells put what they have gathered into their logs.
+// propose has the cells put what they have gathered into their logs. Between beats, only
+// those do that another region waits for.
 func (h *Host) propose(now time.Duration) {
-	for _, s := range h.proposing {
-		s.proposing, s.proposeDue = false, true
+	all, writes, commitTime := h.round.takesWrites(now), false, time.Duration(0)
+	h.urgency = cell.None
+	h.proposing = slices.DeleteFunc(h.proposing, func(s *shard) bool {
+		if !all && s.urgency != cell.Awaited {
+			h.urgency = max(h.urgency, s.urgency)
+			return false
+		}
+		s.proposing, s.proposeDue, s.withWrites = false, true, all
+		writes, commitTime = writes || all && s.cell.HasWrites(), max(commitTime, s.cell.Group().CommitTime())
 		s.stir()
+		return true
+	})
+	if h.work(now); writes {
+		h.round.charge(now)
 	}
-	h.proposing, h.urgency = h.proposing[:0], cell.None
-	h.work(now)
+	h.round.proposed(h.cfg.Self.ID, commitTime, h.env.Now())
+}
+
+// hedge runs the shards whose commits are overdue, and returns when the next will be.
+func (h *Host) hedge(now time.Duration) (next time.Duration) {
+	next = never
+	h.hedging = slices.DeleteFunc(h.hedging, func(s *shard) bool {
+		if s.hedging = s.hedgeAt > now; s.hedging {
+			next = min(next, s.hedgeAt)
+		} else if s.hedgeAt != 0 {
+			s.stir()
+		}
+		return !s.hedging
+	})
+	return next
+}
+
+// sync starts a sync if it is due, or else returns when it will be.
+func (h *Host) sync(now time.Duration) (next time.Duration) {
+	if !h.log.wantsSync() {
+		return never
+	}
+	if at := h.round.syncAt(now); at > now {
+		return at
+	}
+	h.round.syncing(now)
+	h.log.sync()
+	return never
 }
 
 // work runs the shards that are stirred, side by side, and then joins what they have left.
@@ -138,6 +172,9 @@ func (h *Host) join(s *shard, now time.Duration) {
 	}
 	if h.urgency = max(h.urgency, s.urgency); s.urgency != cell.None && !s.proposing {
 		s.proposing, h.proposing = true, append(h.proposing, s)
+	}
+	if s.hedgeAt != 0 && !s.hedging {
+		s.hedging, h.hedging = true, append(h.hedging, s)
 	}
 	if !s.resting(now) {
 		h.restless = true

@@ -217,7 +217,9 @@ func TestFinishedCopyHoldsNoLog(t *testing.T) {
 		w.populate(1000)
 		w.run(10 * second)
 		kept, _ := source.Trim(cell.Horizon{})
-		w.expect(kept > held+50, "the log still goes back to segment %d, from %d", kept, held)
+		newest := w.leader(usWest).model().log.next.Segment
+		w.expect(newest > held+10*w.keptSegments, "the log has only grown from segment %d to %d", held, newest)
+		w.expect(kept+w.keptSegments+1 >= newest, "the log still goes back to segment %d, from %d", kept, newest)
 	})
 }
 

@@ -148,7 +148,7 @@ func TestOperatorGivesUpWhatEveryLogHasLost(t *testing.T) {
 		for region := range topology.Region(w.regions) {
 			w.insist(region, call.Undrain, 0)
 		}
-		w.run(second)
+		w.run(2500 * millisecond) // until every member has the last entry, and has noted that
 		last := make(map[*process]group.Point)
 		for _, p := range w.nodes() {
 			last[p] = p.cells()[0].Group().Last()
