@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"time"
 )
@@ -49,12 +50,14 @@ func Run(seed uint64, trace Trace) Result {
 		script(w)
 		w.conclude()
 	})
-	for _, p := range w.nodes() {
-		if p.life != nil {
-			p.closeDisk()
+	unclosed := w.attempt(func() {
+		for _, p := range w.nodes() {
+			if p.life != nil {
+				p.closeDisk()
+			}
 		}
-	}
-	return Result{err, w.coverage, w.network.fingerprint}
+	})
+	return Result{cmp.Or(err, unclosed), w.coverage, w.network.fingerprint}
 }
 
 // drawOrdeal returns faults that last, and fits the layout to them.
