@@ -6,6 +6,7 @@ import (
 	"bytes"
 	"time"
 
+	"github.com/homestead-db/homestead/internal/base/timing"
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/core/lane"
 	"github.com/homestead-db/homestead/internal/redis/command"
@@ -13,7 +14,7 @@ import (
 
 // Timeout is how long a call may take before it ends as Refused or Unknown. It
 // leaves room to reply within the 1.8 s that clients are promised.
-const Timeout = 1700 * time.Millisecond
+const Timeout = timing.Call
 
 // Kind says what a call asks for.
 type Kind uint8

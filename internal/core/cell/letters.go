@@ -3,6 +3,7 @@ package cell
 import (
 	"time"
 
+	"github.com/homestead-db/homestead/internal/base/timing"
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/base/wire"
 	"github.com/homestead-db/homestead/internal/core/call"
@@ -13,7 +14,7 @@ import (
 
 // contactTime without a letter makes a link suspect. Beacons send one more than
 // twice as often.
-const contactTime = 250 * time.Millisecond
+const contactTime = timing.Suspicion
 
 // rivalTime is how long a cell's latest members may be silent before earlier ones
 // are believed. It is ample for the directory to say which are right.

@@ -3,6 +3,7 @@ package cell
 import (
 	"fmt"
 
+	"github.com/homestead-db/homestead/internal/base/timing"
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/core/lane"
 	"github.com/homestead-db/homestead/internal/core/snapshot"
@@ -70,7 +71,7 @@ func (c *Cell) Status() Status {
 		if l, now := c.leader, c.env.Now(); l != nil {
 			until := l.replicator.FreshUntil(lane.ID(id))
 			_, ls.Writable = l.replicator.Owner(lane.ID(id))
-			ls.Fresh, ls.LagMillis = now < until, (now - max(until-lane.Staleness, l.since)).Milliseconds()
+			ls.Fresh, ls.LagMillis = now < until, (now - max(until-timing.Staleness, l.since)).Milliseconds()
 		}
 		s.Lanes = append(s.Lanes, ls)
 	}
@@ -144,6 +145,7 @@ func (c *Cell) waiting(lanes []LaneStatus) string {
 // Counters say what a replica has done since its node started.
 type Counters struct {
 	Elections uint64 // that it won
+	Handovers uint64 // of the lead, on purpose
 	Rebuilds  uint64 // from another member's data
 	Takeovers lane.Takeovers
 	Moves     uint64 // handoffs of partitions that already had a home
@@ -154,6 +156,7 @@ type Counters struct {
 // Add adds other counts to these.
 func (c *Counters) Add(more Counters) {
 	c.Elections += more.Elections
+	c.Handovers += more.Handovers
 	c.Rebuilds += more.Rebuilds
 	c.Takeovers.Planned += more.Takeovers.Planned
 	c.Takeovers.Forced += more.Takeovers.Forced
@@ -165,6 +168,7 @@ func (c *Counters) Add(more Counters) {
 // Counters returns the replica's counters.
 func (c *Cell) Counters() Counters {
 	counters, forwarded := c.counters, c.forwarder.Counters()
+	counters.Handovers = c.group.Handovers()
 	counters.ForwardedWrites, counters.ForwardedReads = forwarded.Writes, forwarded.Reads
 	if c.leader != nil {
 		counters.Add(Counters{Takeovers: c.leader.replicator.Takeovers()})

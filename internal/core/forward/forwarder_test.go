@@ -4,8 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/homestead-db/homestead/internal/base/timing"
 	"github.com/homestead-db/homestead/internal/core/call"
-	"github.com/homestead-db/homestead/internal/core/lane"
 )
 
 func TestOwnWriteEndsOnceItsEntryIsApplied(t *testing.T) {
@@ -172,7 +172,7 @@ func TestTokenIsRefusedOnlyByACopyThatHasCaughtUp(t *testing.T) {
 	r.reading = Behind
 	read := r.submit(call.Read, 1, "a")
 	read.After[there] = 5
-	r.lanes[there].FreshUntil = r.now + lane.Staleness
+	r.lanes[there].FreshUntil = r.now + timing.Staleness
 	r.expectEnded()
 	r.lanes[there].FreshUntil++
 	if r.expectEnded("a"); string(read.Reply) != "-"+call.TokenAhead+"\r\n" {

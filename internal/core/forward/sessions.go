@@ -3,6 +3,7 @@ package forward
 import (
 	"time"
 
+	"github.com/homestead-db/homestead/internal/base/timing"
 	"github.com/homestead-db/homestead/internal/core/call"
 	"github.com/homestead-db/homestead/internal/core/lane"
 	"github.com/homestead-db/homestead/internal/redis/resp"
@@ -15,7 +16,7 @@ const tokenTimeout = 500 * time.Millisecond
 // CaughtUp reports whether a copy of a lane that is fresh until some time has all that was
 // final, in any region, when the request arrived. That includes all that its caller can have seen.
 func (r *Request) CaughtUp(freshUntil time.Duration) bool {
-	return freshUntil > r.Arrived+lane.Staleness
+	return freshUntil > r.Arrived+timing.Staleness
 }
 
 // refuseIfAhead ends a request whose session is ahead of a lane that has caught up.

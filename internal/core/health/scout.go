@@ -4,16 +4,17 @@ import (
 	"slices"
 	"time"
 
+	"github.com/homestead-db/homestead/internal/base/timing"
 	"github.com/homestead-db/homestead/internal/base/topology"
 )
 
 const (
-	probeInterval = 50 * time.Millisecond
+	probeInterval = timing.Heartbeat
 	// A region is reached if it answered within reachedTime. It is out of reach if probes
 	// have been due for patience, and none was answered in silentTime. The gap between
 	// the two keeps a member from seeming better for having noticed a failure later.
 	reachedTime = 120 * time.Millisecond
-	silentTime  = 250 * time.Millisecond
+	silentTime  = timing.Suspicion
 	patience    = 100 * time.Millisecond
 	// scoutTime is how long a call of Scout lasts.
 	scoutTime = 300 * time.Millisecond

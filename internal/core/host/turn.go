@@ -4,13 +4,14 @@ import (
 	"slices"
 	"time"
 
+	"github.com/homestead-db/homestead/internal/base/timing"
 	"github.com/homestead-db/homestead/internal/core/cell"
 )
 
 const (
 	// A shard that has nothing in hand ticks only for heartbeats.
 	tickInterval     = 10 * time.Millisecond
-	idleTickInterval = 50 * time.Millisecond
+	idleTickInterval = timing.Heartbeat
 	// turnTime is when a turn leaves calls for the next, which first takes all other
 	// events. So a flood of calls delays no heartbeat.
 	turnTime = time.Millisecond

@@ -4,23 +4,20 @@ import (
 	"slices"
 	"time"
 
+	"github.com/homestead-db/homestead/internal/base/timing"
 	"github.com/homestead-db/homestead/internal/base/topology"
 )
 
 const (
-	beaconInterval = 100 * time.Millisecond
+	beaconInterval = timing.Beacon
 	// silenceTime without a beacon is taken as a sign that a cell is down.
-	silenceTime = 350 * time.Millisecond
+	silenceTime = timing.Silence
 	// leaseTime is how long a cell that grants a lease withholds its consent to a
 	// takeover. The owner counts from when it asked, and a little less.
-	leaseTime = time.Second
+	leaseTime = timing.LaneLease
 	// steadyTime is how long a cell keeps up before it is given lanes back.
-	steadyTime = 3 * time.Second
+	steadyTime = timing.Steady
 )
-
-// Shorten returns a span on another machine's clock as one that is no longer on
-// this machine's, if their rates are within 3% of each other.
-func Shorten(d time.Duration) time.Duration { return d - d/32 }
 
 // peer is what a replicator knows of another region's cell.
 type peer struct {
@@ -94,10 +91,10 @@ func (e *Replicator) onBeacon(p *peer, b *Beacon) {
 		e.considerLease(t, p, s, now)
 		p.beaconDue = p.beaconDue || s.Owning && !previous[t.id].Owning // so is a new owner
 		if echoed && s.Leased {
-			t.fresh.expect(b.Echo.Time+Shorten(b.Held), s.Last)
+			t.fresh.expect(b.Echo.Time+timing.Shorten(b.Held), s.Last)
 		}
 		if t.tenure != nil && echoed && s.Granted == t.tenure.epoch {
-			e.renewLease(t, b.Echo.Time+Shorten(leaseTime), now)
+			e.renewLease(t, b.Echo.Time+timing.Shorten(leaseTime), now)
 		}
 		if s.Promised > t.log.Promised && e.active() {
 			// That cell takes nothing from a lower epoch, so the lane needs a
@@ -127,7 +124,7 @@ func (e *Replicator) considerLease(t *track, p *peer, s *Standing, now time.Dura
 // another region's replicator, erring early.
 func (e *Replicator) Translate(at time.Duration, region topology.Region) Stamp {
 	p := e.peer(region)
-	return Stamp{p.beacon.Sent.Replicator, p.beacon.Sent.Time + Shorten(at-p.heardAt)}
+	return Stamp{p.beacon.Sent.Replicator, p.beacon.Sent.Time + timing.Shorten(at-p.heardAt)}
 }
 
 // Stamped reports whether a stamp is on this replicator's clock.
@@ -158,7 +155,7 @@ func (e *Replicator) able(now time.Duration) bool {
 func (e *Replicator) trackSteadiness(now time.Duration) {
 	keepingUp := e.able(now)
 	for _, t := range e.lanes {
-		keepingUp = keepingUp && now-t.fresh.asOf < Staleness
+		keepingUp = keepingUp && now-t.fresh.asOf < timing.Staleness
 	}
 	if !keepingUp {
 		e.steadySince = 0

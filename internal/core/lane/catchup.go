@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/homestead-db/homestead/internal/base/timing"
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/core/flow"
 )
@@ -73,7 +74,7 @@ func (e *Replicator) pull(t *track, now time.Duration) {
 // pressed reports whether callers are waiting for what the cell lacks of a lane. That is
 // little, and does not queue with the lanes that have far to go.
 func (t *track) pressed(now time.Duration) bool {
-	return t.takeover != nil || t.fresh.asOf != 0 && now-t.fresh.asOf < 2*Staleness
+	return t.takeover != nil || t.fresh.asOf != 0 && now-t.fresh.asOf < 2*timing.Staleness
 }
 
 // fetched ends a fetch with its answer.

@@ -1,11 +1,10 @@
 package lane
 
-import "time"
+import (
+	"time"
 
-// Staleness is the oldest that a cell's copy of a lane may be for it to serve
-// reads. It is well inside the promised 2 s, because a write that bypasses its
-// region's cell waits this long before it is confirmed.
-const Staleness = 1200 * time.Millisecond
+	"github.com/homestead-db/homestead/internal/base/timing"
+)
 
 // maxMarks bounds what a cell that is far behind remembers.
 const maxMarks = 32
@@ -48,7 +47,7 @@ func (f *freshness) advance(log *Log) {
 // read. That copy includes all that was confirmed before this replicator started.
 func (e *Replicator) FreshUntil(id ID) time.Duration {
 	if asOf := e.lanes[id].fresh.asOf; asOf != 0 && e.active() {
-		return asOf + Staleness
+		return asOf + timing.Staleness
 	}
 	return 0
 }

@@ -1,6 +1,7 @@
 package lane
 
 import (
+	"github.com/homestead-db/homestead/internal/base/timing"
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/base/wire"
 )
@@ -75,7 +76,7 @@ func (e *Replicator) Admits(from topology.Region, l Lineages, message wire.Value
 	case *RecoveryRequest:
 		// A new leader cannot know whom its predecessor heard. If the inquirer has a
 		// rival, that must have time to be heard, or else to stop serving reads.
-		if known.RecoveryGeneration != 0 && l.From.RecoveryGeneration > known.RecoveryGeneration && e.env.Now()-e.started < Staleness {
+		if known.RecoveryGeneration != 0 && l.From.RecoveryGeneration > known.RecoveryGeneration && e.env.Now()-e.started < timing.Staleness {
 			return false
 		}
 	case *Beacon:

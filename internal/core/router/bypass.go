@@ -4,13 +4,13 @@ import (
 	"slices"
 	"time"
 
+	"github.com/homestead-db/homestead/internal/base/timing"
 	"github.com/homestead-db/homestead/internal/core/forward"
-	"github.com/homestead-db/homestead/internal/core/lane"
 )
 
 // bypassTime is how long after a write that bypassed the local cell that cell
 // may still serve reads without it. It allows for clock drift.
-const bypassTime = lane.Staleness + lane.Staleness/32
+const bypassTime = timing.Staleness + timing.Staleness/32
 
 // bypass is what remains of calls that another region's cell has answered.
 type bypass struct {

@@ -3,7 +3,7 @@ package router
 import (
 	"time"
 
-	"github.com/homestead-db/homestead/internal/core/lane"
+	"github.com/homestead-db/homestead/internal/base/timing"
 )
 
 // readingLife is how long a reading is preferred to later ones that took longer
@@ -18,7 +18,7 @@ type reading struct{ shown, at time.Duration }
 
 // translate returns a time on this process's clock as one on the leader's,
 // erring early.
-func (r reading) translate(t time.Duration) time.Duration { return r.shown + lane.Shorten(t-r.at) }
+func (r reading) translate(t time.Duration) time.Duration { return r.shown + timing.Shorten(t-r.at) }
 
 // note takes what the leader's clock showed as it sent a message that is here now.
 func (r *reading) note(shown, now time.Duration) {

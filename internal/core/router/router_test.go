@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/homestead-db/homestead/internal/base/timing"
 	"github.com/homestead-db/homestead/internal/core/call"
 	"github.com/homestead-db/homestead/internal/core/cell"
 	"github.com/homestead-db/homestead/internal/core/lane"
@@ -153,10 +154,10 @@ func TestBypassNeverLetsTheLocalCellGoBack(t *testing.T) {
 	if r.shard.TryRead(later); later.After != (lane.Vector{5, 9}) {
 		t.Errorf("a later read must reflect only %v", later.After)
 	}
-	if r.pass(lane.Staleness); write.ended {
+	if r.pass(timing.Staleness); write.ended {
 		t.Error("the write was confirmed while the local cell could serve reads without it")
 	}
-	r.pass(bypassTime - lane.Staleness)
+	r.pass(bypassTime - timing.Staleness)
 	r.expect(write, call.Answered)
 }
 

@@ -3,6 +3,7 @@ package router
 import (
 	"time"
 
+	"github.com/homestead-db/homestead/internal/base/timing"
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/core/cell"
 )
@@ -11,10 +12,10 @@ const (
 	// locateInterval is how often a router that is in any doubt asks who leads.
 	locateInterval = 40 * time.Millisecond
 	// trustTime, beyond a round trip, is how long a silent leader is believed in.
-	trustTime = 300 * time.Millisecond
+	trustTime = timing.Election
 	// electionTimeout is how long calls wait for the local cell to get a leader
 	// before they go to another region.
-	electionTimeout = 700 * time.Millisecond
+	electionTimeout = timing.Failover
 )
 
 // target is where a route's calls go.
