@@ -36,7 +36,7 @@ var defaultLimits = limits{
 	connections:   20_000,
 	files:         openfiles.Current,
 	request:       resp.Limits{Bytes: 16 << 20, Words: 1 << 20},
-	pipelineCalls: 16_384,
+	pipelineCalls: 65_536,
 	pipelineBytes: 64 << 20,
 	fanoutBytes:   command.MaxReplyBytes,
 	bufferedBytes: 512 << 20,
@@ -53,6 +53,9 @@ const (
 	maxOnceBytes     = 256
 	maxQuotedBytes   = 128 // of a client's input, in an error
 	adminTimeout     = time.Minute
+
+	// minBufferedBytes leave one connection at its limits room for the largest reply.
+	minBufferedBytes = 128 << 20
 
 	// allowanceBytes is what a connection may always hold, however tight memory
 	// is. It keeps ordinary requests flowing while large ones are refused.

@@ -62,7 +62,7 @@ func TestABatchWaitsForRoom(t *testing.T) {
 	p.send(increments(0, users)...)
 	eventually(t, "the window fills", func() bool { return r.backend.heldCalls() >= 64 })
 	r.dial().play("GET other -> nil")
-	if n := r.backend.release(); n > 1024 {
+	if n := r.backend.release(); n > 2048 {
 		t.Errorf("%d calls were under way before any was answered", n)
 	}
 	for range users {

@@ -58,6 +58,8 @@ type Options struct {
 	Backend Backend
 	// Loop watches the sockets. It must call Work in each pass, until Shutdown has returned.
 	Loop *poll.Loop
+	// MemoryBytes is the node's setting. Clients' buffers may take half as much again.
+	MemoryBytes int64
 	// TokenKey signs session tokens. The whole cluster shares it.
 	TokenKey []byte
 	// Users may connect. If there are none, anyone may do anything.
@@ -112,7 +114,11 @@ type Server struct {
 }
 
 // New returns a server, which must be shut down after use.
-func New(o Options) (*Server, error) { return newServer(o, defaultLimits) }
+func New(o Options) (*Server, error) {
+	l := defaultLimits
+	l.bufferedBytes = int(min(max(o.MemoryBytes/2, minBufferedBytes), int64(l.bufferedBytes)))
+	return newServer(o, l)
+}
 
 func newServer(o Options, l limits) (*Server, error) {
 	if o.Cluster == nil || o.Backend == nil || o.Loop == nil {
