@@ -61,14 +61,14 @@ func TestAStepOfScanReadsFewLargeValues(t *testing.T) {
 	for i := range 6 {
 		h.doAtKey(fmt.Sprintf("set {p}%d %s ex 100", i, strings.Repeat("v", maxScanBytes)))
 	}
-	reply, err := h.runner.Survey(program(Single, "scan 0 count 1000"), h.shard, allSlots, h.env.NowMillis, nil)
+	reply, err := h.runner.Survey(program(Single, "scan 0 count 1000"), h.shard, allSlots, h.env.NowMillis, never, nil)
 	for cursor := ""; err == nil && cursor != "0"; {
 		v := h.parse(reply)
 		cursor = string(v.Next().Bytes)
 		if keys := texts(v.Next()); len(keys) > 1 {
 			t.Fatalf("one step read %q", keys)
 		}
-		reply, err = h.runner.Survey(program(Single, "scan "+cursor+" count 1000"), h.shard, allSlots, h.env.NowMillis, nil)
+		reply, err = h.runner.Survey(program(Single, "scan "+cursor+" count 1000"), h.shard, allSlots, h.env.NowMillis, never, nil)
 	}
 	if seen := h.scan("count 1000", func() {}); err != nil || len(seen) != 6 {
 		t.Errorf("saw %d keys (%v)", len(seen), err)

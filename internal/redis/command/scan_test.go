@@ -17,6 +17,8 @@ func (h *home) doAtKey(text string) {
 	h.do(text)
 }
 
+func never() bool { return false }
+
 // scan walks over two shards as the server does, and counts each key's visits.
 func (h *home) scan(options string, between func()) map[string]int {
 	seen := map[string]int{}
@@ -30,7 +32,7 @@ func (h *home) scan(options string, between func()) map[string]int {
 		if slot >= slots.End {
 			slots = topology.SlotRange{First: slots.End, End: topology.Slots}
 		}
-		reply, err := h.runner.Survey(p, h.shard, slots, h.env.NowMillis, nil)
+		reply, err := h.runner.Survey(p, h.shard, slots, h.env.NowMillis, never, nil)
 		if err != nil {
 			h.Fatal(err)
 		}
@@ -160,5 +162,13 @@ func TestOutcomesLastMoreThanADay(t *testing.T) {
 	h.writeAll(programs)
 	if n := h.stored(store.Outcomes); n != 1 {
 		t.Errorf("%d outcomes remain, want 1", n)
+	}
+}
+
+func TestALateStepOfScanStillGetsOn(t *testing.T) {
+	h := newHome(t)
+	reply, err := h.runner.Survey(program(Single, "scan 0"), h.shard, allSlots, 0, func() bool { return true }, nil)
+	if v := h.parse(reply); err != nil || string(v.Next().Bytes) != fmt.Sprint(hashesEnd) {
+		t.Errorf("got %q and %v", reply, err)
 	}
 }

@@ -59,7 +59,10 @@ func newSurvey(args [][]byte) (s survey, err error) {
 // Survey runs one step of SCAN in the shard that holds slots, and appends the
 // reply. At the shard's end, the cursor points at the next shard. Overdue keys
 // are left out. An error is the store's.
-func (r *Runner) Survey(p *Program, sh *store.Shard, slots topology.SlotRange, nowMillis int64, reply []byte) ([]byte, error) {
+//
+// What a slot costs to scan depends on the disk, and on what is stored beside it. So the
+// step also ends after any slot once late says so.
+func (r *Runner) Survey(p *Program, sh *store.Shard, slots topology.SlotRange, nowMillis int64, late func() bool, reply []byte) ([]byte, error) {
 	if len(p.Commands) != 1 {
 		return resp.AppendError(reply, errMalformed.Error()), nil
 	}
@@ -78,6 +81,8 @@ func (r *Runner) Survey(p *Program, sh *store.Shard, slots topology.SlotRange, n
 		s.scanSlot(r, &tx)
 		if err := tx.End(); err != nil {
 			return reply, err
+		} else if late() {
+			break
 		}
 	}
 	r.finishScan(len(reply), uint64(s.slot%topology.Slots)<<cursorSlotShift|s.hash, s.found)

@@ -84,7 +84,7 @@ func (b *fakeBackend) run(c *call.Call) {
 	case call.Home, call.Move:
 		c.Reply = resp.AppendSimple(c.Reply, string(c.Partition))
 	case call.Survey:
-		c.Reply, err = b.runner.Survey(&c.Program, b.shard, b.cluster.SlotsOf(b.cluster.ShardOf(c.Slot)), 1, c.Reply)
+		c.Reply, err = b.runner.Survey(&c.Program, b.shard, b.cluster.SlotsOf(b.cluster.ShardOf(c.Slot)), 1, func() bool { return false }, c.Reply)
 	case call.Write:
 		b.position++
 		b.writes.Begin(&tx, c.Slot)

@@ -65,7 +65,7 @@ func (tx *Tx) ScanSegment(g Segment, from []byte, visit func(key, value []byte) 
 }
 
 func (tx *Tx) recallSegment(g Segment) (stored []byte, ok bool) {
-	if tx.slot.erased {
+	if tx.slot.vacant {
 		return nil, true
 	}
 	tx.key = g.appendKey(tx.key[:0], tx.rewrites)

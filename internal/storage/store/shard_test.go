@@ -189,6 +189,24 @@ type unreadableBase struct{ base }
 func (b unreadableBase) pin(span) (pinned, error)       { return b, nil }
 func (b unreadableBase) iterate(span) (iterator, error) { return nil, errors.New("the base was read") }
 
+func TestScanningAVacantSlotReadsNothing(t *testing.T) {
+	s := NewMemory()
+	filledShard(s, 10)
+	s = s.Reopen()
+	sh := openShard(s, testSlots)
+	sh.slot(testSlots.First + 1) // as by an early read
+	check(sh.Preload())
+	s.base = unreadableBase{s.base}
+	var tx Tx
+	for slot := testSlots.First; slot < testSlots.End; slot++ {
+		sh.Begin(&tx, slot)
+		tx.Scan(Records, nil, nil, false, func(_, _ []byte) bool { return true })
+		if err := tx.End(); (err != nil) != (slot == testSlots.First) {
+			t.Errorf("slot %d: %v", slot, err)
+		}
+	}
+}
+
 func TestAFollowerWithoutRoomKeepsNothing(t *testing.T) {
 	s := NewMemoryWithCache(1)
 	sh := openShard(s, testSlots)

@@ -16,7 +16,7 @@ import (
 type view struct {
 	slot           topology.Slot
 	active, frozen memtable
-	base           pinned // nil if the slot is erased
+	base           pinned // nil if the slot is vacant
 }
 
 // capture starts a view of the slot, whose lock the caller holds.
