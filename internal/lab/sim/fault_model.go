@@ -73,10 +73,12 @@ func (w *world) healWounds() {
 	})
 }
 
-// checkDiscard fails if a replica that has emptied itself was the last holder of a write.
+// checkDiscard fails if a replica that has emptied itself was the last holder of a write. It may
+// leave one to a member that was declared lost and has returned with it, and be rebuilt from that.
 func (p *process) checkDiscard(shard topology.Shard) {
 	for id := range lane.ID(p.regions) {
-		if holders := p.holders(shard, id); len(holders) == 1 && holders[0] == p {
+		keeps := func(q *process) bool { return q != p && !p.custody.kept(q, shard)[id].Before(p.owed(shard)[id]) }
+		if slices.Equal(p.holders(shard, id), []*process{p}) && !slices.ContainsFunc(p.nodesIn(p.node.Region), keeps) {
 			p.failf("a replica discarded the last copy of a write\n  %s had %v in lane %d", p.node.Name, p.owed(shard)[id], id)
 		}
 	}
