@@ -52,3 +52,22 @@ func TestRealClusterThroughANodesDeath(t *testing.T) {
 		t.Errorf("a cluster without loss was accepted for a workload with it: %v", err)
 	}
 }
+
+func TestSlowHardwareDelaysWrites(t *testing.T) {
+	const slowMillis = 40
+	for name, hardware := range map[string]workload.Hardware{"links": {LocalRTTMillis: slowMillis}, "disks": {SyncMillis: slowMillis}} {
+		t.Run(name, func(t *testing.T) {
+			load := workload.Reference()
+			load.StayHome()
+			load.Regions, load.RTTMillis, load.RegionShare = []string{"a", "b"}, [][]float64{{0, 1}, {1, 0}}, []float64{0.5, 0.5}
+			load.Users, load.Phases[0].Seconds, load.Hardware = 100, 0.5, hardware
+			o := Options{Workload: load, Rate: 1000, Light: true, Target: driver.Target{Protocol: driver.Homestead{}, FollowSlots: true}}
+			if err := o.UseCluster(devtest.Start(t, dev.Options{Workload: load}).ManifestPath(), nil); err != nil {
+				t.Fatal(err)
+			}
+			if p50 := mustRun(t, o).Writes.P50; p50 < slowMillis {
+				t.Errorf("half of the writes took %v ms or less", p50)
+			}
+		})
+	}
+}
