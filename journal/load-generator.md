@@ -44,3 +44,59 @@ the next run. But a run ends with trips under way, and one write does not always
 bring a home back. Those users' slow replies then held up their pipelines: home
 writes had a p99 of 123 ms on reruns. Now the preload asks where each user is and
 moves the strays, and a rerun that moved 965 of them showed 68 ms.
+
+## 4.4 million a second
+
+**Problem.** Overload is tested at twice a passing rate, so a target of 2,200,000
+needs 4,400,000 offered. The generator took 19 cores for that, and fell behind by up
+to a second. The guess was system calls again. They were 4 to 16%. A third of the
+profile was single loads: of a visit and its account, and of the request that a reply
+belongs to. That request was written only a millisecond earlier, probably on another core.
+
+Each row is three runs of 3 to 5 s against an in-memory stub, on an otherwise idle
+32-core AMD EPYC virtual machine. The first two rows ran on another such machine.
+
+| Generator | Cores | Late at p99, ms | Read p50, ms |
+|---|---|---|---|
+| As it was | 18.8–19.5 | 14–977 | 4–757 |
+| Visits, accounts and carts prefetched before sending, 32 at a time | 18.6–19.1 | 83–727 | 5–343 |
+| Also requests, accounts and carts before checking replies; values in slabs | 15.9–16.7 | 5–433 | 3–20 |
+| **And the slabs in huge pages** | 15.4–16.1 | 4.2–5.2 | 2.8–4.1 |
+| And each worker locked to a thread, in `nanosleep` | 13.2–13.7 | 3.0–5.9 | 2.4–5.3 |
+
+The last was left out. Its sleep ran to the next whole millisecond, so a worker that
+overran a tick skipped one and sent a larger batch, which is what the servers must
+not be given. How much of its gain was that, and how much a warm cache, is not known.
+
+Half of a 32-core host is still the generator's at this rate, so such a test belongs
+on separate machines. System calls are now a quarter of the profile, and parsing 7%:
+every aggregate is walked twice. A worker that polled its own sockets would save a
+copy and two goroutines for each, but needs a second path for TLS, and would time
+replies late.
+
+## Preloading
+
+**Its speed.** A fixed 48 MiB in flight once cost a cluster its leases, and the 1 MiB
+a server that replaced it allows a server about 10,000 users a second, however large
+it is. The window now grows by a quarter each round while replies come within 60 ms
+of their round trip, and shrinks likewise. Its first floor was 256 KiB. On a swamped
+host every reply was late, and the preload took twice as long as before, so the floor
+is the old window. On one host, where the servers are short of CPU anyway, 500,000 users
+took 3.9 s against 4.4, in one run each. It has not been timed on separate machines.
+
+**Reusing it.** Three designs were weighed, and the last built.
+
+1. Restore every written user after the audit, and leave a marker. A run that is
+   interrupted leaves nothing to reuse, and a long run restores nearly everyone.
+2. Save the ledger, and go on from it. That must carry writes of unknown outcome
+   from one process to the next, and ties each part to its machine.
+3. Derive the preload from the seed alone, read each user back, and write again those
+   that differ. It keeps no state, and a read touches one copy where a write touches twelve.
+
+Payloads thus no longer differ between runs with one seed. A preload's lost write
+could hide behind the same bytes from an earlier run; a measured write could not,
+since every cart is reset first and later orders have new names.
+
+**Starting together.** Parts were given a time, which meant guessing how long the
+slowest preload would take. They now meet in a hash in the cluster itself, the one
+thing that all are known to reach.
