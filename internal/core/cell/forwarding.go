@@ -50,7 +50,7 @@ func (f forwarding) ReadInBackground(r *forward.Request, done func(forward.Readi
 		turn = uint64(r.Stream)
 	}
 	reading := forward.Dear
-	f.inTurn(turn, r.Deadline, func() { reading = f.readAside(v, c, hash, reach{disk: true}) }, func(bool) { done(reading, c.Result) })
+	f.inTurn(turn, r.Deadline, func() { reading = f.readDear(v, c, hash) }, func(bool) { done(reading, c.Result) })
 }
 
 // inTurn does a partition's dear work in the background. Then done runs, if the replica still leads.

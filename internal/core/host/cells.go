@@ -3,6 +3,7 @@ package host
 import (
 	"fmt"
 
+	"github.com/homestead-db/homestead/internal/base/budget"
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/base/wire"
 	"github.com/homestead-db/homestead/internal/core/cell"
@@ -11,8 +12,11 @@ import (
 )
 
 func (h *Host) openShards() {
+	if h.cfg.Limits.Budget == nil {
+		h.cfg.Limits.Budget = budget.For(0)
+	}
 	h.shards, h.runShard = make([]shard, h.cfg.Cluster.Shards), h.run
-	h.router = router.New(h.cfg.Cluster, h.cfg.Self, func(id topology.Shard) router.Env { return routerEnv{&h.shards[id]} })
+	h.router = router.New(h.cfg.Cluster, h.cfg.Self, h.cfg.Limits.Budget, func(id topology.Shard) router.Env { return routerEnv{&h.shards[id]} })
 	for id := range topology.Shard(len(h.shards)) {
 		s := &h.shards[id]
 		s.host, s.id, s.route, s.synced, s.idle = h, id, h.router.Shard(id), s.onSynced, true

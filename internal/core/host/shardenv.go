@@ -82,6 +82,8 @@ func (e routerEnv) Now() time.Duration     { return e.host.env.Now() }
 func (e routerEnv) TurnEnd() time.Duration { return e.turnEnd }
 func (e routerEnv) Random() uint64         { return e.host.env.Random() }
 
+func (e routerEnv) Background(work, done func()) { cellEnv{e.host.env, e.shard}.Background(work, done) }
+
 func (e routerEnv) Done(c *call.Call) {
 	e.ended = append(e.ended, c)
 	e.stir()

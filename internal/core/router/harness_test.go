@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/homestead-db/homestead/internal/base/budget"
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/base/wire"
 	"github.com/homestead-db/homestead/internal/core/call"
@@ -30,6 +31,7 @@ type rig struct {
 	leaders    map[topology.NodeID]group.Term
 	dispatched []dispatched
 	outcomes   []Outcome
+	pieces     []wire.Value // and pulls
 }
 
 type dispatched struct {
@@ -40,7 +42,7 @@ type dispatched struct {
 func newRig(t *testing.T) *rig {
 	r := &rig{T: t, now: time.Hour, leaders: make(map[topology.NodeID]group.Term)}
 	cluster := &topology.Cluster{Regions: []string{"near", "far"}, RTT: [][]time.Duration{{0, trip}, {trip, 0}}, Shards: 1}
-	r.shard = New(cluster, topology.Node{ID: self}, func(topology.Shard) Env { return r }).Shard(0)
+	r.shard = New(cluster, topology.Node{ID: self}, budget.New(8<<20), func(topology.Shard) Env { return r }).Shard(0)
 	return r
 }
 
@@ -49,6 +51,11 @@ func (r *rig) TurnEnd() time.Duration                      { return r.now + time
 func (r *rig) Random() uint64                              { return 1000 }
 func (r *rig) Placement(topology.Region) []topology.NodeID { return nil }
 func (r *rig) Done(c *call.Call)                           { c.Done(c) }
+
+func (r *rig) Background(work, done func()) {
+	work()
+	done()
+}
 
 func (r *rig) Replica() Replica {
 	if r.replica == nil {
@@ -61,6 +68,8 @@ func (r *rig) Send(to topology.NodeID, message wire.Value) {
 	switch m := message.(type) {
 	case *Dispatch:
 		r.dispatched = append(r.dispatched, dispatched{to, *m})
+	case *Pull, *Piece:
+		r.pieces = append(r.pieces, m)
 	case *Outcome:
 		r.outcomes = append(r.outcomes, *m)
 	}

@@ -6,6 +6,7 @@ import (
 	"github.com/homestead-db/homestead/internal/base/wire"
 	"github.com/homestead-db/homestead/internal/core/call"
 	"github.com/homestead-db/homestead/internal/core/cell"
+	"github.com/homestead-db/homestead/internal/redis/command"
 )
 
 // Locate asks a node for its cell's announcement, should it be the leader.
@@ -53,6 +54,8 @@ type Outcome struct {
 	// Clock, unless zero, is the sender's.
 	Clock  time.Duration
 	Result call.Result
+	// Rest is how much of the reply is left to be pulled.
+	Rest int
 }
 
 // Code implements wire.Value.
@@ -62,4 +65,34 @@ func (m *Outcome) Code(c *wire.Codec) {
 	c.Bool(&m.Returned)
 	wire.Int(c, &m.Clock)
 	m.Result.Code(c)
+	wire.Int(c, &m.Rest)
+	c.Require(m.Rest >= 0 && m.Rest <= 2*command.MaxReplyBytes)
+}
+
+// Pull asks for the next Piece of a large reply, or with no Bytes gives the rest up.
+type Pull struct {
+	Number        uint64
+	Offset, Bytes int
+}
+
+// Code implements wire.Value.
+func (m *Pull) Code(c *wire.Codec) {
+	wire.Int(c, &m.Number)
+	wire.Int(c, &m.Offset)
+	wire.Int(c, &m.Bytes)
+	c.Require(m.Offset >= 0 && m.Bytes >= 0)
+}
+
+// Piece answers a Pull.
+type Piece struct {
+	Number uint64
+	Offset int
+	Data   []byte
+}
+
+// Code implements wire.Value.
+func (m *Piece) Code(c *wire.Codec) {
+	wire.Int(c, &m.Number)
+	wire.Int(c, &m.Offset)
+	c.Bytes(&m.Data)
 }

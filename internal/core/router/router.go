@@ -16,6 +16,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/homestead-db/homestead/internal/base/budget"
 	"github.com/homestead-db/homestead/internal/base/partition"
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/base/wire"
@@ -38,6 +39,8 @@ type Env interface {
 	Replica() Replica
 	// Placement returns the nodes that a region's cell is expected to be on.
 	Placement(region topology.Region) []topology.NodeID
+	// Background runs work on another goroutine, and then done as a message would be.
+	Background(work, done func())
 	// Done has a call's Done told of its result.
 	Done(c *call.Call)
 }
@@ -57,14 +60,15 @@ type Router struct {
 	self    topology.Node
 	regions []topology.Region // nearest first
 
+	budget   *budget.Budget
 	shards   []*Shard
 	busy     busyTable
 	counters Counters
 }
 
 // New returns a router for a node, or for a gateway, whose ID no cell has.
-func New(cluster *topology.Cluster, self topology.Node, envOf func(topology.Shard) Env) *Router {
-	r := &Router{cluster: cluster, self: self, regions: cluster.ByDistance(self.Region)}
+func New(cluster *topology.Cluster, self topology.Node, buffers *budget.Budget, envOf func(topology.Shard) Env) *Router {
+	r := &Router{cluster: cluster, self: self, budget: buffers, regions: cluster.ByDistance(self.Region)}
 	for shard := range topology.Shard(cluster.Shards) {
 		r.shards = append(r.shards, &Shard{Router: r, shard: shard, env: envOf(shard)})
 	}

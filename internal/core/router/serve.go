@@ -52,7 +52,9 @@ func (v *visitors) Returned(r *forward.Request) { v.reply(r, Outcome{Returned: t
 
 func (v *visitors) reply(r *forward.Request, m Outcome) {
 	m.Number, m.ForCell, m.Clock = r.Number, r.Kind.ForCell(), v.env.Now()
-	v.outcome = m
+	if v.outcome = m; len(m.Result.Reply) > firstPieceBytes {
+		(*Shard)(v).keepRest(r, &v.outcome)
+	}
 	to := r.From
 	v.forget(r)
 	v.env.Send(to, &v.outcome)
@@ -72,7 +74,7 @@ func (s *Shard) onInquiry(from topology.NodeID, m *Inquiry) {
 		if rt := s.route(m.ForCell); from == rt.target.node {
 			rt.heardAt = s.env.Now()
 		}
-	} else if replica := s.env.Replica(); replica != nil && replica.HasCalls() {
+	} else if replica := s.env.Replica(); replica != nil && replica.HasCalls() || len(s.uploads) > 0 {
 		s.env.Send(from, &Inquiry{ForCell: m.ForCell, Answer: true})
 	}
 }

@@ -25,6 +25,8 @@ type Shard struct {
 	// must not answer them from less.
 	floor atomic.Pointer[lane.Vector]
 
+	uploads map[uploadKey]*upload
+
 	// These are on their way to Send.
 	dispatch Dispatch
 	outcome  Outcome
@@ -77,6 +79,10 @@ func (s *Shard) Receive(from topology.NodeID, message wire.Value) {
 		s.onInquiry(from, m)
 	case *Outcome:
 		s.route(m.ForCell).onOutcome(from, m)
+	case *Pull:
+		s.onPull(from, m)
+	case *Piece:
+		s.route(false).onPiece(from, m)
 	case *cell.Announcement:
 		s.route(false).onAnnouncement(from, m)
 		if s.orders != nil {
@@ -88,6 +94,9 @@ func (s *Shard) Receive(from topology.NodeID, message wire.Value) {
 // Advance sends the calls that can go, and acts on the passing of time. It reports whether
 // it left some for another call. Unless the shard is Idle, it wants one every 10 ms or so.
 func (s *Shard) Advance() (more bool) {
+	if len(s.uploads) > 0 {
+		s.expireUploads(s.env.Now())
+	}
 	for _, rt := range [...]*route{s.calls, s.orders} {
 		if !rt.idle() {
 			more = rt.advance(s.env.Now()) || more
@@ -97,7 +106,7 @@ func (s *Shard) Advance() (more bool) {
 }
 
 // Idle reports whether the shard has nothing to send or to time.
-func (s *Shard) Idle() bool { return s.calls.idle() && s.orders.idle() }
+func (s *Shard) Idle() bool { return s.calls.idle() && s.orders.idle() && len(s.uploads) == 0 }
 
 // Reaches reports whether some cell is known to serve the shard. If none is, it
 // asks around, so a later call may do better.

@@ -1,9 +1,12 @@
 package sequencer
 
 import (
+	"slices"
 	"strings"
 	"testing"
+	"time"
 
+	"github.com/homestead-db/homestead/internal/base/budget"
 	"github.com/homestead-db/homestead/internal/core/call"
 )
 
@@ -55,12 +58,49 @@ func TestDraftIsDroppedIfItsPartitionLeavesOrItsTimeIsUp(t *testing.T) {
 	}
 }
 
-func TestWriteThatScansWaitsForTheBackground(t *testing.T) {
+func TestHeavyWritesAreSpacedOutOnlyAmongNeighbours(t *testing.T) {
+	heavy := "SET here/photo " + strings.Repeat("v", 8<<20)
+	for _, neighbour := range []string{"", "INCR here/n"} {
+		r := newRig(t)
+		var longest time.Duration
+		for range 5 {
+			start := r.now
+			for r.write(heavy); !slices.Contains(r.results, "+OK"); r.pass(tick) {
+				if r.work(); r.now-start > call.Timeout {
+					t.Fatalf("got %q", r.results)
+				} else if neighbour != "" {
+					r.write(neighbour)
+				}
+			}
+			r.confirm()
+			r.results, longest = nil, max(longest, r.now-start)
+		}
+		if rested := longest >= maxRest-tick; rested != (neighbour != "") {
+			t.Errorf("beside %q, a write took up to %v", neighbour, longest)
+		}
+	}
+}
+
+func TestFullBacklogHoldsUpOnlyBulkyWrites(t *testing.T) {
 	r := newRig(t)
-	r.write("SADD here/s" + strings.Repeat(" "+strings.Repeat("m", 5000), 2))
+	for range 3 {
+		r.write("SET here/photo " + strings.Repeat("v", 8<<20))
+	}
 	r.work()
-	r.write("SSCAN here/s 0 MATCH absent")
-	r.expect(":1")
+	r.write("INCR here/n")
+	r.expect("+OK", "+OK", ":1")
+	r.confirm()
+	r.pass(maxRest)
+	r.expect("+OK")
+}
+
+func TestReplyIsNotBuiltPastTheBudget(t *testing.T) {
+	r := newRig(t)
+	r.write("SET here/k " + strings.Repeat("v", 1<<20))
 	r.work()
-	r.expect("*2 $1 0 *0")
+	new(budget.Account).Settle(r.s.Budget, 1<<30)
+	r.write("GETDEL here/k")
+	r.write("EXISTS here/k")
+	r.work()
+	r.expect("+OK", r.s.Budget.Cause(), ":1")
 }

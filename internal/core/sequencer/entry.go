@@ -15,8 +15,12 @@ import (
 const (
 	// entryBytes is the size at which writes stop sharing an entry.
 	entryBytes = 256 << 10
-	// backlogBytes bounds a lane's entries that are ordered and not yet applied.
-	backlogBytes = 32 << 20
+	// backlogBytes bounds a lane's entries that are ordered and not yet applied. Calls that add
+	// bulkyBytes or more wait for room under it. The others have as much again to themselves.
+	backlogBytes = 16 << 20
+	bulkyBytes   = 4 << 10
+
+	backlogFull = "overloaded: writes are arriving faster than the regions can store them"
 )
 
 // A Payload is the content of a lane's entry. Regions pass it on as it was written.
@@ -54,6 +58,7 @@ type entry struct {
 	open         bool // it has something that someone waits for
 	receiptBytes int
 	heldBytes    int // of the replies that wait for it in this cell
+	bulkyBytes   int // of all that it adds to the backlog
 	after        lane.Vector
 	waiting      topology.RegionSet
 }
@@ -92,7 +97,7 @@ func (s *Sequencer) CloseEntry() {
 	}
 	size := len(e.Effects) + e.receiptBytes + 24*len(e.Receipts) + 16
 	s.Log.Append(e.after, &e.Payload, size, e.waiting)
-	s.backlog.appended(size + e.heldBytes)
+	s.backlog.appended(share{size + e.heldBytes, e.bulkyBytes})
 	effects := e.Effects[:0]
 	if cap(effects) > 4*entryBytes {
 		effects = nil
@@ -102,20 +107,25 @@ func (s *Sequencer) CloseEntry() {
 
 // backlog counts a lane's entries that are ordered and not yet applied.
 type backlog struct {
-	sizes ring.Queue[int]
-	bytes int
+	share
+	entries ring.Queue[share]
 }
 
-func (b *backlog) appended(bytes int) {
-	b.sizes.Push(bytes)
-	b.bytes += bytes
+type share struct{ bytes, bulkyBytes int }
+
+func (b *backlog) appended(e share) {
+	b.entries.Push(e)
+	b.bytes, b.bulkyBytes = b.bytes+e.bytes, b.bulkyBytes+e.bulkyBytes
 }
 
 func (b *backlog) applied() {
-	if b.sizes.Len() > 0 {
-		b.bytes -= b.sizes.Pop()
+	if b.entries.Len() > 0 {
+		e := b.entries.Pop()
+		b.bytes, b.bulkyBytes = b.bytes-e.bytes, b.bulkyBytes-e.bulkyBytes
 	}
 }
+
+func (b *backlog) hasRoom(bytes int) bool { return bytes < bulkyBytes || b.bytes <= backlogBytes }
 
 // admit decides whether to run a call, and gives the cause if not. Its sender could not
 // know how much it adds to the lane: a write's effects, or the reply to a logged read,
@@ -123,8 +133,8 @@ func (b *backlog) applied() {
 func (s *Sequencer) admit(t *task) (cause string) {
 	switch {
 	case !t.Logged():
-	case s.backlog.bytes > backlogBytes:
-		return "overloaded: writes are arriving faster than the regions can store them"
+	case s.backlog.bytes-s.backlog.bulkyBytes > backlogBytes:
+		return backlogFull
 	case s.Log.Full():
 		return "the log is full of writes that two regions have yet to receive"
 	}

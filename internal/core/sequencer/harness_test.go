@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/homestead-db/homestead/internal/base/budget"
 	"github.com/homestead-db/homestead/internal/base/partition"
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/base/wire"
@@ -54,7 +55,7 @@ func newRig(tb testing.TB) *rig {
 	cluster := &topology.Cluster{Regions: []string{"here", "there"}, RTT: [][]time.Duration{{0, 6 * tick}, {6 * tick, 0}}, Shards: 1}
 	r := &rig{TB: tb, now: time.Hour, links: flow.InTime}
 	r.s = New(Config{
-		Cluster: cluster, Store: shard, Policy: mobility.New(cluster, here, r.now, 1024), Moves: new(uint64),
+		Cluster: cluster, Store: shard, Policy: mobility.New(cluster, here, r.now, 1024), Moves: new(uint64), Budget: budget.For(0),
 		Log: r, Regions: r, Local: r, Env: r, Logger: slog.New(slog.DiscardHandler),
 	})
 	return r

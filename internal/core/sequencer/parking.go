@@ -18,6 +18,7 @@ type parking struct {
 	count     int
 	waiting   wait.List[*queue]
 	readIndex wait.Event[*queue]
+	room      wait.Event[*queue]
 	measured  wait.Event[*queue]
 }
 
@@ -105,6 +106,10 @@ func (s *Sequencer) wait(q *queue, now time.Duration) {
 		p.waiting.Add(&q.waiter, &p.readIndex, q.expireAt)
 	case needsLoad, needsTime, needsHandoff:
 		p.waiting.Add(&q.waiter, nil, q.expireAt)
+	case needsRoom:
+		p.waiting.Add(&q.waiter, &p.room, q.expireAt)
+	case needsRest:
+		p.waiting.Add(&q.waiter, nil, min(q.expireAt, s.pacer.restUntil(q.hash, now)))
 	case needsLinks: // which also clear with time
 		p.waiting.Add(&q.waiter, &p.measured, now)
 	default: // these depend on the time, so the next tick may do
@@ -136,6 +141,7 @@ func (s *Sequencer) Measured() { s.parked.waiting.Wake(&s.parked.measured) }
 // up is known not to have run.
 func (s *Sequencer) Tick(now time.Duration) {
 	p := &s.parked
+	s.pacer.tick(now)
 	var due []*queue
 	for p.waiting.WakeDue(now); p.waiting.HasReady(); {
 		due = append(due, p.waiting.Next())
@@ -211,6 +217,8 @@ func (s *Sequencer) expire(q *queue, now time.Duration) {
 var delays = [...]string{
 	needsLoad:      "the disk was not read in time",
 	needsTime:      call.TooDear,
+	needsRest:      "overloaded: the partition's large writes are being spaced out, as they hold up other users",
+	needsRoom:      backlogFull,
 	needsHandoff:   "the partition's home is changing",
 	needsReadIndex: "the shard's leader could not reach a quorum",
 	needsLease:     "the partition's home has lost touch with the other regions",

@@ -10,6 +10,7 @@ import (
 	"log/slog"
 	"time"
 
+	"github.com/homestead-db/homestead/internal/base/budget"
 	"github.com/homestead-db/homestead/internal/base/partition"
 	"github.com/homestead-db/homestead/internal/base/ring"
 	"github.com/homestead-db/homestead/internal/base/topology"
@@ -90,6 +91,7 @@ type Config struct {
 	Tenure  lane.Position
 	Store   *store.Shard
 	Policy  *mobility.Policy
+	Budget  *budget.Budget
 	// Moves counts the handoffs of partitions that already had a home.
 	Moves *uint64
 
@@ -111,6 +113,7 @@ type Sequencer struct {
 	entry   entry
 	named   lane.Vector // the handoffs that entries have named
 	backlog backlog
+	pacer   pacer
 
 	next      map[uint64]uint64 // the sequence number that each channel sends next
 	parked    parking
@@ -162,7 +165,9 @@ func (s *Sequencer) Receive(from topology.Region, m *call.ForwardRequest) {
 // Applied acts on the lane's next entry having been applied.
 func (s *Sequencer) Applied(position lane.Position) {
 	s.pending.Release(uint64(position))
-	s.backlog.applied()
+	if s.backlog.applied(); s.backlog.hasRoom(bulkyBytes) {
+		s.parked.waiting.Wake(&s.parked.room)
+	}
 	for r := s.responses.Front(); r != nil && r.Position <= position; r = s.responses.Front() {
 		s.Regions.Respond(r.to, &r.ForwardResponse)
 		s.responses.Pop()

@@ -182,7 +182,7 @@ func TestFullBacklogRefusesAllThatWouldAddToIt(t *testing.T) {
 		{call.StrongRead, 0, false},
 	} {
 		s, t0 := newRig(t).s, &task{ForwardRequest: call.ForwardRequest{Sequence: c.sequence, Request: &call.Request{Kind: c.kind}}}
-		s.backlog.appended(backlogBytes + 1)
+		s.backlog.appended(share{bytes: backlogBytes + 1})
 		if refused := s.admit(t0) != ""; refused != c.adds {
 			t.Errorf("%+v: refused is %v", c, refused)
 		}

@@ -63,7 +63,26 @@ func (r *Runner) addBulk(b []byte) {
 		r.exceed(errReplyTooLarge)
 		return
 	}
+	if needed := len(r.out) + len(b) + bulkMarginBytes; needed > cap(r.out) && needed > briefBytes && !r.growReply(needed) {
+		return
+	}
 	r.out = resp.AppendBulk(r.out, b)
+}
+
+// bulkMarginBytes cover a string's framing, and the small things that follow it.
+const bulkMarginBytes = 256
+
+// growReply doubles a large reply's buffer, where append would copy it five times over.
+func (r *Runner) growReply(needed int) (grown bool) {
+	size := max(needed, min(2*cap(r.out), r.outStart+r.replyLimit+bulkMarginBytes))
+	if r.env.Afford != nil && r.refusal == nil && !r.env.Afford(size) {
+		r.report.Unaffordable = true
+		r.refuse(errReplyTooLarge)
+	}
+	if r.refusal == nil {
+		r.out = append(make([]byte, 0, size), r.out...)
+	}
+	return r.refusal == nil
 }
 
 func (r *Runner) addOptional(b []byte, present bool) {

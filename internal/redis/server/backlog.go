@@ -80,7 +80,7 @@ func (c *conn) readAhead() {
 	scratch := borrowWorkspace()
 	defer scratch.release()
 	buf := scratch.in[:cap(scratch.in)]
-	full := func() bool { return b.bytes >= b.limit() || c.server.budget.refuses(b.bytes+len(buf)) }
+	full := func() bool { return b.bytes >= b.limit() || c.server.budget.Refuses(b.bytes+len(buf)) }
 	for enough := b.bytes + retainedBytes; !full(); {
 		n, err := c.read(buf) // an end of the stream will be read again
 		if b.add(buf[:n], c.now); err != nil {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 
+	"github.com/homestead-db/homestead/internal/base/budget"
 	"github.com/homestead-db/homestead/internal/core/call"
 	"github.com/homestead-db/homestead/internal/redis/command"
 	"github.com/homestead-db/homestead/internal/redis/resp"
@@ -23,7 +24,7 @@ type gather struct {
 	failure        *call.Result
 	mayHaveWritten bool
 	bytes          int
-	account        account
+	account        budget.Account
 }
 
 // A mergedReply is one command's reply: a sum, as of DEL, an array with an element
@@ -45,10 +46,10 @@ func (g *gather) add(origins []origin, writes bool, result *call.Result) {
 		g.fail(result.Outcome, result.Reply)
 	case g.bytes > limit:
 		g.fail(call.Answered, resp.AppendError(nil, fmt.Sprintf("ERR reply exceeds the limit of %d bytes", limit)))
-	case !g.writes && budget.refuses(g.bytes):
-		g.fail(g.conn.refusedRead(), []byte(budget.cause()))
+	case !g.writes && budget.Refuses(g.bytes):
+		g.fail(g.conn.refusedRead(), []byte(budget.Cause()))
 	default:
-		g.account.settle(budget, g.bytes)
+		g.account.Settle(budget, g.bytes)
 		g.merge(origins, bytes.Clone(result.Reply))
 	}
 }
@@ -88,7 +89,7 @@ func (g *gather) finishOne(out []byte) []byte {
 	if g.waiting--; g.waiting > 0 {
 		return out
 	}
-	g.account.settle(g.conn.server.budget, 0)
+	g.account.Settle(g.conn.server.budget, 0)
 	switch {
 	case g.failure != nil && g.mayHaveWritten:
 		cause := g.failure.Reply

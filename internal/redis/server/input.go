@@ -154,8 +154,8 @@ func (c *conn) vet(buf []byte, parseErr error) {
 	switch budget := c.server.budget; {
 	case parseErr != nil:
 		why = refusal("ERR " + parseErr.Error())
-	case budget.refuses(len(buf) + 1):
-		why = budget.refusal()
+	case budget.Refuses(len(buf) + 1):
+		why = c.server.errOverBudget()
 	default:
 		return
 	}
@@ -174,7 +174,7 @@ func (c *conn) vet(buf []byte, parseErr error) {
 	case name == nil || is(name, "watch"):
 		c.transaction().obstacle = why
 	case parseErr == nil && spec != nil && spec.Flags&command.Write == 0 && c.refusedRead() == call.Unknown:
-		why = refusal(unknown + c.server.budget.cause())
+		why = refusal(unknown + c.server.budget.Cause())
 	}
 	if why != nil {
 		c.work.out = resp.AppendError(c.work.out, why.Error())

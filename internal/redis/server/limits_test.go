@@ -8,6 +8,8 @@ import (
 	"syscall"
 	"testing"
 	"time"
+
+	"github.com/homestead-db/homestead/internal/base/budget"
 )
 
 func TestSizeLimitsAreNamed(t *testing.T) {
@@ -66,21 +68,22 @@ func TestSlowClientsAreDropped(t *testing.T) {
 
 func TestExhaustedBudgetRefusesOnlyLargeRequests(t *testing.T) {
 	const limit = 4 << 20
-	r := startRig(t, func(_ *Options, l *limits) { l.bufferedBytes = limit })
+	r := startRig(t, func(o *Options, _ *limits) { o.Budget = budget.New(limit) })
 	p, deaf, large := r.dial(), r.dial(), strings.Repeat("x", 100_000)
 	p.play("SET large " + large + " -> OK")
 	deaf.send(slices.Repeat([]string{"GET large"}, 1000)...)
 	// The kernel takes some replies, so the backlog can dip just under the limit
 	// once it has stopped growing. This keeps it over.
 	eventually(t, "the backlog fills the budget", func() bool { return r.Stats().BufferedBytes >= limit-2*chunkBytes })
-	r.budget.used.Add(limit / 2)
+	var other budget.Account
+	other.Settle(r.budget, limit/2)
 	p.play(`
 		INCR small -> 1
 		GET small -> "1"
 		GET large -> -TRYAGAIN: the node is at its limit of 4194304 bytes buffered for clients
 		HS.DO large READ strong RUN 2 GET large -> -TRYAGAIN: the node is at its limit…`)
 	r.dial().play("SET other " + large + " -> -TRYAGAIN: the node is at its limit…")
-	r.budget.used.Add(-limit / 2)
+	other.Settle(r.budget, 0)
 	if held := r.Stats().BufferedBytes; held > limit+1<<20 {
 		t.Errorf("%d bytes are buffered", held)
 	}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"sync/atomic"
 
+	"github.com/homestead-db/homestead/internal/base/budget"
 	"github.com/homestead-db/homestead/internal/base/ring"
 	"github.com/homestead-db/homestead/internal/sys/poll"
 )
@@ -25,7 +26,7 @@ type output struct {
 	offset  int   // up to which the first has gone to the socket
 	unsent  int   // by the socket, which gets no more until that is nothing
 	passed  int64 // to the socket, ever
-	account account
+	account budget.Account
 
 	// For other goroutines.
 	held, taken atomic.Int64
@@ -67,8 +68,8 @@ func (c *conn) write(replies []byte) {
 
 func (c *conn) hold(replies []byte) {
 	o, budget := &c.output, c.server.budget
-	if o.waiting()+len(replies) > allowanceBytes && budget.overrun() {
-		c.drop(budget.cause())
+	if o.waiting()+len(replies) > allowanceBytes && budget.Overrun() {
+		c.drop(budget.Cause())
 		c.abort()
 		return
 	}
@@ -98,7 +99,7 @@ func (c *conn) pump() {
 	if held := int64(o.waiting()); held > 0 || o.held.Load() > 0 {
 		o.held.Store(held)
 		o.taken.Store(o.passed - int64(o.unsent))
-		o.account.settle(c.server.budget, int(held))
+		o.account.Settle(c.server.budget, int(held))
 	}
 }
 

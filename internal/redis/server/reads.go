@@ -1,5 +1,7 @@
 package server
 
+import "github.com/homestead-db/homestead/internal/base/budget"
+
 // tryRead answers the workspace's call from this node's own data, if that needs no waiting for
 // other nodes or for the disk.
 func (c *conn) tryRead(s shape) bool {
@@ -13,8 +15,8 @@ func (c *conn) tryRead(s shape) bool {
 	switch k.Brief = false; {
 	case !answered:
 		return k.Dear && c.tryDearRead(s)
-	case c.server.budget.refuses(len(k.Reply) - start):
-		k.Result = c.server.budget.refused()
+	case c.server.budget.Refuses(len(k.Reply) - start):
+		k.Result = c.server.overBudget()
 	case plain:
 		w.out = k.Reply
 		return true
@@ -27,16 +29,16 @@ func (c *conn) tryRead(s shape) bool {
 
 // tryDearRead waits for the backend to give the read a turn, and charges its reply at once.
 func (c *conn) tryDearRead(s shape) (answered bool) {
-	w, budget := c.work, c.server.budget
+	w, buffers := c.work, c.server.budget
 	k := &w.call
 	k.Reply, k.Dear = nil, false
-	var charge account
-	defer charge.settle(budget, 0)
+	var charge budget.Account
+	defer charge.Settle(buffers, 0)
 	c.block(func() {
-		if answered = c.server.options.Backend.TryRead(k); answered && budget.refuses(len(k.Reply)) {
-			k.Result = budget.refused()
+		if answered = c.server.options.Backend.TryRead(k); answered && buffers.Refuses(len(k.Reply)) {
+			k.Result = c.server.overBudget()
 		}
-		charge.settle(budget, len(k.Reply))
+		charge.Settle(buffers, len(k.Reply))
 	})
 	if answered {
 		c.appendLargeReply(s, &w.session, &k.Result)

@@ -8,6 +8,7 @@ import (
 
 	"github.com/redis/rueidis"
 
+	"github.com/homestead-db/homestead/internal/base/budget"
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/core/call"
 )
@@ -27,7 +28,7 @@ func TestALargeRequestIsSkippedAndItsConnectionKept(t *testing.T) {
 		alone, queued, ended string
 	}{
 		{func(_ *Options, l *limits) { l.request.Bytes = 1000 }, "-ERR …limit of 1000 bytes", "-ERR …limit of 1000 bytes", "-EXECABORT…"},
-		{func(_ *Options, l *limits) { l.bufferedBytes = 0 }, "-TRYAGAIN: …", "QUEUED", "-TRYAGAIN: …"},
+		{func(o *Options, _ *limits) { o.Budget = budget.New(0) }, "-TRYAGAIN: …", "QUEUED", "-TRYAGAIN: …"},
 	} {
 		startRig(t, c.adjust).dial().pipeline(`
 			INCR n -> 1
@@ -74,7 +75,7 @@ func TestNothingIsSkippedBeforeAuthentication(t *testing.T) {
 
 func TestATransactionThatFindsNoMemoryIsRefusedByExec(t *testing.T) {
 	get := "GET {n}" + strings.Repeat("x", allowanceBytes/2)
-	p := startRig(t, func(_ *Options, l *limits) { l.bufferedBytes = 0 }).dial()
+	p := startRig(t, func(o *Options, _ *limits) { o.Budget = budget.New(0) }).dial()
 	p.play(multi("INCR n", get, get, get, "INCR n") + " -> -TRYAGAIN: the node is at its limit…\nGET n -> nil")
 }
 
@@ -102,7 +103,7 @@ func TestRueidisDoesNotReadAfterItsOwnLaterDelete(t *testing.T) {
 }
 
 func TestRueidisIsNotToldToResendARead(t *testing.T) {
-	r := startRig(t, func(_ *Options, l *limits) { l.bufferedBytes = 0 })
+	r := startRig(t, func(o *Options, _ *limits) { o.Budget = budget.New(0) })
 	r.backend.locked(func() { r.backend.far = true })
 	for library, code := range map[string]string{"rueidis": "-UNKNOWN", "valkey": "-UNKNOWN", "valkey-py": "-TRYAGAIN:"} {
 		p := r.dial()

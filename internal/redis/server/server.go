@@ -8,11 +8,13 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
 	"log/slog"
 	"maps"
+	"math"
 	"math/rand/v2"
 	"net"
 	"slices"
@@ -20,6 +22,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/homestead-db/homestead/internal/base/budget"
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/core/call"
 	"github.com/homestead-db/homestead/internal/redis/session"
@@ -58,8 +61,9 @@ type Options struct {
 	Backend Backend
 	// Loop watches the sockets. It must call Work in each pass, until Shutdown has returned.
 	Loop *poll.Loop
-	// MemoryBytes is the node's setting. Clients' buffers may take half as much again.
-	MemoryBytes int64
+	// Budget bounds what all connections buffer. Should replies to writes overrun it, their
+	// connections are cut.
+	Budget *budget.Budget
 	// TokenKey signs session tokens. The whole cluster shares it.
 	TokenKey []byte
 	// Users may connect. If there are none, anyone may do anything.
@@ -97,7 +101,7 @@ type Server struct {
 	windows    []windows   // by shard
 	handshakes *handshakes // nil without TLS
 
-	budget                                            *budget
+	budget                                            *budget.Budget
 	rejected, dropped, authFailures, refused, unknown atomic.Uint64
 
 	stopping context.Context // done once Shutdown is called
@@ -116,7 +120,6 @@ type Server struct {
 // New returns a server, which must be shut down after use.
 func New(o Options) (*Server, error) {
 	l := defaultLimits
-	l.bufferedBytes = int(min(max(o.MemoryBytes/2, minBufferedBytes), int64(l.bufferedBytes)))
 	return newServer(o, l)
 }
 
@@ -135,7 +138,7 @@ func newServer(o Options, l limits) (*Server, error) {
 		options: o, limits: l, tokens: tokens, started: time.Now(),
 		streamBase: call.Stream(rand.Uint64()),
 		scheduler:  fiber.NewScheduler(o.Loop), windows: make([]windows, o.Cluster.Shards),
-		budget: &budget{limit: int64(l.bufferedBytes)},
+		budget: cmp.Or(o.Budget, budget.For(math.MaxInt64)),
 		conns:  make(map[*conn]struct{}),
 	}
 	if o.TLS != nil {
@@ -207,7 +210,7 @@ func (s *Server) Stats() Stats {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	stats := Stats{
-		Connections: len(s.conns), BufferedBytes: s.budget.used.Load(),
+		Connections: len(s.conns), BufferedBytes: s.budget.Used(),
 		Accepted: s.accepted, Rejected: s.rejected.Load(), Dropped: s.dropped.Load(),
 		AuthFailures: s.authFailures.Load(), Commands: s.closedCommands,
 		Refused: s.refused.Load(), Unknown: s.unknown.Load(),

@@ -112,7 +112,7 @@ func (c *conn) queued() error { return c.reply(resp.AppendSimple(c.work.out, "QU
 func (c *conn) leaveOut(why error) error {
 	tx := c.tx
 	tx.commands, tx.asides = nil, nil
-	if errors.Is(why, c.server.budget.refusal()) {
+	if errors.Is(why, c.server.errOverBudget()) {
 		tx.obstacle = why
 		return c.queued()
 	}
@@ -133,8 +133,8 @@ func (c *conn) reserve(words [][]byte) error {
 		return refusalf("ERR transaction exceeds the limit of %d bytes", limit.Bytes)
 	case tx.words+len(words) > limit.Words:
 		return refusalf("ERR transaction exceeds the limit of %d words", limit.Words)
-	case c.server.budget.refuses(held):
-		return c.server.budget.refusal()
+	case c.server.budget.Refuses(held):
+		return c.server.errOverBudget()
 	}
 	tx.bytes, tx.words, tx.heldBytes = tx.bytes+size, tx.words+len(words), held
 	return nil

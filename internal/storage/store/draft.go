@@ -27,6 +27,7 @@ func (p *Pending) Fork(slot topology.Slot) Fork {
 // A Draft is the writes of a transaction on a fork.
 type Draft struct {
 	writes    []pendingWrite
+	bytes     int
 	dependsOn uint64
 }
 
@@ -37,10 +38,10 @@ func (f Fork) Draft(tx *Tx, run func()) (d Draft, err error) {
 		tx.pending = p
 		tx.Detach()
 		run()
-		d = Draft{d.writes[:0], tx.dependsOn}
+		d = Draft{writes: d.writes[:0], dependsOn: tx.dependsOn}
 		for number := p.committed; number != p.writes.End(); number++ {
-			if p.isNewest(number) {
-				d.writes = append(d.writes, *p.writes.At(number))
+			if w := p.writes.At(number); p.isNewest(number) {
+				d.writes, d.bytes = append(d.writes, *w), d.bytes+len(w.record)
 			}
 		}
 	})
@@ -52,6 +53,9 @@ func (tx *Tx) Redo(d *Draft) {
 	tx.dependsOn = max(tx.dependsOn, d.dependsOn)
 	for _, w := range d.writes {
 		tx.pending.push(w)
-		tx.writtenBytes += len(w.record)
 	}
+	tx.writtenBytes += d.bytes
 }
+
+// Size returns the number of a draft's writes, and their bytes.
+func (d *Draft) Size() (writes, bytes int) { return len(d.writes), d.bytes }

@@ -1,0 +1,64 @@
+// Package budget counts the bytes that a process holds for its clients: requests that are
+// arriving, and replies from when they are built until they have been taken.
+package budget
+
+import (
+	"fmt"
+	"sync/atomic"
+)
+
+// AllowanceBytes is what any holder may have, however tight memory is. It keeps ordinary
+// requests flowing while large ones are refused.
+const AllowanceBytes = 32 << 10
+
+// A Budget is safe for concurrent use. Once it is exhausted, nothing grows past its allowance
+// except replies to writes that have happened.
+type Budget struct {
+	limit int64
+	used  atomic.Int64
+}
+
+// New returns a budget of so many bytes.
+func New(limit int64) *Budget { return &Budget{limit: limit} }
+
+// For returns the budget that suits a process's memory. The least leaves one connection at its
+// limits room for the largest reply.
+func For(memoryBytes int64) *Budget { return New(min(max(memoryBytes/2, 128<<20), 512<<20)) }
+
+// Used returns the bytes that are held beyond allowances.
+func (b *Budget) Used() int64 { return b.used.Load() }
+
+// Exhausted reports whether the limit has been reached, and Overrun whether twice that has.
+func (b *Budget) Exhausted() bool { return b.Used() >= b.limit }
+
+// Overrun is explained at Exhausted.
+func (b *Budget) Overrun() bool { return b.Used() >= 2*b.limit }
+
+// Refuses reports whether a buffer must not grow to the given size.
+func (b *Budget) Refuses(bytes int) bool { return bytes > AllowanceBytes && b.Exhausted() }
+
+// Cause is the text of a refusal.
+func (b *Budget) Cause() string {
+	return fmt.Sprintf("the node is at its limit of %d bytes buffered for clients", b.limit)
+}
+
+// An Account is one holder's share of a budget. It is charged in whole allowances, so that
+// small holders never write to the shared counter.
+type Account struct{ charged int }
+
+// Settle makes the charge that of the bytes that are held now.
+func (a *Account) Settle(b *Budget, heldBytes int) {
+	if due := heldBytes &^ (AllowanceBytes - 1); due != a.charged {
+		b.used.Add(int64(due - a.charged))
+		a.charged = due
+	}
+}
+
+// Grow is Settle before the fact, and reports whether the budget allows it.
+func (a *Account) Grow(b *Budget, bytes int) bool {
+	if bytes > AllowanceBytes && b.Used()-int64(a.charged) >= b.limit {
+		return false
+	}
+	a.Settle(b, bytes)
+	return true
+}
