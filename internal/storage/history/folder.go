@@ -1,0 +1,123 @@
+package history
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"os"
+	"strings"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+const suffix = ".history"
+
+// A Folder has history files, perhaps among others.
+type Folder struct {
+	fs  vfs.FS
+	dir string
+
+	mu   sync.Mutex
+	open map[Number]bool
+	last Number
+}
+
+// NewFolder does no I/O.
+func NewFolder(fs vfs.FS, dir string) *Folder {
+	return &Folder{fs: fs, dir: dir, open: map[Number]bool{}}
+}
+
+func (d *Folder) path(n Number) string { return d.fs.PathJoin(d.dir, n.Name()) }
+
+// Name returns the file's name.
+func (n Number) Name() string { return fmt.Sprintf("%06d%s", n, suffix) }
+
+// claim returns a handle with one reference, for the given number or else for the next. Numbers
+// go round, and by then nobody holds a pointer into the last file that had one.
+func (d *Folder) claim(n Number) *handle {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for next := d.last; n == 0; {
+		if next = (next + 1) % (1 << numberBits); !d.open[next] {
+			n = next
+		}
+	}
+	d.open[n], d.last = true, n
+	h := &handle{folder: d, number: n}
+	h.refs.Store(1)
+	return h
+}
+
+func (h *handle) openReader() (err error) {
+	reader, err := h.folder.fs.Open(h.Path(), vfs.RandomReadsOption)
+	if err == nil {
+		h.reader = reader
+	}
+	return err
+}
+
+// Open returns a set of files. If the error is damage, so is it usable, but for what is damaged.
+func (d *Folder) Open(extents []Extent) (*Set, error) {
+	var files []*File
+	var damage error
+	defer func() { release(files) }()
+	for _, e := range extents {
+		f := &File{Extent: e, handle: d.claim(e.Number)}
+		files = append(files, f)
+		err := f.load()
+		if err != nil && !errors.Is(err, ErrDamaged) {
+			return nil, err
+		}
+		damage = cmp.Or(damage, err)
+	}
+	return new(Set).With(files), damage
+}
+
+func (f *File) load() error {
+	if err := f.openReader(); errors.Is(err, os.ErrNotExist) {
+		return pointerTo(f.Number, 0, 0).damaged("is missing")
+	} else if err != nil {
+		return err
+	}
+	info, err := f.reader.Stat()
+	if err != nil {
+		return err
+	}
+	if err = f.loadDictionary(); info.Size() < f.Bytes {
+		return pointerTo(f.Number, info.Size(), 0).damaged("has been cut off")
+	}
+	return err
+}
+
+func (f *File) loadDictionary() error {
+	at := f.Dictionary
+	if at.Length == 0 {
+		return nil
+	}
+	raw, err := f.readAt(make([]byte, at.Length), at.Offset())
+	if err != nil {
+		return err
+	}
+	_, stored, err := unwrap(at, raw)
+	if err != nil {
+		return err
+	}
+	if f.codec, err = newCodec(bytes.Clone(stored)); err != nil {
+		return at.damaged("is no dictionary")
+	}
+	return nil
+}
+
+// RemoveStrays deletes the files that are not open, which a crash has left.
+func (d *Folder) RemoveStrays() error {
+	names, err := d.fs.List(d.dir)
+	for _, name := range names {
+		var n Number
+		if _, unparsed := fmt.Sscanf(name, "%d", &n); unparsed == nil && strings.HasSuffix(name, suffix) && !d.open[n] {
+			err = errors.Join(err, d.fs.Remove(d.path(n)))
+		}
+	}
+	return err
+}

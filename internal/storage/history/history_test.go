@@ -1,0 +1,147 @@
+package history
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+type instant struct{}
+
+func (instant) Step(work func()) { work() }
+func (instant) StepBytes() int   { return 8 << 10 }
+
+func check(err error) {
+	if err != nil {
+		panic(err)
+	}
+}
+
+func must[T any](value T, err error) T {
+	check(err)
+	return value
+}
+
+type written struct {
+	at         Pointer
+	key, value []byte
+}
+
+var kinds = map[string]func(*rand.Rand) []byte{
+	"noise": func(r *rand.Rand) []byte { return noise(r, 600) },
+	"text":  text,
+	"mixed": func(r *rand.Rand) []byte {
+		return [][]byte{nil, noise(r, r.IntN(80)), text(r), text(r), text(r), bytes.Repeat(text(r), r.IntN(1+r.IntN(200)))}[r.IntN(6)]
+	},
+}
+
+func noise(r *rand.Rand, length int) (b []byte) {
+	for range length {
+		b = append(b, byte(r.Uint32()))
+	}
+	return b
+}
+
+func text(r *rand.Rand) (b []byte) {
+	for len(b) < 600 {
+		b = fmt.Appendf(b, `{"sku":"%08x","quantity":%d,"description":"a thing that people buy"},`, r.Uint32(), r.IntN(9))
+	}
+	return b
+}
+
+// fill writes entries in several goes, and returns the files as they open afterwards.
+func fill(fs vfs.FS, value func(*rand.Rand) []byte) (*Set, []written) {
+	random, folder := rand.New(rand.NewPCG(1, 2)), NewFolder(fs, "/")
+	set, tail := must(folder.Open(nil)), Number(0)
+	var all []written
+	for range 8 {
+		w := folder.NewWriter(set.Find(tail), 1<<20, instant{})
+		for range 1 + random.IntN(800) {
+			e := written{key: fmt.Append(nil, "key", len(all)), value: value(random)}
+			e.at = must(w.Add(e.key, e.value))
+			all = append(all, e)
+		}
+		grown := must(w.Finish())
+		set, tail = set.With(grown), grown[len(grown)-1].Number
+		w.Close()
+	}
+	var extents []Extent
+	for _, f := range set.Files() {
+		extents = append(extents, f.Extent)
+	}
+	return must(NewFolder(fs, "/").Open(extents)), all
+}
+
+func sweep(set *Set, live []written) (found []written, err error) {
+	s := Sweep{Marks: Marks{}, Pacer: instant{}}
+	for _, e := range live {
+		check(s.Marks.Mark(set, e.at))
+	}
+	for _, f := range set.Files() {
+		err = errors.Join(err, s.Visit(f, 0, func(at Pointer, key, value []byte) bool {
+			found = append(found, written{at, bytes.Clone(key), bytes.Clone(value)})
+			return true
+		}))
+	}
+	return found, err
+}
+
+func same(a, b written) bool {
+	return a.at == b.at && bytes.Equal(a.key, b.key) && bytes.Equal(a.value, b.value)
+}
+
+func TestEntriesComeBackByPointerAndByMark(t *testing.T) {
+	for name, value := range kinds {
+		set, all := fill(vfs.NewMem(), value)
+		for _, e := range all {
+			roundedUp := Pointer{e.at.Address, e.at.Length + 255}
+			if key, value, err := set.Find(e.at.File()).Read(roundedUp); err != nil || !same(e, written{e.at, key, value}) {
+				t.Fatalf("%s: %s came back as %s, %v", name, e.key, key, err)
+			}
+		}
+		for _, oneIn := range []int{1, 2, 50} {
+			random := rand.New(rand.NewPCG(3, 4))
+			live := slices.DeleteFunc(slices.Clone(all), func(written) bool { return random.IntN(oneIn) > 0 })
+			if found, err := sweep(set, live); err != nil || !slices.EqualFunc(found, live, same) {
+				t.Fatalf("%s: a sweep found %d of %d entries, %v", name, len(found), len(live), err)
+			}
+		}
+	}
+}
+
+func TestTextShrinksAndNoiseHardlyGrows(t *testing.T) {
+	for name, most := range map[string]float64{"text": 0.3, "noise": 1.04} {
+		set, all := fill(vfs.NewMem(), kinds[name])
+		if ratio := float64(set.Bytes()) / float64(600*len(all)); ratio > most {
+			t.Errorf("%s takes %.2f of its size", name, ratio)
+		}
+	}
+}
+
+func TestSweepNeverPassesOverAnEntryInSilence(t *testing.T) {
+	fs := vfs.NewMem()
+	set, all := fill(fs, kinds["text"])
+	live := slices.DeleteFunc(slices.Clone(all), func(e written) bool { return e.key[len(e.key)-1]%2 == 0 })
+	file := must(fs.OpenReadWrite(set.Files()[0].Path(), vfs.WriteCategoryUnspecified))
+	noticed := 0
+	for trial, e := range all[300:500] { // the first bytes of entries, live and dead, have their lengths
+		var was [1]byte
+		offset := e.at.Offset() + int64(trial%7)
+		must(file.ReadAt(was[:], offset))
+		must(file.WriteAt([]byte{was[0] ^ 1<<(trial%8)}, offset))
+		if found, err := sweep(set, live); errors.Is(err, ErrDamaged) {
+			noticed++
+		} else if err != nil || !slices.EqualFunc(found, live, same) {
+			t.Fatalf("with byte %d spoiled, a sweep found %d of %d entries, %v", offset, len(found), len(live), err)
+		}
+		must(file.WriteAt(was[:], offset))
+	}
+	if noticed < 100 {
+		t.Fatalf("only %d flips were noticed", noticed)
+	}
+}
