@@ -1,13 +1,11 @@
 package node
 
 import (
-	"errors"
 	"math/rand/v2"
 	"os"
 
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/core/host"
-	"github.com/homestead-db/homestead/internal/storage/store"
 	"github.com/homestead-db/homestead/internal/transport"
 )
 
@@ -50,11 +48,6 @@ func (w world) Post(f func()) {
 // Fail exits at once. A node that cannot trust its disk or its state must not
 // answer or vote again, not even to shut down.
 func (w world) Fail(err error) {
-	if errors.Is(err, store.ErrDamaged) {
-		err = errors.Join(err, markDamaged(w.config.Dir))
-		w.logger.Error("stopping: the store is too damaged to be written, and will be set aside at the next start", "error", err)
-	} else {
-		w.logger.Error("stopping: this node cannot go on safely, and the others will serve without it", "error", err)
-	}
+	w.logger.Error("stopping: this node cannot go on safely, and the others will serve without it", "error", err)
 	os.Exit(1)
 }

@@ -1,17 +1,18 @@
 package node
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
+	"net"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 
 	"github.com/homestead-db/homestead/internal/base/topology"
-	"github.com/homestead-db/homestead/internal/core/cell"
 	"github.com/homestead-db/homestead/internal/core/host"
+	"github.com/homestead-db/homestead/internal/redis/command"
 	"github.com/homestead-db/homestead/internal/storage/marks"
 	"github.com/homestead-db/homestead/internal/storage/store"
 	"github.com/homestead-db/homestead/internal/storage/wal"
@@ -21,7 +22,6 @@ import (
 // The contents of a node's folder.
 const (
 	identityFile = "identity"
-	damagedFile  = "damaged" // says that the store is to be set aside
 	storeFolder  = "store"
 	logFolder    = "log"
 	// A node can start without either of these, and learns them again from its peers.
@@ -31,48 +31,42 @@ const (
 
 const segmentBytes = 32 << 20
 
-// openStore opens the node's store. One that is too damaged for that is set aside,
-// which makes the node an empty member that its peers rebuild.
-func (n *node) openStore() (err error) {
-	dir := n.config.Dir
-	if err := claimFolder(dir, n.config.Cluster, n.config.Self); err != nil {
+// openStore converts an earlier release's folder only once all else that a start needs is
+// known to be there. Up to then that release can still use it.
+func (n *node) openStore(ctx context.Context) (err error) {
+	p := n.config
+	claim, err := checkFolder(p.Dir, p.Cluster, p.Self)
+	if err != nil {
 		return err
 	}
-	if n.marks, err = marks.Open(dir, n.config.Cluster.ID+" "+n.self.Name, n.config.Cluster.Shards); err != nil {
+	if n.marks, err = marks.Open(p.Dir, p.Cluster.ID+" "+n.self.Name, p.Cluster.Shards); err != nil {
 		return fmt.Errorf("keeping the marks that tell a crash from an old disk: %w", err)
 	}
-	options := store.Options{FS: n.disk.FS(), MemoryBytes: n.config.MemoryBytes, Logger: n.logger, Fatal: world{n}.Fail}
-	if _, err := os.Stat(filepath.Join(dir, damagedFile)); err != nil {
-		if n.store, err = store.Open(filepath.Join(dir, storeFolder), options); !errors.Is(err, store.ErrDamaged) {
+	if claim != nil {
+		if err := tryPorts(p.PeerListen, p.ClientListen, p.HTTPListen); err != nil {
+			return err
+		} else if err := claim(); err != nil {
 			return err
 		}
 	}
-	n.logger.Error("the store is too damaged to open, so setting it aside until its shards are found on other nodes")
-	// A marker that came back would set the new store aside too.
-	marker := filepath.Join(dir, damagedFile)
-	if err := store.SetAside(options.FS, filepath.Join(dir, storeFolder)); err != nil {
-		return err
-	} else if err := errors.Join(os.RemoveAll(marker), atomicfile.SyncEntry(marker)); err != nil {
-		return err
-	}
-	n.store, err = store.Open(filepath.Join(dir, storeFolder), options)
+	n.store, err = store.Open(filepath.Join(p.Dir, storeFolder), store.Options{
+		FS: n.disk.FS(), MemoryBytes: p.MemoryBytes, Logger: n.logger, Fatal: world{n}.Fail, Upgrade: command.UpgradeChunk, Opening: ctx,
+	})
 	return err
 }
 
-// dropAside deletes a store that was set aside, once no replica is left without a copy.
-func (n *node) dropAside() {
-	if !n.store.HasAside() {
-		return
+func tryPorts(addresses ...string) error {
+	for _, address := range addresses {
+		if address == "" {
+			continue
+		}
+		listener, err := net.Listen("tcp", address)
+		if err != nil {
+			return fmt.Errorf("listening: %w", err)
+		}
+		_ = listener.Close() // nobody has used it
 	}
-	found := false
-	n.onHost(func() { found = !slices.ContainsFunc(n.host.Cells(), (*cell.Cell).Bereft) })
-	if !found {
-		return
-	}
-	n.logger.Info("deleting the damaged store, as other nodes have all its shards")
-	if err := n.store.DropAside(); err != nil {
-		n.logger.Warn("cannot delete the damaged store", "error", err)
-	}
+	return nil
 }
 
 // keptFile returns what a small file in the folder holds, and a way to replace that.
@@ -92,32 +86,30 @@ func (n *node) keptFile(name string) (saved []byte, save func([]byte)) {
 	}
 }
 
-func markDamaged(dir string) error {
-	return atomicfile.WriteDurably(filepath.Join(dir, damagedFile), nil, 0o600)
-}
+// formatLine ends a folder's identity. Earlier releases refuse one that has it, and quote it.
+const formatLine = "format 3, for releases after v0.3.0: run one of those, and do not empty this folder\n"
 
-// claimFolder makes sure that a folder is the node's, or nobody's yet. Its identity
-// covers all that gives meaning to the numbers in its data.
-func claimFolder(dir string, c *topology.Cluster, self topology.Node) error {
-	// Up to v0.2.0 the file had only the first line. They refuse one that has more,
-	// which keeps them from formats that they would misread.
-	brief := fmt.Sprintf("cluster %s with %d shards, node %s\n", c.ID, c.Shards, self.Name)
-	identity := fmt.Sprintf("%sid %d in %s, of the regions %s\n", brief, self.ID, c.Regions[self.Region], strings.Join(c.Regions, " "))
+// checkFolder makes sure that a folder is the node's, or nobody's yet. Its identity covers all that
+// gives meaning to the numbers in its data. If that has yet to be written, claim does so.
+func checkFolder(dir string, c *topology.Cluster, self topology.Node) (claim func() error, err error) {
+	first := fmt.Sprintf("cluster %s with %d shards, node %s\n", c.ID, c.Shards, self.Name) // all that v0.2.0 wrote
+	identity := fmt.Sprintf("%sid %d in %s, of the regions %s\n", first, self.ID, c.Regions[self.Region], strings.Join(c.Regions, " "))
 
 	path := filepath.Join(dir, identityFile)
-	found, err := os.ReadFile(path)
-	switch {
-	case err != nil && !errors.Is(err, fs.ErrNotExist):
-		return err
-	case string(found) == identity:
-		return nil
-	case len(found) > 0 && string(found) != brief:
-		return fmt.Errorf("%s holds the data of %q, not of %q: mend the cluster's file, use another folder, or empty this one", dir, found, identity)
+	data, err := os.ReadFile(path)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
 	}
-	if err := makeFolder(dir); err != nil {
-		return err
+	switch found := string(data); {
+	case found == identity+formatLine:
+		return nil, nil
+	case found == "" || found == first || found == identity:
+		return func() error { return atomicfile.WriteDurably(path, []byte(identity+formatLine), 0o600) }, makeFolder(dir)
+	case strings.HasPrefix(found, identity):
+		return nil, fmt.Errorf("%s has %q, which this release cannot read: run the release that wrote it", dir, found[len(identity):])
+	default:
+		return nil, fmt.Errorf("%s holds the data of %q, not of %q: mend the cluster's file, use another folder, or empty this one", dir, strings.TrimSuffix(found, formatLine), identity)
 	}
-	return atomicfile.WriteDurably(path, []byte(identity), 0o600)
 }
 
 // makeFolder is os.MkdirAll, made to outlast a loss of power.

@@ -61,3 +61,11 @@ func TestAnIdentityOfVersion020IsCompleted(t *testing.T) {
 		t.Error("it opened with the regions in another order")
 	}
 }
+
+func claimFolder(dir string, c *topology.Cluster, self topology.Node) error {
+	claim, err := checkFolder(dir, c, self)
+	if err != nil || claim == nil {
+		return err
+	}
+	return claim()
+}

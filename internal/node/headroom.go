@@ -52,7 +52,8 @@ func (n *node) startSteward() (stop func()) {
 	ctx, cancel := context.WithCancel(context.Background())
 	var running sync.WaitGroup
 	running.Go(func() { every(ctx, measureInterval, s.measure) })
-	running.Go(func() { every(ctx, tendInterval, func() { s.tend(ctx) }) })
+	running.Go(func() { every(ctx, tendInterval, s.tend) })
+	running.Go(func() { every(ctx, tendInterval, func() { s.reclaim(ctx) }) })
 	return func() {
 		cancel()
 		n.disk.GiveUp()
@@ -92,18 +93,18 @@ func (s *steward) measure() {
 }
 
 // tend does the work that may keep the disk busy for long.
-func (s *steward) tend(ctx context.Context) {
-	s.dropAside()
+func (s *steward) tend() {
 	s.weighStore()
 	if s.disk.Level() >= headroom.Tight {
 		s.thriftyUntil = s.Now() + thriftTime
 	} else if !s.ballasted {
 		s.ballasted = s.disk.TakeBallast()
 	}
-	thrifty := s.Now() < s.thriftyUntil
-	if s.store.SetThrifty(thrifty); !thrifty {
-		return
-	}
+	s.store.SetThrifty(s.Now() < s.thriftyUntil)
+}
+
+// reclaim may take minutes.
+func (s *steward) reclaim(ctx context.Context) {
 	if err := s.store.Reclaim(ctx, func() int64 { return s.disk.Usage().MergeBytes() }); err != nil && ctx.Err() == nil {
 		world{s.node}.Fail(fmt.Errorf("reclaiming room: %w", err))
 	}

@@ -111,13 +111,16 @@ func TestFilesAreDamaged(t *testing.T) {
 		{"torn log", "log/*.log", tear, ""},
 		{"flipped log", "log/*.log", flip, logDamage},
 		{"missing log", "log/*.log", nil, ""},
-		{"flipped tables", "store/*.sst", flip, storeDamage},
-		{"torn tables", "store/*.sst", tear, storeDamage},
-		{"missing tables", "store/*.sst", nil, storeDamage},
-		{"flipped manifest", "store/MANIFEST-*", flip, storeDamage},
-		{"missing manifest", "store/MANIFEST-*", nil, storeDamage},
-		{"flipped options", "store/OPTIONS-*", flip, ""},
-		{"missing markers", "store/marker.*", nil, storeDamage},
+		{"flipped tables", "store/*/*.sst", flip, storeDamage},
+		{"torn tables", "store/*/*.sst", tear, storeDamage},
+		{"missing tables", "store/*/*.sst", nil, storeDamage},
+		{"flipped history", "store/*/*.history", flip, storeDamage},
+		{"torn history", "store/*/*.history", tear, storeDamage},
+		{"missing history", "store/*/*.history", nil, storeDamage},
+		{"flipped manifest", "store/*/MANIFEST-*", flip, storeDamage},
+		{"missing manifest", "store/*/MANIFEST-*", nil, storeDamage},
+		{"flipped options", "store/*/OPTIONS-*", flip, ""},
+		{"missing markers", "store/*/marker.*", nil, storeDamage},
 	} {
 		w.run(damage.name, func(w world) {
 			victim, keys := w.cluster.NodesOf(usEast)[0], newKeys(usEast)

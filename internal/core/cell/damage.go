@@ -145,7 +145,7 @@ func (c *Cell) finishMend(applied group.Point) {
 	case c.lanes.Loading: // which needs the spare bank
 		c.abandonMend()
 	case m.copied == nil || applied.Index < m.copied.Group.Applied.Index:
-	case applied != m.copied.Group.Applied || m.copied.Lanes.Loading:
+	case applied != m.copied.Group.Applied || m.copied.Lanes.Loading || m.copied.Forfeit:
 		c.abandonMend()
 	default:
 		c.damage.mend = nil
@@ -166,6 +166,19 @@ func (c *Cell) abandonMend() {
 		c.unstage()
 		c.damage.mend, c.damage.mendAt = nil, c.env.Now()+shunTime
 	}
+}
+
+// unrelieved reports that the replica has long been damaged, and still leads.
+func (c *Cell) unrelieved() bool {
+	return c.group.Leader() == c.self.ID && c.damage.foundAt != 0 && c.env.Now()-c.damage.foundAt >= successorTimeout
+}
+
+// forfeitUpload rebuilds a member as one whose data is all damaged. A leader that has no other
+// needs its vote, in order to load sound data for both.
+func (c *Cell) forfeitUpload(passed func() group.Index) *snapshot.Upload {
+	u := c.upload(c.store().SnapshotSpare(), c.lanes, passed)
+	u.Meta = c.format.Append(nil, &checkpoint{c.group.Checkpoint(), c.lanes, c.loaded, true})
+	return u
 }
 
 // loadIfUnrelieved turns to the other regions, as no member seems to be sound.

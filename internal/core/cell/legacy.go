@@ -4,6 +4,7 @@ import (
 	"github.com/homestead-db/homestead/internal/base/wire"
 	"github.com/homestead-db/homestead/internal/core/group"
 	"github.com/homestead-db/homestead/internal/core/lane"
+	"github.com/homestead-db/homestead/internal/redis/command"
 )
 
 // This file replays the records that only formats 1 and 2 wrote. Those loaded a copy over the
@@ -25,7 +26,7 @@ func (c *Cell) replayChunk(r *Chunk) {
 		c.store().Erase()
 		c.lanes.Tear = lane.Tear{Torn: true}
 	}
-	c.must(c.store().Apply(r.Effects))
+	c.must(c.store().Apply(command.UpgradeEffects(r.Effects)))
 	if len(r.Next) == 0 {
 		cp := c.emptyCheckpoint(group.Members{})
 		c.must(c.decodeCheckpoint(r.Checkpoint, cp))
@@ -45,7 +46,7 @@ func (c *Cell) replayMerge(m *lane.Merge) {
 
 func (c *Cell) replayPrune(r *prune) {
 	if c.lanes.Tear.Floor != (lane.Vector{}) {
-		c.must(c.store().Apply(r.Effects))
+		c.must(c.store().Apply(command.UpgradeEffects(r.Effects)))
 	}
 }
 

@@ -19,17 +19,20 @@ import (
 // serveMember answers a replica that rebuilds.
 func (c *Cell) serveMember(id topology.NodeID, m *snapshot.Request) {
 	c.sender.Receive(m, func() *snapshot.Upload {
-		if c.rebuild != nil || c.group.Retired() || c.unsound() {
+		if c.rebuild != nil || c.group.Retired() || c.unsound() && !c.unrelieved() {
 			return nil
 		}
 		copied := c.group.Checkpoint().Applied.Index
+		passed := func() group.Index { return max(copied, c.group.Matched(id)) }
 		var data snapshot.Source
-		if c.lanes.Loading { // the log has only the chunks that follow
+		if c.unsound() {
+			return c.forfeitUpload(passed)
+		} else if c.lanes.Loading { // the log has only the chunks that follow
 			data = c.store().SnapshotBoth()
 		} else {
 			data = c.store().Snapshot()
 		}
-		return c.upload(data, c.lanes, func() group.Index { return max(copied, c.group.Matched(id)) })
+		return c.upload(data, c.lanes, passed)
 	}, func(chunk *snapshot.Chunk) { c.env.SendBulk(id, chunk) })
 }
 

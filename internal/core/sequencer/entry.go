@@ -10,6 +10,7 @@ import (
 	"github.com/homestead-db/homestead/internal/core/call"
 	"github.com/homestead-db/homestead/internal/core/lane"
 	"github.com/homestead-db/homestead/internal/core/mobility"
+	"github.com/homestead-db/homestead/internal/redis/command"
 )
 
 const (
@@ -43,7 +44,9 @@ type Handoff struct {
 // Code implements wire.Value.
 func (p *Payload) Code(c *wire.Codec) {
 	c.Stamp()
-	c.Bytes(&p.Effects)
+	if c.Bytes(&p.Effects); c.Decoding() && !c.Since(3) {
+		p.Effects = command.UpgradeEffects(p.Effects)
+	}
 	wire.Slice(c, &p.Receipts, math.MaxInt, (*call.Receipt).Code)
 	wire.Slice(c, &p.Handoffs, math.MaxInt, func(h *Handoff, c *wire.Codec) {
 		c.Bytes(&h.Partition)

@@ -9,6 +9,7 @@ package snapshot
 // copy that has applied each lane as far as either had.
 
 import (
+	"bytes"
 	"errors"
 
 	"github.com/homestead-db/homestead/internal/base/partition"
@@ -24,11 +25,12 @@ type Part struct {
 	cluster *topology.Cluster
 	has     func(partition.Header) bool
 
-	// These are about one slot, which is topology.Slots before the first.
-	slot    topology.Slot
-	headers map[string]partition.Header
-	spread  map[uint64]bool // the ids of values that are in the part
-	err     error
+	// The last partition that was asked about, and the last slot, which is topology.Slots before the first.
+	name     []byte
+	included bool
+	slot     topology.Slot
+	spread   map[uint64]bool
+	err      error
 }
 
 // Ahead returns the partitions that a copy may have later writes of than another.
@@ -54,29 +56,41 @@ func (p *Part) Chunk(cursor []byte, maxBytes int) (effects, next []byte, err err
 }
 
 func (p *Part) includes(slot topology.Slot, space store.Space, key []byte) bool {
-	if slot != p.slot {
-		p.enter(slot)
-	}
 	name, id := command.Owner(slot, space, key)
 	if id != 0 {
-		return p.spread[id]
+		return p.spreadIn(slot)[id]
 	}
-	header, stored := p.headers[string(name)]
-	if !stored {
-		header = partition.First(p.cluster, name, partition.Hash(name))
+	// History comes in no order, so each key looks its header up.
+	if p.name == nil || !bytes.Equal(name, p.name) {
+		header := partition.First(p.cluster, name, partition.Hash(name))
+		var malformed error
+		unread := p.Walk(slot, store.Headers, name, func(found, stored []byte) bool {
+			if bytes.Equal(found, name) {
+				header, malformed = partition.DecodeHeader(stored)
+			}
+			return false
+		})
+		p.err = errors.Join(p.err, unread, malformed)
+		p.name, p.included = append([]byte{}, name...), p.has(header)
 	}
-	return p.has(header)
+	return p.included
 }
 
-func (p *Part) enter(slot topology.Slot) {
-	p.slot, p.headers, p.spread = slot, make(map[string]partition.Header), make(map[uint64]bool)
-	unread := p.Walk(slot, store.Headers, func(name, stored []byte) {
-		header, malformed := partition.DecodeHeader(stored)
-		p.headers[string(name)], p.err = header, errors.Join(p.err, malformed)
-	})
-	p.err = errors.Join(p.err, unread, p.Walk(slot, store.Records, func(key, stored []byte) {
+// spreadIn returns the ids of a slot's values that are in the part.
+func (p *Part) spreadIn(slot topology.Slot) map[uint64]bool {
+	if slot == p.slot {
+		return p.spread
+	}
+	owners := map[uint64][]byte{}
+	p.err = errors.Join(p.err, p.Walk(slot, store.Records, nil, func(key, stored []byte) bool {
 		if id := command.SpreadID(stored); id != 0 {
-			p.spread[id] = p.includes(slot, store.Records, key)
+			owners[id] = key
 		}
+		return true
 	}))
+	p.slot, p.spread = slot, make(map[uint64]bool, len(owners))
+	for id, key := range owners {
+		p.spread[id] = p.includes(slot, store.Records, key)
+	}
+	return p.spread
 }

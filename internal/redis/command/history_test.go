@@ -1,10 +1,13 @@
 package command
 
 import (
+	"bytes"
+	"cmp"
 	"fmt"
 	"strings"
 	"testing"
 
+	"github.com/homestead-db/homestead/internal/base/partition"
 	"github.com/homestead-db/homestead/internal/storage/store"
 )
 
@@ -72,5 +75,68 @@ func TestAStepOfScanReadsFewLargeValues(t *testing.T) {
 	}
 	if seen := h.scan("count 1000", func() {}); err != nil || len(seen) != 6 {
 		t.Errorf("saw %d keys (%v)", len(seen), err)
+	}
+}
+
+func TestScanWithATagVisitsOnlyItsPartition(t *testing.T) {
+	h := newHome(t)
+	var neighbours []string // in the same slot
+	for i := 0; len(neighbours) < 20; i++ {
+		if name := fmt.Sprint(i); partition.Slot([]byte(name)) == partition.Slot([]byte("p")) {
+			neighbours = append(neighbours, name)
+		}
+	}
+	for i := range 100 {
+		for _, name := range append(neighbours, "p") {
+			h.doAtKey(fmt.Sprintf("set order:{%s}:%d %s", name, i, longValue[:i%2*historyBytes]+"v"[:1-i%2]))
+		}
+	}
+	h.doAtKey("set {other}order:{p}:1 v")
+	h.doAtKey("set plain v")
+	for pattern, want := range map[string]struct{ keys, mostSteps int }{
+		"order:{p}:*": {100, 10}, "order:{p}:1?": {10, 10}, "order:{p}:7": {1, 10}, "plain": {1, 1}, "{nobody}*": {0, 1},
+		"*{p}*": {101, 1000}, "order:{p*": {100, 1000}, `order:\{p}*`: {100, 1000}, "order:{[p]}*": {100, 1000},
+	} {
+		steps := 1
+		if seen := h.scan("count 10 match "+pattern, func() { steps++ }); len(seen) != want.keys || steps > want.mostSteps {
+			t.Errorf("%s: saw %d keys in %d steps", pattern, len(seen), steps)
+		}
+	}
+	for cursor, want := range map[uint64]int{1: 100, 1<<46 - 1: 0} { // which a scan with another pattern gave
+		reply, _ := h.runner.Survey(program(Single, fmt.Sprint("scan ", cursor, " count 1000 match order:{p}*")), h.shard, allSlots, 0, never, nil)
+		if v := h.parse(reply); string(v.Next().Bytes) != "0" || len(texts(v.Next())) != want {
+			t.Errorf("from %d: %.50q", cursor, reply)
+		}
+	}
+}
+
+// A replica finds some of an old release's writes in its store, and the rest in its log.
+func TestUpgradeEndsAlikeWhereverTheLogBegins(t *testing.T) {
+	old := newHome(t)
+	var writes, stores [][]byte
+	for _, value := range []string{longValue, "short", longValue, "", longValue, longValue + "er"} {
+		snapshot := old.shard.Snapshot()
+		chunk, _, _ := snapshot.Chunk(nil, 1<<20)
+		snapshot.Close()
+		old.pending.Begin(&old.tx, old.slot)
+		if key := []byte("hash{p}k"); value == "" {
+			old.tx.Delete(store.Records, key)
+		} else {
+			old.tx.Put(store.Records, key, (&record{kind: stringKind, version: 1, payload: []byte(value)}).append(nil))
+		}
+		stores, writes = append(stores, chunk), append(writes, old.pending.Commit(&old.tx, 1, nil))
+		if err := cmp.Or(old.tx.End(), old.shard.Apply(writes[len(writes)-1])); err != nil {
+			t.Fatal(err)
+		}
+		for first := range writes {
+			h := newHome(t)
+			if err := cmp.Or(h.shard.Apply(UpgradeChunk(stores[first])), h.shard.Apply(UpgradeEffects(bytes.Join(writes[first:], nil)))); err != nil {
+				t.Fatal(err)
+			}
+			got, hot, historic := string(h.do("get {p}k").Bytes), h.stored(store.Records), h.stored(store.History)
+			if got != value || hot+historic != min(len(value), 1) || historic != len(value)/historyBytes {
+				t.Errorf("write %d, from %d: %.10q, with %d and %d keys in the tiers", len(writes), first, got, hot, historic)
+			}
+		}
 	}
 }

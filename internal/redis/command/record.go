@@ -5,20 +5,25 @@ import (
 	"math"
 
 	"github.com/cespare/xxhash/v2"
+
+	"github.com/homestead-db/homestead/internal/base/partition"
 )
 
 // The stored layout, within a slot:
 //
-//	Records   hash(key), key             record
-//	History   hash(key), key             record, if it has never changed: see historic
+//	Records   hash, key                  record
+//	History   hash, key                  record, if it has never changed: see historic
 //	Members   id, 'b', hash(name)        a bucket of a hash, set or sorted set
 //	Members   id, 'p', number            a tree page of a list or sorted set, or a string's chunk
 //	Members   id 0, deadline, key        nothing: the index of expiring keys
 //	Outcomes  partition, ONCE id         outcome
 //
-// Ordering by hash is what lets a number be a SCAN cursor.
+// Ordering by hash is what lets a number be a SCAN cursor. A key's hash begins with half of
+// its partition's, so a partition's keys are together, with seldom any other's among them.
 const (
 	hashBytes = 4
+	// groupMask is the part of a key's hash that is its partition's.
+	groupMask = 0xffff_0000
 	idBytes   = 8
 	bucketTag = 'b'
 	pageTag   = 'p'
@@ -28,8 +33,14 @@ const (
 
 // AppendRecordKey appends the key in store.Records or store.History of a user's key.
 func AppendRecordKey(b, key []byte) []byte {
-	return append(binary.BigEndian.AppendUint32(b, uint32(xxhash.Sum64(key))), key...)
+	hash := uint32(xxhash.Sum64(key))
+	if name := partition.Of(key); len(name) < len(key) {
+		hash = hash&^groupMask | groupOf(name)
+	}
+	return append(binary.BigEndian.AppendUint32(b, hash), key...)
 }
+
+func groupOf(name []byte) uint32 { return uint32(partition.Hash(name)) & groupMask }
 
 func appendID(b []byte, id uint64) []byte { return binary.BigEndian.AppendUint64(b, id) }
 

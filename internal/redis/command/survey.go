@@ -1,6 +1,8 @@
 package command
 
 import (
+	"bytes"
+	"cmp"
 	"encoding/binary"
 	"math"
 
@@ -22,8 +24,10 @@ const (
 // A survey is a SCAN step under way. Its count runs down as keys are visited.
 type survey struct {
 	scanOptions
-	slot      topology.Slot
-	hash      uint64
+	slot topology.Slot
+	hash uint64
+	// tagEnd, unless zero, is the hash at which the whole scan ends, within this slot.
+	tagEnd    uint64
 	bytesLeft int
 	found     int
 	visits    []visit // of the slot
@@ -53,7 +57,34 @@ func newSurvey(args [][]byte) (s survey, err error) {
 	}
 	s.slot, s.hash, s.bytesLeft = topology.Slot(cursor>>cursorSlotShift), cursor&math.MaxUint32, maxScanBytes
 	s.scanOptions, err = parseScanOptions(args[2:], noKind)
+	if name, ok := partitionOfPattern(s.pattern); ok {
+		s.confine(name)
+	}
 	return s, err
+}
+
+// confine skips all that lies before and after a partition's keys.
+func (s *survey) confine(name []byte) {
+	slot, first := partition.Slot(name), uint64(groupOf(name))
+	s.tagEnd = first + hashesEnd - groupMask
+	switch {
+	case s.slot < slot:
+		s.hash = first
+	case s.slot > slot:
+		s.hash = s.tagEnd
+	}
+	s.slot, s.hash = slot, min(max(s.hash, first), s.tagEnd)
+}
+
+// partitionOfPattern returns the partition of all keys that match, if they have the same. A
+// wildcard before the tag could match another tag, which would come first.
+func partitionOfPattern(pattern []byte) (name []byte, ok bool) {
+	literal := pattern
+	if i := bytes.IndexAny(pattern, `*?[\`); i >= 0 {
+		literal = pattern[:i]
+	}
+	name = partition.Of(literal)
+	return name, len(name) < len(literal) || len(literal) == len(pattern) && len(pattern) > 0
 }
 
 // Survey runs one step of SCAN in the shard that holds slots, and appends the
@@ -95,10 +126,11 @@ func (r *Runner) Survey(p *Program, sh *store.Shard, slots topology.SlotRange, n
 // scanSlot advances to the next slot, or until the count runs out. It goes equally far
 // in both tiers, so a key that moves from one to the other is still seen once.
 func (s *survey) scanSlot(r *Runner, tx *store.Tx) {
-	from, end := hashBound(s.hash), uint64(hashesEnd)
-	s.visits = s.visits[:0]
-	tx.Scan(store.Records, from, nil, false, s.visitor(r, &end, (*record).parse))
-	tx.ScanHistory(from, hashBound(end), s.visitor(r, &end, (*record).parseHead))
+	end := cmp.Or(s.tagEnd, hashesEnd)
+	if s.visits = s.visits[:0]; s.hash < end {
+		tx.Scan(store.Records, hashBound(s.hash), hashBound(end), false, s.visitor(r, &end, (*record).parse))
+		tx.ScanHistory(hashBound(s.hash), hashBound(end), s.visitor(r, &end, (*record).parseHead))
+	}
 	for i := range s.visits {
 		v := &s.visits[i]
 		if v.hash >= end {
@@ -111,7 +143,10 @@ func (s *survey) scanSlot(r *Runner, tx *store.Tx) {
 			s.found++
 		}
 	}
-	if s.hash = end; end == hashesEnd {
+	switch s.hash = end; end {
+	case s.tagEnd:
+		s.slot, s.hash = topology.Slots, 0
+	case hashesEnd:
 		s.slot, s.hash = s.slot+1, 0
 	}
 }

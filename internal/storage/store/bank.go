@@ -1,12 +1,5 @@
 package store
 
-import (
-	"context"
-	"encoding/binary"
-
-	"github.com/homestead-db/homestead/internal/base/topology"
-)
-
 // A range of slots has two banks, each of them a Shard. One is live. The other is the spare,
 // in which a copy is staged until it is whole. A checkpoint covers both, all or nothing, and
 // records which is live. So a switch moves no data.
@@ -23,58 +16,6 @@ func (sh *Shard) Switch() *Shard {
 	return sh.spare
 }
 
-func (sh *Shard) base() base {
-	if sh.upper {
-		return watchedBase{upperBase{sh.store.base}, sh}
-	}
-	return watchedBase{sh.store.base, sh}
-}
-
-// span returns where the bank really is.
-func (sh *Shard) span() span {
-	if sh.upper {
-		return spanOf(sh.bounds).raised()
-	}
-	return spanOf(sh.bounds)
-}
-
-// raise returns a key of the upper bank, whose slots follow all those of the lower.
-func raise(key []byte) []byte {
-	raised := binary.BigEndian.AppendUint16(make([]byte, 0, len(key)), uint16(slotOfKey(key)+topology.Slots))
-	return append(raised, key[slotKeyBytes:]...)
-}
-
-func (s span) raised() span { return span{raise(s.start), raise(s.end)} }
-
-// An upperBase reads the upper bank. Its iterators return raised keys.
-type upperBase struct{ base }
-
-func (u upperBase) get(key []byte, found func([]byte)) error { return u.base.get(raise(key), found) }
-func (u upperBase) size(within span) (int64, error)          { return u.base.size(within.raised()) }
-func (u upperBase) merge(ctx context.Context, within span) error {
-	return u.base.merge(ctx, within.raised())
-}
-
-func (u upperBase) pin(within span) (pinned, error) {
-	p, err := u.base.pin(within.raised())
-	if err != nil {
-		return nil, err
-	}
-	return upperPinned{p}, nil
-}
-
-type upperPinned struct{ pinned }
-
-func (u upperPinned) iterate(within span) (iterator, error) { return u.pinned.iterate(within.raised()) }
-
-type upperBatch struct{ batch }
-
-func (u upperBatch) Set(key, value []byte) error { return u.batch.Set(raise(key), value) }
-func (u upperBatch) Delete(key []byte) error     { return u.batch.Delete(raise(key)) }
-func (u upperBatch) DeleteRange(start, end []byte) error {
-	return u.batch.DeleteRange(raise(start), raise(end))
-}
-
 // stagedMark begins the cursors of the second part of a Both. No slot's key does.
 const stagedMark = 0xff
 
@@ -83,6 +24,9 @@ type Both struct{ live, spare *Snapshot }
 
 // SnapshotBoth captures both banks.
 func (sh *Shard) SnapshotBoth() Both { return Both{sh.Snapshot(), sh.spare.Snapshot()} }
+
+// SnapshotSpare is SnapshotBoth, with nothing in place of the live bank.
+func (sh *Shard) SnapshotSpare() Both { return Both{&Snapshot{bounds: sh.bounds}, sh.spare.Snapshot()} }
 
 // BankAt returns the bank that the chunk of a Both at a cursor belongs in.
 func (sh *Shard) BankAt(cursor []byte) *Shard {

@@ -7,33 +7,62 @@ import (
 	"github.com/homestead-db/homestead/internal/base/topology"
 )
 
-// A base is the ordered map that checkpoints write to. Its keys are
+// An engine opens the bases of a store's shards.
+type engine interface {
+	// open returns the base in a folder, which it makes if there never was one.
+	open(dir string) (base, error)
+	close()
+}
+
+// A base is the ordered map that a shard's checkpoints write to. Its keys are
 //
-//	slot (2 bytes, big-endian) | space | key
+//	tier | slot (2 bytes, big-endian) | space | key
 //
-// so a shard is one span of keys. All methods are safe for concurrent use.
+// and all its methods are safe for concurrent use.
 type base interface {
 	// get calls found with the key's value, if it has one.
 	get(key []byte, found func(value []byte)) error
-	// quick reports whether gets have lately been so.
-	quick() bool
-	// size estimates the bytes in a span.
-	size(within span) (int64, error)
-	// pin returns the present content of a span, which later writes leave alone.
-	pin(within span) (pinned, error)
+	// pin returns the present content, which later writes leave alone.
+	pin() (pinned, error)
 	// write makes durable, all or nothing, what fill puts in the batch. The span
 	// erase, if given, is emptied first.
 	write(erase *span, fill func(batch) error) error
+	// size estimates the bytes in a span.
+	size(within span) (int64, error)
+	// backlog describes the work that merges have before them.
+	backlog() backlog
 	// merge drops what has been deleted or replaced in a span.
 	merge(ctx context.Context, within span) error
-	// witness notes, apart from the data, how many checkpoints of the shard that
-	// starts at a slot are durable. witnessed returns that number, or a lower one.
-	witness(shard topology.Slot, checkpoints uint64) error
-	witnessed(shard topology.Slot) (checkpoints uint64, err error)
-	// newSpell returns a function for long work in the background to call between
-	// its steps, which lets other goroutines have the processor.
-	newSpell() (breathe func())
 	close() error
+}
+
+type backlog struct {
+	unmergedBytes int64 // the merge of any span rewrites these too
+	deletedBytes  int64 // an estimate
+}
+
+// A tier is the first byte of a base's keys. Each bank has two. In the second, which has just
+// the space History, a value is a pointer into the bank's files. So merging what is hot never
+// rewrites what is cold.
+type tier byte
+
+// stampKey follows all tiers. As every table ends with it, Pebble sees from their bounds
+// alone that a new one overlaps the others, and ingests it without reading any.
+var stampKey = []byte{0xff}
+
+func hotTier(bank int) tier     { return tier(2 * bank) }
+func historyTier(bank int) tier { return tier(2*bank + 1) }
+
+// key returns the base's form of a slot's key.
+func (t tier) key(key []byte) []byte {
+	return append(append(make([]byte, 0, 1+len(key)), byte(t)), key...)
+}
+
+func (t tier) span(within span) span { return span{t.key(within.start), t.key(within.end)} }
+
+// spanOfBanks returns all the keys of the banks from first to last.
+func spanOfBanks(first, last int) span {
+	return span{hotTier(first).key(nil), (historyTier(last) + 1).key(nil)}
 }
 
 // A span is the keys from start up to, but not including, end.
@@ -66,8 +95,8 @@ type batch interface {
 
 const slotKeyBytes = 2
 
-// appendKey appends the base's key for a name. Without a name, that is the
-// start of the slot.
+// appendKey appends a slot's key for a name, which is the base's but for the tier.
+// Without a name, that is the start of the slot.
 func appendKey(buf []byte, slot topology.Slot, name []byte) []byte {
 	return append(binary.BigEndian.AppendUint16(buf, uint16(slot)), name...)
 }
@@ -77,10 +106,6 @@ func slotOfKey(key []byte) topology.Slot { return topology.Slot(binary.BigEndian
 func spanOf(slots topology.SlotRange) span {
 	return span{appendKey(nil, slots.First, nil), appendKey(nil, slots.End, nil)}
 }
-
-// metaKey lies inside the shard's span, before its first space, so that a
-// checkpoint is one table that overlaps no other shard's.
-func metaKey(slots topology.SlotRange) []byte { return appendKey(nil, slots.First, []byte{0}) }
 
 // prefixEnd returns the first key after all those with a prefix, which must
 // hold some byte below 0xff.

@@ -1,6 +1,10 @@
 package store
 
-import "github.com/homestead-db/homestead/internal/base/topology"
+import (
+	"math/rand/v2"
+
+	"github.com/homestead-db/homestead/internal/base/topology"
+)
 
 func check(err error) {
 	if err != nil {
@@ -11,6 +15,13 @@ func check(err error) {
 func must[T any](value T, err error) T {
 	check(err)
 	return value
+}
+
+// noise returns bytes that do not compress, and are the same for the same length.
+func noise(length int) string {
+	b := make([]byte, length)
+	_, _ = rand.NewChaCha8([32]byte{byte(length), byte(length >> 8)}).Read(b)
+	return string(b)
 }
 
 func openShard(s *Store, slots topology.SlotRange) *Shard {

@@ -3,39 +3,120 @@ package store
 import (
 	"bytes"
 	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
 	"sync"
+	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/tidwall/btree"
 
-	"github.com/homestead-db/homestead/internal/base/topology"
+	"github.com/homestead-db/homestead/internal/storage/history"
 )
 
-// memoryLimitBytes is small, so that tests exercise eviction too.
-const memoryLimitBytes = 256 << 10
+// These are small, so that tests exercise eviction, compression and the turn of files too.
+const (
+	memoryLimitBytes = 256 << 10
+	memoryFileBytes  = 16 << 10
+)
 
-// NewMemory returns an empty store whose checkpoints go to memory. It starts no
-// goroutine, and reads no clock.
+// NewMemory returns an empty store whose history files are real but in memory, and which has
+// a tree in place of Pebble. It starts no goroutine, and reads no clock.
 func NewMemory() *Store { return NewMemoryWithCache(memoryLimitBytes) }
 
 // NewMemoryWithCache is NewMemory with a limit on what counts as in memory.
 func NewMemoryWithCache(limitBytes int64) *Store {
-	tree := newTree(func(a, b pair) int { return bytes.Compare(a.key, b.key) })
-	return newStore(&memoryBase{tree: tree}, limitBytes)
+	return newMemory(memoryEngine{vfs.NewCrashableMem(), map[string]*memoryBase{}}, limitBytes)
 }
 
-// Reopen returns what a store from NewMemory would hold after a crash: an
+func newMemory(e memoryEngine, limitBytes int64) *Store {
+	o := Options{FS: e.fs, FileBytes: memoryFileBytes, Now: func() time.Time { return time.Time{} }}
+	o.setDefaults()
+	s := newStore("/", o, limitBytes)
+	s.engine, s.pacing.instant = e, true
+	return s
+}
+
+// Reopen returns what a store from NewMemory would hold after a loss of power: an
 // independent copy of what its checkpoints wrote.
 func (s *Store) Reopen() *Store {
-	return newStore(s.base.(*memoryBase).copy(), s.budget.limitBytes)
+	e, bases := s.engine.(memoryEngine), map[string]*memoryBase{}
+	for dir, b := range e.bases {
+		bases[dir] = b.copy()
+	}
+	return newMemory(memoryEngine{e.fs.CrashClone(vfs.CrashCloneCfg{}), bases}, s.budget.limitBytes)
 }
 
-type pair struct{ key, value []byte }
+// Spoil damages something that a store from NewMemory has on disk, if there is anything:
+// a bit of a history file, or a pair in a base, which may be its stamp.
+func (s *Store) Spoil(choice uint64) bool {
+	bases := s.engine.(memoryEngine).bases
+	dirs := slices.DeleteFunc(slices.Sorted(maps.Keys(bases)), func(dir string) bool { return !s.exists(dir) || bases[dir].tree.Len() == 0 })
+	if len(dirs) == 0 {
+		return false
+	}
+	pick := func(n int) (i int) {
+		i, choice = int(choice%uint64(n)), choice/uint64(n)
+		return i
+	}
+	dir := dirs[pick(len(dirs))]
+	tree := bases[dir].tree
+	p, _ := tree.GetAt(pick(tree.Len()))
+	if at, _, err := parsePointer(p.value); err == nil && len(p.key) > 1 && isHistory(p.key[1:]) && pick(4) > 0 {
+		return spoilFile(s.fs, s.fs.PathJoin(dir, at.File().Name()), at.Offset()+int64(pick(int(at.Length))), 1<<pick(8)) == nil
+	}
+	p.spoiled = true
+	tree.Set(p)
+	return true
+}
+
+func spoilFile(fs vfs.FS, path string, offset int64, bits byte) error {
+	file, err := fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	var b [1]byte
+	_, unread := file.ReadAt(b[:], offset)
+	_, unwritten := file.WriteAt([]byte{b[0] ^ bits}, offset)
+	return errors.Join(unread, unwritten, file.Sync(), file.Close())
+}
+
+// A memoryEngine has its bases by folder. A store makes one at a time.
+type memoryEngine struct {
+	fs    *vfs.MemFS
+	bases map[string]*memoryBase
+}
+
+// open leaves a mark in the folder, by which it knows one that has been replaced.
+func (e memoryEngine) open(dir string) (base, error) {
+	mark := e.fs.PathJoin(dir, "tree")
+	if _, err := e.fs.Stat(mark); err == nil {
+		return e.bases[dir], nil
+	}
+	e.bases[dir] = newMemoryBase()
+	return e.bases[dir], errors.Join(e.fs.MkdirAll(mark, folderMode), history.SyncDir(e.fs, dir))
+}
+
+func (memoryEngine) close() {}
+
+type pair struct {
+	key, value []byte
+	spoiled    bool
+}
+
+var errSpoiled = fmt.Errorf("%w: a pair is spoiled", ErrDamaged)
 
 // A memoryBase is a base in a copy-on-write tree. A private copy of one also
 // serves as its pinned view and as its batch.
 type memoryBase struct {
 	mu   sync.Mutex
 	tree *btree.BTreeG[pair]
+}
+
+func newMemoryBase() *memoryBase {
+	return &memoryBase{tree: newTree(func(a, b pair) int { return bytes.Compare(a.key, b.key) })}
 }
 
 func (m *memoryBase) copy() *memoryBase {
@@ -47,15 +128,15 @@ func (m *memoryBase) copy() *memoryBase {
 func (m *memoryBase) get(key []byte, found func(value []byte)) error {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if p, ok := m.tree.Get(pair{key: key}); ok {
+	if p, ok := m.tree.Get(pair{key: key}); p.spoiled {
+		return errSpoiled
+	} else if ok {
 		found(p.value)
 	}
 	return nil
 }
 
-func (m *memoryBase) quick() bool { return true }
-
-func (m *memoryBase) newSpell() func() { return func() {} }
+func (m *memoryBase) backlog() backlog { return backlog{} }
 
 func (m *memoryBase) size(within span) (bytes int64, err error) {
 	it := memoryIterator{iter: m.copy().tree.Iter(), within: within}
@@ -65,7 +146,7 @@ func (m *memoryBase) size(within span) (bytes int64, err error) {
 	return bytes, nil
 }
 
-func (m *memoryBase) pin(span) (pinned, error) { return m.copy(), nil }
+func (m *memoryBase) pin() (pinned, error) { return m.copy(), nil }
 
 func (m *memoryBase) write(erase *span, fill func(batch) error) error {
 	m.mu.Lock()
@@ -83,14 +164,10 @@ func (m *memoryBase) write(erase *span, fill func(batch) error) error {
 
 func (m *memoryBase) merge(context.Context, span) error { return nil }
 
-// Memory suffers no damage, and so needs no witness.
-func (m *memoryBase) witness(topology.Slot, uint64) error     { return nil }
-func (m *memoryBase) witnessed(topology.Slot) (uint64, error) { return 0, nil }
-
 func (m *memoryBase) close() error { return nil }
 
 func (m *memoryBase) Set(key, value []byte) error {
-	m.tree.Set(pair{bytes.Clone(key), bytes.Clone(value)})
+	m.tree.Set(pair{key: bytes.Clone(key), value: bytes.Clone(value)})
 	return nil
 }
 
@@ -118,17 +195,24 @@ func (m *memoryBase) iterate(within span) (iterator, error) {
 type memoryIterator struct {
 	iter   btree.IterG[pair]
 	within span
+	err    error
 }
 
 func (it *memoryIterator) First() bool { return it.iter.Seek(pair{key: it.within.start}) && it.valid() }
 func (it *memoryIterator) Last() bool {
 	return seekBefore(&it.iter, pair{key: it.within.end}) && it.valid()
 }
-func (it *memoryIterator) Next() bool                   { return it.iter.Next() && it.valid() }
-func (it *memoryIterator) Prev() bool                   { return it.iter.Prev() && it.valid() }
-func (it *memoryIterator) Key() []byte                  { return it.iter.Item().key }
-func (it *memoryIterator) ValueAndErr() ([]byte, error) { return it.iter.Item().value, nil }
-func (it *memoryIterator) Close() error                 { return nil }
+func (it *memoryIterator) Next() bool   { return it.iter.Next() && it.valid() }
+func (it *memoryIterator) Prev() bool   { return it.iter.Prev() && it.valid() }
+func (it *memoryIterator) Key() []byte  { return it.iter.Item().key }
+func (it *memoryIterator) Close() error { return it.err }
+
+func (it *memoryIterator) ValueAndErr() ([]byte, error) {
+	if it.iter.Item().spoiled {
+		it.err = errSpoiled
+	}
+	return it.iter.Item().value, it.err
+}
 
 func (it *memoryIterator) valid() bool {
 	return bytes.Compare(it.Key(), it.within.start) >= 0 && bytes.Compare(it.Key(), it.within.end) < 0

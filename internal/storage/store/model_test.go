@@ -77,7 +77,8 @@ func TestShardAgreesWithAMap(t *testing.T) {
 			t.Parallel()
 			fs := vfs.NewCrashableMem()
 			open := func() *Store {
-				s := must(Open("node/store", Options{FS: fs, MemoryBytes: 1 << 20}))
+				s := must(Open("node/store", Options{FS: fs, MemoryBytes: 1 << 20, FileBytes: memoryFileBytes}))
+				s.pacing.instant = true
 				s.budget.limitBytes = limitBytes
 				return s
 			}
@@ -101,8 +102,11 @@ func runModel(t *testing.T, seed uint64, steps int, s *Store, crash func(*Store)
 			m.apply()
 		case n < 860:
 			m.read()
-		case n < 940:
+		case n < 925:
 			m.advanceCheckpoint()
+		case n < 940:
+			m.store.SetThrifty(n%2 == 0)
+			check(m.store.Reclaim(t.Context(), m.amidCollection))
 		case n < 955:
 			m.snapshots = append(m.snapshots, heldSnapshot{m.shard.Snapshot(), m.applied})
 		case n < 965:
@@ -134,6 +138,15 @@ func (m *model) checkBudget() {
 			m.t.Fatalf("an empty store counts %d dead bytes in class %d, and %+v", dead, c, m.store.Stats())
 		}
 	}
+}
+
+// amidCollection runs between a collection's marking and its moves, and returns the room for those.
+func (m *model) amidCollection() int64 {
+	for range m.random.IntN(3) {
+		m.apply()
+		m.advanceCheckpoint()
+	}
+	return 1 << 30
 }
 
 func (m *model) open(s *Store) {

@@ -1,54 +1,85 @@
 package store
 
 import (
-	"cmp"
 	"context"
 	"errors"
-	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/homestead-db/homestead/internal/base/topology"
 )
 
-// Deleted data stays on disk until a merge meets it, and merges wait for further
-// writes. On a disk that is nearly full there will be none.
+// Deleted data stays on disk until a collection or a merge meets it, and Pebble's own merges wait
+// for further writes. On a disk that is nearly full there will be none.
+
+const (
+	// A base that has had no checkpoint for quietTime is merged if this share of it is deleted.
+	quietTime        = time.Minute
+	mergedDeadShare  = 0.2
+	mergedPieceBytes = 64 << 20
+)
+
+// upkeep is the state of a volume's work in the background.
+type upkeep struct {
+	collection *collection // under the volume's lock
+	// unmerged is when the last checkpoint was written, unless all has been merged since.
+	unmerged atomic.Pointer[time.Time]
+
+	// Reclaim's own.
+	collectAt time.Time
+	thrifty   bool
+}
+
+func (u *upkeep) noteCheckpoint(now time.Time) { u.unmerged.Store(&now) }
 
 // Footprint estimates the bytes that the store has on disk, and those of its largest
 // shard. It may read the disk.
 func (s *Store) Footprint() (total, largest int64) {
-	for _, sh := range s.opened() {
-		bytes, _ := sh.base().size(spanOf(sh.bounds)) // damage is for reads and merges to report
-		total, largest = total+bytes, max(largest, bytes)
+	for _, v := range s.opened() {
+		for _, sh := range v.banks {
+			bytes, _ := v.index().size(spanOfBanks(sh.bank, sh.bank)) // damage is for reads and merges to report
+			bytes += sh.files.Load().Bytes()
+			total, largest = total+bytes, max(largest, bytes)
+		}
 	}
 	return total, largest
 }
 
-// SetThrifty says whether room matters more than the disk's time. If so, merges rest little.
-func (s *Store) SetThrifty(thrifty bool) { s.thrifty.Store(thrifty) }
-
-// Reclaim merges each shard that has been written since it last did, starting with the
-// most written. It passes over those that are larger than the room for their merge.
+// Reclaim frees what has been deleted, as far as that is due, in pieces that fit the room on the
+// disk. One goroutine calls it every second or so.
 func (s *Store) Reclaim(ctx context.Context, roomBytes func() int64) error {
-	shards, written := s.opened(), map[*Shard]int64{}
-	for _, sh := range shards {
-		written[sh] = sh.unreclaimed.Load()
-	}
-	slices.SortStableFunc(shards, func(a, b *Shard) int { return cmp.Compare(written[b], written[a]) })
-	for _, sh := range shards {
-		if written[sh] == 0 {
-			break
-		}
-		bytes, err := sh.base().size(spanOf(sh.bounds))
-		if err == nil && bytes <= roomBytes() {
-			sh.unreclaimed.Store(0)
-			err = sh.base().merge(ctx, spanOf(sh.bounds))
-		}
-		if err != nil && !errors.Is(err, ErrDamaged) { // which the shard has noted
-			return err
+	for _, v := range s.opened() {
+		for _, reclaim := range [...]func(context.Context, func() int64) error{v.collect, v.merge} {
+			if err := reclaim(ctx, roomBytes); err != nil && !errors.Is(err, ErrDamaged) { // which the shard has noted
+				return err
+			}
 		}
 	}
 	return nil
 }
 
-func (s *Store) opened() []*Shard {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return slices.Clone(s.shards)
+// merge rewrites the base, a range of slots at a time.
+func (v *volume) merge(ctx context.Context, roomBytes func() int64) error {
+	since, thrifty := v.upkeep.unmerged.Load(), v.store.pacing.thrifty.Load()
+	if since == nil || !thrifty && v.store.now().Sub(*since) < quietTime {
+		return nil
+	}
+	index := v.index()
+	bytes, err := index.size(spanOfBanks(0, 1))
+	work := index.backlog()
+	worthwhile := thrifty || float64(work.deletedBytes) > mergedDeadShare*float64(bytes)
+	if err != nil || !worthwhile || min(bytes, work.unmergedBytes+mergedPieceBytes) > roomBytes() {
+		return err
+	}
+	v.store.pacing.garbage.Store(upkeepDoublings - checkpointDoublings)
+	defer v.store.pacing.garbage.Store(0)
+	slots := int64(v.bounds.End - v.bounds.First)
+	step := topology.Slot(max(1, slots/(1+bytes/mergedPieceBytes)))
+	for t := hotTier(0); t <= historyTier(1) && err == nil; t++ {
+		for first := v.bounds.First; first < v.bounds.End && err == nil; first += step {
+			err = index.merge(ctx, t.span(spanOf(topology.SlotRange{First: first, End: min(first+step, v.bounds.End)})))
+		}
+	}
+	v.upkeep.unmerged.CompareAndSwap(since, nil)
+	return err
 }

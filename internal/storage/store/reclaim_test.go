@@ -11,49 +11,96 @@ import (
 	"github.com/homestead-db/homestead/internal/base/topology"
 )
 
-func TestReclaimFreesWhatWasDeletedWithoutFurtherWrites(t *testing.T) {
-	for _, valueBytes := range []int{200, 4000} {
-		fs := vfs.NewMem()
-		s := must(Open("store", Options{FS: fs}))
-		s.SetThrifty(true)
-		sh := openShard(s, topology.SlotRange{End: 1})
-		keys := 4 << 20 / valueBytes
-		write := func(op operation, first, step int, value []byte) {
-			for i := first; i < keys; i += step {
-				check(sh.Apply(appendTransaction(nil, 0, func(buf []byte) []byte {
-					return appendRecord(buf, op, Records, fmt.Appendf(nil, "%08d", i), value)
-				})))
-			}
-			check(sh.Freeze(nil).Write())
-		}
-		folderBytes := func() (bytes int64) {
-			for _, name := range must(fs.List("store")) {
-				if info, err := fs.Stat(fs.PathJoin("store", name)); err == nil {
-					bytes += info.Size()
-				}
-			}
-			return bytes
-		}
-		room := func(bytes int64) func() int64 { return func() int64 { return bytes } }
-		write(opPut, 0, 2, make([]byte, valueBytes))
-		write(opPut, 1, 2, make([]byte, valueBytes))
-		check(s.Reclaim(t.Context(), room(math.MaxInt64)))
-		full, _ := s.Footprint()
+// A warehouse is one slot with 4 MiB of values, on a clock that the test moves.
+type warehouse struct {
+	*Shard
+	fs    vfs.FS
+	now   time.Time
+	space Space
+	value []byte
+	keys  int
+}
 
-		write(opDelete, 0, 5, nil) // too few for Pebble to bother
-		check(s.Reclaim(t.Context(), room(full/2)))
-		if now, _ := s.Footprint(); now < full {
-			t.Errorf("values of %d bytes: a merge ran without room", valueBytes)
+func newWarehouse(t *testing.T, space Space, valueBytes int) *warehouse {
+	w := &warehouse{fs: vfs.NewMem(), space: space, value: []byte(noise(4 << 20)), keys: 4 << 20 / valueBytes}
+	s := must(Open("store", Options{FS: w.fs, FileBytes: 256 << 10, Now: func() time.Time { return w.now }}))
+	t.Cleanup(func() { check(s.Close()) })
+	s.Hurry()
+	w.Shard = openShard(s, topology.SlotRange{End: 1})
+	w.write(opPut, 0, 2)
+	w.write(opPut, 1, 2)
+	return w
+}
+
+func (w *warehouse) write(op operation, first, step int) {
+	for i, size := first, len(w.value)/w.keys; i < w.keys; i += step {
+		value := w.value[i*size:][:size]
+		if op != opPut {
+			value = nil
 		}
-		check(s.Reclaim(t.Context(), room(math.MaxInt64)))
-		for began := time.Now(); folderBytes() > full*85/100; time.Sleep(time.Millisecond) {
-			if time.Since(began) > time.Minute {
-				t.Fatalf("values of %d bytes: %d bytes of %d are left after deleting a fifth", valueBytes, folderBytes(), full)
-			}
-		}
-		if left, want := len(must(dump(sh))), keys-(keys+4)/5; left != want {
-			t.Errorf("values of %d bytes: %d keys are left, want %d", valueBytes, left, want)
-		}
-		check(s.Close())
+		check(w.Apply(appendTransaction(nil, 0, func(buf []byte) []byte {
+			return appendRecord(buf, op, w.space, fmt.Appendf(nil, "%08d", i), value)
+		})))
 	}
+	check(w.Freeze(nil).Write())
+}
+
+func (w *warehouse) folderBytes() (bytes int64) {
+	for _, path := range filesIn(w.fs, w.dir, "*") {
+		if info, err := w.fs.Stat(path); err == nil {
+			bytes += info.Size()
+		}
+	}
+	return bytes
+}
+
+// reclaimDownTo waits, as Pebble deletes its tables in the background.
+func (w *warehouse) reclaimDownTo(t *testing.T, bytes, roomBytes int64, keys int) {
+	for began := time.Now(); w.folderBytes() > bytes; time.Sleep(time.Millisecond) {
+		if check(w.store.Reclaim(t.Context(), func() int64 { return roomBytes })); time.Since(began) > time.Minute {
+			t.Fatalf("%d bytes are left, want %d", w.folderBytes(), bytes)
+		}
+	}
+	if left := len(must(dump(w.Shard))); left != keys {
+		t.Errorf("%d keys are left, want %d", left, keys)
+	}
+}
+
+func eachWarehouse(t *testing.T, test func(*testing.T, *warehouse)) {
+	for _, space := range []Space{Records, History} {
+		for _, valueBytes := range []int{200, 4000} {
+			t.Run(fmt.Sprint(space, "/", valueBytes), func(t *testing.T) { test(t, newWarehouse(t, space, valueBytes)) })
+		}
+	}
+}
+
+func TestReclaimFreesWhatWasDeletedWithoutFurtherWrites(t *testing.T) {
+	eachWarehouse(t, func(t *testing.T, w *warehouse) {
+		reclaim(w.store)
+		full, _ := w.store.Footprint()
+		w.write(opDelete, 0, 5) // too few to bother with, but on a full disk
+		check(w.store.Reclaim(t.Context(), func() int64 { return 1000 }))
+		if now, _ := w.store.Footprint(); now < full {
+			t.Error("it was rewritten without room")
+		}
+		w.reclaimDownTo(t, full*85/100, math.MaxInt64, w.keys-(w.keys+4)/5)
+	})
+}
+
+func TestMuchGarbageIsFreedOnAnyDisk(t *testing.T) {
+	eachWarehouse(t, func(t *testing.T, w *warehouse) {
+		full, _ := w.store.Footprint()
+		w.write(opDelete, 0, 4)
+		w.write(opDelete, 1, 4)
+		w.now = w.now.Add(quietTime)
+		w.reclaimDownTo(t, full*60/100, math.MaxInt64, w.keys-(w.keys+3)/4-(w.keys+2)/4)
+	})
+}
+
+func TestHistoryIsCollectedInTheRoomOfOneFile(t *testing.T) {
+	w := newWarehouse(t, History, 1024)
+	full, _ := w.store.Footprint()
+	w.store.SetThrifty(true)
+	w.write(opDelete, 0, 4)
+	w.reclaimDownTo(t, full*85/100, full/16, w.keys*3/4)
 }

@@ -166,14 +166,19 @@ const transactionHeaderBytes = 6
 // If there are none, it appends nothing.
 func appendTransaction(effects []byte, slot topology.Slot, fill func([]byte) []byte) []byte {
 	start := len(effects)
-	effects = binary.LittleEndian.AppendUint16(effects, uint16(slot))
-	effects = fill(append(effects, 0, 0, 0, 0))
-	length := len(effects) - start - transactionHeaderBytes
-	if length == 0 {
+	if effects = fill(beginTransaction(effects, slot)); len(effects) == start+transactionHeaderBytes {
 		return effects[:start]
 	}
-	binary.LittleEndian.PutUint32(effects[start+2:], uint32(length))
+	endTransaction(effects[start:])
 	return effects
+}
+
+func beginTransaction(effects []byte, slot topology.Slot) []byte {
+	return append(binary.LittleEndian.AppendUint16(effects, uint16(slot)), 0, 0, 0, 0)
+}
+
+func endTransaction(whole []byte) {
+	binary.LittleEndian.PutUint32(whole[2:], uint32(len(whole)-transactionHeaderBytes))
 }
 
 // cutTransaction splits off the first transaction of effects.

@@ -120,7 +120,7 @@ func TestReadingTheDiskNeitherHoldsUpApplyNorCachesAnOldValue(t *testing.T) {
 		check(sh.Freeze(nil).Write())
 	}
 	put("old")
-	s.base = &slowBase{s.base, sync.OnceFunc(func() { put("new") })}
+	sh.onDisk.Store(new(base(&slowBase{sh.index(), sync.OnceFunc(func() { put("new") })})))
 	var tx Tx
 	var value []byte
 	check(sh.Read(&tx, testSlots.First, func() { value, _ = tx.Get(Records, []byte("key")) }))
@@ -178,7 +178,7 @@ func TestDataThatFitsStaysInMemory(t *testing.T) {
 func TestPreloadingWhatIsInMemoryReadsNothing(t *testing.T) {
 	s := NewMemory()
 	sh := filledShard(s, 10)
-	s.base = unreadableBase{s.base}
+	sh.onDisk.Store(new(base(unreadableBase{sh.index()})))
 	if err := sh.Preload(); err != nil {
 		t.Fatal(err)
 	}
@@ -186,7 +186,7 @@ func TestPreloadingWhatIsInMemoryReadsNothing(t *testing.T) {
 
 type unreadableBase struct{ base }
 
-func (b unreadableBase) pin(span) (pinned, error)       { return b, nil }
+func (b unreadableBase) pin() (pinned, error)           { return b, nil }
 func (b unreadableBase) iterate(span) (iterator, error) { return nil, errors.New("the base was read") }
 
 func TestScanningAVacantSlotReadsNothing(t *testing.T) {
@@ -196,7 +196,7 @@ func TestScanningAVacantSlotReadsNothing(t *testing.T) {
 	sh := openShard(s, testSlots)
 	sh.slot(testSlots.First + 1) // as by an early read
 	check(sh.Preload())
-	s.base = unreadableBase{s.base}
+	sh.onDisk.Store(new(base(unreadableBase{sh.index()})))
 	var tx Tx
 	for slot := testSlots.First; slot < testSlots.End; slot++ {
 		sh.Begin(&tx, slot)

@@ -2,6 +2,7 @@ package store
 
 import (
 	"cmp"
+	"encoding/binary"
 	"errors"
 	"slices"
 	"sync"
@@ -9,6 +10,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/homestead-db/homestead/internal/base/topology"
+	"github.com/homestead-db/homestead/internal/storage/history"
 )
 
 var (
@@ -16,21 +18,36 @@ var (
 	errBadCursor      = errors.New("store: not a cursor of this shard")
 )
 
+// A snapshot is read in three stages, so that no entry of a history file takes a read of its own.
+// A cursor's first byte says which it is in.
+const (
+	// First come the hot tier and the memtables, by their keys. A cursor is just the next key.
+	// Then the pointers are marked, which yields nothing. The cursor has the next one's key.
+	markingStage = 0xfd
+	// Last come the marked entries, as they lie in the files. The cursor has the next one's address.
+	filesStage = 0xfe
+
+	// chunkMarks bounds the time that a chunk spends on marking.
+	chunkMarks = 128 << 10
+)
+
 // A Snapshot is a shard's content at one moment. It holds on to memory and
 // files until it is closed. Any goroutine may use it.
 type Snapshot struct {
 	bounds topology.SlotRange
+	files  []*history.File
 
 	mu     sync.Mutex
-	dirty  []view // by slot
-	base   pinned // nil if the shard was erased
+	dirty  []view      // by slot
+	base   *pinnedBank // nil if the shard was erased
+	sweep  history.Sweep
 	err    error
 	memory slab
 }
 
 // Snapshot captures the shard, without copying its data.
 func (sh *Shard) Snapshot() *Snapshot {
-	sn := &Snapshot{bounds: sh.bounds}
+	sn := &Snapshot{bounds: sh.bounds, sweep: history.Sweep{Marks: history.Marks{}, Pacer: unpaced{}}}
 	sh.mu.Lock()
 	defer sh.mu.Unlock()
 	sh.eachSlot(func(s *slot) {
@@ -39,21 +56,38 @@ func (sh *Shard) Snapshot() *Snapshot {
 		}
 	})
 	slices.SortFunc(sn.dirty, func(a, b view) int { return cmp.Compare(a.slot, b.slot) })
-	if !sh.erased() {
-		sn.base, sn.err = sh.base().pin(spanOf(sh.bounds))
+	if !sh.erased() || sh.forfeit.Load() {
+		sn.base, sn.err = sh.pin()
+	}
+	if sn.base != nil {
+		sn.files = sn.base.files.Files()
 	}
 	return sn
 }
 
-// Chunk returns effects that put the next maxBytes or so of the content, and
-// the cursor to continue from. A nil cursor starts, and an empty next ends.
-// Applying all chunks to an empty shard rebuilds this one.
+// Chunk returns effects that put the next maxBytes or so of the content, and the cursor to
+// continue from. A nil cursor starts, and an empty next ends. A chunk may be empty. Applying all
+// chunks to an empty shard rebuilds this one. Only History comes out of the order of its keys.
 func (sn *Snapshot) Chunk(cursor []byte, maxBytes int) (effects, next []byte, err error) {
 	sn.mu.Lock()
 	defer sn.mu.Unlock()
-	if sn.err != nil {
-		return nil, nil, sn.err
+	limit := max(maxBytes, transactionHeaderBytes+1) // so that each chunk makes progress
+	if next, err = cursor, sn.err; err == nil && (len(next) == 0 || next[0] < markingStage) {
+		effects, next, err = sn.readKeys(next, limit)
 	}
+	if err == nil && len(next) > 0 && next[0] == markingStage {
+		next, err = sn.mark(next[1:])
+	}
+	if err == nil && len(next) > 0 && next[0] >= filesStage {
+		effects, next, err = sn.readFiles(effects, next, limit)
+	}
+	if err != nil {
+		return nil, nil, err
+	}
+	return effects, next, nil
+}
+
+func (sn *Snapshot) readKeys(cursor []byte, limit int) (effects, next []byte, err error) {
 	slot, from := sn.bounds.First, sn.memory.bound(Headers, nil)
 	if len(cursor) > 0 {
 		if len(cursor) <= slotKeyBytes || slotOfKey(cursor) < slot || slotOfKey(cursor) >= sn.bounds.End ||
@@ -62,8 +96,7 @@ func (sn *Snapshot) Chunk(cursor []byte, maxBytes int) (effects, next []byte, er
 		}
 		slot, from = slotOfKey(cursor), sn.memory.bound(Space(cursor[slotKeyBytes]), cursor[slotKeyBytes+1:])
 	}
-	limit := max(maxBytes, transactionHeaderBytes+1) // so that each chunk makes progress
-	for slot < sn.bounds.End {
+	for slot < sn.bounds.End && err == nil {
 		effects = appendTransaction(effects, slot, func(buf []byte) []byte {
 			err = sn.scan(slot, from, func(r record) bool {
 				if len(buf) >= limit {
@@ -76,40 +109,122 @@ func (sn *Snapshot) Chunk(cursor []byte, maxBytes int) (effects, next []byte, er
 			return buf
 		})
 		if err != nil || next != nil {
-			break
+			return effects, next, err
 		}
-		if slot, err = sn.occupiedFrom(slot + 1); err != nil {
-			break
-		}
+		slot, err = sn.occupiedFrom(slot + 1)
 		from = sn.memory.bound(Headers, nil)
 	}
-	if err != nil {
-		return nil, nil, err
+	if len(sn.files) > 0 {
+		next = appendKey([]byte{markingStage}, sn.bounds.First, nil)
 	}
-	return effects, next, nil
+	return effects, next, err
 }
 
-// Share estimates how much of the content comes before a cursor that Chunk returned.
+// mark passes over the keys that a memtable has a later word on.
+func (sn *Snapshot) mark(from []byte) (next []byte, err error) {
+	if sn.base == nil {
+		return nil, errBadCursor
+	}
+	var v *view
+	var probe []byte
+	next, err = sn.base.mark(sn.sweep.Marks, from, chunkMarks, func(key []byte) bool {
+		if slot := slotOfKey(key); v == nil || v.slot != slot {
+			v = sn.viewOf(slot)
+		}
+		probe = appendRecord(probe[:0], opDelete, History, key[slotKeyBytes+1:], nil)
+		for _, m := range [...]*memtable{&v.active, &v.frozen} {
+			if tree := m.sort(History); tree != nil {
+				if _, written := tree.Get(probe); written {
+					return false
+				}
+			}
+		}
+		return true
+	})
+	if next == nil {
+		return cursorAt(pointer{}), err
+	}
+	return append([]byte{markingStage}, next...), err
+}
+
+func cursorAt(at pointer) []byte {
+	return binary.BigEndian.AppendUint64([]byte{filesStage}, at.Address)
+}
+
+func (sn *Snapshot) readFiles(effects, cursor []byte, limit int) (_, next []byte, err error) {
+	if len(cursor) != len(cursorAt(pointer{})) || cursor[0] != filesStage || sn.base == nil {
+		return nil, nil, errBadCursor
+	}
+	from := pointer{Address: binary.BigEndian.Uint64(cursor[1:])}
+	last, lastSlot := -1, topology.Slot(0) // the transaction that ends the effects
+	for _, f := range sn.files {
+		var offset int64
+		if f.Number < from.File() {
+			continue
+		} else if f.Number == from.File() {
+			offset = from.Offset()
+		}
+		err := sn.sweep.Visit(f, offset, func(at pointer, key, value []byte) bool {
+			if len(effects) >= limit {
+				next = cursorAt(at)
+				return false
+			}
+			if slot := slotOfKey(key); last < 0 || slot != lastSlot {
+				last, lastSlot, effects = len(effects), slot, beginTransaction(effects, slot)
+			}
+			effects = appendRecord(effects, opPut, History, key[slotKeyBytes:], value)
+			endTransaction(effects[last:])
+			return true
+		})
+		if err != nil || next != nil {
+			return effects, next, sn.base.shard.note(err)
+		}
+	}
+	return effects, nil, nil
+}
+
+// Share estimates how much of the content comes before a cursor that Chunk returned. It takes
+// the first stage to be of the size of one more file.
 func (sn *Snapshot) Share(cursor []byte) float64 {
-	return (float64(slotOfKey(cursor)-sn.bounds.First) + 0.5) / float64(sn.bounds.End-sn.bounds.First)
+	var before, all float64
+	var at pointer
+	if cursor[0] == filesStage {
+		at.Address = binary.BigEndian.Uint64(cursor[1:])
+	}
+	for _, f := range sn.files {
+		if all += float64(f.Bytes); f.Number < at.File() {
+			before = all
+		}
+	}
+	keyed := 1 / float64(len(sn.files)+1)
+	if cursor[0] < markingStage {
+		return keyed * (float64(slotOfKey(cursor)-sn.bounds.First) + 0.5) / float64(sn.bounds.End-sn.bounds.First)
+	}
+	return keyed + (1-keyed)*(before+float64(at.Offset()))/all
 }
 
 func (sn *Snapshot) findDirty(slot topology.Slot) (int, bool) {
 	return slices.BinarySearchFunc(sn.dirty, slot, func(v view, slot topology.Slot) int { return cmp.Compare(v.slot, slot) })
 }
 
-// scan visits a slot's puts from a name on, leaving out dropped members.
-func (sn *Snapshot) scan(slot topology.Slot, from record, visit func(record) bool) error {
-	v := &view{slot: slot}
+func (sn *Snapshot) viewOf(slot topology.Slot) *view {
 	if i, ok := sn.findDirty(slot); ok {
-		v = &sn.dirty[i]
+		return &sn.dirty[i]
 	}
-	v.base = sn.base
+	return &view{slot: slot}
+}
+
+// scan visits a slot's puts from a name on, leaving out dropped members, and what is in history files.
+func (sn *Snapshot) scan(slot topology.Slot, from record, visit func(record) bool) error {
+	v := sn.viewOf(slot)
 	v.active.sort(Members)
 	v.frozen.sort(Members)
 	dropped := newDropSet(slices.Concat(v.active.drops, v.frozen.drops))
 	more := true
 	for space, key := from.space(), from.name()[1:]; more && space <= lastSpace; space, key = space+1, nil {
+		if v.base = sn.base; space == History {
+			v.base = nil
+		}
 		err := v.scan(newBounds(&sn.memory, space, key, nil), nil, &sn.memory, func(r record) bool {
 			more = r.operation() != opPut || dropped.covers(r.name()) || visit(r)
 			return more
@@ -121,7 +236,7 @@ func (sn *Snapshot) scan(slot topology.Slot, from record, visit func(record) boo
 	return nil
 }
 
-// occupiedFrom returns the first slot from the given one on that may hold data,
+// occupiedFrom returns the first slot from the given one on that scan may find anything in,
 // or else the end of the shard.
 func (sn *Snapshot) occupiedFrom(slot topology.Slot) (topology.Slot, error) {
 	found := sn.bounds.End
@@ -131,40 +246,25 @@ func (sn *Snapshot) occupiedFrom(slot topology.Slot) (topology.Slot, error) {
 	if sn.base == nil {
 		return found, nil
 	}
-	return firstOccupied(sn.base, topology.SlotRange{First: slot, End: found})
+	return sn.base.firstOccupied(topology.SlotRange{First: slot, End: found}, hotTier(sn.base.shard.bank))
 }
 
-// firstOccupied returns the first of some slots that has data, or else their end.
-func firstOccupied(base pinned, slots topology.SlotRange) (topology.Slot, error) {
-	if slots.First == slots.End {
-		return slots.End, nil
-	}
-	it, err := base.iterate(spanOf(slots))
-	if err != nil {
-		return slots.End, err
-	}
-	found := slots.End
-	if it.First() {
-		found = slotOfKey(it.Key()) % topology.Slots // in either bank
-	}
-	return found, it.Close()
-}
-
-// Digest hashes the content. Shards that hold the same keys and values agree,
-// whatever their history.
-func (sn *Snapshot) Digest() (uint64, error) {
-	const chunkBytes = 256 << 10 // part of the digest's definition
-	digest := xxhash.New()
-	for cursor := []byte(nil); ; {
-		effects, next, err := sn.Chunk(cursor, chunkBytes)
-		if err != nil {
-			return 0, err
-		}
-		_, _ = digest.Write(effects) // never fails
-		if cursor = next; len(cursor) == 0 {
-			return digest.Sum64(), nil
+// Digest hashes the content. It is a sum over the keys, so shards that hold the same keys and
+// values agree, wherever each has put them.
+func (sn *Snapshot) Digest() (sum uint64, err error) {
+	var hash xxhash.Digest
+	for cursor, more := []byte(nil), true; more && err == nil; more = len(cursor) > 0 {
+		var effects []byte
+		effects, cursor, err = sn.Chunk(cursor, 1<<20)
+		for slot, body, rest, ok := cutTransaction(effects); ok; slot, body, rest, ok = cutTransaction(rest) {
+			for _, r := range records(body, 0) {
+				hash.ResetWithSeed(uint64(slot))
+				_, _ = hash.Write(r) // never fails
+				sum += hash.Sum64()
+			}
 		}
 	}
+	return sum, err
 }
 
 // Close releases the snapshot. Later calls of Chunk and Digest fail.
@@ -174,5 +274,5 @@ func (sn *Snapshot) Close() {
 	if sn.base != nil {
 		_ = sn.base.close() // only repeats errors that reads have reported
 	}
-	sn.dirty, sn.base, sn.err = nil, nil, errSnapshotClosed
+	sn.dirty, sn.base, sn.sweep, sn.err = nil, nil, history.Sweep{}, errSnapshotClosed
 }

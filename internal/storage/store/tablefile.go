@@ -3,27 +3,30 @@ package store
 import (
 	"errors"
 	"strings"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/homestead-db/homestead/internal/storage/history"
 	"github.com/homestead-db/homestead/internal/sys/directio"
 )
 
-// tableFS creates tables and blob files as tableFiles.
+// tableFS creates tables as tableFiles.
 type tableFS struct {
 	vfs.FS
-	// failed, if set, hears of a failure to write before the writer does. Pebble
-	// crashes while cleaning up after a blob file that it could not finish.
-	failed func(error)
-	pacer  pacer
+	pacer *pacer
 }
 
 func (fs *tableFS) Unwrap() vfs.FS { return fs.FS }
 
 func (fs *tableFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	// Pebble names a new manifest in a marker before it has synced the manifest's own name.
+	if strings.HasPrefix(fs.PathBase(name), "marker.manifest") {
+		if err := history.SyncDir(fs.FS, fs.PathDir(name)); err != nil {
+			return nil, err
+		}
+	}
 	file, err := fs.FS.Create(name, category)
-	if err != nil || (!strings.HasSuffix(name, ".sst") && !strings.HasSuffix(name, ".blob")) {
+	if err != nil || !strings.HasSuffix(name, ".sst") {
 		return file, err
 	}
 	disk, err := directio.NewWriter()
@@ -31,7 +34,7 @@ func (fs *tableFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File
 		return nil, errors.Join(err, file.Close())
 	}
 	directio.Use(file, true)
-	return &tableFile{File: file, disk: disk, failed: fs.failed, pacer: fs.pacer}, nil
+	return &tableFile{File: file, disk: disk, pacer: fs.pacer}, nil
 }
 
 // A tableFile is written once, from start to end. Pebble would hand it to the
@@ -42,21 +45,13 @@ type tableFile struct {
 	disk      *directio.Writer
 	buffer    []byte
 	fullBytes int // of the buffer
-	pacer     pacer
-	failed    func(error)
-}
-
-func (f *tableFile) report(err error) error {
-	if err != nil && f.failed != nil {
-		f.failed(err)
-	}
-	return err
+	pacer     *pacer
 }
 
 func (f *tableFile) Write(p []byte) (int, error) {
 	for rest := p; len(rest) > 0; {
 		if len(f.buffer) == 0 {
-			f.fullBytes = f.pacer.writeBytes()
+			f.fullBytes = f.pacer.StepBytes()
 		}
 		n := min(len(rest), f.fullBytes-len(f.buffer))
 		f.buffer, rest = append(directio.Grow(f.buffer, n), rest[:n]...), rest[n:]
@@ -69,25 +64,23 @@ func (f *tableFile) Write(p []byte) (int, error) {
 	return len(p), nil
 }
 
-func (f *tableFile) flush() error {
+func (f *tableFile) flush() (err error) {
 	if len(f.buffer) == 0 {
 		return nil
 	}
 	if len(f.buffer) < f.fullBytes {
 		directio.Use(f.File, false) // the end of the file is not aligned
 	}
-	began := time.Now()
-	err := f.disk.Write(f.File, f.buffer)
+	f.pacer.Step(func() { err = f.disk.Write(f.File, f.buffer) })
 	f.buffer = f.buffer[:0]
-	f.pacer.rest(time.Since(began))
-	return f.report(err)
+	return err
 }
 
 func (f *tableFile) flushThen(next func() error) error {
 	if err := f.flush(); err != nil {
 		return err
 	}
-	return f.report(next())
+	return next()
 }
 
 func (f *tableFile) Sync() error     { return f.flushThen(f.File.Sync) }
@@ -95,7 +88,7 @@ func (f *tableFile) SyncData() error { return f.flushThen(f.File.SyncData) }
 
 func (f *tableFile) Close() error {
 	defer f.disk.Close()
-	return errors.Join(f.flush(), f.report(f.File.Close()))
+	return errors.Join(f.flush(), f.File.Close())
 }
 
 // SyncTo is a hint to start writing back, and direct writes need none.

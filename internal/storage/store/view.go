@@ -16,7 +16,7 @@ import (
 type view struct {
 	slot           topology.Slot
 	active, frozen memtable
-	base           pinned // nil if the slot is vacant
+	base           *pinnedBank // nil if the slot is vacant
 }
 
 // capture starts a view of the slot, whose lock the caller holds.
@@ -29,6 +29,8 @@ func (s *slot) capture() view {
 type bounds struct {
 	lower, upper record
 	reverse      bool
+	// heads will do for the values of History, which spares reading them.
+	heads bool
 }
 
 // newBounds takes a nil key as no bound.
@@ -69,7 +71,7 @@ func (v *view) scan(b bounds, top cursor, memory *slab, visit func(record) bool)
 	if err != nil {
 		return err
 	}
-	merge(append(layers, baseCursor(it, b.reverse, memory)), b.reverse, visit)
+	merge(append(layers, baseCursor(it, b, memory)), b.reverse, visit)
 	return it.Close()
 }
 
@@ -144,9 +146,9 @@ func seekBefore[T any](it *btree.IterG[T], limit T) bool {
 
 // baseCursor copies what it returns, since the iterator reuses its memory. An
 // error ends it early, and the iterator's Close reports it.
-func baseCursor(it iterator, reverse bool, memory *slab) cursor {
+func baseCursor(it *bankIterator, b bounds, memory *slab) cursor {
 	move, then := it.First, it.Next
-	if reverse {
+	if b.reverse {
 		move, then = it.Last, it.Prev
 	}
 	return func() record {
@@ -154,11 +156,17 @@ func baseCursor(it iterator, reverse bool, memory *slab) cursor {
 			return nil
 		}
 		move = then
+		name := it.Key()[slotKeyBytes:]
+		if b.heads {
+			if _, head, ok := it.pointer(); ok {
+				return memory.record(opPut, History, name[1:], []byte{head})
+			}
+			return nil
+		}
 		value, err := it.ValueAndErr()
 		if err != nil {
 			return nil
 		}
-		name := it.Key()[slotKeyBytes:]
 		return memory.record(opPut, Space(name[0]), name[1:], value)
 	}
 }

@@ -5,37 +5,36 @@ import (
 	"errors"
 	"io"
 	"os"
-	"strconv"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-
-	"github.com/homestead-db/homestead/internal/base/topology"
 )
 
 // Pebble takes damage near the end of its manifest for a torn write, and opens
-// an older state without a word. So each shard has a small file that counts its
-// durable checkpoints. It is not synced: a crash can make it lag or garble it,
+// an older state without a word. So each volume has a small file that counts its
+// durable commits. It is not synced: a crash can make it lag or garble it,
 // which only weakens the check, but it is never ahead.
 const (
-	witnessDir   = "witness"
+	witnessFile  = "witness"
 	witnessBytes = 16 // the count, and its complement
 )
 
-func (p *pebbleBase) witnessPath(shard topology.Slot) string {
-	return p.fs.PathJoin(p.witnesses, strconv.Itoa(int(shard)))
-}
-
-func (p *pebbleBase) witness(shard topology.Slot, checkpoints uint64) error {
-	file, err := p.fs.OpenReadWrite(p.witnessPath(shard), vfs.WriteCategoryUnspecified)
+func (v *volume) witness() error {
+	fs, count := v.store.fs, v.saved.count
+	file, err := fs.OpenReadWrite(fs.PathJoin(v.dir, witnessFile), vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
-	_, err = file.WriteAt(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, checkpoints), ^checkpoints), 0)
+	_, err = file.WriteAt(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, count), ^count), 0)
 	return errors.Join(err, file.Close())
 }
 
-func (p *pebbleBase) witnessed(shard topology.Slot) (checkpoints uint64, err error) {
-	file, err := p.fs.Open(p.witnessPath(shard))
+// witnessed returns that count, or a lower one.
+func (v *volume) witnessed() (count uint64, err error) {
+	return readWitness(v.store.fs, v.store.fs.PathJoin(v.dir, witnessFile))
+}
+
+func readWitness(fs vfs.FS, path string) (count uint64, err error) {
+	file, err := fs.Open(path)
 	if errors.Is(err, os.ErrNotExist) {
 		return 0, nil
 	} else if err != nil {
@@ -43,7 +42,7 @@ func (p *pebbleBase) witnessed(shard topology.Slot) (checkpoints uint64, err err
 	}
 	data, err := io.ReadAll(io.LimitReader(file, witnessBytes))
 	if len(data) == witnessBytes && binary.BigEndian.Uint64(data) == ^binary.BigEndian.Uint64(data[8:]) {
-		checkpoints = binary.BigEndian.Uint64(data)
+		count = binary.BigEndian.Uint64(data)
 	}
-	return checkpoints, errors.Join(err, file.Close())
+	return count, errors.Join(err, file.Close())
 }

@@ -1,0 +1,174 @@
+package store
+
+import (
+	"errors"
+	"io"
+	"maps"
+	"math/rand/v2"
+	"path"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/homestead-db/homestead/internal/base/topology"
+)
+
+var otherSlots = topology.SlotRange{First: 100, End: 101}
+
+// filledDisk returns a closed store that has tables, merged and not, and history files.
+func filledDisk() (*vfs.MemFS, content) {
+	disk := vfs.NewCrashableMem()
+	s := must(Open(testDir, Options{FS: disk, FileBytes: 32 << 10}))
+	sh, other, want := openShard(s, testSlots), openShard(s, otherSlots), content{}
+	for _, label := range []string{"a", "b", "c"} {
+		if label == "c" {
+			reclaim(s)
+		}
+		putMany(sh, want, label)
+		check(sh.Freeze([]byte("meta")).Write())
+	}
+	check(other.Apply(appendPut(nil, otherSlots.First, History, []byte("key"), []byte("value"))))
+	check(errors.Join(other.Freeze(nil).Write(), s.Close()))
+	// The system gets round to writing the witness, which the store never syncs.
+	for _, path := range []string{testVolume, testVolume + "/" + witnessFile} {
+		check(must(disk.Open(path)).Sync())
+	}
+	return disk, want
+}
+
+func filesIn(disk vfs.FS, dir, pattern string) (paths []string) {
+	for _, name := range must(disk.List(dir)) {
+		if must(path.Match(pattern, name)) {
+			paths = append(paths, dir+"/"+name)
+		}
+	}
+	slices.Sort(paths)
+	return paths
+}
+
+func contentOf(disk vfs.FS, path string) string {
+	return string(must(io.ReadAll(must(disk.Open(path)))))
+}
+
+// flipBit changes a bit of the first file that has some text, where it has it.
+func flipBit(disk vfs.FS, paths []string, text string) {
+	for _, path := range paths {
+		if at := strings.Index(contentOf(disk, path), text); at >= 0 {
+			check(spoilFile(disk, path, int64(at), 1))
+			return
+		}
+	}
+	panic("no file has the text")
+}
+
+func TestDamagedShardGoesOnTakingWrites(t *testing.T) {
+	for pattern, length := range map[string]int{"*.sst": 57 * 20, "*.history": 58 * 20} {
+		disk, want := filledDisk()
+		flipBit(disk, filesIn(disk, testVolume, pattern), ("c" + noise(length))[:100])
+		s := must(Open(testDir, Options{FS: disk}))
+		s.Hurry()
+		sh, other := openShard(s, testSlots), openShard(s, otherSlots)
+		for range 2 * mergeDepth { // like a follower, which only its upkeep makes read
+			deleteSome(sh, want, "a")
+			putMany(sh, want, "a")
+			check(sh.Freeze([]byte("meta")).Write())
+		}
+		reclaim(s)
+		if _, err := dump(sh); !errors.Is(err, ErrDamaged) || sh.Damage() == nil || other.Damage() != nil {
+			t.Fatalf("%s: read %v, with damage %v, and in the other shard %v", pattern, err, sh.Damage(), other.Damage())
+		}
+
+		clear(want)
+		putMany(sh.Spare(), want, "d")
+		sh = sh.Switch()
+		check(errors.Join(sh.Damage(), sh.Freeze([]byte("meta")).Write(), s.Close()))
+		if _, got, err := recovered(disk); err != nil || !maps.Equal(got, want) {
+			t.Fatalf("%s: after a switch, recovered %d keys, %v", pattern, len(got), err)
+		}
+	}
+}
+
+func TestLostOrTruncatedFileIsDamageToOneShard(t *testing.T) {
+	disk, _ := filledDisk()
+	for _, path := range slices.Concat(filesIn(disk, testVolume, "*.sst"), filesIn(disk, testVolume, "*.history"), filesIn(disk, testVolume, "MANIFEST*")) {
+		for _, truncate := range []bool{false, true} {
+			fs, data := disk.CrashClone(vfs.CrashCloneCfg{}), contentOf(disk, path)
+			check(fs.Remove(path))
+			if truncate {
+				must(must(fs.Create(path, vfs.WriteCategoryUnspecified)).Write([]byte(data[:len(data)/2])))
+			}
+			if _, _, err := recovered(fs); !errors.Is(err, ErrDamaged) {
+				t.Errorf("%s, truncated %v: %v", path, truncate, err)
+			}
+			s := must(Open(testDir, Options{FS: fs}))
+			if all := must(dump(openShard(s, otherSlots))); len(all) != 1 {
+				t.Errorf("%s, truncated %v: the other shard has %d keys", path, truncate, len(all))
+			}
+			check(s.Close())
+		}
+	}
+}
+
+func TestShardWithADamagedManifestIsLostUntilItIsSaved(t *testing.T) {
+	disk, _ := filledDisk()
+	for _, path := range filesIn(disk, testVolume, "MANIFEST*") {
+		check(spoilFile(disk, path, int64(len(contentOf(disk, path))-2), 0xff))
+	}
+	for start, lost := range []bool{true, true, false} {
+		s := must(Open(testDir, Options{FS: disk}))
+		sh := openShard(s, testSlots)
+		if sh.Lost() != lost || len(must(dump(sh))) > 0 || s.exists(testVolume+asideSuffix) != lost {
+			t.Fatalf("at start %d, lost is %v", start, sh.Lost())
+		}
+		if start == 1 {
+			check(sh.Freeze(nil).Write())
+		}
+		check(s.Close())
+	}
+}
+
+func TestFlippedBitIsNeverServed(t *testing.T) {
+	disk, want := filledDisk()
+	random, noticed := rand.New(rand.NewPCG(1, 1)), map[string]int{}
+	for _, name := range filesIn(disk, testVolume, "*") {
+		for trial, size := 0, len(contentOf(disk, name)); trial < 12 && size > 0; trial++ {
+			fs := disk.CrashClone(vfs.CrashCloneCfg{})
+			at := []int{random.IntN(size), size - 1 - random.IntN(min(size, 900))}[trial%2]
+			check(spoilFile(fs, name, int64(at), 1<<random.IntN(8)))
+			if meta, got, err := recovered(fs); errors.Is(err, ErrDamaged) {
+				noticed[path.Ext(name)]++
+			} else if err != nil || meta != "meta" || !maps.Equal(got, want) {
+				t.Errorf("%s, byte %d of %d: recovered meta %q with %d keys, %v", name, at, size, meta, len(got), err)
+			}
+		}
+	}
+	if noticed[".sst"] == 0 || noticed[".history"] == 0 || noticed[""] == 0 {
+		t.Fatalf("damage was noticed in only %v", noticed)
+	}
+}
+
+func TestForfeitBankNeverSaysThatAKeyIsAbsent(t *testing.T) {
+	s := NewMemory()
+	sh := openShard(s, testSlots)
+	putMany(sh, content{}, "a")
+	sh.Erase()
+	sh.Forfeit()
+	check(sh.Freeze(nil).Write())
+	for _, sh := range []*Shard{sh, openShard(s.Reopen(), testSlots)} {
+		_ = sh.Preload() // which must not make it seem complete
+		var tx Tx
+		for _, space := range []Space{Records, History} {
+			if err := sh.Read(&tx, testSlots.First, func() { tx.Get(space, []byte("any")) }); !errors.Is(err, ErrDamaged) {
+				t.Errorf("a read in space %d gave %v", space, err)
+			}
+		}
+		if _, _, err := sh.Snapshot().Chunk(nil, 100); !errors.Is(err, ErrDamaged) || sh.Damage() == nil {
+			t.Errorf("a snapshot gave %v", err)
+		}
+		if sh.Erase(); sh.Damage() != nil {
+			t.Error("an erased bank is still forfeit")
+		}
+	}
+}

@@ -1,0 +1,248 @@
+package store
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"fmt"
+
+	"github.com/homestead-db/homestead/internal/base/topology"
+	"github.com/homestead-db/homestead/internal/storage/history"
+)
+
+// This file reads a bank's two tiers as one map from a slot's keys to their values.
+//
+// A file joins the bank's set before any pointer into it is in the base, and leaves after the
+// last is gone. So a set that was current all the while that the base was read has its files.
+
+type pointer = history.Pointer
+
+var (
+	// errGone says that an entry has moved, or been erased, since its pointer was read.
+	errGone       = errors.New("store: nothing is at that pointer")
+	errBadPointer = fmt.Errorf("%w: a pointer leads to no entry of its key", ErrDamaged)
+)
+
+// A stored pointer is its address (6 bytes), the first byte of the value, and its length (varint).
+// With that byte a scan can tell a key's type, and so reads no file.
+const addressBytes = 6
+
+func appendPointer(buf []byte, at pointer, head byte) []byte {
+	buf = binary.LittleEndian.AppendUint64(buf, at.Address|uint64(head)<<(8*addressBytes))
+	return binary.AppendUvarint(buf[:len(buf)-1], uint64(at.Length))
+}
+
+func parsePointer(stored []byte) (at pointer, head byte, err error) {
+	if len(stored) <= addressBytes+1 {
+		return at, 0, errBadPointer
+	}
+	length, _ := binary.Uvarint(stored[addressBytes+1:])
+	return pointer{Address: binary.LittleEndian.Uint64(stored) & (1<<(8*addressBytes) - 1), Length: uint32(length)}, stored[addressBytes], nil
+}
+
+func headOf(value []byte) byte {
+	if len(value) == 0 {
+		return 0
+	}
+	return value[0]
+}
+
+func isHistory(key []byte) bool {
+	return len(key) > slotKeyBytes && Space(key[slotKeyBytes]) == History
+}
+
+func (sh *Shard) tierOf(key []byte) tier {
+	if isHistory(key) {
+		return historyTier(sh.bank)
+	}
+	return hotTier(sh.bank)
+}
+
+// holdFiles returns the bank's files, which the caller releases.
+func (sh *Shard) holdFiles() *history.Set {
+	for {
+		if files := sh.files.Load(); files.Hold() {
+			return files
+		}
+	}
+}
+
+// addFiles puts files that are new, or have grown, in the bank's set.
+func (sh *Shard) addFiles(files []*history.File) {
+	if len(files) > 0 {
+		sh.files.Swap(sh.files.Load().With(files)).Release()
+	}
+}
+
+// get calls found with the value that a slot's key has on disk, if any.
+func (sh *Shard) get(key []byte, found func(value []byte)) error {
+	defer sh.store.noteGet(sh.store.now())
+	if sh.forfeit.Load() {
+		return errForfeit
+	} else if !isHistory(key) {
+		return sh.note(sh.index().get(hotTier(sh.bank).key(key), found))
+	}
+	for {
+		files := sh.holdFiles()
+		at, err := sh.pointerOf(key)
+		current := sh.files.Load() == files
+		if current && at.Length > 0 {
+			var value []byte
+			if value, err = readValue(files, key, at); err == nil {
+				found(value)
+			}
+		}
+		if files.Release(); current {
+			return sh.note(err)
+		}
+	}
+}
+
+// pointerOf returns zero for a key of History that the base lacks.
+func (sh *Shard) pointerOf(key []byte) (at pointer, malformed error) {
+	err := sh.index().get(historyTier(sh.bank).key(key), func(stored []byte) { at, _, malformed = parsePointer(stored) })
+	return at, cmp.Or(err, malformed)
+}
+
+// An entry's key is the slot's, without the space.
+func appendEntryKey(buf []byte, slot topology.Slot, key []byte) []byte {
+	return appendKey(buf, slot, key)
+}
+
+func readValue(files *history.Set, key []byte, at pointer) ([]byte, error) {
+	f := files.Find(at.File())
+	if f == nil {
+		return nil, errBadPointer
+	}
+	there, value, err := f.Read(at)
+	if err == nil && (!bytes.HasPrefix(there, key[:slotKeyBytes]) || !bytes.Equal(there[slotKeyBytes:], key[slotKeyBytes+1:])) {
+		return nil, errBadPointer
+	}
+	return value, err
+}
+
+// fileOf returns the file that a pointer leads to, which the caller releases, or else nil.
+// It does no I/O.
+func (sh *Shard) fileOf(at pointer) *history.File {
+	files := sh.holdFiles()
+	defer files.Release()
+	return files.Borrow(at.File())
+}
+
+// readEntry returns the key, within its space, and the value that a pointer leads to.
+func (sh *Shard) readEntry(at pointer) (key, value []byte, err error) {
+	defer sh.store.noteGet(sh.store.now())
+	f := sh.fileOf(at)
+	if f == nil {
+		return nil, nil, errGone
+	}
+	defer f.Release()
+	return sh.entry(f.Read(at))
+}
+
+// entry is for what a file's Read or Decode returns.
+func (sh *Shard) entry(key, value []byte, err error) ([]byte, []byte, error) {
+	return key[min(len(key), slotKeyBytes):], value, sh.note(err)
+}
+
+// pointers visits the History keys that the base has in part of a slot.
+func (sh *Shard) pointers(slot topology.Slot, from, to []byte, visit func(key []byte, at pointer, head byte) bool) error {
+	return sh.walk(slot, History, from, to, func(key []byte, it *bankIterator) bool {
+		at, head, ok := it.pointer()
+		return ok && visit(key, at, head)
+	})
+}
+
+// A pinnedBank is what a bank had on disk at one moment.
+type pinnedBank struct {
+	shard *Shard
+	base  pinned
+	files *history.Set
+}
+
+func (sh *Shard) pin() (*pinnedBank, error) {
+	for !sh.forfeit.Load() {
+		files := sh.holdFiles()
+		base, err := sh.index().pin()
+		if err != nil {
+			files.Release()
+			return nil, sh.note(err)
+		}
+		p := &pinnedBank{sh, base, files}
+		if sh.files.Load() == files {
+			return p, nil
+		}
+		_ = p.close() // it has read nothing
+	}
+	return nil, errForfeit
+}
+
+func (p *pinnedBank) close() error {
+	p.files.Release()
+	return p.base.close()
+}
+
+// iterate covers the tier that the span starts in.
+func (p *pinnedBank) iterate(within span) (*bankIterator, error) {
+	return p.iterateTier(p.shard.tierOf(within.start), within)
+}
+
+func (p *pinnedBank) iterateTier(t tier, within span) (*bankIterator, error) {
+	it, err := p.base.iterate(t.span(within))
+	if err != nil {
+		return nil, p.shard.note(err)
+	}
+	return &bankIterator{iterator: it, bank: p}, nil
+}
+
+// firstOccupied returns the first of some slots that has data in a tier, or else their end.
+func (p *pinnedBank) firstOccupied(slots topology.SlotRange, tiers ...tier) (topology.Slot, error) {
+	for _, t := range tiers {
+		if slots.First == slots.End {
+			break
+		}
+		it, err := p.iterateTier(t, spanOf(slots))
+		if err != nil {
+			return slots.End, err
+		}
+		if it.First() {
+			slots.End = slotOfKey(it.Key())
+		}
+		if err := it.Close(); err != nil {
+			return slots.End, err
+		}
+	}
+	return slots.End, nil
+}
+
+// A bankIterator has a slot's keys. It reads a file only when it is asked for a value.
+type bankIterator struct {
+	iterator
+	bank *pinnedBank
+	err  error
+}
+
+func (it *bankIterator) Key() []byte { return it.iterator.Key()[1:] }
+
+func (it *bankIterator) ValueAndErr() (value []byte, err error) {
+	if !isHistory(it.Key()) {
+		return it.iterator.ValueAndErr()
+	}
+	if at, _, ok := it.pointer(); ok {
+		value, it.err = readValue(it.bank.files, it.Key(), at)
+	}
+	return value, it.err
+}
+
+// pointer is for a key of History. If it fails, Close says why.
+func (it *bankIterator) pointer() (at pointer, head byte, ok bool) {
+	stored, err := it.iterator.ValueAndErr()
+	if err == nil {
+		at, head, err = parsePointer(stored)
+	}
+	it.err = cmp.Or(it.err, err)
+	return at, head, it.err == nil
+}
+
+func (it *bankIterator) Close() error { return it.bank.shard.note(cmp.Or(it.iterator.Close(), it.err)) }

@@ -1,0 +1,248 @@
+package store
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"math"
+	"os"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/homestead-db/homestead/internal/base/topology"
+	"github.com/homestead-db/homestead/internal/base/wire"
+	"github.com/homestead-db/homestead/internal/storage/history"
+)
+
+// A volume is one shard's folder, with the base and the history files of both its banks.
+// Shards share nothing on disk, so damage stays in one, and each merges by its own needs.
+//
+// A commit appends to the files and syncs them, and then writes the base once: data, pointers,
+// and a stamp that says how far each file goes. Until that write the appended bytes count for
+// nothing, so a crash leaves both tiers as of one commit. A file is deleted only after the
+// commit that stops naming it.
+type volume struct {
+	store   *Store
+	bounds  topology.SlotRange
+	dir     string
+	history *history.Folder
+	banks   [2]*Shard
+	lost    bool
+
+	// onDisk is nil until there is a first commit. A node opens every shard, and holds few.
+	onDisk atomic.Pointer[base]
+
+	freezing atomic.Bool  // a checkpoint is outstanding
+	behind   atomic.Int32 // see pacing
+
+	writing sync.Mutex // held for a commit, and for what follows
+	saved   stamp
+	upkeep  upkeep
+}
+
+// A stamp is what every commit stores. It is never changed in place.
+type stamp struct {
+	end   topology.Slot // which catches a change of layout
+	count uint64        // of commits, this one included
+	live  int
+	banks [2]bankStamp
+	meta  []byte
+}
+
+type bankStamp struct {
+	files []history.Extent
+	tail  history.Number // the file that checkpoints append to, if any
+	// deletes counts those of History keys since the files' garbage was last looked for.
+	deletes int64
+	// forfeit: see Shard.Forfeit.
+	forfeit bool
+}
+
+func (s *stamp) Code(c *wire.Codec) {
+	c.Stamp()
+	wire.Int(c, &s.end)
+	wire.Int(c, &s.count)
+	wire.Int(c, &s.live)
+	c.Require(s.live == 0 || s.live == 1)
+	for i := range s.banks {
+		b := &s.banks[i]
+		wire.Slice(c, &b.files, math.MaxInt32, (*history.Extent).Code)
+		wire.Int(c, &b.tail)
+		wire.Int(c, &b.deletes)
+		c.Bool(&b.forfeit)
+	}
+	c.Bytes(&s.meta)
+}
+
+// record notes files that are new or have grown.
+func (b *bankStamp) record(files []*history.File) {
+	for _, f := range files {
+		b.forget(f.Number)
+		b.files = append(b.files, f.Extent)
+	}
+}
+
+// total returns the sum of the files' sizes.
+func (b *bankStamp) total() (sum history.Extent) {
+	for _, e := range b.files {
+		sum.Bytes, sum.Entries = sum.Bytes+e.Bytes, sum.Entries+e.Entries
+	}
+	return sum
+}
+
+func (b *bankStamp) forget(n history.Number) {
+	b.files = slices.DeleteFunc(slices.Clone(b.files), func(e history.Extent) bool { return e.Number == n })
+}
+
+func (s *Store) volumeDir(slots topology.SlotRange) string {
+	return s.fs.PathJoin(s.dir, fmt.Sprintf("%05d", slots.First))
+}
+
+// openVolume sets aside a folder whose last stamp cannot be read.
+func (s *Store) openVolume(slots topology.SlotRange) (*volume, error) {
+	v := &volume{store: s, bounds: slots, dir: s.volumeDir(slots), saved: stamp{end: slots.End}}
+	v.history = history.NewFolder(s.fs, v.dir)
+	for i := range v.banks {
+		v.banks[i] = &Shard{store: s, bounds: slots, slots: make([]atomic.Pointer[slot], slots.End-slots.First), volume: v, bank: i}
+		v.banks[i].files.Store(new(history.Set).With(nil))
+	}
+	v.banks[0].spare, v.banks[1].spare = v.banks[1], v.banks[0]
+
+	err := v.readStamp()
+	if errors.Is(err, ErrDamaged) {
+		err = v.setAside(err)
+	}
+	v.lost = v.saved.count == 0 && s.exists(v.dir+asideSuffix)
+	for _, sh := range v.banks {
+		err = cmp.Or(err, sh.resume(&v.saved.banks[sh.bank]))
+	}
+	if err == nil && v.onDisk.Load() != nil {
+		err = v.history.RemoveStrays()
+	}
+	if err != nil {
+		return nil, errors.Join(err, v.close())
+	}
+	return v, nil
+}
+
+func (s *Store) exists(path string) bool {
+	_, err := s.fs.Stat(path)
+	return !errors.Is(err, os.ErrNotExist)
+}
+
+// readStamp opens the base, if there is one.
+func (v *volume) readStamp() error {
+	s := v.store
+	if !s.exists(v.dir) {
+		return nil
+	} else if s.exists(s.fs.PathJoin(v.dir, unwritableFile)) {
+		return fmt.Errorf("%w: it kept a checkpoint from being written", ErrDamaged)
+	}
+	witnessed, err := v.witnessed()
+	if err != nil {
+		return err
+	}
+	b, err := s.engine.open(v.dir)
+	if err != nil {
+		return err
+	}
+	last := v.saved
+	var malformed error
+	err = b.get(stampKey, func(value []byte) { malformed = wire.Decode(bytes.Clone(value), &last) })
+	switch {
+	case err != nil:
+	case errors.As(malformed, new(*wire.VersionError)):
+		err = malformed
+	case malformed != nil || last.count < witnessed:
+		err = fmt.Errorf("%w: its last checkpoint is gone", ErrDamaged)
+	case last.end != v.bounds.End:
+		err = errors.New("it was written with another number of slots")
+	default:
+		v.saved = last
+		v.onDisk.Store(&b)
+		v.upkeep.noteCheckpoint(s.now())
+		return nil
+	}
+	return errors.Join(err, b.close())
+}
+
+// resume makes a new bank the one that a stamp describes.
+func (sh *Shard) resume(saved *bankStamp) error {
+	sh.blank, sh.beganEmpty = sh.saved.count == 0, sh.saved.count == 0
+	if saved.forfeit {
+		sh.Forfeit()
+	}
+	files, err := sh.history.Open(saved.files)
+	if files == nil {
+		return err
+	}
+	sh.files.Swap(files).Release()
+	_ = sh.note(err) // which is damage, if anything
+	return nil
+}
+
+// noBase is what a volume has before its first commit.
+var noBase base = newMemoryBase()
+
+func (v *volume) index() base {
+	if b := v.onDisk.Load(); b != nil {
+		return *b
+	}
+	return noBase
+}
+
+func (v *volume) create() error {
+	s := v.store
+	if err := errors.Join(s.fs.MkdirAll(v.dir, folderMode), history.SyncDir(s.fs, s.dir)); err != nil {
+		return err
+	}
+	b, err := s.engine.open(v.dir)
+	if err == nil {
+		v.onDisk.Store(&b)
+	}
+	return err
+}
+
+// commit writes what fill puts in the batch, and the stamp as fill leaves it. The caller holds
+// the lock, and after telling the slots, calls dropFiles.
+func (v *volume) commit(erase *span, fill func(b batch, next *stamp) error) error {
+	if v.onDisk.Load() == nil {
+		if err := v.create(); err != nil {
+			return err
+		}
+	}
+	next := v.saved
+	next.count++
+	err := v.index().write(erase, func(b batch) error {
+		if err := fill(b, &next); err != nil {
+			return err
+		}
+		return b.Set(stampKey, wire.Append(nil, &next))
+	})
+	if errors.Is(err, ErrDamaged) {
+		return errors.Join(err, v.markUnwritable())
+	} else if err != nil {
+		return err
+	}
+	v.saved = next
+	return errors.Join(v.witness(), v.dropAside())
+}
+
+// dropFiles deletes those that the last stamp does not name.
+func (v *volume) dropFiles() {
+	for _, sh := range v.banks {
+		if old, kept := sh.files.Load(), v.saved.banks[sh.bank].files; len(old.Files()) != len(kept) {
+			sh.files.Store(old.Only(kept))
+			old.Release()
+		}
+	}
+}
+
+func (v *volume) close() error {
+	for _, sh := range v.banks {
+		sh.files.Swap(new(history.Set).With(nil)).Release()
+	}
+	return v.index().close()
+}
