@@ -42,7 +42,7 @@ func TestTheOtherMembersShareALeadersCells(t *testing.T) {
 	var next []topology.NodeID
 	for _, shard := range []topology.Shard{0, 3} { // which one node leads, in a region of three
 		r.log.shard = shard
-		order := r.succession()
+		order := []topology.NodeID{r.successor(0), r.successor(1)}
 		if order[0] != founders.Voters[0] {
 			t.Fatalf("shard %d campaigns in the order %v", shard, order)
 		}

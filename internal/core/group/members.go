@@ -174,7 +174,8 @@ const changeLayout wire.Version = 1
 
 func (g *Group) proposeChange(c change) (proposed bool) {
 	context := append(changeLayout.Append(nil, &c.members), c.data...)
-	g.leader.changing = g.raft.ProposeConfChange(&raftpb.ConfChange{Context: context}) == nil
+	g.reportApplied()
+	g.leader.changing = g.touch().ProposeConfChange(&raftpb.ConfChange{Context: context}) == nil
 	return g.leader.changing
 }
 
@@ -261,7 +262,7 @@ func (g *Group) setMembers(next Members) {
 }
 
 func (g *Group) configure(kind raftpb.ConfChangeType, id topology.NodeID) {
-	g.raft.ApplyConfChange(&raftpb.ConfChange{Type: &kind, NodeId: new(uint64(id))})
+	g.touch().ApplyConfChange(&raftpb.ConfChange{Type: &kind, NodeId: new(uint64(id))})
 }
 
 // admit gives Raft a member, in the role that it has.

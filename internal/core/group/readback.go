@@ -50,24 +50,23 @@ func (l *Log) coldRun(first, last Index) iter.Seq[Index] {
 	}
 }
 
-// readyToReplay reports whether Raft can take the committed entry after index
-// without a read of the disk. If not, it has that read done in the background.
-func (g *Group) readyToReplay(index Index) bool {
-	next := index + 1
-	if next > g.log.last().Index || g.log.cached(next) || g.log.readAhead(next) != nil {
+// readyToReplay reports whether the next entry can be applied without a read of the
+// disk. If not, it has that read done in the background.
+func (g *Group) readyToReplay() bool {
+	next := g.applied.Index + 1
+	if g.log.cached(next) || g.log.readAhead(next) != nil {
 		return true
 	}
-	committed := Index(g.raft.BasicStatus().GetCommit())
-	if next <= committed && !g.replaying {
+	if !g.replaying {
 		node := g.raft
 		g.replaying = true
-		g.readBack(g.log.coldRun(next, committed), 4*g.batchBytes, func(entries []*raftpb.Entry) {
+		g.readBack(g.log.coldRun(next, g.committed), 4*g.batchBytes, func(entries []*raftpb.Entry) {
 			if g.replaying = false; g.raft == node {
 				g.log.ahead = entries
 			}
 		})
 	}
-	return next > committed
+	return false
 }
 
 // readAhead returns an entry that a replay has read in advance, or nil.
