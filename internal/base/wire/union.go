@@ -8,10 +8,14 @@ import (
 // A Union codes values of several types, each under a tag: its place in the
 // list that made the union. New types therefore go at the end of the list.
 type Union struct {
-	types []reflect.Type
-	since []Version // by tag
-	tags  map[reflect.Type]int
+	types  []reflect.Type
+	since  []Version // by tag
+	reused []Reused  // by tag; nil for most
+	tags   map[reflect.Type]int
 }
+
+// Reused is a type that has its own source of values to decode into.
+type Reused interface{ Fresh() Value }
 
 // NewUnion returns the union of the types that the given pointers have.
 func NewUnion(examples ...Value) *Union {
@@ -24,6 +28,8 @@ func (u *Union) Since(v Version, examples ...Value) *Union {
 	for _, example := range examples {
 		t := reflect.TypeOf(example)
 		u.tags[t] = len(u.types)
+		reused, _ := example.(Reused)
+		u.reused = append(u.reused, reused)
 		u.types, u.since = append(u.types, t.Elem()), append(u.since, v)
 	}
 	return u
@@ -40,16 +46,21 @@ func (u *Union) Types() []reflect.Type { return u.types }
 
 // Code codes a value of one of the union's types.
 func (u *Union) Code(c *Codec, p *Value) {
-	tag, known := u.tags[reflect.TypeOf(*p)]
-	if !c.decoding && (!known || !c.Since(u.since[tag])) {
-		panic(fmt.Sprintf("wire: %T is not in version %d of the union", *p, c.Version()))
+	var tag int
+	if !c.decoding {
+		var known bool
+		if tag, known = u.tags[reflect.TypeOf(*p)]; !known || !c.Since(u.since[tag]) {
+			panic(fmt.Sprintf("wire: %T is not in version %d of the union", *p, c.Version()))
+		}
 	}
 	Int(c, &tag)
 	c.Require(tag >= 0 && tag < len(u.types) && c.Since(u.since[tag]))
 	if c.failed {
 		return
 	}
-	if c.decoding {
+	if c.decoding && u.reused[tag] != nil {
+		*p = u.reused[tag].Fresh()
+	} else if c.decoding {
 		*p = reflect.New(u.types[tag]).Interface().(Value)
 	}
 	(*p).Code(c)

@@ -120,9 +120,20 @@ func (c *Codec) String(p *string) {
 // Slice codes a list of at most limit elements, each of which takes at least
 // one byte.
 func Slice[T any](c *Codec, p *[]T, limit int, code func(*T, *Codec)) {
-	n := c.length(len(*p), limit)
 	if c.decoding {
+		*p = nil
+	}
+	Refill(c, p, limit, code)
+}
+
+// Refill is Slice, but decodes into the list's own memory if that has room. Its elements
+// are then as they were left.
+func Refill[T any](c *Codec, p *[]T, limit int, code func(*T, *Codec)) {
+	n := c.length(len(*p), limit)
+	if c.decoding && (*p == nil || n > cap(*p)) {
 		*p = make([]T, n)
+	} else if c.decoding {
+		*p = (*p)[:n]
 	}
 	for i := range *p {
 		code(&(*p)[i], c)

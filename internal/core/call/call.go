@@ -124,7 +124,8 @@ type Handler interface {
 	// returns true. It keeps nothing of c, so the call may borrow its memory.
 	TryRead(c *Call) bool
 	// Submit takes over a call of any kind, and ends it within Timeout. It does not
-	// wait for the result. Once Done has been told, it keeps nothing of the call.
+	// wait for the result. It may append to an empty c.Reply, or replace that. Once Done has been
+	// told, it keeps nothing of the call, nor of the reply.
 	Submit(c *Call)
 }
 

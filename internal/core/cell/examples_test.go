@@ -140,7 +140,7 @@ func describe(v reflect.Value) string {
 		return describe(v.Elem())
 	case kind == reflect.Struct:
 		for i := range v.NumField() {
-			if field := v.Field(i); !field.IsZero() && (field.Kind() != reflect.Slice || field.Len() > 0) {
+			if field := v.Field(i); !field.IsZero() && field.Kind() != reflect.Func && (field.Kind() != reflect.Slice || field.Len() > 0) {
 				parts = append(parts, v.Type().Field(i).Name+":"+describe(field))
 			}
 		}

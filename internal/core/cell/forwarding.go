@@ -135,5 +135,6 @@ func (f forwarding) Send(home topology.Region, m *call.ForwardRequest) {
 }
 
 func (f forwarding) Run(m *call.ForwardRequest, hash uint64, now time.Duration) bool {
-	return f.sequencers[m.Lane].Run(m, hash, now)
+	s := f.sequencer(m.Lane)
+	return s != nil && s.Run(m, hash, now)
 }

@@ -58,7 +58,7 @@ func (f *Forwarder) advance(r *Request, now time.Duration) (held bool) {
 		}
 	}
 	switch {
-	case now >= r.Deadline || f.leader.Isolated():
+	case now >= r.Deadline || f.isolated && f.leader.Isolated():
 		f.fail(r, f.whyHeld(r, loading))
 		return false
 	case loading:
@@ -87,7 +87,7 @@ func (f *Forwarder) sendHome(r *Request, detour bool, now time.Duration) (held b
 	if !f.enrol(r, &f.watches[header.Lane].requests) {
 		return false
 	}
-	ch, state := f.channels[header.Lane], f.leader.Lane(header.Lane)
+	ch, state := f.channels[header.Lane], f.laneAt(header.Lane, now)
 	logged, local := r.Kind.Changes() || r.prev != nil && r.prev.logged(), state.Owner == f.region
 	switch patientUntil := min(r.Arrived, max(state.FreshUntil, f.servingFrom)) + readTimeout; {
 	case detour && now < patientUntil:

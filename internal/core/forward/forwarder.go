@@ -134,13 +134,16 @@ type watch struct {
 	wait.Event[*Request]
 	seen     Lane
 	requests int // that are known to be for it
+	// open is the lane as it was found open at openAt, which serves all that are submitted then.
+	open   Lane
+	openAt time.Duration
 }
 
 // New returns a forwarder for one of a region's replicas. Reset must come next.
 func New(region topology.Region, lanes int, env Env, logger *slog.Logger) *Forwarder {
 	return &Forwarder{
 		region: region, env: env, logger: logger,
-		streams: make(streams), channels: make([]*channel, lanes), watches: make([]watch, lanes),
+		channels: make([]*channel, lanes), watches: make([]watch, lanes),
 	}
 }
 
@@ -157,6 +160,7 @@ func (f *Forwarder) Serve(leader Leader) {
 		f.servingFrom = f.env.Now()
 	}
 	f.leader, f.term = leader, f.term+1
+	f.forgetLanes()
 	for _, ch := range f.channels {
 		f.recallIf(ch, func(r *Request) bool { return !r.logged() })
 	}
@@ -195,7 +199,7 @@ func (f *Forwarder) enrol(r *Request, tally *int) (ok bool) {
 // Advance moves the requests on whose waits have ended, and reports whether it left some
 // for another call. It is due whenever a Lane may have changed.
 func (f *Forwarder) Advance() (more bool) {
-	if f.count == 0 {
+	if f.forgetLanes(); f.count == 0 {
 		return false
 	}
 	for id := range f.watches {
@@ -218,6 +222,7 @@ func (f *Forwarder) Advance() (more bool) {
 
 // Tick acts on the passing of time. Lag is how far other regions are behind.
 func (f *Forwarder) Tick(now, lag time.Duration) {
+	f.forgetLanes()
 	for _, ch := range f.channels {
 		f.tickChannel(ch, now, lag)
 	}
@@ -231,6 +236,24 @@ func (f *Forwarder) Tick(now, lag time.Duration) {
 
 // Measured says that more is known about the speed of some link.
 func (f *Forwarder) Measured() { f.waiting.Wake(&f.measured) }
+
+// laneAt is Leader.Lane for a request that is dealt with now.
+func (f *Forwarder) laneAt(id lane.ID, now time.Duration) Lane {
+	w := &f.watches[id]
+	if w.openAt != now {
+		if w.open, w.openAt = f.leader.Lane(id), now; !w.open.Open || w.open.Owner == f.region && !w.open.Leased {
+			w.openAt = 0 // the request is going to wait for a change from this
+		}
+	}
+	return w.open
+}
+
+// forgetLanes is due when lanes may have changed, even though no time has passed.
+func (f *Forwarder) forgetLanes() {
+	for id := range f.watches {
+		f.watches[id].openAt = 0
+	}
+}
 
 // look wakes those that wait for a lane, if it has changed.
 func (f *Forwarder) look(id lane.ID) {

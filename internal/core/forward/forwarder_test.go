@@ -72,6 +72,7 @@ func TestOnlyAWriteThatWasSentEndsAsUnknown(t *testing.T) {
 	r := newRig(t, there)
 	r.submit(call.Write, 1, "sent")
 	r.lanes[there].Open = false
+	r.Advance()
 	r.submit(call.Write, 1, "held")
 	r.pass(call.Timeout - testTick)
 	r.expectEnded()

@@ -79,6 +79,8 @@ type progress struct {
 	// prev and next are its neighbours in its stream: one connection's requests for one
 	// partition. Those that are sent come before those that are held.
 	prev, next *Request
+	streamHash uint64
+	chain      *Request // in the table of streams
 	// waiter is listed if it is the first of its stream to be held.
 	waiter wait.Waiter[*Request]
 	load   *load
@@ -117,33 +119,3 @@ func (r *Request) logged() bool { return r.sequence != 0 }
 
 // inTurn reports whether no earlier request of its stream is held.
 func (r *Request) inTurn() bool { return r.prev == nil || r.prev.sent() }
-
-// streams finds the last request of each stream.
-type streams map[streamKey]*Request
-
-type streamKey struct {
-	stream call.Stream
-	hash   uint64
-}
-
-func (s streams) push(r *Request) {
-	key := streamKey{r.Stream, r.Hash}
-	if r.prev = s[key]; r.prev != nil {
-		r.prev.next = r
-	}
-	s[key] = r
-}
-
-func (s streams) remove(r *Request) {
-	if r.prev != nil {
-		r.prev.next = r.next
-	}
-	switch key := (streamKey{r.Stream, r.Hash}); {
-	case r.next != nil:
-		r.next.prev = r.prev
-	case r.prev != nil:
-		s[key] = r.prev
-	default:
-		delete(s, key)
-	}
-}

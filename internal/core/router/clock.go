@@ -22,7 +22,25 @@ func (r reading) translate(t time.Duration) time.Duration { return r.shown + tim
 
 // note takes what the leader's clock showed as it sent a message that is here now.
 func (r *reading) note(shown, now time.Duration) {
-	if shown != 0 && (shown >= r.translate(now) || now-r.at > readingLife) {
+	if shown >= r.translate(now) || now-r.at > readingLife {
 		*r = reading{shown, now}
 	}
+}
+
+// callsPerReading of the clock are dealt with as of one time, within one turn of the host.
+const callsPerReading = 16
+
+// A turnClock spares most calls a reading. To go by an earlier one is no different from
+// pausing after having read the clock, which any process may.
+type turnClock struct {
+	now, turnEnd time.Duration
+	usesLeft     int
+}
+
+func (s *Shard) recently() time.Duration {
+	c := &s.clock
+	if c.usesLeft--; c.usesLeft < 0 || c.turnEnd != s.env.TurnEnd() {
+		*c = turnClock{s.env.Now(), s.env.TurnEnd(), callsPerReading}
+	}
+	return c.now
 }

@@ -1,6 +1,7 @@
 package router
 
 import (
+	"sync"
 	"time"
 
 	"github.com/homestead-db/homestead/internal/base/wire"
@@ -33,8 +34,34 @@ type Dispatch struct {
 	Deadline   time.Duration
 	Incidental bool
 	Call       call.Call
+}
 
-	arrived time.Duration // at the receiver
+// Dispatches and outcomes are decoded into memory that is reused, as each call through
+// another process makes one of each.
+var (
+	dispatches sync.Pool
+	outcomes   = sync.Pool{New: func() any { return new(Outcome) }}
+)
+
+// Fresh implements wire.Reused. The call's Done releases the message.
+func (*Dispatch) Fresh() wire.Value {
+	m, ok := dispatches.Get().(*Dispatch)
+	if !ok {
+		m = new(Dispatch)
+		m.Call.Done = func(*call.Call) { m.release() }
+	}
+	return m
+}
+
+func (m *Dispatch) release() {
+	const keptBytes = 4 << 10
+	c := &m.Call
+	if c.Done == nil || c.Program.Size()+cap(c.Reply) > keptBytes {
+		return
+	}
+	c.Program.Empty()
+	*c = call.Call{Request: call.Request{Program: c.Program}, Result: call.Result{Reply: c.Reply[:0]}, Done: c.Done}
+	dispatches.Put(m)
 }
 
 // Code implements wire.Value.
@@ -67,6 +94,14 @@ func (m *Outcome) Code(c *wire.Codec) {
 	m.Result.Code(c)
 	wire.Int(c, &m.Rest)
 	c.Require(m.Rest >= 0 && m.Rest <= 2*command.MaxReplyBytes)
+}
+
+// Fresh implements wire.Reused.
+func (*Outcome) Fresh() wire.Value { return outcomes.Get().(*Outcome) }
+
+func (m *Outcome) release() {
+	*m = Outcome{}
+	outcomes.Put(m)
 }
 
 // Pull asks for the next Piece of a large reply, or with no Bytes gives the rest up.

@@ -79,8 +79,8 @@ type download struct {
 }
 
 // startDownload takes an outcome that has only the first piece of its reply.
-func (rt *route) startDownload(s *slot, m *Outcome) {
-	d := &download{result: m.Result, bytes: len(m.Result.Reply) + m.Rest}
+func (rt *route) startDownload(s *slot, number uint64, first call.Result, rest int) {
+	d := &download{result: first, bytes: len(first.Reply) + rest}
 	if s.download = d; s.request.Kind.Changes() {
 		d.account.Settle(rt.budget, d.bytes)
 	} else if !d.account.Grow(rt.budget, d.bytes) {
@@ -88,11 +88,11 @@ func (rt *route) startDownload(s *slot, m *Outcome) {
 		return
 	}
 	var room []byte
-	allocate := func() { room = append(make([]byte, 0, d.bytes), m.Result.Reply...) }
+	allocate := func() { room = append(make([]byte, 0, d.bytes), first.Reply...) }
 	begin := func() {
-		if s := rt.sent.At(m.Number); s != nil && s.download == d {
+		if s := rt.sent.At(number); s != nil && s.download == d {
 			d.result.Reply = room
-			rt.pull(m.Number, d)
+			rt.pull(number, d)
 		}
 	}
 	if d.bytes > 4*pieceBytes { // clearing it takes long

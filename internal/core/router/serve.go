@@ -7,25 +7,27 @@ import (
 	"github.com/homestead-db/homestead/internal/core/forward"
 )
 
-// clockEvery is how many of the reads that are intercepted share the cost of telling
-// their router the time.
+// clockEvery is how many outcomes share the cost of telling their router the time.
 const clockEvery = 16
 
 // Intercept is the first step with another router's Dispatch, and is called in
 // the order of their arrival, from any goroutine. If it is a read that needs no
 // waiting, not even for the disk, Intercept puts the outcome in memory that it
-// reuses. Otherwise the message must go on to Receive.
+// reuses. The message's is then reused too. Otherwise it must go on to Receive.
 func (r *Router) Intercept(shard topology.Shard, m *Dispatch, outcome *Outcome) (answered bool) {
 	s, c := r.shards[shard], &m.Call
+	own := c.Reply[:0]
 	c.Brief = true
 	if c.Reply = outcome.Result.Reply[:0]; !m.Incidental && r.shardOf(c) == s && s.tryRead(c, &m.ServingTerm) {
 		*outcome = Outcome{Number: m.Number, Result: c.Result}
 		if m.Number%clockEvery == 0 {
 			outcome.Clock = s.env.Now()
 		}
+		c.Reply = own
+		m.release()
 		return true
 	}
-	c.Reply, m.arrived = nil, s.env.Now()
+	c.Reply = own
 	r.busy.add(c.Stream, partition.Hash(c.Partition), 1)
 	return false
 }
@@ -33,8 +35,9 @@ func (r *Router) Intercept(shard topology.Shard, m *Dispatch, outcome *Outcome) 
 func (s *Shard) onDispatch(from topology.NodeID, m *Dispatch) {
 	r := newRequest(&m.Call)
 	r.Owner, r.From, r.Number = (*visitors)(s), from, m.Number
-	r.Deadline, r.Incidental = min(m.Deadline, m.arrived+call.Timeout), m.Incidental
-	switch replica, now := s.env.Replica(), s.env.Now(); {
+	replica, now := s.env.Replica(), s.recently()
+	r.Deadline, r.Incidental = min(m.Deadline, now+call.Timeout), m.Incidental
+	switch {
 	case replica == nil || s.shardOf(r.Call) != s || !replica.Holds(m.ServingTerm):
 		r.Owner.Returned(r)
 	case now >= m.Deadline:
@@ -51,14 +54,18 @@ func (v *visitors) Finished(r *forward.Request) { v.reply(r, Outcome{Result: r.R
 func (v *visitors) Returned(r *forward.Request) { v.reply(r, Outcome{Returned: true}) }
 
 func (v *visitors) reply(r *forward.Request, m Outcome) {
-	m.Number, m.ForCell, m.Clock = r.Number, r.Kind.ForCell(), v.env.Now()
+	if m.Number, m.ForCell = r.Number, r.Kind.ForCell(); m.Number%clockEvery == 0 {
+		m.Clock = v.env.Now()
+	}
 	if v.outcome = m; len(m.Result.Reply) > firstPieceBytes {
 		(*Shard)(v).keepRest(r, &v.outcome)
 	}
 	to := r.From
-	v.forget(r)
+	c := v.forget(r)
 	v.env.Send(to, &v.outcome)
-	v.outcome.Result.Reply = nil
+	if v.outcome.Result.Reply = nil; c.Done != nil {
+		c.Done(c)
+	}
 }
 
 func (s *Shard) onLocate(from topology.NodeID) {

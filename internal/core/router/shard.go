@@ -25,6 +25,7 @@ type Shard struct {
 	// must not answer them from less.
 	floor atomic.Pointer[lane.Vector]
 
+	clock   turnClock
 	uploads map[uploadKey]*upload
 
 	// These are on their way to Send.
@@ -68,7 +69,8 @@ func (s *Shard) Submit(r *forward.Request) {
 	rt.waiting.Push(r)
 }
 
-// Receive handles one of this package's messages, or a cell's announcement.
+// Receive handles one of this package's messages, or a cell's announcement. It may reuse
+// the message's memory.
 func (s *Shard) Receive(from topology.NodeID, message wire.Value) {
 	switch m := message.(type) {
 	case *Dispatch:
@@ -79,6 +81,7 @@ func (s *Shard) Receive(from topology.NodeID, message wire.Value) {
 		s.onInquiry(from, m)
 	case *Outcome:
 		s.route(m.ForCell).onOutcome(from, m)
+		m.release()
 	case *Pull:
 		s.onPull(from, m)
 	case *Piece:
@@ -94,6 +97,7 @@ func (s *Shard) Receive(from topology.NodeID, message wire.Value) {
 // Advance sends the calls that can go, and acts on the passing of time. It reports whether
 // it left some for another call. Unless the shard is Idle, it wants one every 10 ms or so.
 func (s *Shard) Advance() (more bool) {
+	s.clock.usesLeft = 0
 	if len(s.uploads) > 0 {
 		s.expireUploads(s.env.Now())
 	}

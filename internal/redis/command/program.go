@@ -62,9 +62,17 @@ func (p *Program) Code(c *wire.Codec) {
 		c.Bytes(&w.Key)
 		wire.Int(c, &w.Version)
 	})
-	wire.Slice(c, &p.Commands, math.MaxInt, func(args *[][]byte, c *wire.Codec) {
-		wire.Slice(c, args, math.MaxInt, func(arg *[]byte, c *wire.Codec) { c.Bytes(arg) })
+	wire.Refill(c, &p.Commands, math.MaxInt, func(args *[][]byte, c *wire.Codec) {
+		wire.Refill(c, args, math.MaxInt, func(arg *[]byte, c *wire.Codec) { c.Bytes(arg) })
 	})
+}
+
+// Empty lets go of a decoded program's words, and keeps its lists for the next decoding.
+func (p *Program) Empty() {
+	for _, args := range p.Commands {
+		clear(args)
+	}
+	*p = Program{Commands: p.Commands[:0]}
 }
 
 // Clone returns a copy that shares no memory with p.
