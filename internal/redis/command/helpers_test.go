@@ -112,7 +112,7 @@ func (h *home) stored(space store.Space) (n int) {
 		h.Fatal(err, next)
 	}
 	clone.shard.Begin(&h.tx, h.slot)
-	h.tx.Scan(space, nil, nil, false, func(_, _ []byte) bool { n++; return true })
+	h.tx.Scan(space, nil, nil, func(_, _ []byte) bool { n++; return true })
 	if err := h.tx.End(); err != nil {
 		h.Fatal(err)
 	}

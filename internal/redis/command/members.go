@@ -202,7 +202,7 @@ func (o *object) buckets(from uint32, visit func(hash uint32, bucket page) bool)
 	}
 	var bounds [2][idBytes + 1 + hashBytes]byte
 	if !r.tx.InMemory() {
-		r.tx.Scan(store.Members, o.bucketKey(from), o.appendBound(bounds[0][:0], hashesEnd), false, each)
+		r.tx.Scan(store.Members, o.bucketKey(from), o.appendBound(bounds[0][:0], hashesEnd), each)
 		return
 	}
 	// Hashes are even, so equal ranges of them make segments of equal size. A small collection

@@ -268,7 +268,7 @@ func FuzzCommands(f *testing.F) {
 func FuzzRecord(f *testing.F) {
 	h := seedHome(f)
 	h.shard.Begin(&h.tx, h.slot)
-	h.tx.Scan(store.Records, nil, nil, false, func(_, stored []byte) bool {
+	h.tx.Scan(store.Records, nil, nil, func(_, stored []byte) bool {
 		f.Add(bytes.Clone(stored))
 		return true
 	})

@@ -128,7 +128,7 @@ func (r *Runner) Survey(p *Program, sh *store.Shard, slots topology.SlotRange, n
 func (s *survey) scanSlot(r *Runner, tx *store.Tx) {
 	end := cmp.Or(s.tagEnd, hashesEnd)
 	if s.visits = s.visits[:0]; s.hash < end {
-		tx.Scan(store.Records, hashBound(s.hash), hashBound(end), false, s.visitor(r, &end, (*record).parse))
+		tx.Scan(store.Records, hashBound(s.hash), hashBound(end), s.visitor(r, &end, (*record).parse))
 		tx.ScanHistory(hashBound(s.hash), hashBound(end), s.visitor(r, &end, (*record).parseHead))
 	}
 	for i := range s.visits {

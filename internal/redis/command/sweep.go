@@ -81,7 +81,7 @@ func (w sweepWalk) advance(at *sweepPosition, space store.Space, first, end []by
 		}
 		w.shard.Begin(&tx, at.slot)
 		if end == nil || bytes.Compare(from, end) < 0 {
-			tx.Scan(space, from, end, false, func(key, value []byte) bool {
+			tx.Scan(space, from, end, func(key, value []byte) bool {
 				if w.limit == 0 {
 					at.key = bytes.Clone(key)
 					return false

@@ -77,11 +77,11 @@ type pinned interface {
 // error that it met.
 type iterator interface {
 	First() bool
-	Last() bool
 	Next() bool
-	Prev() bool
 	Key() []byte
 	ValueAndErr() ([]byte, error)
+	// hidden returns about how many deleted or replaced values it has passed over.
+	hidden() int
 	Close() error
 }
 

@@ -41,7 +41,7 @@ func dump(sh *Shard) (content, error) {
 	for slot := sh.bounds.First; slot < sh.bounds.End; slot++ {
 		sh.Begin(&tx, slot)
 		for space := Headers; space <= lastSpace; space++ {
-			tx.Scan(space, nil, nil, false, func(key, value []byte) bool {
+			tx.Scan(space, nil, nil, func(key, value []byte) bool {
 				all[contentKey(slot, space, key)] = string(value)
 				return true
 			})

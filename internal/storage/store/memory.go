@@ -198,12 +198,9 @@ type memoryIterator struct {
 	err    error
 }
 
-func (it *memoryIterator) First() bool { return it.iter.Seek(pair{key: it.within.start}) && it.valid() }
-func (it *memoryIterator) Last() bool {
-	return seekBefore(&it.iter, pair{key: it.within.end}) && it.valid()
-}
+func (it *memoryIterator) First() bool  { return it.iter.Seek(pair{key: it.within.start}) && it.valid() }
 func (it *memoryIterator) Next() bool   { return it.iter.Next() && it.valid() }
-func (it *memoryIterator) Prev() bool   { return it.iter.Prev() && it.valid() }
+func (it *memoryIterator) hidden() int  { return 0 }
 func (it *memoryIterator) Key() []byte  { return it.iter.Item().key }
 func (it *memoryIterator) Close() error { return it.err }
 

@@ -265,7 +265,7 @@ func (m *model) checkDependency(slot topology.Slot, state content) {
 	if m.random.IntN(2) == 0 {
 		m.checkGet(slot, state, space, key)
 	} else {
-		m.tx.Scan(space, key, append(slices.Clip(key), 0), m.random.IntN(2) == 0, func(_, _ []byte) bool { return true })
+		m.tx.Scan(space, key, append(slices.Clip(key), 0), func(_, _ []byte) bool { return true })
 	}
 	if got := m.tx.DependsOn(); got != want {
 		m.t.Fatalf("reading %q depends on %d, want %d", key, got, want)
@@ -401,7 +401,7 @@ func (m *model) checkGet(slot topology.Slot, state content, space Space, key []b
 }
 
 func (m *model) checkScan(slot topology.Slot, state content) {
-	space, reverse, limit := m.space(), m.random.IntN(2) == 0, 1+m.random.IntN(100)
+	space, limit := m.space(), 1+m.random.IntN(100)
 	from, to := m.key(space), m.key(space)
 	if m.random.IntN(2) == 0 {
 		from, to = m.prefix(space), nil
@@ -419,10 +419,8 @@ func (m *model) checkScan(slot topology.Slot, state content) {
 			want = append(want, key)
 		}
 	}
-	if slices.Sort(want); reverse {
-		slices.Reverse(want)
-	}
-	m.tx.Scan(space, from, to, reverse, func(key, value []byte) bool {
+	slices.Sort(want)
+	m.tx.Scan(space, from, to, func(key, value []byte) bool {
 		if string(value) != state[contentKey(slot, space, key)] {
 			m.t.Fatalf("Scan gave %q the value %.20q", key, value)
 		}
@@ -431,7 +429,7 @@ func (m *model) checkScan(slot topology.Slot, state content) {
 		return len(got) < limit
 	})
 	if want = want[:min(limit, len(want))]; !slices.Equal(got, want) {
-		m.t.Fatalf("Scan(%d, %q, %q, %v) = %q, want %q", space, from, to, reverse, got, want)
+		m.t.Fatalf("Scan(%d, %q, %q) = %q, want %q", space, from, to, got, want)
 	}
 }
 

@@ -55,7 +55,7 @@ func (tx *Tx) ScanSegment(g Segment, from []byte, visit func(key, value []byte) 
 			layers = append(layers, treeCursor(tree, b))
 		}
 	}
-	merge(append(layers, segmentCursor(stored, from)), false, func(r record) bool {
+	merge(append(layers, segmentCursor(stored, from)), func(r record) bool {
 		if tx.scanned++; tx.scanned > maxScannedInMemory {
 			tx.Stall()
 			return false

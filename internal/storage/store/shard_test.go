@@ -38,7 +38,7 @@ func TestReadersSeeWholeTransactions(t *testing.T) {
 				check(sh.Read(&tx, testSlots.First+topology.Slot(reader%2), func() {
 					first, _ = tx.Get(Members, keyA)
 					if scans {
-						tx.Scan(Members, nil, nil, reader > 1, func(_, value []byte) bool {
+						tx.Scan(Members, nil, nil, func(_, value []byte) bool {
 							same = bytes.Equal(value, first)
 							return same
 						})
@@ -86,7 +86,7 @@ func TestLongScanDoesNotHoldUpApply(t *testing.T) {
 	var tx Tx
 	seen := 0
 	sh.Begin(&tx, testSlots.First)
-	tx.Scan(Members, nil, nil, false, func(_, _ []byte) bool {
+	tx.Scan(Members, nil, nil, func(_, _ []byte) bool {
 		if seen++; seen == 1 {
 			// This would deadlock if the scan still held the slot.
 			check(sh.Apply(appendPut(nil, testSlots.First, Members, numberKey(members), nil)))
@@ -200,7 +200,7 @@ func TestScanningAVacantSlotReadsNothing(t *testing.T) {
 	var tx Tx
 	for slot := testSlots.First; slot < testSlots.End; slot++ {
 		sh.Begin(&tx, slot)
-		tx.Scan(Records, nil, nil, false, func(_, _ []byte) bool { return true })
+		tx.Scan(Records, nil, nil, func(_, _ []byte) bool { return true })
 		if err := tx.End(); (err != nil) != (slot == testSlots.First) {
 			t.Errorf("slot %d: %v", slot, err)
 		}
@@ -295,7 +295,7 @@ func BenchmarkOneSlot(b *testing.B) {
 		run("scan10", func(key []byte) {
 			left := 10
 			sh.Begin(&tx, testSlots.First)
-			tx.Scan(Members, key, nil, false, func(_, _ []byte) bool { left--; return left > 0 })
+			tx.Scan(Members, key, nil, func(_, _ []byte) bool { left--; return left > 0 })
 			check(tx.End())
 		})
 		check(s.Close())

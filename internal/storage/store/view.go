@@ -17,6 +17,7 @@ type view struct {
 	slot           topology.Slot
 	active, frozen memtable
 	base           *pinnedBank // nil if the slot is vacant
+	dead           int         // deleted keys that scans have passed over
 }
 
 // capture starts a view of the slot, whose lock the caller holds.
@@ -28,7 +29,6 @@ func (s *slot) capture() view {
 // upper.
 type bounds struct {
 	lower, upper record
-	reverse      bool
 	// heads will do for the values of History, which spares reading them.
 	heads bool
 }
@@ -64,19 +64,20 @@ func (v *view) scan(b bounds, top cursor, memory *slab, visit func(record) bool)
 		}
 	}
 	if v.base == nil {
-		merge(layers, b.reverse, visit)
+		merge(layers, visit)
 		return nil
 	}
 	it, err := v.base.iterate(span{appendKey(nil, v.slot, b.lower.name()), appendKey(nil, v.slot, b.upper.name())})
 	if err != nil {
 		return err
 	}
-	merge(append(layers, baseCursor(it, b, memory)), b.reverse, visit)
+	merge(append(layers, baseCursor(it, b, memory)), visit)
+	v.dead += it.hidden()
 	return it.Close()
 }
 
 // merge visits the layers' names in order. The first layer to have one wins.
-func merge(layers []cursor, reverse bool, visit func(record) bool) {
+func merge(layers []cursor, visit func(record) bool) {
 	heads := make([]record, len(layers), 4)
 	for i, next := range layers {
 		heads[i] = next()
@@ -84,7 +85,7 @@ func merge(layers []cursor, reverse bool, visit func(record) bool) {
 	for {
 		var first record
 		for _, head := range heads {
-			if head != nil && (first == nil || precedes(head, first, reverse)) {
+			if head != nil && (first == nil || compareRecords(head, first) < 0) {
 				first = head
 			}
 		}
@@ -99,15 +100,8 @@ func merge(layers []cursor, reverse bool, visit func(record) bool) {
 	}
 }
 
-func precedes(a, b record, reverse bool) bool {
-	if reverse {
-		a, b = b, a
-	}
-	return compareRecords(a, b) < 0
-}
-
 func treeCursor(tree *btree.BTreeG[record], b bounds) cursor {
-	next := walk(tree, b.lower, b.upper, b.reverse)
+	next := walk(tree, b.lower)
 	return func() record {
 		if r, ok := next(); ok && b.contains(r) {
 			return r
@@ -116,41 +110,23 @@ func treeCursor(tree *btree.BTreeG[record], b bounds) cursor {
 	}
 }
 
-// walk returns a function that yields a tree's items upwards from lower, or in
-// reverse downwards from just below upper. The caller stops at the other bound.
-func walk[T any](tree *btree.BTreeG[T], lower, upper T, reverse bool) func() (T, bool) {
+// walk returns a function that yields a tree's items from lower on.
+func walk[T any](tree *btree.BTreeG[T], lower T) func() (T, bool) {
 	it, started := tree.Iter(), false
 	return func() (item T, ok bool) {
-		switch {
-		case started && reverse:
-			ok = it.Prev()
-		case started:
+		if started {
 			ok = it.Next()
-		case reverse:
-			ok = seekBefore(&it, upper)
-		default:
-			ok = it.Seek(lower)
+		} else {
+			ok, started = it.Seek(lower), true
 		}
-		started = true
 		return it.Item(), ok
 	}
-}
-
-// seekBefore moves to the last item below limit.
-func seekBefore[T any](it *btree.IterG[T], limit T) bool {
-	if it.Seek(limit) {
-		return it.Prev()
-	}
-	return it.Last()
 }
 
 // baseCursor copies what it returns, since the iterator reuses its memory. An
 // error ends it early, and the iterator's Close reports it.
 func baseCursor(it *bankIterator, b bounds, memory *slab) cursor {
 	move, then := it.First, it.Next
-	if b.reverse {
-		move, then = it.Last, it.Prev
-	}
 	return func() record {
 		if !move() {
 			return nil
