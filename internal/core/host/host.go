@@ -43,6 +43,8 @@ type Env interface {
 	// Background runs work on another goroutine, and then hands done to the host
 	// as an Event.
 	Background(work, done func())
+	// LoadFromDevice is store.Device.Start, with done handed over as for Background.
+	LoadFromDevice(reads *store.ReadSet, done func()) (started bool)
 	// Parallel calls f with each number below n, in any order and on any goroutines, and
 	// returns once they all have.
 	Parallel(n int, f func(i int))

@@ -10,6 +10,7 @@ import (
 	"github.com/homestead-db/homestead/internal/core/flow"
 	"github.com/homestead-db/homestead/internal/core/group"
 	"github.com/homestead-db/homestead/internal/core/router"
+	"github.com/homestead-db/homestead/internal/storage/store"
 	"github.com/homestead-db/homestead/internal/transport"
 )
 
@@ -42,6 +43,10 @@ func (e cellEnv) SendBulk(to topology.NodeID, message wire.Value) {
 
 func (e cellEnv) Background(work, done func()) {
 	e.Env.Background(work, func() { e.post(Task(done)) })
+}
+
+func (e cellEnv) LoadFromDevice(reads *store.ReadSet, done func()) bool {
+	return e.Env.LoadFromDevice(reads, func() { e.post(Task(done)) })
 }
 
 func (e cellEnv) Post(f func()) { e.Env.Post(func() { e.post(Task(f)) }) }

@@ -33,8 +33,8 @@ type request struct {
 	// ballast has a write store so many bytes more, and a read fetch what was so stored.
 	ballast int
 	// dear has it take more steps than a brief run may.
-	dear bool
-	stream  call.Stream // zero for a connection of its own
+	dear   bool
+	stream call.Stream // zero for a connection of its own
 	// token is what the request's session has seen, by shard, if it has a token.
 	token []lane.Vector
 	then  func(*request)

@@ -10,6 +10,8 @@ import (
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/homestead-db/homestead/internal/sys/aio"
 )
 
 const suffix = ".history"
@@ -53,7 +55,9 @@ func (d *Folder) claim(n Number) *handle {
 func (h *handle) openReader() (err error) {
 	reader, err := h.folder.fs.Open(h.Path(), vfs.RandomReadsOption)
 	if err == nil {
-		h.reader = reader
+		if h.reader = reader; reader.Fd() != vfs.InvalidFd {
+			h.direct, _ = aio.Open(h.Path()) // or else all reads go through the first
+		}
 	}
 	return err
 }
