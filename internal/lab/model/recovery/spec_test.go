@@ -74,21 +74,19 @@ func TestAForgottenEpochCannotReturn(t *testing.T) {
 // Y seals a leap that X never hears of. On an operator's word, a takeover builds on it. Its two
 // regions forget that, X's recovery from them only draws level, and an old disk brings it back.
 func TestAVouchAfterALeapLosesWrites(t *testing.T) {
-	leap := []string{
-		"Y forms again, complete, and its founders' disks are intact", "Z forms again, complete, and its founders' disks are intact",
-		"Y hears from XZ in round 1",
+	after := func(rules Rules, b Budget, takeover ...string) model.Spec[state] {
+		return Spec(rules, b).After(
+			"Y forms again, complete, and its founders' disks are intact", "Z forms again, complete, and its founders' disks are intact",
+			"Y hears from XZ in round 1", "an operator vouches for Z, and Y records that",
+		).After(takeover...).After(
+			"Y forms again, complete, and its founders' disks are empty", "Z forms again, complete, and its founders' disks are empty",
+		)
 	}
 	former, b := Current, Budget{Regions: 3, Doubts: 5, Losses: 3, OldDisks: 1, Vouches: 2, Takeovers: 2, Whole: true}
 	former.LeapBarsVouch = false
-	modeltest.Refute(t, Spec(former, b).After(leap...).After(
-		"an operator vouches for Y, and Z records that", "an operator vouches for Z, and Y records that",
-		"Z has the lane sealed by Y, to take it over",
-		"Y forms again, complete, and its founders' disks are empty", "Z forms again, complete, and its founders' disks are empty",
-	), NothingOutranked)
-	modeltest.SkipUnlessLarge(t)
-	modeltest.Prove(t, func(b Budget) model.Spec[state] {
-		return current(b).After(leap...).After("an operator vouches for Z, and Y records that")
-	}, b)
+	modeltest.Refute(t, after(former, b, "an operator vouches for Y, and Z records that", "Z has the lane sealed by Y, to take it over"), NothingOutranked)
+	// While Y stays in doubt, the takeover has to tell X.
+	modeltest.Prove(t, func(b Budget) model.Spec[state] { return after(Current, b, "Z has the lane sealed by X, to take it over") }, b)
 }
 
 func TestAStoredDeclarationLosesWritesAndStalls(t *testing.T) {
