@@ -45,31 +45,46 @@ func (w *world) bearable(nodes ...*process) bool {
 	return w.expendable(nodes...)
 }
 
+// founded reports whether every cell has had an entry. One that has not looks as if it had been emptied.
+func (w *world) founded() bool {
+	for _, l := range w.custody.cells {
+		if l.reached == (laneEnds{}) {
+			return false
+		}
+	}
+	return len(w.custody.cells) == w.regions*w.shards
+}
+
 // wounded reports whether a fault has taken data from a node, and that is yet to be made good.
 func (w *world) wounded(p *process) bool { return w.custody.wounds[p] != nil }
 
-// healWounds forgets the losses that have been made good: the node again holds all that its
-// cells had, or else the members that took its place do. A node that has noticed damage cannot
-// know that until it is back in a cell that is not in doubt.
+// healWounds forgets the losses that have been made good.
 func (w *world) healWounds() {
-	k := w.custody
-	maps.DeleteFunc(k.wounds, func(p *process, had []laneEnds) bool {
-		unsure := func(c *cell.Cell) bool { return !c.Group().Retired() && (inDoubt(c) || c.Group().Leader() == 0) }
-		if k.damage && (p.life == nil || slices.ContainsFunc(p.cells(), unsure)) {
+	maps.DeleteFunc(w.custody.wounds, func(p *process, had []laneEnds) bool {
+		healed := true
+		for shard := range had {
+			healed = p.regained(topology.Shard(shard), &had[shard]) && healed
+		}
+		return healed
+	})
+}
+
+// regained reports whether a node again holds what its cell had, or else the members that took
+// its place do. That includes all that the cell commits until the node is back and out of doubt,
+// as some of it may rest on an acknowledgement that was on its way.
+func (p *process) regained(shard topology.Shard, had *laneEnds) bool {
+	l := p.custody.ledger(cellName{p.node.Region, shard})
+	heirs := l.members.Voters
+	if slices.Contains(heirs, p.node.ID) {
+		back := func(c *cell.Cell) bool { return c.Shard() == shard && !inDoubt(c) && c.Group().Leader() != 0 }
+		if heirs = []topology.NodeID{p.node.ID}; !slices.ContainsFunc(p.cells(), back) {
+			*had = l.reached
 			return false
 		}
-		for shard := range topology.Shard(w.shards) {
-			heirs := k.ledger(cellName{p.node.Region, shard}).members.Voters
-			if slices.Contains(heirs, p.node.ID) {
-				heirs = []topology.NodeID{p.node.ID}
-			}
-			for _, id := range heirs {
-				if held := k.held(w.processes[id-1], shard); !held.covers(&had[shard]) {
-					return false
-				}
-			}
-		}
-		return true
+	}
+	return !slices.ContainsFunc(heirs, func(id topology.NodeID) bool {
+		held := p.custody.held(p.processes[id-1], shard)
+		return !held.covers(had)
 	})
 }
 
@@ -77,7 +92,15 @@ func (w *world) healWounds() {
 // leave one to a member that was declared lost and has returned with it, and be rebuilt from that.
 func (p *process) checkDiscard(shard topology.Shard) {
 	for id := range lane.ID(p.regions) {
-		keeps := func(q *process) bool { return q != p && !p.custody.kept(q, shard)[id].Before(p.owed(shard)[id]) }
+		keeps := func(q *process) bool {
+			ends := p.custody.kept(q, shard)
+			for _, end := range q.logEnds() { // as a disk that was changed has yet to sync
+				if end.replica.shard == shard {
+					ends.raise(new(p.custody.ledger(cellName{p.node.Region, shard}).endsAt(end.last)))
+				}
+			}
+			return q != p && !ends[id].Before(p.owed(shard)[id])
+		}
 		if slices.Equal(p.holders(shard, id), []*process{p}) && !slices.ContainsFunc(p.nodesIn(p.node.Region), keeps) {
 			p.failf("a replica discarded the last copy of a write\n  %s had %v in lane %d", p.node.Name, p.owed(shard)[id], id)
 		}
