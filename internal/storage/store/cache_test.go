@@ -1,0 +1,168 @@
+package store
+
+import (
+	"fmt"
+	"testing"
+)
+
+// A market has users with a cart and some orders each, all checkpointed.
+type market struct {
+	*Shard
+	users, orders int
+}
+
+func userKey(user int, name string) []byte {
+	return fmt.Appendf([]byte{byte(user >> 8), byte(user)}, "%s{%d}", name, user)
+}
+
+func newMarket(s *Store, users, orders int) *market {
+	m := &market{openShard(s, testSlots), users, orders}
+	order := []byte(noise(600))
+	for user := range users {
+		effects := appendPut(nil, testSlots.First, Records, userKey(user, "cart"), make([]byte, 100))
+		for i := range orders {
+			effects = appendPut(effects, testSlots.First, History, userKey(user, fmt.Sprint("order", i)), order)
+		}
+		if check(m.Apply(effects)); user%8 == 7 || user == users-1 {
+			check(m.Freeze(nil).Write())
+		}
+	}
+	return m
+}
+
+// find reads a key as a request does, and returns what it had to load.
+func (m *market) find(user int, name string) (found bool, loads []miss) {
+	var tx Tx
+	for rs := (*ReadSet)(nil); ; check(rs.Load()) {
+		m.Begin(&tx, testSlots.First)
+		tx.Use(rs)
+		tx.StayInMemory()
+		if _, _, found = tx.Find(userKey(user, name)); tx.End() == nil {
+			return found, loads
+		}
+		rs = tx.ReadSet()
+		loads = append(loads, rs.missing...)
+	}
+}
+
+// expectWarm demands no load for a cart or an absent order, and one that goes straight to its
+// file for an old order.
+func (m *market) expectWarm(t *testing.T) {
+	t.Helper()
+	for user := range m.users {
+		cart, cartLoads := m.find(user, "cart")
+		next, nextLoads := m.find(user, fmt.Sprint("order", m.orders))
+		if !cart || next || len(cartLoads)+len(nextLoads) > 0 {
+			t.Fatalf("user %d: the cart took %d loads, and an absent order %d", user, len(cartLoads), len(nextLoads))
+		}
+		for i := range m.orders {
+			if found, loads := m.find(user, fmt.Sprint("order", i)); !found || len(loads) > 1 || len(loads) == 1 && loads[0].at.Length == 0 {
+				t.Fatalf("user %d: order %d is found: %v, after %+v", user, i, found, loads)
+			}
+		}
+	}
+}
+
+func TestAFollowerIsWarmAndOldOrdersEvictNoCart(t *testing.T) {
+	s := NewMemory()
+	m := newMarket(s, 200, 20) // ten times the memory
+	m.SetWarm(true)
+	for range 3 {
+		m.expectWarm(t)
+	}
+	if cached := s.Stats().CachedBytes; cached > memoryLimitBytes {
+		t.Errorf("%d bytes are cached", cached)
+	}
+}
+
+func TestARestartedReplicaIsWarmOncePreloaded(t *testing.T) {
+	s := NewMemory()
+	m := newMarket(s, 200, 20)
+	m.Shard = openShard(s.Reopen(), testSlots)
+	check(m.Preload())
+	m.expectWarm(t)
+}
+
+func TestOneMissLoadsAUsersList(t *testing.T) {
+	s := NewMemory()
+	m := newMarket(s, 3, 20)
+	m.Shard = openShard(s.Reopen(), testSlots)
+	m.find(1, "order0")
+	if found, loads := m.find(1, "order1"); !found || len(loads) != 1 || loads[0].at.Length == 0 {
+		t.Errorf("the next order is found: %v, after %+v", found, loads)
+	}
+}
+
+func TestAPopularOrderIsCachedAlthoughMemoryIsFull(t *testing.T) {
+	m := newMarket(NewMemory(), 200, 20)
+	m.SetWarm(true)
+	m.expectWarm(t)
+	loaded := 0
+	for user := range m.users {
+		_, loads := m.find(0, "order0")
+		loaded += len(loads)
+		m.find(user, "order1")
+	}
+	if loaded > 4 {
+		t.Errorf("it was loaded %d times", loaded)
+	}
+}
+
+func TestAHugePartitionDoesWithoutAList(t *testing.T) {
+	s := NewMemoryWithCache(64 << 20)
+	m := newMarket(s, 2, maxListEntries+1)
+	for _, sh := range []*Shard{m.Shard, openShard(s.Reopen(), testSlots)} {
+		m.Shard = sh
+		check(m.Preload())
+		for user := range m.users {
+			first, _ := m.find(user, "order0")
+			last, _ := m.find(user, fmt.Sprint("order", maxListEntries))
+			if absent, _ := m.find(user, "order"); !first || !last || absent {
+				t.Errorf("user %d has the first order: %v, the last: %v, and one never placed: %v", user, first, last, absent)
+			}
+		}
+	}
+}
+
+func TestKeysThatShareAHashAreToldApart(t *testing.T) {
+	names, twins := map[uint32]string{}, []string(nil)
+	for i := 0; twins == nil; i++ {
+		name := fmt.Sprint("twin", i)
+		hash := hashInList(userKey(0, name))
+		if other, ok := names[hash]; ok {
+			twins = []string{other, name}
+		}
+		names[hash] = name
+	}
+	s := NewMemory()
+	m := newMarket(s, 1, 3)
+	var want [2]bool
+	for _, twin := range []int{0, 1, 0, 1, 1} {
+		op := opPut
+		if want[twin] = !want[twin]; !want[twin] {
+			op = opDelete
+		}
+		check(m.Apply(appendTransaction(nil, testSlots.First, func(buf []byte) []byte {
+			return appendRecord(buf, op, History, userKey(0, twins[twin]), nil)
+		})))
+		check(m.Freeze(nil).Write())
+		for _, replica := range []*market{m, {Shard: openShard(s.Reopen(), testSlots)}} {
+			for i, name := range twins {
+				if found, _ := replica.find(0, name); found != want[i] {
+					t.Fatalf("twin %d is found: %v, want %v", i, found, want)
+				}
+			}
+		}
+	}
+}
+
+func TestADroppedCollectionLeavesTheCache(t *testing.T) {
+	s := NewMemory()
+	sh := filledShard(s, 500)
+	before := s.budget.heldBytes(hotClass)
+	check(sh.Apply(appendTransaction(nil, testSlots.First, func(buf []byte) []byte { return appendRecord(buf, opDrop, Members, []byte{0}, nil) })))
+	check(sh.Freeze(nil).Write())
+	if after := s.budget.heldBytes(hotClass); after > before/4 {
+		t.Errorf("it held %d bytes, and still holds %d", before, after)
+	}
+}
