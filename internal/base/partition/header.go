@@ -10,11 +10,11 @@ import (
 )
 
 // A Header says which lane a partition belongs to. It is stored with the
-// partition's data, so it is replicated with it, and it outlives it.
+// partition's data, so it is replicated with it. It is given up some time after that is gone.
 type Header struct {
 	Lane lane.ID
-	// Moves counts the partition's handoffs.
-	Moves uint32
+	// Moves grows with each handoff. It began at Base, the floor when the header was first stored.
+	Moves, Base uint32
 	// Pinned stops automatic moves.
 	Pinned bool
 	// From and At are the lane and position of the last handoff, if any.
@@ -33,8 +33,14 @@ func (h *Header) Code(c *wire.Codec) {
 	c.Bool(&h.Pinned)
 	wire.Int(c, &h.From)
 	wire.Int(c, &h.At)
+	if c.Since(3) {
+		wire.Int(c, &h.Base)
+	}
 	h.Chosen = true
 }
+
+// Handoffs counts those since the header was first stored.
+func (h *Header) Handoffs() uint32 { return h.Moves - h.Base }
 
 // First returns the header of a partition that has none stored: the lane of the
 // region that its name starts with, or else one picked by its hash.

@@ -43,6 +43,7 @@ const (
 	Placed                  // by the first write, away from a home that its hash picked
 	Followed                // after its user
 	Contested               // after its user, and not long since the last move
+	Emptied                 // back to its first lane, to give up its header there
 )
 
 // A Policy serves one cell's leader. Read and Ask may be called from any
@@ -101,6 +102,12 @@ func (p *Policy) Ask(hash uint64, wasHere bool, now time.Duration) bool {
 	}
 	p.reads.note(hash, now)
 	return true
+}
+
+// Idle reports whether a partition that is homed here has gone unused for a time, as far as
+// the policy remembers.
+func (p *Policy) Idle(hash uint64, d, now time.Duration) bool {
+	return !p.uses.touchedWithin(hash, d, now) && !p.reads.within(hash, d, now)
 }
 
 // Arrived notes that a partition has just moved here.

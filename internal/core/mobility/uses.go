@@ -1,6 +1,7 @@
 package mobility
 
 import (
+	"slices"
 	"time"
 
 	"github.com/homestead-db/homestead/internal/base/topology"
@@ -95,6 +96,13 @@ func newUseTable(size int, now time.Duration) useTable {
 // locate returns a hash's place in a table, and a nonzero fingerprint.
 func locate(hash uint64, size int) (int, uint16) {
 	return int(hash>>16) & (size - 1), uint16(hash>>48) | 1
+}
+
+func (t *useTable) touchedWithin(hash uint64, d, now time.Duration) bool {
+	i, fingerprint := locate(hash, len(t.uses))
+	return t.started.within(d, now) || slices.ContainsFunc(t.uses[i&^(ways-1):][:ways], func(u use) bool {
+		return u.fingerprint == fingerprint && u.touchedAt.within(d, now)
+	})
 }
 
 // touch returns a partition's record, in place of the set's oldest if need be.

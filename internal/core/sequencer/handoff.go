@@ -26,7 +26,7 @@ func (s *Sequencer) handOff(name []byte, header partition.Header, to topology.Re
 	s.putHeader(name, header)
 	s.entry.Handoffs = append(s.entry.Handoffs, Handoff{bytes.Clone(name), header.Lane, why})
 	s.entry.waiting = s.entry.waiting.With(to)
-	if header.Chosen {
+	if header.Chosen && why != mobility.Emptied {
 		*s.Moves++
 	}
 }

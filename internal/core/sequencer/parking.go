@@ -140,6 +140,7 @@ func (s *Sequencer) Measured() { s.parked.waiting.Wake(&s.parked.measured) }
 // Tick acts on the passing of time. It comes before Local's, so that a call whose time is
 // up is known not to have run.
 func (s *Sequencer) Tick(now time.Duration) {
+	s.dropped.age(now)
 	p := &s.parked
 	s.pacer.tick(now)
 	var due []*queue

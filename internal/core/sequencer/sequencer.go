@@ -114,6 +114,7 @@ type Sequencer struct {
 	named   lane.Vector // the handoffs that entries have named
 	backlog backlog
 	pacer   pacer
+	dropped dropped
 
 	next      map[uint64]uint64 // the sequence number that each channel sends next
 	parked    parking

@@ -51,6 +51,7 @@ var rareEvents = []string{
 	"repeating forwarded calls that seem lost",
 	"refusing a write that arrived after its deadline",
 	"holding up a lane's reads until they catch up with an answer",
+	"giving up a header",
 	"a deadline was checked",
 	"write aborted",
 	"write unknown",

@@ -52,6 +52,9 @@ func (w *world) startWorkload(think time.Duration, moves float64) *workload {
 		t.region, t.partition = w.anyRegion(), pick(w.random, l.partitions...)
 		l.later(t.request)
 	}
+	if moves > 0 && w.chance(0.5) {
+		l.later(l.vacateSome)
+	}
 	return l
 }
 

@@ -12,7 +12,7 @@ import (
 type SweepCursor struct {
 	// The two walks are independent, so that a day's outcomes cannot hold up the
 	// expiry of keys.
-	deadlines, outcomes sweepPosition
+	deadlines, outcomes, headers sweepPosition
 }
 
 type sweepPosition struct {
