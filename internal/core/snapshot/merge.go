@@ -56,6 +56,9 @@ func (p *Part) Chunk(cursor []byte, maxBytes int) (effects, next []byte, err err
 }
 
 func (p *Part) includes(slot topology.Slot, space store.Space, key []byte) bool {
+	if space == store.Outcomes {
+		return true // of both copies, as none ever changes
+	}
 	name, id := command.Owner(slot, space, key)
 	if id != 0 {
 		return p.spreadIn(slot)[id]

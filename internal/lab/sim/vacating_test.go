@@ -20,10 +20,11 @@ const (
 func (w *world) storedKeys(space store.Space, name string) (n int) {
 	for _, p := range w.nodes() {
 		data, _ := p.cells()[0].Snapshot()
-		err := data.Walk(partition.Slot([]byte(name)), space, func(key, _ []byte) {
+		err := data.Walk(partition.Slot([]byte(name)), space, nil, func(key, _ []byte) bool {
 			if !partition.IsFloor(key) {
 				n++
 			}
+			return true
 		})
 		data.Close()
 		w.expect(err == nil, "%v", err)

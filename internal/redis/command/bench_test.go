@@ -24,8 +24,8 @@ func BenchmarkShop(b *testing.B) {
 		{"cart-of-3", program(Single, keyed("hgetall cart@"))},
 		{"cart-of-30", program(Single, keyed("hgetall full@"))},
 		{"cart-set", program(Single, keyed("hset cart@ 1 "+item))},
-		{"top-up", once("id", keyed("incrby balance@ 500"))},
-		{"checkout", once("id", keyed("hs.require balance@ >= 500; decrby balance@ 500; set order@:7 "+order+"; del cart@"))},
+		{"top-up", withID("id", keyed("incrby balance@ 500"))},
+		{"checkout", withID("id", keyed("hs.require balance@ >= 500; decrby balance@ 500; set order@:7 "+order+"; del cart@"))},
 	} {
 		b.Run(c.name, func(b *testing.B) {
 			h := newHome(b)

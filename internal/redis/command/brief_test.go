@@ -25,7 +25,7 @@ func TestBriefRunGivesUpOnAllThatIsDear(t *testing.T) {
 	h.do("set big " + strings.Repeat("v", briefBytes))
 	h.do("set half " + strings.Repeat("v", briefBytes/2))
 	h.do("hset wide f " + strings.Repeat("v", briefBytes))
-	h.write(once("recalled", "get big"))
+	h.write(withID("recalled", "get big"))
 
 	for _, text := range []string{
 		"get big", "append big x", "mget half half half", "copy half a; copy half b; copy half c", "setrange new 8000000 x; get new",
@@ -39,13 +39,13 @@ func TestBriefRunGivesUpOnAllThatIsDear(t *testing.T) {
 			t.Errorf("%.40s is brief", text)
 		}
 	}
-	if !h.dear(once("recalled", "get big")) {
+	if !h.dear(withID("recalled", "get big")) {
 		t.Error("recalling a large outcome is brief")
 	}
 	for _, text := range []string{
 		"get half", "incr n; hset h f v; sadd s m; zadd z 1 m; rpush l v", "lrange l 0 99", "zrange z 0 99 withscores", "del s h z l",
 	} {
-		if h.dear(once("id", text)) {
+		if h.dear(withID("id", text)) {
 			t.Errorf("%s is dear", text)
 		}
 	}

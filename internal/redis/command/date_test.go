@@ -40,8 +40,8 @@ func TestAProgramSaysIfItNeededATimeThatWasUnknown(t *testing.T) {
 			t.Errorf("%s: undated is %v", text, got)
 		}
 	}
-	once := program(Single, "incr lasting")
-	if once.Once = []byte("id"); !undated(once) {
+	withID := program(Single, "incr lasting")
+	if withID.Once = []byte("id"); !undated(withID) {
 		t.Error("a ONCE id was stored without the time")
 	}
 }

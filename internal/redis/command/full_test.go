@@ -60,22 +60,22 @@ func TestOverdrawnDisksTakeNoWriteThatStoresAValueAgain(t *testing.T) {
 
 func TestFullDisksRememberOnlyOutcomesThatDelete(t *testing.T) {
 	h := newFullHome(t)
-	once := func(id, text string) *Program {
+	withID := func(id, text string) *Program {
 		p := program(Atomic, text)
 		p.Once = []byte(id)
 		return p
 	}
 	for _, text := range []string{"incr {p}a", "del {p}missing", "get {p}a", "getdel {p}large", "del {p}a; incr {p}b"} {
-		h.expect(once("refused", text), refusedAsFull)
+		h.expect(withID("refused", text), refusedAsFull)
 	}
 	if n := h.stored(store.Outcomes); n != 0 {
 		t.Fatalf("%d refusals were remembered", n)
 	}
 	for range 2 {
-		h.expect(once("key", "del {p}b"), "*1 :1")
-		h.expect(once("member", "hdel {p}cart pear"), "*1 :1")
+		h.expect(withID("key", "del {p}b"), "*1 :1")
+		h.expect(withID("member", "hdel {p}cart pear"), "*1 :1")
 	}
 	for _, h.env.Full = range []string{"", "eu-west"} { // the id is still good, and then its outcome is
-		h.expect(once("refused", "incr {p}a"), "*1 :2")
+		h.expect(withID("refused", "incr {p}a"), "*1 :2")
 	}
 }

@@ -2,7 +2,6 @@ package command
 
 import (
 	"slices"
-	"time"
 )
 
 // Limits on one program. A program that passes one is refused whole.
@@ -33,10 +32,6 @@ const (
 	briefSteps = 128
 	briefBytes = 64 << 10
 )
-
-// outcomeRetention is how long a ONCE outcome is kept: the promised day, and a
-// margin for the clocks of the node that stores it and the one that deletes it.
-const outcomeRetention = 27 * time.Hour
 
 // CheckSizes returns an error if a command has a word too long to be a key or a value.
 func CheckSizes(keys, args [][]byte) error {

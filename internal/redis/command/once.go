@@ -2,40 +2,12 @@ package command
 
 import (
 	"encoding/binary"
-	"time"
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/homestead-db/homestead/internal/storage/once"
 	"github.com/homestead-db/homestead/internal/storage/store"
 )
-
-// An outcome is what a ONCE id stands for. It is stored as the digest, the
-// deadline in minutes, the length of the RESP2 reply, that reply, and the RESP3
-// reply if it differs.
-type outcome struct {
-	digest       uint64
-	deadline     int64 // Unix milliseconds
-	resp2, resp3 []byte
-}
-
-const millisPerMinute = int64(time.Minute / time.Millisecond)
-
-func (o *outcome) append(b []byte) []byte {
-	b = binary.LittleEndian.AppendUint64(b, o.digest)
-	b = binary.AppendUvarint(b, uint64(o.deadline/millisPerMinute))
-	return append(appendField(b, o.resp2), o.resp3...)
-}
-
-func parseOutcome(b []byte) (o outcome, ok bool) {
-	if len(b) < 8 {
-		return o, false
-	}
-	o.digest = binary.LittleEndian.Uint64(b)
-	minutes, b := cutUvarint(b[8:])
-	o.deadline = int64(minutes) * millisPerMinute
-	o.resp2, o.resp3 = cutField(b)
-	return o, len(o.resp2) > 0
-}
 
 // outcomeKey is valid until the next use of r.key.
 func (r *Runner) outcomeKey(id []byte) []byte {
@@ -48,7 +20,7 @@ func (r *Runner) runOnce(p *Program) {
 	start := r.savepoint()
 	digest := r.digest(p)
 	stored, found := r.tx.Get(store.Outcomes, r.outcomeKey(p.Once))
-	first, ok := parseOutcome(stored)
+	first, ok := once.Parse(stored)
 	r.touch(stored)
 	switch r.report.Remembered = found; {
 	case r.report.Dear:
@@ -58,12 +30,12 @@ func (r *Runner) runOnce(p *Program) {
 		r.report.Overdue = true
 	case !ok:
 		r.fail(start, errDamaged)
-	case first.digest != digest:
+	case first.Digest != digest:
 		r.fail(start, errOnceMismatch)
-	case p.RESP3 && len(first.resp3) > 0:
-		r.out = append(r.out, first.resp3...)
+	case p.RESP3 && len(first.RESP3) > 0:
+		r.out = append(r.out, first.RESP3...)
 	default:
-		r.out = append(r.out, first.resp2...)
+		r.out = append(r.out, first.RESP2...)
 	}
 }
 
@@ -72,7 +44,7 @@ func (r *Runner) runOnce(p *Program) {
 // commands. So in the rare case that they differ, p is undone and run again,
 // with the same draws, to get the second reply. Both runs count as its work.
 func (r *Runner) runFirst(p *Program, start savepoint, digest uint64) {
-	first := outcome{digest: digest, deadline: r.latest() + outcomeRetention.Milliseconds()}
+	first := once.Outcome{Digest: digest, Deadline: r.latest() + once.Retention.Milliseconds()}
 	r.runProgram(p)
 	if r.lacksRoomForOutcome(len(r.out) - start.out) {
 		r.fail(start, r.errFull())
@@ -85,18 +57,18 @@ func (r *Runner) runFirst(p *Program, start savepoint, digest uint64) {
 		r.draws, r.resp3 = 0, !r.resp3
 		r.runProgram(p)
 	}
-	first.resp2, first.resp3 = r.out[start.out:end], r.out[end:]
-	if p.RESP3 && len(first.resp3) > 0 {
-		first.resp2, first.resp3 = first.resp3, first.resp2
+	first.RESP2, first.RESP3 = r.out[start.out:end], r.out[end:]
+	if p.RESP3 && len(first.RESP3) > 0 {
+		first.RESP2, first.RESP3 = first.RESP3, first.RESP2
 	}
 	r.out = r.out[:end]
-	r.value = first.append(r.value[:0])
+	r.value = first.Append(r.value[:0])
 	r.put(store.Outcomes, r.outcomeKey(p.Once), r.value)
 
 	if r.refusal != nil { // a refusal is an outcome too
 		r.fail(start, r.refusal)
-		first.resp2, first.resp3 = r.out[start.out:], nil
-		r.tx.Put(store.Outcomes, r.outcomeKey(p.Once), first.append(nil))
+		first.RESP2, first.RESP3 = r.out[start.out:], nil
+		r.tx.Put(store.Outcomes, r.outcomeKey(p.Once), first.Append(nil))
 	}
 }
 
@@ -114,11 +86,4 @@ func (r *Runner) digest(p *Program) uint64 {
 	}
 	r.value = b
 	return xxhash.Sum64(b)
-}
-
-func (r *Runner) forgetOutcome(id []byte) {
-	stored, _ := r.load(store.Outcomes, r.outcomeKey(id))
-	if o, ok := parseOutcome(stored); ok && o.deadline < r.earliest() && r.writable {
-		r.delete(store.Outcomes, r.key)
-	}
 }

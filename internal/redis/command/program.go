@@ -31,9 +31,6 @@ const (
 	// Versions is WATCH. Commands[0] holds keys and nothing else, and the reply
 	// is not RESP but each key's version in eight big-endian bytes.
 	Versions
-	// forget is Sweep's. Commands[0] holds ONCE ids, whose outcomes are deleted
-	// if they are overdue. There is no reply.
-	forget
 )
 
 // A Watch makes a program depend on a key being unchanged.
@@ -55,7 +52,7 @@ type Program struct {
 // Code describes the program's encoding.
 func (p *Program) Code(c *wire.Codec) {
 	wire.Int(c, &p.Mode)
-	c.Require(p.Mode <= forget)
+	c.Require(p.Mode <= Versions)
 	c.Bool(&p.RESP3)
 	c.Bytes(&p.Once)
 	wire.Slice(c, &p.Watches, math.MaxInt, func(w *Watch, c *wire.Codec) {

@@ -9,12 +9,13 @@ import (
 	"testing"
 
 	"github.com/homestead-db/homestead/internal/base/wire"
+	"github.com/homestead-db/homestead/internal/storage/once"
 	"github.com/homestead-db/homestead/internal/storage/store"
 )
 
 const checkout = "hs.require balance >= 500; decrby balance 500; set order paid; del cart"
 
-func once(id, text string) *Program {
+func withID(id, text string) *Program {
 	p := program(Atomic, text)
 	p.Once = []byte(id)
 	return p
@@ -51,20 +52,20 @@ func TestGuards(t *testing.T) {
 
 func TestOnceKeepsTheFirstOutcome(t *testing.T) {
 	h := newHome(t)
-	h.expect(once("early", checkout), "-ABORTED…")
+	h.expect(withID("early", checkout), "-ABORTED…")
 	h.do("set balance 1200")
-	h.expect(once("early", checkout), "-ABORTED…")
+	h.expect(withID("early", checkout), "-ABORTED…")
 	for _, text := range []string{checkout, strings.Replace(checkout, "decrby", "DECRBY", 1)} {
-		h.expect(once("o-7", text), "*4 +OK :700 +OK :0")
+		h.expect(withID("o-7", text), "*4 +OK :700 +OK :0")
 	}
 	if len(h.effects) > 0 {
 		t.Error("a repeat wrote something")
 	}
-	h.expect(once("o-7", strings.Replace(checkout, "paid", "PAID", 1)), "-"+string(errOnceMismatch))
+	h.expect(withID("o-7", strings.Replace(checkout, "paid", "PAID", 1)), "-"+string(errOnceMismatch))
 	h.check("get balance", "$3 700")
 
 	h.env.Partition = []byte("another in the same slot")
-	h.expect(once("o-7", "incr other"), "*1 :1")
+	h.expect(withID("o-7", "incr other"), "*1 :1")
 }
 
 func TestOnceAnswersInEitherProtocol(t *testing.T) {
@@ -75,7 +76,7 @@ func TestOnceAnswersInEitherProtocol(t *testing.T) {
 	for _, first := range []bool{false, true} {
 		h := newHome(t)
 		h.do("zadd z 1.5 m")
-		p := once("id", "incr n; get missing; zpopmin z 1; lpop missing 1")
+		p := withID("id", "incr n; get missing; zpopmin z 1; lpop missing 1")
 		for _, p.RESP3 = range []bool{first, !first, first} {
 			h.expect(p, want[p.RESP3])
 		}
@@ -86,7 +87,7 @@ func TestOnceAnswersInEitherProtocol(t *testing.T) {
 func TestOnceReportsTheMemberThatItPopped(t *testing.T) {
 	h := newHome(t)
 	h.fill("sadd", "s", 1000)
-	p := once("id", "spop s 1")
+	p := withID("id", "spop s 1")
 	for _, p.RESP3 = range []bool{false, true} {
 		replies := h.parse(h.write(p))
 		popped := replies.Next()
@@ -156,7 +157,7 @@ func TestAProgramPastALimitWritesNothing(t *testing.T) {
 	}
 	// The outcome counts as written, and the refusal takes its place.
 	for range 2 {
-		h.expect(once("id", "incr n; mget big big"), "-"+string(errWriteTooLarge))
+		h.expect(withID("id", "incr n; mget big big"), "-"+string(errWriteTooLarge))
 	}
 	h.check("exists n", ":0")
 }
@@ -166,7 +167,7 @@ func TestBothRunsOfOnceShareOneAllowance(t *testing.T) {
 	h.do("sadd s m")
 	text := fmt.Sprint("incr n; get missing; srandmember s ", -MaxHomeSteps*2/3)
 	for range 2 {
-		h.expect(once("id", text), "-"+string(errTooManySteps))
+		h.expect(withID("id", text), "-"+string(errTooManySteps))
 	}
 	h.expect(program(Atomic, text), "*3 :1 $-1…")
 }
@@ -188,7 +189,7 @@ func TestHotCommandsDoNotAllocate(t *testing.T) {
 	_ = h.tx.End() // memory does not fail
 	for _, p := range []*Program{
 		program(Single, "get balance"), program(Single, "hgetall cart"), program(Single, "hset cart new item"),
-		program(Single, "hdel cart m3"), once("top-up", "incrby balance 5"), once("order", checkout),
+		program(Single, "hdel cart m3"), withID("top-up", "incrby balance 5"), withID("order", checkout),
 	} {
 		allocations := testing.AllocsPerRun(200, func() {
 			h.pending.Begin(&h.tx, h.slot)
@@ -202,7 +203,7 @@ func TestHotCommandsDoNotAllocate(t *testing.T) {
 }
 
 func TestCloneSharesNothing(t *testing.T) {
-	p := once("id", checkout)
+	p := withID("id", checkout)
 	p.Watches = []Watch{{[]byte("key"), 7}}
 	encoded := wire.Append(nil, p)
 	var decoded Program
@@ -237,7 +238,7 @@ var fuzzSeeds = []string{
 // FuzzProgram runs whatever decodes, since a peer may send any program.
 func FuzzProgram(f *testing.F) {
 	for _, text := range fuzzSeeds {
-		f.Add(wire.Append(nil, once("id", text)))
+		f.Add(wire.Append(nil, withID("id", text)))
 	}
 	f.Fuzz(func(t *testing.T, encoded []byte) {
 		var p Program
@@ -276,7 +277,7 @@ func FuzzRecord(f *testing.F) {
 	p := program(Multi, "getrange k 8000 8500; setrange k 17000 x; append k x; hgetall k; hset k a b; hrandfield k 2; spop k 2; lrange k 0 -1; lpop k 70; rpush k a;"+
 		"lindex k -2; zadd k 1 a; zrank k m1; zrange k 0 -1 rev; zremrangebyscore k 1 50; sunion k k; copy k c")
 	f.Fuzz(func(t *testing.T, stored []byte) {
-		parseOutcome(stored)
+		once.Parse(stored)
 		h := seedHome(t)
 		h.pending.Begin(&h.tx, h.slot)
 		h.tx.Put(store.Records, AppendRecordKey(nil, []byte("k")), stored)

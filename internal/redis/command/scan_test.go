@@ -147,22 +147,24 @@ func TestSweepDeletesWhatIsStillOverdue(t *testing.T) {
 func TestOutcomesLastMoreThanADay(t *testing.T) {
 	h := newHome(t)
 	for i := range 30 {
-		h.write(once(fmt.Sprint(i), "incr n"))
+		h.write(withID(fmt.Sprint(i), "incr n"))
 	}
-	h.env.NowMillis += (26 * time.Hour).Milliseconds()
-	h.write(once("recent", "incr n"))
-	early := h.env.NowMillis
-	h.env.NowMillis += (2 * time.Hour).Milliseconds()
-	programs := h.sweep()
-
-	h.env.NowMillis, early = early, h.env.NowMillis // the home's clock decides
-	h.writeAll(programs)
-	h.expect(once("0", "incr n"), "*1 :1")
-	h.env.NowMillis = early
-	h.writeAll(programs)
+	pass := func(d time.Duration) {
+		h.env.NowMillis += d.Milliseconds()
+		h.shard.ForgetOutcomes(h.env.NowMillis)
+		if err := h.shard.Freeze(nil).Write(); err != nil {
+			t.Fatal(err)
+		}
+	}
+	pass(26 * time.Hour)
+	h.expect(withID("0", "incr n"), "*1 :1")
+	h.expect(withID("recent", "incr n"), "*1 :31")
+	pass(5 * time.Hour)
+	h.expect(withID("recent", "incr n"), "*1 :31")
 	if n := h.stored(store.Outcomes); n != 1 {
 		t.Errorf("%d outcomes remain, want 1", n)
 	}
+	h.expect(withID("0", "incr n"), "*1 :32")
 }
 
 func TestALateStepOfScanStillGetsOn(t *testing.T) {

@@ -10,9 +10,7 @@ import (
 
 // A SweepCursor is where a shard's sweep goes on. The zero value starts one.
 type SweepCursor struct {
-	// The two walks are independent, so that a day's outcomes cannot hold up the
-	// expiry of keys.
-	deadlines, outcomes, headers sweepPosition
+	deadlines, headers sweepPosition
 }
 
 type sweepPosition struct {
@@ -20,13 +18,13 @@ type sweepPosition struct {
 	key  []byte
 }
 
-// Sweep looks for overdue keys and ONCE outcomes, and emits programs that, run
+// Sweep looks for overdue keys, and emits programs that, run
 // at the partition's home, delete them if they are still overdue. It visits
 // about limit entries and slots, and starts over when it reaches the shard's
 // end. emit owns what it is given.
 func Sweep(sh *store.Shard, slots topology.SlotRange, from SweepCursor, limit int, nowMillis int64, emit func(partition []byte, p Program)) (SweepCursor, error) {
 	var keys [][]byte
-	walk := sweepWalk{shard: sh, slots: slots, limit: max(limit/2, 1)}
+	walk := sweepWalk{shard: sh, slots: slots, limit: limit}
 	first, end := appendDeadlineKey(nil, 0, nil), appendDeadlineKey(nil, nowMillis, nil)
 	err := walk.advance(&from.deadlines, store.Members, first, end, func(key, _ []byte) {
 		keys = append(keys, bytes.Clone(key[deadlineBytes:]))
@@ -37,29 +35,8 @@ func Sweep(sh *store.Shard, slots topology.SlotRange, from SweepCursor, limit in
 	for _, key := range keys {
 		emit(partition.Of(key), Program{Commands: [][][]byte{{[]byte("exists"), key}}})
 	}
-
-	keys = nil
-	err = walk.advance(&from.outcomes, store.Outcomes, nil, nil, func(key, stored []byte) {
-		if o, ok := parseOutcome(stored); ok && o.deadline < nowMillis {
-			keys = append(keys, bytes.Clone(key))
-		}
-	})
-	for len(keys) > 0 { // a partition's outcomes are adjacent, and share a program
-		name, _ := cutField(keys[0])
-		var ids [][]byte
-		for ; len(keys) > 0 && len(ids) < outcomesPerProgram; keys = keys[1:] {
-			other, id := cutField(keys[0])
-			if !bytes.Equal(other, name) {
-				break
-			}
-			ids = append(ids, id)
-		}
-		emit(name, Program{Mode: forget, Commands: [][][]byte{ids}})
-	}
-	return from, err
+	return from, nil
 }
-
-const outcomesPerProgram = 64
 
 type sweepWalk struct {
 	shard *store.Shard

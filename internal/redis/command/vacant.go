@@ -38,8 +38,10 @@ func occupied(tx *store.Tx, slot topology.Slot, name []byte) (found bool) {
 		found = bytes.Equal(owner, name)
 		return !found
 	}
-	if tx.Scan(store.Records, nil, nil, false, visit); !found {
-		tx.ScanHistory(nil, nil, visit)
+	group := uint64(groupOf(name))
+	from, to := hashBound(group), hashBound(group+hashesEnd-groupMask)
+	if tx.Scan(store.Records, from, to, visit); !found {
+		tx.ScanHistory(from, to, visit)
 	}
 	return found
 }

@@ -111,6 +111,34 @@ func (s *Sweep) Visit(f *File, offset int64, visit func(at Pointer, key, value [
 	return nil
 }
 
+// VisitAll is Visit for a plain writer's file, in which every entry counts.
+func (s *Sweep) VisitAll(f *File, offset int64, visit func(at Pointer, key, value []byte) bool) error {
+	for offset < f.Bytes {
+		at, blockLeft := pointerTo(f.Number, offset, 0), directio.RoundUp(int(offset)+1)-int(offset)
+		raw, err := s.read(f, offset, max(blockLeft, binary.MaxVarintLen32))
+		if err != nil {
+			return err
+		}
+		_, end := measure(raw)
+		if end == 0 && blockLeft < directio.BlockBytes && len(raw) >= blockLeft && slices.Max(raw[:blockLeft]) == 0 {
+			offset += int64(blockLeft) // padding, which never fills a block
+			continue
+		} else if end == 0 || offset+int64(end) > f.Bytes {
+			return at.damaged("is not where an entry starts")
+		}
+		if raw, err = s.read(f, offset, end); err != nil {
+			return err
+		}
+		at.Length = uint32(max(end, minEntryBytes))
+		key, value, err := f.Decode(at, raw)
+		if err != nil || !visit(at, key, value) {
+			return err
+		}
+		offset += int64(at.Length)
+	}
+	return nil
+}
+
 // read returns at least so many bytes from an offset on, if the file has them.
 func (s *Sweep) read(f *File, offset int64, least int) (_ []byte, err error) {
 	if s.file != f || offset < s.offset || offset+int64(least) > s.offset+int64(len(s.buffer)) {

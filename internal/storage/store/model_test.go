@@ -182,7 +182,8 @@ func (m *model) key(space Space) []byte {
 	return key
 }
 
-func (m *model) space() Space { return Headers + Space(m.random.IntN(int(lastSpace))) }
+// space leaves out Outcomes, which have a test of their own.
+func (m *model) space() Space { return []Space{Headers, Records, Members, History}[m.random.IntN(4)] }
 
 func (m *model) value() string {
 	size := m.random.IntN([]int{1, 20, 20, 700}[m.random.IntN(4)])

@@ -38,7 +38,7 @@ func (s *Store) Footprint() (total, largest int64) {
 	for _, v := range s.opened() {
 		for _, sh := range v.banks {
 			bytes, _ := v.index().size(spanOfBanks(sh.bank, sh.bank)) // damage is for reads and merges to report
-			bytes += sh.files.Load().Bytes()
+			bytes += sh.files.Load().Bytes() + sh.outcomes.Load().Bytes()
 			total, largest = total+bytes, max(largest, bytes)
 		}
 	}

@@ -17,7 +17,7 @@ type Space byte
 const (
 	Headers  Space = iota + 1 // partitions' routes
 	Records                   // users' keys, but for those in History
-	Outcomes                  // replies remembered for ONCE
+	Outcomes                  // replies remembered for ONCE: see outcomes.go
 	Members                   // members of large collections
 	History                   // users' keys that were written once, and are long
 

@@ -11,6 +11,7 @@ import (
 
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/storage/history"
+	"github.com/homestead-db/homestead/internal/storage/once"
 )
 
 var (
@@ -18,10 +19,12 @@ var (
 	errBadCursor      = errors.New("store: not a cursor of this shard")
 )
 
-// A snapshot is read in three stages, so that no entry of a history file takes a read of its own.
+// A snapshot is read in four stages, so that no entry of a history file takes a read of its own.
 // A cursor's first byte says which it is in.
 const (
 	// First come the hot tier and the memtables, by their keys. A cursor is just the next key.
+	// Then come the outcomes in files. The cursor has the next one's address.
+	outcomesStage = 0xfc
 	// Then the pointers are marked, which yields nothing. The cursor has the next one's key.
 	markingStage = 0xfd
 	// Last come the marked entries, as they lie in the files. The cursor has the next one's address.
@@ -37,17 +40,19 @@ type Snapshot struct {
 	bounds topology.SlotRange
 	files  []*history.File
 
-	mu     sync.Mutex
-	dirty  []view      // by slot
-	base   *pinnedBank // nil if the shard was erased
-	sweep  history.Sweep
-	err    error
-	memory slab
+	mu       sync.Mutex
+	dirty    []view      // by slot
+	base     *pinnedBank // nil if the shard was erased
+	outcomes *once.Set   // likewise
+	date     int64
+	sweep    history.Sweep
+	err      error
+	memory   slab
 }
 
 // Snapshot captures the shard, without copying its data.
 func (sh *Shard) Snapshot() *Snapshot {
-	sn := &Snapshot{bounds: sh.bounds, sweep: history.Sweep{Marks: history.Marks{}, Pacer: unpaced{}}}
+	sn := &Snapshot{bounds: sh.bounds, date: sh.date.Load(), sweep: history.Sweep{Marks: history.Marks{}, Pacer: unpaced{}}}
 	sh.mu.Lock()
 	defer sh.mu.Unlock()
 	sh.eachSlot(func(s *slot) {
@@ -60,20 +65,23 @@ func (sh *Shard) Snapshot() *Snapshot {
 		sn.base, sn.err = sh.pin()
 	}
 	if sn.base != nil {
-		sn.files = sn.base.files.Files()
+		sn.files, sn.outcomes = sn.base.files.Files(), sh.holdOutcomes()
 	}
 	return sn
 }
 
 // Chunk returns effects that put the next maxBytes or so of the content, and the cursor to
 // continue from. A nil cursor starts, and an empty next ends. A chunk may be empty. Applying all
-// chunks to an empty shard rebuilds this one. Only History comes out of the order of its keys.
+// chunks to an empty shard rebuilds this one. Only History and Outcomes come out of the order of its keys.
 func (sn *Snapshot) Chunk(cursor []byte, maxBytes int) (effects, next []byte, err error) {
 	sn.mu.Lock()
 	defer sn.mu.Unlock()
 	limit := max(maxBytes, transactionHeaderBytes+1) // so that each chunk makes progress
-	if next, err = cursor, sn.err; err == nil && (len(next) == 0 || next[0] < markingStage) {
+	if next, err = cursor, sn.err; err == nil && (len(next) == 0 || next[0] < outcomesStage) {
 		effects, next, err = sn.readKeys(next, limit)
+	}
+	if err == nil && len(next) > 0 && next[0] == outcomesStage {
+		effects, next, err = sn.readOutcomes(effects, next, limit)
 	}
 	if err == nil && len(next) > 0 && next[0] == markingStage {
 		next, err = sn.mark(next[1:])
@@ -114,10 +122,17 @@ func (sn *Snapshot) readKeys(cursor []byte, limit int) (effects, next []byte, er
 		slot, err = sn.occupiedFrom(slot + 1)
 		from = sn.memory.bound(Headers, nil)
 	}
-	if len(sn.files) > 0 {
-		next = appendKey([]byte{markingStage}, sn.bounds.First, nil)
+	if sn.outcomes != nil && len(sn.outcomes.Files()) > 0 {
+		return effects, outcomesCursor(0), err
 	}
-	return effects, next, err
+	return effects, sn.firstMarking(), err
+}
+
+func (sn *Snapshot) firstMarking() (cursor []byte) {
+	if len(sn.files) == 0 {
+		return nil
+	}
+	return appendKey([]byte{markingStage}, sn.bounds.First, nil)
 }
 
 // mark passes over the keys that a memtable has a later word on.
@@ -156,7 +171,7 @@ func (sn *Snapshot) readFiles(effects, cursor []byte, limit int) (_, next []byte
 		return nil, nil, errBadCursor
 	}
 	from := pointer{Address: binary.BigEndian.Uint64(cursor[1:])}
-	last, lastSlot := -1, topology.Slot(0) // the transaction that ends the effects
+	out := entryWriter{effects: effects}
 	for _, f := range sn.files {
 		var offset int64
 		if f.Number < from.File() {
@@ -165,22 +180,34 @@ func (sn *Snapshot) readFiles(effects, cursor []byte, limit int) (_, next []byte
 			offset = from.Offset()
 		}
 		err := sn.sweep.Visit(f, offset, func(at pointer, key, value []byte) bool {
-			if len(effects) >= limit {
+			if len(out.effects) >= limit {
 				next = cursorAt(at)
 				return false
 			}
-			if slot := slotOfKey(key); last < 0 || slot != lastSlot {
-				last, lastSlot, effects = len(effects), slot, beginTransaction(effects, slot)
-			}
-			effects = appendRecord(effects, opPut, History, key[slotKeyBytes:], value)
-			endTransaction(effects[last:])
+			out.put(History, key, value)
 			return true
 		})
 		if err != nil || next != nil {
-			return effects, next, sn.base.shard.note(err)
+			return out.effects, next, sn.base.shard.note(err)
 		}
 	}
-	return effects, nil, nil
+	return out.effects, nil, nil
+}
+
+// An entryWriter makes effects of files' entries, whose slots come in any order.
+type entryWriter struct {
+	effects []byte
+	open    bool // a transaction ends the effects
+	start   int
+	slot    topology.Slot
+}
+
+func (w *entryWriter) put(space Space, entryKey, value []byte) {
+	if slot := slotOfKey(entryKey); !w.open || slot != w.slot {
+		w.open, w.start, w.slot, w.effects = true, len(w.effects), slot, beginTransaction(w.effects, slot)
+	}
+	w.effects = appendRecord(w.effects, opPut, space, entryKey[slotKeyBytes:], value)
+	endTransaction(w.effects[w.start:])
 }
 
 // Share estimates how much of the content comes before a cursor that Chunk returned. It takes
@@ -197,7 +224,9 @@ func (sn *Snapshot) Share(cursor []byte) float64 {
 		}
 	}
 	keyed := 1 / float64(len(sn.files)+1)
-	if cursor[0] < markingStage {
+	if cursor[0] == outcomesStage {
+		return keyed
+	} else if cursor[0] < outcomesStage {
 		return keyed * (float64(slotOfKey(cursor)-sn.bounds.First) + 0.5) / float64(sn.bounds.End-sn.bounds.First)
 	}
 	return keyed + (1-keyed)*(before+float64(at.Offset()))/all
@@ -222,11 +251,11 @@ func (sn *Snapshot) scan(slot topology.Slot, from record, visit func(record) boo
 	dropped := newDropSet(slices.Concat(v.active.drops, v.frozen.drops))
 	more := true
 	for space, key := from.space(), from.name()[1:]; more && space <= lastSpace; space, key = space+1, nil {
-		if v.base = sn.base; space == History {
+		if v.base = sn.base; space == History || space == Outcomes {
 			v.base = nil
 		}
 		err := v.scan(newBounds(&sn.memory, space, key, nil), nil, &sn.memory, func(r record) bool {
-			more = r.operation() != opPut || dropped.covers(r.name()) || visit(r)
+			more = r.operation() != opPut || dropped.covers(r.name()) || space == Outcomes && once.Overdue(r.value(), sn.date) || visit(r)
 			return more
 		})
 		if err != nil {
@@ -250,17 +279,22 @@ func (sn *Snapshot) occupiedFrom(slot topology.Slot) (topology.Slot, error) {
 }
 
 // Digest hashes the content. It is a sum over the keys, so shards that hold the same keys and
-// values agree, wherever each has put them.
+// values agree, wherever each has put them. It leaves out Outcomes, which each forgets in its own time.
 func (sn *Snapshot) Digest() (sum uint64, err error) {
 	var hash xxhash.Digest
 	for cursor, more := []byte(nil), true; more && err == nil; more = len(cursor) > 0 {
 		var effects []byte
 		effects, cursor, err = sn.Chunk(cursor, 1<<20)
+		if len(cursor) > 0 && cursor[0] == outcomesStage {
+			cursor = sn.firstMarking()
+		}
 		for slot, body, rest, ok := cutTransaction(effects); ok; slot, body, rest, ok = cutTransaction(rest) {
 			for _, r := range records(body, 0) {
-				hash.ResetWithSeed(uint64(slot))
-				_, _ = hash.Write(r) // never fails
-				sum += hash.Sum64()
+				if r.space() != Outcomes {
+					hash.ResetWithSeed(uint64(slot))
+					_, _ = hash.Write(r) // never fails
+					sum += hash.Sum64()
+				}
 			}
 		}
 	}
@@ -273,6 +307,7 @@ func (sn *Snapshot) Close() {
 	defer sn.mu.Unlock()
 	if sn.base != nil {
 		_ = sn.base.close() // only repeats errors that reads have reported
+		sn.outcomes.Release()
 	}
-	sn.dirty, sn.base, sn.sweep, sn.err = nil, nil, history.Sweep{}, errSnapshotClosed
+	sn.dirty, sn.base, sn.outcomes, sn.sweep, sn.err = nil, nil, nil, history.Sweep{}, errSnapshotClosed
 }

@@ -80,6 +80,8 @@ func (sh *Shard) get(key []byte, found func(value []byte)) error {
 	defer sh.store.noteGet(sh.store.now())
 	if sh.forfeit.Load() {
 		return errForfeit
+	} else if Space(key[slotKeyBytes]) == Outcomes {
+		return sh.getOutcome(key, found)
 	} else if !isHistory(key) {
 		return sh.note(sh.index().get(hotTier(sh.bank).key(key), found))
 	}

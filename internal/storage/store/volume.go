@@ -14,6 +14,7 @@ import (
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/base/wire"
 	"github.com/homestead-db/homestead/internal/storage/history"
+	"github.com/homestead-db/homestead/internal/storage/once"
 )
 
 // A volume is one shard's folder, with the base and the history files of both its banks.
@@ -34,6 +35,7 @@ type volume struct {
 	// onDisk is nil until there is a first commit. A node opens every shard, and holds few.
 	onDisk atomic.Pointer[base]
 
+	date     atomic.Int64 // see ForgetOutcomes
 	freezing atomic.Bool  // a checkpoint is outstanding
 	behind   atomic.Int32 // see pacing
 
@@ -52,8 +54,9 @@ type stamp struct {
 }
 
 type bankStamp struct {
-	files []history.Extent
-	tail  history.Number // the file that checkpoints append to, if any
+	files    []history.Extent
+	outcomes []once.File
+	tail     history.Number // the file that checkpoints append to, if any
 	// deletes counts those of History keys since the files' garbage was last looked for.
 	deletes int64
 	// forfeit: see Shard.Forfeit.
@@ -69,6 +72,7 @@ func (s *stamp) Code(c *wire.Codec) {
 	for i := range s.banks {
 		b := &s.banks[i]
 		wire.Slice(c, &b.files, math.MaxInt32, (*history.Extent).Code)
+		wire.Slice(c, &b.outcomes, math.MaxInt32, (*once.File).Code)
 		wire.Int(c, &b.tail)
 		wire.Int(c, &b.deletes)
 		c.Bool(&b.forfeit)
@@ -107,6 +111,7 @@ func (s *Store) openVolume(slots topology.SlotRange) (*volume, error) {
 	for i := range v.banks {
 		v.banks[i] = &Shard{store: s, bounds: slots, slots: make([]atomic.Pointer[slot], slots.End-slots.First), volume: v, bank: i}
 		v.banks[i].files.Store(new(history.Set).With(nil))
+		v.banks[i].outcomes.Store(once.Empty(v.history))
 	}
 	v.banks[0].spare, v.banks[1].spare = v.banks[1], v.banks[0]
 
@@ -180,7 +185,7 @@ func (sh *Shard) resume(saved *bankStamp) error {
 	}
 	sh.files.Swap(files).Release()
 	_ = sh.note(err) // which is damage, if anything
-	return nil
+	return sh.openOutcomes(saved.outcomes)
 }
 
 // noBase is what a volume has before its first commit.
@@ -243,6 +248,7 @@ func (v *volume) dropFiles() {
 func (v *volume) close() error {
 	for _, sh := range v.banks {
 		sh.files.Swap(new(history.Set).With(nil)).Release()
+		sh.outcomes.Swap(once.Empty(v.history)).Release()
 	}
 	return v.index().close()
 }

@@ -1,0 +1,152 @@
+package once
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/homestead-db/homestead/internal/base/wire"
+	"github.com/homestead-db/homestead/internal/storage/history"
+)
+
+// A File is the durable part of one file. Its owner records it, along with the rest of a checkpoint.
+type File struct {
+	history.Extent
+	// Expires is after every deadline in it, in Unix milliseconds.
+	Expires int64
+
+	ordinal ordinal
+}
+
+// Code implements wire.Value.
+func (f *File) Code(c *wire.Codec) {
+	f.Extent.Code(c)
+	wire.Int(c, &f.Expires)
+}
+
+// A Set is the outcomes as of one checkpoint. Any goroutine may read it, for as long as it holds it.
+type Set struct {
+	*history.Set
+	folder *history.Folder
+	files  []File // by number
+	// table is shared with later sets, and so may know of more. It is nil while there is no file.
+	table *table
+	last  ordinal
+	// damage was met in opening a file, so no id is known to be absent.
+	damage error
+}
+
+// Empty returns a set without files, held once.
+func Empty(folder *history.Folder) *Set { return &Set{Set: new(history.Set).With(nil), folder: folder} }
+
+// Open reads some files through. If the error is damage it also returns a set, which takes more
+// outcomes, but fails every lookup.
+func Open(folder *history.Folder, files []File, pacer history.Pacer) (*Set, error) {
+	if len(files) == 0 {
+		return Empty(folder), nil
+	}
+	s, entries := &Set{folder: folder, files: slices.Clone(files), table: new(table)}, 0
+	for i := range s.files {
+		s.last++
+		s.files[i].ordinal, entries = s.last, entries+int(files[i].Entries)
+	}
+	if s.Set, s.damage = folder.Open(extents(files)); s.Set == nil {
+		return nil, s.damage
+	}
+	s.table.reserve(entries)
+	sweep := history.Sweep{Pacer: pacer}
+	for i := 0; i < len(files) && s.damage == nil; i++ {
+		s.damage = s.index(&sweep, &s.files[i])
+	}
+	if s.damage != nil && !errors.Is(s.damage, history.ErrDamaged) {
+		s.Release()
+		return nil, s.damage
+	}
+	return s, s.damage
+}
+
+func (s *Set) index(sweep *history.Sweep, f *File) error {
+	var entries int64
+	err := sweep.VisitAll(s.Find(f.Number), 0, func(at history.Pointer, key, _ []byte) bool {
+		h := hashOf(key)
+		s.table.add(h, newEntry(h, f.ordinal, at.Offset(), at.Length))
+		entries++
+		return true
+	})
+	if err == nil && entries != f.Entries {
+		return fmt.Errorf("%w: file %d has %d of its %d outcomes", history.ErrDamaged, f.Number, entries, f.Entries)
+	}
+	return err
+}
+
+func extents(files []File) (all []history.Extent) {
+	for _, f := range files {
+		all = append(all, f.Extent)
+	}
+	return all
+}
+
+// MayHave reports whether a key is worth a Get. It does no I/O, and needs no hold.
+func (s *Set) MayHave(key []byte) bool {
+	var room [4]entry
+	return s.damage != nil || s.table != nil && len(s.table.find(room[:0], hashOf(key))) > 0
+}
+
+// Get returns a key's outcome, or nil. An id that was used again after its time has the later one.
+func (s *Set) Get(key []byte) (stored []byte, err error) {
+	if s.damage != nil || s.table == nil {
+		return nil, s.damage
+	}
+	var latest Outcome
+	for _, e := range s.table.find(nil, hashOf(key)) {
+		i := slices.IndexFunc(s.files, func(f File) bool { return f.ordinal == e.file() })
+		if i < 0 || e.offset() >= s.files[i].Bytes {
+			continue
+		}
+		f := s.Find(s.files[i].Number)
+		there, value, err := f.Read(f.PointerTo(e.offset(), min(e.readBytes(), f.Bytes-e.offset())))
+		if err != nil {
+			return nil, err
+		}
+		if o, _ := Parse(value); bytes.Equal(there, key) && o.Deadline >= latest.Deadline {
+			stored, latest = value, o
+		}
+	}
+	return stored, nil
+}
+
+// Visit reads the outcomes that are not overdue, from the address of one, or from zero, until
+// visit returns false. The key and the value are valid only during the call.
+func (s *Set) Visit(sweep *history.Sweep, address uint64, nowMillis int64, visit func(address uint64, key, value []byte) bool) error {
+	from, more, err := history.Pointer{Address: address}, true, s.damage
+	for i := 0; i < len(s.files) && more && err == nil; i++ {
+		var offset int64
+		if f := &s.files[i]; f.Number < from.File() || f.Expires <= nowMillis {
+			continue
+		} else if f.Number == from.File() {
+			offset = from.Offset()
+		}
+		err = sweep.VisitAll(s.Find(s.files[i].Number), offset, func(at history.Pointer, key, value []byte) bool {
+			more = Overdue(value, nowMillis) || visit(at.Address, key, value)
+			return more
+		})
+	}
+	return err
+}
+
+// Expired reports whether an Update at some time would drop a file. It needs no hold.
+func (s *Set) Expired(nowMillis int64) bool {
+	return slices.ContainsFunc(s.files, func(f File) bool { return f.Expires <= nowMillis })
+}
+
+// MemoryBytes returns the size of the table. It needs no hold.
+func (s *Set) MemoryBytes() int64 {
+	if s.table == nil {
+		return 0
+	}
+	return s.table.bytes()
+}
+
+func byNumber(a, b File) int { return cmp.Compare(a.Number, b.Number) }
