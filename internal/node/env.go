@@ -33,7 +33,7 @@ func (w world) Background(work, done func()) {
 }
 
 // work runs jobs until the node stops. Workers are kept, with their grown
-// stacks, because a sync is a job and comes a thousand times a second.
+// stacks, because jobs come many times a second.
 func (n *node) work(job func()) {
 	for ; job != nil; job = <-n.idleWorkers {
 		job()

@@ -11,11 +11,9 @@ import (
 	"strings"
 
 	"github.com/homestead-db/homestead/internal/base/topology"
-	"github.com/homestead-db/homestead/internal/core/host"
 	"github.com/homestead-db/homestead/internal/redis/command"
 	"github.com/homestead-db/homestead/internal/storage/marks"
 	"github.com/homestead-db/homestead/internal/storage/store"
-	"github.com/homestead-db/homestead/internal/storage/wal"
 	"github.com/homestead-db/homestead/internal/sys/atomicfile"
 )
 
@@ -124,9 +122,4 @@ func makeFolder(dir string) error {
 		return err
 	}
 	return atomicfile.SyncEntry(dir)
-}
-
-func (n *node) openLog(replay host.Replay) (disk host.Disk, err error) {
-	n.log, err = wal.Open(filepath.Join(n.config.Dir, logFolder), wal.Options{FS: n.disk.FS(), SegmentBytes: segmentBytes, Logger: n.logger, Delay: n.config.SyncDelay}, replay)
-	return n.log, err
 }

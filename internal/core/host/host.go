@@ -45,6 +45,8 @@ type Env interface {
 	Background(work, done func())
 	// LoadFromDevice is store.Device.Start, with done handed over as for Background.
 	LoadFromDevice(reads *store.ReadSet, done func()) (started bool)
+	// SyncLog is Background for work that only syncs the Disk, which it may do by other means.
+	SyncLog(work, done func())
 	// Parallel calls f with each number below n, in any order and on any goroutines, and
 	// returns once they all have.
 	Parallel(n int, f func(i int))

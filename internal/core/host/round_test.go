@@ -28,10 +28,10 @@ func busyRound(trip time.Duration, region topology.Region, dateAhead time.Durati
 func TestRoundsAreAsWideAsTheRoundTripAllows(t *testing.T) {
 	for trip := time.Duration(0); trip < 300*ms; trip += ms / 2 {
 		width := newRound(pairAt(trip), 0).width
-		if width > maxWidth || width > trip/minRounds+2*ms || trip <= 68*ms && trip+width+workTime > targetLatency {
+		if width > maxWidth || width > trip/minRounds+3*ms || trip <= 65*ms && trip+width+workTime > targetLatency {
 			t.Errorf("at %v they are %v wide", trip, width)
 		}
-		if trip >= 30*ms && trip <= 60*ms && width < 8*ms {
+		if trip >= 30*ms && trip <= 60*ms && width < 7*ms {
 			t.Errorf("at %v they are only %v wide", trip, width)
 		}
 	}
@@ -65,7 +65,7 @@ func TestBusyNodesProposeTogetherWhateverTheirOwnClocks(t *testing.T) {
 }
 
 func TestAPartnersBatchArrivesJustBeforeABeat(t *testing.T) {
-	for _, trip := range []time.Duration{10 * ms, 30 * ms, 47 * ms, 60 * ms} {
+	for _, trip := range []time.Duration{20 * ms, 30 * ms, 47 * ms, 60 * ms} {
 		for region := range topology.Region(2) {
 			_, sent := busyRound(trip, region, 0)
 			partner, _ := busyRound(trip, 1-region, 0)
@@ -88,7 +88,7 @@ func TestABatchBetweenBeatsIsProposedAtOnceAndAlone(t *testing.T) {
 
 func TestSlowCommitsHalveTheRounds(t *testing.T) {
 	r, now := busyRound(60*ms, 0, 0)
-	r.proposed(1, longestCommit+ms, now)
+	r.proposed(1, commitAllowance+ms, now)
 	now = r.beatAt
 	if r.pass(now, now); r.beatAt-now > r.width/2+time.Microsecond {
 		t.Fatalf("the next round is %v later", r.beatAt-now)

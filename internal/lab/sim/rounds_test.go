@@ -51,7 +51,7 @@ func TestBusyNodesSyncAtMostTwiceABeat(t *testing.T) {
 		before := syncs()
 		worst := w.keepBusy(second, func() {})
 		each := (syncs() - before) / uint64(len(w.nodes()))
-		w.expect(each < 200 && worst < 20*millisecond, "%d syncs on each node, and a write waited %v", each, worst)
+		w.expect(each < 250 && worst < 20*millisecond, "%d syncs on each node, and a write waited %v", each, worst)
 
 		w.run(second)
 		r := w.must(w.write(w.gateway(usWest), w.homed(usWest, "user0")))

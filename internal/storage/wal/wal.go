@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"sync"
 	"time"
 
@@ -26,6 +27,8 @@ const (
 	maxIdleBufferBytes = 8 << 20
 	// One batch fills while another is written, so two buffers take turns.
 	maxIdleBuffers = 2
+	// maxBegunBytes bounds the checksumming that BeginSync does for its caller.
+	maxBegunBytes = 1 << 20
 )
 
 var (
@@ -33,6 +36,9 @@ var (
 	ErrDamaged = errors.New("the log is damaged")
 	// ErrReleased reports a read from a segment that the log does not keep.
 	ErrReleased = errors.New("the log does not keep that segment")
+
+	// ErrNoRoom says that a sync which was begun must be finished by Sync, which can wait for room.
+	ErrNoRoom = directio.ErrNoRoom
 
 	errClosed = errors.New("wal: the log is closed")
 )
@@ -57,19 +63,17 @@ type Options struct {
 	// larger record gets a segment to itself.
 	SegmentBytes int
 	Logger       *slog.Logger
-	// Delay, unless nil, says how long to hold back a sync that has ended. It emulates a slow disk.
-	Delay func() time.Duration
 }
 
 // A Log is an open write-ahead log.
 type Log struct {
 	segments     *directory
 	segmentBytes int
-	delay        func() time.Duration
 	damage       Location
 
-	syncing sync.Mutex // guards writer; taken before mu
+	syncing sync.Mutex // guards writer and begun; taken before mu
 	writer  writer
+	begun   batch // see BeginSync; empty unless that is under way
 
 	mu      sync.Mutex // guards what follows; never held during I/O
 	open    batch      // takes the next record
@@ -120,7 +124,6 @@ func Open(dir string, o Options, replay func(record []byte, at Location) error) 
 		segments:     segments,
 		segmentBytes: o.SegmentBytes,
 		damage:       found.damage,
-		delay:        o.Delay,
 		writer:       writer{segments: segments, segmentBytes: o.SegmentBytes, disk: disk, end: found.end},
 		open:         batch{segment: found.next, offset: blockBytes},
 	}
@@ -192,16 +195,70 @@ func (l *Log) sync() error {
 		if err := l.writer.write(b); err != nil {
 			return l.fail(err)
 		}
-		l.mu.Lock()
-		if cap(b.data) <= maxIdleBufferBytes && len(l.idle) < maxIdleBuffers {
-			l.idle = append(l.idle, b.data[:0])
-		}
-		l.mu.Unlock()
-	}
-	if l.delay != nil && len(batches) > 0 {
-		time.Sleep(l.delay())
+		l.recycle(b)
 	}
 	return nil
+}
+
+func (l *Log) recycle(b batch) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if cap(b.data) <= maxIdleBufferBytes && len(l.idle) < maxIdleBuffers {
+		l.idle = append(l.idle, b.data[:0])
+	}
+}
+
+// Signal returns an eventfd that is written to when EndSync is due, if BeginSync ever works.
+func (l *Log) Signal() (fd int, ok bool) { return l.writer.disk.Signal() }
+
+// BeginSync starts a Sync without waiting, if that takes just one modest write. It reports
+// whether it did. No other sync may then start until EndSync has reported the end.
+func (l *Log) BeginSync() bool {
+	l.syncing.Lock()
+	defer l.syncing.Unlock()
+	w := &l.writer
+	l.mu.Lock()
+	b := l.open
+	simple := l.failure == nil && len(l.full) == 0 && len(b.data) > 0 && len(b.data) <= maxBegunBytes &&
+		w.file != nil && b.segment == w.header.number && w.disk.CanBegin(w.file)
+	if simple {
+		l.begun, l.open = b, batch{segment: b.segment, offset: directio.RoundUp(b.end())}
+	}
+	l.mu.Unlock()
+	if simple {
+		w.disk.Begin(w.file, w.prepare(b), int64(b.offset))
+	}
+	return simple
+}
+
+// EndSync reports whether a sync that was begun has now ended, and how.
+func (l *Log) EndSync() (ended bool, err error) {
+	if !l.syncing.TryLock() { // so the signal was a stale one
+		return false, nil
+	}
+	defer l.syncing.Unlock()
+	return l.endSync()
+}
+
+func (l *Log) endSync() (ended bool, err error) {
+	b := l.begun
+	if len(b.data) == 0 {
+		return false, nil
+	}
+	if ended, err = l.writer.disk.End(); !ended {
+		return false, nil
+	}
+	switch l.begun = (batch{}); {
+	case err == nil:
+		l.recycle(b)
+	case errors.Is(err, ErrNoRoom):
+		l.mu.Lock()
+		l.full = slices.Insert(l.full, 0, b)
+		l.mu.Unlock()
+	default:
+		err = l.fail(err)
+	}
+	return true, err
 }
 
 // fail records the log's first failure, and returns it.
@@ -235,6 +292,9 @@ func (l *Log) SetThrifty(thrifty bool) { l.segments.setThrifty(thrifty) }
 func (l *Log) Close() error {
 	l.syncing.Lock()
 	defer l.syncing.Unlock()
+	for _, _ = l.endSync(); len(l.begun.data) > 0; _, _ = l.endSync() { // sync repeats it, or reports its failure
+		time.Sleep(time.Millisecond)
+	}
 	err := l.sync()
 	if errors.Is(err, errClosed) {
 		return err

@@ -6,6 +6,7 @@ import (
 	"hash/crc32"
 	"io"
 	"math/rand/v2"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -356,4 +357,36 @@ func FuzzOpen(f *testing.F) {
 		}
 		check(l.Close())
 	})
+}
+
+func TestSyncsThatAreOnlyBegunAreAsGoodAsAny(t *testing.T) {
+	dir := t.TempDir()
+	l, _ := open(vfs.Default, dir)
+	var all []logged
+	begun, random := 0, rand.New(rand.NewPCG(4, 4))
+	for range 100 {
+		if all = append(all, appendSome(l, random)...); !l.BeginSync() {
+			check(l.Sync())
+			continue
+		}
+		last := all[len(all)-1]
+		all = append(all, logged{"meanwhile", l.Append(nil, []byte("meanwhile"))})
+		for begun++; !must(l.EndSync()); {
+			runtime.Gosched()
+		}
+		if got, err := l.Read(last.at); err != nil || string(got) != last.record {
+			t.Fatalf("Read(%v) returned %d bytes, %v", last.at, len(got), err)
+		}
+	}
+	if _, able := l.Signal(); able && begun == 0 {
+		t.Fatal("no sync was begun")
+	}
+	all = append(all, logged{"last", l.Append(nil, []byte("last"))})
+	l.BeginSync()
+	check(l.Close())
+	l, got := open(vfs.Default, dir)
+	if !slices.Equal(got, all) || damaged(l) {
+		t.Fatalf("replayed %d records of %d; damage: %v", len(got), len(all), l.Damage())
+	}
+	check(l.Close())
 }

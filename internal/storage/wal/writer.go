@@ -74,6 +74,11 @@ func (w *writer) begin(path string, number uint32, recycled bool) error {
 }
 
 func (w *writer) writeBatch(b batch) error {
+	return w.disk.WriteAndSync(w.file, w.prepare(b), int64(b.offset))
+}
+
+// prepare returns the blocks to write for a batch of the newest segment.
+func (w *writer) prepare(b batch) []byte {
 	w.header.seal(b.data, b.offset)
 	size := directio.RoundUp(len(b.data))
 	if w.smallRun++; size > smallBatchBytes {
@@ -88,7 +93,7 @@ func (w *writer) writeBatch(b batch) error {
 	if len(b.data) > batchHeaderBytes {
 		w.end = b.end()
 	}
-	return w.disk.WriteAndSync(w.file, blocks, int64(b.offset))
+	return blocks
 }
 
 func (w *writer) close() error {

@@ -1,6 +1,13 @@
 package directio
 
-import "github.com/cockroachdb/pebble/v2/vfs"
+import (
+	"errors"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// ErrNoRoom ends a write that found the disk full before it came to sync, and so may be repeated.
+var ErrNoRoom = errors.New("no room on the disk")
 
 // next stands for a file's own position, in place of an offset.
 const next = -1

@@ -14,5 +14,17 @@ func (*Writer) write(f vfs.File, p []byte, offset int64, durable bool) error {
 	return writePlainly(f, p, offset, durable)
 }
 
+// Signal reports that there is no eventfd.
+func (*Writer) Signal() (fd int, ok bool) { return 0, false }
+
+// CanBegin reports that every write must be waited for.
+func (*Writer) CanBegin(vfs.File) bool { return false }
+
+// Begin must not be called.
+func (*Writer) Begin(vfs.File, []byte, int64) { panic("directio: no write can be begun") }
+
+// End reports that no write is under way.
+func (*Writer) End() (ended bool, err error) { return true, nil }
+
 // Close ends the Writer.
 func (*Writer) Close() {}
