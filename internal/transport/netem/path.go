@@ -64,8 +64,8 @@ func (p *Path) Packets() (sent, retransmitted uint32) { return p.sent.Load(), p.
 
 // Open implements transport.Path.
 func (p *Path) Open(loop *poll.Loop, arrive, arriveRepeat func(sequence uint64, frame []byte), shrunk func()) {
-	p.stream = line{path: p, arrive: arrive, shrunk: shrunk, timer: loop.NewPatientTimer(p.stream.advance)}
-	p.repeats = line{path: p, arrive: arriveRepeat, shrunk: func() {}, timer: loop.NewPatientTimer(p.repeats.advance)}
+	p.stream = line{path: p, arrive: arrive, shrunk: shrunk, timer: loop.NewTimer(p.stream.advance)}
+	p.repeats = line{path: p, arrive: arriveRepeat, shrunk: func() {}, timer: loop.NewTimer(p.repeats.advance)}
 }
 
 // Carry implements transport.Path.
