@@ -113,28 +113,31 @@ func TestTimersAreNeverEarly(t *testing.T) {
 	}
 }
 
-func TestOnlyWhatIsPatientWaitsOutANap(t *testing.T) {
-	l, heard := start(t), make(chan time.Duration, 1)
+func TestAMutedSocketIsAnnouncedOnlyOnceItIsNot(t *testing.T) {
+	l, heard := start(t), make(chan byte, 2)
 	client, s := connect(t)
-	_ = s.Attach(l, func() {
-		if n, _ := s.Read(make([]byte, 16)); n > 0 {
-			heard <- Now()
+	read := func() {
+		b := make([]byte, 16)
+		if n, _ := s.Read(b); n > 0 {
+			heard <- b[0]
 		}
-	})
-	onLoop(t, l, func() { l.Nap(Now() + time.Hour) })
-	must(client.Write([]byte{1}))
-	await(t, heard)
-
-	until := Now() + 50*time.Millisecond
-	onLoop(t, l, func() { s.SetPatient(true) })
-	l.Post(func() {
-		l.Nap(until)
-		must(client.Write([]byte{2}))
-	})
-	if at := await(t, heard); at < until {
-		t.Errorf("woke %v early", until-at)
 	}
-	must(client.Write([]byte{3})) // and after the nap, it wakes the loop again
+	_ = s.Attach(l, read)
+	onLoop(t, l, func() {})
+	onLoop(t, l, func() {}) // by when its first events have passed
+	onLoop(t, l, func() { s.Mute(true) })
+	onLoop(t, l, func() {})
+	must(client.Write([]byte{1}))
+	onLoop(t, l, func() {})
+	if onLoop(t, l, func() {}); len(heard) > 0 {
+		t.Error("the handler was called")
+	}
+	for len(heard) == 0 {
+		onLoop(t, l, read)
+	}
+	<-heard
+	must(client.Write([]byte{2}))
+	onLoop(t, l, func() { s.Mute(false) })
 	await(t, heard)
 }
 

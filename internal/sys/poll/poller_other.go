@@ -17,11 +17,10 @@ const forgetsReadable = true
 // A poller for other systems, which are for development, blocks in poll(2). Its alarm is
 // good to a millisecond. The build tag "portable" selects it on Linux, for its tests.
 type poller struct {
-	bell      [2]int // a pipe
-	listening bool
-	timeout   int // in milliseconds
-	fds       []unix.PollFd
-	watches   []*Watch // of the fds after the bell's
+	bell    [2]int // a pipe
+	timeout int    // in milliseconds
+	fds     []unix.PollFd
+	watches []*Watch // of the fds after the bell's
 }
 
 func newPoller() (*poller, error) {
@@ -48,30 +47,30 @@ func (p *poller) run(work func() (stop bool)) {
 	}
 }
 
-func (p *poller) add(*Watch) error      { return nil }
-func (p *poller) remove(*Watch)         {}
-func (p *poller) listen(listening bool) { p.listening = listening }
-func (p *poller) signal()               { _, _ = unix.Write(p.bell[1], []byte{0}) }
+func (p *poller) add(*Watch) error    { return nil }
+func (p *poller) remove(*Watch)       {}
+func (p *poller) update(*Watch) error { return nil }
+func (p *poller) signal()             { _, _ = unix.Write(p.bell[1], []byte{0}) }
 
 // list asks only for what is not known already, which turns levels into edges.
-func (p *poller) list(watches map[int32]*Watch, patientToo bool) {
+func (p *poller) list(watches map[int32]*Watch) {
 	p.fds, p.watches = append(p.fds[:0], unix.PollFd{Fd: int32(p.bell[0]), Events: unix.POLLIN}), p.watches[:0]
 	for _, w := range watches {
 		fd := unix.PollFd{Fd: int32(w.fd)}
-		if !w.readable.Load() {
+		if !w.readable.Load() && !w.muted.Load() {
 			fd.Events |= unix.POLLIN
 		}
 		if w.wantsRoom.Load() {
 			fd.Events |= unix.POLLOUT
 		}
-		if fd.Events != 0 && (patientToo || !w.patient) {
+		if fd.Events != 0 {
 			p.fds, p.watches = append(p.fds, fd), append(p.watches, w)
 		}
 	}
 }
 
 func (p *poller) collect(watches map[int32]*Watch) {
-	p.list(watches, true)
+	p.list(watches)
 	_, _ = unix.Poll(p.fds, 0) // what an interruption hides, the next sleep finds
 	for i, w := range p.watches {
 		if events := p.fds[1+i].Revents; events != 0 {
@@ -81,7 +80,7 @@ func (p *poller) collect(watches map[int32]*Watch) {
 }
 
 func (p *poller) setAlarm(at time.Duration, watches map[int32]*Watch) {
-	p.list(watches, p.listening)
+	p.list(watches)
 	p.timeout = int(min(max(at-Now(), 0)/time.Millisecond+1, math.MaxInt32))
 }
 

@@ -18,12 +18,7 @@ type Timer struct {
 
 // NewTimer returns a timer that is not set. Any goroutine may call it.
 func (l *Loop) NewTimer(handler func()) *Timer {
-	return &Timer{heap: &l.timers[0], handler: handler, index: -1}
-}
-
-// NewPatientTimer is NewTimer for one that can wait for the end of a nap.
-func (l *Loop) NewPatientTimer(handler func()) *Timer {
-	return &Timer{heap: &l.timers[1], handler: handler, index: -1}
+	return &Timer{heap: &l.timers, handler: handler, index: -1}
 }
 
 // Set makes the timer fire once Now has reached a time, and not when it was set to before.

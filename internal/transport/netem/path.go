@@ -20,7 +20,7 @@ const (
 //
 // The sender stamps each frame with the time at which it is due, and the receiver holds it
 // until then. So frames keep their order and survive their sender's death, as on a real
-// network, and cost no wake-up on a node that is busy.
+// network.
 type Path struct {
 	outward, inward *Link
 	timeout         time.Duration
