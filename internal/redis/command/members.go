@@ -20,10 +20,8 @@ import (
 const (
 	packedBytes   = 4 << 10
 	packedMembers = 128
-	// A store.Segment has up to segmentMembers, on average. Up to fewMembers are
-	// quicker to read whole from those than to hand to another goroutine.
+	// segmentMembers is the most that a store.Segment has, on average.
 	segmentMembers = 64
-	fewMembers     = 2048
 )
 
 // lookup returns a member's value.
@@ -208,7 +206,7 @@ func (o *object) buckets(from uint32, visit func(hash uint32, bucket page) bool)
 	// Hashes are even, so equal ranges of them make segments of equal size. A small collection
 	// goes on past a missing one, so that the store learns of them all in one run.
 	width := uint64(hashesEnd) >> min(bits.Len(uint(o.count/segmentMembers)), 8*hashBytes)
-	for at := uint64(from); more && at < hashesEnd && (r.tx.Err() == nil || o.count <= fewMembers); {
+	for at := uint64(from); more && at < hashesEnd && (r.tx.Err() == nil || o.count <= briefSteps); {
 		first := at &^ (width - 1)
 		segment := store.Segment{First: o.appendBound(bounds[0][:0], first), End: o.appendBound(bounds[1][:0], first+width)}
 		r.tx.ScanSegment(segment, o.bucketKey(uint32(at)), each)
@@ -225,8 +223,8 @@ func (o *object) appendBound(b []byte, hash uint64) []byte {
 func (o *object) all(yield func(entry) bool) {
 	if o.kind.ordered() || !o.spread() {
 		o.walk(0, ascending, yield)
-	} else if o.count > fewMembers && o.r.tx.InMemory() {
-		o.r.tx.Stall()
+	} else if o.r.env.Brief && o.count > o.r.stepsLeft {
+		o.r.exceed(errTooManySteps) // rather than find that out
 	} else {
 		o.buckets(0, func(_ uint32, bucket page) bool { return bucket.each(ascending, yield) })
 	}

@@ -319,7 +319,9 @@ func (m *model) loadAhead(slot topology.Slot) {
 	for rs := (*ReadSet)(nil); !rs.Stalled(); {
 		m.shard.Begin(&m.tx, slot)
 		m.tx.Use(rs)
-		m.tx.StayInMemory()
+		if m.tx.StayInMemory(); m.random.IntN(4) == 0 {
+			m.tx.Detach()
+		}
 		random := m.random
 		m.random = rand.New(rand.NewPCG(seed, 0)) // for the same keys each time
 		for range 1 + m.random.IntN(2*fewNames) {

@@ -34,13 +34,17 @@ func segmentOfKey(key []byte) Segment {
 	return Segment{bounds[:n], bounds[n:]}
 }
 
-// InMemory reports whether the transaction is to stay in memory. If so, ScanSegment may
-// succeed, and Scan cannot.
-func (tx *Tx) InMemory() bool { return tx.inMemory }
+// InMemory reports whether the transaction is to stay in memory, and has the slot to itself.
+// If so, ScanSegment may succeed, and Scan cannot.
+func (tx *Tx) InMemory() bool { return tx.inMemory && !tx.detached }
 
-// ScanSegment is Scan from a key in a segment to its end, for a transaction that stays in
-// memory. The segment should have some dozens of keys, and be asked for again.
+// ScanSegment is Scan from a key in a segment to its end, and can do without the disk. The
+// segment should have some dozens of keys, and be asked for again.
 func (tx *Tx) ScanSegment(g Segment, from []byte, visit func(key, value []byte) bool) {
+	if !tx.InMemory() {
+		tx.Scan(Members, from, g.End, visit)
+		return
+	}
 	stored, ok := tx.recallSegment(g)
 	if !ok {
 		return

@@ -189,6 +189,20 @@ type unreadableBase struct{ base }
 func (b unreadableBase) pin() (pinned, error)           { return b, nil }
 func (b unreadableBase) iterate(span) (iterator, error) { return nil, errors.New("the base was read") }
 
+func TestADetachedTransactionScansItsOwnView(t *testing.T) {
+	sh := filledShard(NewMemory(), 10)
+	var tx Tx
+	sh.Begin(&tx, testSlots.First)
+	tx.StayInMemory()
+	tx.Detach()
+	check(sh.Apply(appendPut(nil, testSlots.First, Members, numberKey(10), nil)))
+	found := 0
+	tx.ScanSegment(Segment{numberKey(0), numberKey(20)}, numberKey(0), func(_, _ []byte) bool { found++; return true })
+	if err := tx.End(); err != nil || found != 10 {
+		t.Errorf("found %d members (%v)", found, err)
+	}
+}
+
 func TestScanningAVacantSlotReadsNothing(t *testing.T) {
 	s := NewMemory()
 	filledShard(s, 10)
