@@ -71,7 +71,7 @@ func TestProgramsSurviveDataThatIsPartlyInMemory(t *testing.T) {
 
 func TestShortScansStayInMemory(t *testing.T) {
 	h := newHomeIn(t, store.NewMemoryWithCache(64<<20))
-	h.fill("sadd", "few", 2000)
+	h.fill("sadd", "few", fewMembers)
 	h.fill("hset", "many", 50_000)
 	h.fill("sadd", "shrunk", 30_000)
 	if err := h.shard.Freeze(nil).Write(); err != nil {

@@ -22,6 +22,8 @@ const (
 	packedMembers = 128
 	// segmentMembers is the most that a store.Segment has, on average.
 	segmentMembers = 64
+	// All the segments of up to fewMembers are loaded together.
+	fewMembers = 32 * segmentMembers
 )
 
 // lookup returns a member's value.
@@ -206,7 +208,7 @@ func (o *object) buckets(from uint32, visit func(hash uint32, bucket page) bool)
 	// Hashes are even, so equal ranges of them make segments of equal size. A small collection
 	// goes on past a missing one, so that the store learns of them all in one run.
 	width := uint64(hashesEnd) >> min(bits.Len(uint(o.count/segmentMembers)), 8*hashBytes)
-	for at := uint64(from); more && at < hashesEnd && (r.tx.Err() == nil || o.count <= briefSteps); {
+	for at := uint64(from); more && at < hashesEnd && (r.tx.Err() == nil || o.count <= fewMembers); {
 		first := at &^ (width - 1)
 		segment := store.Segment{First: o.appendBound(bounds[0][:0], first), End: o.appendBound(bounds[1][:0], first+width)}
 		r.tx.ScanSegment(segment, o.bucketKey(uint32(at)), each)

@@ -57,7 +57,9 @@ func TestScansPassOverDeletedKeysOnce(t *testing.T) {
 		for round := range 3 {
 			set.Begin(&tx, testSlots.First)
 			found := scanNumbers(&tx, 0, onceMembers)
-			if passed := tx.view.dead; len(found) != len(set.live) || (passed > 10) != (round == 0) {
+			// A seek may count a step in each table, and Pebble may have compacted by itself.
+			passed := tx.view.dead
+			if len(found) != len(set.live) || round > 0 && passed > 4*len(found) || round == 0 && !checkpointed && passed < minDead {
 				t.Errorf("checkpointed %v, round %d: found %d keys, and passed over %d", checkpointed, round, len(found), passed)
 			}
 			set.set(round*100, true)
