@@ -73,7 +73,9 @@ func (l *leader) clearance(legs []leg, left time.Duration) (verdict flow.Verdict
 	verdict = flow.InTime
 	for _, leg := range legs {
 		verdict = min(verdict, l.env.Gauges().Judge(leg.routes, leg.bytes, min(left, lane.CarryTime)))
-		if verdict == flow.TooSlow {
+		if verdict == flow.TooSlow && left < lane.CarryTime && l.env.Gauges().Fits(leg.routes, leg.bytes, lane.CarryTime) {
+			return verdict, fmt.Sprintf("overloaded: the link %s was not free in time for a %s of %d KiB", leg.link, leg.what, leg.bytes>>10)
+		} else if verdict == flow.TooSlow {
 			l.logger.Debug("refusing a large message that its link cannot carry in time")
 			return verdict, fmt.Sprintf("the %s is too large for the link %s, which cannot carry %d KiB in time", leg.what, leg.link, leg.bytes>>10)
 		}
@@ -102,7 +104,7 @@ func (l *leader) routesAbroad() (routes []flow.Route) {
 }
 
 func (l *leader) routeTo(region topology.Region) flow.Route {
-	return flow.Route{To: l.contacts[region].leader, RTT: l.cluster.RTT[l.self.Region][region]}
+	return flow.Route{To: l.contacts[region].leader, RTT: l.cluster.RTT[l.self.Region][region], Abroad: true, Region: region}
 }
 
 // legTo returns the leg to one region, or to whichever may relay to it.

@@ -9,6 +9,7 @@ package flow
 // believed once a probe of twice the size has done no better.
 
 import (
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -44,6 +45,8 @@ type GaugeEnv interface {
 	Random() uint64
 	// Send sends a padded probe the way that large loads go, and a bare one the quickest way.
 	Send(to topology.NodeID, probe *Probe)
+	// AskSteward sends a booking to the region's steward, unless that is this node.
+	AskSteward(m *Booking) (sent bool)
 }
 
 // A Probe asks for an Echo.
@@ -77,6 +80,9 @@ func (m *Echo) Code(c *wire.Codec) {
 type Route struct {
 	To  topology.NodeID
 	RTT time.Duration
+	// Abroad says that it is in another Region.
+	Abroad bool
+	Region topology.Region
 }
 
 // A Verdict says whether a load can be carried in time.
@@ -94,6 +100,7 @@ type Gauges struct {
 	mu           sync.Mutex // as a node's cells run side by side
 	env          GaugeEnv
 	links        map[topology.NodeID]*gauge
+	bookings     [topology.MaxRegions]booking
 	measurements atomic.Uint64
 }
 
@@ -109,6 +116,7 @@ type gauge struct {
 	settled     bool          // another probe would do no better
 	clearAt     time.Duration // when the loads that it was given should have crossed
 	trialEnd    time.Duration
+	deferred    bool  // the trial's next probe waits for a booking
 	probe       probe // the last
 }
 
@@ -136,6 +144,10 @@ func (g *Gauges) Judge(routes []Route, bytes int, within time.Duration) Verdict 
 			if !k.fresh(now) {
 				g.measure(r, bytes, now)
 			}
+			// A load goes by all of its routes, so all nodes must book the same.
+			if shared(r, k) && !g.booked(routes[0], k.crossing(bytes), now) {
+				return NotYet
+			}
 			return InTime
 		}
 	}
@@ -147,7 +159,17 @@ func (g *Gauges) Judge(routes []Route, bytes int, within time.Duration) Verdict 
 	return verdict
 }
 
-// Measurements counts the probes that have been echoed, each of which may change a verdict.
+// Fits reports whether any of the routes has been found to carry a load within a time, when free.
+func (g *Gauges) Fits(routes []Route, bytes int, within time.Duration) bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return slices.ContainsFunc(routes, func(r Route) bool {
+		k := g.links[r.To]
+		return k != nil && k.rate > 0 && k.crossing(bytes) <= within
+	})
+}
+
+// Measurements counts the probes and bookings that have been answered, each of which may change a verdict.
 func (g *Gauges) Measurements() uint64 { return g.measurements.Load() }
 
 // Load notes that a load is being sent by all of the routes.
@@ -156,6 +178,9 @@ func (g *Gauges) Load(routes []Route, bytes int) {
 	defer g.mu.Unlock()
 	now := g.env.Now()
 	for _, r := range routes {
+		if r.Abroad {
+			g.bookings[r.Region].granted = 0
+		}
 		if k := g.gauge(r.To, now); k.rate > 0 {
 			k.clearAt = min(max(k.clearAt, now)+k.crossing(bytes), now+maxQueueTime)
 		}
@@ -212,10 +237,17 @@ func (g *Gauges) measure(r Route, loadBytes int, now time.Duration) {
 	// both echoes should look like speed.
 	p := probe{nonce: g.env.Random(), bytes: max(minProbeBytes, loadBytes/leverage+1), sentAt: now, awaited: true}
 	p.trip = r.RTT + r.RTT/4 + 5*time.Millisecond
-	if k.fresh(now) && (busy || now-k.measuredAt < trialGap) {
+	if k.fresh(now) && (busy || k.deferred || now-k.measuredAt < trialGap) {
 		p.toBeat, p.bytes = k.rate, max(p.bytes, min(2*k.sampleBytes, maxProbeBytes))
 	}
-	if p.toBeat == 0 || busy || k.settled {
+	// The last may have been slow for having met other nodes' probes or loads.
+	if p.toBeat > 0 && shared(r, k) {
+		if k.deferred = !g.booked(r, k.crossing(p.bytes), now); k.deferred {
+			return
+		}
+		g.bookings[r.Region].granted = 0
+	}
+	if k.deferred = false; p.toBeat == 0 || busy || k.settled || now-k.measuredAt >= trialGap {
 		k.trialEnd = now + trialTime
 	}
 	k.trialEnd, k.probe = max(k.trialEnd, now+r.RTT+lastChance), p

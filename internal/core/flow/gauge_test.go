@@ -44,6 +44,8 @@ func steady(bytesPerSecond time.Duration) func(int) time.Duration {
 func (p *probedPath) Now() time.Duration { return p.now }
 func (p *probedPath) Random() uint64     { return uint64(p.now) }
 
+func (p *probedPath) AskSteward(*Booking) bool { return false }
+
 func (p *probedPath) Send(_ topology.NodeID, m *Probe) {
 	at := p.now + p.trip
 	if p.padding += len(m.Padding); m.Padding != nil {

@@ -58,7 +58,7 @@ func (ch *channel) enter(r *Request, moves uint32, logged bool, now time.Duratio
 	} else {
 		ch.unlogged++
 	}
-	if r.Kind.Changes() {
+	if r.inWindow = r.Kind.Changes(); r.inWindow {
 		ch.window.enter(r.bytes)
 	}
 	ch.expireAt = min(ch.expireAt, r.Deadline)
@@ -78,7 +78,7 @@ func (f *Forwarder) leave(r *Request) {
 			delete(ch.unsettled, r.Hash)
 		}
 	}
-	if r.Kind.Changes() {
+	if r.inWindow {
 		ch.window.leave(r.bytes, r.known && r.Outcome == call.Answered)
 	}
 	if r.next != nil {

@@ -100,6 +100,7 @@ type passage struct {
 	number   uint64
 	sequence uint64
 	moves    uint32
+	inWindow bool
 	counted  bool // in channel.unsettled
 	sentAt   time.Duration
 

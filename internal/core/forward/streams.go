@@ -28,7 +28,8 @@ func (s *streams) push(r *Request) {
 	if s.count >= len(s.buckets)/2 {
 		s.grow()
 	}
-	r.streamHash = r.Hash + uint64(r.Stream)*0x9E3779B97F4A7C15
+	const golden = 0x9E3779B97F4A7C15
+	r.streamHash = (r.Hash + uint64(r.Stream)*golden) * golden
 	link := s.place(r)
 	if r.prev = *link; r.prev != nil {
 		r.prev.next, r.chain = r, r.prev.chain

@@ -16,7 +16,7 @@ func TestStreamsKeepEachConnectionsPartitionInOrder(t *testing.T) {
 	var s streams
 	want, random := make(map[key][]*Request), rand.New(rand.NewPCG(1, 1))
 	for range 50_000 {
-		k := key{call.Stream(random.IntN(30)), random.Uint64N(30)} // whose hashes share buckets
+		k := key{call.Stream(random.IntN(30)), random.Uint64N(30)}
 		if n := len(want[k]); n > 0 && random.IntN(5) < 3 {
 			i := random.IntN(n)
 			s.remove(want[k][i])

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/homestead-db/homestead/internal/base/ring"
+	"github.com/homestead-db/homestead/internal/core/call"
 	"github.com/homestead-db/homestead/internal/core/lane"
 	"github.com/homestead-db/homestead/internal/core/wait"
 )
@@ -133,3 +134,11 @@ func (f *Forwarder) callNext() bool {
 
 // HasRoom reports whether a lane's window has room for a small write.
 func (f *Forwarder) HasRoom(id lane.ID) bool { return f.channels[id].window.hasRoom(small) }
+
+// Resting frees the room of a write that this cell's own sequencer is holding back.
+func (f *Forwarder) Resting(id lane.ID, request call.ID) {
+	if r := f.find(id, request); r != nil && r.inWindow {
+		r.inWindow = false
+		r.channel.window.leave(r.bytes, false)
+	}
+}

@@ -162,3 +162,11 @@ func TestStuckLaneLeavesRoomForOthers(t *testing.T) {
 	r.submit(call.Write, maxPerLane, "other")
 	r.expectSent("other")
 }
+
+func TestRestingWriteLeavesItsRoomToOthers(t *testing.T) {
+	r, value := newRig(t, here), strings.Repeat("v", 2*slackBytes)
+	r.submit(call.Write, 1, value)
+	r.submit(call.Write, 2, value)
+	r.Resting(here, r.expectSent(value)[0].ID)
+	r.expectSent(value)
+}

@@ -56,6 +56,13 @@ func (h *Host) clockProbe(e *Event) {
 	case *flow.Probe:
 		h.outbox.sendNow(address{e.from, transport.Control}, m.Answer())
 		*e = Task(func() {})
+	case *flow.Booking:
+		if answer := h.gauges.Book(m); answer != nil {
+			h.outbox.sendNow(address{e.from, transport.Control}, answer)
+			*e = Task(func() {})
+		} else {
+			*e = Task(h.stirAll)
+		}
 	case *flow.Echo:
 		from, at := e.from, h.env.Now()
 		*e = Task(func() {
@@ -77,4 +84,12 @@ func (e gaugeEnv) Send(to topology.NodeID, probe *flow.Probe) {
 		class = transport.Freight
 	}
 	e.host.outbox.sendNow(address{to, class}, probe)
+}
+
+func (e gaugeEnv) AskSteward(m *flow.Booking) (sent bool) {
+	steward, ok := e.host.regionSteward()
+	if sent = ok && steward != e.host.cfg.Self.ID; sent {
+		e.host.outbox.sendNow(address{steward, transport.Control}, m)
+	}
+	return sent
 }

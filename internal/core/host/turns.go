@@ -8,22 +8,27 @@ import (
 	"github.com/homestead-db/homestead/internal/transport"
 )
 
-// tickTurns asks for turns on the links that the node's cells want to copy data over. The
-// region's steward is the first of its active nodes that is up.
+// tickTurns asks for turns on the links that the node's cells want to copy data over.
 func (h *Host) tickTurns(now time.Duration) {
 	m := h.links.Tick(now)
 	if m == nil {
 		return
 	}
+	if steward, ok := h.regionSteward(); ok && steward == h.cfg.Self.ID {
+		h.links.Granted(h.answerTurns(steward, m), now)
+	} else if ok {
+		h.outbox.add(steward, transport.Control, 0, m)
+	}
+}
+
+// regionSteward returns the first of the region's active nodes that is up.
+func (h *Host) regionSteward() (id topology.NodeID, ok bool) {
 	for _, n := range h.directory.Record(h.cfg.Self.Region).Nodes {
-		if n.Active && n.ID == h.cfg.Self.ID {
-			h.links.Granted(h.answerTurns(n.ID, m), now)
-			return
-		} else if n.Active && !h.directory.Down(n.ID) {
-			h.outbox.add(n.ID, transport.Control, 0, m)
-			return
+		if n.Active && (n.ID == h.cfg.Self.ID || !h.directory.Down(n.ID)) {
+			return n.ID, true
 		}
 	}
+	return 0, false
 }
 
 func (h *Host) answerTurns(node topology.NodeID, m *flow.TurnRequest) *flow.TurnGrant {

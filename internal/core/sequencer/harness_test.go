@@ -108,6 +108,7 @@ func (r *rig) work() {
 	}
 }
 
+func (r *rig) Resting(lane.ID, call.ID)                    {}
 func (r *rig) Pending(_ lane.ID, id call.ID) *call.Request { return r.local[id.Number] }
 func (r *rig) Declined(lane.ID, call.ID)                   { r.results = append(r.results, "declined") }
 

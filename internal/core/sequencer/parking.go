@@ -62,7 +62,9 @@ func (s *Sequencer) take(t *task, now time.Duration) bool {
 		q.expireAt = t.until()
 		s.parked.waiting.Ready(&q.waiter)
 	}
-	q.tasks.Push(*t)
+	if q.tasks.Push(*t); q.status == needsRest {
+		s.noteResting(t)
+	}
 	s.parked.count++
 	return false
 }
@@ -109,11 +111,20 @@ func (s *Sequencer) wait(q *queue, now time.Duration) {
 	case needsRoom:
 		p.waiting.Add(&q.waiter, &p.room, q.expireAt)
 	case needsRest:
+		for _, t := range q.tasks.All() {
+			s.noteResting(&t)
+		}
 		p.waiting.Add(&q.waiter, nil, min(q.expireAt, s.pacer.restUntil(q.hash, now)))
 	case needsLinks: // which also clear with time
 		p.waiting.Add(&q.waiter, &p.measured, now)
 	default: // these depend on the time, so the next tick may do
 		p.waiting.Add(&q.waiter, nil, now)
+	}
+}
+
+func (s *Sequencer) noteResting(t *task) {
+	if s.isLocal(t) {
+		s.Local.Resting(s.Lane, t.ID)
 	}
 }
 

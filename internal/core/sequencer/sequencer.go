@@ -62,6 +62,7 @@ type Local interface {
 	Pending(lane.ID, call.ID) *call.Request
 	Ran(*call.ForwardResponse)
 	Declined(lane.ID, call.ID)
+	Resting(lane.ID, call.ID)
 	HasRoom(lane.ID) bool
 }
 
