@@ -79,7 +79,9 @@ type Heartbeat struct {
 	// hold for the follower that still has it.
 	Ticket  uint64
 	Rebuild bool
-	Commit  Index
+	// Spared puts the rebuild off: see discard.go.
+	Spared bool
+	Commit Index
 	// Base comes with Rebuild. It is the entry before the leader's first, and is committed.
 	Base Point
 }
@@ -97,6 +99,7 @@ func (m *Heartbeat) Code(c *wire.Codec) {
 	wire.Int(c, &m.Commit)
 	if m.Rebuild {
 		m.Base.Code(c)
+		c.Bool(&m.Spared)
 	}
 }
 
@@ -108,6 +111,8 @@ type Pulse struct {
 	// leader forgets what it knew of it.
 	Ticket    uint64
 	Committed Point
+	// RecoveryGeneration is that of the applied entries.
+	RecoveryGeneration Generation
 	// Settled says that the follower is sure, and has applied nearly all its log.
 	Settled bool
 	// Complete and Damaged are the machine's.
@@ -124,6 +129,7 @@ func (m *Pulse) Code(c *wire.Codec) {
 	wire.Int(c, &m.SentAt)
 	wire.Int(c, &m.Ticket)
 	m.Committed.Code(c)
+	wire.Int(c, &m.RecoveryGeneration)
 	c.Bool(&m.Settled)
 	wire.Int(c, &m.Saved)
 	c.Bool(&m.Complete)

@@ -88,20 +88,16 @@ func (p *process) regained(shard topology.Shard, had *laneEnds) bool {
 	})
 }
 
-// checkDiscard fails if a replica that has emptied itself was the last holder of a write. It may
-// leave one to a member that was declared lost and has returned with it, and be rebuilt from that.
+// checkDiscard fails if a replica that has emptied itself was the last holder of a write.
 func (p *process) checkDiscard(shard topology.Shard) {
+	l := p.custody.ledger(cellName{p.node.Region, shard})
 	for id := range lane.ID(p.regions) {
-		keeps := func(q *process) bool {
-			ends := p.custody.kept(q, shard)
-			for _, end := range q.logEnds() { // as a disk that was changed has yet to sync
-				if end.replica.shard == shard {
-					ends.raise(new(p.custody.ledger(cellName{p.node.Region, shard}).endsAt(end.last)))
-				}
-			}
-			return q != p && !ends[id].Before(p.owed(shard)[id])
+		unsynced := func(q *process) bool { // a disk that was changed may hold it, before its first sync shows that
+			return q != p && !p.custody.forsaken[q] && slices.ContainsFunc(q.logEnds(), func(end logEnd) bool {
+				return end.replica.shard == shard && !l.endsAt(end.last)[id].Before(p.owed(shard)[id])
+			})
 		}
-		if slices.Equal(p.holders(shard, id), []*process{p}) && !slices.ContainsFunc(p.nodesIn(p.node.Region), keeps) {
+		if slices.Equal(p.holders(shard, id), []*process{p}) && !slices.ContainsFunc(p.nodesIn(p.node.Region), unsynced) {
 			p.failf("a replica discarded the last copy of a write\n  %s had %v in lane %d", p.node.Name, p.owed(shard)[id], id)
 		}
 	}

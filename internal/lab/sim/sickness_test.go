@@ -189,3 +189,27 @@ func TestRebuildFromALeaderThatDiesStartsAgainSoon(t *testing.T) {
 		w.expect(w.coverage[rebuilding] > before+1, "the rebuild has not started again")
 	})
 }
+
+// The successor learnt that a change of members was committed along with the request to take
+// over. Raft ignored that, and the cell had no leader until the old one gave up.
+func TestHandoverRightAfterAChangeOfMembers(t *testing.T) {
+	t.Parallel()
+	l := referenceLayout()
+	l.nodesPerRegion = 4
+	playOn(t, l, scriptSeeds, func(w *world) {
+		leader, nodes := w.leader(usEast), w.nodesIn(usEast)
+		w.reassign(leader, nodes[3:], nodes[2:3])
+		w.runUntil(recoveryTime, func() bool {
+			members := leader.cells()[0].Group().Members()
+			return members.Steady() && !members.Has(nodes[2].node.ID)
+		})
+		resume := w.pause(others(nodes, leader)...) // so that they get it all in one turn
+		w.run(60 * millisecond)
+		leader.life.Post(leader.cells()[0].Group().Withdraw)
+		w.run(millisecond)
+		resume()
+		w.run(100 * millisecond)
+		w.expect(w.leader(usEast) != leader && w.coverage[elected] == 1, "the successor did not take over")
+		w.kill(leader)
+	})
+}

@@ -1,0 +1,142 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/homestead-db/homestead/internal/base/topology"
+	"github.com/homestead-db/homestead/internal/core/call"
+)
+
+// cutPowerAheadOfFollowers reboots regions just as their leaders have an entry that no follower has.
+func (w *world) cutPowerAheadOfFollowers(in ...topology.Region) (leaders []*process, late func()) {
+	var rest []*process
+	for _, region := range in {
+		leaders = append(leaders, w.leader(region))
+		rest = append(rest, others(w.nodesIn(region), w.leader(region))...)
+	}
+	early := w.reboot(rest...)
+	for _, p := range leaders {
+		w.write(p, w.homed(p.node.Region, "tail"))
+	}
+	w.run(20 * millisecond)
+	late = w.reboot(leaders...)
+	early()
+	return leaders, late
+}
+
+// outrankEverywhere cuts the power, has an operator give an order while each region's leader is
+// late, and returns once the other members have begun to make way for those leaders' logs.
+func (w *world) outrankEverywhere(order func(late *process)) (leaders []*process) {
+	w.stock(usWest, usWest, "old", 200, 2000, 10*millisecond)
+	w.run(time.Minute)
+	leaders, late := w.cutPowerAheadOfFollowers(usWest, usEast, euWest, euNorth)
+	w.run(6 * second)
+	for _, p := range leaders {
+		w.expectWait(p.node.Region, w.homed(p.node.Region, "old0"), "`homestead vouch` goes on")
+	}
+	for _, p := range leaders {
+		order(p)
+	}
+	late()
+	w.until("an erasure in each region", func() bool { return w.coverage[outranked] >= w.regions })
+	w.runUntil(100*millisecond, func() bool { return w.coverage[outranked] == 2*w.regions })
+	return leaders
+}
+
+// No disk is lost until the last step, which takes one in each region.
+func TestVouchingCostsNoCellItsData(t *testing.T) {
+	t.Parallel()
+	playOn(t, productionCheckpoints(), scriptSeeds, func(w *world) {
+		leaders := w.outrankEverywhere(func(p *process) { w.insist(p.node.Region, call.Vouch, 0) })
+		w.wipe(leaders...)()
+		w.run(time.Minute)
+		w.expectStored("old")
+	})
+}
+
+// The nodes that were declared lost return for a moment, and then really are.
+func TestDeclaringANodeLostCostsNoCellItsData(t *testing.T) {
+	t.Parallel()
+	playOn(t, productionCheckpoints(), scriptSeeds, func(w *world) {
+		leaders := w.outrankEverywhere(w.declareLost)
+		w.wipe(leaders...)()
+		w.run(time.Minute)
+		w.expectStored("old")
+	})
+}
+
+// The member that has discarded its data is away, so the other has no quorum to leave it to.
+func TestSecondOutrankedMemberWaitsForTheFirst(t *testing.T) {
+	t.Parallel()
+	playOn(t, productionCheckpoints(), scriptSeeds, func(w *world) {
+		leaders := w.outrankEverywhere(func(p *process) { w.insist(p.node.Region, call.Vouch, 0) })
+		w.kill(w.nth(1)...)
+		w.kill(w.nth(2)...)()
+		w.run(10 * second)
+		w.expect(w.coverage[outranked] == w.regions, "%d replicas discarded their data", w.coverage[outranked])
+		w.wipe(leaders...)
+		w.endFaults()
+		w.run(time.Minute)
+		w.expectStored("old")
+	})
+}
+
+// The power fails during an election, and each winner is late. The other two commit the tail
+// of the leader that it had deposed. No operator acts, and no disk is lost until the last step.
+func TestOverwrittenTailCostsNoCellItsData(t *testing.T) {
+	t.Parallel()
+	playOn(t, productionCheckpoints(), scriptSeeds, func(w *world) {
+		w.stock(usWest, usWest, "old", 200, 2000, 10*millisecond)
+		w.run(time.Minute)
+		var winners []*process
+		var early, late []func()
+		for region := range topology.Region(w.regions) {
+			old := w.leader(region)
+			rest, term := others(w.nodesIn(region), old), old.cells()[0].Group().Term()
+			early = append(early, w.cut([]*process{old}, bothWays, rest))
+			w.write(old, w.homed(region, "tail"))
+			var watch func()
+			watch = func() {
+				i := slices.IndexFunc(rest, func(p *process) bool { return p.cells()[0].Group().Last().Term > term })
+				if i < 0 {
+					w.after(20*microsecond, watch)
+					return
+				}
+				early = append(early, w.reboot(old, rest[1-i]))
+				w.after(20*millisecond, func() { winners, late = append(winners, rest[i]), append(late, w.reboot(rest[i])) })
+			}
+			watch()
+		}
+		w.until("the elections", func() bool { return len(winners) == w.regions })
+		all(early...)()
+		w.run(6 * second)
+		all(late...)()
+		w.runUntil(5*second, func() bool { return w.coverage[rebuilt] >= w.regions })
+		w.runUntil(100*millisecond, func() bool { return w.coverage[rebuilt] == 2*w.regions })
+		w.wipe(winners...)()
+		w.run(time.Minute)
+		w.expectStored("old")
+	})
+}
+
+// One follower has fallen behind the log, and the other has lost its disk.
+func TestLaggardKeepsItsDataUntilAnotherMemberHasSome(t *testing.T) {
+	t.Parallel()
+	playOn(t, crampedLayout(), scriptSeeds, func(w *world) {
+		nodes := w.nodesIn(usEast)
+		w.populate(300)
+		back := w.kill(nodes[1])
+		w.populate(300)
+		w.run(5 * second)
+		w.wipe(nodes[2])()
+		back()
+		w.until("the first rebuild", func() bool { return w.coverage[rebuilt] > 0 })
+		w.until("the cell to be ready", func() bool {
+			empty := slices.DeleteFunc(slices.Clone(nodes), func(p *process) bool { return p.life == nil || p.cells()[0].Group().Last().Index > 0 })
+			w.expect(len(empty) < 2, "%v are both empty", names(empty))
+			return w.unready(nodes) == "" && w.coverage[rebuilt] == 2
+		})
+	})
+}
