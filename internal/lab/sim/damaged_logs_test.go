@@ -104,7 +104,7 @@ func TestHoleBeforeTheCheckpointCostsNothing(t *testing.T) {
 	play(t, func(w *world) {
 		partition := w.homed(usWest, "user")
 		entries := w.logWrites(partition)
-		w.run(5 * second) // for the checkpoints
+		w.run(5 * second)                      // for the checkpoints
 		w.run(2 * w.limits.CheckpointInterval) // idle, and so saving
 		w.spoilEntries((*world).kill, w.nodes(), func(p *process, at group.Point) bool { return at == entries[p][0] })()
 		w.expectAllWrites(partition)
