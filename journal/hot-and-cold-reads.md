@@ -26,9 +26,11 @@ Half of a key's 32-bit hash is now its partition's. A longer prefix would have t
 
 Hot records, lists and history's values are all records in the same table, without pointers for the collector to follow. Each class has its own chunks and its own queue, and the one that is furthest over its share of 16 : 4 : 1 gives way. A class that wants less leaves the rest to the others.
 
-The design that was measured beforehand kept history out of the cache altogether. We did not follow it: a popular key that was written once would cost a read of the device every time, however much memory was free.
+The design that was measured beforehand kept history out of the cache altogether. We did not follow it: a popular key that was written once would cost a read of the device every time, however much memory was free. But caching every order that was read was as bad. In a full cache, evicting one for another took 8 µs of CPU, nearly all of it waiting for memory, beside 9 for the read itself. So a full cache takes an order at its second sighting, which a small table of hashes tells.
 
-Every replica moves a memtable's hot records into its cache when the checkpoint is done, on the checkpoint's goroutine, 64 KiB at a time. A follower stops once hot records take half of the cache, so a node whose hot data does not fit behaves as before. The scan survives only for a restart, and for a leader that lacked room as a follower, and it reads no history.
+Every replica moves a memtable's hot records into its cache when the checkpoint is done, on the checkpoint's goroutine, 64 KiB at a time. A follower stops once they take three eighths of the cache, so a node whose hot data does not fit behaves as before. We began with half: memtables and dead records then took the cache over its limit, and leaders lost their lists to make room. The scan survives only for a restart, and for a leader that lacked room as a follower, and it reads no history.
+
+That costs a follower about 0.8 µs a write, of the 3 that applying and checkpointing it take (`BenchmarkWrite`, on a busy host). Prefetching each slot's memtable and index first changed nothing that we could measure.
 
 ## Lists
 
