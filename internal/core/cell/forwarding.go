@@ -9,6 +9,7 @@ import (
 	"github.com/homestead-db/homestead/internal/core/flow"
 	"github.com/homestead-db/homestead/internal/core/forward"
 	"github.com/homestead-db/homestead/internal/core/lane"
+	"github.com/homestead-db/homestead/internal/redis/command"
 	"github.com/homestead-db/homestead/internal/storage/store"
 )
 
@@ -38,7 +39,7 @@ type forwarding struct{ *leader }
 
 func (f forwarding) Read(r *forward.Request, loaded *store.ReadSet) forward.Reading {
 	if v := f.viewFor(r); v != nil {
-		return f.read(v, &f.scratch, r.Call, r.Hash, reach{loaded: loaded})
+		return f.read(v, &f.scratch, r.Call, r.Hash, reach{loaded: loaded, brevity: command.Brief})
 	}
 	return forward.Behind
 }

@@ -11,7 +11,7 @@ import (
 )
 
 // dearPush appends many elements to a list.
-var dearPush = "RPUSH {here/u}l" + strings.Repeat(" v", 5000)
+var dearPush = "RPUSH {here/u}l" + strings.Repeat(" v", 6000)
 
 func TestDearWriteHoldsUpOnlyItsPartition(t *testing.T) {
 	r := newRig(t)
@@ -22,7 +22,7 @@ func TestDearWriteHoldsUpOnlyItsPartition(t *testing.T) {
 	r.pass(10 * tick)
 	r.expect(":1", ":1")
 	r.work()
-	r.expect(":5001", ":5002")
+	r.expect(":6001", ":6002")
 	r.confirm()
 	r.write("LRANGE {here/u}l -2 -1")
 	r.expect("*2 $1 v $4 last")
@@ -35,7 +35,7 @@ func TestDearReadStandsOnlyWithTheWritesThatItSaw(t *testing.T) {
 	r.s.CloseEntry()
 	r.run(r.request(call.Read, "LPOS {here/u}l absent"+strings.Repeat(" RANK 1", 5000)))
 	r.work()
-	if r.expect(":5000", "$-1"); r.last.Position != 1 {
+	if r.expect(":6000", "$-1"); r.last.Position != 1 {
 		t.Errorf("the read stands at %d", r.last.Position)
 	}
 }

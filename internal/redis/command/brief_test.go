@@ -8,7 +8,7 @@ import (
 // dear reports whether a program gives up in a brief run, whose writes it discards.
 func (h *home) dear(p *Program) bool {
 	env := h.env
-	env.Brief = true
+	env.Brevity = Brief
 	h.pending.Begin(&h.tx, h.slot)
 	_, report := h.runner.Run(p, &h.tx, env, nil)
 	if err := h.tx.End(); err != nil {

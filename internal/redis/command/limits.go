@@ -26,12 +26,21 @@ const (
 	maxOperands = 65_536
 )
 
-// A brief program takes up to briefSteps, and no part of it is over briefBytes: its words, a
-// value that it meets, its writes or its reply. That is at most about 250 µs.
-const (
-	briefSteps = 128
-	briefBytes = 64 << 10
+// A Brevity bounds a run that others are waiting behind: its steps, and each of its words, a value
+// that it meets, its writes and its reply. The zero value is no bound.
+type Brevity struct{ steps, bytes int }
+
+// A step takes about 100 ns, and at most 2 µs.
+var (
+	// Brief is for a run in a queue that all users share.
+	Brief = Brevity{128, briefBytes}
+	// Ample is for one that takes turns with other connections'.
+	Ample = Brevity{1024, 4 * briefBytes}
 )
+
+const briefBytes = 128 << 10
+
+func (b Brevity) bounds() bool { return b != Brevity{} }
 
 // CheckSizes returns an error if a command has a word too long to be a key or a value.
 func CheckSizes(keys, args [][]byte) error {

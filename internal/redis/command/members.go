@@ -225,7 +225,7 @@ func (o *object) appendBound(b []byte, hash uint64) []byte {
 func (o *object) all(yield func(entry) bool) {
 	if o.kind.ordered() || !o.spread() {
 		o.walk(0, ascending, yield)
-	} else if o.r.env.Brief && o.count > o.r.stepsLeft {
+	} else if o.r.env.Brevity.bounds() && o.count > o.r.stepsLeft {
 		o.r.exceed(errTooManySteps) // rather than find that out
 	} else {
 		o.buckets(0, func(_ uint32, bucket page) bool { return bucket.each(ascending, yield) })
