@@ -3,6 +3,7 @@ package transport
 import (
 	"bytes"
 	"math/rand/v2"
+	"net"
 	"slices"
 	"testing"
 	"time"
@@ -207,6 +208,25 @@ func TestRepeatsOvertakeAStalledStream(t *testing.T) {
 			exchange()
 		}
 	})
+}
+
+func TestDatagramsReachAnIPv4AddressFromASocketOfEitherFamily(t *testing.T) {
+	to := must(net.ListenUDP("udp4", &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1)}))
+	defer func() { _ = to.Close() }()
+	_ = to.SetDeadline(time.Now().Add(testTimeout))
+	for _, listen := range []string{"127.0.0.1:0", ":0"} {
+		n := &testNetwork{t: t}
+		from := n.start(1, func(o *Options) {
+			_ = o.Listener.Close()
+			o.Listener = must(net.Listen("tcp", listen))
+		})
+		from.endpoint.send(to.LocalAddr().(*net.UDPAddr).AddrPort(), []byte("onetwo"), 3)
+		for _, want := range []string{"one", "two"} {
+			if got := make([]byte, 16); string(got[:must(to.Read(got))]) != want {
+				t.Errorf("from %s came %q, not %q", listen, got, want)
+			}
+		}
+	}
 }
 
 func FuzzDatagrams(f *testing.F) {

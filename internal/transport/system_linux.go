@@ -1,7 +1,8 @@
 package transport
 
 import (
-	"errors"
+	"encoding/binary"
+	"net/netip"
 	"os"
 	"strconv"
 	"strings"
@@ -50,11 +51,13 @@ var sendBufferLimit = sync.OnceValue(func() int {
 	return limit
 })
 
+// What a loop calls all the time cannot block, and does not tell the scheduler: see poll.
+
 func countPackets(fd int) packetCounts {
-	info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO)
-	if err != nil {
-		return packetCounts{}
-	}
+	var info unix.TCPInfo
+	size := uint32(unix.SizeofTCPInfo)
+	_, _, _ = unix.RawSyscall6(unix.SYS_GETSOCKOPT, uintptr(fd), unix.IPPROTO_TCP, unix.TCP_INFO,
+		uintptr(unsafe.Pointer(&info)), uintptr(unsafe.Pointer(&size)), 0) // which leaves zeros if it fails
 	return packetCounts{info.Data_segs_out, info.Total_retrans}
 }
 
@@ -65,13 +68,27 @@ func unsentBytes(fd int) int {
 
 // sendSegmented has the kernel cut a batch into datagrams of one size, in one
 // system call. It reports false if the kernel or the device cannot.
-func sendSegmented(fd int, batch []byte, size int, to unix.Sockaddr) bool {
+func sendSegmented(fd int, batch []byte, size int, to netip.AddrPort) bool {
 	var control struct {
 		unix.Cmsghdr
 		size uint16
 	}
 	control.Level, control.Type, control.size = unix.IPPROTO_UDP, unix.UDP_SEGMENT, uint16(size)
 	control.SetLen(unix.CmsgLen(2))
-	_, err := unix.SendmsgN(fd, batch, unsafe.Slice((*byte)(unsafe.Pointer(&control)), unsafe.Sizeof(control)), to, 0)
-	return !errors.Is(err, unix.EIO) && !errors.Is(err, unix.EINVAL)
+	piece := unix.Iovec{Base: &batch[0]}
+	piece.SetLen(len(batch))
+	message := unix.Msghdr{Iov: &piece, Iovlen: 1, Control: (*byte)(unsafe.Pointer(&control))}
+	message.SetControllen(int(unsafe.Sizeof(control)))
+
+	var port uint16
+	binary.BigEndian.PutUint16((*[2]byte)(unsafe.Pointer(&port))[:], to.Port())
+	if ip := to.Addr(); ip.Is4() {
+		address := unix.RawSockaddrInet4{Family: unix.AF_INET, Port: port, Addr: ip.As4()}
+		message.Name, message.Namelen = (*byte)(unsafe.Pointer(&address)), unix.SizeofSockaddrInet4
+	} else {
+		address := unix.RawSockaddrInet6{Family: unix.AF_INET6, Port: port, Addr: ip.As16()}
+		message.Name, message.Namelen = (*byte)(unsafe.Pointer(&address)), unix.SizeofSockaddrInet6
+	}
+	_, _, errno := unix.RawSyscall(unix.SYS_SENDMSG, uintptr(fd), uintptr(unsafe.Pointer(&message)), 0)
+	return errno != unix.EIO && errno != unix.EINVAL
 }

@@ -3,9 +3,8 @@
 package transport
 
 import (
+	"net/netip"
 	"time"
-
-	"golang.org/x/sys/unix"
 )
 
 // Other systems are for development: they work, without Linux's tuning.
@@ -14,6 +13,6 @@ func giveUpAfter(int, time.Duration) {}
 func tolerateLoss(int, bool)         {}
 func sizeForDistance(int)            {}
 
-func countPackets(int) packetCounts                      { return packetCounts{} }
-func unsentBytes(int) int                                { return 0 }
-func sendSegmented(int, []byte, int, unix.Sockaddr) bool { return false }
+func countPackets(int) packetCounts                       { return packetCounts{} }
+func unsentBytes(int) int                                 { return 0 }
+func sendSegmented(int, []byte, int, netip.AddrPort) bool { return false }
