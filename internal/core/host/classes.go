@@ -23,7 +23,7 @@ type convoy struct {
 }
 
 // isFreight reports whether a message must leave the class of Writes.
-func (o *outbox) isFreight(shard topology.Shard, m drafted) bool {
+func (o *outbox) isFreight(shard topology.Shard, m spooled) bool {
 	if m.series == cell.Loose {
 		return m.large
 	}

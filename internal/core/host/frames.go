@@ -64,7 +64,7 @@ const lookaheadCalls = 32
 
 // An interception is the memory for answering one frame's reads.
 type interception struct {
-	draft   draft
+	spool   spool
 	replies frame
 	outcome router.Outcome
 	keys    [][]byte
@@ -83,8 +83,8 @@ func (h *Host) intercept(from topology.NodeID, events []Event) (rest []Event) {
 				rest = append(rest, e)
 				continue
 			}
-			h.outbox.write(&s.draft, drafted{address: s.replies.address}, e.shard, &s.outcome)
-			for _, encoded := range s.draft.drain {
+			h.outbox.write(&s.spool, spooled{address: s.replies.address}, e.shard, &s.outcome)
+			for _, encoded := range s.spool.drain {
 				h.outbox.put(&s.replies, encoded)
 			}
 			if len(s.outcome.Result.Reply) >= frameBytes {

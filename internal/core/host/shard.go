@@ -32,15 +32,15 @@ type shard struct {
 	turnEnd            time.Duration
 
 	// What it has left.
-	draft     draft
-	ended     []*call.Call
-	wantsSync bool
-	scouts    bool
-	more      bool
-	urgency   cell.Urgency
-	hedgeAt   time.Duration
-	idle      bool
-	activeAt  time.Duration // when it last appended to the log
+	spool      spool
+	ended      []*call.Call
+	wantsSync  bool
+	scouts     bool
+	more       bool
+	urgency    cell.Urgency
+	hedgeAt    time.Duration
+	idle       bool
+	proposedAt time.Duration
 
 	// unsynced are its AfterSync callbacks. A nil ends those of each run.
 	unsynced ring.Queue[func()]
@@ -138,4 +138,4 @@ func isForRouter(e Event) bool {
 }
 
 // resting reports whether the shard has nothing to time but heartbeats and beacons.
-func (s *shard) resting(now time.Duration) bool { return s.idle && now-s.activeAt > idleTickInterval }
+func (s *shard) resting(now time.Duration) bool { return s.idle && now-s.proposedAt > idleTickInterval }

@@ -15,8 +15,8 @@ import (
 )
 
 // send is for a shard that is running. Outside a turn, it also causes a run.
-func (s *shard) send(m drafted, message wire.Value) {
-	s.host.outbox.write(&s.draft, m, s.id, message)
+func (s *shard) send(m spooled, message wire.Value) {
+	s.host.outbox.write(&s.spool, m, s.id, message)
 	s.stir()
 }
 
@@ -30,7 +30,7 @@ func (e cellEnv) TurnEnd() time.Duration { return e.turnEnd }
 
 // Send picks the class that suits the message.
 func (e cellEnv) Send(to topology.NodeID, message wire.Value) {
-	m := drafted{address: address{to, transport.Writes}}
+	m := spooled{address: address{to, transport.Writes}}
 	if m.series, m.large = cell.Classify(message); m.series == cell.Vital {
 		m.class = transport.Control
 	}
@@ -38,7 +38,7 @@ func (e cellEnv) Send(to topology.NodeID, message wire.Value) {
 }
 
 func (e cellEnv) SendBulk(to topology.NodeID, message wire.Value) {
-	e.send(drafted{address: address{to, transport.Bulk}}, message)
+	e.send(spooled{address: address{to, transport.Bulk}}, message)
 }
 
 func (e cellEnv) Background(work, done func()) {
@@ -109,6 +109,6 @@ func (e routerEnv) Send(to topology.NodeID, message wire.Value) {
 	if to == e.host.cfg.Self.ID {
 		e.post(Event{from: to, shard: e.id, message: message})
 	} else {
-		e.send(drafted{address: address{to, transport.Calls}}, message)
+		e.send(spooled{address: address{to, transport.Calls}}, message)
 	}
 }

@@ -108,7 +108,7 @@ func (h *Host) propose(now time.Duration) {
 			h.urgency = max(h.urgency, s.urgency)
 			return false
 		}
-		s.proposing, s.proposeDue, s.withWrites = false, true, all
+		s.proposing, s.proposeDue, s.withWrites, s.proposedAt = false, true, all, now
 		writes, commitTime = writes || all && s.cell.HasWrites(), max(commitTime, s.cell.Group().CommitTime())
 		s.stir()
 		return true
@@ -161,9 +161,9 @@ func (h *Host) work(now time.Duration) {
 func (h *Host) run(i int) { h.running[i].run(h.turnEnd, turnTime/time.Duration(len(h.running))) }
 
 func (h *Host) join(s *shard, now time.Duration) {
-	h.outbox.post(s.id, &s.draft)
+	h.outbox.post(s.id, &s.spool)
 	if s.wantsSync {
-		s.wantsSync, s.activeAt = false, now
+		s.wantsSync = false
 		s.unsynced.Push(nil)
 		h.log.afterSync(s.synced)
 	}
