@@ -104,9 +104,9 @@ func TestCallThatIsStillHeldUpEndsInTime(t *testing.T) {
 		heldUp := write()
 		w.run(200 * millisecond)
 		w.cut([]*process{gateway}, bothWays, w.nodesIn(usEast))
-		w.send(gateway, &request{stream: stream, Op: history.Op{Kind: history.Write, Partition: partition, ID: w.nextWrite()}})
+		lost := w.send(gateway, &request{stream: stream, Op: history.Op{Kind: history.Write, Partition: partition, ID: w.nextWrite()}})
 		w.send(gateway, &request{stream: stream, Op: history.Op{Kind: history.Read, Partition: partition, Level: history.Session}})
-		w.run(600 * millisecond)
+		w.wait(lost) // and so the read is on its way to the next region
 		w.cut([]*process{gateway}, bothWays, w.nodes())
 		w.expect(w.wait(heldUp).Outcome == history.Refused, "the call was sent")
 		w.expect(heldUp.End-heldUp.Start <= history.AnswerBound, "the call took %v", heldUp.End-heldUp.Start)
