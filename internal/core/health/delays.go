@@ -12,6 +12,8 @@ const (
 	// Two turns in a row that are each crippling leave no time to wait for that: the
 	// node is about to lose its leases.
 	crippling = 120 * time.Millisecond
+	// A node is busy if an event waits for its processor longer than busyWait, on average.
+	busyWait = 10 * time.Millisecond
 )
 
 // delays is how long a write would wait for the node's processor and for its disk.
@@ -23,6 +25,7 @@ type delays struct {
 	syncs     int
 	syncing   time.Duration
 	recent    [windows]time.Duration
+	waited    [windows]time.Duration // the processor's part of those
 }
 
 // Turned notes by how much one of the host's turns came later than it asked for.
@@ -48,6 +51,11 @@ func (d *delays) bounds() (least, most time.Duration) {
 	return least, max(least, slices.Max(d.recent[:]), d.meanSync())
 }
 
+// busy counts the open window as far as it has come, as load may have only just begun.
+func (d *delays) busy() bool {
+	return slices.Max(d.waited[:]) > busyWait || d.waiting > busyWait.Seconds()*window.Seconds()
+}
+
 func (d *delays) meanSync() time.Duration { return d.syncing / time.Duration(max(d.syncs, 1)) }
 
 func (d *delays) tick(now time.Duration) {
@@ -56,6 +64,8 @@ func (d *delays) tick(now time.Duration) {
 		return
 	}
 	copy(d.recent[1:], d.recent[:])
-	d.recent[0] = d.meanSync() + time.Duration(d.waiting/span.Seconds()*float64(time.Second))
+	copy(d.waited[1:], d.waited[:])
+	d.waited[0] = time.Duration(d.waiting / span.Seconds() * float64(time.Second))
+	d.recent[0] = d.meanSync() + d.waited[0]
 	d.began, d.waiting, d.syncs, d.syncing = now, 0, 0, 0
 }

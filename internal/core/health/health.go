@@ -44,6 +44,7 @@ func (m *Monitor) Tick(now time.Duration) {
 func (m *Monitor) Fitness(now time.Duration) group.Fitness {
 	var f group.Fitness
 	f.Delay, f.PeakDelay = m.delays.bounds()
+	f.Busy = m.delays.busy()
 	f.Reached, f.Reachable = m.scout.count(now)
 	return f
 }

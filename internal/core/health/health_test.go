@@ -66,6 +66,19 @@ func TestDelayFollowsASlowDisk(t *testing.T) {
 	}
 }
 
+func TestANodeIsBusyWhileItsTurnsAreLate(t *testing.T) {
+	n := newNode()
+	if n.run(3*window, func() { n.Synced(70 * ms); n.Turned(2 * ms) }); n.Fitness(n.now).Busy {
+		t.Fatal("a slow disk and short turns make it busy")
+	}
+	if n.run(window/2, func() { n.Turned(30 * ms) }); !n.Fitness(n.now).Busy {
+		t.Fatal("it is not busy")
+	}
+	if n.run(3*window, func() {}); n.Fitness(n.now).Busy {
+		t.Fatal("it stays busy")
+	}
+}
+
 func TestTwoCripplingTurnsCountAtOnce(t *testing.T) {
 	n := newNode()
 	n.Turned(300 * ms)
