@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -203,13 +204,37 @@ func TestHandoverRightAfterAChangeOfMembers(t *testing.T) {
 			members := leader.cells()[0].Group().Members()
 			return members.Steady() && !members.Has(nodes[2].node.ID)
 		})
-		resume := w.pause(others(nodes, leader)...) // so that they get it all in one turn
+		for _, p := range others(nodes, leader) { // so that they get it all in one turn
+			p.life.busyUntil, p.life.turnAt = w.now+62*millisecond, 0
+			p.life.wake(0)
+		}
 		w.run(60 * millisecond)
 		leader.life.Post(leader.cells()[0].Group().Withdraw)
-		w.run(millisecond)
-		resume()
 		w.run(100 * millisecond)
 		w.expect(w.leader(usEast) != leader && w.coverage[elected] == 1, "the successor did not take over")
 		w.kill(leader)
+	})
+}
+
+// The member that was being removed won the election, committed its removal and left. The
+// others stayed loyal to it, and the cell was without a leader for twice as long.
+func TestLeaderThatRemovesItselfMakesWayAtOnce(t *testing.T) {
+	t.Parallel()
+	l := referenceLayout()
+	l.nodesPerRegion = 4
+	playOn(t, l, scriptSeeds, func(w *world) {
+		nodes := w.nodesIn(usEast)
+		leader, leaver := nodes[0].cells()[0].Group(), nodes[1].cells()[0].Group()
+		w.reassign(nodes[0], nodes[3:], nodes[1:2])
+		w.runUntil(recoveryTime, func() bool { return len(leader.Members().Voters) == 4 })
+		w.run(millisecond)
+		last := leader.Last()
+		w.cut(nodes[:1], outward, nodes[2:]) // so that only the leaver has the entry
+		w.runUntil(recoveryTime, func() bool { return last.Before(leaver.Last()) })
+		w.kill(nodes[0])
+		w.until("the leaver's lead", func() bool { return leaver.Leader() == nodes[1].node.ID })
+		w.until("its retirement", leaver.Retired)
+		w.run(200 * millisecond)
+		w.expect(slices.ContainsFunc(nodes[2:], func(p *process) bool { return p.cells()[0].Announcement() != nil }), "nobody leads")
 	})
 }

@@ -71,3 +71,19 @@ func TestRestartedMemberIsSentOnlyWhatItLacks(t *testing.T) {
 		w.expect(resent == 0, "%d frames had entries that the member held", resent)
 	})
 }
+
+// It cannot keep the lead while both others are rebuilt, and they gave up on each read that took a second.
+func TestSlowDiskWithTheOnlyDataRebuildsTheOthers(t *testing.T) {
+	t.Parallel()
+	playOn(t, crampedLayout(), scriptSeeds, func(w *world) {
+		nodes := w.nodesIn(usEast)
+		w.populate(150)
+		w.run(5 * second)
+		cure := w.slow(nodes[2], slowness{disk: 1500 * millisecond})
+		w.wipe(nodes[:2]...)()
+		w.run(second)
+		w.await(recoveryTime, func() string { return w.unready(w.nodes(), nodes[2]) })
+		w.expect(w.coverage["the rebuild has lost its source, and will start again"] == 0, "a rebuild began again")
+		cure()
+	})
+}
