@@ -30,7 +30,7 @@ func receiptOf(key string) string {
 }
 
 // storeReceipts returns keys by shard, once every node has their values in its store's files.
-func (w world) storeReceipts() (keys [damagedShards][]string) {
+func (w world) storeReceipts(options ...any) (keys [damagedShards][]string) {
 	w.Helper()
 	var all []string
 	for i := range 600 {
@@ -39,7 +39,7 @@ func (w world) storeReceipts() (keys [damagedShards][]string) {
 		all, keys[shard] = append(all, key), append(keys[shard], key)
 	}
 	w.eventually("the receipts", func() error {
-		return w.pipeline(usWest, all, func(key string) []any { return []any{"SET", key, receiptOf(key)} }).err
+		return w.pipeline(usWest, all, func(key string) []any { return append([]any{"SET", key, receiptOf(key)}, options...) }).err
 	})
 	w.eventually("checkpoints of the receipts", func() error {
 		w.fillTables()
@@ -97,17 +97,24 @@ func (w world) readReceipts(at string, keys []string) (refused int) {
 }
 
 func TestAFlippedBitInManyStoresLosesNothing(t *testing.T) {
-	for name, shardOf := range map[string]func(node int) (shard int, damaged bool){
-		"spread over the shards": func(node int) (int, bool) { return (node + node/3) % damagedShards, true },
-		"all of one cell":        func(node int) (int, bool) { return 0, node < 3 },
-		"one in each region":     func(node int) (int, bool) { return 0, node%3 == 0 },
+	spread := func(node int) (int, bool) { return (node + node/3) % damagedShards, true }
+	inTables := []any{"EX", 100_000} // which keeps a key out of the history files
+	for name, c := range map[string]struct {
+		options []any
+		shardOf func(node int) (shard int, damaged bool)
+	}{
+		"history spread over the shards": {nil, spread},
+		"history of all of one shard":    {nil, func(int) (int, bool) { return 0, true }},
+		"tables spread over the shards":  {inTables, spread},
+		"tables of all of one cell":      {inTables, func(node int) (int, bool) { return 0, node < 3 }},
+		"tables of one in each region":   {inTables, func(node int) (int, bool) { return 0, node%3 == 0 }},
 	} {
 		t.Run(name, func(t *testing.T) {
 			w := startOnBadDisks(t, sound, dev.Options{Shards: damagedShards})
-			keys := w.storeReceipts()
+			keys := w.storeReceipts(c.options...)
 			w.fault("kill", w.cluster.Regions...)
 			for i, n := range w.cluster.Nodes {
-				if shard, damaged := shardOf(i); damaged {
+				if shard, damaged := c.shardOf(i); damaged {
 					w.flipReceipt(n, keys[shard][10*i])
 				}
 			}

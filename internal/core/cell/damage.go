@@ -1,6 +1,7 @@
 package cell
 
 import (
+	"cmp"
 	"errors"
 	"time"
 
@@ -16,8 +17,8 @@ import (
 // A replica whose store is damaged gives nothing up. Its log is sound, and applying reads
 // nothing, so it goes on voting and acknowledging. Only the calls that meet the damage fail.
 //
-// If it leads, it hands over. As a follower it mends itself from its leader. If no member is
-// sound, the cell loads another region's data. Either way the copy is staged, and the
+// If it leads, it hands over. It first tries to salvage its data (salvage.go). Failing that, a follower
+// mends itself from its leader. If no member is sound, the cell loads another region's data. Either way the copy is staged, and the
 // damaged data stays until all of the copy has been read and has arrived.
 
 const (
@@ -30,10 +31,15 @@ const (
 
 // damage is a replica's dealings with its own.
 type damage struct {
-	foundAt time.Duration // zero while there is none
+	found   bool
+	foundAt time.Duration // to need a copy; zero while none is needed
 	mendAt  time.Duration // the earliest
 	mend    *mend
 	lost    bool // the replica began empty because of it
+
+	salvaging         bool
+	askAt, suppliedAt time.Duration
+	recalling         int // answers to other members
 }
 
 // A mend stages the leader's data in a follower's spare bank. The follower applies nothing
@@ -66,14 +72,18 @@ func (c *Cell) readable(err error) bool {
 
 func (c *Cell) tickDamage(now time.Duration) {
 	d, err := &c.damage, c.store().Damage()
-	if err == nil {
+	if err != nil && !d.found {
+		d.askAt, d.suppliedAt = 0, now
+		c.logger.Error("the replica's data is damaged, and will be mended from other nodes", "error", err)
+	} else if err == nil && d.found {
+		c.logger.Info("the replica's data is sound again")
+	}
+	if d.found = err != nil; !d.found || c.tickSalvage(now) && d.mend == nil {
 		d.foundAt = 0
+		c.abandonMend()
 		return
 	}
-	if d.foundAt == 0 {
-		d.foundAt = now
-		c.logger.Error("the replica's data is damaged, and will be replaced by a sound copy", "error", err)
-	}
+	d.foundAt = cmp.Or(d.foundAt, now)
 	switch from := c.group.Leader(); {
 	case d.mend != nil:
 		c.pursueMend(d.mend, now)

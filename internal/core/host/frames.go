@@ -24,6 +24,7 @@ var messages = wire.NewUnion(
 	&directory.Ping{}, &directory.Fetch{}, &directory.Record{}, &directory.News{}, &group.Bootstrap{},
 	&clock.Query{}, &clock.Answer{}, &cell.ReadIndex{}, &cell.Shortage{}, &flow.Probe{}, &flow.Echo{},
 	&flow.Booking{}, &flow.TurnRequest{}, &flow.TurnGrant{}, &router.Inquiry{}, &router.Pull{}, &router.Piece{}, &group.EntryRequest{}, &group.EntryResponse{},
+	&cell.Salvage{},
 )
 
 // codeMessage codes one element of a frame, which is a stamp and then a plain run

@@ -41,9 +41,19 @@ func (p Pointer) File() Number { return Number(p.Address >> offsetBits) }
 // Offset returns the start of the entry within its file.
 func (p Pointer) Offset() int64 { return int64(p.Address & (1<<offsetBits - 1)) }
 
-func (p Pointer) damaged(how string) error {
-	return fmt.Errorf("%w: byte %d of history file %d %s", ErrDamaged, p.Offset(), p.File(), how)
+// A Flaw is damage that is confined to one file.
+type Flaw struct {
+	At  Pointer
+	how string
 }
+
+func (f *Flaw) Error() string {
+	return fmt.Sprintf("%v: byte %d of %s %s", ErrDamaged, f.At.Offset(), f.At.File().Name(), f.how)
+}
+
+func (f *Flaw) Unwrap() error { return ErrDamaged }
+
+func (p Pointer) damaged(how string) error { return &Flaw{p, how} }
 
 // An entry is
 //

@@ -2,7 +2,6 @@ package history
 
 import (
 	"bytes"
-	"cmp"
 	"errors"
 	"fmt"
 	"os"
@@ -33,6 +32,9 @@ func NewFolder(fs vfs.FS, dir string) *Folder {
 
 func (d *Folder) path(n Number) string { return d.fs.PathJoin(d.dir, n.Name()) }
 
+// Start points to the file's first entry, whatever its length.
+func (n Number) Start() Pointer { return pointerTo(n, 0, 0) }
+
 // Name returns the file's name.
 func (n Number) Name() string { return fmt.Sprintf("%06d%s", n, suffix) }
 
@@ -62,21 +64,21 @@ func (h *handle) openReader() (err error) {
 	return err
 }
 
-// Open returns a set of files. If the error is damage, so is it usable, but for what is damaged.
-func (d *Folder) Open(extents []Extent) (*Set, error) {
+// Open returns a set of files, and the damage that shows without reading their entries.
+func (d *Folder) Open(extents []Extent) (_ *Set, flaws []*Flaw, err error) {
 	var files []*File
-	var damage error
 	defer func() { release(files) }()
 	for _, e := range extents {
 		f := &File{Extent: e, handle: d.claim(e.Number)}
 		files = append(files, f)
 		err := f.load()
-		if err != nil && !errors.Is(err, ErrDamaged) {
-			return nil, err
+		if flaw, damaged := errors.AsType[*Flaw](err); damaged {
+			flaws = append(flaws, flaw)
+		} else if err != nil {
+			return nil, nil, err
 		}
-		damage = cmp.Or(damage, err)
 	}
-	return new(Set).With(files), damage
+	return new(Set).With(files), flaws, nil
 }
 
 func (f *File) load() error {

@@ -57,7 +57,7 @@ func text(r *rand.Rand) (b []byte) {
 // fill writes entries in several goes, and returns the files as they open afterwards.
 func fill(fs vfs.FS, value func(*rand.Rand) []byte) (*Set, []written) {
 	random, folder := rand.New(rand.NewPCG(1, 2)), NewFolder(fs, "/")
-	set, tail := must(folder.Open(nil)), Number(0)
+	set, tail := new(Set), Number(0)
 	var all []written
 	for range 8 {
 		w := folder.NewWriter(set.Find(tail), 1<<20, instant{})
@@ -74,7 +74,11 @@ func fill(fs vfs.FS, value func(*rand.Rand) []byte) (*Set, []written) {
 	for _, f := range set.Files() {
 		extents = append(extents, f.Extent)
 	}
-	return must(NewFolder(fs, "/").Open(extents)), all
+	set, flaws, err := NewFolder(fs, "/").Open(extents)
+	if len(flaws) > 0 {
+		err = flaws[0]
+	}
+	return must(set, err), all
 }
 
 func sweep(set *Set, live []written) (found []written, err error) {
@@ -102,6 +106,11 @@ func TestEntriesComeBackByPointerAndByMark(t *testing.T) {
 			roundedUp := Pointer{e.at.Address, e.at.Length + 255}
 			if key, value, err := set.Find(e.at.File()).Read(roundedUp); err != nil || !same(e, written{e.at, key, value}) {
 				t.Fatalf("%s: %s came back as %s, %v", name, e.key, key, err)
+			}
+		}
+		for _, f := range set.Files() {
+			for offset, s := int64(0), (Sweep{Pacer: instant{}}); offset < f.Bytes; {
+				offset = must(s.Check(f, offset, 10_000))
 			}
 		}
 		for _, oneIn := range []int{1, 2, 50} {
@@ -134,6 +143,9 @@ func TestSweepNeverPassesOverAnEntryInSilence(t *testing.T) {
 		offset := e.at.Offset() + int64(trial%7)
 		must(file.ReadAt(was[:], offset))
 		must(file.WriteAt([]byte{was[0] ^ 1<<(trial%8)}, offset))
+		if _, err := (&Sweep{Pacer: instant{}}).Check(set.Files()[0], 0, 1<<30); !errors.Is(err, ErrDamaged) {
+			t.Fatalf("with byte %d spoiled, a check gave %v", offset, err)
+		}
 		if found, err := sweep(set, live); errors.Is(err, ErrDamaged) {
 			noticed++
 		} else if err != nil || !slices.EqualFunc(found, live, same) {

@@ -52,8 +52,12 @@ func Open(folder *history.Folder, files []File, pacer history.Pacer) (*Set, erro
 		s.last++
 		s.files[i].ordinal, entries = s.last, entries+int(files[i].Entries)
 	}
-	if s.Set, s.damage = folder.Open(extents(files)); s.Set == nil {
-		return nil, s.damage
+	var flaws []*history.Flaw
+	var err error
+	if s.Set, flaws, err = folder.Open(extents(files)); err != nil {
+		return nil, err
+	} else if len(flaws) > 0 {
+		s.damage = flaws[0]
 	}
 	s.table.reserve(entries)
 	sweep := history.Sweep{Pacer: pacer}

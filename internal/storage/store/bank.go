@@ -11,7 +11,7 @@ func (sh *Shard) Spare() *Shard { return sh.spare }
 // durable with its next checkpoint.
 func (sh *Shard) Switch() *Shard {
 	sh.spare.warm.Store(sh.warm.Swap(false))
-	sh.spare.damage.Store(nil) // which a reader of its earlier data may have met
+	sh.spare.forgetDamage() // which a reader of its earlier data may have met
 	sh.Erase()
 	return sh.spare
 }

@@ -23,15 +23,24 @@ func (sh *Shard) Damage() error {
 		return errForfeit
 	} else if err := sh.damage.Load(); err != nil {
 		return *err
+	} else if flaw := sh.flaws.first.Load(); flaw != nil {
+		return flaw
 	}
 	return nil
 }
 
 func (sh *Shard) note(err error) error {
-	if errors.Is(err, ErrDamaged) {
+	if flaw, confined := errors.AsType[*history.Flaw](err); confined && sh.outcomes.Load().Find(flaw.At.File()) == nil {
+		sh.flaws.add(flaw)
+	} else if errors.Is(err, ErrDamaged) {
 		sh.damage.CompareAndSwap(nil, &err)
 	}
 	return err
+}
+
+func (sh *Shard) forgetDamage() {
+	sh.damage.Store(nil)
+	sh.flaws.drop(func(history.Number) bool { return true })
 }
 
 // Forfeit makes a bank that nobody is reading stand for data that could not be had. Until it

@@ -172,3 +172,56 @@ func TestForfeitBankNeverSaysThatAKeyIsAbsent(t *testing.T) {
 		}
 	}
 }
+
+func TestScrubFindsDamageInEitherTier(t *testing.T) {
+	for pattern, length := range map[string]int{"*.sst": 57 * 20, "*.history": 58 * 20, "": 0} {
+		disk, _ := filledDisk()
+		if pattern != "" {
+			flipBit(disk, filesIn(disk, testVolume, pattern), ("c" + noise(length))[:100])
+		}
+		s := must(Open(testDir, Options{FS: disk}))
+		sh := openShard(s, testSlots)
+		for from := new(scrubCursor); from != nil; {
+			from = sh.scrub(*from, new(int64(3000)))
+		}
+		if (sh.Damage() != nil) != (pattern != "") {
+			t.Errorf("with a flipped bit in %q, the damage is %v", pattern, sh.Damage())
+		}
+		check(s.Close())
+	}
+}
+
+func TestHistoryFileIsSalvagedWithAnotherReplicasValues(t *testing.T) {
+	for name, spoil := range map[string]func(disk vfs.FS, path string){
+		"a bit": func(disk vfs.FS, path string) { check(spoilFile(disk, path, 5000, 1)) },
+		"a block": func(disk vfs.FS, path string) {
+			must(must(disk.OpenReadWrite(path, "")).WriteAt(make([]byte, 4096), 4096))
+		},
+		"a file": func(disk vfs.FS, path string) { check(disk.Remove(path)) },
+	} {
+		disk, want := filledDisk()
+		peer := openShard(NewMemory(), testSlots)
+		for _, label := range []string{"a", "b", "c"} {
+			putMany(peer, content{}, label)
+		}
+		spoil(disk, filesIn(disk, testVolume, "*.history")[0])
+		s := must(Open(testDir, Options{FS: disk}))
+		sh := openShard(s, testSlots)
+		reclaim(s) // scrubs
+		reclaim(s) // finds the keys
+		wanted, possible := sh.Salvage()
+		if !possible || len(wanted) == 0 || name == "a bit" && len(wanted) > 1 || sh.Damage() == nil {
+			t.Fatalf("%s: %d values are wanted, with damage %v", name, len(wanted), sh.Damage())
+		}
+		for _, key := range wanted {
+			if value := peer.Recall(key); sh.Supply(key, append(slices.Clip(value), 0)) || !sh.Supply(key, value) {
+				t.Fatalf("%s: took another value for %q, or not the right one", name, key)
+			}
+		}
+		reclaim(s)
+		check(errors.Join(sh.Damage(), s.Close()))
+		if _, got, err := recovered(disk); err != nil || !maps.Equal(got, want) {
+			t.Fatalf("%s: recovered %d keys, %v", name, len(got), err)
+		}
+	}
+}

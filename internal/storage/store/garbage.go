@@ -51,13 +51,13 @@ func (c *collection) touch(entryKey []byte) {
 
 // collect frees the live bank's garbage, if that is due.
 func (v *volume) collect(ctx context.Context, roomBytes func() int64) error {
-	c, pinned, err := v.beginCollection()
+	c, pinned, err := v.beginCollection(v.garbageDue)
 	if c == nil {
 		return err
 	}
+	defer c.end()
 	s, began := v.store, v.store.now()
-	s.pacing.garbage.Store(upkeepDoublings - checkpointDoublings)
-	err = cmp.Or(c.mark(ctx, pinned), pinned.close())
+	err = c.eachPointer(ctx, pinned, func(_ []byte, at pointer, _ summary) error { return c.sweep.Marks.Mark(pinned.files, at) })
 	v.upkeep.collectAt = s.now().Add(collectionRests * s.now().Sub(began))
 
 	done := err == nil
@@ -68,32 +68,37 @@ func (v *volume) collect(ctx context.Context, roomBytes func() int64) error {
 		moved, err = c.evacuate(ctx, piece)
 		done = done && moved
 	}
-	s.pacing.garbage.Store(0)
 	v.writing.Lock()
 	defer v.writing.Unlock()
 	if b := &v.saved.banks[c.bank]; done {
 		b.deletes = max(0, b.deletes-c.began.deletes)
 	}
-	v.upkeep.collection = nil
 	return c.note(err)
 }
 
-func (v *volume) beginCollection() (*collection, *pinnedBank, error) {
-	v.writing.Lock()
-	defer v.writing.Unlock()
-	sh, b, thrifty := v.banks[v.saved.live], &v.saved.banks[v.saved.live], v.store.pacing.thrifty.Load()
+func (v *volume) garbageDue(sh *Shard, b *bankStamp) bool {
+	thrifty := v.store.pacing.thrifty.Load()
 	if thrifty && !v.upkeep.thrifty { // what was too little before may now be worth it
 		b.deletes = max(b.deletes, 1)
 	}
 	v.upkeep.thrifty = thrifty
 	due := thrifty || float64(b.deletes) >= deletedShare*float64(b.total().Entries) || !v.store.now().Before(v.upkeep.collectAt)
-	if b.deletes == 0 || len(b.files) == 0 || !due || sh.Damage() != nil {
+	return due && b.deletes > 0 && len(b.files) > 0 && sh.Damage() == nil
+}
+
+// beginCollection returns nil unless one is due for the live bank.
+func (v *volume) beginCollection(due func(*Shard, *bankStamp) bool) (*collection, *pinnedBank, error) {
+	v.writing.Lock()
+	defer v.writing.Unlock()
+	sh, b := v.banks[v.saved.live], &v.saved.banks[v.saved.live]
+	if !due(sh, b) {
 		return nil, nil, nil
 	}
 	pinned, err := sh.pin()
 	if err != nil {
 		return nil, nil, err
 	}
+	v.store.pacing.garbage.Store(upkeepDoublings - checkpointDoublings)
 	v.upkeep.collection = &collection{
 		Shard: sh, began: *b, touched: map[uint64]struct{}{},
 		sweep: history.Sweep{Marks: history.Marks{}, Pacer: &v.store.pacing.upkeep},
@@ -101,15 +106,25 @@ func (v *volume) beginCollection() (*collection, *pinnedBank, error) {
 	return v.upkeep.collection, pinned, nil
 }
 
-func (c *collection) mark(ctx context.Context, pinned *pinnedBank) (err error) {
-	for from := appendKey(nil, c.bounds.First, nil); from != nil && err == nil; err = cmp.Or(err, ctx.Err()) {
-		c.sweep.Pacer.Step(func() { from, err = pinned.mark(c.sweep.Marks, from, markStep, func([]byte) bool { return true }) })
-	}
-	return err
+func (c *collection) end() {
+	c.store.pacing.garbage.Store(0)
+	c.writing.Lock()
+	defer c.writing.Unlock()
+	c.upkeep.collection = nil
 }
 
-// mark marks so many of the bank's pointers from a key on, if they are live, and returns the next key.
-func (p *pinnedBank) mark(marks history.Marks, from []byte, count int, live func(key []byte) bool) (next []byte, err error) {
+type pointerVisitor func(key []byte, at pointer, of summary) error
+
+// eachPointer visits all that a bank has, and closes it.
+func (c *collection) eachPointer(ctx context.Context, pinned *pinnedBank, visit pointerVisitor) (err error) {
+	for from := appendKey(nil, c.bounds.First, nil); from != nil && err == nil; err = cmp.Or(err, ctx.Err()) {
+		c.sweep.Pacer.Step(func() { from, err = pinned.somePointers(from, markStep, visit) })
+	}
+	return cmp.Or(err, pinned.close())
+}
+
+// somePointers visits so many of the bank's pointers from a key on, and returns the next key.
+func (p *pinnedBank) somePointers(from []byte, count int, visit pointerVisitor) (next []byte, err error) {
 	it, err := p.iterateTier(historyTier(p.shard.bank), span{from, appendKey(nil, p.shard.bounds.End, nil)})
 	if err != nil {
 		return nil, err
@@ -119,8 +134,8 @@ func (p *pinnedBank) mark(marks history.Marks, from []byte, count int, live func
 			next = bytes.Clone(it.Key())
 			break
 		}
-		if at, _, ok := it.pointer(); ok && live(it.Key()) {
-			it.err = marks.Mark(p.files, at)
+		if at, of, ok := it.pointer(); ok {
+			it.err = visit(it.Key(), at, of)
 		}
 	}
 	return next, it.Close()
@@ -169,7 +184,7 @@ func (c *collection) evacuate(ctx context.Context, piece []history.Extent) (all 
 	var keys slab
 	for _, e := range piece {
 		unread := c.sweep.Visit(files.Find(e.Number), 0, func(was pointer, key, value []byte) bool {
-			m := move{slotOfKey(key), placement{key: keys.bound(History, key[slotKeyBytes:]).key(), was: was, head: headOf(value)}}
+			m := move{slotOfKey(key), placement{key: keys.bound(History, key[slotKeyBytes:]).key(), was: was, of: summarize(value)}}
 			m.at, err = out.Add(key, value)
 			moves, err = append(moves, m), cmp.Or(err, ctx.Err())
 			return err == nil
@@ -178,12 +193,7 @@ func (c *collection) evacuate(ctx context.Context, piece []history.Extent) (all 
 			return false, err
 		}
 	}
-	written, err := out.Finish()
-	if err != nil {
-		return false, err
-	}
-	slices.SortFunc(moves, func(a, b move) int { return cmp.Or(cmp.Compare(a.slot, b.slot), bytes.Compare(a.key, b.key)) })
-	return len(piece) == asked, c.commitMoves(piece, written, moves)
+	return len(piece) == asked, c.commitMoves(piece, out, moves)
 }
 
 // seal keeps checkpoints from adding to some files, and returns those that are still as they were marked.
@@ -199,7 +209,12 @@ func (c *collection) seal(piece []history.Extent) []history.Extent {
 	})
 }
 
-func (c *collection) commitMoves(piece []history.Extent, written []*history.File, moves []move) (err error) {
+func (c *collection) commitMoves(piece []history.Extent, out *history.Writer, moves []move) error {
+	written, err := out.Finish()
+	if err != nil {
+		return err
+	}
+	slices.SortFunc(moves, func(a, b move) int { return cmp.Or(cmp.Compare(a.slot, b.slot), bytes.Compare(a.key, b.key)) })
 	c.writing.Lock()
 	defer c.writing.Unlock()
 	if !slices.Contains(c.saved.banks[c.bank].files, piece[0]) {

@@ -28,6 +28,7 @@ type upkeep struct {
 	// Reclaim's own.
 	collectAt time.Time
 	thrifty   bool
+	scrubAt   time.Time // when the next pass begins, if none is under way
 }
 
 func (u *upkeep) noteCheckpoint(now time.Time) { u.unmerged.Store(&now) }
@@ -46,15 +47,16 @@ func (s *Store) Footprint() (total, largest int64) {
 }
 
 // Reclaim frees what has been deleted, as far as that is due, in pieces that fit the room on the
-// disk. One goroutine calls it every second or so.
+// disk. It also looks for damage, and mends what it can. One goroutine calls it every second or so.
 func (s *Store) Reclaim(ctx context.Context, roomBytes func() int64) error {
 	for _, v := range s.opened() {
-		for _, reclaim := range [...]func(context.Context, func() int64) error{v.collect, v.merge} {
+		for _, reclaim := range [...]func(context.Context, func() int64) error{v.salvage, v.collect, v.merge} {
 			if err := reclaim(ctx, roomBytes); err != nil && !errors.Is(err, ErrDamaged) { // which the shard has noted
 				return err
 			}
 		}
 	}
+	s.scrub()
 	return nil
 }
 
@@ -71,6 +73,10 @@ func (v *volume) merge(ctx context.Context, roomBytes func() int64) error {
 	if err != nil || !worthwhile || min(bytes, work.unmergedBytes+mergedPieceBytes) > roomBytes() {
 		return err
 	}
+	// Pebble starts no merge between opening and its first write.
+	v.writing.Lock()
+	err = v.commit(nil, func(batch, *stamp) error { return nil })
+	v.writing.Unlock()
 	v.store.pacing.garbage.Store(upkeepDoublings - checkpointDoublings)
 	defer v.store.pacing.garbage.Store(0)
 	slots := int64(v.bounds.End - v.bounds.First)

@@ -142,7 +142,7 @@ func (sn *Snapshot) mark(from []byte) (next []byte, err error) {
 	}
 	var v *view
 	var probe []byte
-	next, err = sn.base.mark(sn.sweep.Marks, from, chunkMarks, func(key []byte) bool {
+	next, err = sn.base.somePointers(from, chunkMarks, func(key []byte, at pointer, _ summary) error {
 		if slot := slotOfKey(key); v == nil || v.slot != slot {
 			v = sn.viewOf(slot)
 		}
@@ -150,11 +150,11 @@ func (sn *Snapshot) mark(from []byte) (next []byte, err error) {
 		for _, m := range [...]*memtable{&v.active, &v.frozen} {
 			if tree := m.sort(History); tree != nil {
 				if _, written := tree.Get(probe); written {
-					return false
+					return nil
 				}
 			}
 		}
-		return true
+		return sn.sweep.Marks.Mark(sn.base.files, at)
 	})
 	if next == nil {
 		return cursorAt(pointer{}), err

@@ -7,6 +7,8 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/storage/history"
 )
@@ -24,28 +26,36 @@ var (
 	errBadPointer = fmt.Errorf("%w: a pointer leads to no entry of its key", ErrDamaged)
 )
 
-// A stored pointer is its address (6 bytes), the first byte of the value, and its length (varint).
-// With that byte a scan can tell a key's type, and so reads no file.
-const addressBytes = 6
-
-func appendPointer(buf []byte, at pointer, head byte) []byte {
-	buf = binary.LittleEndian.AppendUint64(buf, at.Address|uint64(head)<<(8*addressBytes))
-	return binary.AppendUvarint(buf[:len(buf)-1], uint64(at.Length))
+// A summary is what the base knows of a value in a file.
+type summary struct {
+	head byte   // the first byte, by which a scan tells a key's type
+	hash uint32 // by which another replica's value is known to be the same
 }
 
-func parsePointer(stored []byte) (at pointer, head byte, err error) {
-	if len(stored) <= addressBytes+1 {
-		return at, 0, errBadPointer
+func summarize(value []byte) (s summary) {
+	if s.hash = uint32(xxhash.Sum64(value)); len(value) > 0 {
+		s.head = value[0]
 	}
-	length, _ := binary.Uvarint(stored[addressBytes+1:])
-	return pointer{Address: binary.LittleEndian.Uint64(stored) & (1<<(8*addressBytes) - 1), Length: uint32(length)}, stored[addressBytes], nil
+	return s
 }
 
-func headOf(value []byte) byte {
-	if len(value) == 0 {
-		return 0
+// A stored pointer is
+//
+//	address (6 bytes) | head | hash (4 bytes) | length (varint)
+const headAt, hashAt, lengthAt = 6, 7, 11
+
+func appendPointer(buf []byte, at pointer, of summary) []byte {
+	buf = append(binary.LittleEndian.AppendUint64(buf, at.Address)[:len(buf)+headAt], of.head)
+	return binary.AppendUvarint(binary.LittleEndian.AppendUint32(buf, of.hash), uint64(at.Length))
+}
+
+func parsePointer(stored []byte) (at pointer, of summary, err error) {
+	if len(stored) <= lengthAt {
+		return at, of, errBadPointer
 	}
-	return value[0]
+	length, _ := binary.Uvarint(stored[lengthAt:])
+	at = pointer{Address: binary.LittleEndian.Uint64(stored) & (1<<(8*headAt) - 1), Length: uint32(length)}
+	return at, summary{stored[headAt], binary.LittleEndian.Uint32(stored[hashAt:])}, nil
 }
 
 func isHistory(key []byte) bool {
@@ -151,8 +161,8 @@ func (sh *Shard) entry(key, value []byte, err error) ([]byte, []byte, error) {
 // pointers visits the History keys that the base has in part of a slot.
 func (sh *Shard) pointers(slot topology.Slot, from, to []byte, visit func(key []byte, at pointer, head byte) bool) error {
 	return sh.walk(slot, History, from, to, func(key []byte, it *bankIterator) bool {
-		at, head, ok := it.pointer()
-		return ok && visit(key, at, head)
+		at, of, ok := it.pointer()
+		return ok && visit(key, at, of.head)
 	})
 }
 
@@ -238,13 +248,13 @@ func (it *bankIterator) ValueAndErr() (value []byte, err error) {
 }
 
 // pointer is for a key of History. If it fails, Close says why.
-func (it *bankIterator) pointer() (at pointer, head byte, ok bool) {
+func (it *bankIterator) pointer() (at pointer, of summary, ok bool) {
 	stored, err := it.iterator.ValueAndErr()
 	if err == nil {
-		at, head, err = parsePointer(stored)
+		at, of, err = parsePointer(stored)
 	}
 	it.err = cmp.Or(it.err, err)
-	return at, head, it.err == nil
+	return at, of, it.err == nil
 }
 
 func (it *bankIterator) Close() error { return it.bank.shard.note(cmp.Or(it.iterator.Close(), it.err)) }

@@ -134,8 +134,8 @@ func baseCursor(it *bankIterator, b bounds, memory *slab) cursor {
 		move = then
 		name := it.Key()[slotKeyBytes:]
 		if b.heads {
-			if _, head, ok := it.pointer(); ok {
-				return memory.record(opPut, History, name[1:], []byte{head})
+			if _, of, ok := it.pointer(); ok {
+				return memory.record(opPut, History, name[1:], []byte{of.head})
 			}
 			return nil
 		}

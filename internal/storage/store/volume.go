@@ -51,6 +51,7 @@ type stamp struct {
 	live  int
 	banks [2]bankStamp
 	meta  []byte
+	scrub scrubCursor
 }
 
 type bankStamp struct {
@@ -78,6 +79,7 @@ func (s *stamp) Code(c *wire.Codec) {
 		c.Bool(&b.forfeit)
 	}
 	c.Bytes(&s.meta)
+	s.scrub.Code(c)
 }
 
 // record notes files that are new or have grown.
@@ -167,7 +169,9 @@ func (v *volume) readStamp() error {
 	default:
 		v.saved = last
 		v.onDisk.Store(&b)
-		v.upkeep.noteCheckpoint(s.now())
+		if last.count > 0 {
+			v.upkeep.noteCheckpoint(s.now())
+		}
 		return nil
 	}
 	return errors.Join(err, b.close())
@@ -179,12 +183,14 @@ func (sh *Shard) resume(saved *bankStamp) error {
 	if saved.forfeit {
 		sh.Forfeit()
 	}
-	files, err := sh.history.Open(saved.files)
-	if files == nil {
+	files, flaws, err := sh.history.Open(saved.files)
+	if err != nil {
 		return err
 	}
 	sh.files.Swap(files).Release()
-	_ = sh.note(err) // which is damage, if anything
+	for _, flaw := range flaws {
+		sh.flaws.add(flaw)
+	}
 	return sh.openOutcomes(saved.outcomes)
 }
 

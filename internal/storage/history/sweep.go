@@ -1,0 +1,118 @@
+package history
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"github.com/homestead-db/homestead/internal/sys/directio"
+)
+
+// A Sweep reads entries in the order in which they lie.
+type Sweep struct {
+	Marks Marks
+	Pacer Pacer
+
+	file   *File
+	offset int64 // of the buffer
+	buffer []byte
+}
+
+// Visit reads a file's marked entries from an offset on, which is zero or that of one of them,
+// until visit returns false. The key and the value are valid only during the call.
+func (s *Sweep) Visit(f *File, offset int64, visit func(at Pointer, key, value []byte) bool) error {
+	of := s.Marks[f.Number]
+	for wanted, more := of.next(offset); more; {
+		at := pointerTo(f.Number, offset, 0)
+		head, err := s.read(f, offset, binary.MaxVarintLen32)
+		if err != nil {
+			return err
+		}
+		_, end := measure(head)
+		switch {
+		case offset >= wanted+minEntryBytes || len(head) == 0 || head[0] != 0 && (end == 0 || offset+int64(end) > f.Bytes):
+			return at.damaged("is not where an entry starts")
+		case head[0] == 0:
+			offset = int64(directio.RoundUp(int(offset) + 1))
+			continue
+		}
+		if at.Length = uint32(max(end, minEntryBytes)); offset < wanted {
+			offset += int64(at.Length)
+			continue
+		}
+		key, value, err := s.Read(f, at)
+		if err != nil || !visit(at, key, value) {
+			return err
+		}
+		offset += int64(at.Length)
+		wanted, more = of.next(wanted + minEntryBytes)
+	}
+	return nil
+}
+
+// Read is File.Read for a caller that goes through a file in order. The results are valid until the next call.
+func (s *Sweep) Read(f *File, at Pointer) (key, value []byte, err error) {
+	raw, err := s.read(f, at.Offset(), int(at.Length))
+	if err != nil {
+		return nil, nil, err
+	}
+	return f.Decode(at, raw)
+}
+
+// VisitAll is Visit for a plain writer's file, in which every entry counts.
+func (s *Sweep) VisitAll(f *File, offset int64, visit func(at Pointer, key, value []byte) bool) error {
+	return s.each(f, offset, func(at Pointer, raw []byte) (bool, error) {
+		key, value, err := f.Decode(at, raw)
+		return err == nil && visit(at, key, value), err
+	})
+}
+
+// Check verifies about so many bytes of a file, from the start of an entry on, and returns the start of the next.
+func (s *Sweep) Check(f *File, offset, count int64) (next int64, err error) {
+	next = f.Bytes
+	err = s.each(f, offset, func(at Pointer, raw []byte) (bool, error) {
+		if at.Offset()-offset >= count {
+			next = at.Offset()
+			return false, nil
+		}
+		_, _, err := unwrap(at, raw)
+		return true, err
+	})
+	return next, err
+}
+
+// each visits all entries from an offset on, live or dead, and checks only their lengths.
+func (s *Sweep) each(f *File, offset int64, visit func(at Pointer, raw []byte) (more bool, err error)) error {
+	for offset < f.Bytes {
+		at, blockLeft := pointerTo(f.Number, offset, 0), directio.RoundUp(int(offset)+1)-int(offset)
+		raw, err := s.read(f, offset, max(blockLeft, binary.MaxVarintLen32))
+		if err != nil {
+			return err
+		}
+		_, end := measure(raw)
+		if end == 0 && blockLeft < directio.BlockBytes && len(raw) >= blockLeft && slices.Max(raw[:blockLeft]) == 0 {
+			offset += int64(blockLeft) // padding, which never fills a block
+			continue
+		} else if end == 0 || offset+int64(end) > f.Bytes {
+			return at.damaged("is not where an entry starts")
+		}
+		if raw, err = s.read(f, offset, end); err != nil {
+			return err
+		}
+		at.Length = uint32(max(end, minEntryBytes))
+		if more, err := visit(at, raw); err != nil || !more {
+			return err
+		}
+		offset += int64(at.Length)
+	}
+	return nil
+}
+
+// read returns at least so many bytes from an offset on, if the file has them.
+func (s *Sweep) read(f *File, offset int64, least int) (_ []byte, err error) {
+	if s.file != f || offset < s.offset || offset+int64(least) > s.offset+int64(len(s.buffer)) {
+		size := max(least, int(min(int64(s.Pacer.StepBytes()), f.Bytes-offset)))
+		s.file, s.offset, s.buffer = f, offset, slices.Grow(s.buffer[:0], size)
+		s.Pacer.Step(func() { s.buffer, err = f.readAt(s.buffer[:size], offset) })
+	}
+	return s.buffer[offset-s.offset:], err
+}
