@@ -16,7 +16,6 @@ import (
 var (
 	sizes     = flag.String("sizes", "0.15,1.5", "gigabytes of orders to measure at")
 	memoryMiB = flag.Int64("memory", 256, "the store's, in MiB")
-	onceIDs   = flag.Bool("once", true, "give payments ONCE ids")
 )
 
 // BenchmarkGrowth grows a shard by the reference workload's writes, and at each size reports what

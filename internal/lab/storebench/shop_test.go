@@ -137,7 +137,7 @@ func (s *shop) env(u *user) command.Env {
 func (s *shop) write(u *user, payment bool, commands ...[][]byte) {
 	s.writes++
 	p := command.Program{Mode: command.Multi, Commands: commands}
-	if payment && *onceIDs {
+	if payment {
 		p.Once = strconv.AppendUint(nil, s.random.Uint64(), 36)
 	}
 	s.pending.Begin(&s.tx, u.slot)
@@ -152,6 +152,7 @@ func (s *shop) write(u *user, payment bool, commands ...[][]byte) {
 
 func (s *shop) save() {
 	check(<-s.saved)
+	s.shard.ForgetOutcomes(s.env(&s.users[0]).NowMillis)
 	cp := s.shard.Freeze(nil)
 	go func() { s.saved <- cp.Write() }()
 	s.saveAt = 16<<20 + s.random.Int64N(24<<20)
