@@ -114,7 +114,7 @@ func (f *Forwarder) awaitRoom(r *Request, ch *channel, trip, now time.Duration) 
 	if ch.window.lagging {
 		f.fail(r, "overloaded: disks or other regions are behind with storing the shard's writes")
 	} else {
-		f.fail(r, "overloaded: more is being written than the way to the next region can carry")
+		f.fail(r, "overloaded: more bytes are being written than the home and its partner are confirming")
 	}
 	return false
 }

@@ -4,7 +4,6 @@ import (
 	"math"
 
 	"github.com/homestead-db/homestead/internal/base/partition"
-	"github.com/homestead-db/homestead/internal/base/ring"
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/base/wire"
 	"github.com/homestead-db/homestead/internal/core/call"
@@ -13,16 +12,8 @@ import (
 	"github.com/homestead-db/homestead/internal/redis/command"
 )
 
-const (
-	// entryBytes is the size at which writes stop sharing an entry.
-	entryBytes = 256 << 10
-	// backlogBytes bounds a lane's entries that are ordered and not yet applied. Calls that add
-	// bulkyBytes or more wait for room under it. The others have as much again to themselves.
-	backlogBytes = 16 << 20
-	bulkyBytes   = 4 << 10
-
-	backlogFull = "overloaded: writes are arriving faster than the regions can store them"
-)
+// entryBytes is the size at which writes stop sharing an entry.
+const entryBytes = 256 << 10
 
 // A Payload is the content of a lane's entry. Regions pass it on as it was written.
 type Payload struct {
@@ -60,8 +51,8 @@ type entry struct {
 	Payload
 	open         bool // it has something that someone waits for
 	receiptBytes int
-	heldBytes    int // of the replies that wait for it in this cell
-	bulkyBytes   int // of all that it adds to the backlog
+	heldBytes    int   // of the replies that wait for it in this cell
+	share        share // of the backlog
 	after        lane.Vector
 	waiting      topology.RegionSet
 }
@@ -100,46 +91,11 @@ func (s *Sequencer) CloseEntry() {
 	}
 	size := len(e.Effects) + e.receiptBytes + 24*len(e.Receipts) + 16
 	s.Log.Append(e.after, &e.Payload, size, e.waiting)
-	s.backlog.appended(share{size + e.heldBytes, e.bulkyBytes})
+	e.share.bytes = size + e.heldBytes
+	s.backlog.appended(e.share)
 	effects := e.Effects[:0]
 	if cap(effects) > 4*entryBytes {
 		effects = nil
 	}
 	*e = entry{Payload: Payload{Effects: effects}}
-}
-
-// backlog counts a lane's entries that are ordered and not yet applied.
-type backlog struct {
-	share
-	entries ring.Queue[share]
-}
-
-type share struct{ bytes, bulkyBytes int }
-
-func (b *backlog) appended(e share) {
-	b.entries.Push(e)
-	b.bytes, b.bulkyBytes = b.bytes+e.bytes, b.bulkyBytes+e.bulkyBytes
-}
-
-func (b *backlog) applied() {
-	if b.entries.Len() > 0 {
-		e := b.entries.Pop()
-		b.bytes, b.bulkyBytes = b.bytes-e.bytes, b.bulkyBytes-e.bulkyBytes
-	}
-}
-
-func (b *backlog) hasRoom(bytes int) bool { return bytes < bulkyBytes || b.bytes <= backlogBytes }
-
-// admit decides whether to run a call, and gives the cause if not. Its sender could not
-// know how much it adds to the lane: a write's effects, or the reply to a logged read,
-// which is kept until the lane reaches it.
-func (s *Sequencer) admit(t *task) (cause string) {
-	switch {
-	case !t.Logged():
-	case s.backlog.bytes-s.backlog.bulkyBytes > backlogBytes:
-		return backlogFull
-	case s.Log.Full():
-		return "the log is full of writes that two regions have yet to receive"
-	}
-	return ""
 }

@@ -19,14 +19,14 @@ const (
 	burstTime = 50 * time.Millisecond
 	// maxRest leaves a client that sends one write after another the time for each.
 	maxRest = time.Second
-	// companyTime is how long a neighbour's write counts as a sign of more to come.
+	// companyTime is how long a neighbour's call counts as a sign of more to come.
 	companyTime = time.Second
 )
 
 // A pacer knows the partitions that have lately made heavy writes.
 type pacer struct {
 	paidAt      map[uint64]time.Duration // when each, by its hash, will have rested for them all
-	neighbourAt time.Duration            // when one that has not was last written
+	neighbourAt time.Duration            // when one that has not was last served
 }
 
 // creditTime is how far ahead a partition's debt may run before it rests.
@@ -36,8 +36,8 @@ func harm(writes, bytes int) time.Duration {
 	return time.Duration(writes)*timePerWrite + time.Duration(bytes)*timePerByte - harmlessTime
 }
 
-// wrote notes a partition's write, and the harm that it does.
-func (p *pacer) wrote(hash uint64, harm, now time.Duration) {
+// served notes a partition's call, and the harm that it does.
+func (p *pacer) served(hash uint64, harm, now time.Duration) {
 	paidAt, indebted := p.paidAt[hash]
 	switch {
 	case harm > 0:

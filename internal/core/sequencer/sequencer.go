@@ -133,7 +133,8 @@ type response struct {
 func New(cfg Config) *Sequencer {
 	return &Sequencer{
 		Config: cfg, pending: cfg.Store.NewPending(),
-		next: make(map[uint64]uint64), parked: parking{queues: make(map[uint64]*queue)},
+		backlog: backlog{swollen: make(map[uint64]int)},
+		next:    make(map[uint64]uint64), parked: parking{queues: make(map[uint64]*queue)},
 	}
 }
 
@@ -167,7 +168,7 @@ func (s *Sequencer) Receive(from topology.Region, m *call.ForwardRequest) {
 // Applied acts on the lane's next entry having been applied.
 func (s *Sequencer) Applied(position lane.Position) {
 	s.pending.Release(uint64(position))
-	if s.backlog.applied(); s.backlog.hasRoom(bulkyBytes) {
+	if s.backlog.applied(); s.backlog.bytes <= backlogBytes {
 		s.parked.waiting.Wake(&s.parked.room)
 	}
 	for r := s.responses.Front(); r != nil && r.Position <= position; r = s.responses.Front() {
