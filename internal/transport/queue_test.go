@@ -23,7 +23,7 @@ func stallOn(stalled Class, release <-chan struct{}) func(*Options) {
 }
 
 func TestStalledReceiverCostsBoundedMemoryAndOnlyItsClass(t *testing.T) {
-	for class, sender := range map[Class]topology.NodeID{Calls: FirstGatewayID, Bulk: 1, Freight: 1} {
+	for class, sender := range map[Class]topology.NodeID{Calls: FirstGatewayID, Bulk: 1, Large: 1} {
 		withAndWithoutTLS(t, func(t *testing.T, n *testNetwork) {
 			release := make(chan struct{})
 			defer close(release)

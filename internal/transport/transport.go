@@ -7,7 +7,7 @@
 // Each pair of processes has a channel per class, and each channel runs over
 // one TCP connection at a time, dialled by whichever end first needs it.
 // Connections have no goroutines: they are served by reactors, mostly by the caller's own.
-// On a link between regions that may be lossy, all but Bulk and Freight also goes over UDP.
+// On a link between regions that may be lossy, all but Bulk and Large also goes over UDP.
 package transport
 
 import (
@@ -38,7 +38,7 @@ const (
 	Calls                // gateway to leader and back
 	Bulk                 // catch-up and snapshots
 	Writes               // Raft's and the lanes' entries, forwarded calls, and their answers
-	Freight              // those of them that are large
+	Large                // those of them that are large
 	classCount
 )
 
@@ -47,7 +47,7 @@ const Classes = int(classCount)
 
 // wantsThroughput reports whether the class's frames are too large to be repeated
 // over UDP, and gain more from a steady rate.
-func (c Class) wantsThroughput() bool { return c == Bulk || c == Freight }
+func (c Class) wantsThroughput() bool { return c == Bulk || c == Large }
 
 // LogValue names the class in logs.
 func (c Class) LogValue() slog.Value {

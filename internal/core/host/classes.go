@@ -11,10 +11,10 @@ import (
 	"github.com/homestead-db/homestead/internal/transport"
 )
 
-// convoyTime outlasts the crossing of any freight that was admitted for the link.
+// convoyTime outlasts the crossing of any large message that was admitted for the link.
 const convoyTime = 2 * lane.CarryTime
 
-// A convoy is a series of messages that has lately had freight. The rest follow that
+// A convoy is a series of messages that has lately had a large one. The rest follow that
 // in its class, since to overtake it would look like a loss. No other series waits.
 type convoy struct {
 	to     topology.NodeID
@@ -22,16 +22,16 @@ type convoy struct {
 	series cell.Series
 }
 
-// isFreight reports whether a message must leave the class of Writes.
-func (o *outbox) isFreight(shard topology.Shard, m spooled) bool {
+// travelsAsLarge reports whether a message must leave the class of Writes.
+func (o *outbox) travelsAsLarge(shard topology.Shard, m spooled) bool {
 	if m.series == cell.Loose {
 		return m.large
 	}
 	return o.inConvoy(convoy{m.node, shard, m.series}, m.large)
 }
 
-func (o *outbox) inConvoy(c convoy, freight bool) bool {
-	if !freight && len(o.convoys) == 0 {
+func (o *outbox) inConvoy(c convoy, large bool) bool {
+	if !large && len(o.convoys) == 0 {
 		return false
 	}
 	now := o.env.Now()
@@ -40,13 +40,13 @@ func (o *outbox) inConvoy(c convoy, freight bool) bool {
 		maps.DeleteFunc(o.convoys, func(_ convoy, until time.Duration) bool { return now >= until })
 		formed, o.disbandAt = false, now+convoyTime
 	}
-	if freight {
+	if large {
 		if ahead := o.frames[address{c.to, transport.Writes}]; ahead != nil && !formed {
 			o.send(ahead)
 		}
 		o.convoys[c] = now + convoyTime
 	}
-	return freight || formed
+	return large || formed
 }
 
 // clockProbe makes a task of a gauge's message. It does the part that is timed on the
@@ -81,7 +81,7 @@ type gaugeEnv struct {
 func (e gaugeEnv) Send(to topology.NodeID, probe *flow.Probe) {
 	class := transport.Control
 	if len(probe.Padding) > 0 {
-		class = transport.Freight
+		class = transport.Large
 	}
 	e.host.outbox.sendNow(address{to, class}, probe)
 }
