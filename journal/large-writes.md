@@ -54,3 +54,17 @@ Emulated links have no slow start. That a cold connection passes rests on a mode
 - **That a timeout for each probe made refusals quick.** At 1 MB/s two probes took 1.5 s. The whole trial has a limit now.
 - **That repeated fetches were only wasteful.** Once the simulation had links of 1 MiB/s, a seed showed a recovery that never ended, as no batch of 1 MiB arrived within a fetch's timeout. A `Waybill` now says that one is on its way.
 - **That a probe harms nobody.** At 100 kB/s it takes half of the link for ten seconds, which slowed a user who wanted the other half.
+
+## Several nodes, one link
+
+Six writes of 2 MiB at once, through three nodes and a link of 5 MB/s, three times over: six of the eighteen ended as `UNKNOWN`, and neighbours had errors and waited up to 1,663 ms. Each node's gauge knew only its own loads.
+
+| Option | Verdict |
+|---|---|
+| Each node takes a fixed share | With 250 nodes, no large write fits |
+| Nodes tell each other what they send | Those that start together have all decided by then |
+| **Book each load with the region's steward** | Chosen. It costs a round trip within the region, and is only advice |
+
+A rate may be one connection's limit rather than the link's, and taking turns would then waste the link. So only links under 50 MiB/s are booked. Many nodes can still overfill a faster one.
+
+Two things were wrong at first. The three nodes' probes met on the link, each measured a third of it, and every write was refused as too large; a probe that follows a slow one is now booked too. And a node booked whichever region it had measured first, although an entry goes to all. The same trial then gave six written and twelve refused, and neighbours had no error and waited up to 578 ms, as they do behind one such write.

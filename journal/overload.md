@@ -25,3 +25,13 @@ Admission alone did not stop the collapse when the processor was the bottleneck.
 Offered 2,200,000 operations a second while the disk was in a slow spell, the cluster lost no lead, yet writes waited seconds and it needed 7 to 10 s to recover. The window was doing what we had designed. Its slack, which lets the rate grow, was 768 KiB of requests for each of 24 lanes, and each byte of request becomes about two of effects on twelve disks. That is most of a second of queue on top of the 60 ms that we meant. The slack now shrinks to 16 KiB once the oldest write has queued for 60 ms.
 
 Two other queues had no rule at all. Calls that waited for the host itself only timed out, and each turn walked all of them. They now share the gate's patience. And calls shared one inbox with heartbeats' answers, which now overtake them.
+
+## What the core keeps, now that sockets admit
+
+With a window at each socket, the router's patience and the gate's only overlapped with it, and went. We meant the gate to go whole. But a socket counts calls, and its slack of 1,024 is 100 MB of large values, which a link of 5 MB/s needs twenty seconds for. So a window of bytes stays, which only makes writes wait. The sockets see that as fewer answers.
+
+- A table of each partition's recent bytes had kept a flood from holding up its neighbours. Three classes of size do that without state: a write never waits for larger ones.
+- The gate's test had a model of the channel. Run on the real one, a slow link's queue reached 808 ms, and 3,330 writes ended as unknown. A repeat reset the age of the oldest write, which brought the slack back, which caused the next repeat. A channel that is moving now repeats nothing.
+- Calls that are stuck leave the socket's window, so each lane has a hard bound of its own.
+
+With twelve nodes and the generator on eight cores of a busy host, `overload-writes.json --rate 130000 --users 100000` completed a load of 0.95 in writes during its flood, with no election, takeover or `UNKNOWN`. That rate did not keep the limits on latency even before the flood. With a region killed for 5 s during the flood, the load was 0.71, and the region was ready 16 s after its return, while the flood went on. Nothing yet reserves a share of a *link* that writes fill for a region that is catching up over it.
