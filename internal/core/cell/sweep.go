@@ -1,14 +1,13 @@
 package cell
 
 import (
-	"bytes"
 	"time"
 
 	"github.com/homestead-db/homestead/internal/base/partition"
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/core/call"
 	"github.com/homestead-db/homestead/internal/core/forward"
-	"github.com/homestead-db/homestead/internal/core/lane"
+	"github.com/homestead-db/homestead/internal/core/sequencer"
 	"github.com/homestead-db/homestead/internal/redis/command"
 	"github.com/homestead-db/homestead/internal/storage/store"
 )
@@ -18,95 +17,136 @@ const (
 	// Limits.SweepKeys. A longer run of reads from the disk would hold up the log's syncs.
 	sweepStepTime = 5 * time.Millisecond
 	minSweepKeys  = 8
-	// After a step the sweep rests for sweepInterval, or longer if that keeps it to
-	// one part in sweepRest of a core. While many keys turn out to have expired it
-	// rests much less.
-	sweepInterval     = time.Second
-	sweepRest         = 500
-	busySweepInterval = 20 * time.Millisecond
+	// A walk that finds nothing rests for sweepInterval, or longer if that keeps it to one part
+	// in sweepRest of a core.
+	sweepInterval = time.Second
+	sweepRest     = 500
 	// vacantTime without a use lets an empty partition give up its header. Until then a user
 	// whose only key comes and goes keeps a home.
 	vacantTime = 30 * time.Second
 )
 
-// sweep is a leader's slow walk over the shard for expired keys that nobody reads, and for
+// sweep is a leader's two walks over the shard: for expired keys that nobody reads, and for
 // headers that have outlived their keys. Deleting either is a write, by the partition's home.
 type sweep struct {
-	cursor command.SweepCursor
-	keys   int // in the next step
-	at     time.Duration
-	busy   bool
+	deadlines, headers walk
+	// deleting counts the calls that have yet to end. It owns them.
+	deleting int
 	// returned are emptied partitions that have just come back to their first lanes.
 	returned [][]byte
 }
 
-// overdueKeys is a call that deletes some, and the lane that their partition is in.
-type overdueKeys struct {
-	call *call.Call
-	lane lane.ID
+func (s *sweep) Finished(*forward.Request) { s.deleting-- }
+func (s *sweep) Returned(*forward.Request) { s.deleting-- }
+
+// A walk goes as fast as it is fruitful, so it costs next to nothing where nothing expires, and keeps
+// up with any rate of writes: the further behind it falls, the more of what it meets is garbage.
+type walk struct {
+	cursor command.SweepCursor
+	keys   int // in the next step
+	at     time.Duration
+	busy   bool
 }
+
+// A step looks at so many keys in the background, and returns a function that acts on what it
+// found, and counts that.
+type step func(from *command.SweepCursor, keys int) (act func() int)
 
 func (l *leader) tickSweep(now time.Duration) {
 	s := &l.sweep
-	l.vacateIdle(s.returned, now)
-	s.returned = nil
-	if s.busy || now < max(s.at, l.since+sweepInterval) || !l.serving {
+	l.vacateIdle(s.returned)
+	if s.returned = nil; !l.serving || now < l.since+sweepInterval {
 		return
 	}
-	s.busy, s.keys = true, min(max(s.keys, minSweepKeys), l.limits.SweepKeys)
-	date, _ := l.clock.Date(now) // if it is unknown, nothing is overdue
-	var found []overdueKeys
-	var vacant [][]byte
-	var err error
-	var owned [topology.MaxRegions]bool
-	for owner := range l.owned {
-		owned[owner.Lane] = true
+	if s.deadlines.due(now) && s.deleting < l.limits.SweepKeys {
+		l.take(&s.deadlines, l.overdueKeys(now))
 	}
+	if s.headers.due(now) {
+		l.take(&s.headers, l.vacantHeaders())
+	}
+}
+
+func (w *walk) due(now time.Duration) bool { return !w.busy && now >= w.at }
+
+func (l *leader) take(w *walk, look step) {
+	w.busy, w.keys = true, min(max(w.keys, minSweepKeys), l.limits.SweepKeys)
+	var act func() int
+	var took time.Duration
 	l.env.Background(func() {
-		s.cursor, err = command.Sweep(l.store(), l.cluster.SlotsOf(l.shard), s.cursor, s.keys, date.Earliest.Milliseconds(),
-			func(name []byte, p command.Program) {
-				found = append(found, overdueKeys{call: &call.Call{Request: call.Request{
-					Kind: call.Write, Slot: partition.Slot(name), Partition: bytes.Clone(name), Program: p.Clone(),
-				}}})
-			})
-		var tx store.Tx
-		for i := 0; i < len(found) && err == nil; i++ {
-			c := found[i].call
-			err = l.store().Read(&tx, c.Slot, func() { found[i].lane = l.home(&tx, c.Partition, partition.Hash(c.Partition)).Lane })
-		}
-		if err == nil {
-			vacant, err = command.SweepHeaders(l.store(), l.cluster.SlotsOf(l.shard), &s.cursor, s.keys, func(_ []byte, h partition.Header) bool {
-				return owned[h.Lane] && !h.Pinned
-			})
-		}
+		began := l.env.Now()
+		act = look(&w.cursor, w.keys)
+		took = l.env.Now() - began
 	}, func() {
-		took := l.env.Now() - now
-		s.busy, s.at = false, l.env.Now()+min(max(sweepInterval, sweepRest*took), 30*sweepInterval)
-		if l.leader == l && err == nil && l.reap(found)+l.vacateIdle(vacant, l.env.Now()) > s.keys/50 {
-			s.at = l.env.Now() + max(busySweepInterval, 4*took)
+		if w.busy = false; l.leader != l {
+			return
 		}
-		s.keys = int(time.Duration(s.keys) * sweepStepTime / max(took, sweepStepTime/4))
+		rest := min(max(sweepInterval, sweepRest*took), 30*sweepInterval)
+		if found := act() * len(l.cluster.Regions); found > 0 { // each region has its share
+			rest = min(rest, took*time.Duration(max(w.keys-found, 0))/time.Duration(found))
+		}
+		w.at, w.keys = l.env.Now()+rest, int(time.Duration(w.keys)*sweepStepTime/max(took, sweepStepTime/4))
 	})
 }
 
-// reap submits the calls whose partitions are homed here, and counts them.
-func (l *leader) reap(found []overdueKeys) (n int) {
-	now := l.env.Now()
-	for _, keys := range found {
-		if c := keys.call; l.sequencer(keys.lane) != nil {
-			n++
-			l.Submit(l.servingTerm, &forward.Request{
-				Call: c, Hash: partition.Hash(c.Partition), Deadline: now + call.Timeout, Incidental: true, Owner: forward.Nobody{},
-			}, now)
-		}
+func (l *leader) ownedLanes() (lanes topology.RegionSet) {
+	for s := range l.owned {
+		lanes = lanes.With(s.Lane.Native())
 	}
-	return n
+	return lanes
+}
+
+// overdueKeys leaves what each deletion will read in memory, so that none has to wait among users' calls.
+func (l *leader) overdueKeys(now time.Duration) step {
+	data, owned := l.store(), l.ownedLanes()
+	date, _ := l.clock.Date(now) // if it is unknown, nothing is overdue
+	return func(from *command.SweepCursor, limit int) func() int {
+		keys, err := command.OverdueKeys(data, l.cluster.SlotsOf(l.shard), from, limit, date.Earliest.Milliseconds())
+		var tx store.Tx
+		var own [][]byte
+		for i := 0; i < len(keys) && err == nil; i++ {
+			name, homed := partition.Of(keys[i]), false
+			err = data.Read(&tx, partition.Slot(name), func() {
+				header, malformed := sequencer.Header(&tx, l.cluster, name, partition.Hash(name))
+				if homed = malformed == nil && tx.Err() == nil && owned.Has(header.Lane.Native()); homed {
+					tx.Find(command.AppendRecordKey(nil, keys[i]))
+				}
+			})
+			if homed {
+				own = append(own, keys[i])
+			}
+		}
+		return func() int { return l.reap(own) }
+	}
+}
+
+func (l *leader) reap(keys [][]byte) int {
+	now := l.env.Now()
+	for _, key := range keys {
+		name := partition.Of(key)
+		l.sweep.deleting++
+		l.Submit(l.servingTerm, &forward.Request{
+			Call: &call.Call{Request: call.Request{Kind: call.Write, Slot: partition.Slot(name), Partition: name, Program: command.Reaping(key)}},
+			Hash: partition.Hash(name), Deadline: now + call.Timeout, Incidental: true, Owner: &l.sweep,
+		}, now)
+	}
+	return len(keys)
+}
+
+func (l *leader) vacantHeaders() step {
+	data, owned := l.store(), l.ownedLanes()
+	return func(from *command.SweepCursor, limit int) func() int {
+		// Damage is the store's to note, and what was found before it stands.
+		names, _ := command.VacantPartitions(data, l.cluster.SlotsOf(l.shard), from, limit, func(h partition.Header) bool {
+			return owned.Has(h.Lane.Native()) && !h.Pinned
+		})
+		return func() int { return l.vacateIdle(names) }
+	}
 }
 
 // vacateIdle has the partitions that nobody is using give up their headers, and counts them.
-func (l *leader) vacateIdle(names [][]byte, now time.Duration) (n int) {
+func (l *leader) vacateIdle(names [][]byte) (n int) {
 	for _, name := range names {
-		if l.policy.Idle(partition.Hash(name), vacantTime, now) {
+		if l.policy.Idle(partition.Hash(name), vacantTime, l.env.Now()) {
 			n++
 			l.Vacate(name)
 		}

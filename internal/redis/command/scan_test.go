@@ -104,16 +104,12 @@ func TestACostlyPatternIsRefused(t *testing.T) {
 func (h *home) sweep() (programs []Program) {
 	var cursor SweepCursor
 	for range 100 {
-		var err error
-		slots := topology.SlotRange{First: h.slot - 2, End: h.slot + 2}
-		cursor, err = Sweep(h.shard, slots, cursor, 10, h.env.NowMillis, func(name []byte, p Program) {
-			if string(name) != "p" {
-				h.Errorf("emitted for partition %q", name)
-			}
-			programs = append(programs, p)
-		})
+		keys, err := OverdueKeys(h.shard, topology.SlotRange{First: h.slot - 2, End: h.slot + 2}, &cursor, 10, h.env.NowMillis)
 		if err != nil {
 			h.Fatal(err)
+		}
+		for _, key := range keys {
+			programs = append(programs, Reaping(key))
 		}
 	}
 	return programs

@@ -8,34 +8,59 @@ import (
 	"github.com/homestead-db/homestead/internal/storage/store"
 )
 
-// A SweepCursor is where a shard's sweep goes on. The zero value starts one.
+// A SweepCursor is where a walk over a shard goes on. The zero value starts one.
 type SweepCursor struct {
-	deadlines, headers sweepPosition
-}
-
-type sweepPosition struct {
 	slot topology.Slot
 	key  []byte
 }
 
-// Sweep looks for overdue keys, and emits programs that, run
-// at the partition's home, delete them if they are still overdue. It visits
-// about limit entries and slots, and starts over when it reaches the shard's
-// end. emit owns what it is given.
-func Sweep(sh *store.Shard, slots topology.SlotRange, from SweepCursor, limit int, nowMillis int64, emit func(partition []byte, p Program)) (SweepCursor, error) {
-	var keys [][]byte
-	walk := sweepWalk{shard: sh, slots: slots, limit: limit}
+// OverdueKeys looks for those. It visits about limit entries and slots, and starts over when it
+// reaches the shard's end.
+func OverdueKeys(sh *store.Shard, slots topology.SlotRange, from *SweepCursor, limit int, nowMillis int64) (keys [][]byte, err error) {
 	first, end := appendDeadlineKey(nil, 0, nil), appendDeadlineKey(nil, nowMillis, nil)
-	err := walk.advance(&from.deadlines, store.Members, first, end, func(key, _ []byte) {
+	err = sweepWalk{sh, slots, limit}.advance(from, store.Members, first, end, func(key, _ []byte) {
 		keys = append(keys, bytes.Clone(key[deadlineBytes:]))
 	})
-	if err != nil {
-		return from, err
+	return keys, err
+}
+
+// Reaping returns a program that, run at a key's home, deletes it if it is still overdue.
+func Reaping(key []byte) Program { return Program{Commands: [][][]byte{{[]byte("exists"), key}}} }
+
+// VacantPartitions looks in the same way for those that have a wanted header, and no keys.
+func VacantPartitions(sh *store.Shard, slots topology.SlotRange, from *SweepCursor, limit int, wanted func(partition.Header) bool) (vacant [][]byte, err error) {
+	var names [][]byte
+	err = sweepWalk{sh, slots, limit}.advance(from, store.Headers, nil, nil, func(name, stored []byte) {
+		header, malformed := partition.DecodeHeader(stored)
+		if malformed == nil && !partition.IsFloor(name) && !partition.Hidden(from.slot, name) && wanted(header) {
+			names = append(names, bytes.Clone(name))
+		}
+	})
+	var tx store.Tx
+	for i := 0; i < len(names) && err == nil; i++ {
+		slot := partition.Slot(names[i])
+		sh.Begin(&tx, slot)
+		empty := !occupied(&tx, slot, names[i])
+		if err = tx.End(); empty && err == nil {
+			vacant = append(vacant, names[i])
+		}
 	}
-	for _, key := range keys {
-		emit(partition.Of(key), Program{Commands: [][][]byte{{[]byte("exists"), key}}})
+	return vacant, err
+}
+
+// occupied reports whether a partition has any key.
+func occupied(tx *store.Tx, slot topology.Slot, name []byte) (found bool) {
+	visit := func(key, _ []byte) bool {
+		owner, _ := Owner(slot, store.Records, key)
+		found = bytes.Equal(owner, name)
+		return !found
 	}
-	return from, nil
+	group := uint64(groupOf(name))
+	from, to := hashBound(group), hashBound(group+hashesEnd-groupMask)
+	if tx.Scan(store.Records, from, to, visit); !found {
+		tx.ScanHistory(from, to, visit)
+	}
+	return found
 }
 
 type sweepWalk struct {
@@ -46,9 +71,9 @@ type sweepWalk struct {
 
 // advance visits the keys from first to end in one slot after another, until it
 // reaches its limit or the shard's end.
-func (w sweepWalk) advance(at *sweepPosition, space store.Space, first, end []byte, visit func(key, value []byte)) error {
+func (w sweepWalk) advance(at *SweepCursor, space store.Space, first, end []byte, visit func(key, value []byte)) error {
 	if at.slot < w.slots.First || at.slot >= w.slots.End {
-		*at = sweepPosition{slot: w.slots.First}
+		*at = SweepCursor{slot: w.slots.First}
 	}
 	var tx store.Tx
 	for ; w.limit > 0 && at.slot < w.slots.End; w.limit-- {
