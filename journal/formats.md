@@ -40,3 +40,11 @@ That is 4 to 13 ns a message to encode, and no more allocations.
 ## Testing a release that does not exist
 
 A setting for the newest version would have had to reach every decoder, for the sake of one test. Instead the test builds the program again with `go build -overlay`: version 3 puts a field before every integer, and adds a kind of message. Any byte written or read in the wrong version is then an error. A new kind of record is covered only by the unit test of unions.
+
+## Format 3
+
+Staged copies, epochs that leap and orders that are not stored changed the rules of recovery, and not only layouts. A cluster that ran both releases would have needed both sets of rules, and the old ones lose writes. So this release speaks only format 3, at the price of one more stop of the whole cluster. What formats 1 and 2 stored is read by `legacy.go` in `lane` and `cell`: see [staged copies](staged-copies.md#copies-that-v030-left-half-done).
+
+The first version of those changes altered format 2 in place, and the pinned examples were simply written again, since nobody had marked that format as released. They also had every flag set, so two flags could swap unnoticed. Each kind now has enough examples that any two flags differ in one.
+
+Members gained the generation of their last recovery. Reading an old checkpoint's as zero would have let a replayed change outrank later members, so it is taken from the log's standing.

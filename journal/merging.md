@@ -1,5 +1,7 @@
 # When no copy covers every lane
 
+This was decided when a merge deleted in place. It has since become [a staged copy](staged-copies.md), which picks its partitions in the same way.
+
 ## The problem
 
 A cell that needs entries which no log still has loads a copy of another region's data. The copy must be at least as far as the cell in every lane, or a read could go backward, and a confirmed write could go with the data that it replaces. Retention is meant to make sure that one such copy exists: of any two cells, one has all that either let go.

@@ -43,3 +43,15 @@ Its checkpoints could hold half of a copy, and its logs the rest.
 | **Replay them in place, and mark the data as torn** | The cell is no source until a staged copy or merge has replaced it. |
 
 Folders that the release wrote in each of those states are among the tests' fixtures.
+
+## Over a capped link
+
+One region of three nodes held 60 MB in 12 shards, and fell behind every log. Its three links were capped at 2 MB/s, and the others overwrote keys at 1.5 MB/s in all. Each case ran once, with all twelve nodes on one busy machine. Received is what the region's nodes took in, less what they sent, which cancels their traffic with each other and slightly understates the rest.
+
+| In the middle | Ready after | Received / (data + new writes) | Copies begun again |
+|---|---|---|---|
+| | 42 s | 0.79 | 0 |
+| Cut off for 10 s | 56 s | 0.74 | 0 |
+| The region restarts | 45 s | 0.79 | 0 |
+
+With one bay on each node, and every cell on the same three nodes, only one link carries a copy at a time. Three would have taken about a third as long.

@@ -142,6 +142,7 @@ func (m metrics) collectDisk(s scrape, now status.Node) {
 	stats := m.store.Stats()
 	s.gauge("store_dirty_bytes", "Memory held by writes that await a checkpoint.", float64(stats.DirtyBytes))
 	s.gauge("store_cached_bytes", "Memory held by data that is also on disk.", float64(stats.CachedBytes))
+	s.gauge("store_once_bytes", "Memory held by the tables of ONCE ids.", float64(m.store.OutcomeTableBytes()))
 }
 
 // A scrape takes the metrics of one request. Labels are given as name, value, ….

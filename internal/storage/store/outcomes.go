@@ -17,6 +17,15 @@ func (sh *Shard) ForgetOutcomes(nowMillis int64) bool {
 	return !sh.blank && sh.outcomes.Load().Expired(nowMillis)
 }
 
+// OutcomeTableBytes returns the memory that finding outcomes takes. No cache could give it back,
+// so it is outside the budget.
+func (s *Store) OutcomeTableBytes() (bytes int64) {
+	for _, v := range s.opened() {
+		bytes += v.banks[0].outcomes.Load().MemoryBytes() + v.banks[1].outcomes.Load().MemoryBytes()
+	}
+	return bytes
+}
+
 // holdOutcomes returns the bank's, which the caller releases.
 func (sh *Shard) holdOutcomes() *once.Set {
 	for {

@@ -1,0 +1,49 @@
+# ONCE ids in files that go by date
+
+## The problem
+
+The Go client gives every write an id, and its outcome is kept for 27 hours: seven million in one shard of the reference job. As keys in Pebble they were merged again and again, each new id cost about one read of the disk to find absent, and each old one was found by a sweep and deleted by a write to twelve copies. The trial of stores (commit 37d1a5e) chose files for them.
+
+## Where they leave the store
+
+| Option | Verdict |
+|---|---|
+| As effects are applied, into a log with its own buffer | The loop would pay for the table on all twelve replicas, and pending writes, views and snapshots would each need a second path. |
+| **At the checkpoint** | Until then they are records like any other. The checkpoint's goroutine appends them, and its stamp names their files, so they are atomic with the rest. |
+
+The files are those of package `history`, without its compression, which would have little to gain on 79 bytes.
+
+## Who forgets
+
+A record in the cell's log would have kept replicas identical. But a replica that has yet to drop an outcome only honours it for longer, so each goes by the agreed date, up to 30 s apart. The price is that digests leave outcomes out. A merge takes both sides' outcomes, as none ever changes, and snapshots leave out the overdue, so that an id which was used again keeps its later one.
+
+A file takes an eighth of the retention's deadlines, so the disk holds up to an eighth more than it must.
+
+## The table
+
+| Option | Verdict |
+|---|---|
+| One for each file, dropped with it | Nothing to delete, but a lookup probes every file: 15 in the reference job, and thousands for a busy shard. |
+| A cuckoo table, as in the trial | 6 bytes an id, but it cannot grow without reading the files again. |
+| Go's `map` | By its layout at least 13 bytes an id, and a collision needs a second structure. |
+| **256 ordered arrays, with linear probing** | An entry keeps enough of its hash to be moved, so a part grows by a quarter, alone, off the loop. Dropping a file is one pass. |
+
+Only the last was built. `BenchmarkDay`, with seven million ids, once, on a busy machine:
+
+| Memory | Disk | An absent id | Opening |
+|---|---|---|---|
+| 10.1 bytes an id | 79 bytes an id | 0.0016 reads, 226 ns | 3.2 s |
+
+That is 3.5 GB of memory for a stored terabyte, where the trial had 2.2, and 0.013 reads.
+
+Opening reads every file, which also checks it. A replica whose files are damaged fails every lookup until it is mended, as it cannot say that any id is absent.
+
+## The sweep
+
+With outcomes gone, the sweep still could not keep up with keys that expire. It had two speeds, the faster a fifth of a core, and each deletion then loaded its key among users' calls. At 50,000 writes a second, half of them untagged, a node's tables grew to 740 MiB in 195 s, and were still growing. Now a walk rests in proportion to what it did not find, and loads what each deletion will read.
+
+## What is left
+
+- A node opens its shards one after another, so twelve full ones add some 40 s to a start. Saving each sealed file's part of the table would remove most of that, and would let a filter of 2 bytes an id stand in for it in memory.
+- Every region reads the header of every overdue key, to find the quarter that are its own.
+- Erasing one user's replies means copying the files without that partition's keys. Nothing does that yet.
