@@ -28,3 +28,14 @@ func TestARegionKeepsItsPromiseOfAFormat(t *testing.T) {
 		t.Error("it admitted a node that is behind")
 	}
 }
+
+func TestMembersThatFormat2SettledGainTheirGeneration(t *testing.T) {
+	r := newRegion(t, 3, 1, 0)
+	r.Cells[0].Settled.Version = 9
+	members := r.Cells[0].Settled
+	members.RecoveryGeneration = 5
+	r.seen.leads[0].Members = members
+	if r.replan(r.seen); r.Cells[0].Settled.Rank() != members.Rank() {
+		t.Errorf("the settled members are %+v", r.Cells[0].Settled)
+	}
+}
