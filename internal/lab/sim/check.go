@@ -83,7 +83,10 @@ func (w *world) unequal() string {
 			snapshot, applied := c.Snapshot()
 			digest, err := snapshot.Digest()
 			snapshot.Close()
-			this := content{p.node.Name, fmt.Sprintf("digest %x (error %v) at %v", digest, err, applied)}
+			if err != nil {
+				return fmt.Sprintf("a replica cannot be read\n  %s: %v", p.node.Name, err)
+			}
+			this := content{p.node.Name, fmt.Sprintf("digest %x at %v", digest, applied)}
 			if replicas++; first[c.Shard()].holder == "" {
 				first[c.Shard()] = this
 			} else if first[c.Shard()].state != this.state {

@@ -16,6 +16,8 @@ import (
 type folder struct {
 	disk
 	directory []byte
+	// spoiled says that its store may have damage.
+	spoiled bool
 }
 
 // A disk holds a node's store and its log.
@@ -41,7 +43,7 @@ func (l layout) newFolder() *folder {
 	return &folder{disk: &model{store: store.NewMemoryWithCache(l.limits.DirtyBytes / 4)}}
 }
 
-func (f *folder) copy() *folder { return &folder{f.disk.copy(), f.directory} }
+func (f *folder) copy() *folder { return &folder{f.disk.copy(), f.directory, f.spoiled} }
 
 // A model is a disk without files, which is many times cheaper to simulate.
 type model struct {

@@ -74,7 +74,9 @@ func (w *world) replace(change func(*process) *folder, nodes ...*process) (resta
 	restart = w.kill(nodes...)
 	for _, p := range nodes {
 		p.folder = change(p)
-		w.custody.forget(p)
+		if w.custody.forget(p); p.folder.spoiled {
+			w.after(second, p.scrub)
+		}
 	}
 	return restart
 }

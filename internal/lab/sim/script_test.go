@@ -75,8 +75,6 @@ func (w *world) until(what string, ok func() bool) {
 	}
 }
 
-func (p *process) model() *model { return p.folder.disk.(*model) }
-
 func (w *world) write(via *process, partition string) *request {
 	return w.send(via, &request{Op: history.Op{Kind: history.Write, Partition: partition, ID: w.nextWrite()}})
 }

@@ -1,11 +1,13 @@
 package sim
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/core/cell"
+	"github.com/homestead-db/homestead/internal/core/group"
 	"github.com/homestead-db/homestead/internal/core/lane"
 	"github.com/homestead-db/homestead/internal/lab/history"
 )
@@ -27,6 +29,7 @@ var traps = []trap{
 	{name: "trap for laggards", set: (*nemesis).trapLaggard, cramped: true},
 	{name: "trap for loads", set: (*nemesis).trapLoads, cramped: true},
 	{name: "trap for nodes", set: (*nemesis).trapNodes},
+	{name: "trap for latecomers", set: (*nemesis).trapLatecomers},
 	{name: "trap for takers", set: (*nemesis).trapTakers},
 }
 
@@ -164,6 +167,44 @@ func (n *nemesis) trapNodes() {
 	heal()
 	n.destroy(followers[1])
 	n.hide(leader)
+}
+
+// trapLatecomers cuts the power in all regions at once, while each has one member with the best
+// log. Those come back after the rest have gone on, and are then destroyed.
+func (n *nemesis) trapLatecomers() {
+	var late []*process
+	var early []func()
+	for region := range topology.Region(n.regions) {
+		leader := n.leader(region)
+		s := n.surge(region)
+		n.after(second, func() { s.stopped = true })
+		early = append(early, n.cut([]*process{leader}, bothWays, others(n.nodesIn(region), leader)))
+		late = append(late, leader)
+	}
+	if n.run(n.between(0, 100*millisecond)); n.chance(0.6) { // the others elect one of their own
+		n.lurk(second, func(event string) bool { return event == elected }, n.cluster.ByDistance(0)...)
+		n.run(n.between(0, 2*n.diskTime))
+		for i, p := range late {
+			late[i] = slices.MaxFunc(n.nodesIn(p.node.Region), func(p, q *process) int { return cmp.Compare(p.lastTerm(), q.lastTerm()) })
+		}
+	}
+	all(append(early, n.reboot(others(n.nodes(), late...)...))...)()
+	n.run(n.diskTime)
+	back := n.reboot(late...)
+	n.run(n.between(4*second, 6*second))
+	back()
+	n.lurk(2*second, destructive, n.cluster.ByDistance(0)...)
+	n.run(n.between(0, pick(n.random, 5*millisecond, 100*millisecond)))
+	n.destroy(late...)
+	n.run(n.between(2*second, 4*second))
+}
+
+// lastTerm returns that of the last entry in a node's first log.
+func (p *process) lastTerm() group.Term {
+	if ends := p.logEnds(); len(ends) > 0 {
+		return ends[0].last.Term
+	}
+	return 0
 }
 
 // trapTakers cuts off each region that takes a lane over, just as it does, and lets

@@ -1,0 +1,80 @@
+package sim
+
+import (
+	"context"
+	"math"
+
+	"github.com/homestead-db/homestead/internal/base/topology"
+	"github.com/homestead-db/homestead/internal/storage/store"
+)
+
+// reclaimEverySecond frees what has been deleted from a node's store, as package node does.
+func (l *life) reclaimEverySecond(s *store.Store) {
+	l.after(second, func() {
+		l.do(func() {
+			if l.frozen.shut == 0 {
+				if err := s.Reclaim(context.Background(), func() int64 { return math.MaxInt64 }); err != nil {
+					l.Fail(err)
+				}
+			}
+			l.reclaimEverySecond(s)
+		})
+	})
+}
+
+// spoil damages something in nodes' stores, which they find only when they read it. Some
+// are restarted, and some are soon scrubbed by an operator.
+func (n *nemesis) spoil(nodes ...*process) (end func()) {
+	if n.realFiles || !n.founded() {
+		return nil
+	}
+	if n.custody.damage = true; !n.mayLose(nodes...) {
+		n.cover("a loss was called off")
+		return nil
+	}
+	n.tracef(nil, "%s", describe("spoil the stores of", nodes))
+	for _, p := range nodes {
+		n.recallVouch(p.node.Region)
+		if p.model().store.Spoil(n.random.Uint64()) {
+			p.folder.spoiled = true
+			n.custody.forget(p)
+			n.after(n.between(0, pick(n.random, 0, 3*second, 20*second)), p.scrub)
+		}
+	}
+	if n.chance(0.3) {
+		return n.halt(nodes...)
+	}
+	return func() {}
+}
+
+func (p *process) model() *model { return p.folder.disk.(*model) }
+
+// scrub has a node read all its data, as HS.ADMIN DIGEST does, until its disk is sound again.
+func (p *process) scrub() {
+	for _, c := range p.cells() {
+		snapshot, _ := c.Snapshot()
+		_, _ = snapshot.Digest() // the store notes any damage
+		snapshot.Close()
+	}
+	if p.folder.spoiled = p.folder.spoiled && !p.readable(p.model().store.Reopen()); p.folder.spoiled {
+		p.after(second, p.scrub)
+	}
+}
+
+// readable reports whether all of a store that is not in use can be read.
+func (w *world) readable(s *store.Store) bool {
+	for shard := range topology.Shard(w.shards) {
+		data, _, err := s.Shard(w.cluster.SlotsOf(shard))
+		if err != nil || data.Lost() {
+			return false
+		}
+		for _, bank := range []*store.Shard{data, data.Spare()} {
+			snapshot := bank.Snapshot()
+			_, err = snapshot.Digest()
+			if snapshot.Close(); err != nil {
+				return false
+			}
+		}
+	}
+	return true
+}
