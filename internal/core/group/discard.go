@@ -19,7 +19,7 @@ import (
 // must discard its data to take part.
 func (f *Bootstrap) outranks(m *Founder) bool { return f.Floor.Before(m.Last) }
 
-// entrants returns the founders that take part before the best log is Held.
+// entrants returns the founders that take part at once.
 func (f *Bootstrap) entrants(members Members) (ids []topology.NodeID) {
 	for _, m := range f.Founders {
 		if !f.outranks(&m) {
@@ -42,10 +42,12 @@ func (g *Group) awaitTurn() {
 	g.rejoin.waitUntil = g.env.Now() + answerLife
 }
 
-// repeatBootstrap sends a founder the bootstrap that it has missed, or put off.
+// repeatBootstrap sends a founder the bootstrap that it has missed, or put off. Its turn has come
+// if a quorum holds the best log, or if an entrant after it has turned out to need a rebuild.
 func (g *Group) repeatBootstrap(to topology.NodeID) {
 	f := *g.bootstrap
-	f.Held = g.applied.Term.Generation() == g.term.Generation()
+	f.Due = g.applied.Term.Generation() == g.term.Generation() ||
+		g.leader != nil && slices.ContainsFunc(g.leader.peers, func(p *peer) bool { return p.spared && g.members.precedes(to, p.id) })
 	g.env.Send(to, &f)
 }
 
@@ -65,11 +67,15 @@ func (g *Group) spares(p *peer, m *Pulse, now time.Duration) bool {
 		if g.applied.Term == g.term && !q.rebuild && q.match >= g.applied.Index {
 			holders++
 		}
-		first := slices.Index(g.members.Voters, q.id) < slices.Index(g.members.Voters, p.id)
+		first := g.members.precedes(q.id, p.id)
 		present := now-max(q.heardAt, q.rebuildingAt, g.leader.since) < 2*timing.LeaderLease
 		if present && (first || !q.spared) || first && diverged {
 			ahead++
 		}
 	}
 	return holders < g.members.quorum() && ahead >= g.members.quorum()
+}
+
+func (m Members) precedes(a, b topology.NodeID) bool {
+	return slices.Index(m.Voters, a) < slices.Index(m.Voters, b)
 }

@@ -134,9 +134,74 @@ func TestLaggardKeepsItsDataUntilAnotherMemberHasSome(t *testing.T) {
 		back()
 		w.until("the first rebuild", func() bool { return w.coverage[rebuilt] > 0 })
 		w.until("the cell to be ready", func() bool {
-			empty := slices.DeleteFunc(slices.Clone(nodes), func(p *process) bool { return p.life == nil || p.cells()[0].Group().Last().Index > 0 })
-			w.expect(len(empty) < 2, "%v are both empty", names(empty))
+			w.expect(len(w.emptyIn(usEast)) < 2, "two members are empty")
 			return w.unready(nodes) == "" && w.coverage[rebuilt] == 2
 		})
+	})
+}
+
+// diverge leaves two members of us-east with a committed tail that the late one has overwritten.
+func (w *world) diverge() (winner *process, late func()) {
+	old := w.leader(usEast)
+	rest, term := others(w.nodesIn(usEast), old), old.cells()[0].Group().Term()
+	heal := w.cut([]*process{old}, bothWays, rest)
+	w.write(old, w.homed(usEast, "tail"))
+	won := func(p *process) bool { return p.cells()[0].Group().Last().Term > term }
+	w.runUntil(5*second, func() bool { return slices.ContainsFunc(rest, won) })
+	winner = rest[slices.IndexFunc(rest, won)]
+	early := w.reboot(others(w.nodesIn(usEast), winner)...)
+	w.run(20 * millisecond)
+	late = w.reboot(winner)
+	dark := w.isolate(usEast, bothWays)
+	all(heal, early)()
+	w.run(6 * second)
+	return winner, all(late, dark)
+}
+
+// One member has an order in its log, and the other only the tail.
+func TestOutrankedAndDivergedMembersDoNotWaitForEachOther(t *testing.T) {
+	t.Parallel()
+	play(t, func(w *world) {
+		winner, late := w.diverge()
+		leader := w.leader(usEast)
+		heal := w.cut([]*process{leader}, outward, others(w.nodesIn(usEast), leader, winner))
+		w.command(usEast, call.Request{Kind: call.Vouch})
+		w.run(second)
+		resume := w.pause(others(w.nodesIn(usEast), leader, winner)...)
+		late()
+		w.run(200 * millisecond)
+		all(heal, resume)()
+	})
+}
+
+// Both early members have to make way for the late one, amid crashes, reboots and pauses.
+func TestTwoMembersAreNeverEmptyAtOnce(t *testing.T) {
+	t.Parallel()
+	l := referenceLayout()
+	l.limits.ChunkBytes = 256
+	playOn(t, l, 16, func(w *world) {
+		w.stock(usWest, usWest, "old", 60, 2000, 10*millisecond)
+		w.run(5 * second)
+		_, late := w.diverge()
+		if w.chance(0.6) {
+			w.command(usEast, call.Request{Kind: call.Vouch})
+			w.run(w.between(0, pick(w.random, 2*millisecond, 20*millisecond)))
+		}
+		late()
+		for range 6 {
+			w.runUntil(w.between(0, pick(w.random, 50*millisecond, 500*millisecond, 2*second)), func() bool {
+				w.expect(len(w.emptyIn(usEast)) < 2, "two members are empty")
+				return false
+			})
+			victims := w.shuffled(w.nodesIn(usEast))[:pick(w.random, 1, 1, 2, 3)]
+			w.after(w.between(0, pick(w.random, 100*millisecond, second, 5*second)), pick(w.random, w.kill, w.reboot, w.pause)(victims...))
+		}
+	})
+}
+
+// emptyIn returns a region's running nodes that have no data.
+func (w *world) emptyIn(region topology.Region) []*process {
+	return slices.DeleteFunc(slices.Clone(w.nodesIn(region)), func(p *process) bool {
+		return p.life == nil || p.cells()[0].Group().Last().Index > 0
 	})
 }

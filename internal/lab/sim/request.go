@@ -28,10 +28,6 @@ type request struct {
 	fleeting bool
 	// marked has a write add a key of its own, for scans to look for.
 	marked bool
-	// orders has a write add a key that is long enough for the history files, and delete or
-	// change the one that an earlier write, amends, added.
-	orders bool
-	amends history.ID
 	// pins has a move keep its partition there.
 	pins bool
 	// ballast has a write store so many bytes more, and a read fetch what was so stored.
@@ -115,14 +111,6 @@ func (w *world) callFor(r *request) *call.Call {
 		}
 		if r.marked {
 			run("SET", mark, "1")
-		}
-		if order := func(id history.ID) string { return fmt.Sprintf("o%x{%s}", id, r.Partition) }; r.orders {
-			run("SET", order(r.ID), strings.Repeat(id, 80))
-			if r.amends%3 == 1 {
-				run("APPEND", order(r.amends), id)
-			} else {
-				run("DEL", order(r.amends))
-			}
 		}
 	default:
 		c.Kind = readKinds[r.Level]

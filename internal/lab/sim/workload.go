@@ -20,9 +20,6 @@ type workload struct {
 	moves float64
 	// freight is the share of requests that are large.
 	freight float64
-	// ordering is the share of writes that place an order, and orders are each partition's latest.
-	ordering float64
-	orders   map[string]history.ID
 	// marks are each partition's latest marked writes.
 	marks   map[string][]history.ID
 	stopped bool
@@ -37,8 +34,7 @@ func (w *world) homed(region topology.Region, name string) string {
 // share a partition from each region, and two that have no first home.
 func (w *world) startWorkload(think time.Duration, moves float64) *workload {
 	l := &workload{world: w, think: think, moves: moves, partitions: []string{"anna", "bo"}}
-	l.marks, l.orders = make(map[string][]history.ID), make(map[string]history.ID)
-	l.ordering = pick(w.random, 0, 0.2, 0.8)
+	l.marks = make(map[string][]history.ID)
 	if w.chance(0.1) {
 		l.freight = 0.05
 	}
@@ -85,9 +81,6 @@ func (l *workload) draw(partition string) *request {
 		if r.Guarded = l.chance(0.25); r.Guarded {
 			r.Expect = l.guarded[partition]
 		}
-		if r.orders = l.chance(l.ordering); r.orders {
-			r.amends, l.orders[partition] = l.orders[partition], r.ID
-		}
 		if r.marked = l.chance(0.3); r.marked {
 			marks := l.marks[partition]
 			l.marks[partition] = append(marks[max(0, len(marks)-2):], r.ID)
@@ -113,7 +106,7 @@ func (l *workload) repeat(r *request) {
 	if !r.once || !l.chance(map[history.Outcome]float64{history.Unknown: 0.9, history.Refused: 0.3, history.OK: 0.05}[r.Outcome]) {
 		return
 	}
-	again := &request{Op: r.Op, once: true, fleeting: r.fleeting, marked: r.marked, orders: r.orders, amends: r.amends, dear: r.dear, ballast: r.ballast, then: l.repeat}
+	again := &request{Op: r.Op, once: true, fleeting: r.fleeting, marked: r.marked, dear: r.dear, ballast: r.ballast, then: l.repeat}
 	again.Session, again.Step, again.Ordered, again.Position = 0, 0, false, 0
 	l.later(func() { l.send(pick(l.random, l.processes...), again) })
 }
