@@ -92,12 +92,13 @@ func (p *process) regained(shard topology.Shard, had *laneEnds) bool {
 func (p *process) checkDiscard(shard topology.Shard) {
 	l := p.custody.ledger(cellName{p.node.Region, shard})
 	for id := range lane.ID(p.regions) {
-		unsynced := func(q *process) bool { // a disk that was changed may hold it, before its first sync shows that
-			return q != p && !p.custody.forsaken[q] && slices.ContainsFunc(q.logEnds(), func(end logEnd) bool {
-				return end.replica.shard == shard && !l.endsAt(end.last)[id].Before(p.owed(shard)[id])
+		// No sync shows what a disk holds if it has just been changed, or was rebuilt while in doubt.
+		unnoted := func(q *process) bool {
+			return q != p && !p.custody.forsaken[q] && slices.ContainsFunc(q.cells(), func(c *cell.Cell) bool {
+				return c.Shard() == shard && !l.endsAt(c.Group().Last(), c.Group().Checkpoint().Standing.Point)[id].Before(p.owed(shard)[id])
 			})
 		}
-		if slices.Equal(p.holders(shard, id), []*process{p}) && !slices.ContainsFunc(p.nodesIn(p.node.Region), unsynced) {
+		if slices.Equal(p.holders(shard, id), []*process{p}) && !slices.ContainsFunc(p.nodesIn(p.node.Region), unnoted) {
 			p.failf("a replica discarded the last copy of a write\n  %s had %v in lane %d", p.node.Name, p.owed(shard)[id], id)
 		}
 	}
