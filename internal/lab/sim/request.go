@@ -32,6 +32,8 @@ type request struct {
 	pins bool
 	// ballast has a write store so many bytes more, and a read fetch what was so stored.
 	ballast int
+	// order, unless zero, numbers one of the partition's orders. See oldorders.go.
+	order int
 	// dear has it take more steps than a brief run may.
 	dear   bool
 	stream call.Stream // zero for a connection of its own
@@ -134,6 +136,7 @@ func (w *world) callFor(r *request) *call.Call {
 	} else if r.ballast > 0 {
 		run("GET", key)
 	}
+	r.shop(run)
 	return c
 }
 
@@ -197,7 +200,7 @@ func (w *world) decode(r *request, reply resp.Value) bool {
 			w.guarded[r.Partition] = max(w.guarded[r.Partition], r.Expect+1)
 		}
 		return r.Position > 0
-	case len(parts) < 2:
+	case len(parts) < 2 || !r.ordersAgree(parts[len(parts)-1]):
 		return false
 	}
 	count, _ := strconv.Atoi(string(parts[1].Bytes)) // missing counts as 0

@@ -70,6 +70,9 @@ func (l *workload) later(step func()) {
 // draw returns a request of any kind.
 func (l *workload) draw(partition string) *request {
 	r := &request{Op: history.Op{Partition: partition}, fleeting: l.chance(0.2), dear: l.chance(0.05)}
+	if l.chance(0.25) {
+		r.order = 1 + l.random.IntN(partitionOrders)
+	}
 	if l.chance(l.freight) {
 		r.ballast, l.laden[partition] = lane.LargeBytes, true
 	}
@@ -106,7 +109,7 @@ func (l *workload) repeat(r *request) {
 	if !r.once || !l.chance(map[history.Outcome]float64{history.Unknown: 0.9, history.Refused: 0.3, history.OK: 0.05}[r.Outcome]) {
 		return
 	}
-	again := &request{Op: r.Op, once: true, fleeting: r.fleeting, marked: r.marked, dear: r.dear, ballast: r.ballast, then: l.repeat}
+	again := &request{Op: r.Op, once: true, fleeting: r.fleeting, marked: r.marked, dear: r.dear, ballast: r.ballast, order: r.order, then: l.repeat}
 	again.Session, again.Step, again.Ordered, again.Position = 0, 0, false, 0
 	l.later(func() { l.send(pick(l.random, l.processes...), again) })
 }
