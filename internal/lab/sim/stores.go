@@ -2,9 +2,12 @@ package sim
 
 import (
 	"context"
+	"errors"
 	"math"
+	"slices"
 
 	"github.com/homestead-db/homestead/internal/base/topology"
+	"github.com/homestead-db/homestead/internal/core/cell"
 	"github.com/homestead-db/homestead/internal/storage/store"
 )
 
@@ -36,7 +39,7 @@ func (n *nemesis) spoil(nodes ...*process) (end func()) {
 	for _, p := range nodes {
 		n.recallVouch(p.node.Region)
 		if p.model().store.Spoil(n.random.Uint64()) {
-			p.folder.spoiled = true
+			n.spoiling, p.folder.spoiled = true, true
 			n.custody.forget(p)
 			n.after(n.between(0, pick(n.random, 0, 3*second, 20*second)), p.scrub)
 		}
@@ -47,16 +50,31 @@ func (n *nemesis) spoil(nodes ...*process) (end func()) {
 	return func() {}
 }
 
+// inheritDamage notes that a replica may have been rebuilt from a spoiled one, for want of any other.
+func (p *process) inheritDamage() {
+	if p.spoiling && !p.folder.spoiled && slices.ContainsFunc(p.cells(), damaged) {
+		p.folder.spoiled = true
+		p.after(second, p.scrub)
+	}
+}
+
+// damaged reads all of a replica's data, whose store notes any damage.
+func damaged(c *cell.Cell) bool {
+	snapshot, _ := c.Snapshot()
+	defer snapshot.Close()
+	_, err := snapshot.Digest()
+	return errors.Is(err, store.ErrDamaged)
+}
+
 func (p *process) model() *model { return p.folder.disk.(*model) }
 
 // scrub has a node read all its data, as HS.ADMIN DIGEST does, until its disk is sound again.
 func (p *process) scrub() {
+	known := false
 	for _, c := range p.cells() {
-		snapshot, _ := c.Snapshot()
-		_, _ = snapshot.Digest() // the store notes any damage
-		snapshot.Close()
+		known = damaged(c) || known
 	}
-	if p.folder.spoiled = p.folder.spoiled && !p.readable(p.model().store.Reopen()); p.folder.spoiled {
+	if p.folder.spoiled = p.folder.spoiled && (known || !p.readable(p.model().store.Reopen())); p.folder.spoiled {
 		p.after(second, p.scrub)
 	}
 }
