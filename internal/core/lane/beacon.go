@@ -32,7 +32,7 @@ type peer struct {
 
 	readingBack [topology.MaxRegions]bool // for its Fetch, by lane
 
-	inquiry *RecoveryRequest // to be answered once its seals are committed
+	request *RecoveryRequest // to be answered once its seals are committed
 }
 
 func newPeer(region topology.Region, rtt time.Duration, lanes int) *peer {

@@ -34,6 +34,9 @@ func TestCopyMustFillTheGapButNeedNotCoverTheTail(t *testing.T) {
 	if needs, gone := c.replicator.Needs(); !gone || needs != want {
 		t.Fatalf("the cell needs %v (%v), not %v", needs, gone, want)
 	}
+	if c.state.Meets(want) || s.cells[1].state.Meets(Vector{0, 0, 0, c.state.Logs[3].last + 1}) {
+		t.Fatal("a cell would send a copy that lacks what is needed")
+	}
 }
 
 // slowArchive is a cell whose log gives entries back only when the test says so.

@@ -74,7 +74,7 @@ func (e *Replicator) Admits(from topology.Region, l Lineages, message wire.Value
 	}
 	switch m := message.(type) {
 	case *RecoveryRequest:
-		// A new leader cannot know whom its predecessor heard. If the inquirer has a
+		// A new leader cannot know whom its predecessor heard. If the recovering cell has a
 		// rival, that must have time to be heard, or else to stop serving reads.
 		if known.RecoveryGeneration != 0 && l.From.RecoveryGeneration > known.RecoveryGeneration && e.env.Now()-e.started < timing.Staleness {
 			return false

@@ -165,7 +165,7 @@ type Report struct {
 	Generation Generation
 	InDoubt    bool
 	// Absent are the members that the cell has formed without. If there are any, it has
-	// committed nothing for the inquirer.
+	// committed nothing for the recovering cell.
 	Absent []topology.NodeID
 	// Damaged are the sender's Replicator.Damaged.
 	Damaged []topology.NodeID

@@ -212,8 +212,8 @@ func TestRecoveryFindsAWriteThatMovesBetweenTwoReports(t *testing.T) {
 	s.lose = is[*Batch]
 	owner.write("moving")
 	secondRound := func(m letter) bool {
-		inquiry, ok := m.body.(*RecoveryRequest)
-		return ok && m.from == 1 && m.to == 0 && len(inquiry.Seals) > 0
+		request, ok := m.body.(*RecoveryRequest)
+		return ok && m.from == 1 && m.to == 0 && len(request.Seals) > 0
 	}
 	ownersBatch := func(m letter) bool {
 		batch, ok := m.body.(*Batch)

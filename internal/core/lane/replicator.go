@@ -101,7 +101,7 @@ type track struct {
 	recorded Position      // how far the cell's followers know the lane to be final
 	spreadAt time.Duration // when the other regions last made progress, or had no need to
 
-	owed       *owedConsent  // for a seal that waits to be committed, or for a lease to end
+	owed       *owedPromise  // for a seal that waits to be committed, or for a lease to end
 	quietUntil time.Duration // before which it supports no new bid
 }
 
@@ -217,7 +217,7 @@ func (e *Replicator) Flush() {
 		e.ship(t, now)
 		e.acknowledge(t)
 		if leads {
-			e.payConsent(t, now)
+			e.payPromise(t, now)
 			e.advanceTakeover(t, now)
 		}
 	}

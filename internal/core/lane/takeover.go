@@ -45,9 +45,9 @@ type Takeovers struct{ Planned, Forced uint64 }
 // Takeovers returns how many this replicator has completed.
 func (e *Replicator) Takeovers() Takeovers { return e.takeovers }
 
-type owedConsent struct {
-	to  topology.Region
-	bid Prepare
+type owedPromise struct {
+	to      topology.Region
+	prepare Prepare
 }
 
 // takeoverQuorum is the number of cells, its own included, that a takeover
@@ -184,11 +184,11 @@ func (e *Replicator) onPrepare(t *track, p *peer, m *Prepare) {
 		if e.wouldConsent(t, p, m, now) {
 			e.env.Send(p.region, &Promise{Lane: t.id, Nonce: m.Nonce, Promised: t.log.Promised})
 		}
-	case m.Epoch >= t.log.Promised && (t.owed == nil || m.Epoch >= t.owed.bid.Epoch):
+	case m.Epoch >= t.log.Promised && (t.owed == nil || m.Epoch >= t.owed.prepare.Epoch):
 		if m.Epoch > t.log.Promised {
 			e.seal(t, m.Epoch, now)
 		}
-		t.owed = &owedConsent{to: p.region, bid: *m}
+		t.owed = &owedPromise{to: p.region, prepare: *m}
 	}
 }
 
@@ -206,16 +206,16 @@ func (e *Replicator) wouldConsent(t *track, p *peer, m *Prepare, now time.Durati
 	return !t.grant.assumed
 }
 
-// payConsent answers a bid once the seal is durable, and any lease that this
+// payPromise answers a bid once the seal is durable, and any lease that this
 // cell granted to an earlier epoch is over.
-func (e *Replicator) payConsent(t *track, now time.Duration) {
+func (e *Replicator) payPromise(t *track, now time.Duration) {
 	owed := t.owed
-	if owed == nil || t.log.Promised < owed.bid.Epoch || now < t.grant.until {
+	if owed == nil || t.log.Promised < owed.prepare.Epoch || now < t.grant.until {
 		return
 	}
-	if t.owed = nil; t.log.Promised == owed.bid.Epoch {
+	if t.owed = nil; t.log.Promised == owed.prepare.Epoch {
 		e.env.Send(owed.to, &Promise{
-			Lane: t.id, Nonce: owed.bid.Nonce, Epoch: owed.bid.Epoch, Promised: t.log.Promised, Last: t.log.Last(),
+			Lane: t.id, Nonce: owed.prepare.Nonce, Epoch: owed.prepare.Epoch, Promised: t.log.Promised, Last: t.log.Last(),
 		})
 	}
 }
