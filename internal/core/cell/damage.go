@@ -35,7 +35,7 @@ type damage struct {
 	foundAt time.Duration // to need a copy; zero while none is needed
 	mendAt  time.Duration // the earliest
 	mend    *mend
-	lost    bool // the replica began empty because of it
+	lost    bool // the replica began empty because of it, and has yet to be given a whole copy
 
 	salvaging         bool
 	askAt, suppliedAt time.Duration
@@ -57,7 +57,7 @@ type mend struct {
 func (c *Cell) unsound() bool { return c.store().Damage() != nil || c.Bereft() }
 
 // Bereft reports that the replica has lost its data, and has yet to find a copy. It then
-// saves nothing over what is left.
+// saves no checkpoint, which would say that it is merely empty.
 func (c *Cell) Bereft() bool {
 	return c.damage.lost && c.lanes.Applied() == lane.Vector{} && !c.lanes.Loading && c.rebuild == nil && !c.group.Retired()
 }
@@ -72,6 +72,10 @@ func (c *Cell) readable(err error) bool {
 
 func (c *Cell) tickDamage(now time.Duration) {
 	d, err := &c.damage, c.store().Damage()
+	if d.lost && err == nil && (c.lanes.Applied() != lane.Vector{} && !c.lanes.Loading && c.rebuild == nil || c.group.Retired()) {
+		d.lost, c.saving.due = false, true
+		c.store().Found()
+	}
 	if err != nil && !d.found {
 		d.askAt, d.suppliedAt = 0, now
 		c.logger.Error("the replica's data is damaged, and will be mended from other nodes", "error", err)

@@ -52,7 +52,8 @@ func (g *Group) repeatBootstrap(to topology.NodeID) {
 }
 
 // spares reports whether a leader leaves a member that needs a rebuild its data for now, as the
-// others will make a quorum without it.
+// others will make a quorum without it. A damaged leader has nothing sound to give for that data, and takes
+// it only if no other member could ever make a quorum.
 func (g *Group) spares(p *peer, m *Pulse, now time.Duration) bool {
 	if m.Committed.Index == 0 || !g.members.votes(p.id) {
 		return false
@@ -69,6 +70,9 @@ func (g *Group) spares(p *peer, m *Pulse, now time.Duration) bool {
 		}
 		first := g.members.precedes(q.id, p.id)
 		present := now-max(q.heardAt, q.rebuildingAt, g.leader.since) < 2*timing.LeaderLease
+		if g.machine.Damaged() && (!present || !q.rebuild) {
+			return true
+		}
 		if present && (first || !q.spared) || first && diverged {
 			ahead++
 		}

@@ -53,9 +53,12 @@ func (sh *Shard) Forfeit() {
 	sh.eachSlot(func(s *slot) { s.vacant, s.complete, s.loading, s.rewrites = false, 0, 0, s.rewrites+1 })
 }
 
-// Lost reports that the shard opened empty although it once had data, as its last
-// checkpoint could not be read. What is left of that stays on disk until the next.
+// Lost reports that the shard once had data whose last checkpoint could not be read, and began
+// again empty. What is left of that stays on disk until the checkpoint after a call of Found.
 func (sh *Shard) Lost() bool { return sh.lost }
+
+// Found says that the shard has a whole copy in place of what was lost.
+func (sh *Shard) Found() { sh.found = true }
 
 const (
 	asideSuffix = ".damaged"
@@ -75,12 +78,10 @@ func (v *volume) setAside(why error) (err error) {
 	return errors.Join(err, history.SyncDir(s.fs, s.dir))
 }
 
-// dropAside follows a commit. The owner of a lost shard makes none before it has found a copy.
-func (v *volume) dropAside() error {
-	if aside := v.dir + asideSuffix; v.store.exists(aside) {
-		return v.store.fs.RemoveAll(aside)
+func (v *volume) dropAside() {
+	if err := v.store.removeAll(v.dir + asideSuffix); err != nil {
+		v.store.logger.Warn("cannot delete a damaged shard that has been replaced", "error", err)
 	}
-	return nil
 }
 
 func (v *volume) markUnwritable() error {

@@ -111,7 +111,7 @@ func TestLostOrTruncatedFileIsDamageToOneShard(t *testing.T) {
 	}
 }
 
-func TestShardWithADamagedManifestIsLostUntilItIsSaved(t *testing.T) {
+func TestShardWithADamagedManifestIsLostUntilACopyIsSaved(t *testing.T) {
 	disk, _ := filledDisk()
 	for _, path := range filesIn(disk, testVolume, "MANIFEST*") {
 		check(spoilFile(disk, path, int64(len(contentOf(disk, path))-2), 0xff))
@@ -123,9 +123,9 @@ func TestShardWithADamagedManifestIsLostUntilItIsSaved(t *testing.T) {
 			t.Fatalf("at start %d, lost is %v", start, sh.Lost())
 		}
 		if start == 1 {
-			check(sh.Freeze(nil).Write())
+			sh.Found()
 		}
-		check(s.Close())
+		check(errors.Join(sh.Freeze(nil).Write(), s.Close()))
 	}
 }
 

@@ -78,9 +78,9 @@ func TestReclaimFreesWhatWasDeletedWithoutFurtherWrites(t *testing.T) {
 	eachWarehouse(t, func(t *testing.T, w *warehouse) {
 		reclaim(w.store)
 		full, _ := w.store.Footprint()
-		w.write(opDelete, 0, 5) // too few to bother with, but on a full disk
-		check(w.store.Reclaim(t.Context(), func() int64 { return 1000 }))
-		if now, _ := w.store.Footprint(); now < full {
+		w.write(opDelete, 0, 5)  // too few to bother with, but on a full disk
+		commits := w.saved.count // of which every collection and merge makes one
+		if check(w.store.Reclaim(t.Context(), func() int64 { return 1000 })); w.saved.count != commits {
 			t.Error("it was rewritten without room")
 		}
 		w.reclaimDownTo(t, full*85/100, math.MaxInt64, w.keys-(w.keys+4)/5)

@@ -31,6 +31,7 @@ type volume struct {
 	history *history.Folder
 	banks   [2]*Shard
 	lost    bool
+	found   bool // the loop's own
 
 	// onDisk is nil until there is a first commit. A node opens every shard, and holds few.
 	onDisk atomic.Pointer[base]
@@ -121,7 +122,7 @@ func (s *Store) openVolume(slots topology.SlotRange) (*volume, error) {
 	if errors.Is(err, ErrDamaged) {
 		err = v.setAside(err)
 	}
-	v.lost = v.saved.count == 0 && s.exists(v.dir+asideSuffix)
+	v.lost = s.exists(v.dir + asideSuffix)
 	for _, sh := range v.banks {
 		err = cmp.Or(err, sh.resume(&v.saved.banks[sh.bank]))
 	}
@@ -238,7 +239,7 @@ func (v *volume) commit(erase *span, fill func(b batch, next *stamp) error) erro
 		return err
 	}
 	v.saved = next
-	return errors.Join(v.witness(), v.dropAside())
+	return v.witness()
 }
 
 // dropFiles deletes those that the last stamp does not name.
