@@ -91,6 +91,8 @@ Each row is one run of 7 s at 1,100,000, without travel and with 150,000 users, 
 
 We had hoped for the gain at no cost, but rounds settle near the shortest interval allowed, so there are more of them. Where joining and beginning have the same interval, neighbours miss each other half the time and sync twice. The chosen row buys 3 ms for 8% more CPU, where shortening every round had bought 1 ms for 10%. We took it, since the p99 comes first and slower hosts have no margin.
 
+These rounds have since given way to [a grid](rounds.md).
+
 ## Why rounds
 
 They are 13 to 19% cheaper at a low rate, where syncs and wake-ups are most of the cost, and about level at a high one. They need no clock in common.

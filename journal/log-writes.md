@@ -33,3 +33,9 @@ The thread makes the same system calls as before, so durability is unchanged. It
 
 - **A goroutine that the poller wakes takes the poller's thread**, and no other watches the sockets until it stops. So a table's writer now rests after each write rather than before the next: a timer wakes a second thread.
 - **Fewer threads.** With no thread held in a system call, two for each node of `dev` took 9.3 cores against 10.5 with four, at the same p99. On a slower host, where a node needs over one core, two gave a read p99 of 15 to 24 ms against 7 to 10. We use three.
+
+## The reactor takes the worker's place
+
+A worker goroutine gave the thread its order and waited for the answer, so a sync woke it twice and then woke the loop. Now the loop gives the order itself, and watches the thread's eventfd. A sync that begins a segment, has over a megabyte to checksum or finds the disk full still goes to a worker.
+
+On a loaded host the two hand-overs had cost under 0.1 ms at the median, but 1 to 3 ms each at the 99th percentile, against 1 ms and 8 ms for the write itself. Asynchronous I/O would save the thread's wake-up too, but was not tried again: the kernel's worker that made it lose is still there.

@@ -48,3 +48,15 @@ Long runs found four more, each in about one seed of 20,000, and each needed a c
 - A new leader could commit its own removal, and leave without a word. The rest then needed three votes of four, one of them from the slow node. It now sends a last heartbeat, which has the members. The script for the first fault found this one.
 - A leaving leader handed over to a member that lacked kept entries, which handed back: 456 times in 30 s. The leaver now stays while even its best successor is resting for that reason.
 - A newcomer waited four seconds for a deposed source. It now waits one, and longer the more it has already copied.
+
+## Overload
+
+Twelve nodes on four cores, offered far more writes than they can take, held about a hundred elections in ten seconds. Each node was late by turns, so each leader found a member that seemed better, and a new leader was colder and later still.
+
+| Option | Verdict |
+|---|---|
+| Send and answer heartbeats outside the loop (tried in `daf4451`) | A stuck loop would keep its lease until a watchdog fired, so failover would take a second rather than 300 ms. And the lease would no longer prove that the loop runs. |
+| Tell load from illness by the processor time that the node gets | A system call and a rule more. A node that is starved by its neighbours' load still looks ill. |
+| **Keep turns short, and hand over only to a member that is idle and warm** | Calls get a millisecond of a turn, clients the loop's spare time, and every other message goes first. A node's own load then no longer makes it late, so nothing is needed to recognise load that would follow the lead. |
+
+I had expected to need the first. With short turns and the admission window alone, 300,000 operations a second on those four cores caused no election and no `UNKNOWN` in 20 s, so it was never built for good. The rule on idle members is for nodes that are starved unevenly. It does not apply to a leader without a route, or with damaged data: any other member is better than that.

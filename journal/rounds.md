@@ -1,0 +1,31 @@
+# Rounds on a grid, and hedged commits
+
+## Problem
+
+A node synced 600 times a second and sent 3,000 frames, nearly whatever its load, and waking for those was most of its CPU. The [rounds before](batching.md) found their own step, at 3 to 5 ms. Simply widening them doubles the cost in latency, since a write then waits at home and again at the partner.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Widen the rounds that a partner's batch begins | A batch that comes early waits for up to a whole round. Taking it at once, with the node's own writes, makes each stray batch cause another for ever. |
+| Ship to the partner before the home's commit | Hides a commit, but changes what is final. Not built. |
+| **A grid of the agreed date, phased to the round trip** | Nodes already agree on the date to within their own round trip. An early or late batch is proposed at once, but alone, so it has no echo. |
+
+With the grid, wrong clocks or a wrong round trip cost a second sync for each beat. The simulation's wall clocks are a millisecond apart, and showed just that.
+
+## The width
+
+My first grid was 10.7 ms wide for the 60 ms pair, and left 2 ms for a commit. That was arithmetic for a quiet machine. On a shared one a commit took 2.9 ms at the median and 8.5 at the 99th percentile, so most batches just missed their beat, and home writes' p99 was 23 ms beyond the round trip, against 13 before.
+
+Two things came of that. A larger allowance is nearly free: a quick commit waits for it, but the p99 is made of slow ones, which do not wait. And no fixed width suits every machine. A width that each node adapts would break the grid, but half a beat does not, so a node whose commits exceed the allowance one time in ten takes twice as many.
+
+I also suspected that syncing in step was slow on a disk that twelve nodes share. It is, but little: 64 KiB took 0.5 ms with three at once, 0.7 with six and 1.2 with twelve. Blocks that had been written before were only a fifth quicker.
+
+## The third member
+
+It gets its entries every 100 ms, with the frame and the sync of a round that happens anyway. A stall of the runner's disk, or the leader's, would then cost a write that long. So the leader times its commits, and sends what it holds once one is later than nine in ten. While its own sync is overdue it holds nothing back.
+
+Holding for 100 ms at all times failed a script that destroys two members 30 ms after a write. Nothing promises that the third has it by then, but a quiet cell saves nothing by waiting, so entries now go out after a lull of 15 ms.
+
+The heir has to be the runner, or it could not win the election. It gets that back only by acknowledging in good time. Otherwise a slow heir would take it back after each hedge, and delay every other round.
