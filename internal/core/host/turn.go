@@ -26,6 +26,7 @@ type turn struct {
 	urgency   cell.Urgency
 	restless  bool // some shard wants every tick
 
+	grid               grid
 	tickAt, idleTickAt time.Duration
 	turnEnd            time.Duration
 
@@ -53,8 +54,7 @@ func (h *Host) advance(now time.Duration) (next time.Duration) {
 	if now >= h.round.proposeAt(h.urgency, now) {
 		h.propose(now)
 	}
-	date, _ := h.clock.Date(now)
-	h.round.pass(now, date.Earliest/2+date.Latest/2)
+	h.round.pass(now, now+h.grid.ahead)
 	hedgeAt := h.hedge(now)
 	// Frames go first: the neighbours' syncs are waiting for them.
 	h.outbox.flush()
@@ -82,7 +82,11 @@ func (h *Host) tick(now time.Duration) {
 		h.health.Tick(now)
 	}
 	all := now >= h.idleTickAt
-	h.tickAt, h.idleTickAt = now.Truncate(tickInterval)+tickInterval, now.Truncate(idleTickInterval)+idleTickInterval
+	if all {
+		h.grid.follow(h.clock, now)
+		h.idleTickAt = h.grid.next(idleTickInterval, now)
+	}
+	h.tickAt = h.grid.next(tickInterval, now)
 	h.watched = slices.DeleteFunc(h.watched, func(s *shard) bool {
 		resting := s.resting(now)
 		if s.watched = s.cell != nil || !resting; s.watched && (all || !resting) {

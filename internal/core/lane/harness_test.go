@@ -130,6 +130,7 @@ func (c *testCell) commit() {
 	}
 }
 
+func (c *testCell) Next(d time.Duration) time.Duration    { return c.now.Truncate(d) + d }
 func (c *testCell) Now() time.Duration                    { return c.now }
 func (c *testCell) Random() uint64                        { return c.random.Uint64() }
 func (c *testCell) Leads() bool                           { return true }

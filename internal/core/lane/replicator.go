@@ -13,6 +13,8 @@ import (
 type Env interface {
 	// Now reads a monotonic clock, on which zero is long ago.
 	Now() time.Duration
+	// Next is group.Env's.
+	Next(period time.Duration) time.Duration
 	Random() uint64
 	// Leads reports whether the replica provably still leads its cell.
 	Leads() bool
@@ -203,7 +205,7 @@ func (e *Replicator) Tick() {
 	e.trackSteadiness(now)
 	e.tickSpread(now)
 	if now >= e.beaconAt {
-		e.beaconAt = now.Truncate(beaconInterval) + beaconInterval
+		e.beaconAt = e.env.Next(beaconInterval)
 		e.beaconAll()
 		e.recordFinals()
 	}
