@@ -9,7 +9,7 @@ Twelve replicas apply each write, so whatever applying costs is paid twelve time
 - **Plain.** Each apply is a Pebble batch without a log, and each read is a Pebble lookup.
 - **Write-back.** Each apply appends to its slot's log in memory. Reads use a hash index, built on demand. Every 30 s a shard's logs are sorted into one table, which Pebble ingests.
 
-`BenchmarkNodeLoad` gives a node 100,000 writes and 85,000 reads for each simulated second, over a million equally likely users. Both sides had the same table settings and 2 GiB of memory, and the plain side had 256 MiB memtables on top. These are single runs of 90 simulated seconds, side by side in a shared 32-core virtual machine. Making the load takes 0.01 of a core, which is included.
+`BenchmarkNodeLoad`, as of 30c2e6e, gives a node 100,000 writes and 85,000 reads for each simulated second, over a million equally likely users. Both sides had the same table settings and 2 GiB of memory, and the plain side had 256 MiB memtables on top. These are single runs of 90 simulated seconds, side by side in a shared 32-core virtual machine. Making the load takes 0.01 of a core, which is included.
 
 | | Cores in all | Applying | Reading | Written to disk |
 |---|---|---|---|---|

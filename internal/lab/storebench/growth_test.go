@@ -24,7 +24,6 @@ func BenchmarkGrowth(b *testing.B) {
 	for _, format := range []string{"noise", "json"} {
 		b.Run(format, func(b *testing.B) {
 			r := &run{shop: newShop(format == "json"), dir: b.TempDir(), disk: &meteredDisk{FS: vfs.Default}}
-			r.emptyHeap = heapBytes()
 			r.start()
 			defer func() { check(r.data.Close()) }()
 			for size := range strings.SplitSeq(*sizes, ",") {
@@ -41,10 +40,9 @@ func BenchmarkGrowth(b *testing.B) {
 
 type run struct {
 	*shop
-	dir       string
-	disk      *meteredDisk
-	data      *store.Store
-	emptyHeap int64
+	dir  string
+	disk *meteredDisk
+	data *store.Store
 }
 
 func (r *run) start() {
@@ -54,18 +52,17 @@ func (r *run) start() {
 
 func (r *run) measure(b *testing.B, payloadBytes int64) {
 	r.data.SetThrifty(true) // days of writes come in minutes, so merges must not rest
-	writes := r.writes
-	cpu, written := usage()
-	r.growTo(payloadBytes)
-	cpuNow, writtenNow := usage()
-	b.ReportMetric(float64(writtenNow-written)/float64(r.writes-writes), "disk-B/write")
-	b.ReportMetric(float64((cpuNow-cpu).Microseconds())/float64(r.writes-writes), "cpu-us/write")
+	_, written := usage()
+	writes := r.growTo(payloadBytes)
+	_, writtenNow := usage()
+	b.ReportMetric(float64(writtenNow-written)/float64(writes), "disk-B/write")
 
 	check(r.data.Close())
 	for name, pattern := range map[string]string{"all": "*", "history": "*.history", "tables": "*.sst"} {
 		b.ReportMetric(float64(folderBytes(r.dir, pattern))/float64(payloadBytes), name+"/payload")
 	}
-	began := time.Now()
+	r.shard, r.pending, r.data, r.tx = nil, nil, nil, store.Tx{}
+	emptyHeap, began := heapBytes(), time.Now()
 	r.start()
 	b.ReportMetric(time.Since(began).Seconds(), "open-s")
 	check(r.shard.Preload())
@@ -79,14 +76,14 @@ func (r *run) measure(b *testing.B, payloadBytes int64) {
 	r.measureReads(b, "order", 100_000, r.readOldOrder)
 	r.measureReads(b, "absent", 100_000, r.readAbsentKey)
 	r.measureReads(b, "cart", 100_000, r.readCart)
-	b.ReportMetric(float64(heapBytes()-r.emptyHeap)/(1<<20), "heap-MiB")
+	b.ReportMetric(float64(heapBytes()-emptyHeap)/(1<<20), "heap-MiB")
 
 	snapshot := r.shard.Snapshot()
 	defer snapshot.Close()
 	began, reads := time.Now(), r.disk.reads.Load()
 	must(snapshot.Digest())
 	b.ReportMetric(float64(payloadBytes)/1e6/time.Since(began).Seconds(), "digest-MB/s")
-	b.ReportMetric(float64(r.disk.reads.Load()-reads)/float64(r.orders), "digest-reads/order")
+	b.ReportMetric(float64(r.disk.reads.Load()-reads)/float64(payloadBytes/orderBytes), "digest-reads/order")
 }
 
 func (r *run) measureReads(b *testing.B, name string, count int, read func()) {

@@ -7,6 +7,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"strconv"
+	"sync"
 
 	"github.com/homestead-db/homestead/internal/base/partition"
 	"github.com/homestead-db/homestead/internal/base/topology"
@@ -41,8 +42,14 @@ func (u *user) order(n uint32) []byte {
 	return strconv.AppendUint(append(u.key("order"), ':'), uint64(n), 10)
 }
 
-// A shop runs the reference workload's writes as their home would, and saves them as a cell does.
+// A shop is a replica that takes the reference workload's writes, and saves them as a cell does.
 type shop struct {
+	home
+	homes []*home // which make the writes, as days of them must come in minutes
+}
+
+// A home runs the commands of some slots' users.
+type home struct {
 	shard   *store.Shard
 	pending *store.Pending
 	runner  command.Runner
@@ -50,27 +57,33 @@ type shop struct {
 	random  *rand.Rand
 	shape   ledger.Shape
 	users   []user
+	has     func(*user) bool
 
 	writes, orders int64
 	request        driver.Request
 	effects, reply []byte
-	saveAt         int64
-	saved          chan error
 }
 
+const homes = 4
+
 func newShop(json bool) *shop {
-	s := &shop{random: rand.New(rand.NewPCG(1, 2)), shape: ledger.Shape{OrderBytes: orderBytes, JSONOrders: json}, saved: make(chan error, 1)}
+	s := &shop{home: home{random: rand.New(rand.NewPCG(1, 2)), shape: ledger.Shape{OrderBytes: orderBytes, JSONOrders: json}}}
 	for n := 0; len(s.users) < users; n++ {
 		tag := strconv.AppendInt([]byte("us-west/u"), int64(n), 10)
 		if slot := partition.Slot(tag); slot < slots.End {
 			s.users = append(s.users, user{number: n, tag: tag, slot: slot})
 		}
 	}
-	s.saved <- nil
+	s.has = func(*user) bool { return true }
+	for i := range topology.Slot(homes) {
+		h := &home{random: rand.New(rand.NewPCG(uint64(i), 3)), shape: s.shape, users: s.users, has: func(u *user) bool { return u.slot%homes == i }}
+		h.open(store.NewMemoryWithCache(1 << 30))
+		s.homes = append(s.homes, h)
+	}
 	return s
 }
 
-func (s *shop) open(data *store.Store) {
+func (s *home) open(data *store.Store) {
 	var err error
 	s.shard, _, err = data.Shard(slots)
 	check(err)
@@ -79,8 +92,12 @@ func (s *shop) open(data *store.Store) {
 }
 
 // visitor picks one of every so many users.
-func (s *shop) visitor(every int) *user {
-	return &s.users[int(users*math.Pow(s.random.Float64(), 1/(1-zipf)))/every*every]
+func (s *home) visitor(every int) *user {
+	for {
+		if u := &s.users[int(users*math.Pow(s.random.Float64(), 1/(1-zipf)))/every*every]; s.has(u) {
+			return u
+		}
+	}
 }
 
 func words(words ...any) (args [][]byte) {
@@ -93,8 +110,47 @@ func words(words ...any) (args [][]byte) {
 	return args
 }
 
-// growTo makes visits until the orders come to so many bytes.
-func (s *shop) growTo(payloadBytes int64) {
+// growTo takes writes until the orders come to so many bytes, and returns how many.
+func (s *shop) growTo(payloadBytes int64) (writes int64) {
+	made, saved := make(chan []byte, 64), make(chan error, 1)
+	var making sync.WaitGroup
+	for _, h := range s.homes {
+		writes -= h.writes
+		making.Go(func() { h.serve(payloadBytes/homes, made) })
+	}
+	go func() {
+		making.Wait()
+		close(made)
+	}()
+	s.shard.SetWarm(false)
+	saved <- nil
+	save := func() {
+		check(<-saved)
+		s.shard.ForgetOutcomes(s.env(&s.users[0]).NowMillis)
+		cp := s.shard.Freeze(nil)
+		go func() { saved <- cp.Write() }()
+	}
+	for saveAt := int64(0); ; {
+		effects, more := <-made
+		if check(s.shard.Apply(effects)); !more {
+			break
+		}
+		if s.writes += batchWrites / homes; s.shard.DirtyBytes() > saveAt {
+			save()
+			saveAt = 16<<20 + s.random.Int64N(24<<20)
+		}
+	}
+	save()
+	check(<-saved)
+	for _, h := range s.homes {
+		writes += h.writes
+	}
+	return writes
+}
+
+const batchWrites = 256
+
+func (s *home) serve(payloadBytes int64, made chan<- []byte) {
 	for s.orders*orderBytes < payloadBytes {
 		u := s.visitor(1)
 		cart, balance := u.key("cart"), u.key("balance")
@@ -114,15 +170,19 @@ func (s *shop) growTo(payloadBytes int64) {
 				s.orders++
 			}
 		}
-		if s.shard.DirtyBytes() > s.saveAt {
-			s.save()
+		if s.writes%batchWrites == 0 {
+			made <- s.effects
+			s.effects = make([]byte, 0, cap(s.effects))
+		}
+		if s.shard.DirtyBytes() > 64<<20 {
+			check(s.shard.Freeze(nil).Write())
 		}
 	}
-	s.save()
-	s.saved <- <-s.saved
+	made <- s.effects
+	s.effects = nil
 }
 
-func (s *shop) noise(length int) []byte {
+func (s *home) noise(length int) []byte {
 	b := make([]byte, length)
 	for i := range b {
 		b[i] = byte(s.random.Uint32())
@@ -130,11 +190,11 @@ func (s *shop) noise(length int) []byte {
 	return b
 }
 
-func (s *shop) env(u *user) command.Env {
-	return command.Env{Partition: u.tag, NowMillis: 1_800_000_000_000 + s.writes*1000/writesPerSecond, Seed: ledger.Mix(uint64(s.writes))}
+func (s *home) env(u *user) command.Env {
+	return command.Env{Partition: u.tag, NowMillis: 1_800_000_000_000 + s.writes*homes*1000/writesPerSecond, Seed: ledger.Mix(uint64(s.writes))}
 }
 
-func (s *shop) write(u *user, payment bool, commands ...[][]byte) {
+func (s *home) write(u *user, payment bool, commands ...[][]byte) {
 	s.writes++
 	p := command.Program{Mode: command.Multi, Commands: commands}
 	if payment {
@@ -142,20 +202,14 @@ func (s *shop) write(u *user, payment bool, commands ...[][]byte) {
 	}
 	s.pending.Begin(&s.tx, u.slot)
 	s.reply, _ = s.runner.Run(&p, &s.tx, s.env(u), s.reply[:0])
-	s.effects = s.pending.Commit(&s.tx, uint64(s.writes), s.effects[:0])
-	check(cmp.Or(s.tx.End(), s.shard.Apply(s.effects)))
+	start := len(s.effects)
+	s.effects = s.pending.Commit(&s.tx, uint64(s.writes), s.effects)
+	hot := store.Select(s.effects[start:], func(_ topology.Slot, space store.Space, _ []byte) bool { return space == store.Records })
+	check(cmp.Or(s.tx.End(), s.shard.Apply(hot))) // it never meets an order or an id again
 	s.pending.Release(uint64(s.writes))
 	if s.reply[0] != '*' {
 		panic(string(s.reply))
 	}
-}
-
-func (s *shop) save() {
-	check(<-s.saved)
-	s.shard.ForgetOutcomes(s.env(&s.users[0]).NowMillis)
-	cp := s.shard.Freeze(nil)
-	go func() { s.saved <- cp.Write() }()
-	s.saveAt = 16<<20 + s.random.Int64N(24<<20)
 }
 
 func (s *shop) read(u *user, args ...any) []byte {
