@@ -1,7 +1,11 @@
 package store
 
 import (
+	"bytes"
 	"fmt"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
 	"testing"
 )
 
@@ -165,4 +169,56 @@ func TestADroppedCollectionLeavesTheCache(t *testing.T) {
 	if after := s.budget.heldBytes(hotClass); after > before/4 {
 		t.Errorf("it held %d bytes, and still holds %d", before, after)
 	}
+}
+
+// Loads, preloads and checkpoints race. An order and its stub always change together.
+func TestNoLoadBringsBackAnOldOrder(t *testing.T) {
+	const users, orders = 4, 8
+	m := newMarket(NewMemoryWithCache(8<<10), users, 0)
+	var done atomic.Bool
+	var readers sync.WaitGroup
+	for seed := range uint64(4) {
+		readers.Go(func() {
+			var tx Tx
+			for random := rand.New(rand.NewPCG(seed, 0)); !done.Load(); {
+				user, n := random.IntN(users), random.IntN(orders)
+				var stub, order []byte
+				check(m.Read(&tx, testSlots.First, func() {
+					if seed == 0 {
+						tx.Detach()
+					}
+					stub, _, _ = tx.Find(userKey(user, fmt.Sprint("stub", n)))
+					order, _, _ = tx.Find(userKey(user, fmt.Sprint("order", n)))
+				}))
+				if !bytes.Equal(order, bytes.Repeat(stub, 100)) {
+					t.Errorf("the stub is %x, and the order %.4x", stub, order)
+					return
+				}
+				if seed == 1 {
+					check(m.Preload())
+				}
+			}
+		})
+	}
+	var checkpoint sync.WaitGroup
+	random := rand.New(rand.NewPCG(9, 0))
+	for round := range 3000 {
+		user, n, op, stub := random.IntN(users), random.IntN(orders), opPut, numberKey(round)
+		if random.IntN(3) == 0 {
+			op, stub = opDelete, nil
+		}
+		check(m.Apply(appendTransaction(nil, testSlots.First, func(buf []byte) []byte {
+			buf = appendRecord(buf, op, Records, userKey(user, fmt.Sprint("stub", n)), stub)
+			return appendRecord(buf, op, History, userKey(user, fmt.Sprint("order", n)), bytes.Repeat(stub, 100))
+		})))
+		if round%5 == 0 {
+			checkpoint.Wait()
+			m.SetWarm(round%200 < 100)
+			frozen := m.Freeze(nil)
+			checkpoint.Go(func() { check(frozen.Write()) })
+		}
+	}
+	checkpoint.Wait()
+	done.Store(true)
+	readers.Wait()
 }

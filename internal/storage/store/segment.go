@@ -61,7 +61,7 @@ func (tx *Tx) ScanSegment(g Segment, from []byte, visit func(key, value []byte) 
 	}
 	merge(append(layers, segmentCursor(stored, from)), func(r record) bool {
 		if tx.scanned++; tx.scanned > maxScannedInMemory {
-			tx.Stall()
+			tx.stall()
 			return false
 		}
 		return r.operation() != opPut || visit(r.key(), r.value())
@@ -79,7 +79,7 @@ func (tx *Tx) recallSegment(g Segment) (stored []byte, ok bool) {
 		return nil, false
 	}
 	if stored = r.value(); len(stored) == len(overlong) {
-		tx.Stall()
+		tx.stall()
 	}
 	return stored, len(stored) != len(overlong)
 }

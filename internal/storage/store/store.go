@@ -16,6 +16,10 @@
 // History are appended to files, where they stay until they are deleted. Pointers to them,
 // and all other spaces, are in Pebble, or in a tree in memory for simulations.
 //
+// In front of the base is a cache, of hot records, of lists that say where each partition's
+// history lies, and of some of that history. A transaction that must not wait stays within
+// it, and runs again once its ReadSet has been loaded.
+//
 // One goroutine, "the loop", changes a shard. Any goroutine may read it.
 package store
 
