@@ -40,7 +40,7 @@ func (f Fork) Draft(tx *Tx, run func()) (d Draft, err error) {
 		run()
 		d = Draft{writes: d.writes[:0], dependsOn: tx.dependsOn}
 		for number := p.committed; number != p.writes.End(); number++ {
-			if w := p.writes.At(number); p.isNewest(number) {
+			if w := p.writes.At(number); p.isEffect(number) {
 				d.writes, d.bytes = append(d.writes, *w), d.bytes+len(w.record)
 			}
 		}

@@ -104,3 +104,29 @@ func TestHistoryIsCollectedInTheRoomOfOneFile(t *testing.T) {
 	w.write(opDelete, 0, 4)
 	w.reclaimDownTo(t, full*85/100, full/16, w.keys*3/4)
 }
+
+func TestHistoryThatIsReplacedWithinATransactionIsCollected(t *testing.T) {
+	now := time.Unix(0, 0)
+	s := must(Open(testDir, Options{FS: vfs.NewMem(), FileBytes: 64 << 10, Now: func() time.Time { return now }}))
+	defer func() { check(s.Close()) }()
+	s.Hurry()
+	sh := openShard(s, testSlots)
+	var tx Tx
+	for round := range uint64(100) {
+		p := sh.NewPending()
+		p.Begin(&tx, testSlots.First)
+		for i := range 50 {
+			tx.Delete(History, fmt.Append(nil, i))
+			tx.Put(History, fmt.Append(nil, i), []byte(noise(1000+i)))
+		}
+		effects := p.Commit(&tx, round, nil)
+		check(tx.End())
+		check(sh.Apply(effects))
+		check(sh.Freeze(nil).Write())
+		now = now.Add(time.Hour)
+		check(s.Reclaim(t.Context(), func() int64 { return math.MaxInt64 }))
+	}
+	if bytes := sh.files.Load().Bytes(); bytes > 500_000 {
+		t.Fatalf("50 kB of history take %d bytes", bytes)
+	}
+}
