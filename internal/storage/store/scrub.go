@@ -2,10 +2,12 @@ package store
 
 import (
 	"bytes"
+	"slices"
 	"time"
 
 	"github.com/homestead-db/homestead/internal/base/wire"
 	"github.com/homestead-db/homestead/internal/storage/history"
+	"github.com/homestead-db/homestead/internal/storage/once"
 )
 
 // Most data is never read, and followers read none. So that damage is found while other replicas
@@ -30,9 +32,23 @@ func (s *scrubCursor) Code(c *wire.Codec) {
 	wire.Int(c, &s.at.Address)
 }
 
+// within leaves out an offset in a file that a bank no longer has. After a restart, another file
+// may get its number.
+func (s scrubCursor) within(b *bankStamp) scrubCursor {
+	n := s.at.File()
+	if !slices.ContainsFunc(b.files, func(e history.Extent) bool { return e.Number == n }) &&
+		!slices.ContainsFunc(b.outcomes, func(f once.File) bool { return f.Number == n }) {
+		s.at = n.Start()
+	}
+	return s
+}
+
+// scrub has the shards take turns to go first, or a few large ones would always be due.
 func (s *Store) scrub() {
-	left := int64(scrubBytes)
-	for _, v := range s.opened() {
+	left, volumes := int64(scrubBytes), s.opened()
+	s.scrubs++
+	for i := range volumes {
+		v := volumes[(s.scrubs+i)%len(volumes)]
 		v.writing.Lock()
 		sh, from := v.banks[v.saved.live], v.saved.scrub
 		v.writing.Unlock()

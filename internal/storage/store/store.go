@@ -51,6 +51,7 @@ type Store struct {
 	budget     budget
 	pacing     pacing
 	getNanos   atomic.Int64
+	scrubs     int        // Reclaim's own count
 	saving     sync.Mutex // checkpoints are written one at a time
 	preloading sync.Mutex // one shard at a time leaves the disk to the log
 

@@ -231,6 +231,7 @@ func (v *volume) commit(erase *span, fill func(b batch, next *stamp) error) erro
 		if err := fill(b, &next); err != nil {
 			return err
 		}
+		next.scrub = next.scrub.within(&next.banks[next.live])
 		return b.Set(stampKey, wire.Append(nil, &next))
 	})
 	if errors.Is(err, ErrDamaged) {

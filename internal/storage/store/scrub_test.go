@@ -1,0 +1,60 @@
+package store
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/homestead-db/homestead/internal/base/topology"
+)
+
+func TestScrubReachesEveryShard(t *testing.T) {
+	now := time.Unix(1, 0)
+	s := must(Open(testDir, Options{FS: vfs.NewMem(), Now: func() time.Time { return now }}))
+	defer func() { check(s.Close()) }()
+	s.Hurry()
+	for first := range topology.Slot(12) {
+		sh := openShard(s, topology.SlotRange{First: first, End: first + 1})
+		for i := range 50 {
+			check(sh.Apply(appendPut(nil, first, History, fmt.Append(nil, i), []byte(noise(100_000+i)))))
+		}
+		check(sh.Freeze(nil).Write())
+	}
+	for range 400 { // a pass takes five hours, as with 20 GB
+		now = now.Add(time.Hour)
+		s.scrub()
+	}
+	for i, v := range s.opened() {
+		if v.upkeep.scrubAt.IsZero() {
+			t.Errorf("shard %d was never scrubbed", i)
+		}
+	}
+}
+
+func TestScrubDoesNotResumeInAnotherFileOfTheSameNumber(t *testing.T) {
+	fs := vfs.NewMem()
+	s := must(Open(testDir, Options{FS: fs}))
+	s.Hurry()
+	fill := func(sh *Shard, size int) {
+		for i := range 50 {
+			check(sh.Apply(appendPut(nil, testSlots.First, History, fmt.Append(nil, i), []byte(noise(size+i)))))
+		}
+		check(sh.Freeze(nil).Write())
+	}
+	sh := openShard(s, testSlots)
+	fill(sh, 100_000)
+	s.scrub()
+	sh.Erase()
+	check(sh.Freeze(nil).Write())
+	check(s.Close())
+	s = must(Open(testDir, Options{FS: fs}))
+	defer func() { check(s.Close()) }()
+	s.Hurry()
+	sh = openShard(s, testSlots)
+	fill(sh, 90_000)
+	if s.scrub(); sh.Damage() != nil {
+		t.Fatal(sh.Damage())
+	}
+}
