@@ -81,13 +81,15 @@ func (sn *Snapshot) readOutcomes(effects, cursor []byte, limit int) (_, next []b
 	if len(cursor) != len(outcomesCursor(0)) || sn.outcomes == nil {
 		return nil, nil, errBadCursor
 	}
-	out := entryWriter{effects: effects}
+	out, rewritten := entryWriter{effects: effects}, sn.rewritten(Outcomes)
 	err = sn.outcomes.Visit(&sn.sweep, binary.BigEndian.Uint64(cursor[1:]), sn.date, func(address uint64, key, value []byte) bool {
 		if len(out.effects) >= limit {
 			next = outcomesCursor(address)
 			return false
 		}
-		out.put(Outcomes, key, value)
+		if !rewritten(slotOfKey(key), key[slotKeyBytes:]) {
+			out.put(Outcomes, key, value)
+		}
 		return true
 	})
 	if next == nil {

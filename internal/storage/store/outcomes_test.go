@@ -94,3 +94,25 @@ func TestDetachedTransactionFindsAnOutcomeAcrossACheckpoint(t *testing.T) {
 		t.Error("the outcome is gone")
 	}
 }
+
+func TestCopyHasTheLaterOutcomeOfAnID(t *testing.T) {
+	sh := openShard(NewMemory(), testSlots)
+	put := func(deadline int64, reply string) {
+		o := once.Outcome{Deadline: deadline, RESP2: []byte(reply)}
+		check(sh.Apply(appendPut(nil, testSlots.First, Outcomes, []byte("id"), o.Append(nil))))
+	}
+	put(60_000, "old")
+	check(sh.Freeze(nil).Write())
+	put(60_000+once.Retention.Milliseconds(), "new")
+	twin := openShard(NewMemory(), testSlots)
+	copyInto(twin, sh.Snapshot())
+	var tx Tx
+	var o once.Outcome
+	check(twin.Read(&tx, testSlots.First, func() {
+		stored, _ := tx.Get(Outcomes, []byte("id"))
+		o, _ = once.Parse(stored)
+	}))
+	if string(o.RESP2) != "new" {
+		t.Fatalf("the copy has %q", o.RESP2)
+	}
+}

@@ -135,24 +135,34 @@ func (sn *Snapshot) firstMarking() (cursor []byte) {
 	return appendKey([]byte{markingStage}, sn.bounds.First, nil)
 }
 
-// mark passes over the keys that a memtable has a later word on.
+// rewritten returns a test for the keys on disk that a memtable has a later word on.
+func (sn *Snapshot) rewritten(space Space) func(topology.Slot, []byte) bool {
+	var v *view
+	var probe []byte
+	return func(slot topology.Slot, key []byte) bool {
+		if v == nil || v.slot != slot {
+			v = sn.viewOf(slot)
+		}
+		probe = appendRecord(probe[:0], opDelete, space, key, nil)
+		for _, m := range [...]*memtable{&v.active, &v.frozen} {
+			if tree := m.sort(space); tree != nil {
+				if _, written := tree.Get(probe); written {
+					return true
+				}
+			}
+		}
+		return false
+	}
+}
+
 func (sn *Snapshot) mark(from []byte) (next []byte, err error) {
 	if sn.base == nil {
 		return nil, errBadCursor
 	}
-	var v *view
-	var probe []byte
+	rewritten := sn.rewritten(History)
 	next, err = sn.base.somePointers(from, chunkMarks, func(key []byte, at pointer, _ summary) error {
-		if slot := slotOfKey(key); v == nil || v.slot != slot {
-			v = sn.viewOf(slot)
-		}
-		probe = appendRecord(probe[:0], opDelete, History, key[slotKeyBytes+1:], nil)
-		for _, m := range [...]*memtable{&v.active, &v.frozen} {
-			if tree := m.sort(History); tree != nil {
-				if _, written := tree.Get(probe); written {
-					return nil
-				}
-			}
+		if rewritten(slotOfKey(key), key[slotKeyBytes+1:]) {
+			return nil
 		}
 		return sn.sweep.Marks.Mark(sn.base.files, at)
 	})
