@@ -90,16 +90,19 @@ func (p *process) regained(shard topology.Shard, had *laneEnds) bool {
 
 // checkDiscard fails if a replica that has emptied itself was the last holder of a write.
 func (p *process) checkDiscard(shard topology.Shard) {
-	l := p.custody.ledger(cellName{p.node.Region, shard})
-	for id := range lane.ID(p.regions) {
-		// No sync shows what a disk holds if it has just been changed, or was rebuilt while in doubt.
-		unnoted := func(q *process) bool {
-			return q != p && !p.custody.forsaken[q] && slices.ContainsFunc(q.cells(), func(c *cell.Cell) bool {
-				return c.Shard() == shard && !l.endsAt(c.Group().Last(), c.Group().Checkpoint().Standing.Point)[id].Before(p.owed(shard)[id])
-			})
+	owed, held := p.committedTwice(shard, 0), p.custody.held(p, shard)
+	var left laneEnds
+	for _, q := range others(p.nodes(), p) {
+		left.raise(new(p.custody.held(q, shard)))
+		for _, end := range q.logEnds() { // no sync shows what a disk holds if it has just been changed
+			if end.replica.shard == shard && !p.custody.forsaken[q] && !q.folder.spoiled {
+				left.raise(new(p.custody.ledger(cellName{q.node.Region, shard}).endsAt(end.last)))
+			}
 		}
-		if slices.Equal(p.holders(shard, id), []*process{p}) && !slices.ContainsFunc(p.nodesIn(p.node.Region), unnoted) {
-			p.failf("a replica discarded the last copy of a write\n  %s had %v in lane %d", p.node.Name, p.owed(shard)[id], id)
+	}
+	for id, write := range owed {
+		if left[id].Before(write) && !held[id].Before(write) {
+			p.failf("a replica discarded the last copy of a write\n  %s had %v in lane %d", p.node.Name, write, id)
 		}
 	}
 }

@@ -72,7 +72,7 @@ func (p *process) model() *model { return p.folder.disk.(*model) }
 func (p *process) scrub() {
 	known := false
 	for _, c := range p.cells() {
-		known = damaged(c) || known
+		known = damaged(c) || c.Status().Damage != "" || known
 	}
 	if p.folder.spoiled = p.folder.spoiled && (known || !p.readable(p.model().store.Reopen())); p.folder.spoiled {
 		p.after(second, p.scrub)
