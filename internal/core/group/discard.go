@@ -80,6 +80,13 @@ func (g *Group) spares(p *peer, m *Pulse, now time.Duration) bool {
 	return holders < g.members.quorum() && ahead >= g.members.quorum()
 }
 
+// stranded reports that a leader has long been unable to commit, as it spares a member. One that
+// rejoins then finds nobody who can vouch for the log, so the group has to form again.
+func (g *Group) stranded(now time.Duration) bool {
+	l := g.leader
+	return l != nil && !l.serving && g.established() && now-l.since > floorTimeout && slices.ContainsFunc(l.peers, func(p *peer) bool { return p.spared })
+}
+
 func (m Members) precedes(a, b topology.NodeID) bool {
 	return slices.Index(m.Voters, a) < slices.Index(m.Voters, b)
 }

@@ -37,12 +37,7 @@ func (e *Replicator) pull(t *track, now time.Duration) {
 		return
 	}
 
-	// Only what is final, or was just fetched, is sure to match another's log.
-	prev := max(t.log.Final, in.matched.Position)
-	// So is a log that ends in the same leader's entries, which lets a takeover go on from the last attempt.
-	if last := t.log.Last(); t.takeover != nil && in.adopt != nil && last == in.adopt.last.at(last.Position) {
-		prev = max(prev, last.Position)
-	}
+	prev := e.matched(t)
 	from, adopt := e.pickSource(t, prev, now)
 	if from == nil {
 		e.loadIfGone(t, prev, now)
@@ -69,6 +64,26 @@ func (e *Replicator) pull(t *track, now time.Duration) {
 		request.Adopt = adopt.last
 	}
 	e.env.Send(from.region, request)
+}
+
+// matched returns how far the cell's log is sure to match the one that it fetches from.
+func (e *Replicator) matched(t *track) Position {
+	in := &t.intake
+	prev := max(t.log.Final, in.matched.Position)
+	if in.adopt == nil {
+		return prev
+	}
+	// A log that ends in the same leader's entries lets an adoption go on from the last attempt.
+	if last := t.log.Last(); last == in.adopt.last.at(last.Position) {
+		prev = max(prev, last.Position)
+	}
+	// A cell in doubt takes nothing as final, but need not fetch what it has and others may no longer.
+	for _, p := range e.peers {
+		if final := p.beacon.Lanes[t.id].Final; t.log.Holds(final) {
+			prev = max(prev, final.Position)
+		}
+	}
+	return prev
 }
 
 // pressed reports whether callers are waiting for what the cell lacks of a lane. That is

@@ -198,3 +198,29 @@ func TestSlowAnswersAreNotAskedForAgainAndAgain(t *testing.T) {
 		t.Errorf("%d entries took %d answers", entries, answers)
 	}
 }
+
+// The cell has the entry, and has forgotten that it is final. It used to ask for a copy, which
+// the only region that had applied the entry may be in no state to send.
+func TestRecoveryDoesNotFetchWhatTheCellHas(t *testing.T) {
+	s := newShard(t)
+	owner, c := s.cells[0], s.cells[1]
+	s.lose = func(m letter) bool { return m.to != 0 && m.from == 0 && !is[*Report](m) && !is[*Beacon](m) }
+	owner.write("held")
+	s.run(20 * time.Millisecond)
+	held := owner.replicator.read(owner.replicator.lanes[0], owner.log().Final, owner.log().last, 1<<20, nil)
+	held.Epoch = owner.log().Promised
+	expectAccepted(t, c.state, held, true)
+	c.reform()
+	owner.log().Final++
+	owner.write("tail")
+	s.run(20 * time.Millisecond)
+	log := owner.log()
+	log.recent, log.sources, log.appliedBytes = log.recent[len(log.recent)-1:], nil, 0
+
+	s.lose = func(m letter) bool {
+		return m.from == 0 && m.to > 1 && is[*Batch](m) || m.from == 0 && m.to > 1 && is[*LogEnd](m)
+	}
+	if s.run(700 * time.Millisecond); c.replicator.InDoubt() || !c.has("tail") {
+		t.Fatalf("the cell did not recover: %v", c.log())
+	}
+}

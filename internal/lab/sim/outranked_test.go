@@ -205,3 +205,25 @@ func (w *world) emptyIn(region topology.Region) []*process {
 		return p.life == nil || p.cells()[0].Group().Last().Index > 0
 	})
 }
+
+// The laggard was spared for the third member's sake, which could not rejoin until the
+// laggard had caught up or the leader had committed something.
+func TestMemberRejoinsALeaderThatSparesTheOther(t *testing.T) {
+	t.Parallel()
+	playOn(t, crampedLayout(), scriptSeeds, func(w *world) {
+		nodes := w.nodesIn(usEast)
+		w.populate(50)
+		laggard := w.kill(nodes[1])
+		w.populate(300)
+		w.run(10 * second)
+		restart := w.kill(nodes[0], nodes[2])
+		w.spoiling, nodes[0].folder.spoiled = true, nodes[0].model().store.Spoil(20)
+		all(laggard, restart)()
+		w.until("the start", func() bool { return nodes[0].life != nil })
+		w.expect(damaged(nodes[0].cells()[0]), "the damage does not show")
+		w.runUntil(5*second, func() bool { return nodes[0].cells()[0].Announcement() != nil })
+		back := w.kill(nodes[2])
+		w.run(3 * second)
+		back()
+	})
+}

@@ -86,7 +86,9 @@ func TestAVouchAfterALeapLosesWrites(t *testing.T) {
 	former.LeapBarsVouch = false
 	modeltest.Refute(t, after(former, b, "an operator vouches for Y, and Z records that", "Z has the lane sealed by Y, to take it over"), NothingOutranked)
 	// While Y stays in doubt, the takeover has to tell X.
-	modeltest.Prove(t, func(b Budget) model.Spec[state] { return after(Current, b, "Z has the lane sealed by X, to take it over") }, b)
+	modeltest.Prove(t, func(b Budget) model.Spec[state] {
+		return after(Current, b, "Z has the lane sealed by X, to take it over")
+	}, b)
 }
 
 func TestAStoredDeclarationLosesWritesAndStalls(t *testing.T) {
