@@ -40,7 +40,18 @@ Opening reads every file, which also checks it. A replica whose files are damage
 
 ## The sweep
 
-With outcomes gone, the sweep still could not keep up with keys that expire. It had two speeds, the faster a fifth of a core, and each deletion then loaded its key among users' calls. At 50,000 writes a second, half of them untagged, a node's tables grew to 740 MiB in 195 s, and were still growing. Now a walk rests in proportion to what it did not find, and loads what each deletion will read.
+With outcomes gone, the sweep still could not keep up with keys that expire. It had two speeds, the faster a fifth of a core, and each deletion then loaded its key among users' calls. Now a walk rests in proportion to what it did not find, and loads what each deletion will read.
+
+Twelve nodes with 64 MiB each shared one busy machine, in a build whose retention was a minute. They took 20,000 `ONCE` writes a second, of 100-byte keys that expire in 10 s, half of them untagged. One node's MiB, from one run of each:
+
+| After, s | 45 | 90 | 120 | 150 | 195 | 225 |
+|---|---|---|---|---|---|---|
+| Tables, with the old sweep | 78 | 134 | 193 | 341 | | |
+| Tables | 61 | 75 | 72 | 112 | 62 | 99 |
+| Outcomes | 57 | 108 | 132 | 144 | 149 | 123 |
+| Resident memory | 266 | 290 | 303 | 337 | 334 | 325 |
+
+The new run refused 0.7% of its writes for overload, nearly all within 15 s, and the old one 0.1%. With 256 MiB none was refused, but the tables rose to 477 MiB before Pebble's first merge took them to 232, so that run was too short to show a level. At 50,000 a second the machine was saturated, and both sweeps had up to half of the writes refused. Half an hour at 100,000 a second has not been run.
 
 ## What is left
 
