@@ -29,3 +29,37 @@ It gets its entries every 100 ms, with the frame and the sync of a round that ha
 Holding for 100 ms at all times failed a script that destroys two members 30 ms after a write. Nothing promises that the third has it by then, but a quiet cell saves nothing by waiting, so entries now go out after a lull of 15 ms.
 
 The heir has to be the runner, or it could not win the election. It gets that back only by acknowledging in good time. Otherwise a slow heir would take it back after each hedge, and delay every other round.
+
+## Measurements
+
+Twelve nodes and the generator shared a 32-vCPU AMD EPYC virtual machine, on which a sync took 1.2 ms and no build kept the write p99 within 80 ms at this rate. Builds ran alternately, three times.
+
+```sh
+homestead bench --users 100000 --warmup 2s --seconds 6 --rate 400000
+```
+
+| | Cores | Syncs a second, each node | Home p99 beyond the round trip, us-west, ms | Idle cores |
+|---|---|--:|---|---|
+| Before the grid (`89b382c`) | 12.4, 11.0, 11.2 | 420 to 500 | 35.0, 21.8, 21.3 | 0.40, 0.41, 0.41 |
+| With it (`bd33d20`, and much else) | 8.9, 8.7, 9.0 | 355 | 21.2, 21.7, 22.8 | 0.32, 0.34, 0.31 |
+
+Commits were slow enough there for beats to be halved throughout. So I timed that rule alone, with 50,000 users:
+
+| | Cores | Syncs | Home p99, ms |
+|---|---|--:|---|
+| Halving | 9.8, 8.1, 8.0 | 350 | 34.1, 20.6, 19.9 |
+| Never halving (`step` always returns the width) | 6.6, 6.8, 6.5 | 225 | 23.1, 23.1, 23.1 |
+
+That is a fifth more CPU for 3 ms. It stays, as the p99 comes first and only slow machines pay. At 110,000 the same machine used whole beats, with 166 syncs a second and a p99 of 17.1 ms.
+
+## What is not reached
+
+Each of these is one run on that machine.
+
+| Goal | Result | Where the rest is |
+|---|---|---|
+| 330,000 on `slow-hardware.json` within 80 ms | 99 ms | An earlier run's commits took 6.3 ms at the median, of which the emulation accounts for 3. Its syncs took 2.5 ms, so the disk was seldom free when entries came. Hiding a commit behind the trip would give back about 6 ms. |
+| 126 replicas a node for 15% more than 6 | 20.2 cores against 9.0, and far over the limits | A lane then has about one write a beat, so each write pays for Raft entries of its own, at home and at the partner. |
+| An idle cluster under 0.3 cores | 0.31 to 0.34 | Timers that look at free space and open files still wake a second thread. |
+
+With 126 replicas the Raft library took 13% of the CPU and made half of all allocations. Applying straight from the log, and not asking it about idle heartbeats, cut allocations from 454 a write to 332. Replacing it would save about a tenth more, by my estimate, which is not worth owning its elections. Only one Raft group for many shards would close the gap.

@@ -54,8 +54,11 @@ func TestBusyNodesSyncAtMostTwiceABeat(t *testing.T) {
 		w.expect(each < 250 && worst < 20*millisecond, "%d syncs on each node, and a write waited %v", each, worst)
 
 		w.run(second)
-		r := w.must(w.write(w.gateway(usWest), w.homed(usWest, "user0")))
-		w.expect(r.End-r.Start < w.cluster.RTT[usWest][usEast]+5*millisecond, "a lone write took %v", r.End-r.Start)
+		for range 200 {
+			w.run(w.between(0, 200*millisecond))
+			r := w.must(w.write(w.gateway(usWest), w.homed(usWest, fmt.Sprint("user", w.random.IntN(200)))))
+			w.expect(r.End-r.Start < w.cluster.RTT[usWest][usEast]+5*millisecond, "a lone write took %v", r.End-r.Start)
+		}
 	})
 }
 
