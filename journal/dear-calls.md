@@ -52,7 +52,7 @@ Most of the 2,219 MiB was at the shard's leader, for clients of other nodes: eac
 - The budget for clients' buffers became the process's, and a reply asks it before each doubling. Reserving the exact size first would take a run to find it.
 - A reply over 256 KiB goes to another process in pieces, which the receiver pulls. Pushing them would have spared the loop too, but left the bytes in a queue that nobody charges for.
 
-That gave 1,914 and 1,324 MiB. A heap profile showed the rest: the values were cold, a brief run cannot know their size, and every waiting call had loaded its 56 MiB before any had its turn. With large records left to the run that has the turn, the peak was 608 MiB. Of the hundred reads, 17 were answered, and the others got `TRYAGAIN`.
+That gave 1,914 and 1,324 MiB. A heap profile showed the rest: the values were cold, a brief run cannot know their size, and waiting calls had loaded 456 MiB of them before their turns. With large records left to the run that has the turn, the peak was 608 MiB. Of the hundred reads, 17 were answered, and the others got `TRYAGAIN`.
 
 ## Still open
 
