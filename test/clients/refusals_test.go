@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"math/rand/v2"
 	"slices"
 	"strconv"
 	"strings"
@@ -18,6 +19,9 @@ import (
 	"github.com/homestead-db/homestead/internal/lab/dev/devtest"
 )
 
+// padding lengthens the names of the busy user's lists. Smaller writes would pass the flood.
+var padding = strings.Repeat("-", 4<<10)
+
 // One user floods a region's narrow links, so that many of that user's writes are refused
 // and few of another's. Each client appends rising numbers to a list of both users.
 func TestRefusalsRepeatAndReorderNothing(t *testing.T) {
@@ -26,6 +30,7 @@ func TestRefusalsRepeatAndReorderNothing(t *testing.T) {
 	region := manifest.Regions[0]
 	addr := manifest.NodesIn(region)[0].Addr
 	busy, calm := tagsInOneSlot(region, region) // some clients pipeline only within a slot
+	busy += padding
 
 	var trials []*trial
 	for name, connect := range senders(t) {
@@ -66,12 +71,15 @@ func TestRefusalsRepeatAndReorderNothing(t *testing.T) {
 	}
 }
 
-// flood writes 2 MB a second, without waiting for replies.
+// flood writes 2 MB a second, without waiting for replies. Its sizes vary, or the room
+// for writes would come at a beat, and a client could fall in step with that.
 func flood(ctx context.Context, client redis.UniversalClient, key string) {
 	var writes sync.WaitGroup
 	defer writes.Wait()
-	for tick := time.Tick(10 * time.Millisecond); ctx.Err() == nil; <-tick {
-		writes.Go(func() { client.Set(ctx, key, strings.Repeat("x", 20_000), 0) })
+	random := rand.New(rand.NewPCG(1, 1))
+	for tick := time.Tick(40 * time.Millisecond); ctx.Err() == nil; <-tick {
+		value := strings.Repeat("x", 10_000+random.IntN(140_000))
+		writes.Go(func() { client.Set(ctx, key, value, 0) })
 	}
 }
 
@@ -146,7 +154,7 @@ func (tr *trial) pipeline(ctx context.Context) error {
 func (tr *trial) transactions(ctx context.Context) error {
 	for _, kind := range []string{spoiled, "sound"} {
 		e, command := tr.next(tr.busy)
-		outcomes, err := tr.exchange(ctx, batch{Watch: e.list + ":guard", Spoil: kind == spoiled, Commands: [][]string{command}})
+		outcomes, err := tr.exchange(ctx, batch{Watch: strings.Replace(e.list, padding, "guard:", 1), Spoil: kind == spoiled, Commands: [][]string{command}})
 		if err != nil {
 			return err
 		}

@@ -13,7 +13,9 @@ const (
 	// queueTime is how long entries may queue, beyond their round trip.
 	queueTime = 60 * time.Millisecond
 	// slackBytes may be in flight on top of that, which lets the rate grow. Once
-	// the queue is that long there is no call for growth, and trickleBytes will do.
+	// the queue is that long there is no call for growth, and trickleBytes will do for fullTime.
+	// Confirmations come in clumps, so a moment without a queue shows nothing.
+	fullTime     = 2 * time.Second
 	slackBytes   = 384 << 10
 	trickleBytes = 16 << 10
 	// LaggingDelay in several other regions means that they are not keeping up.
@@ -35,6 +37,7 @@ type window struct {
 	confirmed int                      // ever
 	history   ring.Queue[confirmation] // within the horizon, and one before
 	lagging   bool
+	fullUntil time.Duration
 
 	lines [classes]wait.Event[*Request]
 }
@@ -93,10 +96,13 @@ func (w *window) tick(now, trip, oldestAge, lag time.Duration) {
 	for w.history.Len() > 1 && now-w.history.At(w.history.First()+1).at >= horizon {
 		w.history.Pop()
 	}
+	if oldestAge > horizon {
+		w.fullUntil = now + fullTime
+	}
 	switch earned := w.confirmed - w.history.Front().confirmed; {
 	case w.lagging:
 		w.limit = earned/2 + trickleBytes
-	case oldestAge > horizon:
+	case now < w.fullUntil:
 		w.limit = earned + trickleBytes
 	default:
 		w.limit = earned + slackBytes

@@ -14,6 +14,7 @@ type bottleneck struct {
 	*rig
 	bytesPerTick int
 	lag          time.Duration
+	clumped      bool // what is sent in one tick is confirmed together, as one entry is
 	writers      []*writer
 
 	freeAt       time.Duration // when the link will have carried all that it has
@@ -73,11 +74,15 @@ func (b *bottleneck) run(span time.Duration) {
 				b.Submit(r, b.now)
 			}
 		}
+		first := len(b.crossing)
 		for _, m := range b.sent {
 			if m.Sequence > sequence { // or else it is a repeat
 				b.freeAt = max(b.freeAt, b.now) + testTick*time.Duration(m.Request.Program.Size())/time.Duration(b.bytesPerTick)
 				b.crossing, sequence = append(b.crossing, crossing{m.ID, b.freeAt + testTrip}), m.Sequence
 			}
+		}
+		for i := first; b.clumped && i < len(b.crossing); i++ {
+			b.crossing[i].confirmAt = b.freeAt + testTrip
 		}
 		b.sent, b.longestQueue = nil, max(b.longestQueue, b.freeAt-b.now)
 	}
@@ -169,4 +174,17 @@ func TestRestingWriteLeavesItsRoomToOthers(t *testing.T) {
 	r.submit(call.Write, 2, value)
 	r.Resting(here, r.expectSent(value)[0].ID)
 	r.expectSent(value)
+}
+
+func TestClumpedConfirmationsDoNotBringTheSlackBack(t *testing.T) {
+	b := newBottleneck(t, 10<<10)
+	w := b.addWriter(20_000, 1, 1<<20)
+	b.clumped = true
+	b.run(5 * time.Second)
+	w.forget()
+	b.longestQueue, w.unknown = 0, 0
+	b.run(10 * time.Second)
+	if w.unknown > 0 || b.longestQueue > 3*queueTime || w.answered < 450 {
+		t.Errorf("%d writes were answered and %d unknown, and they queued for up to %v", w.answered, w.unknown, b.longestQueue)
+	}
 }
