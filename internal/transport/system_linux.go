@@ -22,6 +22,14 @@ func giveUpAfter(fd int, d time.Duration) {
 	_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(d.Milliseconds()))
 }
 
+// makeRoom lets a few megabytes arrive while the loop is busy. The kernel's own tuning follows
+// the round trip, which in a region is far shorter than a pass. Raising the low-water mark for
+// a moment grows the buffer, and unlike asking for a size needs no privilege and ends no tuning.
+func makeRoom(fd int) {
+	_ = unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_RCVLOWAT, passBytes)
+	_ = unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_RCVLOWAT, 1)
+}
+
 // tolerateLoss picks the congestion control. Only BBR keeps its speed on a link
 // that loses packets, but every ten seconds it all but stops for 200 ms, to
 // measure the round trip.

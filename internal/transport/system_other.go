@@ -10,6 +10,7 @@ import (
 // Other systems are for development: they work, without Linux's tuning.
 
 func giveUpAfter(int, time.Duration) {}
+func makeRoom(int)                   {}
 func tolerateLoss(int, bool)         {}
 func sizeForDistance(int)            {}
 

@@ -3,9 +3,11 @@ package transport
 import "sync"
 
 const (
-	// directBytes is the most that the caller of Send encrypts and writes itself, and
-	// about the most that a loop reads or writes for one connection in a pass.
+	// directBytes is the most that the caller of Send encrypts and writes itself.
 	directBytes = 256 << 10
+	// passBytes is about the most that a loop reads or writes for one connection in a pass.
+	// A busy node's passes take milliseconds, and less would cap its links.
+	passBytes = 2 << 20
 	// firstWriteBytes is how much of a frame shares a write, and so a TLS record,
 	// with its header.
 	firstWriteBytes = 16<<10 - frameHeaderBytes
@@ -94,7 +96,7 @@ func (c *connection) drain() {
 	if !w.draining || c.socket.Unsent() > 0 {
 		return
 	}
-	for budget := directBytes; budget > 0; {
+	for budget := passBytes; budget > 0; {
 		f, ok := w.oldest()
 		if !ok {
 			break
