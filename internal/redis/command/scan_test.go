@@ -1,6 +1,7 @@
 package command
 
 import (
+	"cmp"
 	"fmt"
 	"strings"
 	"testing"
@@ -8,6 +9,7 @@ import (
 
 	"github.com/homestead-db/homestead/internal/base/partition"
 	"github.com/homestead-db/homestead/internal/base/topology"
+	"github.com/homestead-db/homestead/internal/base/wire"
 	"github.com/homestead-db/homestead/internal/storage/store"
 )
 
@@ -168,5 +170,27 @@ func TestALateStepOfScanStillGetsOn(t *testing.T) {
 	reply, err := h.runner.Survey(program(Single, "scan 0"), h.shard, allSlots, 0, func() bool { return true }, nil)
 	if v := h.parse(reply); err != nil || string(v.Next().Bytes) != fmt.Sprint(hashesEnd) {
 		t.Errorf("got %q and %v", reply, err)
+	}
+}
+
+func TestPartitionIsVacantOnceNeitherTierHasItsKeys(t *testing.T) {
+	for _, key := range []string{"p", "{p}tagged"} {
+		for _, value := range []string{"hot", strings.Repeat("history", historyBytes)} {
+			h := newHome(t)
+			h.pending.Begin(&h.tx, h.slot)
+			h.tx.Put(store.Headers, h.env.Partition, wire.Append(nil, new(partition.Header)))
+			effects := h.pending.Commit(&h.tx, 0, nil)
+			if err := cmp.Or(h.tx.End(), h.shard.Apply(effects)); err != nil {
+				t.Fatal(err)
+			}
+			for want, text := range []string{"set " + key + " " + value, "del " + key} {
+				h.do(text)
+				slots := topology.SlotRange{First: h.slot, End: h.slot + 1}
+				vacant, err := VacantPartitions(h.shard, slots, new(SweepCursor), 10, func(partition.Header) bool { return true })
+				if err != nil || len(vacant) != want {
+					t.Errorf("after %.20s, %q are vacant, %v", text, vacant, err)
+				}
+			}
+		}
 	}
 }

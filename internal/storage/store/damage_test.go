@@ -13,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/homestead-db/homestead/internal/base/topology"
+	"github.com/homestead-db/homestead/internal/storage/once"
 )
 
 var otherSlots = topology.SlotRange{First: 100, End: 101}
@@ -159,7 +160,7 @@ func TestForfeitBankNeverSaysThatAKeyIsAbsent(t *testing.T) {
 	for _, sh := range []*Shard{sh, openShard(s.Reopen(), testSlots)} {
 		_ = sh.Preload() // which must not make it seem complete
 		var tx Tx
-		for _, space := range []Space{Records, History} {
+		for _, space := range []Space{Records, History, Outcomes} {
 			if err := sh.Read(&tx, testSlots.First, func() { tx.Get(space, []byte("any")) }); !errors.Is(err, ErrDamaged) {
 				t.Errorf("a read in space %d gave %v", space, err)
 			}
@@ -224,4 +225,18 @@ func TestHistoryFileIsSalvagedWithAnotherReplicasValues(t *testing.T) {
 			t.Fatalf("%s: recovered %d keys, %v", name, len(got), err)
 		}
 	}
+}
+
+func TestScrubFindsDamagedOutcomesWhichNoSalvageCanMend(t *testing.T) {
+	disk, outcome := vfs.NewMem(), once.Outcome{RESP2: []byte(noise(100))}
+	s := must(Open(testDir, Options{FS: disk}))
+	sh := openShard(s, testSlots)
+	check(sh.Apply(appendPut(nil, testSlots.First, Outcomes, []byte("id"), outcome.Append(nil))))
+	check(sh.Freeze(nil).Write())
+	flipBit(disk, filesIn(disk, testVolume, "*.history"), noise(100))
+	reclaim(s)
+	if _, possible := sh.Salvage(); sh.Damage() == nil || possible {
+		t.Errorf("the damage is %v; to be salvaged: %v", sh.Damage(), possible)
+	}
+	check(s.Close())
 }

@@ -233,3 +233,13 @@ func TestAnotherFormatOrLayoutIsRefused(t *testing.T) {
 	}
 	check(s.Close())
 }
+
+func TestFileThatNoCheckpointNamesIsDeletedAtAStart(t *testing.T) {
+	disk, want := filledDisk()
+	named := filesIn(disk, testVolume, "*.history")
+	check(vfs.Copy(disk, named[0], testVolume+"/000999.history"))
+	_, got, err := recovered(disk)
+	if left := filesIn(disk, testVolume, "*.history"); err != nil || !maps.Equal(got, want) || !slices.Equal(left, named) {
+		t.Fatalf("recovered %d keys from %v, %v", len(got), left, err)
+	}
+}

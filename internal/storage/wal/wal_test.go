@@ -390,3 +390,22 @@ func TestSyncsThatAreOnlyBegunAreAsGoodAsAny(t *testing.T) {
 	}
 	check(l.Close())
 }
+
+// A sync that is begun goes by the file's descriptor, where errorfs cannot reach it.
+func TestSyncThatIsOnlyBegunFailsTheLog(t *testing.T) {
+	dir := t.TempDir()
+	l, _ := open(vfs.Default, dir)
+	at := l.Append(nil, []byte("safe"))
+	check(errors.Join(l.Sync(), l.writer.close()))
+	l.writer.file = must(vfs.Default.Open(vfs.Default.PathJoin(dir, fileName(at.Segment, segmentSuffix)))) // only for reading
+	l.Append(nil, []byte("lost"))
+	for ended, begun := false, l.BeginSync(); begun && !ended; runtime.Gosched() {
+		var err error
+		if ended, err = l.EndSync(); ended && err == nil {
+			t.Error("the sync succeeded")
+		}
+	}
+	if l.BeginSync() || l.Sync() == nil || l.Close() == nil {
+		t.Error("the log went on")
+	}
+}
