@@ -39,6 +39,7 @@ type base interface {
 type backlog struct {
 	unmergedBytes int64 // the merge of any span rewrites these too
 	deletedBytes  int64 // an estimate
+	layeredBytes  int64 // of checkpoints that have piled up, and may have overwritten each other
 }
 
 // A tier is the first byte of a base's keys. Each bank has two. In the second, which has just

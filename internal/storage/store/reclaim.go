@@ -17,6 +17,9 @@ const (
 	quietTime        = time.Minute
 	mergedDeadShare  = 0.2
 	mergedPieceBytes = 64 << 20
+	// Nothing counts what is overwritten, so after idleTime all that has piled up is taken for that.
+	// A shard that is written to at all has checkpoints more often.
+	idleTime = 20 * time.Minute
 )
 
 // upkeep is the state of a volume's work in the background.
@@ -69,7 +72,11 @@ func (v *volume) merge(ctx context.Context, roomBytes func() int64) error {
 	index := v.index()
 	bytes, err := index.size(spanOfBanks(0, 1))
 	work := index.backlog()
-	worthwhile := thrifty || float64(work.deletedBytes) > mergedDeadShare*float64(bytes)
+	deadBytes := work.deletedBytes
+	if v.store.now().Sub(*since) >= idleTime {
+		deadBytes += work.layeredBytes
+	}
+	worthwhile := thrifty || float64(deadBytes) > mergedDeadShare*float64(bytes)
 	if err != nil || !worthwhile || min(bytes, work.unmergedBytes+mergedPieceBytes) > roomBytes() {
 		return err
 	}

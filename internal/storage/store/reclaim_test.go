@@ -130,3 +130,13 @@ func TestHistoryThatIsReplacedWithinATransactionIsCollected(t *testing.T) {
 		t.Fatalf("50 kB of history take %d bytes", bytes)
 	}
 }
+
+func TestValuesThatWereOverwrittenAndThenDeletedAreFreed(t *testing.T) {
+	w := newWarehouse(t, Records, 4000)
+	for range 10 {
+		w.write(opPut, 0, 1)
+	}
+	w.write(opDelete, 0, 1)
+	w.now = w.now.Add(time.Hour)
+	w.reclaimDownTo(t, 1<<20, math.MaxInt64, 0)
+}
