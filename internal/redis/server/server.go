@@ -158,6 +158,9 @@ func newServer(o Options, l limits) (*Server, error) {
 // Work serves connections for a while, before the loop's turn and again after it.
 func (s *Server) Work() { s.scheduler.Work() }
 
+// Delegate takes the place of Work while the loop is too busy. There must be another processor.
+func (s *Server) Delegate() { s.scheduler.Delegate() }
+
 // Serve accepts connections until Shutdown, and then returns nil. It closes the
 // listener.
 func (s *Server) Serve(l net.Listener) error {

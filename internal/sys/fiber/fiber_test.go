@@ -9,13 +9,15 @@ import (
 	"github.com/homestead-db/homestead/internal/sys/poll"
 )
 
-func start(t *testing.T) *Scheduler {
+func start(t *testing.T) *Scheduler { return startWith(t, (*Scheduler).Work) }
+
+func startWith(t *testing.T, pass func(*Scheduler)) *Scheduler {
 	loop, err := poll.New()
 	if err != nil {
 		t.Fatal(err)
 	}
 	s := NewScheduler(loop)
-	go loop.Run(s.Work)
+	go loop.Run(func() { pass(s) })
 	t.Cleanup(func() {
 		loop.Stop()
 		<-loop.Done()
@@ -27,7 +29,19 @@ func start(t *testing.T) *Scheduler {
 // Each task must see every value that is posted before a Wake, wherever it is at the time. A
 // lost wake-up hangs the test, and two turns at once are a race.
 func TestNoWakeIsLost(t *testing.T) {
-	s := start(t)
+	expectEveryWake(start(t))
+	passes := 0
+	expectEveryWake(startWith(t, func(s *Scheduler) {
+		if passes++; passes%16 < 8 && s.maxWorkers > 0 {
+			s.Delegate()
+		} else {
+			s.Work()
+		}
+		s.loop.Wake() // as one that delegates is busy
+	}))
+}
+
+func expectEveryWake(s *Scheduler) {
 	var wakers sync.WaitGroup
 	for range 16 {
 		var posted atomic.Int64
