@@ -1,0 +1,85 @@
+# A node's threads
+
+**Decision.** One goroutine, a reactor, serves a node's peers, clients, timers and syncs. Its turn runs only the shards that have work, and forks across cores once they use over a third of one.
+
+## The problem
+
+At `30c2e6e` every peer's connection had a goroutine, and whichever one a frame woke took the host's turn. At 330,000 operations a second on twelve nodes, Go's scheduler was 22% of the CPU, peers' sockets 15% and the log's thread 9%. A node switched context 8,700 times a second. A thread that did only the same I/O, from its own timer, cost a fifth as much.
+
+The other end was wrong too. One goroutine ordered and applied all of a node's writes, so six nodes on 32 cores lost their p99 at 350,000 writes a second with 11 cores in use. And each turn walked over every cell: 126 replicas a node took 11.4 cores where 6 took 7.0.
+
+## How the reactor sleeps
+
+These were weighed by reading the runtime, and only the last was built.
+
+| Way | Against it |
+|---|---|
+| Block in `epoll_wait`, as an ordinary system call | That wakes the runtime's monitor thread, which polls every 20 µs until it has backed off. It also takes the processor from a goroutine that has not been rescheduled for 10 ms, and starts polling again. |
+| Block there without telling the scheduler | The goroutine holds a processor while it sleeps, with that one's timers, and every collection has to interrupt it. |
+| **Put the epoll set in the runtime's poller** | Two more system calls for each wake-up: 1% of a node's CPU. |
+
+The same monitor thread was a fifth of an idle node's CPU, because repeats over UDP and reading TCP's counters were ordinary system calls. They are raw now.
+
+TLS needed no thread. A handshake runs on a goroutine, and `crypto/tls` then keeps a partial record across a temporary error, so the reactor can read it.
+
+The reactor alone gained nothing. With peers on it (`67c42f0`), the reference did 43,500 operations a core-second, against about 45,000 before: it still woke for every frame, and the log's thread still woke two others. What paid was having fewer things to wake for, which the reactor made cheap to arrange: [wider rounds](batching.md), syncs that end on the reactor, clients in its spare time, and far regions fed with their beacons.
+
+## Naps, which lost
+
+The plan was that a busy node would ignore its sockets, and read them all each millisecond. For peers that was wrong before it was tried. A write makes six hops, and once rounds fall on a grid they come in one burst, followed by 9 ms of quiet. Naps would have added up to 6 ms to a write, and woken the node more often.
+
+For clients it was built (`1a4a898`, removed by `365084d`), along with asking for huge pages under the heap. Each row is three runs of 7 s, in turn, of `bench --rate 400000 --users 100000` on a 32-vCPU AMD EPYC virtual machine that ran nothing else. Its host was busy during the last run of the last three rows. Syncs still went through a worker goroutine, and no run met the 80 ms.
+
+| | Server cores | Read p50, ms | Write p99, ms | Context switches a second |
+|---|---|--:|---|--:|
+| Neither | 10.5, 9.3, 9.4 | 1.4 | 94, 82, 83 | 74,000 |
+| Huge pages | 9.6, 9.2, 9.0 | 1.4 | 96, 82, 95 | 73,000 |
+| Clients read every 2 ms | 8.7, 8.8, 8.7 | 2.4 | 84, 84, 83 | 63,000 |
+| Both | 8.5, 8.6, 8.5 | 2.4 | 96, 83, 118 | 63,000 |
+| Both, and `GOGC=200` | 8.1, 8.5, 7.9 | 2.4 | 96, 99, 369 | 63,000 |
+| Both, and `GOMAXPROCS=1` | 7.2, 6.9, 6.8 | 2.3 | 97, 89, 90 | 46,000 |
+
+- **Naps save 7%**, where we had guessed 20, and add a millisecond to every read. They would also hold a client that waits for each reply to 500 requests a second, so a node would have to find out by trial which kind of client it had.
+- **Huge pages save 3%.** Clearing them was 8% of a growing node's CPU, in pieces long enough to show in the p99.
+- **The collector is not the cost.** Two thirds more memory bought 4%.
+- **One processor saved 19%**, but a checkpoint then holds the reactor up for 10 ms at a time. We took it as the price of waking other threads, and removed the causes. With syncs ending on the reactor, one pair of runs on a busy host showed no gain from it, and a write p99 of 186 ms against 79.
+
+## Every core
+
+- **One turn that forks** (`2028105`). A shard has an inbox and a spool, and touches nothing else while it runs. The host joins their output, so there is still one log, one sync and one frame for each peer. Ticks stay serial, since that is when cells ask for turns at what they share.
+- **A loop for each core**, with its own log and sockets. It was measured without building it into one process, as four nodes of two threads on each machine. At a light load it pays for every round, sync and frame four times.
+
+Six virtual machines of eight AMD EPYC cores formed two regions 30 ms apart, with TLS, fsync and 24 shards. Two more offered 800,000 top-ups a second for 8 s, and the table has those that were not refused. These are floods, not passing rates, and one run each, of `233d81a`.
+
+| Design | Cores | Writes a second |
+|---|--:|--:|
+| One goroutine for all shards | 8 | 253,000 |
+| Forking | 4 | 438,000 |
+| Forking | 8 | 470,000 |
+| Four nodes on each machine | 8 | 745,000, of the 792,000 offered |
+
+**Forking nearly doubles a node's writes, but eight cores do 1.07 times what four do, where the aim was 1.7.** Separate loops win at the top. We kept the fork because the reference load has 3,600 writes a second on a node, where only sharing counts, and because an operator can have the other by running more nodes.
+
+A profile on eight cores shows the limit. In 5 s the reactor spent 1.3 s on sockets, TLS and joining, and 1.8 s on shards, while helpers did 4.5 s of theirs. The rest went on clients, and on waiting at the join for the slowest shard or a helper that was slow to wake. Nothing is read or sent during a fork, and no shard runs between forks. Leaving clients to other goroutines while the reactor is that busy changed a flood on one noisy host by +11, -7 and +28%. The next step is to drop the join: let the reactor go on with its sockets while shards run, and wait for them all only at a tick.
+
+Two mistakes held the first runs at 192,000 writes of the usual mix a second. Mending both gave 265,000, with the node's cores still mostly idle; the machines' network tunnels were by then waiting on their windows.
+
+- Helpers joined for each third of a core of work done. But a saturated reactor gets little done, so it never called for more than two.
+- A pass read 256 KiB from each peer, to keep passes short. Once they took milliseconds anyway, that capped the link.
+
+With the data in a file system in memory, floods of that mix also caused 8 and 24 elections, which none did on the disks. We did not find out why.
+
+## Many replicas
+
+A turn now runs only the shards that were stirred, and a replica that follows, or leads and is idle, ticks every 50 ms rather than 10. That does not make replicas free. At 110,000 operations a second, a cell of 126 has a write or two in a round, so nearly every write pays for its own Raft entry, acknowledgement and letter: allocations went from 150 a write to 680. Only sharing Raft entries between cells would change that.
+
+## Far regions
+
+A region that no write waits for was sent a batch every 20 ms, and each cost its three replicas a Raft entry. It now gets one with each beacon, which is all that its freshness can use, or when 64 KiB have gathered.
+
+The short interval had been hiding two jobs. It confirmed writes through the next region while the partner was failing, so that one is now asked as soon as an acknowledgement is 30 ms late. And it let small writes get past a large one on the partner's slow link: without it a neighbour waited 228 ms, against the script's 200. So behind a large entry, every region is sent entries at once.
+
+## The emulated network
+
+`dev` counts in every benchmark, so emulation must be cheap. A relay process would have added two hops to each frame, and delaying in the sender would lose the frames of one that dies. So the sender stamps a frame, and the receiver holds it. While it holds any, their socket is muted and read only when one falls due, so a frame wakes its receiver once, as on a real network.
+
