@@ -60,3 +60,18 @@ Twelve nodes on four cores, offered far more writes than they can take, held abo
 | **Keep turns short, and hand over only to a member that is idle and warm** | Calls get a millisecond of a turn, clients the loop's spare time, and every other message goes first. A node's own load then no longer makes it late, so nothing is needed to recognise load that would follow the lead. |
 
 I had expected to need the first. With short turns and the admission window alone, 300,000 operations a second on those four cores caused no election and no `UNKNOWN` in 20 s, so it was never built for good. The rule on idle members is for nodes that are starved unevenly. It does not apply to a leader without a route, or with damaged data: any other member is better than that.
+
+## On separate machines
+
+Leases had lapsed there on nodes that used half of their cores. I tried to catch that on nine machines of four cores: a bulk load of 1.2 million users, nine in ten of them in one region, and then 120,000 operations a second, half of them writes. Each build ran once, the newer first and on untouched memory.
+
+| | Leads handed over | Leads given up | Bulk load | Write p99 |
+|---|--:|--:|--:|--:|
+| v0.3.0 | 23 | 8 | 26.4 s | 900 ms |
+| With short turns, the window and the rule on idle members | 0 | 0 | 32.4 s | 142 ms |
+
+The generator sat in one region, so the p99 includes its trips to the others.
+
+I had guessed at the machines: stolen time, or first touches of memory that hold up the collector's pauses. Neither showed. A process that slept beside each node was never 50 ms late, no pause lasted over 7 ms, and the mean sync took under 4 ms.
+
+All the handovers were in the far region, which had few clients. Whichever of its nodes led was found slow within 3 s and passed everything on, so the lateness came with the lead, from work on the one goroutine that also answered heartbeats. That goroutine is a quarter of such a machine, which would explain trouble at half load. But no lease lapsed in this run, and I had no trace of those nodes, so which work it was is not known.
