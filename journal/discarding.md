@@ -33,3 +33,5 @@ Who goes first must survive restarts and absences without being stored, so it is
 A member that merely lags waits only for one that it hears. One dead node beside one laggard is an everyday case, and the dead node has the newer data.
 
 The first version deadlocked in 9 runs of 240. The bootstrap held one member back for being outranked, and the leader held the other for having diverged, each in favour of the other. The leader now calls the first in.
+
+A second deadlock took 15,000 seeds. A leader with a damaged store spared a laggard, for the sake of a third member that was rejoining. That one needed either a leader that had committed something or a laggard that had caught up, and the laggard's heartbeats kept the lease alive. A leader that has been stranded like that for 2 s now makes the group form again.
