@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"maps"
 	"math"
 	"math/rand/v2"
@@ -78,7 +79,7 @@ func recovered(fs vfs.FS) (meta string, all content, err error) {
 }
 
 // crashableDisk may be cloned at any moment. Pebble's takes a read lock twice in
-// Link, and deadlocks with a clone that comes in between.
+// Link and Lock, and deadlocks with a clone that comes in between.
 type crashableDisk struct {
 	*vfs.MemFS
 	mu sync.Mutex
@@ -88,6 +89,12 @@ func (d *crashableDisk) Link(from, to string) error {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	return d.MemFS.Link(from, to)
+}
+
+func (d *crashableDisk) Lock(path string) (io.Closer, error) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.MemFS.Lock(path)
 }
 
 func (d *crashableDisk) CrashClone(cfg vfs.CrashCloneCfg) *vfs.MemFS {
