@@ -58,7 +58,7 @@ Six virtual machines of eight AMD EPYC cores formed two regions 30 ms apart, wit
 | Forking | 8 | 470,000 |
 | Four nodes on each machine | 8 | 745,000, of the 792,000 offered |
 
-**Forking nearly doubles a node's writes, but eight cores do 1.07 times what four do, where the aim was 1.7.** Separate loops win at the top. We kept the fork because the reference load has 3,600 writes a second on a node, where only sharing counts, and because an operator can have the other by running more nodes.
+**Forking nearly doubles a node's writes, but eight cores do 1.07 times what four do, where the aim was 1.7.** Separate loops win at the top. We kept the fork because a node of the reference deployment applies 3,600 writes a second, where only sharing counts, and because an operator can have the other by running more nodes.
 
 A profile on eight cores shows the limit. In 5 s the reactor spent 1.3 s on sockets, TLS and joining, and 1.8 s on shards, while helpers did 4.5 s of theirs. The rest went on clients, and on waiting at the join for the slowest shard or a helper that was slow to wake. Nothing is read or sent during a fork, and no shard runs between forks. Leaving clients to other goroutines while the reactor is that busy changed a flood on one noisy host by +11, -7 and +28%. The next step is to drop the join: let the reactor go on with its sockets while shards run, and wait for them all only at a tick.
 
@@ -71,7 +71,7 @@ With the data in a file system in memory, floods of that mix also caused 8 and 2
 
 ## Many replicas
 
-A turn now runs only the shards that were stirred, and a replica that follows, or leads and is idle, ticks every 50 ms rather than 10. That does not make replicas free. At 110,000 operations a second, a cell of 126 has a write or two in a round, so nearly every write pays for its own Raft entry, acknowledgement and letter: allocations went from 150 a write to 680. Only sharing Raft entries between cells would change that.
+A turn now runs only the shards that were stirred, and a replica that follows, or leads and is idle, ticks every 50 ms rather than 10. That does not make replicas free. At 110,000 operations a second, a cell of 126 seldom has two writes in a round, so nearly every write pays for its own Raft entry, acknowledgement and letter: allocations went from 150 a write to 680. Only sharing Raft entries between cells would change that.
 
 ## Far regions
 
