@@ -95,6 +95,8 @@ func checkRandomPipeline(p *peer, seed uint64) {
 	var stream []byte
 	var replies []string
 	var counts [20]int
+	large := strings.Repeat("y", retainedBytes+1)
+	p.play(fmt.Sprint("SET large", seed, " ", large, " -> OK"))
 	for range 3000 {
 		i := random.IntN(len(counts))
 		key := fmt.Sprint(seed, ":", i)
@@ -102,6 +104,8 @@ func checkRandomPipeline(p *peer, seed uint64) {
 		case draw == 0:
 			message := strings.Repeat("x", random.IntN(200_000))
 			stream, replies = resp.AppendCommand(stream, "ECHO", message), append(replies, `"`+message+`"`)
+		case draw == 1:
+			stream, replies = resp.AppendCommand(stream, "GET", fmt.Sprint("large", seed)), append(replies, `"`+large+`"`)
 		case draw < 30 || counts[i] == 0:
 			counts[i]++
 			stream, replies = resp.AppendCommand(stream, "INCR", key), append(replies, fmt.Sprint(counts[i]))

@@ -57,7 +57,10 @@ func (*fakeBackend) Expect([][]byte) {}
 func (b *fakeBackend) TryRead(c *call.Call) (ok bool) {
 	b.locked(func() {
 		if ok = !b.far; ok {
-			b.run(c)
+			before := c.Reply
+			if b.run(c); c.Brief && len(c.Reply)-len(before) > briefBytes {
+				c.Reply, c.Dear, ok = before, true, false
+			}
 		}
 	})
 	return ok

@@ -164,6 +164,16 @@ func TestDearReadsHoldNobodyUp(t *testing.T) {
 	}
 }
 
+func TestALargeReplyWaitsForTheCallsBeforeIt(t *testing.T) {
+	r := startRig(t, nil)
+	p, large := r.dial(), strings.Repeat("x", 2*retainedBytes)
+	p.play("SET large " + large + " -> OK")
+	r.backend.hold()
+	p.send("INCR k", "ECHO behind", "GET large", "INCR other")
+	r.backend.answer(r.backend.take(t, 2))
+	p.expect("1", `"behind"`, `"`+large+`"`, "1")
+}
+
 func TestTheNewestHandshakeGoesFirst(t *testing.T) {
 	r, dial := startTLSServer(t)
 	h := r.handshakes

@@ -41,7 +41,7 @@ func (c *conn) tryDearRead(s shape) (answered bool) {
 		charge.Settle(buffers, len(k.Reply))
 	})
 	if answered {
-		c.appendLargeReply(s, &w.session, &k.Result)
+		c.appendLargeReply(s, &w.session, &k.Result, c.queue.calls == 0)
 		c.flush()
 	}
 	k.Reply = nil
