@@ -66,6 +66,9 @@ func drawOrdeal(turn uint64, l *layout) func(*world) {
 	if fault.scope != oneNode {
 		l.regions = max(l.regions, 3) // or else nothing can go on
 	}
+	if fault.name == "slow disk" { // which may have the only data, and take a second over each chunk
+		l.limits.ChunkBytes = max(l.limits.ChunkBytes, 4<<10)
+	}
 	return func(w *world) { w.endure(fault) }
 }
 
