@@ -34,4 +34,11 @@ A member that merely lags waits only for one that it hears. One dead node beside
 
 The first version deadlocked in 9 runs of 240. The bootstrap held one member back for being outranked, and the leader held the other for having diverged, each in favour of the other. The leader now calls the first in.
 
-A second deadlock took 15,000 seeds. A leader with a damaged store spared a laggard, for the sake of a third member that was rejoining. That one needed either a leader that had committed something or a laggard that had caught up, and the laggard's heartbeats kept the lease alive. A leader that has been stranded like that for 2 s now makes the group form again.
+A second deadlock showed in one seed of 100,000. A leader with a damaged store spared a laggard, for the sake of a third member that was rejoining. That one needed either a leader that had committed something or a laggard that had caught up, and the laggard's heartbeats kept the lease alive. A leader that has been stranded like that for 2 s now makes the group form again.
+
+## What is left
+
+- A laggard is rebuilt once the other follower has been silent for half a second. If that one had just erased itself, the leader is alone with the data.
+- An outranked member makes way once a quorum has the best log, even if that log's store turns out to be damaged. Its region then needs a copy from another.
+
+Either costs a write only if it happens in every region that holds it, and the remaining disk of each is then lost. Staging every rebuild, on top of taking turns, would end both.

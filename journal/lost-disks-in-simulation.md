@@ -61,7 +61,7 @@ A seed on them takes about 0.6 s rather than 0.2 s, so one in 31 is. Two things 
 | e5a0e10, with 84f250c | 99,000 | 3 | 1, of the same kind |
 | d9b85b7 | 256,000 | 3 | 5 |
 
-The last row's failures are not fixed. They replay at that commit.
+The last row's failures replay at that commit, which is v0.3.0's code. Each has since been traced, and has a script: see [epochs and orders](epochs-and-orders.md). What was known at the time:
 
 | Seed | Check | What is known |
 |---|---|---|
@@ -72,7 +72,7 @@ The last row's failures are not fixed. They replay at that commit.
 | 7672, 248308 | No progress | A recovery waits for a member that is up. In 248308 a node had been declared lost: see [what was left](silent-holders.md#what-was-left). |
 | 242736 | Requests fail while faults last | Not diagnosed. |
 
-Two failures at e5a0e10 are not fixed either, although their seeds now mean something else:
+Two failures at e5a0e10 were left too:
 
 - With a region dark, a member began a rebuild in a provisional generation. When the third returned, only one could show that it had forgotten nothing, so the cell waited for the dark region (55032).
 - The five seconds that one node's fault may cost include the time until every replica is ready, so a newcomer's slow copy can exceed them although no request has failed for three seconds (84624).

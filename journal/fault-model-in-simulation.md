@@ -1,0 +1,60 @@
+# The fault model in the simulation
+
+## The problem
+
+Some 476,000 seeds of v0.3.0 had three failures of safety, while scripts lost 168 of 200 old writes with crashes and the loss of one region. The seeds could not see that. The nemesis [called off any loss that would leave a write no holder](lost-disks-in-simulation.md), and a replica that had erased itself was no holder. So the more data the product threw away, the gentler the faults became.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Keep the veto, and add a fuzzer that ends with one loss and no veto | It found the erasures, in 19 of 7,227 seeds. But it was a second nemesis, that nobody ran. Its faults are now every 11th seed. |
+| Drop the veto, and count regions | Sound, but gives up the runs in which several regions lose data. Those found most of the earlier losses. |
+| Fail as soon as a write has too few holders | The custody knows less than the disks hold, above all in a cell in doubt. It only aims the last blow. |
+| **No veto for one region or one disk in each, and the old one beyond** | It needs to know when an earlier loss is over. |
+
+On top of that, a run fails if a replica discards a write's last copy, whatever comes next.
+
+## When a loss is over
+
+Readiness would not do: a node that is merely down would go on excusing others. So a loss is over when the node holds again what its cell had. That took three corrections, each from a seed.
+
+- An old disk can have all that its cell had committed, and lack an entry that it had acknowledged a moment before. The leader then committed that, and an operator vouched for the disks. The target now moves until the node is back.
+- A disk with a hole can hold every write and not know it. It counts as lost until its cell is out of doubt.
+- Before a cluster has its first entries, no region can show that it is sound. No disk is damaged until then.
+
+An operator's `vouch` used to protect its region from all later losses. Since orders are no longer stored, the nemesis restarts that region's processes instead.
+
+## Checks that were loosened
+
+| Check | Why |
+|---|---|
+| The 30 s to recover grow with the large values that a workload wrote | A copy now sends those in chunks, and the smallest layouts move 4 KiB a round trip. With chunks of production's size nothing is added. |
+| A lasting slow disk has chunks of 4 KiB or more | As the only holder it took half a second for each 512 bytes, and was still making progress at the limit. |
+
+## What the seeds found
+
+| Fault | Seeds | Test |
+|---|---|---|
+| Both followers discard their data at once | 14 in 70,000 | [Its own entry](discarding.md) |
+| A handover is ignored while a change of members is unapplied | 1 in 32,000 | `TestHandoverRightAfterAChangeOfMembers` |
+| A leader removes itself, and its followers stay loyal | 1 in 48,000 | `TestLeaderThatRemovesItselfMakesWayAtOnce` |
+| Rebuilds give up on a source whose reads take a second | 1 in 48,000 | `TestSlowDiskWithTheOnlyDataRebuildsTheOthers` |
+| A member cannot rejoin a leader that spares the other | 1 in 100,000 | `TestMemberRejoinsALeaderThatSparesTheOther` |
+| A recovery wants a copy for entries that it has | 1 or more in 100,000 | `TestRecoveryDoesNotFetchWhatTheCellHas` |
+
+The second and third are the takeovers after one node's fault that earlier runs had left undiagnosed.
+
+The fixed seeds are a weak net. Of 14 safety rules taken out one at a time, 300 seeds noticed four. The scripts and the long runs have to do the rest.
+
+## The long runs
+
+On virtual machines, at about 8,000 seeds a core-hour.
+
+| Code | Seeds | Failed a check of safety | Stalled | Causes |
+|---|--:|--:|--:|---|
+| 5e63406 | about 16,000 | 1 | 0 | Both followers discarded. A panic of the simulation's own also cut a run short. |
+| 725772f | 30,000 | 12 | 5 | Both followers discarded. The stalls were the nemesis's: four damaged a cluster being founded, and one vouched falsely. |
+| ba847d1 | 32,000 | 1 | 5 | The same discard; four more at founding; the ignored handover |
+| 58dfd61 | 48,000 | 0 | 2 | The leader that removed itself; the slow source. The check on discards had been narrowed, wrongly. |
+| 590bc18, with damaged stores | 100,000 | 26 | 12 | The nine discards that were traced were the custody missing a holder in doubt. Two stalls were the product's, and one a slow disk's chunks. The other nine went with the fix for one of those two, or once a store that had noted damage counted as spoiled. |
