@@ -14,7 +14,7 @@ The limits let one call take 100,000 steps at its home and 5,000,000 as a local 
 
 Only the last was built. It wastes up to 128 steps.
 
-The first limits, 128 steps and 64 KiB for all, were too low for a connection's own reads. A pipelined `GET` of 64 KiB cost 186 µs against v0.3.0's 65, and `HGETALL` of 500 fields 320 against 168: the background needs a goroutine's stack, a new buffer and a snapshot. Connections take turns on the loop anyway, so theirs became 1,024 steps and 512 KiB. Calls from other processes share one queue, and keep low limits.
+The first limits, 128 steps and 64 KiB for all, were too low for a connection's own reads. A pipelined `GET` of 64 KiB cost 186 µs against v0.3.0's 65, and `HGETALL` of 500 fields 320 against 168: the background needs a goroutine's stack, a new buffer and a snapshot. Connections take turns on the loop anyway, so theirs became 1,024 steps and 512 KiB. The `GET` then cost 66 µs against 63, but the `HGETALL` still 253 against 89. Calls from other processes share one queue, and keep low limits.
 
 ## Writes
 
@@ -42,6 +42,8 @@ Six connections of one user sent a request in a loop for 4 s, beside 24 neighbou
 | `RPUSH` of 200,000 | 152; 40 | 88; 6.5 |
 
 The errors came from the lane's bound on its backlog, which refused whoever came next. Now only bulky writes count against each other.
+
+A later run on a quieter host, whose idle p99 was 77 ms, gave 78 and 77 for the first two reads, 202 for the `MGET`, and 101 to 150 for the writes, still with no error. The allowance's first burst falls within those 4 s. Why the `MGET` slows writes, and hardly reads, has not been traced.
 
 A write of 8 MiB holds its lane up for some 100 ms, so even one a second shows in a p99. To hide it, its value would have to cross before it is ordered.
 

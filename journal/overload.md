@@ -35,3 +35,5 @@ With a window at each socket, the router's patience and the gate's only overlapp
 - Calls that are stuck leave the socket's window, so each lane has a hard bound of its own.
 
 With twelve nodes and the generator on eight cores of a busy host, `overload-writes.json --rate 130000 --users 100000` completed a load of 0.95 in writes during its flood, with no election, takeover or `UNKNOWN`. That rate did not keep the limits on latency even before the flood. With a region killed for 5 s during the flood, the load was 0.71, and the region was ready 16 s after its return, while the flood went on. Nothing yet reserves a share of a *link* that writes fill for a region that is catching up over it.
+
+A stock clients' test then found writes ending as unknown on a full link of 1 MB/s. An entry's writes are confirmed together, so the link looked empty now and then, the slack came back, and a second's worth left at once. That had done no harm while a write waited only 20 ms for room. The slack now stays off for 2 s, which in the window's test took the queue from 1,324 ms to 131, and the unknown writes from 257 to none.
