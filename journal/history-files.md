@@ -50,7 +50,25 @@ A collection copies without the lock. Checkpoints meanwhile note the hashes of t
 
 ## Surprises
 
-- Pebble's `Get` skips the last level's filters, so we used an iterator for every lookup. But an iterator reads a key's old version in every layer, which made often-overwritten values dearer than before. Only pointers use it now.
+- Pebble's `Get` skips the last level's filters, so we used an iterator for every lookup. An iterator also reads a key's old version in every layer, so only pointers use it now. We expected that to mend the cost of overwrites, below, and it did not.
 - Pebble is kept from merging while it opens, and asks again only after a write. So freeing space after a restart waited for ever, until a merge began with an empty commit.
 - The first benchmark ran the commands against the store that it measured, in 256 MiB. Past 6 GB it slowed to a third of its speed. We did not profile it. The likely cause is that it led all four lanes, so that the lists of all users no longer fitted, and each new order's key was looked for on disk.
 
+## The real thing
+
+[The manual](../docs/storage.md#costs) has the figures. At 15 GB it writes 177 bytes where the model said 194, takes 1.18 of its payload where that said 1.17, and 0.53 for JSON. Two things are worse than the model's.
+
+- An old order takes 1.08 reads rather than 1.00, and 3.6 just after a restart. The model held one region's lists in memory from the start. Here they are loaded as users come.
+- From 1.5 to 15 GB its reads rise 1.49 times, and its KiB 1.54 times, against a target of 1.5. The smaller store answers over a quarter of old orders from memory.
+
+## A miss: long values that are overwritten
+
+The target was to lose at most 5%. We lose 3 to 60% of CPU, and write 15 to 60% more. With the iterator for all lookups, another machine gave 34, 108, 164 and 753 µs for the manual's four rows, so machines differ by as much as some of these gaps. The bytes hardly vary.
+
+We have not separated the causes. The candidates:
+
+- Such a value goes to a file at its first write, is collected, and then lives in tables. Without blob files, every merge copies it.
+- The first level is 64 MB, which suits pointers. With 4 GB, as before, a gigabyte would be merged once rather than twice.
+- A key that is not in the hot tier is looked for in history too, and blocks are now compressed.
+
+The next thing to try is to keep long hot values in files as well, behind a pointer. Collections and snapshots already work by marks, and need only look at both tiers.
