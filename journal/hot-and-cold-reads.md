@@ -67,3 +67,21 @@ A set that had shrunk from a million members to 200 took over 200 ms for each po
 ### Large neighbours
 
 `SCAN` over twelve keys of 8 MB was refused for ever. Our first guess was the values that it read, and capping those changed nothing. It was the *empty* slots: each seek landed in the next key's block, which was too large for Pebble's cache, a thousand times a step. Slots that are known to be vacant no longer reach Pebble, and a step ends after 20 ms. The slowest took 57 ms.
+
+## What it came to
+
+Twelve nodes on an otherwise idle 32-core virtual machine, three runs each, alternately:
+
+    homestead bench --workload workloads/history.json --users 50000 --memory 160MiB \
+        --rate 400000 --warmup 4s --seconds 15
+
+| | Operations a core-second | Write p99, ms | Read p99, ms | Bytes written a write | Device reads an operation |
+|---|---|---|---|---|---|
+| v0.3.0 | 18,500; 19,000; 19,400 | 177; 113; 102 | 40; 17; 15 | 10,800; 12,300; 11,100 | 0.012 to 0.016 |
+| `59efa1f` | 34,000; 35,600; 34,500 | 88; 85; 89 | 13; 11; 13 | 6,700; 6,600; 6,500 | 0.09 |
+
+**Both miss the limits of 80 and 10 ms.** The gain is that of all changes since the release, not only the store's. The release reads the device less because the system's cache was unlimited, and held its tables. Half of the order reads, which go anywhere in a history, are 0.09 of the operations, so each costs one read, of 5 kB.
+
+In a profile at a third of that size, checkpoints took 14% of the CPU, applying 6, the device's reads 8, compactions 4, lookups in memory 4, and loads on goroutines 2. Checkpoints are the next thing to attack. With so little memory each slot has a kilobyte or two in one, so they mostly wait for memory, slot after slot.
+
+Single commands were timed once, through a cluster on a swamped host, so only large differences count. On a million members, `HSCAN` took 10 µs of all nodes' CPU where the release took 24, and `SPOP` 86 against 134. `HRANDFIELD` and `SRANDMEMBER` gained nothing, as most picks were the first in their segment, and loaded it. `HGETALL` of 500 fields and `GET` of 64 KiB cost two to three times as much as before, since they now count as dear and leave the loop.
