@@ -14,7 +14,7 @@ The limits let one call take 100,000 steps at its home and 5,000,000 as a local 
 
 Only the last was built. It wastes up to 128 steps.
 
-The first limits, 128 steps and 64 KiB for all, were too low for a connection's own reads. A pipelined `GET` of 64 KiB cost 186 µs against v0.3.0's 65, and `HGETALL` of 500 fields 320 against 168: the background needs a goroutine's stack, a new buffer and a snapshot. Connections take turns on the loop anyway, so theirs became 1,024 steps and 512 KiB. The `GET` then cost 66 µs against 63, but the `HGETALL` still 253 against 89. Calls from other processes share one queue, and keep low limits.
+The first limits, 128 steps and 64 KiB for all, were too low for a connection's own reads. A pipelined `GET` of 64 KiB cost 186 µs against v0.3.0's 65, and `HGETALL` of 500 fields 320 against 168: the background needs a goroutine's stack, a new buffer and a snapshot. Connections take turns on the loop anyway, so theirs became 1,024 steps and 512 KiB. The `GET` then cost 66 µs against 63, but the `HGETALL` still 253 against 89: a cold one was submitted, met the low limits, and never got its members cached. With the same limits there, it cost 83 against 95. Calls from other processes share one queue, and keep low limits.
 
 ## Writes
 

@@ -38,8 +38,12 @@ func (c *Cell) resetForwarder() {
 type forwarding struct{ *leader }
 
 func (f forwarding) Read(r *forward.Request, loaded *store.ReadSet) forward.Reading {
+	brevity := command.Brief
+	if r.From == 0 { // as in TryRead, which a dear run would leave nothing loaded for
+		brevity = command.Ample
+	}
 	if v := f.viewFor(r); v != nil {
-		return f.read(v, &f.scratch, r.Call, r.Hash, reach{loaded: loaded, brevity: command.Brief})
+		return f.read(v, &f.scratch, r.Call, r.Hash, reach{loaded: loaded, brevity: brevity})
 	}
 	return forward.Behind
 }
