@@ -240,3 +240,23 @@ func TestScrubFindsDamagedOutcomesWhichNoSalvageCanMend(t *testing.T) {
 	}
 	check(s.Close())
 }
+
+// An erasure has Pebble read the index of every table that it cuts, and a checkpoint that fails on
+// one costs the whole folder.
+func TestNoDamagedTableKeepsACopyFromBeingStaged(t *testing.T) {
+	disk, _ := filledDisk()
+	for _, path := range filesIn(disk, testVolume, "*.sst") {
+		for size, back := len(contentOf(disk, path)), 1; back < 1500; back += 100 {
+			fs := disk.CrashClone(vfs.CrashCloneCfg{})
+			check(spoilFile(fs, path, int64(size-back), 1))
+			s := must(Open(testDir, Options{FS: fs}))
+			s.Hurry()
+			sh := openShard(s, testSlots)
+			sh.Spare().Erase()
+			putMany(sh.Spare(), content{}, "d")
+			if err := errors.Join(sh.Freeze(nil).Write(), s.Close()); err != nil {
+				t.Fatalf("%s, %d bytes from its end: %v", path, back, err)
+			}
+		}
+	}
+}

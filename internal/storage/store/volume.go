@@ -63,6 +63,7 @@ type bankStamp struct {
 	deletes int64
 	// forfeit: see Shard.Forfeit.
 	forfeit bool
+	used    bool // the base may have keys of it
 }
 
 func (s *stamp) Code(c *wire.Codec) {
@@ -78,6 +79,7 @@ func (s *stamp) Code(c *wire.Codec) {
 		wire.Int(c, &b.tail)
 		wire.Int(c, &b.deletes)
 		c.Bool(&b.forfeit)
+		c.Bool(&b.used)
 	}
 	c.Bytes(&s.meta)
 	s.scrub.Code(c)
