@@ -71,7 +71,7 @@ With the data in a file system in memory, floods of that mix also caused 8 and 2
 
 ## Many replicas
 
-A turn now runs only the shards that were stirred, and a replica that follows, or leads and is idle, ticks every 50 ms rather than 10. That does not make replicas free. At 110,000 operations a second, a cell of 126 seldom has two writes in a round, so nearly every write pays for its own Raft entry, acknowledgement and letter: allocations went from 150 a write to 680. Only sharing Raft entries between cells would change that.
+A turn now runs only the shards that were stirred, and a replica that follows, or leads and is idle, ticks every 50 ms rather than 10. That does not make replicas free. At 110,000 operations a second, a cell of 126 seldom has two writes in a round, so nearly every write pays for its own Raft entry, acknowledgement and letter: allocations went from 150 a write to 680. Only sharing Raft entries between cells would change that. One run each took 7.3 cores with 126 replicas and 3.0 with 6, where `30c2e6e` took 12.1 and 6.1. The aim was 15% more.
 
 ## Far regions
 
@@ -83,3 +83,16 @@ The short interval had been hiding two jobs. It confirmed writes through the nex
 
 `dev` counts in every benchmark, so emulation must be cheap. A relay process would have added two hops to each frame, and delaying in the sender would lose the frames of one that dies. So the sender stamps a frame, and the receiver holds it. While it holds any, their socket is muted and read only when one falls due, so a frame wakes its receiver once, as on a real network.
 
+## Where it stands
+
+`bench --users 100000 --warmup 3s --seconds 6`, in turn with `30c2e6e`, on a 32-vCPU host whose other work kept its load at 20 to 50. This includes all other changes up to `3ac2c07`. Most runs of both missed the 80 ms, and a crowded host makes either look cheaper, as its batches grow.
+
+| Operations a second | For each core-second, `30c2e6e` | Now | Write p99, ms, `30c2e6e` | Now |
+|--:|---|---|---|---|
+| 110,000 | 18,400, 18,700, 18,000 | 26,500, 34,600, 36,600 | 91, 75, 73 | 143, 78, 75 |
+| 400,000 | 52,300, 62,200, 43,000 | 71,300, 72,700, 72,500 | 106, 124, 80 | 96, 187, 217 |
+| 1,100,000 | 102,300, 119,600, 112,300 | 101,200, 128,000, 101,600 | 106, 122, 196 | 89, 204, 82 |
+
+At 400,000, context switches fell from about 108,000 a second to 43,000. At 1,100,000 nothing was gained, since a node that busy seldom slept before either. There clients take 28% of the CPU, checkpoints 16%, applying 12%, the rest of the shards' work 13%, peers' sockets 8%, and the scheduler 5%.
+
+Those shares are from `perf`. Go's own profiler samples on the kernel's tick, which keeps step with the generator's millisecond: from one run to the next it gave clients anything from 15 to 50%.
