@@ -104,9 +104,6 @@ func (sh *Shard) scrub(from scrubCursor, left *int64) *scrubCursor {
 
 func scrubBase(base pinned, from []byte, left *int64) (next []byte, err error) {
 	if len(from) == 0 {
-		from = hotTier(0).key(nil)
-	}
-	if len(from) == 0 {
 		from = nil // under the race detector, Pebble looks at the first byte of any bound
 	}
 	it, err := base.iterate(span{from, append(bytes.Clone(stampKey), 0)})

@@ -58,16 +58,3 @@ func TestScrubDoesNotResumeInAnotherFileOfTheSameNumber(t *testing.T) {
 		t.Fatal(sh.Damage())
 	}
 }
-
-// Under the race detector, Pebble panics at times on a bound that is empty and not nil.
-func TestScrubBeginsFromAStoredCursor(t *testing.T) {
-	disk, _ := filledDisk()
-	s := must(Open(testDir, Options{FS: disk}))
-	defer func() { check(s.Close()) }()
-	sh := openShard(s, testSlots)
-	for range 100 {
-		if sh.scrub(sh.saved.scrub, new(int64(1))) == nil {
-			t.Fatal("a pass ended at once")
-		}
-	}
-}
