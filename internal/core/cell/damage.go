@@ -24,7 +24,7 @@ import (
 const (
 	// successorTimeout is how long a damaged leader waits to be relieved by a sound member.
 	successorTimeout = 2 * time.Second
-	// damagedShunTime is how long a damaged cell does not ask a region that has failed it. That
+	// damagedShunTime is the longest that a damaged cell does not ask a region that keeps failing it. That
 	// one is probably damaged too, and the cell serves nothing while it asks.
 	damagedShunTime = 30 * time.Second
 )
@@ -35,7 +35,9 @@ type damage struct {
 	foundAt time.Duration // to need a copy; zero while none is needed
 	mendAt  time.Duration // the earliest
 	mend    *mend
-	lost    bool // the replica began empty because of it, and has yet to be given a whole copy
+	// shunTime doubles with each load that fails, from the time that the damage is found.
+	shunTime time.Duration
+	lost     bool // the replica began empty because of it, and has yet to be given a whole copy
 
 	salvaging         bool
 	askAt, suppliedAt time.Duration
@@ -77,7 +79,7 @@ func (c *Cell) tickDamage(now time.Duration) {
 		c.store().Found()
 	}
 	if err != nil && !d.found {
-		d.askAt, d.suppliedAt = 0, now
+		d.askAt, d.suppliedAt, d.shunTime = 0, now, 0
 		c.logger.Error("the replica's data is damaged, and will be mended from other nodes", "error", err)
 	} else if err == nil && d.found {
 		c.logger.Info("the replica's data is sound again")

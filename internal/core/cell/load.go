@@ -226,7 +226,8 @@ func (l *leader) pursueLoad(now time.Duration) {
 		l.logger.Warn("the copy of the data has lost its source, and will start again", "from", l.cluster.Regions[d.from])
 	}
 	if d.shunned[d.from] = now + shunTime; l.unsound() {
-		d.shunned[d.from] = now + damagedShunTime
+		l.damage.shunTime = min(max(2*l.damage.shunTime, sourceTimeout), damagedShunTime)
+		d.shunned[d.from] = now + l.damage.shunTime
 	}
 	l.abandonLoad()
 }

@@ -77,13 +77,19 @@ func (e *Replicator) matched(t *track) Position {
 	if last := t.log.Last(); last == in.adopt.last.at(last.Position) {
 		prev = max(prev, last.Position)
 	}
-	// A cell in doubt takes nothing as final, but need not fetch what it has and others may no longer.
+	return max(prev, e.finalAnywhere(t))
+}
+
+// finalAnywhere returns how far the cell's log is final here or in another cell. One that is in
+// doubt or loading takes nothing as final, but need not fetch what it has and others may no longer.
+func (e *Replicator) finalAnywhere(t *track) Position {
+	position := t.log.Final
 	for _, p := range e.peers {
 		if final := p.beacon.Lanes[t.id].Final; t.log.Holds(final) {
-			prev = max(prev, final.Position)
+			position = max(position, final.Position)
 		}
 	}
-	return prev
+	return position
 }
 
 // pressed reports whether callers are waiting for what the cell lacks of a lane. That is
@@ -158,6 +164,11 @@ func (e *Replicator) pickSource(t *track, prev Position, now time.Duration) (*pe
 		}
 	}
 	a := in.adopt
+	for _, p := range e.peers {
+		if a != nil && a.from != nil && !canSend(a.from) && canSend(p) && p.beacon.Lanes[t.id].Last == a.last {
+			a.from = p // which has the same log
+		}
+	}
 	switch {
 	case a == nil || a.from == nil || !canSend(a.from):
 		return best, nil
@@ -194,8 +205,9 @@ func (e *Replicator) trimmed(t *track, prev Position, now time.Duration) bool {
 func (e *Replicator) Needs() (needs Vector, gone bool) {
 	now, needs := e.env.Now(), e.state.Applied()
 	for _, t := range e.lanes {
-		if from, _ := e.pickSource(t, t.log.Final, now); from == nil && e.trimmed(t, t.log.Final, now) {
-			needs[t.id], gone = t.log.Final+1, true
+		prev := e.finalAnywhere(t)
+		if from, _ := e.pickSource(t, prev, now); from == nil && e.trimmed(t, prev, now) {
+			needs[t.id], gone = prev+1, true
 		}
 	}
 	return needs, gone

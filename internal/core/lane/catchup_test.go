@@ -224,3 +224,23 @@ func TestRecoveryDoesNotFetchWhatTheCellHas(t *testing.T) {
 		t.Fatalf("the cell did not recover: %v", c.log())
 	}
 }
+
+// The first cell to report the best log had let go of it. The recovery asked that one for a
+// copy, although another had the same entries.
+func TestRecoveryTurnsToAnotherCellWithTheSameLog(t *testing.T) {
+	s := newShard(t)
+	s.lose = func(m letter) bool { return is[*Batch](m) }
+	s.cells[0].write("tail")
+	s.run(50 * time.Millisecond)
+	log := s.cells[0].log()
+	tail := &Batch{Epoch: log.Promised, Prev: log.PointAt(log.last - 1), Entries: []Entry{*log.cached(log.last)}}
+	expectAccepted(t, s.cells[2].state, tail, true)
+	log.recent, log.sources = nil, nil
+
+	s.lose = func(m letter) bool { return is[*Batch](m) && m.from == 0 }
+	c := s.cells[1]
+	c.reform()
+	if s.run(700 * time.Millisecond); c.replicator.InDoubt() || !c.has("tail") {
+		t.Fatalf("the cell did not recover: %v", c.log())
+	}
+}
