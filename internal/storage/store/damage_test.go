@@ -254,6 +254,9 @@ func TestNoDamagedTableKeepsACopyFromBeingStaged(t *testing.T) {
 			sh := openShard(s, testSlots)
 			sh.Spare().Erase()
 			putMany(sh.Spare(), content{}, "d")
+			if back%200 > 100 { // a copy that is small enough needs no checkpoint before the switch
+				sh = sh.Switch()
+			}
 			if err := errors.Join(sh.Freeze(nil).Write(), s.Close()); err != nil {
 				t.Fatalf("%s, %d bytes from its end: %v", path, back, err)
 			}
