@@ -15,7 +15,7 @@ The store's model test interleaves everything on one goroutine, and checks answe
 | A copy had the earlier outcome of an id that was used again | Files are sent after memtables | Files leave out what a memtable has. |
 | One flipped bit stopped a node, and cost it the shard before any copy had come | Erasing the empty spare bank cut the live one's tables, which reads their indexes | An unused bank is not cut. |
 
-A rebuild, or a switch to a copy that no checkpoint has saved yet, drops all tables whole. A switch to a larger copy still cuts them, since each also holds the stamp. In one merged table, 10 of 40 flipped bits made such a checkpoint fail; half of the 40 were aimed at its end. The node then exits, and is rebuilt from the leader that has just sent it a whole copy. A stamp between the two banks would let their tables go unread. That has not been built.
+A rebuild, or a switch to a copy that no checkpoint has saved yet, drops all tables whole. A switch to a larger copy still cuts them, since each also holds the stamp. So does giving up such a copy halfway, which is worse, as no replacement has arrived. In one merged table, 10 of 40 flipped bits made such a checkpoint fail; half of the 40 were aimed at its end. The node then exits, sets the folder aside, and is rebuilt. A stamp between the two banks would let their tables go unread. That has not been built.
 
 ## What held
 
