@@ -1,6 +1,6 @@
 # Many small nodes, or fewer large ones
 
-Larkspur's load was to fit on 192 cores. Shards are independent, so the first guess was that the shape of the machines would not matter, and that 96 nodes of two cores would give the most disk. That was wrong. [Sizing](../docs/sizing.md#runs-on-separate-machines) describes the machines and has the final figures.
+Larkspur's load was to fit on 192 cores. Shards are independent, so the first guess was that the shape of the machines would not matter, and that 96 nodes of two cores would give the most disk. That was wrong. [Sizing](early-scale.md) describes the machines and has the final figures.
 
 ## The options
 

@@ -1,6 +1,6 @@
 # Where the CPU and the p99 went
 
-The aim was 1,100,000 operations a second on one 32-core host, within 80 ms, at 65,000 or more for each core. [Performance](../docs/performance.md) has today's figures, and [the baseline](baseline.md) the alternated runs against the first version. This is how we got there. Unless it says otherwise, a figure is one run, on one of two virtual machines: "Intel" or "AMD".
+The aim was 1,100,000 operations a second on one 32-core host, within 80 ms, at 65,000 or more for each core. [Another page](early-figures.md) has today's figures, and [the baseline](baseline.md) the alternated runs against the first version. This is how we got there. Unless it says otherwise, a figure is one run, on one of two virtual machines: "Intel" or "AMD".
 
 ## The cost is waking up
 
