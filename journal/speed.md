@@ -88,3 +88,19 @@ Logging a cart's change rather than its new value would save about 35% of the lo
 At 1,100,000 (AMD): the host's turns 36%, clients' connections 27%, checkpoints 14%, the scheduler 11%, the log's writes 5%. About a quarter of the whole is in the kernel, and most of the rest is waiting for memory.
 
 A follower scatters each write to its slot as it arrives, and reads it all back for the checkpoint. Keeping batches whole until then might save 4%. It was not built, as an heir needs them scattered.
+
+## After the new store and request path
+
+The aim was twice v0.3.0's work for each core at 110,000, 400,000 and 1,100,000, and Valkey's at 400,000. [The manual](../docs/performance.md) has the figures of 29d1ce5: by the medians, 2.3 times at 110,000, 1.5 at 400,000, and 0.54 of Valkey's.
+
+Higher rates were last timed at 365084d, in three alternating runs of 12 s with a million users:
+
+| | Operations a core-second | Write p99, ms | Writes refused |
+|---|---|---|---|
+| v0.3.0 at 1,100,000 | 66,500; 72,600; 71,800 | 1,246; ∞; ∞ | 0.05%; 2.4%; 1.1% |
+| 365084d at 1,100,000 | 73,100; 77,900; 78,500 | ∞; 242; ∞ | 11%; 0; 19% |
+| 365084d at 2,200,000 | 102,500; 119,900; 101,700 | ∞ | 47%; 64%; 46% |
+
+No lead moved in any of the new build's runs. One at 2,200,000 had 6,276 attempts of unknown outcome, and their cause was not recorded. Writes were refused with half of the cores idle. At 8.7 kB of disk writes for each, 1,100,000 needs 870 MB/s of one shared disk, so we suspect that, but did not probe it.
+
+What was saved is the cost that does not grow with load. The rest is flat. At 1,100,000, by `perf`: clients 28%, checkpoints 16%, applying 12%, the shards' other work 13%, peers 8%, the scheduler 5%, the collector 5% and the log 4%. The largest single cost is missing the processor's cache while walking records, and memtables' chunks are a third of all bytes allocated. Go's own profiler falls into step with the generator's tick, and showed clients as anything from 15 to 50%.
