@@ -53,7 +53,8 @@ func (e *Replicator) pull(t *track, now time.Duration) {
 	if pressed {
 		request.MaxBytes = max(shareBytes, e.batchBytes)
 	} else if shareBytes == 0 {
-		if e.recovery != nil {
+		// Waiting for a turn is no stall, unless the source has since lost what is wanted.
+		if e.recovery != nil && (adopt == nil || !from.beacon.Lanes[t.id].Last.Before(adopt.last)) {
 			e.recovery.progress(now)
 		}
 		return

@@ -244,3 +244,21 @@ func TestRecoveryTurnsToAnotherCellWithTheSameLog(t *testing.T) {
 		t.Fatalf("the cell did not recover: %v", c.log())
 	}
 }
+
+// Waiting for a share of a busy link counted as progress, so the recovery never began again.
+func TestRecoveryGivesUpOnAnEntryThatItsSourceHasLost(t *testing.T) {
+	s := newShard(t)
+	s.lose = func(m letter) bool { return is[*Batch](m) }
+	s.cells[0].write("unconfirmed")
+	c := s.cells[1]
+	for range 1000 { // other shards' lanes
+		c.Link(0).Fetch(new(flow.Claim), time.Hour, s.now)
+	}
+	c.reform()
+	s.run(time.Second)
+	s.cells[0].wipe()
+	s.lose = is[*Prepare] // as with two regions, where no takeover could go on without the cell
+	if s.run(2 * adoptionTimeout); c.replicator.InDoubt() {
+		t.Fatalf("the cell did not recover: %v", c.log())
+	}
+}
