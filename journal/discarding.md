@@ -38,7 +38,13 @@ A second deadlock showed in one seed of 100,000. A leader with a damaged store s
 
 ## What is left
 
-- A laggard is rebuilt once the other follower has been silent for half a second. If that one had just erased itself, the leader is alone with the data.
-- An outranked member makes way once a quorum has the best log, even if that log's store turns out to be damaged. Its region then needs a copy from another.
+Taking turns assumes that the member that waits has a sound copy. The seeds still leave a write's last copy with one disk, about once in 40,000.
 
-Either costs a write only if it happens in every region that holds it, and the remaining disk of each is then lost. Staging every rebuild, on top of taking turns, would end both.
+- The member that waits has damage that nobody has read yet, or an old disk. The first one then erases the only sound data beside the best log.
+- The first one is rebuilt from a store that turns out to be damaged, or its own disk is. The second then makes way for a quorum that has the log, but not the data.
+
+In each such seed the best log was with a node that had been declared lost, and the other regions had lost the write too. The run stops at the erasure; to lose the write, that node would have to fail again during the rebuild. This time the check stays as it is.
+
+By argument there is a third way. A laggard is rebuilt once the other follower has been silent for half a second, and that one may have just erased itself.
+
+The cure for all three is to stage every rebuild, on top of taking turns: keep the old checkpoint, bank and log until the copy and its tail are durable. The tails in the first two hold little but an order's barrier, which changes nothing, so dropping those in place like blank entries would end most of it for less.

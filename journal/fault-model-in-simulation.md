@@ -42,6 +42,10 @@ An operator's `vouch` used to protect its region from all later losses. Since or
 | Rebuilds give up on a source whose reads take a second | 1 in 48,000 | `TestSlowDiskWithTheOnlyDataRebuildsTheOthers` |
 | A member cannot rejoin a leader that spares the other | 1 in 100,000 | `TestMemberRejoinsALeaderThatSparesTheOther` |
 | A recovery wants a copy for entries that it has | 1 or more in 100,000 | `TestRecoveryDoesNotFetchWhatTheCellHas` |
+| A recovery wants a copy although another cell has the same log | 1 in 150,000 | `TestRecoveryTurnsToAnotherCellWithTheSameLog` |
+| A damaged cell shuns its only source for 30 s | 1 in 150,000 | `TestDamagedCellSoonAsksItsSourceAgain` |
+| With 16 shards, a recovery waits for ever for an entry that is gone | 1 in 89,000 | `TestRecoveryGivesUpOnAnEntryThatItsSourceHasLost` |
+| A slow leader's heartbeat lands between a pre-vote and its vote. The election takes 0.5 s longer, and a lease runs out. | 1 in 89,000 | **Not fixed** |
 
 The second and third are the takeovers after one node's fault that earlier runs had left undiagnosed.
 
@@ -58,3 +62,6 @@ On virtual machines, at about 8,000 seeds a core-hour.
 | ba847d1 | 32,000 | 1 | 5 | The same discard; four more at founding; the ignored handover |
 | 58dfd61 | 48,000 | 0 | 2 | The leader that removed itself; the slow source. The check on discards had been narrowed, wrongly. |
 | 590bc18, with damaged stores | 100,000 | 26 | 12 | The nine discards that were traced were the custody missing a holder in doubt. Two stalls were the product's, and one a slow disk's chunks. The other nine went with the fix for one of those two, or once a store that had noted damage counted as spoiled. |
+| 4863460 | 150,000 | 1 | 2 | [What is left](discarding.md#what-is-left) of the discards; the same log; the shunned source |
+| 5ab3e95 | 89,000 | 4 | 2 | The same discards; the entry that was gone; the late heartbeat |
+| e4826b6 | 11,000 | 1 | 0 | The same |
