@@ -67,3 +67,7 @@ A frozen cell cannot learn that the data has shrunk. Its source's size on disk w
 - A merge's output counts as used, so near the limit writes can be refused while one runs.
 - A log that has been busy keeps four files of 32 MiB. A disk under 384 MiB can thus stay full with no data on it.
 - Placement takes no account of room.
+
+## A log that kept a region aside
+
+`TestARegionWithSmallDisksStepsAsideUntilTheDataFits` failed once on a busy machine. The region loaded a nearly empty copy, and at once stepped aside again, every half minute. More had been written than usual, so its log had reached a third segment. A node kept the two before the newest even if nobody needed them, and with the spare that was over 107 MiB, all that the disk could give. A region that has stepped aside logs next to nothing, so they never aged. A disk that is overdrawn now keeps only what someone needs. Doing so from `Full` on was not tried: we expected the log to shrink and grow again, and `DISKFULL` to come and go with it.

@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"path/filepath"
@@ -208,5 +209,31 @@ func TestANodeWithoutRoomIsNotGivenADeadNodesData(t *testing.T) {
 		}
 		return nil
 	})
+	w.expectNoDiskExhausted()
+}
+
+// A region that has stepped aside logs next to nothing, so its old segments never grow older.
+func TestALogThatNobodyNeedsKeepsNoRegionAside(t *testing.T) {
+	w := startOnBadDisks(t, holding(100*smallDisk), dev.Options{Shards: 2})
+	key, value := newKeys(usWest)[:1], make([]byte, 200<<10)
+	_, _ = rand.Read(value)
+	for range 12 { // of 12 MB each
+		w.eventually("a value to be overwritten", func() error {
+			return w.pipeline(usWest, slices.Repeat(key, 60), func(key string) []any { return []any{"SET", key, value} }).err
+		})
+	}
+	for _, n := range w.cluster.NodesOf(euNorth) {
+		w.setDisk(n.Name, holding(smallDisk-96<<20))
+	}
+	for _, n := range w.cluster.NodesOf(euNorth) {
+		w.awaitLog(n.Name, "down to its reserve")
+		w.eventually("the log to shrink", func() error {
+			if segments, _ := filepath.Glob(filepath.Join(n.Dir, "log", "*.log")); len(segments) > 2 {
+				return fmt.Errorf("%s has %v", n.Name, segments)
+			}
+			return nil
+		})
+	}
+	w.awaitReady()
 	w.expectNoDiskExhausted()
 }
