@@ -38,12 +38,12 @@ A second deadlock showed in one seed of 100,000. A leader with a damaged store s
 
 ## What is left
 
-Taking turns assumes that the member that waits has a sound copy. The seeds still leave a write's last copy with one disk, about once in 40,000.
+Taking turns assumes that the member that waits has a sound copy. The seeds still leave a write's last copy with one disk, about once in 50,000.
 
 - The member that waits has damage that nobody has read yet, or an old disk. The first one then erases the only sound data beside the best log.
 - The first one is rebuilt from a store that turns out to be damaged, or its own disk is. The second then makes way for a quorum that has the log, but not the data.
 
-In each such seed the best log was with a node that had been declared lost, and the other regions had lost the write too. The run stops at the erasure; to lose the write, that node would have to fail again during the rebuild. This time the check stays as it is.
+In each of eight such seeds a node had been declared lost and had returned, a store in the cell was spoiled, and no other region had a sound copy of the write. The run stops at the erasure; to lose the write, the disk with the best log would have to fail during the rebuild. This time the check stays as it is.
 
 By argument there is a third way. A laggard is rebuilt once the other follower has been silent for half a second, and that one may have just erased itself.
 

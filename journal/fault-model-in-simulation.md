@@ -65,3 +65,6 @@ On virtual machines, at about 8,000 seeds a core-hour.
 | 4863460 | 150,000 | 1 | 2 | [What is left](discarding.md#what-is-left) of the discards; the same log; the shunned source |
 | 5ab3e95 | 89,000 | 4 | 2 | The same discards; the entry that was gone; the late heartbeat |
 | e4826b6 | 11,000 | 1 | 0 | The same |
+| c33fae6 | 138,000 | 2 | 2 | The same discards, in seeds 1030190 and 1115863. The second is a rebuild at the leader's word, after a declaration and with a spoiled store. |
+
+The last row's stalls are **not diagnosed**. In seeds 1067250 and 1138832 a node is still draining after 30 s. Its region had been emptied and had recovered, the cell is healthy, and no move ever begins. They replay at that commit.
