@@ -28,9 +28,15 @@ A read may run at once while calls on other slots are waiting. If it was a [dear
 
 No other rule was broken. The lesson is to mix sizes within one pipeline: a shortcut for large replies has to be tried with small requests ahead of it.
 
+## The final runs
+
+On `3b42407`, six clusters each had 200 s of faults, half of them with 1% packet loss and slow hardware. In 6.6 million requests and 269 faults, no rule about safety was broken.
+
+One refusal took 1,831 ms, and on an earlier build three in one pipeline took 1,968 ms. Both times they were sent within a second of starting all twelve nodes after a power-off, on a busy host. The recorder had not stalled, so they stand. The cause is not known.
+
 ## What it does not cover
 
 - `fsync`: a power-off on one host keeps the page cache.
 - Damaged or full disks, wrong clocks, changes of nodes, upgrades, TLS and RESP3.
 - Lists, sets, sorted sets, `WATCH`, and requests that span partitions.
-- Data of any size, and anything that takes over three minutes, such as the expiry of `ONCE` ids.
+- Data of any size, and anything that takes over four minutes, such as the expiry of `ONCE` ids.
