@@ -70,4 +70,6 @@ A frozen cell cannot learn that the data has shrunk. Its source's size on disk w
 
 ## A log that kept a region aside
 
-`TestARegionWithSmallDisksStepsAsideUntilTheDataFits` failed once on a busy machine. The region loaded a nearly empty copy, and at once stepped aside again, every half minute. More had been written than usual, so its log had reached a third segment. A node kept the two before the newest even if nobody needed them, and with the spare that was over 107 MiB, all that the disk could give. A region that has stepped aside logs next to nothing, so they never aged. A disk that is overdrawn now keeps only what someone needs. Doing so from `Full` on was not tried: we expected the log to shrink and grow again, and `DISKFULL` to come and go with it.
+`TestARegionWithSmallDisksStepsAsideUntilTheDataFits` failed once on a busy machine. The region loaded a nearly empty copy, and at once stepped aside again, every half minute. More had been written than usual, so its log had reached a third segment. A node kept the two before the newest even if nobody needed them, and with the spare that was over 107 MiB, all that the disk could give. A region that has stepped aside logs next to nothing, so they never aged. The first fix had a disk keep only what someone needs once it was overdrawn.
+
+`TestEqualDisksFillTogether` then failed once: after the deletes, disks stayed full, within about a megabyte of leaving that level. Their files were not kept, but 71 MiB were in use, which fits two old segments and the start of a third. Writes are refused at `Full` too, so the rule now starts there. That is an inference, and the margin is still thin: the newest segment and the one spare can take 64 of that disk's 80 MiB. Keeping no spare would widen it, but then `DISKFULL` could come and go with each segment.
