@@ -84,8 +84,11 @@ func (n *node) keptFile(name string) (saved []byte, save func([]byte)) {
 	}
 }
 
-// formatLine ends a folder's identity. Earlier releases refuse one that has it, and quote it.
-const formatLine = "format 3, for releases after v0.3.0: run one of those, and do not empty this folder\n"
+// A folder's identity ends with a line for its format. Earlier releases refuse one that has it, and quote it.
+const (
+	formatLine  = "format 4, for releases after v0.4.0: run one of those, and do not empty this folder\n"
+	format3Line = "format 3, for releases after v0.3.0: run one of those, and do not empty this folder\n"
+)
 
 // checkFolder makes sure that a folder is the node's, or nobody's yet. Its identity covers all that
 // gives meaning to the numbers in its data. If that has yet to be written, claim does so.
@@ -101,13 +104,20 @@ func checkFolder(dir string, c *topology.Cluster, self topology.Node) (claim fun
 	switch found := string(data); {
 	case found == identity+formatLine:
 		return nil, nil
-	case found == "" || found == first || found == identity:
+	case found == "" || found == first || found == identity || found == identity+format3Line:
 		return func() error { return atomicfile.WriteDurably(path, []byte(identity+formatLine), 0o600) }, makeFolder(dir)
 	case strings.HasPrefix(found, identity):
 		return nil, fmt.Errorf("%s has %q, which this release cannot read: run the release that wrote it", dir, found[len(identity):])
 	default:
-		return nil, fmt.Errorf("%s holds the data of %q, not of %q: mend the cluster's file, use another folder, or empty this one", dir, strings.TrimSuffix(found, formatLine), identity)
+		return nil, fmt.Errorf("%s holds the data of %q, not of %q: mend the cluster's file, use another folder, or empty this one", dir, withoutFormat(found), identity)
 	}
+}
+
+func withoutFormat(identity string) string {
+	if end := strings.Index(identity, "\nformat "); end >= 0 {
+		return identity[:end+1]
+	}
+	return identity
 }
 
 // makeFolder is os.MkdirAll, made to outlast a loss of power.
