@@ -8,6 +8,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
+	"github.com/prometheus/procfs"
 
 	"github.com/homestead-db/homestead/internal/base/tally"
 	"github.com/homestead-db/homestead/internal/core/call"
@@ -36,12 +37,24 @@ func (m metrics) Collect(out chan<- prometheus.Metric) {
 	s.gauge("clock_agreed", "Whether the process knows the date, from its own clock and other nodes'.", oneIf(!now.Clock.Unknown))
 	s.gauge("clock_skew_seconds", "How far its wall clock is ahead of that date.", float64(now.Clock.SkewMillis)/1e3)
 	s.counter("clock_leaps_total", "Times that the machine was suspended, or its wall clock set.", now.Clock.Leaps)
+	s.histogram("reactor_pass_seconds", "Time that the reactor worked before it looked at its sockets again.", &m.loop.passTimes)
+	collectKernel(s)
 	m.collectClients(s)
 	m.collectPeers(s)
 	if !m.config.IsGateway() {
 		m.collectCells(s, now)
 		m.collectEvents(s)
 		m.collectDisk(s, now)
+	}
+}
+
+// collectKernel gives what /proc shows of the process, beyond the standard metrics.
+func collectKernel(s scrape) {
+	if process, err := procfs.Self(); err == nil {
+		if io, err := process.IO(); err == nil {
+			s.counter("disk_read_bytes_total", "Bytes that the process had read from disks.", io.ReadBytes)
+			s.counter("disk_written_bytes_total", "Bytes that the process had written to disks.", io.WriteBytes)
+		}
 	}
 }
 
@@ -112,6 +125,9 @@ func (m metrics) collectCells(s scrape, now status.Node) {
 }
 
 func (m metrics) collectEvents(s scrape) {
+	for stage, times := 0, m.host.StageTimes(); stage < len(times); stage++ {
+		s.histogram("write_stage_seconds", "Time that writes spent in each stage.", &times[stage], "stage", cell.Stage(stage).String())
+	}
 	var sum cell.Counters
 	m.onHost(func() {
 		for _, c := range m.host.Cells() {
@@ -156,9 +172,9 @@ func (s scrape) counter(name, help string, value uint64, labels ...string) {
 	s <- prometheus.MustNewConstMetric(describe(name, help, labels), prometheus.CounterValue, float64(value))
 }
 
-func (s scrape) histogram(name, help string, h *tally.Histogram) {
+func (s scrape) histogram(name, help string, h *tally.Histogram, labels ...string) {
 	count, sum, buckets := h.Read()
-	s <- prometheus.MustNewConstHistogram(describe(name, help, nil), count, sum, buckets)
+	s <- prometheus.MustNewConstHistogram(describe(name, help, labels), count, sum, buckets)
 }
 
 func describe(name, help string, labels []string) *prometheus.Desc {

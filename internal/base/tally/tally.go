@@ -9,10 +9,11 @@ import (
 )
 
 // bounds are the buckets' upper ends. They are closest around the 80 ms target
-// for a write.
+// for a write, and the few milliseconds of its stages.
 var bounds = [...]time.Duration{
-	500 * time.Microsecond, time.Millisecond, 2 * time.Millisecond, 5 * time.Millisecond,
-	10 * time.Millisecond, 20 * time.Millisecond, 40 * time.Millisecond, 60 * time.Millisecond,
+	250 * time.Microsecond, 500 * time.Microsecond, time.Millisecond, 1500 * time.Microsecond,
+	2 * time.Millisecond, 3 * time.Millisecond, 4 * time.Millisecond, 5 * time.Millisecond, 7 * time.Millisecond,
+	10 * time.Millisecond, 15 * time.Millisecond, 20 * time.Millisecond, 40 * time.Millisecond, 60 * time.Millisecond,
 	70 * time.Millisecond, 80 * time.Millisecond, 100 * time.Millisecond, 150 * time.Millisecond,
 	200 * time.Millisecond, 400 * time.Millisecond, time.Second, 2 * time.Second,
 }
@@ -27,7 +28,7 @@ type Histogram struct {
 func (h *Histogram) Observe(d time.Duration) {
 	bucket, _ := slices.BinarySearch(bounds[:], d)
 	h.counts[bucket].Add(1)
-	h.sumMicros.Add(d.Microseconds())
+	h.sumMicros.Add((d + time.Microsecond/2).Microseconds())
 }
 
 // Read returns the durations' number and sum, and how many were no longer than

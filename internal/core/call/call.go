@@ -16,6 +16,10 @@ import (
 // leaves room to reply within the 1.8 s that clients are promised.
 const Timeout = timing.Call
 
+// CellTimeout is the part of it that cells get, so that their own refusal arrives before a
+// router gives up.
+const CellTimeout = Timeout - 40*time.Millisecond
+
 // Kind says what a call asks for.
 type Kind uint8
 

@@ -76,6 +76,9 @@ func (l *leader) SendBulk(to topology.Region, body wire.Value) {
 func (l *leader) post(to topology.Region, body wire.Value, bulk bool) {
 	now := l.env.Now()
 	m := &Letter{From: l.self.Region, To: to, Leader: l.self.ID, Term: l.servingTerm.Term, Lineages: l.replicator.LineagesFor(to), Bulk: bulk, Body: body}
+	if b, ok := body.(*lane.Batch); ok {
+		l.stopwatch.sent(b, now+l.cluster.RTT[l.self.Region][to])
+	}
 	m.Version, m.Shortage = l.group.Members().Rank(), l.toldShortage()
 	for region := range topology.Region(len(l.contacts)) {
 		if now-max(l.contacts[region].directAt, l.since) < contactTime {

@@ -101,6 +101,7 @@ type Host struct {
 	links     *flow.Links
 	gauges    *flow.Gauges
 	steward   flow.Steward
+	stages    cell.StageTimes
 
 	turn
 	canvassAt time.Duration
@@ -202,6 +203,9 @@ func (h *Host) Router() *router.Router { return h.router }
 
 // SyncTimes returns how long the log's syncs took. Any goroutine may call it.
 func (h *Host) SyncTimes() *tally.Histogram { return &h.log.syncTimes }
+
+// StageTimes returns where writes have waited. Any goroutine may call it.
+func (h *Host) StageTimes() *cell.StageTimes { return &h.stages }
 
 // DiskStalled reports whether a sync is long overdue, or the disk has no room for one.
 func (h *Host) DiskStalled() bool { return h.log.stalled() }

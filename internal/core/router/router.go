@@ -91,7 +91,7 @@ func (r *Router) TryRead(c *call.Call) bool {
 // goroutine. Shard.Submit or Reject must follow.
 func (r *Router) Prepare(c *call.Call) *forward.Request {
 	s, request := r.shardOf(c), newRequest(c)
-	request.Deadline = s.env.Now() - c.Waited + call.Timeout - replyMargin
+	request.Deadline = s.env.Now() - c.Waited + call.CellTimeout
 	r.busy.add(c.Stream, request.Hash, 1)
 	return request
 }

@@ -199,6 +199,8 @@ func (c *cluster) usageOf(ctx context.Context, node dev.ManifestNode) map[string
 var counterMetrics = map[results.Counter]string{
 	results.Allocations:    "go_memstats_mallocs_total",
 	results.AllocatedBytes: "go_memstats_alloc_bytes_total",
+	results.BytesRead:      "homestead_disk_read_bytes_total",
+	results.BytesWritten:   "homestead_disk_written_bytes_total",
 	results.Syncs:          "homestead_log_sync_seconds_count",
 	results.BytesSent:      "homestead_peer_sent_bytes_total",
 	results.Frames:         "homestead_peer_sent_frames_total",
@@ -249,10 +251,15 @@ func (c *cluster) Ready(ctx context.Context, region int) (ready, known bool) {
 }
 
 func metricsOf(ctx context.Context, node dev.ManifestNode) map[string]float64 {
+	return parseNumbers(metricsPage(ctx, node), " ")
+}
+
+// metricsPage is empty if the node does not answer.
+func metricsPage(ctx context.Context, node dev.ManifestNode) string {
 	ctx, cancel := context.WithTimeout(ctx, observeTimeout)
 	defer cancel()
 	page, _ := node.Get(ctx, "/metrics")
-	return parseNumbers(string(page), " ")
+	return string(page)
 }
 
 // parseNumbers reads lines of a name and a number, and adds up the series of a

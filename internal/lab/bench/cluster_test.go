@@ -65,8 +65,20 @@ func TestSlowHardwareDelaysWrites(t *testing.T) {
 			if err := o.UseCluster(devtest.Start(t, dev.Options{Workload: load}).ManifestPath(), nil); err != nil {
 				t.Fatal(err)
 			}
-			if p50 := mustRun(t, o).Writes.P50; p50 < slowMillis {
+			report := mustRun(t, o)
+			if p50 := report.Writes.P50; p50 < slowMillis {
 				t.Errorf("half of the writes took %v ms or less", p50)
+			}
+			spreads := report.Stages[0].Spreads
+			for _, stage := range []string{"home_commit", "abroad", "partner_commit"} {
+				if spreads[stage].Mean < slowMillis {
+					t.Errorf("the delay does not show in %s: %+v", stage, spreads[stage])
+				}
+			}
+			for _, stage := range []string{"home_beat", "partner_beat", results.ReactorPass} {
+				if spreads[stage].Count == 0 {
+					t.Errorf("%s was not timed", stage)
+				}
 			}
 		})
 	}

@@ -34,7 +34,7 @@ func (r *run) observe(ctx context.Context) error {
 }
 
 func (r *run) observeServers(ctx context.Context) {
-	first, before := r.Servers.Usage(ctx), r.Servers.Totals(ctx)
+	first, before, timed := r.Servers.Usage(ctx), r.Servers.Totals(ctx), timingsOf(ctx, r.Servers)
 	for at := time.Duration(0); at < r.timeline.end(); {
 		at = min(at+time.Second, r.timeline.end())
 		if r.sleepUntil(ctx, at) != nil {
@@ -45,6 +45,7 @@ func (r *run) observeServers(ctx context.Context) {
 		r.recording.Usage = append(r.recording.Usage, usage)
 	}
 	r.recording.Totals = r.Servers.Totals(ctx).Since(before)
+	r.recording.Timings = timingsOf(ctx, r.Servers).Since(timed)
 }
 
 func ownCPUTime() time.Duration {

@@ -27,6 +27,7 @@ func (r *Report) Text() string {
 	r.printChecks(&text)
 	r.printEvents(&text)
 	r.printWork(&text)
+	r.printStages(&text)
 	r.printCosts(&text)
 	for _, failure := range r.Failures {
 		text.line("FAIL: %s", failure)
@@ -116,11 +117,11 @@ func (r *Report) printWork(p *page) {
 	if len(r.PerOperation) == 0 {
 		return
 	}
-	perSecond, perWrite := r.ServerTotals.per(r.Seconds), r.ServerTotals.per(float64(r.Writes.Count-r.Writes.Refused))
+	perSecond := r.ServerTotals.per(r.Seconds)
 	p.line("\n%-28s %12s %14s %14s", "all servers", "a second", "an operation", "a write")
 	for _, counter := range workCounters {
 		if perOperation, known := r.PerOperation[counter]; known {
-			p.line("%-28s %12.0f %14.3f %14.2f", counter, perSecond[counter], perOperation, perWrite[counter])
+			p.line("%-28s %12.0f %14.3f %14.2f", counter, perSecond[counter], perOperation, r.PerWrite[counter])
 		}
 	}
 	p.line("")

@@ -139,6 +139,7 @@ type Recording struct {
 	// One generator of a run watches the servers, and fills these in.
 	Usage      []Usage    `json:"usage,omitempty"` // at the end of each second
 	Totals     Totals     `json:"server_totals,omitempty"`
+	Timings    Timings    `json:"server_timings,omitempty"`
 	Recoveries []Recovery `json:"recoveries,omitempty"`
 }
 
@@ -244,7 +245,7 @@ func (r *Recording) Merge(other *Recording) error {
 	r.Add(other.Counts)
 	r.GeneratorCPUSeconds += other.GeneratorCPUSeconds
 	if other.Usage != nil || other.Recoveries != nil {
-		r.Usage, r.Totals, r.Recoveries = other.Usage, other.Totals, other.Recoveries
+		r.Usage, r.Totals, r.Timings, r.Recoveries = other.Usage, other.Totals, other.Timings, other.Recoveries
 	}
 	return nil
 }

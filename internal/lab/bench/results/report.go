@@ -40,6 +40,8 @@ type Report struct {
 	HopsPerWrite     *float64 `json:"hops_per_write,omitempty"`
 	ServerTotals     Totals   `json:"server_totals,omitempty"`
 	PerOperation     Totals   `json:"per_operation,omitempty"`
+	PerWrite         Totals   `json:"per_write,omitempty"`
+	Stages           []Stages `json:"stages,omitempty"`
 
 	Series []Point `json:"series"`
 }
@@ -174,6 +176,7 @@ func (r *Recording) reportServers(report *Report) {
 		report.PeakNodeRSSBytes = max(report.PeakNodeRSSBytes, usage.NodeRSSBytes)
 		last = usage
 	}
+	report.Stages = r.Timings.stages(r.Workload.Regions, report.Seconds)
 	if last.Unseen {
 		return
 	}
@@ -185,6 +188,7 @@ func (r *Recording) reportServers(report *Report) {
 		report.OpsPerCoreSecond = math.Round(report.OpsPerSecond / report.ServerCores)
 	}
 	report.PerOperation = r.Totals.per(report.OpsPerSecond * report.Seconds)
+	report.PerWrite = r.Totals.per(float64(report.Writes.Count - report.Writes.Refused))
 	if moves, known := r.Totals[Moves]; known && r.Trips > 0 {
 		report.MovesPerTrip = new(moves / float64(r.Trips))
 	}
