@@ -1,0 +1,41 @@
+# The roofline of the write path
+
+What the hardware allows, where Homestead stands against it, and what each change gained by itself. Unless a row says otherwise, figures are for twelve nodes on one 32-vCPU AMD EPYC virtual machine with one disk, and the reference workload at 400,000 operations a second, of which 36,000 are writes.
+
+## Unit costs
+
+| Step | Cost |
+|---|--:|
+| A system call | 0.23 µs |
+| Sending and receiving 64 B, or 32 KiB, over loopback | 8.5, or 10.6 µs |
+| Waking a thread, by a timer or a send | 21 to 25 µs of CPU |
+| A direct append and sync of 4 to 64 KiB | 105 to 150 µs of CPU |
+| Its wait, alone or with twelve in step | 0.3 or 0.7 ms |
+| A miss to memory, alone or overlapped | 191 or 30 ns |
+| CRC-32C; AES-GCM | 0.04; 0.23 ns a byte |
+
+A wake-up costs as much as a hundred system calls. So the floor at this rate is mostly waking, and the number of rounds matters more than the number of writes in them.
+
+## Limits
+
+The *skeleton* is a throwaway cluster that does only what cannot be avoided: it parses, batches, syncs four copies, and logs and applies in twelve. It has no Raft, leases or checkpoints.
+
+| Limit | Floor | Skeleton | v0.4.0 | Now |
+|---|--:|--:|--:|--:|
+| Write p99, ms | 60, a commit and a beat | 63.5 to 66.3 | 81 | |
+| A commit, mean, ms | One sync and two hops | 0.9 | 3.3 | |
+| Cores | 1.9 | 2.4 | 8.8 | |
+| Cores at 1,100,000 | 2.5 | 3.3 | 17.0 | |
+| Cores when idle | | | 0.31 to 0.34 | |
+| Bytes between nodes, a write | 1,650 | 1,660 | 2,920 | |
+| Bytes to disk, a write | 1,800 | 1,990 | 5,780 | |
+| Bytes allocated, a write | 0 | | 16,000 | |
+| Syncs, a write | Four a batch | 0.09 | 0.10 | |
+| Writes of 8 cores over those of 4 | 2 | | 1.07 | |
+
+`homestead bench` prints all of these but the last, and [each stage of the wait](../docs/monitoring.md#a-writes-stages).
+
+## Each change by itself
+
+| Change | Measured with | Before | After | Entry |
+|---|---|---|---|---|
