@@ -25,6 +25,18 @@ Readiness would not do: a node that is merely down would go on excusing others. 
 
 An operator's `vouch` used to protect its region from all later losses. Since orders are no longer stored, the nemesis restarts that region's processes instead.
 
+## Two counts of holders
+
+Seeds 1030190 and 1115863 of v0.4.0 failed the check on discards, although the write was still on a sound disk. The check had borrowed the nemesis's count of holders. That may be too low, since it only makes the faults gentler. In a check it is a false alarm.
+
+| The count left out | Although | Seed |
+|---|---|---|
+| A folder that was marked as spoiled | It had been rebuilt since, and only the next scrub would have said so. The damage may also be another shard's. | Both |
+| A shard whose folder had once been set aside | It had saved a whole copy since | 1115863 |
+| A node that was declared lost | Only the other shard's cell had taken the order | 1115863 |
+
+The easy mend was to count every disk that has the write. It would have excused seed 2003305, a real loss: the only other holders there are two damaged members, and sound disks in a region that was declared lost. So the check now reads the shard from a copy of the disk, and follows which cell has given up which node. On v0.4.0's code the first two seeds then pass, and the third fails as before. `custody_test.go` has a script for each side.
+
 ## Checks that were loosened
 
 | Check | Why |

@@ -4,6 +4,8 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/homestead-db/homestead/internal/base/topology"
+	"github.com/homestead-db/homestead/internal/core/call"
 	"github.com/homestead-db/homestead/internal/core/lane"
 )
 
@@ -69,7 +71,7 @@ func TestWriteOnItsWayToARegionThatWasDeclaredLost(t *testing.T) {
 	t.Parallel()
 	play(t, func(w *world) {
 		n := &nemesis{world: w}
-		w.expect(n.forsake(w.nodesIn(usEast)...), "us-east may not be declared lost")
+		w.expect(n.forsakeRegion(usEast), "us-east may not be declared lost")
 		w.apart(regions(usWest, usEast), outward, euWest, euNorth)
 		before := w.last(usEast, usWest)
 		w.write(w.leader(usWest), w.homed(usWest, "user"))
@@ -105,5 +107,81 @@ func TestOneRegionOrOneDiskInEachMayAlwaysBeLost(t *testing.T) {
 		w.run(2 * second)
 		w.kill(w.nodesIn(euWest)...)
 		w.expect(unvetoed(west...) && unvetoed(w.nth(1)...), "a loss that was made good still counts")
+	})
+}
+
+// holds reports whether the checks count a node as having all that is owed of a shard.
+func (w *world) holds(p *process, shard topology.Shard) bool {
+	return new(w.heldBy([]*process{p}, shard)).covers(new(w.owed(shard)))
+}
+
+// twoShards plays a script once a write to each of two shards is in every store.
+func twoShards(t *testing.T, script func(w *world)) {
+	t.Helper()
+	l := referenceLayout()
+	l.shards = 2
+	playOn(t, l, scriptSeeds, func(w *world) {
+		w.stock(usWest, usWest, "old", 20, 100, 10*millisecond)
+		w.run(5 * second)
+		script(w)
+	})
+}
+
+// A folder is marked as spoiled for all its shards, and until a scrub finds it sound again.
+func TestAReplicaHoldsWritesWhileItsOwnDataIsSound(t *testing.T) {
+	t.Parallel()
+	twoShards(t, func(w *world) {
+		p := w.nodesIn(usEast)[2]
+		w.spoiling, p.folder.spoiled = true, p.model().store.Spoil(20) // the first shard
+		w.expect(!w.holds(p, 0), "a replica counts although it has damage that nobody has read")
+		w.expect(w.holds(p, 1), "a replica does not count because another shard is damaged")
+		w.expect(damaged(p.cells()[0]) && !w.holds(p, 0), "a replica counts although it knows of its damage")
+		w.run(10 * second)
+		w.expect(p.folder.spoiled && w.holds(p, 0), "a replica that has been mended does not count")
+		p.scrub()
+	})
+}
+
+func TestADeclaredNodeHoldsWritesForTheCellsThatHaveNotGivenItUp(t *testing.T) {
+	t.Parallel()
+	twoShards(t, func(w *world) {
+		n, p := &nemesis{world: w}, w.nodesIn(usEast)[2]
+		n.follow(usEast, p.node.Name)
+		w.run(second)
+		w.expect(w.coverage["operator: declare a node lost"] == 1 && w.coverage[dismissed] == 0, "the order was not given, or took effect")
+		w.expect(w.holds(p, 0) && w.holds(p, 1), "a member that no cell has given up does not count")
+		w.expect(!slices.Contains(w.holders(0, lane.ID(usWest)), p), "the nemesis still counts on it")
+
+		back := w.reboot(p)
+		w.reboot(others(w.nodesIn(usEast), p)...)()
+		dark := w.isolate(euNorth, bothWays)
+		w.run(6 * second)
+		order := &call.Call{Request: call.Request{Kind: call.DeclareNodeLost, Node: p.node.ID, Slot: w.cluster.SlotsOf(1).First}, Done: func(*call.Call) {}}
+		gateway := w.gateway(usEast).life
+		gateway.deliver(gateway.host.Prepare(order))
+		w.until("the dismissal", func() bool { return w.coverage[dismissed] > 0 })
+		w.expect(w.holds(p, 0), "a member does not count because another cell has given it up")
+		w.expect(!w.holds(p, 1), "a member counts although its cell has given it up")
+		all(back, dark)()
+	})
+}
+
+// The only other holders are a damaged leader, and a region that was declared lost but has sound disks.
+func TestDiscardingTheLastSoundCopyFailsARun(t *testing.T) {
+	t.Parallel()
+	play(t, func(w *world) {
+		n, west := &nemesis{world: w}, w.nodesIn(usWest)
+		heal := w.apart(regions(usWest, usEast), outward, euWest, euNorth)
+		w.stock(usWest, usWest, "old", 20, 100, 10*millisecond)
+		w.run(5 * second)
+		discard := func() error { return w.attempt(func() { west[2].checkDiscard(0) }) }
+		w.expect(n.forsakeRegion(usEast), "us-east may not be declared lost")
+		w.spoiling, west[0].folder.spoiled = true, west[0].model().store.Spoil(20)
+		w.expect(discard() == nil, "a sound member does not count")
+		west[1].folder.spoiled = west[1].model().store.Spoil(20)
+		w.expect(discard() != nil, "the last sound copy may be discarded")
+		heal()
+		west[0].scrub()
+		west[1].scrub()
 	})
 }

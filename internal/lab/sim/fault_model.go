@@ -90,21 +90,32 @@ func (p *process) regained(shard topology.Shard, had *laneEnds) bool {
 
 // checkDiscard fails if a replica that has emptied itself was the last holder of a write.
 func (p *process) checkDiscard(shard topology.Shard) {
-	owed, held := p.committedTwice(shard, 0), p.custody.held(p, shard)
-	var left laneEnds
-	for _, q := range others(p.nodes(), p) {
-		left.raise(new(p.custody.held(q, shard)))
-		for _, end := range q.logEnds() { // no sync shows what a disk holds if it has just been changed
-			if end.replica.shard == shard && !p.custody.forsaken[q] && !q.folder.spoiled {
-				left.raise(new(p.custody.ledger(cellName{q.node.Region, shard}).endsAt(end.last)))
-			}
-		}
+	if p.custody.givenUp[replicaName{p, shard}] {
+		return
 	}
-	for id, write := range owed {
+	held, left := p.custody.stored(p, shard), p.heldBy(others(p.nodes(), p), shard)
+	for id, write := range p.committedTwice(shard, 0) {
 		if left[id].Before(write) && !held[id].Before(write) {
 			p.failf("a replica discarded the last copy of a write\n  %s had %v in lane %d", p.node.Name, write, id)
 		}
 	}
+}
+
+// heldBy returns how far some nodes have a shard's lanes just now. The nemesis may count too few
+// holders, and only be the gentler for it. A check must count every one.
+func (w *world) heldBy(nodes []*process, shard topology.Shard) (ends laneEnds) {
+	for _, p := range nodes {
+		if w.custody.givenUp[replicaName{p, shard}] {
+			continue
+		}
+		ends.raise(new(w.custody.stored(p, shard)))
+		for _, c := range p.cells() { // no sync shows what a disk holds if it has just been changed
+			if c.Shard() == shard && p.sound(c) {
+				ends.raise(new(w.custody.ledger(cellName{p.node.Region, shard}).endsAt(c.Group().Last())))
+			}
+		}
+	}
+	return ends
 }
 
 // exposed returns a loss that the fault model allows, and that would leave some write with no

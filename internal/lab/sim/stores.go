@@ -82,17 +82,32 @@ func (p *process) scrub() {
 // readable reports whether all of a store that is not in use can be read.
 func (w *world) readable(s *store.Store) bool {
 	for shard := range topology.Shard(w.shards) {
-		data, _, err := s.Shard(w.cluster.SlotsOf(shard))
-		if err != nil || data.Lost() {
+		if data, _, err := s.Shard(w.cluster.SlotsOf(shard)); err != nil || data.Lost() || !digestible(data) {
 			return false
-		}
-		for _, bank := range []*store.Shard{data, data.Spare()} {
-			snapshot := bank.Snapshot()
-			_, err = snapshot.Digest()
-			if snapshot.Close(); err != nil {
-				return false
-			}
 		}
 	}
 	return true
+}
+
+// digestible reports whether both banks of a shard can be read.
+func digestible(data *store.Shard) bool {
+	for _, bank := range []*store.Shard{data, data.Spare()} {
+		snapshot := bank.Snapshot()
+		_, err := snapshot.Digest()
+		if snapshot.Close(); err != nil {
+			return false
+		}
+	}
+	return true
+}
+
+// sound reports whether a running replica's data has no damage, known or not. Its folder stays
+// spoiled until the next scrub, and for another shard's sake, so this reads a copy of the disk.
+// A shard that could not be opened is sound again as soon as it has saved a copy.
+func (p *process) sound(c *cell.Cell) bool {
+	if !p.folder.spoiled {
+		return true
+	}
+	data, checkpoint, err := p.model().store.Reopen().Shard(p.cluster.SlotsOf(c.Shard()))
+	return c.Status().Damage == "" && err == nil && (!data.Lost() || checkpoint != nil) && digestible(data)
 }
