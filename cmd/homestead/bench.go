@@ -26,7 +26,7 @@ type benchFlags struct {
 	users, connections        int
 	seconds                   float64
 	noTravel, noPipeline      bool
-	anyNode                   bool
+	anyNode, shareCores       bool
 	gateways                  []string
 	read, part, start         string
 	user, passwordFile        string
@@ -76,6 +76,8 @@ to stderr, and the last line of stdout is the report as JSON. The exit status is
 	flags.IntVar(&f.users, "users", 0, "override the workload's number of users")
 	flags.Float64Var(&f.seconds, "seconds", 0, "scale the phases and faults to this total")
 	flags.DurationVar(&o.Warmup, "warmup", 10*time.Second, "unmeasured load before the first phase")
+	flags.BoolVar(&o.AwaitSaving, "await-saving", true, "warm up only once the nodes have saved the preload")
+	flags.BoolVar(&f.shareCores, "share-cores", false, "let the generator and this host's nodes run on the same cores")
 	flags.BoolVar(&f.noTravel, "no-travel", false, "turn travel and new users off")
 	flags.BoolVar(&o.Untagged, "untagged", false, "keep homes out of users' hash tags")
 	flags.StringVar(&f.read, "read", "", "`level` of all reads: session (every visit carries a token), bounded or strong")
@@ -207,6 +209,9 @@ func (f *benchFlags) run(ctx context.Context, o bench.Options) (_ *results.Recor
 		return nil, err
 	}
 	runtime.GOMAXPROCS(o.Threads())
+	if whole := o.Part.Count == 1 && o.Part.Region == ""; whole && !f.shareCores { // parts would all take the same ones
+		o.OwnCores = o.Threads()
+	}
 	return bench.Run(ctx, o)
 }
 

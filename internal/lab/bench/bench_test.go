@@ -1,7 +1,9 @@
 package bench
 
 import (
+	"context"
 	"fmt"
+	"io"
 	"maps"
 	"path/filepath"
 	"runtime"
@@ -61,6 +63,7 @@ func TestRuns(t *testing.T) {
 		"strong":                                func(t *testing.T) { testReadLevel(t, driver.Strong) },
 		"reuse":                                 testReuse,
 		"bounded":                               func(t *testing.T) { testReadLevel(t, driver.Bounded) },
+		"awaits saving":                         testAwaitsSaving,
 		"unpipelined":                           testUnpipelined,
 		"region is killed":                      testRegionIsKilled,
 		"parts that start on time":              func(t *testing.T) { testPartsMerge(t, "", time.Now().Add(8*time.Second)) },
@@ -161,6 +164,25 @@ func testReuse(t *testing.T) {
 	_, count, _ := strings.Cut(progress.String(), "preload: reset ")
 	if _, err := fmt.Sscan(count, &reset); err != nil || reset == 0 || reset >= o.Workload.Users || strings.Contains(progress.String(), "history") {
 		t.Errorf("want only the changed users written again; got:\n%s", &progress)
+	}
+}
+
+// slowSavers are servers whose backlog shrinks in the first few times that they are asked.
+type slowSavers struct {
+	Servers
+	backlog []float64
+}
+
+func (s *slowSavers) Saving(context.Context) (bytes float64) {
+	bytes, s.backlog = s.backlog[0], s.backlog[1:]
+	return bytes
+}
+
+func testAwaitsSaving(t *testing.T) {
+	servers := &slowSavers{backlog: []float64{9e6, 9e6, 5e6, 5e6, 5.1e6, 5e6, 5e6}}
+	r := run{Options: &Options{Servers: servers, Progress: io.Discard}}
+	if err := r.awaitSaving(t.Context()); err != nil || len(servers.backlog) != 1 {
+		t.Errorf("stopped with %v to come, want three quiet seconds; %v", servers.backlog, err)
 	}
 }
 

@@ -133,13 +133,32 @@ func (m *meter) read(process string, value float64) {
 	m.last[process] = value
 }
 
+// currentNodes reads the file again, since a restarted node has a new pid.
+func (c *cluster) currentNodes() []dev.ManifestNode {
+	if current, err := dev.ReadManifest(c.path); err == nil {
+		return current.Nodes
+	}
+	return c.manifest.Nodes
+}
+
+func (c *cluster) LocalProcesses() (pids []int) {
+	for _, node := range c.currentNodes() {
+		if isLocal(node) && node.State != dev.Stopped {
+			pids = append(pids, node.PID)
+		}
+	}
+	return pids
+}
+
+func (c *cluster) Saving(ctx context.Context) (unsaved float64) {
+	survey(c, func(node dev.ManifestNode) map[string]float64 { return metricsOf(ctx, node) },
+		func(_ string, metrics map[string]float64) { unsaved += metrics["homestead_store_dirty_bytes"] })
+	return unsaved
+}
+
 // survey asks all processes at once, and then takes their answers in turn.
 func survey[Values ~map[Name]float64, Name comparable](c *cluster, ask func(dev.ManifestNode) Values, take func(process string, values Values)) {
-	nodes := c.manifest.Nodes
-	if current, err := dev.ReadManifest(c.path); err == nil {
-		nodes = current.Nodes // a restarted node has a new pid
-	}
-	nodes = slices.Concat(nodes, c.gateways)
+	nodes := slices.Concat(c.currentNodes(), c.gateways)
 	answers := make([]Values, len(nodes))
 	var asking sync.WaitGroup
 	for i, node := range nodes {

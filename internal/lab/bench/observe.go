@@ -17,6 +17,11 @@ type Servers interface {
 	// Ready reports whether all of a region's nodes are in full service, if that
 	// can be known.
 	Ready(ctx context.Context, region int) (ready, known bool)
+	// Saving returns a count of bytes that changes for as long as they are saving
+	// earlier writes.
+	Saving(ctx context.Context) float64
+	// LocalProcesses returns the ids of those that run on this host.
+	LocalProcesses() []int
 }
 
 // observe records what the generator and the servers use while the measurement lasts.
