@@ -7,10 +7,12 @@ import (
 	"errors"
 	"flag"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -29,6 +31,7 @@ type fixture struct {
 	layout   dev.Manifest
 	receipts []receipt
 	shoppers []string
+	buyers   []buyer
 }
 
 func beginFixture(t *testing.T, disks condition, regions ...string) *fixture {
@@ -129,7 +132,7 @@ func (f *fixture) keep(suffix string) {
 		f.must(os.RemoveAll(filepath.Join(n.Dir, "ballast"))) // megabytes of noise
 	}
 	folder, data := f.TempDir(), filepath.Dir(f.cluster.Nodes[0].Dir)
-	for name, content := range map[string]any{"layout.json": f.layout, fixtureReceipts: f.receipts, fixtureShoppers: f.shoppers} {
+	for name, content := range map[string]any{"layout.json": f.layout, fixtureReceipts: f.receipts, fixtureShoppers: f.shoppers, fixtureBuyers: f.buyers} {
 		text, err := json.Marshal(content)
 		f.must(errors.Join(err, os.WriteFile(filepath.Join(folder, name), text, 0o600)))
 	}
@@ -147,6 +150,83 @@ func TestWriteFixtureOfALossOfPower(t *testing.T) {
 	f := beginFixture(t, volatile, usWest, usEast, euWest)
 	f.cutPower()
 	f.keep("")
+}
+
+// Buyers write at home and abroad until the power goes, with checkpoints among their writes.
+func TestWriteFixtureUnderLoad(t *testing.T) {
+	f := beginFixture(t, volatile, usWest, usEast, euWest)
+	var buying sync.WaitGroup
+	f.buyers = make([]buyer, 18)
+	for i := range f.buyers {
+		b, at := &f.buyers[i], f.cluster.Regions[i/3%3]
+		b.Tag = newKey(f.cluster.Regions[i%3])
+		buying.Go(func() {
+			for f.do(at, b.purchase(b.Confirmed)...).Err() == nil {
+				b.Confirmed++
+			}
+		})
+	}
+	time.Sleep(time.Second)
+	f.checkpoint(usEast)
+	f.cutPower()
+	buying.Wait()
+	f.keep("-load")
+}
+
+// Each region has a replica that is partly rebuilt: a wiped one, a new one and one that lagged.
+func TestWriteFixtureAmidRebuilds(t *testing.T) {
+	f := beginFixture(t, sound, usWest, usEast, euWest)
+	fill := func() {
+		for _, key := range bulkKeys() {
+			f.eventually(key, func() error { return f.do(usWest, "SET", key, strings.Repeat("x", bulkBytes)).Err() })
+		}
+	}
+	fill()
+	for _, region := range []string{usWest, usEast} {
+		f.loseLogs(region)
+		f.awaitReady()
+	}
+	newcomer := f.spawn(usEast, 1)[0]
+	f.interruptRebuild(newcomer, func() { f.nodes(usEast, "replace", "--no-wait", "us-east-3", newcomer) })
+	f.fault("wipe", "us-west-3")
+	f.interruptRebuild("us-west-3", func() { f.fault("start", "us-west-3") })
+	f.fault("kill", "eu-west-3")
+	f.shopIn(f.cluster.Regions...)
+	fill()
+	f.interruptRebuild("eu-west-3", func() { f.loseLogs(euWest) })
+	f.fault("kill", f.cluster.Regions...)
+	f.keep("-rebuild")
+}
+
+// interruptRebuild kills a node once it has saved some of the rebuild that cause sets off.
+func (f *fixture) interruptRebuild(name string, cause func()) {
+	const begun = "rebuilding the replica"
+	before, store := strings.Count(f.logOf(name), begun), filepath.Join(f.cluster.NodesOf(name)[0].Dir, "store")
+	cause()
+	f.eventually(name+" to be rebuilt", func() error {
+		if strings.Count(f.logOf(name), begun) == before {
+			return errors.New("it has not begun")
+		}
+		return nil
+	})
+	for old, deadline := newestTable(store), time.Now().Add(patience); newestTable(store) < old+4; time.Sleep(time.Millisecond) {
+		if time.Now().After(deadline) {
+			f.Fatal(name, "saves nothing")
+		}
+	}
+	f.fault("kill", name)
+}
+
+// newestTable returns the highest number among the tables of a store.
+func newestTable(store string) (newest int) {
+	_ = fs.WalkDir(os.DirFS(store), ".", func(path string, _ fs.DirEntry, _ error) error { // files come and go
+		var number int
+		if _, err := fmt.Sscanf(filepath.Base(path), "%d.sst", &number); err == nil {
+			newest = max(newest, number)
+		}
+		return nil
+	})
+	return newest
 }
 
 // strand splits the regions in two, has those on the first side write, and then loses the logs.

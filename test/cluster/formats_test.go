@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -38,9 +39,9 @@ var fixtureData = []struct{ write, read, want string }{
 
 var fixtureTags = []string{"{us-west/tables}", "{us-west/log}"}
 
-// The files of a fixture that say what its clients were told. v0.1.0's has none, and
-// v0.2.0's no shoppers.
+// The files of a fixture that say what its clients were told. The oldest lack some.
 const (
+	fixtureBuyers   = "buyers.json"
 	fixtureShoppers = "shoppers.json"
 	fixtureReceipts = "receipts.json"
 	fixtureTokenKey = "token.key"
@@ -48,6 +49,28 @@ const (
 
 // A receipt is what a client keeps of the charge that it made in one partition.
 type receipt struct{ Tag, Token string }
+
+// bulkKeys hold enough, at bulkBytes each, for a rebuild to take many checkpoints.
+func bulkKeys() (keys []string) {
+	for i := range 16 {
+		keys = append(keys, fmt.Sprint("bulk{us-west/", i, "}"))
+	}
+	return keys
+}
+
+const bulkBytes = 512 << 10
+
+// A buyer made one purchase after another until the cluster stopped.
+type buyer struct {
+	Tag       string
+	Confirmed int // and one more was under way
+}
+
+func (b buyer) order(i int) string { return fmt.Sprint("order:", i+1, b.Tag) }
+
+func (b buyer) purchase(i int) []any {
+	return []any{"HS.DO", b.Tag, "RUN", 3, "SET", b.order(i), fixtureOrder(b.order(i)), 3, "RPUSH", "bought" + b.Tag, i}
+}
 
 // charge takes 30 from a balance of 100, once.
 func charge(tag string) []any {
@@ -109,8 +132,14 @@ func TestFoldersOfEarlierVersionsOpen(t *testing.T) {
 			}
 			w := startWith(t, dev.Options{Dir: dir})
 			release, amid, _ := strings.Cut(strings.TrimSuffix(filepath.Base(path), ".zip"), "-")
-			w.expectFoldersUsed(amid)
-			if release >= "v0.3.0" {
+			w.expectFoldersUsed(release, amid)
+			switch amid {
+			case "load":
+				w.expectPurchasesKept(filepath.Join(dir, fixtureBuyers))
+			case "rebuild":
+				w.expectAll(usWest, "strong", strings.Repeat("x", bulkBytes), bulkKeys()...)
+			}
+			if release >= "v0.3.0" || amid != "" {
 				w.expectOrdersKept(filepath.Join(dir, fixtureShoppers))
 			}
 			w.expectFixtureData()
@@ -123,21 +152,52 @@ func TestFoldersOfEarlierVersionsOpen(t *testing.T) {
 
 // interruptions has what some node logs if a fixture was indeed stopped amid something.
 var interruptions = map[string]string{
-	"copy":  `"merge":false`,
-	"merge": `"merge":true`,
-	"order": "as its region was declared lost",
+	"v0.2.0-copy":    "a copy of the data",
+	"v0.3.0-copy":    `"merge":false`,
+	"v0.3.0-merge":   `"merge":true`,
+	"v0.3.0-order":   "as its region was declared lost",
+	"v0.4.0-copy":    "a copy of the data",
+	"v0.4.0-merge":   "a copy of the data",
+	"v0.2.0-rebuild": "rebuilding",
+	"v0.3.0-rebuild": "rebuilding",
+	"v0.4.0-rebuild": "rebuilding",
 }
 
-func (w world) expectFoldersUsed(amid string) {
+func (w world) expectFoldersUsed(release, amid string) {
 	var all strings.Builder
 	for _, n := range w.cluster.Nodes {
 		log := w.logOf(n.Name)
-		if all.WriteString(log); amid == "" && (strings.Contains(log, "damaged") || strings.Contains(log, "a copy of the data")) {
+		if all.WriteString(log); (amid == "" || amid == "load") && (strings.Contains(log, "damaged") || strings.Contains(log, "a copy of the data")) {
 			w.Errorf("%s could not use its folder:\n%s", n.Name, log)
 		}
 	}
-	if !strings.Contains(all.String(), interruptions[amid]) {
-		w.Errorf("no node has logged %s", interruptions[amid])
+	if sign := interruptions[release+"-"+amid]; !strings.Contains(all.String(), sign) {
+		w.Errorf("no node has logged %s", sign)
+	}
+}
+
+func (w world) expectPurchasesKept(path string) {
+	var buyers []buyer
+	text, err := os.ReadFile(path)
+	w.must(err)
+	if w.must(json.Unmarshal(text, &buyers)); !slices.ContainsFunc(buyers, func(b buyer) bool { return b.Confirmed > 0 }) {
+		w.Fatalf("the buyers are %s", text)
+	}
+	for i, b := range buyers {
+		at := w.cluster.Regions[i%len(w.cluster.Regions)]
+		w.incrementAll(at, b.Tag) // which settles the purchase that was under way
+		bought, _ := w.answer(at, "LRANGE", "bought"+b.Tag, 0, -1).([]any)
+		if len(bought) < b.Confirmed || len(bought) > b.Confirmed+1 {
+			w.Errorf("%+v has bought %v", b, bought)
+		}
+		for i, number := range bought {
+			if order := w.answer(at, "GET", b.order(i)); number != fmt.Sprint(i) || order != fixtureOrder(b.order(i)) {
+				w.Errorf("purchase %d of %s is number %v, for %.50q", i, b.Tag, number, order)
+			}
+		}
+		if w.answer(at, "EXISTS", b.order(len(bought))) != int64(0) {
+			w.Errorf("%s has half of a purchase", b.Tag)
+		}
 	}
 }
 
