@@ -16,7 +16,7 @@ import (
 
 // statements holds one prepared statement for each kind of request. Its
 // parameters are the user, then the field or the order's name, then payloads.
-var statements = [...]struct{ name, sql string }{
+var statements = map[driver.Kind]struct{ name, sql string }{
 	driver.ReadCart:    {"cart", `SELECT field, payload FROM items WHERE user_id = $1`},
 	driver.ReadBalance: {"balance", `SELECT amount FROM balances WHERE user_id = $1`},
 	driver.ReadOrder:   {"order", `SELECT payload FROM orders WHERE user_id = $1 AND name = $2`},

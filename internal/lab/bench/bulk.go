@@ -45,7 +45,6 @@ func (w *worker) pace(op *operation, answered bool, at time.Duration) {
 func (w *worker) inBulk(ctx context.Context, operations iter.Seq[*operation]) error {
 	next, stop := iter.Pull(operations)
 	defer stop()
-	w.window = w.newWindow()
 	return w.loop(ctx, func() (done, behind bool) {
 		for range maxBurst {
 			if w.inFlightBytes >= w.window.bytes {
@@ -61,8 +60,8 @@ func (w *worker) inBulk(ctx context.Context, operations iter.Seq[*operation]) er
 	})
 }
 
-// audit reads back the cart, balance and last order of every user who was
-// written, each from one region. Every confirmed write is owed by then.
+// audit reads back the cart, balance and last order or page of every user who
+// was written, each from one region. Every confirmed write is owed by then.
 func (w *worker) audit(ctx context.Context) error {
 	return w.inBulk(ctx, func(yield func(*operation) bool) {
 		for _, users := range [][]user{w.crowd.users, w.newUsers} {
@@ -75,7 +74,7 @@ func (w *worker) audit(ctx context.Context) error {
 				if w.Light {
 					region = a.home
 				}
-				for _, kind := range [...]driver.Kind{driver.ReadCart, driver.ReadBalance, driver.ReadOrder} {
+				for _, kind := range w.readKinds() {
 					op := w.newOperation(forAudit, kind, a, region, w.now)
 					op.note.Level, op.note.Order = w.auditLevel(), a.LastOrder()
 					if !yield(op) {

@@ -19,6 +19,7 @@ func TestRealClusterThroughANodesDeath(t *testing.T) {
 	load := workload.Reference()
 	load.Users, load.VisitOps, load.Phases[0].Seconds = 2000, 4, 4
 	load.OrdersPerUser, load.HistoryShare = 3, 0.5
+	load.OrdersPerHotUser, load.ReadMix.OrderPage, load.WriteMix.OrderStatus = 200, 20, 30
 	load.Faults = []workload.Fault{{Do: workload.KillNode, Target: "eu-west/0", AtSeconds: 1, ForSeconds: 1}}
 	load.Pass = workload.Pass{SafetyViolations: new(int64(0))}
 	path := devtest.Start(t, dev.Options{Workload: load}).ManifestPath()
@@ -46,6 +47,9 @@ func TestRealClusterThroughANodesDeath(t *testing.T) {
 			t.Errorf("%s has no samples: %v", name, err)
 		}
 	}
+
+	load.Faults, load.Phases[0].Seconds, o.Reuse, o.ProfileDir = nil, 0.5, true, ""
+	requireSafe(t, mustRun(t, o)) // over the statuses and indexes that the first run changed
 
 	load.LossPercent = 1
 	if err := o.UseCluster(path, nil); err == nil || !strings.Contains(err.Error(), "loss") {

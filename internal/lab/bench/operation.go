@@ -2,7 +2,6 @@ package bench
 
 import (
 	"fmt"
-	"strconv"
 	"time"
 
 	"github.com/homestead-db/homestead/internal/lab/bench/driver"
@@ -80,9 +79,10 @@ func (w *worker) newOperation(why purpose, kind driver.Kind, a *account, from ui
 	*op = operation{
 		Request: driver.Request{
 			Kind: kind, Owner: op,
-			Tag: op.Tag[:0], Order: op.Order[:0], Payload: op.Payload[:0], Items: op.Items[:0], Once: op.Once[:0], Token: op.Token[:0],
+			Tag: op.Tag[:0], Order: op.Order[:0], Payload: op.Payload[:0], Items: op.Items[:0], Names: op.Names[:0],
+			Once: op.Once[:0], Token: op.Token[:0],
 		},
-		note:    ledger.Operation{Kind: kind},
+		note:    ledger.Operation{Kind: kind, Page: op.note.Page[:0]},
 		account: a, purpose: why, from: from, phase: w.phase, scheduled: scheduled, due: scheduled,
 	}
 	if a != nil {
@@ -94,12 +94,9 @@ func (w *worker) newOperation(why purpose, kind driver.Kind, a *account, from ui
 // complete fills in the request from the ledger's note, and counts it in flight.
 func (w *worker) complete(op *operation) *operation {
 	op.Field, op.Level = op.note.Field, op.note.Level
-	switch {
-	case op.Kind != driver.ReadOrder && op.Kind != driver.Checkout && op.Kind != driver.Load && op.Kind != driver.LoadOrder:
-	case op.note.Order <= w.shape.LastLoaded: // each run's preload overwrites the last one's
-		op.Order = strconv.AppendUint(op.Order, uint64(op.note.Order), 10)
-	default:
-		op.Order = w.appendUnique(op.Order, op.note.Order)
+	switch op.Kind {
+	case driver.ReadOrder, driver.Checkout, driver.SetStatus, driver.Load, driver.LoadOrder, driver.ListOrder:
+		op.Order, op.Number, op.Indexed = w.appendOrderName(op.Order, op.note.Order, op.user()), op.note.Order, w.indexed()
 	}
 	if (op.Kind.IsPayment() || op.Kind == driver.Load) && !w.Light {
 		op.Once = w.appendUnique(op.Once, op.note.Serial())
@@ -107,6 +104,13 @@ func (w *worker) complete(op *operation) *operation {
 	w.inFlight++
 	w.inFlightBytes += op.bytes()
 	return op
+}
+
+func (op *operation) user() *user {
+	if op.account == nil {
+		return op.loading
+	}
+	return &op.account.user
 }
 
 func (op *operation) bytes() int { return operationBytes + len(op.Payload) }
@@ -117,7 +121,7 @@ func (w *worker) send(op *operation) {
 	if op.purpose == forVisit || op.purpose == forProbe {
 		region = w.timeline.refuge(op.from, w.now-w.origin)
 	}
-	if op.attempts++; op.attempts == 1 {
+	if op.attempts++; op.attempts == 1 && op.Kind != driver.ReadOrders {
 		op.late = w.now - op.scheduled
 	}
 	op.note.Region = region
@@ -178,7 +182,7 @@ func (w *worker) expect(requests []*driver.Request) {
 		}
 	})
 	step(func(op *operation) {
-		if op.account != nil && op.Kind != driver.ReadBalance && op.Kind != driver.ReadOrder {
+		if op.account != nil && (op.Kind == driver.ReadCart || op.Kind.IsWrite()) {
 			op.account.Prefetch(&w.wanted)
 		}
 	})
@@ -201,9 +205,15 @@ func (w *worker) onReply(request *driver.Request, reply *driver.Reply, at time.D
 			return
 		}
 	}
+	if op.Kind == driver.ReadPage {
+		w.notePage(op, reply.Values)
+	}
 	if op.account != nil {
-		if violation := op.account.End(&op.note, reply, at, w.shape); violation != "" {
+		if violation := op.account.End(&op.note, reply, at, w.shape(op.user())); violation != "" {
 			w.report(violation, op, reply, at)
+		} else if op.Kind == driver.ReadPage && answered && len(op.note.Page) > 0 {
+			w.fetchPage(op, at)
+			return
 		}
 	}
 	switch {
@@ -266,6 +276,7 @@ func (w *worker) continueVisit(op *operation, reply *driver.Reply, at time.Durat
 		if a.unsettled > 0 && !a.onTrip {
 			a.unsettled--
 		}
+		w.continueOrder(op)
 		if !w.Light && w.random.Float64() < probeShare {
 			w.probe(op, at)
 		}
@@ -276,7 +287,7 @@ func (w *worker) continueVisit(op *operation, reply *driver.Reply, at time.Durat
 			a.readOn, a.readSeen = op.connection, ledger.Session{}
 		}
 		a.readSeen.Merge(op.note.Session)
-	case v.generation != op.generation:
+	case v == nil, v.generation != op.generation:
 	case !v.carryToken:
 		if op.Kind.IsWrite() || op.Level == driver.Strong {
 			v.seen.Merge(op.note.Session)
@@ -300,7 +311,7 @@ func (w *worker) report(violation ledger.Violation, op *operation, reply *driver
 }
 
 func (op *operation) String() string {
-	kinds := [...]string{"read cart", "read balance", "read order", "set item", "remove item", "top up", "check out"}
+	kinds := [...]string{"read cart", "read balance", "read order", "read page", "read orders", "set item", "remove item", "top up", "check out", "set status"}
 	purposes := [...]string{"visit", "probe", "preload", "audit"}
 	return fmt.Sprintf("%s {%s} (%s, token %q)", kinds[op.Kind], op.Tag, purposes[op.purpose], op.Token)
 }

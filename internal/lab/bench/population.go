@@ -18,8 +18,16 @@ type user struct {
 	id      uint32
 	slot    topology.Slot
 	home    uint8
-	isNew   bool // made during the run; the id is then unique only within a worker
+	kind    userKind
 }
+
+type userKind uint8
+
+const (
+	usualUser userKind = iota
+	hotUser
+	newUser // made during the run; the id is then unique only within a worker
+)
 
 // A crowd is one worker's share of the users.
 type crowd struct {
@@ -58,11 +66,12 @@ func divideUsers(o *Options, workers int) []*crowd {
 	)
 	for rank := range w.Users {
 		var weight float64
+		u := user{id: idOf(rank), kind: hotUser}
 		if rank >= w.HotUsers {
 			weight = math.Pow(float64(rank-w.HotUsers+1), -w.Zipf)
 			totalWeight += weight
+			u.kind = usualUser
 		}
-		u := user{id: idOf(rank)}
 		hash := ledger.Mix(ledger.Mix(w.Seed) + uint64(u.id))
 		u.home = uint8(homes.choose(float64(hash>>32) / (1 << 32)))
 		if onlyHome >= 0 && int(u.home) != onlyHome {

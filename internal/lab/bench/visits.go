@@ -93,10 +93,14 @@ func (w *worker) enterPhase(index int) {
 
 	reads, writes := w.rates(phase)
 	r, m := load.ReadMix, load.WriteMix
-	perRead := reads / max(r.Cart+r.Balance+r.Order, math.SmallestNonzeroFloat64)
-	perWrite := writes / (m.CartSet + m.CartRemove + m.TopUp + m.Checkout)
-	w.kinds = newChooser(r.Cart*perRead, r.Balance*perRead, r.Order*perRead, // in the order of driver.Kind
-		m.CartSet*perWrite, m.CartRemove*perWrite, m.TopUp*perWrite, m.Checkout*perWrite)
+	perRead := reads / max(r.Cart+r.Balance+r.Order+r.OrderPage, math.SmallestNonzeroFloat64)
+	perWrite := writes / (m.CartSet + m.CartRemove + m.TopUp + m.Checkout + m.OrderStatus)
+	w.kinds = newChooser([]float64{
+		driver.ReadCart: r.Cart * perRead, driver.ReadBalance: r.Balance * perRead,
+		driver.ReadOrder: r.Order * perRead, driver.ReadPage: r.OrderPage * perRead,
+		driver.SetItem: m.CartSet * perWrite, driver.RemoveItem: m.CartRemove * perWrite,
+		driver.TopUp: m.TopUp * perWrite, driver.Checkout: m.Checkout * perWrite, driver.SetStatus: m.OrderStatus * perWrite,
+	}...)
 
 	mix := w.crowd.visitMix(load, phase)
 	w.underWay = newChooser(mix...)
@@ -242,14 +246,14 @@ func (w *worker) beginTrip(v *visit, underWay bool) {
 func (w *worker) accountOf(u *user) *account {
 	if u.account == nil {
 		u.account = w.accounts.next()
-		*u.account = account{Account: ledger.LoadedAccount(w.keyOf(u), w.shape), user: *u}
+		*u.account = account{Account: ledger.LoadedAccount(w.keyOf(u), w.shape(u)), user: *u}
 	}
 	return u.account
 }
 
 // newUser makes up an id within the worker's slots.
 func (w *worker) newUser() *account {
-	u := user{isNew: true, home: uint8(w.homes.choose(w.random.Float64()))}
+	u := user{kind: newUser, home: uint8(w.homes.choose(w.random.Float64()))}
 	if region := w.Workload.RegionIndex(w.Part.Region); region >= 0 {
 		u.home = uint8(region)
 	}
@@ -258,13 +262,13 @@ func (w *worker) newUser() *account {
 		u.id = w.lastNewID
 		u.slot = partition.Slot(w.appendTag(tag, &u))
 	}
-	u.account = &account{Account: ledger.NewAccount(w.keyOf(&u), w.shape), user: u, unsettled: settlingWrites}
+	u.account = &account{Account: ledger.NewAccount(w.keyOf(&u), w.shape(&u)), user: u, unsettled: settlingWrites}
 	w.newUsers = append(w.newUsers, u)
 	return u.account
 }
 
 func (w *worker) appendTag(b []byte, u *user) []byte {
-	if u.isNew {
+	if u.kind == newUser {
 		return w.appendUnique(append(b, 'n'), u.id)
 	}
 	return w.Options.appendTag(b, u)
@@ -276,7 +280,7 @@ func (w *worker) appendUnique(b []byte, n uint32) []byte {
 }
 
 func (w *worker) keyOf(u *user) uint64 {
-	if u.isNew {
+	if u.kind == newUser {
 		return ledger.Mix(w.nonce + uint64(u.id))
 	}
 	return ledger.Mix(w.Workload.Seed<<32 + uint64(u.id))

@@ -37,7 +37,7 @@ func TestVisitsFollowTheWorkload(t *testing.T) {
 			v := w.nextVisit()
 			a := v.account
 			rank, busy := ranks[a.id]
-			busy = busy && !a.isNew
+			busy = busy && a.kind != newUser
 			switch {
 			case v.role == atHome && a.onTrip:
 				t.Fatal("a traveller made another visit")
@@ -47,7 +47,7 @@ func TestVisitsFollowTheWorkload(t *testing.T) {
 				abroad++
 			case v.role == secondSession:
 				second++
-			case a.isNew:
+			case a.kind == newUser:
 				fresh++
 			case busy && rank < crowd.hot:
 				hot++

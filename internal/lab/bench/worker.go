@@ -50,6 +50,7 @@ type worker struct {
 	upcoming           []*visit
 	wanted             prefetch.Batch
 	secondSessions     driver.Queue[*account]
+	openOrders         driver.Queue[openOrder]
 	newUsers           []user
 	lastNewID          uint32
 
@@ -58,6 +59,7 @@ type worker struct {
 	window        window
 	spare         []*operation
 	followUps     driver.Queue[*operation] // probes, and the later steps of a preload
+	pages         driver.Queue[*operation] // whose orders are yet to be fetched
 	retries       [len(backoffs)]driver.Queue[*operation]
 	retryBudgets  [topology.MaxRegions]float64 // by the caller's own region
 
@@ -95,6 +97,7 @@ func (w *worker) loop(ctx context.Context, step func() (done, behind bool)) erro
 		w.client.Poll()
 		w.now = driver.Now()
 		w.sendDue(&w.followUps)
+		w.sendDue(&w.pages)
 		for i := range w.retries {
 			w.sendDue(&w.retries[i])
 		}
@@ -158,6 +161,13 @@ func (w *worker) arrivalAfter(previous time.Duration) time.Duration {
 // arrive makes the operation that was scheduled for the given time.
 func (w *worker) arrive(scheduled time.Duration) {
 	kind := driver.Kind(w.kinds.choose(w.random.Float64()))
+	if kind == driver.SetStatus {
+		if order, found := w.nextOpenOrder(); found {
+			w.changeStatus(order, scheduled)
+			return
+		}
+		kind = driver.Checkout
+	}
 	v := w.nextVisit()
 	a := v.account
 	class := results.Read
@@ -165,16 +175,12 @@ func (w *worker) arrive(scheduled time.Duration) {
 	case !kind.IsWrite():
 	case v.role != atHome:
 		class = results.AwayWrite
-	case a.isNew && !a.Written():
+	case a.kind == newUser && !a.Written():
 		class = results.FirstWrite
 	default:
 		class = results.HomeWrite
 	}
-	if w.now-scheduled > maxLateness || w.inFlightBytes > maxInFlightBytes {
-		w.samples = append(w.samples, results.Sample{
-			Scheduled: scheduled - w.origin, Wait: results.Refused, Late: results.Refused,
-			Condition: results.Condition{Phase: w.phase}, Class: class, Region: w.timeline.refuge(v.region, scheduled-w.origin),
-		})
+	if w.drops(scheduled, class, v.region) {
 		return
 	}
 
@@ -186,7 +192,7 @@ func (w *worker) arrive(scheduled time.Duration) {
 	}
 	switch kind {
 	case driver.ReadOrder:
-		oldest := w.shape.LastLoaded
+		oldest := w.shape(&a.user).LastLoaded
 		if w.random.Float64() < w.Workload.HistoryShare {
 			oldest = 0
 		}
@@ -196,14 +202,31 @@ func (w *worker) arrive(scheduled time.Duration) {
 	case driver.RemoveItem:
 		op.note.Field = a.AnyField(w.random.Uint32())
 	}
-	if kind.IsWrite() {
-		op.Payload = a.BeginWrite(&op.note, w.now, w.shape, op.Payload)
+	w.launch(op)
+	w.maybeFinish(v)
+}
+
+// drops reports whether the worker is too far behind to make an operation, which it then counts as refused.
+func (w *worker) drops(scheduled time.Duration, class results.Class, region uint8) bool {
+	if w.now-scheduled <= maxLateness && w.inFlightBytes <= maxInFlightBytes {
+		return false
+	}
+	w.samples = append(w.samples, results.Sample{
+		Scheduled: scheduled - w.origin, Wait: results.Refused, Late: results.Refused,
+		Condition: results.Condition{Phase: w.phase}, Class: class, Region: w.timeline.refuge(region, scheduled-w.origin),
+	})
+	return true
+}
+
+// launch tells the ledger of a scheduled operation, and makes its first attempt.
+func (w *worker) launch(op *operation) {
+	if op.Kind.IsWrite() {
+		op.Payload = op.account.BeginWrite(&op.note, w.now, w.shape(&op.account.user), op.Payload)
 	} else {
 		op.note.Level = w.ReadLevel
 	}
 	w.retryBudgets[op.from] = min(w.retryBudgets[op.from]+retriesPerOperation, w.fullRetryBudget())
 	w.send(w.complete(op))
-	w.maybeFinish(v)
 }
 
 // probe schedules reads of a confirmed write from the other regions, for the
@@ -214,7 +237,10 @@ func (w *worker) probe(write *operation, confirmedAt time.Duration) {
 	case driver.TopUp:
 		kind = driver.ReadBalance
 	case driver.Checkout:
-		kind = []driver.Kind{driver.ReadCart, driver.ReadBalance, driver.ReadOrder}[w.random.IntN(3)]
+		kinds := w.readKinds()
+		kind = kinds[w.random.IntN(len(kinds))]
+	case driver.SetStatus:
+		kind = driver.ReadOrder
 	}
 	due := confirmedAt + ledger.StalenessBound + time.Microsecond
 	for region := range uint8(len(w.Workload.Regions)) {

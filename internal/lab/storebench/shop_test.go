@@ -164,7 +164,7 @@ func (s *home) serve(payloadBytes int64, made chan<- []byte) {
 			case n < 85:
 				s.write(u, true, words("INCRBY", balance, "1000"))
 			default:
-				ledger.FillHistory(&s.request, uint64(u.number), u.orders, s.shape)
+				ledger.FillHistory(&s.request, uint64(u.number), u.orders, ledger.Placed, s.shape)
 				s.write(u, true, words("DECRBY", balance, "1"), words("SET", u.order(u.orders), s.request.Payload), words("DEL", cart))
 				u.orders++
 				s.orders++
@@ -226,7 +226,7 @@ func (s *shop) readOldOrder() {
 		u = s.visitor(regions)
 	}
 	n := s.random.Uint32N(u.orders)
-	if ledger.FillHistory(&s.request, uint64(u.number), n, s.shape); !bytes.Contains(s.read(u, "GET", u.order(n)), s.request.Payload) {
+	if ledger.FillHistory(&s.request, uint64(u.number), n, ledger.Placed, s.shape); !bytes.Contains(s.read(u, "GET", u.order(n)), s.request.Payload) {
 		panic("an order is wrong")
 	}
 }

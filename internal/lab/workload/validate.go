@@ -109,15 +109,18 @@ func (w *Workload) validateOrders(p *problems) {
 	}
 	p.between("order_bytes", float64(w.OrderBytes), least, MaxPayloadBytes)
 	p.between("orders_per_user", float64(w.OrdersPerUser), 1, MaxOrdersPerUser)
+	p.between("orders_per_hot_user", float64(w.OrdersPerHotUser), 0, MaxOrdersPerUser)
+	p.require(w.OrdersPerHotUser == 0 || w.HotUsers > 0, "orders_per_hot_user needs hot_users")
 	p.between("history_share", w.HistoryShare, 0, 1)
 }
 
 func (w *Workload) validateVisits(p *problems) {
 	p.between("reads_per_write", w.ReadsPerWrite, 0, 1e9)
-	reads := p.weights("read_mix", w.ReadMix.Cart, w.ReadMix.Balance, w.ReadMix.Order)
+	reads := p.weights("read_mix", w.ReadMix.Cart, w.ReadMix.Balance, w.ReadMix.Order, w.ReadMix.OrderPage)
 	p.require(reads > 0 || w.ReadsPerWrite == 0, "read_mix needs a positive weight")
 	writes := p.weights("write_mix", w.WriteMix.CartSet, w.WriteMix.CartRemove, w.WriteMix.TopUp, w.WriteMix.Checkout)
 	p.require(writes > 0, "write_mix needs a positive weight")
+	p.between("write_mix.order_status, which changes each checkout's order twice at most,", w.WriteMix.OrderStatus, 0, 2*w.WriteMix.Checkout)
 	p.between("cart_item_bytes", float64(w.CartItemBytes), MinPayloadBytes, MaxPayloadBytes)
 	p.between("visit_ops", w.VisitOps, 1, 1e6)
 	p.between("think_ms", w.ThinkMillis, 0, 600_000)

@@ -43,6 +43,8 @@ type Workload struct {
 	OrderBytes    int         `json:"order_bytes"`
 	OrderFormat   OrderFormat `json:"order_format"`
 	OrdersPerUser int         `json:"orders_per_user"`
+	// OrdersPerHotUser, unless it is 0, makes big sellers of the hot users.
+	OrdersPerHotUser int `json:"orders_per_hot_user,omitempty"`
 	// HistoryShare is the share of order reads that go anywhere in a user's history.
 	HistoryShare float64 `json:"history_share"`
 
@@ -79,6 +81,8 @@ type ReadMix struct {
 	Cart    float64 `json:"cart"`
 	Balance float64 `json:"balance"`
 	Order   float64 `json:"order"`
+	// OrderPage, unless it is 0, also gives each user an index of their orders.
+	OrderPage float64 `json:"order_page,omitempty"`
 }
 
 // WriteMix weighs the kinds of write.
@@ -87,6 +91,8 @@ type WriteMix struct {
 	CartRemove float64 `json:"cart_remove"`
 	TopUp      float64 `json:"top_up"`
 	Checkout   float64 `json:"checkout"`
+	// OrderStatus, unless it is 0, has every order go from placed to paid to shipped.
+	OrderStatus float64 `json:"order_status,omitempty"`
 }
 
 // Travel describes the visits that users make away from home.

@@ -27,6 +27,8 @@ func TestParseRefusesBadFiles(t *testing.T) {
 		{`"order_bytes": 600`, `"order_bytes": 600, "order_format": "xml"`, "order_format must be"},
 		{`"order_bytes": 600`, `"order_bytes": 600, "orders_per_user": 0`, "orders_per_user is 0"},
 		{`"order_bytes": 600`, `"order_bytes": 600, "history_share": 2`, "history_share is 2"},
+		{`"checkout": 15`, `"checkout": 15, "order_status": 31`, "twice at most"},
+		{`"hot_users": 8`, `"hot_users": 8, "orders_per_hot_user": -1`, "orders_per_hot_user is -1"},
 		{`"share": 0.05`, `"share": 0.95`, "of all visits"},
 		{`"read_load": 1, "write_load": 1`, `"read_load": 0, "write_load": 0`, "no load"},
 		{`"read_load"`, `"reed_load"`, "unknown field"},

@@ -219,7 +219,7 @@ func (c *Client) receive(conn *conn, data []byte, at time.Duration) error {
 		if expected == 0 {
 			expected = c.expect(conn, data)
 		}
-		c.reply = Reply{Items: c.reply.Items[:0]}
+		c.reply = Reply{Items: c.reply.Items[:0], Values: c.reply.Values[:0]}
 		size, err := c.router.Protocol.ParseReply(data, conn.pending.Front().request, &c.reply)
 		if err != nil {
 			return err

@@ -11,8 +11,11 @@ import (
 
 func TestRequestsAreWholeCommands(t *testing.T) {
 	for kind := range Barrier {
-		for options := range 8 {
-			request := Request{Kind: kind, Tag: []byte("u1"), Session: options&1 != 0, Level: Level(options & 2), Once: make([]byte, options&4)}
+		for options := range 16 {
+			request := Request{Kind: kind, Tag: []byte("u1"), Session: options&1 != 0, Level: Level(options & 2), Once: make([]byte, options&4), Indexed: options&8 != 0}
+			if kind == ReadOrders {
+				request.Names = make([][]byte, 3)
+			}
 			if kind == Load {
 				request.Items = make([][]byte, 3)
 			}

@@ -61,12 +61,26 @@ func Ask(conn net.Conn, words ...string) (resp.Value, error) {
 	}
 }
 
-// scripts counts the commands that make up each kind of request, and their
-// words, with the count that HS.DO wants before each.
-var scripts = [...]struct{ commands, words int }{
-	ReadCart: {1, 3}, ReadBalance: {1, 3}, ReadOrder: {1, 3},
-	SetItem: {1, 5}, RemoveItem: {1, 4}, TopUp: {1, 4},
-	Checkout: {4, 16}, Load: {4, 14}, LoadOrder: {1, 4},
+// A scriptSize counts the commands that make up a request, and their words, with
+// the count that HS.DO wants before each.
+type scriptSize struct{ commands, words int }
+
+var scriptSizes = [...]scriptSize{
+	ReadCart: {1, 3}, ReadBalance: {1, 3}, ReadOrder: {1, 3}, ReadPage: {1, 5}, ReadOrders: {1, 2},
+	SetItem: {1, 5}, RemoveItem: {1, 4}, TopUp: {1, 4}, SetStatus: {1, 4},
+	Checkout: {4, 16}, Load: {4, 14}, LoadOrder: {1, 4}, ListOrder: {1, 5},
+}
+
+func sizeOf(r *Request) scriptSize {
+	size := scriptSizes[r.Kind]
+	size.words += 2*len(r.Items) + len(r.Names)
+	switch {
+	case r.Indexed && r.Kind == Checkout:
+		return scriptSize{size.commands + 1, size.words + 5}
+	case r.Indexed && r.Kind == Load:
+		return scriptSize{size.commands + 2, size.words + 10}
+	}
+	return size
 }
 
 func needsDo(r *Request) bool {
@@ -86,6 +100,13 @@ func (Homestead) AppendRequest(b []byte, r *Request) []byte {
 		s.command(2, "GET").balance()
 	case ReadOrder:
 		s.command(2, "GET").order()
+	case ReadPage:
+		s.command(4, "ZREVRANGE").index().number(0).number(PageOrders - 1)
+	case ReadOrders:
+		s.command(1+len(r.Names), "MGET")
+		for _, name := range r.Names {
+			s.key("order", name)
+		}
 	case SetItem:
 		s.command(4, "HSET").cart().number(int64(r.Field)).bytes(r.Payload)
 	case RemoveItem:
@@ -97,6 +118,9 @@ func (Homestead) AppendRequest(b []byte, r *Request) []byte {
 		s.command(3, "DECRBY").balance().number(Price)
 		s.command(3, "SET").order().bytes(r.Payload)
 		s.command(2, "DEL").cart()
+		if r.Indexed {
+			s.list()
+		}
 	case Load:
 		s.command(2, "DEL").cart()
 		s.command(2+2*len(r.Items), "HSET").cart()
@@ -105,8 +129,14 @@ func (Homestead) AppendRequest(b []byte, r *Request) []byte {
 		}
 		s.command(3, "SET").balance().number(TopUpAmount)
 		s.command(3, "SET").order().bytes(r.Payload)
-	case LoadOrder:
+		if r.Indexed {
+			s.command(4, "ZREMRANGEBYSCORE").index().number(int64(r.Number)).word("+inf")
+			s.list()
+		}
+	case SetStatus, LoadOrder:
 		s.command(3, "SET").order().bytes(r.Payload)
+	case ListOrder:
+		s.list()
 	case Locate:
 		s.command(2, "HS.HOME").cart()
 	case Move:
@@ -124,10 +154,7 @@ type script struct {
 
 func (s *script) do() {
 	r := s.request
-	words := 3 + scripts[r.Kind].words
-	if r.Kind == Load {
-		words += 2 * len(r.Items)
-	}
+	words := 3 + sizeOf(r).words
 	for _, option := range [...]bool{r.Session, len(r.Once) > 0, r.Level != Default} {
 		if option {
 			words += 2
@@ -159,6 +186,10 @@ func (s *script) command(words int, name string) *script {
 	return s.word(name)
 }
 
+func (s *script) list() {
+	s.command(4, "ZADD").index().number(int64(s.request.Number)).bytes(s.request.Order)
+}
+
 func (s *script) word(word string) *script {
 	s.b = resp.AppendBulkString(s.b, word)
 	return s
@@ -176,6 +207,7 @@ func (s *script) number(n int64) *script {
 
 func (s *script) cart() *script    { return s.key("cart", nil) }
 func (s *script) balance() *script { return s.key("balance", nil) }
+func (s *script) index() *script   { return s.key("orders", nil) }
 func (s *script) order() *script   { return s.key("order", s.request.Order) }
 
 func (s *script) key(name string, suffix []byte) *script {
@@ -202,7 +234,7 @@ func (Homestead) ParseReply(buffer []byte, r *Request, reply *Reply) (int, error
 	value := whole
 	if needsDo(r) && !value.IsError() {
 		token, replies := value.Next(), value.Next()
-		if token.Kind != resp.Bulk || replies.Len != scripts[r.Kind].commands {
+		if token.Kind != resp.Bulk || replies.Len != sizeOf(r).commands {
 			reply.Status, reply.Cause = Unexpected, whole.String()
 			return size, nil
 		}
@@ -260,6 +292,18 @@ func decode(value resp.Value, kind Kind, reply *Reply) bool {
 		}
 		reply.Order = value.Bytes
 		return len(value.Bytes) > 0
+	case ReadPage, ReadOrders:
+		for value.Len > 0 {
+			switch element := value.Next(); {
+			case element.Kind == resp.Null:
+				reply.Values = append(reply.Values, nil)
+			case element.Kind == resp.Bulk && len(element.Bytes) > 0:
+				reply.Values = append(reply.Values, element.Bytes)
+			default:
+				return false
+			}
+		}
+		return value.Kind == resp.Array
 	case TopUp, Checkout:
 		reply.Balance = value.Int
 		return value.Kind == resp.Integer
@@ -270,7 +314,7 @@ func decode(value resp.Value, kind Kind, reply *Reply) bool {
 			}
 		}
 		return reply.Region != nil
-	case LoadOrder, Move:
+	case SetStatus, LoadOrder, Move:
 		return value.Kind == resp.Simple
 	default:
 		return value.Kind == resp.Integer && (value.Int == 0 || value.Int == 1)

@@ -23,12 +23,16 @@ const (
 	ReadCart    Kind = iota
 	ReadBalance      // a missing balance reads as 0
 	ReadOrder
+	ReadPage   // returns the names of the latest PageOrders orders, newest first
+	ReadOrders // returns the orders with the given Names
 	SetItem
 	RemoveItem
 	TopUp     // adds TopUpAmount, and returns the balance
 	Checkout  // if the balance covers Price: debits it, stores the order, empties the cart, and returns the balance
+	SetStatus // replaces an order
 	Load      // replaces the cart with Items and the balance with TopUpAmount, and stores the order
 	LoadOrder // stores the order, and does nothing else
+	ListOrder // adds the order to the index, and does nothing else
 	Barrier   // waits until the connection's earlier writes are durable; see Batched
 	Locate    // returns the name of the user's home region
 	Move      // makes the region named in Payload the user's home
@@ -47,6 +51,9 @@ const (
 	Price       = 1
 )
 
+// PageOrders is how many orders a page shows.
+const PageOrders = 20
+
 // Level is how fresh a read must be.
 type Level uint8
 
@@ -59,12 +66,17 @@ const (
 
 // A Request is one operation on one user's data.
 type Request struct {
-	Kind    Kind
-	Level   Level
-	Field   uint8 // the cart item to set or remove
-	Slot    topology.Slot
-	Tag     []byte   // names the user
-	Order   []byte   // names the order to read or store
+	Kind  Kind
+	Level Level
+	Field uint8 // the cart item to set or remove
+	Slot  topology.Slot
+	Tag   []byte // names the user
+	Order []byte // names the order to read or store
+	// Indexed has a Checkout add its order to the index, under its Number, and a Load
+	// make that the index's last.
+	Indexed bool
+	Number  uint32
+	Names   [][]byte
 	Payload []byte   // the item or order to store
 	Items   [][]byte // the cart to load, by field
 	Once    []byte   // if not empty, the id that makes a write exactly-once
@@ -94,6 +106,7 @@ type Reply struct {
 	Balance int64
 	Order   []byte // nil if there is none
 	Items   []Item
+	Values  [][]byte // names of orders, or orders
 	Region  []byte
 }
 

@@ -173,8 +173,8 @@ func (a *Account) checkCart(op *Operation, items []driver.Item, at time.Duration
 			return NeverWritten
 		}
 		it, stale := a.cart.find(op, serial)
-		if it == nil && at-op.sentAt > memory-StalenessBound {
-			continue // the generator itself stalled, for longer than it remembers
+		if it == nil && op.outlived(at) {
+			continue
 		}
 		if stale || op.Level != driver.Bounded && it.precedes(op.Session.fields, op.Session.sentAt) {
 			return StaleItem

@@ -47,6 +47,8 @@ const (
 	StaleItem     Violation = "stale cart item"
 	LostItem      Violation = "missing cart item"
 	LostOrder     Violation = "missing order"
+	StaleOrder    Violation = "stale order status"
+	UnlistedOrder Violation = "order missing from index"
 	StaleBalance  Violation = "payment missing from balance"
 	ExtraPayment  Violation = "payment applied twice or though refused"
 	WrongGuard    Violation = "checkout aborted despite funds"
@@ -59,6 +61,8 @@ type Shape struct {
 	JSONOrders            bool
 	// LastLoaded is the number of a user's latest preloaded order. They count from 0.
 	LastLoaded uint32
+	// FinalStage is that of all preloaded orders but the latest, which is Placed.
+	FinalStage Stage
 }
 
 // A tally counts an account's payments.
@@ -119,17 +123,18 @@ type Operation struct {
 	Level  driver.Level
 	Region uint8 // where the latest attempt went
 	Field  uint8
+	Stage  Stage // in which a write leaves its order
 	Order  uint32
+	Page   []uint32 // the orders that an index listed
 	// Session is what the request's session had seen when it was sent. Checking
 	// the answer adds what that showed.
 	Session Session
 	// InDoubt is set once any attempt has ended with an unknown outcome.
 	InDoubt bool
 
-	serial    uint32 // a write's number within its account
-	sentAt    time.Duration
-	least     tally // of the payments that the answer must reflect
-	orderOwed bool
+	serial uint32 // a write's number within its account
+	sentAt time.Duration
+	least  tally // of the payments that the answer must reflect
 }
 
 // Serial returns a write's number, which is unique within its account.
@@ -147,6 +152,15 @@ func (op *Operation) owed(write receipt) bool {
 	default:
 		return write.serial == op.Session.serial || write.at < op.Session.sentAt
 	}
+}
+
+// outlived reports whether a read's answer came after the account may have forgotten
+// what it was owed, which takes a stall of the generator itself.
+func (op *Operation) outlived(at time.Duration) bool { return at-op.sentAt > memory-StalenessBound }
+
+// WritesOrder reports whether the operation places an order or changes one.
+func (op *Operation) WritesOrder() bool {
+	return op.Kind == driver.Checkout || op.Kind == driver.SetStatus
 }
 
 // fields returns the set of cart fields that a write sets or removes.
@@ -170,18 +184,22 @@ type Account struct {
 	writes uint32
 	cart   cart
 	wallet wallet
+	book   book
 }
 
 // NewAccount returns the account of a user with no data. Its key should differ
 // from every other account's.
 func NewAccount(key uint64, shape Shape) Account {
-	return Account{key: key, wallet: wallet{firstOrder: shape.LastLoaded + 1, lastOrder: shape.LastLoaded}}
+	return Account{key: key, book: book{first: shape.LastLoaded + 1, last: shape.LastLoaded}}
 }
 
 // LoadedAccount returns the account of a user for whom the requests made by
 // FillHistory and FillLoad were confirmed at least StalenessBound ago.
 func LoadedAccount(key uint64, shape Shape) Account {
-	a := Account{key: key, writes: LoadedItems, wallet: wallet{lastOrder: shape.LastLoaded}}
+	a := Account{key: key, writes: LoadedItems, book: book{last: shape.LastLoaded}}
+	if shape.FinalStage != Placed {
+		a.book.open = []order{newOrder(shape.LastLoaded, receipt{at: longAgo})}
+	}
 	a.wallet.sent.topUps, a.wallet.confirmed.topUps = 1, 1
 	a.cart.live, a.cart.assured = make([]item, LoadedItems, LoadedItems+1), 1<<LoadedItems-1
 	for field := range uint8(LoadedItems) {
@@ -191,13 +209,13 @@ func LoadedAccount(key uint64, shape Shape) Account {
 }
 
 // FillHistory gives a LoadOrder request one of the orders before shape.LastLoaded.
-func FillHistory(request *driver.Request, key uint64, number uint32, shape Shape) {
-	request.Payload = shape.appendOrder(request.Payload[:0], key, number)
+func FillHistory(request *driver.Request, key uint64, number uint32, stage Stage, shape Shape) {
+	request.Payload = shape.appendOrder(request.Payload[:0], key, number, stage)
 }
 
 // FillLoad gives a Load request the data that LoadedAccount expects.
 func FillLoad(request *driver.Request, key uint64, shape Shape) {
-	b := shape.appendOrder(request.Payload[:0], key, shape.LastLoaded)
+	b := shape.appendOrder(request.Payload[:0], key, shape.LastLoaded, Placed)
 	request.Items = request.Items[:0]
 	for field := range uint8(LoadedItems) {
 		b = appendPayload(b, shape.ItemBytes, key, field, uint32(field)+1)
@@ -211,7 +229,7 @@ func FillLoad(request *driver.Request, key uint64, shape Shape) {
 func IsAsLoaded(kind driver.Kind, reply *driver.Reply, key uint64, shape Shape) bool {
 	switch kind {
 	case driver.ReadOrder:
-		return shape.isOrder(reply.Order, key, shape.LastLoaded)
+		return shape.isOrder(reply.Order, key, shape.LastLoaded, Placed)
 	case driver.ReadBalance:
 		return reply.Balance == driver.TopUpAmount
 	}
@@ -221,13 +239,19 @@ func IsAsLoaded(kind driver.Kind, reply *driver.Reply, key uint64, shape Shape) 
 	})
 }
 
+// HoldsPreload reports whether an order is the latest that the preload stored, in any stage.
+func HoldsPreload(order []byte, key uint64, shape Shape) bool {
+	_, ok := shape.readOrder(order, key, shape.LastLoaded, Placed)
+	return ok
+}
+
 // Written reports whether any write was begun after the preload.
 func (a *Account) Written() bool { return a.cart.touched }
 
 // BeginRead notes what a read that is sent now is owed. Each attempt needs it.
 func (a *Account) BeginRead(op *Operation, now time.Duration) {
 	op.sentAt = now
-	if op.Kind != driver.ReadCart {
+	if op.Kind == driver.ReadBalance {
 		a.wallet.beginRead(op)
 	}
 }
@@ -238,14 +262,15 @@ func (a *Account) BeginWrite(op *Operation, now time.Duration, shape Shape, payl
 	a.writes++
 	op.serial, op.sentAt = a.writes, now
 	a.cart.begin(op)
+	a.book.begin(op, shape)
 	if op.Kind.IsPayment() {
 		a.wallet.begin(op)
 	}
 	switch op.Kind {
 	case driver.SetItem:
 		return appendPayload(payload, shape.ItemBytes, a.key, op.Field, op.serial)
-	case driver.Checkout:
-		return shape.appendOrder(payload, a.key, op.Order)
+	case driver.Checkout, driver.SetStatus:
+		return shape.appendOrder(payload, a.key, op.Order, op.Stage)
 	}
 	return payload
 }
@@ -276,6 +301,9 @@ func (a *Account) confirm(op *Operation, reply *driver.Reply, at time.Duration) 
 	confirmed := receipt{at, op.serial, op.Region}
 	op.Session.saw(op.serial, op.fields(), op.sentAt)
 	a.cart.confirm(op, confirmed)
+	if op.WritesOrder() {
+		a.book.confirm(op, confirmed)
+	}
 	if !op.Kind.IsPayment() {
 		return ""
 	}
@@ -288,23 +316,22 @@ func (a *Account) withdraw(op *Operation) (seen bool) {
 	if op.Kind.IsPayment() {
 		*a.wallet.sent.of(op.Kind)--
 	}
+	if op.WritesOrder() {
+		a.book.withdraw(op)
+	}
 	return a.cart.withdraw(op)
 }
 
 func (a *Account) checkRead(op *Operation, reply *driver.Reply, at time.Duration, shape Shape) Violation {
-	switch {
-	case op.Kind == driver.ReadCart:
+	switch op.Kind {
+	case driver.ReadCart:
 		return a.checkCart(op, reply.Items, at, shape.ItemBytes)
-	case op.Kind == driver.ReadBalance:
+	case driver.ReadBalance:
 		return a.wallet.checkBalance(op, reply.Balance)
-	case reply.Order == nil && op.orderOwed:
-		return LostOrder
-	case reply.Order == nil:
-		return ""
-	case op.Order < a.wallet.firstOrder:
-		return NeverWritten
-	case !shape.isOrder(reply.Order, a.key, op.Order):
-		return Corrupt
+	case driver.ReadPage:
+		return a.checkPage(op, at, shape)
+	case driver.ReadOrders:
+		return a.checkOrders(op, reply.Values, at, shape)
 	}
-	return ""
+	return a.checkOrder(op, op.Order, reply.Order, at, shape)
 }

@@ -10,7 +10,7 @@ import (
 	"github.com/homestead-db/homestead/internal/lab/bench/driver"
 )
 
-var testShape = Shape{ItemBytes: 21, OrderBytes: 32}
+var testShape = Shape{ItemBytes: 21, OrderBytes: 32, FinalStage: Shipped}
 
 // A state is one version of the modelled user's data.
 type state struct {
@@ -31,6 +31,7 @@ type model struct {
 	floors  [2]int // the oldest version that each region may serve
 	session Session
 	token   int
+	open    []uint32 // orders that await a change of status
 	agenda  map[time.Duration][]func()
 	// cheat is how many versions too far back a read may go.
 	cheat      int
@@ -57,6 +58,9 @@ func (m *model) apply(op *Operation, payload []byte) (version int) {
 	case driver.Checkout:
 		next.cart, next.orders, next.balance = map[int][]byte{}, maps.Clone(last.orders), last.balance-driver.Price
 		next.orders[op.Order] = payload
+	case driver.SetStatus:
+		next.orders = maps.Clone(last.orders)
+		next.orders[op.Order] = payload
 	}
 	m.history = append(m.history, next)
 	return len(m.history) - 1
@@ -66,6 +70,9 @@ func (m *model) answer(op *Operation, reply *driver.Reply, version int, inSessio
 	m.later(10, func() {
 		if violation := m.account.End(op, reply, m.now, testShape); violation != "" {
 			m.violations = append(m.violations, violation)
+		}
+		if op.WritesOrder() && reply.Status == driver.Answered && op.Stage < Shipped {
+			m.open = append(m.open, op.Order)
 		}
 		if inSession && reply.Status == driver.Answered && op.Session.AtLeast(m.session) {
 			m.session, m.token = op.Session, version
@@ -79,11 +86,20 @@ func (m *model) request() {
 	if inSession {
 		op.Session, token = m.session, m.token
 	}
+	if op.Kind == driver.SetStatus {
+		if len(m.open) == 0 {
+			return
+		}
+		op.Order, m.open = m.open[0], m.open[1:]
+	}
 	if op.Kind.IsWrite() {
 		m.write(op, inSession)
 		return
 	}
 	op.Level, op.Order = driver.Level(m.random.IntN(3)), m.account.AnyOrder(0, m.random.Uint32())
+	if op.Kind == driver.ReadOrders {
+		op.Page = []uint32{op.Order, m.account.LastOrder(), m.account.LastOrder() / 2}
+	}
 	m.account.BeginRead(op, m.now)
 	oldest := slices.IndexFunc(m.history, func(s state) bool { return s.at >= m.now-StalenessBound }) - 1
 	if oldest < 0 || op.Level == driver.Strong {
@@ -101,6 +117,14 @@ func (m *model) request() {
 		reply := &driver.Reply{Balance: s.balance, Order: s.orders[op.Order]}
 		for _, field := range slices.Sorted(maps.Keys(s.cart)) {
 			reply.Items = append(reply.Items, driver.Item{Field: field, Payload: s.cart[field]})
+		}
+		for _, number := range op.Page {
+			reply.Values = append(reply.Values, s.orders[number])
+		}
+		if op.Kind == driver.ReadPage {
+			op.Page = slices.Sorted(maps.Keys(s.orders))
+			slices.Reverse(op.Page)
+			op.Page = op.Page[:min(len(op.Page), driver.PageOrders)]
 		}
 		m.answer(op, reply, max(version, token), inSession)
 	})
@@ -127,7 +151,7 @@ func simulate(seed uint64, cheat int) []Violation {
 	var load driver.Request
 	FillLoad(&load, seed, testShape)
 	m := &model{
-		random: rand.New(rand.NewPCG(seed, 0)), account: LoadedAccount(seed, testShape), agenda: map[time.Duration][]func(){}, cheat: cheat,
+		random: rand.New(rand.NewPCG(seed, 0)), account: LoadedAccount(seed, testShape), agenda: map[time.Duration][]func(){}, cheat: cheat, open: []uint32{0},
 		history: []state{{longAgo, maps.Collect(slices.All(load.Items)), map[uint32][]byte{0: load.Payload}, driver.TopUpAmount}},
 	}
 	for gap := 1 + int(seed%30); m.now < 30*time.Second; m.now += step {
@@ -160,9 +184,28 @@ func TestCatchesReadsThatAreOneVersionTooOld(t *testing.T) {
 			found[violation] = true
 		}
 	}
-	for _, want := range []Violation{StaleItem, LostItem, StaleBalance, LostOrder} {
+	for _, want := range []Violation{StaleItem, LostItem, StaleBalance, LostOrder, StaleOrder, UnlistedOrder} {
 		if !found[want] {
 			t.Errorf("never found %q", want)
+		}
+	}
+}
+
+func TestAPageListsOnlyPlacedOrdersNewestFirst(t *testing.T) {
+	shape := Shape{OrderBytes: 32, LastLoaded: 2}
+	account := LoadedAccount(1, shape)
+	refused := &Operation{Kind: driver.Checkout}
+	account.BeginWrite(refused, 0, shape, nil)
+	account.End(refused, &driver.Reply{Status: driver.Refused}, 0, shape)
+	for _, c := range []struct {
+		page []uint32
+		want Violation
+	}{
+		{[]uint32{2, 1, 0}, ""}, {[]uint32{2, 1}, UnlistedOrder}, {[]uint32{0, 1, 2}, UnlistedOrder}, {nil, UnlistedOrder},
+		{[]uint32{2, 2, 1, 0}, NeverWritten}, {[]uint32{2, 1, 0, 0}, NeverWritten}, {[]uint32{3, 2, 1, 0}, NeverWritten}, {[]uint32{9, 2, 1, 0}, NeverWritten},
+	} {
+		if got := account.End(&Operation{Kind: driver.ReadPage, Page: c.page}, &driver.Reply{}, 0, shape); got != c.want {
+			t.Errorf("page %v: got %q, want %q", c.page, got, c.want)
 		}
 	}
 }

@@ -7,39 +7,53 @@ import (
 )
 
 // appendOrder appends the content of an account's order.
-func (s Shape) appendOrder(b []byte, key uint64, number uint32) []byte {
+func (s Shape) appendOrder(b []byte, key uint64, number uint32, stage Stage) []byte {
 	if s.JSONOrders {
-		return appendJSONOrder(b, s.OrderBytes, key, number)
+		return s.appendJSONOrder(b, key, number, stage)
 	}
-	return appendPayload(b, s.OrderBytes, key, orderPlace, number)
+	return appendPayload(b, s.OrderBytes, key, orderPlace+uint8(stage), number)
 }
 
 // isOrder reports whether every byte of an order is right.
-func (s Shape) isOrder(order []byte, key uint64, number uint32) bool {
+func (s Shape) isOrder(order []byte, key uint64, number uint32, stage Stage) bool {
 	if s.JSONOrders {
 		var space [1 << 10]byte
-		return bytes.Equal(order, appendJSONOrder(space[:0], s.OrderBytes, key, number))
+		return bytes.Equal(order, s.appendJSONOrder(space[:0], key, number, stage))
 	}
-	found, ok := readPayload(order, s.OrderBytes, key, orderPlace)
+	found, ok := readPayload(order, s.OrderBytes, key, orderPlace+uint8(stage))
 	return ok && found == number
+}
+
+// readOrder returns an order's stage, if every byte of it is right.
+func (s Shape) readOrder(order []byte, key uint64, number uint32, likeliest Stage) (_ Stage, ok bool) {
+	for i := range s.FinalStage + 1 {
+		if stage := (likeliest + i) % (s.FinalStage + 1); s.isOrder(order, key, number, stage) {
+			return stage, true
+		}
+	}
+	return 0, false
 }
 
 // catalogueSize is the number of products. A product has the same title and
 // price in every order.
 const catalogueSize = 1 << 20
 
-// appendJSONOrder appends a JSON object of exactly the given size, which must
+// appendJSONOrder appends a JSON object of exactly the shape's size, which must
 // leave room for the part before the items. It repeats what a shop's orders do,
 // and no more: the names of fields, a few words, and a user's own name and
 // address. Everything else is drawn afresh.
-func appendJSONOrder(b []byte, size int, key uint64, number uint32) []byte {
-	end := len(b) + size
+func (s Shape) appendJSONOrder(b []byte, key uint64, number uint32, stage Stage) []byte {
+	end := len(b) + s.OrderBytes
 	order, user := newNoise(key, orderPlace, number), noise(key)
 
 	b = appendHex(append(b, `{"id":"`...), order.next(), 16)
 	b = appendHex(b, order.next(), 8)
 	b = strconv.AppendUint(append(b, `","placed_at":`...), 1_600_000_000_000+order.below(200_000_000_000), 10)
-	b = append(append(b, `,"status":"`...), order.pick(statuses)...)
+	status := order.pick(statuses)
+	if s.FinalStage != Placed {
+		status = stageNames[stage]
+	}
+	b = append(append(b, `,"status":"`...), status...)
 	b = appendName(append(b, `","ship_to":{"name":"`...), &user)
 	b = appendName(append(b, ' '), &user)
 	b = strconv.AppendUint(append(b, `","street":"`...), 1+user.below(999), 10)
@@ -97,10 +111,11 @@ func (n *noise) below(limit uint64) uint64 { return n.next() >> 1 % limit }
 func (n *noise) pick(words []string) string { return words[n.next()>>32*uint64(len(words))>>32] }
 
 var (
-	statuses  = strings.Fields("delivered delivered delivered delivered shipped paid returned cancelled")
-	methods   = strings.Fields("card card card wallet transfer invoice")
-	streets   = strings.Fields("Street Road Avenue Lane Drive Way Square Court")
-	syllables = strings.Fields(`al an ar bel ber bro ca chen da del don el en er fa field gar ham han is jo ka kin la
+	stageNames = [...]string{Placed: "placed", Paid: "paid", Shipped: "shipped"}
+	statuses   = strings.Fields("delivered delivered delivered delivered shipped paid returned cancelled")
+	methods    = strings.Fields("card card card wallet transfer invoice")
+	streets    = strings.Fields("Street Road Avenue Lane Drive Way Square Court")
+	syllables  = strings.Fields(`al an ar bel ber bro ca chen da del don el en er fa field gar ham han is jo ka kin la
 		len li lund ma mi mon na ni o per ra ri ros sa sen son ta ter ton va ver wick ya zo`)
 	qualities = strings.Fields(`black blue ceramic classic compact cotton folding glass green grey handmade heavy
 		large leather light linen oak organic portable recycled red round slim small soft steel striped vintage

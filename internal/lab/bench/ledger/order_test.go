@@ -11,16 +11,16 @@ import (
 
 func TestJSONOrdersAreValidAtEverySize(t *testing.T) {
 	for i := range 20_000 {
-		shape := Shape{OrderBytes: workload.MinJSONOrderBytes + i%10*i%2000, JSONOrders: true}
-		key, number := Mix(uint64(i)), uint32(i%7)
-		order := shape.appendOrder([]byte("before"), key, number)[len("before"):]
-		if len(order) != shape.OrderBytes || !json.Valid(order) || !bytes.Contains(order, []byte("sku")) || !shape.isOrder(order, key, number) {
+		shape := Shape{OrderBytes: workload.MinJSONOrderBytes + i%10*i%2000, JSONOrders: true, FinalStage: Shipped * Stage(i%2)}
+		key, number, stage := Mix(uint64(i)), uint32(i%7), Stage(i%3*(i%2))
+		order := shape.appendOrder([]byte("before"), key, number, stage)[len("before"):]
+		if len(order) != shape.OrderBytes || !json.Valid(order) || !bytes.Contains(order, []byte("sku")) || !shape.isOrder(order, key, number, stage) {
 			t.Fatalf("an order of %d bytes is %s", shape.OrderBytes, order)
 		}
-		if shape.isOrder(order, key+1, number) || shape.isOrder(order, key, number+1) {
+		if shape.isOrder(order, key+1, number, stage) || shape.isOrder(order, key, number+1, stage) {
 			t.Fatalf("%s passes for another order", order)
 		}
-		if order[i%len(order)] ^= 1; shape.isOrder(order, key, number) {
+		if order[i%len(order)] ^= 1; shape.isOrder(order, key, number, stage) {
 			t.Fatalf("missed a flip in byte %d of %s", i%len(order), order)
 		}
 	}
@@ -30,7 +30,7 @@ func TestJSONOrdersDoNotFlatterCompression(t *testing.T) {
 	shape := Shape{OrderBytes: 600, JSONOrders: true}
 	var orders []byte
 	for user := range uint64(50) {
-		orders = shape.appendOrder(orders, Mix(user), 0)
+		orders = shape.appendOrder(orders, Mix(user), 0, Placed)
 	}
 	var packed bytes.Buffer
 	packer, _ := flate.NewWriter(&packed, flate.BestCompression)

@@ -11,7 +11,7 @@ import (
 // says which write made it, and can be checked without having been kept.
 const serialBytes = 4
 
-// orderPlace stands for "an order" where a cart item would give its field.
+// orderPlace stands for "an order", with its stage added, where a cart item would give its field.
 const orderPlace = MaxFields
 
 // noise is the wyrand generator.
