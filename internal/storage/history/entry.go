@@ -55,6 +55,8 @@ func (f *Flaw) Unwrap() error { return ErrDamaged }
 
 func (p Pointer) damaged(how string) error { return &Flaw{p, how} }
 
+func (p Pointer) unreadable(err error) error { return p.damaged("cannot be read: " + err.Error()) }
+
 // An entry is
 //
 //	length of the rest (varint) | checksum (4 bytes) | method | body

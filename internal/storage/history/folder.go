@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/homestead-db/homestead/internal/sys/aio"
+	"github.com/homestead-db/homestead/internal/sys/directio"
 )
 
 const suffix = ".history"
@@ -84,6 +85,8 @@ func (d *Folder) Open(extents []Extent) (_ *Set, flaws []*Flaw, err error) {
 func (f *File) load() error {
 	if err := f.openReader(); errors.Is(err, os.ErrNotExist) {
 		return pointerTo(f.Number, 0, 0).damaged("is missing")
+	} else if directio.Unreadable(err) {
+		return f.Number.Start().unreadable(err)
 	} else if err != nil {
 		return err
 	}

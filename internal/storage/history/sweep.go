@@ -66,8 +66,13 @@ func (s *Sweep) VisitAll(f *File, offset int64, visit func(at Pointer, key, valu
 	})
 }
 
-// Check verifies about so many bytes of a file, from the start of an entry on, and returns the start of the next.
+// Check verifies about so many bytes of a file, from the start of an entry on, and returns the start
+// of the next. It reads the device, as the system's cache may have a sound copy of a bad block.
 func (s *Sweep) Check(f *File, offset, count int64) (next int64, err error) {
+	if file, err := f.folder.fs.Open(f.Path()); err == nil { // or else it was dropped from its set, or is missing
+		defer file.Close() //nolint:errcheck // it is only read
+		f = &File{Extent: f.Extent, handle: &handle{reader: directio.Uncached(file)}}
+	}
 	next = f.Bytes
 	err = s.each(f, offset, func(at Pointer, raw []byte) (bool, error) {
 		if at.Offset()-offset >= count {
@@ -113,6 +118,12 @@ func (s *Sweep) read(f *File, offset int64, least int) (_ []byte, err error) {
 		size := max(least, int(min(int64(s.Pacer.StepBytes()), f.Bytes-offset)))
 		s.file, s.offset, s.buffer = f, offset, slices.Grow(s.buffer[:0], size)
 		s.Pacer.Step(func() { s.buffer, err = f.readAt(s.buffer[:size], offset) })
+		if err != nil && len(s.buffer) < least && least < size { // the bad block may lie further on
+			s.buffer, err = f.readAt(s.buffer[:least], offset)
+		}
+		if len(s.buffer) >= least {
+			err = nil
+		}
 	}
 	return s.buffer[offset-s.offset:], err
 }

@@ -33,6 +33,9 @@ type base interface {
 	backlog() backlog
 	// merge drops what has been deleted or replaced in a span.
 	merge(ctx context.Context, within span) error
+	// scrub checks about so many bytes as are left, from a cursor of its own or from nil. It returns
+	// the next cursor, or nil at the end.
+	scrub(from []byte, left *int64) (next []byte, err error)
 	close() error
 }
 

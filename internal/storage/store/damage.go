@@ -93,13 +93,12 @@ func (v *volume) markUnwritable() error {
 	return errors.Join(file.Close(), history.SyncDir(fs, v.dir))
 }
 
-// noteDamageIn is for damage that a merge has met, which may be in either bank.
+// noteDamageIn is for damage that a merge has met, which may be in either bank. If one is being erased,
+// it is probably in that. Or else it will be met again.
 func (s *Store) noteDamageIn(dir string, err error) {
 	for _, v := range s.opened() {
-		for _, sh := range v.banks {
-			if v.dir == dir {
-				_ = sh.note(err)
-			}
+		if v.dir == dir && !v.banks[0].void.Load() && !v.banks[1].void.Load() {
+			_, _ = v.banks[0].note(err), v.banks[1].note(err)
 		}
 	}
 }

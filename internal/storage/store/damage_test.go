@@ -182,9 +182,7 @@ func TestScrubFindsDamageInEitherTier(t *testing.T) {
 		}
 		s := must(Open(testDir, Options{FS: disk}))
 		sh := openShard(s, testSlots)
-		for from := new(scrubCursor); from != nil; {
-			from = sh.scrub(*from, new(int64(3000)))
-		}
+		scrubAll(sh)
 		if (sh.Damage() != nil) != (pattern != "") {
 			t.Errorf("with a flipped bit in %q, the damage is %v", pattern, sh.Damage())
 		}

@@ -164,6 +164,19 @@ func (m *memoryBase) write(erase *span, fill func(batch) error) error {
 
 func (m *memoryBase) merge(context.Context, span) error { return nil }
 
+func (m *memoryBase) scrub(from []byte, left *int64) (next []byte, err error) {
+	it := memoryIterator{iter: m.copy().tree.Iter(), within: span{from, append(bytes.Clone(stampKey), 0)}}
+	for more := it.First(); more && next == nil; more = it.Next() {
+		if *left <= 0 {
+			next = it.Key()
+		} else {
+			value, _ := it.ValueAndErr() // Close reports it
+			*left -= int64(len(it.Key()) + len(value))
+		}
+	}
+	return next, it.Close()
+}
+
 func (m *memoryBase) close() error { return nil }
 
 func (m *memoryBase) Set(key, value []byte) error {

@@ -1,7 +1,6 @@
 package store
 
 import (
-	"bytes"
 	"slices"
 	"time"
 
@@ -45,18 +44,18 @@ func (s scrubCursor) within(b *bankStamp) scrubCursor {
 
 // scrub has the shards take turns to go first, or a few large ones would always be due.
 func (s *Store) scrub() {
-	left, volumes := int64(scrubBytes), s.opened()
+	left, volumes := &s.scrubLeft, s.opened()
+	*left = min(*left, 0) + scrubBytes // a table is checked whole, and paid for afterwards
 	s.scrubs++
 	for i := range volumes {
 		v := volumes[(s.scrubs+i)%len(volumes)]
 		v.writing.Lock()
 		sh, from := v.banks[v.saved.live], v.saved.scrub
 		v.writing.Unlock()
-		if left <= 0 || v.onDisk.Load() == nil || s.now().Before(v.upkeep.scrubAt) || sh.Damage() != nil {
+		if *left <= 0 || v.onDisk.Load() == nil || s.now().Before(v.upkeep.scrubAt) || sh.Damage() != nil {
 			continue
 		}
-		var next *scrubCursor
-		s.pacing.upkeep.Step(func() { next = sh.scrub(from, &left) })
+		next := sh.scrub(from, left)
 		if next == nil {
 			next, v.upkeep.scrubAt = new(scrubCursor), s.now().Add(scrubEvery)
 		}
@@ -68,21 +67,17 @@ func (s *Store) scrub() {
 
 // scrub reads about so many bytes as are left, and returns nil at the end of a pass.
 func (sh *Shard) scrub(from scrubCursor, left *int64) *scrubCursor {
-	pinned, err := sh.pin()
-	if err != nil {
-		return nil
-	}
-	defer pinned.close() //nolint:errcheck // which only repeats what the reads have noted
 	if from.at.Address == 0 {
-		next, err := scrubBase(pinned.base, from.key, left)
+		next, err := sh.index().scrub(from.key, left)
 		if sh.note(err) == nil && next != nil {
 			return &scrubCursor{key: next}
 		}
 	}
-	sweep := history.Sweep{Pacer: unpaced{}}
-	outcomes := sh.holdOutcomes()
+	sweep := history.Sweep{Pacer: &sh.store.pacing.upkeep}
+	values, outcomes := sh.holdFiles(), sh.holdOutcomes()
+	defer values.Release()
 	defer outcomes.Release()
-	files := pinned.files.With(outcomes.Files())
+	files := values.With(outcomes.Files())
 	defer files.Release()
 	for _, f := range files.Files() {
 		at := f.Number.Start()
@@ -91,7 +86,7 @@ func (sh *Shard) scrub(from scrubCursor, left *int64) *scrubCursor {
 		} else if f.Number == from.at.File() {
 			at = from.at
 		}
-		offset, err := sweep.Check(f, at.Offset(), *left)
+		offset, err := sweep.Check(f, at.Offset(), max(*left, 0))
 		if sh.note(err) != nil {
 			continue
 		}
@@ -100,23 +95,4 @@ func (sh *Shard) scrub(from scrubCursor, left *int64) *scrubCursor {
 		}
 	}
 	return nil
-}
-
-func scrubBase(base pinned, from []byte, left *int64) (next []byte, err error) {
-	if len(from) == 0 {
-		from = nil // under the race detector, Pebble looks at the first byte of any bound
-	}
-	it, err := base.iterate(span{from, append(bytes.Clone(stampKey), 0)})
-	if err != nil {
-		return nil, err
-	}
-	for more := it.First(); more; more = it.Next() {
-		if *left <= 0 {
-			next = bytes.Clone(it.Key())
-			break
-		}
-		value, _ := it.ValueAndErr() // Close reports it
-		*left -= int64(len(it.Key()) + len(value))
-	}
-	return next, it.Close()
 }

@@ -52,6 +52,7 @@ type Store struct {
 	pacing     pacing
 	getNanos   atomic.Int64
 	scrubs     int        // Reclaim's own count
+	scrubLeft  int64      // and the bytes that it may yet check
 	saving     sync.Mutex // checkpoints are written one at a time
 	preloading sync.Mutex // one shard at a time leaves the disk to the log
 

@@ -10,7 +10,7 @@ import (
 	"github.com/homestead-db/homestead/internal/sys/directio"
 )
 
-// tableFS creates tables as tableFiles.
+// tableFS creates tables as tableFiles, and opens files as checkedFiles.
 type tableFS struct {
 	vfs.FS
 	pacer *pacer
@@ -26,7 +26,7 @@ func (fs *tableFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File
 		}
 	}
 	file, err := fs.FS.Create(name, category)
-	if err != nil || !strings.HasSuffix(name, ".sst") {
+	if err != nil || !strings.HasSuffix(name, tableSuffix) {
 		return file, err
 	}
 	disk, err := directio.NewWriter()

@@ -7,6 +7,8 @@ import (
 	"os"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/homestead-db/homestead/internal/sys/directio"
 )
 
 // Pebble takes damage near the end of its manifest for a torn write, and opens
@@ -25,6 +27,9 @@ func (v *volume) witness() error {
 		return err
 	}
 	_, err = file.WriteAt(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, count), ^count), 0)
+	if directio.Unreadable(err) { // a write reads the rest of its block
+		err = fs.Remove(fs.PathJoin(v.dir, witnessFile))
+	}
 	return errors.Join(err, file.Close())
 }
 
@@ -41,7 +46,9 @@ func readWitness(fs vfs.FS, path string) (count uint64, err error) {
 		return 0, err
 	}
 	data, err := io.ReadAll(io.LimitReader(file, witnessBytes))
-	if len(data) == witnessBytes && binary.BigEndian.Uint64(data) == ^binary.BigEndian.Uint64(data[8:]) {
+	if directio.Unreadable(err) {
+		err = nil
+	} else if len(data) == witnessBytes && binary.BigEndian.Uint64(data) == ^binary.BigEndian.Uint64(data[8:]) {
 		count = binary.BigEndian.Uint64(data)
 	}
 	return count, errors.Join(err, file.Close())

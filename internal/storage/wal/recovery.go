@@ -1,7 +1,9 @@
 package wal
 
 import (
+	"crypto/rand"
 	"errors"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -26,16 +28,16 @@ func recoverLog(d *directory, numbers []uint32, replay func([]byte, Location) er
 	reader := startPrefetch(d, files)
 	defer reader.stop()
 	for i, f := range files {
-		segment, err := reader.next()
-		if err != nil {
-			return nil, err
+		segment := <-reader.loaded // which is valid until the next
+		if segment.err != nil {
+			return nil, segment.err
 		}
 		if f.damaged || i > 0 && f.number != found.next {
 			found.damage = Location{Segment: f.number}
 		}
 		readable := true
 		if f.damaged {
-			f.header, readable = salvageHeader(f.number, segment)
+			f.header, readable = salvageHeader(f.number, segment.data)
 		}
 		if d.headers, found.next, found.end = append(d.headers, f.header), f.number+1, 0; readable {
 			if err := found.replaySegment(f, segment); err != nil {
@@ -62,7 +64,7 @@ func readHeaders(d *directory, numbers []uint32) ([]segmentFile, error) {
 	files, buf := make([]segmentFile, len(numbers)), directio.Grow(nil, blockBytes)[:blockBytes]
 	for i, number := range numbers {
 		block, err := d.readAt(number, buf, 0, true)
-		if err != nil {
+		if err != nil && !errors.Is(err, ErrDamaged) {
 			return nil, err
 		}
 		h, err := decodeHeader(block)
@@ -82,7 +84,8 @@ func readHeaders(d *directory, numbers []uint32) ([]segmentFile, error) {
 
 // replaySegment replays a segment's records. A bad frame is damage if it is known to have
 // been synced, as a later batch or segment was begun. Or else it is a torn tail, and the end.
-func (r *recovery) replaySegment(f segmentFile, segment []byte) error {
+func (r *recovery) replaySegment(f segmentFile, loaded loadedSegment) error {
+	segment := loaded.data
 	if f.ended {
 		segment = segment[:min(len(segment), f.end)]
 	}
@@ -92,9 +95,16 @@ func (r *recovery) replaySegment(f segmentFile, segment []byte) error {
 			_, followed := f.nextBatch(segment, start)
 			return followed || f.ended
 		}
+		// An unreadable block may hide that a later batch was begun.
+		torn := func(offset int) error {
+			if loaded.hides(start, max(start, directio.RoundUp(end))+1) {
+				r.damage = Location{Segment: f.number, Offset: uint32(offset)}
+			}
+			return nil
+		}
 		if !sound {
 			if !synced() {
-				return nil
+				return torn(start)
 			}
 			end, _ = f.nextBatch(segment, start)
 			r.damage = Location{Segment: f.number, Offset: uint32(start)}
@@ -105,7 +115,7 @@ func (r *recovery) replaySegment(f segmentFile, segment []byte) error {
 			record, ok := f.frame(batch[offset:], offset)
 			if !ok {
 				if !synced() {
-					return nil
+					return torn(offset)
 				}
 				r.damage, offset = at, f.nextFrame(batch, offset)
 				continue
@@ -145,7 +155,14 @@ type prefetch struct {
 
 type loadedSegment struct {
 	data []byte
-	err  error
+	// unreadable has the offsets of the blocks for which data has noise.
+	unreadable []int
+	err        error
+}
+
+// hides reports whether a block between two offsets is unreadable.
+func (s loadedSegment) hides(from, end int) bool {
+	return slices.ContainsFunc(s.unreadable, func(offset int) bool { return from <= offset && offset < end })
 }
 
 func startPrefetch(d *directory, files []segmentFile) prefetch {
@@ -158,10 +175,10 @@ func startPrefetch(d *directory, files []segmentFile) prefetch {
 			if f.ended {
 				limit = min(limit, directio.RoundUp(f.end))
 			}
-			data, err := loadSegment(d, f.number, limit, buffers[i%2][:0])
-			buffers[i%2] = data
+			segment := loadSegment(d, f.number, limit, buffers[i%2][:0])
+			buffers[i%2] = segment.data
 			select {
-			case p.loaded <- loadedSegment{data, err}:
+			case p.loaded <- segment:
 			case <-p.stopped:
 				return
 			}
@@ -170,19 +187,26 @@ func startPrefetch(d *directory, files []segmentFile) prefetch {
 	return p
 }
 
-func loadSegment(d *directory, number uint32, limit int, buf []byte) ([]byte, error) {
+func loadSegment(d *directory, number uint32, limit int, buf []byte) (s loadedSegment) {
 	info, err := d.fs.Stat(d.pathOf(number, segmentSuffix))
 	if err != nil {
-		return nil, err
+		return loadedSegment{err: err}
 	}
 	size := directio.RoundUp(int(min(info.Size(), int64(limit))))
-	return d.readAt(number, directio.Grow(buf, size)[:size], 0, true)
-}
-
-// next returns the next segment, which is valid until the call after.
-func (p prefetch) next() ([]byte, error) {
-	segment := <-p.loaded
-	return segment.data, segment.err
+	buf = directio.Grow(buf, size)[:size]
+	if s.data, s.err = d.readAt(number, buf, 0, true); !errors.Is(s.err, ErrDamaged) {
+		return s
+	}
+	clear(buf)
+	s = loadedSegment{data: buf}
+	for offset := 0; offset < size && s.err == nil; offset += blockBytes {
+		block := buf[offset : offset+blockBytes]
+		if _, s.err = d.readAt(number, block, offset, true); errors.Is(s.err, ErrDamaged) {
+			_, _ = rand.Read(block) // zeros might be just what a record had, which would then pass for readable
+			s.unreadable, s.err = append(s.unreadable, offset), nil
+		}
+	}
+	return s
 }
 
 func (p prefetch) stop() {

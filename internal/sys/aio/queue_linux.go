@@ -8,6 +8,8 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/homestead-db/homestead/internal/sys/directio"
 )
 
 // request and event are the kernel's iocb and io_event.
@@ -66,7 +68,13 @@ func New[T any](depth int) (_ *Queue[T], err error) {
 }
 
 // Open opens a file for a queue to read.
-func Open(path string) (*os.File, error) { return os.OpenFile(path, os.O_RDONLY|unix.O_DIRECT, 0) }
+func Open(path string) (*os.File, error) {
+	file, err := os.OpenFile(path, os.O_RDONLY|unix.O_DIRECT, 0)
+	if err == nil && !directio.Suits(file.Fd()) {
+		return nil, errors.Join(errors.ErrUnsupported, file.Close())
+	}
+	return file, err
+}
 
 // Signal returns an eventfd that is written to whenever a read ends.
 func (q *Queue[T]) Signal() int { return q.eventfd }
