@@ -100,3 +100,19 @@ since every cart is reset first and later orders have new names.
 **Starting together.** Parts were given a time, which meant guessing how long the
 slowest preload would take. They now meet in a hash in the cluster itself, the one
 thing that all are known to reach.
+
+## Real orders
+
+Every figure for history had orders that were written once, and the store was tuned to them. `orders.json` changes each twice, lists it in an index, and reads pages.
+
+**When a status changes.** A timer for each order would have put writes on top of the stated rate, and a run of a minute would have ended before its first change. So a change is a kind of write in the mix, and takes the order that has waited longest. The queue starts with every user's latest order, which makes the delay the users over the rate of changes: 15 s here, and twelve minutes for 40 million users at peak. A traveller's orders wait, or the shop's writes would draw the home back and forth.
+
+**Checking it.** An order has one change in flight at a time, so its stages are ordered, and a read is bounded by the last that it is owed and the last that was sent. A change of unknown outcome may land again later, and then ends the lower bound for good. A page is checked twice: its names must be the latest with no owed order left out, and each order is checked as if read alone. The ledger's model, which takes every liberty, raised no false alarm in 600 seeds, and answers one version too old are caught for both.
+
+**The preload** takes old orders through the same three stages, a round apart. That quadruples its writes, but history that was loaded in its final form would hide the very cost that is to be measured.
+
+## Cores and backlog
+
+Sharing cores with the generator cost 15 ms of the write p99, so it now binds itself to the host's last cores and the servers to the rest. On a host that other work has saturated this gains nothing: the generator was 400 ms late.
+
+Waiting for *no* unsaved bytes after the preload would take up to 45 s, since a replica saves its remainder only when idle, and would start every memtable empty together. So it waits for the unsaved bytes to stand still for 3 s, which took 4 s more after 150,000 users.
