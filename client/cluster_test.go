@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"context"
+	"errors"
 	"io"
 	"log"
 	"os"
@@ -57,4 +58,23 @@ func nearestFirst(names ...string) []client.Region {
 		regions = append(regions, region)
 	}
 	return regions
+}
+
+func TestAReadRefusesWrites(t *testing.T) {
+	store, err := client.New(client.Options{Regions: nearestFirst("us-west")})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer func() { _ = store.Close() }()
+	session, key := store.Session(""), "balance:{barbara}"
+	for _, read := range []func(context.Context, string, ...client.Command) ([]client.Reply, error){session.Read, session.ReadStrong} {
+		for _, write := range []client.Command{{"INCRBY", key, "5"}, {"getdel", key}} {
+			if _, err := read(t.Context(), key, client.Command{"GET", key}, write); !errors.Is(err, client.ErrNotARead) {
+				t.Errorf("a read with %q: %v", write, err)
+			}
+		}
+	}
+	if _, err := session.ReadStrong(t.Context(), key, client.RequireMissing(key)); err != nil {
+		t.Error(err)
+	}
 }

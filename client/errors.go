@@ -14,6 +14,8 @@ var (
 	ErrAborted = errors.New("homestead: a guard failed")
 	// ErrCrossPartition means that a command's key is outside the request's partition.
 	ErrCrossPartition = errors.New("homestead: the keys are in more than one partition")
+	// ErrNotARead means that Read or ReadStrong was given a command that writes.
+	ErrNotARead = errors.New("homestead: a read has a command that writes")
 	// ErrIDReused means that WriteOnce was given an id that stands for other commands.
 	ErrIDReused = errors.New("homestead: the id belongs to another write")
 	// ErrBadToken means that the session's token is corrupt, forged, from another
@@ -49,6 +51,7 @@ var errorsByPrefix = map[string]error{
 	"CROSSSLOT":                    ErrCrossPartition,
 	"BADTOKEN":                     ErrBadToken,
 	"DISKFULL":                     ErrDiskFull,
+	"ERR NOWRITE":                  ErrNotARead,
 	"ERR ONCE id was already used": ErrIDReused,
 }
 

@@ -26,6 +26,7 @@ func ExampleSession_Write() {
 	}
 	for _, order := range []string{"order:{ada}:1", "order:{ada}:2"} {
 		replies, err := session.Write(ctx, "{ada}",
+			client.RequireMissing(order),
 			client.Require("balance:{ada}", ">=", 500),
 			client.Command{"DECRBY", "balance:{ada}", "500"},
 			client.Command{"SET", order, "tulips"})
@@ -35,7 +36,7 @@ func ExampleSession_Write() {
 		case err != nil:
 			log.Fatal(err)
 		default:
-			fmt.Println("left:", replies[1].Val())
+			fmt.Println("left:", replies[2].Val())
 		}
 	}
 	// Output:
@@ -88,4 +89,30 @@ func ExampleSession_WriteOnce() {
 	// Output:
 	// balance: 500
 	// balance: 500
+}
+
+// An order is refunded only if it is still unsent, and so only once.
+func ExampleRequireField() {
+	store, err := client.New(client.Options{Regions: nearestFirst("us-east", "us-west")})
+	if err != nil {
+		log.Fatal(err)
+	}
+	defer func() { _ = store.Close() }()
+	ctx, cancel := context.WithTimeout(context.Background(), time.Minute)
+	defer cancel()
+
+	session := store.Session("")
+	if _, err := session.Write(ctx, "{edsger}", client.Command{"HSET", "order:{edsger}:7", "status", "paid"}); err != nil {
+		log.Fatal(err)
+	}
+	for range 2 {
+		_, err := session.Write(ctx, "{edsger}",
+			client.RequireField("order:{edsger}:7", "status", "paid"),
+			client.Command{"HSET", "order:{edsger}:7", "status", "cancelled"},
+			client.Command{"INCRBY", "balance:{edsger}", "500"})
+		fmt.Println(err)
+	}
+	// Output:
+	// <nil>
+	// homestead: a guard failed: ABORTED field status of order:{edsger}:7 is 'cancelled', not 'paid'
 }

@@ -5,20 +5,12 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
-	"strconv"
 
 	"github.com/redis/go-redis/v9"
 )
 
 // Command is one Redis command, word by word.
 type Command []string
-
-// Require returns a guard: unless the integer at key compares with n as op says,
-// the request writes nothing and fails with ErrAborted. A missing key counts as 0.
-// The operators are = != < <= > and >=.
-func Require(key, op string, n int64) Command {
-	return Command{"HS.REQUIRE", key, op, strconv.FormatInt(n, 10)}
-}
 
 // Session is one user's view of the cluster: its reads show its own writes and
 // never go backward, in any region. It is cheap, so make one for each request
@@ -37,8 +29,8 @@ func (s *Session) Token() string { return s.token }
 
 // Read runs commands that write nothing on one consistent view of key's
 // partition, in the nearest working region. It shows the session's own writes,
-// and everyone else's that are more than two seconds old. A read is retried
-// without an id, so never put a write in one.
+// and everyone else's that are more than two seconds old. If a command is
+// one that writes, nothing runs, and the error is ErrNotARead.
 func (s *Session) Read(ctx context.Context, key string, commands ...Command) ([]Reply, error) {
 	return s.read(ctx, key, "session", commands)
 }
@@ -49,7 +41,7 @@ func (s *Session) ReadStrong(ctx context.Context, key string, commands ...Comman
 }
 
 func (s *Session) read(ctx context.Context, key, level string, commands []Command) ([]Reply, error) {
-	return s.run(ctx, request{args: []any{"HS.DO", key, "READ", level}, crossesRegions: level == "strong"}, commands)
+	return s.run(ctx, request{args: []any{"HS.DO", key, "READ", level, "NOWRITE"}, crossesRegions: level == "strong"}, commands)
 }
 
 // Write runs commands in key's partition, all or nothing, and exactly once. It
@@ -61,7 +53,8 @@ func (s *Session) Write(ctx context.Context, key string, commands ...Command) ([
 
 // WriteOnce is a Write under an id that the caller chose, such as a payment's. A
 // repeat, from any process, gets the first outcome, even if that was ErrAborted.
-// The cluster remembers an id for a day, separately for each partition.
+// The cluster remembers an id for a day, separately for each partition. For
+// longer, have the write store a key, and guard it with RequireMissing.
 func (s *Session) WriteOnce(ctx context.Context, key, id string, commands ...Command) ([]Reply, error) {
 	if id == "" {
 		return nil, errors.New("homestead: a write's id must not be empty")

@@ -92,8 +92,6 @@ func respond(w http.ResponseWriter, result any, err error) {
 	switch refused, isRefusal := errors.AsType[refusal](err); {
 	case isRefusal:
 		http.Error(w, refused.reason, refused.status)
-	case errors.Is(err, client.ErrIDReused):
-		http.Error(w, "that payment was made already, with another amount", http.StatusConflict)
 	case inDoubt || errors.Is(err, client.ErrUnavailable):
 		http.Error(w, "the shop is unavailable; it is safe to repeat this request", http.StatusServiceUnavailable)
 	case err != nil:

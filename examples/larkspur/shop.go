@@ -68,16 +68,27 @@ func (s shopper) setItem(ctx context.Context, item string, quantity int64) (map[
 	return quantities(replies[2])
 }
 
-// topUp runs under the payment's own id, so a browser that repeats it, even in
-// another region, is credited once.
+// topUp records the payment with its credit, so a browser that repeats it, in any
+// region and however much later, is credited once.
 func (s shopper) topUp(ctx context.Context, payment string, cents int64) (receipt, error) {
-	replies, err := s.session.WriteOnce(ctx, s.key("balance"), "top-up:"+payment,
-		client.Command{"INCRBY", s.key("balance"), strconv.FormatInt(cents, 10)})
+	paymentKey, amount := s.key("payment")+":"+payment, strconv.FormatInt(cents, 10)
+	balance := client.Command{"GET", s.key("balance")}
+	replies, err := s.session.Write(ctx, paymentKey,
+		client.RequireMissing(paymentKey),
+		client.Command{"SET", paymentKey, amount},
+		client.Command{"INCRBY", s.key("balance"), amount},
+		balance)
+	if errors.Is(err, client.ErrAborted) {
+		replies, err = s.session.ReadStrong(ctx, paymentKey, client.RequireValue(paymentKey, amount), balance)
+	}
+	if errors.Is(err, client.ErrAborted) {
+		err = refusal{http.StatusConflict, "that payment was made already, with another amount"}
+	}
 	if err != nil {
 		return receipt{}, err
 	}
-	balance, err := count(replies[0])
-	return receipt{balance}, err
+	total, err := count(replies[len(replies)-1])
+	return receipt{total}, err
 }
 
 // checkout buys the cart, or returns the order if it was placed already.
@@ -127,6 +138,7 @@ func (s shopper) tryCheckout(ctx context.Context, id string, read readFunc) (pla
 	}
 
 	_, err = s.session.Write(ctx, orderKey,
+		client.RequireMissing(orderKey),
 		client.Require(s.key("cart-version"), "=", version),
 		client.Require(s.key("balance"), ">=", placed.TotalCents),
 		client.Command{"DECRBY", s.key("balance"), strconv.FormatInt(placed.TotalCents, 10)},

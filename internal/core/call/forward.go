@@ -73,6 +73,7 @@ type Receipt struct {
 	Outcome    Outcome
 	Reply      []byte
 	Remembered bool
+	Outdated   bool
 }
 
 // Code implements wire.Value. Receipts are stored in lanes.
@@ -82,6 +83,9 @@ func (r *Receipt) Code(c *wire.Codec) {
 	c.Bytes(&r.Reply)
 	if c.Since(3) {
 		c.Bool(&r.Remembered)
+	}
+	if c.Since(4) {
+		c.Bool(&r.Outdated)
 	}
 }
 

@@ -27,6 +27,9 @@ func (r *Result) Code(c *wire.Codec) {
 	c.Bytes(&r.Reply)
 	r.Seen.Code(c)
 	c.Bool(&r.Remembered)
+	if c.Since(4) {
+		c.Bool(&r.Outdated)
+	}
 	wire.Int(c, &r.Trip)
 	c.Require(r.Outcome <= Unknown)
 }

@@ -42,20 +42,20 @@ func (f forwarding) Read(r *forward.Request, loaded *store.ReadSet) forward.Read
 	if r.From == 0 { // as in TryRead, which a dear run would leave nothing loaded for
 		brevity = command.Ample
 	}
-	if v := f.viewFor(r); v != nil {
-		return f.read(v, &f.scratch, r.Call, r.Hash, reach{loaded: loaded, brevity: brevity})
+	if b := f.basisFor(r); b.view != nil {
+		return f.read(b, &f.scratch, r.Call, r.Hash, reach{loaded: loaded, brevity: brevity})
 	}
 	return forward.Behind
 }
 
 func (f forwarding) ReadInBackground(r *forward.Request, done func(forward.Reading, call.Result)) {
-	c, v, hash := &call.Call{Request: *r.Clone()}, f.viewFor(r), r.Hash
+	c, b, hash := &call.Call{Request: *r.Clone()}, f.basisFor(r), r.Hash
 	turn := hash
 	if r.Kind == call.Survey { // which has no partition
 		turn = uint64(r.Stream)
 	}
 	reading := forward.Dear
-	f.inTurn(turn, r.Deadline, func() { reading = f.readDear(v, c, hash) }, func(bool) { done(reading, c.Result) })
+	f.inTurn(turn, r.Deadline, func() { reading = f.readDear(b, c, hash) }, func(bool) { done(reading, c.Result) })
 }
 
 // inTurn does a partition's dear work in the background. Then done runs, if the replica still leads.
@@ -68,23 +68,23 @@ func (l *leader) inTurn(hash uint64, deadline time.Duration, work func(), done f
 	})
 }
 
-// viewFor returns the view under which a request may be read, or nil.
+// basisFor returns the basis on which a request may be read. It may have no view.
 //
 // A caller from another region has been answered from copies that may be ahead of
 // this one, and nothing says how far. So it is shown only lanes that have caught up.
-func (l *leader) viewFor(r *forward.Request) *view {
+func (l *leader) basisFor(r *forward.Request) basis {
 	l.publish()
-	v := l.view.Load()
-	if v == nil || !r.Incidental {
-		return v
+	b := basis{l.view.Load(), l.env.Now()}
+	if b.view == nil || !r.Incidental {
+		return b
 	}
-	v = new(*v)
+	b.view = new(*b.view)
 	for id := range l.lanes.Logs {
 		if !r.CaughtUp(l.replicator.FreshUntil(lane.ID(id))) {
-			v.until[id] = 0
+			b.until[id] = 0
 		}
 	}
-	return v
+	return b
 }
 
 func (f forwarding) Header(r *forward.Request, loaded *store.ReadSet) (partition.Header, bool) {

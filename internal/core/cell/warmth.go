@@ -1,6 +1,9 @@
 package cell
 
-import "github.com/homestead-db/homestead/internal/storage/store"
+import (
+	"github.com/homestead-db/homestead/internal/base/topology"
+	"github.com/homestead-db/homestead/internal/storage/store"
+)
 
 // warmth is a replica's care of its cache.
 //
@@ -28,3 +31,9 @@ func (c *Cell) tickWarmth() {
 }
 
 func (m machine) Warming() bool { return m.warmth.loading }
+
+// Forget is the store's, for a simulation. It also has the rest saved, so that it can go next time.
+func (c *Cell) Forget(slot topology.Slot, doomed func() bool) {
+	c.store().Forget(slot, doomed)
+	c.saving.due = true
+}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/homestead-db/homestead/internal/base/budget"
 	"github.com/homestead-db/homestead/internal/core/call"
+	"github.com/homestead-db/homestead/internal/redis/command"
 )
 
 // dearPush appends many elements to a list.
@@ -123,5 +124,19 @@ func TestSmallRequestsWithBulkyEffectsTakeOnlyAShareOfTheLane(t *testing.T) {
 	}
 	if r.confirm(); len(r.results) != 102 || len(r.s.backlog.swollen) > 0 {
 		t.Errorf("%d writes have run, and %v is still counted", len(r.results), r.s.backlog.swollen)
+	}
+}
+
+func TestLocalReadThatIsTooLongForItsHomeMayBeSentAgain(t *testing.T) {
+	r := newRig(t)
+	long := "EXISTS" + strings.Repeat(" here/k", command.MaxHomeSteps+1)
+	r.run(r.request(call.Read, long))
+	r.work()
+	r.expect(tooLongForHome)
+	r.run(r.request(call.StrongRead, long))
+	r.proven++
+	r.s.Proved()
+	if r.work(); len(r.results) != 1 || !strings.HasPrefix(r.results[0], "-ERR transaction exceeds") {
+		t.Errorf("a strong read got %q", r.results)
 	}
 }

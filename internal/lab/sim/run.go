@@ -78,6 +78,10 @@ func drawTorment(random *rand.Rand, l *layout) func(*world) {
 	if trapping > 0 && trap.cramped {
 		l.segmentBytes = 1 << 10
 	}
+	commuting := random.IntN(10) == 0
+	if commuting { // a tiny cache keeps nothing, and so no mix of what is cold and what is not
+		l.limits.DirtyBytes = 1 << 20
+	}
 	return func(w *world) {
 		if w.chance(0.9) { // or else the faults hit a cluster that is being founded
 			w.await(recoveryTime, func() string { return w.unready(w.nodes()) })
@@ -87,6 +91,10 @@ func drawTorment(random *rand.Rand, l *layout) func(*world) {
 			think = time.Minute // a trap brings its own writes, and other lanes may lie idle
 		}
 		clients := w.startWorkload(think, pick(random, 0, 0.02, 0.15))
+		if commuting {
+			clients.startCommuters()
+			w.run(w.between(0, 6*second))
+		}
 		w.run(w.between(0, second))
 		undrain := w.torment(w.between(2*second, 12*second), trap, trapping)
 		w.run(w.between(0, 2*second))

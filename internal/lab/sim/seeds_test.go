@@ -48,6 +48,7 @@ var rareEvents = []string{
 	"parking a call that overtook its handoff",
 	"parking a call until its data is loaded",
 	"running a dear call in the background",
+	"dropping a draft that was made before a handoff",
 	"holding a call until its data is loaded",
 	"repeating forwarded calls that seem lost",
 	"refusing a write that arrived after its deadline",

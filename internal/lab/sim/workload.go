@@ -55,6 +55,9 @@ func (w *world) startWorkload(think time.Duration, moves float64) *workload {
 	if moves > 0 && w.chance(0.5) {
 		l.later(l.vacateSome)
 	}
+	if w.chance(0.3) {
+		l.later(l.forgetSome)
+	}
 	return l
 }
 

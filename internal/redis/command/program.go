@@ -33,7 +33,8 @@ const (
 	Versions
 )
 
-// A Watch makes a program depend on a key being unchanged.
+// A Watch is a key's version, which is zero if it is missing. If that has changed, a Multi does
+// nothing. Any other program runs, and reports it.
 type Watch struct {
 	Key     []byte
 	Version uint64

@@ -34,12 +34,27 @@ func TestGuards(t *testing.T) {
 	h := newHome(t)
 	h.do("set five 5")
 	h.do("rpush list x")
+	h.do("hset order status paid total 5 field exists")
+	h.do("set long " + strings.Repeat("v", 3*chunkBytes))
+	h.do("append long w")
 	h.check("hs.require five = 5", "-"+string(errLoneGuard))
 	for guard, want := range map[string]string{
 		"five = 5": "*2…", "five != 4": "*2…", "five < 6": "*2…", "five <= 5": "*2…", "five > 4": "*2…", "five >= 5": "*2…",
 		"five = 4": "-ABORTED five is 5, not = 4", "five != 5": "-ABORTED…", "five < 5": "-ABORTED…",
 		"five <= 4": "-ABORTED…", "five > 5": "-ABORTED…", "five >= 6": "-ABORTED…",
 		"missing = 0": "*2…", "list = 0": "-WRONGTYPE…", "five == 5": "-ERR…", "five = x": "-ERR…",
+		"five exists": "*2…", "list EXISTS": "*2…", "missing MISSING": "*2…",
+		"list missing": "-ABORTED list exists", "missing exists": "-ABORTED missing is missing",
+		"five IS 5": "*2…", "five isnot 05": "*2…", "missing isnot x": "*2…", "long is " + strings.Repeat("v", 3*chunkBytes) + "w": "*2…",
+		"five is 05": "-ABORTED five is '5', not '05'", "five isnot 5": "-ABORTED five is '5'", "missing is x": "-ABORTED missing is missing",
+		"list is x": "-WRONGTYPE…", "list isnot x": "-WRONGTYPE…", "long = 0": "-ERR value is not an integer…",
+		"order FIELD status is paid": "*2…", "order field status isnot shipped": "*2…", "order field total >= 5": "*2…",
+		"order field status exists": "*2…", "order field other missing": "*2…", "missing field status missing": "*2…",
+		"order field field is exists": "*2…", "order field other = 0": "*2…", "order field status = 0": "-ERR…",
+		"order field status is shipped": "-ABORTED field status of order is 'paid', not 'shipped'",
+		"order field total > 5":         "-ABORTED…", "order field status missing": "-ABORTED…", "missing field status is paid": "-ABORTED…",
+		"five field status missing": "-WRONGTYPE…", "order field status": "-ERR…", "five is": "-ERR…", "five exists now": "-ERR…",
+		"order field status is paid too": "-ERR…",
 	} {
 		for _, mode := range []Mode{Multi, Atomic} {
 			h.expect(program(mode, "incr writes; hs.require "+guard), want)

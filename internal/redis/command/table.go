@@ -36,8 +36,8 @@ var table = []struct {
 	rows []row
 }{
 	{"homestead", []row{
-		{"hs.do", -5, Connection | Write, oneKey, nil, "key [SESSION token] [ONCE id] [READ session|bounded|strong] RUN n command [arg ...] [n command [arg ...] ...]", "Runs commands in the key's partition, all or nothing."},
-		{"hs.require", 4, ReadOnly | Guard, oneKey, require, "key =|!=|<|<=|>|>= integer", "Aborts the enclosing HS.DO or MULTI unless the comparison holds. A missing key counts as 0."},
+		{"hs.do", -5, Connection | Write, oneKey, nil, "key [SESSION token] [ONCE id] [READ session|bounded|strong] [NOWRITE] RUN n command [arg ...] [n command [arg ...] ...]", "Runs commands in the key's partition, all or nothing."},
+		{"hs.require", -3, ReadOnly | Guard, oneKey, require, "key [FIELD field] condition", "Aborts the enclosing HS.DO or MULTI unless a key, or a field of its hash, meets the condition."},
 		{"hs.home", 2, Connection | ReadOnly, oneKey, nil, "key", "Tells where the key's partition has its home."},
 		{"hs.move", -3, Connection | Write, oneKey, nil, "key region [PIN]", "Moves the partition's home. PIN stops automatic moves."},
 		{"hs.admin", -2, Connection | Admin, noKeys, nil, "subcommand [arg ...]", "Carries an operator's request."},

@@ -126,6 +126,21 @@ var transcripts = map[string]string{
 		MULTI -> OK
 		INCR a{1} -> QUEUED
 		EXEC -> -CROSSSLOT…`,
+	"watch of a missing key": `
+		WATCH a{1} -> OK
+		GET a{1} -> nil
+		SET b{1} 1 -> OK
+		MGET a{1} b{1} -> [nil "1"]
+		MULTI -> OK
+		INCR b{1} -> QUEUED
+		EXEC -> [2]
+		WATCH a{1} -> OK
+		SET a{1} 1 -> OK
+		HS.DO a{1} RUN 2 GETDEL a{1} -> ["…" ["1"]]
+		MULTI -> OK
+		INCR b{1} -> QUEUED
+		EXEC -> nil
+		GET b{1} -> "2"`,
 	"hs.do": `
 		HS.DO b{1} RUN 3 SET b{1} 700 -> ["…" [OK]]
 		HS.DO b{1} ONCE o1 RUN 4 HS.REQUIRE b{1} >= 500 3 DECRBY b{1} 500 -> ["…" [OK 200]]
@@ -140,6 +155,9 @@ var transcripts = map[string]string{
 		HS.DO b{1} RUN 1 GET -> -ERR wrong number of arguments for 'get' command
 		HS.DO b{1} ONCE  RUN 2 INCR b{1} -> -ERR a ONCE id must have 1 to 256 bytes
 		HS.DO b{1} ONCE a ONCE b RUN 2 INCR b{1} -> -ERR syntax error at 'ONCE'…
+		HS.DO b{1} NOWRITE READ strong RUN 3 HS.REQUIRE b{1} EXISTS 2 GET b{1} -> ["…" [OK "200"]]
+		HS.DO b{1} READ strong NOWRITE RUN 2 GET b{1} 2 INCR b{1} -> -ERR NOWRITE forbids…
+		HS.DO b{1} NOWRITE ONCE o3 RUN 2 GET b{1} -> -ERR NOWRITE forbids…
 		HS.DO b{1} READ dirty RUN 2 GET b{1} -> -ERR READ takes…
 		HS.DO b{1} ONCE a RUN -> -ERR syntax error: HS.DO needs RUN and a command
 		GET b{1} -> "200"`,

@@ -81,6 +81,7 @@ func (b *fakeBackend) run(c *call.Call) {
 	b.last = call.Request{Kind: c.Kind, After: c.After, Region: c.Region, Pin: c.Pin}
 	var tx store.Tx
 	var effects []byte
+	var report command.Report
 	var err error
 	env := command.Env{Partition: c.Partition, NowMillis: 1, Seed: uint64(b.position) + 1}
 	switch c.Kind {
@@ -91,19 +92,19 @@ func (b *fakeBackend) run(c *call.Call) {
 	case call.Write:
 		b.position++
 		b.writes.Begin(&tx, c.Slot)
-		c.Reply, _ = b.runner.Run(&c.Program, &tx, env, c.Reply)
+		c.Reply, report = b.runner.Run(&c.Program, &tx, env, c.Reply)
 		effects = b.writes.Commit(&tx, uint64(b.position), nil)
 		err = errors.Join(tx.End(), b.shard.Apply(effects))
 		b.writes.Release(uint64(b.position))
 	default:
 		b.shard.Begin(&tx, c.Slot)
-		c.Reply, _ = b.runner.Run(&c.Program, &tx, env, c.Reply)
+		c.Reply, report = b.runner.Run(&c.Program, &tx, env, c.Reply)
 		err = tx.End()
 	}
 	if err != nil {
 		panic(err)
 	}
-	c.Seen = lane.Vector{b.position}
+	c.Seen, c.Outdated = lane.Vector{b.position}, report.Outdated
 }
 
 func (*fakeBackend) Time() time.Time { return time.UnixMicro(1_800_000_000_000_042) }

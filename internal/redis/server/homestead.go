@@ -11,11 +11,12 @@ import (
 	"github.com/homestead-db/homestead/internal/redis/resp"
 )
 
-// hsDo runs HS.DO key [SESSION token] [ONCE id] [READ level] RUN n word...
+// hsDo runs HS.DO key [SESSION token] [ONCE id] [READ level] [NOWRITE] RUN n word...
 func (c *conn) hsDo(args [][]byte) error {
+	c.awaitVersions()
 	k, w := c.prepare(call.Read, partition.Of(args[1])), c.work
 	k.Program.Mode = command.Atomic
-	token, rest, err := parseDoOptions(k, args[2:])
+	options, rest, err := parseDoOptions(k, args[2:])
 	if err != nil {
 		return err
 	}
@@ -28,7 +29,10 @@ func (c *conn) hsDo(args [][]byte) error {
 	if err := c.parseDoCommands(k, rest); err != nil {
 		return err
 	}
-	if err := c.server.tokens.Open(&w.session, token, c.server.options.Cluster.ShardOf(k.Slot)); err != nil {
+	if options.noWrite && k.Kind == call.Write {
+		return refusal("ERR NOWRITE forbids commands that write, and ONCE")
+	}
+	if err := c.server.tokens.Open(&w.session, options.token, c.server.options.Cluster.ShardOf(k.Slot)); err != nil {
 		return refusal("BADTOKEN " + err.Error())
 	}
 	if k.After = w.session.After; k.Kind == call.Read && w.session.Strong {
@@ -38,18 +42,27 @@ func (c *conn) hsDo(args [][]byte) error {
 	return nil
 }
 
+// doOptions are those of HS.DO that are no part of its call.
+type doOptions struct {
+	token   []byte
+	noWrite bool
+}
+
 // parseDoOptions reads up to RUN, and returns the words after it.
-func parseDoOptions(k *call.Call, words [][]byte) (token []byte, rest [][]byte, err error) {
+func parseDoOptions(k *call.Call, words [][]byte) (o doOptions, rest [][]byte, err error) {
 	var hasToken, hasLevel bool
-	for ; len(words) >= 2; words = words[2:] {
+	for ; len(words) >= 2; words = rest {
+		rest = words[2:]
 		switch option, value := words[0], words[1]; {
 		case is(option, "run"):
-			return token, words[1:], nil
+			return o, words[1:], nil
+		case is(option, "nowrite") && !o.noWrite:
+			o.noWrite, rest = true, words[1:]
 		case is(option, "session") && !hasToken:
-			token, hasToken = value, true
+			o.token, hasToken = value, true
 		case is(option, "once") && k.Program.Once == nil:
 			if len(value) == 0 || len(value) > maxOnceBytes {
-				return nil, nil, refusalf("ERR a ONCE id must have 1 to %d bytes", maxOnceBytes)
+				return o, nil, refusalf("ERR a ONCE id must have 1 to %d bytes", maxOnceBytes)
 			}
 			k.Program.Once = value
 		case is(option, "read") && !hasLevel:
@@ -59,13 +72,13 @@ func parseDoOptions(k *call.Call, words [][]byte) (token []byte, rest [][]byte, 
 			case is(value, "strong"):
 				k.Kind = call.StrongRead
 			case !is(value, "session"):
-				return nil, nil, refusal("ERR READ takes session, bounded or strong")
+				return o, nil, refusal("ERR READ takes session, bounded or strong")
 			}
 		default:
-			return nil, nil, refusalf("ERR syntax error at '%s': HS.DO takes SESSION, ONCE and READ, once each, and then RUN", clip(option))
+			return o, nil, refusalf("ERR syntax error at '%s': HS.DO takes SESSION, ONCE, READ and NOWRITE, once each, and then RUN", clip(option))
 		}
 	}
-	return nil, nil, refusal("ERR syntax error: HS.DO needs RUN and a command")
+	return o, nil, refusal("ERR syntax error: HS.DO needs RUN and a command")
 }
 
 // parseDoCommands splits the words after RUN into the call's commands.

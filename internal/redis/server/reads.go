@@ -6,7 +6,7 @@ import "github.com/homestead-db/homestead/internal/base/budget"
 // other nodes or for the disk.
 func (c *conn) tryRead(s shape) bool {
 	w := c.work
-	k, plain := &w.call, !s.token && s.render == nil
+	k, plain := &w.call, s.plain()
 	if k.Reply, k.Brief = w.reply[:0], true; plain {
 		k.Reply = w.out
 	}

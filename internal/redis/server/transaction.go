@@ -23,8 +23,14 @@ type transaction struct {
 	watches   []command.Watch
 	// capturing counts the WATCH commands whose versions have yet to arrive.
 	capturing int
-	commands  [][][]byte
-	writes    bool
+	// missing are the watched keys that did not exist, and checking counts the calls that have yet
+	// to say whether they found one. If any did, the transaction is outdated. See checkMissing.
+	missing  map[string]struct{}
+	checking int
+	outdated bool
+
+	commands [][][]byte
+	writes   bool
 	// asides are the replies to queued commands that touch no key, such as PING.
 	asides []aside
 
@@ -191,9 +197,47 @@ func (tx *transaction) captured(out []byte, keys [][]byte, result *call.Result) 
 	}
 	for i, key := range keys {
 		version := binary.BigEndian.Uint64(result.Reply[versionBytes*i:])
-		tx.watches = append(tx.watches, command.Watch{Key: key, Version: version})
+		if tx.watches = append(tx.watches, command.Watch{Key: key, Version: version}); version == 0 {
+			if tx.missing == nil {
+				tx.missing = make(map[string]struct{})
+			}
+			tx.missing[string(key)] = struct{}{}
+		}
 	}
 	return resp.AppendSimple(out, "OK")
+}
+
+// awaitVersions lets the connection's WATCH commands end.
+func (c *conn) awaitVersions() {
+	if tx := c.tx; tx != nil && tx.capturing > 0 {
+		c.await(func() bool { return tx.capturing == 0 })
+	}
+}
+
+// checkMissing has a call between WATCH and MULTI report whether it finds a key that was missing.
+// Such a key may be gone again by EXEC, with nothing to show the home that it ever existed, while
+// the transaction rests on what the client read of it.
+func (c *conn) checkMissing(k *call.Call, s *shape) {
+	tx := c.tx
+	if tx.open || len(tx.missing) == 0 || k.Program.Mode == command.Versions || k.Kind == call.Survey {
+		return
+	}
+	for _, args := range k.Program.Commands {
+		for _, key := range c.keysOf(command.Lookup(args[0]), args) {
+			if _, missing := tx.missing[string(key)]; missing {
+				k.Program.Watches = append(k.Program.Watches, command.Watch{Key: key})
+			}
+		}
+	}
+	if len(k.Program.Watches) > 0 {
+		s.checks = tx
+		tx.checking++
+	}
+}
+
+func (tx *transaction) checked(result *call.Result) {
+	tx.checking--
+	tx.outdated = tx.outdated || result.Outdated
 }
 
 func (c *conn) exec() error {
@@ -201,8 +245,8 @@ func (c *conn) exec() error {
 		return refusal("ERR EXEC without MULTI")
 	}
 	tx := c.tx
-	if tx.capturing > 0 {
-		c.await(func() bool { return tx.capturing == 0 })
+	if tx.capturing+tx.checking > 0 {
+		c.await(func() bool { return tx.capturing+tx.checking == 0 })
 	}
 	c.leaveLoop(tx.heldBytes)
 	defer func() { c.tx = nil }() // it stays charged to the budget while its parts wait for room
@@ -216,6 +260,8 @@ func (c *conn) exec() error {
 		return c.reply(appendWithAsides(c.work.out, resp.Value{}, tx.asides))
 	case tx.scattered && len(tx.watches) > 0:
 		return errCrossSlot
+	case tx.outdated:
+		return c.reply(resp.AppendNullArray(c.work.out, c.resp3))
 	case tx.scattered:
 		return c.scatter(command.Multi, tx.commands, tx.asides)
 	case tx.writes:
