@@ -2,6 +2,7 @@ package server
 
 import (
 	"fmt"
+	"io"
 	"runtime"
 	"slices"
 	"strings"
@@ -64,6 +65,27 @@ func TestSlowClientsAreDropped(t *testing.T) {
 		return stats.Connections == 1 && stats.Dropped == 2 && stats.BufferedBytes == 0
 	})
 	idle.play("PING -> PONG")
+}
+
+// The kernel holds megabytes of a slow reader's replies, and for long takes no more.
+func TestSlowReadersAboveTheFloorAreKept(t *testing.T) {
+	const patience, replies, size = 1500 * time.Millisecond, 200, 100_000
+	if runtime.GOOS != "linux" {
+		t.Skip("only Linux is asked what a client has acknowledged")
+	}
+	r := startRig(t, func(_ *Options, l *limits) { l.patience = patience })
+	r.dial().play("SET large " + strings.Repeat("x", size) + " -> OK")
+	slow := r.dial()
+	slow.send(slices.Repeat([]string{"GET large"}, replies)...)
+	left := int64(replies * len(fmt.Sprintf("$%d\r\n%*s\r\n", size, size, "")))
+	for range 16 { // at eight times the floor
+		n, err := io.CopyN(io.Discard, slow.Conn, chunkBytes)
+		must(t, err)
+		left -= n
+		time.Sleep(patience / 8)
+	}
+	_, err := io.CopyN(io.Discard, slow.Conn, left)
+	must(t, err)
 }
 
 func TestExhaustedBudgetRefusesOnlyLargeRequests(t *testing.T) {

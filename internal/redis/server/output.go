@@ -22,15 +22,14 @@ const (
 // deadlock with a server that stopped reading whenever it could not write.
 type output struct {
 	buffers ring.Queue[[]byte]
-	bytes   int   // in them
-	offset  int   // up to which the first has gone to the socket
-	unsent  int   // by the socket, which gets no more until that is nothing
-	passed  int64 // to the socket, ever
+	bytes   int // in them
+	offset  int // up to which the first has gone to the socket
+	unsent  int // by the socket, which gets no more until that is nothing
 	account budget.Account
 
 	// For other goroutines.
-	held, taken atomic.Int64
-	aborted     atomic.Bool
+	held    atomic.Int64
+	aborted atomic.Bool
 }
 
 func (o *output) waiting() int { return o.bytes + o.unsent }
@@ -98,7 +97,6 @@ func (c *conn) pump() {
 	}
 	if held := int64(o.waiting()); held > 0 || o.held.Load() > 0 {
 		o.held.Store(held)
-		o.taken.Store(o.passed - int64(o.unsent))
 		o.account.Settle(c.server.budget, int(held))
 	}
 }
@@ -106,7 +104,7 @@ func (c *conn) pump() {
 // transmit gives the socket the first piece of some replies, and returns its size.
 func (c *conn) transmit(replies []byte) int {
 	o, piece := &c.output, replies[:min(len(replies), pieceBytes)]
-	if o.passed += int64(len(piece)); c.secure == nil {
+	if c.secure == nil {
 		o.unsent = c.socket.Send(piece)
 	} else {
 		_, _ = c.secure.Write(piece) // a socket that has failed says so when it is read

@@ -95,3 +95,5 @@ func transfer(call func(int, []byte) (int, error), fd int, b []byte) (int, error
 		}
 	}
 }
+
+func unacknowledged(int) int { return 0 }
