@@ -6,11 +6,16 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
+	"log/slog"
+	"regexp"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/base/wire"
@@ -19,17 +24,24 @@ import (
 
 // Up to v0.3.0 a store was one Pebble for all shards, whose keys were a slot's, with no tier.
 //
-// It is moved aside, and then converted a shard at a time. Each is built in a scratch folder,
-// renamed into place, and only then cut from the old store. So the disk needs room for one more
-// shard, and after a crash each shard is whole in one place or the other.
+// It is moved to a folder inside its own, which may be a volume or a link, and then converted a
+// shard at a time. Each is built in a scratch store, renamed into place, and only then cut from
+// the old one. So the disk needs room for one more shard, and after a crash each shard is whole
+// in one place or the other. The scratch store's checkpoints say where to go on.
 
 const (
-	legacySuffix  = ".old"
-	scratchSuffix = ".scratch" // being built or being deleted, and so of no value after a crash
+	legacyFolder  = "old"
+	scratchFolder = "scratch"
+	trashFolder   = "trash" // being deleted, and so of no value after a crash
 
-	conversionBytes = 32 << 20 // of effects for each checkpoint
-	progressEvery   = 5 * time.Second
+	// resumeAt begins the meta of a shard that is partly converted. The next key follows.
+	resumeAt = "\x00converted up to "
+
+	progressEvery = 5 * time.Second
 )
+
+// conversionBytes of effects go into each checkpoint. Tests lower it.
+var conversionBytes int64 = 32 << 20
 
 // A legacy is what is left of such a store.
 type legacy struct {
@@ -54,17 +66,15 @@ func (s *legacyStamp) Code(c *wire.Codec) {
 
 // openLegacy returns nil if there is none.
 func openLegacy(s *Store, o Options) (*legacy, error) {
-	l := &legacy{store: s, options: o, dir: s.dir + legacySuffix}
-	if err := s.removeAll(s.dir + scratchSuffix); err != nil {
+	l := &legacy{store: s, options: o, dir: s.fs.PathJoin(s.dir, legacyFolder)}
+	if beside := s.dir + "." + legacyFolder; s.exists(beside) { // where v0.4.0 put it
+		l.dir = beside
+	}
+	if err := errors.Join(s.removeAll(s.dir+"."+scratchFolder), s.removeAll(l.trash()), l.moveAside()); err != nil {
 		return nil, err
 	}
-	if names, _ := s.fs.List(s.dir); slices.Contains(names, "LOCK") || slices.Contains(names, witnessFile) {
-		if err := errors.Join(s.fs.Rename(s.dir, l.dir), syncParents(s.fs, s.dir)); err != nil {
-			return nil, err
-		}
-	}
 	if !s.exists(l.dir) {
-		return nil, nil
+		return nil, s.removeAll(l.scratch())
 	}
 	// It is only read and cut, for Pebble panics if a merge meets a damaged blob file.
 	options := s.engine.(*pebbleEngine).options(l.dir)
@@ -77,6 +87,60 @@ func openLegacy(s *Store, o Options) (*legacy, error) {
 	}
 	return l, err
 }
+
+func (l *legacy) scratch() string { return l.store.fs.PathJoin(l.store.dir, scratchFolder) }
+
+// trash is beside the old store, and so on its file system.
+func (l *legacy) trash() string { return strings.TrimSuffix(l.dir, legacyFolder) + trashFolder }
+
+// legacyFiles matches all that such a store has in its folder, which may hold other things too.
+var legacyFiles = regexp.MustCompile(`^(\d+\.(sst|blob|log)|(MANIFEST|OPTIONS)-\d+|marker\..*|.*\.dbtmp|CURRENT|LOCK|staging|witness)$`)
+
+// legacyIn lists those of a folder.
+func legacyIn(fs vfs.FS, dir string) []string {
+	names, _ := fs.List(dir) // opening the store reports a folder that cannot be read
+	return slices.DeleteFunc(names, func(name string) bool { return !legacyFiles.MatchString(name) })
+}
+
+// moveAside goes on from wherever a crash left it, as nothing is opened until it has ended.
+func (l *legacy) moveAside() error {
+	fs, from := l.store.fs, l.store.dir
+	names := legacyIn(fs, from)
+	if len(names) == 0 {
+		return nil
+	}
+	err := errors.Join(fs.MkdirAll(l.dir, folderMode), syncParents(fs, l.dir))
+	for _, name := range names {
+		if err == nil {
+			err = fs.Rename(fs.PathJoin(from, name), fs.PathJoin(l.dir, name))
+		}
+	}
+	return cmp.Or(err, history.SyncDir(fs, l.dir), history.SyncDir(fs, from))
+}
+
+// RoomToConvert returns the free space that the store in dir needs before it is first opened: none,
+// unless a release that has to be converted wrote it. It changes nothing, so that release may be running.
+func RoomToConvert(fs vfs.FS, dir string, shards []topology.SlotRange) (bytes int64) {
+	if len(legacyIn(fs, dir)) == 0 {
+		return 0
+	}
+	quiet := pebbleLogger{slog.New(slog.DiscardHandler), func(error) {}}
+	db, err := pebble.Open(dir, &pebble.Options{FS: unlockedFS{fs}, ReadOnly: true, Logger: quiet, DisableTableStats: true, DisableConsistencyCheck: true})
+	if err != nil {
+		return conversionBytes // damaged shards are copied from peers instead
+	}
+	defer func() { _ = db.Close() }() // nothing was written
+	for _, slots := range shards {
+		whole := spanOf(slots)
+		size, _ := db.EstimateDiskUsage(whole.start, whole.end)
+		bytes = max(bytes, int64(size))
+	}
+	return bytes + bytes/4 + conversionBytes // orders come out a tenth smaller, and tiny keys larger
+}
+
+type unlockedFS struct{ vfs.FS }
+
+func (unlockedFS) Lock(string) (io.Closer, error) { return io.NopCloser(nil), nil }
 
 func (s *Store) removeAll(dir string) error {
 	if !s.exists(dir) {
@@ -163,15 +227,18 @@ func (l *legacy) scan(within span, visit func(key, value []byte) bool) (err erro
 // convert builds a shard's volume. If the old data is damaged, the volume is forfeit.
 func (l *legacy) convert(slots topology.SlotRange, meta []byte) error {
 	s, o := l.store, l.options
-	o.MemoryBytes = conversionBytes
-	scratch, err := Open(s.dir+scratchSuffix, o)
+	o.MemoryBytes = 32 << 20
+	scratch, err := Open(l.scratch(), o)
 	if err != nil {
 		return err
 	}
 	scratch.Hurry()
-	sh, _, err := scratch.Shard(slots)
-	if err == nil {
-		err = l.copy(sh)
+	sh, reached, err := scratch.Shard(slots)
+	next, resumes := bytes.CutPrefix(reached, []byte(resumeAt))
+	if err == nil && (sh.Lost() || sh.Damage() != nil) {
+		return errors.Join(scratch.Close(), l.convertAfresh(slots, meta))
+	} else if err == nil && (resumes || sh.saved.count == 0) { // or else only the renaming is left
+		err = l.copy(sh, next)
 	}
 	if errors.Is(err, ErrDamaged) {
 		s.logger.Error("a shard that an earlier release stored is damaged", "first_slot", slots.First, "error", err)
@@ -194,33 +261,43 @@ func (l *legacy) convert(slots topology.SlotRange, meta []byte) error {
 	return cmp.Or(err, s.removeAll(scratch.dir))
 }
 
-func (l *legacy) copy(sh *Shard) (err error) {
-	s, whole := l.store, spanOf(sh.bounds)
+func (l *legacy) convertAfresh(slots topology.SlotRange, meta []byte) error {
+	if err := l.store.removeAll(l.scratch()); err != nil {
+		return err
+	}
+	return l.convert(slots, meta)
+}
+
+// copy converts a shard's keys from one on, or all of them.
+func (l *legacy) copy(sh *Shard, from []byte) (err error) {
+	s, rest := l.store, spanOf(sh.bounds)
+	if rest.start = append(rest.start, byte(Headers)); len(from) > 0 { // after the stamp
+		rest.start = from
+	}
 	var effects []byte
 	var reportAt time.Time
-	apply := func(upTo topology.Slot) {
-		if now := s.now(); !now.Before(reportAt) {
-			left, _ := l.db.EstimateDiskUsage(appendKey(nil, upTo, nil), appendKey(nil, topology.Slots, nil))
-			s.logger.Info("converting the data of an earlier release", "slot", upTo, "left_mib", left>>20)
-			reportAt = now.Add(progressEvery)
+	apply := func(next []byte) {
+		left, _ := l.db.EstimateDiskUsage(next, appendKey(nil, topology.Slots, nil))
+		if l.options.Converting(int64(left)); !s.now().Before(reportAt) {
+			s.logger.Info("converting the data of an earlier release", "slot", slotOfKey(next), "left_mib", left>>20)
+			reportAt = s.now().Add(progressEvery)
 		}
 		if err = cmp.Or(l.options.Opening.Err(), sh.Apply(l.options.Upgrade(effects))); err == nil && sh.DirtyBytes() > conversionBytes {
-			err = sh.Freeze(nil).Write()
+			err = sh.Freeze(append([]byte(resumeAt), next...)).Write()
 		}
 		effects = effects[:0]
 	}
-	whole.start = append(whole.start, byte(Headers)) // after the stamp
-	unread := l.scan(whole, func(key, value []byte) bool {
+	unread := l.scan(rest, func(key, value []byte) bool {
+		if int64(len(effects)) > min(smallStepBytes, conversionBytes) {
+			apply(key)
+		}
 		effects = appendTransaction(effects, slotOfKey(key), func(buf []byte) []byte {
 			return appendRecord(buf, opPut, Space(key[slotKeyBytes]), key[slotKeyBytes+1:], value)
 		})
-		if len(effects) > smallStepBytes {
-			apply(slotOfKey(key))
-		}
 		return err == nil
 	})
 	if err == nil && unread == nil {
-		apply(sh.bounds.End)
+		apply(rest.end)
 	}
 	return cmp.Or(err, unread)
 }
@@ -237,10 +314,10 @@ func (l *legacy) removeIfEmpty() error {
 	s := l.store
 	s.legacy = nil
 	s.logger.Info("converted the data of an earlier release")
-	if err := errors.Join(l.close(), s.fs.Rename(l.dir, s.dir+scratchSuffix), syncParents(s.fs, s.dir)); err != nil {
+	if err := errors.Join(l.close(), s.fs.Rename(l.dir, l.trash()), syncParents(s.fs, l.dir)); err != nil {
 		return err
 	}
-	return s.removeAll(s.dir + scratchSuffix)
+	return errors.Join(s.removeAll(l.trash()), s.removeAll(l.scratch()))
 }
 
 // awaitsLostShard reports that the old store is the only sign that some shard once had data.

@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"maps"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 
@@ -88,7 +89,14 @@ func converted(t *testing.T, fs vfs.FS, want []content) string {
 	return strings.Join(states, " ")
 }
 
+func convertInSteps(t *testing.T, bytes int64) {
+	usual := conversionBytes
+	conversionBytes = bytes
+	t.Cleanup(func() { conversionBytes = usual })
+}
+
 func TestConversionSurvivesALossOfPowerAtAnyPoint(t *testing.T) {
+	convertInSteps(t, 16<<10)
 	disk, want := legacyDisk()
 	crashes := make(chan *vfs.MemFS, 10_000)
 	watched := errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
@@ -103,7 +111,7 @@ func TestConversionSurvivesALossOfPowerAtAnyPoint(t *testing.T) {
 	crashes <- disk.MemFS
 	close(crashes)
 	for fs := range crashes {
-		if got, left := converted(t, fs, want), must(fs.List("node")); got != "whole whole" || len(left) != 1 {
+		if got, left := converted(t, fs, want), must(fs.List(testDir)); got != "whole whole" || len(left) != len(legacyShards) {
 			t.Fatalf("the shards are %s, and the disk has\n%v", got, fs)
 		}
 	}
@@ -124,6 +132,69 @@ func TestInterruptedConversionGoesOnAtTheNextStart(t *testing.T) {
 	}
 }
 
+func TestAConversionThatIsAlwaysInterruptedEnds(t *testing.T) {
+	convertInSteps(t, 2<<10)
+	disk, want := legacyDisk()
+	starts := 0
+	for err := context.Canceled; err != nil; starts++ {
+		if !errors.Is(err, context.Canceled) || starts > 100 {
+			t.Fatalf("start %d: %v", starts, err)
+		}
+		ctx, cancel := context.WithCancel(t.Context())
+		steps := 0
+		s := must(Open(testDir, Options{FS: disk, Upgrade: longToHistory, Opening: ctx, Converting: func(int64) {
+			if steps++; steps == 3 {
+				cancel()
+			}
+		}}))
+		_, _, err = s.Shard(testSlots)
+		check(s.Close())
+		cancel()
+	}
+	if got := converted(t, disk, want); got != "whole whole" || starts < 3 {
+		t.Fatalf("after %d starts the shards are %s", starts, got)
+	}
+}
+
+// The store's folder may be a mount or a link, and have a file system's own files.
+func TestConversionStaysInsideTheStore(t *testing.T) {
+	disk, want := legacyDisk()
+	check(disk.MkdirAll(testDir+"/lost+found", folderMode))
+	confined := errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		changes := op.Kind.ReadOrWrite() == errorfs.OpIsWrite && op.Kind != errorfs.OpFileSync && op.Kind != errorfs.OpFileClose
+		if changes && !strings.HasPrefix(op.Path, testDir+"/") && (op.Kind != errorfs.OpMkdirAll || op.Path != testDir) {
+			t.Errorf("%+v", op)
+		}
+		return nil
+	}))
+	if got, left := converted(t, confined, want), must(disk.List(testDir)); got != "whole whole" || !slices.Contains(left, "lost+found") {
+		t.Fatalf("the shards are %s, among %v", got, left)
+	}
+}
+
+func TestAConversionThatVersion040BeganIsFinished(t *testing.T) {
+	disk, want := legacyDisk()
+	check(errors.Join(disk.Rename(testDir, testDir+".old"), disk.MkdirAll(testDir+".scratch/00000", folderMode)))
+	if got, left := converted(t, disk, want), must(disk.List("node")); got != "whole whole" || len(left) != 1 {
+		t.Fatalf("the shards are %s, and the folder has %v", got, left)
+	}
+}
+
+func TestTheRoomToConvertIsKnownWithoutAChange(t *testing.T) {
+	convertInSteps(t, 0)
+	disk, want := legacyDisk()
+	before, stored := disk.String(), int64(0)
+	for _, value := range want[0] {
+		stored += int64(len(value))
+	}
+	if room := RoomToConvert(disk, testDir, legacyShards); room < stored || room > 2*stored || disk.String() != before {
+		t.Errorf("a shard of %d bytes needs %d, and the disk has\n%v", stored, room, disk)
+	}
+	if converted(t, disk, want); RoomToConvert(disk, testDir, legacyShards) != 0 {
+		t.Error("a converted store needs room")
+	}
+}
+
 func TestConversionKeepsWhatIsDamaged(t *testing.T) {
 	first := func(disk vfs.FS, pattern string) string { return filesIn(disk, testDir, pattern)[0] }
 	for name, c := range map[string]struct {
@@ -138,7 +209,7 @@ func TestConversionKeepsWhatIsDamaged(t *testing.T) {
 		disk, want := legacyDisk()
 		c.spoil(disk)
 		for range 2 {
-			if got := converted(t, disk, want); got != c.want || len(must(disk.List(testDir+legacySuffix))) == 0 {
+			if got := converted(t, disk, want); got != c.want || len(must(disk.List(testDir+"/"+legacyFolder))) == 0 {
 				t.Errorf("%s: the shards are %s, want %s", name, got, c.want)
 			}
 		}
