@@ -11,6 +11,8 @@ import (
 	"syscall"
 
 	"github.com/spf13/cobra"
+
+	"github.com/homestead-db/homestead/internal/sys/logqueue"
 )
 
 func main() {
@@ -18,7 +20,9 @@ func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	context.AfterFunc(ctx, stop)
 	if err := newRootCommand().ExecuteContext(ctx); err != nil {
-		fmt.Fprintln(os.Stderr, "homestead:", err)
+		stderr := logqueue.New(os.Stderr, nil) // a node that has failed must exit, whatever reads this
+		_, _ = fmt.Fprintln(stderr, "homestead:", err)
+		stderr.Flush()
 		os.Exit(1)
 	}
 }

@@ -11,7 +11,6 @@ import (
 	"github.com/homestead-db/homestead/internal/lab/dev"
 	"github.com/homestead-db/homestead/internal/node"
 	"github.com/homestead-db/homestead/internal/node/config"
-	"github.com/homestead-db/homestead/internal/sys/openfiles"
 )
 
 func newNodeCommand() *cobra.Command {
@@ -31,7 +30,8 @@ func newProcessCommand(kind, summary string) *cobra.Command {
 		Short: summary,
 		Args:  cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			signal.Ignore(syscall.SIGHUP) // which log rotation and closed terminals send
+			// Log rotation and closed terminals send the first, and a log that has lost its reader the second.
+			signal.Ignore(syscall.SIGHUP, syscall.SIGPIPE)
 			p, err := config.Load(path)
 			if err != nil {
 				return err
@@ -39,20 +39,20 @@ func newProcessCommand(kind, summary string) *cobra.Command {
 			if p.IsGateway() != (kind == "gateway") {
 				return fmt.Errorf("%s does not configure a %s", path, kind)
 			}
+			if err := node.Check(p); err != nil {
+				return err
+			}
 			if checkOnly {
 				_, err := fmt.Fprintf(cmd.OutOrStdout(), "%s is a valid configuration of the %s %s.\n", path, kind, p.Self.Name)
 				return err
 			}
-			if err := openfiles.Current().Check(len(p.Cluster.Nodes) + len(p.Cluster.Newcomers)); err != nil {
-				return err
-			}
 			p.SyncDelay = disk.Delays()
-			logger := node.NewLogger(cmd.ErrOrStderr(), p.Cluster).With(kind, p.Self.Name)
+			logger := node.NewLogger(cmd.ErrOrStderr(), p.Cluster, kind, p.Self.Name)
 			return node.Run(cmd.Context(), p, version(), logger)
 		},
 	}
 	cmd.Flags().StringVar(&path, "config", "", "the `file` that \"homestead init\" wrote for this process")
-	cmd.Flags().BoolVar(&checkOnly, "check", false, "only validate the configuration, and the files that it names")
+	cmd.Flags().BoolVar(&checkOnly, "check", false, "only check the configuration, the files that it names, the folder and the limit on open files")
 	cmd.Flags().DurationVar(&disk.Sync, "emulate-sync", 0, "for \"homestead dev\"")
 	cmd.Flags().DurationVar(&disk.Stall, "emulate-stall", 0, "for \"homestead dev\"")
 	cobra.CheckErr(errors.Join(cmd.Flags().MarkHidden("emulate-sync"), cmd.Flags().MarkHidden("emulate-stall")))

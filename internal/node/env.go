@@ -49,5 +49,6 @@ func (w world) Post(f func()) {
 // answer or vote again, not even to shut down.
 func (w world) Fail(err error) {
 	w.logger.Error("stopping: this node cannot go on safely, and the others will serve without it", "error", err)
+	w.lines.Flush()
 	os.Exit(1)
 }

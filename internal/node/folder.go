@@ -41,7 +41,7 @@ func (n *node) openStore(ctx context.Context) (err error) {
 		return fmt.Errorf("keeping the marks that tell a crash from an old disk: %w", err)
 	}
 	if claim != nil {
-		if err := tryPorts(p.PeerListen, p.ClientListen, p.HTTPListen); err != nil {
+		if err := tryPorts(p.PeerListen, p.ClientListen); err != nil {
 			return err
 		} else if err := claim(); err != nil {
 			return err
@@ -49,6 +49,7 @@ func (n *node) openStore(ctx context.Context) (err error) {
 	}
 	n.store, err = store.Open(filepath.Join(p.Dir, storeFolder), store.Options{
 		FS: n.disk.FS(), MemoryBytes: p.MemoryBytes, Logger: n.logger, Fatal: world{n}.Fail, Upgrade: command.UpgradeChunk, Opening: ctx,
+		Converting: n.opening.convert,
 	})
 	return err
 }

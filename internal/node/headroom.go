@@ -76,6 +76,7 @@ func (s *steward) weighStore() {
 	total, largest := s.store.Footprint()
 	s.storedBytes.Store(total)
 	s.shardBytes.Store(largest)
+	s.keptFiles.Store(int64(s.store.OpenFiles()))
 }
 
 func (s *steward) measure() {

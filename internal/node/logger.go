@@ -7,11 +7,25 @@ import (
 	"strconv"
 
 	"github.com/homestead-db/homestead/internal/base/topology"
+	"github.com/homestead-db/homestead/internal/sys/logqueue"
 )
 
-// NewLogger returns a logger that writes lines of JSON, and calls the cluster's
+// A Logger writes lines of JSON, and never waits for their reader.
+type Logger struct {
+	*slog.Logger
+	*logqueue.Queue
+}
+
+// NewLogger returns a logger that adds some attributes to each line, and calls the cluster's
 // nodes by their names.
-func NewLogger(w io.Writer, cluster *topology.Cluster) *slog.Logger {
+func NewLogger(w io.Writer, cluster *topology.Cluster, attributes ...any) *Logger {
+	l := new(Logger)
+	l.Queue = logqueue.New(w, func(dropped uint64) { l.Warn("lines are missing, as nothing read the log", "lines", dropped) })
+	l.Logger = slog.New(newHandler(l.Queue, cluster)).With(attributes...)
+	return l
+}
+
+func newHandler(w io.Writer, cluster *topology.Cluster) slog.Handler {
 	nodes := slices.Concat(cluster.Nodes, cluster.Newcomers)
 	nameOf := func(id topology.NodeID) string {
 		if i := slices.IndexFunc(nodes, func(n topology.Node) bool { return n.ID == id }); i >= 0 {
@@ -19,7 +33,7 @@ func NewLogger(w io.Writer, cluster *topology.Cluster) *slog.Logger {
 		}
 		return strconv.FormatUint(uint64(id), 10)
 	}
-	return slog.New(slog.NewJSONHandler(w, &slog.HandlerOptions{ReplaceAttr: func(_ []string, a slog.Attr) slog.Attr {
+	return slog.NewJSONHandler(w, &slog.HandlerOptions{ReplaceAttr: func(_ []string, a slog.Attr) slog.Attr {
 		switch value := a.Value.Any().(type) {
 		case topology.NodeID:
 			return slog.String(a.Key, nameOf(value))
@@ -31,5 +45,5 @@ func NewLogger(w io.Writer, cluster *topology.Cluster) *slog.Logger {
 			return slog.Any(a.Key, names)
 		}
 		return a
-	}}))
+	}})
 }

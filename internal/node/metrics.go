@@ -39,6 +39,7 @@ func (m metrics) Collect(out chan<- prometheus.Metric) {
 	s.counter("clock_leaps_total", "Times that the machine was suspended, or its wall clock set.", now.Clock.Leaps)
 	s.histogram("reactor_pass_seconds", "Time that the reactor worked before it looked at its sockets again.", &m.loop.passTimes)
 	collectKernel(s)
+	s.counter("dropped_log_lines_total", "Lines that found the reader of standard error stuck or gone.", m.lines.Dropped())
 	m.collectClients(s)
 	m.collectPeers(s)
 	if !m.config.IsGateway() {

@@ -14,7 +14,9 @@ import (
 // orders. At any other request it takes a seat if one has come free, and is else turned away.
 
 // seats returns how many there are now.
-func (s *Server) seats() int { return min(s.limits.connections, s.limits.files().Clients()) }
+func (s *Server) seats() int {
+	return min(s.limits.connections, s.limits.files().Clients(int(s.options.KeptFiles.Load())))
+}
 
 // lobbyRoom leaves half of the overflow for those that are on their way out.
 func (s *Server) lobbyRoom() int { return s.limits.files().Overflow() / 2 }
@@ -25,7 +27,7 @@ func (s *Server) fullMessage() string {
 	if s.seats() < s.limits.connections {
 		message += fmt.Sprintf(", as the process may open only %d files", s.limits.files())
 	}
-	return message
+	return cmp.Or(s.options.Closed, message)
 }
 
 // admit starts serving a new connection, or closes it.
@@ -105,8 +107,8 @@ func (c *conn) turnAway() {
 	}
 }
 
-// shed frees files if their limit has been lowered, starting with the longest idle. Only
-// the patrol may call it.
+// shed frees files if their limit has been lowered, or the data has come to need more. It starts with
+// the longest idle. Only the patrol may call it.
 func (s *Server) shed() {
 	s.lobby.Trim(s.lobbyRoom())
 	s.mu.Lock()
@@ -115,7 +117,8 @@ func (s *Server) shed() {
 	if excess <= 0 {
 		return
 	}
-	s.options.Logger.Warn("closing clients' connections, as the limit on open files has fallen", "files", s.limits.files(), "closed", excess)
+	s.options.Logger.Warn("closing clients' connections, for want of open files",
+		"files", s.limits.files(), "kept_by_data", s.options.KeptFiles.Load(), "closed", excess)
 	var seated []*conn
 	for c := range s.conns {
 		if c.seated {

@@ -31,6 +31,18 @@ func TestAFullNodeServesOnlyOperators(t *testing.T) {
 	leaked[2].play("PING -> " + full)
 }
 
+func TestDataTakesFilesFromIdleConnections(t *testing.T) {
+	var kept atomic.Int64
+	r := startRig(t, func(o *Options, l *limits) {
+		o.KeptFiles, l.files = &kept, func() openfiles.Limit { return 4096 }
+	})
+	idle, used := r.dial(), r.dial()
+	used.play("PING -> PONG")
+	kept.Store(4096 - 16)
+	idle.expect("-ERR max number of clients reached: the limit is 1 connections, as the process may open only 4096 files")
+	used.play("PING -> PONG")
+}
+
 func TestLoweringTheLimitOnFilesClosesIdleConnections(t *testing.T) {
 	var files atomic.Int64
 	files.Store(1 << 20)

@@ -64,6 +64,10 @@ type Options struct {
 	// Budget bounds what all connections buffer. Should replies to writes overrun it, their
 	// connections are cut.
 	Budget *budget.Budget
+	// KeptFiles, unless nil, counts the open files that the data has taken from clients' share.
+	KeptFiles *atomic.Int64
+	// Closed, unless empty, is the error with which all but operators are turned away.
+	Closed string
 	// TokenKey signs session tokens. The whole cluster shares it.
 	TokenKey []byte
 	// Users may connect. If there are none, anyone may do anything.
@@ -129,6 +133,10 @@ func newServer(o Options, l limits) (*Server, error) {
 	}
 	if o.Logger == nil {
 		o.Logger = slog.New(slog.DiscardHandler)
+	}
+	o.KeptFiles = cmp.Or(o.KeptFiles, new(atomic.Int64))
+	if o.Closed != "" {
+		l.connections = 0
 	}
 	tokens, err := session.NewIssuer(o.TokenKey, o.Cluster.ID)
 	if err != nil {

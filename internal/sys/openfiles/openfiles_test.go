@@ -12,15 +12,15 @@ import (
 
 func TestSharesStayWithinTheLimit(t *testing.T) {
 	for _, l := range []Limit{2048, 4096, 20_000, 32_768, 1 << 20} {
-		if sum := Tables() + l.own() + l.Handshakes() + l.HTTP() + l.Overflow() + l.Clients(); sum != int(l) {
+		if sum := Tables() + l.own() + l.Handshakes() + l.HTTP() + l.Overflow() + l.Clients(500) + 500; sum != int(l) {
 			t.Errorf("the shares of %d add up to %d", l, sum)
 		}
 	}
-	if clients := Limit(32_768).Clients(); clients < 20_000 {
+	if clients := Limit(32_768).Clients(2000); clients < 20_000 {
 		t.Errorf("the limit that the manual advises has room for %d clients", clients)
 	}
-	if Limit(1024).Check(12) != nil || Limit(1024).Check(1000) == nil {
-		t.Error("1,024 files must do for 12 nodes, and not for 1,000")
+	if Limit(1024).Check(12, 300) != nil || Limit(1024).Check(1000, 0) == nil || Limit(1024).Check(12, 500) == nil {
+		t.Error("1,024 files must do for 12 nodes, and not for 1,000, nor for data that takes half")
 	}
 }
 

@@ -1,0 +1,77 @@
+package node
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sys/unix"
+
+	"github.com/homestead-db/homestead/internal/base/topology"
+	"github.com/homestead-db/homestead/internal/node/config"
+	"github.com/homestead-db/homestead/internal/storage/store"
+	"github.com/homestead-db/homestead/internal/sys/openfiles"
+)
+
+// Check says why a process could not start, as far as that shows without changing anything or
+// taking a port. So it may be asked while an earlier release still runs in the folder.
+func Check(p *config.Process) error {
+	nodes := len(p.Cluster.Nodes) + len(p.Cluster.Newcomers)
+	if p.IsGateway() {
+		return openfiles.Current().Check(nodes, 0)
+	}
+	disk, dir := cmp.Or(p.FS, vfs.Default), filepath.Join(p.Dir, storeFolder)
+	if err := openfiles.Current().Check(nodes, store.FilesToOpen(disk, dir, replicasOf(p))); err != nil {
+		return err
+	}
+	if _, err := os.Stat(p.Dir); errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	if claim, err := checkFolder(p.Dir, p.Cluster, p.Self); err != nil || claim == nil {
+		return err
+	}
+	// Once it is claimed, no earlier release can use the folder.
+	if err := errors.Join(mayChange(p.Dir), mayChangeAll(dir), mayChangeAll(filepath.Join(p.Dir, logFolder))); err != nil {
+		return err
+	}
+	return checkRoomToConvert(disk, dir, p.Cluster)
+}
+
+// replicasOf returns a node's even share of its region's replicas.
+func replicasOf(p *config.Process) int {
+	return max(1, topology.CellSize*p.Cluster.Shards/len(p.Cluster.NodesIn(p.Self.Region)))
+}
+
+func mayChange(path string) error {
+	if err := unix.Access(path, unix.R_OK|unix.W_OK); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("the node must be able to read and write %s: %w", path, err)
+	}
+	return nil
+}
+
+// mayChangeAll follows a link at dir. It leaves the folder of a file system's own tools alone.
+func mayChangeAll(dir string) error {
+	return fs.WalkDir(os.DirFS(dir), ".", func(path string, _ fs.DirEntry, _ error) error { // files come and go
+		if path == "lost+found" {
+			return fs.SkipDir
+		}
+		return mayChange(filepath.Join(dir, path))
+	})
+}
+
+func checkRoomToConvert(disk vfs.FS, dir string, cluster *topology.Cluster) error {
+	var shards []topology.SlotRange
+	for shard := range topology.Shard(cluster.Shards) {
+		shards = append(shards, cluster.SlotsOf(shard))
+	}
+	needed := store.RoomToConvert(disk, dir, shards)
+	if usage, err := disk.GetDiskUsage(dir); err == nil && usage.TotalBytes > 0 && usage.AvailBytes < uint64(needed) {
+		return fmt.Errorf("converting %s takes %d MiB of free space, and its disk has %d: make room, or go on with the earlier release",
+			dir, needed>>20, usage.AvailBytes>>20)
+	}
+	return nil
+}

@@ -1,0 +1,127 @@
+package node
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/homestead-db/homestead/internal/core/call"
+	"github.com/homestead-db/homestead/internal/node/status"
+	"github.com/homestead-db/homestead/internal/redis/server"
+	"github.com/homestead-db/homestead/internal/sys/poll"
+)
+
+// quietOpening is how long the clients' port stays shut while a node opens its folder. A refused
+// connection is the answer that clients get over best, but an operator needs to see progress.
+const quietOpening = 5 * time.Second
+
+// opening is how far a node has got with its folder. Any goroutine may read it.
+type opening struct {
+	done       atomic.Bool
+	logBytes   atomic.Int64 // read so far
+	logRead    atomic.Bool
+	converting chan struct{} // closed once an earlier release's data turns out to need that
+	leftBytes  atomic.Int64
+	once       sync.Once
+}
+
+func (o *opening) convert(leftBytes int64) {
+	o.leftBytes.Store(leftBytes)
+	o.once.Do(func() { close(o.converting) })
+}
+
+func (o *opening) wait() status.Wait {
+	select {
+	case <-o.converting:
+		return status.Wait{For: fmt.Sprintf("an earlier release's data to be converted (%d MiB are left)", o.leftBytes.Load()>>20)}
+	default:
+	}
+	if o.logBytes.Load() > 0 && !o.logRead.Load() {
+		return status.Wait{For: fmt.Sprintf("its log to be read (%d MiB so far)", o.logBytes.Load()>>20)}
+	}
+	return status.Wait{For: "its folder to open"}
+}
+
+// answerWhileOpening serves operators on the clients' port, if opening takes long.
+func (n *node) answerWhileOpening() (stop func()) {
+	ctx, cancel := context.WithCancel(context.Background())
+	var running sync.WaitGroup
+	running.Go(func() {
+		select {
+		case <-ctx.Done():
+			return
+		case <-n.opening.converting:
+		case <-time.After(quietOpening):
+		}
+		if err := n.serveOperators(ctx); err != nil {
+			n.logger.Warn("cannot answer operators until the folder is open", "error", err)
+		}
+	})
+	return func() {
+		cancel()
+		running.Wait()
+	}
+}
+
+func (n *node) serveOperators(ctx context.Context) error {
+	p := n.config
+	listener, err := net.Listen("tcp", p.ClientListen)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = listener.Close() }() // Serve may have done so
+	reactor, err := poll.New()
+	if err != nil {
+		return err
+	}
+	s, err := server.New(server.Options{
+		Cluster: p.Cluster, Self: p.Self, Backend: unopened{n}, Loop: reactor, TokenKey: p.TokenKey,
+		Users: p.Users, TLS: p.ClientTLS, Version: n.version, Logger: n.logger,
+		Closed: "LOADING the node is opening its data",
+	})
+	if err != nil {
+		return err
+	}
+	go reactor.Run(s.Work)
+	defer reactor.Stop()
+	served := make(chan error, 1)
+	go func() { served <- s.Serve(listener) }()
+	<-ctx.Done()
+	grace, cancel := context.WithTimeout(context.WithoutCancel(ctx), shutdownTime)
+	defer cancel()
+	_ = s.Shutdown(grace) // whoever is cut off asks again
+	return <-served
+}
+
+// unopened presents a node that has no host yet to a server that takes no calls.
+type unopened struct{ *node }
+
+func (unopened) Expect([][]byte)              {}
+func (unopened) TryRead(*call.Call) bool      { return false }
+func (unopened) Submit(*call.Call)            { panic("a closed server made a call") }
+func (unopened) Flush()                       {}
+func (unopened) Time() time.Time              { return time.Now() }
+func (unopened) Layout() []server.ShardLayout { return nil }
+func (unopened) Holds() bool                  { return true }
+
+func (u unopened) Admin(_ context.Context, args [][]byte) ([]byte, error) {
+	cluster, wait := u.config.Cluster, u.opening.wait()
+	switch {
+	case len(args) == 1 && strings.EqualFold(string(args[0]), "STATUS"):
+		return json.Marshal(status.Node{Node: u.self.Name, Region: cluster.Regions[u.self.Region], Version: u.version, Waiting: []status.Wait{wait}})
+	case len(args) == 1 && strings.EqualFold(string(args[0]), "NODES"): // by its configuration, as the directory is in the data
+		roster := status.Roster{Cluster: cluster.ID, Regions: cluster.Regions, Shards: cluster.Shards}
+		for _, listed := range slices.Concat(cluster.Nodes, cluster.Newcomers) {
+			roster.Nodes = append(roster.Nodes, status.Member{Name: listed.Name, Region: cluster.Regions[listed.Region], Addr: listed.ClientAddr})
+		}
+		return json.Marshal(roster)
+	}
+	return nil, errors.New("the node is waiting for " + wait.For)
+}
