@@ -140,7 +140,7 @@ func (m metrics) collectEvents(s scrape) {
 	s.counter("takeovers_total", takeovers, sum.Takeovers.Forced, "kind", "forced")
 	s.counter("elections_total", "Elections that this node's replicas won.", sum.Elections)
 	s.counter("handovers_total", "Leads that this node's replicas handed over on purpose.", sum.Handovers)
-	s.counter("rebuilds_total", "Replicas discarded, to be copied from their cell's leader.", sum.Rebuilds)
+	s.counter("rebuilds_total", "Copies of their leader's data that replicas have begun.", sum.Rebuilds)
 	s.counter("moves_total", "Partitions handed off to another region.", sum.Moves)
 	s.counter("forwarded_writes_total", "Writes sent to a home in another region.", sum.ForwardedWrites)
 	s.counter("forwarded_reads_total", "Reads sent to a home in another region.", sum.ForwardedReads)

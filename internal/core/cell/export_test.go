@@ -1,10 +1,7 @@
 package cell
 
 // What formats_test.go pins. It is outside the package, as it needs package host too.
-type (
-	Checkpoint = checkpoint
-	Records    = records
-)
+type Records = records
 
 var (
 	LetterBodies = letterBodies

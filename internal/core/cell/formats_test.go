@@ -18,6 +18,7 @@ import (
 	"github.com/homestead-db/homestead/internal/core/group"
 	"github.com/homestead-db/homestead/internal/core/host"
 	"github.com/homestead-db/homestead/internal/core/lane"
+	"github.com/homestead-db/homestead/internal/core/receiver"
 	"github.com/homestead-db/homestead/internal/core/sequencer"
 )
 
@@ -57,7 +58,7 @@ func allKinds() (kinds []kind) {
 		})
 	}
 	// Nothing but their own bytes tells the reader of these their version.
-	for _, example := range []any{sequencer.Payload{}, cell.Checkpoint{}, group.Header{}, group.Members{}, partition.Header{}} {
+	for _, example := range []any{sequencer.Payload{}, receiver.Checkpoint{}, group.Header{}, group.Members{}, partition.Header{}} {
 		of := reflect.TypeOf(example)
 		kinds = append(kinds, kind{
 			"stored " + of.String(), of,
@@ -74,7 +75,7 @@ func allKinds() (kinds []kind) {
 					value.Code(&in)
 					return value, in.Err()
 				}
-				if checkpoint, ok := value.(*cell.Checkpoint); ok {
+				if checkpoint, ok := value.(*receiver.Checkpoint); ok {
 					checkpoint.Lanes = new(lane.State)
 				}
 				return value, wire.Decode(data, value)

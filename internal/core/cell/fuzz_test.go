@@ -6,6 +6,7 @@ import (
 	"github.com/homestead-db/homestead/internal/base/wire"
 	"github.com/homestead-db/homestead/internal/core/call"
 	"github.com/homestead-db/homestead/internal/core/lane"
+	"github.com/homestead-db/homestead/internal/core/receiver"
 	"github.com/homestead-db/homestead/internal/core/sequencer"
 )
 
@@ -20,7 +21,7 @@ func FuzzRecords(f *testing.F) {
 	f.Add(wire.Append(nil, &records{
 		&lane.Recovered{Region: 1, Lineage: lane.Lineage{RecoveryGeneration: 3}}, &lane.Drain{On: true},
 		&lane.Batch{Epoch: 8, Entries: entries, Final: 2}, &lane.Spread{Positions: lane.Vector{1}},
-		&freeze{}, &Chunk{Next: []byte("k")}, &thaw{},
+		&receiver.Freeze{}, &receiver.Chunk{Next: []byte("k")}, &receiver.Thaw{},
 	}))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		var list records

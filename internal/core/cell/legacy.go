@@ -4,6 +4,7 @@ import (
 	"github.com/homestead-db/homestead/internal/base/wire"
 	"github.com/homestead-db/homestead/internal/core/group"
 	"github.com/homestead-db/homestead/internal/core/lane"
+	"github.com/homestead-db/homestead/internal/core/receiver"
 	"github.com/homestead-db/homestead/internal/redis/command"
 )
 
@@ -21,7 +22,7 @@ type prune struct{ Effects []byte }
 
 func (r *prune) Code(c *wire.Codec) { c.Bytes(&r.Effects) }
 
-func (c *Cell) replayChunk(r *Chunk) {
+func (c *Cell) replayChunk(r *receiver.Chunk) {
 	if len(r.Cursor) == 0 && !r.Merges {
 		c.store().Erase()
 		c.lanes.Tear = lane.Tear{Torn: true}
@@ -33,7 +34,7 @@ func (c *Cell) replayChunk(r *Chunk) {
 		if r.Merges {
 			c.lanes.Mix(cp.Lanes)
 		}
-		c.endLoad(cp.Lanes)
+		c.receiver.EndLoad(cp.Lanes)
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/base/wire"
 	"github.com/homestead-db/homestead/internal/core/call"
+	"github.com/homestead-db/homestead/internal/core/receiver"
 	"github.com/homestead-db/homestead/internal/storage/headroom"
 )
 
@@ -23,7 +24,6 @@ import (
 // silent is missed like any other, and holds nobody up.
 
 const (
-	shortageInterval = 100 * time.Millisecond
 	// shortageTime is how long word of a shortage is believed. It spans an election.
 	shortageTime = time.Second
 	// confirmingRegions is the number that a write needs.
@@ -64,10 +64,15 @@ func (c *Cell) onShortage(from topology.NodeID, m *Shortage) {
 }
 
 func (c *Cell) tickShortage(now time.Duration) {
+	held := c.receiver.HeldBack()
+	if held && !c.heldBack {
+		c.logger.Warn("waiting for room on the disk before joining the cell")
+	}
+	c.heldBack = held
 	s := &c.shortages
 	if level := c.env.Headroom(); now >= s.tellAt && (level >= headroom.Full || c.lanes.Loading) && level < headroom.Exhausted && !c.group.Retired() {
-		m := &Shortage{level, c.crowded(now)}
-		s.tellAt = now + shortageInterval
+		m := &Shortage{level, c.lanes.Loading && c.receiver.Crowded(now)}
+		s.tellAt = now + receiver.RoomInterval
 		c.onShortage(c.self.ID, m)
 		for _, id := range c.group.Members().Voters {
 			if id != c.self.ID {
@@ -82,6 +87,17 @@ func (c *Cell) tickShortage(now time.Duration) {
 		}
 		s.level = level
 	}
+}
+
+func (l *leader) Shortage() headroom.Level { return l.shortages.level }
+
+func (l *leader) MemberCrowded(now time.Duration) bool {
+	for _, s := range l.shortages.members {
+		if s.Crowded && now < s.until {
+			return true
+		}
+	}
+	return false
 }
 
 // toldShortage is what other regions are told. A cell that is frozen spends no room on their deletes.
@@ -124,9 +140,9 @@ func (l *leader) barredBy(r *call.Request, now time.Duration) (name string, leve
 	return name, level
 }
 
-// mustStepAside reports whether writes that add data are about to take the room that the cell
+// MustStepAside reports whether writes that add data are about to take the room that the cell
 // would need to free any.
-func (l *leader) mustStepAside(now time.Duration) bool {
+func (l *leader) MustStepAside(now time.Duration) bool {
 	if l.shortages.level < headroom.Overdrawn || l.lanes.Loading || l.inDoubt() {
 		return false
 	}
@@ -134,8 +150,8 @@ func (l *leader) mustStepAside(now time.Duration) bool {
 	return full == ""
 }
 
-// staysAside reports whether a cell that is frozen has no room to go on from the logs, and can be spared.
-func (l *leader) staysAside(now time.Duration) bool {
+// StaysAside reports whether a cell that is frozen has no room to go on from the logs, and can be spared.
+func (l *leader) StaysAside(now time.Duration) bool {
 	if !l.lanes.Loading || l.shortages.level < headroom.Full {
 		return false
 	}

@@ -6,7 +6,7 @@ import (
 	"github.com/homestead-db/homestead/internal/base/timing"
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/core/lane"
-	"github.com/homestead-db/homestead/internal/core/snapshot"
+	"github.com/homestead-db/homestead/internal/core/receiver"
 	"github.com/homestead-db/homestead/internal/storage/headroom"
 	"github.com/homestead-db/homestead/internal/storage/store"
 )
@@ -29,16 +29,9 @@ type Status struct {
 	// Full is a region whose lack of room makes a leader refuse the writes that add data.
 	Full string `json:"full,omitempty"`
 	// Copy is set while the replica rebuilds, or leads a cell that loads.
-	Copy *CopyStatus `json:"copy,omitempty"`
+	Copy *receiver.Progress `json:"copy,omitempty"`
 	// Staged says that the replica holds a part of a copy beside its data.
 	Staged bool `json:"staged,omitempty"`
-}
-
-// CopyStatus describes a copy of the data that is being received.
-type CopyStatus struct {
-	// From names a node or a region. It is empty while the copy waits for its turn.
-	From string `json:"from,omitempty"`
-	snapshot.Progress
 }
 
 // LaneStatus describes a replica's copy of a lane.
@@ -86,29 +79,23 @@ func (c *Cell) Status() Status {
 	if err := c.store().Damage(); err != nil {
 		s.Damage = err.Error()
 	}
-	s.Waiting, s.Copy, s.Staged = c.waiting(s.Lanes), c.copyStatus(), c.staged
+	s.Waiting, s.Copy, s.Staged = c.waiting(s.Lanes), c.copyProgress(), c.receiver.Staging()
 	return s
 }
 
-func (c *Cell) copyStatus() *CopyStatus {
-	switch l, r := c.leader, c.rebuild; {
-	case r != nil && r.download != nil:
-		node, _ := c.env.Lookup(r.from)
-		return &CopyStatus{node.Name, r.download.Progress(c.env.Now())}
-	case c.mending():
-		node, _ := c.env.Lookup(c.damage.mend.from)
-		return &CopyStatus{node.Name, c.damage.mend.download.Progress(c.env.Now())}
-	case l != nil && l.load.download != nil:
-		return &CopyStatus{c.cluster.Regions[l.load.from], l.load.download.Progress(c.env.Now())}
-	case r != nil, l != nil && c.lanes.Loading:
-		return new(CopyStatus)
+func (c *Cell) copyProgress() *receiver.Progress {
+	if c.leader != nil {
+		return c.leader.load.Progress(c.env.Now())
 	}
-	return nil
+	return c.receiver.Progress(c.env.Now())
 }
 
 func (c *Cell) waiting(lanes []LaneStatus) string {
-	if c.env.Headroom() == headroom.Exhausted || c.rebuild != nil && c.rebuild.lacksRoom {
+	if c.env.Headroom() == headroom.Exhausted {
 		return "room on the disk"
+	}
+	if waiting := c.receiver.Waiting(c.env.Now()); waiting != "" {
+		return waiting
 	}
 	if c.unsound() {
 		return "a sound copy in place of its damaged data"
@@ -117,7 +104,7 @@ func (c *Cell) waiting(lanes []LaneStatus) string {
 		return waiting
 	}
 	l := c.leader
-	if l != nil && c.lanes.Loading && l.load.download == nil && (l.staysAside(c.env.Now()) || !l.hasRoomToStage() || c.noRoom.holds(c.shortages.level, c.env.Now())) {
+	if l != nil && l.load.LacksRoom(c.env.Now()) {
 		return "room on the region's disks"
 	}
 	if c.lanes.Loading {
@@ -168,7 +155,7 @@ func (c *Counters) Add(more Counters) {
 // Counters returns the replica's counters.
 func (c *Cell) Counters() Counters {
 	counters, forwarded := c.counters, c.forwarder.Counters()
-	counters.Handovers = c.group.Handovers()
+	counters.Handovers, counters.Rebuilds = c.group.Handovers(), c.receiver.Rebuilds()
 	counters.ForwardedWrites, counters.ForwardedReads = forwarded.Writes, forwarded.Reads
 	if c.leader != nil {
 		counters.Add(Counters{Takeovers: c.leader.replicator.Takeovers()})

@@ -8,31 +8,22 @@ import (
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/core/group"
 	"github.com/homestead-db/homestead/internal/core/lane"
+	"github.com/homestead-db/homestead/internal/core/receiver"
 	"github.com/homestead-db/homestead/internal/core/snapshot"
 	"github.com/homestead-db/homestead/internal/storage/headroom"
 )
 
 // When the logs cannot bring a replica or a whole cell up to date, it is sent a snapshot
-// of another's data. This file is the sender's side. The receiver's is in rebuild.go for
-// a replica, and in load.go for a cell.
+// of another's data. This file is the sender's side. The other is package receiver.
 
 // serveMember answers a replica that rebuilds.
 func (c *Cell) serveMember(id topology.NodeID, m *snapshot.Request) {
 	c.sender.Receive(m, func() *snapshot.Upload {
-		if c.rebuild != nil || c.group.Retired() || c.unsound() && !c.unrelieved() {
+		if !c.group.MayCopyTo(id) || c.unsound() && !c.unrelieved() {
 			return nil
 		}
-		copied := c.group.Checkpoint().Applied.Index
-		passed := func() group.Index { return max(copied, c.group.Matched(id)) }
-		var data snapshot.Source
-		if c.unsound() {
-			return c.forfeitUpload(passed)
-		} else if c.lanes.Loading { // the log has only the chunks that follow
-			data = c.store().SnapshotBoth()
-		} else {
-			data = c.store().Snapshot()
-		}
-		return c.upload(data, c.lanes, passed)
+		data, cp := c.receiver.Offer(m.Has)
+		return c.upload(data, cp, func() group.Index { return max(cp.Group.Applied.Index, c.group.Matched(id)) })
 	}, func(chunk *snapshot.Chunk) { c.env.SendBulk(id, chunk) })
 }
 
@@ -48,7 +39,7 @@ func (c *Cell) serveRegion(region topology.Region, m *snapshot.Request) {
 		if merging {
 			source = snapshot.Ahead(data, c.cluster, reached, m.Merging)
 		}
-		return c.upload(source, c.lanes.Summary(), func() group.Index {
+		return c.upload(source, c.receiver.Checkpoint(c.lanes.Summary()), func() group.Index {
 			if c.leader != nil {
 				reached.Merge(new(c.leader.replicator.FinalIn(region)))
 			}
@@ -64,8 +55,8 @@ func (c *Cell) serveRegion(region topology.Region, m *snapshot.Request) {
 	})
 }
 
-func (c *Cell) upload(data snapshot.Source, lanes *lane.State, passed func() group.Index) *snapshot.Upload {
-	u := &snapshot.Upload{Source: data, Meta: c.encodeCheckpoint(lanes), Applied: lanes.Applied()}
+func (c *Cell) upload(data snapshot.Source, cp *receiver.Checkpoint, passed func() group.Index) *snapshot.Upload {
+	u := &snapshot.Upload{Source: data, Meta: c.format.Append(nil, cp), Applied: cp.Lanes.Applied()}
 	c.holds = append(c.holds, &hold{upload: u, passed: passed, applied: math.MaxInt64})
 	return u
 }
@@ -106,7 +97,7 @@ func (c *Cell) held() group.Index {
 // Close lets go of the snapshots that are being read.
 func (c *Cell) Close() {
 	c.sender.Close()
-	if l := c.leader; l != nil && l.load.merging != nil {
-		l.load.merging.kept.Close()
+	if c.leader != nil {
+		c.leader.load.Close()
 	}
 }

@@ -19,7 +19,7 @@ type warmth struct {
 
 func (c *Cell) tickWarmth() {
 	w, bank, self := &c.warmth, c.store(), c.self.ID
-	if c.group.Leader() == 0 || c.rebuild != nil {
+	if c.group.Leader() == 0 || c.receiver.Rebuilding() {
 		return
 	}
 	leading := c.group.Leader() == self || c.group.Preferred() == self

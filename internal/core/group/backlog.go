@@ -45,7 +45,7 @@ func (b *backlog) tick() {
 
 func (b *backlog) promptAll() {
 	for _, p := range b.leader.peers {
-		if p.ticket != 0 && !p.rebuild {
+		if p.ticket != 0 && !p.stale {
 			b.feed(p)
 		}
 	}

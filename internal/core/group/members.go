@@ -19,6 +19,8 @@ const (
 	// partingTime is how long a new leader keeps a member that is leaving. That may
 	// be its predecessor, which learns from the log how its last calls ended.
 	partingTime = time.Second
+	// standIn is no node's id. It takes a member's part where Raft needs one.
+	standIn = math.MaxUint32
 )
 
 // Members lists a group's replicas. A member is replaced in three steps, each
@@ -213,8 +215,9 @@ func (g *Group) applyChange(c change) {
 		g.machine.Apply(g.applied, c.data)
 	}
 	// A cell that is in doubt has asked no region yet, so its members must not outrank any.
+	// Nor may any that are only presumed.
 	c.members.RecoveryGeneration = g.standing.RecoveryGeneration
-	if !g.machine.InDoubt() && g.members.Rank().Before(c.members.Rank()) {
+	if !g.machine.InDoubt() && !g.Presuming() && g.members.Rank().Before(c.members.Rank()) {
 		g.setMembers(c.members)
 	}
 }
@@ -291,7 +294,6 @@ func (g *Group) trackMembers() {
 // Raft only does that for new members, so the member is removed and added
 // again, here alone. A silent stand-in keeps the quorum from shrinking meanwhile.
 func (g *Group) forgetProgress(id topology.NodeID) {
-	const standIn = math.MaxUint32
 	g.configure(raftpb.ConfChangeAddNode, standIn)
 	g.configure(raftpb.ConfChangeRemoveNode, id)
 	g.admit(id)

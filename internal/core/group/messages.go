@@ -77,13 +77,13 @@ type Heartbeat struct {
 	Scout, Farewell bool
 	// Ticket is the follower's, from its last Pulse. The next two fields only
 	// hold for the follower that still has it.
-	Ticket  uint64
-	Rebuild bool
-	// Spared puts the rebuild off: see discard.go.
-	Spared bool
+	Ticket uint64
+	Stale  bool
 	Commit Index
-	// Base comes with Rebuild. It is the entry before the leader's first, and is committed.
-	Base Point
+	// The rest come with Stale. Base is the entry before the leader's first, and is committed.
+	// Damaged is the leader's machine's.
+	Base    Point
+	Damaged bool
 }
 
 // Code implements wire.Value.
@@ -95,11 +95,11 @@ func (m *Heartbeat) Code(c *wire.Codec) {
 	c.Bool(&m.Scout)
 	c.Bool(&m.Farewell)
 	wire.Int(c, &m.Ticket)
-	c.Bool(&m.Rebuild)
+	c.Bool(&m.Stale)
 	wire.Int(c, &m.Commit)
-	if m.Rebuild {
+	if m.Stale {
 		m.Base.Code(c)
-		c.Bool(&m.Spared)
+		c.Bool(&m.Damaged)
 	}
 }
 
@@ -111,12 +111,12 @@ type Pulse struct {
 	// leader forgets what it knew of it.
 	Ticket    uint64
 	Committed Point
-	// RecoveryGeneration is that of the applied entries.
-	RecoveryGeneration Generation
+	// Standing is that of its whole log.
+	Standing Standing
 	// Settled says that the follower is sure, and has applied nearly all its log.
 	Settled bool
-	// Complete and Damaged are the machine's.
-	Complete, Damaged bool
+	// Complete, Damaged and Gapped are the machine's.
+	Complete, Damaged, Gapped bool
 	// Reluctant says that it would rather not be handed the lead, unless the leader is ill.
 	Reluctant bool
 	Fitness   Fitness
@@ -129,11 +129,12 @@ func (m *Pulse) Code(c *wire.Codec) {
 	wire.Int(c, &m.SentAt)
 	wire.Int(c, &m.Ticket)
 	m.Committed.Code(c)
-	wire.Int(c, &m.RecoveryGeneration)
+	m.Standing.Code(c)
 	c.Bool(&m.Settled)
 	wire.Int(c, &m.Saved)
 	c.Bool(&m.Complete)
 	c.Bool(&m.Damaged)
+	c.Bool(&m.Gapped)
 	c.Bool(&m.Reluctant)
 	m.Fitness.Code(c)
 }

@@ -1,6 +1,10 @@
 package group
 
-import "github.com/homestead-db/homestead/internal/storage/wal"
+import (
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/homestead-db/homestead/internal/storage/wal"
+)
 
 // A run is an index of consecutive entries on the Disk.
 type run struct {
@@ -9,9 +13,10 @@ type run struct {
 }
 
 type stored struct {
-	term  Term
-	at    wal.Location
-	class class
+	term    Term
+	at      wal.Location
+	class   class
+	changes bool // the members, or establishes a generation
 }
 
 func (r *run) last() Point { return r.pointAt(r.base.Index + Index(len(r.entries))) }
@@ -28,6 +33,7 @@ func (r *run) pointAt(index Index) Point {
 }
 
 func (r *run) classAt(index Index) class        { return r.entries[index-r.base.Index-1].class }
+func (r *run) changesAt(index Index) bool       { return r.entries[index-r.base.Index-1].changes }
 func (r *run) placeOf(index Index) wal.Location { return r.entries[index-r.base.Index-1].at }
 
 // holds reports whether a point is one of the entries or their base, and has whether it is an entry.
@@ -36,5 +42,5 @@ func (r *run) has(p Point) bool   { return r.holds(p) && p != r.base }
 
 // add takes an entry whose predecessor the run holds, in place of any after that.
 func (r *run) add(h Header, at wal.Location) {
-	r.entries = append(r.entries[:h.Point.Index-1-r.base.Index], stored{h.Point.Term, at, h.class})
+	r.entries = append(r.entries[:h.Point.Index-1-r.base.Index], stored{h.Point.Term, at, h.class, h.Type != raftpb.EntryNormal})
 }

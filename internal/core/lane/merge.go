@@ -3,7 +3,10 @@ package lane
 import (
 	"slices"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/homestead-db/homestead/internal/base/topology"
+	"github.com/homestead-db/homestead/internal/base/wire"
 )
 
 // Two cells may each be ahead in a lane that neither can send, so that no copy of one could
@@ -38,6 +41,15 @@ func (e *Replicator) Working() (regions topology.RegionSet) {
 		}
 	}
 	return regions
+}
+
+// Fingerprint is the same for two cells only if they have applied the same entries. It is never zero.
+func (s *State) Fingerprint() uint64 {
+	var points []byte
+	for id := range s.Logs {
+		points = wire.Append(points, new(s.Logs[id].PointAt(s.Logs[id].Applied)))
+	}
+	return xxhash.Sum64(points) | 1
 }
 
 // Mix makes a source's summary describe a merge of its data with this cell's.

@@ -30,17 +30,14 @@ type Download struct {
 }
 
 // NewDownload returns a download that goes on from a position. Its nonce must be random.
-func NewDownload(from Position, needs lane.Vector, nonce uint64, window *flow.Window, send func(*Request), now time.Duration) *Download {
+func NewDownload(from Position, wants Wants, nonce uint64, window *flow.Window, send func(*Request), now time.Duration) *Download {
 	return &Download{
 		window: window, send: send, began: from, beganAt: now, progressAt: now, probeAt: now + probeInterval,
-		request: Request{Position: from, Stream: nonce | 1, Needs: needs},
+		request: Request{Position: from, Stream: nonce | 1, Wants: wants},
 	}
 }
 
-// MergeWith makes a new download one for a receiver that merges: see Request.Merging.
-func (d *Download) MergeWith(applied lane.Vector) { d.request.Merging = applied }
-
-// Merges reports whether it is one.
+// Merges reports whether the receiver does: see Wants.
 func (d *Download) Merges() bool { return d.request.Merging != lane.Vector{} }
 
 // Receive reports whether a chunk is the next of the snapshot. If so, the caller must store it.

@@ -53,17 +53,25 @@ func (x *Cut) Code(c *wire.Codec) {
 	c.Require(x.Skip >= 0)
 }
 
+// Wants say which snapshot would do.
+type Wants struct {
+	// Needs is how far it must have applied each lane.
+	Needs lane.Vector
+	// Merging, unless zero, is how far the receiver has. It keeps its own data, and wants only
+	// the part in which the snapshot is ahead.
+	Merging lane.Vector
+	// Has, unless zero, is the fingerprint of the receiver's data. If the sender's is the same, it
+	// wants what that has staged instead.
+	Has uint64
+}
+
 // A Request asks for the chunks from a position on. The zero position asks for a new snapshot.
 type Request struct {
 	Position
 	Cut Cut
 	// Stream names a run of chunks. The sender goes back to the position only for a new one.
 	Stream uint64
-	// Needs is how far the snapshot must have applied each lane.
-	Needs lane.Vector
-	// Merging, unless zero, is how far the receiver has. It keeps its own data, and wants only
-	// the part in which the snapshot is ahead.
-	Merging lane.Vector
+	Wants
 	// Limit is the offset to stop at, and ChunkBytes the size to send in.
 	Limit      int64
 	ChunkBytes int
@@ -80,6 +88,7 @@ func (m *Request) Code(c *wire.Codec) {
 	wire.Int(c, &m.Stream)
 	m.Needs.Code(c)
 	m.Merging.Code(c)
+	wire.Int(c, &m.Has)
 	wire.Int(c, &m.Limit)
 	wire.Int(c, &m.ChunkBytes)
 	wire.Int(c, &m.SentAt)

@@ -28,6 +28,18 @@ type Source interface {
 	Close()
 }
 
+// Nothing is a Source without content.
+type Nothing struct{}
+
+// Chunk implements Source.
+func (Nothing) Chunk([]byte, int) (effects, next []byte, err error) { return nil, nil, nil }
+
+// Share implements Source.
+func (Nothing) Share([]byte) float64 { return 1 }
+
+// Close implements Source.
+func (Nothing) Close() {}
+
 // Env is what a sender needs from its host.
 type Env interface {
 	Now() time.Duration

@@ -105,7 +105,7 @@ func (x *transfer) restartSender() {
 
 func (x *transfer) restartReceiver(from Position, needs lane.Vector) {
 	x.window = flow.NewWindow(queueTime, 32<<10, 8*chunkBytes)
-	x.download = NewDownload(from, needs, x.Random(), &x.window, x.request, x.now)
+	x.download = NewDownload(from, Wants{Needs: needs}, x.Random(), &x.window, x.request, x.now)
 }
 
 func (x *transfer) open() *Upload {

@@ -8,11 +8,13 @@ import (
 
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/core/cell"
+	"github.com/homestead-db/homestead/internal/core/receiver"
 	"github.com/homestead-db/homestead/internal/core/snapshot"
 )
 
 const (
 	abandoned = "the copy of the data has lost its source, and will start again"
+	replaced  = "replaced the replica's data with a copy"
 	rebuilt   = "rebuilding the replica from its leader"
 )
 
@@ -25,7 +27,7 @@ func (w *world) populate(partitions int) {
 }
 
 // copies returns those that some nodes are receiving.
-func copies(nodes ...*process) (running []*cell.CopyStatus) {
+func copies(nodes ...*process) (running []*receiver.Progress) {
 	for _, p := range nodes {
 		for _, c := range p.cells() {
 			if s := c.Status().Copy; s != nil && s.From != "" {

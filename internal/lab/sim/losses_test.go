@@ -380,7 +380,7 @@ func TestPowerCutWithLateNodesCostsNoRebuild(t *testing.T) {
 	})
 }
 
-const outranked = "discarding the replica's data, which is from a generation that the cell has given up"
+const outranked = "the replica's log ends in a generation that the cell has given up"
 
 func TestVouchingIsRefusedForDisksThatAreKnownToBeOld(t *testing.T) {
 	t.Parallel()

@@ -26,9 +26,25 @@ func (w *world) cutPowerAheadOfFollowers(in ...topology.Region) (leaders []*proc
 	return leaders, late
 }
 
+// atEachStep plays a script once for each of the events that it is to strike after.
+func atEachStep(t *testing.T, events []string, script func(w *world, event string)) {
+	for _, event := range events {
+		t.Run(event, func(t *testing.T) {
+			t.Parallel()
+			playOn(t, productionCheckpoints(), scriptSeeds, func(w *world) { script(w, event) })
+		})
+	}
+}
+
+// awaitInEachRegion returns once each region has come to an event, and soon after it has twice.
+func (w *world) awaitInEachRegion(event string) {
+	w.until(event, func() bool { return w.coverage[event] >= w.regions })
+	w.runUntil(100*millisecond, func() bool { return w.coverage[event] >= 2*w.regions })
+}
+
 // outrankEverywhere cuts the power, has an operator give an order while each region's leader is
-// late, and returns once the other members have begun to make way for those leaders' logs.
-func (w *world) outrankEverywhere(order func(late *process)) (leaders []*process) {
+// late, and returns once the other members have come to some step in making way for those leaders' logs.
+func (w *world) outrankEverywhere(event string, order func(late *process)) (leaders []*process) {
 	w.stock(usWest, usWest, "old", 200, 2000, 10*millisecond)
 	w.run(time.Minute)
 	leaders, late := w.cutPowerAheadOfFollowers(usWest, usEast, euWest, euNorth)
@@ -40,16 +56,15 @@ func (w *world) outrankEverywhere(order func(late *process)) (leaders []*process
 		order(p)
 	}
 	late()
-	w.until("an erasure in each region", func() bool { return w.coverage[outranked] >= w.regions })
-	w.runUntil(100*millisecond, func() bool { return w.coverage[outranked] == 2*w.regions })
+	w.awaitInEachRegion(event)
 	return leaders
 }
 
 // No disk is lost until the last step, which takes one in each region.
 func TestVouchingCostsNoCellItsData(t *testing.T) {
 	t.Parallel()
-	playOn(t, productionCheckpoints(), scriptSeeds, func(w *world) {
-		leaders := w.outrankEverywhere(func(p *process) { w.insist(p.node.Region, call.Vouch, 0) })
+	atEachStep(t, []string{outranked, rebuilt, replaced}, func(w *world, event string) {
+		leaders := w.outrankEverywhere(event, func(p *process) { w.insist(p.node.Region, call.Vouch, 0) })
 		w.wipe(leaders...)()
 		w.run(time.Minute)
 		w.expectStored("old")
@@ -59,23 +74,23 @@ func TestVouchingCostsNoCellItsData(t *testing.T) {
 // The nodes that were declared lost return for a moment, and then really are.
 func TestDeclaringANodeLostCostsNoCellItsData(t *testing.T) {
 	t.Parallel()
-	playOn(t, productionCheckpoints(), scriptSeeds, func(w *world) {
-		leaders := w.outrankEverywhere(w.declareLost)
+	atEachStep(t, []string{outranked, rebuilt, replaced}, func(w *world, event string) {
+		leaders := w.outrankEverywhere(event, w.declareLost)
 		w.wipe(leaders...)()
 		w.run(time.Minute)
 		w.expectStored("old")
 	})
 }
 
-// The member that has discarded its data is away, so the other has no quorum to leave it to.
-func TestSecondOutrankedMemberWaitsForTheFirst(t *testing.T) {
+// One outranked member is away for good, and the other restarts, while they make way.
+func TestOutrankedMembersKeepTheirDataThroughACrash(t *testing.T) {
 	t.Parallel()
-	playOn(t, productionCheckpoints(), scriptSeeds, func(w *world) {
-		leaders := w.outrankEverywhere(func(p *process) { w.insist(p.node.Region, call.Vouch, 0) })
+	atEachStep(t, []string{outranked, rebuilt, replaced}, func(w *world, event string) {
+		leaders := w.outrankEverywhere(event, func(p *process) { w.insist(p.node.Region, call.Vouch, 0) })
 		w.kill(w.nth(1)...)
 		w.kill(w.nth(2)...)()
-		w.run(10 * second)
-		w.expect(w.coverage[outranked] == w.regions, "%d replicas discarded their data", w.coverage[outranked])
+		w.runUntil(10*second, w.someEmpty)
+		w.expect(!w.someEmpty(), "a replica has discarded its data")
 		w.wipe(leaders...)
 		w.endFaults()
 		w.run(time.Minute)
@@ -87,7 +102,7 @@ func TestSecondOutrankedMemberWaitsForTheFirst(t *testing.T) {
 // of the leader that it had deposed. No operator acts, and no disk is lost until the last step.
 func TestOverwrittenTailCostsNoCellItsData(t *testing.T) {
 	t.Parallel()
-	playOn(t, productionCheckpoints(), scriptSeeds, func(w *world) {
+	atEachStep(t, []string{rebuilt, replaced}, func(w *world, event string) {
 		w.stock(usWest, usWest, "old", 200, 2000, 10*millisecond)
 		w.run(time.Minute)
 		var winners []*process
@@ -113,8 +128,9 @@ func TestOverwrittenTailCostsNoCellItsData(t *testing.T) {
 		all(early...)()
 		w.run(6 * second)
 		all(late...)()
-		w.runUntil(5*second, func() bool { return w.coverage[rebuilt] >= w.regions })
-		w.runUntil(100*millisecond, func() bool { return w.coverage[rebuilt] == 2*w.regions })
+		w.runUntil(5*second, func() bool { return w.coverage[event] >= w.regions })
+		w.runUntil(100*millisecond, func() bool { return w.coverage[event] == 2*w.regions })
+		w.expectSeen(event)
 		w.wipe(winners...)()
 		w.run(time.Minute)
 		w.expectStored("old")
@@ -134,7 +150,7 @@ func TestLaggardKeepsItsDataUntilAnotherMemberHasSome(t *testing.T) {
 		back()
 		w.until("the first rebuild", func() bool { return w.coverage[rebuilt] > 0 })
 		w.until("the cell to be ready", func() bool {
-			w.expect(len(w.emptyIn(usEast)) < 2, "two members are empty")
+			w.expect(!slices.Contains(w.emptyIn(usEast), nodes[1]), "the laggard is empty")
 			return w.unready(nodes) == "" && w.coverage[rebuilt] == 2
 		})
 	})
@@ -175,7 +191,7 @@ func TestOutrankedAndDivergedMembersDoNotWaitForEachOther(t *testing.T) {
 }
 
 // Both early members have to make way for the late one, amid crashes, reboots and pauses.
-func TestTwoMembersAreNeverEmptyAtOnce(t *testing.T) {
+func TestNoMemberIsEverEmpty(t *testing.T) {
 	t.Parallel()
 	l := referenceLayout()
 	l.limits.ChunkBytes = 256
@@ -190,13 +206,17 @@ func TestTwoMembersAreNeverEmptyAtOnce(t *testing.T) {
 		late()
 		for range 6 {
 			w.runUntil(w.between(0, pick(w.random, 50*millisecond, 500*millisecond, 2*second)), func() bool {
-				w.expect(len(w.emptyIn(usEast)) < 2, "two members are empty")
+				w.expect(!w.someEmpty(), "a member is empty")
 				return false
 			})
 			victims := w.shuffled(w.nodesIn(usEast))[:pick(w.random, 1, 1, 2, 3)]
 			w.after(w.between(0, pick(w.random, 100*millisecond, second, 5*second)), pick(w.random, w.kill, w.reboot, w.pause)(victims...))
 		}
 	})
+}
+
+func (w *world) someEmpty() bool {
+	return slices.ContainsFunc(w.cluster.ByDistance(0), func(region topology.Region) bool { return len(w.emptyIn(region)) > 0 })
 }
 
 // emptyIn returns a region's running nodes that have no data.
@@ -206,8 +226,8 @@ func (w *world) emptyIn(region topology.Region) []*process {
 	})
 }
 
-// The laggard was spared for the third member's sake, which could not rejoin until the
-// laggard had caught up or the leader had committed something.
+// A damaged leader has no copy to give the laggard. The third member cannot rejoin until that
+// has caught up or the leader has committed something, so the cell has to form again.
 func TestMemberRejoinsALeaderThatSparesTheOther(t *testing.T) {
 	t.Parallel()
 	playOn(t, crampedLayout(), scriptSeeds, func(w *world) {

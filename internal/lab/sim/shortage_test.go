@@ -137,7 +137,7 @@ func TestRebuildWaitsForRoom(t *testing.T) {
 		makeRoom := w.fillDisks(headroom.Overdrawn, victim)
 		w.run(15 * second)
 		w.expect(len(copies(victim)) == 0 || copies(victim)[0].Bytes == 0, "the rebuild went on")
-		w.expectWaiting(victim, "room on the disk")
+		w.expectWaiting(victim, "room on the disk, to stage a copy of the cell's data")
 		makeRoom()
 		w.awaitReady(usEast)
 	})

@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/homestead-db/homestead/internal/core/cell"
+	"github.com/homestead-db/homestead/internal/core/receiver"
 )
 
 // Copying describes the copies of shards that a region has yet to receive.
@@ -18,7 +18,7 @@ type Copying struct {
 	SecondsLeft int64 `json:"seconds_left"`
 }
 
-func summarizeCopies(copies []cell.CopyStatus) *Copying {
+func summarizeCopies(copies []receiver.Progress) *Copying {
 	if len(copies) == 0 {
 		return nil
 	}

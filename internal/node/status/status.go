@@ -8,6 +8,7 @@ import (
 
 	"github.com/homestead-db/homestead/internal/core/cell"
 	"github.com/homestead-db/homestead/internal/core/clock"
+	"github.com/homestead-db/homestead/internal/core/receiver"
 )
 
 // A Member is a node, as HS.ADMIN NODES lists it.
@@ -123,7 +124,7 @@ func fullRegions(answers []Answer) (names []string) {
 func summarizeRegion(name string, roster Roster, answers []Answer) Region {
 	r := Region{Name: name}
 	led, drained := map[int]bool{}, map[int]bool{}
-	var copies []cell.CopyStatus
+	var copies []receiver.Progress
 	for i, member := range roster.Nodes {
 		if member.Region != name {
 			continue

@@ -1,10 +1,12 @@
-package cell
+package receiver
 
 import (
+	"errors"
 	"time"
 
 	"github.com/homestead-db/homestead/internal/core/lane"
 	"github.com/homestead-db/homestead/internal/core/snapshot"
+	"github.com/homestead-db/homestead/internal/storage/store"
 )
 
 // mergeTimeout is how long a cell waits for a copy that could replace all its data.
@@ -25,58 +27,56 @@ type merging struct {
 var midway = []byte{0}
 
 // beginMerge turns to the nearest region that has any of what is gone.
-func (l *leader) beginMerge(now time.Duration) {
-	d, tear := &l.load, l.lanes.Tear
+func (l *Load) beginMerge(now time.Duration) {
+	r, tear := l.receiver, l.lanes().Tear
 	if tear.Torn && tear.Floor == (lane.Vector{}) {
 		return // the cell has nothing to add
 	}
-	for _, from := range l.cluster.ByDistance(l.self.Region)[1:] {
-		filled := l.replicator.Fills(from, d.needs)
+	for _, from := range l.others() {
+		filled := l.replicator.Fills(from, l.needs)
 		if final := l.replicator.FinalIn(from); tear.Torn && !final.Covers(&tear.Floor) {
 			continue
 		}
 		filled.Merge(&tear.Floor)
-		if filled != (lane.Vector{}) && now >= d.shunned[from] && l.Link(from).MayCopy(now) {
-			l.logger.Warn("no region is ahead in every lane, so merging with one", "from", l.cluster.Regions[from])
-			d.needs = filled
-			l.download(loadMark{From: from}, now)
-			d.download.MergeWith(l.lanes.Applied())
+		if filled != (lane.Vector{}) && now >= l.shunned[from] && r.env.Link(from).MayCopy(now) {
+			r.logger.Warn("no region is ahead in every lane, so merging with one", "from", r.cluster.Regions[from])
+			l.needs = filled
+			l.download(Mark{From: from}, l.lanes().Applied(), now)
 			return
 		}
 	}
 }
 
 // stageKept proposes the next of the leader's own partitions.
-func (l *leader) stageKept() {
-	d := &l.load
-	m := d.merging
-	if m.reading || d.backlogBytes > 8*l.limits.ChunkBytes {
+func (l *Load) stageKept() {
+	r, m := l.receiver, l.merging
+	if m.reading || l.backlogBytes > 8*r.chunkBytes {
 		return
 	}
 	m.reading = true
 	record := &Chunk{Cursor: midway, Merges: true}
 	var err error
-	l.env.Background(func() { record.Effects, record.Next, err = m.kept.Chunk(m.cursor, l.limits.ChunkBytes) }, func() {
-		if m.reading = false; l.leader != l || d.merging != m {
+	r.env.Background(func() { record.Effects, record.Next, err = m.kept.Chunk(m.cursor, r.chunkBytes) }, func() {
+		if m.reading = false; l.merging != m {
 			return
 		}
-		if !l.readable(err) {
-			d.end()
-			d.endMerge(l.env)
+		if errors.Is(err, store.ErrDamaged) { // which the store has noted
+			l.endTransfer()
 			return
 		}
+		r.replica.Must(err)
 		if m.cursor = record.Next; len(record.Next) == 0 {
 			record.Checkpoint = m.checkpoint
-			d.endMerge(l.env)
+			l.endMerge()
 		}
-		l.proposeLoad(record)
-		l.tickLoad(l.env.Now())
+		l.propose(record)
+		l.Tick(r.env.Now())
 	})
 }
 
-func (d *load) endMerge(env Env) {
-	if m := d.merging; m != nil {
-		env.Background(m.kept.Close, func() {}) // it waits for any read
+func (l *Load) endMerge() {
+	if m := l.merging; m != nil {
+		l.receiver.env.Background(m.kept.Close, func() {}) // it waits for any read
 	}
-	d.merging = nil
+	l.merging = nil
 }

@@ -1,0 +1,49 @@
+package cell
+
+import (
+	"github.com/homestead-db/homestead/internal/base/topology"
+	"github.com/homestead-db/homestead/internal/core/flow"
+	"github.com/homestead-db/homestead/internal/core/group"
+	"github.com/homestead-db/homestead/internal/core/lane"
+	"github.com/homestead-db/homestead/internal/core/receiver"
+)
+
+// replica presents a Cell to its receiver.
+type replica struct{ *Cell }
+
+func (r replica) Unsound() bool                   { return r.unsound() }
+func (r replica) NeedsMending() bool              { return r.damage.foundAt != 0 }
+func (r replica) Saturated() bool                 { return machine(r).Saturated() }
+func (r replica) Saving() bool                    { return r.saving.busy }
+func (r replica) Saved() bool                     { return !r.saving.busy && !r.saving.due }
+func (r replica) SaveSoon()                       { r.saving.due = true }
+func (r replica) Encode(lanes *lane.State) []byte { return r.encodeCheckpoint(lanes) }
+func (r replica) Adopt(lanes *lane.State)         { r.adopt(lanes) }
+func (r replica) Must(err error)                  { r.must(err) }
+
+func (r replica) Decode(data []byte) *receiver.Checkpoint {
+	cp := r.emptyCheckpoint(group.Members{})
+	r.must(r.decodeCheckpoint(data, cp))
+	return cp
+}
+
+func (r replica) Install(cp *receiver.Checkpoint, done func()) {
+	r.damage.foundAt = 0
+	r.save(r.format.Append(nil, cp), func() {
+		done()
+		r.noteSaved(cp.Group.Applied.Index)
+		r.group.Restore(cp.Group)
+		r.lanes.Forget(lane.Source(r.log.First()))
+	})
+}
+
+func (l *leader) Link(region topology.Region) *flow.Link { return l.env.Link(region) }
+func (l *leader) Load()                                  { l.load.Begin() }
+
+// groupEnv keeps a new member that has no room for a copy from catching up by the log, too.
+type groupEnv struct {
+	Env
+	receiver *receiver.Receiver
+}
+
+func (e groupEnv) DiskStalled() bool { return e.Env.DiskStalled() || e.receiver.HeldBack() }

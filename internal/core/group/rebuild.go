@@ -1,0 +1,175 @@
+package group
+
+import (
+	"slices"
+	"sort"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/homestead-db/homestead/internal/base/topology"
+)
+
+// A member is stale if its leader's log cannot take its machine on from where it is. It has
+// fallen behind that log, or has applied entries that the log has replaced.
+//
+// It gives up nothing for that. It keeps its log, its state and its vote, and only takes no
+// entries, while its machine stages a copy of the leader's. That copy is from beyond all that
+// the two logs share, so the switch to it loses nothing that the best log has, and any number
+// of members may be rebuilt at once.
+
+// A Basis is what a copy of the leader's machine is asked for on. The copy is of use for as
+// long as that stays the same.
+type Basis struct {
+	Stale bool
+	era   uint64
+	end   Point // of a stale replica's log
+}
+
+// Basis returns the present one.
+func (g *Group) Basis() Basis {
+	if !g.stale {
+		return Basis{era: g.era}
+	}
+	return Basis{true, g.era, g.log.last()}
+}
+
+// beginEra voids what the replica was told, and asked for, in another generation or with other data.
+func (g *Group) beginEra() { g.era, g.stale = g.era+1, false }
+
+// LeaderDamaged reports whether the leader's machine is, as of its last heartbeat.
+func (g *Group) LeaderDamaged() bool { return g.follower.leaderDamaged }
+
+// MayCopyTo reports whether the replica leads, and its machine may replace a member's.
+func (g *Group) MayCopyTo(id topology.NodeID) bool {
+	p := g.leader.peer(id)
+	return p != nil && p.ticket != 0 && (g.applied.Term == g.term || p.stale && g.applied.Index >= g.owedTo(p))
+}
+
+// isStale judges a member for its leader.
+func (g *Group) isStale(id topology.NodeID, m *Pulse) bool {
+	// Only the entries that a gapped leader has taken since are sure to do without what it lacks.
+	unfit := m.Gapped && (!g.machine.Gapped() || m.Committed.Index < g.leader.began)
+	// A new member is quicker to copy the data than to replay all that made it.
+	fresh := id == g.members.Learner && m.Committed.Index == 0 && !g.log.cached(1)
+	return !g.log.holds(m.Committed) || unfit || fresh
+}
+
+// owedTo returns how far a leader's log may have what is established in a member's. That is
+// where the two part, or else the end of a recovery that has fetched it again.
+func (g *Group) owedTo(p *peer) Index {
+	unapplied := int(min(p.standing.Index, g.leader.inherited)) - int(g.applied.Index)
+	shared := sort.Search(max(unapplied, 0), func(i int) bool { return g.log.pointAt(g.applied.Index+Index(i+1)).Term > p.standing.Term })
+	owed := g.presumable(g.applied.Index + Index(shared))
+	for index := g.leader.inherited; index > owed; index-- {
+		if g.log.classAt(index) == recovered && g.log.pointAt(index).Term.Generation() != p.standing.RecoveryGeneration {
+			return index
+		}
+	}
+	return owed
+}
+
+// stranded reports that a leader has long been unable to commit, as a voter is stale. No
+// member then has a call under way, as each has ended within a leader's term.
+func (g *Group) stranded(now time.Duration) bool {
+	l := g.leader
+	return l != nil && g.applied.Term != g.term && now-l.since > floorTimeout &&
+		slices.ContainsFunc(l.peers, func(p *peer) bool { return p.stale && g.members.votes(p.id) })
+}
+
+// tickStranded ends a deadlock: the leader cannot commit until a member has its copy, and has
+// yet to apply what that copy must have.
+func (g *Group) tickStranded(now time.Duration) {
+	if !g.stranded(now) || !g.mayPresume() {
+		return
+	}
+	var owed Index
+	for _, p := range g.leader.peers {
+		if p.stale {
+			owed = max(owed, g.presumable(g.owedTo(p)))
+		}
+	}
+	if owed > g.committed {
+		g.abdicate("it has to apply its log before it can rebuild a member")
+		g.presume(owed)
+	}
+}
+
+// ApplyAll has a stale replica apply its log, committed or not, and reports whether it has.
+func (g *Group) ApplyAll() (done bool) {
+	end := g.presumable(g.lastKept().Index)
+	if end > g.committed && g.mayPresume() {
+		g.presume(end)
+	}
+	return g.applied.Index >= end
+}
+
+func (g *Group) mayPresume() bool {
+	return g.raft != nil && g.syncsAwaited == 0 && g.applied.Index >= g.committed
+}
+
+// presume has a follower take its log for committed up to an index. If some leader lacks any
+// of that, the replica is stale to it, just as after a provisional generation.
+func (g *Group) presume(index Index) {
+	g.logger.Debug("applying entries that are not known to be committed")
+	g.machine.Presume()
+	g.presumed, g.follower.ticket = index, g.nonce()
+	g.step(&raftMessage{Type: raftpb.MsgHeartbeat.Enum(), From: new(uint64(standIn)), Term: new(uint64(g.term)), Commit: new(uint64(index))})
+}
+
+// presumable returns how far toward an index the log may be presumed. Members spread by word of
+// mouth, so that stops short of any that the replica has not heard of. Had those been committed
+// before the logs parted, the stale one of the two would have applied them, and said so.
+func (g *Group) presumable(end Index) Index {
+	for index := max(g.applied.Index, g.committed) + 1; index <= end; index++ {
+		if g.log.changesAt(index) && changeIn(g.log.entry(index)).members.Version > g.members.Version {
+			return index - 1
+		}
+	}
+	return end
+}
+
+// Presuming reports whether the last entry that the replica applied may not be committed.
+func (g *Group) Presuming() bool { return g.presumed != 0 && g.applied.Index <= g.presumed }
+
+// Suspend stops a follower while its machine switches to a copy. It hears nothing until Restore,
+// and keeps its log, which a restart before then would need. It reports false, and does nothing, while it rejoins.
+func (g *Group) Suspend() bool {
+	if g.raft == nil {
+		return false
+	}
+	g.stopRaft()
+	g.suspended = true
+	return true
+}
+
+// Restore goes on from the copy, once that is durable. A replica that was not stale has acknowledged
+// entries meanwhile, and applies those again.
+func (g *Group) Restore(cp Checkpoint) {
+	if g.stale || !g.log.holds(cp.Applied) {
+		g.log.reset(cp.Applied)
+	}
+	g.resume(cp)
+	g.beginEra()
+	g.suspended, g.term = false, max(g.term, cp.Applied.Term)
+	if !g.covers(g.mark) {
+		g.setMark(Broken, Point{})
+	}
+	g.startRaft()
+	g.learn(cp.Members)
+}
+
+// discard empties the log of a replica that has no more use for it.
+func (g *Group) discard() {
+	g.stopRaft()
+	g.log.reset(Point{})
+	g.resume(Checkpoint{})
+	g.beginEra()
+	g.setMark(Broken, Point{})
+}
+
+// erase leaves the replica and its machine empty.
+func (g *Group) erase() {
+	g.discard()
+	g.machine.Erase()
+}

@@ -1,0 +1,334 @@
+package receiver
+
+import (
+	"slices"
+	"time"
+
+	"github.com/homestead-db/homestead/internal/base/topology"
+	"github.com/homestead-db/homestead/internal/base/wire"
+	"github.com/homestead-db/homestead/internal/core/lane"
+	"github.com/homestead-db/homestead/internal/core/snapshot"
+	"github.com/homestead-db/homestead/internal/storage/headroom"
+)
+
+const (
+	// shunTime is how long a region that has failed a load is not asked again.
+	shunTime = time.Second
+	// damagedShunTime is the longest that becomes for a damaged cell. A region that keeps failing
+	// it is probably damaged too, and the cell serves nothing while it asks.
+	damagedShunTime = 30 * time.Second
+	// RoomInterval is how often members say what room they lack.
+	RoomInterval = 100 * time.Millisecond
+)
+
+// Leader is what a load needs from its cell's leader.
+type Leader interface {
+	Propose(record wire.Value)
+	Send(to topology.Region, body wire.Value)
+	// Shortage returns how short of room the cell is, and MemberCrowded whether some member's bay is taken.
+	Shortage() headroom.Level
+	MemberCrowded(now time.Duration) bool
+	// MustStepAside reports that the cell has to freeze for lack of room, and StaysAside that it is not to thaw.
+	MustStepAside(now time.Duration) bool
+	StaysAside(now time.Duration) bool
+}
+
+// A Load is a leader's side of replacing its cell's data with another region's. The chunks go
+// through the cell's log, so that they cross the link once, and every replica stages the same.
+//
+// The cell is frozen meanwhile: one that went on applying entries would pass the copy. It keeps
+// its data and its log, so it is still a source, and can thaw if the logs will do after all.
+type Load struct {
+	receiver   *Receiver
+	leader     Leader
+	replicator *lane.Replicator
+	since      time.Duration // the replica has led
+	attempt
+}
+
+// An attempt lasts from a cell's freezing to its thawing.
+type attempt struct {
+	transfer *transfer
+	from     topology.Region
+	needs    lane.Vector
+	merging  *merging
+	// strandedAt is since when no region has had a copy that would do.
+	strandedAt time.Duration
+	// beginAt leaves time for the members to say whether they have room.
+	beginAt time.Duration
+
+	unapplied    int // records: the freeze, chunks, or a thaw
+	backlogBytes int // in those
+
+	silences int                                // each of which doubles its patience
+	shunned  [topology.MaxRegions]time.Duration // until when
+}
+
+// Lead returns the side that a replica has in loads for as long as it leads.
+func (r *Receiver) Lead(leader Leader, replicator *lane.Replicator) *Load {
+	r.DropRebuild()
+	return &Load{receiver: r, leader: leader, replicator: replicator, since: r.env.Now()}
+}
+
+// End follows the replica's loss of the lead. The source keeps its snapshot for the next leader.
+func (l *Load) End() {
+	if l.transfer != nil {
+		l.transfer.turn.Release()
+	}
+	l.endMerge()
+}
+
+// Close lets go of the snapshot that a merge is reading, as the node stops.
+func (l *Load) Close() {
+	if l.merging != nil {
+		l.merging.kept.Close()
+	}
+}
+
+// Begin freezes a cell that is behind every log.
+func (l *Load) Begin() {
+	if l.unapplied == 0 {
+		l.receiver.logger.Warn("too far behind for the logs, so loading a copy of the data")
+		l.freeze()
+	}
+}
+
+// Mend freezes a cell that has no sound member, if some region could send a copy.
+func (l *Load) Mend(now time.Duration) {
+	if l.unapplied > 0 {
+		return
+	}
+	if l.attempt = (attempt{shunned: l.shunned}); len(l.sources(now)) > 0 {
+		l.receiver.logger.Warn("no member has sound data, so loading another region's")
+		l.propose(&Freeze{})
+	}
+}
+
+func (l *Load) freeze() {
+	l.attempt = attempt{}
+	l.propose(&Freeze{})
+}
+
+func (l *Load) propose(record wire.Value) {
+	l.unapplied++
+	l.backlogBytes += weigh(record)
+	l.leader.Propose(record)
+}
+
+func weigh(record wire.Value) (bytes int) {
+	if c, ok := record.(*Chunk); ok {
+		bytes = len(c.Effects)
+	}
+	return 64 + bytes
+}
+
+// Applied follows up on one of its records.
+func (l *Load) Applied(record wire.Value) {
+	env := l.receiver.env
+	l.unapplied--
+	l.backlogBytes -= weigh(record)
+	if _, froze := record.(*Freeze); froze {
+		l.beginAt = env.Now() + RoomInterval + time.Duration(env.Random()%uint64(RoomInterval))
+	}
+	if l.transfer != nil && !l.lanes().Loading {
+		l.endTransfer()
+	}
+}
+
+func (l *Load) lanes() *lane.State { return l.receiver.replica.Lanes() }
+
+func (l *Load) endTransfer() {
+	l.transfer.end()
+	l.transfer = nil
+	l.endMerge()
+}
+
+// Tick acts on the passing of time.
+func (l *Load) Tick(now time.Duration) {
+	r := l.receiver
+	if l.leader.Shortage() < headroom.Full && !l.lanes().Loading {
+		r.noRoom = backoff{}
+	}
+	switch {
+	case l.unapplied == 0 && l.leader.MustStepAside(now):
+		r.logger.Warn("stepping aside, as this region alone is short of room")
+		r.noRoom.level = headroom.Overdrawn
+		r.noRoom.extend(now)
+		l.freeze()
+	case !l.lanes().Loading:
+	case l.transfer != nil && (l.merging != nil || !l.transfer.Complete()) && !l.mayStage(now):
+		l.drop(now)
+	case l.merging != nil:
+		l.stageKept()
+	case l.transfer == nil && l.unapplied == 0:
+		l.choose(now)
+	}
+	if l.lanes().Loading && l.transfer != nil && !l.transfer.Complete() {
+		l.pursue(now)
+	}
+}
+
+// mayStage reports whether the members have room for more of a copy.
+func (l *Load) mayStage(now time.Duration) bool { return !l.leader.MemberCrowded(now) && l.fits() }
+
+func (l *Load) fits() bool { return l.receiver.fits(l.leader.Shortage()) }
+
+// LacksRoom reports that a frozen cell is not loading for want of room.
+func (l *Load) LacksRoom(now time.Duration) bool {
+	return l.lanes().Loading && l.transfer == nil && (l.leader.StaysAside(now) || !l.fits() || l.receiver.noRoom.holds(l.leader.Shortage(), now))
+}
+
+// Progress describes the load, if the cell is frozen.
+func (l *Load) Progress(now time.Duration) *Progress {
+	if l.transfer != nil {
+		return &Progress{l.receiver.cluster.Regions[l.from], l.transfer.Progress(now)}
+	} else if l.lanes().Loading {
+		return new(Progress)
+	}
+	return nil
+}
+
+// drop gives back the room that a copy has taken.
+func (l *Load) drop(now time.Duration) {
+	if r := l.receiver; l.fits() {
+		r.logger.Debug("putting the copy of the data off, as a member is staging another")
+	} else {
+		r.logger.Warn("dropping the copy of the data, for lack of room")
+		r.noRoom.extend(now)
+	}
+	l.abandon()
+}
+
+func (l *Load) abandon() {
+	staged := l.transfer.begun()
+	if l.endTransfer(); staged {
+		l.propose(&Freeze{})
+	}
+}
+
+// choose decides how a frozen cell goes on.
+func (l *Load) choose(now time.Duration) {
+	r, tear, aside := l.receiver, l.lanes().Tear, l.leader.StaysAside(now)
+	needs, gone := l.replicator.Needs()
+	needs.Merge(&tear.Floor)
+	// The source checks these needs in any case: this leader may have applied more than
+	// the one that began. It comes before a thaw, as a new leader has yet to hear what is gone.
+	if l.needs = needs; r.loaded.Offset > 0 {
+		r.logger.Info("resuming the copy of the data", "from", r.cluster.Regions[r.loaded.From], "bytes", r.loaded.Offset)
+		l.download(r.loaded, lane.Vector{}, now)
+		return
+	}
+	if r.part {
+		l.propose(&Freeze{}) // which drops a merge that another leader began, or a part that this one lacks
+		return
+	}
+	gone = gone || tear.Torn
+	if !gone && !aside && !r.replica.Unsound() {
+		// This may be the only cell that can catch up in every lane.
+		r.logger.Info("the logs will do after all, so not loading a copy of the data")
+		l.propose(&Thaw{})
+		return
+	}
+	if now < l.beginAt || r.noRoom.holds(l.leader.Shortage(), now) || aside && !gone && now < l.since+firstBackoff || !l.mayStage(now) {
+		l.strandedAt = 0
+		return
+	}
+	sources := l.sources(now)
+	if len(sources) > 0 || l.strandedAt == 0 {
+		l.strandedAt = now
+	} else if now-l.strandedAt > mergeTimeout && gone {
+		l.beginMerge(now)
+	} else if now-l.strandedAt > mergeTimeout && !aside {
+		r.logger.Warn("no region has offered sound data, so going on with what is not damaged")
+		l.propose(&Thaw{})
+	}
+	for _, from := range sources {
+		if r.env.Link(from).MayCopy(now) {
+			if l.download(Mark{From: from}, lane.Vector{}, now); aside {
+				r.noRoom.extend(now) // in case it frees too little
+			}
+			return
+		}
+	}
+}
+
+// others returns the other regions, nearest first.
+func (l *Load) others() []topology.Region {
+	return l.receiver.cluster.ByDistance(l.receiver.self.Region)[1:]
+}
+
+// sources returns those that could send a copy.
+func (l *Load) sources(now time.Duration) []topology.Region {
+	return slices.DeleteFunc(slices.Clone(l.others()), func(from topology.Region) bool {
+		return now < l.shunned[from] || !l.replicator.Offers(from, l.needs)
+	})
+}
+
+func (l *Load) download(at Mark, merging lane.Vector, now time.Duration) {
+	r, send := l.receiver, func(m *snapshot.Request) { l.leader.Send(at.From, m) }
+	l.from, r.noRoom.level = at.From, l.leader.Shortage()
+	l.transfer = r.transfer(r.env.Link(at.From), at.Position, snapshot.Wants{Needs: l.needs, Merging: merging}, send, now)
+}
+
+func (l *Load) pursue(now time.Duration) {
+	r, t := l.receiver, l.transfer
+	patience := sourceTimeout<<l.silences + t.recopyTime()
+	if t.silence(now) > time.Second && (l.unapplied > 0 || !l.replicator.HearsAnyBut(l.from)) {
+		t.excusedAt = now // the delay is this cell's own, or it has nobody else to turn to
+	}
+	silent := t.silence(now) > min(patience, snapshot.Patience)
+	if !silent && !t.Refused() {
+		t.pursue(l.backlogBytes, false, now)
+		return
+	}
+	if silent && patience < snapshot.Patience {
+		l.silences++
+	}
+	if t.begun() {
+		r.logger.Warn("the copy of the data has lost its source, and will start again", "from", r.cluster.Regions[l.from])
+	}
+	if l.shunned[l.from] = now + shunTime; r.replica.Unsound() {
+		r.shunTime = min(max(2*r.shunTime, sourceTimeout), damagedShunTime)
+		l.shunned[l.from] = now + r.shunTime
+	}
+	l.abandon()
+}
+
+// Receive takes a chunk from another region.
+func (l *Load) Receive(m *snapshot.Chunk) {
+	t, now := l.transfer, l.receiver.env.Now()
+	if !l.lanes().Loading || t == nil {
+		return
+	}
+	if t.Receive(m, now) {
+		record := &Chunk{Snapshot: m.Snapshot, Cursor: m.Cursor, Next: m.Next, Effects: m.Effects, From: l.from, End: m.End().Offset, Merges: t.Merges()}
+		if m.Last() {
+			if err := l.conclude(record, l.receiver.replica.Decode(m.Meta).Lanes); err != nil {
+				l.receiver.replica.Must(err)
+				return
+			}
+			t.turn.Release()
+		}
+		l.propose(record)
+	}
+	l.Tick(now)
+}
+
+// conclude joins the cell's lanes to those that came with a source's last chunk.
+func (l *Load) conclude(last *Chunk, summary *lane.State) error {
+	r, lanes, source := l.receiver, l.lanes(), summary.Applied()
+	if err := lanes.Agrees(summary); err != nil {
+		return err
+	}
+	if last.Merges {
+		lanes.Mix(summary)
+	}
+	lanes.Continue(summary)
+	if checkpoint := r.replica.Encode(summary); last.Merges {
+		last.Next = midway
+		l.merging = &merging{kept: snapshot.Kept(r.Live().Snapshot(), r.cluster, lanes.Applied(), source), checkpoint: checkpoint}
+	} else {
+		last.Checkpoint = checkpoint
+	}
+	return nil
+}
