@@ -12,6 +12,7 @@ import (
 
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/redis/command"
+	"github.com/homestead-db/homestead/internal/storage/latency"
 	"github.com/homestead-db/homestead/internal/storage/marks"
 	"github.com/homestead-db/homestead/internal/storage/store"
 	"github.com/homestead-db/homestead/internal/sys/atomicfile"
@@ -49,7 +50,7 @@ func (n *node) openStore(ctx context.Context) (err error) {
 	}
 	n.store, err = store.Open(filepath.Join(p.Dir, storeFolder), store.Options{
 		FS: n.disk.FS(), MemoryBytes: p.MemoryBytes, Logger: n.logger, Fatal: world{n}.Fail, Upgrade: command.UpgradeChunk, Opening: ctx,
-		Converting: n.opening.convert,
+		Converting: n.opening.convert, Gauge: latency.NewGauge(n.Now),
 	})
 	return err
 }

@@ -39,6 +39,7 @@ type steward struct {
 	storedBytes, shardBytes atomic.Int64
 
 	trouble string // as last logged
+	hung    bool
 
 	ballasted    bool
 	thriftyUntil time.Duration
@@ -91,10 +92,16 @@ func (s *steward) measure() {
 		s.logger.Warn(trouble, "free_mib", usage.FreeBytes>>20, "reserve_mib", usage.ReserveBytes()>>20)
 	}
 	s.trouble = diskTroubles[level]
+	hangs := s.storeHangs()
+	if hangs && !s.hung {
+		s.logger.Warn("the disk does not respond to the store, so other nodes will lead until it does")
+	}
+	s.hung = hangs
 }
 
 // tend does the work that may keep the disk busy for long.
 func (s *steward) tend() {
+	s.store.Probe()
 	s.weighStore()
 	if s.disk.Level() >= headroom.Tight {
 		s.thriftyUntil = s.Now() + thriftTime
@@ -128,6 +135,8 @@ func (n *node) diskTrouble() string {
 	u := n.disk.Usage()
 	return fmt.Sprintf("%s (%d MiB are free, and the reserve is %d MiB)", diskTroubles[n.disk.Level()], u.FreeBytes>>20, u.ReserveBytes()>>20)
 }
+
+func (n *node) storeHangs() bool { return n.store != nil && n.store.Latency().Hangs() }
 
 // Headroom is asked only of a node.
 func (w world) Headroom() headroom.Level { return w.disk.Level() }

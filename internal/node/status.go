@@ -25,7 +25,9 @@ func (n *node) status() status.Node {
 			s.Await(shard, "a cell that this gateway can reach")
 		}
 	}
-	s.Disk = n.diskTrouble()
+	if s.Disk = n.diskTrouble(); n.storeHangs() {
+		s.Waiting = append(s.Waiting, status.Wait{For: "the disk, which does not respond"})
+	}
 	n.onHost(func() {
 		s.Clock = n.host.Clock().Status()
 		for _, c := range n.host.Cells() {

@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/signal"
 	"path/filepath"
+	"runtime"
 	"strings"
 	"sync"
 	"syscall"
@@ -33,6 +34,9 @@ const (
 	full        condition = "full"
 	failingSync condition = "failing-sync"
 	frozen      condition = "frozen"
+	// These two leave writes alone.
+	frozenReads condition = "frozen-reads"
+	slowReads   condition = "slow-reads"
 	// A volatile disk lives in memory, so that it knows what was synced. Once it is
 	// unplugged, that and a random part of the rest go to the node's folder.
 	volatile  condition = "volatile"
@@ -235,6 +239,10 @@ func (d *badDisk) filled() bool {
 func (d *badDisk) before(op errorfs.Op) error {
 	syncs := op.Kind == errorfs.OpFileSync || op.Kind == errorfs.OpFileSyncData
 	writes := op.Kind == errorfs.OpFileWrite || op.Kind == errorfs.OpFileWriteAt
+	reads := op.Kind == errorfs.OpFileReadAt
+	if onReactor() {
+		panic("the reactor waits for " + op.Path)
+	}
 	for first := true; ; first = false {
 		now := d.condition()
 		is := func(c condition) bool { return now == c || now == c.in(partOf(op.Path)) && (writes || syncs) }
@@ -252,12 +260,28 @@ func (d *badDisk) before(op errorfs.Op) error {
 			return syscall.EIO
 		case is(frozen):
 			note(frozen)
+		case is(frozenReads) && reads:
+		case is(slowReads) && reads:
+			time.Sleep(200 * time.Millisecond)
+			return nil
 		case is(unplugged) && (syncs || op.Kind == errorfs.OpLink): // Pebble's Link can deadlock with a clone
 		default:
 			return nil
 		}
 		time.Sleep(time.Millisecond)
 	}
+}
+
+// onReactor reports whether the caller is one that the node's leases depend on.
+func onReactor() bool {
+	var callers [64]uintptr
+	for frames, more := runtime.CallersFrames(callers[:runtime.Callers(0, callers[:])]), true; more; {
+		var frame runtime.Frame
+		if frame, more = frames.Next(); strings.Contains(frame.Function, "poll.(*Loop)") || strings.Contains(frame.Function, "node.(*crew)") {
+			return true
+		}
+	}
+	return false
 }
 
 // opaqueFS hides the descriptors of files that are written. Given one, package

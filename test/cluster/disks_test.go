@@ -62,6 +62,30 @@ func TestADiskStopsWorking(t *testing.T) {
 	})
 }
 
+// The log goes on in each of these, so nothing but the store can tell.
+func TestADiskThatFailsOnlyTheStoreCostsOnlyTheLead(t *testing.T) {
+	w := startOnBadDisks(t, sound, dev.Options{})
+	w.underLoad(func() {
+		for _, c := range []condition{frozenReads, slowReads, frozen.in(aTable)} {
+			keys := newKeys(usEast)
+			w.incrementAll(usEast, keys...)
+			victim := w.leaderOf(usEast, keys[0])
+			if w.setDisk(victim, c); c == frozen.in(aTable) {
+				w.breakDisk(victim, frozen, aTable, aTable)
+			}
+			w.awaitPage(victim, "/metrics", "homestead_cells_led 0\n")
+			if c != slowReads {
+				w.awaitPage(victim, "/readyz", "waiting for the disk")
+			}
+			w.incrementAll(victim, keys...)
+			w.expectAll(victim, "session", 2, keys...)
+			w.must(w.expectPage(victim, "/metrics", "homestead_disk_stalled 0\n")) // so it is still a member
+			w.setDisk(victim, sound)
+			w.awaitReady()
+		}
+	})
+}
+
 func TestTwoOfACellsDisksFreeze(t *testing.T) {
 	w := startOnBadDisks(t, sound, dev.Options{})
 	w.underLoad(func() {

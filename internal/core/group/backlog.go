@@ -69,9 +69,6 @@ func (g *Group) followHint(p *peer, m *Raft) {
 	}
 }
 
-// serves reports whether a read from an index is the backlog's to do.
-func (b *backlog) serves(from Index) bool { return from <= b.applied.Index && !b.log.cached(from) }
-
 // take returns one message's worth of what has been read, or else starts a read.
 func (b *backlog) take(from, end Index) ([]*raftpb.Entry, error) {
 	if i := slices.IndexFunc(b.entries, func(e *raftpb.Entry) bool { return Index(e.GetIndex()) == from }); i >= 0 {
@@ -88,19 +85,20 @@ func (b *backlog) take(from, end Index) ([]*raftpb.Entry, error) {
 	return nil, raft.ErrCompacted
 }
 
-// read fetches one message's worth of applied entries, but no less than a tick pays for.
+// read fetches one message's worth of entries, but no less than a tick pays for.
 // On a slow node each read takes long, however small it is.
 func (b *backlog) read(from Index) {
 	node := b.raft
 	b.reading = true
-	b.readBack(b.log.coldRun(from, b.applied.Index), max(b.batchBytes, catchUpTickBytes), func(entries []*raftpb.Entry) {
+	b.readBack(b.log.coldRun(from, b.log.last().Index), max(b.batchBytes, catchUpTickBytes), func(entries []*raftpb.Entry) {
 		if b.reading = false; b.raft != node || b.leader == nil {
 			return
 		}
 		for _, e := range entries {
 			b.owedBytes += weigh(e)
 		}
-		b.entries = entries
+		// It may have followed another leader meanwhile.
+		b.entries = slices.DeleteFunc(entries, func(e *raftpb.Entry) bool { return !b.log.holds(pointOf(e)) })
 		b.promptAll()
 		b.entries = nil
 	})

@@ -69,3 +69,19 @@ func TestReadBackOutlivesTheReleaseOfItsEntries(t *testing.T) {
 		t.Fatalf("the read ended with %v", got)
 	}
 }
+
+func TestRaftNeverReadsTheDiskItself(t *testing.T) {
+	const last = 10
+	r, disk := coldReplica(t, last) // and none of them applied, as after a restart
+	r.leader = new(leader)
+	s := storage{log: r.log, backlog: &backlog{Group: r.Group}}
+	if got, err := s.Entries(3, last, inspection); err != nil || len(got) != 1 || pointOf(got[0]) != (Point{1, 3}) {
+		t.Errorf("an inspection gave %v, %v", got, err)
+	}
+	if got, err := s.Entries(3, last, 1<<20); err == nil || disk.reads != 0 {
+		t.Errorf("an append got %d entries at once, in %d reads", len(got), disk.reads)
+	}
+	if r.sync(); disk.reads == 0 {
+		t.Error("nothing was read for the append")
+	}
+}

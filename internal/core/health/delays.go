@@ -3,6 +3,8 @@ package health
 import (
 	"slices"
 	"time"
+
+	"github.com/homestead-db/homestead/internal/storage/latency"
 )
 
 // A node is as slow as the better of its last two windows, so one stall counts for nothing.
@@ -16,16 +18,17 @@ const (
 	busyWait = 10 * time.Millisecond
 )
 
-// delays is how long a write would wait for the node's processor and for its disk.
+// delays is how long a call would wait for the node's processor and for its disk.
 type delays struct {
 	began time.Duration
 	// waiting sums the wait of whatever might have arrived during a late turn, in s².
-	waiting   float64
-	lateTurns [2]time.Duration // the last two
-	syncs     int
-	syncing   time.Duration
-	recent    [windows]time.Duration
-	waited    [windows]time.Duration // the processor's part of those
+	waiting            float64
+	lateTurns          [2]time.Duration // the last two
+	syncs              int
+	syncing            time.Duration
+	store, storeBefore latency.Reading // now, and as the window began
+	recent             [windows]time.Duration
+	waited             [windows]time.Duration // the processor's part of those
 }
 
 // Turned notes by how much one of the host's turns came later than it asked for.
@@ -47,8 +50,11 @@ func (d *delays) bounds() (least, most time.Duration) {
 	if late := slices.Min(d.lateTurns[:]); late >= crippling {
 		least = max(least, late/2)
 	}
+	if d.store.Hangs() { // which would count in no window
+		least = max(least, window)
+	}
 	// The open window counts too: another member may have closed two since a common cause began.
-	return least, max(least, slices.Max(d.recent[:]), d.meanSync())
+	return least, max(least, slices.Max(d.recent[:]), d.diskTime())
 }
 
 // busy counts the open window as far as it has come, as load may have only just begun.
@@ -56,7 +62,14 @@ func (d *delays) busy() bool {
 	return slices.Max(d.waited[:]) > busyWait || d.waiting > busyWait.Seconds()*window.Seconds()
 }
 
-func (d *delays) meanSync() time.Duration { return d.syncing / time.Duration(max(d.syncs, 1)) }
+// diskTime is the mean of the open window's syncs, or of its reads if those are slower.
+func (d *delays) diskTime() time.Duration {
+	reads, reading := d.store.Reads-d.storeBefore.Reads, d.store.Time-d.storeBefore.Time
+	if reads == 0 && d.store.Late > window/2 {
+		reading = window / 2
+	}
+	return max(d.syncing/time.Duration(max(d.syncs, 1)), reading/time.Duration(max(reads, 1)))
+}
 
 func (d *delays) tick(now time.Duration) {
 	span := now - d.began
@@ -66,6 +79,6 @@ func (d *delays) tick(now time.Duration) {
 	copy(d.recent[1:], d.recent[:])
 	copy(d.waited[1:], d.waited[:])
 	d.waited[0] = time.Duration(d.waiting / span.Seconds() * float64(time.Second))
-	d.recent[0] = d.meanSync() + d.waited[0]
-	d.began, d.waiting, d.syncs, d.syncing = now, 0, 0, 0
+	d.recent[0] = d.diskTime() + d.waited[0]
+	d.began, d.waiting, d.syncs, d.syncing, d.storeBefore = now, 0, 0, 0, d.store
 }

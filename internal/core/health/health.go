@@ -9,6 +9,7 @@ import (
 
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/core/group"
+	"github.com/homestead-db/homestead/internal/storage/latency"
 )
 
 // Env is what a monitor needs from its host.
@@ -17,6 +18,8 @@ type Env interface {
 	Probe(node topology.NodeID)
 	// Witnesses returns a few nodes of a region, the same ones each time.
 	Witnesses(region topology.Region) []topology.NodeID
+	// StoreLatency reads the gauge of the store's disk.
+	StoreLatency() latency.Reading
 }
 
 // A Monitor watches a node's delays, and its routes to the other regions.
@@ -36,6 +39,7 @@ func New(cluster *topology.Cluster, self topology.Region, env Env) *Monitor {
 
 // Tick acts on the passing of time. It wants a call every 50 ms at least.
 func (m *Monitor) Tick(now time.Duration) {
+	m.delays.store = m.scout.env.StoreLatency()
 	m.delays.tick(now)
 	m.scout.tick(now)
 }

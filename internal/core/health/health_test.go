@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/homestead-db/homestead/internal/base/topology"
+	"github.com/homestead-db/homestead/internal/storage/latency"
 )
 
 const ms = time.Millisecond
@@ -15,6 +16,7 @@ type node struct {
 	now    time.Duration
 	cut    topology.RegionSet
 	probes int
+	store  latency.Reading
 }
 
 func newNode() *node {
@@ -28,6 +30,8 @@ func newNode() *node {
 func (n *node) Witnesses(region topology.Region) []topology.NodeID {
 	return []topology.NodeID{topology.NodeID(region)}
 }
+
+func (n *node) StoreLatency() latency.Reading { return n.store }
 
 func (n *node) Probe(id topology.NodeID) {
 	if n.probes++; !n.cut.Has(topology.Region(id)) {
@@ -106,4 +110,23 @@ func TestRoutesAreKnownOnlyWhileScouting(t *testing.T) {
 	expect(1, 1)
 	n.run(time.Second, func() {})
 	expect(0, 2)
+}
+
+func TestDelayFollowsTheStoresReads(t *testing.T) {
+	n := newNode()
+	read := func(took time.Duration) func() {
+		return func() { n.store.Reads, n.store.Time = n.store.Reads+1, n.store.Time+took }
+	}
+	for _, took := range []time.Duration{200 * ms, ms} {
+		if n.run(3*window, read(took)); n.Fitness(n.now).Delay != took {
+			t.Errorf("with reads of %v, the delay is %v", took, n.Fitness(n.now).Delay)
+		}
+	}
+	n.run(window+50*ms, func() { // one never ends, amid others that are quick
+		read(ms)()
+		n.store.Late += 10 * ms
+	})
+	if delay := n.Fitness(n.now).Delay; delay < window {
+		t.Errorf("with a read that hangs, the delay is %v", delay)
+	}
 }

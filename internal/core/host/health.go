@@ -5,6 +5,7 @@ import (
 
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/core/group"
+	"github.com/homestead-db/homestead/internal/storage/latency"
 )
 
 // healthEnv presents a host to its monitor. Asking the time serves as a probe.
@@ -16,6 +17,8 @@ func (e healthEnv) Probe(node topology.NodeID) { e.askTime(node) }
 func (e healthEnv) Witnesses(region topology.Region) []topology.NodeID {
 	return e.placement(region, topology.Shard(int(e.cfg.Self.ID)%len(e.byShard))).Holders()
 }
+
+func (e healthEnv) StoreLatency() latency.Reading { return e.cfg.Store.Latency() }
 
 func (h *Host) noteAnswer(from topology.NodeID) {
 	if node, known := h.directory.Lookup(from); known {

@@ -35,11 +35,13 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/homestead-db/homestead/internal/base/topology"
+	"github.com/homestead-db/homestead/internal/storage/latency"
 )
 
 // A Store is the state of all the shards that a node hosts.
 type Store struct {
 	fs     vfs.FS
+	gauge  *latency.Gauge
 	dir    string
 	engine engine
 	legacy *legacy // nil unless an earlier release has left data
@@ -120,3 +122,6 @@ type Stats struct {
 func (s *Store) Stats() Stats {
 	return Stats{DirtyBytes: s.budget.dirtyBytes.Load(), CachedBytes: s.budget.cleanBytes()}
 }
+
+// Latency returns the reading of the store's gauge. Any goroutine may call it.
+func (s *Store) Latency() latency.Reading { return s.gauge.Reading() }

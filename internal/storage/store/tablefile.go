@@ -7,6 +7,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/homestead-db/homestead/internal/storage/history"
+	"github.com/homestead-db/homestead/internal/storage/latency"
 	"github.com/homestead-db/homestead/internal/sys/directio"
 )
 
@@ -14,6 +15,7 @@ import (
 type tableFS struct {
 	vfs.FS
 	pacer *pacer
+	gauge *latency.Gauge
 }
 
 func (fs *tableFS) Unwrap() vfs.FS { return fs.FS }
@@ -34,7 +36,7 @@ func (fs *tableFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File
 		return nil, errors.Join(err, file.Close())
 	}
 	directio.Use(file, true)
-	return &tableFile{File: file, disk: disk, pacer: fs.pacer}, nil
+	return &tableFile{File: file, disk: disk, pacer: fs.pacer, gauge: fs.gauge}, nil
 }
 
 // A tableFile is written once, from start to end. Pebble would hand it to the
@@ -46,6 +48,7 @@ type tableFile struct {
 	buffer    []byte
 	fullBytes int // of the buffer
 	pacer     *pacer
+	gauge     *latency.Gauge
 }
 
 func (f *tableFile) Write(p []byte) (int, error) {
@@ -71,7 +74,10 @@ func (f *tableFile) flush() (err error) {
 	if len(f.buffer) < f.fullBytes {
 		directio.Use(f.File, false) // the end of the file is not aligned
 	}
-	f.pacer.Step(func() { err = f.disk.Write(f.File, f.buffer) })
+	f.pacer.Step(func() {
+		defer f.gauge.End(f.gauge.Begin()) // as it goes by the file's descriptor
+		err = f.disk.Write(f.File, f.buffer)
+	})
 	f.buffer = f.buffer[:0]
 	return err
 }

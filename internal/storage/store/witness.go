@@ -53,3 +53,14 @@ func readWitness(fs vfs.FS, path string) (count uint64, err error) {
 	}
 	return count, errors.Join(err, file.Close())
 }
+
+// Probe reads a block of the device, so that the gauge knows a disk that nobody else is reading.
+func (s *Store) Probe() {
+	for _, v := range s.opened() {
+		if file, err := s.fs.Open(s.fs.PathJoin(v.dir, witnessFile)); err == nil {
+			_, _ = directio.Uncached(file).ReadAt(make([]byte, witnessBytes), 0) // only its time counts
+			_ = file.Close()
+			return
+		}
+	}
+}

@@ -1,7 +1,7 @@
 // Package aio reads files in batches, past the system's cache, and without waiting.
 //
 // A blocking read costs a system call, two switches of thread and a signal to the device. A
-// batch shares the call and the signal, and needs no thread at all.
+// batch shares them all, and no thread waits for its end.
 package aio
 
 // BlockBytes is the unit in which the device is read.

@@ -1,0 +1,226 @@
+package cluster
+
+import (
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/homestead-db/homestead/internal/lab/blockdev"
+	"github.com/homestead-db/homestead/internal/lab/dev"
+	"github.com/homestead-db/homestead/internal/lab/verify"
+	"github.com/homestead-db/homestead/internal/lab/workload"
+)
+
+// These tests put real file systems on devices that fail. They need root: see package blockdev.
+
+// startOnDevices starts two regions, and moves so many of their nodes to disks of their own.
+func startOnDevices(t *testing.T, count int, o blockdev.Options) (world, []*blockdev.Device) {
+	dir := t.TempDir()
+	disks := make([]*blockdev.Device, count)
+	for i := range disks {
+		disks[i] = blockdev.New(t, o)
+	}
+	w := startWith(t, dev.Options{
+		Dir: dir, Shards: damagedShards, MemoryBytes: 16 << 20,
+		Workload: &workload.Workload{Regions: []string{usWest, usEast}, RTTMillis: [][]float64{{0, 10}, {10, 0}}},
+	})
+	w.Cleanup(func() { // before the nodes are stopped
+		for _, disk := range disks {
+			disk.Thaw()
+		}
+	})
+	w.fault("power-off", w.cluster.Regions...)
+	for i, disk := range disks {
+		disk.Replace(w.cluster.Nodes[i].Dir)
+	}
+	w.fault("start", w.cluster.Regions...)
+	w.awaitReady()
+	return w, disks
+}
+
+// writeUntil sets new keys through a region, and notes those that were confirmed.
+func (w world) writeUntil(stop *atomic.Bool, region string, confirmed *sync.Map, count *atomic.Int64) {
+	for !stop.Load() {
+		keys := newKeys(region)
+		got := w.pipeline(region, keys, func(key string) []any { return []any{"SET", key, valueOf(key)} })
+		for i, key := range keys {
+			if got.at(i).Val() == "OK" {
+				confirmed.Store(key, true)
+				count.Add(1)
+			}
+		}
+		time.Sleep(10 * time.Millisecond)
+	}
+}
+
+// valueOf is short enough for a table, or long enough for a history file.
+func valueOf(key string) string {
+	return strings.Repeat(receiptOf(key), 8)[:[]int{8, 600, 5000}[key[10]%3]]
+}
+
+func TestDevicesAllLosePower(t *testing.T) {
+	for _, fileSystem := range []string{"ext4", "xfs", "btrfs"} {
+		t.Run(fileSystem, func(t *testing.T) {
+			w, disks := startOnDevices(t, 6, blockdev.Options{FileSystem: fileSystem})
+			var confirmed sync.Map
+			for cut := range 3 {
+				var stop atomic.Bool
+				var count atomic.Int64
+				var writers sync.WaitGroup
+				for _, region := range w.cluster.Regions {
+					writers.Go(func() { w.writeUntil(&stop, region, &confirmed, &count) })
+				}
+				t.Cleanup(func() { stop.Store(true); writers.Wait() })
+				w.eventually("writes", func() error {
+					if count.Load() < 1000<<cut {
+						return fmt.Errorf("only %d are confirmed", count.Load())
+					}
+					return nil
+				})
+				for _, disk := range disks { // so that no node sees another fail
+					disk.Freeze()
+				}
+				stop.Store(true)
+				writers.Wait()
+				for _, disk := range disks {
+					disk.CutPower()
+				}
+				w.fault("power-off", w.cluster.Regions...)
+				for _, disk := range disks {
+					disk.Reboot()
+				}
+				w.fault("start", w.cluster.Regions...)
+				w.awaitReady()
+				w.expectConfirmed(&confirmed)
+			}
+			for _, n := range w.cluster.Nodes {
+				if strings.Contains(w.logOf(n.Name), "damaged") {
+					t.Errorf("%s took a loss of power for damage", n.Name)
+				}
+			}
+		})
+	}
+}
+
+func (w world) expectConfirmed(confirmed *sync.Map) {
+	w.Helper()
+	batches := [][]string{nil}
+	for key := range confirmed.Range {
+		if len(batches[0]) == 200 {
+			batches, batches[0] = append(batches, batches[0]), nil
+		}
+		batches[0] = append(batches[0], key.(string))
+	}
+	for _, keys := range batches {
+		w.eventually("reads", func() error {
+			got := w.pipeline(usWest, keys, func(key string) []any { return []any{"MGET", key} })
+			for i, key := range keys {
+				if reply, err := got.at(i).Slice(); err == nil && reply[0] != valueOf(key) {
+					w.Fatalf("%s was confirmed, and is now %.20q", key, reply[0])
+				}
+			}
+			return got.err
+		})
+	}
+}
+
+// storeOrders returns keys whose values, by receiptOf, are in the first node's store.
+func (w world) storeOrders(options ...any) (keys []string) {
+	w.Helper()
+	keys = newKeys(usWest)
+	w.eventually("the orders", func() error {
+		return w.pipeline(usWest, keys, func(key string) []any { return append([]any{"SET", key, receiptOf(key)}, options...) }).err
+	})
+	w.eventually("checkpoints of the orders", func() error {
+		_ = w.pipeline(usWest, newKeys(usWest), func(key string) []any { return []any{"SET", key, strings.Repeat(rand.Text(), 2000)} })
+		for _, key := range keys {
+			if len(findInStore(w.cluster.Nodes[0], receiptOf(key))) == 0 {
+				return errors.New("there is none of " + key)
+			}
+		}
+		return nil
+	})
+	return keys
+}
+
+func (w world) expectReceipts(at string, keys []string) {
+	w.Helper()
+	w.eventually("every receipt", func() error {
+		if refused := w.readReceipts(at, keys); refused > 0 {
+			return fmt.Errorf("%d reads were refused", refused)
+		}
+		return nil
+	})
+}
+
+// Nothing but the scrub reads the bad sectors, of which the system has sound copies in its cache.
+func TestDeviceHasBadSectors(t *testing.T) {
+	for name, options := range map[string][]any{"in history": nil, "in tables": {"EX", 100_000}} {
+		t.Run(name, func(t *testing.T) {
+			w, disks := startOnDevices(t, 1, blockdev.Options{FileSystem: "ext4"})
+			victim, keys := w.cluster.Nodes[0], w.storeOrders(options...)
+			w.fault("kill", victim.Name)
+			disks[0].Reboot()
+			findInStore(victim, "") // which fills the cache
+			if disks[0].Spoil(receiptOf(keys[0])[:32])+disks[0].Spoil(receiptOf(keys[0])[600:]) < 2 {
+				t.Fatal("the log and the store do not both have the value")
+			}
+			w.fault("start", victim.Name)
+			for _, message := range []string{"the log is damaged", "the replica's data is damaged", "the replica's data is sound again"} {
+				w.awaitLog(victim.Name, message)
+			}
+			w.awaitReady()
+			w.expectReceipts(victim.Name, keys)
+			w.must(verify.CompareReplicas(w.Context(), w.cluster.Target()))
+		})
+	}
+}
+
+// ext4 reads a file's extents inside io_submit, however it is asked not to wait.
+func TestDeviceFreezesUnderAColdRead(t *testing.T) {
+	const forgetExtents = 0x6628 // EXT4_IOC_CLEAR_ES_CACHE
+	w, disks := startOnDevices(t, 1, blockdev.Options{FileSystem: "ext4"})
+	victim := w.cluster.Nodes[0]
+	var keys []string
+	for range 8 { // a file needs five extents to have a block of them
+		keys = append(keys, w.storeOrders()...)
+	}
+	w.awaitReady()
+	paths, err := filepath.Glob(victim.Dir + "/store/*/*.history")
+	w.must(err)
+	for _, path := range paths {
+		file, err := os.Open(path)
+		w.must(err)
+		w.must(errors.Join(unix.Syncfs(int(file.Fd())), unix.IoctlSetInt(int(file.Fd()), forgetExtents, 0), file.Close()))
+	}
+	disks[0].ForgetMetadata()
+	disks[0].Freeze()
+	w.expectReceipts(w.cluster.Nodes[1].Name, keys)
+	w.expectReceipts(victim.Name, keys) // as a gateway
+	w.awaitPage(victim.Name, "/readyz", "the disk")
+	disks[0].Thaw()
+	w.awaitReady()
+}
+
+func TestDeviceHasLargeSectors(t *testing.T) {
+	w, _ := startOnDevices(t, 3, blockdev.Options{FileSystem: "xfs", SectorBytes: 16 << 10})
+	keys := append(w.storeOrders(), w.storeOrders("EX", 100_000)...)
+	w.fault("reboot", usWest)
+	w.awaitReady()
+	w.expectReceipts(usWest, keys)
+	w.must(verify.CompareReplicas(w.Context(), w.cluster.Target()))
+	for _, n := range w.cluster.NodesOf(usWest) {
+		if strings.Contains(w.logOf(n.Name), "damaged") {
+			t.Errorf("%s found damage", n.Name)
+		}
+	}
+}
