@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 
 	"github.com/homestead-db/homestead/internal/base/topology"
+	"github.com/homestead-db/homestead/internal/storage/upkeep"
 )
 
 // An engine opens the bases of a store's shards.
@@ -29,20 +30,14 @@ type base interface {
 	write(erase *span, fill func(batch) error) error
 	// size estimates the bytes in a span.
 	size(within span) (int64, error)
-	// backlog describes the work that merges have before them.
-	backlog() backlog
+	// backlog describes the work that merges have before them. It leaves Bytes zero.
+	backlog() upkeep.Tables
 	// merge drops what has been deleted or replaced in a span.
 	merge(ctx context.Context, within span) error
 	// scrub checks about so many bytes as are left, from a cursor of its own or from nil. It returns
 	// the next cursor, or nil at the end.
 	scrub(from []byte, left *int64) (next []byte, err error)
 	close() error
-}
-
-type backlog struct {
-	unmergedBytes int64 // the merge of any span rewrites these too
-	deletedBytes  int64 // an estimate
-	layeredBytes  int64 // of checkpoints that have piled up, and may have overwritten each other
 }
 
 // A tier is the first byte of a base's keys. Each bank has two. In the second, which has just

@@ -148,7 +148,7 @@ func playToACrowd(t *testing.T, seed uint64) {
 	script, disk := newScript(seed, 3000), &crashableDisk{MemFS: vfs.NewCrashableMem()}
 	s := must(Open(testDir, Options{FS: disk, MemoryBytes: 1 << 20, FileBytes: 16 << 10}))
 	s.budget.limitBytes = []int64{1, 24 << 10, 200 << 10, 64 << 20}[seed%4]
-	s.pacing.instant = true
+	s.pace.Instant = true
 	s.SetThrifty(true)
 	var live atomic.Pointer[Shard]
 	var applied, saved, switches atomic.Int64

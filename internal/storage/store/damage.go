@@ -23,7 +23,7 @@ func (sh *Shard) Damage() error {
 		return errForfeit
 	} else if err := sh.damage.Load(); err != nil {
 		return *err
-	} else if flaw := sh.flaws.first.Load(); flaw != nil {
+	} else if flaw := sh.flaws.First(); flaw != nil {
 		return flaw
 	}
 	return nil
@@ -31,7 +31,7 @@ func (sh *Shard) Damage() error {
 
 func (sh *Shard) note(err error) error {
 	if flaw, confined := errors.AsType[*history.Flaw](err); confined && sh.outcomes.Load().Find(flaw.At.File()) == nil {
-		sh.flaws.add(flaw)
+		sh.flaws.Add(flaw)
 	} else if errors.Is(err, ErrDamaged) {
 		sh.damage.CompareAndSwap(nil, &err)
 	}
@@ -40,8 +40,32 @@ func (sh *Shard) note(err error) error {
 
 func (sh *Shard) forgetDamage() {
 	sh.damage.Store(nil)
-	sh.flaws.drop(func(history.Number) bool { return true })
+	sh.flaws.Clear()
 }
+
+// Salvage says how a damaged bank can be mended in place, if it can: with the values that another
+// replica's Recall gives for some keys. If none is wanted, the rest is up to Reclaim.
+func (sh *Shard) Salvage() (wanted [][]byte, possible bool) {
+	if flaws := (keptBank{sh}).Flaws(); flaws != nil {
+		return flaws.Wanted(), true
+	}
+	return nil, false
+}
+
+// Recall returns the value of such a key, or nil. Any goroutine may call it.
+func (sh *Shard) Recall(key []byte) (value []byte) {
+	if len(key) < slotKeyBytes || slotOfKey(key) < sh.bounds.First || slotOfKey(key) >= sh.bounds.End {
+		return nil
+	}
+	var tx Tx
+	if sh.Read(&tx, slotOfKey(key), func() { value, _ = tx.Get(History, key[slotKeyBytes:]) }) != nil {
+		return nil
+	}
+	return value
+}
+
+// Supply reports whether a value is one that is wanted.
+func (sh *Shard) Supply(key, value []byte) bool { return sh.flaws.Supply(key, value) }
 
 // Forfeit makes a bank that nobody is reading stand for data that could not be had. Until it
 // is erased, whatever it would have to read from disk is damaged, also after a restart.

@@ -20,6 +20,7 @@ import (
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/base/wire"
 	"github.com/homestead-db/homestead/internal/storage/history"
+	"github.com/homestead-db/homestead/internal/storage/pace"
 )
 
 // Up to v0.3.0 a store was one Pebble for all shards, whose keys were a slot's, with no tier.
@@ -288,7 +289,7 @@ func (l *legacy) copy(sh *Shard, from []byte) (err error) {
 		effects = effects[:0]
 	}
 	unread := l.scan(rest, func(key, value []byte) bool {
-		if int64(len(effects)) > min(smallStepBytes, conversionBytes) {
+		if int64(len(effects)) > min(pace.StepBytes, conversionBytes) {
 			apply(key)
 		}
 		effects = appendTransaction(effects, slotOfKey(key), func(buf []byte) []byte {

@@ -14,6 +14,7 @@ import (
 	"github.com/tidwall/btree"
 
 	"github.com/homestead-db/homestead/internal/storage/history"
+	"github.com/homestead-db/homestead/internal/storage/upkeep"
 )
 
 // These are small, so that tests exercise eviction, compression and the turn of files too.
@@ -35,7 +36,7 @@ func newMemory(e memoryEngine, limitBytes int64) *Store {
 	o := Options{FS: e.fs, FileBytes: memoryFileBytes, Now: func() time.Time { return time.Time{} }}
 	o.setDefaults()
 	s := newStore("/", o, limitBytes)
-	s.engine, s.pacing.instant = e, true
+	s.engine, s.pace.Instant = e, true
 	return s
 }
 
@@ -136,7 +137,7 @@ func (m *memoryBase) get(key []byte, found func(value []byte)) error {
 	return nil
 }
 
-func (m *memoryBase) backlog() backlog { return backlog{} }
+func (m *memoryBase) backlog() upkeep.Tables { return upkeep.Tables{} }
 
 func (m *memoryBase) size(within span) (bytes int64, err error) {
 	it := memoryIterator{iter: m.copy().tree.Iter(), within: within}

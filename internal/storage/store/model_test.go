@@ -78,7 +78,7 @@ func TestShardAgreesWithAMap(t *testing.T) {
 			fs := vfs.NewCrashableMem()
 			open := func() *Store {
 				s := must(Open("node/store", Options{FS: fs, MemoryBytes: 1 << 20, FileBytes: memoryFileBytes}))
-				s.pacing.instant = true
+				s.pace.Instant = true
 				s.budget.limitBytes = limitBytes
 				return s
 			}

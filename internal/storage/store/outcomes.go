@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 
 	"github.com/homestead-db/homestead/internal/storage/once"
+	"github.com/homestead-db/homestead/internal/storage/pace"
 )
 
 // Outcomes pass through the memtables like any record. A checkpoint then hands them to package
@@ -36,7 +37,7 @@ func (sh *Shard) holdOutcomes() *once.Set {
 }
 
 func (sh *Shard) openOutcomes(saved []once.File) error {
-	set, err := once.Open(sh.history, saved, unpaced{})
+	set, err := once.Open(sh.history, saved, pace.None{})
 	if set == nil {
 		return err
 	}

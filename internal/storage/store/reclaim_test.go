@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/homestead-db/homestead/internal/base/topology"
+	"github.com/homestead-db/homestead/internal/storage/upkeep"
 )
 
 // A warehouse is one slot with 4 MiB of values, on a clock that the test moves.
@@ -92,7 +93,7 @@ func TestMuchGarbageIsFreedOnAnyDisk(t *testing.T) {
 		full, _ := w.store.Footprint()
 		w.write(opDelete, 0, 4)
 		w.write(opDelete, 1, 4)
-		w.now = w.now.Add(quietTime)
+		w.now = w.now.Add(upkeep.QuietTime)
 		w.reclaimDownTo(t, full*60/100, math.MaxInt64, w.keys-(w.keys+3)/4-(w.keys+2)/4)
 	})
 }

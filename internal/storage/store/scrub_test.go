@@ -22,12 +22,16 @@ func TestScrubReachesEveryShard(t *testing.T) {
 		}
 		check(sh.Freeze(nil).Write())
 	}
+	for _, v := range s.opened() { // at its very end
+		path := filesIn(s.fs, v.dir, "*.history")[0]
+		check(spoilFile(s.fs, path, int64(len(contentOf(s.fs, path))-5000), 1))
+	}
 	for range 400 { // a pass takes five hours, as with 20 GB
 		now = now.Add(time.Hour)
-		s.scrub()
+		s.keeper.Scrub(s.kept())
 	}
 	for i, v := range s.opened() {
-		if v.upkeep.scrubAt.IsZero() {
+		if v.banks[0].Damage() == nil {
 			t.Errorf("shard %d was never scrubbed", i)
 		}
 	}
@@ -45,7 +49,7 @@ func TestScrubDoesNotResumeInAnotherFileOfTheSameNumber(t *testing.T) {
 	}
 	sh := openShard(s, testSlots)
 	fill(sh, 100_000)
-	s.scrub()
+	s.keeper.Scrub(s.kept())
 	sh.Erase()
 	check(sh.Freeze(nil).Write())
 	check(s.Close())
@@ -54,7 +58,7 @@ func TestScrubDoesNotResumeInAnotherFileOfTheSameNumber(t *testing.T) {
 	s.Hurry()
 	sh = openShard(s, testSlots)
 	fill(sh, 90_000)
-	if s.scrub(); sh.Damage() != nil {
+	if s.keeper.Scrub(s.kept()); sh.Damage() != nil {
 		t.Fatal(sh.Damage())
 	}
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/storage/history"
 	"github.com/homestead-db/homestead/internal/storage/once"
+	"github.com/homestead-db/homestead/internal/storage/pace"
 )
 
 var (
@@ -52,7 +53,7 @@ type Snapshot struct {
 
 // Snapshot captures the shard, without copying its data.
 func (sh *Shard) Snapshot() *Snapshot {
-	sn := &Snapshot{bounds: sh.bounds, date: sh.date.Load(), sweep: history.Sweep{Marks: history.Marks{}, Pacer: unpaced{}}}
+	sn := &Snapshot{bounds: sh.bounds, date: sh.date.Load(), sweep: history.Sweep{Marks: history.Marks{}, Pacer: pace.None{}}}
 	sh.mu.Lock()
 	defer sh.mu.Unlock()
 	sh.eachSlot(func(s *slot) {

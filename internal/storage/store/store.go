@@ -36,6 +36,8 @@ import (
 
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/storage/latency"
+	"github.com/homestead-db/homestead/internal/storage/pace"
+	"github.com/homestead-db/homestead/internal/storage/upkeep"
 )
 
 // A Store is the state of all the shards that a node hosts.
@@ -51,10 +53,9 @@ type Store struct {
 	leastFileBytes int64
 
 	budget     budget
-	pacing     pacing
+	pace       *pace.Pace
+	keeper     upkeep.Keeper // Reclaim's own
 	getNanos   atomic.Int64
-	scrubs     int        // Reclaim's own count
-	scrubLeft  int64      // and the bytes that it may yet check
 	saving     sync.Mutex // checkpoints are written one at a time
 	preloading sync.Mutex // one shard at a time leaves the disk to the log
 

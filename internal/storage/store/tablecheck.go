@@ -14,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/sstable/block"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/homestead-db/homestead/internal/storage/pace"
 	"github.com/homestead-db/homestead/internal/sys/directio"
 )
 
@@ -99,7 +100,7 @@ func (p *pebbleBase) scrubTable(number uint64, left *int64) error {
 	if err != nil {
 		return markUnreadable(err)
 	}
-	readable, err := sstable.NewSimpleReadable(checkedFile{directio.Uncached(pacedFile{file, &s.pacing.upkeep}), name})
+	readable, err := sstable.NewSimpleReadable(checkedFile{directio.Uncached(pacedFile{file, &s.pace.Upkeep}), name})
 	if err != nil {
 		return errors.Join(err, file.Close())
 	}
@@ -113,7 +114,7 @@ func (p *pebbleBase) scrubTable(number uint64, left *int64) error {
 
 type pacedFile struct {
 	vfs.File
-	pacer *pacer
+	pacer *pace.Pacer
 }
 
 func (f pacedFile) ReadAt(p []byte, offset int64) (n int, err error) {

@@ -8,13 +8,14 @@ import (
 
 	"github.com/homestead-db/homestead/internal/storage/history"
 	"github.com/homestead-db/homestead/internal/storage/latency"
+	"github.com/homestead-db/homestead/internal/storage/pace"
 	"github.com/homestead-db/homestead/internal/sys/directio"
 )
 
 // tableFS creates tables as tableFiles, and opens files as checkedFiles.
 type tableFS struct {
 	vfs.FS
-	pacer *pacer
+	pacer *pace.Pacer
 	gauge *latency.Gauge
 }
 
@@ -47,7 +48,7 @@ type tableFile struct {
 	disk      *directio.Writer
 	buffer    []byte
 	fullBytes int // of the buffer
-	pacer     *pacer
+	pacer     *pace.Pacer
 	gauge     *latency.Gauge
 }
 

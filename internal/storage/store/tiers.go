@@ -7,8 +7,6 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/cespare/xxhash/v2"
-
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/storage/history"
 )
@@ -18,7 +16,10 @@ import (
 // A file joins the bank's set before any pointer into it is in the base, and leaves after the
 // last is gone. So a set that was current all the while that the base was read has its files.
 
-type pointer = history.Pointer
+type (
+	pointer = history.Pointer
+	summary = history.Summary
+)
 
 var (
 	// errGone says that an entry has moved, or been erased, since its pointer was read.
@@ -26,27 +27,14 @@ var (
 	errBadPointer = fmt.Errorf("%w: a pointer leads to no entry of its key", ErrDamaged)
 )
 
-// A summary is what the base knows of a value in a file.
-type summary struct {
-	head byte   // the first byte, by which a scan tells a key's type
-	hash uint32 // by which another replica's value is known to be the same
-}
-
-func summarize(value []byte) (s summary) {
-	if s.hash = uint32(xxhash.Sum64(value)); len(value) > 0 {
-		s.head = value[0]
-	}
-	return s
-}
-
 // A stored pointer is
 //
 //	address (6 bytes) | head | hash (4 bytes) | length (varint)
 const headAt, hashAt, lengthAt = 6, 7, 11
 
 func appendPointer(buf []byte, at pointer, of summary) []byte {
-	buf = append(binary.LittleEndian.AppendUint64(buf, at.Address)[:len(buf)+headAt], of.head)
-	return binary.AppendUvarint(binary.LittleEndian.AppendUint32(buf, of.hash), uint64(at.Length))
+	buf = append(binary.LittleEndian.AppendUint64(buf, at.Address)[:len(buf)+headAt], of.Head)
+	return binary.AppendUvarint(binary.LittleEndian.AppendUint32(buf, of.Hash), uint64(at.Length))
 }
 
 func parsePointer(stored []byte) (at pointer, of summary, err error) {
@@ -55,7 +43,7 @@ func parsePointer(stored []byte) (at pointer, of summary, err error) {
 	}
 	length, _ := binary.Uvarint(stored[lengthAt:])
 	at = pointer{Address: binary.LittleEndian.Uint64(stored) & (1<<(8*headAt) - 1), Length: uint32(length)}
-	return at, summary{stored[headAt], binary.LittleEndian.Uint32(stored[hashAt:])}, nil
+	return at, summary{Head: stored[headAt], Hash: binary.LittleEndian.Uint32(stored[hashAt:])}, nil
 }
 
 func isHistory(key []byte) bool {
@@ -162,7 +150,7 @@ func (sh *Shard) entry(key, value []byte, err error) ([]byte, []byte, error) {
 func (sh *Shard) pointers(slot topology.Slot, from, to []byte, visit func(key []byte, at pointer, head byte) bool) error {
 	return sh.walk(slot, History, from, to, func(key []byte, it *bankIterator) bool {
 		at, of, ok := it.pointer()
-		return ok && visit(key, at, of.head)
+		return ok && visit(key, at, of.Head)
 	})
 }
 

@@ -10,12 +10,13 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/homestead-db/homestead/internal/storage/once"
+	"github.com/homestead-db/homestead/internal/storage/upkeep"
 	"github.com/homestead-db/homestead/internal/storage/worn"
 )
 
 func scrubAll(sh *Shard) {
-	for from := new(scrubCursor); from != nil; {
-		from = sh.scrub(*from, new(int64(3000)))
+	for from, more := (upkeep.Cursor{}), true; more; {
+		from, more = sh.store.keeper.ScrubFrom(keptVolume{sh.volume}, from, new(int64(3000)))
 	}
 }
 

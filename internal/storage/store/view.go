@@ -135,7 +135,7 @@ func baseCursor(it *bankIterator, b bounds, memory *slab) cursor {
 		name := it.Key()[slotKeyBytes:]
 		if b.heads {
 			if _, of, ok := it.pointer(); ok {
-				return memory.record(opPut, History, name[1:], []byte{of.head})
+				return memory.record(opPut, History, name[1:], []byte{of.Head})
 			}
 			return nil
 		}

@@ -15,6 +15,7 @@ import (
 	"github.com/homestead-db/homestead/internal/base/wire"
 	"github.com/homestead-db/homestead/internal/storage/history"
 	"github.com/homestead-db/homestead/internal/storage/once"
+	"github.com/homestead-db/homestead/internal/storage/upkeep"
 )
 
 // A volume is one shard's folder, with the base and the history files of both its banks.
@@ -36,13 +37,14 @@ type volume struct {
 	// onDisk is nil until there is a first commit. A node opens every shard, and holds few.
 	onDisk atomic.Pointer[base]
 
-	date     atomic.Int64 // see ForgetOutcomes
-	freezing atomic.Bool  // a checkpoint is outstanding
-	behind   atomic.Int32 // see pacing
+	date     atomic.Int64  // see ForgetOutcomes
+	freezing atomic.Bool   // a checkpoint is outstanding
+	behind   atomic.Uint64 // see SetBehind
+	schedule upkeep.Schedule
 
 	writing sync.Mutex // held for a commit, and for what follows
 	saved   stamp
-	upkeep  upkeep
+	moving  *mover
 }
 
 // A stamp is what every commit stores. It is never changed in place.
@@ -52,7 +54,7 @@ type stamp struct {
 	live  int
 	banks [2]bankStamp
 	meta  []byte
-	scrub scrubCursor
+	scrub upkeep.Cursor
 }
 
 type bankStamp struct {
@@ -93,12 +95,16 @@ func (b *bankStamp) record(files []*history.File) {
 	}
 }
 
-// total returns the sum of the files' sizes.
-func (b *bankStamp) total() (sum history.Extent) {
+func (b *bankStamp) bytes() (sum int64) {
 	for _, e := range b.files {
-		sum.Bytes, sum.Entries = sum.Bytes+e.Bytes, sum.Entries+e.Entries
+		sum += e.Bytes
 	}
 	return sum
+}
+
+func (b *bankStamp) has(n history.Number) bool {
+	return slices.ContainsFunc(b.files, func(e history.Extent) bool { return e.Number == n }) ||
+		slices.ContainsFunc(b.outcomes, func(f once.File) bool { return f.Number == n })
 }
 
 func (b *bankStamp) forget(n history.Number) {
@@ -173,7 +179,7 @@ func (v *volume) readStamp() error {
 		v.saved = last
 		v.onDisk.Store(&b)
 		if last.count > 0 {
-			v.upkeep.noteCheckpoint(s.now())
+			v.schedule.NoteCheckpoint(s.now())
 		}
 		return nil
 	}
@@ -192,7 +198,7 @@ func (sh *Shard) resume(saved *bankStamp) error {
 	}
 	sh.files.Swap(files).Release()
 	for _, flaw := range flaws {
-		sh.flaws.add(flaw)
+		sh.flaws.Add(flaw)
 	}
 	return sh.openOutcomes(saved.outcomes)
 }
@@ -233,7 +239,7 @@ func (v *volume) commit(erase *span, fill func(b batch, next *stamp) error) erro
 		if err := fill(b, &next); err != nil {
 			return err
 		}
-		next.scrub = next.scrub.within(&next.banks[next.live])
+		next.scrub = next.scrub.Within(next.banks[next.live].has)
 		return b.Set(stampKey, wire.Append(nil, &next))
 	})
 	if errors.Is(err, ErrDamaged) {

@@ -1,0 +1,135 @@
+package store
+
+import (
+	"context"
+	"math"
+
+	"github.com/homestead-db/homestead/internal/base/topology"
+	"github.com/homestead-db/homestead/internal/storage/history"
+	"github.com/homestead-db/homestead/internal/storage/upkeep"
+)
+
+// This file presents the store to package upkeep, and takes the orders that bear on background work.
+
+// Reclaim frees what has been deleted, as far as that is due, in pieces that fit the room on the
+// disk. It also looks for damage, and mends what it can. One goroutine calls it every second or so.
+func (s *Store) Reclaim(ctx context.Context, roomBytes func() int64) error {
+	return s.keeper.Tend(ctx, s.kept(), roomBytes)
+}
+
+func (s *Store) kept() (volumes []upkeep.Volume) {
+	for _, v := range s.opened() {
+		if v.onDisk.Load() != nil {
+			volumes = append(volumes, keptVolume{v})
+		}
+	}
+	return volumes
+}
+
+// Footprint estimates the bytes that the store has on disk, and those of its largest
+// shard. It may read the disk.
+func (s *Store) Footprint() (total, largest int64) {
+	for _, v := range s.opened() {
+		for _, sh := range v.banks {
+			bytes, _ := v.index().size(spanOfBanks(sh.bank, sh.bank)) // damage is for reads and merges to report
+			bytes += sh.files.Load().Bytes() + sh.outcomes.Load().Bytes()
+			total, largest = total+bytes, max(largest, bytes)
+		}
+	}
+	return total, largest
+}
+
+// Hurry ends the pacing of background work, for a node that is stopping.
+func (s *Store) Hurry() { s.pace.Hurried.Store(true) }
+
+// SetThrifty says whether room matters more than the disk's time. If so, upkeep rests
+// little, and goes after next to all that has been deleted.
+func (s *Store) SetThrifty(thrifty bool) { s.pace.Thrifty.Store(thrifty) }
+
+// SetBehind says how urgent the shard's outstanding checkpoint is, from zero to one.
+func (sh *Shard) SetBehind(share float64) { sh.behind.Store(math.Float64bits(share)) }
+
+// urgency is the most that any shard's is. Checkpoints are written one at a time, so each holds up the others.
+func (s *Store) urgency() (most float64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, v := range s.volumes {
+		most = max(most, math.Float64frombits(v.behind.Load()))
+	}
+	return most
+}
+
+type keptVolume struct{ *volume }
+
+func (v keptVolume) Schedule() *upkeep.Schedule { return &v.schedule }
+
+func (v keptVolume) Live() upkeep.Bank {
+	v.writing.Lock()
+	defer v.writing.Unlock()
+	return keptBank{v.banks[v.saved.live]}
+}
+
+func (v keptVolume) Tables() (t upkeep.Tables, err error) {
+	t = v.index().backlog()
+	t.Bytes, err = v.index().size(spanOfBanks(0, 1))
+	return t, err
+}
+
+func (v keptVolume) Merge(ctx context.Context, pieces int64) error {
+	// Pebble starts no merge between opening and its first write.
+	v.writing.Lock()
+	err := v.commit(nil, func(batch, *stamp) error { return nil })
+	v.writing.Unlock()
+	step := topology.Slot(max(1, int64(v.bounds.End-v.bounds.First)/pieces))
+	for t := hotTier(0); t <= historyTier(1) && err == nil; t++ {
+		for first := v.bounds.First; first < v.bounds.End && err == nil; first += step {
+			err = v.index().merge(ctx, t.span(spanOf(topology.SlotRange{First: first, End: min(first+step, v.bounds.End)})))
+		}
+	}
+	return err
+}
+
+func (v keptVolume) ScrubTables(from []byte, left *int64) ([]byte, error) {
+	return v.index().scrub(from, left)
+}
+
+func (v keptVolume) Scrubbed() upkeep.Cursor {
+	v.writing.Lock()
+	defer v.writing.Unlock()
+	return v.saved.scrub
+}
+
+func (v keptVolume) SetScrubbed(c upkeep.Cursor) {
+	v.writing.Lock()
+	defer v.writing.Unlock()
+	v.saved.scrub = c
+}
+
+type keptBank struct{ *Shard }
+
+func (b keptBank) Note(err error) error { return b.note(err) }
+
+func (b keptBank) Flaws() *upkeep.Flaws {
+	if b.forfeit.Load() || b.damage.Load() != nil {
+		return nil
+	}
+	return &b.flaws
+}
+
+func (b keptBank) Inventory() upkeep.Inventory {
+	b.writing.Lock()
+	defer b.writing.Unlock()
+	return b.inventory()
+}
+
+func (b keptBank) inventory() upkeep.Inventory {
+	saved := &b.saved.banks[b.bank]
+	return upkeep.Inventory{Files: saved.files, Tail: saved.tail, Deletes: saved.deletes, FileBytes: b.fileBytes(saved)}
+}
+
+func (b keptBank) HoldFiles() *history.Set {
+	values, outcomes := b.holdFiles(), b.holdOutcomes()
+	defer values.Release()
+	defer outcomes.Release()
+	return values.With(outcomes.Files())
+}

@@ -1,0 +1,38 @@
+package upkeep
+
+import (
+	"context"
+	"time"
+)
+
+// Pebble's own merges wait for further writes. On a disk that is nearly full there will be none.
+
+const (
+	// QuietTime without a checkpoint has a volume's tables merged, if mergedDeadShare of them is deleted.
+	QuietTime        = time.Minute
+	mergedDeadShare  = 0.2
+	mergedPieceBytes = 64 << 20
+	// Nothing counts what is overwritten, so after idleTime all that has piled up is taken for that.
+	// A shard that is written to at all has checkpoints more often.
+	idleTime = 20 * time.Minute
+)
+
+func (k *Keeper) merge(ctx context.Context, v Volume, roomBytes func() int64) error {
+	since, thrifty := v.Schedule().unmerged.Load(), k.Pace.Thrifty.Load()
+	if since == nil || !thrifty && k.Now().Sub(*since) < QuietTime {
+		return nil
+	}
+	t, err := v.Tables()
+	deadBytes := t.DeletedBytes
+	if k.Now().Sub(*since) >= idleTime {
+		deadBytes += t.LayeredBytes
+	}
+	worthwhile := thrifty || float64(deadBytes) > mergedDeadShare*float64(t.Bytes)
+	if err != nil || !worthwhile || min(t.Bytes, t.UnmergedBytes+mergedPieceBytes) > roomBytes() {
+		return err
+	}
+	k.Pace.Freeing.Store(true)
+	defer k.Pace.Freeing.Store(false)
+	defer v.Schedule().unmerged.CompareAndSwap(since, nil)
+	return v.Merge(ctx, 1+t.Bytes/mergedPieceBytes)
+}

@@ -1,0 +1,82 @@
+package upkeep
+
+import (
+	"time"
+
+	"github.com/homestead-db/homestead/internal/base/wire"
+	"github.com/homestead-db/homestead/internal/storage/history"
+)
+
+// Most data is never read, and followers read none. So that damage is found while other replicas
+// are still sound, a keeper checks a little more of one shard every second.
+
+const (
+	// scrubBytes a second go through a terabyte in twelve days.
+	scrubBytes = 1 << 20
+	// scrubEvery keeps a small store from being read without end.
+	scrubEvery = 24 * time.Hour
+)
+
+// A Cursor says how far a pass of the scrub has got. It goes through the tables, and then through the files.
+type Cursor struct {
+	table []byte
+	at    history.Pointer // zero while it is in the tables
+}
+
+// Code implements wire.Value.
+func (s *Cursor) Code(c *wire.Codec) {
+	c.Bytes(&s.table)
+	wire.Int(c, &s.at.Address)
+}
+
+// Within leaves out an offset in a file that a bank no longer has. After a restart, another file
+// may get its number.
+func (s Cursor) Within(has func(history.Number) bool) Cursor {
+	if n := s.at.File(); !has(n) {
+		s.at = n.Start()
+	}
+	return s
+}
+
+// Scrub is that part of Tend. The shards take turns to go first, or a few large ones would always be due.
+func (k *Keeper) Scrub(volumes []Volume) {
+	k.scrubs, k.scrubLeft = k.scrubs+1, min(k.scrubLeft, 0)+scrubBytes // a table is checked whole, and paid for afterwards
+	for i := range volumes {
+		v := volumes[(k.scrubs+i)%len(volumes)]
+		if k.scrubLeft <= 0 || k.Now().Before(v.Schedule().scrubAt) || v.Live().Damage() != nil {
+			continue
+		}
+		next, more := k.ScrubFrom(v, v.Scrubbed(), &k.scrubLeft)
+		if v.SetScrubbed(next); !more {
+			v.Schedule().scrubAt = k.Now().Add(scrubEvery)
+		}
+	}
+}
+
+// ScrubFrom reads about so many bytes of a volume as are left.
+func (k *Keeper) ScrubFrom(v Volume, from Cursor, left *int64) (next Cursor, more bool) {
+	bank := v.Live()
+	if from.at.Address == 0 {
+		if table, err := v.ScrubTables(from.table, left); bank.Note(err) == nil && table != nil {
+			return Cursor{table: table}, true
+		}
+	}
+	sweep, files := history.Sweep{Pacer: &k.Pace.Upkeep}, bank.HoldFiles()
+	defer files.Release()
+	for _, f := range files.Files() {
+		at := f.Number.Start()
+		if f.Number < from.at.File() {
+			continue
+		} else if f.Number == from.at.File() {
+			at = from.at
+		}
+		offset, err := sweep.Check(f, at.Offset(), max(*left, 0))
+		if bank.Note(err) != nil {
+			continue
+		}
+		if *left -= offset - at.Offset(); offset < f.Bytes {
+			return Cursor{at: f.PointerTo(offset, 0)}, true
+		}
+	}
+	return Cursor{}, false
+}

@@ -1,0 +1,49 @@
+// Package upkeep is a store's work in the background: it frees what has been deleted, looks for
+// damage, and mends history files. It decides what is due, and the store makes each change atomic.
+package upkeep
+
+import (
+	"context"
+	"errors"
+	"sync/atomic"
+	"time"
+
+	"github.com/homestead-db/homestead/internal/storage/history"
+	"github.com/homestead-db/homestead/internal/storage/pace"
+)
+
+// A Keeper looks after a store's volumes. It belongs to one goroutine.
+type Keeper struct {
+	Pace *pace.Pace
+	Now  func() time.Time
+
+	scrubs    int
+	scrubLeft int64 // bytes that it may yet check
+}
+
+// A Schedule is what a keeper remembers of a volume.
+type Schedule struct {
+	// unmerged is when the last checkpoint was written, unless all has been merged since.
+	unmerged atomic.Pointer[time.Time]
+
+	collectAt time.Time
+	thrifty   bool      // as it last was
+	recount   bool      // garbage that was too little may now be worth it
+	scrubAt   time.Time // when the next pass begins, if none is under way
+}
+
+// NoteCheckpoint may be called from any goroutine.
+func (s *Schedule) NoteCheckpoint(now time.Time) { s.unmerged.Store(&now) }
+
+// Tend does what is due, in pieces that fit the room on the disk. It wants a call every second or so.
+func (k *Keeper) Tend(ctx context.Context, volumes []Volume, roomBytes func() int64) error {
+	for _, v := range volumes {
+		for _, job := range [...]func(context.Context, Volume, func() int64) error{k.salvage, k.collect, k.merge} {
+			if err := job(ctx, v, roomBytes); err != nil && !errors.Is(err, history.ErrDamaged) { // which the bank has noted
+				return err
+			}
+		}
+	}
+	k.Scrub(volumes)
+	return nil
+}

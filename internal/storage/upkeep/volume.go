@@ -1,0 +1,85 @@
+package upkeep
+
+import (
+	"context"
+
+	"github.com/homestead-db/homestead/internal/storage/history"
+)
+
+// This file is all that upkeep knows of a store. A key is that of an entry in a history file.
+
+// A Volume is a shard's folder.
+type Volume interface {
+	// Schedule returns the same one each time.
+	Schedule() *Schedule
+	// Live returns the bank that was live at the last commit.
+	Live() Bank
+
+	Tables() (Tables, error)
+	// Merge rewrites all tables, in about so many pieces.
+	Merge(ctx context.Context, pieces int64) error
+	// ScrubTables checks about so many bytes as are left, from a cursor of its own or from nil.
+	// It returns the next cursor, or nil at the end.
+	ScrubTables(from []byte, left *int64) (next []byte, err error)
+
+	// Commits save the scrub's cursor, so a node that is often restarted gets to the end too.
+	Scrubbed() Cursor
+	SetScrubbed(Cursor)
+}
+
+// Tables estimates what a volume has in Pebble.
+type Tables struct {
+	Bytes         int64
+	UnmergedBytes int64 // the merge of any piece rewrites these too
+	DeletedBytes  int64
+	LayeredBytes  int64 // of checkpoints that have piled up, and may have overwritten each other
+}
+
+// A Bank is one copy of a shard's data.
+type Bank interface {
+	Damage() error
+	// Note records an error if it is damage, and returns it.
+	Note(error) error
+	// Flaws returns nil if the bank has damage that goes beyond those.
+	Flaws() *Flaws
+
+	Inventory() Inventory
+	// HoldFiles returns all its history files, those of outcomes too. The caller releases them.
+	HoldFiles() *history.Set
+	// BeginMoving returns nil if the bank is no longer live. A volume has one Mover at a time.
+	BeginMoving() (Mover, error)
+}
+
+// An Inventory describes the files that a bank's pointers lead to.
+type Inventory struct {
+	Files []history.Extent
+	Tail  history.Number // the one that checkpoints append to, if any
+	// Deletes have been saved since the files' garbage was last looked for.
+	Deletes int64
+	// FileBytes is the size at which the next is full.
+	FileBytes int64
+}
+
+// A Mover moves entries to new files, while checkpoints go on.
+type Mover interface {
+	// Inventory and Files are as they were at the beginning. The files stay open until EachPointer returns.
+	Inventory() Inventory
+	Files() *history.Set
+	// EachPointer visits the pointers that the bank had then. It may be called once.
+	EachPointer(ctx context.Context, visit func(key []byte, at history.Pointer, of history.Summary) error) error
+
+	// Seal keeps checkpoints from adding to some files, and returns those that are still as they were.
+	Seal(files []history.Extent) []history.Extent
+	NewWriter() *history.Writer
+	// Commit points the keys that have not changed meanwhile to their new entries, and deletes the old files.
+	Commit(old []history.Extent, out *history.Writer, moves []Move) error
+	// End is told whether the garbage of the inventory's deletes has been dealt with.
+	End(collected bool)
+}
+
+// A Move is an entry that has been copied.
+type Move struct {
+	Key     []byte
+	Was, At history.Pointer
+	Of      history.Summary
+}
