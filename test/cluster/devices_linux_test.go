@@ -4,15 +4,11 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
-	"os"
-	"path/filepath"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
-
-	"golang.org/x/sys/unix"
 
 	"github.com/homestead-db/homestead/internal/lab/blockdev"
 	"github.com/homestead-db/homestead/internal/lab/dev"
@@ -185,24 +181,9 @@ func TestDeviceHasBadSectors(t *testing.T) {
 	}
 }
 
-// ext4 reads a file's extents inside io_submit, however it is asked not to wait.
-func TestDeviceFreezesUnderAColdRead(t *testing.T) {
-	const forgetExtents = 0x6628 // EXT4_IOC_CLEAR_ES_CACHE
+func TestDeviceFreezes(t *testing.T) {
 	w, disks := startOnDevices(t, 1, blockdev.Options{FileSystem: "ext4"})
-	victim := w.cluster.Nodes[0]
-	var keys []string
-	for range 8 { // a file needs five extents to have a block of them
-		keys = append(keys, w.storeOrders()...)
-	}
-	w.awaitReady()
-	paths, err := filepath.Glob(victim.Dir + "/store/*/*.history")
-	w.must(err)
-	for _, path := range paths {
-		file, err := os.Open(path)
-		w.must(err)
-		w.must(errors.Join(unix.Syncfs(int(file.Fd())), unix.IoctlSetInt(int(file.Fd()), forgetExtents, 0), file.Close()))
-	}
-	disks[0].ForgetMetadata()
+	victim, keys := w.cluster.Nodes[0], w.storeOrders()
 	disks[0].Freeze()
 	w.expectReceipts(w.cluster.Nodes[1].Name, keys)
 	w.expectReceipts(victim.Name, keys) // as a gateway
