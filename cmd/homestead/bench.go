@@ -101,7 +101,7 @@ to stderr, and the last line of stdout is the report as JSON. The exit status is
 	}
 	cmd.MarkFlagsMutuallyExclusive("run", "start")
 	cmd.MarkFlagsMutuallyExclusive("any-node", "gateway")
-	cmd.AddCommand(newBenchMergeCommand())
+	cmd.AddCommand(newBenchMergeCommand(), newBenchMachineCommand())
 	return cmd
 }
 
