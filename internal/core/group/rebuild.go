@@ -11,7 +11,7 @@ import (
 )
 
 // A member is stale if its leader's log cannot take its machine on from where it is. It has
-// fallen behind that log, or has applied entries that the log has replaced.
+// fallen behind that log, or has entries that the log has replaced, and that were applied or may have been.
 //
 // It gives up nothing for that. It keeps its log, its state and its vote, and only takes no
 // entries, while its machine stages a copy of the leader's. That copy is from beyond all that
@@ -52,7 +52,10 @@ func (g *Group) isStale(id topology.NodeID, m *Pulse) bool {
 	unfit := m.Gapped && (!g.machine.Gapped() || m.Committed.Index < g.leader.began)
 	// A new member is quicker to copy the data than to replay all that made it.
 	fresh := id == g.members.Learner && m.Committed.Index == 0 && !g.log.cached(1)
-	return !g.log.holds(m.Committed) || unfit || fresh
+	// Raft overwrites a tail because it was never committed. One that a recovery went on without may have
+	// been, and what it has would come back only with later entries.
+	forgotten := m.Standing.RecoveryGeneration != g.logStanding().RecoveryGeneration && !g.log.holds(m.Standing.Point)
+	return !g.log.holds(m.Committed) || forgotten || unfit || fresh
 }
 
 // owedTo returns how far a leader's log may have what is established in a member's. That is
@@ -131,6 +134,12 @@ func (g *Group) presumable(end Index) Index {
 
 // Presuming reports whether the last entry that the replica applied may not be committed.
 func (g *Group) Presuming() bool { return g.presumed != 0 && g.applied.Index <= g.presumed }
+
+// MayRestore reports whether a copy from some point would cost the replica no entry that it has
+// acknowledged since it asked for that. A stale one has acknowledged none.
+func (g *Group) MayRestore(at Point) bool {
+	return g.stale || g.log.holds(at) || g.log.last().Before(at)
+}
 
 // Suspend stops a follower while its machine switches to a copy. It hears nothing until Restore,
 // and keeps its log, which a restart before then would need. It reports false, and does nothing, while it rejoins.

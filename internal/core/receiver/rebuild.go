@@ -94,6 +94,8 @@ func (r *Receiver) tickRebuild(now time.Duration) {
 	case b.switching:
 	case !r.wantsRebuild() || r.replica.Group().Basis() != b.basis:
 		r.DropRebuild()
+	case b.copied != nil && !r.replica.Group().MayRestore(b.copied.Group.Applied):
+		r.DropRebuild()
 	case b.copied != nil:
 		r.finishRebuild(b)
 	case !r.hasRoomToRebuild():
