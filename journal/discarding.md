@@ -1,5 +1,7 @@
 # Discarding: never two members at once
 
+[Staged rebuilds](staged-rebuilds.md) have since replaced these rules, and closed what is left.
+
 ## The problem
 
 A replica that cannot go on from its leader's log erases its data, and is rebuilt. That was thought safe, since its source is in its own region: losing the region takes both or neither. But the fault model also allows the loss of one disk in each region, and both followers could erase at once.

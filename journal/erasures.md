@@ -11,7 +11,7 @@ Tests are named without `Test`. They are the simulation's, unless a package is g
 | Step | Safe because | Test |
 |---|---|---|
 | Trimming, and recycling a segment | A durable checkpoint covers it, all regions but one have its entries, and no copy under way needs it. Runs beyond a hole are kept. | `HalvesOfALongSplitCatchUp`, `CopyOutlastsTheLog`, `LeaverLeadsUntilItsEntriesAreSpread` |
-| Raft overwrites a tail | It was never committed. A member that may have forgotten votes as if it held the best log. | `OldDiskDoesNotOutvoteTheOnlyCopy` |
+| Raft overwrites a tail | It was never committed. A member that may have forgotten votes as if it held the best log. One whose tail a recovery went on without is rebuilt instead. | `OldDiskDoesNotOutvoteTheOnlyCopy`, `RecoveryOverwritesNoMembersConfirmedWrites` |
 | A lane's tail is overwritten | It is not final, and the new owner has asked all regions but one. A conflict with a final entry stops the region. | `CutOffHomeRefusesAndItsTailNeverSurfaces`, `ForgottenEpochReturns`, `RegionStopsRatherThanOverwriteAFinalEntry` |
 | A provisional generation's blank entries are dropped | They have no data, and no checkpoint covers them. | `PowerCutWithLateNodesCostsNoRebuild` |
 | The last sync ends at its first bad frame | If it was torn, none of it was acknowledged. If it was damaged, the disk is merely old, and is distrusted like any other. | `wal`: `PowerLossKeepsWhatWasSynced` |
@@ -23,11 +23,9 @@ Tests are named without `Test`. They are the simulation's, unless a package is g
 
 | Step | Safe because | Test |
 |---|---|---|
-| A replica behind its leader's log is rebuilt | The other follower has all that was committed. One that holds the log's base is spared. | `RestartErasesUpToDateFollowers`, `NeedlessRebuildCostsAMemberItsMark`, `LaggardKeepsItsDataUntilAnotherMemberHasSome` |
-| A replica that has committed what its leader lacks is rebuilt | Only a provisional generation committed that, and a second member keeps its data meanwhile. | `OverwrittenTailCostsNoCellItsData`, which [broke it](#what-broke) |
-| An outranked replica empties itself | The best log has all that was ever established, and a second member keeps its data meanwhile. | `VouchingCostsNoCellItsData`, which [broke it](#what-broke); `SecondOutrankedMemberWaitsForTheFirst` |
-| A replica is rebuilt from a damaged leader | The cell needs its vote to load sound data, and no other member could give one. | `DamagedLeaderCostsNoMemberItsSoundData`, which [broke it](#what-broke); `DamagedLeaderWithEmptyMembersLoadsACopy` |
-| A rebuild is dropped, or cut short by a crash | The replica was empty already, and counts as such. | `RebuildFromALeaderThatDiesStartsAgainSoon` |
+| A stale replica switches to its leader's copy, and drops its log | The copy is whole and durable, and has all that was established in that log: see [staged rebuilds](staged-rebuilds.md). | `LaggardErasesBesideALostDisk`, `RebuildIsAllOrNothing`, `OverwrittenTailCostsNoCellItsData`, `VouchingCostsNoCellItsData`, `RestartErasesUpToDateFollowers` |
+| A stale replica drops its part of a load | It has applied all its log, so the load's end is not there. | `LaggardIsRebuiltDuringALoad` |
+| A replica is rebuilt from a damaged leader | It had no sound data, and the cell needs its vote to load some. | `OutrankedMembersEraseForADamagedOne`, `DamagedLeaderCostsNoMemberItsSoundData`, `DamagedLeaderWithEmptyMembersLoadsACopy` |
 | A former member retires, with its log | Three of four voters committed its leaving, and so two that stay have all before it. No member changes while the cell is in doubt. | `AnyLossMayFollowARetirement`, `MembersFromAForgottenHistory`, `FoundersWaitForTheNodeThatTheCellWasMovingTo` |
 | A replica that is ahead of a merge of v0.3.0's empties itself | What it had applied was final, and is in the log of the leader that merged. | None: see below |
 | Marks are dropped | That only lowers trust. | `marks`: `AGapInTheClocksVoidsTheMarks` |
@@ -39,7 +37,7 @@ Tests are named without `Test`. They are the simulation's, unless a package is g
 | A load or a merge switches banks | The copy is whole, agrees with all final entries, is no older in any lane, and is continued with the cell's later entries. One checkpoint switches. | `AllButOneRegionEraseTheirData`, `AnyRegionMayBeLostWhileTwoOfThreeLoad`, `AnyRegionMayBeLostWhileAllMerge` |
 | A former leader goes back to an older copy | The entries that it had applied come with the copy. | `AnyLossMayFollowASwitchToAnOlderCopy` |
 | The spare bank is erased | Nothing counts on it before the switch. | `CopyLeavesASourceThatHasDied`, `FollowerIsRebuiltDuringALoad` |
-| A damaged follower switches to its leader's data | All of the copy was read, and it is of the very entry that the follower has reached. | `cluster`: `AFlippedBitInManyStoresLosesNothing` |
+| A damaged follower switches to its leader's data | All of the copy was read, and the follower's log goes on from it. | `cluster`: `AFlippedBitInManyStoresLosesNothing` |
 | A region that was declared lost empties itself | An operator said so, and another region has recorded it. | `OrderThatNoRegionHasHeardOf`, `OldDiskBringsBackADeclarationOfARegion`, `DeclarationInterruptsALoad` |
 | A node that was declared lost is outranked | The same, and only once the recovery has ended. | `NodeDeclaredLostWhileNoRegionAnswers`, `OldDiskDisownsNoMemberThatHasReturned` |
 | A copy that v0.3.0 began in place is replayed | That release had committed the erasure. The cell is no source until a staged copy ends. | `cluster`: `FoldersOfEarlierVersionsOpen` |
@@ -65,13 +63,13 @@ A rebuild was allowed to erase first, as its source is in its own region. That a
 | 2 | The power fails during elections, and each winner is late. The others commit the deposed leader's tail. No operator acts. | Both are rebuilt when the winner returns, with the same end. |
 | 3 | In each region one member lags, one is down, and the leader has a flipped bit. | The laggard erases sound data to give the leader a quorum. The third then falls behind, and does the same. No replica can be read, although eight disks never had a fault. |
 
-For 1 and 2, members now discard their data one at a time, until a quorum holds the best log (`group/discard.go`). The price is that the second waits for the first, even if that is down. In 240 runs of those two states, under random crashes, reboots and pauses, no two members were empty at once. But 9 of them stalled for good: an outranked member and one that had only diverged each waited for the other. With that mended, 700 runs passed. `TwoMembersAreNeverEmptyAtOnce` and `OutrankedAndDivergedMembersDoNotWaitForEachOther` keep both.
+For 1 and 2, members then discarded their data one at a time, until a quorum held the best log. The price is that the second waits for the first, even if that is down. In 240 runs of those two states, under random crashes, reboots and pauses, no two members were empty at once. But 9 of them stalled for good: an outranked member and one that had only diverged each waited for the other. With that mended, 700 runs passed. `NoMemberIsEverEmpty` and `OutrankedAndDivergedMembersDoNotWaitForEachOther` keep both.
 
 For 3, a damaged leader keeps its log for members that are away, and rebuilds none that has data while another could make the quorum. In 60 runs, with further restarts, all twelve replicas ended sound. In half of those the leaders found their damage only during the rebuild, which still costs the laggard its data.
 
 Reading found a fourth. A folder that was set aside went with the next checkpoint, which a dropped rebuild or a frozen cell saves before any copy is whole. It now stays until one is.
 
-Staging a rebuild, as a load is staged, would remove all three causes at once, and needs room for the shard twice. It has not been built. Nor does a replica remember that it has discarded data, so a cell of such replicas and empty disks is founded anew, rather than refuse.
+Staging a rebuild, as a load is staged, would remove all three causes at once, and needs room for the shard twice. It has [since been built](staged-rebuilds.md).
 
 ## What is only argued
 

@@ -17,7 +17,7 @@ Only the chosen one was built.
 
 A merge became an ordinary copy: the source's partitions where it is ahead, and then the leader's own. That removed three kinds of record and the rule about who may merge with whom. The price is that a merge sends the whole shard through the cell's log, and starts again under a new leader.
 
-The cell still freezes. One that went on applying would pass the copy, and have to replay. A replica's rebuild still erases first: its source is in its own region, so the loss of a region takes both or neither.
+The cell still freezes. One that went on applying would pass the copy, and have to replay. A replica's rebuild still erases first: its source is in its own region, so the loss of a region takes both or neither. That was [wrong](staged-rebuilds.md).
 
 ## Room
 
