@@ -60,9 +60,10 @@ It was written from the rules while the code was, and found all of these before 
 | Across a recovery, two logs share nothing, so the leader was ready at once. But the member's writes come back *after* the point where they part. | The leader also applies up to its recovery. |
 | Two members can be gapped in different loads. | One follows a gapped leader only from where that began to lead. |
 | **Raft's own overwrite erases first.** A recovery that went on without a member fetches its writes again, in new entries. The first append then cut them off its log. v0.4.0 had this too: `RecoveryOverwritesNoMembersConfirmedWrites`. | Such a member is stale. |
+| A leader could presume for ever, as each election added an entry that it then owed. | It presumes what it will owe in its next term. |
 | A damaged follower could be sent presumed data, and then drop entries that it had acknowledged. | It switches only if its log goes on from the copy, or ends before it. |
 
-The third has a price. If one region reboots, and a member with a longer log is over 3 s late, that member is rebuilt, where a few entries used to be overwritten. An overwrite that reached the recovery's entry in one append would do instead, if replay could take it as all or nothing. That has not been built.
+Rebuilding after a recovery has a price. If one region reboots, and a member with a longer log is over 3 s late, that member is rebuilt, where a few entries used to be overwritten. An overwrite that reached the recovery's entry in one append would do instead, if replay could take it as all or nothing. That has not been built.
 
 ## Wrong guesses
 

@@ -43,7 +43,7 @@ func (g *Group) LeaderDamaged() bool { return g.follower.leaderDamaged }
 // MayCopyTo reports whether the replica leads, and its machine may replace a member's.
 func (g *Group) MayCopyTo(id topology.NodeID) bool {
 	p := g.leader.peer(id)
-	return p != nil && p.ticket != 0 && (g.applied.Term == g.term || p.stale && g.applied.Index >= g.owedTo(p))
+	return p != nil && p.ticket != 0 && (g.applied.Term == g.term || p.stale && g.applied.Index >= g.owedTo(p, g.leader.inherited))
 }
 
 // isStale judges a member for its leader.
@@ -54,17 +54,17 @@ func (g *Group) isStale(id topology.NodeID, m *Pulse) bool {
 	fresh := id == g.members.Learner && m.Committed.Index == 0 && !g.log.cached(1)
 	// Raft overwrites a tail because it was never committed. One that a recovery went on without may have
 	// been, and what it has would come back only with later entries.
-	forgotten := m.Standing.RecoveryGeneration != g.logStanding().RecoveryGeneration && !g.log.holds(m.Standing.Point)
+	forgotten := m.Standing.Index > m.Committed.Index && m.Standing.RecoveryGeneration < g.logStanding().RecoveryGeneration && !g.log.holds(m.Standing.Point)
 	return !g.log.holds(m.Committed) || forgotten || unfit || fresh
 }
 
-// owedTo returns how far a leader's log may have what is established in a member's. That is
-// where the two part, or else the end of a recovery that has fetched it again.
-func (g *Group) owedTo(p *peer) Index {
-	unapplied := int(min(p.standing.Index, g.leader.inherited)) - int(g.applied.Index)
+// owedTo returns how far, up to an index, a leader's log may have what is established in a member's.
+// That is where the two part, or else the end of a recovery that has fetched it again.
+func (g *Group) owedTo(p *peer, end Index) Index {
+	unapplied := int(min(p.standing.Index, end)) - int(g.applied.Index)
 	shared := sort.Search(max(unapplied, 0), func(i int) bool { return g.log.pointAt(g.applied.Index+Index(i+1)).Term > p.standing.Term })
 	owed := g.presumable(g.applied.Index + Index(shared))
-	for index := g.leader.inherited; index > owed; index-- {
+	for index := end; index > owed; index-- {
 		if g.log.classAt(index) == recovered && g.log.pointAt(index).Term.Generation() != p.standing.RecoveryGeneration {
 			return index
 		}
@@ -88,8 +88,8 @@ func (g *Group) tickStranded(now time.Duration) {
 	}
 	var owed Index
 	for _, p := range g.leader.peers {
-		if p.stale {
-			owed = max(owed, g.presumable(g.owedTo(p)))
+		if p.stale && !g.MayCopyTo(p.id) { // in its next term it inherits this one's entry too
+			owed = max(owed, g.presumable(g.owedTo(p, g.lastKept().Index)))
 		}
 	}
 	if owed > g.committed {
