@@ -1,11 +1,7 @@
 package group
 
 import (
-	"slices"
 	"sort"
-	"time"
-
-	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/homestead-db/homestead/internal/base/topology"
 )
@@ -35,7 +31,10 @@ func (g *Group) Basis() Basis {
 }
 
 // beginEra voids what the replica was told, and asked for, in another generation or with other data.
-func (g *Group) beginEra() { g.era, g.stale = g.era+1, false }
+func (g *Group) beginEra() {
+	g.era, g.stale = g.era+1, false
+	clear(g.unapplied)
+}
 
 // LeaderDamaged reports whether the leader's machine is, as of its last heartbeat.
 func (g *Group) LeaderDamaged() bool { return g.follower.leaderDamaged }
@@ -43,7 +42,13 @@ func (g *Group) LeaderDamaged() bool { return g.follower.leaderDamaged }
 // MayCopyTo reports whether the replica leads, and its machine may replace a member's.
 func (g *Group) MayCopyTo(id topology.NodeID) bool {
 	p := g.leader.peer(id)
-	return p != nil && p.ticket != 0 && (g.applied.Term == g.term || p.stale && g.applied.Index >= g.owedTo(p, g.leader.inherited))
+	switch {
+	case p == nil || p.ticket == 0:
+		return false
+	case p.stale:
+		return g.applied.Index >= g.owedTo(p, g.leader.inherited)
+	}
+	return g.applied.Term == g.term
 }
 
 // isStale judges a member for its leader.
@@ -63,77 +68,17 @@ func (g *Group) isStale(id topology.NodeID, m *Pulse) bool {
 func (g *Group) owedTo(p *peer, end Index) Index {
 	unapplied := int(min(p.standing.Index, end)) - int(g.applied.Index)
 	shared := sort.Search(max(unapplied, 0), func(i int) bool { return g.log.pointAt(g.applied.Index+Index(i+1)).Term > p.standing.Term })
-	owed := g.presumable(g.applied.Index + Index(shared))
-	for index := end; index > owed; index-- {
+	owed := g.applied.Index + Index(shared)
+	if limit, known := g.presumable(owed); known {
+		owed = limit
+	}
+	for index := g.log.last().Index; index > owed; index-- {
 		if g.log.classAt(index) == recovered && g.log.pointAt(index).Term.Generation() != p.standing.RecoveryGeneration {
 			return index
 		}
 	}
 	return owed
 }
-
-// stranded reports that a leader has long been unable to commit, as a voter is stale. No
-// member then has a call under way, as each has ended within a leader's term.
-func (g *Group) stranded(now time.Duration) bool {
-	l := g.leader
-	return l != nil && g.applied.Term != g.term && now-l.since > floorTimeout &&
-		slices.ContainsFunc(l.peers, func(p *peer) bool { return p.stale && g.members.votes(p.id) })
-}
-
-// tickStranded ends a deadlock: the leader cannot commit until a member has its copy, and has
-// yet to apply what that copy must have.
-func (g *Group) tickStranded(now time.Duration) {
-	if !g.stranded(now) || !g.mayPresume() {
-		return
-	}
-	var owed Index
-	for _, p := range g.leader.peers {
-		if p.stale && !g.MayCopyTo(p.id) { // in its next term it inherits this one's entry too
-			owed = max(owed, g.presumable(g.owedTo(p, g.lastKept().Index)))
-		}
-	}
-	if owed > g.committed {
-		g.abdicate("it has to apply its log before it can rebuild a member")
-		g.presume(owed)
-	}
-}
-
-// ApplyAll has a stale replica apply its log, committed or not, and reports whether it has.
-func (g *Group) ApplyAll() (done bool) {
-	end := g.presumable(g.lastKept().Index)
-	if end > g.committed && g.mayPresume() {
-		g.presume(end)
-	}
-	return g.applied.Index >= end
-}
-
-func (g *Group) mayPresume() bool {
-	return g.raft != nil && g.syncsAwaited == 0 && g.applied.Index >= g.committed
-}
-
-// presume has a follower take its log for committed up to an index. If some leader lacks any
-// of that, the replica is stale to it, just as after a provisional generation.
-func (g *Group) presume(index Index) {
-	g.logger.Debug("applying entries that are not known to be committed")
-	g.machine.Presume()
-	g.presumed, g.follower.ticket = index, g.nonce()
-	g.step(&raftMessage{Type: raftpb.MsgHeartbeat.Enum(), From: new(uint64(standIn)), Term: new(uint64(g.term)), Commit: new(uint64(index))})
-}
-
-// presumable returns how far toward an index the log may be presumed. Members spread by word of
-// mouth, so that stops short of any that the replica has not heard of. Had those been committed
-// before the logs parted, the stale one of the two would have applied them, and said so.
-func (g *Group) presumable(end Index) Index {
-	for index := max(g.applied.Index, g.committed) + 1; index <= end; index++ {
-		if g.log.changesAt(index) && changeIn(g.log.entry(index)).members.Version > g.members.Version {
-			return index - 1
-		}
-	}
-	return end
-}
-
-// Presuming reports whether the last entry that the replica applied may not be committed.
-func (g *Group) Presuming() bool { return g.presumed != 0 && g.applied.Index <= g.presumed }
 
 // MayRestore reports whether a copy from some point would cost the replica no entry that it has
 // acknowledged since it asked for that. A stale one has acknowledged none.
