@@ -12,5 +12,7 @@ func (g *Group) VoidLease() {
 	for _, p := range l.peers {
 		p.loyalAsOf = 0
 	}
+	due := l.beatAt // with which it also considers handing over, so leaps must not put that off
 	g.beat(l.since)
+	l.beatAt = due
 }
