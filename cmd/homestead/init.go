@@ -46,6 +46,7 @@ Copy each to its host, and start it there, as in:
 
   homestead node --config %s
 
+If the cluster is new, then give it the order "homestead found", once.
 Keep %[2]s, and keep it private: it holds the cluster's secrets.
 `, len(generated.Members), out, filepath.Join(out, generated.Members[0], config.FileName))
 			if err == nil && len(generated.Removed) > 0 {

@@ -49,6 +49,7 @@ To try it, run "homestead dev". To deploy it, start with "homestead init".`,
 		newInitCommand(),
 		newNodeCommand(),
 		newGatewayCommand(),
+		newFoundCommand(),
 		newHashPasswordCommand(),
 		newStatusCommand(),
 		newNodesCommand(),
@@ -56,6 +57,7 @@ To try it, run "homestead dev". To deploy it, start with "homestead init".`,
 		newUndrainCommand(),
 		newDeclareLostCommand(),
 		newVouchCommand(),
+		newStartEmptyCommand(),
 	)
 	return root
 }

@@ -11,6 +11,7 @@ import (
 	"strings"
 
 	"github.com/homestead-db/homestead/internal/base/topology"
+	"github.com/homestead-db/homestead/internal/core/founding"
 	"github.com/homestead-db/homestead/internal/redis/command"
 	"github.com/homestead-db/homestead/internal/storage/latency"
 	"github.com/homestead-db/homestead/internal/storage/marks"
@@ -21,6 +22,7 @@ import (
 // The contents of a node's folder.
 const (
 	identityFile = "identity"
+	foundingFile = "founding"
 	storeFolder  = "store"
 	logFolder    = "log"
 	// A node can start without either of these, and learns them again from its peers.
@@ -103,15 +105,29 @@ func checkFolder(dir string, c *topology.Cluster, self topology.Node) (claim fun
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
+	claim = func() error { return atomicfile.WriteDurably(path, []byte(identity+formatLine), 0o600) }
 	switch found := string(data); {
 	case found == identity+formatLine:
 		return nil, nil
-	case found == "" || found == first || found == identity || found == identity+format3Line:
-		return func() error { return atomicfile.WriteDurably(path, []byte(identity+formatLine), 0o600) }, makeFolder(dir)
+	case found == "":
+		return claim, makeFolder(dir)
+	case found == first || found == identity || found == identity+format3Line:
+		return inheriting(dir, claim), nil
 	case strings.HasPrefix(found, identity):
 		return nil, fmt.Errorf("%s has %q, which this release cannot read: run the release that wrote it", dir, found[len(identity):])
 	default:
 		return nil, fmt.Errorf("%s holds the data of %q, not of %q: mend the cluster's file, use another folder, or empty this one", dir, withoutFormat(found), identity)
+	}
+}
+
+// inheriting makes a claim on an earlier release's folder save its founding first, as only
+// the old identity shows that it has one.
+func inheriting(dir string, claim func() error) func() error {
+	return func() error {
+		if err := saveFounding(dir, founding.Record{ID: founding.Inherited}); err != nil {
+			return err
+		}
+		return claim()
 	}
 }
 

@@ -20,8 +20,12 @@ func (n *node) status() status.Node {
 	if n.stopping.Load() {
 		s.Waiting = append(s.Waiting, status.Wait{For: "its shutdown to finish"})
 	}
+	var unreachable []topology.Shard
 	if n.config.IsGateway() {
-		for _, shard := range n.unreachableShards() {
+		unreachable = n.unreachableShards()
+	}
+	if n.reportFounding(&s) {
+		for _, shard := range unreachable {
 			s.Await(shard, "a cell that this gateway can reach")
 		}
 	}

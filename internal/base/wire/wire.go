@@ -85,6 +85,22 @@ func Int[T Integer](c *Codec, p *T) {
 	*p, c.buf = T(v), c.buf[n:]
 }
 
+// FixedBytes is the size of what Fixed codes.
+const FixedBytes = 8
+
+// Fixed codes an integer in a size that does not depend on it.
+func Fixed[T ~uint64](c *Codec, p *T) {
+	switch {
+	case !c.decoding:
+		c.buf = binary.LittleEndian.AppendUint64(c.buf, uint64(*p))
+	case len(c.buf) < FixedBytes:
+		c.Require(false)
+		*p = 0
+	default:
+		*p, c.buf = T(binary.LittleEndian.Uint64(c.buf)), c.buf[FixedBytes:]
+	}
+}
+
 // Bool codes a flag.
 func (c *Codec) Bool(p *bool) {
 	var b uint8

@@ -47,6 +47,7 @@ const (
 	DeclareLost
 	DeclareNodeLost
 	Vouch
+	StartEmpty
 )
 
 // Outcome says how a call ended.

@@ -18,7 +18,7 @@ func (r *Request) Code(c *wire.Codec) {
 	if r.Kind == DeclareNodeLost {
 		wire.Int(c, &r.Node)
 	}
-	c.Require(r.Kind <= Vouch && r.Slot < topology.Slots && r.Region < topology.MaxRegions)
+	c.Require(r.Kind <= StartEmpty && r.Slot < topology.Slots && r.Region < topology.MaxRegions)
 }
 
 // Code implements wire.Value.

@@ -10,8 +10,9 @@ import (
 )
 
 // tokenTimeout is how long a bounded read waits to learn whether its token is
-// ahead of the cluster's data. It allows for a beacon from the farthest region.
-const tokenTimeout = 500 * time.Millisecond
+// ahead of the cluster's data. It allows for a beacon from the farthest region, and
+// the tick that ends the wait comes within half a second.
+const tokenTimeout = 480 * time.Millisecond
 
 // CaughtUp reports whether a copy of a lane that is fresh until some time has all that was
 // final, in any region, when the request arrived. That includes all that its caller can have seen.

@@ -7,6 +7,7 @@ import (
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/core/call"
 	"github.com/homestead-db/homestead/internal/core/cell"
+	"github.com/homestead-db/homestead/internal/core/founding"
 	"github.com/homestead-db/homestead/internal/core/router"
 	"github.com/homestead-db/homestead/internal/transport"
 )
@@ -19,8 +20,8 @@ type lastFrame struct {
 func (f *lastFrame) Send(_ topology.NodeID, _ transport.Class, frame []byte) { f.frame = frame }
 
 func BenchmarkFrame(b *testing.B) {
-	env, h := new(lastFrame), &Host{byShard: make([]atomic.Pointer[cell.Cell], 1)}
-	h.outbox.init(Config{Env: env}, &h.format)
+	env, h := new(lastFrame), &Host{byShard: make([]atomic.Pointer[cell.Cell], 1), founding: new(founding.Member)}
+	h.outbox.init(Config{Env: env}, &h.format, h.founding)
 	m := &router.Outcome{Result: call.Result{Reply: make([]byte, 100)}}
 	encode := func() {
 		for range 8 {

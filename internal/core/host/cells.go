@@ -23,6 +23,19 @@ func (h *Host) openShards() {
 	}
 }
 
+// openCells starts a replica of each cell that the node is placed in or has data for.
+func (h *Host) openCells() error {
+	if h.cfg.Store == nil || !h.founded() {
+		return nil
+	}
+	for shard := range topology.Shard(h.cfg.Cluster.Shards) {
+		if err := h.openCell(shard, h.directory.Plan(shard).Settled); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // openCell starts the node's replica of a shard, if it has saved one or is among
 // the members.
 func (h *Host) openCell(shard topology.Shard, members group.Members) error {

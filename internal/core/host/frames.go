@@ -10,6 +10,7 @@ import (
 	"github.com/homestead-db/homestead/internal/core/clock"
 	"github.com/homestead-db/homestead/internal/core/directory"
 	"github.com/homestead-db/homestead/internal/core/flow"
+	"github.com/homestead-db/homestead/internal/core/founding"
 	"github.com/homestead-db/homestead/internal/core/group"
 	"github.com/homestead-db/homestead/internal/core/router"
 	"github.com/homestead-db/homestead/internal/core/snapshot"
@@ -25,10 +26,18 @@ var messages = wire.NewUnion(
 	&clock.Query{}, &clock.Answer{}, &cell.ReadIndex{}, &cell.Shortage{}, &flow.Probe{}, &flow.Echo{},
 	&flow.Booking{}, &flow.TurnRequest{}, &flow.TurnGrant{}, &router.Inquiry{}, &router.Pull{}, &router.Piece{}, &group.EntryRequest{}, &group.EntryResponse{},
 	&cell.Salvage{},
-)
+).Since(4, &founding.Query{}, &founding.Answer{})
 
-// codeMessage codes one element of a frame, which is a stamp and then a plain run
-// of them.
+// A frame is a head, and then a plain run of messages.
+const headBytes = wire.StampBytes + wire.FixedBytes
+
+// codeHead codes a stamp, and the founding that the sender is of.
+func codeHead(c *wire.Codec, id *founding.ID) {
+	c.Stamp()
+	wire.Fixed(c, id)
+}
+
+// codeMessage codes one message of a frame.
 func codeMessage(c *wire.Codec, shard *topology.Shard, message *wire.Value) {
 	wire.Int(c, shard)
 	messages.Code(c, message)
@@ -39,11 +48,15 @@ func codeMessage(c *wire.Codec, shard *topology.Shard, message *wire.Value) {
 // may call it, but one sender's frames of one class must come in order.
 func (h *Host) Accept(from topology.NodeID, frame []byte, events []Event) ([]Event, error) {
 	first, c := len(events), wire.Decoder(frame)
-	c.Stamp()
+	var id founding.ID
+	codeHead(&c, &id)
 	if c.Require(c.Since(wire.Oldest)); c.Err() != nil {
 		return events, c.Err()
 	}
-	h.format.Raise(c.Version())
+	ours := id == h.founding.ID()
+	if ours {
+		h.format.Raise(c.Version())
+	}
 	for c.More() {
 		events = append(events, Event{from: from})
 		e := &events[len(events)-1]
@@ -52,9 +65,13 @@ func (h *Host) Accept(from topology.NodeID, frame []byte, events []Event) ([]Eve
 			events = events[:len(events)-1]
 			break
 		}
-		h.clockProbe(e)
+		if ours {
+			h.clockProbe(e)
+		}
 	}
-	if slices.ContainsFunc(events[first:], Event.IsCall) {
+	if !ours {
+		events = append(events[:first], fromStranger(from, id, events[first:])...)
+	} else if slices.ContainsFunc(events[first:], Event.IsCall) {
 		events = events[:first+len(h.intercept(from, events[first:]))]
 	}
 	return events, c.Err()

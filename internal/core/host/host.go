@@ -26,6 +26,7 @@ import (
 	"github.com/homestead-db/homestead/internal/core/directory"
 	"github.com/homestead-db/homestead/internal/core/flow"
 	"github.com/homestead-db/homestead/internal/core/forward"
+	"github.com/homestead-db/homestead/internal/core/founding"
 	"github.com/homestead-db/homestead/internal/core/group"
 	"github.com/homestead-db/homestead/internal/core/health"
 	"github.com/homestead-db/homestead/internal/core/router"
@@ -72,6 +73,7 @@ type Config struct {
 	// KeptSegments of the log are kept for replicas and regions that lag.
 	KeptSegments uint32
 	Limits       cell.Limits
+	Founding     founding.Storage
 	// SavedDirectory, SaveDirectory and LostAfter are optional; see directory.Config.
 	SavedDirectory []byte
 	SaveDirectory  func([]byte)
@@ -93,6 +95,7 @@ type Host struct {
 	shards    []shard
 	cells     []*cell.Cell
 	byShard   []atomic.Pointer[cell.Cell]
+	founding  *founding.Member
 	directory *directory.Directory
 	router    *router.Router
 	health    *health.Monitor
@@ -109,28 +112,26 @@ type Host struct {
 	round     round
 }
 
-// New opens a host, with a replica of each cell that the node is placed in or has
-// data for.
+// New opens a host.
 func New(cfg Config) (*Host, error) {
 	h := &Host{cfg: cfg, env: cfg.Env, byShard: make([]atomic.Pointer[cell.Cell], cfg.Cluster.Shards)}
 	h.clock = clock.New(cfg.Env, cfg.Logger)
 	h.links = flow.NewLinks(cfg.Cluster, cfg.Self.Region, cfg.Limits.ChunkBytes, cfg.Limits.BatchBytes)
 	h.round = newRound(cfg.Cluster, cfg.Self.Region)
+	h.founding = founding.New(cfg.Cluster, cfg.Self, cfg.Founding, foundingEnv{directoryEnv{h.env, h}}, cfg.Logger)
 	h.openDirectory()
 	h.openShards()
 	h.gauges = flow.NewGauges(gaugeEnv{cfg.Env, h})
 	h.health = health.New(cfg.Cluster, cfg.Self.Region, healthEnv{h})
-	h.outbox.init(cfg, &h.format)
+	h.outbox.init(cfg, &h.format, h.founding)
 	if cfg.Store == nil {
 		return h, nil
 	}
 	if err := h.log.open(cfg, h.health); err != nil {
 		return nil, fmt.Errorf("opening the log: %w", err)
 	}
-	for shard := range topology.Shard(cfg.Cluster.Shards) {
-		if err := h.openCell(shard, h.directory.Plan(shard).Settled); err != nil {
-			return nil, err
-		}
+	if err := h.openCells(); err != nil {
+		return nil, err
 	}
 	return h, nil
 }
@@ -167,12 +168,16 @@ func (h *Host) Reject(e Event, cause string) { h.router.Reject(e.request, cause)
 func (h *Host) Handle(e Event) {
 	switch m := e.message.(type) {
 	case nil:
-		if e.request != nil {
+		if e.request != nil && h.founding.Unfounded() {
+			h.Reject(e, unfounded)
+		} else if e.request != nil {
 			h.shards[h.cfg.Cluster.ShardOf(e.request.Slot)].post(e)
 		} else {
 			h.watchClock()
 			e.task()
 		}
+	case *founding.Query, *founding.Answer:
+		h.founding.Receive(e.from, e.message)
 	case *directory.Ping, *directory.Fetch, *directory.Record, *directory.News:
 		h.directory.Receive(e.from, e.message)
 	case *flow.TurnRequest:

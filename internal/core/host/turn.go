@@ -95,10 +95,12 @@ func (h *Host) tick(now time.Duration) {
 		return !s.watched
 	})
 	h.restless = false
-	h.tickDirectory(now)
-	h.tickTurns(now)
-	h.log.note(h.cells, now)
-	h.log.trim(h.cells, now)
+	if h.founding.Tick(); h.founded() {
+		h.tickDirectory(now)
+		h.tickTurns(now)
+		h.log.note(h.cells, now)
+		h.log.trim(h.cells, now)
+	}
 	h.work(now)
 }
 

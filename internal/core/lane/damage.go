@@ -16,7 +16,7 @@ func (e *Replicator) Damaged() []topology.NodeID {
 // have lost. A recovery would then go on without confirmed writes, so it waits for an operator.
 func (e *Replicator) unreplaced(r *recovery) (nodes []topology.NodeID) {
 	nodes = e.Damaged()
-	if len(nodes) == 0 && slices.ContainsFunc(e.state.Logs, func(l Log) bool { return l.Last() != Point{} }) {
+	if len(nodes) == 0 && e.hasEntries() {
 		return nil
 	}
 	for _, p := range e.peers {
@@ -24,7 +24,7 @@ func (e *Replicator) unreplaced(r *recovery) (nodes []topology.NodeID) {
 		if r.lost.Has(p.region) {
 			continue
 		}
-		if m == nil || !m.InDoubt || len(m.Damaged) == 0 && slices.ContainsFunc(m.Lanes, func(t Testimony) bool { return t.Last != Point{} }) {
+		if m == nil || !m.InDoubt || len(m.Damaged) == 0 && m.hasEntries() {
 			return nil
 		}
 		nodes = append(nodes, m.Damaged...)

@@ -67,6 +67,8 @@ func newShard(t *testing.T) *shard {
 		s.cells = append(s.cells, c)
 		c.wipe()
 	}
+	s.run(100 * time.Millisecond)
+	s.cells[0].replicator.StartEmpty()
 	s.run(3 * time.Second)
 	for id, c := range s.cells {
 		if c.replicator.Tenure(ID(id)) == 0 {

@@ -13,8 +13,9 @@ import (
 // waiting. None is stored, so no disk can bring one back, and a new leader has to be told again.
 // What comes of one lasts only once another region has recorded it.
 type orders struct {
-	regions topology.RegionSet
-	nodes   []topology.NodeID
+	regions    topology.RegionSet
+	nodes      []topology.NodeID
+	startEmpty bool // see vacancy.go
 }
 
 func (e *Replicator) waiting() bool {

@@ -220,8 +220,11 @@ func (e *Replicator) payPromise(t *track, now time.Duration) {
 	}
 }
 
-// seal promises another cell's epoch, and leaves that cell time to use it.
+// seal promises another cell's epoch, and leaves that cell time to use it. One that is
+// recovering cannot, and standing back for it would let a farther region take the lane.
 func (e *Replicator) seal(t *track, epoch Epoch, now time.Duration) {
 	e.env.Propose(&Seal{Lane: t.id, Epoch: epoch})
-	t.quietUntil = now + phaseTimeout
+	if bidder := e.peer(epoch.Owner()); bidder == nil || bidder.beacon.Able {
+		t.quietUntil = now + phaseTimeout
+	}
 }

@@ -10,6 +10,8 @@ import (
 	"strings"
 	"sync"
 	"time"
+
+	"github.com/redis/go-redis/v9"
 )
 
 const (
@@ -21,7 +23,7 @@ const (
 	maxPageBytes     = 64 << 20
 )
 
-// awaitReady waits until each node has said that it is ready.
+// awaitReady waits until each node has said that it is ready, and founds the cluster if one asks.
 func (c *Cluster) awaitReady(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, readyTimeout)
 	defer cancel()
@@ -32,6 +34,9 @@ func (c *Cluster) awaitReady(ctx context.Context) error {
 		for why := CheckReady(ctx, n); why != nil; why = CheckReady(ctx, n) {
 			if err := c.checkAllAlive(); err != nil {
 				return err
+			}
+			if strings.Contains(why.Error(), "`homestead found`") {
+				why = errors.Join(why, n.found(ctx))
 			}
 			select {
 			case <-ctx.Done():
@@ -45,6 +50,14 @@ func (c *Cluster) awaitReady(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// found gives the order, which the node goes on with if it takes longer than an answer may.
+func (n ManifestNode) found(ctx context.Context) error {
+	client := redis.NewClient(&redis.Options{
+		Addr: n.Addr, MaxRetries: -1, DialerRetries: 1, ReadTimeout: askTimeout, ContextTimeoutEnabled: true, DisableIdentity: true,
+	})
+	return errors.Join(client.Do(ctx, "HS.ADMIN", "FOUND").Err(), client.Close())
 }
 
 // direct ignores any proxy in the environment.

@@ -40,7 +40,11 @@ func (c *commuters) write(via *process, name string) {
 }
 
 func (c *commuters) move(via *process, name string, to topology.Region, then func(*request)) {
-	c.send(via, &request{Op: history.Op{Kind: history.Move, Partition: name, Home: c.cluster.Regions[to]}, then: then})
+	c.send(via, &request{Op: history.Op{Kind: history.Move, Partition: name, Home: c.cluster.Regions[to]}, then: func(r *request) {
+		if then != nil && !c.stopped {
+			then(r)
+		}
+	}})
 }
 
 func (c *commuters) leave() {

@@ -54,7 +54,7 @@ func TestNoDiskOfACellInDoubtHoldsWhatItHasFetched(t *testing.T) {
 		rest := slices.Concat(w.nodesIn(usWest), w.nodesIn(euWest), w.nodesIn(euNorth))
 		w.until("the recovery", func() bool {
 			recovered := slices.ContainsFunc(w.nodesIn(usEast), func(p *process) bool {
-				return p.life != nil && !p.cells()[0].Lanes().Doubt
+				return len(p.cells()) > 0 && !p.cells()[0].Lanes().Doubt
 			})
 			w.expect(recovered || !w.expendable(rest...), "a cell in doubt counts as a holder")
 			return recovered
@@ -123,8 +123,28 @@ func twoShards(t *testing.T, script func(w *world)) {
 	playOn(t, l, scriptSeeds, func(w *world) {
 		w.stock(usWest, usWest, "old", 20, 100, 10*millisecond)
 		w.run(5 * second)
+		w.await(recoveryTime, w.unsaved)
 		script(w)
 	})
+}
+
+// unsaved names a replica that has yet to save some of its data.
+func (w *world) unsaved() string {
+	for _, p := range w.nodes() {
+		for _, c := range p.cells() {
+			data, _, err := p.model().store.Reopen().Shard(w.cluster.SlotsOf(c.Shard()))
+			w.expect(err == nil, "%v", err)
+			saved := data.Snapshot()
+			live, _ := c.Snapshot()
+			savedSum, _ := saved.Digest()
+			liveSum, _ := live.Digest()
+			saved.Close()
+			if live.Close(); savedSum != liveSum {
+				return "a replica has unsaved data\n  on " + p.node.Name
+			}
+		}
+	}
+	return ""
 }
 
 // A folder is marked as spoiled for all its shards, and until a scrub finds it sound again.

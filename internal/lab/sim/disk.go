@@ -7,6 +7,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/homestead-db/homestead/internal/core/founding"
 	"github.com/homestead-db/homestead/internal/core/host"
 	"github.com/homestead-db/homestead/internal/storage/store"
 	"github.com/homestead-db/homestead/internal/storage/wal"
@@ -15,6 +16,7 @@ import (
 // A folder is all that a node has on disk.
 type folder struct {
 	disk
+	founding  founding.Record
 	directory []byte
 	// spoiled says that its store may have damage.
 	spoiled bool
@@ -43,7 +45,7 @@ func (l layout) newFolder() *folder {
 	return &folder{disk: &model{store: store.NewMemoryWithCache(l.limits.DirtyBytes / 4)}}
 }
 
-func (f *folder) copy() *folder { return &folder{f.disk.copy(), f.directory, f.spoiled} }
+func (f *folder) copy() *folder { return &folder{f.disk.copy(), f.founding, f.directory, f.spoiled} }
 
 // A model is a disk without files, which is many times cheaper to simulate.
 type model struct {

@@ -4,6 +4,7 @@ import (
 	"log/slog"
 	"testing"
 
+	"github.com/homestead-db/homestead/internal/core/founding"
 	"github.com/homestead-db/homestead/internal/core/host"
 	"github.com/homestead-db/homestead/internal/storage/marks"
 	"github.com/homestead-db/homestead/internal/storage/store"
@@ -54,6 +55,7 @@ func open(t *testing.T, p *process, disk *model) {
 		h, err := host.New(host.Config{
 			Cluster: p.cluster, Self: p.node, Store: disk.store, Marks: marks.Private(p.shards), KeptSegments: p.keptSegments, Limits: p.limits,
 			OpenDisk:      func(replay host.Replay) (host.Disk, error) { return disk.log.open(p.segmentBytes, replay) },
+			Founding:      founding.Storage{Saved: p.folder.founding},
 			SaveDirectory: func([]byte) {}, Env: env, Logger: slog.New(slog.DiscardHandler),
 		})
 		if err == nil {

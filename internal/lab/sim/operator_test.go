@@ -91,7 +91,7 @@ func TestNodeDeclaredLostWhileNoRegionAnswers(t *testing.T) {
 	t.Parallel()
 	for _, old := range []bool{false, true} {
 		play(t, func(w *world) {
-			nodes, lose := w.nodesIn(usEast), w.wipe
+			nodes, lose := w.nodesIn(usEast), w.wipeData
 			if restore := w.backUp(); old {
 				lose = restore
 			}

@@ -53,6 +53,10 @@ func (c Cluster) troubles() (lines []string) {
 	if len(c.Full) > 0 {
 		lines = append(lines, "Writes that add data are refused, for lack of room in "+strings.Join(c.Full, ", "))
 	}
+	if len(c.Foundings) > 0 {
+		lines = append(lines, describeFoundings(c.Foundings))
+	}
+	unfounded := 0
 	versions := map[string]bool{}
 	for _, r := range c.Regions {
 		if r.Copying != nil {
@@ -74,9 +78,16 @@ func (c Cluster) troubles() (lines []string) {
 				lines = append(lines, fmt.Sprintf("%s: %s", n.Name, n.Disk))
 			}
 			for _, wait := range n.Waiting {
-				lines = append(lines, fmt.Sprintf("%s: %s", n.Name, wait))
+				if wait.For == Unfounded {
+					unfounded++
+				} else {
+					lines = append(lines, fmt.Sprintf("%s: %s", n.Name, wait))
+				}
 			}
 		}
+	}
+	if unfounded > 0 {
+		lines = append(lines, fmt.Sprintf("%d of the nodes have empty folders, and are waiting for %s", unfounded, Unfounded))
 	}
 	if len(versions) > 1 {
 		lines = append(lines, "Nodes run different versions: "+strings.Join(slices.Sorted(maps.Keys(versions)), ", "))

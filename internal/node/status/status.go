@@ -31,6 +31,8 @@ type Node struct {
 	Node    string `json:"node"`
 	Region  string `json:"region"`
 	Version string `json:"version"`
+	// Founding is the ID of the one that its data is of, if it knows any.
+	Founding string `json:"founding,omitempty"`
 	// Ready is true if the process is waiting for nothing.
 	Ready   bool          `json:"ready"`
 	Waiting []Wait        `json:"waiting"`
@@ -56,6 +58,8 @@ type Cluster struct {
 	Lanes   []Lane   `json:"lanes"`
 	// Full are the regions whose lack of room has writes refused.
 	Full []string `json:"full,omitempty"`
+	// Foundings lists the nodes of each, if their data is of more than one.
+	Foundings map[string][]string `json:"foundings,omitempty"`
 }
 
 // Region describes a region's nodes and cells.
@@ -98,8 +102,8 @@ type Lane struct {
 
 // Summarize puts together the answers of a roster's nodes, given in its order.
 func Summarize(roster Roster, answers []Answer) Cluster {
-	c := Cluster{Cluster: roster.Cluster, Shards: roster.Shards, Full: fullRegions(answers)}
-	c.Healthy = len(c.Full) == 0
+	c := Cluster{Cluster: roster.Cluster, Shards: roster.Shards, Full: fullRegions(answers), Foundings: foundings(answers)}
+	c.Healthy = len(c.Full) == 0 && len(c.Foundings) == 0
 	for _, name := range roster.Regions {
 		region := summarizeRegion(name, roster, answers)
 		c.Regions = append(c.Regions, region)

@@ -1,0 +1,59 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"syscall"
+	"time"
+
+	"github.com/spf13/cobra"
+)
+
+func newFoundCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "found --addr NODE",
+		Short: "Found a new cluster, once all its nodes are running",
+		Long: `Found a new cluster, once all its nodes are running.
+
+Nodes cannot tell a new cluster from one whose volumes are not mounted, so with
+empty folders they refuse all requests until this order. Give it once, to any
+node or gateway, and never from a script that runs at every start.
+
+It needs word from every node, and changes nothing if any has data. If it is
+interrupted, repeat it.`,
+		Args: cobra.NoArgs,
+	}
+	var target adminTarget
+	target.addFlags(cmd)
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		options, err := target.options(cmd)
+		if err != nil {
+			return err
+		}
+		for began := time.Now(); ; time.Sleep(nodesPollInterval) { // the node may have only just been started
+			reply, err := askAdmin(cmd.Context(), options, "FOUND")
+			if err == nil {
+				_, err = fmt.Fprintln(cmd.OutOrStdout(), reply)
+				return err
+			} else if !errors.Is(err, syscall.ECONNREFUSED) || time.Since(began) > arrivalTimeout {
+				return fmt.Errorf("%s: %w", options.Addr, err)
+			}
+		}
+	}
+	return cmd
+}
+
+func newStartEmptyCommand() *cobra.Command {
+	return newAdminCommand("START-EMPTY", &cobra.Command{
+		Use:   "start-empty --addr NODE",
+		Short: "Let shards that have lost all their data go on without it",
+		Long: `Let shards that have lost all their data go on without it.
+
+A shard of which no region has any data refuses all requests, and "homestead
+status" says so. If its folders cannot be put back, this starts it empty in every
+region. Other shards are not affected.
+
+A folder that is put back afterwards discards its data for those shards.`,
+		Args: cobra.NoArgs,
+	})
+}

@@ -1,0 +1,172 @@
+// Package founding tells a cluster's data from that of any other founding, and a new
+// cluster from one whose folders are missing.
+//
+// Empty folders look the same in both, so only an operator's order founds a cluster
+// (order.go). It draws an ID, which every folder then keeps. A process that has none does
+// nothing but ask its peers for theirs (survey.go), and processes with different ones
+// exchange nothing else.
+//
+// A Member is a state machine without goroutines.
+package founding
+
+import (
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/homestead-db/homestead/internal/base/topology"
+	"github.com/homestead-db/homestead/internal/base/wire"
+	"github.com/homestead-db/homestead/internal/core/call"
+)
+
+// ID names one founding of a cluster. Zero is none.
+type ID uint64
+
+// Inherited is the ID of every cluster that a release before format 4 founded. Its nodes
+// thus agree without a word, and no order draws it.
+const Inherited ID = 1
+
+func (id ID) String() string { return fmt.Sprintf("%016x", uint64(id)) }
+
+// LogValue shows an ID in logs as in status.
+func (id ID) LogValue() slog.Value { return slog.StringValue(id.String()) }
+
+// A Record is what a folder keeps.
+type Record struct {
+	ID ID
+	// Unfinished says that this node drew the ID, and has yet to see every shard begin.
+	Unfinished bool
+}
+
+// Env is what a member needs from its host.
+type Env interface {
+	Now() time.Duration
+	Random() uint64
+	// Send may lose, repeat or reorder messages.
+	Send(to topology.NodeID, message wire.Value)
+	// Submit runs a call as a client's would be, and ends it on the host's goroutine.
+	Submit(c *call.Call)
+	// Background runs work on another goroutine, and then done on the host's.
+	Background(work, done func())
+	// Founded reports that the process has come by an ID.
+	Founded()
+}
+
+// Storage is a process's memory of its founding.
+type Storage struct {
+	// Saved is what was last given to Save, which returns once that is durable.
+	// A gateway has neither.
+	Saved Record
+	Save  func(Record)
+	// Outlived tells a gateway that the cluster has been founded again. All that it
+	// knows is then of the wrong cluster, so it must start afresh.
+	Outlived func()
+}
+
+// A Member is one process's part in its cluster's founding.
+type Member struct {
+	Storage
+	env     Env
+	logger  *slog.Logger
+	cluster *topology.Cluster
+	self    topology.Node
+	// nodes are those in the cluster's file. The first is the founder.
+	nodes []topology.Node
+
+	id      atomic.Uint64 // Saved.ID
+	saving  bool
+	started time.Duration
+	askAt   time.Duration
+	met     map[topology.NodeID]ID // nodes of other foundings that have been logged
+
+	survey  *survey  // set while it looks for the cluster's ID
+	request *request // set while operators wait for an order that they gave to it
+	task    *task    // set while it is the founder, and has such an order
+}
+
+// New returns a member with the saved founding, or else one that looks for it.
+func New(cluster *topology.Cluster, self topology.Node, storage Storage, env Env, logger *slog.Logger) *Member {
+	m := &Member{
+		Storage: storage, env: env, logger: logger, cluster: cluster, self: self,
+		nodes: slices.Concat(cluster.Nodes, cluster.Newcomers), started: env.Now(), met: map[topology.NodeID]ID{},
+	}
+	if m.id.Store(uint64(m.Saved.ID)); m.Saved.ID == 0 {
+		m.startSurvey()
+	}
+	return m
+}
+
+// ID returns the process's founding, if it has one. Any goroutine may call it.
+func (m *Member) ID() ID { return ID(m.id.Load()) }
+
+// Unfounded reports that the process has no founding, and has had time to hear of one.
+func (m *Member) Unfounded() bool {
+	return m.ID() == 0 && !m.saving && !m.survey.heard() && m.env.Now()-m.started >= patience
+}
+
+// Tick acts on the passing of time.
+func (m *Member) Tick() {
+	if now := m.env.Now(); now >= m.askAt && !m.saving {
+		m.askAt = now + askInterval
+		m.tickSurvey(now)
+		m.tickRequest(now)
+		m.tickTask(now)
+	}
+}
+
+// Receive handles one of this package's messages.
+func (m *Member) Receive(from topology.NodeID, message wire.Value) {
+	if m.saving {
+		return // neither the old record nor the new one is sure to be true
+	}
+	switch msg := message.(type) {
+	case *Query:
+		m.meet(from, msg.ID, false)
+		m.onQuery(from, msg)
+	case *Answer:
+		m.meet(from, msg.ID, msg.Unfinished)
+		m.onRollAnswer(from, msg)
+		m.onProgress(from, msg)
+	}
+}
+
+func (m *Member) onQuery(from topology.NodeID, q *Query) {
+	if m.ID() == 0 && (m.saving || m.survey.heard()) {
+		return // it is about to have one, which the founder must not miss
+	}
+	a := &Answer{Record: m.Saved, Nonce: q.Nonce}
+	if q.Order {
+		a.Awaited = m.takeOrder(q.Nonce)
+	}
+	m.send(from, a)
+}
+
+func (m *Member) send(to topology.NodeID, message wire.Value) {
+	if to == m.self.ID {
+		m.Receive(to, message)
+	} else {
+		m.env.Send(to, message)
+	}
+}
+
+// keep acts on a record once it is durable.
+func (m *Member) keep(r Record) {
+	kept := func() {
+		first := m.ID() == 0
+		m.Saved, m.saving, m.survey, m.askAt = r, false, nil, 0
+		if m.id.Store(uint64(r.ID)); first {
+			m.env.Founded()
+		}
+		if r.Unfinished {
+			m.proclaim()
+		}
+	}
+	if m.Save == nil {
+		kept()
+		return
+	}
+	m.saving = true
+	m.env.Background(func() { m.Save(r) }, kept)
+}

@@ -1,0 +1,43 @@
+package founding
+
+import "github.com/homestead-db/homestead/internal/base/wire"
+
+// A Query says which founding its sender is of, and asks for the addressee's.
+type Query struct {
+	ID    ID
+	Nonce uint64
+	// Order tells the founder that an operator is waiting for the cluster to be founded.
+	Order bool
+}
+
+// Code implements wire.Value.
+func (m *Query) Code(c *wire.Codec) {
+	wire.Int(c, &m.ID)
+	wire.Int(c, &m.Nonce)
+	c.Bool(&m.Order)
+}
+
+// An Answer is to the Query with the same Nonce.
+type Answer struct {
+	Record
+	Nonce uint64
+	// Awaited says what an order is waiting for. It is empty if the founding is finished.
+	Awaited string
+}
+
+// Code implements wire.Value.
+func (m *Answer) Code(c *wire.Codec) {
+	wire.Int(c, &m.ID)
+	c.Bool(&m.Unfinished)
+	wire.Int(c, &m.Nonce)
+	c.String(&m.Awaited)
+}
+
+// IsMessage reports whether a message is this package's, and so may pass between foundings.
+func IsMessage(message wire.Value) bool {
+	switch message.(type) {
+	case *Query, *Answer:
+		return true
+	}
+	return false
+}

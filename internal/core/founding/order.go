@@ -1,0 +1,167 @@
+package founding
+
+import (
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/homestead-db/homestead/internal/base/topology"
+	"github.com/homestead-db/homestead/internal/core/call"
+)
+
+// One node, the founder, carries out every order to found the cluster, so two orders cannot
+// draw two IDs. That costs nothing, as an order needs every node anyway:
+//
+//  1. It calls the roll. Each node must say that it has no founding, since a silent one may
+//     be the last with the cluster's data.
+//  2. It draws an ID, and saves that as unfinished before it tells anyone.
+//  3. It has each shard start empty.
+//  4. It saves the founding as finished. From then on the order does nothing.
+//
+// It takes a step only while an operator is waiting. After a crash the same order goes on.
+
+const (
+	// orderTime is how long an operator waits for an order that makes no progress.
+	orderTime = 10 * time.Second
+	// namedNodes is how many silent nodes a refusal names.
+	namedNodes = 8
+)
+
+// A request is the order at the process that it was given to.
+type request struct {
+	nonce    uint64
+	awaited  string
+	deadline time.Duration
+	needed   bool // the founding was seen unfinished
+	waiting  []func(fresh bool, err error)
+}
+
+// A task is the order at the founder.
+type task struct {
+	until  time.Duration
+	orders map[uint64]bool // the requests' nonces
+	nonce  uint64
+	empty  map[topology.NodeID]bool // the roll's answers
+	asking map[topology.Shard]bool  // a call is under way
+	begun  map[topology.Shard]bool
+}
+
+// Order founds the cluster, or finishes doing so. It tells done whether anything was left to do.
+func (m *Member) Order(done func(fresh bool, err error)) {
+	if m.request == nil {
+		m.request, m.askAt = &request{deadline: m.env.Now() + orderTime}, 0
+		m.request.awaited = "word from " + m.nodes[0].Name + ", which carries it out"
+	}
+	m.request.nonce, m.request.waiting = m.env.Random()|1, append(m.request.waiting, done)
+}
+
+func (m *Member) tickRequest(now time.Duration) {
+	switch r := m.request; {
+	case r == nil:
+	case now < r.deadline:
+		m.send(m.nodes[0].ID, &Query{ID: m.ID(), Nonce: r.nonce, Order: true})
+	case m.ID() == 0:
+		m.endRequest(fmt.Errorf("the cluster was not founded: the order, which is safe to repeat, waited for %s", r.awaited))
+	default:
+		m.endRequest(fmt.Errorf("the cluster has a founding, but the order, which is safe to repeat, waited for %s", r.awaited))
+	}
+}
+
+func (m *Member) onProgress(from topology.NodeID, a *Answer) {
+	switch r := m.request; {
+	case r == nil || a.Nonce != r.nonce || from != m.nodes[0].ID:
+	case a.Awaited == "":
+		m.endRequest(nil)
+	case a.Awaited != r.awaited:
+		r.awaited, r.deadline, r.needed = a.Awaited, m.env.Now()+orderTime, r.needed || a.Unfinished
+	}
+}
+
+func (m *Member) endRequest(err error) {
+	r := m.request
+	m.request = nil
+	for _, done := range r.waiting {
+		done(r.needed, err)
+	}
+}
+
+// takeOrder keeps the founder at its task for a while, and returns what that waits for.
+func (m *Member) takeOrder(order uint64) (awaited string) {
+	if m.ID() != 0 && !m.Saved.Unfinished {
+		return ""
+	}
+	if m.task == nil {
+		m.task = &task{orders: map[uint64]bool{}, asking: map[topology.Shard]bool{}, begun: map[topology.Shard]bool{}}
+	}
+	if t := m.task; !t.orders[order] { // a node may have got its folder back since the last one
+		t.orders[order], t.nonce, t.empty = true, m.env.Random()|1, map[topology.NodeID]bool{m.self.ID: true}
+	}
+	if m.task.until = m.env.Now() + patience; m.ID() != 0 {
+		return fmt.Sprintf("%d of the shards to begin", m.cluster.Shards-len(m.task.begun))
+	}
+	var names []string
+	for _, n := range m.nodes {
+		if !m.task.empty[n.ID] {
+			names = append(names, n.Name)
+		}
+	}
+	if more := len(names) - namedNodes; more > 0 {
+		names = append(names[:namedNodes], fmt.Sprintf("%d more", more))
+	}
+	return "word from " + strings.Join(names, ", ") + ": every node must be running, as a silent one may have the cluster's data"
+}
+
+func (m *Member) tickTask(now time.Duration) {
+	switch t := m.task; {
+	case t == nil || m.saving:
+	case now >= t.until:
+		m.task = nil
+	case m.ID() == 0:
+		for _, n := range m.nodes {
+			if !t.empty[n.ID] {
+				m.env.Send(n.ID, &Query{Nonce: t.nonce})
+			}
+		}
+	case !m.Saved.Unfinished:
+	case len(t.begun) == m.cluster.Shards:
+		m.logger.Info("the cluster is founded", "founding", m.ID())
+		m.keep(Record{ID: m.ID()})
+	default:
+		for shard := range topology.Shard(m.cluster.Shards) {
+			if !t.begun[shard] && !t.asking[shard] {
+				m.startShard(t, shard)
+			}
+		}
+	}
+}
+
+func (m *Member) onRollAnswer(from topology.NodeID, a *Answer) {
+	t := m.task
+	if t == nil || a.Nonce != t.nonce || a.ID != 0 || m.ID() != 0 || m.saving || m.survey.heard() || m.env.Now() >= t.until {
+		return
+	}
+	if t.empty[from] = true; len(t.empty) == len(m.nodes) {
+		id := ID(m.env.Random() | 1<<63)
+		m.logger.Warn("founding the cluster, on an operator's order", "founding", id)
+		m.keep(Record{ID: id, Unfinished: true})
+	}
+}
+
+// proclaim spares the nodes the wait for a second witness.
+func (m *Member) proclaim() {
+	for _, n := range m.nodes[1:] {
+		m.env.Send(n.ID, &Answer{Record: m.Saved})
+	}
+}
+
+func (m *Member) startShard(t *task, shard topology.Shard) {
+	t.asking[shard] = true
+	m.env.Submit(&call.Call{
+		Request: call.Request{Kind: call.StartEmpty, Slot: m.cluster.SlotsOf(shard).First},
+		Done: func(c *call.Call) {
+			if delete(t.asking, shard); c.Is(call.Begun) {
+				t.begun[shard] = true
+			}
+		},
+	})
+}

@@ -1,0 +1,43 @@
+package host
+
+import (
+	"slices"
+
+	"github.com/homestead-db/homestead/internal/base/topology"
+	"github.com/homestead-db/homestead/internal/base/wire"
+	"github.com/homestead-db/homestead/internal/core/founding"
+	"github.com/homestead-db/homestead/internal/transport"
+)
+
+// Until a host has a founding it opens no cell and does not gossip, so it leaves no trace
+// in its folder or its marks.
+
+const unfounded = "the cluster has not been founded, or its nodes' folders are missing: see `homestead status`"
+
+// Founding returns the host's part in the cluster's founding.
+func (h *Host) Founding() *founding.Member { return h.founding }
+
+func (h *Host) founded() bool { return h.founding.ID() != 0 }
+
+// fromStranger reduces the events of a frame from another founding to what may pass between two.
+func fromStranger(from topology.NodeID, id founding.ID, events []Event) []Event {
+	events = slices.DeleteFunc(events, func(e Event) bool { return !founding.IsMessage(e.message) })
+	if len(events) == 0 {
+		events = append(events, Event{from: from, message: &founding.Query{ID: id}})
+	}
+	return events
+}
+
+// foundingEnv presents a host to its founding.
+type foundingEnv struct{ directoryEnv }
+
+func (e foundingEnv) Send(to topology.NodeID, message wire.Value) {
+	e.host.outbox.add(to, transport.Control, 0, message)
+}
+
+func (e foundingEnv) Founded() {
+	if err := e.host.openCells(); err != nil {
+		e.Fail(err)
+	}
+	e.host.tickAt, e.host.idleTickAt, e.host.canvassAt = 0, 0, 0
+}

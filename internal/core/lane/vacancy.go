@@ -1,0 +1,42 @@
+package lane
+
+import "slices"
+
+// A shard is vacant if every cell is in doubt, and none has an entry. It is then new, or has
+// lost all its data, or its folders are elsewhere. Only an operator can tell, so a recovery
+// goes no further. It has sealed nothing by then, and so outranks no folder that is put back.
+
+// Vacant reports whether the cell's recovery waits only for an order to start empty.
+func (e *Replicator) Vacant() bool {
+	r := e.recovery
+	if !e.waiting() || r.adopting || r.vouched || e.orders.startEmpty || e.hasEntries() {
+		return false
+	}
+	if regions, nodes := e.Awaited(); len(regions)+len(nodes) > 0 {
+		return false
+	}
+	return !slices.ContainsFunc(r.reports[:], func(m *Report) bool { return m != nil && (!m.InDoubt || m.hasEntries()) })
+}
+
+// StartEmpty lets the recovery of a vacant shard go on, and reports whether one does. The
+// other cells need no order, as they recover from this one.
+func (e *Replicator) StartEmpty() bool {
+	if e.Vacant() {
+		e.logger.Warn("starting the shard empty, on an operator's order")
+		e.orders.startEmpty = true
+	}
+	return e.orders.startEmpty
+}
+
+// Begun reports whether the shard is known to have a history.
+func (e *Replicator) Begun() bool {
+	return slices.ContainsFunc(e.state.Logs, func(l Log) bool { return l.Final > 0 })
+}
+
+func (e *Replicator) hasEntries() bool {
+	return slices.ContainsFunc(e.state.Logs, func(l Log) bool { return l.Last() != Point{} })
+}
+
+func (m *Report) hasEntries() bool {
+	return slices.ContainsFunc(m.Lanes, func(t Testimony) bool { return t.Last != Point{} })
+}

@@ -1,0 +1,85 @@
+package sim
+
+import (
+	"slices"
+
+	"github.com/homestead-db/homestead/internal/base/partition"
+	"github.com/homestead-db/homestead/internal/base/topology"
+	"github.com/homestead-db/homestead/internal/core/call"
+	"github.com/homestead-db/homestead/internal/core/founding"
+)
+
+const (
+	attendInterval = 50 * millisecond
+	// foundingTime is how long the operator gives no other order. That one is of no use if the
+	// other regions have declared the founder's lost.
+	foundingTime = 10 * second
+)
+
+// foundingStorage keeps a node's founding in its folder, and restarts a gateway that has outlived one.
+func (l *life) foundingStorage() founding.Storage {
+	if l.folder == nil {
+		return founding.Storage{Outlived: func() { l.after(0, func() { l.do(func() { l.kill(l.process)() }) }) }}
+	}
+	return founding.Storage{Saved: l.folder.founding, Save: func(r founding.Record) { l.folder.founding = r }}
+}
+
+// A foundingOrder is one use of `homestead found`.
+type foundingOrder struct {
+	via          *life
+	ended, fresh bool
+	err          error
+}
+
+func (o *foundingOrder) over() bool { return o == nil || o.ended || o.via.life != o.via }
+
+// found gives the order to a running process.
+func (w *world) found(via *process) *foundingOrder {
+	w.tracef(via, "operator: found")
+	l := via.life
+	o := &foundingOrder{via: l}
+	l.do(func() {
+		l.Post(func() {
+			l.host.Founding().Order(func(fresh bool, err error) { o.ended, o.fresh, o.err = true, fresh, err })
+		})
+	})
+	return o
+}
+
+// attend has an operator found the cluster, and start its shards empty whenever they ask. It
+// never gives up a confirmed write that way, so a cluster that has lost one makes no progress.
+func (w *world) attend(last *foundingOrder) {
+	w.after(attendInterval, func() {
+		if !w.unattended {
+			last = w.attendOnce(last)
+		}
+		w.attend(last)
+	})
+}
+
+func (w *world) attendOnce(last *foundingOrder) *foundingOrder {
+	unfinished := slices.ContainsFunc(w.nodes(), func(p *process) bool { return p.folder.founding.Unfinished })
+	founded := slices.ContainsFunc(w.nodes(), func(p *process) bool { return p.folder.founding.ID != 0 })
+	if unfinished || !founded && len(w.receipts) == 0 {
+		if via := pick(w.random, w.processes...); last.over() && !via.silent() {
+			last = w.found(via)
+		}
+		if w.now < foundingTime {
+			return last
+		}
+	}
+	for _, p := range w.nodes() {
+		for _, c := range p.cells() {
+			if c.Vacant() && !p.silent() && !w.written(c.Shard()) {
+				w.cover("operator: start empty")
+				order := call.Request{Kind: call.StartEmpty, Slot: w.cluster.SlotsOf(c.Shard()).First}
+				p.life.deliver(p.life.host.Prepare(&call.Call{Request: order, Done: func(*call.Call) {}}))
+			}
+		}
+	}
+	return last
+}
+
+func (w *world) written(shard topology.Shard) bool {
+	return slices.ContainsFunc(w.receipts, func(r receipt) bool { return w.cluster.ShardOf(partition.Slot([]byte(r.partition))) == shard })
+}

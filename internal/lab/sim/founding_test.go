@@ -1,0 +1,261 @@
+package sim
+
+import (
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/homestead-db/homestead/internal/core/call"
+	"github.com/homestead-db/homestead/internal/core/founding"
+	"github.com/homestead-db/homestead/internal/lab/history"
+)
+
+// wipeData is wipe for nodes that then hear of the cluster's founding, and of nothing else.
+func (w *world) wipeData(nodes ...*process) (restart func()) {
+	return w.replace(func(p *process) *folder {
+		f := w.newFolder()
+		f.founding = p.folder.founding
+		return f
+	}, nodes...)
+}
+
+// playUnfounded runs a script on nodes that have started with empty folders, and had no order.
+func playUnfounded(t *testing.T, seeds uint64, script func(w *world)) {
+	t.Helper()
+	l := referenceLayout()
+	l.shards = 3
+	for seed := range seeds {
+		w := newWorld(newRandom(seed), l, flaggedTrace())
+		w.unattended = true
+		if err := w.attempt(func() {
+			w.run(100 * millisecond)
+			script(w)
+			w.conclude()
+		}); err != nil {
+			t.Fatalf("seed %d: %v", seed, err)
+		}
+	}
+}
+
+func (w *world) outcome(o *foundingOrder) *foundingOrder {
+	w.until("the order's end", o.over)
+	return o
+}
+
+func (w *world) mustFound(via *process) *foundingOrder {
+	o := w.outcome(w.found(via))
+	w.expect(o.ended && o.err == nil, "the order failed: %v", o.err)
+	return o
+}
+
+// foundingOf returns the one founding that some nodes have, which may be none.
+func (w *world) foundingOf(nodes ...*process) founding.ID {
+	for _, p := range nodes {
+		w.expect(p.folder.founding.ID == nodes[0].folder.founding.ID, "%s has %v, and %s has %v",
+			p.node.Name, p.folder.founding, nodes[0].node.Name, nodes[0].folder.founding)
+	}
+	return nodes[0].folder.founding.ID
+}
+
+func (w *world) expectRefusals(partition string) {
+	for _, p := range w.processes {
+		if p.life != nil {
+			r := w.read(p, partition, history.Session)
+			w.until("the read's end", func() bool { return len(w.pending) == 0 })
+			w.expect(r.Outcome == history.Refused, "a read ended as %+v", r.Op)
+		}
+	}
+}
+
+// unmount restarts nodes on empty folders, and returns what restarts some on their own.
+func (w *world) unmount(nodes ...*process) (remount func(...*process)) {
+	w.kill(nodes...)
+	restore := w.backUp()
+	w.wipe(nodes...)()
+	w.run(second)
+	return func(nodes ...*process) { restore(nodes...)() }
+}
+
+func TestNoClusterIsFoundedUnasked(t *testing.T) {
+	t.Parallel()
+	playUnfounded(t, scriptSeeds, func(w *world) {
+		w.run(20 * second)
+		w.expect(w.foundingOf(w.nodes()...) == 0, "the cluster has founded itself")
+		w.expectRefusals("us-west/user")
+		w.expect(w.mustFound(w.gateway(euWest)).fresh, "the order claims to have done nothing")
+	})
+}
+
+// The gateways keep running, and so remember the founding. No node may take it from them.
+func TestStartsEmptyAndGetsItsFoldersBack(t *testing.T) {
+	t.Parallel()
+	play(t, func(w *world) {
+		partition := w.homed(usWest, "user")
+		w.must(w.write(w.gateway(usWest), partition))
+		w.unattended = true
+		remount := w.unmount(w.nodes()...)
+		w.run(10 * second)
+		w.expect(w.foundingOf(w.nodes()...) == 0, "an empty folder has a founding")
+		w.expectRefusals(partition)
+		remount(w.nodes()...)
+		w.expectNext(usWest, partition, 1)
+	})
+}
+
+func TestOrdersToFoundAtOnceAndAgain(t *testing.T) {
+	t.Parallel()
+	playUnfounded(t, 10, func(w *world) {
+		var orders []*foundingOrder
+		for _, p := range w.processes {
+			orders = append(orders, w.found(p))
+			w.run(w.between(0, 10*millisecond))
+		}
+		for _, o := range orders {
+			w.expect(w.outcome(o).err == nil, "an order failed: %v", o.err)
+		}
+		id, partition := w.foundingOf(w.nodes()...), w.homed(usEast, "user")
+		w.expectNext(usEast, partition, 0)
+		w.expect(!w.mustFound(pick(w.random, w.processes...)).fresh && w.foundingOf(w.nodes()...) == id, "a repeated order did something")
+		w.expectNext(usEast, partition, 1)
+	})
+}
+
+func TestFoundingGoesOnAfterACrashAtAnyMoment(t *testing.T) {
+	t.Parallel()
+	playUnfounded(t, 60, func(w *world) {
+		first := w.found(pick(w.random, w.processes...))
+		w.run(w.between(0, 2*second))
+		victims := pick(w.random, w.nodes()[:1], w.nodesIn(usWest), w.nodesIn(euNorth), w.nodes(), w.processes)
+		pick(w.random, w.kill, w.reboot)(victims...)()
+		w.run(second)
+		w.outcome(first)
+		w.mustFound(pick(w.random, w.processes...))
+		w.expect(w.foundingOf(w.nodes()...) != 0 && !w.nodes()[0].folder.founding.Unfinished, "the founding is unfinished")
+	})
+}
+
+func TestNoFoundingWhileANodeWithDataIsDown(t *testing.T) {
+	t.Parallel()
+	play(t, func(w *world) {
+		partition := w.homed(usEast, "user")
+		w.must(w.write(w.gateway(usEast), partition))
+		w.run(second)
+		w.unattended = true
+		holder, others := w.nodesIn(usEast)[1], slices.Delete(slices.Clone(w.nodes()), 4, 5)
+		back := w.kill(holder)
+		w.unmount(others...)
+		o := w.outcome(w.found(w.gateway(euNorth)))
+		w.expect(o.err != nil && strings.Contains(o.err.Error(), holder.node.Name), "the order ended with %v", o.err)
+		w.expect(w.foundingOf(others...) == 0, "the cluster was founded again")
+		back()
+		w.expectNext(usEast, partition, 1)
+	})
+}
+
+// It must not lie in wait for a node that was down.
+func TestARefusedOrderToFoundLapses(t *testing.T) {
+	t.Parallel()
+	playUnfounded(t, scriptSeeds, func(w *world) {
+		back := w.kill(w.nodesIn(euWest)[2])
+		w.expect(w.outcome(w.found(w.gateway(usWest))).err != nil, "the order succeeded without a node")
+		w.run(2 * second)
+		back()
+		w.run(5 * second)
+		w.expect(w.foundingOf(w.nodes()...) == 0, "the cluster was founded")
+		w.mustFound(w.gateway(usWest))
+	})
+}
+
+// An operator founds the cluster again by mistake, and then finds the volumes.
+func TestAFolderOfAnotherFoundingIsLeftAlone(t *testing.T) {
+	t.Parallel()
+	play(t, func(w *world) {
+		partition := w.homed(usWest, "user")
+		w.must(w.write(w.gateway(usWest), partition))
+		w.run(second)
+		w.unattended, w.watch.stopped = true, true
+		right, receipts, ops := w.foundingOf(w.nodes()...), w.receipts, w.history.Ops
+		remount := w.unmount(w.nodes()...)
+		w.receipts = nil
+		w.mustFound(w.nodes()[3])
+		wrong := w.foundingOf(w.nodes()...)
+		for i := range 3 {
+			w.expectNext(usWest, partition, i) // through a gateway that has had to start afresh
+		}
+
+		stranger, emptied := w.nodesIn(usWest)[0], w.nodesIn(usWest)[1]
+		remount(stranger)
+		w.run(second)
+		before := stranger.cells()[0].Lanes().Applied()
+		w.wipe(emptied)()
+		w.run(15 * second)
+		w.expect(w.foundingOf(emptied) == wrong, "an empty folder has followed a lone stranger")
+		w.expect(w.foundingOf(stranger) == right && stranger.cells()[0].Lanes().Applied() == before, "the stranger's data has changed")
+		w.expectSeen("ignoring a node whose data is of another founding of the cluster")
+
+		w.kill(w.nodes()[1:]...)
+		w.receipts, w.history.Ops = receipts, ops
+		remount(w.nodes()[1:]...)
+		w.expectNext(usWest, partition, 1)
+	})
+}
+
+func TestAShardThatHasLostAllItsDataWaits(t *testing.T) {
+	t.Parallel()
+	for _, found := range []bool{true, false} {
+		play(t, func(w *world) {
+			partition := w.homed(usWest, "user")
+			w.must(w.write(w.gateway(usWest), partition))
+			w.unattended = true
+			w.kill(w.nodes()...)
+			restore := w.backUp()
+			w.wipeData(w.nodes()...)()
+			w.run(10 * second)
+			w.expect(!w.mustFound(w.gateway(usEast)).fresh, "a repeated order did something")
+			w.run(5 * second)
+			w.expectRefusals(partition)
+			waiting := w.leader(euWest).cells()[0].Status().Waiting
+			w.expect(strings.Contains(waiting, "`homestead start-empty`"), "status names no order: %s", waiting)
+			if found {
+				restore(w.nodes()...)()
+				w.expectNext(usWest, partition, 1)
+				return
+			}
+			w.watch.stopped, w.receipts, w.history.Ops = true, nil, nil
+			w.insist(euWest, call.StartEmpty, 0)
+			w.expectNext(usWest, partition, 0)
+		})
+	}
+}
+
+// The order must not outlast a wait that it was not meant for.
+func TestStartEmptyDoesNothingWhileARegionIsSilent(t *testing.T) {
+	t.Parallel()
+	play(t, func(w *world) {
+		partition := w.homed(usWest, "user")
+		w.must(w.write(w.gateway(usWest), partition))
+		w.unattended = true
+		w.kill(w.nodes()...)
+		restore := w.backUp()
+		back := w.wipeData(w.nodesIn(usWest)...)
+		w.wipeData(w.nodes()[3:]...)()
+		w.run(5 * second)
+		w.insist(usEast, call.StartEmpty, 0)
+		back()
+		w.run(10 * second)
+		w.expectRefusals(partition)
+		restore(w.nodes()...)()
+		w.expectNext(usWest, partition, 1)
+	})
+}
+
+// The founder's cells recover first, and then hear of the others' leaps. They used to take
+// those for bids, and stand back for so long that a neighbour took their lanes.
+func TestANewClustersLanesStartAtHome(t *testing.T) {
+	t.Parallel()
+	playUnfounded(t, 30, func(w *world) {
+		w.mustFound(w.gateway(usWest))
+		w.await(recoveryTime, w.unsettled)
+		w.expect(w.coverage[takeover] == w.regions*w.shards, "the lanes were taken %d times", w.coverage[takeover])
+	})
+}

@@ -1,0 +1,113 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+
+	"github.com/homestead-db/homestead/internal/base/topology"
+	"github.com/homestead-db/homestead/internal/core/call"
+	"github.com/homestead-db/homestead/internal/core/founding"
+	"github.com/homestead-db/homestead/internal/node/status"
+	"github.com/homestead-db/homestead/internal/sys/atomicfile"
+)
+
+// errOutlived ends a gateway's run, so that it starts afresh.
+var errOutlived = errors.New("the cluster has been founded again")
+
+const foundingLayout = "founding %016x, unfinished %t\n"
+
+func encodeFounding(r founding.Record) string {
+	line := fmt.Sprintf(foundingLayout, uint64(r.ID), r.Unfinished)
+	return fmt.Sprintf("%schecksum %08x\n", line, crc32.ChecksumIEEE([]byte(line)))
+}
+
+func saveFounding(dir string, r founding.Record) error {
+	return atomicfile.WriteDurably(filepath.Join(dir, foundingFile), []byte(encodeFounding(r)), 0o600)
+}
+
+// readFounding returns the zero record for a folder that has none.
+func readFounding(dir string) (r founding.Record, err error) {
+	data, err := os.ReadFile(filepath.Join(dir, foundingFile))
+	if errors.Is(err, fs.ErrNotExist) {
+		return r, nil
+	} else if err != nil {
+		return r, err
+	}
+	if _, err := fmt.Sscanf(string(data), foundingLayout, &r.ID, &r.Unfinished); err != nil || encodeFounding(r) != string(data) {
+		return founding.Record{}, errors.New("the file is damaged")
+	}
+	return r, nil
+}
+
+func (n *node) foundingStorage() founding.Storage {
+	if n.config.IsGateway() {
+		return founding.Storage{Outlived: func() {
+			select {
+			case n.evicted <- errOutlived:
+			default:
+			}
+		}}
+	}
+	saved, err := readFounding(n.config.Dir)
+	if err != nil {
+		n.logger.Warn("cannot read which founding the folder is of, so taking the other nodes' word", "error", err)
+	}
+	return founding.Storage{Saved: saved, Save: func(r founding.Record) {
+		if err := saveFounding(n.config.Dir, r); err != nil {
+			world{n}.Fail(fmt.Errorf("saving the cluster's founding: %w", err))
+		}
+	}}
+}
+
+// reportFounding adds the process's founding to its status, and reports whether it has one.
+func (n *node) reportFounding(s *status.Node) bool {
+	id := n.host.Founding().ID()
+	if id == 0 {
+		s.Waiting = append(s.Waiting, status.Wait{For: status.Unfounded})
+	} else {
+		s.Founding = id.String()
+	}
+	return id != 0
+}
+
+func (n *node) found(ctx context.Context) ([]byte, error) {
+	reply, ended := "The cluster was founded already, so nothing has changed.", make(chan error, 1)
+	n.onHost(func() {
+		n.host.Founding().Order(func(fresh bool, err error) {
+			if fresh {
+				reply = "The cluster is founded."
+			}
+			ended <- err
+		})
+	})
+	select {
+	case err := <-ended:
+		return []byte(reply), err
+	case <-ctx.Done():
+		return nil, fmt.Errorf("the order, which is safe to repeat, has not finished: %w", ctx.Err())
+	}
+}
+
+func (b backend) startEmpty(ctx context.Context) ([]byte, error) {
+	results, err := b.askCells(ctx, call.Request{Kind: call.StartEmpty})
+	if err != nil {
+		return nil, err
+	}
+	var shards []string
+	for shard := range topology.Shard(len(results)) {
+		if results[shard].Is(call.Starting) {
+			shards = append(shards, strconv.Itoa(int(shard)))
+		}
+	}
+	if len(shards) == 0 {
+		return nil, errors.New("no shard is waiting for this order, so nothing has changed: see `homestead status`")
+	}
+	return []byte("These shards start empty: " + strings.Join(shards, ", ")), nil
+}

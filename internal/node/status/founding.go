@@ -1,0 +1,40 @@
+package status
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+)
+
+// Unfounded is what a process waits for while it knows of no node that has data.
+const Unfounded = "the cluster's data, which no running node has: if the cluster is new, found it with `homestead found`; " +
+	"if not, its folders are missing, so mount the nodes' volumes or mend their `dir`, and restart them"
+
+// foundings lists the nodes by the founding that their data is of, if there are several.
+func foundings(answers []Answer) map[string][]string {
+	nodes := map[string][]string{}
+	for _, a := range answers {
+		if s := a.Status; s.Founding != "" {
+			nodes[s.Founding] = append(nodes[s.Founding], s.Node)
+		}
+	}
+	if len(nodes) < 2 {
+		return nil
+	}
+	return nodes
+}
+
+func describeFoundings(foundings map[string][]string) string {
+	var parts []string
+	for _, id := range slices.Sorted(maps.Keys(foundings)) {
+		nodes := foundings[id]
+		part := fmt.Sprintf("%s on %s", id, strings.Join(nodes[:min(len(nodes), namedShards)], ", "))
+		if more := len(nodes) - namedShards; more > 0 {
+			part += fmt.Sprintf(" and %d more", more)
+		}
+		parts = append(parts, part)
+	}
+	return "Nodes have the data of different foundings, and ignore each other: " + strings.Join(parts, "; ") +
+		". Give them all the folders of one."
+}
