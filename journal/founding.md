@@ -42,6 +42,8 @@ That leaves a window: a founding that was never seen to succeed, and yet took wr
 
 The handshake was the obvious place. But the simulation has no handshake, and a connection would have to be dropped when one end comes by an id. Eight bytes at the head of each frame keep the whole rule in the core, where seeds run it.
 
+That keeps a stranger's data safe, but its node would still open the store, and convert an older one. So it first asks three nodes of each region, and exits if most are of another founding and none is of its own. "Any that differs" would let one wrong folder stop every node of a cluster that is starting.
+
 An empty folder does not take the first id that it hears, or one wrong folder beside one replaced disk would make a quorum. It needs two nodes that agree and none that differs, or else the most after a second. It does not hear gateways, which keep running through a full stop of the nodes. A gateway that finds the nodes in another founding starts afresh, as its directory would outrank the new one's.
 
 ## A shard without data
@@ -49,6 +51,8 @@ An empty folder does not take the first id that it hears, or one wrong folder be
 The wait comes at the end of a recovery's first round, before anything is sealed. The cells' logs are then still blank, so folders that are put back are not outranked.
 
 Seals and lineages do not count as data: a cell may have sealed for a source that was then lost. `declare-lost` does not imply the order either, since one dead node beside eleven unmounted volumes would be enough.
+
+An old folder that returns after `start-empty` has a rival history under the same id. Having the order declare every region lost would make it discard that for certain. But an operator who then finds the real folders, and misses one region, would have the empty history erase them all. A node that stops on a conflict is the lesser evil.
 
 ## What the checks found
 

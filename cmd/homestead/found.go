@@ -53,7 +53,7 @@ A shard of which no region has any data refuses all requests, and "homestead
 status" says so. If its folders cannot be put back, this starts it empty in every
 region. Other shards are not affected.
 
-A folder that is put back afterwards discards its data for those shards.`,
+Do not put their old folders back afterwards: the two histories cannot be merged.`,
 		Args: cobra.NoArgs,
 	})
 }

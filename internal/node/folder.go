@@ -40,6 +40,9 @@ func (n *node) openStore(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
+	if err := n.checkFounding(claim != nil); err != nil {
+		return err
+	}
 	if n.marks, err = marks.Open(p.Dir, p.Cluster.ID+" "+n.self.Name, p.Cluster.Shards); err != nil {
 		return fmt.Errorf("keeping the marks that tell a crash from an old disk: %w", err)
 	}

@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -16,6 +17,7 @@ import (
 	"github.com/homestead-db/homestead/internal/core/founding"
 	"github.com/homestead-db/homestead/internal/node/status"
 	"github.com/homestead-db/homestead/internal/sys/atomicfile"
+	"github.com/homestead-db/homestead/internal/transport"
 )
 
 // errOutlived ends a gateway's run, so that it starts afresh.
@@ -44,6 +46,32 @@ func readFounding(dir string) (r founding.Record, err error) {
 		return founding.Record{}, errors.New("the file is damaged")
 	}
 	return r, nil
+}
+
+// checkFounding refuses a folder, before anything is written to it, if the running cluster is
+// of another founding. A node that cannot tell starts, and is then ignored.
+func (n *node) checkFounding(unclaimed bool) error {
+	p := n.config
+	saved, _ := readFounding(p.Dir) // which foundingStorage reports
+	if info, err := os.Stat(filepath.Join(p.Dir, identityFile)); unclaimed && err == nil && info.Size() > 0 {
+		saved.ID = founding.Inherited
+	}
+	if saved.ID == 0 {
+		return nil
+	}
+	var witnesses []topology.Node
+	for region := range topology.Region(len(p.Cluster.Regions)) {
+		nodes := slices.DeleteFunc(slices.Concat(p.Cluster.Nodes, p.Cluster.Newcomers), func(o topology.Node) bool {
+			return o.Region != region || o.ID == n.self.ID || o.PeerAddr == ""
+		})
+		witnesses = append(witnesses, nodes[:min(len(nodes), topology.CellSize)]...)
+	}
+	options, err := n.peerOptions(func() founding.ID { return saved.ID })
+	if err == nil && transport.Outnumbered(options, witnesses) {
+		err = fmt.Errorf("%s holds the data of another founding (%v) than the running cluster, and is left as it is: "+
+			"to go back to that data, stop every node and give each its folder; to join the running cluster, use an empty one", p.Dir, saved.ID)
+	}
+	return err
 }
 
 func (n *node) foundingStorage() founding.Storage {

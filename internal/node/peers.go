@@ -7,23 +7,33 @@ import (
 	"time"
 
 	"github.com/homestead-db/homestead/internal/base/topology"
+	"github.com/homestead-db/homestead/internal/core/founding"
 	"github.com/homestead-db/homestead/internal/core/host"
 	"github.com/homestead-db/homestead/internal/transport"
 	"github.com/homestead-db/homestead/internal/transport/netem"
 )
 
+// peerOptions returns what a handshake needs.
+func (n *node) peerOptions(id func() founding.ID) (options transport.Options, err error) {
+	p := n.config
+	options = transport.Options{
+		ClusterID: p.Cluster.ID, Self: n.self.ID, Region: n.self.Region, TLS: p.PeerTLS, Settings: settingsOf(p.Cluster),
+		Founding: func() uint64 { return uint64(id()) }, Logger: n.logger,
+	}
+	if p.LinksFile != "" {
+		options.Emulate, err = emulate(p.LinksFile, n.self.Region)
+	}
+	return options, err
+}
+
 // startHost connects the host to its peers, and starts its loop.
 func (n *node) startHost() (stop func(), err error) {
 	p := n.config
-	options := transport.Options{
-		ClusterID: p.Cluster.ID, Self: n.self.ID, Region: n.self.Region, TLS: p.PeerTLS, Loop: n.loop.Loop,
-		Settings: settingsOf(p.Cluster), Format: n.host.Format, Lookup: n.lookup, Logger: n.logger,
+	options, err := n.peerOptions(n.host.Founding().ID)
+	if err != nil {
+		return nil, err
 	}
-	if p.LinksFile != "" {
-		if options.Emulate, err = emulate(p.LinksFile, n.self.Region); err != nil {
-			return nil, err
-		}
-	}
+	options.Loop, options.Format, options.Lookup = n.loop.Loop, n.host.Format, n.lookup
 	if !p.IsGateway() {
 		options.Claim = transport.Claim{Instance: transport.Instance(n.marks.Instance), Address: n.self.PeerAddr}
 		options.SavedHolders, options.SaveHolders = n.keptFile(holdersFile)

@@ -46,8 +46,9 @@ type hello struct {
 	Settings     []Setting
 	Claim        // none for a gateway
 	Predecessors predecessors
-	Probe        bool     // the dialler only asks for the answer's Claim
+	Probe        bool     // the dialler only asks for the answer's Claim and Founding
 	Eviction     Eviction // with a Refusal, if that is of the dialler's name
+	Founding     uint64   // in the answer to a Probe
 }
 
 func (h *hello) Code(c *wire.Codec) {
@@ -71,6 +72,9 @@ func (h *hello) Code(c *wire.Codec) {
 	wire.Ints(c, &h.Predecessors.Yours, keptInstances)
 	c.Bool(&h.Probe)
 	wire.Int(c, &h.Eviction)
+	if !c.Decoding() || c.More() {
+		wire.Int(c, &h.Founding)
+	}
 	c.Require(h.Region < topology.MaxRegions && h.Class < classCount)
 }
 
@@ -191,7 +195,11 @@ func (t *Transport) welcome(raw net.Conn) error {
 			err = t.check(c.peer)
 		}
 		if err == nil && c.peer.Probe {
-			return nil, writeHello(c.stream, t.greeting(c.peer.From))
+			answer := t.greeting(c.peer.From)
+			if t.options.Founding != nil {
+				answer.Founding = t.options.Founding()
+			}
+			return nil, writeHello(c.stream, answer)
 		}
 		if err == nil {
 			err = t.vet(c)

@@ -166,7 +166,7 @@ func (t *Transport) findRival(id topology.NodeID, addresses []string, harmless [
 	rivals, timeout := make(chan string, len(addresses)), time.After(probeTimeout)
 	for _, address := range addresses {
 		t.workers.Go(func() {
-			if instance := t.probe(id, address); instance == 0 || slices.Contains(harmless, instance) {
+			if instance := t.probe(id, address).Instance; instance == 0 || slices.Contains(harmless, instance) {
 				address = ""
 			}
 			rivals <- address
@@ -185,10 +185,10 @@ func (t *Transport) findRival(id topology.NodeID, addresses []string, harmless [
 	return "", false
 }
 
-// probe returns the instance that answers to a name at an address, if any does.
-func (t *Transport) probe(id topology.NodeID, address string) (instance Instance) {
+// probe returns the hello of whoever answers to a name at an address, if anyone does.
+func (t *Transport) probe(id topology.NodeID, address string) (answer hello) {
 	if address == "" {
-		return 0
+		return answer
 	}
 	if raw, err := t.connect(address); err == nil {
 		_ = t.handshake(raw, false, func(c *connection) (*channel, error) {
@@ -196,12 +196,12 @@ func (t *Transport) probe(id topology.NodeID, address string) (instance Instance
 			question.Probe = true
 			err := t.ask(c, question)
 			if err == nil {
-				instance = c.peer.Instance
+				answer = c.peer
 			}
 			return nil, err
 		})
 	}
-	return instance
+	return answer
 }
 
 // transfer passes a name on, and cuts its last holder off.

@@ -102,6 +102,9 @@ type Options struct {
 	// Format returns the version that the cluster writes in, and may be nil. Any
 	// goroutine may call it.
 	Format func() wire.Version
+	// Founding returns the one that the process is of, or zero, and may be nil. Any
+	// goroutine may call it.
+	Founding func() uint64
 	// Listener is nil for a gateway. The transport closes it, and also takes
 	// the UDP port of the same address.
 	Listener net.Listener

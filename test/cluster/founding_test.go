@@ -1,6 +1,9 @@
 package cluster
 
 import (
+	"hash/crc32"
+	"io/fs"
+	"maps"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -56,6 +59,20 @@ func (w world) expectRefusals(keys []string) {
 	w.awaitStatus("an unhealthy status", func(c status.Cluster) bool { return !c.Healthy })
 }
 
+// contents returns a checksum of each file under a folder.
+func (w world) contents(dir string) map[string]uint32 {
+	sums := map[string]uint32{}
+	w.must(filepath.WalkDir(dir, func(path string, entry fs.DirEntry, err error) error {
+		if err == nil && !entry.IsDir() {
+			var data []byte
+			data, err = os.ReadFile(path)
+			sums[path] = crc32.ChecksumIEEE(data)
+		}
+		return err
+	}))
+	return sums
+}
+
 func (w world) restartOn(change func()) {
 	w.fault("kill", w.cluster.Regions...)
 	change()
@@ -84,8 +101,22 @@ func TestStartsEmptySaysHealthy(t *testing.T) {
 	first := w.cluster.NodesOf(usWest)[0]
 	w.fault("kill", first.Name)
 	remount(first.Name)
+	before, refused := w.contents(first.Dir), w.startStray(first.Config)
+	select {
+	case <-refused.exited:
+	case <-time.After(patience):
+	}
+	if !strings.Contains(refused.log.String(), "another founding") || !maps.Equal(before, w.contents(first.Dir)) {
+		t.Fatalf("the folder was not refused untouched, and the node said:\n%s", &refused.log)
+	}
+
+	// It cannot tell while the others are down.
+	w.fault("kill", all...)
 	w.fault("start", first.Name)
-	w.awaitLog(first.Name, "another founding")
+	w.awaitPage(first.Name, "/metrics", "homestead_cells_led")
+	w.fault("start", all...)
+	w.awaitPage(euNorth, "/readyz", "ready")
+	w.awaitStatus("two foundings", func(c status.Cluster) bool { return len(c.Foundings) == 2 })
 	w.expectAll(usEast, "strong", 3, keys...)
 
 	// That folder alone is enough to show that it has all its data.
