@@ -75,3 +75,22 @@ The generator sat in one region, so the p99 includes its trips to the others.
 I had guessed at the machines: stolen time, or first touches of memory that hold up the collector's pauses. Neither showed. A process that slept beside each node was never 50 ms late, no pause lasted over 7 ms, and the mean sync took under 4 ms.
 
 All the handovers were in the far region, which had few clients. Whichever of its nodes led was found slow within 3 s and passed everything on, so the lateness came with the lead, from work on the one goroutine that also answered heartbeats. That goroutine is a quarter of such a machine, which would explain trouble at half load. But no lease lapsed in this run, and I had no trace of those nodes, so which work it was is not known.
+
+## Load, told from illness after all
+
+Short turns were not enough. On twelve machines of four cores, v0.4.0 handed a lead over as "slow" 437 times in two runs of `sale.json` at 275,000 operations a second, preloads included, with no fault. Leaders used 1.2 to 2.2 cores, and their followers, which had no clients, were idle and warm, just as the rule asked. So a busy node gave all its leads to one neighbour, which was then twice as busy.
+
+Both measures were load in disguise. A turn's calls have a deadline, but reading, applying and answering have none. And a sync is timed until a turn notices its end: the nodes saw means of 2 to 10 ms from devices that took about 0.1.
+
+| Option | Verdict |
+|---|---|
+| Bound every kind of work in a turn | Worth doing for latency, but the next unbounded step would bring the storm back. |
+| A thread with no work, which times its own waking | It wakes on time beside a reactor that is blocked, and late whenever Go's threads are all taken. It also costs an idle node its wake-ups. |
+| Never hand over while busy | A starved node is busy too, and that is the case that the rule is for. |
+| **Take the process's processor time off each late turn** | What is left is time in which the node could not run. |
+
+So the option that the table under "Overload" rejected is in after all, beside the rule on idle members, which still covers nodes that starve each other. It costs a system call a tick, and one for each turn that is over 10 ms late. The disk's mean is excused up to the longest such work in its window, as no completion can have waited longer than that. A slow disk under load therefore still counts.
+
+The price is that a processor which has merely become slow looks like load. Such a leader keeps its cells for as long as it keeps its lease.
+
+`TestLoadMovesNoLead` gives the simulation's turns a cost, and fails with the old measure.

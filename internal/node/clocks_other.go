@@ -2,7 +2,10 @@
 
 package node
 
-import "time"
+import (
+	"syscall"
+	"time"
+)
 
 // timeAsleep is not known here, so only the wall clock shows a suspension.
 func timeAsleep() time.Duration { return 0 }
@@ -11,3 +14,10 @@ var processStart = time.Now()
 
 // readRawClock is Go's monotonic clock, which these systems slew little or not at all.
 func readRawClock() time.Duration { return time.Since(processStart) }
+
+// processorTime returns how much the process has used.
+func processorTime() time.Duration {
+	var usage syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // fails only for bad arguments
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+}

@@ -3,6 +3,7 @@ package node
 import (
 	"math/rand/v2"
 	"os"
+	"time"
 
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/core/host"
@@ -13,6 +14,8 @@ import (
 type world struct{ *node }
 
 func (w world) Random() uint64 { return rand.Uint64() }
+
+func (w world) ProcessorTime() time.Duration { return processorTime() }
 
 func (w world) Parallel(n int, f func(int)) { w.loop.crew.Parallel(n, f) }
 

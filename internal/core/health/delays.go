@@ -1,7 +1,6 @@
 package health
 
 import (
-	"slices"
 	"time"
 
 	"github.com/homestead-db/homestead/internal/storage/latency"
@@ -9,8 +8,7 @@ import (
 
 // A node is as slow as the better of its last two windows, so one stall counts for nothing.
 const (
-	window  = time.Second
-	windows = 2
+	window = time.Second
 	// Two turns in a row that are each crippling leave no time to wait for that: the
 	// node is about to lose its leases.
 	crippling = 120 * time.Millisecond
@@ -18,67 +16,103 @@ const (
 	busyWait = 10 * time.Millisecond
 )
 
+// A delay is some time that a call waits. Its idle part is what the node's own work does not
+// account for: the process was starved or blocked, or the disk was slow. The rest is load, which
+// would follow the lead to any other node.
+type delay struct{ whole, idle time.Duration }
+
+func (d delay) lesser(o delay) delay { return delay{min(d.whole, o.whole), min(d.idle, o.idle)} }
+
+func (d delay) atLeast(o delay) delay { return delay{max(d.whole, o.whole), max(d.idle, o.idle)} }
+
 // delays is how long a call would wait for the node's processor and for its disk.
 type delays struct {
+	open      tally
+	store     latency.Reading
+	used      time.Duration    // of the processors, as last read
+	lateTurns [2]delay         // the last two
+	recent    [2]delay         // in the last two windows
+	waited    [2]time.Duration // the processor's part of those
+}
+
+// A tally gathers what happens in one window.
+type tally struct {
 	began time.Duration
-	// waiting sums the wait of whatever might have arrived during a late turn, in s².
-	waiting            float64
-	lateTurns          [2]time.Duration // the last two
-	syncs              int
-	syncing            time.Duration
-	store, storeBefore latency.Reading // now, and as the window began
-	recent             [windows]time.Duration
-	waited             [windows]time.Duration // the processor's part of those
+	// These sum the wait of whatever might have arrived during a late turn, in s².
+	waiting, waitingIdle float64
+	// longestWork is the most by which the node's own work has made a turn late.
+	longestWork time.Duration
+	syncs       int
+	syncing     time.Duration
+	store       latency.Reading // as it began
 }
 
 // Turned notes by how much one of the host's turns came later than it asked for.
 func (m *Monitor) Turned(late time.Duration) {
-	d := &m.delays
-	late = max(late, 0)
-	d.waiting += late.Seconds() * late.Seconds() / 2
-	d.lateTurns = [...]time.Duration{late, d.lateTurns[0]}
+	d, late := &m.delays, max(late, 0)
+	work := late
+	if late > busyWait { // a shorter wait is no sign of illness, and not worth a system call
+		work = min(late, d.use(m.env.ProcessorTime()))
+	}
+	d.lateTurns = [...]delay{{late, late - work}, d.lateTurns[0]}
+	d.open.waiting += waitDuring(late)
+	d.open.waitingIdle += waitDuring(late - work)
+	d.open.longestWork = max(d.open.longestWork, work)
+}
+
+func waitDuring(late time.Duration) float64 { return late.Seconds() * late.Seconds() / 2 }
+
+// use takes a reading of the processor time, and returns what was used since the last.
+func (d *delays) use(reading time.Duration) (since time.Duration) {
+	since, d.used = reading-d.used, reading
+	return since
 }
 
 // Synced notes how long a sync of the log took.
 func (m *Monitor) Synced(took time.Duration) {
-	m.delays.syncs++
-	m.delays.syncing += took
+	m.delays.open.syncs++
+	m.delays.open.syncing += took
 }
 
-func (d *delays) bounds() (least, most time.Duration) {
-	least = slices.Min(d.recent[:])
-	if late := slices.Min(d.lateTurns[:]); late >= crippling {
-		least = max(least, late/2)
+func (d *delays) bounds() (least delay, most time.Duration) {
+	least = d.recent[0].lesser(d.recent[1])
+	late := d.lateTurns[0].lesser(d.lateTurns[1])
+	if late.whole >= crippling {
+		least = least.atLeast(delay{late.whole / 2, late.idle / 2})
 	}
 	if d.store.Hangs() { // which would count in no window
-		least = max(least, window)
+		least = least.atLeast(delay{window, window})
 	}
 	// The open window counts too: another member may have closed two since a common cause began.
-	return least, max(least, slices.Max(d.recent[:]), d.diskTime())
+	return least, max(least.whole, d.recent[0].whole, d.recent[1].whole, d.diskTime())
 }
 
 // busy counts the open window as far as it has come, as load may have only just begun.
 func (d *delays) busy() bool {
-	return slices.Max(d.waited[:]) > busyWait || d.waiting > busyWait.Seconds()*window.Seconds()
+	return max(d.waited[0], d.waited[1]) > busyWait || d.open.waiting > busyWait.Seconds()*window.Seconds()
 }
 
 // diskTime is the mean of the open window's syncs, or of its reads if those are slower.
 func (d *delays) diskTime() time.Duration {
-	reads, reading := d.store.Reads-d.storeBefore.Reads, d.store.Time-d.storeBefore.Time
+	reads, reading := d.store.Reads-d.open.store.Reads, d.store.Time-d.open.store.Time
 	if reads == 0 && d.store.Late > window/2 {
 		reading = window / 2
 	}
-	return max(d.syncing/time.Duration(max(d.syncs, 1)), reading/time.Duration(max(reads, 1)))
+	return max(d.open.syncing/time.Duration(max(d.open.syncs, 1)), reading/time.Duration(max(reads, 1)))
 }
 
 func (d *delays) tick(now time.Duration) {
-	span := now - d.began
+	span := now - d.open.began
 	if span < window {
 		return
 	}
-	copy(d.recent[1:], d.recent[:])
-	copy(d.waited[1:], d.waited[:])
-	d.waited[0] = time.Duration(d.waiting / span.Seconds() * float64(time.Second))
-	d.recent[0] = d.diskTime() + d.waited[0]
-	d.began, d.waiting, d.syncs, d.syncing, d.storeBefore = now, 0, 0, 0, d.store
+	mean := func(waiting float64) time.Duration {
+		return time.Duration(waiting / span.Seconds() * float64(time.Second))
+	}
+	waited, disk := mean(d.open.waiting), d.diskTime()
+	// A turn notices that the disk is done, so work that makes turns late makes the disk seem slow.
+	idle := mean(d.open.waitingIdle) + max(0, disk-d.open.longestWork)
+	d.recent = [...]delay{{waited + disk, idle}, d.recent[0]}
+	d.waited = [...]time.Duration{waited, d.waited[0]}
+	d.open = tally{began: now, store: d.store}
 }

@@ -20,17 +20,20 @@ type Env interface {
 	Witnesses(region topology.Region) []topology.NodeID
 	// StoreLatency reads the gauge of the store's disk.
 	StoreLatency() latency.Reading
+	// ProcessorTime returns how much the process has used, on all processors.
+	ProcessorTime() time.Duration
 }
 
 // A Monitor watches a node's delays, and its routes to the other regions.
 type Monitor struct {
+	env    Env
 	delays delays
 	scout  scout
 }
 
 // New returns the monitor of a node in some region.
 func New(cluster *topology.Cluster, self topology.Region, env Env) *Monitor {
-	m := &Monitor{scout: scout{env: env}}
+	m := &Monitor{env: env, scout: scout{env: env}}
 	for _, region := range cluster.ByDistance(self)[1:] {
 		m.scout.routes = append(m.scout.routes, route{region: region, rtt: cluster.RTT[self][region]})
 	}
@@ -39,16 +42,16 @@ func New(cluster *topology.Cluster, self topology.Region, env Env) *Monitor {
 
 // Tick acts on the passing of time. It wants a call every 50 ms at least.
 func (m *Monitor) Tick(now time.Duration) {
-	m.delays.store = m.scout.env.StoreLatency()
+	m.delays.store = m.env.StoreLatency()
+	m.delays.use(m.env.ProcessorTime())
 	m.delays.tick(now)
 	m.scout.tick(now)
 }
 
 // Fitness returns the node's present measures.
 func (m *Monitor) Fitness(now time.Duration) group.Fitness {
-	var f group.Fitness
-	f.Delay, f.PeakDelay = m.delays.bounds()
-	f.Busy = m.delays.busy()
+	least, most := m.delays.bounds()
+	f := group.Fitness{Delay: least.whole, IdleDelay: least.idle, PeakDelay: most, Busy: m.delays.busy()}
 	f.Reached, f.Reachable = m.scout.count(now)
 	return f
 }

@@ -17,6 +17,7 @@ type node struct {
 	cut    topology.RegionSet
 	probes int
 	store  latency.Reading
+	used   time.Duration
 }
 
 func newNode() *node {
@@ -32,6 +33,8 @@ func (n *node) Witnesses(region topology.Region) []topology.NodeID {
 }
 
 func (n *node) StoreLatency() latency.Reading { return n.store }
+
+func (n *node) ProcessorTime() time.Duration { return n.used }
 
 func (n *node) Probe(id topology.NodeID) {
 	if n.probes++; !n.cut.Has(topology.Region(id)) {
@@ -88,6 +91,26 @@ func TestTwoCripplingTurnsCountAtOnce(t *testing.T) {
 	n.Turned(300 * ms)
 	if n.Turned(200 * ms); n.Fitness(n.now).Delay != 100*ms {
 		t.Fatalf("the delay is %v", n.Fitness(n.now).Delay)
+	}
+}
+
+func TestOnlyWhatWorkDoesNotExplainIsIdleDelay(t *testing.T) {
+	for name, c := range map[string]struct{ late, work, sync, least, most time.Duration }{
+		"loaded":                  {late: 200 * ms, work: 200 * ms, sync: 200 * ms},
+		"loaded on four cores":    {late: 200 * ms, work: 800 * ms, sync: 150 * ms},
+		"starved":                 {late: 200 * ms, work: 20 * ms, least: 70 * ms, most: 100 * ms},
+		"loaded with a slow disk": {late: 20 * ms, work: 20 * ms, sync: 300 * ms, least: 280 * ms, most: 280 * ms},
+	} {
+		n := newNode()
+		for end := n.now + 3*window; n.now < end; {
+			n.now, n.used = n.now+c.late, n.used+c.work
+			n.Synced(c.sync)
+			n.Turned(c.late)
+			n.Tick(n.now)
+		}
+		if f := n.Fitness(n.now); f.IdleDelay < c.least || f.IdleDelay > c.most || f.Delay < c.late/2 {
+			t.Errorf("%s: %v of a delay of %v is idle", name, f.IdleDelay, f.Delay)
+		}
 	}
 }
 

@@ -20,6 +20,8 @@ func (e healthEnv) Witnesses(region topology.Region) []topology.NodeID {
 
 func (e healthEnv) StoreLatency() latency.Reading { return e.cfg.Store.Latency() }
 
+func (e healthEnv) ProcessorTime() time.Duration { return e.env.ProcessorTime() }
+
 func (h *Host) noteAnswer(from topology.NodeID) {
 	if node, known := h.directory.Lookup(from); known {
 		h.health.Heard(from, node.Region, h.env.Now())
@@ -30,7 +32,7 @@ func (e cellEnv) Fitness() group.Fitness {
 	f := e.host.health.Fitness(e.Now())
 	if e.host.clock.Restless() {
 		// Calls wait for leases that keep being voided.
-		f.Delay, f.PeakDelay = f.Delay+time.Second, f.PeakDelay+time.Second
+		f.Delay, f.IdleDelay, f.PeakDelay = f.Delay+time.Second, f.IdleDelay+time.Second, f.PeakDelay+time.Second
 	}
 	return f
 }

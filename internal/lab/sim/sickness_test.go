@@ -160,6 +160,20 @@ func TestLeadThatSlowsWhoeverHasItSeldomMoves(t *testing.T) {
 	})
 }
 
+// The other members are idle, and would seem far quicker.
+func TestLoadMovesNoLead(t *testing.T) {
+	t.Parallel()
+	play(t, func(w *world) {
+		loaded := w.leader(usEast)
+		p := w.probe(w.gateway(usEast), w.homed(usEast, "user"), true)
+		relief := w.slow(loaded, slowness{work: 90 * millisecond})
+		w.run(20 * second)
+		relief()
+		w.stop(p)
+		w.expect(w.coverage[handover] == 0 && w.leader(usEast) == loaded, "%d handovers", w.coverage[handover])
+	})
+}
+
 // It went on from one change of members to the next, and so never got to hand over.
 func TestLeaderThatSlowsDownDuringAMoveHandsOver(t *testing.T) {
 	t.Parallel()

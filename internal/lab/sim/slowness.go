@@ -8,7 +8,8 @@ import (
 )
 
 // slowness is the most that a sick machine adds to each turn, and to each job of its disk.
-type slowness struct{ turn, disk time.Duration }
+// A loaded one adds work to each turn, which unlike the others uses its processor.
+type slowness struct{ turn, disk, work time.Duration }
 
 // slow makes a machine sick, through any restart.
 func (w *world) slow(p *process, s slowness) (cure func()) {
