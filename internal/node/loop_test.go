@@ -119,11 +119,11 @@ func TestAWriteWaitsOnlyForARoundThatIsGathering(t *testing.T) {
 	p.expectTurn(1)
 }
 
-func TestAFullInboxRefusesCallsAndHoldsPeersBack(t *testing.T) {
+func TestAFullInboxHoldsOnlyPeersBack(t *testing.T) {
 	p := startPuppet(t)
 	p.deliver(make([]host.Event, inboxEvents)...)
-	if p.offer(host.Event{}, false) {
-		t.Error("a call was taken")
+	if !p.offer(host.Event{}, false) {
+		t.Error("a call that had been let in was not taken")
 	}
 	delivered := make(chan struct{})
 	go func() {
@@ -131,7 +131,7 @@ func TestAFullInboxRefusesCallsAndHoldsPeersBack(t *testing.T) {
 		close(delivered)
 	}()
 	p.endings <- ending{wait: time.Hour}
-	p.expectTurn(inboxEvents)
+	p.expectTurn(inboxEvents + 1)
 	<-delivered
 	p.endings <- ending{wait: time.Hour}
 	p.expectTurn(1)

@@ -3,7 +3,9 @@
 package budget
 
 import (
+	"container/list"
 	"fmt"
+	"sync"
 	"sync/atomic"
 )
 
@@ -16,6 +18,10 @@ const AllowanceBytes = 32 << 10
 type Budget struct {
 	limit int64
 	used  atomic.Int64
+
+	mu      sync.Mutex
+	waiters list.List    // of func()
+	waiting atomic.Int32 // their number
 }
 
 // New returns a budget of so many bytes.
@@ -37,6 +43,34 @@ func (b *Budget) Overrun() bool { return b.Used() >= 2*b.limit }
 // Refuses reports whether a buffer must not grow to the given size.
 func (b *Budget) Refuses(bytes int) bool { return bytes > AllowanceBytes && b.Exhausted() }
 
+// Await has wake called, briefly and from any goroutine, whenever there is room and it is the
+// caller's turn. That goes on until leave, which passes the turn on. The caller must look for room
+// again after this.
+func (b *Budget) Await(wake func()) (leave func()) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	place := b.waiters.PushBack(wake)
+	b.waiting.Add(1)
+	return func() {
+		b.mu.Lock()
+		b.waiters.Remove(place)
+		b.waiting.Add(-1)
+		b.mu.Unlock()
+		b.wakeFirst()
+	}
+}
+
+func (b *Budget) wakeFirst() {
+	if b.waiting.Load() == 0 || b.Exhausted() {
+		return
+	}
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if first := b.waiters.Front(); first != nil {
+		first.Value.(func())()
+	}
+}
+
 // Cause is the text of a refusal.
 func (b *Budget) Cause() string {
 	return fmt.Sprintf("the node is at its limit of %d bytes buffered for clients", b.limit)
@@ -51,6 +85,7 @@ func (a *Account) Settle(b *Budget, heldBytes int) {
 	if due := heldBytes &^ (AllowanceBytes - 1); due != a.charged {
 		b.used.Add(int64(due - a.charged))
 		a.charged = due
+		b.wakeFirst()
 	}
 }
 

@@ -17,3 +17,17 @@ func TestOnlyOthersBytesStopABufferGrowing(t *testing.T) {
 		t.Errorf("%d bytes are still charged", b.Used())
 	}
 }
+
+func TestWaitersAreWokenInTurnOnceThereIsRoom(t *testing.T) {
+	b, woken := New(4*AllowanceBytes), ""
+	var hog Account
+	hog.Settle(b, 6*AllowanceBytes)
+	leaveFirst, leaveSecond := b.Await(func() { woken += "1" }), b.Await(func() { woken += "2" })
+	hog.Settle(b, 4*AllowanceBytes)
+	hog.Settle(b, 3*AllowanceBytes)
+	leaveFirst()
+	leaveSecond()
+	if hog.Settle(b, 0); woken != "12" {
+		t.Errorf("it woke %q", woken)
+	}
+}

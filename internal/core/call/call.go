@@ -73,6 +73,7 @@ type Stream uint64
 type Request struct {
 	Kind      Kind
 	Stream    Stream
+	Round     Round
 	Slot      topology.Slot
 	Partition []byte
 	Program   command.Program
@@ -81,6 +82,8 @@ type Request struct {
 	Region topology.Region
 	Pin    bool
 	Node   topology.NodeID
+	// Bulk says that it is one of many, whose sender would rather wait than be refused.
+	Bulk bool
 }
 
 // Clone returns a copy that shares no memory with r.

@@ -13,7 +13,10 @@ const TokenAhead = "BADTOKEN the session token is ahead of the cluster's data: w
 const DataDamaged = "the stored data is damaged, and is being mended"
 
 // TooDear is the cause for refusing a call that has waited in vain for dear ones, itself included.
-const TooDear = "overloaded: large or long requests, such as this partition's, were not done in time"
+const TooDear = Overload + "large or long requests, such as this partition's, were not done in time"
+
+// TooCold is the cause for refusing one that has waited in vain for its data.
+const TooCold = Overload + "the disk was not read in time"
 
 // An ID names a forwarded call to its sender.
 type ID struct{ Channel, Number uint64 }

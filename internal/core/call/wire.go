@@ -9,6 +9,8 @@ import (
 func (r *Request) Code(c *wire.Codec) {
 	wire.Int(c, &r.Kind)
 	wire.Int(c, &r.Stream)
+	wire.Int(c, &r.Round)
+	c.Bool(&r.Bulk)
 	wire.Int(c, &r.Slot)
 	c.Bytes(&r.Partition)
 	r.Program.Code(c)

@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"time"
 
-	"github.com/homestead-db/homestead/internal/core/forward"
+	"github.com/homestead-db/homestead/internal/core/inflight"
 )
 
 // usualPeriod is how long the quickest commit is remembered.
@@ -38,7 +38,7 @@ func (c *congestion) applied(now time.Duration) {
 func (l *leader) Delay() time.Duration {
 	c := &l.congestion
 	if l.savingLags() {
-		return 2 * forward.LaggingDelay
+		return 2 * inflight.LaggingDelay
 	}
 	if len(c.proposedAt) == 0 {
 		return 0

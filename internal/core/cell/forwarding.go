@@ -99,8 +99,8 @@ func (f forwarding) Header(r *forward.Request, loaded *store.ReadSet) (partition
 
 func (f forwarding) Missed() *store.ReadSet { return f.scratch.tx.ReadSet() }
 
-func (f forwarding) Load(missed *store.ReadSet, done func()) (cause string) {
-	return f.fetch(missed, done)
+func (f forwarding) Load(missed *store.ReadSet, bulk bool, done func()) (cause string) {
+	return f.fetch(missed, bulk, done)
 }
 
 func (f forwarding) RaiseFloor(id lane.ID, position lane.Position) bool {

@@ -6,6 +6,7 @@ import (
 	"github.com/homestead-db/homestead/internal/base/ring"
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/core/call"
+	"github.com/homestead-db/homestead/internal/core/inflight"
 	"github.com/homestead-db/homestead/internal/core/lane"
 )
 
@@ -33,7 +34,7 @@ type channel struct {
 	ran       ring.Queue[uint64] // from this cell, in order of position
 	responded []uint64           // from another region
 
-	window window
+	window inflight.Window[*Request]
 
 	expireAt    time.Duration // no deadline is earlier
 	resendAt    time.Duration
@@ -42,24 +43,22 @@ type channel struct {
 
 func (f *Forwarder) openChannel(id lane.ID, tenure lane.Position) {
 	if old := f.channels[id]; old != nil {
-		for c := range old.window.lines {
-			f.waiting.Wake(&old.window.lines[c])
-		}
+		old.window.CallAll(&f.waiting)
 	}
-	f.channels[id] = &channel{id: f.env.Random(), lane: id, tenure: tenure, unsettled: make(map[uint64]int), window: window{limit: slackBytes}}
+	f.channels[id] = &channel{id: f.env.Random(), lane: id, tenure: tenure, unsettled: make(map[uint64]int)}
 }
 
 // enter counts a request as sent.
-func (ch *channel) enter(r *Request, moves uint32, logged bool, now time.Duration) {
-	r.passage = passage{channel: ch, number: ch.sent.Push(r), moves: moves, sentAt: now}
+func (ch *channel) enter(r *Request, moves uint32, logged, paced bool, now time.Duration) {
+	r.passage = passage{channel: ch, number: ch.sent.Push(r), moves: moves, enteredAt: now, sentAt: now}
 	if logged {
 		ch.sequence++
 		r.sequence = ch.sequence
 	} else {
 		ch.unlogged++
 	}
-	if r.inWindow = r.Kind.Changes(); r.inWindow {
-		ch.window.enter(r.bytes)
+	if r.inWindow = paced; paced {
+		ch.window.Enter(inflight.LoadOf(r.bytes))
 	}
 	ch.expireAt = min(ch.expireAt, r.Deadline)
 }
@@ -79,7 +78,7 @@ func (f *Forwarder) leave(r *Request) {
 		}
 	}
 	if r.inWindow {
-		ch.window.leave(r.bytes, r.known && r.Outcome == call.Answered)
+		f.leaveWindow(r)
 	}
 	if r.next != nil {
 		r.next.priorTurn = max(r.next.priorTurn, r.priorTurn)
@@ -138,7 +137,7 @@ func (f *Forwarder) messageFor(r *Request, floor uint64) *call.ForwardRequest {
 	return &f.message
 }
 
-func (f *Forwarder) tickChannel(ch *channel, now, lag time.Duration) {
+func (f *Forwarder) tickChannel(ch *channel, now time.Duration) {
 	f.concludeResponded(ch)
 	if now >= ch.expireAt {
 		f.expire(ch, now)
@@ -150,7 +149,7 @@ func (f *Forwarder) tickChannel(ch *channel, now, lag time.Duration) {
 	if ch.sent.Len() > 0 {
 		oldestAge = now - ch.oldest().sentAt
 	}
-	ch.window.tick(now, state.Trip, oldestAge, lag)
+	ch.window.Tick(now, state.Trip, oldestAge, 0)          // regions that lag are the home's concern
 	if first := ch.sent.First(); first != ch.firstAtTick { // what is slow but moving has not been lost
 		ch.firstAtTick, ch.resendAt = first, max(ch.resendAt, now+resendTime)
 	}

@@ -32,6 +32,10 @@ func (f *Forwarder) dispatch(r *Request, now time.Duration) {
 
 // advance answers, refuses, sends or holds the first held request of a stream.
 func (f *Forwarder) advance(r *Request, now time.Duration) (held bool) {
+	if f.setbacks.Has(&r.Request, r.Hash) {
+		f.fail(r, call.BehindRefusal)
+		return false
+	}
 	loading, detour := r.load != nil && !r.load.done, false
 	if r.Kind.Local() && r.prev == nil && !loading {
 		switch f.read(r) {
@@ -59,7 +63,7 @@ func (f *Forwarder) advance(r *Request, now time.Duration) (held bool) {
 	}
 	switch {
 	case now >= r.Deadline || f.isolated && f.leader.Isolated():
-		f.fail(r, f.whyHeld(r, loading))
+		f.giveUp(r, f.whyHeld(r, loading), now)
 		return false
 	case loading:
 		f.hold(r, nil, r.Deadline)
@@ -100,7 +104,8 @@ func (f *Forwarder) sendHome(r *Request, detour bool, now time.Duration) (held b
 		f.holdForLane(r, ch.lane, r.Deadline)
 		return true
 	}
-	if w, c := &ch.window, classOf(r.bytes); r.Kind.Changes() && (!w.hasRoom(c) || !r.lined && w.lines[c].Awaited()) {
+	paced := !local && r.Kind.Changes()
+	if paced && !ch.window.Admits(r.bytes, r.lined) {
 		return f.awaitRoom(r, ch, state.Trip, now)
 	}
 	if !local {
@@ -115,7 +120,7 @@ func (f *Forwarder) sendHome(r *Request, detour bool, now time.Duration) (held b
 	if r.Trip = state.Trip; local && !logged {
 		r.Trip = 0
 	}
-	ch.enter(r, header.Moves, logged, now)
+	ch.enter(r, header.Moves, logged, paced, now)
 	f.send(r, state.Owner, now)
 	return false
 }
@@ -133,7 +138,7 @@ func (f *Forwarder) whyHeld(r *Request, loading bool) string {
 	case loading && r.load != nil && r.load.dear:
 		return call.TooDear
 	case loading:
-		return "the disk was not read in time"
+		return call.TooCold
 	case f.leader.Isolated():
 		return "this region is cut off from the others"
 	case !f.leader.Dated():

@@ -45,8 +45,9 @@ type Copy interface {
 	Header(r *Request, loaded *store.ReadSet) (header partition.Header, ok bool)
 	// Missed returns that set, with what either has just lacked.
 	Missed() *store.ReadSet
-	// Load loads that. It calls done later, unless it returns a cause for refusing the call.
-	Load(missed *store.ReadSet, done func()) (cause string)
+	// Load loads that. It calls done later, unless it returns a cause for refusing a call that
+	// is not of a bulk load.
+	Load(missed *store.ReadSet, bulk bool, done func()) (cause string)
 	// ReadInBackground is Read for one that is dear, or that loads will not do. It keeps nothing of r.
 	ReadInBackground(r *Request, done func(Reading, call.Result))
 	// RaiseFloor stops reads of a lane until it is applied up to a position, and reports
@@ -124,6 +125,7 @@ type Forwarder struct {
 	anyLane  wait.Event[*Request]
 	measured wait.Event[*Request]
 	isolated bool // at the last tick
+	setbacks call.Setbacks
 
 	message  call.ForwardRequest // on its way to a home
 	counters Counters
@@ -220,11 +222,12 @@ func (f *Forwarder) Advance() (more bool) {
 	return ready()
 }
 
-// Tick acts on the passing of time. Lag is how far other regions are behind.
-func (f *Forwarder) Tick(now, lag time.Duration) {
+// Tick acts on the passing of time.
+func (f *Forwarder) Tick(now time.Duration) {
+	f.setbacks.Tick(now)
 	f.forgetLanes()
 	for _, ch := range f.channels {
-		f.tickChannel(ch, now, lag)
+		f.tickChannel(ch, now)
 	}
 	isolated := f.leader != nil && f.leader.Isolated()
 	if isolated && !f.isolated {
@@ -291,6 +294,12 @@ func (f *Forwarder) finish(r *Request) {
 func (f *Forwarder) fail(r *Request, cause string) {
 	r.Result = r.Kind.Failure(r.sent(), cause)
 	f.finish(r)
+}
+
+// giveUp refuses a held request that has waited in vain.
+func (f *Forwarder) giveUp(r *Request, cause string, now time.Duration) {
+	f.setbacks.Note(&r.Request, r.Hash, cause, now)
+	f.fail(r, cause)
 }
 
 func (f *Forwarder) remove(r *Request) {

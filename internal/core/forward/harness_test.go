@@ -69,7 +69,7 @@ func (r *rig) Header(*Request, *store.ReadSet) (partition.Header, bool) {
 // Missed is stalled, as after a scan.
 func (r *rig) Missed() *store.ReadSet { return new(store.Tx).ReadSet() }
 
-func (r *rig) Load(*store.ReadSet, func()) string { return "" }
+func (r *rig) Load(*store.ReadSet, bool, func()) string { return "" }
 
 func (r *rig) RaiseFloor(id lane.ID, position lane.Position) bool {
 	r.floors[id] = position
@@ -105,7 +105,7 @@ func (r *rig) submit(kind call.Kind, stream call.Stream, name string) *Request {
 func (r *rig) pass(span time.Duration) {
 	for end := r.now + span; r.now < end; {
 		r.now += testTick
-		r.Tick(r.now, 0)
+		r.Tick(r.now)
 		r.Advance()
 	}
 }

@@ -33,7 +33,7 @@ func (f *Forwarder) read(r *Request) Reading {
 // runs in the background, where it may wait for the disk.
 func (f *Forwarder) readCold(r *Request, now time.Duration) (held bool) {
 	if now >= r.Deadline {
-		f.fail(r, f.whyHeld(r, true))
+		f.giveUp(r, f.whyHeld(r, true), now)
 		return false
 	}
 	if missed := f.leader.Missed(); !missed.Stalled() && !missed.Failed() {
@@ -44,7 +44,7 @@ func (f *Forwarder) readCold(r *Request, now time.Duration) (held bool) {
 
 func (f *Forwarder) readInBackground(r *Request, now time.Duration) (held bool) {
 	if now >= r.Deadline {
-		f.fail(r, call.TooDear)
+		f.giveUp(r, call.TooDear, now)
 		return false
 	}
 	l := &load{request: r, dear: true}
@@ -62,7 +62,7 @@ func (f *Forwarder) loadMissed(r *Request, missed *store.ReadSet) (held bool) {
 		return false
 	}
 	l := &load{request: r}
-	return f.await(l, f.leader.Load(missed, func() {
+	return f.await(l, f.leader.Load(missed, r.Bulk, func() {
 		if l.request != nil {
 			l.request.load = nil
 		}

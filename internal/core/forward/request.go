@@ -96,13 +96,14 @@ type progress struct {
 
 // A passage is a request's time in a channel.
 type passage struct {
-	channel  *channel // nil while it is held
-	number   uint64
-	sequence uint64
-	moves    uint32
-	inWindow bool
-	counted  bool // in channel.unsettled
-	sentAt   time.Duration
+	channel   *channel // nil while it is held
+	number    uint64
+	sequence  uint64
+	moves     uint32
+	inWindow  bool
+	counted   bool // in channel.unsettled
+	enteredAt time.Duration
+	sentAt    time.Duration // or zero, to have it sent again
 
 	// known says that the call has its result, which stands once the lane is applied
 	// up to position.

@@ -9,11 +9,13 @@ import (
 	"github.com/homestead-db/homestead/internal/core/lane"
 )
 
+// queueTime is what a window lets writes spend at a link.
+const queueTime = 60 * time.Millisecond
+
 // A bottleneck is a forwarder whose writes cross a link that carries so many bytes a tick.
 type bottleneck struct {
 	*rig
 	bytesPerTick int
-	lag          time.Duration
 	clumped      bool // what is sent in one tick is confirmed together, as one entry is
 	writers      []*writer
 
@@ -64,7 +66,7 @@ func (b *bottleneck) run(span time.Duration) {
 		for ; len(b.crossing) > 0 && b.crossing[0].confirmAt <= b.now; b.crossing = b.crossing[1:] {
 			b.Applied(there, 0, []call.Receipt{{ID: b.crossing[0].id}})
 		}
-		b.Tick(b.now, b.lag)
+		b.Tick(b.now)
 		b.Advance()
 		for _, w := range b.writers {
 			for range min(w.perTick, w.depth-w.underWay) {
@@ -130,28 +132,14 @@ func TestOverloadLeavesNoLongQueueAtASlowLink(t *testing.T) {
 	}
 }
 
-func TestLaggingRegionsShrinkTheWindow(t *testing.T) {
-	b := newBottleneck(t, 1<<20)
-	w := b.addWriter(4<<10, 256, 8192) // all that the link carries
-	rate := func(lag time.Duration) int {
-		b.lag = lag
-		b.run(2 * time.Second)
-		w.forget()
-		b.run(time.Second)
-		return w.answered
-	}
-	before, during, after := rate(LaggingDelay), rate(2*LaggingDelay), rate(0)
-	if during == 0 || during > before*2/3 || after < before*9/10 {
-		t.Errorf("%d writes were answered a second, then %d while the others lagged, then %d", before, during, after)
-	}
-}
-
 func TestWriteThatTimedOutEarnsNoRoom(t *testing.T) {
-	r := newRig(t, there)
-	r.submit(call.Write, 1, strings.Repeat("v", lane.LargeBytes))
-	if r.pass(call.Timeout + testTick); r.Len() > 0 || r.channels[there].window.limit > slackBytes {
-		t.Errorf("%d calls remain, and the limit is %d", r.Len(), r.channels[there].window.limit)
-	}
+	r, value := newRig(t, there), strings.Repeat("v", 4*lane.LargeBytes)
+	r.submit(call.Write, 1, value)
+	r.pass(call.Timeout + testTick)
+	r.sent = nil
+	r.submit(call.Write, 2, value)
+	r.submit(call.Write, 3, value)
+	r.expectSent(value)
 }
 
 func TestStuckLaneLeavesRoomForOthers(t *testing.T) {
@@ -168,12 +156,14 @@ func TestStuckLaneLeavesRoomForOthers(t *testing.T) {
 	r.expectSent("other")
 }
 
-func TestRestingWriteLeavesItsRoomToOthers(t *testing.T) {
-	r, value := newRig(t, here), strings.Repeat("v", 2*slackBytes)
-	r.submit(call.Write, 1, value)
-	r.submit(call.Write, 2, value)
-	r.Resting(here, r.expectSent(value)[0].ID)
-	r.expectSent(value)
+func TestOnlyWritesForAnotherRegionWaitForTheWindow(t *testing.T) {
+	value := strings.Repeat("v", 4*lane.LargeBytes)
+	for home, want := range map[lane.ID][]string{here: {value, value}, there: {value}} {
+		r := newRig(t, home)
+		r.submit(call.Write, 1, value)
+		r.submit(call.Write, 2, value)
+		r.expectSent(want...)
+	}
 }
 
 func TestClumpedConfirmationsDoNotBringTheSlackBack(t *testing.T) {

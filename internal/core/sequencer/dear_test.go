@@ -82,19 +82,6 @@ func TestHeavyWritesAreSpacedOutOnlyAmongNeighbours(t *testing.T) {
 	}
 }
 
-func TestFullBacklogHoldsUpOnlyBulkyWrites(t *testing.T) {
-	r := newRig(t)
-	for range 3 {
-		r.write("SET here/photo " + strings.Repeat("v", 8<<20))
-	}
-	r.work()
-	r.write("INCR here/n")
-	r.expect("+OK", "+OK", ":1")
-	r.confirm()
-	r.pass(maxRest)
-	r.expect("+OK")
-}
-
 func TestReplyIsNotBuiltPastTheBudget(t *testing.T) {
 	r := newRig(t)
 	r.write("SET here/k " + strings.Repeat("v", 1<<20))
@@ -104,27 +91,6 @@ func TestReplyIsNotBuiltPastTheBudget(t *testing.T) {
 	r.write("EXISTS here/k")
 	r.work()
 	r.expect("+OK", r.s.Budget.Cause(), ":1")
-}
-
-func TestSmallRequestsWithBulkyEffectsTakeOnlyAShareOfTheLane(t *testing.T) {
-	const valueBytes = 100 << 10
-	r := newRig(t)
-	r.write("SET {here/u}a " + strings.Repeat("v", valueBytes))
-	r.confirm()
-	for range 100 {
-		r.write("COPY {here/u}a {here/u}b REPLACE")
-	}
-	r.write("SET here/neighbour " + strings.Repeat("v", valueBytes))
-	if n := len(r.results); n > 3+swollenBytes/valueBytes || r.results[n-1] != "+OK" {
-		t.Errorf("%d writes were ordered, and the last got %s", n, r.results[n-1])
-	}
-	for range 5 {
-		r.confirm()
-		r.s.Advance()
-	}
-	if r.confirm(); len(r.results) != 102 || len(r.s.backlog.swollen) > 0 {
-		t.Errorf("%d writes have run, and %v is still counted", len(r.results), r.s.backlog.swollen)
-	}
 }
 
 func TestLocalReadThatIsTooLongForItsHomeMayBeSentAgain(t *testing.T) {

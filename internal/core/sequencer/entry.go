@@ -12,8 +12,12 @@ import (
 	"github.com/homestead-db/homestead/internal/redis/command"
 )
 
-// entryBytes is the size at which writes stop sharing an entry.
-const entryBytes = 256 << 10
+const (
+	// entryBytes is the size at which writes stop sharing an entry.
+	entryBytes = 256 << 10
+	// receiptBytes is about what a receipt takes beside its reply.
+	receiptBytes = 24
+)
 
 // A Payload is the content of a lane's entry. Regions pass it on as it was written.
 type Payload struct {
@@ -52,7 +56,7 @@ type entry struct {
 	open         bool // it has something that someone waits for
 	receiptBytes int
 	heldBytes    int   // of the replies that wait for it in this cell
-	share        share // of the backlog
+	share        share // of the window
 	after        lane.Vector
 	waiting      topology.RegionSet
 }
@@ -89,10 +93,9 @@ func (s *Sequencer) CloseEntry() {
 	if !e.open {
 		return
 	}
-	size := len(e.Effects) + e.receiptBytes + 24*len(e.Receipts) + 16
+	size := len(e.Effects) + e.receiptBytes + receiptBytes*len(e.Receipts) + 16
 	s.Log.Append(e.after, &e.Payload, size, e.waiting)
-	e.share.bytes = size + e.heldBytes
-	s.backlog.appended(e.share)
+	s.room.appended(e.share, s.Env.Now())
 	effects := e.Effects[:0]
 	if cap(effects) > 4*entryBytes {
 		effects = nil

@@ -79,7 +79,7 @@ func (s *Sequencer) Visit(reader topology.Region, name []byte) {
 // sendAway hands a partition off, in a transaction of its own.
 func (s *Sequencer) sendAway(name []byte, to topology.Region, why mobility.Reason, reads *store.ReadSet) {
 	tx, hash := &s.tx, partition.Hash(name)
-	if !s.Regions.Welcomes(to) || !s.Local.HasRoom(s.Lane) {
+	if !s.Regions.Welcomes(to) || !s.room.hasSpare() {
 		return
 	}
 	s.begin(partition.Slot(name), reads)
@@ -91,6 +91,6 @@ func (s *Sequencer) sendAway(name []byte, to topology.Region, why mobility.Reaso
 		return
 	}
 	if reads = tx.ReadSet(); !reads.Failed() {
-		s.Env.Fetch(reads, func() { s.sendAway(name, to, why, reads) })
+		s.Env.Fetch(reads, false, func() { s.sendAway(name, to, why, reads) })
 	}
 }

@@ -70,7 +70,8 @@ func (r *rig) NextReadIndex() ReadIndex      { return r.proven + 1 }
 func (r *rig) Proven(n ReadIndex) bool       { return r.proven >= n }
 func (r *rig) Stamped(lane.Stamp) bool       { return true }
 func (r *rig) Welcomes(topology.Region) bool { return true }
-func (r *rig) HasRoom(lane.ID) bool          { return true }
+func (r *rig) PartnerTrip() time.Duration    { return 6 * tick }
+func (r *rig) Lag() time.Duration            { return 0 }
 func (r *rig) Now() time.Duration            { return r.now }
 func (r *rig) TurnEnd() time.Duration        { return r.now + time.Millisecond }
 func (r *rig) Fail(err error)                { r.Fatal(err) }
@@ -88,7 +89,7 @@ func (r *rig) ProgramEnv(q *call.Request, _ time.Duration) command.Env {
 	return command.Env{Partition: q.Partition, Seed: r.draws, NowMillis: 1_800_000_000_000, Undated: r.undated}
 }
 
-func (r *rig) Fetch(reads *store.ReadSet, done func()) string {
+func (r *rig) Fetch(reads *store.ReadSet, _ bool, done func()) string {
 	r.Dear(0, 0, func() { _ = reads.Load() }, func(bool) { done() })
 	return ""
 }
@@ -108,7 +109,6 @@ func (r *rig) work() {
 	}
 }
 
-func (r *rig) Resting(lane.ID, call.ID)                    {}
 func (r *rig) Pending(_ lane.ID, id call.ID) *call.Request { return r.local[id.Number] }
 func (r *rig) Declined(lane.ID, call.ID)                   { r.results = append(r.results, "declined") }
 

@@ -64,7 +64,7 @@ func (s *Sequencer) Vacate(name []byte) { s.vacate(name, nil) }
 
 func (s *Sequencer) vacate(name []byte, reads *store.ReadSet) {
 	tx, slot, hash := &s.tx, partition.Slot(name), partition.Hash(name)
-	if s.Log.Full() || !s.Local.HasRoom(s.Lane) {
+	if s.Log.Full() || !s.room.hasSpare() {
 		return
 	}
 	s.begin(slot, reads)
@@ -81,7 +81,7 @@ func (s *Sequencer) vacate(name []byte, reads *store.ReadSet) {
 	if !s.endedCold() {
 		s.closeEntryIfFull()
 	} else if reads = tx.ReadSet(); !reads.Failed() {
-		s.Env.Fetch(reads, func() { s.vacate(name, reads) })
+		s.Env.Fetch(reads, false, func() { s.vacate(name, reads) })
 	}
 }
 

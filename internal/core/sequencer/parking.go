@@ -6,20 +6,19 @@ import (
 
 	"github.com/homestead-db/homestead/internal/base/ring"
 	"github.com/homestead-db/homestead/internal/core/call"
+	"github.com/homestead-db/homestead/internal/core/inflight"
 	"github.com/homestead-db/homestead/internal/core/wait"
 )
 
-// maxParked bounds the tasks that wait in one sequencer.
-const maxParked = 16384
-
 // parking holds the tasks that cannot run yet, and those behind them in their partitions.
+// Each region's forwarder bounds how many it has sent.
 type parking struct {
 	queues    map[uint64]*queue // by the partition's hash
 	count     int
 	waiting   wait.List[*queue]
 	readIndex wait.Event[*queue]
-	room      wait.Event[*queue]
 	measured  wait.Event[*queue]
+	setbacks  call.Setbacks
 }
 
 // A queue is one partition's parked tasks.
@@ -37,6 +36,7 @@ func (s *Sequencer) take(t *task, now time.Duration) bool {
 	if t.Request.Kind == call.StrongRead {
 		t.readIndex = s.Log.NextReadIndex()
 	}
+	t.bytes = t.Request.Program.Size()
 	var q *queue
 	if s.parked.count > 0 {
 		q = s.parked.queues[t.hash]
@@ -47,24 +47,18 @@ func (s *Sequencer) take(t *task, now time.Duration) bool {
 			return status == settled
 		}
 	}
-	if s.parked.count >= maxParked {
-		s.reject(t, "overloaded: too many calls are waiting at the partition's home", now)
-		return true
-	}
 	if q == nil {
 		q = &queue{hash: t.hash, status: status, expireAt: t.until()}
 		if q.waiter.Value = q; !s.prepare(q, t, now) {
 			return true
 		}
 		s.parked.queues[t.hash] = q
-		s.wait(q, now)
+		s.wait(q, t, now)
 	} else if t.until() < q.expireAt {
 		q.expireAt = t.until()
 		s.parked.waiting.Ready(&q.waiter)
 	}
-	if q.tasks.Push(*t); q.status == needsRest {
-		s.noteResting(t)
-	}
+	q.tasks.Push(*t)
 	s.parked.count++
 	return false
 }
@@ -74,6 +68,9 @@ func (s *Sequencer) prepare(q *queue, t *task, now time.Duration) (waits bool) {
 	switch q.status {
 	case needsHandoff:
 		s.Logger.Debug("parking a call that overtook its handoff")
+	case needsRoom:
+		t.margin = s.Regions.PartnerTrip() + inflight.ConfirmTime
+		q.expireAt = min(q.expireAt, t.until())
 	case needsTime:
 		s.startDraft(q, t, now)
 	case needsLoad:
@@ -85,7 +82,7 @@ func (s *Sequencer) prepare(q *queue, t *task, now time.Duration) (waits bool) {
 		cause := call.DataDamaged
 		if !t.reads.Failed() {
 			s.Logger.Debug("parking a call until its data is loaded")
-			cause = s.Env.Fetch(t.reads, func() { s.wake(q) })
+			cause = s.Env.Fetch(t.reads, t.Request.Bulk, func() { s.wake(q) })
 		}
 		if q.busy = cause == ""; !q.busy {
 			s.reject(t, cause, now)
@@ -102,29 +99,20 @@ func (s *Sequencer) wake(q *queue) {
 	}
 }
 
-func (s *Sequencer) wait(q *queue, now time.Duration) {
+func (s *Sequencer) wait(q *queue, first *task, now time.Duration) {
 	switch p := &s.parked; q.status {
 	case needsReadIndex:
 		p.waiting.Add(&q.waiter, &p.readIndex, q.expireAt)
 	case needsLoad, needsTime, needsHandoff:
 		p.waiting.Add(&q.waiter, nil, q.expireAt)
 	case needsRoom:
-		p.waiting.Add(&q.waiter, &p.room, q.expireAt)
+		p.waiting.Add(&q.waiter, s.room.Line(first.bytes), q.expireAt)
 	case needsRest:
-		for _, t := range q.tasks.All() {
-			s.noteResting(&t)
-		}
 		p.waiting.Add(&q.waiter, nil, min(q.expireAt, s.pacer.restUntil(q.hash, now)))
 	case needsLinks: // which also clear with time
 		p.waiting.Add(&q.waiter, &p.measured, now)
 	default: // these depend on the time, so the next tick may do
 		p.waiting.Add(&q.waiter, nil, now)
-	}
-}
-
-func (s *Sequencer) noteResting(t *task) {
-	if s.isLocal(t) {
-		s.Local.Resting(s.Lane, t.ID)
 	}
 }
 
@@ -153,7 +141,9 @@ func (s *Sequencer) Measured() { s.parked.waiting.Wake(&s.parked.measured) }
 func (s *Sequencer) Tick(now time.Duration) {
 	s.dropped.age(now)
 	p := &s.parked
+	p.setbacks.Tick(now)
 	s.pacer.tick(now)
+	s.room.tick(now, s.Regions.PartnerTrip(), s.Regions.Lag())
 	var due []*queue
 	for p.waiting.WakeDue(now); p.waiting.HasReady(); {
 		due = append(due, p.waiting.Next())
@@ -168,16 +158,17 @@ func (s *Sequencer) Tick(now time.Duration) {
 // another call. Partitions take turns.
 func (s *Sequencer) Advance() (more bool) {
 	waiting := &s.parked.waiting
-	if !waiting.HasReady() {
+	ready := func() bool { return waiting.HasReady() || s.room.CallNext(waiting) }
+	if !ready() {
 		return false
 	}
-	for now, end := s.Env.Now(), s.Env.TurnEnd(); waiting.HasReady(); {
+	for now, end := s.Env.Now(), s.Env.TurnEnd(); ready(); {
 		s.resume(waiting.Next(), now)
 		if now = s.Env.Now(); now >= end {
 			break
 		}
 	}
-	return waiting.HasReady()
+	return ready()
 }
 
 // resume tries a queue's first task again.
@@ -185,7 +176,7 @@ func (s *Sequencer) resume(q *queue, now time.Duration) {
 	s.expire(q, now)
 	if t := q.tasks.Front(); t != nil {
 		if q.busy || !s.retry(q, t, now) {
-			s.wait(q, now)
+			s.wait(q, t, now)
 			return
 		}
 		q.tasks.Pop()
@@ -199,10 +190,8 @@ func (s *Sequencer) resume(q *queue, now time.Duration) {
 }
 
 func (s *Sequencer) retry(q *queue, t *task, now time.Duration) (done bool) {
-	if s.isLocal(t) {
-		if t.Request = s.Local.Pending(s.Lane, t.ID); t.Request == nil {
-			return true
-		}
+	if t.Request = s.requestOf(t); t.Request == nil {
+		return true
 	}
 	status := s.run(t, now)
 	if status == settled || status == ignored {
@@ -219,23 +208,42 @@ func (s *Sequencer) expire(q *queue, now time.Duration) {
 	}
 	s.filter(q, func(t *task) bool {
 		if now >= t.until() {
-			s.reject(t, delays[q.status], now)
+			s.giveUp(t, q.status, now)
 		}
 		return now < t.until()
 	})
 }
 
+// giveUp refuses a task that has waited in vain.
+func (s *Sequencer) giveUp(t *task, awaited status, now time.Duration) {
+	cause := delays[awaited]
+	if awaited == needsRoom {
+		cause = s.room.Cause()
+	}
+	if r := s.requestOf(t); r != nil {
+		s.parked.setbacks.Note(r, t.hash, cause, now)
+	}
+	s.reject(t, cause, now)
+}
+
+// requestOf returns nil for a parked task of this cell's that has ended, or been recalled.
+func (s *Sequencer) requestOf(t *task) *call.Request {
+	if s.isLocal(t) {
+		return s.Local.Pending(s.Lane, t.ID)
+	}
+	return t.Request
+}
+
 // delays are the causes for refusing a call that has waited in vain.
 var delays = [...]string{
-	needsLoad:      "the disk was not read in time",
+	needsLoad:      call.TooCold,
 	needsTime:      call.TooDear,
 	needsRest:      "overloaded: the partition's large writes are being spaced out, as they hold up other users",
-	needsRoom:      backlogFull,
 	needsHandoff:   "the partition's home is changing",
 	needsReadIndex: "the shard's leader could not reach a quorum",
 	needsLease:     "the partition's home has lost touch with the other regions",
 	needsDate:      "the node cannot tell the time, as it hears no other whose clock agrees with its own",
-	needsLinks:     "the links are busy with other large writes or replies, or could not be measured",
+	needsLinks:     "overloaded: the links are busy with other large writes or replies, or could not be measured",
 }
 
 // DeclineLocal gives this cell's parked calls back to it.

@@ -48,6 +48,10 @@ type ReadIndex uint64
 type Regions interface {
 	// Stamped reports whether a time is on this leader's clock.
 	Stamped(lane.Stamp) bool
+	// PartnerTrip is the round trip to the region that confirms the lane's entries, and Lag how
+	// far storing them is behind, here or in several other regions.
+	PartnerTrip() time.Duration
+	Lag() time.Duration
 	// Welcomes reports whether a region can take partitions.
 	Welcomes(topology.Region) bool
 	// Clear judges whether the links can carry a call's cargo by its deadline. If so, and
@@ -62,8 +66,6 @@ type Local interface {
 	Pending(lane.ID, call.ID) *call.Request
 	Ran(*call.ForwardResponse)
 	Declined(lane.ID, call.ID)
-	Resting(lane.ID, call.ID)
-	HasRoom(lane.ID) bool
 }
 
 // Env is the node.
@@ -74,8 +76,8 @@ type Env interface {
 	// ProgramEnv returns the world for a call that runs now.
 	ProgramEnv(r *call.Request, now time.Duration) command.Env
 	// Fetch loads a transaction's misses and then calls done, unless it returns a cause
-	// for refusing the call.
-	Fetch(reads *store.ReadSet, done func()) (cause string)
+	// for refusing a call that is not of a bulk load.
+	Fetch(reads *store.ReadSet, bulk bool, done func()) (cause string)
 	// Dear does a partition's work in the background when its turn comes, unless that is
 	// after the deadline. Then it calls done.
 	Dear(hash uint64, deadline time.Duration, work func(), done func(ran bool))
@@ -113,7 +115,7 @@ type Sequencer struct {
 
 	entry   entry
 	named   lane.Vector // the handoffs that entries have named
-	backlog backlog
+	room    room
 	pacer   pacer
 	dropped dropped
 
@@ -133,8 +135,7 @@ type response struct {
 func New(cfg Config) *Sequencer {
 	return &Sequencer{
 		Config: cfg, pending: cfg.Store.NewPending(),
-		backlog: backlog{swollen: make(map[uint64]int)},
-		next:    make(map[uint64]uint64), parked: parking{queues: make(map[uint64]*queue)},
+		next: make(map[uint64]uint64), parked: parking{queues: make(map[uint64]*queue)},
 	}
 }
 
@@ -168,9 +169,7 @@ func (s *Sequencer) Receive(from topology.Region, m *call.ForwardRequest) {
 // Applied acts on the lane's next entry having been applied.
 func (s *Sequencer) Applied(position lane.Position) {
 	s.pending.Release(uint64(position))
-	if s.backlog.applied(); s.backlog.bytes <= backlogBytes {
-		s.parked.waiting.Wake(&s.parked.room)
-	}
+	s.room.applied(s.Env.Now())
 	for r := s.responses.Front(); r != nil && r.Position <= position; r = s.responses.Front() {
 		s.Regions.Respond(r.to, &r.ForwardResponse)
 		s.responses.Pop()

@@ -171,23 +171,3 @@ func TestLargeWriteWaitsForItsLinksOrIsRefused(t *testing.T) {
 
 // Reads behind a write leave their replies in the lane, or waiting for it. Without a
 // bound, one short pipeline could fill the memory of every replica.
-func TestFullBacklogRefusesAllThatWouldAddToIt(t *testing.T) {
-	for _, c := range []struct {
-		kind     call.Kind
-		sequence uint64
-		adds     bool
-	}{
-		{call.Write, 1, true},
-		{call.Read, 1, true},
-		{call.StrongRead, 0, false},
-	} {
-		s, t0 := newRig(t).s, &task{ForwardRequest: call.ForwardRequest{Sequence: c.sequence, Request: &call.Request{Kind: c.kind}}}
-		s.backlog.appended(share{bytes: backlogBytes + 1})
-		if refused := s.admit(t0) != ""; refused != c.adds {
-			t.Errorf("%+v: refused is %v", c, refused)
-		}
-		if s.backlog.applied(); s.admit(t0) != "" {
-			t.Errorf("%+v: refused by an empty backlog", c)
-		}
-	}
-}

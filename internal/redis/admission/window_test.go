@@ -5,6 +5,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/homestead-db/homestead/internal/base/topology"
 )
 
 const ms = time.Millisecond
@@ -30,8 +32,8 @@ type job struct {
 
 // A source offers so many calls in each millisecond, and gives up on those that find no room.
 type source struct {
-	rate int
-	bulk bool
+	rate, bytes int
+	bulk        bool
 	// oneUser sends all its calls to one partition. Those of a stuck source time out, and those
 	// of an instant one skip the queue.
 	oneUser, stuck, instant bool
@@ -68,9 +70,9 @@ func (p *plant) run(d time.Duration, sources ...*source) {
 }
 
 func (p *plant) offer(s *source) {
-	a := Applicant{Bulk: s.bulk}
+	a := Applicant{Bytes: s.bytes, Bulk: s.bulk}
 	if s.offered++; !s.oneUser {
-		a.PartitionHash = p.random.Uint64()
+		a.Slot = topology.Slot(p.random.Uint64())
 	}
 	seat, ok := p.Enter(a, p.now)
 	switch j := (job{seat, p.now, s}); {
@@ -124,6 +126,12 @@ func TestOverloadKeepsThePlantBusyAndItsQueueShort(t *testing.T) {
 	}
 }
 
+func TestTheSlackCountsBytes(t *testing.T) {
+	p, s := newPlant(1, 60*ms), &source{rate: 100, bytes: 50 << 10}
+	p.run(5*time.Second, s)
+	s.expect(t, 4800, 60*ms+2*(60*ms+queueTime))
+}
+
 func TestTheRateMayTrebleAtOnce(t *testing.T) {
 	p, s := newPlant(1000, 60*ms), &source{rate: 100}
 	p.run(time.Second, s)
@@ -170,8 +178,8 @@ func TestEveryWaiterIsWoken(t *testing.T) {
 	var woken counter
 	var seats []Seat
 	const refused = 3 * slack
-	for i := range uint64(slack + refused) {
-		if seat, ok := w.Enter(Applicant{PartitionHash: i, Waiter: &woken}, 0); ok {
+	for i := range topology.Slot(slack + refused) {
+		if seat, ok := w.Enter(Applicant{Slot: i, Waiter: &woken}, 0); ok {
 			seats = append(seats, seat)
 		}
 	}

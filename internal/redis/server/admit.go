@@ -9,67 +9,90 @@ import (
 	"github.com/homestead-db/homestead/internal/sys/fiber"
 )
 
-// The causes of refusals for overload.
+// The causes of refusals at the socket.
 var (
-	causeBehind   = []byte("overloaded: the node is behind with this connection's requests")
-	causeNoWindow = []byte("overloaded: more requests are under way in this shard than it has lately answered")
+	causeBehind   = []byte(call.Overload + "the node is behind with this connection's requests")
+	causeNoWindow = []byte(call.Overload + "more requests are under way in this shard than it has lately answered")
 )
 
-// windows admit one shard's calls. Reads and writes wait for different things, so each have one.
-type windows struct{ reads, writes admission.Window }
+// windows admit one shard's calls. These kinds wait for different things, so each has its own.
+type windows struct{ reads, writes, bulkyWrites admission.Window }
 
-func (s *Server) windowFor(k *call.Call) *admission.Window {
-	shard := &s.windows[s.options.Cluster.ShardOf(k.Slot)]
-	if k.Kind.Changes() {
+func (s *Server) windowFor(k *call.Call, bytes int) *admission.Window {
+	switch shard := &s.windows[s.options.Cluster.ShardOf(k.Slot)]; {
+	case !k.Kind.Changes():
+		return &shard.reads
+	case bytes < call.BulkyBytes:
 		return &shard.writes
+	default:
+		return &shard.bulkyWrites
 	}
-	return &shard.reads
 }
 
 // A waiter is a connection's place in the line for a window.
 type waiter struct {
-	task          *fiber.Task
-	woken, lapsed atomic.Bool
+	task   *fiber.Task
+	listed atomic.Bool
 }
 
 func (w *waiter) Wake() {
-	w.woken.Store(true)
+	w.listed.Store(false)
 	w.task.Wake()
 }
 
-func (w *waiter) lapse() {
-	w.lapsed.Store(true)
-	w.Wake()
-}
-
-// enter finds a call a seat in its window, and reports whether it did. It waits for one unless
-// the connection is shedding load, or in any case for the rest of a request that has begun.
-func (c *conn) enter(window *admission.Window, k *call.Call, begun bool) (admission.Seat, bool) {
-	b, roomTimeout := &c.backlog, c.server.limits.roomTimeout
-	applicant := admission.Applicant{PartitionHash: uint64(k.Slot), Bulk: b.deep}
+// enter finds a call of some size a seat in its window, and reports whether it did. A connection
+// that is shedding load waits for one only to finish a request that has begun.
+func (c *conn) enter(window *admission.Window, k *call.Call, bytes int, begun bool) (seat admission.Seat, ok bool) {
+	b, applicant := &c.backlog, admission.Applicant{Slot: k.Slot, Bytes: bytes, Bulk: c.backlog.deep}
 	since := b.arrived
-	if b.deep || begun { // they start once those before them have
+	if b.deep { // it starts once those before it have
 		since = c.now
 	}
-	seat, ok := window.Enter(applicant, c.now)
-	if !ok && (begun || !b.shedding(c.now)) {
-		w := &waiter{task: c.task}
-		timer := time.AfterFunc(since+roomTimeout-c.now, w.lapse)
-		defer timer.Stop()
-		for applicant.Waiter = w; !w.lapsed.Load() && (begun || !b.shedding(c.now)); {
-			if seat, ok = window.Enter(applicant, c.now); ok {
-				break
-			}
-			for c.flush(); !w.woken.Swap(false) && (begun || !b.shedding(c.now)); c.flush() {
-				c.suspend()
-				c.readAhead()
-			}
-			applicant.Bulk = b.deep
-		}
+	if c.resend() {
+		seat, ok = window.Enter(applicant, c.now)
+	}
+	mayWait := func() bool { return begun || !b.shedding(c.now) }
+	if !ok && mayWait() {
+		seat, ok = c.awaitSeat(window, applicant, since, mayWait)
 	}
 	if !ok {
 		b.shed(c.now)
 	}
-	k.Waited = min(c.now-since, roomTimeout)
+	if k.Round, k.Bulk = c.resender.round, c.inBulk(bytes); !k.Bulk {
+		k.Waited = min(c.now-since, c.server.limits.roomTimeout)
+	}
 	return seat, ok
+}
+
+// awaitSeat waits for roomTimeout from a call's start. A bulk load's call waits for as long as its
+// window answers any, and those may be dear.
+func (c *conn) awaitSeat(window *admission.Window, a admission.Applicant, since time.Duration, mayWait func() bool) (admission.Seat, bool) {
+	w, began, roomTimeout := &waiter{task: c.task}, c.now, c.server.limits.roomTimeout
+	timer := time.AfterFunc(roomTimeout, c.task.Wake)
+	defer timer.Stop()
+	for a.Waiter = w; mayWait(); c.readAhead() {
+		if c.flush(); c.resend() && !w.listed.Swap(true) {
+			a.Bulk = c.backlog.deep
+			if seat, ok := window.Enter(a, c.now); ok {
+				return seat, true
+			}
+		}
+		until := since + roomTimeout
+		if c.inBulk(a.Bytes) {
+			until = max(began, window.AnsweredAt()) + 2*roomTimeout
+		}
+		if c.now >= until {
+			break
+		}
+		timer.Reset(until - c.now)
+		c.suspend()
+	}
+	return admission.Seat{}, false
+}
+
+// inBulk reports whether a request of some size is one of many, whose sender would rather wait
+// than be refused. A large one may only seem so.
+func (c *conn) inBulk(bytes int) bool {
+	alone := bytes >= readBytes/2 && c.queue.calls == 0 && c.backlog.bytes == 0
+	return !alone && c.backlog.bulk(c.now)
 }

@@ -42,8 +42,11 @@ type backlog struct {
 	deep, stream bool
 
 	shedUntil time.Duration
-	// run counts the requests so far, and received their bytes.
-	run, received uint64
+	// The connection has been sent busyBytes since it was idle. It was last idle or deep at freshAt,
+	// and its newest input came at newestAt.
+	busyBytes         int
+	freshAt, newestAt time.Duration
+	meanBytes         int // of its recent requests
 }
 
 type arrival struct {
@@ -55,8 +58,14 @@ type arrival struct {
 func (c *conn) receive(buf []byte) (n int, err error) {
 	b := &c.backlog
 	if b.bytes == 0 {
-		n, err = c.read(buf)
-		b.arrived, b.deep, b.stream = c.now, n == len(buf) && n >= readBytes/2, b.stream && n == len(buf)
+		if n, err = c.read(buf); n > 0 {
+			if c.queue.calls == 0 && !b.deep {
+				b.busyBytes, b.freshAt = 0, c.now
+				c.resender.answered.Store(false)
+			}
+			b.arrived, b.deep, b.stream = c.now, n == len(buf) && n >= readBytes/2, b.stream && n == len(buf)
+			b.count(n, c.now)
+		}
 		return n, err
 	}
 	b.arrived = max(b.arrivals.Front().at, b.excused)
@@ -96,14 +105,30 @@ func (c *conn) readAhead() {
 }
 
 func (b *backlog) limit() int {
-	return min(max(int(b.received/(b.run+1))*aheadRequests, minAheadBytes), maxAheadBytes)
+	return min(max(b.meanBytes*aheadRequests, minAheadBytes), maxAheadBytes)
 }
+
+// ran notes the size of a request.
+func (b *backlog) ran(bytes int) { b.meanBytes += (bytes - b.meanBytes) / 4 }
 
 func (b *backlog) add(input []byte, now time.Duration) {
 	if len(input) > 0 {
 		b.arrivals.Push(arrival{bytes.Clone(input), now})
 		b.bytes += len(input)
+		b.count(len(input), now)
 	}
+}
+
+func (b *backlog) count(bytes int, now time.Duration) {
+	if b.busyBytes, b.newestAt = b.busyBytes+bytes, now; b.deep {
+		b.freshAt = now
+	}
+}
+
+// bulk reports whether the client is a batch of readBytes or more, or a stream. A batch may
+// arrive slowly enough never to be deep.
+func (b *backlog) bulk(now time.Duration) bool {
+	return !b.shedding(now) && (b.deep || b.busyBytes >= readBytes && b.newestAt-b.freshAt <= floodTime)
 }
 
 // judge decides what kind of client this is.

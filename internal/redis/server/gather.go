@@ -23,8 +23,9 @@ type gather struct {
 	// nothing was written, so it gives way to UNKNOWN if any part mayHaveWritten.
 	failure        *call.Result
 	mayHaveWritten bool
-	bytes          int
-	account        budget.Account
+	// The account has the request's plan, and its parts' replies.
+	planBytes, bytes int
+	account          budget.Account
 }
 
 // A mergedReply is one command's reply: a sum, as of DEL, an array with an element
@@ -35,7 +36,7 @@ type mergedReply struct {
 	whole    []byte
 }
 
-func (g *gather) add(origins []origin, writes bool, result *call.Result) {
+func (g *gather) add(shares []share, writes bool, result *call.Result) {
 	if writes && (result.Outcome == call.Unknown || !failed(result)) {
 		g.mayHaveWritten = true
 	}
@@ -46,11 +47,11 @@ func (g *gather) add(origins []origin, writes bool, result *call.Result) {
 		g.fail(result.Outcome, result.Reply)
 	case g.bytes > limit:
 		g.fail(call.Answered, resp.AppendError(nil, fmt.Sprintf("ERR reply exceeds the limit of %d bytes", limit)))
-	case !g.writes && budget.Refuses(g.bytes):
+	case !g.writes && g.bytes > g.planBytes && budget.Refuses(g.bytes): // short replies finish what was let in
 		g.fail(g.conn.refusedRead(), []byte(budget.Cause()))
 	default:
-		g.account.Settle(budget, g.bytes)
-		g.merge(origins, bytes.Clone(result.Reply))
+		g.account.Settle(budget, g.planBytes+g.bytes)
+		g.merge(shares, bytes.Clone(result.Reply))
 	}
 }
 
@@ -58,29 +59,33 @@ func (g *gather) fail(outcome call.Outcome, reply []byte) {
 	g.failure = &call.Result{Outcome: outcome, Reply: bytes.Clone(reply)}
 }
 
-func (g *gather) merge(origins []origin, replies []byte) {
+func (g *gather) merge(shares []share, replies []byte) {
 	if g.mode == command.Multi {
 		array, _, _ := resp.ParseReply(replies)
 		replies = array.Bytes
 	}
-	for _, from := range origins {
+	for len(shares) > 0 {
+		n := 1 // of the shares, for this command
+		for n < len(shares) && shares[n].command == shares[0].command {
+			n++
+		}
 		value, size, _ := resp.ParseReply(replies)
-		switch merged := &g.replies[from.command]; {
-		case from.keys == nil || value.Kind == resp.Simple:
+		switch merged := &g.replies[shares[0].command]; {
+		case shares[0].key == wholeCommand || value.Kind == resp.Simple:
 			merged.whole = replies[:size]
 		case value.Kind == resp.Integer:
 			merged.sum += value.Int
 		case value.Kind == resp.Array:
-			missing := from.keys[len(from.keys)-1] + 1 - len(merged.elements)
+			missing := int(shares[n-1].key) + 1 - len(merged.elements)
 			merged.elements = append(merged.elements, make([][]byte, max(0, missing))...)
-			for _, k := range from.keys {
-				merged.elements[k], value.Bytes = cutReply(value.Bytes)
+			for _, s := range shares[:n] {
+				merged.elements[s.key], value.Bytes = cutReply(value.Bytes)
 			}
 		default: // an error, which would hide what the command did in its other parts
 			g.fail(call.Answered, replies[:size])
 			return
 		}
-		replies = replies[size:]
+		shares, replies = shares[n:], replies[size:]
 	}
 }
 

@@ -131,8 +131,8 @@ func (c *conn) runBatch(buf []byte) {
 		if requests++; c.midRequest.Load() {
 			c.midRequest.Store(false)
 		}
-		announced, c.backlog.received = announced-size, c.backlog.received+uint64(size)
-		c.backlog.run = requests
+		announced -= size
+		c.backlog.ran(size)
 		if buf = buf[size:]; len(args) > 0 && (c.leaveLobby == nil || c.mayRunFromLobby(args)) {
 			c.execute(args)
 			c.throttle()

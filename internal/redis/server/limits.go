@@ -17,9 +17,9 @@ type limits struct {
 	files func() openfiles.Limit
 	// request also bounds a transaction, with its watched keys.
 	request resp.Limits
-	// A connection is not read while it has pipelineCalls calls in progress, or
-	// pipelineBytes in those calls and in replies that its client has not taken.
-	pipelineCalls, pipelineBytes int
+	// pipelineBytes is a connection's share of the budget. It is not read while it has that much
+	// in calls that are in progress, and in replies that its client has not taken.
+	pipelineBytes int
 	// fanoutBytes bounds the reply to a request on several partitions.
 	fanoutBytes int
 	// patience is how long a client may take to authenticate, to finish sending a
@@ -33,7 +33,6 @@ var defaultLimits = limits{
 	connections:   20_000,
 	files:         openfiles.Current,
 	request:       resp.Limits{Bytes: 16 << 20, Words: 1 << 20},
-	pipelineCalls: 65_536,
 	pipelineBytes: 64 << 20,
 	fanoutBytes:   command.MaxReplyBytes,
 	patience:      30 * time.Second,

@@ -41,7 +41,7 @@ func TestConnectionLimit(t *testing.T) {
 }
 
 func TestDeepPipelineIsHeldBack(t *testing.T) {
-	r := startRig(t, func(_ *Options, l *limits) { l.pipelineCalls = 10 })
+	r := startRig(t, func(_ *Options, l *limits) { l.pipelineBytes = 10 * pendingBytes })
 	p := r.dial()
 	r.backend.hold()
 	p.send(append([]string{"PING"}, slices.Repeat([]string{"INCR k"}, 100)...)...)

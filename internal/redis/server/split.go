@@ -2,6 +2,7 @@ package server
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 
 	"github.com/homestead-db/homestead/internal/base/partition"
@@ -10,21 +11,20 @@ import (
 	"github.com/homestead-db/homestead/internal/redis/command"
 )
 
-// A part is the share of a request that falls to one partition.
-type part struct {
-	name     []byte
-	commands [][][]byte
-	origins  []origin // of each command
-	writes   bool
+// A share is one command's part in one partition: a single key of it, or all of it. A request
+// may have a million, so they are small, and its parts are built from them one at a time.
+type share struct {
+	part    int32 // numbers the partitions as they first appear
+	command int32 // among the request's
+	key     int32 // among the command's, or wholeCommand
 }
 
-// An origin says where one of a part's commands came from.
-type origin struct {
-	command int // among the request's
-	// keys are the indexes of the part's keys among the command's, or nil if the
-	// part has the whole command.
-	keys []int
-}
+const (
+	wholeCommand = -1
+	// splitWordBytes is what a split request takes for each of its words, beside their text: the
+	// word's own slice, its place among the keys, its share, and its element of the reply.
+	splitWordBytes = 96
+)
 
 // scatter runs a command or a transaction whose keys are in several partitions. Each
 // part is atomic, but they run side by side, and one may fail without the others.
@@ -32,27 +32,36 @@ func (c *conn) scatter(mode command.Mode, commands [][][]byte, asides []aside) e
 	if err := c.checkSplit(commands); err != nil {
 		return err
 	}
-	parts := c.split(commands)
-	g := &gather{conn: c, mode: mode, asides: asides, replies: make([]mergedReply, len(commands)), waiting: 1}
-	g.writes = slices.ContainsFunc(parts, func(p *part) bool { return p.writes })
-	for i, p := range parts {
+	g := &gather{conn: c, mode: mode, asides: asides, waiting: 1}
+	for _, args := range commands {
+		g.planBytes += splitWordBytes * len(args)
+		g.writes = g.writes || writes(args)
+	}
+	if !g.account.Grow(c.server.budget, g.planBytes) {
+		g.fail(call.Refused, []byte(c.server.budget.Cause()))
+		if !g.writes {
+			g.failure.Outcome = c.refusedRead()
+		}
+		return c.reply(g.finishOne(c.work.out))
+	}
+	g.replies = make([]mergedReply, len(commands))
+	for rest, begun := c.split(commands), false; len(rest) > 0; begun = true {
 		if c.throttle(); g.failure != nil {
 			break
 		}
-		kind, origins, writes := call.Read, p.origins, p.writes // the rest aliases the input
-		if writes {
-			kind = call.Write
-		}
-		program := &c.prepare(kind, p.name).Program
-		program.Mode, program.Commands = mode, p.commands
+		shares := rest[:c.preparePart(mode, commands, rest)]
+		rest = rest[len(shares):]
 		g.waiting++
-		c.dispatch(shape{begun: i > 0, render: func(out []byte, result *call.Result) []byte {
-			g.add(origins, writes, result)
+		writes := c.work.call.Kind.Changes()
+		c.dispatch(shape{begun: begun, render: func(out []byte, result *call.Result) []byte {
+			g.add(shares, writes, result)
 			return g.finishOne(out)
 		}})
 	}
 	return c.reply(g.finishOne(c.work.out))
 }
+
+func writes(args [][]byte) bool { return command.Lookup(args[0]).Flags&command.Write != 0 }
 
 // checkSplit refuses a request that would not mean the same in parts.
 //
@@ -86,40 +95,55 @@ func (c *conn) checkSplit(commands [][][]byte) error {
 	return nil
 }
 
-// split divides commands among their partitions, keeping their order in each.
-func (c *conn) split(commands [][][]byte) []*part {
-	var parts []*part
-	byName := make(map[string]*part)
-	// partFor returns a key's part, whose last command is then its share of the i'th.
-	partFor := func(key []byte, i int, spec *command.Spec) *part {
+// split returns the shares of some commands, by partition, and in their order within each.
+func (c *conn) split(commands [][][]byte) (shares []share) {
+	parts := make(map[string]int32)
+	add := func(key []byte, command, index int) {
 		name := partition.Of(key)
-		p := byName[string(name)]
-		if p == nil {
-			p = &part{name: name}
-			parts, byName[string(name)] = append(parts, p), p
+		part, known := parts[string(name)]
+		if !known {
+			part = int32(len(parts))
+			parts[string(name)] = part
 		}
-		if n := len(p.origins); n == 0 || p.origins[n-1].command != i {
-			p.commands, p.origins = append(p.commands, commands[i][:1:1]), append(p.origins, origin{command: i})
-			p.writes = p.writes || spec.Flags&command.Write != 0
-		}
-		return p
+		shares = append(shares, share{part, int32(command), int32(index)})
 	}
 	for i, args := range commands {
 		spec := command.Lookup(args[0])
 		keys := c.keysOf(spec, args)
 		// An MSET that lacks a value also stays whole, to get its error.
 		if together(keys) || len(args) != 1+len(keys)*spec.KeyStep {
-			p := partFor(keys[0], i, spec)
-			p.commands[len(p.commands)-1] = args
+			add(keys[0], i, wholeCommand)
 			continue
 		}
+		shares = slices.Grow(shares, len(keys))
 		for k, key := range keys {
-			p := partFor(key, i, spec)
-			share, from := &p.commands[len(p.commands)-1], &p.origins[len(p.origins)-1]
-			*share, from.keys = append(*share, args[1+k*spec.KeyStep:][:spec.KeyStep]...), append(from.keys, k)
+			add(key, i, k)
 		}
 	}
-	return parts
+	slices.SortStableFunc(shares, func(a, b share) int { return cmp.Compare(a.part, b.part) })
+	return shares
+}
+
+// preparePart makes the workspace's call of the first part among some shares, and returns how many that has.
+func (c *conn) preparePart(mode command.Mode, commands [][][]byte, shares []share) (n int) {
+	kind, own := call.Read, c.work.commands[:0]
+	for ; n < len(shares) && shares[n].part == shares[0].part; n++ {
+		s := shares[n]
+		args := commands[s.command]
+		if n == 0 || shares[n-1].command != s.command {
+			if own = append(own, args[:1:1]); writes(args) {
+				kind = call.Write
+			}
+		}
+		if last, step := &own[len(own)-1], command.Lookup(args[0]).KeyStep; s.key == wholeCommand {
+			*last = args
+		} else {
+			*last = append(*last, args[1+int(s.key)*step:][:step]...)
+		}
+	}
+	program := &c.prepare(kind, partition.Of(c.keysOf(command.Lookup(own[0][0]), own[0])[0])).Program
+	program.Mode, program.Commands, c.work.commands = mode, own, own
+	return n
 }
 
 func together(keys [][]byte) bool { return allIn(partition.Of(keys[0]), keys[1:]) }

@@ -129,7 +129,7 @@ func TestSplitRequestsAgreeWithWholeOnes(t *testing.T) {
 			}
 			return strings.Join(words, " ")
 		}
-		r := startRig(t, func(_ *Options, l *limits) { l.pipelineCalls = 4 })
+		r := startRig(t, func(_ *Options, l *limits) { l.pipelineBytes = 4 * pendingBytes })
 		split, twin := r.dial(), r.dial()
 		split.play("HELLO " + protocol + " -> …")
 		twin.play("HELLO " + protocol + " -> …")
@@ -148,7 +148,7 @@ func TestSplitRequestsAgreeWithWholeOnes(t *testing.T) {
 }
 
 func TestASplitWriteStopsAtItsFirstFailure(t *testing.T) {
-	r := startRig(t, func(_ *Options, l *limits) { l.pipelineCalls = 2 })
+	r := startRig(t, func(_ *Options, l *limits) { l.pipelineBytes = 2 * pendingBytes })
 	p := r.dial()
 	p.play("SET d 1 -> OK")
 	r.backend.hold()

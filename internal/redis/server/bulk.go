@@ -1,0 +1,95 @@
+package server
+
+import (
+	"slices"
+	"sync/atomic"
+
+	"github.com/homestead-db/homestead/internal/core/call"
+	"github.com/homestead-db/homestead/internal/redis/admission"
+)
+
+// Nothing at a socket can tell what a call will cost: a few bytes may copy megabytes, or read the
+// disk. So a window may let in more of a bulk load than can be done in time. The excess is
+// refused inside, with no effect, and its connection sends it again.
+//
+// That must not break the order of a partition's calls. So after a refusal for overload, the
+// connection starts no call until all have ended. It then sends those again that no later one
+// has overtaken, which is nearly all: see call.Round. It stops once a round has had no answer.
+
+// A resender is a connection's part in that.
+type resender struct {
+	round call.Round
+	// The ends of calls set these.
+	setback, answered atomic.Bool
+}
+
+// note is told how a call has ended, before its connection can see that or take its seat. It
+// reports whether the connection has to be woken.
+func (r *resender) note(result *call.Result) (wake bool) {
+	if result.Outcome == call.Answered && !r.answered.Load() {
+		r.answered.Store(true)
+	}
+	return result.Overloaded() && !r.setback.Swap(true)
+}
+
+// keeps reports whether the reply of a call that has ended must wait, as it may be sent again.
+func (r *resender) keeps(p *pending) bool { return p.Overloaded() && r.setback.Load() }
+
+// resend acts on any setback, and reports whether new calls may start.
+func (c *conn) resend() (open bool) {
+	r := &c.resender
+	if !r.setback.Load() {
+		return true
+	}
+	wanted := c.backlog.bulk(c.now) && !c.output.aborted.Load() && c.server.stopping.Err() == nil
+	if wanted && !c.queue.allEnded() {
+		return false
+	}
+	r.setback.Store(false)
+	if r.round++; wanted && r.answered.Swap(false) {
+		for _, p := range c.queue.repeatable() {
+			c.submitAgain(p)
+		}
+	}
+	return true
+}
+
+func (c *conn) submitAgain(p *pending) {
+	p.Result, p.Waited, p.Round, p.Bulk = call.Result{Reply: p.Reply[:0]}, 0, c.resender.round, true
+	p.replyAccount.Settle(c.server.budget, 0)
+	p.seat, _ = p.window.Enter(admission.Applicant{Slot: p.Slot, Bytes: p.Program.Size(), Again: true}, c.now)
+	p.state.Store(running)
+	c.server.options.Backend.Submit(&p.Call)
+	c.work.submitted = true
+}
+
+// allEnded has the connection woken if it is not so.
+func (q *queue) allEnded() bool {
+	if q.tail != nil && !q.tail.hasEnded() { // which is likely to be the last
+		return false
+	}
+	for p := q.head; p != nil; p = p.next {
+		if !p.hasEnded() {
+			return false
+		}
+	}
+	return true
+}
+
+// repeatable returns the calls that were refused for overload, and that no later call of their
+// partition has overtaken. All must have ended.
+func (q *queue) repeatable() (calls []*pending) {
+	for p := q.head; p != nil; p = p.next {
+		calls = append(calls, p)
+	}
+	overtaken := map[string]bool{}
+	for i, p := range slices.Backward(calls) {
+		if p.Outcome != call.Refused {
+			overtaken[string(p.Partition)] = true
+		}
+		if !p.Overloaded() || overtaken[string(p.Partition)] {
+			calls[i] = nil
+		}
+	}
+	return slices.DeleteFunc(calls, func(p *pending) bool { return p == nil })
+}
