@@ -54,6 +54,7 @@ func (p *Payload) Code(c *wire.Codec) {
 type entry struct {
 	Payload
 	open         bool // it has something that someone waits for
+	writtenBytes int  // which is more than the effects take, if those have patches
 	receiptBytes int
 	heldBytes    int   // of the replies that wait for it in this cell
 	share        share // of the window
@@ -74,6 +75,7 @@ func (s *Sequencer) openEntry() {
 // commit adds the open transaction's writes to the next entry, which must then
 // be applied after the handoff that brought the partition here.
 func (s *Sequencer) commit(header *partition.Header) {
+	s.entry.writtenBytes += s.tx.WrittenBytes()
 	s.entry.Effects = s.pending.Commit(&s.tx, uint64(s.nextPosition()), s.entry.Effects)
 	s.openEntry()
 	if header.At > s.named[header.From] {
@@ -82,7 +84,7 @@ func (s *Sequencer) commit(header *partition.Header) {
 }
 
 func (s *Sequencer) closeEntryIfFull() {
-	if e := &s.entry; len(e.Effects)+e.receiptBytes+e.heldBytes >= entryBytes {
+	if e := &s.entry; max(len(e.Effects), e.writtenBytes)+e.receiptBytes+e.heldBytes >= entryBytes {
 		s.CloseEntry()
 	}
 }

@@ -114,7 +114,8 @@ func TestScanWithATagVisitsOnlyItsPartition(t *testing.T) {
 func TestUpgradeEndsAlikeWhereverTheLogBegins(t *testing.T) {
 	old := newHome(t)
 	var writes, stores [][]byte
-	for _, value := range []string{longValue, "short", longValue, "", longValue, longValue + "er"} {
+	unlike := strings.Repeat("?", len(longValue)+2) // so that it is not logged as a patch, which those formats lacked
+	for _, value := range []string{longValue, "short", longValue, "", longValue, unlike} {
 		snapshot := old.shard.Snapshot()
 		chunk, _, _ := snapshot.Chunk(nil, 1<<20)
 		snapshot.Close()

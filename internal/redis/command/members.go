@@ -18,7 +18,7 @@ import (
 // 32-bit hash, which is nearly always one member. It stays spread until it is
 // emptied. A sorted set also keeps its members in order; see tree.go.
 const (
-	packedBytes   = 4 << 10
+	packedBytes   = 8 << 10
 	packedMembers = 128
 	// segmentMembers is the most that a store.Segment has, on average.
 	segmentMembers = 64

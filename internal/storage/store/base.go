@@ -88,6 +88,8 @@ type iterator interface {
 // range overlaps another, and none deletes a key that follows it.
 type batch interface {
 	Set(key, value []byte) error
+	// Merge applies a delta to a key's value, which it does not read.
+	Merge(key, delta []byte) error
 	Delete(key []byte) error
 	DeleteRange(start, end []byte) error
 }

@@ -91,17 +91,20 @@ func (sh *Shard) lookAhead(effects []byte, warm bool) (covered int) {
 		slots[n], rest = sh.slot(number), after
 		prefetch.Value(batch, slots[n].front())
 		for _, r := range records(body, 0) {
-			if !warm || len(sh.lookahead.names) == lookaheadNames {
+			if len(sh.lookahead.names) == lookaheadNames {
 				break
+			} else if name := r.name(); warm || r.isPatch() {
+				sh.lookahead.names = append(sh.lookahead.names, upcoming{slots[n], hashName(Space(name[0]), name[1:])})
 			}
-			name := r.name()
-			sh.lookahead.names = append(sh.lookahead.names, upcoming{slots[n], hashName(Space(name[0]), name[1:])})
 		}
 	}
 	batch.Load()
 	for _, s := range slots[:n] {
-		tail := s.active.tail // which only the loop changes
-		batch.Bytes(tail[len(tail):min(cap(tail), len(tail)+lookaheadBytes)])
+		if s.mu.TryLock() {
+			tail := s.active.tail
+			s.mu.Unlock()
+			batch.Bytes(tail[len(tail):min(cap(tail), len(tail)+lookaheadBytes)])
+		}
 	}
 	sh.lookahead.Load()
 	return len(effects) - len(rest)

@@ -13,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/tidwall/btree"
 
+	"github.com/homestead-db/homestead/internal/storage/delta"
 	"github.com/homestead-db/homestead/internal/storage/history"
 	"github.com/homestead-db/homestead/internal/storage/upkeep"
 )
@@ -182,6 +183,13 @@ func (m *memoryBase) close() error { return nil }
 
 func (m *memoryBase) Set(key, value []byte) error {
 	m.tree.Set(pair{key: bytes.Clone(key), value: bytes.Clone(value)})
+	return nil
+}
+
+func (m *memoryBase) Merge(key, d []byte) error {
+	p, _ := m.tree.Get(pair{key: key})
+	value, err := delta.Resolve(p.value, d)
+	m.tree.Set(pair{key: bytes.Clone(key), value: value, spoiled: p.spoiled || err != nil})
 	return nil
 }
 

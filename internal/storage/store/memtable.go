@@ -77,15 +77,20 @@ func (m *memtable) append(body []byte) {
 		return
 	}
 	for _, r := range records(body, 0) {
-		if len(r) > cap(m.tail)-len(m.tail) {
-			if !m.empty() {
-				m.sealed = append(m.sealed, m.tail)
-			}
-			m.tail = newChunk(len(r), max(m.capacityBytes, m.expectedBytes))
-			m.capacityBytes += cap(m.tail)
-		}
-		m.tail = append(m.tail, r...)
+		m.tail = append(m.room(len(r)), r...)
 	}
+}
+
+// room returns the tail, once that has room for a record.
+func (m *memtable) room(size int) []byte {
+	if size > cap(m.tail)-len(m.tail) {
+		if !m.empty() {
+			m.sealed = append(m.sealed, m.tail)
+		}
+		m.tail = newChunk(size, max(m.capacityBytes, m.expectedBytes))
+		m.capacityBytes += cap(m.tail)
+	}
+	return m.tail
 }
 
 // since yields the records from a position on, oldest first.

@@ -212,8 +212,18 @@ func (m *model) write() {
 					touched[contentKey(slot, other, key)] = true
 				}
 			}
+			edits := patchable(space) && m.random.IntN(3) == 0
+			if edits {
+				key = append(m.prefix(space), "ab"[m.random.IntN(2)])
+			}
 			touched[contentKey(slot, space, key)] = true
-			if m.random.IntN(4) == 0 {
+			if old := state[contentKey(slot, space, key)]; edits {
+				from := m.random.IntN(len(old) + 1)
+				value := old[:from] + noise(m.random.IntN(60)) + old[min(len(old), from+m.random.IntN(50)):]
+				m.checkGet(slot, state, space, key)
+				tx.Put(space, key, []byte(value))
+				state[contentKey(slot, space, key)] = value
+			} else if m.random.IntN(4) == 0 {
 				tx.Delete(space, key)
 				delete(state, contentKey(slot, space, key))
 			} else {
@@ -283,7 +293,11 @@ func (m *model) apply() {
 		effects = append(effects, m.unapplied[0].effects...)
 		m.applied, m.unapplied = m.unapplied[0].after, m.unapplied[1:]
 	}
+	if m.random.IntN(2) == 0 {
+		m.shard.Forget(m.slot(), func() bool { return m.random.IntN(4) > 0 })
+	}
 	check(m.shard.Apply(effects))
+	check(m.shard.Damage())
 	clear(effects)
 	m.pending.Release(tag)
 	if len(m.unapplied) == 0 && m.pending.writes.Len() > 0 {

@@ -8,6 +8,7 @@ import (
 	"math"
 
 	"github.com/homestead-db/homestead/internal/base/topology"
+	"github.com/homestead-db/homestead/internal/storage/delta"
 )
 
 // A Space is one of the ordered key spaces inside each slot.
@@ -29,7 +30,8 @@ type operation byte
 const (
 	opPut operation = iota + 1
 	opDelete
-	opDrop // removes every member whose key starts with the record's
+	opDrop  // removes every member whose key starts with the record's
+	opPatch // changes part of a value: see patch.go
 )
 
 // A record is one write. Effects, the dirty log and the cache share its
@@ -43,9 +45,12 @@ type record []byte
 
 var errMalformed = errors.New("store: malformed effects")
 
-func recordBytes(key, value []byte) int {
-	return 2 + varintBytes(len(key)) + varintBytes(len(value)) + len(key) + len(value)
+// headBytes is the size of all of a record but its value.
+func headBytes(key []byte, valueBytes int) int {
+	return 2 + varintBytes(len(key)) + varintBytes(valueBytes) + len(key)
 }
+
+func recordBytes(key, value []byte) int { return headBytes(key, len(value)) + len(value) }
 
 func varintBytes(n int) int {
 	size := 1
@@ -55,12 +60,15 @@ func varintBytes(n int) int {
 	return size
 }
 
-func appendRecord(buf []byte, op operation, space Space, key, value []byte) []byte {
+func appendHead(buf []byte, op operation, space Space, key []byte, valueBytes int) []byte {
 	buf = append(buf, byte(op))
 	buf = binary.AppendUvarint(buf, uint64(len(key)))
-	buf = binary.AppendUvarint(buf, uint64(len(value)))
-	buf = append(buf, byte(space))
-	return append(append(buf, key...), value...)
+	buf = binary.AppendUvarint(buf, uint64(valueBytes))
+	return append(append(buf, byte(space)), key...)
+}
+
+func appendRecord(buf []byte, op operation, space Space, key, value []byte) []byte {
+	return append(appendHead(buf, op, space, key, len(value)), value...)
 }
 
 func newRecord(op operation, space Space, key, value []byte) record {
@@ -146,8 +154,13 @@ func wellFormed(buf []byte) bool {
 			return false
 		}
 		op, space := operation(buf[0]), Space(buf[name])
-		if op < opPut || op > opDrop || space < Headers || space > lastSpace || (op == opDrop && space != Members) {
+		if op < opPut || op > opPatch || space < Headers || space > lastSpace || (op == opDrop && space != Members) {
 			return false
+		}
+		if op == opPatch {
+			if _, rest, ok := delta.Cut(buf[end-valueBytes : end]); !ok || len(rest) > 0 || !patchable(space) {
+				return false
+			}
 		}
 		buf = buf[end:]
 	}

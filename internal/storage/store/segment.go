@@ -59,13 +59,14 @@ func (tx *Tx) ScanSegment(g Segment, from []byte, visit func(key, value []byte) 
 			layers = append(layers, treeCursor(tree, b))
 		}
 	}
-	merge(append(layers, segmentCursor(stored, from)), func(r record) bool {
+	misfit := merge(append(layers, segmentCursor(stored, from)), func(r record) bool {
 		if tx.scanned++; tx.scanned > maxScannedInMemory {
 			tx.stall()
 			return false
 		}
 		return r.operation() != opPut || visit(r.key(), r.value())
 	})
+	tx.fail(tx.shard.note(misfit))
 }
 
 func (tx *Tx) recallSegment(g Segment) (stored []byte, ok bool) {

@@ -64,20 +64,23 @@ func (v *view) scan(b bounds, top cursor, memory *slab, visit func(record) bool)
 		}
 	}
 	if v.base == nil {
-		merge(layers, visit)
-		return nil
+		return merge(layers, visit)
 	}
 	it, err := v.base.iterate(span{appendKey(nil, v.slot, b.lower.name()), appendKey(nil, v.slot, b.upper.name())})
 	if err != nil {
 		return err
 	}
-	merge(append(layers, baseCursor(it, b, memory)), visit)
+	misfit := merge(append(layers, baseCursor(it, b, memory)), visit)
 	v.dead += it.hidden()
-	return it.Close()
+	if err := it.Close(); err != nil {
+		return err
+	}
+	return v.base.shard.note(misfit)
 }
 
-// merge visits the layers' names in order. The first layer to have one wins.
-func merge(layers []cursor, visit func(record) bool) {
+// merge visits the layers' names in order. The first layer to have one wins, and if that is a patch
+// the last is the base.
+func merge(layers []cursor, visit func(record) bool) (err error) {
 	heads := make([]record, len(layers), 4)
 	for i, next := range layers {
 		heads[i] = next()
@@ -89,8 +92,15 @@ func merge(layers []cursor, visit func(record) bool) {
 				first = head
 			}
 		}
+		if first.isPatch() {
+			base := heads[len(heads)-1]
+			if base != nil && compareRecords(base, first) != 0 {
+				base = nil
+			}
+			first, err = first.over(base)
+		}
 		if first == nil || !visit(first) {
-			return
+			return err
 		}
 		for i, head := range heads {
 			if head != nil && bytes.Equal(head.name(), first.name()) {

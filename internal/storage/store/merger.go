@@ -1,0 +1,57 @@
+package store
+
+import (
+	"bytes"
+	"io"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/homestead-db/homestead/internal/storage/delta"
+)
+
+// patchMerger has Pebble apply patches' deltas, as it reads or merges its tables. It has the name of the default,
+// which earlier releases never used but wrote into every table.
+var patchMerger = &pebble.Merger{
+	Name: pebble.DefaultMerger.Name,
+	Merge: func(_, value []byte) (pebble.ValueMerger, error) {
+		return &operands{bytes.Clone(value)}, nil
+	},
+}
+
+// operands are deltas, oldest first, perhaps after a whole value.
+type operands [][]byte
+
+func (o *operands) MergeNewer(value []byte) error {
+	*o = append(*o, bytes.Clone(value))
+	return nil
+}
+
+func (o *operands) MergeOlder(value []byte) error {
+	*o = slices.Insert(*o, 0, bytes.Clone(value))
+	return nil
+}
+
+func (o operands) Finish(includesBase bool) (value []byte, _ io.Closer, err error) {
+	if includesBase {
+		value, o = o[0], o[1:]
+	}
+	var all delta.Delta
+	for _, operand := range o {
+		switch d, _, ok := delta.Cut(operand); {
+		case !ok || err != nil:
+			return nil, nil, errMisfit
+		case all == nil:
+			all = d
+		default:
+			all, err = all.Then(d)
+		}
+	}
+	if all != nil && includesBase {
+		all, err = delta.Resolve(value, all)
+	}
+	if err != nil || len(o) == 0 {
+		return nil, nil, errMisfit
+	}
+	return all, nil, nil
+}
