@@ -188,7 +188,7 @@ func (a *attrition) stalk(span time.Duration, striking float64) (victims []*proc
 
 // destructive reports whether what a node logs may come with letting go of data.
 func destructive(event string) bool {
-	return slices.ContainsFunc([]string{"rebuild", "discarding", "left its cell", "a copy of the data", "merging", "replacing entries"},
+	return slices.ContainsFunc([]string{"rebuild", "discarding", "left its cell", "a copy of the data", "merging", "replacing entries", "replaced the"},
 		func(words string) bool { return strings.Contains(event, words) })
 }
 

@@ -3,9 +3,11 @@ package delta
 import "sort"
 
 // Then returns one delta that does what d and then next do. Its size is bounded by that of its
-// result, however many it stands for.
+// result, however many it stands for. A nil d does nothing.
 func (d Delta) Then(next Delta) (Delta, error) {
-	if d.hash() == next.hash() { // next changes nothing, or is d again
+	if d == nil {
+		return next, nil
+	} else if d.hash() == next.hash() { // next changes nothing, or is d again
 		return d, nil
 	}
 	var pieces []piece

@@ -91,11 +91,11 @@ func (sh *Shard) lookAhead(effects []byte, warm bool) (covered int) {
 		slots[n], rest = sh.slot(number), after
 		prefetch.Value(batch, slots[n].front())
 		for _, r := range records(body, 0) {
-			if len(sh.lookahead.names) == lookaheadNames {
+			if !warm || len(sh.lookahead.names) == lookaheadNames {
 				break
-			} else if name := r.name(); warm || r.isPatch() {
-				sh.lookahead.names = append(sh.lookahead.names, upcoming{slots[n], hashName(Space(name[0]), name[1:])})
 			}
+			name := r.name()
+			sh.lookahead.names = append(sh.lookahead.names, upcoming{slots[n], hashName(Space(name[0]), name[1:])})
 		}
 	}
 	batch.Load()

@@ -150,16 +150,17 @@ func (m *memoryBase) size(within span) (bytes int64, err error) {
 
 func (m *memoryBase) pin() (pinned, error) { return m.copy(), nil }
 
+// write holds no lock while it fills, which may take a slot's. Writes come one at a time.
 func (m *memoryBase) write(erase *span, fill func(batch) error) error {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	next := &memoryBase{tree: m.tree.Copy()}
+	next := m.copy()
 	if erase != nil {
 		next.empty(*erase)
 	}
 	if err := fill(next); err != nil {
 		return err
 	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
 	m.tree = next.tree
 	return nil
 }

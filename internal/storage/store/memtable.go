@@ -34,6 +34,7 @@ type memtable struct {
 	tail          []byte   // the chunk being filled; nil while the log is empty
 	capacityBytes int      // of all chunks
 	expectedBytes int      // judging by the memtable before
+	unsettled     bool     // it has patches after what is indexed
 	sealed        [][]byte // the chunks before the tail
 
 	// Only scans need order, so most slots never sort most spaces.
@@ -117,7 +118,7 @@ func (m *memtable) sort(space Space) *btree.BTreeG[record] {
 	sorted := &m.spaces[space-Headers]
 	for _, r := range m.since(sorted.upTo) {
 		switch {
-		case r.space() != space:
+		case r.space() != space || r.operation() == opPatch:
 		case r.operation() == opDrop:
 			m.drops = append(m.drops, r)
 		default:

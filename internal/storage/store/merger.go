@@ -10,7 +10,7 @@ import (
 	"github.com/homestead-db/homestead/internal/storage/delta"
 )
 
-// patchMerger has Pebble apply patches' deltas, as it reads or merges its tables. It has the name of the default,
+// patchMerger has Pebble apply overlays' deltas, as it reads or merges its tables. It has the name of the default,
 // which earlier releases never used but wrote into every table.
 var patchMerger = &pebble.Merger{
 	Name: pebble.DefaultMerger.Name,
@@ -38,14 +38,11 @@ func (o operands) Finish(includesBase bool) (value []byte, _ io.Closer, err erro
 	}
 	var all delta.Delta
 	for _, operand := range o {
-		switch d, _, ok := delta.Cut(operand); {
-		case !ok || err != nil:
+		d, _, ok := delta.Cut(operand)
+		if !ok || err != nil {
 			return nil, nil, errMisfit
-		case all == nil:
-			all = d
-		default:
-			all, err = all.Then(d)
 		}
+		all, err = all.Then(d)
 	}
 	if all != nil && includesBase {
 		all, err = delta.Resolve(value, all)

@@ -3,17 +3,20 @@ package store
 import (
 	"fmt"
 	"slices"
+	"sync"
 
 	"github.com/homestead-db/homestead/internal/storage/delta"
 )
 
-// A put that changes part of a value is logged as a patch, whose value is a delta. Applying one
-// makes the whole value again, from the old one in memory, and nothing else need know.
+// A put that changes part of a value is logged as a patch, whose value is a delta. Applying one only
+// appends it to the memtable. It counts for nothing there until its slot is indexed, which *settles*
+// it: a put of the whole value is appended too, made from the old one in memory. A leader does that
+// at once. A follower does it as it saves, once for each name, with the slot in the processor's cache.
 //
-// If the old value is not in memory, applying reads nothing. The memtable keeps the patch, composed
-// with any before it, and a checkpoint hands it to the base. Whoever reads the name gets the base's value
-// too. The base may or may not have the frozen memtable yet, so a patch on top of one in there repeats that
-// delta ahead of its own. Either way the newest record of a name, and the base, are all that it takes.
+// If the old value is not in memory, nothing is read. What is appended is an overlay: the name's deltas
+// composed into one, which a checkpoint hands to the base. Whoever reads the name gets the base's value
+// too. The base may or may not have the frozen memtable yet, so an overlay on top of one in there repeats
+// that delta ahead of its own. Either way a name's newest record and the base are all that it takes.
 
 // minSavedBytes makes a patch worth each replica's lookup.
 const minSavedBytes = 32
@@ -57,7 +60,7 @@ func (p *Pending) committedBefore(w *pendingWrite) record {
 	}
 }
 
-// deltas returns those of a patch, of which there are one or two.
+// deltas returns those of an overlay, of which there are one or two.
 func (r record) deltas() (all []delta.Delta) {
 	for rest := r.value(); len(rest) > 0; {
 		var d delta.Delta
@@ -67,19 +70,19 @@ func (r record) deltas() (all []delta.Delta) {
 	return all
 }
 
-// ownDelta returns what a patch's memtable changes.
+// ownDelta returns what an overlay's memtable changes.
 func (r record) ownDelta() delta.Delta {
 	all := r.deltas()
 	return all[len(all)-1]
 }
 
-func (r record) isPatch() bool { return r != nil && r.operation() == opPatch }
+func (r record) isOverlay() bool { return r != nil && r.operation() == opOverlay }
 
 // over returns what a name comes to, given its newest record in memory, if any, and the base's.
 func (r record) over(base record) (record, error) {
 	if r == nil {
 		return base, nil
-	} else if !r.isPatch() {
+	} else if !r.isOverlay() {
 		return r, nil
 	}
 	old, ok := base.stored()
@@ -97,38 +100,105 @@ func (tx *Tx) over(newest, base record) record {
 	return r
 }
 
-// patch applies one from some effects. If that does not fit it is kept as it is, so that reads fail too.
-func (s *slot) patch(r record) (err error) {
-	space, key, d := r.space(), r.key(), delta.Delta(r.value())
-	switch newest := s.get(space, key, false); {
-	case newest == nil:
-	case !newest.isPatch():
-		old, ok := newest.stored()
-		size := headBytes(key, d.Size()) + d.Size()
-		if whole, err := d.Apply(appendHead(s.active.room(size), opPut, space, key, d.Size()), old); ok && err == nil {
-			s.active.tail = whole
-			return nil
-		}
-		err = errMisfit
-	case slices.Contains(s.active.chunkIDs, s.cache.probe(hashName(space, key), space, key).chunk()):
-		own := newest.ownDelta()
-		if both, misfit := own.Then(d); misfit != nil {
-			err = errMisfit
-		} else {
-			frozen := newest.value()[:len(newest.value())-len(own)]
-			r = newRecord(opPatch, space, key, slices.Concat(frozen, both))
-		}
-	default:
-		r = newRecord(opPatch, space, key, slices.Concat(newest.ownDelta(), d))
-	}
-	s.active.append(r)
-	return err
+// A loggedPatch is one that is yet to be settled.
+type loggedPatch struct {
+	record
+	at position
 }
 
-// heal replaces a patch with the whole value, now that the base has been read, so that it need not be again.
-// Only the loop may begin a memtable, but if there is none, a checkpoint is about to take the patch away.
-func (s *slot) heal(patch, base record) {
-	if whole, err := patch.over(base); err == nil && !s.active.empty() {
+// A settler is the memory for settling patches.
+type settler struct {
+	patches []loggedPatch
+	values  [2][]byte
+}
+
+var settlers = sync.Pool{New: func() any { return new(settler) }}
+
+// settle indexes a memtable, and appends what each name that has been patched comes to.
+func (s *slot) settle(m *memtable) {
+	from, before := m.indexed, m.capacityBytes
+	if s.cache.index(m, m.end()); !m.unsettled {
+		return
+	}
+	w := settlers.Get().(*settler)
+	for at, r := range m.since(from) {
+		if r.operation() == opPatch {
+			w.patches = append(w.patches, loggedPatch{r, at})
+		}
+	}
+	slices.SortStableFunc(w.patches, func(a, b loggedPatch) int { return compareRecords(a.record, b.record) })
+	for rest := w.patches; len(rest) > 0; {
+		n := 1
+		for n < len(rest) && compareRecords(rest[n].record, rest[0].record) == 0 {
+			n++
+		}
+		w.settle(&s.cache, m, rest[:n])
+		rest = rest[n:]
+	}
+	s.cache.index(m, m.end())
+	if m.unsettled = false; m.capacityBytes > before {
+		s.budget.dirtyBytes.Add(int64(m.capacityBytes - before))
+	}
+	clear(w.patches)
+	w.patches = w.patches[:0]
+	settlers.Put(w)
+}
+
+// settle takes one name's patches, oldest first.
+func (w *settler) settle(c *cache, m *memtable, patches []loggedPatch) {
+	space, key := patches[0].space(), patches[0].key()
+	var newest record
+	var own bool // to the memtable
+	if e := c.find(space, key); e != 0 {
+		at := position{slices.Index(m.chunkIDs, e.chunk()), e.offset()}
+		for newest, own = c.at(e), at.chunk >= 0; len(patches) > 0 && patches[0].at.before(at); {
+			patches = patches[1:]
+		}
+	}
+	if old, whole := newest.stored(); len(patches) == 0 || whole && w.appendWhole(m, old, patches) {
+		return
+	}
+	var frozen []byte
+	var all delta.Delta
+	if newest.isOverlay() && own {
+		all = newest.ownDelta()
+		frozen = newest.value()[:len(newest.value())-len(all)]
+	} else if newest.isOverlay() {
+		frozen = newest.ownDelta()
+	}
+	for _, p := range patches {
+		// Deltas that do not fit leave one that will not either, and so the damage is found.
+		if both, err := all.Then(p.value()); err == nil {
+			all = both
+		} else {
+			all = p.value()
+		}
+	}
+	m.append(newRecord(opOverlay, space, key, slices.Concat(frozen, all)))
+}
+
+// appendWhole reports whether the patches fit the value.
+func (w *settler) appendWhole(m *memtable, value []byte, patches []loggedPatch) bool {
+	var err error
+	last := patches[len(patches)-1]
+	for i, p := range patches[:len(patches)-1] {
+		if value, err = delta.Delta(p.value()).Apply(w.values[i%2][:0], value); err != nil {
+			return false
+		}
+		w.values[i%2] = value
+	}
+	key, d := last.key(), delta.Delta(last.value())
+	tail := appendHead(m.room(headBytes(key, d.Size())+d.Size()), opPut, last.space(), key, d.Size())
+	if tail, err = d.Apply(tail, value); err == nil {
+		m.tail = tail
+	}
+	return err == nil
+}
+
+// heal replaces an overlay with the whole value, now that the base has been read, so that it need not be again.
+// Only the loop may begin a memtable, but if there is none, a checkpoint is about to take the overlay away.
+func (s *slot) heal(overlay, base record) {
+	if whole, err := overlay.over(base); err == nil && !s.active.empty() {
 		before := s.active.capacityBytes
 		s.active.append(whole)
 		s.budget.dirtyBytes.Add(int64(s.active.capacityBytes - before))

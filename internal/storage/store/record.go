@@ -30,8 +30,9 @@ type operation byte
 const (
 	opPut operation = iota + 1
 	opDelete
-	opDrop  // removes every member whose key starts with the record's
-	opPatch // changes part of a value: see patch.go
+	opDrop    // removes every member whose key starts with the record's
+	opPatch   // changes part of a value: see patch.go
+	opOverlay // is only ever in a memtable
 )
 
 // A record is one write. Effects, the dirty log and the cache share its

@@ -22,6 +22,7 @@ type view struct {
 
 // capture starts a view of the slot, whose lock the caller holds.
 func (s *slot) capture() view {
+	s.settleAll()
 	return view{slot: s.number, active: s.active.clone(), frozen: s.frozen.clone()}
 }
 
@@ -78,7 +79,7 @@ func (v *view) scan(b bounds, top cursor, memory *slab, visit func(record) bool)
 	return v.base.shard.note(misfit)
 }
 
-// merge visits the layers' names in order. The first layer to have one wins, and if that is a patch
+// merge visits the layers' names in order. The first layer to have one wins, and if that is an overlay
 // the last is the base.
 func merge(layers []cursor, visit func(record) bool) (err error) {
 	heads := make([]record, len(layers), 4)
@@ -92,7 +93,7 @@ func merge(layers []cursor, visit func(record) bool) (err error) {
 				first = head
 			}
 		}
-		if first.isPatch() {
+		if first.isOverlay() {
 			base := heads[len(heads)-1]
 			if base != nil && compareRecords(base, first) != 0 {
 				base = nil
