@@ -162,7 +162,7 @@ func (a *attrition) chain() {
 func (a *attrition) stalk(span time.Duration, striking float64) (victims []*process) {
 	end, haste := a.now+span, pick(a.random, 0, 0.01, 0.1)
 	a.overhear = func(_ *process, event string) {
-		if destructive(event) && end-a.now < span/2 && a.chance(0.25) {
+		if destructive(event) && end-a.now < span/2 && a.chance(0.5) {
 			a.cover("a blow follows a destructive step")
 			end = min(end, a.now+a.between(0, pick(a.random, 3*millisecond, 50*millisecond, 300*millisecond, second)))
 		} else if destructive(event) && a.chance(0.1) {
