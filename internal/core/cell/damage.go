@@ -68,7 +68,7 @@ func (c *Cell) tickDamage(now time.Duration) {
 	}
 }
 
-// unrelieved reports that the replica has long been damaged, and still leads.
+// unrelieved reports that the replica still leads, though it has long been damaged, or has nothing left.
 func (c *Cell) unrelieved() bool {
-	return c.group.Leader() == c.self.ID && c.damage.foundAt != 0 && c.env.Now()-c.damage.foundAt >= successorTimeout
+	return c.group.Leader() == c.self.ID && (c.Bereft() || c.damage.foundAt != 0 && c.env.Now()-c.damage.foundAt >= successorTimeout)
 }
