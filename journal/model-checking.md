@@ -68,3 +68,29 @@ The new claim also found a forgotten epoch that an old disk brings back. [Leaps]
 Two more runs failed while declarations were stored. In one, a cell that lacked a member waited for it without need. In the other, an operator gave up both other regions of three, and what was given up was taken again. Both went with [stored orders](epochs-and-orders.md#orders-are-never-stored).
 
 It also missed the largest loss of v0.3.0, that a copy erased its receiver first. The model of a load had one cell and no lost disks, and its claim excused a replica that was erased. The model of recovery took a cell to forget nothing unless it was in doubt. Neither checked that assumption, which is just what "the seam is the weak place" had warned of. `catchup` now covers it, and finds the loss among 5,000 states.
+
+## Rebuilds
+
+The models had left rebuilds out, and [the last known loss](staged-rebuilds.md) was in them. Their claim also had the simulation's old flaw: a fault excused every write that it took off its last disk, even if another member had erased it a moment before. Now a write that a member lets go of stays owed until a fault hits that member too. With the old rules, that finds each scripted loss in 13 steps or fewer.
+
+| Shape | Verdict |
+|---|---|
+| A model of rebuilds alone, which assumes generations | It would have passed the first rules. Three of the holes need a recovery that a member has missed, which is the seam again. |
+| Everything in `rejoining` | One checkpoint already costs it several times the states. Loads need two, and a spare bank. Not tried. |
+| **Who is stale, and which copy will do, in `rejoining`; the banks in `rebuilding`** | Budgets without a checkpoint grew by under a tenth. The seam that is left is a load in a provisional generation. |
+
+A member's checkpoint is one more point in the tree. Where its log begins is not stored: a laggard may be sent either entries or a copy, and progress must do with the copy.
+
+| Hole | Found by | Steps |
+|---|---|--:|
+| A copy from before the recovery that fetched the member's writes again | Reading the rules, then the search | 12 |
+| The same, as the first cure spared a leader that had applied its own first entry | A failed search for progress, which showed that the model was stricter than the code | 11 |
+| Raft overwrites a tail that a recovery went on without | Reading the rules, then the search, once it had a timeout to spend | 13 |
+| The first cure for that rebuilt a member whose own recovery was never committed | Reading a trace | 8 |
+| A leader presumes for ever | The model's log overflowed | 19 |
+
+The last was luck. Progress is checked as reachability, and the cell could always have formed again instead, which the code's timers would never do. But presuming had been made free, so that the old budgets would reach as far as before, and the loop then had no bound.
+
+Three more guards came from reading, and no budget needs them: for members that are gapped in different loads, for where a gapped leader began, and for a damaged member that is sent presumed data. Each seems to take an old disk or a second generation, which `rebuilding` lacks. They are argued, not shown.
+
+Staging also made three old refutations longer. Without roots, fences or renouncing, an outranked member used to lose a write in the step that formed the generation. It now takes a further election.

@@ -1,5 +1,5 @@
 // Package copying models a cell that loads a copy of another region's data while its
-// leaders change: package cell's loads, and State.Loaded in package lane.
+// leaders change: package receiver's loads, and State.Loaded in package lane.
 //
 // There is one lane, whose owner has made some number of entries final. No disk forgets.
 package copying
@@ -20,7 +20,8 @@ type Rules struct {
 	Continue bool
 	// Staged puts the chunks in a spare bank, and switches at the last. Otherwise the first erases the data.
 	Staged bool
-	// BothBanks sends a replica that is rebuilt what its leader has staged too.
+	// BothBanks sends a replica that is rebuilt what its leader has staged too. Package
+	// rebuilding has the two copies that this takes.
 	BothBanks bool
 	// Recheck lets a new leader resume a copy only if that has all that it has applied itself.
 	Recheck bool

@@ -52,7 +52,9 @@ type Need[B any] struct {
 	// Rule names a field of the rules.
 	Rule, Claim string
 	Budget      B
-	Large       bool
+	// After are the first steps of a run that takes long to find.
+	After []string
+	Large bool
 }
 
 // RefuteWithout takes each rule out in turn.
@@ -64,16 +66,16 @@ func RefuteWithout[S comparable, R, B any](t *testing.T, spec func(R, B) model.S
 			}
 			rules := rules
 			reflect.ValueOf(&rules).Elem().FieldByName(need.Rule).SetBool(false)
-			Refute(t, spec(rules, need.Budget), need.Claim)
+			Refute(t, spec(rules, need.Budget).After(need.After...), need.Claim)
 		})
 	}
 }
 
-// Refute demands a run that breaks one invariant, and logs the shortest.
+// Refute demands a run that breaks one claim, and logs the shortest.
 func Refute[S comparable](t *testing.T, spec model.Spec[S], claim string) {
 	t.Helper()
 	spec.Invariants = slices.DeleteFunc(spec.Invariants, func(p model.Predicate[S]) bool { return p.Name != claim })
-	spec.Prospects = nil
+	spec.Prospects = slices.DeleteFunc(spec.Prospects, func(p model.Prospect[S]) bool { return p.Name != claim })
 	if result := model.Check(spec); result.Violation == nil {
 		t.Errorf("in all %d states, %s", result.States, claim)
 	} else {

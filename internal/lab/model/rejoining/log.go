@@ -62,6 +62,8 @@ type entry struct {
 	term   term
 	index  uint8
 	kind   kind
+	// committed says that it once was, in any generation, so that members may have applied it.
+	committed bool
 
 	// The rest describes the log that ends here.
 	facts     facts
@@ -116,6 +118,7 @@ func (t *tree) extend(parent log, at term, k kind, learned facts) log {
 	}
 	e := t[parent]
 	e.parent, e.term, e.index, e.kind, e.facts = parent, at, e.index+1, k, e.facts|learned
+	e.committed = false
 	if k >= intact || t.establishes(parent, at.generation) {
 		e.standing, e.kept = l, l
 	} else if k != opening {
@@ -135,6 +138,20 @@ func (t *tree) extend(parent log, at term, k kind, learned facts) log {
 		e.doubt, e.dismissed = false, 0
 	}
 	t[l] = e
+	return l
+}
+
+func (t *tree) commit(l log) {
+	for ; l != 0; l = t[l].parent {
+		t[l].committed = true
+	}
+}
+
+// common returns the longest log that two others begin with.
+func (t *tree) common(l, m log) log {
+	for !t.holds(m, l) {
+		l = t[l].parent
+	}
 	return l
 }
 

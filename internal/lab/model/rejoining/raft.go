@@ -8,7 +8,7 @@ func (x *step) hears(m *member, t term) bool {
 // favours reports whether a member finds a candidate's log good enough.
 func (x *step) favours(m, c *member) bool {
 	t := &x.from.tree
-	return x.hears(m, c.term) && !t.before(c.log, m.log) && !t.before(c.log, m.floor)
+	return x.hears(m, c.term) && (m.outranked || !t.before(c.log, m.log)) && !t.before(c.log, m.floor)
 }
 
 // campaign follows a pre-vote, which tells the candidate of any higher term. A leader
@@ -20,7 +20,8 @@ func (x *step) campaign(i id) {
 	}
 	for _, j := range i.others() {
 		voter := &x.from.members[j]
-		if !x.favours(voter, c) || x.from.calm && x.led(voter) {
+		lapsed := c.role == serving && !x.commits(i) // a stale member renews no lease of one that serves
+		if !x.favours(voter, c) || x.from.calm && x.led(voter) && !lapsed {
 			continue
 		}
 		stand := func() *state {
@@ -100,7 +101,8 @@ func (x *step) replicate(i id) {
 	}
 	for _, j := range i.others() {
 		m := &x.from.members[j]
-		if !x.hears(m, l.term) || l.term.rank() < m.term.rank() {
+		// The leader may still have the entries that a laggard needs, but nothing rests on that.
+		if !x.follows(m, l) || x.diverged(m, l) || x.from.calm && x.from.lags(m, l) {
 			continue
 		}
 		for sent := l.log; sent != 0 && (!t.holds(m.log, sent) || sent == l.log && m.term != l.term); sent = t[sent].parent {
@@ -127,6 +129,7 @@ func (x *step) commit(l *member, point log) {
 	s, t := &x.next, &x.next.tree
 	s.forked = s.forked || t[s.committed].term.generation == l.term.generation && !t.holds(point, s.committed)
 	earlier := t.prefixes(s.committed)
+	t.commit(point)
 	s.ordered = s.ordered && t.inDoubt(point)
 	l.role, s.committed, s.testifies = serving, point, x.testifies(s, l, point)
 	if !s.testifies {
@@ -146,6 +149,9 @@ func (x *step) commit(l *member, point log) {
 	}
 	if !t.inDoubt(s.committed) {
 		s.held = s.confirmed
+	}
+	if some(s, func(m member) bool { return m.damaged }) {
+		s.excuseLosses()
 	}
 }
 

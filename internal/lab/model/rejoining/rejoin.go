@@ -54,7 +54,7 @@ func (s *state) leave(m *member) {
 
 func (x *step) describe(m *member) answer {
 	s := &x.from
-	a := answer{given: true, term: m.term, log: m.log, trust: m.trust, joined: m.inRaft(), sure: s.sure(m), forgot: m.forgot}
+	a := answer{given: true, term: m.term, log: m.log, trust: m.trust, joined: m.inRaft(), sure: s.sure(m), humble: m.outranked, forgot: m.forgot}
 	if x.Bootstraps {
 		a.log, a.sure = s.tree[m.log].kept, a.sure && s.established(m)
 		// A lease rules out a later leader.
@@ -125,7 +125,7 @@ func (x *step) join(i id, a, b answer) (settled bool) {
 		return false
 	}
 	s, m := x.begin(i)
-	settled, floor := m.above < at.generation, t.highest(a.log, b.log)
+	settled, floor := m.above < at.generation, t.highest(a.floor(), b.floor())
 	if !x.Bootstraps {
 		floor = t.highest(floor, m.log)
 	}
@@ -136,6 +136,13 @@ func (x *step) join(i id, a, b answer) (settled bool) {
 	x.enter(m, at, floor, t[t[m.log].kept].term.generation > at.generation)
 	x.offer("%v joins the others", i)
 	return settled
+}
+
+func (a answer) floor() log {
+	if a.humble {
+		return 0
+	}
+	return a.log
 }
 
 // form founds a generation with the members that have answered.
@@ -182,7 +189,7 @@ func (x *step) draft(answers [size]answer) (f bootstrap, heard generation) {
 		if x.outranks(a.log, f.floor) {
 			f.floor = a.log
 		}
-		if heard = max(heard, a.term.generation); a.given && !x.Accepted {
+		if heard = max(heard, a.term.generation, x.from.tree[a.log].term.generation); a.given && !x.Accepted {
 			f.founding = f.with(a.trust, a.forgot)
 		}
 	}
@@ -274,11 +281,13 @@ func (x *step) enter(m *member, at term, floor log, outranked bool) {
 	s := &x.next
 	switch {
 	case !x.Bootstraps:
-	case outranked:
-		s.setLog(m, 0)
-		m.trust, m.forgot, m.proven = broken, true, false
+	case outranked && !x.Staged:
+		s.erase(m)
 	case at.generation != m.term.generation:
 		m.log = s.tree[m.log].kept
+	}
+	if m.outranked = outranked && x.Staged && x.Humble; outranked && x.Bootstraps {
+		m.trust, m.forgot, m.proven = broken, true, false
 	}
 	s.leave(m)
 	m.role, m.term, m.floor, m.above, m.founding = follower, at, floor, 0, founding{}

@@ -41,6 +41,26 @@ type Rules struct {
 	Rootless bool
 	// SameRoot counts a founder as broken if its root is not the best log's.
 	SameRoot bool
+
+	// Staged has a stale or outranked member keep its data and its log until it has a whole copy.
+	// Otherwise it erases them first.
+	Staged bool
+	// Ready has a leader give no copy before it has applied all that its log can share with the member's.
+	Ready bool
+	// Recovered adds the leader's last recovery to that, if the member has missed it.
+	Recovered bool
+	// KeepsTails makes such a member stale, rather than let Raft overwrite its established entries.
+	KeepsTails bool
+	// Presumes lets a leader get that far without a quorum.
+	Presumes bool
+	// Voids drops a copy if the member's log changes meanwhile.
+	Voids bool
+	// Spares keeps a member's sound data from being replaced by a damaged leader's.
+	Spares bool
+	// Attended has an operator end the wait that this can cause.
+	Attended bool
+	// Humble keeps an outranked log out of elections and floors.
+	Humble bool
 }
 
 // Current are the rules that the code follows.
@@ -48,6 +68,7 @@ var Current = Rules{
 	Bootstraps: true, Standing: true, Marks: true, MarkedLog: true, MarkedTerm: true,
 	Roots: true, Fence: true, Renounce: true, Begun: true, Accepted: true, Absence: true,
 	Witnessed: true, Rootless: true, SameRoot: true,
+	Staged: true, Ready: true, Recovered: true, KeepsTails: true, Presumes: true, Voids: true, Spares: true, Attended: true, Humble: true,
 }
 
 // A Budget bounds how often each thing happens in a run. All else is unbounded.
@@ -60,11 +81,15 @@ type Budget struct {
 	// Timeouts make a running member ask the others, as if it had restarted.
 	Timeouts uint8
 	// Delays each let any number of steps overtake one message: an answer, a bootstrap,
-	// a request for votes along with the vote, or part of an append. It may never arrive.
+	// a request for votes along with the vote, part of an append, or a copy. It may never arrive.
 	// There is room for two.
 	Delays uint8
 	// Amnesias make all other regions forget the cell's roots, which is beyond the promise.
 	Amnesias uint8
+	// Checkpoints each fix what a member has applied, and let its log go up to there.
+	Checkpoints uint8
+	// Damages each spoil a member's store.
+	Damages uint8
 	// Orders are an operator's.
 	Orders                        uint8
 	Bootstraps, Elections, Writes uint8
@@ -73,7 +98,8 @@ type Budget struct {
 // The claims.
 const (
 	NothingForgotten = "a cell that is not in doubt has all that it confirmed"
-	NothingErased    = "a confirmed write leaves its last disk only by a fault or an order"
+	NothingErased    = "a confirmed write is on some disk, unless a fault or an order took each that had it"
+	NothingDiscarded = "a rebuild costs a member's disk no confirmed write"
 	NothingWithheld  = "a cell that reports to other regions has every confirmed write on its disks"
 	OneHistory       = "a generation has one entry at each point, and commits one history"
 
@@ -93,6 +119,7 @@ func Spec(rules Rules, budget Budget) model.Spec[state] {
 				return !s.testifies || s.tree.inDoubt(s.committed) || s.tree[s.committed].facts.include(s.confirmed)
 			}},
 			{Name: NothingErased, Holds: func(s *state) bool { return s.onDisks().include(s.held) }},
+			{Name: NothingDiscarded, Holds: func(s *state) bool { return !s.lowered }},
 			{Name: NothingWithheld, Holds: func(s *state) bool {
 				return !s.testifies || s.tree[s.committed].facts.include(s.held)
 			}},
@@ -117,6 +144,7 @@ func healthy(rules Rules, budget Budget) state {
 	} else { // it had to recover again
 		s.committed, s.known, s.fence = s.tree.extend(0, first, recovered, 0), first.generation, first.generation
 	}
+	s.tree.commit(s.committed)
 	for i := range s.members {
 		s.members[i] = member{role: follower, log: s.committed, term: first, trust: unbroken, proven: true}
 	}
@@ -126,8 +154,8 @@ func healthy(rules Rules, budget Budget) state {
 }
 
 func (s *state) onDisks() (all facts) {
-	for _, m := range s.members {
-		all |= s.tree[m.log].facts
+	for i := range s.members {
+		all |= s.readable(&s.members[i])
 	}
 	return all
 }
@@ -136,10 +164,11 @@ func (s *state) onDisks() (all facts) {
 // that a cell needs to come back.
 func (s state) calmed() state {
 	s.calm, s.left = true, Budget{Timeouts: 3, Bootstraps: 3, Elections: 3}
-	s.testifies, s.confirmed, s.held, s.ordered = false, 0, 0, false
+	s.testifies, s.confirmed, s.held, s.ordered, s.lowered = false, 0, 0, false, false
 	for i := range s.members {
 		m := &s.members[i]
 		m.invitations, m.ticket, m.said, m.forgot, m.proven, m.named = [2]bootstrap{}, 0, [2]answer{}, false, false, false
+		m.copy = dataCopy{}
 	}
 	for l := range s.tree {
 		s.tree[l].facts = 0
@@ -179,7 +208,7 @@ func (s *state) serves() bool {
 	for _, l := range s.members {
 		if l.role == serving && l.log == s.committed && !s.tree.inDoubt(l.log) && s.tree[l.log].root >= s.known {
 			for _, m := range s.members {
-				if m.role != silent && (m.role == asking || m.term != l.term || m.log != l.log) {
+				if m.role != silent && (m.role == asking || m.term != l.term || m.log != l.log || m.damaged) {
 					return false
 				}
 			}

@@ -15,6 +15,10 @@ var (
 	lateFounder = Budget{Restarts: 1, Reboots: 1, Timeouts: 2, Delays: 1, Orders: 1, Bootstraps: 2, Elections: 2, Writes: 1}
 	// oldDismissal is what it takes for a dismissal to come back after its recovery.
 	oldDismissal = Budget{Restarts: 2, OldDisks: 1, Reboots: 2, Timeouts: 1, Orders: 1, Bootstraps: 2, Elections: 2, Writes: 1}
+	// outranking is what it takes for a late member to outrank the others, and then prove damaged.
+	outranking = Budget{Restarts: 1, Reboots: 1, Timeouts: 2, Orders: 1, Checkpoints: 1, Damages: 1, Bootstraps: 2, Elections: 3, Writes: 2}
+	// overwritten is what it takes for a member to miss a recovery, and then be left alone halfway to its end.
+	overwritten = Budget{Restarts: 3, EmptyDisks: 3, Timeouts: 1, Delays: 1, Bootstraps: 1, Elections: 1, Writes: 1}
 )
 
 func TestTheRulesHold(t *testing.T) {
@@ -25,6 +29,9 @@ func TestTheRulesHold(t *testing.T) {
 		Budget{Restarts: 3, EmptyDisks: 3, OldDisks: 3, Reboots: 3, Bootstraps: 1, Elections: 1, Writes: 1},
 		Budget{Restarts: 2, Timeouts: 1, Bootstraps: 3, Elections: 3, Writes: 1},
 		Budget{Restarts: 1, EmptyDisks: 1, Reboots: 1, Timeouts: 2, Orders: 1, Bootstraps: 3, Elections: 2, Writes: 1},
+		Budget{Restarts: 1, EmptyDisks: 1, Timeouts: 1, Checkpoints: 1, Bootstraps: 1, Elections: 2, Writes: 1},
+		Budget{Restarts: 1, EmptyDisks: 1, Delays: 2, Checkpoints: 1, Damages: 1, Writes: 2},
+		Budget{Restarts: 1, Reboots: 1, Timeouts: 1, Orders: 1, Checkpoints: 1, Bootstraps: 2, Elections: 2, Writes: 1},
 	)
 	if len(unseen) > 0 {
 		t.Errorf("it never happens that %q", unseen)
@@ -41,7 +48,42 @@ func TestTheRulesHoldAtLarge(t *testing.T) {
 		Budget{Restarts: 2, EmptyDisks: 1, OldDisks: 1, Reboots: 1, Delays: 2, Bootstraps: 2, Elections: 2, Writes: 1},
 		Budget{Restarts: 3, EmptyDisks: 3, OldDisks: 3, Reboots: 3, Bootstraps: 2, Elections: 2, Writes: 1},
 		Budget{Restarts: 2, Reboots: 2, Timeouts: 1, Orders: 1, Bootstraps: 3, Elections: 3, Writes: 1},
+		overwritten,
+		Budget{Restarts: 2, EmptyDisks: 2, Timeouts: 1, Checkpoints: 1, Bootstraps: 1, Elections: 2, Writes: 1},
+		Budget{Restarts: 2, EmptyDisks: 1, OldDisks: 1, Timeouts: 1, Delays: 1, Checkpoints: 1, Bootstraps: 1, Elections: 2, Writes: 1},
+		Budget{Restarts: 1, Reboots: 1, Timeouts: 1, Orders: 1, Checkpoints: 1, Damages: 1, Bootstraps: 2, Elections: 2, Writes: 1},
+		Budget{Restarts: 1, Reboots: 1, Timeouts: 1, Delays: 1, Orders: 1, Checkpoints: 1, Bootstraps: 2, Elections: 2, Writes: 1},
 	)
+}
+
+// late leaves A with a confirmed write and a longer log, while the others commit an order without it.
+var late = []string{
+	"A proposes a write", "B copies from A, which commits", "A proposes a write", "B reboots", "B forms G3i of B and C",
+	"B is elected by C", "C copies from B, which commits", "an operator declares to B that A is lost, and C logs the order",
+}
+
+// In each of these a write is gone, although a disk that had it never failed.
+func TestVersion040Loses(t *testing.T) {
+	former := Current
+	former.Staged, former.Ready, former.KeepsTails, former.Presumes, former.Spares = false, false, false, false, false
+	for name, run := range map[string]struct {
+		Budget
+		after []string
+	}{
+		"LaggardErasesBesideALostDisk":        {Budget: Budget{Restarts: 2, EmptyDisks: 2, Checkpoints: 1, Writes: 2}},
+		"LaggardErasesForADamagedLeader":      {Budget: Budget{Checkpoints: 1, Damages: 2, Writes: 2}},
+		"OutrankedMembersEraseForADamagedOne": {outranking, late},
+		"MemberThatMissedARecoveryIsCutBack":  {Budget: overwritten},
+	} {
+		t.Run(name, func(t *testing.T) { modeltest.Refute(t, Spec(former, run.Budget).After(run.after...), NothingErased) })
+	}
+}
+
+func TestOutrankedMembersKeepTheirData(t *testing.T) {
+	modeltest.Prove(t, func(b Budget) model.Spec[state] { return current(b).After(late...) }, outranking)
+	unready := Current
+	unready.Ready = false
+	modeltest.Refute(t, Spec(unready, outranking).After(late...), NothingDiscarded)
 }
 
 func TestVersion020Loses(t *testing.T) {
@@ -59,12 +101,23 @@ func TestEachRuleIsNeeded(t *testing.T) {
 		{Rule: "Standing", Claim: NothingWithheld, Budget: Budget{Restarts: 1, EmptyDisks: 1, Timeouts: 1, Bootstraps: 2, Elections: 2, Writes: 2}},
 		{Rule: "MarkedLog", Claim: NothingForgotten, Budget: Budget{Restarts: 1, OldDisks: 1, Bootstraps: 1, Elections: 1, Writes: 1}},
 		{Rule: "MarkedTerm", Claim: NothingErased, Budget: Budget{Restarts: 2, Timeouts: 1, Bootstraps: 3, Elections: 3, Writes: 1}},
-		{Rule: "Roots", Claim: NothingErased, Budget: Budget{Restarts: 2, EmptyDisks: 2, Reboots: 2, Timeouts: 1, Bootstraps: 2, Elections: 2, Writes: 1}},
-		{Rule: "Fence", Claim: NothingErased, Budget: Budget{Restarts: 1, Reboots: 1, Timeouts: 2, Bootstraps: 3, Elections: 2, Writes: 1}},
-		{Rule: "Renounce", Claim: NothingErased, Budget: Budget{Restarts: 1, Reboots: 1, Timeouts: 2, Orders: 1, Bootstraps: 3, Elections: 2, Writes: 1}},
+		{Rule: "Roots", Claim: NothingErased, Budget: Budget{Restarts: 2, EmptyDisks: 2, Reboots: 2, Timeouts: 1, Bootstraps: 2, Elections: 2, Writes: 1},
+			After: []string{"B reboots, and its disk is emptied", "C reboots, and its disk is emptied"}},
+		{Rule: "Fence", Claim: NothingErased, Budget: Budget{Restarts: 1, Reboots: 1, Timeouts: 2, Bootstraps: 3, Elections: 3, Writes: 1},
+			After: []string{"B reboots", "B forms G3i of A and B"}},
+		{Rule: "Renounce", Claim: NothingErased, Budget: Budget{Restarts: 1, Reboots: 1, Timeouts: 2, Orders: 1, Bootstraps: 3, Elections: 3, Writes: 1},
+			After: []string{"B asks the others, to form again", "B forms G3i of B and C", "B is elected by C"}},
 		{Rule: "Begun", Claim: NothingErased, Budget: lateFounder, Large: true},
 		{Rule: "Accepted", Claim: NothingForgotten, Budget: Budget{Restarts: 2, EmptyDisks: 1, Delays: 1, Bootstraps: 1, Elections: 1, Writes: 1}},
 		{Rule: "Absence", Claim: NothingWithheld, Budget: Budget{Restarts: 1, EmptyDisks: 1, Bootstraps: 1, Elections: 1, Writes: 1}},
+		{Rule: "Staged", Claim: NothingDiscarded, Budget: Budget{Checkpoints: 1, Writes: 2}},
+		{Rule: "Recovered", Claim: NothingDiscarded, Budget: Budget{Restarts: 1, EmptyDisks: 1, Timeouts: 1, Bootstraps: 1, Elections: 1, Writes: 1}},
+		{Rule: "KeepsTails", Claim: NothingErased, Budget: overwritten},
+		{Rule: "Presumes", Claim: ServesWithoutAMember, Budget: Budget{Restarts: 1, EmptyDisks: 1, Checkpoints: 1, Bootstraps: 1, Elections: 2}},
+		{Rule: "Voids", Claim: NothingDiscarded, Budget: Budget{Delays: 1, Checkpoints: 1, Elections: 1, Writes: 1}},
+		{Rule: "Spares", Claim: NothingDiscarded, Budget: Budget{Checkpoints: 1, Damages: 1, Writes: 2}},
+		{Rule: "Attended", Claim: ServesWithoutAMember, Budget: Budget{Checkpoints: 1, Damages: 1, Writes: 1}},
+		{Rule: "Humble", Claim: OneHistory, Budget: Budget{Restarts: 2, EmptyDisks: 2, Reboots: 2, Timeouts: 1, Bootstraps: 1, Elections: 2}},
 	})
 }
 
@@ -106,7 +159,7 @@ func TestAForgottenRootPutsTheCellInDoubt(t *testing.T) {
 	after := func(rules Rules, b Budget) model.Spec[state] {
 		spec := Spec(rules, b).After("B reboots, and its disk is emptied", "C reboots, and its disk is emptied")
 		spec.Invariants = slices.DeleteFunc(spec.Invariants, func(p model.Predicate[state]) bool {
-			return p.Name == NothingErased || p.Name == NothingWithheld
+			return p.Name == NothingErased || p.Name == NothingDiscarded || p.Name == NothingWithheld
 		})
 		return spec
 	}

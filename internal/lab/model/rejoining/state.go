@@ -50,6 +50,12 @@ type member struct {
 	trust trust
 	term  term
 	floor log
+	// outranked says that its log ends in entries that its generation has given up.
+	outranked bool
+	// applied is its checkpoint, which nothing but a copy can undo.
+	applied log
+	damaged bool
+	copy    dataCopy
 	// founding is what it knows of its generation's bootstrap, until that is established.
 	founding founding
 	// above is a generation that its next bootstrap must get past.
@@ -67,6 +73,8 @@ type member struct {
 	past   logs // every log that its disk has had
 	forgot bool // its disk has lost something since it was last found unbroken
 	proven bool // no reboot or loss has cost it its mark since then
+	// discarded are the held writes that it has let go of by itself, since a fault last hit its disk.
+	discarded facts
 }
 
 // An answer is a member's description of itself.
@@ -78,6 +86,7 @@ type answer struct {
 	trust    trust
 	joined   bool // it is in Raft
 	sure     bool
+	humble   bool // its log is no floor
 	current  bool // it leads, and has a lease
 	forgot   bool // known only to the model
 }
@@ -121,6 +130,7 @@ type state struct {
 	confirmed facts
 	held      facts // confirmed by a cell not in doubt, and on some disk ever since
 	forked    bool
+	lowered   bool // a rebuild has cost a disk a held write
 	ordered   bool // a dismissal is in force: no recovery has been committed since
 }
 
@@ -129,7 +139,7 @@ func (s *state) rename(to func(log) log) {
 	s.committed = to(s.committed)
 	for i := range s.members {
 		m := &s.members[i]
-		m.log, m.floor = to(m.log), to(m.floor)
+		m.log, m.floor, m.applied, m.copy.point = to(m.log), to(m.floor), to(m.applied), to(m.copy.point)
 		for j := range m.said {
 			m.said[j].log, m.invitations[j].floor = to(m.said[j].log), to(m.invitations[j].floor)
 		}
@@ -150,8 +160,9 @@ func (s *state) tidy() {
 		if m.past |= s.tree.prefixes(m.log); s.left.OldDisks == 0 {
 			m.past = 0
 		}
+		m.discarded &= s.held &^ s.readable(m)
 		if m.role == asking {
-			m.floor = 0
+			m.floor, m.outranked = 0, false
 		}
 		if m.role == asking || s.sure(m) && s.established(m) {
 			m.founding = founding{}
@@ -174,7 +185,14 @@ func canonical(s state) state {
 func (s state) String() string {
 	var parts []string
 	for i, m := range s.members {
-		parts = append(parts, fmt.Sprintf("%v %v %v %v %s", id(i), m.role, m.trust, m.term, s.tree.format(m.log)))
+		part := fmt.Sprintf("%v %v %v %v %s", id(i), m.role, m.trust, m.term, s.tree.format(m.log))
+		if m.applied != 0 {
+			part += fmt.Sprintf(" applied %d", s.tree[m.applied].index)
+		}
+		if m.damaged {
+			part += " damaged"
+		}
+		parts = append(parts, part)
 	}
 	return strings.Join(parts, " | ")
 }

@@ -17,8 +17,9 @@ type step struct {
 
 func (x *step) all() {
 	for _, act := range [...]func(*step, id){
-		(*step).replicate, (*step).open, (*step).recover, (*step).vote, (*step).accept, (*step).conclude,
-		(*step).campaign, (*step).hearOfLaterRoot, (*step).timeOut, (*step).answerSlowly, (*step).write, (*step).obey, (*step).restart,
+		(*step).replicate, (*step).rebuild, (*step).mend, (*step).open, (*step).recover, (*step).vote, (*step).accept, (*step).conclude,
+		(*step).presume, (*step).unblock, (*step).campaign, (*step).hearOfLaterRoot, (*step).timeOut, (*step).answerSlowly,
+		(*step).finishCopy, (*step).checkpoint, (*step).write, (*step).obey, (*step).restart, (*step).spoil,
 	} {
 		for _, i := range everyone {
 			if x.from.members[i].role != silent {
@@ -49,6 +50,7 @@ func (x *step) offer(format string, args ...any) {
 	for _, i := range order {
 		x.establishIfIntact(&s.members[i])
 		x.mark(&s.members[i])
+		x.voidCopy(&s.members[i], &x.from.members[i])
 	}
 	s.tidy()
 	x.steps.Add(s, format, args...)
@@ -76,15 +78,18 @@ func (x *step) mark(m *member) {
 func (m *member) inRaft() bool { return m.role != asking && m.role != silent }
 
 // sure reports whether a member holds all that it may have promised.
-func (s *state) sure(m *member) bool { return m.inRaft() && !s.tree.before(m.log, m.floor) }
+func (s *state) sure(m *member) bool {
+	return m.inRaft() && !m.outranked && !s.tree.before(m.log, m.floor)
+}
 
 func (s *state) established(m *member) bool { return s.tree.establishes(m.log, m.term.generation) }
 
 // setLog changes a member's log, which voids the bootstraps that list the old one.
 func (s *state) setLog(m *member, l log) {
 	if s.tree[l].kept != s.tree[m.log].kept {
-		m.invitations = [2]bootstrap{}
+		m.invitations, m.outranked = [2]bootstrap{}, false
 	}
+	m.discarded |= s.holdings(m) &^ s.tree[l].facts
 	m.log = l
 }
 
@@ -125,6 +130,10 @@ func (x *step) start(i id, disk log, reboot bool) *state {
 	s.leave(m)
 	s.beginLife(m)
 	m.log, m.term, m.above = disk, t[disk].term, 0
+	m.applied, m.copy = t.common(m.applied, disk), dataCopy{}
+	if disk != was.log {
+		m.discarded, m.damaged = 0, m.damaged && disk != 0
+	}
 	m.forgot = m.forgot || !t.holds(disk, was.log)
 
 	reached := disk != 0 && !x.MarkedLog || t.holds(disk, t[was.log].kept)
@@ -140,7 +149,7 @@ func (x *step) start(i id, disk log, reboot bool) *state {
 	if x.MarkedTerm && !reboot {
 		m.term = later(m.term, was.term)
 	}
-	s.held &= s.onDisks()
+	s.excuseLosses()
 	return s
 }
 

@@ -40,6 +40,20 @@ var witnesses = []model.Predicate[state]{
 	{Name: "an answer outlives the member that gave it", Holds: func(s *state) bool {
 		return some(s, func(m member) bool { return m.said[0].outlived || m.said[1].outlived })
 	}},
+	{Name: "an outranked member keeps its data in a generation that has a leader", Holds: func(s *state) bool {
+		return some(s, func(m member) bool {
+			return m.outranked && m.applied != 0 && some(s, func(l member) bool { return l.role >= leader && l.term.generation == m.term.generation })
+		})
+	}},
+	{Name: "a member has applied an entry that was never committed", Holds: func(s *state) bool {
+		return some(s, func(m member) bool { return m.applied != 0 && !s.tree[m.applied].committed })
+	}},
+	{Name: "two members stage a copy at once", Holds: func(s *state) bool {
+		return slices.ContainsFunc(everyone[:], func(i id) bool {
+			return s.members[i.others()[0]].copy.staged && s.members[i.others()[1]].copy.staged
+		})
+	}},
+	{Name: "a member takes a forfeit", Holds: func(s *state) bool { return some(s, func(m member) bool { return m.copy.forfeit }) }},
 }
 
 func some(s *state, holds func(member) bool) bool { return slices.ContainsFunc(s.members[:], holds) }
