@@ -20,7 +20,11 @@ type shrunkSet struct {
 const onceMembers = 20_000
 
 func newShrunkSet(s *Store, checkpointed bool) *shrunkSet {
-	set := &shrunkSet{Shard: filledShard(s, onceMembers), live: map[int]bool{}}
+	return shrink(filledShard(s, onceMembers), checkpointed)
+}
+
+func shrink(filled *Shard, checkpointed bool) *shrunkSet {
+	set := &shrunkSet{Shard: filled, live: map[int]bool{}}
 	set.pending = set.NewPending()
 	for i := range onceMembers {
 		set.set(i, i%1000 == 7)
@@ -52,19 +56,22 @@ func scanNumbers(tx *Tx, from, limit int) (found []int) {
 func TestScansPassOverDeletedKeysOnce(t *testing.T) {
 	for _, checkpointed := range []bool{false, true} {
 		s := must(Open("store", Options{FS: vfs.NewMem()}))
-		set := newShrunkSet(s, checkpointed)
+		filled := filledShard(s, onceMembers)
+		undeleted := filled.index().(*pebbleBase).db.NewSnapshot() // or else Pebble may compact the keys away
+		set := shrink(filled, checkpointed)
 		var tx Tx
 		for round := range 3 {
 			set.Begin(&tx, testSlots.First)
 			found := scanNumbers(&tx, 0, onceMembers)
-			// A seek may count a step in each table, and Pebble may have compacted by itself.
+			// A seek to a live key may count a step.
 			passed := tx.view.dead
-			if len(found) != len(set.live) || round > 0 && passed > 4*len(found) || round == 0 && !checkpointed && passed < minDead {
+			if len(found) != len(set.live) || round > 0 && passed > 2*len(found) || round == 0 && passed < onceMembers-len(found) {
 				t.Errorf("checkpointed %v, round %d: found %d keys, and passed over %d", checkpointed, round, len(found), passed)
 			}
 			set.set(round*100, true)
 			check(tx.End())
 		}
+		check(undeleted.Close())
 		check(s.Close())
 	}
 }
