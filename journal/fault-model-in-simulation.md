@@ -37,12 +37,46 @@ Seeds 1030190 and 1115863 of v0.4.0 failed the check on discards, although the w
 
 The easy mend was to count every disk that has the write. It would have excused seed 2003305, a real loss: the only other holders there are two damaged members, and sound disks in a region that was declared lost. So the check now reads the shard from a copy of the disk, and follows which cell has given up which node. On v0.4.0's code the first two seeds then pass, and the third fails as before. `custody_test.go` has a script for each side.
 
+## From the last copy to every copy
+
+Once rebuilds were [staged](staged-rebuilds.md), no member had cause to give anything up. So the check no longer asks who else has a write. At each switch of banks, and whenever a synced entry leaves a log, the replica must keep every final write that its sound disk had.
+
+| Change to the product | Of 300 seeds, fail the new check | Fail any other check of safety |
+|---|--:|--:|
+| A stale member erases first | 60 | 1 |
+| A leader gives a copy before it has applied its log | 1 | 0 |
+| Raft overwrites a tail that a recovery went on without | 1 | 0 |
+| A forfeit replaces sound data | 0 | 0 |
+
+The first change also showed that `TestVouchingCostsNoCellItsData` had gone slack. It used to strike between an erasure and an election. It now struck during copies that take milliseconds, so some region was always done. It now also watches for an empty member.
+
+| Tried | Why it failed |
+|---|---|
+| Compare with what two regions have committed | That is the second highest of their ends, which may be a tail that is about to be replaced. The check uses entries that some cell has applied. |
+| Name a final entry by epoch and position | One epoch has several leaders. 61 of 300 seeds raised a false alarm. |
+| Take what is left of a log from its earlier syncs | A changed disk has none, so dropping a blank entry seemed to drop everything: 4 of 300. The log itself is now asked. |
+
+The seeds rebuilt replicas often enough, three times each, but nearly always empty ones, in one chunk and undisturbed. Two traps now aim there.
+
+| In 1,000 seeds | Before | After |
+|---|--:|--:|
+| A rebuild is dropped for lack of room | 2 | 11 |
+| A rebuild loses its source | 13 | 28 |
+| A crash is aimed between a switch and its checkpoint | 0 | 10 |
+
+They found two stalls in their first 1,200 seeds. A leader that had lost its whole store gave no forfeit, even to empty members. And three seeds came to the wait that is intended, in which both followers of a damaged leader keep their sound data. The operator now does what the status says.
+
 ## Checks that were loosened
 
-| Check | Why |
-|---|---|
-| The 30 s to recover grow with the large values that a workload wrote | A copy now sends those in chunks, and the smallest layouts move 4 KiB a round trip. With chunks of production's size nothing is added. |
-| A lasting slow disk has chunks of 4 KiB or more | As the only holder it took half a second for each 512 bytes, and was still making progress at the limit. |
+A model that had written none of them checked each.
+
+| Check | Why | Verdict |
+|---|---|---|
+| The time to recover grew with the large values that a workload wrote | The smallest layouts copy 4 KiB a round trip | Right for a copy, but it gave every wait up to 11 s more for each such value, copy or not. Now only time in which a copy runs is extra. |
+| A lasting slow disk had chunks of 4 KiB or more | As the only holder it took half a second for each 512 bytes | No longer needed: 3,000 such seeds pass without it, as many as a run of 540,000 has. It is gone. |
+| No disk was damaged until every cell had an entry | Before that no region can show that it is sound | Too wide: the fault model asks for one region. Damage now comes as soon as that leaves a sound member. |
+| The store's test of scans allowed four steps for each key found, and none at first | Pebble counts steps in a seek, and compacted by itself in 24 runs of 300 | Right in kind, but those runs tested nothing. A snapshot now keeps the deleted keys, all must be passed over once, and the bound is two. |
+| After damage, some member must have lost nothing | A recovery refuses if no cell is sound | Right: it is rule 2 of the fault model, word for word. |
 
 ## What the seeds found
 

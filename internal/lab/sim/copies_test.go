@@ -14,8 +14,6 @@ import (
 
 const (
 	abandoned = "the copy of the data has lost its source, and will start again"
-	replaced  = "replaced the replica's data with a copy"
-	rebuilt   = "rebuilding the replica from its leader"
 )
 
 // populate writes so many partitions of us-west.

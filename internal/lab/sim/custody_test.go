@@ -194,7 +194,7 @@ func TestDiscardingTheLastSoundCopyFailsARun(t *testing.T) {
 		heal := w.apart(regions(usWest, usEast), outward, euWest, euNorth)
 		w.stock(usWest, usWest, "old", 20, 100, 10*millisecond)
 		w.run(5 * second)
-		discard := func() error { return w.attempt(func() { west[2].checkDiscard(0) }) }
+		discard := func() error { return w.attempt(func() { west[2].checkLastCopy(0) }) }
 		w.expect(n.forsakeRegion(usEast), "us-east may not be declared lost")
 		w.spoiling, west[0].folder.spoiled = true, west[0].model().store.Spoil(20)
 		w.expect(discard() == nil, "a sound member does not count")

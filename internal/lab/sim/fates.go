@@ -23,10 +23,9 @@ func (n *nemesis) unplug(nodes ...*process) func() {
 func (n *nemesis) empty(nodes ...*process) func() { return n.lose(n.wipe, nodes) }
 
 func (n *nemesis) damage(nodes ...*process) func() {
-	if !n.founded() { // so no region is sound yet
+	if !n.mayDamage(nodes...) {
 		return n.empty(nodes...)
 	}
-	n.custody.damage = true
 	return n.lose(n.tear, nodes)
 }
 

@@ -45,6 +45,17 @@ func (w *world) bearable(nodes ...*process) bool {
 	return w.expendable(nodes...)
 }
 
+// mayDamage reports whether some region would be sound without the nodes, as far as founding goes.
+// From then on, losses must leave one.
+func (w *world) mayDamage(nodes ...*process) bool {
+	before := w.custody.damage
+	if w.custody.damage = true; w.founded() || w.bearable(nodes...) {
+		return true
+	}
+	w.custody.damage = before
+	return false
+}
+
 // founded reports whether every cell has had an entry. One that has not looks as if it had been emptied.
 func (w *world) founded() bool {
 	for _, l := range w.custody.cells {
@@ -86,36 +97,6 @@ func (p *process) regained(shard topology.Shard, had *laneEnds) bool {
 		held := p.custody.held(p.processes[id-1], shard)
 		return !held.covers(had)
 	})
-}
-
-// checkDiscard fails if a replica that has emptied itself was the last holder of a write.
-func (p *process) checkDiscard(shard topology.Shard) {
-	if p.custody.givenUp[replicaName{p, shard}] {
-		return
-	}
-	held, left := p.custody.stored(p, shard), p.heldBy(others(p.nodes(), p), shard)
-	for id, write := range p.committedTwice(shard, 0) {
-		if left[id].Before(write) && !held[id].Before(write) {
-			p.failf("a replica discarded the last copy of a write\n  %s had %v in lane %d", p.node.Name, write, id)
-		}
-	}
-}
-
-// heldBy returns how far some nodes have a shard's lanes just now. The nemesis may count too few
-// holders, and only be the gentler for it. A check must count every one.
-func (w *world) heldBy(nodes []*process, shard topology.Shard) (ends laneEnds) {
-	for _, p := range nodes {
-		if w.custody.givenUp[replicaName{p, shard}] {
-			continue
-		}
-		ends.raise(new(w.custody.stored(p, shard)))
-		for _, c := range p.cells() { // no sync shows what a disk holds if it has just been changed
-			if c.Shard() == shard && p.sound(c) {
-				ends.raise(new(w.custody.ledger(cellName{p.node.Region, shard}).endsAt(c.Group().Last())))
-			}
-		}
-	}
-	return ends
 }
 
 // exposed returns a loss that the fault model allows, and that would leave some write with no

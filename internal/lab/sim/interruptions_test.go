@@ -10,8 +10,6 @@ import (
 
 // These scripts interrupt bootstraps, copies and operators' orders with each other.
 
-const forsaken = "discarding the cell's data, as its region was declared lost"
-
 // fill writes so many partitions in a region, and waits until the logs have let go of them.
 func (w *world) fill(region topology.Region, partitions int) {
 	for i := range partitions {

@@ -37,9 +37,16 @@ func atEachStep(t *testing.T, events []string, script func(w *world, event strin
 }
 
 // awaitInEachRegion returns once each region has come to an event, and soon after it has twice.
+// A copy is so quick that some region is then past any danger, so no member may be empty meanwhile.
 func (w *world) awaitInEachRegion(event string) {
-	w.until(event, func() bool { return w.coverage[event] >= w.regions })
-	w.runUntil(100*millisecond, func() bool { return w.coverage[event] >= 2*w.regions })
+	seen := func(times int) func() bool {
+		return func() bool {
+			w.expect(!w.someEmpty(), "a member is empty")
+			return w.coverage[event] >= times*w.regions
+		}
+	}
+	w.until(event, seen(1))
+	w.runUntil(100*millisecond, seen(2))
 }
 
 // outrankEverywhere cuts the power, has an operator give an order while each region's leader is

@@ -66,9 +66,6 @@ func drawOrdeal(turn uint64, l *layout) func(*world) {
 	if fault.scope != oneNode {
 		l.regions = max(l.regions, 3) // or else nothing can go on
 	}
-	if fault.name == "slow disk" { // which may have the only data, and take a second over each chunk
-		l.limits.ChunkBytes = max(l.limits.ChunkBytes, 4<<10)
-	}
 	return func(w *world) { w.endure(fault) }
 }
 
@@ -77,6 +74,10 @@ func drawTorment(random *rand.Rand, l *layout) func(*world) {
 	trap, trapping := pick(random, traps...), pick(random, 0, 0, 0.2, 0.8, 0.8)
 	if trapping > 0 && trap.cramped {
 		l.segmentBytes = 1 << 10
+	}
+	if trapping > 0 && trap.piecemeal {
+		l.limits.ChunkBytes = min(l.limits.ChunkBytes, 1<<10)
+		l.limits.CheckpointInterval = min(l.limits.CheckpointInterval, 2*second)
 	}
 	commuting := random.IntN(10) == 0
 	if commuting { // a tiny cache keeps nothing, and so no mix of what is cold and what is not

@@ -28,10 +28,10 @@ func (l *life) reclaimEverySecond(s *store.Store) {
 // spoil damages something in nodes' stores, which they find only when they read it. Some
 // are restarted, and some are soon scrubbed by an operator.
 func (n *nemesis) spoil(nodes ...*process) (end func()) {
-	if n.realFiles || !n.founded() {
+	if n.realFiles || !n.mayDamage(nodes...) {
 		return nil
 	}
-	if n.custody.damage = true; !n.mayLose(nodes...) {
+	if !n.mayLose(nodes...) {
 		n.cover("a loss was called off")
 		return nil
 	}

@@ -17,8 +17,8 @@ import (
 type trap struct {
 	name string
 	set  func(*nemesis)
-	// cramped says that it needs logs that are soon overrun.
-	cramped bool
+	// cramped says that it needs logs that are soon overrun, and piecemeal copies of many chunks.
+	cramped, piecemeal bool
 }
 
 var traps = []trap{
@@ -28,6 +28,8 @@ var traps = []trap{
 	{name: "trap for recoveries", set: (*nemesis).trapRecovery},
 	{name: "trap for laggards", set: (*nemesis).trapLaggard, cramped: true},
 	{name: "trap for loads", set: (*nemesis).trapLoads, cramped: true},
+	{name: "trap for rebuilds", set: (*nemesis).trapRebuilds, cramped: true, piecemeal: true},
+	{name: "trap for missed recoveries", set: (*nemesis).trapMissedRecovery},
 	{name: "trap for nodes", set: (*nemesis).trapNodes},
 	{name: "trap for latecomers", set: (*nemesis).trapLatecomers},
 	{name: "trap for takers", set: (*nemesis).trapTakers},

@@ -2,10 +2,12 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/core/call"
+	"github.com/homestead-db/homestead/internal/core/cell"
 	"github.com/homestead-db/homestead/internal/core/lane"
 	"github.com/homestead-db/homestead/internal/lab/history"
 )
@@ -104,6 +106,14 @@ func (l *workload) draw(partition string) *request {
 func (w *world) copyTime() time.Duration {
 	const windowChunks, longestTrip = 8, 180 * millisecond
 	return time.Duration(len(w.laden)*lane.LargeBytes/(windowChunks*w.limits.ChunkBytes)) * longestTrip
+}
+
+// copying reports whether a node is receiving a copy.
+func (p *process) copying() bool {
+	return slices.ContainsFunc(p.cells(), func(c *cell.Cell) bool {
+		progress := c.Status().Copy
+		return progress != nil && progress.From != ""
+	})
 }
 
 // repeat sends a ONCE write again from anywhere, until its outcome is known and
