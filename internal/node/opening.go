@@ -103,7 +103,7 @@ func (n *node) serveOperators(ctx context.Context) error {
 // unopened presents a node that has no host yet to a server that takes no calls.
 type unopened struct{ *node }
 
-func (unopened) Expect([][]byte)              {}
+func (unopened) LookUp(*call.Lookups)         {}
 func (unopened) TryRead(*call.Call) bool      { return false }
 func (unopened) Submit(*call.Call)            { panic("a closed server made a call") }
 func (unopened) Flush()                       {}

@@ -126,9 +126,9 @@ type Call struct {
 
 // A Handler answers calls. It is safe for concurrent use.
 type Handler interface {
-	// Expect is a hint that calls on these keys are about to be made. It keeps
-	// none of them.
-	Expect(keys [][]byte)
+	// LookUp makes ready what it can without waiting, and brings the memory behind the
+	// other keys near. It keeps none of them.
+	LookUp(lookups *Lookups)
 	// TryRead answers a Read, BoundedRead or Home on the caller's goroutine if
 	// it can do so without waiting. It then appends to c.Reply, sets c.Seen and
 	// returns true. It keeps nothing of c, so the call may borrow its memory.

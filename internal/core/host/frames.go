@@ -6,6 +6,7 @@ import (
 
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/base/wire"
+	"github.com/homestead-db/homestead/internal/core/call"
 	"github.com/homestead-db/homestead/internal/core/cell"
 	"github.com/homestead-db/homestead/internal/core/clock"
 	"github.com/homestead-db/homestead/internal/core/directory"
@@ -85,7 +86,7 @@ type interception struct {
 	spool   spool
 	replies frame
 	outcome router.Outcome
-	keys    [][]byte
+	hints   call.Lookups
 }
 
 var interceptions = sync.Pool{New: func() any { return new(interception) }}
@@ -95,7 +96,7 @@ func (h *Host) intercept(from topology.NodeID, events []Event) (rest []Event) {
 	s := interceptions.Get().(*interception)
 	rest, s.replies.address = events[:0], address{from, transport.Calls}
 	for some := range slices.Chunk(events, lookaheadCalls) {
-		h.Expect(s.firstKeys(some))
+		h.LookUp(s.firstKeys(some))
 		for _, e := range some {
 			if m, ok := e.message.(*router.Dispatch); !ok || !h.router.Intercept(e.shard, m, &s.outcome) {
 				rest = append(rest, e)
@@ -111,18 +112,18 @@ func (h *Host) intercept(from topology.NodeID, events []Event) (rest []Event) {
 		}
 	}
 	h.outbox.send(&s.replies)
-	clear(s.keys[:cap(s.keys)])
+	clear(s.hints.Keys[:cap(s.hints.Keys)])
 	interceptions.Put(s)
 	return rest
 }
 
 // firstKeys returns the first argument of each call's first command.
-func (s *interception) firstKeys(events []Event) [][]byte {
-	s.keys = s.keys[:0]
+func (s *interception) firstKeys(events []Event) *call.Lookups {
+	s.hints.Keys = s.hints.Keys[:0]
 	for _, e := range events {
 		if m, ok := e.message.(*router.Dispatch); ok && len(m.Call.Program.Commands) > 0 && len(m.Call.Program.Commands[0]) > 1 {
-			s.keys = append(s.keys, m.Call.Program.Commands[0][1])
+			s.hints.Keys = append(s.hints.Keys, call.Lookup{Key: m.Call.Program.Commands[0][1], Partition: m.Call.Partition, Slot: m.Call.Slot})
 		}
 	}
-	return s.keys
+	return &s.hints
 }

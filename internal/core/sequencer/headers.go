@@ -31,11 +31,16 @@ func Header(tx *store.Tx, cluster *topology.Cluster, name []byte, hash uint64) (
 // Home is Header for a caller that needs no Moves. It also reports whether the header is stored.
 func Home(tx *store.Tx, cluster *topology.Cluster, name []byte, hash uint64) (header partition.Header, stored bool, err error) {
 	value, stored := tx.Get(store.Headers, name)
-	if !stored {
-		return partition.First(cluster, name, hash), false, nil
+	header, err = HomeFrom(value, cluster, name, hash)
+	return header, stored, err
+}
+
+// HomeFrom is Home for a caller that has what is stored, or nil.
+func HomeFrom(stored []byte, cluster *topology.Cluster, name []byte, hash uint64) (partition.Header, error) {
+	if stored == nil {
+		return partition.First(cluster, name, hash), nil
 	}
-	header, err = partition.DecodeHeader(value)
-	return header, true, err
+	return partition.DecodeHeader(stored)
 }
 
 func floor(tx *store.Tx, first partition.Header) (uint32, error) {

@@ -63,7 +63,7 @@ func (w *world) send(via *process, r *request) *request {
 		scribble(c)
 	}
 	l.do(func() {
-		if l.host.TryRead(c) {
+		if r.token == nil && l.readPlainly(c) || l.host.TryRead(c) {
 			c.Done(c)
 		} else {
 			l.deliver(l.host.Prepare(c))

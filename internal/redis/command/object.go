@@ -44,11 +44,10 @@ func (r *Runner) open(key []byte) *object {
 	}
 	o := r.objects[r.opened]
 	r.opened++
-	o.key, o.storeKey = key, AppendRecordKey(o.storeKey, key)
-	if !r.step() {
+	if o.key = key; !r.step() {
 		return o
 	}
-	stored, space, found := r.tx.Find(o.storeKey)
+	stored, space, found := r.find(o)
 	if r.touch(stored); !found || r.refusal != nil {
 		return o
 	}

@@ -33,9 +33,15 @@ const (
 
 // AppendRecordKey appends the key in store.Records or store.History of a user's key.
 func AppendRecordKey(b, key []byte) []byte {
-	hash := uint32(xxhash.Sum64(key))
-	if name := partition.Of(key); len(name) < len(key) {
-		hash = hash&^groupMask | groupOf(name)
+	name := partition.Of(key)
+	return AppendRecordKeyIn(b, key, name, partition.Hash(name))
+}
+
+// AppendRecordKeyIn is AppendRecordKey for a caller that has the key's partition, and the hash of that.
+func AppendRecordKeyIn(b, key, name []byte, nameHash uint64) []byte {
+	hash := uint32(nameHash) // which is also that of a key without a tag
+	if len(name) < len(key) {
+		hash = uint32(xxhash.Sum64(key))&^groupMask | hash&groupMask
 	}
 	return append(binary.BigEndian.AppendUint32(b, hash), key...)
 }

@@ -86,36 +86,72 @@ func (p *RequestParser) Release() {
 // parseWords collects count bulk strings from the offset at, and returns where
 // they end, or zero.
 func (p *RequestParser) parseWords(buf []byte, at, count int) (end int, err error) {
-	words := p.words[:0]
+	p.words, p.checked, err = appendBulks(p.words[:0], buf, at, count, p.Limits.Bytes)
+	if p.missing = count - len(p.words); p.missing > 0 {
+		return 0, err
+	}
+	return p.checked, nil
+}
+
+// AppendWords appends those of the request at the start of buf, and returns its size. That is zero if
+// the request is incomplete, inline, blank, malformed or past a limit, which are for a RequestParser.
+func AppendWords(words [][]byte, buf []byte, limits Limits) (_ [][]byte, size int) {
+	if len(buf) == 0 || buf[0] != '*' {
+		return words, 0
+	}
+	count, at := parseLength(buf, 1)
+	if at <= incomplete || count < 1 || count > limits.Words {
+		return words, 0
+	}
+	all := len(words) + count
+	if words, at, _ = appendBulks(words, buf, at, count, limits.Bytes); len(words) < all {
+		return words, 0
+	}
+	return words, at
+}
+
+// appendBulks appends up to count bulk strings from the offset at, and returns where they end.
+func appendBulks(words [][]byte, buf []byte, at, count, maxBytes int) (_ [][]byte, next int, err error) {
 	for ; count > 0 && at < len(buf); count-- {
 		if buf[at] != '$' {
-			return 0, ProtocolError(fmt.Sprintf("expected '$', got %q", buf[at]))
+			return words, at, ProtocolError(fmt.Sprintf("expected '$', got %q", buf[at]))
 		}
-		length, start := parseLength(buf, at+1)
+		length, start := parseShortLength(buf[at+1:])
+		if start += at + 1; length < 0 {
+			length, start = parseLength(buf, at+1)
+		}
 		if start == incomplete {
 			break
 		}
 		if start == malformed || length < 0 {
-			return 0, errBulkLength
+			return words, at, errBulkLength
 		}
 		end := start + length
-		if end+2 > p.Limits.Bytes {
-			return 0, exceeds(p.Limits.Bytes, "bytes")
+		if end+2 > maxBytes {
+			return words, at, exceeds(maxBytes, "bytes")
 		}
 		if end+2 > len(buf) {
 			break
 		}
 		if buf[end] != '\r' || buf[end+1] != '\n' {
-			return 0, errBulkEnd
+			return words, at, errBulkEnd
 		}
 		words = append(words, buf[start:end:end])
 		at = end + 2
 	}
-	p.words, p.checked, p.missing = words, at, count
-	if count > 0 {
-		return 0, nil
+	return words, at, nil
+}
+
+// parseShortLength reads a line of one or two digits, as most are, and returns its size. For any other the length is -1.
+func parseShortLength(b []byte) (length, size int) {
+	switch {
+	case len(b) < 4 || b[0]-'0' > 9:
+	case b[1] == '\r' && b[2] == '\n':
+		return int(b[0] - '0'), 3
+	case b[1]-'0' <= 9 && b[2] == '\r' && b[3] == '\n':
+		return int(b[0]-'0')*10 + int(b[1]-'0'), 4
 	}
-	return at, nil
+	return -1, 0
 }
 
 // What parseLength returns in place of an offset.

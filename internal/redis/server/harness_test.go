@@ -52,7 +52,19 @@ func (b *fakeBackend) locked(f func()) {
 	f()
 }
 
-func (*fakeBackend) Expect([][]byte) {}
+func (b *fakeBackend) LookUp(lookups *call.Lookups) {
+	b.locked(func() {
+		var glances store.Glances
+		for _, l := range lookups.Keys {
+			glances.Add(b.shard, l.Slot, l.Partition, command.AppendRecordKey(nil, l.Key), l.Plain && !b.far)
+		}
+		glances.Take()
+		for i, g := range glances.All {
+			lookups.Keys[i].Ready, lookups.Keys[i].Stored = g.Known, g.Value
+		}
+		lookups.Env = command.Env{NowMillis: 1}
+	})
+}
 
 func (b *fakeBackend) TryRead(c *call.Call) (ok bool) {
 	b.locked(func() {

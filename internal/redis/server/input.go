@@ -35,7 +35,9 @@ type workspace struct {
 	submitted bool // since the last flush
 	untimed   int  // requests since the clock was read
 
-	scout resp.RequestParser // see lookAhead
+	ran uint64 // requests since the connection's count was brought up to date
+
+	batch batch
 
 	// The request in hand.
 	call     call.Call
@@ -68,7 +70,7 @@ func (c *conn) readRequests() {
 		}
 		n, err := c.receive(buf[len(buf):cap(buf)])
 		if n > 0 {
-			c.runBatch(buf[:len(buf)+n])
+			c.runInput(buf[:len(buf)+n])
 		}
 		switch blocked := errors.Is(err, poll.ErrWouldBlock); {
 		case err != nil && !blocked:
@@ -104,45 +106,57 @@ func (c *conn) growInput() []byte {
 	return c.input
 }
 
-// runBatch runs the whole requests in buf, and keeps the rest for later.
-func (c *conn) runBatch(buf []byte) {
+// runInput runs the whole requests in buf, and keeps the rest for later.
+func (c *conn) runInput(buf []byte) {
 	if c.dismissal.due && c.tx == nil {
 		c.stopReading()
 	}
-	w, requests := c.work, c.requests.Load()
-	for announced := 0; len(buf) > 0 && !c.stopped.Load(); {
-		var args [][]byte
-		var size int
-		if c.skipper == nil {
-			if announced <= 0 && c.right != 0 {
-				announced = c.lookAhead(w, buf)
-			}
-			var err error
-			if args, size, err = c.parser.Parse(buf); size == 0 {
-				c.vet(buf, err)
-			}
-		}
-		if c.skipper != nil {
-			buf, size = c.skip(buf)
+	for size := 1; size > 0 && len(buf) > 0 && !c.stopped.Load(); buf = buf[size:] {
+		if size = 0; c.skipper == nil && c.right != 0 {
+			size = c.runBatch(buf)
 		}
 		if size == 0 {
-			break
-		}
-		if requests++; c.midRequest.Load() {
-			c.midRequest.Store(false)
-		}
-		announced -= size
-		c.backlog.ran(size)
-		if buf = buf[size:]; len(args) > 0 && (c.leaveLobby == nil || c.mayRunFromLobby(args)) {
-			c.execute(args)
-			c.throttle()
+			buf, size = c.runAlone(buf)
 		}
 	}
-	c.requests.Store(requests)
+	c.requests.Add(c.work.ran)
+	c.work.ran = 0
 	c.parser.Release()
-	w.scout.Release()
-
 	c.keepInput(buf)
+}
+
+// runAlone runs or skips the first request in buf, if that is whole, and returns its size.
+func (c *conn) runAlone(buf []byte) (rest []byte, size int) {
+	var args [][]byte
+	if c.skipper == nil {
+		var err error
+		if args, size, err = c.parser.Parse(buf); size == 0 {
+			c.vet(buf, err)
+		}
+	}
+	if c.skipper != nil {
+		buf, size = c.skip(buf)
+	}
+	if size > 0 {
+		c.count(size)
+		c.run(args)
+	}
+	return buf, size
+}
+
+// count notes that a whole request has been taken.
+func (c *conn) count(size int) {
+	if c.work.ran++; c.midRequest.Load() {
+		c.midRequest.Store(false)
+	}
+	c.backlog.ran(size)
+}
+
+func (c *conn) run(args [][]byte) {
+	if len(args) > 0 && (c.leaveLobby == nil || c.mayRunFromLobby(args)) {
+		c.execute(args)
+		c.throttle()
+	}
 }
 
 // vet refuses the unparsed request in buf if it is malformed or too large to wait for.

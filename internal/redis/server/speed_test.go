@@ -21,7 +21,7 @@ type instantBackend struct {
 
 const instantReply = "*1\r\n$3\r\n500\r\n"
 
-func (instantBackend) Expect([][]byte) {}
+func (instantBackend) LookUp(*call.Lookups) {}
 
 func (instantBackend) TryRead(c *call.Call) bool {
 	c.Reply, c.Seen = append(c.Reply, instantReply...), lane.Vector{1 << 20, 1 << 20, 1 << 20, 1 << 20}

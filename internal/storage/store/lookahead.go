@@ -1,7 +1,6 @@
 package store
 
 import (
-	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/sys/prefetch"
 )
 
@@ -29,16 +28,6 @@ type upcoming struct {
 	hash entry
 }
 
-// Add notes a key that is about to be looked up.
-func (l *Lookahead) Add(sh *Shard, number topology.Slot, space Space, key []byte) {
-	if s := sh.slots[number-sh.bounds.First].Load(); s != nil {
-		if n := len(l.names); n == 0 || l.names[n-1].slot != s {
-			prefetch.Value(&l.Batch, s.front())
-		}
-		l.names = append(l.names, upcoming{s, hashName(space, key)})
-	}
-}
-
 // Load starts loading what the keys lead to, and forgets them.
 func (l *Lookahead) Load() {
 	l.step(func(c *cache, n *upcoming) bool {
@@ -46,11 +35,7 @@ func (l *Lookahead) Load() {
 		return true
 	})
 	l.step(func(c *cache, n *upcoming) bool {
-		i := c.home(n.hash)
-		for c.entries[i] != 0 && (c.entries[i]^n.hash)>>hashShift != 0 {
-			i = c.after(i)
-		}
-		if n.hash = c.entries[i]; n.hash != 0 {
+		if n.hash = c.first(n.hash); n.hash != 0 {
 			prefetch.Value(&l.Batch, &c.chunks[n.hash.chunk()])
 		}
 		return n.hash != 0

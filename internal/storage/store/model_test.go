@@ -311,6 +311,7 @@ func (m *model) read() {
 		m.loadAhead(slot)
 		state = m.applied
 	}
+	m.checkGlances(state)
 	m.shard.Begin(&m.tx, slot)
 	if m.random.IntN(4) == 0 {
 		m.tx.Detach()
@@ -396,6 +397,24 @@ func (m *model) checkFind(slot topology.Slot, state content) {
 	_, old := state[contentKey(slot, History, key)]
 	if want, ok := state[contentKey(slot, space, key)]; m.tx.Err() == nil && (found != (hot || old) || found != ok || string(value) != want) {
 		m.t.Fatalf("Find(%q) = %.20q, %d, %v; want %.20q", key, value, space, found, want)
+	}
+}
+
+func (m *model) checkGlances(state content) {
+	var glances Glances
+	var slots []topology.Slot
+	for range m.random.IntN(20) {
+		slots = append(slots, m.slot())
+		glances.Add(m.shard, slots[len(slots)-1], m.key(Headers), m.userKey(), m.random.IntN(4) > 0)
+	}
+	glances.Take()
+	for i, g := range glances.All {
+		header, hasHeader := state[contentKey(slots[i], Headers, g.name)]
+		hot, isHot := state[contentKey(slots[i], Records, g.key)]
+		old, isOld := state[contentKey(slots[i], History, g.key)]
+		if g.Known && (hasHeader != (g.Header != nil) || header != string(g.Header) || (isHot || isOld) != (g.Value != nil) || hot+old != string(g.Value)) {
+			m.t.Fatalf("a glance at %q and %q found %.20q and %.20q; want %.20q and %.20q", g.name, g.key, g.Header, g.Value, header, hot+old)
+		}
 	}
 }
 

@@ -5,7 +5,8 @@ package prefetch
 
 import "unsafe"
 
-const lineBytes = 64
+// LineBytes is the size of a line of the processor's cache.
+const LineBytes = 64
 
 // A Batch is addresses to load together. A load ends only when its page has been
 // found, and taking a lock waits for that, so loads between locks would not overlap.
@@ -23,7 +24,7 @@ func (b *Batch) Bytes(p []byte) {
 }
 
 func (b *Batch) add(p unsafe.Pointer, size uintptr) {
-	for at := uintptr(p) &^ (lineBytes - 1); at < uintptr(p)+size; at += lineBytes {
+	for at := uintptr(p) &^ (LineBytes - 1); at < uintptr(p)+size; at += LineBytes {
 		b.lines = append(b.lines, at)
 	}
 }

@@ -1,0 +1,92 @@
+package cell
+
+import (
+	"github.com/homestead-db/homestead/internal/core/call"
+	"github.com/homestead-db/homestead/internal/core/lane"
+	"github.com/homestead-db/homestead/internal/core/sequencer"
+	"github.com/homestead-db/homestead/internal/redis/command"
+	"github.com/homestead-db/homestead/internal/storage/store"
+)
+
+// A Finder looks up the keys of many plain reads at once, in any of a node's replicas. They need the
+// same proofs as any local read, and those of one replica share them. The zero value is ready for use.
+type Finder struct {
+	glances   store.Glances
+	sought    []sought // in the same order
+	sources   []source
+	storeKeys []byte
+}
+
+type sought struct {
+	*call.Lookup
+	hash   uint64
+	source int
+}
+
+// A source is a replica, and the basis of the reads from it.
+type source struct {
+	*Cell
+	basis
+	stands bool
+}
+
+// Add notes a key, whose partition has the given hash.
+func (f *Finder) Add(c *Cell, l *call.Lookup, hash uint64) {
+	i := len(f.sources) - 1
+	for i >= 0 && f.sources[i].Cell != c {
+		i--
+	}
+	if i < 0 {
+		v := c.view.Load()
+		if v == nil {
+			return
+		}
+		i, f.sources = len(f.sources), append(f.sources, source{Cell: c, basis: basis{v, c.env.Now()}})
+	}
+	start := len(f.storeKeys)
+	f.storeKeys = command.AppendRecordKeyIn(f.storeKeys, l.Key, l.Partition, hash)
+	f.glances.Add(c.store(), l.Slot, l.Partition, f.storeKeys[start:], l.Plain)
+	f.sources[i].policy.Expect(&f.glances.Batch, hash)
+	f.sought = append(f.sought, sought{l, hash, i})
+}
+
+// Find makes ready those of the keys that it can, and forgets them all.
+func (f *Finder) Find(env *command.Env) {
+	if len(f.sought) == 0 {
+		return
+	}
+	f.glances.Take()
+	for i := range f.sources {
+		s := &f.sources[i]
+		_, s.stands = s.Cell.stands(s.basis)
+	}
+	last := &f.sources[len(f.sources)-1]
+	*env = last.programEnv(nil, f.sought[0].hash+uint64(last.at), last.at)
+
+	var unseen lane.Vector
+	for i := range f.sought {
+		l, g := &f.sought[i], &f.glances.All[i]
+		s := &f.sources[l.source]
+		if !g.Known || !s.stands {
+			continue
+		}
+		header, err := sequencer.HomeFrom(g.Header, s.cluster, l.Partition, l.hash)
+		if l.Ready = err == nil && s.shows(header.Lane, &unseen); !l.Ready {
+			continue
+		}
+		if l.Stored = g.Value; l.Stored != nil {
+			s.noteRead(s.basis, &header, l.Partition, l.hash, s.at)
+		}
+	}
+	f.reset()
+}
+
+func (f *Finder) reset() {
+	const keptBytes = 64 << 10
+	f.glances.Reset()
+	clear(f.sought)
+	clear(f.sources)
+	if f.sought, f.sources, f.storeKeys = f.sought[:0], f.sources[:0], f.storeKeys[:0]; cap(f.storeKeys) > keptBytes {
+		f.storeKeys = nil
+	}
+}

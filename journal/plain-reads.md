@@ -1,0 +1,38 @@
+# Plain reads
+
+## Problem
+
+Ten operations in eleven are reads. At 1,100,000 operations a second, parsing and running requests took 4.2 cores of 16.7, or 3.8 µs each, where a skeleton takes 0.5. The profile was flat. A read was parsed twice, once only to find its key for the look-ahead. Its partition was found four times and hashed five. It took its slot's lock seven times, zeroed a call of several hundred bytes, and read three clocks.
+
+## The roofline
+
+| Step | µs |
+|---|--:|
+| Parse, and find the slot | 0.04 |
+| Misses to memory, overlapped at 30 ns: the slot's place, the slot, two entries of its index, its list of chunks, the table of recent reads, and about five lines of the record | 0.33 |
+| Hash the name and the key, for the stored order and again with a secret seed | 0.07 |
+| Run the command and copy out | 0.10 |
+| **A read** | **0.54** |
+| Submitting the eleventh operation, a write, spread over all | 0.25 |
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Special cases for `GET` and `HGETALL` in the server | A second implementation of each, and nothing for the rest |
+| Keep the look-ahead as a hint, and pass its hashes on to the transaction | Saves the hashing, but not the locks, the call or the clocks |
+| **Look a batch's records up for good, and run the ordinary handlers on them** | Chosen |
+
+Records never change, so a command can run after its slot is unlocked. The proofs were already split into one before the data and one after, and a batch can share both.
+
+The price is that a record is as old as its batch. An earlier request of the batch that goes the long way may write to the partition, or read something newer. So every call voids the batch's records of its slot, and every wait voids all, which also keeps a stalled connection from pinning memory. The simulation sends its reads without tokens this way, and a test on a real cluster mixes the paths in one pipeline.
+
+A batch holds up to 32 slots at once, for the few microseconds of its four steps. It only ever tries a lock, so it cannot deadlock, and a slot that is in use sends its read the long way.
+
+## Each change by itself
+
+Two builds ran side by side on a busy host, with six nodes each, 250,000 users and 150,000 operations a second. Figures are µs an operation under `conn.runInput`, without sending. The same build differs from itself by up to 13%.
+
+| Change | Before | After |
+|---|--:|--:|
+| One parse, one lookup, shared proofs | 3.92 | 1.81 |
