@@ -46,6 +46,13 @@ const (
 	Steady = 3 * LaneLease
 )
 
+// InTurn returns how long a shard's member or cell keeps up before it is given back what it had.
+// That holds the shard's calls up for a moment, so the shards of a node or a region take turns.
+func InTurn(shard int) time.Duration {
+	const golden, unit = 40503, 1 << 16 // spreads any run of numbers evenly
+	return Steady + 2*Steady*time.Duration(shard*golden%unit)/unit
+}
+
 // Shorten returns a span on another machine's clock as one that is no longer on
 // this machine's, if their rates are within 3% of each other.
 func Shorten(d time.Duration) time.Duration { return d - d/32 }

@@ -131,7 +131,7 @@ func (s *shard) handle(e Event) {
 
 func isForRouter(e Event) bool {
 	switch e.message.(type) {
-	case *router.Dispatch, *router.Outcome, *router.Locate, *router.Inquiry, *router.Pull, *router.Piece, *cell.Announcement:
+	case *router.Dispatch, *router.Outcome, *router.Locate, *router.Floor, *router.Inquiry, *router.Pull, *router.Piece, *cell.Announcement:
 		return true
 	}
 	return false

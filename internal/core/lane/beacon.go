@@ -152,12 +152,12 @@ func (e *Replicator) able(now time.Duration) bool {
 	return e.active() && cells >= e.takeoverQuorum()
 }
 
+func (e *Replicator) keepsUp(now time.Duration) bool {
+	return e.able(now) && !slices.ContainsFunc(e.lanes, func(t *track) bool { return !t.fresh.at(now) })
+}
+
 func (e *Replicator) trackSteadiness(now time.Duration) {
-	keepingUp := e.able(now)
-	for _, t := range e.lanes {
-		keepingUp = keepingUp && now-t.fresh.asOf < timing.Staleness
-	}
-	if !keepingUp {
+	if !e.keepsUp(now) {
 		e.steadySince = 0
 	} else if e.steadySince == 0 {
 		e.steadySince = now

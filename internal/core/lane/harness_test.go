@@ -135,6 +135,7 @@ func (c *testCell) commit() {
 func (c *testCell) Next(d time.Duration) time.Duration    { return c.now.Truncate(d) + d }
 func (c *testCell) Now() time.Duration                    { return c.now }
 func (c *testCell) Random() uint64                        { return c.random.Uint64() }
+func (*testCell) Shard() topology.Shard                   { return 0 }
 func (c *testCell) Leads() bool                           { return true }
 func (c *testCell) Delay() time.Duration                  { return 0 }
 func (c *testCell) Propose(record wire.Value)             { c.proposed = append(c.proposed, c.clone(record)) }

@@ -16,6 +16,7 @@ type Env interface {
 	// Next is group.Env's.
 	Next(period time.Duration) time.Duration
 	Random() uint64
+	Shard() topology.Shard
 	// Leads reports whether the replica provably still leads its cell.
 	Leads() bool
 	// Delay returns how long records are waiting to be applied.

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/homestead-db/homestead/internal/base/timing"
 	"github.com/homestead-db/homestead/internal/base/topology"
 )
 
@@ -88,7 +89,7 @@ func (e *Replicator) tickTakeover(t *track, now time.Duration) {
 		return
 	}
 	if now < t.grant.until {
-		if e.steady(now) && !t.grant.assumed && e.betterHome(t, e.self, now) {
+		if e.steady(now) && now-e.steadySince >= timing.InTurn(int(e.env.Shard())) && !t.grant.assumed && e.betterHome(t, e.self, now) {
 			e.startTakeover(t, true, now)
 		}
 		return

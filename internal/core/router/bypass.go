@@ -5,7 +5,9 @@ import (
 	"time"
 
 	"github.com/homestead-db/homestead/internal/base/timing"
+	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/core/forward"
+	"github.com/homestead-db/homestead/internal/core/lane"
 )
 
 // bypassTime is how long after a write that bypassed the local cell that cell
@@ -14,10 +16,11 @@ const bypassTime = timing.Staleness + timing.Staleness/32
 
 // bypass is what remains of calls that another region's cell has answered.
 type bypass struct {
-	// delayed are writes whose replies wait until the local cell could not serve a
-	// read without them.
+	// delayed are writes whose replies wait until the local cell could not serve a read without
+	// them. If it has a leader, that says so at once. Otherwise it takes bypassTime.
 	delayed    []delayed
 	floorUntil time.Duration
+	askAt      time.Duration // when to ask the local cell again
 }
 
 type delayed struct {
@@ -36,8 +39,9 @@ func (rt *route) delayBypass(r *forward.Request) bool {
 	rt.floor.Store(&floor)
 	b.floorUntil = rt.env.Now() + bypassTime
 	if r.Trip += rt.rtt(rt.target.region); r.Kind.Changes() {
-		r.Trip += bypassTime
-		b.delayed = append(b.delayed, delayed{r, b.floorUntil})
+		if b.delayed = append(b.delayed, delayed{r, b.floorUntil}); len(b.delayed) == 1 {
+			b.askAt = 0
+		}
 	}
 	return r.Kind.Changes()
 }
@@ -50,11 +54,45 @@ func (rt *route) endBypasses(now time.Duration) {
 		} else if now < d.until {
 			d.Result = d.Kind.Failure(true, "this region's replicas of the shard are down")
 		}
+		d.Trip += bypassTime
 		rt.finish(d.Request)
 		return true
 	})
+	if len(b.delayed) > 0 && now >= b.askAt {
+		rt.askForFloor(now)
+	}
 	if b.floorUntil != 0 && now >= b.floorUntil {
 		rt.floor.Store(nil)
 		b.floorUntil = 0
 	}
+}
+
+func (rt *route) askForFloor(now time.Duration) {
+	rt.bypass.askAt = now + locateInterval
+	local := &rt.contacts[rt.self.Region]
+	m := &Floor{Positions: *rt.floor.Load(), Heard: rt.trusts(local, now)}
+	for node := range topology.Either(local.members, rt.env.Placement(rt.self.Region)) {
+		if !m.Heard || node == local.node {
+			rt.env.Send(node, m)
+		}
+	}
+}
+
+func (s *Shard) onFloor(from topology.NodeID, m *Floor) {
+	if m.Answer {
+		s.route(false).releaseUpTo(&m.Positions)
+	} else if replica := s.env.Replica(); replica != nil && replica.RaiseFloors(m.Positions, m.Heard) {
+		s.env.Send(from, &Floor{Positions: m.Positions, Answer: true})
+	}
+}
+
+// releaseUpTo ends the delayed writes that the local cell will serve no read without.
+func (rt *route) releaseUpTo(floor *lane.Vector) {
+	b := &rt.bypass
+	b.askAt, b.delayed = 0, slices.DeleteFunc(b.delayed, func(d delayed) (covered bool) {
+		if covered = floor.Covers(&d.Seen); covered {
+			rt.finish(d.Request)
+		}
+		return covered
+	})
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/homestead-db/homestead/internal/core/cell"
 	"github.com/homestead-db/homestead/internal/core/forward"
 	"github.com/homestead-db/homestead/internal/core/group"
+	"github.com/homestead-db/homestead/internal/core/lane"
 )
 
 const (
@@ -164,6 +165,7 @@ type replica struct {
 func (*replica) TryRead(*call.Call, uint64, *cell.ServingTerm) bool { return true }
 
 func (*replica) Announcement() *cell.Announcement   { return nil }
+func (*replica) RaiseFloors(lane.Vector, bool) bool { return false }
 func (c *replica) HasCalls() bool                   { return len(c.requests) > 0 }
 func (c *replica) Holds(term cell.ServingTerm) bool { return term == c.term }
 

@@ -7,6 +7,7 @@ import (
 	"github.com/homestead-db/homestead/internal/base/wire"
 	"github.com/homestead-db/homestead/internal/core/call"
 	"github.com/homestead-db/homestead/internal/core/cell"
+	"github.com/homestead-db/homestead/internal/core/lane"
 	"github.com/homestead-db/homestead/internal/redis/command"
 )
 
@@ -15,6 +16,20 @@ type Locate struct{}
 
 // Code implements wire.Value.
 func (*Locate) Code(*wire.Codec) {}
+
+// Floor asks the local cell to serve no read from less than some positions, or else answers that it will not.
+type Floor struct {
+	Positions lane.Vector
+	// Heard says that the router hears the cell's leader.
+	Heard, Answer bool
+}
+
+// Code implements wire.Value.
+func (m *Floor) Code(c *wire.Codec) {
+	m.Positions.Code(c)
+	c.Bool(&m.Heard)
+	c.Bool(&m.Answer)
+}
 
 // Inquiry asks a node that has gone quiet whether it is still working on calls. It
 // answers only if so. A former leader has no other way to show that it is alive.

@@ -23,6 +23,7 @@ import (
 	"github.com/homestead-db/homestead/internal/core/call"
 	"github.com/homestead-db/homestead/internal/core/cell"
 	"github.com/homestead-db/homestead/internal/core/forward"
+	"github.com/homestead-db/homestead/internal/core/lane"
 )
 
 // Env is what one shard of a router needs from its host. Now and Replica are called
@@ -51,6 +52,7 @@ type Replica interface {
 	Submit(servingTerm cell.ServingTerm, r *forward.Request, now time.Duration)
 	Holds(servingTerm cell.ServingTerm) bool
 	HasCalls() bool
+	RaiseFloors(positions lane.Vector, heard bool) (raised bool)
 	Announcement() *cell.Announcement
 }
 

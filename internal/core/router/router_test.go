@@ -209,3 +209,16 @@ func TestAnotherRoutersCallIsRunOnlyInItsTermAndInTime(t *testing.T) {
 		t.Errorf("the outcomes were %+v", o)
 	}
 }
+
+func TestBypassingWriteEndsOnceTheLocalLeaderHasRaisedItsFloor(t *testing.T) {
+	r := newRig(t)
+	r.shard.Reaches()
+	r.failOver()
+	write := r.submit(call.Write, "write")
+	r.answer(r.expectSent(abroad, "write")[0], call.Result{Seen: lane.Vector{1, 9}})
+	if r.shard.Receive(first, &Floor{Positions: lane.Vector{5, 8}, Answer: true}); write.ended {
+		t.Fatal("the write was confirmed while the local cell could serve reads without it")
+	}
+	r.shard.Receive(first, &Floor{Positions: lane.Vector{5, 9}, Answer: true})
+	r.expect(write, call.Answered)
+}

@@ -77,6 +77,8 @@ func (s *Shard) Receive(from topology.NodeID, message wire.Value) {
 		s.onDispatch(from, m)
 	case *Locate:
 		s.onLocate(from)
+	case *Floor:
+		s.onFloor(from, m)
 	case *Inquiry:
 		s.onInquiry(from, m)
 	case *Outcome:

@@ -1,0 +1,33 @@
+package cell
+
+import "github.com/homestead-db/homestead/internal/core/lane"
+
+// trackReturn keeps a cell that has been away from serving until it is fresh and warm, for as
+// long as a stand-in can serve in its place.
+func (l *leader) trackReturn() {
+	switch r := l.replicator; {
+	case !l.returning && r.Returning():
+		l.returning = true
+		l.logger.Info("leaving the region's calls to a stand-in, until the cell has caught up")
+	case l.returning && (!r.Replaced() || r.Returned() && !l.warmth.loading):
+		l.returning = false
+		l.logger.Info("taking the region's calls again")
+	}
+}
+
+// RaiseFloors stops the cell's reads until they reflect some positions, which another region has
+// found final. It reports whether it did. A later leader needs no telling, as it starts from all that is final by then.
+//
+// A router that does not hear the cell would keep it from ever serving, and so only binds one that does not.
+func (c *Cell) RaiseFloors(positions lane.Vector, heard bool) bool {
+	now, timely := c.clock.In(c.clock.Era())
+	l := c.leader
+	if !timely || !c.group.Unrivalled(now) || l != nil && l.serving && !heard {
+		return false
+	}
+	if l != nil {
+		l.floors.Merge(&positions)
+		l.publish()
+	}
+	return true
+}

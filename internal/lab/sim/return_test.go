@@ -1,0 +1,97 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/homestead-db/homestead/internal/lab/history"
+)
+
+const (
+	returning = "leaving the region's calls to a stand-in, until the cell has caught up"
+	returned  = "taking the region's calls again"
+)
+
+// slowest returns the longest that a request took, of those that began after a moment.
+func (p *prober) slowest(since time.Duration) (longest time.Duration) {
+	for _, r := range p.requests {
+		if r.Start >= since {
+			longest = max(longest, r.End-r.Start)
+		}
+	}
+	return longest
+}
+
+// leaveBehind has us-west miss more than its links carry in several seconds.
+func (w *world) leaveBehind(fault func() (end func())) {
+	end := fault()
+	w.run(3 * second)
+	w.stock(usEast, usWest, "missed", 300, 10_000, 10*millisecond)
+	for _, region := range w.cluster.ByDistance(usWest)[1:] {
+		w.throttle(usWest, region, 500_000)
+	}
+	w.run(3 * second)
+	end()
+}
+
+func TestReturningRegionServesThroughItsStandIn(t *testing.T) {
+	t.Parallel()
+	l := referenceLayout()
+	l.segmentBytes, l.limits.BatchBytes = 64<<20, 64<<10
+	for name, fault := range map[string]func(w *world) func(){
+		"killed":  func(w *world) func() { return w.kill(w.nodesIn(usWest)...) },
+		"paused":  func(w *world) func() { return w.pause(w.nodesIn(usWest)...) },
+		"cut off": func(w *world) func() { return w.isolate(usWest, bothWays) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			playOn(t, l, scriptSeeds, func(w *world) {
+				w.leaveBehind(func() func() { return fault(w) })
+				w.until("the cell to stand back", func() bool { return w.coverage[returning] > 0 })
+				began, p := w.now, w.probe(w.gateway(usWest), w.homed(usWest, "user"), false)
+				w.until("the cell to return", func() bool { return w.coverage[returned] > 0 })
+				took := w.now - began
+				w.run(2 * second)
+				w.stop(p)
+				w.expect(took > 2*second, "it caught up in only %v", took)
+				w.expect(p.failure() == "" && p.slowest(began) < 600*millisecond, "a request took %v; failed: %s", p.slowest(began), p.failure())
+			})
+		})
+	}
+}
+
+// One connection's write goes through the stand-in, and another's read comes to the cell. That has
+// just begun to serve again, and hears no more from the other regions.
+func TestPoolReadsItsWritesAsItsRegionReturns(t *testing.T) {
+	t.Parallel()
+	l := referenceLayout()
+	l.segmentBytes, l.limits.BatchBytes = 64<<20, 64<<10
+	playOn(t, l, scriptSeeds, func(w *world) {
+		w.leaveBehind(func() func() { return w.kill(w.nodesIn(usWest)...) })
+		w.until("the cell to stand back", func() bool { return w.coverage[returning] > 0 })
+		leader := w.leader(usWest)
+		heal := func() {}
+		w.overhear = func(_ *process, event string) {
+			if event == returned && w.coverage[returned] == 0 {
+				heal = w.cut(w.nodesIn(usWest), inward, w.outside(usWest))
+			}
+		}
+		for end := time.Hour; w.now < end; w.run(20 * millisecond) {
+			name := w.homed(usWest, fmt.Sprint("user", int64(w.now)))
+			write := &request{Op: history.Op{Kind: history.Write, Partition: name, ID: w.nextWrite()}}
+			write.then = func(*request) {
+				read := &request{Op: history.Op{Kind: history.Read, Partition: name, Level: history.Session}}
+				read.then = func(*request) {
+					w.expect(write.Outcome != history.OK || read.Outcome != history.OK || read.ID == write.ID, "%+v missed %+v", read.Op, write.Op)
+				}
+				w.send(leader, read)
+			}
+			if w.send(w.gateway(usWest), write); w.coverage[returned] > 0 {
+				end = min(end, w.now+second)
+			}
+		}
+		w.run(2 * second)
+		heal()
+	})
+}
