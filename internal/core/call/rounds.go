@@ -22,6 +22,7 @@ func (r *Result) Overloaded() bool {
 // those calls again, but only the last of its calls on a partition, lest they run out of order. So
 // where one has waited in vain, the rest of its round on that partition is refused too. Nothing's
 // safety rests on that: the connection itself checks that no call has overtaken one.
+// Zero is for a call that will not be sent again.
 type Round uint32
 
 // BehindRefusal is the cause for refusing the rest of a round.

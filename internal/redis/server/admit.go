@@ -58,7 +58,10 @@ func (c *conn) enter(window *admission.Window, k *call.Call, bytes int, begun bo
 	if !ok {
 		b.shed(c.now)
 	}
-	if k.Round, k.Bulk = c.resender.round, c.inBulk(bytes); !k.Bulk {
+	if !b.shedding(c.now) { // or it is known to be live traffic, of which nothing is sent again
+		k.Round = c.resender.round
+	}
+	if k.Bulk = c.inBulk(bytes); !k.Bulk {
 		k.Waited = min(c.now-since, c.server.limits.roomTimeout)
 	}
 	return seat, ok
