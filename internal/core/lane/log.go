@@ -3,6 +3,7 @@ package lane
 import (
 	"fmt"
 	"math"
+	"slices"
 	"sort"
 
 	"github.com/homestead-db/homestead/internal/base/wire"
@@ -115,7 +116,9 @@ func (l *Log) extend(entries []Entry, source Source) {
 		if e.Point != l.Last().at(e.Position) {
 			l.starts = append(l.starts, e.Point)
 		}
-		l.last++
+		if l.last++; len(l.recent) == cap(l.recent) {
+			l.recent = slices.Grow(l.recent, len(l.recent)) // it is trimmed at the front, so append's quarter is soon used up
+		}
 		l.recent, l.sources = append(l.recent, e), append(l.sources, source)
 		l.unappliedBytes += e.weight()
 	}
