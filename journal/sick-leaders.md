@@ -80,7 +80,7 @@ All the handovers were in the far region, which had few clients. Whichever of it
 
 Short turns were not enough. On twelve machines of four cores, v0.4.0 handed a lead over as "slow" 437 times in two runs of `sale.json` at 275,000 operations a second, preloads included, with no fault. Leaders used 1.2 to 2.2 cores, and their followers, which had no clients, were idle and warm, just as the rule asked. So a busy node gave all its leads to one neighbour, which was then twice as busy.
 
-Both measures were load in disguise. A turn's calls have a deadline, but reading, applying and answering have none. And a sync is timed until a turn notices its end: the nodes saw means of 2 to 10 ms from devices that took about 0.1.
+Both measures were load in disguise. A turn's calls have a deadline, but reading, applying and answering have none. And a sync is timed until a turn notices its end: the nodes saw means of 2 to 10 ms from devices that took about 0.2.
 
 | Option | Verdict |
 |---|---|

@@ -28,7 +28,7 @@ func newBenchMachineCommand() *cobra.Command {
 				addr, expected, _ := strings.Cut(peer, "=")
 				trip, err := time.ParseDuration(expected)
 				if err != nil {
-					return fmt.Errorf("--peer %q must be ADDR=ROUND_TRIP, such as node1:7200=60ms", peer)
+					return fmt.Errorf("--peer %q must be ADDR=ROUND_TRIP, such as east-1.example.com:7200=60ms", peer)
 				}
 				o.Peers = append(o.Peers, machine.Peer{Addr: addr, RoundTrip: trip})
 			}

@@ -1,6 +1,10 @@
 package bench
 
-import "unsafe"
+import (
+	"unsafe"
+
+	"github.com/homestead-db/homestead/internal/sys/hugepage"
+)
 
 // slabBytes is several huge pages, since only whole ones within a slab count.
 const slabBytes = 8 << 20
@@ -12,15 +16,9 @@ type slab[T any] struct{ unused []T }
 
 func (s *slab[T]) next() *T {
 	if len(s.unused) == 0 {
-		s.unused = makeHuge[T](slabBytes / int(unsafe.Sizeof(s.unused[0])))
+		s.unused = hugepage.Make[T](slabBytes / int(unsafe.Sizeof(s.unused[0])))
 	}
 	value := &s.unused[0]
 	s.unused = s.unused[1:]
 	return value
-}
-
-func makeHuge[T any](n int) []T {
-	values := make([]T, n)
-	preferHugePages(unsafe.Slice((*byte)(unsafe.Pointer(&values[0])), n*int(unsafe.Sizeof(values[0]))))
-	return values
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/homestead-db/homestead/internal/lab/bench/ledger"
 	"github.com/homestead-db/homestead/internal/lab/bench/results"
 	"github.com/homestead-db/homestead/internal/sys/alarm"
+	"github.com/homestead-db/homestead/internal/sys/hugepage"
 	"github.com/homestead-db/homestead/internal/sys/prefetch"
 )
 
@@ -78,7 +79,7 @@ func newWorker(r *run, c *crowd, stream uint64, unpipelined int) *worker {
 	for _, phase := range r.Workload.Phases {
 		share = max(share, newChooser(c.visitMix(r.Workload, phase)...).total())
 	}
-	w.visits = makeHuge[visit](int(all*share) + 2)[:0]
+	w.visits = hugepage.Make[visit](int(all*share) + 2)[:0]
 	return w
 }
 

@@ -1,7 +1,7 @@
-package bench
+package hugepage
 
 import "golang.org/x/sys/unix"
 
-func preferHugePages(memory []byte) {
+func advise(memory []byte) {
 	_ = unix.Madvise(memory, unix.MADV_HUGEPAGE) // only a hint, which fails on a small allocation
 }

@@ -1,0 +1,24 @@
+// Package hugepage puts memory of Go's heap on huge pages, where the system gives them only on
+// request. One fault then does for 512, and far fewer lookups miss the TLB.
+package hugepage
+
+import (
+	"runtime/debug"
+	"unsafe"
+)
+
+// Make returns a slice of n values, where n is positive. Only whole huge pages within it count.
+func Make[T any](n int) []T {
+	values := make([]T, n)
+	advise(unsafe.Slice((*byte)(unsafe.Pointer(&values[0])), n*int(unsafe.Sizeof(values[0]))))
+	return values
+}
+
+// PrepareHeap has the heap's next bytes come from huge pages. It uses no memory by itself.
+//
+// Advice belongs to a mapping, and the runtime maps the heap afresh as it grows. But it never
+// unmaps any, and always allocates from the lowest free address. So the heap is grown once, now.
+func PrepareHeap(bytes int) {
+	Make[byte](bytes)
+	debug.FreeOSMemory()
+}
