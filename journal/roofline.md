@@ -39,3 +39,4 @@ The *skeleton* is a throwaway cluster that does only what cannot be avoided: it 
 
 | Change | Measured with | Before | After | Entry |
 |---|---|---|---|---|
+| Huge pages under the heap | Operations a core-second | 50,300 | 53,800 | [Build and pages](build-and-pages.md) |

@@ -1,0 +1,33 @@
+# Huge pages, and a profile-guided build
+
+Two gains that need no change to any algorithm.
+
+## Huge pages
+
+### Problem
+
+A node's caches are read at random, so most lookups miss the TLB: 191 ns a miss, against 147 on huge pages. Under a hypervisor a first touch is dear too. On twelve virtual machines, kernel time about equalled user time while heaps grew. The manual asked for `transparent_hugepage=always`, but many distributions ship `madvise`, and Go has given no such advice since 1.21.
+
+### Options
+
+| Option | Verdict |
+|---|---|
+| Keep asking the operator | A setting for the whole machine, which a container cannot make. |
+| Map the caches outside the heap | Covers only the caches. Their records are handed to readers with no count of references, which only the collector makes safe. |
+| Advise the heap's mappings every second | New memory is touched before it is advised, so it keeps every small fault, and waits for `khugepaged`. |
+| **Grow the heap once at the start, advise it, and free it** | Three lines, and no memory until it is used. |
+
+The runtime maps each new part of the heap afresh, which drops any advice given ahead of it. But it never unmaps one, and fills low addresses first. A test watches that, since it is no promise of Go's.
+
+The prepared part is one and a half times `memory`, which is what the heap reaches at `GOGC=50`, and never over `GOMEMLIMIT`. Twice `memory` could pass the machine's size, and the kernel would refuse that mapping.
+
+### Gain
+
+The reference at 400,000 operations a second, with 300,000 users, for 12 s on one 32-core host. The two builds alternated, and differed in nothing else.
+
+| | Operations a core-second | Write p99, ms | Peak memory, MiB in all |
+|---|---|---|---|
+| Small pages | 53,251, 50,271, 49,400 | 77.9, 78.2, 78.1 | 8,844, 8,508, 8,592 |
+| Huge pages | 52,518, 53,833, 55,201 | 77.6, 78.0, 77.6 | 8,457, 8,824, 8,842 |
+
+That is 7% by the medians, and the first pair went the other way. An earlier trial had shown 12%. The whole runs, which include loading and so most first touches, took 8% less CPU, with no overlap.
