@@ -3,17 +3,19 @@ package aio
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
 
 type extent struct{ offset, length int }
 
-func setUp(t *testing.T, content []byte, depth int) (*Queue[extent], *os.File) {
+func setUp(t testing.TB, content []byte, depth int) (*Queue[extent], *os.File) {
 	path := filepath.Join(t.TempDir(), "file")
 	written, err := os.Create(path)
 	if err == nil {
@@ -82,4 +84,31 @@ func TestAReadThatCannotStartStillEnds(t *testing.T) {
 			t.Errorf("read %d ended in %v", e.offset, err)
 		}
 	})
+}
+
+// An op is one batch, from its first Add to its last byte.
+func BenchmarkBatch(b *testing.B) {
+	const fileBytes = 256 << 20
+	for _, size := range []int{1, 4, 16} {
+		b.Run(fmt.Sprint(size), func(b *testing.B) {
+			q, file := setUp(b, bytes.Repeat([]byte{1}, fileBytes), size)
+			cpu := func() time.Duration {
+				var used unix.Rusage
+				_ = unix.Getrusage(unix.RUSAGE_SELF, &used)
+				return time.Duration(used.Utime.Nano() + used.Stime.Nano())
+			}
+			began, submitting := cpu(), time.Duration(0)
+			for b.Loop() {
+				for range size {
+					q.Add(file.Fd(), rand.Int64N(fileBytes), 600, extent{})
+				}
+				at := time.Now()
+				q.Submit()
+				submitting += time.Since(at)
+				drain(q, size, func(extent, []byte, error) {})
+			}
+			b.ReportMetric(float64(submitting)/float64(b.N), "submit-ns/op")
+			b.ReportMetric(float64(cpu()-began)/float64(b.N), "cpu-ns/op")
+		})
+	}
 }
