@@ -101,3 +101,28 @@ func TestShortScansStayInMemory(t *testing.T) {
 		}
 	}
 }
+
+func TestPicksFromALargeSetInMemoryNeedNoLoadAfterACheckpoint(t *testing.T) {
+	const members, pops = 5 * fewMembers, 500
+	h := newHomeIn(t, store.NewMemoryWithCache(64<<20))
+	h.fill("sadd", "s", members)
+	h.fill("sadd", "neighbour", members)
+	h.write(program(Single, "del neighbour"))
+	seen := map[string]bool{}
+	for i := range pops {
+		if i%100 == 0 {
+			if err := h.shard.Freeze(nil).Write(); err != nil {
+				t.Fatal(err)
+			}
+		}
+		h.pending.Begin(&h.tx, h.slot)
+		h.tx.StayInMemory()
+		if h.runner.Run(program(Single, "srandmember s 3"), &h.tx, h.env, nil); h.tx.End() != nil {
+			t.Fatal("a pick needed the disk")
+		}
+		seen[string(h.write(program(Single, "spop s")))] = true
+	}
+	if left := string(h.write(program(Single, "scard s"))); len(seen) != pops || left != fmt.Sprintf(":%d\r\n", members-pops) {
+		t.Errorf("%d pops gave %d members, and left %q", pops, len(seen), left)
+	}
+}

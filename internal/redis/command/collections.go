@@ -110,10 +110,21 @@ func (o *object) pick() entry {
 			return filled < min(o.count, pickWindow)
 		})
 	}
-	if o.buckets(uint32(o.r.draw()), fill); filled < min(o.count, pickWindow) {
+	if bucket, ok := o.sampleBucket(); ok {
+		fill(0, bucket) // which nearly always has just one
+	} else if o.buckets(uint32(o.r.draw()), fill); filled < min(o.count, pickWindow) {
 		o.buckets(0, fill)
 	}
 	return window[o.r.drawBelow(max(filled, 1))]
+}
+
+// sampleBucket spares a collection of many segments a load for nearly each pick. It is the one
+// place where a reply depends on what is in memory, and not only on the data and the seed.
+func (o *object) sampleBucket() (page, bool) {
+	if o.count <= 4*fewMembers || !o.r.step() {
+		return nil, false
+	}
+	return o.r.tx.Sample(o.bucketKey(0)[:idBytes+1], o.count, o.r.draw)
 }
 
 // worthGathering reports whether reading every member is cheaper than n picks.

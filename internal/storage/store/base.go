@@ -28,7 +28,7 @@ type base interface {
 	// write makes durable, all or nothing, what fill puts in the batch. The span
 	// erase, if given, is emptied first.
 	write(erase *span, fill func(batch) error) error
-	// size estimates the bytes in a span.
+	// size estimates the bytes in some banks' span, and reads nothing.
 	size(within span) (int64, error)
 	// backlog describes the work that merges have before them. It leaves Bytes zero.
 	backlog() upkeep.Tables
@@ -76,11 +76,13 @@ type pinned interface {
 // error that it met.
 type iterator interface {
 	First() bool
+	SeekGE(key []byte) bool
 	Next() bool
 	Key() []byte
 	ValueAndErr() ([]byte, error)
 	// hidden returns about how many deleted or replaced values it has passed over.
 	hidden() int
+	Error() error
 	Close() error
 }
 

@@ -225,7 +225,10 @@ func (it *memoryIterator) First() bool  { return it.iter.Seek(pair{key: it.withi
 func (it *memoryIterator) Next() bool   { return it.iter.Next() && it.valid() }
 func (it *memoryIterator) hidden() int  { return 0 }
 func (it *memoryIterator) Key() []byte  { return it.iter.Item().key }
+func (it *memoryIterator) Error() error { return it.err }
 func (it *memoryIterator) Close() error { return it.err }
+
+func (it *memoryIterator) SeekGE(key []byte) bool { return it.iter.Seek(pair{key: key}) && it.valid() }
 
 func (it *memoryIterator) ValueAndErr() ([]byte, error) {
 	if it.iter.Item().spoiled {

@@ -2,6 +2,7 @@ package store
 
 import (
 	"cmp"
+	"context"
 	"encoding/binary"
 	"errors"
 	"slices"
@@ -63,7 +64,7 @@ func (sh *Shard) Snapshot() *Snapshot {
 	})
 	slices.SortFunc(sn.dirty, func(a, b view) int { return cmp.Compare(a.slot, b.slot) })
 	if !sh.erased() || sh.forfeit.Load() {
-		sn.base, sn.err = sh.pin()
+		sn.base, sn.err = sh.pinForPass()
 	}
 	if sn.base != nil {
 		sn.files, sn.outcomes = sn.base.files.Files(), sh.holdOutcomes()
@@ -291,9 +292,12 @@ func (sn *Snapshot) occupiedFrom(slot topology.Slot) (topology.Slot, error) {
 
 // Digest hashes the content. It is a sum over the keys, so shards that hold the same keys and
 // values agree, wherever each has put them. It leaves out Outcomes, which each forgets in its own time.
-func (sn *Snapshot) Digest() (sum uint64, err error) {
+func (sn *Snapshot) Digest() (uint64, error) { return sn.DigestUntil(context.Background()) }
+
+// DigestUntil is Digest for a caller that may give up.
+func (sn *Snapshot) DigestUntil(ctx context.Context) (sum uint64, err error) {
 	var hash xxhash.Digest
-	for cursor, more := []byte(nil), true; more && err == nil; more = len(cursor) > 0 {
+	for cursor, more := []byte(nil), true; more && err == nil; more, err = len(cursor) > 0, cmp.Or(err, ctx.Err()) {
 		var effects []byte
 		effects, cursor, err = sn.Chunk(cursor, 1<<20)
 		if len(cursor) > 0 && cursor[0] == outcomesStage {

@@ -27,11 +27,11 @@ func (s *Store) kept() (volumes []upkeep.Volume) {
 }
 
 // Footprint estimates the bytes that the store has on disk, and those of its largest
-// shard. It may read the disk.
+// shard.
 func (s *Store) Footprint() (total, largest int64) {
 	for _, v := range s.opened() {
 		for _, sh := range v.banks {
-			bytes, _ := v.index().size(spanOfBanks(sh.bank, sh.bank)) // damage is for reads and merges to report
+			bytes, _ := v.index().size(spanOfBanks(sh.bank, sh.bank))
 			bytes += sh.files.Load().Bytes() + sh.outcomes.Load().Bytes()
 			total, largest = total+bytes, max(largest, bytes)
 		}

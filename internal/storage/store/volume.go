@@ -37,6 +37,7 @@ type volume struct {
 	// onDisk is nil until there is a first commit. A node opens every shard, and holds few.
 	onDisk atomic.Pointer[base]
 
+	commits  atomic.Uint64 // since it was opened, counted before any slot is told
 	date     atomic.Int64  // see ForgetOutcomes
 	freezing atomic.Bool   // a checkpoint is outstanding
 	behind   atomic.Uint64 // see SetBehind
@@ -248,6 +249,7 @@ func (v *volume) commit(erase *span, fill func(b batch, next *stamp) error) erro
 		return err
 	}
 	v.saved = next
+	v.commits.Add(1)
 	return v.witness()
 }
 

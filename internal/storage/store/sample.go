@@ -1,0 +1,43 @@
+package store
+
+import "bytes"
+
+// A draw of the index finds a collection's member at least once in rarest, or else sampling is not tried.
+const rarest = 16
+
+// Sample returns the value of a random key of Members that has some prefix, of which there are about so many.
+// It does so in a few accesses to memory, if all the slot's members are there and the collection is a good
+// part of it. Otherwise the caller must scan. Keys that only pending writes have added are not drawn.
+func (tx *Tx) Sample(prefix []byte, count int, draw func() uint64) (value []byte, ok bool) {
+	if tx.detached {
+		tx.slot.mu.Lock()
+		defer tx.slot.mu.Unlock()
+	}
+	s := tx.slot
+	if s.unindexed {
+		s.index()
+	}
+	entries := s.cache.entries
+	if !s.complete.has(Members) || len(entries) == 0 || count*rarest < len(entries) || s.applies != tx.applies || s.rewrites != tx.rewrites {
+		return nil, false
+	}
+	for range 8 * rarest {
+		e := entries[draw()%uint64(len(entries))]
+		if e == 0 {
+			continue
+		}
+		r := s.cache.at(e)
+		if r.space() != Members || !bytes.HasPrefix(r.key(), prefix) {
+			continue
+		}
+		if tx.pending != nil {
+			if newer := tx.findPending(Members, r.key()); newer != nil {
+				r = newer
+			}
+		}
+		if value, ok = r.stored(); ok {
+			return value, true
+		}
+	}
+	return nil, false
+}
