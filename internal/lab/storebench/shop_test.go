@@ -50,6 +50,7 @@ type shop struct {
 
 // A home runs the commands of some slots' users.
 type home struct {
+	slots   topology.SlotRange
 	shard   *store.Shard
 	pending *store.Pending
 	runner  command.Runner
@@ -66,8 +67,10 @@ type home struct {
 
 const homes = 4
 
-func newShop(json bool) *shop {
-	s := &shop{home: home{random: rand.New(rand.NewPCG(1, 2)), shape: ledger.Shape{OrderBytes: orderBytes, JSONOrders: json}}}
+func newShop(json bool) *shop { return newShopOf(users, slots, json) }
+
+func newShopOf(users int, slots topology.SlotRange, json bool) *shop {
+	s := &shop{home: home{slots: slots, random: rand.New(rand.NewPCG(1, 2)), shape: ledger.Shape{OrderBytes: orderBytes, JSONOrders: json}}}
 	for n := 0; len(s.users) < users; n++ {
 		tag := strconv.AppendInt([]byte("us-west/u"), int64(n), 10)
 		if slot := partition.Slot(tag); slot < slots.End {
@@ -76,7 +79,7 @@ func newShop(json bool) *shop {
 	}
 	s.has = func(*user) bool { return true }
 	for i := range topology.Slot(homes) {
-		h := &home{random: rand.New(rand.NewPCG(uint64(i), 3)), shape: s.shape, users: s.users, has: func(u *user) bool { return u.slot%homes == i }}
+		h := &home{slots: slots, random: rand.New(rand.NewPCG(uint64(i), 3)), shape: s.shape, users: s.users, has: func(u *user) bool { return u.slot%homes == i }}
 		h.open(store.NewMemoryWithCache(1 << 30))
 		s.homes = append(s.homes, h)
 	}
@@ -85,7 +88,7 @@ func newShop(json bool) *shop {
 
 func (s *home) open(data *store.Store) {
 	var err error
-	s.shard, _, err = data.Shard(slots)
+	s.shard, _, err = data.Shard(s.slots)
 	check(err)
 	s.shard.SetWarm(true)
 	s.pending = s.shard.NewPending()
@@ -94,7 +97,7 @@ func (s *home) open(data *store.Store) {
 // visitor picks one of every so many users.
 func (s *home) visitor(every int) *user {
 	for {
-		if u := &s.users[int(users*math.Pow(s.random.Float64(), 1/(1-zipf)))/every*every]; s.has(u) {
+		if u := &s.users[int(float64(len(s.users))*math.Pow(s.random.Float64(), 1/(1-zipf)))/every*every]; s.has(u) {
 			return u
 		}
 	}

@@ -1,0 +1,81 @@
+package storebench
+
+import (
+	"bytes"
+	"flag"
+	"runtime"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/homestead-db/homestead/internal/base/topology"
+	"github.com/homestead-db/homestead/internal/storage/store"
+)
+
+var (
+	savedMiB      = flag.Int64("saved", 150, "of orders, for BenchmarkSaving")
+	checkpointMiB = flag.Int64("checkpoint", 28, "applied between its checkpoints")
+)
+
+// BenchmarkSaving has a replica of one of six shards take the reference workload's writes, which are made
+// beforehand. It reports the processor's time for applying one, and for all else. Run it with -benchtime 1x.
+func BenchmarkSaving(b *testing.B) {
+	for _, format := range []string{"noise", "json"} {
+		b.Run(format, func(b *testing.B) {
+			s := newShopOf(50_000, topology.SlotRange{End: topology.Slots / 6}, format == "json")
+			batches, writes := s.record(*savedMiB << 20)
+			for _, role := range []string{"follower", "leader"} {
+				b.Run(role, func(b *testing.B) {
+					for b.Loop() {
+						s.replay(b, batches, float64(writes), role == "leader")
+					}
+					b.ReportMetric(0, "ns/op")
+				})
+			}
+		})
+	}
+}
+
+// record returns the effects of writes whose orders come to so many bytes.
+func (s *shop) record(payloadBytes int64) (batches [][]byte, writes int64) {
+	made := make(chan []byte)
+	var making sync.WaitGroup
+	for _, h := range s.homes {
+		making.Go(func() { h.serve(payloadBytes/homes, made) })
+	}
+	go func() {
+		making.Wait()
+		close(made)
+	}()
+	for effects := range made {
+		batches = append(batches, bytes.Clone(effects))
+	}
+	for _, h := range s.homes {
+		writes += h.writes
+	}
+	s.homes = nil
+	return batches, writes
+}
+
+func (s *shop) replay(b *testing.B, batches [][]byte, writes float64, leads bool) {
+	data := must(store.Open(b.TempDir(), store.Options{MemoryBytes: 1 << 30}))
+	data.Hurry()
+	s.open(data)
+	s.shard.SetWarm(leads)
+	runtime.GC()
+	var applying time.Duration
+	cpu, written := usage()
+	for len(batches) > 0 {
+		began := time.Now()
+		for ; len(batches) > 0 && s.shard.DirtyBytes() < *checkpointMiB<<20; batches = batches[1:] {
+			check(s.shard.Apply(batches[0]))
+		}
+		applying += time.Since(began)
+		check(s.shard.Freeze(nil).Write())
+	}
+	check(data.Close()) // which waits for a merge
+	cpuNow, writtenNow := usage()
+	b.ReportMetric(float64(applying)/writes, "apply-ns/write")
+	b.ReportMetric(float64(cpuNow-cpu-applying)/writes, "save-ns/write")
+	b.ReportMetric(float64(writtenNow-written)/writes, "disk-B/write")
+}
