@@ -1,7 +1,9 @@
 // Package pace makes a store's background work yield to the log, whose syncs every client's write waits for.
 //
-// After each step, work rests for a multiple of the time that the step took. It thus takes a
-// small share of any disk, and all but stops while one is congested.
+// Checkpoints, merges, collections and the scrub all go to the disk in small steps, and share one
+// allowance of its time: each step is paid for with a rest, which is a multiple of the time that it
+// took. So together they take a small share of any disk, and all but stop while one is congested.
+// The share grows only as memory or room runs short, and not because there is much to do.
 package pace
 
 import (
@@ -12,91 +14,120 @@ import (
 )
 
 const (
-	// Work that is not behind rests for so many doublings of the time that it takes.
-	// Checkpoints free memory and the log, whereas upkeep can wait.
-	checkpointDoublings = 3
-	upkeepDoublings     = 8
+	// StepBytes leave the log's next sync little to queue behind.
+	StepBytes = 256 << 10
+	// Work that is not urgent rests for restFactor times as long as it takes.
+	restFactor = 8
 	// maxRest keeps one stalled write from holding up those after it.
 	maxRest = 250 * time.Millisecond
 	// spellTime is how long background work keeps a processor.
 	spellTime = time.Millisecond
-
-	// StepBytes leave the log's next sync little to queue behind.
-	StepBytes = 256 << 10
 )
 
-// A Pace is that of one store.
-type Pace struct {
-	// Upkeep is everything else, of all shards together: merging, collecting garbage, scrubbing.
-	Checkpoints, Upkeep Pacer
+// A Pacer implements history.Pacer, for all of one store.
+type Pacer struct {
 	// Instant is for a simulation, which has no time to spread work over.
 	Instant bool
+	// Hurried ends all pacing, and Thrifty says that room matters more than the disk's time.
+	Hurried, Thrifty atomic.Bool
 
-	// Hurried ends all pacing, Thrifty says that room matters more than the disk's time,
-	// and Freeing that deleted data is being freed.
-	Hurried, Thrifty, Freeing atomic.Bool
-	// Merges says how far behind the worst shard's are.
-	Merges atomic.Int32
+	urgency    func() float64
+	processors chan struct{}
 
-	now func() time.Time
+	mu   sync.Mutex
+	next time.Time     // for a step to begin
+	cost time.Duration // of the last, with its rest
 }
 
-// A Pacer implements history.Pacer. Those who share one queue up for their rests.
-type Pacer struct {
-	// doublings returns how long to rest, as a power of two. Zero means not at all.
-	doublings func() int
-
-	mu      sync.Mutex
-	restEnd time.Time
+// New is told how urgent the work is, from zero to one.
+func New(urgency func() float64) *Pacer {
+	return &Pacer{urgency: urgency, processors: make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/2))}
 }
 
-// New is told how urgent checkpoints are, from zero to one.
-func New(now func() time.Time, urgency func() float64) *Pace {
-	p := &Pace{now: now}
-	doublings := func(gentle, behind int) int {
-		if p.Instant || p.Hurried.Load() {
-			return 0
-		}
-		return gentle - min(max(0, behind), gentle)
+// rests returns the multiple of a step's time that is left to the log.
+func (p *Pacer) rests() float64 {
+	if p.Instant || p.Hurried.Load() {
+		return 0
 	}
-	p.Checkpoints.doublings = func() int { return doublings(checkpointDoublings, int(urgency()*checkpointDoublings)) }
-	p.Upkeep.doublings = func() int {
-		behind := int(p.Merges.Load())
-		if p.Thrifty.Load() {
-			behind = max(behind, upkeepDoublings-1)
-		} else if p.Freeing.Load() {
-			behind = max(behind, upkeepDoublings-checkpointDoublings)
-		}
-		return doublings(upkeepDoublings, behind)
+	rests := restFactor * max(0, 1-p.urgency())
+	if p.Thrifty.Load() {
+		return min(rests, 1)
 	}
-	return p
+	return rests
 }
 
-// Step implements history.Pacer.
+// Step waits for its turn, and does some work. What the caller has done since its last step counts as rest.
 func (p *Pacer) Step(work func()) {
-	doublings := p.doublings()
-	if doublings == 0 {
+	// This thread may have been watching the sockets, and another must take that over.
+	defer runtime.Gosched()
+	rests := p.rests()
+	if rests == 0 {
 		work()
-		runtime.Gosched() // this thread was watching the sockets, and another must take that over
 		return
 	}
-	began := time.Now()
-	work()
 	now := time.Now()
 	p.mu.Lock()
-	rest := min(max(0, p.restEnd.Sub(now))+now.Sub(began)<<doublings, maxRest)
-	p.restEnd = now.Add(rest)
+	wait := max(0, p.next.Sub(now))
+	p.next = now.Add(wait + p.cost) // its own has yet to be known
 	p.mu.Unlock()
-	time.Sleep(rest)
+	time.Sleep(wait)
+
+	began := time.Now()
+	work()
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.cost = min(time.Duration(float64(time.Since(began))*(1+rests)), maxRest)
 }
 
-// StepBytes implements history.Pacer. A congested disk serves its writers in turn, so one that
-// must catch up needs large steps.
+// StepBytes returns how much to read or write at once. A congested disk serves its writers in turn,
+// so one that must catch up needs large steps.
 func (p *Pacer) StepBytes() int {
-	if p.doublings() == 0 {
+	if p.rests() == 0 {
 		return 4 * StepBytes
 	}
 	return StepBytes
+}
+
+// A Spell is a long piece of work's hold on a processor. Half of them can be held at once.
+type Spell struct {
+	pacer *Pacer // nil if it holds none
+	began time.Time
+}
+
+// Begin waits for a processor, which End gives back.
+func (p *Pacer) Begin() *Spell {
+	s := new(Spell)
+	if !p.Instant {
+		s.take(p)
+	}
+	return s
+}
+
+// take gives up on holders that are waiting for the disk, perhaps for the very room that this work would free.
+func (s *Spell) take(p *Pacer) {
+	select {
+	case p.processors <- struct{}{}:
+		s.pacer, s.began = p, time.Now()
+	case <-time.After(maxRest):
+	}
+}
+
+// Breathe is called between small pieces of the work, and sleeps after each spellTime. The runtime would
+// let it run for 20 ms at a time, and a yield alone does not make that look at the sockets.
+func (s *Spell) Breathe() {
+	if p := s.pacer; p != nil && time.Since(s.began) > spellTime && !p.Hurried.Load() {
+		s.End() // so that one shard's huge checkpoint holds up no other's
+		time.Sleep(spellTime / 4)
+		s.take(p)
+	}
+}
+
+// End ends the spell.
+func (s *Spell) End() {
+	if s.pacer != nil {
+		<-s.pacer.processors
+		s.pacer = nil
+	}
 }
 
 // None is for reads that somebody waits for.
@@ -107,16 +138,3 @@ func (None) Step(work func()) { work() }
 
 // StepBytes implements history.Pacer.
 func (None) StepBytes() int { return StepBytes }
-
-// NewSpell returns a function for long work to call between its steps, which sleeps after each
-// spellTime. The runtime would let the work run for 20 ms at a time, and a yield alone does not
-// make it look at the sockets.
-func (p *Pace) NewSpell() (breathe func()) {
-	began := p.now()
-	return func() {
-		if p.now().Sub(began) > spellTime {
-			time.Sleep(spellTime / 4)
-			began = p.now()
-		}
-	}
-}

@@ -32,6 +32,8 @@ type base interface {
 	size(within span) (int64, error)
 	// backlog describes the work that merges have before them. It leaves Bytes zero.
 	backlog() upkeep.Tables
+	// urgency says how far behind they are, from zero to one. It is cheap.
+	urgency() float64
 	// merge drops what has been deleted or replaced in a span.
 	merge(ctx context.Context, within span) error
 	// scrub checks about so many bytes as are left, from a cursor of its own or from nil. It returns

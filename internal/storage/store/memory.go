@@ -140,6 +140,8 @@ func (m *memoryBase) get(key []byte, found func(value []byte)) error {
 
 func (m *memoryBase) backlog() upkeep.Tables { return upkeep.Tables{} }
 
+func (m *memoryBase) urgency() float64 { return 0 }
+
 func (m *memoryBase) size(within span) (bytes int64, err error) {
 	it := memoryIterator{iter: m.copy().tree.Iter(), within: within}
 	for ok := it.First(); ok; ok = it.Next() {

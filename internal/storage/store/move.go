@@ -65,7 +65,7 @@ func (m *mover) End(collected bool) {
 func (m *mover) EachPointer(ctx context.Context, visit func(entryKey []byte, at pointer, of summary) error) (err error) {
 	var entryKey []byte
 	for from := appendKey(nil, m.bounds.First, nil); from != nil && err == nil; err = cmp.Or(err, ctx.Err()) {
-		m.store.pace.Upkeep.Step(func() {
+		m.store.pace.Step(func() {
 			from, err = m.pinned.somePointers(from, markStep, func(key []byte, at pointer, of summary) error {
 				entryKey = appendEntryKey(entryKey[:0], slotOfKey(key), key[slotKeyBytes+1:])
 				return visit(entryKey, at, of)
@@ -113,7 +113,7 @@ func (m *mover) Seal(files []history.Extent) []history.Extent {
 }
 
 func (m *mover) NewWriter() *history.Writer {
-	return m.history.NewWriter(nil, history.MaxFileBytes, &m.store.pace.Upkeep)
+	return m.history.NewWriter(nil, history.MaxFileBytes, m.store.pace)
 }
 
 func (m *mover) Commit(old []history.Extent, out *history.Writer, moves []upkeep.Move) error {
@@ -147,10 +147,11 @@ func (m *mover) Commit(old []history.Extent, out *history.Writer, moves []upkeep
 	if err != nil {
 		return err
 	}
-	breathe := m.store.pace.NewSpell()
+	spell := m.store.pace.Begin()
 	for i, number := range slots {
-		m.retire(m.slot(number), nil, placed[i], breathe)
+		m.retire(m.slot(number), nil, placed[i], spell.Breathe)
 	}
+	spell.End()
 	m.dropFiles()
 	return nil
 }

@@ -53,10 +53,9 @@ type Store struct {
 	leastFileBytes int64
 
 	budget     budget
-	pace       *pace.Pace
+	pace       *pace.Pacer
 	keeper     upkeep.Keeper // Reclaim's own
 	getNanos   atomic.Int64
-	saving     sync.Mutex // checkpoints are written one at a time
 	preloading sync.Mutex // one shard at a time leaves the disk to the log
 
 	mu      sync.Mutex

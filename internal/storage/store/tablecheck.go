@@ -100,7 +100,7 @@ func (p *pebbleBase) scrubTable(number uint64, left *int64) error {
 	if err != nil {
 		return markUnreadable(err)
 	}
-	readable, err := sstable.NewSimpleReadable(checkedFile{directio.Uncached(pacedFile{file, &s.pace.Upkeep}), name})
+	readable, err := sstable.NewSimpleReadable(checkedFile{directio.Uncached(pacedFile{file, s.pace}), name})
 	if err != nil {
 		return errors.Join(err, file.Close())
 	}

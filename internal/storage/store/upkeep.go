@@ -49,12 +49,12 @@ func (s *Store) SetThrifty(thrifty bool) { s.pace.Thrifty.Store(thrifty) }
 // SetBehind says how urgent the shard's outstanding checkpoint is, from zero to one.
 func (sh *Shard) SetBehind(share float64) { sh.behind.Store(math.Float64bits(share)) }
 
-// urgency is the most that any shard's is. Checkpoints are written one at a time, so each holds up the others.
+// urgency is the most that any shard's checkpoints or merges have, as all share one pace.
 func (s *Store) urgency() (most float64) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, v := range s.volumes {
-		most = max(most, math.Float64frombits(v.behind.Load()))
+		most = max(most, math.Float64frombits(v.behind.Load()), v.index().urgency())
 	}
 	return most
 }

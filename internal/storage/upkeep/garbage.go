@@ -32,15 +32,13 @@ type collection struct {
 
 // collect frees the live bank's garbage, if that is due.
 func (k *Keeper) collect(ctx context.Context, v Volume, roomBytes func() int64) (err error) {
-	bank, c := v.Live(), &collection{Schedule: v.Schedule(), sweep: history.Sweep{Marks: history.Marks{}, Pacer: &k.Pace.Upkeep}}
+	bank, c := v.Live(), &collection{Schedule: v.Schedule(), sweep: history.Sweep{Marks: history.Marks{}, Pacer: k.Pace}}
 	if !k.garbageDue(c.Schedule, bank.Inventory()) || bank.Damage() != nil {
 		return nil
 	}
 	if c.Mover, err = bank.BeginMoving(); c.Mover == nil {
 		return err
 	}
-	k.Pace.Freeing.Store(true)
-	defer k.Pace.Freeing.Store(false)
 	began := k.Now()
 	err = c.EachPointer(ctx, func(_ []byte, at history.Pointer, _ history.Summary) error { return c.sweep.Marks.Mark(c.Files(), at) })
 	c.began, c.collectAt = c.Inventory(), k.Now().Add(collectionRests*k.Now().Sub(began))

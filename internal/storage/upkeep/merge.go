@@ -31,8 +31,6 @@ func (k *Keeper) merge(ctx context.Context, v Volume, roomBytes func() int64) er
 	if err != nil || !worthwhile || min(t.Bytes, t.UnmergedBytes+mergedPieceBytes) > roomBytes() {
 		return err
 	}
-	k.Pace.Freeing.Store(true)
-	defer k.Pace.Freeing.Store(false)
 	defer v.Schedule().unmerged.CompareAndSwap(since, nil)
 	return v.Merge(ctx, 1+t.Bytes/mergedPieceBytes)
 }

@@ -30,16 +30,14 @@ type salvage struct {
 // salvage goes as far as it can with each of the live bank's damaged files.
 func (k *Keeper) salvage(ctx context.Context, v Volume, _ func() int64) (err error) {
 	for bank := v.Live(); err == nil; {
-		s := salvage{flaws: bank.Flaws(), sweep: history.Sweep{Pacer: &k.Pace.Upkeep}}
+		s := salvage{flaws: bank.Flaws(), sweep: history.Sweep{Pacer: k.Pace}}
 		if s.flaws == nil || s.flaws.ready() == 0 {
 			break
 		}
 		if s.Mover, err = bank.BeginMoving(); s.Mover == nil {
 			break
 		}
-		k.Pace.Freeing.Store(true)
 		err = bank.Note(s.mend(ctx, s.flaws.ready()))
-		k.Pace.Freeing.Store(false)
 		s.End(false)
 	}
 	return err

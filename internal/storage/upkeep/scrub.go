@@ -61,7 +61,7 @@ func (k *Keeper) ScrubFrom(v Volume, from Cursor, left *int64) (next Cursor, mor
 			return Cursor{table: table}, true
 		}
 	}
-	sweep, files := history.Sweep{Pacer: &k.Pace.Upkeep}, bank.HoldFiles()
+	sweep, files := history.Sweep{Pacer: k.Pace}, bank.HoldFiles()
 	defer files.Release()
 	for _, f := range files.Files() {
 		at := f.Number.Start()

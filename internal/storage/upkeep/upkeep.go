@@ -14,7 +14,7 @@ import (
 
 // A Keeper looks after a store's volumes. It belongs to one goroutine.
 type Keeper struct {
-	Pace *pace.Pace
+	Pace *pace.Pacer
 	Now  func() time.Time
 
 	scrubs    int
