@@ -7,7 +7,6 @@ import (
 	"hash/maphash"
 	"slices"
 
-	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/storage/history"
 	"github.com/homestead-db/homestead/internal/storage/upkeep"
 )
@@ -127,7 +126,7 @@ func (m *mover) Commit(old []history.Extent, out *history.Writer, moves []upkeep
 	if !slices.Contains(m.saved.banks[m.bank].files, old[0]) {
 		return nil // the bank has been erased
 	}
-	slots, placed, err := m.stillLive(moves)
+	slots, err := m.stillLive(moves)
 	if err != nil {
 		return err
 	}
@@ -140,37 +139,34 @@ func (m *mover) Commit(old []history.Extent, out *history.Writer, moves []upkeep
 		}
 		w := slotWriter{batch: b, bank: m.bank}
 		for i := 0; i < len(slots) && err == nil; i++ {
-			err = w.writePointers(slots[i], placed[i])
+			err = w.writePointers(slots[i].slot.number, slots[i].placed)
 		}
 		return err
 	})
 	if err != nil {
 		return err
 	}
-	spell := m.store.pace.Begin()
-	for i, number := range slots {
-		m.retire(m.slot(number), nil, placed[i], spell.Breathe)
-	}
-	spell.End()
+	m.retire(slots)
 	m.dropFiles()
 	return nil
 }
 
 // stillLive groups by slot the moves of the entries that the base still points to.
-func (m *mover) stillLive(moves []upkeep.Move) (slots []topology.Slot, placed [][]placement, err error) {
+func (m *mover) stillLive(moves []upkeep.Move) (slots []frozenSlot, err error) {
 	for _, move := range moves {
 		slot, key := slotOfKey(move.Key), move.Key[slotKeyBytes:]
 		if _, touched := m.touched[maphash.Bytes(hashSeed, move.Key)]; touched {
 			if at, err := m.pointerOf(append(appendKey(nil, slot, []byte{byte(History)}), key...)); err != nil {
-				return nil, nil, err
+				return nil, err
 			} else if at != move.Was {
 				continue
 			}
 		}
-		if len(slots) == 0 || slots[len(slots)-1] != slot {
-			slots, placed = append(slots, slot), append(placed, nil)
+		if len(slots) == 0 || slots[len(slots)-1].slot.number != slot {
+			slots = append(slots, frozenSlot{slot: m.slot(slot)})
 		}
-		placed[len(placed)-1] = append(placed[len(placed)-1], placement{key: key, at: move.At, was: move.Was, of: move.Of})
+		last := &slots[len(slots)-1]
+		last.placed = append(last.placed, placement{key: key, at: move.At, was: move.Was, of: move.Of})
 	}
-	return slots, placed, nil
+	return slots, nil
 }

@@ -9,7 +9,7 @@ import (
 // disk. So a transaction that stays in memory scans segments: short ranges of Members, whose
 // records in the base are cached as one value, in a space that exists only in memory.
 //
-// A segment's key is the slot's count of rewrites, and then its bounds. A checkpoint thus
+// A segment's key is the slot's count of rewrites of Members, and then its bounds. Such a checkpoint thus
 // leaves the old ones to be evicted, rather than amend them.
 const (
 	segments = lists + 1
@@ -73,7 +73,7 @@ func (tx *Tx) recallSegment(g Segment) (stored []byte, ok bool) {
 	if tx.slot.vacant {
 		return nil, true
 	}
-	tx.key = g.appendKey(tx.key[:0], tx.rewrites)
+	tx.key = g.appendKey(tx.key[:0], tx.slot.memberRewrites)
 	r, _, known := tx.recallFromSlot(segments, tx.key)
 	if !known {
 		tx.fetch(tx.key, miss{space: segments})
