@@ -37,7 +37,7 @@ func Append(fs vfs.FS, path string, offset int64, pacer Pacer) (*Appender, error
 		}
 	}
 	directio.Use(file, true)
-	return &Appender{file: file, pacer: pacer, offset: offset}, nil
+	return &Appender{file: file, pacer: pacer, offset: offset, buffer: directio.Borrow()}, nil
 }
 
 // SyncDir makes the names in a folder durable.
@@ -85,4 +85,8 @@ func (a *Appender) Sync() error {
 }
 
 // Close drops what has not been synced.
-func (a *Appender) Close() error { return a.file.Close() }
+func (a *Appender) Close() error {
+	directio.Return(a.buffer)
+	a.offset, a.buffer = a.End(), nil
+	return a.file.Close()
+}

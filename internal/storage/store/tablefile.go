@@ -37,7 +37,7 @@ func (fs *tableFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File
 		return nil, errors.Join(err, file.Close())
 	}
 	directio.Use(file, true)
-	return &tableFile{File: file, disk: disk, pacer: fs.pacer, gauge: fs.gauge}, nil
+	return &tableFile{File: file, disk: disk, buffer: directio.Borrow(), pacer: fs.pacer, gauge: fs.gauge}, nil
 }
 
 // A tableFile is written once, from start to end. Pebble would hand it to the
@@ -95,7 +95,10 @@ func (f *tableFile) SyncData() error { return f.flushThen(f.File.SyncData) }
 
 func (f *tableFile) Close() error {
 	defer f.disk.Close()
-	return errors.Join(f.flush(), f.File.Close())
+	err := f.flush()
+	directio.Return(f.buffer)
+	f.buffer = nil
+	return errors.Join(err, f.File.Close())
 }
 
 // SyncTo is a hint to start writing back, and direct writes need none.

@@ -2,7 +2,10 @@
 // saves the CPU that filling and flushing it would take.
 package directio
 
-import "unsafe"
+import (
+	"sync"
+	"unsafe"
+)
 
 // BlockBytes is the alignment that direct I/O needs of offsets, lengths and
 // memory.
@@ -24,4 +27,20 @@ func Grow(buf []byte, more int) []byte {
 	memory := make([]byte, size+BlockBytes)
 	skip := int(-uintptr(unsafe.Pointer(&memory[0])) % BlockBytes)
 	return append(memory[skip:skip:skip+size], buf...)
+}
+
+// spares are buffers for writers that last only as long as one checkpoint, and would each grow theirs anew.
+var spares sync.Pool
+
+// Borrow returns an empty buffer for Grow, which may have room already.
+func Borrow() []byte {
+	buf, _ := spares.Get().([]byte)
+	return buf
+}
+
+// Return takes a buffer from Grow that is no longer used.
+func Return(buf []byte) {
+	if buf != nil {
+		spares.Put(buf[:0]) //nolint:staticcheck // a header is little beside the buffer
+	}
 }
