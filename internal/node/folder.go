@@ -17,6 +17,7 @@ import (
 	"github.com/homestead-db/homestead/internal/storage/marks"
 	"github.com/homestead-db/homestead/internal/storage/store"
 	"github.com/homestead-db/homestead/internal/sys/atomicfile"
+	"github.com/homestead-db/homestead/internal/sys/directio"
 )
 
 // The contents of a node's folder.
@@ -36,6 +37,12 @@ const segmentBytes = 32 << 20
 // known to be there. Up to then that release can still use it.
 func (n *node) openStore(ctx context.Context) (err error) {
 	p := n.config
+	if _, err := os.ReadFile(filepath.Join(p.Dir, identityFile)); directio.Unreadable(err) {
+		n.logger.Warn("the folder's identity is damaged, so the node takes the folder for its own", "error", err)
+		if err := os.Remove(filepath.Join(p.Dir, identityFile)); err != nil {
+			return err
+		}
+	}
 	claim, err := checkFolder(p.Dir, p.Cluster, p.Self)
 	if err != nil {
 		return err
@@ -105,7 +112,7 @@ func checkFolder(dir string, c *topology.Cluster, self topology.Node) (claim fun
 
 	path := filepath.Join(dir, identityFile)
 	data, err := os.ReadFile(path)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+	if err != nil && !errors.Is(err, fs.ErrNotExist) && !directio.Unreadable(err) {
 		return nil, err
 	}
 	claim = func() error { return atomicfile.WriteDurably(path, []byte(identity+formatLine), 0o600) }

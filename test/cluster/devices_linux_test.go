@@ -170,8 +170,11 @@ func TestDeviceHasBadSectors(t *testing.T) {
 			if disks[0].Spoil(receiptOf(keys[0])[:32])+disks[0].Spoil(receiptOf(keys[0])[600:]) < 2 {
 				t.Fatal("the log and the store do not both have the value")
 			}
+			if disks[0].Spoil(", of the regions ") == 0 || disks[0].Spoil(", unfinished ") == 0 {
+				t.Fatal("the disk lacks an identity or a founding")
+			}
 			w.fault("start", victim.Name)
-			for _, message := range []string{"the log is damaged", "the replica's data is damaged", "the replica's data is sound again"} {
+			for _, message := range []string{"identity is damaged", "the log is damaged", "the replica's data is damaged", "the replica's data is sound again"} {
 				w.awaitLog(victim.Name, message)
 			}
 			w.awaitReady()
