@@ -2,6 +2,7 @@ package history
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
 	"sync"
 
@@ -61,8 +62,9 @@ func learn(sample [][]byte) *codec {
 	for b := range 256 { // every byte needs a code
 		left = append(left, byte(b))
 	}
+	matcher := newMatcher(textOf(text))
 	for _, body := range sample {
-		left = append(left, text.Encode(nil, body)...)
+		left = matcher.append(left, body)
 	}
 	codes := new(huff0.Scratch)
 	if _, _, err := huff0.Compress1X(left, codes); err != nil || len(codes.OutData) > len(bytes.Join(sample, nil))*7/8 {
@@ -70,6 +72,13 @@ func learn(sample [][]byte) *codec {
 	}
 	c, _ := newCodec(append(bytes.Clone(codes.OutTable), text.Bytes()...))
 	return c
+}
+
+// textOf returns what follows a dictionary's header.
+func textOf(d *s2.Dict) []byte {
+	stored := d.Bytes()
+	_, n := binary.Uvarint(stored)
+	return stored[n:]
 }
 
 var codedBuffers = sync.Pool{New: func() any { return new([maxCodedBytes]byte) }}
@@ -88,6 +97,7 @@ func (c *codec) decode(how method, body []byte) (_ []byte, err error) {
 // An encoder belongs to one writer. Its tables are too large to keep for every file.
 type encoder struct {
 	text   *s2.Dict
+	short  *matcher
 	codes  *huff0.Scratch
 	buffer []byte
 }
@@ -95,7 +105,7 @@ type encoder struct {
 func (c *codec) newEncoder() *encoder {
 	text, codes, _ := parseDictionary(c.stored) // as it was once before
 	codes.Reuse = huff0.ReusePolicyMust
-	return &encoder{text: text, codes: codes}
+	return &encoder{text: text, short: newMatcher(textOf(text)), codes: codes}
 }
 
 // encode returns the shortest form of a body, which is valid until the next call.
@@ -103,7 +113,11 @@ func (e *encoder) encode(body []byte) (method, []byte) {
 	if e == nil {
 		return plain, body
 	}
-	e.buffer = e.text.Encode(e.buffer[:cap(e.buffer)], body)
+	if len(body) <= maxMatchedBytes {
+		e.buffer = e.short.append(e.buffer[:0], body)
+	} else {
+		e.buffer = e.text.Encode(e.buffer[:cap(e.buffer)], body)
+	}
 	how, shortest := matched, e.buffer
 	if len(shortest) < maxCodedBytes {
 		if coded, _, err := huff0.Compress1X(shortest, e.codes); err == nil {
