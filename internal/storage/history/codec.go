@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"encoding/binary"
 	"errors"
+	"math"
+	"slices"
 	"sync"
 
 	"github.com/klauspost/compress/huff0"
@@ -13,7 +15,8 @@ import (
 // Each entry is compressed by itself, so that reading one needs no other. A few hundred bytes
 // hardly repeat themselves, but they do repeat their neighbours. So a file learns from a sample of
 // its own entries: some are kept as text to match against, and the rest give one table of
-// Huffman's codes for what matching leaves. A file whose sample does not shrink pays nothing more.
+// Huffman's codes for what matching leaves. Each of the two is left out where it does not pay, as
+// matching does not for tokens or encoded noise, and neither for noise itself.
 
 const (
 	// sampleBytes are learnt from, of which a quarter become the text.
@@ -51,34 +54,47 @@ func newCodec(stored []byte) (*codec, error) {
 	return &codec{stored, text, codes.Decoder()}, nil
 }
 
-// learn returns a codec for bodies like some, or nil if it would not save an eighth of them.
+// pays reports whether a step saves an eighth.
+func pays(before, after int) bool { return after <= before*7/8 }
+
+// noText is the shortest that a dictionary may have, and says not to match.
+var noText = s2.MakeDict(make([]byte, s2.MinDictSize), nil).Bytes()
+
+// learn returns a codec for bodies like some, or nil if none would pay.
 func learn(sample [][]byte) *codec {
 	text := s2.MakeDict(bytes.Join(sample[:len(sample)/4], nil), nil)
 	if text == nil {
 		return nil
 	}
 	sample = sample[len(sample)/4:]
-	var left []byte
-	for b := range 256 { // every byte needs a code
-		left = append(left, byte(b))
-	}
-	matcher := newMatcher(textOf(text))
+	var matched []byte
 	for _, body := range sample {
-		left = matcher.append(left, body)
+		matched = append(matched, text.Encode(nil, body)...)
 	}
-	codes := new(huff0.Scratch)
-	if _, _, err := huff0.Compress1X(left, codes); err != nil || len(codes.OutData) > len(bytes.Join(sample, nil))*7/8 {
+	whole := bytes.Join(sample, nil)
+	table, size := codesFor(whole)
+	stored := append(table, noText...)
+	if table, matchedSize := codesFor(matched); pays(size, matchedSize) {
+		stored, size = append(table, text.Bytes()...), matchedSize
+	}
+	if !pays(len(whole), size) {
 		return nil
 	}
-	c, _ := newCodec(append(bytes.Clone(codes.OutTable), text.Bytes()...))
+	c, _ := newCodec(stored)
 	return c
 }
 
-// textOf returns what follows a dictionary's header.
-func textOf(d *s2.Dict) []byte {
-	stored := d.Bytes()
-	_, n := binary.Uvarint(stored)
-	return stored[n:]
+// codesFor returns a table of Huffman's codes for some data, and the size that they give it.
+func codesFor(data []byte) (table []byte, size int) {
+	every := slices.Clone(data)
+	for b := range 256 { // every byte needs a code
+		every = append(every, byte(b))
+	}
+	codes := new(huff0.Scratch)
+	if _, _, err := huff0.Compress1X(every, codes); err != nil {
+		return nil, math.MaxInt32
+	}
+	return bytes.Clone(codes.OutTable), len(codes.OutData)
 }
 
 var codedBuffers = sync.Pool{New: func() any { return new([maxCodedBytes]byte) }}
@@ -96,16 +112,17 @@ func (c *codec) decode(how method, body []byte) (_ []byte, err error) {
 
 // An encoder belongs to one writer. Its tables are too large to keep for every file.
 type encoder struct {
-	text   *s2.Dict
-	short  *matcher
+	text   *s2.Dict // nil if it has none
 	codes  *huff0.Scratch
 	buffer []byte
 }
 
 func (c *codec) newEncoder() *encoder {
 	text, codes, _ := parseDictionary(c.stored) // as it was once before
-	codes.Reuse = huff0.ReusePolicyMust
-	return &encoder{text: text, short: newMatcher(textOf(text)), codes: codes}
+	if codes.Reuse = huff0.ReusePolicyMust; bytes.Equal(text.Bytes(), noText) {
+		text = nil
+	}
+	return &encoder{text: text, codes: codes}
 }
 
 // encode returns the shortest form of a body, which is valid until the next call.
@@ -113,10 +130,14 @@ func (e *encoder) encode(body []byte) (method, []byte) {
 	if e == nil {
 		return plain, body
 	}
-	if len(body) <= maxMatchedBytes {
-		e.buffer = e.short.append(e.buffer[:0], body)
-	} else {
+	if e.text != nil {
 		e.buffer = e.text.Encode(e.buffer[:cap(e.buffer)], body)
+	} else if len(body) < maxCodedBytes {
+		const literal = 61 << 2 // S2's tag, before two bytes of length
+		e.buffer = append(binary.AppendUvarint(e.buffer[:0], uint64(len(body))), literal)
+		e.buffer = append(binary.LittleEndian.AppendUint16(e.buffer, uint16(len(body)-1)), body...)
+	} else {
+		e.buffer = s2.Encode(e.buffer[:cap(e.buffer)], body)
 	}
 	how, shortest := matched, e.buffer
 	if len(shortest) < maxCodedBytes {

@@ -2,6 +2,7 @@ package history
 
 import (
 	"bytes"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -35,6 +36,9 @@ type written struct {
 var kinds = map[string]func(*rand.Rand) []byte{
 	"noise": func(r *rand.Rand) []byte { return noise(r, 600) },
 	"text":  text,
+	"tokens": func(r *rand.Rand) []byte {
+		return hex.AppendEncode(nil, noise(r, []int{0, 300, 300, 20_000}[r.IntN(4)]))
+	},
 	"mixed": func(r *rand.Rand) []byte {
 		return [][]byte{nil, noise(r, r.IntN(80)), text(r), text(r), text(r), bytes.Repeat(text(r), r.IntN(1+r.IntN(200)))}[r.IntN(6)]
 	},
