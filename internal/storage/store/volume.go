@@ -45,6 +45,7 @@ type volume struct {
 
 	writing sync.Mutex // held for a commit, and for what follows
 	saved   stamp
+	parcel  *Parcel
 	moving  *mover
 }
 
