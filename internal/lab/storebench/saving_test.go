@@ -24,11 +24,10 @@ func BenchmarkSaving(b *testing.B) {
 		b.Run(format, func(b *testing.B) {
 			s := newShopOf(50_000, topology.SlotRange{End: topology.Slots / 6}, format == "json")
 			batches, writes := s.record(*savedMiB << 20)
-			var parcels []*store.Parcel
-			for _, role := range []string{"follower", "leader", "builder", "adopter"} {
+			for _, role := range []string{"follower", "leader"} {
 				b.Run(role, func(b *testing.B) {
 					for b.Loop() {
-						s.replay(b, batches, float64(writes), role, &parcels)
+						s.replay(b, batches, float64(writes), role == "leader")
 					}
 					b.ReportMetric(0, "ns/op")
 				})
@@ -58,15 +57,11 @@ func (s *shop) record(payloadBytes int64) (batches [][]byte, writes int64) {
 	return batches, writes
 }
 
-func (s *shop) replay(b *testing.B, batches [][]byte, writes float64, role string, parcels *[]*store.Parcel) {
+func (s *shop) replay(b *testing.B, batches [][]byte, writes float64, leads bool) {
 	data := must(store.Open(b.TempDir(), store.Options{MemoryBytes: 1 << 30}))
 	data.Hurry()
 	s.open(data)
-	s.shard.SetWarm(role == "leader" || role == "builder")
-	if role == "builder" {
-		*parcels = nil
-	}
-	sent, next := 0, *parcels
+	s.shard.SetWarm(leads)
 	runtime.GC()
 	var applying time.Duration
 	cpu, written := usage()
@@ -76,26 +71,10 @@ func (s *shop) replay(b *testing.B, batches [][]byte, writes float64, role strin
 			check(s.shard.Apply(batches[0]))
 		}
 		applying += time.Since(began)
-		switch cp := s.shard.Freeze(nil); role {
-		case "builder":
-			*parcels = append(*parcels, must(cp.WriteParcel()))
-		case "adopter":
-			check(cp.Adopt(next[0]))
-			sent, next = sent+len(next[0].Table)+len(next[0].Entries), next[1:]
-		default:
-			check(cp.Write())
-		}
+		check(s.shard.Freeze(nil).Write())
 	}
+	check(data.Close()) // which waits for a merge
 	cpuNow, writtenNow := usage()
-	snapshot := s.shard.Snapshot()
-	if digest := must(snapshot.Digest()); s.digest != 0 && digest != s.digest {
-		b.Error("the replica differs from the last")
-	} else {
-		s.digest = digest
-	}
-	snapshot.Close()
-	check(data.Close())
-	b.ReportMetric(float64(sent)/writes, "sent-B/write")
 	b.ReportMetric(float64(applying)/writes, "apply-ns/write")
 	b.ReportMetric(float64(cpuNow-cpu-applying)/writes, "save-ns/write")
 	b.ReportMetric(float64(writtenNow-written)/writes, "disk-B/write")

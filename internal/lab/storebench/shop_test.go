@@ -45,8 +45,7 @@ func (u *user) order(n uint32) []byte {
 // A shop is a replica that takes the reference workload's writes, and saves them as a cell does.
 type shop struct {
 	home
-	digest uint64
-	homes  []*home // which make the writes, as days of them must come in minutes
+	homes []*home // which make the writes, as days of them must come in minutes
 }
 
 // A home runs the commands of some slots' users.

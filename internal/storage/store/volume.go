@@ -45,7 +45,6 @@ type volume struct {
 
 	writing sync.Mutex // held for a commit, and for what follows
 	saved   stamp
-	parcel  *Parcel
 	moving  *mover
 }
 
