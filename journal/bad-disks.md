@@ -68,7 +68,18 @@ A batch of random 600-byte reads, on a busy 32-vCPU AMD EPYC virtual machine; me
 
 So a batch costs one more wake-up, and the reactor less than before.
 
-WHOLE
+Twelve nodes on an idle machine of that kind, three runs each, alternately, of `2bef03d` and `31bd6db`, which also has the gauge below:
+
+| | Before | After |
+|---|---|---|
+| The reference at 400,000: system calls, a node-second | 21,928; 21,822; 22,270 | 21,998; 22,345; 21,950 |
+| Context switches, a node-second | 4,844; 4,636; 4,625 | 4,532; 4,643; 4,521 |
+| Syncs a second, in all | 4,049; 4,114; 4,051 | 4,034; 4,066; 4,088 |
+| `history.json` at 250,000, with 20,000 reads of the device a second: read p99, ms | 10.6; 6.5; 5.2 | 5.6; 5.9; 5.7 |
+| Context switches a second, in all | 57,200; 57,400; 59,300 | 74,100; 71,500; 71,400 |
+| Operations a core-second | 29,100; 27,900; 29,900 | 28,100; 28,200; 29,100 |
+
+The reference does not notice. Cold reads pay about 3% of the CPU, which is within the spread.
 
 To look for other such places, the cluster tests' disks now panic if the reactor touches them. That found one at once: after a restart, Raft read unapplied entries from the log, to look for changes of members and to send them. For the first it now gets an outline from the index, and the second goes the way of applied entries, in the background.
 
