@@ -8,6 +8,8 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/storage/store"
 )
@@ -66,11 +68,13 @@ func (s *shop) replay(b *testing.B, batches [][]byte, writes float64, leads bool
 	var applying time.Duration
 	cpu, written := usage()
 	for len(batches) > 0 {
-		began := time.Now()
+		runtime.LockOSThread()
+		began := threadTime()
 		for ; len(batches) > 0 && s.shard.DirtyBytes() < *checkpointMiB<<20; batches = batches[1:] {
 			check(s.shard.Apply(batches[0]))
 		}
-		applying += time.Since(began)
+		applying += threadTime() - began
+		runtime.UnlockOSThread()
 		check(s.shard.Freeze(nil).Write())
 	}
 	check(data.Close()) // which waits for a merge
@@ -78,4 +82,10 @@ func (s *shop) replay(b *testing.B, batches [][]byte, writes float64, leads bool
 	b.ReportMetric(float64(applying)/writes, "apply-ns/write")
 	b.ReportMetric(float64(cpuNow-cpu-applying)/writes, "save-ns/write")
 	b.ReportMetric(float64(writtenNow-written)/writes, "disk-B/write")
+}
+
+func threadTime() time.Duration {
+	var t unix.Timespec
+	check(unix.ClockGettime(unix.CLOCK_THREAD_CPUTIME_ID, &t))
+	return time.Duration(t.Nano())
 }
