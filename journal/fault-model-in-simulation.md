@@ -55,6 +55,7 @@ The first change also showed that `TestVouchingCostsNoCellItsData` had gone slac
 | Compare with what two regions have committed | That is the second highest of their ends, which may be a tail that is about to be replaced. The check uses entries that some cell has applied. |
 | Name a final entry by epoch and position | One epoch has several leaders. 61 of 300 seeds raised a false alarm. |
 | Take what is left of a log from its earlier syncs | A changed disk has none, so dropping a blank entry seemed to drop everything: 4 of 300. The log itself is now asked. |
+| Ask it for the very entry at which a commit was seen | Several entries are applied in one turn, so a blank one may be the first to show what the one before it brought: 1 seed in 3,500. |
 
 The seeds rebuilt replicas often enough, three times each, but nearly always empty ones, in one chunk and undisturbed. Two traps now aim there.
 

@@ -97,9 +97,9 @@ func (p *process) followLog(c *cell.Cell) {
 
 // endsIn returns how far the entries in a replica's log have the lanes.
 func (l *ledger) endsIn(g *group.Group) (ends laneEnds) {
-	for term, chapter := range l.terms {
+	for _, chapter := range l.terms {
 		for _, commit := range chapter.commits {
-			if g.Holds(group.Point{Term: term, Index: commit.index}) {
+			if g.Holds(commit.kept) {
 				ends.raise(&commit.ends)
 			}
 		}
