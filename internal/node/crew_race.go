@@ -2,6 +2,7 @@
 
 package node
 
-// aloneCores is nothing under the race detector, so that it sees shards run side
-// by side at any load.
-const aloneCores = 0
+import "time"
+
+// maxShift is nothing under the race detector, so that it sees every run beside the host.
+const maxShift = time.Duration(0)

@@ -2,61 +2,57 @@ package node
 
 import (
 	"sync"
-	"sync/atomic"
 	"testing"
 	"time"
+
+	"github.com/homestead-db/homestead/internal/core/host"
 )
 
-// A stopwatch is a clock that only its user moves.
-type stopwatch struct{ atomic.Int64 }
-
-func (s *stopwatch) now() time.Duration   { return time.Duration(s.Load()) }
-func (s *stopwatch) pass(d time.Duration) { s.Add(int64(d)) }
-
-func TestACrewGrowsAndShrinksWithItsWork(t *testing.T) {
-	const cores = 3
-	clock := new(stopwatch)
-	c := newCrew(cores, clock.now)
+func TestALoopKeepsWhatFitsItsShift(t *testing.T) {
+	if maxShift == 0 {
+		t.Skip("under the race detector it keeps nothing")
+	}
+	c, now := newCrew(3, func(...host.Event) {}), time.Duration(0)
 	defer c.dismiss()
-	rest := func() {
-		for range 2 {
-			clock.pass(time.Hour)
-			c.Parallel(8, func(int) {})
+	keeps := func(cost time.Duration) (runs int) {
+		for runs < 100 && !c.take(cost, func() {}, nil) {
+			runs++
 		}
-		if c.wanted != 0 {
-			t.Fatalf("a crew with next to no work wants %d helpers", c.wanted)
+		c.passed(0, now)
+		return runs
+	}
+	live := func(share float64) {
+		for range shiftSteps {
+			now += loadInterval
+			c.passed(time.Duration(share*float64(loadInterval)), now)
 		}
 	}
-	rest()
-	for range 100 {
-		c.Parallel(cores, func(int) { clock.pass(loadInterval) })
-		if c.wanted == cores-1 {
-			break
-		}
+	if live(0.9); keeps(maxShift/4) != 0 || keeps(handoffTime/2) != 100 {
+		t.Error("a busy loop must keep just the runs that cost less than handing them over")
 	}
-	var together sync.WaitGroup
-	together.Add(cores)
-	c.Parallel(cores, func(int) { // which never ends, unless all run at once
-		together.Done()
-		together.Wait()
-	})
-	rest()
+	if live(0.1); keeps(maxShift/4) != 4 || keeps(2*maxShift) != 0 {
+		t.Error("a quiet loop must keep a shift's worth")
+	}
 }
 
-func TestACrewDoesEachItemOnce(t *testing.T) {
-	clock := new(stopwatch)
-	c := newCrew(8, clock.now)
+func TestRunsShareAllCoresButTheLoops(t *testing.T) {
+	const cores = 4
+	var together, returned sync.WaitGroup
+	together.Add(cores - 1)
+	returned.Add(cores - 1)
+	c := newCrew(cores, func(...host.Event) { returned.Done() })
 	defer c.dismiss()
-	for round := range 5000 {
-		done := make([]int, round%17)
-		c.Parallel(len(done), func(i int) {
-			done[i]++
-			clock.pass(loadInterval)
-		})
-		for i, times := range done {
-			if times != 1 {
-				t.Fatalf("item %d of %d was done %d times", i, len(done), times)
-			}
-		}
+	for range cores - 1 {
+		c.take(time.Second, func() { // which never ends, unless all run at once
+			together.Done()
+			together.Wait()
+		}, nil)
+	}
+	returned.Wait()
+}
+
+func TestOneCoreHasNoHelpers(t *testing.T) {
+	if newCrew(1, nil).take(time.Second, nil, nil) {
+		t.Error("a run was taken")
 	}
 }

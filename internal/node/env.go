@@ -17,7 +17,9 @@ func (w world) Random() uint64 { return rand.Uint64() }
 
 func (w world) ProcessorTime() time.Duration { return processorTime() }
 
-func (w world) Parallel(n int, f func(int)) { w.loop.crew.Parallel(n, f) }
+func (w world) Delegate(cost time.Duration, work, done func()) bool {
+	return w.loop.crew.take(cost, work, done)
+}
 
 func (w world) Send(to topology.NodeID, class transport.Class, frame []byte) {
 	w.transport.Send(to, class, frame)

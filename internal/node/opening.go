@@ -89,7 +89,7 @@ func (n *node) serveOperators(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	go reactor.Run(s.Work)
+	go reactor.Run(func() { s.Work(maxShift) })
 	defer reactor.Stop()
 	served := make(chan error, 1)
 	go func() { served <- s.Serve(listener) }()

@@ -63,7 +63,8 @@ type Config struct {
 // A Directory is one process's view of the cluster.
 type Directory struct {
 	Config
-	records   []*Record // by region
+	records   []*Record                 // by region
+	published atomic.Pointer[[]*Record] // a copy of those, for other goroutines
 	addresses atomic.Pointer[map[topology.NodeID]topology.Node]
 	unsaved   bool
 	saving    bool
@@ -91,7 +92,7 @@ func New(cfg Config) *Directory {
 			}
 		}
 	}
-	d.indexAddresses()
+	d.publish()
 	d.raiseFormat()
 	d.gossip.partners, d.gossip.fetchAt = make([]watch, len(d.records)), make([]time.Duration, len(d.records))
 	return d
@@ -116,7 +117,7 @@ func (d *Directory) adopt(r *Record) {
 		return
 	}
 	d.records[r.Region], d.unsaved = r, true
-	d.indexAddresses()
+	d.publish()
 	d.raiseFormat()
 	d.gossip.urgent = true
 	if r.Region == d.Self.Region {
@@ -124,9 +125,10 @@ func (d *Directory) adopt(r *Record) {
 	}
 }
 
-// indexAddresses lets the cluster's file have the last word, as that is where an
+// publish shows the records to other goroutines. It lets the cluster's file have the last word, as that is where an
 // operator corrects an address.
-func (d *Directory) indexAddresses() {
+func (d *Directory) publish() {
+	d.published.Store(new(slices.Clone(d.records)))
 	addresses := make(map[topology.NodeID]topology.Node)
 	for _, r := range d.records {
 		for _, n := range r.Nodes {
@@ -147,8 +149,8 @@ func (d *Directory) Lookup(id topology.NodeID) (topology.Node, bool) {
 	return n, ok
 }
 
-// Record returns the latest record that this process has of a region.
-func (d *Directory) Record(region topology.Region) *Record { return d.records[region] }
+// Record returns the latest record that this process has of a region. Any goroutine may call it.
+func (d *Directory) Record(region topology.Region) *Record { return (*d.published.Load())[region] }
 
 func (d *Directory) local() *Record { return d.records[d.Self.Region] }
 

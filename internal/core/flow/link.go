@@ -39,7 +39,7 @@ type Link struct {
 
 	fetchBytes int // the most for one
 
-	mu                sync.Mutex // as a node's cells run side by side, except in their ticks
+	mu                sync.Mutex // as a node's cells run side by side
 	copying, fetching claims
 	wantedUntil       time.Duration
 	granted           bool // by the steward
@@ -76,12 +76,25 @@ func (cs *claims) renew(c *Claim, until, now time.Duration) {
 	c.term.until.Store(int64(until))
 }
 
-// MayCopy asks for the turn to begin a copy, and reports whether it has come.
+// MayCopy asks for the turn to begin a copy, and reports whether it has come. Two cells that ask
+// in the same instant may both be told so, which only slows their copies.
 func (l *Link) MayCopy(now time.Duration) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.wantedUntil = now + wantTime
 	return l.granted && len(l.copying.live(now)) == 0
+}
+
+func (l *Link) use(now time.Duration) (wanted, copying bool) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return now < l.wantedUntil, len(l.copying.live(now)) > 0
+}
+
+func (l *Link) grant(granted bool) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.granted = granted
 }
 
 // Copy keeps other copies from beginning, for as long as it is called at every tick.

@@ -69,10 +69,11 @@ func (ls *Links) Tick(now time.Duration) *TurnRequest {
 	var m TurnRequest
 	for region := range topology.Region(len(ls.links)) {
 		l := ls.From(region)
-		if region != ls.self && now < l.wantedUntil {
+		wanted, copying := l.use(now)
+		if region != ls.self && wanted {
 			m.Wanted = m.Wanted.With(region)
 		}
-		if region != ls.self && len(l.copying.live(now)) > 0 {
+		if region != ls.self && copying {
 			m.Copying = m.Copying.With(region)
 		}
 		if l.Copies.Spare(now) {
@@ -93,7 +94,7 @@ func (ls *Links) Tick(now time.Duration) *TurnRequest {
 func (ls *Links) Granted(m *TurnGrant, now time.Duration) {
 	ls.hopeAt = now + turnTime
 	for region := range topology.Region(len(ls.links)) {
-		ls.From(region).granted = region == ls.self || m.Regions.Has(region)
+		ls.From(region).grant(region == ls.self || m.Regions.Has(region))
 	}
 }
 

@@ -5,21 +5,20 @@ import (
 
 	"github.com/homestead-db/homestead/internal/base/budget"
 	"github.com/homestead-db/homestead/internal/base/topology"
-	"github.com/homestead-db/homestead/internal/base/wire"
 	"github.com/homestead-db/homestead/internal/core/cell"
 	"github.com/homestead-db/homestead/internal/core/group"
 	"github.com/homestead-db/homestead/internal/core/router"
+	"github.com/homestead-db/homestead/internal/transport"
 )
 
 func (h *Host) openShards() {
 	if h.cfg.Limits.Budget == nil {
 		h.cfg.Limits.Budget = budget.For(0)
 	}
-	h.shards, h.runShard = make([]shard, h.cfg.Cluster.Shards), h.run
+	h.shards = make([]shard, h.cfg.Cluster.Shards)
 	h.router = router.New(h.cfg.Cluster, h.cfg.Self, h.cfg.Limits.Budget, func(id topology.Shard) router.Env { return routerEnv{&h.shards[id]} })
 	for id := range topology.Shard(len(h.shards)) {
-		s := &h.shards[id]
-		s.host, s.id, s.route, s.synced, s.idle = h, id, h.router.Shard(id), s.onSynced, true
+		h.shards[id].init(h, id)
 	}
 }
 
@@ -39,6 +38,9 @@ func (h *Host) openCells() error {
 // openCell starts the node's replica of a shard, if it has saved one or is among
 // the members.
 func (h *Host) openCell(shard topology.Shard, members group.Members) error {
+	if h.shards[shard].cell != nil {
+		return nil
+	}
 	data, err := h.log.shard(shard)
 	if err != nil {
 		return fmt.Errorf("opening shard %d: %w", shard, err)
@@ -60,21 +62,30 @@ func (h *Host) openCell(shard topology.Shard, members group.Members) error {
 	h.cells = append(h.cells, c)
 	h.byShard[shard].Store(c)
 	s := &h.shards[shard]
-	s.cell, s.idle = c, false
+	s.cell, s.left.idle = c, false
 	s.stir()
 	return nil
 }
 
-// cellFor returns the replica that a message is for. A member's word that this
+// handleWithoutCell takes a message for a replica that the node lacks. A member's word that this
 // node is one too makes it.
-func (h *Host) cellFor(shard topology.Shard, message wire.Value) *cell.Cell {
-	switch m := message.(type) {
+func (h *Host) handleWithoutCell(e Event) {
+	var members group.Members
+	switch m := e.message.(type) {
 	case *group.Heartbeat:
-		return h.joinCell(shard, m.Members)
+		members = m.Members
 	case *group.Hello:
-		return h.joinCell(shard, m.Members)
+		members = m.Members
+	default:
+		return
 	}
-	return h.byShard[shard].Load()
+	h.exclusively(func() {
+		if h.joinCell(e.shard, members) != nil {
+			h.shards[e.shard].post(e)
+		} else if m, ok := e.message.(*group.Hello); ok {
+			h.outbox.add(e.from, transport.Control, e.shard, m.Answer())
+		}
+	})
 }
 
 // joinCell returns the node's replica of a shard, which it starts if it has none

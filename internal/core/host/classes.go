@@ -87,8 +87,8 @@ func (e gaugeEnv) Send(to topology.NodeID, probe *flow.Probe) {
 }
 
 func (e gaugeEnv) AskSteward(m *flow.Booking) (sent bool) {
-	steward, ok := e.host.regionSteward()
-	if sent = ok && steward != e.host.cfg.Self.ID; sent {
+	steward := topology.NodeID(e.host.stewardID.Load())
+	if sent = steward != 0 && steward != e.host.cfg.Self.ID; sent {
 		e.host.outbox.sendNow(address{steward, transport.Control}, m)
 	}
 	return sent

@@ -15,14 +15,21 @@ const canvassInterval = 100 * time.Millisecond
 func (h *Host) Clock() *clock.Clock { return h.clock }
 
 // watchClock comes before anything else that the host does, as the machine may have
-// been suspended since the last thing.
-func (h *Host) watchClock() {
+// been suspended since the last thing. A new era must find every lease void, so it cannot
+// begin while a shard is away. The clock is then not steady, and no shard may run.
+func (h *Host) watchClock() (steady bool) {
+	if len(h.away) > 0 {
+		_, steady = h.clock.In(h.clock.Era())
+		return steady
+	}
 	if h.clock.Leapt() {
 		for _, c := range h.cells {
 			c.VoidLeases()
+			h.shards[c.Shard()].report.leaseEnd = 0
 		}
 		h.tickAt, h.idleTickAt, h.canvassAt = 0, 0, 0
 	}
+	return true
 }
 
 // tickClock looks for witnesses if the nodes that the directory pings will not do. It

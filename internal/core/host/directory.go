@@ -28,8 +28,8 @@ func (h *Host) Directory() *directory.Directory { return h.directory }
 
 func (h *Host) tickDirectory(now time.Duration) {
 	for _, c := range h.cells {
-		if g := c.Group(); now < g.LeaseEnd() {
-			h.directory.Claim(c.Shard(), g.Members())
+		if r := &h.shards[c.Shard()].report; now < r.leaseEnd {
+			h.directory.Claim(c.Shard(), r.members)
 		}
 	}
 	h.directory.Tick()
@@ -40,7 +40,7 @@ func (h *Host) placement(region topology.Region, shard topology.Shard) *director
 }
 
 // Layout returns the members of a shard's cell in this region that are up, as far
-// as the host knows, with the leader first.
+// as the host knows, with the leader first. It is for an Exclusive task.
 func (h *Host) Layout(shard topology.Shard) []topology.NodeID {
 	members, leader := h.placement(h.cfg.Self.Region, shard).Settled.Voters, h.directory.Leader(shard)
 	if c := h.byShard[shard].Load(); c != nil && !c.Group().Retired() {
@@ -75,7 +75,9 @@ func (e directoryEnv) Send(to topology.NodeID, message wire.Value) {
 
 func (e directoryEnv) Submit(c *call.Call) { e.host.Handle(e.host.Prepare(c)) }
 
-func (e directoryEnv) Replanned() {
+func (e directoryEnv) Replanned() { e.host.exclusively(e.replan) }
+
+func (e directoryEnv) replan() {
 	for shard := range topology.Shard(len(e.host.byShard)) {
 		plan := e.host.directory.Plan(shard)
 		if c := e.host.joinCell(shard, plan.Settled); c != nil {

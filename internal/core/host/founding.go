@@ -36,8 +36,10 @@ func (e foundingEnv) Send(to topology.NodeID, message wire.Value) {
 }
 
 func (e foundingEnv) Founded() {
-	if err := e.host.openCells(); err != nil {
-		e.Fail(err)
-	}
-	e.host.tickAt, e.host.idleTickAt, e.host.canvassAt = 0, 0, 0
+	e.host.exclusively(func() {
+		if err := e.host.openCells(); err != nil {
+			e.Fail(err)
+		}
+		e.host.tickAt, e.host.idleTickAt, e.host.canvassAt = 0, 0, 0
+	})
 }

@@ -27,4 +27,4 @@ func (g *grid) next(period, now time.Duration) time.Duration {
 	return now + period - (now+g.ahead).Abs()%period
 }
 
-func (e cellEnv) Next(period time.Duration) time.Duration { return e.host.grid.next(period, e.Now()) }
+func (e cellEnv) Next(period time.Duration) time.Duration { return e.orders.grid.next(period, e.Now()) }

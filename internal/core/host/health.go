@@ -28,9 +28,11 @@ func (h *Host) noteAnswer(from topology.NodeID) {
 	}
 }
 
-func (e cellEnv) Fitness() group.Fitness {
-	f := e.host.health.Fitness(e.Now())
-	if e.host.clock.Restless() {
+func (e cellEnv) Fitness() group.Fitness { return e.orders.fitness }
+
+func (h *Host) fitness(now time.Duration) group.Fitness {
+	f := h.health.Fitness(now)
+	if h.clock.Restless() {
 		// Calls wait for leases that keep being voided.
 		f.Delay, f.IdleDelay, f.PeakDelay = f.Delay+time.Second, f.IdleDelay+time.Second, f.PeakDelay+time.Second
 	}

@@ -7,8 +7,8 @@
 //
 // What the host adds to its cells is sharing. One sync of one log covers them
 // all, one frame carries all their messages to a peer, and their proposals are
-// gathered into rounds so that both happen together. Within a turn the shards are
-// independent, so a driver may run them on as many cores.
+// gathered into rounds so that both happen together. The shards are independent of each
+// other and of the host, so a driver may run them on as many cores: see Env.Delegate.
 package host
 
 import (
@@ -36,7 +36,7 @@ import (
 )
 
 // Env is the world as a host sees it. Any goroutine may call its methods, except
-// for Parallel.
+// for Delegate.
 type Env interface {
 	clock.Env
 	// Send sends a frame, which it does not keep, as transport.Transport does.
@@ -48,9 +48,9 @@ type Env interface {
 	LoadFromDevice(reads *store.ReadSet, done func()) (started bool)
 	// SyncLog is Background for work that only syncs the Disk, which it may do by other means.
 	SyncLog(work, done func())
-	// Parallel calls f with each number below n, in any order and on any goroutines, and
-	// returns once they all have.
-	Parallel(n int, f func(i int))
+	// Delegate offers a shard's run, and says how long that is likely to take. A driver that takes
+	// it does as for Background. Otherwise the host runs it in this turn.
+	Delegate(cost time.Duration, work, done func()) (taken bool)
 	// Post hands f to the host as an Event, unless the host is too busy.
 	Post(f func())
 	// InTurn is cell.Env's.
@@ -106,11 +106,12 @@ type Host struct {
 	links     *flow.Links
 	gauges    *flow.Gauges
 	steward   flow.Steward
+	stewardID atomic.Uint64 // the region's, as of the last tick, or zero
 	stages    cell.StageTimes
 
 	turn
+	runs
 	canvassAt time.Duration
-	dueAt     time.Duration // when Advance asked to be called
 	round     round
 }
 
@@ -145,10 +146,15 @@ type Event struct {
 	message wire.Value
 	request *forward.Request
 	task    func()
+	// exclusive says that the task reaches into cells.
+	exclusive bool
 }
 
 // Task returns an event that runs f on the host's goroutine.
 func Task(f func()) Event { return Event{task: f} }
+
+// Exclusive is Task for a function that may use the host's cells and router too.
+func Exclusive(f func()) Event { return Event{task: f, exclusive: true} }
 
 // IsCall reports whether an event brings a call. Calls must be handled in their
 // order, but other events may overtake them.
@@ -174,8 +180,9 @@ func (h *Host) Handle(e Event) {
 			h.Reject(e, unfounded)
 		} else if e.request != nil {
 			h.shards[h.cfg.Cluster.ShardOf(e.request.Slot)].post(e)
+		} else if h.watchClock(); e.exclusive {
+			h.exclusively(e.task)
 		} else {
-			h.watchClock()
 			e.task()
 		}
 	case *founding.Query, *founding.Answer:
@@ -187,20 +194,17 @@ func (h *Host) Handle(e Event) {
 	case *flow.TurnGrant:
 		h.links.Granted(m, h.env.Now())
 	case *clock.Query:
-		h.watchClock()
 		h.outbox.add(e.from, transport.Control, 0, h.clock.Answer(m))
 	case *clock.Answer:
-		h.watchClock()
-		h.clock.Hear(e.from, m)
+		if h.watchClock() {
+			h.clock.Hear(e.from, m)
+		}
 		h.noteAnswer(e.from)
 	default:
-		if m, ok := e.message.(*group.Raft); ok && len(m.Entries) > 0 && !m.Leisurely {
-			h.round.heard(e.from, musterTime, h.env.Now())
-		}
-		if isForRouter(e) || h.cellFor(e.shard, e.message) != nil {
-			h.shards[e.shard].post(e)
-		} else if m, ok := m.(*group.Hello); ok {
-			h.outbox.add(e.from, transport.Control, e.shard, m.Answer())
+		if s := &h.shards[e.shard]; s.cell != nil || isForRouter(e) {
+			s.post(e)
+		} else {
+			h.handleWithoutCell(e)
 		}
 	}
 }
@@ -217,5 +221,5 @@ func (h *Host) StageTimes() *cell.StageTimes { return &h.stages }
 // DiskStalled reports whether a sync is long overdue, or the disk has no room for one.
 func (h *Host) DiskStalled() bool { return h.log.stalled() }
 
-// Cells returns the node's replicas.
+// Cells returns the node's replicas, for an Exclusive task.
 func (h *Host) Cells() []*cell.Cell { return h.cells }

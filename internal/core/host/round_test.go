@@ -47,7 +47,7 @@ func TestAQuietNodeProposesAndSyncsAtOnce(t *testing.T) {
 			t.Fatal("the proposal waits")
 		}
 		r.charge(now)
-		if r.proposed(1, ms, now); r.syncAt(now) > now {
+		if r.proposed(1, ms, now); r.syncAt(false, now) > now {
 			t.Fatal("the sync waits")
 		}
 		r.syncing(now)
@@ -101,14 +101,14 @@ func TestASyncWaitsOnlyForTheLastRoundsSources(t *testing.T) {
 	r.proposed(self, 2*ms, now)
 	r.heard(neighbour, musterTime, now)
 	r.syncing(now)
-	if at := r.syncAt(now); at <= now+r.width {
+	if at := r.syncAt(false, now); at <= now+r.width {
 		t.Fatalf("what nobody waits for is synced after %v", at-now)
 	}
 	now += r.width
-	if r.proposed(self, 2*ms, now); r.syncAt(now) != now+ms {
-		t.Fatalf("the sync waits %v for a neighbour that has yet to send", r.syncAt(now)-now)
+	if r.proposed(self, 2*ms, now); r.syncAt(false, now) != now+ms {
+		t.Fatalf("the sync waits %v for a neighbour that has yet to send", r.syncAt(false, now)-now)
 	}
-	if r.heard(neighbour, musterTime, now); r.syncAt(now) > now {
+	if r.heard(neighbour, musterTime, now); r.syncAt(false, now) > now {
 		t.Fatal("the sync waits although all have sent")
 	}
 }

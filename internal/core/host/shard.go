@@ -3,60 +3,63 @@ package host
 import (
 	"time"
 
-	"github.com/homestead-db/homestead/internal/base/ring"
 	"github.com/homestead-db/homestead/internal/base/topology"
-	"github.com/homestead-db/homestead/internal/core/call"
 	"github.com/homestead-db/homestead/internal/core/cell"
 	"github.com/homestead-db/homestead/internal/core/router"
 )
 
-// maxWaitingCalls for one shard can be put off to later turns. Any more are handed to the
-// router, which refuses them at their deadlines.
-const maxWaitingCalls = 1 << 16
-
-// A shard is all that a host has of one: its part of the router, and perhaps a replica.
+// A shard is all that a host has of one: an actor, and the host's dealings with it.
 //
-// Shards run at the same time, so one that is running changes nothing but itself. The host
-// fills its inbox before, and collects what it has left after.
+// While the actor is away on another goroutine, the host touches only the fields here. Mail
+// gathers for the next run, and the last report stands in for the actor's state.
 type shard struct {
-	host  *Host
-	id    topology.Shard
-	route *router.Shard
-	cell  *cell.Cell // or nil
+	actor
+	report report
 
-	// What it is to do.
-	inbox, spare       []Event
-	calls              ring.Queue[Event]
-	ticked, proposeDue bool
-	withWrites         bool // see cell.Propose
-	turnEnd            time.Duration
+	mail               []Event
+	tickDue, beatDue   bool
+	putOff             bool // the last run left its applying for later
+	proposedAt, leftAt time.Duration
+	// costs are how long its runs take, by their kind.
+	costs [runKinds]time.Duration
 
-	// What it has left.
-	spool      spool
-	ended      []*call.Call
-	wantsSync  bool
-	scouts     bool
-	more       bool
-	urgency    cell.Urgency
-	hedgeAt    time.Duration
-	idle       bool
-	proposedAt time.Duration
+	work, returned, synced func() // bound once
 
-	// unsynced are its AfterSync callbacks. A nil ends those of each run.
-	unsynced ring.Queue[func()]
-	synced   func() // onSynced, bound once
+	// stirred lasts from when it has work until its run has been joined. So an actor that stirs
+	// itself only reads it.
+	stirred, away                       bool
+	watched, proposing, hedging, behind bool // it is on these lists of its host's
+}
 
-	stirred, watched, proposing, hedging bool // it is on these lists of its host's
+// A runKind tells apart the runs that take very different times.
+type runKind uint8
+
+const (
+	forMessages runKind = iota
+	forCalls
+	forApplying // and nothing else, so that any mail cuts it short
+	runKinds
+)
+
+func (s *shard) init(h *Host, id topology.Shard) {
+	s.host, s.id, s.route, s.report.idle = h, id, h.router.Shard(id), true
+	s.left = s.report
+	s.work, s.returned = s.runAway, func() { h.welcome(s) }
+	release := Task(s.releaseSynced)
+	s.synced = func() { s.post(release) }
 }
 
 // post leaves an event for the shard's next run.
 func (s *shard) post(e Event) {
-	if e.IsCall() {
-		s.calls.Push(e)
-	} else {
-		s.inbox = append(s.inbox, e)
+	s.mail = append(s.mail, e)
+	s.summon()
+}
+
+// summon asks for a run, as soon as can be.
+func (s *shard) summon() {
+	if s.stir(); s.away && s.orders.kind == forApplying {
+		s.turnEnd.Store(0)
 	}
-	s.stir()
 }
 
 func (s *shard) stir() {
@@ -65,68 +68,40 @@ func (s *shard) stir() {
 	}
 }
 
-func (s *shard) tick() {
-	if s.ticked = true; s.cell != nil {
-		s.cell.Tick()
+// brief gives the actor its mail and its orders.
+func (s *shard) brief(o orders) {
+	for _, e := range s.mail {
+		s.take(e)
 	}
-	s.stir()
+	clear(s.mail)
+	if s.mail = s.mail[:0]; s.beatDue {
+		o.proposeFrom, o.withWrites = cell.Leisurely, true
+	}
+	if o.kind != forApplying && (s.calls.Len() > 0 || s.report.more) {
+		o.kind = forCalls
+	}
+	// Applying gives way to mail, but not twice in a row.
+	o.tick, o.apply = s.tickDue, o.kind == forApplying || s.putOff
+	s.orders, s.tickDue, s.beatDue, s.putOff = o, false, false, s.report.behind && !o.apply
+	s.turnEnd.Store(int64(never))
 }
 
-// onSynced follows the sync that covers the oldest run to have wanted one.
-func (s *shard) onSynced() {
-	for done := s.unsynced.Pop(); done != nil; done = s.unsynced.Pop() {
-		s.post(Task(done))
-	}
+func (s *shard) hasWork() bool {
+	return s.report.more || s.tickDue || s.beatDue || len(s.mail)+len(s.inbox)+s.calls.Len() > 0
 }
 
-// run does all that the shard has to, but calls only until the turn's end. It gets its share
-// of the turn even if the others have used that up.
-func (s *shard) run(turnEnd, share time.Duration) {
-	env, inbox := s.host.env, s.inbox
-	s.inbox, s.turnEnd = s.spare, max(turnEnd, env.Now()+share)
-	for _, e := range inbox {
-		s.handle(e)
+// noteCost learns from the last run. One that ran out of time would have liked a whole turn.
+func (s *shard) noteCost() {
+	cost, took := &s.costs[s.orders.kind], s.report.took
+	if s.report.behind && s.orders.kind == forApplying {
+		took = turnTime
 	}
-	clear(inbox)
-	s.spare = inbox[:0]
-	s.takeCalls()
-
-	c := s.cell
-	s.more = s.route.Advance()
-	if c != nil {
-		if s.proposeDue {
-			c.Propose(s.withWrites)
-		}
-		s.more, s.urgency = c.Advance() || s.more, c.Urgency()
-		s.hedgeAt = c.Group().HedgeAt()
-	}
-	if s.idle || s.ticked {
-		s.idle = s.route.Idle() && (c == nil || c.Idle())
-	}
-	s.ticked, s.proposeDue = false, false
+	*cost += (min(took, turnTime) - *cost) / 4
 }
 
-func (s *shard) takeCalls() {
-	const callsPerReading = 8 // of the clock
-	for n := 1; s.calls.Len() > 0; n++ {
-		s.handle(s.calls.Pop())
-		if n%callsPerReading == 0 && s.calls.Len() < maxWaitingCalls && s.host.env.Now() >= s.turnEnd {
-			return
-		}
-	}
-}
-
-func (s *shard) handle(e Event) {
-	switch {
-	case e.request != nil:
-		s.route.Submit(e.request)
-	case e.task != nil:
-		e.task()
-	case isForRouter(e):
-		s.route.Receive(e.from, e.message)
-	default:
-		s.cell.Receive(e.from, e.message)
-	}
+// resting reports whether the shard has nothing to time but heartbeats and beacons.
+func (s *shard) resting(now time.Duration) bool {
+	return s.report.idle && now-s.proposedAt > idleTickInterval
 }
 
 func isForRouter(e Event) bool {
@@ -136,6 +111,3 @@ func isForRouter(e Event) bool {
 	}
 	return false
 }
-
-// resting reports whether the shard has nothing to time but heartbeats and beacons.
-func (s *shard) resting(now time.Duration) bool { return s.idle && now-s.proposedAt > idleTickInterval }

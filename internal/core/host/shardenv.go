@@ -14,7 +14,7 @@ import (
 	"github.com/homestead-db/homestead/internal/transport"
 )
 
-// send is for a shard that is running. Outside a turn, it also causes a run.
+// send is for a shard that is running. Outside a run, it also causes a run.
 func (s *shard) send(m spooled, message wire.Value) {
 	s.host.outbox.write(&s.spool, m, s.id, message)
 	s.stir()
@@ -25,8 +25,6 @@ type cellEnv struct {
 	Env
 	*shard
 }
-
-func (e cellEnv) TurnEnd() time.Duration { return e.turnEnd }
 
 // Send picks the class that suits the message.
 func (e cellEnv) Send(to topology.NodeID, message wire.Value) {
@@ -83,9 +81,8 @@ func (e cellEnv) Announce(a *cell.Announcement) {
 // routerEnv presents a host to one shard of its router.
 type routerEnv struct{ *shard }
 
-func (e routerEnv) Now() time.Duration     { return e.host.env.Now() }
-func (e routerEnv) TurnEnd() time.Duration { return e.turnEnd }
-func (e routerEnv) Random() uint64         { return e.host.env.Random() }
+func (e routerEnv) Now() time.Duration { return e.host.env.Now() }
+func (e routerEnv) Random() uint64     { return e.host.env.Random() }
 
 func (e routerEnv) Background(work, done func()) { cellEnv{e.host.env, e.shard}.Background(work, done) }
 
@@ -107,7 +104,8 @@ func (e routerEnv) Placement(region topology.Region) []topology.NodeID {
 
 func (e routerEnv) Send(to topology.NodeID, message wire.Value) {
 	if to == e.host.cfg.Self.ID {
-		e.post(Event{from: to, shard: e.id, message: message})
+		e.take(Event{from: to, shard: e.id, message: message})
+		e.stir()
 	} else {
 		e.send(spooled{address: address{to, transport.Calls}}, message)
 	}

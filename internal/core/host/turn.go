@@ -12,8 +12,8 @@ const (
 	// A shard that has nothing in hand ticks only for heartbeats.
 	tickInterval     = 10 * time.Millisecond
 	idleTickInterval = timing.Heartbeat
-	// turnTime is when a turn leaves calls for the next, which first takes all other
-	// events. So a flood of calls delays no heartbeat.
+	// turnTime is when a turn, or a run on another goroutine, leaves calls and applying for the
+	// next, which first takes all other events. So a flood of either delays no heartbeat.
 	turnTime = time.Millisecond
 )
 
@@ -23,45 +23,49 @@ type turn struct {
 	watched   []*shard // want ticks
 	proposing []*shard // have records for the next round
 	hedging   []*shard // have entries that are yet to be committed
+	behind    []*shard // follow, and have entries to apply
 	urgency   cell.Urgency
 	restless  bool // some shard wants every tick
+	wrote     bool // in this turn
 
 	grid               grid
 	tickAt, idleTickAt time.Duration
 	turnEnd            time.Duration
-
-	running  []*shard
-	runShard func(i int) // bound once
 }
 
 // Advance does the work that events and the passing of time have caused. It
 // returns when it next wants to be called, which may be at once.
 func (h *Host) Advance() (next time.Duration) {
-	h.watchClock()
+	steady := h.watchClock()
 	now := h.env.Now()
-	if h.dueAt != 0 {
-		h.health.Turned(now - h.dueAt)
+	if !steady {
+		return now + tickInterval // but the shards that are away will be back sooner
 	}
+	h.noteLateness(now)
+	h.runExclusive()
 	h.dueAt = max(now, h.advance(now))
 	return h.dueAt
 }
 
 func (h *Host) advance(now time.Duration) (next time.Duration) {
-	h.turnEnd = now + turnTime
-	if h.work(now); now >= h.tickAt {
+	if h.turnEnd = now + turnTime; now >= h.tickAt {
 		h.tick(now)
 	}
-	if now >= h.round.proposeAt(h.urgency, now) {
-		h.propose(now)
+	h.beginRound(now)
+	h.work(forMessages, now)
+	if h.wrote {
+		h.wrote = false
+		h.round.charge(now)
 	}
 	h.round.pass(now, now+h.grid.ahead)
-	hedgeAt := h.hedge(now)
-	// Frames go first: the neighbours' syncs are waiting for them.
+	// Frames go first: the neighbours' syncs are waiting for them. Followers apply while they sync.
 	h.outbox.flush()
-	next = min(hedgeAt, h.sync(now), h.round.proposeAt(h.urgency, now))
+	h.sync(now)
+	h.catchUp(now)
+	next = min(h.hedge(now), h.sync(now), h.round.proposeAt(h.urgency, now))
 
 	switch {
-	case len(h.stirred) > 0:
+	case len(h.stirred)+len(h.behind) > 0:
 		return now
 	case h.round.busy(now):
 		return min(next, h.round.beatAt) // which is soon enough for a tick too
@@ -75,7 +79,6 @@ func (h *Host) advance(now time.Duration) (next time.Duration) {
 // of Advance anyway, and so need not cause one.
 func (h *Host) Gathering() bool { return h.round.busy(h.env.Now()) }
 
-// tick takes the shards one at a time, as that is when they ask for turns at what they share.
 func (h *Host) tick(now time.Duration) {
 	h.tickClock(now)
 	if len(h.cells) > 0 {
@@ -90,7 +93,8 @@ func (h *Host) tick(now time.Duration) {
 	h.watched = slices.DeleteFunc(h.watched, func(s *shard) bool {
 		resting := s.resting(now)
 		if s.watched = s.cell != nil || !resting; s.watched && (all || !resting) {
-			s.tick()
+			s.tickDue = true
+			s.summon()
 		}
 		return !s.watched
 	})
@@ -98,40 +102,61 @@ func (h *Host) tick(now time.Duration) {
 	if h.founding.Tick(); h.founded() {
 		h.tickDirectory(now)
 		h.tickTurns(now)
-		h.log.note(h.cells, now)
-		h.log.trim(h.cells, now)
+		if h.log.upkeepDue(now) {
+			h.exclusively(func() { h.log.upkeep(h.cells) })
+		}
 	}
-	h.work(now)
 }
 
-// propose has the cells put what they have gathered into their logs. Between beats, only
-// those do that another region waits for.
-func (h *Host) propose(now time.Duration) {
-	all, writes, commitTime := h.round.takesWrites(now), false, time.Duration(0)
+// beginRound stirs the shards whose records are due to be proposed. Between beats, a busy node
+// proposes only those that another region waits for.
+func (h *Host) beginRound(now time.Duration) {
+	least, beat := h.round.proposeFrom(now), now >= h.round.beatAt
+	if beat {
+		for _, s := range h.away { // which may come back with some
+			s.beatDue = s.orders.kind != forApplying
+		}
+	}
+	if h.urgency < least {
+		return
+	}
 	h.urgency = cell.None
 	h.proposing = slices.DeleteFunc(h.proposing, func(s *shard) bool {
-		if !all && s.urgency != cell.Awaited {
-			h.urgency = max(h.urgency, s.urgency)
-			return false
+		if urgency := s.report.urgency; urgency >= least {
+			s.proposing = false
+			s.stir()
+		} else {
+			s.proposing, h.urgency = urgency != cell.None, max(h.urgency, urgency)
 		}
-		s.proposing, s.proposeDue, s.withWrites, s.proposedAt = false, true, all, now
-		writes, commitTime = writes || all && s.cell.HasWrites(), max(commitTime, s.cell.Group().CommitTime())
-		s.stir()
-		return true
+		return !s.proposing
 	})
-	if h.work(now); writes {
-		h.round.charge(now)
+}
+
+// catchUp has the followers that have nothing else to do apply their entries.
+func (h *Host) catchUp(now time.Duration) {
+	if len(h.behind) == 0 {
+		return
 	}
-	h.round.proposed(h.cfg.Self.ID, commitTime, h.env.Now())
+	pressed := h.stirred
+	h.stirred = h.spare
+	for _, s := range h.behind {
+		s.behind = false
+		s.stir()
+	}
+	h.behind = h.behind[:0]
+	h.work(forApplying, now)
+	h.stirred, h.spare = append(pressed, h.stirred...), h.stirred[:0]
+	h.outbox.flush()
 }
 
 // hedge runs the shards whose commits are overdue, and returns when the next will be.
 func (h *Host) hedge(now time.Duration) (next time.Duration) {
 	next = never
 	h.hedging = slices.DeleteFunc(h.hedging, func(s *shard) bool {
-		if s.hedging = s.hedgeAt > now; s.hedging {
-			next = min(next, s.hedgeAt)
-		} else if s.hedgeAt != 0 {
+		at := s.report.hedgeAt
+		if s.hedging = at > now; s.hedging {
+			next = min(next, at)
+		} else if at != 0 {
 			s.stir()
 		}
 		return !s.hedging
@@ -144,57 +169,13 @@ func (h *Host) sync(now time.Duration) (next time.Duration) {
 	if !h.log.wantsSync() {
 		return never
 	}
-	if at := h.round.syncAt(now); at > now {
+	proposing := slices.ContainsFunc(h.away, func(s *shard) bool { return s.orders.proposeFrom == cell.Leisurely && s.orders.kind != forApplying })
+	if at := h.round.syncAt(proposing, now); at > now {
 		return at
 	}
 	h.round.syncing(now)
 	h.log.sync()
 	return never
-}
-
-// work runs the shards that are stirred, side by side, and then joins what they have left.
-func (h *Host) work(now time.Duration) {
-	h.running, h.stirred = h.stirred, h.running[:0]
-	h.env.Parallel(len(h.running), h.runShard)
-	for _, s := range h.running {
-		s.stirred = false
-	}
-	for _, s := range h.running {
-		h.join(s, now)
-	}
-}
-
-func (h *Host) run(i int) { h.running[i].run(h.turnEnd, turnTime/time.Duration(len(h.running))) }
-
-func (h *Host) join(s *shard, now time.Duration) {
-	h.outbox.post(s.id, &s.spool)
-	if s.wantsSync {
-		s.wantsSync = false
-		s.unsynced.Push(nil)
-		h.log.afterSync(s.synced)
-	}
-	if s.scouts {
-		s.scouts = false
-		h.health.Scout(now)
-	}
-	if h.urgency = max(h.urgency, s.urgency); s.urgency != cell.None && !s.proposing {
-		s.proposing, h.proposing = true, append(h.proposing, s)
-	}
-	if s.hedgeAt != 0 && !s.hedging {
-		s.hedging, h.hedging = true, append(h.hedging, s)
-	}
-	if !s.resting(now) {
-		h.restless = true
-		h.watch(s)
-	}
-	if s.more || len(s.inbox)+s.calls.Len() > 0 {
-		s.stir()
-	}
-	for _, c := range s.ended {
-		c.Done(c)
-	}
-	clear(s.ended)
-	s.ended = s.ended[:0]
 }
 
 func (h *Host) watch(s *shard) {
@@ -206,6 +187,6 @@ func (h *Host) watch(s *shard) {
 // stirAll gives every shard that is watched a run, for something that they share has changed.
 func (h *Host) stirAll() {
 	for _, s := range h.watched {
-		s.stir()
+		s.post(Task(func() {}))
 	}
 }

@@ -18,6 +18,10 @@ type lonely struct {
 	host *Host
 	now  time.Duration
 	ran  []topology.Shard
+	// slept is how long its machine has been suspended.
+	slept time.Duration
+	// taker, unless nil, takes the runs that are offered.
+	taker func(work, done func())
 }
 
 func newLonely(t *testing.T) *lonely {
@@ -34,8 +38,10 @@ func newLonely(t *testing.T) *lonely {
 	return l
 }
 
-func (l *lonely) Random() uint64                                { return 1 }
+func (l *lonely) Random() uint64                                { return 1 + uint64(l.slept) }
 func (l *lonely) Send(topology.NodeID, transport.Class, []byte) {}
+
+func (l *lonely) ProcessorTime() time.Duration { return 0 }
 
 func (l *lonely) Now() time.Duration {
 	l.now += time.Microsecond
@@ -43,14 +49,18 @@ func (l *lonely) Now() time.Duration {
 }
 
 func (l *lonely) Clocks() clock.Readings {
-	return clock.Readings{Wall: l.now, Boot: l.now, Monotonic: l.now}
+	return clock.Readings{Wall: l.now + l.slept, Boot: l.now + l.slept, Monotonic: l.now}
 }
 
-func (l *lonely) Parallel(n int, f func(int)) {
-	for i := range n {
-		l.ran = append(l.ran, l.host.running[i].id)
-		f(i)
+func (l *lonely) Delegate(_ time.Duration, work, done func()) bool {
+	if l.taker != nil {
+		l.taker(work, done)
+		return true
 	}
+	for _, s := range l.host.running {
+		l.ran = append(l.ran, s.id)
+	}
+	return false
 }
 
 func (l *lonely) submit(shard topology.Shard, done func(*call.Call)) {

@@ -10,11 +10,13 @@ import (
 
 // tickTurns asks for turns on the links that the node's cells want to copy data over.
 func (h *Host) tickTurns(now time.Duration) {
+	steward, ok := h.regionSteward()
+	h.stewardID.Store(uint64(steward))
 	m := h.links.Tick(now)
 	if m == nil {
 		return
 	}
-	if steward, ok := h.regionSteward(); ok && steward == h.cfg.Self.ID {
+	if ok && steward == h.cfg.Self.ID {
 		h.links.Granted(h.answerTurns(steward, m), now)
 	} else if ok {
 		h.outbox.add(steward, transport.Control, 0, m)

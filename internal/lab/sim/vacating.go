@@ -11,7 +11,7 @@ func (w *world) vacate(name string) {
 	shard := w.cluster.ShardOf(partition.Slot([]byte(name)))
 	for _, p := range w.nodes() {
 		if l := p.life; l != nil {
-			l.deliver(host.Task(func() {
+			l.deliver(host.Exclusive(func() {
 				for _, c := range l.host.Cells() {
 					if c.Shard() == shard {
 						c.Vacate([]byte(name))

@@ -203,7 +203,7 @@ func startRig(t testing.TB, adjust func(*Options, *limits)) *rig {
 	r.addr = listener.Addr().String()
 	r.Server, err = newServer(options, bounds)
 	must(t, err)
-	go loop.Run(r.Work)
+	go loop.Run(func() { r.Work(time.Millisecond) })
 	served := make(chan error)
 	go func() { served <- r.Serve(listener) }()
 	t.Cleanup(func() {

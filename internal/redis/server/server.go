@@ -163,11 +163,8 @@ func newServer(o Options, l limits) (*Server, error) {
 	return s, nil
 }
 
-// Work serves connections for a while, before the loop's turn and again after it.
-func (s *Server) Work() { s.scheduler.Work() }
-
-// Delegate takes the place of Work while the loop is too busy. There must be another processor.
-func (s *Server) Delegate() { s.scheduler.Delegate() }
+// Work serves connections after the loop's turn, for about a shift, and leaves the rest to other goroutines.
+func (s *Server) Work(shift time.Duration) { s.scheduler.Work(shift) }
 
 // Serve accepts connections until Shutdown, and then returns nil. It closes the
 // listener.

@@ -9,7 +9,7 @@ import (
 	"github.com/homestead-db/homestead/internal/sys/poll"
 )
 
-func start(t *testing.T) *Scheduler { return startWith(t, (*Scheduler).Work) }
+func start(t *testing.T) *Scheduler { return startWith(t, func(s *Scheduler) { s.Work(shiftTime) }) }
 
 func startWith(t *testing.T, pass func(*Scheduler)) *Scheduler {
 	loop, err := poll.New()
@@ -32,10 +32,10 @@ func TestNoWakeIsLost(t *testing.T) {
 	expectEveryWake(start(t))
 	passes := 0
 	expectEveryWake(startWith(t, func(s *Scheduler) {
-		if passes++; passes%16 < 8 && s.maxWorkers > 0 {
-			s.Delegate()
+		if passes++; passes%16 < 8 {
+			s.Work(0)
 		} else {
-			s.Work()
+			s.Work(shiftTime)
 		}
 		s.loop.Wake() // as one that delegates is busy
 	}))

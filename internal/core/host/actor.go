@@ -1,0 +1,178 @@
+package host
+
+import (
+	"sync/atomic"
+	"time"
+
+	"github.com/homestead-db/homestead/internal/base/ring"
+	"github.com/homestead-db/homestead/internal/base/topology"
+	"github.com/homestead-db/homestead/internal/core/call"
+	"github.com/homestead-db/homestead/internal/core/cell"
+	"github.com/homestead-db/homestead/internal/core/group"
+	"github.com/homestead-db/homestead/internal/core/router"
+)
+
+// maxWaitingCalls for one shard can be put off to later runs. Any more are handed to the
+// router, which refuses them at their deadlines.
+const maxWaitingCalls = 1 << 16
+
+// An actor is a shard's part of the router, and perhaps a replica.
+//
+// It runs beside its host and the other actors, so it changes nothing but itself. The host
+// briefs it before a run, and joins what it has left after.
+type actor struct {
+	host  *Host
+	id    topology.Shard
+	route *router.Shard
+	cell  *cell.Cell // or nil
+
+	// What it is to do.
+	orders       orders
+	inbox, spare []Event
+	calls        ring.Queue[Event]
+	turnEnd      atomic.Int64 // a time.Duration, which the host may bring forward
+
+	// What it has left.
+	left      report
+	spool     spool
+	ended     []*call.Call
+	wantsSync bool
+	scouts    bool
+
+	// unsynced are its AfterSync callbacks. A nil ends those of each run.
+	unsynced ring.Queue[func()]
+}
+
+// Orders describe a run, and what an actor may know of its host during it.
+type orders struct {
+	kind        runKind
+	tick, apply bool
+	// proposeFrom is the least urgency that is worth a proposal. See cell.Propose for withWrites.
+	proposeFrom cell.Urgency
+	withWrites  bool
+
+	fitness group.Fitness
+	grid    grid
+}
+
+// A report is what a host knows of an actor, as of the end of a run.
+type report struct {
+	took                     time.Duration
+	proposed, proposedWrites bool
+	heardFrom                topology.NodeID // a leader whose entries a write may be waiting for
+
+	more, behind, idle  bool
+	urgency             cell.Urgency
+	hedgeAt, commitTime time.Duration
+	leaseEnd            time.Duration
+	members             group.Members
+}
+
+func (a *actor) take(e Event) {
+	if e.IsCall() {
+		a.calls.Push(e)
+	} else {
+		a.inbox = append(a.inbox, e)
+	}
+}
+
+// releaseSynced follows the sync that covers the oldest run to have wanted one.
+func (a *actor) releaseSynced() {
+	for done := a.unsynced.Pop(); done != nil; done = a.unsynced.Pop() {
+		done()
+	}
+}
+
+// runAway is run on another goroutine, which the machine may have been suspended before. The
+// host then has to void the actor's leases first, so it goes back with its work undone.
+func (a *actor) runAway() {
+	clock := a.host.clock
+	if now, steady := clock.In(clock.Era()); steady {
+		a.run(now, now+turnTime)
+	} else {
+		a.left.more, a.left.proposed, a.left.proposedWrites, a.left.heardFrom = true, false, false, 0
+	}
+}
+
+// run does all that the actor has to, but calls and applying only until the turn's end.
+func (a *actor) run(now, turnEnd time.Duration) {
+	a.turnEnd.CompareAndSwap(int64(never), int64(turnEnd))
+	a.left = report{idle: a.left.idle}
+	inbox, c, o, r := a.inbox, a.cell, &a.orders, &a.left
+	a.inbox = a.spare
+	for _, e := range inbox {
+		a.handle(e)
+	}
+	clear(inbox)
+	a.spare = inbox[:0]
+	a.takeCalls()
+	a.advance()
+
+	if c != nil {
+		if o.apply && c.Group().Behind() {
+			a.catchUp()
+		}
+		if o.tick {
+			c.Tick()
+			a.advance()
+		}
+		if c.Urgency() >= o.proposeFrom {
+			r.proposed, r.proposedWrites = true, o.withWrites && c.HasWrites()
+			c.Propose(o.withWrites)
+			a.advance()
+		}
+		g := c.Group()
+		r.behind, r.urgency, r.hedgeAt, r.commitTime = g.Behind(), c.Urgency(), g.HedgeAt(), g.CommitTime()
+		r.leaseEnd, r.members = g.LeaseEnd(), g.Members()
+	}
+	if r.idle || o.tick {
+		r.idle = a.route.Idle() && (c == nil || c.Idle())
+	}
+	r.took = a.host.env.Now() - now
+}
+
+func (a *actor) advance() {
+	if a.left.more = a.route.Advance(); a.cell != nil {
+		a.left.more = a.cell.Advance() || a.left.more
+	}
+}
+
+// catchUp applies at least one entry.
+func (a *actor) catchUp() {
+	g := a.cell.Group()
+	for g.ApplyNext(); g.Behind() && a.hasTime(); {
+		g.ApplyNext()
+	}
+	a.advance()
+}
+
+func (a *actor) hasTime() bool { return a.host.env.Now() < a.TurnEnd() }
+
+// TurnEnd implements cell.Env and router.Env.
+func (a *actor) TurnEnd() time.Duration { return time.Duration(a.turnEnd.Load()) }
+
+func (a *actor) takeCalls() {
+	const callsPerReading = 8 // of the clock
+	for n := 1; a.calls.Len() > 0; n++ {
+		a.handle(a.calls.Pop())
+		if n%callsPerReading == 0 && a.calls.Len() < maxWaitingCalls && !a.hasTime() {
+			return
+		}
+	}
+}
+
+func (a *actor) handle(e Event) {
+	switch {
+	case e.request != nil:
+		a.route.Submit(e.request)
+	case e.task != nil:
+		e.task()
+	case isForRouter(e):
+		a.route.Receive(e.from, e.message)
+	default:
+		if m, ok := e.message.(*group.Raft); ok && len(m.Entries) > 0 && !m.Leisurely {
+			a.left.heardFrom = e.from
+		}
+		a.cell.Receive(e.from, e.message)
+	}
+}
