@@ -69,8 +69,12 @@ func (s *scout) tick(now time.Duration) {
 			s.env.Probe(r.witness)
 			continue
 		}
-		for _, node := range s.env.Witnesses(r.region) {
-			s.env.Probe(node)
+		// A silence may be a full link's, which probes to all would keep full. So they take turns.
+		witnesses, silent := s.env.Witnesses(r.region), now < s.until && now-max(s.since, r.heardAt) > r.rtt+silentTime
+		for i, node := range witnesses {
+			if !silent || i == int(now/probeInterval)%len(witnesses) {
+				s.env.Probe(node)
+			}
 		}
 	}
 }
