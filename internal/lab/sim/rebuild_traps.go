@@ -32,10 +32,14 @@ func (n *nemesis) trapRebuilds() {
 	n.stock(n.focus, n.focus, "old", pick(n.random, 3, 12), 1500, 10*millisecond)
 	back := pick(n.random, absences...)(n, laggards...)
 	n.overrun(n.focus)
-	if n.chance(0.4) {
+	spare := func(...*process) {}
+	strike := pick(n.random, n.destroy, n.hide, n.doom, spare)
+	if n.chance(0.5) {
 		n.interruptLoad()
+		// Without the third, the leader would seldom last until the laggard is rebuilt.
+		regions, strike = regions[:1], pick(n.random, strike, spare, spare)
 	}
-	pick(n.random, n.destroy, n.hide, n.doom, func(...*process) {})(thirds...)
+	strike(thirds...)
 	back()
 	n.harassRebuilds(regions...)
 }
