@@ -23,8 +23,11 @@ func Of(key []byte) []byte {
 // Slot returns a partition's hash slot, by Redis Cluster's rule.
 func Slot(name []byte) topology.Slot {
 	var crc uint16
+	for t := &crcTables; len(name) >= 4; name = name[4:] {
+		crc = t[3][name[0]^byte(crc>>8)] ^ t[2][name[1]^byte(crc)] ^ t[1][name[2]] ^ t[0][name[3]]
+	}
 	for _, b := range name {
-		crc = crc<<8 ^ crcTable[byte(crc>>8)^b]
+		crc = crc<<8 ^ crcTables[0][byte(crc>>8)^b]
 	}
 	return topology.Slot(crc % topology.Slots)
 }
@@ -33,16 +36,18 @@ func Slot(name []byte) topology.Slot {
 // It picks first homes, so it is part of the stored format.
 func Hash(name []byte) uint64 { return xxhash.Sum64(name) }
 
-// crcTable drives CRC-16/XMODEM.
-var crcTable = func() (table [256]uint16) {
-	for i := range table {
+// crcTables drive CRC-16/XMODEM. The n'th is for a byte that n more follow, so four can be looked up at once.
+var crcTables = func() (tables [4][256]uint16) {
+	for i := range tables[0] {
 		crc := uint16(i) << 8
-		for range 8 {
-			crc = crc<<1 ^ 0x1021*(crc>>15)
+		for n := range tables {
+			for range 8 {
+				crc = crc<<1 ^ 0x1021*(crc>>15)
+			}
+			tables[n][i] = crc
 		}
-		table[i] = crc
 	}
-	return table
+	return tables
 }()
 
 // ReservedSlot holds the partitions that Homestead keeps for itself.

@@ -45,7 +45,7 @@ func (f *Finder) Add(c *Cell, l *call.Lookup, hash uint64) {
 	}
 	start := len(f.storeKeys)
 	f.storeKeys = command.AppendRecordKeyIn(f.storeKeys, l.Key, l.Partition, hash)
-	f.glances.Add(c.store(), l.Slot, l.Partition, f.storeKeys[start:], l.Plain)
+	f.glances.Add(c.store(), l.Slot, l.Partition, f.storeKeys[start:], l.Plain || l.Read)
 	f.sources[i].policy.Expect(&f.glances.Batch, hash)
 	f.sought = append(f.sought, sought{l, hash, i})
 }
@@ -67,7 +67,7 @@ func (f *Finder) Find(env *command.Env) {
 	for i := range f.sought {
 		l, g := &f.sought[i], &f.glances.All[i]
 		s := &f.sources[l.source]
-		if !g.Known || !s.stands {
+		if !l.Plain || !g.Known || !s.stands {
 			continue
 		}
 		header, err := sequencer.HomeFrom(g.Header, s.cluster, l.Partition, l.hash)

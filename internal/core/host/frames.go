@@ -122,7 +122,7 @@ func (s *interception) firstKeys(events []Event) *call.Lookups {
 	s.hints.Keys = s.hints.Keys[:0]
 	for _, e := range events {
 		if m, ok := e.message.(*router.Dispatch); ok && len(m.Call.Program.Commands) > 0 && len(m.Call.Program.Commands[0]) > 1 {
-			s.hints.Keys = append(s.hints.Keys, call.Lookup{Key: m.Call.Program.Commands[0][1], Partition: m.Call.Partition, Slot: m.Call.Slot})
+			s.hints.Keys = append(s.hints.Keys, call.Lookup{Key: m.Call.Program.Commands[0][1], Partition: m.Call.Partition, Slot: m.Call.Slot, Read: m.Call.Kind.Local()})
 		}
 	}
 	return &s.hints

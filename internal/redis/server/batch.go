@@ -19,7 +19,7 @@ const batchRequests, batchWords = 32, 64
 type batch struct {
 	requests []request
 	words    [][]byte
-	lookups  call.Lookups // one for each request that has an argument
+	lookups  call.Lookups // one for each request that has a key
 	runner   command.Runner
 }
 
@@ -38,7 +38,7 @@ func (c *conn) runBatch(buf []byte) (size int) {
 		return 0
 	}
 	c.parser.Reset(c.parser.Limits) // which may have begun on the first
-	if len(b.lookups.Keys) > 1 || b.requests[0].spec != nil || b.requests[len(b.requests)-1].spec != nil {
+	if keys := b.lookups.Keys; len(keys) > 1 || len(keys) == 1 && keys[0].Plain {
 		c.server.options.Backend.LookUp(&b.lookups)
 	}
 	for i := 0; i < len(b.requests) && c.right != 0 && !c.stopped.Load(); i++ {
@@ -65,16 +65,40 @@ func (c *conn) parseBatch(buf []byte) {
 			return
 		}
 		r := request{args: words[first:len(words):len(words)], size: size}
-		if b.words, buf = words, buf[size:]; len(r.args) > 1 && len(r.args[1]) <= command.MaxKeyBytes {
-			name := partition.Of(r.args[1])
-			slot := partition.Slot(name)
-			if spec := command.Lookup(r.args[0]); spec != nil && spec.Plain(len(r.args)) && !c.queue.holds(slot) {
-				r.spec, r.lookup = spec, len(b.lookups.Keys)
-			}
-			b.lookups.Keys = append(b.lookups.Keys, call.Lookup{Key: r.args[1], Partition: name, Slot: slot, Plain: r.spec != nil})
+		if b.words, buf = words, buf[size:]; len(r.args) > 1 {
+			c.expect(&r)
 		}
 		b.requests = append(b.requests, r)
 	}
+}
+
+// expect adds a request's first key to the lookups.
+func (c *conn) expect(r *request) {
+	lookups, args, spec := &c.work.batch.lookups, r.args, command.Lookup(r.args[0])
+	plain := spec != nil && spec.Plain(len(args))
+	if !plain && spec != nil && spec.Name == "hs.do" {
+		args = firstCommand(args)
+		spec = command.Lookup(args[0])
+	}
+	if spec == nil || spec.FirstKey != 1 || len(args) < 2 || len(args[1]) > command.MaxKeyBytes {
+		return
+	}
+	name := partition.Of(args[1])
+	slot := partition.Slot(name)
+	if plain && !c.queue.holds(slot) {
+		r.spec, r.lookup = spec, len(lookups.Keys)
+	}
+	lookups.Keys = append(lookups.Keys, call.Lookup{Key: args[1], Partition: name, Slot: slot, Plain: r.spec != nil, Read: spec.Flags&command.Write == 0})
+}
+
+// firstCommand guesses at the words of an HS.DO from its first command on.
+func firstCommand(args [][]byte) [][]byte {
+	for i := 2; i+2 < len(args); i++ {
+		if is(args[i], "run") {
+			return args[i+2:]
+		}
+	}
+	return args
 }
 
 // readPlain answers a request from its record, unless it needs any of what dispatch does.

@@ -13,31 +13,33 @@ type Glance struct {
 	Known         bool
 	Header, Value []byte
 
-	slot              *slot
+	shard             *Shard
+	number            topology.Slot
+	slot              *slot // nil if it is in use
 	name, key         []byte
 	nameHash, keyHash entry
-	found             entry // the first in the index with the key's hash
-	wanted            bool  // or else it only warms the processor's cache
-	locked            bool  // by this glance, and not by an earlier one of the batch
+	wanted            bool // or else it only warms the processor's cache
+	locked            bool // by this glance, and not by an earlier one of the batch
+	unlisted          bool // the key is missing, unless its list has it
 }
 
 // Glances are taken together.
 //
-// One follows four pointers, each to memory that is likely to be cold: the slot, its index, its list
-// of chunks, the record. So each step is taken for all before the next, and their waits overlap. That
-// holds their slots for a few microseconds. It waits for none, and so needs no order among them.
+// One follows five pointers, each to memory that is likely to be cold: the slot's place, the slot, its index,
+// its list of chunks, the record. So each step is taken for all before the next, and their waits overlap.
+// That holds their slots for a few microseconds. It waits for none, and so needs no order among them.
 type Glances struct {
-	All   []Glance
-	Batch prefetch.Batch // for the next step
+	All    []Glance
+	Batch  prefetch.Batch // for the next step
+	trails []upcoming
 }
 
 // Add notes a key that is in Records or History, if anywhere.
 func (gs *Glances) Add(sh *Shard, number topology.Slot, name, key []byte, wanted bool) {
-	s := sh.slot(number)
-	prefetch.Value(&gs.Batch, s.top())
+	prefetch.Value(&gs.Batch, &sh.slots[number-sh.bounds.First])
 	gs.All = append(gs.All, Glance{})
 	g := &gs.All[len(gs.All)-1]
-	g.slot, g.name, g.key, g.wanted = s, name, key, wanted
+	g.shard, g.number, g.name, g.key, g.wanted = sh, number, name, key, wanted
 	g.nameHash, g.keyHash = hashName(Headers, name), hashName(Records, key)
 }
 
@@ -52,34 +54,32 @@ func (gs *Glances) Take() {
 	all, batch := gs.All, &gs.Batch
 	batch.Load()
 	for i := range all {
-		if g := &all[i]; !gs.hold(i) {
+		g := &all[i]
+		g.slot = g.shard.slot(g.number)
+		prefetch.Value(batch, g.slot.top())
+	}
+	batch.Load()
+	for i := range all {
+		if g := &all[i]; gs.hold(i) {
+			gs.trails = append(gs.trails, upcoming{g.slot, g.keyHash}, upcoming{g.slot, g.nameHash})
+		} else {
 			g.slot = nil
-		} else if c := &g.slot.cache; len(c.entries) > 0 {
-			prefetch.Value(batch, &c.entries[c.home(g.keyHash)])
-			prefetch.Value(batch, &c.entries[c.home(g.nameHash)])
 		}
 	}
-	batch.Load()
-	for i := range all {
-		if g := &all[i]; g.slot != nil {
-			c := &g.slot.cache
-			if g.found = c.first(g.keyHash); g.found != 0 {
-				prefetch.Value(batch, &c.chunks[g.found.chunk()])
-			}
-		}
-	}
-	batch.Load()
-	for i := range all {
-		if g := &all[i]; g.found != 0 {
-			r := g.slot.cache.at(g.found)
-			batch.Bytes(r[:min(len(r), prefetch.LineBytes)])
-		}
-	}
-	batch.Load()
+	gs.follow()
 	for i := range all {
 		if g := &all[i]; g.slot != nil && g.wanted {
 			g.take()
-			batch.Bytes(g.Value[:min(len(g.Value), glanceAheadBytes)])
+			if batch.Bytes(g.Value[:min(len(g.Value), glanceAheadBytes)]); g.unlisted {
+				gs.trails = append(gs.trails, upcoming{g.slot, hashName(lists, groupOf(g.key))})
+			}
+		}
+	}
+	gs.follow()
+	for i := range all {
+		if g := &all[i]; g.unlisted {
+			listed, _ := g.slot.listed(g.key, true)
+			g.Known = listed == absent
 		}
 	}
 	for i := range all {
@@ -87,7 +87,30 @@ func (gs *Glances) Take() {
 			g.slot.mu.Unlock()
 		}
 	}
+}
+
+// follow loads the start of the record that each trail leads to, and forgets them.
+func (gs *Glances) follow() {
+	batch, found := &gs.Batch, gs.trails[:0]
+	for _, t := range gs.trails {
+		if c := &t.slot.cache; len(c.entries) > 0 {
+			prefetch.Value(batch, &c.entries[c.home(t.hash)])
+		}
+	}
 	batch.Load()
+	for _, t := range gs.trails {
+		if t.hash = t.slot.cache.first(t.hash); t.hash != 0 {
+			found = append(found, t)
+			prefetch.Value(batch, &t.slot.cache.chunks[t.hash.chunk()])
+		}
+	}
+	batch.Load()
+	for _, t := range found {
+		r := t.slot.cache.at(t.hash)
+		batch.Bytes(r[:min(len(r), prefetch.LineBytes)])
+	}
+	batch.Load()
+	gs.trails = gs.trails[:0]
 }
 
 // glanceAheadBytes of a value are loaded before it is copied out. The processor sees to the rest.
@@ -115,11 +138,8 @@ func (g *Glance) take() {
 	header, headerKnown := s.settled(g.nameHash, Headers, g.name)
 	value, known := s.settled(g.keyHash, Records, g.key)
 	if value == nil {
-		old, oldKnown := s.settled(g.keyHash, History, g.key)
-		if !oldKnown && known {
-			listed, _ := s.listed(g.key, true)
-			oldKnown = listed == absent && s.cache.getHashed(g.keyHash, History, g.key, false) == nil
-		}
+		old, oldKnown := s.settled(g.keyHash, History, g.key) // which has no patches
+		g.unlisted = headerKnown && known && !oldKnown
 		value, known = old, old != nil || known && oldKnown
 	}
 	g.Header, g.Value, g.Known = header, value, headerKnown && known
