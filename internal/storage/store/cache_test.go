@@ -112,7 +112,7 @@ func TestAPopularOrderIsCachedAlthoughMemoryIsFull(t *testing.T) {
 	}
 }
 
-func TestAHugePartitionDoesWithoutAList(t *testing.T) {
+func TestKeysThatNoSubgroupTellsApartDoWithoutAList(t *testing.T) {
 	s := NewMemoryWithCache(64 << 20)
 	m := newMarket(s, 2, maxListEntries+1)
 	for _, sh := range []*Shard{m.Shard, openShard(s.Reopen(), testSlots)} {

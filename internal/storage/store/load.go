@@ -88,44 +88,54 @@ func (rs *ReadSet) loadHistory(key []byte, at pointer) (r record, err error) {
 	case presence == absent:
 		return newRecord(opDelete, History, key, nil), nil
 	case presence == located:
-		if there, value, err := rs.shard.readEntry(at); !errors.Is(err, errGone) {
-			return historyRecord(key, there, value), err
+		there, value, err := rs.shard.readEntry(at)
+		if err == nil && bytes.Equal(key, there) {
+			return newRecord(opPut, History, key, value), nil
+		} else if err != nil && !errors.Is(err, errGone) {
+			return nil, err
 		}
 	}
 	return rs.shard.fetch(rs.slot, History, key)
 }
 
-// historyRecord is what a key comes to, given the entry that its list pointed to.
-func historyRecord(key, there, value []byte) record {
-	if !bytes.Equal(key, there) { // which has the same hash
-		return newRecord(opDelete, History, key, nil)
-	}
-	return newRecord(opPut, History, key, value)
-}
-
 // locate consults a key's list, which it first loads if that is worth it.
 func (rs *ReadSet) locate(key []byte) (presence, pointer, error) {
 	s := rs.slot
-	s.mu.Lock()
-	presence, at := s.listed(key, false)
-	s.mu.Unlock()
-	if presence != unlisted || untagged(key) || !s.budget.admitsList() {
-		return presence, at, nil
+	for loaded := 0; ; {
+		s.mu.Lock()
+		presence, at := s.listed(key, false)
+		_, width := s.listOf(key, false)
+		s.mu.Unlock()
+		if presence != unlisted || width <= loaded || untagged(key) || !s.budget.admitsList() {
+			return presence, at, nil
+		}
+		if err := rs.loadList(subgroupOf(key, width), width); err != nil {
+			return vague, at, err
+		}
+		loaded = width
 	}
-	group := groupOf(key)
-	r, _, err := rs.shard.readLists(s, group, groupEnd(group), 0)
+}
+
+func (rs *ReadSet) loadList(group []byte, width int) error {
+	s := rs.slot
+	r, _, err := rs.shard.readLists(s, width, group, groupEnd(group, width), 0)
 	if err != nil {
-		return vague, at, err
+		return err
 	} else if len(r) == 0 {
 		r = appendList(nil, group, nil)
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.rewrites == rs.rewrites {
+	switch {
+	case s.rewrites != rs.rewrites:
+	case width == groupBytes:
 		s.fill(r)
+	case s.get(lists, group, false) == nil && !s.cache.crowded(): // which says nothing of whether the groups' are complete
+		s.subgrouped = true
+		s.cache.set(r, s.keep(r))
+		s.charge()
 	}
-	presence, at = s.listed(key, false)
-	return presence, at, nil
+	return nil
 }
 
 // untagged reports that a key is a partition by itself. Its list would answer nothing else,

@@ -166,7 +166,7 @@ func (m *mover) stillLive(moves []upkeep.Move) (slots []frozenSlot, err error) {
 			slots = append(slots, frozenSlot{slot: m.slot(slot)})
 		}
 		last := &slots[len(slots)-1]
-		last.placed = append(last.placed, placement{key: key, at: move.At, was: move.Was, of: move.Of})
+		last.placed = append(last.placed, placement{key: key, at: move.At, of: move.Of})
 	}
 	return slots, nil
 }

@@ -20,7 +20,7 @@ const (
 	Records                   // users' keys, but for those in History
 	Outcomes                  // replies remembered for ONCE: see outcomes.go
 	Members                   // members of large collections
-	History                   // users' keys that were written once, and are long
+	History                   // users' keys that are long, and seldom change
 
 	lastSpace = History
 )
