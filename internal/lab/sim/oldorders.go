@@ -27,7 +27,7 @@ func (r *request) shop(run func(words ...string)) {
 	case r.order == 0:
 	case r.Kind == history.Write:
 		stub, order := keys(r.order)
-		if r.ID%4 != 0 { // or else an old one is changed, and leaves history
+		if r.ID%4 == 0 { // or else an old one is changed, and in the end leaves history
 			run("DEL", order)
 		}
 		value := fmt.Sprintf("%016x", uint64(r.ID))

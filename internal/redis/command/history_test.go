@@ -13,23 +13,30 @@ import (
 
 var longValue = strings.Repeat("v", historyBytes)
 
-func TestAKeyIsHistoryUntilItChanges(t *testing.T) {
+func TestAKeyIsHistoryUntilItChangesMuchOrOften(t *testing.T) {
 	for commands, want := range map[string][2]int{ // keys in Records, and in History
-		"set k LONG":                          {0, 1},
-		"hset k f LONG":                       {0, 1},
-		"set k short":                         {1, 0},
-		"set k LONG ex 100":                   {1, 0},
-		"set k short; set k LONG":             {1, 0},
-		"set k LONG; set k LONG":              {1, 0},
-		"set k LONG; expire k 100; persist k": {1, 0},
-		"rpush k LONG; rpush k x":             {1, 0},
-		"set k LONG; set k x nx; get k":       {0, 1},
-		"set k LONG; del k":                   {0, 0},
-		"sadd k LONG; srem k LONG":            {0, 0},
-		"set k x; del k; set k LONG":          {0, 1},
-		"set k LONG; rename k l":              {0, 1},
-		"set k LONG; set l LONG; rename k l":  {1, 0},
-		"mset k LONG k LONG":                  {1, 0},
+		"set k LONG":              {0, 1},
+		"hset k f LONG":           {0, 1},
+		"set k short":             {1, 0},
+		"set k LONG ex 100":       {1, 0},
+		"set k short; set k LONG": {1, 0},
+		"set k LONG" + strings.Repeat("; set k LONG", 7):                {0, 1},
+		"set k LONG" + strings.Repeat("; set k LONG", 8):                {1, 0},
+		"set k LONG" + strings.Repeat("; set k LONG", 9):                {1, 0},
+		"set k LONG; set k LONGLONG":                                    {1, 0},
+		"set k LONGLONG; set k LONG":                                    {1, 0},
+		"hset k f LONG; hset k s 1; hset k s 2; hset k s 3":             {0, 1},
+		"hset k f LONG; hset k s 1; hset k s 2; hset k s 3; hset k s 4": {1, 0},
+		"hset k f LONG; hset k g LONG":                                  {1, 0},
+		"set k LONG; expire k 100; persist k":                           {1, 0},
+		"rpush k LONG; rpush k LONG":                                    {1, 0},
+		"set k LONG; set k x nx; get k":                                 {0, 1},
+		"set k LONG; del k":                                             {0, 0},
+		"sadd k LONG; srem k LONG":                                      {0, 0},
+		"set k x; del k; set k LONG":                                    {0, 1},
+		"set k LONG; rename k l":                                        {0, 1},
+		"set k LONG; set l LONG; rename k l":                            {0, 1},
+		"mset k LONG k LONG":                                            {0, 1},
 	} {
 		h := newHome(t)
 		h.write(program(Multi, strings.ReplaceAll(commands, "LONG", longValue)))
@@ -48,7 +55,7 @@ func TestScanSeesAKeyOnceAsItLeavesHistory(t *testing.T) {
 	step := 0
 	seen := h.scan("type set count 7", func() {
 		for range 5 {
-			h.doAtKey(fmt.Sprintf("sadd {p}%d more", step%keys))
+			h.doAtKey(fmt.Sprintf("sadd {p}%d %s", step%keys, strings.Repeat("m", 1+step%2*historyBytes))) // half of which stay
 			step++
 		}
 	})

@@ -22,8 +22,9 @@ type object struct {
 	indexed int64
 	// space is the one that has the key, if it exists.
 	space store.Space
-	// counted is how many members the store has for it.
-	counted int
+	// counted is how many members the store has for it, and these two describe its record there.
+	counted, storedBytes int
+	storedChanges        uint8
 	// changed says that the object must be saved, and replaced that nothing is left
 	// of the stored value.
 	changed, replaced bool
@@ -57,6 +58,7 @@ func (r *Runner) open(key []byte) *object {
 		return o
 	}
 	o.exists, o.space, o.indexed, o.counted = true, space, o.deadline, o.count
+	o.storedBytes, o.storedChanges = len(o.payload), o.changes
 	switch {
 	case o.deadline == 0 || !o.overdue(r.earliest()):
 		r.report.Found = true
@@ -116,20 +118,26 @@ func (o *object) save() {
 		o.savePages()
 		o.index(o.deadline)
 		o.version = r.draw()
+		space := o.settle()
 		r.value = o.append(r.value[:0])
-		r.put(o.settle(), o.storeKey, r.value)
+		r.put(space, o.storeKey, r.value)
 	}
 }
 
-// settle returns the space to save the key in, and takes it out of any other.
+// settle returns the space to save the key in, and takes its record out of History.
 func (o *object) settle() store.Space {
-	if !o.exists && o.historic() {
+	switch o.changes = 0; {
+	case !o.exists && o.historic():
 		return store.History
+	case !o.exists || o.space != store.History:
+		return store.Records
 	}
-	if o.exists && o.space == store.History {
-		o.r.delete(store.History, o.storeKey)
+	o.r.delete(store.History, o.storeKey) // even if it stays, as that counts its old entry as garbage
+	if !o.staysHistory(o.storedChanges, o.storedBytes) {
+		return store.Records
 	}
-	return store.Records
+	o.changes = o.storedChanges + 1
+	return store.History
 }
 
 // remove deletes the key at once.

@@ -12,7 +12,7 @@ import (
 // The stored layout, within a slot:
 //
 //	Records   hash, key                  record
-//	History   hash, key                  record, if it has never changed: see historic
+//	History   hash, key                  record, if it has seldom changed: see staysHistory
 //	Members   id, 'b', hash(name)        a bucket of a hash, set or sorted set
 //	Members   id, 'p', number            a tree page of a list or sorted set, or a string's chunk
 //	Members   id 0, deadline, key        nothing: the index of expiring keys
@@ -78,6 +78,7 @@ const (
 	expiresFlag = 0x08
 	spreadFlag  = 0x10
 	endsFlag    = 0x20
+	changesFlag = 0x40
 )
 
 // A record is the stored value of a key.
@@ -85,6 +86,8 @@ type record struct {
 	kind kind
 	// version changes with every write of the key.
 	version uint64
+	// changes counts those that a record has had within History.
+	changes uint8
 	// deadline is the Unix millisecond after which the key is overdue, or zero.
 	deadline int64
 	// count is the number of a collection's members, or of a spread string's bytes.
@@ -108,10 +111,22 @@ func (c *record) spread() bool { return c.id != 0 }
 const historyBytes = 256
 
 // historic reports whether a record that creates its key goes in store.History, which is
-// cheap to write, dear to change, and seldom in memory. Its first change moves it out for
-// good. So a key's tier follows from how it is used, and is the same in every replica.
+// cheap to write, dear to change, and seldom in memory.
 func (c *record) historic() bool {
 	return len(c.payload) >= historyBytes && c.deadline == 0 && !c.spread()
+}
+
+// staysHistory reports whether a change leaves a record there, given its earlier changes and size.
+//
+// An order's status changes a few times, and leaves it much as it was. What changes more, or more often,
+// is in use, and moves out for good. A collection is given fewer, as a change to it would otherwise log
+// only that. So a key's tier follows from how it is used, and is the same in every replica.
+func (c *record) staysHistory(changes uint8, payloadBytes int) bool {
+	most := uint8(3)
+	if c.kind == stringKind {
+		most = 7
+	}
+	return c.historic() && changes < most && max(len(c.payload)-payloadBytes, payloadBytes-len(c.payload)) <= payloadBytes/4
 }
 
 func (c *record) overdue(nowMillis int64) bool { return c.deadline != 0 && c.deadline < nowMillis }
@@ -127,7 +142,13 @@ func (c *record) append(b []byte) []byte {
 	if len(c.head)+len(c.tail) > 0 {
 		tag |= endsFlag
 	}
+	if c.changes != 0 {
+		tag |= changesFlag
+	}
 	b = binary.LittleEndian.AppendUint64(append(b, tag), c.version)
+	if c.changes != 0 {
+		b = binary.AppendUvarint(b, uint64(c.changes))
+	}
 	if c.deadline != 0 {
 		b = binary.AppendUvarint(b, uint64(c.deadline))
 	}
@@ -148,12 +169,15 @@ func (c *record) append(b []byte) []byte {
 // parse fills a zero record from b, which the payload then aliases.
 func (c *record) parse(b []byte) bool {
 	const maxHeight = 16
-	if len(b) < 9 || b[0]&^(kindMask|expiresFlag|spreadFlag|endsFlag) != 0 {
+	if len(b) < 9 || b[0]&^(kindMask|expiresFlag|spreadFlag|endsFlag|changesFlag) != 0 {
 		return false
 	}
 	tag := b[0]
 	c.kind, c.version, b = kind(tag&kindMask), binary.LittleEndian.Uint64(b[1:]), b[9:]
-	var deadline, count, height uint64
+	var changes, deadline, count, height uint64
+	if tag&changesFlag != 0 {
+		changes, b = cutUvarint(b)
+	}
 	if tag&expiresFlag != 0 {
 		deadline, b = cutUvarint(b)
 	}
@@ -169,17 +193,17 @@ func (c *record) parse(b []byte) bool {
 		c.head, b = cutField(b)
 		c.tail, b = cutField(b)
 	}
-	c.deadline, c.count, c.height, c.payload = int64(deadline), int(count), int(height), b
+	c.changes, c.deadline, c.count, c.height, c.payload = uint8(changes), int64(deadline), int(count), int(height), b
 	if c.kind == stringKind {
 		return b != nil && count <= MaxValueBytes
 	}
 	return b != nil && c.kind > stringKind && c.kind <= zsetKind && count <= math.MaxInt64/4 && height <= maxHeight
 }
 
-// parseHead is parse for the first byte of a historic record, which is just its kind.
+// parseHead is parse for the first byte of a historic record, which gives just its kind.
 func (c *record) parseHead(b []byte) bool {
 	if len(b) > 0 {
-		c.kind = kind(b[0])
+		c.kind = kind(b[0] &^ changesFlag)
 	}
 	return c.kind >= stringKind && c.kind <= zsetKind
 }
