@@ -98,6 +98,17 @@ func TestMuchGarbageIsFreedOnAnyDisk(t *testing.T) {
 	})
 }
 
+func TestALittleGarbageIsFreedOnceItStopsGrowing(t *testing.T) {
+	w := newWarehouse(t, History, 1<<10)
+	w.write(opDelete, 0, 5)
+	before := w.folderBytes()
+	if check(w.store.Reclaim(t.Context(), func() int64 { return math.MaxInt64 })); w.folderBytes() < before*95/100 {
+		t.Errorf("collected at once, from %d bytes to %d", before, w.folderBytes())
+	}
+	w.now = w.now.Add(2 * time.Minute)
+	w.reclaimDownTo(t, before*85/100, math.MaxInt64, w.keys*4/5)
+}
+
 func TestHistoryIsCollectedInTheRoomOfOneFile(t *testing.T) {
 	w := newWarehouse(t, History, 1024)
 	full, _ := w.store.Footprint()

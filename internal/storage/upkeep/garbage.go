@@ -4,7 +4,9 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"math"
 	"slices"
+	"time"
 
 	"github.com/homestead-db/homestead/internal/storage/history"
 )
@@ -15,8 +17,9 @@ import (
 // live entries to a new file, and commits the new pointers. It needs room for one file.
 
 const (
-	// A file is collected once this share of it is dead.
-	deadShare, thriftyDeadShare = 0.3, 0.01
+	// A file is collected once this share of it is dead. Waiting saves work only while more is dying, so
+	// less will do if that has not grown by the last of these for QuietTime.
+	deadShare, settledDeadShare, thriftyDeadShare = 0.3, 0.1, 0.01
 	// A collection is due once deletes come to this share of the entries. Fewer may have been of
 	// large values, so any will do after collectionRests times what the last one took.
 	deletedShare    = 0.05
@@ -44,7 +47,8 @@ func (k *Keeper) collect(ctx context.Context, v Volume, roomBytes func() int64) 
 	c.began, c.collectAt = c.Inventory(), k.Now().Add(collectionRests*k.Now().Sub(began))
 
 	done := err == nil
-	for victims := c.victims(); len(victims) > 0 && err == nil; {
+	victims, unsettled := c.victims(k.Now())
+	for len(victims) > 0 && err == nil {
 		var piece []history.Extent
 		piece, victims = c.cutPiece(victims, roomBytes())
 		var moved bool
@@ -52,7 +56,7 @@ func (k *Keeper) collect(ctx context.Context, v Volume, roomBytes func() int64) 
 		done = done && moved
 	}
 	c.End(done)
-	c.recount = c.recount && !done
+	c.recount = c.recount && !done || unsettled
 	return bank.Note(err)
 }
 
@@ -67,20 +71,44 @@ func (k *Keeper) garbageDue(s *Schedule, files Inventory) bool {
 	return due && (files.Deletes > 0 || s.recount) && len(files.Files) > 0
 }
 
-// victims returns the files that are worth collecting, the deadest first. Small ones that
-// earlier collections left go along with them.
-func (c *collection) victims() []history.Extent {
-	least := deadShare
-	if c.thrifty {
-		least = thriftyDeadShare
-	}
+// A level is how much of a file has been dead since some time.
+type level struct {
+	share float64
+	since time.Time
+}
+
+// victims returns the files that are worth collecting, the deadest first, and whether another
+// will be if it stays as it is. Small ones that earlier collections left go along with them.
+func (c *collection) victims(now time.Time) (files []history.Extent, unsettled bool) {
 	share := func(e history.Extent) float64 { return float64(c.sweep.Marks.DeadBytes(e)) / float64(e.Bytes) }
-	files := slices.SortedStableFunc(slices.Values(c.began.Files), func(a, b history.Extent) int { return cmp.Compare(share(b), share(a)) })
-	if len(files) == 0 || share(files[0]) < least {
-		return nil
+	levels, small, worthwhile := map[history.Number]level{}, c.began.FileBytes/8, false
+	for _, e := range c.began.Files {
+		last, known := c.levels[e.Number]
+		if !known || math.Abs(share(e)-last.share) >= thriftyDeadShare {
+			last = level{share(e), now}
+		}
+		levels[e.Number] = last
+		least := deadShare
+		if c.thrifty {
+			least = thriftyDeadShare
+		} else if now.Sub(last.since) >= QuietTime {
+			least = settledDeadShare
+		}
+		switch {
+		case share(e) >= least:
+			files, worthwhile = append(files, e), true
+		case e.Bytes < small && e.Number != c.began.Tail:
+			files = append(files, e)
+			fallthrough
+		default:
+			unsettled = unsettled || share(e) >= settledDeadShare
+		}
 	}
-	small := c.began.FileBytes / 8
-	return slices.DeleteFunc(files, func(e history.Extent) bool { return share(e) < least && (e.Bytes >= small || e.Number == c.began.Tail) })
+	if c.levels = levels; !worthwhile {
+		return nil, unsettled
+	}
+	slices.SortStableFunc(files, func(a, b history.Extent) int { return cmp.Compare(share(b), share(a)) })
+	return files, unsettled
 }
 
 // cutPiece returns the first victims whose live entries fit in one file, and in the room.

@@ -27,6 +27,7 @@ type Schedule struct {
 	unmerged atomic.Pointer[time.Time]
 
 	collectAt time.Time
+	levels    map[history.Number]level
 	thrifty   bool      // as it last was
 	recount   bool      // garbage that was too little may now be worth it
 	scrubAt   time.Time // when the next pass begins, if none is under way
