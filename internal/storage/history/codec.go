@@ -17,6 +17,9 @@ import (
 // its own entries: some are kept as text to match against, and the rest give one table of
 // Huffman's codes for what matching leaves. Each of the two is left out where it does not pay, as
 // matching does not for tokens or encoded noise, and neither for noise itself.
+//
+// Decoding mostly waits for those tables to come from memory. So a file that would learn nothing
+// new stores its predecessor's again, and they share one copy.
 
 const (
 	// sampleBytes are learnt from, of which a quarter become the text.
@@ -52,6 +55,18 @@ func newCodec(stored []byte) (*codec, error) {
 		return nil, err
 	}
 	return &codec{stored, text, codes.Decoder()}, nil
+}
+
+// suits reports whether the codec does nearly as well on a sample as one that has just learnt from it.
+func (c *codec) suits(sample [][]byte, learnt *codec) bool {
+	var sizes [2]int
+	for i, e := range [...]*encoder{c.newEncoder(), learnt.newEncoder()} {
+		for _, body := range sample[len(sample)/4:] {
+			_, encoded := e.encode(body)
+			sizes[i] += len(encoded)
+		}
+	}
+	return sizes[0] <= sizes[1]+sizes[1]/16
 }
 
 // pays reports whether a step saves an eighth.

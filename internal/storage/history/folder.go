@@ -7,6 +7,7 @@ import (
 	"os"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -18,8 +19,9 @@ const suffix = ".history"
 
 // A Folder has history files, perhaps among others.
 type Folder struct {
-	fs  vfs.FS
-	dir string
+	fs    vfs.FS
+	dir   string
+	codec atomic.Pointer[codec] // the last that was learnt or loaded
 
 	mu   sync.Mutex
 	open map[Number]bool
@@ -113,8 +115,11 @@ func (f *File) loadDictionary() error {
 	if err != nil {
 		return err
 	}
-	if f.codec, err = newCodec(bytes.Clone(stored)); err != nil {
-		return at.damaged("is no dictionary")
+	if f.codec = f.folder.codec.Load(); f.codec == nil || !bytes.Equal(f.codec.stored, stored) {
+		if f.codec, err = newCodec(bytes.Clone(stored)); err != nil {
+			return at.damaged("is no dictionary")
+		}
+		f.folder.codec.Store(f.codec)
 	}
 	return nil
 }

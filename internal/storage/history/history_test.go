@@ -136,6 +136,28 @@ func TestTextShrinksAndNoiseHardlyGrows(t *testing.T) {
 	}
 }
 
+func TestFilesShareACodecUntilTheirEntriesChange(t *testing.T) {
+	fs, random := vfs.NewMem(), rand.New(rand.NewPCG(1, 2))
+	w := NewFolder(fs, "").NewWriter(nil, 256<<10, instant{})
+	defer w.Close()
+	for _, kind := range []string{"text", "tokens"} {
+		for full := len(w.files) + 4; len(w.files) < full; {
+			must(w.Add(nil, kinds[kind](random)))
+		}
+	}
+	var extents []Extent
+	for _, f := range must(w.Finish()) {
+		extents = append(extents, f.Extent)
+	}
+	reopened, _, err := NewFolder(fs, "").Open(extents)
+	check(err)
+	for _, files := range [][]*File{w.files, reopened.Files()} {
+		if first := files[0].codec; first == nil || files[2].codec != first || files[6].codec == first {
+			t.Errorf("files of text have codecs %p and %p, and one of tokens %p", first, files[2].codec, files[6].codec)
+		}
+	}
+}
+
 func TestSweepNeverPassesOverAnEntryInSilence(t *testing.T) {
 	fs := vfs.NewMem()
 	set, all := fill(fs, kinds["text"])
