@@ -22,7 +22,7 @@ const (
 	deadShare, settledDeadShare, thriftyDeadShare = 0.3, 0.1, 0.01
 	// A collection is due once deletes come to this share of the entries. Fewer may have been of
 	// large values, so any will do after collectionRests times what the last one took.
-	deletedShare    = 0.05
+	deletedShare    = 0.1
 	collectionRests = 100
 )
 
