@@ -79,6 +79,23 @@ func TestAFollowerIsWarmAndOldOrdersEvictNoCart(t *testing.T) {
 	}
 }
 
+func TestOldIndexesEvictNoCart(t *testing.T) {
+	for _, leads := range []bool{true, false} {
+		s := NewMemory()
+		m := newMarket(s, 200, 2)
+		m.SetWarm(leads)
+		for page := 0; page*500 < 10*memoryLimitBytes; page++ {
+			if check(m.Apply(appendPut(nil, testSlots.First, Members, fmt.Append(nil, page), make([]byte, 500)))); page%32 == 0 {
+				check(m.Freeze(nil).Write())
+			}
+		}
+		m.expectWarm(t)
+		m.Shard = openShard(s.Reopen(), testSlots)
+		check(m.Preload())
+		m.expectWarm(t)
+	}
+}
+
 func TestARestartedReplicaIsWarmOncePreloaded(t *testing.T) {
 	s := NewMemory()
 	m := newMarket(s, 200, 20)
@@ -163,10 +180,10 @@ func TestKeysThatShareAHashAreToldApart(t *testing.T) {
 func TestADroppedCollectionLeavesTheCache(t *testing.T) {
 	s := NewMemory()
 	sh := filledShard(s, 500)
-	before := s.budget.heldBytes(hotClass)
+	before := s.budget.heldBytes(memberClass)
 	check(sh.Apply(appendTransaction(nil, testSlots.First, func(buf []byte) []byte { return appendRecord(buf, opDrop, Members, []byte{0}, nil) })))
 	check(sh.Freeze(nil).Write())
-	if after := s.budget.heldBytes(hotClass); after > before/4 {
+	if after := s.budget.heldBytes(memberClass); after > before/4 {
 		t.Errorf("it held %d bytes, and still holds %d", before, after)
 	}
 }
