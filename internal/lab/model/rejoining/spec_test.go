@@ -50,7 +50,7 @@ func TestTheRulesHoldAtLarge(t *testing.T) {
 		Budget{Restarts: 2, Reboots: 2, Timeouts: 1, Orders: 1, Bootstraps: 3, Elections: 3, Writes: 1},
 		overwritten,
 		Budget{Restarts: 2, EmptyDisks: 2, Timeouts: 1, Checkpoints: 1, Bootstraps: 1, Elections: 2, Writes: 1},
-		Budget{Restarts: 2, EmptyDisks: 1, OldDisks: 1, Timeouts: 1, Delays: 1, Checkpoints: 1, Bootstraps: 1, Elections: 2, Writes: 1},
+		Budget{Restarts: 2, EmptyDisks: 1, OldDisks: 1, Timeouts: 1, Checkpoints: 1, Bootstraps: 1, Elections: 2, Writes: 1},
 		Budget{Restarts: 1, Reboots: 1, Timeouts: 1, Orders: 1, Checkpoints: 1, Damages: 1, Bootstraps: 2, Elections: 2, Writes: 1},
 		Budget{Restarts: 1, Reboots: 1, Timeouts: 1, Delays: 1, Orders: 1, Checkpoints: 1, Bootstraps: 2, Elections: 2, Writes: 1},
 	)

@@ -130,7 +130,7 @@ func (x *step) start(i id, disk log, reboot bool) *state {
 	s.leave(m)
 	s.beginLife(m)
 	m.log, m.term, m.above = disk, t[disk].term, 0
-	m.applied, m.copy = t.common(m.applied, disk), dataCopy{}
+	m.applied, m.copy = t[t.common(m.applied, disk)].kept, dataCopy{}
 	if disk != was.log {
 		m.discarded, m.damaged = 0, m.damaged && disk != 0
 	}
