@@ -97,9 +97,9 @@ func (m *memtable) room(size int) []byte {
 // since yields the records from a position on, oldest first.
 func (m *memtable) since(from position) iter.Seq2[position, record] {
 	return func(yield func(position, record) bool) {
-		for ; from.chunk <= len(m.sealed); from = (position{chunk: from.chunk + 1}) {
-			for offset, r := range records(m.chunk(from.chunk), from.offset) {
-				if !yield(position{from.chunk, offset}, r) {
+		for at := from; at.chunk <= len(m.sealed); at = (position{chunk: at.chunk + 1}) {
+			for offset, r := range records(m.chunk(at.chunk), at.offset) {
+				if !yield(position{at.chunk, offset}, r) {
 					return
 				}
 			}
