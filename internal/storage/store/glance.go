@@ -120,7 +120,7 @@ const glanceAheadBytes = 1 << 10
 func (gs *Glances) hold(i int) bool {
 	g := &gs.All[i]
 	if g.locked = g.slot.mu.TryLock(); g.locked {
-		if g.slot.lend(); g.slot.unindexed {
+		if g.slot.unindexed {
 			g.slot.index()
 		}
 		return true

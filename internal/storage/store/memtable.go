@@ -12,7 +12,16 @@ import (
 // index. A larger record gets a chunk to itself.
 const maxChunkBytes = 1 << offsetBits
 
-// newCleanChunk returns an empty chunk for the cache, where what is left over stays unused for long.
+// newChunk returns an empty chunk with room for need bytes. Chunks grow with
+// what the slot already holds, so that quiet slots waste little.
+func newChunk(need, heldBytes int) []byte {
+	if need >= maxChunkBytes {
+		return make([]byte, 0, need)
+	}
+	return slices.Grow([]byte(nil), min(max(2*need, heldBytes/4), maxChunkBytes))
+}
+
+// newCleanChunk is newChunk for the cache, where what is left over stays unused for longer.
 func newCleanChunk(need, heldBytes int) []byte {
 	const minBytes = 256
 	return slices.Grow([]byte(nil), min(max(need, minBytes, heldBytes/8), maxChunkBytes))
@@ -26,7 +35,6 @@ type memtable struct {
 	capacityBytes int      // of all chunks
 	expectedBytes int      // judging by the memtable before
 	unsettled     bool     // it has patches after what is indexed
-	lent          bool     // see chunks.go
 	sealed        [][]byte // the chunks before the tail
 
 	// Only scans need order, so most slots never sort most spaces.
@@ -64,23 +72,23 @@ func (m *memtable) chunk(i int) []byte {
 }
 
 // append copies well-formed records to the log.
-func (m *memtable) append(body []byte, spare *spareChunks) {
+func (m *memtable) append(body []byte) {
 	if len(body) <= cap(m.tail)-len(m.tail) {
 		m.tail = append(m.tail, body...)
 		return
 	}
 	for _, r := range records(body, 0) {
-		m.tail = append(m.room(len(r), spare), r...)
+		m.tail = append(m.room(len(r)), r...)
 	}
 }
 
 // room returns the tail, once that has room for a record.
-func (m *memtable) room(size int, spare *spareChunks) []byte {
+func (m *memtable) room(size int) []byte {
 	if size > cap(m.tail)-len(m.tail) {
 		if !m.empty() {
 			m.sealed = append(m.sealed, m.tail)
 		}
-		m.tail = spare.take(size, max(m.capacityBytes, m.expectedBytes))
+		m.tail = newChunk(size, max(m.capacityBytes, m.expectedBytes))
 		m.capacityBytes += cap(m.tail)
 	}
 	return m.tail

@@ -18,7 +18,7 @@ func TestSorterFindsTheNewestOfEachName(t *testing.T) {
 			// Names part ways at every depth, and some differ only by zeros at their ends.
 			key := strings.Repeat("\x00", random.IntN(3)*random.IntN(10)) + []string{"", "a", "b"}[random.IntN(3)]
 			r := newRecord(opPut, Headers+Space(random.IntN(2)), []byte(key), []byte{byte(i)})
-			m.append(r, new(spareChunks))
+			m.append(r)
 			want[string(r.name())] = byte(i)
 		}
 		var writes []loggedWrite

@@ -110,7 +110,6 @@ type loggedPatch struct {
 type settler struct {
 	patches []loggedPatch
 	values  [2][]byte
-	spare   *spareChunks
 }
 
 var settlers = sync.Pool{New: func() any { return new(settler) }}
@@ -122,7 +121,6 @@ func (s *slot) settle(m *memtable) {
 		return
 	}
 	w := settlers.Get().(*settler)
-	w.spare = &s.budget.spare
 	for at, r := range m.since(from) {
 		if r.operation() == opPatch {
 			w.patches = append(w.patches, loggedPatch{r, at})
@@ -176,7 +174,7 @@ func (w *settler) settle(c *cache, m *memtable, patches []loggedPatch) {
 			all = p.value()
 		}
 	}
-	m.append(newRecord(opOverlay, space, key, slices.Concat(frozen, all)), w.spare)
+	m.append(newRecord(opOverlay, space, key, slices.Concat(frozen, all)))
 }
 
 // appendWhole reports whether the patches fit the value.
@@ -190,7 +188,7 @@ func (w *settler) appendWhole(m *memtable, value []byte, patches []loggedPatch) 
 		w.values[i%2] = value
 	}
 	key, d := last.key(), delta.Delta(last.value())
-	tail := appendHead(m.room(headBytes(key, d.Size())+d.Size(), w.spare), opPut, last.space(), key, d.Size())
+	tail := appendHead(m.room(headBytes(key, d.Size())+d.Size()), opPut, last.space(), key, d.Size())
 	if tail, err = d.Apply(tail, value); err == nil {
 		m.tail = tail
 	}
@@ -202,7 +200,7 @@ func (w *settler) appendWhole(m *memtable, value []byte, patches []loggedPatch) 
 func (s *slot) heal(overlay, base record) {
 	if whole, err := overlay.over(base); err == nil && !s.active.empty() {
 		before := s.active.capacityBytes
-		s.active.append(whole, &s.budget.spare)
+		s.active.append(whole)
 		s.budget.dirtyBytes.Add(int64(s.active.capacityBytes - before))
 		s.index()
 	}

@@ -23,7 +23,6 @@ type view struct {
 // capture starts a view of the slot, whose lock the caller holds.
 func (s *slot) capture() view {
 	s.settleAll()
-	s.lend()
 	return view{slot: s.number, active: s.active.clone(), frozen: s.frozen.clone()}
 }
 
