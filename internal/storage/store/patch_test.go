@@ -2,6 +2,7 @@ package store
 
 import (
 	"errors"
+	"math/rand/v2"
 	"strconv"
 	"testing"
 
@@ -20,7 +21,7 @@ func edits(t *testing.T, count int) (effects [][]byte, values []string) {
 		var tx Tx
 		pending.Begin(&tx, 0)
 		value = value[:i*7] + strconv.Itoa(i) + value[i*7+1:]
-		tx.Put(Records, []byte("k"), []byte(value))
+		tx.Put(Members, []byte("k"), []byte(value))
 		effects, values = append(effects, pending.Commit(&tx, 1, nil)), append(values, value)
 		if check(tx.End()); i > 0 && len(effects[i]) > 50 {
 			t.Fatalf("a change logs %d bytes", len(effects[i]))
@@ -32,10 +33,85 @@ func edits(t *testing.T, count int) (effects [][]byte, values []string) {
 func readPatched(sh *Shard) (value string, err error) {
 	var tx Tx
 	err = sh.Read(&tx, 0, func() {
-		stored, _ := tx.Get(Records, []byte("k"))
+		stored, _ := tx.Get(Members, []byte("k"))
 		value = string(stored)
 	})
 	return value, err
+}
+
+// patchedReaders are all the ways to a value.
+var patchedReaders = []func(*Shard) string{
+	func(sh *Shard) string { return must(readPatched(sh)) },
+	func(sh *Shard) string { return must(dump(sh))[contentKey(0, Members, []byte("k"))] },
+	func(sh *Shard) string { // a writer that may wait for the disk
+		var tx Tx
+		sh.NewPending().Begin(&tx, 0)
+		value, _ := tx.Get(Members, []byte("k"))
+		check(tx.End())
+		return string(value)
+	},
+	func(sh *Shard) (found string) {
+		var tx Tx
+		check(sh.Read(&tx, 0, func() {
+			tx.ScanSegment(Segment{[]byte("a"), []byte("z")}, []byte("a"), func(_, value []byte) bool {
+				found = string(value)
+				return true
+			})
+		}))
+		return found
+	},
+	func(sh *Shard) (found string) {
+		sn := sh.Snapshot()
+		defer sn.Close()
+		check(sn.Walk(0, Members, nil, func(_, value []byte) bool {
+			found = string(value)
+			return true
+		}))
+		return found
+	},
+}
+
+// Reading settles patches and heals overlays, so this reads seldom.
+func TestOneValueIsPatchedEvictedAndSavedInAnyOrder(t *testing.T) {
+	const steps = 24
+	effects, values := edits(t, steps)
+	for seed := range uint64(3000) {
+		random, s := rand.New(rand.NewPCG(seed, 0)), NewMemory()
+		sh := openShard(s, patchSlots)
+		check(sh.Apply(effects[0]))
+		var checkpoint *Checkpoint
+		applied, frozen := 0, 0
+		expect := func(sh *Shard, version int) {
+			if reader := random.IntN(len(patchedReaders)); patchedReaders[reader](sh) != values[version] {
+				t.Fatalf("seed %d: reader %d does not find version %d", seed, reader, version)
+			}
+		}
+		for range random.IntN(steps) {
+			switch n := random.IntN(12); {
+			case n < 4:
+				applied++
+				check(sh.Apply(effects[applied]))
+			case n < 8 && checkpoint == nil:
+				checkpoint, frozen = sh.Freeze(nil), applied
+			case n < 7:
+				check(checkpoint.Write())
+				checkpoint = nil
+			case n < 10:
+				sh.Forget(0, func() bool { return true })
+			case n < 11:
+				sh.SetWarm(random.IntN(2) == 0)
+			default:
+				expect(sh, applied)
+			}
+		}
+		if checkpoint != nil && random.IntN(2) == 0 {
+			sh.Erase() // which is not yet durable
+			check(checkpoint.Write())
+			sh, applied = openShard(s.Reopen(), patchSlots), frozen
+		}
+		expect(sh, applied)
+		check(sh.Damage())
+	}
 }
 
 func TestPatchesOfAColdValueOutliveCheckpointsAndMerges(t *testing.T) {
