@@ -277,7 +277,7 @@ func onReactor() bool {
 	var callers [64]uintptr
 	for frames, more := runtime.CallersFrames(callers[:runtime.Callers(0, callers[:])]), true; more; {
 		var frame runtime.Frame
-		if frame, more = frames.Next(); strings.Contains(frame.Function, "poll.(*Loop)") || strings.Contains(frame.Function, "node.(*crew)") {
+		if frame, more = frames.Next(); strings.Contains(frame.Function, "poll.(*Loop)") || strings.Contains(frame.Function, "host.(*actor).run") {
 			return true
 		}
 	}

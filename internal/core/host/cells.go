@@ -1,8 +1,6 @@
 package host
 
 import (
-	"fmt"
-
 	"github.com/homestead-db/homestead/internal/base/budget"
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/core/cell"
@@ -41,10 +39,7 @@ func (h *Host) openCell(shard topology.Shard, members group.Members) error {
 	if h.shards[shard].cell != nil {
 		return nil
 	}
-	data, err := h.log.shard(shard)
-	if err != nil {
-		return fmt.Errorf("opening shard %d: %w", shard, err)
-	}
+	data := &h.log.shards[shard]
 	if data.checkpoint == nil && !members.Has(h.cfg.Self.ID) {
 		h.log.forget(shard)
 		return nil

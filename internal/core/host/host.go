@@ -12,7 +12,6 @@
 package host
 
 import (
-	"fmt"
 	"log/slog"
 	"sync/atomic"
 	"time"
@@ -131,7 +130,7 @@ func New(cfg Config) (*Host, error) {
 		return h, nil
 	}
 	if err := h.log.open(cfg, h.health); err != nil {
-		return nil, fmt.Errorf("opening the log: %w", err)
+		return nil, err
 	}
 	if err := h.openCells(); err != nil {
 		return nil, err
