@@ -69,7 +69,7 @@ func TestAPartnersBatchArrivesJustBeforeABeat(t *testing.T) {
 		for region := range topology.Region(2) {
 			_, sent := busyRound(trip, region, 0)
 			partner, _ := busyRound(trip, 1-region, 0)
-			arrived := sent + ms + trip/2
+			arrived := sent + ms/4 + trip/2 // it leaves as it is proposed
 			partner.beatAt, partner.owedUntil = 0, arrived+time.Second
 			partner.pass(arrived-ms, arrived-ms)
 			if at := partner.proposeAt(cell.Awaited, arrived); at != partner.beatAt || at-arrived > commitAllowance {

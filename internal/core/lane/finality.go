@@ -17,6 +17,25 @@ func confirm(t *track, b *Batch) {
 	t.intake.ackDue = true
 }
 
+// early is what a leader knows of the entries that their owner has sent as it proposed them.
+//
+// They are final once both cells have committed them. The owner must not draw that conclusion
+// from an acknowledgement, as this cell may have forgotten them since, and recovered before
+// the owner had them. So its LogEnd comes here, to the very leader that committed them.
+type early struct {
+	held Point // by this cell, since it was last in doubt
+	told Point // by the owner
+}
+
+func (e *Replicator) confirmEarly(t *track) {
+	held, told := t.intake.early.held, t.intake.early.told
+	both := held.at(min(held.Position, told.Position))
+	if both.Position > t.log.Final && told.at(both.Position) == both && both.Epoch == t.log.Promised && e.active() && e.env.Leads() {
+		t.log.finalize(both)
+		t.intake.ackDue = true
+	}
+}
+
 func (e *Replicator) acknowledge(t *track) {
 	if owner := t.log.Promised.Owner(); t.intake.ackDue && owner != e.self {
 		e.env.Send(owner, &Ack{Lane: t.id, Final: t.log.PointAt(t.log.Final), Promised: t.log.Promised})

@@ -22,6 +22,8 @@ type Batch struct {
 	Promised Epoch
 	// Shipped says that the owner of Epoch holds these entries and sent them.
 	Shipped bool
+	// Early says that it has only proposed them, and may never hold them: see finality.go.
+	Early bool
 	// Urgent says that writes are waiting for this cell to accept the batch.
 	Urgent bool
 	// Request is the nonce of the Fetch that the batch answers, if any.
@@ -39,6 +41,9 @@ func (b *Batch) Code(c *wire.Codec) {
 	c.Bool(&b.Shipped)
 	c.Bool(&b.Urgent)
 	wire.Int(c, &b.Request)
+	if c.Since(4) {
+		c.Bool(&b.Early)
+	}
 	if c.Decoding() {
 		prev := b.Prev
 		for i := range b.Entries {

@@ -15,7 +15,7 @@ const (
 	CarryTime = 750 * time.Millisecond
 )
 
-// A LogEnd says where the owner's log ends. It travels behind the batches, so what has not
+// A LogEnd says how far the owner has committed its log. It travels behind the batches, so what has not
 // arrived before it is lost, or was never sent. A beacon cannot show that, as it overtakes them.
 type LogEnd struct {
 	Lane ID
@@ -40,7 +40,11 @@ func (e *Replicator) sendLogEnds(p *peer, now time.Duration) {
 // onLogEnd leaves it to the next one if a large batch is on its way into the log, since a
 // fetch starts from what is final, and would bring that again.
 func (e *Replicator) onLogEnd(t *track, _ *peer, m *LogEnd) {
-	if in := &t.intake; m.Last.Epoch >= t.log.Promised && !in.reached(t.log, m.Last) && in.proposedBytes < LargeBytes {
+	in := &t.intake
+	if in.early.told.Before(m.Last) {
+		in.early.told = m.Last
+	}
+	if e.confirmEarly(t); m.Last.Epoch >= t.log.Promised && !in.reached(t.log, m.Last) && in.proposedBytes < LargeBytes {
 		in.wanted, in.wantedAt = m.Last, e.env.Now()
 	}
 }

@@ -7,11 +7,12 @@ func (s *state) owns(r region) bool {
 
 func (s *state) append(r region) {
 	c := &s.cells[r]
+	s.dropProposals(c)
 	c.log = s.tree.add(entry{parent: c.log, epoch: c.promised, term: c.term, shipped: true, lineage: c.lineages[r]})
 }
 
 func (x *step) write(r region) {
-	if x.from.left.Writes > 0 && x.from.owns(r) {
+	if x.from.left.Writes > 0 && x.from.owns(r) && x.from.cells[r].proposed == 0 {
 		s, _ := x.begin(r)
 		s.left.Writes--
 		s.append(r)
@@ -23,8 +24,10 @@ func (x *step) elect(r region) {
 	if x.from.left.Elections > 0 && x.from.owns(r) {
 		s, c := x.begin(r)
 		s.left.Elections--
-		c.past |= 1 << s.tree.add(entry{parent: c.log, epoch: c.promised, term: c.term})
-		c.term++
+		if c.proposed == 0 {
+			c.proposed = s.tree.add(entry{parent: c.log, epoch: c.promised, term: c.term})
+		}
+		s.dropProposals(c)
 		s.append(r)
 		x.offer("%v's leader fails to commit a write, and the next opens a tenure", r)
 	}

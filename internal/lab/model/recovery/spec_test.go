@@ -23,10 +23,16 @@ var (
 	twoOrders = Budget{Regions: 3, Doubts: 1, Losses: 1, OldDisks: 1, Orders: 2, Writes: 1}
 	// staleReport lets a cell learn of a declaration that its region has obeyed and forgotten.
 	staleReport = Budget{Regions: 3, Doubts: 3, Losses: 3, Delays: 1, Orders: 1}
+	// orphans are early entries that their owner never commits.
+	orphans = Budget{Regions: 3, Elections: 1, Takeovers: 1, Proposals: 2, Lapses: 1}
+	// forgetful lets a partner lose an early entry, and recover, before its owner commits it.
+	forgetful = Budget{Regions: 3, Doubts: 1, Losses: 1, OldDisks: 1, Elections: 1, Takeovers: 1, Proposals: 1}
 )
 
 func TestTheRulesHold(t *testing.T) {
-	unseen := modeltest.Prove(t, current, twoCells, oneCell, declaring, handover, twoOrders,
+	unseen := modeltest.Prove(t, current, twoCells, oneCell, declaring, handover, twoOrders, orphans, forgetful,
+		Budget{Regions: 3, Doubts: 2, Losses: 2, OldDisks: 1, Orders: 1, Proposals: 1},
+		Budget{Regions: 3, Doubts: 2, Losses: 2, Delays: 1, Proposals: 1},
 		Budget{Regions: 3, Doubts: 2, Losses: 2, OldDisks: 1, Elections: 1, Delays: 1, Writes: 1},
 		Budget{Regions: 3, Doubts: 2, Losses: 1, OldDisks: 1, Vouches: 2, Takeovers: 1, Writes: 1, Whole: true},
 	)
@@ -39,6 +45,11 @@ func TestTheRulesHoldAtLarge(t *testing.T) {
 	modeltest.SkipUnlessLarge(t)
 	modeltest.Prove(t, current,
 		backup, staleReport,
+		Budget{Regions: 3, Doubts: 2, Losses: 2, OldDisks: 2, Takeovers: 1, Proposals: 1},
+		Budget{Regions: 4, Doubts: 1, Losses: 1, OldDisks: 1, Elections: 1, Takeovers: 1, Proposals: 1, Lapses: 1},
+		Budget{Regions: 3, Doubts: 2, Losses: 2, OldDisks: 1, Elections: 1, Delays: 1, Proposals: 1, Lapses: 1},
+		Budget{Regions: 3, Doubts: 2, Losses: 1, OldDisks: 1, Vouches: 2, Takeovers: 1, Proposals: 1, Whole: true},
+		Budget{Regions: 3, Doubts: 1, Losses: 1, OldDisks: 1, Elections: 1, Delays: 1, Takeovers: 1, Proposals: 2},
 		Budget{Regions: 3, Doubts: 2, Losses: 1, OldDisks: 1, Delays: 1, Orders: 1, Vouches: 1, Writes: 1},
 		Budget{Regions: 3, Doubts: 3, Losses: 2, OldDisks: 2, Vouches: 2, Takeovers: 1, Writes: 1, Whole: true},
 		Budget{Regions: 3, Doubts: 3, Losses: 3, OldDisks: 3, Takeovers: 1, Writes: 1},
@@ -130,6 +141,9 @@ func TestEachRuleIsNeeded(t *testing.T) {
 		{Rule: "Patience", Claim: NothingOverwritten, Budget: oneCell},
 		{Rule: "SameGeneration", Claim: NothingForgotten, Budget: handover},
 		{Rule: "SameLosses", Claim: NothingForgotten, Budget: erasure},
+		{Rule: "BothCommit", Claim: NothingOverwritten, Budget: orphans},
+		{Rule: "PartnerConfirms", Claim: NothingOverwritten, Budget: forgetful},
+		{Rule: "TermFence", Claim: NothingOverwritten, Budget: orphans},
 		{Rule: "Losses", Claim: NothingResurrected, Budget: declaring},
 	})
 }

@@ -22,7 +22,14 @@ var witnesses = []model.Predicate[state]{
 		return some(s, func(c cell) bool { return c.status == partial && c.phase == adopting })
 	}},
 	{Name: "an old disk brings back a write that was never committed", Holds: func(s *state) bool {
-		return some(s, func(c cell) bool { return s.tree[c.log].position > 1 && !s.tree[c.log].shipped })
+		return some(s, func(c cell) bool { return s.tree[c.log].position > 1 && !s.tree[c.log].shipped && !s.tree[c.log].early })
+	}},
+	{Name: "a write that its owner never committed is adopted and confirmed", Holds: func(s *state) bool {
+		e := s.tree[s.tree[s.held].parent]
+		return e.early && !e.shipped
+	}},
+	{Name: "a cell holds an early entry where another is confirmed", Holds: func(s *state) bool {
+		return some(s, func(c cell) bool { return s.tree[c.log].early && s.tree.conflict(c.log, s.held) })
 	}},
 	{Name: "an operator could vouch for a cell in its second round", Holds: func(s *state) bool {
 		return some(s, func(c cell) bool { return c.vouchable && sealsInDoubt(c) })

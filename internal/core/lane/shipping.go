@@ -1,0 +1,119 @@
+package lane
+
+import "time"
+
+const (
+	// farBatchBytes of entries are sent without waiting for a beacon to the regions that no
+	// write is waiting for. More would hold up the receiver's turn.
+	farBatchBytes = 64 << 10
+	// ackAllowance is how long, beyond a round trip, a region may take to acknowledge before
+	// the next is asked as well.
+	ackAllowance = 30 * time.Millisecond
+	// lagAllowance is how far, beyond two round trips, a cell may trail before it
+	// is left to fetch entries at its own pace.
+	lagAllowance = 400 * time.Millisecond
+)
+
+// stream is the flow of a lane's new entries to one region. Nothing is ever
+// sent twice: a cell that misses some fetches them.
+type stream struct {
+	// told ≤ sent. The entries between went early, and that cell has yet to hear of their commit.
+	told, sent Position
+	final      Position // as far as that cell has said
+	needed     Position // a caller there is waiting for the entries up to this one
+	bytes      int      // the tenure's, as of told
+
+	// awaited ends a batch that is being timed, from when it was told.
+	awaited   Position
+	awaitedAt time.Duration
+	lateAt    time.Duration // when one was last overdue
+}
+
+func (s *stream) overdue(rtt, now time.Duration) bool {
+	return s.final < s.awaited && now-s.awaitedAt > rtt+ackAllowance
+}
+
+// congested reports whether the last batch to be timed was overdue. Sending early costs
+// a second letter, which would then only lengthen the queue.
+func (s *stream) congested(rtt, now time.Duration) bool {
+	if s.overdue(rtt, now) {
+		s.lateAt = now
+	}
+	return now-s.lateAt <= rtt+ackAllowance
+}
+
+// lagging reports whether a region lacks entries that it should long have had.
+func (t *tenure) lagging(p *peer, now time.Duration) bool {
+	allowance := 2*p.rtt + lagAllowance
+	if now < t.patientUntil {
+		allowance += CarryTime
+	}
+	for i := len(t.history) - 1; i >= 0; i-- {
+		if m := t.history[i]; now-m.at >= allowance {
+			return t.streams[p.region].final < m.last.Position
+		}
+	}
+	return false
+}
+
+// ship sends new entries. The nearest region that is keeping up, whose answer will confirm them,
+// gets them as soon as they are proposed, and so does any in which a caller waits. The others
+// get them once they are committed, with their beacons.
+func (e *Replicator) ship(t *track, now time.Duration) {
+	own, last := t.tenure, t.log.last
+	if own == nil || last < own.opening {
+		return
+	}
+	partnered := false
+	for _, p := range e.peers {
+		s := &own.streams[p.region]
+		if own.lagging(p, now) {
+			s.told, s.sent = last, max(s.sent, last)
+			continue
+		}
+		urgent := !partnered || s.needed > s.sent || now < own.patientUntil // behind a large entry, any may be first
+		partnered = partnered || p.live(now) && p.beacon.Able && !s.overdue(p.rtt, now)
+		// The log keeps only a batch of applied entries in memory.
+		full := own.bytes-s.bytes >= min(farBatchBytes, e.batchBytes/2)
+		if s.told < last && (s.told < s.sent || urgent || full || p.beaconDue) {
+			e.shipCommitted(t, p, urgent, now)
+		}
+		// A large entry goes in one batch with those before it, as it has a connection of its own.
+		if urgent && !s.congested(p.rtt, now) && now >= own.patientUntil {
+			e.shipProposed(t, p)
+		}
+	}
+}
+
+func (e *Replicator) shipCommitted(t *track, p *peer, urgent bool, now time.Duration) {
+	own, last := t.tenure, t.log.last
+	s := &own.streams[p.region]
+	if s.bytes = own.bytes; s.final >= s.awaited {
+		s.awaited, s.awaitedAt = last, now
+	}
+	if s.told < s.sent {
+		e.env.Send(p.region, &LogEnd{Lane: t.id, Last: t.log.PointAt(min(s.sent, last))})
+	}
+	s.told = last
+	for s.sent = max(s.sent, last-Position(len(t.log.recent))); s.sent < last; {
+		b := e.read(t, s.sent, last, e.batchBytes, nil)
+		b.Epoch, b.Shipped, b.Urgent = own.epoch, true, urgent
+		e.env.Send(p.region, b)
+		s.sent = b.End().Position
+	}
+}
+
+func (e *Replicator) shipProposed(t *track, p *peer) {
+	own := t.tenure
+	for s := &own.streams[p.region]; s.sent < own.head.Position; {
+		rest, n := own.proposed[s.sent-t.log.last:], 0
+		for bytes := 0; n < len(rest) && bytes < e.batchBytes; n++ {
+			bytes += rest[n].weight()
+		}
+		e.env.Send(p.region, &Batch{
+			Lane: t.id, Epoch: own.epoch, Prev: own.head.at(s.sent), Entries: rest[:n],
+			Final: t.log.Final, Promised: t.log.Promised, Early: true, Urgent: true,
+		})
+		s.sent += Position(n)
+	}
+}
