@@ -1,8 +1,10 @@
 package main
 
 import (
+	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"syscall"
 	"time"
 
@@ -30,17 +32,23 @@ interrupted, repeat it.`,
 		if err != nil {
 			return err
 		}
-		for began := time.Now(); ; time.Sleep(nodesPollInterval) { // the node may have only just been started
+		for began := time.Now(); ; time.Sleep(nodesPollInterval) {
 			reply, err := askAdmin(cmd.Context(), options, "FOUND")
 			if err == nil {
 				_, err = fmt.Fprintln(cmd.OutOrStdout(), reply)
 				return err
-			} else if !errors.Is(err, syscall.ECONNREFUSED) || time.Since(began) > arrivalTimeout {
+			} else if !starting(err) || time.Since(began) > arrivalTimeout {
 				return fmt.Errorf("%s: %w", options.Addr, err)
 			}
 		}
 	}
 	return cmd
+}
+
+// starting reports that a process has yet to listen, or is starting again. A gateway
+// does that as soon as the order has replaced the founding that it remembers.
+func starting(err error) bool {
+	return errors.Is(err, syscall.ECONNREFUSED) || strings.HasSuffix(err.Error(), context.Canceled.Error())
 }
 
 func newStartEmptyCommand() *cobra.Command {
