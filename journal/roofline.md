@@ -40,3 +40,4 @@ The *skeleton* is a throwaway cluster that does only what cannot be avoided: it 
 | Change | Measured with | Before | After | Entry |
 |---|---|---|---|---|
 | Huge pages under the heap | Operations a core-second | 50,300 | 53,800 | [Build and pages](build-and-pages.md) |
+| Ship beside the home's commit | Write p99, ms; noisy | 80.8 to 94.7 | 75.6 to 78.7 | [Early shipping](early-shipping.md) |
