@@ -27,9 +27,9 @@ The *skeleton* is a throwaway cluster that does only what cannot be avoided: it 
 | Cores | 1.9 | 2.4 | 8.8 | |
 | Cores at 1,100,000 | 2.5 | 3.3 | 17.0 | |
 | Cores when idle | | | 0.31 to 0.34 | |
-| Bytes between nodes, a write | 1,650 | 1,660 | 2,920 | |
+| Bytes between nodes, a write | 1,650 | 1,660 | 2,920 | 2,350 |
 | Bytes to disk, a write | 1,800 | 1,990 | 5,780 | |
-| Bytes allocated, a write | 0 | | 16,000 | |
+| Bytes allocated, a write | 0 | | 16,000 | 13,300 |
 | Syncs, a write | Four a batch | 0.09 | 0.10 | |
 | Writes of 8 cores over those of 4 | 2 | | 1.07 | |
 
@@ -39,5 +39,8 @@ The *skeleton* is a throwaway cluster that does only what cannot be avoided: it 
 
 | Change | Measured with | Before | After | Entry |
 |---|---|---|---|---|
+| Patches in place of whole values | Bytes between nodes, a write | 3,397 | 2,367 | [Patches](patches.md) |
+| One buffer for proposals | Bytes allocated, a write of `sale.json` | 26,055 | 24,275 | [Patches](patches.md) |
+| Followers count patches at their own size | Checkpoints' share of CPU, on `sale.json` | 20.0% | 18.2% | [Patches](patches.md) |
 | Huge pages under the heap | Operations a core-second | 50,300 | 53,800 | [Build and pages](build-and-pages.md) |
 | Ship beside the home's commit | Write p99, ms; noisy | 80.8 to 94.7 | 75.6 to 78.7 | [Early shipping](early-shipping.md) |

@@ -88,7 +88,7 @@ func TestTheWrongValueIsAnError(t *testing.T) {
 func FuzzAcceptedDeltasAreSafeToUse(f *testing.F) {
 	old := []byte("a value that is long enough to be copied")
 	f.Add(Append(nil, old, append([]byte("and "), old...)), Append(nil, old, old[3:]))
-	f.Fuzz(func(t *testing.T, a, b []byte) {
+	f.Fuzz(func(_ *testing.T, a, b []byte) {
 		first, _, firstOK := Cut(a)
 		second, _, secondOK := Cut(b)
 		if !firstOK || !secondOK {
