@@ -46,7 +46,7 @@ type backlog struct {
 	// and its newest input came at newestAt.
 	busyBytes         int
 	freshAt, newestAt time.Duration
-	meanBytes         int // of its recent requests
+	meanBytes         float64 // of its recent requests
 }
 
 type arrival struct {
@@ -105,11 +105,18 @@ func (c *conn) readAhead() {
 }
 
 func (b *backlog) limit() int {
-	return min(max(b.meanBytes*aheadRequests, minAheadBytes), maxAheadBytes)
+	return min(max(int(b.meanBytes*aheadRequests), minAheadBytes), maxAheadBytes)
 }
 
-// ran notes the size of a request.
-func (b *backlog) ran(bytes int) { b.meanBytes += (bytes - b.meanBytes) / 4 }
+// ran notes the size of a request. The mean moves slowly, or a few short reads would make the
+// backlog seem full, and live traffic pass for a stream.
+func (b *backlog) ran(bytes int) {
+	const weight = 1.0 / 256
+	if b.meanBytes == 0 {
+		b.meanBytes = float64(bytes)
+	}
+	b.meanBytes += weight * (float64(bytes) - b.meanBytes)
+}
 
 func (b *backlog) add(input []byte, now time.Duration) {
 	if len(input) > 0 {

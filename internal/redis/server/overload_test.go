@@ -124,6 +124,20 @@ func TestOnlyLiveTrafficCountsAsAFlood(t *testing.T) {
 	}
 }
 
+func TestARunOfShortRequestsDoesNotShrinkTheBacklog(t *testing.T) {
+	var b backlog
+	for range 1000 {
+		b.ran(200)
+	}
+	usual := b.limit()
+	for range 20 {
+		b.ran(30)
+	}
+	if usual != 200*aheadRequests || b.limit() < usual*9/10 {
+		t.Errorf("the limit went from %d to %d", usual, b.limit())
+	}
+}
+
 // A dearBackend finds the reads of one user dear, and holds them until it is told.
 type dearBackend struct {
 	*fakeBackend
