@@ -72,3 +72,35 @@ The disk's queue stays, for live traffic. Calls that need no disk overtake the c
 ## Split requests
 
 A part took about 400 bytes in five allocations, all built at once and uncharged. A plan is now 12 bytes a key, parts are built as they are sent, and the request is charged 96 bytes a word before anything runs. The 200 `MGET`s took the node to 307 MiB.
+
+## Overload by live traffic
+
+Twelve four-core machines, one write for each read, 200,000 users. The flood is twice the rate, and its load is what was completed, of writes. One run each. The newer build has the other changes of its time too, such as no handovers under load, so the gain is not this one's alone. Neither met the 80 ms even at 0.7 of these rates, on machines whose host stole up to a tenth of their time.
+
+| Rate | Build | Flood's load | Elections | Takeovers | Unknown |
+|--:|---|--:|--:|--:|--:|
+| 160,000 | v0.4.0 | 1.28 | 96 | 2 | 29,341 |
+| | 4dceb11 | 1.93 | 0 | 0 | 0 |
+| 300,000 | v0.4.0 | 0.59 | 163 | 0 | 58,449 |
+| | 4dceb11 | 1.07 | 8 | 11 | 66,068 |
+
+At 300,000 one region's reactors had passes of up to a second, and lost their lanes' leases. Admission cannot mend that: refusing is work for the same thread.
+
+With twelve nodes on four shared cores, this change and v0.4.0 were alike: 1.05 and 1.02.
+
+**A mistake.** The backlog tells a stream from live traffic by whether 32,768 requests of the mean size arrive in 500 ms. To drop a counter, we made that mean a quick moving one. A run of short reads then made the backlog seem full, and one hot user's connection was slowed, for seconds, rather than refused. It now moves by 1/256. Near 65,000 requests a second on one connection either may happen, as before.
+
+One user who sent 20,000 writes a second had half of them refused on those machines after a stall, in one run before that mend, where v0.4.0 had none refused and a p99 of 400 ms. On one host both carry that rate, and we did not find the cause.
+
+## What other paths cost
+
+Server cores for 200,000 operations a second, on one busy host, in one run each.
+
+| Path | v0.4.0 | With this change |
+|---|--:|--:|
+| A cluster client | 4.8 | 4.9 |
+| Any node | 7.8 | 7.5 |
+| Strong reads | 8.8 | 8.7 |
+| 5,000 unpipelined connections, at half that rate | 5.6 | 5.4 |
+
+Strong reads are furthest behind. Their excess is about a third in sending, as a leader at that rate starts a ReadIndex round for nearly every read and asks both followers, and an eighth in parking each read. Asking one follower while busy, with rounds a millisecond apart, should halve it. That needs a timer finer than a cell's tick, and was not built.
