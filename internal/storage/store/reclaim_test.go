@@ -101,12 +101,25 @@ func TestMuchGarbageIsFreedOnAnyDisk(t *testing.T) {
 func TestALittleGarbageIsFreedOnceItStopsGrowing(t *testing.T) {
 	w := newWarehouse(t, History, 1<<10)
 	w.write(opDelete, 0, 5)
+	check(w.Apply(appendPut(nil, 0, Records, []byte("writes go on"), nil)))
 	before := w.folderBytes()
 	if check(w.store.Reclaim(t.Context(), func() int64 { return math.MaxInt64 })); w.folderBytes() < before*95/100 {
 		t.Errorf("collected at once, from %d bytes to %d", before, w.folderBytes())
 	}
 	w.now = w.now.Add(2 * time.Minute)
-	w.reclaimDownTo(t, before*85/100, math.MaxInt64, w.keys*4/5)
+	w.reclaimDownTo(t, before*85/100, math.MaxInt64, w.keys*4/5+1)
+}
+
+func TestOrdersThatChangedTakeNoMoreRoomOnceWritesPause(t *testing.T) {
+	w := newWarehouse(t, History, 256)
+	once := w.folderBytes()
+	for range 2 {
+		for i := range w.keys {
+			check(w.Apply(appendTransaction(nil, 0, func(b []byte) []byte { return appendRecord(b, opDelete, History, fmt.Appendf(nil, "%08d", i), nil) })))
+		}
+		w.write(opPut, 0, 1)
+	}
+	w.reclaimDownTo(t, once*105/100, math.MaxInt64, w.keys)
 }
 
 func TestHistoryIsCollectedInTheRoomOfOneFile(t *testing.T) {

@@ -63,6 +63,8 @@ type keptVolume struct{ *volume }
 
 func (v keptVolume) Schedule() *upkeep.Schedule { return &v.schedule }
 
+func (v keptVolume) Saved() bool { return !v.unsaved.Load() && !v.freezing.Load() }
+
 func (v keptVolume) Live() upkeep.Bank {
 	v.writing.Lock()
 	defer v.writing.Unlock()

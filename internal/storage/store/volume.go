@@ -40,6 +40,7 @@ type volume struct {
 	commits  atomic.Uint64 // since it was opened, counted before any slot is told
 	date     atomic.Int64  // see ForgetOutcomes
 	freezing atomic.Bool   // a checkpoint is outstanding
+	unsaved  atomic.Bool   // something was applied since the last Freeze
 	behind   atomic.Uint64 // see SetBehind
 	schedule upkeep.Schedule
 

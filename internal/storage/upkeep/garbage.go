@@ -18,7 +18,7 @@ import (
 
 const (
 	// A file is collected once this share of it is dead. Waiting saves work only while more is dying, so
-	// less will do if that has not grown by the last of these for QuietTime.
+	// less will do if that has not grown by the last of these for QuietTime, or if writes have paused.
 	deadShare, settledDeadShare, thriftyDeadShare = 0.3, 0.1, 0.01
 	// A collection is due once deletes come to this share of the entries. Fewer may have been of
 	// large values, so any will do after collectionRests times what the last one took.
@@ -47,7 +47,7 @@ func (k *Keeper) collect(ctx context.Context, v Volume, roomBytes func() int64) 
 	c.began, c.collectAt = c.Inventory(), k.Now().Add(collectionRests*k.Now().Sub(began))
 
 	done := err == nil
-	victims, unsettled := c.victims(k.Now())
+	victims, unsettled := c.victims(k.Now(), v.Saved())
 	for len(victims) > 0 && err == nil {
 		var piece []history.Extent
 		piece, victims = c.cutPiece(victims, roomBytes())
@@ -55,7 +55,9 @@ func (k *Keeper) collect(ctx context.Context, v Volume, roomBytes func() int64) 
 		moved, err = c.evacuate(ctx, bank, piece)
 		done = done && moved
 	}
-	c.End(done)
+	if c.End(done); done {
+		c.replaced += c.began.Deletes
+	}
 	c.recount = c.recount && !done || unsettled
 	return bank.Note(err)
 }
@@ -63,11 +65,7 @@ func (k *Keeper) collect(ctx context.Context, v Volume, roomBytes func() int64) 
 func (k *Keeper) garbageDue(s *Schedule, files Inventory) bool {
 	thrifty := k.Pace.Thrifty.Load()
 	s.recount, s.thrifty = s.recount || thrifty && !s.thrifty, thrifty
-	var entries int64
-	for _, e := range files.Files {
-		entries += e.Entries
-	}
-	due := thrifty || float64(files.Deletes) >= deletedShare*float64(entries) || !k.Now().Before(s.collectAt)
+	due := thrifty || float64(files.Deletes) >= deletedShare*float64(files.entries()) || !k.Now().Before(s.collectAt)
 	return due && (files.Deletes > 0 || s.recount) && len(files.Files) > 0
 }
 
@@ -79,7 +77,7 @@ type level struct {
 
 // victims returns the files that are worth collecting, the deadest first, and whether another
 // will be if it stays as it is. Small ones that earlier collections left go along with them.
-func (c *collection) victims(now time.Time) (files []history.Extent, unsettled bool) {
+func (c *collection) victims(now time.Time, paused bool) (files []history.Extent, unsettled bool) {
 	share := func(e history.Extent) float64 { return float64(c.sweep.Marks.DeadBytes(e)) / float64(e.Bytes) }
 	levels, small, worthwhile := map[history.Number]level{}, c.began.FileBytes/8, false
 	for _, e := range c.began.Files {
@@ -91,7 +89,7 @@ func (c *collection) victims(now time.Time) (files []history.Extent, unsettled b
 		least := deadShare
 		if c.thrifty {
 			least = thriftyDeadShare
-		} else if now.Sub(last.since) >= QuietTime {
+		} else if paused || now.Sub(last.since) >= QuietTime {
 			least = settledDeadShare
 		}
 		switch {

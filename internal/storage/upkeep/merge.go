@@ -19,12 +19,15 @@ const (
 
 func (k *Keeper) merge(ctx context.Context, v Volume, roomBytes func() int64) error {
 	since, thrifty := v.Schedule().unmerged.Load(), k.Pace.Thrifty.Load()
-	if since == nil || !thrifty && k.Now().Sub(*since) < QuietTime {
+	// Collections do count the pointers that were overwritten, so for those a pause will do.
+	replaced := v.Schedule().replaced
+	counted := since != nil && replaced > 0 && v.Saved() && float64(replaced) > mergedDeadShare*float64(v.Live().Inventory().entries())
+	if since == nil || !thrifty && !counted && k.Now().Sub(*since) < QuietTime {
 		return nil
 	}
 	t, err := v.Tables()
 	deadBytes := t.DeletedBytes
-	if k.Now().Sub(*since) >= idleTime {
+	if counted || k.Now().Sub(*since) >= idleTime {
 		deadBytes += t.LayeredBytes
 	}
 	worthwhile := thrifty || float64(deadBytes) > mergedDeadShare*float64(t.Bytes)
@@ -32,5 +35,6 @@ func (k *Keeper) merge(ctx context.Context, v Volume, roomBytes func() int64) er
 		return err
 	}
 	defer v.Schedule().unmerged.CompareAndSwap(since, nil)
+	v.Schedule().replaced = 0
 	return v.Merge(ctx, 1+t.Bytes/mergedPieceBytes)
 }

@@ -26,6 +26,7 @@ type Schedule struct {
 	// unmerged is when the last checkpoint was written, unless all has been merged since.
 	unmerged atomic.Pointer[time.Time]
 
+	replaced  int64 // pointers that collections have known to be dead, since the last merge
 	collectAt time.Time
 	levels    map[history.Number]level
 	thrifty   bool      // as it last was

@@ -14,6 +14,8 @@ type Volume interface {
 	Schedule() *Schedule
 	// Live returns the bank that was live at the last commit.
 	Live() Bank
+	// Saved reports that all that was applied is on disk, as it is only when writes have paused.
+	Saved() bool
 
 	Tables() (Tables, error)
 	// Merge rewrites all tables, in about so many pieces.
@@ -58,6 +60,13 @@ type Inventory struct {
 	Deletes int64
 	// FileBytes is the size at which the next is full.
 	FileBytes int64
+}
+
+func (i Inventory) entries() (n int64) {
+	for _, e := range i.Files {
+		n += e.Entries
+	}
+	return n
 }
 
 // A Mover moves entries to new files, while checkpoints go on.
