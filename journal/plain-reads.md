@@ -36,3 +36,9 @@ Two builds ran side by side on a busy host, with six nodes each, 250,000 users a
 | Change | Before | After |
 |---|--:|--:|
 | One parse, one lookup, shared proofs | 3.92 | 1.81 |
+| Also prefetch the slot's place, a stored header, a missing key's list, and the right key of an `HS.DO`; CRC four bytes at a time | 1.84 | 1.94 |
+| All that, with the heap on huge pages, against v0.4.0, at 300,000 a second | 3.94 | 1.20 |
+
+The second row is within the noise. Its profile no longer shows the stalls that it was aimed at, but the time had moved into the prefetches themselves: with small pages a prefetch waits for its page's address, and those waits hardly overlap.
+
+Of the last 1.20 µs, the lookups are 0.54, the commands of plain reads 0.16, parsing 0.11, and the other 0.36 is writes and reads with tokens. Prefetching alone is 0.13.
