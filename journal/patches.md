@@ -56,6 +56,8 @@ Commit 2591b21 only appends the patch. A leader settles it at once, as it has to
 | Bytes to disk | 6,761 | 5,853 | 5,521 |
 | Bytes allocated | 19,288 | 17,468 | 16,643 |
 
+A lane's window still counts what a write stores, not what it logs. We tried the latter, and two of the window's tests showed why not: writing the same value again logs next to nothing, yet the pending layer and every leader hold all of it. A pipeline of `COPY`s would have had no bound.
+
 ## Tests
 
 The store's model test passed at once, which proved little: of eight rules that we then removed one by one, it missed four. It reads after nearly every step, and a read settles and heals. A test of one key that reads seldom catches three of them. The fourth, keeping an overlay in the cache after its checkpoint, only costs time.
