@@ -19,7 +19,7 @@ Each is a switch in the `recovery` model, which prints these runs.
 
 The second looks the most natural, as it needs no further message, and is as fast. The third fails since, until now, two batches of one epoch could not conflict.
 
-The last holds in four budgets of 5.2 million states, for progress too: all cells come to serve one log, whatever orphans they hold. It costs one line of the fault model's fine print, for a disk that has an early entry while its cell recovers without it.
+The last holds in eight budgets of 28 million states, for progress too: all cells come to serve one log, whatever orphans they hold. It costs one line of the fault model's fine print, for a disk that has an early entry while its cell recovers without it.
 
 ## Seeds do not notice the fence
 

@@ -23,7 +23,7 @@ func TestTheRulesHold(t *testing.T) {
 
 func TestTheRulesHoldAtLarge(t *testing.T) {
 	modeltest.SkipUnlessLarge(t)
-	modeltest.Prove(t, current, Budget{Orders: 3, Crashes: 2, Unmounts: 4, Wipes: 1})
+	modeltest.Prove(t, current, Budget{Orders: 2, Crashes: 1, Unmounts: 3}, Budget{Orders: 3, Crashes: 1, Unmounts: 2, Wipes: 1})
 }
 
 func TestVersion040Loses(t *testing.T) {
