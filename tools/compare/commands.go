@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"math/rand/v2"
 	"net"
 	"os"
@@ -161,6 +162,7 @@ type commander struct {
 	servers  bench.Servers
 	requests []byte
 	owed     int
+	refused  int // ever
 	replies  []byte
 }
 
@@ -173,7 +175,7 @@ func (c *commander) add(d dataset, f family, template string, key, member int) e
 	return c.flush()
 }
 
-// flush sends the requests, and fails unless each finds what it asks for.
+// flush sends the requests, and fails unless each finds what it asks for, or is refused.
 func (c *commander) flush() error {
 	if _, err := c.conn.Write(c.requests); err != nil {
 		return err
@@ -190,6 +192,8 @@ func (c *commander) flush() error {
 				return err
 			}
 			c.replies = c.replies[:len(c.replies)+size]
+		case reply.Code() == "TRYAGAIN":
+			at, c.owed, c.refused = at+size, c.owed-1, c.refused+1
 		case reply.IsError() || reply.Kind == resp.Null:
 			return fmt.Errorf("the reply is %s", reply)
 		default:
@@ -207,16 +211,23 @@ func (c *commander) fill(d dataset, f family) error {
 			}
 		}
 	}
-	return c.flush()
+	if err := c.flush(); err != nil || c.refused == 0 {
+		return err
+	}
+	return fmt.Errorf("%d writes of the load were refused", c.refused)
 }
 
+// time returns infinity if the store refused any.
 func (c *commander) time(ctx context.Context, d dataset, f family, command string) (micros float64, err error) {
-	before, count := c.servers.Usage(ctx).CPUSeconds, 0
+	before, refused, count := c.servers.Usage(ctx).CPUSeconds, c.refused, 0
 	for end := time.Now().Add(commandTime); err == nil && time.Now().Before(end); count++ {
 		err = c.add(d, f, command, rand.IntN(len(d.tags)), rand.IntN(d.members))
 	}
 	if err == nil {
 		err = c.flush()
+	}
+	if c.refused > refused {
+		return math.Inf(1), err
 	}
 	return (c.servers.Usage(ctx).CPUSeconds - before) * 1e6 / float64(count), err
 }
