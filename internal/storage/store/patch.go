@@ -150,7 +150,7 @@ func (w *settler) settle(c *cache, m *memtable, patches []loggedPatch) {
 	var newest record
 	var own bool // to the memtable
 	if e := c.find(space, key); e != 0 {
-		at := position{slices.Index(m.chunkIDs, e.chunk()), e.offset()}
+		at := position{c.placeIn(m, e.chunk()), e.offset()}
 		for newest, own = c.at(e), at.chunk >= 0; len(patches) > 0 && patches[0].at.before(at); {
 			patches = patches[1:]
 		}
