@@ -67,7 +67,8 @@ func (r *Receiver) Waiting(now time.Duration) string {
 		return "room on the disk, to stage a copy of the cell's data"
 	case r.lacksSource():
 		return "a sound copy of the cell's data, which its leader lacks (if no member can follow that leader, " +
-			"starting one of the others with an empty folder gives up the older data that it has)"
+			"stop it until the others have recovered, which loses nothing; if they wait for it, " +
+			"starting one of them with an empty folder gives up the older data that it has)"
 	case r.Crowded(now):
 		return "room on the disk, where another shard's copy is being staged"
 	}

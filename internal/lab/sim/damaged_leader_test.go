@@ -2,6 +2,7 @@ package sim
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 )
@@ -64,5 +65,33 @@ func TestDamagedLeaderWithEmptyMembersLoadsACopy(t *testing.T) {
 		w.run(time.Minute)
 		w.expect(len(readable(nodes...)) == len(nodes), "only %d members have sound data", len(readable(nodes...)))
 		w.expect(w.coverage["loaded a copy of the data"] > 0, "the cell loaded no copy")
+	})
+}
+
+// Its two stale members need not give their data up. Without it they recover from the other regions.
+func TestStoppingADamagedLeaderFreesItsStaleMembers(t *testing.T) {
+	t.Parallel()
+	playOn(t, crampedLayout(), scriptSeeds, func(w *world) {
+		w.stock(usWest, usWest, "old", 50, 200, 10*millisecond)
+		w.run(10 * second)
+		nodes, restore := w.nodesIn(usEast), w.backUp()
+		laggard := w.kill(nodes[1])
+		w.stock(usWest, usEast, "new", 100, 200, 10*millisecond)
+		w.run(10 * second)
+		members, leader := all(laggard, restore(nodes[2])), pick(w.random, w.kill, w.reboot)(nodes[0])
+		w.expect(nodes[0].model().store.Spoil(20), "nothing was spoiled")
+		w.spoiling, w.custody.damage, nodes[0].folder.spoiled = true, true, true
+		leader()
+		w.run(second)
+		nodes[0].scrub()
+		members()
+		w.run(15 * second)
+		for _, p := range nodes[1:] {
+			waiting := p.cells()[0].Status().Waiting
+			w.expect(strings.Contains(waiting, "stop it until the others have recovered"), "%s waits for %s", p.node.Name, waiting)
+		}
+		w.kill(nodes[0])
+		w.await(recoveryTime, func() string { return w.unready(nodes[1:]) })
+		w.expect(len(readable(nodes[1:]...)) == 2, "a member lacks sound data")
 	})
 }

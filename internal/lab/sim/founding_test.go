@@ -8,6 +8,7 @@ import (
 	"github.com/homestead-db/homestead/internal/core/call"
 	"github.com/homestead-db/homestead/internal/core/founding"
 	"github.com/homestead-db/homestead/internal/lab/history"
+	"github.com/homestead-db/homestead/internal/node/status"
 )
 
 // wipeData is wipe for nodes that then hear of the cluster's founding, and of nothing else.
@@ -99,6 +100,72 @@ func TestStartsEmptyAndGetsItsFoldersBack(t *testing.T) {
 		w.expectRefusals(partition)
 		remount(w.nodes()...)
 		w.expectNext(usWest, partition, 1)
+	})
+}
+
+// The first to return lacks the last write. Had the others been left running on empty folders, they
+// would have recovered from it alone. So status has to say that they are all stopped first.
+func TestFoldersThatArePutBackMayStartSlowly(t *testing.T) {
+	t.Parallel()
+	for _, lose := range []func(*world, ...*process) func(){(*world).wipe, (*world).wipeData} {
+		play(t, func(w *world) {
+			partition := w.homed(usWest, "user")
+			w.kill(w.nodesIn(euNorth)...)
+			w.must(w.write(w.gateway(usWest), partition))
+			w.unattended = true
+			w.kill(w.nodes()...)
+			restore := w.backUp()
+			lose(w, w.nodes()...)()
+			w.run(5 * second)
+			advice := status.Unfounded
+			if w.foundingOf(w.nodes()...) != 0 {
+				advice = w.leader(euWest).cells()[0].Status().Waiting
+			}
+			w.expect(strings.Contains(advice, "stop every node"), "status says: %s", advice)
+			w.kill(w.nodes()...)
+			for _, p := range slices.Backward(w.nodes()) {
+				restore(p)()
+				w.run(4 * second)
+			}
+			w.expectNext(usWest, partition, 1)
+		})
+	}
+}
+
+// An order that is repeated, or is given to a founder which has forgotten the last, costs no write.
+func TestFounderLosesItsDiskAmidTheOrder(t *testing.T) {
+	t.Parallel()
+	playUnfounded(t, 12, func(w *world) {
+		founder, blank, stop := w.nodes()[0], w.backUp(), w.keepPatching()
+		for range 2 {
+			w.found(w.nodesIn(usEast)[0])
+			w.until("an id", func() bool { return founder.folder.founding.ID != 0 })
+			w.run(w.between(0, pick(w.random, 2*millisecond, 100*millisecond, second)))
+			pick(w.random, blank, w.backUp())(founder)()
+			w.run(w.between(200*millisecond, 2*second))
+		}
+		w.unattended = false
+		w.run(3 * second)
+		stop()
+	})
+}
+
+// Within the fault model no shard that has a confirmed write is ever vacant, so neither order can do harm.
+func TestOrdersToFoundAndStartEmptyAtAllTimes(t *testing.T) {
+	t.Parallel()
+	l := crampedLayout()
+	l.regions, l.shards = 3, 2
+	playOn(t, l, 6, func(w *world) {
+		var order *foundingOrder
+		stopOrders := w.repeatedly(func() {
+			if via := pick(w.random, w.processes...); order.over() && !via.silent() {
+				order = w.found(via)
+			}
+			w.order(w.anyRegion(), call.StartEmpty, 0)
+		})
+		stop := w.keepPatching()
+		w.run(second)
+		all(stopOrders, stop, w.torment(8*second, pick(w.random, traps...), 0.6))()
 	})
 }
 

@@ -9,7 +9,8 @@ import (
 
 // Unfounded is what a process waits for while it knows of no node that has data.
 const Unfounded = "the cluster's data, which no running node has: if the cluster is new, found it with `homestead found`; " +
-	"if not, its folders are missing, so mount the nodes' volumes or mend their `dir`, and restart them"
+	"if not, its folders are missing, so stop every node, and then mount their volumes or mend their `dir` " +
+	"(one at a time, the others would take the first folder for all that is left)"
 
 // foundings lists the nodes by the founding that their data is of, if there are several.
 func foundings(answers []Answer) map[string][]string {
