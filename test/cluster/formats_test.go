@@ -12,6 +12,7 @@ import (
 	"testing"
 
 	"github.com/homestead-db/homestead/internal/core/directory"
+	"github.com/homestead-db/homestead/internal/core/founding"
 	"github.com/homestead-db/homestead/internal/lab/dev"
 	"github.com/homestead-db/homestead/internal/lab/verify"
 )
@@ -121,18 +122,11 @@ func TestFoldersOfEarlierVersionsOpen(t *testing.T) {
 	}
 	for _, path := range paths {
 		t.Run(filepath.Base(path), func(t *testing.T) {
-			archive, err := zip.OpenReader(path)
-			if err != nil {
-				t.Fatal(err)
-			}
-			defer func() { _ = archive.Close() }()
-			dir := t.TempDir()
-			if err := os.CopyFS(dir, archive); err != nil {
-				t.Fatal(err)
-			}
+			dir := unpack(t, path)
 			w := startWith(t, dev.Options{Dir: dir})
 			release, amid, _ := strings.Cut(strings.TrimSuffix(filepath.Base(path), ".zip"), "-")
 			w.expectFoldersUsed(release, amid)
+			w.expectFoundingInherited()
 			switch amid {
 			case "load":
 				w.expectPurchasesKept(filepath.Join(dir, fixtureBuyers))
@@ -147,6 +141,52 @@ func TestFoldersOfEarlierVersionsOpen(t *testing.T) {
 				w.expectReceiptsHonoured(filepath.Join(dir, fixtureReceipts))
 			}
 		})
+	}
+}
+
+// The first region's disks are gone, the founder's among them, and so is one of each other region.
+func TestFoldersOfEarlierVersionsOpenBesideEmptyOnes(t *testing.T) {
+	t.Parallel()
+	for _, release := range []string{"v0.2.0", "v0.3.0", "v0.4.0"} {
+		t.Run(release, func(t *testing.T) {
+			dir := unpack(t, filepath.Join(fixtureDir, release+".zip"))
+			for _, pattern := range []string{usWest + "-*", "*-3"} {
+				lost, err := filepath.Glob(filepath.Join(dir, "data", pattern))
+				if err != nil || len(lost) == 0 {
+					t.Fatal("no folder matches", pattern, err)
+				}
+				for _, folder := range lost {
+					if err := os.RemoveAll(folder); err != nil {
+						t.Fatal(err)
+					}
+				}
+			}
+			w := startWith(t, dev.Options{Dir: dir})
+			w.expectFoundingInherited()
+			w.expectFixtureData()
+			w.expectReceiptsHonoured(filepath.Join(dir, fixtureReceipts))
+		})
+	}
+}
+
+func unpack(t *testing.T, path string) (dir string) {
+	archive, err := zip.OpenReader(path)
+	if err != nil {
+		t.Fatal(err)
+	}
+	dir = t.TempDir()
+	if err := errors.Join(os.CopyFS(dir, archive), archive.Close()); err != nil {
+		t.Fatal(err)
+	}
+	return dir
+}
+
+// expectFoundingInherited shows that no order was needed. A dev cluster gives one if it is asked to.
+func (w world) expectFoundingInherited() {
+	for _, n := range w.cluster.Nodes {
+		if saved, err := os.ReadFile(filepath.Join(n.Dir, "founding")); !strings.Contains(string(saved), founding.Inherited.String()) {
+			w.Errorf("the founding of %s is %q, %v", n.Name, saved, err)
+		}
 	}
 }
 
