@@ -25,14 +25,18 @@ func busyRound(trip time.Duration, region topology.Region, dateAhead time.Durati
 	return r, now
 }
 
-func TestRoundsAreAsWideAsTheRoundTripAllows(t *testing.T) {
-	for trip := time.Duration(0); trip < 300*ms; trip += ms / 2 {
-		width := newRound(pairAt(trip), 0).width
-		if width > maxWidth || width > trip/minRounds+3*ms || trip <= 65*ms && trip+width+workTime > targetLatency {
-			t.Errorf("at %v they are %v wide", trip, width)
+func TestRoundsAreAsWideAsTheirPairsSlackAllows(t *testing.T) {
+	const far = 60 * ms
+	for near := time.Duration(0); near <= far; near += ms / 2 {
+		cluster := &topology.Cluster{Regions: []string{"a", "b", "c", "d"}, RTT: [][]time.Duration{
+			{0, far, 2 * far, 2 * far}, {far, 0, 2 * far, 2 * far}, {2 * far, 2 * far, 0, near}, {2 * far, 2 * far, near, 0},
+		}}
+		narrow, wide := newRound(cluster, 0).width, newRound(cluster, 2).width
+		if narrow < 3500*time.Microsecond || narrow > minWidth {
+			t.Errorf("the far pair's are %v wide", narrow)
 		}
-		if trip >= 30*ms && trip <= 60*ms && width < 7*ms {
-			t.Errorf("at %v they are only %v wide", trip, width)
+		if near+wide > far+minWidth || wide > max(near/2, minWidth) || near == 30*ms && wide < 10*ms {
+			t.Errorf("at %v the near pair's are %v wide", near, wide)
 		}
 	}
 }
@@ -69,10 +73,10 @@ func TestAPartnersBatchArrivesJustBeforeABeat(t *testing.T) {
 		for region := range topology.Region(2) {
 			_, sent := busyRound(trip, region, 0)
 			partner, _ := busyRound(trip, 1-region, 0)
-			arrived := sent + ms/4 + trip/2 // it leaves as it is proposed
+			arrived := sent + hopTime/2 + trip/2
 			partner.beatAt, partner.owedUntil = 0, arrived+time.Second
 			partner.pass(arrived-ms, arrived-ms)
-			if at := partner.proposeAt(cell.Awaited, arrived); at != partner.beatAt || at-arrived > commitAllowance {
+			if at := partner.proposeAt(cell.Awaited, arrived); at != partner.beatAt || at-arrived > hopTime {
 				t.Errorf("at %v, it comes %v before", trip, partner.beatAt-arrived)
 			}
 		}
@@ -83,15 +87,6 @@ func TestABatchBetweenBeatsIsProposedAtOnceAndAlone(t *testing.T) {
 	r, now := busyRound(60*ms, 0, 0)
 	if now += ms; r.proposeAt(cell.Awaited, now) > now || r.takesWrites(now) {
 		t.Fatal("it waits, or brings on the node's own writes")
-	}
-}
-
-func TestSlowCommitsHalveTheRounds(t *testing.T) {
-	r, now := busyRound(60*ms, 0, 0)
-	r.proposed(1, commitAllowance+ms, now)
-	now = r.beatAt
-	if r.pass(now, now); r.beatAt-now > r.width/2+time.Microsecond {
-		t.Fatalf("the next round is %v later", r.beatAt-now)
 	}
 }
 
