@@ -51,9 +51,6 @@ func (h *Host) advance(now time.Duration) (next time.Duration) {
 	if h.turnEnd = now + turnTime; now >= h.tickAt {
 		h.tick(now)
 	}
-	if h.log.syncingSince() == 0 {
-		h.round.synced(h.urgency == cell.Awaited, now)
-	}
 	h.beginRound(now)
 	h.work(forMessages, now)
 	if h.wrote {
@@ -70,7 +67,7 @@ func (h *Host) advance(now time.Duration) (next time.Duration) {
 	switch {
 	case len(h.stirred)+len(h.behind) > 0:
 		return now
-	case h.round.busy(now) && h.round.heldAt == 0:
+	case h.round.busy(now):
 		return min(next, h.round.beatAt) // which is soon enough for a tick too
 	case h.restless:
 		return min(next, h.tickAt)
