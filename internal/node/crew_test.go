@@ -40,13 +40,16 @@ func TestRunsShareAllCoresButTheLoops(t *testing.T) {
 	var together, returned sync.WaitGroup
 	together.Add(cores - 1)
 	returned.Add(cores - 1)
+	meet := func() { // which never ends, unless all run at once
+		together.Done()
+		together.Wait()
+	}
 	c := newCrew(cores, func(...host.Event) { returned.Done() })
 	defer c.dismiss()
 	for range cores - 1 {
-		c.take(time.Second, func() { // which never ends, unless all run at once
-			together.Done()
-			together.Wait()
-		}, nil)
+		if !c.take(time.Second, meet, nil) {
+			t.Fatal("a long run was left to the loop")
+		}
 	}
 	returned.Wait()
 }

@@ -51,7 +51,8 @@ func TestBusyNodesSyncAtMostTwiceABeat(t *testing.T) {
 		before := syncs()
 		worst := w.keepBusy(second, func() {})
 		each := (syncs() - before) / uint64(len(w.nodes()))
-		w.expect(each < 250 && worst < 20*millisecond, "%d syncs on each node, and a write waited %v", each, worst)
+		const beats = (260 + 95) / 2 // a second, of the far pair and the near one
+		w.expect(each < 2*beats && worst < 16*millisecond, "%d syncs on each node, and a write waited %v", each, worst)
 
 		w.run(second)
 		for range 200 {
