@@ -22,7 +22,9 @@ func (l *leader) trackReturn() {
 func (c *Cell) RaiseFloors(positions lane.Vector, heard bool) bool {
 	now, timely := c.clock.In(c.clock.Era())
 	l := c.leader
-	if !timely || !c.group.Unrivalled(now) || l != nil && l.serving && !heard {
+	// No region answers members that have been replaced.
+	unrivalled := timely && c.group.Unrivalled(now) || l != nil && l.Leads() && l.replicator.Answered()
+	if !unrivalled || l != nil && l.serving && !heard {
 		return false
 	}
 	if l != nil {

@@ -29,4 +29,10 @@ func (e *Replicator) Replaced() bool {
 	return slices.ContainsFunc(e.peers, func(p *peer) bool { return p.live(now) && p.beacon.Steady && p.beacon.Lanes[e.self].Owning })
 }
 
+// Answered reports whether messages have lately gone both ways with some region.
+func (e *Replicator) Answered() bool {
+	now := e.env.Now()
+	return slices.ContainsFunc(e.peers, func(p *peer) bool { return p.inTouch(now) })
+}
+
 func (f *freshness) at(now time.Duration) bool { return f.asOf != 0 && now-f.asOf < timing.Staleness }

@@ -40,9 +40,11 @@ func TestReturningRegionServesThroughItsStandIn(t *testing.T) {
 	l := referenceLayout()
 	l.segmentBytes, l.limits.BatchBytes = 64<<20, 64<<10
 	for name, fault := range map[string]func(w *world) func(){
-		"killed":  func(w *world) func() { return w.kill(w.nodesIn(usWest)...) },
-		"paused":  func(w *world) func() { return w.pause(w.nodesIn(usWest)...) },
-		"cut off": func(w *world) func() { return w.isolate(usWest, bothWays) },
+		"killed":   func(w *world) func() { return w.kill(w.nodesIn(usWest)...) },
+		"paused":   func(w *world) func() { return w.pause(w.nodesIn(usWest)...) },
+		"rebooted": func(w *world) func() { return w.reboot(w.nodesIn(usWest)...) },
+		"erased":   func(w *world) func() { return w.wipe(w.nodesIn(usWest)...) },
+		"cut off":  func(w *world) func() { return w.isolate(usWest, bothWays) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
