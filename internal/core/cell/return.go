@@ -9,7 +9,7 @@ func (l *leader) trackReturn() {
 	case !l.returning && r.Returning():
 		l.returning = true
 		l.logger.Info("leaving the region's calls to a stand-in, until the cell has caught up")
-	case l.returning && (!r.Replaced() || r.Returned() && !l.warmth.loading):
+	case l.returning && (!r.Replaced() || r.Returned() && !l.warming()):
 		l.returning = false
 		l.logger.Info("taking the region's calls again")
 	}

@@ -24,13 +24,15 @@ func (c *Cell) tickWarmth() {
 	}
 	leading := c.group.Leader() == self || c.group.Preferred() == self
 	w.due, w.bank, w.leading = w.due || bank != w.bank || leading && !w.leading, bank, leading
-	if w.due && !w.loading {
+	if w.due && !w.loading && !c.group.Replaying() { // which comes first, and has use for every core
 		w.due, w.loading = false, true
 		c.env.Background(func() { _ = bank.Preload() }, func() { w.loading = false }) // the store notes any damage
 	}
 }
 
-func (m machine) Warming() bool { return m.warmth.loading }
+func (c *Cell) warming() bool { return c.warmth.due || c.warmth.loading }
+
+func (m machine) Warming() bool { return m.warming() }
 
 // Forget is the store's, for a simulation. It also has the rest saved, so that it can go next time.
 func (c *Cell) Forget(slot topology.Slot, doomed func() bool) {

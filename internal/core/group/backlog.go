@@ -1,7 +1,9 @@
 package group
 
 import (
+	"cmp"
 	"slices"
+	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -9,12 +11,13 @@ import (
 	"github.com/homestead-db/homestead/internal/base/topology"
 )
 
-// While a group is applying entries, a member catches up at catchUpFactor times that
-// rate, plus catchUpTickBytes at each tick. So it needs at most half as long as it was
-// away, and leaves the leader's processor and the disks to the writes that are waiting.
+// While a group is applying entries, a member catches up at catchUpFactor times that rate, and
+// so needs at most half as long as it was away. If the leader's node is busy, it gains only a
+// quarter. That always ends, and leaves the processor and the disks to the writes that are waiting.
 const (
-	catchUpFactor    = 3
-	catchUpTickBytes = 32 << 10
+	catchUpFactor = 3
+	// catchUpBytes are read at a time, and are free in each tick in which the group applies nothing.
+	catchUpBytes = 128 << 10
 )
 
 // A backlog reads old entries for a member that is far behind. Raft is told that
@@ -25,16 +28,22 @@ type backlog struct {
 	entries []*raftpb.Entry // only while Raft is being prompted
 	more    bool            // Raft's last append stopped short of their end
 
-	owedBytes    int // read, and not yet paid for by ticks
-	appliedBytes int // since the last tick
+	owedBytes    int           // read, and not yet paid for by ticks
+	appliedBytes int           // since the last tick
+	appliedAt    time.Duration // the last tick with any
 }
 
-// tick pays for what has been read. A group that applies nothing is idle, or else needs
+// tick pays for what has been read. A group that has long applied nothing is idle, or else needs
 // that member for a quorum, and so has no reason to go slowly.
-func (b *backlog) tick() {
-	paid := catchUpFactor*b.appliedBytes + catchUpTickBytes
-	if b.appliedBytes == 0 {
+func (b *backlog) tick(now time.Duration) {
+	if b.appliedBytes > 0 {
+		b.appliedAt = now
+	}
+	paid := cmp.Or(catchUpFactor*b.appliedBytes, catchUpBytes)
+	if b.hurries(now) {
 		paid = b.owedBytes
+	} else if b.owedBytes > 0 && b.env.Fitness().Busy {
+		paid = b.appliedBytes + b.appliedBytes/4
 	}
 	if b.appliedBytes = 0; b.owedBytes > 0 {
 		if b.owedBytes -= paid; b.owedBytes <= 0 {
@@ -42,6 +51,8 @@ func (b *backlog) tick() {
 		}
 	}
 }
+
+func (b *backlog) hurries(now time.Duration) bool { return now-b.appliedAt > holdTime }
 
 func (b *backlog) promptAll() {
 	for _, p := range b.leader.peers {
@@ -85,12 +96,15 @@ func (b *backlog) take(from, end Index) ([]*raftpb.Entry, error) {
 	return nil, raft.ErrCompacted
 }
 
-// read fetches one message's worth of entries, but no less than a tick pays for.
-// On a slow node each read takes long, however small it is.
+// read fetches little enough that sending it holds up no write, unless none is waiting.
 func (b *backlog) read(from Index) {
+	bytes := catchUpBytes
+	if b.hurries(b.env.Now()) {
+		bytes = max(bytes, b.batchBytes)
+	}
 	node := b.raft
 	b.reading = true
-	b.readBack(b.log.coldRun(from, b.log.last().Index), max(b.batchBytes, catchUpTickBytes), func(entries []*raftpb.Entry) {
+	b.readBack(b.log.coldRun(from, b.log.last().Index), bytes, func(entries []*raftpb.Entry) {
 		if b.reading = false; b.raft != node || b.leader == nil {
 			return
 		}

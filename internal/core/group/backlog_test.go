@@ -3,36 +3,47 @@ package group
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/homestead-db/homestead/internal/base/topology"
 )
 
 // catchUp returns how many bytes a backlog reads in some ticks, for a member that is
-// always behind, while the group applies so many bytes in each.
-func catchUp(t *testing.T, ticks, appliedBytes int) (readBytes int) {
+// always behind, while the group applies some numbers of bytes in turn.
+func catchUp(t *testing.T, ticks int, busy bool, appliedBytes ...int) (readBytes int) {
 	const last = 5000
 	r, disk := coldReplica(t, last)
-	r.applied, r.leader = Point{1, last}, new(leader)
+	r.applied, r.leader, r.fitness.Busy = Point{1, last}, new(leader), busy
 	b := &backlog{Group: r.Group}
-	for range ticks {
+	for tick := range ticks {
 		_, _ = b.take(1, last)
 		r.sync()
-		b.appliedBytes = appliedBytes
-		b.tick()
+		b.appliedBytes, r.now = appliedBytes[tick%len(appliedBytes)], r.now+10*time.Millisecond
+		b.tick(r.now)
 	}
 	return disk.reads * entryOverheadBytes
 }
 
 func TestCatchingUpOutrunsTheWritesButLeavesThemRoom(t *testing.T) {
-	const ticks, appliedBytes = 200, 50 << 10
-	if read := catchUp(t, ticks, appliedBytes); read < 2*ticks*appliedBytes || read > 4*ticks*appliedBytes {
-		t.Fatalf("it read %d bytes while %d were applied", read, ticks*appliedBytes)
+	const ticks, mean = 400, 20 << 10
+	for name, c := range map[string]struct {
+		busy        bool
+		applied     []int
+		least, most float64 // times the writes
+	}{
+		"steady writes":       {false, []int{mean}, 2, 4},
+		"rounds beyond ticks": {false, []int{mean * 5 / 4, mean * 5 / 4, mean * 5 / 4, mean * 5 / 4, 0}, 2, 5},
+		"a busy node":         {true, []int{2 * mean, 0}, 1.1, 1.5},
+	} {
+		if times := float64(catchUp(t, ticks, c.busy, c.applied...)) / (ticks * mean); times < c.least || times > c.most {
+			t.Errorf("%s: it read %.2f times what was applied", name, times)
+		}
 	}
 }
 
 func TestAGroupThatAppliesNothingCatchesUpAtFullSpeed(t *testing.T) {
 	const ticks = 20
-	if read, batch := catchUp(t, ticks, 0), catchUp(t, 1, 0); batch == 0 || read != ticks*batch {
+	if read, batch := catchUp(t, ticks, true, 0), catchUp(t, 1, true, 0); batch <= 2*catchUpBytes || read != ticks*batch {
 		t.Fatalf("%d ticks read %d bytes, and a batch has %d", ticks, read, batch)
 	}
 }

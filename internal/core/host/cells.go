@@ -14,7 +14,7 @@ func (h *Host) openShards() {
 		h.cfg.Limits.Budget = budget.For(0)
 	}
 	h.shards = make([]shard, h.cfg.Cluster.Shards)
-	h.router = router.New(h.cfg.Cluster, h.cfg.Self, h.cfg.Limits.Budget, func(id topology.Shard) router.Env { return routerEnv{&h.shards[id]} })
+	h.router = router.New(h.cfg.Cluster, h.cfg.Self, h.cfg.Limits.Budget, h.env.Now(), func(id topology.Shard) router.Env { return routerEnv{&h.shards[id]} })
 	for id := range topology.Shard(len(h.shards)) {
 		h.shards[id].init(h, id)
 	}

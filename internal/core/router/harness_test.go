@@ -43,7 +43,7 @@ type dispatched struct {
 func newRig(t *testing.T) *rig {
 	r := &rig{T: t, now: time.Hour, leaders: make(map[topology.NodeID]group.Term)}
 	cluster := &topology.Cluster{Regions: []string{"near", "far"}, RTT: [][]time.Duration{{0, trip}, {trip, 0}}, Shards: 1}
-	r.shard = New(cluster, topology.Node{ID: self}, budget.New(8<<20), func(topology.Shard) Env { return r }).Shard(0)
+	r.shard = New(cluster, topology.Node{ID: self}, budget.New(8<<20), 0, func(topology.Shard) Env { return r }).Shard(0)
 	return r
 }
 

@@ -61,6 +61,7 @@ type Router struct {
 	cluster *topology.Cluster
 	self    topology.Node
 	regions []topology.Region // nearest first
+	started time.Duration
 
 	budget   *budget.Budget
 	shards   []*Shard
@@ -69,8 +70,8 @@ type Router struct {
 }
 
 // New returns a router for a node, or for a gateway, whose ID no cell has.
-func New(cluster *topology.Cluster, self topology.Node, buffers *budget.Budget, envOf func(topology.Shard) Env) *Router {
-	r := &Router{cluster: cluster, self: self, budget: buffers, regions: cluster.ByDistance(self.Region)}
+func New(cluster *topology.Cluster, self topology.Node, buffers *budget.Budget, now time.Duration, envOf func(topology.Shard) Env) *Router {
+	r := &Router{cluster: cluster, self: self, budget: buffers, started: now, regions: cluster.ByDistance(self.Region)}
 	for shard := range topology.Shard(cluster.Shards) {
 		r.shards = append(r.shards, &Shard{Router: r, shard: shard, env: envOf(shard)})
 	}

@@ -222,3 +222,12 @@ func TestBypassingWriteEndsOnceTheLocalLeaderHasRaisedItsFloor(t *testing.T) {
 	r.shard.Receive(first, &Floor{Positions: lane.Vector{5, 9}, Answer: true})
 	r.expect(write, call.Answered)
 }
+
+func TestRouterThatHasJustStartedSoonTurnsToAnotherRegion(t *testing.T) {
+	r := newRig(t)
+	r.shard.started = r.now
+	r.submit(call.Read, "read")
+	r.lead(abroad, 1)
+	r.pass(4 * locateInterval)
+	r.expectSent(abroad, "read")
+}

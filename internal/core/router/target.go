@@ -80,7 +80,11 @@ func (rt *route) choose(now time.Duration) (chosen target, ok bool) {
 	if rt.lostAt == 0 {
 		rt.lostAt = now
 	}
-	if rt.forCell || !known && now-rt.lostAt < electionTimeout {
+	patience := electionTimeout
+	if local.node == 0 && now-rt.started < timing.Steady { // its whole region may have just started
+		patience = 3 * locateInterval
+	}
+	if rt.forCell || !known && now-rt.lostAt < patience {
 		rt.locate(rt.regions[:1], now)
 		return target{}, false
 	}
