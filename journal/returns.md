@@ -1,0 +1,52 @@
+# Returns
+
+## The problem
+
+A return hurt more than the failure. On twelve machines of four cores, at 275,000 operations a second, a region that came back after 25 s refused nearly all of its users for 12 s. A node that came back slowed its two neighbours for several seconds.
+
+## A region
+
+A cell served as soon as it had a leader. But it answers a write only once it has applied the home's entry, and that lay behind all that it had missed. Reads waited, and then went home 2,048 at a time. With no answers, the windows at the sockets closed.
+
+The way around, through another region, was never taken, as the cell said that it served. And it held each write for 1.24 s, until the local cell could no longer have served a read without it.
+
+| Change | Why |
+|---|---|
+| A cell whose own lane is stale, and served by a stand-in, declines calls until it is fresh and warm. | Most of its region's users are in that lane, so the way around leads to their home. |
+| The router asks the local leader to raise its *floors* to what the stand-in has shown, and then confirms. | The hold becomes a round trip within the region. |
+| A router that has just started waits 120 ms for a local leader, not 700. | Those calls had filled the windows before the first answer. |
+| A replica replays its log before it warms its cache. | Warming was a quarter of the processor in those seconds. |
+
+Declining for *any* stale lane was rejected: one slow far link would send every user abroad for the sake of the travellers.
+
+For the hold, the first design was a lease by which the cell promised to serve no copy older than some time. It needed two clocks compared, a rule for suspensions, and one for a leader that hands over early. Floors are positions. A later leader needs no telling, since it proves itself fresh as of its own start. A router that cannot hear a healthy leader would starve it by raising them for ever, so a leader that serves heeds only one that does.
+
+On one busy host, at 200,000 a second, after 20 s away. Each is one run.
+
+| | Refused in the end | Refusals by nodes, retried |
+|---|--:|--:|
+| Before | 131,700 | |
+| Declining, and floors | 6 | 14,300 |
+| And the last two | 0 | 1 |
+
+What is left there is the half second in which nothing listens, and the clients' retries of that.
+
+With the region's links capped at twice its writes, 15 s away took 23 to 29 s to catch up, where 15 would fill the links. Most of its reads were refused meanwhile, as they do not fit such a link.
+
+## A node
+
+Catching up was meant to go at three times the rate of writes. But a tick in which the leader had applied nothing forgave all that had been read, and rounds can be longer than ticks. It then went in bursts of a megabyte for each shard. On a neighbour that was 85% busy, the reactor's passes fell from 700 a second to 60.
+
+Now only a pause of 100 ms lifts the pace, it reads 128 KiB at a time, and a busy leader gives 1.25 times the writes.
+
+Leads and lanes go back a shard at a time, over 6 s. A lead holds its shard up for a round trip or two, and a lane for about 300 ms, so together they had been more than 1% of a second's calls.
+
+## Tried, and dropped
+
+**One reader of the log at a time**, to leave cores to the calls. Leaders then replayed no faster than followers. On the twelve machines the return took 16 s rather than 11, with as many refusals in all.
+
+## What is left
+
+- **A region that has no processor to spare still refuses while it returns.** It must replay up to 32 MiB for each of twelve replicas, take hundreds of TLS connections a second, fetch what it missed, and pass all its calls on. Two thirds of that replay is followers', which could wait.
+- **A lane could go back in a third of the time.** If the stand-in and the returning cell have both promised nothing since the stand-in's epoch, no other takeover can have a quorum, and the two could do without a third region. It needs the model first, above all for two lost disks.
+- **A handover could pass on the leader's proofs of freshness**, and its floors with them.
