@@ -46,8 +46,8 @@ func overwrite(b *testing.B, keys, valueBytes int) {
 		effects = pending.Commit(&tx, i+1, effects[:0])
 		check(cmp.Or(tx.End(), shard.Apply(effects)))
 		if pending.Release(i + 1); shard.DirtyBytes() > 28<<20 {
+			check(data.Reclaim(b.Context(), func() int64 { return 1 << 40 })) // first, or it would find that writes have paused
 			check(shard.Freeze(nil).Write())
-			check(data.Reclaim(b.Context(), func() int64 { return 1 << 40 }))
 		}
 	}
 	check(data.Close())
