@@ -19,6 +19,19 @@ What tells an order from a cart is that it changes seldom, and stays about the s
 
 A key that has left history does not come back. That leaves out an order that is built from a short value in many steps, one with more changes than those, and those that v0.4.0 moved. They cost what they did. The way to mend that is the second option with an age of days, or with "no longer in the leader's cache" for an age.
 
+## Values that are overwritten for ever
+
+We hoped that keeping these in files would also mend their cost, which v0.4.0 raised by up to 60%. It made that worse. Untagged keys were set at random, with 96 MiB of memory, in single runs side by side on a swamped host (`-bench Overwrites`, scaled down):
+
+| Changes allowed in history | 100 MB of 1 kB, written 6 times: µs a write | Bytes to disk for one | Disk for a byte of data | 150 MB, 16 times: µs | Bytes to disk |
+|---|--:|--:|--:|--:|--:|
+| None | 57 | 1.4 | 3.2 | 83 | 3.6 |
+| 3 | 79 | 1.7 | 2.0 | | |
+| 7 | 77 | 1.8 | 1.5 | 117 | 4.7 |
+| Any number | | | | 133 | 5.5 |
+
+The second set tended the store just after each checkpoint, when it takes writes to have paused, which overstates the last two rows. Files take half the room, but garbage that is spread evenly is dear to collect, and each write first finds the old value by way of Pebble, since an untagged key has no list. We did not separate the two. So an untagged key leaves history at its first change, as before, and a tagged one pays this for its first few. **The cost against v0.3.0 is not mended.** The next thing to try is a `SET` that does not read the value that it replaces: a key in history has no deadline and no members, so its pointer is enough.
+
 ## Lists
 
 An entry has 24 bits of its key's hash, so it could not tell a replacement from a collision, and either made it vague. Every changed order would then have cost a lookup in Pebble as well as its read.

@@ -42,3 +42,23 @@ Two builds ran side by side on a busy host, with six nodes each, 250,000 users a
 The second row is within the noise. Its profile no longer shows the stalls that it was aimed at, but the time had moved into the prefetches themselves: with small pages a prefetch waits for its page's address, and those waits hardly overlap.
 
 Of the last 1.20 µs, the lookups are 0.54, the commands of plain reads 0.16, parsing 0.11, and the other 0.36 is writes and reads with tokens. Prefetching alone is 0.13.
+
+## At 1,100,000, it is two thirds and not one
+
+Twelve nodes and the generator on one 32-vCPU AMD EPYC virtual machine, with 500,000 users, for 15 s, alternately. A star marks a run before which `bench machine` found the processor uneven.
+
+| Seconds of CPU under the connections' requests, without sending | | | |
+|---|--:|--:|--:|
+| v0.4.0 | 61.3\* | 53.2 | 58.6 |
+| Now | 38.3 | 32.5\* | 40.2\* |
+
+That is 2.0 to 2.4 µs an operation against 3.2 to 3.7, and **misses the aim of a third**, which the smaller cluster met. Another such run, on the busy host, gave 1.9. We do not know why the two differ so. The old path costs the same in both, and the new one is nearly twice as dear in every part, parsing too. The new figure also has the actors for shards, which came in between and may move connections between threads, and in the first machine prefetching took 0.41 µs against 0.13, as if its pages were not huge.
+
+What is left is flat. Of that 1.9 µs:
+
+| Part | µs | What could go |
+|---|--:|---|
+| Lookups | 0.86 | A quarter is the header, which most users lack. A bit for each partition in its slot's top line would not scale to 2,400 users a slot |
+| Writes and `HS.DO` | 0.56 | A read with a token is still a call and a transaction. Its one command could run on a record too |
+| Commands of plain reads | 0.24 | |
+| Parsing, slots and hashes | 0.18 | The stored order's hash and the cache's are both computed for each key |

@@ -23,6 +23,7 @@ func TestAKeyIsHistoryUntilItChangesMuchOrOften(t *testing.T) {
 		"set k LONG" + strings.Repeat("; set k LONG", 7):                {0, 1},
 		"set k LONG" + strings.Repeat("; set k LONG", 8):                {1, 0},
 		"set k LONG" + strings.Repeat("; set k LONG", 9):                {1, 0},
+		"set untagged LONG; set untagged LONG":                          {1, 0},
 		"set k LONG; set k LONGLONG":                                    {1, 0},
 		"set k LONGLONG; set k LONG":                                    {1, 0},
 		"hset k f LONG; hset k s 1; hset k s 2; hset k s 3":             {0, 1},
@@ -39,7 +40,7 @@ func TestAKeyIsHistoryUntilItChangesMuchOrOften(t *testing.T) {
 		"mset k LONG k LONG":                                            {0, 1},
 	} {
 		h := newHome(t)
-		h.write(program(Multi, strings.ReplaceAll(commands, "LONG", longValue)))
+		h.write(program(Multi, strings.NewReplacer("LONG", longValue, " k", " {p}k", " l", " {p}l").Replace(commands)))
 		if got := [2]int{h.stored(store.Records), h.stored(store.History)}; got != want {
 			t.Errorf("%s: the tiers hold %v keys, want %v", commands, got, want)
 		}

@@ -3,6 +3,7 @@ package command
 import (
 	"slices"
 
+	"github.com/homestead-db/homestead/internal/base/partition"
 	"github.com/homestead-db/homestead/internal/storage/store"
 )
 
@@ -133,7 +134,8 @@ func (o *object) settle() store.Space {
 		return store.Records
 	}
 	o.r.delete(store.History, o.storeKey) // even if it stays, as that counts its old entry as garbage
-	if !o.staysHistory(o.storedChanges, o.storedBytes) {
+	// A key without a tag has no list, and so is dear to find there for each change.
+	if len(partition.Of(o.key)) == len(o.key) || !o.staysHistory(o.storedChanges, o.storedBytes) {
 		return store.Records
 	}
 	o.changes = o.storedChanges + 1
