@@ -44,7 +44,7 @@ The handshake was the obvious place. But the simulation has no handshake, and a 
 
 That keeps a stranger's data safe, but its node would still open the store, and convert an older one. So it first asks three nodes of each region, and exits if most are of another founding and none is of its own. "Any that differs" would let one wrong folder stop every node of a cluster that is starting.
 
-An empty folder does not take the first id that it hears, or one wrong folder beside one replaced disk would make a quorum. It needs two nodes that agree and none that differs, or else the most after a second. It does not hear gateways, which keep running through a full stop of the nodes. A gateway that finds the nodes in another founding starts afresh, as its directory would outrank the new one's.
+An empty folder does not take the first id that it hears, or one wrong folder beside one replaced disk would make a quorum. It needs two nodes that agree and none that differs, or else the most after a second. One that has seen every folder empty [takes only a new id](review-of-copies-and-founding.md). It does not hear gateways, which keep running through a full stop of the nodes. A gateway that finds the nodes in another founding starts afresh, as its directory would outrank the new one's.
 
 ## A shard without data
 

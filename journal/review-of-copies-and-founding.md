@@ -10,9 +10,16 @@ The receiver of copies, founding and the check on drafts were each written and t
 
 | Option | Verdict |
 |---|---|
-| A recovery waits for an order if more disks are empty than the fault model allows | The real cure. It adds an order to recoveries that need none today, such as that of two emptied regions, and needs the model. Not built. |
+| A recovery waits for an order if more disks are empty than the fault model allows | It adds an order to recoveries that need none today, such as that of two emptied regions, and needs the model. Not built. |
 | An empty node adopts an id only from a majority | The same cost, and no help to a shard without data. |
-| **Status says to stop every node first, and why** | Done. They may then start as slowly as they like: `FoldersThatArePutBackMayStartSlowly`. |
+| Status says to stop every node first | Done first, and still the advice for a shard without data: `FoldersThatArePutBackMayStartSlowly`. But a warning cures nothing. |
+| **A node that has seen every folder empty takes no older id** | Done: `FoldersArePutBackOneAtATime`, and the rule `Wary` in the model. No documented recovery changes. |
+
+The first option looked like the real cure, and is not enough. Once seven of twelve folders are back, one cell is empty and another has one real disk, which may lack a write that only its two neighbours and the empty cell hold. No count of empty disks tells that from a loss. The running processes know better, as they saw all twelve folders vanish at once.
+
+A new cluster's nodes see the same, so they must tell a new id from an old one. The id is now the nonce of the roll call that led to it, which each of them answered. One that restarted in between goes by the founder's word that the founding is unfinished.
+
+Three cases are left, in which disks cannot be told from lost ones: some volumes were mounted all along; every folder kept its id but lost a shard; or the order to found had never finished.
 
 **A damaged leader's two stale members need not give up data.** Status told the operator to empty one. Stopping the leader is enough: the two re-form the cell without it, and recover from the other regions, as beside any silent member. That took 7.5 s in each of 40 seeds. Emptying one is left for when another region's cell is in doubt too, so that the recovery needs every member. The leader could also fall silent by itself. That is safe, as silence always is, but it needs a rule for when to speak again.
 

@@ -97,10 +97,13 @@ func (n *node) foundingStorage() founding.Storage {
 // reportFounding adds the process's founding to its status, and reports whether it has one.
 func (n *node) reportFounding(s *status.Node) bool {
 	id := n.host.Founding().ID()
-	if id == 0 {
-		s.Waiting = append(s.Waiting, status.Wait{For: status.Unfounded})
-	} else {
+	switch {
+	case id != 0:
 		s.Founding = id.String()
+	case n.host.Founding().Unmounted():
+		s.Waiting = append(s.Waiting, status.Wait{For: status.Unmounted})
+	default:
+		s.Waiting = append(s.Waiting, status.Wait{For: status.Unfounded})
 	}
 	return id != 0
 }

@@ -103,8 +103,11 @@ func (m *Member) ID() ID { return ID(m.id.Load()) }
 
 // Unfounded reports that the process has no founding, and has had time to hear of one.
 func (m *Member) Unfounded() bool {
-	return m.ID() == 0 && !m.saving && !m.survey.heard() && m.env.Now()-m.started >= patience
+	return m.ID() == 0 && !m.saving && len(m.survey.witnesses) == 0 && m.env.Now()-m.started >= patience
 }
+
+// Unmounted reports that the node waits to be restarted, as others have got their folders back.
+func (m *Member) Unmounted() bool { return m.survey != nil && m.survey.unmounted }
 
 // Tick acts on the passing of time.
 func (m *Member) Tick() {
@@ -139,6 +142,8 @@ func (m *Member) onQuery(from topology.NodeID, q *Query) {
 	a := &Answer{Record: m.Saved, Nonce: q.Nonce}
 	if q.Order {
 		a.Awaited = m.takeOrder(q.Nonce)
+	} else if m.survey != nil && q.Nonce != 0 {
+		m.survey.rolls[drawnBy(q.Nonce)] = true
 	}
 	m.send(from, a)
 }

@@ -141,11 +141,14 @@ func (m *Member) onRollAnswer(from topology.NodeID, a *Answer) {
 		return
 	}
 	if t.empty[from] = true; len(t.empty) == len(m.nodes) {
-		id := ID(m.env.Random() | 1<<63)
+		id := drawnBy(t.nonce)
 		m.logger.Warn("founding the cluster, on an operator's order", "founding", id)
 		m.keep(Record{ID: id, Unfinished: true})
 	}
 }
+
+// drawnBy returns the ID that a roll call leads to, by which those who answered it know it.
+func drawnBy(nonce uint64) ID { return ID(nonce | 1<<63) }
 
 // proclaim spares the nodes the wait for a second witness.
 func (m *Member) proclaim() {

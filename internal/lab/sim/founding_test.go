@@ -103,8 +103,31 @@ func TestStartsEmptyAndGetsItsFoldersBack(t *testing.T) {
 	})
 }
 
-// The first to return lacks the last write. Had the others been left running on empty folders, they
-// would have recovered from it alone. So status has to say that they are all stopped first.
+// The first to return lack the last write. Those that still run on empty folders must not recover from them.
+func TestFoldersArePutBackOneAtATime(t *testing.T) {
+	t.Parallel()
+	for _, stop := range []func(*world, ...*process) func(){(*world).kill, (*world).reboot} {
+		play(t, func(w *world) {
+			partition := w.homed(usWest, "user")
+			w.kill(w.nodesIn(euNorth)...)
+			w.must(w.write(w.gateway(usWest), partition))
+			w.unattended = true
+			stop(w, w.nodes()...)
+			remount := w.unmount(w.nodes()...)
+			w.run(2 * second)
+			gone := w.nodes()[0]
+			for _, p := range slices.Backward(w.nodes()[1:]) {
+				remount(p)
+				w.run(4 * second)
+				w.expect(gone.life.host.Founding().Unmounted() && w.foundingOf(gone) == 0, "an empty node has joined")
+			}
+			w.kill(gone)()
+			w.expectNext(usWest, partition, 1)
+		})
+	}
+}
+
+// The first to return lacks the last write, and status says that all are stopped first.
 func TestFoldersThatArePutBackMayStartSlowly(t *testing.T) {
 	t.Parallel()
 	for _, lose := range []func(*world, ...*process) func(){(*world).wipe, (*world).wipeData} {

@@ -40,5 +40,6 @@ func TestEachRuleIsNeeded(t *testing.T) {
 		{Rule: "Fenced", Claim: NothingErased, Budget: unmounts},
 		{Rule: "Vacancy", Claim: NothingErased, Budget: unmounts},
 		{Rule: "Finish", Claim: NothingErased, Budget: losses},
+		{Rule: "Wary", Claim: NoStandIn, Budget: unmounts},
 	})
 }
