@@ -30,7 +30,7 @@ We hoped that keeping these in files would also mend their cost, which v0.4.0 ra
 | 7 | 77 | 1.8 | 1.5 | 117 | 4.7 |
 | Any number | | | | 133 | 5.5 |
 
-The second set tended the store just after each checkpoint, when it takes writes to have paused, which overstates the last two rows. Files take half the room, but garbage that is spread evenly is dear to collect, and each write first finds the old value by way of Pebble, since an untagged key has no list. We did not separate the two. So an untagged key leaves history at its first change, as before, and a tagged one pays this for its first few. **The cost against v0.3.0 is not mended.** The next thing to try is a `SET` that does not read the value that it replaces: a key in history has no deadline and no members, so its pointer is enough.
+With 300 MB of 4 kB, the first three rows took 147, 165 and 148 µs. The second set tended the store just after each checkpoint, when it takes writes to have paused, which overstates the last two rows. Files take half the room, but garbage that is spread evenly is dear to collect, and each write first finds the old value by way of Pebble, since an untagged key has no list. We did not separate the two. So an untagged key leaves history at its first change, as before, and a tagged one pays this for its first few. **The cost against v0.3.0 is not mended.** The next thing to try is a `SET` that does not read the value that it replaces: a key in history has no deadline and no members, so its pointer is enough.
 
 ## Lists
 
