@@ -56,6 +56,21 @@ Commit 2591b21 only appends the patch. A leader settles it at once, as it has to
 | Bytes to disk | 6,761 | 5,853 | 5,521 |
 | Bytes allocated | 19,288 | 17,468 | 16,643 |
 
+On a quiet host of 32 cores, we ran 2591b21 and its whole-valued ancestor alternately, three times each: `sale.json` at 275,000, with 150,000 users and a burst of 22 s.
+
+| | Whole puts | Patches |
+|---|---|---|
+| Bytes between nodes, a write | 7,611; 7,575; 7,597 | 4,203; 4,201; 4,204 |
+| Bytes to disk | 11,954; 12,575; 12,591 | 8,909; 8,766; 8,878 |
+| Bytes allocated | 39,021; 34,654; 34,841 | 26,178; 25,995; 26,152 |
+| Peak memory in all, MiB | 16,815; 15,276; 15,215 | 13,934; 14,137; 14,456 |
+| Operations a core-second | 20,021; 22,195; 20,575 | 22,062; 20,667; 20,768 |
+| Write p99, ms | 6% refused; 108; 123 | 104; 117; 120 |
+
+**On one host patches save no CPU.** We had expected a tenth. Over loopback a byte is nearly free, and comparing and settling take back what is saved. The gain is in the links, the disks and memory. Separate machines, which pay for TLS and a real network, have not been timed with this change alone.
+
+A value in history is still logged whole when it changes, as a follower has it only in a file. That includes the first changes of a cart that one command created whole.
+
 A lane's window still counts what a write stores, not what it logs. We tried the latter, and two of the window's tests showed why not: writing the same value again logs next to nothing, yet the pending layer and every leader hold all of it. A pipeline of `COPY`s would have had no bound.
 
 ## Tests
