@@ -46,8 +46,10 @@ func TestRefusalsRepeatAndReorderNothing(t *testing.T) {
 	}
 	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Minute)
 	var flooding, running sync.WaitGroup
-	flooder := connectGoRedis(t, addr, false)
-	flooding.Go(func() { flood(ctx, flooder, busy+"feed") })
+	for _, node := range manifest.NodesIn(region) { // each keeps its own excess at its sockets
+		flooder := connectGoRedis(t, node.Addr, false)
+		flooding.Go(func() { flood(ctx, flooder, busy+"feed") })
+	}
 	for _, trial := range trials {
 		running.Go(func() {
 			if err := trial.run(ctx); err != nil {
