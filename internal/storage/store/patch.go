@@ -196,9 +196,12 @@ func (w *settler) appendWhole(m *memtable, value []byte, patches []loggedPatch) 
 }
 
 // heal replaces an overlay with the whole value, now that the base has been read, so that it need not be again.
-// Only the loop may begin a memtable, but if there is none, a checkpoint is about to take the overlay away.
+// One that is frozen is left to its checkpoint. That may drop the name too, and a later memtable would bring it back.
 func (s *slot) heal(overlay, base record) {
-	if whole, err := overlay.over(base); err == nil && !s.active.empty() {
+	if s.cache.placeIn(&s.active, s.cache.find(base.space(), base.key()).chunk()) < 0 {
+		return
+	}
+	if whole, err := overlay.over(base); err == nil {
 		before := s.active.capacityBytes
 		s.active.append(whole)
 		s.budget.dirtyBytes.Add(int64(s.active.capacityBytes - before))

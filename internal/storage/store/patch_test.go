@@ -165,3 +165,40 @@ func TestAPatchThatDoesNotFitIsDamage(t *testing.T) {
 		}
 	}
 }
+
+// dropPatched returns a shard whose frozen memtable has a cold value's overlay, and then its drop.
+func dropPatched(t *testing.T) (*Shard, *Checkpoint) {
+	effects, _ := edits(t, 1)
+	sh := openShard(NewMemory(), patchSlots)
+	apply := func(op operation, space Space, key string) {
+		check(sh.Apply(appendTransaction(nil, 0, func(buf []byte) []byte { return appendRecord(buf, op, space, []byte(key), nil) })))
+	}
+	check(sh.Apply(effects[0]))
+	check(sh.Freeze(nil).Write())
+	sh = openShard(sh.store.Reopen(), patchSlots)
+	check(sh.Apply(effects[1]))
+	apply(opDrop, Members, "k")
+	checkpoint := sh.Freeze(nil)
+	apply(opPut, Records, "other")
+	return sh, checkpoint
+}
+
+func TestAPreloadBringsBackNoDroppedMember(t *testing.T) {
+	sh, checkpoint := dropPatched(t)
+	check(sh.Preload())
+	check(checkpoint.Write())
+	if content := must(dump(sh)); len(content) != 1 {
+		t.Errorf("the shard has %d keys", len(content))
+	}
+}
+
+// A checkpoint commits, and only then lets go of its memtables.
+func TestASnapshotNeedsNoBaseForADroppedMember(t *testing.T) {
+	sh, checkpoint := dropPatched(t)
+	check(sh.commit(nil, func(b batch, next *stamp) error { return checkpoint.banks[0].fill(b, &next.banks[0]) }))
+	sn := sh.Snapshot()
+	defer sn.Close()
+	if effects, _, err := sn.Chunk(nil, 1<<20); err != nil || len(effects) > 50 || sh.Damage() != nil {
+		t.Errorf("the snapshot gave %d bytes, %v", len(effects), err)
+	}
+}

@@ -59,7 +59,7 @@ func (tx *Tx) ScanSegment(g Segment, from []byte, visit func(key, value []byte) 
 			layers = append(layers, treeCursor(tree, b))
 		}
 	}
-	misfit := merge(append(layers, segmentCursor(stored, from)), func(r record) bool {
+	misfit := merge(append(layers, segmentCursor(stored, from)), nil, func(r record) bool {
 		if tx.scanned++; tx.scanned > maxScannedInMemory {
 			tx.stall()
 			return false

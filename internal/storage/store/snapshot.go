@@ -260,14 +260,14 @@ func (sn *Snapshot) scan(slot topology.Slot, from record, visit func(record) boo
 	v := sn.viewOf(slot)
 	v.active.sort(Members)
 	v.frozen.sort(Members)
-	dropped := newDropSet(slices.Concat(v.active.drops, v.frozen.drops))
+	v.dropped = newDropSet(slices.Concat(v.active.drops, v.frozen.drops))
 	more := true
 	for space, key := from.space(), from.name()[1:]; more && space <= lastSpace; space, key = space+1, nil {
 		if v.base = sn.base; space == History || space == Outcomes {
 			v.base = nil
 		}
 		err := v.scan(newBounds(&sn.memory, space, key, nil), nil, &sn.memory, func(r record) bool {
-			more = r.operation() != opPut || dropped.covers(r.name()) || space == Outcomes && once.Overdue(r.value(), sn.date) || visit(r)
+			more = r.operation() != opPut || v.dropped.covers(r.name()) || space == Outcomes && once.Overdue(r.value(), sn.date) || visit(r)
 			return more
 		})
 		if err != nil {

@@ -18,6 +18,7 @@ type view struct {
 	active, frozen memtable
 	base           *pinnedBank // nil if the slot is vacant
 	dead           int         // deleted keys that scans have passed over
+	dropped        dropSet     // by the memtables, if scans may come upon those members
 }
 
 // capture starts a view of the slot, whose lock the caller holds.
@@ -65,13 +66,13 @@ func (v *view) scan(b bounds, top cursor, memory *slab, visit func(record) bool)
 		}
 	}
 	if v.base == nil {
-		return merge(layers, visit)
+		return merge(layers, v.dropped, visit)
 	}
 	it, err := v.base.iterate(span{appendKey(nil, v.slot, b.lower.name()), appendKey(nil, v.slot, b.upper.name())})
 	if err != nil {
 		return err
 	}
-	misfit := merge(append(layers, baseCursor(it, b, memory)), visit)
+	misfit := merge(append(layers, baseCursor(it, b, memory)), v.dropped, visit)
 	v.dead += it.hidden()
 	if err := it.Close(); err != nil {
 		return err
@@ -80,8 +81,8 @@ func (v *view) scan(b bounds, top cursor, memory *slab, visit func(record) bool)
 }
 
 // merge visits the layers' names in order. The first layer to have one wins, and if that is an overlay
-// the last is the base.
-func merge(layers []cursor, visit func(record) bool) (err error) {
+// the last is the base. One that is dropped stays an overlay, as the base may already be without it.
+func merge(layers []cursor, dropped dropSet, visit func(record) bool) (err error) {
 	heads := make([]record, len(layers), 4)
 	for i, next := range layers {
 		heads[i] = next()
@@ -93,7 +94,7 @@ func merge(layers []cursor, visit func(record) bool) (err error) {
 				first = head
 			}
 		}
-		if first.isOverlay() {
+		if first.isOverlay() && !dropped.covers(first.name()) {
 			base := heads[len(heads)-1]
 			if base != nil && compareRecords(base, first) != 0 {
 				base = nil
