@@ -19,10 +19,11 @@ type Pacer interface {
 // An Appender adds whole blocks to a file, past the system's cache. It never writes a block
 // that was synced before, so a loss of power cannot tear one.
 type Appender struct {
-	file   vfs.File
-	pacer  Pacer
-	offset int64 // of the buffer
-	buffer []byte
+	file      vfs.File
+	pacer     Pacer
+	offset    int64 // of the buffer
+	buffer    []byte
+	stepBytes int // as the pacer last said
 }
 
 // Append opens or creates a file, to write from an offset that an earlier appender ended at.
@@ -37,7 +38,7 @@ func Append(fs vfs.FS, path string, offset int64, pacer Pacer) (*Appender, error
 		}
 	}
 	directio.Use(file, true)
-	return &Appender{file: file, pacer: pacer, offset: offset, buffer: directio.Borrow()}, nil
+	return &Appender{file: file, pacer: pacer, offset: offset, buffer: directio.Borrow(), stepBytes: pacer.StepBytes()}, nil
 }
 
 // SyncDir makes the names in a folder durable.
@@ -58,8 +59,8 @@ func (a *Appender) Write(p []byte) (err error) {
 	for len(p) > 0 && err == nil {
 		n := min(len(p), leastStepBytes)
 		a.buffer, p = append(directio.Grow(a.buffer, n), p[:n]...), p[n:]
-		if len(a.buffer) >= leastStepBytes && len(a.buffer) >= a.pacer.StepBytes() {
-			err = a.flush()
+		if len(a.buffer) >= max(leastStepBytes, a.stepBytes) {
+			err, a.stepBytes = a.flush(), a.pacer.StepBytes()
 		}
 	}
 	return err

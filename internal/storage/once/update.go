@@ -25,7 +25,7 @@ type Update struct {
 
 	spans []span
 	grown []*history.File
-	added []addition
+	added [][]addition // in pieces, as one slice would be copied again and again as it grew
 }
 
 // A span writes the outcomes that expire together.
@@ -69,7 +69,12 @@ func (u *Update) Add(key, stored []byte) error {
 		err = u.beginFile(w, at.File())
 	}
 	h := hashOf(key)
-	u.added = append(u.added, addition{h, newEntry(h, w.ordinal, at.Offset(), at.Length)})
+	const pieceLength = 1 << 10
+	if len(u.added) == 0 || len(u.added[len(u.added)-1]) == pieceLength {
+		u.added = append(u.added, make([]addition, 0, pieceLength))
+	}
+	last := &u.added[len(u.added)-1]
+	*last = append(*last, addition{h, newEntry(h, w.ordinal, at.Offset(), at.Length)})
 	return err
 }
 
@@ -139,8 +144,10 @@ func (u *Update) Commit() *Set {
 		}
 		s.table.keep(func(o ordinal) bool { return kept[o] })
 	}
-	for _, a := range u.added {
-		s.table.add(a.hash, a.entry)
+	for _, piece := range u.added {
+		for _, a := range piece {
+			s.table.add(a.hash, a.entry)
+		}
 	}
 	return new(*s)
 }

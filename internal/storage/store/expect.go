@@ -30,6 +30,19 @@ func (e *expecter) places(c *cache, m *memtable, first, end int) {
 	e.batch.Load()
 }
 
+// index loads all of one, if that is no more than some bytes, which is quicker than hashing their names.
+func (e *expecter) index(c *cache, bytes int) bool {
+	const lineEntries = 64 / entryBytes
+	if len(c.entries)*entryBytes > bytes {
+		return false
+	}
+	for i := 0; i < len(c.entries); i += lineEntries {
+		prefetch.Value(&e.batch, &c.entries[i])
+	}
+	e.batch.Load()
+	return true
+}
+
 func (e *expecter) place(c *cache, hash entry) {
 	if c.used > 0 {
 		e.hashes = append(e.hashes, hash)

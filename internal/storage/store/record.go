@@ -80,7 +80,11 @@ func newRecord(op operation, space Space, key, value []byte) record {
 // well-formed record at the start of r.
 func (r record) layout() (name, value, end int) {
 	keyBytes, valueBytes, name := uint64(r[1]), uint64(r[2]), 3
-	if keyBytes|valueBytes >= 0x80 {
+	switch {
+	case keyBytes|valueBytes < 0x80:
+	case keyBytes < 0x80 && r[3] < 0x80: // as for most carts and orders
+		valueBytes, name = valueBytes&0x7f|uint64(r[3])<<7, 4
+	default:
 		var n, m int
 		keyBytes, n = binary.Uvarint(r[1:])
 		valueBytes, m = binary.Uvarint(r[1+n:])
