@@ -45,3 +45,5 @@ The *skeleton* is a throwaway cluster that does only what cannot be avoided: it 
 | Huge pages under the heap | Operations a core-second | 50,300 | 53,800 | [Build and pages](build-and-pages.md) |
 | Ship beside the home's commit | Write p99, ms; noisy | 80.8 to 94.7 | 75.6 to 78.7 | [Early shipping](early-shipping.md) |
 | Plain reads, with huge pages | CPU under requests at 1,100,000, µs an operation | 3.2 to 3.7 | 2.0 to 2.4 | [Plain reads](plain-reads.md) |
+| Loading ahead, an integer sort and reused buffers in checkpoints | ns to save a write, in one replica | 2,070 | 1,430 | [Saving](saving.md) |
+| Matching history only where it pays | µs for an order of random letters | 5.8 | 2.9 | [Saving](saving.md#compression) |

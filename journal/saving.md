@@ -40,8 +40,19 @@ A write is some 340 bytes of memtable, in 1.5 records, of which 145 bytes reach 
 | Sort integers first (`43da325`) | 1,470 | 1,540 |
 | Reuse buffers (`90e98f7`) | 1,430 | 1,410 |
 | | | |
-| With patches, which a follower makes whole as it saves | 1,480 | 1,250 |
+| With [patches](patches.md), which a follower makes whole as it saves | 1,480 | 1,250 |
 | Load their old values ahead (`b2c48a6`) | 1,380 | 1,230 |
+
+A last trim, of two-byte lengths, of asking the pacer for each entry and of a growing slice, gave 4% more.
+
+In whole clusters the gain is smaller, and **the aim of a half is missed**. These are three runs each of v0.4.0 and of `73f8406`, alternately, on a busy host: the reference at 400,000 with 200,000 users, for 25 s, in which no merge is due. The later build has all of this round's changes so far.
+
+| | v0.4.0 | Then |
+|---|---|---|
+| Seconds of CPU in checkpoints | 18.6; 18.0; 20.6 | 14.2; 17.6; 15.8 |
+| Bytes to disk for a write, in twelve copies | 5,740; 5,760; 5,780 | 4,480; 4,600; 4,380 |
+
+A seventh of that CPU is followers' making patches whole, which saving did not do before. The bytes fell because patches shortened the log. More users mean more bytes, and so do merges: in one replay of forty checkpoints they added 9 bytes a copy, and a sixth to the CPU.
 
 These gained nothing that five runs could show, or too little, and are not in the project:
 
@@ -82,11 +93,24 @@ The trial takes for granted that the members freeze at the same entry, and have 
 
 ## One pace
 
-Checkpoints and upkeep each had an allowance, of a ninth and a 257th of the disk's time, and four signals moved them. There is now one, of a ninth, and one urgency: the worst shard's unsaved writes over what its memory allows, or its layers beyond those that are due a merge. Before, 32 MiB of backlog ended the rests, however much memory there was.
+Checkpoints and upkeep each had an allowance, of a ninth and a 257th of the disk's time, and 32 MiB of backlog ended the checkpoints' rests, however much memory there was. There is now one allowance.
 
-- A step books its turn *before* it runs, at the cost of the last one. So the CPU between two steps counts as rest, and any number of workers share the same ninth. The earlier trial of urgency by the limit, which drained too slowly, rested after each step and saved one shard at a time.
+- A step books its turn *before* it runs, at the cost of the last one. So the CPU between two steps counts as rest, and any number of workers have the same share together.
 - A lock around each step would have been simpler. But one read that hangs, or a write that waits for room, would then stop the checkpoint that frees it.
 - Checkpoints run side by side on half the processors, and pass those on every millisecond.
+
+Our first version, `dc34c74`, kept the ninth, and judged urgency by the backlog over what memory allows. We took that for enough, and it was worse than before: it put more off until the load had ended, and twelve nodes that each take a ninth of one disk take all of it. These are the first six seconds after a load of 450,000 users, at 200,000 operations a second, of which the log needs about 50 MB/s (`--memory 4GiB --await-saving=false`). The host was busy, so trust the first column most.
+
+| Share; urgency | Written, MB/s | A sync's p99, ms | Write p99, ms |
+|---|---|---|---|
+| The old way, which hurries during the load and so has less left | 216; 155; 189 | 8.5; 5.7; 5.2 | 101; 83; 84 |
+| A ninth; the backlog's size | 263; 517; 401; 329; 517 | 6.3; 9.0; 6.7; 6.1; 7.7 | 92; 105; 89; 85; 89 |
+| A ninth; its growth | 382; 418 | 7.3; 8.5 | 90; 116 |
+| **A 32nd; its growth** | 227; 233; 246 | 6.4; 5.3; 7.2 | 85; 87; 86 |
+
+So it is the share that matters, and going by growth lets a long backlog keep a small one. The load itself took no longer. The share doubles with each fifth of urgency, so that a slow disk settles at what it needs, well short of no rests at all. Collections keep their ninth.
+
+This has not been shown to beat the old way. It should where that stops resting for long, which is on a [slow disk](write-tail.md), and we have not run it on one.
 
 ## Cliffs
 

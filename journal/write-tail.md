@@ -55,6 +55,8 @@ Each trial met a slow disk in just one run. Pacing seems to give back about 5 ms
 
 ## Proposal
 
+[The pace](saving.md#one-pace) has what became of this.
+
 **First, measure the two things apart.** After its preload, `bench` should wait until the nodes' `homestead_store_dirty_bytes` have not fallen for three seconds, and warm up only then. Serving just after a bulk load matters too, so keep that as a workload of its own. Report the mean sync and the count over 10 ms beside the p99. Until then, use `--warmup 30s` and a longer run, which I have not timed, or a disk for each node.
 
 **Then try the forecast properly**, in `core/cell/checkpoint.go`:

@@ -7,6 +7,7 @@
 package pace
 
 import (
+	"math"
 	"runtime"
 	"sync"
 	"sync/atomic"
@@ -16,8 +17,11 @@ import (
 const (
 	// StepBytes leave the log's next sync little to queue behind.
 	StepBytes = 256 << 10
-	// Work that is not urgent rests for restFactor times as long as it takes.
-	restFactor = 8
+	// Work that is not urgent takes one part of the disk's time in calmParts, and each fifth of urgency halves them.
+	calmParts = 32
+	// Nothing says how urgent garbage is, so it is collected at a pace that keeps up with any that is likely.
+	collectingParts = 9
+	thriftyParts    = 2
 	// maxRest keeps one stalled write from holding up those after it.
 	maxRest = 250 * time.Millisecond
 	// spellTime is how long background work keeps a processor.
@@ -30,6 +34,8 @@ type Pacer struct {
 	Instant bool
 	// Hurried ends all pacing, and Thrifty says that room matters more than the disk's time.
 	Hurried, Thrifty atomic.Bool
+	// Collecting says that history files are being rewritten, to free or to mend them.
+	Collecting atomic.Bool
 
 	urgency    func() float64
 	processors chan struct{}
@@ -49,11 +55,13 @@ func (p *Pacer) rests() float64 {
 	if p.Instant || p.Hurried.Load() {
 		return 0
 	}
-	rests := restFactor * max(0, 1-p.urgency())
+	parts := math.Pow(calmParts, 1-min(max(p.urgency(), 0), 1))
 	if p.Thrifty.Load() {
-		return min(rests, 1)
+		parts = min(parts, thriftyParts)
+	} else if p.Collecting.Load() {
+		parts = min(parts, collectingParts)
 	}
-	return rests
+	return parts - 1
 }
 
 // Step waits for its turn, and does some work. What the caller has done since its last step counts as rest.

@@ -34,12 +34,12 @@ func share(t *testing.T, workers int, step time.Duration, urgency float64, thrif
 
 func TestAllWorkSharesOneAllowanceOfAnyDisk(t *testing.T) {
 	for _, workers := range []int{1, 16} {
-		for _, step := range []time.Duration{100 * time.Microsecond, 10 * time.Millisecond} {
+		for _, step := range []time.Duration{100 * time.Microsecond, 5 * time.Millisecond} {
 			for _, c := range []struct {
 				urgency float64
 				thrifty bool
 				want    float64
-			}{{0, false, 1. / 9}, {0.5, false, 1. / 5}, {0, true, 1. / 2}, {1, false, 1}, {3, false, 1}} {
+			}{{0, false, 1. / 32}, {0.6, false, 1. / 4}, {0, true, 1. / 2}, {1, false, 1}, {3, false, 1}} {
 				if got := share(t, workers, step, c.urgency, c.thrifty); got < 0.9*c.want || got > 1.1*c.want {
 					t.Errorf("%d workers with steps of %v and %+v took %.3f", workers, step, c, got)
 				}

@@ -39,6 +39,7 @@ func (b keptBank) BeginMoving() (upkeep.Mover, error) {
 		return nil, err
 	}
 	b.moving = &mover{b.Shard, b.inventory(), pinned, map[uint64]struct{}{}}
+	b.store.pace.Collecting.Store(true)
 	return b.moving, nil
 }
 
@@ -59,6 +60,7 @@ func (m *mover) End(collected bool) {
 		b.deletes = max(0, b.deletes-m.began.Deletes)
 	}
 	m.moving = nil
+	m.store.pace.Collecting.Store(false)
 }
 
 func (m *mover) EachPointer(ctx context.Context, visit func(entryKey []byte, at pointer, of summary) error) (err error) {
