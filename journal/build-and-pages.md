@@ -19,6 +19,8 @@ A node's caches are read at random, so most lookups miss the TLB: 191 ns a miss,
 
 The runtime maps each new part of the heap afresh, which drops any advice given ahead of it. But it never unmaps one, and fills low addresses first. A test watches that, since it is no promise of Go's.
 
+The first version grew the heap with `make`, and now and then a node began by touching all of it: Go clears a whole block if its first page has ever been used. A test of peak memory showed 4 GB where there had been 850 MB. `strings.Builder` allocates without clearing.
+
 The prepared part is one and a half times `memory`, which is what the heap reaches at `GOGC=50`, and never over `GOMEMLIMIT`. Twice `memory` could pass the machine's size, and the kernel would refuse that mapping.
 
 ### Gain

@@ -4,6 +4,7 @@ package hugepage
 
 import (
 	"runtime/debug"
+	"strings"
 	"unsafe"
 )
 
@@ -19,6 +20,9 @@ func Make[T any](n int) []T {
 // Advice belongs to a mapping, and the runtime maps the heap afresh as it grows. But it never
 // unmaps any, and always allocates from the lowest free address. So the heap is grown once, now.
 func PrepareHeap(bytes int) {
-	Make[byte](bytes)
+	var block strings.Builder // unlike make, which clears all of a block if any of it was ever used
+	block.Grow(bytes)
+	block.WriteByte(0)
+	advise(unsafe.Slice(unsafe.StringData(block.String()), bytes))
 	debug.FreeOSMemory()
 }

@@ -3,7 +3,9 @@ package hugepage
 import (
 	"fmt"
 	"os"
+	"runtime"
 	"strings"
+	"syscall"
 	"testing"
 	"unsafe"
 )
@@ -26,17 +28,32 @@ func advised(t *testing.T, address uintptr) bool {
 	return false
 }
 
+var garbage []byte
+
+func peakKiB() int64 {
+	var usage syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // fails only for bad arguments
+	return usage.Maxrss
+}
+
 // It rests on how the runtime maps its heap, which a release of Go may change.
 func TestLaterAllocationsComeFromThePreparedHeap(t *testing.T) {
 	if _, err := os.Stat("/sys/kernel/mm/transparent_hugepage"); err != nil {
 		t.Skip("this kernel has no huge pages")
 	}
-	PrepareHeap(256 << 20)
+	// The block will begin on pages that have been used.
+	garbage = make([]byte, 16<<20)
+	garbage = nil
+	runtime.GC()
+	before := peakKiB()
+	if PrepareHeap(256 << 20); peakKiB()-before > 64<<10 {
+		t.Errorf("preparing took %d KiB", peakKiB()-before)
+	}
 	var blocks [128][]byte
 	for i := range blocks {
 		blocks[i] = make([]byte, 1<<20)
 	}
-	for i := 8; i < len(blocks); i += 8 { // the first may fill older gaps
+	for i := 32; i < len(blocks); i += 8 { // the first fill older gaps
 		if !advised(t, uintptr(unsafe.Pointer(&blocks[i][0]))) {
 			t.Fatalf("megabyte %d is on small pages", i)
 		}
