@@ -61,6 +61,9 @@ func (b *fakeBackend) LookUp(lookups *call.Lookups) {
 		glances.Take()
 		for i, g := range glances.All {
 			lookups.Keys[i].Ready, lookups.Keys[i].Stored = g.Known, g.Value
+			if g.Known {
+				b.last = call.Request{Kind: call.Read} // which it stands in for
+			}
 		}
 		lookups.Env = command.Env{NowMillis: 1}
 	})
