@@ -61,3 +61,25 @@ An index of orders grows for ever, and its pages shared the carts' part of the c
 ## One codec for many files
 
 Decoding an old order took 9 to 18 µs in a busy node, against 1.3 in a loop. We guessed at misses to each file's own tables, so files that are alike now share one codec. Side by side on a busy host, with all three of this, the members' class and the rarer marking, decoding took 4.2 s against 4.5, which is within the noise. So the guess is not confirmed. It stays because it also spares the memory of the tables.
+
+## Against Kvrocks, a clear miss
+
+Twelve nodes on one 32-vCPU AMD EPYC virtual machine, alternately, with `orders.json` cut to 12,000 users and sellers of 15,000 orders, `-memory 64MiB`, and 400,000 operations a second for 15 s. **Neither store carried that**, so these compare two overloads. No answer was wrong.
+
+| | Operations a core-second | Reads refused | Writes refused | Attempts of unknown outcome | Reads of the device, an operation |
+|---|---|---|---|---|---|
+| Kvrocks | 24,600; 26,100; 26,100 | 11, 11, 7% | 0 | 0 | 0 |
+| Homestead | 15,300; 15,800; 16,800 | 33, 30, 24% | 2, 1, 4% | 35,349; 23,991; 0 | 0.17 to 0.19 |
+
+The aim was twice Kvrocks. Its data all lay in the system's cache, and it has five copies to our twelve. At 200,000 a second on the busy host, nothing was refused, at 15,400 a core, so overload is not the whole cause. That profile, of 107 s, was flat:
+
+| Work | Share | What could go |
+|---|--:|---|
+| Checkpoints | 14% | Over two fifths is compressing, and two of an order's three versions are soon dead. Write young orders plain, and compress them as they are collected |
+| Taking in the device's reads | 7%, and the kernel's part of issuing them | It decodes on the reactor, and allocates twice for each. A page is twenty reads, as a user's orders lie in twenty checkpoints. A collection could put them side by side |
+| Passing cold reads to the shard, and running them again | 9%, with the writes | A lookup that finds a pointer could start the read itself |
+| Collecting the heap | 6% | |
+| Collecting files | 5% | With a shared codec, an entry could be copied as it is |
+| Loads from Pebble | 3% | |
+
+So few users also make an order change after two seconds, and so little memory makes checkpoints small. The full workload has not been run.

@@ -62,3 +62,9 @@ What is left is flat. Of that 1.9 µs:
 | Writes and `HS.DO` | 0.56 | A read with a token is still a call and a transaction. Its one command could run on a record too |
 | Commands of plain reads | 0.24 | |
 | Parsing, slots and hashes | 0.18 | The stored order's hash and the cache's are both computed for each key |
+
+## Other commands
+
+`compare -commands 200000` ran once on a swamped host, with Valkey beside it, so only large ratios count. Reads of small keys took 0.8 to 2.7 times Valkey's CPU, and of large ones 0.9 to 3.1 times. Writes took 2 to 7 times, in six copies against three, but for `ZINCRBY` on a large set, at 11: each level of two paths through its tree is patched in every copy. v0.4.0 refused `HRANDFIELD` on the large hash, which ended its run.
+
+A loop that skips a page's entries without a callback gained nothing for `LINDEX` or `LRANGE` on a million members (2.9 and 4.9 µs, against 3.2 and 4.7), and was dropped.
