@@ -22,16 +22,16 @@ The *skeleton* is a throwaway cluster that does only what cannot be avoided: it 
 
 | Limit | Floor | Skeleton | v0.4.0 | Now |
 |---|--:|--:|--:|--:|
-| Write p99, ms | 60, a commit and a beat | 63.5 to 66.3 | 81 | |
-| A commit, mean, ms | One sync and two hops | 0.9 | 3.3 | |
-| Cores | 1.9 | 2.4 | 8.8 | |
-| Cores at 1,100,000 | 2.5 | 3.3 | 17.0 | |
-| Cores when idle | | | 0.31 to 0.34 | |
+| Write p99, ms | 60, a commit and a beat | 63.5 to 66.3 | 81 | 74.6 |
+| A commit, mean, ms | One sync and two hops | 0.9 | 3.3 | 2.3 |
+| Cores | 1.9 | 2.4 | 8.8 | 7.0 |
+| Cores at 1,100,000 | 2.5 | 3.3 | 17.0 | 15.9 |
+| Cores when idle | | | 0.31 to 0.34 | Not timed on a quiet host |
 | Bytes between nodes, a write | 1,650 | 1,660 | 2,920 | 2,350 |
 | Bytes to disk, a write | 1,800 | 1,990 | 5,780 | |
 | Bytes allocated, a write | 0 | | 16,000 | 13,300 |
-| Syncs, a write | Four a batch | 0.09 | 0.10 | |
-| Writes of 8 cores over those of 4 | 2 | | 1.07 | |
+| Syncs, a write | Four a batch | 0.09 | 0.10 | 0.08 |
+| Writes of 8 cores over those of 4 | 2 | | 1.07 | [No better](threads.md#measurements) |
 
 `homestead bench` prints all of these but the last, and [each stage of the wait](../docs/monitoring.md#a-writes-stages).
 
@@ -47,3 +47,7 @@ The *skeleton* is a throwaway cluster that does only what cannot be avoided: it 
 | Plain reads, with huge pages | CPU under requests at 1,100,000, µs an operation | 3.2 to 3.7 | 2.0 to 2.4 | [Plain reads](plain-reads.md) |
 | Loading ahead, an integer sort and reused buffers in checkpoints | ns to save a write, in one replica | 2,070 | 1,430 | [Saving](saving.md) |
 | Matching history only where it pays | µs for an order of random letters | 5.8 | 2.9 | [Saving](saving.md#compression) |
+| Actors in place of the join | The reactor's busy share, on separate machines at 825,000 | 76% | 58% | [Threads](threads.md#actors) |
+| The same | Write p99 there, ms; one run each | 196 | 178 | [Threads](threads.md#actors) |
+| The grid, against proposing as a sync ends | Cores | 8.6 to 9.4 | 6.8 to 7.1 | [Rounds](rounds.md#beats-from-each-pairs-slack) |
+| Fewer timers | Context switches of an idle node, a second | 530 to 590 | 290 to 410 | [Threads](threads.md#an-idle-node) |

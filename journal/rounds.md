@@ -63,3 +63,23 @@ Each of these is one run on that machine.
 | An idle cluster under 0.3 cores | 0.31 to 0.34 | Timers that look at free space and open files still wake a second thread. |
 
 With 126 replicas the Raft library took 13% of the CPU and made half of all allocations. Applying straight from the log, and not asking it about idle heartbeats, cut allocations from 454 a write to 332. Replacing it would save about a tenth more, by my estimate, which is not worth owning its elections. Only one Raft group for many shards would close the gap.
+
+## Beats from each pair's slack
+
+The widths above spent all the slack that a built-in 80 ms left. With shipping beside the commit, the regions that are furthest from their partners now have beats of 4 ms, and a nearer pair widens its own by a third of the difference in round trips: 10.5 ms for the 30 ms pair. Halving is gone, and so is the target.
+
+The other way was to delete the grid, and propose as the last sync ends, with the same least gaps (`2d577d2`, removed by `6eddc16`). Each row is three runs of 8 s, in turn, at 400,000 with 100,000 users just loaded, on a 32-vCPU AMD EPYC virtual machine that ran nothing else. A star marks a run in which its host took the processors away.
+
+| | Write p99, ms | Cores | Syncs a second, each node | Frames |
+|---|---|---|--:|--:|
+| **The grid** | 74.6, 74.7, 74.6 | 7.0, 6.8, 7.1 | 245 | 1,780 |
+| As the last sync ends | 78.1, 76.5, 90.7* | 9.4, 8.6, 9.6* | 650 | 2,090 |
+| The grid, with 3 ms for the far pair | 73.7, 73.5, 73.8 | 8.4, 7.1, 9.3 | 280 | 2,110 |
+| The grid, and followers apply only at their ticks | 74.8, 73.7, 87.7* | 7.5, 6.8, 8.9* | 245 | 1,830 |
+| The grid, and one runner for both of a node's cells | 85.9*, 74.6, 75.3 | 7.8*, 6.4, 6.5 | 230 | 1,280 |
+
+- **Without a grid, a node syncs for each neighbour's round as well as its own.** Commits were 0.1 ms quicker, and all else was worse.
+- Beats of 3 ms buy 1 ms for 4 to 30% more CPU. They would not reach 72 ms either.
+- **One runner saves 7%, and was not kept.** It is as near as a round came to costing the same for any number of cells: one append, one answer and one letter of each kind. But the runner is the heir, so a dead node's leads would all go to one neighbour. And where a region has many nodes, a node's cells have different members anyway. It would be worth having once leads are spread again after a failure.
+
+The far pair's home p99 is now 14 ms beyond its round trip, and the near pair's 19 to 20. Of the 14, the beat is 4, and the rest is the slower of two commits, whose p99 is 6.5 ms where a sync's is 3.8. Twelve nodes share that disk, and the grid has six of them sync in the same instant. So 72 ms needs a quicker sync, rather than narrower beats.

@@ -1,6 +1,6 @@
 # A node's threads
 
-**Decision.** One goroutine, a reactor, serves a node's peers, clients, timers and syncs. Its turn runs only the shards that have work, and forks across cores once they use over a third of one.
+**Decision.** One goroutine, a reactor, serves a node's peers, clients, timers and syncs. Its turn runs only the shards that have work, and hands any that do not fit a short shift to other goroutines, without waiting for them: see [Actors](#actors). The sections before that led to a turn that forked and joined.
 
 ## The problem
 
@@ -68,6 +68,68 @@ Two mistakes held the first runs at 192,000 writes of the usual mix a second. Me
 - A pass read 256 KiB from each peer, to keep passes short. Once they took milliseconds anyway, that capped the link.
 
 With the data in a file system in memory, floods of that mix also caused 8 and 24 elections, which none did on the disks. We did not find out why.
+
+## Actors
+
+### What a write waited for
+
+The stages that `bench` now prints, for v0.4.0 with those added. Means in ms.
+
+| | One host, 400,000 | Twelve machines of four cores, 825,000 |
+|---|--:|--:|
+| The home's beat | 2.2 | 16.0 |
+| A commit, at home or at the partner | 2.7 to 3.2 | 11.6 and 13.2 |
+| Of which a sync, as the node sees it | 1.2 | 2.2 |
+| Out, back and applying | 1.2 | 8.9 |
+| The reactor's busy share | 49 to 54% | 83% |
+
+I expected Go's scheduler or collector behind the long stretches. In a trace of one machine they cost the reactor under 1% of its time. It was simply short of a processor: shards took 46% of each second and clients 31%, while helpers did under 2%. The fork's threshold counted only the shards' work, and so hardly ever called for help.
+
+### The design
+
+- **The host never waits for a shard.** It briefs one, offers the run to its driver, and joins the output whenever that comes back. Mail gathers on the host's side, so an actor needs no lock. Ticks are mail too.
+- **What needs all cells is rare**: status, trimming the log, a new plan, a leap of the clock. I began to turn each into messages, and then saw that one rule covers them: while such work waits, no shard leaves, so the reactor runs them itself for a moment. Nothing stalls, and none of that code changed.
+- **A leap** must not begin a new era while a shard is away, or that shard's old leases would pass for new. So the era waits, and a run checks the clock before it starts.
+- **Followers apply last.** Each append carries a commit, and a follower applied that before its host began the sync that the leader was waiting for. Applying is now a run of its own, which mail cuts short, but not twice in a row.
+- **One number decides what leaves**: a shift of up to 0.5 ms a pass, which shrinks while the reactor is over half busy. A run's cost is predicted from the last few of its kind, and one that costs less than two wake-ups always stays. The clients' tasks go by the same shift.
+
+A leader still applies a far region's batch in the order of its log, ahead of any commit behind it. To put that off, it would have to hold back the commit that it tells followers, since a former leader must not confirm a write before the present one can read it. That was not built.
+
+### Measurements
+
+Twelve machines of four cores, at 825,000 for 15 s, one run each, in turn.
+
+| | Reactor busy | Its pass, p99 | Write p50 / p99 | Commit, mean | Cores |
+|---|--:|--:|---|--:|--:|
+| The join (`ca16a52`) | 76% | 4.7 | 91 / 196 | 9.9 | 14.5 |
+| Actors (`aa31b34`) | 58% | 2.1 | 88 / 178 | 8.7 | 15.9 |
+| With early shipping and new beats | 56% | 1.9 | 80 / 159 | 8.8 | 15.2 |
+| That, aiming at 25% busy | 51% | 2.0 | 84 / 154 | 9.4 | 16.1 |
+
+**The reactor is no longer the queue, and the run still fails.** A read there takes 8 ms at the median, and a commit 7 ms more than its sync, with passes of 0.2 ms. Each is one round trip inside a region, so what is left seems to be those machines' network, which runs in software on the same cores. I did not probe that by itself. Aiming lower bought nothing, as sockets and small runs alone keep the reactor half busy. `sale.json` at 275,000 for 20 s had no refusal and no election, and a write p99 of 357 ms; patches and the new admission share in that.
+
+On one host at 400,000, actors alone took a commit from 3.2 to 2.9 and 3.1 ms, at the same CPU (two pairs of runs, on a busy host). There the sync is the larger part.
+
+Six machines of eight cores, in two regions 30 ms apart with 12 shards, were offered 900,000 changes to carts a second. One run each:
+
+| | Cores a node may use | Answered a second | Reactor busy | Cores that a node used |
+|---|--:|--:|--:|--:|
+| The join (`ca16a52`) | 8 | 314,000 | 86% | 2.5 |
+| Actors, and all else since | 4 | 405,000 | 54% | 2.9 |
+| The same | 8 | About as many as with 4, in the one region that was seen before the run was cut short | | |
+
+**So eight cores still do not do 1.7 times what four do.** With four, a node left a core idle, and commits took 12 ms, so this set-up was limited by something other than processors: the network, or admission's windows, which shrink as answers slow. It needs machines with a real network to tell.
+
+### What the simulation found
+
+- A node that is starved, and takes 600 ms over each turn, could no longer be elected: a run that left cost it a second turn. A turn that comes a heartbeat late now keeps its shards.
+- New timing exposed an older fault. On links of 20 kB/s, the members' probes for a better leader filled the link by themselves, and the lead went round for ever: 6 of 48 seeds of two scripts before this change, and 15 of 80 after it. Probing a silent region's nodes in turn left 7 of 80. My first guess, more patience before such a handover, made one of the two worse. Beacons that are sent blindly to three nodes, and relayed too, are probably the rest.
+
+## An idle node
+
+Twelve idle nodes used 0.41 cores on a busy host, and switched context 550 times a second each. Every Pebble has a ticker of 100 ms for compactions, each with its own phase. Without those they used 0.33, and 0.28 once the look at open files came every 250 ms rather than 50.
+
+Dropping the tickers was wrong: Pebble relies on them, and a manual compaction in the store's model test waited for ever. They now all fire in the same instant. That leaves 290 to 410 switches a second. The host was by then too crowded to tell the CPU: 0.36 to 0.44 cores in five runs, against 0.40 and 0.47 without either change. The aim of 0.3 is not shown.
 
 ## Many replicas
 
