@@ -67,7 +67,7 @@ func buildNextRelease(t *testing.T) (binary string) {
 	if err := errors.Join(err, os.WriteFile(overlay, text, 0o600)); err != nil {
 		t.Fatal(err)
 	}
-	if output, err := exec.Command("go", "build", "-buildvcs=false", "-overlay", overlay, "-o", binary, "../../cmd/homestead").CombinedOutput(); err != nil {
+	if output, err := exec.Command("go", "build", "-buildvcs=false", "-pgo=off", "-overlay", overlay, "-o", binary, "../../cmd/homestead").CombinedOutput(); err != nil {
 		t.Fatalf("build the next release: %v\n%s", err, output)
 	}
 	return binary

@@ -78,7 +78,7 @@ var build = sync.OnceValues(func() (string, error) {
 		return "", err
 	}
 	path := self + ".homestead"
-	output, err := exec.Command("go", "build", "-buildvcs=false", "-o", path, "github.com/homestead-db/homestead/cmd/homestead").CombinedOutput()
+	output, err := exec.Command("go", "build", "-buildvcs=false", "-pgo=off", "-o", path, "github.com/homestead-db/homestead/cmd/homestead").CombinedOutput()
 	if err != nil {
 		return "", fmt.Errorf("build homestead: %w\n%s", err, output)
 	}
