@@ -33,3 +33,20 @@ The reference at 400,000 operations a second, with 300,000 users, for 12 s on on
 | Huge pages | 52,518, 53,833, 55,201 | 77.6, 78.0, 77.6 | 8,457, 8,824, 8,842 |
 
 That is 7% by the medians, and the first pair went the other way. An earlier trial had shown 12%. The whole runs, which include loading and so most first touches, took 8% less CPU, with no overlap.
+
+## A profile-guided build
+
+`go build` uses `cmd/homestead/default.pgo` by itself, so there is no step to forget. The profile merges two from `bench --profile`, of the reference and of `history-json.json`, so that neither path is tuned at the other's cost. Its file names are left out, as the compiler goes by functions. Tests build with `-pgo=off`, since a profile has the standard library compiled again.
+
+Measured as above, on a later build:
+
+| | Operations a core-second | Write p99, ms | CPU of the whole run, s |
+|---|---|---|---|
+| Without | 61,898, 59,054, 61,223 | 72.5, 72.3, 72.1 | 289, 256, 252 |
+| With | 60,151, 62,072, 63,053 | 71.9, 72.1, 72.6 | 248, 251, 247 |
+
+That is 1 to 3%, at the edge of the noise, where an earlier trial had shown 6%. I suppose that less is left to inline now that reads have a short path, and much of the rest is the kernel's. It stays because it costs no code. To renew it:
+
+    go tool pprof -proto reference/cpu.pprof history/cpu.pprof > cmd/homestead/default.pgo
+
+Take those from a build with `-trimpath`.
