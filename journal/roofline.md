@@ -51,3 +51,4 @@ The *skeleton* is a throwaway cluster that does only what cannot be avoided: it 
 | The same | Write p99 there, ms; one run each | 196 | 178 | [Threads](threads.md#actors) |
 | The grid, against proposing as a sync ends | Cores | 8.6 to 9.4 | 6.8 to 7.1 | [Rounds](rounds.md#beats-from-each-pairs-slack) |
 | Fewer timers | Context switches of an idle node, a second | 530 to 590 | 290 to 410 | [Threads](threads.md#an-idle-node) |
+| A profile-guided build | Operations a core-second | 61,200 | 62,100 | [Build and pages](build-and-pages.md) |
