@@ -20,11 +20,8 @@ func (l *leader) trackReturn() {
 //
 // A router that does not hear the cell would keep it from ever serving, and so only binds one that does not.
 func (c *Cell) RaiseFloors(positions lane.Vector, heard bool) bool {
-	now, timely := c.clock.In(c.clock.Era())
 	l := c.leader
-	// No region answers members that have been replaced.
-	unrivalled := timely && c.group.Unrivalled(now) || l != nil && l.Leads() && l.replicator.Answered()
-	if !unrivalled || l != nil && l.serving && !heard {
+	if !c.leadsAlone() || l != nil && l.serving && !heard {
 		return false
 	}
 	if l != nil {
@@ -32,4 +29,13 @@ func (c *Cell) RaiseFloors(positions lane.Vector, heard bool) bool {
 		l.publish()
 	}
 	return true
+}
+
+// leadsAlone reports that no other replica can be serving the region. Former members may form the cell a
+// second time, and recover if the directory has yet to record the move. If these are such, some region may
+// answer them, but they get through a recovery's rounds only once the real ones have stopped serving.
+func (c *Cell) leadsAlone() bool {
+	now, timely := c.clock.In(c.clock.Era())
+	recorded := !c.env.SettledVersion(c.self.Region).Former(c.group.Members().Rank())
+	return timely && recorded && c.group.Unrivalled(now) || c.leader != nil && c.leader.Leads() && c.leader.replicator.Recognized()
 }

@@ -29,10 +29,7 @@ func (e *Replicator) Replaced() bool {
 	return slices.ContainsFunc(e.peers, func(p *peer) bool { return p.live(now) && p.beacon.Steady && p.beacon.Lanes[e.self].Owning })
 }
 
-// Answered reports whether messages have lately gone both ways with some region.
-func (e *Replicator) Answered() bool {
-	now := e.env.Now()
-	return slices.ContainsFunc(e.peers, func(p *peer) bool { return p.inTouch(now) })
-}
+// Recognized reports that the cell is recovering, and that the other regions now heed none of its earlier lives.
+func (e *Replicator) Recognized() bool { return e.recovery != nil && e.recovery.adopting }
 
 func (f *freshness) at(now time.Duration) bool { return f.asOf != 0 && now-f.asOf < timing.Staleness }

@@ -65,6 +65,10 @@ func TestACellMovesWithoutARefusal(t *testing.T) {
 	})
 }
 
+func isDirectoryRecord(e host.Event) bool {
+	return reflect.ValueOf(e).FieldByName("message").Elem().Type() == reflect.TypeFor[*directory.Record]()
+}
+
 // The founders can reach neither the cell's members nor any copy of the directory,
 // so only the other regions' cells can stop them.
 func TestFormerMembersCannotFoundTheCellAgain(t *testing.T) {
@@ -78,9 +82,7 @@ func TestFormerMembersCannotFoundTheCellAgain(t *testing.T) {
 			w.evacuate(founders, spares)
 			heal := w.cut(founders, bothWays, append(slices.Clone(spares), w.gateway(usEast)))
 			for _, p := range founders {
-				p.ignores = func(e host.Event) bool {
-					return reflect.ValueOf(e).FieldByName("message").Elem().Type() == reflect.TypeFor[*directory.Record]()
-				}
+				p.ignores = isDirectoryRecord
 			}
 			// With the real members silent too, nothing but the directory speaks for them.
 			thaw := w.pause(spares...)
@@ -161,24 +163,29 @@ func TestEveryProcessKnowsTheLeader(t *testing.T) {
 	})
 }
 
-// Nothing tells the other regions that a founder was replaced, so they let it and
-// another recover. The real members then lack what those two have confirmed.
+// supplant tells no other region that a founder was replaced, so they let it and another recover.
+func (w *world) supplant(founders, spares []*process) (current, former []*process, reconnect, thaw func()) {
+	w.reassign(spares[0], nil, founders[2:])
+	for began := w.now; len(holders(founders)) == topology.CellSize; w.run(millisecond) {
+		w.expect(w.now-began < recoveryTime, "the founder has not left")
+	}
+	former, current = founders[1:], append([]*process{founders[0], w.gateway(usEast)}, spares...)
+	reconnect = w.cut(current, bothWays, append(w.outside(usEast), former...))
+	thaw = w.pause(current...)
+	for _, p := range current {
+		p.supplanted = true
+	}
+	w.wipe(former...)()
+	w.run(20 * second)
+	return current, former, reconnect, thaw
+}
+
+// The real members lack what the former ones have confirmed.
 func TestMembersThatWereSupplantedRecoverBeforeTheyAct(t *testing.T) {
 	t.Parallel()
 	playRoomy(t, func(w *world, founders, spares []*process) {
-		partition, former := w.homed(usEast, "user"), founders[1:]
-		w.reassign(spares[0], nil, founders[2:])
-		for began := w.now; len(holders(founders)) == topology.CellSize; w.run(millisecond) {
-			w.expect(w.now-began < recoveryTime, "the founder has not left")
-		}
-		current := append([]*process{founders[0], w.gateway(usEast)}, spares...)
-		reconnect := w.cut(current, bothWays, append(w.outside(usEast), former...))
-		thaw := w.pause(current...)
-		for _, p := range current {
-			p.supplanted = true
-		}
-		w.wipe(former...)()
-		w.run(20 * second)
+		partition := w.homed(usEast, "user")
+		_, former, reconnect, thaw := w.supplant(founders, spares)
 		w.expect(w.home(former[0], partition) == w.cluster.Regions[usEast], "the former members do not serve")
 
 		heal := w.split(usWest, usEast, bothWays)
