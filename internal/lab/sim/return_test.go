@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/lab/history"
 )
 
@@ -96,4 +97,66 @@ func TestPoolReadsItsWritesAsItsRegionReturns(t *testing.T) {
 		w.run(2 * second)
 		heal()
 	})
+}
+
+// The leader that has raised a floor is replaced, or misses some time. Whoever serves next hears no more from abroad.
+func TestPoolReadsItsWritesWhateverBefallsTheReturningLeader(t *testing.T) {
+	t.Parallel()
+	l := referenceLayout()
+	l.segmentBytes, l.limits.BatchBytes = 64<<20, 64<<10
+	for name, fault := range map[string]func(w *world, leader *process) (end func()){
+		"killed":    func(w *world, p *process) func() { return w.kill(p) },
+		"paused":    func(w *world, p *process) func() { return w.pause(p) },
+		"suspended": func(w *world, p *process) func() { return w.suspend(wallClock, p) },
+		"clock set": func(w *world, p *process) func() { return w.setClock(p, time.Hour) },
+		"rebooted":  func(w *world, _ *process) func() { return w.reboot(w.nodesIn(usWest)...) },
+		"unheard":   func(w *world, p *process) func() { return w.cut([]*process{p}, outward, []*process{w.gateway(usWest)}) },
+		"handed over": func(w *world, p *process) func() {
+			return w.slow(p, slowness{disk: 200 * millisecond})
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			playOn(t, l, 1, func(w *world) {
+				w.leaveBehind(func() func() { return w.kill(w.nodesIn(usWest)...) })
+				w.until("the cell to stand back", func() bool { return w.coverage[returning] > 0 })
+				stop := w.usePool(usWest)
+				w.overhear = func(_ *process, event string) {
+					if event == returned {
+						w.after(500*millisecond, w.cut(w.nodesIn(usWest), inward, w.outside(usWest)))
+					}
+				}
+				for range 5 {
+					w.run(w.between(0, 3*second))
+					end := fault(w, w.leader(usWest))
+					w.run(w.between(0, 600*millisecond))
+					end()
+				}
+				w.overhear = nil
+				w.expect(stop() > 50, "hardly a write was read back")
+			})
+		})
+	}
+}
+
+// usePool writes through a region's gateway, and at once reads each write back through all its nodes.
+func (w *world) usePool(region topology.Region) (stop func() (readBack int)) {
+	var readBack int
+	end := w.repeatedly(func() {
+		name := w.homed(pick(w.random, region, w.anyRegion()), fmt.Sprint("user", int64(w.now)))
+		w.write(w.gateway(region), name).then = func(write *request) {
+			for _, p := range w.nodesIn(region) {
+				w.send(p, &request{Op: history.Op{Kind: history.Read, Partition: name, Level: history.Session}, then: func(read *request) {
+					if write.Outcome == history.OK && read.Outcome == history.OK {
+						w.expect(read.ID == write.ID, "%+v missed %+v", read.Op, write.Op)
+						readBack++
+					}
+				}})
+			}
+		}
+	})
+	return func() int {
+		end()
+		return readBack
+	}
 }
