@@ -1,0 +1,41 @@
+package server
+
+import "testing"
+
+// All these keys are looked up before the first request runs. Each script is sent in one piece.
+func TestAPlainReadFollowsAllThatCameBeforeItInItsBatch(t *testing.T) {
+	for name, script := range map[string]string{
+		"writes": `
+			GET k -> "old"
+			SET k new -> OK
+			GET k -> "new"
+			DEL other k -> 1
+			EXISTS k -> 0`,
+		"a transaction": `
+			GET k -> "old"
+			MULTI -> OK
+			GET k -> QUEUED
+			APPEND k er -> QUEUED
+			EXEC -> ["old" 5]
+			GET k -> "older"`,
+		"a reset": `
+			GET k -> "old"
+			RESET -> RESET
+			GET k -> -NOAUTH…
+			AUTH reader wrong -> -WRONGPASS…
+			GET k -> -NOAUTH…
+			AUTH reader reader-secret -> OK
+			SET k new -> -NOPERM…
+			GET k -> "old"`,
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			p := startRig(t, func(o *Options, _ *limits) { o.Users = testUsers(t) }).dial()
+			p.play("AUTH root root-secret -> OK")
+			p.play("SET k old -> OK")
+			requests, replies := parseTranscript(script)
+			p.send(requests...)
+			p.expect(replies...)
+		})
+	}
+}
