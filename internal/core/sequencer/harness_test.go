@@ -38,6 +38,7 @@ type rig struct {
 	unsure  bool // of its lease
 	undated bool
 	links   flow.Verdict
+	lag     time.Duration // of the other regions
 
 	background []func()
 
@@ -71,7 +72,7 @@ func (r *rig) Proven(n ReadIndex) bool       { return r.proven >= n }
 func (r *rig) Stamped(lane.Stamp) bool       { return true }
 func (r *rig) Welcomes(topology.Region) bool { return true }
 func (r *rig) PartnerTrip() time.Duration    { return 6 * tick }
-func (r *rig) Lag() time.Duration            { return 0 }
+func (r *rig) Lag() time.Duration            { return r.lag }
 func (r *rig) Now() time.Duration            { return r.now }
 func (r *rig) TurnEnd() time.Duration        { return r.now + time.Millisecond }
 func (r *rig) Fail(err error)                { r.Fatal(err) }

@@ -4,8 +4,10 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/homestead-db/homestead/internal/core/call"
+	"github.com/homestead-db/homestead/internal/core/inflight"
 )
 
 func TestAFullWindowHoldsUpOnlyBulkyWrites(t *testing.T) {
@@ -53,9 +55,12 @@ func (r *rig) fill() {
 	r.results = nil
 }
 
+// Reads behind a write leave their replies in the lane, or waiting for it. Without a
+// bound, one short pipeline could fill the memory of every replica.
 func TestAFullWindowHoldsUpAllThatWouldAddToItAndNothingElse(t *testing.T) {
 	r := newRig(t)
 	r.fill()
+	fillers := r.s.parked.count
 	r.write("INCR here/a")
 	logged := r.request(call.Read, "EXISTS here/b")
 	logged.Sequence = 1
@@ -63,8 +68,23 @@ func TestAFullWindowHoldsUpAllThatWouldAddToItAndNothingElse(t *testing.T) {
 	r.run(r.request(call.Read, "STRLEN here/c"))
 	r.expect(":0")
 	r.pass(call.Timeout)
-	if refused := slices.DeleteFunc(r.results, func(s string) bool { return s != r.s.room.Cause() }); len(refused) < 2 || r.s.parked.count > 0 {
+	if refused := slices.DeleteFunc(r.results, func(s string) bool { return s != r.s.room.Cause() }); len(refused) != fillers+2 || r.s.parked.count > 0 {
 		t.Errorf("%d calls were refused, and %d are left", len(refused), r.s.parked.count)
+	}
+}
+
+func TestLaggingRegionsLeaveLessRoom(t *testing.T) {
+	ordered := func(lag time.Duration) int {
+		r := newRig(t)
+		r.lag = lag
+		r.pass(tick)
+		for range 200 {
+			r.write("SET here/filler " + strings.Repeat("v", 3000))
+		}
+		return len(r.results)
+	}
+	if usual, lagging := ordered(inflight.LaggingDelay), ordered(2*inflight.LaggingDelay); lagging == 0 || lagging > usual*2/3 {
+		t.Errorf("%d writes were ordered, and %d while the others lagged", usual, lagging)
 	}
 }
 

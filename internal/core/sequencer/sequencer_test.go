@@ -168,6 +168,3 @@ func TestLargeWriteWaitsForItsLinksOrIsRefused(t *testing.T) {
 		}
 	}
 }
-
-// Reads behind a write leave their replies in the lane, or waiting for it. Without a
-// bound, one short pipeline could fill the memory of every replica.
