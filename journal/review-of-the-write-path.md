@@ -19,7 +19,7 @@ Both were found by reading a comment, "no region answers members that have been 
 
 ## A patch outlived its collection
 
-A real cluster of twelve nodes with 64 MiB each took 65,000 changes to carts, sorted sets, lists and long strings in two minutes, amid restarts, empty disks and spoiled tables. Every answer was right. But four replicas ended with digests of their own, at equal positions. A dump showed 31 members too many, all of collections that had been deleted.
+A real cluster of twelve nodes with 64 MiB each took 65,000 changes to carts, sorted sets, lists and long strings in two minutes, amid restarts, empty disks and spoiled tables. Every answer was right. But four replicas ended with digests of their own, at equal positions. A dump showed 31 records too many, all of them pages of large values, which is what gets patched.
 
 A dropped prefix is only ever applied to its own memtable and the older layers, as no later write names it. Healing broke that. After a restart, a follower has an overlay and then the drop in a frozen memtable. The preload reads the old value, and healing put the whole one in the *next* memtable. Now only an overlay in the active memtable is healed.
 
@@ -33,9 +33,9 @@ The simulation could see neither, since its values are strings, and it never pre
 
 | Tried | Runs |
 |---|---|
-| A deposed home leader's frames, one of them for a traveller, repeated at every leader abroad: beside loads, merges, presuming, a vouch and takeovers. A partner's leader paused while its cell forms again. | 155 |
+| A deposed home leader's frames, one of them for a traveller, repeated at every leader abroad: beside loads, merges, presuming, a vouch and takeovers. A partner's leader paused while its cell forms again. | 155. One ended in the documented wait for a sound copy, as the script then had no operator. |
 | A pool's writes read back at once on every node, while the returning leader is killed, paused, suspended, slowed or unheard, or has its clock set | 84 |
-| Every shard's run on a helper, with absences of up to 60 ms, and three patches in every write | 500 seeds, twice |
+| Every shard's run on a helper, with absences of up to 60 ms, and three patches in every write | 500 seeds |
 | The real cluster above, after the cure | Equal digests |
 | That, and `verify` for 150 s, built to detect races | No race |
 
