@@ -41,6 +41,18 @@ Now only a pause of 100 ms lifts the pace, it reads 128 KiB at a time, and a bus
 
 Leads and lanes go back a shard at a time, over 6 s. A lead holds its shard up for a round trip or two, and a lane for about 300 ms, so together they had been more than 1% of a second's calls.
 
+## On twelve machines
+
+At 275,000 a second those machines have little processor to spare. Each row is one run.
+
+| | A node's return: its region's worst write p99 | The region's return |
+|---|---|---|
+| v0.4.0 | 1,446 ms | 945,000 refusals at its own generator, and 22,000 at the others'. Ready after 21 s. |
+| Declining and floors alone | 1,233 ms; in another run, 12,000 refused | Refusals for 10 to 13 s |
+| All of the above, and the release's other savings | 215 ms | Served its own calls again 7 s after its start. The others' generators had 41 refusals. |
+
+The last row is no measure of the region's own users: their generator had failed to start, so the cluster had three quarters of the load, and the returning region only its visitors.
+
 ## Tried, and dropped
 
 **One reader of the log at a time**, to leave cores to the calls. Leaders then replayed no faster than followers. On the twelve machines the return took 16 s rather than 11, with as many refusals in all.

@@ -133,16 +133,20 @@ func (r *Receiver) beginRebuild(now time.Duration) {
 }
 
 // pursueRebuild has little patience with a source that no longer leads, as the cell may need this
-// replica. But one that answers may only have a slow disk, and without a leader there is no other.
+// replica. But one that answers may only have a slow disk. Without a leader there is no other.
 func (r *Receiver) pursueRebuild(b *rebuild, now time.Duration) {
 	leader, full := r.replica.Group().Leader(), r.replica.Saturated()
+	answers, patience := now-b.answeredAt < time.Second, sourceTimeout
+	if !answers {
+		patience = min(time.Second+b.recopyTime(), patience)
+	}
 	paused := now-b.pursuedAt > timing.LeaderLease // this node
-	if b.pursuedAt = now; paused || full || leader == b.from || leader == 0 && now-b.answeredAt < time.Second {
+	if b.pursuedAt = now; paused || full || leader == b.from || leader == 0 && answers {
 		b.excusedAt = now
 	}
 	if b.Refused() && !b.begun() {
 		r.putOff(now)
-	} else if b.Refused() || b.silence(now) > min(time.Second+b.recopyTime(), sourceTimeout) {
+	} else if b.Refused() || b.silence(now) > patience {
 		r.logger.Warn("the rebuild has lost its source, and will start again")
 		r.DropRebuild()
 	} else {
