@@ -80,14 +80,10 @@ func TestSlowDiskWithTheOnlyDataRebuildsTheOthers(t *testing.T) {
 		w.populate(150)
 		w.run(5 * second)
 		cure := w.slow(nodes[2], slowness{disk: 1500 * millisecond})
-		w.overhear = func(p *process, event string) { // the second may turn to the first, if that has come to lead
-			if event == "the rebuild has lost its source, and will start again" {
-				w.expect(w.coverage[replaced] > 0 && p.cells()[0].Group().Leader() == others(nodes[:2], p)[0].node.ID, "a rebuild began again")
-			}
-		}
 		w.wipe(nodes[:2]...)()
 		w.run(second)
 		w.await(recoveryTime, func() string { return w.unready(w.nodes(), nodes[2]) })
+		w.expect(w.coverage["the rebuild has lost its source, and will start again"] == 0, "a rebuild began again")
 		cure()
 	})
 }
