@@ -72,4 +72,6 @@ A frozen cell cannot learn that the data has shrunk. Its source's size on disk w
 
 `TestARegionWithSmallDisksStepsAsideUntilTheDataFits` failed once on a busy machine. The region loaded a nearly empty copy, and at once stepped aside again, every half minute. More had been written than usual, so its log had reached a third segment. A node kept the two before the newest even if nobody needed them, and with the spare that was over 107 MiB, all that the disk could give. A region that has stepped aside logs next to nothing, so they never aged. The first fix had a disk keep only what someone needs once it was overdrawn.
 
-`TestEqualDisksFillTogether` then failed once: after the deletes, disks stayed full, within about a megabyte of leaving that level. Their files were not kept, but 71 MiB were in use, which fits two old segments and the start of a third. Writes are refused at `Full` too, so the rule now starts there. That is an inference, and the margin is still thin: the newest segment and the one spare can take 64 of that disk's 80 MiB. Keeping no spare would widen it, but then `DISKFULL` could come and go with each segment.
+`TestEqualDisksFillTogether` then failed once: after the deletes, disks stayed full, within about a megabyte of leaving that level. Their files were not kept, but 71 MiB were in use, which fits two old segments and the start of a third. Writes are refused at `Full` too, so the rule now starts there. It failed in the same way again, with 74 MiB in use for 90 s after the deletes. Watching another run's folder showed the log at 64 of that disk's 80 MiB from its second segment on: a released segment became the one spare that a tight disk kept, and so freed nothing. We had kept that spare lest `DISKFULL` come and go with each segment. But a refusal that no delete can end is worse, so a tight disk now keeps none.
+
+The same watch showed a store of 4 MiB after 60 MiB of orders. They repeated their keys, and compressed. So these tests filled only the log, their check that deletes give room back could not fail, and on a busy machine they ran out of time before they had written enough. The orders are now random. The check of the gauge also fills the disks again first, since trimming the log can end the first refusal: v0.4.0 failed there too.

@@ -1,9 +1,10 @@
 package cluster
 
 import (
-	"crypto/rand"
+	"crypto/sha256"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -16,7 +17,12 @@ import (
 // smallDisk has the reserve of 256 MiB, and room for a little data and its log.
 const smallDisk = 336 << 20
 
-func orderOf(key string) string { return strings.Repeat(key, 4096/len(key)) }
+// orderOf does not compress, or only the log would fill a disk, and only until it was trimmed.
+func orderOf(key string) string {
+	order := make([]byte, 4096)
+	_, _ = rand.NewChaCha8(sha256.Sum256([]byte(key))).Read(order)
+	return string(order)
+}
 
 // fillDisks stores orders through every region, until all refuse them for lack of room.
 func (w world) fillDisks() (stored []string) {
@@ -63,7 +69,10 @@ func TestEqualDisksFillTogether(t *testing.T) {
 		for _, region := range w.cluster.Regions {
 			w.expectOrders(region, kept)
 		}
-		w.awaitPage(w.leaderOf(usWest, kept[0]), "/metrics", "homestead_refusing_for_room 1")
+		w.eventually("the gauge of refusals", func() error { // trimming the log may have made room since
+			doomed = append(doomed, w.fillDisks()...)
+			return w.expectPage(w.leaderOf(usWest, kept[0]), "/metrics", "homestead_refusing_for_room 1")
+		})
 
 		shop, err := client.New(client.Options{Regions: []client.Region{{Name: usWest, Addrs: []string{w.cluster.NodesOf(usWest)[0].Addr}}}})
 		w.must(err)
@@ -216,7 +225,7 @@ func TestANodeWithoutRoomIsNotGivenADeadNodesData(t *testing.T) {
 func TestALogThatNobodyNeedsKeepsNoRegionAside(t *testing.T) {
 	w := startOnBadDisks(t, holding(100*smallDisk), dev.Options{Shards: 2})
 	key, value := newKeys(usWest)[:1], make([]byte, 200<<10)
-	_, _ = rand.Read(value)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(value)
 	for range 12 { // of 12 MB each
 		w.eventually("a value to be overwritten", func() error {
 			return w.pipeline(usWest, slices.Repeat(key, 60), func(key string) []any { return []any{"SET", key, value} }).err

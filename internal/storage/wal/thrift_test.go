@@ -6,7 +6,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-func TestAThriftyLogKeepsOneSpare(t *testing.T) {
+func TestAThriftyLogKeepsNoSpare(t *testing.T) {
 	fs := vfs.NewMem()
 	all := writeLog(fs, testDir, 50)
 	sparesAfter := func(change func(*Log)) int {
@@ -18,7 +18,7 @@ func TestAThriftyLogKeepsOneSpare(t *testing.T) {
 	if n := sparesAfter(func(l *Log) { l.Release(all[len(all)-1].at.Segment) }); n < 2 {
 		t.Fatalf("only %d files are kept for recycling", n)
 	}
-	if n := sparesAfter(func(l *Log) { l.SetThrifty(true) }); n != 1 {
-		t.Errorf("%d files are kept for recycling, want 1", n)
+	if n := sparesAfter(func(l *Log) { l.SetThrifty(true) }); n != 0 {
+		t.Errorf("%d files are kept for recycling, want none", n)
 	}
 }

@@ -285,7 +285,7 @@ func (l *Log) Read(at Location) ([]byte, error) {
 func (l *Log) Release(before uint32) { l.segments.release(before) }
 
 // SetThrifty says whether room matters more than speed. If so, the log deletes the
-// files that it would keep for recycling, but for one.
+// files that it would keep for recycling. Even one could keep a disk full that has no more to free.
 func (l *Log) SetThrifty(thrifty bool) { l.segments.setThrifty(thrifty) }
 
 // Close syncs the log and closes it.
