@@ -17,6 +17,15 @@ const (
 	stubsInOrder    = 16
 )
 
+// orderOf makes one order in four twice as long. That takes it out of history, as a run seldom
+// changes one often enough to.
+func orderOf(stub string) string {
+	if strings.LastIndexAny(stub, "159d") == len(stub)-1 {
+		stub += stub
+	}
+	return strings.Repeat(stub, stubsInOrder)
+}
+
 // shop adds a request's commands on orders, if it has any.
 func (r *request) shop(run func(words ...string)) {
 	keys := func(n int) (stub, order string) {
@@ -27,11 +36,11 @@ func (r *request) shop(run func(words ...string)) {
 	case r.order == 0:
 	case r.Kind == history.Write:
 		stub, order := keys(r.order)
-		if r.ID%4 == 0 { // or else an old one is changed, and in the end leaves history
+		if r.ID%4 == 0 { // or else an old one is changed
 			run("DEL", order)
 		}
 		value := fmt.Sprintf("%016x", uint64(r.ID))
-		run("MSET", stub, value, order, strings.Repeat(value, stubsInOrder))
+		run("MSET", stub, value, order, orderOf(value))
 	case r.Kind == history.Read:
 		words := []string{"MGET"}
 		for i := range ordersInRead {
@@ -48,7 +57,7 @@ func (r *request) ordersAgree(values resp.Value) bool {
 		return true
 	}
 	for pair := range slices.Chunk(slices.Collect(values.Elements()), 2) {
-		if len(pair) < 2 || string(pair[1].Bytes) != strings.Repeat(string(pair[0].Bytes), stubsInOrder) {
+		if len(pair) < 2 || string(pair[1].Bytes) != orderOf(string(pair[0].Bytes)) {
 			return false
 		}
 	}
