@@ -67,6 +67,33 @@ The seeds rebuilt replicas often enough, three times each, but nearly always emp
 
 They found two stalls in their first 1,200 seeds. A leader that had lost its whole store gave no forfeit, even to empty members. And three seeds came to the wait that is intended, in which both followers of a damaged leader keep their sound data. The operator now does what the status says.
 
+### A log that was mended twice
+
+In a sweep of d4e9501, seeds 106346, 122923 and 144937 failed the new check. It was right, and no rebuild was involved: each failed as a node started. Printing what that start replayed showed one pattern, here with the indexes of seed 122923.
+
+| Step | Written to the disk | The runs that a replay finds |
+|---|---|---|
+| Damage takes 7 to 9 | | 1–6, 10–29 |
+| A mend | 7–29 | 1–29, 10–29 |
+| Damage takes the new 14 | | 1–13, 10–29 |
+| A second mend | 14–29 | **1–13, 10–29**, and not 1–29 |
+
+Both runs hold entry 13. The replay hung 14 on the one that it had read last, which is cut off from the checkpoint. So a log that had been whole and synced was back at its hole. No seed lost a confirmed write, as the replica knew what it lacked and still had every entry for another mend. But a crash in the middle of the second mend cut the run 10–29 short, and that may be the only copy. v0.4.0 replays in the same way.
+
+A replay now continues the run that reaches furthest back. The three seeds pass on d4e9501 with that alone, and `TestLogThatWasMendedTwiceIsWholeAtTheNextStart` fails the same check without it. Joining the runs after the replay was the other option. It would put a log's entries out of their order on the disk, on which the release of segments relies.
+
+**Left:** in seed 144937 the second damage also took the end of the first mend, entries 26 and 27. Their older copies were sound, but the rewritten entries before them cut that run short. The replica then counts them as damaged, which is safe, though it could have kept them.
+
+### That sweep's stalls
+
+These were read from their traces and the code. **None is fixed.**
+
+| Seed | Whose | What happens |
+|---|---|---|
+| 130302 | The product's | During a load, both followers have copied the leader's live bank, and still need its staged part. Then its store is spoiled. `Offer` gives a part without asking whether the data is sound, and a gapped member asks even a damaged leader, so they try for ever. Status says only "a copy of the cell's data", without the advice for a damaged leader. The other regions serve. |
+| 141607, 123558 | The nemesis's | It wipes every disk before the first write, the operator founds the cluster again, and it then restores backups of the earlier founding. The two sides ignore each other, as they must. The simulated operator should empty such folders. |
+| 162084 | The product's | With two regions, a leader's turns take up to 380 ms just as its cell changes members. It hands over after 0.85 s, and the other region's lease runs out 26 ms later. Whether the change delayed the handover was not checked. |
+
 ## Checks that were loosened
 
 A model that had written none of them checked each.

@@ -36,8 +36,8 @@ func (l *Log) Replay(h Header, at wal.Location) {
 	case lossNote:
 		l.lost = h.Point
 	default:
-		if prev := (Point{h.PrevTerm, h.Point.Index - 1}); !l.holds(prev) {
-			l.switchTo(prev)
+		if prev := (Point{h.PrevTerm, h.Point.Index - 1}); prev != l.last() {
+			l.continueAfter(prev)
 		}
 		if l.add(h, at); h.class <= recovered {
 			l.found.end = h.Point
@@ -48,18 +48,37 @@ func (l *Log) Replay(h Header, at wal.Location) {
 // Replayed ends the replay, and says where the disk's last damage lies.
 func (l *Log) Replayed(damage wal.Location) { l.found.damageAt = damage }
 
+// continueAfter turns to the run that the entry after a point belongs to. A mend writes entries
+// anew, so if it is damaged in turn, several runs hold them. The log went on from the one that
+// reaches furthest back.
+func (l *Log) continueAfter(p Point) {
+	if !l.holds(p) {
+		l.switchTo(p)
+	}
+	for i := len(l.strays) - 1; i >= 0; i-- {
+		if r := l.strays[i]; r.holds(p) && r.base.Index < l.base.Index {
+			l.strays = slices.Delete(l.strays, i, i+1)
+			l.setAsideFor(r)
+		}
+	}
+}
+
 // switchTo sets the present run aside, for the latest that holds a point or else a new one.
 func (l *Log) switchTo(p Point) {
-	if len(l.entries) > 0 {
-		l.strays = append(l.strays, l.run)
-	}
-	l.run = run{base: p}
+	l.setAsideFor(run{base: p})
 	for i, r := range slices.Backward(l.strays) {
 		if r.holds(p) {
 			l.run, l.strays = r, slices.Delete(l.strays, i, i+1)
 			return
 		}
 	}
+}
+
+func (l *Log) setAsideFor(next run) {
+	if len(l.entries) > 0 {
+		l.strays = append(l.strays, l.run)
+	}
+	l.run = next
 }
 
 // judgeLog makes the log continue the checkpoint, and works out what it has lost. It reports

@@ -100,6 +100,32 @@ func TestLogsAreMendedThroughRestarts(t *testing.T) {
 	})
 }
 
+// The second hole is among the entries that the first mend wrote anew, whose older copies are
+// still on the disk. Seeds 106346, 122923 and 144937.
+func TestLogThatWasMendedTwiceIsWholeAtTheNextStart(t *testing.T) {
+	const (
+		cut    = "damage has cost the replica part of its log, which it will fetch again"
+		mended = "the replica has mended its log"
+	)
+	playUnsaved(t, func(w *world, halt stop, partition string, entries map[*process][]group.Point) {
+		west := w.nodesIn(usWest)
+		for _, after := range []int{0, len(west)} {
+			spoiled, mends := make(map[*process]bool), w.coverage[mended]
+			w.spoilEntries(halt, west, func(p *process, at group.Point) bool {
+				newest := !spoiled[p] && at == entries[p][after+int(p.node.ID)]
+				spoiled[p] = spoiled[p] || newest
+				return newest
+			})()
+			w.until("the mends", func() bool { return w.coverage[mended] == mends+len(west) })
+			w.run(100 * millisecond) // for a sync, but no election, whose checkpoint would cover the holes
+		}
+		cuts := w.coverage[cut]
+		halt(w, west...)()
+		w.expectAllWrites(partition)
+		w.expect(w.coverage[cut] == cuts, "a replica did not find the log that it had mended")
+	})
+}
+
 func TestHoleBeforeTheCheckpointCostsNothing(t *testing.T) {
 	play(t, func(w *world) {
 		partition := w.homed(usWest, "user")
