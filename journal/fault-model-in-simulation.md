@@ -140,5 +140,9 @@ On virtual machines, at about 8,000 seeds a core-hour.
 | 5ab3e95 | 89,000 | 4 | 2 | The same discards; the entry that was gone; the late heartbeat |
 | e4826b6 | 11,000 | 1 | 0 | The same |
 | c33fae6 | 138,000 | 2 | 2 | The same discards, in seeds 1030190 and 1115863. The second is a rebuild at the leader's word, after a declaration and with a spoiled store. |
+| d4e9501, with staged rebuilds | 85,500 | 3 | 4 | [The second mend](#a-log-that-was-mended-twice), and [these stalls](#that-sweeps-stalls) |
+| c617fa0 | 202,750 | 4 | 5 | The second mend in seeds 302182, 307455 and 353009, which pass with its cure. Seed 251345 is a forfeit, and that cure does not end it. The stalls are 200137, 237935, 283413, 318614 and 331250. |
 
-The last row's stalls are **not diagnosed**. In seeds 1067250 and 1138832 a node is still draining after 30 s. Its region had been emptied and had recovered, the cell is healthy, and no move ever begins. They replay at that commit.
+At c617fa0, 30 minutes of `verify` passed too: six seeds of 300 s, with 2.6 million requests.
+
+The stalls of c33fae6 are **not diagnosed**. In seeds 1067250 and 1138832 a node is still draining after 30 s. Its region had been emptied and had recovered, the cell is healthy, and no move ever begins. They replay at that commit.
