@@ -84,14 +84,17 @@ A replay now continues the run that reaches furthest back. The three seeds pass 
 
 **Left:** in seed 144937 the second damage also took the end of the first mend, entries 26 and 27. Their older copies were sound, but the rewritten entries before them cut that run short. The replica then counts them as damaged, which is safe, though it could have kept them.
 
-### That sweep's stalls
+### The last stalls
 
-These were read from their traces and the code. **None is fixed.**
+These come from the sweeps of d4e9501 and c617fa0, and were read from their traces and the code. **None is fixed.**
 
 | Seed | Whose | What happens |
 |---|---|---|
 | 130302 | The product's | During a load, both followers have copied the leader's live bank, and still need its staged part. Then its store is spoiled. `Offer` gives a part without asking whether the data is sound, and a gapped member asks even a damaged leader, so they try for ever. Status says only "a copy of the cell's data", without the advice for a damaged leader. The other regions serve. |
-| 141607, 123558 | The nemesis's | It wipes every disk before the first write, the operator founds the cluster again, and it then restores backups of the earlier founding. The two sides ignore each other, as they must. The simulated operator should empty such folders. |
+| 283413, 318614 | The product's | The same, but the leader never notes the damage that fails each copy, which seems to lie in its staged part. So one spoiled store stalls the cell. Beginning the load again would end the gap. |
+| 200137 | The simulated operator's | A node saw every folder go missing, and stays out until it is restarted, as it should. Nobody restarts it. The others' status advises `declare-lost`, where a restart would do. |
+| 237935 | Not settled | With two regions, one has a damaged leader, a member made from that, and a sound but stale one. The other is too far behind for the logs, and waits for a copy from it. |
+| 141607, 123558, 331250 | The nemesis's | It wipes every disk before the first write, the operator founds the cluster again, and it then restores backups of the earlier founding. The two sides ignore each other, as they must. The simulated operator should empty such folders. |
 | 162084 | The product's | With two regions, a leader's turns take up to 380 ms just as its cell changes members. It hands over after 0.85 s, and the other region's lease runs out 26 ms later. Whether the change delayed the handover was not checked. |
 
 ## Checks that were loosened
@@ -140,8 +143,8 @@ On virtual machines, at about 8,000 seeds a core-hour.
 | 5ab3e95 | 89,000 | 4 | 2 | The same discards; the entry that was gone; the late heartbeat |
 | e4826b6 | 11,000 | 1 | 0 | The same |
 | c33fae6 | 138,000 | 2 | 2 | The same discards, in seeds 1030190 and 1115863. The second is a rebuild at the leader's word, after a declaration and with a spoiled store. |
-| d4e9501, with staged rebuilds | 85,500 | 3 | 4 | [The second mend](#a-log-that-was-mended-twice), and [these stalls](#that-sweeps-stalls) |
-| c617fa0 | 202,750 | 4 | 5 | The second mend in seeds 302182, 307455 and 353009, which pass with its cure. Seed 251345 is a forfeit, and that cure does not end it. The stalls are 200137, 237935, 283413, 318614 and 331250. |
+| d4e9501, with staged rebuilds | 85,500 | 3 | 4 | [The second mend](#a-log-that-was-mended-twice), and [these stalls](#the-last-stalls) |
+| c617fa0 | 202,750 | 4 | 5 | The second mend in seeds 302182, 307455 and 353009, which pass with its cure. Seed 251345 is a forfeit, and that cure does not end it. The stalls are [above](#the-last-stalls). |
 
 At c617fa0, 30 minutes of `verify` passed too: six seeds of 300 s, with 2.6 million requests.
 
