@@ -16,7 +16,7 @@ func (e *Replicator) Damaged() []topology.NodeID {
 // have lost. A recovery would then go on without confirmed writes, so it waits for an operator.
 func (e *Replicator) unreplaced(r *recovery) (nodes []topology.NodeID) {
 	nodes = e.Damaged()
-	if len(nodes) == 0 && e.hasEntries() {
+	if len(nodes) == 0 && e.state.HasEntries() {
 		return nil
 	}
 	for _, p := range e.peers {

@@ -9,7 +9,7 @@ import "slices"
 // Vacant reports whether the cell's recovery waits only for an order to start empty.
 func (e *Replicator) Vacant() bool {
 	r := e.recovery
-	if !e.waiting() || r.adopting || r.vouched || e.orders.startEmpty || e.hasEntries() {
+	if !e.waiting() || r.adopting || r.vouched || e.orders.startEmpty || e.state.HasEntries() {
 		return false
 	}
 	if regions, nodes := e.Awaited(); len(regions)+len(nodes) > 0 {
@@ -33,8 +33,9 @@ func (e *Replicator) Begun() bool {
 	return slices.ContainsFunc(e.state.Logs, func(l Log) bool { return l.Final > 0 })
 }
 
-func (e *Replicator) hasEntries() bool {
-	return slices.ContainsFunc(e.state.Logs, func(l Log) bool { return l.Last() != Point{} })
+// HasEntries reports whether any lane has one. It may be final, although this cell has applied none.
+func (s *State) HasEntries() bool {
+	return slices.ContainsFunc(s.Logs, func(l Log) bool { return l.Last() != Point{} })
 }
 
 func (m *Report) hasEntries() bool {

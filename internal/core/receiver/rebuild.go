@@ -6,7 +6,6 @@ import (
 	"github.com/homestead-db/homestead/internal/base/timing"
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/core/group"
-	"github.com/homestead-db/homestead/internal/core/lane"
 	"github.com/homestead-db/homestead/internal/core/snapshot"
 )
 
@@ -51,7 +50,7 @@ func (r *Receiver) hasRoomToRebuild() bool { return r.fits(r.env.Headroom()) && 
 // expendable reports whether the replica has no sound data, and so may take a forfeit. A
 // damaged leader that has no other member needs its vote, in order to load sound data for both.
 func (r *Receiver) expendable() bool {
-	return r.replica.Unsound() || r.replica.Lanes().Applied() == lane.Vector{}
+	return r.replica.Unsound() || !r.replica.Lanes().HasEntries()
 }
 
 func (r *Receiver) lacksSource() bool { return r.replica.Group().LeaderDamaged() && !r.expendable() }
