@@ -22,16 +22,18 @@ The *skeleton* is a throwaway cluster that does only what cannot be avoided: it 
 
 | Limit | Floor | Skeleton | v0.4.0 | Now |
 |---|--:|--:|--:|--:|
-| Write p99, ms | 60, a commit and a beat | 63.5 to 66.3 | 81 | 74.6 |
+| Write p99, ms | 60, a commit and a beat | 63.5 to 66.3 | 81 | 72.7 |
 | A commit, mean, ms | One sync and two hops | 0.9 | 3.3 | 2.3 |
-| Cores | 1.9 | 2.4 | 8.8 | 7.0 |
-| Cores at 1,100,000 | 2.5 | 3.3 | 17.0 | 15.9 |
-| Cores when idle | | | 0.31 to 0.34 | Not timed on a quiet host |
-| Bytes between nodes, a write | 1,650 | 1,660 | 2,920 | 2,350 |
-| Bytes to disk, a write | 1,800 | 1,990 | 5,780 | |
-| Bytes allocated, a write | 0 | | 16,000 | 13,300 |
+| Cores | 1.9 | 2.4 | 8.8 | 6.7 |
+| Cores at 1,100,000 | 2.5 | 3.3 | 17.0 | 15.1 |
+| Cores when idle | | | 0.31 to 0.34 | 0.26 to 0.41 |
+| Bytes between nodes, a write | 1,650 | 1,660 | 2,920 | 2,370 |
+| Bytes to disk, a write | 1,800 | 1,990 | 5,780 | 5,070 |
+| Bytes allocated, a write | 0 | | 16,000 | 12,950 |
 | Syncs, a write | Four a batch | 0.09 | 0.10 | 0.08 |
 | Writes of 8 cores over those of 4 | 2 | | 1.07 | [No better](threads.md#measurements) |
+
+"Now" has the medians of [the manual's runs](../docs/performance.md#the-reference-workload), but for the commit and the last row. The v0.4.0 column was measured earlier. Beside those runs, v0.4.0 had a p99 of 79.2 ms, 8.0 and 15.7 cores, and 3,410, 6,430 and 18,100 bytes.
 
 `homestead bench` prints all of these but the last, and [each stage of the wait](../docs/monitoring.md#a-writes-stages).
 

@@ -1,6 +1,6 @@
 # Where the CPU and the p99 went
 
-The aim was 1,100,000 operations a second on one 32-core host, within 80 ms, at 65,000 or more for each core. [Another page](early-figures.md) has today's figures, and [the baseline](baseline.md) the alternated runs against the first version. This is how we got there. Unless it says otherwise, a figure is one run, on one of two virtual machines: "Intel" or "AMD".
+The aim was 1,100,000 operations a second on one 32-core host, within 80 ms, at 65,000 or more for each core. [Another page](early-figures.md) has the figures of that time, and [the baseline](baseline.md) the alternated runs against the first version. This is how we got there. Unless it says otherwise, a figure is one run, on one of two virtual machines: "Intel" or "AMD".
 
 ## The cost is waking up
 
@@ -91,7 +91,7 @@ A follower scatters each write to its slot as it arrives, and reads it all back 
 
 ## After the new store and request path
 
-The aim was twice v0.3.0's work for each core at 110,000, 400,000 and 1,100,000, and Valkey's at 400,000. [The manual](../docs/performance.md) has the figures of 29d1ce5: by the medians, 2.3 times at 110,000, 1.5 at 400,000, and 0.54 of Valkey's.
+The aim was twice v0.3.0's work for each core at 110,000, 400,000 and 1,100,000, and Valkey's at 400,000. [The next section](#the-figures-of-v040) has the figures of 29d1ce5: by the medians, 2.3 times at 110,000, 1.5 at 400,000, and 0.54 of Valkey's.
 
 Higher rates were last timed at 365084d, in three alternating runs of 12 s with a million users:
 
@@ -104,3 +104,53 @@ Higher rates were last timed at 365084d, in three alternating runs of 12 s with 
 No lead moved in any of the new build's runs. One at 2,200,000 had 6,276 attempts of unknown outcome, and their cause was not recorded. Writes were refused with half of the cores idle. At 8.7 kB of disk writes for each, 1,100,000 needs 870 MB/s of one shared disk, so we suspect that, but did not probe it.
 
 What was saved is the cost that does not grow with load. The rest is flat. At 1,100,000, by `perf`: clients 28%, checkpoints 16%, applying 12%, the shards' other work 13%, peers 8%, the scheduler 5%, the collector 5% and the log 4%. The largest single cost is missing the processor's cache while walking records, and memtables' chunks are a third of all bytes allocated. Go's own profiler falls into step with the generator's tick, and showed clients as anything from 15 to 50%.
+
+## The figures of v0.4.0
+
+One 32-vCPU AMD EPYC virtual machine, three alternating runs each, with figures past the limits in bold. The generator then shared the nodes' cores and did not wait for the preload to be saved, so these do not compare with [today's](../docs/performance.md).
+
+### The reference workload
+
+    homestead bench --rate RATE --seconds 12 --warmup 5s
+
+This is a million users, with travel, measured just after they were loaded. Nothing was refused.
+
+| Operations/s | Release | Write p99, ms | Read p99, ms | Operations per core-second |
+|--:|---|---|---|---|
+| 110,000 | v0.4.0 | **80.8**, 76.1, 75.5 | 4.5, 2.4, 2.2 | 20,400, 28,900, 30,300 |
+| | v0.3.0 | **93.6**, **89.2**, **90.2** | 2.6, 2.6, 2.9 | 12,300, 12,500, 13,200 |
+| 400,000 | v0.4.0 | **112**, **100**, **132** | **11.1**, 4.7, 4.3 | 41,900, 46,400, 54,300 |
+| | v0.3.0 | 78.0, **85.0**, **103** | **10.6**, 9.8, **10.2** | 31,800, 30,600, 34,900 |
+
+At 400,000 the slowest writes [wait for the shared disk](write-tail.md), which is still saving what was loaded. Even in calm seconds the p99 is about 3 ms above v0.3.0's, as rounds are wider. At 1,100,000 neither release passes on this host.
+
+Much of a node's cost is the waking that each round of replication takes, whatever it carries. So work per core is lower at low rates. An idle cluster of twelve uses 0.31 to 0.34 cores in all.
+
+### Order history
+
+    homestead bench --workload workloads/history.json --users 50000 --memory 160MiB \
+        --rate 400000 --seconds 15 --warmup 4s
+
+Each user has 50 orders, which come to about ten times a node's memory. The system's page cache was not limited.
+
+| Release | Write p99, ms | Read p99, ms | Operations per core-second |
+|---|---|---|---|
+| v0.4.0 | **88**, **85**, **89** | **13**, **11**, **13** | 34,000, 35,600, 34,500 |
+| v0.3.0 | **177**, **113**, **102** | **40**, **17**, **15** | 18,500, 19,000, 19,400 |
+
+### Beside Valkey
+
+    go run -C tools/compare . -stores homestead,valkey -rates 400000 -users 300000 -seconds 10 -warmup 3s
+
+This is a lighter workload, without travel, tokens or `ONCE`, at 400,000 operations a second. Homestead keeps twelve copies and Valkey five. Valkey's data must fit in memory, its readers see writes that may yet be lost, and its failover is not fenced.
+
+| Store | Write p99, ms | Read p99, ms | Operations per core-second |
+|---|---|---|---|
+| Homestead | 79.8, 78.3, 79.4 | 5.0, 4.5, 4.6 | 45,700, 46,800, 47,900 |
+| Valkey | **84.7**, 79.2, 78.0 | **16.0**, **16.8**, **12.0** | 86,400, 84,800, 87,100 |
+
+## After patches, actors and early shipping
+
+[The manual](../docs/performance.md) has the runs, of c081410 for the reference workload and c617fa0 for the rest on one host. By the medians, against v0.4.0, the write p99 fell by 6.3 ms at 110,000 and 6.5 at 400,000. Work for each core is 0.93, 1.20 and 1.04 times as much at 110,000, 400,000 and 1,100,000, and 0.71 of Valkey's.
+
+At 110,000 the nodes sync a third more often than before, which probably is the loss. At 1,100,000 the kernel took 3.8 to 4.0 µs an operation against 3.1 to 4.0, which offsets part of what was saved above it. Neither was profiled. The second run at 110,000 wrote and allocated nearly twice as much as the others, so it may have begun while the preload was still being saved.
