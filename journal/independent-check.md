@@ -40,3 +40,20 @@ One refusal took 1,831 ms, and on an earlier build three in one pipeline took 1,
 - Damaged or full disks, wrong clocks, changes of nodes, upgrades, TLS and RESP3.
 - Lists, sets, sorted sets, `WATCH`, and requests that span partitions.
 - Data of any size, and anything that takes over four minutes, such as the expiry of `ONCE` ids.
+
+## A third checker, for format 4
+
+Actors, plain reads, early shipping, patches and bulk admission came together, so another recorder and checker were written from the manual, by the same method. They add sorted sets, sets, lists, `WATCH`, `MGET` across partitions, and non-idempotent batches of up to 4,000 writes. Nodes had 16, 48 or 256 MiB of `memory`; those with 48 also had 1% packet loss and slow hardware. An episode is one of 26 scripts of faults. Each of 27 falsified records was caught.
+
+| Build | Clusters | Requests | Episodes | Safety violations | Lone requests over 1.8 s |
+|---|--:|--:|--:|--:|--:|
+| `b1dd4de` | 3 | 2.1 million | 35 | 0, after the correction below | 7, up to 2,364 ms, on an overloaded host |
+| `cc0f833`, `f4622fe` | 3 | 3.2 million | 63 | 0 | 0 |
+| `c617fa0` | 3 | 4.9 million | 78 | 0 | 1, of 1,830 ms |
+| `da8e118` | 3 | 4.6 million | 73 | 0 | 0 |
+
+The refusal of 1,830 ms was sent 1.5 s after all twelve nodes started from a power-off, much as above. Its cause is still unknown. Under packet loss, one wiped region took about 50 s to copy, at 0.6 MB/s, and several of its copies lost their source and began again.
+
+**The checker was wrong once.** A strong read came 5 ms after another client's confirmed write to other keys of the partition, and the session's next read, in another region, lacked that write. The strong read's reply was true both before and after it, so the session had seen nothing of it. The checker now credits such a session only with the write that gave it its reply. The same record was judged again, and a second reader agreed.
+
+In three clusters the digests differed when first compared, and agreed 2 s later. Applied positions were not recorded, so why is not known. The runs on `b1dd4de` did not find the bug that `9e089ac` mends, so agreeing digests say little about rare timings of checkpoints. The gaps listed above remain, apart from the commands named here, and pipelined requests were not timed.
