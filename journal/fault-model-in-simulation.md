@@ -145,7 +145,7 @@ On virtual machines, at about 8,000 seeds a core-hour.
 | c33fae6 | 138,000 | 2 | 2 | The same discards, in seeds 1030190 and 1115863. The second is a rebuild at the leader's word, after a declaration and with a spoiled store. |
 | d4e9501, with staged rebuilds | 85,500 | 3 | 4 | [The second mend](#a-log-that-was-mended-twice), and [these stalls](#the-last-stalls) |
 | c617fa0 | 202,750 | 4 | 5 | The second mend in seeds 302182, 307455 and 353009, which pass with its cure. In seed 251345 a member that had logged a lane's first entries, but applied none, counted as empty and took a forfeit. It passes once any entry counts. The stalls are [above](#the-last-stalls). |
-| da8e118, with both cures | 198,250 | 1 | 10 | **Not diagnosed.** In seed 662955 two members recover in a new generation, with a region and the third member declared lost. That member returns and outranks them, and a copy of its data lacks one final entry that they had. Whether they counted as holding it is not settled. Seeds 537864 and 552804 held users up for 5.1 s, against 5. The other stalls are 555513, 557079, 591663, 626081, 638632, 648409, 664911 and 718077. |
+| da8e118, with both cures | 198,250 | 1 | 10 | **Not diagnosed.** In seed 662955 a spoiled member and an emptied one form a new generation, with a region and the third member declared lost. That member returns on an old disk before they have recovered, and outranks them, and a copy of its data lacks one final entry that they had. Whether they counted as holding it is not settled. Seeds 537864 and 552804 held users up for 5.1 s, against 5. The other stalls are 555513, 557079, 591663, 626081, 638632, 648409, 664911 and 718077. |
 
 At c617fa0, 30 minutes of `verify` passed too: six seeds of 300 s, with 2.6 million requests.
 
