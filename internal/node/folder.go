@@ -100,7 +100,8 @@ func (n *node) keptFile(name string) (saved []byte, save func([]byte)) {
 
 // A folder's identity ends with a line for its format. Earlier releases refuse one that has it, and quote it.
 const (
-	formatLine  = "format 4, for releases after v0.4.0: run one of those, and do not empty this folder\n"
+	formatLine  = "format 5, for releases after v0.5.0: run one of those, and do not empty this folder\n"
+	format4Line = "format 4, for releases after v0.4.0: run one of those, and do not empty this folder\n"
 	format3Line = "format 3, for releases after v0.3.0: run one of those, and do not empty this folder\n"
 )
 
@@ -121,6 +122,8 @@ func checkFolder(dir string, c *topology.Cluster, self topology.Node) (claim fun
 		return nil, nil
 	case found == "":
 		return claim, makeFolder(dir)
+	case found == identity+format4Line:
+		return claim, nil
 	case found == first || found == identity || found == identity+format3Line:
 		return inheriting(dir, claim), nil
 	case strings.HasPrefix(found, identity):

@@ -53,7 +53,7 @@ func readFounding(dir string) (r founding.Record, err error) {
 func (n *node) checkFounding(unclaimed bool) error {
 	p := n.config
 	saved, _ := readFounding(p.Dir) // which foundingStorage reports
-	if info, err := os.Stat(filepath.Join(p.Dir, identityFile)); unclaimed && err == nil && info.Size() > 0 {
+	if identity, _ := os.ReadFile(filepath.Join(p.Dir, identityFile)); unclaimed && len(identity) > 0 && !strings.HasSuffix(string(identity), format4Line) {
 		saved.ID = founding.Inherited
 	}
 	if saved.ID == 0 {

@@ -7,10 +7,10 @@ type Version uint8
 
 const (
 	// Newest is the last version that this release knows. It decodes all before it.
-	Newest Version = 4
+	Newest Version = 5
 	// Oldest is the first that it writes or speaks, and does until a Format rises.
 	// Two releases can meet if it is no later than the earlier one's Newest.
-	Oldest Version = 4
+	Oldest Version = 5
 )
 
 // A VersionError reports input that a later release wrote.

@@ -24,7 +24,7 @@ import (
 
 // released is the last version that a release has written. Its bytes, and those of
 // the versions before it, never change.
-const released wire.Version = 3
+const released wire.Version = 4
 
 const (
 	pinsFile = "testdata/formats.txt"
