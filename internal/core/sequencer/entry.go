@@ -74,7 +74,8 @@ func (s *Sequencer) openEntry() {
 
 // commit adds the open transaction's writes to the next entry, which must then
 // be applied after the handoff that brought the partition here.
-func (s *Sequencer) commit(header *partition.Header) {
+func (s *Sequencer) commit(hash uint64, header *partition.Header) {
+	delete(s.drafts, hash)
 	s.entry.writtenBytes += s.tx.WrittenBytes()
 	s.entry.Effects = s.pending.Commit(&s.tx, uint64(s.nextPosition()), s.entry.Effects)
 	s.openEntry()

@@ -85,7 +85,7 @@ func (s *Sequencer) sendAway(name []byte, to topology.Region, why mobility.Reaso
 	s.begin(partition.Slot(name), reads)
 	if header := s.header(name, hash); tx.Err() == nil && header.Lane == s.Lane && !header.Pinned {
 		s.handOff(name, header, to, why)
-		s.commit(&header)
+		s.commit(hash, &header)
 	}
 	if !s.endedCold() {
 		return

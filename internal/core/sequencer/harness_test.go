@@ -170,3 +170,11 @@ func (r *rig) expect(want ...string) {
 	}
 	r.results = nil
 }
+
+// parked counts the tasks that wait.
+func (r *rig) parked() (tasks int) {
+	for _, q := range r.s.parked.queues {
+		tasks += q.tasks.Len()
+	}
+	return tasks
+}

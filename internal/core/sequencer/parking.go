@@ -13,8 +13,7 @@ import (
 // parking holds the tasks that cannot run yet, and those behind them in their partitions.
 // Each region's forwarder bounds how many it has sent.
 type parking struct {
-	queues    map[uint64]*queue // by the partition's hash
-	count     int
+	queues    map[uint64]*queue // by the partition's hash; none is empty
 	waiting   wait.List[*queue]
 	readIndex wait.Event[*queue]
 	measured  wait.Event[*queue]
@@ -37,17 +36,12 @@ func (s *Sequencer) take(t *task, now time.Duration) bool {
 		t.readIndex = s.Log.NextReadIndex()
 	}
 	t.bytes = t.Request.Program.Size()
-	var q *queue
-	if s.parked.count > 0 {
-		q = s.parked.queues[t.hash]
-	}
-	var status status
+	q := s.parked.queues[t.hash]
 	if q == nil {
-		if status = s.run(t, now); status == settled || status == ignored {
+		status := s.run(t, now)
+		if status == settled || status == ignored {
 			return status == settled
 		}
-	}
-	if q == nil {
 		q = &queue{hash: t.hash, status: status, expireAt: t.until()}
 		if q.waiter.Value = q; !s.prepare(q, t, now) {
 			return true
@@ -59,7 +53,6 @@ func (s *Sequencer) take(t *task, now time.Duration) bool {
 		s.parked.waiting.Ready(&q.waiter)
 	}
 	q.tasks.Push(*t)
-	s.parked.count++
 	return false
 }
 
@@ -150,7 +143,7 @@ func (s *Sequencer) Tick(now time.Duration) {
 	}
 	for _, q := range due {
 		s.expire(q, now)
-		p.waiting.Ready(&q.waiter)
+		s.requeue(q)
 	}
 }
 
@@ -179,9 +172,14 @@ func (s *Sequencer) resume(q *queue, now time.Duration) {
 			s.wait(q, t, now)
 			return
 		}
+		s.dropDraft(t)
 		q.tasks.Pop()
-		s.parked.count--
 	}
+	s.requeue(q)
+}
+
+// requeue follows the taking of a queue from the waiting list. It gets another turn, or else ends.
+func (s *Sequencer) requeue(q *queue) {
 	if q.tasks.Len() > 0 {
 		s.parked.waiting.Ready(&q.waiter)
 	} else {
@@ -259,7 +257,7 @@ func (s *Sequencer) DeclineLocal() {
 			}
 			return !s.isLocal(t)
 		})
-		s.parked.waiting.Ready(&q.waiter)
+		s.requeue(q)
 	}
 }
 
@@ -270,7 +268,7 @@ func (s *Sequencer) filter(q *queue, keep func(*task) bool) {
 			q.tasks.Push(t)
 			q.expireAt = min(q.expireAt, t.until())
 		} else {
-			s.parked.count--
+			s.dropDraft(&t)
 		}
 	}
 }

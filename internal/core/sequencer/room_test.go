@@ -60,7 +60,7 @@ func (r *rig) fill() {
 func TestAFullWindowHoldsUpAllThatWouldAddToItAndNothingElse(t *testing.T) {
 	r := newRig(t)
 	r.fill()
-	fillers := r.s.parked.count
+	fillers := r.parked()
 	r.write("INCR here/a")
 	logged := r.request(call.Read, "EXISTS here/b")
 	logged.Sequence = 1
@@ -68,8 +68,8 @@ func TestAFullWindowHoldsUpAllThatWouldAddToItAndNothingElse(t *testing.T) {
 	r.run(r.request(call.Read, "STRLEN here/c"))
 	r.expect(":0")
 	r.pass(call.Timeout)
-	if refused := slices.DeleteFunc(r.results, func(s string) bool { return s != r.s.room.Cause() }); len(refused) != fillers+2 || r.s.parked.count > 0 {
-		t.Errorf("%d calls were refused, and %d are left", len(refused), r.s.parked.count)
+	if refused := slices.DeleteFunc(r.results, func(s string) bool { return s != r.s.room.Cause() }); len(refused) != fillers+2 || r.parked() > 0 {
+		t.Errorf("%d calls were refused, and %d are left", len(refused), r.parked())
 	}
 }
 

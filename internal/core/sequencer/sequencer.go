@@ -121,6 +121,7 @@ type Sequencer struct {
 
 	next      map[uint64]uint64 // the sequence number that each channel sends next
 	parked    parking
+	drafts    map[uint64]*draft    // the current one of each partition, by its hash
 	responses ring.Queue[response] // for other regions, in order of position
 	turns     uint64               // see ForwardResponse.Turn
 	shipments []shipment
@@ -135,7 +136,7 @@ type response struct {
 func New(cfg Config) *Sequencer {
 	return &Sequencer{
 		Config: cfg, pending: cfg.Store.NewPending(),
-		next: make(map[uint64]uint64), parked: parking{queues: make(map[uint64]*queue)},
+		next: make(map[uint64]uint64), drafts: make(map[uint64]*draft), parked: parking{queues: make(map[uint64]*queue)},
 	}
 }
 

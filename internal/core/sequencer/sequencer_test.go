@@ -138,8 +138,8 @@ func TestParkedCallsExpire(t *testing.T) {
 	if r.expect(delays[needsDate], delays[needsHandoff]); r.last.Outcome != call.Refused {
 		t.Errorf("a write that never ran ended as %d", r.last.Outcome)
 	}
-	if p := &r.s.parked; p.count != 0 || len(p.queues) != 0 {
-		t.Errorf("%d calls are still parked, in %d queues", p.count, len(p.queues))
+	if p := &r.s.parked; r.parked() != 0 || len(p.queues) != 0 {
+		t.Errorf("%d calls are still parked, in %d queues", r.parked(), len(p.queues))
 	}
 }
 
