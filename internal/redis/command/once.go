@@ -15,6 +15,16 @@ func (r *Runner) outcomeKey(id []byte) []byte {
 	return r.key
 }
 
+// A twin is the reply in the other protocol. It stays empty until the two may differ.
+type twin struct {
+	wanted bool
+	out    []byte
+	copied int // how far into the reply it has come
+}
+
+// upTo returns the twin of all of a reply so far.
+func (t *twin) upTo(reply []byte) []byte { return append(t.out, reply[t.copied:]...) }
+
 // runOnce replays the outcome that p's id has, or runs p and stores one.
 func (r *Runner) runOnce(p *Program) {
 	start := r.savepoint()
@@ -39,29 +49,23 @@ func (r *Runner) runOnce(p *Program) {
 	}
 }
 
-// runFirst runs p and stores its outcome. A repeat may come over the other
-// protocol, and one reply cannot be derived from the other without knowing the
-// commands. So in the rare case that they differ, p is undone and run again,
-// with the same draws, to get the second reply. Both runs count as its work.
+// runFirst runs p and stores its outcome. A repeat may come over the other protocol, so the one
+// run builds both replies. A second run could not be trusted to do the same: see sampleBucket.
 func (r *Runner) runFirst(p *Program, start savepoint, digest uint64) {
 	first := once.Outcome{Digest: digest, Deadline: r.latest() + once.Retention.Milliseconds()}
+	r.twin = twin{wanted: true, copied: start.out}
 	r.runProgram(p)
 	if r.lacksRoomForOutcome(len(r.out) - start.out) {
 		r.fail(start, r.errFull())
 		return
 	}
 	r.report.Remembered = true
-	end := len(r.out)
-	if r.shaped && r.refusal == nil {
-		r.undo(start)
-		r.draws, r.resp3 = 0, !r.resp3
-		r.runProgram(p)
+	if first.RESP2 = r.out[start.out:]; len(r.twin.out) > 0 {
+		first.RESP3 = r.twin.upTo(r.out)
 	}
-	first.RESP2, first.RESP3 = r.out[start.out:end], r.out[end:]
 	if p.RESP3 && len(first.RESP3) > 0 {
 		first.RESP2, first.RESP3 = first.RESP3, first.RESP2
 	}
-	r.out = r.out[:end]
 	r.value = first.Append(r.value[:0])
 	r.put(store.Outcomes, r.outcomeKey(p.Once), r.value)
 

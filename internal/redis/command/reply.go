@@ -35,12 +35,12 @@ func (r *Runner) bulk(b []byte) error {
 }
 
 func (r *Runner) null() error {
-	r.out = resp.AppendNull(r.out, r.usesRESP3())
+	r.addShaped(resp.AppendNull)
 	return nil
 }
 
 func (r *Runner) nullArray() error {
-	r.out = resp.AppendNullArray(r.out, r.usesRESP3())
+	r.addShaped(resp.AppendNullArray)
 	return nil
 }
 
@@ -54,9 +54,15 @@ func (r *Runner) optional(b []byte, present bool) error {
 	return nil
 }
 
-func (r *Runner) array(n int)   { r.out = resp.AppendArray(r.out, n) }
-func (r *Runner) setOf(n int)   { r.out = resp.AppendSet(r.out, n, r.usesRESP3()) }
-func (r *Runner) mapping(n int) { r.out = resp.AppendMap(r.out, n, r.usesRESP3()) }
+func (r *Runner) array(n int) { r.out = resp.AppendArray(r.out, n) }
+
+func (r *Runner) setOf(n int) {
+	r.addShaped(func(out []byte, resp3 bool) []byte { return resp.AppendSet(out, n, resp3) })
+}
+
+func (r *Runner) mapping(n int) {
+	r.addShaped(func(out []byte, resp3 bool) []byte { return resp.AppendMap(out, n, resp3) })
+}
 
 func (r *Runner) addBulk(b []byte) {
 	if len(r.out)-r.outStart+len(b) > r.replyLimit {
@@ -89,16 +95,18 @@ func (r *Runner) addOptional(b []byte, present bool) {
 	if present {
 		r.addBulk(b)
 	} else {
-		r.out = resp.AppendNull(r.out, r.usesRESP3())
+		r.addShaped(resp.AppendNull)
 	}
 }
 
 func (r *Runner) addDouble(f float64) {
-	if r.usesRESP3() {
-		r.out = append(appendDouble(append(r.out, ','), f), '\r', '\n')
-	} else {
-		r.addBulk(appendDouble(r.digits[:0], f))
-	}
+	digits := appendDouble(r.digits[:0], f)
+	r.addShaped(func(out []byte, resp3 bool) []byte {
+		if resp3 {
+			return append(append(append(out, ','), digits...), '\r', '\n')
+		}
+		return resp.AppendBulk(out, digits)
+	})
 }
 
 func (r *Runner) addCount(n int) { r.out = resp.AppendInt(r.out, int64(n)) }
@@ -106,16 +114,27 @@ func (r *Runner) addCount(n int) { r.out = resp.AppendInt(r.out, int64(n)) }
 // members starts a list of n members. With their values, it is flat in RESP2
 // and a list of pairs in RESP3.
 func (r *Runner) members(n int, withValues bool) {
-	if withValues && !r.usesRESP3() {
-		n *= 2
+	if !withValues {
+		r.array(n)
+		return
 	}
-	r.array(n)
+	r.addShaped(func(out []byte, resp3 bool) []byte {
+		if resp3 {
+			return resp.AppendArray(out, n)
+		}
+		return resp.AppendArray(out, 2*n)
+	})
 }
 
 // addMember continues a list that members started.
 func (r *Runner) addMember(k kind, e entry, withValue bool) {
-	if withValue && r.usesRESP3() {
-		r.array(2)
+	if withValue {
+		r.addShaped(func(out []byte, resp3 bool) []byte {
+			if resp3 {
+				return resp.AppendArray(out, 2)
+			}
+			return out
+		})
 	}
 	r.addBulk(e.name)
 	switch {
@@ -126,8 +145,12 @@ func (r *Runner) addMember(k kind, e entry, withValue bool) {
 	}
 }
 
-// usesRESP3 is the only way in which a handler may learn the protocol.
-func (r *Runner) usesRESP3() bool {
-	r.shaped = true
-	return r.resp3
+// addShaped appends something that depends on the protocol, which no handler learns otherwise.
+func (r *Runner) addShaped(add func(out []byte, resp3 bool) []byte) {
+	t := &r.twin
+	if t.wanted {
+		t.out = add(t.upTo(r.out), !r.resp3)
+	}
+	r.out = add(r.out, r.resp3)
+	t.copied = len(r.out)
 }

@@ -3,7 +3,6 @@ package command
 import (
 	"bytes"
 	"encoding/binary"
-	"fmt"
 	"reflect"
 	"strings"
 	"testing"
@@ -175,16 +174,6 @@ func TestAProgramPastALimitWritesNothing(t *testing.T) {
 		h.expect(withID("id", "incr n; mget big big"), "-"+string(errWriteTooLarge))
 	}
 	h.check("exists n", ":0")
-}
-
-func TestBothRunsOfOnceShareOneAllowance(t *testing.T) {
-	h := newHome(t)
-	h.do("sadd s m")
-	text := fmt.Sprint("incr n; get missing; srandmember s ", -MaxHomeSteps*2/3)
-	for range 2 {
-		h.expect(withID("id", text), "-"+string(errTooManySteps))
-	}
-	h.expect(program(Atomic, text), "*3 :1 $-1…")
 }
 
 func TestLongNumbersCountAsMoreWork(t *testing.T) {
