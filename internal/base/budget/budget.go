@@ -14,13 +14,13 @@ import (
 const AllowanceBytes = 32 << 10
 
 // A Budget is safe for concurrent use. Once it is exhausted, nothing grows past its allowance
-// except replies to writes that have happened.
+// except replies to writes that have happened, and what the first in line holds.
 type Budget struct {
 	limit int64
 	used  atomic.Int64
 
 	mu      sync.Mutex
-	waiters list.List    // of func()
+	waiters list.List    // of *Place
 	waiting atomic.Int32 // their number
 }
 
@@ -43,20 +43,39 @@ func (b *Budget) Overrun() bool { return b.Used() >= 2*b.limit }
 // Refuses reports whether a buffer must not grow to the given size.
 func (b *Budget) Refuses(bytes int) bool { return bytes > AllowanceBytes && b.Exhausted() }
 
-// Await has wake called, briefly and from any goroutine, whenever there is room and it is the
-// caller's turn. That goes on until leave, which passes the turn on. The caller must look for room
-// again after this.
-func (b *Budget) Await(wake func()) (leave func()) {
+// A Place is one in the line for room. Holders that all wait for room may never free any, so the
+// first in line may go on without.
+type Place struct {
+	budget  *Budget
+	element *list.Element
+	wake    func()
+	first   atomic.Bool
+}
+
+// Await joins the line. It has wake called, briefly and from any goroutine, when the caller becomes
+// the first, and from then on whenever there is room. The caller must look again after this.
+func (b *Budget) Await(wake func()) *Place {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	place := b.waiters.PushBack(wake)
-	b.waiting.Add(1)
-	return func() {
-		b.mu.Lock()
-		b.waiters.Remove(place)
-		b.waiting.Add(-1)
-		b.mu.Unlock()
-		b.wakeFirst()
+	p := &Place{budget: b, wake: wake}
+	p.element = b.waiters.PushBack(p)
+	p.first.Store(b.waiting.Add(1) == 1)
+	return p
+}
+
+// First reports whether nobody is ahead.
+func (p *Place) First() bool { return p.first.Load() }
+
+// Leave gives the place up, and passes the turn on.
+func (p *Place) Leave() {
+	b := p.budget
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.waiters.Remove(p.element)
+	if b.waiting.Add(-1) > 0 && p.First() {
+		next := b.waiters.Front().Value.(*Place)
+		next.first.Store(true)
+		next.wake()
 	}
 }
 
@@ -67,7 +86,7 @@ func (b *Budget) wakeFirst() {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if first := b.waiters.Front(); first != nil {
-		first.Value.(func())()
+		first.Value.(*Place).wake()
 	}
 }
 

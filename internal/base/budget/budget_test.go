@@ -22,11 +22,11 @@ func TestWaitersAreWokenInTurnOnceThereIsRoom(t *testing.T) {
 	b, woken := New(4*AllowanceBytes), ""
 	var hog Account
 	hog.Settle(b, 6*AllowanceBytes)
-	leaveFirst, leaveSecond := b.Await(func() { woken += "1" }), b.Await(func() { woken += "2" })
+	first, second := b.Await(func() { woken += "1" }), b.Await(func() { woken += "2" })
 	hog.Settle(b, 4*AllowanceBytes)
 	hog.Settle(b, 3*AllowanceBytes)
-	leaveFirst()
-	leaveSecond()
+	first.Leave()
+	second.Leave()
 	if hog.Settle(b, 0); woken != "12" {
 		t.Errorf("it woke %q", woken)
 	}

@@ -31,6 +31,8 @@ const (
 	Surveys
 	// Guard marks a command that is valid only inside HS.DO or MULTI.
 	Guard
+	// Returns marks a write whose reply has stored data.
+	Returns
 )
 
 // A Spec describes one command.
@@ -57,6 +59,18 @@ type handler func(r *Runner, args [][]byte) error
 // CheckArity reports whether the command can be n words long.
 func (s *Spec) CheckArity(n int) bool {
 	return n == s.Arity || s.Arity < 0 && n >= -s.Arity
+}
+
+// returnsData reports whether a command's reply may be of any size.
+func returnsData(args [][]byte) bool {
+	spec := Lookup(args[0])
+	return spec != nil && (spec.Flags&(ReadOnly|Returns) != 0 ||
+		spec.Name == "set" && slices.ContainsFunc(args[min(3, len(args)):], func(word []byte) bool { return is(word, "get") }))
+}
+
+// ReturnsData reports whether the program says nothing of the size of its reply.
+func (p *Program) ReturnsData() bool {
+	return p.Mode != Versions && slices.ContainsFunc(p.Commands, returnsData)
 }
 
 // Transactional reports whether the command can be part of a Program.

@@ -88,6 +88,7 @@ func (c *conn) awaitSeat(window *admission.Window, a admission.Applicant, since 
 			break
 		}
 		timer.Reset(until - c.now)
+		c.heldBack.Store(true)
 		c.suspend()
 	}
 	return admission.Seat{}, false

@@ -27,6 +27,8 @@ type limits struct {
 	patience time.Duration
 	// roomTimeout is how long a call waits to be let in. It rides out an election.
 	roomTimeout time.Duration
+	// probeTime is how long a pipeline waits to learn the size of its replies.
+	probeTime time.Duration
 }
 
 var defaultLimits = limits{
@@ -37,6 +39,7 @@ var defaultLimits = limits{
 	fanoutBytes:   command.MaxReplyBytes,
 	patience:      30 * time.Second,
 	roomTimeout:   time.Second,
+	probeTime:     500 * time.Millisecond,
 }
 
 // anonymousLimits leave room to authenticate, and for little else.

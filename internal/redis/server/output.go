@@ -66,12 +66,7 @@ func (c *conn) write(replies []byte) {
 }
 
 func (c *conn) hold(replies []byte) {
-	o, budget := &c.output, c.server.budget
-	if o.waiting()+len(replies) > allowanceBytes && budget.Overrun() {
-		c.drop(budget.Cause())
-		c.abort()
-		return
-	}
+	o := &c.output
 	o.buffers.Push(replies)
 	o.bytes += len(replies)
 }

@@ -107,6 +107,8 @@ type Server struct {
 
 	budget                                            *budget.Budget
 	rejected, dropped, authFailures, refused, unknown atomic.Uint64
+	// lineMoved says that the first in line for the budget has had its turn, since the patrol last looked.
+	lineMoved atomic.Bool
 
 	stopping context.Context // done once Shutdown is called
 	stop     context.CancelFunc

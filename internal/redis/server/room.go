@@ -1,0 +1,98 @@
+package server
+
+import (
+	"sync/atomic"
+	"time"
+)
+
+// A write's reply cannot be refused, as the write has happened, and is kept for as long as its client
+// goes on reading. So memory is bounded before calls start: a connection is read only while its calls,
+// the replies that they are likely to bring, and those that wait for it fit in its share and in the budget.
+
+const (
+	// probeCalls that return data are started before one has shown how much.
+	probeCalls = 32
+	// forecastDecay is about how many replies it takes to forget most of a large one.
+	forecastDecay = 16
+)
+
+// A forecast is the size that is expected of a connection's replies with data. Calls' ends write it.
+type forecast struct {
+	bytes atomic.Int64
+	// informed says that one has come since the connection last waited for none, which was at probedAt.
+	informed atomic.Bool
+	probedAt time.Duration
+}
+
+// note takes a reply's size, and reports whether the connection may be waiting for that.
+func (f *forecast) note(bytes int) (news bool) {
+	former := f.bytes.Load()
+	f.bytes.Store(max(int64(bytes), former-former/forecastDecay))
+	return !f.informed.Swap(true)
+}
+
+// awaitForecast precedes a call that returns data. The wait counts against the call's own time.
+func (c *conn) awaitForecast() {
+	f := &c.forecast
+	if c.queue.returning == 0 {
+		f.informed.Store(false)
+		f.probedAt = c.now
+	}
+	blind := func() bool {
+		return c.queue.returning >= probeCalls && !f.informed.Load() && c.now < f.probedAt+c.server.limits.probeTime
+	}
+	if !blind() {
+		return
+	}
+	timer := time.AfterFunc(f.probedAt+c.server.limits.probeTime-c.now, c.task.Wake)
+	defer timer.Stop()
+	for c.flush(); blind(); c.flush() {
+		c.suspend()
+	}
+}
+
+// awaitRoom first waits for the connection's own share of the budget, and only then in the line for the whole.
+// The first in line goes on up to its share, and stays the first until it fits again. Otherwise clients that
+// read only once they have sent everything would wait for each other.
+func (c *conn) awaitRoom() {
+	if c.await(c.withinShare); c.hasRoom() {
+		return
+	}
+	if c.place == nil {
+		c.place = c.server.budget.Await(c.task.Wake)
+	}
+	c.inLine.Store(true)
+	c.await(func() bool { return c.place.First() || c.fitsBudget() })
+	c.inLine.Store(false)
+	c.settle()
+}
+
+func (c *conn) leaveLine() {
+	if c.place == nil {
+		return
+	}
+	if c.place.First() && !c.output.aborted.Load() {
+		c.server.lineMoved.Store(true)
+	}
+	c.place.Leave()
+	c.place = nil
+}
+
+func (c *conn) heldBytes() int {
+	return c.queue.bytes + c.queue.returning*int(c.forecast.bytes.Load()) + c.output.waiting()
+}
+
+func (c *conn) withinShare() bool {
+	if c.right == 0 {
+		return c.heldBytes() <= allowanceBytes
+	}
+	return c.heldBytes() < c.server.limits.pipelineBytes
+}
+
+func (c *conn) fitsBudget() bool {
+	return c.heldBytes() <= allowanceBytes || !c.server.budget.Exhausted()
+}
+
+func (c *conn) hasRoom() bool {
+	return c.withinShare() && (c.fitsBudget() || c.place != nil && c.place.First())
+}
