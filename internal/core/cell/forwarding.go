@@ -108,7 +108,7 @@ func (f forwarding) RaiseFloor(id lane.ID, position lane.Position) bool {
 		return false
 	}
 	f.logger.Debug("holding up a lane's reads until they catch up with an answer")
-	f.floors[id] = max(f.floors[id], position)
+	f.floors[id].raise(position, f.Now())
 	f.publish()
 	return true
 }

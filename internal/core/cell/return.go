@@ -25,7 +25,9 @@ func (c *Cell) RaiseFloors(positions lane.Vector, heard bool) bool {
 		return false
 	}
 	if l != nil {
-		l.floors.Merge(&positions)
+		for id, position := range positions[:len(c.lanes.Logs)] {
+			l.floors[id].raise(position, c.env.Now())
+		}
 		l.publish()
 	}
 	return true

@@ -47,8 +47,8 @@ func (l *leader) publish() {
 	for id := range l.lanes.Logs {
 		log := &l.lanes.Logs[id]
 		v.epochs[id] = log.PointAt(log.Applied).Epoch
-		if log.Applied >= l.floors[id] && !isolated {
-			v.until[id] = min(l.replicator.FreshUntil(lane.ID(id)), v.leaseEnd)
+		if freshUntil := l.replicator.FreshUntil(lane.ID(id)); l.floors[id].reach(log.Applied, freshUntil) && !isolated {
+			v.until[id] = min(freshUntil, v.leaseEnd)
 		}
 	}
 	if old == nil || *old != v {

@@ -32,7 +32,8 @@ type peer struct {
 
 	readingBack [topology.MaxRegions]bool // for its Fetch, by lane
 
-	request *RecoveryRequest // to be answered once its seals are committed
+	request   *RecoveryRequest           // to be answered once its seals are committed
+	sentEarly [topology.MaxRegions]Point // by lane, the last
 }
 
 func newPeer(region topology.Region, rtt time.Duration, lanes int) *peer {

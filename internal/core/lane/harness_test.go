@@ -50,6 +50,7 @@ type testCell struct {
 
 	proposed []wire.Value
 	stalled  bool // it commits nothing
+	deposed  bool // its leader has no lease
 }
 
 func newShard(t *testing.T) *shard {
@@ -136,7 +137,7 @@ func (c *testCell) Next(d time.Duration) time.Duration    { return c.now.Truncat
 func (c *testCell) Now() time.Duration                    { return c.now }
 func (c *testCell) Random() uint64                        { return c.random.Uint64() }
 func (*testCell) Shard() topology.Shard                   { return 0 }
-func (c *testCell) Leads() bool                           { return true }
+func (c *testCell) Leads() bool                           { return !c.deposed }
 func (c *testCell) Delay() time.Duration                  { return 0 }
 func (c *testCell) Propose(record wire.Value)             { c.proposed = append(c.proposed, c.clone(record)) }
 func (c *testCell) ReadBack([]Source, int, func(Archive)) {}

@@ -95,8 +95,7 @@ func (s *State) BeginMerge(m *Merge, apply func(ID, Entry)) bool {
 	for more := true; more; {
 		more = false
 		for id := range s.Logs {
-			log, applied := &s.Logs[id], s.Applied()
-			if log.Applied < m.Own[id] && applied.Covers(&log.cached(log.Applied+1).After) {
+			if log := &s.Logs[id]; log.Applied < m.Own[id] && s.ready(log.cached(log.Applied+1)) {
 				apply(ID(id), log.advance(0))
 				more = true
 			}

@@ -18,8 +18,8 @@ type Entry struct {
 	// Opens marks the entry with which a leader of the owning cell starts its
 	// tenure. Nothing that earlier leaders ordered can follow it.
 	Opens bool
-	// After names the handoffs, in other lanes, that must be applied first.
-	After   Vector
+	// After names the handoffs, in other lanes, that must be held and applied first.
+	After   []Handoff
 	Payload []byte
 }
 
@@ -27,7 +27,7 @@ type Entry struct {
 func (e *Entry) Code(c *wire.Codec) {
 	e.Point.Code(c)
 	c.Bool(&e.Opens)
-	e.After.Code(c)
+	codeHandoffs(c, &e.After)
 	c.Bytes(&e.Payload)
 }
 

@@ -187,7 +187,9 @@ func (e *Replicator) Applied(record wire.Value, accepted bool) {
 		if t.tenure != nil && (t.log.Promised > t.tenure.epoch || !e.active()) {
 			e.endTenure(t, "the lane is sealed")
 		}
+		e.clearLobby(t)
 	}
+	e.admit()
 }
 
 // Tick acts on the passing of time. It wants a call every 10 ms or so.
@@ -201,6 +203,7 @@ func (e *Replicator) Tick() {
 		e.tickTenure(t, now)
 		e.tickTakeover(t, now)
 		e.pull(t, now)
+		e.clearLobby(t)
 	}
 	e.tickRecovery(now)
 	e.trackSteadiness(now)

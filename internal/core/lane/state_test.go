@@ -91,9 +91,9 @@ func TestConflictBetweenFinalEntriesStopsTheCell(t *testing.T) {
 	}
 }
 
-func TestEntryWaitsForTheHandoffThatItFollows(t *testing.T) {
+func TestEntryOfFormat4WaitsForTheHandoffThatItFollows(t *testing.T) {
 	follower := final(batch(first, Point{}, first))
-	follower.Entries[0].After[1] = 1
+	follower.Entries[0].After = []Handoff{{Lane: 1, Point: Point{Position: 1}}}
 	s, _ := stateWith(t, follower)
 	if _, _, ready := s.Next(0); ready {
 		t.Fatal("the entry was applied without its handoff")

@@ -27,6 +27,8 @@ type Payload struct {
 	Receipts []call.Receipt
 	// Handoffs are the partitions that leave the lane with this entry.
 	Handoffs []Handoff
+	// Stays are those that it writes for, if they came by a handoff.
+	Stays []Stay
 }
 
 // A Handoff moves a partition to another lane.
@@ -48,6 +50,9 @@ func (p *Payload) Code(c *wire.Codec) {
 		wire.Int(c, &h.To)
 		wire.Int(c, &h.Why)
 	})
+	if c.Since(5) {
+		wire.Slice(c, &p.Stays, math.MaxInt, (*Stay).Code)
+	}
 }
 
 // An entry is the lane's next, which writes are gathering in.
@@ -74,11 +79,12 @@ func (s *Sequencer) openEntry() {
 
 // commit adds the open transaction's writes to the next entry, which must then
 // be applied after the handoff that brought the partition here.
-func (s *Sequencer) commit(hash uint64, header *partition.Header) {
+func (s *Sequencer) commit(name []byte, hash uint64, header *partition.Header) {
 	delete(s.drafts, hash)
 	s.entry.writtenBytes += s.tx.WrittenBytes()
 	s.entry.Effects = s.pending.Commit(&s.tx, uint64(s.nextPosition()), s.entry.Effects)
 	s.openEntry()
+	s.entry.noteStay(name, header)
 	if header.At > s.named[header.From] {
 		s.named[header.From], s.entry.after[header.From] = header.At, header.At
 	}

@@ -25,7 +25,8 @@ func (s *Sequencer) handOff(name []byte, header partition.Header, to topology.Re
 	header.From, header.At = s.Lane, s.nextPosition()
 	s.putHeader(name, header)
 	s.entry.Handoffs = append(s.entry.Handoffs, Handoff{bytes.Clone(name), header.Lane, why})
-	s.entry.waiting = s.entry.waiting.With(to)
+	// The new home's partner can confirm nothing more of that lane until it has this entry too.
+	s.entry.waiting = s.entry.waiting.With(to).With(s.Cluster.ByDistance(to)[1])
 	if header.Chosen && why != mobility.Emptied {
 		*s.Moves++
 	}
@@ -85,7 +86,7 @@ func (s *Sequencer) sendAway(name []byte, to topology.Region, why mobility.Reaso
 	s.begin(partition.Slot(name), reads)
 	if header := s.header(name, hash); tx.Err() == nil && header.Lane == s.Lane && !header.Pinned {
 		s.handOff(name, header, to, why)
-		s.commit(hash, &header)
+		s.commit(name, hash, &header)
 	}
 	if !s.endedCold() {
 		return

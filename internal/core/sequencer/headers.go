@@ -81,7 +81,7 @@ func (s *Sequencer) vacate(name []byte, reads *store.ReadSet) {
 		s.dropHeader(slot, name, header, first)
 	case s.Regions.Welcomes(first.Lane.Native()):
 		s.handOff(name, header, first.Lane.Native(), mobility.Emptied)
-		s.commit(hash, &header)
+		s.commit(name, hash, &header)
 	}
 	if !s.endedCold() {
 		s.closeEntryIfFull()
@@ -106,7 +106,7 @@ func (s *Sequencer) dropHeader(slot topology.Slot, name []byte, header, first pa
 		s.putHeader(partition.FloorName(first), partition.Header{Lane: s.Lane, Moves: header.Moves})
 	}
 	s.tx.Delete(store.Headers, name)
-	s.commit(partition.Hash(name), &header)
+	s.commit(name, partition.Hash(name), &header)
 }
 
 // stayed reports whether a partition that is in its first lane, and has not moved since it last had

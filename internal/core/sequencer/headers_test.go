@@ -14,7 +14,7 @@ func (r *rig) dropAt(name string, moves uint32) {
 	r.s.begin(partition.Slot([]byte(name)), nil)
 	header := partition.Header{Moves: moves}
 	r.s.putHeader([]byte(name), header)
-	r.s.commit(partition.Hash([]byte(name)), &header)
+	r.s.commit([]byte(name), partition.Hash([]byte(name)), &header)
 	r.s.endedCold()
 	r.s.Vacate([]byte(name))
 	r.work()
