@@ -85,7 +85,9 @@ func (l *Log) setAsideFor(next run) {
 // whether the two belong together. Without damage, they part only in a rebuild.
 func (g *Group) judgeLog(checkpointLost bool, mark AckWatermark, marked bool) (matched bool) {
 	l, found := g.log, g.log.found
-	beheaded := g.applied.Index > 0 && l.base.Index > g.applied.Index
+	// Nothing else shows that a log's oldest files are gone, or the checkpoint that had taken their place.
+	beheaded := l.base.Index > g.applied.Index && (g.applied.Index > 0 || found.end != Point{}) ||
+		len(l.entries) == 0 && found.end.Index > g.applied.Index && g.applied.Before(found.end)
 	damaged := checkpointLost || beheaded || found.damageAt != wal.Location{}
 	matched = l.holds(g.applied) || l.last().Before(g.applied)
 	if !l.holds(g.applied) {
@@ -134,7 +136,7 @@ func (g *Group) lacking() bool { return g.log.lost != Point{} }
 // tickDamage forgets a loss that has been made good, or that the group has got over.
 func (g *Group) tickDamage() {
 	if l := g.log; g.lacking() && (l.holds(l.lost) || g.sure() && !g.Provisional() || g.retired) {
-		l.lost, l.strays = Point{}, nil
+		l.lost, l.strays, g.mend = Point{}, nil, nil
 		g.NoteEnd()
 	}
 }

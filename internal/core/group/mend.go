@@ -1,9 +1,9 @@
 package group
 
 import (
+	"cmp"
 	"errors"
 	"slices"
-	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -16,7 +16,8 @@ import (
 const maxMendBytes = 256 << 20
 
 // A mend joins a log to the runs that damage has cut off from it. It matters when no member
-// has a whole log, so it is part of rejoining, and the replica founds nothing meanwhile.
+// has a whole log, so it is part of rejoining. No timer ends it: the replica founds a generation
+// only with members that have said that they cannot help, and tries again for any other.
 //
 // It walks back from the last entry. Each names the one before it, and a Point names one entry
 // in every log, so any member that has a missing one can supply it, even from a run that is
@@ -25,9 +26,30 @@ type mend struct {
 	next    Point  // the entry that it needs
 	links   []link // those after that, from the last
 	bytes   int
-	lacked  []topology.NodeID // have said that they lack it
-	movedAt time.Duration
+	lacked  map[topology.NodeID]uint64 // the members that lack it, each with its last known life
 	reading bool
+}
+
+// awaits reports whether a member, in some life, may yet help.
+func (m *mend) awaits(id topology.NodeID, life uint64) bool {
+	return m != nil && (m.reading || m.lacked[id] != life)
+}
+
+// mending reports whether the replica awaits any member that has answered it, and could be a founder.
+func (g *Group) mending() bool {
+	return g.rejoin != nil && slices.ContainsFunc(g.members.Voters, func(id topology.NodeID) bool {
+		a, ok := g.rejoin.answers[id]
+		return ok && a.Life != 0 && g.mend.awaits(id, a.Life)
+	})
+}
+
+// mendsBefore reports whether a bootstrap has to wait for the mend, which it then takes up.
+func (g *Group) mendsBefore(f *Bootstrap) bool {
+	awaited := slices.ContainsFunc(f.Founders, func(m Founder) bool { return m.ID != g.self && g.mend.awaits(m.ID, m.Life) })
+	if awaited && g.rejoin == nil {
+		g.startRejoin()
+	}
+	return awaited
 }
 
 // A link is an entry, or else where it lies on the replica's own disk.
@@ -73,24 +95,30 @@ func (l *Log) find(p Point) *run {
 
 // startMend begins one, if a run that is cut off would make the log better.
 func (g *Group) startMend() {
+	g.mend = nil
+	g.mendUpTo(g.log.lost)
+}
+
+// mendUpTo turns to the best of those runs, as far as they lie before a point.
+func (g *Group) mendUpTo(limit Point) {
 	end := g.lastKept()
 	for _, r := range g.log.strays {
-		if r.has(g.log.lost) {
-			end = latest(end, g.log.lost)
-		} else if r.last().Before(g.log.lost) {
+		if r.has(limit) {
+			end = latest(end, limit)
+		} else if r.last().Before(limit) {
 			end = latest(end, r.last())
 		}
 	}
 	if end != g.lastKept() {
-		g.rejoin.mend = &mend{next: end}
+		g.mend = &mend{next: end}
 		g.advanceMend()
 	}
 }
 
 // advanceMend takes what the replica has itself, and then asks for the next entry or finishes.
 func (g *Group) advanceMend() {
-	m := g.rejoin.mend
-	m.lacked, m.movedAt = nil, g.env.Now()
+	m := g.mend
+	m.lacked = make(map[topology.NodeID]uint64)
 	for !g.log.holds(m.next) && m.next.Index > g.kept.Index && m.bytes <= maxMendBytes {
 		r := g.log.find(m.next)
 		if r == nil {
@@ -104,17 +132,13 @@ func (g *Group) advanceMend() {
 	if g.log.holds(m.next) && m.next.Index >= g.kept.Index && m.next.Index <= g.lastKept().Index && len(m.links) > 0 {
 		g.finishMend(m)
 	} else {
-		g.rejoin.mend = nil
+		g.mend = nil
 	}
 }
 
-// tickMend asks again, or gives up. The next rejoining will try once more.
-func (g *Group) tickMend(now time.Duration) {
-	switch m := g.rejoin.mend; {
-	case m == nil || m.reading:
-	case now-m.movedAt > rejoinTimeout:
-		g.rejoin.mend = nil
-	default:
+// tickMend asks again.
+func (g *Group) tickMend() {
+	if m := g.mend; m != nil && !m.reading {
 		g.send(g.members.Voters, &EntryRequest{m.next})
 	}
 }
@@ -138,19 +162,20 @@ func (g *Group) onEntryRequest(from topology.NodeID, m *EntryRequest) {
 }
 
 func (g *Group) onEntryResponse(from topology.NodeID, r *EntryResponse) {
-	if g.rejoin == nil || g.rejoin.mend == nil {
+	if g.rejoin == nil || g.mend == nil {
 		return
 	}
-	switch m := g.rejoin.mend; {
+	switch m := g.mend; {
 	case m.reading || r.Point != m.next:
 	case r.Found:
 		e := newEntry(r.Point, r.Type, r.Data)
 		m.links, m.bytes = append(m.links, link{entry: e}), m.bytes+weigh(e)
 		m.next = Point{r.PrevTerm, r.Point.Index - 1}
 		g.advanceMend()
-	case !slices.Contains(m.lacked, from):
-		if m.lacked = append(m.lacked, from); len(m.lacked)+1 >= len(g.members.Voters) {
-			g.rejoin.mend = nil
+	case g.rejoin.answers[from].Welcome != nil:
+		if m.lacked[from] = cmp.Or(g.rejoin.answers[from].Life, m.lacked[from]); len(m.lacked)+1 >= len(g.members.Voters) {
+			g.mendUpTo(m.next) // an earlier hole may yet be filled
+			g.mend = cmp.Or(g.mend, m)
 		}
 	}
 }
@@ -161,10 +186,10 @@ func (g *Group) finishMend(m *mend) {
 	slices.Reverse(m.links)
 	var entries []*raftpb.Entry
 	g.env.Background(func() { entries = g.log.load(m.links) }, func() {
-		if g.rejoin == nil || g.rejoin.mend != m {
+		if g.rejoin == nil || g.mend != m {
 			return
 		}
-		if g.rejoin.mend = nil; len(entries) < len(m.links) || !g.log.holds(m.next) {
+		if g.mend = nil; len(entries) < len(m.links) || !g.log.holds(m.next) {
 			return
 		}
 		g.logger.Info("the replica has mended its log", "entries", len(entries))
@@ -172,6 +197,7 @@ func (g *Group) finishMend(m *mend) {
 		g.log.append(entries, g.establishedUpTo(m.next.Index).Term.Generation())
 		g.term, g.life = max(g.term, g.log.last().Term), g.nonce()
 		g.tickDamage()
+		g.startMend()
 	})
 }
 
