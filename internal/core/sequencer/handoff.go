@@ -10,6 +10,7 @@ import (
 	"github.com/homestead-db/homestead/internal/core/call"
 	"github.com/homestead-db/homestead/internal/core/lane"
 	"github.com/homestead-db/homestead/internal/core/mobility"
+	"github.com/homestead-db/homestead/internal/redis/command"
 	"github.com/homestead-db/homestead/internal/redis/resp"
 	"github.com/homestead-db/homestead/internal/storage/store"
 )
@@ -58,7 +59,7 @@ func (s *Sequencer) follow(writer topology.Region, name []byte, header partition
 		why = mobility.Placed
 	}
 	switch {
-	case header.Pinned:
+	case header.Pinned, len(name) > command.MaxKeyBytes: // which has no keys, though a DEL may name it
 	case (why != mobility.Stay && header.Chosen || first) && lane.ID(writer) != s.Lane && s.Regions.Welcomes(writer):
 		s.handOff(name, header, writer, why)
 	case first:

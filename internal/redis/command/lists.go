@@ -169,7 +169,6 @@ func ltrim(r *Runner, args [][]byte) error {
 	}
 	o.cut(rank+n, o.count-rank-n)
 	o.cut(0, rank)
-	o.changed = o.exists // as in Valkey, trimming nothing still trips WATCH
 	return r.ok()
 }
 

@@ -25,13 +25,13 @@ const (
 // passwords checks passwords without letting clients burn the node's CPU.
 //
 // The slow hash is needed only until a user's password has been seen once.
-// After that a fast keyed digest, kept in memory, decides either way. Until
+// After that a fast salted digest, kept in memory, decides either way. Until
 // then one attempt is hashed at a time, and a wrong one keeps its turn for all
 // of failureDelay, so that a flood of guesses costs a fraction of one core.
 type passwords struct {
-	users     map[string]*credentials
-	digestKey []byte
-	turn      chan struct{}
+	users      map[string]*credentials
+	digestSalt []byte
+	turn       chan struct{}
 }
 
 type credentials struct {
@@ -41,7 +41,7 @@ type credentials struct {
 }
 
 func newPasswords(users []User) (*passwords, error) {
-	p := &passwords{users: make(map[string]*credentials), digestKey: []byte(rand.Text()), turn: make(chan struct{}, 1)}
+	p := &passwords{users: make(map[string]*credentials), digestSalt: []byte(rand.Text()), turn: make(chan struct{}, 1)}
 	for _, user := range users {
 		if err := user.Validate(); err != nil {
 			return nil, err
@@ -58,12 +58,13 @@ func newPasswords(users []User) (*passwords, error) {
 // check returns a user's right, if the password is theirs. It may block.
 func (p *passwords) check(name, password []byte) (Right, error) {
 	user := p.users[string(name)]
-	if user == nil || len(password) > maxPasswordBytes {
+	if user == nil || !user.hash.admits(string(password)) {
 		time.Sleep(failureDelay)
 		return 0, errWrongPassword
 	}
-	mac := hmac.New(sha256.New, p.digestKey)
-	mac.Write(password)
+	// The password is the key, as in the slow hash, so whatever passes that has the right one's digest.
+	mac := hmac.New(sha256.New, password)
+	mac.Write(p.digestSalt)
 	digest := mac.Sum(nil)
 
 	penalty := time.After(failureDelay)

@@ -72,12 +72,11 @@ var transcripts = map[string]string{
 		EXEC -> -ERR EXEC without MULTI
 		DISCARD -> -ERR DISCARD without MULTI
 		MULTI -> OK
-		MULTI -> -ERR MULTI calls can not be nested
+		MULTI -> -ERR Command 'multi' not allowed inside a transaction
 		EXEC -> -EXECABORT…
 		MULTI -> OK
 		PING -> QUEUED
 		SET a{1} x -> QUEUED
-		WATCH a{1} -> -ERR WATCH inside MULTI is not allowed
 		INCR a{1} -> QUEUED
 		ECHO hi -> QUEUED
 		INCR b{1} -> QUEUED

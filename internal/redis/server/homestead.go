@@ -13,6 +13,9 @@ import (
 
 // hsDo runs HS.DO key [SESSION token] [ONCE id] [READ level] [NOWRITE] RUN n word...
 func (c *conn) hsDo(args [][]byte) error {
+	if err := command.CheckSizes(args[1:2], nil); err != nil {
+		return err
+	}
 	c.awaitVersions()
 	k, w := c.prepare(call.Read, partition.Of(args[1])), c.work
 	k.Program.Mode = command.Atomic
@@ -114,6 +117,9 @@ func runsInPartition(spec *command.Spec) bool {
 
 // hsMove runs HS.MOVE key region [PIN].
 func (c *conn) hsMove(args [][]byte) error {
+	if err := command.CheckSizes(args[1:2], nil); err != nil {
+		return err
+	}
 	cluster := c.server.options.Cluster
 	region, ok := cluster.RegionNamed(string(args[2]))
 	if !ok {

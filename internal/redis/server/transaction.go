@@ -46,6 +46,10 @@ type aside struct {
 
 const errExecAbort refusal = "EXECABORT Transaction discarded because of previous errors."
 
+func errNested(name string) error {
+	return refusalf("ERR Command '%s' not allowed inside a transaction", name)
+}
+
 func (c *conn) inMulti() bool { return c.tx != nil && c.tx.open }
 
 // endsMulti reports whether a command runs at once, even inside MULTI.
@@ -66,8 +70,7 @@ func (c *conn) transaction() *transaction {
 
 func (c *conn) multi() error {
 	if c.inMulti() {
-		c.tx.spoiled = true
-		return refusal("ERR MULTI calls can not be nested")
+		return c.leaveOut(errNested("multi"))
 	}
 	c.transaction().open = true
 	return c.ok()
@@ -161,7 +164,7 @@ func (tx *transaction) join(keys [][]byte) bool {
 // failure also stands in the way of that EXEC, which would be unguarded.
 func (c *conn) watch(keys [][]byte) error {
 	if c.inMulti() {
-		return refusal("ERR WATCH inside MULTI is not allowed")
+		return c.leaveOut(errNested("watch"))
 	}
 	if c.tx != nil && c.tx.abandonedFor(keys) {
 		c.tx = nil

@@ -68,8 +68,12 @@ func (u User) Validate() error {
 	return nil
 }
 
+// HMAC pads a short key with zeros, and replaces a long one with its SHA-256. So other strings have a
+// password's hash: itself with zeros added, and if it is long, that short digest. No short password may
+// therefore end in a zero, and the hash of a long one says that it is.
 const (
 	hashScheme     = "pbkdf2-sha256"
+	longHashScheme = hashScheme + "-long"
 	hashIterations = 600_000
 )
 
@@ -80,28 +84,44 @@ func hashPassword(password string, iterations int) (string, error) {
 	if password == "" || len(password) > maxPasswordBytes {
 		return "", fmt.Errorf("a password must have 1 to %d bytes", maxPasswordBytes)
 	}
-	salt := []byte(rand.Text())
+	if padded(password) {
+		return "", errors.New("a password must not end in a zero byte")
+	}
+	scheme, salt := hashScheme, []byte(rand.Text())
+	if len(password) > sha256.BlockSize {
+		scheme = longHashScheme
+	}
 	key, err := pbkdf2.Key(sha256.New, password, salt, iterations, sha256.Size)
 	if err != nil {
 		return "", err
 	}
-	return fmt.Sprintf("%s:%d:%s:%s", hashScheme, iterations, salt, base64.RawURLEncoding.EncodeToString(key)), nil
+	return fmt.Sprintf("%s:%d:%s:%s", scheme, iterations, salt, base64.RawURLEncoding.EncodeToString(key)), nil
+}
+
+func padded(password string) bool {
+	return len(password) <= sha256.BlockSize && strings.HasSuffix(password, "\x00")
 }
 
 type passwordHash struct {
+	long       bool
 	iterations int
 	salt, key  []byte
 }
 
 func parsePasswordHash(text string) (passwordHash, error) {
-	if parts := strings.Split(text, ":"); len(parts) == 4 && parts[0] == hashScheme {
+	if parts := strings.Split(text, ":"); len(parts) == 4 && (parts[0] == hashScheme || parts[0] == longHashScheme) {
 		iterations, _ := strconv.Atoi(parts[1])
 		key, err := base64.RawURLEncoding.DecodeString(parts[3])
 		if err == nil && len(key) == sha256.Size && 0 < iterations && iterations <= 10*hashIterations {
-			return passwordHash{iterations, []byte(parts[2]), key}, nil
+			return passwordHash{parts[0] == longHashScheme, iterations, []byte(parts[2]), key}, nil
 		}
 	}
 	return passwordHash{}, errors.New("the password hash is not of the form " + hashScheme + ":ITERATIONS:SALT:KEY")
+}
+
+// admits reports whether a string is of the password's kind, and so worth hashing.
+func (h passwordHash) admits(password string) bool {
+	return len(password) <= maxPasswordBytes && !padded(password) && (!h.long || len(password) > sha256.BlockSize)
 }
 
 // matches is slow by design.
