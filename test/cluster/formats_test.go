@@ -123,10 +123,11 @@ func TestFoldersOfEarlierVersionsOpen(t *testing.T) {
 	for _, path := range paths {
 		t.Run(filepath.Base(path), func(t *testing.T) {
 			dir := unpack(t, path)
+			founded := foundingOf(t, dir)
 			w := startWith(t, dev.Options{Dir: dir})
 			release, amid, _ := strings.Cut(strings.TrimSuffix(filepath.Base(path), ".zip"), "-")
 			w.expectFoldersUsed(release, amid)
-			w.expectFoundingInherited()
+			w.expectFounding(founded)
 			switch amid {
 			case "load":
 				w.expectPurchasesKept(filepath.Join(dir, fixtureBuyers))
@@ -147,7 +148,7 @@ func TestFoldersOfEarlierVersionsOpen(t *testing.T) {
 // The first region's disks are gone, the founder's among them, and so is one of each other region.
 func TestFoldersOfEarlierVersionsOpenBesideEmptyOnes(t *testing.T) {
 	t.Parallel()
-	for _, release := range []string{"v0.2.0", "v0.3.0", "v0.4.0"} {
+	for _, release := range []string{"v0.2.0", "v0.3.0", "v0.4.0", "v0.5.0"} {
 		t.Run(release, func(t *testing.T) {
 			dir := unpack(t, filepath.Join(fixtureDir, release+".zip"))
 			for _, pattern := range []string{usWest + "-*", "*-3"} {
@@ -161,8 +162,9 @@ func TestFoldersOfEarlierVersionsOpenBesideEmptyOnes(t *testing.T) {
 					}
 				}
 			}
+			founded := foundingOf(t, dir)
 			w := startWith(t, dev.Options{Dir: dir})
-			w.expectFoundingInherited()
+			w.expectFounding(founded)
 			w.expectFixtureData()
 			w.expectReceiptsHonoured(filepath.Join(dir, fixtureReceipts))
 		})
@@ -181,10 +183,24 @@ func unpack(t *testing.T, path string) (dir string) {
 	return dir
 }
 
-// expectFoundingInherited shows that no order was needed. A dev cluster gives one if it is asked to.
-func (w world) expectFoundingInherited() {
+// foundingOf returns the id that a fixture's folders have, or else the one that they inherit.
+func foundingOf(t *testing.T, dir string) string {
+	paths, err := filepath.Glob(filepath.Join(dir, "data", "*", "founding"))
+	if err == nil && len(paths) == 0 {
+		return founding.Inherited.String()
+	}
+	saved, unread := os.ReadFile(paths[0])
+	if err = errors.Join(err, unread); err != nil {
+		t.Fatal(err)
+	}
+	id, _, _ := strings.Cut(string(saved), ",")
+	return id
+}
+
+// expectFounding shows that no order was needed. A dev cluster gives one if it is asked to.
+func (w world) expectFounding(id string) {
 	for _, n := range w.cluster.Nodes {
-		if saved, err := os.ReadFile(filepath.Join(n.Dir, "founding")); !strings.Contains(string(saved), founding.Inherited.String()) {
+		if saved, err := os.ReadFile(filepath.Join(n.Dir, "founding")); !strings.Contains(string(saved), id) {
 			w.Errorf("the founding of %s is %q, %v", n.Name, saved, err)
 		}
 	}
@@ -198,9 +214,12 @@ var interruptions = map[string]string{
 	"v0.3.0-order":   "as its region was declared lost",
 	"v0.4.0-copy":    "a copy of the data",
 	"v0.4.0-merge":   "a copy of the data",
+	"v0.5.0-copy":    "a copy of the data",
+	"v0.5.0-merge":   "a copy of the data",
 	"v0.2.0-rebuild": "rebuilding",
 	"v0.3.0-rebuild": "rebuilding",
 	"v0.4.0-rebuild": "rebuilding",
+	"v0.5.0-rebuild": "rebuilding",
 }
 
 func (w world) expectFoldersUsed(release, amid string) {
