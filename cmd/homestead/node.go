@@ -39,7 +39,7 @@ func newProcessCommand(kind, summary string) *cobra.Command {
 			if p.IsGateway() != (kind == "gateway") {
 				return fmt.Errorf("%s does not configure a %s", path, kind)
 			}
-			if err := node.Check(p); err != nil {
+			if err := node.Check(p); err != nil && (checkOnly || !node.WaitsOut(err)) {
 				return err
 			}
 			if checkOnly {

@@ -31,7 +31,7 @@ func Check(p *config.Process) error {
 	if _, err := os.Stat(p.Dir); errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
-	if claim, err := checkFolder(p.Dir, p.Cluster, p.Self); err != nil || claim == nil {
+	if found, err := checkFolder(p.Dir, p.Cluster, p.Self); err != nil || found.claimed {
 		return err
 	}
 	// Once it is claimed, no earlier release can use the folder.
@@ -40,6 +40,9 @@ func Check(p *config.Process) error {
 	}
 	return checkRoomToConvert(disk, dir, p.Cluster)
 }
+
+// WaitsOut reports whether an error of Check's is one that a running node waits out.
+func WaitsOut(err error) bool { return errors.As(err, new(mismatch)) }
 
 // replicasOf returns a node's even share of its region's replicas.
 func replicasOf(p *config.Process) int {

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -9,10 +10,12 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"time"
 
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/core/founding"
 	"github.com/homestead-db/homestead/internal/redis/command"
+	"github.com/homestead-db/homestead/internal/storage/anchor"
 	"github.com/homestead-db/homestead/internal/storage/latency"
 	"github.com/homestead-db/homestead/internal/storage/marks"
 	"github.com/homestead-db/homestead/internal/storage/store"
@@ -31,34 +34,33 @@ const (
 	holdersFile   = "holders" // which instance has each name in the region
 )
 
-const segmentBytes = 32 << 20
+const (
+	segmentBytes = 32 << 20
+	// folderInterval is how often a node looks for a part of its folder that is missing.
+	folderInterval = 250 * time.Millisecond
+)
 
 // openStore converts an earlier release's folder only once all else that a start needs is
 // known to be there. Up to then that release can still use it.
 func (n *node) openStore(ctx context.Context) (err error) {
 	p := n.config
-	if _, err := os.ReadFile(filepath.Join(p.Dir, identityFile)); directio.Unreadable(err) {
-		n.logger.Warn("the folder's identity is damaged, so the node takes the folder for its own", "error", err)
-		if err := os.Remove(filepath.Join(p.Dir, identityFile)); err != nil {
-			return err
-		}
-	}
-	claim, err := checkFolder(p.Dir, p.Cluster, p.Self)
+	found, err := n.awaitFolder(ctx)
 	if err != nil {
 		return err
 	}
-	if err := n.checkFounding(claim != nil); err != nil {
+	if err := n.checkFounding(found.founding); err != nil {
 		return err
 	}
 	if n.marks, err = marks.Open(p.Dir, p.Cluster.ID+" "+n.self.Name, p.Cluster.Shards); err != nil {
 		return fmt.Errorf("keeping the marks that tell a crash from an old disk: %w", err)
 	}
-	if claim != nil {
+	if !found.claimed {
 		if err := tryPorts(p.PeerListen, p.ClientListen); err != nil {
 			return err
-		} else if err := claim(); err != nil {
-			return err
 		}
+	}
+	if err := n.takeFolder(found); err != nil {
+		return err
 	}
 	n.store, err = store.Open(filepath.Join(p.Dir, storeFolder), store.Options{
 		FS: n.disk.FS(), MemoryBytes: p.MemoryBytes, Logger: n.logger, Fatal: world{n}.Fail, Upgrade: command.UpgradeChunk, Opening: ctx,
@@ -92,6 +94,7 @@ func (n *node) keptFile(name string) (saved []byte, save func([]byte)) {
 		n.logger.Warn("cannot read the saved "+name, "error", err)
 	}
 	return saved, func(data []byte) {
+		n.anchor.Check()
 		if err := atomicfile.WriteDurably(path, data, 0o600); err != nil {
 			n.logger.Warn("cannot save the "+name, "error", err)
 		}
@@ -105,43 +108,98 @@ const (
 	format3Line = "format 3, for releases after v0.3.0: run one of those, and do not empty this folder\n"
 )
 
-// checkFolder makes sure that a folder is the node's, or nobody's yet. Its identity covers all that
-// gives meaning to the numbers in its data. If that has yet to be written, claim does so.
-func checkFolder(dir string, c *topology.Cluster, self topology.Node) (claim func() error, err error) {
+// A folder is what a start found in a node's.
+type folder struct {
+	dir, identity string
+	claimed       bool     // by this release, so that no earlier one can use it
+	id            folderID // zero if it has yet to get one
+	founding      founding.ID
+}
+
+// checkFolder makes sure that a folder is whole, and the node's or nobody's yet. It changes nothing.
+// Its identity covers all that gives meaning to the numbers in its data.
+func checkFolder(dir string, c *topology.Cluster, self topology.Node) (f folder, err error) {
 	first := fmt.Sprintf("cluster %s with %d shards, node %s\n", c.ID, c.Shards, self.Name) // all that v0.2.0 wrote
 	identity := fmt.Sprintf("%sid %d in %s, of the regions %s\n", first, self.ID, c.Regions[self.Region], strings.Join(c.Regions, " "))
 
-	path := filepath.Join(dir, identityFile)
-	data, err := os.ReadFile(path)
+	data, err := os.ReadFile(filepath.Join(dir, identityFile))
 	if err != nil && !errors.Is(err, fs.ErrNotExist) && !directio.Unreadable(err) {
-		return nil, err
+		return f, err
 	}
-	claim = func() error { return atomicfile.WriteDurably(path, []byte(identity+formatLine), 0o600) }
+	saved, _ := readFounding(dir) // the labels have it too, and so have the peers
+	f = folder{dir: dir, identity: identity, founding: saved.ID}
 	switch found := string(data); {
 	case found == identity+formatLine:
-		return nil, nil
-	case found == "":
-		return claim, makeFolder(dir)
-	case found == identity+format4Line:
-		return claim, nil
+		f.claimed = true
+	case found == "" || found == identity+format4Line:
 	case found == first || found == identity || found == identity+format3Line:
-		return inheriting(dir, claim), nil
+		f.founding = founding.Inherited // only the old identity shows that it has one
 	case strings.HasPrefix(found, identity):
-		return nil, fmt.Errorf("%s has %q, which this release cannot read: run the release that wrote it", dir, found[len(identity):])
+		return f, fmt.Errorf("%s has %q, which this release cannot read: run the release that wrote it", dir, found[len(identity):])
 	default:
-		return nil, fmt.Errorf("%s holds the data of %q, not of %q: mend the cluster's file, use another folder, or empty this one", dir, withoutFormat(found), identity)
+		return f, fmt.Errorf("%s holds the data of %q, not of %q: mend the cluster's file, use another folder, or empty this one", dir, withoutFormat(found), identity)
+	}
+	return f, f.checkParts(self)
+}
+
+// awaitFolder tells operators what it is waiting for, while the folder's parts do not belong together.
+func (n *node) awaitFolder(ctx context.Context) (folder, error) {
+	p := n.config
+	defer n.opening.awaited.Store(nil)
+	for {
+		var awaited mismatch
+		found, err := checkFolder(p.Dir, p.Cluster, p.Self)
+		if !errors.As(err, &awaited) {
+			if err == nil && n.opening.awaited.Load() != nil {
+				err = Check(p) // which got no further than the parts before
+			}
+			return found, err
+		}
+		last := n.opening.awaited.Swap(&awaited)
+		if last == nil {
+			defer n.answerWhileOpening(0)()
+		}
+		if last == nil || *last != awaited {
+			n.logger.Error("the node takes no part, and has changed nothing", "waiting_for", string(awaited))
+		}
+		select {
+		case <-ctx.Done():
+			return found, err
+		case <-time.After(folderInterval):
+		}
 	}
 }
 
-// inheriting makes a claim on an earlier release's folder save its founding first, as only
-// the old identity shows that it has one.
-func inheriting(dir string, claim func() error) func() error {
-	return func() error {
-		if err := saveFounding(dir, founding.Record{ID: founding.Inherited}); err != nil {
+// takeFolder claims the folder that was found, and keeps the node to it from then on.
+func (n *node) takeFolder(found folder) (err error) {
+	p := n.config
+	store, log := filepath.Join(p.Dir, storeFolder), filepath.Join(p.Dir, logFolder)
+	if err := cmp.Or(makeFolder(store), makeFolder(log)); err != nil {
+		return err
+	}
+	if n.anchor, err = anchor.Drop(world{n}.Fail, p.Dir, store, log); err != nil {
+		return err
+	}
+	if n.folder, err = checkFolder(p.Dir, p.Cluster, p.Self); err != nil || n.folder != found {
+		return errors.Join(fmt.Errorf("%s changed while it was being opened", p.Dir), err)
+	}
+	n.disk.DropBallast()
+	n.anchor.Check()
+	return n.folder.claim()
+}
+
+// claim writes whatever the folder lacks of its founding, its labels and its identity.
+func (f *folder) claim() error {
+	if saved, _ := readFounding(f.dir); saved.ID != f.founding {
+		if err := saveFounding(f.dir, founding.Record{ID: f.founding}); err != nil {
 			return err
 		}
-		return claim()
 	}
+	f.id = cmp.Or(f.id, newFolderID())
+	if err := f.label(f.founding); err != nil || f.claimed {
+		return err
+	}
+	return atomicfile.WriteDurably(filepath.Join(f.dir, identityFile), []byte(f.identity+formatLine), 0o600)
 }
 
 func withoutFormat(identity string) string {

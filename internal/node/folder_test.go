@@ -2,6 +2,7 @@ package node
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"net"
 	"os"
@@ -69,11 +70,11 @@ func TestAnIdentityOfVersion020IsCompleted(t *testing.T) {
 }
 
 func claimFolder(dir string, c *topology.Cluster, self topology.Node) error {
-	claim, err := checkFolder(dir, c, self)
-	if err != nil || claim == nil {
+	found, err := checkFolder(dir, c, self)
+	if err != nil {
 		return err
 	}
-	return claim()
+	return cmp.Or(makeFolder(filepath.Join(dir, storeFolder)), makeFolder(filepath.Join(dir, logFolder)), found.claim())
 }
 
 func TestAStartThatFailsLeavesAnOlderFolderAsItWas(t *testing.T) {

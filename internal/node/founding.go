@@ -50,13 +50,9 @@ func readFounding(dir string) (r founding.Record, err error) {
 
 // checkFounding refuses a folder, before anything is written to it, if the running cluster is
 // of another founding. A node that cannot tell starts, and is then ignored.
-func (n *node) checkFounding(unclaimed bool) error {
+func (n *node) checkFounding(id founding.ID) error {
 	p := n.config
-	saved, _ := readFounding(p.Dir) // which foundingStorage reports
-	if identity, _ := os.ReadFile(filepath.Join(p.Dir, identityFile)); unclaimed && len(identity) > 0 && !strings.HasSuffix(string(identity), format4Line) {
-		saved.ID = founding.Inherited
-	}
-	if saved.ID == 0 {
+	if id == 0 {
 		return nil
 	}
 	var witnesses []topology.Node
@@ -66,10 +62,10 @@ func (n *node) checkFounding(unclaimed bool) error {
 		})
 		witnesses = append(witnesses, nodes[:min(len(nodes), topology.CellSize)]...)
 	}
-	options, err := n.peerOptions(func() founding.ID { return saved.ID })
+	options, err := n.peerOptions(func() founding.ID { return id })
 	if err == nil && transport.Outnumbered(options, witnesses) {
 		err = fmt.Errorf("%s holds the data of another founding (%v) than the running cluster, and is left as it is: "+
-			"to go back to that data, stop every node and give each its folder; to join the running cluster, use an empty one", p.Dir, saved.ID)
+			"to go back to that data, stop every node and give each its folder; to join the running cluster, use an empty one", p.Dir, id)
 	}
 	return err
 }
@@ -88,7 +84,12 @@ func (n *node) foundingStorage() founding.Storage {
 		n.logger.Warn("cannot read which founding the folder is of, so taking the other nodes' word", "error", err)
 	}
 	return founding.Storage{Saved: saved, Save: func(r founding.Record) {
-		if err := saveFounding(n.config.Dir, r); err != nil {
+		n.anchor.Check()
+		err := saveFounding(n.config.Dir, r)
+		if err == nil {
+			err = n.folder.label(r.ID)
+		}
+		if err != nil {
 			world{n}.Fail(fmt.Errorf("saving the cluster's founding: %w", err))
 		}
 	}}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/homestead-db/homestead/internal/storage/anchor"
 	"github.com/homestead-db/homestead/internal/storage/headroom"
 	"github.com/homestead-db/homestead/internal/sys/openfiles"
 )
@@ -23,14 +24,14 @@ const (
 	thriftTime = time.Minute
 )
 
-// openDisk makes the node's disk ready for its store and its log, even if it is full.
+// openDisk gives the node a disk, which it may use once it has taken its folder.
 func (n *node) openDisk() {
 	fs := n.config.FS
 	if fs == nil {
 		fs = vfs.Default
 	}
+	fs = anchor.Guard(fs, func() { n.anchor.Check() })
 	n.disk = headroom.NewDisk(openfiles.Patient(fs), n.config.Dir, func(err error) { n.logger.Warn("waiting for room on the disk", "error", err) })
-	n.disk.DropBallast()
 }
 
 // A steward looks after the room on a node's disk.

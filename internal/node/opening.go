@@ -25,6 +25,7 @@ const quietOpening = 5 * time.Second
 // opening is how far a node has got with its folder. Any goroutine may read it.
 type opening struct {
 	done       atomic.Bool
+	awaited    atomic.Pointer[mismatch]
 	logBytes   atomic.Int64 // read so far
 	logRead    atomic.Bool
 	converting chan struct{} // closed once an earlier release's data turns out to need that
@@ -38,6 +39,9 @@ func (o *opening) convert(leftBytes int64) {
 }
 
 func (o *opening) wait() status.Wait {
+	if awaited := o.awaited.Load(); awaited != nil {
+		return status.Wait{For: string(*awaited)}
+	}
 	select {
 	case <-o.converting:
 		return status.Wait{For: fmt.Sprintf("an earlier release's data to be converted (%d MiB are left)", o.leftBytes.Load()>>20)}
@@ -49,8 +53,8 @@ func (o *opening) wait() status.Wait {
 	return status.Wait{For: "its folder to open"}
 }
 
-// answerWhileOpening serves operators on the clients' port, if opening takes long.
-func (n *node) answerWhileOpening() (stop func()) {
+// answerWhileOpening serves operators on the clients' port, if opening takes longer than quiet.
+func (n *node) answerWhileOpening(quiet time.Duration) (stop func()) {
 	ctx, cancel := context.WithCancel(context.Background())
 	var running sync.WaitGroup
 	running.Go(func() {
@@ -58,7 +62,7 @@ func (n *node) answerWhileOpening() (stop func()) {
 		case <-ctx.Done():
 			return
 		case <-n.opening.converting:
-		case <-time.After(quietOpening):
+		case <-time.After(quiet):
 		}
 		if err := n.serveOperators(ctx); err != nil {
 			n.logger.Warn("cannot answer operators until the folder is open", "error", err)

@@ -149,7 +149,7 @@ func TestDataThatIsDamagedEverywhereIsRefused(t *testing.T) {
 			w.fault("kill", w.cluster.Regions...)
 			for _, n := range w.cluster.Nodes {
 				spoil(w, n, keys[100])
-				w.must(os.RemoveAll(filepath.Join(n.Dir, "log"))) // as the writes would have left it by now
+				w.loseLog(n) // as the writes would have left it by now
 			}
 			w.fault("start", w.cluster.Regions...)
 			for _, n := range w.cluster.Nodes {

@@ -98,7 +98,7 @@ func (f *fixture) loseLogs(regions ...string) {
 	f.fault("kill", regions...)
 	for _, region := range regions {
 		for _, n := range f.cluster.NodesOf(region) {
-			f.must(os.RemoveAll(filepath.Join(n.Dir, "log")))
+			f.loseLog(n)
 		}
 	}
 	f.fault("start", regions...)
@@ -272,7 +272,10 @@ func TestWriteFixtureAmidAnOrder(t *testing.T) {
 	f := beginFixture(t, sound, usWest, usEast, euWest)
 	f.fault("kill", usWest, "eu-west-3")
 	f.fault("cut", usEast, euWest)
-	f.fault("wipe", "eu-west-1", "eu-west-2")
+	f.fault("kill", "eu-west-1", "eu-west-2")
+	for _, n := range f.cluster.NodesOf(euWest)[:2] { // which keep the founding, as no peer could tell them
+		f.must(errors.Join(os.RemoveAll(filepath.Join(n.Dir, "store")), os.RemoveAll(filepath.Join(n.Dir, "log"))))
+	}
 	f.fault("start", "eu-west-1", "eu-west-2")
 	for _, lost := range []string{"eu-west-3", usWest} {
 		f.must(f.cluster.Admin(f.Context(), "eu-west-1", "LOST", lost))

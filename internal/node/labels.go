@@ -1,0 +1,195 @@
+package node
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io/fs"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"github.com/homestead-db/homestead/internal/base/topology"
+	"github.com/homestead-db/homestead/internal/core/directory"
+	"github.com/homestead-db/homestead/internal/core/founding"
+	"github.com/homestead-db/homestead/internal/storage/wal"
+	"github.com/homestead-db/homestead/internal/sys/atomicfile"
+	"github.com/homestead-db/homestead/internal/sys/directio"
+)
+
+// A folder's store and its log may each be a volume, and neither means anything without the other.
+// So both have a label: a file that is named after the folder's id, and says whose data it is, and
+// of which founding. A backup that is copied over a part adds a label, and takes none away.
+//
+// The log's label commits a new id. Until then the store's has a suffix, and counts for nothing.
+const (
+	labelPrefix   = "label-"
+	pendingSuffix = ".new"
+	labelLayout   = "founding %016x\nchecksum %08x\n" // after the identity
+)
+
+// A folderID tells a node's folder from those that it had before, and from those that it will have.
+type folderID uint64
+
+func (id folderID) label() string { return fmt.Sprintf("%s%016x", labelPrefix, uint64(id)) }
+
+func newFolderID() folderID { return folderID(rand.Uint64() | 1) }
+
+// A mismatch is a folder whose parts do not belong together. It says what the node is waiting for.
+type mismatch string
+
+func (m mismatch) Error() string { return "the node would wait for " + string(m) }
+
+func mismatchf(format string, args ...any) mismatch {
+	return mismatch(fmt.Sprintf(format, args...) + ": mount or put back its own, and it goes on by itself; if that is gone for good, empty the whole folder")
+}
+
+// A part is a folder's store or its log.
+type part struct {
+	path   string
+	labels []string
+	data   []string // the names of all else, but for what a file system keeps for itself
+}
+
+func readPart(dir, name string) (p part, err error) {
+	p.path = filepath.Join(dir, name)
+	entries, err := os.ReadDir(p.path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return p, nil
+	}
+	for _, e := range entries {
+		if name := e.Name(); strings.HasPrefix(name, labelPrefix) {
+			p.labels = append(p.labels, name)
+		} else if name != "lost+found" && !strings.HasPrefix(name, ".") {
+			p.data = append(p.data, name)
+		}
+	}
+	return p, err
+}
+
+// ids returns those of its labels that have a suffix, which may be none.
+func (p part) ids(suffix string) (ids []folderID) {
+	for _, name := range p.labels {
+		var id folderID
+		if _, err := fmt.Sscanf(name, labelPrefix+"%016x", &id); err == nil && name == id.label()+suffix {
+			ids = append(ids, id)
+		}
+	}
+	return ids
+}
+
+func (p part) empty() bool { return len(p.data) == 0 && len(p.ids("")) == 0 }
+
+func encodeLabel(identity string, of founding.ID) string {
+	return identity + fmt.Sprintf(labelLayout, uint64(of), crc32.ChecksumIEEE([]byte(identity+of.String())))
+}
+
+// readLabel returns no identity for one that is damaged, whose name still tells its folder.
+func readLabel(path string) (identity string, of founding.ID, err error) {
+	data, err := os.ReadFile(path)
+	if err != nil && !directio.Unreadable(err) {
+		return "", 0, err
+	}
+	start := strings.LastIndex(string(data), "\nfounding ") + 1
+	identity = string(data[:start])
+	if _, err := fmt.Sscanf(string(data[start:]), labelLayout, &of, new(uint32)); err != nil || encodeLabel(identity, of) != string(data) {
+		return "", 0, nil
+	}
+	return identity, of, nil
+}
+
+// checkParts makes sure that the store and the log are each other's, and the node's, and notes
+// what their labels say.
+func (f *folder) checkParts(self topology.Node) error {
+	store, unreadStore := readPart(f.dir, storeFolder)
+	log, unreadLog := readPart(f.dir, logFolder)
+	if err := cmp.Or(unreadStore, unreadLog, f.readLabels(store), f.readLabels(log)); err != nil {
+		return err
+	}
+	inStore, inLog := store.ids(""), log.ids("")
+	shared := slices.DeleteFunc(slices.Concat(inStore, store.ids(pendingSuffix)), func(id folderID) bool { return !slices.Contains(inLog, id) })
+	switch {
+	case len(shared) > 0:
+		if len(inStore) <= 1 && len(inLog) == 1 { // or else it is a mixture, and so a new folder
+			f.id = shared[0]
+		}
+		return nil
+	case store.empty() && log.empty():
+		return nil
+	case !f.claimed && len(inStore)+len(inLog) == 0 && !f.lacksOlderPart(self, store, log):
+		return nil
+	case store.empty():
+		return mismatchf("its store, as %s is empty beside a log", store.path)
+	case log.empty():
+		return mismatchf("its log, as %s is empty beside a store", log.path)
+	default:
+		return mismatchf("its own store and log, as the labels in %s and %s do not show them to be one folder's", store.path, log.path)
+	}
+}
+
+// lacksOlderPart judges an earlier release's folder. Its store was empty until its first checkpoint,
+// and a node without replicas wrote no log.
+func (f *folder) lacksOlderPart(self topology.Node, store, log part) bool {
+	if saved, err := os.ReadFile(filepath.Join(f.dir, directoryFile)); err == nil && directory.Relieved(saved, self) {
+		return false
+	}
+	if _, err := os.Stat(store.path + ".old"); store.empty() && err != nil { // where v0.4.0 moved it, to convert it
+		return wal.FirstSegment(log.data) > 1
+	}
+	return log.empty()
+}
+
+func (f *folder) readLabels(p part) error {
+	for _, name := range p.labels {
+		identity, of, err := readLabel(filepath.Join(p.path, name))
+		switch {
+		case err != nil:
+			return err
+		case identity != "" && identity != f.identity:
+			return mismatchf("its own %s, as %s holds the data of %q", filepath.Base(p.path), p.path, identity)
+		case of != 0 && f.founding != 0 && of != f.founding:
+			return mismatchf("its own %s, as %s holds data of the founding %v, and the rest is of %v", filepath.Base(p.path), p.path, of, f.founding)
+		}
+		f.founding = cmp.Or(f.founding, of)
+	}
+	return nil
+}
+
+// label leaves each part with one label. It goes on from wherever a crash left it.
+func (f *folder) label(of founding.ID) error {
+	text, name := encodeLabel(f.identity, of), f.id.label()
+	has := func(path string) bool {
+		found, _ := os.ReadFile(path) // or else it is written again
+		return string(found) == text
+	}
+	write := func(path string) error {
+		if has(path) {
+			return nil
+		}
+		return atomicfile.WriteDurably(path, []byte(text), 0o600)
+	}
+	inStore, inLog := filepath.Join(f.dir, storeFolder, name), filepath.Join(f.dir, logFolder, name)
+	steps := []string{inStore + pendingSuffix, inLog, inStore}
+	if has(inStore) {
+		steps = []string{inLog}
+	}
+	for _, path := range steps {
+		if err := write(path); err != nil {
+			return err
+		}
+	}
+	return errors.Join(f.removeOtherLabels(storeFolder), f.removeOtherLabels(logFolder))
+}
+
+func (f *folder) removeOtherLabels(name string) error {
+	p, err := readPart(f.dir, name)
+	for _, label := range p.labels {
+		if label != f.id.label() {
+			err = errors.Join(err, os.Remove(filepath.Join(p.path, label)))
+		}
+	}
+	return err
+}

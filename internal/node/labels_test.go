@@ -1,0 +1,145 @@
+package node
+
+import (
+	"cmp"
+	"errors"
+	"io/fs"
+	"maps"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/homestead-db/homestead/internal/core/founding"
+)
+
+// A testFolder is one of the first node's, with some data in each part.
+type testFolder struct {
+	*testing.T
+	dir string
+}
+
+func (f testFolder) must(errs ...error) {
+	f.Helper()
+	if err := errors.Join(errs...); err != nil {
+		f.Fatal(err)
+	}
+}
+
+func (f testFolder) path(names ...string) string {
+	return filepath.Join(append([]string{f.dir}, names...)...)
+}
+
+func (f testFolder) check() (folder, error) {
+	return checkFolder(f.dir, smallCluster(), smallCluster().Nodes[0])
+}
+
+func (f testFolder) claim() folder {
+	f.Helper()
+	f.must(claimFolder(f.dir, smallCluster(), smallCluster().Nodes[0]))
+	found, err := f.check()
+	f.must(err)
+	return found
+}
+
+func usedFolder(t *testing.T, node int, of founding.ID) testFolder {
+	f, c := testFolder{t, t.TempDir()}, smallCluster()
+	f.must(saveFounding(f.dir, founding.Record{ID: of}), claimFolder(f.dir, c, c.Nodes[node]))
+	f.must(os.Mkdir(f.path(storeFolder, "00000"), 0o700), os.WriteFile(f.path(logFolder, "0000000007.log"), nil, 0o600))
+	return f
+}
+
+// asOfFormat4 takes away what v0.5.0 did not write.
+func (f testFolder) asOfFormat4() testFolder {
+	found := f.claim()
+	f.must(os.Remove(f.path(storeFolder, found.id.label())), os.Remove(f.path(logFolder, found.id.label())))
+	f.must(os.WriteFile(f.path(identityFile), []byte(found.identity+format4Line), 0o600))
+	return f
+}
+
+func (f testFolder) contents() map[string]string {
+	files := map[string]string{}
+	f.must(filepath.WalkDir(f.dir, func(path string, _ fs.DirEntry, err error) error {
+		data, _ := os.ReadFile(path) // a folder has none
+		files[path] = string(data)
+		return err
+	}))
+	return files
+}
+
+// expectWaitWith has the node wait for as long as a part is replaced by another folder's.
+func (f testFolder) expectWaitWith(part string, other testFolder) {
+	f.Helper()
+	own := filepath.Join(f.TempDir(), part)
+	f.must(os.Rename(f.path(part), own), os.CopyFS(f.path(part), os.DirFS(other.path(part))))
+	before := f.contents()
+	if err := claimFolder(f.dir, smallCluster(), smallCluster().Nodes[0]); !errors.As(err, new(mismatch)) || !strings.Contains(err.Error(), f.path(part)) {
+		f.Errorf("the folder was opened with %v", err)
+	}
+	if !maps.Equal(before, f.contents()) {
+		f.Error("the folder has changed")
+	}
+	f.must(os.RemoveAll(f.path(part)), os.Rename(own, f.path(part)))
+	f.claim()
+}
+
+func TestAPartThatIsMissingOrForeignKeepsTheNodeOut(t *testing.T) {
+	for _, part := range []string{storeFolder, logFolder} {
+		unmounted := testFolder{t, t.TempDir()}
+		unmounted.must(os.MkdirAll(unmounted.path(part, "lost+found"), 0o700))
+		for name, other := range map[string]testFolder{
+			"not mounted":          unmounted,
+			"another node's":       usedFolder(t, 1, 7),
+			"another founding's":   usedFolder(t, 0, 8),
+			"another folder's":     usedFolder(t, 0, 7),
+			"an earlier release's": usedFolder(t, 0, 7).asOfFormat4(),
+		} {
+			t.Run(part+"/"+name, func(t *testing.T) { usedFolder(t, 0, 7).expectWaitWith(part, other) })
+		}
+		t.Run(part+"/not mounted at an upgrade", func(t *testing.T) { usedFolder(t, 0, 7).asOfFormat4().expectWaitWith(part, unmounted) })
+	}
+}
+
+func TestBothPartsOfAnotherFoundingKeepTheNodeOut(t *testing.T) {
+	f := usedFolder(t, 0, 7)
+	f.must(saveFounding(f.dir, founding.Record{ID: 8}))
+	if _, err := f.check(); !errors.As(err, new(mismatch)) {
+		t.Error("the folder was opened with", err)
+	}
+}
+
+func TestAFolderKeepsItsIDAndFoundingThroughDamage(t *testing.T) {
+	f := usedFolder(t, 0, 7)
+	want, whole := f.claim(), f.contents()
+	label := want.id.label()
+	for name, damage := range map[string]func() error{
+		"only the parts are left": func() error { return cmp.Or(os.Remove(f.path(identityFile)), os.Remove(f.path(foundingFile))) },
+		"a label is damaged":      func() error { return os.WriteFile(f.path(logFolder, label), make([]byte, 100), 0o600) },
+		"a crash came between the labels": func() error {
+			return os.Rename(f.path(storeFolder, label), f.path(storeFolder, label+pendingSuffix))
+		},
+	} {
+		if f.must(damage()); f.claim() != want || !maps.Equal(f.contents(), whole) {
+			t.Errorf("%s: the folder is %+v, and was %+v", name, f.claim(), want)
+		}
+	}
+}
+
+func TestAFolderThatIsEmptiedOrMixedWithABackupIsANewOne(t *testing.T) {
+	f, backup := usedFolder(t, 0, 7), usedFolder(t, 0, 7)
+	first := f.claim()
+	f.must(os.CopyFS(f.path(storeFolder), os.DirFS(backup.path(storeFolder))))
+	mixed := f.claim()
+	f.must(os.RemoveAll(f.path(storeFolder)), os.RemoveAll(f.path(logFolder)))
+	if emptied := f.claim(); mixed.id == first.id || mixed.id == backup.claim().id || emptied.id == mixed.id || mixed.id == 0 || emptied.id == 0 {
+		t.Errorf("the ids were %x, %x and %x", first.id, mixed.id, emptied.id)
+	}
+}
+
+func TestAnEarlierReleasesStoreMayBeEmptyBesideAWholeLog(t *testing.T) {
+	f := usedFolder(t, 0, 7).asOfFormat4()
+	f.must(os.Remove(f.path(storeFolder, "00000")), os.Rename(f.path(logFolder, "0000000007.log"), f.path(logFolder, "0000000001.log")))
+	if found := f.claim(); found.founding != 7 || found.id == 0 {
+		t.Errorf("the folder is %+v", found)
+	}
+}

@@ -1,0 +1,23 @@
+# A `store` or `log` that was missing or foreign was used
+
+**Found by** a model, testing the operator's tools on real processes.
+
+**How it showed.**
+
+- With `store` on a volume that was not mounted, a node threw its log away. Once the volumes were back, status was healthy, and 200 of 200 confirmed balances read as absent.
+- With `log` missing, nodes served from their checkpoints, and the same 200 were gone.
+- One node with another cluster's `store` outranked its peers, and up to eight of those stopped at every start.
+
+**Cause.** Only `identity` and `founding` said whose the data was, and they lie beside `store` and `log`. Either of those could be anything.
+
+**Fix.** Each has a label, with the node's identity and the founding, in a file that is named after a random id of the folder. A node whose two parts have no id in common, or one of whose labels is another node's or another founding's, changes nothing. It answers status, and looks again four times a second. The shipped unit waits for its mounts.
+
+- The identity and the founding alone were not enough. A node that starts with neither volume makes both parts anew, under the mount points, with the same identity and founding. One real part would then have passed beside the other's stand-in.
+- The id is in the label's name, so a flipped bit costs nothing, and a backup that is copied over a part leaves the folder's own label in place. Such a mixture gets a new id.
+- An earlier release's folder is labelled at the first start that finds both parts. Its store may be empty while its log has released nothing. A foreign store cannot be told at that one start.
+
+**What failed.** The first rule for older folders took every empty log for a missing one. The fixtures have a replaced node with a store and no log, which is sound, as a node without replicas writes none. The saved directory now excuses that.
+
+**Cost.** A node that has lost one part for good no longer goes on with the other: its whole folder must be emptied, and is copied again.
+
+**Tests.** `TestAPartThatIsMissingOrForeignKeepsTheNodeOut` and those beside it, and `TestNodesWaitForTheirStoresAndLogs`.
