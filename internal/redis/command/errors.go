@@ -32,6 +32,7 @@ const (
 	errTooManyKeys   replyError = "ERR command exceeds the limit of 65536 keys combined"
 	errDamaged       replyError = "ERR stored value is damaged"
 	errMalformed     replyError = "ERR malformed program"
+	errStrayKey      replyError = "CROSSSLOT a command reached for a key outside its partition"
 	errNotAtHome     replyError = "ERR write command in a read-only program"
 	errLoneGuard     replyError = "ERR HS.REQUIRE is valid only inside HS.DO or MULTI"
 	errOnceMismatch  replyError = "ERR ONCE id was already used with other commands"

@@ -136,6 +136,7 @@ func (o *object) spreadOut() {
 	if o.id = r.draw(); o.kind == listKind {
 		return
 	}
+	o.salt = mix(xxhash.Sum64String(r.env.Cluster) ^ xxhash.Sum64(r.env.Partition))
 	type hashed struct {
 		entry
 		hash uint32
@@ -173,10 +174,14 @@ func (o *object) editBucket(name []byte, replacement ...entry) int {
 	return len(replacement) - min(to-from, 1)
 }
 
-// hash is seeded with the id, so that outsiders cannot aim names at one bucket.
+// seed keeps outsiders from aiming names at one bucket. It is the same for all of a partition's
+// collections, so that a cursor holds when one is stored anew, or replaced by another. Those
+// from before format 5 have their own.
+func (o *object) seed() uint64 { return cmp.Or(o.salt, o.id) }
+
 func (o *object) hash(name []byte) uint32 {
 	var d xxhash.Digest
-	d.ResetWithSeed(o.id)
+	d.ResetWithSeed(o.seed())
 	_, _ = d.Write(name) // never fails
 	return uint32(d.Sum64())
 }

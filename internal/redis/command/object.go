@@ -1,6 +1,7 @@
 package command
 
 import (
+	"bytes"
 	"slices"
 
 	"github.com/homestead-db/homestead/internal/base/partition"
@@ -46,6 +47,9 @@ func (r *Runner) open(key []byte) *object {
 	}
 	o := r.objects[r.opened]
 	r.opened++
+	if r.env.Confined && !bytes.Equal(partition.Of(key), r.env.Partition) {
+		r.refuse(errStrayKey)
+	}
 	if o.key = key; !r.step() {
 		return o
 	}

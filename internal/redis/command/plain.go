@@ -20,7 +20,7 @@ func (s *Spec) Plain(words int) bool {
 func (r *Runner) RunPlain(spec *Spec, args [][]byte, stored []byte, env *Env, resp3 bool, reply []byte) (_ []byte, ok bool) {
 	r.run = run{}
 	r.env, r.command, r.out, r.outStart, r.resp3 = *env, spec, reply, len(reply), resp3
-	r.plainKey, r.plainRecord = args[1], stored
+	r.plainKey, r.plainRecord, r.env.Confined = args[1], stored, false // find allows only that key
 	r.env.Brevity, r.stepsLeft, r.replyLimit = Brief, Brief.steps, Brief.bytes
 	if err := spec.run(r, args); err != nil {
 		r.out = resp.AppendError(r.out[:r.outStart], err.Error())

@@ -71,14 +71,14 @@ var kindNames = [...]string{"none", "string", "hash", "set", "list", "zset"}
 // ordered reports whether the kind's members have ranks.
 func (k kind) ordered() bool { return k == listKind || k == zsetKind }
 
-// A record's first byte is its kind and these flags. The other bits are zero in
-// this version of the format.
+// A record's first byte is its kind and these flags.
 const (
 	kindMask    = 0x07
 	expiresFlag = 0x08
 	spreadFlag  = 0x10
 	endsFlag    = 0x20
 	changesFlag = 0x40
+	saltFlag    = 0x80 // since format 5
 )
 
 // A record is the stored value of a key.
@@ -95,6 +95,8 @@ type record struct {
 	// id names a spread value in the Members space. It is zero while the value is
 	// packed into payload.
 	id uint64
+	// salt, unless zero, takes the id's place in the hashes of its members.
+	salt uint64
 	// height counts a tree's levels below its root, and lastPage the page numbers
 	// that it has used.
 	height   int
@@ -145,6 +147,9 @@ func (c *record) append(b []byte) []byte {
 	if c.changes != 0 {
 		tag |= changesFlag
 	}
+	if c.salt != 0 {
+		tag |= saltFlag
+	}
 	b = binary.LittleEndian.AppendUint64(append(b, tag), c.version)
 	if c.changes != 0 {
 		b = binary.AppendUvarint(b, uint64(c.changes))
@@ -160,6 +165,9 @@ func (c *record) append(b []byte) []byte {
 		b = binary.AppendUvarint(b, uint64(c.height))
 		b = binary.AppendUvarint(b, c.lastPage)
 	}
+	if c.salt != 0 {
+		b = binary.AppendUvarint(b, c.salt)
+	}
 	if tag&endsFlag != 0 {
 		b = appendField(appendField(b, c.head), c.tail)
 	}
@@ -169,7 +177,7 @@ func (c *record) append(b []byte) []byte {
 // parse fills a zero record from b, which the payload then aliases.
 func (c *record) parse(b []byte) bool {
 	const maxHeight = 16
-	if len(b) < 9 || b[0]&^(kindMask|expiresFlag|spreadFlag|endsFlag|changesFlag) != 0 {
+	if len(b) < 9 || b[0]&(saltFlag|spreadFlag) == saltFlag {
 		return false
 	}
 	tag := b[0]
@@ -188,6 +196,9 @@ func (c *record) parse(b []byte) bool {
 		c.id, b = cutUvarint(b)
 		height, b = cutUvarint(b)
 		c.lastPage, b = cutUvarint(b)
+	}
+	if tag&saltFlag != 0 {
+		c.salt, b = cutUvarint(b)
 	}
 	if tag&endsFlag != 0 {
 		c.head, b = cutField(b)

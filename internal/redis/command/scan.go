@@ -11,7 +11,8 @@ import (
 
 // Keys and buckets are stored in the order of a 32-bit hash, so a cursor is
 // just the next hash to visit. It needs no state on the server, and holds on any
-// node however the data changes in between.
+// node however the data changes in between. A collection's also names the hash's seed,
+// and starts again if that has changed, as a scan may repeat members but not miss any.
 
 // maxScanCount caps COUNT.
 const maxScanCount = 10_000
@@ -109,12 +110,16 @@ func scanMembers(k kind) handler {
 				}
 			}
 		}
+		order := orderTag(o.seed())
+		if cursor&^math.MaxUint32 != order {
+			cursor = 0
+		}
 		if !o.spread() {
 			add(o.payload)
-		} else if cursor <= math.MaxUint32 {
+		} else {
 			o.buckets(uint32(cursor), func(hash uint32, bucket page) bool {
 				if s.count <= 0 {
-					next = uint64(hash)
+					next = order | uint64(hash)
 					return false
 				}
 				s.count -= visitCost(bucket)
@@ -122,10 +127,14 @@ func scanMembers(k kind) handler {
 				return true
 			})
 		}
-		r.finishScan(start, next, words)
+		r.finishScan(start, 2, next, words)
 		return nil
 	}
 }
+
+// orderTag returns the upper half of a collection's cursors. It is never zero, and leaves them
+// exact in a float64, as which some clients keep them.
+func orderTag(seed uint64) uint64 { return 1<<52 | seed>>44<<32 }
 
 // addScanned replies with a member, and returns the number of words that it took.
 func (r *Runner) addScanned(k kind, e entry, withValue bool) int {
@@ -141,9 +150,9 @@ func (r *Runner) addScanned(k kind, e entry, withValue bool) int {
 	return 2
 }
 
-// finishScan turns the words that follow r.out[:start] into a scan's reply.
-func (r *Runner) finishScan(start int, cursor uint64, words int) {
-	r.value = resp.AppendArray(r.value[:0], 2)
+// finishScan turns the words that follow r.out[:start] into a scan's reply, of so many elements.
+func (r *Runner) finishScan(start, elements int, cursor uint64, words int) {
+	r.value = resp.AppendArray(r.value[:0], elements)
 	r.value = resp.AppendBulk(r.value, strconv.AppendUint(r.digits[:0], cursor, 10))
 	r.out = slices.Insert(r.out, start, resp.AppendArray(r.value, words)...)
 }

@@ -30,7 +30,8 @@ type survey struct {
 	tagEnd    uint64
 	bytesLeft int
 	found     int
-	visits    []visit // of the slot
+	overdue   [][]byte // which would have been found otherwise
+	visits    []visit  // of the slot
 }
 
 // A visit is a stored key, with what is known of its record.
@@ -88,8 +89,10 @@ func partitionOfPattern(pattern []byte) (name []byte, ok bool) {
 }
 
 // Survey runs one step of SCAN in the shard that holds slots, and appends the
-// reply. At the shard's end, the cursor points at the next shard. Overdue keys
-// are left out. An error is the store's.
+// reply. At the shard's end, the cursor points at the next shard. An error is the store's.
+//
+// A key that is overdue in this copy may have been renewed at its home. Any such keys follow the
+// rest, in a third element, for the caller to ask about.
 //
 // What a slot costs to scan depends on the disk, and on what is stored beside it. So the
 // step also ends after any slot once late says so.
@@ -116,7 +119,15 @@ func (r *Runner) Survey(p *Program, sh *store.Shard, slots topology.SlotRange, n
 			break
 		}
 	}
-	r.finishScan(len(reply), uint64(s.slot%topology.Slots)<<cursorSlotShift|s.hash, s.found)
+	elements := 2
+	if len(s.overdue) > 0 {
+		elements++
+		r.array(len(s.overdue))
+		for _, key := range s.overdue {
+			r.addBulk(key)
+		}
+	}
+	r.finishScan(len(reply), elements, uint64(s.slot%topology.Slots)<<cursorSlotShift|s.hash, s.found)
 	if r.refusal != nil {
 		return resp.AppendError(reply, r.refusal.Error()), nil
 	}
@@ -137,8 +148,11 @@ func (s *survey) scanSlot(r *Runner, tx *store.Tx) {
 			continue
 		}
 		s.count, s.bytesLeft = s.count-visitCost(v.key), s.bytesLeft-len(v.payload)
-		if !partition.Hidden(s.slot, v.key) && !v.overdue(r.env.NowMillis) &&
-			(!s.typed || is(s.typeName, kindNames[v.kind])) && s.admits(r, v.key) {
+		switch {
+		case partition.Hidden(s.slot, v.key) || s.typed && !is(s.typeName, kindNames[v.kind]) || !s.admits(r, v.key):
+		case v.overdue(r.env.NowMillis):
+			s.overdue = append(s.overdue, bytes.Clone(v.key))
+		default:
 			r.addBulk(v.key)
 			s.found++
 		}

@@ -37,6 +37,7 @@ type fakeBackend struct {
 	far      bool // TryRead declines
 	holding  bool // Submit only collects
 	held     []*call.Call
+	surveyAt int64        // the date that SCAN goes by
 	last     call.Request // without its memory
 }
 
@@ -103,7 +104,7 @@ func (b *fakeBackend) run(c *call.Call) {
 	case call.Home, call.Move:
 		c.Reply = resp.AppendSimple(c.Reply, string(c.Partition))
 	case call.Survey:
-		c.Reply, err = b.runner.Survey(&c.Program, b.shard, b.cluster.SlotsOf(b.cluster.ShardOf(c.Slot)), 1, func() bool { return false }, c.Reply)
+		c.Reply, err = b.runner.Survey(&c.Program, b.shard, b.cluster.SlotsOf(b.cluster.ShardOf(c.Slot)), b.surveyAt, func() bool { return false }, c.Reply)
 	case call.Write:
 		b.position++
 		b.writes.Begin(&tx, c.Slot)

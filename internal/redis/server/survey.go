@@ -1,0 +1,63 @@
+package server
+
+import (
+	"bytes"
+
+	"github.com/homestead-db/homestead/internal/base/partition"
+	"github.com/homestead-db/homestead/internal/core/call"
+	"github.com/homestead-db/homestead/internal/redis/command"
+	"github.com/homestead-db/homestead/internal/redis/resp"
+)
+
+// survey runs a step of SCAN.
+func (c *conn) survey(args [][]byte) error {
+	slot, err := command.SurveySlot(args)
+	if err != nil {
+		return err
+	}
+	// Only calls on one partition keep their order. This one reads many, so it runs alone.
+	c.awaitCalls()
+	c.work.batch.void(everySlot)
+	c.prepareCommand(call.Survey, nil, args).Slot = slot
+	var unsettled resp.Value
+	c.dispatch(shape{render: func(out []byte, result *call.Result) []byte {
+		if step, _, _ := resp.ParseReply(result.Reply); !failed(result) && step.Len > 2 {
+			unsettled, unsettled.Bytes = step, bytes.Clone(step.Bytes)
+			return out
+		}
+		return appendResult(out, result)
+	}})
+	if c.awaitCalls(); unsettled.Len > 0 {
+		c.settleOverdue(unsettled)
+	}
+	return nil
+}
+
+// settleOverdue replies with a step of SCAN, and those of its overdue keys that their homes still have.
+func (c *conn) settleOverdue(step resp.Value) {
+	cursor, found, overdue := step.Next(), step.Next(), step.Next()
+	found.Bytes = bytes.Clone(found.Bytes) // which grows
+	var failure []byte
+	for key := range overdue.Elements() {
+		if c.throttle(); failure != nil {
+			break
+		}
+		c.prepareCommand(call.Read, partition.Of(key.Bytes), [][]byte{[]byte("exists"), key.Bytes})
+		c.dispatch(shape{begun: true, render: func(out []byte, result *call.Result) []byte {
+			if failed(result) {
+				failure = appendResult(nil, result)
+			} else if exists, _, _ := resp.ParseReply(result.Reply); exists.Int > 0 {
+				found.Bytes, found.Len = resp.AppendBulk(found.Bytes, key.Bytes), found.Len+1
+			}
+			return out
+		}})
+	}
+	c.awaitCalls()
+	w := c.work
+	if failure != nil {
+		w.out = append(w.out, failure...)
+		return
+	}
+	w.out = resp.AppendBulk(resp.AppendArray(w.out, 2), cursor.Bytes)
+	w.out = append(resp.AppendArray(w.out, found.Len), found.Bytes...)
+}
