@@ -14,9 +14,9 @@
 
 - The identity and the founding alone were not enough. A node that starts with neither volume makes both parts anew, under the mount points, with the same identity and founding. One real part would then have passed beside the other's stand-in.
 - The id is in the label's name, so a flipped bit costs nothing, and a backup that is copied over a part leaves the folder's own label in place. Such a mixture gets a new id.
-- An earlier release's folder is labelled at the first start that finds both parts. Its store may be empty while its log has released nothing. A foreign store cannot be told at that one start.
+- An earlier release's folder is labelled at its first start. The node waits if its store is empty beside a log that has released a segment. A foreign store cannot be told at that one start.
 
-**What failed.** The first rule for older folders took every empty log for a missing one. The fixtures have a replaced node with a store and no log, which is sound, as a node without replicas writes none. The saved directory now excuses that.
+**What failed.** The first rule for older folders took every empty log for a missing one. But earlier releases write no log on a node without replicas, nor on a new one until its first copy has come, and the fixtures have both. Asking the saved directory excused only the first. So such a node goes on, as one that has lost its log, and its store notes that it was alone: the real log is accepted if it is mounted later.
 
 **Cost.** A node that has lost one part for good no longer goes on with the other: its whole folder must be emptied, and is copied again.
 

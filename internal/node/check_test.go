@@ -6,7 +6,6 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
-	"testing/fstest"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -29,7 +28,6 @@ func TestAnUpgradeIsCheckedWhileTheOlderReleaseRuns(t *testing.T) {
 	p := &config.Process{Cluster: c, Self: c.Nodes[0]}
 	p.Dir = t.TempDir()
 	running, err := pebble.Open(filepath.Join(p.Dir, storeFolder), &pebble.Options{})
-	err = errors.Join(err, os.CopyFS(filepath.Join(p.Dir, logFolder), fstest.MapFS{"0000000001.log": {}}))
 	if err = errors.Join(err, os.WriteFile(filepath.Join(p.Dir, identityFile), []byte(older), 0o600)); err != nil {
 		t.Fatal(err)
 	}
@@ -48,7 +46,7 @@ func TestAnUpgradeIsCheckedWhileTheOlderReleaseRuns(t *testing.T) {
 	p.FS = diskWithRoom{vfs.Default, 1 << 20}
 	expect("MiB of free space")
 	if os.Getuid() != 0 {
-		if err := os.Mkdir(filepath.Join(p.Dir, logFolder, "locked"), 0o500); err != nil {
+		if err := os.Mkdir(filepath.Join(p.Dir, logFolder), 0o500); err != nil {
 			t.Fatal(err)
 		}
 		expect("must be able to read and write")

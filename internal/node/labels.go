@@ -12,8 +12,6 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/homestead-db/homestead/internal/base/topology"
-	"github.com/homestead-db/homestead/internal/core/directory"
 	"github.com/homestead-db/homestead/internal/core/founding"
 	"github.com/homestead-db/homestead/internal/storage/wal"
 	"github.com/homestead-db/homestead/internal/sys/atomicfile"
@@ -25,9 +23,13 @@ import (
 // of which founding. A backup that is copied over a part adds a label, and takes none away.
 //
 // The log's label commits a new id. Until then the store's has a suffix, and counts for nothing.
+//
+// An earlier release wrote no labels, and could leave either part empty. That part may also be a
+// volume that is not mounted, so the other notes that it was alone, and lets it come back.
 const (
 	labelPrefix   = "label-"
 	pendingSuffix = ".new"
+	aloneSuffix   = ".alone"
 	labelLayout   = "founding %016x\nchecksum %08x\n" // after the identity
 )
 
@@ -103,7 +105,7 @@ func readLabel(path string) (identity string, of founding.ID, err error) {
 
 // checkParts makes sure that the store and the log are each other's, and the node's, and notes
 // what their labels say.
-func (f *folder) checkParts(self topology.Node) error {
+func (f *folder) checkParts() error {
 	store, unreadStore := readPart(f.dir, storeFolder)
 	log, unreadLog := readPart(f.dir, logFolder)
 	if err := cmp.Or(unreadStore, unreadLog, f.readLabels(store), f.readLabels(log)); err != nil {
@@ -117,9 +119,14 @@ func (f *folder) checkParts(self topology.Node) error {
 			f.id = shared[0]
 		}
 		return nil
-	case store.empty() && log.empty():
+	case store.empty() && log.empty() || store.awaits(log) || log.awaits(store):
 		return nil
-	case !f.claimed && len(inStore)+len(inLog) == 0 && !f.lacksOlderPart(self, store, log):
+	case !f.claimed && len(inStore)+len(inLog) == 0 && !lacksStore(store, log):
+		if log.empty() {
+			f.alone = storeFolder
+		} else if store.empty() {
+			f.alone = logFolder
+		}
 		return nil
 	case store.empty():
 		return mismatchf("its store, as %s is empty beside a log", store.path)
@@ -130,16 +137,15 @@ func (f *folder) checkParts(self topology.Node) error {
 	}
 }
 
-// lacksOlderPart judges an earlier release's folder. Its store was empty until its first checkpoint,
-// and a node without replicas wrote no log.
-func (f *folder) lacksOlderPart(self topology.Node, store, log part) bool {
-	if saved, err := os.ReadFile(filepath.Join(f.dir, directoryFile)); err == nil && directory.Relieved(saved, self) {
-		return false
-	}
-	if _, err := os.Stat(store.path + ".old"); store.empty() && err != nil { // where v0.4.0 moved it, to convert it
-		return wal.FirstSegment(log.data) > 1
-	}
-	return log.empty()
+// lacksStore judges an earlier release's folder, whose store was empty until its first checkpoint.
+func lacksStore(store, log part) bool {
+	_, err := os.Stat(store.path + ".old") // where v0.4.0 moved it, to convert it
+	return err != nil && store.empty() && wal.FirstSegment(log.data) > 1
+}
+
+// awaits reports whether another part may be the one that was empty when this one was first labelled.
+func (p part) awaits(other part) bool {
+	return len(p.ids(aloneSuffix)) > 0 && len(other.ids("")) == 0 && !other.empty()
 }
 
 func (f *folder) readLabels(p part) error {
@@ -176,6 +182,9 @@ func (f *folder) label(of founding.ID) error {
 	if has(inStore) {
 		steps = []string{inLog}
 	}
+	if f.alone != "" {
+		steps = slices.Insert(steps, 0, filepath.Join(f.dir, f.alone, name+aloneSuffix))
+	}
 	for _, path := range steps {
 		if err := write(path); err != nil {
 			return err
@@ -187,7 +196,7 @@ func (f *folder) label(of founding.ID) error {
 func (f *folder) removeOtherLabels(name string) error {
 	p, err := readPart(f.dir, name)
 	for _, label := range p.labels {
-		if label != f.id.label() {
+		if strings.TrimSuffix(label, aloneSuffix) != f.id.label() {
 			err = errors.Join(err, os.Remove(filepath.Join(p.path, label)))
 		}
 	}

@@ -96,7 +96,9 @@ func TestAPartThatIsMissingOrForeignKeepsTheNodeOut(t *testing.T) {
 		} {
 			t.Run(part+"/"+name, func(t *testing.T) { usedFolder(t, 0, 7).expectWaitWith(part, other) })
 		}
-		t.Run(part+"/not mounted at an upgrade", func(t *testing.T) { usedFolder(t, 0, 7).asOfFormat4().expectWaitWith(part, unmounted) })
+		if part == storeFolder {
+			t.Run("store/not mounted at an upgrade", func(t *testing.T) { usedFolder(t, 0, 7).asOfFormat4().expectWaitWith(part, unmounted) })
+		}
 	}
 }
 
@@ -136,10 +138,16 @@ func TestAFolderThatIsEmptiedOrMixedWithABackupIsANewOne(t *testing.T) {
 	}
 }
 
-func TestAnEarlierReleasesStoreMayBeEmptyBesideAWholeLog(t *testing.T) {
-	f := usedFolder(t, 0, 7).asOfFormat4()
-	f.must(os.Remove(f.path(storeFolder, "00000")), os.Rename(f.path(logFolder, "0000000007.log"), f.path(logFolder, "0000000001.log")))
-	if found := f.claim(); found.founding != 7 || found.id == 0 {
-		t.Errorf("the folder is %+v", found)
+func TestAPartThatWasEmptyAtTheUpgradeMayComeBack(t *testing.T) {
+	for _, part := range []string{storeFolder, logFolder} {
+		f, own := usedFolder(t, 0, 7).asOfFormat4(), filepath.Join(t.TempDir(), part)
+		f.must(os.Rename(f.path(logFolder, "0000000007.log"), f.path(logFolder, "0000000001.log")), os.Rename(f.path(part), own))
+		without := f.claim()
+		f.expectWaitWith(part, usedFolder(t, 0, 7))
+		f.must(os.RemoveAll(f.path(part)), os.Rename(own, f.path(part)))
+		if with := f.claim(); with.founding != 7 || with.id == without.id {
+			t.Errorf("the folder is %+v with its %s, and was %+v without", with, part, without)
+		}
+		f.expectWaitWith(part, usedFolder(t, 0, 7).asOfFormat4())
 	}
 }
