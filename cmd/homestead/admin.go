@@ -53,6 +53,9 @@ A region that may have forgotten data waits for whoever could be the only holder
 of a confirmed write, and "homestead status" names them. This tells the region of
 the node at --addr to go on without another region, or without one of its own nodes.
 
+For a node that runs, but not on the folder that it last served from, it says
+that this folder is gone for good. The region's own name stands for all such nodes.
+
 The writes that only they still had are lost. If they come back, they discard
 their data.`,
 		Args: cobra.ExactArgs(1),

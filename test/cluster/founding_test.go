@@ -119,11 +119,20 @@ func TestStartsEmptySaysHealthy(t *testing.T) {
 	w.awaitStatus("two foundings", func(c status.Cluster) bool { return len(c.Foundings) == 2 })
 	w.expectAll(usEast, "strong", 3, keys...)
 
-	// That folder alone is enough to show that it has all its data.
+	// That folder alone is enough to show that it has all its data, once the others are given up.
 	w.restartOn(func() {
 		for _, n := range w.cluster.Nodes[1:] {
 			w.must(os.RemoveAll(n.Dir))
 		}
+	})
+	w.awaitPage(first.Name, "/readyz", "`homestead declare-lost us-east-1` in us-east")
+	w.expectRefusals(keys)
+	w.eventually("the orders to end the wait", func() error {
+		for _, region := range all {
+			_, _ = w.order(region, "declare-lost", region) // which a cell that changes its leader needs again
+		}
+		_, err := w.order(usEast, "status")
+		return err
 	})
 	w.expectAll(usEast, "strong", 1, keys...)
 }

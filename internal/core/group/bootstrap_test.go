@@ -61,12 +61,12 @@ func TestTheBestLogIsChosenByRecoveryThenStanding(t *testing.T) {
 
 func TestABootstrapIsAcceptedOnlyAsTheFounderDescribedItself(t *testing.T) {
 	r := startReplica(t, memoryMarks{}, 5, 5)
-	for _, stale := range []Founder{{3, r.life + 1, Point{5, 2}, Rebooted}, {3, r.life, Point{5, 1}, Rebooted}} {
+	for _, stale := range []Founder{{ID: 3, Life: r.life + 1, Last: Point{5, 2}, Trust: Rebooted}, {ID: 3, Life: r.life, Last: Point{5, 1}, Trust: Rebooted}} {
 		if r.Receive(1, &Bootstrap{Term: later, Floor: Point{5, 2}, Founders: []Founder{stale}}); r.term == later {
 			t.Fatalf("the replica accepted a formation that lists it as %+v", stale)
 		}
 	}
-	r.Receive(1, &Bootstrap{Term: later, Floor: Point{5, 2}, Founders: []Founder{{3, r.life, Point{5, 2}, Rebooted}}})
+	r.Receive(1, &Bootstrap{Term: later, Floor: Point{5, 2}, Founders: []Founder{{ID: 3, Life: r.life, Last: Point{5, 2}, Trust: Rebooted}}})
 	if !r.votes(later+1, Point{5, 2}) {
 		t.Fatal("the replica does not vote")
 	}

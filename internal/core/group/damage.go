@@ -29,6 +29,10 @@ type findings struct {
 
 // Replay takes a record that is on the disk. An entry replaces any that it overwrote.
 func (l *Log) Replay(h Header, at wal.Location) {
+	if h.class == memoryNote {
+		l.memory, l.memoryAt = h.memory, at
+		return
+	}
 	l.found.seenAt = at
 	switch h.class {
 	case endNote:
@@ -121,6 +125,7 @@ func (g *Group) judgeLog(checkpointLost bool, mark AckWatermark, marked bool) (m
 // NoteEnd appends a note of how far the log has reached. The host calls it for every group,
 // soon after any has appended entries.
 func (g *Group) NoteEnd() {
+	g.noteMemory()
 	l := g.log
 	h := Header{Shard: l.shard, Point: g.establishedUpTo(l.last().Index), class: endNote}
 	if g.lacking() {

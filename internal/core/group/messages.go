@@ -13,12 +13,15 @@ import (
 type Hello struct {
 	Nonce   uint64
 	Members Members
+	// Stint is that of the sender's folder, which the addressee records.
+	Stint Stint
 }
 
 // Code implements wire.Value.
 func (m *Hello) Code(c *wire.Codec) {
 	wire.Int(c, &m.Nonce)
 	m.Members.Code(c)
+	m.Stint.Code(c)
 }
 
 // Welcome answers a Hello.
@@ -45,6 +48,9 @@ type Welcome struct {
 	// Current is set by the leader of an established generation that can vouch for
 	// Members being the latest.
 	Current bool
+	// Memory is on the sender's disk, unless it is Saving.
+	Memory Memory
+	Saving bool
 }
 
 // Code implements wire.Value.
@@ -63,6 +69,8 @@ func (m *Welcome) Code(c *wire.Codec) {
 	c.Bool(&m.Forming)
 	c.Bool(&m.Intact)
 	c.Bool(&m.Current)
+	m.Memory.Code(c)
+	c.Bool(&m.Saving)
 }
 
 // Heartbeat asks a follower for its loyalty, and tells it how it stands.

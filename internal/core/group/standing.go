@@ -43,6 +43,8 @@ const (
 	// These are not entries. They say where a log ends, and where it did before it was damaged.
 	endNote
 	lossNote
+	// Nor is this, which holds the replica's Memory.
+	memoryNote
 )
 
 // Establish is Propose for data that makes the log supersede all others. It reports

@@ -25,6 +25,7 @@ func (h *Host) openCells() error {
 	if h.cfg.Store == nil || !h.founded() {
 		return nil
 	}
+	h.cfg.Marks.Bind(uint64(h.founding.ID()))
 	for shard := range topology.Shard(h.cfg.Cluster.Shards) {
 		if err := h.openCell(shard, h.directory.Plan(shard).Settled); err != nil {
 			return err

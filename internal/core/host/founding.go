@@ -6,6 +6,7 @@ import (
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/base/wire"
 	"github.com/homestead-db/homestead/internal/core/founding"
+	"github.com/homestead-db/homestead/internal/core/group"
 	"github.com/homestead-db/homestead/internal/transport"
 )
 
@@ -13,6 +14,12 @@ import (
 // in its folder or its marks.
 
 const unfounded = "the cluster has not been founded, or its nodes' folders are missing: see `homestead status`"
+
+// Marks are a node's. They are bound to its founding, as those of another say nothing of its folder.
+type Marks interface {
+	group.Marks
+	Bind(founding uint64)
+}
 
 // Founding returns the host's part in the cluster's founding.
 func (h *Host) Founding() *founding.Member { return h.founding }

@@ -26,7 +26,6 @@ import (
 	"github.com/homestead-db/homestead/internal/core/flow"
 	"github.com/homestead-db/homestead/internal/core/forward"
 	"github.com/homestead-db/homestead/internal/core/founding"
-	"github.com/homestead-db/homestead/internal/core/group"
 	"github.com/homestead-db/homestead/internal/core/health"
 	"github.com/homestead-db/homestead/internal/core/router"
 	"github.com/homestead-db/homestead/internal/storage/headroom"
@@ -68,7 +67,7 @@ type Config struct {
 	// Self is the node. A gateway has an ID outside the cluster's, and no Store or Marks.
 	Self  topology.Node
 	Store *store.Store
-	Marks group.Marks
+	Marks Marks
 	// OpenDisk opens the node's log, and replays it.
 	OpenDisk func(replay Replay) (Disk, error)
 	// KeptSegments of the log are kept for replicas and regions that lag.

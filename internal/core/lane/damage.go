@@ -34,5 +34,5 @@ func (e *Replicator) unreplaced(r *recovery) (nodes []topology.NodeID) {
 
 // Misses reports whether the cell goes without what a member holds, or once held.
 func (e *Replicator) Misses(node topology.NodeID) bool {
-	return slices.Contains(e.Absent(), node) || slices.Contains(e.Damaged(), node)
+	return slices.Contains(e.Absent(), node) || slices.Contains(e.Damaged(), node) || slices.Contains(e.Forgetful(), node)
 }

@@ -46,6 +46,7 @@ type testCell struct {
 	generation  Generation
 	provisional bool
 	absent      []topology.NodeID
+	members     []Member
 	establisher wire.Value // the record that will end its being provisional
 
 	proposed []wire.Value
@@ -120,7 +121,7 @@ func (c *testCell) commit() {
 	for len(c.proposed) > 0 && !c.stalled {
 		record := c.proposed[0]
 		if c.proposed = c.proposed[1:]; record == c.establisher {
-			c.provisional, c.absent = false, nil
+			c.provisional, c.absent, c.members = false, nil, nil
 		}
 		accepted, err := c.state.Apply(record, 1)
 		if err != nil {
@@ -150,6 +151,8 @@ func (c *testCell) Generation() Generation     { return c.generation }
 func (c *testCell) Provisional() bool          { return c.provisional }
 func (c *testCell) Damaged() []topology.NodeID { return nil }
 func (c *testCell) Absent() []topology.NodeID  { return c.absent }
+
+func (c *testCell) Members() []Member { return c.members }
 
 func (c *testCell) Plans() []uint64 { return make([]uint64, len(c.cells)) }
 

@@ -145,11 +145,12 @@ func (m *Promise) Code(c *wire.Codec) {
 }
 
 // RecoveryRequest is a recovering cell's question. In the second round it has Seals by lane
-// and Lineages by region, which the addressee commits before it answers.
+// and Lineages by region, and Renewals, all of which the addressee commits before it answers.
 type RecoveryRequest struct {
 	Nonce    uint64
 	Seals    []Epoch
 	Lineages []Lineage
+	Renewals Renewals
 }
 
 // Code implements wire.Value.
@@ -157,6 +158,7 @@ func (m *RecoveryRequest) Code(c *wire.Codec) {
 	wire.Int(c, &m.Nonce)
 	wire.Ints(c, &m.Seals, topology.MaxRegions)
 	wire.Slice(c, &m.Lineages, topology.MaxRegions, (*Lineage).Code)
+	m.Renewals.Code(c)
 }
 
 // Report answers the RecoveryRequest with the same Nonce.
@@ -173,6 +175,9 @@ type Report struct {
 	Plans    []uint64
 	Lineages []Lineage
 	Lanes    []Testimony
+	// Members are those of a cell in doubt, and Renewals are of any cell: see amnesia.go.
+	Members  []Member
+	Renewals Renewals
 }
 
 // Testimony is what a cell knows of one lane.
@@ -194,4 +199,6 @@ func (m *Report) Code(c *wire.Codec) {
 		wire.Int(c, &t.Promised)
 		t.Last.Code(c)
 	})
+	wire.Slice(c, &m.Members, 3*topology.CellSize, (*Member).Code)
+	m.Renewals.Code(c)
 }

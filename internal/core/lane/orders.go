@@ -47,13 +47,18 @@ func (e *Replicator) DeclareLost(region topology.Region) error {
 // MayDeclareLost reports whether giving up one more region would leave another to record that.
 func (e *Replicator) MayDeclareLost() bool { return e.orders.regions.Len()+1 < len(e.peers) }
 
-// DeclareNodeLost lets recoveries go on without a member that the cell has formed without.
+// DeclareNodeLost lets recoveries go on without what a member's other folders hold, or a silent member's own.
 // As for Vouch, the cell must have committed some record in this generation.
 func (e *Replicator) DeclareNodeLost(node topology.NodeID) {
-	if e.waiting() && e.Misses(node) {
-		e.logger.Warn("an operator has declared a node lost", "node", node)
-		e.orders.nodes = append(e.orders.nodes, node)
+	if !e.waiting() || !e.Misses(node) {
+		return
 	}
+	if slices.Contains(e.Absent(), node) || slices.Contains(e.Damaged(), node) {
+		e.logger.Warn("an operator has declared a node lost", "node", node)
+	} else {
+		e.logger.Warn("an operator has declared a node's former folders lost", "node", node)
+	}
+	e.orders.nodes = append(e.orders.nodes, node)
 }
 
 // Absent returns the members that the cell has formed without. One that was declared lost

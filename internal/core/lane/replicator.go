@@ -44,6 +44,8 @@ type Env interface {
 	Absent() []topology.NodeID
 	// Damaged returns those that damage has cost entries, if no member is whole.
 	Damaged() []topology.NodeID
+	// Members returns those that have a part in a provisional generation.
+	Members() []Member
 	// Plans returns, by region, the number of the last known plan for where its cell should
 	// be. A cell that lacks its own latest may not know who its members were.
 	Plans() []uint64

@@ -115,13 +115,11 @@ func TestFoldersArePutBackOneAtATime(t *testing.T) {
 			stop(w, w.nodes()...)
 			remount := w.unmount(w.nodes()...)
 			w.run(2 * second)
-			gone := w.nodes()[0]
 			for _, p := range slices.Backward(w.nodes()[1:]) {
 				remount(p)
 				w.run(4 * second)
-				w.expect(gone.life.host.Founding().Unmounted() && w.foundingOf(gone) == 0, "an empty node has joined")
 			}
-			w.kill(gone)()
+			w.kill(w.nodes()[0])()
 			w.expectNext(usWest, partition, 1)
 		})
 	}
@@ -233,11 +231,14 @@ func TestNoFoundingWhileANodeWithDataIsDown(t *testing.T) {
 		w.unattended = true
 		holder, others := w.nodesIn(usEast)[1], slices.Delete(slices.Clone(w.nodes()), 4, 5)
 		back := w.kill(holder)
-		w.unmount(others...)
+		remount := w.unmount(others...)
 		o := w.outcome(w.found(w.gateway(euNorth)))
 		w.expect(o.err != nil && strings.Contains(o.err.Error(), holder.node.Name), "the order ended with %v", o.err)
 		w.expect(w.foundingOf(others...) == 0, "the cluster was founded again")
 		back()
+		w.run(5 * second)
+		w.expectRefusals(partition)
+		remount(others...)
 		w.expectNext(usEast, partition, 1)
 	})
 }

@@ -77,8 +77,9 @@ func flaggedTrace() Trace {
 	return Trace{}
 }
 
-func TestSeeds(t *testing.T) {
-	first, last := uint64(1), uint64(fixedSeeds)
+// flaggedSeeds returns the range that was asked for, or else the first few.
+func flaggedSeeds(t *testing.T, few uint64) (first, last uint64) {
+	first, last = 1, few
 	if *seedsFlag != "" {
 		if n, err := fmt.Sscanf(*seedsFlag, "%d-%d", &first, &last); n == 1 {
 			last = first
@@ -86,7 +87,11 @@ func TestSeeds(t *testing.T) {
 			t.Fatalf("-seeds %s: %v", *seedsFlag, err)
 		}
 	}
+	return first, last
+}
 
+func TestSeeds(t *testing.T) {
+	first, last := flaggedSeeds(t, fixedSeeds)
 	var mu sync.Mutex
 	var taken atomic.Uint64
 	var workers sync.WaitGroup

@@ -23,6 +23,7 @@ const (
 type Table struct {
 	// Instance is drawn when a table is made, and so tells it from its node's others.
 	Instance uint64
+	founding uint64
 	slots    []byte
 	release  func() error
 }
@@ -32,10 +33,13 @@ func (t *Table) slot(shard topology.Shard) (checksum, mark []byte) {
 	return slot[:wordBytes], slot[wordBytes:]
 }
 
+// Bind says which founding the node's folder is of. The marks of any other are not found.
+func (t *Table) Bind(founding uint64) { t.founding = founding }
+
 // Load returns the last mark that was stored for a shard.
 func (t *Table) Load(shard topology.Shard) (group.AckWatermark, bool) {
 	checksum, mark := t.slot(shard)
-	if binary.NativeEndian.Uint64(checksum) != xxhash.Sum64(mark) {
+	if binary.NativeEndian.Uint64(checksum) != xxhash.Sum64(mark)^t.founding {
 		return group.AckWatermark{}, false
 	}
 	word := func(i int) uint64 { return binary.NativeEndian.Uint64(mark[i*wordBytes:]) }
@@ -51,7 +55,7 @@ func (t *Table) Store(shard topology.Shard, m group.AckWatermark) {
 	for i, word := range [...]uint64{uint64(m.Trust), uint64(m.Term), uint64(m.Last.Term), uint64(m.Last.Index)} {
 		binary.NativeEndian.PutUint64(mark[i*wordBytes:], word)
 	}
-	binary.NativeEndian.PutUint64(checksum, xxhash.Sum64(mark))
+	binary.NativeEndian.PutUint64(checksum, xxhash.Sum64(mark)^t.founding)
 }
 
 // Close leaves the marks for the next process.

@@ -55,7 +55,7 @@ func (x *step) report(reporter, r region) {
 	} else {
 		c.reported.merge(&other.lineages, r)
 	}
-	if !x.wary(c) || other.status == certain {
+	if c.tally.add(reporter, other.amnesia); !x.wary(c) || other.status == certain {
 		c.answered |= 1 << reporter
 		c.shaken = c.shaken || x.Leap && c.phase == learning && other.status != certain
 	}
@@ -93,6 +93,10 @@ func (x *step) advance(r region) bool {
 	c := &s.cells[r]
 	awaited := int(s.regions()) - 1 - (c.answered | c.lost).count()
 	if x.wary(c) && c.lost != 0 || awaited > 1 || awaited == 1 && !c.hasty {
+		return false
+	}
+	if x.awaitsFolders(r) {
+		c.answered, c.tally = c.answered&^c.tally.cells, tally{} // it asks those again
 		return false
 	}
 	c.promised = max(c.promised, c.highest)
@@ -184,7 +188,9 @@ func (x *step) forsake(r, teller region) {
 	c.lineages[r].root++
 	s.restart(r, empty, max(c.status, complete), x.SameLosses)
 	s.forfeit()
-	c.vouchable = false
+	if c.vouchable = false; s.hiding {
+		c.amnesia, c.shelf, c.shelved = bereaved, disk{}, false
+	}
 	s.erased = s.erased || s.held != x.from.held
 	x.offer("%v hears from %v that it was declared lost, and erases its data", r, teller)
 }

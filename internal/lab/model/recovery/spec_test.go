@@ -27,10 +27,13 @@ var (
 	orphans = Budget{Regions: 3, Elections: 1, Takeovers: 1, Proposals: 2, Lapses: 1}
 	// forgetful lets a partner lose an early entry, and recover, before its owner commits it.
 	forgetful = Budget{Regions: 3, Doubts: 1, Losses: 1, OldDisks: 1, Elections: 1, Takeovers: 1, Proposals: 1}
+	// unmounts hide both holders of a write, and put them back in any order.
+	unmounts = Budget{Regions: 3, Unmounts: 2, Takeovers: 1, Writes: 1}
 )
 
 func TestTheRulesHold(t *testing.T) {
-	unseen := modeltest.Prove(t, current, twoCells, oneCell, declaring, handover, twoOrders, orphans, forgetful,
+	unseen := modeltest.Prove(t, current, twoCells, oneCell, declaring, handover, twoOrders, orphans, forgetful, unmounts,
+		Budget{Regions: 3, Doubts: 1, Losses: 1, Unmounts: 1, Orders: 1, Writes: 1},
 		Budget{Regions: 3, Doubts: 2, Losses: 2, OldDisks: 1, Orders: 1, Proposals: 1},
 		Budget{Regions: 3, Doubts: 2, Losses: 2, Delays: 1, Proposals: 1},
 		Budget{Regions: 3, Doubts: 2, Losses: 2, OldDisks: 1, Elections: 1, Delays: 1, Writes: 1},
@@ -45,6 +48,7 @@ func TestTheRulesHoldAtLarge(t *testing.T) {
 	modeltest.SkipUnlessLarge(t)
 	modeltest.Prove(t, current,
 		backup, staleReport,
+		Budget{Regions: 3, Unmounts: 3, Writes: 1},
 		Budget{Regions: 3, Doubts: 2, Losses: 2, OldDisks: 2, Takeovers: 1, Proposals: 1},
 		Budget{Regions: 4, Elections: 1, Takeovers: 1, Proposals: 1, Lapses: 1},
 		Budget{Regions: 3, Doubts: 2, Losses: 2, OldDisks: 1, Elections: 1, Delays: 1, Proposals: 1, Lapses: 1},
@@ -143,6 +147,7 @@ func TestEachRuleIsNeeded(t *testing.T) {
 		{Rule: "BothCommit", Claim: NothingOverwritten, Budget: orphans},
 		{Rule: "PartnerConfirms", Claim: NothingOverwritten, Budget: forgetful},
 		{Rule: "TermFence", Claim: NothingOverwritten, Budget: orphans},
+		{Rule: "Amnesia", Claim: NothingForgotten, Budget: unmounts},
 		{Rule: "Losses", Claim: NothingResurrected, Budget: declaring},
 	})
 }

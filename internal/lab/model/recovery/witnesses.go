@@ -14,6 +14,9 @@ var witnesses = []model.Predicate[state]{
 	{Name: "only an absent member has a confirmed write", Holds: func(s *state) bool {
 		return s.tree[s.held].position > 1 && !some(s, func(c cell) bool { return s.tree.holds(c.log, s.held) })
 	}},
+	{Name: "only folders that are not mounted have a confirmed write", Holds: func(s *state) bool {
+		return some(s, func(c cell) bool { return c.shelved }) && !some(s, func(c cell) bool { return s.tree.holds(c.log, s.held) })
+	}},
 	{Name: "two cells in doubt are in their second rounds at once", Holds: func(s *state) bool {
 		first := slices.IndexFunc(s.cells[:], sealsInDoubt)
 		return first >= 0 && slices.ContainsFunc(s.cells[first+1:], sealsInDoubt)

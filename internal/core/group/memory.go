@@ -1,0 +1,174 @@
+package group
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"github.com/homestead-db/homestead/internal/base/topology"
+	"github.com/homestead-db/homestead/internal/base/wire"
+)
+
+// A member has forgotten if what it acknowledged may be in some other folder than the one that
+// it runs on. That folder may be lost, or only not mounted, and nothing here can tell. The group
+// just keeps track of who has, for the machine's recovery to judge: see Group.Founders.
+//
+// A replica knows it of itself if it starts empty, or behind its mark. It notes that on its disk,
+// since what it copies from a member that lags would hide it at the next start.
+//
+// A folder that another has replaced looks whole, so the others have to know. Before a folder
+// acknowledges anything in another's place it takes a higher Stint, which they record. In a
+// generation that recovers, the machine has the other regions record that instead.
+
+// A Stint orders the folders that a member has served from.
+type Stint struct {
+	// Generation is the last recovery that the folder has caught up with, or had heard of when it took another's place.
+	Generation Generation
+	// Count has random low bits, as another folder may have taken the same step, and told nobody.
+	Count uint64
+}
+
+const stintUnit = 1 << 32
+
+// Code implements wire.Value.
+func (s *Stint) Code(c *wire.Codec) {
+	wire.Int(c, &s.Generation)
+	wire.Int(c, &s.Count)
+}
+
+func (s Stint) before(t Stint) bool {
+	return cmp.Or(cmp.Compare(s.Generation, t.Generation), cmp.Compare(s.Count, t.Count)) < 0
+}
+
+// A Sighting is the highest stint that a member is known to have had.
+type Sighting struct {
+	ID    topology.NodeID
+	Stint Stint
+}
+
+// A Memory is what a replica's folder says of itself, and of the members' folders.
+type Memory struct {
+	// Forgot holds until the replica has caught up with an established generation.
+	Forgot    bool
+	Stint     Stint
+	Sightings []Sighting // never changed in place
+}
+
+// Code implements wire.Value.
+func (m *Memory) Code(c *wire.Codec) {
+	c.Bool(&m.Forgot)
+	m.Stint.Code(c)
+	wire.Slice(c, &m.Sightings, math.MaxInt8, func(s *Sighting, c *wire.Codec) {
+		wire.Int(c, &s.ID)
+		s.Stint.Code(c)
+	})
+}
+
+func (m *Memory) sighted(id topology.NodeID) Stint {
+	if i := slices.IndexFunc(m.Sightings, func(s Sighting) bool { return s.ID == id }); i >= 0 {
+		return m.Sightings[i].Stint
+	}
+	return Stint{}
+}
+
+// NotedIn returns the segment with the last note of the replica's memory that a replay found, or zero.
+func (l *Log) NotedIn() uint32 { return l.memoryAt.Segment }
+
+// noteMemory appends the memory to the disk. NoteEnd repeats it, so that old segments can go.
+func (g *Group) noteMemory() {
+	l := g.log
+	l.head = wire.Append(l.head[:0], &Header{Shard: l.shard, class: memoryNote, memory: l.memory})
+	l.disk.Append(l.head, nil)
+}
+
+func (g *Group) saveMemory() {
+	g.noteMemory()
+	g.memoriesUnsaved++
+	g.env.AfterSync(func() { g.memoriesUnsaved-- })
+}
+
+// forget notes that the folder lacks what the member may have acknowledged.
+func (g *Group) forget() {
+	if m := &g.log.memory; !m.Forgot || m.Stint != (Stint{}) {
+		m.Forgot, m.Stint = true, Stint{}
+		g.saveMemory()
+	}
+}
+
+// regain is for a replica that holds all that its member has acknowledged, as of the next sync.
+func (g *Group) regain() {
+	m := &g.log.memory
+	if sighted := m.sighted(g.self); m.Forgot || m.Stint.before(sighted) || m.Stint.Generation < g.standing.RecoveryGeneration {
+		for _, s := range [...]Stint{sighted, {Generation: g.logStanding().RecoveryGeneration}} {
+			if m.Stint.before(s) {
+				m.Stint = s
+			}
+		}
+		m.Forgot = false
+		g.noteMemory()
+	}
+}
+
+// sight records members' stints.
+func (g *Group) sight(sightings ...Sighting) {
+	m := &g.log.memory
+	for _, s := range sightings {
+		if g.members.Has(s.ID) && m.sighted(s.ID).before(s.Stint) {
+			others := slices.DeleteFunc(slices.Clone(m.Sightings), func(o Sighting) bool { return o.ID == s.ID || !g.members.Has(o.ID) })
+			m.Sightings = append(others, s)
+			g.saveMemory()
+		}
+	}
+}
+
+// replaced reports whether a member, as it describes itself, is known to have served from a later folder.
+func (g *Group) replaced(id topology.NodeID, m *Welcome) bool {
+	return m.Trust != Unbroken && m.Memory.Stint.before(g.log.memory.sighted(id))
+}
+
+// owesStint reports whether a member needs a new one to serve. A folder that has missed a recovery
+// may have been replaced in it.
+func (g *Group) owesStint(id topology.NodeID, heard map[topology.NodeID]*Welcome) bool {
+	m := heard[id]
+	return g.replaced(id, m) || m.Trust != Unbroken && m.Memory.Stint.Generation < lastRecovery(heard)
+}
+
+func lastRecovery(heard map[topology.NodeID]*Welcome) (last Generation) {
+	for _, m := range heard {
+		last = max(last, m.Standing.RecoveryGeneration)
+	}
+	return last
+}
+
+// recorded reports whether the members that were heard could tell a member's folder from its earlier ones.
+func (g *Group) recorded(id topology.NodeID, heard map[topology.NodeID]*Welcome) bool {
+	own := heard[id].Memory
+	for other, m := range heard {
+		if other != id && own.Forgot && (m.Saving || m.Memory.sighted(id).before(own.Stint)) {
+			return false
+		}
+	}
+	return !g.owesStint(id, heard)
+}
+
+// takeStint is for a replica that could serve without a recovery. It asks the members that were
+// heard to record its folder, if need be, and reports whether they have.
+func (g *Group) takeStint(heard map[topology.NodeID]*Welcome) bool {
+	if !g.owesStint(g.self, heard) {
+		return g.recorded(g.self, heard)
+	}
+	m := &g.log.memory
+	last := m.sighted(g.self)
+	m.Forgot, m.Stint = true, Stint{max(last.Generation, lastRecovery(heard)), (last.Count/stintUnit+1)*stintUnit + g.env.Random()%stintUnit}
+	g.saveMemory()
+	g.greet(g.members.Voters, g.rejoin.nonce)
+	return false
+}
+
+// Founders returns those that have a part in a leader's provisional generation.
+func (g *Group) Founders() []Founder {
+	if !g.Provisional() || g.bootstrap == nil {
+		return nil
+	}
+	return slices.DeleteFunc(slices.Clone(g.bootstrap.Founders), func(m Founder) bool { return !g.members.votes(m.ID) || !g.present(m.ID) })
+}

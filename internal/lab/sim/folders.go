@@ -1,0 +1,32 @@
+package sim
+
+import (
+	"slices"
+
+	"github.com/homestead-db/homestead/internal/base/topology"
+	"github.com/homestead-db/homestead/internal/core/call"
+	"github.com/homestead-db/homestead/internal/core/cell"
+)
+
+// mourn has an operator declare the folders lost that a replica's recovery waits for, if they are its own
+// cell's. That is done only once two regions have each lost two disks, so a cluster that asks sooner makes no progress.
+func (p *process) mourn(c *cell.Cell) {
+	for _, id := range c.Unmounted() {
+		if p.processes[id-1].node.Region == p.node.Region && p.bereaved().Len() >= 2 {
+			p.cover("operator: declare a folder lost")
+			order := call.Request{Kind: call.DeclareNodeLost, Node: id, Slot: p.cluster.SlotsOf(c.Shard()).First}
+			p.life.deliver(p.life.host.Prepare(&call.Call{Request: order, Done: func(*call.Call) {}}))
+		}
+	}
+}
+
+// bereaved returns the regions in which the data of two nodes counts as lost.
+func (w *world) bereaved() (regions topology.RegionSet) {
+	lost := w.lostWith(nil)
+	for i, p := range lost {
+		if slices.ContainsFunc(lost[:i], func(o *process) bool { return o.node.Region == p.node.Region }) {
+			regions = regions.With(p.node.Region)
+		}
+	}
+	return regions
+}

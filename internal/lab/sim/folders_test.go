@@ -1,0 +1,191 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/homestead-db/homestead/internal/core/call"
+	"github.com/homestead-db/homestead/internal/core/group"
+)
+
+// mounts gives each node a second folder: the one under its mount point, which starts empty.
+type mounts struct {
+	*world
+	other map[*process]*folder
+}
+
+// unattendedMounts also sends the operator away.
+func (w *world) unattendedMounts() mounts {
+	w.unattended = true
+	return mounts{w, map[*process]*folder{}}
+}
+
+// swap kills nodes, and mounts or unmounts their volumes.
+func (m mounts) swap(nodes ...*process) (restart func()) {
+	m.tracef(nil, "%s", describe("swap the folders of", nodes))
+	return m.replace(func(p *process) *folder {
+		next := m.other[p]
+		if m.other[p] = p.folder; next == nil {
+			next = m.newFolder()
+		}
+		return next
+	}, nodes...)
+}
+
+var stops = []func(*world, ...*process) func(){(*world).kill, (*world).reboot}
+
+// writeWithout confirms a write that only two members in each of two regions have, and stops every node.
+func (w *world) writeWithout(stop func(*world, ...*process) func(), partition string) (holders []*process, restart func()) {
+	holders = slices.Concat(w.nodesIn(usWest)[:2], w.nodesIn(usEast)[:2])
+	back := stop(w, others(w.nodes(), holders...)...)
+	w.must(w.write(w.gateway(usWest), partition))
+	return holders, all(back, stop(w, holders...))
+}
+
+func (w *world) expectWaitFor(partition string, nodes ...*process) {
+	w.run(8 * second)
+	w.expectRefusals(partition)
+	for _, p := range nodes {
+		waiting := w.leader(p.node.Region).cells()[0].Status().Waiting
+		w.expect(strings.HasPrefix(waiting, "the folders that "+strings.Join(names(nodes), ", ")+" last served from"), "status says: %s", waiting)
+	}
+}
+
+// Stand-ins catch up with the members that lag. However often they restart, that must not make them whole.
+func TestRecoveryWaitsForTheFoldersOfAWritesHolders(t *testing.T) {
+	t.Parallel()
+	for _, stop := range stops {
+		play(t, func(w *world) {
+			m, partition := w.unattendedMounts(), w.homed(usWest, "user")
+			holders, restart := w.writeWithout(stop, partition)
+			all(m.swap(holders...), restart)()
+			w.expectWaitFor(partition, holders...)
+			stop(w, w.nodes()...)()
+			w.expectWaitFor(partition, holders...)
+			m.swap(pick(w.random, holders...))()
+			w.expectNext(usWest, partition, 1)
+		})
+	}
+}
+
+// The folders under the mount points have served before, and so have data. A reboot leaves no mark to show that it is old.
+func TestAFolderThatWasReplacedHasForgotten(t *testing.T) {
+	t.Parallel()
+	for _, together := range []bool{false, true} { // so that the cell's members record it, or the other regions
+		play(t, func(w *world) {
+			m, partition := w.unattendedMounts(), w.homed(usWest, "user")
+			groups := [][]*process{w.nodesIn(usWest), w.nodesIn(usEast)}
+			if !together {
+				groups = slices.Collect(slices.Chunk(slices.Concat(w.nodesIn(usWest)[:2], w.nodesIn(usEast)[:2]), 1))
+			}
+			for _, nodes := range groups {
+				m.swap(nodes...)()
+				w.run(second)
+				w.await(recoveryTime, w.unsettled)
+			}
+			w.run(2 * second)
+			_, restart := w.writeWithout((*world).reboot, partition)
+			replaced := slices.Concat(groups...)
+			all(m.swap(replaced...), restart)()
+			w.expectWaitFor(partition, replaced...)
+			m.swap(groups[0]...)()
+			w.expectNext(usWest, partition, 1)
+		})
+	}
+}
+
+// An order gives up only what its node alone had, so the wait lasts while any other folder may have the write.
+func TestEachFolderMustBeDeclaredLost(t *testing.T) {
+	t.Parallel()
+	play(t, func(w *world) {
+		m, partition := w.unattendedMounts(), w.homed(usWest, "user")
+		holders, restart := w.writeWithout((*world).reboot, partition)
+		all(m.swap(holders...), restart)()
+		w.expectWaitFor(partition, holders...)
+		w.insist(usWest, call.DeclareLost, usWest)
+		w.command(usEast, call.Request{Kind: call.DeclareNodeLost, Node: holders[2].node.ID})
+		w.expectWaitFor(partition, holders[3])
+		m.swap(holders[3])()
+		w.expectNext(usWest, partition, 1)
+	})
+}
+
+func TestTwoEmptiedRegionsGoOnOnceTheyAreDeclaredLost(t *testing.T) {
+	t.Parallel()
+	play(t, func(w *world) {
+		partition, lost := w.homed(usWest, "user"), slices.Concat(w.nodesIn(usWest), w.nodesIn(usEast))
+		w.must(w.write(w.gateway(usWest), partition))
+		w.run(second)
+		w.unattended = true
+		w.wipe(lost...)()
+		w.run(8 * second)
+		w.expect(len(w.leader(usWest).cells()[0].Unmounted()) == len(lost), "the recovery does not wait")
+		w.insist(usWest, call.DeclareLost, usWest)
+		w.insist(usEast, call.DeclareLost, usEast)
+		w.expectNext(usWest, partition, 1)
+	})
+}
+
+func TestOneLostRegionAndADiskInEachOtherNeedNobody(t *testing.T) {
+	t.Parallel()
+	play(t, func(w *world) {
+		partition := w.homed(usWest, "user")
+		w.unattended = true
+		_, restart := w.writeWithout((*world).reboot, partition)
+		all(w.wipe(slices.Concat(w.nodesIn(usWest), w.nth(0))...), restart)()
+		w.expectNext(usWest, partition, 1)
+	})
+}
+
+// Any nodes change folders at any time, amid absences and changes of members, and nobody gives an order.
+// The checks that run all along show any loss. In the end each node gets the folder that it last served from.
+func TestAnyFoldersGoAndComeBack(t *testing.T) {
+	t.Parallel()
+	first, last := flaggedSeeds(t, 24)
+	for seed := first; seed <= last; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			random := newRandom(seed)
+			l := pick(random, referenceLayout(), crampedLayout())
+			l.regions, l.nodesPerRegion = pick(random, 3, 3, 4), pick(random, 3, 3, 4)
+			w := newWorld(random, l, flaggedTrace())
+			if err := w.attempt(func() { w.juggleFolders(); w.conclude() }); err != nil {
+				t.Fatal(err)
+			}
+		})
+	}
+}
+
+func (w *world) juggleFolders() {
+	w.await(recoveryTime, w.unsettled)
+	n, m, served := &nemesis{world: w}, w.unattendedMounts(), map[*process]*folder{}
+	noteServing := func() {
+		for _, p := range w.nodes() {
+			if mark, _ := p.marks.Load(0); mark.Trust == group.Unbroken {
+				served[p] = p.folder
+			}
+		}
+	}
+	some := func() []*process {
+		region := w.shuffled(w.nodesIn(w.anyRegion()))
+		return pick(w.random, region[:1], region[:2], region, w.shuffled(w.nodes())[:w.random.IntN(len(w.nodes())+1)])
+	}
+	clients := w.startWorkload(400*millisecond, 0)
+	for range 6 {
+		if n.focus = w.anyRegion(); w.chance(0.3) {
+			n.reshuffle()
+		}
+		w.run(w.between(0, 3*second))
+		back := pick(w.random, n.pause, n.unplug)(some()...) // so that they lag
+		w.run(w.between(0, 2*second))
+		noteServing()
+		all(m.swap(some()...), w.reboot(pick(w.random, nil, w.nodes())...), back)()
+		w.run(w.between(200*millisecond, 5*second))
+	}
+	clients.stopped = true
+	noteServing()
+	m.swap(slices.DeleteFunc(slices.Clone(w.nodes()), func(p *process) bool { return served[p] == nil || served[p] == p.folder })...)()
+	w.unattended = false // both of a node's folders may have forgotten, if it left one just as it joined
+}
