@@ -141,8 +141,11 @@ func (f forwarding) Send(home topology.Region, m *call.ForwardRequest) {
 
 func (f forwarding) Run(m *call.ForwardRequest, hash uint64, now time.Duration) bool {
 	s := f.sequencer(m.Lane)
-	if s != nil && m.Request.Kind == call.Write {
+	if s == nil || s.Tenure != m.Tenure {
+		return false // the lane will show that the tenure has ended
+	}
+	if m.Request.Kind == call.Write {
 		f.stopwatch.ordered(m.Expiry.Time - call.CellTimeout)
 	}
-	return s != nil && s.Run(m, hash, now)
+	return s.Run(m, hash, now)
 }

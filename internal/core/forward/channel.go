@@ -32,6 +32,7 @@ type channel struct {
 	unsettled map[uint64]int
 	// These are the numbers of requests whose results are known.
 	ran       ring.Queue[uint64] // from this cell, in order of position
+	ranUpTo   lane.Position      // of the last of those
 	responded []uint64           // from another region
 
 	window inflight.Window[*Request]

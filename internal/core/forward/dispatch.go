@@ -18,7 +18,7 @@ const (
 
 // dispatch moves a stream's held requests on, in order, as far as they can go.
 func (f *Forwarder) dispatch(r *Request, now time.Duration) {
-	for r != nil && r.inTurn() {
+	for r != nil && r.inTurn() && !r.sent() {
 		next := r.next
 		if f.waiting.Remove(&r.waiter); r.term != f.term {
 			f.remove(r)
