@@ -32,7 +32,6 @@ A replica joins an established generation only once both other members have answ
 
 ## What is left
 
-- A peer that has lost its `holders` file, could not write it, or has had an old one put back, may take a former holder. That one runs on until it dials a peer that remembers. Losing a write this way takes a returning holder, such a peer, and a cut between that holder and the third member.
+- A peer that has lost its `holders` file may take a former holder, which runs on until it dials a peer that remembers. [The two cannot vouch for their cells](bug-former-holder-taken-back.md).
 - A virtual machine that is cloned with its memory is the same instance twice.
-- A peer remembers 32 former instances of a name.
 - The simulation has no transport, so it has no twins. The tests are `names_test.go` in the transport, and `test/cluster/twins_test.go`.

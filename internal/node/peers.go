@@ -13,6 +13,19 @@ import (
 	"github.com/homestead-db/homestead/internal/transport/netem"
 )
 
+// holders is the file that says which instance has each name in the region.
+type holders struct {
+	saved []byte
+	save  func([]byte)
+}
+
+// openHolders comes before any cell starts. A node that may have forgotten a name's former
+// holder would take that back, and so must not join it in vouching for their cells.
+func (n *node) openHolders() {
+	saved, save := n.keptFile(holdersFile)
+	n.holders = holders{saved, n.marks.Tie(saved, save)}
+}
+
 // peerOptions returns what a handshake needs.
 func (n *node) peerOptions(id func() founding.ID) (options transport.Options, err error) {
 	p := n.config
@@ -36,7 +49,7 @@ func (n *node) startHost() (stop func(), err error) {
 	options.Loop, options.Format, options.Lookup = n.loop.Loop, n.host.Format, n.lookup
 	if !p.IsGateway() {
 		options.Claim = transport.Claim{Instance: transport.Instance(n.marks.Instance), Address: n.self.PeerAddr}
-		options.SavedHolders, options.SaveHolders = n.keptFile(holdersFile)
+		options.SavedHolders, options.SaveHolders = n.holders.saved, n.holders.save
 		options.Evicted = func(why error) { n.evicted <- why }
 		if options.Listener, err = net.Listen("tcp", p.PeerListen); err != nil {
 			return nil, fmt.Errorf("listening for peers: %w", err)

@@ -19,7 +19,7 @@ import (
 
 const (
 	helloMagic       = "HSTD"
-	maxHelloBytes    = 4096
+	maxHelloBytes    = 32 << 10
 	handshakeTimeout = 3 * time.Second
 	// helloVersion codes every release's hello. It is the first that has Needs.
 	helloVersion wire.Version = 2
@@ -68,8 +68,8 @@ func (h *hello) Code(c *wire.Codec) {
 	})
 	wire.Int(c, &h.Instance)
 	c.String(&h.Address)
-	wire.Ints(c, &h.Predecessors.Own, keptInstances)
-	wire.Ints(c, &h.Predecessors.Yours, keptInstances)
+	wire.Ints(c, &h.Predecessors.Own, toldInstances)
+	wire.Ints(c, &h.Predecessors.Yours, toldInstances)
 	c.Bool(&h.Probe)
 	wire.Int(c, &h.Eviction)
 	if !c.Decoding() || c.More() {
@@ -111,7 +111,7 @@ func readHello(r io.Reader) (h hello, err error) {
 func (t *Transport) greeting(peer topology.NodeID) hello {
 	return hello{
 		Reads: wire.Newest, Needs: t.needs(peer), Settings: t.options.Settings, Claim: t.options.Claim,
-		Predecessors: predecessors{t.registry.holder(t.options.Self).Former, t.registry.holder(peer).Former},
+		Predecessors: t.registry.predecessors(t.options.Self, peer),
 		ClusterID:    t.options.ClusterID, From: t.options.Self, To: peer, Region: t.options.Region, Emulated: t.options.Emulate != nil,
 	}
 }

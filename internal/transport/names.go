@@ -21,6 +21,7 @@ import (
 //   - They never take an old one back, since it knows nothing of what was promised in its
 //     name meanwhile, and its memory and its marks would both say that it does. A holder
 //     keeps the list of its own predecessors too, for peers that have lost theirs.
+//     Such a peer's own marks vouch for nothing: see marks.Table.Tie.
 
 const (
 	// probeTimeout is how long a name's holder has to answer for it.
@@ -28,8 +29,8 @@ const (
 	// vettingTime is how long a starting node keeps to its own region, unless that takes it
 	// in sooner. A twin is thus refused before it can disturb the links to the others.
 	vettingTime = 500 * time.Millisecond
-	// keptInstances bounds the former holders that are remembered of each name.
-	keptInstances = 32
+	// toldInstances bounds the holders of a name that one hello lists. None is ever forgotten.
+	toldInstances = 1024
 )
 
 // An Instance stands for one folder on one machine, from a boot on. Its processes
@@ -62,7 +63,17 @@ func (e Eviction) Error() string {
 }
 
 // predecessors are the former holders of a hello's sender's name, and of its addressee's.
+// Yours ends with the last that the sender took in, which may be the addressee itself.
 type predecessors struct{ Own, Yours []Instance }
+
+func (r *registry) predecessors(self, peer topology.NodeID) predecessors {
+	latest := func(list []Instance) []Instance { return list[max(0, len(list)-toldInstances):] }
+	theirs := r.holder(peer)
+	if theirs.Instance != 0 {
+		theirs.Former = append(slices.Clip(theirs.Former), theirs.Instance)
+	}
+	return predecessors{latest(r.holder(self).Former), latest(theirs.Former)}
+}
 
 var errHolderChanged = errors.New("another process has just taken the node's name")
 
@@ -143,7 +154,11 @@ func (t *Transport) vet(c *connection) error {
 		return err
 	}
 	t.registry.retire(id, claim.Instance, c.peer.Predecessors.Own)
-	t.registry.retire(t.options.Self, t.options.Claim.Instance, c.peer.Predecessors.Yours)
+	yours := c.peer.Predecessors.Yours
+	if n := len(yours); n > 0 && yours[n-1] == t.options.Claim.Instance {
+		yours = yours[:n-1]
+	}
+	t.registry.retire(t.options.Self, t.options.Claim.Instance, yours)
 	t.saveHolder(id)
 	t.saveHolder(t.options.Self)
 	return nil
@@ -155,9 +170,9 @@ func (r *registry) retire(id topology.NodeID, present Instance, former []Instanc
 	defer r.mu.Unlock()
 	h := r.holders[id]
 	unknown := slices.DeleteFunc(slices.Clone(former), func(i Instance) bool { return slices.Contains(h.Former, i) })
-	if room := keptInstances - len(h.Former); len(unknown) > 0 && room > 0 && !slices.Contains(former, present) {
+	if len(unknown) > 0 && !slices.Contains(former, present) {
 		r.version++
-		r.holders[id] = holder{h.Claim, slices.Concat(unknown[max(0, len(unknown)-room):], h.Former), r.version}
+		r.holders[id] = holder{h.Claim, slices.Concat(unknown, h.Former), r.version}
 	}
 }
 
@@ -217,7 +232,7 @@ func (t *Transport) transfer(id topology.NodeID, from Instance, to Claim) error 
 	case h.Instance != from:
 		return errHolderChanged
 	default:
-		h.Former = append(slices.Clone(h.Former[max(0, len(h.Former)-keptInstances+1):]), from)
+		h.Former = append(slices.Clip(h.Former), from)
 	}
 	r.version++
 	r.holders[id] = holder{to, h.Former, r.version}

@@ -3,6 +3,7 @@ package transport
 import (
 	"errors"
 	"net"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -121,6 +122,42 @@ func TestAFormerHolderIsNeverTakenBack(t *testing.T) {
 	await(t, "the peer to refuse what it dialled", func() bool { return peer.log.contains(Superseded.Error()) })
 	_ = old.expectEvicted(t, peer, Superseded)
 	n.claim(2, 22).expectHeard(t, peer)
+}
+
+func TestNoFormerHolderIsForgotten(t *testing.T) {
+	n := &testNetwork{t: t}
+	peer := n.claim(1, 10)
+	var node *claimant
+	for instance := range Instance(40) {
+		if node != nil {
+			_ = node.Close()
+		}
+		node = n.claim(2, 20+instance)
+		node.expectHeard(t, peer)
+	}
+	first := n.claim(2, 20)
+	_ = first.expectEvicted(t, peer, Superseded)
+	_ = first.Close()
+
+	_ = peer.Close()
+	peer = n.claim(1, 11)
+	node.Send(1, Calls, []byte("to a peer that lost its disk"))
+	peer.next(t)
+	_ = node.Close()
+	_ = n.claim(2, 20).expectEvicted(t, peer, Superseded)
+}
+
+func TestAHolderLearnsOfItsPredecessorFromAPeerThatDialsIt(t *testing.T) {
+	n := &testNetwork{t: t}
+	peer, first := n.claim(1, 10), n.claim(2, 20)
+	first.expectHeard(t, peer)
+	_ = first.Close()
+	second := n.claim(2, 21)
+	peer.Send(2, Calls, []byte("to the second"))
+	second.next(t)
+	if former := second.registry.holder(2).Former; !slices.Equal(former, []Instance{20}) {
+		t.Fatal("it knows of", former)
+	}
 }
 
 func TestAPeerThatLostItsDiskLearnsOfFormerHolders(t *testing.T) {

@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"errors"
 	"fmt"
 	"net"
 	"os"
@@ -101,4 +102,27 @@ func TestANodeReturnsAfterAnotherHadItsName(t *testing.T) {
 			})
 		})
 	}
+}
+
+// It would take a name's former holder back, whose marks are false.
+func TestAMemberThatForgotTheHoldersVouchesForNothing(t *testing.T) {
+	w := start(t)
+	nodes, keys := w.cluster.NodesOf(usWest), newKeys(usWest)
+	recoveries := func() int {
+		return strings.Count(w.logOf(nodes[0].Name)+w.logOf(nodes[1].Name), "the cell has recovered")
+	}
+	w.incrementAll(usWest, keys...)
+	w.fault("kill", usWest)
+	before := recoveries()
+	w.must(os.Remove(filepath.Join(nodes[1].Dir, "holders")))
+	w.fault("start", nodes[0].Name, nodes[1].Name)
+	w.eventually("the cells to ask the other regions", func() error {
+		if recoveries() == before {
+			return errors.New("none has")
+		}
+		return nil
+	})
+	w.fault("start", nodes[2].Name)
+	w.awaitReady()
+	w.expectAll(usWest, "strong", 1, keys...)
 }

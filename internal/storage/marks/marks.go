@@ -3,6 +3,7 @@
 package marks
 
 import (
+	"bytes"
 	"encoding/binary"
 	"math/rand/v2"
 
@@ -17,6 +18,7 @@ import (
 const (
 	wordBytes = 8
 	slotBytes = 5 * wordBytes
+	sumsBytes = 2 * wordBytes
 )
 
 // A Table has a slot for each shard. It implements group.Marks.
@@ -25,6 +27,7 @@ type Table struct {
 	Instance uint64
 	founding uint64
 	slots    []byte
+	sums     []byte // of the tied file's last two versions
 	release  func() error
 }
 
@@ -58,6 +61,36 @@ func (t *Table) Store(shard topology.Shard, m group.AckWatermark) {
 	binary.NativeEndian.PutUint64(checksum, xxhash.Sum64(mark)^t.founding)
 }
 
+// Tie ties the marks to a file that says what else the node has promised, given what that holds
+// and a way to replace it. Unless it is as the last process left it, no mark goes on showing that
+// nothing was forgotten. They still show what the disk has lost. Tie must precede any Load.
+func (t *Table) Tie(content []byte, save func([]byte)) (tiedSave func([]byte)) {
+	saved, saving := t.sums[:wordBytes], t.sums[wordBytes:]
+	sum := binary.NativeEndian.AppendUint64(nil, xxhash.Sum64(content))
+	if !bytes.Equal(sum, saved) && !bytes.Equal(sum, saving) {
+		for shard := range topology.Shard(len(t.slots) / slotBytes) {
+			t.demote(shard)
+		}
+	}
+	copy(saved, sum)
+	copy(saving, sum)
+	return func(content []byte) {
+		binary.NativeEndian.PutUint64(saving, xxhash.Sum64(content))
+		save(content)
+		copy(saved, saving) // even if that failed, as the node now acts on the new version
+	}
+}
+
+// demote lowers the trust in a slot, of whichever founding it is.
+func (t *Table) demote(shard topology.Shard) {
+	checksum, mark := t.slot(shard)
+	if binary.NativeEndian.Uint64(mark) == uint64(group.Unbroken) {
+		founding := binary.NativeEndian.Uint64(checksum) ^ xxhash.Sum64(mark)
+		binary.NativeEndian.PutUint64(mark, uint64(group.Rebooted))
+		binary.NativeEndian.PutUint64(checksum, xxhash.Sum64(mark)^founding)
+	}
+}
+
 // Close leaves the marks for the next process.
 func (t *Table) Close() error { return t.release() }
 
@@ -65,5 +98,7 @@ func newInstance() uint64 { return rand.Uint64() | 1 }
 
 // Private returns a table that ends with the process, as if every start followed a reboot.
 func Private(shards int) *Table {
-	return &Table{Instance: newInstance(), slots: make([]byte, shards*slotBytes), release: func() error { return nil }}
+	return &Table{
+		Instance: newInstance(), slots: make([]byte, shards*slotBytes), sums: make([]byte, sumsBytes), release: func() error { return nil },
+	}
 }

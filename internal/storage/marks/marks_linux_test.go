@@ -3,6 +3,7 @@ package marks
 import (
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"syscall"
 	"testing"
@@ -44,6 +45,46 @@ func TestAMarkOutlivesItsTable(t *testing.T) {
 	}
 	if _, found := table.Load(1); found {
 		t.Error("another shard has a mark")
+	}
+}
+
+func TestMarksVouchOnlyBesideTheirTiedFile(t *testing.T) {
+	const first, second = "first", "second"
+	for name, c := range map[string]struct {
+		found  string
+		killed bool // while it saved the second version
+		want   group.Trust
+	}{
+		"as it was left":            {second, false, group.Unbroken},
+		"missing":                   {"", false, group.Rebooted},
+		"damaged":                   {"sdcond", false, group.Rebooted},
+		"old, or never replaced":    {first, false, group.Rebooted},
+		"killed before it was kept": {first, true, group.Unbroken},
+		"killed once it was kept":   {second, true, group.Unbroken},
+	} {
+		t.Run(name, func(t *testing.T) {
+			folder := marked(t)
+			table := open(t, folder, "a")
+			var midway []byte
+			save := table.Tie([]byte(first), func([]byte) { midway = slices.Clone(table.sums) })
+			table.Bind(9)
+			table.Store(2, example)
+			if save([]byte(second)); c.killed {
+				copy(table.sums, midway)
+			}
+			_ = table.Close()
+
+			table, want := open(t, folder, "a"), example
+			table.Tie([]byte(c.found), nil)
+			table.Bind(9)
+			want.Trust = c.want
+			if mark, _ := table.Load(2); mark != want {
+				t.Errorf("the mark is %+v", mark)
+			}
+			if _, found := table.Load(1); found {
+				t.Error("another shard has a mark")
+			}
+		})
 	}
 }
 

@@ -16,12 +16,13 @@ import (
 )
 
 // A file is a header, then the instance, and then the slots. The header begins with the
-// path of its node's folder, and ends with the date of the boot as it was last reckoned.
+// path of its node's folder, and ends with the sums of Tie and the date of the boot as it was last reckoned.
 const (
 	sharedMemory = "/dev/shm"
 	filePattern  = "homestead-%s.marks"
 	headerBytes  = 4096
 	bootOffset   = headerBytes - wordBytes
+	sumsOffset   = bootOffset - sumsBytes
 )
 
 // maxGap is less than it takes to revert a machine to a snapshot.
@@ -77,7 +78,7 @@ func openAsOf(booted time.Duration, folder, identity string, shards int) (_ *Tab
 	if info.Size() != int64(size) {
 		// Written out, so that a lack of memory is an error now and not a fault later.
 		fresh := make([]byte, size)
-		copy(fresh[:bootOffset], folder)
+		copy(fresh[:sumsOffset], folder)
 		binary.NativeEndian.PutUint64(fresh[headerBytes:], newInstance())
 		if _, err := file.WriteAt(fresh, 0); err != nil {
 			return nil, err
@@ -93,7 +94,7 @@ func openAsOf(booted time.Duration, folder, identity string, shards int) (_ *Tab
 	}
 	binary.NativeEndian.PutUint64(memory[bootOffset:], uint64(booted))
 	return &Table{
-		Instance: binary.NativeEndian.Uint64(memory[headerBytes:]), slots: memory[headerBytes+wordBytes:],
+		Instance: binary.NativeEndian.Uint64(memory[headerBytes:]), slots: memory[headerBytes+wordBytes:], sums: memory[sumsOffset:bootOffset],
 		release: func() error { return errors.Join(syscall.Munmap(memory), held.Close()) },
 	}, nil
 }
