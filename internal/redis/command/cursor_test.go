@@ -3,6 +3,8 @@ package command
 import (
 	"fmt"
 	"testing"
+
+	"github.com/homestead-db/homestead/internal/base/partition"
 )
 
 // scanAll scans the collection k to its end, and returns how many different words that gave.
@@ -61,4 +63,8 @@ func TestConfinedProgramTouchesOnlyItsPartition(t *testing.T) {
 		t.Error("it wrote something")
 	}
 	h.expect(program(Multi, "set {p}a 1; rename {p}a p"), "*2 +OK +OK")
+	h.env.Partition = partition.Reserved("west")
+	h.check("set "+string(h.env.Partition)+"record 1", "+OK")
+	h.check("set "+string(partition.Reserved("east"))+"record 1", "-"+string(errStrayKey))
+	h.check("set untagged 1", "-"+string(errStrayKey))
 }

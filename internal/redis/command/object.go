@@ -47,7 +47,7 @@ func (r *Runner) open(key []byte) *object {
 	}
 	o := r.objects[r.opened]
 	r.opened++
-	if r.env.Confined && !bytes.Equal(partition.Of(key), r.env.Partition) {
+	if r.env.Confined && !r.env.holds(key) {
 		r.refuse(errStrayKey)
 	}
 	if o.key = key; !r.step() {
@@ -75,6 +75,11 @@ func (r *Runner) open(key []byte) *object {
 		o.record, o.exists = record{}, false
 	}
 	return o
+}
+
+// holds reports whether a key is in the program's partition, which may be a reserved one.
+func (e *Env) holds(key []byte) bool {
+	return bytes.Equal(partition.Of(key), e.Partition) || bytes.Equal(partition.OfStored(partition.ReservedSlot, key), e.Partition)
 }
 
 // openAs opens a key that must be of kind k, or missing. A missing one acts as
