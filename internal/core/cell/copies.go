@@ -29,7 +29,7 @@ func (r replica) Decode(data []byte) *receiver.Checkpoint {
 
 func (r replica) Install(cp *receiver.Checkpoint, done func()) {
 	r.damage.foundAt = 0
-	r.save(r.format.Append(nil, cp), func() {
+	r.save(cp, func() {
 		done()
 		r.noteSaved(cp.Group.Applied.Index)
 		r.group.Restore(cp.Group)

@@ -25,7 +25,7 @@ const (
 
 // Members lists a group's replicas. A member is replaced in three steps, each
 // a Raft entry: the new one joins as a learner, becomes a fourth voter once it
-// has caught up, and then the old one leaves.
+// has caught up with sound data that a restart would find, and then the old one leaves.
 //
 // A replica only ever passes on members that were committed. So whoever hears of
 // a higher rank may take it on at once, without waiting for the log.
@@ -138,6 +138,9 @@ func (g *Group) changeMembers(now time.Duration) bool {
 	switch {
 	case len(m.Voters) > topology.CellSize:
 		leaver := g.leaver(now)
+		if !g.soundWithout(leaver, now) {
+			return false
+		}
 		if leaver == g.self && !g.indispensable(now) {
 			g.resign()
 		}
@@ -149,7 +152,7 @@ func (g *Group) changeMembers(now time.Duration) bool {
 		m.Learner = 0
 	case m.Learner != 0:
 		p := g.leader.peer(m.Learner)
-		if !p.settledFor(0, now) || !p.complete || p.match+settledEntries < g.applied.Index || p.match == 0 {
+		if !p.settledFor(0, now) || !p.complete || p.damaged || p.match+settledEntries < g.applied.Index || p.match == 0 {
 			return false
 		}
 		m.Voters, m.Learner = m.all(), 0
@@ -205,6 +208,13 @@ func (g *Group) leaver(now time.Duration) topology.NodeID {
 		}
 	}
 	return leaver
+}
+
+// soundWithout reports whether some other voter than one is known to have sound data. A member
+// that leaves erases its own.
+func (g *Group) soundWithout(leaver topology.NodeID, now time.Duration) bool {
+	return leaver != g.self && !g.machine.Damaged() ||
+		slices.ContainsFunc(g.successors(now), func(p *peer) bool { return p.id != leaver && !p.damaged })
 }
 
 func (g *Group) applyChange(c change) {
