@@ -85,8 +85,9 @@ func (h header) seal(batch []byte, offset int) {
 }
 
 // frame returns the payload of the frame that starts buf, read from an offset.
+// Zeros are none, although at one offset their checksum is right.
 func (h header) frame(buf []byte, offset int) (payload []byte, ok bool) {
-	if len(buf) < frameHeaderBytes {
+	if len(buf) < frameHeaderBytes || order.Uint64(buf) == 0 {
 		return nil, false
 	}
 	size := frameHeaderBytes + uint64(order.Uint32(buf[4:]))
