@@ -31,6 +31,9 @@ func Check(p *config.Process) error {
 	if _, err := os.Stat(p.Dir); errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
+	if err := store.CheckUpgrade(disk, dir); err != nil {
+		return err
+	}
 	if found, err := checkFolder(p.Dir, p.Cluster, p.Self); err != nil || found.claimed {
 		return err
 	}

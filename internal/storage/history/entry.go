@@ -53,7 +53,13 @@ func (f *Flaw) Error() string {
 
 func (f *Flaw) Unwrap() error { return ErrDamaged }
 
+// Flawed returns a flaw that is known only by its file.
+func (n Number) Flawed() *Flaw { return &Flaw{n.Start(), "or a later one was found to be damaged"} }
+
 func (p Pointer) damaged(how string) error { return &Flaw{p, how} }
+
+// Foreign is for an entry that is sound, but not the one that was written there.
+func (p Pointer) Foreign() error { return p.damaged("is not what was written there") }
 
 func (p Pointer) unreadable(err error) error { return p.damaged("cannot be read: " + err.Error()) }
 
@@ -61,12 +67,13 @@ func (p Pointer) unreadable(err error) error { return p.damaged("cannot be read:
 //
 //	length of the rest (varint) | checksum (4 bytes) | method | body
 //
-// and then zeros up to minEntryBytes. The checksum covers the address too, so a sound entry
-// in the wrong place fails it. A plain body is
+// and then zeros up to minEntryBytes. The checksum covers the address and the file's salt too, so a
+// sound entry in the wrong place or file fails it. A plain body is
 //
 //	length of the key (varint) | key | value
 //
-// A zero in place of an entry pads the file to the end of its block.
+// A zero in place of an entry pads the file to the end of its block. Lost entries may look
+// the same, so whoever reads a file through counts them.
 const (
 	checksumBytes = 4
 	// minEntryBytes lets one bit for each so many bytes say where entries start.
@@ -84,16 +91,16 @@ const (
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
-func checksum(address uint64, covered []byte) uint32 {
-	return crc32.Update(uint32(address^address>>32), castagnoli, covered)
+func (e *Extent) checksum(address uint64, covered []byte) uint32 {
+	return crc32.Update(uint32(address^address>>32)^e.Salt, castagnoli, covered)
 }
 
-func appendEntry(buf []byte, address uint64, how method, body []byte) []byte {
+func (e *Extent) appendEntry(buf []byte, address uint64, how method, body []byte) []byte {
 	start := len(buf)
 	buf = binary.AppendUvarint(buf, uint64(checksumBytes+1+len(body)))
 	sum := len(buf)
 	buf = append(append(buf, 0, 0, 0, 0, byte(how)), body...)
-	binary.LittleEndian.PutUint32(buf[sum:], checksum(address, buf[sum+checksumBytes:]))
+	binary.LittleEndian.PutUint32(buf[sum:], e.checksum(address, buf[sum+checksumBytes:]))
 	return append(buf, make([]byte, max(0, start+minEntryBytes-len(buf)))...)
 }
 
@@ -108,9 +115,9 @@ func measure(raw []byte) (sum, end int) {
 }
 
 // unwrap checks the entry at the start of raw.
-func unwrap(at Pointer, raw []byte) (how method, body []byte, err error) {
+func (e *Extent) unwrap(at Pointer, raw []byte) (how method, body []byte, err error) {
 	sum, end := measure(raw)
-	if end == 0 || end > len(raw) || binary.LittleEndian.Uint32(raw[sum:]) != checksum(at.Address, raw[sum+checksumBytes:end]) {
+	if end == 0 || end > len(raw) || binary.LittleEndian.Uint32(raw[sum:]) != e.checksum(at.Address, raw[sum+checksumBytes:end]) {
 		return 0, nil, at.damaged("fails its checksum")
 	}
 	return method(raw[sum+checksumBytes]), raw[sum+checksumBytes+1 : end : end], nil

@@ -111,7 +111,7 @@ func (f *File) loadDictionary() error {
 	if err != nil {
 		return err
 	}
-	_, stored, err := unwrap(at, raw)
+	_, stored, err := f.unwrap(at, raw)
 	if err != nil {
 		return err
 	}

@@ -88,7 +88,7 @@ func fill(fs vfs.FS, value func(*rand.Rand) []byte) (*Set, []written) {
 func sweep(set *Set, live []written) (found []written, err error) {
 	s := Sweep{Marks: Marks{}, Pacer: instant{}}
 	for _, e := range live {
-		check(s.Marks.Mark(set, e.at))
+		check(s.Marks.Mark(set, e.key, e.at, Summarize(e.value)))
 	}
 	for _, f := range set.Files() {
 		err = errors.Join(err, s.Visit(f, 0, func(at Pointer, key, value []byte) bool {

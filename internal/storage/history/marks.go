@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"math/bits"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/homestead-db/homestead/internal/sys/directio"
 )
 
@@ -14,10 +16,17 @@ type Marks map[Number]*marked
 type marked struct {
 	starts    []uint64
 	liveBytes int64
+	// sum is over the entries that were marked, less those before readTo, which have been read.
+	sum    uint64
+	readTo int64
 }
 
-// Mark notes a pointer into a set. To do so twice changes nothing.
-func (m Marks) Mark(files *Set, at Pointer) error {
+func entrySum(key []byte, at Pointer, of Summary) uint64 {
+	return (xxhash.Sum64(key) ^ uint64(of.Hash)) * (at.Address<<1 | 1)
+}
+
+// Mark notes a pointer into a set, and what it should lead to. To do so twice changes nothing.
+func (m Marks) Mark(files *Set, key []byte, at Pointer, value Summary) error {
 	of := m[at.File()]
 	if of == nil {
 		f := files.Find(at.File())
@@ -34,6 +43,7 @@ func (m Marks) Mark(files *Set, at Pointer) error {
 	if word := &of.starts[bit/64]; *word&(1<<(bit%64)) == 0 {
 		*word |= 1 << (bit % 64)
 		of.liveBytes += int64(at.Length)
+		of.sum += entrySum(key, at, value)
 	}
 	return nil
 }

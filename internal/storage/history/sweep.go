@@ -2,6 +2,7 @@ package history
 
 import (
 	"encoding/binary"
+	"fmt"
 	"slices"
 
 	"github.com/homestead-db/homestead/internal/sys/directio"
@@ -11,14 +12,24 @@ import (
 type Sweep struct {
 	Marks Marks
 	Pacer Pacer
+	Tally Tally
 
 	file   *File
 	offset int64 // of the buffer
 	buffer []byte
 }
 
-// Visit reads a file's marked entries from an offset on, which is zero or that of one of them,
-// until visit returns false. The key and the value are valid only during the call.
+// A Tally counts a file's entries up to where a sweep has stopped. One that goes on from
+// anywhere else first has to count them again.
+type Tally struct {
+	number          Number
+	salt            uint32
+	offset, entries int64
+}
+
+// Visit reads a file's marked entries from an offset on, which is zero or that of one that it has
+// come to before, until visit returns false. The key and the value are valid only during the call.
+// Only the end of the file shows that they all were the ones that were marked.
 func (s *Sweep) Visit(f *File, offset int64, visit func(at Pointer, key, value []byte) bool) error {
 	of := s.Marks[f.Number]
 	for wanted, more := of.next(offset); more; {
@@ -40,11 +51,17 @@ func (s *Sweep) Visit(f *File, offset int64, visit func(at Pointer, key, value [
 			continue
 		}
 		key, value, err := s.Read(f, at)
+		if err == nil && offset >= of.readTo {
+			of.sum, of.readTo = of.sum-entrySum(key, at, Summarize(value)), offset+1
+		}
 		if err != nil || !visit(at, key, value) {
 			return err
 		}
 		offset += int64(at.Length)
 		wanted, more = of.next(wanted + minEntryBytes)
+	}
+	if of != nil && of.sum != 0 {
+		return f.Number.Start().damaged("begins another file than was written")
 	}
 	return nil
 }
@@ -79,15 +96,20 @@ func (s *Sweep) Check(f *File, offset, count int64) (next int64, err error) {
 			next = at.Offset()
 			return false, nil
 		}
-		_, _, err := unwrap(at, raw)
+		_, _, err := f.unwrap(at, raw)
 		return true, err
 	})
 	return next, err
 }
 
-// each visits all entries from an offset on, live or dead, and checks only their lengths.
-func (s *Sweep) each(f *File, offset int64, visit func(at Pointer, raw []byte) (more bool, err error)) error {
-	for offset < f.Bytes {
+// each visits all entries from an offset on, live or dead, and checks only their lengths and their number.
+func (s *Sweep) each(f *File, from int64, visit func(at Pointer, raw []byte) (more bool, err error)) error {
+	t := &s.Tally
+	if t.number != f.Number || t.salt != f.Salt || t.offset != from {
+		*t = Tally{number: f.Number, salt: f.Salt}
+	}
+	for t.offset < f.Bytes {
+		offset := t.offset
 		at, blockLeft := pointerTo(f.Number, offset, 0), directio.RoundUp(int(offset)+1)-int(offset)
 		raw, err := s.read(f, offset, max(blockLeft, binary.MaxVarintLen32))
 		if err != nil {
@@ -95,7 +117,7 @@ func (s *Sweep) each(f *File, offset int64, visit func(at Pointer, raw []byte) (
 		}
 		_, end := measure(raw)
 		if end == 0 && blockLeft < directio.BlockBytes && len(raw) >= blockLeft && slices.Max(raw[:blockLeft]) == 0 {
-			offset += int64(blockLeft) // padding, which never fills a block
+			t.offset += int64(blockLeft) // padding, which never fills a block
 			continue
 		} else if end == 0 || offset+int64(end) > f.Bytes {
 			return at.damaged("is not where an entry starts")
@@ -103,11 +125,17 @@ func (s *Sweep) each(f *File, offset int64, visit func(at Pointer, raw []byte) (
 		if raw, err = s.read(f, offset, end); err != nil {
 			return err
 		}
-		at.Length = uint32(max(end, minEntryBytes))
-		if more, err := visit(at, raw); err != nil || !more {
-			return err
+		if at.Length = uint32(max(end, minEntryBytes)); offset >= from {
+			if more, err := visit(at, raw); err != nil || !more {
+				return err
+			}
 		}
-		offset += int64(at.Length)
+		if t.offset += int64(at.Length); at.Address != f.Dictionary.Address {
+			t.entries++
+		}
+	}
+	if t.entries != f.Entries {
+		return f.Number.Start().damaged(fmt.Sprintf("begins %d entries of the %d that were written", t.entries, f.Entries))
 	}
 	return nil
 }

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"errors"
-	"fmt"
 	"slices"
 
 	"github.com/homestead-db/homestead/internal/base/wire"
@@ -72,17 +71,11 @@ func Open(folder *history.Folder, files []File, pacer history.Pacer) (*Set, erro
 }
 
 func (s *Set) index(sweep *history.Sweep, f *File) error {
-	var entries int64
-	err := sweep.VisitAll(s.Find(f.Number), 0, func(at history.Pointer, key, _ []byte) bool {
+	return sweep.VisitAll(s.Find(f.Number), 0, func(at history.Pointer, key, _ []byte) bool {
 		h := hashOf(key)
 		s.table.add(h, newEntry(h, f.ordinal, at.Offset(), at.Length))
-		entries++
 		return true
 	})
-	if err == nil && entries != f.Entries {
-		return fmt.Errorf("%w: file %d has %d of its %d outcomes", history.ErrDamaged, f.Number, entries, f.Entries)
-	}
-	return err
 }
 
 func extents(files []File) (all []history.Extent) {

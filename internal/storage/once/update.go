@@ -85,7 +85,7 @@ func (u *Update) spanFor(expires int64) *span {
 	w := span{expires: expires}
 	var tail *history.File
 	for _, f := range u.next.files {
-		if f.Expires == expires && u.next.damage == nil && f.Bytes < fileBytes && f.Entries < history.MaxFileEntries {
+		if f.Expires == expires && f.Salt != 0 && u.next.damage == nil && f.Bytes < fileBytes && f.Entries < history.MaxFileEntries {
 			tail, w.number, w.ordinal = u.from.Find(f.Number), f.Number, f.ordinal
 		}
 	}

@@ -7,11 +7,11 @@ package store
 // Spare returns the other bank.
 func (sh *Shard) Spare() *Shard { return sh.spare }
 
-// Switch erases this bank, and returns the other, which is now the live one. That becomes
-// durable with its next checkpoint.
+// Switch erases this bank, and returns the other, which is now the live one, with any damage
+// that it has. That becomes durable with its next checkpoint.
 func (sh *Shard) Switch() *Shard {
 	sh.spare.warm.Store(sh.warm.Swap(false))
-	sh.spare.forgetDamage() // which a reader of its earlier data may have met
+	sh.blank = false // it has had the stamp, at least
 	sh.Erase()
 	return sh.spare
 }

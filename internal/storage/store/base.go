@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"context"
 	"encoding/binary"
 
@@ -10,8 +11,9 @@ import (
 
 // An engine opens the bases of a store's shards.
 type engine interface {
-	// open returns the base in a folder, which it makes if there never was one.
-	open(dir string) (base, error)
+	// open returns the base in a folder, which it makes if there never was one. It deletes
+	// no data before vet has read the base, and accepted it.
+	open(dir string, vet func(base) error) (base, error)
 	close()
 }
 
@@ -25,9 +27,8 @@ type base interface {
 	get(key []byte, found func(value []byte)) error
 	// pin returns the present content, which later writes leave alone.
 	pin() (pinned, error)
-	// write makes durable, all or nothing, what fill puts in the batch. The span
-	// erase, if given, is emptied first.
-	write(erase *span, fill func(batch) error) error
+	// write makes durable, all or nothing, what fill puts in the batch. Any erasure comes first.
+	write(erase *erasure, fill func(batch) error) error
 	// size estimates the bytes in some banks' span, and reads nothing.
 	size(within span) (int64, error)
 	// backlog describes the work that merges have before them. It leaves Bytes zero.
@@ -37,8 +38,10 @@ type base interface {
 	// merge drops what has been deleted or replaced in a span.
 	merge(ctx context.Context, within span) error
 	// scrub checks about so many bytes as are left, from a cursor of its own or from nil. It returns
-	// the next cursor, or nil at the end.
+	// the next cursor, or nil at the end. It may return one with damage too.
 	scrub(from []byte, left *int64) (next []byte, err error)
+	// has reports that a file which was named in an error is still part of it.
+	has(path string) bool
 	close() error
 }
 
@@ -47,9 +50,12 @@ type base interface {
 // rewrites what is cold.
 type tier byte
 
-// stampKey follows all tiers. As every table ends with it, Pebble sees from their bounds
-// alone that a new one overlaps the others, and ingests it without reading any.
-var stampKey = []byte{0xff}
+// stampKey is a bank's last key. The live one has the stamp there, and the spare an empty value or none.
+func stampKey(bank int) []byte {
+	return [...][]byte{{byte(historyTier(0)), 0xff}, {0xff}}[bank]
+}
+
+func bankOf(key []byte) int { return min(int(key[0])/2, 1) }
 
 func hotTier(bank int) tier     { return tier(2 * bank) }
 func historyTier(bank int) tier { return tier(2*bank + 1) }
@@ -63,11 +69,22 @@ func (t tier) span(within span) span { return span{t.key(within.start), t.key(wi
 
 // spanOfBanks returns all the keys of the banks from first to last.
 func spanOfBanks(first, last int) span {
-	return span{hotTier(first).key(nil), (historyTier(last) + 1).key(nil)}
+	return span{hotTier(first).key(nil), append(stampKey(last), 0)}
+}
+
+// An erasure empties one bank, or both.
+type erasure struct {
+	span
+	// alone says that the other bank has no data in any table that it shares with this one.
+	alone bool
 }
 
 // A span is the keys from start up to, but not including, end.
 type span struct{ start, end []byte }
+
+func (s span) has(key []byte) bool {
+	return bytes.Compare(key, s.start) >= 0 && bytes.Compare(key, s.end) < 0
+}
 
 type pinned interface {
 	iterate(within span) (iterator, error)

@@ -23,14 +23,29 @@ func (sh *Shard) Damage() error {
 		return errForfeit
 	} else if err := sh.damage.Load(); err != nil {
 		return *err
+	} else if err := sh.suspect.Load(); err != nil {
+		return *err
 	} else if flaw := sh.flaws.First(); flaw != nil {
 		return flaw
 	}
 	return nil
 }
 
+// A tableDamage is damage to a file of the base.
+type tableDamage struct {
+	error
+	bank int    // or eitherBank
+	path string // if it is known
+}
+
+const eitherBank = -1
+
+func (d *tableDamage) Unwrap() error { return d.error }
+
 func (sh *Shard) note(err error) error {
-	if flaw, confined := errors.AsType[*history.Flaw](err); confined && sh.outcomes.Load().Find(flaw.At.File()) == nil {
+	if table, ok := errors.AsType[*tableDamage](err); ok && table.bank == sh.spare.bank {
+		sh.store.noteDamageIn(sh.dir, err)
+	} else if flaw, confined := errors.AsType[*history.Flaw](err); confined && sh.outcomes.Load().Find(flaw.At.File()) == nil {
 		sh.flaws.Add(flaw)
 	} else if errors.Is(err, ErrDamaged) {
 		sh.damage.CompareAndSwap(nil, &err)
@@ -40,6 +55,7 @@ func (sh *Shard) note(err error) error {
 
 func (sh *Shard) forgetDamage() {
 	sh.damage.Store(nil)
+	sh.suspect.Store(nil)
 	sh.flaws.Clear()
 }
 
@@ -91,15 +107,19 @@ const (
 )
 
 // setAside makes way for an empty volume.
-func (v *volume) setAside(why error) (err error) {
+func (v *volume) setAside(why error) error {
 	s, aside := v.store, v.dir+asideSuffix
 	s.logger.Error("a shard's folder is too damaged to open, so it is set aside until a copy is found", "folder", aside, "error", why)
-	if s.exists(aside) { // that one has yet to be replaced, so it is the better
-		err = s.fs.RemoveAll(v.dir)
-	} else {
-		err = s.fs.Rename(v.dir, aside)
+	// One that has yet to be replaced stays, and takes this one in. Either may be the better.
+	taken, err := exists(s.fs, aside)
+	for n := 1; taken; n++ {
+		aside = s.fs.PathJoin(v.dir+asideSuffix, fmt.Sprint("later-", n))
+		taken, err = exists(s.fs, aside)
 	}
-	return errors.Join(err, history.SyncDir(s.fs, s.dir))
+	if err != nil {
+		return err
+	}
+	return errors.Join(s.fs.Rename(v.dir, aside), history.SyncDir(s.fs, s.fs.PathDir(aside)), history.SyncDir(s.fs, s.dir))
 }
 
 func (v *volume) dropAside() {
@@ -117,12 +137,21 @@ func (v *volume) markUnwritable() error {
 	return errors.Join(file.Close(), history.SyncDir(fs, v.dir))
 }
 
-// noteDamageIn is for damage that a merge has met, which may be in either bank. If one is being erased,
-// it is probably in that. Or else it will be met again.
+// noteDamageIn is for damage that a merge has met. Unless it names a bank, it counts against the live one.
+// It is of no account in a table that is being dropped, or has been. Pebble may hold its lock.
 func (s *Store) noteDamageIn(dir string, err error) {
 	for _, v := range s.opened() {
-		if v.dir == dir && !v.banks[0].void.Load() && !v.banks[1].void.Load() {
-			_, _ = v.banks[0].note(err), v.banks[1].note(err)
+		if v.dir != dir {
+			continue
+		}
+		sh := v.banks[v.liveBank.Load()]
+		table, _ := errors.AsType[*tableDamage](err)
+		if table != nil && table.bank != eitherBank {
+			sh = v.banks[table.bank]
+		}
+		// An erasure may end, or begin, between these.
+		if !sh.void.Load() && (table == nil || table.path == "" || v.index().has(table.path)) && !sh.void.Load() {
+			sh.damage.CompareAndSwap(nil, &err)
 		}
 	}
 }

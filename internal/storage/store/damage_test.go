@@ -120,7 +120,7 @@ func TestShardWithADamagedManifestIsLostUntilACopyIsSaved(t *testing.T) {
 	for start, lost := range []bool{true, true, false} {
 		s := must(Open(testDir, Options{FS: disk}))
 		sh := openShard(s, testSlots)
-		if sh.Lost() != lost || len(must(dump(sh))) > 0 || s.exists(testVolume+asideSuffix) != lost {
+		if sh.Lost() != lost || len(must(dump(sh))) > 0 || must(exists(disk, testVolume+asideSuffix)) != lost {
 			t.Fatalf("at start %d, lost is %v", start, sh.Lost())
 		}
 		if start == 1 {

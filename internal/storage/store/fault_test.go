@@ -232,7 +232,7 @@ func TestAnotherFormatOrLayoutIsRefused(t *testing.T) {
 		t.Error("a shard opened with another number of slots")
 	}
 	sh := openShard(s, testSlots)
-	check(sh.index().write(nil, func(b batch) error { return b.Set(stampKey, (wire.Newest+1).Append(nil, &sh.saved)) }))
+	check(sh.index().write(nil, func(b batch) error { return b.Set(stampKey(0), (wire.Newest+1).Append(nil, &sh.saved)) }))
 	check(s.Close())
 	s = must(Open(dir, Options{}))
 	if _, _, err := s.Shard(testSlots); err == nil || errors.Is(err, ErrDamaged) {

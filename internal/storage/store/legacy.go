@@ -6,16 +6,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
-	"log/slog"
-	"regexp"
 	"slices"
 	"strconv"
 	"strings"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/base/wire"
@@ -50,6 +46,10 @@ type legacy struct {
 	options Options
 	dir     string
 	db      *pebble.DB // nil if it is too damaged to open
+	// readOnly says that its manifest has lost its end, so Pebble would delete the later tables.
+	readOnly bool
+	// gone are the slots, up to the last shard that was opened, of which it has nothing to keep.
+	gone topology.SlotRange
 }
 
 type legacyStamp struct {
@@ -67,26 +67,55 @@ func (s *legacyStamp) Code(c *wire.Codec) {
 
 // openLegacy returns nil if there is none.
 func openLegacy(s *Store, o Options) (*legacy, error) {
-	l := &legacy{store: s, options: o, dir: s.fs.PathJoin(s.dir, legacyFolder)}
-	if beside := s.dir + "." + legacyFolder; s.exists(beside) { // where v0.4.0 put it
-		l.dir = beside
-	}
-	if err := errors.Join(s.removeAll(s.dir+"."+scratchFolder), s.removeAll(l.trash()), l.moveAside()); err != nil {
+	l := &legacy{store: s, options: o}
+	var err error
+	if l.dir, err = findLegacy(s.fs, s.dir); err != nil {
 		return nil, err
 	}
-	if !s.exists(l.dir) {
-		return nil, s.removeAll(l.scratch())
+	if l.dir == besideFolder(s.dir, legacyFolder) {
+		err = s.removeAll(besideFolder(s.dir, scratchFolder))
 	}
-	// It is only read and cut, for Pebble panics if a merge meets a damaged blob file.
-	options := s.engine.(*pebbleEngine).options(l.dir)
-	options.Cache, options.FileCache = nil, nil // its own, which it may leak: see close
-	options.ErrorIfNotExists, options.DisableAutomaticCompactions, options.DisableTableStats = true, true, true
-	var err error
-	if l.db, err = pebble.Open(l.dir, options); errors.Is(markDamage(err), ErrDamaged) {
+	if err = errors.Join(err, s.removeAll(l.trash()), l.moveAside()); err != nil {
+		return nil, err
+	}
+	if there, err := exists(s.fs, l.dir); !there {
+		return nil, errors.Join(err, s.removeAll(l.scratch()))
+	}
+	if err = l.open(); errors.Is(err, ErrDamaged) { // a read may fail just once
+		err = l.open()
+	}
+	if errors.Is(err, ErrDamaged) {
 		s.logger.Error("an earlier release's store is too damaged to open; delete it once the node is ready", "folder", l.dir, "error", err)
 		return l, nil
 	}
 	return l, err
+}
+
+// open first only reads.
+func (l *legacy) open() (err error) {
+	// It is only read and cut, for Pebble panics if a merge meets a damaged blob file.
+	options := l.store.engine.(*pebbleEngine).options(l.dir)
+	options.Cache, options.FileCache = nil, nil // its own, which it may leak: see close
+	options.ErrorIfNotExists, options.DisableAutomaticCompactions, options.DisableTableStats = true, true, true
+	options.ReadOnly = true
+	if l.db, err = pebble.Open(l.dir, options); err != nil {
+		return markDamage(err)
+	}
+	awaited, err := awaitedShards(l.store.fs, l.store.dir, l.dir)
+	if l.readOnly = slices.ContainsFunc(awaited, func(first topology.Slot) bool {
+		_, unread := l.lastStamp(first)
+		if !errors.Is(unread, ErrDamaged) {
+			err = cmp.Or(err, unread)
+		}
+		return errors.Is(unread, errStampGone)
+	}); l.readOnly || err != nil {
+		return err
+	}
+	err, l.db, options.ReadOnly = l.close(), nil, false
+	if err == nil {
+		l.db, err = pebble.Open(l.dir, options)
+	}
+	return markDamage(err)
 }
 
 func (l *legacy) scratch() string { return l.store.fs.PathJoin(l.store.dir, scratchFolder) }
@@ -94,58 +123,9 @@ func (l *legacy) scratch() string { return l.store.fs.PathJoin(l.store.dir, scra
 // trash is beside the old store, and so on its file system.
 func (l *legacy) trash() string { return strings.TrimSuffix(l.dir, legacyFolder) + trashFolder }
 
-// legacyFiles matches all that such a store has in its folder, which may hold other things too.
-var legacyFiles = regexp.MustCompile(`^(\d+\.(sst|blob|log)|(MANIFEST|OPTIONS)-\d+|marker\..*|.*\.dbtmp|CURRENT|LOCK|staging|witness)$`)
-
-// legacyIn lists those of a folder.
-func legacyIn(fs vfs.FS, dir string) []string {
-	names, _ := fs.List(dir) // opening the store reports a folder that cannot be read
-	return slices.DeleteFunc(names, func(name string) bool { return !legacyFiles.MatchString(name) })
-}
-
-// moveAside goes on from wherever a crash left it, as nothing is opened until it has ended.
-func (l *legacy) moveAside() error {
-	fs, from := l.store.fs, l.store.dir
-	names := legacyIn(fs, from)
-	if len(names) == 0 {
-		return nil
-	}
-	err := errors.Join(fs.MkdirAll(l.dir, folderMode), syncParents(fs, l.dir))
-	for _, name := range names {
-		if err == nil {
-			err = fs.Rename(fs.PathJoin(from, name), fs.PathJoin(l.dir, name))
-		}
-	}
-	return cmp.Or(err, history.SyncDir(fs, l.dir), history.SyncDir(fs, from))
-}
-
-// RoomToConvert returns the free space that the store in dir needs before it is first opened: none,
-// unless a release that has to be converted wrote it. It changes nothing, so that release may be running.
-func RoomToConvert(fs vfs.FS, dir string, shards []topology.SlotRange) (bytes int64) {
-	if len(legacyIn(fs, dir)) == 0 {
-		return 0
-	}
-	quiet := pebbleLogger{slog.New(slog.DiscardHandler), func(error) {}}
-	db, err := pebble.Open(dir, &pebble.Options{FS: unlockedFS{fs}, ReadOnly: true, Logger: quiet, DisableTableStats: true, DisableConsistencyCheck: true})
-	if err != nil {
-		return conversionBytes // damaged shards are copied from peers instead
-	}
-	defer func() { _ = db.Close() }() // nothing was written
-	for _, slots := range shards {
-		whole := spanOf(slots)
-		size, _ := db.EstimateDiskUsage(whole.start, whole.end)
-		bytes = max(bytes, int64(size))
-	}
-	return bytes + bytes/4 + conversionBytes // orders come out a tenth smaller, and tiny keys larger
-}
-
-type unlockedFS struct{ vfs.FS }
-
-func (unlockedFS) Lock(string) (io.Closer, error) { return io.NopCloser(nil), nil }
-
 func (s *Store) removeAll(dir string) error {
-	if !s.exists(dir) {
-		return nil
+	if there, err := exists(s.fs, dir); !there {
+		return err
 	}
 	return s.fs.RemoveAll(dir)
 }
@@ -153,12 +133,17 @@ func (s *Store) removeAll(dir string) error {
 // takeOver returns the volume that a shard is to have, given the one that it has.
 func (l *legacy) takeOver(v *volume) (_ *volume, err error) {
 	if v.saved.count == 0 && !v.lost {
-		last, err := l.lastStamp(v.bounds)
+		last, err := l.lastStamp(v.bounds.First)
+		if errors.Is(err, ErrDamaged) { // a read may fail just once
+			last, err = l.lastStamp(v.bounds.First)
+		}
 		if v.lost = errors.Is(err, ErrDamaged); v.lost {
 			l.store.logger.Error("a shard that an earlier release stored is too damaged to open", "first_slot", v.bounds.First, "error", err)
 			return v, nil
 		} else if err == nil && last.count == 0 {
-			return v, l.removeIfEmpty()
+			return v, l.cut(v.bounds)
+		} else if err == nil && last.end != v.bounds.End {
+			err = errors.New("it was written with another number of slots")
 		}
 		if err = errors.Join(err, v.close()); err != nil {
 			return nil, err
@@ -173,32 +158,85 @@ func (l *legacy) takeOver(v *volume) (_ *volume, err error) {
 	if l.db == nil || v.saved.count == 0 || v.saved.banks[v.saved.live].forfeit {
 		return v, nil // what is sound of the old data stays until a start finds it replaced
 	}
-	whole := spanOf(v.bounds)
-	if err := l.db.Excise(context.Background(), pebble.KeyRange{Start: whole.start, End: whole.end}); err != nil {
+	if err := l.cut(v.bounds); err != nil {
 		return nil, errors.Join(err, v.close())
 	}
-	return v, l.removeIfEmpty()
+	return v, nil
 }
 
-func (l *legacy) lastStamp(slots topology.SlotRange) (last legacyStamp, err error) {
+// cut deletes a shard from the old store, and frees the room of such tables as have nothing else.
+func (l *legacy) cut(slots topology.SlotRange) error {
+	if l.readOnly {
+		return nil
+	}
+	if l.gone.End != slots.First {
+		l.gone.First = slots.First
+	}
+	l.gone.End = slots.End
+	if whole := spanOf(slots); !l.lacks(whole) {
+		if err := cmp.Or(l.db.DeleteRange(whole.start, whole.end, pebble.NoSync), l.db.Flush()); err != nil {
+			return err
+		}
+		free, err := clearOfBorders(l.db, spanOf(l.gone))
+		if err == nil && bytes.Compare(free.start, free.end) < 0 {
+			err = l.db.Excise(context.Background(), pebble.KeyRange{Start: free.start, End: free.end})
+		}
+		if err = unlessDamage(err); err != nil { // damage costs only room
+			return err
+		}
+	}
+	return l.removeIfEmpty()
+}
+
+// clearOfBorders returns the part of a span that touches no table with keys outside it. Only
+// that may be excised: see ingest.go.
+func clearOfBorders(db *pebble.DB, whole span) (span, error) {
+	levels, err := db.SSTables()
+	part := whole
+	for _, table := range slices.Concat(levels...) {
+		first, end := table.Smallest.UserKey, table.Largest.UserKey
+		if !table.Largest.IsExclusiveSentinel() {
+			end = append(bytes.Clone(end), 0)
+		}
+		if bytes.Compare(first, whole.start) < 0 && bytes.Compare(end, part.start) > 0 {
+			part.start = end
+		}
+		if bytes.Compare(end, whole.end) > 0 && bytes.Compare(first, part.end) < 0 {
+			part.end = first
+		}
+	}
+	return part, err
+}
+
+// lacks reports that a span is known to have no key.
+func (l *legacy) lacks(within span) bool {
+	empty := true
+	err := l.scan(within, func(_, _ []byte) bool {
+		empty = false
+		return false
+	})
+	return empty && err == nil
+}
+
+func legacyStampKey(first topology.Slot) []byte { return appendKey(nil, first, []byte{0}) }
+
+func (l *legacy) lastStamp(first topology.Slot) (last legacyStamp, err error) {
 	if l.db == nil {
 		return last, ErrDamaged
 	}
-	key := appendKey(nil, slots.First, []byte{0})
+	key := legacyStampKey(first)
 	var malformed error
 	err = l.scan(span{key, append(key, 0)}, func(_, value []byte) bool {
 		malformed = wire.Decode(bytes.Clone(value), &last)
 		return false
 	})
 	fs := l.store.fs
-	witnessed, unread := readWitness(fs, fs.PathJoin(l.dir, witnessFile, strconv.Itoa(int(slots.First))))
+	witnessed, unread := readWitness(fs, fs.PathJoin(l.dir, witnessFile, strconv.Itoa(int(first))))
 	switch {
 	case err != nil || unread != nil:
 		return last, cmp.Or(err, unread)
 	case malformed != nil || last.count < witnessed:
-		return last, fmt.Errorf("%w: its last checkpoint is gone", ErrDamaged)
-	case last.count > 0 && last.end != slots.End:
-		return last, errors.New("it was written with another number of slots")
+		return last, errStampGone
 	}
 	return last, nil
 }
@@ -239,7 +277,10 @@ func (l *legacy) convert(slots topology.SlotRange, meta []byte) error {
 	if err == nil && (sh.Lost() || sh.Damage() != nil) {
 		return errors.Join(scratch.Close(), l.convertAfresh(slots, meta))
 	} else if err == nil && (resumes || sh.saved.count == 0) { // or else only the renaming is left
-		err = l.copy(sh, next)
+		if err = l.copy(sh, next); errors.Is(err, ErrDamaged) { // a read may fail just once
+			sh.Erase()
+			err = l.copy(sh, nil)
+		}
 	}
 	if errors.Is(err, ErrDamaged) {
 		s.logger.Error("a shard that an earlier release stored is damaged", "first_slot", slots.First, "error", err)
@@ -304,31 +345,19 @@ func (l *legacy) copy(sh *Shard, from []byte) (err error) {
 }
 
 func (l *legacy) removeIfEmpty() error {
-	empty := true
-	err := l.scan(spanOf(topology.SlotRange{End: topology.Slots}), func(_, _ []byte) bool {
-		empty = false
-		return false
-	})
-	if !empty || err != nil || l.awaitsLostShard() {
-		return nil //nolint:nilerr // the shard that has the damage reports it
-	}
 	s := l.store
+	if !l.lacks(spanOf(topology.SlotRange{End: topology.Slots})) {
+		return nil
+	}
+	if awaited, err := awaitedShards(s.fs, s.dir, l.dir); len(awaited) > 0 || err != nil {
+		return err // the old store is the only sign that those once had data
+	}
 	s.legacy = nil
 	s.logger.Info("converted the data of an earlier release")
 	if err := errors.Join(l.close(), s.fs.Rename(l.dir, l.trash()), syncParents(s.fs, l.dir)); err != nil {
 		return err
 	}
 	return errors.Join(s.removeAll(l.trash()), s.removeAll(l.scratch()))
-}
-
-// awaitsLostShard reports that the old store is the only sign that some shard once had data.
-func (l *legacy) awaitsLostShard() bool {
-	s := l.store
-	names, _ := s.fs.List(s.fs.PathJoin(l.dir, witnessFile))
-	return slices.ContainsFunc(names, func(name string) bool {
-		first, err := strconv.Atoi(name)
-		return err == nil && !s.exists(s.volumeDir(topology.SlotRange{First: topology.Slot(first)}))
-	})
 }
 
 func (l *legacy) close() (err error) {

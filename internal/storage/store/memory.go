@@ -55,7 +55,10 @@ func (s *Store) Reopen() *Store {
 // a bit of a history file, or a pair in a base, which may be its stamp.
 func (s *Store) Spoil(choice uint64) bool {
 	bases := s.engine.(memoryEngine).bases
-	dirs := slices.DeleteFunc(slices.Sorted(maps.Keys(bases)), func(dir string) bool { return !s.exists(dir) || bases[dir].tree.Len() == 0 })
+	dirs := slices.DeleteFunc(slices.Sorted(maps.Keys(bases)), func(dir string) bool {
+		there, _ := exists(s.fs, dir) // memory does not fail
+		return !there || bases[dir].tree.Len() == 0
+	})
 	if len(dirs) == 0 {
 		return false
 	}
@@ -92,13 +95,12 @@ type memoryEngine struct {
 }
 
 // open leaves a mark in the folder, by which it knows one that has been replaced.
-func (e memoryEngine) open(dir string) (base, error) {
+func (e memoryEngine) open(dir string, vet func(base) error) (_ base, err error) {
 	mark := e.fs.PathJoin(dir, "tree")
-	if _, err := e.fs.Stat(mark); err == nil {
-		return e.bases[dir], nil
+	if _, absent := e.fs.Stat(mark); absent != nil {
+		e.bases[dir], err = newMemoryBase(), errors.Join(e.fs.MkdirAll(mark, folderMode), history.SyncDir(e.fs, dir))
 	}
-	e.bases[dir] = newMemoryBase()
-	return e.bases[dir], errors.Join(e.fs.MkdirAll(mark, folderMode), history.SyncDir(e.fs, dir))
+	return e.bases[dir], errors.Join(err, vet(e.bases[dir]))
 }
 
 func (memoryEngine) close() {}
@@ -153,10 +155,10 @@ func (m *memoryBase) size(within span) (bytes int64, err error) {
 func (m *memoryBase) pin() (pinned, error) { return m.copy(), nil }
 
 // write holds no lock while it fills, which may take a slot's. Writes come one at a time.
-func (m *memoryBase) write(erase *span, fill func(batch) error) error {
+func (m *memoryBase) write(erase *erasure, fill func(batch) error) error {
 	next := m.copy()
 	if erase != nil {
-		next.empty(*erase)
+		next.empty(erase.span)
 	}
 	if err := fill(next); err != nil {
 		return err
@@ -170,17 +172,22 @@ func (m *memoryBase) write(erase *span, fill func(batch) error) error {
 func (m *memoryBase) merge(context.Context, span) error { return nil }
 
 func (m *memoryBase) scrub(from []byte, left *int64) (next []byte, err error) {
-	it := memoryIterator{iter: m.copy().tree.Iter(), within: span{from, append(bytes.Clone(stampKey), 0)}}
+	it := memoryIterator{iter: m.copy().tree.Iter(), within: span{from, spanOfBanks(0, 1).end}}
 	for more := it.First(); more && next == nil; more = it.Next() {
 		if *left <= 0 {
 			next = it.Key()
 		} else {
-			value, _ := it.ValueAndErr() // Close reports it
+			value, unread := it.ValueAndErr()
+			if unread != nil && err == nil {
+				err = &tableDamage{error: unread, bank: bankOf(it.Key())}
+			}
 			*left -= int64(len(it.Key()) + len(value))
 		}
 	}
-	return next, it.Close()
+	return next, err
 }
+
+func (m *memoryBase) has(string) bool { return true }
 
 func (m *memoryBase) close() error { return nil }
 

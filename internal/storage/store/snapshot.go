@@ -162,11 +162,13 @@ func (sn *Snapshot) mark(from []byte) (next []byte, err error) {
 		return nil, errBadCursor
 	}
 	rewritten := sn.rewritten(History)
-	next, err = sn.base.somePointers(from, chunkMarks, func(key []byte, at pointer, _ summary) error {
+	var entryKey []byte
+	next, err = sn.base.somePointers(from, chunkMarks, func(key []byte, at pointer, of summary) error {
 		if rewritten(slotOfKey(key), key[slotKeyBytes+1:]) {
 			return nil
 		}
-		return sn.sweep.Marks.Mark(sn.base.files, at)
+		entryKey = appendEntryKey(entryKey[:0], slotOfKey(key), key[slotKeyBytes+1:])
+		return sn.sweep.Marks.Mark(sn.base.files, entryKey, at, of)
 	})
 	if next == nil {
 		return cursorAt(pointer{}), err

@@ -6,6 +6,8 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"io"
+	"maps"
 	"slices"
 	"strings"
 
@@ -25,7 +27,41 @@ func (fs *tableFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error
 	if err != nil {
 		return nil, markUnreadable(err)
 	}
-	return checkedFile{file, name}, nil
+	return fs.check(file, name)
+}
+
+// check closes the file if it fails.
+func (fs *tableFS) check(file vfs.File, name string) (vfs.File, error) {
+	checked := checkedFile{File: file, name: fs.PathBase(name)}
+	if !strings.HasSuffix(name, tableSuffix) {
+		return checked, nil
+	}
+	info, err := file.Stat()
+	if err != nil {
+		return nil, errors.Join(markUnreadable(err), file.Close())
+	}
+	if size, known := fs.sizes[checked.name]; known && size != info.Size() {
+		return nil, errors.Join(fmt.Errorf("%w: %s has %d bytes, and was written with %d", pebble.ErrCorruption, name, info.Size(), size), file.Close())
+	}
+	checked.tableBytes = info.Size()
+	return checked, nil
+}
+
+// tableSizes are those of the tables that the manifest had at the start, by name. Any whole table
+// would pass Pebble's checks, such as another of that name from a backup.
+type tableSizes map[string]int64
+
+func tableName(number uint64) string { return fmt.Sprintf("%06d%s", number, tableSuffix) }
+
+// learn reports a table that is missing as damage. The manifest may have lost the merge that replaced it.
+func (sizes tableSizes) learn(db *pebble.DB) error {
+	levels, err := db.SSTables()
+	for _, table := range slices.Concat(levels...) {
+		if !table.Virtual {
+			sizes[tableName(uint64(table.BackingSSTNum))] = int64(table.Size)
+		}
+	}
+	return markDamage(err)
 }
 
 // markUnreadable is for the errors of reads alone. A write that fails in the same way is fatal.
@@ -39,10 +75,15 @@ func markUnreadable(err error) error {
 // A checkedFile is one that Pebble reads.
 type checkedFile struct {
 	vfs.File
-	name string
+	name       string
+	tableBytes int64 // zero unless it is a table
 }
 
+// Read hides the options of the last start. Nothing in them is needed, and they have no checksum.
 func (f checkedFile) Read(p []byte) (int, error) {
+	if strings.HasPrefix(f.name, "OPTIONS-") {
+		return 0, io.EOF
+	}
 	n, err := f.File.Read(p)
 	return n, markUnreadable(err)
 }
@@ -51,7 +92,10 @@ func (f checkedFile) Read(p []byte) (int, error) {
 // checksum, Pebble tries flipping each bit of the block's first 40 KiB, and for 8 MiB that takes minutes.
 func (f checkedFile) ReadAt(p []byte, offset int64) (int, error) {
 	n, err := f.File.ReadAt(p, offset)
-	if err == nil && n > 2*blockBytes && strings.HasSuffix(f.name, tableSuffix) {
+	if n >= footerEndBytes && offset+int64(n) == f.tableBytes && !endsAsWritten(p[:n]) {
+		return 0, fmt.Errorf("%w: the footer of %s names another format", pebble.ErrCorruption, f.name)
+	}
+	if err == nil && n > 2*blockBytes && f.tableBytes > 0 {
 		data, trailer, sums := p[:n-block.TrailerLen], p[n-block.TrailerLen:], block.Checksummer{Type: block.ChecksumTypeCRC32c}
 		if sums.Checksum(data, trailer[0]) != binary.LittleEndian.Uint32(trailer[1:]) {
 			return 0, fmt.Errorf("%w: the block at byte %d of %s fails its checksum", pebble.ErrCorruption, offset, f.name)
@@ -60,47 +104,74 @@ func (f checkedFile) ReadAt(p []byte, offset int64) (int, error) {
 	return n, markUnreadable(err)
 }
 
+// A table ends with its version, and then eight bytes of magic.
+const footerEndBytes = 12
+
+// endsAsWritten checks that version. No checksum covers it, and Pebble may panic on another.
+func endsAsWritten(end []byte) bool {
+	_, older := checkpointFormat.AsTuple()
+	_, newer := mergedFormat.AsTuple()
+	version := binary.LittleEndian.Uint32(end[len(end)-footerEndBytes:])
+	return version == older || version == newer
+}
+
 // scrub checks whole tables, on the device: an iterator would be served from two caches, and would pass
 // over the filters. It goes from the newest to the oldest, or it might never overtake the merges.
 func (p *pebbleBase) scrub(from []byte, left *int64) (next []byte, err error) {
 	tables, err := p.tables()
-	for _, number := range slices.Backward(tables) {
+	for _, number := range slices.Backward(slices.Sorted(maps.Keys(tables))) {
 		cursor := binary.BigEndian.AppendUint64(nil, number)
 		if len(from) == len(cursor) && number > binary.BigEndian.Uint64(from) {
 			continue
 		} else if *left <= 0 {
 			return cursor, nil
 		}
-		if err := p.scrubTable(number, left); err != nil {
-			if tables, _ := p.tables(); slices.Contains(tables, number) { // or else it was merged away meanwhile
-				return nil, markDamage(err)
+		err := markDamage(p.scrubTable(number, left))
+		if err == nil {
+			continue
+		}
+		tables, _ := p.tables()
+		if bank, kept := tables[number]; kept { // or else it was merged away meanwhile
+			if damage, ok := errors.AsType[*tableDamage](err); ok {
+				damage.bank, cursor = bank, binary.BigEndian.AppendUint64(nil, number-1)
 			}
+			return cursor, err
 		}
 	}
 	return nil, err
 }
 
-// tables returns, in order, the numbers of the files that have data. An erasure leaves
-// others, damaged ones among them, for the sake of an old stamp.
-func (p *pebbleBase) tables() (numbers []uint64, err error) {
+// tables returns the bank of each table's file, by its number.
+func (p *pebbleBase) tables() (map[uint64]int, error) {
 	levels, err := p.db.SSTables()
+	banks := map[uint64]int{}
 	for _, table := range slices.Concat(levels...) {
-		if !slices.Equal(table.Smallest.UserKey, stampKey) || !table.Virtual {
-			numbers = append(numbers, uint64(table.BackingSSTNum))
+		banks[uint64(table.BackingSSTNum)] = bankBetween(table.Smallest.UserKey, table.Largest.UserKey)
+	}
+	return banks, err
+}
+
+func (p *pebbleBase) has(path string) bool {
+	tables, err := p.tables()
+	for number := range tables {
+		if tableName(number) == p.engine.store.fs.PathBase(path) {
+			return true
 		}
 	}
-	slices.Sort(numbers)
-	return slices.Compact(numbers), err
+	return err != nil
 }
 
 func (p *pebbleBase) scrubTable(number uint64, left *int64) error {
 	s := p.engine.store
-	name := s.fs.PathJoin(p.dir, fmt.Sprintf("%06d%s", number, tableSuffix))
+	name := s.fs.PathJoin(p.dir, tableName(number))
 	file, err := s.fs.Open(name)
 	if err != nil {
 		return markUnreadable(err)
 	}
-	readable, err := sstable.NewSimpleReadable(checkedFile{directio.Uncached(pacedFile{file, s.pace}), name})
+	if file, err = s.tableFS(p.sizes).check(directio.Uncached(pacedFile{file, s.pace}), name); err != nil {
+		return err
+	}
+	readable, err := sstable.NewSimpleReadable(file)
 	if err != nil {
 		return errors.Join(err, file.Close())
 	}

@@ -17,13 +17,16 @@ type tableFS struct {
 	vfs.FS
 	pacer *pace.Pacer
 	gauge *latency.Gauge
+	sizes tableSizes
 }
+
+func (s *Store) tableFS(sizes tableSizes) *tableFS { return &tableFS{s.fs, s.pace, s.gauge, sizes} }
 
 func (fs *tableFS) Unwrap() vfs.FS { return fs.FS }
 
 func (fs *tableFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	// Pebble names a new manifest in a marker before it has synced the manifest's own name.
-	if strings.HasPrefix(fs.PathBase(name), "marker.manifest") {
+	if strings.HasPrefix(fs.PathBase(name), manifestMarker) {
 		if err := history.SyncDir(fs.FS, fs.PathDir(name)); err != nil {
 			return nil, err
 		}

@@ -85,11 +85,11 @@ func (sh *Shard) get(key []byte, found func(value []byte)) error {
 	}
 	for {
 		files := sh.holdFiles()
-		at, err := sh.pointerOf(key)
+		at, of, err := sh.pointerOf(key)
 		current := sh.files.Load() == files
 		if current && at.Length > 0 {
 			var value []byte
-			if value, err = readValue(files, key, at); err == nil {
+			if value, err = readValue(files, key, at, of); err == nil {
 				found(value)
 			}
 		}
@@ -100,9 +100,9 @@ func (sh *Shard) get(key []byte, found func(value []byte)) error {
 }
 
 // pointerOf returns zero for a key of History that the base lacks.
-func (sh *Shard) pointerOf(key []byte) (at pointer, malformed error) {
-	err := sh.index().get(historyTier(sh.bank).key(key), func(stored []byte) { at, _, malformed = parsePointer(stored) })
-	return at, cmp.Or(err, malformed)
+func (sh *Shard) pointerOf(key []byte) (at pointer, of summary, malformed error) {
+	err := sh.index().get(historyTier(sh.bank).key(key), func(stored []byte) { at, of, malformed = parsePointer(stored) })
+	return at, of, cmp.Or(err, malformed)
 }
 
 // An entry's key is the slot's, without the space.
@@ -110,23 +110,27 @@ func appendEntryKey(buf []byte, slot topology.Slot, key []byte) []byte {
 	return appendKey(buf, slot, key)
 }
 
-func readValue(files *history.Set, key []byte, at pointer) ([]byte, error) {
+func readValue(files *history.Set, key []byte, at pointer, of summary) ([]byte, error) {
 	f := files.Find(at.File())
 	if f == nil {
 		return nil, errBadPointer
 	}
 	there, value, err := f.Read(at)
-	if err == nil && (!bytes.HasPrefix(there, key[:slotKeyBytes]) || !bytes.Equal(there[slotKeyBytes:], key[slotKeyBytes+1:])) {
-		return nil, errBadPointer
+	if err == nil && (!bytes.HasPrefix(there, key[:slotKeyBytes]) || !bytes.Equal(there[slotKeyBytes:], key[slotKeyBytes+1:]) ||
+		history.Summarize(value) != of) {
+		return nil, at.Foreign()
 	}
 	return value, err
 }
 
-// fileOf returns the file that a pointer leads to, which the caller releases, or else nil.
-// It does no I/O.
+// fileOf returns the file that a pointer leads to, which the caller releases, or else nil. It does no I/O.
+// It withholds a file without salt, as only the hash in the base shows that one to be the right one.
 func (sh *Shard) fileOf(at pointer) *history.File {
 	files := sh.holdFiles()
 	defer files.Release()
+	if f := files.Find(at.File()); f == nil || f.Salt == 0 {
+		return nil
+	}
 	return files.Borrow(at.File())
 }
 
@@ -229,8 +233,8 @@ func (it *bankIterator) ValueAndErr() (value []byte, err error) {
 	if !isHistory(it.Key()) {
 		return it.iterator.ValueAndErr()
 	}
-	if at, _, ok := it.pointer(); ok {
-		value, it.err = readValue(it.bank.files, it.Key(), at)
+	if at, of, ok := it.pointer(); ok {
+		value, it.err = readValue(it.bank.files, it.Key(), at, of)
 	}
 	return value, it.err
 }

@@ -11,6 +11,8 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/base/wire"
 	"github.com/homestead-db/homestead/internal/storage/history"
@@ -37,6 +39,7 @@ type volume struct {
 	// onDisk is nil until there is a first commit. A node opens every shard, and holds few.
 	onDisk atomic.Pointer[base]
 
+	liveBank atomic.Int32  // that of the last commit, for those who cannot wait for the lock
 	commits  atomic.Uint64 // since it was opened, counted before any slot is told
 	date     atomic.Int64  // see ForgetOutcomes
 	freezing atomic.Bool   // a checkpoint is outstanding
@@ -46,6 +49,7 @@ type volume struct {
 
 	writing sync.Mutex // held for a commit, and for what follows
 	saved   stamp
+	stamped int // the bank that has it, which before format 5 need not be the live one
 	moving  *mover
 }
 
@@ -67,7 +71,9 @@ type bankStamp struct {
 	deletes int64
 	// forfeit: see Shard.Forfeit.
 	forfeit bool
-	used    bool // the base may have keys of it
+	// mingled says that it may have keys in tables that both banks share, as they did before format 5.
+	mingled bool
+	damage  savedDamage
 }
 
 func (s *stamp) Code(c *wire.Codec) {
@@ -83,7 +89,10 @@ func (s *stamp) Code(c *wire.Codec) {
 		wire.Int(c, &b.tail)
 		wire.Int(c, &b.deletes)
 		c.Bool(&b.forfeit)
-		c.Bool(&b.used)
+		c.Bool(&b.mingled)
+		if c.Since(5) {
+			b.damage.Code(c)
+		}
 	}
 	c.Bytes(&s.meta)
 	s.scrub.Code(c)
@@ -113,8 +122,10 @@ func (b *bankStamp) forget(n history.Number) {
 	b.files = slices.DeleteFunc(slices.Clone(b.files), func(e history.Extent) bool { return e.Number == n })
 }
 
+func volumeName(first topology.Slot) string { return fmt.Sprintf("%05d", first) }
+
 func (s *Store) volumeDir(slots topology.SlotRange) string {
-	return s.fs.PathJoin(s.dir, fmt.Sprintf("%05d", slots.First))
+	return s.fs.PathJoin(s.dir, volumeName(slots.First))
 }
 
 // openVolume sets aside a folder whose last stamp cannot be read.
@@ -128,11 +139,16 @@ func (s *Store) openVolume(slots topology.SlotRange) (*volume, error) {
 	}
 	v.banks[0].spare, v.banks[1].spare = v.banks[1], v.banks[0]
 
-	err := v.readStamp()
+	err := v.openBase()
+	if errors.Is(err, ErrDamaged) { // a read may fail just once
+		err = v.openBase()
+	}
 	if errors.Is(err, ErrDamaged) {
 		err = v.setAside(err)
 	}
-	v.lost = s.exists(v.dir + asideSuffix)
+	if err == nil {
+		v.lost, err = exists(s.fs, v.dir+asideSuffix)
+	}
 	for _, sh := range v.banks {
 		err = cmp.Or(err, sh.resume(&v.saved.banks[sh.bank]))
 	}
@@ -145,47 +161,66 @@ func (s *Store) openVolume(slots topology.SlotRange) (*volume, error) {
 	return v, nil
 }
 
-func (s *Store) exists(path string) bool {
-	_, err := s.fs.Stat(path)
-	return !errors.Is(err, os.ErrNotExist)
+func exists(fs vfs.FS, path string) (bool, error) {
+	_, err := fs.Stat(path)
+	if errors.Is(err, os.ErrNotExist) {
+		return false, nil
+	}
+	return err == nil, err
 }
 
-// readStamp opens the base, if there is one.
-func (v *volume) readStamp() error {
+// openBase opens it, if there is one, and reads its stamp.
+func (v *volume) openBase() error {
 	s := v.store
-	if !s.exists(v.dir) {
-		return nil
-	} else if s.exists(s.fs.PathJoin(v.dir, unwritableFile)) {
-		return fmt.Errorf("%w: it kept a checkpoint from being written", ErrDamaged)
+	if there, err := exists(s.fs, v.dir); !there {
+		return err
+	}
+	if marked, err := exists(s.fs, s.fs.PathJoin(v.dir, unwritableFile)); marked || err != nil {
+		return cmp.Or(err, fmt.Errorf("%w: it kept a checkpoint from being written", ErrDamaged))
 	}
 	witnessed, err := v.witnessed()
 	if err != nil {
 		return err
 	}
-	b, err := s.engine.open(v.dir)
+	var last stamp
+	var stamped int
+	b, err := s.engine.open(v.dir, func(b base) (err error) {
+		if last, stamped, err = readStamp(b); err == nil && last.count < witnessed {
+			err = errStampGone
+		} else if err == nil && last.count > 0 && last.end != v.bounds.End {
+			err = errors.New("it was written with another number of slots")
+		}
+		return err
+	})
 	if err != nil {
 		return err
 	}
-	last := v.saved
-	var malformed error
-	err = b.get(stampKey, func(value []byte) { malformed = wire.Decode(bytes.Clone(value), &last) })
-	switch {
-	case err != nil:
-	case errors.As(malformed, new(*wire.VersionError)):
-		err = malformed
-	case malformed != nil || last.count < witnessed:
-		err = fmt.Errorf("%w: its last checkpoint is gone", ErrDamaged)
-	case last.end != v.bounds.End:
-		err = errors.New("it was written with another number of slots")
-	default:
-		v.saved = last
-		v.onDisk.Store(&b)
-		if last.count > 0 {
-			v.schedule.NoteCheckpoint(s.now())
-		}
-		return nil
+	if v.onDisk.Store(&b); last.count > 0 {
+		v.setSaved(last, stamped)
+		v.schedule.NoteCheckpoint(s.now())
 	}
-	return errors.Join(err, b.close())
+	return nil
+}
+
+var errStampGone = fmt.Errorf("%w: its last checkpoint is gone", ErrDamaged)
+
+// readStamp returns zero if there has been no commit. Only one bank has a stamp, so damage in
+// the other is no obstacle.
+func readStamp(b base) (last stamp, bank int, err error) {
+	for bank = range 2 {
+		var stored []byte
+		unread := b.get(stampKey(bank), func(value []byte) { stored = bytes.Clone(value) })
+		if unread != nil && !errors.Is(unread, ErrDamaged) {
+			return last, bank, unread
+		} else if err = cmp.Or(err, unread); len(stored) == 0 {
+			continue
+		}
+		if err = wire.Decode(stored, &last); err != nil && !errors.As(err, new(*wire.VersionError)) {
+			err = errStampGone
+		}
+		break
+	}
+	return last, bank, err
 }
 
 // resume makes a new bank the one that a stamp describes.
@@ -202,6 +237,7 @@ func (sh *Shard) resume(saved *bankStamp) error {
 	for _, flaw := range flaws {
 		sh.flaws.Add(flaw)
 	}
+	sh.remember(saved.damage)
 	return sh.openOutcomes(saved.outcomes)
 }
 
@@ -220,7 +256,13 @@ func (v *volume) create() error {
 	if err := errors.Join(s.fs.MkdirAll(v.dir, folderMode), history.SyncDir(s.fs, s.dir)); err != nil {
 		return err
 	}
-	b, err := s.engine.open(v.dir)
+	b, err := s.engine.open(v.dir, func(b base) error {
+		last, _, err := readStamp(b)
+		if last.count > 0 {
+			err = fmt.Errorf("store: %s has data that was not there when the node started", v.dir)
+		}
+		return err
+	})
 	if err == nil {
 		v.onDisk.Store(&b)
 	}
@@ -229,7 +271,7 @@ func (v *volume) create() error {
 
 // commit writes what fill puts in the batch, and the stamp as fill leaves it. The caller holds
 // the lock, and after telling the slots, calls dropFiles.
-func (v *volume) commit(erase *span, fill func(b batch, next *stamp) error) error {
+func (v *volume) commit(erase *erasure, fill func(b batch, next *stamp) error) error {
 	if v.onDisk.Load() == nil {
 		if err := v.create(); err != nil {
 			return err
@@ -242,16 +284,32 @@ func (v *volume) commit(erase *span, fill func(b batch, next *stamp) error) erro
 			return err
 		}
 		next.scrub = next.scrub.Within(next.banks[next.live].has)
-		return b.Set(stampKey, wire.Append(nil, &next))
+		for i, sh := range v.banks {
+			next.banks[i].damage = sh.damageToSave(next.banks[i].damage)
+		}
+		if old := stampKey(v.stamped); v.saved.count > 0 && v.stamped != next.live && (erase == nil || !erase.has(old)) {
+			if err := b.Set(old, nil); err != nil {
+				return err
+			}
+		}
+		return b.Set(stampKey(next.live), wire.Append(nil, &next))
 	})
-	if errors.Is(err, ErrDamaged) {
+	if errors.Is(err, errUncut) {
 		return errors.Join(err, v.markUnwritable())
 	} else if err != nil {
 		return err
 	}
-	v.saved = next
+	v.setSaved(next, next.live)
 	v.commits.Add(1)
-	return v.witness()
+	if err := v.witness(); err != nil { // which may lag, and the commit stands
+		v.store.logger.Warn("cannot count a checkpoint in its shard's witness", "error", err)
+	}
+	return nil
+}
+
+func (v *volume) setSaved(s stamp, inBank int) {
+	v.saved, v.stamped = s, inBank
+	v.liveBank.Store(int32(s.live))
 }
 
 // dropFiles deletes those that the last stamp does not name.

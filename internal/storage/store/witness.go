@@ -13,8 +13,8 @@ import (
 
 // Pebble takes damage near the end of its manifest for a torn write, and opens
 // an older state without a word. So each volume has a small file that counts its
-// durable commits. It is not synced: a crash can make it lag or garble it,
-// which only weakens the check, but it is never ahead.
+// durable commits. A crash can make it lag by the last, on which nothing
+// has relied yet, and it is never ahead.
 const (
 	witnessFile  = "witness"
 	witnessBytes = 16 // the count, and its complement
@@ -29,6 +29,8 @@ func (v *volume) witness() error {
 	_, err = file.WriteAt(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, count), ^count), 0)
 	if directio.Unreadable(err) { // a write reads the rest of its block
 		err = fs.Remove(fs.PathJoin(v.dir, witnessFile))
+	} else if err == nil {
+		err = file.SyncData()
 	}
 	return errors.Join(err, file.Close())
 }

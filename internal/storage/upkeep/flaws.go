@@ -108,3 +108,13 @@ func (f *Flaws) Supply(key, value []byte) bool {
 	l.value = append([]byte{}, value...)
 	return true
 }
+
+// Files returns the numbers of those that are damaged.
+func (f *Flaws) Files() (numbers []history.Number) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for _, flaw := range f.files {
+		numbers = append(numbers, flaw.At.File())
+	}
+	return numbers
+}

@@ -84,8 +84,11 @@ func (s *salvage) copySound(ctx context.Context, from *history.File, moves []Mov
 	whole = true
 	for i := 0; i < len(moves) && err == nil; i++ {
 		m := &moves[i]
-		var value []byte
-		if _, value, err = s.sweep.Read(from, m.Was); errors.Is(err, history.ErrDamaged) {
+		var key, value []byte
+		if key, value, err = s.sweep.Read(from, m.Was); err == nil && (!bytes.Equal(key, m.Key) || history.Summarize(value) != m.Of) {
+			err = m.Was.Foreign()
+		}
+		if errors.Is(err, history.ErrDamaged) {
 			if lostValues, lostBytes = lostValues+1, lostBytes+int(m.Was.Length); lostValues > maxLostValues || lostBytes > maxLostBytes {
 				return false, errTooFlawed
 			}

@@ -17,11 +17,14 @@ type Volume interface {
 	// Saved reports that all that was applied is on disk, as it is only when writes have paused.
 	Saved() bool
 
+	// SaveDamage has a restart remember what has been found, if no checkpoint has seen to that.
+	SaveDamage() error
+
 	Tables() (Tables, error)
 	// Merge rewrites all tables, in about so many pieces.
 	Merge(ctx context.Context, pieces int64) error
 	// ScrubTables checks about so many bytes as are left, from a cursor of its own or from nil.
-	// It returns the next cursor, or nil at the end.
+	// It returns the next cursor, or nil at the end. It may return one with damage too.
 	ScrubTables(from []byte, left *int64) (next []byte, err error)
 
 	// Commits save the scrub's cursor, so a node that is often restarted gets to the end too.
@@ -44,6 +47,10 @@ type Bank interface {
 	Note(error) error
 	// Flaws returns nil if the bank has damage that goes beyond those.
 	Flaws() *Flaws
+	// OnlySuspect reports that such damage was found before the last start, and none since. The disk
+	// may have failed just for a while, so Acquit forgets it after a whole pass of the scrub.
+	OnlySuspect() bool
+	Acquit()
 
 	Inventory() Inventory
 	// HoldFiles returns all its history files, those of outcomes too. The caller releases them.
