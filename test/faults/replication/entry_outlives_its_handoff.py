@@ -1,0 +1,49 @@
+"""Two regions lose their data and are started empty. They rebuild from the rest, "without the writes that only they held",
+and what is confirmed afterwards stays.
+
+Europe is behind in lane us-west, and not in lane us-east. A user moves from us-west to us-east, and writes there. Europe gets that write, but
+not the handoff that it must follow. Both American regions then lose their disks. With --control the user does not move."""
+from lib.dev import *
+
+with cluster("--port", "0", "--shards", "1", "--memory", "128MiB") as c:
+    c.await_ready()
+    keys, west, east = [f"item{i}:{{us-west/mover}}" for i in range(300)], c.conn("us-west"), c.conn("us-east")
+    west.load([("SET", keys[0], "first")])
+    time.sleep(1)
+    for a in "us-west", "us-east":
+        for b in "eu-west", "eu-north":
+            c.fault("cap", a, b, "500KB")
+    west.load((("SET", f"bulk{{us-west/b{i}}}", os.urandom(1000).hex()) for i in range(6000)), 200)
+    for i in range(20):
+        west("INCR", "n{us-west/other}")
+    if "--control" not in sys.argv:
+        need(east("HS.MOVE", keys[0], "us-east") == "OK", "the user did not move")
+    need(east("MSET", *(w for k in keys for w in (k, "before the loss"))) == "OK", "the write was not confirmed")
+    time.sleep(1)
+    c.fault("wipe", "us-west", "us-east")
+    c.fault("heal")
+    c.fault("start", "us-west", "us-east")
+
+    europe, began = c.conn("eu-west"), time.monotonic()
+    while isinstance(reply := europe("SET", "k{us-east/bystander}", 1), Error) and time.monotonic() - began < 20:
+        time.sleep(0.2)
+    stuck = isinstance(reply, Error)
+    print(f"after {time.monotonic() - began:.0f} s, a bystander in lane us-east gets: {reply}")
+    print(subprocess.run([c.binary, "status", "--addr", c.nodes("eu-west")[0]["addr"]], capture_output=True, text=True).stdout)
+
+    # The user writes each key anew. That also makes lane us-west as long as it was.
+    confirmed = []
+
+    def rewrite(part):
+        conn = c.conn("eu-west")
+        confirmed.extend(k for k in part if conn("SET", k, "after the loss") == "OK")
+
+    threads = [threading.Thread(target=rewrite, args=(keys[i::2],)) for i in range(2)]
+    [t.start() for t in threads], [t.join() for t in threads]
+    time.sleep(3)
+    read = lambda r: until_answered(lambda: c.conn(r)("MGET", *confirmed), 20, "no read")
+    lost = {r: sum(v != "after the loss" for v in read(r)) for r in REGIONS}
+    digests = {n["name"]: (d["digest"], d["applied"]) for n in c.nodes()[::3] for d in json.loads(Conn(n["addr"])("HS.ADMIN", "DIGEST"))}
+    print(*digests.items(), sep="\n")
+    print(f"lane us-east was {'stuck for 20 s' if stuck else 'served'}; of {len(confirmed)} writes confirmed after the recovery, the regions lack {list(lost.values())}")
+    sys.exit(stuck or any(lost.values()))

@@ -1,0 +1,74 @@
+#!/usr/bin/env python3
+"""Runs the scripts of this folder side by side, each on cores, a loopback and a /dev/shm of its own. See README.md."""
+import argparse, concurrent.futures, contextlib, os, pathlib, queue, re, signal, subprocess, sys, tempfile, time
+
+HERE = pathlib.Path(__file__).resolve().parent
+ROOT = HERE.parent.parent
+ISOLATE = ["unshare", "-nm", "sh", "-c", 'ip link set lo up && mount -t tmpfs shm /dev/shm && exec "$@"', "-"]
+LIMIT_SECONDS = 900
+
+
+def listed(name):
+    return [words for line in (HERE / name).read_text().splitlines() if (words := line.partition("#")[0].split())]
+
+
+def cases():
+    """Each script, or else its lines in variants.txt."""
+    variants = listed("variants.txt")
+    for path in sorted(HERE.glob("*/*.py")):
+        script = str(path.relative_to(HERE))
+        if path.parent.name != "lib":
+            yield from [v for v in variants if v[0] == script] or [[script]]
+
+
+def run(case, env, free):
+    cores, began = free.get(), time.monotonic()
+    command = ["taskset", "-c", ",".join(map(str, cores)), *ISOLATE, sys.executable, HERE / case[0], *case[1:]]
+    with tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as scratch, tempfile.TemporaryFile("w+", errors="replace") as output:
+        script = subprocess.Popen(command, cwd=ROOT, env={**env, "TMPDIR": scratch}, stdout=output, stderr=output, start_new_session=True)
+        with contextlib.suppress(subprocess.TimeoutExpired):
+            script.wait(LIMIT_SECONDS)
+        with contextlib.suppress(ProcessLookupError):
+            os.killpg(script.pid, signal.SIGKILL)  # and whatever it has left running
+        passed = script.wait() == 0
+        free.put(cores)
+        output.seek(0)
+        return passed, time.monotonic() - began, output.read().strip()[-600:]
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("pattern", nargs="?", default="", help="only the cases that this regular expression matches")
+    parser.add_argument("--times", type=int, default=1, help="runs of each case")
+    parser.add_argument("--cores", type=int, default=4, help="cores for each run")
+    parser.add_argument("--skip-failing", action="store_true", help="leave out the scripts of failing.txt")
+    options = parser.parse_args()
+    if os.geteuid() != 0:
+        sys.exit("The scripts make namespaces and mounts, which takes root.")
+    failing = {words[0] for words in listed("failing.txt")}
+    chosen = [c for c in cases() if re.search(options.pattern, " ".join(c)) and not (options.skip_failing and c[0] in failing)]
+    if not chosen:
+        sys.exit(f"No case matches {options.pattern!r}.")
+    cores, free = sorted(os.sched_getaffinity(0)), queue.Queue()
+    shares = max(1, len(cores) // options.cores)
+    for share in range(shares):
+        free.put(cores[share::shares])
+
+    counts = {"passed": 0, "failed": 0, "known": 0}
+    with tempfile.TemporaryDirectory() as scratch, concurrent.futures.ThreadPoolExecutor(shares) as pool:
+        env = {"NEW": f"{scratch}/homestead", **os.environ, "PYTHONPATH": str(HERE), "PYTHONDONTWRITEBYTECODE": "1"}
+        if "NEW" not in os.environ:
+            subprocess.run(["go", "build", "-o", env["NEW"], "./cmd/homestead"], cwd=ROOT, check=True)
+        runs = {pool.submit(run, case, env, free): case for case in chosen * options.times}
+        for done in concurrent.futures.as_completed(runs):
+            case, (passed, seconds, output) = runs[done], done.result()
+            verdict = "passed" if passed else "known" if case[0] in failing else "failed"
+            counts[verdict] += 1
+            note = " (listed as failing)" if passed and case[0] in failing else ""
+            print(f"{verdict:6} {seconds:4.0f} s  {' '.join(case)}{note}", *([] if passed else output.splitlines()), sep="\n    ", flush=True)
+    print(f"{counts['passed']} passed, {counts['failed']} failed, {counts['known']} failed as expected")
+    return counts["failed"] > 0
+
+
+if __name__ == "__main__":
+    sys.exit(main())
