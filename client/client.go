@@ -74,7 +74,7 @@ func (c *Client) Close() error {
 	var errs []error
 	for _, r := range c.regions {
 		for _, n := range r.nodes {
-			errs = append(errs, n.quick.Close(), n.slow.Close())
+			errs = append(errs, n.quick.Close(), n.slow.Close(), n.retries.Close(), n.probes.Close())
 		}
 	}
 	return errors.Join(errs...)
@@ -96,20 +96,22 @@ func (c *Client) do(ctx context.Context, r request) ([]any, error) {
 	for backoff := firstBackoff; ctx.Err() == nil && c.closed.Err() == nil; backoff = min(2*backoff, maxBackoff) {
 		n := c.pick()
 		pool := n.quick
-		if r.crossesRegions {
+		if failure != nil {
+			pool = n.retries
+		} else if r.crossesRegions {
 			pool = n.slow
 		}
 		reply := pool.Do(ctx, r.args...)
 		switch failure = reply.Err(); {
 		case failure == nil:
 			return reply.Slice()
-		case !retryable(failure) && inDoubt && rejectedUnseen(failure):
+		case !retryable(failure) && inDoubt && !settles(failure):
 			return nil, &UnknownError{ID: r.once, Cause: failure}
 		case !retryable(failure):
 			return nil, typed(failure)
 		}
 		inDoubt = inDoubt || r.once != "" && mayHaveRun(failure)
-		if ctx.Err() == nil {
+		if !over(ctx) {
 			n.region.suspect(c.closed, n, failure)
 		}
 		pause(ctx, backoff/2+rand.N(backoff/2))
@@ -137,6 +139,12 @@ func (c *Client) pick() *node {
 	}
 	nodes := c.regions[rand.N(len(c.regions))].nodes
 	return nodes[rand.N(len(nodes))]
+}
+
+// over reports whether the caller has stopped waiting. A socket may meet the deadline before ctx does.
+func over(ctx context.Context) bool {
+	deadline, has := ctx.Deadline()
+	return ctx.Err() != nil || has && !time.Now().Before(deadline)
 }
 
 func pause(ctx context.Context, d time.Duration) {

@@ -76,7 +76,12 @@ func typed(err error) error {
 
 func retryable(err error) bool {
 	c := code(err)
-	return c == "" || c == "TRYAGAIN" || c == "UNKNOWN"
+	return c == "" || c == "TRYAGAIN" || c == "UNKNOWN" || turnedAway(err)
+}
+
+// turnedAway reports whether a node takes no request at all, as it is opening or full.
+func turnedAway(err error) bool {
+	return code(err) == "LOADING" || strings.HasPrefix(err.Error(), "ERR max number of clients")
 }
 
 // silent reports whether a node was asked, or dialled, and did not answer.
@@ -87,9 +92,9 @@ func mayHaveRun(err error) bool {
 	return silent(err) && !errors.Is(err, errNoConnection) || code(err) == "UNKNOWN"
 }
 
-// rejectedUnseen reports whether an attempt was turned away before its ONCE id
-// was used, so that an earlier attempt may have run, or may yet.
-func rejectedUnseen(err error) bool {
-	c := code(err)
-	return c == "NOAUTH" || c == "WRONGPASS" || c == "NOPERM" || c == "BADTOKEN" || c == "DISKFULL"
+// settles reports whether an error is the home's word on a ONCE id, and so on the earlier attempts
+// too. Any other may have come before the id was looked at.
+func settles(err error) bool {
+	known := typed(err)
+	return errors.Is(known, ErrAborted) || errors.Is(known, ErrIDReused)
 }

@@ -35,14 +35,20 @@ type node struct {
 	// Local reads have a pool of their own, so that they never queue behind
 	// requests that are waiting for another region.
 	quick, slow *redis.Client
-	down        atomic.Bool
-	probing     atomic.Bool
+	// Requests for a dark home hold their connections again and again, so neither first
+	// attempts nor probes share a pool with them.
+	retries, probes *redis.Client
+	down            atomic.Bool
+	probing         atomic.Bool
 }
 
 func newRegion(description Region, options Options) *region {
 	r := &region{probeKey: "{" + description.Name + "/homestead-client-probe}"}
 	for _, addr := range description.Addrs {
-		r.nodes = append(r.nodes, &node{region: r, quick: newPool(addr, options), slow: newPool(addr, options)})
+		r.nodes = append(r.nodes, &node{
+			region: r, quick: newPool(addr, options), slow: newPool(addr, options),
+			retries: newPool(addr, options), probes: newPool(addr, options),
+		})
 	}
 	return r
 }
@@ -87,10 +93,10 @@ func (r *region) pick() *node {
 }
 
 // suspect reacts to a failed attempt. A refusal may concern just one partition, so
-// only silence counts against the node at once. Either way the whole region is
+// only silence, or being turned away, counts against the node at once. Either way the whole region is
 // probed, so that requests need not discover its nodes' deaths one by one.
 func (r *region) suspect(ctx context.Context, culprit *node, failure error) {
-	if silent(failure) {
+	if silent(failure) || turnedAway(failure) {
 		culprit.down.Store(true)
 	}
 	for _, n := range r.nodes {
@@ -104,7 +110,7 @@ func (r *region) suspect(ctx context.Context, culprit *node, failure error) {
 func (n *node) probe(ctx context.Context) {
 	key := n.region.probeKey
 	for ctx.Err() == nil {
-		err := n.quick.Do(ctx, "HS.DO", key, "READ", "bounded", "RUN", 2, "EXISTS", key).Err()
+		err := n.probes.Do(ctx, "HS.DO", key, "READ", "bounded", "RUN", 2, "EXISTS", key).Err()
 		n.down.Store(err != nil && retryable(err))
 		pause(ctx, probeInterval)
 		// A request may have marked the node down meanwhile, and left it to us.

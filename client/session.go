@@ -46,7 +46,8 @@ func (s *Session) read(ctx context.Context, key, level string, commands []Comman
 
 // Write runs commands in key's partition, all or nothing, and exactly once. It
 // retries until it knows the outcome, so give ctx a deadline. If that passes first
-// the error is ErrUnavailable or an *UnknownError.
+// the error is ErrUnavailable or an *UnknownError. Once an attempt may have run, every
+// error but ErrAborted and ErrIDReused is an *UnknownError.
 func (s *Session) Write(ctx context.Context, key string, commands ...Command) ([]Reply, error) {
 	return s.WriteOnce(ctx, key, rand.Text(), commands...)
 }
