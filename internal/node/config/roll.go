@@ -1,6 +1,7 @@
 package config
 
 import (
+	"cmp"
 	"crypto/tls"
 	"crypto/x509"
 	"fmt"
@@ -72,6 +73,7 @@ func (r *roll) enforce(config *tls.Config, clusterID string) error {
 		}
 		return nil
 	}
-	config.VerifyConnection = func(s tls.ConnectionState) error { return check(s.PeerCertificates[0]) }
+	verify := config.VerifyConnection
+	config.VerifyConnection = func(s tls.ConnectionState) error { return cmp.Or(verify(s), check(s.PeerCertificates[0])) }
 	return check(config.Certificates[0].Leaf)
 }

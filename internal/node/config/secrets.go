@@ -85,17 +85,26 @@ func (m mutualTLS) load(base folder) (*tls.Config, error) {
 		return nil, fmt.Errorf("ca_file: %w", err)
 	}
 	// It is kinder to stop here than to be refused by every peer.
-	for _, usage := range []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth} {
-		options := x509.VerifyOptions{DNSName: peerName, Roots: authorities, KeyUsages: []x509.ExtKeyUsage{usage}}
-		if _, err := config.Certificates[0].Leaf.Verify(options); err != nil {
-			return nil, fmt.Errorf("peers would refuse %s: %w", m.CertFile, err)
-		}
+	if err := verifyMember(config.Certificates[0].Leaf, authorities); err != nil {
+		return nil, fmt.Errorf("peers would refuse %s: %w", m.CertFile, err)
 	}
+	config.VerifyConnection = func(s tls.ConnectionState) error { return verifyMember(s.PeerCertificates[0], authorities) }
 	config.RootCAs, config.ClientCAs = authorities, authorities
 	config.ServerName, config.ClientAuth = peerName, tls.RequireAndVerifyClientCert
 	config.MinVersion = tls.VersionTLS13
 	config.DynamicRecordSizingDisabled = true // a frame is of no use until it is whole
 	return config, nil
+}
+
+// verifyMember asks more than a handshake does, which takes any chain, and of those who dial in
+// asks neither the name nor the servers' usage.
+func verifyMember(leaf *x509.Certificate, authorities *x509.CertPool) error {
+	for _, usage := range []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth} {
+		if _, err := leaf.Verify(x509.VerifyOptions{DNSName: peerName, Roots: authorities, KeyUsages: []x509.ExtKeyUsage{usage}}); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // ReadAuthorities reads the certificates of the authorities to trust.
