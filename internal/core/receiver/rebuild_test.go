@@ -4,21 +4,22 @@ import (
 	"testing"
 
 	"github.com/homestead-db/homestead/internal/core/lane"
+	"github.com/homestead-db/homestead/internal/storage/store"
 )
 
-type soundReplica struct {
+type damagedReplica struct {
 	Replica
 	lanes *lane.State
 }
 
-func (r soundReplica) Lanes() *lane.State { return r.lanes }
+func (r damagedReplica) Lanes() *lane.State { return r.lanes }
 
-func (soundReplica) Unsound() bool { return false }
+func (damagedReplica) Unsound() bool { return true }
 
 // Another region may know that the entry is final.
 func TestAnEntryThatIsNotYetAppliedIsNotGivenUpForAForfeit(t *testing.T) {
 	lanes := lane.NewState(0, 3)
-	r := New(Config{Replica: soundReplica{lanes: lanes}})
+	r := New(Config{Store: new(store.Shard), Replica: damagedReplica{lanes: lanes}})
 	if !r.expendable() {
 		t.Fatal("an empty replica would refuse a forfeit")
 	}

@@ -11,9 +11,9 @@ func (x *step) ready(l, m *member) bool {
 	return !x.Ready || l.log.point(l.applied).term == x.from.term || x.stale(m, l) && l.applied >= m.log.shared(&l.log)
 }
 
-// refuses reports whether a member keeps its sound data from a leader that has only a forfeit for it.
+// refuses reports whether a member keeps its data from a leader that has only a forfeit for it.
 func (x *step) refuses(m, l *member) bool {
-	return x.Spares && l.damaged && !m.damaged && m.live != point{} && !x.sendsPart(l, m)
+	return x.Spares && l.damaged && m.live != point{} && !x.sendsPart(l, m)
 }
 
 func (x *step) sendsPart(l, m *member) bool {
@@ -111,7 +111,7 @@ func (x *step) finish(i id) {
 	}
 }
 
-// unblock has an operator empty a member whose sound data keeps a damaged leader from its quorum.
+// unblock has an operator empty a member whose data keeps a damaged leader from its quorum.
 func (x *step) unblock(i id) {
 	l, m := x.from.leader(), &x.from.members[i]
 	waits := func(m *member) bool { return m.silent || x.stale(m, l) && x.refuses(m, l) }

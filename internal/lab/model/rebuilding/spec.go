@@ -33,7 +33,7 @@ type Rules struct {
 	Yields bool
 	// KeepsLog has a member that is only damaged go on from its own log.
 	KeepsLog bool
-	// Spares keeps a member's sound data from being replaced by a damaged leader's.
+	// Spares keeps a member's data from being replaced by a damaged leader's.
 	Spares bool
 }
 

@@ -57,6 +57,12 @@ func (x *step) needed(m, l *member) log {
 	for t[shared].term == l.term || t[shared].term.rank() > end.term.rank() || t[shared].index > end.index {
 		shared = t[shared].parent
 	}
+	if !t.holds(l.log, t[m.log].standing) { // its tail may have been logged again, anywhere
+		for shared = l.log; t[shared].term == l.term; {
+			shared = t[shared].parent
+		}
+		shared = t[shared].standing
+	}
 	if x.Recovered && t[m.log].root != t[l.log].root {
 		for recovery = l.log; recovery != 0 && t[recovery].kind <= intact; {
 			recovery = t[recovery].parent
@@ -106,8 +112,8 @@ func (x *step) rebuild(i id) {
 	}
 }
 
-// refuses reports whether a member keeps its sound data from a leader that has none.
-func (x *step) refuses(m, l *member) bool { return x.Spares && l.damaged && !m.damaged && m.log != 0 }
+// refuses reports whether a member keeps its data, sound or not, from a leader that has none to give.
+func (x *step) refuses(m, l *member) bool { return x.Spares && l.damaged && m.log != 0 }
 
 func (x *step) send(from, to id, c dataCopy) {
 	stage := func() (*state, *member) {
@@ -195,7 +201,7 @@ func (x *step) commits(i id) bool {
 	return takes(i.others()[0]) || takes(i.others()[1])
 }
 
-// unblock has an operator empty a member whose sound data keeps a damaged leader from its quorum.
+// unblock has an operator empty a member whose data keeps a damaged leader from its quorum.
 func (x *step) unblock(i id) {
 	l := &x.from.members[i]
 	for _, j := range i.others() {

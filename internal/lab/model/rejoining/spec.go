@@ -55,7 +55,7 @@ type Rules struct {
 	Presumes bool
 	// Voids drops a copy if the member's log changes meanwhile.
 	Voids bool
-	// Spares keeps a member's sound data from being replaced by a damaged leader's.
+	// Spares keeps a member's data from being replaced by a damaged leader's.
 	Spares bool
 	// Attended has an operator end the wait that this can cause.
 	Attended bool
