@@ -103,8 +103,6 @@ type Result struct {
 	// Remembered says that the call's ONCE id has a stored outcome, so that no other
 	// copy of the call can take effect.
 	Remembered bool
-	// Outdated says that the call met a watched key that has changed. See command.Watch.
-	Outdated bool
 	// Trip is roughly the part of an answer's wait that distance accounts for: a round
 	// trip to the home or to its partner, and nothing for a local read.
 	Trip time.Duration

@@ -76,7 +76,6 @@ type Receipt struct {
 	Outcome    Outcome
 	Reply      []byte
 	Remembered bool
-	Outdated   bool
 }
 
 // Code implements wire.Value. Receipts are stored in lanes.
@@ -87,9 +86,7 @@ func (r *Receipt) Code(c *wire.Codec) {
 	if c.Since(3) {
 		c.Bool(&r.Remembered)
 	}
-	if c.Since(4) {
-		c.Bool(&r.Outdated)
-	}
+	skipWatchFlag(c)
 }
 
 // A ForwardResponse brings a receipt straight to its sender. It stands once the lane is

@@ -29,9 +29,14 @@ func (r *Result) Code(c *wire.Codec) {
 	c.Bytes(&r.Reply)
 	r.Seen.Code(c)
 	c.Bool(&r.Remembered)
-	if c.Since(4) {
-		c.Bool(&r.Outdated)
-	}
+	skipWatchFlag(c)
 	wire.Int(c, &r.Trip)
 	c.Require(r.Outcome <= Unknown)
+}
+
+// skipWatchFlag passes over a field that only format 4 has.
+func skipWatchFlag(c *wire.Codec) {
+	if c.Since(4) && !c.Since(5) {
+		c.Bool(new(bool))
+	}
 }

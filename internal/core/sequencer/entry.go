@@ -36,6 +36,8 @@ type Handoff struct {
 	Partition []byte
 	To        lane.ID
 	Why       mobility.Reason
+	// Quiet has the position in each lane since which the partition has lost no key, or zero.
+	Quiet lane.Vector
 }
 
 // Code implements wire.Value.
@@ -49,6 +51,9 @@ func (p *Payload) Code(c *wire.Codec) {
 		c.Bytes(&h.Partition)
 		wire.Int(c, &h.To)
 		wire.Int(c, &h.Why)
+		if c.Since(5) {
+			h.Quiet.Code(c)
+		}
 	})
 	if c.Since(5) {
 		wire.Slice(c, &p.Stays, math.MaxInt, (*Stay).Code)
@@ -59,6 +64,7 @@ func (p *Payload) Code(c *wire.Codec) {
 type entry struct {
 	Payload
 	open         bool // it has something that someone waits for
+	watched      bool // a WATCH has been dated with it, so it takes no more
 	writtenBytes int  // which is more than the effects take, if those have patches
 	receiptBytes int
 	heldBytes    int   // of the replies that wait for it in this cell
@@ -91,7 +97,7 @@ func (s *Sequencer) commit(name []byte, hash uint64, header *partition.Header) {
 }
 
 func (s *Sequencer) closeEntryIfFull() {
-	if e := &s.entry; max(len(e.Effects), e.writtenBytes)+e.receiptBytes+e.heldBytes >= entryBytes {
+	if e := &s.entry; e.watched || max(len(e.Effects), e.writtenBytes)+e.receiptBytes+e.heldBytes >= entryBytes {
 		s.CloseEntry()
 	}
 }

@@ -25,7 +25,7 @@ func (s *Sequencer) handOff(name []byte, header partition.Header, to topology.Re
 	header.Lane, header.Moves = lane.ID(to), header.Moves+1
 	header.From, header.At = s.Lane, s.nextPosition()
 	s.putHeader(name, header)
-	s.entry.Handoffs = append(s.entry.Handoffs, Handoff{bytes.Clone(name), header.Lane, why})
+	s.entry.Handoffs = append(s.entry.Handoffs, Handoff{bytes.Clone(name), header.Lane, why, s.leave(name)})
 	// The new home's partner can confirm nothing more of that lane until it has this entry too.
 	s.entry.waiting = s.entry.waiting.With(to).With(s.Cluster.ByDistance(to)[1])
 	if header.Chosen && why != mobility.Emptied {

@@ -37,6 +37,7 @@ type rig struct {
 	proven  ReadIndex
 	unsure  bool // of its lease
 	undated bool
+	date    time.Duration // since the first
 	links   flow.Verdict
 	lag     time.Duration // of the other regions
 
@@ -87,7 +88,7 @@ func (r *rig) Clear(topology.Region, Cargo, time.Duration, bool) (flow.Verdict, 
 
 func (r *rig) ProgramEnv(q *call.Request, _ time.Duration) command.Env {
 	r.draws++
-	return command.Env{Partition: q.Partition, Seed: r.draws, NowMillis: 1_800_000_000_000, Undated: r.undated}
+	return command.Env{Partition: q.Partition, Seed: r.draws, NowMillis: 1_800_000_000_000 + r.date.Milliseconds(), Undated: r.undated}
 }
 
 func (r *rig) Fetch(reads *store.ReadSet, _ bool, done func()) string {

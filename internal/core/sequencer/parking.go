@@ -4,6 +4,7 @@ import (
 	"math"
 	"time"
 
+	"github.com/homestead-db/homestead/internal/base/partition"
 	"github.com/homestead-db/homestead/internal/base/ring"
 	"github.com/homestead-db/homestead/internal/core/call"
 	"github.com/homestead-db/homestead/internal/core/inflight"
@@ -17,6 +18,7 @@ type parking struct {
 	waiting   wait.List[*queue]
 	readIndex wait.Event[*queue]
 	measured  wait.Event[*queue]
+	memory    wait.Event[*queue]
 	setbacks  call.Setbacks
 }
 
@@ -100,6 +102,8 @@ func (s *Sequencer) wait(q *queue, first *task, now time.Duration) {
 		p.waiting.Add(&q.waiter, nil, q.expireAt)
 	case needsRoom:
 		p.waiting.Add(&q.waiter, s.room.Line(first.bytes), q.expireAt)
+	case needsMemory:
+		p.waiting.Add(&q.waiter, &p.memory, q.expireAt)
 	case needsRest:
 		p.waiting.Add(&q.waiter, nil, min(q.expireAt, s.pacer.restUntil(q.hash, now)))
 	case needsLinks: // which also clear with time
@@ -117,7 +121,9 @@ func (s *Sequencer) reject(t *task, cause string, now time.Duration) {
 }
 
 // Arrived says that a partition's handoff to this lane has been applied.
-func (s *Sequencer) Arrived(hash uint64) {
+func (s *Sequencer) Arrived(h *Handoff) {
+	hash, age := partition.Hash(h.Partition), s.removals.current()
+	age.arrivals[hash] = arrival{h.Quiet, s.Log.Head()}
 	if q := s.parked.queues[hash]; q != nil {
 		s.parked.waiting.Ready(&q.waiter)
 	}
@@ -133,6 +139,8 @@ func (s *Sequencer) Measured() { s.parked.waiting.Wake(&s.parked.measured) }
 // up is known not to have run.
 func (s *Sequencer) Tick(now time.Duration) {
 	s.dropped.age(now)
+	s.removals.tick(now)
+	s.callForDraft()
 	p := &s.parked
 	p.setbacks.Tick(now)
 	s.pacer.tick(now)
@@ -236,6 +244,7 @@ func (s *Sequencer) requestOf(t *task) *call.Request {
 var delays = [...]string{
 	needsLoad:      call.TooCold,
 	needsTime:      call.TooDear,
+	needsMemory:    "overloaded: the node has no room for more large writes that wait",
 	needsRest:      "overloaded: the partition's large writes are being spaced out, as they hold up other users",
 	needsHandoff:   "the partition's home is changing",
 	needsReadIndex: "the shard's leader could not reach a quorum",

@@ -113,11 +113,13 @@ type Sequencer struct {
 	runner  command.Runner
 	result  call.ForwardResponse // of the call that is running
 
-	entry   entry
-	named   lane.Vector // the handoffs that entries have named
-	room    room
-	pacer   pacer
-	dropped dropped
+	entry    entry
+	named    lane.Vector // the handoffs that entries have named
+	room     room
+	pacer    pacer
+	dropped  dropped
+	removals removals
+	keeper   keeper
 
 	next      map[uint64]uint64 // the sequence number that each channel sends next
 	parked    parking

@@ -112,7 +112,7 @@ func (r *rig) arrive() {
 	if tx.End() != nil || r.s.Store.Apply(effects) != nil {
 		r.Fatal("the header was not stored")
 	}
-	r.s.Arrived(partition.Hash(name))
+	r.s.Arrived(&Handoff{Partition: name})
 	r.s.Advance()
 }
 

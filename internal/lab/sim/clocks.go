@@ -37,7 +37,7 @@ const (
 
 // Now implements host.Env.
 func (l *life) Now() time.Duration {
-	return l.origin + time.Duration(float64(l.now-l.born-l.sleep.monotonic)*l.rate)
+	return l.origin + time.Duration(float64(l.toil.now(l)-l.born-l.sleep.monotonic)*l.rate)
 }
 
 // Clocks implements host.Env.

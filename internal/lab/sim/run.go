@@ -12,6 +12,7 @@ const (
 	attritionEvery  = 11
 	manyShardsEvery = 29
 	realFilesEvery  = 31
+	toilEvery       = 7
 )
 
 // Result is what came of a run.
@@ -45,6 +46,9 @@ func Run(seed uint64, trace Trace) Result {
 	}
 
 	w := newWorld(random, l, trace)
+	if seed%toilEvery == 0 {
+		w.toil = newToil(seed)
+	}
 	w.tracef(nil, "seed %d: %+v", seed, w.layout)
 	err := w.attempt(func() {
 		script(w)
@@ -92,6 +96,11 @@ func drawTorment(random *rand.Rand, l *layout) func(*world) {
 			think = time.Minute // a trap brings its own writes, and other lanes may lie idle
 		}
 		clients := w.startWorkload(think, pick(random, 0, 0.02, 0.15))
+		if w.toil != nil {
+			clients.startRushes()
+			clients.startBasket()
+			w.run(w.between(0, 4*second))
+		}
 		if commuting {
 			clients.startCommuters()
 			w.run(w.between(0, 6*second))

@@ -23,6 +23,7 @@ var habits = []habit{
 	(*client).hop, (*client).trip, (*client).stay, (*client).arrive,
 	(*client).readLocally, (*client).readLocally, (*client).readStrongly,
 	(*client).move,
+	(*client).turnBasket, (*client).watchBasket,
 }
 
 // load runs every region's clients until ctx ends and their requests are over.

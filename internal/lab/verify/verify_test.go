@@ -75,6 +75,9 @@ func (s *fakeStore) answer(words []string, region string) []byte {
 		digest := map[bool]string{true: region}[s.flaw == "diverges"]
 		return resp.AppendBulkString(nil, "["+strings.Repeat(`,{"shard":0,"digest":"`+digest+`"}`, 3)[1:]+"]")
 	}
+	if len(words) == 1 || strings.HasPrefix(words[1], "basket:") || strings.HasPrefix(words[1], "turns:") {
+		return resp.AppendError(nil, "TRYAGAIN: there are no baskets here")
+	}
 	// A correct store may refuse a request, or leave it in doubt either way.
 	s.requests++
 	luck := s.requests % 50

@@ -283,7 +283,8 @@ func lpos(r *Runner, args [][]byte) (err error) {
 		return err
 	}
 	nth, end := fromEnd(nth)
-	ranks := o.occurrences(args[2], end, nth-1, orUnlimited(limit), orUnlimited(reach))
+	tooMany := r.replyLimit/len(":0\r\n") + 2
+	ranks := o.occurrences(args[2], end, nth-1, min(orUnlimited(limit), tooMany), orUnlimited(reach))
 	if counted {
 		r.array(len(ranks))
 	} else if len(ranks) == 0 {

@@ -157,7 +157,7 @@ func (o *object) remove() {
 	o.index(0)
 	if o.exists {
 		o.r.delete(o.space, o.storeKey)
-		o.r.freed = true
+		o.r.freed, o.r.removed = true, append(o.r.removed, KeyHash(o.key))
 	}
 	o.exists, o.changed = false, false
 }

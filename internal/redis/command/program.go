@@ -29,15 +29,17 @@ const (
 	// nothing is written, and that error is the reply.
 	Atomic
 	// Versions is WATCH. Commands[0] holds keys and nothing else, and the reply
-	// is not RESP but each key's version in eight big-endian bytes.
+	// is not RESP but each key's version in eight big-endian bytes, and then as many
+	// for the caller to fill with the Watch's Since.
 	Versions
 )
 
-// A Watch is a key's version, which is zero if it is missing. If that has changed, a Multi does
-// nothing. Any other program runs, and reports it.
+// A Watch is a key's version, which is zero if it is missing. If that has changed, a Multi does nothing.
 type Watch struct {
 	Key     []byte
 	Version uint64
+	// Since says when that was, for the home to tell whether a missing key has come and gone.
+	Since uint64
 }
 
 // A Program is a list of commands that run together in one partition.
@@ -59,6 +61,9 @@ func (p *Program) Code(c *wire.Codec) {
 	wire.Slice(c, &p.Watches, math.MaxInt, func(w *Watch, c *wire.Codec) {
 		c.Bytes(&w.Key)
 		wire.Int(c, &w.Version)
+		if c.Since(5) {
+			wire.Int(c, &w.Since)
+		}
 	})
 	wire.Refill(c, &p.Commands, math.MaxInt, func(args *[][]byte, c *wire.Codec) {
 		wire.Refill(c, args, math.MaxInt, func(arg *[]byte, c *wire.Codec) { c.Bytes(arg) })
@@ -94,7 +99,7 @@ func (b *Buffer) Copy(p *Program) Program {
 		clone.Once = b.keep(p.Once)
 	}
 	for _, w := range p.Watches {
-		clone.Watches = append(clone.Watches, Watch{b.keep(w.Key), w.Version})
+		clone.Watches = append(clone.Watches, Watch{b.keep(w.Key), w.Version, w.Since})
 	}
 	for _, args := range p.Commands {
 		for _, arg := range args {

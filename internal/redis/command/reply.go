@@ -65,14 +65,19 @@ func (r *Runner) mapping(n int) {
 }
 
 func (r *Runner) addBulk(b []byte) {
-	if len(r.out)-r.outStart+len(b) > r.replyLimit {
+	if r.makeRoom(len(b)) {
+		r.out = resp.AppendBulk(r.out, b)
+	}
+}
+
+// makeRoom precedes one of any number of elements, and reports whether the limit and the budget allow it.
+func (r *Runner) makeRoom(bytes int) bool {
+	if len(r.out)-r.outStart+bytes > r.replyLimit {
 		r.exceed(errReplyTooLarge)
-		return
+		return false
 	}
-	if needed := len(r.out) + len(b) + bulkMarginBytes; needed > cap(r.out) && needed > briefBytes && !r.growReply(needed) {
-		return
-	}
-	r.out = resp.AppendBulk(r.out, b)
+	needed := len(r.out) + bytes + bulkMarginBytes
+	return needed <= cap(r.out) || needed <= briefBytes || r.growReply(needed)
 }
 
 // bulkMarginBytes cover a string's framing, and the small things that follow it.
@@ -109,7 +114,11 @@ func (r *Runner) addDouble(f float64) {
 	})
 }
 
-func (r *Runner) addCount(n int) { r.out = resp.AppendInt(r.out, int64(n)) }
+func (r *Runner) addCount(n int) {
+	if r.makeRoom(0) {
+		r.out = resp.AppendInt(r.out, int64(n))
+	}
+}
 
 // members starts a list of n members. With their values, it is flat in RESP2
 // and a list of pairs in RESP3.

@@ -121,7 +121,7 @@ func TestWatch(t *testing.T) {
 		watch, exec := program(Versions, "k s missing"), program(Multi, "incr n")
 		versions, _ := h.read(watch)
 		for i, key := range watch.Commands[0] {
-			exec.Watches = append(exec.Watches, Watch{key, binary.BigEndian.Uint64(versions[8*i:])})
+			exec.Watches = append(exec.Watches, Watch{Key: key, Version: binary.BigEndian.Uint64(versions[8*i:])})
 		}
 		h.write(program(Multi, change))
 		if got := string(h.write(exec)); (got == "*-1\r\n") != trips || (len(h.effects) == 0) != trips {
@@ -208,7 +208,7 @@ func TestHotCommandsDoNotAllocate(t *testing.T) {
 
 func TestCloneSharesNothing(t *testing.T) {
 	p := withID("id", checkout)
-	p.Watches = []Watch{{[]byte("key"), 7}}
+	p.Watches = []Watch{{Key: []byte("key"), Version: 7}}
 	encoded := wire.Append(nil, p)
 	var decoded Program
 	if err := wire.Decode(encoded, &decoded); err != nil {

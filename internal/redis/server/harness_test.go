@@ -3,6 +3,7 @@ package server
 import (
 	"bytes"
 	"context"
+	"encoding/binary"
 	"errors"
 	"io"
 	"net"
@@ -34,8 +35,9 @@ type fakeBackend struct {
 	writes   *store.Pending
 	runner   command.Runner
 	position lane.Position
-	far      bool // TryRead declines
-	holding  bool // Submit only collects
+	removed  map[uint64]uint64 // the position of each key's last removal
+	far      bool              // TryRead declines
+	holding  bool              // Submit only collects
 	held     []*call.Call
 	surveyAt int64        // the date that SCAN goes by
 	last     call.Request // without its memory
@@ -44,7 +46,7 @@ type fakeBackend struct {
 func newFakeBackend(t testing.TB, cluster *topology.Cluster) *fakeBackend {
 	shard, _, err := store.NewMemory().Shard(topology.SlotRange{End: topology.Slots})
 	must(t, err)
-	return &fakeBackend{cluster: cluster, shard: shard, writes: shard.NewPending()}
+	return &fakeBackend{cluster: cluster, shard: shard, writes: shard.NewPending(), removed: map[uint64]uint64{}}
 }
 
 func (b *fakeBackend) locked(f func()) {
@@ -97,9 +99,9 @@ func (b *fakeBackend) run(c *call.Call) {
 	b.last = call.Request{Kind: c.Kind, After: c.After, Region: c.Region, Pin: c.Pin}
 	var tx store.Tx
 	var effects []byte
-	var report command.Report
 	var err error
 	env := command.Env{Partition: c.Partition, NowMillis: 1, Seed: uint64(b.position) + 1}
+	env.Outdated = slices.ContainsFunc(c.Program.Watches, func(w command.Watch) bool { return b.removed[command.KeyHash(w.Key)] > w.Since })
 	switch c.Kind {
 	case call.Home, call.Move:
 		c.Reply = resp.AppendSimple(c.Reply, string(c.Partition))
@@ -108,19 +110,25 @@ func (b *fakeBackend) run(c *call.Call) {
 	case call.Write:
 		b.position++
 		b.writes.Begin(&tx, c.Slot)
-		c.Reply, report = b.runner.Run(&c.Program, &tx, env, c.Reply)
+		c.Reply, _ = b.runner.Run(&c.Program, &tx, env, c.Reply)
+		for _, hash := range b.runner.Removed() {
+			b.removed[hash] = uint64(b.position)
+		}
 		effects = b.writes.Commit(&tx, uint64(b.position), nil)
 		err = errors.Join(tx.End(), b.shard.Apply(effects))
 		b.writes.Release(uint64(b.position))
 	default:
 		b.shard.Begin(&tx, c.Slot)
-		c.Reply, report = b.runner.Run(&c.Program, &tx, env, c.Reply)
+		var report command.Report
+		if c.Reply, report = b.runner.Run(&c.Program, &tx, env, c.Reply); report.Versions {
+			binary.BigEndian.PutUint64(c.Reply[len(c.Reply)-8:], uint64(b.position))
+		}
 		err = tx.End()
 	}
 	if err != nil {
 		panic(err)
 	}
-	c.Seen, c.Outdated = lane.Vector{b.position}, report.Outdated
+	c.Seen = lane.Vector{b.position}
 }
 
 func (*fakeBackend) Time() time.Time { return time.UnixMicro(1_800_000_000_000_042) }

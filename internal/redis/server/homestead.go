@@ -16,7 +16,6 @@ func (c *conn) hsDo(args [][]byte) error {
 	if err := command.CheckSizes(args[1:2], nil); err != nil {
 		return err
 	}
-	c.awaitVersions()
 	k, w := c.prepare(call.Read, partition.Of(args[1])), c.work
 	k.Program.Mode = command.Atomic
 	options, rest, err := parseDoOptions(k, args[2:])

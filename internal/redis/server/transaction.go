@@ -23,11 +23,6 @@ type transaction struct {
 	watches   []command.Watch
 	// capturing counts the WATCH commands whose versions have yet to arrive.
 	capturing int
-	// missing are the watched keys that did not exist, and checking counts the calls that have yet
-	// to say whether they found one. If any did, the transaction is outdated. See checkMissing.
-	missing  map[string]struct{}
-	checking int
-	outdated bool
 
 	commands [][][]byte
 	writes   bool
@@ -194,53 +189,28 @@ func (tx *transaction) abandonedFor(keys [][]byte) bool {
 func (tx *transaction) captured(out []byte, keys [][]byte, result *call.Result) []byte {
 	const versionBytes = 8
 	tx.capturing--
-	if result.Outcome != call.Answered || len(result.Reply) != versionBytes*len(keys) {
+	if result.Outcome != call.Answered || len(result.Reply) != versionBytes*(len(keys)+1) {
 		tx.obstacle = refusal(tryAgain + "the transaction's WATCH had failed")
 		return appendResult(out, result)
 	}
+	since := binary.BigEndian.Uint64(result.Reply[versionBytes*len(keys):])
 	for i, key := range keys {
 		version := binary.BigEndian.Uint64(result.Reply[versionBytes*i:])
-		if tx.watches = append(tx.watches, command.Watch{Key: key, Version: version}); version == 0 {
-			if tx.missing == nil {
-				tx.missing = make(map[string]struct{})
-			}
-			tx.missing[string(key)] = struct{}{}
-		}
+		tx.watches = append(tx.watches, command.Watch{Key: key, Version: version, Since: since})
 	}
 	return resp.AppendSimple(out, "OK")
 }
 
-// awaitVersions lets the connection's WATCH commands end.
+// awaitVersions lets the connection's WATCH commands end. If one has waited in vain, the requests that
+// came with it have no time left to do the same, one transaction after another, and are refused.
 func (c *conn) awaitVersions() {
-	if tx := c.tx; tx != nil && tx.capturing > 0 {
-		c.await(func() bool { return tx.capturing == 0 })
+	tx, b := c.tx, &c.backlog
+	arrived, excused := b.arrived, b.excused
+	c.await(func() bool { return tx.capturing == 0 })
+	if tx.obstacle != nil && c.now-arrived > c.server.limits.roomTimeout && !b.bulk(c.now) {
+		b.arrived, b.excused = arrived, excused
+		b.shed(c.now)
 	}
-}
-
-// checkMissing has a call between WATCH and MULTI report whether it finds a key that was missing.
-// Such a key may be gone again by EXEC, with nothing to show the home that it ever existed, while
-// the transaction rests on what the client read of it.
-func (c *conn) checkMissing(k *call.Call, s *shape) {
-	tx := c.tx
-	if tx.open || len(tx.missing) == 0 || k.Program.Mode == command.Versions || k.Kind == call.Survey {
-		return
-	}
-	for _, args := range k.Program.Commands {
-		for _, key := range c.keysOf(command.Lookup(args[0]), args) {
-			if _, missing := tx.missing[string(key)]; missing {
-				k.Program.Watches = append(k.Program.Watches, command.Watch{Key: key})
-			}
-		}
-	}
-	if len(k.Program.Watches) > 0 {
-		s.checks = tx
-		tx.checking++
-	}
-}
-
-func (tx *transaction) checked(result *call.Result) {
-	tx.checking--
-	tx.outdated = tx.outdated || result.Outdated
 }
 
 func (c *conn) exec() error {
@@ -248,8 +218,8 @@ func (c *conn) exec() error {
 		return refusal("ERR EXEC without MULTI")
 	}
 	tx := c.tx
-	if tx.capturing+tx.checking > 0 {
-		c.await(func() bool { return tx.capturing+tx.checking == 0 })
+	if tx.capturing > 0 {
+		c.awaitVersions()
 	}
 	c.leaveLoop(tx.heldBytes)
 	defer func() { c.tx = nil }() // it stays charged to the budget while its parts wait for room
@@ -263,8 +233,6 @@ func (c *conn) exec() error {
 		return c.reply(appendWithAsides(c.work.out, resp.Value{}, tx.asides))
 	case tx.scattered && len(tx.watches) > 0:
 		return errCrossSlot
-	case tx.outdated:
-		return c.reply(resp.AppendNullArray(c.work.out, c.resp3))
 	case tx.scattered:
 		return c.scatter(command.Multi, tx.commands, tx.asides)
 	case tx.writes:

@@ -1,0 +1,36 @@
+package sim
+
+import (
+	"math/rand/v2"
+	"time"
+)
+
+const (
+	// A spurt of work outlasts a turn, so it leaves the rest of that for the next.
+	spurtTime = 1100 * microsecond
+	// mostAhead bounds how far work takes a process past the world's time, as what it sends is not delayed.
+	mostAhead = 2 * spurtTime
+)
+
+// A toil lets time pass within turns: now and then, between two readings of a process's clock.
+type toil struct {
+	random  *rand.Rand
+	reached map[*life]time.Duration // the true time that each has worked until
+}
+
+func newToil(seed uint64) *toil {
+	return &toil{random: newRandom(^seed), reached: make(map[*life]time.Duration)}
+}
+
+// now returns the true time, as a process finds it.
+func (t *toil) now(l *life) time.Duration {
+	if t == nil {
+		return l.now
+	}
+	now := max(l.now, t.reached[l])
+	if now+spurtTime <= l.now+mostAhead && t.random.IntN(40) == 0 {
+		now += spurtTime
+		t.reached[l] = now
+	}
+	return now
+}

@@ -1,0 +1,18 @@
+package command
+
+import (
+	"strings"
+	"testing"
+)
+
+func TestAReplyOfNumbersIsBoundedLikeAnyOther(t *testing.T) {
+	h := newHome(t)
+	for range 4 {
+		h.do("rpush l" + strings.Repeat(" x", 50_000))
+	}
+	h.expect(program(Atomic, strings.Repeat("lpos l x count 0; ", 44)+"llen l"), "-"+string(errReplyTooLarge))
+	h.reply, h.env.Afford = nil, func(int) bool { return false }
+	if _, report := h.read(program(Single, "lpos l x count 0")); !report.Unaffordable {
+		t.Error("the budget was not asked")
+	}
+}
