@@ -10,9 +10,33 @@ import (
 	"github.com/homestead-db/homestead/internal/lab/history"
 )
 
-// InTurn implements host.Env. Work takes no time here, so only a rush has a line.
+// A line has the dear work of a rush, which waits in vain until that is over.
+type line struct {
+	crowdedOut []uint64 // the partitions, by hash
+	joined     bool     // by the job that is running
+	waiting    []func()
+}
+
+// leave ends a job of the background, unless that has joined the line.
+func (l *line) leave(end func()) {
+	if l.joined {
+		l.joined, l.waiting = false, append(l.waiting, end)
+	} else {
+		end()
+	}
+}
+
+func (l *line) disperse() {
+	for _, end := range l.waiting {
+		end()
+	}
+	*l = line{}
+}
+
+// InTurn implements host.Env. Dear work takes no time here, so only a rush has to wait.
 func (l *life) InTurn(hash uint64, timeout time.Duration, work func()) bool {
-	ran := timeout > 0 && !slices.Contains(l.crowdedOut, hash)
+	l.line.joined = slices.Contains(l.line.crowdedOut, hash)
+	ran := timeout > 0 && !l.line.joined
 	if ran {
 		work()
 	}
@@ -35,31 +59,36 @@ func (l *workload) startRushes() {
 	r.begin()
 }
 
-func (r *rush) write(via *process, name string, dear bool, then func(*request)) {
-	r.send(via, &request{Op: history.Op{Kind: history.Write, Partition: name, ID: r.nextWrite()}, dear: dear, then: then})
+// write sends one that has waited at the socket for some time.
+func (r *rush) write(via *process, name string, dear bool, waited time.Duration, then func(*request)) {
+	r.send(via, &request{Op: history.Op{Kind: history.Write, Partition: name, ID: r.nextWrite()}, dear: dear, waited: waited, then: then})
 }
 
 func (r *rush) begin() {
-	via, over := r.leader(r.home), false
+	if r.stopped {
+		return
+	}
+	via, waited, over := r.leader(r.home), r.between(0, second), false
 	for _, name := range r.names {
-		r.crowdedOut = append(r.crowdedOut, partition.Hash([]byte(name)))
-		r.write(via, name, true, func(*request) {
+		r.line.crowdedOut = append(r.line.crowdedOut, partition.Hash([]byte(name)))
+		r.write(via, name, true, waited, func(*request) {
 			if !over {
-				over, r.crowdedOut = true, nil
+				over = true
+				r.line.disperse()
 				r.follow(via, pick(r.random, r.names...))
 			}
 		})
 	}
 }
 
-// follow sends another dear write, and plain ones while its draft is being made.
+// follow sends more dear writes, and then plain ones.
 func (r *rush) follow(via *process, name string) {
 	if r.stopped {
 		return
 	}
-	r.write(via, name, true, nil)
 	for range 3 {
-		r.after(r.between(0, r.diskTime), func() { r.write(via, name, false, nil) })
+		r.write(via, name, true, r.between(0, second), nil)
+		r.after(r.between(0, 20*millisecond), func() { r.write(via, name, false, 0, nil) })
 	}
-	r.after(r.between(200*millisecond, 500*millisecond), func() { r.later(r.begin) })
+	r.after(r.between(200*millisecond, second), r.begin)
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/homestead-db/homestead/internal/base/partition"
 	"github.com/homestead-db/homestead/internal/base/topology"
@@ -35,7 +36,9 @@ type request struct {
 	// order, unless zero, numbers one of the partition's orders. See oldorders.go.
 	order int
 	// dear has it take more steps than a brief run may.
-	dear   bool
+	dear bool
+	// waited is how much of its time it has spent at its socket.
+	waited time.Duration
 	stream call.Stream // zero for a connection of its own
 	// token is what the request's session has seen, by shard, if it has a token.
 	token []lane.Vector
@@ -74,7 +77,7 @@ func (w *world) send(via *process, r *request) *request {
 
 func (w *world) callFor(r *request) *call.Call {
 	c := new(call.Call)
-	c.Partition, c.Stream = []byte(r.Partition), r.stream
+	c.Partition, c.Stream, c.Waited = []byte(r.Partition), r.stream, r.waited
 	c.Slot = partition.Slot(c.Partition)
 	if c.Stream == 0 {
 		c.Stream = call.Stream(w.nextStream())

@@ -28,7 +28,7 @@ func (t *toil) now(l *life) time.Duration {
 		return l.now
 	}
 	now := max(l.now, t.reached[l])
-	if now+spurtTime <= l.now+mostAhead && t.random.IntN(40) == 0 {
+	if now+spurtTime <= l.now+mostAhead && t.random.IntN(20) == 0 {
 		now += spurtTime
 		t.reached[l] = now
 	}
