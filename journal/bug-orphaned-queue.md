@@ -11,3 +11,15 @@ This was the second loss through a stale draft, so a draft no longer rests on th
 **Cost.** A lookup and a deletion in maps that are nearly always empty.
 
 **Tests.** `TestPartitionStaysInOrderAfterItsQueueWasEmptied` and `TestCommitVoidsADraftThatItHasOvertaken`, in `internal/core/sequencer`. Each fails without its half.
+
+## Why seeds never drew it
+
+The simulated clock stood still within a turn, and dear work never waited. Now in every seventh seed time passes between two readings of the clock, and *rushes* of dear writes run out of time together. Of the 42 such seeds up to 300:
+
+| Build | Seeds that lose a confirmed write |
+|---|--:|
+| Both halves taken out | 11; the first is seed 28 |
+| Only the parking as it was | 0, and 21 drafts are voided |
+| Both in | 0, nor in 200 |
+
+Two earlier forms of the rush found nothing. In the first, work that got no turn came back at once, so queues expired one by one rather than at a tick. In the second, all writes had the same time left. An orphan is woken only by its timer, so its draft is committed only if a write behind it is due first.

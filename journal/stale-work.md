@@ -13,7 +13,7 @@ The design had said "only a handoff can come between, and the header shows that 
 | A draft | Its partition's data | Later calls are parked, and `draft.stale` compares the header that it saw | **Lost writes** |
 | A local read, long or short, and a step of `SCAN` | A view, and the store's only moving forward | `Cell.stands` | **False errors, and a token that could fall short** |
 | A read sent to its home | The limits where it began | Too long for the home is `TRYAGAIN` | **A false error** |
-| `WATCH` | Versions | Compared at the home. A missing key has none, so the connection's calls report meeting it | **An `EXEC` on a value that was gone** |
+| `WATCH` | Versions | Compared at the home. A missing key has none, so the connection's calls report meeting it ([since replaced](bug-watch-of-missing-key.md)) | **An `EXEC` on a value that was gone** |
 | A read set, a device's read, a preload, a segment | The slot's base | `slot.rewrites`; anything newer is in a memtable, which wins | |
 | A detached transaction | The slot as it was | `Tx.unchanged`, or else its own view | |
 | A scan's gaps | The memtables that it saw | `slot.memtables`, and what was appended since | |
