@@ -42,6 +42,8 @@ type base interface {
 	scrub(from []byte, left *int64) (next []byte, err error)
 	// has reports that a file which was named in an error is still part of it.
 	has(path string) bool
+	// link makes a folder that has the same content, and shares its files as far as it can.
+	link(dir string) error
 	close() error
 }
 

@@ -189,6 +189,9 @@ func (m *memoryBase) scrub(from []byte, left *int64) (next []byte, err error) {
 
 func (m *memoryBase) has(string) bool { return true }
 
+// link leaves the tree out, as nobody could open it.
+func (m *memoryBase) link(string) error { return nil }
+
 func (m *memoryBase) close() error { return nil }
 
 func (m *memoryBase) Set(key, value []byte) error {

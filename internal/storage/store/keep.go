@@ -1,0 +1,39 @@
+package store
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/homestead-db/homestead/internal/storage/history"
+)
+
+// keptSuffix, and a number, ends the name of a folder that only a person deletes.
+const keptSuffix = ".differing-"
+
+// SetAside keeps the shard as it was last saved, in a folder beside its own that could take the place of
+// that. It takes no room until the shard lets go of the files. Any goroutine may call it, and waits for the disk.
+func (sh *Shard) SetAside() (dir string, err error) {
+	sh.writing.Lock()
+	defer sh.writing.Unlock()
+	fs := sh.store.fs
+	for n, taken := 1, true; taken; n++ {
+		dir = fmt.Sprint(sh.dir, keptSuffix, n)
+		if taken, err = exists(fs, dir); err != nil {
+			return "", err
+		}
+	}
+	err = cmp.Or(sh.index().link(dir), fs.MkdirAll(dir, folderMode))
+	for _, bank := range sh.banks {
+		for _, f := range slices.Concat(bank.files.Load().Files(), bank.outcomes.Load().Files()) {
+			if there, unknown := exists(fs, f.Path()); err == nil && there { // or else that is its damage
+				err = vfs.LinkOrCopy(fs, f.Path(), fs.PathJoin(dir, f.Number.Name()))
+			} else {
+				err = cmp.Or(err, unknown)
+			}
+		}
+	}
+	return dir, cmp.Or(err, history.SyncDir(fs, dir), history.SyncDir(fs, sh.store.dir))
+}
