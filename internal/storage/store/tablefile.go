@@ -10,6 +10,7 @@ import (
 	"github.com/homestead-db/homestead/internal/storage/latency"
 	"github.com/homestead-db/homestead/internal/storage/pace"
 	"github.com/homestead-db/homestead/internal/sys/directio"
+	"github.com/homestead-db/homestead/internal/sys/openfiles"
 )
 
 // tableFS creates tables as tableFiles, and opens files as checkedFiles.
@@ -35,13 +36,16 @@ func (fs *tableFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File
 	if err != nil || !strings.HasSuffix(name, tableSuffix) {
 		return file, err
 	}
-	disk, err := directio.NewWriter()
+	disk, err := openfiles.Persist(newDiskWriter)
 	if err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
 	directio.Use(file, true)
 	return &tableFile{File: file, disk: disk, buffer: directio.Borrow(), pacer: fs.pacer, gauge: fs.gauge}, nil
 }
+
+// newDiskWriter takes files of its own. A test replaces it.
+var newDiskWriter = directio.NewWriter
 
 // A tableFile is written once, from start to end. Pebble would hand it to the
 // page cache a block at a time, and flush it all at once. Direct writes take a

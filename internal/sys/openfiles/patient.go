@@ -22,26 +22,27 @@ type patientFS struct{ vfs.FS }
 func (fs patientFS) Unwrap() vfs.FS { return fs.FS }
 
 func (fs patientFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	return persist(func() (vfs.File, error) { return fs.FS.Create(name, category) })
+	return Persist(func() (vfs.File, error) { return fs.FS.Create(name, category) })
 }
 
 func (fs patientFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
-	return persist(func() (vfs.File, error) { return fs.FS.Open(name, options...) })
+	return Persist(func() (vfs.File, error) { return fs.FS.Open(name, options...) })
 }
 
 func (fs patientFS) OpenReadWrite(name string, category vfs.DiskWriteCategory, options ...vfs.OpenOption) (vfs.File, error) {
-	return persist(func() (vfs.File, error) { return fs.FS.OpenReadWrite(name, category, options...) })
+	return Persist(func() (vfs.File, error) { return fs.FS.OpenReadWrite(name, category, options...) })
 }
 
 func (fs patientFS) OpenDir(name string) (vfs.File, error) {
-	return persist(func() (vfs.File, error) { return fs.FS.OpenDir(name) })
+	return Persist(func() (vfs.File, error) { return fs.FS.OpenDir(name) })
 }
 
 func (fs patientFS) List(dir string) ([]string, error) {
-	return persist(func() ([]string, error) { return fs.FS.List(dir) })
+	return Persist(func() ([]string, error) { return fs.FS.List(dir) })
 }
 
-func persist[T any](try func() (T, error)) (T, error) {
+// Persist tries again, for a while, whatever finds no file to spare.
+func Persist[T any](try func() (T, error)) (T, error) {
 	for deadline := time.Now().Add(patience); ; time.Sleep(retryInterval) {
 		result, err := try()
 		if !errors.Is(err, syscall.EMFILE) && !errors.Is(err, syscall.ENFILE) || time.Now().After(deadline) {
