@@ -49,7 +49,8 @@ func (s shopper) view(ctx context.Context) (account, error) {
 	return account{balance, cart}, errors.Join(balanceErr, cartErr)
 }
 
-// setItem changes the cart, and with it the version that a checkout relies on.
+// setItem changes the cart, and with it the version that a checkout relies on. It requires
+// the version too: a try that ended in doubt may yet land, and must not undo a later one.
 func (s shopper) setItem(ctx context.Context, item string, quantity int64) (map[string]int64, error) {
 	if _, sold := priceCents[item]; !sold {
 		return nil, refusal{http.StatusNotFound, "we do not sell that"}
@@ -58,14 +59,31 @@ func (s shopper) setItem(ctx context.Context, item string, quantity int64) (map[
 	if quantity == 0 {
 		change = client.Command{"HDEL", s.key("cart"), item}
 	}
-	replies, err := s.session.Write(ctx, s.key("cart"),
+	cart, err := s.tryChange(ctx, change, s.session.Read)
+	for errors.Is(err, client.ErrAborted) {
+		cart, err = s.tryChange(ctx, change, s.session.ReadStrong)
+	}
+	return cart, err
+}
+
+func (s shopper) tryChange(ctx context.Context, change client.Command, read readFunc) (map[string]int64, error) {
+	replies, err := read(ctx, s.key("cart"), client.Command{"GET", s.key("cart-version")})
+	if err != nil {
+		return nil, err
+	}
+	version, err := count(replies[0])
+	if err != nil {
+		return nil, err
+	}
+	replies, err = s.session.Write(ctx, s.key("cart"),
+		client.Require(s.key("cart-version"), "=", version),
 		change,
 		client.Command{"INCR", s.key("cart-version")},
 		client.Command{"HGETALL", s.key("cart")})
 	if err != nil {
 		return nil, err
 	}
-	return quantities(replies[2])
+	return quantities(replies[3])
 }
 
 // topUp records the payment with its credit, so a browser that repeats it, in any
@@ -99,8 +117,23 @@ func (s shopper) checkout(ctx context.Context, id string) (order, error) {
 		placed, err = s.tryCheckout(ctx, id, s.session.ReadStrong)
 	}
 	if errors.Is(err, client.ErrAborted) {
-		err = refusal{http.StatusConflict, "the cart or the balance changed during checkout"}
+		return s.placedMeanwhile(ctx, id)
 	}
+	return placed, err
+}
+
+// placedMeanwhile tells whether a checkout lost to another try of the same order.
+func (s shopper) placedMeanwhile(ctx context.Context, id string) (placed order, err error) {
+	orderKey := s.key("order") + ":" + id
+	replies, err := s.session.ReadStrong(ctx, orderKey, client.Command{"GET", orderKey})
+	if err != nil {
+		return order{}, err
+	}
+	stored, err := replies[0].Text()
+	if err != nil {
+		return order{}, refusal{http.StatusConflict, "the cart or the balance changed during checkout"}
+	}
+	err = json.Unmarshal([]byte(stored), &placed)
 	return placed, err
 }
 

@@ -108,12 +108,18 @@ type Result struct {
 	Trip time.Duration
 }
 
+// Paused is the cause for which a request is refused that has waited through a pause.
+const Paused = "the node was paused while the request waited"
+
 // A Call is a request on its way to a result.
 type Call struct {
 	Request
 	Result
 	// Waited is how much of Timeout had passed before the call was submitted.
 	Waited time.Duration
+	// Late, unless nil, is asked once the call's deadline has been set. It reports a pause of
+	// the process that the deadline may leave out, and the call is then refused as Paused.
+	Late func() bool
 	// Brief tells TryRead to give up on a read that takes long or has a large reply, and
 	// to set Dear.
 	Brief, Dear bool

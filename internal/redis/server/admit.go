@@ -11,9 +11,18 @@ import (
 
 // The causes of refusals at the socket.
 var (
+	causePaused   = []byte(call.Paused)
 	causeBehind   = []byte(call.Overload + "the node is behind with this connection's requests")
 	causeNoWindow = []byte(call.Overload + "more requests are under way in this shard than it has lately answered")
 )
+
+// expired returns the cause, if the client may have given up on the running requests.
+func (c *conn) expired() []byte {
+	if c.late() {
+		return causePaused
+	}
+	return nil
+}
 
 // windows admit one shard's calls. These kinds wait for different things, so each has its own.
 type windows struct{ reads, writes, bulkyWrites admission.Window }
@@ -51,11 +60,11 @@ func (c *conn) enter(window *admission.Window, k *call.Call, bytes int, begun bo
 	if c.resend() {
 		seat, ok = window.Enter(applicant, c.now)
 	}
-	mayWait := func() bool { return begun || !b.shedding(c.now) }
+	mayWait := func() bool { return (begun || !b.shedding(c.now)) && c.expired() == nil }
 	if !ok && mayWait() {
 		seat, ok = c.awaitSeat(window, applicant, since, mayWait)
 	}
-	if !ok {
+	if !ok && c.expired() == nil {
 		b.shed(c.now)
 	}
 	if !b.shedding(c.now) { // or it is known to be live traffic, of which nothing is sent again

@@ -136,7 +136,9 @@ func (c *conn) hsMove(args [][]byte) error {
 
 // hsAdmin passes an operator's request on, after the connection's earlier ones.
 func (c *conn) hsAdmin(args [][]byte) error {
-	c.awaitCalls()
+	if c.awaitCalls(); c.late() {
+		return refusal(tryAgain + call.Paused)
+	}
 	ctx, cancel := context.WithTimeout(c.server.stopping, adminTimeout)
 	defer cancel()
 	words := cloneWords(args[1:]) // the backend may outlive its context

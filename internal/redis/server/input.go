@@ -68,6 +68,8 @@ func (c *conn) readRequests() {
 			c.leaveLoop(len(c.input))
 			buf = c.growInput()
 		}
+		c.late() // before the read, which then counts as one after the pause
+		resumedAt := c.lateness.resumedAt
 		n, err := c.receive(buf[len(buf):cap(buf)])
 		if n > 0 {
 			c.runInput(buf[:len(buf)+n])
@@ -76,6 +78,7 @@ func (c *conn) readRequests() {
 		case err != nil && !blocked:
 			c.stopReading()
 		case blocked && c.backlog.bytes == 0:
+			c.catchUp(resumedAt)
 			return
 		default:
 			c.work.untimed = requestsPerReading
@@ -93,6 +96,7 @@ func (c *conn) read(buf []byte) (n int, err error) {
 			size, err = c.secure.Read(buf[n:])
 		}
 	}
+	c.arrive(n)
 	return n, err
 }
 

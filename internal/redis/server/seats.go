@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net"
 	"slices"
+	"time"
 
 	"github.com/homestead-db/homestead/internal/redis/resp"
 )
@@ -30,8 +31,8 @@ func (s *Server) fullMessage() string {
 	return cmp.Or(s.options.Closed, message)
 }
 
-// admit starts serving a new connection, or closes it.
-func (s *Server) admit(accepted net.Conn) {
+// admit starts serving a new connection, or closes it. It is known to be younger than the pause that ended at resumedAt.
+func (s *Server) admit(accepted net.Conn, resumedAt time.Duration) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.stopping.Err() != nil {
@@ -46,6 +47,7 @@ func (s *Server) admit(accepted net.Conn) {
 	}
 	s.accepted++
 	c := newConn(s, accepted, s.accepted)
+	c.lateness.resumedAt = resumedAt
 	if s.conns[c] = struct{}{}; !s.seat(c) {
 		c.leaveLobby = s.lobby.Enter(s.lobbyRoom(), c.turnAway)
 	}

@@ -17,6 +17,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"net"
+	"os"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -101,6 +102,7 @@ type Server struct {
 	started    time.Time
 	streamBase call.Stream
 
+	pulse      pulse
 	scheduler  *fiber.Scheduler
 	windows    []windows   // by shard
 	handshakes *handshakes // nil without TLS
@@ -160,6 +162,7 @@ func newServer(o Options, l limits) (*Server, error) {
 		}
 	}
 	s.stopping, s.stop = context.WithCancel(context.Background())
+	s.pulse.beat.Store(int64(poll.Now()))
 	s.running.Go(s.patrol)
 	go s.dismissWhenDrained() // not awaited, as a backend that is stuck would hold it up
 	return s, nil
@@ -169,18 +172,19 @@ func newServer(o Options, l limits) (*Server, error) {
 func (s *Server) Work(shift time.Duration) { s.scheduler.Work(shift) }
 
 // Serve accepts connections until Shutdown, and then returns nil. It closes the
-// listener.
+// listener, which must be one of TCP.
 func (s *Server) Serve(l net.Listener) error {
 	closeListener := func() { _ = l.Close() }
 	defer closeListener()
 	defer context.AfterFunc(s.stopping, closeListener)()
-	for {
-		accepted, err := l.Accept()
+	for d := (door{TCPListener: l.(*net.TCPListener)}); ; {
+		accepted, err := d.accept(s)
 		switch {
 		case err == nil:
-			s.admit(accepted)
+			s.admit(accepted, d.cleared)
 		case s.stopping.Err() != nil:
 			return nil
+		case errors.Is(err, os.ErrDeadlineExceeded):
 		case errors.Is(err, net.ErrClosed):
 			return err
 		default: // out of file descriptors, most likely, which passes

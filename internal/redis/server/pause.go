@@ -1,0 +1,115 @@
+package server
+
+import (
+	"net"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/homestead-db/homestead/internal/sys/poll"
+)
+
+// While a process stands still, its clients give up, send their requests elsewhere and go on. What they
+// have left here would overwrite their later writes. Nothing says how long a request has lain in a
+// socket, so after a pause a connection is refused everything until it has been seen to have no more.
+
+const (
+	// pauseTime without a beat of the loop is a pause. No stock client gives up sooner.
+	pauseTime    = time.Second
+	beatInterval = pauseTime / 4
+	// refillTime is how long the rest gets to arrive, if a sender may have been held up by a full socket.
+	refillTime = 500 * time.Millisecond
+)
+
+// A pulse notices pauses. Its times are those of poll.Now.
+type pulse struct {
+	mu            sync.Mutex
+	beat, resumed atomic.Int64
+}
+
+// beat has the loop show that it is turning.
+func (s *Server) beat() {
+	s.options.Loop.Post(func() {
+		now := poll.Now()
+		s.resumedAt(now)
+		s.pulse.beat.Store(int64(now))
+	})
+}
+
+// resumedAt returns the end of the latest pause, or 0. Whoever runs first after one notices it.
+func (s *Server) resumedAt(now time.Duration) time.Duration {
+	p := &s.pulse
+	if now-time.Duration(p.beat.Load()) > pauseTime {
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		if length := now - time.Duration(p.beat.Load()); length > pauseTime {
+			p.resumed.Store(int64(now))
+			p.beat.Store(int64(now))
+			s.options.Logger.Warn("the process stood still, so the requests that were waiting are refused", "for", length)
+			for _, c := range s.connections() {
+				c.task.Wake() // an idle one must see that it is, before its next request comes
+			}
+		}
+	}
+	return time.Duration(p.resumed.Load())
+}
+
+// A lateness is what a connection knows of pauses.
+type lateness struct {
+	resumedAt time.Duration // of the latest
+	behind    bool          // its input has not run dry since
+	bytes     int           // of input while it was behind
+}
+
+// late reports whether the running requests may have waited through a pause.
+func (c *conn) late() bool {
+	l := &c.lateness
+	if at := c.server.resumedAt(c.now); at != l.resumedAt {
+		*l = lateness{resumedAt: at, behind: true, bytes: c.backlog.bytes}
+		c.socket.Recheck()
+		c.task.Wake()
+	}
+	return l.behind || l.bytes >= readBytes && c.now < l.resumedAt+refillTime
+}
+
+// arrive notes input from the socket.
+func (c *conn) arrive(bytes int) {
+	if bytes > 0 && c.late() {
+		c.lateness.behind = true
+		c.lateness.bytes += bytes
+	}
+}
+
+// catchUp follows a read that left nothing waiting, and began when the latest pause was the given one.
+func (c *conn) catchUp(resumedAt time.Duration) {
+	if resumedAt == c.lateness.resumedAt && !c.midRequest.Load() {
+		c.lateness.behind = false
+	}
+}
+
+// A door is a listener whose queue is watched as a connection's socket is.
+type door struct {
+	*net.TCPListener
+	// cleared is the end of the latest pause since which the queue has been empty.
+	cleared time.Duration
+}
+
+// accept waits for a connection, but not for longer than a beat.
+func (d *door) accept(s *Server) (net.Conn, error) {
+	_ = d.SetDeadline(time.Now().Add(beatInterval))
+	if at := s.resumedAt(poll.Now()); at != d.cleared && !readable(d) {
+		d.cleared = at
+	}
+	return d.Accept()
+}
+
+func readable(socket syscall.Conn) bool {
+	ready := 1
+	if raw, err := socket.SyscallConn(); err == nil {
+		_ = raw.Control(func(fd uintptr) { ready, _ = unix.Poll([]unix.PollFd{{Fd: int32(fd), Events: unix.POLLIN}}, 0) })
+	}
+	return ready != 0
+}
