@@ -18,6 +18,8 @@
 
 **What failed.** The first rule for older folders took every empty log for a missing one. But earlier releases write no log on a node without replicas, nor on a new one until its first copy has come, and the fixtures have both. Asking the saved directory excused only the first. So such a node goes on, as one that has lost its log, and its store notes that it was alone: the real log is accepted if it is mounted later.
 
+That was not yet enough. With every log missing at the upgrade, and the hosts rebooted, the nodes served from their checkpoints, and 200 of 200 balances read as absent. Each replica beside such a stand-in now counts as having [forgotten](bug-missing-volumes-lose-writes.md), so its recovery waits.
+
 **Cost.** A node that has lost one part for good no longer goes on with the other: its whole folder must be emptied, and is copied again.
 
-**Tests.** `TestAPartThatIsMissingOrForeignKeepsTheNodeOut` and those beside it, and `TestNodesWaitForTheirStoresAndLogs`.
+**Tests.** `TestAPartThatIsMissingOrForeignKeepsTheNodeOut` and those beside it, `TestNodesWaitForTheirStoresAndLogs` and `TestLogsThatAreMissingAtAnUpgradeAreAwaited`.

@@ -114,7 +114,7 @@ type folder struct {
 	claimed       bool     // by this release, so that no earlier one can use it
 	id            folderID // zero if it has yet to get one
 	founding      founding.ID
-	alone         string // the part of an earlier release's that has data, if the other has none
+	alone         string // the part of an earlier release's that had data, if the other had none
 }
 
 // checkFolder makes sure that a folder is whole, and the node's or nobody's yet. It changes nothing.

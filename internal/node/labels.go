@@ -118,6 +118,9 @@ func (f *folder) checkParts() error {
 		if len(inStore) <= 1 && len(inLog) == 1 { // or else it is a mixture, and so a new folder
 			f.id = shared[0]
 		}
+		if len(store.ids(aloneSuffix)) > 0 {
+			f.alone = storeFolder
+		}
 		return nil
 	case store.empty() && log.empty() || store.awaits(log) || log.awaits(store):
 		return nil

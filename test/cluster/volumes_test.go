@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"errors"
 	"maps"
 	"os"
 	"path/filepath"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/homestead-db/homestead/internal/lab/dev"
 	"github.com/homestead-db/homestead/internal/lab/verify"
+	"github.com/homestead-db/homestead/internal/storage/marks"
 )
 
 // loseLog deletes all of a stopped node's log, but for the label that shows its volume to be there.
@@ -71,4 +73,25 @@ func TestAVolumeThatIsMountedLateIsLeftAlone(t *testing.T) {
 	w.awaitReady()
 	w.expectAll(usWest, "strong", 1, keys...)
 	w.must(verify.CompareReplicas(w.Context(), w.cluster.Target()))
+}
+
+func TestLogsThatAreMissingAtAnUpgradeAreAwaited(t *testing.T) {
+	fixture := filepath.Join(fixtureDir, "v0.5.0.zip")
+	w, older := startWith(t, dev.Options{Dir: unpack(t, fixture)}), filepath.Join(unpack(t, fixture), "data")
+	w.fault("kill", w.cluster.Regions...)
+	for _, n := range w.cluster.Nodes {
+		w.must(errors.Join(os.RemoveAll(n.Dir), marks.Forget(n.Dir), os.Rename(filepath.Join(older, n.Name), n.Dir)))
+		w.must(os.Rename(filepath.Join(n.Dir, "log"), n.Dir+".log"))
+	}
+	w.fault("start", w.cluster.Regions...)
+	w.eventually("a node to answer", func() error { return w.do(usWest, "PING").Err() })
+	w.expectRefusals([]string{"counter" + fixtureTags[1]})
+
+	w.fault("kill", w.cluster.Regions...)
+	for _, n := range w.cluster.Nodes {
+		w.must(errors.Join(os.RemoveAll(filepath.Join(n.Dir, "log")), os.Rename(n.Dir+".log", filepath.Join(n.Dir, "log"))))
+	}
+	w.fault("start", w.cluster.Regions...)
+	w.awaitReady()
+	w.expectFixtureData()
 }

@@ -74,6 +74,9 @@ func (m *Memory) sighted(id topology.NodeID) Stint {
 // NotedIn returns the segment with the last note of the replica's memory that a replay found, or zero.
 func (l *Log) NotedIn() uint32 { return l.memoryAt.Segment }
 
+// StandsIn notes that the disk is a new one, and that the one which the checkpoint was written beside may be elsewhere.
+func (l *Log) StandsIn() { l.standsIn = true }
+
 // noteMemory appends the memory to the disk. NoteEnd repeats it, so that old segments can go.
 func (g *Group) noteMemory() {
 	l := g.log

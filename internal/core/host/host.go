@@ -74,6 +74,8 @@ type Config struct {
 	KeptSegments uint32
 	Limits       cell.Limits
 	Founding     founding.Storage
+	// LogAwaited says that the store was once found without any log, which may have been on a volume.
+	LogAwaited bool
 	// SavedDirectory, SaveDirectory and LostAfter are optional; see directory.Config.
 	SavedDirectory []byte
 	SaveDirectory  func([]byte)
