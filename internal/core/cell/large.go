@@ -44,6 +44,8 @@ func Classify(message wire.Value) (_ Series, large bool) {
 		}
 	case *group.EntryResponse:
 		return Loose, len(m.Data) >= lane.LargeBytes
+	case *group.RemnantResponse:
+		return Loose, slices.ContainsFunc(m.Data, func(data []byte) bool { return len(data) >= lane.LargeBytes })
 	case *Letter:
 		return Classify(m.Body)
 	case *lane.Batch:

@@ -43,6 +43,7 @@ func (l *Log) Replay(h Header, at wal.Location) {
 		if prev := (Point{h.PrevTerm, h.Point.Index - 1}); prev != l.last() {
 			l.continueAfter(prev)
 		}
+		l.keepAfter(h.Point.Index - 1)
 		if l.add(h, at); h.class <= recovered {
 			l.found.end = h.Point
 		}
@@ -96,7 +97,7 @@ func (g *Group) judgeLog(checkpointLost bool, mark AckWatermark, marked bool) (m
 	matched = l.holds(g.applied) || l.last().Before(g.applied)
 	if !l.holds(g.applied) {
 		if !damaged && l.lost == (Point{}) {
-			l.strays = nil
+			l.dropStrays()
 		}
 		l.switchTo(g.applied)
 	}
@@ -113,7 +114,8 @@ func (g *Group) judgeLog(checkpointLost bool, mark AckWatermark, marked bool) (m
 		l.lost = latest(l.lost, end)
 	}
 	if !g.establishedUpTo(l.last().Index).Before(l.lost) || l.holds(l.lost) || mark.Trust == Unbroken && g.covers(mark) {
-		l.lost, l.strays = Point{}, nil
+		l.lost = Point{}
+		l.dropStrays()
 	} else {
 		g.logger.Warn("damage has cost the replica part of its log, which it will fetch again", "sound_up_to", l.last().Index)
 		g.NoteEnd()

@@ -119,8 +119,11 @@ type Pulse struct {
 	// leader forgets what it knew of it.
 	Ticket    uint64
 	Committed Point
-	// Standing is that of its whole log.
+	// Standing is that of its whole log, and Kept its last entry that is not blank.
 	Standing Standing
+	Kept     Point
+	// Remnants says that it has entries outside that log.
+	Remnants bool
 	// Settled says that the follower is sure, and has applied nearly all its log.
 	Settled bool
 	// Complete, Damaged and Gapped are the machine's.
@@ -138,6 +141,8 @@ func (m *Pulse) Code(c *wire.Codec) {
 	wire.Int(c, &m.Ticket)
 	m.Committed.Code(c)
 	m.Standing.Code(c)
+	m.Kept.Code(c)
+	c.Bool(&m.Remnants)
 	c.Bool(&m.Settled)
 	wire.Int(c, &m.Saved)
 	c.Bool(&m.Complete)

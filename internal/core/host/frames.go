@@ -27,7 +27,7 @@ var messages = wire.NewUnion(
 	&clock.Query{}, &clock.Answer{}, &cell.ReadIndex{}, &cell.Shortage{}, &flow.Probe{}, &flow.Echo{},
 	&flow.Booking{}, &flow.TurnRequest{}, &flow.TurnGrant{}, &router.Inquiry{}, &router.Pull{}, &router.Piece{}, &group.EntryRequest{}, &group.EntryResponse{},
 	&cell.Salvage{},
-).Since(4, &founding.Query{}, &founding.Answer{}, &router.Floor{})
+).Since(4, &founding.Query{}, &founding.Answer{}, &router.Floor{}).Since(5, &group.RemnantRequest{}, &group.RemnantResponse{})
 
 // A frame is a head, and then a plain run of messages.
 const headBytes = wire.StampBytes + wire.FixedBytes

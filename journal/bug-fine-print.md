@@ -1,0 +1,18 @@
+# The fine print that excused a loss
+
+**Found by** a model, listing what the manual promises. Each clause under rule 3 of the fault model allowed a write to be lost while a disk had it.
+
+| Clause | Outcome |
+|---|---|
+| A log holds nothing beyond a hole that no member can fill | Removed. A recovery [grafts](bug-outranked-tail.md) the later entries. |
+| Nor does the log of a shard whose folder cannot be opened | Removed, in the same way. |
+| Damage in a log's very last sync looks like a torn write | Stays: see below. |
+| An adopted write is held only with its opening | Stays. [Two runs leave the same disks](epochs-and-orders.md#what-no-protocol-can-keep), and one must lose. |
+| What a cell fetches while it recovers counts once it has recovered | Partly closed. Entries that it logged are grafted. A copy of the data that it loaded is not, as it has no entries to offer. |
+| A node counts as a member once a sound region has heard of that | Stays. If no disk but its own names it, no recovery can know to wait for it, short of waiting for every node that may ever have been added. |
+
+**What took the place of the first two.** A lane's entry holds effects that were worked out from those before it. So a write is of use only while its cell has the lane's earlier ones, on any members' disks.
+
+**The last sync.** Take a run in which power fails before a sync reaches the disk, and one in which the sync ends, is acknowledged, and its blocks are then zeroed. After a reboot the disks are the same, so the second is noticed only if the first counts as a loss too. Every power cut would then need an order. Acknowledging only after a second sync would move the doubt, at twice the latency, and still not bring the entry back. The next note closes the window within 200 ms, and a mark does after a mere crash.
+
+**Test.** `TestRecoveryAdoptsWritesThatDamageHasCutOff`.
