@@ -25,6 +25,7 @@ type findings struct {
 	end      Point        // by the last note, or entry that is not provisional
 	seenAt   wal.Location // where that lies
 	damageAt wal.Location // the disk's last damage, if any
+	echo     echo
 }
 
 // Replay takes a record that is on the disk. An entry replaces any that it overwrote.
@@ -42,6 +43,9 @@ func (l *Log) Replay(h Header, at wal.Location) {
 	default:
 		if prev := (Point{h.PrevTerm, h.Point.Index - 1}); prev != l.last() {
 			l.continueAfter(prev)
+		}
+		if l.replayEcho(h, at) {
+			return
 		}
 		l.keepAfter(h.Point.Index - 1)
 		if l.add(h, at); h.class <= recovered {

@@ -2,6 +2,7 @@ package group
 
 import (
 	"log/slog"
+	"slices"
 	"testing"
 
 	"github.com/homestead-db/homestead/internal/storage/wal"
@@ -44,5 +45,36 @@ func TestALogThatBeginsLateBesideNoCheckpointIsALoss(t *testing.T) {
 	}
 	if segment, needed := l.SegmentAfter(0); !needed || segment != 3 {
 		t.Error("the log lets go of its entries")
+	}
+}
+
+func TestReplayOfEntriesThatWereAppendedAgain(t *testing.T) {
+	type span struct {
+		term        Term
+		first, last Index
+	}
+	for name, c := range map[string]struct {
+		spans []span // after entries 1 to 4, each in the next segment
+		want  []uint32
+	}{
+		"all of them":              {[]span{{1, 1, 4}}, []uint32{2, 2, 2, 2}},
+		"cut short":                {[]span{{1, 1, 2}}, []uint32{1, 1, 1, 1}},
+		"cut short, and then more": {[]span{{1, 1, 2}, {1, 5, 5}}, []uint32{1, 1, 1, 1, 3}},
+		"at the second try":        {[]span{{1, 1, 2}, {1, 1, 4}}, []uint32{3, 3, 3, 3}},
+		"and then overwritten":     {[]span{{1, 1, 2}, {2, 3, 3}}, []uint32{2, 2, 3}},
+	} {
+		l := NewLog(0, nil, nil)
+		for i, s := range append([]span{{1, 1, 4}}, c.spans...) {
+			for index := s.first; index <= s.last; index++ {
+				l.Replay(Header{Point: Point{s.term, index}, PrevTerm: 1}, wal.Location{Segment: uint32(i + 1)})
+			}
+		}
+		var got []uint32
+		for _, e := range l.entries {
+			got = append(got, e.at.Segment)
+		}
+		if !slices.Equal(got, c.want) {
+			t.Errorf("%s: the entries are in the segments %v", name, got)
+		}
 	}
 }

@@ -1,0 +1,15 @@
+# A replica that was not led kept its node's whole log
+
+**Found by** a model, testing logs on real processes. One path between two nodes failed, and a disk of 700 MB filled, with 2 MB of data. A learner that was held back, and a cell that had lost two members, did the same.
+
+**Cause.** Such a replica has entries that it never hears to be committed, so no checkpoint covers them. A node releases only the segments that none of its cells needs, and the others went on writing.
+
+**Fix.** Once its log falls behind `kept_log`, the replica appends the same entries again, and uses those when they are durable. A replay takes entries that it already has for such a copy, and not for an overwrite, so a crash halfway costs nothing.
+
+**Cost.** At most one byte is written again for every two that are new, so logs cannot push each other over the horizon for ever.
+
+**Tests.** `TestReplicaThatIsNotLedKeepsNoOtherCellsLog`, `TestReplayOfEntriesThatWereAppendedAgain`.
+
+**Rejected.** Presuming the entries, and saving a checkpoint. That does not work while a replica rejoins, stops at a change of members, and can cost a rebuild.
+
+**Left.** A log of over 64 MiB is not carried. Nor are runs that damage has cut off, or remnants, which stay until their cell is out of doubt.
