@@ -34,7 +34,7 @@ type Welcome struct {
 	Last     Point
 	// Lost is how far it had reached before it was damaged, if it is yet to get that back.
 	Lost Point
-	// Life is zero if the sender cannot be a founder, as its disk does not respond or it is mending its log.
+	// Life is zero if the sender cannot be a founder, as its disk does not respond, it is mending its log or it stands aside.
 	Life  uint64
 	Trust Trust
 	// Joined says that Term covers all the sender's votes. Sure says that its log

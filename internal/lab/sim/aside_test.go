@@ -1,0 +1,56 @@
+package sim
+
+import (
+	"testing"
+
+	"github.com/homestead-db/homestead/internal/lab/knownbug"
+)
+
+// strandDamagedLeader leaves us-east with a damaged leader, and two members that are behind its log.
+func (w *world) strandDamagedLeader() (nodes []*process) {
+	w.stock(usWest, usWest, "old", 50, 200, 10*millisecond)
+	w.run(10 * second)
+	nodes, restore := w.nodesIn(usEast), w.backUp()
+	laggard := w.kill(nodes[1])
+	w.stock(usWest, usEast, "new", 100, 200, 10*millisecond)
+	w.run(10 * second)
+	members := all(laggard, restore(nodes[2]))
+	pick(w.random, w.kill, w.reboot)(nodes[0])
+	w.spoilStores(nodes[0])
+	w.run(1100 * millisecond)
+	members()
+	return nodes
+}
+
+func TestDamagedLeaderStandsAsideForItsStaleMembers(t *testing.T) {
+	t.Parallel()
+	for name, alike := range map[string]bool{"that are sound": false, "one of which is damaged too": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			playOn(t, crampedLayout(), scriptSeeds, func(w *world) {
+				nodes := w.strandDamagedLeader()
+				if alike {
+					w.spoilStores(nodes[1])
+				}
+				w.await(recoveryTime, func() string { return w.unready(nodes) })
+				w.expect(len(readable(nodes...)) == len(nodes), "a member lacks sound data")
+			})
+		})
+	}
+}
+
+// Each recovery then needs all members of both cells, so it does not help to go without the leader.
+func TestDamagedLeaderHoldsUpNoRegionThatRebooted(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "damaged-leader-of-stale-members", func(t testing.TB) {
+		w := newWorld(newRandom(0), crampedLayout(), flaggedTrace())
+		if err := w.attempt(func() {
+			w.await(recoveryTime, w.unsettled)
+			w.strandDamagedLeader()
+			w.reboot(w.nodesIn(euWest)...)()
+			w.await(2*recoveryTime, func() string { return w.unready(w.nodesIn(euWest)) })
+		}); err != nil {
+			t.Fatal(err)
+		}
+	})
+}
