@@ -243,8 +243,11 @@ func (n *nemesis) restartWithoutOne() (end func()) {
 	return n.halt(straggler)
 }
 
-func (n *nemesis) shutDown() (end func()) {
-	l := n.victim().life
+func (n *nemesis) shutDown() (end func()) { return n.withdraw(n.victim()) }
+
+// withdraw has a node hand its cells over. It exits and starts again as the fault ends.
+func (n *nemesis) withdraw(p *process) (end func()) {
+	l := p.life
 	if l == nil {
 		return nil
 	}

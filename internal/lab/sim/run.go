@@ -13,6 +13,8 @@ const (
 	manyShardsEvery = 29
 	realFilesEvery  = 31
 	toilEvery       = 7
+	disasterEvery   = 37
+	rushEvery       = 41
 )
 
 // Result is what came of a run.
@@ -41,6 +43,10 @@ func Run(seed uint64, trace Trace) Result {
 		script = drawOrdeal(seed/ordealEvery, &l)
 	case seed%attritionEvery == 0:
 		script = drawAttrition(seed/attritionEvery, random, &l)
+	case seed%disasterEvery == 0:
+		script = drawDisaster(&l)
+	case seed%rushEvery == 0:
+		script = (*world).rush
 	default:
 		script = drawTorment(random, &l)
 	}

@@ -61,6 +61,8 @@ var rareEvents = []string{
 	"holding up a lane's reads until they catch up with an answer",
 	"giving up a header",
 	"a deadline was checked",
+	"fault: two regions are emptied",
+	"fault: orderly stop in a rush",
 	"write aborted",
 	"write unknown",
 }
