@@ -106,6 +106,8 @@ type Result struct {
 	// Trip is roughly the part of an answer's wait that distance accounts for: a round
 	// trip to the home or to its partner, and nothing for a local read.
 	Trip time.Duration
+	// Age is how long all that an answer shows has been final, at least. Only a home knows of any.
+	Age time.Duration
 }
 
 // Paused is the cause for which a request is refused that has waited through a pause.

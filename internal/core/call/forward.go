@@ -1,6 +1,8 @@
 package call
 
 import (
+	"time"
+
 	"github.com/homestead-db/homestead/internal/base/wire"
 	"github.com/homestead-db/homestead/internal/core/lane"
 )
@@ -97,6 +99,8 @@ type ForwardResponse struct {
 	// Turn counts the tenure's responses, in the order in which they were run.
 	// Positions cannot tell that, as many share one.
 	Turn uint64
+	// Age is the Result's.
+	Age time.Duration
 	Receipt
 }
 
@@ -105,5 +109,6 @@ func (m *ForwardResponse) Code(c *wire.Codec) {
 	wire.Int(c, &m.Lane)
 	wire.Int(c, &m.Position)
 	wire.Int(c, &m.Turn)
+	wire.Int(c, &m.Age)
 	m.Receipt.Code(c)
 }

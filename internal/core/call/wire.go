@@ -31,6 +31,7 @@ func (r *Result) Code(c *wire.Codec) {
 	c.Bool(&r.Remembered)
 	skipWatchFlag(c)
 	wire.Int(c, &r.Trip)
+	wire.Int(c, &r.Age)
 	c.Require(r.Outcome <= Unknown)
 }
 

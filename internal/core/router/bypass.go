@@ -10,14 +10,14 @@ import (
 	"github.com/homestead-db/homestead/internal/core/lane"
 )
 
-// bypassTime is how long after a write that bypassed the local cell that cell
+// bypassTime is how long after a write is final the local cell
 // may still serve reads without it. It allows for clock drift.
 const bypassTime = timing.Staleness + timing.Staleness/32
 
 // bypass is what remains of calls that another region's cell has answered.
 type bypass struct {
-	// delayed are writes whose replies wait until the local cell could not serve a read without
-	// them. If it has a leader, that says so at once. Otherwise it takes bypassTime.
+	// delayed are calls whose replies wait until the local cell could not serve a read without what
+	// they show. If it has a leader, that says so at once. Otherwise that has to be bypassTime old.
 	delayed    []delayed
 	floorUntil time.Duration
 	askAt      time.Duration // when to ask the local cell again
@@ -25,7 +25,7 @@ type bypass struct {
 
 type delayed struct {
 	*forward.Request
-	until time.Duration
+	since, until time.Duration
 }
 
 func (rt *route) bypassing() bool { return rt.target.region != rt.self.Region }
@@ -37,13 +37,14 @@ func (rt *route) delayBypass(r *forward.Request) bool {
 		floor.Merge(old)
 	}
 	rt.floor.Store(&floor)
-	b.floorUntil = rt.env.Now() + bypassTime
-	if r.Trip += rt.rtt(rt.target.region); r.Kind.Changes() {
-		if b.delayed = append(b.delayed, delayed{r, b.floorUntil}); len(b.delayed) == 1 {
+	now, wait := rt.env.Now(), bypassTime-timing.Shorten(r.Age)
+	b.floorUntil = now + bypassTime
+	if r.Trip += rt.rtt(rt.target.region); wait > 0 {
+		if b.delayed = append(b.delayed, delayed{r, now, now + wait}); len(b.delayed) == 1 {
 			b.askAt = 0
 		}
 	}
-	return r.Kind.Changes()
+	return wait > 0
 }
 
 func (rt *route) endBypasses(now time.Duration) {
@@ -54,7 +55,7 @@ func (rt *route) endBypasses(now time.Duration) {
 		} else if now < d.until {
 			d.Result = d.Kind.Failure(true, "this region's replicas of the shard are down")
 		}
-		d.Trip += bypassTime
+		d.Trip += d.until - d.since
 		rt.finish(d.Request)
 		return true
 	})
@@ -86,7 +87,7 @@ func (s *Shard) onFloor(from topology.NodeID, m *Floor) {
 	}
 }
 
-// releaseUpTo ends the delayed writes that the local cell will serve no read without.
+// releaseUpTo ends the delayed calls that the local cell will serve no read without.
 func (rt *route) releaseUpTo(floor *lane.Vector) {
 	b := &rt.bypass
 	b.askAt, b.delayed = 0, slices.DeleteFunc(b.delayed, func(d delayed) (covered bool) {

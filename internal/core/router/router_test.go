@@ -148,16 +148,16 @@ func TestBypassNeverLetsTheLocalCellGoBack(t *testing.T) {
 	}
 	r.answer(sent[0], call.Result{Seen: lane.Vector{5}})
 	r.answer(sent[1], call.Result{Seen: lane.Vector{1, 9}})
-	r.expect(read, call.Answered)
 
 	later := new(call.Call)
 	if r.shard.TryRead(later); later.After != (lane.Vector{5, 9}) {
 		t.Errorf("a later read must reflect only %v", later.After)
 	}
-	if r.pass(timing.Staleness); write.ended {
-		t.Error("the write was confirmed while the local cell could serve reads without it")
+	if r.pass(timing.Staleness); write.ended || read.ended {
+		t.Error("a call was answered while the local cell could serve reads without what it shows")
 	}
 	r.pass(bypassTime - timing.Staleness)
+	r.expect(read, call.Answered)
 	r.expect(write, call.Answered)
 }
 

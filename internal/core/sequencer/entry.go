@@ -90,6 +90,7 @@ func (s *Sequencer) commit(name []byte, hash uint64, header *partition.Header) {
 	s.entry.writtenBytes += s.tx.WrittenBytes()
 	s.entry.Effects = s.pending.Commit(&s.tx, uint64(s.nextPosition()), s.entry.Effects)
 	s.openEntry()
+	s.ages.unapplied.Push(change{hash, s.nextPosition()})
 	s.entry.noteStay(name, header)
 	if header.At > s.named[header.From] {
 		s.named[header.From], s.entry.after[header.From] = header.At, header.At

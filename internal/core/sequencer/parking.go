@@ -124,6 +124,7 @@ func (s *Sequencer) reject(t *task, cause string, now time.Duration) {
 func (s *Sequencer) Arrived(h *Handoff) {
 	hash, age := partition.Hash(h.Partition), s.removals.current()
 	age.arrivals[hash] = arrival{h.Quiet, s.Log.Head()}
+	s.ages.changed(hash, s.Env.Now())
 	if q := s.parked.queues[hash]; q != nil {
 		s.parked.waiting.Ready(&q.waiter)
 	}

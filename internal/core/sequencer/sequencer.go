@@ -120,6 +120,7 @@ type Sequencer struct {
 	dropped  dropped
 	removals removals
 	keeper   keeper
+	ages     ages
 
 	next      map[uint64]uint64 // the sequence number that each channel sends next
 	parked    parking
@@ -137,7 +138,7 @@ type response struct {
 // New starts a sequencer, once its tenure's opening entry has been applied.
 func New(cfg Config) *Sequencer {
 	return &Sequencer{
-		Config: cfg, pending: cfg.Store.NewPending(),
+		Config: cfg, pending: cfg.Store.NewPending(), ages: ages{since: cfg.Env.Now()},
 		next: make(map[uint64]uint64), drafts: make(map[uint64]*draft), parked: parking{queues: make(map[uint64]*queue)},
 	}
 }
@@ -172,7 +173,9 @@ func (s *Sequencer) Receive(from topology.Region, m *call.ForwardRequest) {
 // Applied acts on the lane's next entry having been applied.
 func (s *Sequencer) Applied(position lane.Position) {
 	s.pending.Release(uint64(position))
-	s.room.applied(s.Env.Now())
+	now := s.Env.Now()
+	s.room.applied(now)
+	s.ages.applied(position, now)
 	for r := s.responses.Front(); r != nil && r.Position <= position; r = s.responses.Front() {
 		s.Regions.Respond(r.to, &r.ForwardResponse)
 		s.responses.Pop()

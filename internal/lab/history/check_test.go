@@ -114,6 +114,8 @@ var scenarios = []struct {
 		ops: []Op{at("west", 0, 60, piped(1, saw(Session, 1))), at("west", 0, 60, piped(2, wrote(1, 1))), audit(1)}},
 	{name: "a pool misses its own write", broken: RegionOrder, shown: 2,
 		ops: []Op{at("west", 0, 60, wrote(1, 1)), at("west", 61, 62, saw(Session, 0)), audit(1)}},
+	{name: "a pool reads backward", broken: RegionOrder, shown: 2,
+		ops: []Op{at("east", 0, 60, wrote(1, 1)), at("west", 61, 62, saw(Session, 1)), at("west", 63, 64, saw(Session, 0)), audit(1)}},
 	{name: "a read sees a write that is undone", broken: FinalReads, shown: 2,
 		ops: []Op{at("west", 0, 60, tried(1, Unknown)), at("west", 30, 31, saw(Bounded, 1)), audit()}},
 	{name: "an entry comes from nowhere", broken: FinalReads, shown: 1, ops: []Op{audit(9)}},

@@ -41,12 +41,16 @@ func checkFreshness(p *partition) *finding {
 	return nil
 }
 
-// checkRegions finds a default read that missed a write confirmed through its
+// checkRegions finds a default read that missed a write confirmed or read through its
 // own region, over whichever connection.
 func checkRegions(p *partition) *finding {
 	for _, ops := range groups(p.ops, func(op *Op) (string, bool) { return op.Region, op.Level != Bounded }) {
 		if write, read := p.missedWrite(ops, 0); read != nil {
 			return found("a read missed a write confirmed through its own region", write, read)
+		}
+		// Within one session, checkSessions reports it.
+		if earlier, read := p.missed(ops, (*Op).sighted, 0); read != nil && (read.Session == 0 || read.Session != earlier.Session) {
+			return found("a read shows less than an earlier one in its region", earlier, read)
 		}
 	}
 	return nil
@@ -55,12 +59,18 @@ func checkRegions(p *partition) *finding {
 // missedWrite finds, among operations sorted by start, a read that lacks a write
 // confirmed more than age before the read began.
 func (p *partition) missedWrite(ops []*Op, age time.Duration) (write, read *Op) {
-	confirmed := slices.DeleteFunc(slices.Clone(ops), func(op *Op) bool { return !op.confirmed() })
-	slices.SortStableFunc(confirmed, func(a, b *Op) int { return cmp.Compare(a.End, b.End) })
+	return p.missed(ops, (*Op).confirmed, age)
+}
+
+// missed is missedWrite for what any kind of operation had reached.
+func (p *partition) missed(ops []*Op, binds func(*Op) bool, age time.Duration) (earlier, read *Op) {
+	ended := slices.DeleteFunc(slices.Clone(ops), func(op *Op) bool { return !binds(op) })
+	slices.SortStableFunc(ended, func(a, b *Op) int { return cmp.Compare(a.End, b.End) })
 	var due mark
 	for _, op := range ops {
-		for ; len(confirmed) > 0 && confirmed[0].End+age+p.Uncertainty < op.Start; confirmed = confirmed[1:] {
-			due.raise(p.byID[confirmed[0].ID].position, confirmed[0])
+		for ; len(ended) > 0 && ended[0].End+age+p.Uncertainty < op.Start; ended = ended[1:] {
+			position, _ := p.reached(ended[0])
+			due.raise(position, ended[0])
 		}
 		if p.misses(op, due.position) {
 			return due.by, op

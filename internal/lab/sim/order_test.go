@@ -211,8 +211,8 @@ func TestScansAndRoutesDoNotGoBackwardThroughAnotherRegion(t *testing.T) {
 }
 
 // No cell fails over: one gateway cannot reach its own region's leader, and so reads
-// at the home. The region's other connections are not promised what it saw there.
-func TestPoolReadsGoBackward(t *testing.T) {
+// at the home. The region's other connections must show what it saw there.
+func TestPoolReadsNeverGoBackward(t *testing.T) {
 	t.Parallel()
 	play(t, func(w *world) {
 		gateway, local, partition := w.gateway(usWest), w.leader(usWest), w.homed(euNorth, "user")
@@ -225,7 +225,7 @@ func TestPoolReadsGoBackward(t *testing.T) {
 
 		traveller := w.newSession()
 		first := w.must(traveller.do(gateway, read))
-		w.expect(w.must(w.read(local, partition, history.Session)).ID < first.ID, "the local copy was not behind")
+		w.expect(w.must(w.read(local, partition, history.Session)).ID >= first.ID, "another node showed less")
 		withToken := traveller.do(local, read)
 
 		heal()
