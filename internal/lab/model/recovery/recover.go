@@ -8,6 +8,9 @@ func (x *step) inquire(r region) {
 	}
 	var able regions
 	for other := range x.from.regions() {
+		if x.CommitFirst && x.from.cells[other].proposed != 0 {
+			continue
+		}
 		if other != r && !c.answered.has(other) && x.from.heeds(other, r) && (!x.PartialIsMute || x.from.cells[other].status != partial) {
 			able |= 1 << other
 		}

@@ -148,6 +148,7 @@ func TestEachRuleIsNeeded(t *testing.T) {
 		{Rule: "PartnerConfirms", Claim: NothingOverwritten, Budget: forgetful},
 		{Rule: "TermFence", Claim: NothingOverwritten, Budget: orphans},
 		{Rule: "Amnesia", Claim: NothingForgotten, Budget: unmounts},
+		{Rule: "CommitFirst", Claim: NothingOutrun, Budget: forgetful},
 		{Rule: "Losses", Claim: NothingResurrected, Budget: declaring},
 	})
 }
