@@ -1,0 +1,44 @@
+package sim
+
+import (
+	"reflect"
+	"testing"
+
+	"github.com/homestead-db/homestead/internal/base/topology"
+	"github.com/homestead-db/homestead/internal/core/cell"
+	"github.com/homestead-db/homestead/internal/core/host"
+	"github.com/homestead-db/homestead/internal/core/lane"
+	"github.com/homestead-db/homestead/internal/lab/history"
+)
+
+// starve keeps a lane's entries from a region, which hears all else, until its copy is too old to read.
+func (w *world) starve(region, of topology.Region) (feed func()) {
+	set := func(ignores func(host.Event) bool) {
+		for _, p := range w.nodesIn(region) {
+			p.ignores = ignores
+		}
+	}
+	set(func(e host.Event) bool {
+		m := reflect.ValueOf(e).FieldByName("message").Elem()
+		if !m.IsValid() || m.Type() != reflect.TypeFor[*cell.Letter]() {
+			return false
+		}
+		body := m.Elem().FieldByName("Body").Elem()
+		return body.Type() == reflect.TypeFor[*lane.Batch]() && body.Elem().FieldByName("Lane").Uint() == uint64(of)
+	})
+	w.must(w.write(w.gateway(of), w.homed(of, "backlog")))
+	w.run(1500 * millisecond)
+	return func() { set(nil) }
+}
+
+func TestNobodyMovesToARegionThatIsFarBehind(t *testing.T) {
+	t.Parallel()
+	play(t, func(w *world) {
+		user := w.homed(usWest, "user")
+		feed := w.starve(euNorth, usWest)
+		w.expect(w.wait(w.move(w.gateway(usWest), user, euNorth)).Outcome == history.Refused, "the move was not refused")
+		w.must(w.write(w.gateway(euNorth), user))
+		w.must(w.write(w.gateway(usWest), user))
+		feed()
+	})
+}
