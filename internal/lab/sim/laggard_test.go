@@ -26,7 +26,7 @@ func (w *world) starve(region, of topology.Region) (feed func()) {
 		body := m.Elem().FieldByName("Body").Elem()
 		return body.Type() == reflect.TypeFor[*lane.Batch]() && body.Elem().FieldByName("Lane").Uint() == uint64(of)
 	})
-	w.must(w.write(w.gateway(of), w.homed(of, "backlog")))
+	w.must(w.write(w.gateway(w.nearest(of)), w.homed(of, "backlog")))
 	w.run(1500 * millisecond)
 	return func() { set(nil) }
 }
