@@ -25,6 +25,8 @@ type fences struct {
 	// repeated are the streams whose stray, a ONCE write, has been sent again to
 	// another cell. If that cell answers, the stray can do nothing more.
 	repeated map[orderKey]bool
+	// awaited counts each stream's stragglers, which bar the way to every cell.
+	awaited map[orderKey]int
 	// held are the calls that have come to a fence, in order. None can pass before liftAt.
 	held   []*forward.Request
 	liftAt time.Duration
@@ -42,7 +44,7 @@ func straysOutside(cells topology.RegionSet, region topology.Region) bool {
 
 // hold keeps a call that must not go to a region's cell yet, and reports whether it did.
 func (fs *fences) hold(r *forward.Request, to topology.Region, now time.Duration) bool {
-	if fs.ended == nil && fs.repeated == nil {
+	if fs.ended == nil && fs.repeated == nil && len(fs.awaited) == 0 {
 		return false
 	}
 	if len(fs.held) == 0 {
@@ -50,7 +52,7 @@ func (fs *fences) hold(r *forward.Request, to topology.Region, now time.Duration
 	}
 	if f := fs.ended[keyOf(r)]; now < f.until && straysOutside(f.cells, to) {
 		fs.liftAt = min(fs.liftAt, f.until)
-	} else if !fs.repeated[keyOf(r)] {
+	} else if !fs.repeated[keyOf(r)] && fs.awaited[keyOf(r)] == 0 {
 		return false
 	}
 	fs.held = append(fs.held, r)
@@ -80,6 +82,17 @@ func (fs *fences) sent(r *forward.Request, to topology.Region) {
 func (fs *fences) landed(r *forward.Request, to topology.Region) {
 	if straysOutside(r.Strays, to) {
 		delete(fs.repeated, keyOf(r))
+		fs.liftAt = 0
+	}
+}
+
+// await notes that a call has become a straggler, or with -1 that it has ended.
+func (fs *fences) await(r *forward.Request, change int) {
+	if fs.awaited == nil {
+		fs.awaited = make(map[orderKey]int)
+	}
+	if fs.awaited[keyOf(r)] += change; fs.awaited[keyOf(r)] == 0 {
+		delete(fs.awaited, keyOf(r))
 		fs.liftAt = 0
 	}
 }

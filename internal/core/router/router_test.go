@@ -180,7 +180,7 @@ func TestFormerLeaderIsLeftACopyOfWhatIsGivenUpOn(t *testing.T) {
 	write := r.submit(call.Write, "a")
 	r.replica.term = cell.ServingTerm{}
 	r.lead(second, 2)
-	r.pass(drainTime)
+	r.pass(call.Timeout)
 	r.expect(write, call.Unknown)
 
 	clear(write.Program.Commands[0][0])
