@@ -43,7 +43,7 @@ func (l *leader) Load()                                  { l.load.Begin() }
 // groupEnv keeps a new member that has no room for a copy from catching up by the log, too.
 type groupEnv struct {
 	Env
-	receiver *receiver.Receiver
+	cell *Cell
 }
 
-func (e groupEnv) DiskStalled() bool { return e.Env.DiskStalled() || e.receiver.HeldBack() }
+func (e groupEnv) DiskStalled() bool { return e.Env.DiskStalled() || e.cell.receiver.HeldBack() }

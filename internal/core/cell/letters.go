@@ -32,6 +32,9 @@ type contact struct {
 
 	heardAt  time.Duration // by any path
 	directAt time.Duration
+	// arrivedAt counts letters that are not heeded too, and overheardAt is when a follower last passed a beacon on.
+	arrivedAt, overheardAt time.Duration
+
 	hears    topology.RegionSet
 	reaches  topology.RegionSet
 	shortage headroom.Level

@@ -1,0 +1,50 @@
+package cell
+
+import (
+	"slices"
+	"time"
+
+	"github.com/homestead-db/homestead/internal/base/timing"
+	"github.com/homestead-db/homestead/internal/base/topology"
+	"github.com/homestead-db/homestead/internal/core/group"
+	"github.com/homestead-db/homestead/internal/core/lane"
+)
+
+// Only leaders take letters. So one failed path between two leaders parts their cells, if no third can
+// relay, while each node's probes find the other region well. But a leader that gets no answer sends its
+// beacons to every member. Those pass them on, which tells their own leader that it alone is deaf.
+
+func (c *Cell) receiveLetter(from topology.NodeID, m *Letter) {
+	_, beacon := m.Body.(*lane.Beacon)
+	switch l, leader := c.leader, c.group.Leader(); {
+	case int(m.From) >= len(c.cluster.Regions):
+	case l == nil:
+		if beacon && from == m.Leader && m.To == c.self.Region && leader != 0 && leader != c.self.ID {
+			c.env.Send(leader, m)
+		}
+	case from != m.Leader && slices.Contains(c.group.Members().Voters, from):
+		l.contacts[m.From].overheardAt = c.env.Now()
+	default:
+		l.contacts[m.From].arrivedAt = c.env.Now()
+		l.onLetter(from, m)
+	}
+}
+
+// Fitness takes a leader not to reach the regions whose letters reach only its followers.
+func (e groupEnv) Fitness() group.Fitness {
+	f := e.Env.Fitness()
+	if l := e.cell.leader; l != nil {
+		f.Reachable -= min(f.Reachable, l.deafTo(e.Now()))
+		f.Reached = min(f.Reached, f.Reachable)
+	}
+	return f
+}
+
+func (l *leader) deafTo(now time.Duration) (regions uint8) {
+	for i := range l.contacts {
+		if c := &l.contacts[i]; now-c.overheardAt < contactTime && c.overheardAt-max(c.arrivedAt, l.since) > timing.Silence {
+			regions++
+		}
+	}
+	return regions
+}
