@@ -33,8 +33,8 @@ func (id *ID) Code(c *wire.Codec) {
 // cell that sends it.
 type ForwardRequest struct {
 	// Lane, Tenure and Moves are the route as the sender has applied it. The home
-	// ignores a request whose route is out of date: the sender will see why in the
-	// lane itself.
+	// ignores a logged request whose route is out of date: the sender will see why in the
+	// lane itself. Any tenure answers another, as that may be a long way off.
 	Lane   lane.ID
 	Tenure lane.Position
 	Moves  uint32
@@ -96,19 +96,43 @@ func (r *Receipt) Code(c *wire.Codec) {
 type ForwardResponse struct {
 	Lane     lane.ID
 	Position lane.Position
-	// Turn counts the tenure's responses, in the order in which they were run.
-	// Positions cannot tell that, as many share one.
-	Turn uint64
+	Turn     Turn
 	// Age is the Result's.
 	Age time.Duration
+	// Moved, if it has any Moves, takes the place of the answer to a read.
+	Moved Moved
 	Receipt
+}
+
+// A Turn orders a lane's responses as they were run. Positions cannot, as many share one.
+type Turn struct {
+	Tenure lane.Position
+	Count  uint64
+}
+
+// Before reports whether t was run before u.
+func (t Turn) Before(u Turn) bool {
+	return t.Tenure < u.Tenure || t.Tenure == u.Tenure && t.Count < u.Count
+}
+
+// Moved is a partition's route, for a sender that has yet to apply the handoffs that made it so.
+type Moved struct {
+	To    lane.ID
+	Moves uint32
+	// After covers those handoffs.
+	After lane.Vector
 }
 
 // Code implements wire.Value.
 func (m *ForwardResponse) Code(c *wire.Codec) {
 	wire.Int(c, &m.Lane)
 	wire.Int(c, &m.Position)
-	wire.Int(c, &m.Turn)
+	wire.Int(c, &m.Turn.Tenure)
+	wire.Int(c, &m.Turn.Count)
+	if wire.Int(c, &m.Moved.Moves); m.Moved.Moves != 0 {
+		wire.Int(c, &m.Moved.To)
+		m.Moved.After.Code(c)
+	}
 	wire.Int(c, &m.Age)
 	m.Receipt.Code(c)
 }

@@ -119,8 +119,12 @@ func (f forwarding) HeardOf() lane.Vector { return f.replicator.HeardOf() }
 
 func (f forwarding) Lane(id lane.ID) forward.Lane {
 	owner, serving := f.replicator.Owner(id)
+	successor, succeeded := f.replicator.Successor(id)
+	if succeeded {
+		owner = successor
+	}
 	state := forward.Lane{
-		Owner: owner, Open: serving && f.Leads(), Trip: f.cluster.RTT[f.self.Region][owner],
+		Owner: owner, Open: serving && f.Leads(), Succeeded: succeeded && f.Leads(), Trip: f.cluster.RTT[f.self.Region][owner],
 		FreshUntil: f.replicator.FreshUntil(id), Applied: f.lanes.Logs[id].Applied,
 	}
 	if owner == f.self.Region {

@@ -82,7 +82,7 @@ func (f *Forwarder) leave(r *Request) {
 		f.leaveWindow(r)
 	}
 	if r.next != nil {
-		r.next.priorTurn = max(r.next.priorTurn, r.priorTurn)
+		r.next.follow(r.priorTurn)
 	}
 	r.passage = passage{}
 }
@@ -154,7 +154,7 @@ func (f *Forwarder) tickChannel(ch *channel, now time.Duration) {
 	if first := ch.sent.First(); first != ch.firstAtTick { // what is slow but moving has not been lost
 		ch.firstAtTick, ch.resendAt = first, max(ch.resendAt, now+resendTime)
 	}
-	if timeout := state.Trip + resendTime; state.Open && state.Owner != f.region && oldestAge >= timeout && now >= ch.resendAt {
+	if timeout := state.Trip + resendTime; (state.Open || state.Succeeded) && state.Owner != f.region && oldestAge >= timeout && now >= ch.resendAt {
 		ch.resendAt = now + timeout
 		f.resend(ch, state.Owner, now)
 	}

@@ -88,11 +88,15 @@ func (f *Forwarder) sendHome(r *Request, detour bool, now time.Duration) (held b
 	if !ok {
 		return f.loadMissed(r, f.leader.Missed())
 	}
+	logged := r.Kind.Changes() || r.prev != nil && r.prev.logged()
+	if !logged {
+		r.reroute(&header)
+	}
 	if !f.enrol(r, &f.watches[header.Lane].requests) {
 		return false
 	}
 	ch, state := f.channels[header.Lane], f.laneAt(header.Lane, now)
-	logged, local := r.Kind.Changes() || r.prev != nil && r.prev.logged(), state.Owner == f.region
+	local, open := state.Owner == f.region, state.Open || state.Succeeded && !logged
 	switch patientUntil := min(r.Arrived, max(state.FreshUntil, f.servingFrom)) + readTimeout; {
 	case detour && now < patientUntil:
 		f.holdForLane(r, ch.lane, patientUntil)
@@ -100,7 +104,7 @@ func (f *Forwarder) sendHome(r *Request, detour bool, now time.Duration) (held b
 	case detour && ch.unlogged >= maxDetours:
 		f.holdForLane(r, ch.lane, now+state.Trip)
 		return true
-	case !state.Open || local && !logged && !state.Leased || r.prev != nil && r.prev.channel != ch:
+	case !open || local && !logged && !state.Leased || r.prev != nil && r.prev.channel != ch:
 		f.holdForLane(r, ch.lane, r.Deadline)
 		return true
 	}

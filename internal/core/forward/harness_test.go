@@ -135,5 +135,5 @@ func (r *rig) expectEnded(want ...string) {
 }
 
 func response(m call.ForwardRequest, position lane.Position, turn uint64) *call.ForwardResponse {
-	return &call.ForwardResponse{Lane: m.Lane, Position: position, Turn: turn, Receipt: call.Receipt{ID: m.ID}}
+	return &call.ForwardResponse{Lane: m.Lane, Position: position, Turn: call.Turn{Count: turn}, Receipt: call.Receipt{ID: m.ID}}
 }

@@ -90,6 +90,8 @@ type progress struct {
 	lined bool
 	// tally, unless nil, counts it among the requests for some lane.
 	tally *int
+	// moved, unless nil, is where a former home has said that its partition is.
+	moved *call.Moved
 
 	passage
 }
@@ -111,10 +113,18 @@ type passage struct {
 	position    lane.Position
 	respondedAt time.Duration
 	// turn is that of the home's response, and priorTurn the latest of the stream's earlier ones.
-	turn, priorTurn uint64
+	turn, priorTurn call.Turn
+	// redirection, unless nil, has come in place of an answer.
+	redirection *call.Moved
 }
 
 func (r *Request) sent() bool { return r.channel != nil }
+
+func (r *Request) follow(turn call.Turn) {
+	if r.priorTurn.Before(turn) {
+		r.priorTurn = turn
+	}
+}
 
 // logged reports whether the lane will record how a sent request ended.
 func (r *Request) logged() bool { return r.sequence != 0 }

@@ -183,6 +183,15 @@ func (e *Replicator) Owner(id ID) (owner topology.Region, serving bool) {
 	return epoch.Owner(), serving && epoch != 0 && epoch == t.log.Promised
 }
 
+// Successor returns the other region that owns a lane, if this cell has yet to apply the opening of its epoch.
+func (e *Replicator) Successor(id ID) (owner topology.Region, found bool) {
+	log := e.lanes[id].log
+	owner = log.Promised.Owner()
+	p := e.peer(owner)
+	return owner, log.PointAt(log.Tenure).Epoch < log.Promised && p != nil && p.live(e.env.Now()) &&
+		p.beacon.Lanes[id].Leased && p.beacon.Lanes[id].Last.Epoch == log.Promised
+}
+
 // Wanting reports whether a live cell lacks an entry that this replica can no longer send.
 func (e *Replicator) Wanting() bool {
 	now := e.env.Now()

@@ -27,6 +27,8 @@ type Log interface {
 	// Head is the last entry appended, and Applied the last applied.
 	Head() lane.Position
 	Applied() lane.Position
+	// AllApplied is the last that the cell has applied in every lane.
+	AllApplied() lane.Vector
 	// Opened says that someone waits for CloseEntry.
 	Opened()
 	// Append adds an entry, and keeps nothing of it. The regions in waiting get it at once.

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/homestead-db/homestead/internal/base/topology"
+	"github.com/homestead-db/homestead/internal/core/call"
 	"github.com/homestead-db/homestead/internal/core/cell"
 	"github.com/homestead-db/homestead/internal/core/host"
 	"github.com/homestead-db/homestead/internal/core/lane"
@@ -41,4 +42,37 @@ func TestNobodyMovesToARegionThatIsFarBehind(t *testing.T) {
 		w.must(w.write(w.gateway(usWest), user))
 		feed()
 	})
+}
+
+func TestARegionThatIsFarBehindReadsWhateverBecomesOfTheHome(t *testing.T) {
+	t.Parallel()
+	for name, change := range map[string]func(w *world, user string){
+		"a new leader": func(w *world, _ string) { w.after(2*second, w.kill(w.leader(usWest))) },
+		"a new owner":  func(w *world, _ string) { w.order(usWest, call.Drain, 0); w.run(8 * second) },
+		"a move":       func(w *world, user string) { w.pin(user, usEast) },
+		"moves": func(w *world, user string) {
+			w.pin(user, usEast)
+			w.pin(user, usWest)
+			w.pin(user, usEast)
+		},
+		"a return": func(w *world, user string) {
+			w.pin(user, usEast)
+			w.pin(user, usWest)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			play(t, func(w *world) {
+				user := w.homed(usWest, "user")
+				feed := w.starve(euNorth, usWest)
+				change(w, user)
+				w.run(1500 * millisecond)
+				write, send := w.must(w.write(w.gateway(usEast), user)), w.dial(w.gateway(euNorth), user)
+				for _, read := range []*request{send(aRead), send(aRead), send(aRead)} {
+					w.expect(w.must(read).ID == write.ID, "a read missed the write")
+				}
+				feed()
+				w.insist(usWest, call.Undrain, 0)
+			})
+		})
+	}
 }
