@@ -6,6 +6,8 @@
 
 **Fix.** The same leader goes on too, if its epoch is not sealed, some cell is in touch again, and too few are for a takeover. It first waits for its last tenure's entries to be committed, or two entries could share a point.
 
+Going on as soon as the first cell was back forestalled takeovers after an ordinary cut, and a script with thin links then took too long. So it gives the others 350 ms.
+
 **Cost.** None.
 
 **Test.** `TestTwoRegionsGoOnAfterABlipWhileTheRestAreDark`.
