@@ -119,3 +119,47 @@ func TestARecoveryEndsAmidMoves(t *testing.T) {
 	s.run(20 * time.Second)
 	s.expectAllApplied()
 }
+
+// The source's log has grown since its report, by an entry whose handoff no report covered.
+func TestARecoveryDoesNotWaitForMoreThanItHasToAdopt(t *testing.T) {
+	s := newShard(t)
+	c := s.cells[3]
+	c.wipe()
+	s.lose = func(m letter) bool { return is[*Fetch](m) && m.body.(*Fetch).Lane == 0 }
+	for !c.replicator.Recognized() || c.state.Logs[1].Last() != s.cells[1].state.Logs[1].Last() {
+		s.run(10 * time.Millisecond)
+	}
+	s.cells[1].replicator.Append(1, Vector{}, []byte("handoff"), 0)
+	s.run(200 * time.Millisecond)
+	s.cells[0].follow(1)
+	s.run(200 * time.Millisecond)
+	s.lose = nil
+	if s.run(1500 * time.Millisecond); c.replicator.InDoubt() {
+		t.Fatal("the cell is still in doubt")
+	}
+	s.run(20 * time.Second)
+	s.expectAllApplied()
+}
+
+func TestATakeoverWaitsForTheHandoffsThatItsEntriesFollow(t *testing.T) {
+	s := newShard(t)
+	taker := s.cells[1]
+	s.lose = withhold(2, topology.RegionSet(0).With(1))
+	for range 300 {
+		s.cells[2].replicator.Append(2, Vector{}, []byte("backlog"), 0)
+	}
+	s.run(200 * time.Millisecond)
+	s.cells[0].follow(2)
+	s.run(200 * time.Millisecond)
+	s.lose = func(m letter) bool { // lane 2 trickles in
+		if b, ok := m.body.(*Batch); ok && b.Lane == 2 && m.to == 1 {
+			b.Entries = b.Entries[:min(len(b.Entries), 1)]
+		}
+		return m.involves(0)
+	}
+	before := taker.log().Promised
+	s.run(10 * time.Second)
+	if taker.replicator.Tenure(0) == 0 || !taker.has("moved") || taker.log().Promised != before.Next(1) {
+		t.Fatalf("from epoch %d, the taker has come to %v", before, taker.log())
+	}
+}
