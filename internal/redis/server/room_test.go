@@ -91,14 +91,20 @@ func TestARequestIsNotTimedWhileTheNodeDoesNotReadIt(t *testing.T) {
 	p.play("SET large " + large + " -> OK")
 	r.backend.locked(func() { r.backend.far = true })
 	r.backend.hold()
-	p.send("GET large")
-	r.backend.answer(r.backend.take(t, 1))
+	p.send("GET large", "GET large", "GET large")
+	r.backend.answer(r.backend.take(t, 3))
 	c := r.connections()[0]
 	eventually(t, "the reply waits", func() bool { return c.output.held.Load() > 0 })
 	p.sendRaw("*2\r\n$4\r\nECHO\r\n$100000\r\n" + large[:100_000] + "\r\n")
-	eventually(t, "the node has stopped reading", func() bool { return c.midRequest.Load() && c.suspended.Load() })
-	r.outwait(func(c *conn) { c.sightings.deafFor = 0 })
-	p.expectLengths(len(large), 100_000)
+	eventually(t, "the node has stopped reading", func() (stopped bool) {
+		c.mu.Lock() // so that it stays so
+		defer c.mu.Unlock()
+		if stopped = c.midRequest.Load() && c.suspended.Load(); stopped {
+			r.outwait(func(c *conn) { c.sightings.deafFor = 0 })
+		}
+		return stopped
+	})
+	p.expectLengths(len(large), len(large), len(large), 100_000)
 }
 
 func TestAClientIsNotDeafWhileItsPipelineWaitsForTheNode(t *testing.T) {
