@@ -98,19 +98,16 @@ func (n *node) foundingStorage() founding.Storage {
 // reportFounding adds the process's founding to its status, and reports whether it has one.
 func (n *node) reportFounding(s *status.Node) bool {
 	id := n.host.Founding().ID()
-	switch {
-	case id != 0:
+	if id != 0 {
 		s.Founding = id.String()
-	case n.host.Founding().Unmounted():
-		s.Waiting = append(s.Waiting, status.Wait{For: status.Unmounted})
-	default:
+	} else {
 		s.Waiting = append(s.Waiting, status.Wait{For: status.Unfounded})
 	}
 	return id != 0
 }
 
 func (n *node) found(ctx context.Context) ([]byte, error) {
-	reply, ended := "The cluster was founded already, so nothing has changed.", make(chan error, 1)
+	reply, ended := "The cluster was founded already, so nothing has changed. `homestead status` says whether it waits for anything.", make(chan error, 1)
 	n.onHost(func() {
 		n.host.Founding().Order(func(fresh bool, err error) {
 			if fresh {

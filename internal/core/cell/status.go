@@ -113,6 +113,9 @@ func (c *Cell) waiting(lanes []LaneStatus) string {
 	if l != nil && l.awaited() != "" {
 		return l.awaited()
 	}
+	if c.env.Unfinished() {
+		return unfinished
+	}
 	if c.inDoubt() {
 		return "the entries that the cell may have forgotten"
 	}

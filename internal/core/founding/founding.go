@@ -36,7 +36,8 @@ func (id ID) LogValue() slog.Value { return slog.StringValue(id.String()) }
 // A Record is what a folder keeps.
 type Record struct {
 	ID ID
-	// Unfinished says that this node drew the ID, and has yet to see every shard begin.
+	// Unfinished says that the founder may still start shards empty, for all that this node knows.
+	// The node serves nothing until it hears otherwise, so no such shard can have had a write.
 	Unfinished bool
 }
 
@@ -50,6 +51,8 @@ type Env interface {
 	Submit(c *call.Call)
 	// Background runs work on another goroutine, and then done on the host's.
 	Background(work, done func())
+	// IsNode reports whether a process is one, and not a gateway. The cluster's file may not list it.
+	IsNode(id topology.NodeID) bool
 	// Founded reports that the process has come by an ID.
 	Founded()
 }
@@ -75,11 +78,13 @@ type Member struct {
 	// nodes are those in the cluster's file. The first is the founder.
 	nodes []topology.Node
 
-	id      atomic.Uint64 // Saved.ID
-	saving  bool
-	started time.Duration
-	askAt   time.Duration
-	met     map[topology.NodeID]ID // nodes of other foundings that have been logged
+	id         atomic.Uint64 // Saved.ID
+	unfinished atomic.Bool   // Saved.Unfinished
+	saving     bool
+	started    time.Duration
+	askAt      time.Duration
+	asked      int                    // times
+	met        map[topology.NodeID]ID // nodes of other foundings that have been logged
 
 	survey  *survey  // set while it looks for the cluster's ID
 	request *request // set while operators wait for an order that they gave to it
@@ -92,6 +97,7 @@ func New(cluster *topology.Cluster, self topology.Node, storage Storage, env Env
 		Storage: storage, env: env, logger: logger, cluster: cluster, self: self,
 		nodes: slices.Concat(cluster.Nodes, cluster.Newcomers), started: env.Now(), met: map[topology.NodeID]ID{},
 	}
+	m.unfinished.Store(m.Saved.Unfinished)
 	if m.id.Store(uint64(m.Saved.ID)); m.Saved.ID == 0 {
 		m.startSurvey()
 	}
@@ -101,13 +107,15 @@ func New(cluster *topology.Cluster, self topology.Node, storage Storage, env Env
 // ID returns the process's founding, if it has one. Any goroutine may call it.
 func (m *Member) ID() ID { return ID(m.id.Load()) }
 
+// Unfinished is the saved Record's. Any goroutine may call it.
+func (m *Member) Unfinished() bool { return m.unfinished.Load() }
+
+func (m *Member) founder() topology.NodeID { return m.nodes[0].ID }
+
 // Unfounded reports that the process has no founding, and has had time to hear of one.
 func (m *Member) Unfounded() bool {
 	return m.ID() == 0 && !m.saving && len(m.survey.witnesses) == 0 && m.env.Now()-m.started >= patience
 }
-
-// Unmounted reports that the node waits to be restarted, as others have got their folders back.
-func (m *Member) Unmounted() bool { return m.survey != nil && m.survey.unmounted }
 
 // Tick acts on the passing of time.
 func (m *Member) Tick() {
@@ -126,24 +134,22 @@ func (m *Member) Receive(from topology.NodeID, message wire.Value) {
 	}
 	switch msg := message.(type) {
 	case *Query:
-		m.meet(from, msg.ID, false)
+		m.meet(from, msg.ID, nil)
 		m.onQuery(from, msg)
 	case *Answer:
-		m.meet(from, msg.ID, msg.Unfinished)
+		m.meet(from, msg.ID, msg)
 		m.onRollAnswer(from, msg)
 		m.onProgress(from, msg)
 	}
 }
 
 func (m *Member) onQuery(from topology.NodeID, q *Query) {
-	if m.ID() == 0 && (m.saving || m.survey.heard()) {
-		return // it is about to have one, which the founder must not miss
+	if m.saving || m.ID() == 0 && !m.Unfounded() {
+		return // it may be about to have one, which the founder must not miss
 	}
-	a := &Answer{Record: m.Saved, Nonce: q.Nonce}
+	a := &Answer{Record: m.Saved, Nonce: q.Nonce, LastListed: m.lastListed()}
 	if q.Order {
-		a.Awaited = m.takeOrder(q.Nonce)
-	} else if m.survey != nil && q.Nonce != 0 {
-		m.survey.rolls[drawnBy(q.Nonce)] = true
+		a.Awaited = m.takeOrder(q)
 	}
 	m.send(from, a)
 }
@@ -161,10 +167,11 @@ func (m *Member) keep(r Record) {
 	kept := func() {
 		first := m.ID() == 0
 		m.Saved, m.saving, m.survey, m.askAt = r, false, nil, 0
+		m.unfinished.Store(r.Unfinished)
 		if m.id.Store(uint64(r.ID)); first {
 			m.env.Founded()
 		}
-		if r.Unfinished {
+		if m.self.ID == m.founder() && m.task != nil {
 			m.proclaim()
 		}
 	}

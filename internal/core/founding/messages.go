@@ -1,6 +1,9 @@
 package founding
 
-import "github.com/homestead-db/homestead/internal/base/wire"
+import (
+	"github.com/homestead-db/homestead/internal/base/topology"
+	"github.com/homestead-db/homestead/internal/base/wire"
+)
 
 // A Query says which founding its sender is of, and asks for the addressee's.
 type Query struct {
@@ -8,6 +11,8 @@ type Query struct {
 	Nonce uint64
 	// Order tells the founder that an operator is waiting for the cluster to be founded.
 	Order bool
+	// LastListed is the highest node in the cluster's file, as an order's sender has that.
+	LastListed topology.NodeID
 }
 
 // Code implements wire.Value.
@@ -15,6 +20,7 @@ func (m *Query) Code(c *wire.Codec) {
 	wire.Int(c, &m.ID)
 	wire.Int(c, &m.Nonce)
 	c.Bool(&m.Order)
+	wire.Int(c, &m.LastListed)
 }
 
 // An Answer is to the Query with the same Nonce.
@@ -22,7 +28,8 @@ type Answer struct {
 	Record
 	Nonce uint64
 	// Awaited says what an order is waiting for. It is empty if the founding is finished.
-	Awaited string
+	Awaited    string
+	LastListed topology.NodeID
 }
 
 // Code implements wire.Value.
@@ -31,6 +38,7 @@ func (m *Answer) Code(c *wire.Codec) {
 	c.Bool(&m.Unfinished)
 	wire.Int(c, &m.Nonce)
 	c.String(&m.Awaited)
+	wire.Int(c, &m.LastListed)
 }
 
 // IsMessage reports whether a message is this package's, and so may pass between foundings.

@@ -2,6 +2,7 @@ package founding
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -16,7 +17,7 @@ import (
 //     be the last with the cluster's data.
 //  2. It draws an ID, and saves that as unfinished before it tells anyone.
 //  3. It has each shard start empty.
-//  4. It saves the founding as finished. From then on the order does nothing.
+//  4. It saves the founding as finished. From then on the order does nothing, and only then does any node serve.
 //
 // It takes a step only while an operator is waiting. After a crash the same order goes on.
 
@@ -38,16 +39,22 @@ type request struct {
 
 // A task is the order at the founder.
 type task struct {
-	until  time.Duration
-	orders map[uint64]bool // the requests' nonces
-	nonce  uint64
-	empty  map[topology.NodeID]bool // the roll's answers
-	asking map[topology.Shard]bool  // a call is under way
-	begun  map[topology.Shard]bool
+	until    time.Duration
+	orders   map[uint64]bool // the requests' nonces
+	nonce    uint64
+	empty    map[topology.NodeID]bool // the roll's answers
+	outdated bool                     // some process lists a node that the founder does not, and so cannot call
+	asking   map[topology.Shard]bool  // a call is under way
+	begun    map[topology.Shard]bool
 }
 
 // Order founds the cluster, or finishes doing so. It tells done whether anything was left to do.
 func (m *Member) Order(done func(fresh bool, err error)) {
+	if i := slices.IndexFunc(m.cluster.Nodes, gone); i >= 0 && m.ID() == 0 {
+		done(false, fmt.Errorf("the cluster was not founded: its first cells would be on %s, which is no longer described. "+
+			"If it is new, or all its data is gone for good, run `homestead init` into a new folder, and start the nodes from that", m.cluster.Nodes[i].Name))
+		return
+	}
 	if m.request == nil {
 		m.request, m.askAt = &request{deadline: m.env.Now() + orderTime}, 0
 		m.request.awaited = "word from " + m.nodes[0].Name + ", which carries it out"
@@ -59,7 +66,7 @@ func (m *Member) tickRequest(now time.Duration) {
 	switch r := m.request; {
 	case r == nil:
 	case now < r.deadline:
-		m.send(m.nodes[0].ID, &Query{ID: m.ID(), Nonce: r.nonce, Order: true})
+		m.send(m.founder(), &Query{ID: m.ID(), Nonce: r.nonce, Order: true, LastListed: m.lastListed()})
 	case m.ID() == 0:
 		m.endRequest(fmt.Errorf("the cluster was not founded: the order, which is safe to repeat, waited for %s", r.awaited))
 	default:
@@ -69,7 +76,7 @@ func (m *Member) tickRequest(now time.Duration) {
 
 func (m *Member) onProgress(from topology.NodeID, a *Answer) {
 	switch r := m.request; {
-	case r == nil || a.Nonce != r.nonce || from != m.nodes[0].ID:
+	case r == nil || a.Nonce != r.nonce || from != m.founder():
 	case a.Awaited == "":
 		m.endRequest(nil)
 	case a.Awaited != r.awaited:
@@ -86,18 +93,26 @@ func (m *Member) endRequest(err error) {
 }
 
 // takeOrder keeps the founder at its task for a while, and returns what that waits for.
-func (m *Member) takeOrder(order uint64) (awaited string) {
+func (m *Member) takeOrder(q *Query) (awaited string) {
 	if m.ID() != 0 && !m.Saved.Unfinished {
 		return ""
 	}
 	if m.task == nil {
 		m.task = &task{orders: map[uint64]bool{}, asking: map[topology.Shard]bool{}, begun: map[topology.Shard]bool{}}
 	}
-	if t := m.task; !t.orders[order] { // a node may have got its folder back since the last one
-		t.orders[order], t.nonce, t.empty = true, m.env.Random()|1, map[topology.NodeID]bool{m.self.ID: true}
+	if t := m.task; !t.orders[q.Nonce] { // a node may have got its folder back since the last one
+		t.orders[q.Nonce], t.nonce, t.empty, t.outdated = true, m.env.Random()|1, map[topology.NodeID]bool{m.self.ID: true}, q.LastListed > m.lastListed()
+		for _, n := range m.cluster.Newcomers {
+			if gone(n) {
+				t.empty[n.ID] = true
+			}
+		}
 	}
 	if m.task.until = m.env.Now() + patience; m.ID() != 0 {
 		return fmt.Sprintf("%d of the shards to begin", m.cluster.Shards-len(m.task.begun))
+	}
+	if m.task.outdated {
+		return m.self.Name + " to be started with the latest topology.toml: nodes have been added that it cannot ask, and they may have the cluster's data"
 	}
 	var names []string
 	for _, n := range m.nodes {
@@ -140,17 +155,25 @@ func (m *Member) onRollAnswer(from topology.NodeID, a *Answer) {
 	if t == nil || a.Nonce != t.nonce || a.ID != 0 || m.ID() != 0 || m.saving || m.survey.heard() || m.env.Now() >= t.until {
 		return
 	}
-	if t.empty[from] = true; len(t.empty) == len(m.nodes) {
-		id := drawnBy(t.nonce)
+	t.outdated = t.outdated || a.LastListed > m.lastListed()
+	if t.empty[from] = true; len(t.empty) == len(m.nodes) && !t.outdated {
+		id := ID(m.env.Random() | 1<<63)
 		m.logger.Warn("founding the cluster, on an operator's order", "founding", id)
 		m.keep(Record{ID: id, Unfinished: true})
 	}
 }
 
-// drawnBy returns the ID that a roll call leads to, by which those who answered it know it.
-func drawnBy(nonce uint64) ID { return ID(nonce | 1<<63) }
+// gone reports whether a node has left the cluster's description, which has then no address for it.
+func gone(n topology.Node) bool { return n.PeerAddr == "" }
 
-// proclaim spares the nodes the wait for a second witness.
+func (m *Member) lastListed() (last topology.NodeID) {
+	for _, n := range m.nodes {
+		last = max(last, n.ID)
+	}
+	return last
+}
+
+// proclaim spares the nodes the wait for a second witness, or for an answer.
 func (m *Member) proclaim() {
 	for _, n := range m.nodes[1:] {
 		m.env.Send(n.ID, &Answer{Record: m.Saved})

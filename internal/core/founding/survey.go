@@ -1,6 +1,7 @@
 package founding
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
@@ -17,40 +18,22 @@ const (
 
 // A survey looks for the founding that the cluster's nodes are of. It does not take the
 // first that it hears, as that node may have been given the wrong folder. Nor does it
-// hear gateways, which can outlive every folder.
-//
-// A node that has seen every folder empty takes only a founding that is ordered after that. An
-// older one means that the folders were missing, and are coming back. Its own may be yet to come,
-// and joining would have the cluster recover from the first few, without what they lack.
+// hear gateways, which can outlive every folder. It does hear nodes that were added since its
+// file was written, as those may be the last with data.
 type survey struct {
-	neighbours []topology.NodeID // asked every time
-	next       int               // the one other node that is
-	witnesses  map[topology.NodeID]ID
-	endAt      time.Duration // set by the first witness
-
-	empty map[topology.NodeID]bool // the nodes that were heard to have no founding
-	rolls map[ID]bool              // the foundings that it was called to the roll for
-	// unmounted says that it has met an older founding after all nodes were empty.
-	unmounted bool
+	witnesses map[topology.NodeID]ID
+	endAt     time.Duration // set by the first witness
+	finished  map[ID]bool
 }
 
-func (s *survey) heard() bool { return s != nil && (len(s.witnesses) > 0 || s.unmounted) }
+func (s *survey) heard() bool { return s != nil && len(s.witnesses) > 0 }
 
 func (m *Member) startSurvey() {
-	s := &survey{next: int(m.self.ID), witnesses: map[topology.NodeID]ID{}}
-	s.empty, s.rolls = map[topology.NodeID]bool{m.self.ID: true}, map[ID]bool{}
-	local := m.cluster.NodesIn(m.self.Region)
-	for i := range topology.CellSize {
-		s.neighbours = append(s.neighbours, local[(s.next+i)%len(local)].ID)
-	}
-	m.survey = s
+	m.survey = &survey{witnesses: map[topology.NodeID]ID{}, finished: map[ID]bool{}}
 }
 
 func (m *Member) tickSurvey(now time.Duration) {
 	s := m.survey
-	if s == nil {
-		return
-	}
 	if s.heard() && now >= s.endAt {
 		if id := s.plurality(); id != 0 {
 			m.conclude(id)
@@ -58,30 +41,39 @@ func (m *Member) tickSurvey(now time.Duration) {
 		}
 		clear(s.witnesses)
 	}
-	s.next++
-	for node := range topology.Either(s.neighbours, []topology.NodeID{m.nodes[s.next%len(m.nodes)].ID}) {
+	if s != nil || m.Saved.Unfinished {
+		m.ask()
+	}
+}
+
+// ask queries a few neighbours every time, and all other nodes in turn.
+func (m *Member) ask() {
+	var neighbours []topology.NodeID
+	local := m.cluster.NodesIn(m.self.Region)
+	for i := range topology.CellSize {
+		neighbours = append(neighbours, local[(int(m.self.ID)+i)%len(local)].ID)
+	}
+	m.asked++
+	for node := range topology.Either(neighbours, []topology.NodeID{m.nodes[(int(m.self.ID)+m.asked)%len(m.nodes)].ID}) {
 		if node != m.self.ID {
 			m.env.Send(node, &Query{ID: m.ID()})
 		}
 	}
 }
 
-// meet notes which founding a process is of. A founder's word is enough by itself.
-func (m *Member) meet(from topology.NodeID, id ID, founder bool) {
-	i := slices.IndexFunc(m.nodes, func(n topology.Node) bool { return n.ID == from })
-	if i < 0 {
+// meet notes which founding a process is of. Only an answer says whether that is finished.
+func (m *Member) meet(from topology.NodeID, id ID, a *Answer) {
+	if id == 0 || !m.env.IsNode(from) {
 		return
 	}
-	if id == 0 {
-		if s := m.survey; s != nil && m.Save != nil && !s.heard() {
-			s.empty[from] = true
-		}
-		return
-	}
-	if own := m.ID(); own != 0 && id != own {
+	finished := a != nil && !a.Unfinished
+	switch own := m.ID(); {
+	case id == own && finished && m.Saved.Unfinished:
+		m.keep(Record{ID: id})
+	case id != own && own != 0:
 		if m.met[from] != id {
 			m.met[from] = id
-			m.logger.Warn("ignoring a node whose data is of another founding of the cluster", "peer", m.nodes[i].Name, "its", id, "ours", own)
+			m.logger.Warn("ignoring a node whose data is of another founding of the cluster", "peer", m.nameOf(from), "its", id, "ours", own)
 		}
 		if m.Outlived != nil && m.survey == nil {
 			m.startSurvey()
@@ -91,20 +83,21 @@ func (m *Member) meet(from topology.NodeID, id ID, founder bool) {
 	if s == nil {
 		return
 	}
-	if len(s.empty) == len(m.nodes) && !founder && !s.rolls[id] {
-		if !s.unmounted {
-			m.logger.Warn("not joining the cluster, as every folder was missing and this one still is", "founding", id)
-		}
-		s.unmounted = true
-		return
-	}
 	if len(s.witnesses) == 0 {
 		s.endAt = m.env.Now() + patience
 	}
-	s.witnesses[from] = id
-	if n := s.tally()[id]; n == len(s.witnesses) && (n >= enoughWitnesses || founder) {
+	s.witnesses[from], s.finished[id] = id, s.finished[id] || finished
+	drew := from == m.founder() && a != nil && a.Unfinished // so its word is enough by itself
+	if n := s.tally()[id]; n == len(s.witnesses) && (n >= enoughWitnesses || drew) {
 		m.conclude(id)
 	}
+}
+
+func (m *Member) nameOf(id topology.NodeID) string {
+	if i := slices.IndexFunc(m.nodes, func(n topology.Node) bool { return n.ID == id }); i >= 0 {
+		return m.nodes[i].Name
+	}
+	return fmt.Sprintf("node %d", id)
 }
 
 func (s *survey) tally() map[ID]int {
@@ -129,10 +122,12 @@ func (s *survey) plurality() (best ID) {
 }
 
 func (m *Member) conclude(id ID) {
+	// A founder that did not draw the ID in this folder starts no shard, and a gateway serves none.
+	finished := m.survey.finished[id] || m.self.ID == m.founder() || m.Save == nil
 	m.survey = nil
 	if own := m.ID(); own == 0 {
 		m.logger.Info("joining the cluster", "founding", id)
-		m.keep(Record{ID: id})
+		m.keep(Record{ID: id, Unfinished: !finished})
 	} else if id != own {
 		m.Outlived()
 	}

@@ -1,6 +1,7 @@
 package host
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/homestead-db/homestead/internal/base/topology"
@@ -24,6 +25,8 @@ type Marks interface {
 // Founding returns the host's part in the cluster's founding.
 func (h *Host) Founding() *founding.Member { return h.founding }
 
+func (e cellEnv) Unfinished() bool { return e.host.founding.Unfinished() }
+
 func (h *Host) founded() bool { return h.founding.ID() != 0 }
 
 // fromStranger reduces the events of a frame from another founding to what may pass between two.
@@ -40,6 +43,10 @@ type foundingEnv struct{ directoryEnv }
 
 func (e foundingEnv) Send(to topology.NodeID, message wire.Value) {
 	e.host.outbox.add(to, transport.Control, 0, message)
+}
+
+func (e foundingEnv) IsNode(id topology.NodeID) bool {
+	return id < cmp.Or(e.host.cfg.FirstGateway, transport.FirstGatewayID)
 }
 
 func (e foundingEnv) Founded() {

@@ -76,6 +76,8 @@ type Config struct {
 	Founding     founding.Storage
 	// LogAwaited says that the store was once found without any log, which may have been on a volume.
 	LogAwaited bool
+	// FirstGateway is the lowest ID that a gateway may have, if that is not transport.FirstGatewayID.
+	FirstGateway topology.NodeID
 	// SavedDirectory, SaveDirectory and LostAfter are optional; see directory.Config.
 	SavedDirectory []byte
 	SaveDirectory  func([]byte)

@@ -5,6 +5,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/core/call"
 	"github.com/homestead-db/homestead/internal/core/founding"
 	"github.com/homestead-db/homestead/internal/lab/history"
@@ -119,7 +120,6 @@ func TestFoldersArePutBackOneAtATime(t *testing.T) {
 				remount(p)
 				w.run(4 * second)
 			}
-			w.kill(w.nodes()[0])()
 			w.expectNext(usWest, partition, 1)
 		})
 	}
@@ -348,5 +348,24 @@ func TestANewClustersLanesStartAtHome(t *testing.T) {
 		w.mustFound(w.gateway(usWest))
 		w.await(recoveryTime, w.unsettled)
 		w.expect(w.coverage[takeover] == w.regions*w.shards, "the lanes were taken %d times", w.coverage[takeover])
+	})
+}
+
+// A repeated order starts every shard that has no data. So none may have had a write by then.
+func TestNoWriteIsTakenUntilTheFoundingIsFinished(t *testing.T) {
+	t.Parallel()
+	playUnfounded(t, scriptSeeds, func(w *world) {
+		founder := w.nodes()[0]
+		w.found(founder)
+		w.until("a shard's beginning", func() bool { return w.coverage["the cell has recovered"] >= w.shards*w.regions })
+		w.kill(founder)()
+		w.run(10 * second)
+		w.expect(founder.folder.founding.Unfinished, "the crash came too late")
+		for region := range topology.Region(w.regions) {
+			r := w.wait(w.write(w.gateway(region), w.homed(region, "user")))
+			w.expect(r.Outcome == history.Refused, "a write ended as %+v", r.Op)
+		}
+		w.mustFound(w.gateway(usEast))
+		w.expectNext(usWest, w.homed(usWest, "user"), 0)
 	})
 }

@@ -81,7 +81,7 @@ func (l layout) describe() *topology.Cluster {
 		cluster.RTT = append(cluster.RTT, row)
 		for i := range l.nodesPerRegion {
 			cluster.Nodes = append(cluster.Nodes, topology.Node{
-				ID: topology.NodeID(len(cluster.Nodes) + 1), Name: fmt.Sprintf("%s-%d", name, i+1), Region: topology.Region(region),
+				ID: topology.NodeID(len(cluster.Nodes) + 1), Name: fmt.Sprintf("%s-%d", name, i+1), Region: topology.Region(region), PeerAddr: "sim",
 			})
 		}
 	}

@@ -11,9 +11,6 @@ import (
 const Unfounded = "the cluster's data, which no running node has: if the cluster is new, found it with `homestead found`; " +
 	"if not, its folders are missing, so stop every node, mount their volumes or mend their `dir`, and start them"
 
-// Unmounted is what a node waits for that was empty along with all the others, once some have data again.
-const Unmounted = "its own folder: restart it with its volume, or on an empty folder if that is gone for good"
-
 // foundings lists the nodes by the founding that their data is of, if there are several.
 func foundings(answers []Answer) map[string][]string {
 	nodes := map[string][]string{}

@@ -29,8 +29,8 @@ type Rules struct {
 	Vacancy bool
 	// Finish keeps a repeated order from starting the shard, once that has begun.
 	Finish bool
-	// Wary keeps a node that has seen every folder empty from taking an older founding.
-	Wary bool
+	// Gated keeps writes out until then.
+	Gated bool
 }
 
 // Current are the rules that the code follows.
@@ -49,7 +49,6 @@ const (
 	NotOverData    = "no cluster is founded while a node has had data since before the order"
 	NeverUnasked   = "no shard starts again without an order"
 	NothingErased  = "no folder gives up confirmed writes"
-	NoStandIn      = "once all have seen every folder missing, no node has the writes but in its own folder"
 	FoundingEnds   = "while no folder goes missing, one more order makes every node serve"
 	FoldersSuffice = "with no order given since, putting the folders back makes every node serve the writes"
 )
@@ -64,11 +63,6 @@ func Spec(rules Rules, budget Budget) model.Spec[state] {
 			{Name: NotOverData, Holds: func(s *state) bool { return !s.overData }},
 			{Name: NeverUnasked, Holds: func(s *state) bool { return !s.unasked }},
 			{Name: NothingErased, Holds: func(s *state) bool { return !s.erased }},
-			{Name: NoStandIn, Holds: func(s *state) bool {
-				return !slices.ContainsFunc(s.nodes[:], func(n node) bool {
-					return n.wary && n.history != 0 && n.shelf.history == n.history
-				})
-			}},
 		},
 		Prospects: []model.Prospect[state]{
 			{Name: FoundingEnds, Goal: (*state).serves, Suppose: func(s state) []state {
@@ -109,10 +103,6 @@ type node struct {
 	// shelf is its own folder while it is unmounted.
 	shelf           folder
 	unmounted, down bool
-	// wary says that it has seen every folder empty, and called that it has answered a roll since it started.
-	wary, called bool
-	// old is the last founding before it became wary.
-	old uint8
 	// ordered says that an operator's order is at the node. The rest is a founder's.
 	ordered bool
 	empty   [size]bool

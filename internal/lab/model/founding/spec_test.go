@@ -39,7 +39,7 @@ func TestEachRuleIsNeeded(t *testing.T) {
 		{Rule: "SaveFirst", Claim: OneFounding, Budget: crashes},
 		{Rule: "Fenced", Claim: NothingErased, Budget: unmounts},
 		{Rule: "Vacancy", Claim: NothingErased, Budget: unmounts},
+		{Rule: "Gated", Claim: NothingErased, Budget: losses},
 		{Rule: "Finish", Claim: NothingErased, Budget: losses},
-		{Rule: "Wary", Claim: NoStandIn, Budget: unmounts},
 	})
 }

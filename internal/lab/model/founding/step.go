@@ -40,7 +40,6 @@ func (s step) all() {
 			}
 		}
 	}
-	s.notice()
 	s.write()
 }
 
@@ -110,7 +109,7 @@ func (s *step) tasked(i name) bool {
 
 func (s step) answerRoll(i, j name) {
 	if n := &s.nodes[i]; s.tasked(i) && n.id == 0 && !n.empty[j] && s.nodes[j].id == 0 {
-		n.empty[j], s.nodes[j].called = true, s.nodes[j].called || s.nodes[j].wary
+		n.empty[j] = true
 		s.add("%v tells %v that it has no founding", j, i)
 	}
 }
@@ -143,24 +142,9 @@ func (s step) save(i name) {
 	}
 }
 
-// notice has all nodes see that none has a founding.
-func (s step) notice() {
-	if slices.ContainsFunc(s.nodes[:], func(n node) bool { return n.down || n.id != 0 || n.unsaved != 0 }) {
-		return
-	}
-	for i := range s.nodes {
-		if n := &s.nodes[i]; !n.wary {
-			n.wary, n.old = true, s.ids
-		}
-	}
-	s.add("all see that every folder is empty")
-}
-
 // adopt takes any founding that was ever drawn, as a message that names it may be late.
 func (s step) adopt(i name, id uint8) {
-	n, founder := &s.nodes[i], s.nodes[0]
-	ordered := id > n.old && (n.called || founder.id == id && founder.unfinished && !founder.down)
-	if n.id == 0 && n.unsaved == 0 && (!s.Wary || !n.wary || ordered) {
+	if n := &s.nodes[i]; n.id == 0 && n.unsaved == 0 {
 		n.id, n.empty = id, [size]bool{}
 		s.add("%v hears of founding %d", i, id)
 	}
@@ -196,7 +180,7 @@ func (s step) copy(from, to name) {
 
 // write leaves out a shard that has begun twice, as it has then lost all its data.
 func (s step) write() {
-	if n := s.nodes[0]; s.written == 0 && s.histories == 1 && s.serves() && s.finished&(1<<n.id) != 0 {
+	if n := s.nodes[0]; s.written == 0 && s.histories == 1 && s.serves() && (s.finished&(1<<n.id) != 0 || !s.Gated) {
 		s.written = n.history
 		s.asked = slices.ContainsFunc(s.nodes[:], func(n node) bool { return n.ordered })
 		s.add("a write is confirmed")

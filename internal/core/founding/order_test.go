@@ -1,0 +1,125 @@
+package founding
+
+import (
+	"fmt"
+	"log/slog"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/homestead-db/homestead/internal/base/topology"
+	"github.com/homestead-db/homestead/internal/base/wire"
+	"github.com/homestead-db/homestead/internal/core/call"
+)
+
+// The tests here are about processes whose files differ. Package sim tests the rest.
+
+const gateway = 100
+
+// A room has the members that run, and carries their messages in a tick.
+type room struct {
+	now     time.Duration
+	members map[topology.NodeID]*Member
+	due     []func()
+}
+
+type seat struct {
+	*room
+	id topology.NodeID
+}
+
+func (s seat) Now() time.Duration             { return s.now }
+func (s seat) Random() uint64                 { return uint64(s.now) }
+func (s seat) IsNode(id topology.NodeID) bool { return id < gateway }
+func (s seat) Founded()                       {}
+func (s seat) Background(work, done func())   { s.due = append(s.due, work, done) }
+
+func (s seat) Submit(c *call.Call) {
+	c.Result = call.Begun.Result()
+	s.due = append(s.due, func() { c.Done(c) })
+}
+
+func (s seat) Send(to topology.NodeID, message wire.Value) {
+	s.due = append(s.due, func() {
+		if m := s.members[to]; m != nil {
+			m.Receive(s.id, message)
+		}
+	})
+}
+
+// file lists three founders, and some nodes that were added.
+func file(added int) *topology.Cluster {
+	var nodes []topology.Node
+	for id := range topology.NodeID(3 + added) {
+		nodes = append(nodes, topology.Node{ID: id + 1, Name: fmt.Sprint("n", id+1), PeerAddr: "somewhere"})
+	}
+	return &topology.Cluster{Regions: []string{"r"}, Shards: 1, Nodes: nodes[:3], Newcomers: nodes[3:]}
+}
+
+// newRoom starts the founders on empty folders, each with its file.
+func newRoom(files ...*topology.Cluster) *room {
+	r := &room{members: map[topology.NodeID]*Member{}}
+	for i, f := range files {
+		r.members[f.Nodes[i].ID] = New(f, f.Nodes[i], Storage{Save: func(Record) {}}, seat{r, f.Nodes[i].ID}, slog.New(slog.DiscardHandler))
+	}
+	return r
+}
+
+func (r *room) tick() {
+	due := r.due
+	r.now, r.due = r.now+10*time.Millisecond, nil
+	for _, f := range due {
+		f()
+	}
+	for id := range topology.NodeID(len(r.members)) {
+		r.members[id+1].Tick()
+	}
+}
+
+// found gives the order to the second node, and lets something else happen at each tick until it ends.
+func (r *room) found(meanwhile func()) (fresh bool, err error) {
+	ended := false
+	r.members[2].Order(func(f bool, e error) { ended, fresh, err = true, f, e })
+	for !ended {
+		meanwhile()
+		r.tick()
+	}
+	return fresh, err
+}
+
+// The order comes as the nodes start, and the one with data takes a moment to reach one of them.
+func TestANodeThatNoFileListsIsAWitness(t *testing.T) {
+	const existing = 77
+	for from, founds := range map[topology.NodeID]bool{4: false, gateway: true} {
+		r := newRoom(file(0), file(0), file(0))
+		fresh, err := r.found(func() {
+			if r.now >= patience/2 {
+				r.members[3].Receive(from, &Query{ID: existing})
+			}
+		})
+		if id := r.members[1].ID(); err != nil || fresh != founds || (id != existing) != founds {
+			t.Errorf("beside process %d, the order led to founding %v (fresh: %t, error: %v)", from, id, fresh, err)
+		}
+	}
+}
+
+func TestNoFoundingWhileOnlyAnotherFileListsANode(t *testing.T) {
+	for _, r := range []*room{newRoom(file(0), file(1), file(0)), newRoom(file(0), file(0), file(1))} {
+		if _, err := r.found(func() {}); err == nil || !strings.Contains(err.Error(), "latest topology.toml") || r.members[1].ID() != 0 {
+			t.Errorf("the order led to founding %v, and ended with %v", r.members[1].ID(), err)
+		}
+	}
+}
+
+func TestFoundingWaitsForNoNodeThatIsGone(t *testing.T) {
+	f := file(1)
+	f.Newcomers[0].PeerAddr = ""
+	if fresh, err := newRoom(f, f, f).found(func() {}); !fresh || err != nil {
+		t.Errorf("without a node that was added, the order ended with %v", err)
+	}
+	f.Nodes[2].PeerAddr = ""
+	r := newRoom(f, f)
+	if _, err := r.found(func() {}); err == nil || !strings.Contains(err.Error(), "`homestead init`") || r.now > 0 {
+		t.Errorf("without a founder, the order ended after %v with %v", r.now, err)
+	}
+}
