@@ -31,6 +31,8 @@ func (n *node) status() status.Node {
 	}
 	if s.Disk = n.diskTrouble(); n.storeHangs() {
 		s.Waiting = append(s.Waiting, status.Wait{For: "the disk, which does not respond"})
+	} else if n.store != nil {
+		s.GivenUp = n.store.GivenUp()
 	}
 	n.onHost(func() {
 		s.Clock = n.host.Clock().Status()

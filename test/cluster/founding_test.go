@@ -127,13 +127,7 @@ func TestStartsEmptySaysHealthy(t *testing.T) {
 	})
 	w.awaitPage(first.Name, "/readyz", "`homestead declare-lost us-east-1` in us-east")
 	w.expectRefusals(keys)
-	w.eventually("the orders to end the wait", func() error {
-		for _, region := range all {
-			_, _ = w.order(region, "declare-lost", region) // which a cell that changes its leader needs again
-		}
-		_, err := w.order(usEast, "status")
-		return err
-	})
+	w.declareFoldersLost()
 	w.expectAll(usEast, "strong", 1, keys...)
 }
 

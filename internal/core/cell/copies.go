@@ -19,6 +19,7 @@ func (r replica) Saved() bool                     { return !r.saving.busy && !r.
 func (r replica) SaveSoon()                       { r.saving.due = true }
 func (r replica) Encode(lanes *lane.State) []byte { return r.encodeCheckpoint(lanes) }
 func (r replica) Adopt(lanes *lane.State)         { r.adopt(lanes) }
+func (r replica) SetAside(successor *lane.State)  { r.setAside(successor) }
 func (r replica) Must(err error)                  { r.must(err) }
 
 func (r replica) Decode(data []byte) *receiver.Checkpoint {

@@ -91,6 +91,9 @@ func (c *Cell) copyProgress() *receiver.Progress {
 }
 
 func (c *Cell) waiting(lanes []LaneStatus) string {
+	if c.conflict != nil {
+		return c.conflictAdvice()
+	}
 	if c.env.Headroom() == headroom.Exhausted {
 		return "room on the disk"
 	}

@@ -96,6 +96,9 @@ func (c *Cell) held() group.Index {
 
 // Close lets go of the snapshots that are being read.
 func (c *Cell) Close() {
+	for _, k := range c.saving.keepsakes {
+		k.Close()
+	}
 	c.sender.Close()
 	if c.leader != nil {
 		c.leader.load.Close()

@@ -56,7 +56,7 @@ type Env interface {
 	Establish(record wire.Value) bool
 	// Reform starts a new generation of the cell, above the given one.
 	Reform(above Generation)
-	// Fail stops the node.
+	// Fail stops the replica on ErrDiverged, and returns. On any other error it stops the node.
 	Fail(err error)
 }
 

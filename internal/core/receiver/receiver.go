@@ -65,7 +65,9 @@ type Replica interface {
 	Adopt(lanes *lane.State)
 	// Install saves a copy's checkpoint, and then calls done.
 	Install(cp *Checkpoint, done func())
-	// Must stops the node on an error.
+	// SetAside keeps the data, which is about to be replaced, if it has final entries that its successor lacks.
+	SetAside(successor *lane.State)
+	// Must stops the node on an error, or only the replica on lane.ErrDiverged.
 	Must(err error)
 }
 

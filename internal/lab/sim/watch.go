@@ -19,6 +19,8 @@ type watch struct {
 	recovered map[generationName]bool
 	// stopped is for scripts that go beyond the fault model.
 	stopped bool
+	// rivalry is for those that go on once a replica has stopped on a conflict.
+	rivalry bool
 }
 
 type cellName struct {

@@ -77,6 +77,9 @@ func (c Cluster) troubles() (lines []string) {
 			if n.Disk != "" {
 				lines = append(lines, fmt.Sprintf("%s: %s", n.Name, n.Disk))
 			}
+			if len(n.GivenUp) > 0 {
+				lines = append(lines, fmt.Sprintf("%s: has set aside data that the cluster went on without, in %s", n.Name, strings.Join(n.GivenUp, ", ")))
+			}
 			for _, wait := range n.Waiting {
 				if wait.For == Unfounded {
 					unfounded++

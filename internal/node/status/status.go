@@ -40,6 +40,8 @@ type Node struct {
 	Clock   clock.Status  `json:"clock"`
 	// Disk says how short of room the node is, if at all.
 	Disk string `json:"disk,omitempty"`
+	// GivenUp are the folders with data that it has set aside.
+	GivenUp []string `json:"given_up,omitempty"`
 }
 
 // An Answer is a node's status, or else why there is none.
@@ -86,8 +88,9 @@ type NodeHealth struct {
 	Leads    int    `json:"leads"`
 	Waiting  []Wait `json:"waiting,omitempty"`
 	// Clock says what is wrong with the node's clock, if anything.
-	Clock string `json:"clock,omitempty"`
-	Disk  string `json:"disk,omitempty"`
+	Clock   string   `json:"clock,omitempty"`
+	Disk    string   `json:"disk,omitempty"`
+	GivenUp []string `json:"given_up,omitempty"`
 	// Unreachable says why the node gave no answer.
 	Unreachable string `json:"unreachable,omitempty"`
 }
@@ -135,7 +138,7 @@ func summarizeRegion(name string, roster Roster, answers []Answer) Region {
 		}
 		s := answers[i].Status
 		node := NodeHealth{Member: member, Version: s.Version, Ready: s.Ready, Replicas: len(s.Cells), Waiting: s.Waiting}
-		node.Clock, node.Disk = s.Clock.Trouble(), s.Disk
+		node.Clock, node.Disk, node.GivenUp = s.Clock.Trouble(), s.Disk, s.GivenUp
 		if err := answers[i].Err; err != nil {
 			node.Unreachable = err.Error()
 		} else if s.Ready {

@@ -60,6 +60,7 @@ type Store struct {
 
 	mu      sync.Mutex
 	volumes []*volume
+	givenUp []string // see aside.go
 }
 
 // Close releases the store without a checkpoint. Transactions, snapshots and

@@ -1,0 +1,101 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/homestead-db/homestead/internal/storage/history"
+)
+
+// Data that is given up, although it is sound, is first written out as a store of its own with just that
+// shard. It lies in this one's folder, and only an operator deletes it.
+const (
+	givenUpPrefix      = "given-up-"
+	givenUpMemoryBytes = 32 << 20
+	givenUpChunkBytes  = 1 << 20
+	unfinishedSuffix   = ".new"
+)
+
+// A Keepsake is a bank's content, on its way into such a store.
+type Keepsake struct {
+	*Snapshot
+	store *Store
+	meta  []byte
+}
+
+// Keepsake captures the bank, which may then be erased. No checkpoint may say so until Write has returned.
+func (sh *Shard) Keepsake(meta []byte) *Keepsake { return &Keepsake{sh.Snapshot(), sh.store, meta} }
+
+// Write makes as much as can be read durable, with the meta as its checkpoint's, and closes the
+// snapshot. Any goroutine may call it.
+func (k *Keepsake) Write() error {
+	defer k.Close()
+	s := k.store
+	name := fmt.Sprintf("%s%05d-%016x", givenUpPrefix, k.bounds.First, xxhash.Sum64(k.meta))
+	dir := s.fs.PathJoin(s.dir, name)
+	if done, err := exists(s.fs, dir); done || err != nil { // before a crash
+		return err
+	}
+	if err := s.removeAll(dir + unfinishedSuffix); err != nil {
+		return err
+	}
+	other, err := Open(dir+unfinishedSuffix, Options{FS: s.fs, MemoryBytes: givenUpMemoryBytes, Logger: s.logger, Now: s.now})
+	if err != nil {
+		return err
+	}
+	other.Hurry()
+	if err := errors.Join(k.copyTo(other), other.Close()); err != nil {
+		return err
+	}
+	if err := errors.Join(s.fs.Rename(dir+unfinishedSuffix, dir), history.SyncDir(s.fs, s.dir)); err != nil {
+		return err
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.givenUp = append(s.givenUp, name)
+	return nil
+}
+
+func (k *Keepsake) copyTo(other *Store) error {
+	sh, _, err := other.Shard(k.bounds)
+	for cursor, more := []byte(nil), true; more && err == nil; more = len(cursor) > 0 {
+		var effects []byte
+		if effects, cursor, err = k.Chunk(cursor, givenUpChunkBytes); errors.Is(err, ErrDamaged) {
+			k.store.logger.Error("only a part of the data can be set aside", "error", err)
+			cursor, err = nil, nil
+		} else if err == nil {
+			err = sh.Apply(effects)
+		}
+		if err == nil && (len(cursor) == 0 || sh.DirtyBytes() > givenUpMemoryBytes/4) {
+			err = sh.Freeze(k.meta).Write()
+		}
+	}
+	return err
+}
+
+func (s *Store) findGivenUp() error {
+	names, err := s.fs.List(s.dir)
+	s.givenUp = slices.DeleteFunc(names, func(name string) bool {
+		return !strings.HasPrefix(name, givenUpPrefix) || strings.HasSuffix(name, unfinishedSuffix)
+	})
+	slices.Sort(s.givenUp)
+	return err
+}
+
+// GivenUp returns the folders of data that was set aside, and is still there. Any goroutine may call it.
+func (s *Store) GivenUp() (dirs []string) {
+	s.mu.Lock()
+	names := slices.Clone(s.givenUp)
+	s.mu.Unlock()
+	for _, name := range names {
+		dir := s.fs.PathJoin(s.dir, name)
+		if there, _ := exists(s.fs, dir); there {
+			dirs = append(dirs, dir)
+		}
+	}
+	return dirs
+}
