@@ -158,6 +158,9 @@ func TestDataThatIsDamagedEverywhereIsRefused(t *testing.T) {
 					return w.expectPage(n.Name, "/readyz", "damaged")
 				})
 			}
+			for _, region := range w.cluster.Regions { // or else every read would be refused for want of the logs
+				_, _ = w.order(region, "declare-lost", region)
+			}
 			for _, region := range w.cluster.Regions {
 				if w.readReceipts(region, keys) == 0 {
 					t.Fatalf("%s answered every read", region)

@@ -110,6 +110,8 @@ func TestWhatAnOperatorSees(t *testing.T) {
 		return waiting == c.Shards
 	})
 	w.must(w.cluster.Admin(t.Context(), usEast, "LOST", usWest))
+	w.awaitPage(usEast, "/readyz", "waiting for the folders that us-east-1, us-east-2, us-east-3 last served from")
+	w.must(w.cluster.Admin(t.Context(), usEast, "LOST", usEast))
 	w.expectAll(usEast, "strong", 2, key)
 }
 
