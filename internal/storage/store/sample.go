@@ -7,7 +7,7 @@ const rarest = 16
 
 // Sample returns the value of a random key of Members that has some prefix, of which there are about so many.
 // It does so in a few accesses to memory, if all the slot's members are there and the collection is a good
-// part of it. Otherwise the caller must scan. Keys that only pending writes have added are not drawn.
+// part of it. Otherwise the caller must scan.
 func (tx *Tx) Sample(prefix []byte, count int, draw func() uint64) (value []byte, ok bool) {
 	if tx.detached {
 		tx.slot.mu.Lock()
@@ -21,13 +21,18 @@ func (tx *Tx) Sample(prefix []byte, count int, draw func() uint64) (value []byte
 	if !s.complete.has(Members) || len(entries) == 0 || count*rarest < len(entries) || s.applies != tx.applies || s.rewrites != tx.rewrites {
 		return nil, false
 	}
+	places := uint64(len(entries))
+	if tx.pending != nil {
+		places += uint64(tx.pending.writes.Len())
+	}
 	for range 8 * rarest {
-		e := entries[draw()%uint64(len(entries))]
-		if e == 0 {
-			continue
+		var r record
+		if place := draw() % places; place >= uint64(len(entries)) {
+			r = tx.onlyPending(tx.pending.writes.First() + place - uint64(len(entries)))
+		} else if e := entries[place]; e != 0 {
+			r = s.cache.at(e)
 		}
-		r := s.cache.at(e)
-		if r.space() != Members || !bytes.HasPrefix(r.key(), prefix) {
+		if r == nil || r.space() != Members || !bytes.HasPrefix(r.key(), prefix) {
 			continue
 		}
 		if tx.pending != nil {
@@ -40,4 +45,14 @@ func (tx *Tx) Sample(prefix []byte, count int, draw func() uint64) (value []byte
 		}
 	}
 	return nil, false
+}
+
+// onlyPending returns a pending write, provided that it is the one place where its name can be drawn.
+func (tx *Tx) onlyPending(number uint64) record {
+	w := tx.pending.writes.At(number)
+	space, key := w.record.space(), w.record.key()
+	if w.slot != tx.slot.number || tx.pending.find(w.hash, w.slot, space, key) != w || tx.slot.get(space, key, false) != nil {
+		return nil
+	}
+	return w.record
 }

@@ -1,0 +1,109 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"syscall"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/homestead-db/homestead/internal/sys/directio"
+)
+
+// A checkpoint commits, and only then tells the slots.
+func TestALongReadKeepsTheMembersThatAreDroppedMeanwhile(t *testing.T) {
+	sh := openShard(NewMemory(), patchSlots)
+	check(errors.Join(sh.Apply(appendPut(nil, 0, Members, []byte("hash.field"), []byte("value"))), sh.Freeze(nil).Write()))
+	sh = openShard(sh.store.Reopen(), patchSlots)
+	var tx Tx
+	sh.Begin(&tx, 0)
+	tx.Detach()
+
+	check(sh.Apply(appendTransaction(nil, 0, func(buf []byte) []byte { return appendRecord(buf, opDrop, Members, []byte("hash."), nil) })))
+	checkpoint := sh.Freeze(nil)
+	check(sh.commit(nil, func(b batch, next *stamp) error { return checkpoint.banks[0].fill(b, &next.banks[0]) }))
+	if value, _ := tx.Get(Members, []byte("hash.field")); string(value) != "value" || tx.End() != nil {
+		t.Errorf("read %q", value)
+	}
+}
+
+func TestWhatPatchesComeToCountsTowardACheckpoint(t *testing.T) {
+	home := openShard(NewMemory(), patchSlots)
+	pending, value := home.NewPending(), []byte(noise(30_000))
+	var effects [][]byte
+	for i := range 300 {
+		var tx Tx
+		pending.Begin(&tx, 0)
+		value[i]++
+		tx.Put(Members, []byte("k"), value)
+		effects = append(effects, pending.Commit(&tx, 1, nil))
+		check(tx.End())
+	}
+	for _, role := range []string{"leader", "follower", "follower that is read"} {
+		sh := openShard(NewMemory(), patchSlots)
+		if sh.SetWarm(role == "leader"); role == "follower" {
+			check(sh.Apply(appendPut(nil, 0, Records, []byte("other"), []byte(noise(eagerBytes)))))
+		}
+		for _, e := range effects {
+			if check(sh.Apply(e)); role == "follower that is read" {
+				must(readPatched(sh))
+			}
+		}
+		if held, counted := sh.store.Stats().DirtyBytes, sh.DirtyBytes(); held < 5<<20 || counted < held/2 || counted > held {
+			t.Errorf("a %s holds %d bytes, and counts %d", role, held, counted)
+		}
+		if check(sh.Freeze(nil).Write()); sh.DirtyBytes() != 0 {
+			t.Errorf("after a checkpoint, a %s counts %d bytes", role, sh.DirtyBytes())
+		}
+	}
+}
+
+func TestASampleDrawsMembersThatAreOnlyPending(t *testing.T) {
+	const members, draws = 200, 40_000
+	sh := openShard(NewMemory(), patchSlots)
+	pending := sh.NewPending()
+	for i := range members {
+		key := fmt.Append(nil, "ours", i)
+		if i < members/2 {
+			check(sh.Apply(appendPut(nil, 0, Members, key, key)))
+		}
+		for range i%4 + i/(members/2) { // however often it is written, it has one chance
+			var tx Tx
+			pending.Begin(&tx, 0)
+			tx.Put(Members, key, key)
+			pending.Commit(&tx, 1, nil)
+			check(tx.End())
+		}
+	}
+	var tx Tx
+	pending.Begin(&tx, 0)
+	seen, random := map[string]int{}, rand.New(rand.NewPCG(1, 1))
+	for range draws {
+		value, _ := tx.Sample([]byte("ours"), members, random.Uint64)
+		seen[string(value)]++
+	}
+	check(tx.End())
+	for i := range members {
+		if n := seen[fmt.Sprint("ours", i)]; n < draws/members/2 || n > draws/members*3/2 {
+			t.Errorf("member %d was drawn %d times", i, n)
+		}
+	}
+}
+
+func TestACheckpointWaitsForTheFilesOfItsWriter(t *testing.T) {
+	refusals := 2
+	defer func() { newDiskWriter = directio.NewWriter }()
+	newDiskWriter = func() (*directio.Writer, error) {
+		if refusals--; refusals >= 0 {
+			return nil, os.NewSyscallError("eventfd", syscall.EMFILE)
+		}
+		return directio.NewWriter()
+	}
+	sh := openTestShard(vfs.NewMem())
+	if err := errors.Join(sh.Freeze(nil).Write(), sh.store.Close()); err != nil || refusals >= 0 {
+		t.Errorf("with %d refusals left: %v", refusals, err)
+	}
+}
