@@ -34,7 +34,8 @@ func (d savedDamage) equal(e savedDamage) bool {
 func (sh *Shard) damageToSave(last savedDamage) savedDamage {
 	d := savedDamage{flawed: sh.flaws.Files()}
 	if err := sh.damage.Load(); err != nil {
-		d.said, d.inFile = (*err).Error(), errors.As(*err, new(*tableDamage)) || errors.As(*err, new(*history.Flaw))
+		d.said = (*err).Error()
+		d.inFile = errors.As(*err, new(*tableDamage)) || errors.As(*err, new(*history.Flaw)) || errors.Is(*err, upkeep.ErrTooFlawed)
 	} else if err := sh.suspect.Load(); err != nil {
 		d.said, d.inFile = (*err).Error(), true
 	}

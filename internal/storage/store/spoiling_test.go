@@ -65,7 +65,7 @@ func (s specimen) files(life byte) (folder, content) {
 
 // spoilings returns what may become of a file, by description. Empty stands for missing.
 func spoilings(name, data, other string) map[string]string {
-	all := map[string]string{"missing": "", "cut": data[:len(data)/2]}
+	all := map[string]string{"cut": data[:len(data)/2]}
 	// Now and then two tables do have the same size, as format 4's often have.
 	if other != "" && other != data && (path.Ext(name) != tableSuffix || len(other) != len(data)) {
 		all["from another store"] = other
@@ -81,6 +81,7 @@ func spoilings(name, data, other string) map[string]string {
 		flip(at)
 	}
 	maps.DeleteFunc(all, func(_, spoiled string) bool { return spoiled == data })
+	all["missing"] = ""
 	return all
 }
 

@@ -133,9 +133,9 @@ func (p *pebbleBase) scrub(from []byte, left *int64) (next []byte, err error) {
 		tables, _ := p.tables()
 		if bank, kept := tables[number]; kept { // or else it was merged away meanwhile
 			if damage, ok := errors.AsType[*tableDamage](err); ok {
-				damage.bank, cursor = bank, binary.BigEndian.AppendUint64(nil, number-1)
+				damage.bank, damage.path = bank, tableName(number)
 			}
-			return cursor, err
+			return binary.BigEndian.AppendUint64(nil, number-1), err
 		}
 	}
 	return nil, err

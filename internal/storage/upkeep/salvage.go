@@ -19,7 +19,8 @@ import (
 // A file that has lost more than this is damage to the whole bank.
 const maxLostValues, maxLostBytes = 16 << 10, 64 << 20
 
-var errTooFlawed = fmt.Errorf("%w: too much of a history file is lost", history.ErrDamaged)
+// ErrTooFlawed says so.
+var ErrTooFlawed = fmt.Errorf("%w: too much of a history file is lost", history.ErrDamaged)
 
 type salvage struct {
 	Mover
@@ -90,7 +91,7 @@ func (s *salvage) copySound(ctx context.Context, from *history.File, moves []Mov
 		}
 		if errors.Is(err, history.ErrDamaged) {
 			if lostValues, lostBytes = lostValues+1, lostBytes+int(m.Was.Length); lostValues > maxLostValues || lostBytes > maxLostBytes {
-				return false, errTooFlawed
+				return false, ErrTooFlawed
 			}
 			value, err = s.flaws.replacement(*m), nil
 			whole = whole && value != nil
