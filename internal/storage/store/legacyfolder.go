@@ -17,6 +17,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/homestead-db/homestead/internal/base/topology"
+	"github.com/homestead-db/homestead/internal/base/wire"
 	"github.com/homestead-db/homestead/internal/storage/history"
 )
 
@@ -93,17 +94,23 @@ func hasUnconverted(fs vfs.FS, dir, old string) (found bool, err error) {
 	if err != nil {
 		return false, unlessDamage(err)
 	}
-	defer func() { _ = db.Close() }() // nothing was written
-	it, err := db.NewIter(nil)
-	if err != nil {
-		return false, err
-	}
-	for more := it.First(); more && !found && err == nil; more = it.SeekGE(appendKey(nil, slotOfKey(it.Key())+1, nil)) {
-		if first := slotOfKey(it.Key()); bytes.Equal(it.Key(), legacyStampKey(first)) {
-			found, err = lacksVolume(fs, dir, first)
+	l := legacy{db: db}
+	defer func() { _ = l.close() }() // nothing was written
+	for rest := (topology.SlotRange{End: topology.Slots}); rest.First < rest.End && !found && err == nil; {
+		var first topology.Slot
+		var last legacyStamp
+		err = l.scan(spanOf(rest), func(key, value []byte) bool {
+			if first = slotOfKey(key); bytes.Equal(key, legacyStampKey(first)) {
+				_ = wire.Decode(bytes.Clone(value), &last) // or else no shard is known to start here
+			}
+			return false
+		})
+		if rest.First = last.end; last.end <= first {
+			break
 		}
+		found, err = lacksVolume(fs, dir, first)
 	}
-	return found, cmp.Or(err, unlessDamage(it.Close()))
+	return found, unlessDamage(err)
 }
 
 func unlessDamage(err error) error {

@@ -120,3 +120,14 @@ func TestAnOldStoreWhoseManifestHasLostItsEndKeepsItsTables(t *testing.T) {
 		t.Errorf("the shards are %s, and the disk has\n%v", got, disk)
 	}
 }
+
+func TestAConversionThatVersion040BeganNeedsNoWitness(t *testing.T) {
+	disk, want := legacyDisk()
+	check(errors.Join(disk.RemoveAll(testDir+"/"+witnessFile), disk.Rename(testDir, besideFolder(testDir, legacyFolder))))
+	s := must(Open(testDir, Options{FS: disk, Upgrade: longToHistory}))
+	openShard(s, legacyShards[0])
+	check(s.Close())
+	if got := converted(t, disk, want); got != "whole whole" {
+		t.Error(got)
+	}
+}
