@@ -8,4 +8,4 @@
 
 **Fix.** It waits in the same way, for up to ten seconds.
 
-**Test.** `TestACheckpointWaitsForTheFilesOfItsWriter`.
+**Test.** `TestANewTableWaitsForTheFilesOfItsWriter`.

@@ -93,17 +93,17 @@ func TestASampleDrawsMembersThatAreOnlyPending(t *testing.T) {
 	}
 }
 
-func TestACheckpointWaitsForTheFilesOfItsWriter(t *testing.T) {
-	refusals := 2
-	defer func() { newDiskWriter = directio.NewWriter }()
-	newDiskWriter = func() (*directio.Writer, error) {
+func TestANewTableWaitsForTheFilesOfItsWriter(t *testing.T) {
+	fs, refusals := NewMemory().tableFS(nil), 2
+	fs.newWriter = func() (*directio.Writer, error) {
 		if refusals--; refusals >= 0 {
 			return nil, os.NewSyscallError("eventfd", syscall.EMFILE)
 		}
 		return directio.NewWriter()
 	}
-	sh := openTestShard(vfs.NewMem())
-	if err := errors.Join(sh.Freeze(nil).Write(), sh.store.Close()); err != nil || refusals >= 0 {
-		t.Errorf("with %d refusals left: %v", refusals, err)
+	file, err := fs.Create(stagedTable, vfs.WriteCategoryUnspecified)
+	if err != nil || refusals >= 0 {
+		t.Fatalf("with %d refusals left: %v", refusals, err)
 	}
+	check(file.Close())
 }

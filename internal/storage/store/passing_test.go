@@ -111,11 +111,22 @@ func TestAPassingErrorOfTheDiskLosesNothing(t *testing.T) {
 						t.Errorf("%v: %v", h, complaint)
 					}
 					reached = h.calls >= first
-					if err := stillWhole(disk, want, c.calls > 1 || s.format4); err != nil {
+					if err := stillWhole(leftOf(disk), want, c.calls > 1 || s.format4); err != nil {
 						t.Errorf("%v: after a restart, %v", h, err)
 					}
 				}
 			})
+		}
+	}
+}
+
+// leftOf copies a disk, on which a call of the process that has exited may yet be under way.
+func leftOf(disk *vfs.MemFS) *vfs.MemFS {
+	for {
+		left, before := vfs.NewMem(), disk.String()
+		if _, err := vfs.Clone(disk, left, testDir, testDir); disk.String() == before {
+			check(err)
+			return left
 		}
 	}
 }

@@ -19,9 +19,13 @@ type tableFS struct {
 	pacer *pace.Pacer
 	gauge *latency.Gauge
 	sizes tableSizes
+	// newWriter takes files of its own.
+	newWriter func() (*directio.Writer, error)
 }
 
-func (s *Store) tableFS(sizes tableSizes) *tableFS { return &tableFS{s.fs, s.pace, s.gauge, sizes} }
+func (s *Store) tableFS(sizes tableSizes) *tableFS {
+	return &tableFS{s.fs, s.pace, s.gauge, sizes, directio.NewWriter}
+}
 
 func (fs *tableFS) Unwrap() vfs.FS { return fs.FS }
 
@@ -36,16 +40,13 @@ func (fs *tableFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File
 	if err != nil || !strings.HasSuffix(name, tableSuffix) {
 		return file, err
 	}
-	disk, err := openfiles.Persist(newDiskWriter)
+	disk, err := openfiles.Persist(fs.newWriter)
 	if err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
 	directio.Use(file, true)
 	return &tableFile{File: file, disk: disk, buffer: directio.Borrow(), pacer: fs.pacer, gauge: fs.gauge}, nil
 }
-
-// newDiskWriter takes files of its own. A test replaces it.
-var newDiskWriter = directio.NewWriter
 
 // A tableFile is written once, from start to end. Pebble would hand it to the
 // page cache a block at a time, and flush it all at once. Direct writes take a

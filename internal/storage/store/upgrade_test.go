@@ -75,6 +75,7 @@ func mergedLegacyDisk() (*crashableDisk, []content) {
 }
 
 func TestAPassingErrorOfTheDiskCostsAConversionNothing(t *testing.T) {
+	t.Parallel()
 	old, want := mergedLegacyDisk()
 	if tables := filesIn(old, testDir, "*.sst"); len(tables) != 1 {
 		t.Fatal(tables)
@@ -104,9 +105,7 @@ func TestAPassingErrorOfTheDiskCostsAConversionNothing(t *testing.T) {
 			t.Errorf("%v: %v", h, complaint)
 		}
 		reached = h.calls >= first
-		left := vfs.NewMem()
-		copyFolder(disk, testDir, left, testDir)
-		if got := converted(t, left, want); got != "whole whole" {
+		if got := converted(t, leftOf(disk), want); got != "whole whole" {
 			t.Errorf("%v: the shards are %s", h, got)
 		}
 	}
