@@ -84,8 +84,10 @@ func TestLogsThatAreMissingAtAnUpgradeAreAwaited(t *testing.T) {
 		w.must(os.Rename(filepath.Join(n.Dir, "log"), n.Dir+".log"))
 	}
 	w.fault("start", w.cluster.Regions...)
-	w.eventually("a node to answer", func() error { return w.do(usWest, "PING").Err() })
-	w.expectRefusals([]string{"counter" + fixtureTags[1]})
+	w.awaitPage("us-west-2", "/readyz", "`homestead declare-lost")
+	if reply := w.do("us-west-2", "GET", "counter"+fixtureTags[1]); !hasCode(reply.Err(), "TRYAGAIN") {
+		t.Errorf("%v was not refused", reply)
+	}
 
 	w.fault("kill", w.cluster.Regions...)
 	for _, n := range w.cluster.Nodes {
