@@ -38,7 +38,7 @@ The carts' first column is computed. The rest of it is [for a million members](c
 
 Appending deltas rather than composing them would grow with the square of a busy key's writes.
 
-The hard part was that a reader cannot tell whether the base already has the frozen memtable. That never mattered for puts. So a delta names its *result* by a hash of 8 bytes, and a reader skips those up to the one whose result it has. We began with a hash of the old value, which cannot tell "already applied" from "diverged". With the result's, a replica that has diverged is damaged, and is mended like any other.
+The hard part was that a reader cannot tell whether the base already has the frozen memtable. That never mattered for puts. So a delta names its *result* by a hash of 8 bytes, and a reader skips those up to the one whose result it has. We began with a hash of the old value, which cannot tell "already applied" from "diverged". With the result's, replicas that have diverged are found out. At first each took that for its own damage, [which spread wrong data](bug-wrong-data-spread.md).
 
 Effects must now be applied exactly once. Restarts, copies and merges already name exact positions, and snapshots hold only whole values. Salvage concerns history, which is never patched. A copy by ranges of slots would have to skip the entries that a range has, not replay them.
 

@@ -97,6 +97,9 @@ func (c *Cell) waiting(lanes []LaneStatus) string {
 	if c.env.Headroom() == headroom.Exhausted {
 		return "room on the disk"
 	}
+	if waiting := c.dispute.Waiting(); waiting != "" {
+		return waiting
+	}
 	if waiting := c.receiver.Waiting(c.env.Now()); waiting != "" {
 		return waiting
 	}

@@ -56,7 +56,7 @@ func (c *Cell) serveRegion(region topology.Region, m *snapshot.Request) {
 }
 
 func (c *Cell) upload(data snapshot.Source, cp *receiver.Checkpoint, passed func() group.Index) *snapshot.Upload {
-	u := &snapshot.Upload{Source: data, Meta: c.format.Append(nil, cp), Applied: cp.Lanes.Applied()}
+	u := &snapshot.Upload{Source: data, Meta: c.encode(cp), Applied: cp.Lanes.Applied()}
 	c.holds = append(c.holds, &hold{upload: u, passed: passed, applied: math.MaxInt64})
 	return u
 }
@@ -100,6 +100,7 @@ func (c *Cell) Close() {
 		k.Close()
 	}
 	c.sender.Close()
+	c.dispute.Close()
 	if c.leader != nil {
 		c.leader.load.Close()
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/homestead-db/homestead/internal/core/cell"
 	"github.com/homestead-db/homestead/internal/core/clock"
 	"github.com/homestead-db/homestead/internal/core/directory"
+	"github.com/homestead-db/homestead/internal/core/dispute"
 	"github.com/homestead-db/homestead/internal/core/flow"
 	"github.com/homestead-db/homestead/internal/core/founding"
 	"github.com/homestead-db/homestead/internal/core/group"
@@ -27,7 +28,7 @@ var messages = wire.NewUnion(
 	&clock.Query{}, &clock.Answer{}, &cell.ReadIndex{}, &cell.Shortage{}, &flow.Probe{}, &flow.Echo{},
 	&flow.Booking{}, &flow.TurnRequest{}, &flow.TurnGrant{}, &router.Inquiry{}, &router.Pull{}, &router.Piece{}, &group.EntryRequest{}, &group.EntryResponse{},
 	&cell.Salvage{},
-).Since(4, &founding.Query{}, &founding.Answer{}, &router.Floor{}).Since(5, &group.RemnantRequest{}, &group.RemnantResponse{})
+).Since(4, &founding.Query{}, &founding.Answer{}, &router.Floor{}).Since(5, &group.RemnantRequest{}, &group.RemnantResponse{}, &dispute.Statement{}, &dispute.Verdict{})
 
 // A frame is a head, and then a plain run of messages.
 const headBytes = wire.StampBytes + wire.FixedBytes

@@ -3,6 +3,7 @@ package receiver
 import (
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/base/wire"
+	"github.com/homestead-db/homestead/internal/core/dispute"
 	"github.com/homestead-db/homestead/internal/core/group"
 	"github.com/homestead-db/homestead/internal/core/lane"
 	"github.com/homestead-db/homestead/internal/core/snapshot"
@@ -19,6 +20,8 @@ type Checkpoint struct {
 	Gapped bool
 	// Part says that a copy is of that part alone.
 	Part bool
+	// Dispute is the replica's own affair, and not the receiver's.
+	Dispute dispute.State
 }
 
 // Code implements wire.Value.
@@ -37,6 +40,9 @@ func (cp *Checkpoint) Code(c *wire.Codec) {
 	if c.Since(4) {
 		c.Bool(&cp.Gapped)
 		c.Bool(&cp.Part)
+	}
+	if c.Since(5) {
+		cp.Dispute.Code(c)
 	}
 }
 

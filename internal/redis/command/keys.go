@@ -8,7 +8,7 @@ import (
 func del(r *Runner, args [][]byte) error {
 	deleted := 0
 	for _, key := range args[1:] {
-		if o := r.open(key); o.exists {
+		if o := r.openToRemove(key); o.exists {
 			o.remove()
 			deleted++
 		}

@@ -41,7 +41,12 @@ type object struct {
 
 // open looks a key up. A missing key has noKind, and so has an overdue one,
 // which is deleted or reported.
-func (r *Runner) open(key []byte) *object {
+func (r *Runner) open(key []byte) *object { return r.lookUp(key, false) }
+
+// openToRemove is open, but also takes a key whose value is lost, as there is no other way to be rid of one.
+func (r *Runner) openToRemove(key []byte) *object { return r.lookUp(key, true) }
+
+func (r *Runner) lookUp(key []byte, evenIfLost bool) *object {
 	if r.opened == len(r.objects) {
 		r.objects = append(r.objects, &object{r: r})
 	}
@@ -57,7 +62,7 @@ func (r *Runner) open(key []byte) *object {
 	if r.touch(stored); !found || r.refusal != nil {
 		return o
 	}
-	if !o.parse(stored) {
+	if lost := evenIfLost && store.Unfit(stored); !lost && !o.parse(stored) {
 		r.refuse(errDamaged)
 		o.record = record{}
 		return o

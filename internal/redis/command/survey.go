@@ -175,7 +175,7 @@ func (s *survey) visitor(r *Runner, end *uint64, parse func(*record, []byte) boo
 			*end = v.hash
 			return false
 		}
-		if !parse(&v.record, stored) {
+		if listed := store.Unfit(stored) && !s.typed; !listed && !parse(&v.record, stored) { // a lost value's key still exists
 			r.refuse(errDamaged)
 		}
 		count, bytesLeft, last = count-visitCost(v.key), bytesLeft-len(stored), v.hash

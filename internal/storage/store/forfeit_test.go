@@ -22,9 +22,7 @@ func TestAForfeitBankThatTookPatchesIsReplaced(t *testing.T) {
 		check(sh.Spare().Apply(appendPut(nil, 0, Records, fmt.Append(nil, i), []byte(noise(20_000)))))
 		check(sh.Freeze(nil).Write())
 	}
-	if err := sh.index().merge(t.Context(), spanOfBanks(0, 1)); !errors.Is(err, ErrDamaged) {
-		t.Fatal("a merge gave", err)
-	}
+	check(sh.index().merge(t.Context(), spanOfBanks(0, 1)))
 	if _, err := readPatched(sh); !errors.Is(err, ErrDamaged) {
 		t.Fatal("a read gave", err)
 	}

@@ -13,7 +13,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/tidwall/btree"
 
-	"github.com/homestead-db/homestead/internal/storage/delta"
 	"github.com/homestead-db/homestead/internal/storage/history"
 	"github.com/homestead-db/homestead/internal/storage/upkeep"
 )
@@ -201,8 +200,7 @@ func (m *memoryBase) Set(key, value []byte) error {
 
 func (m *memoryBase) Merge(key, d []byte) error {
 	p, _ := m.tree.Get(pair{key: key})
-	value, err := delta.Resolve(p.value, d)
-	m.tree.Set(pair{key: bytes.Clone(key), value: value, spoiled: p.spoiled || err != nil})
+	m.tree.Set(pair{key: bytes.Clone(key), value: resolve(p.value, d), spoiled: p.spoiled})
 	return nil
 }
 

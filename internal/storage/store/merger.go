@@ -32,23 +32,24 @@ func (o *operands) MergeOlder(value []byte) error {
 	return nil
 }
 
+// Finish does not fail for a misfit, which would stop Pebble's merges. Nor does it note one: the
+// value may be gone because a range deletion that is yet to be merged covers the deltas too.
 func (o operands) Finish(includesBase bool) (value []byte, _ io.Closer, err error) {
 	if includesBase {
-		value, o = o[0], o[1:]
+		if value, o = o[0], o[1:]; len(o) == 0 { // the one operand was a delta, of no value
+			return []byte(unfit), nil, nil
+		}
 	}
 	var all delta.Delta
 	for _, operand := range o {
 		d, _, ok := delta.Cut(operand)
-		if !ok || err != nil {
-			return nil, nil, errMisfit
+		if !ok {
+			return nil, nil, errUnfit
 		}
-		all, err = all.Then(d)
+		all = compose(all, d)
 	}
-	if all != nil && includesBase {
-		all, err = delta.Resolve(value, all)
-	}
-	if err != nil || len(o) == 0 {
-		return nil, nil, errMisfit
+	if includesBase {
+		return resolve(value, all), nil, nil
 	}
 	return all, nil, nil
 }

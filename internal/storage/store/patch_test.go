@@ -138,8 +138,9 @@ func TestPatchesOfAColdValueOutliveCheckpointsAndMerges(t *testing.T) {
 }
 
 // Replicas are alike, so this takes a bug or damage that no checksum has caught.
-func TestAPatchThatDoesNotFitIsDamage(t *testing.T) {
+func TestAPatchThatDoesNotFitLosesOneValue(t *testing.T) {
 	effects, _ := edits(t, 2)
+	digests := map[uint64]bool{}
 	for _, cold := range []bool{false, true} {
 		for _, saved := range []bool{false, true} {
 			s := must(Open("store", Options{FS: vfs.NewMem(), MemoryBytes: 1 << 20}))
@@ -149,20 +150,44 @@ func TestAPatchThatDoesNotFitIsDamage(t *testing.T) {
 			sh.Forget(0, func() bool { return cold })
 			if check(sh.Apply(effects[2])); saved {
 				check(sh.Freeze(nil).Write())
+				check(sh.index().merge(t.Context(), spanOfBanks(0, 1)))
 			}
-			if value, err := readPatched(sh); !errors.Is(err, ErrDamaged) || sh.Damage() == nil {
-				t.Errorf("cold %v, saved %v: read %d bytes, %v", cold, saved, len(value), err)
+			if value, err := readPatched(sh); !errors.Is(err, ErrDamaged) || value != "" || !sh.Misfit() || sh.Damage() != nil {
+				t.Errorf("cold %v, saved %v: read %d bytes, %v; misfit %v, damage %v", cold, saved, len(value), err, sh.Misfit(), sh.Damage())
 			}
 			sn := sh.Snapshot()
-			if _, err := sn.Digest(); !errors.Is(err, ErrDamaged) {
-				t.Errorf("cold %v, saved %v: a snapshot gave %v", cold, saved, err)
-			}
+			digests[must(sn.Digest())] = true
+			sh.Excuse(sn.Misfits())
 			sn.Close()
-			if err := sh.index().merge(t.Context(), spanOfBanks(0, 1)); saved && !errors.Is(err, ErrDamaged) {
-				t.Errorf("cold %v: a merge gave %v", cold, err)
+			if _, err := readPatched(sh); !errors.Is(err, ErrDamaged) || sh.Misfit() {
+				t.Errorf("cold %v, saved %v: once excused, a read gave %v; misfit %v", cold, saved, err, sh.Misfit())
 			}
 			check(s.Close())
 		}
+	}
+	if len(digests) != 1 {
+		t.Errorf("replicas that applied the same have %d digests", len(digests))
+	}
+}
+
+// The author lacks a write, and so has the value that this replica's base has.
+func TestAPatchIsNotFittedToAnOlderValue(t *testing.T) {
+	effects, _ := edits(t, 1)
+	sh := openShard(NewMemory(), patchSlots)
+	check(sh.Apply(effects[0]))
+	check(sh.Freeze(nil).Write())
+	check(sh.Apply(appendTransaction(nil, 0, func(buf []byte) []byte { return appendRecord(buf, opPut, Members, []byte("k"), []byte("newer")) })))
+	check(sh.Apply(effects[1]))
+	if value, err := readPatched(sh); err == nil || !sh.Misfit() {
+		t.Errorf("read %d bytes, %v; misfit %v", len(value), err, sh.Misfit())
+	}
+}
+
+func TestTheMarkerOfAMisfitCannotBePut(t *testing.T) {
+	var tx Tx
+	openShard(NewMemory(), patchSlots).NewPending().Begin(&tx, 0)
+	if tx.Put(Members, []byte("k"), []byte(unfit)); tx.End() == nil {
+		t.Error("it was taken")
 	}
 }
 

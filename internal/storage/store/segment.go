@@ -59,14 +59,13 @@ func (tx *Tx) ScanSegment(g Segment, from []byte, visit func(key, value []byte) 
 			layers = append(layers, treeCursor(tree, b))
 		}
 	}
-	misfit := merge(append(layers, segmentCursor(stored, from)), nil, func(r record) bool {
+	merge(append(layers, segmentCursor(stored, from)), nil, func(r record) bool {
 		if tx.scanned++; tx.scanned > maxScannedInMemory {
 			tx.stall()
 			return false
 		}
-		return r.operation() != opPut || visit(r.key(), r.value())
+		return r.operation() != opPut || tx.visit(r, visit)
 	})
-	tx.fail(tx.shard.note(misfit))
 }
 
 func (tx *Tx) recallSegment(g Segment) (stored []byte, ok bool) {

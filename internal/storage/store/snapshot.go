@@ -50,11 +50,13 @@ type Snapshot struct {
 	sweep    history.Sweep
 	err      error
 	memory   slab
+	misfits  *misfits   // the bank's
+	unfit    []NameHash // that have been read
 }
 
 // Snapshot captures the shard, without copying its data.
 func (sh *Shard) Snapshot() *Snapshot {
-	sn := &Snapshot{bounds: sh.bounds, date: sh.date.Load(), sweep: history.Sweep{Marks: history.Marks{}, Pacer: pace.None{}}}
+	sn := &Snapshot{bounds: sh.bounds, date: sh.date.Load(), misfits: &sh.misfits, sweep: history.Sweep{Marks: history.Marks{}, Pacer: pace.None{}}}
 	sh.mu.Lock()
 	defer sh.mu.Unlock()
 	sh.eachSlot(func(s *slot) {
@@ -112,6 +114,9 @@ func (sn *Snapshot) readKeys(cursor []byte, limit int) (effects, next []byte, er
 				if len(buf) >= limit {
 					next = appendKey(nil, slot, r.name())
 					return false
+				}
+				if Unfit(r.value()) {
+					sn.unfit = append(sn.unfit, sn.misfits.note(slot, r))
 				}
 				buf = append(buf, r...)
 				return true

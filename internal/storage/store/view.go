@@ -66,23 +66,24 @@ func (v *view) scan(b bounds, top cursor, memory *slab, visit func(record) bool)
 		}
 	}
 	if v.base == nil {
-		return merge(layers, v.dropped, visit)
+		merge(layers, v.dropped, visit)
+		return nil
 	}
 	it, err := v.base.iterate(span{appendKey(nil, v.slot, b.lower.name()), appendKey(nil, v.slot, b.upper.name())})
 	if err != nil {
 		return err
 	}
-	misfit := merge(append(layers, baseCursor(it, b, memory)), v.dropped, visit)
+	merge(append(layers, baseCursor(it, b, memory)), v.dropped, func(r record) bool {
+		unread := Unfit(r.value()) && it.Error() != nil // the old value, so this is no misfit
+		return !unread && visit(r)
+	})
 	v.dead += it.hidden()
-	if err := it.Close(); err != nil {
-		return err
-	}
-	return v.base.shard.note(misfit)
+	return it.Close()
 }
 
 // merge visits the layers' names in order. The first layer to have one wins, and if that is an overlay
 // the last is the base. One that is dropped stays an overlay, as the base may already be without it.
-func merge(layers []cursor, dropped dropSet, visit func(record) bool) (err error) {
+func merge(layers []cursor, dropped dropSet, visit func(record) bool) {
 	heads := make([]record, len(layers), 4)
 	for i, next := range layers {
 		heads[i] = next()
@@ -99,10 +100,10 @@ func merge(layers []cursor, dropped dropSet, visit func(record) bool) (err error
 			if base != nil && compareRecords(base, first) != 0 {
 				base = nil
 			}
-			first, err = first.over(base)
+			first = first.over(base)
 		}
 		if first == nil || !visit(first) {
-			return err
+			return
 		}
 		for i, head := range heads {
 			if head != nil && bytes.Equal(head.name(), first.name()) {

@@ -1,0 +1,116 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"sync/atomic"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/homestead-db/homestead/internal/base/topology"
+	"github.com/homestead-db/homestead/internal/storage/delta"
+)
+
+// A patch that does not fit shows that this replica differs from the one that made it, and not which
+// is wrong. So it is not damage. The name's value becomes a marker, which is saved, merged, hashed and
+// copied like any other, and which no caller takes for data. The bank notes the misfit, and its replica
+// has the regions compare their data.
+
+// unfit is the marker. Its first byte is that of no record, and no transaction may put it.
+const unfit = "\x00a patch did not fit \x9c\x41\xe7\x05\xb8\x6d\x2f\xd3\x7a\x18\xc6"
+
+var (
+	errUnfit    = fmt.Errorf("%w: %w", ErrDamaged, delta.ErrMismatch)
+	errOutvoted = fmt.Errorf("%w: it differs from what the regions agree on", ErrDamaged)
+)
+
+// Unfit reports whether a value of Records stands for one that is lost, as a patch did not fit it.
+// A transaction that reads such a value of Members fails.
+func Unfit(value []byte) bool { return string(value) == unfit }
+
+// resolve returns what some deltas make of a value.
+func resolve(value []byte, deltas ...delta.Delta) []byte {
+	value, err := delta.Resolve(value, deltas...)
+	if err != nil {
+		return []byte(unfit)
+	}
+	return value
+}
+
+// compose joins two deltas. Those that do not fit leave one that will not either.
+func compose(first, second delta.Delta) delta.Delta {
+	both, err := first.Then(second)
+	if err != nil {
+		return second
+	}
+	return both
+}
+
+// A NameHash stands for one name of a shard.
+type NameHash uint64
+
+// misfits is what a bank has seen of those.
+type misfits struct {
+	found   atomic.Bool
+	excused atomic.Pointer[[]NameHash] // in order
+}
+
+func (m *misfits) note(slot topology.Slot, r record) NameHash {
+	name, known := NameHash(xxhash.Sum64(appendKey(nil, slot, r.name()))), false
+	if excused := m.excused.Load(); excused != nil {
+		_, known = slices.BinarySearch(*excused, name)
+	}
+	if !known {
+		m.found.Store(true)
+	}
+	return name
+}
+
+// Misfit reports whether a patch has been found not to fit, since the last call of Excuse.
+func (sh *Shard) Misfit() bool { return sh.misfits.found.Load() }
+
+// Excuse forgets the misfits that were found, and names in order the markers that are no news.
+func (sh *Shard) Excuse(names []NameHash) {
+	for _, bank := range sh.banks {
+		bank.misfits.excused.Store(&names)
+	}
+	sh.misfits.found.Store(false)
+}
+
+// Outvote makes the bank count as damaged until it is erased, though it can still be read.
+func (sh *Shard) Outvote() { sh.damage.Store(&errOutvoted) }
+
+// Outvoted reports whether that has been done.
+func (sh *Shard) Outvoted() bool {
+	err := sh.damage.Load()
+	return err != nil && errors.Is(*err, errOutvoted)
+}
+
+// Misfits returns in order the names whose markers have been read from the snapshot.
+func (sn *Snapshot) Misfits() []NameHash {
+	sn.mu.Lock()
+	defer sn.mu.Unlock()
+	return slices.Compact(slices.Sorted(slices.Values(sn.unfit)))
+}
+
+// value is record.stored for whatever leaves a transaction.
+func (tx *Tx) value(r record) (value []byte, ok bool) {
+	if value, ok = r.stored(); !Unfit(value) {
+		return value, ok
+	}
+	if tx.err == nil { // or else the old value may only have been unreadable
+		tx.shard.misfits.note(tx.slot.number, r)
+	}
+	if r.space() == Members {
+		tx.fail(errUnfit)
+		return nil, false
+	}
+	return value, true
+}
+
+// visit hands a put to a scan's visitor.
+func (tx *Tx) visit(r record, visit func(key, value []byte) bool) bool {
+	value, ok := tx.value(r)
+	return ok && visit(r.key(), value)
+}

@@ -1,0 +1,81 @@
+package cluster
+
+import (
+	"errors"
+	"fmt"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/homestead-db/homestead/internal/base/partition"
+	"github.com/homestead-db/homestead/internal/base/topology"
+	"github.com/homestead-db/homestead/internal/lab/dev"
+	"github.com/homestead-db/homestead/internal/lab/verify"
+	"github.com/homestead-db/homestead/internal/redis/command"
+	"github.com/homestead-db/homestead/internal/storage/store"
+)
+
+// plant sets keys in the store of a stopped node that has one shard, as a lost table would uncover older values.
+func (w world) plant(n dev.ManifestNode, values map[string]string) {
+	w.Helper()
+	s, err := store.Open(filepath.Join(n.Dir, "store"), store.Options{MemoryBytes: 16 << 20})
+	w.must(err)
+	data, meta, err := s.Shard(topology.SlotRange{End: topology.Slots})
+	w.must(err)
+	for key, value := range values {
+		var tx store.Tx
+		name, pending := partition.Of([]byte(key)), data.NewPending()
+		pending.Begin(&tx, partition.Slot(name))
+		set := command.Program{Commands: [][][]byte{{[]byte("SET"), []byte(key), []byte(value)}}}
+		new(command.Runner).Run(&set, &tx, command.Env{Partition: name}, nil)
+		effects := pending.Commit(&tx, 1, nil)
+		w.must(errors.Join(tx.End(), data.Apply(effects)))
+	}
+	w.must(errors.Join(data.Freeze(meta).Write(), s.Close()))
+}
+
+func TestALeadersWrongDataDoesNotSpread(t *testing.T) {
+	w := startOnBadDisks(t, sound, dev.Options{Shards: 1})
+	user := newKey(usWest)
+	cart, balance, items := "cart"+user, "balance"+user, receiptOf(user)[:200]
+	w.eventually("a purchase", func() error { return w.do(usWest, "MSET", cart, items, balance, 100).Err() })
+	author := w.cluster.NodesOf(usWest)[0]
+	w.eventually("a checkpoint of the purchase", func() error {
+		if w.fillTables(); len(findInStore(author, items)) == 0 {
+			return errors.New("there is none yet")
+		}
+		return nil
+	})
+	w.fault("kill", author.Name)
+	w.plant(author, map[string]string{cart: receiptOf("older")[:200], balance: "5"})
+	w.fault("start", author.Name)
+	w.eventually("the wrong replica to lead", func() error {
+		if got := w.do(usWest, "GET", balance).Val(); got != "5" {
+			return fmt.Errorf("the balance is %v", got)
+		}
+		return nil
+	})
+
+	w.answer(usWest, "APPEND", cart, "socks")
+	w.eventually("the wrong data to be set aside", func() error {
+		_ = w.do(usEast, "GET", cart)
+		if kept, _ := filepath.Glob(filepath.Join(author.Dir, "store", "*.differing-*")); len(kept) == 0 {
+			return errors.New("it is not")
+		}
+		return nil
+	})
+	w.eventually("the replicas to agree", func() error { return verify.CompareReplicas(w.Context(), w.cluster.Target()) })
+	w.awaitReady()
+	for _, region := range w.cluster.Regions {
+		w.expectAll(region, "bounded", 100, balance)
+		if got := fmt.Sprint(w.answer(region, "GET", cart)); got != "ERR stored value is damaged" {
+			t.Errorf("the cart in %s is %q", region, got)
+		}
+	}
+	if step, _ := w.answer(usEast, "SCAN", 0, "MATCH", "cart"+user, "COUNT", 1000).([]any); len(step) != 2 || !slices.Contains(step[1].([]any), any(cart)) {
+		t.Errorf("a scan for the cart gave %v", step)
+	}
+	w.answer(usEast, "DEL", cart)
+	w.incrementAll(usEast, cart)
+	w.expectAll(usWest, "strong", 1, cart)
+}
