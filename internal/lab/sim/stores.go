@@ -79,10 +79,10 @@ func (p *process) scrub() {
 	}
 }
 
-// readable reports whether all of a store that is not in use can be read.
+// readable reports whether all of a store that is not in use can be read, and it remembers no damage.
 func (w *world) readable(s *store.Store) bool {
 	for shard := range topology.Shard(w.shards) {
-		if data, _, err := s.Shard(w.cluster.SlotsOf(shard)); err != nil || data.Lost() || !digestible(data) {
+		if data, _, err := s.Shard(w.cluster.SlotsOf(shard)); err != nil || data.Lost() || data.Damage() != nil || !digestible(data) {
 			return false
 		}
 	}
