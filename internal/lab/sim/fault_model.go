@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"maps"
 	"slices"
 
 	"github.com/homestead-db/homestead/internal/base/topology"
@@ -71,13 +70,15 @@ func (w *world) wounded(p *process) bool { return w.custody.wounds[p] != nil }
 
 // healWounds forgets the losses that have been made good.
 func (w *world) healWounds() {
-	maps.DeleteFunc(w.custody.wounds, func(p *process, had []laneEnds) bool {
-		healed := true
+	for _, p := range w.processes { // in order, as a reading of a clock may draw from the seed
+		had, healed := w.custody.wounds[p], true
 		for shard := range had {
 			healed = p.regained(topology.Shard(shard), &had[shard]) && healed
 		}
-		return healed
-	})
+		if healed {
+			delete(w.custody.wounds, p)
+		}
+	}
 }
 
 // regained reports whether a node again holds what its cell had, or else the members that took
