@@ -78,3 +78,17 @@ func TestReplayOfEntriesThatWereAppendedAgain(t *testing.T) {
 		}
 	}
 }
+
+// It may be hours before a copy of the data has brought it up to date.
+func TestRemnantsKeepNoSegmentOnceTheOthersHaveVouched(t *testing.T) {
+	r := newReplica(t)
+	r.log.Replay(Header{Point: Point{4, 1}}, wal.Location{Segment: 1})
+	r.log.Replay(Header{Point: Point{5, 1}}, wal.Location{Segment: 2})
+	if segment, _ := r.log.SegmentAfter(0); segment != 1 {
+		t.Fatal("the log let go of an overwritten entry while it rejoined")
+	}
+	r.join(5, Point{5, 9})
+	if segment, _ := r.log.SegmentAfter(0); segment != 2 {
+		t.Error("the log still keeps it")
+	}
+}
