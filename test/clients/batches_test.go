@@ -10,6 +10,32 @@ import (
 	"github.com/homestead-db/homestead/internal/lab/dev/devtest"
 )
 
+func TestASplitRequestKeepsItsPlaceInAClusterPipeline(t *testing.T) {
+	manifest := devtest.Start(t, dev.Options{}).Manifest()
+	ctx, client := t.Context(), connectGoRedis(t, manifest.Nodes[0].Addr, true)
+	for i := range 4 * usersPerRound {
+		guest, user := fmt.Sprintf("cart:{%s/guest%d}", manifest.Regions[0], i), fmt.Sprintf("cart:{%s/user%d}", manifest.Regions[0], i)
+		pipeline := client.Pipeline()
+		pipeline.Del(ctx, guest, user)
+		pipeline.Set(ctx, user, "tulips", 0)
+		carts := pipeline.MGet(ctx, guest, user)
+		if _, err := pipeline.Exec(ctx); err == nil && carts.Val()[1] != "tulips" {
+			t.Fatalf("MGET gave %v", carts.Val())
+		} else if err != nil && !redis.HasErrorPrefix(err, "TRYAGAIN") && !redis.HasErrorPrefix(err, "UNKNOWN") {
+			t.Fatal(err)
+		}
+	}
+	// The order is kept because everything goes one way.
+	first, err := client.(*redis.ClusterClient).MasterForKey(ctx, "0")
+	must(t, err)
+	for i := range 4 * usersPerRound {
+		other, err := client.(*redis.ClusterClient).MasterForKey(ctx, fmt.Sprint(i))
+		if must(t, err); other != first {
+			t.Fatalf("keys go to both %v and %v", first, other)
+		}
+	}
+}
+
 func TestABatchSpansHomes(t *testing.T) {
 	manifest := devtest.Start(t, dev.Options{}).Manifest()
 	ctx, client := t.Context(), connectGoRedis(t, manifest.Nodes[0].Addr, true)

@@ -20,7 +20,7 @@ import (
 // and node_modules (with ioredis and redis).
 var installed = os.Getenv("HOMESTEAD_TEST_CLIENTS")
 
-// tunedVariable, if set, gives cluster clients the settings that the manual advises for
+// tunedVariable, if set, has cluster clients do what the manual advises for
 // programs that send nothing but transactions.
 const tunedVariable = "HOMESTEAD_TEST_TUNED"
 

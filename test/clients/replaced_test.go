@@ -26,6 +26,7 @@ type appender struct {
 	confirmed   map[string][]string // by list
 	lastFailure atomic.Value        // an outcome
 	rounds      atomic.Int64        // in which every write was confirmed
+	batches     atomic.Int64        // whose first write was
 }
 
 // startAppenders keeps them busy until stop is called.
@@ -70,10 +71,13 @@ func (a *appender) round(ctx context.Context, round int, shape func(int, batch) 
 		if err != nil {
 			return err
 		}
+		if outcomes[0] == succeeded {
+			a.batches.Add(1)
+		}
 		for n, words := range b.Commands {
 			if outcome := outcomes[min(n, len(outcomes)-1)]; outcome == succeeded {
 				a.confirmed[list] = append(a.confirmed[list], words[2])
-			} else {
+			} else if !b.Spoil || outcome != conflict {
 				flawless = false
 				a.lastFailure.Store(outcome)
 			}
@@ -106,6 +110,9 @@ func (a *appender) expectEachWriteOnce(t *testing.T, witness redis.UniversalClie
 	for _, list := range a.lists {
 		got, err := witness.LRange(t.Context(), list, 0, -1).Result()
 		must(t, err)
+		if slices.Contains(got, unguarded) {
+			t.Errorf("a transaction ran unguarded: %s is %v", list, got)
+		}
 		if distinct := slices.Compact(slices.Sorted(slices.Values(got))); len(distinct) != len(got) {
 			t.Errorf("a write ran twice: %s is %v", list, got)
 		}
@@ -116,7 +123,7 @@ func (a *appender) expectEachWriteOnce(t *testing.T, witness redis.UniversalClie
 }
 
 func asTransaction(_ int, b batch) batch {
-	b.Watch, b.Pinned = b.Commands[0][1], true
+	b.Watch = b.Commands[0][1]
 	return b
 }
 
@@ -208,7 +215,7 @@ func TestClientsThatSendOnlyTransactionsOutliveANode(t *testing.T) {
 	for name, send := range idle {
 		for user := range 2 * usersPerRound {
 			key := fmt.Sprintf("guard:{%s/%d}:%s", region, user, name)
-			outcomes, err := send(t.Context(), batch{Watch: key, Spoil: true, Pinned: true, Commands: [][]string{{"INCR", key}}})
+			outcomes, err := send(t.Context(), batch{Watch: key, Spoil: true, Commands: [][]string{{"INCR", key}}})
 			if must(t, err); outcomes[0] != conflict {
 				t.Errorf("%s: a transaction whose watched key had changed gave %q", name, outcomes[0])
 			}

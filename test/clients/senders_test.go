@@ -16,8 +16,6 @@ type batch struct {
 	Watch    string
 	// Spoil has the watched key incremented before MULTI, so that EXEC must run nothing.
 	Spoil bool
-	// Pinned has ioredis keep a transaction to one node, as the others always do.
-	Pinned bool
 }
 
 // A sender sends a batch once. It returns an outcome for each command of a pipeline, or

@@ -16,14 +16,6 @@ var (
 	causeNoWindow = []byte(call.Overload + "more requests are under way in this shard than it has lately answered")
 )
 
-// expired returns the cause, if the client may have given up on the running requests.
-func (c *conn) expired() []byte {
-	if c.late() {
-		return causePaused
-	}
-	return nil
-}
-
 // windows admit one shard's calls. These kinds wait for different things, so each has its own.
 type windows struct{ reads, writes, bulkyWrites admission.Window }
 
@@ -92,6 +84,9 @@ func (c *conn) awaitSeat(window *admission.Window, a admission.Applicant, since 
 		until := since + roomTimeout
 		if c.inBulk(a.Bytes) {
 			until = max(began, window.AnsweredAt()) + 2*roomTimeout
+		}
+		if at, applies := c.cutAt(); applies {
+			until = min(until, at)
 		}
 		if c.now >= until {
 			break

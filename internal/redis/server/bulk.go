@@ -41,7 +41,7 @@ func (c *conn) resend() (open bool) {
 	if !r.setback.Load() {
 		return true
 	}
-	wanted := c.backlog.bulk(c.now) && !c.output.aborted.Load() && c.server.stopping.Err() == nil
+	wanted := c.backlog.bulk(c.now) && !c.output.aborted.Load() && (!c.stopped.Load() || c.server.stopping.Err() == nil) && c.expired() == nil
 	if wanted && !c.queue.allEnded() {
 		return false
 	}

@@ -16,6 +16,8 @@ import (
 // server for, when they choose which commands to send. Valkey reports the same.
 const compatibleVersion = "7.2.4"
 
+const errNoCaching refusal = "ERR client-side caching is unsupported: Homestead sends no invalidations"
+
 // isStateless reports whether appendStateless runs a command.
 func isStateless(spec *command.Spec) bool {
 	return slices.Contains([]string{"ping", "echo", "time", "select", "readonly", "readwrite", "unwatch"}, spec.Name)
@@ -134,11 +136,14 @@ func (c *conn) client(args [][]byte) error {
 	case sub == "tracking" && len(rest) > 0:
 		// Opt-in tracking promises nothing until CLIENT CACHING, which is refused.
 		if len(rest) == 1 && is(rest[0], "off") || len(rest) == 2 && is(rest[0], "on") && is(rest[1], "optin") {
+			id.tracking = len(rest) == 2
+			c.assume(id)
 			return c.ok()
 		}
-		fallthrough
+		return errNoCaching
 	case sub == "caching":
-		return refusal("ERR client-side caching is unsupported: Homestead sends no invalidations")
+		c.wouldCache = id.tracking
+		return errNoCaching
 	}
 	return unsupportedSubcommand(args, "GETNAME, ID, INFO, LIST, SETINFO, SETNAME and TRACKING")
 }

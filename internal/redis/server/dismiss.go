@@ -2,7 +2,6 @@ package server
 
 import (
 	"slices"
-	"strings"
 	"time"
 )
 
@@ -31,6 +30,7 @@ type dismissal struct {
 	withholding bool
 	withheld    []byte // the last byte of the replies so far
 	due         bool   // the next request outside a transaction ends the connection
+	refusing    bool   // no more calls start
 
 	requests            uint64
 	quietFor, lastedFor int // in polls
@@ -60,35 +60,36 @@ func (s *Server) pause(d time.Duration) bool {
 // dismiss makes the clients that are connected now ask for the slot map again.
 func (s *Server) dismiss() {
 	conns := slices.DeleteFunc(s.connections(), func(c *conn) bool {
-		// These two reconnect without asking, and so would only see an error.
-		return c.uses("go-redis", "node-redis")
+		// The first two reconnect without asking, and so would only see an error. valkey-glide asks
+		// by itself, and gives a reply less time than its last byte would be withheld.
+		return c.uses("go-redis", "node-redis", "Glide")
 	})
 	for len(conns) > 0 && s.pause(pollInterval) {
 		conns = slices.DeleteFunc(conns, (*conn).pollDismissal)
 	}
 }
 
-func (c *conn) uses(libraries ...string) bool {
-	name := c.identity.Load().library
-	return slices.ContainsFunc(libraries, func(library string) bool { return strings.HasPrefix(name, library) })
+// fellSilent counts a poll, and reports whether the client is between two pipelines.
+func (c *conn) fellSilent() bool {
+	d, requests := &c.dismissal, c.requests.Load()
+	silent := d.withholding && requests == d.requests && c.work == nil && !c.midRequest.Load()
+	d.withholding, d.requests = true, requests
+	d.quietFor = countWhile(d.quietFor, silent && c.tx == nil)
+	return d.quietFor >= dismissalPolls
 }
 
 // pollDismissal takes a dismissal one step further, and reports whether it was the last.
 func (c *conn) pollDismissal() (done bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	d, requests := &c.dismissal, c.requests.Load()
-	silent := d.withholding && requests == d.requests && c.work == nil && !c.midRequest.Load()
-	d.withholding, d.requests = true, requests
-	d.quietFor, d.lastedFor = countWhile(d.quietFor, silent && c.tx == nil), d.lastedFor+1
-	switch {
-	case d.quietFor >= dismissalPolls:
+	d := &c.dismissal
+	switch d.lastedFor++; {
+	case c.fellSilent():
 		d.due = true
 	case d.lastedFor < restlessPolls && !c.stopped.Load():
 		return false
 	default:
-		// These two match replies to requests one by one, and resend none that was answered.
-		d.due = c.uses("ioredis", "rueidis")
+		d.due = c.uses(multiplexers...)
 	}
 	c.stopWithholding()
 	c.task.Wake() // in case the socket had no room

@@ -14,6 +14,10 @@ import (
 func (c *conn) info(wanted [][]byte) error {
 	s := c.server
 	stats, self := s.Stats(), c.primaryOf(s.options.Self)
+	loading := 0
+	if s.options.Closed != "" {
+		loading = 1
+	}
 	sections := []struct {
 		name   string
 		fields fields
@@ -27,7 +31,7 @@ func (c *conn) info(wanted [][]byte) error {
 			"connected_clients", stats.Connections, "maxclients", s.seats(),
 			"client_buffered_bytes", stats.BufferedBytes,
 		}},
-		{"Persistence", fields{"loading", 0}},
+		{"Persistence", fields{"loading", loading}},
 		{"Stats", fields{
 			"total_connections_received", stats.Accepted, "total_commands_processed", stats.Commands,
 			"rejected_connections", stats.Rejected, "evicted_clients", stats.Dropped,

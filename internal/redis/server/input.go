@@ -75,7 +75,7 @@ func (c *conn) readRequests() {
 			c.runInput(buf[:len(buf)+n])
 		}
 		switch blocked := errors.Is(err, poll.ErrWouldBlock); {
-		case err != nil && !blocked:
+		case err != nil && !blocked, c.backlog.bytes > 0 && c.socket.Failed(): // its client may be sending it all again
 			c.stopReading()
 		case blocked && c.backlog.bytes == 0:
 			c.catchUp(resumedAt)

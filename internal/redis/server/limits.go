@@ -29,6 +29,8 @@ type limits struct {
 	roomTimeout time.Duration
 	// probeTime is how long a pipeline waits to learn the size of its replies.
 	probeTime time.Duration
+	// batchTime is how long a pipeline's requests go on being started, if it has a cutoff.
+	batchTime time.Duration
 }
 
 var defaultLimits = limits{
@@ -40,6 +42,7 @@ var defaultLimits = limits{
 	patience:      30 * time.Second,
 	roomTimeout:   time.Second,
 	probeTime:     500 * time.Millisecond,
+	batchTime:     3 * time.Second,
 }
 
 // anonymousLimits leave room to authenticate, and for little else.

@@ -194,12 +194,13 @@ func (s *Server) Serve(l net.Listener) error {
 	}
 }
 
-// Shutdown stops taking requests, sends the replies to those already taken and
+// Shutdown lets pipelines and transactions end, for up to PartingTime, sends the replies that are owed and
 // closes every connection. If ctx ends first, it drops the remaining replies.
 func (s *Server) Shutdown(ctx context.Context) error {
 	s.stop()
 	defer s.scheduler.Close()
 	conns := s.connections()
+	s.part(ctx, conns)
 	for _, c := range conns {
 		c.stopReading()
 	}

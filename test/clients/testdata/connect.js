@@ -4,12 +4,10 @@ const [library, mode, host, port] = process.argv.slice(2);
 const cluster = mode === "cluster";
 const ignore = () => {}; // both libraries report each lost connection as an event
 
-const settings = process.env.HOMESTEAD_TEST_TUNED ? { slotsRefreshInterval: 1000 } : {};
-
 async function connect() {
   if (library === "ioredis") {
     const Redis = require("ioredis");
-    const client = (cluster ? new Redis.Cluster([{ host, port }], settings) : new Redis(port, host)).on("error", ignore);
+    const client = (cluster ? new Redis.Cluster([{ host, port }]) : new Redis(port, host)).on("error", ignore);
     return { client, send: (words) => client.call(...words) };
   }
   const { createClient, createCluster } = require("redis");

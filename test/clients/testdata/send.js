@@ -17,11 +17,10 @@ async function pipeline({ client, send }, commands) {
   return Promise.all(commands.map((words) => outcome(send(words))));
 }
 
-async function transaction({ client }, key, spoil, pinned, commands) {
+async function transaction({ client }, key, spoil, commands) {
   let node = client;
-  if (cluster && library === "node-redis") node = await client.getNodeClientForKey(key);
-  else if (cluster && pinned) node = client.nodes("master")[0];
   try {
+    if (cluster && library === "node-redis") node = await client.getNodeClientForKey(key);
     await node.watch(key);
     if (spoil) await node.incr(key);
   } catch {
@@ -33,6 +32,6 @@ async function transaction({ client }, key, spoil, pinned, commands) {
 }
 
 serve(async (connection, line) => {
-  const { Watch, Spoil, Pinned, Commands } = JSON.parse(line);
-  return JSON.stringify(Watch ? [await transaction(connection, Watch, Spoil, Pinned, Commands)] : await pipeline(connection, Commands));
+  const { Watch, Spoil, Commands } = JSON.parse(line);
+  return JSON.stringify(Watch ? [await transaction(connection, Watch, Spoil, Commands)] : await pipeline(connection, Commands));
 });

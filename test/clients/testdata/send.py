@@ -11,8 +11,8 @@ import sys
 import redis
 
 mode, host, port = sys.argv[1:]
-settings = {"reinitialize_steps": 1} if os.environ.get("HOMESTEAD_TEST_TUNED") else {}
-client = (redis.RedisCluster if mode == "cluster" else redis.Redis)(host=host, port=int(port), **settings)
+tuned = mode == "cluster" and os.environ.get("HOMESTEAD_TEST_TUNED")
+client = (redis.RedisCluster if mode == "cluster" else redis.Redis)(host=host, port=int(port))
 
 
 def outcome(reply):
@@ -33,7 +33,10 @@ def pipeline(commands):
     with client.pipeline(transaction=False) as pipe:
         for words in commands:
             pipe.execute_command(*words)
-        return [outcome(reply) for reply in pipe.execute(raise_on_error=False)]
+        try:
+            return [outcome(reply) for reply in pipe.execute(raise_on_error=False)]
+        except redis.RedisError as error:
+            return [outcome(error)]
 
 
 def transaction(key, spoil, commands):
@@ -43,6 +46,8 @@ def transaction(key, spoil, commands):
             if spoil:
                 tx.incr(key)
         except redis.RedisError:
+            if tuned:
+                single(["EXISTS", key])
             return "unsent"
         tx.multi()
         for words in commands:

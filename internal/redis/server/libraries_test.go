@@ -1,0 +1,123 @@
+package server
+
+import (
+	"net"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/homestead-db/homestead/internal/core/call"
+)
+
+func TestClientsThatTrustRedirectsSeeOnePrimary(t *testing.T) {
+	for _, library := range []string{"go-redis(,go1.26)", "ioredis", "node-redis", "redis-py"} {
+		var views []string
+		for self := range 3 {
+			p := startRig(t, func(o *Options, _ *limits) { o.Self = o.Cluster.Nodes[self] }).dial()
+			p.send("CLIENT SETINFO LIB-NAME "+library, "CLUSTER SLOTS")
+			p.expect("OK")
+			view := p.receive()
+			views = append(views, view.String())
+			ranges := view.Len
+			entry := view.Next()
+			if nodes := entry.Len - 2 + ranges - 1; nodes != 2 || entry.Next().Int != 0 || entry.Next().Int != 16383 {
+				t.Fatalf("%s is shown %s", library, views[self])
+			}
+		}
+		if len(slices.Compact(views)) > 1 {
+			t.Errorf("the nodes disagree: %q", views)
+		}
+	}
+}
+
+func TestHostsAreSpreadOverTheLeaders(t *testing.T) {
+	r, chosen := startRig(t, nil), map[string]bool{}
+	for host := range 20 {
+		var leaders []*primary
+		for _, shard := range r.backend.Layout()[:2] {
+			leaders = append(leaders, &primary{node: shard.Nodes[0].ID, id: shard.Nodes[0].Name})
+			leaders[len(leaders)-1].ranges = append(leaders[len(leaders)-1].ranges, shard.Slots)
+		}
+		chosen[leadersFor(net.IPv4(10, 0, 0, byte(host)).String(), leaders)[0].id] = true
+	}
+	if len(chosen) != 2 {
+		t.Errorf("only %v were chosen", chosen)
+	}
+}
+
+func TestNothingIsAnsweredThatWouldBeCached(t *testing.T) {
+	p := startRig(t, nil).dial()
+	const refused = "…client-side caching is unsupported…"
+	p.play("SET k v -> OK\nCLIENT TRACKING ON OPTIN -> OK")
+	p.send("CLIENT CACHING YES", "MULTI", "PTTL k", "GET k", "EXEC", "CLIENT CACHING YES", "GET k", "GET k")
+	p.expect(refused, "OK", "QUEUED", "QUEUED", refused, refused, refused, `"v"`)
+}
+
+func TestRueidisIsKnownUnderAnotherName(t *testing.T) {
+	r := startRig(t, nil)
+	p := r.dial()
+	p.play("CLIENT TRACKING ON OPTIN -> OK\nCLIENT SETINFO LIB-NAME shop -> OK")
+	r.backend.locked(func() { r.backend.far, r.backend.holding = true, true })
+	p.send("GET k")
+	endAs(r.backend.take(t, 1)[0], call.Refused, "no leader")
+	p.expect("…UNKNOWN no leader")
+}
+
+func TestInfoSaysThatANodeIsLoading(t *testing.T) {
+	startRig(t, func(o *Options, _ *limits) { o.Closed = "LOADING" }).dial().play("INFO persistence -> …loading:1…")
+}
+
+func TestABatchIsCutOffBeforeGoRedisResendsIt(t *testing.T) {
+	r := startRig(t, func(_ *Options, l *limits) { l.roomTimeout, l.batchTime = time.Hour, time.Hour })
+	p := r.dial()
+	p.play("HELLO 3 -> …\nCLIENT SETINFO LIB-NAME go-redis(,go1.26) -> OK")
+	const count = 4000 // more than a window takes
+	r.backend.hold()
+	p.send(slices.Repeat([]string{"INCR k"}, count)...)
+	started := r.awaitBacklog(func(c *conn) { c.cutoff.began -= time.Hour })
+	r.backend.answer(started)
+	for i := range count {
+		if got := p.receive().String(); strings.Contains(got, "TRYAGAIN: batch too long") != (i >= len(started)) {
+			t.Fatalf("request %d gave %s, and %d had started", i, got, len(started))
+		}
+	}
+	r.awaitIdle()
+	p.play("SET k 0 -> OK")
+}
+
+func TestTheBacklogOfAResetConnectionIsDropped(t *testing.T) {
+	r := startRig(t, func(_ *Options, l *limits) { l.roomTimeout = time.Hour })
+	p := r.dial()
+	const count = 10_000
+	r.backend.hold()
+	p.send(slices.Repeat([]string{"INCR k"}, count)...)
+	started := r.awaitBacklog(func(c *conn) {
+		must(t, p.Conn.(*net.TCPConn).SetLinger(0))
+		must(t, p.Close())
+		eventually(t, "a write meets the reset", func() bool { c.socket.Send([]byte("+")); return c.socket.Failed() })
+	})
+	r.backend.answer(started)
+	eventually(t, "the connection ends", func() bool { return r.Stats().Connections == 0 })
+	if ran := r.Stats().Commands; ran > count/2 {
+		t.Errorf("%d requests ran, of which %d had started before the reset", ran, len(started))
+	}
+}
+
+// awaitBacklog waits until the one connection has started a part of its batch, and has read ahead. It then
+// does something while the connection stands still, and returns the calls that had started.
+func (r *rig) awaitBacklog(meanwhile func(*conn)) (started []*call.Call) {
+	eventually(r.t, "the batch waits", func() bool {
+		for _, c := range r.connections() {
+			c.mu.Lock()
+			if c.backlog.bytes > 0 && c.queue.calls > 0 {
+				meanwhile(c)
+				r.backend.locked(func() { started, r.backend.held, r.backend.holding = r.backend.held, nil, false })
+			}
+			c.mu.Unlock()
+			c.task.Wake()
+		}
+		return started != nil
+	})
+	return started
+}

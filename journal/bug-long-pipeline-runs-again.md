@@ -1,0 +1,13 @@
+# A long go-redis pipeline ran up to four times
+
+**Found by** a model, testing clients on real processes. A million credits of 1 left balances of up to 4. With two nodes down, 15,000 paid 30,000, with no error.
+
+**Cause.** go-redis gives a whole pipeline 5 s and then sends it again, while a node slows a batch without bound. It also went on with the backlog of a connection that had been reset.
+
+**Fix.** What has not started 3 s into a go-redis batch is refused, which leaves time for the last answers. The refusal is short, since the client reads nothing until it has sent everything. A reset connection's backlog is dropped, whatever the client.
+
+**Cost.** Such a batch fails in part, and says which part.
+
+**Not covered.** A node cannot see a client's timeouts. Cutting off every go-redis would break loaders that have set long ones, so it goes by the one default that shows, RESP3. With `Protocol: 2` and default timeouts the resend remains. So it does beyond two million commands, whose refusals alone pass the limit on waiting replies.
+
+**Tests.** `TestABatchIsCutOffBeforeGoRedisResendsIt`, `TestTheBacklogOfAResetConnectionIsDropped`.
