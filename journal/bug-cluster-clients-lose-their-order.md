@@ -11,7 +11,7 @@
 - Keeping the order across nodes: `DEL a b; HSET b` and `HSET b; DEL a b` put the same bytes on each connection.
 - Answering as Valkey does: a cluster client's data connection looks just like a standalone one's, for which `DEL a b` is promised to work.
 - Changing only `CLUSTER SLOTS`: go-redis asks for `SHARDS` first. It now gets an extra, empty shard there, which makes it fall back, and leaves the true leaders for programs to read.
-- Showing the others to redis-py as replicas: its asyncio client never updates a node's role, and then finds no primary. They are second claims to slot 0 instead.
+- Showing the others to redis-py as replicas: its asyncio client never updates a node's role, and then finds no primary. node-redis ignores replicas, and was stranded. For both they are second claims to slot 0 instead.
 
 **Cost.** Two thirds of these clients' writes take a hop inside the region, and all the clients of one host, or behind one NAT, use one node. A client that withholds its name gets the old map, and the old hazard.
 

@@ -203,7 +203,10 @@ func TestClientsThatSendOnlyTransactionsOutliveANode(t *testing.T) {
 	awaitRounds(t, "at the start", time.Minute, slices.Concat(working, resting))
 	rest()
 
-	must(t, cluster.Fault("kill", nodes[1].Name))
+	used, err := connectGoRedis(t, nodes[0].Addr, true).(*redis.ClusterClient).MasterForKey(t.Context(), "any")
+	must(t, err)
+	victim := slices.IndexFunc(nodes, func(n dev.ManifestNode) bool { return n.Addr == used.Options().Addr })
+	must(t, cluster.Fault("kill", nodes[victim].Name))
 	const within = 40 * time.Second // without its setting, go-redis takes a minute from its start
 	awaitRounds(t, "with a node dead", within, working)
 	resting, rest = startAppenders(t, region, idle, asTransaction)

@@ -21,6 +21,9 @@ func TestClientsThatTrustRedirectsSeeOnePrimary(t *testing.T) {
 			views = append(views, view.String())
 			ranges := view.Len
 			entry := view.Next()
+			for i := 1; library == "node-redis" && i < ranges; i++ { // which goes by the last
+				entry = view.Next()
+			}
 			if nodes := entry.Len - 2 + ranges - 1; nodes != 2 || entry.Next().Int != 0 || entry.Next().Int != 16383 {
 				t.Fatalf("%s is shown %s", library, views[self])
 			}

@@ -25,13 +25,17 @@ func (c *conn) soleSlotsView() list {
 	for _, p := range leadersFor(host, c.primaries()) {
 		nodes = append(nodes, list{p.host, p.port, p.id, fields{}})
 	}
-	if !c.uses("redis-py") {
+	if !c.uses("redis-py", "node-redis") {
 		return list{append(list{0, topology.Slots - 1}, nodes...)}
 	}
-	// Its asyncio client never takes a replica for a primary again. It goes by a slot's first claim.
+	// node-redis ignores replicas, and redis-py's asyncio client never takes one for a primary again.
+	// So to these the others are rivals for a slot. redis-py goes by the first claim, and node-redis by the last.
 	view := list{list{0, topology.Slots - 1, nodes[0]}}
 	for _, node := range nodes[1:min(len(nodes), 1+maxRivalClaims)] {
 		view = append(view, list{0, 0, node})
+	}
+	if c.uses("node-redis") {
+		slices.Reverse(view)
 	}
 	return view
 }
