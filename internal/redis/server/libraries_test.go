@@ -78,7 +78,7 @@ func TestABatchIsCutOffBeforeGoRedisResendsIt(t *testing.T) {
 	const count = 4000 // more than a window takes
 	r.backend.hold()
 	p.send(slices.Repeat([]string{"INCR k"}, count)...)
-	started := r.awaitBacklog(func(c *conn) { c.cutoff.began -= time.Hour })
+	started := r.awaitBacklog(count, func(c *conn) { c.cutoff.began -= time.Hour })
 	r.backend.answer(started)
 	for i := range count {
 		if got := p.receive().String(); strings.Contains(got, "TRYAGAIN: batch too long") != (i >= len(started)) {
@@ -95,7 +95,7 @@ func TestTheBacklogOfAResetConnectionIsDropped(t *testing.T) {
 	const count = 10_000
 	r.backend.hold()
 	p.send(slices.Repeat([]string{"INCR k"}, count)...)
-	started := r.awaitBacklog(func(c *conn) {
+	started := r.awaitBacklog(count, func(c *conn) {
 		must(t, p.Conn.(*net.TCPConn).SetLinger(0))
 		must(t, p.Close())
 		eventually(t, "a write meets the reset", func() bool { c.socket.Send([]byte("+")); return c.socket.Failed() })
@@ -107,13 +107,13 @@ func TestTheBacklogOfAResetConnectionIsDropped(t *testing.T) {
 	}
 }
 
-// awaitBacklog waits until the one connection has started a part of its batch, and has read ahead. It then
+// awaitBacklog waits until the one connection has started a part of so many INCRs, and read the rest. It then
 // does something while the connection stands still, and returns the calls that had started.
-func (r *rig) awaitBacklog(meanwhile func(*conn)) (started []*call.Call) {
+func (r *rig) awaitBacklog(count int, meanwhile func(*conn)) (started []*call.Call) {
 	eventually(r.t, "the batch waits", func() bool {
 		for _, c := range r.connections() {
 			c.mu.Lock()
-			if c.backlog.bytes > 0 && c.queue.calls > 0 {
+			if c.backlog.busyBytes >= count*len("*2\r\n$4\r\nINCR\r\n$1\r\nk\r\n") && c.queue.calls > 0 {
 				meanwhile(c)
 				r.backend.locked(func() { started, r.backend.held, r.backend.holding = r.backend.held, nil, false })
 			}

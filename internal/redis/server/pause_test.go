@@ -16,18 +16,15 @@ const refusedAsLate = "…TRYAGAIN: the node was paused…"
 // paused holds up the loop and all connections while something happens, and makes that seem long.
 func (r *rig) paused(meanwhile func()) {
 	stopped, resume := make(chan struct{}), make(chan struct{})
+	r.options.Loop.Post(func() {
+		close(stopped)
+		<-resume
+	})
+	<-stopped
 	conns := r.connections()
 	for _, c := range conns {
 		c.mu.Lock()
 	}
-	r.options.Loop.Post(func() {
-		close(stopped)
-		for _, c := range conns {
-			c.task.Wake()
-		}
-		<-resume
-	})
-	<-stopped
 	meanwhile()
 	r.pulse.beat.Store(int64(poll.Now() - 2*pauseTime))
 	r.resumedAt(poll.Now())
