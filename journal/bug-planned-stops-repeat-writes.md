@@ -8,9 +8,12 @@
 | ioredis ran 10 of 12 transactions unguarded | It resends a closed `WATCH` to a random primary | The same |
 | A busy ioredis repeated `INCR`s | The socket was reset 50 ms after its last replies, which Node.js then discards | The node waits for such a client to close |
 | redis-py overwrote a deposit | SIGTERM closed the connection between `WATCH` and `EXEC` | A stop waits for each connection to be outside a transaction and between pipelines, as a drain does |
+| Its asyncio client still did, in a trial of that fix | When one task's pipeline meets a closed connection, it closes all, and another task's transaction goes on without its `WATCH` | A drain and a stop wait up to 2 s for redis-py to have no transaction open. The drain then spares the connection |
 
 The manual advised `reinitialize_steps=1` and `slotsRefreshInterval`, which both make a dropped `WATCH` likelier. That advice is gone.
 
-**Cost.** With clients connected, a stop takes 300 ms longer, and delays one reply on each connection by as much. An open transaction or a long batch makes it up to 4 s. A transaction that is open for longer is still closed, as by [a crash](bug-what-libraries-do-after-a-crash.md).
+**Cost.** With clients connected, a stop takes 300 ms longer, and delays one reply on each connection by as much. An open transaction or a long batch makes it up to 6 s.
 
-**Tests.** `TestAStopWaitsForATransaction`, `TestAStopNeverSplitsAPipeline`, `TestABusyNodeJSClientIsNotReset`, and with five libraries `TestNothingRunsTwiceOrUnguardedThroughPlannedWork`.
+**Not covered.** A transaction that stays open for longer is still closed, as by [a crash](bug-what-libraries-do-after-a-crash.md). A stop has to close connections some time, so with asyncio a transaction that begins just then can still lose its `WATCH` to another task.
+
+**Tests.** `TestAStopWaitsForATransaction`, `TestAStopSparesRedisPyBesideItsTransaction`, `TestADismissalSparesRedisPyBesideItsTransaction`, `TestAStopNeverSplitsAPipeline`, `TestABusyNodeJSClientIsNotReset`, and with five libraries `TestNothingRunsTwiceOrUnguardedThroughPlannedWork`.

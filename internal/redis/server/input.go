@@ -112,8 +112,11 @@ func (c *conn) growInput() []byte {
 
 // runInput runs the whole requests in buf, and keeps the rest for later.
 func (c *conn) runInput(buf []byte) {
-	if c.dismissal.due && c.tx == nil {
-		c.stopReading()
+	if d := &c.dismissal; d.due && c.tx == nil {
+		// It is now or never, as later input may not be a pipeline's first.
+		if d.due = c.mayCloseAlone(); d.due {
+			c.stopReading()
+		}
 	}
 	for size := 1; size > 0 && len(buf) > 0 && !c.stopped.Load(); buf = buf[size:] {
 		if size = 0; c.skipper == nil && c.right != 0 {

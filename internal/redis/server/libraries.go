@@ -13,6 +13,8 @@ var (
 	multiplexers = []string{"ioredis", "node-redis", "rueidis", "Glide"}
 	// onNodeJS discard the replies that they have yet to read, if a write meets a reset.
 	onNodeJS = []string{"ioredis", "node-redis"}
+	// closeTogether may close all their connections when one fails, and then go on with a transaction without its WATCH.
+	closeTogether = []string{"redis-py"}
 	// trustRedirects count on MOVED and CROSSSLOT to keep a key's requests on one connection. See soleSlotsView.
 	trustRedirects = []string{"go-redis", "ioredis", "node-redis", "redis-py"}
 )

@@ -13,7 +13,39 @@ import (
 const partingPolls = 2 * restlessPolls
 
 // PartingTime is how long Shutdown may go on taking requests.
-const PartingTime = partingPolls * pollInterval
+const PartingTime = (restlessPolls + partingPolls) * pollInterval
+
+// countFragile keeps the server's count of the transactions that another connection's end could unguard.
+func (c *conn) countFragile() {
+	switch fragile := c.tx != nil && c.uses(closeTogether...); {
+	case fragile && !c.fragile:
+		c.fragile = true
+		c.server.fragile.Add(1)
+	case !fragile && c.fragile:
+		c.fragile = false
+		c.server.fragile.Add(-1)
+	}
+}
+
+// awaitFragile waits a while for a moment without any, and reports whether one came.
+func (s *Server) awaitFragile(ctx context.Context) bool {
+	for polls := 0; s.fragile.Load() > 0; polls++ {
+		if polls == restlessPolls || ctx.Err() != nil {
+			return false
+		}
+		time.Sleep(pollInterval)
+	}
+	return true
+}
+
+// mayCloseAlone reports whether the connection's end would leave others' transactions guarded. It may wait.
+func (c *conn) mayCloseAlone() (safe bool) {
+	if !c.uses(closeTogether...) {
+		return true
+	}
+	c.block(func() { safe = c.server.awaitFragile(c.server.stopping) })
+	return safe
+}
 
 func (s *Server) part(ctx context.Context, conns []*conn) {
 	conns = slices.Clone(conns)

@@ -21,7 +21,7 @@ func parting(r *rig, library string) (p *peer, pollUpTo func(int) (done bool)) {
 }
 
 func TestAStopWaitsForATransaction(t *testing.T) {
-	for _, library := range []string{"redis-py", "ioredis", "unknown"} {
+	for _, library := range []string{"go-redis", "ioredis", "unknown"} {
 		r := startRig(t, nil)
 		p, idle := r.dial(), r.dial()
 		p.play("CLIENT SETINFO LIB-NAME " + library + " -> OK\nWATCH k -> OK")
@@ -76,4 +76,53 @@ func TestABusyNodeJSClientIsNotReset(t *testing.T) {
 	}
 	_, err := io.WriteString(p, "PING\r\n")
 	must(t, err)
+}
+
+// openFragile returns a client of redis-py that is in a transaction.
+func openFragile(r *rig) *peer {
+	p := r.dial()
+	p.play("CLIENT SETINFO LIB-NAME redis-py -> OK\nWATCH k -> OK")
+	r.awaitIdle()
+	return p
+}
+
+func TestADismissalSparesRedisPyBesideItsTransaction(t *testing.T) {
+	r := startRig(t, nil)
+	p, poll := dismissed(t, r, "redis-py")
+	watching := openFragile(r)
+	poll(restlessPolls)
+	p.play("PING -> PONG")
+	watching.play("UNWATCH -> OK")
+	p.play("PING -> PONG") // which might be the rest of a pipeline
+}
+
+func TestAStopSparesRedisPyBesideItsTransaction(t *testing.T) {
+	r := startRig(t, nil)
+	watching := openFragile(r)
+	asked := make(chan bool, 1)
+	stopped := make(chan error)
+	go func() {
+		stopped <- r.Shutdown(askedContext{t.Context(), func() {
+			select {
+			case asked <- r.stopping.Err() != nil:
+			default:
+			}
+		}})
+	}()
+	if begun := <-asked; begun {
+		t.Error("the port was closed before the transaction had ended")
+	}
+	must(t, watching.Close())
+	must(t, <-stopped)
+}
+
+// An askedContext shows when a wait has begun.
+type askedContext struct {
+	context.Context
+	asked func()
+}
+
+func (c askedContext) Err() error {
+	c.asked()
+	return c.Context.Err()
 }

@@ -111,6 +111,7 @@ type Server struct {
 	rejected, dropped, authFailures, refused, unknown atomic.Uint64
 	// lineMoved says that the first in line for the budget has had its turn, since the patrol last looked.
 	lineMoved atomic.Bool
+	fragile   atomic.Int32 // see countFragile
 
 	stopping context.Context // done once Shutdown is called
 	stop     context.CancelFunc
@@ -197,6 +198,7 @@ func (s *Server) Serve(l net.Listener) error {
 // Shutdown lets pipelines and transactions end, for up to PartingTime, sends the replies that are owed and
 // closes every connection. If ctx ends first, it drops the remaining replies.
 func (s *Server) Shutdown(ctx context.Context) error {
+	s.awaitFragile(ctx) // with the port open, as a refused connection is a failed one too
 	s.stop()
 	defer s.scheduler.Close()
 	conns := s.connections()
