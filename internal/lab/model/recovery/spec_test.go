@@ -145,10 +145,13 @@ func TestEachRuleIsNeeded(t *testing.T) {
 		{Rule: "SameGeneration", Claim: NothingForgotten, Budget: handover},
 		{Rule: "SameLosses", Claim: NothingForgotten, Budget: erasure},
 		{Rule: "BothCommit", Claim: NothingOverwritten, Budget: orphans},
-		{Rule: "PartnerConfirms", Claim: NothingOverwritten, Budget: forgetful},
 		{Rule: "TermFence", Claim: NothingOverwritten, Budget: orphans},
 		{Rule: "Amnesia", Claim: NothingForgotten, Budget: unmounts},
 		{Rule: "CommitFirst", Claim: NothingOutrun, Budget: forgetful},
 		{Rule: "Losses", Claim: NothingResurrected, Budget: declaring},
 	})
+	// Within this budget CommitFirst bars the same loss, as a second check.
+	alone := Current
+	alone.CommitFirst = false
+	modeltest.RefuteWithout(t, Spec, alone, []modeltest.Need[Budget]{{Rule: "PartnerConfirms", Claim: NothingOverwritten, Budget: forgetful}})
 }
