@@ -20,6 +20,8 @@
 
 That was not yet enough. With every log missing at the upgrade, and the hosts rebooted, the nodes served from their checkpoints, and 200 of 200 balances read as absent. Each replica beside such a stand-in now counts as having [forgotten](bug-missing-volumes-lose-writes.md), so its recovery waits.
 
+A model that tested the fix then hid both parts at the upgrade. The node labelled their stand-ins, and refused its own data for good once that was mounted. The folder itself now notes that it was alone, and takes the first pair without labels.
+
 **Cost.** A node that has lost one part for good no longer goes on with the other: its whole folder must be emptied, and is copied again.
 
 **Tests.** `TestAPartThatIsMissingOrForeignKeepsTheNodeOut` and those beside it, `TestNodesWaitForTheirStoresAndLogs` and `TestLogsThatAreMissingAtAnUpgradeAreAwaited`.

@@ -114,7 +114,7 @@ type folder struct {
 	claimed       bool     // by this release, so that no earlier one can use it
 	id            folderID // zero if it has yet to get one
 	founding      founding.ID
-	alone         string // the part of an earlier release's that had data, if the other had none
+	alone         string // what had data, if some part of an earlier release's had none
 }
 
 // checkFolder makes sure that a folder is whole, and the node's or nobody's yet. It changes nothing.
@@ -140,7 +140,7 @@ func checkFolder(dir string, c *topology.Cluster, self topology.Node) (f folder,
 	default:
 		return f, fmt.Errorf("%s holds the data of %q, not of %q: mend the cluster's file, use another folder, or empty this one", dir, withoutFormat(found), identity)
 	}
-	return f, f.checkParts()
+	return f, f.checkParts(len(data) > 0 && !f.claimed)
 }
 
 // awaitFolder tells operators what it is waiting for, while the folder's parts do not belong together.

@@ -26,10 +26,12 @@ import (
 //
 // An earlier release wrote no labels, and could leave either part empty. That part may also be a
 // volume that is not mounted, so the other notes that it was alone, and lets it come back.
+// If both are empty, the folder itself notes that.
 const (
 	labelPrefix   = "label-"
 	pendingSuffix = ".new"
 	aloneSuffix   = ".alone"
+	wholeFolder   = "."
 	labelLayout   = "founding %016x\nchecksum %08x\n" // after the identity
 )
 
@@ -104,11 +106,13 @@ func readLabel(path string) (identity string, of founding.ID, err error) {
 }
 
 // checkParts makes sure that the store and the log are each other's, and the node's, and notes
-// what their labels say.
-func (f *folder) checkParts() error {
+// what their labels say. older says that an earlier release wrote the folder's identity.
+func (f *folder) checkParts(older bool) error {
+	whole, unreadWhole := readPart(f.dir, wholeFolder)
+	older = older || len(whole.ids(aloneSuffix)) > 0
 	store, unreadStore := readPart(f.dir, storeFolder)
 	log, unreadLog := readPart(f.dir, logFolder)
-	if err := cmp.Or(unreadStore, unreadLog, f.readLabels(store), f.readLabels(log)); err != nil {
+	if err := cmp.Or(unreadWhole, unreadStore, unreadLog, f.readLabels(store), f.readLabels(log)); err != nil {
 		return err
 	}
 	inStore, inLog := store.ids(""), log.ids("")
@@ -122,9 +126,14 @@ func (f *folder) checkParts() error {
 			f.alone = storeFolder
 		}
 		return nil
-	case store.empty() && log.empty() || store.awaits(log) || log.awaits(store):
+	case store.empty() && log.empty():
+		if older {
+			f.alone = wholeFolder
+		}
 		return nil
-	case !f.claimed && len(inStore)+len(inLog) == 0 && !lacksStore(store, log):
+	case store.awaits(log) || log.awaits(store):
+		return nil
+	case (older || !f.claimed) && len(inStore)+len(inLog) == 0 && !lacksStore(store, log):
 		if log.empty() {
 			f.alone = storeFolder
 		} else if store.empty() {
@@ -193,7 +202,7 @@ func (f *folder) label(of founding.ID) error {
 			return err
 		}
 	}
-	return errors.Join(f.removeOtherLabels(storeFolder), f.removeOtherLabels(logFolder))
+	return errors.Join(f.removeOtherLabels(storeFolder), f.removeOtherLabels(logFolder), f.removeOtherLabels(wholeFolder))
 }
 
 func (f *folder) removeOtherLabels(name string) error {

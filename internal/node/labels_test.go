@@ -151,3 +151,23 @@ func TestAPartThatWasEmptyAtTheUpgradeMayComeBack(t *testing.T) {
 		f.expectWaitWith(part, usedFolder(t, 0, 7).asOfFormat4())
 	}
 }
+
+func TestBothPartsMayComeBackAfterTheUpgrade(t *testing.T) {
+	f, volumes := usedFolder(t, 0, 7).asOfFormat4(), testFolder{t, t.TempDir()}
+	f.must(os.Rename(f.path(storeFolder), volumes.path(storeFolder)), os.Rename(f.path(logFolder), volumes.path(logFolder)))
+	without := f.claim()
+	f.claim()
+	f.must(os.RemoveAll(f.path(storeFolder)), os.Rename(volumes.path(storeFolder), f.path(storeFolder)))
+	if _, err := f.check(); !errors.As(err, new(mismatch)) {
+		t.Error("the store was opened beside the log's stand-in, with", err)
+	}
+	f.must(os.RemoveAll(f.path(logFolder)), os.Rename(volumes.path(logFolder), f.path(logFolder)))
+	with := f.claim()
+	if with.founding != 7 || with.id == without.id {
+		t.Errorf("the folder is %+v with its parts, and was %+v without", with, without)
+	}
+	f.must(os.Remove(f.path(storeFolder, with.id.label())), os.Remove(f.path(logFolder, with.id.label())))
+	if _, err := f.check(); !errors.As(err, new(mismatch)) {
+		t.Error("a second pair without labels was opened, with", err)
+	}
+}
