@@ -26,7 +26,7 @@ Tests are named without `Test`. They are the simulation's, unless a package is g
 | A stale replica switches to its leader's copy, and drops its log | The copy is whole and durable, and has all that was established in that log: see [staged rebuilds](staged-rebuilds.md). | `LaggardErasesBesideALostDisk`, `RebuildIsAllOrNothing`, `OverwrittenTailCostsNoCellItsData`, `VouchingCostsNoCellItsData`, `RestartErasesUpToDateFollowers` |
 | A stale replica drops its part of a load | It has applied all its log, so the load's end is not there. | `LaggardIsRebuiltDuringALoad` |
 | A replica is rebuilt from a damaged leader | It had no sound data, and the cell needs its vote to load some. | `OutrankedMembersEraseForADamagedOne`, `DamagedLeaderCostsNoMemberItsSoundData`, `DamagedLeaderWithEmptyMembersLoadsACopy` |
-| A former member retires, with its log | Three of four voters committed its leaving, and so two that stay have all before it. No member changes while the cell is in doubt. | `AnyLossMayFollowARetirement`, `MembersFromAForgottenHistory`, `FoundersWaitForTheNodeThatTheCellWasMovingTo` |
+| A former member retires, with its log | Three of four voters committed its leaving, and so two that stay have all before it. No member changes while the cell is in doubt. One that only hears of its leaving [waits for a leader's word](bug-gateway-erases-a-restore.md). | `AnyLossMayFollowARetirement`, `MembersFromAForgottenHistory`, `FoundersWaitForTheNodeThatTheCellWasMovingTo` |
 | A replica that is ahead of a merge of v0.3.0's empties itself | What it had applied was final, and is in the log of the leader that merged. | None: see below |
 | Marks are dropped | That only lowers trust. | `marks`: `AGapInTheClocksVoidsTheMarks` |
 

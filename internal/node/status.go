@@ -39,6 +39,8 @@ func (n *node) status() status.Node {
 		for _, c := range n.host.Cells() {
 			if g := c.Group(); !g.Retired() && g.Members().Learner != n.self.ID { // nothing waits for a learner
 				s.Cells = append(s.Cells, c.Status())
+			} else if g.Leaving() {
+				s.Await(c.Shard(), status.Successors)
 			}
 		}
 	})

@@ -35,7 +35,7 @@ func (c *Cell) unsound() bool { return c.store().Damage() != nil || c.Bereft() }
 // Bereft reports that the replica has lost its data, and has yet to find a copy. It then
 // saves no checkpoint, which would say that it is merely empty.
 func (c *Cell) Bereft() bool {
-	return c.damage.lost && c.lanes.Applied() == lane.Vector{} && !c.lanes.Loading && !c.receiver.Rebuilding() && !c.group.Retired()
+	return c.damage.lost && c.lanes.Applied() == lane.Vector{} && !c.lanes.Loading && !c.receiver.Rebuilding() && !c.group.Erased()
 }
 
 // readable reports whether a read of the store succeeded. The store has noted any damage.
@@ -48,7 +48,7 @@ func (c *Cell) readable(err error) bool {
 
 func (c *Cell) tickDamage(now time.Duration) {
 	d, err := &c.damage, c.store().Damage()
-	if d.lost && err == nil && (c.lanes.Applied() != lane.Vector{} && !c.lanes.Loading || c.group.Retired()) {
+	if d.lost && err == nil && (c.lanes.Applied() != lane.Vector{} && !c.lanes.Loading || c.group.Erased()) {
 		d.lost, c.saving.due = false, true
 		c.store().Found()
 	}

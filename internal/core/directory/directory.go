@@ -113,9 +113,10 @@ func (d *Directory) Tick() {
 
 // adopt takes on a record, if it is news.
 func (d *Directory) adopt(r *Record) {
-	if !r.fits(d.Cluster) || r.Version <= d.records[r.Region].Version {
+	if !r.fits(d.Cluster) || r.Version <= d.records[r.Region].Version && !d.outlived(r.Region) {
 		return
 	}
+	d.gossip.aheadSince[r.Region] = 0
 	d.records[r.Region], d.unsaved = r, true
 	d.publish()
 	d.raiseFormat()

@@ -36,6 +36,8 @@ type gossip struct {
 	successors []watch
 	partners   []watch         // by region
 	fetchAt    []time.Duration // by region
+	// aheadSince is when nodes began to ping only with earlier records than this process's, by region.
+	aheadSince [topology.MaxRegions]time.Duration
 	listeners  []listener
 }
 
@@ -57,7 +59,7 @@ func (d *Directory) Receive(from topology.NodeID, message wire.Value) {
 	case *Ping:
 		d.onPing(from, m)
 	case *Fetch:
-		if int(m.Region) < len(d.records) {
+		if int(m.Region) < len(d.records) && !d.Gateway {
 			d.Env.Send(from, d.records[m.Region])
 		}
 	case *Record:
@@ -92,7 +94,7 @@ func (d *Directory) tickGossip(now time.Duration) {
 	if news := d.table.news; len(news.Leads)+len(news.Health) > 0 {
 		d.table.news = News{}
 		for _, l := range g.listeners {
-			d.Env.Send(l.node, new(news))
+			d.tell(l.node, news)
 		}
 	}
 }
@@ -100,7 +102,9 @@ func (d *Directory) tickGossip(now time.Duration) {
 func (d *Directory) ping(answer bool) *Ping {
 	m := &Ping{Region: d.Self.Region, Answer: answer, Digest: d.table.digest, Versions: make([]uint64, len(d.records))}
 	for region, r := range d.records {
-		m.Versions[region] = r.Version
+		if !d.Gateway {
+			m.Versions[region] = r.Version
+		}
 	}
 	return m
 }
@@ -173,7 +177,8 @@ func (d *Directory) onPing(from topology.NodeID, m *Ping) {
 		d.Env.Send(from, d.ping(true))
 	}
 	for region, version := range m.Versions {
-		if version > d.records[region].Version && now >= g.fetchAt[region] {
+		d.noteVersion(topology.Region(region), version, now)
+		if (version > d.records[region].Version || d.outlived(topology.Region(region))) && now >= g.fetchAt[region] {
 			g.fetchAt[region] = now + fetchInterval
 			d.Env.Send(from, &Fetch{Region: topology.Region(region)})
 		}
@@ -197,7 +202,7 @@ func (d *Directory) onPing(from topology.NodeID, m *Ping) {
 	// Tables differ for a moment whenever news is on its way, so once is not enough.
 	l, differs := &g.listeners[i], m.Digest != d.table.digest
 	if differs && l.differs {
-		d.Env.Send(from, d.table.everything())
+		d.tell(from, d.table.everything())
 	}
 	l.heardAt, l.differs = now, differs && !l.differs
 }

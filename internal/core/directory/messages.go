@@ -11,7 +11,7 @@ import (
 type Ping struct {
 	Region topology.Region
 	Answer bool
-	// Versions are those of the sender's records, by region.
+	// Versions are those of the sender's records, by region. A gateway offers none.
 	Versions []uint64
 	// Digest is that of the sender's table.
 	Digest uint64

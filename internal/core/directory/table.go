@@ -65,18 +65,37 @@ func newTable(shards int) table {
 }
 
 // rank orders the facts about one subject. The zero rank is no fact.
-type rank struct{ serial, hash uint64 }
+type rank struct {
+	serial uint64
+	// Of two leads that differ only in their members, the one with the later members wins.
+	leader  topology.NodeID
+	members group.Rank
+	hash    uint64
+}
+
+func (r rank) before(s rank) bool {
+	if order := cmp.Or(cmp.Compare(r.serial, s.serial), cmp.Compare(r.leader, s.leader)); order != 0 {
+		return order < 0
+	}
+	return r.members.Before(s.members) || r.members == s.members && r.hash < s.hash
+}
+
+func (l *Lead) rank() rank {
+	r := rankOf(l.Serial, l)
+	r.leader, r.members = l.Leader, l.Members.Rank()
+	return r
+}
 
 func rankOf(serial uint64, fact wire.Value) rank {
 	if serial == 0 {
 		return rank{}
 	}
-	return rank{serial, xxhash.Sum64(wire.Append(nil, fact))}
+	return rank{serial: serial, hash: xxhash.Sum64(wire.Append(nil, fact))}
 }
 
 // replaces reports whether one fact replaces another, and if so counts it instead.
 func (t *table) replaces(next, old rank) bool {
-	if cmp.Or(cmp.Compare(next.serial, old.serial), cmp.Compare(next.hash, old.hash)) <= 0 {
+	if !old.before(next) {
 		return false
 	}
 	t.digest ^= next.hash ^ old.hash
@@ -87,7 +106,7 @@ func (t *table) noteLead(l Lead) {
 	if int(l.Shard) >= len(t.leads) {
 		return
 	}
-	if old := &t.leads[l.Shard]; t.replaces(rankOf(l.Serial, &l), rankOf(old.Serial, old)) {
+	if old := &t.leads[l.Shard]; t.replaces(l.rank(), old.rank()) {
 		*old, t.news.Leads = l, append(t.news.Leads, l)
 	}
 }
@@ -105,8 +124,8 @@ func (t *table) declare(id topology.NodeID, down bool, now time.Duration) {
 	}
 }
 
-func (t *table) everything() *News {
-	all := &News{Leads: slices.DeleteFunc(slices.Clone(t.leads), func(l Lead) bool { return l.Serial == 0 })}
+func (t *table) everything() News {
+	all := News{Leads: slices.DeleteFunc(slices.Clone(t.leads), func(l Lead) bool { return l.Serial == 0 })}
 	for _, id := range slices.Sorted(maps.Keys(t.health)) {
 		all.Health = append(all.Health, t.health[id])
 	}

@@ -146,7 +146,7 @@ func (g *Group) lacking() bool { return g.log.lost != Point{} }
 
 // tickDamage forgets a loss that has been made good, or that the group has got over.
 func (g *Group) tickDamage() {
-	if l := g.log; g.lacking() && (l.holds(l.lost) || g.sure() && !g.Provisional() || g.retired) {
+	if l := g.log; g.lacking() && (l.holds(l.lost) || g.sure() && !g.Provisional() || g.Erased()) {
 		l.lost, l.strays, g.mend = Point{}, nil, nil
 		g.NoteEnd()
 	}

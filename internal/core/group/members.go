@@ -229,6 +229,7 @@ func (g *Group) applyChange(c change) {
 	c.members.RecoveryGeneration = g.standing.RecoveryGeneration
 	if !g.machine.InDoubt() && !g.Presuming() && g.members.Rank().Before(c.members.Rank()) {
 		g.setMembers(c.members)
+		g.leave(c.members)
 	}
 }
 
@@ -253,10 +254,10 @@ func (g *Group) setMembers(next Members) {
 	}
 	switch {
 	case !next.Has(g.self):
-		g.retire()
+		g.retire(old)
 		return
 	case g.retired:
-		g.retired = false
+		g.retired, g.leaving = false, nil
 		g.startRejoin()
 	case g.raft != nil:
 		for _, id := range next.all() {
@@ -308,13 +309,4 @@ func (g *Group) forgetProgress(id topology.NodeID) {
 	g.configure(raftpb.ConfChangeRemoveNode, id)
 	g.admit(id)
 	g.configure(raftpb.ConfChangeRemoveNode, standIn)
-}
-
-func (g *Group) retire() {
-	if g.retired {
-		return
-	}
-	g.logger.Info("the replica has left its cell")
-	g.retired, g.rejoin, g.follower.leader = true, nil, 0
-	g.erase()
 }

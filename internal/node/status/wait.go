@@ -12,6 +12,10 @@ import (
 // namedShards is how many shards a line of text names.
 const namedShards = 8
 
+// Successors is what a replica waits for that has left its cell, and still has its data.
+const Successors = "the members that replaced this node to serve, and it keeps its data until then " +
+	"(after a restore, stop every node, empty the folders that were not restored, delete the file `directory` in the others, and start them)"
+
 // A Wait is one thing that keeps a process from being ready.
 type Wait struct {
 	For    string           `json:"for"`
