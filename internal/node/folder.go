@@ -181,6 +181,14 @@ func (n *node) takeFolder(found folder) (err error) {
 	if n.anchor, err = anchor.Drop(world{n}.Fail, p.Dir, store, log); err != nil {
 		return err
 	}
+	if err := n.anchor.Lock(); err != nil {
+		return err
+	}
+	if !found.claimed {
+		if err := cmp.Or(anchor.CheckUnused(store), anchor.CheckUnused(store+".old")); err != nil { // where v0.4.0 converts it
+			return err
+		}
+	}
 	if n.folder, err = checkFolder(p.Dir, p.Cluster, p.Self); err != nil || n.folder != found {
 		return errors.Join(fmt.Errorf("%s changed while it was being opened", p.Dir), err)
 	}
