@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"crypto/sha256"
 	"fmt"
+	"slices"
 	"sync/atomic"
 	"time"
 )
@@ -17,6 +18,8 @@ const (
 	failureDelay = 500 * time.Millisecond
 	// turnTimeout is how long an attempt waits for its turn to be hashed.
 	turnTimeout = time.Second
+	// rememberedWrong is how many of a user's wrong passwords need no second hash.
+	rememberedWrong = 256
 
 	errWrongPassword refusal = "WRONGPASS invalid username-password pair or user is disabled."
 	errAuthBusy      refusal = tryAgain + "the node is at its limit of one password check at a time"
@@ -26,8 +29,9 @@ const (
 //
 // The slow hash is needed only until a user's password has been seen once.
 // After that a fast salted digest, kept in memory, decides either way. Until
-// then one attempt is hashed at a time, and a wrong one keeps its turn for all
-// of failureDelay, so that a flood of guesses costs a fraction of one core.
+// then one attempt is hashed at a time, and a wrong one keeps its user's turn for all
+// of failureDelay, so that a flood of guesses costs a fraction of one core. Wrong
+// ones are remembered, so clients that retry an old password hold up nobody.
 type passwords struct {
 	users      map[string]*credentials
 	digestSalt []byte
@@ -37,7 +41,9 @@ type passwords struct {
 type credentials struct {
 	right  Right
 	hash   passwordHash
-	digest atomic.Pointer[[]byte] // of the right password, once it has been seen
+	digest atomic.Pointer[[]byte]   // of the right password, once it has been seen
+	wrong  atomic.Pointer[[][]byte] // digests, the latest first
+	turn   chan struct{}
 }
 
 func newPasswords(users []User) (*passwords, error) {
@@ -50,7 +56,8 @@ func newPasswords(users []User) (*passwords, error) {
 			return nil, fmt.Errorf("user %q is listed twice", user.Name)
 		}
 		hash, _ := parsePasswordHash(user.PasswordHash) // validated
-		p.users[user.Name] = &credentials{right: user.Right, hash: hash}
+		p.users[user.Name] = &credentials{right: user.Right, hash: hash, turn: make(chan struct{}, 1)}
+		p.users[user.Name].wrong.Store(new([][]byte))
 	}
 	return p, nil
 }
@@ -68,28 +75,52 @@ func (p *passwords) check(name, password []byte) (Right, error) {
 	digest := mac.Sum(nil)
 
 	penalty := time.After(failureDelay)
-	if user.digest.Load() == nil {
-		select {
-		case p.turn <- struct{}{}:
-		case <-time.After(turnTimeout):
-			return 0, errAuthBusy
+	if !user.decides(digest) {
+		if err := p.learn(user, password, digest); err != nil {
+			return 0, err
 		}
-		if user.digest.Load() == nil { // else learned while this attempt waited
-			penalty = time.After(failureDelay)
-			if !user.hash.matches(string(password)) {
-				<-penalty
-				<-p.turn
-				return 0, errWrongPassword
-			}
-			user.digest.Store(&digest)
-		}
-		<-p.turn
 	}
-	if !hmac.Equal(digest, *user.digest.Load()) {
+	if right := user.digest.Load(); right == nil || !hmac.Equal(digest, *right) {
 		<-penalty
 		return 0, errWrongPassword
 	}
 	return user.right, nil
+}
+
+// learn finds out whether a password is right, unless another attempt does so meanwhile.
+func (p *passwords) learn(user *credentials, password, digest []byte) error {
+	impatient := time.After(turnTimeout)
+	await := func(turn chan struct{}) bool {
+		select {
+		case turn <- struct{}{}:
+			return true
+		case <-impatient:
+			return false
+		}
+	}
+	if !await(user.turn) {
+		return errAuthBusy
+	}
+	defer func() { <-user.turn }()
+	if user.decides(digest) {
+		return nil
+	} else if !await(p.turn) {
+		return errAuthBusy
+	}
+	penalty, matches := time.After(failureDelay), user.hash.matches(string(password))
+	if <-p.turn; matches {
+		user.digest.Store(&digest)
+		return nil
+	}
+	wrong := append([][]byte{digest}, *user.wrong.Load()...)
+	user.wrong.Store(new(wrong[:min(len(wrong), rememberedWrong)]))
+	<-penalty
+	return nil
+}
+
+// decides reports whether a password's digest is enough to tell if it is right.
+func (c *credentials) decides(digest []byte) bool {
+	return c.digest.Load() != nil || slices.ContainsFunc(*c.wrong.Load(), func(wrong []byte) bool { return hmac.Equal(wrong, digest) })
 }
 
 // auth runs AUTH [username] password.
