@@ -49,7 +49,7 @@ func openAsOf(booted time.Duration, folder, identity string, shards int) (_ *Tab
 		return nil, err
 	}
 	removeOrphans()
-	file, err := os.OpenFile(pathFor(folder, identity), os.O_RDWR|os.O_CREATE|syscall.O_NOFOLLOW, 0o600)
+	file, err := os.OpenFile(ownPathFor(folder, identity), os.O_RDWR|os.O_CREATE|syscall.O_NOFOLLOW, 0o600)
 	if err != nil {
 		return nil, err
 	}
@@ -133,6 +133,16 @@ func Forget(folder string) error {
 func pathFor(folder, identity string) string {
 	sum := sha256.Sum256([]byte(folder + "\x00" + identity))
 	return filepath.Join(sharedMemory, fmt.Sprintf(filePattern, fmt.Sprintf("%x", sum[:16])))
+}
+
+// ownPathFor passes over a table that another user has left, as only that user can remove it. To its
+// peers, a process with another table is one on another machine.
+func ownPathFor(folder, identity string) string {
+	path := pathFor(folder, identity)
+	if info, err := os.Lstat(path); err == nil && !ours(info) {
+		return pathFor(folder, fmt.Sprint(identity, "\x00", os.Geteuid()))
+	}
+	return path
 }
 
 func ours(info fs.FileInfo) bool { return info.Sys().(*syscall.Stat_t).Uid == uint32(os.Geteuid()) }
