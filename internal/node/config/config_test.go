@@ -120,7 +120,7 @@ func TestGeneratingAgainKeepsIdentities(t *testing.T) {
 	if err := generate(t, strings.Replace(example, `"eu-3"`, `"eu-4"`, 1), out); err != nil {
 		t.Fatal(err)
 	}
-	if newcomer := load(out, "eu-4"); newcomer.Self.ID != 10 || len(newcomer.Cluster.Nodes) != 9 || newcomer.Cluster.Nodes[8].Name != "eu-3" {
+	if newcomer := load(out, "eu-4"); newcomer.Self.ID <= 9 || len(newcomer.Cluster.Nodes) != 9 || newcomer.Cluster.Nodes[8].Name != "eu-3" {
 		t.Errorf("replacing a node reused an id or changed the founders: %+v", newcomer.Cluster)
 	}
 	if err := os.Remove(filepath.Join(out, "ca.pem")); err != nil {
@@ -132,14 +132,16 @@ func TestGeneratingAgainKeepsIdentities(t *testing.T) {
 func TestReplacingANodeKeepsTheFounders(t *testing.T) {
 	out := generated(t, example)
 	before := load(out, "eu-1").Cluster
-	for i, name := range []string{"eu-4", "eu-5"} { // each on the host of the one before
+	lastFounder, taken := before.Nodes[8].ID, before.Nodes[8].ID
+	for _, name := range []string{"eu-4", "eu-5"} { // each on the host of the one before
 		if err := generate(t, strings.Replace(example, `"eu-3"`, `"`+name+`"`, 1), out); err != nil {
 			t.Fatal(err)
 		}
 		after := load(out, name)
-		if int(after.Self.ID) != 10+i || !reflect.DeepEqual(after.Cluster.Founders(2), before.Founders(2)) {
+		if after.Self.ID <= lastFounder || after.Self.ID == taken || !reflect.DeepEqual(after.Cluster.Founders(2), before.Founders(2)) {
 			t.Errorf("%s is %+v, in %+v", name, after.Self, after.Cluster)
 		}
+		taken = after.Self.ID
 	}
 }
 

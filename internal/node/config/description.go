@@ -8,13 +8,18 @@ import (
 	"slices"
 	"strconv"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/homestead-db/homestead/internal/base/topology"
+	"github.com/homestead-db/homestead/internal/transport"
 )
 
 const (
 	defaultPort   = 7100
 	defaultDir    = "/var/lib/homestead"
 	shardsPerNode = 4
+	// firstDerivedID is above the ids that were counted out, to founders or by v0.5.0 and older.
+	firstDerivedID topology.NodeID = 1 << 16
 )
 
 // A description is the one file that an operator writes.
@@ -94,6 +99,7 @@ func (d *description) plan(founded *topology.Cluster) (*plan, error) {
 	result := &plan{cluster: cluster}
 	names, addresses := map[string]bool{}, map[string]string{}
 	for _, region := range d.Regions {
+		p.require(len(region.Nodes) >= topology.CellSize, "region %q has %d nodes, and needs at least %d", region.Name, len(region.Nodes), topology.CellSize)
 		for i, m := range slices.Concat(region.Nodes, region.Gateways) {
 			file := d.processFile(m, region.Name, i >= len(region.Nodes))
 			if _, err := file.settings(cluster); err != nil {
@@ -160,17 +166,14 @@ func (f *clusterFile) keepIdentities(p *problems, founded *topology.Cluster) {
 	}
 	f.Regions = founded.Regions
 	known, described := newClusterFile(founded).Nodes, f.Nodes
-	var lastID topology.NodeID
-	for i, old := range known {
-		lastID = max(lastID, old.ID)
+	for i := range known {
 		known[i].Gone, known[i].ClientAddr, known[i].PeerAddr = true, "", ""
 	}
 	f.Nodes = known
 	for _, n := range described {
 		i := slices.IndexFunc(f.Nodes, func(old nodeEntry) bool { return old.Name == n.Name && old.Gone })
 		if i < 0 {
-			lastID++
-			n.ID, n.Newcomer = lastID, true
+			n.ID, n.Newcomer = f.newcomerID(n.Name), true
 			f.Nodes = append(f.Nodes, n)
 			continue
 		}
@@ -179,6 +182,17 @@ func (f *clusterFile) keepIdentities(p *problems, founded *topology.Cluster) {
 		old.Gone, old.ClientAddr, old.PeerAddr = false, n.ClientAddr, n.PeerAddr
 	}
 	slices.SortFunc(f.Nodes, func(a, b nodeEntry) int { return cmp.Compare(a.ID, b.ID) })
+}
+
+// newcomerID derives an id from a name. So an older copy of the file, which lacks some newcomers,
+// gives each the id that it had, and gives none that of another.
+func (f *clusterFile) newcomerID(name string) topology.NodeID {
+	for seed := name; ; seed += "+" {
+		id := firstDerivedID + topology.NodeID(xxhash.Sum64String(seed)%uint64(transport.FirstGatewayID-firstDerivedID))
+		if !slices.ContainsFunc(f.Nodes, func(n nodeEntry) bool { return n.ID == id }) {
+			return id
+		}
+	}
 }
 
 // roundTrips builds the table. Either region of a pair may give their figure.

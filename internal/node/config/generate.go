@@ -90,7 +90,7 @@ func Generate(descriptionPath, out string) (*Generated, error) {
 
 func createSecrets(base folder, clusterID string) error {
 	if _, err := os.Stat(base.resolve(authorityFiles.KeyFile)); err == nil {
-		return fmt.Errorf("%s holds %s but no %s; restore that from a node's folder, or use an empty folder for a new cluster",
+		return fmt.Errorf("%s holds %s but no %s; restore that from a node's folder, taking the copy with the highest `edition`, or use an empty folder for a new cluster",
 			base, authorityFiles.KeyFile, clusterFileName)
 	}
 	if err := EnsureTokenKey(base.resolve(tokenKeyFileName)); err != nil {

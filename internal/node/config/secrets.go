@@ -72,6 +72,9 @@ func (k keyPair) load(base folder) (*tls.Config, error) {
 	if err != nil {
 		return nil, err
 	}
+	if end := certificate.Leaf.NotAfter; time.Now().After(end) {
+		return nil, fmt.Errorf("%s expired at %s", k.CertFile, end.Format(time.RFC3339))
+	}
 	return &tls.Config{Certificates: []tls.Certificate{certificate}, MinVersion: tls.VersionTLS12}, nil
 }
 

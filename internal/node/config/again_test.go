@@ -1,0 +1,59 @@
+package config
+
+import (
+	"os"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+	"time"
+)
+
+// withNode lists a new node ahead of another.
+func withNode(description, name, before string) string {
+	next := `{ name = "` + before + `"`
+	return strings.Replace(description, next, `{ name = "`+name+`", host = "`+name+`.example.com" },`+"\n"+next, 1)
+}
+
+func TestAnOlderClusterFileChangesNoNodesID(t *testing.T) {
+	out := generated(t, example)
+	path := filepath.Join(out, clusterFileName)
+	older, one := must(os.ReadFile(path)), withNode(example, "east-4", "east-1")
+	both := withNode(one, "west-4", "west-1")
+	wantNone(t, generate(t, one, out), generate(t, both, out))
+	east, west := load(out, "east-4").Self, load(out, "west-4").Self
+	wantNone(t, os.WriteFile(path, older, 0o600), generate(t, both, out))
+	if e, w := load(out, "east-4").Self, load(out, "west-4").Self; e != east || w != west {
+		t.Errorf("%+v and %+v have become %+v and %+v", east, west, e, w)
+	}
+}
+
+func TestARegionCannotShrinkToTwoNodes(t *testing.T) {
+	short := regexp.MustCompile(`(?m)^.*"eu-3".*\n`).ReplaceAllString(example, "")
+	wantError(t, generate(t, short, generated(t, example)), "has 2 nodes")
+}
+
+func TestACertificatesEndIsAnnouncedAndThenRefused(t *testing.T) {
+	out := generated(t, example)
+	p := load(out, "eu-1")
+	end := p.PeerTLS.Certificates[0].Leaf.NotAfter
+	for days, want := range map[int]string{-31: "^$", -29: " expires at ", 1: " expired at "} {
+		if got := p.CertificateTrouble(end.AddDate(0, 0, days)); !regexp.MustCompile(want).MatchString(got) {
+			t.Errorf("%d days from its end: %q", days, got)
+		}
+	}
+	expired, files := memberCertificate("eu-1", "eu-1.example.com", 0), keyPair{"expired.pem", "expired-key.pem"}
+	expired.NotAfter = time.Now().Add(-time.Hour)
+	wantNone(t, issue(folder(out), files, expired, nil))
+	_, err := files.load(folder(out))
+	wantError(t, err, "expired at")
+}
+
+func wantNone(t *testing.T, errs ...error) {
+	t.Helper()
+	for _, err := range errs {
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+}
