@@ -141,6 +141,9 @@ func (a *adminTarget) options(cmd *cobra.Command) (options redis.Options, err er
 }
 
 func askAdmin(ctx context.Context, options redis.Options, words ...string) (reply string, err error) {
+	if options.Addr == "" { // for which the client has a default
+		return "", errors.New("no address is known for it")
+	}
 	client := redis.NewClient(&options)
 	defer func() { _ = client.Close() }()
 	request := []any{"HS.ADMIN"}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"strings"
 	"text/tabwriter"
 	"time"
 
@@ -89,7 +90,7 @@ func newReassignCommand(verb string, cmd *cobra.Command) *cobra.Command {
 		if _, err := askAdmin(ctx, options, append([]string{verb}, names...)...); err != nil {
 			return fmt.Errorf("%s: %w", options.Addr, err)
 		}
-		region, err := awaitRegion(ctx, options, untilSettled(cmd.ErrOrStderr(), detach))
+		region, err := awaitRegion(ctx, options, untilSettled(cmd.ErrOrStderr(), verb == "ADD-NODES", detach))
 		if err != nil {
 			return err
 		}
@@ -108,13 +109,14 @@ func lists(region directory.Status, names []string) bool {
 }
 
 // untilSettled returns a condition that holds once the moves are over, and reports
-// progress until then.
-func untilSettled(progress io.Writer, detach bool) func(directory.Status) bool {
+// progress until then. No node is given its share while another is awaited.
+func untilSettled(progress io.Writer, sharing, detach bool) func(directory.Status) bool {
 	var version uint64
 	var changedAt time.Time
 	var said string
 	return func(region directory.Status) bool {
-		if region.Version != version || changedAt.IsZero() {
+		heldUp := sharing && len(region.Awaited) > 0
+		if region.Version != version || changedAt.IsZero() || heldUp {
 			version, changedAt = region.Version, time.Now()
 		}
 		draining := 0
@@ -123,10 +125,14 @@ func untilSettled(progress io.Writer, detach bool) func(directory.Status) bool {
 				draining += n.Replicas
 			}
 		}
-		if detach || region.Moves+draining == 0 {
+		if detach || region.Moves+draining == 0 && !heldUp {
 			return detach || time.Since(changedAt) > quietTime
 		}
-		if line := fmt.Sprintf("replicas moving: %d; on draining nodes: %d", region.Moves, draining); line != said {
+		line := fmt.Sprintf("replicas moving: %d; on draining nodes: %d", region.Moves, draining)
+		if heldUp {
+			line += "; waiting for nodes that are down: " + strings.Join(region.Awaited, ", ")
+		}
+		if line != said {
 			said = line
 			_, _ = fmt.Fprintln(progress, line)
 		}

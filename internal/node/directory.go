@@ -16,18 +16,18 @@ func (n *node) regionStatus() (s directory.Status) {
 
 // reassign makes some of this region's nodes active, and drains others.
 func (n *node) reassign(ctx context.Context, add, drain []string) ([]byte, error) {
+	return []byte("OK"), n.amend(ctx, func(r *directory.Record) error { return r.Reassign(add, drain) })
+}
+
+// amend changes this region's record.
+func (n *node) amend(ctx context.Context, change func(*directory.Record) error) error {
 	ended := make(chan error, 1)
-	n.onHost(func() {
-		n.host.Directory().Amend(
-			func(r *directory.Record) error { return r.Reassign(add, drain) },
-			func(err error) { ended <- err },
-		)
-	})
+	n.onHost(func() { n.host.Directory().Amend(change, func(err error) { ended <- err }) })
 	select {
 	case err := <-ended:
-		return []byte("OK"), err
+		return err
 	case <-ctx.Done():
-		return nil, ctx.Err()
+		return ctx.Err()
 	}
 }
 

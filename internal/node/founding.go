@@ -9,11 +9,8 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strconv"
-	"strings"
 
 	"github.com/homestead-db/homestead/internal/base/topology"
-	"github.com/homestead-db/homestead/internal/core/call"
 	"github.com/homestead-db/homestead/internal/core/founding"
 	"github.com/homestead-db/homestead/internal/node/status"
 	"github.com/homestead-db/homestead/internal/sys/atomicfile"
@@ -122,21 +119,4 @@ func (n *node) found(ctx context.Context) ([]byte, error) {
 	case <-ctx.Done():
 		return nil, fmt.Errorf("the order, which is safe to repeat, has not finished: %w", ctx.Err())
 	}
-}
-
-func (b backend) startEmpty(ctx context.Context) ([]byte, error) {
-	results, err := b.askCells(ctx, call.Request{Kind: call.StartEmpty})
-	if err != nil {
-		return nil, err
-	}
-	var shards []string
-	for shard := range topology.Shard(len(results)) {
-		if results[shard].Is(call.Starting) {
-			shards = append(shards, strconv.Itoa(int(shard)))
-		}
-	}
-	if len(shards) == 0 {
-		return nil, errors.New("no shard is waiting for this order, so nothing has changed: see `homestead status`")
-	}
-	return []byte("These shards start empty: " + strings.Join(shards, ", ")), nil
 }

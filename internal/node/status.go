@@ -1,6 +1,7 @@
 package node
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
@@ -34,7 +35,13 @@ func (n *node) status() status.Node {
 	} else if n.store != nil {
 		s.GivenUp = n.store.GivenUp()
 	}
+	if err := n.transport.Refusal(); err != nil {
+		s.Refusal = fmt.Sprintf("a peer answers, but they cannot connect (compare their releases, certificates and cluster files): %v", err)
+	}
+	s.Certificate = n.config.CertificateTrouble(time.Now())
+	informed := true
 	n.onHost(func() {
+		informed = n.config.IsGateway() || n.host.Placed()
 		s.Clock = n.host.Clock().Status()
 		for _, c := range n.host.Cells() {
 			if g := c.Group(); !g.Retired() && g.Members().Learner != n.self.ID { // nothing waits for a learner
@@ -48,6 +55,9 @@ func (n *node) status() status.Node {
 		if c.Waiting != "" {
 			s.Await(c.Shard, c.Waiting)
 		}
+	}
+	if !informed && len(s.Waiting) == 0 {
+		s.Waiting = append(s.Waiting, status.Wait{For: "the directory to list it, and to say which replicas it holds"})
 	}
 	s.Ready = len(s.Waiting) == 0
 	return s

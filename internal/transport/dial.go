@@ -70,7 +70,9 @@ func (ch *channel) dial() error {
 		return err
 	}
 	if err := t.introduce(raw, ch); err != nil {
-		return fmt.Errorf("%s at %s: %w", node.Name, node.PeerAddr, err)
+		err = fmt.Errorf("%s at %s: %w", node.Name, node.PeerAddr, err)
+		t.noteRefusal(err)
+		return err
 	}
 	if ch.class == Control && t.options.Listener != nil {
 		t.standBy(ch.peer)

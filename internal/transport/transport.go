@@ -153,6 +153,7 @@ type Transport struct {
 	framesDropped, framesRepeated atomic.Uint64
 	connections                   atomic.Int64
 	lastComplaint                 atomic.Int64 // clock reading
+	refusal                       atomic.Pointer[refusal]
 }
 
 // New starts a transport.

@@ -51,7 +51,7 @@ type LaneStatus struct {
 func (c *Cell) Status() Status {
 	s := Status{
 		Shard: c.shard, Members: c.group.Members().Voters, Leader: c.group.Leader(),
-		Leads: c.leader != nil, Drained: c.lanes.Drained, Calls: c.forwarder.Len(),
+		Leads: c.leader != nil, Drained: c.lanes.Drained || c.env.RegionDrained(), Calls: c.forwarder.Len(),
 	}
 	for id := range c.lanes.Logs {
 		log := &c.lanes.Logs[id]

@@ -155,6 +155,9 @@ func (d *Directory) Record(region topology.Region) *Record { return (*d.publishe
 
 func (d *Directory) local() *Record { return d.records[d.Self.Region] }
 
+// Informed reports whether the record of this region lists this node, and has been compared with another node's.
+func (d *Directory) Informed() bool { return d.gossip.caughtUp && d.local().node(d.Self.ID) != nil }
+
 // Plan returns the plan for a cell of this region.
 func (d *Directory) Plan(shard topology.Shard) group.Plan {
 	p := &d.local().Cells[shard]

@@ -39,6 +39,8 @@ type gossip struct {
 	// aheadSince is when nodes began to ping only with earlier records than this process's, by region.
 	aheadSince [topology.MaxRegions]time.Duration
 	listeners  []listener
+	// caughtUp is set once a node has been heard that has no later record of this region.
+	caughtUp bool
 }
 
 type watch struct {
@@ -182,6 +184,9 @@ func (d *Directory) onPing(from topology.NodeID, m *Ping) {
 			g.fetchAt[region] = now + fetchInterval
 			d.Env.Send(from, &Fetch{Region: topology.Region(region)})
 		}
+	}
+	if _, isNode := d.Lookup(from); isNode && m.Versions[d.Self.Region] <= d.local().Version {
+		g.caughtUp = true
 	}
 	if w := &g.partners[m.Region]; w.node == from {
 		w.missed = 0

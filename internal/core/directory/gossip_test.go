@@ -41,7 +41,7 @@ func newCrowd(t testing.TB, nodesPerRegion int) *crowd {
 		cluster: &topology.Cluster{Regions: []string{"west", "east"}, Shards: 4 * nodesPerRegion},
 	}
 	for i := range 2 * nodesPerRegion {
-		c.cluster.Nodes = append(c.cluster.Nodes, topology.Node{ID: topology.NodeID(i + 1), Region: topology.Region(i / nodesPerRegion)})
+		c.cluster.Nodes = append(c.cluster.Nodes, topology.Node{ID: topology.NodeID(i + 1), Name: fmt.Sprint(i + 1), Region: topology.Region(i / nodesPerRegion)})
 	}
 	for _, n := range c.cluster.Nodes {
 		c.start(n, false)

@@ -27,6 +27,8 @@ type Record struct {
 	Cells   []Placement // by shard
 	// Format is a version that all of the region's nodes read, and always will.
 	Format wire.Version
+	// Drained says that an operator has asked the region to own no lane.
+	Drained bool
 }
 
 // A Node is a node that the directory knows.
@@ -101,6 +103,9 @@ func (r *Record) Code(c *wire.Codec) {
 		c.Require(p.Settled.Steady() && len(p.Wanted) == topology.CellSize)
 	})
 	codeVersion(c, &r.Format)
+	if c.Since(5) {
+		c.Bool(&r.Drained)
+	}
 }
 
 // codeVersion codes what nodes read. Those that go on from version 1 all read 2.
@@ -121,7 +126,7 @@ func (r *Record) fits(cluster *topology.Cluster) bool {
 
 // clone returns a copy whose nodes and placements can be replaced.
 func (r *Record) clone() *Record {
-	return &Record{r.Region, r.Version, slices.Clone(r.Nodes), slices.Clone(r.Cells), r.Format}
+	return &Record{r.Region, r.Version, slices.Clone(r.Nodes), slices.Clone(r.Cells), r.Format, r.Drained}
 }
 
 func (r *Record) find(id topology.NodeID) (i int, found bool) {
@@ -141,6 +146,8 @@ func (r *Record) register(self topology.Node, reads wire.Version) error {
 	switch {
 	case reads < r.Format:
 		return fmt.Errorf("the region has gone on to format %d, so this node needs a later release", r.Format)
+	case slices.ContainsFunc(r.Nodes, func(n Node) bool { return (n.ID == self.ID) != (n.Name == self.Name) }):
+		return fmt.Errorf("the directory has the id %d under another name than %q, or that name under another id: mend the cluster's file", self.ID, self.Name)
 	case found:
 		r.Nodes[i].Node, r.Nodes[i].Reads = self, reads
 	case len(r.Nodes) == maxNodes:

@@ -14,8 +14,10 @@ type Status struct {
 	// Format is the version that the cluster writes in.
 	Format wire.Version `json:"format"`
 	// Moves counts the cells that are replacing a member now.
-	Moves int          `json:"moves"`
-	Nodes []NodeStatus `json:"nodes"`
+	Moves int `json:"moves"`
+	// Awaited are the nodes that are down, and hold up all moves but drains until they are back or replaced.
+	Awaited []string     `json:"awaited,omitempty"`
+	Nodes   []NodeStatus `json:"nodes"`
 }
 
 // NodeStatus describes one node.
@@ -64,6 +66,9 @@ func (d *Directory) Status() Status {
 			state = Active
 		} else if replicas[n.ID] > 0 {
 			state = Draining
+		}
+		if n.Active && d.Down(n.ID) && (replicas[n.ID] > 0 || d.Env.Now()-d.table.changedAt[n.ID] < d.LostAfter) {
+			s.Awaited = append(s.Awaited, n.Name)
 		}
 		s.Nodes = append(s.Nodes, NodeStatus{n.ID, n.Name, n.Zone, n.ClientAddr, state, d.Down(n.ID), replicas[n.ID], leads[n.ID], n.Reads})
 	}

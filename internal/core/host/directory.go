@@ -39,6 +39,16 @@ func (h *Host) placement(region topology.Region, shard topology.Shard) *director
 	return &h.directory.Record(region).Cells[shard]
 }
 
+// Placed reports whether the node knows which replicas it is to have, and has opened them. It is for an Exclusive task.
+func (h *Host) Placed() bool {
+	for shard := range topology.Shard(len(h.byShard)) {
+		if h.byShard[shard].Load() == nil && h.directory.Plan(shard).Settled.Has(h.cfg.Self.ID) {
+			return false
+		}
+	}
+	return h.directory.Informed()
+}
+
 // Layout returns the members of a shard's cell in this region that are up, as far
 // as the host knows, with the leader first. It is for an Exclusive task.
 func (h *Host) Layout(shard topology.Shard) []topology.NodeID {

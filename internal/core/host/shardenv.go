@@ -64,6 +64,8 @@ func (e cellEnv) Placement(region topology.Region) []topology.NodeID {
 
 func (e cellEnv) Lookup(id topology.NodeID) (topology.Node, bool) { return e.host.directory.Lookup(id) }
 
+func (e cellEnv) RegionDrained() bool { return e.host.directory.Record(e.host.cfg.Self.Region).Drained }
+
 func (e cellEnv) SettledVersion(region topology.Region) group.Rank {
 	return e.host.placement(region, e.id).Settled.Rank()
 }

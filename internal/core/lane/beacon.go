@@ -59,7 +59,7 @@ func (e *Replicator) sendBeacon(p *peer, now time.Duration) {
 	p.beaconDue = false
 	b := &Beacon{
 		Sent: Stamp{e.id, now}, Echo: p.beacon.Sent, Held: now - p.heardAt, Delay: e.env.Delay(),
-		Able: e.able(now), Steady: e.steady(now), Drained: e.state.Drained,
+		Able: e.able(now), Steady: e.steady(now), Drained: e.drained(),
 		Loading: e.state.Loading,
 		Lanes:   make([]Standing, len(e.lanes)),
 	}

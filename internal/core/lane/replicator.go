@@ -49,6 +49,8 @@ type Env interface {
 	// Plans returns, by region, the number of the last known plan for where its cell should
 	// be. A cell that lacks its own latest may not know who its members were.
 	Plans() []uint64
+	// RegionDrained reports whether the region is drained, which a cell that has lost its disks has forgotten.
+	RegionDrained() bool
 	// Establish is Propose for a record that makes the cell's log supersede those of all
 	// members, and so ends a provisional generation. It reports false if that has to wait.
 	// Some record of the generation must be committed first, so that no quorum of members

@@ -56,12 +56,14 @@ type owedPromise struct {
 // need each other for every write, so they never take over alone.
 func (e *Replicator) takeoverQuorum() int { return max(2, len(e.lanes)-1) }
 
+func (e *Replicator) drained() bool { return e.state.Drained || e.env.RegionDrained() }
+
 // preference lists the able regions in the order in which they should own a
 // lane: nearest to its native region first, and drained ones last.
 func (e *Replicator) preference(id ID, now time.Duration, steadyOr topology.Region, needSteady bool) []topology.Region {
 	var order, drained []topology.Region
 	for _, region := range e.cluster.ByDistance(id.Native()) {
-		b := Beacon{Able: e.able(now), Steady: e.steady(now), Drained: e.state.Drained}
+		b := Beacon{Able: e.able(now), Steady: e.steady(now), Drained: e.drained()}
 		if p := e.peer(region); p != nil {
 			b = p.beacon
 			b.Able = b.Able && p.live(now)

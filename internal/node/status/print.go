@@ -62,6 +62,9 @@ func (c Cluster) troubles() (lines []string) {
 		if r.Copying != nil {
 			lines = append(lines, fmt.Sprintf("%s: %s", r.Name, r.Copying))
 		}
+		if len(r.ShortCells) > 0 && r.LedCells > 0 {
+			lines = append(lines, fmt.Sprintf("%s: fewer than three replicas are live of %s", r.Name, nameShards(r.ShortCells)))
+		}
 		for _, other := range r.Relayed {
 			lines = append(lines, fmt.Sprintf("%s: reaches %s only through a third region", r.Name, other))
 		}
@@ -71,11 +74,10 @@ func (c Cluster) troubles() (lines []string) {
 				continue
 			}
 			versions[n.Version] = true
-			if n.Clock != "" {
-				lines = append(lines, fmt.Sprintf("%s: %s", n.Name, n.Clock))
-			}
-			if n.Disk != "" {
-				lines = append(lines, fmt.Sprintf("%s: %s", n.Name, n.Disk))
+			for _, trouble := range []string{n.Refusal, n.Certificate, n.Clock, n.Disk} {
+				if trouble != "" {
+					lines = append(lines, fmt.Sprintf("%s: %s", n.Name, trouble))
+				}
 			}
 			if len(n.GivenUp) > 0 {
 				lines = append(lines, fmt.Sprintf("%s: has set aside data that the cluster went on without, in %s", n.Name, strings.Join(n.GivenUp, ", ")))

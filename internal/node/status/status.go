@@ -4,8 +4,10 @@ package status
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 
+	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/core/cell"
 	"github.com/homestead-db/homestead/internal/core/clock"
 	"github.com/homestead-db/homestead/internal/core/receiver"
@@ -42,6 +44,10 @@ type Node struct {
 	Disk string `json:"disk,omitempty"`
 	// GivenUp are the folders with data that it has set aside.
 	GivenUp []string `json:"given_up,omitempty"`
+	// Refusal says why a peer that it has just reached would not talk to it, or it to that peer.
+	Refusal string `json:"refusal,omitempty"`
+	// Certificate says that one of its certificates has expired, or soon will.
+	Certificate string `json:"certificate,omitempty"`
 }
 
 // An Answer is a node's status, or else why there is none.
@@ -54,7 +60,7 @@ type Answer struct {
 type Cluster struct {
 	Cluster string `json:"cluster"`
 	Shards  int    `json:"shards"`
-	// Healthy is true if every node is ready, and every cell has a leader and room.
+	// Healthy is true if every node is ready, and every cell has a leader, three live replicas and room.
 	Healthy bool     `json:"healthy"`
 	Regions []Region `json:"regions"`
 	Lanes   []Lane   `json:"lanes"`
@@ -70,6 +76,8 @@ type Region struct {
 	ReadyNodes   int    `json:"ready_nodes"`
 	LedCells     int    `json:"led_cells"`
 	DrainedCells int    `json:"drained_cells"`
+	// ShortCells are the shards whose cells have fewer than three live replicas.
+	ShortCells []topology.Shard `json:"short_cells,omitempty"`
 	// LagMillis bounds the age of the oldest copy that one of its leaders holds.
 	LagMillis int64 `json:"lag_ms"`
 	// Relayed are the regions that it reaches only through a third.
@@ -88,9 +96,11 @@ type NodeHealth struct {
 	Leads    int    `json:"leads"`
 	Waiting  []Wait `json:"waiting,omitempty"`
 	// Clock says what is wrong with the node's clock, if anything.
-	Clock   string   `json:"clock,omitempty"`
-	Disk    string   `json:"disk,omitempty"`
-	GivenUp []string `json:"given_up,omitempty"`
+	Clock       string   `json:"clock,omitempty"`
+	Disk        string   `json:"disk,omitempty"`
+	GivenUp     []string `json:"given_up,omitempty"`
+	Refusal     string   `json:"refusal,omitempty"`
+	Certificate string   `json:"certificate,omitempty"`
 	// Unreachable says why the node gave no answer.
 	Unreachable string `json:"unreachable,omitempty"`
 }
@@ -105,15 +115,27 @@ type Lane struct {
 
 // Summarize puts together the answers of a roster's nodes, given in its order.
 func Summarize(roster Roster, answers []Answer) Cluster {
+	answers = withoutImpostors(roster, answers)
 	c := Cluster{Cluster: roster.Cluster, Shards: roster.Shards, Full: fullRegions(answers), Foundings: foundings(answers)}
 	c.Healthy = len(c.Full) == 0 && len(c.Foundings) == 0
 	for _, name := range roster.Regions {
 		region := summarizeRegion(name, roster, answers)
 		c.Regions = append(c.Regions, region)
 		c.Lanes = append(c.Lanes, summarizeLane(name, roster, answers))
-		c.Healthy = c.Healthy && region.ReadyNodes == len(region.Nodes) && region.LedCells == roster.Shards
+		c.Healthy = c.Healthy && region.ReadyNodes == len(region.Nodes) && region.LedCells == roster.Shards && len(region.ShortCells) == 0
 	}
 	return c
+}
+
+// withoutImpostors takes no process for the node whose address it has inherited.
+func withoutImpostors(roster Roster, answers []Answer) []Answer {
+	answers = slices.Clone(answers)
+	for i, member := range roster.Nodes {
+		if name := answers[i].Status.Node; name != "" && name != member.Name {
+			answers[i] = Answer{Err: fmt.Errorf("%q answers at its address, %s", name, member.Addr)}
+		}
+	}
+	return answers
 }
 
 func fullRegions(answers []Answer) (names []string) {
@@ -131,6 +153,7 @@ func fullRegions(answers []Answer) (names []string) {
 func summarizeRegion(name string, roster Roster, answers []Answer) Region {
 	r := Region{Name: name}
 	led, drained := map[int]bool{}, map[int]bool{}
+	replicas := map[topology.Shard]int{}
 	var copies []receiver.Progress
 	for i, member := range roster.Nodes {
 		if member.Region != name {
@@ -138,13 +161,17 @@ func summarizeRegion(name string, roster Roster, answers []Answer) Region {
 		}
 		s := answers[i].Status
 		node := NodeHealth{Member: member, Version: s.Version, Ready: s.Ready, Replicas: len(s.Cells), Waiting: s.Waiting}
-		node.Clock, node.Disk, node.GivenUp = s.Clock.Trouble(), s.Disk, s.GivenUp
+		node.GivenUp, node.Disk, node.Refusal, node.Certificate = s.GivenUp, s.Disk, s.Refusal, s.Certificate
+		if !s.Clock.Unknown || s.Refusal == "" { // or else that is why it hears no other clock
+			node.Clock = s.Clock.Trouble()
+		}
 		if err := answers[i].Err; err != nil {
 			node.Unreachable = err.Error()
 		} else if s.Ready {
 			r.ReadyNodes++
 		}
 		for _, c := range s.Cells {
+			replicas[c.Shard]++
 			if c.Copy != nil {
 				copies = append(copies, *c.Copy)
 			}
@@ -158,6 +185,11 @@ func summarizeRegion(name string, roster Roster, answers []Answer) Region {
 			}
 		}
 		r.Nodes = append(r.Nodes, node)
+	}
+	for shard := range topology.Shard(roster.Shards) {
+		if replicas[shard] < topology.CellSize {
+			r.ShortCells = append(r.ShortCells, shard)
+		}
 	}
 	r.Copying = summarizeCopies(copies)
 	slices.Sort(r.Relayed)

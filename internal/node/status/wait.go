@@ -32,18 +32,25 @@ func (n *Node) Await(shard topology.Shard, what string) {
 }
 
 func (w Wait) String() string {
+	switch len(w.Shards) {
+	case 0:
+		return "waiting for " + w.For
+	case 1:
+		return nameShards(w.Shards) + " is waiting for " + w.For
+	}
+	return nameShards(w.Shards) + " are waiting for " + w.For
+}
+
+func nameShards(shards []topology.Shard) string {
 	var names []string
-	for _, shard := range w.Shards[:min(len(w.Shards), namedShards)] {
+	for _, shard := range shards[:min(len(shards), namedShards)] {
 		names = append(names, strconv.Itoa(int(shard)))
 	}
 	list := strings.Join(names, ", ")
-	switch more := len(w.Shards) - len(names); {
-	case len(names) == 0:
-		return "waiting for " + w.For
-	case len(names) == 1:
-		return fmt.Sprintf("shard %s is waiting for %s", list, w.For)
-	case more > 0:
+	if more := len(shards) - len(names); more > 0 {
 		list += fmt.Sprintf(" and %d more", more)
+	} else if len(shards) == 1 {
+		return "shard " + list
 	}
-	return fmt.Sprintf("shards %s are waiting for %s", list, w.For)
+	return "shards " + list
 }

@@ -1,0 +1,106 @@
+package node
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"strconv"
+	"strings"
+
+	"github.com/homestead-db/homestead/internal/base/topology"
+	"github.com/homestead-db/homestead/internal/core/call"
+	"github.com/homestead-db/homestead/internal/core/directory"
+)
+
+// declareLost declares the loss of another region, or of one of this region's nodes.
+func (b backend) declareLost(ctx context.Context, name string) ([]byte, error) {
+	if region, ok := b.config.Cluster.RegionNamed(name); ok {
+		return b.orderCells(ctx, call.Request{Kind: call.DeclareLost, Region: region})
+	}
+	order := call.Request{Kind: call.DeclareNodeLost}
+	b.onHost(func() {
+		for _, n := range b.host.Directory().Record(b.self.Region).Nodes {
+			if n.Name == name {
+				order.Node = n.ID
+			}
+		}
+	})
+	if order.Node == 0 {
+		return nil, fmt.Errorf("the cluster has no region %[1]q, and this region no node %[1]q", name)
+	}
+	return b.orderCells(ctx, order)
+}
+
+// drain tells the region's cells, and its record in the directory, which outlives their disks.
+func (b backend) drain(ctx context.Context, kind call.Kind) ([]byte, error) {
+	reply, err := b.orderCells(ctx, call.Request{Kind: kind})
+	return reply, cmp.Or(err, b.amend(ctx, func(r *directory.Record) error {
+		r.Drained = kind == call.Drain
+		return nil
+	}))
+}
+
+// orderCells gives an operator's order to all of this region's cells, and says what came of it.
+func (b backend) orderCells(ctx context.Context, order call.Request) ([]byte, error) {
+	results, err := b.askCells(ctx, order)
+	if err != nil {
+		return nil, err
+	}
+	if order.Kind == call.StartEmpty {
+		return reportOrder(results, "start empty")
+	}
+	return reportOrder(results, "took the order")
+}
+
+// askCells returns each shard's answer to an order.
+func (b backend) askCells(ctx context.Context, order call.Request) ([]call.Result, error) {
+	cluster := b.config.Cluster
+	results := make([]call.Result, cluster.Shards)
+	ended := make(chan *call.Call, cluster.Shards)
+	for shard := range topology.Shard(cluster.Shards) {
+		order.Slot = cluster.SlotsOf(shard).First
+		b.Submit(&call.Call{Request: order, Done: func(c *call.Call) { ended <- c }})
+	}
+	b.Flush()
+	for range cluster.Shards {
+		select {
+		case c := <-ended:
+			results[cluster.ShardOf(c.Slot)] = c.Result
+		case <-ctx.Done():
+			return nil, fmt.Errorf("the order, which is safe to repeat, may have been taken: %w", ctx.Err())
+		}
+	}
+	return results, nil
+}
+
+// reportOrder fails if a shard refused an order or did not answer, or if none took it. Either way it names those that did.
+func reportOrder(results []call.Result, did string) ([]byte, error) {
+	var taken, causes []string
+	failed := map[string][]string{} // by cause
+	for shard, r := range results {
+		if r.Taken() {
+			taken = append(taken, strconv.Itoa(shard))
+		} else if r.Outcome != call.Answered {
+			cause := strings.Trim(string(r.Reply), "-\r\n")
+			if failed[cause] == nil {
+				causes = append(causes, cause)
+			}
+			failed[cause] = append(failed[cause], strconv.Itoa(shard))
+		}
+	}
+	report := "No shard is known to have taken the order."
+	if len(taken) > 0 {
+		report = "These shards " + did + ": " + strings.Join(taken, ", ") + "."
+	}
+	for _, cause := range causes {
+		report += fmt.Sprintf(" These have not confirmed it, and it is safe to repeat: %s (%s).", strings.Join(failed[cause], ", "), cause)
+	}
+	switch {
+	case len(causes) > 0:
+		return nil, errors.New(report)
+	case len(taken) == 0:
+		return nil, errors.New("no shard is waiting for this order in this region, so nothing has changed: see `homestead status`")
+	}
+	return []byte(report), nil
+}

@@ -1,0 +1,23 @@
+# Orders said OK when they did nothing
+
+Found by models, following the manual.
+
+## How it showed
+
+`declare-lost` and `vouch` printed `OK` in regions that were not waiting. A `vouch` that one shard refused printed only that error, although the others had taken it. With a node missing, status offered both orders, and never said to start the node.
+
+## Cause
+
+A cell gave one answer whether or not it acted, and the node stopped at the first refusal.
+
+## Fix
+
+A cell says whether it took the order. The node waits for all, names those that did, and fails if one refused or none took it (`node/orders.go`). A recovery's advice begins with the way that loses nothing.
+
+## Cost
+
+A script that gives an order which is not needed now sees it fail.
+
+## Tests
+
+`TestAnOrderSaysWhichShardsTookIt` in `node`, and `TestTheManualsRestore` in `cluster`.
