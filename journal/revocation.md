@@ -21,4 +21,4 @@ An old certificate has the number 0, and so is good exactly while its name has b
 
 ## What is left
 
-The list travels in `topology.toml`, so a node refuses a removed member only once it has been restarted with the new file. Gossip could spread a signed list sooner. Clients have no list, and go on trusting the removed certificate for its own host's name. The key for session tokens is not replaced.
+The list travels in `topology.toml`, so a node refuses a removed member only once it has been restarted with the new file. Gossip could spread a signed list sooner. Clients have no list, and go on trusting the removed certificate for its own host's name. The key for session tokens is replaced only by hand.
