@@ -4,7 +4,7 @@ Found by models, following the manual.
 
 ## How it showed
 
-`declare-lost` and `vouch` printed `OK` in regions that were not waiting. A `vouch` that one shard refused printed only that error, although the others had taken it. With a node missing, status offered both orders, and never said to start the node.
+`declare-lost` and `vouch` printed `OK` in regions that were not waiting. A `vouch` that one shard refused printed only that error, although the others had taken it.
 
 ## Cause
 
@@ -12,7 +12,7 @@ A cell gave one answer whether or not it acted, and the node stopped at the firs
 
 ## Fix
 
-A cell says whether it took the order. The node waits for all, names those that did, and fails if one refused or none took it (`node/orders.go`). A recovery's advice begins with the way that loses nothing.
+A cell says whether it took the order. The node waits for all, names those that did, and fails if one refused or none took it (`node/orders.go`).
 
 ## Cost
 
