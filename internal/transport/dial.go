@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -43,6 +44,7 @@ func (t *Transport) standBy(peer topology.NodeID) {
 func (ch *channel) dialLoop() {
 	for pause := minRedialPause; ; pause = min(2*pause, maxRedialPause) {
 		if err := ch.dial(); err != nil {
+			ch.elsewhere = !ch.elsewhere
 			ch.dialFailed(err)
 			ch.transport.pause(pause)
 		}
@@ -64,6 +66,9 @@ func (ch *channel) dial() error {
 	}
 	if node.Region != t.options.Region {
 		t.registry.awaitVetting()
+	}
+	if ch.elsewhere && t.options.Announced != nil {
+		node.PeerAddr = cmp.Or(t.options.Announced(ch.peer), node.PeerAddr)
 	}
 	raw, err := t.connect(node.PeerAddr)
 	if err != nil {

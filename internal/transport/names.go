@@ -134,7 +134,7 @@ func (t *Transport) guards(peer *hello) bool {
 // vet makes a connection's peer the holder of its name, or says why it cannot be.
 func (t *Transport) vet(c *connection) error {
 	if !t.guards(&c.peer) {
-		return nil
+		return t.vetAddress(c)
 	}
 	id, claim := c.peer.From, c.peer.Claim
 	last := t.registry.holder(id)
@@ -161,6 +161,20 @@ func (t *Transport) vet(c *connection) error {
 	t.registry.retire(t.options.Self, t.options.Claim.Instance, yours)
 	t.saveHolder(id)
 	t.saveHolder(t.options.Self)
+	return nil
+}
+
+// vetAddress refuses another region's node that calls from elsewhere, while another answers at its listed address.
+// Twins of a whole region know only each other there, so none of that region would.
+func (t *Transport) vetAddress(c *connection) error {
+	if !c.accepted || t.options.Claim.Instance == 0 || c.peer.Instance == 0 {
+		return nil
+	}
+	if listed, _ := t.options.Lookup(c.peer.From); listed.PeerAddr != c.peer.Address {
+		if address, found := t.findRival(c.peer.From, []string{listed.PeerAddr}, append(slices.Clip(c.peer.Predecessors.Own), c.peer.Instance)); found {
+			return fmt.Errorf("%w, at %s", Twin, address)
+		}
+	}
 	return nil
 }
 

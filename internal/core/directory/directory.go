@@ -4,8 +4,8 @@
 // Each region's decisions are one versioned Record. It is stored in Homestead
 // itself, in a partition that no client can name, and is changed by
 // compare-and-set (amend.go). So it needs no consensus of its own, and outlives
-// its region's disks. Whoever leads the region's cell of that partition plans the
-// moves (manager.go, goal.go and steps.go).
+// its region's disks. Whoever leads the region's cell of that partition, or else the
+// next that has a quorum, plans the moves (manager.go, goal.go and steps.go).
 //
 // Nothing waits for that partition. Every process has a copy of every region's
 // record, and a table of who leads and who is down in its own (table.go). Both
@@ -49,8 +49,8 @@ type Config struct {
 	Gateway bool
 	// Saved is what was last given to Save, if anything.
 	Saved []byte
-	// Save keeps the records for the next start, and may be nil. It is called in
-	// the background, one call at a time.
+	// Save keeps the records for the next start, and may be nil. It is called one
+	// call at a time, and but for the first in the background.
 	Save func([]byte)
 	// LostAfter is how long a node is down before its replicas are rebuilt elsewhere.
 	LostAfter time.Duration
@@ -87,7 +87,7 @@ func New(cfg Config) *Directory {
 			d.Logger.Warn("ignoring the saved directory, which other nodes will supply", "error", err)
 		}
 		for _, r := range saved {
-			if r.fits(d.Cluster) && r.Version > 0 {
+			if r.fits(d.Cluster) {
 				d.records[r.Region] = r
 			}
 		}
@@ -104,6 +104,11 @@ func (d *Directory) Tick() {
 	d.tickGossip(now)
 	d.tickManager(now)
 	d.tickAmendments(now)
+	if len(d.Saved) == 0 && d.Save != nil {
+		// Once, at the first start. The founding records have the nodes' addresses, which a later file may not.
+		d.Saved = pack(d.Format.Version(), d.records...)
+		d.Save(d.Saved)
+	}
 	if d.unsaved && !d.saving && d.Save != nil {
 		d.unsaved, d.saving = false, true
 		records := slices.Clone(d.records)
@@ -150,6 +155,17 @@ func (d *Directory) Lookup(id topology.NodeID) (topology.Node, bool) {
 	return n, ok
 }
 
+// Announced returns the address for peers that a node last gave for itself. While addresses are being
+// changed, it may be there and not where the cluster's file says. Any goroutine may call it.
+func (d *Directory) Announced(id topology.NodeID) string {
+	for _, r := range *d.published.Load() {
+		if n := r.node(id); n != nil {
+			return n.PeerAddr
+		}
+	}
+	return ""
+}
+
 // Record returns the latest record that this process has of a region. Any goroutine may call it.
 func (d *Directory) Record(region topology.Region) *Record { return (*d.published.Load())[region] }
 
@@ -166,7 +182,7 @@ func (d *Directory) Plan(shard topology.Shard) group.Plan {
 
 // Claim says that this node holds a cell's lease. It wants a call before each Tick.
 func (d *Directory) Claim(shard topology.Shard, members group.Members) {
-	if shard == d.Cluster.ShardOf(recordSlot) {
+	if d.plans(shard) {
 		d.manager.appointed = true
 	}
 	if known := d.table.leads[shard]; known.Leader != d.Self.ID || known.Members.Rank() != members.Rank() {

@@ -54,6 +54,12 @@ func (p *Placement) Moving() bool {
 	return slices.ContainsFunc(p.Wanted, func(id topology.NodeID) bool { return !p.Settled.Has(id) })
 }
 
+// stuck reports whether the cell lacks a quorum.
+func (p *Placement) stuck(down func(topology.NodeID) bool) bool {
+	first := slices.IndexFunc(p.Settled.Voters, down)
+	return first >= 0 && slices.ContainsFunc(p.Settled.Voters[first+1:], down)
+}
+
 // Holders returns the nodes that may have a replica. The caller must not change it.
 func (p *Placement) Holders() []topology.NodeID {
 	holders := slices.Clip(p.Wanted)

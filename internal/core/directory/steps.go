@@ -15,9 +15,7 @@ const nodesPerHandover = 8
 func (r *Record) stepToward(goal [][]topology.NodeID, seen conditions) {
 	sending, receiving := map[topology.NodeID]bool{}, map[topology.NodeID]bool{}
 	// A cell without a quorum cannot move, and must not hold up those that can.
-	stuck := func(p *Placement) bool {
-		return len(slices.DeleteFunc(slices.Clone(p.Settled.Voters), func(id topology.NodeID) bool { return !seen.down[id] })) > 1
-	}
+	stuck := func(p *Placement) bool { return p.stuck(func(id topology.NodeID) bool { return seen.down[id] }) }
 	for shard := range r.Cells {
 		p := &r.Cells[shard]
 		for _, id := range p.Wanted {

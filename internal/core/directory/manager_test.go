@@ -1,0 +1,44 @@
+package directory
+
+import (
+	"testing"
+	"time"
+
+	"github.com/homestead-db/homestead/internal/base/topology"
+)
+
+func TestAnotherLeaderPlansWhileTheRecordsCellLacksAQuorum(t *testing.T) {
+	for dead, want := range []int{1: 0, 2: 1} {
+		c := newCrowd(t, 6)
+		first, watcher := c.cluster.ShardOf(recordSlot), c.members[5]
+		for _, id := range watcher.Plan(first).Settled.Voters[:dead] {
+			c.members[id-1].dead = true
+		}
+		c.run(3 * time.Second)
+		planners := 0
+		for shard := range topology.Shard(c.cluster.Shards) {
+			watcher.manager.appointed = false
+			if p := &watcher.local().Cells[shard]; shard != first && !p.stuck(watcher.Down) {
+				if watcher.Claim(shard, p.Settled); watcher.manager.appointed {
+					planners++
+				}
+			}
+		}
+		if planners != want {
+			t.Errorf("with %d of its members dead, the leaders of %d other cells plan", dead, planners)
+		}
+	}
+}
+
+func TestARestartOnANewFileKeepsTheOldAddresses(t *testing.T) {
+	c := newCrowd(t, 3)
+	c.cluster.Nodes[1].PeerAddr = "old:1"
+	config := c.members[0].Config
+	config.Save = func(saved []byte) { config.Saved = saved }
+	New(config).Tick()
+	c.cluster.Nodes[1].PeerAddr = "new:1"
+	d := New(config)
+	if listed, _ := d.Lookup(2); listed.PeerAddr != "new:1" || d.Announced(2) != "old:1" {
+		t.Errorf("it has %q and %q", listed.PeerAddr, d.Announced(2))
+	}
+}
