@@ -60,8 +60,8 @@ func (e *Replicator) sendBeacon(p *peer, now time.Duration) {
 	b := &Beacon{
 		Sent: Stamp{e.id, now}, Echo: p.beacon.Sent, Held: now - p.heardAt, Delay: e.env.Delay(),
 		Able: e.able(now), Steady: e.steady(now), Drained: e.drained(),
-		Loading: e.state.Loading,
-		Lanes:   make([]Standing, len(e.lanes)),
+		Loading: e.state.Loading, InDoubt: e.InDoubt(),
+		Lanes: make([]Standing, len(e.lanes)),
 	}
 	for _, t := range e.lanes {
 		b.Lanes[t.id] = Standing{

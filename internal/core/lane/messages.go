@@ -51,6 +51,8 @@ type Beacon struct {
 	Able, Steady, Drained bool
 	// Loading is its State's.
 	Loading bool
+	// InDoubt says that the cell has yet to recover, so its history may be one that was given up.
+	InDoubt bool
 	Lanes   []Standing
 }
 
@@ -75,6 +77,9 @@ func (m *Beacon) Code(c *wire.Codec) {
 	c.Bool(&m.Able)
 	c.Bool(&m.Steady)
 	c.Bool(&m.Drained)
+	if c.Since(5) {
+		c.Bool(&m.InDoubt)
+	}
 	c.Bool(&m.Loading)
 	wire.Slice(c, &m.Lanes, topology.MaxRegions, func(s *Standing, c *wire.Codec) {
 		wire.Int(c, &s.Promised)
