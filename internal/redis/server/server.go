@@ -175,9 +175,16 @@ func (s *Server) Work(shift time.Duration) { s.scheduler.Work(shift) }
 // Serve accepts connections until Shutdown, and then returns nil. It closes the
 // listener, which must be one of TCP.
 func (s *Server) Serve(l net.Listener) error {
-	closeListener := func() { _ = l.Close() }
-	defer closeListener()
-	defer context.AfterFunc(s.stopping, closeListener)()
+	ctx, stop := context.WithCancel(s.stopping)
+	closed := make(chan struct{})
+	context.AfterFunc(ctx, func() {
+		defer close(closed)
+		_ = l.Close()
+	})
+	defer func() {
+		stop()
+		<-closed // so that the caller can bind the port again
+	}()
 	for d := (door{TCPListener: l.(*net.TCPListener)}); ; {
 		accepted, err := d.accept(s)
 		switch {
