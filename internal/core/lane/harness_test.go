@@ -154,8 +154,7 @@ func (c *testCell) Absent() []topology.NodeID  { return c.absent }
 
 func (c *testCell) Members() []Member { return c.members }
 
-func (c *testCell) Plans() []uint64     { return make([]uint64, len(c.cells)) }
-func (c *testCell) RegionDrained() bool { return false }
+func (c *testCell) Plans() []uint64 { return make([]uint64, len(c.cells)) }
 
 func (c *testCell) Establish(record wire.Value) bool {
 	c.proposed, c.establisher = append(c.proposed, record), record

@@ -1,0 +1,3 @@
+package lane
+
+func (c *testCell) RegionDrained() bool { return false }
