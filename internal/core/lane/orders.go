@@ -44,19 +44,14 @@ func (e *Replicator) DeclareLost(region topology.Region) error {
 	return nil
 }
 
-// GoesWithout reports whether a recovery is under way that has been told to go on without a region.
-func (e *Replicator) GoesWithout(region topology.Region) bool {
-	return e.recovery != nil && e.orders.regions.Has(region)
-}
-
 // MayDeclareLost reports whether giving up one more region would leave another to record that.
 func (e *Replicator) MayDeclareLost() bool { return e.orders.regions.Len()+1 < len(e.peers) }
 
 // DeclareNodeLost lets recoveries go on without what a member's other folders hold, or a silent member's own.
 // As for Vouch, the cell must have committed some record in this generation.
-func (e *Replicator) DeclareNodeLost(node topology.NodeID) (taken bool) {
+func (e *Replicator) DeclareNodeLost(node topology.NodeID) {
 	if !e.waiting() || !e.Misses(node) {
-		return false
+		return
 	}
 	if slices.Contains(e.Absent(), node) || slices.Contains(e.Damaged(), node) {
 		e.logger.Warn("an operator has declared a node lost", "node", node)
@@ -64,7 +59,6 @@ func (e *Replicator) DeclareNodeLost(node topology.NodeID) (taken bool) {
 		e.logger.Warn("an operator has declared a node's former folders lost", "node", node)
 	}
 	e.orders.nodes = append(e.orders.nodes, node)
-	return true
 }
 
 // Absent returns the members that the cell has formed without. One that was declared lost
