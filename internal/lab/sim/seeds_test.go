@@ -10,7 +10,6 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"testing"
 )
 
@@ -22,6 +21,9 @@ var (
 
 // fixedSeeds are what a plain go test runs.
 const fixedSeeds = 300
+
+// rareSeeds are run with them. They come to rebuiltInLoad, which only one seed in a hundred does.
+var rareSeeds = []uint64{321, 448, 579, 706, 794}
 
 // rareEvents must each happen in them, or the faults have lost their edge.
 var rareEvents = []string{
@@ -95,12 +97,12 @@ func flaggedSeeds(t *testing.T, few uint64) (first, last uint64) {
 func TestSeeds(t *testing.T) {
 	first, last := flaggedSeeds(t, fixedSeeds)
 	var mu sync.Mutex
-	var taken atomic.Uint64
+	seeds := make(chan uint64)
 	var workers sync.WaitGroup
 	coverage, failed := Coverage{}, map[string][]uint64{}
 	for range runtime.GOMAXPROCS(0) {
 		workers.Go(func() {
-			for seed := first + taken.Add(1) - 1; seed <= last; seed = first + taken.Add(1) - 1 {
+			for seed := range seeds {
 				result := Run(seed, flaggedTrace())
 				mu.Lock()
 				if coverage.Add(result.Coverage); result.Err != nil {
@@ -113,6 +115,15 @@ func TestSeeds(t *testing.T) {
 			}
 		})
 	}
+	for seed := first; seed <= last; seed++ {
+		seeds <- seed
+	}
+	if *seedsFlag == "" {
+		for _, seed := range rareSeeds {
+			seeds <- seed
+		}
+	}
+	close(seeds)
 	workers.Wait()
 
 	for _, kind := range slices.Sorted(maps.Keys(failed)) {
