@@ -20,6 +20,9 @@ func (r *Request) Code(c *wire.Codec) {
 	if r.Kind == DeclareNodeLost {
 		wire.Int(c, &r.Node)
 	}
+	if r.Kind == StartEmpty && c.Since(5) {
+		c.Bool(&r.Founding)
+	}
 	c.Require(r.Kind <= StartEmpty && r.Slot < topology.Slots && r.Region < topology.MaxRegions)
 }
 

@@ -183,7 +183,7 @@ func (m *Member) proclaim() {
 func (m *Member) startShard(t *task, shard topology.Shard) {
 	t.asking[shard] = true
 	m.env.Submit(&call.Call{
-		Request: call.Request{Kind: call.StartEmpty, Slot: m.cluster.SlotsOf(shard).First},
+		Request: call.Request{Kind: call.StartEmpty, Founding: true, Slot: m.cluster.SlotsOf(shard).First},
 		Done: func(c *call.Call) {
 			if delete(t.asking, shard); c.Is(call.Begun) {
 				t.begun[shard] = true

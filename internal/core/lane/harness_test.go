@@ -70,7 +70,7 @@ func newShard(t *testing.T) *shard {
 		c.wipe()
 	}
 	s.run(100 * time.Millisecond)
-	s.cells[0].replicator.StartEmpty()
+	s.cells[0].replicator.StartEmpty(true)
 	s.run(3 * time.Second)
 	for id, c := range s.cells {
 		if c.replicator.Tenure(ID(id)) == 0 {

@@ -16,6 +16,7 @@ type orders struct {
 	regions    topology.RegionSet
 	nodes      []topology.NodeID
 	startEmpty bool // see vacancy.go
+	startAbove Epoch
 }
 
 func (e *Replicator) waiting() bool {

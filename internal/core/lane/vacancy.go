@@ -6,6 +6,11 @@ import "slices"
 // lost all its data, or its folders are elsewhere. Only an operator can tell, so a recovery
 // goes no further. It has sealed nothing by then, and so outranks no folder that is put back.
 
+// The history that is given up may yet come back, and no disk says which epochs it used. If the new
+// one used them again, their entries would pass for each other. So it begins at a random epoch, of
+// between one and two times restartEpoch, which a first history would take 16,384 leaps to reach.
+const restartEpoch Epoch = 1 << 29
+
 // Vacant reports whether the cell's recovery waits only for an order to start empty.
 func (e *Replicator) Vacant() bool {
 	r := e.recovery
@@ -20,10 +25,12 @@ func (e *Replicator) Vacant() bool {
 
 // StartEmpty lets the recovery of a vacant shard go on, and reports whether one does. The
 // other cells need no order, as they recover from this one.
-func (e *Replicator) StartEmpty() bool {
+func (e *Replicator) StartEmpty(founding bool) bool {
 	if e.Vacant() {
 		e.logger.Warn("starting the shard empty, on an operator's order")
-		e.orders.startEmpty = true
+		if e.orders.startEmpty = true; !founding {
+			e.orders.startAbove = restartEpoch + Epoch(e.env.Random())%restartEpoch
+		}
 	}
 	return e.orders.startEmpty
 }

@@ -83,3 +83,21 @@ func TestAConflictStopsOnlyTheReplica(t *testing.T) {
 		t.Fatal(err)
 	}
 }
+
+func TestAShardThatStartsEmptyUsesNoEpochAgain(t *testing.T) {
+	t.Parallel()
+	play(t, func(w *world) {
+		epochs := func() (all []lane.Epoch) {
+			for _, p := range w.nodes() {
+				for _, l := range p.cells()[0].Status().Lanes {
+					all = append(all, l.Epoch)
+				}
+			}
+			return all
+		}
+		before := slices.Max(epochs())
+		w.startAgainWithout(w.homed(usWest, "user"))
+		w.run(5 * second)
+		w.expect(slices.Min(epochs()) > 1000*before, "the epochs are %v, and went up to %d", epochs(), before)
+	})
+}
