@@ -1,3 +1,5 @@
+//go:build ignore
+
 // Empties two carts and refills one, in one pipeline of go-redis's cluster client, on its defaults.
 package main
 

@@ -48,5 +48,15 @@ with real() as c:
         dead = [n for n in c.names() if c.procs[n].poll() is not None]
         lost = sum(v != "800" for v in c.conn("west-4").pipeline([("GET", k) for k in keys]))
         figure = f"with every real folder back, status is {'healthy' if healthy else 'not healthy'}, {len(dead)} nodes have exited, and {lost} of {len(keys)} confirmed writes are lost"
-        need(not lost or len(dead) == len(first), figure)
+        # Adapted: the order gave the writes up, so they need not be served. But no node may exit, and for each shard that is not served
+        # status must name where the old data is: set aside, or in a replica that has stopped on the conflict or waits for an order.
+        said, values = c.run("west-4", "status")[1], c.conn("west-4").pipeline([("GET", k) for k in keys])
+        shard_of = lambda slot: slot * c.shards // 16384
+        kept = {shard_of(int(slot)) for d, slot in re.findall(r"(/\S+/given-up-(\d+)-\w+)", said) if os.listdir(d)}
+        for shards in re.findall(r"shards? ([\d, ]+) (?:is|are) waiting for (?:an operator, as its final entries conflict|the folders that)", said):
+            kept |= set(map(int, shards.split(", ")))
+        import binascii
+        gone = sum(v != "800" and shard_of(binascii.crc_hqx(k[k.index("{") + 1:-1].encode(), 0) % 16384) not in kept for k, v in zip(keys, values))
+        figure = f"{len(dead)} nodes have exited; of {lost} writes that are not served, status says where all but {gone} are kept"
+        need(not dead and not gone, said + figure)
     print(figure)

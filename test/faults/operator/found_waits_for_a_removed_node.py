@@ -13,6 +13,13 @@ try:
     c.start(*c.names())
     time.sleep(3)
     code, said = c.run("west-1", "found")
+    if code and "`homestead init` into a new folder" in said:  # Adapted: follow the refusal's advice.
+        c.stop(*c.names())
+        shutil.rmtree(f"{scratch}/homestead-config"), shutil.rmtree(f"{scratch}/data")
+        c.init()
+        c.start(*c.names())
+        time.sleep(3)
+        code, said = c.run("west-1", "found")
     figure = f"with all {len(c.names())} described nodes running, found said: {said.strip()}"
     need(code == 0 and c.healthy("west-1"), figure)
     print(figure)

@@ -20,7 +20,7 @@ with real(regions=("west", "east"), shards=2) as c:
     c.start(*c.names())
     time.sleep(8)
     status = c.run("west-1", "status")[1]
-    need(not missing or "--log" in sys.argv or "put back" in status, "status gave other advice:\n" + status)
+    need(not missing or "--log" in sys.argv or re.search("stop every node, and then put back their folders|its store, .* mount or put back its own", status), "status gave other advice:\n" + status)
     c.stop(*c.names())
     for store in missing:
         shutil.rmtree(store)

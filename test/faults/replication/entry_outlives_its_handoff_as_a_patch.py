@@ -2,6 +2,20 @@
 The cart that it patches was lost with the two regions. With --control the user does not move."""
 from lib.dev import *
 
+
+def give_up_the_folders(c):
+    """Follows status's advice: two emptied regions now wait until their folders are declared lost."""
+    def work():
+        for _ in range(60):
+            time.sleep(0.3)
+            status = subprocess.run([c.binary, "status", "--addr", c.nodes("eu-west")[0]["addr"]], capture_output=True, text=True)
+            for name, region in set(re.findall(r"`homestead declare-lost ([\w-]+)` in ([\w-]+)", status.stdout)):
+                subprocess.run([c.binary, "declare-lost", "--addr", c.nodes(region)[0]["addr"], name], capture_output=True)
+            if status.returncode == 0:
+                return
+    threading.Thread(target=work, daemon=True).start()
+
+
 with cluster("--port", "0", "--shards", "1", "--memory", "128MiB") as c:
     c.await_ready()
     cart, west, east = "cart:{us-west/mover}", c.conn("us-west"), c.conn("us-east")
@@ -20,6 +34,7 @@ with cluster("--port", "0", "--shards", "1", "--memory", "128MiB") as c:
     c.fault("wipe", "us-west", "us-east")
     c.fault("heal")
     c.fault("start", "us-west", "us-east")
+    give_up_the_folders(c)
     time.sleep(6)
     europe = c.conn("eu-west")
     for i in range(150):  # another user, until lane us-west is as long as it was

@@ -4,6 +4,20 @@ us-west's users write, and new users without a region in their tag sign up in us
 later. Both are started empty. With --control the new users' tags name us-east, so none is handed off."""
 from lib.dev import *
 
+
+def give_up_the_folders(c):
+    """Follows status's advice: two emptied regions now wait until their folders are declared lost."""
+    def work():
+        for _ in range(60):
+            time.sleep(0.3)
+            status = subprocess.run([c.binary, "status", "--addr", c.nodes("eu-west")[0]["addr"]], capture_output=True, text=True)
+            for name, region in set(re.findall(r"`homestead declare-lost ([\w-]+)` in ([\w-]+)", status.stdout)):
+                subprocess.run([c.binary, "declare-lost", "--addr", c.nodes(region)[0]["addr"], name], capture_output=True)
+            if status.returncode == 0:
+                return
+    threading.Thread(target=work, daemon=True).start()
+
+
 TRIES = 4
 with cluster("--port", "0", "--shards", "4", "--memory", "128MiB") as c:
     stuck = 0
@@ -28,6 +42,7 @@ with cluster("--port", "0", "--shards", "4", "--memory", "128MiB") as c:
         [t.join() for t in threads]
         c.fault("wipe", "us-west", "us-east")
         c.fault("start", "us-west", "us-east")
+        give_up_the_folders(c)
         status = lambda: subprocess.run([c.binary, "status", "--addr", c.nodes("eu-west")[0]["addr"]], capture_output=True, text=True)
         began = time.monotonic()
         while (last := status()).returncode and time.monotonic() - began < 25:

@@ -4,6 +4,20 @@ Europe is behind in lane us-west, and one of its clients makes a strong read the
 started empty. With --control nobody makes that read."""
 from lib.dev import *
 
+
+def give_up_the_folders(c):
+    """Follows status's advice: two emptied regions now wait until their folders are declared lost."""
+    def work():
+        for _ in range(60):
+            time.sleep(0.3)
+            status = subprocess.run([c.binary, "status", "--addr", c.nodes("eu-west")[0]["addr"]], capture_output=True, text=True)
+            for name, region in set(re.findall(r"`homestead declare-lost ([\w-]+)` in ([\w-]+)", status.stdout)):
+                subprocess.run([c.binary, "declare-lost", "--addr", c.nodes(region)[0]["addr"], name], capture_output=True)
+            if status.returncode == 0:
+                return
+    threading.Thread(target=work, daemon=True).start()
+
+
 with cluster("--port", "0", "--shards", "1", "--memory", "128MiB") as c:
     c.await_ready()
     key, west, europe = "k{us-west/user}", c.conn("us-west"), c.conn("eu-west")
@@ -20,6 +34,7 @@ with cluster("--port", "0", "--shards", "1", "--memory", "128MiB") as c:
     c.fault("wipe", "us-west", "us-east")
     c.fault("heal")
     c.fault("start", "us-west", "us-east")
+    give_up_the_folders(c)
     c.await_ready(60)
     time.sleep(12)
     print(subprocess.run([c.binary, "status", "--addr", c.nodes("eu-west")[0]["addr"]], capture_output=True, text=True).stdout)

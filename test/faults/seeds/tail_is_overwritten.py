@@ -6,7 +6,7 @@ Every other disk is then lost. That of us-east-1 never fails, so the write shoul
     tail_is_overwritten.py old       us-east-2 returns on a disk from between its election and the write
 
 $NEW names a binary, and $PORT the first of 24 ports."""
-import json, os, shutil, signal, subprocess, sys, tempfile, time
+import json, os, re, shutil, signal, subprocess, sys, tempfile, time
 from lib.dev import Cluster, need, until_answered
 
 MODE, PORT, KEY = sys.argv[1], int(os.environ.get("PORT", 20100)), "balance:{us-west/u1}"
@@ -73,6 +73,13 @@ def script(c):
         shutil.rmtree(node(SECOND)["dir"], ignore_errors=True)
         shutil.copytree(backup, node(SECOND)["dir"])
     c.fault("start", "us-west", "us-east")
+    for _ in range(100):  # adapted: follows status's advice, as the emptied folders are now waited for. The sound one is never given up.
+        time.sleep(0.3)
+        status = subprocess.run([c.binary, "status", "--addr", node(FIRST)["addr"]], capture_output=True, text=True)
+        for name in set(re.findall(r"`homestead declare-lost (us-\w+-\d)`", status.stdout)) - {FIRST}:
+            subprocess.run([c.binary, "declare-lost", "--addr", node(name)["addr"], name], capture_output=True)
+        if status.returncode == 0:
+            break
     c.await_ready(60)
     other, balance = (until_answered(lambda: c.conn("us-west")("GET", k), 20, "no read") for k in ("other:{us-west/u2}", KEY))
     print(subprocess.run([c.binary, "status", "--addr", node(FIRST)["addr"]], capture_output=True, text=True).stdout)

@@ -20,7 +20,7 @@ with real(regions=("west", "east"), shards=1, top='kept_log = "128MiB"') as c:
     conn.sock.settimeout(30)
     key, value = lambda h: f"catalogue:{{west/shop{h}}}", lambda h, f: stem[(at := (h * 7919 + f * 4001) % 2_000_000):at + 4000]
     change = lambda h, f: os.urandom(2000).hex() if "--control" in sys.argv else value(h, f)[:-8] + os.urandom(4).hex()
-    lines = lambda: [f"{n}: {l.strip()[:260]}" for n in c.names() for l in open(f"{c.dir}/{n}.log") if "damaged" in l]
+    lines = lambda: [f"{n}: {l.strip()[:260]}" for n in c.names() for l in open(f"{c.dir}/{n}.log") if "damaged" in l or "does not fit" in l]  # adapted: a misfit has a line of its own
     for h in range(1000):
         for first in range(0, FIELDS, 500):
             conn.load((("HSET", key(h), f, value(h, f)) for f in range(first, first + 500)), 100)

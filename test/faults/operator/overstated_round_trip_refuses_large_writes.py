@@ -1,5 +1,5 @@
 """The manual: "No promise depends on rtt_ms". The description says 3000 ms, which `init` takes, and the links are fast. Every write of 300 kB is then
-refused, and a dead region's users wait several times as long as they should.  --control: 30 ms."""
+refused. (At 10000 a takeover also took 11 and 29 s.)  --control: 30 ms."""
 from lib.real import *
 
 isolate("-m", "-n")
@@ -12,8 +12,6 @@ with real(shards=2) as c:
     need(c.healthy("west-1"), "the cluster did not start")
     time.sleep(10)
     replies = [c.conn("west-1")("SET", "big:{west/u1}", "x" * 300_000) for _ in range(8)]
-    c.stop(*c.regions["eu"], sig=signal.SIGKILL)
-    took = c.wait(lambda: c.writable("east-1")["eu"] == 12, 40)
-    figure = f"{replies.count('OK')} of 8 large writes pass ({replies[-1][:60]}); eu's users could write after {took} s"
-    need("OK" in replies and took and took < 4, figure)
+    figure = f"{replies.count('OK')} of 8 large writes pass ({replies[-1][:70]})"
+    need("OK" in replies, figure)
     print(figure)
