@@ -14,6 +14,6 @@ Recent replies alone, the first idea, do nothing here: the whole pipeline is in 
 
 **Cost.** A pipeline with more than 32 calls that return data takes one more round trip. Reads that a node answers at once are not calls. A node may hold 64 MiB more than its budget. Clients that never read can have writes that return data refused for the 30 s until they are closed.
 
-**Left.** If small replies are followed by very large ones without a pause, one window's worth of calls starts on the wrong forecast. Their replies are kept, but reads among them may be refused.
+**Left.** If small replies are followed by very large ones without a pause, one window's worth of calls starts on the wrong forecast. Their replies are kept, but reads among them may be refused, and so may writes at twice the budget.
 
 **Tests.** `internal/redis/server/room_test.go` has one for each row.

@@ -55,6 +55,10 @@ func (c *conn) resend() (open bool) {
 }
 
 func (c *conn) submitAgain(p *pending) {
+	if !c.mayStart(p.returnsData, p.shape) {
+		p.Result = c.server.overBudget()
+		return
+	}
 	p.Result, p.Waited, p.Round, p.Bulk = call.Result{Reply: p.Reply[:0]}, 0, c.resender.round, true
 	p.replyAccount.Settle(c.server.budget, 0)
 	p.seat, _ = p.window.Enter(admission.Applicant{Slot: p.Slot, Bytes: p.Program.Size(), Again: true}, c.now)

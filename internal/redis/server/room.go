@@ -51,6 +51,11 @@ func (c *conn) awaitForecast() {
 	}
 }
 
+// mayStart is false for a call whose reply would have to be kept, however large, by a node that is overrun.
+func (c *conn) mayStart(returnsData bool, s shape) bool {
+	return !returnsData || s.readOnly || !c.server.budget.Overrun()
+}
+
 // awaitRoom first waits for the connection's own share of the budget, and only then in the line for the whole.
 // The first in line goes on up to its share, and stays the first until it fits again. Otherwise clients that
 // read only once they have sent everything would wait for each other.
@@ -63,6 +68,7 @@ func (c *conn) awaitRoom() {
 	}
 	c.inLine.Store(true)
 	c.await(func() bool { return c.place.First() || c.fitsBudget() })
+	c.leadsLine.Store(c.place.First())
 	c.inLine.Store(false)
 	c.settle()
 }
@@ -74,6 +80,7 @@ func (c *conn) leaveLine() {
 	if c.place.First() && !c.output.aborted.Load() {
 		c.server.lineMoved.Store(true)
 	}
+	c.leadsLine.Store(false)
 	c.place.Leave()
 	c.place = nil
 }

@@ -1,12 +1,14 @@
 package server
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/homestead-db/homestead/internal/base/budget"
+	"github.com/homestead-db/homestead/internal/core/call"
 )
 
 // startPatientRig starts a server that times nothing by itself.
@@ -17,11 +19,13 @@ func startPatientRig(t *testing.T, b *budget.Budget, pipelineBytes int) *rig {
 	})
 }
 
-// fill takes some of a budget until the test ends.
-func (r *rig) fill(bytes int) {
+// fill takes some of a budget until it is freed or the test ends.
+func (r *rig) fill(bytes int) (free func()) {
 	other := new(budget.Account)
 	other.Settle(r.budget, bytes)
-	r.t.Cleanup(func() { other.Settle(r.budget, 0) })
+	free = func() { other.Settle(r.budget, 0) }
+	r.t.Cleanup(free)
+	return free
 }
 
 // outwait has the patrol look at the only connection for longer than its patience.
@@ -130,4 +134,34 @@ func (p *peer) expectLengths(lengths ...int) {
 			p.t.Fatalf("got %.100q, want %d bytes", got.Bytes, want)
 		}
 	}
+}
+
+func TestWritesThatReturnDataAreNotSentAgainByANodeThatIsOverrun(t *testing.T) {
+	const limit, requests, answered = 64 << 20, 1400, 50
+	buffers, other, tried := budget.New(limit), new(budget.Account), map[string]bool{}
+	r := startRig(t, func(o *Options, _ *limits) {
+		o.Budget = buffers
+		o.Backend = &fickleBackend{fakeBackend: o.Backend.(*fakeBackend), refuses: func(k *call.Call) string {
+			if tried[string(k.Partition)] {
+				t.Errorf("%s was sent again", k.Partition)
+			}
+			if tried[string(k.Partition)] = true; len(tried) <= answered {
+				return ""
+			}
+			other.Settle(buffers, 2*limit)
+			return busy
+		}}
+	})
+	var pops []string
+	for i := range requests {
+		pops = append(pops, fmt.Sprint("LPOP user", 1000+i))
+	}
+	p := r.dial()
+	p.send(pops...)
+	p.expect(slices.Repeat([]string{"nil"}, answered)...)
+	p.expect(slices.Repeat([]string{"-TRYAGAIN: …"}, requests-answered)...)
+	backend := r.options.Backend.(*fickleBackend)
+	backend.mu.Lock()
+	defer backend.mu.Unlock()
+	other.Settle(buffers, 0)
 }

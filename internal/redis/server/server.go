@@ -109,7 +109,7 @@ type Server struct {
 
 	budget                                            *budget.Budget
 	rejected, dropped, authFailures, refused, unknown atomic.Uint64
-	// lineMoved says that the first in line for the budget has had its turn, since the patrol last looked.
+	// lineMoved says that the first in line for the budget has read replies or had its turn, since the patrol last looked.
 	lineMoved atomic.Bool
 	fragile   atomic.Int32 // see countFragile
 
