@@ -9,7 +9,8 @@ import (
 
 // A few bytes of request may make a draft of megabytes, which then waits for room in the lane. So large
 // drafts are charged to the budget. One that finds no room is thrown away as soon as it is made,
-// and its task waits in line to make it again.
+// and its task waits in line to make it again. There is always room for one, so that small requests
+// carry on whatever other clients do.
 
 // keptBytes is how much a sequencer has in large drafts before it keeps no more.
 const keptBytes = 16 << 20
@@ -30,10 +31,11 @@ func (k *keeper) keep(b *budget.Budget, d *draft) bool {
 	}
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	if d.dropped || k.closed || k.bytes >= keptBytes || !k.account.Grow(b, k.bytes+bytes) {
+	if d.dropped || k.closed || !k.admits(b) {
 		return false
 	}
 	k.bytes, d.charged = k.bytes+bytes, bytes
+	k.account.Settle(b, k.bytes)
 	return true
 }
 
@@ -50,7 +52,11 @@ func (k *keeper) release(b *budget.Budget, d *draft) {
 func (k *keeper) hasRoom(b *budget.Budget) bool {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	return k.bytes < keptBytes && !b.Exhausted()
+	return k.admits(b)
+}
+
+func (k *keeper) admits(b *budget.Budget) bool {
+	return k.bytes == 0 || k.bytes < keptBytes && !b.Exhausted()
 }
 
 // callForDraft wakes the task that has waited longest to make its draft again, if that might be kept.

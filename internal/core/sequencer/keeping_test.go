@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"testing"
 
+	"github.com/homestead-db/homestead/internal/base/budget"
 	"github.com/homestead-db/homestead/internal/core/call"
 	"github.com/homestead-db/homestead/internal/core/flow"
 )
@@ -47,4 +48,16 @@ func TestDraftsThatWaitAreChargedForAndBounded(t *testing.T) {
 	if r.s.Close(); r.s.Budget.Used() != 0 {
 		t.Errorf("%d bytes are charged after the tenure", r.s.Budget.Used())
 	}
+}
+
+func TestOneDraftIsKeptThoughOthersHaveSpentTheBudget(t *testing.T) {
+	r := newRig(t)
+	new(budget.Account).Settle(r.s.Budget, 1<<30)
+	if !r.s.Budget.Exhausted() {
+		t.Fatal("the budget has room")
+	}
+	r.write("SETRANGE here/u 399999 x")
+	r.work()
+	r.confirm()
+	r.expect(":400000")
 }
