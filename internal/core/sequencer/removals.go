@@ -25,15 +25,16 @@ const (
 
 // removals is what the tenure has seen in this age and the last.
 type removals struct {
-	ages      [2]removalAge
-	forgotten lane.Position // the last entry that an earlier age knew of
-	turnAt    time.Duration
+	ages        [2]removalAge
+	forgotten   lane.Position // the last entry that an earlier age knew of
+	now, turnAt time.Duration
 }
 
 type removalAge struct {
 	entries  map[event]lane.Position // the last in which each happened
 	arrivals map[uint64]arrival      // by the partition's hash
 	last     lane.Position
+	count    int // of the entries, but for partitionLostKey, which repeats another
 }
 
 // An event is something that an entry does to a key or a partition, by its hash.
@@ -57,7 +58,7 @@ type arrival struct {
 }
 
 func (r *removals) current() *removalAge {
-	if age := &r.ages[0]; len(age.entries)+len(age.arrivals) >= ageRemovals {
+	if age := &r.ages[0]; age.count+len(age.arrivals) >= ageRemovals {
 		r.turn()
 	}
 	if r.ages[0].entries == nil {
@@ -68,17 +69,20 @@ func (r *removals) current() *removalAge {
 
 func (r *removals) turn() {
 	r.forgotten, r.ages = max(r.forgotten, r.ages[1].last), [2]removalAge{{}, r.ages[0]}
+	r.turnAt = r.now + ageTime
 }
 
 func (r *removals) tick(now time.Duration) {
-	if now >= r.turnAt {
+	if r.now = now; now >= r.turnAt {
 		r.turn()
-		r.turnAt = now + ageTime
 	}
 }
 
 func (r *removals) note(kind eventKind, hash uint64, at lane.Position) {
 	age := r.current()
+	if kind != partitionLostKey && age.entries[event{kind, hash}] == 0 {
+		age.count++
+	}
 	age.entries[event{kind, hash}], age.last = at, at
 }
 

@@ -153,3 +153,25 @@ func TestWatchOfAMissingKeyFollowsItsPartition(t *testing.T) {
 		}
 	}
 }
+
+func TestTheLastMinuteOrSoManyRemovalsAreRemembered(t *testing.T) {
+	for _, earlier := range []int{0, 1, ageRemovals / 2, ageRemovals - 1, ageRemovals} {
+		var r removals
+		var at lane.Position
+		remove := func(keys int) {
+			for range keys {
+				at++
+				r.note(keyRemoved, uint64(at), at)
+				r.note(partitionLostKey, uint64(at), at)
+			}
+		}
+		r.tick(0)
+		r.tick(ageTime - time.Second)
+		remove(earlier)
+		watched := at
+		remove(ageRemovals - 1)
+		if r.tick(ageTime); r.forgotten > watched {
+			t.Errorf("after %d earlier removals, %d recent ones are forgotten", earlier, r.forgotten-watched)
+		}
+	}
+}
