@@ -19,6 +19,8 @@ const (
 	// maxScanSlots caps the slots of one step, and maxScanBytes the values that it reads.
 	maxScanSlots = 1024
 	maxScanBytes = 4 << 20
+	// An overdue key counts as so many of those, since its home has to be asked about it.
+	overdueBytes = maxScanBytes / 128
 )
 
 // A survey is a SCAN step under way. Its count runs down as keys are visited.
@@ -39,6 +41,13 @@ type visit struct {
 	hash uint64
 	key  []byte
 	record
+}
+
+func (v *visit) surcharge(r *Runner) (bytes int) {
+	if v.overdue(r.env.NowMillis) {
+		return overdueBytes
+	}
+	return 0
 }
 
 // SurveySlot returns the slot at which a SCAN command's cursor points. An
@@ -147,7 +156,7 @@ func (s *survey) scanSlot(r *Runner, tx *store.Tx) {
 		if v.hash >= end {
 			continue
 		}
-		s.count, s.bytesLeft = s.count-visitCost(v.key), s.bytesLeft-len(v.payload)
+		s.count, s.bytesLeft = s.count-visitCost(v.key), s.bytesLeft-len(v.payload)-v.surcharge(r)
 		switch {
 		case partition.Hidden(s.slot, v.key) || s.typed && !is(s.typeName, kindNames[v.kind]) || !s.admits(r, v.key):
 		case v.overdue(r.env.NowMillis):
@@ -178,7 +187,7 @@ func (s *survey) visitor(r *Runner, end *uint64, parse func(*record, []byte) boo
 		if listed := store.Unfit(stored) && !s.typed; !listed && !parse(&v.record, stored) { // a lost value's key still exists
 			r.refuse(errDamaged)
 		}
-		count, bytesLeft, last = count-visitCost(v.key), bytesLeft-len(stored), v.hash
+		count, bytesLeft, last = count-visitCost(v.key), bytesLeft-len(stored)-v.surcharge(r), v.hash
 		s.visits = append(s.visits, v)
 		return true
 	}
