@@ -11,3 +11,5 @@
 **Not covered.** A node cannot see a client's timeouts. Cutting off every go-redis would break loaders that have set long ones, so it goes by the one default that shows, RESP3. With `Protocol: 2` and default timeouts the resend remains. So it does beyond two million commands, whose refusals alone pass the limit on waiting replies.
 
 **Tests.** `TestABatchIsCutOffBeforeGoRedisResendsIt`, `TestTheBacklogOfAResetConnectionIsDropped`.
+
+**A second round.** A model that tested the fix ran go-redis 9.21, whose pipeline still ran three times: releases before 9.22 give up after 3 s. Those are now known by the version that they send, and cut off after 1 s. The same test covers both.

@@ -72,13 +72,24 @@ func TestInfoSaysThatANodeIsLoading(t *testing.T) {
 }
 
 func TestABatchIsCutOffBeforeGoRedisResendsIt(t *testing.T) {
+	for version, haste := range map[string]time.Duration{"9.24.0": 0, "9.22.0": 0, "9.21.0": 2 * time.Second, "9.7.3": 2 * time.Second} {
+		t.Run(version, func(t *testing.T) { testCutoff(t, version, haste) })
+	}
+}
+
+func testCutoff(t *testing.T, version string, haste time.Duration) {
 	r := startRig(t, func(_ *Options, l *limits) { l.roomTimeout, l.batchTime = time.Hour, time.Hour })
 	p := r.dial()
-	p.play("HELLO 3 -> …\nCLIENT SETINFO LIB-NAME go-redis(,go1.26) -> OK")
+	p.play("HELLO 3 -> …\nCLIENT SETINFO LIB-NAME go-redis(,go1.26) -> OK\nCLIENT SETINFO LIB-VER " + version + " -> OK")
 	const count = 4000 // more than a window takes
 	r.backend.hold()
 	p.send(slices.Repeat([]string{"INCR k"}, count)...)
-	started := r.awaitBacklog(count, func(c *conn) { c.cutoff.began -= time.Hour })
+	started := r.awaitBacklog(count, func(c *conn) {
+		if at, _ := c.cutAt(); at-c.cutoff.began != time.Hour-haste {
+			t.Errorf("the batch has %v", at-c.cutoff.began)
+		}
+		c.cutoff.began -= time.Hour - haste
+	})
 	r.backend.answer(started)
 	for i := range count {
 		if got := p.receive().String(); strings.Contains(got, "TRYAGAIN: batch too long") != (i >= len(started)) {
