@@ -9,3 +9,5 @@
 **Fix.** A table with a version that the store never writes is damaged. Pebble is shown an empty `OPTIONS`, as nothing in it is needed. Neither costs anything.
 
 **Test.** `TestASpoiledFileGivesTheRightDataOrDamage`.
+
+**Open.** A table of format 4 can hold both banks. Damage to it can fail the checkpoint that erases one, which stops the node once. `TestADamagedTableOfFormat4FailsNoCheckpoint` is expected to fail.

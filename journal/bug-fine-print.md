@@ -16,3 +16,5 @@
 **The last sync.** Take a run in which power fails before a sync reaches the disk, and one in which the sync ends, is acknowledged, and its blocks are then zeroed. After a reboot the disks are the same, so the second is noticed only if the first counts as a loss too. Every power cut would then need an order. Acknowledging only after a second sync would move the doubt, at twice the latency, and still not bring the entry back. The next note closes the window within 200 ms, and a mark does after a mere crash.
 
 **Test.** `TestRecoveryAdoptsWritesThatDamageHasCutOff`.
+
+**Open.** Damage in the last sync: `TestDamageInTheLastSyncIsNoTornWrite` is expected to fail.

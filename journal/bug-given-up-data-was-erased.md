@@ -24,3 +24,10 @@ It costs room and time for one more copy of the shard, on each replica that retu
 
 - Stopping the replica in both cases needs no copy, but a region that was declared lost would then need an operator to come back.
 - Keeping every tail that is replaced would leave folders behind after ordinary failovers. So a write counts only if this replica knew it to be final.
+
+## Open
+
+Each has a test that is expected to fail.
+
+- A confirmed write that a returning replica did not know to be final is not set aside: `TestAConfirmedWriteInATailIsSetAside`.
+- `declare-lost` is taken for a node that runs on a frozen disk: `TestANodeThatRunsCannotBeDeclaredLost`.

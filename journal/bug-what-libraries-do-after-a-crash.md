@@ -15,4 +15,4 @@ A drain does not move phpredis's cluster client either. Only `MOVED` would, whic
 
 **What could be mended.** [Planned stops](bug-planned-stops-repeat-writes.md) no longer set any of this off. ioredis no longer sends `WATCH` and `EXEC` to different nodes after an earlier death. rueidis is known by its tracking as well as its name (`TestRueidisIsKnownUnderAnotherName`). A drain or a stop withholds no byte from valkey-glide, which was not run.
 
-**Test.** `TestAWriteWhoseReplyIsLostRunsOnce`, which is expected to fail.
+**Tests.** `TestAWriteWhoseReplyIsLostRunsOnce`, `TestGoRedisLeavesADeadNodeIfItSendsOnlyTransactions` and `TestAGuardTestsTheKeyThatIoredisPrefixes`, which are expected to fail.

@@ -15,3 +15,5 @@
 **Tests.** `TestASpoiledFileGivesTheRightDataOrDamage`, `TestTheScrubFindsZerosThatLookLikePadding`, `TestTablesOfTheSameShapeDifferInSize`.
 
 **What failed.** Sizes alone: two stores that had taken the same writes with other values had tables of the same size.
+
+**Open.** An old table of the same name and size: `TestAnOldTableOfTheSameSizeIsNoticed` is expected to fail.

@@ -81,22 +81,24 @@ func TestRecoveryWaitsForASlowEntryThatIsNotFinal(t *testing.T) {
 
 func TestTakeoverWaitsForASlowEntryThatIsNotFinal(t *testing.T) {
 	t.Parallel()
-	slowCrossings(t, 4, func(w *world, rate, bytes int) {
-		w.pin(w.homed(usWest, "photo"), usWest)
-		back := w.kill(w.nodesIn(usWest)...)
-		w.expectNext(usEast, w.homed(usWest, "user"), 0)
-		w.kill(w.nodesIn(euNorth)...) // so that the taker needs the stand-in's log
-		w.run(second)
-		heal := w.strandEntry(usEast, usWest, bytes)
-		back()
-		w.run(3 * second)
-		standIn := w.leader(usEast)
-		standIn.ignores = func(e host.Event) bool { // so that it does not take the lane itself
-			return strings.Contains(render(reflect.ValueOf(e)), "lane.Promise")
-		}
-		w.throttleAll(rate)
-		heal()
-		w.expectNext(usEast, w.homed(usWest, "user"), 1)
-		standIn.ignores = nil
-	})
+	slowCrossings(t, 4, (*world).takeOverSlowly)
+}
+
+func (w *world) takeOverSlowly(rate, bytes int) {
+	w.pin(w.homed(usWest, "photo"), usWest)
+	back := w.kill(w.nodesIn(usWest)...)
+	w.expectNext(usEast, w.homed(usWest, "user"), 0)
+	w.kill(w.nodesIn(euNorth)...) // so that the taker needs the stand-in's log
+	w.run(second)
+	heal := w.strandEntry(usEast, usWest, bytes)
+	back()
+	w.run(3 * second)
+	standIn := w.leader(usEast)
+	standIn.ignores = func(e host.Event) bool { // so that it does not take the lane itself
+		return strings.Contains(render(reflect.ValueOf(e)), "lane.Promise")
+	}
+	w.throttleAll(rate)
+	heal()
+	w.expectNext(usEast, w.homed(usWest, "user"), 1)
+	standIn.ignores = nil
 }

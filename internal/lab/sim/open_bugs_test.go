@@ -1,0 +1,179 @@
+package sim
+
+import (
+	"fmt"
+	"github.com/homestead-db/homestead/internal/base/partition"
+	"github.com/homestead-db/homestead/internal/storage/headroom"
+	"github.com/homestead-db/homestead/internal/storage/store"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/homestead-db/homestead/internal/core/call"
+	"github.com/homestead-db/homestead/internal/lab/history"
+	"github.com/homestead-db/homestead/internal/lab/knownbug"
+)
+
+// playBug plays a script that an open bug ends with a complaint. Any other failure is the test's.
+func playBug(t *testing.T, bug string, l layout, complaint string, script func(w *world)) {
+	t.Helper()
+	w := newWorld(newRandom(0), l, flaggedTrace())
+	w.watch.stopped = true
+	err := w.attempt(func() {
+		w.await(recoveryTime, w.unsettled)
+		w.run(1500 * millisecond)
+		clear(w.coverage)
+		script(w)
+	})
+	if err != nil && !strings.Contains(err.Error(), complaint) {
+		t.Fatal(err)
+	}
+	knownbug.Expect(t, bug, func(t testing.TB) {
+		if err != nil {
+			t.Fatal(err)
+		}
+	})
+}
+
+func TestClocksThatAllStoodStillServeNoOldRead(t *testing.T) {
+	t.Parallel()
+	playBug(t, "clocks-that-stop-or-agree", referenceLayout(), "read missed a write", func(w *world) {
+		w.readOnWaking(noClock, nil, usWest, history.Bounded)
+	})
+}
+
+func TestTwoWrongClocksExpireNothingEarly(t *testing.T) {
+	t.Parallel()
+	for complaint, skew := range map[string]time.Duration{"a key does not expire on time": 2 * time.Hour, "a ONCE id was forgotten early": 50 * time.Hour} {
+		t.Run(skew.String(), func(t *testing.T) {
+			l := referenceLayout()
+			l.limits.SweepKeys = 64
+			playBug(t, "clocks-that-stop-or-agree", l, complaint, func(w *world) {
+				home, via := w.leader(usWest), w.gateway(usWest)
+				timer := w.startTimer(via, w.sweptFirst(usWest), time.Hour)
+				w.run(500 * millisecond)
+				w.setClock(home, skew)
+				w.setClock(others(w.nodesIn(usWest), home)[0], skew)
+				w.run(6 * second) // for the sweep
+				w.verify(via, timer)
+			})
+		})
+	}
+}
+
+func TestALoadSwitchesToNoPartThatIsKnownToBeDamaged(t *testing.T) {
+	t.Parallel()
+	l := crampedLayout()
+	l.regions = 3
+	playBug(t, "load-switches-to-a-damaged-part", l, "gave up sound data", func(w *world) {
+		w.halfStaged()
+		heal, follower := w.isolate(usEast, bothWays), others(w.nodesIn(usEast), w.leader(usEast))[0]
+		w.run(5 * second) // for a checkpoint
+		w.spoilPart(follower)
+		follower.model().store.ScrubNow()
+		w.run(second)
+		w.expect(follower.cells()[0].Status().Damage == "" && !damaged(follower.cells()[0]), "the damage is not just the part's")
+		switched := false
+		w.overhear = func(p *process, event string) {
+			switched = switched || p == follower && event == "the replica's data is damaged, and will be mended from other nodes"
+		}
+		heal()
+		w.awaitReady(usEast)
+		w.expect(!switched, "%s gave up sound data for a part that it knew to be damaged", follower.node.Name)
+	})
+}
+
+func TestANodeThatRunsCannotBeDeclaredLost(t *testing.T) {
+	t.Parallel()
+	playBug(t, "given-up-data-was-erased", referenceLayout(), "was declared lost while it ran", func(w *world) {
+		nodes := w.nodesIn(usEast)
+		w.unattended = true
+		w.isolate(euNorth, bothWays)
+		w.freeze(nodes[2])
+		w.run(5 * second)
+		w.reboot(nodes[:2]...)()
+		w.run(10 * second)
+		w.command(usEast, call.Request{Kind: call.DeclareNodeLost, Node: nodes[2].node.ID})
+		w.run(2 * second)
+		w.expect(w.coverage["an operator has declared a node lost"] == 0, "%s was declared lost while it ran", nodes[2].node.Name)
+	})
+}
+
+// Power fails as a write is confirmed, before any disk says that it is final. The folders of its
+// four holders go missing, are declared lost, and come back one by one.
+func TestAConfirmedWriteInATailIsSetAside(t *testing.T) {
+	t.Parallel()
+	playBug(t, "given-up-data-was-erased", referenceLayout(), "no node has set the write aside", func(w *world) {
+		m, user := w.unattendedMounts(), w.homed(usWest, "user")
+		holders, restart := w.writeWithout((*world).reboot, user)
+		w.watch.rivalry, w.receipts, w.history.Ops = true, nil, nil
+		all(m.swap(holders...), restart)()
+		w.expectWaitFor(user, holders...)
+		w.insist(usWest, call.DeclareLost, usWest)
+		w.command(usEast, call.Request{Kind: call.DeclareLost, Region: usEast})
+		w.expectNext(usWest, user, 0)
+		for _, p := range holders {
+			m.swap(p)()
+			w.run(10 * second)
+			w.awaitReady(p.node.Region)
+		}
+		w.expect(slices.ContainsFunc(holders, func(p *process) bool { return len(p.givenUp()) > 0 }), "no node has set the write aside")
+	})
+}
+
+// The disk has room for 20 keys. It is given 40, which are then deleted.
+func TestADiskThatWasTooSmallCatchesUpOnceTheDataFits(t *testing.T) {
+	t.Parallel()
+	playBug(t, "small-disk-stays-aside", referenceLayout(), "has not caught up", func(w *world) {
+		name, via := w.homed(usWest, "user"), w.gateway(usWest)
+		small := others(w.nodesIn(usEast), w.leader(usEast))[0]
+		keys := func() (n int) {
+			data, _ := small.cells()[0].Snapshot()
+			defer data.Close()
+			err := data.Walk(partition.Slot([]byte(name)), store.Records, nil, func(key, _ []byte) bool {
+				if !partition.IsFloor(key) {
+					n++
+				}
+				return true
+			})
+			w.expect(err == nil, "%v", err)
+			return n
+		}
+		w.repeatedly(func() {
+			if small.room = headroom.Ample; keys() > 20 {
+				small.room = headroom.Exhausted
+			}
+		})
+		for _, words := range [][]string{{"SET", "1"}, {"DEL"}} {
+			for i := range 40 {
+				key := fmt.Sprintf("%d{%s}", i, name)
+				reply := w.runCommand(via, []byte(name), partition.Slot([]byte(name)), slices.Insert(slices.Clone(words), 1, key)...)
+				w.expect(reply == "+OK\r\n" || reply == ":1\r\n", "%s gave %q", words[0], reply)
+				w.run(100 * millisecond)
+			}
+		}
+		w.run(60 * second)
+		w.expect(keys() == 0, "%s has not caught up, although no data is left", small.node.Name)
+	})
+}
+
+// About one seed in thirty stalls. Any change to the protocol may alter which, so this looks for one.
+func TestTakeoverOverVerySlowLinksNeverStalls(t *testing.T) {
+	t.Parallel()
+	l := roomyLayout()
+	l.regions = 4
+	const first = 63 // which stalled when this was written
+	knownbug.Expect(t, "takeover-stalls-on-slow-links", func(t testing.TB) {
+		for seed := uint64(first); seed < first+400; seed++ {
+			w := newWorld(newRandom(seed), l, flaggedTrace())
+			if err := w.attempt(func() {
+				w.await(recoveryTime, w.unsettled)
+				w.run(1500 * millisecond)
+				w.takeOverSlowly(20_000, 240<<10)
+			}); err != nil && strings.Contains(err.Error(), "no write is taken") {
+				t.Fatalf("seed %d: %v", seed, err)
+			}
+		}
+	})
+}
