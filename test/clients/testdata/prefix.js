@@ -1,0 +1,15 @@
+// Has ioredis guard a key under keyPrefix, and prints what the key then holds. Its arguments are HOST PORT.
+
+const Redis = require("ioredis");
+const [host, port] = process.argv.slice(2);
+
+async function main() {
+  const client = new Redis(port, host, { keyPrefix: "app:" });
+  const key = "order:{u42}";
+  await client.set(key, "first");
+  await client.multi().call("HS.REQUIRE", key, "MISSING").set(key, "second").exec().catch(() => {});
+  console.log(await client.get(key));
+  client.disconnect();
+}
+
+main();

@@ -1,0 +1,61 @@
+package clients
+
+import (
+	"net"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/redis/go-redis/v9"
+
+	"github.com/homestead-db/homestead/internal/lab/dev"
+	"github.com/homestead-db/homestead/internal/lab/dev/devtest"
+	"github.com/homestead-db/homestead/internal/lab/knownbug"
+)
+
+func TestAGuardTestsTheKeyThatIoredisPrefixes(t *testing.T) {
+	if installed == "" {
+		t.Skip("HOMESTEAD_TEST_CLIENTS is not set")
+	}
+	t.Setenv("NODE_PATH", filepath.Join(installed, "node_modules"))
+	host, port, _ := net.SplitHostPort(devtest.Start(t, dev.Options{}).Manifest().Nodes[0].Addr)
+	output, err := exec.CommandContext(t.Context(), "node", filepath.Join("testdata", "prefix.js"), host, port).Output()
+	must(t, err)
+	knownbug.Expect(t, "what-libraries-do-after-a-crash", func(t testing.TB) {
+		if got := strings.TrimSpace(string(output)); got != "first" {
+			t.Errorf("a write that required a missing key left %q", got)
+		}
+	})
+}
+
+func TestGoRedisLeavesADeadNodeIfItSendsOnlyTransactions(t *testing.T) {
+	cluster, ctx := devtest.Start(t, dev.Options{}), t.Context()
+	nodes := cluster.Manifest().NodesIn(cluster.Manifest().Regions[0])
+	// By default it reloads its map after a minute, which a slow machine might take.
+	client := redis.NewClusterClient(&redis.ClusterOptions{Addrs: []string{nodes[0].Addr}, ClusterStateReloadInterval: time.Hour})
+	t.Cleanup(func() { _ = client.Close() })
+	used, err := client.MasterForKey(ctx, "key")
+	must(t, err)
+	victim := slices.IndexFunc(nodes, func(n dev.ManifestNode) bool { return n.Addr == used.Options().Addr })
+	must(t, cluster.Fault("kill", nodes[victim].Name))
+	transact := func(client redis.Cmdable) error {
+		_, err := client.TxPipelined(ctx, func(tx redis.Pipeliner) error { return tx.Set(ctx, "key", 1, 0).Err() })
+		return err
+	}
+	await(t, "a new client's transaction", func() bool {
+		fresh := redis.NewClusterClient(&redis.ClusterOptions{Addrs: []string{nodes[(victim+1)%len(nodes)].Addr}})
+		defer func() { _ = fresh.Close() }()
+		return transact(fresh) == nil
+	})
+	knownbug.Expect(t, "what-libraries-do-after-a-crash", func(t testing.TB) {
+		for range 3 {
+			if err = transact(client); err == nil {
+				return
+			}
+		}
+		t.Error(err)
+	})
+}
