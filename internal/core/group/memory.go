@@ -101,7 +101,7 @@ func (g *Group) forget() {
 // regain is for a replica that holds all that its member has acknowledged, as of the next sync.
 func (g *Group) regain() {
 	m := &g.log.memory
-	if sighted := m.sighted(g.self); m.Forgot || m.Stint.before(sighted) || m.Stint.Generation < g.standing.RecoveryGeneration {
+	if sighted := m.sighted(g.self); m.Forgot || m.Stint.before(sighted) || m.Stint.Generation < g.standing.RecoveryGeneration || g.Provisional() {
 		for _, s := range [...]Stint{sighted, {Generation: g.logStanding().RecoveryGeneration}} {
 			if m.Stint.before(s) {
 				m.Stint = s
@@ -168,10 +168,18 @@ func (g *Group) takeStint(heard map[topology.NodeID]*Welcome) bool {
 	return false
 }
 
-// Founders returns those that have a part in a leader's provisional generation.
-func (g *Group) Founders() []Founder {
-	if !g.Provisional() || g.bootstrap == nil {
-		return nil
+// Founders returns the voters that founded a leader's provisional generation. In an established one it returns
+// all, as of its last recovery: their marks may have vouched for folders that were replaced on other machines.
+func (g *Group) Founders() (founders []Founder) {
+	for _, id := range g.members.Voters {
+		if !g.Provisional() {
+			founders = append(founders, Founder{ID: id, Since: g.standing.RecoveryGeneration})
+		} else if m := g.bootstrap.founder(id); m != nil {
+			founders = append(founders, *m)
+		}
 	}
-	return slices.DeleteFunc(slices.Clone(g.bootstrap.Founders), func(m Founder) bool { return !g.members.votes(m.ID) || !g.present(m.ID) })
+	return founders
 }
+
+// Silent reports whether a founder has yet to take part in a leader's provisional generation.
+func (g *Group) Silent(id topology.NodeID) bool { return g.Provisional() && !g.present(id) }

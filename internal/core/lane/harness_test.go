@@ -152,7 +152,7 @@ func (c *testCell) Provisional() bool          { return c.provisional }
 func (c *testCell) Damaged() []topology.NodeID { return nil }
 func (c *testCell) Absent() []topology.NodeID  { return c.absent }
 
-func (c *testCell) Members() []Member { return c.members }
+func (c *testCell) Members() (present, silent []Member) { return c.members, nil }
 
 func (c *testCell) Plans() []uint64 { return make([]uint64, len(c.cells)) }
 

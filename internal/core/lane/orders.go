@@ -17,6 +17,8 @@ type orders struct {
 	nodes      []topology.NodeID
 	startEmpty bool // see vacancy.go
 	startAbove Epoch
+	// unattested are the members that this leader has renewed only to be safe. They need no order of their own.
+	unattested []topology.NodeID
 }
 
 func (e *Replicator) waiting() bool {

@@ -44,8 +44,8 @@ type Env interface {
 	Absent() []topology.NodeID
 	// Damaged returns those that damage has cost entries, if no member is whole.
 	Damaged() []topology.NodeID
-	// Members returns those that have a part in a provisional generation.
-	Members() []Member
+	// Members returns the generation's founders: those that have a part in it, and those that may yet.
+	Members() (present, silent []Member)
 	// Plans returns, by region, the number of the last known plan for where its cell should
 	// be. A cell that lacks its own latest may not know who its members were.
 	Plans() []uint64

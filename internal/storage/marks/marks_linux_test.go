@@ -48,6 +48,24 @@ func TestAMarkOutlivesItsTable(t *testing.T) {
 	}
 }
 
+func TestMarksStopVouchingOnceTheirNodeStartsInAnotherFolder(t *testing.T) {
+	for node, want := range map[string]group.Trust{"a": group.Rebooted, "b": group.Unbroken} {
+		first, second := marked(t), t.TempDir()
+		t.Cleanup(func() { _ = Forget(second) })
+		table := open(t, first, "a")
+		table.Tie(nil, nil)
+		table.Store(2, example)
+		_ = table.Close()
+
+		_ = open(t, second, node).Close()
+		table = open(t, first, "a")
+		table.Tie(nil, nil)
+		if mark, _ := table.Load(2); mark.Trust != want {
+			t.Errorf("after a start of %s in another folder, a's mark is %+v", node, mark)
+		}
+	}
+}
+
 func TestMarksVouchOnlyBesideTheirTiedFile(t *testing.T) {
 	const first, second = "first", "second"
 	for name, c := range map[string]struct {

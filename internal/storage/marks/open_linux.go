@@ -74,6 +74,9 @@ func openAsOf(booted time.Duration, folder, identity string, shards int) (_ *Tab
 			_ = held.Close()
 		}
 	}()
+	if err := untieOthers(folder, identity); err != nil {
+		return nil, err
+	}
 	size := headerBytes + wordBytes + shards*slotBytes
 	if info.Size() != int64(size) {
 		// Written out, so that a lack of memory is an error now and not a fault later.
@@ -155,16 +158,45 @@ func removeOrphans() {
 	})
 }
 
+// untieOthers has the marks of a node's other folders stop vouching for them, as they are about to fall behind: see Table.Tie.
+func untieOthers(folder, identity string) error {
+	for path, other := range tables() {
+		if other == folder || path != pathFor(other, identity) {
+			continue
+		}
+		file, err := os.OpenFile(path, os.O_WRONLY|syscall.O_NOFOLLOW, 0)
+		if err == nil {
+			_, err = file.WriteAt(make([]byte, sumsBytes), sumsOffset)
+			err = errors.Join(err, file.Close())
+		}
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
+	return nil
+}
+
 // remove removes this user's tables for some folders. A table that stays does no harm.
 func remove(unwanted func(folder string) bool) {
+	for path, folder := range tables() {
+		if unwanted(folder) {
+			_ = os.Remove(path)
+		}
+	}
+}
+
+// tables returns the folder of each of this user's tables, by the table's path.
+func tables() map[string]string {
+	folders := map[string]string{}
 	paths, _ := filepath.Glob(filepath.Join(sharedMemory, fmt.Sprintf(filePattern, "*")))
 	for _, path := range paths {
 		if info, err := os.Lstat(path); err != nil || !info.Mode().IsRegular() || !ours(info) {
 			continue
 		}
 		content, _ := os.ReadFile(path)
-		if folder, _, whole := bytes.Cut(content, []byte{0}); whole && unwanted(string(folder)) {
-			_ = os.Remove(path)
+		if folder, _, whole := bytes.Cut(content, []byte{0}); whole {
+			folders[path] = string(folder)
 		}
 	}
+	return folders
 }

@@ -26,10 +26,12 @@ type Rules struct {
 	Missed bool
 	// Renewals has the other regions record the folders that a recovery goes on with.
 	Renewals bool
+	// Unattested has them also record a founder that no other could tell to have forgotten.
+	Unattested bool
 }
 
 // Current are the rules that the code follows.
-var Current = Rules{true, true, true, true, true, true}
+var Current = Rules{true, true, true, true, true, true, true}
 
 // A Budget bounds how often each thing happens in a run. All else is unbounded.
 type Budget struct {

@@ -13,7 +13,18 @@ var (
 	joins      = Budget{Swaps: 4, Writes: 1}
 	recoveries = Budget{Swaps: 3, Writes: 1, Doubts: 1, Recoveries: 1}
 	longer     = Budget{Swaps: 5, Writes: 1, Doubts: 1, Recoveries: 1}
+	longest    = Budget{Swaps: 6, Writes: 1, Doubts: 1, Recoveries: 1}
 )
+
+// nobodyCanTell has a member return to its first folder, as both that had recorded its second leave theirs.
+var nobodyCanTell = []string{
+	"A starts on its other folder", "A takes a stint", "B records A's folder", "C records A's folder", "A joins", "A catches up",
+	"A starts on its other folder", "B starts on its other folder", "C starts on its other folder",
+}
+
+func TestTheRulesHoldWhenNobodyCanTell(t *testing.T) {
+	modeltest.Prove(t, func(b Budget) model.Spec[state] { return current(b).After(nobodyCanTell...) }, longest)
+}
 
 func TestTheRulesHold(t *testing.T) {
 	if unseen := modeltest.Prove(t, current, joins, recoveries); len(unseen) > 0 {
@@ -33,6 +44,7 @@ func TestEachRuleIsNeeded(t *testing.T) {
 		{Rule: "Recorded", Claim: AmnesiaShows, Budget: joins},
 		{Rule: "Unique", Claim: AmnesiaShows, Budget: longer, Large: true},
 		{Rule: "Missed", Claim: AmnesiaShows, Budget: longer},
+		{Rule: "Unattested", Claim: AmnesiaShows, Budget: longest, After: nobodyCanTell},
 		{Rule: "Renewals", Claim: AmnesiaShows, Budget: recoveries},
 	})
 }

@@ -147,7 +147,7 @@ func (s step) recoverWithout(laggard name) {
 	s.left.Recoveries--
 	s.generation++
 	for i, m := range s.members {
-		if m.role == founder && s.forgotten[i] && s.Renewals {
+		if m.role == founder && (s.forgotten[i] || s.Unattested && !s.attested(name(i))) && s.Renewals {
 			s.renewals[i] = s.generation
 		}
 		s.replaced = s.replaced || m.role == founder && m.standIn
@@ -162,4 +162,14 @@ func (s step) recoverWithout(laggard name) {
 	}
 	s.forgotten = [size]bool{}
 	s.add("all but %v commit a recovery", laggard)
+}
+
+// attested reports whether a member's earlier folders are known to some other founder.
+func (s *step) attested(i name) bool {
+	for j := range name(size) {
+		if j != i && s.members[j].role == founder && !s.forgotten[j] {
+			return true
+		}
+	}
+	return false
 }

@@ -1,0 +1,94 @@
+package sim
+
+import (
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/homestead-db/homestead/internal/core/call"
+	"github.com/homestead-db/homestead/internal/storage/marks"
+)
+
+func (m mounts) settleOnOthers(nodes ...*process) {
+	m.swap(nodes...)()
+	m.run(second)
+	m.await(recoveryTime, m.unsettled)
+	m.run(2 * second)
+}
+
+// hideHolders confirms a write, and restarts its holders on their other folders. It must outlast that.
+func (m mounts) hideHolders(partition string) {
+	holders, restart := m.writeWithout((*world).reboot, partition)
+	all(m.swap(holders...), restart)()
+	m.run(8 * second)
+	m.expectRefusals(partition)
+	m.swap(holders...)()
+	m.expectNext(usWest, partition, 1)
+}
+
+// A member returns to its first folder just when those that had recorded its second cannot say so.
+func TestAFolderChangesWhileNoMemberCanTell(t *testing.T) {
+	t.Parallel()
+	for _, thirdIsDown := range []bool{false, true} {
+		play(t, func(w *world) {
+			m, partition, west := w.unattendedMounts(), w.homed(usWest, "user"), w.nodesIn(usWest)
+			m.settleOnOthers(west[0])
+			w.reboot(west...)
+			if thirdIsDown {
+				m.swap(west[:2]...)()
+				w.run(10 * second)
+			} else {
+				m.settleOnOthers(west...)
+			}
+			m.hideHolders(partition)
+		})
+	}
+}
+
+// Only one other region records a vouch, and that one's folders may be the next to go missing.
+func TestNobodyVouchesBesideAMemberThatHasForgotten(t *testing.T) {
+	t.Parallel()
+	play(t, func(w *world) {
+		m, partition, west := w.unattendedMounts(), w.homed(usWest, "user"), w.nodesIn(usWest)
+		back := w.reboot(w.nodesIn(euNorth)...)
+		all(w.reboot(west...), m.swap(west[0]))()
+		w.run(6 * second)
+		waiting := w.leader(usWest).cells()[0].Status().Waiting
+		w.expect(strings.HasPrefix(waiting, "word from") && !strings.Contains(waiting, "vouch"), "status says: %s", waiting)
+		taken := w.order(usWest, call.Vouch, 0)
+		w.run(2 * second)
+		w.expect(*taken == 0, "the order was taken")
+		back()
+		w.await(recoveryTime, w.unsettled)
+		w.run(2 * second)
+		m.hideHolders(partition)
+	})
+}
+
+// Two regions move to other machines, and back. The marks that they left behind still vouch for the first folders.
+func TestAMarkDoesNotOutrankARenewal(t *testing.T) {
+	t.Parallel()
+	for _, rebooted := range []int{0, 2} { // so that the cells are established at once, or provisional
+		play(t, func(w *world) {
+			m, partition, first := w.unattendedMounts(), w.homed(usWest, "user"), map[*process]*marks.Table{}
+			for _, region := range [][]*process{w.nodesIn(usWest), w.nodesIn(usEast)} {
+				for _, p := range region[rebooted:] {
+					first[p] = p.marks
+				}
+				w.reboot(region...)
+				m.settleOnOthers(region...)
+			}
+			_, restart := w.writeWithout((*world).reboot, partition)
+			moved := slices.Concat(w.nodesIn(usWest), w.nodesIn(usEast))
+			for _, p := range moved {
+				p.marks = first[p]
+			}
+			w.watch.stopped = rebooted == 0 // such a cell is not in doubt until it hears from another region
+			all(m.swap(moved...), restart)()
+			w.run(8 * second)
+			w.expectWaitFor(partition, moved...)
+			all(w.reboot(moved...), m.swap(moved...))()
+			w.expectNext(usWest, partition, 1)
+		})
+	}
+}
