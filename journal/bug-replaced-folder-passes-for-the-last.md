@@ -14,10 +14,11 @@ A node served from two folders in turn, and was then started on the earlier one,
 | As a founder that was silent until the second round had begun (found by reading) | They record silent founders too. |
 | In a recovery that `vouch` ended, which recorded nothing | `vouch` is refused beside a member that has forgotten. |
 | By a change of `dir`, or of machines. The first folder kept its marks, which were believed before the other regions' record. | That record outranks a mark, also in a cell that formed without doubt. A start in one folder demotes the node's marks for its others. |
+| In a cluster of two regions, while the third member was down. Only missing folders then had the record. | There, one forgetful member beside a cell with two is enough to wait. |
 
 ## Cost
 
-A cell with a new, damaged or half rebuilt member cannot be vouched for: it waits for the silent region, or for `declare-lost`. If a recovery with two forgetful members is interrupted, status may name the third as well. A twin that is refused on the node's own machine makes the node's next start count as a reboot.
+A cell with a new, damaged or half rebuilt member cannot be vouched for: it waits for the silent region, or for `declare-lost`. If a recovery with two forgetful members is interrupted, status may name the third as well. With two regions, one lost region and a lost disk in the other need an order. A twin that is refused on the node's own machine makes the node's next start count as a reboot.
 
 ## Tests
 
@@ -31,4 +32,4 @@ A cell with a new, damaged or half rebuilt member cannot be vouched for: it wait
 
 ## Still open
 
-A record helps only while some running folder has it. A third member that goes down just after its cell has formed never gets it. And two regions that both return to other machines, without a reboot, hear of it only once a third answers.
+A record helps only while some running folder has it. A third member that goes down just after its cell has formed never gets it. With two regions, one that returns whole to its earlier folders, while the other lacks its own, looks like one lost region (`TestTwoRegionsMissTheirVolumesInTurn`). And two regions that both return to other machines, without a reboot, hear of it only once a third answers.

@@ -9,10 +9,10 @@ import (
 )
 
 // mourn has an operator declare the folders lost that a replica's recovery waits for, if they are its own
-// cell's. That is done only once two regions have each lost two disks, so a cluster that asks sooner makes no progress.
+// cell's. That is done only once two regions have each lost two disks, or one of only two has, so a cluster that asks sooner makes no progress.
 func (p *process) mourn(c *cell.Cell) {
 	for _, id := range c.Unmounted() {
-		if p.processes[id-1].node.Region == p.node.Region && p.bereaved().Len() >= 2 {
+		if p.processes[id-1].node.Region == p.node.Region && p.bereaved().Len() >= min(2, p.regions-1) {
 			p.cover("operator: declare a folder lost")
 			order := call.Request{Kind: call.DeclareNodeLost, Node: id, Slot: p.cluster.SlotsOf(c.Shard()).First}
 			p.life.deliver(p.life.host.Prepare(&call.Call{Request: order, Done: func(*call.Call) {}}))

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/homestead-db/homestead/internal/core/call"
+	"github.com/homestead-db/homestead/internal/lab/knownbug"
 	"github.com/homestead-db/homestead/internal/storage/marks"
 )
 
@@ -91,4 +92,52 @@ func TestAMarkDoesNotOutrankARenewal(t *testing.T) {
 			w.expectNext(usWest, partition, 1)
 		})
 	}
+}
+
+// Only the folders that go missing know that the first member has served from another.
+func TestTwoRegionsWaitForFoldersThatMayHideARenewal(t *testing.T) {
+	t.Parallel()
+	l := referenceLayout()
+	l.regions = 2
+	playOn(t, l, scriptSeeds, func(w *world) {
+		m, partition, west := w.unattendedMounts(), w.homed(usWest, "user"), w.nodesIn(usWest)
+		w.reboot(west[2])
+		m.swap(west[0])()
+		w.run(10 * second)
+		m.hideHolders(partition)
+	})
+}
+
+func TestOneLostRegionOfTwoNeedsNobody(t *testing.T) {
+	t.Parallel()
+	l := referenceLayout()
+	l.regions = 2
+	playOn(t, l, scriptSeeds, func(w *world) {
+		partition := w.homed(usWest, "user")
+		w.unattended = true
+		_, restart := w.writeWithout((*world).reboot, partition)
+		all(w.wipe(w.nodesIn(usWest)...), restart)()
+		w.expectNext(usWest, partition, 1)
+	})
+}
+
+// What runs then looks just like one lost region, which must need nobody.
+func TestTwoRegionsMissTheirVolumesInTurn(t *testing.T) {
+	t.Parallel()
+	l := referenceLayout()
+	l.regions = 2
+	knownbug.Expect(t, "replaced-folder-passes-for-the-last", func(t testing.TB) {
+		w := newWorld(newRandom(0), l, flaggedTrace())
+		if err := w.attempt(func() {
+			w.await(recoveryTime, w.unsettled)
+			m, partition := w.unattendedMounts(), w.homed(usWest, "user")
+			m.settleOnOthers(w.nodesIn(usEast)...)
+			w.must(w.write(w.gateway(usWest), partition))
+			all(w.reboot(w.nodes()...), m.swap(w.nodes()...))()
+			w.run(8 * second)
+			w.expectRefusals(partition)
+		}); err != nil {
+			t.Fatal(err)
+		}
+	})
 }
