@@ -12,6 +12,6 @@ As a second check, an entry lists the moved partitions that it writes for, with 
 
 **Rejected.** Cutting each lane before its first orphan, in a recovery. That gives up other users' confirmed writes, which a sound disk holds.
 
-**Cost.** A region that is behind in one lane confirms nothing in another beyond a move between them, so the next nearest does. A handoff is therefore sent at once to the new home's partner too. Each write for a moved partition carries its name once more, and costs each replica a lookup in memory.
+**Cost.** A region that is behind in one lane confirms nothing in another beyond a move between them, so the next nearest does, and [nothing moves unless there is one](bug-move-stops-the-new-home.md). A handoff is therefore sent at once to the new home's partner too. Each write for a moved partition carries its name once more, and costs each replica a lookup in memory.
 
 **Tests.** `lane/handoff_test.go`, `cell/floors_test.go`, `sequencer/order_test.go`, and the model `following`. Seeds never lost a confirmed write's last holder, so they could not meet this. Every 37th now empties two regions amid moves. With the rule and its second check taken out, 3 of 24 such seeds lost confirmed writes or met a patch that did not fit.

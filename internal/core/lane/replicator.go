@@ -104,6 +104,7 @@ type track struct {
 	transit  transit
 	grant    grant
 	fresh    freshness
+	finals   history // of how far the lane was final here
 
 	recorded Position      // how far the cell's followers know the lane to be final
 	spreadAt time.Duration // when the other regions last made progress, or had no need to
@@ -127,6 +128,7 @@ func NewReplicator(cluster *topology.Cluster, state *State, batchBytes int, env 
 	for id := range state.Logs {
 		t := &track{id: ID(id), log: &state.Logs[id]}
 		t.intake.expected = t.log.Last()
+		t.finals.note(t.log.PointAt(t.log.Final), 0)           // for all it knows, since long ago
 		t.grant = grant{until: now + leaseTime, assumed: true} // the last leader may have just granted one
 		e.lanes = append(e.lanes, t)
 	}
@@ -203,6 +205,7 @@ func (e *Replicator) Tick() {
 		return
 	}
 	for _, t := range e.lanes {
+		t.finals.note(t.log.PointAt(t.log.Final), now)
 		e.tickTransit(t, now)
 		e.tickTenure(t, now)
 		e.tickTakeover(t, now)

@@ -39,8 +39,8 @@ func (s *Sequencer) move(r *call.Request, header partition.Header) status {
 	switch {
 	case s.tx.Err() != nil:
 		return needsLoad
-	case !s.Regions.Welcomes(r.Region):
-		return s.refuse("that region is down, drained or still catching up")
+	case !s.Regions.Welcomes(r.Region, header):
+		return s.refuse("that region is down, drained or still catching up, or too few others keep up")
 	case lane.ID(r.Region) == s.Lane:
 		s.putHeader(r.Partition, header)
 	default:
@@ -60,7 +60,7 @@ func (s *Sequencer) follow(writer topology.Region, name []byte, header partition
 	}
 	switch {
 	case header.Pinned, len(name) > command.MaxKeyBytes: // which has no keys, though a DEL may name it
-	case (why != mobility.Stay && header.Chosen || first) && lane.ID(writer) != s.Lane && s.Regions.Welcomes(writer):
+	case (why != mobility.Stay && header.Chosen || first) && lane.ID(writer) != s.Lane && s.Regions.Welcomes(writer, header):
 		s.handOff(name, header, writer, why)
 	case first:
 		s.putHeader(name, header)
@@ -81,11 +81,11 @@ func (s *Sequencer) Visit(reader topology.Region, name []byte) {
 // sendAway hands a partition off, in a transaction of its own.
 func (s *Sequencer) sendAway(name []byte, to topology.Region, why mobility.Reason, reads *store.ReadSet) {
 	tx, hash := &s.tx, partition.Hash(name)
-	if !s.Regions.Welcomes(to) || !s.room.hasSpare() {
+	if !s.room.hasSpare() {
 		return
 	}
 	s.begin(partition.Slot(name), reads)
-	if header := s.header(name, hash); tx.Err() == nil && header.Lane == s.Lane && !header.Pinned {
+	if header := s.header(name, hash); tx.Err() == nil && header.Lane == s.Lane && !header.Pinned && s.Regions.Welcomes(to, header) {
 		s.handOff(name, header, to, why)
 		s.commit(name, hash, &header)
 	}
