@@ -34,7 +34,7 @@ with contextlib.ExitStack() as stack:
         if said("west-3", "has left its cell"):
             break
         time.sleep(0.002)
-    # Adapted: the move may rightly wait for the frozen store. west-3 then keeps its data.
+    # The move may rightly wait for the frozen store. west-3 then keeps its data.
     need(said("west-3", "has left its cell") or "--control" not in sys.argv and said("west-1", '"learner":"west-4"'), "the move did not begin")
     c.procs["east-1"].send_signal(signal.SIGSTOP), c.procs["east-2"].send_signal(signal.SIGSTOP)  # east goes first
     time.sleep(0.5)

@@ -48,7 +48,7 @@ with real() as c:
         dead = [n for n in c.names() if c.procs[n].poll() is not None]
         lost = sum(v != "800" for v in c.conn("west-4").pipeline([("GET", k) for k in keys]))
         figure = f"with every real folder back, status is {'healthy' if healthy else 'not healthy'}, {len(dead)} nodes have exited, and {lost} of {len(keys)} confirmed writes are lost"
-        # Adapted: the order gave the writes up, so they need not be served. But no node may exit, and for each shard that is not served
+        # The order gave the writes up, so they need not be served. But no node may exit, and for each shard that is not served
         # status must name where the old data is: set aside, or in a replica that has stopped on the conflict or waits for an order.
         said, values = c.run("west-4", "status")[1], c.conn("west-4").pipeline([("GET", k) for k in keys])
         shard_of = lambda slot: slot * c.shards // 16384

@@ -24,7 +24,7 @@ try:
             c.start("west-1")
         order.join()
         fell = control != ("unfinished true" in open(c.data("west-1") + "/founding").read())
-        # Adapted: a cluster may refuse to serve until the order is repeated, if status says so.
+        # A cluster may refuse to serve until the order is repeated, if status says so.
         if not c.healthy("west-2", 15) and "repeat `homestead found`" in c.run("west-2", "status")[1]:
             c.run("west-1", "found")
         if c.healthy("west-2") and fell:
@@ -40,7 +40,7 @@ try:
         os.rename(c.data(n), c.data(n) + ".volume")
     c.start(*c.names())
     time.sleep(10)
-    # Adapted: the order is repeated, whatever status advises.
+    # The order is repeated, whatever status advises.
     said = c.run("west-1", "found")[1].strip()
     c.healthy("west-1", 10)
     absent = c.conn("west-1").pipeline([("GET", k) for k in keys]).count(None)

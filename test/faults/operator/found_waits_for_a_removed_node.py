@@ -13,7 +13,7 @@ try:
     c.start(*c.names())
     time.sleep(3)
     code, said = c.run("west-1", "found")
-    if code and "`homestead init` into a new folder" in said:  # Adapted: follow the refusal's advice.
+    if code and "`homestead init` into a new folder" in said:  # Follow the refusal's advice.
         c.stop(*c.names())
         shutil.rmtree(f"{scratch}/homestead-config"), shutil.rmtree(f"{scratch}/data")
         c.init()

@@ -3,17 +3,18 @@ and starts the nodes of a wrong region with empty folders. The shard must then b
   --lost     three regions, of which one is wrong. A sound one loses its disks, and is started empty as the dispute waits for it.
              The shard may wait, but the wrong balance must not win.
   --control  the emptied region's nearest neighbour is a sound one"""
-from planted import *
+from lib.planted import *
 
 lost, control = "--lost" in sys.argv, "--control" in sys.argv
 # Each region is 30 ms from the next in this list, 60 from the one after, and so on.
 regions = ("west", "east", "eu") if lost else ("west", "east", "eu", "north")
 wrong = (["eu"] if control else ["east"]) if lost else ["west", "north"] if control else ["west", "east"]
 right = next(r for r in regions[1:] if r not in wrong)
-with real(regions=regions, shards=1) as c:
+with real(regions=regions, shards=1, top='kept_log = "16MiB"') as c:
     plant, conn, tag = planter(c), c.conn("west-1"), "{%s/ann}" % wrong[0]
     conn.load([("SET", "cart" + tag, "a" * 200), ("SET", "balance" + tag, 100)])
-    save(c, conn)
+    for _ in range(2):  # until the logs have lost their start, so that an empty region needs a copy
+        save(c, conn)
     for region in wrong:
         c.stop(*c.regions[region])
         for n in c.regions[region]:
@@ -29,7 +30,7 @@ with real(regions=regions, shards=1) as c:
     need(c.wait(lambda: c.conn(right + "-1")("GET", "cart" + tag) and "replicas differ" in log(c, right + "-1"), 20), "the trial is void: no dispute")
     time.sleep(6)
     need("have settled" not in log(c, right + "-1"), "the trial is void: it was settled")
-    print(*{l.strip()[:420] for l in c.run(right + "-1", "status")[1].splitlines() if "agree" in l}, sep="\n")
+    print(next((l for l in c.run(right + "-1", "status")[1].splitlines() if "agree" in l), "status does not speak of it"))
     for attempt in range(1 if lost else 2):
         if not lost:
             c.power_off(*c.regions["west"])
@@ -38,6 +39,7 @@ with real(regions=regions, shards=1) as c:
         c.start(*c.regions["west"])
         settled = c.wait(lambda: "have settled" in log(c, right + "-1"), 30)
         print(f"west was started empty; settled after {settled} s;", {r: c.conn(r + "-1")("HS.ADMIN", "DIGEST") for r in regions}, flush=True)
+        print(*(l[40:220] for n in c.regions["west"] for l in log(c, n).splitlines() if "copy of the data" in l), sep="\n")
         if settled:
             c.healthy(right + "-1", 40)
             break

@@ -15,7 +15,7 @@ with real(regions=("west", "east"), shards=3) as c:
                                "-e", f"inject=newfstatat:error=EIO:when=1..{1 if '--control' in sys.argv else 2}",
                                c.binary, "node", "--config", f"{c.dir}/homestead-config/{victim}/homestead.toml"], stderr=open(f"{c.dir}/{victim}.log", "a"), start_new_session=True)
     try:
-        # Adapted: the node may fail its start instead.
+        # The node may fail its start instead.
         need(c.wait(lambda: "set aside" in open(f"{c.dir}/{victim}.log").read() or tracer.poll() is not None, 20), "the trial is void: no call failed")
         need("INJECTED" in open(c.dir + "/trace").read(), "the trial is void: no call failed")
         time.sleep(1)

@@ -16,11 +16,11 @@ with real(regions=("west", "east"), shards=3) as c:
     tracer = subprocess.Popen(["strace", "-f", "-qq", "-o", "/dev/null", "-e", "trace=openat", "-e", "inject=openat:error=EMFILE", "-P", path, "-p", str(c.procs[victim].pid)])
     time.sleep(1)
     conn.load(("HS.DO", u, "ONCE", "o-7", "RUN", 2, "INCR", "paid" + u) for u in users)
-    # Adapted: a node that only logs the error is killed at that point.
+    # A node that only logs the error is killed at that point.
     exited = c.wait(lambda: orders() or c.procs[victim].poll() is not None or "witness" in log(), 90)
     tracer.terminate()
     need(exited, "the trial is void: no call failed")
-    tracer.wait()
+    tracer.kill()
     time.sleep(1)
     if c.procs[victim].poll() is None:
         c.stop(victim, sig=signal.SIGKILL)

@@ -1,13 +1,11 @@
-"""Shared by the scripts here. Gives stopped nodes wrong data that passes its checksums, as test/cluster/disputes_test.go does.
-It builds plant.go.txt inside the checkout, so run from the project's root."""
+"""Gives stopped nodes wrong data that passes its checksums, as test/cluster/disputes_test.go does."""
 from lib.real import *
 
 HERE = os.path.dirname(os.path.abspath(__file__))
 
 
 def planter(c):
-    json.dump({"Replace": {os.path.abspath("cmd/planted/main.go"): HERE + "/plant.go.txt"}}, open(c.dir + "/overlay.json", "w"))
-    subprocess.run(["go", "build", "-overlay", c.dir + "/overlay.json", "-o", c.dir + "/plant", "./cmd/planted"], check=True)
+    subprocess.run(["go", "build", "-o", c.dir + "/plant", HERE + "/plant.go"], check=True)
     return lambda node, *words: subprocess.run([c.dir + "/plant", c.data(node) + "/store", *words], check=True)
 
 
