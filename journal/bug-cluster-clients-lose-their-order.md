@@ -16,3 +16,5 @@
 **Cost.** Two thirds of these clients' writes take a hop inside the region, and all the clients of one host, or behind one NAT, use one node. A client that withholds its name gets the old map, and the old hazard.
 
 **Tests.** `TestClientsThatTrustRedirectsSeeOnePrimary`, `TestASplitRequestKeepsItsPlaceInAClusterPipeline`.
+
+**The fix has a bug of its own, which is open.** ioredis now sees replicas, so with `scaleReads` a read takes another connection than the write just before it, and misses that if it is not awaited. Showing them as primaries would send `HS.DO` to any of them again, which takes no option and is worse. `test/faults/clients/ioredis_scale_reads_misses_its_write.py` shows it.

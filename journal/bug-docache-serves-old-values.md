@@ -9,3 +9,5 @@
 **Cost.** `DoCache` fails, as the manual always said. `DisableCache` makes it a plain read.
 
 **Test.** `TestNothingIsAnsweredThatWouldBeCached`.
+
+**The fix went too far at first.** A model that tested it found that go-redis's opt-in cache got an error for every read. That library does look at the refusal, and caches nothing, so its reads are answered again: `TestGoRedisIsAnsweredAsItCachesNothing`.

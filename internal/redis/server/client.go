@@ -142,7 +142,7 @@ func (c *conn) client(args [][]byte) error {
 		}
 		return errNoCaching
 	case sub == "caching":
-		c.wouldCache = id.tracking
+		c.wouldCache = id.tracking && !c.uses("go-redis") // which heeds the refusal
 		return errNoCaching
 	}
 	return unsupportedSubcommand(args, "GETNAME, ID, INFO, LIST, SETINFO, SETNAME and TRACKING")

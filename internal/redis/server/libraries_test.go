@@ -57,6 +57,13 @@ func TestNothingIsAnsweredThatWouldBeCached(t *testing.T) {
 	p.expect(refused, "OK", "QUEUED", "QUEUED", refused, refused, refused, `"v"`)
 }
 
+func TestGoRedisIsAnsweredAsItCachesNothing(t *testing.T) {
+	p := startRig(t, nil).dial()
+	p.play("SET k v -> OK\nCLIENT SETINFO LIB-NAME go-redis(,go1.26) -> OK\nCLIENT TRACKING ON OPTIN -> OK")
+	p.send("CLIENT CACHING YES", "GET k")
+	p.expect("…client-side caching is unsupported…", `"v"`)
+}
+
 func TestRueidisIsKnownUnderAnotherName(t *testing.T) {
 	r := startRig(t, nil)
 	p := r.dial()
