@@ -51,7 +51,12 @@ with real(regions=("west", "east") if WITNESSES else ("west", "east", "eu"), sha
         else:
             time.sleep(4)
             print(c.run("west-2", "status")[1])
-            print("vouch:", c.run("west-2", "vouch"))
+            vouched = c.run("west-2", "vouch")
+            print("vouch:", vouched)
+            if vouched[0]:  # refused, so eu has to answer
+                c.start(*eu)
+                need(c.healthy("west-2"), "west did not recover")
+                c.power_off(*eu)
         earlier = "volume"
     write(200)
     time.sleep(3)
