@@ -44,6 +44,9 @@ const (
 // known to be there. Up to then that release can still use it.
 func (n *node) openStore(ctx context.Context) (err error) {
 	p := n.config
+	if _, err := os.ReadFile(filepath.Join(p.Dir, identityFile)); directio.Unreadable(err) {
+		n.logger.Warn("the folder's identity is damaged, so the node goes by the labels of its store and log", "error", err)
+	}
 	found, err := n.awaitFolder(ctx)
 	if err != nil {
 		return err
