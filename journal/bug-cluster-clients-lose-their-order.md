@@ -13,8 +13,12 @@
 - Changing only `CLUSTER SLOTS`: go-redis asks for `SHARDS` first. It now gets an extra, empty shard there, which makes it fall back, and leaves the true leaders for programs to read.
 - Showing the others to redis-py as replicas: its asyncio client never updates a node's role, and then finds no primary. node-redis ignores replicas, and was stranded. For both they are second claims to slot 0 instead.
 
-**Cost.** Two thirds of these clients' writes take a hop inside the region, and all the clients of one host, or behind one NAT, use one node. A client that withholds its name gets the old map, and the old hazard.
+**Cost.** Two thirds of these clients' writes take a hop inside the region, and all the clients of one host, or behind one NAT, use one node.
 
 **Tests.** `TestClientsThatTrustRedirectsSeeOnePrimary`, `TestASplitRequestKeepsItsPlaceInAClusterPipeline`.
 
-**The fix has a bug of its own, which is open.** ioredis now sees replicas, so with `scaleReads` a read takes another connection than the write just before it, and misses that if it is not awaited. Showing them as primaries would send `HS.DO` to any of them again, which takes no option and is worse. `test/faults/clients/ioredis_scale_reads_misses_its_write.py` shows it.
+The fix had [a bug of its own](bug-scale-reads-misses-its-write.md).
+
+**A second round.** Only those four names got the map, so the same libraries still lost carts with their names withheld, and so would any fork. The rule is now the other way round. A connection that has sent `HELLO` or any name sees one primary, in `SLOTS`, `SHARDS` and `NODES`, unless its library is known to keep a command to one slot. `TestAnUnknownLibrarySeesOnePrimaryInEveryView` shows it. That costs unknown libraries the hop too. One that ignores replicas, as node-redis does without its name, has only its seeds to ask when its node dies.
+
+**Left.** A connection that has said nothing at all still sees the leaders, as load generators and scripts find them that way. go-redis 8 and node-redis over RESP2 without its name send those same bytes. No map suits both: with several primaries the order cannot be kept, as above. Giving them one node too takes the removal of one condition in `needsSoleNode`, and a name for every tool that looks for a leader. `TestAClientThatSaysNothingAboutItselfSeesOnePrimary` is expected to fail.

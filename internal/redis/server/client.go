@@ -81,6 +81,7 @@ func (c *conn) hello(args [][]byte) error {
 	if id.right == 0 {
 		return refusal("NOAUTH HELLO must be called with the client already authenticated, or with AUTH <user> <pass>")
 	}
+	id.greeted = true
 	c.assume(id)
 	return c.replyWith(fields{
 		"server", "homestead", "version", compatibleVersion, "proto", id.protocol(), "id", int(c.id),

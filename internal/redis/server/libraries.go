@@ -15,11 +15,24 @@ var (
 	onNodeJS = []string{"ioredis", "node-redis"}
 	// closeTogether may close all their connections when one fails, and then go on with a transaction without its WATCH.
 	closeTogether = []string{"redis-py"}
-	// trustRedirects count on MOVED and CROSSSLOT to keep a key's requests on one connection. See soleSlotsView.
-	trustRedirects = []string{"go-redis", "ioredis", "node-redis", "redis-py"}
+	// keepToOneSlot split or reject a command on several slots themselves. See needsSoleNode.
+	keepToOneSlot = []string{"rueidis", "jedis", "Lettuce", "Glide"}
 )
 
+// kin returns the name of the connection's library, or of the one that it is a fork of.
+func (id *identity) kin() string {
+	switch {
+	case id.library == "valkey":
+		return "rueidis"
+	case strings.HasPrefix(id.library, "valkey-py"):
+		return "redis-py"
+	case strings.HasPrefix(id.library, "iovalkey"), strings.HasPrefix(id.name, "ioredis-cluster("): // with which it asks for the map
+		return "ioredis"
+	}
+	return id.library
+}
+
 func (c *conn) uses(libraries ...string) bool {
-	name := c.identity.Load().library
+	name := c.identity.Load().kin()
 	return slices.ContainsFunc(libraries, func(library string) bool { return strings.HasPrefix(name, library) })
 }

@@ -11,7 +11,7 @@ import (
 )
 
 func TestClientsThatTrustRedirectsSeeOnePrimary(t *testing.T) {
-	for _, library := range []string{"go-redis(,go1.26)", "ioredis", "node-redis", "redis-py"} {
+	for _, library := range []string{"go-redis(,go1.26)", "node-redis", "redis-py", "valkey-py", "unknown"} {
 		var views []string
 		for self := range 3 {
 			p := startRig(t, func(o *Options, _ *limits) { o.Self = o.Cluster.Nodes[self] }).dial()

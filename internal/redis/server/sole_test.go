@@ -1,0 +1,42 @@
+package server
+
+import (
+	"testing"
+
+	"github.com/homestead-db/homestead/internal/lab/knownbug"
+)
+
+// In the rig, 127.0.0.1 is given the node at port 1, and the other leader is at port 2.
+const soleNode, otherLeader = `["127.0.0.1" 1 "…" []]`, `["127.0.0.1" 2 "…" []]`
+
+func TestNoSlotOfIoredisHasAReplica(t *testing.T) {
+	for _, greeting := range []string{"CLIENT SETINFO LIB-NAME ioredis", "CLIENT SETINFO LIB-NAME iovalkey", "CLIENT SETNAME ioredis-cluster(refresher)"} {
+		for self := range 3 {
+			p := startRig(t, func(o *Options, _ *limits) { o.Self = o.Cluster.Nodes[self] }).dial()
+			p.play(greeting + " -> OK\nCLUSTER SLOTS -> [[0 0 " + soleNode + " " + otherLeader + "] [0 16383 " + soleNode + "]]")
+		}
+	}
+}
+
+func TestAnUnknownLibrarySeesOnePrimaryInEveryView(t *testing.T) {
+	r := startRig(t, func(o *Options, _ *limits) { o.Self = o.Cluster.Nodes[1] })
+	for _, greeting := range []string{"HELLO 2", "CLIENT SETNAME shop", "CLIENT SETINFO LIB-NAME shop"} {
+		r.dial().play(greeting + ` -> …
+			CLUSTER SLOTS -> [[0 16383 ` + soleNode + " " + otherLeader + `]]
+			CLUSTER SHARDS -> [["slots" [0 16383] "nodes" [[…"port" 1 …"master"…] […"port" 2 …"replica"…]]]]
+			CLUSTER NODES -> "… 127.0.0.1:1@0 master - 0 0 1 connected 0-16383\n… 127.0.0.1:2@0 myself,slave … 0 0 1 connected\n"`)
+	}
+}
+
+func TestALibraryThatKeepsToOneSlotSeesTheLeaders(t *testing.T) {
+	startRig(t, nil).dial().play("HELLO 3 -> …\nCLIENT SETINFO LIB-NAME rueidis -> OK\nCLUSTER SLOTS -> [[0 4095 …")
+}
+
+func TestAClientThatSaysNothingAboutItselfSeesOnePrimary(t *testing.T) {
+	p := startRig(t, nil).dial()
+	knownbug.Expect(t, "cluster-clients-lose-their-order", func(t testing.TB) {
+		if p.send("CLUSTER SLOTS"); p.receive().Len > 1 {
+			t.Error("it is shown every leader, and so can send one key's commands to two")
+		}
+	})
+}
