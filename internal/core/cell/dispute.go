@@ -14,6 +14,7 @@ type party struct {
 
 func (p party) Store() *store.Shard  { return p.store() }
 func (p party) Applied() lane.Vector { return p.lanes.Applied() }
+func (p party) Loading() bool        { return p.lanes.Loading }
 
 // SetAside saves the data first, as what is only in the log would not be kept.
 func (p party) SetAside(done func()) (begun bool) {

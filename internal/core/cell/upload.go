@@ -31,7 +31,7 @@ func (c *Cell) serveMember(id topology.NodeID, m *snapshot.Request) {
 func (c *Cell) serveRegion(region topology.Region, m *snapshot.Request) {
 	c.sender.Receive(m, func() *snapshot.Upload {
 		merging := m.Merging != lane.Vector{}
-		if !c.lanes.Meets(m.Needs) || c.unsound() {
+		if !c.lanes.Meets(m.Needs) || c.unsound() || c.dispute.Open() {
 			return nil
 		}
 		reached, data := c.lanes.Applied(), c.store().Snapshot()

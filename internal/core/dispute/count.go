@@ -2,6 +2,7 @@ package dispute
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/core/lane"
@@ -21,12 +22,17 @@ func (s support) compare(other support) int {
 //
 // A cell's members copy their leader, so it is regions that count, and a region is for every claim that any of its
 // members makes. A claim wins if it has more than half of all regions, heard or not, and more support than any other.
+// A region whose members all abstain is not among them.
 func count(claim Claim, claims map[topology.NodeID]Claim, cells [][]topology.NodeID) (nodes []topology.NodeID, wins, complete bool) {
 	if claim.At == (lane.Vector{}) {
 		return nil, false, false
 	}
-	byDigest, complete := map[uint64]support{}, true
+	byDigest, complete, voting := map[uint64]support{}, true, len(cells)
 	for region, members := range cells {
+		if len(members) > 0 && !slices.ContainsFunc(members, func(id topology.NodeID) bool { return claims[id] != abstention }) {
+			voting--
+			continue
+		}
 		for _, id := range members {
 			if made := claims[id]; made.At == claim.At {
 				s := byDigest[made.Digest]
@@ -37,7 +43,7 @@ func count(claim Claim, claims map[topology.NodeID]Claim, cells [][]topology.Nod
 		}
 	}
 	own := byDigest[claim.Digest]
-	wins = 2*own.regions.Len() > len(cells)
+	wins = 2*own.regions.Len() > voting
 	for digest, other := range byDigest {
 		wins = wins && (digest == claim.Digest || own.compare(other) > 0)
 	}

@@ -8,7 +8,7 @@ import (
 	"github.com/homestead-db/homestead/internal/core/lane"
 )
 
-// Each word is a cell, and each letter a member's digest. A dot is silent, and a capital is at other positions.
+// Each word is a cell, and each letter a member's digest. A dot is silent, a dash abstains, and a capital is at other positions.
 func TestCount(t *testing.T) {
 	for testimony, want := range map[string]string{
 		"baa aaa":         "a",
@@ -22,6 +22,10 @@ func TestCount(t *testing.T) {
 		"bbb aaa aaa ...": "",
 		"bbb bbb aaa aaa": "",
 		"baa aaa aaa ...": "a",
+		"--- bbb aaa":     "",
+		"--- aaa":         "a",
+		"--. aaa":         "",
+		"--- bbb aaa aaa": "a",
 		"baa baa":         "a",
 		"bba baa":         "",
 		"bbb bba a.. a..": "a",
@@ -34,6 +38,8 @@ func TestCount(t *testing.T) {
 				id := topology.NodeID(1 + 3*region + i)
 				if cells[region] = append(cells[region], id); digest == 'A' {
 					claims[id] = Claim{lane.Vector{2}, 'a'}
+				} else if digest == '-' {
+					claims[id] = abstention
 				} else if digest != '.' {
 					claims[id] = Claim{at, uint64(digest)}
 				}

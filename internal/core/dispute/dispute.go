@@ -5,6 +5,9 @@
 // the regions wins (count.go), and whoever cannot show that it had that one is outvoted: it sets its data
 // aside, and is mended like a damaged replica. No timer ends a dispute in which none wins.
 //
+// No copy passes between regions meanwhile, as its source would count twice. A cell that came empty, and
+// that the logs cannot fill, abstains.
+//
 // Nobody is in charge. Any replica that has heard enough gives the verdict, and all repeat its number for
 // ever, so that one that was away, or comes back on an old disk, learns of it.
 package dispute
@@ -40,6 +43,8 @@ type Replica interface {
 	Applied() lane.Vector
 	// Unsound reports that its data is known to be damaged or lost.
 	Unsound() bool
+	// Loading reports that its cell needs another region's data.
+	Loading() bool
 	// SaveSoon makes a checkpoint due, as the State has changed.
 	SaveSoon()
 	// SetAside keeps the data as it is now, and then calls done. It may decline for the time being.
@@ -137,6 +142,9 @@ func (p *Party) statement() *Statement {
 	m := &Statement{Settled: p.verdict.Round, Open: p.Open()}
 	if m.Open {
 		m.Claim = p.claims[p.self]
+	}
+	if m.Open && !p.Frozen() && p.replica.Loading() {
+		m.Claim = abstention
 	}
 	return m
 }

@@ -18,6 +18,9 @@ type Claim struct {
 	Digest uint64
 }
 
+// abstention is the claim of a replica whose cell came empty, and needs a copy. No data makes it, as it is at no position.
+var abstention = Claim{Digest: 1}
+
 // Code implements wire.Value.
 func (m *Claim) Code(c *wire.Codec) {
 	m.At.Code(c)

@@ -121,6 +121,11 @@ func playDispute(t *testing.T, regions int, script func(s *shopper, losers *[]*p
 	t.Helper()
 	l := referenceLayout()
 	l.regions = regions
+	playDisputeOn(t, l, script)
+}
+
+func playDisputeOn(t *testing.T, l layout, script func(s *shopper, losers *[]*process)) {
+	t.Helper()
 	playOn(t, l, scriptSeeds, func(w *world) {
 		name := w.homed(usWest, "user")
 		s := &shopper{w, name, "cart{" + name + "}", "balance{" + name + "}"}
@@ -220,6 +225,40 @@ func TestTwoRegionsThatDifferWaitForAnOperator(t *testing.T) {
 		s.wipe(s.nodesIn(usWest)...)()
 		s.awaitAgreement()
 	})
+}
+
+// An emptied region that copied its neighbour would make that one's data count twice.
+func TestARegionThatIsEmptiedInADisputeTakesNoSide(t *testing.T) {
+	t.Parallel()
+	for regions := 2; regions <= 4; regions++ {
+		l := crampedLayout()
+		l.regions = regions
+		playDisputeOn(t, l, func(s *shopper, _ *[]*process) {
+			s.populate(1500) // so that the logs lose their start
+			s.run(5 * second)
+			wrong := s.nodesIn(usWest)
+			if regions == 4 {
+				wrong = slices.Concat(wrong, s.nodesIn(usEast))
+			}
+			s.plant(wrong...)
+			clear(s.coverage)
+			restart := func() {}
+			if regions == 3 { // a sound one, whose nearest is wrong
+				restart = s.wipe(s.nodesIn(usEast)...)
+				s.run(4 * second)
+			}
+			s.try(usWest, call.Write, "APPEND", s.cart, "socks")
+			s.run(second)
+			s.try(topology.Region(regions-1), call.Read, "GET", s.cart)
+			s.run(second)
+			restart()
+			s.run(15 * second)
+			s.expectWaiting(s.nodes())
+			s.wipe(s.nodesIn(usWest)...)()
+			s.awaitAgreement()
+			s.expect(s.coverage[loaded] > 0, "the logs had their start")
+		})
+	}
 }
 
 // The write that hides the misfit is on its way before anybody has heard of that.
