@@ -10,4 +10,4 @@
 
 **Test.** `TestLeadersThatCannotReachEachOtherHandOver`.
 
-**Still open.** A path that drops only full packets, as with a wrong MTU, passes heartbeats, beacons and probes. Its leader and its owner keep their leases, and confirm nothing large. Ending such a tenure would not do, since the same region is the first to take the lane again. A likely cure is in the transport, and was not tried: pad each hello to a full packet, and drop the connection for leases when the one for entries times out. The path is then simply cut.
+A path that drops only full packets has [another cure](bug-wrong-mtu.md).

@@ -36,7 +36,7 @@ func (n *node) status() status.Node {
 		s.GivenUp = n.store.GivenUp()
 	}
 	if err := n.transport.Refusal(); err != nil {
-		s.Refusal = fmt.Sprintf("a peer answers, but they cannot connect (compare their releases, certificates and cluster files): %v", err)
+		s.Refusal = fmt.Sprintf("a peer answers, but they cannot connect (compare their releases, certificates and cluster files, and check the MTU between them): %v", err)
 	}
 	s.Certificate = n.config.CertificateTrouble(time.Now())
 	informed := true

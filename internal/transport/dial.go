@@ -45,7 +45,9 @@ func (ch *channel) dialLoop() {
 	for pause := minRedialPause; ; pause = min(2*pause, maxRedialPause) {
 		if err := ch.dial(); err != nil {
 			ch.elsewhere = !ch.elsewhere
-			ch.dialFailed(err)
+			if ch.dialFailed(err); errors.Is(err, errStalled) && ch.class != Control {
+				ch.transport.doubtPaths()
+			}
 			ch.transport.pause(pause)
 		}
 		ch.mu.Lock()

@@ -25,6 +25,8 @@ const (
 	helloVersion wire.Version = 2
 )
 
+var errStalled = errors.New("the peer is stalled, or the path drops full packets, as with a wrong MTU")
+
 // A Setting is something that all of a cluster's processes must have alike.
 type Setting struct{ Name, Value string }
 
@@ -49,6 +51,7 @@ type hello struct {
 	Probe        bool     // the dialler only asks for the answer's Claim and Founding
 	Eviction     Eviction // with a Refusal, if that is of the dialler's name
 	Founding     uint64   // in the answer to a Probe
+	Padding      []byte   // which fills a packet
 }
 
 func (h *hello) Code(c *wire.Codec) {
@@ -74,6 +77,9 @@ func (h *hello) Code(c *wire.Codec) {
 	wire.Int(c, &h.Eviction)
 	if !c.Decoding() || c.More() {
 		wire.Int(c, &h.Founding)
+	}
+	if !c.Decoding() || c.More() {
+		c.Bytes(&h.Padding)
 	}
 	c.Require(h.Region < topology.MaxRegions && h.Class < classCount)
 }
@@ -121,7 +127,7 @@ func (t *Transport) hello(ch *channel, c *connection) hello {
 		c.token = rand.Uint64()
 	}
 	h := t.greeting(ch.peer)
-	h.Class, h.Incarnation, h.Token = ch.class, ch.incarnation, c.token
+	h.Class, h.Incarnation, h.Token, h.Padding = ch.class, ch.incarnation, c.token, c.padding()
 	return h
 }
 
@@ -233,7 +239,7 @@ func (t *Transport) handshake(raw net.Conn, accepted bool, greet func(*connectio
 	}
 	ch, err := greet(c)
 	if ctx.Err() != nil {
-		return fmt.Errorf("handshake: %w", ctx.Err())
+		return fmt.Errorf("handshake: %w: %w", ctx.Err(), errStalled)
 	}
 	if err != nil || ch == nil {
 		return err

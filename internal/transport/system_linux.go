@@ -53,6 +53,12 @@ func sizeForDistance(fd int) {
 	}
 }
 
+// segmentBytes returns how much of the stream a full packet holds.
+func segmentBytes(fd int) int {
+	bytes, _ := unix.GetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_MAXSEG)
+	return max(bytes, 0)
+}
+
 var sendBufferLimit = sync.OnceValue(func() int {
 	text, _ := os.ReadFile("/proc/sys/net/core/wmem_max")
 	limit, _ := strconv.Atoi(strings.TrimSpace(string(text)))

@@ -15,5 +15,6 @@ func tolerateLoss(int, bool)         {}
 func sizeForDistance(int)            {}
 
 func countPackets(int) packetCounts                       { return packetCounts{} }
+func segmentBytes(int) int                                { return 0 }
 func unsentBytes(int) int                                 { return 0 }
 func sendSegmented(int, []byte, int, netip.AddrPort) bool { return false }

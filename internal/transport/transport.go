@@ -144,6 +144,7 @@ type Transport struct {
 	endpoint *endpoint // or nil
 	registry registry
 	loops    loops
+	doubts   chan struct{} // see doubtPaths
 
 	mu       sync.RWMutex
 	channels map[channelKey]*channel
@@ -163,7 +164,7 @@ func New(o Options) *Transport {
 	if o.Logger == nil {
 		o.Logger = slog.New(slog.DiscardHandler)
 	}
-	t := &Transport{options: o, channels: map[channelKey]*channel{}}
+	t := &Transport{options: o, channels: map[channelKey]*channel{}, doubts: make(chan struct{}, 1)}
 	t.ctx, t.cancel = context.WithCancel(context.Background())
 	t.registry.init(&o)
 	t.loops.main, t.loops.side = &loop{Loop: o.Loop}, map[channelKey]*loop{}
@@ -175,6 +176,7 @@ func New(o Options) *Transport {
 		t.workers.Go(t.acceptLoop)
 	}
 	t.workers.Go(t.sweepLoop)
+	t.workers.Go(t.paddingLoop)
 	return t
 }
 
