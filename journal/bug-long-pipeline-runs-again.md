@@ -8,8 +8,10 @@
 
 **Cost.** Such a batch fails in part, and says which part.
 
-**Not covered.** A node cannot see a client's timeouts. Cutting off every go-redis would break loaders that have set long ones, so it goes by the one default that shows, RESP3. With `Protocol: 2` and default timeouts the resend remains. So it does beyond two million commands, whose refusals alone pass the limit on waiting replies.
+**Not covered.** A go-redis that withholds its name looks like any loader, for which nothing may fail, and still resends. So does one that sends over two million commands, whose refusals alone pass the limit on waiting replies.
 
 **Tests.** `TestABatchIsCutOffBeforeGoRedisResendsIt`, `TestTheBacklogOfAResetConnectionIsDropped`.
 
 **A second round.** A model that tested the fix ran go-redis 9.21, whose pipeline still ran three times: releases before 9.22 give up after 3 s. Those are now known by the version that they send, and cut off after 1 s. The same test covers both.
+
+**A third.** A node cannot see a client's timeouts, so the cutoff went by the one default that shows, RESP3. But `Protocol: 2` is often set for other reasons, and left the resend in place. Now every go-redis is cut off, unless its `IdentitySuffix` says `patient`, which a loader with long timeouts has to set. The test covers RESP2 too, and `TestAPatientGoRedisHasNoCutoff` the way out.

@@ -21,7 +21,8 @@ type batch struct {
 // order, and perhaps what ended as unknown.
 func (b batch) send(w world, at string) (errs []error) {
 	client := redis.NewClient(&redis.Options{
-		Addr: w.cluster.NodesOf(at)[0].Addr, Protocol: 2, MaxRetries: -1, ReadTimeout: 3 * patience, WriteTimeout: 3 * patience,
+		Addr: w.cluster.NodesOf(at)[0].Addr, Protocol: 2, IdentitySuffix: "patient",
+		MaxRetries: -1, ReadTimeout: 3 * patience, WriteTimeout: 3 * patience,
 	})
 	defer func() { _ = client.Close() }()
 	sent := 0

@@ -72,7 +72,7 @@ func startWith(tb testing.TB, o dev.Options) world {
 
 // connect returns a client that never resends, so that tests see every outcome.
 func (w world) connect(addr string) *redis.Client {
-	client := redis.NewClient(&redis.Options{Addr: addr, Protocol: 2, MaxRetries: -1, DialerRetries: 1, PoolSize: 64})
+	client := redis.NewClient(&redis.Options{Addr: addr, Protocol: 2, IdentitySuffix: "patient", MaxRetries: -1, DialerRetries: 1, PoolSize: 64})
 	w.Cleanup(func() { _ = client.Close() })
 	return client
 }

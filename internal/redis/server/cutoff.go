@@ -14,6 +14,8 @@ const (
 	earlierBy = 2 * time.Second
 	// batchGap is the longest that a client takes between two pieces of a pipeline.
 	batchGap = 250 * time.Millisecond
+	// patientGoRedis starts the name of one whose IdentitySuffix says that it waits. Nothing else shows its timeouts.
+	patientGoRedis = "go-redis(patient"
 )
 
 // These causes are short, as there may be millions, and their client reads none until it has sent everything.

@@ -80,14 +80,21 @@ func TestInfoSaysThatANodeIsLoading(t *testing.T) {
 
 func TestABatchIsCutOffBeforeGoRedisResendsIt(t *testing.T) {
 	for version, haste := range map[string]time.Duration{"9.24.0": 0, "9.22.0": 0, "9.21.0": 2 * time.Second, "9.7.3": 2 * time.Second} {
-		t.Run(version, func(t *testing.T) { testCutoff(t, version, haste) })
+		t.Run(version, func(t *testing.T) { testCutoff(t, "3", version, haste) })
 	}
+	t.Run("RESP2", func(t *testing.T) { testCutoff(t, "2", "9.24.0", 0) })
 }
 
-func testCutoff(t *testing.T, version string, haste time.Duration) {
+func TestAPatientGoRedisHasNoCutoff(t *testing.T) {
+	r := startRig(t, func(_ *Options, l *limits) { l.batchTime = 0 })
+	r.dial().play("CLIENT SETINFO LIB-NAME go-redis(patient,go1.26) -> OK\nINCR k -> 1")
+	r.dial().play("CLIENT SETINFO LIB-NAME go-redis(shop,go1.26) -> OK\nINCR k -> -TRYAGAIN: batch too long")
+}
+
+func testCutoff(t *testing.T, protocol, version string, haste time.Duration) {
 	r := startRig(t, func(_ *Options, l *limits) { l.roomTimeout, l.batchTime = time.Hour, time.Hour })
 	p := r.dial()
-	p.play("HELLO 3 -> …\nCLIENT SETINFO LIB-NAME go-redis(,go1.26) -> OK\nCLIENT SETINFO LIB-VER " + version + " -> OK")
+	p.play("HELLO " + protocol + " -> …\nCLIENT SETINFO LIB-NAME go-redis(,go1.26) -> OK\nCLIENT SETINFO LIB-VER " + version + " -> OK")
 	const count = 4000 // more than a window takes
 	r.backend.hold()
 	p.send(slices.Repeat([]string{"INCR k"}, count)...)
