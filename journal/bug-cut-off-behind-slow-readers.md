@@ -12,6 +12,6 @@ Excusing everyone in line was rejected: a crowd of clients that pipeline reads a
 
 **Cost.** That is now so for such clients if they have written. Until they are gone, large requests are refused and pipelines wait.
 
-**Left.** A connection that has only ever read is still closed if it reads nothing for 30 s behind a first that reads nothing either.
+**A second round.** A connection that had only ever read was still closed behind a first that read nothing, although it was itself stuck in sending. It is now excused while 16 KiB of its input wait in the socket. One that has sent everything could read, and is timed as before. So a crowd that never reads is cleared in turn if its pipelines are long, and at once if they are short.
 
 **Tests.** `internal/redis/server/line_test.go`.

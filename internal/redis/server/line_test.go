@@ -44,6 +44,18 @@ func TestAWriterIsKeptHoweverLongItWaitsInLine(t *testing.T) {
 	p.expect("PONG")
 }
 
+func TestAReaderThatIsStillSendingIsKeptInLine(t *testing.T) {
+	r, p := startLine(t)
+	ahead := r.budget.Await(func() {})
+	c, _ := r.lineUp(p, "GET large", func(c *conn) bool { return c.inLine.Load() })
+	p.send("ECHO " + strings.Repeat("x", fullSocketBytes))
+	eventually(t, "the rest has arrived", func() bool { return c.socket.Unread() >= fullSocketBytes })
+	r.outwait(func(*conn) {})
+	ahead.Leave()
+	p.expectLengths(lineReplyBytes, lineReplyBytes, lineReplyBytes)
+	p.expect("PONG")
+}
+
 func TestALineThatIsStuckIsClearedOfDeafReaders(t *testing.T) {
 	r, p := startLine(t)
 	defer r.budget.Await(func() {}).Leave()

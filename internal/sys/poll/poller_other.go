@@ -97,3 +97,5 @@ func transfer(call func(int, []byte) (int, error), fd int, b []byte) (int, error
 }
 
 func unacknowledged(int) int { return 0 }
+
+func unread(int) int { return 0 }
