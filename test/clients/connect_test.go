@@ -24,6 +24,9 @@ var installed = os.Getenv("HOMESTEAD_TEST_CLIENTS")
 // programs that send nothing but transactions.
 const tunedVariable = "HOMESTEAD_TEST_TUNED"
 
+// restartsVariable, if set, says that a standalone client's only node will be down for a while.
+const restartsVariable = "HOMESTEAD_TEST_RESTARTS"
+
 func connectGoRedis(t *testing.T, addr string, cluster bool) redis.UniversalClient {
 	if cluster && os.Getenv(tunedVariable) != "" {
 		client := redis.NewClusterClient(&redis.ClusterOptions{Addrs: []string{addr}, ClusterStateReloadInterval: time.Second})

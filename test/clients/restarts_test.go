@@ -35,6 +35,7 @@ func asPlainlyWritten(turn int, b batch) batch {
 }
 
 func TestNothingRunsTwiceOrUnguardedThroughPlannedWork(t *testing.T) {
+	t.Setenv(restartsVariable, "1")
 	cluster := devtest.Start(t, dev.Options{})
 	region := cluster.Manifest().Regions[2]
 	must(t, cluster.Fault("spawn", region))

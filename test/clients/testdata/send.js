@@ -19,8 +19,8 @@ async function pipeline({ client, send }, commands) {
 
 async function transaction({ client }, key, spoil, commands) {
   let node = client;
+  if (cluster && library === "node-redis") node = await client.getNodeClientForKey(key);
   try {
-    if (cluster && library === "node-redis") node = await client.getNodeClientForKey(key);
     await node.watch(key);
     if (spoil) await node.incr(key);
   } catch {

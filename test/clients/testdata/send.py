@@ -35,7 +35,9 @@ def pipeline(commands):
             pipe.execute_command(*words)
         try:
             return [outcome(reply) for reply in pipe.execute(raise_on_error=False)]
-        except redis.RedisError as error:
+        except redis.ConnectionError as error:
+            if mode == "cluster" or not os.environ.get("HOMESTEAD_TEST_RESTARTS"):
+                raise
             return [outcome(error)]
 
 
