@@ -12,8 +12,8 @@
 
 The manual advised `reinitialize_steps=1` and `slotsRefreshInterval`, which both make a dropped `WATCH` likelier. That advice is gone.
 
-**Cost.** With clients connected, a stop takes 300 ms longer, and delays one reply on each connection by as much. An open transaction or a long batch makes it up to 6 s.
+**Cost.** With clients connected, a stop takes 300 ms longer, and delays one reply on each connection by as much. An open transaction makes it up to 6 s. Two [gaps in this fix](bug-stop-outruns-redis-py.md) were closed later.
 
-**Not covered.** A transaction that stays open for longer is still closed, as by [a crash](bug-what-libraries-do-after-a-crash.md). A stop has to close connections some time, so with asyncio a transaction that begins just then can still lose its `WATCH` to another task.
+**Not covered.** A transaction that stays open for longer is still closed, as by [a crash](bug-what-libraries-do-after-a-crash.md).
 
 **Tests.** `TestAStopWaitsForATransaction`, `TestAStopSparesRedisPyBesideItsTransaction`, `TestADismissalSparesRedisPyBesideItsTransaction`, `TestAStopNeverSplitsAPipeline`, `TestABusyNodeJSClientIsNotReset`, and with five libraries `TestNothingRunsTwiceOrUnguardedThroughPlannedWork`.

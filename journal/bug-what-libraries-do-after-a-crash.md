@@ -7,7 +7,7 @@
 | Resends a write whose reply was lost | One `INCR`, through a proxy that drops the reply, gave 2 in go-redis, redis-py, ioredis and redis-rb | The resend has the bytes of a second `INCR`, on a new connection. Only an id tells them apart, which is `ONCE`. |
 | Sends a transaction without its `WATCH` | ioredis, with its connection killed, and redis-py's cluster client with `reinitialize_steps=1`, after a failover: `EXEC` passed over a changed key | The new connection carries a plain `MULTI`, which is a valid request. The node that knew of the `WATCH` is dead. |
 | Never refreshes its map if it sends only transactions | redis-py got `ConnectionError` six times of six, 8 s after a primary was killed | It speaks only to the dead node. go-redis does the same for a minute, and with a paused one. |
-| Leaves `keyPrefix` off a command that it does not know | ioredis sent `SET p:k` and then `DELIFEQ k` | The prefix is never sent, and a guard on another key than the write's is the usual case. |
+| Leaves `keyPrefix` off a command that it does not know | ioredis sent `SET p:k` and then `DELIFEQ k` | The prefix is never sent, so [only some guards](bug-guard-misses-the-prefix.md) give it away. |
 | Gives `false` for an error | phpredis's `GET` of a list did | Any error that it throws on makes other clients resend, and it sends no name to be known by. |
 | Hangs on an error from `EXEC` | phpredis waited out its timeout when memory ran out between `SET` and `EXEC` | The same: a null in place of the error would hide `ABORTED` and `UNKNOWN` from every client without a name. |
 
@@ -15,4 +15,4 @@ A drain does not move phpredis's cluster client either. Only `MOVED` would, whic
 
 **What could be mended.** [Planned stops](bug-planned-stops-repeat-writes.md) no longer set any of this off. ioredis no longer sends `WATCH` and `EXEC` to different nodes after an earlier death. rueidis is known by its tracking as well as its name (`TestRueidisIsKnownUnderAnotherName`). A drain or a stop withholds no byte from valkey-glide, which was not run.
 
-**Tests.** `TestAWriteWhoseReplyIsLostRunsOnce`, `TestGoRedisLeavesADeadNodeIfItSendsOnlyTransactions` and `TestAGuardTestsTheKeyThatIoredisPrefixes`, which are expected to fail.
+**Tests.** `TestAWriteWhoseReplyIsLostRunsOnce` and `TestGoRedisLeavesADeadNodeIfItSendsOnlyTransactions`, which are expected to fail.

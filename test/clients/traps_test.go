@@ -24,10 +24,16 @@ func TestAGuardTestsTheKeyThatIoredisPrefixes(t *testing.T) {
 	host, port, _ := net.SplitHostPort(devtest.Start(t, dev.Options{}).Manifest().Nodes[0].Addr)
 	output, err := exec.CommandContext(t.Context(), "node", filepath.Join("testdata", "prefix.js"), host, port).Output()
 	must(t, err)
-	knownbug.Expect(t, "what-libraries-do-after-a-crash", func(t testing.TB) {
-		if got := strings.TrimSpace(string(output)); got != "first" {
-			t.Errorf("a write that required a missing key left %q", got)
-		}
+	same, other, _ := strings.Cut(strings.TrimSpace(string(output)), "\n")
+	if same != "first" {
+		t.Errorf("a write that required a missing key left %q", same)
+	}
+	t.Run("when the write is to another key", func(t *testing.T) {
+		knownbug.Expect(t, "guard-misses-the-prefix", func(t testing.TB) {
+			if other != "null" {
+				t.Errorf("a write that required a missing key left %q", other)
+			}
+		})
 	})
 }
 

@@ -32,8 +32,9 @@ type dismissal struct {
 	due         bool   // the next request outside a transaction ends the connection
 	refusing    bool   // no more calls start
 
-	requests            uint64
-	quietFor, lastedFor int // in polls
+	requests                      uint64
+	progress                      int64 // requests and delivered bytes, together
+	quietFor, lastedFor, stuckFor int   // in polls
 }
 
 func (s *Server) dismissWhenDrained() {

@@ -9,49 +9,26 @@ import (
 // A server that stops closes each connection where a drained one would: outside any transaction, and
 // between two pipelines. Elsewhere a client would drop its WATCH, or resend what has run.
 
-// partingPolls is how long a connection gets to reach such a place.
+// partingPolls is how long a connection gets to reach such a place, unless it is amid a batch that its
+// client would send again.
 const partingPolls = 2 * restlessPolls
 
-// PartingTime is how long Shutdown may go on taking requests.
-const PartingTime = (restlessPolls + partingPolls) * pollInterval
+// stuckPolls is how long one may go without sending a request or taking a reply.
+const stuckPolls = 2 * partingPolls
 
-// countFragile keeps the server's count of the transactions that another connection's end could unguard.
-func (c *conn) countFragile() {
-	switch fragile := c.tx != nil && c.uses(closeTogether...); {
-	case fragile && !c.fragile:
-		c.fragile = true
-		c.server.fragile.Add(1)
-	case !fragile && c.fragile:
-		c.fragile = false
-		c.server.fragile.Add(-1)
-	}
-}
+// PartingTime is enough for Shutdown to refuse the longest pipeline, and for a slow client to read that.
+const PartingTime = 2 * time.Minute
 
-// awaitFragile waits a while for a moment without any, and reports whether one came.
-func (s *Server) awaitFragile(ctx context.Context) bool {
-	for polls := 0; s.fragile.Load() > 0; polls++ {
-		if polls == restlessPolls || ctx.Err() != nil {
-			return false
-		}
-		time.Sleep(pollInterval)
-	}
-	return true
-}
-
-// mayCloseAlone reports whether the connection's end would leave others' transactions guarded. It may wait.
-func (c *conn) mayCloseAlone() (safe bool) {
-	if !c.uses(closeTogether...) {
-		return true
-	}
-	c.block(func() { safe = c.server.awaitFragile(c.server.stopping) })
-	return safe
-}
-
+// part returns once all the connections have ended, or the context has.
 func (s *Server) part(ctx context.Context, conns []*conn) {
 	conns = slices.Clone(conns)
-	for polls := 0; polls < partingPolls && ctx.Err() == nil; polls++ {
+	for polls := 0; ctx.Err() == nil; polls++ {
 		s.beat() // for the patrol, which has ended
-		if conns = slices.DeleteFunc(conns, func(c *conn) bool { return c.pollParting(polls) }); len(conns) == 0 {
+		conns = slices.DeleteFunc(conns, func(c *conn) bool {
+			c.pollParting(polls)
+			return c.pollGone()
+		})
+		if len(conns) == 0 {
 			return
 		}
 		time.Sleep(pollInterval)
@@ -73,8 +50,21 @@ func (c *conn) pollParting(polls int) (done bool) {
 	case restless:
 		d.due = true
 	}
-	if d.due && c.tx == nil {
+	amidBatch := d.refusing && (c.backlog.bulk(c.now) || c.output.waiting() > 0) && !d.due
+	if d.due && c.tx == nil || polls >= partingPolls && !amidBatch {
 		c.stopReading()
 	}
 	return c.stopped.Load()
+}
+
+// pollGone reports whether the connection has ended. It cuts off one that is getting nowhere.
+func (c *conn) pollGone() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	d, progress := &c.dismissal, int64(c.requests.Load())+c.socket.Delivered()
+	d.stuckFor, d.progress = countWhile(d.stuckFor, progress == d.progress), progress
+	if d.stuckFor > stuckPolls {
+		c.abort()
+	}
+	return c.closed
 }

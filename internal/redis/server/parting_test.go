@@ -4,7 +4,9 @@ import (
 	"context"
 	"errors"
 	"io"
+	"strings"
 	"testing"
+	"time"
 )
 
 // parting returns a client, and a way to poll it as a server that stops does, up to the given poll.
@@ -76,6 +78,85 @@ func TestABusyNodeJSClientIsNotReset(t *testing.T) {
 	}
 	_, err := io.WriteString(p, "PING\r\n")
 	must(t, err)
+}
+
+// refusing returns a client of redis-py whose batch a stop has begun to refuse, and whose replies have backed up.
+func refusing(r *rig) (p *peer, pollUpTo func(int) bool) {
+	p, pollUpTo = parting(r, "redis-py")
+	c, large := r.connections()[0], "ECHO "+strings.Repeat("x", 8<<20)
+	p.send(large, large, large)
+	r.awaitCommands(4)
+	for sent := 0; !c.dismissal.refusing; sent++ {
+		p.send("PING")
+		r.awaitCommands(5 + sent)
+		pollUpTo((sent + 1) * dismissalPolls / 2)
+	}
+	return p, pollUpTo
+}
+
+func TestAStopRefusesTheRestOfAPipelineHoweverLongItIs(t *testing.T) {
+	r := startRig(t, nil)
+	p, pollUpTo := refusing(r)
+	for polls := restlessPolls; polls < 2*partingPolls; polls += dismissalPolls / 2 {
+		sent := int(r.Stats().Commands)
+		if pollUpTo(polls) {
+			t.Fatal("the connection was closed in a pipeline")
+		}
+		p.send("INCR k")
+		r.awaitCommands(sent + 1)
+	}
+	if !pollUpTo(3 * partingPolls) {
+		t.Error("the connection was not closed after its pipeline")
+	}
+	must(t, p.Close())
+}
+
+func TestAStopWaitsForAClientJustWhileItReads(t *testing.T) {
+	r := startRig(t, nil)
+	p, pollUpTo := refusing(r)
+	c := r.connections()[0]
+	pollUpTo(partingPolls)
+	for range 3 {
+		for range stuckPolls - 1 {
+			c.pollGone()
+		}
+		before := c.socket.Delivered()
+		eventually(t, "it has taken more", func() bool {
+			_, err := p.Read(make([]byte, chunkBytes))
+			must(t, err)
+			return c.socket.Delivered() > before
+		})
+	}
+	if c.output.aborted.Load() {
+		t.Fatal("a client was cut off as it read")
+	}
+	eventually(t, "it is cut off", c.pollGone)
+}
+
+func TestRedisPyBeginsNoWatchAsANodeStops(t *testing.T) {
+	r := startRig(t, func(_ *Options, l *limits) { l.roomTimeout = time.Hour })
+	watching, late := openFragile(r), r.dial()
+	late.play("CLIENT SETINFO LIB-NAME redis-py -> OK")
+	stopped := make(chan error)
+	go func() { stopped <- r.Shutdown(context.Background()) }()
+	eventually(t, "the stop has begun", func() bool { return r.closing.Load() > 0 })
+	late.send("WATCH k")
+	watching.play("UNWATCH -> OK")
+	late.expectEnd()
+	must(t, <-stopped)
+}
+
+func TestRedisPyBeginsNoWatchAsADrainClosesAnotherConnection(t *testing.T) {
+	r := startRig(t, func(_ *Options, l *limits) { l.roomTimeout = time.Hour })
+	p, poll := dismissed(t, r, "redis-py")
+	poll(restlessPolls)
+	late := r.dial()
+	late.play("CLIENT SETINFO LIB-NAME redis-py -> OK")
+	p.send("PING")
+	p.expectEnd()
+	if late.play("WATCH k -> OK\nUNWATCH -> OK"); r.closing.Load() > 0 {
+		t.Error("the WATCH was answered before the client could have noticed the other connection's end")
+	}
 }
 
 // openFragile returns a client of redis-py that is in a transaction.

@@ -111,7 +111,8 @@ type Server struct {
 	rejected, dropped, authFailures, refused, unknown atomic.Uint64
 	// lineMoved says that the first in line for the budget has read replies or had its turn, since the patrol last looked.
 	lineMoved atomic.Bool
-	fragile   atomic.Int32 // see countFragile
+	// See fragile.go.
+	fragile, closing atomic.Int32
 
 	stopping context.Context // done once Shutdown is called
 	stop     context.CancelFunc
@@ -202,17 +203,14 @@ func (s *Server) Serve(l net.Listener) error {
 	}
 }
 
-// Shutdown lets pipelines and transactions end, for up to PartingTime, sends the replies that are owed and
-// closes every connection. If ctx ends first, it drops the remaining replies.
+// Shutdown lets pipelines and transactions end, sends the replies that are owed for as long as they are
+// taken, and closes every connection. If ctx ends first, it drops the remaining replies.
 func (s *Server) Shutdown(ctx context.Context) error {
 	s.awaitFragile(ctx) // with the port open, as a refused connection is a failed one too
 	s.stop()
 	defer s.scheduler.Close()
 	conns := s.connections()
 	s.part(ctx, conns)
-	for _, c := range conns {
-		c.stopReading()
-	}
 	stopped := make(chan struct{})
 	go func() {
 		s.running.Wait()

@@ -39,7 +39,10 @@ type aside struct {
 	reply []byte
 }
 
-const errExecAbort refusal = "EXECABORT Transaction discarded because of previous errors."
+const (
+	errExecAbort refusal = "EXECABORT Transaction discarded because of previous errors."
+	errClosing   refusal = tryAgain + "the node is closing its connections"
+)
 
 func errNested(name string) error {
 	return refusalf("ERR Command '%s' not allowed inside a transaction", name)
@@ -164,7 +167,14 @@ func (c *conn) watch(keys [][]byte) error {
 	if c.tx != nil && c.tx.abandonedFor(keys) {
 		c.tx = nil
 	}
-	tx := c.transaction()
+	if c.tx == nil && !c.beginWatching() {
+		if c.stopped.Load() {
+			return nil
+		}
+		c.transaction().obstacle = errClosing
+		return errClosing
+	}
+	tx := c.tx
 	var err error = errCrossSlot
 	if tx.join(keys) {
 		err = c.reserve(keys)
@@ -201,25 +211,13 @@ func (tx *transaction) captured(out []byte, keys [][]byte, result *call.Result) 
 	return resp.AppendSimple(out, "OK")
 }
 
-// awaitVersions lets the connection's WATCH commands end. If one has waited in vain, the requests that
-// came with it have no time left to do the same, one transaction after another, and are refused.
-func (c *conn) awaitVersions() {
-	tx, b := c.tx, &c.backlog
-	arrived, excused := b.arrived, b.excused
-	c.await(func() bool { return tx.capturing == 0 })
-	if tx.obstacle != nil && c.now-arrived > c.server.limits.roomTimeout && !b.bulk(c.now) {
-		b.arrived, b.excused = arrived, excused
-		b.shed(c.now)
-	}
-}
-
 func (c *conn) exec() error {
 	if !c.inMulti() {
 		return refusal("ERR EXEC without MULTI")
 	}
 	tx := c.tx
 	if tx.capturing > 0 {
-		c.awaitVersions()
+		c.awaitInTime(func() bool { return tx.capturing == 0 })
 	}
 	c.leaveLoop(tx.heldBytes)
 	defer func() { c.tx = nil }() // it stays charged to the budget while its parts wait for room
@@ -231,6 +229,8 @@ func (c *conn) exec() error {
 		return tx.obstacle
 	case tx.partition == nil:
 		return c.reply(appendWithAsides(c.work.out, resp.Value{}, tx.asides))
+	case c.uses("ioredis") && missesPrefix(tx.commands):
+		return errUnprefixed
 	case tx.scattered && len(tx.watches) > 0:
 		return errCrossSlot
 	case tx.scattered:

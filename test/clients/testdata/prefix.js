@@ -1,4 +1,5 @@
-// Has ioredis guard a key under keyPrefix, and prints what the key then holds. Its arguments are HOST PORT.
+// Has ioredis guard a key under keyPrefix, for a write to that key and to another, and prints what each then holds.
+// Its arguments are HOST PORT.
 
 const Redis = require("ioredis");
 const [host, port] = process.argv.slice(2);
@@ -9,6 +10,8 @@ async function main() {
   await client.set(key, "first");
   await client.multi().call("HS.REQUIRE", key, "MISSING").set(key, "second").exec().catch(() => {});
   console.log(await client.get(key));
+  await client.multi().call("HS.REQUIRE", key, "MISSING").set("gift:{u42}", "sent").exec().catch(() => {});
+  console.log(await client.get("gift:{u42}"));
   client.disconnect();
 }
 

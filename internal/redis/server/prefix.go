@@ -1,0 +1,48 @@
+package server
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/homestead-db/homestead/internal/redis/command"
+)
+
+// ioredis puts its keyPrefix only on the keys of commands in its own table, which lacks HS.REQUIRE. The
+// prefix is never sent by itself, but it shows when a transaction names one key both with and without it.
+
+const errUnprefixed refusal = "ERR HS.REQUIRE names a key without the prefix that the other commands have, " +
+	"as ioredis's keyPrefix leaves it: add the prefix, or use HS.DO if that key is meant"
+
+// maxComparedGuards bounds the work of that. The prefix is missing from all guards or from none.
+const maxComparedGuards = 32
+
+// missesPrefix reports whether a guard's key is another command's but for a prefix, which all the others have.
+func missesPrefix(commands [][][]byte) bool {
+	var guarded, others [][]byte
+	for _, args := range commands {
+		if spec := command.Lookup(args[0]); spec.Flags&command.Guard == 0 {
+			others = spec.Keys(args, others)
+		} else if len(guarded) < maxComparedGuards {
+			guarded = spec.Keys(args, guarded)
+		}
+	}
+	shared := sharedBytes(others)
+	for _, guard := range guarded {
+		for _, key := range others {
+			if prefix, found := bytes.CutSuffix(key, guard); found && len(prefix) <= shared && !bytes.HasPrefix(guard, prefix) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// sharedBytes returns the length of the keys' common prefix.
+func sharedBytes(keys [][]byte) (n int) {
+	for ; len(keys) > 0; n++ {
+		if slices.ContainsFunc(keys, func(key []byte) bool { return n == len(key) || key[n] != keys[0][n] }) {
+			break
+		}
+	}
+	return n
+}
