@@ -4,12 +4,22 @@
 
 **Cause.** No cell accepts an entry without its handoff, and only the dead region and the new home had that. So the new home's lane had no partner until Europe had caught up.
 
-**Fix.** The rule stays. A partition is handed off only if two regions besides the new home keep up, or else all that can confirm writes (`Spreads`, in `lane/lag.go`).
+**Fix.** The rule stays. A partition moves unasked only if two regions besides the new home keep up, or else all that can confirm writes (`Reach`, in `lane/lag.go`).
 
 **The same mistake elsewhere.** A handoff follows the partition's last one, which may be in a lane that a region is far behind in. So a second move reached a laggard, and its users were refused for half a minute. A region that has long lacked that last handoff now counts as lagging too.
 
-**Cost.** While all third regions are far behind, users stay where they are, new ones too, and `HS.MOVE` is refused.
+**Cost.** While all third regions are far behind, users stay where they are, new ones too, unless `HS.MOVE` moves them.
 
-**What remains.** It takes two round trips and 400 ms to tell that a region lags. A handoff within that time of a burst's start still passes, as does one just before the third regions are cut off. If the old home then goes dark, the new one waits for a partner to get that far.
+**A wrong first fix** refused `HS.MOVE` as well, although v0.5.0 carried it out and the manual refuses it only if its region cannot take the partition. `entry_outlives_its_handoff.py` showed that. An order now needs only its two regions.
 
-**Tests.** `sim/laggard_moves_test.go`.
+**What remains.** It takes two round trips and 400 ms to tell that a region lags. A handoff within that time of a burst's start still passes, as does one just before the third regions are cut off, and any `HS.MOVE`. If the old home then goes dark, the new one waits for a partner to get that far.
+
+**Weighed, and not built,** to end that wait:
+
+| Option | Verdict |
+|---|---|
+| The new home writes for the partition only once a third region has the handoff | The mover's own writes fail for the whole backlog, with no region dark. |
+| A partner accepts entries without their handoffs, and a recovery cuts the lane before an orphan | It loses other users' confirmed writes, which a sound disk holds. |
+| The same, but replicas leave out only the orphan's writes | It can work. But a disk could then hold a confirmed write that is lost, which the first promise rules out, and a new leader would again wait for handoffs that its predecessor knew to be final. |
+
+**Tests.** `sim/laggard_moves_test.go`. `TestAnOrderedMoveLeavesALaneWithAPartner` shows what remains, and is expected to fail.

@@ -40,12 +40,22 @@ func (t *track) unproven(p *peer, now time.Duration) bool {
 	return has < due && t.tenure.history.asOf(now-p.allowance()) < t.tenure.opening
 }
 
-// Spreads reports whether a handoff out of an owned lane would soon be where it is needed. It
-// follows the one that brought the partition, if any, at a position of another lane.
-//
-// The new home needs it to write, and each further write of its lane needs a partner that has it. So two
-// other regions must keep up, if so many can confirm at all. Or the loss of one would stop that lane.
-func (e *Replicator) Spreads(id ID, to topology.Region, from ID, at Position) bool {
+// A Reach says which regions would soon have a handoff.
+type Reach uint8
+
+// The new home needs a handoff to write, and each further write of its lane needs a partner that has it.
+const (
+	// ReachesNoHome means that the new home would not.
+	ReachesNoHome Reach = iota
+	// ReachesHomes means that the new home would depend on the old, until some third region has caught up.
+	ReachesHomes
+	// ReachesPartners means that two regions besides the new home would, or all that can confirm writes.
+	ReachesPartners
+)
+
+// Reach judges a handoff out of an owned lane. It follows the one that brought the partition, if
+// any, at a position of another lane.
+func (e *Replicator) Reach(id ID, to topology.Region, from ID, at Position) Reach {
 	now, t := e.env.Now(), e.lanes[id]
 	partners, laggards := 0, 0
 	if to != e.self {
@@ -56,7 +66,7 @@ func (e *Replicator) Spreads(id ID, to topology.Region, from ID, at Position) bo
 		lags := has < min(at, due) || t.tenure != nil && (t.tenure.lagging(p, now) || t.unproven(p, now))
 		switch {
 		case p.region == to && lags:
-			return false
+			return ReachesNoHome
 		case p.region == to || !p.live(now) || !p.beacon.Able:
 		case lags:
 			laggards++
@@ -64,5 +74,8 @@ func (e *Replicator) Spreads(id ID, to topology.Region, from ID, at Position) bo
 			partners++
 		}
 	}
-	return partners >= 2 || laggards == 0
+	if partners < 2 && laggards > 0 {
+		return ReachesHomes
+	}
+	return ReachesPartners
 }

@@ -23,11 +23,11 @@ func TestANewLeaderTakesNoLaggardToBeKeepingUp(t *testing.T) {
 			continue
 		}
 		owner.write("more")
-		if owner.replicator.Spreads(0, laggard, 0, 0) {
+		if owner.replicator.Reach(0, laggard, 0, 0) != ReachesNoHome {
 			t.Fatal("a partition could move to the laggard")
 		}
 	}
-	if !owner.replicator.Spreads(0, 2, 0, 0) {
+	if owner.replicator.Reach(0, 2, 0, 0) != ReachesPartners {
 		t.Error("no partition can move to a region that keeps up")
 	}
 	for _, m := range s.sent {

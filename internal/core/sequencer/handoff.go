@@ -33,14 +33,20 @@ func (s *Sequencer) handOff(name []byte, header partition.Header, to topology.Re
 	}
 }
 
+// welcomes reports whether a partition may move unasked. Its calls are served either way, so that
+// is worth no risk to the new home's other users.
+func (s *Sequencer) welcomes(to topology.Region, header partition.Header) bool {
+	return s.Regions.Reach(to, header) == lane.ReachesPartners
+}
+
 // move carries out HS.MOVE.
 func (s *Sequencer) move(r *call.Request, header partition.Header) status {
 	header.Pinned = r.Pin
 	switch {
 	case s.tx.Err() != nil:
 		return needsLoad
-	case !s.Regions.Welcomes(r.Region, header):
-		return s.refuse("that region is down, drained or still catching up, or too few others keep up")
+	case s.Regions.Reach(r.Region, header) == lane.ReachesNoHome:
+		return s.refuse("that region is down, drained or still catching up")
 	case lane.ID(r.Region) == s.Lane:
 		s.putHeader(r.Partition, header)
 	default:
@@ -60,7 +66,7 @@ func (s *Sequencer) follow(writer topology.Region, name []byte, header partition
 	}
 	switch {
 	case header.Pinned, len(name) > command.MaxKeyBytes: // which has no keys, though a DEL may name it
-	case (why != mobility.Stay && header.Chosen || first) && lane.ID(writer) != s.Lane && s.Regions.Welcomes(writer, header):
+	case (why != mobility.Stay && header.Chosen || first) && lane.ID(writer) != s.Lane && s.welcomes(writer, header):
 		s.handOff(name, header, writer, why)
 	case first:
 		s.putHeader(name, header)
@@ -85,7 +91,7 @@ func (s *Sequencer) sendAway(name []byte, to topology.Region, why mobility.Reaso
 		return
 	}
 	s.begin(partition.Slot(name), reads)
-	if header := s.header(name, hash); tx.Err() == nil && header.Lane == s.Lane && !header.Pinned && s.Regions.Welcomes(to, header) {
+	if header := s.header(name, hash); tx.Err() == nil && header.Lane == s.Lane && !header.Pinned && s.welcomes(to, header) {
 		s.handOff(name, header, to, why)
 		s.commit(name, hash, &header)
 	}

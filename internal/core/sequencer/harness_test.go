@@ -63,21 +63,22 @@ func newRig(tb testing.TB) *rig {
 	return r
 }
 
-func (r *rig) Head() lane.Position                             { return lane.Position(len(r.entries)) }
-func (r *rig) Applied() lane.Position                          { return r.applied }
-func (r *rig) AllApplied() lane.Vector                         { return lane.Vector{r.applied} }
-func (r *rig) Opened()                                         {}
-func (r *rig) Full() bool                                      { return false }
-func (r *rig) Leased() bool                                    { return !r.unsure }
-func (r *rig) NextReadIndex() ReadIndex                        { return r.proven + 1 }
-func (r *rig) Proven(n ReadIndex) bool                         { return r.proven >= n }
-func (r *rig) Stamped(lane.Stamp) bool                         { return true }
-func (r *rig) Welcomes(topology.Region, partition.Header) bool { return true }
-func (r *rig) PartnerTrip() time.Duration                      { return 6 * tick }
-func (r *rig) Lag() time.Duration                              { return r.lag }
-func (r *rig) Now() time.Duration                              { return r.now }
-func (r *rig) TurnEnd() time.Duration                          { return r.now + time.Millisecond }
-func (r *rig) Fail(err error)                                  { r.Fatal(err) }
+func (r *rig) Head() lane.Position        { return lane.Position(len(r.entries)) }
+func (r *rig) Applied() lane.Position     { return r.applied }
+func (r *rig) AllApplied() lane.Vector    { return lane.Vector{r.applied} }
+func (r *rig) Opened()                    {}
+func (r *rig) Full() bool                 { return false }
+func (r *rig) Leased() bool               { return !r.unsure }
+func (r *rig) NextReadIndex() ReadIndex   { return r.proven + 1 }
+func (r *rig) Proven(n ReadIndex) bool    { return r.proven >= n }
+func (r *rig) Stamped(lane.Stamp) bool    { return true }
+func (r *rig) PartnerTrip() time.Duration { return 6 * tick }
+func (r *rig) Lag() time.Duration         { return r.lag }
+func (r *rig) Now() time.Duration         { return r.now }
+func (r *rig) TurnEnd() time.Duration     { return r.now + time.Millisecond }
+func (r *rig) Fail(err error)             { r.Fatal(err) }
+
+func (r *rig) Reach(topology.Region, partition.Header) lane.Reach { return lane.ReachesPartners }
 
 func (r *rig) Append(_ lane.Vector, p *Payload, _ int, _ topology.RegionSet) {
 	r.entries = append(r.entries, wire.Newest.Append(nil, p))

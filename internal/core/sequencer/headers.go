@@ -79,7 +79,7 @@ func (s *Sequencer) vacate(name []byte, reads *store.ReadSet) {
 	case !stored || header.Lane != s.Lane || header.Pinned:
 	case first.Lane == s.Lane:
 		s.dropHeader(slot, name, header, first)
-	case s.Regions.Welcomes(first.Lane.Native(), header):
+	case s.welcomes(first.Lane.Native(), header):
 		s.handOff(name, header, first.Lane.Native(), mobility.Emptied)
 		s.commit(name, hash, &header)
 	}

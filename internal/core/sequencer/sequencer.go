@@ -54,8 +54,8 @@ type Regions interface {
 	// far storing them is behind, here or in several other regions.
 	PartnerTrip() time.Duration
 	Lag() time.Duration
-	// Welcomes reports whether a region can take the partition with a header.
-	Welcomes(topology.Region, partition.Header) bool
+	// Reach judges a handoff, to a region, of the partition with a header.
+	Reach(topology.Region, partition.Header) lane.Reach
 	// Clear judges whether the links can carry a call's cargo by its deadline. If so, and
 	// it is leaving, they count on it.
 	Clear(from topology.Region, cargo Cargo, deadline time.Duration, leaving bool) (verdict flow.Verdict, cause string)
