@@ -99,10 +99,28 @@ func TestLocalReadThatIsTooLongForItsHomeMayBeSentAgain(t *testing.T) {
 	r.run(r.request(call.Read, long))
 	r.work()
 	r.expect(tooLongForHome)
-	r.run(r.request(call.StrongRead, long))
-	r.proven++
-	r.s.Proved()
-	if r.work(); len(r.results) != 1 || !strings.HasPrefix(r.results[0], "-ERR transaction exceeds") {
+	strong := func(bypassing bool) {
+		m := r.request(call.StrongRead, long)
+		m.Incidental = bypassing
+		r.run(m)
+		r.proven++
+		r.s.Proved()
+		r.work()
+	}
+	strong(true) // as a plain read comes while its own cell is down
+	r.expect(tooLongForHome)
+	if strong(false); len(r.results) != 1 || !strings.HasPrefix(r.results[0], "-ERR transaction exceeds") {
 		t.Errorf("a strong read got %q", r.results)
 	}
+}
+
+func TestLongReadBehindAWriteHasTheLimitOfALocalOne(t *testing.T) {
+	r := newRig(t)
+	r.write("SET here/k v")
+	read := r.request(call.Read, "EXISTS"+strings.Repeat(" here/k", command.MaxHomeSteps+1))
+	r.sequence++
+	read.Sequence = r.sequence
+	r.run(read)
+	r.work()
+	r.expect("+OK", ":100001")
 }
