@@ -39,12 +39,17 @@ func (o *object) lookup(name []byte) (value []byte, ok bool) {
 }
 
 // put adds a member or replaces its value, and reports whether it is new.
-func (o *object) put(e entry) (added bool) {
+func (o *object) put(e entry) (added bool) { return o.putKnown(e, false) }
+
+// putKnown is put. It spends no step on looking for a member that is known to be absent.
+func (o *object) putKnown(e entry, absent bool) (added bool) {
 	before := o.count
 	switch {
 	case !o.admits(e):
 	case o.kind == zsetKind:
-		o.unrank(e.name)
+		if !absent {
+			o.unrank(e.name)
+		}
 		o.splice(o.rankOf(e), 0, o.r.encode(e))
 		if o.spread() {
 			o.editBucket(e.name, e)

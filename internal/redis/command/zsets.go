@@ -117,7 +117,7 @@ func (r *Runner) addScored(args [][]byte, z zaddOptions) error {
 			continue
 		}
 		if !found || score != old {
-			if o.put(entry{pairs[1], appendScore(r.digits[:0], score)}) || z.ch {
+			if o.putKnown(entry{pairs[1], appendScore(r.digits[:0], score)}, !found) || z.ch {
 				counted++
 			}
 		}
