@@ -159,7 +159,10 @@ func TestDataThatIsDamagedEverywhereIsRefused(t *testing.T) {
 				})
 			}
 			for _, region := range w.cluster.Regions { // or else every read would be refused for want of the logs
-				_, _ = w.order(region, "declare-lost", region)
+				w.eventually("the order to be taken", func() error {
+					_, err := w.order(region, "declare-lost", region)
+					return err
+				})
 			}
 			for _, region := range w.cluster.Regions {
 				if w.readReceipts(region, keys) == 0 {
