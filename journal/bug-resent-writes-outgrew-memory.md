@@ -10,6 +10,15 @@
 
 **Cost.** The rest of such a batch gets `TRYAGAIN:`, and has not run.
 
-**Left.** Calls that are under way when the node reaches twice its budget still bring their replies: up to 32 for each connection that has no forecast, or one round after a wrong one. Holding each round to the connection's share, by its forecast, is untried.
+**A second round.** That still let each round bring all that the home could do in 1.7 s, so the peak went by the machine's speed. Two changes bound it:
 
-**Test.** `TestWritesThatReturnDataAreNotSentAgainByANodeThatIsOverrun`.
+- A round has only as many calls as fit in the connection's share, by the forecast, and none starts while unread replies fill that.
+- The first round cannot be taken back, so the home counts what it has answered to the connection since a dear write came. It refuses that write at 64 MiB if it is part of a bulk load, which sends it again, and otherwise at 256 MiB.
+
+The same batch now peaks at 68 MiB, and 40 such clients at 315. Starting slowly, with twice as many calls for each reply, was rejected: enough short replies defeat any forecast.
+
+**Its cost.** Such a batch goes on 64 MiB at a time. A short pipeline's writes past 256 MiB of replies get `TRYAGAIN:`.
+
+**Left.** The count is each shard's own. Replies under 128 KiB are not dear, and only the window on calls bounds their first round.
+
+**Tests.** `TestWritesThatReturnDataAreNotSentAgainByANodeThatIsOverrun`, `TestABatchIsSentAgainOnlyAsItsRepliesHaveRoom` and `TestWritesThatWaitTogetherBringOnlySoMuchOfReplies`.

@@ -20,6 +20,7 @@ type parking struct {
 	measured  wait.Event[*queue]
 	memory    wait.Event[*queue]
 	setbacks  call.Setbacks
+	hauls     hauls
 }
 
 // A queue is one partition's parked tasks.
@@ -37,7 +38,7 @@ func (s *Sequencer) take(t *task, now time.Duration) bool {
 	if t.Request.Kind == call.StrongRead {
 		t.readIndex = s.Log.NextReadIndex()
 	}
-	t.bytes = t.Request.Program.Size()
+	t.bytes, t.hauled = t.Request.Program.Size(), s.parked.hauls[t.Request.Stream].bytes
 	q := s.parked.queues[t.hash]
 	if q == nil {
 		status := s.run(t, now)
@@ -67,6 +68,10 @@ func (s *Sequencer) prepare(q *queue, t *task, now time.Duration) (waits bool) {
 		t.margin = s.Regions.PartnerTrip() + inflight.ConfirmTime
 		q.expireAt = min(q.expireAt, t.until())
 	case needsTime:
+		if s.parked.hauls.exceeded(t) {
+			s.giveUp(t, needsMemory, now)
+			return false
+		}
 		s.startDraft(q, t, now)
 	case needsLoad:
 		t.reads = s.tx.ReadSet()
@@ -144,6 +149,7 @@ func (s *Sequencer) Tick(now time.Duration) {
 	s.callForDraft()
 	p := &s.parked
 	p.setbacks.Tick(now)
+	p.hauls.tick(now)
 	s.pacer.tick(now)
 	s.room.tick(now, s.Regions.PartnerTrip(), s.Regions.Lag())
 	var due []*queue
@@ -200,7 +206,11 @@ func (s *Sequencer) retry(q *queue, t *task, now time.Duration) (done bool) {
 	if t.Request = s.requestOf(t); t.Request == nil {
 		return true
 	}
+	stream := t.Request.Stream // whose memory is its caller's again once it is settled
 	status := s.run(t, now)
+	if status == settled && t.draft != nil {
+		s.parked.hauls.add(stream, len(t.draft.reply), now)
+	}
 	if status == settled || status == ignored {
 		return true
 	}

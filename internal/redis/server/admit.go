@@ -81,6 +81,10 @@ func (c *conn) awaitSeat(window *admission.Window, a admission.Applicant, since 
 				return seat, true
 			}
 		}
+		if c.resender.crowded { // which is the client's doing
+			c.await(func() bool { return !c.resender.crowded })
+			began = c.now
+		}
 		until := since + roomTimeout
 		if c.inBulk(a.Bytes) {
 			until = max(began, window.AnsweredAt()) + 2*roomTimeout

@@ -15,12 +15,16 @@ import (
 // That must not break the order of a partition's calls. So after a refusal for overload, the
 // connection starts no call until all have ended. It then sends those again that no later one
 // has overtaken, which is nearly all: see call.Round. It stops once a round has had no answer.
+//
+// A round has only the first of them whose replies are likely to fit in the connection's share.
 
 // A resender is a connection's part in that.
 type resender struct {
 	round call.Round
 	// The ends of calls set these.
 	setback, answered atomic.Bool
+	// crowded says that the next round waits for the client to take replies.
+	crowded bool
 }
 
 // note is told how a call has ended, before its connection can see that or take its seat. It
@@ -33,7 +37,7 @@ func (r *resender) note(result *call.Result) (wake bool) {
 }
 
 // keeps reports whether the reply of a call that has ended must wait, as it may be sent again.
-func (r *resender) keeps(p *pending) bool { return p.Overloaded() && r.setback.Load() }
+func (r *resender) keeps(p *pending) bool { return p.Overloaded() && !p.overtaken && r.setback.Load() }
 
 // resend acts on any setback, and reports whether new calls may start.
 func (c *conn) resend() (open bool) {
@@ -42,16 +46,37 @@ func (c *conn) resend() (open bool) {
 		return true
 	}
 	wanted := c.backlog.bulk(c.now) && !c.output.aborted.Load() && (!c.stopped.Load() || c.server.stopping.Err() == nil) && c.expired() == nil
-	if wanted && !c.queue.allEnded() {
+	if r.crowded = wanted && c.outputFull(); r.crowded || wanted && !c.queue.allEnded() {
 		return false
 	}
 	r.setback.Store(false)
-	if r.round++; wanted && r.answered.Swap(false) {
-		for _, p := range c.queue.repeatable() {
-			c.submitAgain(p)
+	if r.round++; !wanted || !r.answered.Swap(false) {
+		return true
+	}
+	room := c.roomForReplies()
+	for i, p := range c.queue.repeatable() {
+		if p.returnsData {
+			room -= int(c.forecast.bytes.Load())
 		}
+		if i > 0 && room < 0 {
+			r.setback.Store(true)
+			c.task.Wake() // to await those that have started
+			return false
+		}
+		c.submitAgain(p)
 	}
 	return true
+}
+
+func (c *conn) outputFull() bool { return c.output.waiting() >= c.server.limits.pipelineBytes }
+
+// roomForReplies returns what is left of the connection's share. All its calls must have ended.
+func (c *conn) roomForReplies() int {
+	room := c.server.limits.pipelineBytes - c.output.waiting()
+	for p := c.queue.head; p != nil; p = p.next {
+		room -= len(p.Reply)
+	}
+	return room
 }
 
 func (c *conn) submitAgain(p *pending) {
@@ -91,7 +116,7 @@ func (q *queue) repeatable() (calls []*pending) {
 		if p.Outcome != call.Refused {
 			overtaken[string(p.Partition)] = true
 		}
-		if !p.Overloaded() || overtaken[string(p.Partition)] {
+		if p.overtaken = overtaken[string(p.Partition)]; p.overtaken || !p.Overloaded() {
 			calls[i] = nil
 		}
 	}

@@ -2,6 +2,7 @@ package server
 
 import (
 	"fmt"
+	"net"
 	"slices"
 	"strings"
 	"testing"
@@ -164,4 +165,27 @@ func TestWritesThatReturnDataAreNotSentAgainByANodeThatIsOverrun(t *testing.T) {
 	backend.mu.Lock()
 	defer backend.mu.Unlock()
 	other.Settle(buffers, 0)
+}
+
+func TestABatchIsSentAgainOnlyAsItsRepliesHaveRoom(t *testing.T) {
+	const share, size, count = 8 << 20, 256 << 10, 400
+	r := startRig(t, func(_ *Options, l *limits) { l.pipelineBytes, l.probeTime = share, 0 })
+	p, key := r.dial(), strings.Repeat("k", 200)
+	p.play("SET " + key + " " + strings.Repeat("x", size) + " -> OK")
+	must(t, p.Conn.(*net.TCPConn).SetReadBuffer(size))
+	r.backend.hold()
+	p.send(slices.Repeat([]string{"GETEX " + key + " PERSIST"}, count)...)
+	calls := r.backend.take(t, count)
+	r.backend.answer(calls[:1])
+	for _, c := range calls[1:] {
+		endAs(c, call.Refused, busy)
+	}
+	for read := range count {
+		var ran int
+		r.backend.locked(func() { ran = int(r.backend.position) - 1 })
+		if (ran-read)*size > 4*share { // of which the sockets hold some
+			t.Fatalf("%d writes have run whose replies are unread", ran-read)
+		}
+		p.expectLengths(size)
+	}
 }
