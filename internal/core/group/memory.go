@@ -18,7 +18,7 @@ import (
 //
 // A folder that another has replaced looks whole, so the others have to know. Before a folder
 // acknowledges anything in another's place it takes a higher Stint, which they record. In a
-// generation that recovers, the machine has the other regions record that instead.
+// generation that recovers, the machine has the founders and the other regions record that instead.
 
 // A Stint orders the folders that a member has served from.
 type Stint struct {
@@ -166,6 +166,35 @@ func (g *Group) takeStint(heard map[topology.NodeID]*Welcome) bool {
 	g.saveMemory()
 	g.greet(g.members.Voters, g.rejoin.nonce)
 	return false
+}
+
+// Renew has the founders of a leader's provisional generation record that a member is about to serve from the
+// folder that it runs on. Each is Absent until it has. The log would not do, as a founder may be waiting for a copy.
+func (g *Group) Renew(id topology.NodeID) {
+	if l := g.leader; g.Provisional() && !slices.Contains(l.renewed, id) {
+		l.renewed, l.beatAt = append(l.renewed, id), 0
+		g.recordRenewed(l.renewed)
+	}
+}
+
+// recordRenewed returns how many of those members' folders are now on the disk.
+func (g *Group) recordRenewed(renewed []topology.NodeID) int {
+	for _, id := range renewed {
+		g.sight(Sighting{id, Stint{Generation: g.term.Generation()}})
+	}
+	if g.memoriesUnsaved > 0 {
+		return 0
+	}
+	return len(renewed)
+}
+
+// knowsRenewed reports whether a leader, or one of its peers, has recorded all that it was asked to.
+func (g *Group) knowsRenewed(id topology.NodeID) bool {
+	l := g.leader
+	if id == g.self {
+		return len(l.renewed) == 0 || g.memoriesUnsaved == 0
+	}
+	return l.peer(id).recorded == len(l.renewed)
 }
 
 // Founders returns the voters that founded a leader's provisional generation. In an established one it returns

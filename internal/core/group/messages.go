@@ -6,6 +6,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/base/wire"
 )
 
@@ -83,6 +84,8 @@ type Heartbeat struct {
 	// Scout asks the follower to find out which regions it reaches. Farewell says instead
 	// that the leader has given up the term, and its lease.
 	Scout, Farewell bool
+	// Renewed are the members whose folders the follower is to record: see Group.Renew.
+	Renewed []topology.NodeID
 	// Ticket is the follower's, from its last Pulse. The next two fields only
 	// hold for the follower that still has it.
 	Ticket uint64
@@ -102,6 +105,7 @@ func (m *Heartbeat) Code(c *wire.Codec) {
 	wire.Int(c, &m.Spent)
 	c.Bool(&m.Scout)
 	c.Bool(&m.Farewell)
+	wire.Ints(c, &m.Renewed, math.MaxInt8)
 	wire.Int(c, &m.Ticket)
 	c.Bool(&m.Stale)
 	wire.Int(c, &m.Commit)
@@ -132,6 +136,7 @@ type Pulse struct {
 	Reluctant bool
 	Fitness   Fitness
 	Saved     Index // by the machine
+	Recorded  int   // of the heartbeat's Renewed, durably
 }
 
 // Code implements wire.Value.
@@ -150,6 +155,7 @@ func (m *Pulse) Code(c *wire.Codec) {
 	c.Bool(&m.Gapped)
 	c.Bool(&m.Reluctant)
 	m.Fitness.Code(c)
+	wire.Int(c, &m.Recorded)
 }
 
 type raftMessage = raftpb.Message

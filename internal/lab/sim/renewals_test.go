@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/homestead-db/homestead/internal/core/call"
+	"github.com/homestead-db/homestead/internal/lab/history"
 	"github.com/homestead-db/homestead/internal/lab/knownbug"
 	"github.com/homestead-db/homestead/internal/storage/marks"
 )
@@ -92,6 +93,40 @@ func TestAMarkDoesNotOutrankARenewal(t *testing.T) {
 			w.expectNext(usWest, partition, 1)
 		})
 	}
+}
+
+// Two cells form with a stand-in each, and their third members go down before the recoveries' second rounds.
+func TestAFounderThatHasNotRecordedAStandInIsAwaited(t *testing.T) {
+	t.Parallel()
+	l := referenceLayout()
+	l.regions = 3
+	playOn(t, l, scriptSeeds, func(w *world) {
+		m, partition := w.unattendedMounts(), w.homed(usWest, "user")
+		var thirds []*process
+		all(w.reboot(w.nodes()...), m.swap(w.nodesIn(usWest)[0], w.nodesIn(usEast)[0]))()
+		w.until("the cells' forming", func() bool { return w.coverage["leading the cell"] == l.regions })
+		w.run(300 * millisecond)
+		for _, region := range regions(usWest, usEast) {
+			thirds = append(thirds, others(w.nodesIn(region)[1:], w.leader(region))[0])
+		}
+		back := w.reboot(thirds...)
+		w.run(5 * second)
+		if w.wait(w.write(w.gateway(usWest), partition)).Outcome != history.OK {
+			waiting := w.leader(usWest).cells()[0].Status().Waiting
+			w.expect(strings.Contains(waiting, strings.Join(names(thirds), " and ")), "status says: %s", waiting)
+			back()
+			w.await(recoveryTime, w.unsettled)
+			back = w.reboot(thirds...)
+			w.run(2 * second)
+			w.must(w.write(w.gateway(usWest), partition))
+		}
+		moved := others(w.nodes(), thirds...)
+		all(w.reboot(moved...), m.swap(moved...), back)()
+		w.run(8 * second)
+		w.expectRefusals(partition)
+		m.swap(moved...)()
+		w.expectNext(usWest, partition, 1)
+	})
 }
 
 // Only the folders that go missing know that the first member has served from another.
