@@ -15,7 +15,7 @@ type Generation uint64
 type Lineage struct {
 	// RecoveryGeneration is the generation in which the cell last recovered, or is recovering.
 	RecoveryGeneration Generation
-	// Losses counts the times that its region was declared lost.
+	// Losses counts the times that its region, or every one of its members, was declared lost.
 	Losses uint32
 }
 

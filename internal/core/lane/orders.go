@@ -64,6 +64,19 @@ func (e *Replicator) DeclareNodeLost(node topology.NodeID) {
 	e.orders.nodes = append(e.orders.nodes, node)
 }
 
+// recoveredLineage returns the one that a recovery ends in. If every member was declared lost, that counts as a loss
+// of the region, so that their folders are set aside if they return. The other cells learn of it from beacons: had
+// they recorded it sooner, this one would have taken it for word of its own loss.
+func (e *Replicator) recoveredLineage() Lineage {
+	l := e.lineage()
+	present, _ := e.env.Members()
+	kept := func(m Member) bool { return !slices.Contains(e.orders.nodes, m.Node) }
+	if len(e.orders.nodes) > 0 && len(e.Absent()) == 0 && !slices.ContainsFunc(present, kept) {
+		l.Losses++
+	}
+	return l
+}
+
 // Absent returns the members that the cell has formed without. One that was declared lost
 // counts as present, with an empty disk. Only a recovery's end outranks its log.
 func (e *Replicator) Absent() []topology.NodeID {
