@@ -54,7 +54,8 @@ func (n *node) openStore(ctx context.Context) (err error) {
 	if err := n.checkFounding(found.founding); err != nil {
 		return err
 	}
-	if n.marks, err = marks.Open(p.Dir, p.Cluster.ID+" "+n.self.Name, p.Cluster.Shards); err != nil {
+	identity := p.Cluster.ID + " " + n.self.Name
+	if n.marks, err = marks.Open(p.Dir, identity, p.Cluster.Shards); err != nil {
 		return fmt.Errorf("keeping the marks that tell a crash from an old disk: %w", err)
 	}
 	if !found.claimed {
@@ -64,6 +65,14 @@ func (n *node) openStore(ctx context.Context) (err error) {
 	}
 	if err := n.takeFolder(found); err != nil {
 		return err
+	}
+	if len(p.Cluster.Regions) == 2 { // in a larger cluster, a third region knows which folder served last
+		visit, stay := marks.Arrive(identity, uint64(n.folder.id))
+		n.marks.SetVisit(visit, func() {
+			if err := stay(); err != nil {
+				n.logger.Warn("cannot note on this machine which folder the node serves from", "error", err)
+			}
+		})
 	}
 	n.store, err = store.Open(filepath.Join(p.Dir, storeFolder), store.Options{
 		FS: n.disk.FS(), MemoryBytes: p.MemoryBytes, Logger: n.logger, Fatal: world{n}.Fail, Upgrade: command.UpgradeChunk, Opening: ctx,

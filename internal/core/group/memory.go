@@ -52,6 +52,8 @@ type Memory struct {
 	Forgot    bool
 	Stint     Stint
 	Sightings []Sighting // never changed in place
+	// Visit is the last in which the replica had caught up.
+	Visit Visit
 }
 
 // Code implements wire.Value.
@@ -62,6 +64,8 @@ func (m *Memory) Code(c *wire.Codec) {
 		wire.Int(c, &s.ID)
 		s.Stint.Code(c)
 	})
+	wire.Int(c, &m.Visit.Machine)
+	wire.Int(c, &m.Visit.Count)
 }
 
 func (m *Memory) sighted(id topology.NodeID) Stint {
@@ -101,13 +105,15 @@ func (g *Group) forget() {
 // regain is for a replica that holds all that its member has acknowledged, as of the next sync.
 func (g *Group) regain() {
 	m := &g.log.memory
-	if sighted := m.sighted(g.self); m.Forgot || m.Stint.before(sighted) || m.Stint.Generation < g.standing.RecoveryGeneration || g.Provisional() {
+	sighted, visit := m.sighted(g.self), g.marks.Visit()
+	if m.Forgot || m.Visit != visit || m.Stint.before(sighted) || m.Stint.Generation < g.standing.RecoveryGeneration || g.Provisional() {
 		for _, s := range [...]Stint{sighted, {Generation: g.logStanding().RecoveryGeneration}} {
 			if m.Stint.before(s) {
 				m.Stint = s
 			}
 		}
-		m.Forgot = false
+		g.marks.Stay()
+		m.Forgot, m.Visit = false, visit
 		g.noteMemory()
 	}
 }
@@ -172,7 +178,7 @@ func (g *Group) takeStint(heard map[topology.NodeID]*Welcome) bool {
 // folder that it runs on. Each is Absent until it has. The log would not do, as a founder may be waiting for a copy.
 func (g *Group) Renew(id topology.NodeID) {
 	if l := g.leader; g.Provisional() && !slices.Contains(l.renewed, id) {
-		l.renewed, l.beatAt = append(l.renewed, id), 0
+		l.renewed = append(l.renewed, id)
 		g.recordRenewed(l.renewed)
 	}
 }

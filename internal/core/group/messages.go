@@ -52,6 +52,8 @@ type Welcome struct {
 	// Memory is on the sender's disk, unless it is Saving.
 	Memory Memory
 	Saving bool
+	// Away says that its node has caught up in another folder, in some shard, since this replica last did.
+	Away bool
 }
 
 // Code implements wire.Value.
@@ -72,6 +74,7 @@ func (m *Welcome) Code(c *wire.Codec) {
 	c.Bool(&m.Current)
 	m.Memory.Code(c)
 	c.Bool(&m.Saving)
+	c.Bool(&m.Away)
 }
 
 // Heartbeat asks a follower for its loyalty, and tells it how it stands.

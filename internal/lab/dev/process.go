@@ -119,6 +119,7 @@ func (c *Cluster) spawn(n ManifestNode) (*os.Process, error) {
 	// threads, and hold each other up with their garbage collectors.
 	threads := max(minThreads, runtime.NumCPU()/len(m.Nodes))
 	command.Env = append([]string{"GOMAXPROCS=" + strconv.Itoa(threads)}, os.Environ()...)
+	command.Env = append(command.Env, "XDG_CACHE_HOME="+filepath.Dir(n.Config)) // so that a node leaves nothing outside the cluster's folder
 	command.ExtraFiles = []*os.File{c.lock}
 	command.SysProcAttr = childAttributes()
 	err = command.Start()

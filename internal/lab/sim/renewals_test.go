@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/homestead-db/homestead/internal/core/call"
+	"github.com/homestead-db/homestead/internal/core/lane"
 	"github.com/homestead-db/homestead/internal/lab/history"
 	"github.com/homestead-db/homestead/internal/lab/knownbug"
 	"github.com/homestead-db/homestead/internal/storage/marks"
@@ -132,9 +133,7 @@ func TestAFounderThatHasNotRecordedAStandInIsAwaited(t *testing.T) {
 // Only the folders that go missing know that the first member has served from another.
 func TestTwoRegionsWaitForFoldersThatMayHideARenewal(t *testing.T) {
 	t.Parallel()
-	l := referenceLayout()
-	l.regions = 2
-	playOn(t, l, scriptSeeds, func(w *world) {
+	playOn(t, twoRegions(), scriptSeeds, func(w *world) {
 		m, partition, west := w.unattendedMounts(), w.homed(usWest, "user"), w.nodesIn(usWest)
 		w.reboot(west[2])
 		m.swap(west[0])()
@@ -145,9 +144,7 @@ func TestTwoRegionsWaitForFoldersThatMayHideARenewal(t *testing.T) {
 
 func TestOneLostRegionOfTwoNeedsNobody(t *testing.T) {
 	t.Parallel()
-	l := referenceLayout()
-	l.regions = 2
-	playOn(t, l, scriptSeeds, func(w *world) {
+	playOn(t, twoRegions(), scriptSeeds, func(w *world) {
 		partition := w.homed(usWest, "user")
 		w.unattended = true
 		_, restart := w.writeWithout((*world).reboot, partition)
@@ -156,23 +153,106 @@ func TestOneLostRegionOfTwoNeedsNobody(t *testing.T) {
 	})
 }
 
-// What runs then looks just like one lost region, which must need nobody.
+// Only east's machines know that it has had other folders.
 func TestTwoRegionsMissTheirVolumesInTurn(t *testing.T) {
 	t.Parallel()
-	l := referenceLayout()
-	l.regions = 2
-	knownbug.Expect(t, "replaced-folder-passes-for-the-last", func(t testing.TB) {
-		w := newWorld(newRandom(0), l, flaggedTrace())
+	playOn(t, twoRegions(), scriptSeeds, func(w *world) {
+		m, partition := w.unattendedMounts(), w.homed(usWest, "user")
+		m.settleOnOthers(w.nodesIn(usEast)...)
+		w.must(w.write(w.gateway(usWest), partition))
+		all(w.reboot(w.nodes()...), m.swap(w.nodes()...))()
+		w.expectWaitFor(partition, w.nodes()...)
+		m.swap(w.nodesIn(pick(w.random, usWest, usEast))...)()
+		w.expectNext(usWest, partition, 1)
+	})
+}
+
+func TestTwoRegionsGoOnOnceTheFoldersThatAMachineKnowsOfAreDeclaredLost(t *testing.T) {
+	t.Parallel()
+	playOn(t, twoRegions(), scriptSeeds, func(w *world) {
+		m, partition := w.unattendedMounts(), w.homed(usWest, "user")
+		w.must(w.write(w.gateway(usWest), partition))
+		w.run(second)
+		east := w.nodesIn(usEast)
+		restart := all(w.reboot(w.nodes()...), m.swap(w.nodesIn(usWest)...))
+		for _, p := range east {
+			p.visited = nil // as if it had served another shard from some other folder
+		}
+		restart()
+		w.expectWaitFor(partition, w.nodes()...)
+		w.insist(usWest, call.DeclareLost, usWest)
+		w.expectWaitFor(partition, east...)
+		w.insist(usEast, call.DeclareLost, usEast)
+		w.expectNext(usWest, partition, 1)
+	})
+}
+
+func TestFoldersThatOnlyWaitedDoNotHoldUpTwoRegions(t *testing.T) {
+	t.Parallel()
+	playOn(t, twoRegions(), scriptSeeds, func(w *world) {
+		m, partition := w.unattendedMounts(), w.homed(usWest, "user")
+		w.must(w.write(w.gateway(usWest), partition))
+		all(w.reboot(w.nodes()...), m.swap(w.nodes()[1:]...))()
+		w.run(5 * second)
+		m.swap(w.nodesIn(usEast)...)()
+		w.expectNext(usWest, partition, 1)
+	})
+}
+
+// missVolumesUnseen has east confirm a write on other machines, and return to its first as west loses its volumes.
+func (m mounts) missVolumesUnseen(partition string) {
+	east := m.nodesIn(usEast)
+	m.settleOnOthers(east...)
+	m.expectNext(usWest, partition, 0)
+	m.run(3 * second)
+	restart := all(m.reboot(m.nodes()...), m.swap(m.nodes()...))
+	for _, p := range east {
+		p.visit.Count, p.visited = p.visit.Count-1, p.folder
+	}
+	restart()
+}
+
+// What runs then is just what one lost region leaves, which must need nobody.
+func TestARegionOfTwoReturnsFromOtherMachinesAsTheOtherLosesItsVolumes(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "two-regions-in-turn", func(t testing.TB) {
+		w := newWorld(newRandom(0), twoRegions(), flaggedTrace())
 		if err := w.attempt(func() {
 			w.await(recoveryTime, w.unsettled)
 			m, partition := w.unattendedMounts(), w.homed(usWest, "user")
-			m.settleOnOthers(w.nodesIn(usEast)...)
-			w.must(w.write(w.gateway(usWest), partition))
-			all(w.reboot(w.nodes()...), m.swap(w.nodes()...))()
+			m.missVolumesUnseen(partition)
 			w.run(8 * second)
 			w.expectRefusals(partition)
 		}); err != nil {
 			t.Fatal(err)
 		}
 	})
+}
+
+// However the folders that were passed over come back, status says where their data is.
+func TestFoldersThatTwoRegionsWentOnWithoutAreKept(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(10) {
+		w := newWorld(newRandom(seed), twoRegions(), flaggedTrace())
+		if err := w.attempt(func() {
+			w.await(recoveryTime, w.unsettled)
+			m, partition := w.unattendedMounts(), w.homed(usWest, "user")
+			w.watch.stopped, w.watch.rivalry = true, true
+			m.missVolumesUnseen(partition)
+			w.receipts, w.history.Ops = nil, nil
+			w.run(5 * second)
+			for i := range pick(w.random, 0, 5) {
+				w.expectNext(usWest, partition, i)
+			}
+			west, east := w.nodesIn(usWest), w.nodesIn(usEast)
+			returning := [][]*process{west[:1], west[:2], west, east, slices.Concat(west[:2], east[:1])}[seed%5]
+			all(w.reboot(returning...), m.swap(returning...))()
+			w.run(15 * second)
+			w.expect(slices.ContainsFunc(returning, func(p *process) bool {
+				return len(p.givenUp()) > 0 || strings.Contains(p.cells()[0].Status().Waiting, lane.ErrDiverged.Error())
+			}), "the folders of %v went unnoticed", names(returning))
+		}); err != nil {
+			t.Errorf("seed %d: %v", seed, err)
+		}
+	}
 }

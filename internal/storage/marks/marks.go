@@ -26,6 +26,8 @@ type Table struct {
 	// Instance is drawn when a table is made, and so tells it from its node's others.
 	Instance uint64
 	founding uint64
+	visit    group.Visit
+	stay     func()
 	slots    []byte
 	sums     []byte // of the tied file's last two versions
 	release  func() error

@@ -1,0 +1,54 @@
+package marks
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"sync"
+
+	"github.com/homestead-db/homestead/internal/core/group"
+	"github.com/homestead-db/homestead/internal/sys/atomicfile"
+)
+
+const visitLayout = "machine %x\nvisit %d\nfolder %x\n"
+
+// Visit returns the node's present one, or zero if the machine keeps none.
+func (t *Table) Visit() group.Visit { return t.visit }
+
+// Stay has the machine keep that visit.
+func (t *Table) Stay() {
+	if t.stay != nil {
+		t.stay()
+	}
+}
+
+// SetVisit must precede any Load. It takes what keeps the visit, which is called at most once.
+func (t *Table) SetVisit(v group.Visit, stay func()) { t.visit, t.stay = v, sync.OnceFunc(stay) }
+
+// Arrive returns the visit that the node with some identity would pay to the folder with some id, and what keeps it.
+// That is in the user's cache, where it outlasts a reboot, and is there whatever is mounted as the node's folder.
+// If it is lost or damaged, the machine passes for another, of which nothing is known.
+func Arrive(identity string, folder uint64) (v group.Visit, stay func() error) {
+	cache, err := os.UserCacheDir()
+	if err != nil {
+		return v, func() error { return err }
+	}
+	sum := sha256.Sum256([]byte(identity))
+	path := filepath.Join(cache, "homestead", fmt.Sprintf("%x.visit", sum[:16]))
+	var last uint64
+	saved, _ := os.ReadFile(path)
+	if _, err := fmt.Sscanf(string(saved), visitLayout, &v.Machine, &v.Count, &last); err != nil {
+		v = group.Visit{Machine: rand.Uint64()}
+	} else if last == folder {
+		return v, func() error { return nil }
+	}
+	v.Count++
+	return v, func() error {
+		if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
+			return err
+		}
+		return atomicfile.WriteDurably(path, fmt.Appendf(nil, visitLayout, v.Machine, v.Count, folder), 0o600)
+	}
+}
