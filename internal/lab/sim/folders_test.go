@@ -2,10 +2,12 @@ package sim
 
 import (
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
 
+	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/core/call"
 	"github.com/homestead-db/homestead/internal/core/group"
 )
@@ -47,10 +49,46 @@ func (w *world) writeWithout(stop func(*world, ...*process) func(), partition st
 func (w *world) expectWaitFor(partition string, nodes ...*process) {
 	w.run(8 * second)
 	w.expectRefusals(partition)
+	var lists []string
+	for region := range topology.Region(w.regions) {
+		if in := others(nodes, others(nodes, w.nodesIn(region)...)...); len(in) > 0 {
+			lists = append(lists, strings.Join(names(in), ", "))
+		}
+	}
+	lists[0] += " last served from"
 	for _, p := range nodes {
 		waiting := w.leader(p.node.Region).cells()[0].Status().Waiting
-		w.expect(strings.HasPrefix(waiting, "the folders that "+strings.Join(names(nodes), ", ")+" last served from"), "status says: %s", waiting)
+		w.expect(strings.HasPrefix(waiting, "the folders that "+strings.Join(lists, ", or those of ")+", which"), "status says: %s", waiting)
 	}
+}
+
+// Some shards go on beneath the mount points, and others wait for the volumes. The operator restarts the nodes that status asks for first.
+func TestStatusEndsTheWaitOfShardsThatServedFromDifferentFolders(t *testing.T) {
+	t.Parallel()
+	l, asked := referenceLayout(), regexp.MustCompile(`^the folders that (.*?) last served from`)
+	l.regions, l.nodesPerRegion, l.shards = 3, 4, 4
+	playOn(t, l, 1, func(w *world) {
+		m, west, east := w.unattendedMounts(), w.nodesIn(usWest), w.nodesIn(usEast)
+		swap := func(nodes ...*process) (named []*process) {
+			m.swap(nodes...)()
+			w.run(7 * second)
+			for _, p := range w.nodes() {
+				for _, c := range p.cells() {
+					if match := asked.FindStringSubmatch(c.Status().Waiting); match != nil {
+						named = append(named, slices.DeleteFunc(others(w.nodes(), named...), func(o *process) bool { return !strings.Contains(match[1], o.node.Name) })...)
+					}
+				}
+			}
+			return named
+		}
+		swap(west[0], west[3], east[0], east[3])
+		named := swap(west[1], east[1])
+		w.expect(len(named) > 0, "no shard waits")
+		for round := 0; len(named) > 0; round++ {
+			w.expect(round < 3, "status still asks for %v", names(named))
+			named = swap(named...)
+		}
+	})
 }
 
 // Stand-ins catch up with the members that lag. However often they restart, that must not make them whole.
