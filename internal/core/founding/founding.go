@@ -81,6 +81,7 @@ type Member struct {
 	id         atomic.Uint64 // Saved.ID
 	unfinished atomic.Bool   // Saved.Unfinished
 	saving     bool
+	called     ID // what the last roll call that it answered would found
 	started    time.Duration
 	askAt      time.Duration
 	asked      int                    // times
@@ -147,9 +148,11 @@ func (m *Member) onQuery(from topology.NodeID, q *Query) {
 	if m.saving || m.ID() == 0 && !m.Unfounded() {
 		return // it may be about to have one, which the founder must not miss
 	}
-	a := &Answer{Record: m.Saved, Nonce: q.Nonce, LastListed: m.lastListed()}
+	a := &Answer{Record: m.Saved, Nonce: q.Nonce, LastListed: m.lastListed(), Unused: m.Saved == Record{m.called, true}}
 	if q.Order {
 		a.Awaited = m.takeOrder(q)
+	} else if q.Nonce != 0 && m.ID() == 0 {
+		m.called = drawnAt(q.Nonce)
 	}
 	m.send(from, a)
 }

@@ -30,6 +30,8 @@ type Answer struct {
 	// Awaited says what an order is waiting for. It is empty if the founding is finished.
 	Awaited    string
 	LastListed topology.NodeID
+	// Unused says that the sender has run since the roll call of its founding, which is unfinished. So it has never served.
+	Unused bool
 }
 
 // Code implements wire.Value.
@@ -38,6 +40,7 @@ func (m *Answer) Code(c *wire.Codec) {
 	c.Bool(&m.Unfinished)
 	wire.Int(c, &m.Nonce)
 	c.String(&m.Awaited)
+	c.Bool(&m.Unused)
 	wire.Int(c, &m.LastListed)
 }
 

@@ -157,11 +157,14 @@ func (m *Member) onRollAnswer(from topology.NodeID, a *Answer) {
 	}
 	t.outdated = t.outdated || a.LastListed > m.lastListed()
 	if t.empty[from] = true; len(t.empty) == len(m.nodes) && !t.outdated {
-		id := ID(m.env.Random() | 1<<63)
+		id := drawnAt(t.nonce)
 		m.logger.Warn("founding the cluster, on an operator's order", "founding", id)
 		m.keep(Record{ID: id, Unfinished: true})
 	}
 }
+
+// drawnAt returns the ID that a roll call ends in.
+func drawnAt(nonce uint64) ID { return ID(nonce | 1<<63) }
 
 // gone reports whether a node has left the cluster's description, which has then no address for it.
 func gone(n topology.Node) bool { return n.PeerAddr == "" }

@@ -24,12 +24,13 @@ type survey struct {
 	witnesses map[topology.NodeID]ID
 	endAt     time.Duration // set by the first witness
 	finished  map[ID]bool
+	unused    map[topology.NodeID]bool // see Answer
 }
 
 func (s *survey) heard() bool { return s != nil && len(s.witnesses) > 0 }
 
 func (m *Member) startSurvey() {
-	m.survey = &survey{witnesses: map[topology.NodeID]ID{}, finished: map[ID]bool{}}
+	m.survey = &survey{witnesses: map[topology.NodeID]ID{}, finished: map[ID]bool{}, unused: map[topology.NodeID]bool{}}
 }
 
 func (m *Member) tickSurvey(now time.Duration) {
@@ -53,7 +54,11 @@ func (m *Member) ask() {
 	for i := range topology.CellSize {
 		neighbours = append(neighbours, local[(int(m.self.ID)+i)%len(local)].ID)
 	}
-	m.asked++
+	if m.asked++; m.mayResume() {
+		for _, n := range m.nodes {
+			neighbours = append(neighbours, n.ID)
+		}
+	}
 	for node := range topology.Either(neighbours, []topology.NodeID{m.nodes[(int(m.self.ID)+m.asked)%len(m.nodes)].ID}) {
 		if node != m.self.ID {
 			m.env.Send(node, &Query{ID: m.ID()})
@@ -87,6 +92,12 @@ func (m *Member) meet(from topology.NodeID, id ID, a *Answer) {
 		s.endAt = m.env.Now() + patience
 	}
 	s.witnesses[from], s.finished[id] = id, s.finished[id] || finished
+	if a != nil {
+		s.unused[from] = a.Unused
+	}
+	if m.mayResume() && !m.unused(id) {
+		return // until the others have answered, or its patience ends
+	}
 	drew := from == m.founder() && a != nil && a.Unfinished // so its word is enough by itself
 	if n := s.tally()[id]; n == len(s.witnesses) && (n >= enoughWitnesses || drew) {
 		m.conclude(id)
@@ -121,9 +132,21 @@ func (s *survey) plurality() (best ID) {
 	return best
 }
 
+// mayResume reports whether this is the founder, which has lost a founding that no node is known to have finished.
+func (m *Member) mayResume() bool {
+	s := m.survey
+	return m.self.ID == m.founder() && m.ID() == 0 && s.heard() && !s.finished[s.plurality()]
+}
+
+// unused reports whether every other node vouches that a founding has never served.
+func (m *Member) unused(id ID) bool {
+	s := m.survey
+	return !slices.ContainsFunc(m.nodes[1:], func(n topology.Node) bool { return !gone(n) && (s.witnesses[n.ID] != id || !s.unused[n.ID]) })
+}
+
 func (m *Member) conclude(id ID) {
-	// A founder that did not draw the ID in this folder starts no shard, and a gateway serves none.
-	finished := m.survey.finished[id] || m.self.ID == m.founder() || m.Save == nil
+	// A founder that did not draw the ID in this folder starts no shard that may have had a write, and a gateway serves none.
+	finished := m.survey.finished[id] || m.self.ID == m.founder() && !m.unused(id) || m.Save == nil
 	m.survey = nil
 	if own := m.ID(); own == 0 {
 		m.logger.Info("joining the cluster", "founding", id)

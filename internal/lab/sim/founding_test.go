@@ -351,6 +351,51 @@ func TestANewClustersLanesStartAtHome(t *testing.T) {
 	})
 }
 
+// The other nodes have run since the roll call, and so know that nothing has been served.
+func TestARepeatedOrderFinishesAfterTheFounderHasLostItsDisk(t *testing.T) {
+	t.Parallel()
+	playUnfounded(t, scriptSeeds, func(w *world) {
+		w.interruptFounding()
+		w.wipe(w.nodes()[0])
+		w.endFaults()
+		w.run(3 * second)
+		w.expect(w.mustFound(w.gateway(usEast)).fresh, "the order did nothing")
+		w.expectNext(usWest, w.homed(usWest, "user"), 0)
+	})
+}
+
+// Stand-ins that have the founding from a node that never saw it finished know nothing of the kind.
+func TestAnUnfinishedLaggardLetsNoOrderStartAUsedShard(t *testing.T) {
+	t.Parallel()
+	playUnfounded(t, scriptSeeds, func(w *world) {
+		founder, laggard, partition := w.nodes()[0], w.nodesIn(euNorth)[2], w.homed(usWest, "user")
+		w.interruptFounding()
+		m := w.unattendedMounts()
+		m.swap(laggard)
+		w.endFaults()
+		w.run(second)
+		w.mustFound(founder)
+		w.expectNext(usWest, partition, 0)
+		m.swap(w.nodes()...)()
+		w.run(5 * second)
+		w.outcome(w.found(founder))
+		w.run(3 * second)
+		w.expectRefusals(partition)
+		m.swap(w.nodes()...)()
+		w.expectNext(usWest, partition, 1)
+	})
+}
+
+// interruptFounding kills the founder once every node has the founding, before any shard has begun.
+func (w *world) interruptFounding() {
+	founder := w.nodes()[0]
+	w.found(founder)
+	w.until("every node's joining", func() bool {
+		return !slices.ContainsFunc(w.nodes(), func(p *process) bool { return p.folder.founding.ID == 0 })
+	})
+	w.kill(founder)
+}
+
 // A repeated order starts every shard that has no data. So none may have had a write by then.
 func TestNoWriteIsTakenUntilTheFoundingIsFinished(t *testing.T) {
 	t.Parallel()
