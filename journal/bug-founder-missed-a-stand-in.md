@@ -12,7 +12,7 @@ With several cells in doubt a recovery needs every member, but one that had been
 
 ## Fix
 
-The leader's heartbeats name the members that a recovery renews. Each founder syncs a sighting of them, and is absent until it says so (`Renew`, in `group/memory.go`). That holds up only a recovery that needs every member anyway. If cells recover in turn, the earlier one's record is on two of the later one's earlier folders.
+The leader's heartbeats name the members that a recovery renews. Each founder syncs a sighting of them (`Renew`, in `group/memory.go`). While another cell is in doubt, the recovery waits for all to have. So only the last cell to recover can leave a member unaware, and its record is then safe behind two other cells' quorums, whose absence shows.
 
 ## Cost
 
@@ -20,8 +20,9 @@ A heartbeat and a sync in such a recovery, and a wait for a member that dies bef
 
 ## Tests
 
-`TestAFounderThatHasNotRecordedAStandInIsAwaited`, and the rule `Shared` in the model `forgetting`.
+`TestAFounderThatHasNotRecordedAStandInIsAwaited`, and the rule `Shared` in the model `renewing`.
 
 ## What failed
 
-Waiting for every founder to log the record, on paper. A stale founder takes no entries until it has a copy, which a damaged leader cannot give before it has recovered.
+- Counting such a founder as absent made the other cells ask again. One recovery then ended late enough for a neighbour to take a new cluster's lane.
+- Waiting for every founder to log the record, on paper. A stale founder takes no entries until it has a copy, which a damaged leader cannot give before it has recovered.

@@ -175,7 +175,7 @@ func (g *Group) takeStint(heard map[topology.NodeID]*Welcome) bool {
 }
 
 // Renew has the founders of a leader's provisional generation record that a member is about to serve from the
-// folder that it runs on. Each is Absent until it has. The log would not do, as a founder may be waiting for a copy.
+// folder that it runs on. The log would not do, as a founder may be waiting for a copy.
 func (g *Group) Renew(id topology.NodeID) {
 	if l := g.leader; g.Provisional() && !slices.Contains(l.renewed, id) {
 		l.renewed = append(l.renewed, id)
@@ -194,13 +194,15 @@ func (g *Group) recordRenewed(renewed []topology.NodeID) int {
 	return len(renewed)
 }
 
-// knowsRenewed reports whether a leader, or one of its peers, has recorded all that it was asked to.
-func (g *Group) knowsRenewed(id topology.NodeID) bool {
+// Unaware returns the voters that have yet to record all that a leader has renewed.
+func (g *Group) Unaware() []topology.NodeID {
 	l := g.leader
-	if id == g.self {
-		return len(l.renewed) == 0 || g.memoriesUnsaved == 0
-	}
-	return l.peer(id).recorded == len(l.renewed)
+	return slices.DeleteFunc(slices.Clone(g.members.Voters), func(id topology.NodeID) bool {
+		if id == g.self {
+			return len(l.renewed) == 0 || g.memoriesUnsaved == 0
+		}
+		return l.peer(id).recorded == len(l.renewed)
+	})
 }
 
 // Founders returns the voters that founded a leader's provisional generation. In an established one it returns

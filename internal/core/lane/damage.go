@@ -8,9 +8,7 @@ import (
 
 // Damaged returns the cell's damaged members, if it has no whole one. One that was
 // declared lost counts as whole, with what is left of its data.
-func (e *Replicator) Damaged() []topology.NodeID {
-	return slices.DeleteFunc(slices.Clone(e.env.Damaged()), func(id topology.NodeID) bool { return slices.Contains(e.orders.nodes, id) })
-}
+func (e *Replicator) Damaged() []topology.NodeID { return e.notDeclared(e.env.Damaged()) }
 
 // unreplaced returns the damaged members of all cells, if no cell is left to supply what they
 // have lost. A recovery would then go on without confirmed writes, so it waits for an operator.
@@ -34,5 +32,5 @@ func (e *Replicator) unreplaced(r *recovery) (nodes []topology.NodeID) {
 
 // Misses reports whether the cell goes without what a member holds, or once held.
 func (e *Replicator) Misses(node topology.NodeID) bool {
-	return slices.Contains(e.Absent(), node) || slices.Contains(e.Damaged(), node) || slices.Contains(e.Forgetful(), node)
+	return slices.Contains(slices.Concat(e.Absent(), e.Damaged(), e.Forgetful(), e.notDeclared(e.env.Unaware())), node)
 }

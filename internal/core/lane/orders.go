@@ -56,7 +56,7 @@ func (e *Replicator) DeclareNodeLost(node topology.NodeID) {
 	if !e.waiting() || !e.Misses(node) {
 		return
 	}
-	if slices.Contains(e.Absent(), node) || slices.Contains(e.Damaged(), node) {
+	if slices.Contains(slices.Concat(e.Absent(), e.Damaged(), e.env.Unaware()), node) {
 		e.logger.Warn("an operator has declared a node lost", "node", node)
 	} else {
 		e.logger.Warn("an operator has declared a node's former folders lost", "node", node)
@@ -79,8 +79,10 @@ func (e *Replicator) recoveredLineage() Lineage {
 
 // Absent returns the members that the cell has formed without. One that was declared lost
 // counts as present, with an empty disk. Only a recovery's end outranks its log.
-func (e *Replicator) Absent() []topology.NodeID {
-	return slices.DeleteFunc(slices.Clone(e.env.Absent()), func(id topology.NodeID) bool { return slices.Contains(e.orders.nodes, id) })
+func (e *Replicator) Absent() []topology.NodeID { return e.notDeclared(e.env.Absent()) }
+
+func (e *Replicator) notDeclared(nodes []topology.NodeID) []topology.NodeID {
+	return slices.DeleteFunc(slices.Clone(nodes), func(id topology.NodeID) bool { return slices.Contains(e.orders.nodes, id) })
 }
 
 // Vouch ends the recovery, on the word that the members' disks are not old. The cell must

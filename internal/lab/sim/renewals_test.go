@@ -113,8 +113,10 @@ func TestAFounderThatHasNotRecordedAStandInIsAwaited(t *testing.T) {
 		back := w.reboot(thirds...)
 		w.run(5 * second)
 		if w.wait(w.write(w.gateway(usWest), partition)).Outcome != history.OK {
-			waiting := w.leader(usWest).cells()[0].Status().Waiting
-			w.expect(strings.Contains(waiting, strings.Join(names(thirds), " and ")), "status says: %s", waiting)
+			for _, p := range thirds {
+				waiting := w.leader(p.node.Region).cells()[0].Status().Waiting
+				w.expect(strings.Contains(waiting, p.node.Name), "status says: %s", waiting)
+			}
 			back()
 			w.await(recoveryTime, w.unsettled)
 			back = w.reboot(thirds...)
