@@ -46,6 +46,7 @@ type Options struct {
 // and a process needs only one.
 type Client struct {
 	regions []*region
+	doubts  doubts
 	closed  context.Context
 	close   context.CancelFunc
 }
@@ -111,9 +112,11 @@ func (c *Client) do(ctx context.Context, r request) ([]any, error) {
 			return nil, typed(failure)
 		}
 		inDoubt = inDoubt || r.once != "" && mayHaveRun(failure)
-		if !over(ctx) {
-			n.region.suspect(c.closed, n, failure)
+		// A refusal may concern just one partition, and a caller's deadline may be too short for any node.
+		if !over(ctx) && (silent(failure) || turnedAway(failure)) {
+			n.down.Store(true)
 		}
+		n.region.probe(c.closed)
 		pause(ctx, backoff/2+rand.N(backoff/2))
 	}
 	stopped := ctx.Err()

@@ -2,7 +2,12 @@ package client
 
 import (
 	"context"
+	"crypto/tls"
+	"crypto/x509"
 	"errors"
+	"net"
+	"net/http/httptest"
+	"runtime"
 	"slices"
 	"strconv"
 	"sync"
@@ -78,8 +83,66 @@ func (c *lateContext) Err() error {
 
 func TestACallersDeadlineIsNotTheNodesFault(t *testing.T) {
 	c := connect(t, fakeRegion(t, "west", func([]string) string { return hangUp }))
+	c.regions[0].nodes[0].probing.Store(true) // only the attempt is judged here
 	_, err := c.Session("").Read(&lateContext{Context: context.Background()}, "k", Command{"GET", "k"})
 	if !errors.Is(err, ErrUnavailable) || c.regions[0].nodes[0].down.Load() {
 		t.Errorf("the node is taken for down, after %v", err)
+	}
+}
+
+func TestImpatientCallersLeaveAFrozenRegion(t *testing.T) {
+	west := fakeRegion(t, "west", func([]string) string { return hangUp })
+	c := connect(t, west, fakeRegion(t, "east", func([]string) string { return okReply }))
+	_, _ = c.Session("").Read(&lateContext{Context: context.Background()}, "k", Command{"GET", "k"})
+	for n := c.regions[0].nodes[0]; !n.down.Load(); runtime.Gosched() {
+		if !n.probing.Load() && !n.down.Load() {
+			t.Fatal("nothing finds out that the node is down")
+		}
+	}
+}
+
+func TestAWriteStaysUnknownUntilTheClusterAnswersForIt(t *testing.T) {
+	node := &script{replies: []string{"-UNKNOWN slow\r\n", "-NOVEL error\r\n", "-UNKNOWN slow\r\n", "-NOVEL error\r\n", "-BADTOKEN no\r\n"}}
+	west := fakeRegion(t, "west", node.answer)
+	c := connect(t, west)
+	_, drawn := c.Session("").Write(t.Context(), "k", increment)
+	_, chosen := c.Session("").WriteOnce(t.Context(), "k", "payment-7", increment)
+	ended, cancel := context.WithCancel(t.Context())
+	cancel()
+	for settler, first := range map[*Client]error{connect(t, west): drawn, c: chosen} {
+		doubt, _ := errors.AsType[*UnknownError](first)
+		for _, ctx := range []context.Context{ended, t.Context()} {
+			_, err := settler.Session("").WriteOnce(ctx, "k", doubt.ID, increment)
+			if _, unknown := errors.AsType[*UnknownError](err); !unknown || evades(err) {
+				t.Errorf("settling %s gave %v", doubt.ID, err)
+			}
+		}
+	}
+}
+
+func TestClosedTLSConnectionsAreNotUsedAgain(t *testing.T) {
+	source := httptest.NewTLSServer(nil) // for its certificate
+	source.Close()
+	listener, err := tls.Listen("tcp", "127.0.0.1:0", &tls.Config{Certificates: source.TLS.Certificates})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer func() { _ = listener.Close() }()
+	sockets := make(chan net.Conn, 2)
+	go func() {
+		for socket, err := listener.Accept(); err == nil; socket, err = listener.Accept() {
+			sockets <- socket
+			go serve(socket, func([]string) string { return okReply })
+		}
+	}()
+	trusted := &tls.Config{RootCAs: x509.NewCertPool()}
+	trusted.RootCAs.AddCert(source.Certificate())
+	pool := newPool(listener.Addr().String(), Options{TLS: trusted})
+	defer func() { _ = pool.Close() }()
+	for range 2 {
+		if err := errors.Join(pool.Do(t.Context(), "HS.DO").Err(), pool.Do(t.Context(), "HS.DO").Err()); err != nil || len(sockets) != 1 {
+			t.Fatalf("got %v, over %d new connections", err, len(sockets))
+		}
+		_ = (<-sockets).Close()
 	}
 }

@@ -98,3 +98,8 @@ func settles(err error) bool {
 	known := typed(err)
 	return errors.Is(known, ErrAborted) || errors.Is(known, ErrIDReused)
 }
+
+// evades reports whether an error says that nothing was written, but only of the last call.
+func evades(err error) bool {
+	return errors.Is(err, ErrUnavailable) || errors.Is(err, ErrBadToken) || errors.Is(err, ErrDiskFull)
+}

@@ -2,10 +2,12 @@ package client
 
 import (
 	"context"
+	"crypto/tls"
 	"fmt"
 	"math/rand/v2"
 	"net"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/redis/go-redis/v9"
@@ -76,10 +78,21 @@ func newPool(addr string, options Options) *redis.Client {
 		if err != nil {
 			return nil, fmt.Errorf("%w: %w", errNoConnection, err)
 		}
+		if secure, ok := conn.(*tls.Conn); ok {
+			return checkable{secure, secure.NetConn().(syscall.Conn)}, nil
+		}
 		return conn, nil
 	}
 	return redis.NewClient(settings)
 }
+
+// checkable shows go-redis the socket under TLS, so that it drops an idle connection which the node has closed.
+type checkable struct {
+	*tls.Conn
+	socket syscall.Conn
+}
+
+func (c checkable) SyscallConn() (syscall.RawConn, error) { return c.socket.SyscallConn() }
 
 // pick returns a node that is not known to be down, or nil.
 func (r *region) pick() *node {
@@ -92,13 +105,8 @@ func (r *region) pick() *node {
 	return nil
 }
 
-// suspect reacts to a failed attempt. A refusal may concern just one partition, so
-// only silence, or being turned away, counts against the node at once. Either way the whole region is
-// probed, so that requests need not discover its nodes' deaths one by one.
-func (r *region) suspect(ctx context.Context, culprit *node, failure error) {
-	if silent(failure) || turnedAway(failure) {
-		culprit.down.Store(true)
-	}
+// probe follows a failed attempt, so that requests need not discover the nodes' deaths one by one.
+func (r *region) probe(ctx context.Context) {
 	for _, n := range r.nodes {
 		if n.probing.CompareAndSwap(false, true) {
 			go n.probe(ctx)

@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
 
@@ -49,17 +48,31 @@ func (s *Session) read(ctx context.Context, key, level string, commands []Comman
 // the error is ErrUnavailable or an *UnknownError. Once an attempt may have run, every
 // error but ErrAborted and ErrIDReused is an *UnknownError.
 func (s *Session) Write(ctx context.Context, key string, commands ...Command) ([]Reply, error) {
-	return s.WriteOnce(ctx, key, rand.Text(), commands...)
+	return s.write(ctx, key, drawID(), commands)
 }
 
 // WriteOnce is a Write under an id that the caller chose, such as a payment's. A
 // repeat, from any process, gets the first outcome, even if that was ErrAborted.
 // The cluster remembers an id for a day, separately for each partition. For
 // longer, have the write store a key, and guard it with RequireMissing.
+//
+// The id of an *UnknownError stays unknown until the cluster has answered for it. An
+// id of your own that another Client has used looks new, so ErrUnavailable then means
+// only that this call wrote nothing.
 func (s *Session) WriteOnce(ctx context.Context, key, id string, commands ...Command) ([]Reply, error) {
 	if id == "" {
 		return nil, errors.New("homestead: a write's id must not be empty")
 	}
+	replies, err := s.write(ctx, key, id, commands)
+	if _, unknown := errors.AsType[*UnknownError](err); unknown {
+		s.client.doubts.add(id)
+	} else if evades(err) && s.client.doubts.has(id) {
+		err = &UnknownError{ID: id, Cause: errors.Join(errors.New(err.Error()), ctx.Err())} // hiding what claims that nothing was written
+	}
+	return replies, err
+}
+
+func (s *Session) write(ctx context.Context, key, id string, commands []Command) ([]Reply, error) {
 	return s.run(ctx, request{args: []any{"HS.DO", key, "ONCE", id}, crossesRegions: true, once: id}, commands)
 }
 
