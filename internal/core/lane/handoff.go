@@ -17,7 +17,7 @@ import (
 // A Handoff names an entry of another lane, which the namer's owner had applied.
 type Handoff struct {
 	Lane ID
-	// Point has only a position in entries of format 4 or earlier. Those merely wait to be applied.
+	// Point has only a position in entries of format 4 or earlier. See orphans.go.
 	Point
 	// Promised is that owner's promise in the lane, which comes with knowing what is final: see Log.Final.
 	Promised Epoch
@@ -80,7 +80,7 @@ func (s *State) finalizeHandoffs(entries []Entry) {
 	}
 }
 
-// ready reports whether the handoffs that an entry follows have been applied.
+// ready reports whether the handoffs that an entry follows have been applied, or never will be.
 func (s *State) ready(e *Entry) bool {
-	return !slices.ContainsFunc(e.After, func(h Handoff) bool { return s.Logs[h.Lane].Applied < h.Position })
+	return !slices.ContainsFunc(e.After, func(h Handoff) bool { return s.Logs[h.Lane].Applied < h.Position && !s.overtaken(h) })
 }

@@ -49,6 +49,8 @@ type Log struct {
 	Applied Position
 	// Tenure is the position of the last applied entry that Opens.
 	Tenure Position
+	// Modern and Orphan are zero, or the positions of applied entries: see orphans.go.
+	Modern, Orphan Position
 
 	last   Position
 	starts []Point // the first entry of each tenure; never trimmed
@@ -155,6 +157,9 @@ func (l *Log) advance(keptBytes int) Entry {
 	if e.Opens {
 		l.Tenure = e.Position
 	}
+	if l.Modern == 0 && e.modern() {
+		l.Modern = e.Position
+	}
 	l.unappliedBytes -= e.weight()
 	l.appliedBytes += e.weight()
 	for l.appliedBytes > keptBytes {
@@ -170,6 +175,10 @@ func (l *Log) Code(c *wire.Codec) {
 	wire.Int(c, &l.Applied)
 	wire.Int(c, &l.Final)
 	wire.Int(c, &l.Tenure)
+	if c.Since(5) {
+		wire.Int(c, &l.Modern)
+		wire.Int(c, &l.Orphan)
+	}
 	wire.Slice(c, &l.starts, math.MaxInt, (*Point).Code)
 
 	var unapplied []Entry

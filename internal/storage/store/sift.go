@@ -29,3 +29,16 @@ func Select(chunk []byte, pick Picker) (effects []byte) {
 	}
 	return effects
 }
+
+// SelectTransactions returns the transactions of some effects that write any picked key, whole.
+func SelectTransactions(effects []byte, pick Picker) (picked []byte) {
+	for slot, body, rest, ok := cutTransaction(effects); ok; slot, body, rest, ok = cutTransaction(rest) {
+		for _, r := range records(body, 0) {
+			if pick(slot, r.space(), r.name()[1:]) {
+				picked = appendTransaction(picked, slot, func(buf []byte) []byte { return append(buf, body...) })
+				break
+			}
+		}
+	}
+	return picked
+}
