@@ -4,11 +4,11 @@
 
 **Cause.** An entry named the handoff that it follows by a bare position, and a cell kept it without that handoff. A recovery adopts each lane's best log by itself, so it kept the orphan, which then took any entry at that position for its handoff. Also, a leader could know a handoff to be final only in memory. It then applied and confirmed what its successor could not.
 
-**Fix.** One rule, in `lane/handoff.go`: an entry names a point, a cell accepts it only once it holds that point, and accepting it makes that point final there. The name carries the owner's promise too, or a leader and its followers could come to accept different batches. A batch waits for its handoffs in a lobby, and leaves it in parts, since two lanes may follow each other in turn. Entries of format 4 only wait to be applied, as they did.
+**Fix.** One rule, in `lane/handoff.go`: an entry names a point, a cell accepts it only once it holds that point, and accepting it makes that point final there. The name carries the owner's promise too, or a leader and its followers could come to accept different batches. A batch waits for its handoffs in a lobby, and leaves it in parts, since two lanes may follow each other in turn. [Entries of format 4](bug-old-entry-outlives-its-handoff.md) need another rule.
 
 As a second check, an entry lists the moved partitions that it writes for, with their counts of moves. A replica whose header says otherwise stops before it applies anything.
 
-**Other bare positions.** A leader's floor outlived the loss of its entries, and blocked a lane's reads. It now lapses once the lane is fresh as of a later time. A router's floor lapses with time. A forwarder's positions end with the opening of the next tenure. What is spread has been applied in the cell that records it. A session's token still holds bare positions.
+**Other bare positions.** A leader's floor outlived the loss of its entries, and blocked a lane's reads. It now lapses once the lane is fresh as of a later time. A router's floor lapses with time. A forwarder's positions end with the opening of the next tenure. What is spread has been applied in the cell that records it. A session's token [names its tenures](bug-token-outlives-its-writes.md).
 
 **Rejected.** Cutting each lane before its first orphan, in a recovery. That gives up other users' confirmed writes, which a sound disk holds.
 

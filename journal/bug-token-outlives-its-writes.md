@@ -1,14 +1,17 @@
-# A token for lost writes passes once the lane has grown
+# A token for lost writes passed once the lane had grown
 
-**Open.** The manual has always said so. After every region is restored from a backup, or two lose their data together, a token may name writes that are gone. It gets `BADTOKEN` only while its lane is shorter than it says. Then its session is answered without those writes.
+**Found by** a model, reading the manual, which said so. After every region was restored from a backup, or two lost their data together, a token could name writes that were gone. It got `BADTOKEN` only while its lane was shorter than it said. Then its session was answered without those writes.
 
-**Cause.** A token holds bare positions.
+**Cause.** A token held bare positions.
 
-**Considered, and not built.** Points in place of positions, as [entries](bug-entry-outlives-its-handoff.md) now have. That would narrow the bug, and not end it:
+**Fix.** Each position comes with a *mark*: 32 bits of a hash of its epoch and term (`lane/ancestry.go`). A local read and a home both hold the token against every lane that they have applied that far. A lane in which the sender alone finds it wrong keeps the wrong mark, so no later answer hides the loss.
 
-- A recovery's epochs follow from the disks that it starts from. Two recoveries from one backup may give different entries the same points.
-- A token drops its entries for other shards after three seconds, to stay under 1,024 bytes. What it has dropped cannot be checked.
+Entries up to format 4 have the mark zero, which is also what v0.5.0's tokens have. So those pass for as long as their positions hold that release's entries, and no longer.
 
-A cure needs a random name for each history, which a recovery changes only if it has lost confirmed writes. It cannot know that: a restore looks like a loss of power. Until an operator's order says so, changing the token key is that order.
+**A wrong guess** had kept this open: that two recoveries from one backup may give different entries the same points. Their epochs are the same, but each forms new generations, whose terms have 30 random bits. The test restores twice.
 
-**Test.** `TestATokenForLostWritesIsRefusedOnceTheLaneHasGrown`, which is expected to fail.
+**Cost.** Four bytes for each lane of each shard in a token. One user's takes about 70 characters instead of 50, and a token holds about 17 shards instead of 25.
+
+**What remains.** A token that is used on one shard drops its entries for others after 3 s, and what it has dropped cannot be checked. 1,024 bytes cannot name the histories of 1,024 shards, which are lost and recovered each by itself. So a restore still replaces the token key. `TestATokenRemembersEveryShard` is expected to fail.
+
+**Tests.** `TestATokenForLostWritesIsRefusedOnceTheLaneHasGrown`, `TestEachPositionKeepsItsMark`.

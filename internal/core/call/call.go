@@ -78,10 +78,12 @@ type Request struct {
 	Partition []byte
 	Program   command.Program
 	// After is what the caller's session has already seen of the shard.
-	After  lane.Vector
-	Region topology.Region
-	Pin    bool
-	Node   topology.NodeID
+	After lane.Vector
+	// Session is the part of that which its token names, and which must not have been lost.
+	Session lane.Sight
+	Region  topology.Region
+	Pin     bool
+	Node    topology.NodeID
 	// Founding says that a StartEmpty is for a new cluster, whose shards have had no history.
 	Founding bool
 	// Bulk says that it is one of many, whose sender would rather wait than be refused.
@@ -100,8 +102,9 @@ type Result struct {
 	Outcome Outcome
 	Reply   []byte
 	// Seen covers everything that an answer reflects. A session passes it on as
-	// a later call's After.
-	Seen lane.Vector
+	// a later call's After, and with its Marks as that call's Session.
+	Seen  lane.Vector
+	Marks lane.Marks
 	// Remembered says that the call's ONCE id has a stored outcome, so that no other
 	// copy of the call can take effect.
 	Remembered bool
@@ -111,6 +114,9 @@ type Result struct {
 	// Age is how long all that an answer shows has been final, at least. Only a home knows of any.
 	Age time.Duration
 }
+
+// Sight returns Seen with its Marks.
+func (r *Result) Sight() lane.Sight { return lane.Sight{Positions: r.Seen, Marks: r.Marks} }
 
 // Paused is the cause for which a request is refused that has waited through a pause.
 const Paused = "the node was paused while the request waited"

@@ -5,11 +5,15 @@ import (
 
 	"github.com/homestead-db/homestead/internal/base/wire"
 	"github.com/homestead-db/homestead/internal/core/lane"
+	"github.com/homestead-db/homestead/internal/redis/resp"
 )
 
 // TokenAhead is the error for a session that has seen entries which no region has. That
 // takes a restored backup, or a loss of data that no promise covers.
 const TokenAhead = "BADTOKEN the session token is ahead of the cluster's data: what it saw has been lost, or rolled back"
+
+// AheadOfData returns the result that appends TokenAhead to a reply.
+func AheadOfData(reply []byte) Result { return Result{Reply: resp.AppendError(reply, TokenAhead)} }
 
 // DataDamaged is the cause for refusing a call that needs what a replica cannot read.
 const DataDamaged = "the stored data is damaged, and is being mended"
@@ -96,6 +100,7 @@ func (r *Receipt) Code(c *wire.Codec) {
 type ForwardResponse struct {
 	Lane     lane.ID
 	Position lane.Position
+	Mark     lane.Mark // of Position
 	Turn     Turn
 	// Age is the Result's.
 	Age time.Duration
@@ -120,13 +125,16 @@ type Moved struct {
 	To    lane.ID
 	Moves uint32
 	// After covers those handoffs.
-	After lane.Vector
+	After lane.Sight
 }
 
 // Code implements wire.Value.
 func (m *ForwardResponse) Code(c *wire.Codec) {
 	wire.Int(c, &m.Lane)
 	wire.Int(c, &m.Position)
+	if c.Since(5) {
+		wire.Int(c, &m.Mark)
+	}
 	wire.Int(c, &m.Turn.Tenure)
 	wire.Int(c, &m.Turn.Count)
 	if wire.Int(c, &m.Moved.Moves); m.Moved.Moves != 0 {

@@ -15,6 +15,9 @@ func (r *Request) Code(c *wire.Codec) {
 	c.Bytes(&r.Partition)
 	r.Program.Code(c)
 	r.After.Code(c)
+	if c.Since(5) {
+		r.Session.Code(c)
+	}
 	wire.Int(c, &r.Region)
 	c.Bool(&r.Pin)
 	if r.Kind == DeclareNodeLost {
@@ -31,6 +34,7 @@ func (r *Result) Code(c *wire.Codec) {
 	wire.Int(c, &r.Outcome)
 	c.Bytes(&r.Reply)
 	r.Seen.Code(c)
+	r.Marks.Code(c, &r.Seen)
 	c.Bool(&r.Remembered)
 	skipWatchFlag(c)
 	wire.Int(c, &r.Trip)

@@ -58,7 +58,7 @@ func (f *Finder) Find(env *command.Env) {
 	f.glances.Take()
 	for i := range f.sources {
 		s := &f.sources[i]
-		_, s.stands = s.Cell.stands(s.basis)
+		_, _, s.stands = s.Cell.stands(s.basis)
 	}
 	last := &f.sources[len(f.sources)-1]
 	*env = last.programEnv(nil, f.sought[0].hash+uint64(last.at), last.at)

@@ -74,11 +74,12 @@ func (b basis) shows(id lane.ID, after *lane.Vector) bool {
 //
 // The lease must still run. After it another replica may lead, which need not know of all that this
 // one has found to be final since.
-func (c *Cell) stands(b basis) (seen lane.Vector, ok bool) {
+func (c *Cell) stands(b basis) (seen lane.Vector, ancestry *lane.Ancestry, ok bool) {
 	for id := range c.cluster.Regions { // first, as an erasure would take these back
 		seen[id] = lane.Position(c.reflected[id].Load())
 	}
+	ancestry = c.forwarder.Ancestry()
 	current := c.view.Load()
 	now, timely := c.clock.In(b.era)
-	return seen, timely && current != nil && current.spell == b.spell && now < current.leaseEnd
+	return seen, ancestry, timely && current != nil && current.spell == b.spell && now < current.leaseEnd
 }

@@ -8,6 +8,7 @@ package forward
 
 import (
 	"log/slog"
+	"sync/atomic"
 	"time"
 
 	"github.com/homestead-db/homestead/internal/base/partition"
@@ -121,6 +122,7 @@ type Forwarder struct {
 	streams  streams
 	channels []*channel // by lane
 	applied  lane.Vector
+	ancestry atomic.Pointer[lane.Ancestry]
 
 	waiting  wait.List[*Request]
 	watches  []watch // by lane
@@ -145,10 +147,12 @@ type watch struct {
 
 // New returns a forwarder for one of a region's replicas. Reset must come next.
 func New(region topology.Region, lanes int, env Env, logger *slog.Logger) *Forwarder {
-	return &Forwarder{
+	f := &Forwarder{
 		region: region, env: env, logger: logger,
 		channels: make([]*channel, lanes), watches: make([]watch, lanes),
 	}
+	f.SetAncestry(new(lane.Ancestry))
+	return f
 }
 
 // Len returns the number of calls that are yet to end.

@@ -17,9 +17,9 @@ func (f *Forwarder) redirect(r *Request) bool {
 		return false
 	}
 	if r.moved != nil {
-		moved.After.Merge(&r.moved.After)
+		moved.After.Merge(r.moved.After)
 	}
-	for id, position := range moved.After[:len(f.channels)] {
+	for id, position := range moved.After.Positions[:len(f.channels)] {
 		if position > f.applied[id] && !f.leader.RaiseFloor(lane.ID(id), position) {
 			return false
 		}

@@ -66,6 +66,7 @@ func newRig(tb testing.TB) *rig {
 func (r *rig) Head() lane.Position        { return lane.Position(len(r.entries)) }
 func (r *rig) Applied() lane.Position     { return r.applied }
 func (r *rig) AllApplied() lane.Vector    { return lane.Vector{r.applied} }
+func (r *rig) Lost(*lane.Sight) bool      { return false }
 func (r *rig) Opened()                    {}
 func (r *rig) Full() bool                 { return false }
 func (r *rig) Leased() bool               { return !r.unsure }

@@ -12,9 +12,9 @@ func (s *Sequencer) redirect(t *task, header *partition.Header, now time.Duratio
 	s.beginResult(t)
 	moved := &s.result.Moved
 	if moved.To, moved.Moves = header.Lane, header.Moves; header.Moves > t.Moves+1 {
-		moved.After = s.Log.AllApplied() // it has been through other lanes too
+		moved.After.Positions = s.Log.AllApplied() // it has been through other lanes too
 	}
-	moved.After[header.From] = max(moved.After[header.From], header.At)
+	moved.After.Positions[header.From] = max(moved.After.Positions[header.From], header.At)
 	t.bytes = 0
 	s.settle(t, false, lane.Position(s.tx.DependsOn()), now)
 }

@@ -29,6 +29,8 @@ type Log interface {
 	Applied() lane.Position
 	// AllApplied is the last that the cell has applied in every lane.
 	AllApplied() lane.Vector
+	// Lost reports whether other entries have taken the place of any that a session has seen.
+	Lost(*lane.Sight) bool
 	// Opened says that someone waits for CloseEntry.
 	Opened()
 	// Append adds an entry, and keeps nothing of it. The regions in waiting get it at once.

@@ -41,7 +41,7 @@ type request struct {
 	waited time.Duration
 	stream call.Stream // zero for a connection of its own
 	// token is what the request's session has seen, by shard, if it has a token.
-	token []lane.Vector
+	token []lane.Sight
 	then  func(*request)
 
 	via *process
@@ -83,7 +83,8 @@ func (w *world) callFor(r *request) *call.Call {
 		c.Stream = call.Stream(w.nextStream())
 	}
 	if r.token != nil {
-		c.After = r.token[w.cluster.ShardOf(c.Slot)]
+		c.Session = r.token[w.cluster.ShardOf(c.Slot)]
+		c.After = c.Session.Positions
 	}
 	c.Program.Mode = command.Atomic
 	run := func(words ...string) {
@@ -169,7 +170,7 @@ func (w *world) settle(r *request, c *call.Call) {
 		w.end(r, history.Unknown, string(c.Reply))
 		return
 	case r.token != nil:
-		r.token[w.cluster.ShardOf(c.Slot)].Merge(&c.Seen)
+		r.token[w.cluster.ShardOf(c.Slot)].Merge(c.Sight())
 	}
 	switch reply, _, err := resp.ParseReply(c.Reply); {
 	case err == nil && r.Guarded && reply.IsError() && strings.HasPrefix(string(reply.Bytes), "ABORTED"):

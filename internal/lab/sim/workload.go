@@ -50,7 +50,7 @@ func (w *world) startWorkload(think time.Duration, moves float64) *workload {
 		l.later((&connection{workload: l, region: region}).pipeline)
 	}
 	for range 3 {
-		t := &traveller{workload: l, session: w.nextStream(), token: make([]lane.Vector, w.shards)}
+		t := &traveller{workload: l, session: w.nextStream(), token: make([]lane.Sight, w.shards)}
 		t.region, t.partition = w.anyRegion(), pick(w.random, l.partitions...)
 		l.later(t.request)
 	}
@@ -186,7 +186,7 @@ type traveller struct {
 	partition string
 	session   uint64
 	step      int
-	token     []lane.Vector
+	token     []lane.Sight
 }
 
 func (t *traveller) request() {

@@ -2,6 +2,7 @@ package session
 
 import (
 	"encoding/binary"
+	"math/bits"
 	"time"
 
 	"github.com/homestead-db/homestead/internal/base/topology"
@@ -11,7 +12,9 @@ import (
 // An entry is what a session has seen of one shard. It is used in its encoded
 // form, since a request looks into one entry and only copies the others:
 //
-//	size (1) | shard (2) | stamp (10) | lanes present (1) | positions (varints)
+//	size (1) | shard (2) | stamp (10) | lanes present (1) | positions (varints) | marks (4 each)
+//
+// The marks are left out if all are zero, as in the tokens of format 4 and earlier.
 type entry []byte
 
 const (
@@ -20,6 +23,7 @@ const (
 	ticksAt     = 9
 	lanesAt     = 13
 	positionsAt = 14
+	markBytes   = 4
 
 	// overflowShard marks a last entry that stands for all that did not fit.
 	overflowShard topology.Shard = topology.Slots
@@ -44,14 +48,19 @@ type processID [ticksAt - processAt]byte
 // tick is the unit of a stamp, which wraps after 34 years of uptime.
 const tick = 250 * time.Millisecond
 
-func appendEntry(b []byte, shard topology.Shard, partial bool, at stamp, positions *lane.Vector) []byte {
+func appendEntry(b []byte, shard topology.Shard, partial bool, at stamp, seen *lane.Sight) []byte {
 	start := len(b)
 	b = append(b, make([]byte, positionsAt)...)
 	var lanes byte
-	for i, position := range positions {
+	for i, position := range seen.Positions {
 		if position != 0 {
 			lanes |= 1 << i
 			b = binary.AppendUvarint(b, uint64(position))
+		}
+	}
+	for i, position := range seen.Positions {
+		if position != 0 && seen.Marks != (lane.Marks{}) {
+			b = binary.LittleEndian.AppendUint32(b, uint32(seen.Marks[i]))
 		}
 	}
 	if partial {
@@ -101,7 +110,7 @@ func (e entry) setStamp(s stamp) {
 	binary.LittleEndian.PutUint32(e[ticksAt:], s.ticks)
 }
 
-func (e entry) readPositions(v *lane.Vector) (ok bool) {
+func (e entry) read(v *lane.Vector, marks *lane.Marks) (ok bool) {
 	rest := e[positionsAt:]
 	for i, lanes := 0, e[lanesAt]; lanes != 0; i, lanes = i+1, lanes>>1 {
 		if lanes&1 != 0 {
@@ -112,5 +121,13 @@ func (e entry) readPositions(v *lane.Vector) (ok bool) {
 			v[i], rest = lane.Position(position), rest[n:]
 		}
 	}
-	return len(rest) == 0
+	if len(rest) != markBytes*bits.OnesCount8(e[lanesAt]) {
+		return len(rest) == 0
+	}
+	for i := range marks {
+		if e[lanesAt]&(1<<i) != 0 {
+			marks[i], rest = lane.Mark(binary.LittleEndian.Uint32(rest)), rest[markBytes:]
+		}
+	}
+	return true
 }

@@ -77,8 +77,9 @@ func NewIssuer(key []byte, clusterID string) (*Issuer, error) {
 // A Session is an opened token, ready for one call on one shard. The zero value
 // can be opened, and opening it again reuses its memory.
 type Session struct {
-	// After is what the session has seen of the shard.
+	// After is what the session has seen of the shard, and Marks say in which history.
 	After lane.Vector
+	Marks lane.Marks
 	// Strong says that the token has overflowed and After may fall short, so
 	// only the home can answer a read.
 	Strong bool
@@ -90,10 +91,13 @@ type Session struct {
 	scratch []byte
 }
 
+// Sight returns After with its Marks.
+func (s *Session) Sight() lane.Sight { return lane.Sight{Positions: s.After, Marks: s.Marks} }
+
 // Open checks a token and looks the shard up in it. An empty token starts a
 // session. The session refers to the token's memory until it is copied.
 func (i *Issuer) Open(s *Session, token []byte, shard topology.Shard) error {
-	s.After, s.Strong, s.shard, s.entries, s.token = lane.Vector{}, false, shard, nil, nil
+	s.After, s.Marks, s.Strong, s.shard, s.entries, s.token = lane.Vector{}, lane.Marks{}, false, shard, nil, nil
 	if len(token) == 0 {
 		return nil
 	}
@@ -111,7 +115,7 @@ func (i *Issuer) Open(s *Session, token []byte, shard topology.Shard) error {
 			own, overflowed, _ = find(live, shard)
 		}
 	}
-	if own != nil && !own.readPositions(&s.After) {
+	if own != nil && !own.read(&s.After, &s.Marks) {
 		return ErrMalformed
 	}
 	s.Strong = overflowed && (own == nil || own.partial())
@@ -140,15 +144,15 @@ func (i *Issuer) verify(s *Session, token []byte) (err error) {
 
 // CopyFrom makes s an independent copy of other.
 func (s *Session) CopyFrom(other *Session) {
-	s.After, s.Strong, s.shard, s.token = other.After, other.Strong, other.shard, nil
+	s.After, s.Marks, s.Strong, s.shard, s.token = other.After, other.Marks, other.Strong, other.shard, nil
 	s.raw = append(s.raw[:0], other.entries...)
 	s.entries = s.raw
 }
 
 // Issue returns the token of a session that has now also seen the given
-// positions of its shard. The token is valid until s is used again.
-func (i *Issuer) Issue(s *Session, seen *lane.Vector) []byte {
-	advanced := !s.After.Covers(seen)
+// entries of its shard. The token is valid until s is used again.
+func (i *Issuer) Issue(s *Session, seen lane.Sight) []byte {
+	advanced := !s.After.Covers(&seen.Positions)
 	if !advanced && s.token != nil {
 		return s.token
 	}
@@ -165,11 +169,11 @@ func (i *Issuer) Issue(s *Session, seen *lane.Vector) []byte {
 
 // appendAdvanced appends a fresh entry for the session's shard, and then the
 // other entries that are still needed.
-func (i *Issuer) appendAdvanced(b []byte, s *Session, seen *lane.Vector) []byte {
+func (i *Issuer) appendAdvanced(b []byte, s *Session, seen lane.Sight) []byte {
 	start, now := len(b), i.now()
-	positions := s.After
-	positions.Merge(seen)
-	b = appendEntry(b, s.shard, s.Strong, now, &positions)
+	all := s.Sight()
+	all.Merge(seen)
+	b = appendEntry(b, s.shard, s.Strong, now, &all)
 
 	var replaced entry
 	for rest := i.dropExpired(s.entries, now); len(rest) > 0; {
@@ -180,7 +184,7 @@ func (i *Issuer) appendAdvanced(b []byte, s *Session, seen *lane.Vector) []byte 
 		}
 		at := len(b)
 		if at-start+len(e)+overflowBytes > maxEntriesBytes {
-			return appendEntry(b, overflowShard, false, e.stamp(), &lane.Vector{})
+			return appendEntry(b, overflowShard, false, e.stamp(), &lane.Sight{})
 		}
 		b = append(b, e...)
 		// The replaced entry's stamp vouched for all that follow. Handing it down

@@ -1,0 +1,108 @@
+package lane
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/homestead-db/homestead/internal/base/topology"
+	"github.com/homestead-db/homestead/internal/base/wire"
+)
+
+// A restore, or the loss of two regions' data, lets other entries take positions that a session has
+// seen. So a session names each position's tenure too. No two histories share one from where they
+// part, as a cell that starts from old disks forms a new generation, whose terms have random bits.
+
+// A Mark stands for a tenure. It is zero for those up to format 4, whose sessions had none.
+type Mark uint32
+
+// Marks has one for each position of a Vector.
+type Marks [topology.MaxRegions]Mark
+
+// Code codes the marks of a vector's positions.
+func (m *Marks) Code(c *wire.Codec, of *Vector) {
+	if c.Decoding() {
+		*m = Marks{}
+	}
+	for id, position := range of {
+		if position != 0 && c.Since(5) {
+			wire.Int(c, &m[id])
+		}
+	}
+}
+
+// A Sight is an entry in each lane, which someone has seen with all before it.
+type Sight struct {
+	Positions Vector
+	Marks     Marks
+}
+
+// Merge takes the other's entries where they are further on.
+func (s *Sight) Merge(other Sight) {
+	for id, position := range other.Positions {
+		if position > s.Positions[id] {
+			s.Positions[id], s.Marks[id] = position, other.Marks[id]
+		}
+	}
+}
+
+// Code implements wire.Value.
+func (s *Sight) Code(c *wire.Codec) {
+	s.Positions.Code(c)
+	s.Marks.Code(c, &s.Positions)
+}
+
+// An Ancestry lists the tenures that a replica has applied. It is immutable.
+type Ancestry struct {
+	lanes [topology.MaxRegions][]opening
+}
+
+type opening struct {
+	position Position
+	mark     Mark
+}
+
+// Ancestry returns one that stays true until the next opening is applied.
+func (s *State) Ancestry() *Ancestry {
+	a := new(Ancestry)
+	for id := range s.Logs {
+		log := &s.Logs[id]
+		for _, start := range log.startsUpTo(log.Applied) {
+			if log.Modern.reaches(start.Position) {
+				a.lanes[id] = append(a.lanes[id], opening{start.Position, start.mark()})
+			}
+		}
+	}
+	return a
+}
+
+func (p Point) mark() Mark {
+	var b [16]byte
+	binary.LittleEndian.PutUint64(b[:], uint64(p.Epoch))
+	binary.LittleEndian.PutUint64(b[8:], uint64(p.Term))
+	return max(1, Mark(xxhash.Sum64(b[:])))
+}
+
+// Mark returns that of an applied position, or of a later one in the same tenure.
+func (a *Ancestry) Mark(id ID, position Position) Mark {
+	for _, o := range slices.Backward(a.lanes[id]) {
+		if o.position <= position {
+			return o.mark
+		}
+	}
+	return 0
+}
+
+// Marks returns those of some such positions, and whether they show a session to have seen entries
+// that are lost. Its marks stay in those lanes, so that no later sight hides the loss.
+func (a *Ancestry) Marks(positions *Vector, session *Sight) (marks Marks, lost bool) {
+	for id, position := range positions {
+		if seen := session.Positions[id]; seen != 0 && seen <= position && a.Mark(ID(id), seen) != session.Marks[id] {
+			marks[id], lost = session.Marks[id], true
+		} else if position != 0 {
+			marks[id] = a.Mark(ID(id), position)
+		}
+	}
+	return marks, lost
+}
