@@ -14,7 +14,7 @@ type replica struct{ *Cell }
 func (r replica) Unsound() bool                   { return r.unsound() }
 func (r replica) NeedsMending() bool              { return r.damage.foundAt != 0 }
 func (r replica) Saturated() bool                 { return machine(r).Saturated() }
-func (r replica) Saving() bool                    { return r.saving.busy }
+func (r replica) MaySave() bool                   { return r.maySave(r.env.Now()) }
 func (r replica) Saved() bool                     { return !r.saving.busy && !r.saving.due }
 func (r replica) SaveSoon()                       { r.saving.due = true }
 func (r replica) Encode(lanes *lane.State) []byte { return r.encodeCheckpoint(lanes) }

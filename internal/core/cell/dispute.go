@@ -18,7 +18,7 @@ func (p party) Loading() bool        { return p.lanes.Loading }
 
 // SetAside saves the data first, as what is only in the log would not be kept.
 func (p party) SetAside(done func()) (begun bool) {
-	if p.saving.busy || p.receiver.Switching() {
+	if !p.maySave(p.Now()) || p.receiver.Switching() {
 		return false
 	}
 	data := p.store()

@@ -2,21 +2,38 @@ package cell
 
 import (
 	"errors"
+	"slices"
+	"time"
 
+	"github.com/homestead-db/homestead/internal/core/call"
+	"github.com/homestead-db/homestead/internal/core/forward"
 	"github.com/homestead-db/homestead/internal/core/lane"
 )
 
-// After an order, or faults beyond the fault model, a replica may have final entries that the rest of the
+// After an order, or faults beyond the fault model, a replica may have confirmed entries that the rest of the
 // cluster has gone on without. It may be their last holder. So it sets its data aside before anything
 // replaces that, and if it meets a rival history in another region, it stops with its data as it is.
 
-// setAside keeps the replica's data, ahead of the checkpoint that gives it up, unless other lanes have all its final entries.
+// setAside keeps the replica's data and its lanes' entries, ahead of the checkpoint that gives them up, unless
+// other lanes have all that may have been confirmed.
 func (c *Cell) setAside(successor *lane.State) {
-	if !successor.Includes(c.lanes) {
+	if successor.MayHaveGivenUp(c.lanes) {
 		c.logger.Warn("setting aside data that the cluster has gone on without")
 		c.saving.keepsakes = append(c.saving.keepsakes, c.store().Keepsake(c.encodeCheckpoint(c.lanes)))
 		c.saving.due = true
 	}
+}
+
+func (m machine) SetAside() { m.setAside(lane.NewState(m.self.Region, len(m.cluster.Regions))) }
+
+// maySave reports that no checkpoint is being written, and that there is room for what must precede the next.
+func (c *Cell) maySave(now time.Duration) bool {
+	return !c.saving.busy && (len(c.saving.keepsakes) == 0 || c.receiver.ReserveRoomToSetAside(now))
+}
+
+// declaresARunningNodeLost reports an order to give up a member that answers, and only takes no part, as on a frozen disk.
+func (l *leader) declaresARunningNodeLost(r *forward.Request) bool {
+	return r.Kind == call.DeclareNodeLost && slices.Contains(l.replicator.Absent(), r.Node) && l.env.Answers(r.Node)
 }
 
 // noteConflict reports whether an error is one, and has the replica stop before it next acts.

@@ -31,9 +31,25 @@ func (g *Group) retire(last Members) {
 // leave erases a retired replica, given members that are known to have the cell's data.
 func (g *Group) leave(successors Members) {
 	if g.leaving != nil && !successors.Rank().Former(g.members.Rank()) && !successors.Has(g.self) {
-		g.leaving = nil
+		if g.leaving = nil; g.logStanding().RecoveryGeneration < successors.RecoveryGeneration {
+			g.setAside()
+		}
 		g.erase()
 	}
+}
+
+// setAside is for a replica that a recovery has gone on without, perhaps on an order. It cannot tell
+// what the cell has kept, nor how much of its own log was committed, so its machine is given all of that.
+func (g *Group) setAside() {
+	g.machine.Presume()
+	for index := g.applied.Index + 1; g.log.base.Index < index && index <= g.log.last().Index; index++ {
+		if e := g.log.entries[index-g.log.base.Index-1]; e.mayHaveWrites() {
+			for _, loaded := range g.log.load([]link{{at: e.at}}) {
+				g.machine.Apply(g.log.pointAt(index), loaded.GetData())
+			}
+		}
+	}
+	g.machine.SetAside()
 }
 
 func (g *Group) tickLeaving(now time.Duration) {

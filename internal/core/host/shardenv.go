@@ -64,6 +64,11 @@ func (e cellEnv) Placement(region topology.Region) []topology.NodeID {
 
 func (e cellEnv) Lookup(id topology.NodeID) (topology.Node, bool) { return e.host.directory.Lookup(id) }
 
+func (e cellEnv) Answers(id topology.NodeID) bool {
+	_, known := e.Lookup(id)
+	return known && !e.host.directory.Down(id)
+}
+
 func (e cellEnv) RegionDrained() bool { return e.host.directory.Record(e.host.cfg.Self.Region).Drained }
 
 func (e cellEnv) SettledVersion(region topology.Region) group.Rank {

@@ -53,8 +53,8 @@ type Replica interface {
 	NeedsMending() bool
 	// Saturated reports that checkpoints cannot keep up.
 	Saturated() bool
-	// Saving reports whether a checkpoint is being written, and Saved whether none is, or is due.
-	Saving() bool
+	// MaySave reports whether a checkpoint could begin, and Saved whether none is being written, or is due.
+	MaySave() bool
 	Saved() bool
 	// SaveSoon makes one due.
 	SaveSoon()
@@ -65,7 +65,7 @@ type Replica interface {
 	Adopt(lanes *lane.State)
 	// Install saves a copy's checkpoint, and then calls done.
 	Install(cp *Checkpoint, done func())
-	// SetAside keeps the data, which is about to be replaced, if it has final entries that its successor lacks.
+	// SetAside keeps the data, which is about to be replaced, if its successor may lack confirmed writes.
 	SetAside(successor *lane.State)
 	// Must stops the node on an error, or only the replica on lane.ErrDiverged.
 	Must(err error)

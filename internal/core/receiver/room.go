@@ -29,8 +29,25 @@ func (r *Receiver) HeldBack() bool {
 // occupyBay claims the room for as long as a source would wait.
 func (r *Receiver) occupyBay(now time.Duration) {
 	if r.doubles() {
-		r.env.Bay().Occupy(&r.claim, now+snapshot.Patience, now)
+		r.HoldBay(now)
 	}
+}
+
+// HoldBay makes or renews that claim.
+func (r *Receiver) HoldBay(now time.Duration) {
+	r.env.Bay().Occupy(&r.claim, now+snapshot.Patience, now)
+}
+
+// LacksRoomToSetAside reports that the disk is down to its reserve. Above that, any one shard fits a second time.
+func (r *Receiver) LacksRoomToSetAside() bool { return r.env.Headroom() >= headroom.Full }
+
+// ReserveRoomToSetAside takes the bay, if it is free and the data fits once more.
+func (r *Receiver) ReserveRoomToSetAside(now time.Duration) bool {
+	if r.LacksRoomToSetAside() || r.env.Bay().Taken(&r.claim, now) {
+		return false
+	}
+	r.HoldBay(now)
+	return true
 }
 
 // Crowded reports that the replica would need the bay, and that another has it.

@@ -10,7 +10,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/homestead-db/homestead/internal/core/call"
 	"github.com/homestead-db/homestead/internal/lab/history"
 	"github.com/homestead-db/homestead/internal/lab/knownbug"
 )
@@ -81,44 +80,6 @@ func TestALoadSwitchesToNoPartThatIsKnownToBeDamaged(t *testing.T) {
 		heal()
 		w.awaitReady(usEast)
 		w.expect(!switched, "%s gave up sound data for a part that it knew to be damaged", follower.node.Name)
-	})
-}
-
-func TestANodeThatRunsCannotBeDeclaredLost(t *testing.T) {
-	t.Parallel()
-	playBug(t, "given-up-data-was-erased", referenceLayout(), "was declared lost while it ran", func(w *world) {
-		nodes := w.nodesIn(usEast)
-		w.unattended = true
-		w.isolate(euNorth, bothWays)
-		w.freeze(nodes[2])
-		w.run(5 * second)
-		w.reboot(nodes[:2]...)()
-		w.run(10 * second)
-		w.command(usEast, call.Request{Kind: call.DeclareNodeLost, Node: nodes[2].node.ID})
-		w.run(2 * second)
-		w.expect(w.coverage["an operator has declared a node lost"] == 0, "%s was declared lost while it ran", nodes[2].node.Name)
-	})
-}
-
-// Power fails as a write is confirmed, before any disk says that it is final. The folders of its
-// four holders go missing, are declared lost, and come back one by one.
-func TestAConfirmedWriteInATailIsSetAside(t *testing.T) {
-	t.Parallel()
-	playBug(t, "given-up-data-was-erased", referenceLayout(), "no node has set the write aside", func(w *world) {
-		m, user := w.unattendedMounts(), w.homed(usWest, "user")
-		holders, restart := w.writeWithout((*world).reboot, user)
-		w.watch.rivalry, w.receipts, w.history.Ops = true, nil, nil
-		all(m.swap(holders...), restart)()
-		w.expectWaitFor(user, holders...)
-		w.insist(usWest, call.DeclareLost, usWest)
-		w.command(usEast, call.Request{Kind: call.DeclareLost, Region: usEast})
-		w.expectNext(usWest, user, 0)
-		for _, p := range holders {
-			m.swap(p)()
-			w.run(10 * second)
-			w.awaitReady(p.node.Region)
-		}
-		w.expect(slices.ContainsFunc(holders, func(p *process) bool { return len(p.givenUp()) > 0 }), "no node has set the write aside")
 	})
 }
 
