@@ -83,7 +83,7 @@ func readHeaders(d *directory, numbers []uint32) ([]segmentFile, error) {
 }
 
 // replaySegment replays a segment's records. A bad frame is damage if it is known to have
-// been synced, as a later batch or segment was begun. Or else it is a torn tail, and the end.
+// been synced, as a later batch or segment was begun, or if it has decayed. Or else it is a torn tail, and the end.
 func (r *recovery) replaySegment(f segmentFile, loaded loadedSegment) error {
 	segment := loaded.data
 	if f.ended {
@@ -103,7 +103,7 @@ func (r *recovery) replaySegment(f segmentFile, loaded loadedSegment) error {
 			return nil
 		}
 		if !sound {
-			if !synced() {
+			if !synced() && !f.decayed(segment[start:min(start+batchHeaderBytes, len(segment))], start) {
 				return torn(start)
 			}
 			end, _ = f.nextBatch(segment, start)
@@ -114,7 +114,7 @@ func (r *recovery) replaySegment(f segmentFile, loaded loadedSegment) error {
 			at := Location{Segment: f.number, Offset: uint32(offset)}
 			record, ok := f.frame(batch[offset:], offset)
 			if !ok {
-				if !synced() {
+				if !synced() && !f.decayed(batch[offset:], offset) {
 					return torn(offset)
 				}
 				r.damage, offset = at, f.nextFrame(batch, offset)

@@ -67,10 +67,15 @@ func salvageHeader(number uint32, segment []byte) (h header, ok bool) {
 func seedOf(checksum uint32, data []byte) uint32 {
 	crc := ^checksum
 	for i := len(data) - 1; i >= 0; i-- {
-		for range 8 {
-			crc = bits.RotateLeft32(crc^(crc>>31)*crc32.Castagnoli, 1) | crc>>31
-		}
-		crc ^= uint32(data[i])
+		crc = unshift(crc) ^ uint32(data[i])
 	}
 	return ^crc
+}
+
+// unshift runs a checksum's register backward over a byte of zeros.
+func unshift(crc uint32) uint32 {
+	for range 8 {
+		crc = bits.RotateLeft32(crc^(crc>>31)*crc32.Castagnoli, 1) | crc>>31
+	}
+	return crc
 }

@@ -132,8 +132,8 @@ func Open(dir string, o Options, replay func(record []byte, at Location) error) 
 }
 
 // Damage returns the last place at which Open may have missed records that had been
-// synced, or zero. After a crash, damage to the very last Sync looks like a torn
-// tail, and the loss of the oldest files looks like their release.
+// synced, or zero. After a crash, a sector that the very last Sync has lost looks like a torn
+// tail (decay.go), and the loss of the oldest files looks like their release.
 func (l *Log) Damage() Location { return l.damage }
 
 // Append adds the record head+body, which it copies. It does no I/O, and the
