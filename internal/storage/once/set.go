@@ -4,7 +4,10 @@ import (
 	"bytes"
 	"cmp"
 	"errors"
+	"fmt"
 	"slices"
+
+	"github.com/cespare/xxhash/v2"
 
 	"github.com/homestead-db/homestead/internal/base/wire"
 	"github.com/homestead-db/homestead/internal/storage/history"
@@ -15,6 +18,8 @@ type File struct {
 	history.Extent
 	// Expires is after every deadline in it, in Unix milliseconds.
 	Expires int64
+	// sum stands in for the salt of a file from before format 5, which never grows. It is zero until that is first read.
+	sum uint64
 
 	ordinal ordinal
 }
@@ -23,6 +28,9 @@ type File struct {
 func (f *File) Code(c *wire.Codec) {
 	f.Extent.Code(c)
 	wire.Int(c, &f.Expires)
+	if c.Since(5) {
+		wire.Int(c, &f.sum)
+	}
 }
 
 // A Set is the outcomes as of one checkpoint. Any goroutine may read it, for as long as it holds it.
@@ -71,11 +79,22 @@ func Open(folder *history.Folder, files []File, pacer history.Pacer) (*Set, erro
 }
 
 func (s *Set) index(sweep *history.Sweep, f *File) error {
-	return sweep.VisitAll(s.Find(f.Number), 0, func(at history.Pointer, key, _ []byte) bool {
+	sum := xxhash.New()
+	err := sweep.VisitAll(s.Find(f.Number), 0, func(at history.Pointer, key, value []byte) bool {
+		if f.Salt == 0 {
+			_, _ = sum.Write(key) // never fails
+			_, _ = sum.Write(value)
+		}
 		h := hashOf(key)
 		s.table.add(h, newEntry(h, f.ordinal, at.Offset(), at.Length))
 		return true
 	})
+	if err == nil && f.Salt == 0 {
+		if f.sum = cmp.Or(f.sum, sum.Sum64()); f.sum != sum.Sum64() {
+			return fmt.Errorf("%w: %s has changed since the upgrade", history.ErrDamaged, f.Number.Name())
+		}
+	}
+	return err
 }
 
 func extents(files []File) (all []history.Extent) {

@@ -102,7 +102,7 @@ func (u *Update) beginFile(w *span, number history.Number) error {
 		taken := func(f File) bool { return f.ordinal == s.last }
 		if s.last != 0 && !slices.ContainsFunc(s.files, taken) && !slices.ContainsFunc(u.from.files, taken) {
 			w.number, w.ordinal = number, s.last
-			s.files = append(s.files, File{history.Extent{Number: number}, w.expires, s.last})
+			s.files = append(s.files, File{Extent: history.Extent{Number: number}, Expires: w.expires, ordinal: s.last})
 			return nil
 		}
 	}

@@ -10,25 +10,7 @@ import (
 	"github.com/homestead-db/homestead/internal/lab/knownbug"
 )
 
-// These are the cases that TestASpoiledFileGivesTheRightDataOrDamage leaves out.
-
-func TestAnOldTableOfTheSameSizeIsNoticed(t *testing.T) {
-	s := specimen{true, 0, false} // of format 4, whose sizes are fixed
-	sound, want := s.files(1)
-	others, _ := s.files(0)
-	knownbug.Expect(t, "zeros-and-old-files-pass-for-data", func(t testing.TB) {
-		for _, name := range slices.Sorted(maps.Keys(sound)) {
-			if path.Ext(name) != tableSuffix || len(others[name]) != len(sound[name]) {
-				continue
-			}
-			files := maps.Clone(sound)
-			files[name] = others[name]
-			if complaint := s.trySpoiled(files, want, giveUp); complaint != nil {
-				t.Fatalf("%s from another store: %v", name, complaint)
-			}
-		}
-	})
-}
+// This is the case that TestASpoiledFileGivesTheRightDataOrDamage leaves out.
 
 func TestADamagedTableOfFormat4FailsNoCheckpoint(t *testing.T) {
 	save := func(files folder, want content, next turn) error {

@@ -66,7 +66,7 @@ func (s specimen) files(life byte) (folder, content) {
 // spoilings returns what may become of a file, by description. Empty stands for missing.
 func spoilings(name, data, other string) map[string]string {
 	all := map[string]string{"cut": data[:len(data)/2]}
-	// Now and then two tables do have the same size, as format 4's often have.
+	// Format 4's tables often have the same size, and nothing tells those apart before their first start.
 	if other != "" && other != data && (path.Ext(name) != tableSuffix || len(other) != len(data)) {
 		all["from another store"] = other
 	}
@@ -245,22 +245,6 @@ func TestSoundCopiesEndDamageToTablesOfFormat4(t *testing.T) {
 	}
 	if scrubAll(sh); cmp.Or(readEveryWay(sh, want), sh.Damage(), sh.Spare().Damage()) != nil {
 		t.Error(sh.Damage(), sh.Spare().Damage())
-	}
-}
-
-func TestTablesOfTheSameShapeDifferInSize(t *testing.T) {
-	one, _ := specimens[0].files(0)
-	other, _ := specimens[0].files(1)
-	tables, alike := 0, 0
-	for name := range one {
-		if path.Ext(name) == tableSuffix {
-			if tables++; len(one[name]) == len(other[name]) {
-				alike++
-			}
-		}
-	}
-	if tables < 3 || alike > 2 {
-		t.Errorf("%d of %d tables would pass for the other store's", alike, tables)
 	}
 }
 

@@ -40,28 +40,11 @@ func (fs *tableFS) check(file vfs.File, name string) (vfs.File, error) {
 	if err != nil {
 		return nil, errors.Join(markUnreadable(err), file.Close())
 	}
-	if size, known := fs.sizes[checked.name]; known && size != info.Size() {
-		return nil, errors.Join(fmt.Errorf("%w: %s has %d bytes, and was written with %d", pebble.ErrCorruption, name, info.Size(), size), file.Close())
+	if err := fs.known.verify(checked.name, file, info.Size()); err != nil {
+		return nil, errors.Join(err, file.Close())
 	}
 	checked.tableBytes = info.Size()
 	return checked, nil
-}
-
-// tableSizes are those of the tables that the manifest had at the start, by name. Any whole table
-// would pass Pebble's checks, such as another of that name from a backup.
-type tableSizes map[string]int64
-
-func tableName(number uint64) string { return fmt.Sprintf("%06d%s", number, tableSuffix) }
-
-// learn reports a table that is missing as damage. The manifest may have lost the merge that replaced it.
-func (sizes tableSizes) learn(db *pebble.DB) error {
-	levels, err := db.SSTables()
-	for _, table := range slices.Concat(levels...) {
-		if !table.Virtual {
-			sizes[tableName(uint64(table.BackingSSTNum))] = int64(table.Size)
-		}
-	}
-	return markDamage(err)
 }
 
 // markUnreadable is for the errors of reads alone. A write that fails in the same way is fatal.
@@ -168,7 +151,7 @@ func (p *pebbleBase) scrubTable(number uint64, left *int64) error {
 	if err != nil {
 		return markUnreadable(err)
 	}
-	if file, err = s.tableFS(p.sizes).check(directio.Uncached(pacedFile{file, s.pace}), name); err != nil {
+	if file, err = s.tableFS(p.known).check(directio.Uncached(pacedFile{file, s.pace}), name); err != nil {
 		return err
 	}
 	readable, err := sstable.NewSimpleReadable(file)

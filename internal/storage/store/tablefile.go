@@ -18,13 +18,13 @@ type tableFS struct {
 	vfs.FS
 	pacer *pace.Pacer
 	gauge *latency.Gauge
-	sizes tableSizes
+	known knownTables
 	// newWriter takes files of its own.
 	newWriter func() (*directio.Writer, error)
 }
 
-func (s *Store) tableFS(sizes tableSizes) *tableFS {
-	return &tableFS{s.fs, s.pace, s.gauge, sizes, directio.NewWriter}
+func (s *Store) tableFS(known knownTables) *tableFS {
+	return &tableFS{s.fs, s.pace, s.gauge, known, directio.NewWriter}
 }
 
 func (fs *tableFS) Unwrap() vfs.FS { return fs.FS }
