@@ -26,7 +26,7 @@ var (
 )
 
 // Unfit reports whether a value of Records stands for one that is lost, as a patch did not fit it.
-// A transaction that reads such a value of Members fails.
+// A transaction that reads such a value of Members fails, unless it has a LossHandler.
 func Unfit(value []byte) bool { return string(value) == unfit }
 
 // resolve returns what some deltas make of a value.
@@ -94,6 +94,12 @@ func (sn *Snapshot) Misfits() []NameHash {
 	return slices.Compact(slices.Sorted(slices.Values(sn.unfit)))
 }
 
+// A LossHandler is told that a transaction has read a member whose value is lost, and which it is given as absent.
+type LossHandler interface{ ValueLost() }
+
+// HandleLosses sets the handler for the rest of the transaction.
+func (tx *Tx) HandleLosses(h LossHandler) { tx.lost = h }
+
 // value is record.stored for whatever leaves a transaction.
 func (tx *Tx) value(r record) (value []byte, ok bool) {
 	if value, ok = r.stored(); !Unfit(value) {
@@ -102,11 +108,15 @@ func (tx *Tx) value(r record) (value []byte, ok bool) {
 	if tx.err == nil { // or else the old value may only have been unreadable
 		tx.shard.misfits.note(tx.slot.number, r)
 	}
-	if r.space() == Members {
+	switch {
+	case r.space() != Members:
+		return value, true
+	case tx.lost != nil:
+		tx.lost.ValueLost()
+	default:
 		tx.fail(errUnfit)
-		return nil, false
 	}
-	return value, true
+	return nil, false
 }
 
 // visit hands a put to a scan's visitor.
