@@ -43,6 +43,7 @@ type steward struct {
 	hung    bool
 
 	ballasted    bool
+	logScrub     logScrub
 	thriftyUntil time.Duration
 }
 
@@ -104,6 +105,7 @@ func (s *steward) measure() {
 func (s *steward) tend() {
 	s.store.Probe()
 	s.weighStore()
+	s.logScrub.step(s.node, s.Now())
 	if s.disk.Level() >= headroom.Tight {
 		s.thriftyUntil = s.Now() + thriftTime
 	} else if !s.ballasted {

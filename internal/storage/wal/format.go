@@ -99,12 +99,18 @@ func (h header) frame(buf []byte, offset int) (payload []byte, ok bool) {
 
 // batchAt returns the end of the batch that starts at an offset of a segment.
 func (h header) batchAt(segment []byte, offset int) (end int, ok bool) {
-	if offset+batchHeaderBytes > len(segment) {
+	length, ok := h.batchLength(segment[min(offset, len(segment)):], offset)
+	if !ok {
 		return 0, false
 	}
-	payload, ok := h.frame(segment[offset:offset+batchHeaderBytes], offset)
+	return offset + length, true
+}
+
+// batchLength returns that of the batch that starts buf, read from an offset.
+func (h header) batchLength(buf []byte, offset int) (length int, ok bool) {
+	payload, ok := h.frame(buf[:min(len(buf), batchHeaderBytes)], offset)
 	if !ok || len(payload) != 8 || order.Uint32(payload) != h.number || order.Uint32(payload[4:]) < batchHeaderBytes {
 		return 0, false
 	}
-	return offset + int(order.Uint32(payload[4:])), true
+	return int(order.Uint32(payload[4:])), true
 }

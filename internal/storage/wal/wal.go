@@ -79,6 +79,7 @@ type Log struct {
 	open    batch      // takes the next record
 	full    []batch    // before it, ended by their segments
 	idle    [][]byte   // buffers for the next batches
+	synced  Location   // the end of the last batch that is
 	failure error
 }
 
@@ -200,9 +201,11 @@ func (l *Log) sync() error {
 	return nil
 }
 
+// recycle follows a batch's sync.
 func (l *Log) recycle(b batch) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	l.synced = Location{Segment: b.segment, Offset: uint32(b.end())}
 	if cap(b.data) <= maxIdleBufferBytes && len(l.idle) < maxIdleBuffers {
 		l.idle = append(l.idle, b.data[:0])
 	}
