@@ -9,5 +9,3 @@
 **Cost.** Its clients' connections are closed, as in any planned restart.
 
 **Test.** `TestANodeThatMeetsDamageInItsLogStaysUp`.
-
-**Left.** The scrub does not read the log, so damage there is found only by a read or a start.

@@ -1,9 +1,11 @@
-# A load switches to a part that is known to be damaged
+# A load switched to a part that was known to be damaged
 
-**Open. Found by** a model, reading the store.
+**Found by** a model, reading the store.
 
-A follower's scrub finds damage in what it has staged of a load. The load's last entry switches every member, so it gives up sound but older data for that part. It then counts as damaged, and is mended from other nodes.
+A member's scrub found damage in what it had staged of a load. The load's last entry switches every member, so it gave up sound but older data for that part, and had to be mended.
 
-**Cause.** Only a rebuild, or [a stranded leader](bug-damaged-part-of-a-load.md), drops a damaged part. The follower could instead count as gapped.
+**Cause.** Only a rebuild, or [a stranded leader](bug-damaged-part-of-a-load.md), dropped a damaged part.
 
-**Test.** `TestALoadSwitchesToNoPartThatIsKnownToBeDamaged`, which is expected to fail.
+**Fix.** Any member now does as that leader did. It takes no more entries, applies those that it has, and drops the part. It is then gapped, and is rebuilt. Damage that is found once the last entry is in its log is mended after the switch, as before.
+
+**Test.** `TestALoadSwitchesToNoPartThatIsKnownToBeDamaged`. The model `rebuilding` has gapped members, but no damage to a spare bank.

@@ -6,14 +6,12 @@
 |---|---|---|
 | A copy left out `ONCE` ids, and payments were taken twice | A zeroed sector at the end of a block looked like padding, and only a start counted entries | Every sweep through a file counts them: the start, a copy and the scrub |
 | Orders read as they were in a backup that had been copied over the folder | A history file's number came back, and its checksums covered only addresses | Each file has a salt. Lookups, salvages, copies and collections also compare with the hash in the pointer. |
-| Balances read as nil after the same | Nothing tied a table's file to the manifest | Its size is compared, and a random padding makes sizes differ |
+| Balances read as nil after the same | Nothing tied a table's file to the manifest | Each start skips some 2⁴⁰ file numbers, at random, so names never come back. An earlier release's tables and files of `ONCE` ids are hashed at the first start. |
 
-**Cost.** A hash for each value that is read by its pointer or copied, and half a KiB for each table. A history file of format 4 has no salt, so it is never read by a list alone, or through the device's queue: each read takes a lookup in Pebble too.
+**Cost.** A hash for each value that is read by its pointer or copied. The first start after an upgrade reads all tables, and each later process reads those that are left once more. One flipped bit then costs such a table whole. A history file of format 4 has no salt, so it is never read by a list alone, or through the device's queue: each read takes a lookup in Pebble too.
 
-**Left.** A table of the same shape has the same size once in 1,024 times, and more often if both are of format 4. Two files of `ONCE` ids of format 4 with the same name and number of entries cannot be told apart; those expire within 31 hours of an upgrade.
+**Left.** A backup that was copied over a folder *before* its upgrade, or in the case of `ONCE` ids before the checkpoint that follows. Those releases stored nothing but a table's size and bounds, and a file's number of ids, so two such files can be told apart by nothing on the disk.
 
-**Tests.** `TestASpoiledFileGivesTheRightDataOrDamage`, `TestTheScrubFindsZerosThatLookLikePadding`, `TestTablesOfTheSameShapeDifferInSize`.
+**Tests.** `TestASpoiledFileGivesTheRightDataOrDamage`, `TestTheScrubFindsZerosThatLookLikePadding`, `TestNoTwoLivesGiveATableTheSameName`, `TestAnOldTableOfTheSameSizeIsNoticed`.
 
-**What failed.** Sizes alone: two stores that had taken the same writes with other values had tables of the same size.
-
-**Open.** An old table of the same name and size: `TestAnOldTableOfTheSameSizeIsNoticed` is expected to fail.
+**What failed.** Sizes alone: two stores that had taken the same writes with other values had tables of the same size. A random padding still left one chance in 1,024.
