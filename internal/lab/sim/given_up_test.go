@@ -52,7 +52,6 @@ func TestAConfirmedWriteInATailIsSetAside(t *testing.T) {
 	})
 }
 
-
 func TestAReplicaThatHasLeftItsCellSetsGivenUpWritesAside(t *testing.T) {
 	t.Parallel()
 	playRoomy(t, func(w *world, founders, spares []*process) {
