@@ -1,6 +1,7 @@
 package router
 
 import (
+	"bytes"
 	"testing"
 	"time"
 
@@ -80,6 +81,24 @@ func TestOnlyWhatIsSafeIsRepeatedAfterSilence(t *testing.T) {
 	r.expect(plain, call.Unknown)
 	r.expect(stale, call.Refused) // it would see the write behind it
 	r.expectSent(second, "once", "read")
+}
+
+func TestAPipelineOfOnceWritesIsRepeatedInOrder(t *testing.T) {
+	r := newRig(t)
+	r.lead(first, 1)
+	read := r.submit(call.Read, "read")
+	for _, id := range []string{"a", "b", "c"} {
+		r.submit(call.Write, id, func(c *call.Call) { c.Program.Once = []byte(id) })
+	}
+	r.dispatched = nil
+	r.lead(second, 2)
+	r.pass(drainTime)
+	r.expect(read, call.Refused)
+	for i, d := range r.expectSent(second, "a", "b", "c") {
+		if got := string(bytes.Join(d.Call.Program.Successors, nil)); got != "cb"[:2-i] {
+			t.Errorf("write %d must not run behind %q", i, got)
+		}
+	}
 }
 
 func TestRepeatSettlesItsStrayOnlyIfTheOutcomeIsStored(t *testing.T) {

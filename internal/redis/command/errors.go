@@ -36,6 +36,7 @@ const (
 	errNotAtHome     replyError = "ERR write command in a read-only program"
 	errLoneGuard     replyError = "ERR HS.REQUIRE is valid only inside HS.DO or MULTI"
 	errOnceMismatch  replyError = "ERR ONCE id was already used with other commands"
+	errOvertaken     replyError = "ERR a later write of this connection has overtaken this one"
 )
 
 func errArity(name string) error {

@@ -2,6 +2,7 @@ package command
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -34,6 +35,8 @@ func (r *Runner) runOnce(p *Program) {
 	r.touch(stored)
 	switch r.report.Remembered = found; {
 	case r.report.Dear:
+	case !found && slices.ContainsFunc(p.Successors, r.hasOutcome):
+		r.fail(start, errOvertaken)
 	case !found && r.writable:
 		r.runFirst(p, start, digest)
 	case !found:
@@ -47,6 +50,11 @@ func (r *Runner) runOnce(p *Program) {
 	default:
 		r.out = append(r.out, first.RESP2...)
 	}
+}
+
+func (r *Runner) hasOutcome(id []byte) bool {
+	_, found := r.tx.Get(store.Outcomes, r.outcomeKey(id))
+	return found
 }
 
 // runFirst runs p and stores its outcome. A repeat may come over the other protocol, so the one

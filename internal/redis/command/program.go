@@ -42,14 +42,20 @@ type Watch struct {
 	Since uint64
 }
 
+// MaxSuccessors bounds a Program's Successors.
+const MaxSuccessors = 255
+
 // A Program is a list of commands that run together in one partition.
 type Program struct {
 	Mode  Mode
 	RESP3 bool
 	// Once, unless empty, is the id under which the outcome is remembered.
-	Once     []byte
-	Watches  []Watch
-	Commands [][][]byte
+	Once []byte
+	// Successors are the ids of later writes that are being sent again with this one. It does
+	// not run if one of those has.
+	Successors [][]byte
+	Watches    []Watch
+	Commands   [][][]byte
 }
 
 // Code describes the program's encoding.
@@ -58,6 +64,9 @@ func (p *Program) Code(c *wire.Codec) {
 	c.Require(p.Mode <= Versions)
 	c.Bool(&p.RESP3)
 	c.Bytes(&p.Once)
+	if c.Since(5) {
+		wire.Slice(c, &p.Successors, MaxSuccessors, func(id *[]byte, c *wire.Codec) { c.Bytes(id) })
+	}
 	wire.Slice(c, &p.Watches, math.MaxInt, func(w *Watch, c *wire.Codec) {
 		c.Bytes(&w.Key)
 		wire.Int(c, &w.Version)
@@ -98,6 +107,9 @@ func (b *Buffer) Copy(p *Program) Program {
 	if len(p.Once) > 0 {
 		clone.Once = b.keep(p.Once)
 	}
+	for _, id := range p.Successors {
+		clone.Successors = append(clone.Successors, b.keep(id))
+	}
 	for _, w := range p.Watches {
 		clone.Watches = append(clone.Watches, Watch{b.keep(w.Key), w.Version, w.Since})
 	}
@@ -128,6 +140,9 @@ func (p *Program) Size() int {
 
 func (p *Program) measure() (words, bytes int) {
 	bytes = len(p.Once)
+	for _, id := range p.Successors {
+		bytes += len(id)
+	}
 	for _, w := range p.Watches {
 		bytes += len(w.Key)
 	}

@@ -3,6 +3,7 @@ package command
 import (
 	"bytes"
 	"encoding/binary"
+	"fmt"
 	"reflect"
 	"strings"
 	"testing"
@@ -82,6 +83,18 @@ func TestOnceKeepsTheFirstOutcome(t *testing.T) {
 	h.expect(withID("o-7", "incr other"), "*1 :1")
 }
 
+func TestOnceDoesNotRunBehindItsSuccessor(t *testing.T) {
+	h := newHome(t)
+	first, second := withID("1", "rpush list 1"), withID("2", "rpush list 2")
+	first.Successors, second.Successors = [][]byte{[]byte("3"), []byte("2")}, [][]byte{[]byte("3")}
+	h.expect(second, "*1 :1")
+	if h.expect(first, "-"+string(errOvertaken)); len(h.effects) > 0 {
+		t.Error("a write that was overtaken wrote something")
+	}
+	h.expect(withID("3", "rpush list 3"), "*1 :2")
+	h.expect(second, "*1 :1")
+}
+
 func TestOnceAnswersInEitherProtocol(t *testing.T) {
 	want := map[bool]string{
 		false: "*4 :1 $-1 *2 $1 m $3 1.5 *-1",
@@ -145,6 +158,26 @@ func TestOnlyTheHomeExpiresAKey(t *testing.T) {
 	h.expect(program(Atomic, "set other 1; hs.require k = 1"), "-ABORTED…")
 	if n := h.stored(store.Records) + h.stored(store.Members); n != 0 {
 		t.Errorf("%d entries remain", n)
+	}
+}
+
+func TestAnOverdueKeyStaysDeletedPastALimit(t *testing.T) {
+	h := newHome(t)
+	h.do("set seen 1 px 10")
+	h.env.NowMillis += 20
+	h.expect(program(Single, "exists seen"+strings.Repeat(" k", MaxHomeSteps)), "-"+string(errTooManySteps))
+	if _, report := h.read(program(Single, "exists seen")); report.Overdue {
+		t.Error("the next attempt has to go to the home again")
+	}
+}
+
+func TestANewSortedSetTakes16000LongMembers(t *testing.T) {
+	for _, size := range []int{64, 100, 256} {
+		var text strings.Builder
+		for i := range 16_000 {
+			fmt.Fprintf(&text, " %d %0*d", i*7919%16_000, size, i)
+		}
+		newHome(t).check("zadd z"+text.String(), ":16000")
 	}
 }
 
