@@ -8,6 +8,8 @@
 
 **The same mistake elsewhere.** A handoff follows the partition's last one, which may be in a lane that a region is far behind in. So a second move reached a laggard, and its users were refused for half a minute. A region that has long lacked that last handoff now counts as lagging too.
 
+Another model found two gaps just after a change of leader. Large entries excuse a region for longer, and the new tenure took it to be proven before that. And a region that the leader had yet to hear counted as down. It now counts as lagging, for as long as its beacon may take (`lane/lag_test.go`).
+
 **Cost.** While all third regions are far behind, users stay where they are, new ones too, unless `HS.MOVE` moves them.
 
 **A wrong first fix** refused `HS.MOVE` as well, although v0.5.0 carried it out and the manual refuses it only if its region cannot take the partition. `entry_outlives_its_handoff.py` showed that. An order now needs only its two regions.

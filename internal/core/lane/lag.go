@@ -37,7 +37,7 @@ func (t *track) holds(p *peer, now time.Duration) (has, due Position) {
 // unproven reports whether an owned lane's tenure is too young to find a region lagging, and that has yet to show that it keeps up.
 func (t *track) unproven(p *peer, now time.Duration) bool {
 	has, due := t.holds(p, now)
-	return has < due && t.tenure.history.asOf(now-p.allowance()) < t.tenure.opening
+	return has < due && t.tenure.history.asOf(t.tenure.judged(p, now)) < t.tenure.opening
 }
 
 // A Reach says which regions would soon have a handoff.
@@ -67,7 +67,10 @@ func (e *Replicator) Reach(id ID, to topology.Region, from ID, at Position) Reac
 		switch {
 		case p.region == to && lags:
 			return ReachesNoHome
-		case p.region == to || !p.live(now) || !p.beacon.Able:
+		case p.region == to:
+		case p.heardAt == 0 && now-e.started < p.allowance(): // a new leader cannot tell yet
+			laggards++
+		case !p.live(now) || !p.beacon.Able:
 		case lags:
 			laggards++
 		default:
