@@ -116,7 +116,7 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "The clock of {{ $labels.instance }} disagrees with the other nodes'"
-          description: One wrong clock is outvoted, but a second near it could expire keys early. Set it; no restart is needed.
+          description: It is outvoted, but more wrong clocks in several regions could expire keys early. Set it; no restart is needed.
 
       - alert: HomesteadClientsTurnedAway
         expr: rate(homestead_client_connections_rejected_total[5m]) > 0

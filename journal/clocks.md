@@ -18,7 +18,7 @@ A clock's reading in a one-way message is only a lower bound, as the message may
 
 With two clocks that disagree, the first plan was to delete by the slower and count deadlines from the faster. If the faster is 20 years off, that makes keys immortal. So it holds only up to a second, and beyond that the calls that need the date wait. They seldom do: no write is confirmed with fewer than four nodes, so a third clock is within reach. Calls on keys without a deadline never wait.
 
-Two wrong clocks among three neighbours outvote the right one. The alert is there so that the first is set before a second goes wrong.
+Two wrong clocks among three neighbours outvote the right one, so [a jury](bug-clocks-that-stop-or-agree.md) now checks the result.
 
 ### Erring late was an error too
 

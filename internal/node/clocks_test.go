@@ -51,8 +51,9 @@ func TestSlewDoesNotReachTheNodesClock(t *testing.T) {
 // BenchmarkClocksOfARead is all that a local read does with clocks.
 func BenchmarkClocksOfARead(b *testing.B) {
 	w := world{&node{clocks: newClocks()}}
-	c := clock.New(w, slog.New(slog.DiscardHandler))
-	c.Hear(1, c.Answer(c.Ask()))
+	c := clock.New(0, w, slog.New(slog.DiscardHandler))
+	c.Hear(1, 0, c.Answer(c.Ask()))
+	c.Hear(2, 1, c.Answer(c.Ask()))
 	for era := c.Era(); b.Loop(); {
 		c.Date(w.Now())
 		c.In(era)

@@ -88,12 +88,13 @@ func (c *Clock) Answer(m *Query) *Answer { return &Answer{Query: *m, Wall: c.env
 
 // Hear takes another node's answer. One that was long on its way is only vague, not
 // wrong. The nearest nodes give the narrowest estimates, and so become the witnesses.
-func (c *Clock) Hear(from topology.NodeID, m *Answer) {
+func (c *Clock) Hear(from topology.NodeID, region topology.Region, m *Answer) {
 	now := c.env.Now()
 	if m.Era != c.Era() || m.SentAt > now {
 		return
 	}
 	heard := witness{from, between(m.SentAt, m.Wall, now)}
+	c.jury.hear(juror{heard, region})
 	if i := slices.IndexFunc(c.witnesses, func(w witness) bool { return w.node == from }); i < 0 {
 		c.witnesses = append(c.witnesses, heard)
 	} else if heard.supersedes(c.witnesses[i].asOf(now)) {
@@ -149,7 +150,7 @@ func (c *Clock) borneOut(own estimate) bool {
 type Date struct{ Earliest, Latest time.Duration }
 
 // Date returns the agreed date at a recent reading of the monotonic clock. It is
-// unknown, and zero, while the node has heard no other, or only one that disagrees.
+// unknown, and zero, until enough other clocks bear it out: see jury.go.
 // Any goroutine may call it.
 func (c *Clock) Date(now time.Duration) (date Date, known bool) {
 	agreed := c.state.Load().agreed

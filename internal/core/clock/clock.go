@@ -3,7 +3,7 @@
 // Leases and timers run on the monotonic clock, which stands still while a machine
 // is suspended. This file notices that, from the machine's other clocks. Keys expire
 // by the date, which any one machine may have wrong, so agreement.go checks it
-// against two others.
+// against the two nearest, and jury.go against other regions'.
 //
 // A Clock is a state machine without goroutines. Methods that may be called from
 // other goroutines than its host's say so.
@@ -13,6 +13,8 @@ import (
 	"log/slog"
 	"sync/atomic"
 	"time"
+
+	"github.com/homestead-db/homestead/internal/base/topology"
 )
 
 // Another clock may gain or lose leapTime on the monotonic one, and one part in creep
@@ -66,6 +68,7 @@ type Clock struct {
 
 	own       estimate  // of the machine's wall clock
 	witnesses []witness // the narrowest first
+	jury      jury
 	leaps     uint64
 
 	leaptAt, restlessUntil time.Duration
@@ -79,20 +82,20 @@ type state struct {
 	wall, boot time.Duration
 	// wallFloor is how far ahead the wall clock must be. Setting it back could hide a suspension.
 	wallFloor time.Duration
-	// agreed is nil until another node has answered.
+	// agreed is nil while the date is unknown.
 	agreed *estimate
 }
 
 // New returns a clock that has yet to hear from any other.
-func New(env Env, logger *slog.Logger) *Clock {
-	c := &Clock{env: env, logger: logger}
+func New(region topology.Region, env Env, logger *slog.Logger) *Clock {
+	c := &Clock{env: env, logger: logger, jury: jury{home: region}}
 	c.beginEra()
 	return c
 }
 
 func (c *Clock) beginEra() {
 	s, _ := c.measure()
-	s.era, c.witnesses = Era(c.env.Random()), nil
+	s.era, c.witnesses, c.jury.jurors = Era(c.env.Random()), nil, nil
 	c.state.Store(s)
 }
 
@@ -168,6 +171,6 @@ func (c *Clock) Tick() {
 		c.own = own
 	}
 	c.own.at = own.at
-	s.agreed = c.agree(old.agreed)
+	s.agreed = c.jury.review(c.agree(old.agreed), c.own)
 	c.state.Store(s)
 }

@@ -23,7 +23,7 @@ type machine struct {
 func newMachine() *machine {
 	const date = 1_800_000_000 * time.Second
 	m := &machine{Readings: Readings{Wall: date, Boot: time.Hour, Monotonic: time.Hour}, date: date}
-	m.Clock = New(m, slog.New(slog.DiscardHandler))
+	m.Clock = New(0, m, slog.New(slog.DiscardHandler))
 	return m
 }
 
@@ -39,13 +39,22 @@ func (m *machine) pass(d time.Duration) {
 	m.date, m.Wall, m.Boot, m.Monotonic = m.date+d, m.Wall+d, m.Boot+d, m.Monotonic+d
 }
 
-// consult asks a node whose clock is off by skew, over a path with two delays.
+// consult is ask for a neighbour, beside a jury that is too vague to overrule anything.
 func (m *machine) consult(node topology.NodeID, skew, out, back time.Duration) {
+	const ages = 1e6 * time.Hour
+	for far := range topology.NodeID(2) {
+		m.jury.hear(juror{witness{100 + far, estimate{m.date - ages, m.date + ages, m.Now()}}, 1})
+	}
+	m.ask(node, 0, skew, out, back)
+}
+
+// ask asks a node whose clock is off by skew, over a path with two delays.
+func (m *machine) ask(node topology.NodeID, region topology.Region, skew, out, back time.Duration) {
 	query := m.Ask()
 	m.pass(out)
 	answer := &Answer{Query: *query, Wall: m.date + skew}
 	m.pass(back)
-	m.Hear(node, answer)
+	m.Hear(node, region, answer)
 	m.Tick()
 }
 
@@ -175,7 +184,7 @@ func TestALeapEndsAnEra(t *testing.T) {
 		if _, ok := m.In(era); ok == c.leaps || m.Leapt() != c.leaps || m.Leapt() {
 			t.Errorf("%s: the era goes on: %v", name, ok)
 		}
-		m.Hear(1, late)
+		m.Hear(1, 0, late)
 		_, ok := m.In(era)
 		if _, _, known := m.bounds(); c.leaps && (ok || known) {
 			t.Errorf("%s: something outlived its era", name)

@@ -22,7 +22,9 @@ type Status struct {
 func (c *Clock) Status() Status {
 	_, own := c.measure()
 	date, known := c.Date(own.at)
-	s := Status{Unknown: !known, Leaps: c.leaps}
+	// A region that hears no other has worse to report, and serves nothing that needs the date.
+	cutOff := c.jury.firstAbroad() < 0 && len(c.witnesses) > 0
+	s := Status{Unknown: !known && !cutOff, Leaps: c.leaps}
 	if known {
 		ahead, behind := own.at+own.least-date.Latest, date.Earliest-own.at-own.most
 		s.SkewMillis = (max(0, ahead) - max(0, behind)).Milliseconds()
@@ -35,7 +37,7 @@ func (s Status) Trouble() string {
 	const skewed = "its clock is %v %s the other nodes', so it goes by theirs"
 	switch skew := time.Duration(s.SkewMillis) * time.Millisecond; {
 	case s.Unknown:
-		return "it cannot tell the time, as it hears no other node whose clock agrees with its own"
+		return "it cannot tell the time, as too few of the clocks that it hears agree"
 	case skew >= notableSkew:
 		return fmt.Sprintf(skewed, skew.Round(time.Second), "ahead of")
 	case skew <= -notableSkew:

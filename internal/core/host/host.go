@@ -120,7 +120,7 @@ type Host struct {
 // New opens a host.
 func New(cfg Config) (*Host, error) {
 	h := &Host{cfg: cfg, env: cfg.Env, byShard: make([]atomic.Pointer[cell.Cell], cfg.Cluster.Shards)}
-	h.clock = clock.New(cfg.Env, cfg.Logger)
+	h.clock = clock.New(cfg.Self.Region, cfg.Env, cfg.Logger)
 	h.links = flow.NewLinks(cfg.Cluster, cfg.Self.Region, cfg.Limits.ChunkBytes, cfg.Limits.BatchBytes)
 	h.round = newRound(cfg.Cluster, cfg.Self.Region)
 	h.founding = founding.New(cfg.Cluster, cfg.Self, cfg.Founding, foundingEnv{directoryEnv{h.env, h}}, cfg.Logger)
@@ -198,8 +198,8 @@ func (h *Host) Handle(e Event) {
 	case *clock.Query:
 		h.outbox.add(e.from, transport.Control, 0, h.clock.Answer(m))
 	case *clock.Answer:
-		if h.watchClock() {
-			h.clock.Hear(e.from, m)
+		if node, known := h.directory.Lookup(e.from); h.watchClock() && known {
+			h.clock.Hear(e.from, node.Region, m)
 		}
 		h.noteAnswer(e.from)
 	default:

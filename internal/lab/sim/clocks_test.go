@@ -85,6 +85,27 @@ func TestKeysStillExpireUnderAWrongClock(t *testing.T) {
 	})
 }
 
+func TestTwoWrongClocksExpireNothingEarly(t *testing.T) {
+	t.Parallel()
+	for _, skew := range []time.Duration{2 * time.Hour, 50 * time.Hour} {
+		for _, neighbours := range []int{1, 2} {
+			l := referenceLayout()
+			l.limits.SweepKeys = 64
+			playOn(t, l, 1, func(w *world) {
+				home, via := w.leader(usWest), w.gateway(usWest)
+				timer := w.startTimer(via, w.sweptFirst(usWest), time.Hour)
+				w.run(500 * millisecond)
+				for _, p := range append(others(w.nodesIn(usWest), home)[:neighbours], home) {
+					w.setClock(p, skew)
+				}
+				w.run(6 * second) // for the sweep
+				w.verify(via, timer)
+				w.expectClock(home, "its clock is ")
+			})
+		}
+	}
+}
+
 // Another region's clock decides between the two.
 func TestTwoMembersDisagreeOnTheTime(t *testing.T) {
 	t.Parallel()

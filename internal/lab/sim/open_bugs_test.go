@@ -8,7 +8,6 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/homestead-db/homestead/internal/lab/history"
 	"github.com/homestead-db/homestead/internal/lab/knownbug"
@@ -40,25 +39,6 @@ func TestClocksThatAllStoodStillServeNoOldRead(t *testing.T) {
 	playBug(t, "clocks-that-stop-or-agree", referenceLayout(), "read missed a write", func(w *world) {
 		w.readOnWaking(noClock, nil, usWest, history.Bounded)
 	})
-}
-
-func TestTwoWrongClocksExpireNothingEarly(t *testing.T) {
-	t.Parallel()
-	for complaint, skew := range map[string]time.Duration{"a key does not expire on time": 2 * time.Hour, "a ONCE id was forgotten early": 50 * time.Hour} {
-		t.Run(skew.String(), func(t *testing.T) {
-			l := referenceLayout()
-			l.limits.SweepKeys = 64
-			playBug(t, "clocks-that-stop-or-agree", l, complaint, func(w *world) {
-				home, via := w.leader(usWest), w.gateway(usWest)
-				timer := w.startTimer(via, w.sweptFirst(usWest), time.Hour)
-				w.run(500 * millisecond)
-				w.setClock(home, skew)
-				w.setClock(others(w.nodesIn(usWest), home)[0], skew)
-				w.run(6 * second) // for the sweep
-				w.verify(via, timer)
-			})
-		})
-	}
 }
 
 func TestALoadSwitchesToNoPartThatIsKnownToBeDamaged(t *testing.T) {
