@@ -24,11 +24,29 @@ func (c *conn) needsSoleNode() bool {
 
 // solePrimary has the other leaders as its replicas, for the client to ask once its own has gone.
 func (c *conn) solePrimary() *primary {
-	host, _, _ := net.SplitHostPort(c.socket.RemoteAddr().String())
-	leaders := leadersFor(host, c.primaries())
+	all := c.primaries()
+	self := all[0]
+	leaders := leadersFor(c.host(), all)
+	if c.uses("node-redis") && c.hasSibling() {
+		leaders = append([]*primary{self}, slices.DeleteFunc(leaders, func(p *primary) bool { return p == self })...)
+	}
 	sole := leaders[0]
 	sole.ranges, sole.replicas = []topology.SlotRange{{End: topology.Slots}}, leaders[1:]
 	return sole
+}
+
+func (c *conn) host() string {
+	host, _, _ := net.SplitHostPort(c.socket.RemoteAddr().String())
+	return host
+}
+
+// hasSibling reports whether the same library has another connection from the same host.
+func (c *conn) hasSibling() bool {
+	c.task.LeaveLoop()
+	library, host := c.identity.Load().library, c.host()
+	return slices.ContainsFunc(c.server.connections(), func(other *conn) bool {
+		return other != c && other.uses(library) && other.host() == host
+	})
 }
 
 // maxRivalClaims is how many second claims to a slot redis-py passes over.
@@ -43,19 +61,24 @@ func (c *conn) soleSlotsView() list {
 		// With scaleReads it would read from a slot's replicas, past its own writes. It keeps the nodes
 		// of every claim, and routes by the last.
 		return list{append(list{0, 0}, sole.endpoints()...), all}
-	case c.uses("redis-py", "node-redis"):
-		// node-redis ignores replicas, and redis-py's asyncio client never takes one for a primary again.
-		// So to these the others are rivals for a slot. redis-py goes by the first claim, and node-redis by the last.
-		view := list{all}
-		for _, p := range sole.replicas[:min(len(sole.replicas), maxRivalClaims)] {
-			view = append(view, list{0, 0, p.endpoint()})
-		}
-		if c.uses("node-redis") {
-			slices.Reverse(view)
-		}
-		return view
+	case c.uses("redis-py"):
+		// Its asyncio client never takes a replica for a primary again. It routes by the first claim.
+		return append(list{all}, sole.rivals(maxRivalClaims)...)
+	case c.uses("node-redis"):
+		// It ignores replicas, and routes by the last claim. Whenever one of its nodes is down, it asks another
+		// for the map, and must not be turned from one that still has its requests. With a single rival, it
+		// asks just that one, which then names itself.
+		return append(sole.rivals(1), all)
 	}
 	return slotsView([]*primary{sole})
+}
+
+// rivals has up to so many of the replicas claim slot 0, as primaries.
+func (p *primary) rivals(most int) (claims list) {
+	for _, replica := range p.replicas[:min(len(p.replicas), most)] {
+		claims = append(claims, list{0, 0, replica.endpoint()})
+	}
+	return claims
 }
 
 // leadersFor orders the nodes that lead anything. Each host has its own order, which is the same on every

@@ -28,6 +28,20 @@ func TestAnUnknownLibrarySeesOnePrimaryInEveryView(t *testing.T) {
 	}
 }
 
+func TestNodeRedisIsNotTurnedFromANodeThatItUses(t *testing.T) {
+	const greeting = "CLIENT SETINFO LIB-NAME node-redis -> OK\n"
+	r := startRig(t, nil) // whose node leads nothing, and so ranks last
+	asking := r.dial()
+	r.dial().play("CLIENT SETINFO LIB-NAME ioredis -> OK")
+	asking.play(greeting + "CLUSTER SLOTS -> [[0 0 " + otherLeader + "] [0 16383 " + soleNode + "]]")
+	r.dial().play(greeting)
+	asking.send("CLUSTER SLOTS")
+	if view := asking.receive(); view.Len != 2 {
+		t.Errorf("it has more than one other node to ask: %s", view)
+	}
+	asking.play("CLUSTER SLOTS -> [[0 0 " + soleNode + `] [0 16383 ["127.0.0.1" 3 "…" []]]]`)
+}
+
 func TestALibraryThatKeepsToOneSlotSeesTheLeaders(t *testing.T) {
 	startRig(t, nil).dial().play("HELLO 3 -> …\nCLIENT SETINFO LIB-NAME rueidis -> OK\nCLUSTER SLOTS -> [[0 4095 …")
 }
