@@ -118,6 +118,14 @@ groups:
           summary: "The clock of {{ $labels.instance }} disagrees with the other nodes'"
           description: It is outvoted, but more wrong clocks in several regions could expire keys early. Set it; no restart is needed.
 
+      - alert: HomesteadCertificateExpiring
+        expr: homestead_certificate_expiry_timestamp_seconds - time() < 30 * 86400
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "A certificate of {{ $labels.instance }} expires within 30 days, or has"
+          description: Renew it, and restart the processes one at a time. Once it has expired, they must restart together.
+
       - alert: HomesteadClientsTurnedAway
         expr: rate(homestead_client_connections_rejected_total[5m]) > 0
         for: 5m

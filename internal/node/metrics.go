@@ -40,6 +40,7 @@ func (m metrics) Collect(out chan<- prometheus.Metric) {
 	s.histogram("reactor_pass_seconds", "Time that the reactor worked before it looked at its sockets again.", &m.loop.passTimes)
 	collectKernel(s)
 	s.counter("dropped_log_lines_total", "Lines that found the reader of standard error stuck or gone.", m.lines.Dropped())
+	m.collectCertificates(s)
 	m.collectClients(s)
 	m.collectPeers(s)
 	if !m.config.IsGateway() {

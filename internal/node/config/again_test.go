@@ -1,6 +1,11 @@
 package config
 
 import (
+	"crypto/ed25519"
+	"crypto/rand"
+	"crypto/tls"
+	"crypto/x509"
+	"crypto/x509/pkix"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -47,6 +52,25 @@ func TestACertificatesEndIsAnnouncedAndThenRefused(t *testing.T) {
 	wantNone(t, issue(folder(out), files, expired, nil))
 	_, err := files.load(folder(out))
 	wantError(t, err, "expired at")
+}
+
+func TestACertificateEndsWithItsAuthority(t *testing.T) {
+	authority, key := &x509.Certificate{
+		Subject: pkix.Name{CommonName: "ours"}, NotAfter: time.Now().Add(time.Hour).Truncate(time.Second), IsCA: true, BasicConstraintsValid: true,
+	}, ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
+	sign := func(template *x509.Certificate) *x509.Certificate {
+		der, err := x509.CreateCertificate(rand.Reader, template, authority, key.Public(), key)
+		wantNone(t, err)
+		signed, err := x509.ParseCertificate(der)
+		wantNone(t, err)
+		return signed
+	}
+	roots := x509.NewCertPool()
+	roots.AddCert(sign(authority))
+	p := Process{PeerTLS: &tls.Config{RootCAs: roots, Certificates: []tls.Certificate{{Leaf: sign(memberCertificate("eu-1", "eu-1.example.com", 0))}}}}
+	if got := p.certificateEnds()[0].At; !got.Equal(authority.NotAfter) {
+		t.Errorf("it ends at %v, and its authority at %v", got, authority.NotAfter)
+	}
 }
 
 func wantNone(t *testing.T, errs ...error) {

@@ -120,6 +120,7 @@ func (f *File) load(base folder) (*Process, error) {
 	if len(p) > 0 {
 		return nil, p.err()
 	}
+	process.CertificateEnds = process.certificateEnds()
 	return process, nil
 }
 

@@ -31,6 +31,8 @@ type Process struct {
 	ClientTLS *tls.Config // nil: plain
 	PeerTLS   *tls.Config // mutual; nil: plain
 
+	CertificateEnds []CertificateEnd
+
 	// LinksFile names the emulated network of a dev cluster.
 	LinksFile string
 	// FS holds the log and the store. Only tests set it, to give a node a bad disk.
