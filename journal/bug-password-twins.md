@@ -6,6 +6,8 @@
 
 **Fix.** A password of up to 64 bytes may not end in a zero. The hash of a longer one is marked, and admits no short string. The remembered digest takes the password as HMAC's key too, so nothing that passes the slow hash can lock it out.
 
-**Cost.** A password that did end in a zero byte must be sent without it. A long password's hash from an earlier release cannot show that it is one, so it admits the raw SHA-256 until it is made again. Refusing all strings of 32 bytes that are not text would have closed that, and locked out real passwords.
+**Cost.** A password that did end in a zero byte must be sent without it.
 
-**Test.** `TestAStringWithThePasswordsHashNeitherGetsInNorLocksItOut`.
+**Still open.** A long password's hash from an earlier release cannot show that it is one. A node learns that when the password is first used there, and refuses the digest from then on. Before that no fix is possible: the hash is, bit for bit, that of a user whose password is those 32 bytes. We tried refusing all strings of 29 to 32 bytes that are not UTF-8, and took that out, as it locked out such users at their upgrade.
+
+**Tests.** `TestAStringWithThePasswordsHashNeitherGetsInNorLocksItOut` and `TestFormerHashesStillAdmitTheirPasswords`. `TestAFormerHashNeverAdmitsALongPasswordsDigest` is expected to fail.

@@ -29,13 +29,14 @@ const (
 //
 // The slow hash is needed only until a user's password has been seen once.
 // After that a fast salted digest, kept in memory, decides either way. Until
-// then one attempt is hashed at a time, and a wrong one keeps its user's turn for all
-// of failureDelay, so that a flood of guesses costs a fraction of one core. Wrong
+// then one attempt is hashed at a time, and a wrong one keeps its source's turn for all
+// of failureDelay, so that a flood of guesses leaves the hash free for other sources. Wrong
 // ones are remembered, so clients that retry an old password hold up nobody.
 type passwords struct {
 	users      map[string]*credentials
 	digestSalt []byte
-	turn       chan struct{}
+	turn       turn
+	sources    sourceTurns
 }
 
 type credentials struct {
@@ -43,11 +44,12 @@ type credentials struct {
 	hash   passwordHash
 	digest atomic.Pointer[[]byte]   // of the right password, once it has been seen
 	wrong  atomic.Pointer[[][]byte] // digests, the latest first
-	turn   chan struct{}
+	long   atomic.Bool              // the right one has been seen to be, which an earlier release's hash does not say
 }
 
 func newPasswords(users []User) (*passwords, error) {
-	p := &passwords{users: make(map[string]*credentials), digestSalt: []byte(rand.Text()), turn: make(chan struct{}, 1)}
+	p := &passwords{users: make(map[string]*credentials), digestSalt: []byte(rand.Text()), turn: make(turn, 1)}
+	p.sources.turns = make(map[source]*sharedTurn)
 	for _, user := range users {
 		if err := user.Validate(); err != nil {
 			return nil, err
@@ -56,15 +58,15 @@ func newPasswords(users []User) (*passwords, error) {
 			return nil, fmt.Errorf("user %q is listed twice", user.Name)
 		}
 		hash, _ := parsePasswordHash(user.PasswordHash) // validated
-		p.users[user.Name] = &credentials{right: user.Right, hash: hash, turn: make(chan struct{}, 1)}
+		p.users[user.Name] = &credentials{right: user.Right, hash: hash}
 		p.users[user.Name].wrong.Store(new([][]byte))
 	}
 	return p, nil
 }
 
 // check returns a user's right, if the password is theirs. It may block.
-func (p *passwords) check(name, password []byte) (Right, error) {
-	user := p.users[string(name)]
+func (p *passwords) check(from source, password []byte) (Right, error) {
+	user := p.users[from.user]
 	if user == nil || !user.hash.admits(string(password)) {
 		time.Sleep(failureDelay)
 		return 0, errWrongPassword
@@ -76,46 +78,52 @@ func (p *passwords) check(name, password []byte) (Right, error) {
 
 	penalty := time.After(failureDelay)
 	if !user.decides(digest) {
-		if err := p.learn(user, password, digest); err != nil {
+		if err := p.learn(from, user, password, digest); err != nil {
 			return 0, err
 		}
 	}
-	if right := user.digest.Load(); right == nil || !hmac.Equal(digest, *right) {
+	long := len(password) > sha256.BlockSize
+	if right := user.digest.Load(); right == nil || !hmac.Equal(digest, *right) || !long && user.long.Load() {
 		<-penalty
 		return 0, errWrongPassword
+	} else if long {
+		user.long.Store(true)
 	}
 	return user.right, nil
 }
 
 // learn finds out whether a password is right, unless another attempt does so meanwhile.
-func (p *passwords) learn(user *credentials, password, digest []byte) error {
+func (p *passwords) learn(from source, user *credentials, password, digest []byte) error {
 	impatient := time.After(turnTimeout)
-	await := func(turn chan struct{}) bool {
-		select {
-		case turn <- struct{}{}:
-			return true
-		case <-impatient:
-			return false
-		}
-	}
-	if !await(user.turn) {
+	own, leave := p.sources.join(from)
+	defer leave()
+	if !own.await(impatient) {
 		return errAuthBusy
 	}
-	defer func() { <-user.turn }()
+	defer own.end()
 	if user.decides(digest) {
 		return nil
-	} else if !await(p.turn) {
+	} else if !p.turn.await(impatient) {
 		return errAuthBusy
 	}
-	penalty, matches := time.After(failureDelay), user.hash.matches(string(password))
-	if <-p.turn; matches {
-		user.digest.Store(&digest)
-		return nil
+	penalty, hashed := time.After(failureDelay), !user.decides(digest)
+	if hashed {
+		user.hashAndNote(password, digest)
 	}
-	wrong := append([][]byte{digest}, *user.wrong.Load()...)
-	user.wrong.Store(new(wrong[:min(len(wrong), rememberedWrong)]))
-	<-penalty
+	if p.turn.end(); hashed && user.digest.Load() == nil {
+		<-penalty
+	}
 	return nil
+}
+
+// hashAndNote needs the node's turn.
+func (c *credentials) hashAndNote(password, digest []byte) {
+	if c.hash.matches(string(password)) {
+		c.digest.Store(&digest)
+		return
+	}
+	wrong := append([][]byte{digest}, *c.wrong.Load()...)
+	c.wrong.Store(new(wrong[:min(len(wrong), rememberedWrong)]))
 }
 
 // decides reports whether a password's digest is enough to tell if it is right.
@@ -149,8 +157,10 @@ func (c *conn) signIn(id *identity, name, password []byte) (err error) {
 		}
 		return nil
 	}
-	c.block(func() { id.right, err = c.server.passwords.check(name, password) })
+	from := source{string(name), networkOf(c.socket.RemoteAddr()), c.failedSignIn}
+	c.block(func() { id.right, err = c.server.passwords.check(from, password) })
 	if err != nil {
+		c.failedSignIn = true
 		// The name is left out, in case a password was typed in its place.
 		c.server.options.Logger.Debug("authentication failed", "client", c.socket.RemoteAddr())
 		c.server.authFailures.Add(1)

@@ -1,10 +1,17 @@
 package server
 
 import (
+	"crypto/sha256"
 	"errors"
+	"net"
+	"net/netip"
+	"strings"
 	"sync"
 	"testing"
 	"testing/synctest"
+	"time"
+
+	"github.com/homestead-db/homestead/internal/lab/knownbug"
 )
 
 func TestWrongPasswordsLockNobodyOut(t *testing.T) {
@@ -15,18 +22,98 @@ func TestWrongPasswordsLockNobodyOut(t *testing.T) {
 		var others sync.WaitGroup
 		for i := range 40 {
 			others.Go(func() {
-				if _, err := p.check([]byte("default"), []byte("last month's")); !errors.Is(err, errWrongPassword) {
+				if _, err := p.check(source{user: "default"}, []byte("last month's")); !errors.Is(err, errWrongPassword) {
 					t.Errorf("an old password got %v", err)
 				}
 			})
-			others.Go(func() { _, _ = p.check([]byte("reader"), []byte{'a', byte(1 + i)}) })
+			others.Go(func() { _, _ = p.check(source{user: "reader"}, []byte{'a', byte(1 + i)}) })
 		}
 		synctest.Wait()
 		for _, name := range []string{"root", "default"} {
-			if _, err := p.check([]byte(name), []byte(name+"-secret")); err != nil {
+			if _, err := p.check(source{user: name}, []byte(name+"-secret")); err != nil {
 				t.Errorf("%s got %v", name, err)
 			}
 		}
 		others.Wait()
+	})
+}
+
+func TestEverNewGuessesDelayNoOtherSource(t *testing.T) {
+	users := testUsers(t)
+	at := func(address string) netip.Prefix {
+		return networkOf(net.TCPAddrFromAddrPort(netip.MustParseAddrPort(address)))
+	}
+	for name, c := range map[string]struct{ guesser, owner source }{
+		"another address":  {source{"root", at("192.0.2.1:1"), false}, source{"root", at("192.0.2.2:1"), false}},
+		"a new connection": {source{"root", at("192.0.2.1:1"), true}, source{"root", at("192.0.2.1:2"), false}},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			p, err := newPasswords(users)
+			must(t, err)
+			var flood sync.WaitGroup
+			for i := range 40 {
+				flood.Go(func() { _, _ = p.check(c.guesser, []byte{'a', byte(1 + i)}) })
+			}
+			synctest.Wait()
+			began := time.Now()
+			if _, err := p.check(c.owner, []byte("root-secret")); err != nil || time.Since(began) > 0 {
+				t.Errorf("%s got %v after %v", name, err, time.Since(began))
+			}
+			if flood.Wait(); len(p.sources.turns) > 0 {
+				t.Errorf("%d turns were kept", len(p.sources.turns))
+			}
+		})
+	}
+	if at("[2001:db8::1]:1") != at("[2001:db8::2]:1") {
+		t.Error("one IPv6 host counts as many")
+	}
+}
+
+func TestGuessesFromTheSameSourceDelayNobody(t *testing.T) {
+	users, from := testUsers(t), source{user: "root"}
+	var signIn error
+	synctest.Test(t, func(t *testing.T) {
+		p, err := newPasswords(users)
+		must(t, err)
+		var flood sync.WaitGroup
+		for i := range 40 {
+			flood.Go(func() { _, _ = p.check(from, []byte{'a', byte(1 + i)}) })
+		}
+		synctest.Wait()
+		_, signIn = p.check(from, []byte("root-secret"))
+		flood.Wait()
+	})
+	knownbug.Expect(t, "old-passwords-lock-out", func(t testing.TB) {
+		if signIn != nil {
+			t.Fatalf("the right password got %v", signIn)
+		}
+	})
+}
+
+// signInWithFormerHash tries a string against a hash as v0.5.0 made them, at a node that has just started.
+func signInWithFormerHash(t *testing.T, password, attempt string) error {
+	hash, err := hashPassword(password, 10)
+	must(t, err)
+	p, err := newPasswords([]User{{"u", hashScheme + hash[strings.Index(hash, ":"):], Read}})
+	must(t, err)
+	_, err = p.check(source{user: "u"}, []byte(attempt))
+	return err
+}
+
+func TestFormerHashesStillAdmitTheirPasswords(t *testing.T) {
+	sum := sha256.Sum256(nil)
+	for _, password := range []string{"short", strings.Repeat("long ", 20), string(sum[:])} {
+		must(t, signInWithFormerHash(t, password, password))
+	}
+}
+
+func TestAFormerHashNeverAdmitsALongPasswordsDigest(t *testing.T) {
+	long := strings.Repeat("long ", 20)
+	sum := sha256.Sum256([]byte(long))
+	err := signInWithFormerHash(t, long, string(sum[:]))
+	knownbug.Expect(t, "password-twins", func(t testing.TB) {
+		if err == nil {
+			t.Fatal("the digest got in")
+		}
 	})
 }

@@ -61,11 +61,11 @@ func TestAStringWithThePasswordsHashNeitherGetsInNorLocksItOut(t *testing.T) {
 			}
 			p, err := newPasswords([]User{{"u", hash, Read}})
 			must(t, err)
-			for range 2 {
-				if _, err := p.check([]byte("u"), []byte(c.twin)); err == nil && !c.former {
+			for round := range 2 {
+				if _, err := p.check(source{user: "u"}, []byte(c.twin)); err == nil && (round > 0 || !c.former) {
 					t.Error("the wrong password got in")
 				}
-				_, err = p.check([]byte("u"), []byte(c.password))
+				_, err = p.check(source{user: "u"}, []byte(c.password))
 				must(t, err)
 			}
 		})
