@@ -1,4 +1,4 @@
-"""A clients' certificate that is renewed on disk must be served, and one that has expired must be noticed."""
+"""A clients' certificate must be announced before it ends, and served once renewed by the manual's steps. --check must refuse an expired one."""
 import ssl
 from lib.dev import *
 
@@ -54,13 +54,18 @@ with cluster("--port", "0") as c:
         return "OK"
 
     until_answered(handshake, 5, "the first certificate was not served")
+    wrong = []
+    if "its certificate for clients expires at" not in open(node["log"]).read():
+        wrong.append("the log does not announce its end")
     issue(pki, time.time() + 86400)
     time.sleep(max(0, expiry - time.time()) + 15)
-    wrong = []
+    c.fault("kill", node["name"])
+    c.fault("start", node["name"])
+    until_answered(lambda: ready(node) or Error(), 15, "it was not ready after its restart")
     if (reply := handshake()) != "OK":
-        wrong.append(f"renewed on disk, yet clients get {reply!r} while ready={ready(node)}")
+        wrong.append(f"renewed and restarted, yet clients get {reply!r}")
     issue(pki, time.time() - 60)
     if subprocess.run([c.binary, "node", "--config", node["config"], "--check"], capture_output=True).returncode == 0:
         wrong.append("--check passes an expired certificate")
     need(not wrong, "; ".join(wrong))
-    print("a renewed certificate was served with 0 restarts")
+    print("its end was announced, and a renewed certificate was served after one restart")

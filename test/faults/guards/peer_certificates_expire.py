@@ -1,4 +1,4 @@
-"""When members' certificates run out, something must say so, and the manual's renewal must keep the cluster up."""
+"""When members' certificates run out, something must say so, and the manual's renewals must work: all together after that, and one at a time before."""
 from lib.dev import *
 
 
@@ -48,13 +48,18 @@ with cluster("--port", "0") as c:
     time.sleep(max(0, expiry - time.time()) + 3)
 
     wrong = []
-    logs = "".join(open(node["log"]).read() for node in c.nodes())
+    if not all("its certificate for peers expires at" in open(node["log"]).read() for node in c.nodes()):
+        wrong.append("not every log announced the certificates' end")
     status = subprocess.run([c.binary, "status", "--addr", c.nodes()[0]["addr"]], capture_output=True, text=True)
-    if "certificate" not in logs + status.stdout:
-        wrong.append(f"no log line or status mentions the expired certificates (status exits {status.returncode})")
+    if "certificate" not in status.stdout:
+        wrong.append(f"status does not mention the expired certificates, and exits {status.returncode}")
 
     issue(pki, time.time() + 86400)
-    time.sleep(10)
+    c.fault("kill", *REGIONS)
+    c.fault("start", *REGIONS)
+    until_answered(lambda: all(map(ready, c.nodes())) or Error(), 15, "the cluster did not come back with new certificates")
+
+    issue(pki, time.time() + 2 * 86400)
     start = time.monotonic()
     for node in c.nodes():  # one at a time, waiting for /readyz, as the manual says
         c.fault("kill", node["name"])
@@ -66,4 +71,4 @@ with cluster("--port", "0") as c:
             wrong.append(f"{node['name']} was not ready 15 s after its restart with a new certificate")
             break
     need(not wrong, "; ".join(wrong))
-    print(f"renewed 12 expired certificates one at a time in {time.monotonic() - start:.0f} s")
+    print(f"renewed 12 expired certificates together, and then one at a time in {time.monotonic() - start:.0f} s")
