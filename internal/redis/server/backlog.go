@@ -20,6 +20,9 @@ const (
 	// once, and whatever has waited for staleTime.
 	sheddingTime = 500 * time.Millisecond
 	staleTime    = 50 * time.Millisecond
+
+	// recentArrivals is about how many decide whether a client is waiting for its link.
+	recentArrivals = 32
 )
 
 // A backlog is what a client has sent beyond the requests that are running. It is the one queue in
@@ -29,7 +32,8 @@ const (
 //
 //   - A batch arrives at once, and its sender then waits. It needs only time.
 //   - A stream, such as a file that is piped in, fills any buffer within floodTime. Reading it no
-//     faster than it is served slows its sender down.
+//     faster than it is served slows its sender down. A batch on a slow link is one in the making.
+//     It shows by arriving in packets that end anywhere, and not where a request does.
 //   - Live traffic keeps coming at its own rate, and its senders cannot slow down. Delay would
 //     grow for as long as the overload lasts, and outlast it. So only this is refused.
 type backlog struct {
@@ -40,6 +44,8 @@ type backlog struct {
 	arrived, excused time.Duration
 	// These last until the connection has caught up.
 	deep, stream bool
+	// ragged is by how many its recent arrivals that ended inside a line or a record outnumber the others.
+	ragged int
 
 	shedUntil time.Duration
 	// The connection has been sent busyBytes since it was idle. It was last idle or deep at freshAt,
@@ -60,7 +66,7 @@ func (c *conn) receive(buf []byte) (n int, err error) {
 	if b.bytes == 0 {
 		if n, err = c.read(buf); n > 0 {
 			if c.queue.calls == 0 && !b.deep {
-				b.busyBytes, b.freshAt = 0, c.now
+				b.busyBytes, b.freshAt, b.ragged = 0, c.now, 0
 				c.resender.answered.Store(false)
 			}
 			b.arrived, b.deep, b.stream = c.now, n == len(buf) && n >= readBytes/2, b.stream && n == len(buf)
@@ -93,6 +99,9 @@ func (c *conn) readAhead() {
 	for enough := b.bytes + retainedBytes; !full(); {
 		n, err := c.read(buf) // an end of the stream will be read again
 		if b.add(buf[:n], c.now); err != nil {
+			if n > 0 {
+				b.paused(c.ragged(buf[n-1]))
+			}
 			break
 		}
 		if b.bytes >= enough { // for one turn
@@ -126,6 +135,15 @@ func (b *backlog) add(input []byte, now time.Duration) {
 	}
 }
 
+// paused notes how the input ended, when there was no more to read.
+func (b *backlog) paused(ragged bool) {
+	if ragged {
+		b.ragged = min(b.ragged+1, recentArrivals)
+	} else {
+		b.ragged = max(b.ragged-1, 0)
+	}
+}
+
 func (b *backlog) count(bytes int, now time.Duration) {
 	if b.busyBytes, b.newestAt = b.busyBytes+bytes, now; b.deep {
 		b.freshAt = now
@@ -141,7 +159,7 @@ func (b *backlog) bulk(now time.Duration) bool {
 // judge decides what kind of client this is.
 func (b *backlog) judge(full bool, now time.Duration) {
 	b.deep = b.deep || b.bytes >= readBytes
-	if last := b.arrivals.Back(); last != nil && !b.stream && last.at-b.arrived > floodTime {
+	if last := b.arrivals.Back(); last != nil && !b.stream && b.ragged == 0 && last.at-b.arrived > floodTime {
 		b.shed(now)
 	}
 	b.stream = b.stream || full && !b.shedding(now)

@@ -3,7 +3,6 @@ package server
 import (
 	"crypto/tls"
 	"errors"
-	"net"
 	"runtime"
 	"slices"
 	"sync"
@@ -46,7 +45,7 @@ func (c *conn) shakeHands() error {
 	if h == nil {
 		return nil
 	}
-	g := &greeter{Conn: c.socket, owner: c}
+	g := &greeter{records: records{Conn: c.socket}, owner: c}
 	defer g.endTurn()
 	c.secure = tls.Server(g, h.config)
 	return c.secure.Handshake()
@@ -54,7 +53,7 @@ func (c *conn) shakeHands() error {
 
 // A greeter is a socket that has a turn from the client's hello until it has more to say.
 type greeter struct {
-	net.Conn
+	records
 	owner   *conn
 	hasTurn bool
 }

@@ -124,6 +124,30 @@ func TestOnlyLiveTrafficCountsAsAFlood(t *testing.T) {
 	}
 }
 
+func TestABatchOnASlowLinkIsNoFlood(t *testing.T) {
+	const step, packetBytes = 10 * time.Millisecond, 1448
+	request := "*3\r\n$3\r\nSET\r\n$4\r\nuser\r\n$8\r\nsomewhat\r\n"
+	sent := []byte(strings.Repeat(request, 20_000))
+	for name, c := range map[string]struct {
+		bytesPerStep int
+		shed         bool
+	}{
+		"a batch, in packets": {packetBytes, false},
+		"live traffic":        {packetBytes / len(request) * len(request), true},
+	} {
+		var b backlog
+		now, rest := time.Duration(0), sent
+		for ; now < 3*floodTime; now, rest = now+step, rest[c.bytesPerStep:] {
+			b.add(rest[:c.bytesPerStep], now)
+			b.paused(new(conn).ragged(rest[c.bytesPerStep-1]))
+			b.judge(false, now)
+		}
+		if b.stale(now) != c.shed {
+			t.Errorf("%s: shed is %v", name, !c.shed)
+		}
+	}
+}
+
 func TestARunOfShortRequestsDoesNotShrinkTheBacklog(t *testing.T) {
 	var b backlog
 	for range 1000 {
