@@ -14,22 +14,28 @@ const (
 	proofPackets = 1000
 
 	// A link is full, rather than lossy, if it loses a tenth of two samples of
-	// packets in a row, or if the socket's queue overflows. Repeats would make that
+	// packets in a row, if the socket's queue overflows, or if its packets have queued
+	// for fullQueueTime throughout sampleTime. Repeats would make that
 	// worse. One bad sample proves nothing, as an outage of 100 ms causes it. Nor does
 	// a shorter backlog: each of BBR's pauses leaves one.
 	samplePackets = 300
 	sampleTime    = time.Second
 	restTime      = 10 * time.Second
+	fullQueueTime = 60 * time.Millisecond // more than an acknowledgement is delayed
 )
 
 // packetCounts are a connection's running totals, which may wrap around.
-type packetCounts struct{ sent, retransmitted uint32 }
+type packetCounts struct {
+	sent, retransmitted uint32
+	queueTime           time.Duration // by which its round trip now exceeds its least
+}
 
 // A lossDetector judges a link by what TCP has had to send again.
 type lossDetector struct {
 	counts, sampleStart packetCounts
 	sampleSince         time.Duration
 	lastSampleBad       bool
+	unqueuedAt          time.Duration
 	cleanPackets        uint64 // sent since the last loss
 
 	suspectUntil, lossyUntil time.Duration
@@ -51,7 +57,10 @@ func (d *lossDetector) observe(now time.Duration, counts packetCounts, overflowi
 	}
 	d.counts = counts
 
-	congested := overflowing
+	if counts.queueTime < fullQueueTime {
+		d.unqueuedAt = now
+	}
+	congested := overflowing || now-d.unqueuedAt >= sampleTime
 	if sent := counts.sent - d.sampleStart.sent; sent >= samplePackets && now-d.sampleSince >= sampleTime {
 		bad := counts.retransmitted-d.sampleStart.retransmitted > sent/10
 		congested = congested || bad && d.lastSampleBad

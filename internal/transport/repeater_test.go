@@ -146,10 +146,35 @@ func TestLossDetector(t *testing.T) {
 		{"an overflow", 122, true, 10, true, false},
 	} {
 		now := time.Duration(step.second) * time.Second
-		counts = packetCounts{counts.sent + 1000, counts.retransmitted + step.lostOfThousand}
+		counts = packetCounts{sent: counts.sent + 1000, retransmitted: counts.retransmitted + step.lostOfThousand}
 		d.observe(now, counts, step.overflowing)
 		if d.isLossy(now) != step.wantLossy || d.wantsRepeats(now) != step.wantRepeats {
 			t.Errorf("%s: lossy is %v, and repeating is %v", step.why, d.isLossy(now), d.wantsRepeats(now))
+		}
+	}
+}
+
+func TestRepeatsStopOnALinkWhoseQueueStaysLong(t *testing.T) {
+	var d lossDetector
+	var counts packetCounts
+	var now time.Duration
+	for _, step := range []struct {
+		why                string
+		queueTime, lasting time.Duration
+		wantRepeats        bool
+	}{
+		{"a lossy link", 5 * time.Millisecond, 5 * time.Second, true},
+		{"a burst", 200 * time.Millisecond, sampleTime / 2, true},
+		{"late acknowledgements", 40 * time.Millisecond, 5 * time.Second, true},
+		{"a standing queue", 200 * time.Millisecond, 2 * sampleTime, false},
+		{"its end", 0, restTime + time.Second, true},
+	} {
+		for end := now + step.lasting; now < end; now += lossPollInterval {
+			counts = packetCounts{counts.sent + 100, counts.retransmitted + 1, step.queueTime}
+			d.observe(now, counts, false)
+		}
+		if d.wantsRepeats(now) != step.wantRepeats {
+			t.Errorf("%s: repeating is %v", step.why, !step.wantRepeats)
 		}
 	}
 }

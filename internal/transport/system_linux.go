@@ -72,7 +72,7 @@ func countPackets(fd int) packetCounts {
 	size := uint32(unix.SizeofTCPInfo)
 	_, _, _ = unix.RawSyscall6(unix.SYS_GETSOCKOPT, uintptr(fd), unix.IPPROTO_TCP, unix.TCP_INFO,
 		uintptr(unsafe.Pointer(&info)), uintptr(unsafe.Pointer(&size)), 0) // which leaves zeros if it fails
-	return packetCounts{info.Data_segs_out, info.Total_retrans}
+	return packetCounts{info.Data_segs_out, info.Total_retrans, (time.Duration(info.Rtt) - time.Duration(info.Min_rtt)) * time.Microsecond}
 }
 
 func unsentBytes(fd int) int {
