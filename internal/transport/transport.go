@@ -292,8 +292,8 @@ func (t *Transport) sweep(idle time.Duration) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	for key, ch := range t.channels {
-		if control := t.channels[channelKey{key.peer, Control}]; key.class == Writes && control != nil && control.isConnected() {
-			continue // see standBy
+		if control := t.channels[channelKey{key.peer, Control}]; (key.class == Writes || key.class == Large) && control != nil && control.isConnected() {
+			continue // see standBy. A far call has no time for Large's handshake and slow start either.
 		}
 		if ch.closeIfIdle(idle) && key.peer >= FirstGatewayID {
 			ch.close()

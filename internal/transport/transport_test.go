@@ -207,6 +207,22 @@ func TestFrameSizeLimits(t *testing.T) {
 	}
 }
 
+func TestTheConnectionForLargeFramesOutlastsAQuietSpell(t *testing.T) {
+	n := &testNetwork{t: t}
+	a, b := n.start(1), n.start(11)
+	for _, class := range []Class{Control, Large} {
+		a.Send(11, class, []byte("once"))
+		b.next(t)
+	}
+	for range 2 {
+		a.channel(channelKey{11, Control}).markUsed()
+		a.sweep(0)
+	}
+	if !a.channel(channelKey{11, Large}).isConnected() {
+		t.Error("it was closed")
+	}
+}
+
 func TestGatewayIsAnsweredOnItsOwnConnectionAndForgotten(t *testing.T) {
 	withAndWithoutTLS(t, func(t *testing.T, n *testNetwork) {
 		id := NewGatewayID()

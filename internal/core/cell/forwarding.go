@@ -126,12 +126,14 @@ func (f forwarding) Lane(id lane.ID) forward.Lane {
 		owner = successor
 	}
 	state := forward.Lane{
-		Owner: owner, Open: serving && f.Leads(), Succeeded: succeeded && f.Leads(), Trip: f.cluster.RTT[f.self.Region][owner],
+		Owner: owner, Open: serving && f.Leads(), Succeeded: succeeded && f.Leads(),
 		FreshUntil: f.replicator.FreshUntil(id), Applied: f.lanes.Logs[id].Applied,
 	}
 	if owner == f.self.Region {
 		state.Open = state.Open && f.sequencer(id) != nil
 		state.Leased, state.Trip = f.replicator.Leased(id), f.replicator.PartnerTrip()
+	} else {
+		state.Trip = f.replicator.Trip(owner)
 	}
 	return state
 }

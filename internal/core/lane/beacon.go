@@ -22,7 +22,9 @@ const (
 // peer is what a replicator knows of another region's cell.
 type peer struct {
 	region topology.Region
-	rtt    time.Duration
+	rtt    time.Duration // as configured
+	// measured is the round trip of the last beacon that was echoed, or rtt until one is.
+	measured time.Duration
 
 	heardAt   time.Duration
 	beacon    Beacon  // the last one; Lanes has an element for every lane
@@ -37,8 +39,12 @@ type peer struct {
 }
 
 func newPeer(region topology.Region, rtt time.Duration, lanes int) *peer {
-	return &peer{region: region, rtt: rtt, beacon: Beacon{Lanes: make([]Standing, lanes)}, granted: make([]Epoch, lanes)}
+	return &peer{region: region, rtt: rtt, measured: rtt, beacon: Beacon{Lanes: make([]Standing, lanes)}, granted: make([]Epoch, lanes)}
 }
+
+// trip is the round trip that a call must leave time for: the configured one, which no queue
+// sways, unless that is plainly too long.
+func (p *peer) trip() time.Duration { return min(p.rtt, p.measured+beaconInterval) }
 
 func (p *peer) live(now time.Duration) bool { return now-p.heardAt < silenceTime }
 
@@ -85,7 +91,7 @@ func (e *Replicator) onBeacon(p *peer, b *Beacon) {
 	p.beaconDue = p.beaconDue || !sameReplicator // a new leader is waiting for an echo
 	echoed := b.Echo.Replicator == e.id
 	if echoed {
-		p.hearsUsAt = max(p.hearsUsAt, b.Echo.Time)
+		p.hearsUsAt, p.measured = max(p.hearsUsAt, b.Echo.Time), max(0, now-b.Echo.Time-b.Held)
 	}
 	for _, t := range e.lanes {
 		s := &b.Lanes[t.id]
@@ -216,10 +222,13 @@ func (e *Replicator) CommonDelay() time.Duration {
 	return second
 }
 
+// Trip returns the round trip to another region's cell.
+func (e *Replicator) Trip(region topology.Region) time.Duration { return e.peer(region).trip() }
+
 // PartnerTrip returns the round trip to the nearest cell that can confirm writes.
 func (e *Replicator) PartnerTrip() (trip time.Duration) {
 	for _, p := range e.peers {
-		if trip = p.rtt; p.live(e.env.Now()) && p.beacon.Able {
+		if trip = p.trip(); p.live(e.env.Now()) && p.beacon.Able {
 			break
 		}
 	}
