@@ -2,16 +2,18 @@
 
 **Found by** models, testing requests and everyday use.
 
-**How it showed.** A local read may take 5,000,000 steps, and one at its home 100,000. An `SMEMBERS` of 150,000 members failed in three ways.
+**How it showed.** A local read may take 5,000,000 steps, and one at its home 100,000. An `SMEMBERS` of 150,000 members failed in these ways. Another model found the last two, testing the fix of the others.
 
 | It took | It got | Cause | Fix |
 |---|---|---|---|
-| Its region's cell to be down | `ERR`, which no client retries | The router sends a bypassing read as a strong one, and the home went by that kind. | The home also goes by `Incidental`, and answers `TRYAGAIN`. |
+| Its region's cell to be down | `ERR`, which no client retries | The router sends a bypassing read as a strong one, and the home went by that kind. | The request says that it was `Promoted`, and the home answers `TRYAGAIN`. |
 | A write ahead of it in the pipeline | `TRYAGAIN`, however often the pipeline was sent | Such a read always goes to the home, for its place in the order. | There it gets the steps of a local read. |
-| An expired key | `TRYAGAIN` for up to 30 s | The home was meant to delete the key, so that the next attempt is local. But past a limit a program opens no key, so the deletion was undone and not made again. | `deleteAgain` sets the refusal aside. |
+| An expired key | `TRYAGAIN` for up to 30 s | The home was meant to delete the key, so that the next attempt is local. But past a limit a program opens no key, so the deletion was undone and not made again. | `deleteOverdue` sets the refusal aside. |
+| An expired key that comes after the long command | The same | The home ran out of steps before it met the key. | A read that runs out of steps there opens every key that it names. |
+| A token that has overflowed | `ERR` | The front end sends such a read as a strong one too. The first fix had inferred that from the route, and missed it. | It is `Promoted` too. |
 
 **Turned down.** Holding the read until the write has ended, and then reading locally, fails once another write has followed it. Giving every read at the home the higher limit would let a lagging region's readers keep a partition's writes waiting.
 
-**Cost.** A partition's later writes wait for such a pipelined read, for as long as it runs. While a cell is down, a strong read that is too long gets `TRYAGAIN` there, and not the error.
+**Cost.** A partition's later writes wait for such a pipelined read, for as long as it runs. A byte in each forwarded call.
 
-**Tests.** `TestLocalReadThatIsTooLongForItsHomeMayBeSentAgain`, `TestLongReadBehindAWriteHasTheLimitOfALocalOne` and `TestAnOverdueKeyStaysDeletedPastALimit`, and the three `long_read_*.py` scripts.
+**Tests.** `TestLocalReadThatIsTooLongForItsHomeMayBeSentAgain`, `TestLongReadBehindAWriteHasTheLimitOfALocalOne`, `TestAnOverdueKeyStaysDeletedPastALimit` and `TestOverflowedSessionReadsAtTheHome`, and the `long_read_*.py` scripts.

@@ -86,16 +86,16 @@ A replay now continues the run that reaches furthest back. The three seeds pass 
 
 ### The last stalls
 
-These come from the sweeps of d4e9501 and c617fa0, and were read from their traces and the code. **None is fixed.**
+These come from the sweeps of d4e9501 and c617fa0, and were read from their traces and the code. The files on bugs have what became of them.
 
 | Seed | Whose | What happens |
 |---|---|---|
 | 130302 | The product's | During a load, both followers have copied the leader's live bank, and still need its staged part. Then its store is spoiled. `Offer` gives a part without asking whether the data is sound, and a gapped member asks even a damaged leader, so they try for ever. Status says only "a copy of the cell's data", without the advice for a damaged leader. The other regions serve. |
 | 283413, 318614 | The product's | The same, but the leader never notes the damage that fails each copy, which seems to lie in its staged part. So one spoiled store stalls the cell. Beginning the load again would end the gap. |
 | 200137 | The simulated operator's | A node saw every folder go missing, and stays out until it is restarted, as it should. Nobody restarts it. The others' status advises `declare-lost`, where a restart would do. |
-| 237935 | Not settled | With two regions, one has a damaged leader, a member made from that, and a sound but stale one. The other is too far behind for the logs, and waits for a copy from it. |
+| 237935 | The product's | With two regions, one was emptied and waits for a copy. The other has a damaged leader, a member made from that, and a sound member that is behind the leader's log. No replica has all of the data, so the shard waits, and nothing is lost or answered wrongly. The sound member's older data could mend the leader's only if [pieces were joined](bug-scattered-damage.md). |
 | 141607, 123558, 331250 | The nemesis's | It wipes every disk before the first write, the operator founds the cluster again, and it then restores backups of the earlier founding. The two sides ignore each other, as they must. The simulated operator should empty such folders. |
-| 162084 | The product's | With two regions, a leader's turns take up to 380 ms just as its cell changes members. It hands over after 0.85 s, and the other region's lease runs out 26 ms later. Whether the change delayed the handover was not checked. |
+| 162084 | The product's | With two regions, a leader's turns take up to 380 ms just as its cell changes members. It hands over after 0.85 s, and the other region's lease runs out 26 ms later. The change plays no part. A leader learns that it is slow only from its own turns: its measure was 0 ms after the first and 106 ms after the next, when it handed over at once. Writes waited 2 s, which a slow node may cost. |
 
 ## Checks that were loosened
 
@@ -149,4 +149,4 @@ On virtual machines, at about 8,000 seeds a core-hour.
 
 At c617fa0, 30 minutes of `verify` passed too: six seeds of 300 s, with 2.6 million requests.
 
-The stalls of c33fae6 are **not diagnosed**. In seeds 1067250 and 1138832 a node is still draining after 30 s. Its region had been emptied and had recovered, the cell is healthy, and no move ever begins. They replay at that commit.
+In seeds 1067250 and 1138832 of c33fae6, a node is still draining after 30 s. Its region had been emptied, and had recovered in a lower generation than one that its members still knew by word of mouth. So each step of the move was committed, ranked below the members that it was to replace, and was ignored. The first guess, two records of the directory under one version, was wrong. A cell has been founded above its members' rank since 20f4b1b (`TestMembersOutrankEveryLaterChange`), and both seeds pass at c33fae6 with that line alone.

@@ -88,7 +88,15 @@ type Request struct {
 	Founding bool
 	// Bulk says that it is one of many, whose sender would rather wait than be refused.
 	Bulk bool
+	// Promoted says that a StrongRead was asked for as a local one, and has that one's limits.
+	Promoted bool
 }
+
+// Promote sends a local read to its partition's home.
+func (r *Request) Promote() { r.Kind, r.Promoted = StrongRead, true }
+
+// AnyCopy reports whether a local copy would serve the request, were all well.
+func (r *Request) AnyCopy() bool { return r.Kind.Local() || r.Promoted }
 
 // Clone returns a copy that shares no memory with r.
 func (r *Request) Clone() *Request {

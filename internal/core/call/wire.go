@@ -17,6 +17,7 @@ func (r *Request) Code(c *wire.Codec) {
 	r.After.Code(c)
 	if c.Since(5) {
 		r.Session.Code(c)
+		c.Bool(&r.Promoted)
 	}
 	wire.Int(c, &r.Region)
 	c.Bool(&r.Pin)

@@ -99,9 +99,9 @@ func TestLocalReadThatIsTooLongForItsHomeMayBeSentAgain(t *testing.T) {
 	r.run(r.request(call.Read, long))
 	r.work()
 	r.expect(tooLongForHome)
-	strong := func(bypassing bool) {
+	strong := func(promoted bool) {
 		m := r.request(call.StrongRead, long)
-		m.Incidental = bypassing
+		m.Incidental, m.Request.Promoted = true, promoted
 		r.run(m)
 		r.proven++
 		r.s.Proved()

@@ -162,12 +162,15 @@ func TestOnlyTheHomeExpiresAKey(t *testing.T) {
 }
 
 func TestAnOverdueKeyStaysDeletedPastALimit(t *testing.T) {
-	h := newHome(t)
-	h.do("set seen 1 px 10")
-	h.env.NowMillis += 20
-	h.expect(program(Single, "exists seen"+strings.Repeat(" k", MaxHomeSteps)), "-"+string(errTooManySteps))
-	if _, report := h.read(program(Single, "exists seen")); report.Overdue {
-		t.Error("the next attempt has to go to the home again")
+	long := "exists" + strings.Repeat(" k", MaxHomeSteps+1)
+	for _, text := range []string{"exists seen;" + long, long + ";exists seen"} {
+		h := newHome(t)
+		h.do("set seen 1 px 10")
+		h.env.NowMillis += 20
+		h.expect(program(Atomic, text), "-"+string(errTooManySteps))
+		if _, report := h.read(program(Single, "exists seen")); report.Overdue {
+			t.Errorf("%.20s: the next attempt has to go to the home again", text)
+		}
 	}
 }
 

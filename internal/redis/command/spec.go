@@ -100,6 +100,24 @@ func (s *Spec) Keys(args [][]byte, dst [][]byte) [][]byte {
 	return dst
 }
 
+// keysOfReads returns the keys that a program names, or none if it could write.
+func (p *Program) keysOfReads() (keys [][]byte) {
+	if p.Mode == Versions || len(p.Once) > 0 {
+		return nil
+	}
+	for _, args := range p.Commands {
+		if len(args) == 0 {
+			return nil
+		}
+		spec := Lookup(args[0])
+		if spec == nil || spec.Flags&Write != 0 {
+			return nil
+		}
+		keys = spec.Keys(args, keys)
+	}
+	return keys
+}
+
 // All returns every command, ordered by name. Callers must not change it.
 func All() []*Spec { return all }
 

@@ -259,8 +259,8 @@ func TestOverflowedSessionReadsAtTheHome(t *testing.T) {
 		token = p.do(key, token, "RUN 2 INCR "+key)
 	}
 	away.dial().do("key0", token, "RUN 2 GET key0")
-	if kind := away.backend.lastRequest().Kind; kind != call.StrongRead {
-		t.Errorf("got kind %d", kind)
+	if last := away.backend.lastRequest(); last.Kind != call.StrongRead || !last.Promoted {
+		t.Errorf("got %+v", last)
 	}
 }
 

@@ -96,7 +96,7 @@ func (b *fakeBackend) Submit(c *call.Call) {
 }
 
 func (b *fakeBackend) run(c *call.Call) {
-	b.last = call.Request{Kind: c.Kind, After: c.After, Region: c.Region, Pin: c.Pin}
+	b.last = call.Request{Kind: c.Kind, Promoted: c.Promoted, After: c.After, Region: c.Region, Pin: c.Pin}
 	var tx store.Tx
 	var effects []byte
 	var err error

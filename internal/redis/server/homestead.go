@@ -38,7 +38,7 @@ func (c *conn) hsDo(args [][]byte) error {
 		return refusal("BADTOKEN " + err.Error())
 	}
 	if k.After, k.Session = w.session.After, w.session.Sight(); k.Kind == call.Read && w.session.Strong {
-		k.Kind = call.StrongRead
+		k.Promote()
 	}
 	c.dispatch(shape{token: true})
 	return nil
