@@ -61,6 +61,10 @@ func (o *object) overwrite(offset int64, value []byte) {
 		return
 	}
 	from, to := int(offset), int(offset)+len(value)
+	if brevity := o.r.env.Brevity; brevity.bounds() && to-o.size() > brevity.bytes {
+		o.r.exceed(errWriteTooLarge) // before it is padded, which is the work
+		return
+	}
 	if !o.spread() {
 		o.own()
 		o.payload = padded(o.payload, to)

@@ -3,6 +3,7 @@ package command
 import (
 	"fmt"
 	"math/rand/v2"
+	"runtime"
 	"strings"
 	"testing"
 
@@ -64,6 +65,20 @@ func TestEditingALongStringDoesNotLogItAgain(t *testing.T) {
 	} {
 		if reply := h.do(text); len(h.effects) > most || reply.IsError() {
 			t.Errorf("%s logged %d bytes, and gave %v", text, len(h.effects), reply)
+		}
+	}
+}
+
+func TestABriefRunPadsNoStringFar(t *testing.T) {
+	h := newHome(t)
+	h.do("set spread " + strings.Repeat("v", briefBytes/2))
+	for _, key := range []string{"new", "spread"} {
+		var before, after runtime.MemStats
+		runtime.ReadMemStats(&before)
+		dear := h.dear(program(Multi, "setrange "+key+" 8000000 x"))
+		runtime.ReadMemStats(&after)
+		if bytes := after.TotalAlloc - before.TotalAlloc; !dear || bytes > 4_000_000 {
+			t.Errorf("%s: dear is %v, after it took %d bytes", key, dear, bytes)
 		}
 	}
 }
