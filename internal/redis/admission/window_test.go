@@ -155,6 +155,31 @@ func TestOthersFindRoomBesideAFlood(t *testing.T) {
 	}
 }
 
+// A batch is seated on the slack before anything shows that its calls are dear.
+func TestOthersFindRoomBesideABatchThatTurnsOutDear(t *testing.T) {
+	for name, batch := range map[string]Applicant{
+		"a bulk load": {Bulk: true},
+		"one user":    {},
+		"sent again":  {Again: true},
+	} {
+		var w Window
+		for range slack {
+			w.Enter(batch, 0)
+		}
+		for now := tickTime; now < 1700*ms; now += tickTime {
+			// Any other slot will do, however like the batch's.
+			seat, ok := w.Enter(Applicant{Slot: 256}, now)
+			if !ok {
+				t.Fatalf("%s: another user was refused after %v", name, now)
+			}
+			w.Leave(seat, now, 0)
+			if now > bulkQueueTime && w.hasRoom(true) {
+				t.Fatalf("%s: there is room for more of it after %v", name, now)
+			}
+		}
+	}
+}
+
 func TestStuckCallsDoNotFillTheWindow(t *testing.T) {
 	p, healthy, stuck := newPlant(50, 60*ms), &source{rate: 20}, &source{rate: 20, stuck: true}
 	p.run(time.Second, healthy)
@@ -199,10 +224,10 @@ func TestCallsThatOutlastItsMemoryLeaveTheWindowSound(t *testing.T) {
 	old, _ := w.Enter(Applicant{}, 0)
 	later := rememberedTicks * tickTime
 	young, _ := w.Enter(Applicant{}, later)
-	if w.Leave(old, later, 0); w.seated != 1 {
-		t.Errorf("%d calls are seated, want the young one", w.seated)
+	if w.Leave(old, later, 0); w.all.seated != 1 {
+		t.Errorf("%d calls are seated, want the young one", w.all.seated)
 	}
-	if w.Leave(young, later, 0); w.seated != 0 || w.underWay[0] != 0 {
-		t.Errorf("%d calls are seated, and %d under way", w.seated, w.underWay[0])
+	if w.Leave(young, later, 0); w.all.seated != 0 || len(w.underWay) != 0 {
+		t.Errorf("%d calls are seated, and %d under way", w.all.seated, w.underWay[0])
 	}
 }

@@ -123,9 +123,11 @@ func TestOnlyOverloadInABulkLoadThatGetsOnIsSentAgain(t *testing.T) {
 func TestASplitRequestHasOneDeadline(t *testing.T) {
 	const wait = 50 * time.Millisecond
 	r := startOneShard(t, time.Hour)
-	filler, p := r.dial(), r.dial()
+	p := r.dial()
 	r.backend.hold()
-	filler.send(increments(0, 3000)...)
+	for i := range 30 { // as one batch would hold up nobody else
+		r.dial().send(increments(100*i, 100)...)
+	}
 	eventually(t, "the window is full, and late", func() bool {
 		n := r.backend.heldCalls()
 		time.Sleep(4 * wait)
