@@ -174,6 +174,16 @@ func TestLoadMovesNoLead(t *testing.T) {
 	})
 }
 
+func TestAFloodMovesNoLead(t *testing.T) {
+	t.Parallel()
+	playBug(t, "flood-moves-leads", referenceLayout(), "lost its lead", func(w *world) {
+		loaded := w.leader(usEast)
+		w.slow(loaded, slowness{work: second})
+		w.run(5 * second)
+		w.expect(w.leader(usEast) == loaded, "the loaded node lost its lead")
+	})
+}
+
 // It went on from one change of members to the next, and so never got to hand over.
 func TestLeaderThatSlowsDownDuringAMoveHandsOver(t *testing.T) {
 	t.Parallel()

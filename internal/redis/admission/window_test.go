@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/homestead-db/homestead/internal/base/topology"
+	"github.com/homestead-db/homestead/internal/lab/knownbug"
 )
 
 const ms = time.Millisecond
@@ -17,6 +18,7 @@ type plant struct {
 	Window
 	capacity int
 	trip     time.Duration
+	lag      time.Duration // of each answer besides, as from a slow disk
 
 	now    time.Duration
 	random *rand.Rand
@@ -61,7 +63,8 @@ func (p *plant) run(d time.Duration, sources ...*source) {
 			p.offer(s)
 		}
 		n := min(p.capacity, len(p.queue))
-		p.ending[p.now+p.trip], p.queue = append(p.ending[p.now+p.trip], p.queue[:n]...), p.queue[n:]
+		due := p.now + p.trip + p.lag
+		p.ending[due], p.queue = append(p.ending[due], p.queue[:n]...), p.queue[n:]
 		for _, j := range p.ending[p.now] {
 			p.end(j)
 		}
@@ -178,6 +181,20 @@ func TestOthersFindRoomBesideABatchThatTurnsOutDear(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestAHotUserIsNotRefusedWhileThereIsCapacity(t *testing.T) {
+	p, hot, others := newPlant(1000, 60*ms), &source{rate: 20, oneUser: true}, &source{rate: 1}
+	p.run(time.Second, hot, others)
+	p.run(time.Second, hot, others)
+	hot.expect(t, hot.offered*99/100, 60*ms)
+	p.lag = 110 * ms
+	p.run(5*time.Second, hot, others)
+	knownbug.Expect(t, "hot-user-is-refused", func(t testing.TB) {
+		if hot.answered < hot.offered*9/10 {
+			t.Fatalf("%d of %d calls were answered", hot.answered, hot.offered)
+		}
+	})
 }
 
 func TestStuckCallsDoNotFillTheWindow(t *testing.T) {
