@@ -52,6 +52,9 @@ type Memory struct {
 	Forgot    bool
 	Stint     Stint
 	Sightings []Sighting // never changed in place
+	// Spared is the last recovery that renewed the member on this folder, with no sign that it had forgotten.
+	// That renewal counts against its other folders alone, even if the recovery never ends.
+	Spared Generation
 	// Visit is the last in which the replica had caught up.
 	Visit Visit
 }
@@ -64,6 +67,7 @@ func (m *Memory) Code(c *wire.Codec) {
 		wire.Int(c, &s.ID)
 		s.Stint.Code(c)
 	})
+	wire.Int(c, &m.Spared)
 	wire.Int(c, &m.Visit.Machine)
 	wire.Int(c, &m.Visit.Count)
 }
@@ -174,19 +178,30 @@ func (g *Group) takeStint(heard map[topology.NodeID]*Welcome) bool {
 	return false
 }
 
-// Renew has the founders of a leader's provisional generation record that a member is about to serve from the
-// folder that it runs on. The log would not do, as a founder may be waiting for a copy.
-func (g *Group) Renew(id topology.NodeID) {
-	if l := g.leader; g.Provisional() && !slices.Contains(l.renewed, id) {
-		l.renewed = append(l.renewed, id)
+// A Renewal says that a member is about to serve from the folder that it runs on, after a recovery.
+type Renewal struct {
+	ID topology.NodeID
+	// Forgot says that it is known to have had another. If not, it is renewed only in case it has.
+	Forgot bool
+}
+
+// Renew has the founders of a leader's provisional generation record one. The log would not do, as a founder may be waiting for a copy.
+func (g *Group) Renew(r Renewal) {
+	if l := g.leader; g.Provisional() && !slices.Contains(l.renewed, r) {
+		l.renewed = append(l.renewed, r)
 		g.recordRenewed(l.renewed)
 	}
 }
 
-// recordRenewed returns how many of those members' folders are now on the disk.
-func (g *Group) recordRenewed(renewed []topology.NodeID) int {
-	for _, id := range renewed {
-		g.sight(Sighting{id, Stint{Generation: g.term.Generation()}})
+// recordRenewed returns how many of them are now on the disk.
+func (g *Group) recordRenewed(renewed []Renewal) int {
+	for _, r := range renewed {
+		if m, generation := &g.log.memory, g.term.Generation(); r.Forgot {
+			g.sight(Sighting{r.ID, Stint{Generation: generation}})
+		} else if r.ID == g.self && m.Spared < generation {
+			m.Spared = generation
+			g.saveMemory()
+		}
 	}
 	if g.memoriesUnsaved > 0 {
 		return 0
@@ -213,6 +228,13 @@ func (g *Group) Founders() (founders []Founder) {
 			founders = append(founders, Founder{ID: id, Since: g.standing.RecoveryGeneration})
 		} else if m := g.bootstrap.founder(id); m != nil {
 			founders = append(founders, *m)
+		}
+	}
+	for i := range founders {
+		if m := &founders[i]; m.ID == g.self {
+			m.Since = max(m.Since, g.log.memory.Spared)
+		} else {
+			m.Since = max(m.Since, g.leader.peer(m.ID).spared)
 		}
 	}
 	return founders

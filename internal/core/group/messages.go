@@ -6,7 +6,6 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/base/wire"
 )
 
@@ -87,8 +86,8 @@ type Heartbeat struct {
 	// Scout asks the follower to find out which regions it reaches. Farewell says instead
 	// that the leader has given up the term, and its lease.
 	Scout, Farewell bool
-	// Renewed are the members whose folders the follower is to record: see Group.Renew.
-	Renewed []topology.NodeID
+	// Renewed are for the follower to record.
+	Renewed []Renewal
 	// Ticket is the follower's, from its last Pulse. The next two fields only
 	// hold for the follower that still has it.
 	Ticket uint64
@@ -108,7 +107,10 @@ func (m *Heartbeat) Code(c *wire.Codec) {
 	wire.Int(c, &m.Spent)
 	c.Bool(&m.Scout)
 	c.Bool(&m.Farewell)
-	wire.Ints(c, &m.Renewed, math.MaxInt8)
+	wire.Slice(c, &m.Renewed, math.MaxInt8, func(r *Renewal, c *wire.Codec) {
+		wire.Int(c, &r.ID)
+		c.Bool(&r.Forgot)
+	})
 	wire.Int(c, &m.Ticket)
 	c.Bool(&m.Stale)
 	wire.Int(c, &m.Commit)
@@ -138,8 +140,9 @@ type Pulse struct {
 	// Reluctant says that it would rather not be handed the lead, unless the leader is ill.
 	Reluctant bool
 	Fitness   Fitness
-	Saved     Index // by the machine
-	Recorded  int   // of the heartbeat's Renewed, durably
+	Saved     Index      // by the machine
+	Recorded  int        // of the heartbeat's Renewed, durably
+	Spared    Generation // see Memory
 }
 
 // Code implements wire.Value.
@@ -159,6 +162,7 @@ func (m *Pulse) Code(c *wire.Codec) {
 	c.Bool(&m.Reluctant)
 	m.Fitness.Code(c)
 	wire.Int(c, &m.Recorded)
+	wire.Int(c, &m.Spared)
 }
 
 type raftMessage = raftpb.Message

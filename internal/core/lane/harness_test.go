@@ -154,8 +154,8 @@ func (c *testCell) Absent() []topology.NodeID  { return c.absent }
 
 func (c *testCell) Members() (present, silent []Member) { return c.members, nil }
 
-func (c *testCell) Renew(topology.NodeID)      {}
-func (c *testCell) Unaware() []topology.NodeID { return nil }
+func (c *testCell) Renew(topology.NodeID, bool) {}
+func (c *testCell) Unaware() []topology.NodeID  { return nil }
 
 func (c *testCell) Plans() []uint64 { return make([]uint64, len(c.cells)) }
 

@@ -46,8 +46,8 @@ type Env interface {
 	Damaged() []topology.NodeID
 	// Members returns the generation's founders: those that have a part in it, and those that may yet.
 	Members() (present, silent []Member)
-	// Renew has each of them record that a member may have changed folders. Unaware returns those that have yet to.
-	Renew(node topology.NodeID)
+	// Renew has each of them record that a member has changed folders, or only may have. Unaware returns those that have yet to.
+	Renew(node topology.NodeID, forgot bool)
 	Unaware() []topology.NodeID
 	// Plans returns, by region, the number of the last known plan for where its cell should
 	// be. A cell that lacks its own latest may not know who its members were.

@@ -96,6 +96,26 @@ func TestAMarkDoesNotOutrankARenewal(t *testing.T) {
 	}
 }
 
+// The first member is renewed only because no other can attest its folder. That must not count against the folder itself.
+func TestAnInterruptedRecoveryCostsASoundMemberNothing(t *testing.T) {
+	t.Parallel()
+	for _, stop := range stops {
+		play(t, func(w *world) {
+			partition, west := w.homed(usWest, "user"), w.nodesIn(usWest)
+			w.unattended = true
+			back, refill := stop(w, west[2]), w.wipe(west[1])
+			w.run(3 * second)
+			w.expectNext(usEast, partition, 0)
+			feed := w.starve(usWest, usWest) // so that the recovery cannot adopt that write
+			refill()
+			w.run(6 * second)
+			w.expect(w.coverage["leading the cell"] > 0 && w.coverage["the cell has recovered"] == 0, "no recovery is under way")
+			all(w.wipe(w.nodesIn(usEast)...), back, feed)()
+			w.expectNext(usWest, partition, 1)
+		})
+	}
+}
+
 // Two cells form with a stand-in each, and their third members go down before the recoveries' second rounds.
 func TestAFounderThatHasNotRecordedAStandInIsAwaited(t *testing.T) {
 	t.Parallel()

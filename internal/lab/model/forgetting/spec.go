@@ -28,10 +28,14 @@ type Rules struct {
 	Renewals bool
 	// Unattested has them also record a founder that no other could tell to have forgotten.
 	Unattested bool
+	// Spared keeps that record from counting against the folder that the founder ran on.
+	Spared bool
+	// Shared has the founders record those that have forgotten too. Package renewing shows when all of them must.
+	Shared bool
 }
 
 // Current are the rules that the code follows.
-var Current = Rules{true, true, true, true, true, true, true}
+var Current = Rules{true, true, true, true, true, true, true, true, true}
 
 // A Budget bounds how often each thing happens in a run. All else is unbounded.
 type Budget struct {
@@ -45,6 +49,7 @@ type Budget struct {
 const (
 	AmnesiaShows = "a cell that forms without a write that it acknowledged has amnesia"
 	NoFalseAlarm = "a cell has no amnesia on its own folders, if no other has served"
+	NoneIsBlamed = "no renewal counts against a folder that its member has never left, unless that has missed a recovery"
 )
 
 // Spec returns the model, which starts from a cell that serves.
@@ -59,6 +64,14 @@ func Spec(rules Rules, budget Budget) model.Spec[state] {
 		Next:    func(s state, steps *model.Steps[state]) { step{rules, s, steps}.all() },
 		Invariants: []model.Predicate[state]{
 			{Name: AmnesiaShows, Holds: func(s *state) bool { return s.hasAmnesia() || s.best().writes == s.acknowledged }},
+			{Name: NoneIsBlamed, Holds: func(s *state) bool {
+				for i, m := range s.members {
+					if s.swapped&(1<<i) == 0 && !m.forgot && s.hasForgotten(name(i), size) {
+						return false
+					}
+				}
+				return true
+			}},
 			{Name: NoFalseAlarm, Holds: func(s *state) bool {
 				return !s.hasAmnesia() || s.replaced || slices.ContainsFunc(s.members[:], func(m member) bool { return m.standIn })
 			}},
@@ -96,6 +109,7 @@ type folder struct {
 	forgot    bool
 	stint     stint
 	sightings [size]stint
+	spared    uint8
 	// standIn, known only to the model, says that it is the one that started empty.
 	standIn bool
 }
@@ -127,6 +141,7 @@ type state struct {
 	// The rest is known only to the model. Replaced says that a stand-in has been about to serve.
 	acknowledged uint8
 	replaced     bool
+	swapped      uint8 // a bit for each member that ever has
 }
 
 // best returns the best log of the members that have some role, or else of all.
@@ -147,7 +162,7 @@ func (s *state) hasForgotten(i, absent name) bool {
 			return true
 		}
 	}
-	return m.forgot || m.stint.generation < s.renewals[i]
+	return m.forgot || max(m.stint.generation, m.spared) < s.renewals[i]
 }
 
 func (s *state) hasAmnesia() bool {

@@ -9,6 +9,13 @@ import (
 
 func current(b Budget) model.Spec[state] { return Spec(Current, b) }
 
+// unshared are the rules of a cell that recovers while no other is in doubt, and so waits for no founder's record.
+func unshared() Rules {
+	rules := Current
+	rules.Shared = false
+	return rules
+}
+
 var (
 	joins      = Budget{Swaps: 4, Writes: 1}
 	recoveries = Budget{Swaps: 3, Writes: 1, Doubts: 1, Recoveries: 1}
@@ -30,6 +37,7 @@ func TestTheRulesHold(t *testing.T) {
 	if unseen := modeltest.Prove(t, current, joins, recoveries); len(unseen) > 0 {
 		t.Errorf("it never happens that %q", unseen)
 	}
+	modeltest.Prove(t, func(b Budget) model.Spec[state] { return Spec(unshared(), b) }, recoveries)
 }
 
 func TestTheRulesHoldAtLarge(t *testing.T) {
@@ -38,13 +46,14 @@ func TestTheRulesHoldAtLarge(t *testing.T) {
 }
 
 func TestEachRuleIsNeeded(t *testing.T) {
-	modeltest.RefuteWithout(t, Spec, Current, []modeltest.Need[Budget]{
+	modeltest.RefuteWithout(t, Spec, unshared(), []modeltest.Need[Budget]{
 		{Rule: "Noted", Claim: AmnesiaShows, Budget: recoveries},
 		{Rule: "Stints", Claim: AmnesiaShows, Budget: joins},
 		{Rule: "Recorded", Claim: AmnesiaShows, Budget: joins},
 		{Rule: "Unique", Claim: AmnesiaShows, Budget: longer, Large: true},
 		{Rule: "Missed", Claim: AmnesiaShows, Budget: longer},
 		{Rule: "Unattested", Claim: AmnesiaShows, Budget: longest, After: nobodyCanTell},
+		{Rule: "Spared", Claim: NoneIsBlamed, Budget: recoveries},
 		{Rule: "Renewals", Claim: AmnesiaShows, Budget: recoveries},
 	})
 }

@@ -34,6 +34,7 @@ func (s step) restart(i name) {
 	}
 	if m := &s.members[i]; s.left.Swaps > 0 {
 		s.left.Swaps--
+		s.swapped |= 1 << i
 		m.folder, m.shelf = m.shelf, m.folder
 		s.add("%v starts on its other folder", i)
 	}
@@ -149,6 +150,7 @@ func (s step) recoverWithout(laggard name) {
 	for i, m := range s.members {
 		if m.role == founder && (s.forgotten[i] || s.Unattested && !s.attested(name(i))) && s.Renewals {
 			s.renewals[i] = s.generation
+			s.share(name(i))
 		}
 		s.replaced = s.replaced || m.role == founder && m.standIn
 	}
@@ -172,4 +174,15 @@ func (s *step) attested(i name) bool {
 		}
 	}
 	return false
+}
+
+// share has the founders record a renewal.
+func (s *step) share(i name) {
+	for j := range name(size) {
+		if m := &s.members[j]; m.role == founder && s.forgotten[i] && s.Shared {
+			m.sightings[i] = higher(m.sightings[i], stint{generation: s.generation})
+		} else if j == i && !s.forgotten[i] && s.Spared {
+			m.spared = s.generation
+		}
+	}
 }
