@@ -1,6 +1,6 @@
 # Status asked for the folder of a node that had never stopped
 
-Found by a model, testing the fix for [replaced folders](bug-replaced-folder-passes-for-the-last.md), which caused it.
+Found by a model, testing the fix for [replaced folders](bug-replaced-folder-passes-for-the-last.md), which caused it. The simulation met it too.
 
 ## How it showed
 
@@ -14,9 +14,11 @@ No other founder could attest the third's folder, so the recovery renewed it to 
 
 A founder that is renewed only to be safe notes that in its folder (`Spared`, in `group/memory.go`). The renewal then counts against its other folders alone. Its stint stays as it was, so a member that knows of a later folder can still say so.
 
+The note follows the second round, which is then repeated to carry the renewal. Any sooner, it [lost writes](bug-unrecorded-generation.md).
+
 ## Cost and limits
 
-Three fields in format 5. A founder that loses power between the renewal and the sync of its note, at most a heartbeat later, is still named.
+Three fields in format 5, and one more round trip in a recovery with such a founder. A follower that loses power between the renewal and the sync of its note, at most a heartbeat later, is still named.
 
 ## Tests
 

@@ -188,7 +188,7 @@ type Renewal struct {
 // Renew has the founders of a leader's provisional generation record one. The log would not do, as a founder may be waiting for a copy.
 func (g *Group) Renew(r Renewal) {
 	if l := g.leader; g.Provisional() && !slices.Contains(l.renewed, r) {
-		l.renewed = append(l.renewed, r)
+		l.renewed, l.beatAt = append(l.renewed, r), g.env.Now()
 		g.recordRenewed(l.renewed)
 	}
 }
