@@ -32,4 +32,4 @@ A cell with a new, damaged or half rebuilt member cannot be vouched for: it wait
 
 ## Still open
 
-A record helps only while some running folder has it. A third member that goes down just after its cell has formed never gets it. With two regions, one that returns whole to its earlier folders, while the other lacks its own, looks like one lost region (`TestTwoRegionsMissTheirVolumesInTurn`). And two regions that both return to other machines, without a reboot, hear of it only once a third answers.
+Two regions that both return to other machines, without a reboot, hear of it only once a third answers. Two more cases have their own files: [a founder that missed the record](bug-founder-missed-a-stand-in.md), and [clusters of two regions](bug-two-regions-in-turn.md).

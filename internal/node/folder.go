@@ -66,11 +66,11 @@ func (n *node) openStore(ctx context.Context) (err error) {
 	if err := n.takeFolder(found); err != nil {
 		return err
 	}
-	if len(p.Cluster.Regions) == 2 { // in a larger cluster, a third region knows which folder served last
+	if keepsVisits(p.Cluster) {
 		visit, stay := marks.Arrive(identity, uint64(n.folder.id))
 		n.marks.SetVisit(visit, func() {
 			if err := stay(); err != nil {
-				n.logger.Warn("cannot note on this machine which folder the node serves from", "error", err)
+				world{n}.Fail(cannotKeepVisits(err))
 			}
 		})
 	}

@@ -51,7 +51,7 @@ type Welcome struct {
 	// Memory is on the sender's disk, unless it is Saving.
 	Memory Memory
 	Saving bool
-	// Away says that its node has caught up in another folder, in some shard, since this replica last did.
+	// Away says that its node may have caught up in another folder, in some shard, since this replica last did.
 	Away bool
 }
 

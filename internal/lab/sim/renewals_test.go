@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/homestead-db/homestead/internal/core/call"
+	"github.com/homestead-db/homestead/internal/core/group"
 	"github.com/homestead-db/homestead/internal/core/lane"
 	"github.com/homestead-db/homestead/internal/lab/history"
 	"github.com/homestead-db/homestead/internal/lab/knownbug"
@@ -185,6 +186,24 @@ func TestTwoRegionsMissTheirVolumesInTurn(t *testing.T) {
 		all(w.reboot(w.nodes()...), m.swap(w.nodes()...))()
 		w.expectWaitFor(partition, w.nodes()...)
 		m.swap(w.nodesIn(pick(w.random, usWest, usEast))...)()
+		w.expectNext(usWest, partition, 1)
+	})
+}
+
+// East's machines have lost their notes, as containers do, and so cannot say that its folders are the last.
+func TestTwoRegionsMissTheirVolumesInTurnOnNewMachines(t *testing.T) {
+	t.Parallel()
+	playOn(t, twoRegions(), scriptSeeds, func(w *world) {
+		m, partition := w.unattendedMounts(), w.homed(usWest, "user")
+		m.settleOnOthers(w.nodesIn(usEast)...)
+		w.must(w.write(w.gateway(usWest), partition))
+		restart := all(w.reboot(w.nodes()...), m.swap(w.nodes()...))
+		for _, p := range w.nodes() {
+			p.visit, p.visited = group.Visit{Machine: 1}, nil
+		}
+		restart()
+		w.expectWaitFor(partition, w.nodes()...)
+		m.swap(w.nodes()...)()
 		w.expectNext(usWest, partition, 1)
 	})
 }

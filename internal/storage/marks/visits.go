@@ -2,7 +2,9 @@ package marks
 
 import (
 	"crypto/sha256"
+	"errors"
 	"fmt"
+	"io/fs"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -27,16 +29,38 @@ func (t *Table) Stay() {
 // SetVisit must precede any Load. It takes what keeps the visit, which is called at most once.
 func (t *Table) SetVisit(v group.Visit, stay func()) { t.visit, t.stay = v, sync.OnceFunc(stay) }
 
+func visitsFolder() (string, error) {
+	cache, err := os.UserCacheDir()
+	return filepath.Join(cache, "homestead"), err
+}
+
+// CheckVisits says why the machine could keep none. It leaves nothing behind.
+func CheckVisits() error {
+	dir, err := visitsFolder()
+	if err != nil {
+		return err
+	}
+	existing := dir
+	for _, err := os.Stat(existing); errors.Is(err, fs.ErrNotExist); _, err = os.Stat(existing) {
+		existing = filepath.Dir(existing)
+	}
+	probe, err := os.CreateTemp(existing, ".probe")
+	if err != nil {
+		return fmt.Errorf("%s cannot be written: %w", dir, err)
+	}
+	return errors.Join(probe.Close(), os.Remove(probe.Name()))
+}
+
 // Arrive returns the visit that the node with some identity would pay to the folder with some id, and what keeps it.
 // That is in the user's cache, where it outlasts a reboot, and is there whatever is mounted as the node's folder.
-// If it is lost or damaged, the machine passes for another, of which nothing is known.
+// If it is lost or damaged, the machine passes for another, which can speak for no folder.
 func Arrive(identity string, folder uint64) (v group.Visit, stay func() error) {
-	cache, err := os.UserCacheDir()
+	dir, err := visitsFolder()
 	if err != nil {
 		return v, func() error { return err }
 	}
 	sum := sha256.Sum256([]byte(identity))
-	path := filepath.Join(cache, "homestead", fmt.Sprintf("%x.visit", sum[:16]))
+	path := filepath.Join(dir, fmt.Sprintf("%x.visit", sum[:16]))
 	var last uint64
 	saved, _ := os.ReadFile(path)
 	if _, err := fmt.Sscanf(string(saved), visitLayout, &v.Machine, &v.Count, &last); err != nil {
@@ -46,7 +70,7 @@ func Arrive(identity string, folder uint64) (v group.Visit, stay func() error) {
 	}
 	v.Count++
 	return v, func() error {
-		if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
+		if err := os.MkdirAll(dir, 0o700); err != nil {
 			return err
 		}
 		return atomicfile.WriteDurably(path, fmt.Appendf(nil, visitLayout, v.Machine, v.Count, folder), 0o600)
