@@ -58,7 +58,7 @@ func TestNoFolderTakesItsStintFromARecoveryThatNobodyRecorded(t *testing.T) {
 		m, partition, west := w.unattendedMounts(), w.homed(usWest, "user"), w.nodesIn(usWest)
 		m.recoverUnrecorded(west, west[0])
 		m.settleOnOthers(west...)
-		delete(m.other, west[0]) // so that its next is a third
+		delete(m.other, west[0])  // so that its next is a third
 		m.settleOnOthers(west[1]) // which brings word of those recoveries
 		w.reboot(west[0])()
 		w.run(3 * second)
