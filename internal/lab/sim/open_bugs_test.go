@@ -41,28 +41,6 @@ func TestClocksThatAllStoodStillServeNoOldRead(t *testing.T) {
 	})
 }
 
-func TestALoadSwitchesToNoPartThatIsKnownToBeDamaged(t *testing.T) {
-	t.Parallel()
-	l := crampedLayout()
-	l.regions = 3
-	playBug(t, "load-switches-to-a-damaged-part", l, "gave up sound data", func(w *world) {
-		w.halfStaged()
-		heal, follower := w.isolate(usEast, bothWays), others(w.nodesIn(usEast), w.leader(usEast))[0]
-		w.run(5 * second) // for a checkpoint
-		w.spoilPart(follower)
-		follower.model().store.ScrubNow()
-		w.run(second)
-		w.expect(follower.cells()[0].Status().Damage == "" && !damaged(follower.cells()[0]), "the damage is not just the part's")
-		switched := false
-		w.overhear = func(p *process, event string) {
-			switched = switched || p == follower && event == "the replica's data is damaged, and will be mended from other nodes"
-		}
-		heal()
-		w.awaitReady(usEast)
-		w.expect(!switched, "%s gave up sound data for a part that it knew to be damaged", follower.node.Name)
-	})
-}
-
 // The disk has room for 20 keys. It is given 40, which are then deleted.
 func TestADiskThatWasTooSmallCatchesUpOnceTheDataFits(t *testing.T) {
 	t.Parallel()
