@@ -18,23 +18,25 @@ const (
 	givenUpMemoryBytes = 32 << 20
 	givenUpChunkBytes  = 1 << 20
 	unfinishedSuffix   = ".new"
+	// asSavedSuffix ends the name of a shard's own files, which are kept too if damage cuts the copy short.
+	asSavedSuffix = ".as-saved"
 )
 
 // A Keepsake is a bank's content, on its way into such a store.
 type Keepsake struct {
 	*Snapshot
-	store *Store
-	meta  []byte
+	volume *volume
+	meta   []byte
 }
 
 // Keepsake captures the bank, which may then be erased. No checkpoint may say so until Write has returned.
-func (sh *Shard) Keepsake(meta []byte) *Keepsake { return &Keepsake{sh.Snapshot(), sh.store, meta} }
+func (sh *Shard) Keepsake(meta []byte) *Keepsake { return &Keepsake{sh.Snapshot(), sh.volume, meta} }
 
-// Write makes as much as can be read durable, with the meta as its checkpoint's, and closes the
+// Write makes the content durable, with the meta as its checkpoint's, and closes the
 // snapshot. Any goroutine may call it.
 func (k *Keepsake) Write() error {
 	defer k.Close()
-	s := k.store
+	s := k.volume.store
 	name := fmt.Sprintf("%s%05d-%016x", givenUpPrefix, k.bounds.First, xxhash.Sum64(k.meta))
 	dir := s.fs.PathJoin(s.dir, name)
 	if done, err := exists(s.fs, dir); done || err != nil { // before a crash
@@ -48,7 +50,12 @@ func (k *Keepsake) Write() error {
 		return err
 	}
 	other.Hurry()
-	if err := errors.Join(k.copyTo(other), other.Close()); err != nil {
+	damage, err := k.copyTo(other)
+	if err = errors.Join(err, other.Close()); err == nil && damage != nil {
+		s.logger.Error("the data that is set aside is damaged, so its files are kept as well", "folder", dir, "error", damage)
+		err = k.volume.linkInto(s.fs.PathJoin(dir+unfinishedSuffix, volumeName(k.bounds.First)+asSavedSuffix))
+	}
+	if err != nil {
 		return err
 	}
 	if err := errors.Join(s.fs.Rename(dir+unfinishedSuffix, dir), history.SyncDir(s.fs, s.dir)); err != nil {
@@ -60,13 +67,13 @@ func (k *Keepsake) Write() error {
 	return nil
 }
 
-func (k *Keepsake) copyTo(other *Store) error {
+// copyTo goes as far as the first damage.
+func (k *Keepsake) copyTo(other *Store) (damage, err error) {
 	sh, _, err := other.Shard(k.bounds)
 	for cursor, more := []byte(nil), true; more && err == nil; more = len(cursor) > 0 {
 		var effects []byte
 		if effects, cursor, err = k.Chunk(cursor, givenUpChunkBytes); errors.Is(err, ErrDamaged) {
-			k.store.logger.Error("only a part of the data can be set aside", "error", err)
-			cursor, err = nil, nil
+			cursor, damage, err = nil, err, nil
 		} else if err == nil {
 			err = sh.Apply(effects)
 		}
@@ -74,7 +81,7 @@ func (k *Keepsake) copyTo(other *Store) error {
 			err = sh.Freeze(k.meta).Write()
 		}
 	}
-	return err
+	return damage, err
 }
 
 func (s *Store) findGivenUp() error {

@@ -16,8 +16,6 @@ const keptSuffix = ".differing-"
 // SetAside keeps the shard as it was last saved, in a folder beside its own that could take the place of
 // that. It takes no room until the shard lets go of the files. Any goroutine may call it, and waits for the disk.
 func (sh *Shard) SetAside() (dir string, err error) {
-	sh.writing.Lock()
-	defer sh.writing.Unlock()
 	fs := sh.store.fs
 	for n, taken := 1, true; taken; n++ {
 		dir = fmt.Sprint(sh.dir, keptSuffix, n)
@@ -25,8 +23,16 @@ func (sh *Shard) SetAside() (dir string, err error) {
 			return "", err
 		}
 	}
-	err = cmp.Or(sh.index().link(dir), fs.MkdirAll(dir, folderMode))
-	for _, bank := range sh.banks {
+	return dir, sh.linkInto(dir)
+}
+
+// linkInto makes a new folder of the volume's files, as of its last commit.
+func (v *volume) linkInto(dir string) error {
+	v.writing.Lock()
+	defer v.writing.Unlock()
+	fs := v.store.fs
+	err := cmp.Or(v.index().link(dir), fs.MkdirAll(dir, folderMode))
+	for _, bank := range v.banks {
 		for _, f := range slices.Concat(bank.files.Load().Files(), bank.outcomes.Load().Files()) {
 			if there, unknown := exists(fs, f.Path()); err == nil && there { // or else that is its damage
 				err = vfs.LinkOrCopy(fs, f.Path(), fs.PathJoin(dir, f.Number.Name()))
@@ -35,5 +41,5 @@ func (sh *Shard) SetAside() (dir string, err error) {
 			}
 		}
 	}
-	return dir, cmp.Or(err, history.SyncDir(fs, dir), history.SyncDir(fs, sh.store.dir))
+	return cmp.Or(err, history.SyncDir(fs, dir), history.SyncDir(fs, fs.PathDir(dir)))
 }
