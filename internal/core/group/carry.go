@@ -1,6 +1,8 @@
 package group
 
 import (
+	"slices"
+
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/homestead-db/homestead/internal/base/wire"
@@ -12,53 +14,84 @@ import (
 // therefore carries its log forward: it appends the same entries again, and once those are
 // durable uses them in place of the old.
 
-// maxCarriedBytes bounds such a log, which is appended in one go.
-const maxCarriedBytes = 64 << 20
+// pieceBytes of such a log are appended in one go.
+const pieceBytes = 64 << 20
 
-// Carry begins that for a stranded log that has an entry before some segment, and at most so many
-// bytes. It returns how many it has.
+// A carry is the progress of that. It holds for as long as the log has the same entries.
+type carry struct {
+	first, last wal.Location   // of those
+	places      []wal.Location // that they have been given so far
+	busy        bool
+}
+
+func (c *carry) fits(l *Log) bool {
+	n := len(l.entries)
+	return n > 0 && l.entries[0].at == c.first && l.entries[n-1].at == c.last
+}
+
+// Carry appends the next piece of a stranded log that has an entry before some segment, unless more
+// than so many bytes of it are left. It returns how many the piece has.
 func (g *Group) Carry(before uint32, maxBytes int) (bytes int) {
-	l := g.log
-	led := g.Leader() != 0 && !g.Provisional() && !g.stale
-	if led || g.carrying || len(l.entries) == 0 || l.entries[0].at.Segment >= before || g.syncsAwaited > 0 {
+	l, c := g.log, &g.carry
+	if c.busy {
 		return 0
 	}
+	led := g.Leader() != 0 && !g.Provisional() && !g.stale
+	if led && !l.endsInEcho() || len(l.entries) == 0 || l.entries[0].at.Segment >= before || g.syncsAwaited > 0 {
+		return 0
+	}
+	if !c.fits(l) {
+		*c = carry{first: l.entries[0].at, last: l.entries[len(l.entries)-1].at}
+	}
 	var links []link
-	for _, e := range l.entries {
-		if links, bytes = append(links, link{at: e.at}), bytes+int(e.at.Length); bytes > min(maxBytes, maxCarriedBytes) {
+	var left int
+	for _, e := range l.entries[len(c.places):] {
+		if left += int(e.at.Length); left > maxBytes {
 			return 0
+		} else if left <= pieceBytes || links == nil {
+			links, bytes = append(links, link{at: e.at}), left
 		}
 	}
 	var entries []*raftpb.Entry
-	g.carrying = true
-	g.env.Background(func() { entries = l.load(links) }, func() { g.appendAgain(entries, links) })
+	c.busy = true
+	g.env.Background(func() { entries = l.load(links) }, func() {
+		if c.fits(l) && len(entries) == len(links) {
+			g.appendAgain(entries)
+		} else {
+			*c = carry{}
+		}
+	})
 	return bytes
 }
 
-func (g *Group) appendAgain(entries []*raftpb.Entry, links []link) {
-	l, n := g.log, len(links)
-	if len(entries) != n || len(l.entries) != n || l.entries[0].at != links[0].at || l.entries[n-1].at != links[n-1].at {
-		g.carrying = false // it has changed meanwhile
-		return
-	}
-	places, prev := make([]wal.Location, n), l.base
-	for i, e := range entries {
-		h := Header{Shard: l.shard, Point: pointOf(e), PrevTerm: prev.Term, Type: e.GetType(), class: l.entries[i].class}
+func (g *Group) appendAgain(entries []*raftpb.Entry) {
+	l, c := g.log, &g.carry
+	for _, e := range entries {
+		at := pointOf(e)
+		h := Header{Shard: l.shard, Point: at, PrevTerm: l.pointAt(at.Index - 1).Term, Type: e.GetType(), class: l.classAt(at.Index)}
 		l.head = wire.Append(l.head[:0], &h)
-		places[i], prev = l.disk.Append(l.head, e.GetData()), h.Point
+		l.echoAt = l.disk.Append(l.head, e.GetData())
+		c.places = append(c.places, l.echoAt)
 	}
+	old, whole := run{l.base, slices.Clone(l.entries)}, len(c.places) == len(l.entries)
 	g.env.AfterSync(func() {
-		g.carrying = false
-		for i, e := range entries {
-			if at := pointOf(e); l.has(at) && l.placeOf(at.Index) == links[i].at {
-				l.move(at.Index, places[i])
+		if c.busy = false; !whole {
+			return
+		}
+		for i, e := range old.entries {
+			if at := old.pointAt(old.base.Index + Index(i+1)); l.has(at) && l.placeOf(at.Index) == e.at {
+				l.move(at.Index, c.places[i])
 			}
 		}
-		if l.synced.Before(places[n-1]) {
-			l.synced = places[n-1]
+		if *c = (carry{}); l.synced.Before(l.echoAt) {
+			l.synced = l.echoAt
 		}
 	})
 }
+
+// endsInEcho reports that the last of the log's entries on the disk may be an echo that is not whole.
+// A replay would take that for the log itself if the first entries were gone, so they are kept.
+func (l *Log) endsInEcho() bool { return l.synced.Before(l.echoAt) }
 
 func (r *run) move(index Index, to wal.Location) { r.entries[index-r.base.Index-1].at = to }
 

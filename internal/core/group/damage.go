@@ -55,7 +55,12 @@ func (l *Log) Replay(h Header, at wal.Location) {
 }
 
 // Replayed ends the replay, and says where the disk's last damage lies.
-func (l *Log) Replayed(damage wal.Location) { l.found.damageAt = damage }
+func (l *Log) Replayed(damage wal.Location) {
+	l.found.damageAt = damage
+	if places := l.found.echo.places; len(places) > 0 {
+		l.echoAt = places[len(places)-1]
+	}
+}
 
 // continueAfter turns to the run that the entry after a point belongs to. A mend writes entries
 // anew, so if it is damaged in turn, several runs hold them. The log went on from the one that

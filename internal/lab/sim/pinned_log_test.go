@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/homestead-db/homestead/internal/core/cell"
+	"github.com/homestead-db/homestead/internal/storage/headroom"
 )
 
 func (p *process) logSegments() uint32 {
@@ -53,3 +54,23 @@ func TestReplicaThatIsNotLedKeepsNoOtherCellsLog(t *testing.T) {
 }
 
 func unled(c *cell.Cell) bool { return c.Group().Leader() == 0 }
+
+// The disk fills before the log is old enough to be carried. It then heeds no leader, even one that it can hear.
+func TestAFullDiskLetsGoOfTheLogThatFillsIt(t *testing.T) {
+	t.Parallel()
+	l := referenceLayout()
+	l.regions, l.shards, l.segmentBytes, l.keptSegments = 2, 3, 16<<10, 1000
+	playOn(t, l, scriptSeeds, func(w *world) {
+		west := w.nodesIn(usWest)
+		w.run(10 * second) // for the leads to spread
+		w.stock(usEast, usEast, "old", 100, 200, millisecond)
+		mend := w.cut(west[:1], bothWays, west[1:2])
+		w.stock(usEast, usEast, "new", 600, 1000, 10*millisecond)
+		before := west[0].logSegments()
+		w.expect(before > 20, "the log has only %d segments", before)
+		w.fillDisks(headroom.Exhausted, west[0])
+		mend()
+		w.run(10 * second)
+		w.expect(west[0].logSegments() <= before/2, "the full disk keeps %d of its %d segments", west[0].logSegments(), before)
+	})
+}

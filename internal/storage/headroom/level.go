@@ -4,6 +4,8 @@
 // All that the rest of the node learns is a Level.
 package headroom
 
+import "math"
+
 // A Level says how short of room a disk is. Each has the effects of those before it.
 type Level uint8
 
@@ -45,6 +47,17 @@ const (
 	// slackBytes must be gained beyond a level's bound to leave it.
 	slackBytes = 8 << 20
 )
+
+// CarryBytes returns how much of the log may be written again, in order to free what is older.
+func (l Level) CarryBytes() int {
+	switch {
+	case l >= Critical:
+		return floorBytes / 4
+	case l == Overdrawn:
+		return logBytes * 2 / 3
+	}
+	return math.MaxInt
+}
 
 // Usage is what a level is judged by. The size of the disk is not part of it: a
 // small node is at ease on a large disk that is mostly someone else's.
