@@ -15,7 +15,8 @@ import (
 // whose disk is Full or worse tells the other members. A cell is as short of room as the disks
 // that it has no quorum without, and its leader says so on every letter.
 //
-//   - One full disk of three stops nothing. It goes on to be Exhausted, and counts as stalled.
+//   - One full disk of three stops nothing. Once it is Overdrawn its replica is sent no more entries,
+//     and waits for a copy that fits.
 //   - One full cell stops nothing either, while two others work. Once it is Overdrawn it steps
 //     aside: it freezes, as for a load, which keeps the room that such a load needs.
 //   - Otherwise every owner refuses the writes that add data.
@@ -87,6 +88,11 @@ func (c *Cell) tickShortage(now time.Duration) {
 		}
 		s.level = level
 	}
+}
+
+func (m machine) Cramped(id topology.NodeID) bool {
+	s := m.shortages.members[id]
+	return s.Level >= headroom.Overdrawn && m.env.Now() < s.until
 }
 
 func (l *leader) Shortage() headroom.Level { return l.shortages.level }
