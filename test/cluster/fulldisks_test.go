@@ -18,10 +18,12 @@ import (
 const smallDisk = 336 << 20
 
 // orderOf does not compress, or only the log would fill a disk, and only until it was trimmed.
-func orderOf(key string) string {
-	order := make([]byte, 4096)
-	_, _ = rand.NewChaCha8(sha256.Sum256([]byte(key))).Read(order)
-	return string(order)
+func orderOf(key string) string { return noiseOf(key, 4096) }
+
+func noiseOf(key string, bytes int) string {
+	noise := make([]byte, bytes)
+	_, _ = rand.NewChaCha8(sha256.Sum256([]byte(key))).Read(noise)
+	return string(noise)
 }
 
 // fillDisks stores orders through every region, until all refuse them for lack of room.
@@ -186,6 +188,24 @@ func TestARegionWithSmallDisksStepsAsideUntilTheDataFits(t *testing.T) {
 	for _, n := range w.cluster.NodesOf(euNorth) {
 		w.awaitLog(n.Name, "loaded a copy of the data")
 	}
+	w.awaitReady()
+	w.expectNoDiskExhausted()
+}
+
+func TestOneSmallDiskCatchesUpOnceTheDataFits(t *testing.T) {
+	const small, room, valueBytes = "eu-north-2", smallDisk - 112<<20, 200 << 10
+	w := startOnBadDisks(t, holding(100*smallDisk), dev.Options{Shards: 2})
+	w.setDisk(small, holding(room))
+	var stored []string
+	for len(stored)*valueBytes < room {
+		keys := newKeys(usWest)
+		w.eventually("writes", func() error {
+			return w.pipeline(usWest, keys, func(key string) []any { return []any{"SET", key, noiseOf(key, valueBytes)} }).err
+		})
+		stored = append(stored, keys...)
+	}
+	w.deleteAll(usWest, stored)
+	w.awaitLog(small, "replaced the replica's data with a copy")
 	w.awaitReady()
 	w.expectNoDiskExhausted()
 }
