@@ -6,4 +6,6 @@
 
 **Fix.** The transaction tells the command's runner, which refuses with `ERR stored value is damaged`, as it does for a small value.
 
-**Tests.** `TestALostFieldOfALargeHashIsAnError`, and `storage/lost_field_says_try_again_for_ever.py`.
+**That fix said it too soon,** as another model found. A replica whose own data was wrong gave the error between the patch and the dispute, for a value that all others had, and the manual then says to delete the key. Small values had always had that window. A marker now fails its transaction, and so gives `TRYAGAIN`, until a verdict has named it.
+
+**Tests.** `TestALostFieldOfALargeHashIsAnError`, `TestAValueIsNotLostUntilTheRegionsAgreeThatItIs`, `storage/lost_field_says_try_again_for_ever.py` and `storage/sound_field_reads_as_lost.py`.

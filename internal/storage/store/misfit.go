@@ -26,7 +26,8 @@ var (
 )
 
 // Unfit reports whether a value of Records stands for one that is lost, as a patch did not fit it.
-// A transaction that reads such a value of Members fails, unless it has a LossHandler.
+// A transaction that reads one fails until it is excused, as other replicas may have the value. For
+// one of Members it fails even then, unless it has a LossHandler.
 func Unfit(value []byte) bool { return string(value) == unfit }
 
 // resolve returns what some deltas make of a value.
@@ -56,15 +57,15 @@ type misfits struct {
 	excused atomic.Pointer[[]NameHash] // in order
 }
 
-func (m *misfits) note(slot topology.Slot, r record) NameHash {
-	name, known := NameHash(xxhash.Sum64(appendKey(nil, slot, r.name()))), false
+func (m *misfits) note(slot topology.Slot, r record) (name NameHash, known bool) {
+	name = NameHash(xxhash.Sum64(appendKey(nil, slot, r.name())))
 	if excused := m.excused.Load(); excused != nil {
 		_, known = slices.BinarySearch(*excused, name)
 	}
 	if !known {
 		m.found.Store(true)
 	}
-	return name
+	return name, known
 }
 
 // Misfit reports whether a patch has been found not to fit, since the last call of Excuse.
@@ -105,10 +106,12 @@ func (tx *Tx) value(r record) (value []byte, ok bool) {
 	if value, ok = r.stored(); !Unfit(value) {
 		return value, ok
 	}
-	if tx.err == nil { // or else the old value may only have been unreadable
-		tx.shard.misfits.note(tx.slot.number, r)
+	if tx.err != nil { // the old value may only have been unreadable
+		return nil, false
 	}
-	switch {
+	switch _, excused := tx.shard.misfits.note(tx.slot.number, r); {
+	case !excused:
+		tx.fail(errUnfit)
 	case r.space() != Members:
 		return value, true
 	case tx.lost != nil:

@@ -116,7 +116,8 @@ func (sn *Snapshot) readKeys(cursor []byte, limit int) (effects, next []byte, er
 					return false
 				}
 				if Unfit(r.value()) {
-					sn.unfit = append(sn.unfit, sn.misfits.note(slot, r))
+					name, _ := sn.misfits.note(slot, r)
+					sn.unfit = append(sn.unfit, name)
 				}
 				buf = append(buf, r...)
 				return true
