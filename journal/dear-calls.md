@@ -58,6 +58,5 @@ That gave 1,914 and 1,324 MiB. A heap profile showed the rest: the values were c
 
 ## Still open
 
-- A dear run is not stopped at its deadline, so it keeps its place for a call that has been refused.
 - A large reply from another region is still encoded whole on the loop.
 - A forwarded write that rests at its home keeps its room in its sender's window, where other large writes wait for it.

@@ -56,8 +56,9 @@ func (f forwarding) ReadInBackground(r *forward.Request, done func(forward.Readi
 	if r.Kind == call.Survey { // which has no partition
 		turn = uint64(r.Stream)
 	}
-	reading := forward.Dear
-	f.inTurn(turn, r.Deadline, func() { reading = f.readDear(b, c, hash) }, func(bool) { done(reading, c.Result) })
+	reading, deadline := forward.Dear, r.Deadline
+	late := func() bool { return f.env.Now() >= deadline }
+	f.inTurn(turn, deadline, func() { reading = f.readDear(b, c, hash, late) }, func(bool) { done(reading, c.Result) })
 }
 
 // inTurn does a partition's dear work in the background. Then done runs, if the replica still leads.

@@ -74,6 +74,7 @@ type Local interface {
 
 // Env is the node.
 type Env interface {
+	// Now may be called from the background.
 	Now() time.Duration
 	// TurnEnd is when to leave work for a later call of Advance.
 	TurnEnd() time.Duration

@@ -50,3 +50,19 @@ func TestBriefRunGivesUpOnAllThatIsDear(t *testing.T) {
 		}
 	}
 }
+
+func TestALateRunGivesUp(t *testing.T) {
+	h := newHome(t)
+	h.fill("zadd", "z", 20_000)
+	for _, text := range []string{"zintercard 2 z z", "zrange z 0 -1", "zrangestore d z 0 -1"} {
+		for _, late := range []bool{false, true} {
+			env := h.env
+			env.Late = func() bool { return late }
+			h.pending.Begin(&h.tx, h.slot)
+			_, report := h.runner.Run(program(Multi, text), &h.tx, env, nil)
+			if err := h.tx.End(); err != nil || report.Dear != late || late && MaxHomeSteps-h.runner.stepsLeft > 4*stepsPerReading {
+				t.Errorf("%s, late %v: %+v with %d steps left, %v", text, late, report, h.runner.stepsLeft, err)
+			}
+		}
+	}
+}
