@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -28,6 +29,8 @@ const testTimeout = 30 * time.Second
 
 // A fakeBackend runs calls for real on one store, when its test lets it.
 type fakeBackend struct {
+	allLead atomic.Bool
+
 	cluster *topology.Cluster
 
 	mu       sync.Mutex
@@ -135,9 +138,13 @@ func (*fakeBackend) Time() time.Time { return time.UnixMicro(1_800_000_000_000_0
 
 func (b *fakeBackend) Layout() []ShardLayout {
 	var layout []ShardLayout
+	leaders := topology.Shard(2) // the third node leads nothing
+	if b.allLead.Load() {
+		leaders++
+	}
 	for shard := range topology.Shard(b.cluster.Shards) {
 		nodes := slices.Clone(b.cluster.Nodes)
-		nodes[0], nodes[shard%2] = nodes[shard%2], nodes[0] // the third node leads nothing
+		nodes[0], nodes[shard%leaders] = nodes[shard%leaders], nodes[0]
 		layout = append(layout, ShardLayout{b.cluster.SlotsOf(shard), nodes})
 	}
 	return layout

@@ -1,12 +1,14 @@
 package server
 
 import (
+	"io"
 	"net"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/homestead-db/homestead/internal/base/budget"
 	"github.com/homestead-db/homestead/internal/core/call"
 )
 
@@ -89,6 +91,33 @@ func TestAPatientGoRedisHasNoCutoff(t *testing.T) {
 	r := startRig(t, func(_ *Options, l *limits) { l.batchTime = 0 })
 	r.dial().play("CLIENT SETINFO LIB-NAME go-redis(patient,go1.26) -> OK\nINCR k -> 1")
 	r.dial().play("CLIENT SETINFO LIB-NAME go-redis(shop,go1.26) -> OK\nINCR k -> -TRYAGAIN: batch too long")
+}
+
+func TestABatchThatIsCutOffWaitsInNoLine(t *testing.T) {
+	const limit, count = 64 << 20, 20_000
+	buffers := budget.New(limit)
+	r := startRig(t, func(o *Options, l *limits) { o.Budget, l.roomTimeout, l.batchTime = buffers, time.Hour, time.Hour })
+	r.fill(limit)
+	defer buffers.Await(func() {}).Leave() // a first in line that never moves
+	p := r.dial()
+	p.play("CLIENT SETINFO LIB-NAME go-redis(,go1.26) -> OK")
+	r.backend.hold()
+	go func() { _, _ = io.WriteString(p, strings.Repeat("INCR k\r\n", count)) }()
+	c := r.connections()[0]
+	eventually(t, "it waits in the line", func() (waits bool) {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		if waits = c.inLine.Load(); waits {
+			c.cutoff.began -= time.Hour
+			c.task.Wake()
+		}
+		return waits
+	})
+	r.awaitCommands(1 + count)
+	c.mu.Lock()
+	started := c.queue.calls
+	c.mu.Unlock()
+	r.backend.answer(r.backend.take(t, started))
 }
 
 func testCutoff(t *testing.T, protocol, version string, haste time.Duration) {

@@ -3,6 +3,7 @@ package server
 import (
 	"bytes"
 	"sync/atomic"
+	"time"
 
 	"github.com/homestead-db/homestead/internal/base/budget"
 	"github.com/homestead-db/homestead/internal/base/ring"
@@ -25,6 +26,7 @@ type output struct {
 	bytes   int // in them
 	offset  int // up to which the first has gone to the socket
 	unsent  int // by the socket, which gets no more until that is nothing
+	sentAt  time.Duration
 	account budget.Account
 
 	// For other goroutines.
@@ -99,7 +101,7 @@ func (c *conn) pump() {
 // transmit gives the socket the first piece of some replies, and returns its size.
 func (c *conn) transmit(replies []byte) int {
 	o, piece := &c.output, replies[:min(len(replies), pieceBytes)]
-	if c.secure == nil {
+	if o.sentAt = c.now; c.secure == nil {
 		o.unsent = c.socket.Send(piece)
 	} else {
 		_, _ = c.secure.Write(piece) // a socket that has failed says so when it is read

@@ -63,6 +63,32 @@ func TestAStopNeverSplitsAPipeline(t *testing.T) {
 	p.expectEnd()
 }
 
+func TestAnIoredisWithoutANameIsKnownByItsOpening(t *testing.T) {
+	for opening, known := range map[string]bool{
+		"info -> …": true, "SELECT 0 -> OK\ninfo -> …": true,
+		"INFO -> …": false, "info server -> …": false, strings.Repeat("PING -> PONG\n", 5) + "info -> …": false,
+		"CLIENT SETINFO LIB-NAME go-redis -> OK\ninfo -> …": false,
+	} {
+		r := startRig(t, nil)
+		if r.dial().play(opening); r.connections()[0].uses(onNodeJS...) != known {
+			t.Errorf("after %q, that is not %v", opening, known)
+		}
+	}
+}
+
+func TestAnyWriterGetsTimeToReadItsLastReply(t *testing.T) {
+	r := startRig(t, nil)
+	r.dial().play("INCR n -> 1")
+	c := r.connections()[0]
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for since, want := range map[time.Duration]time.Duration{0: readingTime, time.Second: readingTime - time.Second, time.Hour: briefLinger} {
+		if c.now = c.output.sentAt + since; c.output.sentAt == 0 || c.lingerTime() != want {
+			t.Errorf("%v after its reply, it gets %v", since, c.lingerTime())
+		}
+	}
+}
+
 func TestABusyNodeJSClientIsNotReset(t *testing.T) {
 	r := startRig(t, nil)
 	p, pollUpTo := parting(r, "ioredis")

@@ -67,7 +67,10 @@ func (c *conn) awaitRoom() {
 		c.place = c.server.budget.Await(c.task.Wake)
 	}
 	c.inLine.Store(true)
-	c.await(func() bool { return c.place.First() || c.fitsBudget() })
+	if at, applies := c.cutAt(); applies {
+		defer time.AfterFunc(at-c.now, c.task.Wake).Stop()
+	}
+	c.await(func() bool { return c.place.First() || c.fitsBudget() || c.passesLine() })
 	c.leadsLine.Store(c.place.First())
 	c.inLine.Store(false)
 	c.settle()
@@ -101,5 +104,12 @@ func (c *conn) fitsBudget() bool {
 }
 
 func (c *conn) hasRoom() bool {
-	return c.withinShare() && (c.fitsBudget() || c.place != nil && c.place.First())
+	return c.withinShare() && (c.fitsBudget() || c.place != nil && c.place.First() || c.passesLine())
+}
+
+// passesLine is true once a batch has been cut off. The rest brings only short refusals, and its client
+// would send all of it again if it had to wait for those.
+func (c *conn) passesLine() bool {
+	at, applies := c.cutAt()
+	return applies && c.now >= at && !c.server.budget.Overrun()
 }

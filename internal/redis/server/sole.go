@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net"
 	"slices"
+	"strings"
 
 	"github.com/homestead-db/homestead/internal/base/topology"
 )
@@ -15,11 +16,13 @@ import (
 // order or unguarded, and nothing tells them from a standalone client's. So it is left no choice: its map
 // gives all slots to one node.
 
-// needsSoleNode is true of every library that is not known to do without. A connection that has said nothing
-// at all about itself is taken for a tool that looks for the leaders.
-func (c *conn) needsSoleNode() bool {
+// needsSoleNode is true of every client that is not known to do without.
+func (c *conn) needsSoleNode() bool { return !c.uses(keepToOneSlot...) }
+
+// saidNothing is true of tools, and of libraries from before HELLO, and so from before CLUSTER SHARDS.
+func (c *conn) saidNothing() bool {
 	id := c.identity.Load()
-	return (id.greeted || id.name != "" || id.library != "") && !c.uses(keepToOneSlot...)
+	return !id.greeted && id.name == "" && id.library == ""
 }
 
 // solePrimary has the other leaders as its replicas, for the client to ask once its own has gone.
@@ -27,7 +30,7 @@ func (c *conn) solePrimary() *primary {
 	all := c.primaries()
 	self := all[0]
 	leaders := leadersFor(c.host(), all)
-	if c.uses("node-redis") && c.hasSibling() {
+	if c.servesAlready() {
 		leaders = append([]*primary{self}, slices.DeleteFunc(leaders, func(p *primary) bool { return p == self })...)
 	}
 	sole := leaders[0]
@@ -40,13 +43,25 @@ func (c *conn) host() string {
 	return host
 }
 
-// hasSibling reports whether the same library has another connection from the same host.
-func (c *conn) hasSibling() bool {
+// servesAlready reports whether the client may have requests here, which those to another node would overtake.
+func (c *conn) servesAlready() bool {
+	switch {
+	case c.uses("node-redis"):
+		return c.hasSibling(func(other *conn) bool { return other.uses("node-redis") })
+	case c.uses("ioredis"): // which has fallen back on its replica
+		return c.hasSibling(func(other *conn) bool {
+			id := other.identity.Load()
+			return id.readOnly && other.uses("ioredis") && !strings.HasPrefix(id.name, ioredisAside)
+		})
+	}
+	return false
+}
+
+// hasSibling looks among the other connections from the same host.
+func (c *conn) hasSibling(such func(*conn) bool) bool {
 	c.task.LeaveLoop()
-	library, host := c.identity.Load().library, c.host()
-	return slices.ContainsFunc(c.server.connections(), func(other *conn) bool {
-		return other != c && other.uses(library) && other.host() == host
-	})
+	host := c.host()
+	return slices.ContainsFunc(c.server.connections(), func(other *conn) bool { return other != c && such(other) && other.host() == host })
 }
 
 // maxRivalClaims is how many second claims to a slot redis-py passes over.
@@ -59,7 +74,11 @@ func (c *conn) soleSlotsView() list {
 	switch {
 	case c.uses("ioredis"):
 		// With scaleReads it would read from a slot's replicas, past its own writes. It keeps the nodes
-		// of every claim, and routes by the last.
+		// of every claim, and routes by the last. Before its release 6.2, one that has lost its primary sends
+		// each command to any replica, and asks for no map.
+		if id := c.identity.Load(); id.library != "ioredis" || !atLeast(id.libraryVersion, 6, 2) {
+			sole.replicas = sole.replicas[:min(len(sole.replicas), 1)]
+		}
 		return list{append(list{0, 0}, sole.endpoints()...), all}
 	case c.uses("redis-py"):
 		// Its asyncio client never takes a replica for a primary again. It routes by the first claim.
@@ -69,6 +88,9 @@ func (c *conn) soleSlotsView() list {
 		// for the map, and must not be turned from one that still has its requests. With a single rival, it
 		// asks just that one, which then names itself.
 		return append(sole.rivals(1), all)
+	case c.saidNothing():
+		// node-redis routes by the last claim, phpredis ignores replicas, and load generators want several primaries.
+		return append(sole.rivals(maxRivalClaims), all)
 	}
 	return slotsView([]*primary{sole})
 }
@@ -79,6 +101,16 @@ func (p *primary) rivals(most int) (claims list) {
 		claims = append(claims, list{0, 0, replica.endpoint()})
 	}
 	return claims
+}
+
+// besideRivals is that for the view of the nodes, in which the primary comes last.
+func (p *primary) besideRivals() []*primary {
+	rivals := p.replicas
+	for _, rival := range rivals {
+		rival.ranges = []topology.SlotRange{{End: 1}}
+	}
+	p.replicas = nil
+	return append(rivals, p)
 }
 
 // leadersFor orders the nodes that lead anything. Each host has its own order, which is the same on every

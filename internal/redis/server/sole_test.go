@@ -1,10 +1,6 @@
 package server
 
-import (
-	"testing"
-
-	"github.com/homestead-db/homestead/internal/lab/knownbug"
-)
+import "testing"
 
 // In the rig, 127.0.0.1 is given the node at port 1, and the other leader is at port 2.
 const soleNode, otherLeader = `["127.0.0.1" 1 "…" []]`, `["127.0.0.1" 2 "…" []]`
@@ -47,10 +43,38 @@ func TestALibraryThatKeepsToOneSlotSeesTheLeaders(t *testing.T) {
 }
 
 func TestAClientThatSaysNothingAboutItselfSeesOnePrimary(t *testing.T) {
-	p := startRig(t, nil).dial()
-	knownbug.Expect(t, "cluster-clients-lose-their-order", func(t testing.TB) {
-		if p.send("CLUSTER SLOTS"); p.receive().Len > 1 {
-			t.Error("it is shown every leader, and so can send one key's commands to two")
+	startRig(t, func(o *Options, _ *limits) { o.Self = o.Cluster.Nodes[1] }).dial().play(`
+		CLUSTER SLOTS -> [[0 0 ` + otherLeader + "] [0 16383 " + soleNode + `]]
+		CLUSTER NODES -> "… 127.0.0.1:2@0 myself,master - 0 0 1 connected 0-0\n… 127.0.0.1:1@0 master - 0 0 1 connected 0-16383\n"
+		CLUSTER SHARDS -> [["slots" [4096 8191 12288 16383] …] ["slots" [0 4095 8192 12287] …]]`)
+}
+
+func TestAnIoredisThatWouldPickAnyReplicaIsShownOne(t *testing.T) {
+	r := startRig(t, nil)
+	r.backend.allLead.Store(true)
+	for greeting, replicas := range map[string]int{
+		"CLIENT SETNAME ioredis-cluster(refresher) -> OK":                            1,
+		"CLIENT SETINFO LIB-NAME ioredis -> OK\nCLIENT SETINFO LIB-VER 5.11.1 -> OK": 1,
+		"CLIENT SETINFO LIB-NAME ioredis -> OK\nCLIENT SETINFO LIB-VER 6.2.0 -> OK":  2,
+	} {
+		p := r.dial()
+		p.play(greeting)
+		p.send("CLUSTER SLOTS")
+		if view := p.receive(); view.Next().Len != 3+replicas {
+			t.Errorf("after %q, it is not shown %d", greeting, replicas)
 		}
-	})
+	}
+}
+
+func TestIoredisIsNotTurnedFromAReplicaThatItUses(t *testing.T) {
+	const refresher = "CLIENT SETNAME ioredis-cluster(refresher) -> OK\nREADONLY -> OK"
+	const elsewhere = "CLUSTER SLOTS -> [[0 0 …] [0 16383 " + soleNode + "]]"
+	r := startRig(t, nil) // whose node leads nothing, and so ranks last
+	asking, using := r.dial(), r.dial()
+	r.dial().play(refresher)
+	asking.play(refresher + "\n" + elsewhere)
+	using.play("READONLY -> OK\ninfo -> …")
+	asking.play(`CLUSTER SLOTS -> [[0 0 …] [0 16383 ["127.0.0.1" 3 "…" []]]]`)
+	using.play("READWRITE -> OK")
+	asking.play(elsewhere)
 }
