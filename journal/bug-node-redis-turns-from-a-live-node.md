@@ -10,4 +10,4 @@
 
 **Cost.** If both nodes are down at once, node-redis has only its `rootNodes` to ask.
 
-**Test.** `TestNodeRedisIsNotTurnedFromANodeThatItUses`.
+**Tests.** `TestNodeRedisIsNotTurnedFromANodeThatItUses`, and `clients/restarts_reorder_node_redis.py`. Without the fix that script sees the client turn, though not always a write out of order.

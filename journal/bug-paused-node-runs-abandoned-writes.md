@@ -12,6 +12,6 @@ The shop now guards a change of the cart by its version, since a write that ende
 
 **Cost.** After such a pause, or a stall of the loop as long, patient clients and bulk loads get `TRYAGAIN:` too. A change of the shop's cart takes a local read first.
 
-**Not covered.** A request that the *network* holds for seconds looks new when it arrives. Only a guard stops that one.
+**Not covered.** A request that [the network holds](bug-write-held-back-by-the-network.md) for seconds looks new when it arrives. Only a guard stops that one.
 
 **Tests.** `TestWhatWaitedThroughAPauseIsRefused`, `TestWhatWaitedToBeAcceptedIsRefused`, `TestWhatWasReadAheadOfAPauseIsRefused`.

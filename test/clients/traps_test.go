@@ -56,7 +56,7 @@ func TestGoRedisLeavesADeadNodeIfItSendsOnlyTransactions(t *testing.T) {
 		defer func() { _ = fresh.Close() }()
 		return transact(fresh) == nil
 	})
-	knownbug.Expect(t, "what-libraries-do-after-a-crash", func(t testing.TB) {
+	knownbug.Expect(t, "clients-keep-to-a-dead-node", func(t testing.TB) {
 		for range 3 {
 			if err = transact(client); err == nil {
 				return
