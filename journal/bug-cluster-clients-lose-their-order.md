@@ -21,7 +21,7 @@ The fix had [a bug of its own](bug-scale-reads-misses-its-write.md).
 
 **A second round.** Only those four names got the map, so the same libraries still lost carts with their names withheld, and so would any fork. The rule is now the other way round. A connection that has sent `HELLO` or any name sees one primary, in `SLOTS`, `SHARDS` and `NODES`, unless its library is known to keep a command to one slot. `TestAnUnknownLibrarySeesOnePrimaryInEveryView` shows it. That costs unknown libraries the hop too. One that ignores replicas, as node-redis does without its name, has only its seeds to ask when its node dies.
 
-**A third round.** A connection that had said nothing at all still saw the leaders, as load generators and scripts find them that way. But node-redis sends those same bytes when its name is turned off. Such a connection now gets one node for all slots too, in `SLOTS` and `NODES`. `SHARDS` is newer than the libraries that send no name, and still shows it the leaders. `homestead bench` and the fault scripts name themselves `one-slot`.
+**A third round.** A connection that had said nothing at all still saw the leaders, as load generators and scripts find them that way. But node-redis 4.5 and 4.6.5 send those same bytes, and lost 7 carts of 20. They now lose none. Such a connection gets one node for all slots too, in `SLOTS` and `NODES`. `SHARDS` is newer than the libraries that send no name, and still shows it the leaders. `homestead bench` and the fault scripts name themselves `one-slot`.
 
 The other leaders come first, as claims to slot 0. As replicas they made `redis-benchmark --cluster` refuse to start, and phpredis would pass over them when its node dies. A second claim by the primary, for libraries that search a sorted map, crashed `valkey-benchmark`. go-redis 8, for which that was meant, turned out not to read the map at all, as it expects the format of Redis 6.
 

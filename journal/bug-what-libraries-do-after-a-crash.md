@@ -7,6 +7,7 @@
 | Resends a write whose reply was lost | One `INCR`, through a proxy that drops the reply, gave 2 in go-redis, redis-py, ioredis and redis-rb | The resend has the bytes of a second `INCR`, on a new connection. Only an id tells them apart, which is `ONCE`. |
 | Sends a transaction without its `WATCH` | ioredis, with its connection killed, and redis-py's cluster client with `reinitialize_steps=1`, after a failover: `EXEC` passed over a changed key | The new connection carries a plain `MULTI`, which is a valid request. The node that knew of the `WATCH` is dead. |
 | Closes its sound connections when one breaks | redis-py's asyncio cluster client overwrote a deposit, after another task's pipeline had met a broken connection (`clients/asyncio_drops_its_watch.py --valkey`) | The server sees one connection end, and a plain `MULTI` on a new one. A program that gave a transaction up sends the same. |
+| Sends a `DEL` after the write that followed it | node-redis 6.4's cluster client lost 20 carts of 20, with no fault (`clients/node_redis_sends_del_late.py --valkey`) | It takes more turns to route a command that it may split, so the requests arrive in the wrong order. |
 | Never refreshes its map if it sends only transactions | redis-py got `ConnectionError` six times of six, 8 s after a primary was killed | It speaks only to the dead node. go-redis does the same for a minute, and with a paused one. |
 | Leaves `keyPrefix` off a command that it does not know | ioredis sent `SET p:k` and then `DELIFEQ k` | The prefix is never sent, so [only some guards](bug-guard-misses-the-prefix.md) give it away. |
 | Gives `false` for an error | phpredis's `GET` of a list did | Any error that it throws on makes other clients resend, and it sends no name to be known by. |
