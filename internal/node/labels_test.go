@@ -3,6 +3,7 @@ package node
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"io/fs"
 	"maps"
 	"os"
@@ -169,5 +170,50 @@ func TestBothPartsMayComeBackAfterTheUpgrade(t *testing.T) {
 	f.must(os.Remove(f.path(storeFolder, with.id.label())), os.Remove(f.path(logFolder, with.id.label())))
 	if _, err := f.check(); !errors.As(err, new(mismatch)) {
 		t.Error("a second pair without labels was opened, with", err)
+	}
+}
+
+// startWithout starts a node with some of its three volumes missing, a bit for each. If it takes
+// part, its store and its log must have been last used together.
+func (f testFolder) startWithout(missing int, shelf, start string) (tookPart bool) {
+	mounts := []string{f.dir, f.path(storeFolder), f.path(logFolder)}
+	exchange := func(i int) {
+		if volume := filepath.Join(shelf, fmt.Sprint(i)); missing&(1<<i) == 0 {
+			f.must(os.MkdirAll(mounts[i], 0o700), os.MkdirAll(volume, 0o700))
+			f.must(os.Rename(mounts[i], volume+".beneath"), os.Rename(volume, mounts[i]), os.Rename(volume+".beneath", volume))
+		}
+	}
+	for i := range mounts {
+		exchange(i)
+		defer exchange(i)
+	}
+	before := f.contents()
+	if err := claimFolder(f.dir, smallCluster(), smallCluster().Nodes[0]); err != nil {
+		if !errors.As(err, new(mismatch)) || !maps.Equal(before, f.contents()) {
+			f.Fatalf("%s: the folder has changed, or was refused with %v", start, err)
+		}
+		return false
+	}
+	store, log := f.path(storeFolder, "data"), f.path(logFolder, "data")
+	if before[store] != before[log] {
+		f.Fatalf("%s: the store of %q was opened beside the log of %q", start, before[store], before[log])
+	}
+	f.must(os.WriteFile(store, []byte(start), 0o600), os.WriteFile(log, []byte(start), 0o600))
+	return true
+}
+
+func TestANodeOpensOnlyPartsThatBelongTogetherWhicheverVolumesAreMissing(t *testing.T) {
+	const sets = 1 << 3
+	for order := range sets * sets {
+		f, shelf, first, second := testFolder{t, t.TempDir()}, t.TempDir(), order/sets, order%sets
+		var opened [sets]bool
+		for i, missing := range []int{0, first, second, first, second, 0} {
+			start := fmt.Sprintf("start %d, without %03b and %03b in turn", i, first, second)
+			tookPart := f.startWithout(missing, shelf, start)
+			if !tookPart && (opened[missing] || missing == 0) {
+				t.Fatalf("%s: the node refuses parts that it has used", start)
+			}
+			opened[missing] = tookPart
+		}
 	}
 }
