@@ -1,11 +1,17 @@
 # A damaged leader with two stale members waited for a person
 
-**Found by** the simulation, whose operator had been taught to end the wait, and traced by a model. **Partly open.**
+**Found by** the simulation, whose operator had been taught to end the wait, and traced by a model. That operator is gone.
 
 The member with the best log has a flipped bit, and both others are behind that log. It has no copy for them, and cannot commit a load without one of them.
 
-**Fix.** After 6 s it stands aside: it rejoins, but founds nothing, as if it had been stopped. The others recover from the other regions, and it is then rebuilt. Nothing is given up. It stays away while their logs grow. Otherwise it is back after 10 s, and tries again 30 s later. The simulated operator now acts only in the case that is left.
+**Fix.** After 6 s it stands aside: it rejoins, but founds nothing, as if it had been stopped. The others recover from the other regions, and it is then rebuilt. Nothing is given up. It stays away while their logs grow. Otherwise it is back after 10 s, and tries again 30 s later.
 
-**Test.** `TestDamagedLeaderStandsAsideForItsStaleMembers`. In the model `rejoining` a member may be silent at any time, so this adds no step there.
+**With another region in doubt,** each recovery needed every member of both cells, so neither region served the shard. The member now tells the others' leader how far its lanes, promises, lineages and renewals go, counting all that it has logged and not applied (`lane/deposition.go`). If both rounds hear of as much, the recovery adopts all that the member could have given, and goes on without it. The member counts as having forgotten, as it speaks for only one of its folders. Its cell still helps no other until it has recovered.
 
-**Left.** If another region is in doubt too, each recovery needs every member of both cells. Neither region then serves the shard until an operator empties one stale member, as status says. While the leader is away in vain, status names it as one to wait for or to declare lost. `TestDamagedLeaderHoldsUpNoRegionThatRebooted` is expected to fail. The leader could say where its lanes end, and count as present once another region's report covers that. That has not been tried.
+**Cost.** A field in `Hello`, in format 5. A member that stands aside reads its unapplied entries once.
+
+**Tests.** `TestDamagedLeaderStandsAsideForItsStaleMembers`, `TestDamagedLeaderHoldsUpNoRegionThatRebooted`, `TestRecoveryWaitsForAMemberThatStandsAsideWithMoreThanTheOthers`, and the rule `Covered` in the model `recovery`. In the model `rejoining` a member may be silent at any time, so this adds no step there.
+
+**Rejected.** Counting the member as forgotten, and no more: old disks that nothing shows to be old would then lose a write that it has. Having the stale member with less data take a forfeit: one more lost disk would leave the region none.
+
+**Left.** The shard still waits while another region is in doubt, if the member has an entry that no region does, or a load that it has yet to apply, or if two cells are in this state at once. Such an entry may be a confirmed write's last copy. Status then names the member, or says to empty a stale one.

@@ -46,6 +46,12 @@ type Sighting struct {
 	Stint Stint
 }
 
+// Code implements wire.Value.
+func (s *Sighting) Code(c *wire.Codec) {
+	wire.Int(c, &s.ID)
+	s.Stint.Code(c)
+}
+
 // A Memory is what a replica's folder says of itself, and of the members' folders.
 type Memory struct {
 	// Forgot holds until the replica has caught up with an established generation.
@@ -63,10 +69,7 @@ type Memory struct {
 func (m *Memory) Code(c *wire.Codec) {
 	c.Bool(&m.Forgot)
 	m.Stint.Code(c)
-	wire.Slice(c, &m.Sightings, math.MaxInt8, func(s *Sighting, c *wire.Codec) {
-		wire.Int(c, &s.ID)
-		s.Stint.Code(c)
-	})
+	wire.Slice(c, &m.Sightings, math.MaxInt8, (*Sighting).Code)
 	wire.Int(c, &m.Spared)
 	wire.Int(c, &m.Visit.Machine)
 	wire.Int(c, &m.Visit.Count)
@@ -216,7 +219,7 @@ func (g *Group) Unaware() []topology.NodeID {
 		if id == g.self {
 			return len(l.renewed) == 0 || g.memoriesUnsaved == 0
 		}
-		return l.peer(id).recorded == len(l.renewed)
+		return l.peer(id).recorded == len(l.renewed) || g.awareFromAside(id)
 	})
 }
 

@@ -15,6 +15,8 @@ type Hello struct {
 	Members Members
 	// Stint is that of the sender's folder, which the addressee records.
 	Stint Stint
+	// Deposition is that of a sender which stands aside.
+	Deposition Deposition
 }
 
 // Code implements wire.Value.
@@ -22,6 +24,7 @@ func (m *Hello) Code(c *wire.Codec) {
 	wire.Int(c, &m.Nonce)
 	m.Members.Code(c)
 	m.Stint.Code(c)
+	m.Deposition.Code(c)
 }
 
 // Welcome answers a Hello.

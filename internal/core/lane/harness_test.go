@@ -157,6 +157,8 @@ func (c *testCell) Members() (present, silent []Member) { return c.members, nil 
 func (c *testCell) Renew(topology.NodeID, bool) {}
 func (c *testCell) Unaware() []topology.NodeID  { return nil }
 
+func (c *testCell) Deposition(topology.NodeID) *Deposition { return nil }
+
 func (c *testCell) Plans() []uint64 { return make([]uint64, len(c.cells)) }
 
 func (c *testCell) Establish(record wire.Value) bool {

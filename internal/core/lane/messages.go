@@ -192,6 +192,12 @@ type Testimony struct {
 }
 
 // Code implements wire.Value.
+func (t *Testimony) Code(c *wire.Codec) {
+	wire.Int(c, &t.Promised)
+	t.Last.Code(c)
+}
+
+// Code implements wire.Value.
 func (m *Report) Code(c *wire.Codec) {
 	wire.Int(c, &m.Nonce)
 	wire.Int(c, &m.Generation)
@@ -200,10 +206,7 @@ func (m *Report) Code(c *wire.Codec) {
 	wire.Ints(c, &m.Damaged, 2*topology.CellSize)
 	wire.Ints(c, &m.Plans, topology.MaxRegions)
 	wire.Slice(c, &m.Lineages, topology.MaxRegions, (*Lineage).Code)
-	wire.Slice(c, &m.Lanes, topology.MaxRegions, func(t *Testimony, c *wire.Codec) {
-		wire.Int(c, &t.Promised)
-		t.Last.Code(c)
-	})
+	wire.Slice(c, &m.Lanes, topology.MaxRegions, (*Testimony).Code)
 	wire.Slice(c, &m.Members, 3*topology.CellSize, (*Member).Code)
 	m.Renewals.Code(c)
 }

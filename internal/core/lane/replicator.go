@@ -42,6 +42,8 @@ type Env interface {
 	// If so, Absent returns the members that have no part in this one.
 	Provisional() bool
 	Absent() []topology.NodeID
+	// Deposition returns what one of those has said of its disk, if anything.
+	Deposition(node topology.NodeID) *Deposition
 	// Damaged returns those that damage has cost entries, if no member is whole.
 	Damaged() []topology.NodeID
 	// Members returns the generation's founders: those that have a part in it, and those that may yet.

@@ -1,10 +1,6 @@
 package sim
 
-import (
-	"testing"
-
-	"github.com/homestead-db/homestead/internal/lab/knownbug"
-)
+import "testing"
 
 // strandDamagedLeader leaves us-east with a damaged leader, and two members that are behind its log.
 func (w *world) strandDamagedLeader() (nodes []*process) {
@@ -39,18 +35,31 @@ func TestDamagedLeaderStandsAsideForItsStaleMembers(t *testing.T) {
 	}
 }
 
-// Each recovery then needs all members of both cells, so it does not help to go without the leader.
+// Each recovery then needs word from all members of both cells.
 func TestDamagedLeaderHoldsUpNoRegionThatRebooted(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, "damaged-leader-of-stale-members", func(t testing.TB) {
-		w := newWorld(newRandom(0), crampedLayout(), flaggedTrace())
-		if err := w.attempt(func() {
-			w.await(recoveryTime, w.unsettled)
-			w.strandDamagedLeader()
-			w.reboot(w.nodesIn(euWest)...)()
-			w.await(2*recoveryTime, func() string { return w.unready(w.nodesIn(euWest)) })
-		}); err != nil {
-			t.Fatal(err)
-		}
+	playOn(t, crampedLayout(), scriptSeeds, func(w *world) {
+		w.unattended = true
+		w.strandDamagedLeader()
+		w.reboot(w.nodesIn(euWest)...)()
+		w.await(2*recoveryTime, func() string { return w.unready(w.nodesIn(euWest)) })
 	})
+}
+
+// The other regions go back to old disks, so that the last writes are only in the damaged member's.
+func TestRecoveryWaitsForAMemberThatStandsAsideWithMoreThanTheOthers(t *testing.T) {
+	t.Parallel()
+	w := newWorld(newRandom(0), crampedLayout(), flaggedTrace())
+	if err := w.attempt(func() {
+		w.await(recoveryTime, w.unsettled)
+		w.unattended = true
+		restore := w.backUp()
+		rest := others(w.nodes(), w.strandDamagedLeader()...)
+		all(w.reboot(rest...), restore(rest...))()
+		clear(w.coverage)
+		w.run(recoveryTime)
+		w.expect(w.coverage["re-forming the cell, which may have forgotten"] > 0 && w.coverage["the cell has recovered"] == 0, "a cell has recovered")
+	}); err != nil {
+		t.Fatal(err)
+	}
 }

@@ -82,7 +82,6 @@ func TestBereftMemberAsksForNoForfeitThatItWouldRefuse(t *testing.T) {
 				}
 				return w.unready(nodes)
 			})
-			(&nemesis{world: w}).unblock(nil)
 			w.conclude()
 		}); err != nil {
 			t.Fatalf("seed %d: %v", seed, err)

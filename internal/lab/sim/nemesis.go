@@ -123,7 +123,7 @@ func (w *world) torment(span time.Duration, trap trap, trapping float64) (undrai
 	clear(w.coverage) // founding a cluster is nothing rare
 	gap := pick(w.random, 400*millisecond, 1500*millisecond, 3*second)
 	n.ambushes, w.overhear = pick(w.random, 0, maxAmbushes), n.ambush
-	if n.unblock(nil); w.chance(0.3) {
+	if w.chance(0.3) {
 		n.operate()
 	}
 	for end := w.now + span; w.now < end; w.run(pick(w.random, w.between(0, 100*millisecond), w.between(0, gap), gap)) {

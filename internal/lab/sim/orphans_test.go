@@ -103,7 +103,6 @@ func TestOrphansComeBackAtTheWorstTimes(t *testing.T) {
 			playOn(t, l, scriptSeeds, func(w *world) {
 				n := &nemesis{world: w, focus: usEast}
 				n.backups, w.overhear = append(n.backups, w.backUp()), n.ambush
-				n.unblock(nil)
 				stop := w.keepPatching()
 				w.run(second)
 				script(n)

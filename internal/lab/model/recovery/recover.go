@@ -58,8 +58,9 @@ func (x *step) report(reporter, r region) {
 	} else {
 		c.reported.merge(&other.lineages, r)
 	}
-	if c.tally.add(reporter, other.amnesia); !x.wary(c) || other.status == certain {
+	if c.tally.add(reporter, other.amnesia); !x.wary(c) || other.status == certain || s.left.Aside {
 		c.answered |= 1 << reporter
+		c.exposed = c.exposed || x.wary(c) && other.status != certain
 		c.shaken = c.shaken || x.Leap && c.phase == learning && other.status != certain
 	}
 	// v0.2.0 noticed that it had forgotten only by what it had itself sent.
@@ -90,6 +91,12 @@ func (x *step) learn(r region, news *lineages) {
 
 func (x *step) wary(c *cell) bool { return x.PartialIsWary && c.status == partial }
 
+// coversAbsent reports whether a round has heard of as much as the cell's absent member has.
+func (s *state) coversAbsent(c *cell) bool {
+	behind := s.tree.before(c.log, c.absent.log) && s.tree.before(c.best, c.absent.log)
+	return !behind && c.absent.promised <= max(c.promised, c.highest)
+}
+
 // advance ends a round, if enough cells have answered it, and reports whether they have.
 func (x *step) advance(r region) bool {
 	s := &x.next
@@ -101,6 +108,10 @@ func (x *step) advance(r region) bool {
 	if x.awaitsFolders(r) {
 		c.answered, c.tally = c.answered&^c.tally.cells, tally{} // it asks those again
 		return false
+	}
+	if c.exposed && c.phase == sealing && x.Covered && !s.coversAbsent(c) {
+		c.attempt = attempt{phase: learning} // as it would once that member had come back, and stood aside again
+		return true
 	}
 	c.promised = max(c.promised, c.highest)
 	if c.phase == learning {

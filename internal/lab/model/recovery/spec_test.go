@@ -27,12 +27,15 @@ var (
 	orphans = Budget{Regions: 3, Elections: 1, Takeovers: 1, Proposals: 2, Lapses: 1}
 	// forgetful lets a partner lose an early entry, and recover, before its owner commits it.
 	forgetful = Budget{Regions: 3, Doubts: 1, Losses: 1, OldDisks: 1, Elections: 1, Takeovers: 1, Proposals: 1}
+	// aside lets a cell recover without a member while another is in doubt.
+	aside = Budget{Regions: 3, Doubts: 2, Losses: 2, OldDisks: 2, Takeovers: 1, Writes: 1, Aside: true}
 	// unmounts hide both holders of a write, and put them back in any order.
 	unmounts = Budget{Regions: 3, Unmounts: 2, Takeovers: 1, Writes: 1}
 )
 
 func TestTheRulesHold(t *testing.T) {
 	unseen := modeltest.Prove(t, current, twoCells, oneCell, declaring, handover, twoOrders, orphans, forgetful, unmounts,
+		Budget{Regions: 3, Doubts: 2, Losses: 2, OldDisks: 1, Writes: 1, Aside: true},
 		Budget{Regions: 3, Doubts: 1, Losses: 1, Unmounts: 1, Orders: 1, Writes: 1},
 		Budget{Regions: 3, Doubts: 2, Losses: 2, OldDisks: 1, Orders: 1, Proposals: 1},
 		Budget{Regions: 3, Doubts: 2, Losses: 2, Delays: 1, Proposals: 1},
@@ -47,7 +50,8 @@ func TestTheRulesHold(t *testing.T) {
 func TestTheRulesHoldAtLarge(t *testing.T) {
 	modeltest.SkipUnlessLarge(t)
 	modeltest.Prove(t, current,
-		backup, staleReport,
+		backup, staleReport, aside,
+		Budget{Regions: 3, Doubts: 2, Losses: 2, OldDisks: 1, Delays: 1, Proposals: 1, Aside: true},
 		Budget{Regions: 3, Unmounts: 3, Writes: 1},
 		Budget{Regions: 3, Doubts: 2, Losses: 2, OldDisks: 2, Takeovers: 1, Proposals: 1},
 		Budget{Regions: 4, Elections: 1, Takeovers: 1, Proposals: 1, Lapses: 1},
@@ -148,6 +152,7 @@ func TestEachRuleIsNeeded(t *testing.T) {
 		{Rule: "TermFence", Claim: NothingOverwritten, Budget: orphans},
 		{Rule: "Amnesia", Claim: NothingForgotten, Budget: unmounts},
 		{Rule: "CommitFirst", Claim: NothingOutrun, Budget: forgetful},
+		{Rule: "Covered", Claim: NothingForgotten, Budget: aside},
 		{Rule: "Losses", Claim: NothingResurrected, Budget: declaring},
 	})
 	// Within this budget CommitFirst bars the same loss, as a second check.

@@ -1,0 +1,30 @@
+package cell
+
+import (
+	"github.com/homestead-db/homestead/internal/base/topology"
+	"github.com/homestead-db/homestead/internal/base/wire"
+	"github.com/homestead-db/homestead/internal/core/lane"
+	"github.com/homestead-db/homestead/internal/core/receiver"
+)
+
+// Depose gives no word on a load that the replica has yet to apply, as only that would show where its lanes end.
+func (m machine) Depose(entries [][]byte) []byte {
+	var logged []wire.Value
+	for _, data := range entries {
+		for _, record := range m.decodeRecords(data) {
+			switch record.(type) {
+			case *receiver.Chunk, *lane.Merge, *lane.Level:
+				return nil
+			}
+			logged = append(logged, record)
+		}
+	}
+	return wire.Newest.Append(nil, m.lanes.Depose(logged))
+}
+
+func (l *leader) Deposition(node topology.NodeID) *lane.Deposition {
+	if d, data := new(lane.Deposition), l.group.Deposition(node); data != nil && wire.Decode(data, d) == nil {
+		return d
+	}
+	return nil
+}

@@ -1,0 +1,82 @@
+package lane
+
+import (
+	"slices"
+
+	"github.com/homestead-db/homestead/internal/base/topology"
+	"github.com/homestead-db/homestead/internal/base/wire"
+)
+
+// A member that stands aside runs, but cannot take part. It can still say how far its disk goes. If
+// the reports of both rounds go as far, the recovery adopts all that the member could have given it,
+// and so need not wait for it, whoever else is in doubt. The cell still helps no other until it has recovered.
+
+// A Deposition is no lower than anything that a member's disk has.
+type Deposition struct {
+	Lanes    []Testimony
+	Lineages []Lineage
+	Renewals Renewals
+}
+
+// Code implements wire.Value.
+func (d *Deposition) Code(c *wire.Codec) {
+	c.Stamp()
+	wire.Slice(c, &d.Lanes, topology.MaxRegions, (*Testimony).Code)
+	wire.Slice(c, &d.Lineages, topology.MaxRegions, (*Lineage).Code)
+	d.Renewals.Code(c)
+	c.Require(len(d.Lanes) == len(d.Lineages))
+}
+
+// Depose returns one for the state, and for records that it has not applied.
+func (s *State) Depose(logged []wire.Value) *Deposition {
+	d := &Deposition{Lanes: s.testify(), Lineages: slices.Clone(s.lineages), Renewals: s.renewals}
+	for _, record := range logged {
+		switch r := record.(type) {
+		case *Batch:
+			d.Lanes[r.Lane].raise(Testimony{r.Epoch, r.End()})
+		case *Seal:
+			d.Lanes[r.Lane].raise(Testimony{Promised: r.Epoch})
+		case *Recovered:
+			d.Lineages[r.Region].merge(r.Lineage)
+		case *Renewals:
+			d.Renewals = d.Renewals.with(*r...)
+		}
+	}
+	return d
+}
+
+func (s *State) testify() (lanes []Testimony) {
+	for id := range s.Logs {
+		lanes = append(lanes, Testimony{s.Logs[id].Promised, s.Logs[id].Last()})
+	}
+	return lanes
+}
+
+func (t *Testimony) raise(to Testimony) {
+	if t.Promised = max(t.Promised, to.Promised); t.Last.Before(to.Last) {
+		t.Last = to.Last
+	}
+}
+
+// unaccounted returns the absent members whose disks may have more than this cell and the present round's reports.
+func (e *Replicator) unaccounted() []topology.NodeID {
+	return slices.DeleteFunc(e.Absent(), func(id topology.NodeID) bool {
+		d := e.env.Deposition(id)
+		return d != nil && len(d.Lanes) == len(e.lanes) && e.reportsCover(d)
+	})
+}
+
+func (e *Replicator) reportsCover(d *Deposition) bool {
+	lineages := e.reportedLineages()
+	for id, best := range e.state.testify() {
+		for _, m := range e.recovery.reports {
+			if m != nil {
+				best.raise(m.Lanes[id])
+			}
+		}
+		if best.Promised < d.Lanes[id].Promised || best.Last.Before(d.Lanes[id].Last) || !lineages[id].covers(d.Lineages[id]) {
+			return false
+		}
+	}
+	return e.knownRenewals().covers(d.Renewals)
+}
