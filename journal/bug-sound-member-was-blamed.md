@@ -22,7 +22,7 @@ Three fields in format 5, and one more round trip in a recovery with such a foun
 
 ## Tests
 
-`TestAnInterruptedRecoveryCostsASoundMemberNothing`, and the rule `Spared` in the model `forgetting`.
+`TestAnInterruptedRecoveryCostsASoundMemberNothing`, the script `operator/interrupted_recovery_blames_a_sound_node.py`, and the rule `Spared` in the model `forgetting`.
 
 ## What failed
 
