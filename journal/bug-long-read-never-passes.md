@@ -2,7 +2,7 @@
 
 **Found by** models, testing requests and everyday use.
 
-**How it showed.** A local read may take 5,000,000 steps, and one at its home 100,000. An `SMEMBERS` of 150,000 members failed in these ways. Another model found the last two, testing the fix of the others.
+**How it showed.** A local read may take 5,000,000 steps, and one at its home 100,000. An `SMEMBERS` of 150,000 members failed in these ways. Another model found the last three, testing the fix of the others.
 
 | It took | It got | Cause | Fix |
 |---|---|---|---|
@@ -11,9 +11,10 @@
 | An expired key | `TRYAGAIN` for up to 30 s | The home was meant to delete the key, so that the next attempt is local. But past a limit a program opens no key, so the deletion was undone and not made again. | `deleteOverdue` sets the refusal aside. |
 | An expired key that comes after the long command | The same | The home ran out of steps before it met the key. | A read that runs out of steps there opens every key that it names. |
 | A token that has overflowed | `ERR` | The front end sends such a read as a strong one too. The first fix had inferred that from the route, and missed it. | It is `Promoted` too. |
+| A strong read ahead of it in the pipeline | `TRYAGAIN`, however often | The home went by whether the read was logged, which it is only behind a write. | Its sender says that it is `Queued`. |
 
 **Turned down.** Holding the read until the write has ended, and then reading locally, fails once another write has followed it. Giving every read at the home the higher limit would let a lagging region's readers keep a partition's writes waiting.
 
-**Cost.** A partition's later writes wait for such a pipelined read, for as long as it runs. A byte in each forwarded call.
+**Cost.** A partition's later writes wait for such a pipelined read, for as long as it runs. Two bytes in each forwarded call.
 
-**Tests.** `TestLocalReadThatIsTooLongForItsHomeMayBeSentAgain`, `TestLongReadBehindAWriteHasTheLimitOfALocalOne`, `TestAnOverdueKeyStaysDeletedPastALimit` and `TestOverflowedSessionReadsAtTheHome`, and the `long_read_*.py` scripts.
+**Tests.** `TestLocalReadThatIsTooLongForItsHomeMayBeSentAgain`, `TestLongReadBehindAWriteHasTheLimitOfALocalOne`, `TestOnlyReadsBehindACallForTheHomeAreQueued`, `TestAnOverdueKeyStaysDeletedPastALimit` and `TestOverflowedSessionReadsAtTheHome`, and the `long_read_*.py` scripts.

@@ -53,7 +53,9 @@ type ForwardRequest struct {
 	ServingTermCount uint32
 	// Incidental says that the call is no sign of where the user is.
 	Incidental bool
-	Request    *Request
+	// Queued says that the call has its place behind one that only the home can answer.
+	Queued  bool
+	Request *Request
 }
 
 // Logged reports whether the lane will record how the request ended.
@@ -70,6 +72,9 @@ func (m *ForwardRequest) Code(c *wire.Codec) {
 	m.Expiry.Code(c)
 	wire.Int(c, &m.ServingTermCount)
 	c.Bool(&m.Incidental)
+	if c.Since(5) {
+		c.Bool(&m.Queued)
+	}
 	if c.Decoding() {
 		m.Request = new(Request)
 	}

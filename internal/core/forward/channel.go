@@ -52,6 +52,7 @@ func (f *Forwarder) openChannel(id lane.ID, tenure lane.Position) {
 // enter counts a request as sent.
 func (ch *channel) enter(r *Request, moves uint32, logged, paced bool, now time.Duration) {
 	r.passage = passage{channel: ch, number: ch.sent.Push(r), moves: moves, enteredAt: now, sentAt: now}
+	r.queued = r.prev != nil && (r.prev.queued || !r.prev.AnyCopy())
 	if logged {
 		ch.sequence++
 		r.sequence = ch.sequence
@@ -133,7 +134,7 @@ func (f *Forwarder) messageFor(r *Request, floor uint64) *call.ForwardRequest {
 	ch := r.channel
 	f.message = call.ForwardRequest{
 		Lane: ch.lane, Tenure: ch.tenure, Moves: r.moves, ID: call.ID{Channel: ch.id, Number: r.number},
-		Sequence: r.sequence, Floor: floor, Expiry: lane.Stamp{Time: r.Deadline}, Incidental: r.Incidental, Request: &r.Request,
+		Sequence: r.sequence, Floor: floor, Expiry: lane.Stamp{Time: r.Deadline}, Incidental: r.Incidental, Queued: r.queued, Request: &r.Request,
 	}
 	return &f.message
 }

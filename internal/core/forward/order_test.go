@@ -37,3 +37,16 @@ func TestAWriteIsNotSentTwiceBehindOneThatWasDeclined(t *testing.T) {
 	r.Declined(here, r.expectSent("a", "b")[0].ID)
 	r.expectSent("a")
 }
+
+func TestOnlyReadsBehindACallForTheHomeAreQueued(t *testing.T) {
+	for first, want := range map[call.Kind]bool{call.Write: true, call.StrongRead: true, call.Read: false} {
+		r := newRig(t, there)
+		r.reading = Overdue
+		r.submit(first, 1, "a")
+		r.submit(call.Read, 1, "b")
+		r.submit(call.Read, 1, "c")
+		if sent := r.expectSent("a", "b", "c"); sent[0].Queued || sent[1].Queued != want || sent[2].Queued != want {
+			t.Errorf("behind kind %d, the calls are %+v", first, sent)
+		}
+	}
+}

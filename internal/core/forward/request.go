@@ -104,6 +104,7 @@ type passage struct {
 	moves     uint32
 	inWindow  bool
 	counted   bool // in channel.unsettled
+	queued    bool // see call.ForwardRequest
 	enteredAt time.Duration
 	sentAt    time.Duration // or zero, to have it sent again
 

@@ -14,8 +14,16 @@ import (
 // seen. So a session names each position's tenure too. No two histories share one from where they
 // part, as a cell that starts from old disks forms a new generation, whose terms have random bits.
 
-// A Mark stands for a tenure. It is zero for those up to format 4, whose sessions had none.
+// A Mark stands for a tenure: the last bits of its epoch's era, and then a hash. It is zero
+// for those up to format 4, whose sessions had none.
 type Mark uint32
+
+const markHashBits = 22
+
+// precedes reports whether m is of an earlier era than n. Eras wrap around, as serial numbers do.
+func (m Mark) precedes(n Mark) bool {
+	return n != 0 && (m == 0 || int32((n>>markHashBits-m>>markHashBits)<<markHashBits) > 0)
+}
 
 // Marks has one for each position of a Vector.
 type Marks [topology.MaxRegions]Mark
@@ -81,7 +89,7 @@ func (p Point) mark() Mark {
 	var b [16]byte
 	binary.LittleEndian.PutUint64(b[:], uint64(p.Epoch))
 	binary.LittleEndian.PutUint64(b[8:], uint64(p.Term))
-	return max(1, Mark(xxhash.Sum64(b[:])))
+	return Mark(p.Epoch.era())<<markHashBits | max(1, Mark(xxhash.Sum64(b[:]))%(1<<markHashBits))
 }
 
 // Mark returns that of an applied position, or of a later one in the same tenure.
@@ -98,11 +106,18 @@ func (a *Ancestry) Mark(id ID, position Position) Mark {
 // that are lost. Its marks stay in those lanes, so that no later sight hides the loss.
 func (a *Ancestry) Marks(positions *Vector, session *Sight) (marks Marks, lost bool) {
 	for id, position := range positions {
-		if seen := session.Positions[id]; seen != 0 && seen <= position && a.Mark(ID(id), seen) != session.Marks[id] {
+		if seen := session.Positions[id]; seen != 0 && a.refutes(ID(id), seen, session.Marks[id], position) {
 			marks[id], lost = session.Marks[id], true
 		} else if position != 0 {
 			marks[id] = a.Mark(ID(id), position)
 		}
 	}
 	return marks, lost
+}
+
+// refutes reports whether a lane that is known up to some position can never have an entry that was seen.
+// Beyond that position any tenure may yet begin, but for one of an earlier era.
+func (a *Ancestry) refutes(id ID, seen Position, mark Mark, known Position) bool {
+	own := a.Mark(id, seen)
+	return seen <= known && mark != own || mark.precedes(own)
 }

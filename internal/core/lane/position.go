@@ -36,6 +36,9 @@ func (e Epoch) leap(owner topology.Region) Epoch {
 	return (e + leapTakeovers*topology.MaxRegions).Next(owner)
 }
 
+// era grows with each leap, and otherwise hardly ever.
+func (e Epoch) era() uint64 { return uint64(e / (leapTakeovers * topology.MaxRegions)) }
+
 // Position counts a lane's entries, from 1.
 type Position uint64
 

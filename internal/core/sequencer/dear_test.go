@@ -119,7 +119,7 @@ func TestLongReadBehindAWriteHasTheLimitOfALocalOne(t *testing.T) {
 	r.write("SET here/k v")
 	read := r.request(call.Read, "EXISTS"+strings.Repeat(" here/k", command.MaxHomeSteps+1))
 	r.sequence++
-	read.Sequence = r.sequence
+	read.Sequence, read.Queued = r.sequence, true
 	r.run(read)
 	r.work()
 	r.expect("+OK", ":100001")

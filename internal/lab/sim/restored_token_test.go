@@ -40,6 +40,34 @@ func TestATokenForLostWritesIsRefusedOnceTheLaneHasGrown(t *testing.T) {
 	}
 }
 
+// The lane stays shorter than the token says, and the partition is no longer in it.
+func TestATokenForLostWritesIsRefusedOnceItsUserHasMoved(t *testing.T) {
+	t.Parallel()
+	w := newWorld(newRandom(1), referenceLayout(), flaggedTrace())
+	w.watch.stopped = true // it would object to the loss
+	if err := w.attempt(func() {
+		w.await(recoveryTime, w.unsettled)
+		user, kept, lost := w.homed(usWest, "user"), w.newSession(), w.newSession()
+		write := func(s *session) {
+			w.must(s.do(w.gateway(usWest), history.Op{Kind: history.Write, Partition: user, ID: w.nextWrite()}))
+		}
+		write(kept)
+		w.run(second)
+		restore := w.backUp()
+		for range 40 {
+			write(lost)
+		}
+		w.receipts = nil
+		all(w.reboot(w.nodes()...), restore(w.nodes()...))()
+		w.await(recoveryTime, w.unsettled)
+		w.pin(user, euWest)
+		w.run(second)
+		w.expectTokens(user, kept.token, lost.token, []lane.Sight{{Positions: lost.token[0].Positions}})
+	}); err != nil {
+		t.Fatal(err)
+	}
+}
+
 // expectTokens tries every kind of call in every region.
 func (w *world) expectTokens(user string, good []lane.Sight, bad ...[]lane.Sight) {
 	for region := range topology.Region(w.regions) {
