@@ -14,7 +14,7 @@ Only the other region records that a whole cell has changed folders, and its fol
 
 What the folders cannot know, their machines can. Before a node of such a cluster first acknowledges anything from a folder, it syncs that folder's id and a count to its user's cache (`marks/visits.go`). Each replica notes the count when it catches up. One that finds a later count on the same machine has been *away*, and beside a cell that lacks its folders it is awaited like one that has forgotten.
 
-A model that tested this took the note away, and the loss was back. Under v0.5.0's unit it could not be written, which cost only a warning, and a container lost it at each start. So a node that cannot write it refuses to start, as `--check` says, or stops. And a replica whose machine has no note of its last visit counts as away.
+A model that tested this took the note away, and the loss was back. Under v0.5.0's unit it could not be written, which cost only a warning, and a container lost it at each start. So a node that cannot write it refuses to start, as `--check` says, or stops. And a replica whose machine has no note of its last visit counts as away. That includes the folder of an earlier release, which has had none.
 
 ## Cost
 
