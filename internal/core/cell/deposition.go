@@ -24,6 +24,8 @@ func (m machine) Depose(entries [][]byte) []byte {
 
 func (l *leader) Deposition(node topology.NodeID) *lane.Deposition {
 	if d, data := new(lane.Deposition), l.group.Deposition(node); data != nil && wire.Decode(data, d) == nil {
+		m := l.group.Bystander(node)
+		d.Member = lane.Member{Node: node, Forgot: m.Forgot, Since: lane.Generation(m.Since), Away: m.Away}
 		return d
 	}
 	return nil

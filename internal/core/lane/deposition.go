@@ -16,6 +16,8 @@ type Deposition struct {
 	Lanes    []Testimony
 	Lineages []Lineage
 	Renewals Renewals
+	// Member is what the member's own cell knows of its folders, and is not sent.
+	Member Member
 }
 
 // Code implements wire.Value.

@@ -46,6 +46,18 @@ func TestDamagedLeaderHoldsUpNoRegionThatRebooted(t *testing.T) {
 	})
 }
 
+// One stale member is on an old disk. If the leader counted as having forgotten too, the shard would wait for folders.
+func TestDamagedLeaderHoldsUpNoRegionThatWasEmptied(t *testing.T) {
+	t.Parallel()
+	playOn(t, crampedLayout(), scriptSeeds, func(w *world) {
+		w.unattended = true
+		w.strandDamagedLeader()
+		w.run(second)
+		w.wipe(w.nodesIn(euWest)...)()
+		w.await(2*recoveryTime, func() string { return w.unready(w.nodesIn(euWest)) })
+	})
+}
+
 // The other regions go back to old disks, so that the last writes are only in the damaged member's.
 func TestRecoveryWaitsForAMemberThatStandsAsideWithMoreThanTheOthers(t *testing.T) {
 	t.Parallel()
