@@ -3,8 +3,8 @@ package transport
 // A path with a wrong MTU carries heartbeats, and drops the full packets that entries fill.
 // Leases would then outlive all progress. So such a path is made to fail altogether, which
 // leaders, owners and relays know how to get round. A connection opens only once a full packet
-// has crossed each way. Whenever one ends, each of Control's has to carry another, or time out.
-// All are tried, as the fault seldom has just one path, and the lead could go to each in turn.
+// has crossed each way. Whenever one ends, each of Control's has to carry another each way, or
+// time out. All are tried, as the fault seldom has just one path, and the lead could go to each in turn.
 
 import "time"
 
@@ -13,6 +13,8 @@ const (
 	maxPacketBytes = 16 << 10
 	// paddingSequence marks a frame that is not delivered. Others are numbered from 1.
 	paddingSequence = 0
+	// wantsReturn is the first byte of padding that asks for the same in return.
+	wantsReturn = 1
 	// paddingInterval is the least time between two tries of the paths.
 	paddingInterval = time.Second
 )
@@ -58,10 +60,23 @@ func (ch *channel) sendPadding() {
 	ch.mu.Lock()
 	defer ch.mu.Unlock()
 	for _, c := range ch.connections {
-		if c.path == nil { // an emulated one has no packets
-			f := outgoing{frame: c.padding(), kept: true} // so the connection's loop writes it
-			f.length, f.sequence = uint32(len(f.frame)), paddingSequence
-			c.enqueue(&f)
-		}
+		c.pad(wantsReturn)
+	}
+}
+
+func (c *connection) onPadding(frame []byte) {
+	if len(frame) > 0 && frame[0] == wantsReturn {
+		c.channel.mu.Lock()
+		defer c.channel.mu.Unlock()
+		c.pad(0)
+	}
+}
+
+// pad sends a full packet. The caller holds the channel's mu.
+func (c *connection) pad(first byte) {
+	if c.path == nil { // an emulated one has no packets
+		f := outgoing{frame: append([]byte{first}, c.padding()...), kept: true} // so the connection's loop writes it
+		f.length, f.sequence = uint32(len(f.frame)), paddingSequence
+		c.enqueue(&f)
 	}
 }

@@ -65,6 +65,17 @@ func TestAPathThatDropsFullPacketsCarriesNoHeartbeats(t *testing.T) {
 	}
 }
 
+func TestAPathIsTriedTowardTheNodeThatDoubtsIt(t *testing.T) {
+	t.Parallel()
+	a, b := connectedPair(t)
+	control := a.channel(channelKey{2, Control})
+	control.onSockets(func(fd int) { giveUpAfter(fd, 100*time.Millisecond) })
+	b.channel(channelKey{1, Control}).onSockets(func(fd int) { dropFullPackets(t, fd) })
+
+	b.tryPaths()
+	await(t, "the connection for heartbeats to fail", func() bool { return !control.isConnected() })
+}
+
 func TestPaddingIsNotDelivered(t *testing.T) {
 	t.Parallel()
 	a, b := connectedPair(t)
