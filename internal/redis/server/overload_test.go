@@ -202,6 +202,27 @@ func TestDearReadsHoldNobodyUp(t *testing.T) {
 	}
 }
 
+func TestAWaitInVainForATurnCountsAgainstTheRead(t *testing.T) {
+	b := &dearBackend{proceed: make(chan struct{})}
+	r := startRig(t, func(o *Options, l *limits) {
+		b.fakeBackend, o.Backend, l.roomTimeout = o.Backend.(*fakeBackend), b, time.Hour
+	})
+	r.backend.locked(func() { r.backend.far = true })
+	r.backend.hold()
+	p := r.dial()
+	p.send("GET dear")
+	eventually(t, "it waits for its turn", func() bool { return b.running.Load() == 1 })
+	const wait = 50 * time.Millisecond
+	time.Sleep(wait)
+	close(b.proceed)
+	calls := r.backend.take(t, 1)
+	if calls[0].Waited < wait {
+		t.Errorf("it has waited only %v", calls[0].Waited)
+	}
+	r.backend.answer(calls)
+	p.expect("nil")
+}
+
 func TestALargeReplyWaitsForTheCallsBeforeIt(t *testing.T) {
 	r := startRig(t, nil)
 	p, large := r.dial(), strings.Repeat("x", 2*retainedBytes)

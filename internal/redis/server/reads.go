@@ -34,6 +34,7 @@ func (c *conn) tryDearRead(s shape) (answered bool) {
 	k.Reply, k.Dear = nil, false
 	var charge budget.Account
 	defer charge.Settle(buffers, 0)
+	arrived := c.backlog.arrived
 	c.block(func() {
 		if answered = c.server.options.Backend.TryRead(k); answered && buffers.Refuses(len(k.Reply)) {
 			k.Result = c.server.overBudget()
@@ -43,6 +44,8 @@ func (c *conn) tryDearRead(s shape) (answered bool) {
 	if answered {
 		c.appendLargeReply(s, &w.session, &k.Result, c.queue.calls == 0)
 		c.flush()
+	} else { // so it is submitted, with what is left of its time
+		c.backlog.arrived = arrived
 	}
 	k.Reply = nil
 	return answered
