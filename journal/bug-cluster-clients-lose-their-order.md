@@ -21,8 +21,9 @@ The fix had [a bug of its own](bug-scale-reads-misses-its-write.md).
 
 **A second round.** Only those four names got the map, so the same libraries still lost carts with their names withheld, and so would any fork. The rule is now the other way round. A connection that has sent `HELLO` or any name sees one primary, in `SLOTS`, `SHARDS` and `NODES`, unless its library is known to keep a command to one slot. `TestAnUnknownLibrarySeesOnePrimaryInEveryView` shows it. That costs unknown libraries the hop too. One that ignores replicas, as node-redis does without its name, has only its seeds to ask when its node dies.
 
-**A third round.** A connection that had said nothing at all still saw the leaders, as load generators and scripts find them that way. But node-redis 4.5 and 4.6.5 send those same bytes, and lost 7 carts of 20. They now lose none. Such a connection gets one node for all slots too, in `SLOTS` and `NODES`. `SHARDS` is newer than the libraries that send no name, and still shows it the leaders. `homestead bench` and the fault scripts name themselves `one-slot`.
+**Left.** A connection that has said nothing at all still sees the leaders, and `TestAClientThatSaysNothingAboutItselfSeesOnePrimary` is expected to fail. node-redis 4.5.1 and 4.6.5 are such clients, and each lost 7 carts of 20.
 
-The other leaders come first, as claims to slot 0. As replicas they made `redis-benchmark --cluster` refuse to start, and phpredis would pass over them when its node dies. A second claim by the primary, for libraries that search a sorted map, crashed `valkey-benchmark`. go-redis 8, for which that was meant, turned out not to read the map at all, as it expects the format of Redis 6.
+**A fix for that was made, and undone.** It gave such a connection one node for all slots in `SLOTS` and `NODES`, behind the other leaders' claims to slot 0. Both releases then lost no cart. But the released manual promises that these commands show each shard's leader, and operators' tools find leaders with the very same bytes. They would have got a wrong answer in silence, and no map suits both. An old library can be given a name or be upgraded.
 
-That costs nameless programs the hop. `TestAClientThatSaysNothingAboutItselfSeesOnePrimary` shows it.
+- With the other leaders as replicas, `redis-benchmark --cluster` refused to start. A second claim by the primary crashed `valkey-benchmark`.
+- go-redis 8 could be told from a tool by its lower-case `cluster slots`. But 8.11.5 rejects any map in the format of Redis 7, so it never sends a command, and has no order to lose.

@@ -141,7 +141,7 @@ func (s *fakeStore) answer(words []string, region int, shown map[*fakePartition]
 		return []byte("+PONG\r\n")
 	case words[0] == "HS.HOME":
 		return resp.AppendCommand(nil, "epoch", "1", "region", "0")
-	case words[0] == "HS.MOVE", words[0] == "CLIENT":
+	case words[0] == "HS.MOVE":
 		return []byte("+OK\r\n")
 	case words[0] == "CLUSTER":
 		host, port, _ := net.SplitHostPort(s.addrs[region][0])

@@ -16,8 +16,7 @@ var (
 	onNodeJS = []string{"ioredis", "node-redis"}
 	// closeTogether may close all their connections when one fails, and then go on with a transaction without its WATCH.
 	closeTogether = []string{"redis-py"}
-	// keepToOneSlot split or reject a command on several slots themselves. See needsSoleNode. The last is for any
-	// program that does so.
+	// keepToOneSlot split or reject a command on several slots themselves. See needsSoleNode.
 	keepToOneSlot = []string{"rueidis", "jedis", "Lettuce", "Glide", "one-slot"}
 )
 

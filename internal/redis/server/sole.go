@@ -16,13 +16,11 @@ import (
 // order or unguarded, and nothing tells them from a standalone client's. So it is left no choice: its map
 // gives all slots to one node.
 
-// needsSoleNode is true of every client that is not known to do without.
-func (c *conn) needsSoleNode() bool { return !c.uses(keepToOneSlot...) }
-
-// saidNothing is true of tools, and of libraries from before HELLO, and so from before CLUSTER SHARDS.
-func (c *conn) saidNothing() bool {
+// needsSoleNode is true of every library that is not known to do without. A connection that has said nothing
+// at all about itself is taken for a tool that looks for the leaders.
+func (c *conn) needsSoleNode() bool {
 	id := c.identity.Load()
-	return !id.greeted && id.name == "" && id.library == ""
+	return (id.greeted || id.name != "" || id.library != "") && !c.uses(keepToOneSlot...)
 }
 
 // solePrimary has the other leaders as its replicas, for the client to ask once its own has gone.
@@ -88,9 +86,6 @@ func (c *conn) soleSlotsView() list {
 		// for the map, and must not be turned from one that still has its requests. With a single rival, it
 		// asks just that one, which then names itself.
 		return append(sole.rivals(1), all)
-	case c.saidNothing():
-		// node-redis routes by the last claim, phpredis ignores replicas, and load generators want several primaries.
-		return append(sole.rivals(maxRivalClaims), all)
 	}
 	return slotsView([]*primary{sole})
 }
@@ -101,16 +96,6 @@ func (p *primary) rivals(most int) (claims list) {
 		claims = append(claims, list{0, 0, replica.endpoint()})
 	}
 	return claims
-}
-
-// besideRivals is that for the view of the nodes, in which the primary comes last.
-func (p *primary) besideRivals() []*primary {
-	rivals := p.replicas
-	for _, rival := range rivals {
-		rival.ranges = []topology.SlotRange{{End: 1}}
-	}
-	p.replicas = nil
-	return append(rivals, p)
 }
 
 // leadersFor orders the nodes that lead anything. Each host has its own order, which is the same on every

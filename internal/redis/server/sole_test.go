@@ -1,6 +1,10 @@
 package server
 
-import "testing"
+import (
+	"testing"
+
+	"github.com/homestead-db/homestead/internal/lab/knownbug"
+)
 
 // In the rig, 127.0.0.1 is given the node at port 1, and the other leader is at port 2.
 const soleNode, otherLeader = `["127.0.0.1" 1 "…" []]`, `["127.0.0.1" 2 "…" []]`
@@ -43,10 +47,12 @@ func TestALibraryThatKeepsToOneSlotSeesTheLeaders(t *testing.T) {
 }
 
 func TestAClientThatSaysNothingAboutItselfSeesOnePrimary(t *testing.T) {
-	startRig(t, func(o *Options, _ *limits) { o.Self = o.Cluster.Nodes[1] }).dial().play(`
-		CLUSTER SLOTS -> [[0 0 ` + otherLeader + "] [0 16383 " + soleNode + `]]
-		CLUSTER NODES -> "… 127.0.0.1:2@0 myself,master - 0 0 1 connected 0-0\n… 127.0.0.1:1@0 master - 0 0 1 connected 0-16383\n"
-		CLUSTER SHARDS -> [["slots" [4096 8191 12288 16383] …] ["slots" [0 4095 8192 12287] …]]`)
+	p := startRig(t, nil).dial()
+	knownbug.Expect(t, "cluster-clients-lose-their-order", func(t testing.TB) {
+		if p.send("CLUSTER SLOTS"); p.receive().Len > 1 {
+			t.Error("it is shown every leader, and so can send one key's commands to two")
+		}
+	})
 }
 
 func TestAnIoredisThatWouldPickAnyReplicaIsShownOne(t *testing.T) {

@@ -20,7 +20,7 @@ with cluster("--port", "0", "--memory", "128MiB") as c:
 
         need(writes(), "the trial is void: no first write")
         if "--control" in sys.argv:
-            port = c.conn("us-west").pipeline([("CLUSTER", "SLOTS")])[0][-1][2][1]  # without a name, as phpredis asks
+            port = next(r[2][1] for r in c.conn("us-west")("CLUSTER", "SLOTS") if r[0] <= c.conn("us-west")("CLUSTER", "KEYSLOT", "{us-west/u42}") <= r[1])
             c.fault("kill", next(n["name"] for n in old if n["addr"].endswith(f":{port}")))
         else:
             c.fault("spawn", *["us-west"] * 3)

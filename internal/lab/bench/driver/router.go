@@ -226,10 +226,6 @@ func (r *Router) revive(ctx context.Context, s *server) {
 }
 
 func (r *region) readSlots(conn net.Conn) ([]topology.SlotRange, error) {
-	// Without this name, Homestead gives all slots to one node. Other servers may refuse it.
-	if reply, err := Ask(conn, "CLIENT", "SETINFO", "LIB-NAME", "one-slot"); err != nil && !reply.IsError() {
-		return nil, err
-	}
 	reply, err := Ask(conn, "CLUSTER", "SLOTS")
 	if err != nil {
 		return nil, err
