@@ -10,4 +10,12 @@
 
 **Test.** `TestASpoiledFileGivesTheRightDataOrDamage`.
 
-**Open.** A table of format 4 can hold both banks. Damage to it can fail the checkpoint that erases one, which stops the node once. `TestADamagedTableOfFormat4FailsNoCheckpoint` is expected to fail.
+## A table that could not be cut
+
+A table of format 4 can hold both banks, and Pebble opens it in order to erase one. Damage to its footer or index failed that checkpoint, which stopped the node once. [Hashing those tables](bug-zeros-and-old-files-pass-for-data.md) made that so for a bit anywhere, as another model found.
+
+**Fix.** Pebble is shown a *husk* in place of such a table: one that opens, and whose only block spans all keys and cannot be read (`store/husk.go`). Reads and merges meet damage, and the cut, which is only made when the table has nothing to keep, drops it. An empty table would have done for the cut, but a reader or a merge would have taken it for the truth. It costs a read of each such table's index as a process first opens it.
+
+**Tests.** `TestADamagedTableOfFormat4FailsNoCheckpoint`, `TestEveryKeyOfATableThatHasChangedIsRightOrDamaged`, and `storage/one_bit_in_an_inherited_table_ends_the_node.py`.
+
+**Left.** An index that decays after the process has opened its table still stops the node once. Pebble keeps the file open, and has no call to drop it.

@@ -14,7 +14,7 @@
 
 **Cost.** A second table for a checkpoint while a copy is staged. A conversion needs room for the old tables that reach into a shard too.
 
-**Left.** A table of format 4 whose index is damaged still stops the node once, as it is cut, and its folder is set aside.
+**Left.** A table of format 4 whose index decays [while it is open](bug-a-bit-in-a-footer-or-options.md#a-table-that-could-not-be-cut) still stops the node once, as it is cut, and its folder is set aside.
 
 **Tests.** `TestASpoiledFileGivesTheRightDataOrDamage`, `TestNoMergeMakesATableOfBothBanks`, `TestDamageIsRememberedUntilItIsGone`, `TestAPassingErrorOfTheDiskCostsAConversionNothing`.
 

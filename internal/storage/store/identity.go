@@ -52,6 +52,10 @@ type knownTable struct {
 
 	mu   sync.Mutex
 	sums []uint64 // that it has yet to be compared with
+
+	// An inherited one is judged as Pebble first opens it to write, and that holds for the process: see husk.go.
+	judge  *sync.Once
+	damage error
 }
 
 func tableName(number uint64) string { return fmt.Sprintf("%06d%s", number, tableSuffix) }
@@ -115,6 +119,9 @@ func (known knownTables) inherit(fs vfs.FS, dir string, names []string) error {
 	}
 	fresh := map[string]uint64{}
 	for name, t := range known {
+		if t.inherited {
+			t.judge = new(sync.Once)
+		}
 		if t.inherited && len(t.sums) == 0 {
 			var sum uint64
 			if err := readWith(fs, fs.PathJoin(dir, name), func(r io.Reader) (err error) {

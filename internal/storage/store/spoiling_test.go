@@ -207,9 +207,7 @@ func (s specimen) trySpoiled(files folder, want content, next turn) (complaint a
 		return nil
 	}
 	sh = next.take(sh, want)
-	if err := sh.Freeze([]byte("meta")).Write(); s.format4 && errors.Is(err, errUncut) {
-		return nil
-	} else if err != nil {
+	if err := sh.Freeze([]byte("meta")).Write(); err != nil {
 		return err
 	}
 	for range 2 {

@@ -27,7 +27,24 @@ func (fs *tableFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error
 	if err != nil {
 		return nil, markUnreadable(err)
 	}
+	if t := fs.known[fs.PathBase(name)]; t != nil && t.judge != nil {
+		if t.judge.Do(func() { t.damage = fs.examine(file, name) }); t.damage != nil {
+			return newHusk(file, fs.options.MakeWriterOptions(0, checkpointFormat), t.damage)
+		}
+	}
 	return fs.check(file, name)
+}
+
+// examine returns any damage that keeps a table from being used at all.
+func (fs *tableFS) examine(file vfs.File, name string) error {
+	checked, err := fs.check(borrowed{file}, name)
+	if err == nil {
+		err = probe(checked, fs.options.MakeReaderOptions())
+	}
+	if pebble.IsCorruptionError(err) {
+		return err
+	}
+	return nil
 }
 
 // check closes the file if it fails.

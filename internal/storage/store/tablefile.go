@@ -4,6 +4,7 @@ import (
 	"errors"
 	"strings"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/homestead-db/homestead/internal/storage/history"
@@ -19,12 +20,14 @@ type tableFS struct {
 	pacer *pace.Pacer
 	gauge *latency.Gauge
 	known knownTables
+	// options are Pebble's, if it reads through this.
+	options *pebble.Options
 	// newWriter takes files of its own.
 	newWriter func() (*directio.Writer, error)
 }
 
 func (s *Store) tableFS(known knownTables) *tableFS {
-	return &tableFS{s.fs, s.pace, s.gauge, known, directio.NewWriter}
+	return &tableFS{s.fs, s.pace, s.gauge, known, nil, directio.NewWriter}
 }
 
 func (fs *tableFS) Unwrap() vfs.FS { return fs.FS }
