@@ -52,7 +52,7 @@ func (v *volumes) mount(p *process, missing int) {
 // Any nodes start without any of their volumes, often amid a recovery or a change of members, and nobody gives an order.
 func TestAnyVolumesGoAndComeBack(t *testing.T) {
 	t.Parallel()
-	first, last := flaggedSeeds(t, 12)
+	first, last := flaggedSeeds(t, 8)
 	for seed := first; seed <= last; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
@@ -98,6 +98,30 @@ func (w *world) juggleVolumes() {
 	lives := func(nodes []*process) []*process {
 		return slices.DeleteFunc(slices.Clone(nodes), func(p *process) bool { return p.life == nil })
 	}
+	// hideHolders leaves writes on just two members in each of two regions, and starts those on other folders.
+	hideHolders := func() {
+		home := w.anyRegion()
+		members := func(p *process) bool { return p.life != nil && len(p.cells()) > 0 && !p.cells()[0].Group().Retired() }
+		var holders []*process
+		for _, region := range regions(home, w.nearest(home)) {
+			in := slices.DeleteFunc(w.shuffled(w.nodesIn(region)), func(p *process) bool { return !members(p) })
+			holders = append(holders, in[:min(2, len(in))]...)
+		}
+		w.reboot(others(w.nodes(), holders...)...)
+		w.run(1500 * millisecond)
+		noteServing()
+		for _, p := range holders {
+			rest := slices.DeleteFunc([]int{0, bothParts, bothParts | dirVolume}, func(missing int) bool { return missing == of[p].missing })
+			of[p].mount(p, rest[pick(w.random, 0, 0, 0, 1)])
+		}
+		w.reboot(holders...)
+		start()
+		w.run(5 * second)
+		for _, p := range w.nodes() {
+			of[p].mount(p, of[p].served)
+		}
+		start()
+	}
 	defer w.repeatedly(noteServing)()
 	clients := w.startWorkload(400*millisecond, 0)
 	for range 10 {
@@ -122,7 +146,11 @@ func (w *world) juggleVolumes() {
 			back()
 		}
 		w.run(w.between(0, pick(w.random, 1500*millisecond, 6*second)))
-		all(heal, back)()
+		if all(heal, back)(); w.chance(0.4) {
+			if w.run(3 * second); w.unready(lives(w.nodes())) == "" {
+				hideHolders()
+			}
+		}
 	}
 	clients.stopped = true
 	for _, p := range w.shuffled(w.nodes()) {
