@@ -2,7 +2,11 @@ package sim
 
 import (
 	"slices"
+	"strings"
 	"testing"
+
+	"github.com/homestead-db/homestead/internal/base/topology"
+	"github.com/homestead-db/homestead/internal/core/call"
 )
 
 // The data is only in folders from before its cells moved. One other folder still has the later directory.
@@ -30,4 +34,48 @@ func TestALaterDirectoryErasesNoRestoredReplica(t *testing.T) {
 		w.until("the erasure", func() bool { return !slices.ContainsFunc(founders, keeps) })
 		w.expectNext(usEast, partition, 1)
 	})
+}
+
+// As above, but an order is needed, as the other regions' machines know that their restored folders are old.
+func TestNoOrderPassesOverARestoredReplicaThatHasRetired(t *testing.T) {
+	t.Parallel()
+	for name, order := range map[string]call.Request{"declare-lost": {Kind: call.DeclareLost, Region: usEast}, "start-empty": {Kind: call.StartEmpty}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			playRoomy(t, func(w *world, founders, spares []*process) {
+				partition := w.homed(usEast, "user")
+				w.must(w.write(w.gateway(usEast), partition))
+				w.run(second)
+				restore := w.backUp()
+				w.evacuate(founders, spares)
+				w.unattended, w.watch.stopped = true, true
+
+				later, restoreOthers := spares[0].folder.directory, restore
+				if order.Kind == call.StartEmpty {
+					restoreOthers = w.wipe
+				}
+				restart := all(restore(founders...), w.wipe(spares...), restoreOthers(others(w.nodes(), w.nodesIn(usEast)...)...))
+				spares[0].folder.directory = later
+				restart()
+				w.run(10 * second)
+				waiting := func() string { return w.leader(usEast).cells()[0].Status().Waiting }
+				w.expect(strings.Contains(waiting(), "begin again at step 1") && !strings.Contains(waiting(), "`homestead"), "status says: %s", waiting())
+				taken := w.command(usEast, order)
+				w.run(3 * second)
+				w.expect(*taken == 0, "the order was taken")
+
+				w.kill(founders...)
+				w.run(5 * second)
+				w.expect(strings.Contains(waiting(), "`homestead "+name), "with the former members stopped, status says: %s", waiting())
+
+				restore(w.nodes()...)()
+				w.run(10 * second)
+				for region := range topology.Region(w.regions) {
+					w.command(region, call.Request{Kind: call.DeclareLost, Region: region})
+				}
+				w.await(recoveryTime, w.unsettled)
+				w.expectNext(usEast, partition, 1)
+			})
+		})
+	}
 }

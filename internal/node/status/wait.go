@@ -14,7 +14,7 @@ const namedShards = 8
 
 // Successors is what a replica waits for that has left its cell, and still has its data.
 const Successors = "the members that replaced this node to serve, and it keeps its data until then " +
-	"(after a restore, stop every node, empty the folders that were not restored, delete the file `directory` in the others, and start them)"
+	"(if a backup is being restored, some node was not stopped and emptied: begin again at step 1, with new copies of the backup)"
 
 // A Wait is one thing that keeps a process from being ready.
 type Wait struct {
