@@ -22,6 +22,8 @@ A peer asks at the listed address, and at the one that the last holder gave. So 
 
 Only a node's own region keeps track, as it votes with no other. A starting node leaves the other regions alone until its own has taken it in, or for 500 ms, so a twin exits before it has displaced a long link's connection.
 
+A host that the name has left is [refused without asking](bug-old-hosts-take-the-names.md).
+
 ## The former holder
 
 Asking is no proof, since a silent holder may only be paused. Safety comes from the other rule: a peer never takes an instance back. An instance is one table of marks, which means one folder on one machine since its boot. Each peer writes the change down before it takes a frame from the newcomer.

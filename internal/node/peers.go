@@ -51,6 +51,7 @@ func (n *node) startHost() (stop func(), err error) {
 	if !p.IsGateway() {
 		options.Claim = transport.Claim{Instance: transport.Instance(n.marks.Instance), Address: n.self.PeerAddr}
 		options.SavedHolders, options.SaveHolders = n.holders.saved, n.holders.save
+		options.Residences = n.host.Directory()
 		options.Evicted = func(why error) { n.evicted <- why }
 		if options.Listener, err = net.Listen("tcp", p.PeerListen); err != nil {
 			return nil, fmt.Errorf("listening for peers: %w", err)

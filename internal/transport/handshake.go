@@ -52,6 +52,7 @@ type hello struct {
 	Eviction     Eviction // with a Refusal, if that is of the dialler's name
 	Founding     uint64   // in the answer to a Probe
 	Padding      []byte   // which fills a packet
+	Residence    uint64   // see Residences
 }
 
 func (h *hello) Code(c *wire.Codec) {
@@ -80,6 +81,9 @@ func (h *hello) Code(c *wire.Codec) {
 	}
 	if !c.Decoding() || c.More() {
 		c.Bytes(&h.Padding)
+	}
+	if !c.Decoding() || c.More() {
+		wire.Int(c, &h.Residence)
 	}
 	c.Require(h.Region < topology.MaxRegions && h.Class < classCount)
 }
@@ -117,8 +121,8 @@ func readHello(r io.Reader) (h hello, err error) {
 func (t *Transport) greeting(peer topology.NodeID) hello {
 	return hello{
 		Reads: wire.Newest, Needs: t.needs(peer), Settings: t.options.Settings, Claim: t.options.Claim,
-		Predecessors: t.registry.predecessors(t.options.Self, peer),
-		ClusterID:    t.options.ClusterID, From: t.options.Self, To: peer, Region: t.options.Region, Emulated: t.options.Emulate != nil,
+		Predecessors: t.registry.predecessors(t.options.Self, peer), Residence: t.residence(),
+		ClusterID: t.options.ClusterID, From: t.options.Self, To: peer, Region: t.options.Region, Emulated: t.options.Emulate != nil,
 	}
 }
 

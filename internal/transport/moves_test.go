@@ -25,3 +25,52 @@ func TestANodeIsFoundAtTheAddressThatItAnnounced(t *testing.T) {
 		return node.Stats().FramesReceived > 0
 	})
 }
+
+// residences has node 2 at an address as of version 7, if any.
+type residences struct {
+	own     uint64
+	address string
+}
+
+func (r residences) Residence() uint64 { return r.own }
+
+func (r residences) HasLeft(id topology.NodeID, address string, residence uint64) bool {
+	return id == 2 && r.address != "" && address != r.address && 0 < residence && residence < 7
+}
+
+func resident(own uint64, address string) func(*Options) {
+	return func(o *Options) {
+		o.Residences, o.Announced = residences{own, address}, func(topology.NodeID) string { return address }
+	}
+}
+
+func TestAnOldHostIsRefusedWhileItsNodeIsDown(t *testing.T) {
+	for region := range topology.Region(2) {
+		n := &testNetwork{t: t}
+		in := func(o *Options) { o.Region = region }
+		old, node := n.claim(2, 20, in, resident(5, "")), n.claim(2, 21, in, resident(7, ""))
+		peer := n.claim(1, 10, resident(7, node.address()))
+		node.expectHeard(t, peer)
+		_ = node.Close()
+		_ = old.expectEvicted(t, peer, Moved)
+		n.claim(2, 21, in).expectHeard(t, peer)
+	}
+}
+
+func TestAnOldHostThatIsListedWaitsOnlyForItsNodeToStop(t *testing.T) {
+	n := &testNetwork{t: t}
+	far := func(o *Options) { o.Region = 1 }
+	node := n.claim(2, 21, far, resident(7, ""))
+	peer := n.claim(1, 10, resident(7, node.address()))
+	_ = n.claim(2, 20, far, resident(5, "")).expectEvicted(t, peer, Twin)
+	_ = node.Close()
+	n.claim(2, 20, far, resident(5, "")).expectHeard(t, peer)
+}
+
+func TestAPeerThatMissedAMovePrefersTheNewHost(t *testing.T) {
+	n := &testNetwork{t: t}
+	peer, old := n.claim(1, 10, resident(5, "")), n.claim(2, 20, resident(5, ""))
+	old.expectHeard(t, peer)
+	n.claim(2, 21, resident(7, "")).expectHeard(t, peer)
+	await(t, "the old host to be cut off", func() bool { return old.Stats().Connections == 0 })
+}

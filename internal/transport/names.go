@@ -53,13 +53,19 @@ const (
 	Twin Eviction = iota + 1
 	// Superseded means that another instance has had the name since this one did.
 	Superseded
+	// Moved means that the node has run at another address since it did at this one: see moves.go.
+	Moved
 )
 
 func (e Eviction) Error() string {
-	if e == Twin {
+	switch e {
+	case Twin:
 		return "another process is running as this node"
+	case Moved:
+		return "this node has moved"
+	default:
+		return "another process has run as this node in the meantime"
 	}
-	return "another process has run as this node in the meantime"
 }
 
 // predecessors are the former holders of a hello's sender's name, and of its addressee's.
@@ -133,6 +139,9 @@ func (t *Transport) guards(peer *hello) bool {
 
 // vet makes a connection's peer the holder of its name, or says why it cannot be.
 func (t *Transport) vet(c *connection) error {
+	if err := t.vetResidence(&c.peer); err != nil {
+		return err
+	}
 	if !t.guards(&c.peer) {
 		return t.vetAddress(c)
 	}
@@ -146,7 +155,7 @@ func (t *Transport) vet(c *connection) error {
 		if listed, _ := t.options.Lookup(id); listed.PeerAddr != last.Address {
 			addresses = append(addresses, listed.PeerAddr)
 		}
-		if address, found := t.findRival(id, addresses, append(slices.Clip(last.Former), claim.Instance)); found {
+		if address, found := t.findRival(&c.peer, addresses, last.Former); found {
 			return fmt.Errorf("%w, at %s", Twin, address)
 		}
 	}
@@ -164,20 +173,6 @@ func (t *Transport) vet(c *connection) error {
 	return nil
 }
 
-// vetAddress refuses another region's node that calls from elsewhere, while another answers at its listed address.
-// Twins of a whole region know only each other there, so none of that region would.
-func (t *Transport) vetAddress(c *connection) error {
-	if !c.accepted || t.options.Claim.Instance == 0 || c.peer.Instance == 0 {
-		return nil
-	}
-	if listed, _ := t.options.Lookup(c.peer.From); listed.PeerAddr != c.peer.Address {
-		if address, found := t.findRival(c.peer.From, []string{listed.PeerAddr}, append(slices.Clip(c.peer.Predecessors.Own), c.peer.Instance)); found {
-			return fmt.Errorf("%w, at %s", Twin, address)
-		}
-	}
-	return nil
-}
-
 // retire adds to a name's former holders, unless its present one is said to be among them.
 func (r *registry) retire(id topology.NodeID, present Instance, former []Instance) {
 	r.mu.Lock()
@@ -190,12 +185,13 @@ func (r *registry) retire(id topology.NodeID, present Instance, former []Instanc
 	}
 }
 
-// findRival returns an address at which some other instance answers to a name.
-func (t *Transport) findRival(id topology.NodeID, addresses []string, harmless []Instance) (address string, found bool) {
+// findRival returns an address at which some other instance answers to a claimant's name.
+func (t *Transport) findRival(claimant *hello, addresses []string, harmless []Instance) (address string, found bool) {
 	rivals, timeout := make(chan string, len(addresses)), time.After(probeTimeout)
 	for _, address := range addresses {
 		t.workers.Go(func() {
-			if instance := t.probe(id, address).Instance; instance == 0 || slices.Contains(harmless, instance) {
+			rival := t.probe(claimant.From, address)
+			if i := rival.Instance; i == 0 || i == claimant.Instance || slices.Contains(harmless, i) || t.succeeds(claimant, &rival) {
 				address = ""
 			}
 			rivals <- address

@@ -112,6 +112,8 @@ type Options struct {
 	Lookup func(topology.NodeID) (topology.Node, bool)
 	// Announced returns another address at which a node may be, if any. It may be nil, and any goroutine may call it.
 	Announced func(topology.NodeID) string
+	// Residences is nil for a gateway, and otherwise needs Announced.
+	Residences Residences
 	// TLS serves both ends of a connection, and must verify both. Nil is plain.
 	TLS *tls.Config
 	// Emulate is nil on a real network. Otherwise it returns what stands in for that, if

@@ -66,6 +66,7 @@ type Directory struct {
 	records   []*Record                 // by region
 	published atomic.Pointer[[]*Record] // a copy of those, for other goroutines
 	addresses atomic.Pointer[map[topology.NodeID]topology.Node]
+	residence atomic.Pointer[Record] // see residence.go
 	unsaved   bool
 	saving    bool
 
@@ -111,7 +112,7 @@ func (d *Directory) Tick() {
 	}
 	if d.unsaved && !d.saving && d.Save != nil {
 		d.unsaved, d.saving = false, true
-		records := slices.Clone(d.records)
+		records := d.recordsToSave()
 		d.Env.Background(func() { d.Save(pack(d.Format.Version(), records...)) }, func() { d.saving = false })
 	}
 }
@@ -135,6 +136,7 @@ func (d *Directory) adopt(r *Record) {
 // operator corrects an address.
 func (d *Directory) publish() {
 	d.published.Store(new(slices.Clone(d.records)))
+	d.noteResidence()
 	addresses := make(map[topology.NodeID]topology.Node)
 	for _, r := range d.records {
 		for _, n := range r.Nodes {
