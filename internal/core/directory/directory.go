@@ -195,5 +195,13 @@ func (d *Directory) Claim(shard topology.Shard, members group.Members) {
 // Leader returns the last node to have claimed a cell of this region, or zero.
 func (d *Directory) Leader(shard topology.Shard) topology.NodeID { return d.table.leads[shard].Leader }
 
-// Down reports whether a node of this region has stopped answering.
-func (d *Directory) Down(id topology.NodeID) bool { return d.table.health[id].Down }
+// Down reports whether a node of this region has stopped answering. Any goroutine may call it.
+func (d *Directory) Down(id topology.NodeID) bool {
+	down := d.table.down.Load()
+	return down != nil && (*down)[id]
+}
+
+// Stuck reports whether too many members of a cell of this region are down for it to elect a leader. Any goroutine may call it.
+func (d *Directory) Stuck(shard topology.Shard) bool {
+	return d.Record(d.Self.Region).Cells[shard].stuck(d.Down)
+}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -25,6 +26,8 @@ type table struct {
 	changedAt map[topology.NodeID]time.Duration // when each node's health was noted
 	digest    uint64                            // of all facts
 	news      News                              // not yet passed on
+	// down is a copy of who is, for other goroutines.
+	down atomic.Pointer[map[topology.NodeID]bool]
 }
 
 // A Lead says who leads a cell.
@@ -114,6 +117,13 @@ func (t *table) noteLead(l Lead) {
 func (t *table) noteHealth(h Health, now time.Duration) {
 	if old := t.health[h.Node]; t.replaces(rankOf(h.Serial, &h), rankOf(old.Serial, &old)) {
 		t.health[h.Node], t.changedAt[h.Node], t.news.Health = h, now, append(t.news.Health, h)
+		down := make(map[topology.NodeID]bool)
+		for id, known := range t.health {
+			if known.Down {
+				down[id] = true
+			}
+		}
+		t.down.Store(&down)
 	}
 }
 

@@ -105,6 +105,8 @@ func (e routerEnv) Replica() router.Replica {
 	return nil
 }
 
+func (e routerEnv) Stuck() bool { return e.host.directory.Stuck(e.id) }
+
 func (e routerEnv) Placement(region topology.Region) []topology.NodeID {
 	return e.host.placement(region, e.id).Holders()
 }

@@ -51,6 +51,7 @@ func (r *rig) Now() time.Duration                          { return r.now }
 func (r *rig) TurnEnd() time.Duration                      { return r.now + time.Millisecond }
 func (r *rig) Random() uint64                              { return 1000 }
 func (r *rig) Placement(topology.Region) []topology.NodeID { return nil }
+func (r *rig) Stuck() bool                                 { return false }
 func (r *rig) Done(c *call.Call)                           { c.Done(c) }
 
 func (r *rig) Background(work, done func()) {

@@ -40,6 +40,8 @@ type Env interface {
 	Replica() Replica
 	// Placement returns the nodes that a region's cell is expected to be on.
 	Placement(region topology.Region) []topology.NodeID
+	// Stuck reports whether the local cell is known to lack a quorum.
+	Stuck() bool
 	// Background runs work on another goroutine, and then done as a message would be.
 	Background(work, done func())
 	// Done has a call's Done told of its result.

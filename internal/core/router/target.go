@@ -14,7 +14,7 @@ const (
 	// trustTime, beyond a round trip, is how long a silent leader is believed in.
 	trustTime = timing.Election
 	// electionTimeout is how long calls wait for the local cell to get a leader
-	// before they go to another region.
+	// before they go to another region. They do not if it lacks a quorum.
 	electionTimeout = timing.Failover
 )
 
@@ -84,7 +84,7 @@ func (rt *route) choose(now time.Duration) (chosen target, ok bool) {
 	if local.node == 0 && now-rt.started < timing.Steady { // its whole region may have just started
 		patience = 3 * locateInterval
 	}
-	if rt.forCell || !known && now-rt.lostAt < patience {
+	if rt.forCell || !known && now-rt.lostAt < patience && !rt.env.Stuck() {
 		rt.locate(rt.regions[:1], now)
 		return target{}, false
 	}
