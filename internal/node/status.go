@@ -54,6 +54,8 @@ func (n *node) status() status.Node {
 	for _, c := range s.Cells {
 		if c.Waiting != "" {
 			s.Await(c.Shard, c.Waiting)
+		} else if c.Displaced {
+			s.Await(c.Shard, "this region's own lane, which is handed back once the region has kept up for a few seconds")
 		}
 	}
 	if !informed && len(s.Waiting) == 0 {

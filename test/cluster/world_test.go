@@ -44,15 +44,7 @@ type world struct {
 // one, and would set off takeovers that no test asked for.
 var room = make(chan struct{}, max(1, runtime.NumCPU()/4))
 
-// start returns a new cluster whose regions each own their lane. One that is founded a
-// moment after the others is ready before it has taken that back from its neighbour.
-func start(tb testing.TB) world {
-	w := startWith(tb, dev.Options{})
-	for _, region := range w.cluster.Regions {
-		w.awaitHome(region, region, true, newKeys(region)...)
-	}
-	return w
-}
+func start(tb testing.TB) world { return startWith(tb, dev.Options{}) }
 
 func startWith(tb testing.TB, o dev.Options) world {
 	if t, ok := tb.(*testing.T); ok {

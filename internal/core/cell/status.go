@@ -20,6 +20,8 @@ type Status struct {
 	Drained bool              `json:"drained"`
 	// Waiting says what keeps the replica from being ready, if anything.
 	Waiting string `json:"waiting,omitempty"`
+	// Displaced says that a leader's region is not drained, and has yet to get its own lane back.
+	Displaced bool `json:"displaced,omitempty"`
 	// Damage describes what was found in its stored data, until that has been replaced.
 	Damage string       `json:"damage,omitempty"`
 	Calls  int          `json:"calls"`
@@ -75,6 +77,7 @@ func (c *Cell) Status() Status {
 	}
 	if c.leader != nil {
 		s.Full, _ = c.leader.bar(c.env.Now())
+		s.Displaced = !s.Drained && !c.leader.replicator.AtHome()
 	}
 	if err := c.store().Damage(); err != nil {
 		s.Damage = err.Error()
