@@ -84,7 +84,8 @@ func (d *Directory) revise(a *amendment, stored resp.Value) {
 	var changed bool
 	d.Env.Background(func() {
 		err = a.change(next)
-		changed = !bytes.Equal(pack(version, base), pack(version, next))
+		// Each process makes version zero from its own file, so only a later one is a residence: see residence.go.
+		changed = base.Version == 0 || !bytes.Equal(pack(version, base), pack(version, next))
 	}, func() {
 		if err != nil || !changed {
 			d.finish(err)
