@@ -1,5 +1,11 @@
 package lane
 
+import (
+	"slices"
+
+	"github.com/homestead-db/homestead/internal/base/topology"
+)
+
 // MayHaveGivenUp reports whether an earlier state has entries that this one lacks, and that may have been confirmed.
 //
 // Those are its final ones, and any that a leap has passed over, or that nothing replaces. Takeovers replace only what
@@ -13,4 +19,31 @@ func (s *State) MayHaveGivenUp(earlier *State) bool {
 		}
 	}
 	return !s.Includes(earlier)
+}
+
+// Folders that were declared lost may return, and form a cell with no member that could outrank them. That is no reason
+// to empty it, as it may also have a member that was never declared. But if its final entries conflict with those of a
+// cell that is not in doubt, its log is the one that the order gave up.
+
+// noteDeclared records the orders that a recovery relies on in other cells, whose leaders may yet lose them.
+func (e *Replicator) noteDeclared(r *recovery) {
+	for region, m := range r.reports {
+		if m != nil && slices.ContainsFunc(m.Members, func(m Member) bool { return m.Forgot && m.Declared }) {
+			e.learnLineage(topology.Region(region), Lineage{Declared: m.Generation})
+		}
+	}
+}
+
+// WasDeclaredLost reports whether the cell is recovering from a log that is older than an order to give up its members' folders.
+func (e *Replicator) WasDeclaredLost() bool {
+	return e.InDoubt() && e.state.lineages[e.self].RecoveryGeneration < e.lineage().Declared
+}
+
+// YieldTo empties such a cell, whose final entries conflict with a region's. It waits for that one to recover first.
+func (e *Replicator) YieldTo(region topology.Region) {
+	if !e.peer(region).beacon.InDoubt && e.env.Leads() && !e.superseded {
+		e.logger.Warn("giving up the cell's data, as its folders were declared lost")
+		e.superseded = true
+		e.env.Propose(&Forsaken{e.lineage().Losses})
+	}
 }

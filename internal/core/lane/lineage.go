@@ -17,6 +17,9 @@ type Lineage struct {
 	RecoveryGeneration Generation
 	// Losses counts the times that its region, or every one of its members, was declared lost.
 	Losses uint32
+	// Declared is the last generation in which a recovery went on without members' folders, on an order.
+	// It fences nothing, and only settles a conflict: see givenup.go.
+	Declared Generation
 }
 
 // Code implements wire.Value.
@@ -24,6 +27,9 @@ func (l *Lineage) Code(c *wire.Codec) {
 	wire.Int(c, &l.RecoveryGeneration)
 	if c.Since(2) {
 		wire.Int(c, &l.Losses)
+	}
+	if c.Since(5) {
+		wire.Int(c, &l.Declared)
 	}
 }
 
@@ -33,6 +39,7 @@ func (l Lineage) covers(m Lineage) bool {
 
 func (l *Lineage) merge(m Lineage) {
 	l.RecoveryGeneration, l.Losses = max(l.RecoveryGeneration, m.RecoveryGeneration), max(l.Losses, m.Losses)
+	l.Declared = max(l.Declared, m.Declared)
 }
 
 // Lineages are a message's sender's, and its addressee's as far as the sender knows.
@@ -51,6 +58,7 @@ func (e *Replicator) LineagesFor(to topology.Region) Lineages {
 
 func (e *Replicator) lineage() Lineage {
 	l := e.state.lineages[e.self]
+	l.Declared = max(l.Declared, e.declared)
 	if e.InDoubt() {
 		l.RecoveryGeneration = e.env.Generation()
 	}
@@ -68,6 +76,9 @@ func (e *Replicator) Admits(from topology.Region, l Lineages, message wire.Value
 		return false // so it cannot recover, and confirm writes, before this cell has
 	}
 	known := e.state.lineages[from]
+	if l.From.covers(known) {
+		e.declared = max(e.declared, l.To.Declared)
+	}
 	if l.From.Losses >= known.Losses && !e.lineage().covers(l.To) {
 		e.giveWay(l.To)
 		return false
@@ -88,7 +99,7 @@ func (e *Replicator) Admits(from topology.Region, l Lineages, message wire.Value
 }
 
 func (e *Replicator) learnLineage(region topology.Region, lineage Lineage) {
-	if region != e.self && !e.state.lineages[region].covers(lineage) {
+	if known := e.state.lineages[region]; region != e.self && (!known.covers(lineage) || known.Declared < lineage.Declared) {
 		e.env.Propose(&Recovered{region, lineage})
 	}
 }

@@ -71,7 +71,10 @@ func (e *Replicator) recoveredLineage() Lineage {
 	l := e.lineage()
 	present, _ := e.env.Members()
 	kept := func(m Member) bool { return !slices.Contains(e.orders.nodes, m.Node) }
-	if len(e.orders.nodes) > 0 && len(e.Absent()) == 0 && !slices.ContainsFunc(present, kept) {
+	if len(e.orders.nodes) == 0 {
+		return l
+	}
+	if l.Declared = max(l.Declared, l.RecoveryGeneration); len(e.Absent()) == 0 && !slices.ContainsFunc(present, kept) {
 		l.Losses++
 	}
 	return l

@@ -100,7 +100,7 @@ type Doubt struct{}
 // Code implements wire.Value.
 func (*Doubt) Code(*wire.Codec) {}
 
-// Forsaken is the record that the cell's region was declared lost. It empties the cell.
+// Forsaken is the record that the cell's region, or the folders that its log is from, were declared lost. It empties the cell.
 type Forsaken struct{ Losses uint32 }
 
 // Code implements wire.Value.

@@ -93,7 +93,8 @@ type Replicator struct {
 	steadySince time.Duration // zero while some lane is not keeping up
 	recovery    *recovery     // set while the cell is in doubt
 	orders      orders
-	superseded  bool // it has proposed the record that says so
+	superseded  bool       // it has proposed the record that says so
+	declared    Generation // the cell's own Lineage.Declared, as other cells have it
 
 	takeovers Takeovers
 }

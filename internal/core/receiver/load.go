@@ -304,7 +304,7 @@ func (l *Load) Receive(m *snapshot.Chunk) {
 		record := &Chunk{Snapshot: m.Snapshot, Cursor: m.Cursor, Next: m.Next, Effects: m.Effects, From: l.from, End: m.End().Offset, Merges: t.Merges()}
 		if m.Last() {
 			if err := l.conclude(record, l.receiver.replica.Decode(m.Meta).Lanes); err != nil {
-				l.receiver.replica.Must(err)
+				l.conflict(err, now)
 				return
 			}
 			t.turn.Release()
@@ -312,6 +312,17 @@ func (l *Load) Receive(m *snapshot.Chunk) {
 		l.propose(record)
 	}
 	l.Tick(now)
+}
+
+// conflict follows a copy that would overwrite final entries.
+func (l *Load) conflict(err error, now time.Duration) {
+	if !l.replicator.WasDeclaredLost() {
+		l.receiver.replica.Must(err)
+		return
+	}
+	l.shunned[l.from] = now + shunTime
+	l.abandon()
+	l.replicator.YieldTo(l.from)
 }
 
 // conclude joins the cell's lanes to those that came with a source's last chunk.
