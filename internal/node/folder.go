@@ -126,6 +126,7 @@ type folder struct {
 	claimed       bool     // by this release, so that no earlier one can use it
 	id            folderID // zero if it has yet to get one
 	founding      founding.ID
+	hasData       bool
 	alone         string // what had data, if some part of an earlier release's had none
 }
 

@@ -80,7 +80,7 @@ func (n *node) foundingStorage() founding.Storage {
 	if err != nil {
 		n.logger.Warn("cannot read which founding the folder is of, so taking the other nodes' word", "error", err)
 	}
-	return founding.Storage{Saved: saved, Save: func(r founding.Record) {
+	return founding.Storage{Saved: saved, HasData: n.folder.hasData, Save: func(r founding.Record) {
 		n.anchor.Check()
 		err := saveFounding(n.config.Dir, r)
 		if err == nil {
@@ -97,6 +97,8 @@ func (n *node) reportFounding(s *status.Node) bool {
 	id := n.host.Founding().ID()
 	if id != 0 {
 		s.Founding = id.String()
+	} else if n.host.Founding().HasData {
+		s.Waiting = append(s.Waiting, status.Wait{For: status.Unrecorded})
 	} else {
 		s.Waiting = append(s.Waiting, status.Wait{For: status.Unfounded})
 	}

@@ -87,6 +87,11 @@ func (p part) ids(suffix string) (ids []folderID) {
 
 func (p part) empty() bool { return len(p.data) == 0 && len(p.ids("")) == 0 }
 
+// used reports whether it has shards, tables or segments, all of which are named by numbers.
+func (p part) used() bool {
+	return slices.ContainsFunc(p.data, func(name string) bool { return '0' <= name[0] && name[0] <= '9' })
+}
+
 func encodeLabel(identity string, of founding.ID) string {
 	return identity + fmt.Sprintf(labelLayout, uint64(of), crc32.ChecksumIEEE([]byte(identity+of.String())))
 }
@@ -115,6 +120,7 @@ func (f *folder) checkParts(older bool) error {
 	if err := cmp.Or(unreadWhole, unreadStore, unreadLog, f.readLabels(store), f.readLabels(log)); err != nil {
 		return err
 	}
+	f.hasData = store.used() || log.used()
 	inStore, inLog := store.ids(""), log.ids("")
 	shared := slices.DeleteFunc(slices.Concat(inStore, store.ids(pendingSuffix)), func(id folderID) bool { return !slices.Contains(inLog, id) })
 	switch {

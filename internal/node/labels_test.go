@@ -217,3 +217,17 @@ func TestANodeOpensOnlyPartsThatBelongTogetherWhicheverVolumesAreMissing(t *test
 		}
 	}
 }
+
+func TestAStoreAndALogAloneAreNoEmptyFolder(t *testing.T) {
+	f := usedFolder(t, 0, 7).asOfFormat4()
+	f.must(os.Remove(f.path(identityFile)), os.Remove(f.path(foundingFile)))
+	empty := testFolder{t, t.TempDir()}
+	for range 2 { // the first start labels them
+		if found := f.claim(); !found.hasData || found.founding != 0 {
+			t.Errorf("a store and a log are taken for %+v", found)
+		}
+		if found := empty.claim(); found.hasData {
+			t.Errorf("an empty folder is taken for %+v", found)
+		}
+	}
+}

@@ -63,6 +63,8 @@ type Storage struct {
 	// A gateway has neither.
 	Saved Record
 	Save  func(Record)
+	// HasData says that the folder had a store or a log at the start. It is then not empty, even if it has lost its record.
+	HasData bool
 	// Outlived tells a gateway that the cluster has been founded again. All that it
 	// knows is then of the wrong cluster, so it must start afresh.
 	Outlived func()
@@ -151,6 +153,8 @@ func (m *Member) onQuery(from topology.NodeID, q *Query) {
 	a := &Answer{Record: m.Saved, Nonce: q.Nonce, LastListed: m.lastListed(), Unused: m.Saved == Record{m.called, true}}
 	if q.Order {
 		a.Awaited = m.takeOrder(q)
+	} else if q.Nonce != 0 && m.ID() == 0 && m.HasData {
+		a.Awaited = ownRecord
 	} else if q.Nonce != 0 && m.ID() == 0 {
 		m.called = drawnAt(q.Nonce)
 	}

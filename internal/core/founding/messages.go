@@ -28,6 +28,7 @@ type Answer struct {
 	Record
 	Nonce uint64
 	// Awaited says what an order is waiting for. It is empty if the founding is finished.
+	// In answer to a roll call, it is empty if the sender's folder is.
 	Awaited    string
 	LastListed topology.NodeID
 	// Unused says that the sender has run since the roll call of its founding, which is unfinished. So it has never served.

@@ -1,6 +1,7 @@
 package founding
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -13,7 +14,7 @@ import (
 // One node, the founder, carries out every order to found the cluster, so two orders cannot
 // draw two IDs. That costs nothing, as an order needs every node anyway:
 //
-//  1. It calls the roll. Each node must say that it has no founding, since a silent one may
+//  1. It calls the roll. Each node must say that it has no founding and no data, since a silent one may
 //     be the last with the cluster's data.
 //  2. It draws an ID, and saves that as unfinished before it tells anyone.
 //  3. It has each shard start empty.
@@ -26,6 +27,8 @@ const (
 	orderTime = 10 * time.Second
 	// namedNodes is how many silent nodes a refusal names.
 	namedNodes = 8
+	// ownRecord is what a node waits for if it has data, and no founding.
+	ownRecord = "the file `founding`"
 )
 
 // A request is the order at the process that it was given to.
@@ -42,7 +45,8 @@ type task struct {
 	until    time.Duration
 	orders   map[uint64]bool // the requests' nonces
 	nonce    uint64
-	empty    map[topology.NodeID]bool // the roll's answers
+	answered map[topology.NodeID]bool // the roll
+	holder   topology.NodeID          // the first that has answered with data
 	outdated bool                     // some process lists a node that the founder does not, and so cannot call
 	asking   map[topology.Shard]bool  // a call is under way
 	begun    map[topology.Shard]bool
@@ -101,22 +105,28 @@ func (m *Member) takeOrder(q *Query) (awaited string) {
 		m.task = &task{orders: map[uint64]bool{}, asking: map[topology.Shard]bool{}, begun: map[topology.Shard]bool{}}
 	}
 	if t := m.task; !t.orders[q.Nonce] { // a node may have got its folder back since the last one
-		t.orders[q.Nonce], t.nonce, t.empty, t.outdated = true, m.env.Random()|1, map[topology.NodeID]bool{m.self.ID: true}, q.LastListed > m.lastListed()
+		t.orders[q.Nonce], t.nonce, t.answered, t.outdated = true, m.env.Random()|1, map[topology.NodeID]bool{m.self.ID: true}, q.LastListed > m.lastListed()
+		if t.holder = 0; m.HasData {
+			t.holder = m.self.ID
+		}
 		for _, n := range m.cluster.Newcomers {
 			if gone(n) {
-				t.empty[n.ID] = true
+				t.answered[n.ID] = true
 			}
 		}
 	}
 	if m.task.until = m.env.Now() + patience; m.ID() != 0 {
 		return fmt.Sprintf("%d of the shards to begin", m.cluster.Shards-len(m.task.begun))
 	}
+	if m.task.holder != 0 {
+		return fmt.Sprintf("%s of %s, whose folder has data, so the cluster is not new: see `homestead status`", ownRecord, m.nameOf(m.task.holder))
+	}
 	if m.task.outdated {
 		return m.self.Name + " to be started with the latest topology.toml: nodes have been added that it cannot ask, and they may have the cluster's data"
 	}
 	var names []string
 	for _, n := range m.nodes {
-		if !m.task.empty[n.ID] {
+		if !m.task.answered[n.ID] {
 			names = append(names, n.Name)
 		}
 	}
@@ -133,7 +143,7 @@ func (m *Member) tickTask(now time.Duration) {
 		m.task = nil
 	case m.ID() == 0:
 		for _, n := range m.nodes {
-			if !t.empty[n.ID] {
+			if !t.answered[n.ID] {
 				m.env.Send(n.ID, &Query{Nonce: t.nonce})
 			}
 		}
@@ -156,7 +166,10 @@ func (m *Member) onRollAnswer(from topology.NodeID, a *Answer) {
 		return
 	}
 	t.outdated = t.outdated || a.LastListed > m.lastListed()
-	if t.empty[from] = true; len(t.empty) == len(m.nodes) && !t.outdated {
+	if a.Awaited != "" {
+		t.holder = cmp.Or(t.holder, from)
+	}
+	if t.answered[from] = true; len(t.answered) == len(m.nodes) && !t.outdated && t.holder == 0 {
 		id := drawnAt(t.nonce)
 		m.logger.Warn("founding the cluster, on an operator's order", "founding", id)
 		m.keep(Record{ID: id, Unfinished: true})

@@ -123,3 +123,17 @@ func TestFoundingWaitsForNoNodeThatIsGone(t *testing.T) {
 		t.Errorf("without a founder, the order ended after %v with %v", r.now, err)
 	}
 }
+
+func TestNoFoundingBesideDataThatHasLostItsRecord(t *testing.T) {
+	for holder := topology.NodeID(1); holder <= 3; holder++ {
+		r := newRoom(file(0), file(0), file(0))
+		r.members[holder].HasData = true
+		if _, err := r.found(func() {}); err == nil || !strings.Contains(err.Error(), fmt.Sprintf("n%d, whose folder has data", holder)) || r.members[1].ID() != 0 {
+			t.Errorf("beside the data of node %d, the order led to founding %v, and ended with %v", holder, r.members[1].ID(), err)
+		}
+		r.members[holder].HasData = false
+		if fresh, err := r.found(func() {}); !fresh || err != nil {
+			t.Errorf("once node %d was emptied, the order ended with %v", holder, err)
+		}
+	}
+}

@@ -11,6 +11,10 @@ import (
 const Unfounded = "the cluster's data, which no running node has: if the cluster is new, found it with `homestead found`; " +
 	"if not, its folders are missing, so stop every node, mount their volumes or mend their `dir`, and start them"
 
+// Unrecorded is what a node waits for instead, if its own folder has data.
+const Unrecorded = "its file `founding`, as its folder has data and no record of which founding that is of: " +
+	"start any node that has the file, or stop this one and copy the file in from another node or a backup"
+
 // foundings lists the nodes by the founding that their data is of, if there are several.
 func foundings(answers []Answer) map[string][]string {
 	nodes := map[string][]string{}

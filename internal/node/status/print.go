@@ -50,6 +50,7 @@ func (l Lane) owners() string {
 }
 
 func (c Cluster) troubles() (lines []string) {
+	awaited := Unfounded
 	if len(c.Full) > 0 {
 		lines = append(lines, "Writes that add data are refused, for lack of room in "+strings.Join(c.Full, ", "))
 	}
@@ -88,11 +89,14 @@ func (c Cluster) troubles() (lines []string) {
 				} else {
 					lines = append(lines, fmt.Sprintf("%s: %s", n.Name, wait))
 				}
+				if wait.For == Unrecorded {
+					awaited = "the founding of those that have data"
+				}
 			}
 		}
 	}
 	if unfounded > 0 {
-		lines = append(lines, fmt.Sprintf("%d of the nodes have empty folders, and are waiting for %s", unfounded, Unfounded))
+		lines = append(lines, fmt.Sprintf("%d of the nodes have empty folders, and are waiting for %s", unfounded, awaited))
 	}
 	if len(versions) > 1 {
 		lines = append(lines, "Nodes run different versions: "+strings.Join(slices.Sorted(maps.Keys(versions)), ", "))
