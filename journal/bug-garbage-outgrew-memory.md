@@ -8,10 +8,10 @@
 
 | `memory` | Peak before, MiB | After |
 |---|--:|--:|
-| 64 MiB | 546 to 715 | 480 |
+| 64 MiB | 546 to 715 | 397 to 480 |
 | 256 MiB | 734 | 527 |
 
-Each is one to three runs, on a busy host.
+The first row is of seven runs or more, and the second of one, on a busy host. Two of seven runs of the script with the fix had an election, and none of five without. Four pairs in turn had none.
 
 A dear run also went on after its call had been refused, keeping its turn and its reply. It now looks at the clock every 1,024 steps. A read that its shard's leader got from the client itself is never refused for its time, and still runs to its end.
 

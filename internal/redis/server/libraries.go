@@ -17,7 +17,7 @@ var (
 	// closeTogether may close all their connections when one fails, and then go on with a transaction without its WATCH.
 	closeTogether = []string{"redis-py"}
 	// keepToOneSlot split or reject a command on several slots themselves. See needsSoleNode.
-	keepToOneSlot = []string{"rueidis", "jedis", "Lettuce", "Glide", "one-slot"}
+	keepToOneSlot = []string{"rueidis", "jedis", "Lettuce", "Glide"}
 )
 
 // ioredisAside starts the names of the connections that ioredis keeps for itself, as to ask for the map.
