@@ -12,6 +12,8 @@ Beside one batch of 2,000 `ZADD`s, other users had 168 of 240 small writes refus
 
 **Cost.** A map's upkeep for each call that enters a window. Both kinds may have their unearned seats at once. A pipeline under 32 KiB, of dear calls on many partitions, is no bulk load, and still counts among the others.
 
+It also seems to cost refusals where processors are short. With a checker and sixteen processes on three cores of a busy host, a calm spell of 40,000 to 60,000 requests had 46 to 351 errors in five runs with this fix, and 1 to 64 in four without. Two pairs differed in nothing else: 138 and 178, against 4 and 64. No answer was wrong. Our guess is that calls which used to wait behind a batch now add to the load. Allowing the others only the trickle while the common ledger is late has not been tried.
+
 **Test.** `TestOthersFindRoomBesideABatchThatTurnsOutDear`, in `admission`.
 
 ## The queue for the disk
