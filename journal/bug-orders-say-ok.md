@@ -14,6 +14,8 @@ A cell gave one answer whether or not it acted, and the node stopped at the firs
 
 A cell says whether it took the order. The node waits for all, names those that did, and fails if one refused or none took it (`node/orders.go`).
 
+A test on a busy host then showed that such an order was not safe to repeat, as its report said. A shard that had taken `declare-lost` for its own region, and still waited for other regions, refused the repeat as "a region cannot declare itself lost". It now says that it has taken it (`TestAnOrderAboutItsOwnRegionCanBeRepeated`).
+
 ## Cost
 
 A script that gives an order which is not needed now sees it fail.

@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"regexp"
 	"testing"
 
 	"github.com/homestead-db/homestead/internal/base/partition"
@@ -159,9 +160,14 @@ func TestDataThatIsDamagedEverywhereIsRefused(t *testing.T) {
 				})
 			}
 			for _, region := range w.cluster.Regions { // or else every read would be refused for want of the logs
+				// The damaged shard cannot take it if its members are behind their leader.
+				var said string
 				w.eventually("the order to be taken", func() error {
-					_, err := w.order(region, "declare-lost", region)
-					return err
+					output, _ := w.order(region, "declare-lost", region)
+					if said += output; !regexp.MustCompile(`took the order: [0-9, ]*2`).MatchString(said) {
+						return errors.New(output)
+					}
+					return nil
 				})
 			}
 			for _, region := range w.cluster.Regions {

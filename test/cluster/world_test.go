@@ -62,9 +62,10 @@ func startWith(tb testing.TB, o dev.Options) world {
 	return w
 }
 
-// connect returns a client that never resends, so that tests see every outcome.
+// connect returns a client that never resends, so that tests see every outcome. Once as many dials
+// have failed as its pool has places, it would repeat the last error for a second, even if the node is back.
 func (w world) connect(addr string) *redis.Client {
-	client := redis.NewClient(&redis.Options{Addr: addr, Protocol: 2, IdentitySuffix: "patient", MaxRetries: -1, DialerRetries: 1, PoolSize: 64})
+	client := redis.NewClient(&redis.Options{Addr: addr, Protocol: 2, IdentitySuffix: "patient", MaxRetries: -1, DialerRetries: 1, PoolSize: 1 << 14})
 	w.Cleanup(func() { _ = client.Close() })
 	return client
 }

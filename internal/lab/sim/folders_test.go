@@ -166,6 +166,19 @@ func TestTwoEmptiedRegionsGoOnOnceTheyAreDeclaredLost(t *testing.T) {
 	})
 }
 
+// One shard may have missed it, while the others go on waiting for other regions' orders.
+func TestAnOrderAboutItsOwnRegionCanBeRepeated(t *testing.T) {
+	t.Parallel()
+	play(t, func(w *world) {
+		w.unattended = true
+		w.wipe(slices.Concat(w.nodesIn(usWest), w.nodesIn(usEast), w.nodesIn(euWest))...)()
+		w.run(8 * second)
+		for _, region := range []topology.Region{usWest, usWest, usEast, euWest} {
+			w.insist(region, call.DeclareLost, region)
+		}
+	})
+}
+
 func TestOneLostRegionAndADiskInEachOtherNeedNobody(t *testing.T) {
 	t.Parallel()
 	play(t, func(w *world) {
