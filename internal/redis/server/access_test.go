@@ -1,11 +1,13 @@
 package server
 
 import (
+	"context"
 	"crypto/ed25519"
 	"crypto/rand"
 	"crypto/tls"
 	"crypto/x509"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 )
@@ -74,8 +76,17 @@ func TestKnownPasswordsNeedNoTurnAtTheSlowHash(t *testing.T) {
 	r.passwords.turn <- struct{}{} // as during a flood of guesses
 	r.dial().play(`
 		AUTH root guess -> -WRONGPASS…
-		AUTH root root-secret -> OK
-		AUTH reader guess -> -TRYAGAIN: …`)
+		AUTH root root-secret -> OK`)
+	var flood sync.WaitGroup
+	ctx, stop := context.WithCancel(t.Context())
+	defer flood.Wait()
+	defer stop()
+	flood.Go(func() {
+		for ; ctx.Err() == nil; time.Sleep(pollInterval) {
+			r.passwords.guesses.Add(1)
+		}
+	})
+	r.dial().play("AUTH reader guess -> -TRYAGAIN: …")
 }
 
 func TestHashPassword(t *testing.T) {

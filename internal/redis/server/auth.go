@@ -16,8 +16,10 @@ const (
 	// failureDelay is how long every failed attempt takes. It slows guessing, and
 	// hides whether the user exists.
 	failureDelay = 500 * time.Millisecond
-	// turnTimeout is how long an attempt waits for its turn to be hashed.
-	turnTimeout = time.Second
+	// An attempt waits for its turn to be hashed for turnTimeout, and then until floodGuesses others have
+	// proved wrong. Right ones are hashed once for each user, so that wait ends too, however slow the node.
+	turnTimeout  = time.Second
+	floodGuesses = 4
 	// rememberedWrong is how many of a user's wrong passwords need no second hash.
 	rememberedWrong = 256
 
@@ -37,6 +39,7 @@ type passwords struct {
 	digestSalt []byte
 	turn       turn
 	sources    sourceTurns
+	guesses    atomic.Uint64 // wrong passwords that have been hashed
 }
 
 type credentials struct {
@@ -94,7 +97,9 @@ func (p *passwords) check(from source, password []byte) (Right, error) {
 
 // learn finds out whether a password is right, unless another attempt does so meanwhile.
 func (p *passwords) learn(from source, user *credentials, password, digest []byte) error {
-	impatient := time.After(turnTimeout)
+	ended := make(chan struct{})
+	defer close(ended)
+	impatient := p.impatience(ended)
 	own, leave := p.sources.join(from)
 	defer leave()
 	if !own.await(impatient) {
@@ -108,12 +113,33 @@ func (p *passwords) learn(from source, user *credentials, password, digest []byt
 	}
 	penalty, hashed := time.After(failureDelay), !user.decides(digest)
 	if hashed {
-		user.hashAndNote(password, digest)
+		if user.hashAndNote(password, digest); user.digest.Load() == nil {
+			p.guesses.Add(1)
+		}
 	}
 	if p.turn.end(); hashed && user.digest.Load() == nil {
 		<-penalty
 	}
 	return nil
+}
+
+// impatience says when an attempt that begins now should stop waiting, unless it has ended.
+func (p *passwords) impatience(ended <-chan struct{}) <-chan time.Time {
+	impatient, enough := make(chan time.Time, 1), p.guesses.Load()+floodGuesses
+	go func() {
+		for {
+			select {
+			case <-ended:
+				return
+			case now := <-time.After(turnTimeout):
+				if p.guesses.Load() >= enough {
+					impatient <- now
+					return
+				}
+			}
+		}
+	}()
+	return impatient
 }
 
 // hashAndNote needs the node's turn.

@@ -69,6 +69,27 @@ func TestEverNewGuessesDelayNoOtherSource(t *testing.T) {
 	}
 }
 
+func TestASlowHashRefusesNoRightPassword(t *testing.T) {
+	users := testUsers(t)
+	synctest.Test(t, func(t *testing.T) {
+		p, err := newPasswords(users)
+		must(t, err)
+		p.turn.await(nil) // as a hash does on a busy node
+		var clients sync.WaitGroup
+		clients.Go(func() { _, _ = p.check(source{user: "root"}, []byte("last month's")) })
+		for _, name := range []string{"root", "root", "default", "default"} {
+			clients.Go(func() {
+				if _, err := p.check(source{user: name}, []byte(name+"-secret")); err != nil {
+					t.Errorf("%s got %v", name, err)
+				}
+			})
+		}
+		time.Sleep(10 * turnTimeout)
+		p.turn.end()
+		clients.Wait()
+	})
+}
+
 func TestGuessesFromTheSameSourceDelayNobody(t *testing.T) {
 	users, from := testUsers(t), source{user: "root"}
 	var signIn error
