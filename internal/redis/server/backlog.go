@@ -109,7 +109,9 @@ func (c *conn) readAhead() {
 			break
 		}
 	}
-	b.judge(full(), c.now)
+	if b.judge(full(), c.now); full() {
+		c.spoolInput()
+	}
 	c.settle()
 }
 

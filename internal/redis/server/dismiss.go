@@ -31,6 +31,8 @@ type dismissal struct {
 	withheld    []byte // the last byte of the replies so far
 	due         bool   // the next request outside a transaction ends the connection
 	refusing    bool   // no more calls start
+	brisk       bool   // it has lately sent much
+	received    int    // bytes since that was judged
 
 	requests                      uint64
 	progress                      int64 // requests and delivered bytes, together

@@ -87,8 +87,19 @@ func (c *conn) readRequests() {
 	}
 }
 
-// read fills buf from the socket. It returns an error unless buf is full.
+// read fills buf with the input behind the backlog. It returns an error unless buf is full.
 func (c *conn) read(buf []byte) (n int, err error) {
+	if n, err = c.readSpool(buf); err == nil {
+		var more int
+		more, err = c.readSocket(buf[n:])
+		n += more
+	}
+	c.arrive(n)
+	c.dismissal.received += n
+	return n, err
+}
+
+func (c *conn) readSocket(buf []byte) (n int, err error) {
 	for size := 0; n < len(buf) && err == nil; n += size {
 		if c.secure == nil {
 			size, err = c.socket.Read(buf[n:])
@@ -96,7 +107,6 @@ func (c *conn) read(buf []byte) (n int, err error) {
 			size, err = c.secure.Read(buf[n:])
 		}
 	}
-	c.arrive(n)
 	return n, err
 }
 

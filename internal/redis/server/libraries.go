@@ -10,8 +10,12 @@ import (
 var (
 	// pipelineResenders send a whole pipeline again if its connection ends.
 	pipelineResenders = []string{"go-redis", "redis-py"}
+	// timeWholeSends may do so too if it takes long to send, and nothing shows how long.
+	timeWholeSends = []string{"redis-py"}
 	// multiplexers match replies to requests one by one, and resend none that was answered.
 	multiplexers = []string{"ioredis", "node-redis", "rueidis", "Glide"}
+	// otherMultiplexers are said to do the same, but have not been run.
+	otherMultiplexers = []string{"Lettuce", "SE.Redis"}
 	// onNodeJS discard the replies that they have yet to read, if a write meets a reset.
 	onNodeJS = []string{"ioredis", "node-redis"}
 	// closeTogether may close all their connections when one fails, and then go on with a transaction without its WATCH.

@@ -31,6 +31,8 @@ type limits struct {
 	probeTime time.Duration
 	// batchTime is how long a pipeline's requests go on being started, if it has a cutoff.
 	batchTime time.Duration
+	// spoolBytes of all batches together may wait on the disk.
+	spoolBytes int64
 }
 
 var defaultLimits = limits{
@@ -43,6 +45,7 @@ var defaultLimits = limits{
 	roomTimeout:   time.Second,
 	probeTime:     500 * time.Millisecond,
 	batchTime:     3 * time.Second,
+	spoolBytes:    8 << 30,
 }
 
 // anonymousLimits leave room to authenticate, and for little else.

@@ -13,6 +13,9 @@ import (
 // client would send again.
 const partingPolls = 2 * restlessPolls
 
+// A client that sends briskBytes in briskPolls may be amid one, though it never gets ahead of the node.
+const briskBytes, briskPolls = 128 << 10, restlessPolls / 2
+
 // stuckPolls is how long one may go without sending a request or taking a reply.
 const stuckPolls = 2 * partingPolls
 
@@ -40,21 +43,34 @@ func (c *conn) pollParting(polls int) (done bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	d, restless := &c.dismissal, polls >= restlessPolls
+	if polls%briskPolls == 0 {
+		d.brisk, d.received = d.received >= briskBytes, 0
+	}
 	switch {
 	case c.closed || c.stopped.Load():
 		return true
 	case c.uses(multiplexers...) || c.fellSilent():
 		d.due = true
-	case restless && c.uses(pipelineResenders...):
+	case restless && c.mayResendPipeline():
 		d.refusing = true // which brings its batch to an end
 	case restless:
 		d.due = true
 	}
-	amidBatch := d.refusing && (c.backlog.bulk(c.now) || c.output.waiting() > 0) && !d.due
+	amidBatch := d.refusing && (d.brisk || c.backlog.bulk(c.now) || c.leavesRepliesUnread()) && !d.due
 	if d.due && c.tx == nil || polls >= partingPolls && !amidBatch {
 		c.stopReading()
 	}
 	return c.stopped.Load()
+}
+
+// mayResendPipeline takes an unknown library for one that does, if that could repeat a write.
+func (c *conn) mayResendPipeline() bool {
+	return c.uses(pipelineResenders...) || c.wrote.Load() && !c.uses(otherMultiplexers...)
+}
+
+// leavesRepliesUnread shows a client that sends a whole pipeline first, unless a proxy takes them.
+func (c *conn) leavesRepliesUnread() bool {
+	return c.output.waiting() > 0 || c.socket.Undelivered() >= fullSocketBytes
 }
 
 // pollGone reports whether the connection has ended. It cuts off one that is getting nowhere.

@@ -39,8 +39,14 @@ func TestAStopWaitsForATransaction(t *testing.T) {
 }
 
 func TestAStopNeverSplitsAPipeline(t *testing.T) {
+	for _, library := range []string{"go-redis", "unknown"} {
+		t.Run(library, func(t *testing.T) { testAStopAmidAPipeline(t, library) })
+	}
+}
+
+func testAStopAmidAPipeline(t *testing.T, library string) {
 	r := startRig(t, nil)
-	p, pollUpTo := parting(r, "go-redis")
+	p, pollUpTo := parting(r, library)
 	const step = dismissalPolls / 2
 	sent := 0
 	for ; sent*step < restlessPolls+2*step; sent++ { // parts of one pipeline
@@ -61,6 +67,50 @@ func TestAStopNeverSplitsAPipeline(t *testing.T) {
 		}
 	}
 	p.expectEnd()
+}
+
+func TestAStopTellsASlowPipelineFromAClientThatReadsAsItSends(t *testing.T) {
+	for _, reads := range []bool{false, true} {
+		r := startRig(t, nil)
+		p, pollUpTo := parting(r, "unknown")
+		p.play("INCR k -> 1")
+		c, closed := r.connections()[0], false
+		for !reads && c.socket.Undelivered() < 4*chunkBytes { // which the kernel has room for
+			sent := int(r.Stats().Commands)
+			p.send("ECHO " + strings.Repeat("x", readBytes/4))
+			r.awaitCommands(sent + 1)
+			r.awaitIdle()
+		}
+		for polls := 0; polls < 2*partingPolls && !closed; polls += dismissalPolls / 2 {
+			sent := int(r.Stats().Commands)
+			p.send("PING")
+			r.awaitCommands(sent + 1)
+			closed = pollUpTo(polls)
+		}
+		if closed != reads {
+			t.Errorf("with its replies taken: %v, closed: %v", reads, closed)
+		}
+		must(t, p.Close())
+	}
+}
+
+func TestAStopWaitsForAPipelineWhoseRepliesAProxyTakes(t *testing.T) {
+	r := startRig(t, nil)
+	p, pollUpTo := parting(r, "unknown")
+	p.play("INCR k -> 1")
+	const step = dismissalPolls / 2
+	for polls := 0; polls < 2*partingPolls; polls += step {
+		for range 4 { // none of which is a batch by itself
+			sent := int(r.Stats().Commands)
+			p.send("CLIENT SETNAME " + strings.Repeat("x", briskBytes*step/briskPolls/2)) // for a short reply
+			r.awaitCommands(sent + 1)
+			r.awaitIdle()
+		}
+		if pollUpTo(polls) {
+			t.Fatal("the connection was closed in a pipeline")
+		}
+	}
+	must(t, p.Close())
 }
 
 func TestAnIoredisWithoutANameIsKnownByItsOpening(t *testing.T) {

@@ -67,6 +67,8 @@ type Options struct {
 	Budget *budget.Budget
 	// KeptFiles, unless nil, counts the open files that the data has taken from clients' share.
 	KeptFiles *atomic.Int64
+	// Scratch, unless nil, is where a batch may wait whose sender cannot.
+	Scratch *Scratch
 	// Closed, unless empty, is the error with which all but operators are turned away.
 	Closed string
 	// TokenKey signs session tokens. The whole cluster shares it.
@@ -111,6 +113,8 @@ type Server struct {
 	rejected, dropped, authFailures, refused, unknown atomic.Uint64
 	// lineMoved says that the first in line for the budget has read replies or had its turn, since the patrol last looked.
 	lineMoved atomic.Bool
+	// The connections that have a spool, and the bytes in their files.
+	spools, spooled atomic.Int64
 	// See fragile.go.
 	fragile, closing atomic.Int32
 

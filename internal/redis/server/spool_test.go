@@ -1,0 +1,124 @@
+package server
+
+import (
+	"fmt"
+	"io"
+	"net"
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/homestead-db/homestead/internal/lab/knownbug"
+)
+
+// spoolCount requests of 5 kB are more than a window, a backlog and both sockets hold.
+const spoolCount = 12_000
+
+// startSpooling has redis-py send a batch to a backend that answers nothing.
+func startSpooling(t *testing.T, adjust func(*Scratch, *limits)) (r *rig, p *peer, sent <-chan error) {
+	scratch := &Scratch{Dir: t.TempDir(), HasRoom: func() bool { return true }}
+	r = startRig(t, func(o *Options, l *limits) {
+		o.Scratch, l.roomTimeout = scratch, time.Hour
+		adjust(scratch, l)
+	})
+	p = r.dial()
+	p.play("CLIENT SETINFO LIB-NAME redis-py -> OK")
+	r.backend.hold()
+	var batch strings.Builder
+	for i := range spoolCount {
+		fmt.Fprintf(&batch, "HS.DO k RUN 3 SET {k}v %05000d 3 INCRBY k %d\r\n", i, i)
+	}
+	result := make(chan error, 1)
+	go func() {
+		_, err := io.WriteString(p, batch.String())
+		result <- err
+	}()
+	return r, p, result
+}
+
+// awaitSending stands in for the answers and timers that wake a connection which waits for room.
+func (r *rig) awaitSending(what string, done func(*conn) bool) {
+	c := r.connections()[0]
+	eventually(r.t, what, func() bool {
+		c.task.Wake()
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		return done(c)
+	})
+}
+
+func (r *rig) resume() {
+	eventually(r.t, "a call has started", func() (started bool) {
+		r.backend.locked(func() {
+			for _, c := range r.backend.held {
+				r.backend.run(c)
+				go c.Done(c)
+			}
+			if started = len(r.backend.held) > 0; started {
+				r.backend.held, r.backend.holding = nil, false
+			}
+		})
+		return started
+	})
+}
+
+func expectWholeBatch(r *rig, p *peer) {
+	r.resume()
+	for i := range spoolCount {
+		p.expect(fmt.Sprintf("…OK %d]]", i*(i+1)/2))
+	}
+	eventually(r.t, "the file is gone", func() bool { return r.spools.Load() == 0 && r.spooled.Load() == 0 })
+}
+
+func TestRedisPyIsNotHeldUpInSendingABatch(t *testing.T) {
+	r, p, sent := startSpooling(t, func(*Scratch, *limits) {})
+	r.awaitSending("all is sent", func(*conn) bool { return len(sent) > 0 })
+	must(t, <-sent)
+	if names, err := os.ReadDir(r.options.Scratch.Dir); err != nil || len(names) > 0 {
+		t.Errorf("the folder has %v: %v", names, err)
+	}
+	expectWholeBatch(r, p)
+}
+
+func TestABatchThatTheDiskCannotTakeIsSlowed(t *testing.T) {
+	for name, adjust := range map[string]func(*Scratch, *limits){
+		"no folder": func(s *Scratch, _ *limits) { s.Dir += "/missing" },
+		"the limit": func(_ *Scratch, l *limits) { l.spoolBytes = 3 * spoolChunk },
+	} {
+		t.Run(name, func(t *testing.T) {
+			r, p, sent := startSpooling(t, adjust)
+			r.awaitSending("the spool is full", func(c *conn) bool { return c.spool != nil && c.spool.full })
+			if held := r.spooled.Load(); held > r.limits.spoolBytes {
+				t.Errorf("the file has %d bytes", held)
+			}
+			expectWholeBatch(r, p)
+			must(t, <-sent)
+		})
+	}
+}
+
+func TestRedisPyIsNotHeldUpByAFullDisk(t *testing.T) {
+	r, p, sent := startSpooling(t, func(s *Scratch, _ *limits) { s.HasRoom = func() bool { return false } })
+	r.awaitSending("it has stopped", func(c *conn) bool { return len(sent) > 0 || c.spool != nil && c.spool.full })
+	heldUp := len(sent) == 0
+	expectWholeBatch(r, p)
+	knownbug.Expect(t, "slowed-batch-repeats-in-asyncio", func(t testing.TB) {
+		if heldUp {
+			t.Fatal("the sender has to wait for the batch to run")
+		}
+	})
+}
+
+func TestTheSpoolOfAResetConnectionIsDropped(t *testing.T) {
+	r, p, sent := startSpooling(t, func(*Scratch, *limits) {})
+	r.awaitSending("all is sent", func(*conn) bool { return len(sent) > 0 })
+	must(t, <-sent)
+	must(t, p.Conn.(*net.TCPConn).SetLinger(0))
+	must(t, p.Close())
+	r.resume()
+	eventually(t, "it has ended", func() bool { return r.Stats().Connections == 0 && r.spools.Load() == 0 })
+	if ran := r.Stats().Commands; ran > spoolCount/2 {
+		t.Errorf("%d requests ran", ran)
+	}
+}
