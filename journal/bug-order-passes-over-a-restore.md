@@ -18,7 +18,7 @@ Letting a recovery adopt a retired replica's data was turned down. It would join
 
 ## Cost
 
-If a replaced node returns just when its successors' folders are gone for good, it must be stopped before the order is taken. Status says so.
+If a replaced node returns just when its successors' folders are gone for good, it must be stopped before the order is taken. Status says so. A default seed of the simulation met that, as its operator did not read that far, and now does as it says. The product cannot spare it the step: that replica had heard of its successors while its cell was in doubt, just as a restored one does.
 
 Only the retired replica's own region refuses. That is enough for `declare-lost`, which each waiting region must take. `start-empty` is still taken by a region that has no backup at all, and the others then set theirs aside.
 

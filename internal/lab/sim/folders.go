@@ -1,7 +1,9 @@
 package sim
 
 import (
+	"regexp"
 	"slices"
+	"strings"
 
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/core/call"
@@ -14,8 +16,22 @@ func (p *process) mourn(c *cell.Cell) {
 	for _, id := range c.Unmounted() {
 		if p.processes[id-1].node.Region == p.node.Region && p.bereaved().Len() >= min(2, p.regions-1) {
 			p.cover("operator: declare a folder lost")
+			p.stopKeepers(c)
 			order := call.Request{Kind: call.DeclareNodeLost, Node: id, Slot: p.cluster.SlotsOf(c.Shard()).First}
 			p.life.deliver(p.life.host.Prepare(&call.Call{Request: order, Done: func(*call.Call) {}}))
+		}
+	}
+}
+
+// keepers matches the former members that a status says to stop, before an order is taken.
+var keepers = regexp.MustCompile(`stop ([^;]+), and keep theirs`)
+
+func (w *world) stopKeepers(c *cell.Cell) {
+	if named := keepers.FindStringSubmatch(c.Status().Waiting); named != nil {
+		for _, p := range w.nodes() {
+			if slices.Contains(strings.Split(named[1], ", "), p.node.Name) {
+				w.stopForAnOrder(p)
+			}
 		}
 	}
 }
