@@ -4,6 +4,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/homestead-db/homestead/internal/lab/knownbug"
 	"github.com/homestead-db/homestead/internal/lab/model"
 	"github.com/homestead-db/homestead/internal/lab/model/modeltest"
 )
@@ -19,6 +20,8 @@ var (
 	outranking = Budget{Restarts: 1, Reboots: 1, Timeouts: 2, Orders: 1, Checkpoints: 1, Damages: 1, Bootstraps: 2, Elections: 3, Writes: 2}
 	// overwritten is what it takes for a member to miss a recovery, and then be left alone halfway to its end.
 	overwritten = Budget{Restarts: 3, EmptyDisks: 3, Timeouts: 1, Delays: 1, Bootstraps: 1, Elections: 1, Writes: 1}
+	// twoVerdicts is what it takes for two leaders to end the same recovery, each in its own log.
+	twoVerdicts = Budget{Restarts: 2, EmptyDisks: 2, Timeouts: 1, Checkpoints: 1, Bootstraps: 1, Elections: 2, Writes: 1}
 )
 
 func TestTheRulesHold(t *testing.T) {
@@ -49,10 +52,10 @@ func TestTheRulesHoldAtLarge(t *testing.T) {
 		Budget{Restarts: 3, EmptyDisks: 3, OldDisks: 3, Reboots: 3, Bootstraps: 2, Elections: 2, Writes: 1},
 		Budget{Restarts: 2, Reboots: 2, Timeouts: 1, Orders: 1, Bootstraps: 3, Elections: 3, Writes: 1},
 		overwritten,
-		Budget{Restarts: 2, EmptyDisks: 2, Timeouts: 1, Checkpoints: 1, Bootstraps: 1, Elections: 2, Writes: 1},
-		Budget{Restarts: 2, EmptyDisks: 1, OldDisks: 1, Timeouts: 1, Checkpoints: 1, Bootstraps: 1, Elections: 2, Writes: 1},
+		twoVerdicts, // which fails: see TestARebuildCostsNoPromiseThatWasMadeInDoubt
+		Budget{Restarts: 2, EmptyDisks: 1, OldDisks: 1, Timeouts: 1, Checkpoints: 1, Bootstraps: 1, Elections: 2, Writes: 1}, // likewise
 		Budget{Restarts: 1, Reboots: 1, Timeouts: 1, Orders: 1, Checkpoints: 1, Damages: 1, Bootstraps: 2, Elections: 2, Writes: 1},
-		Budget{Restarts: 1, Reboots: 1, Timeouts: 1, Delays: 1, Orders: 1, Checkpoints: 1, Bootstraps: 2, Elections: 2, Writes: 1},
+		Budget{Restarts: 1, Reboots: 1, Timeouts: 1, Delays: 1, Orders: 1, Checkpoints: 1, Bootstraps: 2, Elections: 2, Writes: 1}, // likewise
 	)
 }
 
@@ -167,4 +170,18 @@ func TestAForgottenRootPutsTheCellInDoubt(t *testing.T) {
 	former.SameRoot = false
 	modeltest.Refute(t, after(former, b), NothingForgotten)
 	modeltest.Prove(t, func(b Budget) model.Spec[state] { return after(Current, b) }, b)
+}
+
+// Two leaders of one generation each end its recovery. The first has applied its own verdict, which nobody else has.
+func TestARebuildCostsNoPromiseThatWasMadeInDoubt(t *testing.T) {
+	spec := current(twoVerdicts).After(
+		"A saves a checkpoint at entry 2", "B crashes, and its disk is emptied", "C crashes, and its disk is emptied",
+		"B forms G3i of all three", "A is elected by B", "C switches to A's data as of entry 2", "C copies from A, which commits",
+		"A proposes a write", "C copies from A, which commits", "A ends a recovery from the other regions",
+	)
+	knownbug.Expect(t, "rebuild-drops-a-promise", func(t testing.TB) {
+		if v := model.Check(spec).Violation; v != nil {
+			t.Error(v)
+		}
+	})
 }

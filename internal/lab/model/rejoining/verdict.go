@@ -58,7 +58,7 @@ func (x *step) obey(i id) {
 	}
 	for _, j := range i.others() {
 		m, third, last := &x.from.members[j], size-i-j, x.from.tree[l.log]
-		if !m.inRaft() || m.term != l.term {
+		if !m.inRaft() || m.term != l.term || x.diverged(m, l) { // which takes no entries
 			continue
 		}
 		// Any one region will do, so it may know only what all of them do.
