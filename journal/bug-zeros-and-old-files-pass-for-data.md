@@ -12,6 +12,6 @@
 
 **Left.** A backup that was copied over a folder *before* its upgrade, or in the case of `ONCE` ids before the checkpoint that follows. Those releases stored nothing but a table's size and bounds, and a file's number of ids, so two such files can be told apart by nothing on the disk.
 
-**Tests.** `TestASpoiledFileGivesTheRightDataOrDamage`, `TestTheScrubFindsZerosThatLookLikePadding`, `TestNoTwoLivesGiveATableTheSameName`, `TestAnOldTableOfTheSameSizeIsNoticed`.
+**Tests.** `TestASpoiledFileGivesTheRightDataOrDamage`, `TestTheScrubFindsZerosThatLookLikePadding`, `TestNoTwoLivesGiveATableTheSameName`, `TestAnOldTableOfTheSameSizeIsNoticed`. `TestAnOldTableOfTheSameSizeIsNoticedAtAnUpgrade` shows what is left, and is expected to fail.
 
 **What failed.** Sizes alone: two stores that had taken the same writes with other values had tables of the same size. A random padding still left one chance in 1,024.

@@ -52,7 +52,7 @@ func (v *volumes) mount(p *process, missing int) {
 // Any nodes start without any of their volumes, often amid a recovery or a change of members, and nobody gives an order.
 func TestAnyVolumesGoAndComeBack(t *testing.T) {
 	t.Parallel()
-	first, last := flaggedSeeds(t, 8)
+	first, last := flaggedSeeds(t, 12)
 	for seed := first; seed <= last; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()

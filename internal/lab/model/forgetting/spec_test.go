@@ -43,6 +43,9 @@ func TestTheRulesHold(t *testing.T) {
 func TestTheRulesHoldAtLarge(t *testing.T) {
 	modeltest.SkipUnlessLarge(t)
 	modeltest.Prove(t, current, Budget{Swaps: 5, Reboots: 1, Writes: 2}, longer, Budget{Swaps: 3, Writes: 1, Doubts: 2, Recoveries: 2})
+	without := func(b Budget) model.Spec[state] { return Spec(unshared(), b) }
+	modeltest.Prove(t, without, Budget{Swaps: 5, Reboots: 1, Writes: 2}, longer, Budget{Swaps: 3, Writes: 1, Doubts: 2, Recoveries: 2})
+	modeltest.Prove(t, func(b Budget) model.Spec[state] { return without(b).After(nobodyCanTell...) }, longest)
 }
 
 func TestEachRuleIsNeeded(t *testing.T) {

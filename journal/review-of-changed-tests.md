@@ -1,0 +1,54 @@
+# A review of the tests that were changed
+
+A model that wrote none of them read every test, checker and budget that lost or changed lines from 0a4de6c to bdf15e2, and some older commits. It also compared the scripts of `test/faults` with their finders' originals, where it had those. What is not listed was as strict as before.
+
+## Restored or tightened
+
+| Test | Was weaker, as |
+|---|---|
+| `TestAnOldTableOfTheSameSizeIsNoticed` | It had come to start after the upgrade. The case before that is still open, and is `TestAnOldTableOfTheSameSizeIsNoticedAtAnUpgrade`. |
+| `TestAnyVolumesGoAndComeBack` | It had gone from 12 seeds to 8. All 12 pass. |
+| `forgetting` | Its rules are taken out one by one beside `Shared`, but only a small budget showed that the rest hold without that. The large ones now do. |
+| `real_folders_back_stop_every_region.py` | It read confirmed writes as absent, and went on. |
+| Four scripts that empty two regions | They gave up any folder that status named, even a sound region's. |
+
+## Weaker, and left so
+
+| Test | Verdict |
+|---|---|
+| `TestBatchesAreFinishedWhateverTheyCost` | Its client now calls itself `patient`, and it **fails without that**. So v0.5.0's "nothing fails, however large the batch" is lost for go-redis: the price of [not running a pipeline twice](bug-long-pipeline-runs-again.md). |
+| `TestNoMoveLeavesALaneWithOnePossiblePartner` | It passed, and for ordered moves is now [expected to fail](bug-move-stops-the-new-home.md). |
+| `TestAClientThatSaysNothingAboutItselfSeesOnePrimary` | The same, as [its fix was undone](bug-cluster-clients-lose-their-order.md). |
+| `peer_certificates_expire.py` | Once they have expired it restarts all nodes together, as the manual now says. A rolling renewal at that point is no longer tested, and was not mended. |
+| The trap for rebuilds, in aa31b34 | During a load it harasses only one region. With all regions put back for a third of those runs, no further fixed seed failed, but none came to a crash amid a switch. That was not kept, and nor was it shown to be the cause. |
+| `TestBusyNodesSyncAtMostTwiceABeat`, in 3baaac1 | It allows 354 syncs a second, not 250, and less latency. It is a test of speed. |
+
+## Changed for a good reason
+
+| Change | Reason |
+|---|---|
+| `TestAConfirmedWriteInATailIsSetAside` stops the watch | With it on, it objects to the very write that the order gave up. |
+| `TestADiskThatWasTooSmallCatchesUpOnceTheDataFits` has a disk that fills by degrees | A real one does, and a test on real processes was added. |
+| `client_certificate_renewal.py` restarts the node | No release promised a reload. |
+| Holders are counted otherwise, in 3480b5f, ca16a52 and 2bef03d | Each counts just what a disk has, and `checkKept` now forbids more than the first check did. |
+| f6b253f discounted early entries | That was a loosening, and has since been removed. |
+| 824988d keeps the founding on wiped disks, in two tests | Without it one never comes to its order. The other passes either way. |
+| 4285ccb moved the frozen cold read to package `aio` | The test on a cluster [passed without the fix](bad-disks.md). |
+| 8ca3b16 and b1dd4de | Data that does not compress, and a flood through every node, are harder. |
+
+All 20 cases of the scripts that were adapted still fail on v0.5.0, each for its own bug.
+
+## The large budgets
+
+Each had one core of a busy machine, and 11 GB. 5114708 and eb219a3 had cut budgets that never ran to their end, and these still have not.
+
+| Model | Budgets | Outcome |
+|---|---|---|
+| `founding` | Both | They hold, in 1.3 and 2.3 million states. |
+| `founding` | The one that 5114708 cut | Stopped after 7 minutes |
+| `rejoining` | 8 of 13 | They hold, in up to 17 million states and 5 GB. |
+| `rejoining` | Three with a checkpoint | They **fail**, on [one bug](bug-rebuild-drops-a-promise.md), and the search ends there. |
+| `rejoining` | Two with three restarts and a reboot | Stopped near the limit on memory, after 7 and 14 minutes |
+| `rejoining` and `recovery` | The other three that were cut | Not run |
+
+One of the eight failed at first, through a fault of the model's: a member that had diverged could log an operator's order. In the code a stale member takes no entries, and now the model's does not.
