@@ -20,7 +20,7 @@ Such a founder waits up to a second for those answers. If another node has resta
 
 ## Tests
 
-`TestARepeatedOrderFinishesAfterTheFounderHasLostItsDisk`.
+`TestARepeatedOrderFinishesAfterTheFounderHasLostItsDisk`. With a restart too, `TestARepeatedOrderFinishesAfterALostDiskAndARestart` is expected to fail.
 
 ## What failed
 

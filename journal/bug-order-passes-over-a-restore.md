@@ -24,4 +24,4 @@ Only the retired replica's own region refuses. That is enough for `declare-lost`
 
 ## Tests
 
-The simulation's `TestNoOrderPassesOverARestoredReplicaThatHasRetired`, and `operator/restore_beside_a_later_node.py`.
+The simulation's `TestNoOrderPassesOverARestoredReplicaThatHasRetired`, and `operator/restore_beside_a_later_node.py`. `TestNoRegionStartsEmptyWhileAnotherHasARetiredReplica` is expected to fail.

@@ -10,6 +10,6 @@
 
 **Cost.** An unknown library that shares one connection, and never falls silent, cannot be told from a pipeline. It gets `TRYAGAIN:` for 2 s before it is closed, and at that rate for up to two minutes, which the stop then takes. Lettuce and StackExchange.Redis are spared by their names, though neither has been run.
 
-**Left.** A pipeline is still split if its sender halts in it for 300 ms, or is slower than that rate after 4 s while its replies are taken.
+**Left.** A pipeline is still split if its sender halts in it for 300 ms, or is slower than that rate after 4 s while its replies are taken. `TestAStopNeverSplitsAPipelineWhoseSenderHalts` and `TestAStopNeverSplitsASlowPipelineWhoseRepliesAProxyTakes` are expected to fail.
 
 **Tests.** `TestAStopNeverSplitsAPipeline`, `TestAStopTellsASlowPipelineFromAClientThatReadsAsItSends`, `TestAStopWaitsForAPipelineWhoseRepliesAProxyTakes` and `clients/stop_repeats_a_nameless_pipeline.py`.

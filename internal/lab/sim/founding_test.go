@@ -9,6 +9,7 @@ import (
 	"github.com/homestead-db/homestead/internal/core/call"
 	"github.com/homestead-db/homestead/internal/core/founding"
 	"github.com/homestead-db/homestead/internal/lab/history"
+	"github.com/homestead-db/homestead/internal/lab/knownbug"
 	"github.com/homestead-db/homestead/internal/node/status"
 )
 
@@ -412,5 +413,30 @@ func TestNoWriteIsTakenUntilTheFoundingIsFinished(t *testing.T) {
 		}
 		w.mustFound(w.gateway(usEast))
 		w.expectNext(usWest, w.homed(usWest, "user"), 0)
+	})
+}
+
+// The node that restarts can no longer say that it has served nothing.
+func TestARepeatedOrderFinishesAfterALostDiskAndARestart(t *testing.T) {
+	t.Parallel()
+	w := newWorld(newRandom(0), referenceLayout(), flaggedTrace())
+	w.unattended = true
+	var repeated *foundingOrder
+	if err := w.attempt(func() {
+		w.run(100 * millisecond)
+		w.interruptFounding()
+		w.wipe(w.nodes()[0])
+		w.kill(w.nodesIn(euWest)[0])
+		w.endFaults()
+		w.run(3 * second)
+		repeated = w.mustFound(w.gateway(usEast))
+		w.run(5 * second)
+	}); err != nil {
+		t.Fatal(err)
+	}
+	knownbug.Expect(t, "founder-lost-its-disk", func(t testing.TB) {
+		if !repeated.fresh {
+			t.Fatal("the order did nothing, and status says:", w.unsettled())
+		}
 	})
 }

@@ -79,3 +79,29 @@ func TestNoOrderPassesOverARestoredReplicaThatHasRetired(t *testing.T) {
 		})
 	}
 }
+
+// Only us-east has a backup, and the order goes to another region.
+func TestNoRegionStartsEmptyWhileAnotherHasARetiredReplica(t *testing.T) {
+	t.Parallel()
+	l := crampedLayout()
+	l.nodesPerRegion, l.lostAfter = 6, 5*second
+	playBug(t, "order-passes-over-a-restore", l, "the order was taken", func(w *world) {
+		founders, spares := w.nodesIn(usEast)[:3:3], w.nodesIn(usEast)[3:]
+		w.must(w.write(w.gateway(usEast), w.homed(usEast, "user")))
+		w.run(second)
+		restore := w.backUp()
+		w.evacuate(founders, spares)
+		w.unattended = true
+
+		later := spares[0].folder.directory
+		restart := all(restore(founders...), w.wipe(others(w.nodes(), founders...)...))
+		spares[0].folder.directory = later
+		restart()
+		w.run(10 * second)
+		waiting := w.leader(usEast).cells()[0].Status().Waiting
+		w.expect(strings.Contains(waiting, "begin again at step 1"), "status says: %s", waiting)
+		w.command(usWest, call.Request{Kind: call.StartEmpty})
+		w.run(3 * second)
+		w.expect(w.coverage["starting the shard empty, on an operator's order"] == 0, "the order was taken")
+	})
+}

@@ -89,3 +89,29 @@ func TestADiskThatIsTooSmallSeldomCopiesAndStillMakesAQuorum(t *testing.T) {
 		w.expect(w.keysOn(w.leader(usEast), name) == 0, "the cell did not take the delete")
 	})
 }
+
+// The disk has no room while it has the old data, and the cluster has deleted all of that.
+func TestADiskWhoseReserveIsGoneCatchesUpOnceTheDataFits(t *testing.T) {
+	t.Parallel()
+	playBug(t, "small-disk-stays-aside", referenceLayout(), "has not caught up", func(w *world) {
+		name, via, small := w.homed(usWest, "user"), w.gateway(usWest), others(w.nodesIn(usEast), w.leader(usEast))[0]
+		runOnEach := func(want string, words ...string) {
+			for i := range 20 {
+				key := fmt.Sprintf("%d{%s}", i, name)
+				reply := w.runCommand(via, []byte(name), partition.Slot([]byte(name)), slices.Insert(slices.Clone(words), 1, key)...)
+				w.expect(reply == want, "%s gave %q", words[0], reply)
+			}
+			w.run(3 * second)
+		}
+		runOnEach("+OK\r\n", "SET", "1")
+		w.repeatedly(func() {
+			if small.room = headroom.Ample; w.keysOn(small, name) > 0 {
+				small.room = headroom.Exhausted
+			}
+		})
+		w.run(3 * second)
+		runOnEach(":1\r\n", "DEL")
+		w.run(60 * second)
+		w.expect(w.keysOn(small, name) == 0, "%s has not caught up, although no data is left", small.node.Name)
+	})
+}

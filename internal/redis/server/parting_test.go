@@ -7,6 +7,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/homestead-db/homestead/internal/lab/knownbug"
 )
 
 // parting returns a client, and a way to poll it as a server that stops does, up to the given poll.
@@ -282,4 +284,35 @@ type askedContext struct {
 func (c askedContext) Err() error {
 	c.asked()
 	return c.Context.Err()
+}
+
+func TestAStopNeverSplitsAPipelineWhoseSenderHalts(t *testing.T) {
+	r := startRig(t, nil)
+	p, pollUpTo := parting(r, "unknown")
+	p.play("INCR k -> 1") // the first part
+	knownbug.Expect(t, "stop-splits-a-nameless-pipeline", func(t testing.TB) {
+		if pollUpTo(2 * dismissalPolls) {
+			t.Error("the connection was closed in a pipeline that had halted")
+		}
+	})
+	must(t, p.Close())
+}
+
+func TestAStopNeverSplitsASlowPipelineWhoseRepliesAProxyTakes(t *testing.T) {
+	r := startRig(t, nil)
+	p, pollUpTo := parting(r, "unknown")
+	p.play("INCR k -> 1")
+	closed := false
+	for polls := 0; polls < 2*partingPolls && !closed; polls += dismissalPolls / 2 {
+		sent := int(r.Stats().Commands)
+		p.send("INCR k")
+		r.awaitCommands(sent + 1)
+		closed = pollUpTo(polls)
+	}
+	must(t, p.Close())
+	knownbug.Expect(t, "stop-splits-a-nameless-pipeline", func(t testing.TB) {
+		if closed {
+			t.Error("the connection was closed in a slow pipeline")
+		}
+	})
 }

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"maps"
 	"path"
 	"slices"
@@ -25,6 +26,29 @@ func TestAnOldTableOfTheSameSizeIsNoticedAtAnUpgrade(t *testing.T) {
 			if complaint := s.trySpoiled(files, want, giveUp); complaint != nil {
 				t.Fatalf("%s from another store: %v", name, complaint)
 			}
+		}
+	})
+}
+
+// A checkpoint that fails ends the node. Each table is spoiled in place, once the process has opened it.
+func TestATableOfFormat4ThatDecaysWhileOpenFailsNoCheckpoint(t *testing.T) {
+	var failed error
+	for _, s := range []specimen{{true, 0, false}, {true, 0, true}, {true, 1, true}} {
+		old, want := s.files(1)
+		disk := old.disk()
+		sh := openTestShard(disk)
+		check(readEveryWay(sh, want))
+		for name, data := range old {
+			if path.Ext(name) == tableSuffix && len(filesIn(disk, testVolume, name)) > 0 {
+				must(must(disk.OpenReadWrite(testVolume+"/"+name, "")).WriteAt(make([]byte, len(data)), 0))
+			}
+		}
+		failed = cmp.Or(failed, switchToFresh.take(sh, want).Freeze([]byte("meta")).Write())
+		check(sh.store.Close())
+	}
+	knownbug.Expect(t, "a-bit-in-a-footer-or-options", func(t testing.TB) {
+		if failed != nil {
+			t.Fatal(failed)
 		}
 	})
 }
