@@ -16,7 +16,7 @@ Before either, a replica checks that what follows has all its entries that may h
 
 A replica learns that an entry is final later than its client may. So its whole log is applied first, and an entry that is not final counts if a leap of the epochs has passed over it, as every order leads to one. It is kept with the checkpoint's lanes, from which a recovery adopts it. A replica that has left its cell never sees what the cell has kept, so it sets its data aside if the cell has recovered without it.
 
-The copy ends at the first damage, and at first all that lay beyond was erased: one flipped bit in a table cost every order. The shard's own files are now linked in beside it (`TestDamageCostsDataThatIsSetAsideOnlyWhatItTouches`). They lack what had not been saved.
+The copy [used to end](bug-damage-cut-short-what-was-set-aside.md) at the first damage, and at first all that lay beyond was erased: one flipped bit in a table cost every order. The shard's own files are now linked in beside it (`TestDamageCostsDataThatIsSetAsideOnlyWhatItTouches`). They lack what had not been saved.
 
 The copy is begun only while the disk is above its reserve, which holds any one shard, and for one shard at a time. Until then the replica waits, and status says so.
 

@@ -28,7 +28,8 @@ var ErrMismatch = errors.New("a change does not fit the value that it is for")
 // Methods take a Delta that Cut has accepted, or that this package made.
 type Delta []byte
 
-const hashBytes = 8
+// HashBytes begin a Delta, and name its result.
+const HashBytes = 8
 
 // A piece is some bytes of a result.
 type piece struct {
@@ -85,10 +86,10 @@ func cutPiece(buf []byte) (p piece, rest []byte) {
 
 // Cut splits off the delta at the start of buf, unless that is malformed.
 func Cut(buf []byte) (d Delta, rest []byte, ok bool) {
-	if len(buf) < hashBytes {
+	if len(buf) < HashBytes {
 		return nil, nil, false
 	}
-	left, rest := cutNumber(buf[hashBytes:], MaxBytes)
+	left, rest := cutNumber(buf[HashBytes:], MaxBytes)
 	for left > 0 && rest != nil {
 		var p piece
 		p, rest = cutPiece(rest)
@@ -101,13 +102,13 @@ func (d Delta) hash() uint64 { return binary.LittleEndian.Uint64(d) }
 
 // Size returns that of the result.
 func (d Delta) Size() int {
-	size, _ := cutNumber(d[hashBytes:], MaxBytes)
+	size, _ := cutNumber(d[HashBytes:], MaxBytes)
 	return size
 }
 
 func (d Delta) pieces() iter.Seq[piece] {
 	return func(yield func(piece) bool) {
-		for _, rest := cutNumber(d[hashBytes:], MaxBytes); len(rest) > 0; {
+		for _, rest := cutNumber(d[HashBytes:], MaxBytes); len(rest) > 0; {
 			var p piece
 			if p, rest = cutPiece(rest); !yield(p) {
 				return

@@ -18,7 +18,7 @@ const (
 	givenUpMemoryBytes = 32 << 20
 	givenUpChunkBytes  = 1 << 20
 	unfinishedSuffix   = ".new"
-	// asSavedSuffix ends the name of a shard's own files, which are kept too if damage cuts the copy short.
+	// asSavedSuffix ends the name of a shard's own files, which are kept too if the copy meets damage.
 	asSavedSuffix = ".as-saved"
 )
 
@@ -67,12 +67,24 @@ func (k *Keepsake) Write() error {
 	return nil
 }
 
-// copyTo goes as far as the first damage.
+// copyTo begins again if it meets damage, in the slower way that passes over that.
 func (k *Keepsake) copyTo(other *Store) (damage, err error) {
 	sh, _, err := other.Shard(k.bounds)
+	if err != nil {
+		return nil, err
+	}
+	if damage, err = k.fill(sh, k.Chunk); damage != nil && err == nil && k.base != nil {
+		sh.Erase()
+		_, err = k.fill(sh, k.rescue().chunk)
+	}
+	return damage, err
+}
+
+// fill goes as far as the first damage that is reported.
+func (k *Keepsake) fill(sh *Shard, chunk func(cursor []byte, maxBytes int) (effects, next []byte, err error)) (damage, err error) {
 	for cursor, more := []byte(nil), true; more && err == nil; more = len(cursor) > 0 {
 		var effects []byte
-		if effects, cursor, err = k.Chunk(cursor, givenUpChunkBytes); errors.Is(err, ErrDamaged) {
+		if effects, cursor, err = chunk(cursor, givenUpChunkBytes); errors.Is(err, ErrDamaged) {
 			cursor, damage, err = nil, err, nil
 		} else if err == nil {
 			err = sh.Apply(effects)

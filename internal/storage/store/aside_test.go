@@ -3,7 +3,10 @@ package store
 import (
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 // Each damage is to the first thing of its kind that a copy reads.
@@ -45,6 +48,74 @@ func TestDamageCostsDataThatIsSetAsideOnlyWhatItTouches(t *testing.T) {
 		}
 		if most != before {
 			t.Errorf("%d keys could be read, and %d are set aside", before, most)
+		}
+	}
+}
+
+// setAsideDamaged spoils a text in the shard's files, and returns what the copy that is set aside then has.
+func setAsideDamaged(disk *vfs.MemFS, text string) content {
+	flipBit(disk, filesIn(disk, testVolume, "*"), text)
+	sh := openTestShard(disk)
+	check(sh.Apply(appendPut(nil, testSlots.First, Records, []byte("unsaved"), []byte("yes"))))
+	check(sh.Keepsake([]byte("meta")).Write())
+	dir := sh.store.GivenUp()[0] + "/" + volumeName(testSlots.First)
+	check(sh.store.Close())
+	sh = openTestShard(folderOf(disk, dir).disk())
+	defer func() { check(sh.store.Close()) }()
+	return must(dump(sh))
+}
+
+func scrambled(space Space, i int) string {
+	value := make([]byte, 200)
+	_, _ = rand.NewChaCha8([32]byte{byte(space), byte(i), byte(i >> 8)}).Read(value) // never fails
+	return string(value)
+}
+
+// diskOfTables has a checkpoint for each list of keys, in Records and in History.
+func diskOfTables(tables ...[]int) (*vfs.MemFS, content) {
+	disk, want := vfs.NewMem(), content{}
+	sh := openTestShard(disk)
+	for _, keys := range tables {
+		for _, i := range keys {
+			for _, space := range []Space{Records, History} {
+				key := fmt.Appendf(nil, "\x00\x00\x00\x00{u}%04d", i)
+				check(sh.Apply(appendPut(nil, testSlots.First, space, key, []byte(scrambled(space, i)))))
+				want[contentKey(testSlots.First, space, key)] = scrambled(space, i)
+			}
+		}
+		check(sh.Freeze([]byte("meta")).Write())
+	}
+	check(sh.store.Close())
+	want[contentKey(testSlots.First, Records, []byte("unsaved"))] = "yes"
+	return disk, want
+}
+
+func upTo(n int) (all []int) {
+	for i := range n {
+		all = append(all, i)
+	}
+	return all
+}
+
+func TestTheCopyThatIsSetAsideGoesOnBehindDamage(t *testing.T) {
+	for space, mostLost := range map[Space]int{Records: blockBytes/200 + 1, History: 1} {
+		for _, spoiled := range []int{0, 500, 999} {
+			disk, want := diskOfTables(upTo(1000))
+			got := setAsideDamaged(disk, scrambled(space, spoiled)[50:70])
+			lost := 0
+			for key := range want { // a table's last block of Records has pointers too
+				if _, kept := got[key]; !kept && (space == History || Space(key[slotKeyBytes]) == space) {
+					lost++
+				}
+			}
+			if lost < 1 || lost > mostLost {
+				t.Errorf("damage to key %d of space %d costs %d keys", spoiled, space, lost)
+			}
+			for key, value := range got {
+				if want[key] != value {
+					t.Errorf("%q is wrong", key)
+				}
+			}
 		}
 	}
 }

@@ -35,10 +35,9 @@ func (o *operands) MergeOlder(value []byte) error {
 // Finish does not fail for a misfit, which would stop Pebble's merges. Nor does it note one: the
 // value may be gone because a range deletion that is yet to be merged covers the deltas too.
 func (o operands) Finish(includesBase bool) (value []byte, _ io.Closer, err error) {
-	if includesBase {
-		if value, o = o[0], o[1:]; len(o) == 0 { // the one operand was a delta, of no value
-			return []byte(unfit), nil, nil
-		}
+	baseless := includesBase && len(o) == 1 // the one operand is a delta, of no value
+	if includesBase && !baseless {
+		value, o = o[0], o[1:]
 	}
 	var all delta.Delta
 	for _, operand := range o {
@@ -48,7 +47,9 @@ func (o operands) Finish(includesBase bool) (value []byte, _ io.Closer, err erro
 		}
 		all = compose(all, d)
 	}
-	if includesBase {
+	if baseless {
+		return marker(all), nil, nil
+	} else if includesBase {
 		return resolve(value, all), nil, nil
 	}
 	return all, nil, nil

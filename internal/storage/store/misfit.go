@@ -17,7 +17,7 @@ import (
 // copied like any other, and which no caller takes for data. The bank notes the misfit, and its replica
 // has the regions compare their data.
 
-// unfit is the marker. Its first byte is that of no record, and no transaction may put it.
+// unfit begins a marker. Its first byte is that of no record, and no transaction may put one.
 const unfit = "\x00a patch did not fit \x9c\x41\xe7\x05\xb8\x6d\x2f\xd3\x7a\x18\xc6"
 
 var (
@@ -28,13 +28,19 @@ var (
 // Unfit reports whether a value of Records stands for one that is lost, as a patch did not fit it.
 // A transaction that reads one fails until it is excused, as other replicas may have the value. For
 // one of Members it fails even then, unless it has a LossHandler.
-func Unfit(value []byte) bool { return string(value) == unfit }
+func Unfit(value []byte) bool {
+	return len(value) == len(unfit)+delta.HashBytes && string(value[:len(unfit)]) == unfit
+}
+
+// marker stands for the result of a name's last delta, however that was composed with earlier ones.
+// It has that result's hash, so that a verdict on one loss does not excuse the name's next.
+func marker(last delta.Delta) []byte { return append([]byte(unfit), last[:delta.HashBytes]...) }
 
 // resolve returns what some deltas make of a value.
 func resolve(value []byte, deltas ...delta.Delta) []byte {
 	value, err := delta.Resolve(value, deltas...)
 	if err != nil {
-		return []byte(unfit)
+		return marker(deltas[len(deltas)-1])
 	}
 	return value
 }
@@ -48,7 +54,7 @@ func compose(first, second delta.Delta) delta.Delta {
 	return both
 }
 
-// A NameHash stands for one name of a shard.
+// A NameHash stands for one name of a shard, with its marker.
 type NameHash uint64
 
 // misfits is what a bank has seen of those.
@@ -58,7 +64,7 @@ type misfits struct {
 }
 
 func (m *misfits) note(slot topology.Slot, r record) (name NameHash, known bool) {
-	name = NameHash(xxhash.Sum64(appendKey(nil, slot, r.name())))
+	name = NameHash(xxhash.Sum64(append(appendKey(nil, slot, r.name()), r.value()...)))
 	if excused := m.excused.Load(); excused != nil {
 		_, known = slices.BinarySearch(*excused, name)
 	}

@@ -52,3 +52,22 @@ func TestATableOfFormat4ThatDecaysWhileOpenFailsNoCheckpoint(t *testing.T) {
 		}
 	})
 }
+
+func TestAVerdictExcusesNoLaterMisfitWithTheSameResult(t *testing.T) {
+	news := secondMisfitIsNews(t, 2, false, false)
+	knownbug.Expect(t, "verdict-hid-a-later-misfit", func(t testing.TB) {
+		if !news {
+			t.Error("it opens no dispute")
+		}
+	})
+}
+
+func TestADamagedBlockCostsTheCopyThatIsSetAsideNoOtherTablesKeys(t *testing.T) {
+	disk, want := diskOfTables(upTo(100)[1:], []int{0, 100})
+	got := setAsideDamaged(disk, scrambled(Records, 100)[50:70])
+	knownbug.Expect(t, "damage-cut-short-what-was-set-aside", func(t testing.TB) {
+		if lost := len(want) - len(got); lost > 2 {
+			t.Errorf("a block of 2 keys costs %d", lost)
+		}
+	})
+}

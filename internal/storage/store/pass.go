@@ -59,11 +59,17 @@ func (at *place) Close() (err error) {
 	return err
 }
 
-func (p *pass) close() error {
+// rewind lets go of the iterators.
+func (p *pass) rewind() {
 	for _, at := range p.places {
 		if at.iterator != nil {
 			_ = at.iterator.Close() // each span has reported its own error
 		}
 	}
+	clear(p.places[:])
+}
+
+func (p *pass) close() error {
+	p.rewind()
 	return p.pinned.close()
 }

@@ -170,6 +170,43 @@ func TestAPatchThatDoesNotFitLosesOneValue(t *testing.T) {
 	}
 }
 
+// secondMisfitIsNews loses a value to the second of some edits, and has that excused. It then writes the value
+// again, and applies another edit that does not fit.
+func secondMisfitIsNews(t *testing.T, edit int, cold, saved bool) bool {
+	effects, _ := edits(t, 3)
+	s := must(Open("store", Options{FS: vfs.NewMem(), MemoryBytes: 1 << 20}))
+	defer func() { check(s.Close()) }()
+	sh := openShard(s, patchSlots)
+	misfit := func(patch []byte) bool {
+		check(sh.Apply(effects[0]))
+		check(sh.Freeze(nil).Write())
+		sh.Forget(0, func() bool { return cold })
+		if check(sh.Apply(patch)); saved {
+			check(sh.Freeze(nil).Write())
+		}
+		_, err := readPatched(sh)
+		return err != nil && sh.Misfit()
+	}
+	if !misfit(effects[2]) {
+		t.Fatal("the first patch fits")
+	}
+	sn := sh.Snapshot()
+	must(sn.Digest())
+	sh.Excuse(sn.Misfits())
+	sn.Close()
+	return misfit(effects[edit])
+}
+
+func TestAVerdictExcusesNoLaterMisfitOfTheName(t *testing.T) {
+	for _, cold := range []bool{false, true} {
+		for _, saved := range []bool{false, true} {
+			if !secondMisfitIsNews(t, 3, cold, saved) {
+				t.Errorf("cold %v, saved %v: it opens no dispute", cold, saved)
+			}
+		}
+	}
+}
+
 // The author lacks a write, and so has the value that this replica's base has.
 func TestAPatchIsNotFittedToAnOlderValue(t *testing.T) {
 	effects, _ := edits(t, 1)
@@ -186,7 +223,7 @@ func TestAPatchIsNotFittedToAnOlderValue(t *testing.T) {
 func TestTheMarkerOfAMisfitCannotBePut(t *testing.T) {
 	var tx Tx
 	openShard(NewMemory(), patchSlots).NewPending().Begin(&tx, 0)
-	if tx.Put(Members, []byte("k"), []byte(unfit)); tx.End() == nil {
+	if tx.Put(Members, []byte("k"), marker(make([]byte, 8))); tx.End() == nil {
 		t.Error("it was taken")
 	}
 }
