@@ -11,3 +11,5 @@
 **Cost.** Live traffic that fills its own link is slowed, and not refused.
 
 **Tests.** `TestABatchOnASlowLinkIsNoFlood` and `TestTheEndsOfRecordsAreFollowed`, in `server`.
+
+**Open.** Another model found that a proxy which ends TLS passes on whole records, and those of redis-py end where its requests do. So such a batch still looks like live traffic. `record/batch_behind_a_tls_proxy_refused.py` is expected to fail.

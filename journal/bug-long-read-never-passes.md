@@ -13,6 +13,8 @@
 | A token that has overflowed | `ERR` | The front end sends such a read as a strong one too. The first fix had inferred that from the route, and missed it. | It is `Promoted` too. |
 | A strong read ahead of it in the pipeline | `TRYAGAIN`, however often | The home went by whether the read was logged, which it is only behind a write. | Its sender says that it is `Queued`. |
 
+Opening every key at first deleted every overdue one, in a single entry. A model's `EXISTS` of 200,000 expired keys then caused elections. An attempt now goes on only to 10,000 (`TestAReadPastItsLimitDeletesOnlySoManyKeys`, `requests/read_of_many_expired_keys_stalls_the_shard.py`).
+
 **Turned down.** Holding the read until the write has ended, and then reading locally, fails once another write has followed it. Giving every read at the home the higher limit would let a lagging region's readers keep a partition's writes waiting.
 
 **Cost.** A partition's later writes wait for such a pipelined read, for as long as it runs. Two bytes in each forwarded call.

@@ -28,7 +28,6 @@ func (e *Replicator) waiting() bool {
 // DeclareLost lets the recovery go on without a region, whose data is then never used again.
 func (e *Replicator) DeclareLost(region topology.Region) error {
 	switch p, now := e.peer(region), e.env.Now(); {
-	case p == nil && e.GoesWithout(region):
 	case p == nil:
 		return errors.New("a region cannot declare itself lost")
 	case !e.waiting() || e.orders.regions.Has(region):

@@ -174,6 +174,22 @@ func TestAnOverdueKeyStaysDeletedPastALimit(t *testing.T) {
 	}
 }
 
+func TestAReadPastItsLimitDeletesOnlySoManyKeys(t *testing.T) {
+	h, long := newHome(t), "exists"+strings.Repeat(" k", MaxHomeSteps+1)
+	var names strings.Builder
+	for i := range maxUnmetDeletions + 1 {
+		h.do(fmt.Sprintf("set k%d 1 px 10", i))
+		fmt.Fprintf(&names, " k%d", i)
+	}
+	h.env.NowMillis += 20
+	for _, left := range []bool{true, false} {
+		h.expect(program(Single, long+names.String()), "-"+string(errTooManySteps))
+		if _, report := h.read(program(Single, "exists"+names.String())); report.Overdue != left {
+			t.Fatalf("overdue keys are left: %v", report.Overdue)
+		}
+	}
+}
+
 func TestANewSortedSetTakes16000LongMembers(t *testing.T) {
 	for _, size := range []int{64, 100, 256} {
 		var text strings.Builder
