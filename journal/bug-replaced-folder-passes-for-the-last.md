@@ -32,4 +32,4 @@ A cell with a new, damaged or half rebuilt member cannot be vouched for: it wait
 
 ## Still open
 
-Two regions that both return to other machines, without a reboot, hear of it only once a third answers. Two more cases have their own files: [a founder that missed the record](bug-founder-missed-a-stand-in.md), and [clusters of two regions](bug-two-regions-in-turn.md).
+Three cases have their own files: [two regions that move and return](bug-two-regions-move-and-return.md), [a founder that missed the record](bug-founder-missed-a-stand-in.md), and [clusters of two regions](bug-two-regions-in-turn.md).
