@@ -35,3 +35,7 @@ Of 1,500 with an offset of 8,000,000, 1,294 failed, as did 467 requests of other
 **Fix.** It gives up first, if the string would grow by more than a brief run may write.
 
 **Test.** `TestABriefRunPadsNoStringFar`, in `command`.
+
+## Open
+
+Another model sent 2,500 dear writes for many partitions at 5 Mbit/s. They never form a deep backlog, so they take the seats of live traffic, and 12 neighbours had some 200 requests refused. `admit.go` could go by `backlog.bulk()` instead, which has not been tried. `guards/trickled_batch_shuts_others_out.py` is expected to fail.
