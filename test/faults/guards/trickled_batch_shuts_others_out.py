@@ -1,7 +1,7 @@
 """limits.md: of "a pipeline of 32 KiB or more": "The rest is kept for other users, against whom those requests do not count, however costly they turn out."
 One client sends one batch of dear writes for many users of a shard, over a link of 5 Mbit/s (or the rate that is given). The node reads it as it comes, so it
 is never `deep`, and is seated among the other users' calls. They must not be refused. With --control the link has no limit, and the batch arrives at once."""
-import binascii, collections
+import collections
 from lib.dev import *
 
 SO_MAX_PACING_RATE, COUNT = 47, 2500
