@@ -22,6 +22,8 @@ Counting two declarations as a loss could empty the third member, which may hold
 
 Such a cell is emptied with no change in its count of losses. So another's recovery now also starts again if a cell's last recovery is earlier in the second round than in the first.
 
+Another model put them back during a power-off. The sound cells were then in doubt too, and it was they that halted, on the old folders' final entries. A cell in doubt is now stopped by no other in doubt whose region has had such an order. If the conflict is real, it shows again once either has recovered (`TestCellInDoubtIsNotStoppedByFoldersThatWereDeclaredLost`, `operator/declared_folders_stop_rebooted_regions.py`).
+
 ## Cost and limits
 
 A byte or more for each lineage in letters and records, in format 5. A conflict that shows only at the end of a copy costs that copy. A region that has yet to hear of the order, by beacon or in its own recovery, still halts the returning cell.

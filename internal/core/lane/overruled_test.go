@@ -55,3 +55,22 @@ func TestCellStopsIfItsFinalEntriesWereOverruled(t *testing.T) {
 		t.Fatalf("the cell stopped with %v", returned.stopped)
 	}
 }
+
+// Both have rebooted, and the other's conflicting entries may be from folders that an order gave up.
+func TestCellInDoubtIsNotStoppedByFoldersThatWereDeclaredLost(t *testing.T) {
+	for _, declared := range []Generation{0, 1} {
+		s := newShard(t)
+		c := s.cells[0]
+		c.write("kept")
+		s.run(time.Second)
+		c.state.lineages[1].Declared = declared
+		c.reform()
+		mortal, e := &mortalCell{testCell: c}, c.replicator
+		e.env, e.peer(1).beacon.InDoubt = mortal, true
+		rival := c.log().PointAt(c.log().Final)
+		rival.Epoch = rival.Epoch.leap(1)
+		if !e.stopIfOverruled(e.lanes[0], e.peer(1), rival) || (mortal.stopped == nil) != (declared != 0) {
+			t.Errorf("with an order in generation %d, the cell stopped with %v", declared, mortal.stopped)
+		}
+	}
+}
