@@ -144,15 +144,15 @@ func (n *node) diskTrouble() string {
 
 // scratch lends clients' batches the room that the data is far from needing.
 func (n *node) scratch() *server.Scratch {
-	const spareBytes = 1 << 30
+	const spareBytes, patience = 1 << 30, 500 * time.Millisecond
 	if n.config.IsGateway() {
 		dir := cmp.Or(os.Getenv("TMPDIR"), "/var/tmp") // as /tmp is often memory
-		return &server.Scratch{Dir: dir, HasRoom: func() bool {
+		return &server.Scratch{Dir: dir, Hangs: n.storeHangs, Patience: patience, HasRoom: func() bool {
 			usage, err := vfs.Default.GetDiskUsage(dir)
 			return err == nil && usage.AvailBytes > spareBytes
 		}}
 	}
-	return &server.Scratch{Dir: n.config.Dir, HasRoom: func() bool {
+	return &server.Scratch{Dir: n.config.Dir, Hangs: n.storeHangs, Patience: patience, HasRoom: func() bool {
 		usage := n.disk.Usage()
 		return n.disk.Level() == headroom.Ample && usage.FreeBytes > usage.ReserveBytes()+spareBytes
 	}}

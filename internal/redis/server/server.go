@@ -115,6 +115,8 @@ type Server struct {
 	lineMoved atomic.Bool
 	// The connections that have a spool, and the bytes in their files.
 	spools, spooled atomic.Int64
+	// overdueWrites to those files have yet to end. No spool is begun meanwhile.
+	overdueWrites atomic.Int32
 	// See fragile.go.
 	fragile, closing atomic.Int32
 

@@ -2,8 +2,13 @@ package server
 
 import (
 	"errors"
+	"io"
 	"os"
+	"sync"
 	"sync/atomic"
+	"time"
+
+	"github.com/homestead-db/homestead/internal/sys/poll"
 )
 
 // redis-py's asyncio client gives the sending of a whole pipeline one timeout, and then sends it all again.
@@ -18,20 +23,34 @@ const (
 	maxSpools, filesPerSpool = 64, 128
 )
 
-var errNoSpoolRoom = errors.New("there is no room for more")
+var (
+	errNoSpoolRoom = errors.New("there is no room for more")
+	errDiskIsLate  = errors.New("the disk has not responded")
+)
 
 // A Scratch is a folder for files that have no name.
 type Scratch struct {
 	Dir string
 	// HasRoom reports whether they may grow. It may block.
 	HasRoom func() bool
+	// Hangs reports that the disk is known not to respond. It does not block.
+	Hangs func() bool
+	// Patience is how long a connection waits for the disk to take one turn's input.
+	Patience time.Duration
+}
+
+type scratchFile interface {
+	io.ReaderAt
+	io.WriterAt
+	io.Closer
 }
 
 // A spool extends a socket's buffer. Its input is in the order of head, file and tail.
 type spool struct {
 	head, tail    []byte
-	file          *os.File
+	file          scratchFile
 	written, read int64
+	steps         sync.WaitGroup // on the disk, which may outlast the wait for them
 	// full says that the tail could not be written. The sender is then held up, until the spool is empty.
 	full bool
 }
@@ -41,7 +60,7 @@ func (c *conn) spoolInput() {
 	if c.spool == nil && !c.openSpool() {
 		return
 	}
-	s := c.spool
+	s, due := c.spool, poll.Now()+c.server.options.Scratch.Patience
 	for range chunksPerTurn {
 		if s.full || c.stopped.Load() {
 			return
@@ -50,7 +69,7 @@ func (c *conn) spoolInput() {
 		if s.tail = s.tail[:len(s.tail)+n]; err != nil {
 			return
 		}
-		if err := c.onDisk(func() error { return s.store(c.server) }); err != nil {
+		if err := c.storeTail(due); err != nil {
 			s.full = true
 			c.server.options.Logger.Debug("a batch cannot wait on the disk, so its sender is slowed", "error", err)
 		}
@@ -62,6 +81,9 @@ func (c *conn) openSpool() bool {
 	if server.options.Scratch == nil || !c.uses(timeWholeSends...) || c.socket.Unread() < fullSocketBytes {
 		return false
 	}
+	if server.overdueWrites.Load() > 0 || server.options.Scratch.Hangs() {
+		return false
+	}
 	if int(server.spools.Add(1)) > min(maxSpools, int(server.limits.files())/filesPerSpool) {
 		server.spools.Add(-1)
 		return false
@@ -70,25 +92,58 @@ func (c *conn) openSpool() bool {
 	return true
 }
 
-// store moves the tail to the file.
-func (s *spool) store(server *Server) (err error) {
-	scratch, size := server.options.Scratch, int64(len(s.tail))
-	if server.spooled.Load()+size > server.limits.spoolBytes || !scratch.HasRoom() {
+// storeTail moves the tail to the file. A write that is not done when it is due counts for nothing.
+func (c *conn) storeTail(due time.Duration) error {
+	s, server := c.spool, c.server
+	chunk, offset, ended := s.tail, s.written, make(chan struct{})
+	defer time.AfterFunc(due-poll.Now(), c.task.Wake).Stop()
+	err := c.onDisk(func() error { defer close(ended); return s.write(server, chunk, offset) }, func() bool { return c.now >= due })
+	if err == nil {
+		server.spooled.Add(spoolChunk)
+		s.written, s.tail = offset+spoolChunk, chunk[:0]
+	} else if errors.Is(err, errDiskIsLate) {
+		server.overdueWrites.Add(1)
+		go func() {
+			<-ended
+			server.overdueWrites.Add(-1)
+		}()
+	}
+	return err
+}
+
+func (s *spool) write(server *Server, chunk []byte, offset int64) error {
+	scratch := server.options.Scratch
+	if server.spooled.Load()+spoolChunk > server.limits.spoolBytes || !scratch.HasRoom() {
 		return errNoSpoolRoom
 	}
 	if s.file == nil {
-		if s.file, err = os.CreateTemp(scratch.Dir, ".batch"); err != nil {
+		file, err := os.CreateTemp(scratch.Dir, ".batch")
+		if err != nil {
 			return err
-		} else if err := os.Remove(s.file.Name()); err != nil {
+		}
+		s.file = file
+		if err := os.Remove(file.Name()); err != nil {
 			return err
 		}
 	}
-	if _, err := s.file.WriteAt(s.tail, s.written); err != nil {
-		return err
+	_, err := s.file.WriteAt(chunk, offset)
+	return err
+}
+
+// loadHead fetches the file's next chunk. There is no going on without it, so only the connection's end cuts
+// the wait short. A long one is a pause for this connection, as its client may have given up meanwhile.
+func (c *conn) loadHead() error {
+	s, began := c.spool, poll.Now()
+	chunk, offset := make([]byte, spoolChunk), s.read
+	ended := func() bool { return c.stopped.Load() || c.socket.Failed() }
+	err := c.onDisk(func() error { _, err := s.file.ReadAt(chunk, offset); return err }, ended)
+	if poll.Now()-began > pauseTime {
+		c.lateness.behind = true
 	}
-	server.spooled.Add(size)
-	s.written, s.tail = s.written+size, s.tail[:0]
-	return nil
+	if err == nil {
+		s.head, s.read = chunk, offset+spoolChunk
+	}
+	return err
 }
 
 // readSpool fills buf unless the spool runs out, which ends it.
@@ -102,13 +157,14 @@ func (c *conn) readSpool(buf []byte) (n int, err error) {
 			size := copy(buf[n:], s.head)
 			n, s.head = n+size, s.head[size:]
 		case s.read < s.written:
-			chunk := make([]byte, spoolChunk)
-			if err := c.onDisk(func() error { _, err := s.file.ReadAt(chunk, s.read); return err }); err != nil {
-				c.server.options.Logger.Warn("cannot read a batch back from the disk", "error", err)
+			if err := c.loadHead(); err != nil {
+				if !errors.Is(err, errDiskIsLate) {
+					c.server.options.Logger.Warn("cannot read a batch back from the disk", "error", err)
+				}
+				c.closeSpool()
 				c.stopReading()
 				return n, err
 			}
-			s.head, s.read = chunk, s.read+spoolChunk
 		case len(s.tail) > 0:
 			s.head, s.tail = s.tail, make([]byte, 0, spoolChunk)
 		default:
@@ -125,7 +181,7 @@ func (c *conn) closeSpool() {
 	}
 	c.spool = nil
 	go func() { // as it takes a while to free a large file
-		if s.file != nil {
+		if s.steps.Wait(); s.file != nil {
 			_ = s.file.Close()
 		}
 		server.spooled.Add(-s.written)
@@ -133,17 +189,22 @@ func (c *conn) closeSpool() {
 	}()
 }
 
-// onDisk awaits a step that may block. The task is woken again, as it may have been for something else meanwhile.
-func (c *conn) onDisk(step func() error) (err error) {
+// onDisk awaits a step that may block, unless it gives up, and lets replies leave meanwhile. The task is woken
+// again, as it may have been for something else.
+func (c *conn) onDisk(step func() error, givesUp func() bool) error {
 	var done atomic.Bool
-	go func() {
+	var err error
+	c.spool.steps.Go(func() {
 		err = step()
 		done.Store(true)
 		c.task.Wake()
-	}()
+	})
+	defer c.task.Wake()
 	for !done.Load() {
+		if c.flush(); givesUp() && !done.Load() {
+			return errDiskIsLate
+		}
 		c.suspend()
 	}
-	c.task.Wake()
 	return err
 }

@@ -6,6 +6,7 @@ import (
 	"net"
 	"os"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -17,7 +18,7 @@ const spoolCount = 12_000
 
 // startSpooling has redis-py send a batch to a backend that answers nothing.
 func startSpooling(t *testing.T, adjust func(*Scratch, *limits)) (r *rig, p *peer, sent <-chan error) {
-	scratch := &Scratch{Dir: t.TempDir(), HasRoom: func() bool { return true }}
+	scratch := &Scratch{Dir: t.TempDir(), HasRoom: func() bool { return true }, Hangs: func() bool { return false }, Patience: time.Hour}
 	r = startRig(t, func(o *Options, l *limits) {
 		o.Scratch, l.roomTimeout = scratch, time.Hour
 		adjust(scratch, l)
@@ -63,11 +64,15 @@ func (r *rig) resume() {
 	})
 }
 
-func expectWholeBatch(r *rig, p *peer) {
-	r.resume()
+func expectReplies(p *peer) {
 	for i := range spoolCount {
 		p.expect(fmt.Sprintf("…OK %d]]", i*(i+1)/2))
 	}
+}
+
+func expectWholeBatch(r *rig, p *peer) {
+	r.resume()
+	expectReplies(p)
 	eventually(r.t, "the file is gone", func() bool { return r.spools.Load() == 0 && r.spooled.Load() == 0 })
 }
 
@@ -121,4 +126,93 @@ func TestTheSpoolOfAResetConnectionIsDropped(t *testing.T) {
 	if ran := r.Stats().Commands; ran > spoolCount/2 {
 		t.Errorf("%d requests ran", ran)
 	}
+}
+
+func TestABatchIsAnsweredWhileTheDiskIsFrozen(t *testing.T) {
+	var writes atomic.Int32
+	thaw := make(chan struct{})
+	r, p, sent := startSpooling(t, func(s *Scratch, _ *limits) {
+		s.Patience = 10 * time.Millisecond
+		s.HasRoom = func() bool { writes.Add(1); <-thaw; return true }
+	})
+	r.awaitSending("a write hangs", func(*conn) bool { return writes.Load() > 0 })
+	r.resume()
+	expectReplies(p)
+	must(t, <-sent)
+	if n := writes.Load(); n != 1 {
+		t.Errorf("%d writes were begun", n)
+	}
+	close(thaw)
+	eventually(t, "all is given back", func() bool {
+		return r.spools.Load() == 0 && r.spooled.Load() == 0 && r.overdueWrites.Load() == 0
+	})
+}
+
+func TestNoSpoolIsBegunOnADiskThatHangs(t *testing.T) {
+	var asked atomic.Bool
+	r, p, sent := startSpooling(t, func(s *Scratch, _ *limits) {
+		s.Hangs = func() bool { asked.Store(true); return true }
+		s.HasRoom = func() bool { t.Error("the disk is used"); return false }
+	})
+	r.awaitSending("a spool is wanted", func(*conn) bool { return asked.Load() })
+	expectWholeBatch(r, p)
+	must(t, <-sent)
+}
+
+// A frozenFile is not read until it thaws.
+type frozenFile struct {
+	scratchFile
+	reached atomic.Bool
+	thaw    chan struct{}
+}
+
+func (f *frozenFile) ReadAt(b []byte, offset int64) (int, error) {
+	f.reached.Store(true)
+	<-f.thaw
+	return f.scratchFile.ReadAt(b, offset)
+}
+
+// freezeReadBack returns once a batch hangs in its file, and the calls before that have had their replies.
+func freezeReadBack(t *testing.T) (*rig, *peer, *frozenFile) {
+	r, p, sent := startSpooling(t, func(*Scratch, *limits) {})
+	file := &frozenFile{thaw: make(chan struct{})}
+	r.awaitSending("all is sent", func(*conn) bool { return len(sent) > 0 })
+	must(t, <-sent)
+	r.awaitSending("all is stored", func(c *conn) bool {
+		if c.socket.Unread() > 0 || len(c.spool.tail) == spoolChunk {
+			return false
+		}
+		file.scratchFile, c.spool.file = c.spool.file, file
+		return true
+	})
+	r.resume()
+	r.awaitSending("it hangs, and owes no reply", func(c *conn) bool { return file.reached.Load() && c.queue.calls == 0 })
+	return r, p, file
+}
+
+func TestWhatWaitedForAFrozenDiskIsRefused(t *testing.T) {
+	r, p, file := freezeReadBack(t)
+	sum := func() string {
+		p := r.dial()
+		p.send("GET k")
+		return p.receive().String()
+	}
+	before := sum()
+	time.Sleep(pauseTime)
+	close(file.thaw)
+	for range spoolCount - 1 {
+		p.expect("…")
+	}
+	p.expect("…TRYAGAIN…")
+	if after := sum(); after != before {
+		t.Errorf("the sum went from %s to %s at the thaw", before, after)
+	}
+}
+
+func TestAConnectionEndsWhileItsSpoolIsFrozen(t *testing.T) {
+	r, _, file := freezeReadBack(t)
+	r.connections()[0].abort()
+	eventually(t, "it has ended", func() bool { return r.Stats().Connections == 0 })
+	close(file.thaw)
+	eventually(t, "the file is gone", func() bool { return r.spools.Load() == 0 && r.spooled.Load() == 0 })
 }
