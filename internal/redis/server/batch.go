@@ -112,6 +112,7 @@ func (c *conn) readPlain(r *request) bool {
 	out, answered := w.batch.runner.RunPlain(r.spec, r.args, l.Stored, env, c.resp3, w.out)
 	if answered = answered && !c.server.budget.Refuses(len(out)-len(w.out)); answered {
 		w.out = out
+		c.noteKeyUse()
 	}
 	return answered
 }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 )
 
 // Stock libraries, by the names that they give themselves, and by what they do behind their callers' backs.
@@ -43,6 +44,15 @@ func (c *conn) noteRole(readOnly bool) {
 	id := *c.identity.Load()
 	id.readOnly = readOnly
 	c.identity.Store(&id)
+}
+
+// noteKeyUse goes with each call, and each read that makes none.
+func (c *conn) noteKeyUse() {
+	if old := c.identity.Load(); old.readOnly && old.fellBack.IsZero() {
+		id := *old
+		id.fellBack = time.Now()
+		c.identity.Store(&id)
+	}
 }
 
 // atLeast is false for a version that cannot be read.

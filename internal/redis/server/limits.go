@@ -25,6 +25,8 @@ type limits struct {
 	// patience is how long a client may take to authenticate, to finish sending a
 	// request, or to make room for more of its replies.
 	patience time.Duration
+	// fallbackTime is how long ioredis may take to ask for the map, once it has turned to its replica.
+	fallbackTime time.Duration
 	// roomTimeout is how long a call waits to be let in. It rides out an election.
 	roomTimeout time.Duration
 	// probeTime is how long a pipeline waits to learn the size of its replies.
@@ -42,6 +44,7 @@ var defaultLimits = limits{
 	pipelineBytes: 64 << 20,
 	fanoutBytes:   command.MaxReplyBytes,
 	patience:      30 * time.Second,
+	fallbackTime:  2 * time.Second,
 	roomTimeout:   time.Second,
 	probeTime:     500 * time.Millisecond,
 	batchTime:     3 * time.Second,

@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"net"
 	"slices"
-	"strings"
+	"time"
 
 	"github.com/homestead-db/homestead/internal/base/topology"
 )
@@ -46,10 +46,12 @@ func (c *conn) servesAlready() bool {
 	switch {
 	case c.uses("node-redis"):
 		return c.hasSibling(func(other *conn) bool { return other.uses("node-redis") })
-	case c.uses("ioredis"): // which has fallen back on its replica
+	case c.uses("ioredis"):
+		// It has just fallen back on its replica. That counts briefly, and once for a connection: the other
+		// nodes do not know of it, so a client that keeps asking would be turned back and forth.
 		return c.hasSibling(func(other *conn) bool {
 			id := other.identity.Load()
-			return id.readOnly && other.uses("ioredis") && !strings.HasPrefix(id.name, ioredisAside)
+			return id.readOnly && other.uses("ioredis") && time.Since(id.fellBack) < c.server.limits.fallbackTime
 		})
 	}
 	return false

@@ -1,7 +1,9 @@
 package server
 
 import (
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/homestead-db/homestead/internal/lab/knownbug"
 )
@@ -72,15 +74,59 @@ func TestAnIoredisThatWouldPickAnyReplicaIsShownOne(t *testing.T) {
 	}
 }
 
+const (
+	ioredisRefresher = "CLIENT SETNAME ioredis-cluster(refresher) -> OK\nREADONLY -> OK"
+	namesAnother     = "CLUSTER SLOTS -> [[0 0 …] [0 16383 " + soleNode + "]]"
+	namesItself      = `CLUSTER SLOTS -> [[0 0 …] [0 16383 ["127.0.0.1" 3 "…" []]]]`
+)
+
+// startReplicaRig's node leads nothing, and so ranks last.
+func startReplicaRig(t *testing.T) *rig {
+	return startRig(t, func(_ *Options, l *limits) { l.fallbackTime = time.Hour })
+}
+
 func TestIoredisIsNotTurnedFromAReplicaThatItUses(t *testing.T) {
-	const refresher = "CLIENT SETNAME ioredis-cluster(refresher) -> OK\nREADONLY -> OK"
-	const elsewhere = "CLUSTER SLOTS -> [[0 0 …] [0 16383 " + soleNode + "]]"
-	r := startRig(t, nil) // whose node leads nothing, and so ranks last
-	asking, using := r.dial(), r.dial()
-	r.dial().play(refresher)
-	asking.play(refresher + "\n" + elsewhere)
-	using.play("READONLY -> OK\ninfo -> …")
-	asking.play(`CLUSTER SLOTS -> [[0 0 …] [0 16383 ["127.0.0.1" 3 "…" []]]]`)
-	using.play("READWRITE -> OK")
-	asking.play(elsewhere)
+	r := startReplicaRig(t)
+	for _, use := range []string{"GET k -> …", "SET k v -> OK", "WATCH k -> OK"} {
+		asking, using := r.dial(), r.dial()
+		r.dial().play(ioredisRefresher)
+		asking.play(ioredisRefresher + "\n" + namesAnother)
+		using.play("READONLY -> OK\ninfo -> …\n" + use)
+		asking.play(namesItself)
+		using.play("READWRITE -> OK")
+		asking.play(namesAnother)
+	}
+}
+
+func TestIoredisIsNotTurnedToAReplicaThatItDoesNotUse(t *testing.T) {
+	r := startReplicaRig(t)
+	r.dial().play("info -> …\nREADONLY -> OK\nPING -> PONG")
+	r.dial().play("info -> …\nSET k v -> OK\nREADONLY -> OK") // a former primary
+	r.dial().play(ioredisRefresher + "\n" + namesAnother)
+}
+
+func TestAnOldFallbackTurnsNoOtherIoredis(t *testing.T) {
+	r := startReplicaRig(t)
+	using := r.dial()
+	using.play("info -> …\nREADONLY -> OK\nSET k v -> OK")
+	for _, c := range r.connections() {
+		id := *c.identity.Load()
+		id.fellBack = id.fellBack.Add(-time.Hour)
+		c.identity.Store(&id)
+	}
+	using.play("SET k v -> OK\nREADWRITE -> OK\nREADONLY -> OK\nSET k v -> OK")
+	r.dial().play(ioredisRefresher + "\n" + namesAnother)
+}
+
+func TestAFreshFallbackTurnsNoOtherIoredis(t *testing.T) {
+	r := startReplicaRig(t)
+	r.dial().play("info -> …\nREADONLY -> OK\nSET k v -> OK")
+	other := r.dial() // of a process that uses the node at port 1
+	other.play(ioredisRefresher)
+	knownbug.Expect(t, "ioredis-primary-flips", func(t testing.TB) {
+		other.send("CLUSTER SLOTS")
+		if view := other.receive().String(); strings.Contains(view, `[0 16383 ["127.0.0.1" 3 `) {
+			t.Error("it is turned from a healthy node")
+		}
+	})
 }
