@@ -66,8 +66,16 @@ func (n *node) openStore(ctx context.Context) (err error) {
 	if err := n.takeFolder(found); err != nil {
 		return err
 	}
+	if err := n.marks.Inherit(p.Dir, identity, p.PeerListen); err != nil {
+		return fmt.Errorf("reading the marks of the node's last folder: %w", err)
+	}
+	imprint, err := marks.ImprintOf(filepath.Join(p.Dir, logFolder)) // which holds the replicas' stints
+	if err != nil {
+		return err
+	}
+	n.marks.SetImprint(imprint)
 	if keepsVisits(p.Cluster) {
-		visit, stay := marks.Arrive(identity, uint64(n.folder.id))
+		visit, stay := marks.Arrive(identity, uint64(n.folder.id)^imprint)
 		n.marks.SetVisit(visit, func() {
 			if err := stay(); err != nil {
 				world{n}.Fail(cannotKeepVisits(err))

@@ -19,6 +19,8 @@ import (
 // A folder that another has replaced looks whole, so the others have to know. Before a folder
 // acknowledges anything in another's place it takes a higher Stint, which they record. In a
 // generation that recovers, the machine has the founders and the other regions record that instead.
+//
+// A copy of a folder takes its original's place in the same way. It knows itself by its imprint.
 
 // A Stint orders the folders that a member has served from.
 type Stint struct {
@@ -63,6 +65,8 @@ type Memory struct {
 	Spared Generation
 	// Visit is the last in which the replica had caught up.
 	Visit Visit
+	// Imprint is that of the folder whose Stint this is, or zero: see Marks.
+	Imprint uint64
 }
 
 // Code implements wire.Value.
@@ -73,6 +77,7 @@ func (m *Memory) Code(c *wire.Codec) {
 	wire.Int(c, &m.Spared)
 	wire.Int(c, &m.Visit.Machine)
 	wire.Int(c, &m.Visit.Count)
+	wire.Int(c, &m.Imprint)
 }
 
 func (m *Memory) sighted(id topology.NodeID) Stint {
@@ -109,18 +114,24 @@ func (g *Group) forget() {
 	}
 }
 
+// copied reports whether the folder is a copy that nobody could yet tell from its original.
+func (g *Group) copied() bool {
+	return g.log.memory.Imprint != 0 && g.log.memory.Imprint != g.marks.Imprint()
+}
+
 // regain is for a replica that holds all that its member has acknowledged, as of the next sync.
 func (g *Group) regain() {
 	m := &g.log.memory
-	sighted, visit := m.sighted(g.self), g.marks.Visit()
-	if m.Forgot || m.Visit != visit || m.Stint.before(sighted) || m.Stint.Generation < g.standing.RecoveryGeneration || g.Provisional() {
+	sighted, visit, imprint := m.sighted(g.self), g.marks.Visit(), g.marks.Imprint()
+	if m.Forgot || m.Visit != visit || m.Imprint != imprint ||
+		m.Stint.before(sighted) || m.Stint.Generation < g.standing.RecoveryGeneration || g.Provisional() {
 		for _, s := range [...]Stint{sighted, {Generation: g.logStanding().RecoveryGeneration}} {
 			if m.Stint.before(s) {
 				m.Stint = s
 			}
 		}
 		g.marks.Stay()
-		m.Forgot, m.Visit = false, visit
+		m.Forgot, m.Visit, m.Imprint = false, visit, imprint
 		g.noteMemory()
 	}
 }
@@ -146,7 +157,7 @@ func (g *Group) replaced(id topology.NodeID, m *Welcome) bool {
 // may have been replaced in it.
 func (g *Group) owesStint(id topology.NodeID, heard map[topology.NodeID]*Welcome) bool {
 	m := heard[id]
-	return g.replaced(id, m) || m.Trust != Unbroken && m.Memory.Stint.Generation < lastRecovery(heard)
+	return m.Copied || g.replaced(id, m) || m.Trust != Unbroken && m.Memory.Stint.Generation < lastRecovery(heard)
 }
 
 func lastRecovery(heard map[topology.NodeID]*Welcome) (last Generation) {
@@ -175,6 +186,10 @@ func (g *Group) takeStint(heard map[topology.NodeID]*Welcome) bool {
 	}
 	m := &g.log.memory
 	last := m.sighted(g.self)
+	if g.copied() && last.before(m.Stint) {
+		last = m.Stint // which its original has too
+	}
+	m.Imprint = g.marks.Imprint()
 	m.Forgot, m.Stint = true, Stint{max(last.Generation, lastRecovery(heard)), (last.Count/stintUnit+1)*stintUnit + g.env.Random()%stintUnit}
 	g.saveMemory()
 	g.greet(g.members.Voters, g.rejoin.nonce)

@@ -56,6 +56,8 @@ type Welcome struct {
 	Saving bool
 	// Away says that its node may have caught up in another folder, in some shard, since this replica last did.
 	Away bool
+	// Copied says that its folder is a copy, and still has its original's Stint.
+	Copied bool
 }
 
 // Code implements wire.Value.
@@ -77,6 +79,7 @@ func (m *Welcome) Code(c *wire.Codec) {
 	m.Memory.Code(c)
 	c.Bool(&m.Saving)
 	c.Bool(&m.Away)
+	c.Bool(&m.Copied)
 }
 
 // Heartbeat asks a follower for its loyalty, and tells it how it stands.

@@ -20,6 +20,8 @@ type folder struct {
 	directory []byte
 	// spoiled says that its store may have damage.
 	spoiled bool
+	// imprint is kept by a copy, as by a snapshot of a whole device. It is zero unless a test tells folders apart.
+	imprint uint64
 }
 
 // A disk holds a node's store and its log.
@@ -45,7 +47,9 @@ func (l layout) newFolder() *folder {
 	return &folder{disk: &model{store: store.NewMemoryWithCache(l.limits.DirtyBytes / 4)}}
 }
 
-func (f *folder) copy() *folder { return &folder{f.disk.copy(), f.founding, f.directory, f.spoiled} }
+func (f *folder) copy() *folder {
+	return &folder{f.disk.copy(), f.founding, f.directory, f.spoiled, f.imprint}
+}
 
 // A model is a disk without files, which is many times cheaper to simulate.
 type model struct {

@@ -16,13 +16,15 @@ import (
 )
 
 // A file is a header, then the instance, and then the slots. The header begins with the
-// path of its node's folder, and ends with the sums of Tie and the date of the boot as it was last reckoned.
+// path of its node's folder, and ends with a sum of the address that Inherit was given, the sums of Tie,
+// and the date of the boot as it was last reckoned.
 const (
-	sharedMemory = "/dev/shm"
-	filePattern  = "homestead-%s.marks"
-	headerBytes  = 4096
-	bootOffset   = headerBytes - wordBytes
-	sumsOffset   = bootOffset - sumsBytes
+	sharedMemory  = "/dev/shm"
+	filePattern   = "homestead-%s.marks"
+	headerBytes   = 4096
+	bootOffset    = headerBytes - wordBytes
+	sumsOffset    = bootOffset - sumsBytes
+	addressOffset = sumsOffset - wordBytes
 )
 
 // maxGap is less than it takes to revert a machine to a snapshot.
@@ -81,7 +83,7 @@ func openAsOf(booted time.Duration, folder, identity string, shards int) (_ *Tab
 	if info.Size() != int64(size) {
 		// Written out, so that a lack of memory is an error now and not a fault later.
 		fresh := make([]byte, size)
-		copy(fresh[:sumsOffset], folder)
+		copy(fresh[:addressOffset], folder)
 		binary.NativeEndian.PutUint64(fresh[headerBytes:], newInstance())
 		if _, err := file.WriteAt(fresh, 0); err != nil {
 			return nil, err
@@ -98,6 +100,7 @@ func openAsOf(booted time.Duration, folder, identity string, shards int) (_ *Tab
 	binary.NativeEndian.PutUint64(memory[bootOffset:], uint64(booted))
 	return &Table{
 		Instance: binary.NativeEndian.Uint64(memory[headerBytes:]), slots: memory[headerBytes+wordBytes:], sums: memory[sumsOffset:bootOffset],
+		address: memory[addressOffset:sumsOffset],
 		release: func() error { return errors.Join(syscall.Munmap(memory), held.Close()) },
 	}, nil
 }

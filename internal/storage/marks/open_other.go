@@ -7,3 +7,9 @@ func Open(_, _ string, shards int) (*Table, error) { return Private(shards), nil
 
 // Forget has nothing to do.
 func Forget(string) error { return nil }
+
+// ImprintOf tells no folder from its copies.
+func ImprintOf(string) (uint64, error) { return 0, nil }
+
+// Inherit has nothing to do.
+func (*Table) Inherit(_, _, _ string) error { return nil }
