@@ -30,7 +30,7 @@ func Check(p *config.Process) error {
 		return err
 	}
 	if keepsVisits(p.Cluster) {
-		if err := marks.CheckVisits(); err != nil {
+		if err := marks.CheckVisits(p.Dir); err != nil {
 			return cannotKeepVisits(err)
 		}
 	}

@@ -70,6 +70,15 @@ func TestANodeOfTwoRegionsMustBeAbleToNoteItsFolder(t *testing.T) {
 	if left, _ := os.ReadDir(home); err != nil || len(left) > 0 {
 		t.Errorf("the check gave %v, and left %v", err, left)
 	}
+	link := filepath.Join(home, "link")
+	if err := os.Symlink(p.Dir, link); err != nil {
+		t.Fatal(err)
+	}
+	for _, home = range []string{p.Dir, link} {
+		if err := check(); err == nil || !strings.Contains(err.Error(), "would go missing") {
+			t.Errorf("with a cache in %s, which is the node's folder, the check gave %v", home, err)
+		}
+	}
 	home = os.DevNull
 	if err := check(); err == nil || !strings.Contains(err.Error(), "XDG_CACHE_HOME") || WaitsOut(err) {
 		t.Errorf("without a cache the check gave %v", err)

@@ -1,6 +1,7 @@
 package marks
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -34,8 +35,8 @@ func visitsFolder() (string, error) {
 	return filepath.Join(cache, "homestead"), err
 }
 
-// CheckVisits says why the machine could keep none. It leaves nothing behind.
-func CheckVisits() error {
+// CheckVisits says why the machine could keep none to a folder. It leaves nothing behind.
+func CheckVisits(folder string) error {
 	dir, err := visitsFolder()
 	if err != nil {
 		return err
@@ -44,11 +45,25 @@ func CheckVisits() error {
 	for _, err := os.Stat(existing); errors.Is(err, fs.ErrNotExist); _, err = os.Stat(existing) {
 		existing = filepath.Dir(existing)
 	}
+	if inside(existing, folder) || inside(dir, folder) {
+		return fmt.Errorf("%s is inside %s, and would go missing with it", dir, folder)
+	}
 	probe, err := os.CreateTemp(existing, ".probe")
 	if err != nil {
 		return fmt.Errorf("%s cannot be written: %w", dir, err)
 	}
 	return errors.Join(probe.Close(), os.Remove(probe.Name()))
+}
+
+// inside follows the links of paths that exist.
+func inside(path, folder string) bool {
+	resolve := func(path string) string {
+		path, _ = filepath.Abs(path) // or else it is empty, and inside nothing
+		target, _ := filepath.EvalSymlinks(path)
+		return cmp.Or(target, path)
+	}
+	rest, err := filepath.Rel(resolve(folder), resolve(path))
+	return err == nil && filepath.IsLocal(rest)
 }
 
 // Arrive returns the visit that the node with some identity would pay to the folder with some id, and what keeps it.
