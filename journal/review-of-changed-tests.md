@@ -52,3 +52,12 @@ Each had one core of a busy machine, and 11 GB. 5114708 and eb219a3 had cut budg
 | `rejoining` and `recovery` | The other three that were cut | Not run |
 
 One of the eight failed at first, through a fault of the model's: a member that had diverged could log an operator's order. In the code a stale member takes no entries, and now the model's does not.
+
+## Not yet checked by a second reader
+
+| Test | Change |
+|---|---|
+| `TestDataThatIsDamagedEverywhereIsRefused` | It had come to require that every shard take each region's order, and failed on a busy host. The damaged shard cannot if [its members are behind their leader](bug-scattered-damage.md). Requiring it of one sound shard failed too, as that may recover before the last order. It now goes on until each sound shard has taken the orders or needs none. Its checks of the answers are as they were. |
+| The simulated operator | It [stops a node](bug-order-passes-over-a-restore.md) when a refusal or the status says to. |
+| `TestIoredisIsNotTurnedFromAReplicaThatItUses` | It now uses a key first, as `READONLY` alone was [the bug](bug-ioredis-primary-flips.md). |
+| `clients/frozen_disk_hangs_a_redis_py_batch.py --amid` | It holds each balance against its reply, as a freeze amid the batch leaves some `UNKNOWN`. |

@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"strings"
 	"testing"
 
 	"github.com/homestead-db/homestead/internal/base/partition"
@@ -159,17 +160,17 @@ func TestDataThatIsDamagedEverywhereIsRefused(t *testing.T) {
 					return w.expectPage(n.Name, "/readyz", "damaged")
 				})
 			}
-			for _, region := range w.cluster.Regions { // or else every read would be refused for want of the logs
-				// The damaged shard cannot take it if its members are behind their leader.
-				var said string
-				w.eventually("the order to be taken", func() error {
-					output, _ := w.order(region, "declare-lost", region)
-					if said += output; !regexp.MustCompile(`took the order: [0-9, ]*2`).MatchString(said) {
-						return errors.New(output)
+			// Every read would be refused for want of the logs. A shard may recover before the last region's
+			// order, and the damaged one cannot take any if its members are behind their leader.
+			unconfirmed := regexp.MustCompile(`safe to repeat: [0-9, ]*[12]`)
+			w.eventually("the orders to be taken", func() (err error) {
+				for _, region := range w.cluster.Regions {
+					if said, _ := w.order(region, "declare-lost", region); !strings.Contains(said, " order") || unconfirmed.MatchString(said) {
+						err = errors.New(said)
 					}
-					return nil
-				})
-			}
+				}
+				return err
+			})
 			for _, region := range w.cluster.Regions {
 				if w.readReceipts(region, keys) == 0 {
 					t.Fatalf("%s answered every read", region)
