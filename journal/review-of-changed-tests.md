@@ -61,3 +61,4 @@ One of the eight failed at first, through a fault of the model's: a member that 
 | The simulated operator | It [stops a node](bug-order-passes-over-a-restore.md) when a refusal or the status says to. |
 | `TestIoredisIsNotTurnedFromAReplicaThatItUses` | It now uses a key first, as `READONLY` alone was [the bug](bug-ioredis-primary-flips.md). |
 | `clients/frozen_disk_hangs_a_redis_py_batch.py --amid` | It holds each balance against its reply, as a freeze amid the batch leaves some `UNKNOWN`. |
+| Eight scripts in `storage/` and `tables/` | They looked for tables whose names begin with 0, which [no longer holds](bug-zeros-and-old-files-pass-for-data.md), and so were void or hung. They now take any digit. |

@@ -10,9 +10,9 @@ with real(regions=("west", "east"), shards=3) as c:
     conn, victim = c.conn("west-1"), "west-3"
     for turn in range(2):  # the second makes them hot, and so puts them in tables
         conn.load((("SET", f"k{i}{{west/u{i % 500}}}", os.urandom(500 * turn + 1).hex()) for i in range(50000)), batch=500)
-    need(c.wait(lambda: glob.glob(c.data(victim) + "/store/00000/0*.sst"), 60), "no checkpoint")
+    need(c.wait(lambda: glob.glob(c.data(victim) + "/store/00000/[0-9]*.sst"), 60), "no checkpoint")
     c.stop(victim)
-    path = sorted(glob.glob(c.data(victim) + "/store/00000/" + ("OPTIONS-*" if "--options" in sys.argv else "0*.sst")))[-1]
+    path = sorted(glob.glob(c.data(victim) + "/store/00000/" + ("OPTIONS-*" if "--options" in sys.argv else "[0-9]*.sst")))[-1]
     data = bytearray(open(path, "rb").read())
     data[data.index(b"BytewiseComparator") if "--options" in sys.argv else len(data) // 2 if "--control" in sys.argv else -12] ^= 1
     open(path, "r+b").write(data)

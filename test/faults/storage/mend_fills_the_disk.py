@@ -20,7 +20,7 @@ with real(regions=("west", "east"), shards=1, top='kept_log = "32MiB"') as c:
     subprocess.run(f"mount -t tmpfs -o size={used + shard + 256 + 260}m disk {folder} && cp -a {folder}.was/. {folder} && rm -r {folder}.was", shell=True, check=True)
     try:
         # A checkpoint's table is in the order of the slots, so this is late in the shard.
-        tables = [p for p in sorted(glob.glob(folder + "/store/00000/0*.sst")) if os.path.getsize(p) > 4 << 20]
+        tables = [p for p in sorted(glob.glob(folder + "/store/00000/[0-9]*.sst")) if os.path.getsize(p) > 4 << 20]
         with open(tables[-1], "r+b") as f:
             f.seek(at := os.path.getsize(f.name) * 85 // 100)
             byte = f.read(1)[0]

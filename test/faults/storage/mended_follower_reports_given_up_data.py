@@ -11,7 +11,7 @@ with real(regions=("west", "east"), shards=1) as c:
     victim = next(n for n in c.regions["west"][1:] if c.port(n) != port)
     store, log, done = c.data(victim) + "/store", lambda: open(f"{c.dir}/{victim}.log").read(), threading.Event()
     c.stop(victim)
-    with open(max(glob.glob(store + "/00000/0*.sst"), key=os.path.getsize), "r+b") as f:
+    with open(max(glob.glob(store + "/00000/[0-9]*.sst"), key=os.path.getsize), "r+b") as f:
         f.seek(at := os.path.getsize(f.name) // 2)
         byte = f.read(1)[0]
         f.seek(at)

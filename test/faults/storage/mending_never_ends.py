@@ -7,7 +7,7 @@ from lib.real import *
 with real(regions=("west", "east"), shards=3, top='kept_log = "128MiB"') as c:
     conn, victim = c.conn("west-1"), "west-3"
     folder = lambda n: c.data(n) + "/store/00000/"
-    tables, log = lambda: sorted(glob.glob(folder(victim) + "0*.sst")), lambda: open(f"{c.dir}/{victim}.log").read()
+    tables, log = lambda: sorted(glob.glob(folder(victim) + "[0-9]*.sst")), lambda: open(f"{c.dir}/{victim}.log").read()
     mib = lambda n: int(subprocess.run(["du", "-sm", folder(n)], capture_output=True, text=True).stdout.split()[0])
     users = [f"{{west/u{i}}}" for i in range(1200)]
     users = [u for u, slot in zip(users, conn.pipeline([("CLUSTER", "KEYSLOT", u) for u in users])) if slot < 5461]

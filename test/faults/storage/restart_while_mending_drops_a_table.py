@@ -25,7 +25,7 @@ with real(regions=("west", "east"), shards=3) as c:
     leader = lambda: {c.port(n): n for n in c.regions["west"]}[c.conn("west-2")("CLUSTER", "SLOTS")[0][2][1]]
     time.sleep(3)
     victim = leader()
-    tables, log = lambda: sorted(glob.glob(c.data(victim) + "/store/00000/0*.sst")), lambda: open(f"{c.dir}/{victim}.log").read()
+    tables, log = lambda: sorted(glob.glob(c.data(victim) + "/store/00000/[0-9]*.sst")), lambda: open(f"{c.dir}/{victim}.log").read()
     users = [f"{{west/u{i}}}" for i in range(4 * USERS)]
     users = [u for u, slot in zip(users, conn.pipeline([("CLUSTER", "KEYSLOT", u) for u in users])) if slot < 5461][:USERS]
 

@@ -9,7 +9,7 @@ with real(regions=("west", "east"), shards=3) as c:
     conn.load((("SET", f"order:{i}{{west/u{i % 500}}}", os.urandom(2000).hex()) for i in range(45_000)), 500)
     c.stop(*c.names())
     folder = c.data(victim) + "/store/00000"
-    tables = lambda folder: len(glob.glob(folder + "/0*.sst"))
+    tables = lambda folder: len(glob.glob(folder + "/[0-9]*.sst"))
     before, path = tables(folder), max(glob.glob(folder + "/MANIFEST-*"))
     data = bytearray(open(path, "rb").read())
     data[10 if "--control" in sys.argv else 7 + int.from_bytes(data[4:6], "little") + 8] ^= 1

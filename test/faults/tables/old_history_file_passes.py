@@ -16,7 +16,7 @@ with real(regions=("west", "east"), shards=3) as c:
     conn, store, backup = c.conn(other), c.data(victim) + "/store", c.dir + "/backup"
     users = [f"{{west/u{i}}}" for i in range(4 * USERS)]
     users = [u for u, slot in zip(users, conn.pipeline([("CLUSTER", "KEYSLOT", u) for u in users])) if slot < 5461][:USERS]
-    files, log = lambda kind: set(glob.glob(f"{store}/00000/0*.{kind}")), lambda: open(f"{c.dir}/{victim}.log").read()
+    files, log = lambda kind: set(glob.glob(f"{store}/00000/[0-9]*.{kind}")), lambda: open(f"{c.dir}/{victim}.log").read()
     body = {u: os.urandom(600).decode(errors="surrogateescape") for u in users}
 
     def save():

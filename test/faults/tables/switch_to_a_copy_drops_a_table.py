@@ -39,7 +39,7 @@ with real(regions=("west", "east"), shards=6, top='kept_log = "16MiB"') as c:
     conn, log = c.conn(other), lambda: open(f"{c.dir}/{victim}.log").read()
     conn.sock.settimeout(30)
     orders = lambda n: conn.load((("SET", f"order:{os.urandom(8).hex()}{users[i % USERS]}", os.urandom(2000).hex()) for i in range(n)), 200)
-    copies, tables = lambda: len(re.findall(r"replaced the replica's data.*\"shard\":0", log())), lambda: set(glob.glob(c.data(victim) + "/store/00000/0*.sst"))
+    copies, tables = lambda: len(re.findall(r"replaced the replica's data.*\"shard\":0", log())), lambda: set(glob.glob(c.data(victim) + "/store/00000/[0-9]*.sst"))
     rebuilds = lambda: len(re.findall(r'rebuilding the replica.*"shard":0', log()))
     conn.load(("SET", "balance" + u, 100) for u in users)
     conn.load((("SET", f"offer:{seller}{i}", os.urandom(2000).hex(), "EX", 86400) for i in range(3000)), 200)
