@@ -11,6 +11,8 @@ import (
 	"strings"
 	"sync"
 	"testing"
+
+	"github.com/homestead-db/homestead/internal/lab/nice"
 )
 
 var (
@@ -71,6 +73,7 @@ var rareEvents = []string{
 
 func TestMain(m *testing.M) {
 	debug.SetGCPercent(800) // a world is a few megabytes, and short-lived
+	nice.GiveWay()
 	os.Exit(m.Run())
 }
 

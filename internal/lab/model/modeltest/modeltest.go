@@ -10,9 +10,12 @@ import (
 	"testing"
 
 	"github.com/homestead-db/homestead/internal/lab/model"
+	"github.com/homestead-db/homestead/internal/lab/nice"
 )
 
 var largeFlag = flag.Bool("large", false, "check the models at their larger sizes too")
+
+func init() { nice.GiveWay() }
 
 // SkipUnlessLarge skips a test that takes minutes or gigabytes, unless it was asked for.
 func SkipUnlessLarge(t *testing.T) {
