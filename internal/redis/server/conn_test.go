@@ -18,6 +18,7 @@ import (
 
 func TestPipelinedWritesWaitTogether(t *testing.T) {
 	r := startRig(t, nil)
+	r.stopWindows()
 	p := r.dial()
 	r.backend.hold()
 	p.send(slices.Concat([]string{"ECHO first"}, slices.Repeat([]string{"INCR k", "GET other"}, 500), []string{"GET k"})...)

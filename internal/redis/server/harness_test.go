@@ -18,6 +18,7 @@ import (
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/core/call"
 	"github.com/homestead-db/homestead/internal/core/lane"
+	"github.com/homestead-db/homestead/internal/redis/admission"
 	"github.com/homestead-db/homestead/internal/redis/command"
 	"github.com/homestead-db/homestead/internal/redis/resp"
 	"github.com/homestead-db/homestead/internal/storage/store"
@@ -235,6 +236,17 @@ func startRig(t testing.TB, adjust func(*Options, *limits)) *rig {
 		}
 	})
 	return r
+}
+
+// stopWindows keeps calls from growing old in the windows for writes. Those take only a trickle once the
+// oldest has waited for 40 ms, and a busy host may need longer to submit the hundreds that a test holds.
+func (r *rig) stopWindows() {
+	later := poll.Now() + 1000*time.Hour // a window's time never goes back
+	for i := range r.windows {
+		w := &r.windows[i].writes
+		seat, _ := w.Enter(admission.Applicant{}, later)
+		w.Abandon(seat, later)
+	}
 }
 
 // A peer is a client that shows replies as text.

@@ -170,6 +170,7 @@ func TestWritesThatReturnDataAreNotSentAgainByANodeThatIsOverrun(t *testing.T) {
 func TestABatchIsSentAgainOnlyAsItsRepliesHaveRoom(t *testing.T) {
 	const share, size, count = 8 << 20, 256 << 10, 400
 	r := startRig(t, func(_ *Options, l *limits) { l.pipelineBytes, l.probeTime = share, 0 })
+	r.stopWindows()
 	p, key := r.dial(), strings.Repeat("k", 200)
 	p.play("SET " + key + " " + strings.Repeat("x", size) + " -> OK")
 	must(t, p.Conn.(*net.TCPConn).SetReadBuffer(size))
