@@ -3,7 +3,6 @@ package cluster
 import (
 	"errors"
 	"fmt"
-	"net"
 	"os"
 	"path/filepath"
 	"strings"
@@ -17,10 +16,10 @@ import (
 )
 
 func (w world) freeAddress() string {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	address, release, err := dev.ReservePort()
 	w.must(err)
-	w.must(listener.Close())
-	return listener.Addr().String()
+	w.Cleanup(release)
+	return address
 }
 
 // elsewhere configures a node again, with another folder and other ports.

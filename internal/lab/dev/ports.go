@@ -20,6 +20,17 @@ type reservation struct {
 	claims  []io.Closer // see claimPort
 }
 
+// ReservePort returns a free address for a process to listen on later. On Linux, the system
+// hands it to no other until it is released.
+func ReservePort() (address string, release func(), err error) {
+	r := new(reservation)
+	reserved, err := r.reserve(0)
+	if err != nil || !canShareBoundPorts {
+		r.release()
+	}
+	return reserved.String(), r.release, err
+}
+
 // assign gives every node and gateway its addresses. With a base port, nodes'
 // client ports count up from it. Others stay as they were, if they are free.
 func (r *reservation) assign(m *Manifest, basePort int) error {
