@@ -20,6 +20,7 @@ import (
 
 func TestARollingRestartCostsNoErrors(t *testing.T) {
 	w := start(t)
+	before := w.forcedTakeovers()
 	for _, victim := range w.cluster.NodesOf(usEast) {
 		// Callers beside the node and far from it, writing at home and away.
 		ctx, stop := context.WithCancel(t.Context())
@@ -50,9 +51,25 @@ func TestARollingRestartCostsNoErrors(t *testing.T) {
 		stop()
 		callers.Wait()
 	}
-	if forced := w.metric(`homestead_takeovers_total{kind="forced"}`); forced != 0 {
+	if forced := w.forcedTakeovers() - before; forced != 0 {
 		t.Errorf("the restarts caused %v takeovers", forced)
 	}
+}
+
+// forcedTakeovers counts in the logs, as a restart resets a node's metrics. It includes each lane's first.
+func (w world) forcedTakeovers() (forced int) {
+	w.Helper()
+	for _, n := range w.cluster.Nodes {
+		for line := range strings.Lines(w.logOf(n.Name)) {
+			if strings.Contains(line, `"msg":"taking the lane over"`) && strings.Contains(line, `"planned":false`) {
+				forced++
+			}
+		}
+	}
+	if lanes := w.cluster.Shards * len(w.cluster.Regions); forced < lanes {
+		w.Fatalf("the logs show %d takeovers, for %d lanes", forced, lanes)
+	}
+	return forced
 }
 
 func TestWhatAnOperatorSees(t *testing.T) {
