@@ -30,12 +30,12 @@ func (c *Cell) receiveLetter(from topology.NodeID, m *Letter) {
 	}
 }
 
-// Fitness takes a leader not to reach the regions whose letters reach only its followers.
+// Fitness takes a leader not to reach the regions whose letters reach only its followers, and says if it is bidding.
 func (e groupEnv) Fitness() group.Fitness {
 	f := e.Env.Fitness()
 	if l := e.cell.leader; l != nil {
 		f.Reachable -= min(f.Reachable, l.deafTo(e.Now()))
-		f.Reached = min(f.Reached, f.Reachable)
+		f.Reached, f.Bidding = min(f.Reached, f.Reachable), l.replicator.Bidding()
 	}
 	return f
 }

@@ -46,6 +46,11 @@ type Takeovers struct{ Planned, Forced uint64 }
 // Takeovers returns how many this replicator has completed.
 func (e *Replicator) Takeovers() Takeovers { return e.takeovers }
 
+// Bidding reports whether a takeover has gone so far that to give it up would leave its lane without an owner.
+func (e *Replicator) Bidding() bool {
+	return slices.ContainsFunc(e.lanes, func(t *track) bool { return t.takeover != nil && t.takeover.phase != canvassing })
+}
+
 type owedPromise struct {
 	to      topology.Region
 	prepare Prepare
@@ -87,6 +92,9 @@ func (e *Replicator) betterHome(t *track, region topology.Region, now time.Durat
 }
 
 func (e *Replicator) tickTakeover(t *track, now time.Duration) {
+	if e.InDoubt() {
+		t.intake.doubtedAt = now
+	}
 	if t.takeover != nil || t.tenure != nil || now < t.quietUntil || !e.able(now) {
 		return
 	}
@@ -97,9 +105,18 @@ func (e *Replicator) tickTakeover(t *track, now time.Duration) {
 		return
 	}
 	rank := slices.Index(e.preference(t.id, now, 0, false), e.self)
-	if now >= max(t.grant.until, t.quietUntil)+time.Duration(rank)*bidStagger {
+	if now >= max(t.grant.until, t.quietUntil, e.reservedUntil(t))+time.Duration(rank)*bidStagger {
 		e.startTakeover(t, false, now)
 	}
+}
+
+// reservedUntil leaves a lane that has had no owner to its own region, for a while. A new shard's
+// cells recover one after another, and the last would have to wait seconds to be given its lane.
+func (e *Replicator) reservedUntil(t *track) time.Duration {
+	if t.id.Native() == e.self || t.log.Last().Position > 0 {
+		return 0
+	}
+	return max(e.started, t.intake.doubtedAt) + steadyTime
 }
 
 func (e *Replicator) startTakeover(t *track, planned bool, now time.Duration) {

@@ -160,3 +160,31 @@ func (w *world) usePool(region topology.Region) (stop func() (readBack int)) {
 		return readBack
 	}
 }
+
+// A region and its cell's first member that return together are due their lane and the lead together.
+// A change of leader between the seal and the opening would leave the lane with nobody.
+func TestTheLeadWaitsForALaneThatIsComingBack(t *testing.T) {
+	t.Parallel()
+	for delay := time.Duration(0); delay < 300*millisecond; delay += 50 * millisecond {
+		playOn(t, referenceLayout(), 1, func(w *world) {
+			first := w.leader(euNorth)
+			restart := w.kill(first)
+			w.run(2 * second)
+			heal := w.isolate(euNorth, bothWays)
+			w.run(3 * second)
+			forced := func() (n uint64) {
+				for _, p := range w.nodes() {
+					for _, c := range p.cells() {
+						n += c.Counters().Takeovers.Forced
+					}
+				}
+				return n
+			}
+			heal()
+			w.run(delay)
+			restart()
+			w.until("the lead and the lane to return", func() bool { return w.leader(euNorth) == first && w.unsettled() == "" })
+			w.expect(forced() == 1, "with the node %v after its region, %d lanes were taken by force", delay, forced())
+		})
+	}
+}
