@@ -58,7 +58,24 @@ type knownTable struct {
 	damage error
 }
 
-func tableName(number uint64) string { return fmt.Sprintf("%06d%s", number, tableSuffix) }
+// tableName pads a long number too, so that names still begin with zeros and sort by age, as Pebble's do.
+func tableName(number uint64) string {
+	if number < leastSkip {
+		return fmt.Sprintf("%06d%s", number, tableSuffix)
+	}
+	return fmt.Sprintf("%020d%s", number, tableSuffix)
+}
+
+// PathJoin is how Pebble makes every path of a table. It reads names with any padding.
+func (fs *tableFS) PathJoin(parts ...string) string {
+	path := fs.FS.PathJoin(parts...)
+	if digits, isTable := strings.CutSuffix(fs.PathBase(path), tableSuffix); isTable {
+		if number, err := strconv.ParseUint(digits, 10, 64); err == nil {
+			return fs.FS.PathJoin(fs.PathDir(path), tableName(number))
+		}
+	}
+	return path
+}
 
 // learn reports a table that is missing as damage. The manifest may have lost the merge that replaced it.
 func (known knownTables) learn(db *pebble.DB) error {

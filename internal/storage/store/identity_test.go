@@ -4,6 +4,7 @@ import (
 	"errors"
 	"maps"
 	"path"
+	"slices"
 	"strings"
 	"testing"
 )
@@ -27,6 +28,21 @@ func TestNoTwoLivesGiveATableTheSameName(t *testing.T) {
 	}
 	if len(written) < 3 {
 		t.Errorf("only %v were written", written)
+	}
+}
+
+func TestNamesOfTablesBeginWithZeroAndSortByAge(t *testing.T) {
+	disk, _ := stagedDisk(1, 0, false)
+	var newest string
+	for range 12 { // by when the numbers have gained a digit
+		sh := openTestShard(disk)
+		check(sh.Apply(appendPut(nil, testSlots.First, Records, []byte("key"), []byte("value"))))
+		check(errors.Join(sh.Freeze(nil).Write(), sh.store.Close()))
+		tables := filesIn(disk, testVolume, "0*"+tableSuffix)
+		if all := filesIn(disk, testVolume, "*"+tableSuffix); len(tables) != len(all) || slices.Max(tables) <= newest {
+			t.Fatalf("after %q, the tables are %v", newest, all)
+		}
+		newest = slices.Max(tables)
 	}
 }
 
