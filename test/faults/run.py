@@ -25,6 +25,7 @@ def run(case, env, free):
     cores, began = free.get(), time.monotonic()
     command = ["taskset", "-c", ",".join(map(str, cores)), *ISOLATE, sys.executable, HERE / case[0], *case[1:]]
     with tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as scratch, tempfile.TemporaryFile("w+", errors="replace") as output:
+        os.chmod(scratch, 0o711)  # for nodes that run as another user
         script = subprocess.Popen(command, cwd=ROOT, env={**env, "TMPDIR": scratch}, stdout=output, stderr=output, start_new_session=True)
         with contextlib.suppress(subprocess.TimeoutExpired):
             script.wait(LIMIT_SECONDS)
@@ -57,6 +58,9 @@ def main():
     counts = {"passed": 0, "failed": 0, "known": 0}
     with tempfile.TemporaryDirectory() as scratch, concurrent.futures.ThreadPoolExecutor(shares) as pool:
         env = {"NEW": f"{scratch}/homestead", **os.environ, "PYTHONPATH": str(HERE), "PYTHONDONTWRITEBYTECODE": "1"}
+        os.chmod(scratch, 0o711)
+        if any("earlier_go_redis" in case[0] for case in chosen):  # the scripts have no network, and say what they lack
+            subprocess.run(["go", "mod", "download", "-modfile", HERE / "clients/earlier_go_redis.mod"], cwd=ROOT, check=False)
         if "NEW" not in os.environ:
             subprocess.run(["go", "build", "-o", env["NEW"], "./cmd/homestead"], cwd=ROOT, check=True)
         runs = {pool.submit(run, case, env, free): case for case in chosen * options.times}

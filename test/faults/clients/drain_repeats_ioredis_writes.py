@@ -5,6 +5,7 @@ Needs Node.js and ioredis 6.2 (in NODE_PATH). --control replaces no node. --brie
 --stop restarts the node with SIGTERM instead, as a rolling upgrade does."""
 from lib.dev import *
 
+need_node(os.environ.get("LIB", "ioredis"))
 with cluster("--port", "0", "--memory", "128MiB") as c:
     time.sleep(3)
     victim, other = c.nodes("us-west")[:2]

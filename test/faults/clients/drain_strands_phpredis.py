@@ -5,6 +5,7 @@ from lib.dev import *
 PROGRAM = """$r = new RedisCluster(null, [$argv[1]], 2, 2);
 while (fgets(STDIN)) try { echo json_encode($r->set("cart:{us-west/u42}", 1)), "\\n"; } catch (Exception $e) { echo $e->getMessage(), "\\n"; }"""
 
+need_library("PHP with phpredis", "php", "--ri", "redis")
 with cluster("--port", "0", "--memory", "128MiB") as c:
     time.sleep(3)
     old = c.nodes("us-west")

@@ -3,6 +3,7 @@ counting on MOVED. Homestead takes it there, EXEC goes to the slot's own node, a
 Needs Node.js and ioredis 6.2 (in NODE_PATH). --control replaces no node."""
 from lib.dev import *
 
+need_node("ioredis")
 with cluster("--port", "0", "--memory", "128MiB") as c:
     time.sleep(3)
     victim, other = c.nodes("us-west")[:2]

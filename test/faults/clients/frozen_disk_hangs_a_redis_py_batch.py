@@ -11,7 +11,7 @@ import collections, contextlib, glob, redis, threading
 
 isolate("-m")
 USERS = 100_000
-scratch = tempfile.mkdtemp()
+scratch, frozen = tempfile.mkdtemp(), threading.Event()
 c = Real(build(scratch), scratch)
 keys = [f"balance:{{west/u{u}}}" for u in range(USERS)]
 balances = lambda: until_answered(lambda: c.conn("west-2").pipeline([("HGET", k, "cents") for k in keys]), 30, "no reads")
@@ -31,6 +31,7 @@ try:
                     with contextlib.suppress(OSError):
                         if "/.batch" in os.readlink(fd):
                             freeze(True)
+                            frozen.set()
                             return print("frozen amid the batch", flush=True)
                 time.sleep(0.001)
 
@@ -60,6 +61,7 @@ try:
             print("users by balance, each credited 1:", dict(before := read()), flush=True)
             right = before == {"1": USERS}
             if "--amid" in sys.argv:  # the calls in flight may fail, as the node gives up leading
+                need(frozen.is_set(), "the trial is void: the batch had no file")
                 right = len(replies) == USERS and all(b in allowed(r) for r, b in zip(replies, balances()))
             c.conn("west-2").load(("HSET", k, "cents", 0) for k in keys)
             freeze(False)

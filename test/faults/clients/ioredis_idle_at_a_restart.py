@@ -6,6 +6,7 @@ Needs Node.js, and in NODE_PATH `npm i iovalkey ioredis5@npm:ioredis@5`. ioredis
 from lib.real import *
 
 libs = [a[6:] for a in sys.argv if a.startswith("--lib=")] or ["ioredis5", "iovalkey"]
+need_node(*libs)
 with real() as c:
     time.sleep(3)
     apps = [subprocess.Popen(["node", os.path.abspath(__file__)[:-3] + ".js", lib, str(c.port("west-1"))], stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True) for lib in libs]

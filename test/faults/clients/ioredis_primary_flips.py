@@ -8,6 +8,7 @@ from lib.real import *
 libs = [a[6:] for a in sys.argv if a.startswith("--lib=")] or ["ioredis5"]
 restart = "--restart" in sys.argv and "--control" not in sys.argv
 ping = "no" if restart or "--control" in sys.argv else "ping"
+need_node(*libs)
 with real() as c:
     time.sleep(3)
     apps = [subprocess.Popen(["node", os.path.abspath(__file__)[:-3] + ".js", lib, str(c.port("west-1")), ping], stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True) for lib in libs]

@@ -3,9 +3,9 @@
 from lib.dev import *
 
 mode = sys.argv[1].lstrip("-") if sys.argv[1:] else "cluster"
+need_node("ioredis")
 with cluster("--memory", "128MiB") as c:
     leaders = lambda: {entry[2][1] for entry in c.conn("us-west")("CLUSTER", "SLOTS")}
     until_answered(lambda: len(leaders()) > 1 or Error(), 30, "one node leads every shard")
-    modules = os.environ.get("NODE_PATH", os.path.expanduser("~/.cache/homestead/clients/node_modules"))
     port = c.nodes("us-west")[0]["addr"].split(":")[1]
-    sys.exit(subprocess.run(["node", os.path.abspath(__file__)[:-2] + "js", port, mode], env={**os.environ, "NODE_PATH": modules}).returncode)
+    sys.exit(subprocess.run(["node", os.path.abspath(__file__)[:-2] + "js", port, mode]).returncode)

@@ -13,6 +13,7 @@ const client = new (require("ioredis").Cluster)([{ host: "127.0.0.1", port: +pro
   console.log(wrong, "of 30 GETs missed the SET before them");
   process.exit(wrong ? 1 : 0);
 })();"""
+need_node("ioredis")
 with cluster("--port", "0", "--memory", "128MiB", "--shards", "4") as c:
     time.sleep(4)
     sys.exit(subprocess.run(["node", "-e", PROGRAM, c.nodes("us-west")[0]["addr"].split(":")[1], "master" if "--control" in sys.argv else "slave"]).returncode)

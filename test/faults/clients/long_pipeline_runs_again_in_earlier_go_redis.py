@@ -1,17 +1,16 @@
 """With no fault, one pipeline of an earlier go-redis 9, on its defaults, still runs several times. The node cuts a batch off after 3 s, so that
 it is answered within the 5 s of go-redis 9.24. Earlier releases give it 3 s, call themselves go-redis too, and speak RESP3.
-Run it from the project's root. It fetches that release through the Go proxy, and builds test/faults/clients/long_pipeline_runs_again.go with it.
---version=v9.x.y picks the release. --cluster uses the cluster client. --two-down kills two nodes of the region first, and sends only 15,000 commands.
+Run it from the project's root. It builds long_pipeline_runs_again.go with the release that earlier_go_redis.mod names.
+--cluster uses the cluster client. --two-down kills two nodes of the region first, and sends only 15,000 commands.
 --control uses go-redis 9.24."""
 from lib.dev import *
 import collections
 
-version = next((a[10:] for a in sys.argv if a.startswith("--version=")), "v9.24.0" if "--control" in sys.argv else "v9.21.0")
+modfile = "-modfile=" + ("go.mod" if "--control" in sys.argv else "test/faults/clients/earlier_go_redis.mod")
 users, each = (1, 15_000) if "--two-down" in sys.argv else (400_000, 1)
 with tempfile.TemporaryDirectory() as module:
-    source = open("test/faults/clients/long_pipeline_runs_again.go").read().replace("//go:build ignore\n", "")
-    open(module + "/main.go", "w").write(source)
-    subprocess.run(f"go mod init app && go get github.com/redis/go-redis/v9@{version} && go build -o app", shell=True, cwd=module, check=True, stderr=subprocess.DEVNULL)
+    need_library("an earlier go-redis", "go", "build", modfile, "-o", module + "/app", "test/faults/clients/long_pipeline_runs_again.go")
+    version = subprocess.getoutput(f"go version -m {module}/app").split("go-redis/v9")[1].split()[0]
     with cluster("--port", "0", "--memory", "256MiB") as c:
         time.sleep(3)
         if "--two-down" in sys.argv:

@@ -13,5 +13,6 @@ PROGRAM = """(async () => {
   process.exit(kettles == "1" ? 0 : 1);
 })();"""
 isolate("-n")
+need_node("redis")
 with either_server() as port:
     sys.exit(subprocess.run(["node", "-e", PROGRAM, str(port), "awaited" if "--control" in sys.argv else "at once"]).returncode)

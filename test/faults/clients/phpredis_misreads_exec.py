@@ -5,6 +5,7 @@ Needs PHP and phpredis (seen with 5.3.7). --control has the guard hold."""
 from lib.dev import *
 
 control = "--control" in sys.argv
+need_library("PHP with phpredis", "php", "--ri", "redis")
 with cluster("--port", "0", "--memory", "128MiB") as c:
     c.conn("us-west")("SET", "balance:{us-west/u42}", 100)
     lines = subprocess.run(["php", "-d", "default_socket_timeout=3", os.path.abspath(__file__)[:-3] + ".php", c.nodes("us-west")[0]["addr"].split(":")[1],

@@ -58,6 +58,7 @@ def on_valkey(folder):
             server.kill()
 
 
+need_node(*libs)
 if "--valkey" in sys.argv:
     with tempfile.TemporaryDirectory() as folder:
         on_valkey(folder)

@@ -3,6 +3,7 @@ requests, newer writes overtake those. Here its own node is restarted, and then 
 node in use stands still for 100 ms at a time. Needs node-redis 6.4 (in NODE_PATH). --control restarts nothing."""
 from lib.dev import *
 
+need_node("redis")
 with cluster("--port", "0", "--memory", "128MiB", "--shards", "6") as c:
     time.sleep(4)
     app = subprocess.Popen(["node", os.path.abspath(__file__)[:-3] + ".js", c.nodes("us-west")[0]["addr"]], stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)

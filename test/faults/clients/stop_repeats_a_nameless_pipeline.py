@@ -31,6 +31,7 @@ def balance(listener, addresses):
                 break
 
 
+need_library("Ruby with redis-rb", "ruby", "-rredis", "-e", "")
 with real(regions=("west", "east")) as c:
     time.sleep(3)
     listener = socket.create_server(("127.0.0.1", 0))

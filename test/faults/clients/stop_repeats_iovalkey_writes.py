@@ -5,6 +5,7 @@ Needs Node.js and iovalkey (in NODE_PATH). --control restarts nothing. LIB=iored
 from lib.real import *
 
 os.environ.setdefault("LIB", "iovalkey")
+need_node(os.environ["LIB"])
 with real(regions=("us-west", "east", "eu")) as c:
     time.sleep(3)
     apps = [(mode, subprocess.Popen(["node", os.path.dirname(os.path.abspath(__file__)) + "/drain_repeats_ioredis_writes.js", str(c.port("us-west-1")), mode, f"app{i}", "100"],

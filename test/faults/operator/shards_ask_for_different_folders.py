@@ -25,6 +25,9 @@ with real(size=4, shards=4) as c:
     while len(asked) < 5 and not c.healthy("eu-1", 3):
         waits = re.findall(r"(?m)^eu-\d: (shards? [\d, ]+) \w+ waiting for the folders that (.*?) last served", said := c.run("eu-1", "status")[1])
         waits = waits or re.findall(r"(shards? [\d, ]+) \w+ waiting for the folders that (.*?) last served", said)
+        if {*re.findall(r"waiting for ([^,\n]*)", said)} <= {"this region's own lane"}:  # which takes up to 9 s, while users are served
+            need(c.conn("eu-1").pipeline([("GET", k) for k in keys]).count("800") == len(keys) and c.healthy("eu-1", 9), said)
+            break
         need(waits, said)
         asked.append(sorted(set(waits)))
         swap(c, sorted({n for _, names in waits for n in names.split(", ")}))
