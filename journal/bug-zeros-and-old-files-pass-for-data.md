@@ -14,4 +14,4 @@
 
 **Tests.** `TestASpoiledFileGivesTheRightDataOrDamage`, `TestTheScrubFindsZerosThatLookLikePadding`, `TestNoTwoLivesGiveATableTheSameName`, `TestAnOldTableOfTheSameSizeIsNoticed`. `TestAnOldTableOfTheSameSizeIsNoticedAtAnUpgrade` shows what is left, and is expected to fail.
 
-**What failed.** Sizes alone: two stores that had taken the same writes with other values had tables of the same size. A random padding still left one chance in 1,024.
+**What failed.** Sizes alone: two stores that had taken the same writes with other values had tables of the same size. A random padding still left one chance in 1,024. The long numbers at first gave names that did not begin with 0, and scripts that look for Pebble's `0*.sst` found nothing. They are now padded to 20 digits (`TestNamesOfTablesBeginWithZeroAndSortByAge`). Six digits are too few: a skip that fits in them would soon use them up, and names would often recur. Nor may a new store do without the skip, as an emptied folder's tables would have the names of its backup's.
