@@ -36,12 +36,15 @@ type Shortage struct {
 	Level headroom.Level
 	// Crowded says that the node is staging another shard.
 	Crowded bool
+	// Mending says that the replica stages a copy in place of damaged data, which is what the reserve is for.
+	Mending bool
 }
 
 // Code implements wire.Value.
 func (m *Shortage) Code(c *wire.Codec) {
 	wire.Int(c, &m.Level)
 	c.Bool(&m.Crowded)
+	c.Bool(&m.Mending)
 }
 
 // shortages is what a replica knows of its cell's disks.
@@ -72,7 +75,8 @@ func (c *Cell) tickShortage(now time.Duration) {
 	c.heldBack = held
 	s := &c.shortages
 	if level := c.env.Headroom(); now >= s.tellAt && (level >= headroom.Full || c.lanes.Loading) && level < headroom.Exhausted && !c.group.Retired() {
-		m := &Shortage{level, c.lanes.Loading && c.receiver.Crowded(now)}
+		_, mending := c.receiver.Replays()
+		m := &Shortage{level, c.lanes.Loading && c.receiver.Crowded(now), mending}
 		s.tellAt = now + receiver.RoomInterval
 		c.onShortage(c.self.ID, m)
 		for _, id := range c.group.Members().Voters {
@@ -90,9 +94,10 @@ func (c *Cell) tickShortage(now time.Duration) {
 	}
 }
 
+// Cramped leaves out a member that is mending. Were it called stale it would drop its copy, have room again, and begin anew.
 func (m machine) Cramped(id topology.NodeID) bool {
 	s := m.shortages.members[id]
-	return s.Level >= headroom.Overdrawn && m.env.Now() < s.until
+	return s.Level >= headroom.Overdrawn && !s.Mending && m.env.Now() < s.until
 }
 
 func (l *leader) Shortage() headroom.Level { return l.shortages.level }
