@@ -162,7 +162,7 @@ func TestDataThatIsDamagedEverywhereIsRefused(t *testing.T) {
 			}
 			// Every read would be refused for want of the logs. A shard may recover before the last region's
 			// order, and the damaged one cannot take any if its members are behind their leader.
-			unconfirmed := regexp.MustCompile(`safe to repeat: [0-9, ]*[12]`)
+			unconfirmed := regexp.MustCompile(`safe to repeat: [0-9, ]*[12]|may have been taken`)
 			w.eventually("the orders to be taken", func() (err error) {
 				for _, region := range w.cluster.Regions {
 					if said, _ := w.order(region, "declare-lost", region); !strings.Contains(said, " order") || unconfirmed.MatchString(said) {
