@@ -120,5 +120,10 @@ func (p plannedProcess) write(base folder, authority *tls.Certificate, issued ed
 			return err
 		}
 	}
+	if p.file.Dir != "" {
+		if err := atomicfile.WriteDurably(own.resolve(dropInFileName), dropIn(p.file.Dir), 0o644); err != nil {
+			return err
+		}
+	}
 	return p.file.Write(own.resolve(FileName))
 }
