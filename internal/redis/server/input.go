@@ -77,7 +77,7 @@ func (c *conn) readRequests() {
 		switch blocked := errors.Is(err, poll.ErrWouldBlock); {
 		case err != nil && !blocked, c.backlog.bytes > 0 && c.socket.Failed(): // its client may be sending it all again
 			c.stopReading()
-		case blocked && c.backlog.bytes == 0:
+		case blocked && c.backlog.bytes == 0 && c.spool == nil:
 			c.catchUp(resumedAt)
 			return
 		default:

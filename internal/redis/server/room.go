@@ -47,7 +47,7 @@ func (c *conn) awaitForecast() {
 	timer := time.AfterFunc(f.probedAt+c.server.limits.probeTime-c.now, c.task.Wake)
 	defer timer.Stop()
 	for c.flush(); blind(); c.flush() {
-		c.suspend()
+		c.standBy()
 	}
 }
 

@@ -12,8 +12,8 @@ import (
 )
 
 // redis-py's asyncio client gives the sending of a whole pipeline one timeout, and then sends it all again.
-// Nothing shows whether it has one, so it can be neither held up nor cut off. What it sends beyond its
-// backlog is therefore taken off the socket as it comes, and waits in a file.
+// Nothing shows whether it has one, so it can be neither held up nor cut off. What would lie in its
+// socket is therefore taken off as it comes, whatever the connection is waiting for, and put in a file.
 
 const (
 	// spoolChunk is written or read at once, and chunksPerTurn leave the socket in one turn.
@@ -55,9 +55,9 @@ type spool struct {
 	full bool
 }
 
-// spoolInput takes in what has arrived, beyond a backlog that is full.
+// spoolInput takes in what has arrived, while nothing else does. If it suspends the task, it wakes it again.
 func (c *conn) spoolInput() {
-	if c.spool == nil && !c.openSpool() {
+	if c.right == 0 || c.stopped.Load() || c.spool == nil && !c.openSpool() {
 		return
 	}
 	s, due := c.spool, poll.Now()+c.server.options.Scratch.Patience
@@ -100,6 +100,7 @@ func (c *conn) storeTail(due time.Duration) error {
 	err := c.onDisk(func() error { defer close(ended); return s.write(server, chunk, offset) }, func() bool { return c.now >= due })
 	if err == nil {
 		server.spooled.Add(spoolChunk)
+		c.heldBack.Store(true) // as it reads no reply until it has sent everything
 		s.written, s.tail = offset+spoolChunk, chunk[:0]
 	} else if errors.Is(err, errDiskIsLate) {
 		server.overdueWrites.Add(1)

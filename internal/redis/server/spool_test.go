@@ -18,6 +18,11 @@ const spoolCount = 12_000
 
 // startSpooling has redis-py send a batch to a backend that answers nothing.
 func startSpooling(t *testing.T, adjust func(*Scratch, *limits)) (r *rig, p *peer, sent <-chan error) {
+	return startSpoolingBehind(t, "", adjust)
+}
+
+// startSpoolingBehind opens that batch with other requests.
+func startSpoolingBehind(t *testing.T, opening string, adjust func(*Scratch, *limits)) (r *rig, p *peer, sent <-chan error) {
 	scratch := &Scratch{Dir: t.TempDir(), HasRoom: func() bool { return true }, Hangs: func() bool { return false }, Patience: time.Hour}
 	r = startRig(t, func(o *Options, l *limits) {
 		o.Scratch, l.roomTimeout = scratch, time.Hour
@@ -27,6 +32,7 @@ func startSpooling(t *testing.T, adjust func(*Scratch, *limits)) (r *rig, p *pee
 	p.play("CLIENT SETINFO LIB-NAME redis-py -> OK")
 	r.backend.hold()
 	var batch strings.Builder
+	batch.WriteString(opening)
 	for i := range spoolCount {
 		fmt.Fprintf(&batch, "HS.DO k RUN 3 SET {k}v %05000d 3 INCRBY k %d\r\n", i, i)
 	}
@@ -84,6 +90,28 @@ func TestRedisPyIsNotHeldUpInSendingABatch(t *testing.T) {
 		t.Errorf("the folder has %v: %v", names, err)
 	}
 	expectWholeBatch(r, p)
+}
+
+func TestNoWaitHoldsRedisPyUpInSending(t *testing.T) {
+	for name, wait := range map[string]struct {
+		opening string
+		adjust  func(*Scratch, *limits)
+	}{
+		"for a SCAN":          {"SET other v\r\nSCAN 0\r\n", func(*Scratch, *limits) {}},
+		"for a reply's size":  {strings.Repeat("LPOP other\r\n", probeCalls+1), func(_ *Scratch, l *limits) { l.probeTime = time.Hour }},
+		"for its share again": {"SET other v\r\n", func(_ *Scratch, l *limits) { l.pipelineBytes = 1 << 20 }},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r, p, sent := startSpoolingBehind(t, wait.opening, wait.adjust)
+			eventually(t, "all is sent", func() bool { return len(sent) > 0 })
+			must(t, <-sent)
+			r.resume()
+			for range strings.Count(wait.opening, "\n") {
+				p.expect("…")
+			}
+			expectReplies(p)
+		})
+	}
 }
 
 func TestABatchThatTheDiskCannotTakeIsSlowed(t *testing.T) {
