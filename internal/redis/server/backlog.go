@@ -137,6 +137,8 @@ func (b *backlog) add(input []byte, now time.Duration) {
 	}
 }
 
+func (b *backlog) discard() { b.arrivals, b.bytes = ring.Queue[arrival]{}, 0 }
+
 // paused notes how the input ended, when there was no more to read.
 func (b *backlog) paused(ragged bool) {
 	if ragged {

@@ -21,6 +21,7 @@ const (
 // These causes are short, as there may be millions, and their client reads none until it has sent everything.
 var (
 	causeCutOff   = []byte("batch too long")
+	causeStalled  = []byte("the batch was held up")
 	causeStopping = []byte("the node is stopping")
 )
 
@@ -62,7 +63,7 @@ func (c *conn) cutAt() (at time.Duration, applies bool) {
 func (c *conn) expired() []byte {
 	switch at, applies := c.cutAt(); {
 	case c.late():
-		return causePaused
+		return c.lateCause()
 	case c.dismissal.refusing:
 		return causeStopping
 	case applies && c.now >= at:

@@ -61,6 +61,12 @@ func (w *workspace) release() {
 // readRequests runs requests until no more have arrived, or the connection is stopped.
 func (c *conn) readRequests() {
 	for !c.stopped.Load() {
+		if c.spool != nil && c.spool.lost {
+			c.forfeit()
+			continue
+		}
+		c.beginCensus()
+		c.noticeCut()
 		var buf []byte
 		if len(c.input) <= readBytes/2 {
 			buf = append(c.work.in, c.input...)
@@ -107,6 +113,7 @@ func (c *conn) readSocket(buf []byte) (n int, err error) {
 			size, err = c.secure.Read(buf[n:])
 		}
 	}
+	c.census.follow(buf[:n])
 	return n, err
 }
 

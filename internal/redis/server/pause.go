@@ -62,6 +62,26 @@ type lateness struct {
 	resumedAt time.Duration // of the latest
 	behind    bool          // its input has not run dry since
 	bytes     int           // of input while it was behind
+	stalled   bool          // it is behind for a cause of its own
+}
+
+// stall is a pause for this connection alone.
+func (c *conn) stall() { c.lateness.behind, c.lateness.stalled = true, true }
+
+// noticeCut stalls a batch whose client the network has cut off. That may be sending it all again, and no reset
+// can say so.
+func (c *conn) noticeCut() {
+	if b := &c.backlog; (b.deep || b.bytes > 0) && c.socket.Unheard() >= pauseTime {
+		c.stall()
+	}
+}
+
+// lateCause says why late requests are refused.
+func (c *conn) lateCause() []byte {
+	if c.lateness.stalled {
+		return causeStalled
+	}
+	return causePaused
 }
 
 // late reports whether the running requests may have waited through a pause.
@@ -86,7 +106,7 @@ func (c *conn) arrive(bytes int) {
 // catchUp follows a read that left nothing waiting, and began when the latest pause was the given one.
 func (c *conn) catchUp(resumedAt time.Duration) {
 	if resumedAt == c.lateness.resumedAt && !c.midRequest.Load() {
-		c.lateness.behind = false
+		c.lateness.behind, c.lateness.stalled = false, false
 	}
 }
 

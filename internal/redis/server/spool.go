@@ -53,6 +53,8 @@ type spool struct {
 	steps         sync.WaitGroup // on the disk, which may outlast the wait for them
 	// full says that the tail could not be written. The sender is then held up, until the spool is empty.
 	full bool
+	// lost says that the file cannot be read. Nothing more is read or written until the connection has forfeited it.
+	lost bool
 }
 
 // spoolInput takes in what has arrived, while nothing else does. If it suspends the task, it wakes it again.
@@ -62,7 +64,7 @@ func (c *conn) spoolInput() {
 	}
 	s, due := c.spool, poll.Now()+c.server.options.Scratch.Patience
 	for range chunksPerTurn {
-		if s.full || c.stopped.Load() {
+		if s.full || s.lost || c.stopped.Load() {
 			return
 		}
 		n, err := c.readSocket(s.tail[len(s.tail):spoolChunk]) // an end of the stream will be read again
@@ -76,9 +78,11 @@ func (c *conn) spoolInput() {
 	}
 }
 
+func (c *conn) maySpool() bool { return c.server.options.Scratch != nil && c.uses(timeWholeSends...) }
+
 func (c *conn) openSpool() bool {
 	server := c.server
-	if server.options.Scratch == nil || !c.uses(timeWholeSends...) || c.socket.Unread() < fullSocketBytes {
+	if !c.maySpool() || c.socket.Unread() < fullSocketBytes {
 		return false
 	}
 	if server.overdueWrites.Load() > 0 || server.options.Scratch.Hangs() {
@@ -131,15 +135,18 @@ func (s *spool) write(server *Server, chunk []byte, offset int64) error {
 	return err
 }
 
-// loadHead fetches the file's next chunk. There is no going on without it, so only the connection's end cuts
-// the wait short. A long one is a pause for this connection, as its client may have given up meanwhile.
+// loadHead fetches the file's next chunk. A long wait is a pause for this connection, as its client may have
+// given up meanwhile. Without a census there is no going on, and only the connection's end cuts it short.
 func (c *conn) loadHead() error {
 	s, began := c.spool, poll.Now()
 	chunk, offset := make([]byte, spoolChunk), s.read
-	ended := func() bool { return c.stopped.Load() || c.socket.Failed() }
-	err := c.onDisk(func() error { _, err := s.file.ReadAt(chunk, offset); return err }, ended)
-	if poll.Now()-began > pauseTime {
-		c.lateness.behind = true
+	defer time.AfterFunc(pauseTime, c.task.Wake).Stop()
+	givesUp := func() bool {
+		return c.stopped.Load() || c.socket.Failed() || c.census.valid && c.now-began >= pauseTime
+	}
+	err := c.onDisk(func() error { _, err := s.file.ReadAt(chunk, offset); return err }, givesUp)
+	if err != nil || poll.Now()-began > pauseTime {
+		c.stall()
 	}
 	if err == nil {
 		s.head, s.read = chunk, offset+spoolChunk
@@ -154,6 +161,8 @@ func (c *conn) readSpool(buf []byte) (n int, err error) {
 		case c.socket.Failed(): // its client may be sending it all again
 			c.closeSpool()
 			return 0, os.ErrClosed
+		case s.lost:
+			return n, poll.ErrWouldBlock
 		case len(s.head) > 0:
 			size := copy(buf[n:], s.head)
 			n, s.head = n+size, s.head[size:]
@@ -162,9 +171,11 @@ func (c *conn) readSpool(buf []byte) (n int, err error) {
 				if !errors.Is(err, errDiskIsLate) {
 					c.server.options.Logger.Warn("cannot read a batch back from the disk", "error", err)
 				}
-				c.closeSpool()
-				c.stopReading()
-				return n, err
+				if s.lost = c.census.valid; !s.lost {
+					c.closeSpool()
+					c.stopReading()
+					return n, err
+				}
 			}
 		case len(s.tail) > 0:
 			s.head, s.tail = s.tail, make([]byte, 0, spoolChunk)

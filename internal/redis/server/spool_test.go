@@ -21,8 +21,7 @@ func startSpooling(t *testing.T, adjust func(*Scratch, *limits)) (r *rig, p *pee
 	return startSpoolingBehind(t, "", adjust)
 }
 
-// startSpoolingBehind opens that batch with other requests.
-func startSpoolingBehind(t *testing.T, opening string, adjust func(*Scratch, *limits)) (r *rig, p *peer, sent <-chan error) {
+func startSpoolingRig(t *testing.T, adjust func(*Scratch, *limits)) (r *rig, p *peer) {
 	scratch := &Scratch{Dir: t.TempDir(), HasRoom: func() bool { return true }, Hangs: func() bool { return false }, Patience: time.Hour}
 	r = startRig(t, func(o *Options, l *limits) {
 		o.Scratch, l.roomTimeout = scratch, time.Hour
@@ -31,6 +30,12 @@ func startSpoolingBehind(t *testing.T, opening string, adjust func(*Scratch, *li
 	p = r.dial()
 	p.play("CLIENT SETINFO LIB-NAME redis-py -> OK")
 	r.backend.hold()
+	return r, p
+}
+
+// startSpoolingBehind opens startSpooling's batch with other requests.
+func startSpoolingBehind(t *testing.T, opening string, adjust func(*Scratch, *limits)) (r *rig, p *peer, sent <-chan error) {
+	r, p = startSpoolingRig(t, adjust)
 	var batch strings.Builder
 	batch.WriteString(opening)
 	for i := range spoolCount {

@@ -99,3 +99,5 @@ func transfer(call func(int, []byte) (int, error), fd int, b []byte) (int, error
 func unacknowledged(int) int { return 0 }
 
 func unread(int) int { return 0 }
+
+func unheard(int) time.Duration { return 0 }

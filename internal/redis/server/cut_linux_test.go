@@ -1,0 +1,48 @@
+package server
+
+import (
+	"net"
+	"testing"
+
+	"golang.org/x/sys/unix"
+)
+
+// cut has the client's system drop all that it is sent.
+func (p *peer) cut() {
+	drop := unix.SockFprog{Len: 1, Filter: &unix.SockFilter{Code: unix.BPF_RET | unix.BPF_K}}
+	p.control(func(fd int) error { return unix.SetsockoptSockFprog(fd, unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, &drop) })
+	must(p.t, p.Conn.(*net.TCPConn).SetLinger(0))
+}
+
+func (p *peer) unsent() (bytes int) {
+	p.control(func(fd int) (err error) {
+		bytes, err = unix.IoctlGetInt(fd, unix.SIOCOUTQ)
+		return err
+	})
+	return bytes
+}
+
+func (p *peer) control(f func(fd int) error) {
+	raw, err := p.Conn.(*net.TCPConn).SyscallConn()
+	must(p.t, err)
+	must(p.t, raw.Control(func(fd uintptr) { err = f(int(fd)) }))
+	must(p.t, err)
+}
+
+func TestTheBatchOfAClientThatIsCutOffRunsNoFurther(t *testing.T) {
+	r, p, sent := startSpooling(t, func(*Scratch, *limits) {})
+	r.awaitSending("all has arrived", func(*conn) bool { return len(sent) > 0 && p.unsent() == 0 })
+	p.cut()
+	c := r.connections()[0]
+	c.mu.Lock()
+	c.write([]byte("+a reply\r\n"))
+	c.mu.Unlock()
+	eventually(t, "the client is missed", func() bool { return c.socket.Unheard() >= pauseTime })
+	eventually(t, "the batch has ended", func() bool {
+		r.backend.release()
+		return r.Stats().Commands == 1+spoolCount
+	})
+	if refused := r.Stats().Refused; refused < spoolCount/2 {
+		t.Errorf("only %d requests were refused", refused)
+	}
+}

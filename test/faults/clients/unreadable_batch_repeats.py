@@ -1,0 +1,53 @@
+"""A node's disk hangs while a redis-py batch waits on it, after the system has dropped the file's pages. If the requests in the file get no replies,
+redis-py with socket_timeout=5 sends the batch again, and its credit is paid twice. Needs root, loop devices and redis-py. --control leaves the hang out."""
+from lib.real import *
+from lib.device import device
+import collections, glob, redis, threading
+
+isolate("-m")
+ORDERS = 6000
+scratch = tempfile.mkdtemp()
+c = Real(build(scratch), scratch)
+balance = lambda: c.conn("west-2")("GET", "balance:{west/u0}")
+
+
+def hang(disk):
+    c.wait(lambda: balance() == "1", 30)
+    time.sleep(1)
+    for fd in glob.glob(f"/proc/{c.procs['west-1'].pid}/fd/*"):
+        with contextlib.suppress(OSError):
+            if "/.batch" in os.readlink(fd):
+                with open(fd) as file:
+                    os.fsync(file)
+                    os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+                disk.freeze("--control" not in sys.argv)
+                return found.set()
+
+
+try:
+    with device(c.data("west-1"), size=4 << 30) as disk:
+        try:
+            os.rmdir(c.data("west-1") + "/lost+found")
+            c.init()
+            c.start(*c.names())
+            c.found()
+            need(c.healthy("west-2"), "the cluster did not start")
+            pipe, found = redis.Redis("127.0.0.1", c.port("west-1"), socket_timeout=5).pipeline(transaction=False), threading.Event()
+            pipe.incr("balance:{west/u0}")
+            for n in range(ORDERS):
+                pipe.set(f"order:{{west/u{n % 100}}}", f"{n:04000}")
+                if n % 4 == 0:  # which keeps the rest waiting
+                    pipe.scan(0, match="order:{west/u0}*")
+            threading.Thread(target=hang, args=(disk,), daemon=True).start()
+            try:
+                print("errors:", dict(collections.Counter(str(r) for r in pipe.execute(raise_on_error=False) if isinstance(r, Exception))))
+            except redis.RedisError as error:
+                print(repr(error))
+            need(found.is_set(), "the trial is void: the batch had no file")
+            print("the user was credited 1, and has", last := until_answered(balance, 30, "no read"))
+        finally:
+            disk.freeze(False)
+            c.close()
+finally:
+    shutil.rmtree(scratch, ignore_errors=True)
+sys.exit(last != "1")
