@@ -12,4 +12,4 @@
 
 **Tests.** `TestABatchOnASlowLinkIsNoFlood` and `TestTheEndsOfRecordsAreFollowed`, in `server`.
 
-**Open.** Another model found that a proxy which ends TLS passes on whole records, and those of redis-py end where its requests do. So such a batch still looks like live traffic. `record/batch_behind_a_tls_proxy_refused.py` is expected to fail.
+**Behind a proxy.** Another model found that a proxy which ends TLS passes on whole records, and those of redis-py end where its requests do. But redis-py never shares a connection, so it sends no live traffic, and is now never taken for it. A library that writes each request apart, and gives no such name, still can be. The tests are `TestABatchIsNoFloodForEndingWhereRequestsDo` and `record/batch_behind_a_tls_proxy_refused.py`.

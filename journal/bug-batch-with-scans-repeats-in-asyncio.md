@@ -1,11 +1,15 @@
-# A batch with SCANs in it runs several times in redis-py's asyncio client
-
-**Open.**
+# A batch with SCANs in it ran several times in redis-py's asyncio client
 
 **Found by** a model, testing the [spool](bug-slowed-batch-repeats-in-asyncio.md) on real processes, with no fault. With `socket_timeout=5`, a batch of 48 MB with a `SCAN` after every 20th write paid one credit four times. It passes without the `SCAN`s, and on Valkey.
 
-**Cause, from reading.** A `SCAN` awaits the calls before it in `conn.await`, which never reads ahead, and so spools nothing. The sender is held up, times out and sends everything again. The waits for a large read and for the budget's line use `await` too, but have not been shown to fail.
+Another model had the same from three slow exports, which filled the node's buffers and left the batch in the line for the budget.
 
-**No fix has been tried,** for lack of time. The likely one is to call `readAhead` in `awaitCalls` for redis-py. It needs care, as that also judges whether to shed load, and `await` is what slows a client that reads no replies.
+**Cause.** Only a connection that read ahead spooled anything. One that awaited a `SCAN`, a large read, the size of its replies, its own share or the budget did not. Its sender was held up, timed out and sent everything again.
 
-**Test.** `clients/batch_with_scans_repeats_in_asyncio.py` is expected to fail.
+**Fix.** Every wait spools (`standBy`). The spool needs no full backlog before it, as it is only a larger socket buffer. A client that is still sending to it is not timed for leaving its replies unread.
+
+**Turned down.** Reading ahead in those waits. That judges whether to shed load, and takes the memory that two of them are waiting for.
+
+**Cost.** A batch of a few hundred kilobytes with a `SCAN` in it now takes one of the 64 spools for a moment. A redis-py that never reads can fill the disk's share before it is closed.
+
+**Tests.** `TestNoWaitHoldsRedisPyUpInSending`, `clients/batch_with_scans_repeats_in_asyncio.py` and `clients/full_buffers_repeat_a_redis_py_batch.py`.

@@ -10,13 +10,11 @@
 |---|---|
 | The store hangs, or a write to any spool is overdue | No spool is begun |
 | A turn's writes take half a second | The spool counts as full. The chunk is served from memory, and the write counts for nothing if it ever ends. |
-| A read-back takes over a second | It is a pause for that connection: all that waited is refused |
+| A read-back takes over a second | It is a pause for that connection: all that waited is refused, [unread](bug-unreadable-batch-repeats.md) |
 | The connection ends during a read-back | The wait ends too |
 
 **Turned down.** Closing the connection when a read-back is late. redis-py would at once repeat what had run, even with no timeout.
 
 **Cost.** A batch may stand still for half a second. On a disk that slow its sender is held up, as if there were no spool.
-
-**Left.** Requests that cannot be read back cannot be answered. If that outlasts the client's timeout, it sends the batch again, and the part that had run is repeated. `fsfreeze` blocks no reads, so that takes a device that hangs after the system has dropped the file's pages.
 
 **Tests.** `TestABatchIsAnsweredWhileTheDiskIsFrozen`, `TestNoSpoolIsBegunOnADiskThatHangs`, `TestWhatWaitedForAFrozenDiskIsRefused`, `TestAConnectionEndsWhileItsSpoolIsFrozen` and `clients/frozen_disk_hangs_a_redis_py_batch.py`, also with `--amid` and `--device`.

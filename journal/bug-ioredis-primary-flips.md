@@ -16,6 +16,8 @@
 
 **Cost.** A load of a pointer for each request. A client that takes over 2 s to ask may be turned from its replica.
 
-**Left.** A client with the timer can still be turned from a healthy node after a restart. It goes back to its first node when that leads again, as before. And it can be turned to and fro in the 2 s after another process on its host first uses the replica, which that may do long after the restart. One of two such runs had two turns and an unguarded transaction, against ten turns in 20 s before. A standalone ioredis with `readOnly` looks like such a process. Nothing shows which process is asking, or which node it uses. `TestAFreshFallbackTurnsNoOtherIoredis` is expected to fail. Not tried: a map that lists the nodes and claims no slot, which by ioredis's code leaves its routes as they are.
+**Left.** A client with the timer can still be turned from a healthy node after a restart. It goes back to its first node when that leads again, as before. And it can be turned to and fro in the 2 s after another process on its host first uses the replica, which that may do long after the restart. One of two such runs had two turns and an unguarded transaction, against ten turns in 20 s before. A standalone ioredis with `readOnly` looks like such a process. Nothing shows which process is asking, or which node it uses. `TestAFreshFallbackTurnsNoOtherIoredis` is expected to fail.
+
+**Tried: a map that lists nodes and claims no slot,** from mock nodes to ioredis 5.11. A client keeps its routes if its primary is among those listed. But a new client that gets it hangs in its first pipeline. And a client that has fallen back keeps its route to the node that it lost, and returns there as soon as any map lists that. After a crash the very next one may. That would turn clients on their defaults, to spare those with the timer, which would still be turned when their first node leads again. So it was not adopted.
 
 **Tests.** `TestIoredisIsNotTurnedToAReplicaThatItDoesNotUse`, `TestAnOldFallbackTurnsNoOtherIoredis` and `clients/ioredis_primary_flips.py`. `TestIoredisIsNotTurnedFromAReplicaThatItUses` now uses a key, and showed that the first attempt missed plain reads.

@@ -1,6 +1,6 @@
 # One client's batch got other users refused
 
-**Found by** models, testing limits, dear requests and cold data, on idle clusters with no fault. There were three causes. No fix changes what is ordered, or in which order a partition's calls run.
+**Found by** models, testing limits, dear requests and cold data, on idle clusters with no fault. There were four causes. No fix changes what is ordered, or in which order a partition's calls run.
 
 ## The socket's window
 
@@ -36,6 +36,14 @@ Of 1,500 with an offset of 8,000,000, 1,294 failed, as did 467 requests of other
 
 **Test.** `TestABriefRunPadsNoStringFar`, in `command`.
 
-## Open
+## A batch that trickles in
 
-Another model sent 2,500 dear writes for many partitions at 5 Mbit/s. They never form a deep backlog, so they take the seats of live traffic, and 12 neighbours had some 200 requests refused. `admit.go` could go by `backlog.bulk()` instead, which has not been tried. `guards/trickled_batch_shuts_others_out.py` is expected to fail.
+Another model sent 2,500 dear writes for many partitions at 5 Mbit/s, and 12 neighbours had some 200 requests refused.
+
+**Cause.** They never formed a deep backlog, so they took the seats of live traffic.
+
+**Fix.** A call is seated as bulk once its connection has been sent 32 KiB within half a second of being idle, and from redis-py in any time.
+
+**Cost.** Live traffic of 64 KiB a second or more has only the bulk share of a window for its first half second.
+
+**Tests.** `TestABatchThatTricklesInLeavesRoomForOthers` and `guards/trickled_batch_shuts_others_out.py`.

@@ -17,6 +17,6 @@
 
 **Cost.** A large batch is written to the disk once more, unless it is done before the system writes it back. Each spool has 512 KiB of memory outside the budget. A gateway now uses a temporary folder.
 
-**Left.** The sender is still held up past the spool's [limits](../docs/limits.md#overload), on a disk that is nearly full or [frozen](bug-frozen-disk-hangs-a-batch.md), while its unread replies have no room, while [a `SCAN` waits](bug-batch-with-scans-repeats-in-asyncio.md), or if it withholds its name.
+**Left.** The sender is still held up past the spool's [limits](../docs/limits.md#overload), on a disk that is nearly full or [frozen](bug-frozen-disk-hangs-a-batch.md), or if it withholds its name.
 
 **Tests.** `TestRedisPyIsNotHeldUpInSendingABatch`, `TestABatchThatTheDiskCannotTakeIsSlowed`, `TestTheSpoolOfAResetConnectionIsDropped` and `clients/slowed_batch_repeats_in_asyncio.py`. `TestRedisPyIsNotHeldUpByAFullDisk` is expected to fail.

@@ -10,6 +10,8 @@
 
 **Cost.** An unknown library that shares one connection, and never falls silent, cannot be told from a pipeline. It gets `TRYAGAIN:` for 2 s before it is closed, and at that rate for up to two minutes, which the stop then takes. Lettuce and StackExchange.Redis are spared by their names, though neither has been run.
 
-**Left.** A pipeline is still split if its sender halts in it for 300 ms, or is slower than that rate after 4 s while its replies are taken. `TestAStopNeverSplitsAPipelineWhoseSenderHalts` and `TestAStopNeverSplitsASlowPipelineWhoseRepliesAProxyTakes` are expected to fail.
+**A sender that halts.** Any 300 ms of silence passed for the end of a pipeline. A writer's first silence now has to last 1.5 s, and so does any while its replies lie unread. Its last byte is still released after 300 ms, as redis-rb waits only a second. A client that was waiting for that goes on, and is closed at its second silence. So a stop takes up to 1.5 s if anyone has just written, and delays two replies on each connection.
 
-**Tests.** `TestAStopNeverSplitsAPipeline`, `TestAStopTellsASlowPipelineFromAClientThatReadsAsItSends`, `TestAStopWaitsForAPipelineWhoseRepliesAProxyTakes` and `clients/stop_repeats_a_nameless_pipeline.py`.
+**Left.** A halt looks just like an idle connection, or one that awaits its replies, and a stop has to close those. So a pipeline is still split by a halt of 1.5 s, by a second one of 300 ms, or if it is slower than that rate after 4 s while its replies are taken. Tolerating every halt would leave each busy writer to be refused. A drain still goes by the first silence. `TestAStopNeverSplitsAPipelineWhoseSenderHaltsAgain` and `TestAStopNeverSplitsASlowPipelineWhoseRepliesAProxyTakes` are expected to fail.
+
+**Tests.** `TestAStopNeverSplitsAPipeline`, `TestAStopTellsASlowPipelineFromAClientThatReadsAsItSends`, `TestAStopWaitsForAPipelineWhoseRepliesAProxyTakes`, `TestAStopNeverSplitsAPipelineWhoseSenderHalts`, `TestAStopKeepsAWriterWaitingOnlyBrieflyAndRefusesItNothing` and `clients/stop_repeats_a_nameless_pipeline.py`.

@@ -44,7 +44,7 @@ func (w *waiter) Wake() {
 // enter finds a call of some size a seat in its window, and reports whether it did. A connection
 // that is shedding load waits for one only to finish a request that has begun.
 func (c *conn) enter(window *admission.Window, k *call.Call, bytes int, begun bool) (seat admission.Seat, ok bool) {
-	b, applicant := &c.backlog, admission.Applicant{Slot: k.Slot, Bytes: bytes, Bulk: c.backlog.deep}
+	b, applicant := &c.backlog, admission.Applicant{Slot: k.Slot, Bytes: bytes, Bulk: c.backlog.seatedInBulk(c.now)}
 	since := b.arrived
 	if b.deep { // it starts once those before it have
 		since = c.now
@@ -76,7 +76,7 @@ func (c *conn) awaitSeat(window *admission.Window, a admission.Applicant, since 
 	defer timer.Stop()
 	for a.Waiter = w; mayWait(); c.readAhead() {
 		if c.flush(); c.resend() && !w.listed.Swap(true) {
-			a.Bulk = c.backlog.deep
+			a.Bulk = c.backlog.seatedInBulk(c.now)
 			if seat, ok := window.Enter(a, c.now); ok {
 				return seat, true
 			}

@@ -44,8 +44,11 @@ type backlog struct {
 	arrived, excused time.Duration
 	// These last until the connection has caught up.
 	deep, stream bool
-	// ragged is by how many its recent arrivals that ended inside a line or a record outnumber the others.
+	// ragged is by how many its recent arrivals that were cut short outnumber the others. Those ended inside a line
+	// or a record, or where the node had no time to read on.
 	ragged int
+	// waits says that its library sends one pipeline at a time, and so never live traffic.
+	waits bool
 
 	shedUntil time.Duration
 	// The connection has been sent busyBytes since it was idle. It was last idle or deep at freshAt,
@@ -105,6 +108,7 @@ func (c *conn) readAhead() {
 			break
 		}
 		if b.bytes >= enough { // for one turn
+			b.paused(true)
 			c.task.Wake()
 			break
 		}
@@ -139,7 +143,7 @@ func (b *backlog) add(input []byte, now time.Duration) {
 
 func (b *backlog) discard() { b.arrivals, b.bytes = ring.Queue[arrival]{}, 0 }
 
-// paused notes how the input ended, when there was no more to read.
+// paused notes how an arrival ended.
 func (b *backlog) paused(ragged bool) {
 	if ragged {
 		b.ragged = min(b.ragged+1, recentArrivals)
@@ -157,13 +161,16 @@ func (b *backlog) count(bytes int, now time.Duration) {
 // bulk reports whether the client is a batch of readBytes or more, or a stream. A batch may
 // arrive slowly enough never to be deep.
 func (b *backlog) bulk(now time.Duration) bool {
-	return !b.shedding(now) && (b.deep || b.busyBytes >= readBytes && b.newestAt-b.freshAt <= floodTime)
+	return !b.shedding(now) && (b.deep || b.busyBytes >= readBytes && (b.waits || b.newestAt-b.freshAt <= floodTime))
 }
+
+// seatedInBulk reports whether its calls must leave part of a window to others.
+func (b *backlog) seatedInBulk(now time.Duration) bool { return b.deep || b.bulk(now) }
 
 // judge decides what kind of client this is.
 func (b *backlog) judge(full bool, now time.Duration) {
 	b.deep = b.deep || b.bytes >= readBytes
-	if last := b.arrivals.Back(); last != nil && !b.stream && b.ragged == 0 && last.at-b.arrived > floodTime {
+	if last := b.arrivals.Back(); last != nil && !b.stream && !b.waits && b.ragged == 0 && last.at-b.arrived > floodTime {
 		b.shed(now)
 	}
 	b.stream = b.stream || full && !b.shedding(now)

@@ -33,6 +33,7 @@ type dismissal struct {
 	refusing    bool   // no more calls start
 	brisk       bool   // it has lately sent much
 	received    int    // bytes since that was judged
+	silences    int    // since the stop began
 
 	requests                      uint64
 	progress                      int64 // requests and delivered bytes, together
@@ -102,18 +103,20 @@ func (c *conn) pollDismissal() (done bool) {
 // withhold returns the part of some replies that may leave now, having sent what was kept
 // back before them. A transaction is let through, as its connection must outlive it.
 func (c *conn) withhold(replies []byte) []byte {
-	d := &c.dismissal
-	c.write(d.withheld)
-	if d.withheld = nil; c.tx != nil {
+	if c.releaseLastByte(); c.tx != nil {
 		return replies
 	}
 	last := len(replies) - 1
-	d.withheld = []byte{replies[last]}
+	c.dismissal.withheld = []byte{replies[last]}
 	return replies[:last]
 }
 
+func (c *conn) releaseLastByte() {
+	c.write(c.dismissal.withheld)
+	c.dismissal.withheld = nil
+}
+
 func (c *conn) stopWithholding() {
-	d := &c.dismissal
-	c.write(d.withheld)
-	d.withholding, d.withheld = false, nil
+	c.releaseLastByte()
+	c.dismissal.withholding = false
 }

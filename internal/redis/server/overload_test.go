@@ -2,12 +2,14 @@ package server
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/homestead-db/homestead/internal/core/call"
+	"github.com/homestead-db/homestead/internal/redis/resp"
 )
 
 // increments returns requests for as many users, all of whom are in the rig's one shard.
@@ -145,6 +147,73 @@ func TestABatchOnASlowLinkIsNoFlood(t *testing.T) {
 		if b.stale(now) != c.shed {
 			t.Errorf("%s: shed is %v", name, !c.shed)
 		}
+	}
+}
+
+// judgeLate has a connection read ahead once, as if its running request had long been waiting.
+func judgeLate(r *rig, library, input string) (shed bool) {
+	p := r.dial()
+	p.play("CLIENT SETINFO LIB-NAME " + library + " -> OK")
+	r.awaitIdle()
+	c := r.connections()[0]
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.spool = &spool{head: []byte(input)} // which stands in for a socket with that much in it
+	r.spools.Add(1)
+	c.backlog.meanBytes, c.backlog.arrived = 4000, c.now-2*floodTime
+	c.readAhead()
+	shed = c.backlog.shedding(c.now)
+	c.closeSpool()
+	c.backlog.discard()
+	return shed
+}
+
+func TestABatchIsNoFloodForEndingWhereRequestsDo(t *testing.T) {
+	for name, c := range map[string]struct {
+		library  string
+		requests int
+		shed     bool
+	}{
+		"live traffic":                     {"unknown", 100, true},
+		"a library that sends none":        {"redis-py", 100, false},
+		"more than a busy node gets round": {"unknown", retainedBytes, false},
+	} {
+		if shed := judgeLate(startRig(t, nil), c.library, strings.Repeat("GET ab\r\n", c.requests)); shed != c.shed {
+			t.Errorf("%s: shed is %v", name, shed)
+		}
+	}
+}
+
+func TestABatchThatTricklesInLeavesRoomForOthers(t *testing.T) {
+	const users, step, echoes = 3000, 100, 5
+	r := startOneShard(t, time.Hour)
+	p, sent := r.dial(), 0
+	p.play("CLIENT SETINFO LIB-NAME redis-py -> OK")
+	r.backend.hold()
+	trickle := func(requests ...string) { // too little to be deep
+		for _, request := range requests {
+			sent += len(resp.AppendCommand(nil, strings.Fields(request)...))
+		}
+		p.send(requests...)
+		r.awaitSending("it is taken in", func(c *conn) bool { return c.backlog.busyBytes >= sent })
+	}
+	trickle("INCR first")
+	for range echoes {
+		trickle("ECHO " + strings.Repeat("x", readBytes/(echoes-1)))
+	}
+	for from := 0; from < users; from += step {
+		trickle(increments(from, step)...)
+	}
+	r.dial().send("INCR other")
+	eventually(t, "another user is let in", func() (held bool) {
+		r.backend.locked(func() {
+			held = slices.ContainsFunc(r.backend.held, func(c *call.Call) bool { return string(c.Partition) == "other" })
+		})
+		return held
+	})
+	r.backend.release()
+	for range 1 + echoes + users {
+		p.expect("…")
 	}
 }
 

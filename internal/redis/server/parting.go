@@ -4,6 +4,8 @@ import (
 	"context"
 	"slices"
 	"time"
+
+	"github.com/homestead-db/homestead/internal/sys/poll"
 )
 
 // A server that stops closes each connection where a drained one would: outside any transaction, and
@@ -12,6 +14,9 @@ import (
 // partingPolls is how long a connection gets to reach such a place, unless it is amid a batch that its
 // client would send again.
 const partingPolls = 2 * restlessPolls
+
+// haltPolls is how long a sender may halt amid a pipeline, as for its garbage collector or for lost packets.
+const haltPolls = 5 * dismissalPolls
 
 // A client that sends briskBytes in briskPolls may be amid one, though it never gets ahead of the node.
 const briskBytes, briskPolls = 128 << 10, restlessPolls / 2
@@ -49,8 +54,10 @@ func (c *conn) pollParting(polls int) (done bool) {
 	switch {
 	case c.closed || c.stopped.Load():
 		return true
-	case c.uses(multiplexers...) || c.fellSilent():
+	case c.uses(multiplexers...):
 		d.due = true
+	case c.fellSilent():
+		d.due = d.due || !c.awaitsRest()
 	case restless && c.mayResendPipeline():
 		d.refusing = true // which brings its batch to an end
 	case restless:
@@ -61,6 +68,24 @@ func (c *conn) pollParting(polls int) (done bool) {
 		c.stopReading()
 	}
 	return c.stopped.Load()
+}
+
+// awaitsRest follows a poll in a silence, and reports whether that may be only a halt amid a pipeline. One whose
+// client is waiting instead is given its last byte. It then goes on, and soon shows itself by a second silence.
+func (c *conn) awaitsRest() bool {
+	d := &c.dismissal
+	if d.quietFor == dismissalPolls {
+		d.silences++
+	}
+	if !c.wrote.Load() || !c.mayResendPipeline() || d.quietFor >= haltPolls || poll.Now()-c.backlog.newestAt >= haltPolls*pollInterval {
+		return false
+	}
+	if d.silences > 1 {
+		return c.leavesRepliesUnread()
+	}
+	c.releaseLastByte()
+	c.task.Wake() // in case the socket had no room
+	return true
 }
 
 // mayResendPipeline takes an unknown library for one that does, if that could repeat a write.

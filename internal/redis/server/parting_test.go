@@ -3,6 +3,7 @@ package server
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"strings"
 	"testing"
@@ -286,13 +287,70 @@ func (c askedContext) Err() error {
 	return c.Context.Err()
 }
 
+// halting returns a client that has sent the first part of a pipeline, which was so long ago.
+func halting(r *rig, ago time.Duration) (p *peer, pollUpTo func(int) bool) {
+	p, pollUpTo = parting(r, "unknown")
+	p.play("INCR k -> 1")
+	c := r.connections()[0]
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.backlog.newestAt -= ago
+	return p, pollUpTo
+}
+
+// justNow stays so however slowly a test runs.
+const justNow = -time.Hour
+
 func TestAStopNeverSplitsAPipelineWhoseSenderHalts(t *testing.T) {
+	p, pollUpTo := halting(startRig(t, nil), justNow)
+	if pollUpTo(haltPolls) {
+		t.Error("the connection was closed in a pipeline that had halted")
+	}
+	if !pollUpTo(haltPolls + 1) {
+		t.Error("the connection was never closed")
+	}
+	must(t, p.Close())
+}
+
+func TestAStopDoesNotWaitForAWriterThatHasLongBeenIdle(t *testing.T) {
+	p, pollUpTo := halting(startRig(t, nil), time.Hour)
+	if !pollUpTo(dismissalPolls + 1) {
+		t.Error("the connection is still open")
+	}
+	must(t, p.Close())
+}
+
+func TestAStopKeepsAWriterWaitingOnlyBrieflyAndRefusesItNothing(t *testing.T) {
 	r := startRig(t, nil)
 	p, pollUpTo := parting(r, "unknown")
-	p.play("INCR k -> 1") // the first part
+	pollUpTo(1)
+	for i, polls := range []int{dismissalPolls + 2, 2*dismissalPolls + 3} {
+		p.send("INCR k")
+		r.awaitCommands(2 + i)
+		c := r.connections()[0]
+		eventually(t, "it is answered", func() bool {
+			c.mu.Lock()
+			defer c.mu.Unlock()
+			c.backlog.newestAt -= justNow
+			return c.queue.calls == 0
+		})
+		if closed := pollUpTo(polls); closed != (i > 0) {
+			t.Fatalf("after silence %d, closed: %v", i+1, closed)
+		}
+		p.expect(fmt.Sprint(i + 1))
+	}
+	p.expectEnd()
+}
+
+func TestAStopNeverSplitsAPipelineWhoseSenderHaltsAgain(t *testing.T) {
+	r := startRig(t, nil)
+	p, pollUpTo := halting(r, justNow)
+	pollUpTo(2 * dismissalPolls)
+	p.send("INCR k")
+	r.awaitCommands(3)
 	knownbug.Expect(t, "stop-splits-a-nameless-pipeline", func(t testing.TB) {
-		if pollUpTo(2 * dismissalPolls) {
-			t.Error("the connection was closed in a pipeline that had halted")
+		if pollUpTo(4 * dismissalPolls) {
+			t.Error("the connection was closed in a pipeline that had halted twice")
 		}
 	})
 	must(t, p.Close())
