@@ -31,7 +31,17 @@ type cutoff struct {
 	earlier time.Duration
 	began   time.Duration
 	reached bool
+	// caughtUp lasts until the next input. That of the last such time, and all since, had so many bytes.
+	caughtUp bool
+	bytes    int
+	// cleanEnds counts the times in a row that the input ran out where a request ended.
+	cleanEnds int
 }
+
+// go-redis writes a pipeline in whole pages, which its link cuts into packets, so that runs out where a request
+// ends only by chance. New requests show by doing that cleanEndsOfSends times in a row, or once before input that
+// is smaller than any packet. Packets go by packetStep, so requests of one size may keep in step with them.
+const pageBytes, packetBytes, packetStep, cleanEndsOfSends = 4096, 512, 4, 8
 
 // hasteOf returns how much sooner than resendTime a release of go-redis gives up.
 func hasteOf(version string) time.Duration {
@@ -52,6 +62,28 @@ func (c *conn) resumeBatch() {
 	if !stillComing && (c.queue.calls == 0 || !b.bulk(c.now)) {
 		o.began, o.reached = c.now, false
 	}
+	o.caughtUp = true
+}
+
+// noteInput starts the time afresh for input that is no part of the same pipeline. Its client may have read all the
+// replies to that, or share the connection between callers, and never be idle.
+func (c *conn) noteInput(input []byte) {
+	o := &c.cutoff
+	if !o.applies || len(input) == 0 {
+		return
+	}
+	if o.caughtUp {
+		clean := !c.midRequest.Load()
+		if !clean || o.bytes%packetStep != 0 {
+			o.cleanEnds = countWhile(o.cleanEnds, clean)
+		}
+		small := len(input) < packetBytes && !c.ragged(input[len(input)-1])
+		if o.cleanEnds >= cleanEndsOfSends || clean && small && o.bytes%pageBytes != 0 {
+			o.began, o.reached, o.cleanEnds = c.now, false, 0
+		}
+		o.caughtUp, o.bytes = false, 0
+	}
+	o.bytes += len(input)
 }
 
 // cutAt returns the time from which the batch's requests are refused.

@@ -93,7 +93,7 @@ func (c *conn) pollDismissal() (done bool) {
 	case d.lastedFor < restlessPolls && !c.stopped.Load():
 		return false
 	default:
-		d.due = c.uses(multiplexers...)
+		d.due = c.uses(multiplexers...) && (!c.onlySeemsIoredis() || !c.mayResendPipeline())
 	}
 	c.stopWithholding()
 	c.task.Wake() // in case the socket had no room

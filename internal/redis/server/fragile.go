@@ -24,11 +24,11 @@ func (c *conn) countFragile() {
 	}
 }
 
-// awaitFragile counts its caller as closing, waits a while for the open ones to end, and reports whether they did.
-func (s *Server) awaitFragile(ctx context.Context) bool {
+// awaitFragile counts its caller as closing, waits up to so many polls for the open ones to end, and reports whether they did.
+func (s *Server) awaitFragile(ctx context.Context, most int) bool {
 	s.closing.Add(1)
 	for polls := 0; s.fragile.Load() > 0; polls++ {
-		if polls == restlessPolls || ctx.Err() != nil {
+		if polls == most || ctx.Err() != nil {
 			return false
 		}
 		time.Sleep(pollInterval)
@@ -36,12 +36,15 @@ func (s *Server) awaitFragile(ctx context.Context) bool {
 	return true
 }
 
-// mayCloseAlone reports whether the connection's end would leave others' transactions guarded. It may wait.
+// mayCloseAlone reports whether the connection's end would leave others' transactions guarded. It may wait, but
+// briefly, and in the time of the request in hand: if that runs after all, its client must not have given up.
 func (c *conn) mayCloseAlone() (safe bool) {
 	if !c.uses(closeTogether...) {
 		return true
 	}
-	c.block(func() { safe = c.server.awaitFragile(c.server.stopping) })
+	arrived := c.backlog.arrived
+	c.block(func() { safe = c.server.awaitFragile(c.server.stopping, dismissalPolls) })
+	c.backlog.arrived = arrived
 	time.AfterFunc(noticeTime, func() { c.server.closing.Add(-1) })
 	return safe
 }

@@ -101,6 +101,7 @@ func (c *conn) read(buf []byte) (n int, err error) {
 		n += more
 	}
 	c.arrive(n)
+	c.noteInput(buf[:n])
 	c.dismissal.received += n
 	return n, err
 }

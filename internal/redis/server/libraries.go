@@ -39,6 +39,12 @@ func (c *conn) noteOpening(args [][]byte) {
 	}
 }
 
+// onlySeemsIoredis reports whether nothing but its opening says so, which any application may send.
+func (c *conn) onlySeemsIoredis() bool {
+	id := c.identity.Load()
+	return id.library == "" && id.checkedReady && !strings.HasPrefix(id.name, ioredisAside)
+}
+
 // noteRole follows READONLY or READWRITE.
 func (c *conn) noteRole(readOnly bool) {
 	id := *c.identity.Load()

@@ -93,6 +93,50 @@ func TestAPatientGoRedisHasNoCutoff(t *testing.T) {
 	r.dial().play("CLIENT SETINFO LIB-NAME go-redis(shop,go1.26) -> OK\nINCR k -> -TRYAGAIN: batch too long")
 }
 
+func TestOnlyNewRequestsGetACutoffOfTheirOwn(t *testing.T) {
+	request := func(bytes int) string { return "ECHO " + strings.Repeat("x", bytes-len("ECHO \r\n")) + "\r\n" }
+	long := request(1001)
+	for name, client := range map[string]struct {
+		pieces []string
+		afresh bool
+	}{
+		"a small request":                 {[]string{long, request(32)}, true},
+		"larger ones, one at a time":      {slices.Repeat([]string{long}, cleanEndsOfSends+1), true},
+		"a pipeline in packets":           {slices.Repeat([]string{long + long[:400], long[400:], long + long[:900], long[900:]}, cleanEndsOfSends), false},
+		"a pipeline in step with packets": {slices.Repeat([]string{request(1448)}, 2*cleanEndsOfSends), false},
+		"a pipeline in pages":             {[]string{request(pageBytes), request(32)}, false},
+	} {
+		c := &conn{cutoff: cutoff{applies: true, reached: true}}
+		for _, piece := range client.pieces {
+			c.now += time.Millisecond
+			c.resumeBatch()
+			c.noteInput([]byte(piece))
+			c.midRequest.Store(!strings.HasSuffix(piece, "\n"))
+		}
+		if afresh := c.cutoff.began > 0 && !c.cutoff.reached; afresh != client.afresh {
+			t.Errorf("%s: its time starts afresh: %v", name, afresh)
+		}
+	}
+}
+
+func TestGoRedisIsNotCutOffWhileItSharesAConnection(t *testing.T) {
+	r := startRig(t, func(_ *Options, l *limits) { l.batchTime = time.Hour })
+	p := r.dial()
+	p.play("CLIENT SETINFO LIB-NAME go-redis(,go1.26) -> OK")
+	r.backend.hold()
+	p.send("INCR first")
+	calls := r.backend.take(t, 1)
+	r.awaitIdle()
+	c := r.connections()[0]
+	c.mu.Lock()
+	c.backlog.deep, c.cutoff.began = true, c.cutoff.began-time.Hour
+	c.mu.Unlock()
+	p.send("INCR second")
+	r.awaitCommands(3)
+	r.backend.answer(calls)
+	p.expect("1", "1")
+}
+
 func TestABatchThatIsCutOffWaitsInNoLine(t *testing.T) {
 	const limit, count = 64 << 20, 20_000
 	buffers := budget.New(limit)

@@ -54,7 +54,7 @@ func (c *conn) pollParting(polls int) (done bool) {
 	switch {
 	case c.closed || c.stopped.Load():
 		return true
-	case c.uses(multiplexers...):
+	case c.uses(multiplexers...) && !c.onlySeemsIoredis():
 		d.due = true
 	case c.fellSilent():
 		d.due = d.due || !c.awaitsRest()
@@ -88,8 +88,12 @@ func (c *conn) awaitsRest() bool {
 	return true
 }
 
-// mayResendPipeline takes an unknown library for one that does, if that could repeat a write.
+// mayResendPipeline takes an unknown library for one that does, if that could repeat a write. One that seems
+// to be ioredis, which never falls silent to end a refusal, also has to be amid a batch.
 func (c *conn) mayResendPipeline() bool {
+	if c.onlySeemsIoredis() {
+		return c.wrote.Load() && (c.dismissal.refusing || c.backlog.bulk(c.now) || c.leavesRepliesUnread())
+	}
 	return c.uses(pipelineResenders...) || c.wrote.Load() && !c.uses(otherMultiplexers...)
 }
 

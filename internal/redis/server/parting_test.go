@@ -129,6 +129,31 @@ func TestAnIoredisWithoutANameIsKnownByItsOpening(t *testing.T) {
 	}
 }
 
+func TestAStopSplitsNoBatchForOpeningLikeIoredis(t *testing.T) {
+	for _, batch := range []bool{true, false} {
+		r := startRig(t, nil)
+		p := r.dial()
+		p.play("info -> …\nINCR k -> 1")
+		c, closedAt := r.connections()[0], -1
+		for polls := 0; polls < partingPolls && closedAt < 0; polls++ {
+			sent := int(r.Stats().Commands)
+			p.send("PING")
+			r.awaitCommands(sent + 1)
+			r.awaitIdle()
+			c.mu.Lock()
+			c.backlog.deep = batch
+			c.mu.Unlock()
+			if c.pollParting(polls) {
+				closedAt = polls
+			}
+		}
+		if want := map[bool]int{true: -1, false: restlessPolls}[batch]; closedAt != want || c.dismissal.refusing != batch {
+			t.Errorf("amid a batch: %v, closed at poll %d, refused: %v", batch, closedAt, c.dismissal.refusing)
+		}
+		must(t, p.Close())
+	}
+}
+
 func TestAnyWriterGetsTimeToReadItsLastReply(t *testing.T) {
 	r := startRig(t, nil)
 	r.dial().play("INCR n -> 1")
@@ -254,6 +279,21 @@ func TestADismissalSparesRedisPyBesideItsTransaction(t *testing.T) {
 	p.play("PING -> PONG")
 	watching.play("UNWATCH -> OK")
 	p.play("PING -> PONG") // which might be the rest of a pipeline
+}
+
+func TestADismissalsWaitForATransactionCountsAgainstTheRequest(t *testing.T) {
+	r := startRig(t, func(_ *Options, l *limits) { l.roomTimeout = time.Hour })
+	p, poll := dismissed(t, r, "redis-py")
+	openFragile(r)
+	poll(restlessPolls)
+	r.backend.hold()
+	p.send("INCR k")
+	calls := r.backend.take(t, 1)
+	if calls[0].Waited < noticeTime {
+		t.Errorf("it has waited only %v", calls[0].Waited)
+	}
+	r.backend.answer(calls)
+	p.expect("1")
 }
 
 func TestAStopSparesRedisPyBesideItsTransaction(t *testing.T) {

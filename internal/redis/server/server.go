@@ -212,7 +212,7 @@ func (s *Server) Serve(l net.Listener) error {
 // Shutdown lets pipelines and transactions end, sends the replies that are owed for as long as they are
 // taken, and closes every connection. If ctx ends first, it drops the remaining replies.
 func (s *Server) Shutdown(ctx context.Context) error {
-	s.awaitFragile(ctx) // with the port open, as a refused connection is a failed one too
+	s.awaitFragile(ctx, restlessPolls) // with the port open, as a refused connection is a failed one too
 	s.stop()
 	defer s.scheduler.Close()
 	conns := s.connections()
