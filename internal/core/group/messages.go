@@ -92,6 +92,8 @@ type Heartbeat struct {
 	// Scout asks the follower to find out which regions it reaches. Farewell says instead
 	// that the leader has given up the term, and its lease.
 	Scout, Farewell bool
+	// Endorsed is the leader's Group.Endorsed.
+	Endorsed bool
 	// Renewed are for the follower to record.
 	Renewed []Renewal
 	// Ticket is the follower's, from its last Pulse. The next two fields only
@@ -113,6 +115,7 @@ func (m *Heartbeat) Code(c *wire.Codec) {
 	wire.Int(c, &m.Spent)
 	c.Bool(&m.Scout)
 	c.Bool(&m.Farewell)
+	c.Bool(&m.Endorsed)
 	wire.Slice(c, &m.Renewed, math.MaxInt8, func(r *Renewal, c *wire.Codec) {
 		wire.Int(c, &r.ID)
 		c.Bool(&r.Forgot)

@@ -56,6 +56,15 @@ func (g *Group) Establish(data []byte) bool {
 // Provisional reports whether the replica has yet to apply the establishment of its generation.
 func (g *Group) Provisional() bool { return g.standing.Term.Generation() != g.term.Generation() }
 
+// Endorsed reports whether the machine has established the present generation, or has since called Endorse in it.
+// Only the members' memories keep that call, and so it ends with the generation.
+func (g *Group) Endorsed() bool {
+	return g.standing.RecoveryGeneration == g.term.Generation() || g.endorsed == g.term.Generation()
+}
+
+// Endorse notes that no later generation has been established by the same members on other machines.
+func (g *Group) Endorse() { g.endorsed = g.term.Generation() }
+
 // established reports whether the replica's log has that entry, committed or not.
 func (g *Group) established() bool {
 	return g.establishedUpTo(g.log.last().Index).Term.Generation() == g.term.Generation()

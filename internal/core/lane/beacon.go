@@ -31,6 +31,7 @@ type peer struct {
 	granted   []Epoch // by lane, in answer to that beacon
 	hearsUsAt time.Duration
 	beaconDue bool
+	resumed   bool // as of that beacon
 
 	readingBack [topology.MaxRegions]bool // for its Fetch, by lane
 
@@ -66,7 +67,7 @@ func (e *Replicator) sendBeacon(p *peer, now time.Duration) {
 	b := &Beacon{
 		Sent: Stamp{e.id, now}, Echo: p.beacon.Sent, Held: now - p.heardAt, Delay: e.env.Delay(),
 		Able: e.able(now), Steady: e.steady(now), Drained: e.drained(),
-		Loading: e.state.Loading, InDoubt: e.InDoubt(),
+		Loading: e.state.Loading, InDoubt: e.InDoubt(), Recoveries: e.recoveriesFor(p),
 		Lanes: make([]Standing, len(e.lanes)),
 	}
 	for _, t := range e.lanes {

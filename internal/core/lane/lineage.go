@@ -43,17 +43,22 @@ func (l *Lineage) merge(m Lineage) {
 }
 
 // Lineages are a message's sender's, and its addressee's as far as the sender knows.
-type Lineages struct{ From, To Lineage }
+type Lineages struct {
+	From, To Lineage
+	// Resumed says that the sender's has yet to be endorsed: see endorsement.go.
+	Resumed bool
+}
 
 // Code implements wire.Value.
 func (l *Lineages) Code(c *wire.Codec) {
 	l.From.Code(c)
 	l.To.Code(c)
+	c.Bool(&l.Resumed)
 }
 
 // LineagesFor returns what a message to a region must come with.
 func (e *Replicator) LineagesFor(to topology.Region) Lineages {
-	return Lineages{e.lineage(), e.state.lineages[to]}
+	return Lineages{e.lineage(), e.state.lineages[to], e.resumed()}
 }
 
 func (e *Replicator) lineage() Lineage {
@@ -95,7 +100,7 @@ func (e *Replicator) Admits(from topology.Region, l Lineages, message wire.Value
 			e.learnLineage(from, l.From)
 		}
 	}
-	return l.From.covers(known) && !e.superseded
+	return l.From.covers(known) && !e.superseded && e.trusts(e.peer(from), l.Resumed, message)
 }
 
 func (e *Replicator) learnLineage(region topology.Region, lineage Lineage) {

@@ -53,7 +53,9 @@ type Beacon struct {
 	Loading bool
 	// InDoubt says that the cell has yet to recover, so its history may be one that was given up.
 	InDoubt bool
-	Lanes   []Standing
+	// Recoveries are each region's last, for an addressee that has resumed: see endorsement.go.
+	Recoveries []Generation
+	Lanes      []Standing
 }
 
 // Standing is how a cell stands in one lane.
@@ -79,6 +81,7 @@ func (m *Beacon) Code(c *wire.Codec) {
 	c.Bool(&m.Drained)
 	if c.Since(5) {
 		c.Bool(&m.InDoubt)
+		wire.Ints(c, &m.Recoveries, topology.MaxRegions)
 	}
 	c.Bool(&m.Loading)
 	wire.Slice(c, &m.Lanes, topology.MaxRegions, func(s *Standing, c *wire.Codec) {

@@ -42,6 +42,9 @@ type Env interface {
 	// If so, Absent returns the members that have no part in this one.
 	Provisional() bool
 	Absent() []topology.NodeID
+	// Endorsed reports whether the generation has recovered, or a leader of it has called Endorse: see endorsement.go.
+	Endorsed() bool
+	Endorse()
 	// Deposition returns what one of those has said of its disk, if anything.
 	Deposition(node topology.NodeID) *Deposition
 	// Damaged returns those that damage has cost entries, if no member is whole.
@@ -93,6 +96,7 @@ type Replicator struct {
 	steadySince time.Duration // zero while some lane is not keeping up
 	recovery    *recovery     // set while the cell is in doubt
 	orders      orders
+	endorsers   topology.RegionSet
 	superseded  bool       // it has proposed the record that says so
 	declared    Generation // the cell's own Lineage.Declared, as other cells have it
 

@@ -1,9 +1,15 @@
 package sim
 
 import (
+	"reflect"
 	"slices"
+	"strings"
 	"testing"
 
+	"github.com/homestead-db/homestead/internal/core/call"
+	"github.com/homestead-db/homestead/internal/core/cell"
+	"github.com/homestead-db/homestead/internal/core/host"
+	"github.com/homestead-db/homestead/internal/core/lane"
 	"github.com/homestead-db/homestead/internal/lab/history"
 	"github.com/homestead-db/homestead/internal/storage/marks"
 )
@@ -51,21 +57,125 @@ func TestTwoRegionsThatMovedInTurnServeNothingOldOnTheirReturn(t *testing.T) {
 	})
 }
 
-// Both stop at once, and take copies of their folders along. Nothing that they leave behind knows of either move.
+// moveTogether has both stop at once, and take copies of their folders along. Nothing that they leave behind knows of either move.
+func (m mounts) moveTogether() {
+	moved := slices.Concat(m.nodesIn(usWest), m.nodesIn(usEast))
+	m.reboot(moved...)
+	for _, p := range moved {
+		m.other[p] = p.folder.copy()
+	}
+	m.settleOnOthers(moved...)
+}
+
 func TestTwoRegionsThatMovedTogetherServeNothingOldOnTheirReturn(t *testing.T) {
 	t.Parallel()
-	playBug(t, "two-regions-move-and-return", referenceLayout(), "old data", func(w *world) {
-		partition, moved := w.homed(usWest, "user"), slices.Concat(w.nodesIn(usWest), w.nodesIn(usEast))
-		m := w.unattendedMounts()
-		m.moveAndReturn(partition, func() {
-			w.reboot(moved...)
-			for _, p := range moved {
-				m.other[p] = p.folder.copy()
+	playUnwatched(t, referenceLayout(), func(w *world) {
+		partition, m := w.homed(usWest, "user"), w.unattendedMounts()
+		heal := m.moveAndReturn(partition, m.moveTogether)
+		w.expectNothingOld(partition)
+		heal()
+		w.expectNext(usWest, partition, 1)
+		w.conclude()
+	})
+}
+
+// East records west's recovery on the other machines, and leaves them before it has begun its own. So the third regions still heed it.
+func TestARegionThatReturnsFirstLearnsOfTheOthersMove(t *testing.T) {
+	t.Parallel()
+	playUnwatched(t, referenceLayout(), func(w *world) {
+		partition, m := w.homed(usWest, "user"), w.unattendedMounts()
+		west, east, first := w.nodesIn(usWest), w.nodesIn(usEast), map[*process]*marks.Table{}
+		moved := slices.Concat(west, east)
+		for _, p := range moved {
+			first[p] = p.marks
+		}
+		w.reboot(moved...)
+		for _, p := range moved {
+			m.other[p] = p.folder.copy()
+		}
+		for _, p := range east {
+			p.ignores = func(e host.Event) bool {
+				letter := reflect.ValueOf(e).FieldByName("message").Elem()
+				return letter.IsValid() && letter.Type() == reflect.TypeFor[*cell.Letter]() &&
+					letter.Elem().FieldByName("Body").Elem().Type() == reflect.TypeFor[*lane.Report]()
 			}
-			m.settleOnOthers(moved...)
-		})
+		}
+		m.swap(moved...)()
+		w.expectNext(usWest, partition, 0)
+
+		westBack, eastBack := m.swap(west...), m.swap(east...)
+		for _, p := range moved {
+			p.marks, p.ignores = first[p], nil
+		}
+		eastBack()
+		w.run(3 * second)
+		side := slices.Concat(w.in(usWest), w.in(usEast))
+		w.cut(side, bothWays, others(w.processes, side...))
+		westBack()
+		w.run(3 * second)
+		w.expect(w.coverage["recovering, as other regions know of a later generation of the cell"] > 0, "east heeds west's first folders")
+	})
+}
+
+// To these two, all is as in TestARestartOfAllThatALostRegionLeavesNeedsNobody.
+func TestAllRegionsButOneServeNothingOldOnTheirReturn(t *testing.T) {
+	t.Parallel()
+	l := referenceLayout()
+	l.regions = 3
+	playBug(t, "two-regions-move-and-return", l, "old data", func(w *world) {
+		partition, m := w.homed(usWest, "user"), w.unattendedMounts()
+		m.moveAndReturn(partition, m.moveTogether)
 		w.expectNothingOld(partition)
 	})
+}
+
+func TestARestartOfAllThatALostRegionLeavesNeedsNobody(t *testing.T) {
+	t.Parallel()
+	for _, regions := range []int{3, 4} {
+		l := referenceLayout()
+		l.regions = regions
+		playOn(t, l, 2, func(w *world) {
+			partition := w.homed(usWest, "user")
+			w.unattended = true
+			back := w.wipe(w.nodesIn(usWest)...)
+			w.kill(others(w.nodes(), w.nodesIn(usWest)...)...)()
+			w.expectNext(usEast, partition, 0)
+			back()
+		})
+	}
+}
+
+// They go on while one is left to speak for the other, and then until both restart at once.
+func TestTwoRegionsThatRestartTogetherWaitForAThird(t *testing.T) {
+	t.Parallel()
+	for _, vouch := range []bool{false, true} {
+		playOn(t, referenceLayout(), 2, func(w *world) {
+			partition, live := w.homed(usWest, "user"), slices.Concat(w.nodesIn(usWest), w.nodesIn(usEast))
+			w.unattended = true
+			third, fourth := w.kill(w.nodesIn(euWest)...), w.kill(w.nodesIn(euNorth)...)
+			for writes, region := range regions(usWest, usEast) {
+				w.kill(w.nodesIn(region)...)()
+				w.expectNext(usWest, partition, writes)
+			}
+			back := w.kill(w.leader(usWest), w.leader(usEast))
+			w.expectNext(usWest, partition, 2)
+			back()
+			w.run(3 * second)
+
+			w.kill(live...)()
+			w.run(4 * second)
+			w.expectRefusals(partition)
+			waiting := w.leader(usWest).cells()[0].Status().Waiting
+			w.expect(strings.HasPrefix(waiting, "word from eu-west or eu-north, "), "status says: %s", waiting)
+			if vouch {
+				w.insist(usEast, call.Vouch, 0)
+			} else {
+				third()
+			}
+			w.expectNext(usWest, partition, 3)
+			all(third, fourth)()
+		})
+	}
 }
 
 // expectNothingOld is for a partition that has had one write. Either request may be refused.

@@ -1,0 +1,75 @@
+package lane
+
+import (
+	"github.com/homestead-db/homestead/internal/base/topology"
+	"github.com/homestead-db/homestead/internal/base/wire"
+)
+
+// A cell whose marks spared it a recovery has *resumed*. Marks speak only for their own machines, so it may have recovered
+// on others in between. Every other region recorded that, and heeds it no longer: see Admits. But a region that moved with
+// it, and has also returned, knows nothing. So two cells that have resumed ignore each other until one is *endorsed*:
+//
+//   - by a cell that answers it, and is neither in doubt nor has resumed itself, or
+//   - by all other cells, if they have. One that is silent is left out, as a lost region must hold nothing up.
+//
+// It first commits the recoveries that they know of. It may have recorded one on the other machines, and left before its own.
+
+func (e *Replicator) resumed() bool { return !e.InDoubt() && !e.env.Endorsed() }
+
+// trusts takes a message whose lineages are in order, and reports whether to heed it.
+func (e *Replicator) trusts(p *peer, resumed bool, message wire.Value) bool {
+	b, beacon := message.(*Beacon)
+	if beacon {
+		p.resumed = resumed
+	}
+	if beacon && e.resumed() && !b.InDoubt && b.Echo.Replicator == e.id && e.learnRecoveries(b.Recoveries) { // any other may be from before the move
+		e.endorsers = e.endorsers.With(p.region)
+		silent := len(e.peers) - e.endorsers.Len()
+		if !resumed || silent == 0 || silent == 1 && e.env.Now()-e.started >= silenceTime {
+			e.Endorse()
+		}
+	}
+	if !resumed || !e.resumed() {
+		return true
+	}
+	if beacon { // which is only echoed
+		e.onBeacon(p, &Beacon{Sent: b.Sent, Lanes: make([]Standing, len(e.lanes))})
+	}
+	return false
+}
+
+func (e *Replicator) recoveriesFor(p *peer) (recoveries []Generation) {
+	for region := 0; p.resumed && region < len(e.lanes); region++ {
+		recoveries = append(recoveries, e.state.lineages[region].RecoveryGeneration)
+	}
+	return recoveries
+}
+
+// learnRecoveries reports whether the cell has committed a beacon's.
+func (e *Replicator) learnRecoveries(recoveries []Generation) bool {
+	if len(recoveries) != len(e.lanes) {
+		return false
+	}
+	lineages := make([]Lineage, len(recoveries))
+	for region, generation := range recoveries {
+		lineages[region].RecoveryGeneration = generation
+		e.learnLineage(topology.Region(region), lineages[region])
+	}
+	return e.knows(lineages)
+}
+
+// Endorse has the cell go on.
+func (e *Replicator) Endorse() {
+	e.env.Endorse()
+	e.beaconAll()
+}
+
+// Endorsers returns the regions that a cell waits for, if it has resumed, and hears only too few that have too.
+func (e *Replicator) Endorsers() (regions []topology.Region) {
+	for _, p := range e.peers {
+		if e.resumed() && e.endorsers != 0 && !e.endorsers.Has(p.region) && e.env.Now()-e.started >= leaseTime {
+			regions = append(regions, p.region)
+		}
+	}
+	return regions
+}
