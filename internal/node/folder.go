@@ -74,6 +74,14 @@ func (n *node) openStore(ctx context.Context) (err error) {
 		return err
 	}
 	n.marks.SetImprint(imprint)
+	unnoted := func(err error) {
+		n.logger.Warn("cannot note on the machine which folder the node serves from, so after a reboot an older copy may pass for it: "+
+			"set XDG_CACHE_HOME to a folder outside `dir` that the node can write", "error", err)
+	}
+	roster, err := marks.OpenRoster(p.Dir, identity, unnoted)
+	if n.marks.SetRoster(roster); err != nil {
+		unnoted(err)
+	}
 	if keepsVisits(p.Cluster) {
 		visit, stay := marks.Arrive(identity, uint64(n.folder.id)^imprint)
 		n.marks.SetVisit(visit, func() {

@@ -43,11 +43,10 @@ func TestTheManualsRestore(t *testing.T) {
 			key := filepath.Join(filepath.Dir(filepath.Dir(w.cluster.Nodes[0].Config)), "token.key")
 			w.must(errors.Join(os.Remove(key), config.EnsureTokenKey(key)))
 			w.fault("start", all...)
+			w.awaitPage(w.cluster.Nodes[0].Name, "/readyz", "last served from")
 			w.eventually("the orders to end the wait", func() error {
 				for _, region := range all {
-					if stop == "kill" { // so the marks show that the folders are old
-						_, _ = w.order(region, "declare-lost", region) // which fails where no shard is waiting
-					}
+					_, _ = w.order(region, "declare-lost", region) // which fails where no shard is waiting
 				}
 				_, err := w.order(usEast, "status")
 				return err

@@ -80,7 +80,8 @@ func TestLogsThatAreMissingAtAnUpgradeAreAwaited(t *testing.T) {
 	w, older := startWith(t, dev.Options{Dir: unpack(t, fixture)}), filepath.Join(unpack(t, fixture), "data")
 	w.fault("kill", w.cluster.Regions...)
 	for _, n := range w.cluster.Nodes {
-		w.must(errors.Join(os.RemoveAll(n.Dir), marks.Forget(n.Dir), os.Rename(filepath.Join(older, n.Name), n.Dir)))
+		cache := filepath.Join(filepath.Dir(n.Config), "homestead") // which shows that the upgrade has run before
+		w.must(errors.Join(os.RemoveAll(n.Dir), marks.Forget(n.Dir), os.RemoveAll(cache), os.Rename(filepath.Join(older, n.Name), n.Dir)))
 		w.must(os.Rename(filepath.Join(n.Dir, "log"), n.Dir+".log"))
 	}
 	w.fault("start", w.cluster.Regions...)

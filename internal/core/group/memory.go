@@ -13,7 +13,7 @@ import (
 // it runs on. That folder may be lost, or only not mounted, and nothing here can tell. The group
 // just keeps track of who has, for the machine's recovery to judge: see Group.Founders.
 //
-// A replica knows it of itself if it starts empty, or behind its mark. It notes that on its disk,
+// A replica knows it of itself if it starts empty, behind its mark, or behind its machine's last Shift. It notes that on its disk,
 // since what it copies from a member that lags would hide it at the next start.
 //
 // A folder that another has replaced looks whole, so the others have to know. Before a folder
@@ -67,6 +67,8 @@ type Memory struct {
 	Visit Visit
 	// Imprint is that of the folder whose Stint this is, or zero: see Marks.
 	Imprint uint64
+	// Shift is the last in which the replica had caught up.
+	Shift Shift
 }
 
 // Code implements wire.Value.
@@ -78,6 +80,7 @@ func (m *Memory) Code(c *wire.Codec) {
 	wire.Int(c, &m.Visit.Machine)
 	wire.Int(c, &m.Visit.Count)
 	wire.Int(c, &m.Imprint)
+	wire.Int(c, &m.Shift)
 }
 
 func (m *Memory) sighted(id topology.NodeID) Stint {
@@ -133,6 +136,20 @@ func (g *Group) regain() {
 		g.marks.Stay()
 		m.Forgot, m.Visit, m.Imprint = false, visit, imprint
 		g.noteMemory()
+	}
+	g.beginShift()
+}
+
+// beginShift has the folder record a new Shift, and then the machine, once after each start.
+func (g *Group) beginShift() {
+	if g.onShift {
+		return
+	}
+	g.onShift = true
+	if shift := g.marks.NextShift(g.log.shard, g.log.memory.Shift); shift != 0 {
+		g.log.memory.Shift = shift
+		g.noteMemory()
+		g.env.AfterSync(func() { g.marks.NoteShift(g.log.shard, shift) })
 	}
 }
 

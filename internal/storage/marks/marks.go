@@ -29,6 +29,7 @@ type Table struct {
 	imprint  uint64
 	visit    group.Visit
 	stay     func()
+	roster   *Roster
 	slots    []byte
 	sums     []byte // of the tied file's last two versions
 	address  []byte // see Inherit
@@ -72,11 +73,11 @@ func (t *Table) Store(shard topology.Shard, m group.AckWatermark) {
 }
 
 // Tie ties the marks to a file that says what else the node has promised, given what that holds
-// and a way to replace it. Unless it is as the last process left it, no mark goes on showing that
-// nothing was forgotten. They still show what the disk has lost. Tie must precede any Load.
+// and a way to replace it. Unless it is as the last process left it, and in the same folder, no mark goes on showing
+// that nothing was forgotten. They still show what the disk has lost. Tie must follow SetImprint, and precede any Load.
 func (t *Table) Tie(content []byte, save func([]byte)) (tiedSave func([]byte)) {
 	saved, saving := t.sums[:wordBytes], t.sums[wordBytes:]
-	sum := binary.NativeEndian.AppendUint64(nil, xxhash.Sum64(content))
+	sum := binary.NativeEndian.AppendUint64(nil, xxhash.Sum64(content)^t.imprint)
 	if !bytes.Equal(sum, saved) && !bytes.Equal(sum, saving) {
 		for shard := range topology.Shard(len(t.slots) / slotBytes) {
 			t.demote(shard)
@@ -85,7 +86,7 @@ func (t *Table) Tie(content []byte, save func([]byte)) (tiedSave func([]byte)) {
 	copy(saved, sum)
 	copy(saving, sum)
 	return func(content []byte) {
-		binary.NativeEndian.PutUint64(saving, xxhash.Sum64(content))
+		binary.NativeEndian.PutUint64(saving, xxhash.Sum64(content)^t.imprint)
 		save(content)
 		copy(saved, saving) // even if that failed, as the node now acts on the new version
 	}
@@ -102,7 +103,10 @@ func (t *Table) demote(shard topology.Shard) {
 }
 
 // Close leaves the marks for the next process.
-func (t *Table) Close() error { return t.release() }
+func (t *Table) Close() error {
+	t.roster.close()
+	return t.release()
+}
 
 func newInstance() uint64 { return rand.Uint64() | 1 }
 

@@ -1,0 +1,103 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/homestead-db/homestead/internal/lab/history"
+	"github.com/homestead-db/homestead/internal/storage/marks"
+)
+
+// giveRosters takes effect as each node next starts.
+func (w *world) giveRosters() {
+	for _, p := range w.nodes() {
+		p.roster = marks.NewRoster(func() time.Time { return time.Unix(0, int64(w.now)) })
+	}
+}
+
+// clone stops nodes, and gives each a second folder that nothing tells from its first.
+func (m mounts) clone(nodes ...*process) (restart func()) {
+	restart = m.kill(nodes...)
+	for _, p := range nodes {
+		m.other[p] = p.folder.copy()
+	}
+	return restart
+}
+
+func (m mounts) settle() {
+	m.run(second)
+	m.await(recoveryTime, m.unsettled)
+	m.run(second)
+}
+
+// hideLastFolders confirms a write, and reboots some nodes on their other folders. It must outlast that.
+func (m mounts) hideLastFolders(partition string, nodes ...*process) {
+	_, restart := m.writeWithout((*world).reboot, partition)
+	all(m.swap(nodes...), restart)()
+	m.run(8 * second)
+	read := m.wait(m.read(m.gateway(usWest), partition, history.Session))
+	m.expect(read.Outcome == history.Refused, "old data was served")
+	m.swap(nodes...)()
+	m.expectNext(usWest, partition, 1)
+}
+
+// It makes no difference which of the two the nodes go on with. Folders of an earlier release have had no shift either.
+func TestAFolderDoesNotPassForItsClone(t *testing.T) {
+	t.Parallel()
+	for _, cloned := range []int{6, 12} {
+		playOn(t, referenceLayout(), 2, func(w *world) {
+			m, partition := w.unattendedMounts(), w.homed(usWest, "user")
+			w.giveRosters()
+			nodes := slices.Concat(w.nodesIn(usWest), w.nodesIn(usEast), w.nodesIn(euWest), w.nodesIn(euNorth))[:cloned]
+			m.clone(nodes...)()
+			m.settle()
+			m.hideLastFolders(partition, nodes...)
+		})
+	}
+}
+
+// The nodes go back to machines that never saw the clones, or that keep no roster.
+func TestAFolderDoesNotPassForACloneOnAnotherMachine(t *testing.T) {
+	t.Parallel()
+	playBug(t, "stale-folder-passes-for-the-last", referenceLayout(), "old data", func(w *world) {
+		m, partition := w.unattendedMounts(), w.homed(usWest, "user")
+		nodes := slices.Concat(w.nodesIn(usWest), w.nodesIn(usEast))
+		m.clone(nodes...)()
+		m.settle()
+		m.hideLastFolders(partition, nodes...)
+	})
+}
+
+func TestAStandInOfAnIdleShardDoesNotPassForTheVolume(t *testing.T) {
+	t.Parallel()
+	playOn(t, referenceLayout(), 2, func(w *world) {
+		m, partition := w.unattendedMounts(), w.homed(usWest, "user")
+		w.giveRosters()
+		west := w.nodesIn(usWest)[:2]
+		for _, p := range []*process{west[0], west[0], west[1], west[1]} {
+			m.swap(p)()
+			m.settle()
+		}
+		m.hideLastFolders(partition, slices.Concat(west, w.nodesIn(usEast))...)
+	})
+}
+
+// Each reboot may fall between the folder's record of a shift and the machine's.
+func TestRostersMakeNoRebootNeedAnOrder(t *testing.T) {
+	t.Parallel()
+	play(t, func(w *world) {
+		m, partition := w.unattendedMounts(), w.homed(usWest, "user")
+		w.giveRosters()
+		w.must(w.write(w.gateway(usWest), partition))
+		for range 6 {
+			pick(w.random, stops...)(w, w.nodes()...)()
+			w.run(w.between(0, 3*second))
+		}
+		m.settle()
+		w.reboot(w.nodes()...)
+		m.clone(w.nodes()...)
+		m.swap(w.nodes()...)()
+		w.expectNext(usWest, partition, 1)
+	})
+}

@@ -1,0 +1,128 @@
+package marks
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/homestead-db/homestead/internal/base/topology"
+	"github.com/homestead-db/homestead/internal/core/group"
+	"github.com/homestead-db/homestead/internal/sys/atomicfile"
+)
+
+const rosterLayout = "founding %x, shard %d, shift %d\n"
+
+type post struct {
+	founding uint64
+	shard    topology.Shard
+}
+
+// A Roster has the last group.Shift of each of a node's replicas on its machine.
+type Roster struct {
+	now func() time.Time
+	// changed asks for a save. It is nil if the roster is only in memory.
+	changed chan struct{}
+	saver   sync.WaitGroup
+
+	mu     sync.Mutex
+	shifts map[post]group.Shift
+}
+
+// NewRoster returns one that is only in memory.
+func NewRoster(now func() time.Time) *Roster {
+	return &Roster{now: now, shifts: map[post]group.Shift{}}
+}
+
+// OpenRoster returns that of the node with some identity, for whatever is mounted as some folder. It is in the user's
+// cache, and is saved in the background. What is lost of it only shows no folder to be old.
+func OpenRoster(folder, identity string, failed func(error)) (*Roster, error) {
+	folder, err := filepath.Abs(folder)
+	if err != nil {
+		return nil, err
+	}
+	if err := CheckVisits(folder); err != nil {
+		return nil, err
+	}
+	dir, err := visitsFolder()
+	if err != nil {
+		return nil, err
+	}
+	sum := sha256.Sum256([]byte(folder + "\x00" + identity))
+	r, path := NewRoster(time.Now), filepath.Join(dir, "rosters", fmt.Sprintf("%x", sum[:16]))
+	saved, _ := os.ReadFile(path)
+	for line := range strings.Lines(string(saved)) {
+		var p post
+		var shift group.Shift
+		if _, err := fmt.Sscanf(line, rosterLayout, &p.founding, &p.shard, &shift); err == nil {
+			r.shifts[p] = shift
+		}
+	}
+	r.changed = make(chan struct{}, 1)
+	r.saver.Go(func() {
+		for range r.changed {
+			if err := r.save(path); err != nil {
+				failed(err)
+			}
+		}
+	})
+	return r, nil
+}
+
+func (r *Roster) save(path string) error {
+	var content []byte
+	r.mu.Lock()
+	for p, shift := range r.shifts {
+		content = fmt.Appendf(content, rosterLayout, p.founding, p.shard, shift)
+	}
+	r.mu.Unlock()
+	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
+		return err
+	}
+	return atomicfile.WriteDurably(path, content, 0o600)
+}
+
+// close waits for the last save.
+func (r *Roster) close() {
+	if r != nil && r.changed != nil {
+		close(r.changed)
+		r.saver.Wait()
+	}
+}
+
+// SetRoster must precede any Load. Closing the table closes the roster.
+func (t *Table) SetRoster(r *Roster) { t.roster = r }
+
+// LastShift returns the last that was noted for a shard, or zero.
+func (t *Table) LastShift(shard topology.Shard) group.Shift {
+	if t.roster == nil {
+		return 0
+	}
+	t.roster.mu.Lock()
+	defer t.roster.mu.Unlock()
+	return t.roster.shifts[post{t.founding, shard}]
+}
+
+// NextShift returns one above that and a folder's own, or zero if there is no roster. It follows the date
+// while that is higher, so that a folder which was filled on another machine is not taken for an old one.
+func (t *Table) NextShift(shard topology.Shard, own group.Shift) group.Shift {
+	if t.roster == nil {
+		return 0
+	}
+	return max(own+1, t.LastShift(shard)+1, group.Shift(t.roster.now().UnixMilli()))
+}
+
+// NoteShift takes one that the folder has synced.
+func (t *Table) NoteShift(shard topology.Shard, shift group.Shift) {
+	r, p := t.roster, post{t.founding, shard}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.shifts[p] = max(r.shifts[p], shift)
+	select {
+	case r.changed <- struct{}{}:
+	default:
+	}
+}

@@ -1,0 +1,55 @@
+package marks
+
+import (
+	"path/filepath"
+	"testing"
+
+	"github.com/homestead-db/homestead/internal/core/group"
+)
+
+func TestARosterOutlastsARebootAndIsOneFoldersAndFoundings(t *testing.T) {
+	t.Setenv("HOME", t.TempDir())
+	t.Setenv("XDG_CACHE_HOME", t.TempDir())
+	folder := t.TempDir()
+	boot := func(folder string, founding uint64) *Table {
+		roster, err := OpenRoster(folder, "node", func(err error) { t.Error(err) })
+		if err != nil {
+			t.Fatal(err)
+		}
+		table := Private(4)
+		table.SetRoster(roster)
+		table.Bind(founding)
+		return table
+	}
+	table, ahead := boot(folder, 7), group.Shift(1<<60)
+	shift := table.NextShift(2, ahead)
+	table.NoteShift(2, shift)
+	_ = table.Close()
+
+	table = boot(folder, 7)
+	if shift <= ahead || table.LastShift(2) != shift || table.NextShift(2, 0) <= shift || table.LastShift(1) != 0 {
+		t.Errorf("after shift %d, the last is %d, and the next %d", shift, table.LastShift(2), table.NextShift(2, 0))
+	}
+	for _, other := range []*Table{boot(folder, 8), boot(filepath.Join(folder, "other"), 7)} {
+		if other.LastShift(2) != 0 {
+			t.Error("the shift counts against another cluster's folder")
+		}
+		_ = other.Close()
+	}
+	_ = table.Close()
+}
+
+func TestMarksVouchOnlyForTheFolderThatLeftThem(t *testing.T) {
+	table := Private(1)
+	for _, start := range []struct {
+		imprint uint64
+		want    group.Trust
+	}{{3, group.Broken}, {3, group.Unbroken}, {5, group.Rebooted}} {
+		table.SetImprint(start.imprint)
+		table.Tie(nil, func([]byte) {})([]byte{})
+		if mark, _ := table.Load(0); mark.Trust != start.want {
+			t.Errorf("with imprint %d, the trust is %d, and not %d", start.imprint, mark.Trust, start.want)
+		}
+		table.Store(0, group.AckWatermark{Trust: group.Unbroken})
+	}
+}
