@@ -194,7 +194,17 @@ func TestOneLostRegionAndADiskInEachOtherNeedNobody(t *testing.T) {
 // The checks that run all along show any loss. In the end each node gets the folder that it last served from.
 func TestAnyFoldersGoAndComeBack(t *testing.T) {
 	t.Parallel()
-	first, last := flaggedSeeds(t, 24)
+	playJuggling(t, 24, false)
+}
+
+// The other folder may also be a copy or a clone, of any age.
+func TestAnyCopiesGoAndComeBack(t *testing.T) {
+	t.Parallel()
+	playJuggling(t, 8, true)
+}
+
+func playJuggling(t *testing.T, seeds uint64, copies bool) {
+	first, last := flaggedSeeds(t, seeds)
 	for seed := first; seed <= last; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
@@ -202,14 +212,21 @@ func TestAnyFoldersGoAndComeBack(t *testing.T) {
 			l := pick(random, referenceLayout(), crampedLayout())
 			l.regions, l.nodesPerRegion = pick(random, 3, 3, 4), pick(random, 3, 3, 4)
 			w := newWorld(random, l, flaggedTrace())
-			if err := w.attempt(func() { w.juggleFolders(); w.conclude() }); err != nil {
+			if err := w.attempt(func() { w.juggleFolders(copies); w.conclude() }); err != nil {
 				t.Fatal(err)
 			}
 		})
 	}
 }
 
-func (w *world) juggleFolders() {
+func (w *world) juggleFolders(copies bool) {
+	if copies {
+		w.giveRosters()
+		for _, p := range w.nodes() {
+			p.folder.imprint = uint64(p.node.ID)
+		}
+		w.kill(w.nodes()...)()
+	}
 	w.await(recoveryTime, w.unsettled)
 	n, m, served := &nemesis{world: w}, w.unattendedMounts(), map[*process]*folder{}
 	noteServing := func() {
@@ -227,6 +244,16 @@ func (w *world) juggleFolders() {
 	for range 6 {
 		if n.focus = w.anyRegion(); w.chance(0.3) {
 			n.reshuffle()
+		}
+		if copies {
+			noteServing()
+			copied := slices.DeleteFunc(some(), func(p *process) bool { return served[p] != p.folder })
+			restart := m.clone(copied...)
+			for _, p := range copied {
+				m.other[p].imprint = pick(w.random, p.folder.imprint, w.random.Uint64()|1)
+			}
+			pick(w.random, restart, func() { m.swap(copied...)() }, restart)()
+			w.run(second)
 		}
 		w.run(w.between(0, 3*second))
 		back := pick(w.random, n.pause, n.unplug)(some()...) // so that they lag

@@ -32,10 +32,16 @@ type Rules struct {
 	Spared bool
 	// Shared has the founders record those that have forgotten too. Package renewing shows when all of them must.
 	Shared bool
+	// A copy of a folder knows that it is one. It takes a stint before it joins (CopyJoins), or is renewed in a recovery (CopyFounds).
+	CopyJoins, CopyFounds bool
+	// Roster has a machine note which folder has caught up last, so that the other has forgotten.
+	Roster bool
+	// Labels keeps a node down whose store and log are of different folders.
+	Labels bool
 }
 
 // Current are the rules that the code follows.
-var Current = Rules{true, true, true, true, true, true, true, true, true}
+var Current = Rules{true, true, true, true, true, true, true, true, true, true, true, true, true}
 
 // A Budget bounds how often each thing happens in a run. All else is unbounded.
 type Budget struct {
@@ -43,6 +49,13 @@ type Budget struct {
 	Swaps, Reboots uint8
 	// Doubts make the cell form again.
 	Writes, Doubts, Recoveries uint8
+	// Moves start a member on a new copy of its own folder, which is dropped if it is left before it has been recorded.
+	// Clones are kept, need not be used at once, and cannot be told from their originals.
+	Moves, Clones uint8
+	// Halves start a member with only the store or the log of its other folder. Replacements put a new node in a member's place.
+	Halves, Replacements uint8
+	// Rosters says that the machines can keep one.
+	Rosters bool
 }
 
 // The claims.
@@ -110,6 +123,8 @@ type folder struct {
 	stint     stint
 	sightings [size]stint
 	spared    uint8
+	// copied says that it still has its original's imprint, and superseded that the machine's roster is ahead of it.
+	copied, superseded bool
 	// standIn, known only to the model, says that it is the one that started empty.
 	standIn bool
 }
@@ -128,6 +143,7 @@ type member struct {
 	shelf folder
 	role  role
 	floor log // that one which has joined must reach
+	down  bool
 }
 
 type state struct {

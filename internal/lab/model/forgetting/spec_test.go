@@ -17,10 +17,14 @@ func unshared() Rules {
 }
 
 var (
-	joins      = Budget{Swaps: 4, Writes: 1}
-	recoveries = Budget{Swaps: 3, Writes: 1, Doubts: 1, Recoveries: 1}
-	longer     = Budget{Swaps: 5, Writes: 1, Doubts: 1, Recoveries: 1}
-	longest    = Budget{Swaps: 6, Writes: 1, Doubts: 1, Recoveries: 1}
+	joins       = Budget{Swaps: 4, Writes: 1}
+	recoveries  = Budget{Swaps: 3, Writes: 1, Doubts: 1, Recoveries: 1}
+	longer      = Budget{Swaps: 5, Writes: 1, Doubts: 1, Recoveries: 1}
+	moves       = Budget{Moves: 2, Swaps: 2, Writes: 1}
+	movesAtOnce = Budget{Moves: 1, Swaps: 2, Writes: 1, Doubts: 1, Recoveries: 1}
+	clones      = Budget{Clones: 1, Swaps: 2, Writes: 1, Doubts: 1, Recoveries: 1, Rosters: true}
+	halves      = Budget{Halves: 2, Replacements: 1, Swaps: 3, Writes: 1}
+	longest     = Budget{Swaps: 6, Writes: 1, Doubts: 1, Recoveries: 1}
 )
 
 // nobodyCanTell has a member return to its first folder, as both that had recorded its second leave theirs.
@@ -40,9 +44,19 @@ func TestTheRulesHold(t *testing.T) {
 	modeltest.Prove(t, func(b Budget) model.Spec[state] { return Spec(unshared(), b) }, recoveries)
 }
 
+func TestTheRulesHoldForCopiesPartsAndNewMembers(t *testing.T) {
+	modeltest.Prove(t, current, moves, movesAtOnce, clones, halves)
+}
+
+// No other node can know which of two folders that are alike was served from last.
+func TestACloneOnAMachineWithoutARosterLoses(t *testing.T) {
+	modeltest.Refute(t, current(Budget{Clones: 1, Swaps: 2, Writes: 1}), AmnesiaShows)
+}
+
 func TestTheRulesHoldAtLarge(t *testing.T) {
 	modeltest.SkipUnlessLarge(t)
 	modeltest.Prove(t, current, Budget{Swaps: 5, Reboots: 1, Writes: 2}, longer, Budget{Swaps: 3, Writes: 1, Doubts: 2, Recoveries: 2})
+	modeltest.Prove(t, current, Budget{Moves: 2, Swaps: 2, Writes: 1, Doubts: 1, Recoveries: 1}, Budget{Clones: 2, Swaps: 2, Writes: 1, Doubts: 1, Recoveries: 1, Rosters: true})
 	without := func(b Budget) model.Spec[state] { return Spec(unshared(), b) }
 	modeltest.Prove(t, without, Budget{Swaps: 5, Reboots: 1, Writes: 2}, longer, Budget{Swaps: 3, Writes: 1, Doubts: 2, Recoveries: 2})
 	modeltest.Prove(t, func(b Budget) model.Spec[state] { return without(b).After(nobodyCanTell...) }, longest)
@@ -57,6 +71,10 @@ func TestEachRuleIsNeeded(t *testing.T) {
 		{Rule: "Missed", Claim: AmnesiaShows, Budget: longer},
 		{Rule: "Unattested", Claim: AmnesiaShows, Budget: longest, After: nobodyCanTell},
 		{Rule: "Spared", Claim: NoneIsBlamed, Budget: recoveries},
+		{Rule: "CopyJoins", Claim: AmnesiaShows, Budget: moves},
+		{Rule: "CopyFounds", Claim: AmnesiaShows, Budget: movesAtOnce},
+		{Rule: "Roster", Claim: AmnesiaShows, Budget: clones},
+		{Rule: "Labels", Claim: AmnesiaShows, Budget: halves},
 		{Rule: "Renewals", Claim: AmnesiaShows, Budget: recoveries},
 	})
 }

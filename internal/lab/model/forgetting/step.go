@@ -14,6 +14,9 @@ func (s step) add(format string, args ...any) { s.steps.Add(&s.state, format, ar
 func (s step) all() {
 	for i := range name(size) {
 		s.restart(i)
+		s.copy(i)
+		s.halve(i)
+		s.replace(i)
 		s.rejoin(i)
 		s.catchUp(i)
 		s.writeWithout(i)
@@ -26,9 +29,16 @@ func (s step) all() {
 	s.formWithout(size)
 }
 
+func (s *step) stop(i name) {
+	s.members[i].role, s.members[i].floor, s.members[i].down = rejoining, log{}, false
+}
+
 func (s step) restart(i name) {
-	s.members[i].role, s.members[i].floor = rejoining, log{}
-	if s := s; s.left.Reboots > 0 {
+	down := s.members[i].down
+	s.stop(i)
+	if s := s; down {
+		s.add("%v gets its part back", i)
+	} else if s.left.Reboots > 0 {
 		s.left.Reboots--
 		s.add("%v reboots", i)
 	}
@@ -36,6 +46,12 @@ func (s step) restart(i name) {
 		s.left.Swaps--
 		s.swapped |= 1 << i
 		m.folder, m.shelf = m.shelf, m.folder
+		if m.shelf.copied && !s.left.Rosters {
+			m.shelf = folder{forgot: true, standIn: true}
+		}
+		if m.superseded {
+			m.forgot, m.stint, m.superseded = true, stint{}, false
+		}
 		s.add("%v starts on its other folder", i)
 	}
 }
@@ -53,6 +69,9 @@ func (s *step) hear(i, absent name) {
 
 // record has one member answer another's greeting.
 func (s step) record(i, j name) {
+	if s.members[i].down || s.members[j].down {
+		return
+	}
 	if m, seen := s.members[i], &s.members[j].sightings[i]; s.Stints && i != j && m.role == rejoining && m.stint.count > 0 && seen.before(m.stint) {
 		*seen = m.stint
 		s.add("%v records %v's folder", j, i)
@@ -62,14 +81,17 @@ func (s step) record(i, j name) {
 func (s step) rejoin(i name) {
 	m := &s.members[i]
 	led := s.count(serving)+s.count(joined) == size-1 && s.count(serving) > 0 && s.best(serving).writes == s.acknowledged
-	if m.role != rejoining || !led && s.count(serving) < size-1 {
+	if m.role != rejoining || m.down || !led && s.count(serving) < size-1 {
 		return
 	}
 	s.hear(i, size)
 	s.replaced = s.replaced || m.standIn
 	last, recovery := m.sightings[i], s.best().recovery
-	if s.Stints && (m.stint.before(last) || m.stint.generation < recovery && (s.Missed || m.forgot)) {
-		m.forgot, m.stint = true, stint{max(last.generation, recovery), (last.count/2 + 1) * 2}
+	if copied := s.CopyJoins && m.copied; copied || s.Stints && (m.stint.before(last) || m.stint.generation < recovery && (s.Missed || m.forgot)) {
+		if copied {
+			last = higher(last, m.stint)
+		}
+		m.copied, m.forgot, m.stint = false, true, stint{max(last.generation, recovery), (last.count/2 + 1) * 2}
 		if s.Unique && m.standIn {
 			m.stint.count++
 		}
@@ -99,6 +121,7 @@ func (s step) catchUp(i name) {
 func (s *step) regain(i name, l log) {
 	m := &s.members[i]
 	m.log, m.role, m.forgot, m.floor = l, serving, false, log{}
+	m.copied, m.shelf.superseded = false, s.Roster && s.left.Rosters
 	m.stint = higher(higher(m.stint, m.sightings[i]), stint{generation: l.recovery})
 }
 
@@ -129,6 +152,9 @@ func (s step) formWithout(absent name) {
 	for i := range name(size) {
 		m := &s.members[i]
 		if m.role, m.floor, s.forgotten[i] = rejoining, (log{}), false; i != absent {
+			if m.down {
+				return
+			}
 			s.hear(i, absent)
 			m.role, s.forgotten[i] = founder, s.hasForgotten(i, absent)
 		}
@@ -148,7 +174,7 @@ func (s step) recoverWithout(laggard name) {
 	s.left.Recoveries--
 	s.generation++
 	for i, m := range s.members {
-		if m.role == founder && (s.forgotten[i] || s.Unattested && !s.attested(name(i))) && s.Renewals {
+		if m.role == founder && (s.forgotten[i] || s.CopyFounds && m.copied || s.Unattested && !s.attested(name(i))) && s.Renewals {
 			s.renewals[i] = s.generation
 			s.share(name(i))
 		}
