@@ -27,7 +27,7 @@ A start on a copy counts as a reboot, so a cell with two such members recovers f
 
 ## Tests
 
-`copied_folders_test.go` in the simulation, `copies_linux_test.go` in `marks`, `operator/copied_folder_passes_for_its_original.py`, and `operator/copied_dir_changed_back.py`, also with `--all`. The models have no copies. The simulation's own backups keep their imprint, like snapshots of a device.
+`copied_folders_test.go` in the simulation, `copies_linux_test.go` in `marks`, `operator/copied_folder_passes_for_its_original.py`, and `operator/copied_dir_changed_back.py`, also with `--all`. The model `forgetting` has the rules `CopyJoins` and `CopyFounds`. The simulation's own backups keep their imprint, like snapshots of a device.
 
 ## What failed
 
@@ -37,6 +37,6 @@ All on paper:
 - Reading the other folders' marks at every start. A folder that was given up can stay ahead for ever, so they are inherited once.
 - Inheriting by the node's name alone. A cluster that is started from a backup on spare addresses would make the real one wait.
 
-## Still open
+## What it missed
 
-A clone of a whole device has its original's imprint. So has any copy on a system other than Linux, and an earlier release's folder has noted none. Such an original is an old copy of the last folder, which only marks can show. If every node goes back to its original and reboots, that is a restore: nothing that runs has seen the copies. The same holds without a reboot if the last `dir` no longer exists, as its marks are then removed.
+A clone of a whole device has its original's imprint. So has any copy on a system other than Linux, and an earlier release's folder has noted none. Nor does an imprint show that a copy is stale, or that every node has gone back to its original. [The machine now notes that](bug-stale-folder-passes-for-the-last.md).
