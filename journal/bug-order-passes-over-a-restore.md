@@ -20,8 +20,8 @@ Letting a recovery adopt a retired replica's data was turned down. It would join
 
 If a replaced node returns just when its successors' folders are gone for good, it must be stopped before the order is taken. Status says so. A default seed of the simulation met that, as its operator did not read that far, and now does as it says. The product cannot spare it the step: that replica had heard of its successors while its cell was in doubt, just as a restored one does.
 
-Only the retired replica's own region refuses. That is enough for `declare-lost`, which each waiting region must take. `start-empty` is still taken by a region that has no backup at all, and the others then set theirs aside.
+At first only the retired replica's own region refused. That is enough for `declare-lost`, which each waiting region must take, but one region's `start-empty` does for all. So a recovery's reports now name such replicas, in one more field of format 5.
 
 ## Tests
 
-The simulation's `TestNoOrderPassesOverARestoredReplicaThatHasRetired`, and `operator/restore_beside_a_later_node.py`. `TestNoRegionStartsEmptyWhileAnotherHasARetiredReplica` is expected to fail.
+The simulation's `TestNoOrderPassesOverARestoredReplicaThatHasRetired` and `TestNoRegionStartsEmptyWhileAnotherHasARetiredReplica`, and `operator/restore_beside_a_later_node.py`.

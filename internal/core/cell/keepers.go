@@ -22,14 +22,21 @@ const keeperSilence = 2 * time.Second
 // keepers says when each was last heard.
 type keepers map[topology.NodeID]time.Duration
 
-// keeperNames lists those that run, if any.
+// Keepers returns those that run.
+func (c *Cell) Keepers() []topology.NodeID {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(c.keepers)), func(id topology.NodeID) bool { return c.env.Now()-c.keepers[id] >= keeperSilence })
+}
+
+// keeperNames lists them, and those of other regions that an order to start empty would pass over.
 func (c *Cell) keeperNames() string {
+	ids := c.Keepers()
+	if c.leader != nil {
+		ids = append(ids, c.leader.replicator.OthersKeepers()...)
+	}
 	var names []string
-	for _, id := range slices.Sorted(maps.Keys(c.keepers)) {
-		if c.env.Now()-c.keepers[id] < keeperSilence {
-			node, _ := c.env.Lookup(id)
-			names = append(names, node.Name)
-		}
+	for _, id := range ids {
+		node, _ := c.env.Lookup(id)
+		names = append(names, node.Name)
 	}
 	return strings.Join(names, ", ")
 }

@@ -154,8 +154,9 @@ func (c *testCell) Absent() []topology.NodeID  { return c.absent }
 
 func (c *testCell) Members() (present, silent []Member) { return c.members, nil }
 
-func (*testCell) Endorsed() bool { return true }
-func (*testCell) Endorse()       {}
+func (*testCell) Endorsed() bool             { return true }
+func (*testCell) Keepers() []topology.NodeID { return nil }
+func (*testCell) Endorse()                   {}
 
 func (c *testCell) Renew(topology.NodeID, bool) {}
 func (c *testCell) Unaware() []topology.NodeID  { return nil }

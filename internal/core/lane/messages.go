@@ -1,6 +1,7 @@
 package lane
 
 import (
+	"math"
 	"time"
 
 	"github.com/homestead-db/homestead/internal/base/topology"
@@ -179,6 +180,8 @@ type Report struct {
 	Absent []topology.NodeID
 	// Damaged are the sender's Replicator.Damaged.
 	Damaged []topology.NodeID
+	// Keepers are the sender's Env.Keepers.
+	Keepers []topology.NodeID
 	// Plans are the sender's Env.Plans.
 	Plans    []uint64
 	Lineages []Lineage
@@ -207,6 +210,7 @@ func (m *Report) Code(c *wire.Codec) {
 	c.Bool(&m.InDoubt)
 	wire.Ints(c, &m.Absent, 2*topology.CellSize)
 	wire.Ints(c, &m.Damaged, 2*topology.CellSize)
+	wire.Ints(c, &m.Keepers, math.MaxInt32)
 	wire.Ints(c, &m.Plans, topology.MaxRegions)
 	wire.Slice(c, &m.Lineages, topology.MaxRegions, (*Lineage).Code)
 	wire.Slice(c, &m.Lanes, topology.MaxRegions, (*Testimony).Code)

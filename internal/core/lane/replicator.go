@@ -49,6 +49,8 @@ type Env interface {
 	Deposition(node topology.NodeID) *Deposition
 	// Damaged returns those that damage has cost entries, if no member is whole.
 	Damaged() []topology.NodeID
+	// Keepers returns the former members that run, and still have the shard's data.
+	Keepers() []topology.NodeID
 	// Members returns the generation's founders: those that have a part in it, and those that may yet.
 	Members() (present, silent []Member)
 	// Renew has each of them record that a member has changed folders, or only may have. Unaware returns those that have yet to.

@@ -1,6 +1,10 @@
 package lane
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/homestead-db/homestead/internal/base/topology"
+)
 
 // A shard is vacant if every cell is in doubt, and none has an entry. It is then new, or has
 // lost all its data, or its folders are elsewhere. Only an operator can tell, so a recovery
@@ -21,6 +25,18 @@ func (e *Replicator) Vacant() bool {
 		return false
 	}
 	return !slices.ContainsFunc(r.reports[:], func(m *Report) bool { return m != nil && (!m.InDoubt || m.hasEntries()) })
+}
+
+// OthersKeepers returns those of the other regions, while the shard is vacant. Any one cell's order would give up their data.
+func (e *Replicator) OthersKeepers() (nodes []topology.NodeID) {
+	if e.Vacant() {
+		for _, m := range e.recovery.reports {
+			if m != nil {
+				nodes = append(nodes, m.Keepers...)
+			}
+		}
+	}
+	return nodes
 }
 
 // StartEmpty lets the recovery of a vacant shard go on, and reports whether one does. The

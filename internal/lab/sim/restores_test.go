@@ -85,7 +85,7 @@ func TestNoRegionStartsEmptyWhileAnotherHasARetiredReplica(t *testing.T) {
 	t.Parallel()
 	l := crampedLayout()
 	l.nodesPerRegion, l.lostAfter = 6, 5*second
-	playBug(t, "order-passes-over-a-restore", l, "the order was taken", func(w *world) {
+	playUnwatched(t, l, func(w *world) {
 		founders, spares := w.nodesIn(usEast)[:3:3], w.nodesIn(usEast)[3:]
 		w.must(w.write(w.gateway(usEast), w.homed(usEast, "user")))
 		w.run(second)
@@ -98,8 +98,10 @@ func TestNoRegionStartsEmptyWhileAnotherHasARetiredReplica(t *testing.T) {
 		spares[0].folder.directory = later
 		restart()
 		w.run(10 * second)
-		waiting := w.leader(usEast).cells()[0].Status().Waiting
-		w.expect(strings.Contains(waiting, "begin again at step 1"), "status says: %s", waiting)
+		for _, region := range regions(usEast, usWest) {
+			waiting := w.leader(region).cells()[0].Status().Waiting
+			w.expect(strings.Contains(waiting, "begin again at step 1"), "status says: %s", waiting)
+		}
 		w.command(usWest, call.Request{Kind: call.StartEmpty})
 		w.run(3 * second)
 		w.expect(w.coverage["starting the shard empty, on an operator's order"] == 0, "the order was taken")
