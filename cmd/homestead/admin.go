@@ -140,6 +140,8 @@ func (a *adminTarget) options(cmd *cobra.Command) (options redis.Options, err er
 	return options, err
 }
 
+var errClosed = errors.New("the connection was closed; if the node uses TLS, give --ca-file or --tls")
+
 func askAdmin(ctx context.Context, options redis.Options, words ...string) (reply string, err error) {
 	if options.Addr == "" { // for which the client has a default
 		return "", errors.New("no address is known for it")
@@ -153,7 +155,7 @@ func askAdmin(ctx context.Context, options redis.Options, words ...string) (repl
 	reply, err = client.Do(ctx, request...).Text()
 	switch {
 	case errors.Is(err, io.EOF) && options.TLSConfig == nil:
-		err = errors.New("the connection was closed; if the node uses TLS, give --ca-file or --tls")
+		err = errClosed
 	case redis.HasErrorPrefix(err, "NOAUTH"):
 		err = errors.New("the node wants a password; give --user, and the password in $" + passwordVariable + " or on standard input")
 	}

@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"errors"
+	"io"
 	"net"
 	"strings"
 	"testing"
@@ -19,6 +20,45 @@ func TestANodeWithoutAnAddressIsNotDialled(t *testing.T) {
 	}
 	if _, err := askAdmin(t.Context(), redis.Options{Dialer: dial, MaxRetries: -1, DialerRetries: 1}, "STATUS"); err == nil {
 		t.Error("it answered")
+	}
+}
+
+// answerUnlessDismissing takes a connection's greeting, and then its question, or else closes it.
+func answerUnlessDismissing(c net.Conn, dismissing bool) {
+	defer func() { _ = c.Close() }()
+	for request := make([]byte, 4096); ; {
+		n, err := c.Read(request)
+		switch asks := strings.Contains(string(request[:n]), "REGION"); {
+		case err != nil || asks && dismissing:
+			return
+		case asks:
+			_, _ = io.WriteString(c, "+{}\r\n")
+		default:
+			_, _ = io.WriteString(c, "-ERR unknown command\r\n")
+		}
+	}
+}
+
+func TestAQuestionOutlastsTheDrainOfItsNode(t *testing.T) {
+	for closings, want := range map[int]error{1: nil, 2: errClosed} {
+		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		if err != nil {
+			t.Fatal(err)
+		}
+		t.Cleanup(func() { _ = listener.Close() })
+		go func() {
+			for i := 0; ; i++ {
+				c, err := listener.Accept()
+				if err != nil {
+					return
+				}
+				go answerUnlessDismissing(c, i < closings)
+			}
+		}()
+		options := redis.Options{Addr: listener.Addr().String(), MaxRetries: -1, ReadTimeout: adminTimeout, DisableIdentity: true}
+		if _, err := askRegion(t.Context(), options); !errors.Is(err, want) {
+			t.Errorf("after %d closed connections it got %v", closings, err)
+		}
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"time"
 
 	"github.com/redis/go-redis/v9"
@@ -83,6 +84,9 @@ func askJSON(ctx context.Context, options redis.Options, verb string, into any) 
 	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
 	defer cancel()
 	reply, err := askAdmin(ctx, options, verb)
+	if errors.Is(err, errClosed) || errors.Is(err, io.EOF) { // as a node closes each connection once, when it has been drained
+		reply, err = askAdmin(ctx, options, verb)
+	}
 	if err != nil {
 		return err
 	}
