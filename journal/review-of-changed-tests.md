@@ -53,12 +53,23 @@ Each had one core of a busy machine, and 11 GB. 5114708 and eb219a3 had cut budg
 
 One of the eight failed at first, through a fault of the model's: a member that had diverged could log an operator's order. In the code a stale member takes no entries, and now the model's does not.
 
+## After bdf15e2
+
+Another model, which wrote none of them, read every test and script that lost or changed lines up to be2d6a5. What is not listed was as strict as before.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `TestDataThatIsDamagedEverywhereIsRefused` | It goes on until each sound shard has taken the orders or needs none. The damaged one cannot if [its members are behind their leader](bug-scattered-damage.md). | An order that timed out passed for taken, and is now repeated. It checks the answers as v0.5.0 did. But where the damaged shard takes no order, its refusals may be for want of the logs. |
+| The simulated operator | It [stops a node](bug-order-passes-over-a-restore.md) when a refusal or the status says to. | Sound. The manual asks for that, only the named node is stopped, and no checker changed. |
+| `TestIoredisIsNotTurnedFromAReplicaThatItUses` | It uses a key first, as `READONLY` alone was [the bug](bug-ioredis-primary-flips.md). | Sound. It has three uses, and the former case is tested for the opposite. |
+| `clients/frozen_disk_hangs_a_redis_py_batch.py --amid` | It holds each balance against its reply. | The finder's case is unchanged, and this one is added. It would have passed without ever freezing the disk, and is then void now. It does not bound the refusals. |
+| Eight scripts in `storage/` and `tables/` | They take tables whose names begin with any digit. | As strict. Names [begin with 0 again](bug-zeros-and-old-files-pass-for-data.md). |
+| The model `rejoining` | A member that has diverged logs no order. | Sound: the code's stale member takes no entries. |
+| `TestARollingRestartCostsNoErrors` | It counts takeovers in the logs, from its first stop. | Stricter about the restarts. It no longer objects to one at the founding, which `TestANewLaneIsLeftToItsRegionForAWhile` covers. |
+| Two tests of the server that hold hundreds of calls | The windows' clock is stopped. | Sound. Neither is about that clock. |
+
 ## Not yet checked by a second reader
 
 | Test | Change |
 |---|---|
-| `TestDataThatIsDamagedEverywhereIsRefused` | It had come to require that every shard take each region's order, and failed on a busy host. The damaged shard cannot if [its members are behind their leader](bug-scattered-damage.md). Requiring it of one sound shard failed too, as that may recover before the last order. It now goes on until each sound shard has taken the orders or needs none. Its checks of the answers are as they were. |
-| The simulated operator | It [stops a node](bug-order-passes-over-a-restore.md) when a refusal or the status says to. |
-| `TestIoredisIsNotTurnedFromAReplicaThatItUses` | It now uses a key first, as `READONLY` alone was [the bug](bug-ioredis-primary-flips.md). |
-| `clients/frozen_disk_hangs_a_redis_py_batch.py --amid` | It holds each balance against its reply, as a freeze amid the batch leaves some `UNKNOWN`. |
-| Eight scripts in `storage/` and `tables/` | They looked for tables whose names begin with 0, which [no longer holds](bug-zeros-and-old-files-pass-for-data.md), and so were void or hung. They now take any digit. |
+| `operator/shards_ask_for_different_folders.py` | If status waits for nothing but [regions' own lanes](bug-ready-without-its-lane.md), every key must be served at once, and status be healthy 9 s later. It had failed for want of advice. |
