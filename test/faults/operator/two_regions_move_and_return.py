@@ -3,6 +3,12 @@ first machines, which have not rebooted, while the other regions are frozen. No 
 served once those thaw, and the copies are back.  --control: the copies come along."""
 from lib.real import *
 
+
+def start_on(c, machines, names):
+    os.environ["XDG_CACHE_HOME"] = f"{c.dir}/cache/{machines}"
+    c.start(*names)
+
+
 regions = ("west", "east", "eu", "asia")[:globals().get("REGION_COUNT", 4)]
 with real(regions=regions, shards=2) as c:
     moved = c.regions["west"] + c.regions["east"]
@@ -10,7 +16,7 @@ with real(regions=regions, shards=2) as c:
     keys = [f"balance:{{{r}/u{i}}}" for r in ("west", "east") for i in range(20)]
     ask = lambda *words: c.conn("west-1").pipeline([(words[0], k, *words[1:]) for k in keys])
     c.stop(*moved)  # a node's first start may remove the marks of a neighbour that has yet to make its folder
-    c.start(*moved)
+    start_on(c, "first", moved)
     time.sleep(3)
     need(c.healthy("west-1"), "the regions did not restart")
     c.conn("west-1").load(("SET", k, 100) for k in keys)
@@ -22,7 +28,7 @@ with real(regions=regions, shards=2) as c:
         shutil.copytree(c.data(n) + ".first", c.data(n))
     for path in memory:
         os.remove(path)
-    c.start(*moved)
+    start_on(c, "other", moved)
     time.sleep(3)
     need(c.healthy("west-1"), "the regions did not recover on their copies")
     c.conn("west-1").load(("SET", k, 800) for k in keys)
@@ -35,7 +41,7 @@ with real(regions=regions, shards=2) as c:
         open(path, "wb").write(marks)
     for n in rest:
         c.procs[n].send_signal(signal.SIGSTOP)
-    c.start(*moved)
+    start_on(c, "first" if returns else "other", moved)
     time.sleep(6)
     old, taken, status = ask("GET").count("100"), ask("INCRBY", 1).count(101), c.run("west-1", "status")[1]
     for n in rest:
@@ -47,7 +53,7 @@ with real(regions=regions, shards=2) as c:
         c.power_off(*moved)
         for n in moved:
             shutil.rmtree(c.data(n)), os.rename(c.data(n) + ".copy", c.data(n))
-        c.start(*moved)
+        start_on(c, "other", moved)
     time.sleep(3)
     need(c.healthy("west-1"), "the cluster is not healthy in the end\n" + c.run("west-1", "status")[1])
     need(all(b in ("800", "801") for b in ask("GET")), "confirmed balances were lost")
