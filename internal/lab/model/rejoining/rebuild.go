@@ -47,13 +47,16 @@ func (x *step) stale(m, l *member) bool {
 }
 
 // needed returns how far a leader must have applied its log, for a copy to have all that
-// counts in a member's. The leader knows only where the member's established entries end.
+// counts in a member's. The leader knows only where the member's entries end, and its established ones.
 func (x *step) needed(m, l *member) log {
 	t, shared, recovery := &x.from.tree, l.log, log(0)
 	if !x.Ready {
 		return 0
 	}
 	end := t[t[m.log].standing]
+	if x.Tentative {
+		end = t[t[m.log].kept]
+	}
 	for t[shared].term == l.term || t[shared].term.rank() > end.term.rank() || t[shared].index > end.index {
 		shared = t[shared].parent
 	}
@@ -61,7 +64,9 @@ func (x *step) needed(m, l *member) log {
 		for shared = l.log; t[shared].term == l.term; {
 			shared = t[shared].parent
 		}
-		shared = t[shared].standing
+		if !x.Tentative {
+			shared = t[shared].standing
+		}
 	}
 	if x.Recovered && t[m.log].root != t[l.log].root {
 		for recovery = l.log; recovery != 0 && t[recovery].kind <= intact; {

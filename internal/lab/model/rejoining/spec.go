@@ -47,6 +47,8 @@ type Rules struct {
 	Staged bool
 	// Ready has a leader give no copy before it has applied all that its log can share with the member's.
 	Ready bool
+	// Tentative counts provisional entries in that, as a verdict may yet establish them.
+	Tentative bool
 	// Recovered adds the leader's last recovery to that, if the member has missed it.
 	Recovered bool
 	// KeepsTails makes such a member stale, rather than let Raft overwrite its established entries.
@@ -68,7 +70,7 @@ var Current = Rules{
 	Bootstraps: true, Standing: true, Marks: true, MarkedLog: true, MarkedTerm: true,
 	Roots: true, Fence: true, Renounce: true, Begun: true, Accepted: true, Absence: true,
 	Witnessed: true, Rootless: true, SameRoot: true,
-	Staged: true, Ready: true, Recovered: true, KeepsTails: true, Presumes: true, Voids: true, Spares: true, Attended: true, Humble: true,
+	Staged: true, Ready: true, Tentative: true, Recovered: true, KeepsTails: true, Presumes: true, Voids: true, Spares: true, Attended: true, Humble: true,
 }
 
 // A Budget bounds how often each thing happens in a run. All else is unbounded.

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/homestead-db/homestead/internal/lab/knownbug"
 	"github.com/homestead-db/homestead/internal/lab/model"
 	"github.com/homestead-db/homestead/internal/lab/model/modeltest"
 )
@@ -52,10 +51,10 @@ func TestTheRulesHoldAtLarge(t *testing.T) {
 		Budget{Restarts: 3, EmptyDisks: 3, OldDisks: 3, Reboots: 3, Bootstraps: 2, Elections: 2, Writes: 1},
 		Budget{Restarts: 2, Reboots: 2, Timeouts: 1, Orders: 1, Bootstraps: 3, Elections: 3, Writes: 1},
 		overwritten,
-		twoVerdicts, // which fails: see TestARebuildCostsNoPromiseThatWasMadeInDoubt
-		Budget{Restarts: 2, EmptyDisks: 1, OldDisks: 1, Timeouts: 1, Checkpoints: 1, Bootstraps: 1, Elections: 2, Writes: 1}, // likewise
+		twoVerdicts,
+		Budget{Restarts: 2, EmptyDisks: 1, OldDisks: 1, Timeouts: 1, Checkpoints: 1, Bootstraps: 1, Elections: 2, Writes: 1},
 		Budget{Restarts: 1, Reboots: 1, Timeouts: 1, Orders: 1, Checkpoints: 1, Damages: 1, Bootstraps: 2, Elections: 2, Writes: 1},
-		Budget{Restarts: 1, Reboots: 1, Timeouts: 1, Delays: 1, Orders: 1, Checkpoints: 1, Bootstraps: 2, Elections: 2, Writes: 1}, // likewise
+		Budget{Restarts: 1, Reboots: 1, Timeouts: 1, Delays: 1, Orders: 1, Checkpoints: 1, Bootstraps: 2, Elections: 2, Writes: 1},
 	)
 }
 
@@ -174,14 +173,13 @@ func TestAForgottenRootPutsTheCellInDoubt(t *testing.T) {
 
 // Two leaders of one generation each end its recovery. The first has applied its own verdict, which nobody else has.
 func TestARebuildCostsNoPromiseThatWasMadeInDoubt(t *testing.T) {
-	spec := current(twoVerdicts).After(
+	begun := []string{
 		"A saves a checkpoint at entry 2", "B crashes, and its disk is emptied", "C crashes, and its disk is emptied",
 		"B forms G3i of all three", "A is elected by B", "C switches to A's data as of entry 2", "C copies from A, which commits",
 		"A proposes a write", "C copies from A, which commits", "A ends a recovery from the other regions",
-	)
-	knownbug.Expect(t, "rebuild-drops-a-promise", func(t testing.TB) {
-		if v := model.Check(spec).Violation; v != nil {
-			t.Error(v)
-		}
-	})
+	}
+	modeltest.Prove(t, func(b Budget) model.Spec[state] { return current(b).After(begun...) }, twoVerdicts)
+	former := Current
+	former.Tentative = false
+	modeltest.Refute(t, Spec(former, twoVerdicts).After(begun...), NothingDiscarded)
 }
