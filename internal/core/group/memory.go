@@ -69,6 +69,9 @@ type Memory struct {
 	Imprint uint64
 	// Shift is the last in which the replica had caught up.
 	Shift Shift
+	// Missed says that the folder has yet to catch up with its Stint's generation, and Former is the last that it did.
+	Missed bool
+	Former Generation
 }
 
 // Code implements wire.Value.
@@ -81,6 +84,16 @@ func (m *Memory) Code(c *wire.Codec) {
 	wire.Int(c, &m.Visit.Count)
 	wire.Int(c, &m.Imprint)
 	wire.Int(c, &m.Shift)
+	c.Bool(&m.Missed)
+	wire.Int(c, &m.Former)
+}
+
+// since returns the generation after which a renewal of the member counts against the folder.
+func (m *Memory) since() Generation {
+	if m.Missed {
+		return m.Former
+	}
+	return m.Stint.Generation
 }
 
 func (m *Memory) sighted(id topology.NodeID) Stint {
@@ -126,7 +139,7 @@ func (g *Group) copied() bool {
 func (g *Group) regain() {
 	m := &g.log.memory
 	sighted, visit, imprint := m.sighted(g.self), g.marks.Visit(), g.marks.Imprint()
-	if m.Forgot || m.Visit != visit || m.Imprint != imprint ||
+	if m.Forgot || m.Missed || m.Visit != visit || m.Imprint != imprint ||
 		m.Stint.before(sighted) || m.Stint.Generation < g.standing.RecoveryGeneration || g.Provisional() {
 		for _, s := range [...]Stint{sighted, {Generation: g.logStanding().RecoveryGeneration}} {
 			if m.Stint.before(s) {
@@ -135,6 +148,7 @@ func (g *Group) regain() {
 		}
 		g.marks.Stay()
 		m.Forgot, m.Visit, m.Imprint = false, visit, imprint
+		m.Missed, m.Former = false, 0
 		g.noteMemory()
 	}
 	g.beginShift()
@@ -197,19 +211,34 @@ func (g *Group) recorded(id topology.NodeID, heard map[topology.NodeID]*Welcome)
 
 // takeStint is for a replica that could serve without a recovery. It asks the members that were
 // heard to record its folder, if need be, and reports whether they have.
+//
+// Until then the folder counts as having forgotten, since another could yet take a lower stint. One that has only
+// missed a recovery is excused once all have recorded it, unless it has stopped meanwhile.
 func (g *Group) takeStint(heard map[topology.NodeID]*Welcome) bool {
+	m, r := &g.log.memory, g.rejoin
+	sound := g.members.votes(g.self) && len(heard) == len(g.members.Voters) && (!m.Forgot || m.Stint.Count > 0 && m.Stint == r.excusable)
 	if !g.owesStint(g.self, heard) {
-		return g.recorded(g.self, heard)
+		recorded := g.recorded(g.self, heard)
+		if recorded && sound && m.Forgot {
+			m.Forgot = false
+			g.saveMemory()
+		}
+		return recorded
 	}
-	m := &g.log.memory
 	last := m.sighted(g.self)
+	if sound = sound && !g.copied() && !m.Stint.before(last); sound {
+		m.Missed, m.Former = true, m.since()
+	}
 	if g.copied() && last.before(m.Stint) {
 		last = m.Stint // which its original has too
 	}
 	m.Imprint = g.marks.Imprint()
 	m.Forgot, m.Stint = true, Stint{max(last.Generation, lastRecovery(heard)), (last.Count/stintUnit+1)*stintUnit + g.env.Random()%stintUnit}
+	if sound {
+		r.excusable = m.Stint
+	}
 	g.saveMemory()
-	g.greet(g.members.Voters, g.rejoin.nonce)
+	g.greet(g.members.Voters, r.nonce)
 	return false
 }
 

@@ -9,7 +9,7 @@ import (
 // In two regions, a member that missed a recovery is back on its own folder, with no room to catch up. One disk in each is then lost.
 func TestAMemberThatMissedARecoveryHasNotForgotten(t *testing.T) {
 	t.Parallel()
-	playBug(t, "laggard-was-blamed", referenceLayout(), "no write is taken", func(w *world) {
+	play(t, func(w *world) {
 		partition := w.homed(usWest, "user")
 		w.unattended = true
 		w.expectNext(usWest, partition, 0)

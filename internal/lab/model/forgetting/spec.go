@@ -38,10 +38,13 @@ type Rules struct {
 	Roster bool
 	// Labels keeps a node down whose store and log are of different folders.
 	Labels bool
+	// Excused has a folder that took a stint only for a missed recovery stop counting as having forgotten, once both others have recorded that.
+	// Former goes on judging it by the generation that it had, and Promptly excuses it only before it next stops.
+	Excused, Former, Promptly bool
 }
 
 // Current are the rules that the code follows.
-var Current = Rules{true, true, true, true, true, true, true, true, true, true, true, true, true}
+var Current = Rules{true, true, true, true, true, true, true, true, true, true, true, true, true, true, true, true}
 
 // A Budget bounds how often each thing happens in a run. All else is unbounded.
 type Budget struct {
@@ -79,7 +82,7 @@ func Spec(rules Rules, budget Budget) model.Spec[state] {
 			{Name: AmnesiaShows, Holds: func(s *state) bool { return s.hasAmnesia() || s.best().writes == s.acknowledged }},
 			{Name: NoneIsBlamed, Holds: func(s *state) bool {
 				for i, m := range s.members {
-					if s.swapped&(1<<i) == 0 && !m.forgot && s.hasForgotten(name(i), size) {
+					if s.swapped&(1<<i) == 0 && !m.forgot && !m.missed && s.hasForgotten(name(i), size) {
 						return false
 					}
 				}
@@ -125,6 +128,11 @@ type folder struct {
 	spared    uint8
 	// copied says that it still has its original's imprint, and superseded that the machine's roster is ahead of it.
 	copied, superseded bool
+	// missed says that it has yet to catch up with its stint's generation, and former is the last that it did.
+	missed bool
+	former uint8
+	// excusable says that it took its stint only for having missed a recovery.
+	excusable bool
 	// standIn, known only to the model, says that it is the one that started empty.
 	standIn bool
 }
@@ -178,7 +186,14 @@ func (s *state) hasForgotten(i, absent name) bool {
 			return true
 		}
 	}
-	return m.forgot || max(m.stint.generation, m.spared) < s.renewals[i]
+	return m.forgot || max(m.since(), m.spared) < s.renewals[i]
+}
+
+func (f *folder) since() uint8 {
+	if f.missed {
+		return f.former
+	}
+	return f.stint.generation
 }
 
 func (s *state) hasAmnesia() bool {

@@ -70,6 +70,8 @@ func TestEachRuleIsNeeded(t *testing.T) {
 		{Rule: "Unique", Claim: AmnesiaShows, Budget: longer, Large: true},
 		{Rule: "Missed", Claim: AmnesiaShows, Budget: longer},
 		{Rule: "Unattested", Claim: AmnesiaShows, Budget: longest, After: nobodyCanTell},
+		{Rule: "Former", Claim: AmnesiaShows, Budget: recoveries},
+		{Rule: "Promptly", Claim: AmnesiaShows, Budget: longer, Large: true},
 		{Rule: "Spared", Claim: NoneIsBlamed, Budget: recoveries},
 		{Rule: "CopyJoins", Claim: AmnesiaShows, Budget: moves},
 		{Rule: "CopyFounds", Claim: AmnesiaShows, Budget: movesAtOnce},

@@ -31,6 +31,7 @@ func (s step) all() {
 
 func (s *step) stop(i name) {
 	s.members[i].role, s.members[i].floor, s.members[i].down = rejoining, log{}, false
+	s.members[i].excusable = s.members[i].excusable && !s.Promptly
 }
 
 func (s step) restart(i name) {
@@ -91,6 +92,9 @@ func (s step) rejoin(i name) {
 		if copied {
 			last = higher(last, m.stint)
 		}
+		if m.excusable = s.Excused && (m.excusable || !m.forgot) && !copied && !m.stint.before(last); m.excusable && s.Former {
+			m.missed, m.former = true, m.since()
+		}
 		m.copied, m.forgot, m.stint = false, true, stint{max(last.generation, recovery), (last.count/2 + 1) * 2}
 		if s.Unique && m.standIn {
 			m.stint.count++
@@ -103,6 +107,7 @@ func (s step) rejoin(i name) {
 			return
 		}
 	}
+	m.forgot, m.excusable = m.forgot && !m.excusable, false
 	m.role, m.floor = joined, s.best(serving)
 	s.add("%v joins", i)
 }
@@ -122,6 +127,7 @@ func (s *step) regain(i name, l log) {
 	m := &s.members[i]
 	m.log, m.role, m.forgot, m.floor = l, serving, false, log{}
 	m.copied, m.shelf.superseded = false, s.Roster && s.left.Rosters
+	m.missed, m.former = false, 0
 	m.stint = higher(higher(m.stint, m.sightings[i]), stint{generation: l.recovery})
 }
 
@@ -156,7 +162,7 @@ func (s step) formWithout(absent name) {
 				return
 			}
 			s.hear(i, absent)
-			m.role, s.forgotten[i] = founder, s.hasForgotten(i, absent)
+			m.role, m.excusable, s.forgotten[i] = founder, false, s.hasForgotten(i, absent)
 		}
 	}
 	if absent == size {
