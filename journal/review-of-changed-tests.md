@@ -47,7 +47,7 @@ Each had one core of a busy machine, and 11 GB. 5114708 and eb219a3 had cut budg
 | `founding` | Both | They hold, in 1.3 and 2.3 million states. |
 | `founding` | The one that 5114708 cut | Stopped after 7 minutes |
 | `rejoining` | 8 of 13 | They hold, in up to 17 million states and 5 GB. |
-| `rejoining` | Three with a checkpoint | They **fail**, on [one bug](bug-rebuild-drops-a-promise.md), and the search ends there. |
+| `rejoining` | Three with a checkpoint | They failed on [one bug](bug-rebuild-drops-a-promise.md), and hold since its fix. |
 | `rejoining` | Two with three restarts and a reboot | Stopped near the limit on memory, after 7 and 14 minutes |
 | `rejoining` and `recovery` | The other three that were cut | Not run |
 
