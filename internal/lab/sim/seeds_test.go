@@ -25,7 +25,7 @@ var (
 const fixedSeeds = 300
 
 // rareSeeds are run with them. They come to rebuiltInLoad, which only one seed in a hundred does.
-var rareSeeds = []uint64{321, 448, 579, 706, 794}
+var rareSeeds = []uint64{321, 448, 579, 706, 794, 7200131, 7200494, 7200806, 7200846, 7200877, 7200891}
 
 // rareEvents must each happen in them, or the faults have lost their edge.
 var rareEvents = []string{
