@@ -8,7 +8,7 @@
 | Nor does the log of a shard whose folder cannot be opened | Removed, in the same way. |
 | Damage in a log's very last sync looks like a torn write | Removed for a flipped bit or a changed byte. It stays for a lost sector: see below. |
 | An adopted write is held only with its opening | Stays. [Two runs leave the same disks](epochs-and-orders.md#what-no-protocol-can-keep), and one must lose. |
-| What a cell fetches while it recovers counts once it has recovered | Partly closed. Entries that it logged are grafted. A copy of the data that it loaded is only set aside: see below. |
+| What a cell fetches while it recovers counts once it has recovered | Removed. Entries that it logged are grafted, and a copy of the data that it loaded is [claimed](bug-copy-loaded-in-doubt.md). |
 | A node counts as a member once a sound region has heard of that | Stays. If no disk but its own names it, no recovery can know to wait for it, short of waiting for every node that may ever have been added. |
 
 **What took the place of the first two.** A lane's entry holds effects that were worked out from those before it. So a write is of use only while its cell has the lane's earlier ones, on any members' disks.
@@ -19,14 +19,6 @@ Counting every visibly torn tail as a loss was tried on paper. Nodes sync on the
 
 For a lost sector no cure is possible. Take a run in which power fails before a sync reaches the disk, and one in which the sync ends, is acknowledged, and its blocks are then zeroed. After a reboot the disks are the same, so the second is noticed only if the first counts as a loss too. Every power cut would then need an order. Acknowledging only after a second sync would move the doubt, at twice the latency, and still not bring the entry back. The next note closes the window within 200 ms, and a mark does after a mere crash.
 
-**A copy that was loaded in doubt.** Two emptied members load one, and lose power in the moment before their recovery ends. The third returns with a better log, and they are rebuilt from it. A write in that copy is lost if every disk that confirmed it has meanwhile gone back to an old state, with nothing to show that, or has been declared lost. Missing disks alone make the shard wait. Three cures were tried on paper, and none was built:
-
-| Cure | Why not |
-|---|---|
-| Graft the load's chunks, like other remnants | The log keeps only the last of them, and a copy cannot replace data that is ahead in another lane. |
-| Refuse the rebuild until the recovery has heard of as much | The leader needs one of the two in order to commit, and so to recover at all. |
-| Have the member with the better log [stand aside](bug-damaged-leader-of-stale-members.md), and say how far it goes | This should work. But a cell's members would have to know of a load before they form, when it may be only in their logs, and the model `rejoining` has no loads. It also needs both of the others, so one more dead node would stop a cell that now recovers. |
-
 **Test.** `TestRecoveryAdoptsWritesThatDamageHasCutOff`, `TestDamageInTheLastSyncIsNoTornWrite`, `TestATornWriteIsNoDamage`.
 
-**Open.** `TestASectorThatTheLastSyncHasLostIsNoTornWrite` and `TestACopyThatWasLoadedInDoubtHoldsItsWrites` are expected to fail.
+**Open.** `TestASectorThatTheLastSyncHasLostIsNoTornWrite` is expected to fail.

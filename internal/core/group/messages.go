@@ -152,6 +152,7 @@ type Pulse struct {
 	Saved     Index      // by the machine
 	Recorded  int        // of the heartbeat's Renewed, durably
 	Spared    Generation // see Memory
+	Claim     []byte     // the machine's
 }
 
 // Code implements wire.Value.
@@ -172,6 +173,7 @@ func (m *Pulse) Code(c *wire.Codec) {
 	m.Fitness.Code(c)
 	wire.Int(c, &m.Recorded)
 	wire.Int(c, &m.Spared)
+	c.Bytes(&m.Claim)
 }
 
 type raftMessage = raftpb.Message

@@ -217,7 +217,7 @@ func (g *Group) onRemnantResponse(from topology.NodeID, m *RemnantResponse) {
 	}
 	if p.askAt = 0; !c.applying {
 		p.next, p.done = m.Next, m.Next == 0
-		if c.applying = g.machine.Graft(m.Data); c.applying {
+		if c.applying = g.machine.Graft(from, m.Data); c.applying {
 			c.grafts++
 		}
 	}

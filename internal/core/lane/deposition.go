@@ -32,6 +32,9 @@ func (d *Deposition) Code(c *wire.Codec) {
 // Depose returns one for the state, and for records that it has not applied.
 func (s *State) Depose(logged []wire.Value) *Deposition {
 	d := &Deposition{Lanes: s.testify(), Lineages: slices.Clone(s.lineages), Renewals: s.renewals}
+	for id, end := range s.Claim().Ends {
+		d.Lanes[id].raise(Testimony{Last: end})
+	}
 	for _, record := range logged {
 		switch r := record.(type) {
 		case *Batch:
@@ -68,14 +71,20 @@ func (e *Replicator) unaccounted() []topology.NodeID {
 	})
 }
 
+// bestReported returns the highest that this cell, or any in the present round, has in each lane.
+func (e *Replicator) bestReported() []Testimony {
+	best := e.state.testify()
+	for _, m := range e.recovery.reports {
+		for id := 0; m != nil && id < len(best); id++ {
+			best[id].raise(m.Lanes[id])
+		}
+	}
+	return best
+}
+
 func (e *Replicator) reportsCover(d *Deposition) bool {
 	lineages := e.reportedLineages()
-	for id, best := range e.state.testify() {
-		for _, m := range e.recovery.reports {
-			if m != nil {
-				best.raise(m.Lanes[id])
-			}
-		}
+	for id, best := range e.bestReported() {
 		if best.Promised < d.Lanes[id].Promised || best.Last.Before(d.Lanes[id].Last) || !lineages[id].covers(d.Lineages[id]) {
 			return false
 		}

@@ -161,6 +161,8 @@ func (*testCell) Endorse()                   {}
 func (c *testCell) Renew(topology.NodeID, bool) {}
 func (c *testCell) Unaware() []topology.NodeID  { return nil }
 
+func (c *testCell) Claims() []Claim { return nil }
+
 func (c *testCell) Deposition(topology.NodeID) *Deposition { return nil }
 
 func (c *testCell) Plans() []uint64 { return make([]uint64, len(c.cells)) }

@@ -189,6 +189,8 @@ type Report struct {
 	// Members are those of a cell in doubt, and Renewals are of any cell: see amnesia.go.
 	Members  []Member
 	Renewals Renewals
+	// Claims are those of its members that go beyond Lanes.
+	Claims []Claim
 }
 
 // Testimony is what a cell knows of one lane.
@@ -216,4 +218,5 @@ func (m *Report) Code(c *wire.Codec) {
 	wire.Slice(c, &m.Lanes, topology.MaxRegions, (*Testimony).Code)
 	wire.Slice(c, &m.Members, 3*topology.CellSize, (*Member).Code)
 	m.Renewals.Code(c)
+	wire.Slice(c, &m.Claims, math.MaxInt16, (*Claim).Code)
 }

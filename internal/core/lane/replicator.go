@@ -47,6 +47,8 @@ type Env interface {
 	Endorse()
 	// Deposition returns what one of those has said of its disk, if anything.
 	Deposition(node topology.NodeID) *Deposition
+	// Claims returns the members'.
+	Claims() []Claim
 	// Damaged returns those that damage has cost entries, if no member is whole.
 	Damaged() []topology.NodeID
 	// Keepers returns the former members that run, and still have the shard's data.

@@ -335,6 +335,7 @@ func (l *Load) conclude(last *Chunk, summary *lane.State) error {
 		lanes.Mix(summary)
 	}
 	lanes.Continue(summary)
+	l.replicator.Stake(summary)
 	if checkpoint := r.replica.Encode(summary); last.Merges {
 		last.Next = midway
 		l.merging = &merging{kept: snapshot.Kept(r.Live().Snapshot(), r.cluster, lanes.Applied(), source), checkpoint: checkpoint}

@@ -2,29 +2,34 @@ package sim
 
 import (
 	"testing"
-
-	"github.com/homestead-db/homestead/internal/lab/history"
 )
 
-// outrankLoadedCopy has two emptied members load a copy with a write, and lose power before their recovery ends. The
-// other regions go back to old disks, and the third member returns with a log that is better, and lacks the write.
-func (w *world) outrankLoadedCopy() (partition string, loaders []*process) {
-	partition, east := w.homed(usWest, "user"), w.nodesIn(usEast)
-	w.unattended, w.watch.stopped, loaders = true, true, east[1:]
-	w.must(w.write(w.gateway(usWest), partition))
+// A loadInDoubt is a recovery of us-east that has just loaded a copy, with a partition's second write.
+type loadInDoubt struct {
+	partition string
+	// The loaders were emptied. The third member is down, with a log that is better, and lacks the write.
+	loaders, rest []*process
+	third         func()
+	// restore puts back disks from before that write.
+	restore func(...*process) func()
+}
+
+func (w *world) loadInDoubt() (l loadInDoubt) {
+	east := w.nodesIn(usEast)
+	l.partition, l.loaders, l.rest = w.homed(usWest, "user"), east[1:], others(w.nodes(), east...)
+	w.unattended, w.watch.stopped = true, true
+	w.must(w.write(w.gateway(usWest), l.partition))
 	w.run(3 * second)
-	restore, third, refill := w.backUp(), w.reboot(east[0]), w.wipe(loaders...)
+	l.restore, l.third = w.backUp(), w.reboot(east[0])
+	refill := w.wipe(l.loaders...)
 	w.run(3 * second)
-	w.expectNext(usWest, partition, 1)
+	w.expectNext(usWest, l.partition, 1)
 	w.stock(usWest, usWest, "new", 100, 200, 10*millisecond)
 	w.run(10 * second)
 	refill()
 	w.until("the load's end", func() bool { return w.coverage["loaded a copy of the data"] > 0 })
 	w.expect(w.coverage["the cell has recovered"] == 0, "the recovery has ended")
-	rest := others(w.nodes(), east...)
-	all(w.reboot(w.nodes()...), restore(rest...), third)()
-	w.run(15 * second)
-	return partition, loaders
+	return l
 }
 
 func threeCrampedRegions() layout {
@@ -33,14 +38,63 @@ func threeCrampedRegions() layout {
 	return l
 }
 
+// All lose power, the other regions go back to old disks, and the third member returns.
 func TestACopyThatWasLoadedInDoubtHoldsItsWrites(t *testing.T) {
 	t.Parallel()
-	playBug(t, "fine-print", threeCrampedRegions(), "went on without", func(w *world) {
-		partition, loaders := w.outrankLoadedCopy()
-		for _, p := range loaders {
-			w.expect(len(p.givenUp()) > 0, "%s has not even set its copy aside", p.node.Name)
-		}
-		next := w.wait(w.write(w.gateway(usWest), partition))
-		w.expect(next.Outcome != history.OK || next.Position == 3, "the shard went on without a write that two disks had")
+	playOn(t, threeCrampedRegions(), scriptSeeds, func(w *world) {
+		l := w.loadInDoubt()
+		all(w.reboot(w.nodes()...), l.restore(l.rest...), l.third)()
+		w.expectNext(usWest, l.partition, 2)
+	})
+}
+
+// outrankForGood also puts one loader back on its old disk, so that any two members have a log that is better than the other loader's.
+func (w *world) outrankForGood(l loadInDoubt) (latest func(...*process) func()) {
+	reboot := w.reboot(w.nodes()...)
+	holder, other := l.loaders[0], l.loaders[1]
+	latest = w.backUp()
+	all(reboot, l.restore(l.rest...), l.restore(other), l.third)()
+	w.run(15 * second)
+	w.expectWait(usWest, l.partition, "writes that "+holder.node.Name+" had copied")
+	w.expect(len(holder.givenUp()) > 0, "the copy was not set aside")
+	w.reboot(w.nodes()...)()
+	w.run(15 * second)
+	w.expectWait(usWest, l.partition, "writes that "+holder.node.Name+" had copied")
+	return latest
+}
+
+func TestACopyThatCannotPrevailIsAwaited(t *testing.T) {
+	t.Parallel()
+	playOn(t, threeCrampedRegions(), scriptSeeds, func(w *world) {
+		l := w.loadInDoubt()
+		w.outrankForGood(l)(l.rest...)()
+		w.expectNext(usWest, l.partition, 2)
+	})
+}
+
+func TestAnOrderGivesUpSuchACopy(t *testing.T) {
+	t.Parallel()
+	w := newWorld(newRandom(0), threeCrampedRegions(), flaggedTrace())
+	if err := w.attempt(func() {
+		w.await(recoveryTime, w.unsettled)
+		clear(w.coverage)
+		l := w.loadInDoubt()
+		w.outrankForGood(l)
+		w.declareLost(l.loaders[0])
+		w.expectNext(usWest, l.partition, 1)
+		w.reboot(w.nodes()...)()
+		w.expectNext(usWest, l.partition, 2)
+	}); err != nil {
+		t.Fatal(err)
+	}
+}
+
+// Each of the three cells is in doubt, and the other two have all that the copy has.
+func TestACopyThatOthersHaveTooHoldsUpNoRecovery(t *testing.T) {
+	t.Parallel()
+	playOn(t, threeCrampedRegions(), scriptSeeds, func(w *world) {
+		l := w.loadInDoubt()
+		all(w.reboot(w.nodes()...), l.restore(l.loaders[:w.random.IntN(2)]...), l.third)()
+		w.expectNext(usWest, l.partition, 2)
 	})
 }

@@ -1,0 +1,69 @@
+package cell
+
+import (
+	"fmt"
+	"strings"
+
+	"github.com/homestead-db/homestead/internal/base/topology"
+	"github.com/homestead-db/homestead/internal/base/wire"
+	"github.com/homestead-db/homestead/internal/core/lane"
+	"github.com/homestead-db/homestead/internal/core/receiver"
+)
+
+// The group carries the lanes' claims between the members: see lane.Claim.
+
+func (m machine) Claim() []byte {
+	if claim := m.lanes.Claim(); claim.Ends != nil {
+		return wire.Newest.Append(nil, new(claim))
+	}
+	return nil
+}
+
+func (m machine) FallsShortOf(data []byte) bool {
+	var claim lane.Claim
+	return wire.Decode(data, &claim) == nil && m.lanes.FallsShortOf(claim)
+}
+
+func (l *leader) Claims() (claims []lane.Claim) {
+	for _, id := range l.group.Members().Voters {
+		if claim, data := new(lane.Claim), l.group.Claim(id); data != nil && wire.Decode(data, claim) == nil {
+			claim.Node = id
+			claims = append(claims, *claim)
+		}
+		if claim, ok := l.logged[id]; ok {
+			claims = append(claims, claim)
+		}
+	}
+	return claims
+}
+
+// heedLoads has the leader note the claims that a member would have made, had it applied some records.
+func (l *leader) heedLoads(from topology.NodeID, logged []wire.Value) {
+	claim := l.logged[from]
+	for _, record := range logged {
+		switch r := record.(type) {
+		case *receiver.Chunk:
+			if len(r.Next) == 0 && !r.InPlace() {
+				claim = l.lanes.JoinClaims(claim, replica{l.Cell}.Decode(r.Checkpoint).Lanes.Claim())
+			}
+		case *lane.Batch:
+			claim.Raise(r.Lane, r.End())
+		}
+	}
+	if claim.Node = from; claim.Ends != nil {
+		l.logged[from] = claim
+	}
+}
+
+// claimed says whose claims a recovery waits for.
+func (l *leader) claimed(nodes []topology.NodeID) string {
+	var names, orders []string
+	for _, id := range nodes {
+		node, _ := l.env.Lookup(id)
+		names = append(names, node.Name)
+		orders = append(orders, fmt.Sprintf("`homestead declare-lost %s` in %s", node.Name, l.cluster.Regions[node.Region]))
+	}
+	return fmt.Sprintf("writes that %s had copied from another region, and that no region has now "+
+		"(that region's nodes may be on old folders: restart them on their latest, which loses nothing; "+
+		"or, if those are gone for good, go on without the writes with %s)", strings.Join(names, " and "), strings.Join(orders, ", "))
+}
