@@ -8,9 +8,11 @@ The member with the best log has a flipped bit, and both others are behind that 
 
 **With another region in doubt,** each recovery needed every member of both cells, so neither region served the shard. The member now tells the others' leader how far its lanes, promises, lineages and renewals go, counting all that it has logged and not applied (`lane/deposition.go`). If both rounds hear of as much, the recovery adopts all that the member could have given, and goes on without it. Its cell still helps no other until it has recovered.
 
+**With two other regions emptied,** as in seed 128 of the simulation, the others' recovery needed those to take `declare-lost` for their folders. But they waited for the member, and asked for no order until it took part. A cell now names the folders once it knows what every member has forgotten (`heardOf`, in `lane/amnesia.go`). No recovery goes on any sooner without the orders.
+
 **Cost.** A field each in `Hello` and `Bootstrap`, in format 5. A member that stands aside reads its unapplied entries once.
 
-**Tests.** `TestDamagedLeaderStandsAsideForItsStaleMembers`, `TestDamagedLeaderHoldsUpNoRegionThatRebooted` and `…ThatWasEmptied`, `TestRecoveryWaitsForAMemberThatStandsAsideWithMoreThanTheOthers`, and the rule `Covered` in the model `recovery`. In the model `rejoining` a member may be silent at any time, so this adds no step there.
+**Tests.** `TestDamagedLeaderStandsAsideForItsStaleMembers`, `TestDamagedLeaderHoldsUpNoRegionThatRebooted` and `…ThatWasEmptied`, `TestDamagedLeaderHoldsUpNoOrderAboutLostFolders`, `TestRecoveryWaitsForAMemberThatStandsAsideWithMoreThanTheOthers`, and the rule `Covered` in the model `recovery`. In the model `rejoining` a member may be silent at any time, so this adds no step there.
 
 **Rejected.** Counting the member as forgotten, and no more: old disks that nothing shows to be old would then lose a write that it has. Counting it so as well: beside a stale member on an old disk and an emptied region, the shard waited for folders. Having the stale member with less data take a forfeit: one more lost disk would leave the region none.
 

@@ -58,6 +58,22 @@ func TestDamagedLeaderHoldsUpNoRegionThatWasEmptied(t *testing.T) {
 	})
 }
 
+// The emptied regions take the orders that the others' recovery needs, though they wait for the leader themselves.
+func TestDamagedLeaderHoldsUpNoOrderAboutLostFolders(t *testing.T) {
+	t.Parallel()
+	playOn(t, crampedLayout(), scriptSeeds, func(w *world) {
+		w.unattended = true
+		nodes := w.strandDamagedLeader()
+		w.run(second)
+		w.wipe(append(w.nodesIn(euWest), w.nodesIn(euNorth)...)...)()
+		w.until("a generation without the leader", func() bool {
+			return w.coverage["rejoining, as no leader has brought the replica up to date"] > 0
+		})
+		w.unattended = false
+		w.await(recoveryTime, func() string { return w.unready(nodes) })
+	})
+}
+
 // The other regions go back to old disks, so that the last writes are only in the damaged member's.
 func TestRecoveryWaitsForAMemberThatStandsAsideWithMoreThanTheOthers(t *testing.T) {
 	t.Parallel()
