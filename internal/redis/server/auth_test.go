@@ -99,6 +99,9 @@ func TestGuessesFromTheSameSourceDelayNobody(t *testing.T) {
 		var flood sync.WaitGroup
 		for i := range 40 {
 			flood.Go(func() { _, _ = p.check(from, []byte{'a', byte(1 + i)}) })
+			if i == 0 { // or the rest would give up just as a turn ends, and the last might get it
+				time.Sleep(failureDelay / 5)
+			}
 		}
 		synctest.Wait()
 		_, signIn = p.check(from, []byte("root-secret"))
