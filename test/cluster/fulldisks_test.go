@@ -27,26 +27,33 @@ func noiseOf(key string, bytes int) string {
 }
 
 // fillDisks stores orders through every region, until all refuse them for lack of room.
+// How long that takes depends on the machine, so only a thousand at a time are waited for.
 func (w world) fillDisks() (stored []string) {
-	w.eventually("the disks to fill", func() error {
-		full := true
-		for _, region := range w.cluster.Regions {
-			var keys []string
-			for range 4 {
-				keys = append(keys, newKeys(region)...)
-			}
-			got := w.pipeline(region, keys, func(key string) []any { return []any{"SET", key, orderOf(key)} })
-			for i, key := range keys {
-				if full = full && hasCode(got.at(i).Err(), "DISKFULL"); got.at(i).Err() == nil {
-					stored = append(stored, key)
+	for full := false; !full; {
+		before := len(stored)
+		w.eventually("the disks to fill", func() error {
+			full = true
+			for _, region := range w.cluster.Regions {
+				var keys []string
+				for range 4 {
+					keys = append(keys, newKeys(region)...)
+				}
+				got := w.pipeline(region, keys, func(key string) []any { return []any{"SET", key, orderOf(key)} })
+				for i, key := range keys {
+					if full = full && hasCode(got.at(i).Err(), "DISKFULL"); got.at(i).Err() == nil {
+						stored = append(stored, key)
+					}
 				}
 			}
+			if !full && len(stored) < before+1000 {
+				return fmt.Errorf("%d orders are stored", len(stored))
+			}
+			return nil
+		})
+		if len(stored)*4096 > smallDisk {
+			w.Fatalf("%d orders are stored, which is far into the reserve", len(stored))
 		}
-		if !full {
-			return fmt.Errorf("%d orders are stored", len(stored))
-		}
-		return nil
-	})
+	}
 	return stored
 }
 
