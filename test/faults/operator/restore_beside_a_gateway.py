@@ -1,6 +1,6 @@
 """Every folder is backed up while the nodes are stopped. Later the first nodes are replaced, and later still every node is stopped, and the
 backup is put back on the first nodes; the later ones are emptied. A gateway, which "stores nothing", runs throughout.
-The cluster must serve what the backup holds. --control: the gateway is restarted too."""
+After the manual's orders, the cluster must serve what the backup holds. --control: the gateway is restarted too."""
 from lib.real import *
 
 with real(regions=("west", "east"), shards=2) as c:
@@ -23,7 +23,12 @@ with real(regions=("west", "east"), shards=2) as c:
     shutil.rmtree(f"{c.dir}/data")
     os.rename(f"{c.dir}/backup", f"{c.dir}/data")
     c.start(*c.names(), *(["gateway"] if "--control" in sys.argv else []))
-    healthy = c.healthy("west-1", 25)
+    for _ in range(4):  # the manual's step 6
+        if healthy := c.healthy("west-1", 6):
+            break
+        if "last served from" in c.run("west-1", "status")[1]:
+            for region, names in c.regions.items():
+                c.run(names[0], "declare-lost", region)
     served = c.conn("west-1").pipeline([("GET", k) for k in keys]).count("800")
     erased = sum("has left its cell" in open(f"{c.dir}/{n}.log").read().rsplit('"msg":"started"', 1)[-1] for n in first)
     vacant = "of which no region has any" in c.run("west-1", "status")[1]
