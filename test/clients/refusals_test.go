@@ -44,7 +44,7 @@ func TestRefusalsRepeatAndReorderNothing(t *testing.T) {
 	for _, other := range manifest.Regions[1:] {
 		must(t, cluster.Fault("cap", region, other, "1MB"))
 	}
-	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Minute)
+	ctx, cancel := context.WithCancel(t.Context())
 	var flooding, running sync.WaitGroup
 	for _, node := range manifest.NodesIn(region) { // each keeps its own excess at its sockets
 		flooder := connectGoRedis(t, node.Addr, false)
@@ -110,11 +110,21 @@ const (
 	spoiled = "spoiled"
 )
 
-// run sends batches until each kind of event has happened often enough to mean something.
+// run sends batches until each kind of event has happened often enough to mean something. They come
+// by chance, some only once in ten batches, so it goes on for as long as one that it lacks keeps coming.
 func (tr *trial) run(ctx context.Context) error {
-	const enough = 5
-	rare := func(event string) bool { return tr.seen[event] < enough }
-	for slices.ContainsFunc([]string{"mixed pipeline", "sound ok", "spoiled conflict", "spoiled TRYAGAIN"}, rare) {
+	const enough, patience = 5, 5 * time.Minute
+	lacking := func() (n int) {
+		for _, event := range []string{"mixed pipeline", "sound ok", "spoiled conflict", "spoiled TRYAGAIN"} {
+			n += max(0, enough-tr.seen[event])
+		}
+		return n
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	giveUp := time.AfterFunc(patience, cancel)
+	defer giveUp.Stop()
+	for before := lacking(); before > 0; before = lacking() {
 		for _, step := range []func(context.Context) error{tr.pipeline, tr.transactions} {
 			if err := step(ctx); err != nil {
 				return err
@@ -122,6 +132,8 @@ func (tr *trial) run(ctx context.Context) error {
 		}
 		if err := ctx.Err(); err != nil {
 			return err
+		} else if lacking() < before {
+			giveUp.Reset(patience)
 		}
 	}
 	return nil
