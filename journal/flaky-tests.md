@@ -8,9 +8,17 @@ A model ran the tests of real clusters three to five at a time on six cores, whe
 | `TestABatchIsSentAgainOnlyAsItsRepliesHaveRoom`, and by the same reasoning `TestPipelinedWritesWaitTogether` | They hold hundreds of calls. A window takes only a trickle once its oldest call has waited for 40 ms, or 120. | The windows' clock stands still in them. |
 | `TestATwinIsRefused`, `TestANodeReturnsAfterAnotherHadItsName` | Found by reading. The twin's ports lay free for seconds, while other clusters drew theirs from the same 7,000. | They are reserved. |
 | `TestClientsOutliveAllTheirNodes` | [A bug](bug-drain-cuts-its-own-command.md) in `homestead nodes`. | None. |
+| `TestGuessesFromTheSameSourceDelayNobody` | Its known bug failed to show in 37 of 5,000 runs, and now in none. All who waited gave up at the instant when a turn ended, and the right password could be the last. | The first guess is 100 ms ahead. |
+| `TestEqualDisksFillTogether` | The disks had 90 s to fill, and 9,702 orders were stored by then. | Each thousand has that long, and the total is bounded. |
+| `TestRefusalsRepeatAndReorderNothing` | Ten clients had five minutes for five writes each to pass a flood, which one in five or ten does. Runs took 157 to 254 s, and two on starved cores ran out of time. | The five minutes start again with each event that a client lacked. |
+| `TestRepliesKeepTheirOrder` | A stream that falls half a second behind is shed as live traffic. | Its client says that it is redis-py, whose batches wait. |
 | Any on a real cluster | The simulation and ten models each compute on every core, beside them. | Those run at the lowest priority. |
+
+## Left
+
+The tests that expect no error at all from a real cluster cannot pass if the whole host stops for a second.
 
 ## Wrong guesses
 
 - The disk. Beside three clusters, and other work on the same device, no sync took over 250 ms.
-- A known bug's test that passes by chance. None of those on real sockets or clusters depends on a race for its failure, and the others are seeded.
+- That reading would show which known bugs' tests can pass by chance. It missed the one above.

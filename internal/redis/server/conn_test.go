@@ -97,6 +97,7 @@ func checkRandomPipeline(p *peer, seed uint64) {
 	var replies []string
 	var counts [20]int
 	large := strings.Repeat("y", retainedBytes+1)
+	p.play("CLIENT SETINFO LIB-NAME redis-py -> OK") // which is not taken for live traffic if the host is slow
 	p.play(fmt.Sprint("SET large", seed, " ", large, " -> OK"))
 	for range 3000 {
 		i := random.IntN(len(counts))
