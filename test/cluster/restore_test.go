@@ -4,6 +4,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"strings"
 	"syscall"
 	"testing"
 
@@ -43,7 +44,12 @@ func TestTheManualsRestore(t *testing.T) {
 			key := filepath.Join(filepath.Dir(filepath.Dir(w.cluster.Nodes[0].Config)), "token.key")
 			w.must(errors.Join(os.Remove(key), config.EnsureTokenKey(key)))
 			w.fault("start", all...)
-			w.awaitPage(w.cluster.Nodes[0].Name, "/readyz", "last served from")
+			w.eventually("status to ask for the last folders", func() error {
+				if said, _ := w.order(usEast, "status"); !strings.Contains(said, "last served from") {
+					return errors.New(said)
+				}
+				return nil
+			})
 			w.eventually("the orders to end the wait", func() error {
 				for _, region := range all {
 					_, _ = w.order(region, "declare-lost", region) // which fails where no shard is waiting
