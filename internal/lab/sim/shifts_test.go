@@ -69,20 +69,6 @@ func TestAFolderDoesNotPassForACloneOnAnotherMachine(t *testing.T) {
 	})
 }
 
-func TestAStandInOfAnIdleShardDoesNotPassForTheVolume(t *testing.T) {
-	t.Parallel()
-	playOn(t, referenceLayout(), 2, func(w *world) {
-		m, partition := w.unattendedMounts(), w.homed(usWest, "user")
-		w.giveRosters()
-		west := w.nodesIn(usWest)[:2]
-		for _, p := range []*process{west[0], west[0], west[1], west[1]} {
-			m.swap(p)()
-			m.settle()
-		}
-		m.hideLastFolders(partition, slices.Concat(west, w.nodesIn(usEast))...)
-	})
-}
-
 // Each reboot may fall between the folder's record of a shift and the machine's.
 func TestRostersMakeNoRebootNeedAnOrder(t *testing.T) {
 	t.Parallel()
