@@ -115,6 +115,9 @@ func (o *object) pick() entry {
 	} else if o.buckets(uint32(o.r.draw()), fill); filled < min(o.count, pickWindow) {
 		o.buckets(0, fill)
 	}
+	if filled == 0 {
+		o.lacksMembers()
+	}
 	return window[o.r.drawBelow(max(filled, 1))]
 }
 

@@ -238,7 +238,23 @@ func (o *object) all(yield func(entry) bool) {
 	} else if o.r.env.Brevity.bounds() && o.count > o.r.stepsLeft {
 		o.r.exceed(errTooManySteps) // rather than find that out
 	} else {
-		o.buckets(0, func(_ uint32, bucket page) bool { return bucket.each(ascending, yield) })
+		found, more := 0, true
+		o.buckets(0, func(_ uint32, bucket page) bool {
+			found += bucket.length()
+			more = bucket.each(ascending, yield)
+			return more
+		})
+		if more && found != o.count {
+			o.lacksMembers()
+		}
+	}
+}
+
+// lacksMembers refuses the program, as the buckets do not have what the record counts. A copy of
+// damaged data can be so. If the store has failed to read them, it knows better what to do.
+func (o *object) lacksMembers() {
+	if o.r.tx.Err() == nil {
+		o.r.refuse(errDamaged)
 	}
 }
 
