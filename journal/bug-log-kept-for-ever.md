@@ -16,4 +16,4 @@ A disk that had filled counted as stalled, and so neither carried a log nor note
 
 **Rejected.** Presuming the entries, and saving a checkpoint. That does not work while a replica rejoins, stops at a change of members, and can cost a rebuild.
 
-**Left.** Runs that damage has cut off, and remnants, are not carried, and stay until their cell is out of doubt. The node's other replicas then [stop taking entries](bug-small-disk-stays-aside.md) before the disk is full. A disk that something else has filled carries no log of over 8 MiB, as it has nowhere to put it.
+**Left.** Runs that damage has cut off, and remnants, are [not carried](bug-remnants-pin-the-log.md), and stay until their cell is out of doubt. The node's other replicas then [stop taking entries](bug-small-disk-stays-aside.md) before the disk is full. A disk that something else has filled carries no log of over 8 MiB, as it has nowhere to put it.

@@ -1,10 +1,13 @@
 package group
 
 import (
+	"log/slog"
 	"math"
+	"slices"
 	"testing"
 
 	"github.com/homestead-db/homestead/internal/base/wire"
+	"github.com/homestead-db/homestead/internal/lab/knownbug"
 	"github.com/homestead-db/homestead/internal/storage/wal"
 )
 
@@ -91,4 +94,69 @@ func TestACarryThatIsCutShortCostsTheLogNoEntry(t *testing.T) {
 			t.Errorf("the log ended at %v, and a start finds it to end at %v", l.last(), found)
 		}
 	}
+}
+
+// A span is some entries of one term, which follow one of the first term.
+type span struct {
+	term        Term
+	first, last Index
+}
+
+// restartOn starts a replica on a disk that has each span in a segment of its own.
+func restartOn(spans ...span) *replica {
+	r := &replica{marks: memoryMarks{}}
+	l := NewLog(0, r, nil)
+	for i, s := range spans {
+		for index, prev := s.first, min(1, Term(s.first-1)); index <= s.last; index, prev = index+1, s.term {
+			l.Replay(Header{Point: Point{s.term, index}, PrevTerm: prev}, wal.Location{Segment: uint32(i + 1), Offset: uint32(index)})
+		}
+	}
+	r.Group = New(Config{
+		Self: 3, Checkpoint: Checkpoint{Members: founders}, Log: l, Marks: r.marks,
+		Env: r, Machine: idleMachine{}, Logger: slog.New(slog.DiscardHandler),
+	})
+	return r
+}
+
+func TestTheRestOfACarriedLogsOriginalKeepsNoSegment(t *testing.T) {
+	l := restartOn(span{1, 6, 9}, span{1, 1, 9}).log
+	if segment, _ := l.SegmentAfter(0); segment != 2 || l.First() != 1 || l.last().Index != 9 {
+		t.Fatalf("entries %d to %v need segment %d", l.First(), l.last(), segment)
+	}
+	if l.truncate(5); len(linksOf(l.remnants)) != 4 {
+		t.Errorf("the log gave up four entries, and offers %v", linksOf(l.remnants))
+	}
+}
+
+func TestARemnantKeepsWhatTheLogLacks(t *testing.T) {
+	for name, c := range map[string]struct {
+		spans []span
+		first Index // of the first segment's entries that are offered
+	}{
+		"a longer tail":  {[]span{{1, 4, 9}, {1, 1, 6}}, 7},
+		"another term's": {[]span{{1, 4, 9}, {1, 1, 5}, {2, 6, 9}}, 6},
+		"all of it":      {[]span{{1, 4, 9}, {1, 1, 2}, {2, 3, 9}}, 4},
+	} {
+		var want []link
+		for index := c.first; index <= 9; index++ {
+			want = append(want, link{at: wal.Location{Segment: 1, Offset: uint32(index)}})
+		}
+		l := restartOn(c.spans...).log
+		if segment, _ := l.SegmentAfter(0); segment != 1 || !slices.Equal(linksOf(l.remnants), want) {
+			t.Errorf("%s: the log needs segment %d, and offers %v", name, segment, linksOf(l.remnants))
+		}
+	}
+}
+
+func TestAnOverwrittenTailIsCarriedWithItsLog(t *testing.T) {
+	knownbug.Expect(t, "remnants-pin-the-log", func(tb testing.TB) {
+		r, _ := heavyReplica(t)
+		r.log.truncate(100)
+		for range 3 {
+			r.carryPiece()
+		}
+		if segment, _ := r.log.SegmentAfter(0); segment <= heavyEntries || len(linksOf(r.log.remnants)) != heavyEntries-100 {
+			tb.Errorf("the log needs segment %d, and offers %d entries", segment, len(linksOf(r.log.remnants)))
+		}
+	})
 }

@@ -54,6 +54,9 @@ func (l *Log) Replay(h Header, at wal.Location) {
 	}
 }
 
+// Repeats reports whether a record is an entry that the replay has met already.
+func (l *Log) Repeats(h Header) bool { return h.class <= blank && l.find(h.Point) != nil }
+
 // Replayed ends the replay, and says where the disk's last damage lies.
 func (l *Log) Replayed(damage wal.Location) {
 	l.found.damageAt = damage
@@ -130,6 +133,7 @@ func (g *Group) judgeLog(checkpointLost bool, mark AckWatermark, marked bool) (m
 		g.NoteEnd()
 		g.env.AfterSync(func() {})
 	}
+	l.dropCopies()
 	return matched || damaged && l.lost == Point{}
 }
 

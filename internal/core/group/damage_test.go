@@ -49,10 +49,6 @@ func TestALogThatBeginsLateBesideNoCheckpointIsALoss(t *testing.T) {
 }
 
 func TestReplayOfEntriesThatWereAppendedAgain(t *testing.T) {
-	type span struct {
-		term        Term
-		first, last Index
-	}
 	for name, c := range map[string]struct {
 		spans []span // after entries 1 to 4, each in the next segment
 		want  []uint32

@@ -77,6 +77,19 @@ func (l *Log) dropStrays() {
 	l.strays = nil
 }
 
+// dropCopies leaves out of the remnants what the log itself has: a replay may meet the end of a log
+// before the whole of it, which was carried forward. If the log gives those up they are kept again.
+func (l *Log) dropCopies() {
+	found := l.remnants
+	l.remnants = nil
+	for _, r := range found {
+		for len(r.entries) > 0 && l.has(r.pointAt(r.base.Index+1)) {
+			r = run{r.pointAt(r.base.Index + 1), r.entries[1:]}
+		}
+		l.keep(r)
+	}
+}
+
 func (e stored) mayHaveWrites() bool { return e.class != blank && !e.changes }
 
 func (l *Log) hasRemnants() bool { return len(l.remnants)+len(l.strays) > 0 }
