@@ -11,6 +11,6 @@
 
 **Turned down.** Starting afresh whenever the node has caught up. It does between the packets of a slow pipeline, which would then be sent twice.
 
-**Not covered.** A shared connection that carries only values of many packets, without a break, still passes for a batch. So does one that the node is behind with for 3 s.
+**Not covered.** A shared connection that the node is behind with for 3 s passes for a batch. One whose sizes show nothing has [a fix of its own](bug-full-duplex-writers-are-cut-off.md).
 
 **Tests.** `TestGoRedisIsNotCutOffWhileItSharesAConnection`, `TestOnlyNewRequestsGetACutoffOfTheirOwn`, `clients/full_duplex_go_redis_is_cut_off.py` and `clients/cutoff_outlives_its_batch.py`.

@@ -8,8 +8,8 @@
 
 **Turned down.** Treating it as unknown in every way. A busy iovalkey never falls silent, and would be refused for up to two minutes at every stop.
 
-**Cost.** A stop takes up to 2 s with iovalkey or an old ioredis connected, and delays their last reply by up to 300 ms. One that is 32 KiB ahead of the node just then is refused as a batch is.
+**Cost.** A stop takes up to 2 s with iovalkey or an old ioredis connected, and delays their last reply by up to 300 ms.
 
-**Not covered.** A pipeline that lasts those 2 s, yet never gets ahead of the node, and whose replies are taken.
+**Not covered.** How a batch is told from a busy ioredis [had to be mended](bug-stop-refuses-older-ioredis.md), which says what is left.
 
 **Tests.** `TestAStopSplitsNoBatchForOpeningLikeIoredis` and `clients/info_first_repeats_a_pipeline.py`.

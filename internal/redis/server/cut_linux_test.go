@@ -46,3 +46,23 @@ func TestTheBatchOfAClientThatIsCutOffRunsNoFurther(t *testing.T) {
 		t.Errorf("only %d requests were refused", refused)
 	}
 }
+
+func TestWhatWasReadOfAClientThatIsCutOffRunsNoFurther(t *testing.T) {
+	r := startRig(t, nil)
+	p := r.dial()
+	r.backend.hold()
+	p.send("INCR k", "SCAN 0", "INCR k", "INCR k")
+	calls := r.backend.take(t, 1)
+	p.cut()
+	c := r.connections()[0]
+	c.mu.Lock()
+	c.write([]byte("+a reply\r\n"))
+	c.mu.Unlock()
+	eventually(t, "the client is missed", func() bool { return c.socket.Unheard() >= pauseTime })
+	r.backend.answer(calls)
+	eventually(t, "the batch has ended", func() bool {
+		r.backend.release()
+		return r.Stats().Commands == 4
+	})
+	r.dial().play("INCR k -> 2")
+}

@@ -34,6 +34,8 @@ type dismissal struct {
 	brisk       bool   // it has lately sent much
 	received    int    // bytes since that was judged
 	silences    int    // since the stop began
+	// wholeSends is by how many of the polls that followed input found it between two requests, rather than not.
+	wholeSends int
 
 	requests                      uint64
 	progress                      int64 // requests and delivered bytes, together
@@ -76,7 +78,13 @@ func (s *Server) dismiss() {
 // fellSilent counts a poll, and reports whether the client is between two pipelines.
 func (c *conn) fellSilent() bool {
 	d, requests := &c.dismissal, c.requests.Load()
-	silent := d.withholding && requests == d.requests && c.work == nil && !c.midRequest.Load()
+	between := c.work == nil && !c.midRequest.Load()
+	if !between {
+		d.wholeSends--
+	} else if requests != d.requests {
+		d.wholeSends++
+	}
+	silent := d.withholding && requests == d.requests && between
 	d.withholding, d.requests = true, requests
 	d.quietFor = countWhile(d.quietFor, silent && c.tx == nil)
 	return d.quietFor >= dismissalPolls

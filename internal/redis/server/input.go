@@ -66,7 +66,9 @@ func (c *conn) readRequests() {
 			continue
 		}
 		c.beginCensus()
-		c.noticeCut()
+		if c.backlog.deep || c.backlog.bytes > 0 {
+			c.noticeCut()
+		}
 		var buf []byte
 		if len(c.input) <= readBytes/2 {
 			buf = append(c.work.in, c.input...)

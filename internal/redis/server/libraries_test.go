@@ -119,6 +119,28 @@ func TestOnlyNewRequestsGetACutoffOfTheirOwn(t *testing.T) {
 	}
 }
 
+func TestGoRedisIsNotCutOffWhileTheNodeKeepsUp(t *testing.T) {
+	const step = floodTime / 2
+	for name, client := range map[string]struct {
+		then   func(*conn)
+		cutOff bool
+	}{
+		"kept up with":             {func(c *conn) { c.resumeBatch() }, false},
+		"far ahead":                {func(*conn) {}, true},
+		"held up in sending":       {func(c *conn) { c.resumeBatch(); c.backlog.stream = true }, true},
+		"with its replies untaken": {func(c *conn) { c.output.unsent = 1; c.resumeBatch() }, true},
+	} {
+		c := &conn{server: &Server{limits: defaultLimits}, cutoff: cutoff{applies: true}, backlog: backlog{deep: true}}
+		for c.queue.calls = 1; c.now < 2*resendTime; c.now += step {
+			client.then(c)
+			c.noteInput([]byte("ECHO " + strings.Repeat("x", 1024-len("ECHO \r\n")) + "\r\n"))
+		}
+		if at, _ := c.cutAt(); c.now >= at != client.cutOff {
+			t.Errorf("%s: after %v, it is to be cut off at %v", name, c.now, at)
+		}
+	}
+}
+
 func TestGoRedisIsNotCutOffWhileItSharesAConnection(t *testing.T) {
 	r := startRig(t, func(_ *Options, l *limits) { l.batchTime = time.Hour })
 	p := r.dial()

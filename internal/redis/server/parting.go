@@ -21,6 +21,10 @@ const haltPolls = 5 * dismissalPolls
 // A client that sends briskBytes in briskPolls may be amid one, though it never gets ahead of the node.
 const briskBytes, briskPolls = 128 << 10, restlessPolls / 2
 
+// A pipeline is found between two requests at its end, and otherwise only by chance. A client that shares its
+// connection shows by sharerSends more such finds than others.
+const sharerSends = 5
+
 // stuckPolls is how long one may go without sending a request or taking a reply.
 const stuckPolls = 2 * partingPolls
 
@@ -49,7 +53,7 @@ func (c *conn) pollParting(polls int) (done bool) {
 	defer c.mu.Unlock()
 	d, restless := &c.dismissal, polls >= restlessPolls
 	if polls%briskPolls == 0 {
-		d.brisk, d.received = d.received >= briskBytes, 0
+		d.brisk, d.received = d.received >= briskBytes && !c.showsAsIoredis(), 0
 	}
 	switch {
 	case c.closed || c.stopped.Load():
@@ -91,10 +95,16 @@ func (c *conn) awaitsRest() bool {
 // mayResendPipeline takes an unknown library for one that does, if that could repeat a write. One that seems
 // to be ioredis, which never falls silent to end a refusal, also has to be amid a batch.
 func (c *conn) mayResendPipeline() bool {
-	if c.onlySeemsIoredis() {
-		return c.wrote.Load() && (c.dismissal.refusing || c.backlog.bulk(c.now) || c.leavesRepliesUnread())
+	if d := &c.dismissal; c.onlySeemsIoredis() {
+		amidBatch := d.wholeSends <= -sharerSends || c.backlog.bulk(c.now) || c.leavesRepliesUnread()
+		return c.wrote.Load() && (d.refusing || amidBatch && !c.showsAsIoredis())
 	}
 	return c.uses(pipelineResenders...) || c.wrote.Load() && !c.uses(otherMultiplexers...)
+}
+
+// showsAsIoredis reports whether one that seems to be ioredis also sends as that does.
+func (c *conn) showsAsIoredis() bool {
+	return c.onlySeemsIoredis() && c.dismissal.wholeSends >= sharerSends
 }
 
 // leavesRepliesUnread shows a client that sends a whole pipeline first, unless a proxy takes them.

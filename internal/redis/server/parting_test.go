@@ -130,25 +130,37 @@ func TestAnIoredisWithoutANameIsKnownByItsOpening(t *testing.T) {
 }
 
 func TestAStopSplitsNoBatchForOpeningLikeIoredis(t *testing.T) {
-	for _, batch := range []bool{true, false} {
+	for name, client := range map[string]struct {
+		ahead     bool
+		raggedFor int // polls
+		refused   bool
+		closedAt  int
+	}{
+		"a batch":                     {true, 2 * partingPolls, true, -1},
+		"a batch on a slow link":      {false, 2 * partingPolls, true, -1},
+		"ioredis":                     {false, 0, false, restlessPolls},
+		"ioredis with large requests": {true, 0, false, restlessPolls},
+		"ioredis that was held up":    {false, restlessPolls * 2 / 3, true, partingPolls},
+	} {
 		r := startRig(t, nil)
 		p := r.dial()
 		p.play("info -> …\nINCR k -> 1")
 		c, closedAt := r.connections()[0], -1
-		for polls := 0; polls < partingPolls && closedAt < 0; polls++ {
+		for polls := 0; polls < 2*partingPolls && closedAt < 0; polls++ {
 			sent := int(r.Stats().Commands)
 			p.send("PING")
 			r.awaitCommands(sent + 1)
 			r.awaitIdle()
 			c.mu.Lock()
-			c.backlog.deep = batch
+			c.backlog.deep, c.dismissal.received = client.ahead, briskBytes
+			c.midRequest.Store(polls < client.raggedFor)
 			c.mu.Unlock()
 			if c.pollParting(polls) {
 				closedAt = polls
 			}
 		}
-		if want := map[bool]int{true: -1, false: restlessPolls}[batch]; closedAt != want || c.dismissal.refusing != batch {
-			t.Errorf("amid a batch: %v, closed at poll %d, refused: %v", batch, closedAt, c.dismissal.refusing)
+		if closedAt != client.closedAt || c.dismissal.refusing != client.refused {
+			t.Errorf("%s: closed at poll %d, refused: %v", name, closedAt, c.dismissal.refusing)
 		}
 		must(t, p.Close())
 	}

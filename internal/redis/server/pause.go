@@ -63,6 +63,7 @@ type lateness struct {
 	behind    bool          // its input has not run dry since
 	bytes     int           // of input while it was behind
 	stalled   bool          // it is behind for a cause of its own
+	askedAt   time.Duration // whether its client is cut off, or when it last had nothing to do
 }
 
 // stall is a pause for this connection alone.
@@ -71,7 +72,7 @@ func (c *conn) stall() { c.lateness.behind, c.lateness.stalled = true, true }
 // noticeCut stalls a batch whose client the network has cut off. That may be sending it all again, and no reset
 // can say so.
 func (c *conn) noticeCut() {
-	if b := &c.backlog; (b.deep || b.bytes > 0) && c.socket.Unheard() >= pauseTime {
+	if c.lateness.askedAt = c.now; c.socket.Unheard() >= pauseTime {
 		c.stall()
 	}
 }
