@@ -13,6 +13,6 @@
 
 **Cost.** A nameless ioredis that the node is behind with for most of the first 2 s is refused for some 2 s more. One that fills its link is waited for as an unknown library is.
 
-**Not covered.** A nameless pipeline that opens with `info`, lasts 2 s, is kept up with, and arrives in whole requests.
+**Not covered.** A nameless pipeline that opens with `info`, lasts 2 s, is kept up with, and arrives in whole requests: `TestAStopNeverSplitsAPipelineThatOpensAndSendsLikeIoredis`. The node sees just what a busy iovalkey would send.
 
 **Tests.** `TestAStopSplitsNoBatchForOpeningLikeIoredis`, `clients/stop_refuses_older_ioredis.py` and `clients/info_first_repeats_a_slow_pipeline.py`. The first had modelled a batch as whole requests beside a deep backlog, which is just what the busy ioredis is. Its batch now ends amid requests, and is followed for twice as long.

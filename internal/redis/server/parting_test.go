@@ -426,3 +426,23 @@ func TestAStopNeverSplitsASlowPipelineWhoseRepliesAProxyTakes(t *testing.T) {
 		}
 	})
 }
+
+func TestAStopNeverSplitsAPipelineThatOpensAndSendsLikeIoredis(t *testing.T) {
+	r := startRig(t, nil)
+	p := r.dial()
+	p.play("info -> …\nINCR k -> 1")
+	c, closed := r.connections()[0], false
+	for polls := 0; polls < partingPolls && !closed; polls++ {
+		sent := int(r.Stats().Commands)
+		p.send("PING")
+		r.awaitCommands(sent + 1)
+		r.awaitIdle()
+		closed = c.pollParting(polls)
+	}
+	must(t, p.Close())
+	knownbug.Expect(t, "stop-refuses-older-ioredis", func(t testing.TB) {
+		if closed {
+			t.Error("the connection was closed in a pipeline")
+		}
+	})
+}
