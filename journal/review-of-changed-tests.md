@@ -68,8 +68,21 @@ Another model, which wrote none of them, read every test and script that lost or
 | `TestARollingRestartCostsNoErrors` | It counts takeovers in the logs, from its first stop. | Stricter about the restarts. It no longer objects to one at the founding, which `TestANewLaneIsLeftToItsRegionForAWhile` covers. |
 | Two tests of the server that hold hundreds of calls | The windows' clock is stopped. | Sound. Neither is about that clock. |
 
-## Not yet checked by a second reader
+## After be2d6a5
 
-| Test | Change |
+Another model, which wrote none of them, read every test, script, invariant and checker that lost or changed lines from bfc1c00 to 2154f98. What is not listed is as strict as before. No checker or operator of the simulation changed, and `docs/promises.md` is nowhere weaker than at 093aae1.
+
+| Test | Verdict |
 |---|---|
-| `operator/shards_ask_for_different_folders.py` | If status waits for nothing but [regions' own lanes](bug-ready-without-its-lane.md), every key must be served at once, and status be healthy 9 s later. It had failed for want of advice. |
+| `TestTheManualsRestore` (also b03035d) | **It lost a case.** A rebooted machine now rightly waits, but the test no longer showed that a restore needs no order where no machine knows better. It now has new machines too. |
+| `operator/shards_ask_for_different_folders.py` | **Weaker than meant.** Its excuse also held if status was unhealthy and waited for nothing. It now excuses only the region's own lane. |
+| `TestRefusalsRepeatAndReorderNothing` (9c52891) | **Its time limit is looser:** up to 100 minutes in place of 5. Its audit is unchanged, and no promise gives a rate under a flood. The old limit left room for some 85 rounds, and in one run clients needed up to 65. It now stops at 250 rounds, which bounds it again, but less tightly than before. |
+| `TestEqualDisksFillTogether` (653c733) | Only the filling has longer. The checks are the same, and the total is now bounded. |
+| `TestRepliesKeepTheirOrder` (ca43c16) | As strict about order. In that rig the name only stops the shedding, so it no longer shows in passing that a nameless batch is not shed. |
+| `TestARollingRestartCostsNoErrors` | Stricter: no restart resets the count. The founding has its own test. |
+| `TestAStopNeverSplitsAPipelineWhoseSenderHalts` | Stricter. It was expected to fail, and now must pass, with a longer halt. What is left has its own failing test. |
+| `NoneIsBlamed` in `forgetting` | As strict. `missed` is set and cleared just where `forgot` was, so the same folders are left out. |
+| `operator/restore_beside_a_gateway.py` (8310916) | Sound. It gives the manual's order only if status asks, and ends with the same checks. |
+| af77614, cf4b08e, `TestLogsThatAreMissingAtAnUpgradeAreAwaited` | Sound. They change the setting up, and no check. |
+| The simulation's former known bugs, and the model `rejoining` | Stricter. They must now pass, and the former rule must be refuted. |
+| `TestAStandInOfAnIdleShardDoesNotPassForTheVolume` (7a43f97) | Dropped, as it is said to pass without its fix. That was not rerun. It was new since bfc1c00, and its script stays. |

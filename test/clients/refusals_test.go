@@ -113,7 +113,7 @@ const (
 // run sends batches until each kind of event has happened often enough to mean something. They come
 // by chance, some only once in ten batches, so it goes on for as long as one that it lacks keeps coming.
 func (tr *trial) run(ctx context.Context) error {
-	const enough, patience = 5, 5 * time.Minute
+	const enough, patience, mostRounds = 5, 5 * time.Minute, 250 // clients need up to about 65, of 3.5 s each
 	lacking := func() (n int) {
 		for _, event := range []string{"mixed pipeline", "sound ok", "spoiled conflict", "spoiled TRYAGAIN"} {
 			n += max(0, enough-tr.seen[event])
@@ -125,6 +125,9 @@ func (tr *trial) run(ctx context.Context) error {
 	giveUp := time.AfterFunc(patience, cancel)
 	defer giveUp.Stop()
 	for before := lacking(); before > 0; before = lacking() {
+		if tr.seen["round"]++; tr.seen["round"] > mostRounds {
+			return fmt.Errorf("%d rounds were not enough", mostRounds)
+		}
 		for _, step := range []func(context.Context) error{tr.pipeline, tr.transactions} {
 			if err := step(ctx); err != nil {
 				return err

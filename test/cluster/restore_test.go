@@ -11,10 +11,10 @@ import (
 	"github.com/homestead-db/homestead/internal/node/config"
 )
 
-// These are the steps of docs/restoring.md, on machines that are rebooted and on those that are not.
+// These are the steps of docs/restoring.md, on machines that are rebooted, on those that are not, and on new ones, which need no order.
 func TestTheManualsRestore(t *testing.T) {
-	for _, stop := range []string{"kill", "power-off"} {
-		t.Run(stop, func(t *testing.T) {
+	for machines, stop := range map[string]string{"running": "kill", "rebooted": "power-off", "new": "power-off"} {
+		t.Run(machines, func(t *testing.T) {
 			w := start(t)
 			all, keys := w.cluster.Regions, append(newKeys(usWest), newKeys(euWest)...)
 			w.incrementAll(usWest, keys...)
@@ -40,19 +40,24 @@ func TestTheManualsRestore(t *testing.T) {
 			w.fault(stop, all...)
 			for _, n := range w.cluster.Nodes {
 				w.must(errors.Join(os.RemoveAll(n.Dir), os.Rename(n.Dir+".backup", n.Dir)))
+				if machines == "new" { // which have no note of the folders that they served from
+					w.must(os.RemoveAll(filepath.Join(filepath.Dir(n.Config), "homestead")))
+				}
 			}
 			key := filepath.Join(filepath.Dir(filepath.Dir(w.cluster.Nodes[0].Config)), "token.key")
 			w.must(errors.Join(os.Remove(key), config.EnsureTokenKey(key)))
 			w.fault("start", all...)
 			w.eventually("status to ask for the last folders", func() error {
-				if said, _ := w.order(usEast, "status"); !strings.Contains(said, "last served from") {
+				if said, _ := w.order(usEast, "status"); machines != "new" && !strings.Contains(said, "last served from") {
 					return errors.New(said)
 				}
 				return nil
 			})
 			w.eventually("the orders to end the wait", func() error {
 				for _, region := range all {
-					_, _ = w.order(region, "declare-lost", region) // which fails where no shard is waiting
+					if machines != "new" {
+						_, _ = w.order(region, "declare-lost", region) // which fails where no shard is waiting
+					}
 				}
 				_, err := w.order(usEast, "status")
 				return err

@@ -23,9 +23,12 @@ with real(size=4, shards=4) as c:
         swap(c, names)
     asked = []
     while len(asked) < 5 and not c.healthy("eu-1", 3):
-        waits = re.findall(r"(?m)^eu-\d: (shards? [\d, ]+) \w+ waiting for the folders that (.*?) last served", said := c.run("eu-1", "status")[1])
+        unhealthy, said = c.run("eu-1", "status")
+        if not unhealthy:
+            break
+        waits = re.findall(r"(?m)^eu-\d: (shards? [\d, ]+) \w+ waiting for the folders that (.*?) last served", said)
         waits = waits or re.findall(r"(shards? [\d, ]+) \w+ waiting for the folders that (.*?) last served", said)
-        if {*re.findall(r"waiting for ([^,\n]*)", said)} <= {"this region's own lane"}:  # which takes up to 9 s, while users are served
+        if {*re.findall(r"waiting for ([^,\n]*)", said)} == {"this region's own lane"}:  # which takes up to 9 s, while users are served
             need(c.conn("eu-1").pipeline([("GET", k) for k in keys]).count("800") == len(keys) and c.healthy("eu-1", 9), said)
             break
         need(waits, said)
