@@ -83,6 +83,7 @@ func (g *Group) appendAgain(entries []*raftpb.Entry) {
 				l.move(at.Index, c.places[i])
 			}
 		}
+		g.offering.follow(old.entries, c.places)
 		if *c = (carry{}); l.synced.Before(l.echoAt) {
 			l.synced = l.echoAt
 		}

@@ -35,6 +35,12 @@ func heavyReplica(t *testing.T) (*replica, *countingDisk) {
 
 func (r *replica) carryPiece() (bytes int) {
 	bytes = r.Carry(heavyEntries+1, math.MaxInt)
+	r.drain()
+	return bytes
+}
+
+// drain is sync, for what each step then waits for too.
+func (r *replica) drain() {
 	for len(r.syncing) > 0 {
 		waiting := r.syncing
 		r.syncing = nil
@@ -42,7 +48,6 @@ func (r *replica) carryPiece() (bytes int) {
 			done()
 		}
 	}
-	return bytes
 }
 
 // replayFrom returns the log that a start would find, once the segments before one were released.

@@ -158,7 +158,13 @@ func (g *Group) onEntryRequest(from topology.NodeID, m *EntryRequest) {
 		return
 	}
 	links := []link{{at: r.placeOf(m.Point.Index)}}
-	g.env.Background(func() { g.log.load(links) }, func() { respond(links[0].entry) })
+	g.env.Background(func() { g.log.load(links) }, func() {
+		if r := g.log.find(m.Point); links[0].entry == nil && r != nil && r.placeOf(m.Point.Index) != links[0].at {
+			g.onEntryRequest(from, m) // it has been carried forward meanwhile
+		} else {
+			respond(links[0].entry)
+		}
+	})
 }
 
 func (g *Group) onEntryResponse(from topology.NodeID, r *EntryResponse) {

@@ -2,10 +2,12 @@ package group
 
 import (
 	"slices"
+	"sort"
 	"time"
 
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/base/wire"
+	"github.com/homestead-db/homestead/internal/storage/wal"
 )
 
 // The best log need not have all that the members' disks do. A tail that the group never committed
@@ -106,6 +108,18 @@ type offering struct {
 	term    Term
 	links   []link
 	reading bool
+	moves   int
+}
+
+// follow turns to the places that a log's entries have been carried to, as the old ones will be released.
+func (o *offering) follow(old []stored, places []wal.Location) {
+	for i, offered := range o.links {
+		j := sort.Search(len(old), func(j int) bool { return !old[j].at.Before(offered.at) })
+		if j < len(old) && old[j].at == offered.at {
+			o.links[i].at = places[j]
+		}
+	}
+	o.moves++
 }
 
 func (g *Group) onRemnantRequest(from topology.NodeID, m *RemnantRequest) {
@@ -128,6 +142,7 @@ func (g *Group) onRemnantRequest(from topology.NodeID, m *RemnantRequest) {
 		response.Next = end
 	}
 	links := slices.Clone(o.links[min(m.From, len(o.links)):min(end, len(o.links))])
+	moves := o.moves
 	o.reading = true
 	g.env.Background(func() {
 		for i := range links { // one at a time, as the disk may have let go of the oldest
@@ -136,7 +151,10 @@ func (g *Group) onRemnantRequest(from topology.NodeID, m *RemnantRequest) {
 			}
 		}
 	}, func() {
-		if o.reading = false; from == g.self {
+		if o.reading = false; o.moves != moves {
+			return // it may have missed some, and the leader asks again
+		}
+		if from == g.self {
 			g.onRemnantResponse(from, response)
 		} else {
 			g.env.Send(from, response)
