@@ -10,6 +10,6 @@
 
 **Cost.** A pipeline that its link alone keeps from being sent in 5 s is sent again, as before, but more of it has then run.
 
-**Not covered.** A shared connection that the node falls half a second or a full backlog behind with is refused as a batch is, unless its sizes have shown new requests in the last 3 s.
+**Not covered.** A shared connection that the node falls half a second or a full backlog behind with is refused as a batch is, unless its sizes have shown new requests in the last 3 s. `TestASharedGoRedisConnectionOutlastsAShortLag` is expected to fail.
 
 **Tests.** `TestGoRedisIsNotCutOffWhileTheNodeKeepsUp` and `clients/full_duplex_writers_are_cut_off.py`.

@@ -10,6 +10,7 @@ import (
 
 	"github.com/homestead-db/homestead/internal/base/budget"
 	"github.com/homestead-db/homestead/internal/core/call"
+	"github.com/homestead-db/homestead/internal/lab/knownbug"
 )
 
 func TestClientsThatTrustRedirectsSeeOnePrimary(t *testing.T) {
@@ -139,6 +140,20 @@ func TestGoRedisIsNotCutOffWhileTheNodeKeepsUp(t *testing.T) {
 			t.Errorf("%s: after %v, it is to be cut off at %v", name, c.now, at)
 		}
 	}
+}
+
+func TestASharedGoRedisConnectionOutlastsAShortLag(t *testing.T) {
+	c := &conn{server: &Server{limits: defaultLimits}, cutoff: cutoff{applies: true}, backlog: backlog{deep: true}}
+	for c.queue.calls = 1; c.now < 2*resendTime; c.now += floodTime / 2 {
+		c.resumeBatch()
+		c.noteInput([]byte("ECHO " + strings.Repeat("x", 1024-len("ECHO \r\n")) + "\r\n"))
+	}
+	c.now += floodTime
+	knownbug.Expect(t, "full-duplex-writers-are-cut-off", func(t testing.TB) {
+		if at, _ := c.cutAt(); c.now >= at {
+			t.Error("requests that have waited under a second are refused as a long batch")
+		}
+	})
 }
 
 func TestGoRedisIsNotCutOffWhileItSharesAConnection(t *testing.T) {
