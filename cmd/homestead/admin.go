@@ -56,6 +56,8 @@ the node at --addr to go on without another region, or without one of its own no
 For a node that runs, but not on the folder that it last served from, it says
 that this folder is gone for good. The region's own name stands for all such nodes.
 
+If a node is named like a region, write region:NAME or node:NAME.
+
 The writes that only they still had are lost. If they come back, they discard
 their data.`,
 		Args: cobra.ExactArgs(1),

@@ -15,21 +15,39 @@ import (
 
 // declareLost declares the loss of another region, or of one of this region's nodes.
 func (b backend) declareLost(ctx context.Context, name string) ([]byte, error) {
-	if region, ok := b.config.Cluster.RegionNamed(name); ok {
-		return b.orderCells(ctx, call.Request{Kind: call.DeclareLost, Region: region})
-	}
-	order := call.Request{Kind: call.DeclareNodeLost}
-	b.onHost(func() {
-		for _, n := range b.host.Directory().Record(b.self.Region).Nodes {
-			if n.Name == name {
-				order.Node = n.ID
-			}
+	cluster := b.config.Cluster
+	var nodes []topology.Node
+	for region := range topology.Region(len(cluster.Regions)) {
+		for _, n := range b.host.Directory().Record(region).Nodes {
+			nodes = append(nodes, n.Node)
 		}
-	})
-	if order.Node == 0 {
-		return nil, fmt.Errorf("the cluster has no region %[1]q, and this region no node %[1]q", name)
+	}
+	order, err := lossOf(name, cluster, nodes, b.self.Region)
+	if err != nil {
+		return nil, err
 	}
 	return b.orderCells(ctx, order)
+}
+
+// lossOf returns the order that a name stands for in a region. One that a region shares with a node needs a prefix,
+// wherever that node is, since the order may have been sent to the wrong region.
+func lossOf(word string, cluster *topology.Cluster, nodes []topology.Node, here topology.Region) (order call.Request, err error) {
+	regionName, nodeName := strings.TrimPrefix(word, "region:"), strings.TrimPrefix(word, "node:")
+	region, isRegion := cluster.RegionNamed(regionName)
+	for _, n := range nodes {
+		if n.Name == nodeName && isRegion {
+			return order, fmt.Errorf("both a region and a node are named %[1]s, so nothing has changed: say `region:%[1]s` or `node:%[1]s`", word)
+		} else if n.Name == nodeName && n.Region == here {
+			order = call.Request{Kind: call.DeclareNodeLost, Node: n.ID}
+		}
+	}
+	switch {
+	case isRegion:
+		order = call.Request{Kind: call.DeclareLost, Region: region}
+	case order.Node == 0:
+		err = fmt.Errorf("the cluster has no region %q, and this region no node %q", regionName, nodeName)
+	}
+	return order, err
 }
 
 // drain tells the region's cells, and its record in the directory, which outlives their disks.

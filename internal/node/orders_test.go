@@ -5,6 +5,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/core/call"
 )
 
@@ -25,6 +26,35 @@ func TestAnOrderSaysWhichShardsTookIt(t *testing.T) {
 			if said := fmt.Sprint(string(reply), err); (err != nil) != c.fails || !strings.Contains(said, part) {
 				t.Errorf("want %q and failure %v, got %s", part, c.fails, said)
 			}
+		}
+	}
+}
+
+func TestALossIsDeclaredOnlyOfWhatIsMeant(t *testing.T) {
+	cluster := &topology.Cluster{Regions: []string{"west", "east", "north"}}
+	nodes := []topology.Node{{ID: 1, Name: "w1"}, {ID: 2, Name: "east"}, {ID: 3, Name: "west", Region: 1}, {ID: 4, Name: "e2", Region: 1}}
+	for name, want := range map[string]struct {
+		kind    call.Kind
+		region  topology.Region
+		node    topology.NodeID
+		refusal string
+	}{
+		"north":       {kind: call.DeclareLost, region: 2},
+		"w1":          {kind: call.DeclareNodeLost, node: 1},
+		"region:east": {kind: call.DeclareLost, region: 1},
+		"node:east":   {kind: call.DeclareNodeLost, node: 2},
+		"east":        {refusal: "`region:east` or `node:east`"},
+		"west":        {refusal: "`region:west` or `node:west`"},
+		"node:west":   {refusal: "no node"},
+		"node:north":  {refusal: "no node"},
+		"region:w1":   {refusal: "no region"},
+		"e2":          {refusal: "no node"},
+		"node:":       {refusal: "no node"},
+	} {
+		order, err := lossOf(name, cluster, nodes, 0)
+		if (err != nil) != (want.refusal != "") || err != nil && !strings.Contains(err.Error(), want.refusal) ||
+			order.Kind != want.kind || order.Region != want.region || order.Node != want.node {
+			t.Errorf("%s gives %+v and %v, want %+v", name, order, err, want)
 		}
 	}
 }
