@@ -39,20 +39,20 @@ func NewRoster(now func() time.Time) *Roster {
 
 // OpenRoster returns that of the node with some identity, for whatever is mounted as some folder. It is in the user's
 // cache, and is saved in the background. What is lost of it only shows no folder to be old.
+//
+// With an error it returns one that is not saved. Folders must still take shifts, or an earlier roster would count against them.
 func OpenRoster(folder, identity string, failed func(error)) (*Roster, error) {
+	r := NewRoster(time.Now)
 	folder, err := filepath.Abs(folder)
 	if err != nil {
-		return nil, err
-	}
-	if err := CheckVisits(folder); err != nil {
-		return nil, err
+		return r, err
 	}
 	dir, err := visitsFolder()
 	if err != nil {
-		return nil, err
+		return r, err
 	}
 	sum := sha256.Sum256([]byte(folder + "\x00" + identity))
-	r, path := NewRoster(time.Now), filepath.Join(dir, "rosters", fmt.Sprintf("%x", sum[:16]))
+	path := filepath.Join(dir, "rosters", fmt.Sprintf("%x", sum[:16]))
 	saved, _ := os.ReadFile(path)
 	for line := range strings.Lines(string(saved)) {
 		var p post
@@ -60,6 +60,9 @@ func OpenRoster(folder, identity string, failed func(error)) (*Roster, error) {
 		if _, err := fmt.Sscanf(line, rosterLayout, &p.founding, &p.shard, &shift); err == nil {
 			r.shifts[p] = shift
 		}
+	}
+	if err := CheckVisits(folder); err != nil {
+		return r, err
 	}
 	r.changed = make(chan struct{}, 1)
 	r.saver.Go(func() {

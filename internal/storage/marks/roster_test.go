@@ -1,6 +1,8 @@
 package marks
 
 import (
+	"errors"
+	"os"
 	"path/filepath"
 	"testing"
 
@@ -37,6 +39,38 @@ func TestARosterOutlastsARebootAndIsOneFoldersAndFoundings(t *testing.T) {
 		_ = other.Close()
 	}
 	_ = table.Close()
+}
+
+func TestAFolderThatServedUnnotedIsAheadOfTheRoster(t *testing.T) {
+	folder, home := t.TempDir(), t.TempDir()
+	serve := func(home string, own group.Shift) (last, next group.Shift, err error) {
+		t.Setenv("HOME", home)
+		t.Setenv("XDG_CACHE_HOME", home)
+		roster, err := OpenRoster(folder, "node", func(err error) { t.Error(err) })
+		table := Private(1)
+		defer func() { _ = table.Close() }()
+		table.SetRoster(roster)
+		if last, next = table.LastShift(0), table.NextShift(0, own); next != 0 {
+			table.NoteShift(0, next)
+		}
+		return last, next, err
+	}
+	if _, shift, err := serve("", 0); err == nil || shift == 0 {
+		t.Errorf("without a cache, a new folder takes shift %d: %v", shift, err)
+	}
+
+	// Permissions do not stop root, so a link takes the cache into the folder, where it may not be written either.
+	_, noted, err := serve(home, 1<<60)
+	cache, _ := visitsFolder()
+	inner := filepath.Join(folder, "cache")
+	if err := errors.Join(err, os.Rename(cache, inner), os.Symlink(inner, cache)); err != nil {
+		t.Fatal(err)
+	}
+	for range 2 {
+		if last, shift, err := serve(home, 0); err == nil || last != noted || shift <= noted {
+			t.Errorf("after shift %d, the last is %d, and a new folder takes %d: %v", noted, last, shift, err)
+		}
+	}
 }
 
 func TestMarksVouchOnlyForTheFolderThatLeftThem(t *testing.T) {
