@@ -20,7 +20,7 @@ The answer lists every region's last recovery, which the cell commits first. The
 
 ## Cost
 
-A cell that has resumed is not in doubt, so a restart of the whole cluster needs no recovery, and waits for no node. It takes one more round trip, or 350 ms while a region is silent. While two regions are dark, a restart of all the others *at once* waits for one of those, or for `vouch`. A byte in each letter, heartbeat and beacon of format 5.
+A cell that has resumed is not in doubt, so a restart of the whole cluster needs no recovery, and waits for no node. It takes one more round trip, or [over 2 s](bug-far-region-taken-for-silent.md) while a region is silent. While two regions are dark, a restart of all the others *at once* waits for one of those, or for `vouch`. A byte in each letter, heartbeat and beacon of format 5.
 
 ## What failed
 

@@ -1,6 +1,9 @@
 package lane
 
 import (
+	"slices"
+	"time"
+
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/base/wire"
 )
@@ -25,7 +28,7 @@ func (e *Replicator) trusts(p *peer, resumed bool, message wire.Value) bool {
 	if beacon && e.resumed() && !b.InDoubt && b.Echo.Replicator == e.id && e.learnRecoveries(b.Recoveries) { // any other may be from before the move
 		e.endorsers = e.endorsers.With(p.region)
 		silent := len(e.peers) - e.endorsers.Len()
-		if !resumed || silent == 0 || silent == 1 && e.env.Now()-e.started >= silenceTime {
+		if !resumed || silent == 0 || silent == 1 && e.allHadTimeToAnswer() {
 			e.Endorse()
 		}
 	}
@@ -36,6 +39,16 @@ func (e *Replicator) trusts(p *peer, resumed bool, message wire.Value) bool {
 		e.onBeacon(p, &Beacon{Sent: b.Sent, Lanes: make([]Standing, len(e.lanes))})
 	}
 	return false
+}
+
+// answerTime is how long a sound region may take to answer nodes that have just started. It may be changing
+// its leader, and a connection may lose its first packet. TCP, TLS, the greeting and the beacon then take a trip each.
+func (p *peer) answerTime() time.Duration { return 2*leaseTime + 4*p.rtt }
+
+func (e *Replicator) allHadTimeToAnswer() bool {
+	return !slices.ContainsFunc(e.peers, func(p *peer) bool {
+		return !e.endorsers.Has(p.region) && e.env.Now()-e.started < p.answerTime()
+	})
 }
 
 func (e *Replicator) recoveriesFor(p *peer) (recoveries []Generation) {
@@ -67,7 +80,7 @@ func (e *Replicator) Endorse() {
 // Endorsers returns the regions that a cell waits for, if it has resumed, and hears only too few that have too.
 func (e *Replicator) Endorsers() (regions []topology.Region) {
 	for _, p := range e.peers {
-		if e.resumed() && e.endorsers != 0 && !e.endorsers.Has(p.region) && e.env.Now()-e.started >= leaseTime {
+		if e.resumed() && e.endorsers != 0 && !e.endorsers.Has(p.region) && e.env.Now()-e.started >= p.answerTime() {
 			regions = append(regions, p.region)
 		}
 	}

@@ -17,6 +17,13 @@ import (
 // moveAndReturn has two regions move to other machines, and confirm a write there. They then return to their
 // first, which have kept their folders and their marks, and hear no other region.
 func (m mounts) moveAndReturn(partition string, move func()) (heal func()) {
+	heal = m.moveAndRestart(partition, move)
+	m.run(8 * second)
+	return heal
+}
+
+// moveAndRestart does that up to the moment of their return.
+func (m mounts) moveAndRestart(partition string, move func()) (heal func()) {
 	w := m.world
 	moved, first := slices.Concat(w.nodesIn(usWest), w.nodesIn(usEast)), map[*process]*marks.Table{}
 	for _, p := range moved {
@@ -32,7 +39,6 @@ func (m mounts) moveAndReturn(partition string, move func()) (heal func()) {
 		p.marks = first[p]
 	}
 	restart()
-	w.run(8 * second)
 	return heal
 }
 
@@ -126,6 +132,28 @@ func TestAllRegionsButOneServeNothingOldOnTheirReturn(t *testing.T) {
 		partition, m := w.homed(usWest, "user"), w.unattendedMounts()
 		m.moveAndReturn(partition, m.moveTogether)
 		w.expectNothingOld(partition)
+	})
+}
+
+// The simulation's links need no handshakes, so a short cut stands for those.
+func TestARegionThatIsSlowToConnectIsNotTakenForLost(t *testing.T) {
+	t.Parallel()
+	l := referenceLayout()
+	l.regions = 3
+	playOn(t, l, 2, func(w *world) {
+		partition, m := w.homed(usWest, "user"), w.unattendedMounts()
+		w.watch.stopped = true // the two are not in doubt until they hear from the third
+		heal := m.moveAndRestart(partition, m.moveTogether)
+		w.after(1900*millisecond, heal)
+		var reads []*request
+		for range 40 {
+			w.run(100 * millisecond)
+			reads = append(reads, w.read(w.gateway(usWest), partition, history.Session))
+		}
+		for _, read := range reads {
+			w.expect(w.wait(read).Outcome != history.OK || read.ID != 0, "old data was served")
+		}
+		w.expectNext(usWest, partition, 1)
 	})
 }
 
