@@ -5,8 +5,11 @@ import (
 	"errors"
 	"io"
 	"net"
+	"slices"
 	"strings"
+	"syscall"
 	"testing"
+	"time"
 
 	"github.com/redis/go-redis/v9"
 
@@ -66,5 +69,18 @@ func TestAddingNodesWaitsForOneThatIsDown(t *testing.T) {
 	var progress strings.Builder
 	if untilSettled(&progress, true, false)(directory.Status{Awaited: []string{"west-3"}}) || !strings.Contains(progress.String(), "west-3") {
 		t.Errorf("it says %q", progress.String())
+	}
+}
+
+// The first may have founded the cluster before its process stopped.
+func TestAnOrderToFoundIsGivenOnce(t *testing.T) {
+	replies := []error{syscall.ECONNREFUSED, context.Canceled, syscall.ECONNREFUSED, nil}
+	var verbs []string
+	_, err := orderFounding(func(verb string) (string, error) {
+		verbs = append(verbs, verb)
+		return "", replies[len(verbs)-1]
+	}, time.Hour)
+	if want := []string{"FOUND", "FOUND", "RESUME-FOUND", "RESUME-FOUND"}; err != nil || !slices.Equal(verbs, want) {
+		t.Errorf("it sent %v, and ended with %v", verbs, err)
 	}
 }

@@ -32,23 +32,30 @@ interrupted, repeat it.`,
 		if err != nil {
 			return err
 		}
-		for began := time.Now(); ; time.Sleep(nodesPollInterval) {
-			reply, err := askAdmin(cmd.Context(), options, "FOUND")
-			if err == nil {
-				_, err = fmt.Fprintln(cmd.OutOrStdout(), reply)
-				return err
-			} else if !starting(err) || time.Since(began) > arrivalTimeout {
-				return fmt.Errorf("%s: %w", options.Addr, err)
-			}
+		reply, err := orderFounding(func(verb string) (string, error) { return askAdmin(cmd.Context(), options, verb) }, arrivalTimeout)
+		if err != nil {
+			return fmt.Errorf("%s: %w", options.Addr, err)
 		}
+		_, err = fmt.Fprintln(cmd.OutOrStdout(), reply)
+		return err
 	}
 	return cmd
 }
 
-// starting reports that a process has yet to listen, or is starting again. A gateway
-// does that as soon as the order has replaced the founding that it remembers.
-func starting(err error) bool {
-	return errors.Is(err, syscall.ECONNREFUSED) || strings.HasSuffix(err.Error(), context.Canceled.Error())
+// orderFounding waits for a process that has yet to listen, or is starting again. A gateway does that as soon
+// as the order has replaced the founding that it remembers. An order that was taken is only resumed, or it might found twice.
+func orderFounding(ask func(verb string) (string, error), patience time.Duration) (string, error) {
+	for verb, began := "FOUND", time.Now(); ; time.Sleep(nodesPollInterval) {
+		reply, err := ask(verb)
+		switch {
+		case err == nil || time.Since(began) > patience:
+			return reply, err
+		case strings.HasSuffix(err.Error(), context.Canceled.Error()):
+			verb = "RESUME-FOUND"
+		case !errors.Is(err, syscall.ECONNREFUSED):
+			return "", err
+		}
+	}
 }
 
 func newStartEmptyCommand() *cobra.Command {

@@ -105,10 +105,10 @@ func (n *node) reportFounding(s *status.Node) bool {
 	return id != 0
 }
 
-func (n *node) found(ctx context.Context) ([]byte, error) {
+func (n *node) found(ctx context.Context, order func(*founding.Member, func(fresh bool, err error))) ([]byte, error) {
 	reply, ended := "The cluster was founded already, so nothing has changed. `homestead status` says whether it waits for anything.", make(chan error, 1)
 	n.onHost(func() {
-		n.host.Founding().Order(func(fresh bool, err error) {
+		order(n.host.Founding(), func(fresh bool, err error) {
 			if fresh {
 				reply = "The cluster is founded."
 			}

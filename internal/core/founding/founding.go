@@ -83,7 +83,8 @@ type Member struct {
 	id         atomic.Uint64 // Saved.ID
 	unfinished atomic.Bool   // Saved.Unfinished
 	saving     bool
-	called     ID // what the last roll call that it answered would found
+	called     ID     // what the last roll call that it answered would found
+	ticket     uint64 // what this run of the founder gives to orders
 	started    time.Duration
 	askAt      time.Duration
 	asked      int                    // times
@@ -152,7 +153,10 @@ func (m *Member) onQuery(from topology.NodeID, q *Query) {
 	}
 	a := &Answer{Record: m.Saved, Nonce: q.Nonce, LastListed: m.lastListed(), Unused: m.Saved == Record{m.called, true}}
 	if q.Order {
-		a.Awaited = m.takeOrder(q)
+		if m.ticket == 0 {
+			m.ticket = m.env.Random() | 1
+		}
+		a.Awaited, a.Ticket = m.takeOrder(q), m.ticket
 	} else if q.Nonce != 0 && m.ID() == 0 && m.HasData {
 		a.Awaited = ownRecord
 	} else if q.Nonce != 0 && m.ID() == 0 {
@@ -176,6 +180,7 @@ func (m *Member) keep(r Record) {
 		m.Saved, m.saving, m.survey, m.askAt = r, false, nil, 0
 		m.unfinished.Store(r.Unfinished)
 		if m.id.Store(uint64(r.ID)); first {
+			m.spendRequest()
 			m.env.Founded()
 		}
 		if m.self.ID == m.founder() && m.task != nil {

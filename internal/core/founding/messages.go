@@ -13,6 +13,8 @@ type Query struct {
 	Order bool
 	// LastListed is the highest node in the cluster's file, as an order's sender has that.
 	LastListed topology.NodeID
+	// Ticket is the first that the order was answered with. Without one it only asks for one.
+	Ticket uint64
 }
 
 // Code implements wire.Value.
@@ -20,6 +22,7 @@ func (m *Query) Code(c *wire.Codec) {
 	wire.Int(c, &m.ID)
 	wire.Int(c, &m.Nonce)
 	c.Bool(&m.Order)
+	wire.Int(c, &m.Ticket)
 	wire.Int(c, &m.LastListed)
 }
 
@@ -33,6 +36,8 @@ type Answer struct {
 	LastListed topology.NodeID
 	// Unused says that the sender has run since the roll call of its founding, which is unfinished. So it has never served.
 	Unused bool
+	// Ticket is set in answer to an order, and differs in each run of the founder.
+	Ticket uint64
 }
 
 // Code implements wire.Value.
@@ -42,6 +47,7 @@ func (m *Answer) Code(c *wire.Codec) {
 	wire.Int(c, &m.Nonce)
 	c.String(&m.Awaited)
 	c.Bool(&m.Unused)
+	wire.Int(c, &m.Ticket)
 	wire.Int(c, &m.LastListed)
 }
 

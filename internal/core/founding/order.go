@@ -21,6 +21,10 @@ import (
 //  4. It saves the founding as finished. From then on the order does nothing, and only then does any node serve.
 //
 // It takes a step only while an operator is waiting. After a crash the same order goes on.
+//
+// An order is sent until it is answered, so it may outlive its founding, and meet the nodes again
+// on empty folders. It therefore first fetches a ticket, which names the founder's run, and never
+// takes another. Only that run draws an ID for it, and no run draws two.
 
 const (
 	// orderTime is how long an operator waits for an order that makes no progress.
@@ -29,11 +33,14 @@ const (
 	namedNodes = 8
 	// ownRecord is what a node waits for if it has data, and no founding.
 	ownRecord = "the file `founding`"
+	// spent is a ticket that no founder gives, as theirs are odd. It can only finish a founding.
+	spent = 2
 )
 
 // A request is the order at the process that it was given to.
 type request struct {
 	nonce    uint64
+	ticket   uint64
 	awaited  string
 	deadline time.Duration
 	needed   bool // the founding was seen unfinished
@@ -53,7 +60,12 @@ type task struct {
 }
 
 // Order founds the cluster, or finishes doing so. It tells done whether anything was left to do.
-func (m *Member) Order(done func(fresh bool, err error)) {
+func (m *Member) Order(done func(fresh bool, err error)) { m.order(0, done) }
+
+// Resume is Order for one that was cut short, and so may have had its founding. It draws no ID.
+func (m *Member) Resume(done func(fresh bool, err error)) { m.order(spent, done) }
+
+func (m *Member) order(ticket uint64, done func(fresh bool, err error)) {
 	if i := slices.IndexFunc(m.cluster.Nodes, gone); i >= 0 && m.ID() == 0 {
 		done(false, fmt.Errorf("the cluster was not founded: its first cells would be on %s, which is no longer described. "+
 			"If it is new, or all its data is gone for good, run `homestead init` into a new folder, and start the nodes from that", m.cluster.Nodes[i].Name))
@@ -61,16 +73,25 @@ func (m *Member) Order(done func(fresh bool, err error)) {
 	}
 	if m.request == nil {
 		m.request, m.askAt = &request{deadline: m.env.Now() + orderTime}, 0
-		m.request.awaited = "word from " + m.nodes[0].Name + ", which carries it out"
+		m.request.awaited = m.unheard()
 	}
-	m.request.nonce, m.request.waiting = m.env.Random()|1, append(m.request.waiting, done)
+	m.request.nonce, m.request.ticket, m.request.waiting = m.env.Random()|1, ticket, append(m.request.waiting, done)
+}
+
+func (m *Member) unheard() string { return "word from " + m.nodes[0].Name + ", which carries it out" }
+
+// spendRequest notes that the cluster has been founded before the founder has answered an order. Answers from before then no longer count.
+func (m *Member) spendRequest() {
+	if r := m.request; r != nil && r.ticket == 0 {
+		r.nonce, r.ticket = m.env.Random()|1, spent
+	}
 }
 
 func (m *Member) tickRequest(now time.Duration) {
 	switch r := m.request; {
 	case r == nil:
 	case now < r.deadline:
-		m.send(m.founder(), &Query{ID: m.ID(), Nonce: r.nonce, Order: true, LastListed: m.lastListed()})
+		m.send(m.founder(), &Query{ID: m.ID(), Nonce: r.nonce, Order: true, Ticket: r.ticket, LastListed: m.lastListed()})
 	case m.ID() == 0:
 		m.endRequest(fmt.Errorf("the cluster was not founded: the order, which is safe to repeat, waited for %s", r.awaited))
 	default:
@@ -83,6 +104,11 @@ func (m *Member) onProgress(from topology.NodeID, a *Answer) {
 	case r == nil || a.Nonce != r.nonce || from != m.founder():
 	case a.Awaited == "":
 		m.endRequest(nil)
+	case r.ticket == 0:
+		r.ticket, r.deadline, r.needed, m.askAt = a.Ticket, m.env.Now()+orderTime, r.needed || a.Unfinished, 0
+	case a.ID == 0 && a.Ticket != r.ticket:
+		m.endRequest(fmt.Errorf("the order was interrupted, and may have founded the cluster, but %s now has an empty folder. "+
+			"If volumes are not mounted, put them back. If the cluster is still new, repeat the order", m.nodes[0].Name))
 	case a.Awaited != r.awaited:
 		r.awaited, r.deadline, r.needed = a.Awaited, m.env.Now()+orderTime, r.needed || a.Unfinished
 	}
@@ -100,6 +126,9 @@ func (m *Member) endRequest(err error) {
 func (m *Member) takeOrder(q *Query) (awaited string) {
 	if m.ID() != 0 && !m.Saved.Unfinished {
 		return ""
+	}
+	if q.Ticket == 0 || m.ID() == 0 && q.Ticket != m.ticket {
+		return m.unheard()
 	}
 	if m.task == nil {
 		m.task = &task{orders: map[uint64]bool{}, asking: map[topology.Shard]bool{}, begun: map[topology.Shard]bool{}}

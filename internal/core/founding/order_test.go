@@ -3,6 +3,8 @@ package founding
 import (
 	"fmt"
 	"log/slog"
+	"maps"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -12,7 +14,7 @@ import (
 	"github.com/homestead-db/homestead/internal/core/call"
 )
 
-// The tests here are about processes whose files differ. Package sim tests the rest.
+// The tests here are about processes whose files differ, and orders that outlast nodes. Package sim tests the rest.
 
 const gateway = 100
 
@@ -21,6 +23,7 @@ type room struct {
 	now     time.Duration
 	members map[topology.NodeID]*Member
 	due     []func()
+	deaf    bool // the founder, to the gateway
 }
 
 type seat struct {
@@ -41,7 +44,7 @@ func (s seat) Submit(c *call.Call) {
 
 func (s seat) Send(to topology.NodeID, message wire.Value) {
 	s.due = append(s.due, func() {
-		if m := s.members[to]; m != nil {
+		if m := s.members[to]; m != nil && (!s.deaf || s.id != gateway || to != 1) {
 			m.Receive(s.id, message)
 		}
 	})
@@ -71,8 +74,21 @@ func (r *room) tick() {
 	for _, f := range due {
 		f()
 	}
-	for id := range topology.NodeID(len(r.members)) {
-		r.members[id+1].Tick()
+	for _, id := range slices.Sorted(maps.Keys(r.members)) {
+		r.members[id].Tick()
+	}
+}
+
+func (r *room) runUntil(end time.Duration) {
+	for r.now < end {
+		r.tick()
+	}
+}
+
+func (r *room) restartEmpty() {
+	r.due = nil
+	for id, m := range r.members {
+		r.members[id] = New(m.cluster, m.self, Storage{Save: m.Save}, m.env, m.logger)
 	}
 }
 
@@ -135,5 +151,58 @@ func TestNoFoundingBesideDataThatHasLostItsRecord(t *testing.T) {
 		if fresh, err := r.found(func() {}); !fresh || err != nil {
 			t.Errorf("once node %d was emptied, the order ended with %v", holder, err)
 		}
+	}
+}
+
+// giveToGateway adds a gateway, and gives it an order. The error is set when that ends.
+func (r *room) giveToGateway(order func(*Member, func(bool, error))) (m *Member, err *error) {
+	m, err = New(file(0), topology.Node{ID: gateway}, Storage{}, seat{r, gateway}, slog.New(slog.DiscardHandler)), new(error)
+	r.members[gateway] = m
+	order(m, func(_ bool, e error) { *err = e })
+	return m, err
+}
+
+// The gateway is cut off at each moment in turn, for as long as the nodes need to restart on empty folders.
+func TestAnOrderOutlivesNoFounding(t *testing.T) {
+	for _, another := range []bool{false, true} {
+		for cutAt, founded := patience, false; !founded; cutAt += 10 * time.Millisecond {
+			r := newRoom(file(0), file(0), file(0))
+			m, err := r.giveToGateway((*Member).Order)
+			if another { // which founds the cluster, while the founder does not hear the gateway
+				r.members[2].Order(func(bool, error) {})
+				r.deaf = true
+			}
+			r.runUntil(cutAt)
+			if founded = m.ID() != 0; another && !founded {
+				continue
+			}
+			delete(r.members, gateway)
+			r.runUntil(cutAt + 2*patience)
+			if r.members[1].ID() == 0 {
+				continue
+			}
+			r.restartEmpty()
+			r.members[gateway], r.deaf = m, false
+			r.runUntil(cutAt + 3*orderTime)
+			if id := r.members[1].ID(); id != 0 || *err == nil || !strings.Contains((*err).Error(), "n1 now has an empty folder") {
+				t.Fatalf("after a cut at %v (another order: %t), the order led to founding %v, and ended with %v", cutAt, another, id, *err)
+			}
+			if fresh, err := r.found(func() {}); !fresh || err != nil {
+				t.Fatalf("a new order ended with %v", err)
+			}
+		}
+	}
+}
+
+func TestAResumedOrderOnlyFinishesAFounding(t *testing.T) {
+	r := newRoom(file(0), file(0), file(0))
+	_, err := r.giveToGateway((*Member).Resume)
+	if r.runUntil(orderTime); *err == nil || r.members[1].ID() != 0 {
+		t.Fatalf("it led to founding %v, and ended with %v", r.members[1].ID(), *err)
+	}
+	r.members[1].keep(Record{ID: 77, Unfinished: true})
+	_, err = r.giveToGateway((*Member).Resume)
+	if r.runUntil(3 * orderTime); *err != nil || r.members[1].Saved != (Record{ID: 77}) {
+		t.Fatalf("it left %+v, and ended with %v", r.members[1].Saved, *err)
 	}
 }

@@ -440,3 +440,28 @@ func TestARepeatedOrderFinishesAfterALostDiskAndARestart(t *testing.T) {
 		}
 	})
 }
+
+// Its answer is cut off, so the gateway sends it on, to nodes that have meanwhile started without their volumes.
+func TestOneOrderFoundsOnce(t *testing.T) {
+	t.Parallel()
+	for _, informed := range []bool{true, false} {
+		playUnfounded(t, scriptSeeds, func(w *world) {
+			via, founder, partition := w.gateway(usEast), w.nodes()[0], w.homed(usWest, "user")
+			o := w.found(via)
+			w.until("an id", func() bool {
+				return founder.folder.founding.ID != 0 && (!informed || via.life.host.Founding().ID() != 0)
+			})
+			heal := w.cut([]*process{via}, inward, w.nodes())
+			w.until("the founding's end", func() bool { return !founder.folder.founding.Unfinished })
+			w.expectNext(usWest, partition, 0)
+			remount := w.unmount(w.nodes()...)
+			w.expect(!o.over(), "the order ended too soon")
+			heal()
+			err := w.outcome(o).err
+			w.expect(w.foundingOf(w.nodes()...) == 0, "the cluster was founded again")
+			w.expect(err != nil && strings.Contains(err.Error(), "empty folder"), "the order ended with %v", err)
+			remount(w.nodes()...)
+			w.expectNext(usWest, partition, 1)
+		})
+	}
+}

@@ -31,10 +31,12 @@ type Rules struct {
 	Finish bool
 	// Gated keeps writes out until then.
 	Gated bool
+	// Ticketed lets only one run of the founder draw an ID for an order.
+	Ticketed bool
 }
 
 // Current are the rules that the code follows.
-var Current = Rules{true, true, true, true, true, true, true, true, true}
+var Current = Rules{true, true, true, true, true, true, true, true, true, true}
 
 // A Budget bounds how often each thing happens in a run. All else is unbounded.
 type Budget struct {
@@ -46,6 +48,7 @@ type Budget struct {
 // The claims.
 const (
 	OneFounding    = "while no folder goes missing, there is at most one founding"
+	OncePerOrder   = "no order founds the cluster twice"
 	NotOverData    = "no cluster is founded while a node has had data since before the order"
 	NeverUnasked   = "no shard starts again without an order"
 	NothingErased  = "no folder gives up confirmed writes"
@@ -60,6 +63,7 @@ func Spec(rules Rules, budget Budget) model.Spec[state] {
 		Next:    func(s state, steps *model.Steps[state]) { step{rules, s, steps}.all() },
 		Invariants: []model.Predicate[state]{
 			{Name: OneFounding, Holds: func(s *state) bool { return s.missed || s.foundings() <= 1 }},
+			{Name: OncePerOrder, Holds: func(s *state) bool { return !s.twice }},
 			{Name: NotOverData, Holds: func(s *state) bool { return !s.overData }},
 			{Name: NeverUnasked, Holds: func(s *state) bool { return !s.unasked }},
 			{Name: NothingErased, Holds: func(s *state) bool { return !s.erased }},
@@ -98,13 +102,24 @@ type folder struct {
 	unfinished  bool
 }
 
+// A ticket says which run of the founder has answered an order first.
+type ticket uint8
+
+const (
+	noRun ticket = iota
+	thisRun
+	earlierRun
+)
+
 type node struct {
 	folder
 	// shelf is its own folder while it is unmounted.
 	shelf           folder
 	unmounted, down bool
-	// ordered says that an operator's order is at the node. The rest is a founder's.
-	ordered bool
+	// ordered says that an operator's order is at the node. Only the model knows whether that drew an ID.
+	ordered, drew bool
+	ticket        ticket
+	// The rest is a founder's.
 	empty   [size]bool
 	unsaved uint8
 }
@@ -116,10 +131,10 @@ type state struct {
 
 	// The rest is known only to the model. Finished has a bit for each founding. Written is the
 	// history that took writes after that, and asked says that an order has been given since.
-	finished, written         uint8
-	asked, missed, wiped      bool
-	held                      [size]bool // the node has had data since before the last order
-	overData, unasked, erased bool
+	finished, written                uint8
+	asked, missed, wiped             bool
+	held                             [size]bool // the node has had data since before the last order
+	overData, unasked, erased, twice bool
 }
 
 func (s *state) foundings() (n int) {

@@ -35,11 +35,12 @@ func TestEachRuleIsNeeded(t *testing.T) {
 		{Rule: "Ordered", Claim: NeverUnasked, Budget: Budget{Unmounts: 3}},
 		{Rule: "OneFounder", Claim: OneFounding, Budget: crashes},
 		{Rule: "FullRoll", Claim: NotOverData, Budget: Budget{Orders: 2, Crashes: 2, Unmounts: 1}},
-		{Rule: "FreshRoll", Claim: NotOverData, Budget: losses},
+		{Rule: "FreshRoll", Claim: NotOverData, Budget: Budget{Orders: 3, Unmounts: 2, Wipes: 1}},
 		{Rule: "SaveFirst", Claim: OneFounding, Budget: crashes},
 		{Rule: "Fenced", Claim: NothingErased, Budget: unmounts},
 		{Rule: "Vacancy", Claim: NothingErased, Budget: unmounts},
 		{Rule: "Gated", Claim: NothingErased, Budget: losses},
+		{Rule: "Ticketed", Claim: OncePerOrder, Budget: unmounts},
 		{Rule: "Finish", Claim: NothingErased, Budget: losses},
 	})
 }

@@ -25,6 +25,7 @@ func (s step) all() {
 			continue
 		}
 		s.order(i)
+		s.fetchTicket(i)
 		s.lapse(i)
 		s.found(i)
 		s.save(i)
@@ -70,6 +71,11 @@ func (s step) faults(i name) {
 
 func (s step) become(i name, n node, what string) {
 	s.nodes[i] = n
+	for j := range s.nodes {
+		if i == 0 && s.nodes[j].ticket == thisRun {
+			s.nodes[j].ticket = earlierRun
+		}
+	}
 	s.add("%v %s", i, what)
 }
 
@@ -87,9 +93,16 @@ func (s step) order(i name) {
 	s.add("%v is given the order", i)
 }
 
+func (s step) fetchTicket(i name) {
+	if n := &s.nodes[i]; s.Ticketed && n.ordered && n.ticket == noRun && !s.nodes[0].down {
+		n.ticket = thisRun
+		s.add("the order at %v gets a ticket", i)
+	}
+}
+
 func (s step) lapse(i name) {
 	if s.nodes[i].ordered {
-		s.nodes[i].ordered = false
+		s.nodes[i].ordered, s.nodes[i].drew, s.nodes[i].ticket = false, false, noRun
 		for j := range name(size) {
 			if !s.tasked(j) {
 				s.nodes[j].empty = [size]bool{}
@@ -102,9 +115,14 @@ func (s step) lapse(i name) {
 // tasked reports whether a node is carrying out an order.
 func (s *step) tasked(i name) bool {
 	if s.OneFounder {
-		return i == 0 && (!s.Ordered || slices.ContainsFunc(s.nodes[:], func(n node) bool { return n.ordered }))
+		return i == 0 && (!s.Ordered || slices.ContainsFunc(s.nodes[:], s.taken))
 	}
 	return !s.Ordered || s.nodes[i].ordered
+}
+
+// taken reports whether the founder takes the order that is at a node.
+func (s *step) taken(n node) bool {
+	return n.ordered && (!s.Ticketed || n.ticket == thisRun || n.ticket == earlierRun && s.nodes[0].id != 0)
 }
 
 func (s step) answerRoll(i, j name) {
@@ -125,6 +143,11 @@ func (s step) found(i name) {
 		}
 	}
 	s.ids++
+	for j := range s.nodes {
+		if o := &s.nodes[j]; s.taken(*o) {
+			s.twice, o.drew = s.twice || o.drew, true
+		}
+	}
 	s.overData = s.overData || slices.Contains(s.held[:], true)
 	if s.SaveFirst {
 		n.id, n.unfinished = s.ids, true
