@@ -29,10 +29,8 @@ var (
 type cutoff struct {
 	applies bool
 	earlier time.Duration
-	reached bool
 	began   time.Duration
-	// keptUp is how long after that the node last had started all that had come, with no replies left over.
-	keptUp time.Duration
+	reached bool
 	// caughtUp lasts until the next input. That of the last such time, and all since, had so many bytes.
 	caughtUp bool
 	bytes    int
@@ -62,11 +60,9 @@ func (c *conn) resumeBatch() {
 	}
 	stillComing := o.reached && c.now < min(b.newestAt+batchGap, o.began+resendTime)
 	if !stillComing && (c.queue.calls == 0 || !b.bulk(c.now)) {
-		o.began, o.keptUp, o.reached = c.now, 0, false
+		o.began, o.reached = c.now, false
 	}
-	if o.caughtUp = true; c.output.waiting() == 0 {
-		o.keptUp = c.now - o.began
-	}
+	o.caughtUp = true
 }
 
 // noteInput starts the time afresh for input that is no part of the same pipeline. Its client may have read all the
@@ -83,21 +79,16 @@ func (c *conn) noteInput(input []byte) {
 		}
 		small := len(input) < packetBytes && !c.ragged(input[len(input)-1])
 		if o.cleanEnds >= cleanEndsOfSends || clean && small && o.bytes%pageBytes != 0 {
-			o.began, o.keptUp, o.reached, o.cleanEnds = c.now, 0, false, 0
+			o.began, o.reached, o.cleanEnds = c.now, false, 0
 		}
 		o.caughtUp, o.bytes = false, 0
 	}
 	o.bytes += len(input)
 }
 
-// cutAt returns the time from which the batch's requests are refused. That is put off while the node keeps up with
-// the sender. Refusals would not hasten that, and its time to read begins only when it has sent everything.
+// cutAt returns the time from which the batch's requests are refused.
 func (c *conn) cutAt() (at time.Duration, applies bool) {
-	o, allowed := &c.cutoff, c.server.limits.batchTime-c.cutoff.earlier
-	if at = o.began + allowed; !o.reached && !c.backlog.stream {
-		at = max(at, o.began+o.keptUp+min(floodTime, allowed))
-	}
-	return at, o.applies
+	return c.cutoff.began + c.server.limits.batchTime - c.cutoff.earlier, c.cutoff.applies
 }
 
 // expired returns the cause, if the client may give up on the running requests before their replies, or has.
