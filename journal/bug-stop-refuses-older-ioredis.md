@@ -15,4 +15,6 @@
 
 **Not covered.** A nameless pipeline that opens with `info`, lasts 2 s, is kept up with, and arrives in whole requests: `TestAStopNeverSplitsAPipelineThatOpensAndSendsLikeIoredis`. The node sees just what a busy iovalkey would send.
 
+**Open, and new with this fix.** Another model showed that most polls also find a true iovalkey amid a request if its link is about half used, or waiting if it sends `SCAN`s. It is then refused for up to two minutes, where v0.5.0 refuses nothing. The fix stays, as one of the bugs that it cured wrote twice. `clients/stop_refuses_iovalkey_that_waits.py` is expected to fail.
+
 **Tests.** `TestAStopSplitsNoBatchForOpeningLikeIoredis`, `clients/stop_refuses_older_ioredis.py` and `clients/info_first_repeats_a_slow_pipeline.py`. The first had modelled a batch as whole requests beside a deep backlog, which is just what the busy ioredis is. Its batch now ends amid requests, and is followed for twice as long.
