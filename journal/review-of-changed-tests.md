@@ -86,3 +86,12 @@ Another model, which wrote none of them, read every test, script, invariant and 
 | af77614, cf4b08e, `TestLogsThatAreMissingAtAnUpgradeAreAwaited` | Sound. They change the setting up, and no check. |
 | The simulation's former known bugs, and the model `rejoining` | Stricter. They must now pass, and the former rule must be refuted. |
 | `TestAStandInOfAnIdleShardDoesNotPassForTheVolume` (7a43f97) | Dropped, as it is said to pass without its fix. That was not rerun. It was new since bfc1c00, and its script stays. |
+| `TestAStopSplitsNoBatchForOpeningLikeIoredis` (9a2b13e) | **Weaker,** by another reader: it passed without the rule that a deep backlog shows a batch. It now has a batch that only that rule shows. |
+| The founding model's refutation of `FreshRoll` | Sound. It searches three orders for its counterexample, as tickets rule out the one with two. The budgets of the real rules are unchanged. |
+
+## Not yet checked by a second reader
+
+| Test | Change |
+|---|---|
+| `operator/second_upgrade_waits_for_folders.py` | Its finder demanded that no order be needed. It now demands the wait, its reason, and every balance after the order. |
+| `operator/far_region_is_taken_for_silent.py` | Its links take 450 ms, at which it failed. |

@@ -130,17 +130,20 @@ func TestAnIoredisWithoutANameIsKnownByItsOpening(t *testing.T) {
 }
 
 func TestAStopSplitsNoBatchForOpeningLikeIoredis(t *testing.T) {
+	always, never, byTurns := func(int) bool { return true }, func(int) bool { return false }, func(polls int) bool { return polls%2 == 1 }
 	for name, client := range map[string]struct {
-		ahead     bool
-		raggedFor int // polls
-		refused   bool
-		closedAt  int
+		ahead    bool
+		ragged   func(polls int) bool
+		refused  bool
+		closedAt int
 	}{
-		"a batch":                     {true, 2 * partingPolls, true, -1},
-		"a batch on a slow link":      {false, 2 * partingPolls, true, -1},
-		"ioredis":                     {false, 0, false, restlessPolls},
-		"ioredis with large requests": {true, 0, false, restlessPolls},
-		"ioredis that was held up":    {false, restlessPolls * 2 / 3, true, partingPolls},
+		"a batch":                     {true, always, true, -1},
+		"a batch on a slow link":      {false, always, true, -1},
+		"a batch that shows neither":  {true, byTurns, true, -1},
+		"ioredis":                     {false, never, false, restlessPolls},
+		"ioredis that shows neither":  {false, byTurns, false, restlessPolls},
+		"ioredis with large requests": {true, never, false, restlessPolls},
+		"ioredis that was held up":    {false, func(polls int) bool { return polls < restlessPolls*2/3 }, true, partingPolls},
 	} {
 		r := startRig(t, nil)
 		p := r.dial()
@@ -153,7 +156,7 @@ func TestAStopSplitsNoBatchForOpeningLikeIoredis(t *testing.T) {
 			r.awaitIdle()
 			c.mu.Lock()
 			c.backlog.deep, c.dismissal.received = client.ahead, briskBytes
-			c.midRequest.Store(polls < client.raggedFor)
+			c.midRequest.Store(client.ragged(polls))
 			c.mu.Unlock()
 			if c.pollParting(polls) {
 				closedAt = polls
