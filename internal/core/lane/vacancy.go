@@ -45,7 +45,7 @@ func (e *Replicator) StartEmpty(founding bool) bool {
 	if e.Vacant() {
 		e.logger.Warn("starting the shard empty, on an operator's order")
 		if e.orders.startEmpty = true; !founding {
-			e.orders.startAbove = restartEpoch + Epoch(e.env.Random())%restartEpoch
+			e.orders.startAbove = (restartEpoch + Epoch(e.env.Random())%restartEpoch).Next(e.self)
 		}
 	}
 	return e.orders.startEmpty
