@@ -118,9 +118,7 @@ func (r *Receiver) Live() *store.Shard { return r.live.Load() }
 // Tick acts on the passing of time.
 func (r *Receiver) Tick(now time.Duration) {
 	r.tickRebuild(now)
-	if !r.Staging() && r.replica.Saved() { // which has freed one of the banks
-		r.claim.Release()
-	}
+	r.vacateBay()
 	if !r.replica.Unsound() {
 		r.shunTime = 0
 	}

@@ -38,6 +38,13 @@ func (r *Receiver) HoldBay(now time.Duration) {
 	r.env.Bay().Occupy(&r.claim, now+snapshot.Patience, now)
 }
 
+// vacateBay gives the claim up, once the spare bank has nothing and a checkpoint has freed its room.
+func (r *Receiver) vacateBay() {
+	if r.rebuild == nil && (!r.holdsPart() || !r.filled) && r.replica.Saved() {
+		r.claim.Release()
+	}
+}
+
 // LacksRoomToSetAside reports that the disk is down to its reserve. Above that, any one shard fits a second time.
 func (r *Receiver) LacksRoomToSetAside() bool { return r.env.Headroom() >= headroom.Full }
 
