@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"fmt"
 
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/core/directory"
@@ -27,7 +28,7 @@ func (n *node) amend(ctx context.Context, change func(*directory.Record) error) 
 	case err := <-ended:
 		return err
 	case <-ctx.Done():
-		return ctx.Err()
+		return fmt.Errorf("the directory may yet change: %w", ctx.Err())
 	}
 }
 

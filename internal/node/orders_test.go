@@ -1,11 +1,13 @@
 package node
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
 
 	"github.com/homestead-db/homestead/internal/base/topology"
+	"github.com/homestead-db/homestead/internal/base/wire"
 	"github.com/homestead-db/homestead/internal/core/call"
 )
 
@@ -26,6 +28,30 @@ func TestAnOrderSaysWhichShardsTookIt(t *testing.T) {
 			if said := fmt.Sprint(string(reply), err); (err != nil) != c.fails || !strings.Contains(said, part) {
 				t.Errorf("want %q and failure %v, got %s", part, c.fails, said)
 			}
+		}
+	}
+}
+
+func TestADrainThatMayTakeEffectSaysSo(t *testing.T) {
+	failure := errors.New("no answer")
+	for _, c := range []struct {
+		kind                call.Kind
+		format              wire.Version
+		cellsErr, recordErr error
+		holds               bool
+	}{
+		{call.Drain, 5, nil, nil, true},
+		{call.Drain, 5, failure, nil, true},
+		{call.Drain, 4, failure, nil, false}, // whose record cannot say so
+		{call.Drain, 5, nil, failure, false},
+		{call.Drain, 5, failure, failure, false},
+		{call.Undrain, 5, nil, nil, true},
+		{call.Undrain, 5, failure, nil, false},
+		{call.Undrain, 5, nil, failure, false},
+	} {
+		reply, err := reportDrain(c.kind, c.format, []byte("taken"), c.cellsErr, c.recordErr)
+		if (err == nil) != c.holds || err != nil && (!errors.Is(err, failure) || !strings.Contains(err.Error(), "may yet take effect")) {
+			t.Errorf("%+v gives %q and %v", c, reply, err)
 		}
 	}
 }
