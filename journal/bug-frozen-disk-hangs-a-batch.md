@@ -15,6 +15,6 @@
 
 **Turned down.** Closing the connection when a read-back is late. redis-py would at once repeat what had run, even with no timeout.
 
-**Cost.** A batch may stand still for half a second. On a disk that slow its sender is held up, as if there were no spool.
+**Cost.** A batch may stand still for half a second. On a disk that slow its sender is held up, [for a second](bug-slowed-batch-repeats-in-asyncio.md).
 
 **Tests.** `TestABatchIsAnsweredWhileTheDiskIsFrozen`, `TestNoSpoolIsBegunOnADiskThatHangs`, `TestWhatWaitedForAFrozenDiskIsRefused`, `TestAConnectionEndsWhileItsSpoolIsFrozen` and `clients/frozen_disk_hangs_a_redis_py_batch.py`, also with `--amid` and `--device`.

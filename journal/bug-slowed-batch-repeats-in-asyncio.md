@@ -17,6 +17,10 @@
 
 **Cost.** A large batch is written to the disk once more, unless it is done before the system writes it back. Each spool has 512 KiB of memory outside the budget. A gateway now uses a temporary folder.
 
-**Left.** The sender is still held up past the spool's [limits](../docs/limits.md#overload), on a disk that is nearly full or [frozen](bug-frozen-disk-hangs-a-batch.md), or if it withholds its name.
+**Without a file.** The sender was still held up past the spool's [limits](../docs/limits.md#overload), and on a disk that is nearly full or [frozen](bug-frozen-disk-hangs-a-batch.md). With under 1 GiB to spare, one user got 200 repeats. Now it is held up for a second in each batch, and then read whatever the connection waits for. Up to 8 MiB stay in memory, on the budget. Beyond that the input is [only counted](bug-unreadable-batch-repeats.md), and all that has not started is refused. The second and the 8 MiB are there so that a batch which is quick, or which the sockets would have held, loses nothing.
 
-**Tests.** `TestRedisPyIsNotHeldUpInSendingABatch`, `TestABatchThatTheDiskCannotTakeIsSlowed`, `TestTheSpoolOfAResetConnectionIsDropped` and `clients/slowed_batch_repeats_in_asyncio.py`. `TestRedisPyIsNotHeldUpByAFullDisk` is expected to fail.
+That costs availability. On such a node a large batch from any redis-py gets `TRYAGAIN:` for most of its requests, 56,780 of 60,000 in the script, though its client may have no timeout and would have been served whole. Nothing tells the two apart.
+
+**Left.** A disk that takes each megabyte within half a second, but the whole batch in more than the timeout, still holds the sender up. A limit on the total would refuse large batches on sound disks. A client that withholds its name is held up too.
+
+**Tests.** `TestRedisPyIsNotHeldUpInSendingABatch`, `TestABatchThatTheDiskCannotTakeIsSlowed`, `TestTheSpoolOfAResetConnectionIsDropped`, `TestRedisPyIsNotHeldUpByAFullDisk`, `TestWithoutTheDiskABatchIsRefusedOnlyIfItIsBothLargeAndSlow`, `clients/slowed_batch_repeats_in_asyncio.py` and `clients/full_disk_repeats_an_asyncio_batch.py`. The test of the full disk had asked for the whole batch to run, which takes room that the node lacks, and had sent inline commands, which redis-py never does. It now checks that just the confirmed requests ran. `TestRedisPyIsNotHeldUpByASlowDisk` is expected to fail.

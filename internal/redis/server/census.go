@@ -6,7 +6,7 @@ import (
 	"github.com/homestead-db/homestead/internal/redis/resp"
 )
 
-// Requests that cannot be read back from a spool still need their replies. Without those, or if the connection
+// Requests that a spool cannot keep or read back still need their replies. Without those, or if the connection
 // ends, redis-py sends the whole batch again, with the part that has run. So they are counted as they arrive.
 
 // A census follows a connection's input as it leaves the socket. It is given up at anything but a plain request.
@@ -74,6 +74,10 @@ func (s *census) begin(input []byte) bool {
 // that they have left open is doomed.
 func (c *conn) forfeit() {
 	s, w, why := c.census, c.work, tryAgain+string(causeStalled)
+	if !s.valid {
+		c.drop(why)
+		return
+	}
 	owed, ended := s.begun-c.requests.Load(), s.begun
 	if c.skipper != nil { // whose request has had its reply
 		owed--

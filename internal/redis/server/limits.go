@@ -35,6 +35,8 @@ type limits struct {
 	batchTime time.Duration
 	// spoolBytes of all batches together may wait on the disk.
 	spoolBytes int64
+	// holdTime is how long the sender of one that cannot is held up.
+	holdTime time.Duration
 }
 
 var defaultLimits = limits{
@@ -49,6 +51,7 @@ var defaultLimits = limits{
 	probeTime:     500 * time.Millisecond,
 	batchTime:     3 * time.Second,
 	spoolBytes:    8 << 30,
+	holdTime:      time.Second,
 }
 
 // anonymousLimits leave room to authenticate, and for little else.

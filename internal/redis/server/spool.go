@@ -14,6 +14,8 @@ import (
 // redis-py's asyncio client gives the sending of a whole pipeline one timeout, and then sends it all again.
 // Nothing shows whether it has one, so it can be neither held up nor cut off. What would lie in its
 // socket is therefore taken off as it comes, whatever the connection is waiting for, and put in a file.
+// If no file will take it, the sender is held up only briefly, and a batch that is then too large for
+// memory is refused.
 
 const (
 	// spoolChunk is written or read at once, and chunksPerTurn leave the socket in one turn.
@@ -51,9 +53,11 @@ type spool struct {
 	file          scratchFile
 	written, read int64
 	steps         sync.WaitGroup // on the disk, which may outlast the wait for them
-	// full says that the tail could not be written. The sender is then held up, until the spool is empty.
-	full bool
-	// lost says that the file cannot be read. Nothing more is read or written until the connection has forfeited it.
+	placed        bool           // among those that may have a file
+	// full says that the tail cannot be written, for as long as the spool lasts. It has since grown by overflowed bytes.
+	full       bool
+	overflowed int
+	// lost says that some input cannot be had again. The rest is only counted, until the connection has forfeited it all.
 	lost bool
 }
 
@@ -62,9 +66,14 @@ func (c *conn) spoolInput() {
 	if c.right == 0 || c.stopped.Load() || c.spool == nil && !c.openSpool() {
 		return
 	}
-	s, due := c.spool, poll.Now()+c.server.options.Scratch.Patience
+	s, began := c.spool, poll.Now()
+	due := began + c.server.options.Scratch.Patience
 	for range chunksPerTurn {
-		if s.full || s.lost || c.stopped.Load() {
+		if c.stopped.Load() {
+			return
+		}
+		if s.full || s.lost {
+			c.overflow(began)
 			return
 		}
 		n, err := c.readSocket(s.tail[len(s.tail):spoolChunk]) // an end of the stream will be read again
@@ -73,9 +82,48 @@ func (c *conn) spoolInput() {
 		}
 		if err := c.storeTail(due); err != nil {
 			s.full = true
-			c.server.options.Logger.Debug("a batch cannot wait on the disk, so its sender is slowed", "error", err)
+			c.server.options.Logger.Debug("a batch cannot wait on the disk", "error", err)
 		}
 	}
+}
+
+// mayHoldUp notes that input is left in the socket from the given time on, and reports whether that may go on.
+// Without a census nothing else can be done.
+func (c *conn) mayHoldUp(from time.Duration) bool {
+	if c.heldUpUntil == 0 {
+		c.heldUpUntil = from + c.server.limits.holdTime
+		time.AfterFunc(c.heldUpUntil-poll.Now(), c.task.Wake)
+	}
+	return !c.census.valid || poll.Now() < c.heldUpUntil
+}
+
+// overflow takes a turn's input that no file will, once its sender can wait no longer.
+func (c *conn) overflow(began time.Duration) {
+	s := c.spool
+	if !s.lost && c.mayHoldUp(began) {
+		return
+	}
+	defer c.settle()
+	scratch := borrowWorkspace()
+	defer scratch.release()
+	for range spoolChunk / readBytes {
+		buf := scratch.in[:readBytes]
+		n, err := c.readSocket(buf) // an end of the stream will be read again
+		if n == 0 {
+			return
+		}
+		c.heldBack.Store(true)
+		if size := s.overflowed + n; !s.lost && size <= maxAheadBytes && !c.server.budget.Refuses(size) {
+			s.tail, s.overflowed = append(s.tail, buf[:n]...), size
+		} else {
+			s.lost, s.head, s.tail, s.overflowed = true, nil, nil, 0
+			c.stall()
+		}
+		if err != nil {
+			break
+		}
+	}
+	c.task.Wake()
 }
 
 func (c *conn) maySpool() bool { return c.server.options.Scratch != nil && c.uses(timeWholeSends...) }
@@ -85,14 +133,23 @@ func (c *conn) openSpool() bool {
 	if !c.maySpool() || c.socket.Unread() < fullSocketBytes {
 		return false
 	}
-	if server.overdueWrites.Load() > 0 || server.options.Scratch.Hangs() {
+	if server.placeSpool() {
+		c.spool = &spool{placed: true, tail: make([]byte, 0, spoolChunk)}
+	} else if !c.mayHoldUp(poll.Now()) {
+		c.spool = &spool{full: true}
+	}
+	return c.spool != nil
+}
+
+// placeSpool counts one more that may have a file, if it can be had.
+func (s *Server) placeSpool() bool {
+	if s.overdueWrites.Load() > 0 || s.options.Scratch.Hangs() {
 		return false
 	}
-	if int(server.spools.Add(1)) > min(maxSpools, int(server.limits.files())/filesPerSpool) {
-		server.spools.Add(-1)
+	if int(s.spools.Add(1)) > min(maxSpools, int(s.limits.files())/filesPerSpool) {
+		s.spools.Add(-1)
 		return false
 	}
-	c.spool = &spool{tail: make([]byte, 0, spoolChunk)}
 	return true
 }
 
@@ -178,7 +235,9 @@ func (c *conn) readSpool(buf []byte) (n int, err error) {
 				}
 			}
 		case len(s.tail) > 0:
-			s.head, s.tail = s.tail, make([]byte, 0, spoolChunk)
+			if s.head, s.tail = s.tail, nil; !s.full {
+				s.tail = make([]byte, 0, spoolChunk)
+			}
 		default:
 			c.closeSpool()
 		}
@@ -191,7 +250,9 @@ func (c *conn) closeSpool() {
 	if s == nil {
 		return
 	}
-	c.spool = nil
+	if c.spool = nil; !s.placed {
+		return
+	}
 	go func() { // as it takes a while to free a large file
 		if s.steps.Wait(); s.file != nil {
 			_ = s.file.Close()

@@ -1,6 +1,8 @@
 package server
 
 import (
+	"bytes"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -11,6 +13,7 @@ import (
 	"time"
 
 	"github.com/homestead-db/homestead/internal/lab/knownbug"
+	"github.com/homestead-db/homestead/internal/redis/resp"
 )
 
 // spoolCount requests of 5 kB are more than a window, a backlog and both sockets hold.
@@ -136,14 +139,82 @@ func TestABatchThatTheDiskCannotTakeIsSlowed(t *testing.T) {
 	}
 }
 
+// sendPlainBatch sends so many requests of startSpooling's size as redis-py does, which the census can follow.
+func sendPlainBatch(p *peer, count int) <-chan error {
+	request := resp.AppendCommand(nil, "HS.DO", "k", "RUN", "3", "SET", "{k}v", strings.Repeat("x", 5000), "2", "INCR", "k")
+	sent := make(chan error, 1)
+	go func() {
+		_, err := p.Write(bytes.Repeat(request, count))
+		sent <- err
+	}()
+	return sent
+}
+
+// withoutSpool has the ways in which a batch finds no room on the disk.
+var withoutSpool = map[string]func(*Scratch, *limits){
+	"a full disk":       func(s *Scratch, _ *limits) { s.HasRoom = func() bool { return false } },
+	"a disk that hangs": func(s *Scratch, _ *limits) { s.Hangs = func() bool { return true } },
+	"no folder":         func(s *Scratch, _ *limits) { s.Dir += "/missing" },
+	"the limit":         func(_ *Scratch, l *limits) { l.spoolBytes = 3 * spoolChunk },
+}
+
 func TestRedisPyIsNotHeldUpByAFullDisk(t *testing.T) {
-	r, p, sent := startSpooling(t, func(s *Scratch, _ *limits) { s.HasRoom = func() bool { return false } })
-	r.awaitSending("it has stopped", func(c *conn) bool { return len(sent) > 0 || c.spool != nil && c.spool.full })
-	heldUp := len(sent) == 0
-	expectWholeBatch(r, p)
+	for name, adjust := range withoutSpool {
+		t.Run(name, func(t *testing.T) {
+			r, p := startSpoolingRig(t, func(s *Scratch, l *limits) { adjust(s, l); l.holdTime = 50 * time.Millisecond })
+			sent := sendPlainBatch(p, spoolCount)
+			r.awaitSending("all is sent", func(*conn) bool { return len(sent) > 0 })
+			must(t, <-sent)
+			r.resume()
+			ran := 0
+			for range spoolCount {
+				if reply := p.receive().String(); strings.HasSuffix(reply, fmt.Sprintf("OK %d]]", ran+1)) {
+					ran++
+				} else if !strings.Contains(reply, tryAgain+string(causeStalled)) {
+					t.Fatalf("after %d had run, it was sent %s", ran, reply)
+				}
+			}
+			p.play("PING -> PONG")
+			r.awaitIdle()
+			p.play(fmt.Sprintf("INCR k -> %d", ran+1))
+			eventually(t, "all is given back", func() bool { return r.spools.Load() == 0 && r.spooled.Load() == 0 && r.budget.Used() == 0 })
+		})
+	}
+}
+
+func TestWithoutTheDiskABatchIsRefusedOnlyIfItIsBothLargeAndSlow(t *testing.T) {
+	for name, adjust := range withoutSpool {
+		for count, holdTime := range map[int]time.Duration{maxAheadBytes / 5200: time.Nanosecond, spoolCount / 2: time.Hour} {
+			t.Run(fmt.Sprint(name, count), func(t *testing.T) {
+				r, p := startSpoolingRig(t, func(s *Scratch, l *limits) { adjust(s, l); l.holdTime = holdTime })
+				p.send("SET other v", "SCAN 0") // behind which all is spooled
+				r.awaitSending("it waits", func(c *conn) bool { return c.queue.calls > 0 && c.socket.Unread() == 0 })
+				sent := sendPlainBatch(p, count)
+				r.awaitSending("it has no file", func(c *conn) bool { return c.heldUpUntil != 0 && (holdTime == time.Hour || len(sent) > 0) })
+				r.resume()
+				p.expect("OK", "[…]")
+				for i := range count {
+					p.expect(fmt.Sprintf("…OK %d]]", i+1))
+				}
+				must(t, <-sent)
+			})
+		}
+	}
+}
+
+func TestRedisPyIsNotHeldUpByASlowDisk(t *testing.T) {
+	var writes atomic.Int32
+	r, p := startSpoolingRig(t, func(s *Scratch, l *limits) {
+		l.holdTime = time.Millisecond
+		s.HasRoom = func() bool { time.Sleep(l.holdTime); writes.Add(1); return true }
+	})
+	sent := sendPlainBatch(p, spoolCount)
+	r.awaitSending("all is sent", func(*conn) bool { return len(sent) > 0 })
+	must(t, errors.Join(<-sent, p.Conn.(*net.TCPConn).SetLinger(0), p.Close()))
+	r.resume()
 	knownbug.Expect(t, "slowed-batch-repeats-in-asyncio", func(t testing.TB) {
-		if heldUp {
-			t.Fatal("the sender has to wait for the batch to run")
+		if n := writes.Load(); n > 20 {
+			t.Errorf("the sender waited for %d writes, each as long as it may be held up in all", n)
 		}
 	})
 }
