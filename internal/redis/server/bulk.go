@@ -14,7 +14,8 @@ import (
 //
 // That must not break the order of a partition's calls. So after a refusal for overload, the
 // connection starts no call until all have ended. It then sends those again that no later one
-// has overtaken, which is nearly all: see call.Round. It stops once a round has had no answer.
+// has overtaken, which is nearly all: see call.Round. It stops once a round has had no answer,
+// or the client is gone.
 //
 // A round has only the first of them whose replies are likely to fit in the connection's share.
 
@@ -50,7 +51,7 @@ func (c *conn) resend() (open bool) {
 		return false
 	}
 	r.setback.Store(false)
-	if r.round++; !wanted || !r.answered.Swap(false) {
+	if r.round++; !wanted || !r.answered.Swap(false) || c.deserted() {
 		return true
 	}
 	room := c.roomForReplies()
@@ -67,6 +68,10 @@ func (c *conn) resend() (open bool) {
 	}
 	return true
 }
+
+// deserted reports whether the client has reset the connection or is cut off, and so may have gone on to later writes.
+// Each round asks for itself, as the input may all have been read long ago.
+func (c *conn) deserted() bool { return c.socket.Failed() || c.socket.Unheard() >= pauseTime }
 
 func (c *conn) outputFull() bool { return c.output.waiting() >= c.server.limits.pipelineBytes }
 

@@ -1,10 +1,14 @@
 package server
 
 import (
+	"fmt"
 	"net"
+	"slices"
 	"testing"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/homestead-db/homestead/internal/core/call"
 )
 
 // cut has the client's system drop all that it is sent.
@@ -65,4 +69,54 @@ func TestWhatWasReadOfAClientThatIsCutOffRunsNoFurther(t *testing.T) {
 		return r.Stats().Commands == 4
 	})
 	r.dial().play("INCR k -> 2")
+}
+
+func TestARoundIsSentAgainOnlyForAClientThatIsStillThere(t *testing.T) {
+	const count = 100
+	for name, client := range map[string]struct {
+		leave func(*peer, *conn)
+		ran   int
+	}{
+		"cut off": {func(p *peer, c *conn) {
+			p.cut()
+			c.socket.Send([]byte("+a reply\r\n"))
+			// Unheard is blind for a moment after each retransmission, and those grow rarer.
+			eventually(p.t, "the client is missed", func() bool { return c.socket.Unheard() >= 4*pauseTime })
+		}, 1},
+		"reset": {func(p *peer, c *conn) {
+			must(p.t, p.Conn.(*net.TCPConn).SetLinger(0))
+			must(p.t, p.Close())
+			eventually(p.t, "a write meets the reset", func() bool { c.socket.Send([]byte("+")); return c.socket.Failed() })
+		}, 1},
+		"done sending": {func(p *peer, c *conn) {
+			must(p.t, p.Conn.(*net.TCPConn).CloseWrite())
+			eventually(p.t, "its end is read", c.stopped.Load)
+		}, count},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			r := startRig(t, nil)
+			r.stopWindows()
+			p := r.dial()
+			r.backend.hold()
+			p.send(slices.Repeat([]string{"INCR k"}, count)...)
+			calls := r.backend.take(t, count)
+			r.awaitIdle()
+			c := r.connections()[0]
+			client.leave(p, c)
+			c.mu.Lock()
+			c.backlog.deep = true
+			r.backend.answer(calls[:1])
+			for _, k := range calls[1:] {
+				endAs(k, call.Refused, busy)
+			}
+			c.mu.Unlock()
+			eventually(t, "the batch has ended", func() bool {
+				c.mu.Lock()
+				defer c.mu.Unlock()
+				return c.queue.calls == 0
+			})
+			r.dial().play(fmt.Sprint("INCR k -> ", client.ran+1))
+		})
+	}
 }

@@ -1,5 +1,5 @@
-"""limits.md: a batch "whose client has stopped acknowledging its replies for a second" is refused. But the node looks only after 250 ms of one turn, and
-a batch that has been let in whole, and is started again in rounds, has only short ones. The client is cut off, gives up after 5 s, and has later
+"""limits.md: a batch "whose client has stopped acknowledging its replies for a second" is refused. That goes also for
+a batch that has been let in whole, and is started again in rounds. The client is cut off, gives up after 5 s, and has later
 writes confirmed on another connection. --control puts a SCAN at the end, which keeps the turn going, and keeps the cut. Needs redis-py."""
 from lib.real import *
 import collections, redis
