@@ -14,7 +14,7 @@ A new cluster was ready 3 to 9 s late, as a region waited for its own lane. With
 ## Fix
 
 1. A lane without any entry is left to its own region for 3 s from a cell's recovery, or its leader's start.
-2. A leader that has sealed a lane finishes that takeover before it returns the lead. One that is ill, or is told to stop, still hands over at once.
+2. A leader that has sealed a lane finishes that takeover before it returns the lead. One that is ill still hands over at once. [So did one that is told to stop](bug-stop-amid-a-handback.md).
 
 ## Cost
 
