@@ -79,6 +79,9 @@ type Member struct {
 	self    topology.Node
 	// nodes are those in the cluster's file. The first is the founder.
 	nodes []topology.Node
+	added []topology.NodeID // those that the first file lacked
+	// outdated says that some process has listed a node that this one does not, and so cannot call.
+	outdated bool
 
 	id         atomic.Uint64 // Saved.ID
 	unfinished atomic.Bool   // Saved.Unfinished
@@ -100,6 +103,9 @@ func New(cluster *topology.Cluster, self topology.Node, storage Storage, env Env
 	m := &Member{
 		Storage: storage, env: env, logger: logger, cluster: cluster, self: self,
 		nodes: slices.Concat(cluster.Nodes, cluster.Newcomers), started: env.Now(), met: map[topology.NodeID]ID{},
+	}
+	for _, n := range cluster.Newcomers {
+		m.added = append(m.added, n.ID)
 	}
 	m.unfinished.Store(m.Saved.Unfinished)
 	if m.id.Store(uint64(m.Saved.ID)); m.Saved.ID == 0 {
@@ -138,9 +144,11 @@ func (m *Member) Receive(from topology.NodeID, message wire.Value) {
 	}
 	switch msg := message.(type) {
 	case *Query:
+		m.compareFiles(msg.Added)
 		m.meet(from, msg.ID, nil)
 		m.onQuery(from, msg)
 	case *Answer:
+		m.compareFiles(msg.Added)
 		m.meet(from, msg.ID, msg)
 		m.onRollAnswer(from, msg)
 		m.onProgress(from, msg)
@@ -151,7 +159,7 @@ func (m *Member) onQuery(from topology.NodeID, q *Query) {
 	if m.saving || m.ID() == 0 && !m.Unfounded() {
 		return // it may be about to have one, which the founder must not miss
 	}
-	a := &Answer{Record: m.Saved, Nonce: q.Nonce, LastListed: m.lastListed(), Unused: m.Saved == Record{m.called, true}}
+	a := &Answer{Record: m.Saved, Nonce: q.Nonce, Added: m.added, Unused: m.Saved == Record{m.called, true}}
 	if q.Order {
 		if m.ticket == 0 {
 			m.ticket = m.env.Random() | 1

@@ -1,6 +1,8 @@
 package founding
 
 import (
+	"math"
+
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/base/wire"
 )
@@ -11,8 +13,8 @@ type Query struct {
 	Nonce uint64
 	// Order tells the founder that an operator is waiting for the cluster to be founded.
 	Order bool
-	// LastListed is the highest node in the cluster's file, as an order's sender has that.
-	LastListed topology.NodeID
+	// Added are the nodes that were added to the cluster's file, as the sender has that.
+	Added []topology.NodeID
 	// Ticket is the first that the order was answered with. Without one it only asks for one.
 	Ticket uint64
 }
@@ -23,7 +25,7 @@ func (m *Query) Code(c *wire.Codec) {
 	wire.Int(c, &m.Nonce)
 	c.Bool(&m.Order)
 	wire.Int(c, &m.Ticket)
-	wire.Int(c, &m.LastListed)
+	wire.Ints(c, &m.Added, math.MaxInt32)
 }
 
 // An Answer is to the Query with the same Nonce.
@@ -32,8 +34,8 @@ type Answer struct {
 	Nonce uint64
 	// Awaited says what an order is waiting for. It is empty if the founding is finished.
 	// In answer to a roll call, it is empty if the sender's folder is.
-	Awaited    string
-	LastListed topology.NodeID
+	Awaited string
+	Added   []topology.NodeID
 	// Unused says that the sender has run since the roll call of its founding, which is unfinished. So it has never served.
 	Unused bool
 	// Ticket is set in answer to an order, and differs in each run of the founder.
@@ -48,7 +50,7 @@ func (m *Answer) Code(c *wire.Codec) {
 	c.String(&m.Awaited)
 	c.Bool(&m.Unused)
 	wire.Int(c, &m.Ticket)
-	wire.Int(c, &m.LastListed)
+	wire.Ints(c, &m.Added, math.MaxInt32)
 }
 
 // IsMessage reports whether a message is this package's, and so may pass between foundings.

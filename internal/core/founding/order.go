@@ -54,7 +54,6 @@ type task struct {
 	nonce    uint64
 	answered map[topology.NodeID]bool // the roll
 	holder   topology.NodeID          // the first that has answered with data
-	outdated bool                     // some process lists a node that the founder does not, and so cannot call
 	asking   map[topology.Shard]bool  // a call is under way
 	begun    map[topology.Shard]bool
 }
@@ -91,7 +90,7 @@ func (m *Member) tickRequest(now time.Duration) {
 	switch r := m.request; {
 	case r == nil:
 	case now < r.deadline:
-		m.send(m.founder(), &Query{ID: m.ID(), Nonce: r.nonce, Order: true, Ticket: r.ticket, LastListed: m.lastListed()})
+		m.send(m.founder(), &Query{ID: m.ID(), Nonce: r.nonce, Order: true, Ticket: r.ticket, Added: m.added})
 	case m.ID() == 0:
 		m.endRequest(fmt.Errorf("the cluster was not founded: the order, which is safe to repeat, waited for %s", r.awaited))
 	default:
@@ -134,7 +133,7 @@ func (m *Member) takeOrder(q *Query) (awaited string) {
 		m.task = &task{orders: map[uint64]bool{}, asking: map[topology.Shard]bool{}, begun: map[topology.Shard]bool{}}
 	}
 	if t := m.task; !t.orders[q.Nonce] { // a node may have got its folder back since the last one
-		t.orders[q.Nonce], t.nonce, t.answered, t.outdated = true, m.env.Random()|1, map[topology.NodeID]bool{m.self.ID: true}, q.LastListed > m.lastListed()
+		t.orders[q.Nonce], t.nonce, t.answered = true, m.env.Random()|1, map[topology.NodeID]bool{m.self.ID: true}
 		if t.holder = 0; m.HasData {
 			t.holder = m.self.ID
 		}
@@ -150,7 +149,7 @@ func (m *Member) takeOrder(q *Query) (awaited string) {
 	if m.task.holder != 0 {
 		return fmt.Sprintf("%s of %s, whose folder has data, so the cluster is not new: see `homestead status`", ownRecord, m.nameOf(m.task.holder))
 	}
-	if m.task.outdated {
+	if m.outdated {
 		return m.self.Name + " to be started with the latest topology.toml: nodes have been added that it cannot ask, and they may have the cluster's data"
 	}
 	var names []string
@@ -194,11 +193,10 @@ func (m *Member) onRollAnswer(from topology.NodeID, a *Answer) {
 	if t == nil || a.Nonce != t.nonce || a.ID != 0 || m.ID() != 0 || m.saving || m.survey.heard() || m.env.Now() >= t.until {
 		return
 	}
-	t.outdated = t.outdated || a.LastListed > m.lastListed()
 	if a.Awaited != "" {
 		t.holder = cmp.Or(t.holder, from)
 	}
-	if t.answered[from] = true; len(t.answered) == len(m.nodes) && !t.outdated && t.holder == 0 {
+	if t.answered[from] = true; len(t.answered) == len(m.nodes) && !m.outdated && t.holder == 0 {
 		id := drawnAt(t.nonce)
 		m.logger.Warn("founding the cluster, on an operator's order", "founding", id)
 		m.keep(Record{ID: id, Unfinished: true})
@@ -211,11 +209,9 @@ func drawnAt(nonce uint64) ID { return ID(nonce | 1<<63) }
 // gone reports whether a node has left the cluster's description, which has then no address for it.
 func gone(n topology.Node) bool { return n.PeerAddr == "" }
 
-func (m *Member) lastListed() (last topology.NodeID) {
-	for _, n := range m.nodes {
-		last = max(last, n.ID)
-	}
-	return last
+// compareFiles takes the nodes that were added to another process's file.
+func (m *Member) compareFiles(added []topology.NodeID) {
+	m.outdated = m.outdated || slices.ContainsFunc(added, func(id topology.NodeID) bool { return !slices.Contains(m.added, id) })
 }
 
 // proclaim spares the nodes the wait for a second witness, or for an answer.

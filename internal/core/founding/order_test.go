@@ -206,3 +206,23 @@ func TestAResumedOrderOnlyFinishesAFounding(t *testing.T) {
 		t.Fatalf("it left %+v, and ended with %v", r.members[1].Saved, *err)
 	}
 }
+
+// Added nodes' ids come from their names, so a later one may have a lower id.
+func TestNoFoundingWhileAnotherFileListsALowerID(t *testing.T) {
+	old, latest := file(2), file(2)
+	old.Newcomers = old.Newcomers[1:]
+	old.Newcomers[0].PeerAddr = ""
+	r := newRoom(old, latest, latest)
+	if _, err := r.found(func() {}); err == nil || !strings.Contains(err.Error(), "latest topology.toml") || r.members[1].ID() != 0 {
+		t.Errorf("the order led to founding %v, and ended with %v", r.members[1].ID(), err)
+	}
+}
+
+func TestNoFoundingBesideAnEmptyNodeThatTheFounderDoesNotList(t *testing.T) {
+	r, latest := newRoom(file(0), file(0), file(0)), file(30)
+	added := latest.Newcomers[10]
+	r.members[added.ID] = New(latest, added, Storage{Save: func(Record) {}}, seat{r, added.ID}, slog.New(slog.DiscardHandler))
+	if _, err := r.found(func() {}); err == nil || !strings.Contains(err.Error(), "latest topology.toml") || r.members[1].ID() != 0 {
+		t.Errorf("the order led to founding %v, and ended with %v", r.members[1].ID(), err)
+	}
+}

@@ -54,6 +54,9 @@ func (m *Member) ask() {
 	for i := range topology.CellSize {
 		neighbours = append(neighbours, local[(int(m.self.ID)+i)%len(local)].ID)
 	}
+	if slices.Contains(m.added, m.self.ID) && !slices.Contains(neighbours, m.founder()) {
+		neighbours = append(neighbours, m.founder()) // whose file may lack this node
+	}
 	if m.asked++; m.mayResume() {
 		for _, n := range m.nodes {
 			neighbours = append(neighbours, n.ID)
@@ -61,7 +64,7 @@ func (m *Member) ask() {
 	}
 	for node := range topology.Either(neighbours, []topology.NodeID{m.nodes[(int(m.self.ID)+m.asked)%len(m.nodes)].ID}) {
 		if node != m.self.ID {
-			m.env.Send(node, &Query{ID: m.ID()})
+			m.env.Send(node, &Query{ID: m.ID(), Added: m.added})
 		}
 	}
 }
