@@ -48,7 +48,10 @@ func (e *Replicator) Takeovers() Takeovers { return e.takeovers }
 
 // Bidding reports whether a takeover has gone so far that to give it up would leave its lane without an owner.
 func (e *Replicator) Bidding() bool {
-	return slices.ContainsFunc(e.lanes, func(t *track) bool { return t.takeover != nil && t.takeover.phase != canvassing })
+	return slices.ContainsFunc(e.lanes, func(t *track) bool {
+		unopened := t.tenure != nil && t.log.Last().Epoch != t.tenure.epoch // so a successor could not resume it
+		return unopened || t.takeover != nil && t.takeover.phase != canvassing
+	})
 }
 
 type owedPromise struct {

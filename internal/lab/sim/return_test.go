@@ -189,22 +189,27 @@ func TestTheLeadWaitsForALaneThatIsComingBack(t *testing.T) {
 	}
 }
 
+// The order comes at each moment from the seal until after the opening is committed.
 func TestALeaderThatIsToldToStopFirstTakesTheLaneThatItHasSealed(t *testing.T) {
 	t.Parallel()
-	playOn(t, referenceLayout(), scriptSeeds, func(w *world) {
-		heal := w.isolate(euNorth, bothWays)
-		w.run(3 * second)
-		heal()
-		w.run(second)
-		clear(w.coverage)
-		w.until("a seal", func() bool { return w.coverage["sealing the lane, to take it over"] > 0 })
-		w.run(30 * millisecond)
-		leader := w.leader(euNorth)
-		exit := (&nemesis{world: w}).withdraw(leader)
-		w.run(second)
-		successor := w.leader(euNorth)
-		w.expect(successor != nil && successor != leader, "the lead was not handed over")
-		w.expect(w.coverage[takeover] == 1 && w.unsettled() == "", "the lane is not back: %s", w.unsettled())
-		exit()
-	})
+	l := referenceLayout()
+	l.diskTime = 20 * millisecond
+	for delay := time.Duration(0); delay < 300*millisecond; delay += 30 * millisecond {
+		playOn(t, l, 1, func(w *world) {
+			heal := w.isolate(euNorth, bothWays)
+			w.run(3 * second)
+			heal()
+			w.run(second)
+			clear(w.coverage)
+			w.until("a seal", func() bool { return w.coverage["sealing the lane, to take it over"] > 0 })
+			w.run(delay)
+			leader := w.leader(euNorth)
+			exit := (&nemesis{world: w}).withdraw(leader)
+			w.run(second)
+			successor := w.leader(euNorth)
+			w.expect(successor != nil && successor != leader, "after %v, the lead was not handed over", delay)
+			w.expect(w.coverage[takeover] == 1 && w.unsettled() == "", "after %v, the lane is not back: %s", delay, w.unsettled())
+			exit()
+		})
+	}
 }
