@@ -1,6 +1,8 @@
 package node
 
 import (
+	"crypto/sha256"
+	"encoding/hex"
 	"fmt"
 	"strconv"
 	"strings"
@@ -23,4 +25,10 @@ func settingsOf(c *topology.Cluster) []transport.Setting {
 		{Name: "the number of shards", Value: strconv.Itoa(c.Shards)},
 		{Name: "the founding nodes, their order and zones (as a hash)", Value: strconv.FormatUint(founders.Sum64(), 16)},
 	}
+}
+
+// kinshipOf tells a cluster from one that was restored from its backup, which has a new token key.
+func kinshipOf(tokenKey []byte) transport.Setting {
+	digest := sha256.Sum256(append([]byte("kinship "), tokenKey...))
+	return transport.Setting{Name: "the token key (as a hash)", Value: hex.EncodeToString(digest[:8])}
 }

@@ -76,7 +76,7 @@ func (ch *channel) dial() error {
 	if err != nil {
 		return err
 	}
-	if err := t.introduce(raw, ch); err != nil {
+	if err := t.introduce(raw, ch, node.PeerAddr); err != nil {
 		err = fmt.Errorf("%s at %s: %w", node.Name, node.PeerAddr, err)
 		t.noteRefusal(err)
 		return err

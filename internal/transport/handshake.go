@@ -164,7 +164,7 @@ func (t *Transport) check(h hello) error {
 		return outdated(h.To, wire.Newest, h.Needs)
 	}
 	for _, theirs := range h.Settings {
-		for _, ours := range t.options.Settings {
+		for _, ours := range t.allSettings() {
 			if theirs.Name == ours.Name && theirs.Value != ours.Value {
 				return fmt.Errorf("the cluster's files disagree on %s: process %d has %.600q, and process %d has %q",
 					ours.Name, h.From, theirs.Value, h.To, ours.Value)
@@ -175,9 +175,9 @@ func (t *Transport) check(h hello) error {
 }
 
 // introduce runs the dialler's side of the handshake.
-func (t *Transport) introduce(raw net.Conn, ch *channel) error {
+func (t *Transport) introduce(raw net.Conn, ch *channel, address string) error {
 	return t.handshake(raw, false, func(c *connection) (*channel, error) {
-		if err := t.ask(c, t.hello(ch, c)); err != nil {
+		if err := t.ask(c, t.hello(ch, c), address); err != nil {
 			return nil, err
 		}
 		return ch, t.vet(c)
@@ -185,7 +185,8 @@ func (t *Transport) introduce(raw net.Conn, ch *channel) error {
 }
 
 // ask sends the dialler's hello, and checks the answer.
-func (t *Transport) ask(c *connection, h hello) (err error) {
+func (t *Transport) ask(c *connection, h hello, address string) (err error) {
+	h.Settings = t.settingsAt(h.To, address)
 	if err := writeHello(c.stream, h); err != nil {
 		return err
 	}

@@ -2,6 +2,7 @@ package transport
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/homestead-db/homestead/internal/base/topology"
 )
@@ -23,6 +24,21 @@ func (t *Transport) residence() uint64 {
 		return 0
 	}
 	return t.options.Residences.Residence()
+}
+
+// settingsAt returns what a peer at some address must have alike. One that is not the listed address comes
+// from this node's folder. If that is a backup, it leads to the cluster that the backup was made of.
+func (t *Transport) settingsAt(peer topology.NodeID, address string) []Setting {
+	if t.options.Lookup != nil {
+		if listed, _ := t.options.Lookup(peer); listed.PeerAddr != address {
+			return t.allSettings()
+		}
+	}
+	return t.options.Settings
+}
+
+func (t *Transport) allSettings() []Setting {
+	return append(slices.Clip(t.options.Settings), t.options.Kinship)
 }
 
 // vetResidence refuses an old host. One that this node's file still lists, or lists again, is refused

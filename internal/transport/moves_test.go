@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/homestead-db/homestead/internal/base/topology"
@@ -73,4 +74,37 @@ func TestAPeerThatMissedAMovePrefersTheNewHost(t *testing.T) {
 	old.expectHeard(t, peer)
 	n.claim(2, 21, resident(7, "")).expectHeard(t, peer)
 	await(t, "the old host to be cut off", func() bool { return old.Stats().Connections == 0 })
+}
+
+// A backup has the addresses of the cluster that it was made of.
+func TestARestoredNodeIsRefusedAtTheAddressesInItsBackup(t *testing.T) {
+	n := &testNetwork{t: t}
+	key := func(value string) func(*Options) {
+		return func(o *Options) { o.Kinship = Setting{"the key", value} }
+	}
+	original := n.claim(2, 20, key("old"))
+	restored := n.claim(1, 10, key("new"))
+	dial := func() error {
+		raw, err := restored.connect(original.address())
+		if err != nil {
+			t.Fatal(err)
+		}
+		return restored.introduce(raw, restored.channel(channelKey{2, Calls}), original.address())
+	}
+
+	n.addresses.Store(topology.NodeID(2), restored.address()) // which is not its own
+	if err := dial(); err == nil || !strings.Contains(err.Error(), "disagree on the key") {
+		t.Errorf("at an address that is not listed, the handshake ended with %v", err)
+	}
+	if holder := original.registry.holder(1); holder.Instance != 0 {
+		t.Errorf("the restored node has taken its name, as %v", holder)
+	}
+	if rival := restored.probe(2, original.address()); rival.Instance != 0 {
+		t.Errorf("the original counts as a rival, %v", rival.Claim)
+	}
+
+	n.list(original) // as while a key is being replaced
+	if err := dial(); err != nil {
+		t.Errorf("at the listed address, the handshake ended with %v", err)
+	}
 }

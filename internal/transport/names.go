@@ -219,7 +219,7 @@ func (t *Transport) probe(id topology.NodeID, address string) (answer hello) {
 		_ = t.handshake(raw, false, func(c *connection) (*channel, error) {
 			question := t.greeting(id)
 			question.Probe = true
-			err := t.ask(c, question)
+			err := t.ask(c, question, address)
 			if err == nil {
 				answer = c.peer
 			}
