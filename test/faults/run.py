@@ -46,8 +46,8 @@ def main():
     options = parser.parse_args()
     if os.geteuid() != 0:
         sys.exit("The scripts make namespaces and mounts, which takes root.")
-    failing = {words[0] for words in listed("failing.txt")}
-    chosen = [c for c in cases() if re.search(options.pattern, " ".join(c)) and not (options.skip_failing and c[0] in failing)]
+    failing = [c for c in cases() if {tuple(c), (c[0],)} & {tuple(words) for words in listed("failing.txt")}]
+    chosen = [c for c in cases() if re.search(options.pattern, " ".join(c)) and not (options.skip_failing and c in failing)]
     if not chosen:
         sys.exit(f"No case matches {options.pattern!r}.")
     cores, free = sorted(os.sched_getaffinity(0)), queue.Queue()
@@ -66,9 +66,9 @@ def main():
         runs = {pool.submit(run, case, env, free): case for case in chosen * options.times}
         for done in concurrent.futures.as_completed(runs):
             case, (passed, seconds, output) = runs[done], done.result()
-            verdict = "passed" if passed else "known" if case[0] in failing else "failed"
+            verdict = "passed" if passed else "known" if case in failing else "failed"
             counts[verdict] += 1
-            note = " (listed as failing)" if passed and case[0] in failing else ""
+            note = " (listed as failing)" if passed and case in failing else ""
             print(f"{verdict:6} {seconds:4.0f} s  {' '.join(case)}{note}", *([] if passed else output.splitlines()), sep="\n    ", flush=True)
     print(f"{counts['passed']} passed, {counts['failed']} failed, {counts['known']} failed as expected")
     return counts["failed"] > 0
