@@ -1,21 +1,26 @@
 package delta
 
-import "sort"
+import (
+	"slices"
+	"sort"
+)
 
 // Then returns one delta that does what d and then next do. Its size is bounded by that of its
-// result, however many it stands for. A nil d does nothing.
+// result, however many it stands for, and it has next's name. A nil d does nothing.
 func (d Delta) Then(next Delta) (Delta, error) {
 	if d == nil {
 		return next, nil
-	} else if d.hash() == next.hash() { // next changes nothing, or is d again
+	} else if d.name() == next.name() { // next changes nothing, or is d again
 		return d, nil
+	} else if d.hash() == next.hash() { // the same, by its other name
+		return slices.Concat(next[:HashBytes], d[HashBytes:]), nil
 	}
 	var pieces []piece
 	starts := []int{0} // of each in d's result, and then its end
 	for p := range d.pieces() {
 		pieces, starts = append(pieces, p), append(starts, starts[len(pieces)]+p.size)
 	}
-	out := joiner{buf: appendHead(make([]byte, 0, len(d)+len(next)), next.hash(), next.Size())}
+	out := joiner{buf: appendHead(make([]byte, 0, len(d)+len(next)), next.name(), next.Size())}
 	for p := range next.pieces() {
 		if p.text != nil {
 			out.add(p)

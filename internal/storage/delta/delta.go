@@ -23,7 +23,7 @@ var ErrMismatch = errors.New("a change does not fit the value that it is for")
 //	hash of the result (8 bytes) | its size | pieces, up to that size
 //
 // A piece is twice its size and then its text, or else twice its size plus one and then where
-// the old value has it. The numbers are varints.
+// the old value has it. The numbers are varints. The hash's lowest bit is not compared: see Rename.
 //
 // Methods take a Delta that Cut has accepted, or that this package made.
 type Delta []byte
@@ -98,7 +98,15 @@ func Cut(buf []byte) (d Delta, rest []byte, ok bool) {
 	return buf[:len(buf)-len(rest)], rest, left == 0 && rest != nil
 }
 
-func (d Delta) hash() uint64 { return binary.LittleEndian.Uint64(d) }
+const spareBit = 1
+
+func (d Delta) name() uint64 { return binary.LittleEndian.Uint64(d) }
+func (d Delta) hash() uint64 { return d.name() &^ spareBit }
+
+func hashOf(value []byte) uint64 { return xxhash.Sum64(value) &^ spareBit }
+
+// Rename gives a delta the other of its result's two names. It does the same as before.
+func (d Delta) Rename() { d[0] ^= spareBit }
 
 // Size returns that of the result.
 func (d Delta) Size() int {
@@ -130,7 +138,7 @@ func (d Delta) Apply(buf, old []byte) ([]byte, error) {
 			buf = append(buf, old[p.from:p.from+p.size]...)
 		}
 	}
-	if xxhash.Sum64(buf[start:]) != d.hash() {
+	if hashOf(buf[start:]) != d.hash() {
 		return nil, ErrMismatch
 	}
 	return buf, nil
@@ -138,7 +146,7 @@ func (d Delta) Apply(buf, old []byte) ([]byte, error) {
 
 // Resolve returns the result of some deltas in a row. The value may have had any number of the first.
 func Resolve(value []byte, deltas ...Delta) (_ []byte, err error) {
-	hash := xxhash.Sum64(value)
+	hash := hashOf(value)
 	first := len(deltas)
 	for first > 0 && deltas[first-1].hash() != hash {
 		first--

@@ -39,12 +39,17 @@ func TestDeltasInARowAndComposed(t *testing.T) {
 			if !ok || string(rest) != "rest" || d.Size() != len(value) {
 				t.Fatalf("seed %d: cutting left %q, %v", seed, rest, ok)
 			}
+			if (seed+uint64(i))%4 == 0 {
+				d.Rename()
+			}
 			values, deltas = append(values, value), append(deltas, d)
 			var err error
 			if i == 0 {
 				all = d
 			} else if all, err = all.Then(d); err != nil || len(all) > len(value)*3/2+32 {
 				t.Fatalf("seed %d: composed %d bytes for a value of %d: %v", seed, len(all), len(value), err)
+			} else if !bytes.Equal(all[:HashBytes], d[:HashBytes]) {
+				t.Fatalf("seed %d: composed, it lacks the last one's name", seed)
 			}
 			if got, err := all.Apply(nil, values[0]); err != nil || !bytes.Equal(got, value) {
 				t.Fatalf("seed %d: composed, got %q, %v; want %q", seed, got, err, value)

@@ -63,15 +63,30 @@ type misfits struct {
 	excused atomic.Pointer[[]NameHash] // in order
 }
 
-func (m *misfits) note(slot topology.Slot, r record) (name NameHash, known bool) {
+func (m *misfits) lookUp(slot topology.Slot, r record) (name NameHash, known bool) {
 	name = NameHash(xxhash.Sum64(append(appendKey(nil, slot, r.name()), r.value()...)))
 	if excused := m.excused.Load(); excused != nil {
 		_, known = slices.BinarySearch(*excused, name)
 	}
-	if !known {
+	return name, known
+}
+
+func (m *misfits) note(slot topology.Slot, r record) (name NameHash, known bool) {
+	if name, known = m.lookUp(slot, r); !known {
 		m.found.Store(true)
 	}
 	return name, known
+}
+
+// distinguish renames a new delta of a record's name, if its marker would pass for one that is excused.
+// A verdict excuses at most one marker of a name.
+func (m *misfits) distinguish(slot topology.Slot, r record, d delta.Delta) {
+	if excused := m.excused.Load(); excused == nil || len(*excused) == 0 {
+		return
+	}
+	if _, known := m.lookUp(slot, newRecord(opPut, r.space(), r.key(), marker(d))); known {
+		d.Rename()
+	}
 }
 
 // Misfit reports whether a patch has been found not to fit, since the last call of Excuse.

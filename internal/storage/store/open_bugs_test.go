@@ -53,15 +53,6 @@ func TestATableOfFormat4ThatDecaysWhileOpenFailsNoCheckpoint(t *testing.T) {
 	})
 }
 
-func TestAVerdictExcusesNoLaterMisfitWithTheSameResult(t *testing.T) {
-	news := secondMisfitIsNews(t, 2, false, false)
-	knownbug.Expect(t, "verdict-hid-a-later-misfit", func(t testing.TB) {
-		if !news {
-			t.Error("it opens no dispute")
-		}
-	})
-}
-
 func TestADamagedBlockCostsTheCopyThatIsSetAsideNoOtherTablesKeys(t *testing.T) {
 	disk, want := diskOfTables(upTo(100)[1:], []int{0, 100})
 	got := setAsideDamaged(disk, scrambled(Records, 100)[50:70])

@@ -14,8 +14,9 @@ import (
 var patchSlots = topology.SlotRange{End: 1}
 
 // edits returns the effects of a value's being put and then changed, and what it is after each.
-func edits(t *testing.T, count int) (effects [][]byte, values []string) {
+func edits(t *testing.T, count int, excused ...NameHash) (effects [][]byte, values []string) {
 	home := openShard(NewMemory(), patchSlots)
+	home.Excuse(excused)
 	pending, value := home.NewPending(), noise(1000)
 	for i := range count + 1 {
 		var tx Tx
@@ -190,11 +191,26 @@ func secondMisfitIsNews(t *testing.T, edit int, cold, saved bool) bool {
 	if !misfit(effects[2]) {
 		t.Fatal("the first patch fits")
 	}
-	sn := sh.Snapshot()
-	must(sn.Digest())
-	sh.Excuse(sn.Misfits())
-	sn.Close()
-	return misfit(effects[edit])
+	for range 3 { // each verdict replaces the last
+		sn := sh.Snapshot()
+		must(sn.Digest())
+		sh.Excuse(sn.Misfits())
+		effects, _ = edits(t, 3, sn.Misfits()...) // a home orders nothing until it has the verdict
+		if sn.Close(); !misfit(effects[edit]) {
+			return false
+		}
+	}
+	return true
+}
+
+func TestAVerdictExcusesNoLaterMisfitWithTheSameResult(t *testing.T) {
+	for _, cold := range []bool{false, true} {
+		for _, saved := range []bool{false, true} {
+			if !secondMisfitIsNews(t, 2, cold, saved) {
+				t.Errorf("cold %v, saved %v: it opens no dispute", cold, saved)
+			}
+		}
+	}
 }
 
 func TestAVerdictExcusesNoLaterMisfitOfTheName(t *testing.T) {
