@@ -1,6 +1,7 @@
 package group
 
 import (
+	"iter"
 	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -13,43 +14,85 @@ import (
 // disk is shared, so those would keep all that the node's other groups have written since. It
 // therefore carries its log forward: it appends the same entries again, and once those are
 // durable uses them in place of the old.
+//
+// Its remnants are carried likewise, all together. They go as records of a class of their own,
+// or a replay would take them for the log's new tail.
 
 // pieceBytes of such a log are appended in one go.
 const pieceBytes = 64 << 20
 
-// A carry is the progress of that. It holds for as long as the log has the same entries.
+// A carry is the progress of that. It holds for as long as its runs have the same entries.
 type carry struct {
-	first, last wal.Location   // of those
-	places      []wal.Location // that they have been given so far
-	busy        bool
+	remnants bool           // or else the log
+	ends     []wal.Location // of each run
+	places   []wal.Location // that the entries have been given so far
+	busy     bool
 }
 
-func (c *carry) fits(l *Log) bool {
-	n := len(l.entries)
-	return n > 0 && l.entries[0].at == c.first && l.entries[n-1].at == c.last
+func (c *carry) runs(l *Log) []run {
+	if c.remnants {
+		return l.remnants
+	}
+	return []run{l.run}
 }
 
-// Carry appends the next piece of a stranded log that has an entry before some segment, unless more
-// than so many bytes of it are left. It returns how many the piece has.
+func (c *carry) fits(l *Log) bool { return len(c.ends) > 0 && slices.Equal(c.ends, endsOf(c.runs(l))) }
+
+// left yields the run and the index of each entry that is yet to be given a place.
+func (c *carry) left(l *Log) iter.Seq2[*run, Index] {
+	return func(yield func(*run, Index) bool) {
+		done := len(c.places)
+		for _, r := range c.runs(l) {
+			for i := done; i < len(r.entries); i++ {
+				if !yield(&r, r.base.Index+Index(i+1)) {
+					return
+				}
+			}
+			done = max(0, done-len(r.entries))
+		}
+	}
+}
+
+func endsOf(runs []run) (ends []wal.Location) {
+	for _, r := range runs {
+		if n := len(r.entries); n > 0 {
+			ends = append(ends, r.entries[0].at, r.entries[n-1].at)
+		}
+	}
+	return ends
+}
+
+// carryDue reports whether anything before some segment is to be carried, and whether the oldest such is a remnant.
+func (g *Group) carryDue(before uint32) (due, remnants bool) {
+	l := g.log
+	led := g.Leader() != 0 && !g.Provisional() && !g.stale
+	if (!led || l.endsInEcho()) && len(l.entries) > 0 && l.entries[0].at.Segment < before {
+		due, before = true, l.entries[0].at.Segment
+	}
+	remnants = slices.ContainsFunc(l.remnants, func(r run) bool { return r.entries[0].at.Segment < before })
+	return due || remnants, remnants
+}
+
+// Carry appends the next piece of a stranded log, or of the remnants, that have an entry before some
+// segment, unless more than so many bytes of them are left. It returns how many the piece has.
 func (g *Group) Carry(before uint32, maxBytes int) (bytes int) {
 	l, c := g.log, &g.carry
-	if c.busy {
+	due, remnants := g.carryDue(before)
+	if c.busy || !due || g.syncsAwaited > 0 {
 		return 0
 	}
-	led := g.Leader() != 0 && !g.Provisional() && !g.stale
-	if led && !l.endsInEcho() || len(l.entries) == 0 || l.entries[0].at.Segment >= before || g.syncsAwaited > 0 {
-		return 0
-	}
-	if !c.fits(l) {
-		*c = carry{first: l.entries[0].at, last: l.entries[len(l.entries)-1].at}
+	if c.remnants != remnants || !c.fits(l) {
+		*c = carry{remnants: remnants}
+		c.ends = endsOf(c.runs(l))
 	}
 	var links []link
 	var left int
-	for _, e := range l.entries[len(c.places):] {
-		if left += int(e.at.Length); left > maxBytes {
+	for r, index := range c.left(l) {
+		at := r.placeOf(index)
+		if left += int(at.Length); left > maxBytes {
 			return 0
 		} else if left <= pieceBytes || links == nil {
-			links, bytes = append(links, link{at: e.at}), left
+			links, bytes = append(links, link{at: at}), left
 		}
 	}
 	var entries []*raftpb.Entry
@@ -65,29 +108,71 @@ func (g *Group) Carry(before uint32, maxBytes int) (bytes int) {
 }
 
 func (g *Group) appendAgain(entries []*raftpb.Entry) {
-	l, c := g.log, &g.carry
-	for _, e := range entries {
-		at := pointOf(e)
-		h := Header{Shard: l.shard, Point: at, PrevTerm: l.pointAt(at.Index - 1).Term, Type: e.GetType(), class: l.classAt(at.Index)}
+	l, c, whole := g.log, &g.carry, true
+	for r, index := range c.left(l) {
+		if whole = len(entries) > 0; !whole {
+			break
+		}
+		e := entries[0]
+		h := Header{Shard: l.shard, Point: pointOf(e), PrevTerm: r.pointAt(index - 1).Term, Type: e.GetType(), class: r.classAt(index)}
+		if c.remnants && index-1 == r.base.Index {
+			h.class = remnantStart
+		} else if c.remnants {
+			h.class = remnantRest
+		}
 		l.head = wire.Append(l.head[:0], &h)
-		l.echoAt = l.disk.Append(l.head, e.GetData())
-		c.places = append(c.places, l.echoAt)
+		c.places, entries = append(c.places, l.disk.Append(l.head, e.GetData())), entries[1:]
 	}
-	old, whole := run{l.base, slices.Clone(l.entries)}, len(c.places) == len(l.entries)
+	if !c.remnants {
+		l.echoAt = c.places[len(c.places)-1]
+	}
+	old := run{l.base, slices.Clone(l.entries)}
 	g.env.AfterSync(func() {
 		if c.busy = false; !whole {
 			return
 		}
-		for i, e := range old.entries {
-			if at := old.pointAt(old.base.Index + Index(i+1)); l.has(at) && l.placeOf(at.Index) == e.at {
-				l.move(at.Index, c.places[i])
-			}
+		if !c.remnants {
+			g.moveLog(old, c.places)
+		} else if c.fits(l) {
+			g.moveRemnants(c.places)
 		}
-		g.offering.follow(old.entries, c.places)
-		if *c = (carry{}); l.synced.Before(l.echoAt) {
-			l.synced = l.echoAt
-		}
+		*c = carry{}
 	})
+}
+
+// moveLog turns to the new places of those entries that the log still has.
+func (g *Group) moveLog(old run, places []wal.Location) {
+	l := g.log
+	for i, e := range old.entries {
+		if at := old.pointAt(old.base.Index + Index(i+1)); l.has(at) && l.placeOf(at.Index) == e.at {
+			l.move(at.Index, places[i])
+		} else if slices.ContainsFunc(l.remnants, func(r run) bool { return r.has(at) }) {
+			places[i] = e.at // an offering stays with the remnant, and follows that
+		}
+	}
+	if g.offering.follow(old.entries, places); l.synced.Before(l.echoAt) {
+		l.synced = l.echoAt
+	}
+}
+
+func (g *Group) moveRemnants(places []wal.Location) {
+	for _, r := range g.log.remnants {
+		g.offering.follow(r.entries, places)
+		for i := range r.entries {
+			r.entries[i].at = places[i]
+		}
+		places = places[len(r.entries):]
+	}
+}
+
+// replayRemnant takes an entry of one that was carried.
+func (l *Log) replayRemnant(h Header, at wal.Location) {
+	prev := Point{h.PrevTerm, h.Point.Index - 1}
+	if h.class == remnantStart || l.found.carried == 0 || l.remnants[l.found.carried-1].last() != prev {
+		l.remnants = append(l.remnants, run{base: prev})
+		l.found.carried = len(l.remnants)
+	}
+	l.remnants[l.found.carried-1].add(h, at)
 }
 
 // endsInEcho reports that the last of the log's entries on the disk may be an echo that is not whole.

@@ -1,10 +1,14 @@
 package group
 
 import (
+	"fmt"
 	"log/slog"
 	"math"
+	"math/rand/v2"
 	"slices"
 	"testing"
+
+	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/homestead-db/homestead/internal/base/wire"
 	"github.com/homestead-db/homestead/internal/lab/knownbug"
@@ -154,14 +158,128 @@ func TestARemnantKeepsWhatTheLogLacks(t *testing.T) {
 }
 
 func TestAnOverwrittenTailIsCarriedWithItsLog(t *testing.T) {
-	knownbug.Expect(t, "remnants-pin-the-log", func(tb testing.TB) {
-		r, _ := heavyReplica(t)
-		r.log.truncate(100)
-		for range 3 {
-			r.carryPiece()
+	r, _ := heavyReplica(t)
+	r.log.truncate(100)
+	for range 3 {
+		r.carryPiece()
+	}
+	if segment, _ := r.log.SegmentAfter(0); segment <= heavyEntries || len(linksOf(r.log.remnants)) != heavyEntries-100 {
+		t.Errorf("the log needs segment %d, and offers %d entries", segment, len(linksOf(r.log.remnants)))
+	}
+}
+
+// overwrite replaces the log's entries from an index on with some of a later term.
+func (r *replica) overwrite(term Term, first, last Index) {
+	for index := first; index <= last; index++ {
+		r.log.synced = r.log.append([]*raftpb.Entry{newEntry(Point{term, index}, raftpb.EntryNormal, []byte{byte(term), byte(index)})}, 0)
+	}
+}
+
+// restartFrom starts a replica on what a heavy disk has between two segments.
+func (d *countingDisk) restartFrom(t *testing.T, first, last uint32) (*replica, *countingDisk) {
+	disk := &countingDisk{records: slices.Clone(d.records[:last]), released: first}
+	r, l := &replica{marks: memoryMarks{}}, NewLog(0, heavyDisk{disk}, func(err error) { t.Fatal(err) })
+	for segment := first; segment <= last; segment++ {
+		var h Header
+		if _, err := wire.DecodePrefix(disk.records[segment-1], &h); err != nil {
+			t.Fatal(err)
 		}
-		if segment, _ := r.log.SegmentAfter(0); segment <= heavyEntries || len(linksOf(r.log.remnants)) != heavyEntries-100 {
-			tb.Errorf("the log needs segment %d, and offers %d entries", segment, len(linksOf(r.log.remnants)))
+		l.Replay(h, wal.Location{Segment: segment, Length: 1 << 20})
+	}
+	l.Replayed(wal.Location{})
+	r.Group = New(Config{
+		Self: 3, Checkpoint: Checkpoint{Members: founders}, Log: l, Marks: r.marks,
+		Env: r, Machine: idleMachine{}, Logger: slog.New(slog.DiscardHandler),
+	})
+	r.drain()
+	return r, disk
+}
+
+func (l *Log) describe(links []link) (all []string) {
+	for _, e := range l.load(slices.Clone(links)) {
+		all = append(all, fmt.Sprint(pointOf(e), e.GetData()))
+	}
+	return all
+}
+
+// The disk lets go of any segments that are not needed, and a crash costs it any part of the last piece.
+func TestCarriesAndCrashesChangeNeitherTheLogNorItsRemnants(t *testing.T) {
+	for seed := range uint64(300) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		r, disk := heavyReplica(t)
+		for term := range Term(1 + random.IntN(3)) {
+			first := 2 + Index(random.IntN(int(r.log.last().Index-1)))
+			r.overwrite(2+term, first, first+Index(random.IntN(60)))
+		}
+		log, remnants := r.log.describe(linksOf([]run{r.log.run})), r.log.describe(linksOf(r.log.remnants))
+		slices.Sort(remnants)
+		disk.released = 1
+		carry := func(before uint32) bool {
+			defer r.drain()
+			return r.Carry(before, math.MaxInt) > 0
+		}
+		for range 12 {
+			synced := len(disk.records)
+			if carry(uint32(synced + 1)); random.IntN(4) == 0 {
+				r, disk = disk.restartFrom(t, disk.released, uint32(synced+random.IntN(len(disk.records)-synced+1)))
+			} else if needed, _ := r.log.SegmentAfter(0); needed > disk.released {
+				disk.released += uint32(random.IntN(int(needed-disk.released) + 1))
+			}
+		}
+		horizon := uint32(len(disk.records) + 1)
+		for range 12 {
+			carry(horizon)
+		}
+		if needed, _ := r.log.SegmentAfter(0); needed < horizon {
+			t.Fatalf("seed %d: segment %d is needed, behind %d", seed, needed, horizon)
+		}
+		for _, first := range []uint32{disk.released, horizon} {
+			again, _ := disk.restartFrom(t, first, uint32(len(disk.records)))
+			l := again.log
+			if got := l.describe(linksOf([]run{l.run})); !slices.Equal(got, log) || again.lacking() {
+				t.Fatalf("seed %d: the log has %v, and had %v", seed, got, log)
+			}
+			got := l.describe(linksOf(l.remnants))
+			if slices.Sort(got); len(got) > 2*len(remnants) || !slices.Equal(slices.Compact(got), remnants) { // an original may span several
+				t.Fatalf("seed %d: the remnants have %v, and had %v", seed, got, remnants)
+			}
+			if needed, _ := l.SegmentAfter(0); needed < horizon {
+				t.Fatalf("seed %d: after a start, segment %d is needed, behind %d", seed, needed, horizon)
+			}
+		}
+	}
+}
+
+func TestAnOfferingFollowsItsRemnantsInTheirOrder(t *testing.T) {
+	r, disk := heavyReplica(t)
+	r.overwrite(2, 100, 120)
+	r.overwrite(3, 110, 111)
+	r.offering = offering{links: linksOf(r.log.remnants)}
+	want, horizon := r.log.describe(r.offering.links), uint32(len(disk.records)+1)
+	for r.Carry(horizon, math.MaxInt) > 0 {
+		r.drain()
+	}
+	if disk.released = horizon; !slices.Equal(r.log.describe(r.offering.links), want) {
+		t.Errorf("it offers %v, and not %v", r.log.describe(r.offering.links), want)
+	}
+	for first := uint32(1); first <= horizon; first++ {
+		again, _ := disk.restartFrom(t, first, uint32(len(disk.records)))
+		if got := again.log.describe(linksOf(again.log.remnants)); !slices.Equal(got, want) {
+			t.Fatalf("a start from segment %d offers %v, and not %v", first, got, want)
+		}
+	}
+}
+
+func TestARunThatDamageHasCutOffIsCarried(t *testing.T) {
+	r, _ := heavyReplica(t)
+	l := r.log
+	l.strays, l.entries, l.lost = []run{{l.pointAt(110), l.entries[110:]}}, l.entries[:100:100], l.last()
+	for range 3 {
+		r.carryPiece()
+	}
+	knownbug.Expect(t, "remnants-pin-the-log", func(t testing.TB) {
+		if segment, _ := l.SegmentAfter(0); segment <= heavyEntries {
+			t.Errorf("the log needs segment %d", segment)
 		}
 	})
 }

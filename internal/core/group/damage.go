@@ -26,12 +26,16 @@ type findings struct {
 	seenAt   wal.Location // where that lies
 	damageAt wal.Location // the disk's last damage, if any
 	echo     echo
+	carried  int // one past the index of the last remnant that had been carried
 }
 
 // Replay takes a record that is on the disk. An entry replaces any that it overwrote.
 func (l *Log) Replay(h Header, at wal.Location) {
 	if h.class == memoryNote {
 		l.memory, l.memoryAt = h.memory, at
+		return
+	} else if h.class.ofRemnant() {
+		l.replayRemnant(h, at)
 		return
 	}
 	l.found.seenAt = at
@@ -54,8 +58,10 @@ func (l *Log) Replay(h Header, at wal.Location) {
 	}
 }
 
-// Repeats reports whether a record is an entry that the replay has met already.
-func (l *Log) Repeats(h Header) bool { return h.class <= blank && l.find(h.Point) != nil }
+// Repeats reports whether a record is an entry that the replay has met already, or a remnant that was carried.
+func (l *Log) Repeats(h Header) bool {
+	return h.class <= blank && l.find(h.Point) != nil || h.class.ofRemnant()
+}
 
 // Replayed ends the replay, and says where the disk's last damage lies.
 func (l *Log) Replayed(damage wal.Location) {

@@ -15,7 +15,7 @@ import (
 // a run that damage has cut off, or a generation that came to nothing.
 //
 // A replica therefore keeps what its log gives up, as remnants, until its group is out of doubt.
-// Nothing is written for that: the entries are still on the disk, and a replay finds them again.
+// The entries are still on the disk, and a replay finds them again. Old ones are carried forward.
 //
 // The leader of a generation that has to recover canvasses its voters for those entries, and its
 // machine grafts what it can use of them onto the log. Until then each counts as absent.
@@ -81,6 +81,7 @@ func (l *Log) dropStrays() {
 
 // dropCopies leaves out of the remnants what the log itself has: a replay may meet the end of a log
 // before the whole of it, which was carried forward. If the log gives those up they are kept again.
+// It also leaves one of each remnant that was met twice, and puts them in the order of their ends.
 func (l *Log) dropCopies() {
 	found := l.remnants
 	l.remnants = nil
@@ -88,8 +89,19 @@ func (l *Log) dropCopies() {
 		for len(r.entries) > 0 && l.has(r.pointAt(r.base.Index+1)) {
 			r = run{r.pointAt(r.base.Index + 1), r.entries[1:]}
 		}
-		l.keep(r)
+		if len(r.entries) > 0 && !slices.ContainsFunc(l.remnants, r.givesWayTo) {
+			l.remnants = slices.DeleteFunc(l.remnants, func(other run) bool { return other.givesWayTo(r) })
+			l.keep(r)
+		}
 	}
+	sort.SliceStable(l.remnants, func(i, j int) bool { return l.remnants[i].last().Before(l.remnants[j].last()) })
+}
+
+// givesWayTo reports whether a remnant is the end of another, a carry of it that was cut short, or its older twin.
+func (r *run) givesWayTo(other run) bool {
+	first := r.base.Index + 1
+	return other.has(r.pointAt(first)) && other.has(r.last()) && (other.last() == r.last() || r.classAt(first).ofRemnant()) &&
+		(len(r.entries) < len(other.entries) || r.placeOf(first).Before(other.placeOf(first)))
 }
 
 func (e stored) mayHaveWrites() bool { return e.class != blank && !e.changes }
@@ -111,7 +123,7 @@ type offering struct {
 	moves   int
 }
 
-// follow turns to the places that a log's entries have been carried to, as the old ones will be released.
+// follow turns to the places that a run's entries have been carried to, as the old ones will be released.
 func (o *offering) follow(old []stored, places []wal.Location) {
 	for i, offered := range o.links {
 		j := sort.Search(len(old), func(j int) bool { return !old[j].at.Before(offered.at) })

@@ -45,7 +45,12 @@ const (
 	lossNote
 	// Nor is this, which holds the replica's Memory.
 	memoryNote
+	// These are entries that the log has given up, as they are carried forward: a run's first, and its others.
+	remnantStart
+	remnantRest
 )
+
+func (c class) ofRemnant() bool { return c == remnantStart || c == remnantRest }
 
 // Establish is Propose for data that makes the log supersede all others. It reports
 // false, and does nothing, while a change of members or an earlier call is under way.
