@@ -8,6 +8,16 @@
 
 **Cost.** None for sound data. Damaged data is read up to twice, and each damaged place in a table took a second or two. The first attempt began its search with a step far below a key's last byte, and took three times as long.
 
-**Still open.** A seek reads a block of every layer, so the copy lacks what any table has in the range of a damaged block. That range is wide if the table is small, or its index is damaged. Those keys are in the `.as-saved` files, which no cluster serves. An older table's value may be out of date, but a newer one's could be had by reading each table alone. That was not tried. `ONCE` ids behind a damaged one are left out too.
+**Tests.** `TestTheCopyThatIsSetAsideGoesOnBehindDamage` and `storage/damaged_data_set_aside_cannot_be_read.py`.
 
-**Tests.** `TestTheCopyThatIsSetAsideGoesOnBehindDamage` and `storage/damaged_data_set_aside_cannot_be_read.py`. `TestADamagedBlockCostsTheCopyThatIsSetAsideNoOtherTablesKeys` is expected to fail.
+## Other tables' keys in the range of the block
+
+A seek reads a block of every layer, so the copy lacked what any table had in the range of a damaged block. That range is wide if the table is small.
+
+**Fix.** In such a range each table is read alone, but only for its keys (`store/glean.go`). Each value comes from Pebble's own lookup, as for any read. That stops at the newest layer that has the key, and passes the damaged table only if its filter lacks the key. So no replaced or deleted value comes back, and no code of ours merges layers.
+
+**Cost.** None for sound data. In the range, a lookup for each key. The filter takes about one absent key in a hundred for present, and that key is left out, as the block may have replaced it.
+
+**Tests.** `TestTheCopyThatIsSetAsideHasWhatCanBeReadAndNothingOld` spoils a random place in layers of puts, patches, deletions and drops. `TestADamagedBlockCostsTheCopyThatIsSetAsideNoOtherTablesKeys` had failed for another reason than it said: its block also had the last checkpoint's stamp, so the shard did not open at all. It now has a later checkpoint, and allows the block's own four keys to be lost.
+
+**Still open.** If a table's index or its list of dropped ranges is damaged, no lookup passes that table. Only newer tables' keys are then kept in its range. Its blocks could be found without the index, which was not tried. A second table that is damaged in the same range gives no keys behind that place. `ONCE` ids behind a damaged one are left out too. `TestADamagedIndexCostsTheCopyThatIsSetAsideNoKeys` is expected to fail.

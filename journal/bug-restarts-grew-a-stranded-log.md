@@ -10,7 +10,7 @@ After some restarts under load, two nodes let go of no more log: 1,056 MiB, with
 
 **Fix.** A start leaves out of its remnants the entries that the log itself has. Nothing is lost by that: a recovery asks for the log too, and whatever the log later gives up becomes a remnant then.
 
-**Rejected.** Letting remnants keep no segments. They may be the only copy of a confirmed write, so those that the log lacks [still do](bug-remnants-pin-the-log.md).
+**Rejected.** Letting remnants keep no segments. They may be the only copy of a confirmed write, so those that the log lacks [are carried too](bug-remnants-pin-the-log.md).
 
 ## Each start carried more
 

@@ -8,6 +8,21 @@
 
 **Cost.** Eight bytes in a marker, which no release has written. A replica that replays several misfits of one name from the log after their verdict can open one more dispute.
 
-**Still open.** A second misfit is excused if its patch should give the very bytes that were lost, and no other dispute came between. Ending the excuse when the name is written would cover that, but it would have to be saved with each checkpoint and travel with each copy. That was not tried.
+**Tests.** `TestAVerdictExcusesNoLaterMisfitOfTheName` and `storage/excused_name_hides_a_second_misfit.py`.
 
-**Tests.** `TestAVerdictExcusesNoLaterMisfitOfTheName` and `storage/excused_name_hides_a_second_misfit.py`. `TestAVerdictExcusesNoLaterMisfitWithTheSameResult` is expected to fail.
+## A second misfit with the same result
+
+A patch that should give the very bytes that were lost left the same marker, and was excused too.
+
+**Fix.** A delta's hash has a spare bit, so each result has two names. A home has the verdict before it orders anything, and takes the other name if the marker would be an excused one. Replicas need no more state.
+
+| Option | Verdict |
+|---|---|
+| End the excuse when the name is written | It must be saved, and travel with each copy. A reader of an older snapshot would open a needless dispute. |
+| Log such a change whole | A home that is wrong again would overwrite the sound values, unnoticed. |
+
+**Cost.** 63 bits of the hash are compared. While a verdict excuses anything, a home hashes each patch's name.
+
+**Test.** `TestAVerdictExcusesNoLaterMisfitWithTheSameResult`. It used to apply a patch that was made before the verdict, which no home orders after one. It now has a home with the verdict make it.
+
+**Not shown on real processes.** Two scripts, with a hash and with a long string, failed to show it without the fix, and were dropped. A record has a random version, a member's name has a random id, and the commands that were looked at read a member before they change it. So it may be that only the store's own interface could reach it.

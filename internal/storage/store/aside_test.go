@@ -4,9 +4,12 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/homestead-db/homestead/internal/base/topology"
 )
 
 // Each damage is to the first thing of its kind that a copy reads.
@@ -46,7 +49,7 @@ func TestDamageCostsDataThatIsSetAsideOnlyWhatItTouches(t *testing.T) {
 				check(sh.store.Close())
 			}
 		}
-		if most != before {
+		if most < before {
 			t.Errorf("%d keys could be read, and %d are set aside", before, most)
 		}
 	}
@@ -55,6 +58,10 @@ func TestDamageCostsDataThatIsSetAsideOnlyWhatItTouches(t *testing.T) {
 // setAsideDamaged spoils a text in the shard's files, and returns what the copy that is set aside then has.
 func setAsideDamaged(disk *vfs.MemFS, text string) content {
 	flipBit(disk, filesIn(disk, testVolume, "*"), text)
+	return setAside(disk)
+}
+
+func setAside(disk *vfs.MemFS) content {
 	sh := openTestShard(disk)
 	check(sh.Apply(appendPut(nil, testSlots.First, Records, []byte("unsaved"), []byte("yes"))))
 	check(sh.Keepsake([]byte("meta")).Write())
@@ -117,5 +124,94 @@ func TestTheCopyThatIsSetAsideGoesOnBehindDamage(t *testing.T) {
 				}
 			}
 		}
+	}
+}
+
+func TestADamagedBlockCostsTheCopyThatIsSetAsideNoOtherTablesKeys(t *testing.T) {
+	disk, want := diskOfTables(upTo(9999)[1:], []int{0, 9999}, nil) // the last has the stamp, without which nothing opens
+	got := setAsideDamaged(disk, scrambled(Records, 9999)[50:70])
+	if lost := len(want) - len(got); lost != 4 { // 2 of Records, and 2 pointers
+		t.Errorf("a block of 4 keys costs %d", lost)
+	}
+}
+
+// layeredDisk has several checkpoints that put, patch, delete and drop the same keys. Some have been merged.
+func layeredDisk(t *testing.T, random *rand.Rand) (*vfs.MemFS, content) {
+	disk := vfs.NewMem()
+	sh := openTestShard(disk)
+	for layer := range 2 + random.IntN(4) {
+		for range 1 << random.IntN(9) {
+			var tx Tx
+			pending, space := sh.NewPending(), []Space{Records, Members, History}[random.IntN(3)]
+			key := fmt.Appendf(nil, "\x00\x00\x00\x00{u}%03d", random.IntN(100))
+			pending.Begin(&tx, testSlots.First+topology.Slot(random.IntN(2)))
+			switch old, ok := tx.Get(space, key); {
+			case ok && random.IntN(4) == 0:
+				tx.Delete(space, key)
+			case ok && space == Members && random.IntN(8) == 0:
+				tx.DropMembers(key[:len(key)-1])
+			case ok && random.IntN(2) == 0:
+				tx.Put(space, key, fmt.Append(slices.Clone(old), random.Uint32()))
+			default:
+				tx.Put(space, key, []byte(scrambled(space, random.IntN(1<<16))))
+			}
+			effects := pending.Commit(&tx, 1, nil)
+			check(errors.Join(tx.End(), sh.Apply(effects)))
+			if random.IntN(2) == 0 {
+				sh.Forget(testSlots.First, func() bool { return true }) // so that patches reach the tables
+			}
+		}
+		if check(sh.Freeze([]byte("meta")).Write()); layer == 1 && random.IntN(2) == 0 {
+			check(sh.index().merge(t.Context(), spanOfBanks(0, 1)))
+		}
+	}
+	want := must(dump(sh))
+	check(sh.store.Close())
+	want[contentKey(testSlots.First, Records, []byte("unsaved"))] = "yes"
+	return disk, want
+}
+
+func TestTheCopyThatIsSetAsideHasWhatCanBeReadAndNothingOld(t *testing.T) {
+	partial := 0
+	for seed := range uint64(10) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		disk, want := layeredDisk(t, random)
+		tables := slices.Sorted(slices.Values(filesIn(disk, testVolume, "*"+tableSuffix)))
+		file := must(disk.OpenReadWrite(tables[random.IntN(len(tables))], ""))
+		must(file.WriteAt([]byte("spoil"), random.Int64N(must(file.Stat()).Size()-5)))
+		check(file.Close())
+
+		sh, readable := openTestShard(disk), content{}
+		if sh.Lost() { // its last checkpoint cannot be read
+			check(sh.store.Close())
+			continue
+		}
+		for key := range want {
+			var tx Tx
+			var value []byte
+			if sh.Read(&tx, slotOfKey([]byte(key)), func() {
+				value, _ = tx.Get(Space(key[slotKeyBytes]), []byte(key[slotKeyBytes+1:]))
+			}) == nil && value != nil {
+				readable[key] = string(value)
+			}
+		}
+		check(sh.store.Close())
+		got := setAside(disk)
+		if len(got) < len(want) {
+			partial++
+		}
+		for key, value := range got {
+			if want[key] != value {
+				t.Fatalf("seed %d: %q is old", seed, key)
+			}
+		}
+		for key := range readable {
+			if _, kept := got[key]; !kept {
+				t.Fatalf("seed %d: %q could be read, and is left out", seed, key)
+			}
+		}
+	}
+	if partial < 3 {
+		t.Errorf("only %d copies met damage", partial)
 	}
 }

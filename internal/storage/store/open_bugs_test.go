@@ -7,6 +7,8 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/sstable"
+
 	"github.com/homestead-db/homestead/internal/lab/knownbug"
 )
 
@@ -53,12 +55,17 @@ func TestATableOfFormat4ThatDecaysWhileOpenFailsNoCheckpoint(t *testing.T) {
 	})
 }
 
-func TestADamagedBlockCostsTheCopyThatIsSetAsideNoOtherTablesKeys(t *testing.T) {
-	disk, want := diskOfTables(upTo(100)[1:], []int{0, 100})
-	got := setAsideDamaged(disk, scrambled(Records, 100)[50:70])
+func TestADamagedIndexCostsTheCopyThatIsSetAsideNoKeys(t *testing.T) {
+	disk, want := diskOfTables(upTo(100)[1:], []int{0, 100}, nil)
+	name := filesIn(disk, testVolume, "*"+tableSuffix)[1]
+	table := must(sstable.NewReader(t.Context(), must(sstable.NewSimpleReadable(must(disk.Open(name)))), sstable.ReaderOptions{}))
+	index := must(table.Layout()).Index[0]
+	check(table.Close())
+	must(must(disk.OpenReadWrite(name, "")).WriteAt(make([]byte, index.Length), int64(index.Offset)))
+	got := setAside(disk)
 	knownbug.Expect(t, "damage-cut-short-what-was-set-aside", func(t testing.TB) {
-		if lost := len(want) - len(got); lost > 2 {
-			t.Errorf("a block of 2 keys costs %d", lost)
+		if lost := len(want) - len(got); lost > 0 {
+			t.Errorf("it costs %d", lost)
 		}
 	})
 }

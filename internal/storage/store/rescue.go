@@ -14,14 +14,14 @@ const (
 )
 
 // A rescue reads what is left of a damaged snapshot. It leaves out damaged entries of history files, the
-// outcomes from the first damaged one on, and all that the base has in the range of a damaged block.
+// outcomes from the first damaged one on, and the keys whose newest value may be in a damaged block.
 type rescue struct{ *Snapshot }
 
 // rescue takes over a snapshot that has a base, and no other user.
 func (sn *Snapshot) rescue() rescue {
 	p := sn.base.base.(*pass)
 	p.rewind()
-	p.pinned = skipping{p.pinned}
+	p.pinned = skipping{p.pinned, sn.base.shard.index()}
 	sn.misfits = new(misfits) // a patch of a value that is left out is none
 	return rescue{sn}
 }
@@ -75,45 +75,100 @@ func withoutMarkers(chunk []byte) (effects []byte) {
 }
 
 // skipping is a pinned base for a pass, whose iterators go on behind damage.
-type skipping struct{ pinned }
+type skipping struct {
+	pinned
+	live base // which has had no checkpoint that the snapshot lacks
+}
 
 func (s skipping) iterate(within span) (iterator, error) {
 	it, err := s.pinned.iterate(within)
 	if err != nil {
 		return nil, err
 	}
-	return &skipper{iterator: it, base: s.pinned, within: within}, nil
+	return &skipper{iterator: it, base: s, within: within}, nil
 }
 
+// A skipper leaves each hole to a gleaner. That is a span in which a seek fails, as it reads a block of every layer.
 type skipper struct {
 	iterator
-	base   pinned
-	within span
-	last   []byte
-	err    error // other than damage
+	base    skipping
+	within  span
+	hole    span     // the last that was found
+	gleaner *gleaner // while it is in that
+	last    []byte
+	err     error // other than damage
 }
 
 func (s *skipper) First() bool { return s.SeekGE(s.within.start) }
 
 func (s *skipper) SeekGE(key []byte) bool {
-	return s.iterator.SeekGE(key) || s.damaged() && s.skip(key)
+	if s.leaveHole(); s.hole.has(key) {
+		return s.enterHole(key)
+	}
+	return s.iterator.SeekGE(key) || s.damaged() && s.findHole(key, key)
 }
 
 func (s *skipper) Next() bool {
+	if s.gleaner != nil {
+		return s.gleaner.next() || s.passHole()
+	}
 	s.last = append(s.last[:0], s.Key()...)
-	return s.iterator.Next() || s.damaged() && s.skip(s.last)
+	return s.iterator.Next() || s.damaged() && s.findHole(s.last, append(s.last, 0))
+}
+
+func (s *skipper) Key() []byte {
+	if s.gleaner != nil {
+		return s.gleaner.key
+	}
+	return s.iterator.Key()
+}
+
+func (s *skipper) ValueAndErr() ([]byte, error) {
+	if s.gleaner != nil {
+		return s.gleaner.value, nil
+	}
+	return s.iterator.ValueAndErr()
 }
 
 func (s *skipper) Error() error { return s.err }
 
-func (s *skipper) Close() error { return errors.Join(s.err, s.iterator.Close()) }
+func (s *skipper) Close() error {
+	s.leaveHole()
+	return errors.Join(s.err, s.iterator.Close())
+}
+
+// findHole follows a move that has failed at or after some key, and was to reach start or more.
+func (s *skipper) findHole(after, start []byte) bool {
+	if s.hole = (span{bytes.Clone(start), s.within.end}); s.skip(after) {
+		s.hole.end = bytes.Clone(s.iterator.Key())
+	}
+	return s.enterHole(s.hole.start)
+}
+
+func (s *skipper) enterHole(from []byte) bool {
+	if tables, ok := s.base.live.(*pebbleBase); ok && s.err == nil {
+		s.gleaner = tables.glean(span{bytes.Clone(from), s.hole.end})
+	}
+	return s.gleaner != nil && s.gleaner.next() || s.passHole()
+}
+
+func (s *skipper) passHole() bool {
+	s.leaveHole()
+	return s.err == nil && s.within.has(s.hole.end) && s.SeekGE(s.hole.end)
+}
+
+func (s *skipper) leaveHole() {
+	if s.gleaner != nil {
+		s.err, s.gleaner = errors.Join(s.err, s.gleaner.close()), nil
+	}
+}
 
 // damaged reports whether that is why a move has failed. An iterator that has met an error is replaced.
 func (s *skipper) damaged() bool {
 	if s.err != nil || s.iterator.Error() == nil {
 		return false
 	}
-	fresh, err := s.base.iterate(s.within)
+	fresh, err := s.base.pinned.iterate(s.within)
 	if err == nil {
 		err, s.iterator = unlessDamage(s.iterator.Close()), fresh
 	}

@@ -1,5 +1,5 @@
 """kept_log is "the most log that a node keeps". In a region of five, a leader logs some entries alone, and the next one overwrites them. Soon after,
-two nodes die for good, and the former leader is restarted. It finds those entries again, and keeps them, with all the log behind them, until its cell is led.
+two nodes die for good, and the former leader is restarted. It finds those entries again, and must not keep all the log behind them until its cell is led.
 --control: it is not restarted."""
 from lib.real import *
 
