@@ -197,7 +197,7 @@ func (d *countingDisk) restartFrom(t *testing.T, first, last uint32) (*replica, 
 
 func (l *Log) describe(links []link) (all []string) {
 	for _, e := range l.load(slices.Clone(links)) {
-		all = append(all, fmt.Sprint(pointOf(e), e.GetData()))
+		all = append(all, fmt.Sprintf("%v %x", pointOf(e), e.GetData()))
 	}
 	return all
 }
