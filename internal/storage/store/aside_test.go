@@ -128,10 +128,22 @@ func TestTheCopyThatIsSetAsideGoesOnBehindDamage(t *testing.T) {
 }
 
 func TestADamagedBlockCostsTheCopyThatIsSetAsideNoOtherTablesKeys(t *testing.T) {
-	disk, want := diskOfTables(upTo(9999)[1:], []int{0, 9999}, nil) // the last has the stamp, without which nothing opens
-	got := setAsideDamaged(disk, scrambled(Records, 9999)[50:70])
-	if lost := len(want) - len(got); lost != 4 { // 2 of Records, and 2 pointers
-		t.Errorf("a block of 4 keys costs %d", lost)
+	// The block has 2 keys of Records, and 2 pointers. A filter cannot rule out every other key of a long range.
+	for last, mostLost := range map[int]int{100: 4, 9999: 200} {
+		disk, want := diskOfTables(upTo(last)[1:], []int{0, last}, nil) // nothing opens without the last one's stamp
+		got := setAsideDamaged(disk, scrambled(Records, last)[50:70])
+		if lost := len(want) - len(got); lost > mostLost {
+			t.Fatalf("a block of 4 keys costs %d", lost)
+		}
+		sh := openTestShard(disk)
+		for key, value := range want {
+			if kept, ok := got[key]; ok && kept != value {
+				t.Errorf("%q is wrong", key)
+			} else if !ok && sh.get([]byte(key), func([]byte) {}) == nil {
+				t.Errorf("%q can be read, and is left out", key)
+			}
+		}
+		check(sh.store.Close())
 	}
 }
 
