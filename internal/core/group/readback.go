@@ -16,15 +16,21 @@ func (g *Group) readBack(indexes iter.Seq[Index], maxBytes int, done func([]*raf
 		if maxBytes <= 0 || index < g.log.First() || index > g.log.last().Index {
 			break
 		}
-		next := link{at: g.log.placeOf(index)}
-		if g.log.cached(index) { // and perhaps not yet on the disk
-			next.entry = g.log.entry(index)
-		}
+		next := g.log.linkTo(index)
 		links = append(links, next)
 		maxBytes -= int(next.at.Length) + entryOverheadBytes
 	}
 	var entries []*raftpb.Entry
 	g.env.Background(func() { entries = g.log.load(links) }, func() { done(entries) })
+}
+
+// linkTo returns what load needs for an entry. One that is cached may not be on the disk yet.
+func (l *Log) linkTo(index Index) link {
+	next := link{at: l.placeOf(index)}
+	if l.cached(index) {
+		next.entry = l.entry(index)
+	}
+	return next
 }
 
 // ReadBack is readBack for the machine: done gets the entries' data by index.

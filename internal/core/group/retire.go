@@ -43,8 +43,8 @@ func (g *Group) leave(successors Members) {
 func (g *Group) setAside() {
 	g.machine.Presume()
 	for index := g.applied.Index + 1; g.log.base.Index < index && index <= g.log.last().Index; index++ {
-		if e := g.log.entries[index-g.log.base.Index-1]; e.mayHaveWrites() {
-			for _, loaded := range g.log.load([]link{{at: e.at}}) {
+		if g.log.entries[index-g.log.base.Index-1].mayHaveWrites() {
+			for _, loaded := range g.log.load([]link{g.log.linkTo(index)}) {
 				g.machine.Apply(g.log.pointAt(index), loaded.GetData())
 			}
 		}
