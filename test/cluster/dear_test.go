@@ -109,7 +109,7 @@ func TestLongReadBesideAWriter(t *testing.T) {
 	})
 	for range 3 {
 		w.eventually("a long read is answered", func() error {
-			n, err := w.at(w.leaderOf(usWest, set)).WithTimeout(patience).Do(w.Context(), "ZINTERCARD", 2, set, set).Int()
+			n, err := w.do(w.leaderOf(usWest, set), "ZINTERCARD", 2, set, set).Int()
 			if n != members && !hasCode(err, "TRYAGAIN") { // as a starved machine may say
 				w.Fatalf("got %d, %v", n, err)
 			}

@@ -57,8 +57,7 @@ func (f forwarding) ReadInBackground(r *forward.Request, done func(forward.Readi
 		turn = uint64(r.Stream)
 	}
 	reading, deadline := forward.Dear, r.Deadline
-	late := func() bool { return f.env.Now() >= deadline }
-	f.inTurn(turn, deadline, func() { reading = f.readDear(b, c, hash, late) }, func(bool) { done(reading, c.Result) })
+	f.inTurn(turn, deadline, func() { reading = f.readDear(b, c, hash, deadline) }, func(bool) { done(reading, c.Result) })
 }
 
 // inTurn does a partition's dear work in the background. Then done runs, if the replica still leads.

@@ -62,8 +62,10 @@ func (c *conn) enter(window *admission.Window, k *call.Call, bytes int, begun bo
 	if !b.shedding(c.now) { // or it is known to be live traffic, of which nothing is sent again
 		k.Round = c.resender.round
 	}
-	if k.Bulk = c.inBulk(bytes); !k.Bulk {
-		k.Waited = min(c.now-since, c.server.limits.roomTimeout)
+	if k.Bulk = c.inBulk(bytes); k.Bulk {
+		k.Waited = 0
+	} else { // a dear read may have run for longer already
+		k.Waited = max(k.Waited, min(c.now-since, c.server.limits.roomTimeout))
 	}
 	return seat, ok
 }

@@ -292,6 +292,43 @@ func TestAWaitInVainForATurnCountsAgainstTheRead(t *testing.T) {
 	p.expect("nil")
 }
 
+// The read ends only after its client has been answered, as one does that waits for a frozen disk.
+func TestADearReadIsRefusedAtItsDeadline(t *testing.T) {
+	b := &dearBackend{proceed: make(chan struct{})}
+	r := startRig(t, func(o *Options, l *limits) {
+		b.fakeBackend, o.Backend, l.dearTime = o.Backend.(*fakeBackend), b, defaultLimits.dearTime
+	})
+	defer close(b.proceed)
+	if defaultLimits.dearTime > call.Timeout {
+		t.Errorf("it may take %v", defaultLimits.dearTime)
+	}
+	p := r.dial()
+	p.play("SET dear " + strings.Repeat("x", 2*retainedBytes) + " -> OK") // whose charge must not be left behind
+	p.send("GET dear", "INCR k")
+	p.expect("-"+tryAgain+call.TooDear, "1")
+}
+
+func TestAllOfARunInVainCountsAgainstTheRead(t *testing.T) {
+	const roomTimeout = 10 * time.Millisecond
+	b := &dearBackend{proceed: make(chan struct{})}
+	r := startRig(t, func(o *Options, l *limits) {
+		b.fakeBackend, o.Backend, l.roomTimeout = o.Backend.(*fakeBackend), b, roomTimeout
+	})
+	r.backend.locked(func() { r.backend.far = true })
+	r.backend.hold()
+	p := r.dial()
+	p.send("GET dear")
+	eventually(t, "it runs", func() bool { return b.running.Load() == 1 })
+	time.Sleep(5 * roomTimeout)
+	close(b.proceed)
+	calls := r.backend.take(t, 1)
+	if calls[0].Waited < 5*roomTimeout {
+		t.Errorf("it has waited only %v", calls[0].Waited)
+	}
+	r.backend.answer(calls)
+	p.expect("nil")
+}
+
 func TestALargeReplyWaitsForTheCallsBeforeIt(t *testing.T) {
 	r := startRig(t, nil)
 	p, large := r.dial(), strings.Repeat("x", 2*retainedBytes)

@@ -1,6 +1,13 @@
 package server
 
-import "github.com/homestead-db/homestead/internal/base/budget"
+import (
+	"sync/atomic"
+	"time"
+
+	"github.com/homestead-db/homestead/internal/base/budget"
+	"github.com/homestead-db/homestead/internal/core/call"
+	"github.com/homestead-db/homestead/internal/sys/poll"
+)
 
 // tryRead answers the workspace's call from this node's own data, if that needs no waiting for
 // other nodes or for the disk.
@@ -27,26 +34,60 @@ func (c *conn) tryRead(s shape) bool {
 	return true
 }
 
+// A dearRead runs on a goroutine and in memory of its own, so that its connection can give up on it.
+// It looks at the clock only between steps, and may be sorting, or waiting for the disk.
+type dearRead struct {
+	call.Call
+	answered bool
+	charge   budget.Account
+	// Whichever of the run and its connection is done with it first sets parted. The other settles the charge.
+	parted atomic.Bool
+}
+
 // tryDearRead waits for the backend to give the read a turn, and charges its reply at once.
 func (c *conn) tryDearRead(s shape) (answered bool) {
-	w, buffers := c.work, c.server.budget
-	k := &w.call
-	k.Reply, k.Dear = nil, false
-	var charge budget.Account
-	defer charge.Settle(buffers, 0)
-	arrived := c.backlog.arrived
-	c.block(func() {
-		if answered = c.server.options.Backend.TryRead(k); answered && buffers.Refuses(len(k.Reply)) {
-			k.Result = c.server.overBudget()
-		}
-		charge.Settle(buffers, len(k.Reply))
-	})
-	if answered {
-		c.appendLargeReply(s, &w.session, &k.Result, c.queue.calls == 0)
-		c.flush()
-	} else { // so it is submitted, with what is left of its time
-		c.backlog.arrived = arrived
+	w, b := c.work, &c.backlog
+	k, arrived, since := &w.call, b.arrived, poll.Now()
+	if k.Reply, k.Dear = nil, false; !b.seatedInBulk(c.now) {
+		since = max(arrived, since-c.server.limits.roomTimeout)
 	}
-	k.Reply = nil
-	return answered
+	c.leaveLoop(k.Program.Size())
+	c.flush()
+	r, deadline := c.startDearRead(k, poll.Now()-since), since+c.server.limits.dearTime
+	timer := time.AfterFunc(deadline-poll.Now(), c.task.Wake)
+	c.await(func() bool { return r.parted.Load() || poll.Now() >= deadline })
+	timer.Stop()
+	ended := r.parted.Swap(true)
+	if ended {
+		defer r.charge.Settle(c.server.budget, 0)
+	}
+	switch now := poll.Now(); {
+	case ended && r.answered:
+		c.appendLargeReply(s, &w.session, &r.Result, c.queue.calls == 0)
+	case now >= deadline:
+		c.refuse(s, []byte(call.TooDear))
+	default: // so it is submitted, with what is left of its time
+		b.arrived, k.Waited = arrived, now-since
+		return false
+	}
+	c.flush()
+	return true
+}
+
+func (c *conn) startDearRead(k *call.Call, waited time.Duration) *dearRead {
+	server, task := c.server, c.task
+	r := &dearRead{Call: call.Call{Request: *k.Clone(), Waited: waited}}
+	r.charge.Settle(server.budget, r.Program.Size())
+	server.running.Go(func() {
+		r.answered = server.options.Backend.TryRead(&r.Call)
+		if r.charge.Settle(server.budget, 0); r.answered && server.budget.Refuses(len(r.Reply)) {
+			r.Result = server.overBudget()
+		}
+		if r.charge.Settle(server.budget, len(r.Reply)); r.parted.Swap(true) {
+			r.charge.Settle(server.budget, 0)
+		} else {
+			task.Wake()
+		}
+	})
+	return r
 }
