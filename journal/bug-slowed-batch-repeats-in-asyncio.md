@@ -21,6 +21,6 @@
 
 That costs availability. On such a node a large batch from any redis-py gets `TRYAGAIN:` for most of its requests, 56,780 of 60,000 in the script, though its client may have no timeout and would have been served whole. Nothing tells the two apart.
 
-**Left.** A disk that takes each megabyte within half a second, but the whole batch in more than the timeout, still holds the sender up. A limit on the total would refuse large batches on sound disks. A client that withholds its name is held up too.
+**Left.** A disk that takes each megabyte within half a second, but the whole batch in more than the timeout, still holds the sender up. A limit on the total would refuse large batches on sound disks. A client that withholds its name is held up too. And the one second can be too much for a batch that takes nearly its timeout to send anyway: on a busy machine, whose client needed 2.5 s for the script's batch even with a file, a timeout of 3 s still repeated it in two runs of five.
 
 **Tests.** `TestRedisPyIsNotHeldUpInSendingABatch`, `TestABatchThatTheDiskCannotTakeIsSlowed`, `TestTheSpoolOfAResetConnectionIsDropped`, `TestRedisPyIsNotHeldUpByAFullDisk`, `TestWithoutTheDiskABatchIsRefusedOnlyIfItIsBothLargeAndSlow`, `clients/slowed_batch_repeats_in_asyncio.py` and `clients/full_disk_repeats_an_asyncio_batch.py`. The test of the full disk had asked for the whole batch to run, which takes room that the node lacks, and had sent inline commands, which redis-py never does. It now checks that just the confirmed requests ran. `TestRedisPyIsNotHeldUpByASlowDisk` is expected to fail.

@@ -15,6 +15,14 @@
 
 **Not covered.** A nameless pipeline that opens with `info`, lasts 2 s, is kept up with, and arrives in whole requests: `TestAStopNeverSplitsAPipelineThatOpensAndSendsLikeIoredis`. The node sees just what a busy iovalkey would send.
 
-**Open, and new with this fix.** Another model showed that most polls also find a true iovalkey amid a request if its link is about half used, or waiting if it sends `SCAN`s. It is then refused for up to two minutes, where v0.5.0 refuses nothing. The fix stays, as one of the bugs that it cured wrote twice. `clients/stop_refuses_iovalkey_that_waits.py` is expected to fail.
+**A true iovalkey was still refused.** Another model showed that most polls also find one amid a request if its link is about half used, or waiting if it sends `SCAN`s. It was refused for up to two minutes, where v0.5.0 refuses nothing.
 
-**Tests.** `TestAStopSplitsNoBatchForOpeningLikeIoredis`, `clients/stop_refuses_older_ioredis.py` and `clients/info_first_repeats_a_slow_pipeline.py`. The first had modelled a batch as whole requests beside a deep backlog, which is just what the busy ioredis is. Its batch now ends amid requests, and is followed for twice as long.
+No better guess was found, so the wrong one now costs less. What keeps a pipeline whole is that the stop waits for it. A refusal only hurries it, and only if the node is behind. So such a connection is waited for as before, but served. It is refused once the node has been behind for a second, after a silence, beyond which another pipeline may begin, and in the stop's last 10 s, so that no write is cut off from its reply. While it is served, a poll that finds it waiting goes by how its input last ended. Before it is closed it gets 2 s to catch up, and 2 s more to end a transaction.
+
+Our first try took any waiting for being behind. With twelve `SCAN`s a second a connection is nearly always waiting, and the script still failed.
+
+That stop took 8.6 s. A supervisor that kills the node before its two minutes are up may now find writes in flight, as in any crash. And if the pipeline that is not covered is split, more of it has run.
+
+**Open.** With an iovalkey that half fills its link, a stop still takes two minutes, and refuses it for the last 10 s. `TestAStopEndsSoonWithAnIoredisThatUsesHalfItsLink` is expected to fail.
+
+**Tests.** `TestAStopSplitsNoBatchForOpeningLikeIoredis`, `clients/stop_refuses_older_ioredis.py` and `clients/info_first_repeats_a_slow_pipeline.py`. The first had modelled a batch as whole requests beside a deep backlog, which is just what the busy ioredis is. Its batch now ends amid requests, and is followed for twice as long. It now asks that a batch be waited for, where it had asked that it be refused. The serving has `TestAStopRefusesNothingToAnIoredisThatOftenWaits`, `TestAStopRefusesASeemingIoredisOnceServingItCouldDoHarm`, `TestAStopWaitsForATransactionThatItLetBegin` and `clients/stop_refuses_iovalkey_that_waits.py`.

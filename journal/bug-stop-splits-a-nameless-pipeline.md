@@ -12,6 +12,16 @@
 
 **A sender that halts.** Any 300 ms of silence passed for the end of a pipeline. A writer's first silence now has to last 1.5 s, and so does any while its replies lie unread. Its last byte is still released after 300 ms, as redis-rb waits only a second. A client that was waiting for that goes on, and is closed at its second silence. So a stop takes up to 1.5 s if anyone has just written, and delays two replies on each connection.
 
-**Left.** A halt looks just like an idle connection, or one that awaits its replies, and a stop has to close those. So a pipeline is still split by a halt of 1.5 s, by a second one of 300 ms, or if it is slower than that rate after 4 s while its replies are taken. Tolerating every halt would leave each busy writer to be refused. A drain still goes by the first silence. `TestAStopNeverSplitsAPipelineWhoseSenderHaltsAgain` and `TestAStopNeverSplitsASlowPipelineWhoseRepliesAProxyTakes` are expected to fail.
+**A sender that halts again.** redis-rb, stopped for 0.6 s after every 0.25 s, still paid twice. A client that awaits its replies cannot go on sending while their last byte is withheld. So a silence that follows six polls with new requests is now treated as the first is, however many there were, and does not count against the rate. A drain does the same, and spares the connection if it goes on. Any rate now counts from redis-py, which shares no connection, and from a client that most polls find amid a request.
 
-**Tests.** `TestAStopNeverSplitsAPipeline`, `TestAStopTellsASlowPipelineFromAClientThatReadsAsItSends`, `TestAStopWaitsForAPipelineWhoseRepliesAProxyTakes`, `TestAStopNeverSplitsAPipelineWhoseSenderHalts`, `TestAStopKeepsAWriterWaitingOnlyBrieflyAndRefusesItNothing` and `clients/stop_repeats_a_nameless_pipeline.py`.
+That costs time. A loader whose pipelines each take 150 ms even when refused, and which ignores errors, is refused for up to two minutes. So is an unknown library that shares a connection over a slow link which it half fills.
+
+| Turned down | Why |
+|---|---|
+| Withholding four bytes, and letting them go one by one over 1.5 s | It would tolerate every halt and refuse nothing. But go-redis gives all its replies one deadline, and would send a slow batch again. |
+| Closing when a request promptly follows the last byte's release | A client that pauses between requests never shows that, and a halt of just over 300 ms does |
+| Waiting for any writer that never falls silent | Each stop would refuse every nameless multiplexer for two minutes, and then close it just as blindly |
+
+**Left.** A pipeline is still split by a halt of 1.5 s, or by one of 300 ms that follows under 150 ms of sending, unless that is its first in a stop. So it is if an unknown library sends it request by request, below that rate, for 4 s while its replies are taken. In each case the node gets the same bytes at the same times as from a client that a stop has to close: an idle one, one that pauses between its requests, and one that shares its connection. `TestAStopNeverSplitsAPipelineWhoseSenderHaltsAgain` and `TestAStopNeverSplitsASlowPipelineWhoseRepliesAProxyTakes` are expected to fail.
+
+**Tests.** `TestAStopNeverSplitsAPipeline`, `TestAStopTellsASlowPipelineFromAClientThatReadsAsItSends`, `TestAStopWaitsForAPipelineWhoseRepliesAProxyTakes`, `TestAStopNeverSplitsAPipelineWhoseSenderHalts`, `TestAStopKeepsAWriterWaitingOnlyBrieflyAndRefusesItNothing`, `TestAStopNeverSplitsALongPipelineHoweverOftenItHalts`, `TestADismissalNeverSplitsALongPipelineThatHalts`, `TestAStopWaitsForAPipelineOfAnyRateThatShowsItself`, `clients/stop_repeats_a_nameless_pipeline.py` and `clients/stop_repeats_a_halting_pipeline.py`.

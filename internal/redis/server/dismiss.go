@@ -23,6 +23,8 @@ const (
 	// restlessPolls is how long a client gets to fall silent. One that does not shares its
 	// connection between callers, and sends without waiting.
 	restlessPolls = 80
+	// longPolls that each find new requests, with no silence between, show a pipeline that is long in coming.
+	longPolls = 6
 )
 
 // A dismissal is a connection's way to being closed. The connection's lock guards it.
@@ -31,15 +33,21 @@ type dismissal struct {
 	withheld    []byte // the last byte of the replies so far
 	due         bool   // the next request outside a transaction ends the connection
 	refusing    bool   // no more calls start
-	brisk       bool   // it has lately sent much
+	brisk       bool   // it has lately sent as a pipeline does
 	received    int    // bytes since that was judged
 	silences    int    // since the stop began
+	long        bool   // the latest of them followed longPolls
+	served      bool   // for some of the time that it was awaited
+	// awaitedAt, unless 0, is when a stop began to wait for the end of its pipeline.
+	awaitedAt time.Duration
 	// wholeSends is by how many of the polls that followed input found it between two requests, rather than not.
 	wholeSends int
 
 	requests                      uint64
 	progress                      int64 // requests and delivered bytes, together
 	quietFor, lastedFor, stuckFor int   // in polls
+	sentFor, busyFor              int   // likewise: since its last silence, and since the node last kept up
+	overdueFor                    int
 }
 
 func (s *Server) dismissWhenDrained() {
@@ -79,14 +87,20 @@ func (s *Server) dismiss() {
 func (c *conn) fellSilent() bool {
 	d, requests := &c.dismissal, c.requests.Load()
 	between := c.work == nil && !c.midRequest.Load()
-	if !between {
+	switch waitsToBeServed := c.work != nil && d.served && !d.refusing; {
+	case waitsToBeServed && len(c.input) > 0, !waitsToBeServed && !between: // of the first, only how its input last ended tells
 		d.wholeSends--
-	} else if requests != d.requests {
+	case requests != d.requests:
 		d.wholeSends++
+	}
+	if d.withholding && requests != d.requests && c.tx == nil {
+		d.sentFor++
 	}
 	silent := d.withholding && requests == d.requests && between
 	d.withholding, d.requests = true, requests
-	d.quietFor = countWhile(d.quietFor, silent && c.tx == nil)
+	if d.quietFor = countWhile(d.quietFor, silent && c.tx == nil); d.quietFor == dismissalPolls {
+		d.silences, d.long, d.sentFor = d.silences+1, d.sentFor >= longPolls, 0
+	}
 	return d.quietFor >= dismissalPolls
 }
 
@@ -96,7 +110,7 @@ func (c *conn) pollDismissal() (done bool) {
 	defer c.mu.Unlock()
 	d := &c.dismissal
 	switch d.lastedFor++; {
-	case c.fellSilent():
+	case c.fellSilent() && (!d.long || !c.awaitsRest()):
 		d.due = true
 	case d.lastedFor < restlessPolls && !c.stopped.Load():
 		return false

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -31,6 +32,9 @@ const stuckPolls = 2 * partingPolls
 // PartingTime is enough for Shutdown to refuse the longest pipeline, and for a slow client to read that.
 const PartingTime = 2 * time.Minute
 
+// servingTime is how long one that may be ioredis is served meanwhile. The rest lets its last calls end.
+const servingTime = PartingTime - 10*time.Second
+
 // part returns once all the connections have ended, or the context has.
 func (s *Server) part(ctx context.Context, conns []*conn) {
 	conns = slices.Clone(conns)
@@ -52,8 +56,8 @@ func (c *conn) pollParting(polls int) (done bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	d, restless := &c.dismissal, polls >= restlessPolls
-	if polls%briskPolls == 0 {
-		d.brisk, d.received = d.received >= briskBytes && !c.showsAsIoredis(), 0
+	if d.busyFor = countWhile(d.busyFor, c.isBehind()); polls%briskPolls == 0 {
+		d.brisk, d.received = c.sendsAsAPipeline(), 0
 	}
 	switch {
 	case c.closed || c.stopped.Load():
@@ -61,30 +65,58 @@ func (c *conn) pollParting(polls int) (done bool) {
 	case c.uses(multiplexers...) && !c.onlySeemsIoredis():
 		d.due = true
 	case c.fellSilent():
-		d.due = d.due || !c.awaitsRest()
+		if d.due = d.due || !c.awaitsRest(); d.long { // a halt does not count against its rate
+			d.brisk, d.received = true, briskBytes
+		}
 	case restless && c.mayResendPipeline():
-		d.refusing = true // which brings its batch to an end
+		d.awaitedAt = cmp.Or(d.awaitedAt, poll.Now())
+		d.refusing = d.refusing || !c.mayBeServed() // which brings its batch to an end
+		d.served = d.served || !d.refusing
 	case restless:
 		d.due = true
 	}
-	amidBatch := d.refusing && (d.brisk || c.backlog.bulk(c.now) || c.leavesRepliesUnread()) && !d.due
-	if d.due && c.tx == nil || polls >= partingPolls && !amidBatch {
+	amidBatch := d.awaitedAt != 0 && (d.brisk || c.backlog.bulk(c.now) || c.leavesRepliesUnread()) && !d.due
+	overdue := polls >= partingPolls && !amidBatch
+	if overdue && d.served { // so it gets time for what a refusal would have ended, and then for a transaction
+		d.overdueFor++
+		d.due = d.due || c.work == nil || d.overdueFor > restlessPolls
+		overdue = d.overdueFor > partingPolls
+	}
+	if d.due && c.tx == nil || overdue {
 		c.stopReading()
 	}
 	return c.stopped.Load()
 }
 
+// sendsAsAPipeline judges the last briskPolls. Any rate will do from a library that sends nothing else without
+// waiting, or over a link that is so slow that most polls come amid a request.
+func (c *conn) sendsAsAPipeline() bool {
+	d := &c.dismissal
+	anyRate := c.backlog.waits || d.wholeSends <= -sharerSends
+	return (d.received >= briskBytes || d.received > 0 && anyRate) && !c.showsAsIoredis()
+}
+
+// isBehind reports whether the connection is at work on a batch, or on the same input as at the last poll.
+func (c *conn) isBehind() bool {
+	return c.work != nil && (c.backlog.deep || c.backlog.bytes > 0 || c.requests.Load() == c.dismissal.requests)
+}
+
+// mayBeServed spares one that may be ioredis a refusal, while the node keeps up with it. If it is a pipeline
+// after all, then it is the one that the stop found, and would end no sooner for being refused.
+func (c *conn) mayBeServed() bool {
+	d := &c.dismissal
+	return c.onlySeemsIoredis() && d.silences == 0 && d.busyFor < briskPolls && poll.Now()-d.awaitedAt < servingTime
+}
+
 // awaitsRest follows a poll in a silence, and reports whether that may be only a halt amid a pipeline. One whose
-// client is waiting instead is given its last byte. It then goes on, and soon shows itself by a second silence.
+// client is waiting instead is given its last byte. It then goes on, and soon shows itself by a second silence,
+// unless that too follows a long spell of sending.
 func (c *conn) awaitsRest() bool {
 	d := &c.dismissal
-	if d.quietFor == dismissalPolls {
-		d.silences++
-	}
 	if !c.wrote.Load() || !c.mayResendPipeline() || d.quietFor >= haltPolls || poll.Now()-c.backlog.newestAt >= haltPolls*pollInterval {
 		return false
 	}
-	if d.silences > 1 {
+	if d.silences > 1 && !d.long {
 		return c.leavesRepliesUnread()
 	}
 	c.releaseLastByte()
@@ -97,7 +129,7 @@ func (c *conn) awaitsRest() bool {
 func (c *conn) mayResendPipeline() bool {
 	if d := &c.dismissal; c.onlySeemsIoredis() {
 		amidBatch := d.wholeSends <= -sharerSends || c.backlog.bulk(c.now) || c.leavesRepliesUnread()
-		return c.wrote.Load() && (d.refusing || amidBatch && !c.showsAsIoredis())
+		return c.wrote.Load() && (d.awaitedAt != 0 || amidBatch && !c.showsAsIoredis())
 	}
 	return c.uses(pipelineResenders...) || c.wrote.Load() && !c.uses(otherMultiplexers...)
 }

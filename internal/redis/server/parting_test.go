@@ -134,7 +134,7 @@ func TestAStopSplitsNoBatchForOpeningLikeIoredis(t *testing.T) {
 	for name, client := range map[string]struct {
 		ahead    bool
 		ragged   func(polls int) bool
-		refused  bool
+		awaited  bool
 		closedAt int
 	}{
 		"a batch":                     {true, always, true, -1},
@@ -162,11 +162,110 @@ func TestAStopSplitsNoBatchForOpeningLikeIoredis(t *testing.T) {
 				closedAt = polls
 			}
 		}
-		if closedAt != client.closedAt || c.dismissal.refusing != client.refused {
-			t.Errorf("%s: closed at poll %d, refused: %v", name, closedAt, c.dismissal.refusing)
+		if d := &c.dismissal; closedAt != client.closedAt || (d.awaitedAt != 0) != client.awaited || d.refusing {
+			t.Errorf("%s: closed at poll %d, awaited: %v, refused: %v", name, closedAt, d.awaitedAt != 0, d.refusing)
 		}
 		must(t, p.Close())
 	}
+}
+
+// seemingIoredis returns a nameless client that has written, and a way to have it send a request and be polled.
+// A poll may find it waiting, as for a SCAN, or amid a request.
+func seemingIoredis(r *rig) (p *peer, c *conn, step func(request string, waiting, ragged bool) (closed bool)) {
+	p = r.dial()
+	p.play("info -> …\nINCR k -> 1")
+	c, polls := r.connections()[0], 0
+	return p, c, func(request string, waiting, ragged bool) bool {
+		sent := int(r.Stats().Commands)
+		if waiting {
+			r.backend.hold()
+			p.sendRaw("SET other v\r\nSCAN 0\r\n")
+			r.awaitSending("it waits", func(c *conn) bool { return c.queue.calls > 0 && c.work != nil })
+		} else {
+			p.send(request)
+			r.awaitCommands(sent + 1)
+			r.awaitIdle()
+			c.midRequest.Store(ragged)
+		}
+		closed := c.pollParting(polls)
+		if polls++; waiting {
+			r.resume()
+		}
+		if !closed {
+			r.awaitIdle()
+		}
+		return closed
+	}
+}
+
+func TestAStopRefusesNothingToAnIoredisThatOftenWaits(t *testing.T) {
+	for _, idleEvery := range []int{4, 1000} {
+		r := startRig(t, nil)
+		p, c, step := seemingIoredis(r)
+		for polls := 1; !step("INCR k", polls%idleEvery > 0, false); polls++ {
+			if c.dismissal.refusing || polls > 3*partingPolls {
+				t.Fatalf("at poll %d it is open, and refused: %v", polls, c.dismissal.refusing)
+			}
+		}
+		if !c.dismissal.served {
+			t.Error("it was never taken for a pipeline")
+		}
+		must(t, p.Close())
+	}
+}
+
+func TestAStopRefusesASeemingIoredisOnceServingItCouldDoHarm(t *testing.T) {
+	for name, change := range map[string]func(*dismissal){
+		"the node stays behind with it": func(d *dismissal) { d.busyFor = briskPolls - 1 },
+		"it may be in a later pipeline": func(d *dismissal) { d.silences = 1 },
+		"the stop's time is nearly up":  func(d *dismissal) { d.awaitedAt -= servingTime },
+	} {
+		r := startRig(t, nil)
+		p, c, step := seemingIoredis(r)
+		for range restlessPolls + 1 {
+			step("PING", false, true)
+		}
+		served := c.dismissal.served
+		c.mu.Lock()
+		change(&c.dismissal)
+		c.mu.Unlock()
+		if closed := step("", true, false); closed || !served || !c.dismissal.refusing {
+			t.Errorf("%s: closed: %v, served before: %v, refused: %v", name, closed, served, c.dismissal.refusing)
+		}
+		must(t, p.Close())
+	}
+}
+
+func TestAStopWaitsForATransactionThatItLetBegin(t *testing.T) {
+	r := startRig(t, nil)
+	p, c, step := seemingIoredis(r)
+	for polls := range partingPolls - 1 {
+		step("PING", false, polls < restlessPolls*2/3)
+	}
+	for _, request := range []string{"WATCH k", "GET k", "MULTI", "INCR k"} {
+		if step(request, false, false) {
+			t.Fatalf("it was closed after %s", request)
+		}
+	}
+	if !step("EXEC", false, false) || c.dismissal.refusing {
+		t.Error("it was refused, or not closed after its transaction")
+	}
+	must(t, p.Close())
+}
+
+func TestAStopEndsSoonWithAnIoredisThatUsesHalfItsLink(t *testing.T) {
+	r := startRig(t, nil)
+	p, _, step := seemingIoredis(r)
+	closed := false
+	for polls := 0; polls < 2*partingPolls && !closed; polls++ {
+		closed = step("PING", false, polls%3 > 0)
+	}
+	must(t, p.Close())
+	knownbug.Expect(t, "stop-refuses-older-ioredis", func(t testing.TB) {
+		if !closed {
+			t.Error("it is waited for as a pipeline")
+		}
+	})
 }
 
 func TestAnyWriterGetsTimeToReadItsLastReply(t *testing.T) {
@@ -395,6 +494,71 @@ func TestAStopKeepsAWriterWaitingOnlyBrieflyAndRefusesItNothing(t *testing.T) {
 		p.expect(fmt.Sprint(i + 1))
 	}
 	p.expectEnd()
+}
+
+// sendRecently sends a request that counts as having only just come, however slowly a test runs.
+func sendRecently(r *rig, p *peer, request string) {
+	c, sent := r.connections()[0], int(r.Stats().Commands)
+	p.send(request)
+	r.awaitCommands(sent + 1)
+	r.awaitSending("it is answered", func(c *conn) bool { return c.queue.calls == 0 })
+	r.awaitIdle()
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.backlog.newestAt -= justNow
+}
+
+func TestAStopNeverSplitsALongPipelineHoweverOftenItHalts(t *testing.T) {
+	r := startRig(t, nil)
+	p, pollUpTo := halting(r, justNow)
+	polls := 1
+	for pollUpTo(polls); polls < 3*partingPolls; {
+		for range longPolls {
+			sendRecently(r, p, "INCR k")
+			if polls++; pollUpTo(polls) {
+				t.Fatalf("it was closed at poll %d, as it sent", polls)
+			}
+		}
+		if polls += haltPolls - 1; pollUpTo(polls) {
+			t.Fatalf("it was closed by poll %d, in a halt", polls)
+		}
+	}
+	if !pollUpTo(polls + 1) {
+		t.Error("it was never closed")
+	}
+	must(t, p.Close())
+}
+
+func TestADismissalNeverSplitsALongPipelineThatHalts(t *testing.T) {
+	r := startRig(t, nil)
+	p, poll := dismissed(t, r, "redis-py")
+	poll(1)
+	for range longPolls {
+		sendRecently(r, p, "INCR k")
+		poll(1)
+	}
+	poll(haltPolls - 1)
+	p.send("INCR k")
+	eventually(t, "it has run, or ended the connection", func() bool { return r.Stats().Commands == longPolls+2 || r.Stats().Connections == 0 })
+	r.awaitIdle()
+	poll(restlessPolls)
+	for i := range longPolls + 1 {
+		p.expect(fmt.Sprint(i + 1))
+	}
+}
+
+func TestAStopWaitsForAPipelineOfAnyRateThatShowsItself(t *testing.T) {
+	for library, ragged := range map[string]bool{"redis-py": false, "unknown": true} {
+		r := startRig(t, nil)
+		p, pollUpTo := parting(r, library)
+		for polls := 1; polls < 2*partingPolls; polls += dismissalPolls / 2 {
+			sendRecently(r, p, "INCR k")
+			if r.connections()[0].midRequest.Store(ragged); pollUpTo(polls) {
+				t.Fatalf("%s was closed by poll %d", library, polls)
+			}
+		}
+		must(t, p.Close())
+	}
 }
 
 func TestAStopNeverSplitsAPipelineWhoseSenderHaltsAgain(t *testing.T) {

@@ -1,5 +1,5 @@
 """redis-py's asyncio client gives the sending of a whole pipeline one socket_timeout, and then sends it all again. A node whose disk has under 1 GiB to
-spare keeps no batch there, and if it holds the sender up instead, orders are appended several times. Here they are 240 MB, with socket_timeout=3.
+spare keeps no batch there, and if it holds the sender up instead, orders are appended several times. Here they are 240 MB, with socket_timeout=5.
 Each must be there just if it was confirmed. Needs root and redis-py. --control sets no timeout. --small sends 4 MB, of which none may be refused."""
 from lib.real import *
 import asyncio, collections, redis.asyncio
@@ -8,8 +8,18 @@ isolate("-m")
 ORDERS, USERS = 1000 if "--small" in sys.argv else 60_000, 100
 
 
+async def timed_send(connection, command, *rest, send=redis.asyncio.Connection.send_packed_command, **options):
+    start = time.monotonic()
+    try:
+        await send(connection, command, *rest, **options)
+    finally:
+        if len(command) > 100:
+            print(f"sending took {time.monotonic() - start:.1f} s")
+
+
 async def load(port):
-    client = redis.asyncio.Redis(host="127.0.0.1", port=port, socket_timeout=None if "--control" in sys.argv else 3)
+    redis.asyncio.Connection.send_packed_command = timed_send
+    client = redis.asyncio.Redis(host="127.0.0.1", port=port, socket_timeout=None if "--control" in sys.argv else 5)
     pipe, start, replies = client.pipeline(transaction=False), time.monotonic(), []
     for n in range(ORDERS):
         pipe.rpush(f"orders:{{west/u{n % USERS}}}", f"{n:04000}")

@@ -1,5 +1,5 @@
 """clients.md: a node knows iovalkey and older ioredis by their ready check, and a SIGTERM closes their connections, so that they go on elsewhere. But one
-that most polls find amid a request, or waiting, is taken for a batch and refused. Here a web server stores carts and pages behind a load balancer.
+that most polls find amid a request, or waiting, is taken for a batch, and must not be refused for that. Here a web server stores carts and pages behind a load balancer.
 Arguments: library, carts a second, page size, pages a second, the link's bytes a second or 0, and SCANs a second. Needs Node.js and the library."""
 from lib.real import *
 
