@@ -21,8 +21,8 @@ No better guess was found, so the wrong one now costs less. What keeps a pipelin
 
 Our first try took any waiting for being behind. With twelve `SCAN`s a second a connection is nearly always waiting, and the script still failed.
 
-That stop took 8.6 s. A supervisor that kills the node before its two minutes are up may now find writes in flight, as in any crash. And if the pipeline that is not covered is split, more of it has run.
+With eight or nine `SCAN`s a second, a stop now takes 5 to 12 s and refuses nothing, where it had refused some 200 requests. A supervisor that kills the node before its two minutes are up may now find writes in flight, as in any crash. And if the pipeline that is not covered is split, more of it has run.
 
-**Open.** With an iovalkey that half fills its link, a stop still takes two minutes, and refuses it for the last 10 s. `TestAStopEndsSoonWithAnIoredisThatUsesHalfItsLink` is expected to fail.
+**Open.** Twelve a second are about all that one connection can run. On a busy machine the node then stays behind, as with a batch, and `clients/stop_refuses_iovalkey_that_waits.py` failed in three runs of four, with 3 s of refusals. It is still expected to fail. With an iovalkey that half fills its link, a stop still takes two minutes, and refuses it for the last 10 s. `TestAStopEndsSoonWithAnIoredisThatUsesHalfItsLink` is expected to fail.
 
-**Tests.** `TestAStopSplitsNoBatchForOpeningLikeIoredis`, `clients/stop_refuses_older_ioredis.py` and `clients/info_first_repeats_a_slow_pipeline.py`. The first had modelled a batch as whole requests beside a deep backlog, which is just what the busy ioredis is. Its batch now ends amid requests, and is followed for twice as long. It now asks that a batch be waited for, where it had asked that it be refused. The serving has `TestAStopRefusesNothingToAnIoredisThatOftenWaits`, `TestAStopRefusesASeemingIoredisOnceServingItCouldDoHarm`, `TestAStopWaitsForATransactionThatItLetBegin` and `clients/stop_refuses_iovalkey_that_waits.py`.
+**Tests.** `TestAStopSplitsNoBatchForOpeningLikeIoredis`, `clients/stop_refuses_older_ioredis.py` and `clients/info_first_repeats_a_slow_pipeline.py`. The first had modelled a batch as whole requests beside a deep backlog, which is just what the busy ioredis is. Its batch now ends amid requests, and is followed for twice as long. It now asks that a batch be waited for, where it had asked that it be refused. The serving has `TestAStopRefusesNothingToAnIoredisThatOftenWaits`, `TestAStopRefusesASeemingIoredisOnceServingItCouldDoHarm` and `TestAStopWaitsForATransactionThatItLetBegin`.

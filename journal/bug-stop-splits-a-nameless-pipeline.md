@@ -14,6 +14,8 @@
 
 **A sender that halts again.** redis-rb, stopped for 0.6 s after every 0.25 s, still paid twice. A client that awaits its replies cannot go on sending while their last byte is withheld. So a silence that follows six polls with new requests is now treated as the first is, however many there were, and does not count against the rate. A drain does the same, and spares the connection if it goes on. Any rate now counts from redis-py, which shares no connection, and from a client that most polls find amid a request.
 
+Its script paid nobody twice in three runs. In one of them, on a starved machine, the client lost its connection near the end, and we did not find out why.
+
 That costs time. A loader whose pipelines each take 150 ms even when refused, and which ignores errors, is refused for up to two minutes. So is an unknown library that shares a connection over a slow link which it half fills.
 
 | Turned down | Why |
