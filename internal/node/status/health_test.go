@@ -39,3 +39,13 @@ func TestTheClockIsNotBlamedForARefusal(t *testing.T) {
 		t.Error(text)
 	}
 }
+
+func TestARegionWithoutAnyReplicaIsExplained(t *testing.T) {
+	roster, answers := healthyRegion()
+	for i := range answers {
+		answers[i].Status.Cells = nil
+	}
+	if c := Summarize(roster, answers); c.Healthy || !strings.Contains(c.String(), "`directory`") {
+		t.Error(c)
+	}
+}

@@ -66,6 +66,10 @@ func (c Cluster) troubles() (lines []string) {
 		if len(r.ShortCells) > 0 && r.LedCells > 0 {
 			lines = append(lines, fmt.Sprintf("%s: fewer than three replicas are live of %s", r.Name, nameShards(r.ShortCells)))
 		}
+		if r.LedCells == 0 && r.ReadyNodes == len(r.Nodes) && r.ReadyNodes > 0 {
+			lines = append(lines, r.Name+": the nodes that its cells are thought to be on have none of them. If they have moved, "+
+				"put back the file `directory` that any node had in its folder, and restart that node")
+		}
 		for _, other := range r.Relayed {
 			lines = append(lines, fmt.Sprintf("%s: reaches %s only through a third region", r.Name, other))
 		}
