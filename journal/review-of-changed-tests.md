@@ -89,10 +89,25 @@ Another model, which wrote none of them, read every test, script, invariant and 
 | `TestAStopSplitsNoBatchForOpeningLikeIoredis` (9a2b13e) | **Weaker,** by another reader: it passed without the rule that a deep backlog shows a batch. It now has a batch that only that rule shows. |
 | The founding model's refutation of `FreshRoll` | Sound. It searches three orders for its counterexample, as tickets rule out the one with two. The budgets of the real rules are unchanged. |
 
+## After 2154f98
+
+Another model, which wrote none of them, read these changes up to 9ed66c1.
+
+| Test | Verdict |
+|---|---|
+| `TestLongReadBesideAWriter` (9ed66c1) | **Not acceptable, and restored.** The test was right: its client's 5 s had caught [a late answer](bug-long-read-is-answered-late.md), and 90 s hid that. The script that was to stand in for it is not run by CI. |
+| `founding/order_test.go` | As strict. Its room can now have a gateway, and no check changed. |
+| `group/carry_test.go` | As strict. A loop became a function. |
+| `sim/moved_regions_test.go` (ec18094) | As strict. A helper was split, and its callers run the same 8 s. |
+| `TestAStopSplitsNoBatchForOpeningLikeIoredis` | **One case is reversed, with the product.** A deep backlog that ends where a request does at every look was a batch, and is now ioredis, which is closed. A pipeline that looks so is a [known bug](bug-stop-refuses-older-ioredis.md), with a test that is expected to fail. The other cases are stricter, and two of them differ only in the backlog's depth. |
+| The rest of `server/parting_test.go` | As strict, or stricter. `TestAStopWaitsForATransaction` has go-redis in place of redis-py, which has two tests of its own. |
+| `TestRefusalsRepeatAndReorderNothing` | **Looser, and left so.** The audit is the same, and so are the events that it needs. But it would not notice that they came three times as slowly. They come by chance, and runs outlasted the old 5 minutes, so that limit cannot be put back without failing now and then. |
+| `operator/second_upgrade_waits_for_folders.py` | Sound. The finder's demand cannot be met: the same rosters and folders arise when a cluster comes up on copies from before its upgrade, and that must wait. It still demands every balance. |
+| `operator/far_region_is_taken_for_silent.py` | Its longer links are harder. **It passed when nothing was served in its 8 s,** as happened on a busy machine. It should wait for answers, but a version that did was stopped after 110 s, and was not kept. So its passing shows only that nothing old is served in that time. |
+
 ## Not yet checked by a second reader
 
 | Test | Change |
 |---|---|
-| `operator/second_upgrade_waits_for_folders.py` | Its finder demanded that no order be needed. It now demands the wait, its reason, and every balance after the order. |
-| `operator/far_region_is_taken_for_silent.py` | Its links take 450 ms, at which it failed. |
-| `TestLongReadBesideAWriter` | **Looser.** Its client waits 90 s, where its default was 5 s. The [late answer](bug-long-read-is-answered-late.md) is an open bug, with a script that holds the 1.8 s. |
+| `requests/long_read_is_answered_late.py` | Its writer deletes collections in the read's slot, so that it fails without the fix in place of now and then. It holds the same 1.8 s, and now checks the replies. |
+| The server's rig | It gives dear reads an hour, as they had no deadline before. `TestADearReadIsRefusedAtItsDeadline` has the real one. |
