@@ -8,10 +8,12 @@
 
 **Fix.** A restore gets a new token key. A process that dials or probes any address other than the listed one sends a hash of its key, and is refused unless that is the peer's too. The refusal comes before it can take a name. So the restored cluster also no longer takes the real nodes for rivals, and can run.
 
-**Cost.** One rolling restart cannot change both addresses and the token key.
+That left copies that keep the key, which v0.5.0 had kept apart. So each machine also notes, beside a node's roster, the addresses that its files have listed. A node dials no other announced address until it has seen records that have only those. A backup's never do while they still have an address of the real cluster.
 
-**Rejected.** Dialling only addresses that this machine's earlier files listed: a gateway has no folder to keep those in, and a clone of a whole machine has them too. Undoing the earlier fix: a rolling change of addresses would split the cluster again.
+**Cost.** One rolling restart cannot change both addresses and the token key. A node that moves to a new machine does not find peers that have yet to move to their new addresses. So nodes move to new machines one for each edit of the description, or together.
 
-**Still open.** A copy that keeps the token key, against the manual's steps. Its folders, files and calls are just those of a node that moves to another host amid a change of addresses.
+**Rejected.** Undoing the earlier fix: a rolling change of addresses would split the cluster again.
 
-**Tests.** `TestARestoredNodeIsRefusedAtTheAddressesInItsBackup`, and `operator/restore_drill_joins_production.py`. With `--same-key` that is expected to fail.
+**Still open,** for copies that keep the token key, against the manual's steps. A clone of a whole machine has its notes too, and is just like a machine whose address changes. And a gateway or an empty node has no saved records, so it may trust its first ones, and then hear of the backup's.
+
+**Tests.** `TestARestoredNodeIsRefusedAtTheAddressesInItsBackup`, `TestOnlyAMachineThatWasGivenAnAddressDialsIt`, and `operator/restore_drill_joins_production.py`, also with `--roll` and `--same-key`. `TestAGatewayDialsNoAddressOfABackupsThatItHearsOfLate` is expected to fail.

@@ -9,6 +9,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
@@ -81,6 +82,15 @@ func (n *node) openStore(ctx context.Context) (err error) {
 	roster, err := marks.OpenRoster(p.Dir, identity, unnoted)
 	if n.marks.SetRoster(roster); err != nil {
 		unnoted(err)
+	}
+	var listed []string
+	for _, peer := range slices.Concat(p.Cluster.Nodes, p.Cluster.Newcomers) {
+		if peer.PeerAddr != "" {
+			listed = append(listed, peer.PeerAddr)
+		}
+	}
+	if n.formerAddresses, err = marks.NoteAddresses(p.Dir, identity, listed); err != nil {
+		n.logger.Warn("cannot note the peers' addresses on the machine, so change them only one node at a time", "error", err)
 	}
 	if keepsVisits(p.Cluster) {
 		visit, stay := marks.Arrive(identity, uint64(n.folder.id)^imprint)

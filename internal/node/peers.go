@@ -47,7 +47,7 @@ func (n *node) startHost() (stop func(), err error) {
 		return nil, err
 	}
 	options.Loop, options.Format, options.Lookup = n.loop.Loop, n.host.Format, n.lookup
-	options.Announced = n.host.Directory().Announced
+	options.Announced, options.MayDial = n.host.Directory().Announced, n.host.Directory().MayDial
 	if !p.IsGateway() {
 		options.Claim = transport.Claim{Instance: transport.Instance(n.marks.Instance), Address: n.self.PeerAddr}
 		options.SavedHolders, options.SaveHolders = n.holders.saved, n.holders.save

@@ -1,7 +1,6 @@
 package transport
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -70,7 +69,9 @@ func (ch *channel) dial() error {
 		t.registry.awaitVetting()
 	}
 	if ch.elsewhere && t.options.Announced != nil {
-		node.PeerAddr = cmp.Or(t.options.Announced(ch.peer), node.PeerAddr)
+		if address := t.options.Announced(ch.peer); address != "" && (t.options.MayDial == nil || t.options.MayDial(address)) {
+			node.PeerAddr = address
+		}
 	}
 	raw, err := t.connect(node.PeerAddr)
 	if err != nil {

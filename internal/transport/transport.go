@@ -114,6 +114,8 @@ type Options struct {
 	Lookup func(topology.NodeID) (topology.Node, bool)
 	// Announced returns another address at which a node may be, if any. It may be nil, and any goroutine may call it.
 	Announced func(topology.NodeID) string
+	// MayDial says whether to use such an address for more than a probe. It may be nil, and any goroutine may call it.
+	MayDial func(address string) bool
 	// Residences is nil for a gateway, and otherwise needs Announced.
 	Residences Residences
 	// TLS serves both ends of a connection, and must verify both. Nil is plain.

@@ -52,6 +52,8 @@ type Config struct {
 	// Save keeps the records for the next start, and may be nil. It is called one
 	// call at a time, and but for the first in the background.
 	Save func([]byte)
+	// FormerAddresses are the peers' addresses that this process's files have listed on its machine: see detours.go.
+	FormerAddresses []string
 	// LostAfter is how long a node is down before its replicas are rebuilt elsewhere.
 	LostAfter time.Duration
 	// Format is raised as the records allow.
@@ -67,6 +69,7 @@ type Directory struct {
 	published atomic.Pointer[[]*Record] // a copy of those, for other goroutines
 	addresses atomic.Pointer[map[topology.NodeID]topology.Node]
 	residence atomic.Pointer[Record] // see residence.go
+	atHome    atomic.Bool            // see detours.go
 	unsaved   bool
 	saving    bool
 
@@ -105,6 +108,7 @@ func (d *Directory) Tick() {
 	d.tickGossip(now)
 	d.tickManager(now)
 	d.tickAmendments(now)
+	d.tickDetours()
 	if len(d.Saved) == 0 && d.Save != nil {
 		// Once, at the first start. The founding records have the nodes' addresses, which a later file may not.
 		d.Saved = pack(d.Format.Version(), d.records...)

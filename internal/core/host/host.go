@@ -78,10 +78,11 @@ type Config struct {
 	LogAwaited bool
 	// FirstGateway is the lowest ID that a gateway may have, if that is not transport.FirstGatewayID.
 	FirstGateway topology.NodeID
-	// SavedDirectory, SaveDirectory and LostAfter are optional; see directory.Config.
-	SavedDirectory []byte
-	SaveDirectory  func([]byte)
-	LostAfter      time.Duration
+	// These four are optional; see directory.Config.
+	FormerAddresses []string
+	SavedDirectory  []byte
+	SaveDirectory   func([]byte)
+	LostAfter       time.Duration
 	// PeerReads returns the newest version that a peer reads, and may be nil if all
 	// are of this release. Any goroutine may call it.
 	PeerReads func(topology.NodeID, transport.Class) wire.Version

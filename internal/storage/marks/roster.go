@@ -43,16 +43,10 @@ func NewRoster(now func() time.Time) *Roster {
 // With an error it returns one that is not saved. Folders must still take shifts, or an earlier roster would count against them.
 func OpenRoster(folder, identity string, failed func(error)) (*Roster, error) {
 	r := NewRoster(time.Now)
-	folder, err := filepath.Abs(folder)
+	path, err := notePath("rosters", folder, identity)
 	if err != nil {
 		return r, err
 	}
-	dir, err := visitsFolder()
-	if err != nil {
-		return r, err
-	}
-	sum := sha256.Sum256([]byte(folder + "\x00" + identity))
-	path := filepath.Join(dir, "rosters", fmt.Sprintf("%x", sum[:16]))
 	saved, _ := os.ReadFile(path)
 	for line := range strings.Lines(string(saved)) {
 		var p post
@@ -82,6 +76,21 @@ func (r *Roster) save(path string) error {
 		content = fmt.Appendf(content, rosterLayout, p.founding, p.shard, shift)
 	}
 	r.mu.Unlock()
+	return writeNote(path, content)
+}
+
+// notePath returns where the machine keeps one kind of note on a node's folder.
+func notePath(kind, folder, identity string) (string, error) {
+	folder, err := filepath.Abs(folder)
+	if err != nil {
+		return "", err
+	}
+	dir, err := visitsFolder()
+	sum := sha256.Sum256([]byte(folder + "\x00" + identity))
+	return filepath.Join(dir, kind, fmt.Sprintf("%x", sum[:16])), err
+}
+
+func writeNote(path string, content []byte) error {
 	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
 		return err
 	}
