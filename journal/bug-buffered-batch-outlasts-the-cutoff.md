@@ -4,6 +4,17 @@
 
 **Cause,** from reading. go-redis's socket takes the whole pipeline at once, so its 5 s run while the link delivers it. The node keeps up with such a sender, does not take it for a batch, and so starts the cutoff's time afresh.
 
-**Not tried.** Timing every stream that never falls silent would refuse [go-redis's shared connections](bug-full-duplex-writers-are-cut-off.md). A cure has to tell the two apart.
+**Tried, and not kept.** The time ran on while input came within 250 ms, and either broke off amid a request or had mostly done so, with calls under way. One run each, through a link of 1,448-byte packets:
+
+| go-redis sends | Today | With the attempt | Valkey |
+|---|---|---|---|
+| A pipeline in 4 s, with the pause | 5,854 users credited twice | None twice, 1,465 refused | |
+| One in 4.9 s, to a far home | All twice | None twice, 2,317 refused | |
+| One in 5.5 s | 5,702 four times | 3,285 four times | 5,702 four times |
+| 50 full-duplex callers' `SET`s that fill the link, each answered within 0.5 s | No error | 636 of 1,527 refused | |
+
+So the attempt cures only pipelines that arrive within 5 s, and breaks a healthy [shared connection](bug-full-duplex-writers-are-cut-off.md). That greets the node in the same words, and on a full link its packets end anywhere too. Past 5 s refusals cannot help, as they do not hasten the link.
+
+**Also seen.** A pipeline that arrives in bursts half a second apart runs twice in the same way.
 
 **Test.** `clients/buffered_batch_outlasts_the_cutoff.py` is expected to fail.

@@ -71,13 +71,17 @@ func (c *conn) enter(window *admission.Window, k *call.Call, bytes int, begun bo
 }
 
 // awaitSeat waits for roomTimeout from a call's start. A bulk load's call waits for as long as its
-// window answers any, and those may be dear.
+// window answers any, and those may be dear. But other loads' rounds may keep that full for many seconds,
+// and a client that hears nothing sends its batch again. So one with no call under way soon gets one seat.
 func (c *conn) awaitSeat(window *admission.Window, a admission.Applicant, since time.Duration, mayWait func() bool) (admission.Seat, bool) {
 	w, began, roomTimeout := &waiter{task: c.task}, c.now, c.server.limits.roomTimeout
-	timer := time.AfterFunc(roomTimeout, c.task.Wake)
+	timer, quietTime := time.AfterFunc(roomTimeout, c.task.Wake), roomTimeout/5
 	defer timer.Stop()
 	for a.Waiter = w; mayWait(); c.readAhead() {
-		if c.flush(); c.resend() && !w.listed.Swap(true) {
+		c.flush()
+		quiet := c.queue.calls == 0 && c.inBulk(a.Bytes)
+		a.Again = quiet && c.now-began >= quietTime && window.AnsweredAt() > began
+		if c.resend() && (a.Again || !w.listed.Swap(true)) {
 			a.Bulk = c.backlog.seatedInBulk(c.now)
 			if seat, ok := window.Enter(a, c.now); ok {
 				return seat, true
@@ -96,6 +100,9 @@ func (c *conn) awaitSeat(window *admission.Window, a admission.Applicant, since 
 		}
 		if c.now >= until {
 			break
+		}
+		if quiet {
+			until = min(until, c.now+quietTime)
 		}
 		timer.Reset(until - c.now)
 		c.heldBack.Store(true)

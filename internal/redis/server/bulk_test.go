@@ -3,6 +3,7 @@ package server
 import (
 	"fmt"
 	"math/rand/v2"
+	"net"
 	"slices"
 	"strings"
 	"sync"
@@ -11,6 +12,8 @@ import (
 
 	"github.com/homestead-db/homestead/internal/base/budget"
 	"github.com/homestead-db/homestead/internal/core/call"
+	"github.com/homestead-db/homestead/internal/redis/admission"
+	"github.com/homestead-db/homestead/internal/sys/poll"
 )
 
 const busy = call.Overload + "busy"
@@ -117,6 +120,41 @@ func TestOnlyOverloadInABulkLoadThatGetsOnIsSentAgain(t *testing.T) {
 			p.expect(slices.Repeat([]string{"1"}, c.answered)...)
 			p.expect(slices.Repeat([]string{"-" + tryAgain + c.cause}, c.requests-c.answered)...)
 		})
+	}
+}
+
+// sendStarved sends a batch to a window that others' rounds keep full, and that goes on answering those.
+func sendStarved(t *testing.T) (*rig, *peer) {
+	r := startOneShard(t, 2*time.Second)
+	r.stopWindows()
+	window := &r.windows[0].writes
+	rounds, _ := window.Enter(admission.Applicant{Bytes: 1 << 30, Again: true}, 0)
+	go func() {
+		defer window.Abandon(rounds, 0)
+		for ; t.Context().Err() == nil; time.Sleep(10 * time.Millisecond) {
+			seat, _ := window.Enter(admission.Applicant{Again: true}, 0)
+			window.Leave(seat, poll.Now(), 0)
+		}
+	}()
+	p := r.dial()
+	p.play("CLIENT SETINFO LIB-NAME redis-py -> OK")
+	p.send(slices.Repeat([]string{"INCR k"}, 4000)...)
+	return r, p
+}
+
+func TestABatchIsAnsweredWhileOthersKeepItsWindowFull(t *testing.T) {
+	_, p := sendStarved(t)
+	p.expect("1", "2", "3")
+}
+
+func TestWhatWasReadOfAResetConnectionRunsNoFurther(t *testing.T) {
+	r, p := sendStarved(t)
+	p.expect("1")
+	must(t, p.Conn.(*net.TCPConn).SetLinger(0))
+	must(t, p.Close())
+	eventually(t, "the connection ends", func() bool { return r.Stats().Connections == 0 })
+	if stats := r.Stats(); stats.Refused == 0 {
+		t.Errorf("all %d requests that had been read ran", stats.Commands)
 	}
 }
 

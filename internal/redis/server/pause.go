@@ -69,10 +69,9 @@ type lateness struct {
 // stall is a pause for this connection alone.
 func (c *conn) stall() { c.lateness.behind, c.lateness.stalled = true, true }
 
-// noticeCut stalls a batch whose client the network has cut off. That may be sending it all again, and no reset
-// can say so.
+// noticeCut stalls a batch whose client is gone. That may be sending it all again.
 func (c *conn) noticeCut() {
-	if c.lateness.askedAt = c.now; c.socket.Unheard() >= pauseTime {
+	if c.lateness.askedAt = c.now; c.deserted() {
 		c.stall()
 	}
 }
