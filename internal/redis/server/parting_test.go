@@ -498,6 +498,7 @@ func TestAStopKeepsAWriterWaitingOnlyBrieflyAndRefusesItNothing(t *testing.T) {
 
 // sendRecently sends a request that counts as having only just come, however slowly a test runs.
 func sendRecently(r *rig, p *peer, request string) {
+	r.awaitIdle() // as a request may be answered before it is counted
 	c, sent := r.connections()[0], int(r.Stats().Commands)
 	p.send(request)
 	r.awaitCommands(sent + 1)
