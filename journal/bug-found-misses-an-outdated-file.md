@@ -11,4 +11,6 @@
 
 **Fix.** Queries and answers list the nodes that were added to the sender's file. An added node with no founding queries the first node every 100 ms. Once that has heard of a node that it does not list, it founds nothing until it is restarted.
 
-**Tests.** `TestNoFoundingWhileAnotherFileListsALowerID`, `TestNoFoundingBesideAnEmptyNodeThatTheFounderDoesNotList`, and `operator/found_misses_an_outdated_file.py`, also with `--twice`.
+**What failed.** The first list included nodes that are gone. A tester removed two and added them back under their names, which gave both files the same list. Now an older file that still lists a removed node also has `found` refused, until every process has the latest.
+
+**Tests.** `TestNoFoundingWhileOnlyAnotherFileHasANodeBack`, `operator/found_misses_a_returned_name.py`, `TestNoFoundingWhileAnotherFileListsALowerID`, `TestNoFoundingBesideAnEmptyNodeThatTheFounderDoesNotList`, and `operator/found_misses_an_outdated_file.py`, also with `--twice`.

@@ -8,12 +8,14 @@
 
 **Fix.** A restore gets a new token key. A process that dials or probes any address other than the listed one sends a hash of its key, and is refused unless that is the peer's too. The refusal comes before it can take a name. So the restored cluster also no longer takes the real nodes for rivals, and can run.
 
+At first an address counted as listed if the directory knew no other. A tester left one node out of the spare description, and the spare gateway wrote to the real one. Only the process's own file counts now.
+
 That left copies that keep the key, which v0.5.0 had kept apart. So each machine also notes, beside a node's roster, the addresses that its files have listed. A node dials no other announced address until it has seen records that have only those. A backup's never do while they still have an address of the real cluster.
 
-**Cost.** One rolling restart cannot change both addresses and the token key. A node that moves to a new machine does not find peers that have yet to move to their new addresses. So nodes move to new machines one for each edit of the description, or together.
+**Cost.** One rolling restart cannot change both addresses and the token key. While the key is being replaced, a node whose file lacks an added node cannot call that one if their keys differ. A node that moves to a new machine does not find peers that have yet to move to their new addresses. So nodes move to new machines one for each edit of the description, or together.
 
 **Rejected.** Undoing the earlier fix: a rolling change of addresses would split the cluster again.
 
-**Still open,** for copies that keep the token key, against the manual's steps. A clone of a whole machine has its notes too, and is just like a machine whose address changes. And a gateway or an empty node has no saved records, so it may trust its first ones, and then hear of the backup's.
+**Still open,** for copies that keep the token key, against the manual's steps. A clone of a whole machine has its notes too, and is just like a machine whose address changes. And a gateway or an empty node has no saved records, so it may trust its first ones, and then hear of the backup's. A node that the spare description leaves out, also against those steps, is still known by its real addresses. With the same key it is called there, and with any it may be named to cluster clients.
 
-**Tests.** `TestARestoredNodeIsRefusedAtTheAddressesInItsBackup`, `TestOnlyAMachineThatWasGivenAnAddressDialsIt`, and `operator/restore_drill_joins_production.py`, also with `--roll` and `--same-key`. `TestAGatewayDialsNoAddressOfABackupsThatItHearsOfLate` is expected to fail.
+**Tests.** `TestARestoredNodeIsRefusedAtTheAddressesInItsBackup`, `TestOnlyAMachineThatWasGivenAnAddressDialsIt`, and `operator/restore_drill_joins_production.py`, also with `--roll` and `--same-key`, and `operator/drill_without_one_node_joins_production.py`. `TestAGatewayDialsNoAddressOfABackupsThatItHearsOfLate` is expected to fail.

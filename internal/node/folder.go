@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"net"
 	"os"
 	"path/filepath"
@@ -83,12 +84,7 @@ func (n *node) openStore(ctx context.Context) (err error) {
 	if n.marks.SetRoster(roster); err != nil {
 		unnoted(err)
 	}
-	var listed []string
-	for _, peer := range slices.Concat(p.Cluster.Nodes, p.Cluster.Newcomers) {
-		if peer.PeerAddr != "" {
-			listed = append(listed, peer.PeerAddr)
-		}
-	}
+	listed := slices.Collect(maps.Values(addressesOf(p.Cluster)))
 	if n.formerAddresses, err = marks.NoteAddresses(p.Dir, identity, listed); err != nil {
 		n.logger.Warn("cannot note the peers' addresses on the machine, so change them only one node at a time", "error", err)
 	}

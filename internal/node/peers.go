@@ -31,7 +31,7 @@ func (n *node) peerOptions(id func() founding.ID) (options transport.Options, er
 	p := n.config
 	options = transport.Options{
 		ClusterID: p.Cluster.ID, Self: n.self.ID, Region: n.self.Region, TLS: p.PeerTLS, Settings: settingsOf(p.Cluster),
-		Kinship: kinshipOf(p.TokenKey), Founding: func() uint64 { return uint64(id()) }, Logger: n.logger,
+		Kinship: kinshipOf(p.TokenKey), Filed: addressesOf(p.Cluster), Founding: func() uint64 { return uint64(id()) }, Logger: n.logger,
 	}
 	if p.LinksFile != "" {
 		options.Emulate, err = emulate(p.LinksFile, n.self.Region)

@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"encoding/hex"
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -31,4 +32,15 @@ func settingsOf(c *topology.Cluster) []transport.Setting {
 func kinshipOf(tokenKey []byte) transport.Setting {
 	digest := sha256.Sum256(append([]byte("kinship "), tokenKey...))
 	return transport.Setting{Name: "the token key (as a hash)", Value: hex.EncodeToString(digest[:8])}
+}
+
+// addressesOf returns where a cluster's file has its nodes listen for peers.
+func addressesOf(c *topology.Cluster) map[topology.NodeID]string {
+	addresses := map[topology.NodeID]string{}
+	for _, n := range slices.Concat(c.Nodes, c.Newcomers) {
+		if n.PeerAddr != "" {
+			addresses[n.ID] = n.PeerAddr
+		}
+	}
+	return addresses
 }

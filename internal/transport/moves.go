@@ -26,13 +26,11 @@ func (t *Transport) residence() uint64 {
 	return t.options.Residences.Residence()
 }
 
-// settingsAt returns what a peer at some address must have alike. One that is not the listed address comes
-// from this node's folder. If that is a backup, it leads to the cluster that the backup was made of.
+// settingsAt returns what a peer at some address must have alike. One that is not in this process's file
+// comes from some folder. If that is a backup, it leads to the cluster that the backup was made of.
 func (t *Transport) settingsAt(peer topology.NodeID, address string) []Setting {
-	if t.options.Lookup != nil {
-		if listed, _ := t.options.Lookup(peer); listed.PeerAddr != address {
-			return t.allSettings()
-		}
+	if t.options.Filed[peer] != address {
+		return t.allSettings()
 	}
 	return t.options.Settings
 }

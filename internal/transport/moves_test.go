@@ -92,7 +92,7 @@ func TestARestoredNodeIsRefusedAtTheAddressesInItsBackup(t *testing.T) {
 		return restored.introduce(raw, restored.channel(channelKey{2, Calls}), original.address())
 	}
 
-	n.addresses.Store(topology.NodeID(2), restored.address()) // which is not its own
+	// Lookup has the address, as it does that of a node which only the backup's records list.
 	if err := dial(); err == nil || !strings.Contains(err.Error(), "disagree on the key") {
 		t.Errorf("at an address that is not listed, the handshake ended with %v", err)
 	}
@@ -103,7 +103,8 @@ func TestARestoredNodeIsRefusedAtTheAddressesInItsBackup(t *testing.T) {
 		t.Errorf("the original counts as a rival, %v", rival.Claim)
 	}
 
-	n.list(original) // as while a key is being replaced
+	filed := func(o *Options) { o.Filed = map[topology.NodeID]string{2: original.address()} }
+	restored = n.claim(3, 30, key("new"), filed) // as while a key is being replaced
 	if err := dial(); err != nil {
 		t.Errorf("at the listed address, the handshake ended with %v", err)
 	}

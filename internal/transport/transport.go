@@ -99,8 +99,10 @@ type Options struct {
 	Evicted func(why error)
 	// Settings are compared with each peer's. One that only one end has is ignored.
 	Settings []Setting
-	// Kinship is compared too, but only with a peer that is called at another address than its listed one.
+	// Kinship is compared too, but only with a peer that is called at another address than Filed has for it.
 	Kinship Setting
+	// Filed are the nodes' addresses in this process's own file.
+	Filed map[topology.NodeID]string
 	// Format returns the version that the cluster writes in, and may be nil. Any
 	// goroutine may call it.
 	Format func() wire.Version

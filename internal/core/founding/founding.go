@@ -79,7 +79,7 @@ type Member struct {
 	self    topology.Node
 	// nodes are those in the cluster's file. The first is the founder.
 	nodes []topology.Node
-	added []topology.NodeID // those that the first file lacked
+	added []topology.NodeID // those that the first file lacked, unless they are gone
 	// outdated says that some process has listed a node that this one does not, and so cannot call.
 	outdated bool
 
@@ -105,7 +105,9 @@ func New(cluster *topology.Cluster, self topology.Node, storage Storage, env Env
 		nodes: slices.Concat(cluster.Nodes, cluster.Newcomers), started: env.Now(), met: map[topology.NodeID]ID{},
 	}
 	for _, n := range cluster.Newcomers {
-		m.added = append(m.added, n.ID)
+		if !gone(n) {
+			m.added = append(m.added, n.ID)
+		}
 	}
 	m.unfinished.Store(m.Saved.Unfinished)
 	if m.id.Store(uint64(m.Saved.ID)); m.Saved.ID == 0 {

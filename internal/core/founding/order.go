@@ -150,7 +150,8 @@ func (m *Member) takeOrder(q *Query) (awaited string) {
 		return fmt.Sprintf("%s of %s, whose folder has data, so the cluster is not new: see `homestead status`", ownRecord, m.nameOf(m.task.holder))
 	}
 	if m.outdated {
-		return m.self.Name + " to be started with the latest topology.toml: nodes have been added that it cannot ask, and they may have the cluster's data"
+		return "every process, and " + m.self.Name + " last, to be started with the latest topology.toml: " +
+			"some file lists nodes that " + m.self.Name + " cannot ask, and they may have the cluster's data"
 	}
 	var names []string
 	for _, n := range m.nodes {

@@ -226,3 +226,12 @@ func TestNoFoundingBesideAnEmptyNodeThatTheFounderDoesNotList(t *testing.T) {
 		t.Errorf("the order led to founding %v, and ended with %v", r.members[1].ID(), err)
 	}
 }
+
+func TestNoFoundingWhileOnlyAnotherFileHasANodeBack(t *testing.T) {
+	old := file(1)
+	old.Newcomers[0].PeerAddr = ""
+	r := newRoom(old, file(1), old)
+	if _, err := r.found(func() {}); err == nil || !strings.Contains(err.Error(), "latest topology.toml") || r.members[1].ID() != 0 {
+		t.Errorf("the order led to founding %v, and ended with %v", r.members[1].ID(), err)
+	}
+}
