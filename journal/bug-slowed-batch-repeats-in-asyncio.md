@@ -24,3 +24,9 @@ That costs availability. On such a node a large batch from any redis-py gets `TR
 **Left.** A disk that takes each megabyte within half a second, but the whole batch in more than the timeout, still holds the sender up. A limit on the total would refuse large batches on sound disks. A client that withholds its name is held up too. And the one second can be too much for a batch that takes nearly its timeout to send anyway: on a busy machine, whose client needed 2.5 s for the script's batch even with a file, a timeout of 3 s still repeated it in two runs of five.
 
 **Tests.** `TestRedisPyIsNotHeldUpInSendingABatch`, `TestABatchThatTheDiskCannotTakeIsSlowed`, `TestTheSpoolOfAResetConnectionIsDropped`, `TestRedisPyIsNotHeldUpByAFullDisk`, `TestWithoutTheDiskABatchIsRefusedOnlyIfItIsBothLargeAndSlow`, `clients/slowed_batch_repeats_in_asyncio.py` and `clients/full_disk_repeats_an_asyncio_batch.py`. The test of the full disk had asked for the whole batch to run, which takes room that the node lacks, and had sent inline commands, which redis-py never does. It now checks that just the confirmed requests ran. `TestRedisPyIsNotHeldUpByASlowDisk` is expected to fail.
+
+## What the refusal costs
+
+A model that tested it sent 3 MB from each of 150 synchronous loaders at once, to a sound node. 23% of their requests were refused, and none had been before. Only 64 connections have a file, and the others find the buffers full. Nothing ran twice.
+
+That is open, and `clients/many_small_loaders_are_refused.py` shows it. The refusal stays: the node cannot tell these loaders from asyncio ones with a timeout, which would send it all again if they were held up. More files were not tried.
