@@ -71,7 +71,7 @@ func (n *node) openStore(ctx context.Context) (err error) {
 	if err := n.marks.Inherit(p.Dir, identity, p.PeerListen); err != nil {
 		return fmt.Errorf("reading the marks of the node's last folder: %w", err)
 	}
-	imprint, err := marks.ImprintOf(filepath.Join(p.Dir, logFolder)) // which holds the replicas' stints
+	imprint, err := marks.ImprintOf(filepath.Join(p.Dir, logFolder)) // which holds the replicas' folder epochs
 	if err != nil {
 		return err
 	}

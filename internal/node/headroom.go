@@ -37,8 +37,8 @@ func (n *node) openDisk() {
 	n.disk = headroom.NewDisk(openfiles.Patient(fs), n.config.Dir, func(err error) { n.logger.Warn("waiting for room on the disk", "error", err) })
 }
 
-// A steward looks after the room on a node's disk.
-type steward struct {
+// A coordinator looks after the room on a node's disk.
+type coordinator struct {
 	*node
 	storedBytes, shardBytes atomic.Int64
 
@@ -50,9 +50,9 @@ type steward struct {
 	thriftyUntil time.Duration
 }
 
-// startSteward returns once the disk's level is known.
-func (n *node) startSteward() (stop func()) {
-	s := &steward{node: n, ballasted: n.disk.TakeBallast()}
+// startCoordinator returns once the disk's level is known.
+func (n *node) startCoordinator() (stop func()) {
+	s := &coordinator{node: n, ballasted: n.disk.TakeBallast()}
 	s.weighStore()
 	s.measure()
 	ctx, cancel := context.WithCancel(context.Background())
@@ -78,14 +78,14 @@ func every(ctx context.Context, interval time.Duration, f func()) {
 	}
 }
 
-func (s *steward) weighStore() {
+func (s *coordinator) weighStore() {
 	total, largest := s.store.Footprint()
 	s.storedBytes.Store(total)
 	s.shardBytes.Store(largest)
 	s.keptFiles.Store(int64(s.store.OpenFiles()))
 }
 
-func (s *steward) measure() {
+func (s *coordinator) measure() {
 	s.disk.Measure(headroom.Usage{DirtyBytes: s.store.Stats().DirtyBytes, StoredBytes: s.storedBytes.Load(), ShardBytes: s.shardBytes.Load()})
 	level, usage := s.disk.Level(), s.disk.Usage()
 	s.log.SetThrifty(level >= headroom.Tight)
@@ -105,7 +105,7 @@ func (s *steward) measure() {
 }
 
 // tend does the work that may keep the disk busy for long.
-func (s *steward) tend() {
+func (s *coordinator) tend() {
 	s.store.Probe()
 	s.weighStore()
 	s.logScrub.step(s.node, s.Now())
@@ -118,7 +118,7 @@ func (s *steward) tend() {
 }
 
 // reclaim may take minutes.
-func (s *steward) reclaim(ctx context.Context) {
+func (s *coordinator) reclaim(ctx context.Context) {
 	if err := s.store.Reclaim(ctx, func() int64 { return s.disk.Usage().MergeBytes() }); err != nil && ctx.Err() == nil {
 		world{s.node}.Fail(fmt.Errorf("reclaiming room: %w", err))
 	}

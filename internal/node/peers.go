@@ -49,7 +49,7 @@ func (n *node) startHost() (stop func(), err error) {
 	options.Loop, options.Format, options.Lookup = n.loop.Loop, n.host.Format, n.lookup
 	options.Announced, options.MayDial = n.host.Directory().Announced, n.host.Directory().MayDial
 	if !p.IsGateway() {
-		options.Claim = transport.Claim{Instance: transport.Instance(n.marks.Instance), Address: n.self.PeerAddr}
+		options.Claim = transport.Identity{Instance: transport.Instance(n.marks.Instance), Address: n.self.PeerAddr}
 		options.SavedHolders, options.SaveHolders = n.holders.saved, n.holders.save
 		options.Residences = n.host.Directory()
 		options.Evicted = func(why error) { n.evicted <- why }

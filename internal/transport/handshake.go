@@ -46,7 +46,7 @@ type hello struct {
 	Emulated     bool
 	Refusal      string // in an answer: why the connection is about to close
 	Settings     []Setting
-	Claim        // none for a gateway
+	Identity     // none for a gateway
 	Predecessors predecessors
 	Probe        bool     // the dialler only asks for the answer's Claim and Founding
 	Eviction     Eviction // with a Refusal, if that is of the dialler's name
@@ -120,7 +120,7 @@ func readHello(r io.Reader) (h hello, err error) {
 // greeting is the part of a hello that does not depend on a connection.
 func (t *Transport) greeting(peer topology.NodeID) hello {
 	return hello{
-		Reads: wire.Newest, Needs: t.needs(peer), Settings: t.options.Settings, Claim: t.options.Claim,
+		Reads: wire.Newest, Needs: t.needs(peer), Settings: t.options.Settings, Identity: t.options.Claim,
 		Predecessors: t.registry.predecessors(t.options.Self, peer), Residence: t.residence(),
 		ClusterID: t.options.ClusterID, From: t.options.Self, To: peer, Region: t.options.Region, Emulated: t.options.Emulate != nil,
 	}

@@ -67,7 +67,7 @@ func TestTheHelloIsPinned(t *testing.T) {
 	const pinned = "HSTD\x00\x03\x00\x1b\x01c\x04\x05\x06\x01\a\t\x01\x01r\x02\x01\x01n\x02vv\b\x01a\x01\x03\x01\x04\x01\x02"
 	want := hello{
 		Reads: 3, Needs: 2, ClusterID: "c", From: 4, To: 5, Region: 6, Class: Calls, Incarnation: 7, Token: 9,
-		Emulated: true, Refusal: "r", Settings: []Setting{{"n", "vv"}}, Claim: Claim{8, "a"}, Probe: true, Eviction: Superseded,
+		Emulated: true, Refusal: "r", Settings: []Setting{{"n", "vv"}}, Identity: Identity{8, "a"}, Probe: true, Eviction: Superseded,
 		Predecessors: predecessors{[]Instance{3}, []Instance{4}},
 	}
 	if got := encodeHello(want); !bytes.HasPrefix(got[8:], []byte(pinned[8:])) || string(got[:6]) != pinned[:6] {

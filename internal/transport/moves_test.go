@@ -100,7 +100,7 @@ func TestARestoredNodeIsRefusedAtTheAddressesInItsBackup(t *testing.T) {
 		t.Errorf("the restored node has taken its name, as %v", holder)
 	}
 	if rival := restored.probe(2, original.address()); rival.Instance != 0 {
-		t.Errorf("the original counts as a rival, %v", rival.Claim)
+		t.Errorf("the original counts as a rival, %v", rival.Identity)
 	}
 
 	filed := func(o *Options) { o.Filed = map[topology.NodeID]string{2: original.address()} }

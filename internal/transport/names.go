@@ -37,8 +37,8 @@ const (
 // cannot overlap, and each inherits the marks of the one before. Zero is none.
 type Instance uint64
 
-// A Claim says who is using a node's name.
-type Claim struct {
+// A Identity says who is using a node's name.
+type Identity struct {
 	Instance Instance
 	// Address is where the claimant's own file says that its peers reach it.
 	Address string
@@ -85,7 +85,7 @@ var errHolderChanged = errors.New("another process has just taken the node's nam
 
 // A holder is what a node knows of another's name.
 type holder struct {
-	Claim
+	Identity
 	Former  []Instance // oldest first
 	version int        // of the registry, when this was entered
 }
@@ -145,7 +145,7 @@ func (t *Transport) vet(c *connection) error {
 	if !t.guards(&c.peer) {
 		return t.vetAddress(c)
 	}
-	id, claim := c.peer.From, c.peer.Claim
+	id, claim := c.peer.From, c.peer.Identity
 	last := t.registry.holder(id)
 	if slices.Contains(last.Former, claim.Instance) {
 		return Superseded
@@ -181,7 +181,7 @@ func (r *registry) retire(id topology.NodeID, present Instance, former []Instanc
 	unknown := slices.DeleteFunc(slices.Clone(former), func(i Instance) bool { return slices.Contains(h.Former, i) })
 	if len(unknown) > 0 && !slices.Contains(former, present) {
 		r.version++
-		r.holders[id] = holder{h.Claim, slices.Concat(unknown, h.Former), r.version}
+		r.holders[id] = holder{h.Identity, slices.Concat(unknown, h.Former), r.version}
 	}
 }
 
@@ -230,13 +230,13 @@ func (t *Transport) probe(id topology.NodeID, address string) (answer hello) {
 }
 
 // transfer passes a name on, and cuts its last holder off.
-func (t *Transport) transfer(id topology.NodeID, from Instance, to Claim) error {
+func (t *Transport) transfer(id topology.NodeID, from Instance, to Identity) error {
 	r := &t.registry
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	h := r.holders[id]
 	switch {
-	case h.Claim == to:
+	case h.Identity == to:
 		return nil
 	case h.Instance == to.Instance || h.Instance == 0: // nobody loses it
 	case h.Instance != from:

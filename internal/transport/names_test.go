@@ -23,7 +23,7 @@ type claimant struct {
 func (n *testNetwork) claim(id topology.NodeID, instance Instance, adjust ...func(*Options)) *claimant {
 	c := &claimant{evicted: make(chan error, 1)}
 	c.testNode = n.start(id, func(o *Options) {
-		o.Claim = Claim{instance, o.Listener.Addr().String()}
+		o.Claim = Identity{instance, o.Listener.Addr().String()}
 		o.Evicted = func(why error) { c.evicted <- why }
 		o.SaveHolders = func(data []byte) { c.holders.Store(data) }
 		for _, f := range adjust {

@@ -89,7 +89,7 @@ type Options struct {
 	Self      topology.NodeID
 	Region    topology.Region
 	// Claim sets this node apart from others that use its name. A gateway has none.
-	Claim Claim
+	Claim Identity
 	// SavedHolders is what was last given to SaveHolders, which may be nil. That keeps
 	// the holders of the region's names for the next start, one call at a time.
 	SavedHolders []byte

@@ -63,7 +63,7 @@ func (b batch) expectFinished(w world) {
 
 func TestBatchesAreFinishedWhateverTheyCost(t *testing.T) {
 	w := start(t)
-	w.run("dear", func(w world) {
+	w.run("expensive", func(w world) {
 		tag := newKey(usWest)
 		w.answer(usWest, words("SADD members@"+numbers(4000), tag)...)
 		batch{[]string{tag}, 600, func(tag string, _ int) []any { return words("SINTERCARD 2 members@ members@", tag) }}.expectFinished(w)

@@ -141,7 +141,7 @@ func startValkey(t *testing.T) string {
 type runner struct {
 	t       *testing.T
 	resp3   bool
-	shard   *store.Shard
+	shard   *store.Bank
 	pending *store.Pending
 	runner  command.Runner
 	writes  uint64

@@ -80,7 +80,7 @@ type Request struct {
 	// After is what the caller's session has already seen of the shard.
 	After lane.Vector
 	// Session is the part of that which its token names, and which must not have been lost.
-	Session lane.Sight
+	Session lane.Cursor
 	Region  topology.Region
 	Pin     bool
 	Node    topology.NodeID
@@ -112,7 +112,7 @@ type Result struct {
 	// Seen covers everything that an answer reflects. A session passes it on as
 	// a later call's After, and with its Marks as that call's Session.
 	Seen  lane.Vector
-	Marks lane.Marks
+	Marks lane.TenureIDs
 	// Remembered says that the call's ONCE id has a stored outcome, so that no other
 	// copy of the call can take effect.
 	Remembered bool
@@ -123,8 +123,8 @@ type Result struct {
 	Age time.Duration
 }
 
-// Sight returns Seen with its Marks.
-func (r *Result) Sight() lane.Sight { return lane.Sight{Positions: r.Seen, Marks: r.Marks} }
+// Cursor returns Seen with its Marks.
+func (r *Result) Cursor() lane.Cursor { return lane.Cursor{Positions: r.Seen, Marks: r.Marks} }
 
 // Paused is the cause for which a request is refused that has waited through a pause.
 const Paused = "the node was paused while the request waited"
@@ -139,8 +139,8 @@ type Call struct {
 	// the process that the deadline may leave out, and the call is then refused as Paused.
 	Late func() bool
 	// Brief tells TryRead to give up on a read that takes long or has a large reply, and
-	// to set Dear.
-	Brief, Dear bool
+	// to set Expensive.
+	Brief, Expensive bool
 	// Done is told of the result of a submitted call. It is called once, from
 	// any goroutine, and must not block.
 	Done func(*Call)

@@ -18,8 +18,8 @@ func AheadOfData(reply []byte) Result { return Result{Reply: resp.AppendError(re
 // DataDamaged is the cause for refusing a call that needs what a replica cannot read.
 const DataDamaged = "the stored data is damaged, and is being mended"
 
-// TooDear is the cause for refusing a call that has waited in vain for dear ones, itself included.
-const TooDear = Overload + "large or long requests, such as this partition's, were not done in time"
+// TooExpensive is the cause for refusing a call that has waited in vain for expensive ones, itself included.
+const TooExpensive = Overload + "large or long requests, such as this partition's, were not done in time"
 
 // TooCold is the cause for refusing one that has waited in vain for its data.
 const TooCold = Overload + "the disk was not read in time"
@@ -105,7 +105,7 @@ func (r *Receipt) Code(c *wire.Codec) {
 type ForwardResponse struct {
 	Lane     lane.ID
 	Position lane.Position
-	Mark     lane.Mark // of Position
+	Mark     lane.TenureID // of Position
 	Turn     Turn
 	// Age is the Result's.
 	Age time.Duration
@@ -130,7 +130,7 @@ type Moved struct {
 	To    lane.ID
 	Moves uint32
 	// After covers those handoffs.
-	After lane.Sight
+	After lane.Cursor
 }
 
 // Code implements wire.Value.

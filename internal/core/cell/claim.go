@@ -10,23 +10,23 @@ import (
 	"github.com/homestead-db/homestead/internal/core/receiver"
 )
 
-// The group carries the lanes' claims between the members: see lane.Claim.
+// The group carries the lanes' claims between the members: see lane.LoadedEnds.
 
 func (m machine) Claim() []byte {
 	if claim := m.lanes.Claim(); claim.Ends != nil {
-		return wire.Newest.Append(nil, new(claim))
+		return wire.Append(nil, new(claim))
 	}
 	return nil
 }
 
 func (m machine) FallsShortOf(data []byte) bool {
-	var claim lane.Claim
+	var claim lane.LoadedEnds
 	return wire.Decode(data, &claim) == nil && m.lanes.FallsShortOf(claim)
 }
 
-func (l *leader) Claims() (claims []lane.Claim) {
+func (l *leader) Claims() (claims []lane.LoadedEnds) {
 	for _, id := range l.group.Members().Voters {
-		if claim, data := new(lane.Claim), l.group.Claim(id); data != nil && wire.Decode(data, claim) == nil {
+		if claim, data := new(lane.LoadedEnds), l.group.Claim(id); data != nil && wire.Decode(data, claim) == nil {
 			claim.Node = id
 			claims = append(claims, *claim)
 		}

@@ -14,7 +14,7 @@ import (
 // relay, while each node's probes find the other region well. But a leader that gets no answer sends its
 // beacons to every member. Those pass them on, which tells their own leader that it alone is deaf.
 
-func (c *Cell) receiveLetter(from topology.NodeID, m *Letter) {
+func (c *Cell) receiveLetter(from topology.NodeID, m *Envelope) {
 	_, beacon := m.Body.(*lane.Beacon)
 	switch l, leader := c.leader, c.group.Leader(); {
 	case int(m.From) >= len(c.cluster.Regions):

@@ -12,7 +12,7 @@ type party struct {
 	replica
 }
 
-func (p party) Store() *store.Shard  { return p.store() }
+func (p party) Store() *store.Bank   { return p.store() }
 func (p party) Applied() lane.Vector { return p.lanes.Applied() }
 func (p party) Loading() bool        { return p.lanes.Loading }
 

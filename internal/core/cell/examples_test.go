@@ -108,7 +108,7 @@ func makeValid(value any) {
 	case *lane.Batch:
 		entry := &v.Entries[0]
 		entry.Position, entry.Epoch = v.Prev.Position+1, v.Prev.Epoch+8
-	case *cell.Letter:
+	case *cell.Envelope:
 		v.Body = exampleOf(reflect.TypeFor[lane.Ack]())
 	case *lane.State:
 		*v = *exampleState()
@@ -123,7 +123,7 @@ func exampleState() *lane.State {
 		batch.Entries = append(batch.Entries, lane.Entry{Point: lane.Point{Epoch: epoch, Position: position + 1}, Opens: position == 0, Payload: []byte("p")})
 	}
 	s := lane.NewState(1, 4)
-	for i, record := range []wire.Value{&lane.Seal{Epoch: epoch}, batch, &lane.Drain{On: true}, &lane.Spread{Positions: lane.Vector{1}}} {
+	for i, record := range []wire.Value{&lane.Seal{Epoch: epoch}, batch, &lane.Drain{On: true}, &lane.RetentionPoint{Positions: lane.Vector{1}}} {
 		if _, err := s.Apply(record, lane.Source(i+7)); err != nil {
 			panic(err)
 		}

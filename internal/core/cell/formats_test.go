@@ -7,6 +7,7 @@ import (
 	"flag"
 	"fmt"
 	"os"
+	"path/filepath"
 	"reflect"
 	"slices"
 	"strings"
@@ -24,15 +25,15 @@ import (
 
 // released is the last version that a release has written. Its bytes, and those of
 // the versions before it, never change.
-const released wire.Version = 4
+const released wire.Version = 5
 
 const (
-	pinsFile = "testdata/formats.txt"
-	repin    = "go test ./internal/core/cell -run TestFormatsArePinned -pin"
-	preamble = "# The version and kind of an example, its bytes, and the fields that they decode to.\n# Written by: " + repin + "\n"
+	pinsFolder = "testdata/formats" // with a file for each package
+	repin      = "go test ./internal/core/cell -run TestFormatsArePinned -pin"
+	preamble   = "# The version and kind of an example, its bytes, and the fields that they decode to.\n# Written by: " + repin + "\n"
 )
 
-var repinning = flag.Bool("pin", false, "rewrite "+pinsFile+", except for the bytes of released versions")
+var repinning = flag.Bool("pin", false, "rewrite "+pinsFolder+", except for the bytes of released versions")
 
 // A kind is a type of message or record, with the way that the product codes it.
 type kind struct {
@@ -162,7 +163,22 @@ func TestFormatsArePinned(t *testing.T) {
 }
 
 func readPins(t *testing.T) (pins []pin) {
-	text, err := os.ReadFile(pinsFile)
+	for _, file := range pinFiles(t) {
+		pins = append(pins, readPinFile(t, file)...)
+	}
+	return pins
+}
+
+func pinFiles(t *testing.T) []string {
+	files, err := filepath.Glob(filepath.Join(pinsFolder, "*.txt"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	return files
+}
+
+func readPinFile(t *testing.T, file string) (pins []pin) {
+	text, err := os.ReadFile(file)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -191,7 +207,7 @@ func writePins(t *testing.T, kinds []kind) {
 			}
 		}
 	}
-	text := []byte(preamble)
+	texts := map[string]string{}
 	for _, p := range pins {
 		value, err := p.read(kinds)
 		if err != nil && p.version <= released {
@@ -199,9 +215,17 @@ func writePins(t *testing.T, kinds []kind) {
 		} else if err != nil {
 			t.Fatalf("the new example of %s: %v; if it breaks a rule of the type, see makeValid", p.kind, err)
 		}
-		text = fmt.Appendf(text, "\n%d %s\n%x\n%s\n", p.version, p.kind, p.data, describe(reflect.ValueOf(value)))
+		owner, _, _ := strings.Cut(reflect.TypeOf(value).Elem().String(), ".")
+		texts[filepath.Join(pinsFolder, owner+".txt")] += fmt.Sprintf("\n%d %s\n%x\n%s\n", p.version, p.kind, p.data, describe(reflect.ValueOf(value)))
 	}
-	if err := os.WriteFile(pinsFile, text, 0o644); err != nil {
-		t.Fatal(err)
+	for _, file := range pinFiles(t) {
+		if err := os.Remove(file); err != nil {
+			t.Fatal(err)
+		}
+	}
+	for file, text := range texts {
+		if err := os.WriteFile(file, []byte(preamble+text), 0o644); err != nil {
+			t.Fatal(err)
+		}
 	}
 }

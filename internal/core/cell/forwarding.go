@@ -41,7 +41,7 @@ type forwarding struct{ *leader }
 
 func (f forwarding) Read(r *forward.Request, loaded *store.ReadSet) forward.Reading {
 	brevity := command.Brief
-	if r.From == 0 { // as in TryRead, which a dear run would leave nothing loaded for
+	if r.From == 0 { // as in TryRead, which an expensive run would leave nothing loaded for
 		brevity = command.Ample
 	}
 	if b := f.basisFor(r); b.view != nil {
@@ -56,11 +56,11 @@ func (f forwarding) ReadInBackground(r *forward.Request, done func(forward.Readi
 	if r.Kind == call.Survey { // which has no partition
 		turn = uint64(r.Stream)
 	}
-	reading, deadline := forward.Dear, r.Deadline
-	f.inTurn(turn, deadline, func() { reading = f.readDear(b, c, hash, deadline) }, func(bool) { done(reading, c.Result) })
+	reading, deadline := forward.Expensive, r.Deadline
+	f.inTurn(turn, deadline, func() { reading = f.readExpensive(b, c, hash, deadline) }, func(bool) { done(reading, c.Result) })
 }
 
-// inTurn does a partition's dear work in the background. Then done runs, if the replica still leads.
+// inTurn does a partition's expensive work in the background. Then done runs, if the replica still leads.
 func (l *leader) inTurn(hash uint64, deadline time.Duration, work func(), done func(ran bool)) {
 	var ran bool
 	l.env.Background(func() { ran = l.env.InTurn(hash, deadline-l.env.Now(), work) }, func() {

@@ -20,7 +20,7 @@ func FuzzRecords(f *testing.F) {
 	}))
 	f.Add(wire.Append(nil, &records{
 		&lane.Recovered{Region: 1, Lineage: lane.Lineage{RecoveryGeneration: 3}}, &lane.Drain{On: true},
-		&lane.Batch{Epoch: 8, Entries: entries, Final: 2}, &lane.Spread{Positions: lane.Vector{1}},
+		&lane.Batch{Epoch: 8, Entries: entries, Final: 2}, &lane.RetentionPoint{Positions: lane.Vector{1}},
 		&receiver.Freeze{}, &receiver.Chunk{Next: []byte("k")}, &receiver.Thaw{},
 	}))
 	f.Fuzz(func(t *testing.T, data []byte) {

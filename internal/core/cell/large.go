@@ -46,7 +46,7 @@ func Classify(message wire.Value) (_ Series, large bool) {
 		return Loose, len(m.Data) >= lane.LargeBytes
 	case *group.RemnantResponse:
 		return Loose, slices.ContainsFunc(m.Data, func(data []byte) bool { return len(data) >= lane.LargeBytes })
-	case *Letter:
+	case *Envelope:
 		return Classify(m.Body)
 	case *lane.Batch:
 		return Batches, slices.ContainsFunc(m.Entries, func(e lane.Entry) bool { return len(e.Payload) >= lane.LargeBytes })

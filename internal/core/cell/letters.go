@@ -69,8 +69,8 @@ func (l *leader) Send(to topology.Region, body wire.Value) { l.post(to, body, fa
 
 func (l *leader) SendBulk(to topology.Region, body wire.Value) {
 	if b, ok := body.(*lane.Batch); ok {
-		if waybill := b.Waybill(); waybill != nil {
-			l.Send(to, waybill)
+		if notice := b.BatchNotice(); notice != nil {
+			l.Send(to, notice)
 		}
 	}
 	l.post(to, body, true)
@@ -78,7 +78,7 @@ func (l *leader) SendBulk(to topology.Region, body wire.Value) {
 
 func (l *leader) post(to topology.Region, body wire.Value, bulk bool) {
 	now := l.env.Now()
-	m := &Letter{From: l.self.Region, To: to, Leader: l.self.ID, Term: l.servingTerm.Term, Lineages: l.replicator.LineagesFor(to), Bulk: bulk, Body: body}
+	m := &Envelope{From: l.self.Region, To: to, Leader: l.self.ID, Term: l.servingTerm.Term, Lineages: l.replicator.LineagesFor(to), Bulk: bulk, Body: body}
 	if b, ok := body.(*lane.Batch); ok {
 		l.stopwatch.sent(b, now+l.cluster.RTT[l.self.Region][to])
 	}
@@ -109,7 +109,7 @@ func (l *leader) post(to topology.Region, body wire.Value, bulk bool) {
 }
 
 // relayTo picks the cell that gives a letter the shortest way around.
-func (l *leader) relayTo(m *Letter) (relay topology.NodeID, found bool) {
+func (l *leader) relayTo(m *Envelope) (relay topology.NodeID, found bool) {
 	var shortest time.Duration
 	for via := range topology.Region(len(l.contacts)) {
 		c, way := &l.contacts[via], l.cluster.RTT[m.From][via]+l.cluster.RTT[via][m.To]
@@ -122,7 +122,7 @@ func (l *leader) relayTo(m *Letter) (relay topology.NodeID, found bool) {
 
 // deliverBlindly sends a letter to whichever node may lead its cell. Batches
 // are too large for that, and can be fetched later.
-func (l *leader) deliverBlindly(m *Letter) {
+func (l *leader) deliverBlindly(m *Envelope) {
 	c := &l.contacts[m.To]
 	if b, ok := m.Body.(*lane.Batch); m.Bulk || ok && b.Entries != nil && c.leader != 0 {
 		l.deliver(c.leader, m)
@@ -133,7 +133,7 @@ func (l *leader) deliverBlindly(m *Letter) {
 	}
 }
 
-func (l *leader) deliver(to topology.NodeID, m *Letter) {
+func (l *leader) deliver(to topology.NodeID, m *Envelope) {
 	switch {
 	case to == 0:
 	case m.Bulk:
@@ -145,7 +145,7 @@ func (l *leader) deliver(to topology.NodeID, m *Letter) {
 
 // noteLetter learns from a letter's envelope, and passes it on if it is for
 // another cell. It reports whether the letter is for this one.
-func (l *leader) noteLetter(from topology.NodeID, m *Letter) bool {
+func (l *leader) noteLetter(from topology.NodeID, m *Envelope) bool {
 	if int(max(m.From, m.To)) >= len(l.contacts) || m.From == l.self.Region {
 		return false
 	}

@@ -51,9 +51,9 @@ func (m *Announcement) Code(c *wire.Codec) {
 	wire.Int(c, &m.Clock)
 }
 
-// A Letter carries a message from one cell's leader to another's, perhaps by
+// A Envelope carries a message from one cell's leader to another's, perhaps by
 // way of a third.
-type Letter struct {
+type Envelope struct {
 	From, To topology.Region
 	Leader   topology.NodeID
 	Term     group.Term
@@ -73,11 +73,11 @@ type Letter struct {
 
 var letterBodies = wire.NewUnion(
 	&lane.Batch{}, &lane.Ack{}, &lane.Beacon{}, &lane.Fetch{}, &lane.Prepare{}, &lane.Promise{},
-	&lane.RecoveryRequest{}, &lane.Report{}, &call.ForwardRequest{}, &call.ForwardResponse{}, &visit{}, &snapshot.Request{}, &snapshot.Chunk{}, &lane.LogEnd{}, &lane.Waybill{},
+	&lane.RecoveryRequest{}, &lane.Report{}, &call.ForwardRequest{}, &call.ForwardResponse{}, &visit{}, &snapshot.Request{}, &snapshot.Chunk{}, &lane.LogEnd{}, &lane.BatchNotice{},
 )
 
 // Code implements wire.Value.
-func (m *Letter) Code(c *wire.Codec) {
+func (m *Envelope) Code(c *wire.Codec) {
 	wire.Int(c, &m.From)
 	wire.Int(c, &m.To)
 	wire.Int(c, &m.Leader)

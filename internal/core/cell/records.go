@@ -19,8 +19,8 @@ type records []wire.Value
 
 var recordKinds = wire.NewUnion(
 	&lane.Batch{}, &lane.Seal{}, &lane.Recovered{}, &lane.Drain{}, &lapsed{}, &receiver.Freeze{}, &receiver.Chunk{},
-	&lane.Spread{}, &receiver.Thaw{},
-).Since(2, &barrier{}, &lane.LostRegion{}, &lane.LostNode{}, &lane.Doubt{}, &lane.Forsaken{}, &lane.Merge{}, &prune{}, &lane.Level{}).
+	&lane.RetentionPoint{}, &receiver.Thaw{},
+).Since(2, &barrier{}, &lane.LostRegion{}, &lane.LostNode{}, &lane.Doubt{}, &lane.Reset{}, &lane.Merge{}, &prune{}, &lane.Level{}).
 	Since(5, &lane.Renewals{})
 
 func (r *records) Code(c *wire.Codec) {

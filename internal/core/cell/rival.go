@@ -19,7 +19,7 @@ import (
 func (c *Cell) setAside(successor *lane.State) {
 	if successor.MayHaveGivenUp(c.lanes) {
 		c.logger.Warn("setting aside data that the cluster has gone on without")
-		c.saving.keepsakes = append(c.saving.keepsakes, c.store().Keepsake(c.encodeCheckpoint(c.lanes)))
+		c.saving.quarantines = append(c.saving.quarantines, c.store().Quarantine(c.encodeCheckpoint(c.lanes)))
 		c.saving.due = true
 	}
 }
@@ -28,7 +28,7 @@ func (m machine) SetAside() { m.setAside(lane.NewState(m.self.Region, len(m.clus
 
 // maySave reports that no checkpoint is being written, and that there is room for what must precede the next.
 func (c *Cell) maySave(now time.Duration) bool {
-	return !c.saving.busy && (len(c.saving.keepsakes) == 0 || c.receiver.ReserveRoomToSetAside(now))
+	return !c.saving.busy && (len(c.saving.quarantines) == 0 || c.receiver.ReserveRoomToSetAside(now))
 }
 
 // declaresARunningNodeLost reports an order to give up a member that answers, and only takes no part, as on a frozen disk.

@@ -100,7 +100,7 @@ func (c *Cell) waiting(lanes []LaneStatus) string {
 	if c.env.Headroom() == headroom.Exhausted {
 		return "room on the disk"
 	}
-	if c.receiver.LacksRoomToSetAside() && (len(c.saving.keepsakes) > 0 || c.receiver.SetsAside()) {
+	if c.receiver.LacksRoomToSetAside() && (len(c.saving.quarantines) > 0 || c.receiver.SetsAside()) {
 		return "room on the disk, to set aside data that the cluster has gone on without"
 	}
 	if waiting := c.dispute.Waiting(); waiting != "" {

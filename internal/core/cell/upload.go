@@ -96,7 +96,7 @@ func (c *Cell) held() group.Index {
 
 // Close lets go of the snapshots that are being read.
 func (c *Cell) Close() {
-	for _, k := range c.saving.keepsakes {
+	for _, k := range c.saving.quarantines {
 		k.Close()
 	}
 	c.sender.Close()

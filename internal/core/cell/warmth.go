@@ -11,8 +11,8 @@ import (
 // its load. So every replica keeps its hot records in memory as it checkpoints them. It has
 // to read them only after a start, or if it lacked room when it was last a follower.
 type warmth struct {
-	bank    *store.Shard // that was last preloaded
-	leading bool         // or about to be
+	bank    *store.Bank // that was last preloaded
+	leading bool        // or about to be
 	due     bool
 	loading bool
 }

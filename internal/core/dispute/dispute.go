@@ -39,7 +39,7 @@ type Replica interface {
 	Placement(region topology.Region) []topology.NodeID
 	Background(work, done func())
 	// Store returns the live bank, and Applied the positions that it is at.
-	Store() *store.Shard
+	Store() *store.Bank
 	Applied() lane.Vector
 	// Unsound reports that its data is known to be damaged or lost.
 	Unsound() bool

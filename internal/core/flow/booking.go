@@ -1,8 +1,8 @@
 package flow
 
 // A gauge sees only its own node's loads, but all of a region's nodes share its link to another.
-// So where that is slow, a load is booked with the region's steward before it leaves, and the
-// steward lets one cross at a time. A node whose steward is silent goes without.
+// So where that is slow, a load is booked with the region's coordinator before it leaves, and the
+// coordinator lets one cross at a time. A node whose coordinator is silent goes without.
 
 import (
 	"time"
@@ -16,15 +16,15 @@ const (
 	fastRate = 50 << 20
 	// overlapTime before a link is clear, the next load may set out. It has a commit to make first.
 	overlapTime = 10 * time.Millisecond
-	// bookingTimeout is how long a steward may take to answer, and a node to use its booking.
+	// bookingTimeout is how long a coordinator may take to answer, and a node to use its booking.
 	bookingTimeout = 200 * time.Millisecond
 )
 
-// A Booking asks the steward for the link to a region, for a time.
+// A Booking asks the coordinator for the link to a region, for a time.
 type Booking struct {
 	Region   topology.Region
 	Crossing time.Duration
-	// Answer says that it comes from the steward. It is granted unless there is a Queue.
+	// Answer says that it comes from the coordinator. It is granted unless there is a Queue.
 	Answer bool
 	Queue  time.Duration
 }
@@ -40,11 +40,11 @@ func (m *Booking) Code(c *wire.Codec) {
 
 // booking is what a node knows of its region's link to another.
 type booking struct {
-	granted    time.Duration // of crossing, and not yet used
-	grantedAt  time.Duration
-	askedAt    time.Duration // zero unless an answer is awaited
-	retryAt    time.Duration
-	stewardsAt time.Duration // when it will be clear of all that this node has granted as steward
+	granted        time.Duration // of crossing, and not yet used
+	grantedAt      time.Duration
+	askedAt        time.Duration // zero unless an answer is awaited
+	retryAt        time.Duration
+	coordinatorsAt time.Duration // when it will be clear of all that this node has granted as coordinator
 }
 
 func shared(r Route, k *gauge) bool { return r.Abroad && k.rate < fastRate }
@@ -61,7 +61,7 @@ func (g *Gauges) booked(r Route, crossing, now time.Duration) bool {
 		return false
 	}
 	m := &Booking{Region: r.Region, Crossing: crossing}
-	if b.askedAt = now; g.env.AskSteward(m) {
+	if b.askedAt = now; g.env.AskCoordinator(m) {
 		return false
 	}
 	g.take(g.decide(m, now), now)
@@ -82,9 +82,9 @@ func (g *Gauges) Book(m *Booking) (answer *Booking) {
 
 func (g *Gauges) decide(m *Booking, now time.Duration) *Booking {
 	b := &g.bookings[m.Region]
-	answer := &Booking{Region: m.Region, Crossing: m.Crossing, Answer: true, Queue: max(0, b.stewardsAt-overlapTime-now)}
+	answer := &Booking{Region: m.Region, Crossing: m.Crossing, Answer: true, Queue: max(0, b.coordinatorsAt-overlapTime-now)}
 	if answer.Queue == 0 {
-		b.stewardsAt = max(b.stewardsAt, now) + min(m.Crossing, maxQueueTime)
+		b.coordinatorsAt = max(b.coordinatorsAt, now) + min(m.Crossing, maxQueueTime)
 	}
 	return answer
 }

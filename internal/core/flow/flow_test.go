@@ -88,7 +88,7 @@ func newTestLinks() *Links {
 
 func TestFetchesShareTheWindowInTurn(t *testing.T) {
 	link, now := newTestLinks().From(1), time.Hour
-	lanes, served := make([]Claim, 200), make([]int, 200)
+	lanes, served := make([]Permit, 200), make([]int, 200)
 	for round := range 70 {
 		asked, answered := 0, []int(nil)
 		for i := range lanes {
@@ -110,16 +110,16 @@ func TestFetchesShareTheWindowInTurn(t *testing.T) {
 			t.Errorf("lane %d had %d turns", i, n)
 		}
 	}
-	if bytes := link.Fetch(new(Claim), time.Second, now+time.Second); bytes != initialFetchBytes {
+	if bytes := link.Fetch(new(Permit), time.Second, now+time.Second); bytes != initialFetchBytes {
 		t.Errorf("once the others have left, a lane gets %d bytes", bytes)
 	}
 }
 
 func TestNodeCopiesOneShardAtATimeOnceItIsGranted(t *testing.T) {
 	links, now := newTestLinks(), time.Hour
-	link, turn := links.From(1), new(Claim)
+	link, turn := links.From(1), new(Permit)
 	if links.Tick(now) != nil || !links.From(0).MayCopy(now) || link.MayCopy(now) {
-		t.Fatal("only a copy from another region needs the steward")
+		t.Fatal("only a copy from another region needs the coordinator")
 	}
 	m := links.Tick(now)
 	if links.Granted(&TurnGrant{m.Wanted}, now); !link.MayCopy(now) || links.From(2).MayCopy(now) {
@@ -130,13 +130,13 @@ func TestNodeCopiesOneShardAtATimeOnceItIsGranted(t *testing.T) {
 	}
 	for began := now; !links.From(2).MayCopy(now); now += 10 * ms {
 		if links.Tick(now); now-began > 2*turnTime {
-			t.Fatal("a silent steward holds the node up")
+			t.Fatal("a silent coordinator holds the node up")
 		}
 	}
 }
 
-func TestStewardAddsCopiesOnlyWhileALinkHasRoom(t *testing.T) {
-	var s Steward
+func TestCoordinatorAddsCopiesOnlyWhileALinkHasRoom(t *testing.T) {
+	var s LinkCoordinator
 	now, link := time.Hour, topology.RegionSet(0).With(1)
 	var copying [250]topology.RegionSet
 	// Each copy takes a second, and the link has room for so many.

@@ -45,8 +45,8 @@ type GaugeEnv interface {
 	Random() uint64
 	// Send sends a padded probe the way that large loads go, and a bare one the quickest way.
 	Send(to topology.NodeID, probe *Probe)
-	// AskSteward sends a booking to the region's steward, unless that is this node.
-	AskSteward(m *Booking) (sent bool)
+	// AskCoordinator sends a booking to the region's coordinator, unless that is this node.
+	AskCoordinator(m *Booking) (sent bool)
 }
 
 // A Probe asks for an Echo.

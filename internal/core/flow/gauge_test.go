@@ -44,7 +44,7 @@ func steady(bytesPerSecond time.Duration) func(int) time.Duration {
 func (p *probedPath) Now() time.Duration { return p.now }
 func (p *probedPath) Random() uint64     { return uint64(p.now) }
 
-func (p *probedPath) AskSteward(*Booking) bool { return false }
+func (p *probedPath) AskCoordinator(*Booking) bool { return false }
 
 func (p *probedPath) Send(_ topology.NodeID, m *Probe) {
 	at := p.now + p.trip

@@ -42,17 +42,17 @@ type Link struct {
 	mu                sync.Mutex // as a node's cells run side by side
 	copying, fetching claims
 	wantedUntil       time.Duration
-	granted           bool // by the steward
+	granted           bool // by the coordinator
 }
 
-// A Claim is a cell's share of a link. It lapses if its cell forgets it.
-type Claim struct{ term *claim }
+// A Permit is a cell's share of a link. It lapses if its cell forgets it.
+type Permit struct{ term *claim }
 
 // A claim is the part of a Claim that other cells see.
 type claim struct{ until atomic.Int64 }
 
 // Release gives the share up.
-func (c *Claim) Release() {
+func (c *Permit) Release() {
 	if c.term != nil {
 		c.term.until.Store(0)
 	}
@@ -66,7 +66,7 @@ func (cs *claims) live(now time.Duration) claims {
 	return *cs
 }
 
-func (cs *claims) renew(c *Claim, until, now time.Duration) {
+func (cs *claims) renew(c *Permit, until, now time.Duration) {
 	if c.term == nil {
 		c.term = new(claim)
 	}
@@ -98,7 +98,7 @@ func (l *Link) grant(granted bool) {
 }
 
 // Copy keeps other copies from beginning, for as long as it is called at every tick.
-func (l *Link) Copy(c *Claim, now time.Duration) {
+func (l *Link) Copy(c *Permit, now time.Duration) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.copying.renew(c, now+claimTime, now)
@@ -107,7 +107,7 @@ func (l *Link) Copy(c *Claim, now time.Duration) {
 // Fetch queues for a share of the window of fetches, and returns its size. That lasts until
 // the claim is released or the timeout has passed. If there are too many lanes for each to
 // have one it may return zero, and the caller keeps its place by calling at every tick.
-func (l *Link) Fetch(c *Claim, timeout, now time.Duration) (bytes int) {
+func (l *Link) Fetch(c *Permit, timeout, now time.Duration) (bytes int) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.fetching.renew(c, now+wantTime, now)

@@ -11,13 +11,13 @@ import (
 const (
 	askInterval = 100 * time.Millisecond
 	// turnTime is how long a silent node keeps a turn, and how long a node waits for a
-	// silent steward before it takes one.
+	// silent coordinator before it takes one.
 	turnTime = 2 * time.Second
 	// spareTime is how long a link has had room before one more node may copy over it.
 	spareTime = 2 * time.Second
 )
 
-// A TurnRequest tells the steward which regions a node wants to copy shards from, which
+// A TurnRequest tells the coordinator which regions a node wants to copy shards from, which
 // it is copying from, and which of those links have room to spare.
 type TurnRequest struct{ Wanted, Copying, Spare topology.RegionSet }
 
@@ -36,7 +36,7 @@ func (m *TurnGrant) Code(c *wire.Codec) { wire.Int(c, &m.Regions) }
 
 // Links are a node's, by region, and the bay that their copies are staged in.
 type Links struct {
-	Bay Bay
+	Bay StagingSlot
 
 	links         []Link
 	self          topology.Region
@@ -61,7 +61,7 @@ func NewLinks(cluster *topology.Cluster, self topology.Region, chunkBytes, batch
 // From returns the link from a region.
 func (ls *Links) From(region topology.Region) *Link { return &ls.links[region] }
 
-// Tick returns what to send to the steward, if anything.
+// Tick returns what to send to the coordinator, if anything.
 func (ls *Links) Tick(now time.Duration) *TurnRequest {
 	if now < ls.askAt {
 		return nil
@@ -90,7 +90,7 @@ func (ls *Links) Tick(now time.Duration) *TurnRequest {
 	return new(m)
 }
 
-// Granted takes the steward's answer.
+// Granted takes the coordinator's answer.
 func (ls *Links) Granted(m *TurnGrant, now time.Duration) {
 	ls.hopeAt = now + turnTime
 	for region := range topology.Region(len(ls.links)) {
@@ -98,12 +98,12 @@ func (ls *Links) Granted(m *TurnGrant, now time.Duration) {
 	}
 }
 
-// A Steward gives a region's nodes turns on the links into it.
+// A LinkCoordinator gives a region's nodes turns on the links into it.
 //
 // Copies that share a link all end late, and their sources must keep snapshots and logs
 // for that long. So a link has one copy at a time, and gets another only while those that
-// it has cannot fill it. Any node can be the steward, as requests say all that it knows.
-type Steward struct {
+// it has cannot fill it. Any node can be the coordinator, as requests say all that it knows.
+type LinkCoordinator struct {
 	turns [topology.MaxRegions][]turn
 }
 
@@ -114,7 +114,7 @@ type turn struct {
 }
 
 // Answer decides on a node's request. Regions are those of the links, nearest first.
-func (s *Steward) Answer(node topology.NodeID, m *TurnRequest, regions []topology.Region, now time.Duration) *TurnGrant {
+func (s *LinkCoordinator) Answer(node topology.NodeID, m *TurnRequest, regions []topology.Region, now time.Duration) *TurnGrant {
 	grant, gained := new(TurnGrant), false
 	for _, region := range regions {
 		own, held := turn{node: node, fullAt: now}, false

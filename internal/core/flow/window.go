@@ -2,7 +2,7 @@
 //
 // A Window says how much may be on its way over a link, so that the link is full and
 // its queue short. A Link divides one node's windows among its cells. The region's
-// Steward says which nodes may copy shards over which links.
+// LinkCoordinator says which nodes may copy shards over which links.
 //
 // All of it is advice, which no promise depends on. Nothing here does I/O or reads a
 // clock of its own.

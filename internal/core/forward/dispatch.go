@@ -44,7 +44,7 @@ func (f *Forwarder) advance(r *Request, now time.Duration) (held bool) {
 			return false
 		case Cold:
 			return f.readCold(r, now)
-		case Dear:
+		case Expensive:
 			return f.readInBackground(r, now)
 		case Behind:
 			if f.refuseIfAhead(r) {
@@ -139,8 +139,8 @@ func (f *Forwarder) clear(r *Request, state Lane, now time.Duration) (verdict fl
 
 func (f *Forwarder) whyHeld(r *Request, loading bool) string {
 	switch {
-	case loading && r.load != nil && r.load.dear:
-		return call.TooDear
+	case loading && r.load != nil && r.load.expensive:
+		return call.TooExpensive
 	case loading:
 		return call.TooCold
 	case f.leader.Isolated():

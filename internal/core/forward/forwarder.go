@@ -49,7 +49,7 @@ type Copy interface {
 	// Load loads that. It calls done later, unless it returns a cause for refusing a call that
 	// is not of a bulk load.
 	Load(missed *store.ReadSet, bulk bool, done func()) (cause string)
-	// ReadInBackground is Read for one that is dear, or that loads will not do. It keeps nothing of r.
+	// ReadInBackground is Read for one that is expensive, or that loads will not do. It keeps nothing of r.
 	ReadInBackground(r *Request, done func(Reading, call.Result))
 	// RaiseFloor stops reads of a lane until it is applied up to a position, and reports
 	// whether that binds the whole cell.
@@ -84,7 +84,7 @@ const (
 	Behind             // the local copy is too old, for the bound or for the session
 	Overdue            // a key has expired, or may have, which only its home may act on
 	Cold               // it needs the disk
-	Dear               // it needs more than a brief run, or else waited in vain for a turn to have that
+	Expensive          // it needs more than a brief run, or else waited in vain for a turn to have that
 	Unreadable         // the local copy is damaged there
 )
 

@@ -11,10 +11,10 @@ import (
 type load struct {
 	request *Request // nil once that has ended
 	done    bool
-	// If the work is the read itself, it is dear, and this is how it went.
-	dear    bool
-	reading Reading
-	result  call.Result
+	// If the work is the read itself, it is expensive, and this is how it went.
+	expensive bool
+	reading   Reading
+	result    call.Result
 }
 
 // read answers a request from the local copy, or takes the result of having done so.
@@ -44,10 +44,10 @@ func (f *Forwarder) readCold(r *Request, now time.Duration) (held bool) {
 
 func (f *Forwarder) readInBackground(r *Request, now time.Duration) (held bool) {
 	if now >= r.Deadline {
-		f.giveUp(r, call.TooDear, now)
+		f.giveUp(r, call.TooExpensive, now)
 		return false
 	}
-	l := &load{request: r, dear: true}
+	l := &load{request: r, expensive: true}
 	f.leader.ReadInBackground(r, func(reading Reading, result call.Result) {
 		l.done, l.reading, l.result = true, reading, result
 		f.resume(l)

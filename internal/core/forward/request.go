@@ -113,7 +113,7 @@ type passage struct {
 	known       bool
 	position    lane.Position
 	respondedAt time.Duration
-	mark        lane.Mark // of a response's position
+	mark        lane.TenureID // of a response's position
 	// turn is that of the home's response, and priorTurn the latest of the stream's earlier ones.
 	turn, priorTurn call.Turn
 	// redirection, unless nil, has come in place of an answer.

@@ -72,7 +72,7 @@ func TestAMemberThatIsCatchingUpIsNotSettled(t *testing.T) {
 	p := &peer{id: member, ticket: 1, match: last}
 	for committed, want := range map[Index]bool{last / 2: false, last - 1: true} {
 		r.leader = &leader{term: 1, peers: []*peer{p}}
-		r.onPulse(member, &Pulse{Term: 1, SentAt: r.now, Ticket: 1, Committed: Point{1, committed}, Settled: true})
+		r.onHeartbeatResponse(member, &HeartbeatResponse{Term: 1, SentAt: r.now, Ticket: 1, Committed: Point{1, committed}, Settled: true})
 		if got := p.settledFor(0, r.now); got != want {
 			t.Errorf("with %d of %d entries, settled is %v", committed, last, got)
 		}

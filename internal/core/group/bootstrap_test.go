@@ -52,8 +52,8 @@ func TestTheMarkMovesBeforeAnAcknowledgementLeaves(t *testing.T) {
 
 func TestTheBestLogIsChosenByRecoveryThenStanding(t *testing.T) {
 	r := newReplica(t)
-	r.Receive(1, &Welcome{Nonce: r.nonce(), Life: 1, Members: founders, Term: later, Standing: Standing{1, Point{later, 9}}, Last: Point{later, 9}})
-	r.Receive(2, &Welcome{Nonce: r.nonce(), Life: 1, Members: founders, Term: earlier, Standing: Standing{2, Point{earlier, 4}}, Last: Point{earlier, 4}})
+	r.Receive(1, &RejoinResponse{Nonce: r.nonce(), Life: 1, Members: founders, Term: later, Standing: LogRank{1, Point{later, 9}}, Last: Point{later, 9}})
+	r.Receive(2, &RejoinResponse{Nonce: r.nonce(), Life: 1, Members: founders, Term: earlier, Standing: LogRank{2, Point{earlier, 4}}, Last: Point{earlier, 4}})
 	if r.floor != (Point{earlier, 4}) || r.term <= later {
 		t.Fatalf("the floor is %v, in term %v", r.floor, r.term)
 	}

@@ -9,32 +9,32 @@ import (
 func TestAFolderIsExcusedOnlyIfItHasJustMissedARecovery(t *testing.T) {
 	const former, missed Generation = 1, 2
 	for name, c := range map[string]struct {
-		sighted        Stint
+		sighted        FolderEpoch
 		stops, excused bool
 	}{
-		"it has":                  {excused: true},
-		"another folder served":   {sighted: Stint{Generation: missed}},
-		"it stops amid its stint": {stops: true},
+		"it has":                         {excused: true},
+		"another folder served":          {sighted: FolderEpoch{Generation: missed}},
+		"it stops amid its folder epoch": {stops: true},
 	} {
 		r := startReplica(t, memoryMarks{}, 5)
-		r.log.memory = Memory{Stint: Stint{Generation: former}}
-		tell := func(seen Stint, from ...topology.NodeID) {
+		r.log.memory = FolderState{FolderEpoch: FolderEpoch{Generation: former}}
+		tell := func(seen FolderEpoch, from ...topology.NodeID) {
 			for _, id := range from {
-				r.Receive(id, &Welcome{
-					Nonce: r.nonce(), Term: 6, Last: Point{6, 9}, Standing: Standing{missed, Point{6, 9}}, Members: founders,
-					Life: 1, Joined: true, Sure: true, Led: true, Memory: Memory{Sightings: []Sighting{{r.self, seen}}},
+				r.Receive(id, &RejoinResponse{
+					Nonce: r.nonce(), Term: 6, Last: Point{6, 9}, Standing: LogRank{missed, Point{6, 9}}, Members: founders,
+					Life: 1, Joined: true, Sure: true, Led: true, Memory: FolderState{Sightings: []Sighting{{r.self, seen}}},
 				})
 			}
 		}
 		tell(c.sighted, 1, 2)
 		m := &r.log.memory
-		if tell(m.Stint, 1); !m.Forgot {
-			t.Errorf("%s: it is excused before both others have recorded its stint", name)
+		if tell(m.FolderEpoch, 1); !m.Forgot {
+			t.Errorf("%s: it is excused before both others have recorded its folder epoch", name)
 		}
 		if c.stops {
 			r.startRejoin()
 		}
-		if tell(m.Stint, 1, 2); r.raft == nil || m.Forgot == c.excused || c.excused && m.since() != former {
+		if tell(m.FolderEpoch, 1, 2); r.raft == nil || m.Forgot == c.excused || c.excused && m.since() != former {
 			t.Errorf("%s: it has joined: %t, with %+v", name, r.raft != nil, *m)
 		}
 	}

@@ -28,8 +28,8 @@ func TestFollowerWhoseAcknowledgementWasLostOutlivesCompaction(t *testing.T) {
 	hear(0, nil)
 	hear(1, &Raft{Type: raftpb.MsgPreVoteResp, Term: 6})
 	hear(1, &Raft{Type: raftpb.MsgVoteResp, Term: 6})
-	hear(1, &Pulse{Term: 6, SentAt: r.now, Ticket: 1})
-	hear(2, &Pulse{Term: 6, SentAt: r.now, Ticket: 2})
+	hear(1, &HeartbeatResponse{Term: 6, SentAt: r.now, Ticket: 1})
+	hear(2, &HeartbeatResponse{Term: 6, SentAt: r.now, Ticket: 2})
 	r.Propose([]byte("first"))
 	hear(0, nil)
 	hear(1, &Raft{Ticket: 1, Type: raftpb.MsgAppResp, Term: 6, Index: 2})
@@ -39,7 +39,7 @@ func TestFollowerWhoseAcknowledgementWasLostOutlivesCompaction(t *testing.T) {
 
 	r.sent = nil
 	r.Propose([]byte("second"))
-	hear(2, &Pulse{Term: 6, SentAt: r.now, Ticket: 2, Committed: Point{6, 2}})
+	hear(2, &HeartbeatResponse{Term: 6, SentAt: r.now, Ticket: 2, Committed: Point{6, 2}})
 	r.Tick()
 	if !slices.ContainsFunc(r.sent, func(v wire.Value) bool {
 		m, ok := v.(*Raft)

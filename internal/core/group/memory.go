@@ -17,67 +17,67 @@ import (
 // since what it copies from a member that lags would hide it at the next start.
 //
 // A folder that another has replaced looks whole, so the others have to know. Before a folder
-// acknowledges anything in another's place it takes a higher Stint, which they record. In a
+// acknowledges anything in another's place it takes a higher FolderEpoch, which they record. In a
 // generation that recovers, the machine has the founders and the other regions record that instead.
 //
 // A copy of a folder takes its original's place in the same way. It knows itself by its imprint.
 
-// A Stint orders the folders that a member has served from.
-type Stint struct {
+// A FolderEpoch orders the folders that a member has served from.
+type FolderEpoch struct {
 	// Generation is the last recovery that the folder has caught up with, or had heard of when it took another's place.
 	Generation Generation
 	// Count has random low bits, as another folder may have taken the same step, and told nobody.
 	Count uint64
 }
 
-const stintUnit = 1 << 32
+const folderEpochUnit = 1 << 32
 
 // Code implements wire.Value.
-func (s *Stint) Code(c *wire.Codec) {
+func (s *FolderEpoch) Code(c *wire.Codec) {
 	wire.Int(c, &s.Generation)
 	wire.Int(c, &s.Count)
 }
 
-func (s Stint) before(t Stint) bool {
+func (s FolderEpoch) before(t FolderEpoch) bool {
 	return cmp.Or(cmp.Compare(s.Generation, t.Generation), cmp.Compare(s.Count, t.Count)) < 0
 }
 
-// A Sighting is the highest stint that a member is known to have had.
+// A Sighting is the highest folder epoch that a member is known to have had.
 type Sighting struct {
-	ID    topology.NodeID
-	Stint Stint
+	ID          topology.NodeID
+	FolderEpoch FolderEpoch
 }
 
 // Code implements wire.Value.
 func (s *Sighting) Code(c *wire.Codec) {
 	wire.Int(c, &s.ID)
-	s.Stint.Code(c)
+	s.FolderEpoch.Code(c)
 }
 
-// A Memory is what a replica's folder says of itself, and of the members' folders.
-type Memory struct {
+// A FolderState is what a replica's folder says of itself, and of the members' folders.
+type FolderState struct {
 	// Forgot holds until the replica has caught up with an established generation.
-	Forgot    bool
-	Stint     Stint
-	Sightings []Sighting // never changed in place
+	Forgot      bool
+	FolderEpoch FolderEpoch
+	Sightings   []Sighting // never changed in place
 	// Spared is the last recovery that renewed the member on this folder, with no sign that it had forgotten.
 	// That renewal counts against its other folders alone, even if the recovery never ends.
 	Spared Generation
 	// Visit is the last in which the replica had caught up.
-	Visit Visit
-	// Imprint is that of the folder whose Stint this is, or zero: see Marks.
+	Visit MountNumber
+	// Imprint is that of the folder whose FolderEpoch this is, or zero: see Watermarks.
 	Imprint uint64
 	// Shift is the last in which the replica had caught up.
-	Shift Shift
-	// Missed says that the folder has yet to catch up with its Stint's generation, and Former is the last that it did.
+	Shift StartNumber
+	// Missed says that the folder has yet to catch up with its FolderEpoch's generation, and Former is the last that it did.
 	Missed bool
 	Former Generation
 }
 
 // Code implements wire.Value.
-func (m *Memory) Code(c *wire.Codec) {
+func (m *FolderState) Code(c *wire.Codec) {
 	c.Bool(&m.Forgot)
-	m.Stint.Code(c)
+	m.FolderEpoch.Code(c)
 	wire.Slice(c, &m.Sightings, math.MaxInt8, (*Sighting).Code)
 	wire.Int(c, &m.Spared)
 	wire.Int(c, &m.Visit.Machine)
@@ -89,18 +89,18 @@ func (m *Memory) Code(c *wire.Codec) {
 }
 
 // since returns the generation after which a renewal of the member counts against the folder.
-func (m *Memory) since() Generation {
+func (m *FolderState) since() Generation {
 	if m.Missed {
 		return m.Former
 	}
-	return m.Stint.Generation
+	return m.FolderEpoch.Generation
 }
 
-func (m *Memory) sighted(id topology.NodeID) Stint {
+func (m *FolderState) sighted(id topology.NodeID) FolderEpoch {
 	if i := slices.IndexFunc(m.Sightings, func(s Sighting) bool { return s.ID == id }); i >= 0 {
-		return m.Sightings[i].Stint
+		return m.Sightings[i].FolderEpoch
 	}
-	return Stint{}
+	return FolderEpoch{}
 }
 
 // NotedIn returns the segment with the last note of the replica's memory that a replay found, or zero.
@@ -124,8 +124,8 @@ func (g *Group) saveMemory() {
 
 // forget notes that the folder lacks what the member may have acknowledged.
 func (g *Group) forget() {
-	if m := &g.log.memory; !m.Forgot || m.Stint != (Stint{}) {
-		m.Forgot, m.Stint = true, Stint{}
+	if m := &g.log.memory; !m.Forgot || m.FolderEpoch != (FolderEpoch{}) {
+		m.Forgot, m.FolderEpoch = true, FolderEpoch{}
 		g.saveMemory()
 	}
 }
@@ -140,10 +140,10 @@ func (g *Group) regain() {
 	m := &g.log.memory
 	sighted, visit, imprint := m.sighted(g.self), g.marks.Visit(), g.marks.Imprint()
 	if m.Forgot || m.Missed || m.Visit != visit || m.Imprint != imprint ||
-		m.Stint.before(sighted) || m.Stint.Generation < g.standing.RecoveryGeneration || g.Provisional() {
-		for _, s := range [...]Stint{sighted, {Generation: g.logStanding().RecoveryGeneration}} {
-			if m.Stint.before(s) {
-				m.Stint = s
+		m.FolderEpoch.before(sighted) || m.FolderEpoch.Generation < g.standing.RecoveryGeneration || g.Provisional() {
+		for _, s := range [...]FolderEpoch{sighted, {Generation: g.logStanding().RecoveryGeneration}} {
+			if m.FolderEpoch.before(s) {
+				m.FolderEpoch = s
 			}
 		}
 		g.marks.Stay()
@@ -167,11 +167,11 @@ func (g *Group) beginShift() {
 	}
 }
 
-// sight records members' stints.
+// sight records members' folder epochs.
 func (g *Group) sight(sightings ...Sighting) {
 	m := &g.log.memory
 	for _, s := range sightings {
-		if g.members.Has(s.ID) && m.sighted(s.ID).before(s.Stint) {
+		if g.members.Has(s.ID) && m.sighted(s.ID).before(s.FolderEpoch) {
 			others := slices.DeleteFunc(slices.Clone(m.Sightings), func(o Sighting) bool { return o.ID == s.ID || !g.members.Has(o.ID) })
 			m.Sightings = append(others, s)
 			g.saveMemory()
@@ -180,18 +180,18 @@ func (g *Group) sight(sightings ...Sighting) {
 }
 
 // replaced reports whether a member, as it describes itself, is known to have served from a later folder.
-func (g *Group) replaced(id topology.NodeID, m *Welcome) bool {
-	return m.Trust != Unbroken && m.Memory.Stint.before(g.log.memory.sighted(id))
+func (g *Group) replaced(id topology.NodeID, m *RejoinResponse) bool {
+	return m.Trust != Unbroken && m.Memory.FolderEpoch.before(g.log.memory.sighted(id))
 }
 
-// owesStint reports whether a member needs a new one to serve. A folder that has missed a recovery
+// owesFolderEpoch reports whether a member needs a new one to serve. A folder that has missed a recovery
 // may have been replaced in it.
-func (g *Group) owesStint(id topology.NodeID, heard map[topology.NodeID]*Welcome) bool {
+func (g *Group) owesFolderEpoch(id topology.NodeID, heard map[topology.NodeID]*RejoinResponse) bool {
 	m := heard[id]
-	return m.Copied || g.replaced(id, m) || m.Trust != Unbroken && m.Memory.Stint.Generation < lastRecovery(heard)
+	return m.Copied || g.replaced(id, m) || m.Trust != Unbroken && m.Memory.FolderEpoch.Generation < lastRecovery(heard)
 }
 
-func lastRecovery(heard map[topology.NodeID]*Welcome) (last Generation) {
+func lastRecovery(heard map[topology.NodeID]*RejoinResponse) (last Generation) {
 	for _, m := range heard {
 		last = max(last, m.Standing.RecoveryGeneration)
 	}
@@ -199,25 +199,25 @@ func lastRecovery(heard map[topology.NodeID]*Welcome) (last Generation) {
 }
 
 // recorded reports whether the members that were heard could tell a member's folder from its earlier ones.
-func (g *Group) recorded(id topology.NodeID, heard map[topology.NodeID]*Welcome) bool {
+func (g *Group) recorded(id topology.NodeID, heard map[topology.NodeID]*RejoinResponse) bool {
 	own := heard[id].Memory
 	for other, m := range heard {
-		if other != id && own.Forgot && (m.Saving || m.Memory.sighted(id).before(own.Stint)) {
+		if other != id && own.Forgot && (m.Saving || m.Memory.sighted(id).before(own.FolderEpoch)) {
 			return false
 		}
 	}
-	return !g.owesStint(id, heard)
+	return !g.owesFolderEpoch(id, heard)
 }
 
-// takeStint is for a replica that could serve without a recovery. It asks the members that were
+// takeFolderEpoch is for a replica that could serve without a recovery. It asks the members that were
 // heard to record its folder, if need be, and reports whether they have.
 //
-// Until then the folder counts as having forgotten, since another could yet take a lower stint. One that has only
+// Until then the folder counts as having forgotten, since another could yet take a lower folder epoch. One that has only
 // missed a recovery is excused once all have recorded it, unless it has stopped meanwhile.
-func (g *Group) takeStint(heard map[topology.NodeID]*Welcome) bool {
+func (g *Group) takeFolderEpoch(heard map[topology.NodeID]*RejoinResponse) bool {
 	m, r := &g.log.memory, g.rejoin
-	sound := g.members.votes(g.self) && len(heard) == len(g.members.Voters) && (!m.Forgot || m.Stint.Count > 0 && m.Stint == r.excusable)
-	if !g.owesStint(g.self, heard) {
+	sound := g.members.votes(g.self) && len(heard) == len(g.members.Voters) && (!m.Forgot || m.FolderEpoch.Count > 0 && m.FolderEpoch == r.excusable)
+	if !g.owesFolderEpoch(g.self, heard) {
 		recorded := g.recorded(g.self, heard)
 		if recorded && sound && m.Forgot {
 			m.Forgot = false
@@ -226,16 +226,16 @@ func (g *Group) takeStint(heard map[topology.NodeID]*Welcome) bool {
 		return recorded
 	}
 	last := m.sighted(g.self)
-	if sound = sound && !g.copied() && !m.Stint.before(last); sound {
+	if sound = sound && !g.copied() && !m.FolderEpoch.before(last); sound {
 		m.Missed, m.Former = true, m.since()
 	}
-	if g.copied() && last.before(m.Stint) {
-		last = m.Stint // which its original has too
+	if g.copied() && last.before(m.FolderEpoch) {
+		last = m.FolderEpoch // which its original has too
 	}
 	m.Imprint = g.marks.Imprint()
-	m.Forgot, m.Stint = true, Stint{max(last.Generation, lastRecovery(heard)), (last.Count/stintUnit+1)*stintUnit + g.env.Random()%stintUnit}
+	m.Forgot, m.FolderEpoch = true, FolderEpoch{max(last.Generation, lastRecovery(heard)), (last.Count/folderEpochUnit+1)*folderEpochUnit + g.env.Random()%folderEpochUnit}
 	if sound {
-		r.excusable = m.Stint
+		r.excusable = m.FolderEpoch
 	}
 	g.saveMemory()
 	g.greet(g.members.Voters, r.nonce)
@@ -261,7 +261,7 @@ func (g *Group) Renew(r Renewal) {
 func (g *Group) recordRenewed(renewed []Renewal) int {
 	for _, r := range renewed {
 		if m, generation := &g.log.memory, g.term.Generation(); r.Forgot {
-			g.sight(Sighting{r.ID, Stint{Generation: generation}})
+			g.sight(Sighting{r.ID, FolderEpoch{Generation: generation}})
 		} else if r.ID == g.self && m.Spared < generation {
 			m.Spared = generation
 			g.saveMemory()

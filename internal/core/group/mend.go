@@ -178,7 +178,7 @@ func (g *Group) onEntryResponse(from topology.NodeID, r *EntryResponse) {
 		m.links, m.bytes = append(m.links, link{entry: e}), m.bytes+weigh(e)
 		m.next = Point{r.PrevTerm, r.Point.Index - 1}
 		g.advanceMend()
-	case g.rejoin.answers[from].Welcome != nil:
+	case g.rejoin.answers[from].RejoinResponse != nil:
 		if m.lacked[from] = cmp.Or(g.rejoin.answers[from].Life, m.lacked[from]); len(m.lacked)+1 >= len(g.members.Voters) {
 			g.mendUpTo(m.next) // an earlier hole may yet be filled
 			g.mend = cmp.Or(g.mend, m)

@@ -9,31 +9,31 @@ import (
 	"github.com/homestead-db/homestead/internal/base/wire"
 )
 
-// Hello asks a member what the sender may have promised before it restarted.
-type Hello struct {
+// RejoinRequest asks a member what the sender may have promised before it restarted.
+type RejoinRequest struct {
 	Nonce   uint64
 	Members Members
-	// Stint is that of the sender's folder, which the addressee records.
-	Stint Stint
-	// Deposition is that of a sender which stands aside.
-	Deposition Deposition
+	// FolderEpoch is that of the sender's folder, which the addressee records.
+	FolderEpoch FolderEpoch
+	// DiskSummary is that of a sender which stands aside.
+	DiskSummary DiskSummary
 }
 
 // Code implements wire.Value.
-func (m *Hello) Code(c *wire.Codec) {
+func (m *RejoinRequest) Code(c *wire.Codec) {
 	wire.Int(c, &m.Nonce)
 	m.Members.Code(c)
-	m.Stint.Code(c)
-	m.Deposition.Code(c)
+	m.FolderEpoch.Code(c)
+	m.DiskSummary.Code(c)
 }
 
-// Welcome answers a Hello.
-type Welcome struct {
+// RejoinResponse answers a Hello.
+type RejoinResponse struct {
 	Nonce   uint64
 	Term    Term
 	Members Members
 	// Standing and then Last rank the sender's log. Last leaves out blank entries.
-	Standing Standing
+	Standing LogRank
 	Last     Point
 	// Lost is how far it had reached before it was damaged, if it is yet to get that back.
 	Lost Point
@@ -52,16 +52,16 @@ type Welcome struct {
 	// Members being the latest.
 	Current bool
 	// Memory is on the sender's disk, unless it is Saving.
-	Memory Memory
+	Memory FolderState
 	Saving bool
 	// Away says that its node may have caught up in another folder, in some shard, since this replica last did.
 	Away bool
-	// Copied says that its folder is a copy, and still has its original's Stint.
+	// Copied says that its folder is a copy, and still has its original's FolderEpoch.
 	Copied bool
 }
 
 // Code implements wire.Value.
-func (m *Welcome) Code(c *wire.Codec) {
+func (m *RejoinResponse) Code(c *wire.Codec) {
 	wire.Int(c, &m.Nonce)
 	wire.Int(c, &m.Term)
 	m.Members.Code(c)
@@ -96,7 +96,7 @@ type Heartbeat struct {
 	Endorsed bool
 	// Renewed are for the follower to record.
 	Renewed []Renewal
-	// Ticket is the follower's, from its last Pulse. The next two fields only
+	// Ticket is the follower's, from its last HeartbeatResponse. The next two fields only
 	// hold for the follower that still has it.
 	Ticket uint64
 	Stale  bool
@@ -129,8 +129,8 @@ func (m *Heartbeat) Code(c *wire.Codec) {
 	}
 }
 
-// Pulse answers a Heartbeat.
-type Pulse struct {
+// HeartbeatResponse answers a Heartbeat.
+type HeartbeatResponse struct {
 	Term   Term
 	SentAt time.Duration // the heartbeat's
 	// Ticket changes whenever the follower's log may have shrunk, so that the
@@ -138,7 +138,7 @@ type Pulse struct {
 	Ticket    uint64
 	Committed Point
 	// Standing is that of its whole log, and Kept its last entry that is not blank.
-	Standing Standing
+	Standing LogRank
 	Kept     Point
 	// Remnants says that it has entries outside that log.
 	Remnants bool
@@ -156,7 +156,7 @@ type Pulse struct {
 }
 
 // Code implements wire.Value.
-func (m *Pulse) Code(c *wire.Codec) {
+func (m *HeartbeatResponse) Code(c *wire.Codec) {
 	wire.Int(c, &m.Term)
 	wire.Int(c, &m.SentAt)
 	wire.Int(c, &m.Ticket)

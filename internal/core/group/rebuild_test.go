@@ -11,8 +11,8 @@ func TestACopyWaitsForProvisionalEntriesThatTheMemberMayHave(t *testing.T) {
 	const former Term = 5
 	first := Generation(0).successor(0)
 	for name, p := range map[string]*peer{
-		"it has ended the recovery": {standing: Standing{first.Generation(), Point{first, 4}}, kept: Point{first, 4}},
-		"it is still in doubt":      {standing: Standing{Point: Point{former, 1}}, kept: Point{first, 3}},
+		"it has ended the recovery": {standing: LogRank{first.Generation(), Point{first, 4}}, kept: Point{first, 4}},
+		"it is still in doubt":      {standing: LogRank{Point: Point{former, 1}}, kept: Point{first, 3}},
 	} {
 		r := startReplica(t, memoryMarks{}, former)
 		r.log.append([]*raftpb.Entry{

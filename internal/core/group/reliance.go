@@ -7,7 +7,7 @@ import (
 	"github.com/homestead-db/homestead/internal/base/topology"
 )
 
-// absenceTime without a pulse makes a leader stop counting on a member.
+// absenceTime without a heartbeat response makes a leader stop counting on a member.
 const absenceTime = time.Second
 
 // ReliesOn reports whether a leader would lack a quorum without some of its voters.

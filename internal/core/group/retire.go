@@ -60,7 +60,7 @@ func (g *Group) tickLeaving(now time.Duration) {
 }
 
 // Leaving reports whether a Hello is such an inquiry. No other lacks a nonce.
-func (m *Hello) Leaving() bool { return m.Nonce == 0 }
+func (m *RejoinRequest) Leaving() bool { return m.Nonce == 0 }
 
 // Retired reports whether the replica has left the group.
 func (g *Group) Retired() bool { return g.retired }

@@ -6,7 +6,7 @@ import (
 )
 
 // Members that forget a generation use its counter again. With 17 random bits they
-// once drew the same term too, and a leader took a pulse from its last life for one
+// once drew the same term too, and a leader took a heartbeat response from its last life for one
 // from this.
 func TestGenerationsWithOneCounterDiffer(t *testing.T) {
 	random, drawn := rand.New(rand.NewPCG(1, 2)), map[Term]bool{}

@@ -34,7 +34,7 @@ type actor struct {
 
 	// What it has left.
 	left      report
-	spool     spool
+	spool     sendBuffer
 	ended     []*call.Call
 	wantsSync bool
 	scouts    bool

@@ -70,7 +70,7 @@ func (h *Host) handleWithoutCell(e Event) {
 	switch m := e.message.(type) {
 	case *group.Heartbeat:
 		members = m.Members
-	case *group.Hello:
+	case *group.RejoinRequest:
 		members = m.Members
 	default:
 		return
@@ -78,7 +78,7 @@ func (h *Host) handleWithoutCell(e Event) {
 	h.exclusively(func() {
 		if h.joinCell(e.shard, members) != nil {
 			h.shards[e.shard].post(e)
-		} else if m, ok := e.message.(*group.Hello); ok {
+		} else if m, ok := e.message.(*group.RejoinRequest); ok {
 			h.outbox.add(e.from, transport.Control, e.shard, m.Answer())
 		}
 	})

@@ -86,10 +86,10 @@ func (e gaugeEnv) Send(to topology.NodeID, probe *flow.Probe) {
 	e.host.outbox.sendNow(address{to, class}, probe)
 }
 
-func (e gaugeEnv) AskSteward(m *flow.Booking) (sent bool) {
-	steward := topology.NodeID(e.host.stewardID.Load())
-	if sent = steward != 0 && steward != e.host.cfg.Self.ID; sent {
-		e.host.outbox.sendNow(address{steward, transport.Control}, m)
+func (e gaugeEnv) AskCoordinator(m *flow.Booking) (sent bool) {
+	coordinator := topology.NodeID(e.host.coordinatorID.Load())
+	if sent = coordinator != 0 && coordinator != e.host.cfg.Self.ID; sent {
+		e.host.outbox.sendNow(address{coordinator, transport.Control}, m)
 	}
 	return sent
 }

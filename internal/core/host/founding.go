@@ -18,7 +18,7 @@ const unfounded = "the cluster has not been founded, or its nodes' folders are m
 
 // Marks are a node's. They are bound to its founding, as those of another say nothing of its folder.
 type Marks interface {
-	group.Marks
+	group.Watermarks
 	Bind(founding uint64)
 }
 

@@ -21,8 +21,8 @@ import (
 
 // messages are all that nodes say to each other.
 var messages = wire.NewUnion(
-	&group.Raft{}, &group.Heartbeat{}, &group.Pulse{}, &group.Hello{}, &group.Welcome{},
-	&cell.Letter{}, &snapshot.Request{}, &snapshot.Chunk{}, &cell.Announcement{},
+	&group.Raft{}, &group.Heartbeat{}, &group.HeartbeatResponse{}, &group.RejoinRequest{}, &group.RejoinResponse{},
+	&cell.Envelope{}, &snapshot.Request{}, &snapshot.Chunk{}, &cell.Announcement{},
 	&router.Dispatch{}, &router.Outcome{}, &router.Locate{},
 	&directory.Ping{}, &directory.Fetch{}, &directory.Record{}, &directory.News{}, &group.Bootstrap{},
 	&clock.Query{}, &clock.Answer{}, &cell.ReadIndex{}, &cell.Shortage{}, &flow.Probe{}, &flow.Echo{},
@@ -84,7 +84,7 @@ const lookaheadCalls = 32
 
 // An interception is the memory for answering one frame's reads.
 type interception struct {
-	spool   spool
+	spool   sendBuffer
 	replies frame
 	outcome router.Outcome
 	hints   call.Lookups

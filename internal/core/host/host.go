@@ -96,21 +96,21 @@ type Host struct {
 	env    Env
 	format wire.Format
 
-	clock     *clock.Clock
-	shards    []shard
-	cells     []*cell.Cell
-	byShard   []atomic.Pointer[cell.Cell]
-	founding  *founding.Member
-	directory *directory.Directory
-	router    *router.Router
-	health    *health.Monitor
-	log       sharedLog
-	outbox    outbox
-	links     *flow.Links
-	gauges    *flow.Gauges
-	steward   flow.Steward
-	stewardID atomic.Uint64 // the region's, as of the last tick, or zero
-	stages    cell.StageTimes
+	clock         *clock.Clock
+	shards        []shard
+	cells         []*cell.Cell
+	byShard       []atomic.Pointer[cell.Cell]
+	founding      *founding.Member
+	directory     *directory.Directory
+	router        *router.Router
+	health        *health.Monitor
+	log           sharedLog
+	outbox        outbox
+	links         *flow.Links
+	gauges        *flow.Gauges
+	coordinator   flow.LinkCoordinator
+	coordinatorID atomic.Uint64 // the region's, as of the last tick, or zero
+	stages        cell.StageTimes
 
 	turn
 	runs

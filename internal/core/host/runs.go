@@ -23,13 +23,13 @@ type runs struct {
 	starved bool
 }
 
-// work runs the shards that are stirred, or has them run.
+// work runs the shards that are runnable, or has them run.
 func (h *Host) work(kind runKind, now time.Duration) {
-	if len(h.stirred) == 0 {
+	if len(h.runnable) == 0 {
 		return
 	}
 	o := orders{kind: kind, proposeFrom: h.round.proposeFrom(now), withWrites: h.round.takesWrites(now), fitness: h.fitness(now), grid: h.grid}
-	h.running, h.stirred = h.stirred, h.running[:0]
+	h.running, h.runnable = h.runnable, h.running[:0]
 	h.running = slices.DeleteFunc(h.running, func(s *shard) bool {
 		s.brief(o)
 		if s.away = len(h.exclusive) == 0 && !h.starved && h.env.Delegate(s.costs[s.orders.kind], s.work, s.returned); s.away {
@@ -58,7 +58,7 @@ func (h *Host) welcome(s *shard) {
 
 // join takes what a run has left.
 func (h *Host) join(s *shard, now time.Duration) {
-	s.stirred, s.report = false, s.left
+	s.runnable, s.report = false, s.left
 	r := &s.report
 	s.noteCost()
 	h.outbox.post(s.id, &s.spool)

@@ -25,9 +25,9 @@ type shard struct {
 
 	work, returned, synced func() // bound once
 
-	// stirred lasts from when it has work until its run has been joined. So an actor that stirs
+	// runnable lasts from when it has work until its run has been joined. So an actor that stirs
 	// itself only reads it.
-	stirred, away                       bool
+	runnable, away                      bool
 	watched, proposing, hedging, behind bool // it is on these lists of its host's
 }
 
@@ -63,8 +63,8 @@ func (s *shard) summon() {
 }
 
 func (s *shard) stir() {
-	if !s.stirred {
-		s.stirred, s.host.stirred = true, append(s.host.stirred, s)
+	if !s.runnable {
+		s.runnable, s.host.runnable = true, append(s.host.runnable, s)
 	}
 }
 

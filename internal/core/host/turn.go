@@ -19,7 +19,7 @@ const (
 
 // A turn is what a host keeps to run only the shards that have something to do.
 type turn struct {
-	stirred   []*shard // have work now
+	runnable  []*shard // have work now
 	watched   []*shard // want ticks
 	proposing []*shard // have records for the next round
 	hedging   []*shard // have entries that are yet to be committed
@@ -65,7 +65,7 @@ func (h *Host) advance(now time.Duration) (next time.Duration) {
 	next = min(h.hedge(now), h.sync(now), h.round.proposeAt(h.urgency, now))
 
 	switch {
-	case len(h.stirred)+len(h.behind) > 0:
+	case len(h.runnable)+len(h.behind) > 0:
 		return now
 	case h.round.busy(now):
 		return min(next, h.round.beatAt) // which is soon enough for a tick too
@@ -137,15 +137,15 @@ func (h *Host) catchUp(now time.Duration) {
 	if len(h.behind) == 0 {
 		return
 	}
-	pressed := h.stirred
-	h.stirred = h.spare
+	pressed := h.runnable
+	h.runnable = h.spare
 	for _, s := range h.behind {
 		s.behind = false
 		s.stir()
 	}
 	h.behind = h.behind[:0]
 	h.work(forApplying, now)
-	h.stirred, h.spare = append(pressed, h.stirred...), h.stirred[:0]
+	h.runnable, h.spare = append(pressed, h.runnable...), h.runnable[:0]
 	h.outbox.flush()
 }
 

@@ -14,24 +14,24 @@ import (
 // seen. So a session names each position's tenure too. No two histories share one from where they
 // part, as a cell that starts from old disks forms a new generation, whose terms have random bits.
 
-// A Mark stands for a tenure: the last bits of its epoch's era, and then a hash. It is zero
+// A TenureID stands for a tenure: the last bits of its epoch's era, and then a hash. It is zero
 // for those up to format 4, whose sessions had none.
-type Mark uint32
+type TenureID uint32
 
 const markHashBits = 22
 
 // precedes reports whether m is of an earlier era than n. Eras wrap around, as serial numbers do.
-func (m Mark) precedes(n Mark) bool {
+func (m TenureID) precedes(n TenureID) bool {
 	return n != 0 && (m == 0 || int32((n>>markHashBits-m>>markHashBits)<<markHashBits) > 0)
 }
 
-// Marks has one for each position of a Vector.
-type Marks [topology.MaxRegions]Mark
+// TenureIDs has one for each position of a Vector.
+type TenureIDs [topology.MaxRegions]TenureID
 
 // Code codes the marks of a vector's positions.
-func (m *Marks) Code(c *wire.Codec, of *Vector) {
+func (m *TenureIDs) Code(c *wire.Codec, of *Vector) {
 	if c.Decoding() {
-		*m = Marks{}
+		*m = TenureIDs{}
 	}
 	for id, position := range of {
 		if position != 0 && c.Since(5) {
@@ -40,14 +40,14 @@ func (m *Marks) Code(c *wire.Codec, of *Vector) {
 	}
 }
 
-// A Sight is an entry in each lane, which someone has seen with all before it.
-type Sight struct {
+// A Cursor is an entry in each lane, which someone has seen with all before it.
+type Cursor struct {
 	Positions Vector
-	Marks     Marks
+	Marks     TenureIDs
 }
 
 // Merge takes the other's entries where they are further on.
-func (s *Sight) Merge(other Sight) {
+func (s *Cursor) Merge(other Cursor) {
 	for id, position := range other.Positions {
 		if position > s.Positions[id] {
 			s.Positions[id], s.Marks[id] = position, other.Marks[id]
@@ -56,7 +56,7 @@ func (s *Sight) Merge(other Sight) {
 }
 
 // Code implements wire.Value.
-func (s *Sight) Code(c *wire.Codec) {
+func (s *Cursor) Code(c *wire.Codec) {
 	s.Positions.Code(c)
 	s.Marks.Code(c, &s.Positions)
 }
@@ -68,7 +68,7 @@ type Ancestry struct {
 
 type opening struct {
 	position Position
-	mark     Mark
+	mark     TenureID
 }
 
 // Ancestry returns one that stays true until the next opening is applied.
@@ -85,15 +85,15 @@ func (s *State) Ancestry() *Ancestry {
 	return a
 }
 
-func (p Point) mark() Mark {
+func (p Point) mark() TenureID {
 	var b [16]byte
 	binary.LittleEndian.PutUint64(b[:], uint64(p.Epoch))
 	binary.LittleEndian.PutUint64(b[8:], uint64(p.Term))
-	return Mark(p.Epoch.era())<<markHashBits | max(1, Mark(xxhash.Sum64(b[:]))%(1<<markHashBits))
+	return TenureID(p.Epoch.era())<<markHashBits | max(1, TenureID(xxhash.Sum64(b[:]))%(1<<markHashBits))
 }
 
 // Mark returns that of an applied position, or of a later one in the same tenure.
-func (a *Ancestry) Mark(id ID, position Position) Mark {
+func (a *Ancestry) Mark(id ID, position Position) TenureID {
 	for _, o := range slices.Backward(a.lanes[id]) {
 		if o.position <= position {
 			return o.mark
@@ -104,7 +104,7 @@ func (a *Ancestry) Mark(id ID, position Position) Mark {
 
 // Marks returns those of some such positions, and whether they show a session to have seen entries
 // that are lost. Its marks stay in those lanes, so that no later sight hides the loss.
-func (a *Ancestry) Marks(positions *Vector, session *Sight) (marks Marks, lost bool) {
+func (a *Ancestry) Marks(positions *Vector, session *Cursor) (marks TenureIDs, lost bool) {
 	for id, position := range positions {
 		if seen := session.Positions[id]; seen != 0 && a.refutes(ID(id), seen, session.Marks[id], position) {
 			marks[id], lost = session.Marks[id], true
@@ -117,7 +117,7 @@ func (a *Ancestry) Marks(positions *Vector, session *Sight) (marks Marks, lost b
 
 // refutes reports whether a lane that is known up to some position can never have an entry that was seen.
 // Beyond that position any tenure may yet begin, but for one of an earlier era.
-func (a *Ancestry) refutes(id ID, seen Position, mark Mark, known Position) bool {
+func (a *Ancestry) refutes(id ID, seen Position, mark TenureID, known Position) bool {
 	own := a.Mark(id, seen)
 	return seen <= known && mark != own || mark.precedes(own)
 }

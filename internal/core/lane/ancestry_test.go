@@ -9,7 +9,7 @@ func TestOnlyAnEarlierEraIsRefutedBeyondALanesEnd(t *testing.T) {
 		earlier, own, later := Point{Epoch: epoch}.mark(), Point{Epoch: next}.mark(), Point{Epoch: next.leap(0)}.mark()
 		var a Ancestry
 		a.lanes[0] = []opening{{1, earlier}, {5, own}}
-		for mark, want := range map[Mark]bool{0: true, earlier: true, own: false, Point{Epoch: next.Next(0)}.mark(): false, later: false} {
+		for mark, want := range map[TenureID]bool{0: true, earlier: true, own: false, Point{Epoch: next.Next(0)}.mark(): false, later: false} {
 			if got := a.refutes(0, 9, mark, 6); got != want {
 				t.Fatalf("in epoch %d, mark %x is refuted: %v", next, mark, got)
 			}

@@ -40,7 +40,7 @@ type peer struct {
 }
 
 func newPeer(region topology.Region, rtt time.Duration, lanes int) *peer {
-	return &peer{region: region, rtt: rtt, measured: rtt, beacon: Beacon{Lanes: make([]Standing, lanes)}, granted: make([]Epoch, lanes)}
+	return &peer{region: region, rtt: rtt, measured: rtt, beacon: Beacon{Lanes: make([]Progress, lanes)}, granted: make([]Epoch, lanes)}
 }
 
 // trip is the round trip that a call must leave time for: the configured one, which no queue
@@ -68,10 +68,10 @@ func (e *Replicator) sendBeacon(p *peer, now time.Duration) {
 		Sent: Stamp{e.id, now}, Echo: p.beacon.Sent, Held: now - p.heardAt, Delay: e.env.Delay(),
 		Able: e.able(now), Steady: e.steady(now), Drained: e.drained(),
 		Loading: e.state.Loading, InDoubt: e.InDoubt(), Recoveries: e.recoveriesFor(p),
-		Lanes: make([]Standing, len(e.lanes)),
+		Lanes: make([]Progress, len(e.lanes)),
 	}
 	for _, t := range e.lanes {
-		b.Lanes[t.id] = Standing{
+		b.Lanes[t.id] = Progress{
 			Promised: t.log.Promised, First: t.log.first(),
 			Final: t.log.PointAt(t.log.Final), Last: t.log.Last(),
 			Owning: t.tenure != nil, Leased: t.tenure.leased(now),
@@ -115,7 +115,7 @@ func (e *Replicator) onBeacon(p *peer, b *Beacon) {
 }
 
 // considerLease grants, or frees this cell from, a lease of the beacon's sender.
-func (e *Replicator) considerLease(t *track, p *peer, s *Standing, now time.Duration) {
+func (e *Replicator) considerLease(t *track, p *peer, s *Progress, now time.Duration) {
 	p.granted[t.id] = 0
 	g := &t.grant
 	switch epoch := s.Last.Epoch; {

@@ -252,7 +252,7 @@ func TestRecoveryGivesUpOnAnEntryThatItsSourceHasLost(t *testing.T) {
 	s.cells[0].write("unconfirmed")
 	c := s.cells[1]
 	for range 1000 { // other shards' lanes
-		c.Link(0).Fetch(new(flow.Claim), time.Hour, s.now)
+		c.Link(0).Fetch(new(flow.Permit), time.Hour, s.now)
 	}
 	c.reform()
 	s.run(time.Second)

@@ -13,9 +13,9 @@ import (
 // So a replica that has loaded one makes a claim, which outlasts a rebuild. The better log gives way
 // to it if it can: see group's aside.go. Failing that, no recovery goes on until it has heard of as much.
 
-// A Claim says how far the lanes have gone on a disk. It lapses once its cell has ended that
+// A LoadedEnds says how far the lanes have gone on a disk. It lapses once its cell has ended that
 // recovery or a later one, or has been declared lost.
-type Claim struct {
+type LoadedEnds struct {
 	// Lineage is the one that the cell was recovering in.
 	Lineage Lineage
 	Ends    []Point
@@ -24,21 +24,21 @@ type Claim struct {
 }
 
 // Code implements wire.Value.
-func (m *Claim) Code(c *wire.Codec) {
+func (m *LoadedEnds) Code(c *wire.Codec) {
 	m.Lineage.Code(c)
 	wire.Slice(c, &m.Ends, topology.MaxRegions, (*Point).Code)
 	wire.Int(c, &m.Node)
 }
 
 // Raise extends a claim to a point in a lane.
-func (m *Claim) Raise(id ID, to Point) {
+func (m *LoadedEnds) Raise(id ID, to Point) {
 	if int(id) < len(m.Ends) && m.Ends[id].Before(to) {
 		m.Ends = slices.Clone(m.Ends)
 		m.Ends[id] = to
 	}
 }
 
-func (m *Claim) exceeds(lanes []Testimony) bool {
+func (m *LoadedEnds) exceeds(lanes []LogSummary) bool {
 	for id, end := range m.Ends {
 		if id < len(lanes) && lanes[id].Last.Before(end) {
 			return true
@@ -47,13 +47,13 @@ func (m *Claim) exceeds(lanes []Testimony) bool {
 	return false
 }
 
-func (s *State) heeds(m Claim) bool {
+func (s *State) heeds(m LoadedEnds) bool {
 	own := s.lineages[s.Region]
 	return m.Lineage.RecoveryGeneration > own.RecoveryGeneration && m.Lineage.Losses >= own.Losses
 }
 
 // Claim returns the replica's, which covers what it has taken since the copy too. It is zero if there is none.
-func (s *State) Claim() (m Claim) {
+func (s *State) Claim() (m LoadedEnds) {
 	if s.heeds(s.claim) {
 		m = s.claim
 		for id := range s.Logs {
@@ -64,10 +64,10 @@ func (s *State) Claim() (m Claim) {
 }
 
 // KeepClaim adds one to the replica's.
-func (s *State) KeepClaim(m Claim) { s.claim = s.JoinClaims(s.claim, m) }
+func (s *State) KeepClaim(m LoadedEnds) { s.claim = s.JoinClaims(s.claim, m) }
 
 // JoinClaims returns one that covers two, as far as they are in force.
-func (s *State) JoinClaims(m, other Claim) Claim {
+func (s *State) JoinClaims(m, other LoadedEnds) LoadedEnds {
 	switch {
 	case !s.heeds(other):
 	case !s.heeds(m) || m.Lineage.Losses < other.Lineage.Losses:
@@ -82,21 +82,21 @@ func (s *State) JoinClaims(m, other Claim) Claim {
 }
 
 // FallsShortOf reports whether a claim is in force, and goes beyond the lanes.
-func (s *State) FallsShortOf(m Claim) bool { return s.heeds(m) && m.exceeds(s.testify()) }
+func (s *State) FallsShortOf(m LoadedEnds) bool { return s.heeds(m) && m.exceeds(s.testify()) }
 
 // Stake adds a claim to the summary that ends a load, if the cell is in doubt.
 func (e *Replicator) Stake(summary *State) {
 	if e.InDoubt() {
-		summary.claim = Claim{Lineage: e.lineage(), Ends: make([]Point, len(e.lanes))}
+		summary.claim = LoadedEnds{Lineage: e.lineage(), Ends: make([]Point, len(e.lanes))}
 	}
 }
 
 // claims returns those of the cell's members that go beyond its lanes, unless they were declared lost.
-func (e *Replicator) claims() []Claim {
+func (e *Replicator) claims() []LoadedEnds {
 	if !e.InDoubt() {
 		return nil
 	}
-	return slices.DeleteFunc(e.env.Claims(), func(m Claim) bool {
+	return slices.DeleteFunc(e.env.Claims(), func(m LoadedEnds) bool {
 		return !e.state.FallsShortOf(m) || slices.Contains(e.orders.nodes, m.Node)
 	})
 }

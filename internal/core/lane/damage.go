@@ -33,5 +33,5 @@ func (e *Replicator) unreplaced(r *recovery) (nodes []topology.NodeID) {
 // Misses reports whether the cell goes without what a member holds, or once held.
 func (e *Replicator) Misses(node topology.NodeID) bool {
 	return slices.Contains(slices.Concat(e.Absent(), e.Damaged(), e.Forgetful(), e.notDeclared(e.env.Unaware())), node) ||
-		slices.ContainsFunc(e.claims(), func(m Claim) bool { return m.Node == node })
+		slices.ContainsFunc(e.claims(), func(m LoadedEnds) bool { return m.Node == node })
 }

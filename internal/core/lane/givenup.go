@@ -44,6 +44,6 @@ func (e *Replicator) YieldTo(region topology.Region) {
 	if !e.peer(region).beacon.InDoubt && e.env.Leads() && !e.superseded {
 		e.logger.Warn("giving up the cell's data, as its folders were declared lost")
 		e.superseded = true
-		e.env.Propose(&Forsaken{e.lineage().Losses})
+		e.env.Propose(&Reset{e.lineage().Losses})
 	}
 }

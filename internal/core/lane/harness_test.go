@@ -161,9 +161,9 @@ func (*testCell) Endorse()                   {}
 func (c *testCell) Renew(topology.NodeID, bool) {}
 func (c *testCell) Unaware() []topology.NodeID  { return nil }
 
-func (c *testCell) Claims() []Claim { return nil }
+func (c *testCell) Claims() []LoadedEnds { return nil }
 
-func (c *testCell) Deposition(topology.NodeID) *Deposition { return nil }
+func (c *testCell) DiskSummary(topology.NodeID) *DiskSummary { return nil }
 
 func (c *testCell) Plans() []uint64 { return make([]uint64, len(c.cells)) }
 

@@ -127,7 +127,7 @@ func (e *Replicator) giveWay(to Lineage) {
 	case to.Losses > e.lineage().Losses:
 		e.logger.Warn("discarding the cell's data, as its region was declared lost")
 		e.superseded = true
-		e.env.Propose(&Forsaken{to.Losses})
+		e.env.Propose(&Reset{to.Losses})
 	case e.InDoubt():
 		// A member from that generation could return and outrank this one.
 		e.logger.Debug("re-forming the cell above a generation that it had forgotten")

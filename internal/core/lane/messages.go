@@ -56,11 +56,11 @@ type Beacon struct {
 	InDoubt bool
 	// Recoveries are each region's last, for an addressee that has resumed: see endorsement.go.
 	Recoveries []Generation
-	Lanes      []Standing
+	Lanes      []Progress
 }
 
-// Standing is how a cell stands in one lane.
-type Standing struct {
+// Progress is how a cell stands in one lane.
+type Progress struct {
 	Promised    Epoch
 	First       Position // the oldest entry that it can send
 	Final, Last Point
@@ -85,7 +85,7 @@ func (m *Beacon) Code(c *wire.Codec) {
 		wire.Ints(c, &m.Recoveries, topology.MaxRegions)
 	}
 	c.Bool(&m.Loading)
-	wire.Slice(c, &m.Lanes, topology.MaxRegions, func(s *Standing, c *wire.Codec) {
+	wire.Slice(c, &m.Lanes, topology.MaxRegions, func(s *Progress, c *wire.Codec) {
 		wire.Int(c, &s.Promised)
 		wire.Int(c, &s.First)
 		s.Final.Code(c)
@@ -185,22 +185,22 @@ type Report struct {
 	// Plans are the sender's Env.Plans.
 	Plans    []uint64
 	Lineages []Lineage
-	Lanes    []Testimony
+	Lanes    []LogSummary
 	// Members are those of a cell in doubt, and Renewals are of any cell: see amnesia.go.
 	Members  []Member
 	Renewals Renewals
 	// Claims are those of its members that go beyond Lanes.
-	Claims []Claim
+	Claims []LoadedEnds
 }
 
-// Testimony is what a cell knows of one lane.
-type Testimony struct {
+// LogSummary is what a cell knows of one lane.
+type LogSummary struct {
 	Promised Epoch
 	Last     Point
 }
 
 // Code implements wire.Value.
-func (t *Testimony) Code(c *wire.Codec) {
+func (t *LogSummary) Code(c *wire.Codec) {
 	wire.Int(c, &t.Promised)
 	t.Last.Code(c)
 }
@@ -215,8 +215,8 @@ func (m *Report) Code(c *wire.Codec) {
 	wire.Ints(c, &m.Keepers, math.MaxInt32)
 	wire.Ints(c, &m.Plans, topology.MaxRegions)
 	wire.Slice(c, &m.Lineages, topology.MaxRegions, (*Lineage).Code)
-	wire.Slice(c, &m.Lanes, topology.MaxRegions, (*Testimony).Code)
+	wire.Slice(c, &m.Lanes, topology.MaxRegions, (*LogSummary).Code)
 	wire.Slice(c, &m.Members, 3*topology.CellSize, (*Member).Code)
 	m.Renewals.Code(c)
-	wire.Slice(c, &m.Claims, math.MaxInt16, (*Claim).Code)
+	wire.Slice(c, &m.Claims, math.MaxInt16, (*LoadedEnds).Code)
 }

@@ -100,18 +100,18 @@ type Doubt struct{}
 // Code implements wire.Value.
 func (*Doubt) Code(*wire.Codec) {}
 
-// Forsaken is the record that the cell's region, or the folders that its log is from, were declared lost. It empties the cell.
-type Forsaken struct{ Losses uint32 }
+// Reset is the record that the cell's region, or the folders that its log is from, were declared lost. It empties the cell.
+type Reset struct{ Losses uint32 }
 
 // Code implements wire.Value.
-func (f *Forsaken) Code(c *wire.Codec) { wire.Int(c, &f.Losses) }
+func (f *Reset) Code(c *wire.Codec) { wire.Int(c, &f.Losses) }
 
-// Spread is the record that all regions but one have the lanes up to some
+// RetentionPoint is the record that all regions but one have the lanes up to some
 // positions, so that the cell need not keep those entries beyond its budget.
-type Spread struct{ Positions Vector }
+type RetentionPoint struct{ Positions Vector }
 
 // Code implements wire.Value.
-func (s *Spread) Code(c *wire.Codec) { s.Positions.Code(c) }
+func (s *RetentionPoint) Code(c *wire.Codec) { s.Positions.Code(c) }
 
 // Drain is the record of an operator's wish that the cell own no lanes, or of
 // its withdrawal.

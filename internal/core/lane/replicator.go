@@ -45,10 +45,10 @@ type Env interface {
 	// Endorsed reports whether the generation has recovered, or a leader of it has called Endorse: see endorsement.go.
 	Endorsed() bool
 	Endorse()
-	// Deposition returns what one of those has said of its disk, if anything.
-	Deposition(node topology.NodeID) *Deposition
+	// DiskSummary returns what one of those has said of its disk, if anything.
+	DiskSummary(node topology.NodeID) *DiskSummary
 	// Claims returns the members'.
-	Claims() []Claim
+	Claims() []LoadedEnds
 	// Damaged returns those that damage has cost entries, if no member is whole.
 	Damaged() []topology.NodeID
 	// Keepers returns the former members that run, and still have the shard's data.
@@ -172,8 +172,8 @@ func (e *Replicator) Receive(from topology.Region, message wire.Value) {
 		onLane(e, m.Lane, p, m, e.onBatch)
 	case *LogEnd:
 		onLane(e, m.Lane, p, m, e.onLogEnd)
-	case *Waybill:
-		onLane(e, m.Lane, p, m, e.onWaybill)
+	case *BatchNotice:
+		onLane(e, m.Lane, p, m, e.onBatchNotice)
 	case *Ack:
 		onLane(e, m.Lane, p, m, e.onAck)
 	case *Fetch:
@@ -199,7 +199,7 @@ func (e *Replicator) Applied(record wire.Value, accepted bool) {
 	case *Doubt:
 		e.superseded = false
 		e.startRecovery()
-	case *Forsaken:
+	case *Reset:
 		e.env.Reform(0) // for all else that this replicator knows is out of date
 		return
 	}

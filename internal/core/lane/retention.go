@@ -58,7 +58,7 @@ func (e *Replicator) tickSpread(now time.Duration) {
 		}
 	}
 	if !recorded.Covers(&spread) {
-		e.env.Propose(&Spread{spread})
+		e.env.Propose(&RetentionPoint{spread})
 	}
 }
 

@@ -56,37 +56,37 @@ const (
 	maxTransit = 10 * time.Second
 )
 
-// A Waybill overtakes a large answer to a Fetch, and says that it is on its way. To ask again
+// A BatchNotice overtakes a large answer to a Fetch, and says that it is on its way. To ask again
 // at the usual time would fill a slow link with repeats, none of which came in time.
-type Waybill struct {
+type BatchNotice struct {
 	Lane    ID
 	Request uint64
 	Bytes   int
 }
 
 // Code implements wire.Value.
-func (m *Waybill) Code(c *wire.Codec) {
+func (m *BatchNotice) Code(c *wire.Codec) {
 	wire.Int(c, &m.Lane)
 	wire.Int(c, &m.Request)
 	wire.Int(c, &m.Bytes)
 }
 
-// Waybill returns what must go ahead of a fetched batch, or nil if it is small.
-func (b *Batch) Waybill() *Waybill {
+// BatchNotice returns what must go ahead of a fetched batch, or nil if it is small.
+func (b *Batch) BatchNotice() *BatchNotice {
 	if b.weight() < LargeBytes {
 		return nil
 	}
-	return &Waybill{Lane: b.Lane, Request: b.Request, Bytes: b.weight()}
+	return &BatchNotice{Lane: b.Lane, Request: b.Request, Bytes: b.weight()}
 }
 
-// transit is the last fetch whose answer had a waybill.
+// transit is the last fetch whose answer had a batch notice.
 type transit struct {
 	fetch  *fetch
 	sender uint64 // its replicator
 	until  time.Duration
 }
 
-func (e *Replicator) onWaybill(t *track, p *peer, m *Waybill) {
+func (e *Replicator) onBatchNotice(t *track, p *peer, m *BatchNotice) {
 	if f := t.intake.fetch; f != nil && f.nonce == m.Request {
 		crossing := min(time.Duration(m.Bytes)*time.Second/slowestRate, maxTransit)
 		t.transit = transit{f, p.beacon.Sent.Replicator, e.env.Now() + crossing}

@@ -62,5 +62,5 @@ func (s *State) HasEntries() bool {
 }
 
 func (m *Report) hasEntries() bool {
-	return slices.ContainsFunc(m.Lanes, func(t Testimony) bool { return t.Last != Point{} })
+	return slices.ContainsFunc(m.Lanes, func(t LogSummary) bool { return t.Last != Point{} })
 }

@@ -33,12 +33,12 @@ type Leader interface {
 	StaysAside(now time.Duration) bool
 }
 
-// A Load is a leader's side of replacing its cell's data with another region's. The chunks go
+// A RegionCopy is a leader's side of replacing its cell's data with another region's. The chunks go
 // through the cell's log, so that they cross the link once, and every replica stages the same.
 //
 // The cell is frozen meanwhile: one that went on applying entries would pass the copy. It keeps
 // its data and its log, so it is still a source, and can thaw if the logs will do after all.
-type Load struct {
+type RegionCopy struct {
 	receiver   *Receiver
 	leader     Leader
 	replicator *lane.Replicator
@@ -65,13 +65,13 @@ type attempt struct {
 }
 
 // Lead returns the side that a replica has in loads for as long as it leads.
-func (r *Receiver) Lead(leader Leader, replicator *lane.Replicator) *Load {
+func (r *Receiver) Lead(leader Leader, replicator *lane.Replicator) *RegionCopy {
 	r.DropRebuild()
-	return &Load{receiver: r, leader: leader, replicator: replicator, since: r.env.Now()}
+	return &RegionCopy{receiver: r, leader: leader, replicator: replicator, since: r.env.Now()}
 }
 
 // End follows the replica's loss of the lead. The source keeps its snapshot for the next leader.
-func (l *Load) End() {
+func (l *RegionCopy) End() {
 	if l.transfer != nil {
 		l.transfer.turn.Release()
 	}
@@ -79,14 +79,14 @@ func (l *Load) End() {
 }
 
 // Close lets go of the snapshot that a merge is reading, as the node stops.
-func (l *Load) Close() {
+func (l *RegionCopy) Close() {
 	if l.merging != nil {
 		l.merging.kept.Close()
 	}
 }
 
 // Begin freezes a cell that is behind every log.
-func (l *Load) Begin() {
+func (l *RegionCopy) Begin() {
 	if l.unapplied == 0 {
 		l.receiver.logger.Warn("too far behind for the logs, so loading a copy of the data")
 		l.freeze()
@@ -94,7 +94,7 @@ func (l *Load) Begin() {
 }
 
 // Mend freezes a cell that has no sound member, if some region could send a copy.
-func (l *Load) Mend(now time.Duration) {
+func (l *RegionCopy) Mend(now time.Duration) {
 	if l.unapplied > 0 {
 		return
 	}
@@ -104,12 +104,12 @@ func (l *Load) Mend(now time.Duration) {
 	}
 }
 
-func (l *Load) freeze() {
+func (l *RegionCopy) freeze() {
 	l.attempt = attempt{}
 	l.propose(&Freeze{})
 }
 
-func (l *Load) propose(record wire.Value) {
+func (l *RegionCopy) propose(record wire.Value) {
 	l.unapplied++
 	l.backlogBytes += weigh(record)
 	l.leader.Propose(record)
@@ -123,7 +123,7 @@ func weigh(record wire.Value) (bytes int) {
 }
 
 // Applied follows up on one of its records.
-func (l *Load) Applied(record wire.Value) {
+func (l *RegionCopy) Applied(record wire.Value) {
 	env := l.receiver.env
 	l.unapplied--
 	l.backlogBytes -= weigh(record)
@@ -135,16 +135,16 @@ func (l *Load) Applied(record wire.Value) {
 	}
 }
 
-func (l *Load) lanes() *lane.State { return l.receiver.replica.Lanes() }
+func (l *RegionCopy) lanes() *lane.State { return l.receiver.replica.Lanes() }
 
-func (l *Load) endTransfer() {
+func (l *RegionCopy) endTransfer() {
 	l.transfer.end()
 	l.transfer = nil
 	l.endMerge()
 }
 
 // Tick acts on the passing of time.
-func (l *Load) Tick(now time.Duration) {
+func (l *RegionCopy) Tick(now time.Duration) {
 	r := l.receiver
 	if l.leader.Shortage() < headroom.Full && !l.lanes().Loading {
 		r.noRoom = backoff{}
@@ -169,17 +169,19 @@ func (l *Load) Tick(now time.Duration) {
 }
 
 // mayStage reports whether the members have room for more of a copy.
-func (l *Load) mayStage(now time.Duration) bool { return !l.leader.MemberCrowded(now) && l.fits() }
+func (l *RegionCopy) mayStage(now time.Duration) bool {
+	return !l.leader.MemberCrowded(now) && l.fits()
+}
 
-func (l *Load) fits() bool { return l.receiver.fits(l.leader.Shortage()) }
+func (l *RegionCopy) fits() bool { return l.receiver.fits(l.leader.Shortage()) }
 
 // LacksRoom reports that a frozen cell is not loading for want of room.
-func (l *Load) LacksRoom(now time.Duration) bool {
+func (l *RegionCopy) LacksRoom(now time.Duration) bool {
 	return l.lanes().Loading && l.transfer == nil && (l.leader.StaysAside(now) || !l.fits() || l.receiver.noRoom.holds(l.leader.Shortage(), now))
 }
 
 // Progress describes the load, if the cell is frozen.
-func (l *Load) Progress(now time.Duration) *Progress {
+func (l *RegionCopy) Progress(now time.Duration) *Progress {
 	if l.transfer != nil {
 		return &Progress{l.receiver.cluster.Regions[l.from], l.transfer.Progress(now)}
 	} else if l.lanes().Loading {
@@ -189,7 +191,7 @@ func (l *Load) Progress(now time.Duration) *Progress {
 }
 
 // drop gives back the room that a copy has taken.
-func (l *Load) drop(now time.Duration) {
+func (l *RegionCopy) drop(now time.Duration) {
 	if r := l.receiver; l.fits() {
 		r.logger.Debug("putting the copy of the data off, as a member is staging another")
 	} else {
@@ -199,7 +201,7 @@ func (l *Load) drop(now time.Duration) {
 	l.abandon()
 }
 
-func (l *Load) abandon() {
+func (l *RegionCopy) abandon() {
 	staged := l.transfer.begun()
 	if l.endTransfer(); staged {
 		l.propose(&Freeze{})
@@ -207,7 +209,7 @@ func (l *Load) abandon() {
 }
 
 // choose decides how a frozen cell goes on.
-func (l *Load) choose(now time.Duration) {
+func (l *RegionCopy) choose(now time.Duration) {
 	r, tear, aside := l.receiver, l.lanes().Tear, l.leader.StaysAside(now)
 	needs, gone := l.replicator.Needs()
 	needs.Merge(&tear.Floor)
@@ -244,7 +246,7 @@ func (l *Load) choose(now time.Duration) {
 	}
 	for _, from := range sources {
 		if r.env.Link(from).MayCopy(now) {
-			if l.download(Mark{From: from}, lane.Vector{}, now); aside {
+			if l.download(ResumePoint{From: from}, lane.Vector{}, now); aside {
 				r.noRoom.extend(now) // in case it frees too little
 			}
 			return
@@ -253,24 +255,24 @@ func (l *Load) choose(now time.Duration) {
 }
 
 // others returns the other regions, nearest first.
-func (l *Load) others() []topology.Region {
+func (l *RegionCopy) others() []topology.Region {
 	return l.receiver.cluster.ByDistance(l.receiver.self.Region)[1:]
 }
 
 // sources returns those that could send a copy.
-func (l *Load) sources(now time.Duration) []topology.Region {
+func (l *RegionCopy) sources(now time.Duration) []topology.Region {
 	return slices.DeleteFunc(slices.Clone(l.others()), func(from topology.Region) bool {
 		return now < l.shunned[from] || !l.replicator.Offers(from, l.needs)
 	})
 }
 
-func (l *Load) download(at Mark, merging lane.Vector, now time.Duration) {
+func (l *RegionCopy) download(at ResumePoint, merging lane.Vector, now time.Duration) {
 	r, send := l.receiver, func(m *snapshot.Request) { l.leader.Send(at.From, m) }
 	l.from, r.noRoom.level = at.From, l.leader.Shortage()
 	l.transfer = r.transfer(r.env.Link(at.From), at.Position, snapshot.Wants{Needs: l.needs, Merging: merging}, send, now)
 }
 
-func (l *Load) pursue(now time.Duration) {
+func (l *RegionCopy) pursue(now time.Duration) {
 	r, t := l.receiver, l.transfer
 	patience := sourceTimeout<<l.silences + t.recopyTime()
 	if t.silence(now) > time.Second && (l.unapplied > 0 || !l.replicator.HearsAnyBut(l.from)) {
@@ -295,7 +297,7 @@ func (l *Load) pursue(now time.Duration) {
 }
 
 // Receive takes a chunk from another region.
-func (l *Load) Receive(m *snapshot.Chunk) {
+func (l *RegionCopy) Receive(m *snapshot.Chunk) {
 	t, now := l.transfer, l.receiver.env.Now()
 	if !l.lanes().Loading || t == nil {
 		return
@@ -315,7 +317,7 @@ func (l *Load) Receive(m *snapshot.Chunk) {
 }
 
 // conflict follows a copy that would overwrite final entries.
-func (l *Load) conflict(err error, now time.Duration) {
+func (l *RegionCopy) conflict(err error, now time.Duration) {
 	if !l.replicator.WasDeclaredLost() {
 		l.receiver.replica.Must(err)
 		return
@@ -326,7 +328,7 @@ func (l *Load) conflict(err error, now time.Duration) {
 }
 
 // conclude joins the cell's lanes to those that came with a source's last chunk.
-func (l *Load) conclude(last *Chunk, summary *lane.State) error {
+func (l *RegionCopy) conclude(last *Chunk, summary *lane.State) error {
 	r, lanes, source := l.receiver, l.lanes(), summary.Applied()
 	if err := lanes.Agrees(summary); err != nil {
 		return err

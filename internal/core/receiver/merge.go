@@ -27,7 +27,7 @@ type merging struct {
 var midway = []byte{0}
 
 // beginMerge turns to the nearest region that has any of what is gone.
-func (l *Load) beginMerge(now time.Duration) {
+func (l *RegionCopy) beginMerge(now time.Duration) {
 	r, tear := l.receiver, l.lanes().Tear
 	if tear.Torn && tear.Floor == (lane.Vector{}) {
 		return // the cell has nothing to add
@@ -41,14 +41,14 @@ func (l *Load) beginMerge(now time.Duration) {
 		if filled != (lane.Vector{}) && now >= l.shunned[from] && r.env.Link(from).MayCopy(now) {
 			r.logger.Warn("no region is ahead in every lane, so merging with one", "from", r.cluster.Regions[from])
 			l.needs = filled
-			l.download(Mark{From: from}, l.lanes().Applied(), now)
+			l.download(ResumePoint{From: from}, l.lanes().Applied(), now)
 			return
 		}
 	}
 }
 
 // stageKept proposes the next of the leader's own partitions.
-func (l *Load) stageKept() {
+func (l *RegionCopy) stageKept() {
 	r, m := l.receiver, l.merging
 	if m.reading || l.backlogBytes > 8*r.chunkBytes {
 		return
@@ -74,7 +74,7 @@ func (l *Load) stageKept() {
 	})
 }
 
-func (l *Load) endMerge() {
+func (l *RegionCopy) endMerge() {
 	if m := l.merging; m != nil {
 		l.receiver.env.Background(m.kept.Close, func() {}) // it waits for any read
 	}

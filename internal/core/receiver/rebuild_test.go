@@ -19,7 +19,7 @@ func (damagedReplica) Unsound() bool { return true }
 // Another region may know that the entry is final.
 func TestAnEntryThatIsNotYetAppliedIsNotGivenUpForAForfeit(t *testing.T) {
 	lanes := lane.NewState(0, 3)
-	r := New(Config{Store: new(store.Shard), Replica: damagedReplica{lanes: lanes}})
+	r := New(Config{Store: new(store.Bank), Replica: damagedReplica{lanes: lanes}})
 	if !r.expendable() {
 		t.Fatal("an empty replica would refuse a forfeit")
 	}

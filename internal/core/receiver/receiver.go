@@ -39,7 +39,7 @@ type Env interface {
 	// Link returns the way from a region, which the node's cells share to catch up.
 	Link(from topology.Region) *flow.Link
 	// Bay returns the node's room for a staged copy.
-	Bay() *flow.Bay
+	Bay() *flow.StagingSlot
 	// Lookup describes a node of any region.
 	Lookup(id topology.NodeID) (topology.Node, bool)
 }
@@ -76,7 +76,7 @@ type Config struct {
 	Cluster *topology.Cluster
 	Self    topology.Node
 	// Store is the live bank.
-	Store *store.Shard
+	Store *store.Bank
 	// ChunkBytes is the largest unit in which a copy travels.
 	ChunkBytes int
 	Env        Env
@@ -93,7 +93,7 @@ type Receiver struct {
 	replica    Replica
 	logger     *slog.Logger
 
-	live atomic.Pointer[store.Shard]
+	live atomic.Pointer[store.Bank]
 	stage
 
 	rebuild  *rebuild
@@ -113,7 +113,7 @@ func New(cfg Config) *Receiver {
 }
 
 // Live returns the bank that has the applied data. Any goroutine may call it.
-func (r *Receiver) Live() *store.Shard { return r.live.Load() }
+func (r *Receiver) Live() *store.Bank { return r.live.Load() }
 
 // Tick acts on the passing of time.
 func (r *Receiver) Tick(now time.Duration) {

@@ -13,7 +13,7 @@ import (
 type Checkpoint struct {
 	Group  group.Checkpoint
 	Lanes  *lane.State
-	Loaded Mark
+	Loaded ResumePoint
 	// Forfeit says that a copy comes without the data, which is damaged.
 	Forfeit bool
 	// Gapped says that the cell has staged a part of a load, and that this replica lacks it.
@@ -35,7 +35,7 @@ func (cp *Checkpoint) Code(c *wire.Codec) {
 	if c.Since(3) {
 		c.Bool(&cp.Forfeit)
 	} else if c.Decoding() {
-		cp.Loaded = Mark{} // nothing was staged
+		cp.Loaded = ResumePoint{} // nothing was staged
 	}
 	if c.Since(4) {
 		c.Bool(&cp.Gapped)
@@ -46,14 +46,14 @@ func (cp *Checkpoint) Code(c *wire.Codec) {
 	}
 }
 
-// A Mark says how far a load has got. Every replica has it, so the next leader goes on from there.
-type Mark struct {
+// A ResumePoint says how far a load has got. Every replica has it, so the next leader goes on from there.
+type ResumePoint struct {
 	From topology.Region
 	snapshot.Position
 }
 
 // Code implements wire.Value.
-func (m *Mark) Code(c *wire.Codec) {
+func (m *ResumePoint) Code(c *wire.Codec) {
 	wire.Int(c, &m.From)
 	m.Position.Code(c)
 }

@@ -12,10 +12,10 @@ import (
 
 type bayEnv struct {
 	Env
-	bay *flow.Bay
+	bay *flow.StagingSlot
 }
 
-func (e bayEnv) Bay() *flow.Bay { return e.bay }
+func (e bayEnv) Bay() *flow.StagingSlot { return e.bay }
 
 func (bayEnv) Now() time.Duration { return time.Hour }
 
@@ -35,16 +35,16 @@ func TestARebuildInAFrozenCellKeepsTheBayOnlyForAPart(t *testing.T) {
 		keeps  bool
 	}{
 		"nothing is staged": {},
-		"a load's part":     {Checkpoint{Loaded: Mark{Position: snapshot.Position{Offset: 1}}}, true},
+		"a load's part":     {Checkpoint{Loaded: ResumePoint{Position: snapshot.Position{Offset: 1}}}, true},
 		"a merge's part":    {Checkpoint{Part: true}, true},
 	} {
-		env, lanes := bayEnv{bay: new(flow.Bay)}, lane.NewState(0, 3)
+		env, lanes := bayEnv{bay: new(flow.StagingSlot)}, lane.NewState(0, 3)
 		lanes.Doubt, lanes.Loading, c.copied.Lanes = false, true, lanes
-		r := New(Config{Store: new(store.Shard), Env: env, Replica: savedReplica{lanes: lanes}})
+		r := New(Config{Store: new(store.Bank), Env: env, Replica: savedReplica{lanes: lanes}})
 		r.occupyBay(env.Now())
 		r.Resume(&c.copied)
 		r.vacateBay()
-		if kept := env.bay.Taken(new(flow.Claim), env.Now()); kept != c.keeps {
+		if kept := env.bay.Taken(new(flow.Permit), env.Now()); kept != c.keeps {
 			t.Errorf("%s: the bay is kept: %v", name, kept)
 		}
 	}

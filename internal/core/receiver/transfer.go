@@ -18,7 +18,7 @@ const (
 type transfer struct {
 	*snapshot.Download
 	link *flow.Link
-	turn flow.Claim
+	turn flow.Permit
 	// excusedAt is when the source last had a reason to send nothing.
 	excusedAt time.Duration
 }

@@ -66,7 +66,7 @@ func newRig(tb testing.TB) *rig {
 func (r *rig) Head() lane.Position        { return lane.Position(len(r.entries)) }
 func (r *rig) Applied() lane.Position     { return r.applied }
 func (r *rig) AllApplied() lane.Vector    { return lane.Vector{r.applied} }
-func (r *rig) Lost(*lane.Sight) bool      { return false }
+func (r *rig) Lost(*lane.Cursor) bool     { return false }
 func (r *rig) Opened()                    {}
 func (r *rig) Full() bool                 { return false }
 func (r *rig) Leased() bool               { return !r.unsure }
@@ -95,11 +95,11 @@ func (r *rig) ProgramEnv(q *call.Request, _ time.Duration) command.Env {
 }
 
 func (r *rig) Fetch(reads *store.ReadSet, _ bool, done func()) string {
-	r.Dear(0, 0, func() { _ = reads.Load() }, func(bool) { done() })
+	r.Expensive(0, 0, func() { _ = reads.Load() }, func(bool) { done() })
 	return ""
 }
 
-func (r *rig) Dear(_ uint64, _ time.Duration, work func(), done func(bool)) {
+func (r *rig) Expensive(_ uint64, _ time.Duration, work func(), done func(bool)) {
 	r.background = append(r.background, func() {
 		work()
 		done(true)

@@ -8,7 +8,7 @@ import (
 )
 
 // A write's reply has to be kept until its client reads it. A connection lets writes in by what their
-// replies are likely to be, and cannot take them back if it was wrong. So a dear write is refused if too
+// replies are likely to be, and cannot take them back if it was wrong. So an expensive write is refused if too
 // much has been answered to its connection while it waited, which that could not know when it let it in.
 
 const (
@@ -18,7 +18,7 @@ const (
 	haulBytes = 4 * bulkHaulBytes
 )
 
-// hauls counts the replies to each connection's dear calls, for as long as more keep coming.
+// hauls counts the replies to each connection's expensive calls, for as long as more keep coming.
 type hauls map[call.Stream]haul
 
 type haul struct {

@@ -17,7 +17,7 @@ func TestDraftsThatWaitAreChargedForAndBounded(t *testing.T) {
 		for i := range users {
 			r.write(fmt.Sprintf("SETRANGE here/u%d %d x", i, size-1))
 		}
-		r.write(dearPush) // which is small, and does not wait for them
+		r.write(expensivePush) // which is small, and does not wait for them
 		r.work()
 		r.expect(":6000")
 		held := 0

@@ -6,7 +6,7 @@ import (
 	"time"
 )
 
-func TestADearRunStopsAtItsDeadline(t *testing.T) {
+func TestAnExpensiveRunStopsAtItsDeadline(t *testing.T) {
 	r := newRig(t)
 	r.write("EXISTS" + strings.Repeat(" here/u", 5000))
 	r.s.Advance()
@@ -16,7 +16,7 @@ func TestADearRunStopsAtItsDeadline(t *testing.T) {
 	r.now += time.Minute
 	r.background[0]()
 	for _, d := range r.s.drafts {
-		if !d.report.Dear {
+		if !d.report.Expensive {
 			t.Errorf("it ran to its end, with the reply %q", d.reply)
 		}
 	}

@@ -13,7 +13,7 @@ import (
 // DropOrphans leaves out an entry's writes for the partitions that never came to its lane, as their
 // handoffs were lost: see lane.State.Orphaned. One that a later release has brought since is not
 // the entry's either. It may wait for the disk.
-func (p *Payload) DropOrphans(id lane.ID, lanes *lane.State, cluster *topology.Cluster, data *store.Shard) (err error) {
+func (p *Payload) DropOrphans(id lane.ID, lanes *lane.State, cluster *topology.Cluster, data *store.Bank) (err error) {
 	var tx store.Tx
 	// A transaction has one partition, which it names in some key, as every write changes a key's record.
 	p.Effects = store.SelectTransactions(p.Effects, func(slot topology.Slot, space store.Space, key []byte) bool {

@@ -254,7 +254,7 @@ func (s *Sequencer) requestOf(t *task) *call.Request {
 // delays are the causes for refusing a call that has waited in vain.
 var delays = [...]string{
 	needsLoad:      call.TooCold,
-	needsTime:      call.TooDear,
+	needsTime:      call.TooExpensive,
 	needsMemory:    "overloaded: the node has no room for more large writes that wait",
 	needsRest:      "overloaded: the partition's large writes are being spaced out, as they hold up other users",
 	needsHandoff:   "the partition's home is changing",

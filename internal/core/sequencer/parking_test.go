@@ -8,9 +8,9 @@ import (
 	"github.com/homestead-db/homestead/internal/redis/command"
 )
 
-// dearIncrement is a write that reads a counter, and needs a draft.
-func (r *rig) dearIncrement() {
-	m := r.request(call.Write, dearPush)
+// expensiveIncrement is a write that reads a counter, and needs a draft.
+func (r *rig) expensiveIncrement() {
+	m := r.request(call.Write, expensivePush)
 	m.Request.Program.Mode = command.Atomic
 	m.Request.Program.Commands = append(m.Request.Program.Commands, [][]byte{[]byte("INCR"), []byte("{here/u}n")})
 	r.run(m)
@@ -23,10 +23,10 @@ func TestPartitionStaysInOrderAfterItsQueueWasEmptied(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			r := newRig(t)
-			r.write(dearPush)
+			r.write(expensivePush)
 			empty(r) // and the turn ends before Advance
 			r.results = nil
-			r.dearIncrement()
+			r.expensiveIncrement()
 			r.expect()
 			r.write("INCR {here/u}n")
 			r.expect()
@@ -41,7 +41,7 @@ func TestPartitionStaysInOrderAfterItsQueueWasEmptied(t *testing.T) {
 
 func TestCommitVoidsADraftThatItHasOvertaken(t *testing.T) {
 	r := newRig(t)
-	r.dearIncrement()
+	r.expensiveIncrement()
 	parked := maps.Clone(r.s.parked.queues)
 	clear(r.s.parked.queues) // as a mistake in the parking might
 	r.write("INCR {here/u}n")

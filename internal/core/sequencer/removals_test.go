@@ -80,7 +80,7 @@ func TestWatchOfAMissingKeyNoticesItComeAndGo(t *testing.T) {
 		{"", "SET K 1 PX 5; wait", false},
 		{"", "SET K 1 PX 5; wait; EXISTS K", false},
 	} {
-		for _, exec := range []string{"INCR {here/u}n", dearPush} {
+		for _, exec := range []string{"INCR {here/u}n", expensivePush} {
 			r := newTenure(t)
 			r.writeAll(c.before)
 			w := r.watch()

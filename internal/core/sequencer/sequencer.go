@@ -30,7 +30,7 @@ type Log interface {
 	// AllApplied is the last that the cell has applied in every lane.
 	AllApplied() lane.Vector
 	// Lost reports whether other entries have taken the place of any that a session has seen.
-	Lost(*lane.Sight) bool
+	Lost(*lane.Cursor) bool
 	// Opened says that someone waits for CloseEntry.
 	Opened()
 	// Append adds an entry, and keeps nothing of it. The regions in waiting get it at once.
@@ -83,9 +83,9 @@ type Env interface {
 	// Fetch loads a transaction's misses and then calls done, unless it returns a cause
 	// for refusing a call that is not of a bulk load.
 	Fetch(reads *store.ReadSet, bulk bool, done func()) (cause string)
-	// Dear does a partition's work in the background when its turn comes, unless that is
+	// Expensive does a partition's work in the background when its turn comes, unless that is
 	// after the deadline. Then it calls done.
-	Dear(hash uint64, deadline time.Duration, work func(), done func(ran bool))
+	Expensive(hash uint64, deadline time.Duration, work func(), done func(ran bool))
 	// Fail stops the node, and does not return.
 	Fail(err error)
 }
@@ -97,7 +97,7 @@ type Config struct {
 	Shard   topology.Shard
 	Lane    lane.ID
 	Tenure  lane.Position
-	Store   *store.Shard
+	Store   *store.Bank
 	Policy  *mobility.Policy
 	Budget  *budget.Budget
 	// Moves counts the handoffs of partitions that already had a home.

@@ -32,7 +32,7 @@ func must[T any](v T, err error) T {
 	return v
 }
 
-func newShard() *store.Shard {
+func newShard() *store.Bank {
 	shard, _, err := store.NewMemory().Shard(cluster.SlotsOf(0))
 	return must(shard, err)
 }
@@ -76,7 +76,7 @@ func drawHistory(random *rand.Rand) (h history) {
 }
 
 // apply applies the entries up to some positions, as far as their handoffs allow.
-func (h *history) apply(limit lane.Vector) (shard *store.Shard, applied lane.Vector) {
+func (h *history) apply(limit lane.Vector) (shard *store.Bank, applied lane.Vector) {
 	shard = newShard()
 	for more := true; more; {
 		more = false
@@ -98,7 +98,7 @@ func (h *history) anyLimit(random *rand.Rand) (v lane.Vector) {
 }
 
 // merged stages both halves of a merge, a few keys at a time.
-func merged(into, from *store.Shard, own, source lane.Vector) *store.Shard {
+func merged(into, from *store.Bank, own, source lane.Vector) *store.Bank {
 	for _, part := range []*Part{Ahead(from.Snapshot(), cluster, source, own), Kept(into.Snapshot(), cluster, own, source)} {
 		for cursor, first := []byte(nil), true; first || len(cursor) > 0; first = false {
 			effects, next, err := part.Chunk(cursor, 256)
@@ -110,7 +110,7 @@ func merged(into, from *store.Shard, own, source lane.Vector) *store.Shard {
 	return into.Switch()
 }
 
-func digest(shard *store.Shard) uint64 {
+func digest(shard *store.Bank) uint64 {
 	snapshot := shard.Snapshot()
 	defer snapshot.Close()
 	return must(snapshot.Digest())

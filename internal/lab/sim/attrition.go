@@ -183,7 +183,7 @@ func (a *attrition) stalk(span time.Duration, striking float64) (victims []*proc
 			}
 		}
 	}
-	return a.dearest()
+	return a.mostMissed()
 }
 
 // destructive reports whether what a node logs may come with letting go of data.
@@ -192,9 +192,9 @@ func destructive(event string) bool {
 		func(words string) bool { return strings.Contains(event, words) })
 }
 
-// dearest returns the disks that would be missed most: a region that is not loading a copy, two
+// mostMissed returns the disks that would be missed most: a region that is not loading a copy, two
 // of its nodes, or one in each region.
-func (a *attrition) dearest() (victims []*process) {
+func (a *attrition) mostMissed() (victims []*process) {
 	byWorth := func(region topology.Region) []*process {
 		nodes, leader := a.shuffled(a.nodesIn(region)), a.leader(region)
 		worth := func(p *process) (worth int) {

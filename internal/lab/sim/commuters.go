@@ -11,7 +11,7 @@ import (
 
 // Commuters go after whatever is worked out ahead of a handoff and used behind it. They share a first
 // home and a slot, and so a floor. They leave together, and come back one by one. Each follows its
-// handoff with a request that is often dear, and then gives up its header.
+// handoff with a request that is often expensive, and then gives up its header.
 type commuters struct {
 	*workload
 	names []string
@@ -74,7 +74,7 @@ func (c *commuters) comeBack(from topology.Region, turn int) {
 			for r.Kind != history.Write && r.Level != history.Strong { // which go to the home
 				r = c.draw(name)
 			}
-			r.dear, r.then = c.chance(0.7), func(r *request) {
+			r.expensive, r.then = c.chance(0.7), func(r *request) {
 				c.repeat(r)
 				c.vacate(name)
 				c.after(c.between(0, 200*millisecond), func() { c.comeBack(from, turn+1) })

@@ -86,7 +86,7 @@ func FuzzLogRecord(f *testing.F) {
 
 func FuzzCheckpoint(f *testing.F) {
 	w, _ := eventfulWorld(f)
-	shardOf := func(t testing.TB, s *store.Store) (*store.Shard, []byte) {
+	shardOf := func(t testing.TB, s *store.Store) (*store.Bank, []byte) {
 		shard, checkpoint, err := s.Shard(w.cluster.SlotsOf(0))
 		if err != nil {
 			t.Fatal(err)

@@ -21,7 +21,7 @@ func (w *world) starve(region, of topology.Region) (feed func()) {
 	}
 	set(func(e host.Event) bool {
 		m := reflect.ValueOf(e).FieldByName("message").Elem()
-		if !m.IsValid() || m.Type() != reflect.TypeFor[*cell.Letter]() {
+		if !m.IsValid() || m.Type() != reflect.TypeFor[*cell.Envelope]() {
 			return false
 		}
 		body := m.Elem().FieldByName("Body").Elem()

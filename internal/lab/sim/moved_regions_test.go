@@ -102,7 +102,7 @@ func TestARegionThatReturnsFirstLearnsOfTheOthersMove(t *testing.T) {
 		for _, p := range east {
 			p.ignores = func(e host.Event) bool {
 				letter := reflect.ValueOf(e).FieldByName("message").Elem()
-				return letter.IsValid() && letter.Type() == reflect.TypeFor[*cell.Letter]() &&
+				return letter.IsValid() && letter.Type() == reflect.TypeFor[*cell.Envelope]() &&
 					letter.Elem().FieldByName("Body").Elem().Type() == reflect.TypeFor[*lane.Report]()
 			}
 		}

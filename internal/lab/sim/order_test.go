@@ -265,7 +265,7 @@ func TestTokenAheadOfTheDataIsRefused(t *testing.T) {
 					for _, via := range callers {
 						for _, op := range ops {
 							op.Partition, op.ID = partition, w.nextWrite()
-							r := w.wait(w.send(via, &request{Op: op, token: []lane.Sight{{Positions: lane.Vector{usWest: 1000}}}}))
+							r := w.wait(w.send(via, &request{Op: op, token: []lane.Cursor{{Positions: lane.Vector{usWest: 1000}}}}))
 							w.expect(strings.HasPrefix(r.Detail, "-BADTOKEN ") && r.End-r.Start < limit, "not refused, or not in time: %+v", r.Op)
 							w.history.Ops[len(w.history.Ops)-1].Outcome = history.Refused // which the checker holds it to
 						}

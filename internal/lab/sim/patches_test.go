@@ -27,7 +27,7 @@ func (w *world) repeatedly(step func()) (stop func()) {
 func (w *world) keepPatching() (stop func()) {
 	return w.repeatedly(func() {
 		op := history.Op{Kind: history.Write, Partition: w.homed(w.anyRegion(), "cart"), ID: w.nextWrite()}
-		w.send(pick(w.random, w.processes...), &request{Op: op, dear: w.chance(0.1)})
+		w.send(pick(w.random, w.processes...), &request{Op: op, expensive: w.chance(0.1)})
 	})
 }
 

@@ -199,7 +199,7 @@ func TestTwoRegionsMissTheirVolumesInTurnOnNewMachines(t *testing.T) {
 		w.must(w.write(w.gateway(usWest), partition))
 		restart := all(w.reboot(w.nodes()...), m.swap(w.nodes()...))
 		for _, p := range w.nodes() {
-			p.visit, p.visited = group.Visit{Machine: 1}, nil
+			p.visit, p.visited = group.MountNumber{Machine: 1}, nil
 		}
 		restart()
 		w.expectWaitFor(partition, w.nodes()...)

@@ -35,13 +35,13 @@ type request struct {
 	ballast int
 	// order, unless zero, numbers one of the partition's orders. See oldorders.go.
 	order int
-	// dear has it take more steps than a brief run may.
-	dear bool
+	// expensive has it take more steps than a brief run may.
+	expensive bool
 	// waited is how much of its time it has spent at its socket.
 	waited time.Duration
 	stream call.Stream // zero for a connection of its own
 	// token is what the request's session has seen, by shard, if it has a token.
-	token []lane.Sight
+	token []lane.Cursor
 	then  func(*request)
 
 	via *process
@@ -132,7 +132,7 @@ func (w *world) callFor(r *request) *call.Call {
 	} else if r.fleeting {
 		run("EXISTS", key)
 	}
-	if r.dear {
+	if r.expensive {
 		run(append([]string{"EXISTS"}, slices.Repeat([]string{guard}, 200)...)...)
 	}
 	if key := "b{" + r.Partition + "}"; r.ballast > 0 && r.Kind == history.Write {
@@ -170,7 +170,7 @@ func (w *world) settle(r *request, c *call.Call) {
 		w.end(r, history.Unknown, string(c.Reply))
 		return
 	case r.token != nil:
-		r.token[w.cluster.ShardOf(c.Slot)].Merge(c.Sight())
+		r.token[w.cluster.ShardOf(c.Slot)].Merge(c.Cursor())
 	}
 	switch reply, _, err := resp.ParseReply(c.Reply); {
 	case err == nil && r.Guarded && reply.IsError() && strings.HasPrefix(string(reply.Bytes), "ABORTED"):

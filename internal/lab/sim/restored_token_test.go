@@ -26,7 +26,7 @@ func TestATokenForLostWritesIsRefusedOnceTheLaneHasGrown(t *testing.T) {
 			lost := w.newSession()
 			write.ID = w.nextWrite()
 			w.must(lost.do(w.gateway(usWest), write))
-			unmarked := []lane.Sight{{Positions: lost.token[0].Positions}} // as format 4 would have it
+			unmarked := []lane.Cursor{{Positions: lost.token[0].Positions}} // as format 4 would have it
 			w.receipts = nil
 			all(w.reboot(w.nodes()...), restore(w.nodes()...))()
 			w.await(recoveryTime, w.unsettled)
@@ -62,20 +62,20 @@ func TestATokenForLostWritesIsRefusedOnceItsUserHasMoved(t *testing.T) {
 		w.await(recoveryTime, w.unsettled)
 		w.pin(user, euWest)
 		w.run(second)
-		w.expectTokens(user, kept.token, lost.token, []lane.Sight{{Positions: lost.token[0].Positions}})
+		w.expectTokens(user, kept.token, lost.token, []lane.Cursor{{Positions: lost.token[0].Positions}})
 	}); err != nil {
 		t.Fatal(err)
 	}
 }
 
 // expectTokens tries every kind of call in every region.
-func (w *world) expectTokens(user string, good []lane.Sight, bad ...[]lane.Sight) {
+func (w *world) expectTokens(user string, good []lane.Cursor, bad ...[]lane.Cursor) {
 	for region := range topology.Region(w.regions) {
 		for _, op := range []history.Op{
 			{Kind: history.Read, Level: history.Session}, {Kind: history.Read, Level: history.Bounded},
 			{Kind: history.Read, Level: history.Strong}, {Kind: history.Write},
 		} {
-			send := func(token []lane.Sight) *request {
+			send := func(token []lane.Cursor) *request {
 				op.Partition, op.ID = user, w.nextWrite()
 				return w.wait(w.send(w.gateway(region), &request{Op: op, token: slices.Clone(token)}))
 			}

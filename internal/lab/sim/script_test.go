@@ -128,11 +128,11 @@ type session struct {
 	*world
 	number uint64
 	step   int
-	token  []lane.Sight
+	token  []lane.Cursor
 }
 
 func (w *world) newSession() *session {
-	return &session{world: w, number: w.nextStream(), token: make([]lane.Sight, w.shards)}
+	return &session{world: w, number: w.nextStream(), token: make([]lane.Cursor, w.shards)}
 }
 
 func (s *session) do(via *process, op history.Op) *request {

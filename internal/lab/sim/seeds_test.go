@@ -57,7 +57,7 @@ var rareEvents = []string{
 	"the replica has left its cell",
 	"parking a call that overtook its handoff",
 	"parking a call until its data is loaded",
-	"running a dear call in the background",
+	"running an expensive call in the background",
 	"dropping a draft that was made before a handoff",
 	"holding a call until its data is loaded",
 	"repeating forwarded calls that seem lost",

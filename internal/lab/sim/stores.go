@@ -90,8 +90,8 @@ func (w *world) readable(s *store.Store) bool {
 }
 
 // digestible reports whether both banks of a shard can be read.
-func digestible(data *store.Shard) bool {
-	for _, bank := range []*store.Shard{data, data.Spare()} {
+func digestible(data *store.Bank) bool {
+	for _, bank := range []*store.Bank{data, data.Spare()} {
 		snapshot := bank.Snapshot()
 		_, err := snapshot.Digest()
 		if snapshot.Close(); err != nil {

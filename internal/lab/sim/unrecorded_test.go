@@ -18,7 +18,7 @@ func (w *world) dropSecondRounds(nodes ...*process) (heal func()) {
 	}
 	set(func(e host.Event) bool {
 		letter := reflect.ValueOf(e).FieldByName("message").Elem()
-		if !letter.IsValid() || letter.Type() != reflect.TypeFor[*cell.Letter]() {
+		if !letter.IsValid() || letter.Type() != reflect.TypeFor[*cell.Envelope]() {
 			return false
 		}
 		body := letter.Elem().FieldByName("Body").Elem()
@@ -52,7 +52,7 @@ func TestAFolderIsSparedNoRenewalButItsOwn(t *testing.T) {
 	})
 }
 
-func TestNoFolderTakesItsStintFromARecoveryThatNobodyRecorded(t *testing.T) {
+func TestNoFolderTakesItsFolderEpochFromARecoveryThatNobodyRecorded(t *testing.T) {
 	t.Parallel()
 	play(t, func(w *world) {
 		m, partition, west := w.unattendedMounts(), w.homed(usWest, "user"), w.nodesIn(usWest)

@@ -50,7 +50,7 @@ func (w *world) startWorkload(think time.Duration, moves float64) *workload {
 		l.later((&connection{workload: l, region: region}).pipeline)
 	}
 	for range 3 {
-		t := &traveller{workload: l, session: w.nextStream(), token: make([]lane.Sight, w.shards)}
+		t := &traveller{workload: l, session: w.nextStream(), token: make([]lane.Cursor, w.shards)}
 		t.region, t.partition = w.anyRegion(), pick(w.random, l.partitions...)
 		l.later(t.request)
 	}
@@ -74,7 +74,7 @@ func (l *workload) later(step func()) {
 
 // draw returns a request of any kind.
 func (l *workload) draw(partition string) *request {
-	r := &request{Op: history.Op{Partition: partition}, fleeting: l.chance(0.2), dear: l.chance(0.05)}
+	r := &request{Op: history.Op{Partition: partition}, fleeting: l.chance(0.2), expensive: l.chance(0.05)}
 	if l.chance(0.25) {
 		r.order = 1 + l.random.IntN(partitionOrders)
 	}
@@ -122,7 +122,7 @@ func (l *workload) repeat(r *request) {
 	if !r.once || !l.chance(map[history.Outcome]float64{history.Unknown: 0.9, history.Refused: 0.3, history.OK: 0.05}[r.Outcome]) {
 		return
 	}
-	again := &request{Op: r.Op, once: true, fleeting: r.fleeting, marked: r.marked, dear: r.dear, ballast: r.ballast, order: r.order, then: l.repeat}
+	again := &request{Op: r.Op, once: true, fleeting: r.fleeting, marked: r.marked, expensive: r.expensive, ballast: r.ballast, order: r.order, then: l.repeat}
 	again.Session, again.Step, again.Ordered, again.Position = 0, 0, false, 0
 	l.later(func() { l.send(pick(l.random, l.processes...), again) })
 }
@@ -186,7 +186,7 @@ type traveller struct {
 	partition string
 	session   uint64
 	step      int
-	token     []lane.Sight
+	token     []lane.Cursor
 }
 
 func (t *traveller) request() {

@@ -51,7 +51,7 @@ type shop struct {
 // A home runs the commands of some slots' users.
 type home struct {
 	slots   topology.SlotRange
-	shard   *store.Shard
+	shard   *store.Bank
 	pending *store.Pending
 	runner  command.Runner
 	tx      store.Tx

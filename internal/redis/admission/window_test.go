@@ -158,8 +158,8 @@ func TestOthersFindRoomBesideAFlood(t *testing.T) {
 	}
 }
 
-// A batch is seated on the slack before anything shows that its calls are dear.
-func TestOthersFindRoomBesideABatchThatTurnsOutDear(t *testing.T) {
+// A batch is seated on the slack before anything shows that its calls are expensive.
+func TestOthersFindRoomBesideABatchThatTurnsOutExpensive(t *testing.T) {
 	for name, batch := range map[string]Applicant{
 		"a bulk load": {Bulk: true},
 		"one user":    {},

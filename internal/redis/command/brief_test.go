@@ -5,8 +5,8 @@ import (
 	"testing"
 )
 
-// dear reports whether a program gives up in a brief run, whose writes it discards.
-func (h *home) dear(p *Program) bool {
+// expensive reports whether a program gives up in a brief run, whose writes it discards.
+func (h *home) expensive(p *Program) bool {
 	env := h.env
 	env.Brevity = Brief
 	h.pending.Begin(&h.tx, h.slot)
@@ -14,10 +14,10 @@ func (h *home) dear(p *Program) bool {
 	if err := h.tx.End(); err != nil {
 		h.Fatal(err)
 	}
-	return report.Dear
+	return report.Expensive
 }
 
-func TestBriefRunGivesUpOnAllThatIsDear(t *testing.T) {
+func TestBriefRunGivesUpOnAllThatIsExpensive(t *testing.T) {
 	h := newHome(t)
 	for command, key := range map[string]string{"sadd": "s", "hset": "h", "zadd": "z", "rpush": "l"} {
 		h.fill(command, key, 20_000)
@@ -35,18 +35,18 @@ func TestBriefRunGivesUpOnAllThatIsDear(t *testing.T) {
 		"lrange l 0 -1", "lpos l absent", "lrem l 0 absent", "linsert l before absent v",
 		"exists" + strings.Repeat(" k", 1000), "ping" + strings.Repeat("; ping", 10_000),
 	} {
-		if !h.dear(program(Multi, text)) {
+		if !h.expensive(program(Multi, text)) {
 			t.Errorf("%.40s is brief", text)
 		}
 	}
-	if !h.dear(withID("recalled", "get big")) {
+	if !h.expensive(withID("recalled", "get big")) {
 		t.Error("recalling a large outcome is brief")
 	}
 	for _, text := range []string{
 		"get half", "incr n; hset h f v; sadd s m; zadd z 1 m; rpush l v", "lrange l 0 99", "zrange z 0 99 withscores", "del s h z l",
 	} {
-		if h.dear(withID("id", text)) {
-			t.Errorf("%s is dear", text)
+		if h.expensive(withID("id", text)) {
+			t.Errorf("%s is expensive", text)
 		}
 	}
 }
@@ -60,7 +60,7 @@ func TestALateRunGivesUp(t *testing.T) {
 			env.Late = func() bool { return late }
 			h.pending.Begin(&h.tx, h.slot)
 			_, report := h.runner.Run(program(Multi, text), &h.tx, env, nil)
-			if err := h.tx.End(); err != nil || report.Dear != late || late && MaxHomeSteps-h.runner.stepsLeft > 4*stepsPerReading {
+			if err := h.tx.End(); err != nil || report.Expensive != late || late && MaxHomeSteps-h.runner.stepsLeft > 4*stepsPerReading {
 				t.Errorf("%s, late %v: %+v with %d steps left, %v", text, late, report, h.runner.stepsLeft, err)
 			}
 		}

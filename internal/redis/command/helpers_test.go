@@ -18,7 +18,7 @@ var allSlots = topology.SlotRange{End: topology.Slots}
 // A home runs programs as a lane's owner does, and applies their effects at once.
 type home struct {
 	testing.TB
-	shard   *store.Shard
+	shard   *store.Bank
 	pending *store.Pending
 	runner  Runner
 	tx      store.Tx

@@ -148,7 +148,7 @@ func (o *object) settle() store.Space {
 		return store.Records
 	}
 	o.r.delete(store.History, o.storeKey) // even if it stays, as that counts its old entry as garbage
-	// A key without a tag has no list, and so is dear to find there for each change.
+	// A key without a tag has no list, and so is expensive to find there for each change.
 	if len(partition.Of(o.key)) == len(o.key) || !o.staysHistory(o.storedChanges, o.storedBytes) {
 		return store.Records
 	}

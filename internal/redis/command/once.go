@@ -34,7 +34,7 @@ func (r *Runner) runOnce(p *Program) {
 	first, ok := once.Parse(stored)
 	r.touch(stored)
 	switch r.report.Remembered = found; {
-	case r.report.Dear:
+	case r.report.Expensive:
 	case !found && slices.ContainsFunc(p.Successors, r.hasOutcome):
 		r.fail(start, errOvertaken)
 	case !found && r.writable:

@@ -113,7 +113,7 @@ func (c *record) spread() bool { return c.id != 0 }
 const historyBytes = 256
 
 // historic reports whether a record that creates its key goes in store.History, which is
-// cheap to write, dear to change, and seldom in memory.
+// cheap to write, expensive to change, and seldom in memory.
 func (c *record) historic() bool {
 	return len(c.payload) >= historyBytes && c.deadline == 0 && !c.spread()
 }

@@ -105,7 +105,7 @@ func partitionOfPattern(pattern []byte) (name []byte, ok bool) {
 //
 // What a slot costs to scan depends on the disk, and on what is stored beside it. So the
 // step also ends after any slot once late says so.
-func (r *Runner) Survey(p *Program, sh *store.Shard, slots topology.SlotRange, nowMillis int64, late func() bool, reply []byte) ([]byte, error) {
+func (r *Runner) Survey(p *Program, sh *store.Bank, slots topology.SlotRange, nowMillis int64, late func() bool, reply []byte) ([]byte, error) {
 	if len(p.Commands) != 1 {
 		return resp.AppendError(reply, errMalformed.Error()), nil
 	}

@@ -16,7 +16,7 @@ type SweepCursor struct {
 
 // OverdueKeys looks for those. It visits about limit entries and slots, and starts over when it
 // reaches the shard's end.
-func OverdueKeys(sh *store.Shard, slots topology.SlotRange, from *SweepCursor, limit int, nowMillis int64) (keys [][]byte, err error) {
+func OverdueKeys(sh *store.Bank, slots topology.SlotRange, from *SweepCursor, limit int, nowMillis int64) (keys [][]byte, err error) {
 	first, end := appendDeadlineKey(nil, 0, nil), appendDeadlineKey(nil, nowMillis, nil)
 	err = sweepWalk{sh, slots, limit}.advance(from, store.Members, first, end, func(key, _ []byte) {
 		keys = append(keys, bytes.Clone(key[deadlineBytes:]))
@@ -28,7 +28,7 @@ func OverdueKeys(sh *store.Shard, slots topology.SlotRange, from *SweepCursor, l
 func Reaping(key []byte) Program { return Program{Commands: [][][]byte{{[]byte("exists"), key}}} }
 
 // VacantPartitions looks in the same way for those that have a wanted header, and no keys.
-func VacantPartitions(sh *store.Shard, slots topology.SlotRange, from *SweepCursor, limit int, wanted func(partition.Header) bool) (vacant [][]byte, err error) {
+func VacantPartitions(sh *store.Bank, slots topology.SlotRange, from *SweepCursor, limit int, wanted func(partition.Header) bool) (vacant [][]byte, err error) {
 	var names [][]byte
 	err = sweepWalk{sh, slots, limit}.advance(from, store.Headers, nil, nil, func(name, stored []byte) {
 		header, malformed := partition.DecodeHeader(stored)
@@ -64,7 +64,7 @@ func occupied(tx *store.Tx, slot topology.Slot, name []byte) (found bool) {
 }
 
 type sweepWalk struct {
-	shard *store.Shard
+	shard *store.Bank
 	slots topology.SlotRange
 	limit int
 }

@@ -75,10 +75,10 @@ func TestABriefRunPadsNoStringFar(t *testing.T) {
 	for _, key := range []string{"new", "spread"} {
 		var before, after runtime.MemStats
 		runtime.ReadMemStats(&before)
-		dear := h.dear(program(Multi, "setrange "+key+" 8000000 x"))
+		expensive := h.expensive(program(Multi, "setrange "+key+" 8000000 x"))
 		runtime.ReadMemStats(&after)
-		if bytes := after.TotalAlloc - before.TotalAlloc; !dear || bytes > 4_000_000 {
-			t.Errorf("%s: dear is %v, after it took %d bytes", key, dear, bytes)
+		if bytes := after.TotalAlloc - before.TotalAlloc; !expensive || bytes > 4_000_000 {
+			t.Errorf("%s: expensive is %v, after it took %d bytes", key, expensive, bytes)
 		}
 	}
 }

@@ -64,14 +64,14 @@ func (c *conn) enter(window *admission.Window, k *call.Call, bytes int, begun bo
 	}
 	if k.Bulk = c.inBulk(bytes); k.Bulk {
 		k.Waited = 0
-	} else { // a dear read may have run for longer already
+	} else { // an expensive read may have run for longer already
 		k.Waited = max(k.Waited, min(c.now-since, c.server.limits.roomTimeout))
 	}
 	return seat, ok
 }
 
 // awaitSeat waits for roomTimeout from a call's start. A bulk load's call waits for as long as its
-// window answers any, and those may be dear. But other loads' rounds may keep that full for many seconds,
+// window answers any, and those may be expensive. But other loads' rounds may keep that full for many seconds,
 // and a client that hears nothing sends its batch again. So one with no call under way soon gets one seat.
 func (c *conn) awaitSeat(window *admission.Window, a admission.Applicant, since time.Duration, mayWait func() bool) (admission.Seat, bool) {
 	w, began, roomTimeout := &waiter{task: c.task}, c.now, c.server.limits.roomTimeout

@@ -27,8 +27,8 @@ const (
 	longPolls = 6
 )
 
-// A dismissal is a connection's way to being closed. The connection's lock guards it.
-type dismissal struct {
+// A drainState is a connection's way to being closed. The connection's lock guards it.
+type drainState struct {
 	withholding bool
 	withheld    []byte // the last byte of the replies so far
 	due         bool   // the next request outside a transaction ends the connection

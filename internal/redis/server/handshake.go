@@ -16,7 +16,7 @@ const departureInterval = 250 * time.Millisecond
 
 var errDeparted = errors.New("the client left while its handshake was waiting")
 
-// handshakes gives TLS handshakes turns at their dear step, and the newest goes first.
+// handshakes gives TLS handshakes turns at their expensive step, and the newest goes first.
 //
 // In a storm, taking them in order or all at once would finish each just after its client has
 // given up and dialled again, and the storm would never end.

@@ -35,7 +35,7 @@ type fakeBackend struct {
 	cluster *topology.Cluster
 
 	mu       sync.Mutex
-	shard    *store.Shard
+	shard    *store.Bank
 	writes   *store.Pending
 	runner   command.Runner
 	position lane.Position
@@ -81,7 +81,7 @@ func (b *fakeBackend) TryRead(c *call.Call) (ok bool) {
 		if ok = !b.far; ok {
 			before := c.Reply
 			if b.run(c); c.Brief && len(c.Reply)-len(before) > briefBytes {
-				c.Reply, c.Dear, ok = before, true, false
+				c.Reply, c.Expensive, ok = before, true, false
 			}
 		}
 	})
@@ -213,7 +213,7 @@ func startRig(t testing.TB, adjust func(*Options, *limits)) *rig {
 	}}
 	r := &rig{t: t, backend: newFakeBackend(t, cluster)}
 	options, bounds := Options{Cluster: cluster, Self: cluster.Nodes[2], Backend: r.backend, TokenKey: []byte("key")}, defaultLimits
-	bounds.dearTime = time.Hour // as tests hold such reads for as long as they need
+	bounds.expensiveTime = time.Hour // as tests hold such reads for as long as they need
 	loop, err := poll.New()
 	must(t, err)
 	if options.Loop = loop; adjust != nil {

@@ -37,7 +37,7 @@ func (c *conn) hsDo(args [][]byte) error {
 	if err := c.server.tokens.Open(&w.session, options.token, c.server.options.Cluster.ShardOf(k.Slot)); err != nil {
 		return refusal("BADTOKEN " + err.Error())
 	}
-	if k.After, k.Session = w.session.After, w.session.Sight(); k.Kind == call.Read && w.session.Strong {
+	if k.After, k.Session = w.session.After, w.session.Cursor(); k.Kind == call.Read && w.session.Strong {
 		k.Promote()
 	}
 	c.dispatch(shape{token: true})

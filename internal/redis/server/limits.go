@@ -29,8 +29,8 @@ type limits struct {
 	fallbackTime time.Duration
 	// roomTimeout is how long a call waits to be let in. It rides out an election.
 	roomTimeout time.Duration
-	// dearTime is how long a dear read may take, if this node's own replica runs it.
-	dearTime time.Duration
+	// expensiveTime is how long an expensive read may take, if this node's own replica runs it.
+	expensiveTime time.Duration
 	// probeTime is how long a pipeline waits to learn the size of its replies.
 	probeTime time.Duration
 	// batchTime is how long a pipeline's requests go on being started, if it has a cutoff.
@@ -50,7 +50,7 @@ var defaultLimits = limits{
 	patience:      30 * time.Second,
 	fallbackTime:  2 * time.Second,
 	roomTimeout:   time.Second,
-	dearTime:      call.CellTimeout,
+	expensiveTime: call.CellTimeout,
 	probeTime:     500 * time.Millisecond,
 	batchTime:     3 * time.Second,
 	spoolBytes:    8 << 30,

@@ -231,16 +231,16 @@ func TestARunOfShortRequestsDoesNotShrinkTheBacklog(t *testing.T) {
 	}
 }
 
-// A dearBackend finds the reads of one user dear, and holds them until it is told.
-type dearBackend struct {
+// A expensiveBackend finds the reads of one user expensive, and holds them until it is told.
+type expensiveBackend struct {
 	*fakeBackend
 	running atomic.Int32
 	proceed chan struct{}
 }
 
-func (b *dearBackend) TryRead(c *call.Call) bool {
-	if string(c.Partition) == "dear" {
-		if c.Dear = c.Brief; c.Dear {
+func (b *expensiveBackend) TryRead(c *call.Call) bool {
+	if string(c.Partition) == "expensive" {
+		if c.Expensive = c.Brief; c.Expensive {
 			return false
 		}
 		b.running.Add(1)
@@ -249,17 +249,17 @@ func (b *dearBackend) TryRead(c *call.Call) bool {
 	return b.fakeBackend.TryRead(c)
 }
 
-func TestDearReadsHoldNobodyUp(t *testing.T) {
-	b := &dearBackend{proceed: make(chan struct{})}
+func TestExpensiveReadsHoldNobodyUp(t *testing.T) {
+	b := &expensiveBackend{proceed: make(chan struct{})}
 	r := startRig(t, func(o *Options, _ *limits) {
 		b.fakeBackend, o.Backend = o.Backend.(*fakeBackend), b
 	})
 	large := strings.Repeat("x", 2*retainedBytes)
-	r.dial().play("SET dear " + large + " -> OK")
+	r.dial().play("SET expensive " + large + " -> OK")
 	var readers []*peer
 	for range 8 {
 		p := r.dial()
-		p.send("PING", "GET dear", "SET dear{} after", "PING")
+		p.send("PING", "GET expensive", "SET expensive{} after", "PING")
 		p.expect("PONG")
 		readers = append(readers, p)
 	}
@@ -272,14 +272,14 @@ func TestDearReadsHoldNobodyUp(t *testing.T) {
 }
 
 func TestAWaitInVainForATurnCountsAgainstTheRead(t *testing.T) {
-	b := &dearBackend{proceed: make(chan struct{})}
+	b := &expensiveBackend{proceed: make(chan struct{})}
 	r := startRig(t, func(o *Options, l *limits) {
 		b.fakeBackend, o.Backend, l.roomTimeout = o.Backend.(*fakeBackend), b, time.Hour
 	})
 	r.backend.locked(func() { r.backend.far = true })
 	r.backend.hold()
 	p := r.dial()
-	p.send("GET dear")
+	p.send("GET expensive")
 	eventually(t, "it waits for its turn", func() bool { return b.running.Load() == 1 })
 	const wait = 50 * time.Millisecond
 	time.Sleep(wait)
@@ -293,31 +293,31 @@ func TestAWaitInVainForATurnCountsAgainstTheRead(t *testing.T) {
 }
 
 // The read ends only after its client has been answered, as one does that waits for a frozen disk.
-func TestADearReadIsRefusedAtItsDeadline(t *testing.T) {
-	b := &dearBackend{proceed: make(chan struct{})}
+func TestAnExpensiveReadIsRefusedAtItsDeadline(t *testing.T) {
+	b := &expensiveBackend{proceed: make(chan struct{})}
 	r := startRig(t, func(o *Options, l *limits) {
-		b.fakeBackend, o.Backend, l.dearTime = o.Backend.(*fakeBackend), b, defaultLimits.dearTime
+		b.fakeBackend, o.Backend, l.expensiveTime = o.Backend.(*fakeBackend), b, defaultLimits.expensiveTime
 	})
 	defer close(b.proceed)
-	if defaultLimits.dearTime > call.Timeout {
-		t.Errorf("it may take %v", defaultLimits.dearTime)
+	if defaultLimits.expensiveTime > call.Timeout {
+		t.Errorf("it may take %v", defaultLimits.expensiveTime)
 	}
 	p := r.dial()
-	p.play("SET dear " + strings.Repeat("x", 2*retainedBytes) + " -> OK") // whose charge must not be left behind
-	p.send("GET dear", "INCR k")
-	p.expect("-"+tryAgain+call.TooDear, "1")
+	p.play("SET expensive " + strings.Repeat("x", 2*retainedBytes) + " -> OK") // whose charge must not be left behind
+	p.send("GET expensive", "INCR k")
+	p.expect("-"+tryAgain+call.TooExpensive, "1")
 }
 
 func TestAllOfARunInVainCountsAgainstTheRead(t *testing.T) {
 	const roomTimeout = 10 * time.Millisecond
-	b := &dearBackend{proceed: make(chan struct{})}
+	b := &expensiveBackend{proceed: make(chan struct{})}
 	r := startRig(t, func(o *Options, l *limits) {
 		b.fakeBackend, o.Backend, l.roomTimeout = o.Backend.(*fakeBackend), b, roomTimeout
 	})
 	r.backend.locked(func() { r.backend.far = true })
 	r.backend.hold()
 	p := r.dial()
-	p.send("GET dear")
+	p.send("GET expensive")
 	eventually(t, "it runs", func() bool { return b.running.Load() == 1 })
 	time.Sleep(5 * roomTimeout)
 	close(b.proceed)

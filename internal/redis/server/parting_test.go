@@ -215,10 +215,10 @@ func TestAStopRefusesNothingToAnIoredisThatOftenWaits(t *testing.T) {
 }
 
 func TestAStopRefusesASeemingIoredisOnceServingItCouldDoHarm(t *testing.T) {
-	for name, change := range map[string]func(*dismissal){
-		"the node stays behind with it": func(d *dismissal) { d.busyFor = briskPolls - 1 },
-		"it may be in a later pipeline": func(d *dismissal) { d.silences = 1 },
-		"the stop's time is nearly up":  func(d *dismissal) { d.awaitedAt -= servingTime },
+	for name, change := range map[string]func(*drainState){
+		"the node stays behind with it": func(d *drainState) { d.busyFor = briskPolls - 1 },
+		"it may be in a later pipeline": func(d *drainState) { d.silences = 1 },
+		"the stop's time is nearly up":  func(d *drainState) { d.awaitedAt -= servingTime },
 	} {
 		r := startRig(t, nil)
 		p, c, step := seemingIoredis(r)

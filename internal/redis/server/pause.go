@@ -24,7 +24,7 @@ const (
 	refillTime = 500 * time.Millisecond
 )
 
-// A pulse notices pauses. Its times are those of poll.Now.
+// A heartbeat response notices pauses. Its times are those of poll.Now.
 type pulse struct {
 	mu            sync.Mutex
 	beat, resumed atomic.Int64

@@ -21,7 +21,7 @@ func (c *conn) tryRead(s shape) bool {
 	answered := c.server.options.Backend.TryRead(k)
 	switch k.Brief = false; {
 	case !answered:
-		return k.Dear && c.tryDearRead(s)
+		return k.Expensive && c.tryExpensiveRead(s)
 	case c.server.budget.Refuses(len(k.Reply) - start):
 		k.Result = c.server.overBudget()
 	case plain:
@@ -34,9 +34,9 @@ func (c *conn) tryRead(s shape) bool {
 	return true
 }
 
-// A dearRead runs on a goroutine and in memory of its own, so that its connection can give up on it.
+// A expensiveRead runs on a goroutine and in memory of its own, so that its connection can give up on it.
 // It looks at the clock only between steps, and may be sorting, or waiting for the disk.
-type dearRead struct {
+type expensiveRead struct {
 	call.Call
 	answered bool
 	charge   budget.Account
@@ -44,16 +44,16 @@ type dearRead struct {
 	parted atomic.Bool
 }
 
-// tryDearRead waits for the backend to give the read a turn, and charges its reply at once.
-func (c *conn) tryDearRead(s shape) (answered bool) {
+// tryExpensiveRead waits for the backend to give the read a turn, and charges its reply at once.
+func (c *conn) tryExpensiveRead(s shape) (answered bool) {
 	w, b := c.work, &c.backlog
 	k, arrived, since := &w.call, b.arrived, poll.Now()
-	if k.Reply, k.Dear = nil, false; !b.seatedInBulk(c.now) {
+	if k.Reply, k.Expensive = nil, false; !b.seatedInBulk(c.now) {
 		since = max(arrived, since-c.server.limits.roomTimeout)
 	}
 	c.leaveLoop(k.Program.Size())
 	c.flush()
-	r, deadline := c.startDearRead(k, poll.Now()-since), since+c.server.limits.dearTime
+	r, deadline := c.startExpensiveRead(k, poll.Now()-since), since+c.server.limits.expensiveTime
 	timer := time.AfterFunc(deadline-poll.Now(), c.task.Wake)
 	c.await(func() bool { return r.parted.Load() || poll.Now() >= deadline })
 	timer.Stop()
@@ -65,7 +65,7 @@ func (c *conn) tryDearRead(s shape) (answered bool) {
 	case ended && r.answered:
 		c.appendLargeReply(s, &w.session, &r.Result, c.queue.calls == 0)
 	case now >= deadline:
-		c.refuse(s, []byte(call.TooDear))
+		c.refuse(s, []byte(call.TooExpensive))
 	default: // so it is submitted, with what is left of its time
 		b.arrived, k.Waited = arrived, now-since
 		return false
@@ -74,9 +74,9 @@ func (c *conn) tryDearRead(s shape) (answered bool) {
 	return true
 }
 
-func (c *conn) startDearRead(k *call.Call, waited time.Duration) *dearRead {
+func (c *conn) startExpensiveRead(k *call.Call, waited time.Duration) *expensiveRead {
 	server, task := c.server, c.task
-	r := &dearRead{Call: call.Call{Request: *k.Clone(), Waited: waited}}
+	r := &expensiveRead{Call: call.Call{Request: *k.Clone(), Waited: waited}}
 	r.charge.Settle(server.budget, r.Program.Size())
 	server.running.Go(func() {
 		r.answered = server.options.Backend.TryRead(&r.Call)

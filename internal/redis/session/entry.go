@@ -48,7 +48,7 @@ type processID [ticksAt - processAt]byte
 // tick is the unit of a stamp, which wraps after 34 years of uptime.
 const tick = 250 * time.Millisecond
 
-func appendEntry(b []byte, shard topology.Shard, partial bool, at stamp, seen *lane.Sight) []byte {
+func appendEntry(b []byte, shard topology.Shard, partial bool, at stamp, seen *lane.Cursor) []byte {
 	start := len(b)
 	b = append(b, make([]byte, positionsAt)...)
 	var lanes byte
@@ -59,7 +59,7 @@ func appendEntry(b []byte, shard topology.Shard, partial bool, at stamp, seen *l
 		}
 	}
 	for i, position := range seen.Positions {
-		if position != 0 && seen.Marks != (lane.Marks{}) {
+		if position != 0 && seen.Marks != (lane.TenureIDs{}) {
 			b = binary.LittleEndian.AppendUint32(b, uint32(seen.Marks[i]))
 		}
 	}
@@ -110,7 +110,7 @@ func (e entry) setStamp(s stamp) {
 	binary.LittleEndian.PutUint32(e[ticksAt:], s.ticks)
 }
 
-func (e entry) read(v *lane.Vector, marks *lane.Marks) (ok bool) {
+func (e entry) read(v *lane.Vector, marks *lane.TenureIDs) (ok bool) {
 	rest := e[positionsAt:]
 	for i, lanes := 0, e[lanesAt]; lanes != 0; i, lanes = i+1, lanes>>1 {
 		if lanes&1 != 0 {
@@ -126,7 +126,7 @@ func (e entry) read(v *lane.Vector, marks *lane.Marks) (ok bool) {
 	}
 	for i := range marks {
 		if e[lanesAt]&(1<<i) != 0 {
-			marks[i], rest = lane.Mark(binary.LittleEndian.Uint32(rest)), rest[markBytes:]
+			marks[i], rest = lane.TenureID(binary.LittleEndian.Uint32(rest)), rest[markBytes:]
 		}
 	}
 	return true

@@ -79,7 +79,7 @@ func NewIssuer(key []byte, clusterID string) (*Issuer, error) {
 type Session struct {
 	// After is what the session has seen of the shard, and Marks say in which history.
 	After lane.Vector
-	Marks lane.Marks
+	Marks lane.TenureIDs
 	// Strong says that the token has overflowed and After may fall short, so
 	// only the home can answer a read.
 	Strong bool
@@ -91,13 +91,13 @@ type Session struct {
 	scratch []byte
 }
 
-// Sight returns After with its Marks.
-func (s *Session) Sight() lane.Sight { return lane.Sight{Positions: s.After, Marks: s.Marks} }
+// Cursor returns After with its Marks.
+func (s *Session) Cursor() lane.Cursor { return lane.Cursor{Positions: s.After, Marks: s.Marks} }
 
 // Open checks a token and looks the shard up in it. An empty token starts a
 // session. The session refers to the token's memory until it is copied.
 func (i *Issuer) Open(s *Session, token []byte, shard topology.Shard) error {
-	s.After, s.Marks, s.Strong, s.shard, s.entries, s.token = lane.Vector{}, lane.Marks{}, false, shard, nil, nil
+	s.After, s.Marks, s.Strong, s.shard, s.entries, s.token = lane.Vector{}, lane.TenureIDs{}, false, shard, nil, nil
 	if len(token) == 0 {
 		return nil
 	}
@@ -151,7 +151,7 @@ func (s *Session) CopyFrom(other *Session) {
 
 // Issue returns the token of a session that has now also seen the given
 // entries of its shard. The token is valid until s is used again.
-func (i *Issuer) Issue(s *Session, seen lane.Sight) []byte {
+func (i *Issuer) Issue(s *Session, seen lane.Cursor) []byte {
 	advanced := !s.After.Covers(&seen.Positions)
 	if !advanced && s.token != nil {
 		return s.token
@@ -169,9 +169,9 @@ func (i *Issuer) Issue(s *Session, seen lane.Sight) []byte {
 
 // appendAdvanced appends a fresh entry for the session's shard, and then the
 // other entries that are still needed.
-func (i *Issuer) appendAdvanced(b []byte, s *Session, seen lane.Sight) []byte {
+func (i *Issuer) appendAdvanced(b []byte, s *Session, seen lane.Cursor) []byte {
 	start, now := len(b), i.now()
-	all := s.Sight()
+	all := s.Cursor()
 	all.Merge(seen)
 	b = appendEntry(b, s.shard, s.Strong, now, &all)
 
@@ -184,7 +184,7 @@ func (i *Issuer) appendAdvanced(b []byte, s *Session, seen lane.Sight) []byte {
 		}
 		at := len(b)
 		if at-start+len(e)+overflowBytes > maxEntriesBytes {
-			return appendEntry(b, overflowShard, false, e.stamp(), &lane.Sight{})
+			return appendEntry(b, overflowShard, false, e.stamp(), &lane.Cursor{})
 		}
 		b = append(b, e...)
 		// The replaced entry's stamp vouched for all that follow. Handing it down

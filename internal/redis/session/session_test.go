@@ -40,7 +40,7 @@ func open(t testing.TB, issuer *Issuer, token string, shard topology.Shard) *Ses
 
 func advance(t testing.TB, issuer *Issuer, token string, shard topology.Shard, seen lane.Vector) string {
 	t.Helper()
-	return string(issuer.Issue(open(t, issuer, token, shard), lane.Sight{Positions: seen}))
+	return string(issuer.Issue(open(t, issuer, token, shard), lane.Cursor{Positions: seen}))
 }
 
 func TestTokenChangesOnlyWithNews(t *testing.T) {
@@ -62,16 +62,16 @@ func TestTokenChangesOnlyWithNews(t *testing.T) {
 func TestEachPositionKeepsItsMark(t *testing.T) {
 	issuer := newIssuer(t, nil, 0)
 	token := advance(t, issuer, "", 3, lane.Vector{5, 0, 9, 2}) // as format 4 wrote it
-	for _, seen := range []lane.Sight{
-		{Positions: lane.Vector{6, 0, 9}, Marks: lane.Marks{11, 0, 12}},
-		{Positions: lane.Vector{6, 0, 8, 3}, Marks: lane.Marks{13, 0, 14, math.MaxUint32}},
+	for _, seen := range []lane.Cursor{
+		{Positions: lane.Vector{6, 0, 9}, Marks: lane.TenureIDs{11, 0, 12}},
+		{Positions: lane.Vector{6, 0, 8, 3}, Marks: lane.TenureIDs{13, 0, 14, math.MaxUint32}},
 	} {
 		var s Session
 		s.CopyFrom(open(t, issuer, token, 3))
 		token = string(issuer.Issue(&s, seen))
 	}
-	want := lane.Sight{Positions: lane.Vector{6, 0, 9, 3}, Marks: lane.Marks{11, 0, 0, math.MaxUint32}}
-	if got := open(t, issuer, token, 3).Sight(); got != want {
+	want := lane.Cursor{Positions: lane.Vector{6, 0, 9, 3}, Marks: lane.TenureIDs{11, 0, 0, math.MaxUint32}}
+	if got := open(t, issuer, token, 3).Cursor(); got != want {
 		t.Errorf("got %v, want %v", got, want)
 	}
 }
@@ -183,7 +183,7 @@ func TestTokenCoversWhatStalenessDoesNot(t *testing.T) {
 			}
 			// Only news is recorded: what is seen again was already final earlier.
 			now.seen[random.IntN(len(now.seen))] = lane.Position(step+1) << (seed % 50)
-			history, token = append(history, now), string(issuer.Issue(&s, lane.Sight{Positions: now.seen, Marks: lane.Marks{lane.Mark(seed % 2)}}))
+			history, token = append(history, now), string(issuer.Issue(&s, lane.Cursor{Positions: now.seen, Marks: lane.TenureIDs{lane.TenureID(seed % 2)}}))
 			if len(token) > MaxTokenBytes || !cookieSafe.MatchString(token) {
 				t.Fatalf("seed %d, step %d: token %q", seed, step, token)
 			}
@@ -201,7 +201,7 @@ func FuzzToken(f *testing.F) {
 	issuer := newIssuer(f, &clock, time.Minute)
 	issuer.process = processID{}
 	f.Add([]byte(advance(f, issuer, "", 1, lane.Vector{1, 2})), uint16(1))
-	f.Add(appendEntry(appendEntry(nil, 1, true, issuer.now(), &lane.Sight{Positions: lane.Vector{7}}), overflowShard, false, stamp{}, &lane.Sight{}), uint16(1))
+	f.Add(appendEntry(appendEntry(nil, 1, true, issuer.now(), &lane.Cursor{Positions: lane.Vector{7}}), overflowShard, false, stamp{}, &lane.Cursor{}), uint16(1))
 	f.Fuzz(func(t *testing.T, input []byte, number uint16) {
 		raw := append([]byte{version}, input...)
 		raw = binary.LittleEndian.AppendUint64(raw, siphash.Hash(issuer.key0, issuer.key1, raw))
@@ -211,7 +211,7 @@ func FuzzToken(f *testing.F) {
 			if issuer.Open(&s, token, shard) != nil {
 				continue
 			}
-			next := open(t, issuer, string(issuer.Issue(&s, lane.Sight{Positions: seen})), shard)
+			next := open(t, issuer, string(issuer.Issue(&s, lane.Cursor{Positions: seen})), shard)
 			if !next.After.Covers(&seen) || !next.After.Covers(&s.After) {
 				t.Fatalf("%v and %v became %v", s.After, seen, next.After)
 			}
@@ -230,7 +230,7 @@ func BenchmarkOpenAndIssue(b *testing.B) {
 				if err := issuer.Open(&s, token, 1); err != nil {
 					b.Fatal(err)
 				}
-				issuer.Issue(&s, lane.Sight{Positions: seen})
+				issuer.Issue(&s, lane.Cursor{Positions: seen})
 			}
 		})
 	}

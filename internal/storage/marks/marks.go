@@ -27,7 +27,7 @@ type Table struct {
 	Instance uint64
 	founding uint64
 	imprint  uint64
-	visit    group.Visit
+	visit    group.MountNumber
 	stay     func()
 	roster   *Roster
 	slots    []byte

@@ -29,12 +29,12 @@ type Roster struct {
 	saver   sync.WaitGroup
 
 	mu     sync.Mutex
-	shifts map[post]group.Shift
+	shifts map[post]group.StartNumber
 }
 
 // NewRoster returns one that is only in memory.
 func NewRoster(now func() time.Time) *Roster {
-	return &Roster{now: now, shifts: map[post]group.Shift{}}
+	return &Roster{now: now, shifts: map[post]group.StartNumber{}}
 }
 
 // OpenRoster returns that of the node with some identity, for whatever is mounted as some folder. It is in the user's
@@ -50,7 +50,7 @@ func OpenRoster(folder, identity string, failed func(error)) (*Roster, error) {
 	saved, _ := os.ReadFile(path)
 	for line := range strings.Lines(string(saved)) {
 		var p post
-		var shift group.Shift
+		var shift group.StartNumber
 		if _, err := fmt.Sscanf(line, rosterLayout, &p.founding, &p.shard, &shift); err == nil {
 			r.shifts[p] = shift
 		}
@@ -109,7 +109,7 @@ func (r *Roster) close() {
 func (t *Table) SetRoster(r *Roster) { t.roster = r }
 
 // LastShift returns the last that was noted for a shard, or zero.
-func (t *Table) LastShift(shard topology.Shard) group.Shift {
+func (t *Table) LastShift(shard topology.Shard) group.StartNumber {
 	if t.roster == nil {
 		return 0
 	}
@@ -120,15 +120,15 @@ func (t *Table) LastShift(shard topology.Shard) group.Shift {
 
 // NextShift returns one above that and a folder's own, or zero if there is no roster. It follows the date
 // while that is higher, so that a folder which was filled on another machine is not taken for an old one.
-func (t *Table) NextShift(shard topology.Shard, own group.Shift) group.Shift {
+func (t *Table) NextShift(shard topology.Shard, own group.StartNumber) group.StartNumber {
 	if t.roster == nil {
 		return 0
 	}
-	return max(own+1, t.LastShift(shard)+1, group.Shift(t.roster.now().UnixMilli()))
+	return max(own+1, t.LastShift(shard)+1, group.StartNumber(t.roster.now().UnixMilli()))
 }
 
 // NoteShift takes one that the folder has synced.
-func (t *Table) NoteShift(shard topology.Shard, shift group.Shift) {
+func (t *Table) NoteShift(shard topology.Shard, shift group.StartNumber) {
 	r, p := t.roster, post{t.founding, shard}
 	r.mu.Lock()
 	defer r.mu.Unlock()

@@ -23,7 +23,7 @@ func TestARosterOutlastsARebootAndIsOneFoldersAndFoundings(t *testing.T) {
 		table.Bind(founding)
 		return table
 	}
-	table, ahead := boot(folder, 7), group.Shift(1<<60)
+	table, ahead := boot(folder, 7), group.StartNumber(1<<60)
 	shift := table.NextShift(2, ahead)
 	table.NoteShift(2, shift)
 	_ = table.Close()
@@ -43,7 +43,7 @@ func TestARosterOutlastsARebootAndIsOneFoldersAndFoundings(t *testing.T) {
 
 func TestAFolderThatServedUnnotedIsAheadOfTheRoster(t *testing.T) {
 	folder, home := t.TempDir(), t.TempDir()
-	serve := func(home string, own group.Shift) (last, next group.Shift, err error) {
+	serve := func(home string, own group.StartNumber) (last, next group.StartNumber, err error) {
 		t.Setenv("HOME", home)
 		t.Setenv("XDG_CACHE_HOME", home)
 		roster, err := OpenRoster(folder, "node", func(err error) { t.Error(err) })

@@ -18,7 +18,7 @@ import (
 const visitLayout = "machine %x\nvisit %d\nfolder %x\n"
 
 // Visit returns the node's present one, or zero if the machine keeps none.
-func (t *Table) Visit() group.Visit { return t.visit }
+func (t *Table) Visit() group.MountNumber { return t.visit }
 
 // Stay has the machine keep that visit.
 func (t *Table) Stay() {
@@ -28,7 +28,7 @@ func (t *Table) Stay() {
 }
 
 // SetVisit must precede any Load. It takes what keeps the visit, which is called at most once.
-func (t *Table) SetVisit(v group.Visit, stay func()) { t.visit, t.stay = v, sync.OnceFunc(stay) }
+func (t *Table) SetVisit(v group.MountNumber, stay func()) { t.visit, t.stay = v, sync.OnceFunc(stay) }
 
 func visitsFolder() (string, error) {
 	cache, err := os.UserCacheDir()
@@ -69,7 +69,7 @@ func inside(path, folder string) bool {
 // Arrive returns the visit that the node with some identity would pay to the folder with some id, and what keeps it.
 // That is in the user's cache, where it outlasts a reboot, and is there whatever is mounted as the node's folder.
 // If it is lost or damaged, the machine passes for another, which can speak for no folder.
-func Arrive(identity string, folder uint64) (v group.Visit, stay func() error) {
+func Arrive(identity string, folder uint64) (v group.MountNumber, stay func() error) {
 	dir, err := visitsFolder()
 	if err != nil {
 		return v, func() error { return err }
@@ -79,7 +79,7 @@ func Arrive(identity string, folder uint64) (v group.Visit, stay func() error) {
 	var last uint64
 	saved, _ := os.ReadFile(path)
 	if _, err := fmt.Sscanf(string(saved), visitLayout, &v.Machine, &v.Count, &last); err != nil {
-		v = group.Visit{Machine: rand.Uint64()}
+		v = group.MountNumber{Machine: rand.Uint64()}
 	} else if last == folder {
 		return v, func() error { return nil }
 	}

@@ -11,7 +11,7 @@ func TestAVisitLastsUntilTheNodeStaysOnAnotherFolder(t *testing.T) {
 		t.Setenv("XDG_CACHE_HOME", t.TempDir())
 		t.Setenv("HOME", t.TempDir())
 	}
-	arrive := func(node string, folder uint64) group.Visit {
+	arrive := func(node string, folder uint64) group.MountNumber {
 		v, stay := Arrive(node, folder)
 		if err := stay(); err != nil {
 			t.Fatal(err)
@@ -26,7 +26,7 @@ func TestAVisitLastsUntilTheNodeStaysOnAnotherFolder(t *testing.T) {
 		t.Errorf("a restart turned %v into %v", first, again)
 	}
 	arrive("west-1", 3)
-	if back := arrive("west-1", 1); back != (group.Visit{Machine: first.Machine, Count: first.Count + 2}) {
+	if back := arrive("west-1", 1); back != (group.MountNumber{Machine: first.Machine, Count: first.Count + 2}) {
 		t.Errorf("a return turned %v into %v", first, back)
 	}
 	if newMachine(); arrive("west-1", 1).Machine == first.Machine {

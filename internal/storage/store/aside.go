@@ -22,19 +22,21 @@ const (
 	asSavedSuffix = ".as-saved"
 )
 
-// A Keepsake is a bank's content, on its way into such a store.
-type Keepsake struct {
+// A Quarantine is a bank's content, on its way into such a store.
+type Quarantine struct {
 	*Snapshot
 	volume *volume
 	meta   []byte
 }
 
-// Keepsake captures the bank, which may then be erased. No checkpoint may say so until Write has returned.
-func (sh *Shard) Keepsake(meta []byte) *Keepsake { return &Keepsake{sh.Snapshot(), sh.volume, meta} }
+// Quarantine captures the bank, which may then be erased. No checkpoint may say so until Write has returned.
+func (sh *Bank) Quarantine(meta []byte) *Quarantine {
+	return &Quarantine{sh.Snapshot(), sh.volume, meta}
+}
 
 // Write makes the content durable, with the meta as its checkpoint's, and closes the
 // snapshot. Any goroutine may call it.
-func (k *Keepsake) Write() error {
+func (k *Quarantine) Write() error {
 	defer k.Close()
 	s := k.volume.store
 	name := fmt.Sprintf("%s%05d-%016x", givenUpPrefix, k.bounds.First, xxhash.Sum64(k.meta))
@@ -68,7 +70,7 @@ func (k *Keepsake) Write() error {
 }
 
 // copyTo begins again if it meets damage, in the slower way that passes over that.
-func (k *Keepsake) copyTo(other *Store) (damage, err error) {
+func (k *Quarantine) copyTo(other *Store) (damage, err error) {
 	sh, _, err := other.Shard(k.bounds)
 	if err != nil {
 		return nil, err
@@ -81,7 +83,7 @@ func (k *Keepsake) copyTo(other *Store) (damage, err error) {
 }
 
 // fill goes as far as the first damage that is reported.
-func (k *Keepsake) fill(sh *Shard, chunk func(cursor []byte, maxBytes int) (effects, next []byte, err error)) (damage, err error) {
+func (k *Quarantine) fill(sh *Bank, chunk func(cursor []byte, maxBytes int) (effects, next []byte, err error)) (damage, err error) {
 	for cursor, more := []byte(nil), true; more && err == nil; more = len(cursor) > 0 {
 		var effects []byte
 		if effects, cursor, err = chunk(cursor, givenUpChunkBytes); errors.Is(err, ErrDamaged) {

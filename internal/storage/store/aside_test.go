@@ -14,7 +14,7 @@ import (
 
 // Each damage is to the first thing of its kind that a copy reads.
 func TestDamageCostsDataThatIsSetAsideOnlyWhatItTouches(t *testing.T) {
-	readable := func(sh *Shard, want content) (n int) {
+	readable := func(sh *Bank, want content) (n int) {
 		var tx Tx
 		for key, value := range want {
 			var right bool
@@ -31,12 +31,12 @@ func TestDamageCostsDataThatIsSetAsideOnlyWhatItTouches(t *testing.T) {
 		disk, want := stagedDisk(1, 0, true)
 		flipBit(disk, filesIn(disk, testVolume, "*"), text)
 		sh := openTestShard(disk)
-		before, keepsake := readable(sh, want), sh.Keepsake([]byte("meta"))
+		before, quarantine := readable(sh, want), sh.Quarantine([]byte("meta"))
 		if before == 0 || before == len(want) {
 			t.Fatalf("%d of %d keys can be read", before, len(want))
 		}
 		frozen := sh.Switch().Freeze(nil)
-		check(errors.Join(keepsake.Write(), frozen.Write()))
+		check(errors.Join(quarantine.Write(), frozen.Write()))
 		reclaim(sh.store)
 		dir := sh.store.GivenUp()[0] + "/" + volumeName(testSlots.First)
 		check(sh.store.Close())
@@ -64,7 +64,7 @@ func setAsideDamaged(disk *vfs.MemFS, text string) content {
 func setAside(disk *vfs.MemFS) content {
 	sh := openTestShard(disk)
 	check(sh.Apply(appendPut(nil, testSlots.First, Records, []byte("unsaved"), []byte("yes"))))
-	check(sh.Keepsake([]byte("meta")).Write())
+	check(sh.Quarantine([]byte("meta")).Write())
 	dir := sh.store.GivenUp()[0] + "/" + volumeName(testSlots.First)
 	check(sh.store.Close())
 	sh = openTestShard(folderOf(disk, dir).disk())

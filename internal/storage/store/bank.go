@@ -5,11 +5,11 @@ package store
 // records which is live. So a switch moves no data.
 
 // Spare returns the other bank.
-func (sh *Shard) Spare() *Shard { return sh.spare }
+func (sh *Bank) Spare() *Bank { return sh.spare }
 
 // Switch erases this bank, and returns the other, which is now the live one, with any damage
 // that it has. That becomes durable with its next checkpoint.
-func (sh *Shard) Switch() *Shard {
+func (sh *Bank) Switch() *Bank {
 	sh.spare.warm.Store(sh.warm.Swap(false))
 	sh.blank = false // it has had the stamp, at least
 	sh.Erase()

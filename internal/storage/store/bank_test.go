@@ -19,7 +19,7 @@ func TestBanksAreSavedTogether(t *testing.T) {
 		s := must(Open(testDir, Options{FS: fs}))
 		sh := openShard(s, slots)
 		live, spare, savedLive, savedSpare := content{}, content{}, content{}, content{}
-		put := func(sh *Shard, want content, step int) {
+		put := func(sh *Bank, want content, step int) {
 			slot, key := slots.First+topology.Slot(random.IntN(2)), fmt.Append(nil, random.IntN(9))
 			check(sh.Apply(appendPut(nil, slot, Records, key, fmt.Append(nil, step))))
 			check(sh.Apply(appendTransaction(nil, slot, func(buf []byte) []byte { return appendRecord(buf, opDrop, Members, key, nil) })))

@@ -12,7 +12,7 @@ import (
 
 // A replica has a sixth of the slots, and gets the reference workload's writes.
 type replica struct {
-	*Shard
+	*Bank
 	random *rand.Rand
 	orders []int // by user
 	filler []byte

@@ -11,7 +11,7 @@ import (
 
 // A market has users with a cart and some orders each, all checkpointed.
 type market struct {
-	*Shard
+	*Bank
 	users, orders int
 }
 
@@ -90,7 +90,7 @@ func TestOldIndexesEvictNoCart(t *testing.T) {
 			}
 		}
 		m.expectWarm(t)
-		m.Shard = openShard(s.Reopen(), testSlots)
+		m.Bank = openShard(s.Reopen(), testSlots)
 		check(m.Preload())
 		m.expectWarm(t)
 	}
@@ -99,7 +99,7 @@ func TestOldIndexesEvictNoCart(t *testing.T) {
 func TestARestartedReplicaIsWarmOncePreloaded(t *testing.T) {
 	s := NewMemory()
 	m := newMarket(s, 200, 20)
-	m.Shard = openShard(s.Reopen(), testSlots)
+	m.Bank = openShard(s.Reopen(), testSlots)
 	check(m.Preload())
 	m.expectWarm(t)
 }
@@ -107,7 +107,7 @@ func TestARestartedReplicaIsWarmOncePreloaded(t *testing.T) {
 func TestOneMissLoadsAUsersList(t *testing.T) {
 	s := NewMemory()
 	m := newMarket(s, 3, 20)
-	m.Shard = openShard(s.Reopen(), testSlots)
+	m.Bank = openShard(s.Reopen(), testSlots)
 	m.find(1, "order0")
 	if found, loads := m.find(1, "order1"); !found || len(loads) != 1 || loads[0].at.Length == 0 {
 		t.Errorf("the next order is found: %v, after %+v", found, loads)
@@ -132,8 +132,8 @@ func TestAPopularOrderIsCachedAlthoughMemoryIsFull(t *testing.T) {
 func TestKeysThatNoSubgroupTellsApartDoWithoutAList(t *testing.T) {
 	s := NewMemoryWithCache(64 << 20)
 	m := newMarket(s, 2, maxListEntries+1)
-	for _, sh := range []*Shard{m.Shard, openShard(s.Reopen(), testSlots)} {
-		m.Shard = sh
+	for _, sh := range []*Bank{m.Bank, openShard(s.Reopen(), testSlots)} {
+		m.Bank = sh
 		check(m.Preload())
 		for user := range m.users {
 			first, _ := m.find(user, "order0")
@@ -167,7 +167,7 @@ func TestKeysThatShareAHashAreToldApart(t *testing.T) {
 			return appendRecord(buf, op, History, userKey(0, twins[twin]), nil)
 		})))
 		check(m.Freeze(nil).Write())
-		for _, replica := range []*market{m, {Shard: openShard(s.Reopen(), testSlots)}} {
+		for _, replica := range []*market{m, {Bank: openShard(s.Reopen(), testSlots)}} {
 			for i, name := range twins {
 				if found, _ := replica.find(0, name); found != want[i] {
 					t.Fatalf("twin %d is found: %v, want %v", i, found, want)

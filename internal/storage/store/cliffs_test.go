@@ -31,7 +31,7 @@ func TestFootprintReadsNothing(t *testing.T) {
 	defer func() { check(s.Close()) }()
 	s.Hurry()
 	sh := openShard(s, testSlots)
-	for i, bank := range []*Shard{sh, sh, sh.Spare()} {
+	for i, bank := range []*Bank{sh, sh, sh.Spare()} {
 		check(bank.Apply(appendPut(nil, testSlots.First, Records, []byte{byte(i)}, []byte(noise(100_000+i)))))
 		check(sh.Freeze(nil).Write())
 	}
@@ -56,9 +56,9 @@ func TestAPassReadsALargeValueOnce(t *testing.T) {
 	want := digest(sh)
 	check(errors.Join(sh.Freeze(nil).Write(), s.Close()))
 
-	for name, read := range map[string]func(*Shard){
-		"Preload": func(sh *Shard) { check(sh.Preload()) },
-		"Digest": func(sh *Shard) {
+	for name, read := range map[string]func(*Bank){
+		"Preload": func(sh *Bank) { check(sh.Preload()) },
+		"Digest": func(sh *Bank) {
 			if digest(sh) != want {
 				t.Error("the digest has changed")
 			}

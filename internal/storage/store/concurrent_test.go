@@ -80,7 +80,7 @@ func (s *script) at(slot topology.Slot, key string, number int) (w scriptedWrite
 }
 
 // read checks some keys, and a scan if asked to. It expects the slot's last transaction up to a number, or a later one.
-func (s *script) read(sh *Shard, slot topology.Slot, least int, keys []int, scan bool) (wrong error) {
+func (s *script) read(sh *Bank, slot topology.Slot, least int, keys []int, scan bool) (wrong error) {
 	var tx Tx
 	err := sh.Read(&tx, slot, func() {
 		stored, _ := tx.Get(Headers, scriptNumberKey)
@@ -121,12 +121,12 @@ func (s *script) read(sh *Shard, slot topology.Slot, least int, keys []int, scan
 	return cmp.Or(err, wrong)
 }
 
-func (s *script) readAll(sh *Shard, least int) error {
+func (s *script) readAll(sh *Bank, least int) error {
 	keys := rand.Perm(scriptKeys)
 	return errors.Join(s.read(sh, testSlots.First, least, keys, true), s.read(sh, testSlots.First+1, least, keys, true))
 }
 
-func copyInto(sh *Shard, sn *Snapshot) {
+func copyInto(sh *Bank, sn *Snapshot) {
 	defer sn.Close()
 	for cursor, more := []byte(nil), true; more; more = len(cursor) > 0 {
 		effects, next, err := sn.Chunk(cursor, 4<<10)
@@ -150,7 +150,7 @@ func playToACrowd(t *testing.T, seed uint64) {
 	s.budget.limitBytes = []int64{1, 24 << 10, 200 << 10, 64 << 20}[seed%4]
 	s.pace.Instant = true
 	s.SetThrifty(true)
-	var live atomic.Pointer[Shard]
+	var live atomic.Pointer[Bank]
 	var applied, saved, switches atomic.Int64
 	var ended atomic.Bool
 	var crowd sync.WaitGroup

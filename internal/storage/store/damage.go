@@ -18,7 +18,7 @@ var ErrDamaged = history.ErrDamaged
 var errForfeit = fmt.Errorf("%w: the replica was made from a damaged one", ErrDamaged)
 
 // Damage returns the first damage that was met in the bank, if any. Any goroutine may call it.
-func (sh *Shard) Damage() error {
+func (sh *Bank) Damage() error {
 	if sh.forfeit.Load() {
 		return errForfeit
 	} else if err := sh.damage.Load(); err != nil {
@@ -42,7 +42,7 @@ const eitherBank = -1
 
 func (d *tableDamage) Unwrap() error { return d.error }
 
-func (sh *Shard) note(err error) error {
+func (sh *Bank) note(err error) error {
 	if table, ok := errors.AsType[*tableDamage](err); ok && table.bank == sh.spare.bank {
 		sh.store.noteDamageIn(sh.dir, err)
 	} else if flaw, confined := errors.AsType[*history.Flaw](err); confined && sh.outcomes.Load().Find(flaw.At.File()) == nil {
@@ -53,7 +53,7 @@ func (sh *Shard) note(err error) error {
 	return err
 }
 
-func (sh *Shard) forgetDamage() {
+func (sh *Bank) forgetDamage() {
 	sh.damage.Store(nil)
 	sh.suspect.Store(nil)
 	sh.flaws.Clear()
@@ -61,7 +61,7 @@ func (sh *Shard) forgetDamage() {
 
 // Salvage says how a damaged bank can be mended in place, if it can: with the values that another
 // replica's Recall gives for some keys. If none is wanted, the rest is up to Reclaim.
-func (sh *Shard) Salvage() (wanted [][]byte, possible bool) {
+func (sh *Bank) Salvage() (wanted [][]byte, possible bool) {
 	if flaws := (keptBank{sh}).Flaws(); flaws != nil {
 		return flaws.Wanted(), true
 	}
@@ -69,7 +69,7 @@ func (sh *Shard) Salvage() (wanted [][]byte, possible bool) {
 }
 
 // Recall returns the value of such a key, or nil. Any goroutine may call it.
-func (sh *Shard) Recall(key []byte) (value []byte) {
+func (sh *Bank) Recall(key []byte) (value []byte) {
 	if len(key) < slotKeyBytes || slotOfKey(key) < sh.bounds.First || slotOfKey(key) >= sh.bounds.End {
 		return nil
 	}
@@ -81,11 +81,11 @@ func (sh *Shard) Recall(key []byte) (value []byte) {
 }
 
 // Supply reports whether a value is one that is wanted.
-func (sh *Shard) Supply(key, value []byte) bool { return sh.flaws.Supply(key, value) }
+func (sh *Bank) Supply(key, value []byte) bool { return sh.flaws.Supply(key, value) }
 
 // Forfeit makes a bank that nobody is reading stand for data that could not be had. Until it
 // is erased, whatever it would have to read from disk is damaged, also after a restart.
-func (sh *Shard) Forfeit() {
+func (sh *Bank) Forfeit() {
 	sh.mu.Lock()
 	defer sh.mu.Unlock()
 	sh.forfeit.Store(true)
@@ -95,10 +95,10 @@ func (sh *Shard) Forfeit() {
 
 // Lost reports that the shard once had data whose last checkpoint could not be read, and began
 // again empty. What is left of that stays on disk until the checkpoint after a call of Found.
-func (sh *Shard) Lost() bool { return sh.lost }
+func (sh *Bank) Lost() bool { return sh.lost }
 
 // Found says that the shard has a whole copy in place of what was lost.
-func (sh *Shard) Found() { sh.found = true }
+func (sh *Bank) Found() { sh.found = true }
 
 const (
 	asideSuffix = ".damaged"

@@ -157,7 +157,7 @@ func TestForfeitBankNeverSaysThatAKeyIsAbsent(t *testing.T) {
 	sh.Erase()
 	sh.Forfeit()
 	check(sh.Freeze(nil).Write())
-	for _, sh := range []*Shard{sh, openShard(s.Reopen(), testSlots)} {
+	for _, sh := range []*Bank{sh, openShard(s.Reopen(), testSlots)} {
 		_ = sh.Preload() // which must not make it seem complete
 		var tx Tx
 		for _, space := range []Space{Records, History, Outcomes} {

@@ -15,7 +15,7 @@ func orderKey(i int) []byte { return fmt.Appendf(nil, "ggorder{user}%d", i) }
 
 // A shop has one user's orders on a real disk, and nothing in memory but their list.
 type shop struct {
-	*Shard
+	*Bank
 	device *Device
 	orders []string
 }
@@ -31,7 +31,7 @@ func openShop(t *testing.T) *shop {
 		check(device.Close())
 		check(store.Close())
 	})
-	s.Shard = openShard(store, testSlots)
+	s.Bank = openShard(store, testSlots)
 	for i := range shopOrders {
 		s.orders = append(s.orders, noise(300+i*10))
 		check(s.Apply(appendPut(nil, testSlots.First, History, orderKey(i), []byte(s.orders[i]))))

@@ -30,7 +30,7 @@ const (
 var testSlots = topology.SlotRange{First: 10, End: 12}
 
 // putMany applies keys that start with label, and adds them to want.
-func putMany(sh *Shard, want content, label string) {
+func putMany(sh *Bank, want content, label string) {
 	for i := range 60 {
 		slot, key, value := testSlots.First+topology.Slot(i%2), fmt.Append(nil, label, i), label+noise(i*20)
 		space := []Space{Records, History, History}[i%3]
@@ -40,7 +40,7 @@ func putMany(sh *Shard, want content, label string) {
 }
 
 // deleteSome deletes two in three of the keys that start with label.
-func deleteSome(sh *Shard, want content, label string) {
+func deleteSome(sh *Bank, want content, label string) {
 	for i, key := range slices.Sorted(maps.Keys(want)) {
 		if name := []byte(key[slotKeyBytes:]); i%3 > 0 && strings.HasPrefix(string(name[1:]), label) {
 			check(sh.Apply(appendTransaction(nil, slotOfKey([]byte(key)), func(buf []byte) []byte {

@@ -4,7 +4,7 @@ import "github.com/homestead-db/homestead/internal/base/topology"
 
 // Forget evicts the clean records of a slot that doomed picks, as a lack of memory may at any time.
 // It lets a simulation reach every mix of what is in memory and what is not.
-func (sh *Shard) Forget(number topology.Slot, doomed func() bool) {
+func (sh *Bank) Forget(number topology.Slot, doomed func() bool) {
 	s := sh.slot(number)
 	s.mu.Lock()
 	defer s.mu.Unlock()

@@ -12,7 +12,7 @@ import (
 
 // A shrunkSet had many members, and has few.
 type shrunkSet struct {
-	*Shard
+	*Bank
 	pending *Pending
 	live    map[int]bool
 }
@@ -23,8 +23,8 @@ func newShrunkSet(s *Store, checkpointed bool) *shrunkSet {
 	return shrink(filledShard(s, onceMembers), checkpointed)
 }
 
-func shrink(filled *Shard, checkpointed bool) *shrunkSet {
-	set := &shrunkSet{Shard: filled, live: map[int]bool{}}
+func shrink(filled *Bank, checkpointed bool) *shrunkSet {
+	set := &shrunkSet{Bank: filled, live: map[int]bool{}}
 	set.pending = set.NewPending()
 	for i := range onceMembers {
 		set.set(i, i%1000 == 7)

@@ -24,7 +24,7 @@ func noise(length int) string {
 	return string(b)
 }
 
-func openShard(s *Store, slots topology.SlotRange) *Shard {
+func openShard(s *Store, slots topology.SlotRange) *Bank {
 	sh, _, err := s.Shard(slots)
 	return must(sh, err)
 }
@@ -35,7 +35,7 @@ func appendPut(effects []byte, slot topology.Slot, space Space, key, value []byt
 }
 
 // dump reads a whole shard through transactions.
-func dump(sh *Shard) (content, error) {
+func dump(sh *Bank) (content, error) {
 	all := content{}
 	var tx Tx
 	for slot := sh.bounds.First; slot < sh.bounds.End; slot++ {
@@ -53,7 +53,7 @@ func dump(sh *Shard) (content, error) {
 	return all, nil
 }
 
-func digest(sh *Shard) uint64 {
+func digest(sh *Bank) uint64 {
 	sn := sh.Snapshot()
 	defer sn.Close()
 	return must(sn.Digest())

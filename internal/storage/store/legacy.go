@@ -311,7 +311,7 @@ func (l *legacy) convertAfresh(slots topology.SlotRange, meta []byte) error {
 }
 
 // copy converts a shard's keys from one on, or all of them.
-func (l *legacy) copy(sh *Shard, from []byte) (err error) {
+func (l *legacy) copy(sh *Bank, from []byte) (err error) {
 	s, rest := l.store, spanOf(sh.bounds)
 	if rest.start = append(rest.start, byte(Headers)); len(from) > 0 { // after the stamp
 		rest.start = from

@@ -11,7 +11,7 @@ func sellerKey(i int) []byte {
 	return fmt.Appendf([]byte{7, 7, byte(i % 3), byte(i / 3 % 5)}, "{seller}%d", i)
 }
 
-func findInMemory(sh *Shard, key []byte) (value []byte, loads []miss) {
+func findInMemory(sh *Bank, key []byte) (value []byte, loads []miss) {
 	var tx Tx
 	for rs := (*ReadSet)(nil); ; check(rs.Load()) {
 		sh.Begin(&tx, testSlots.First)

@@ -143,7 +143,7 @@ func (rs *ReadSet) loadList(group []byte, width int) error {
 func untagged(key []byte) bool { return len(partition.Of(key)) == len(key) }
 
 // fetch returns the base's record of a name, which is a deletion if it has none.
-func (sh *Shard) fetch(s *slot, space Space, key []byte) (record, error) {
+func (sh *Bank) fetch(s *slot, space Space, key []byte) (record, error) {
 	found := newRecord(opDelete, space, key, nil)
 	err := sh.get(appendKey(nil, s.number, found.name()), func(value []byte) {
 		found = newRecord(opPut, found.space(), found.key(), value)

@@ -68,7 +68,7 @@ func (l *Lookahead) step(visit func(*cache, *upcoming) bool) {
 
 // lookAhead does the same for the first transactions of well-formed effects, which
 // are about to be applied. It returns the size of those that it covered.
-func (sh *Shard) lookAhead(effects []byte, warm bool) (covered int) {
+func (sh *Bank) lookAhead(effects []byte, warm bool) (covered int) {
 	var slots [lookaheadTransactions]*slot
 	n, rest, batch := 0, effects, &sh.lookahead.Batch
 	for ; n < len(slots) && len(rest) > 0; n++ {

@@ -90,10 +90,10 @@ func (m *misfits) distinguish(slot topology.Slot, r record, d delta.Delta) {
 }
 
 // Misfit reports whether a patch has been found not to fit, since the last call of Excuse.
-func (sh *Shard) Misfit() bool { return sh.misfits.found.Load() }
+func (sh *Bank) Misfit() bool { return sh.misfits.found.Load() }
 
 // Excuse forgets the misfits that were found, and names in order the markers that are no news.
-func (sh *Shard) Excuse(names []NameHash) {
+func (sh *Bank) Excuse(names []NameHash) {
 	for _, bank := range sh.banks {
 		bank.misfits.excused.Store(&names)
 	}
@@ -101,10 +101,10 @@ func (sh *Shard) Excuse(names []NameHash) {
 }
 
 // Outvote makes the bank count as damaged until it is erased, though it can still be read.
-func (sh *Shard) Outvote() { sh.damage.Store(&errOutvoted) }
+func (sh *Bank) Outvote() { sh.damage.Store(&errOutvoted) }
 
 // Outvoted reports whether that has been done.
-func (sh *Shard) Outvoted() bool {
+func (sh *Bank) Outvoted() bool {
 	err := sh.damage.Load()
 	return err != nil && errors.Is(*err, errOutvoted)
 }

@@ -43,7 +43,7 @@ type model struct {
 	crash  func(*Store) *Store
 
 	store   *Store
-	shard   *Shard
+	shard   *Bank
 	pending *Pending
 	tx      Tx
 

@@ -13,7 +13,7 @@ import (
 
 // ForgetOutcomes lets the shard drop those that are overdue at a date, and leave them out of
 // snapshots. It reports whether a checkpoint would drop any.
-func (sh *Shard) ForgetOutcomes(nowMillis int64) bool {
+func (sh *Bank) ForgetOutcomes(nowMillis int64) bool {
 	sh.date.Store(nowMillis)
 	return !sh.blank && sh.outcomes.Load().Expired(nowMillis)
 }
@@ -28,7 +28,7 @@ func (s *Store) OutcomeTableBytes() (bytes int64) {
 }
 
 // holdOutcomes returns the bank's, which the caller releases.
-func (sh *Shard) holdOutcomes() *once.Set {
+func (sh *Bank) holdOutcomes() *once.Set {
 	for {
 		if set := sh.outcomes.Load(); set.Hold() {
 			return set
@@ -36,7 +36,7 @@ func (sh *Shard) holdOutcomes() *once.Set {
 	}
 }
 
-func (sh *Shard) openOutcomes(saved []once.File) error {
+func (sh *Bank) openOutcomes(saved []once.File) error {
 	set, err := once.Open(sh.history, saved, pace.None{})
 	if set == nil {
 		return err
@@ -53,7 +53,7 @@ func (tx *Tx) lacksOutcome(key []byte) bool {
 }
 
 // getOutcome is get for a key of Outcomes.
-func (sh *Shard) getOutcome(key []byte, found func(value []byte)) error {
+func (sh *Bank) getOutcome(key []byte, found func(value []byte)) error {
 	if sh.void.Load() {
 		return nil
 	}

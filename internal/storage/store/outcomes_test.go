@@ -13,7 +13,7 @@ import (
 // Outcomes are checked apart from the model's other spaces, as they are neither scanned nor deleted.
 func TestOutcomesFollowTheirShardEverywhere(t *testing.T) {
 	slots := topology.SlotRange{End: 4}
-	open := func(s *Store) *Shard {
+	open := func(s *Store) *Bank {
 		sh, _, err := s.Shard(slots)
 		check(err)
 		return sh
@@ -65,7 +65,7 @@ func TestOutcomesFollowTheirShardEverywhere(t *testing.T) {
 	}
 }
 
-func expectOutcomes(t *testing.T, sh *Shard, want [][]byte, now int64) {
+func expectOutcomes(t *testing.T, sh *Bank, want [][]byte, now int64) {
 	t.Helper()
 	var tx Tx
 	for id, value := range append(want, nil) {

@@ -19,7 +19,7 @@ type place struct {
 }
 
 // pinForPass is pin for such a reader, which has one iterator open at a time.
-func (sh *Shard) pinForPass() (*pinnedBank, error) {
+func (sh *Bank) pinForPass() (*pinnedBank, error) {
 	p, err := sh.pin()
 	if err == nil {
 		p.base = &pass{pinned: p.base}

@@ -31,7 +31,7 @@ func edits(t *testing.T, count int, excused ...NameHash) (effects [][]byte, valu
 	return effects, values
 }
 
-func readPatched(sh *Shard) (value string, err error) {
+func readPatched(sh *Bank) (value string, err error) {
 	var tx Tx
 	err = sh.Read(&tx, 0, func() {
 		stored, _ := tx.Get(Members, []byte("k"))
@@ -41,17 +41,17 @@ func readPatched(sh *Shard) (value string, err error) {
 }
 
 // patchedReaders are all the ways to a value.
-var patchedReaders = []func(*Shard) string{
-	func(sh *Shard) string { return must(readPatched(sh)) },
-	func(sh *Shard) string { return must(dump(sh))[contentKey(0, Members, []byte("k"))] },
-	func(sh *Shard) string { // a writer that may wait for the disk
+var patchedReaders = []func(*Bank) string{
+	func(sh *Bank) string { return must(readPatched(sh)) },
+	func(sh *Bank) string { return must(dump(sh))[contentKey(0, Members, []byte("k"))] },
+	func(sh *Bank) string { // a writer that may wait for the disk
 		var tx Tx
 		sh.NewPending().Begin(&tx, 0)
 		value, _ := tx.Get(Members, []byte("k"))
 		check(tx.End())
 		return string(value)
 	},
-	func(sh *Shard) (found string) {
+	func(sh *Bank) (found string) {
 		var tx Tx
 		check(sh.Read(&tx, 0, func() {
 			tx.ScanSegment(Segment{[]byte("a"), []byte("z")}, []byte("a"), func(_, value []byte) bool {
@@ -61,7 +61,7 @@ var patchedReaders = []func(*Shard) string{
 		}))
 		return found
 	},
-	func(sh *Shard) (found string) {
+	func(sh *Bank) (found string) {
 		sn := sh.Snapshot()
 		defer sn.Close()
 		check(sn.Walk(0, Members, nil, func(_, value []byte) bool {
@@ -82,7 +82,7 @@ func TestOneValueIsPatchedEvictedAndSavedInAnyOrder(t *testing.T) {
 		check(sh.Apply(effects[0]))
 		var checkpoint *Checkpoint
 		applied, frozen := 0, 0
-		expect := func(sh *Shard, version int) {
+		expect := func(sh *Bank, version int) {
 			if reader := random.IntN(len(patchedReaders)); patchedReaders[reader](sh) != values[version] {
 				t.Fatalf("seed %d: reader %d does not find version %d", seed, reader, version)
 			}
@@ -245,7 +245,7 @@ func TestTheMarkerOfAMisfitCannotBePut(t *testing.T) {
 }
 
 // dropPatched returns a shard whose frozen memtable has a cold value's overlay, and then its drop.
-func dropPatched(t *testing.T) (*Shard, *Checkpoint) {
+func dropPatched(t *testing.T) (*Bank, *Checkpoint) {
 	effects, _ := edits(t, 1)
 	sh := openShard(NewMemory(), patchSlots)
 	apply := func(op operation, space Space, key string) {

@@ -14,7 +14,7 @@ import (
 
 // A warehouse is one slot with 4 MiB of values, on a clock that the test moves.
 type warehouse struct {
-	*Shard
+	*Bank
 	fs    vfs.FS
 	now   time.Time
 	space Space
@@ -27,7 +27,7 @@ func newWarehouse(t *testing.T, space Space, valueBytes int) *warehouse {
 	s := must(Open("store", Options{FS: w.fs, FileBytes: 256 << 10, Now: func() time.Time { return w.now }}))
 	t.Cleanup(func() { check(s.Close()) })
 	s.Hurry()
-	w.Shard = openShard(s, topology.SlotRange{End: 1})
+	w.Bank = openShard(s, topology.SlotRange{End: 1})
 	w.write(opPut, 0, 2)
 	w.write(opPut, 1, 2)
 	return w
@@ -62,7 +62,7 @@ func (w *warehouse) reclaimDownTo(t *testing.T, bytes, roomBytes int64, keys int
 			t.Fatalf("%d bytes are left, want %d", w.folderBytes(), bytes)
 		}
 	}
-	if left := len(must(dump(w.Shard))); left != keys {
+	if left := len(must(dump(w.Bank))); left != keys {
 		t.Errorf("%d keys are left, want %d", left, keys)
 	}
 }

@@ -31,7 +31,7 @@ func (d savedDamage) equal(e savedDamage) bool {
 }
 
 // damageToSave returns the last that was saved, while the bank on disk is not the one in memory.
-func (sh *Shard) damageToSave(last savedDamage) savedDamage {
+func (sh *Bank) damageToSave(last savedDamage) savedDamage {
 	d := savedDamage{flawed: sh.flaws.Files()}
 	if err := sh.damage.Load(); err != nil {
 		d.said = (*err).Error()
@@ -46,7 +46,7 @@ func (sh *Shard) damageToSave(last savedDamage) savedDamage {
 }
 
 // remember is for a start.
-func (sh *Shard) remember(d savedDamage) {
+func (sh *Bank) remember(d savedDamage) {
 	for _, n := range d.flawed {
 		if sh.files.Load().Find(n) != nil { // or else that commit mended it
 			sh.flaws.Add(n.Flawed())

@@ -41,7 +41,7 @@ func TestScrubDoesNotResumeInAnotherFileOfTheSameNumber(t *testing.T) {
 	fs := vfs.NewMem()
 	s := must(Open(testDir, Options{FS: fs}))
 	s.Hurry()
-	fill := func(sh *Shard, size int) {
+	fill := func(sh *Bank, size int) {
 		for i := range 50 {
 			check(sh.Apply(appendPut(nil, testSlots.First, History, fmt.Append(nil, i), []byte(noise(size+i)))))
 		}

@@ -98,7 +98,7 @@ func segmentCursor(stored, from []byte) cursor {
 }
 
 // fetchSegment returns the record that stands for what the base has in a segment.
-func (sh *Shard) fetchSegment(s *slot, key []byte) (record, error) {
+func (sh *Bank) fetchSegment(s *slot, key []byte) (record, error) {
 	g := segmentOfKey(key)
 	stored, next, err := readRecords(sh.walk, s, Members, g.First, g.End, maxSegmentBytes)
 	if next != nil || len(stored) > maxSegmentBytes {

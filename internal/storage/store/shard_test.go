@@ -70,7 +70,7 @@ func TestReadersSeeWholeTransactions(t *testing.T) {
 }
 
 // filledShard returns a warm shard whose first slot holds checkpointed members.
-func filledShard(s *Store, members int) *Shard {
+func filledShard(s *Store, members int) *Bank {
 	sh := openShard(s, testSlots)
 	sh.SetWarm(true)
 	for i := range members {

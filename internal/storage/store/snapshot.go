@@ -55,7 +55,7 @@ type Snapshot struct {
 }
 
 // Snapshot captures the shard, without copying its data.
-func (sh *Shard) Snapshot() *Snapshot {
+func (sh *Bank) Snapshot() *Snapshot {
 	sn := &Snapshot{bounds: sh.bounds, date: sh.date.Load(), misfits: &sh.misfits, sweep: history.Sweep{Marks: history.Marks{}, Pacer: pace.None{}}}
 	sh.mu.Lock()
 	defer sh.mu.Unlock()

@@ -86,7 +86,7 @@ func spoilings(name, data, other string) map[string]string {
 }
 
 // readEveryWay returns the first failure of a copy, of lookups and of scans. It panics on a wrong answer.
-func readEveryWay(sh *Shard, want content) (failed error) {
+func readEveryWay(sh *Bank, want content) (failed error) {
 	judge := func(way string, right bool, err error) {
 		if failed = cmp.Or(failed, err); err == nil && !right {
 			panic("a wrong answer from " + way)
@@ -111,7 +111,7 @@ func readEveryWay(sh *Shard, want content) (failed error) {
 	return failed
 }
 
-func copyOf(sh *Shard) (content, error) {
+func copyOf(sh *Bank) (content, error) {
 	sn, all := sh.Snapshot(), content{}
 	defer sn.Close()
 	for cursor, more := []byte(nil), true; more; more = len(cursor) > 0 {
@@ -131,16 +131,16 @@ func copyOf(sh *Shard) (content, error) {
 // A turn is what a replica may do next with its banks. It returns the live one.
 type turn struct {
 	name string
-	take func(sh *Shard, want content) *Shard
+	take func(sh *Bank, want content) *Bank
 }
 
 var (
-	giveUp = turn{"giving up the copy", func(sh *Shard, _ content) *Shard {
+	giveUp = turn{"giving up the copy", func(sh *Bank, _ content) *Bank {
 		sh.Spare().Erase()
 		return sh
 	}}
-	switchToStaged = turn{"a switch to the staged copy", func(sh *Shard, _ content) *Shard { return sh.Switch() }}
-	switchToFresh  = turn{"a switch to a fresh copy", func(sh *Shard, want content) *Shard {
+	switchToStaged = turn{"a switch to the staged copy", func(sh *Bank, _ content) *Bank { return sh.Switch() }}
+	switchToFresh  = turn{"a switch to a fresh copy", func(sh *Bank, want content) *Bank {
 		sh.Spare().Erase()
 		stageCopy(sh, want)
 		check(sh.Freeze([]byte("meta")).Write())
@@ -155,7 +155,7 @@ func (s specimen) turns() []turn {
 	return []turn{giveUp, switchToFresh}
 }
 
-func openTestShard(disk vfs.FS) *Shard {
+func openTestShard(disk vfs.FS) *Bank {
 	s := must(Open(testDir, Options{FS: disk, MemoryBytes: 1 << 20}))
 	s.Hurry()
 	return openShard(s, testSlots)

@@ -44,7 +44,7 @@ func stagedDisk(life byte, liveBank int, copied bool) (*vfs.MemFS, content) {
 	return disk, want
 }
 
-func stageCopy(sh *Shard, of content) {
+func stageCopy(sh *Bank, of content) {
 	for _, key := range slices.Sorted(maps.Keys(of)) {
 		name := []byte(key[slotKeyBytes:])
 		check(sh.Spare().Apply(appendPut(nil, slotOfKey([]byte(key)), Space(name[0]), name[1:], []byte(of[key]))))

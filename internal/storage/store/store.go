@@ -78,7 +78,7 @@ func (s *Store) Close() (err error) {
 // Shard opens a range of slots, and returns its live bank and the meta of its last written
 // checkpoint, or nil if there was none. A range is opened once. If an earlier release
 // wrote it, it is first converted, which takes long.
-func (s *Store) Shard(slots topology.SlotRange) (sh *Shard, meta []byte, err error) {
+func (s *Store) Shard(slots topology.SlotRange) (sh *Bank, meta []byte, err error) {
 	if slots.First >= slots.End || slots.End > topology.Slots {
 		return nil, nil, fmt.Errorf("store: no shard has the slots from %d up to %d", slots.First, slots.End)
 	}

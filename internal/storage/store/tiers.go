@@ -50,7 +50,7 @@ func isHistory(key []byte) bool {
 	return len(key) > slotKeyBytes && Space(key[slotKeyBytes]) == History
 }
 
-func (sh *Shard) tierOf(key []byte) tier {
+func (sh *Bank) tierOf(key []byte) tier {
 	if isHistory(key) {
 		return historyTier(sh.bank)
 	}
@@ -58,7 +58,7 @@ func (sh *Shard) tierOf(key []byte) tier {
 }
 
 // holdFiles returns the bank's files, which the caller releases.
-func (sh *Shard) holdFiles() *history.Set {
+func (sh *Bank) holdFiles() *history.Set {
 	for {
 		if files := sh.files.Load(); files.Hold() {
 			return files
@@ -67,14 +67,14 @@ func (sh *Shard) holdFiles() *history.Set {
 }
 
 // addFiles puts files that are new, or have grown, in the bank's set.
-func (sh *Shard) addFiles(files []*history.File) {
+func (sh *Bank) addFiles(files []*history.File) {
 	if len(files) > 0 {
 		sh.files.Swap(sh.files.Load().With(files)).Release()
 	}
 }
 
 // get calls found with the value that a slot's key has on disk, if any.
-func (sh *Shard) get(key []byte, found func(value []byte)) error {
+func (sh *Bank) get(key []byte, found func(value []byte)) error {
 	defer sh.store.noteGet(sh.store.now())
 	if sh.forfeit.Load() {
 		return errForfeit
@@ -100,7 +100,7 @@ func (sh *Shard) get(key []byte, found func(value []byte)) error {
 }
 
 // pointerOf returns zero for a key of History that the base lacks.
-func (sh *Shard) pointerOf(key []byte) (at pointer, of summary, malformed error) {
+func (sh *Bank) pointerOf(key []byte) (at pointer, of summary, malformed error) {
 	err := sh.index().get(historyTier(sh.bank).key(key), func(stored []byte) { at, of, malformed = parsePointer(stored) })
 	return at, of, cmp.Or(err, malformed)
 }
@@ -125,7 +125,7 @@ func readValue(files *history.Set, key []byte, at pointer, of summary) ([]byte, 
 
 // fileOf returns the file that a pointer leads to, which the caller releases, or else nil. It does no I/O.
 // It withholds a file without salt, as only the hash in the base shows that one to be the right one.
-func (sh *Shard) fileOf(at pointer) *history.File {
+func (sh *Bank) fileOf(at pointer) *history.File {
 	files := sh.holdFiles()
 	defer files.Release()
 	if f := files.Find(at.File()); f == nil || f.Salt == 0 {
@@ -135,7 +135,7 @@ func (sh *Shard) fileOf(at pointer) *history.File {
 }
 
 // readEntry returns the key, within its space, and the value that a pointer leads to.
-func (sh *Shard) readEntry(at pointer) (key, value []byte, err error) {
+func (sh *Bank) readEntry(at pointer) (key, value []byte, err error) {
 	defer sh.store.noteGet(sh.store.now())
 	f := sh.fileOf(at)
 	if f == nil {
@@ -146,12 +146,12 @@ func (sh *Shard) readEntry(at pointer) (key, value []byte, err error) {
 }
 
 // entry is for what a file's Read or Decode returns.
-func (sh *Shard) entry(key, value []byte, err error) ([]byte, []byte, error) {
+func (sh *Bank) entry(key, value []byte, err error) ([]byte, []byte, error) {
 	return key[min(len(key), slotKeyBytes):], value, sh.note(err)
 }
 
 // pointers visits the History keys that the base has in part of a slot.
-func (sh *Shard) pointers(slot topology.Slot, from, to []byte, visit func(key []byte, at pointer, head byte) bool) error {
+func (sh *Bank) pointers(slot topology.Slot, from, to []byte, visit func(key []byte, at pointer, head byte) bool) error {
 	return sh.walk(slot, History, from, to, func(key []byte, it *bankIterator) bool {
 		at, of, ok := it.pointer()
 		return ok && visit(key, at, of.Head)
@@ -160,12 +160,12 @@ func (sh *Shard) pointers(slot topology.Slot, from, to []byte, visit func(key []
 
 // A pinnedBank is what a bank had on disk at one moment.
 type pinnedBank struct {
-	shard *Shard
+	shard *Bank
 	base  pinned
 	files *history.Set
 }
 
-func (sh *Shard) pin() (*pinnedBank, error) {
+func (sh *Bank) pin() (*pinnedBank, error) {
 	for !sh.forfeit.Load() {
 		files := sh.holdFiles()
 		base, err := sh.index().pin()

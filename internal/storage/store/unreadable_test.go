@@ -14,7 +14,7 @@ import (
 	"github.com/homestead-db/homestead/internal/storage/worn"
 )
 
-func scrubAll(sh *Shard) {
+func scrubAll(sh *Bank) {
 	for from, more := (upkeep.Cursor{}), true; more; {
 		from, more = sh.store.keeper.ScrubFrom(keptVolume{sh.volume}, from, new(int64(3000)))
 	}
@@ -90,7 +90,7 @@ func TestAFlippedBitInALargeBlockIsReportedWithoutASearch(t *testing.T) {
 	check(errors.Join(sh.Freeze(nil).Write(), s.Close()))
 	flipBit(disk, filesIn(disk, testVolume, "*.sst"), value[len(value)-100:])
 
-	for name, meet := range map[string]func(*Shard){"a read": func(sh *Shard) { _, _ = dump(sh) }, "the scrub": scrubAll} {
+	for name, meet := range map[string]func(*Bank){"a read": func(sh *Bank) { _, _ = dump(sh) }, "the scrub": scrubAll} {
 		s := must(Open(testDir, Options{FS: disk}))
 		sh := openShard(s, testSlots)
 		if meet(sh); sh.Damage() == nil || !strings.Contains(sh.Damage().Error(), "the block at byte 0") {

@@ -32,7 +32,7 @@ type volume struct {
 	bounds  topology.SlotRange
 	dir     string
 	history *history.Folder
-	banks   [2]*Shard
+	banks   [2]*Bank
 	lost    bool
 	found   bool // the loop's own
 
@@ -133,7 +133,7 @@ func (s *Store) openVolume(slots topology.SlotRange) (*volume, error) {
 	v := &volume{store: s, bounds: slots, dir: s.volumeDir(slots), saved: stamp{end: slots.End}}
 	v.history = history.NewFolder(s.fs, v.dir)
 	for i := range v.banks {
-		v.banks[i] = &Shard{store: s, bounds: slots, slots: make([]atomic.Pointer[slot], slots.End-slots.First), volume: v, bank: i}
+		v.banks[i] = &Bank{store: s, bounds: slots, slots: make([]atomic.Pointer[slot], slots.End-slots.First), volume: v, bank: i}
 		v.banks[i].files.Store(new(history.Set).With(nil))
 		v.banks[i].outcomes.Store(once.Empty(v.history))
 	}
@@ -224,7 +224,7 @@ func readStamp(b base) (last stamp, bank int, err error) {
 }
 
 // resume makes a new bank the one that a stamp describes.
-func (sh *Shard) resume(saved *bankStamp) error {
+func (sh *Bank) resume(saved *bankStamp) error {
 	sh.blank, sh.beganEmpty = sh.saved.count == 0, sh.saved.count == 0
 	if saved.forfeit {
 		sh.Forfeit()

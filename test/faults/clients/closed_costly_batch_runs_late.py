@@ -1,4 +1,4 @@
-"""A batch of dear requests is let in whole, and started again in rounds. Those must stop once its client has reset the connection.
+"""A batch of expensive requests is let in whole, and started again in rounds. Those must stop once its client has reset the connection.
 Here the client gives up and closes, waits out the calls under way, and has later writes confirmed on another connection. No fault. Needs redis-py."""
 from lib.real import *
 import collections, redis

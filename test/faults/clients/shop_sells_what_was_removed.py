@@ -42,5 +42,5 @@ with cluster("--port", "0", "--memory", "128MiB") as c, concurrent.futures.Threa
         totals = [order["total_cents"] for order in everyone("PUT", "/orders/o1")]
     finally:
         shop.kill()
-    print(f"{sum(t != 500 for t in totals)} of {len(users)} shoppers were charged for a cart that they had replaced; the dearest order was {max(totals)} cents, not 500")
+    print(f"{sum(t != 500 for t in totals)} of {len(users)} shoppers were charged for a cart that they had replaced; the most expensive order was {max(totals)} cents, not 500")
     sys.exit(max(totals) != 500)

@@ -1,5 +1,5 @@
 """limits.md: of "a pipeline of 32 KiB or more": "The rest is kept for other users, against whom those requests do not count, however costly they turn out."
-One client sends one batch of dear writes for many users of a shard, over a link of 5 Mbit/s (or the rate that is given). The node reads it as it comes, so it
+One client sends one batch of expensive writes for many users of a shard, over a link of 5 Mbit/s (or the rate that is given). The node reads it as it comes, so it
 is never `deep`, and is seated among the other users' calls. They must not be refused. With --control the link has no limit, and the batch arrives at once."""
 import collections
 from lib.dev import *

@@ -1,7 +1,7 @@
 """A connection reads its own confirmed write, and so does every other connection of its region.
 
 eu-north's leader is restarted with SIGTERM, and nothing else fails. Just before, it has applied the move of some other user from us-west to
-eu-west, and has forwarded a write to eu-west, which waits there behind a few dear ones. The moved user writes first. So the new leader cannot
+eu-west, and has forwarded a write to eu-west, which waits there behind a few expensive ones. The moved user writes first. So the new leader cannot
 apply that lane until it learns that the move is final. The old leader knows that already, applies the lane, and confirms the write.
 
 With --control the other user does not move. With --dark, us-west is frozen for a while as the leader restarts."""
@@ -20,10 +20,10 @@ def traffic(region, key):
 
 with cluster("--shards", "1") as c:
     leads = lambda i: json.loads(c.conn("eu-north", i)("HS.ADMIN", "STATUS"))["cells"][0]["leads"]
-    home, key, dear = c.conn("eu-west"), "balance{eu-west/u}", ("LREM", "list{eu-west/u}", 0, "absent")
+    home, key, expensive = c.conn("eu-west"), "balance{eu-west/u}", ("LREM", "list{eu-west/u}", 0, "absent")
     time.sleep(4)
-    home.load([("HS.MOVE", key, "eu-west", "PIN"), ("HS.MOVE", "n{us-west/n}", "us-west", "PIN"), *(("RPUSH", dear[1], *range(5000)) for _ in range(16))], 1)
-    dears = [dear] * round(130 / (timed_ms(lambda: home.pipeline([dear] * 100))[1] / 100))  # 130 ms of them
+    home.load([("HS.MOVE", key, "eu-west", "PIN"), ("HS.MOVE", "n{us-west/n}", "us-west", "PIN"), *(("RPUSH", expensive[1], *range(5000)) for _ in range(16))], 1)
+    expensives = [expensive] * round(130 / (timed_ms(lambda: home.pipeline([expensive] * 100))[1] / 100))  # 130 ms of them
     for other in "n{us-west/n}", "n{eu-west/n}":
         threading.Thread(target=traffic, args=("eu-west", other), daemon=True).start()
     confirmed = own = pool = 0
@@ -36,7 +36,7 @@ with cluster("--shards", "1") as c:
         dark = [n["pid"] for n in c.nodes("us-west") if "--dark" in sys.argv]
         until_answered(lambda: writer.home(traveller)["region"] == "us-west" or Error(), 30, "us-west has not got its lane back")
         time.sleep(bool(dark))
-        threading.Timer(0.14, home.pipeline, [dears]).start()
+        threading.Timer(0.14, home.pipeline, [expensives]).start()
         need(mover("HS.MOVE", traveller, "us-west" if "--control" in sys.argv else "eu-west") == "OK", "the move failed")
         began = time.monotonic()
         writer.sock.sendall(b"SET %s new\r\n" % key.encode())

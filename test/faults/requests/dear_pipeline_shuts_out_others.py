@@ -1,4 +1,4 @@
-"""One user pipelines 500 dear writes (LREM on a long list) on one partition. Other users of the shard must not wait for them.
+"""One user pipelines 500 expensive writes (LREM on a long list) on one partition. Other users of the shard must not wait for them.
 
 --control sends the same pipeline for a short list.
 """

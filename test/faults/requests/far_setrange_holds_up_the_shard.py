@@ -1,7 +1,7 @@
 """One client sends a batch of SETRANGEs far into short strings (as for a sparse table), each in a transaction that deletes
-the string again. They are dear, so other users must not be refused for them, and the batch must only be slowed.
+the string again. They are expensive, so other users must not be refused for them, and the batch must only be slowed.
 
---control puts a SETRANGE of 140 KB first in each transaction, which makes it known to be dear before the same work.
+--control puts a SETRANGE of 140 KB first in each transaction, which makes it known to be expensive before the same work.
 """
 from lib.dev import *
 import binascii, collections

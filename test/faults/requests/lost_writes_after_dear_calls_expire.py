@@ -1,4 +1,4 @@
-"""A job sends one shard more dear writes (LREM on long lists) than it can do in time, so most of them get TRYAGAIN.
+"""A job sends one shard more expensive writes (LREM on long lists) than it can do in time, so most of them get TRYAGAIN.
 Meanwhile another client sends one more for one of those users, and then workers count in that user's partition,
 with an LREM and an INCR in each HS.DO. The counter must end at the number of INCRs that were confirmed.
 

@@ -1,4 +1,4 @@
-"""limits.md: a write may take 100,000 steps, and one that is large "holds others up for a moment". Other users' requests do not wait for a dear one.
+"""limits.md: a write may take 100,000 steps, and one that is large "holds others up for a moment". Other users' requests do not wait for an expensive one.
 
 One user has 200,000 keys that expire at the same second. One EXISTS names them all, and is sent four times. It is too long for the home, which then deletes all of them
 in one entry, past the limit. Twelve other users must not be refused, and no leader may fall.

@@ -15,7 +15,7 @@ const keptSuffix = ".differing-"
 
 // SetAside keeps the shard as it was last saved, in a folder beside its own that could take the place of
 // that. It takes no room until the shard lets go of the files. Any goroutine may call it, and waits for the disk.
-func (sh *Shard) SetAside() (dir string, err error) {
+func (sh *Bank) SetAside() (dir string, err error) {
 	fs := sh.store.fs
 	for n, taken := 1, true; taken; n++ {
 		dir = fmt.Sprint(sh.dir, keptSuffix, n)

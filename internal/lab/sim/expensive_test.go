@@ -9,7 +9,7 @@ import (
 	"github.com/homestead-db/homestead/internal/redis/command"
 )
 
-func TestADearReadAtItsLeaderStopsAtItsDeadline(t *testing.T) {
+func TestAnExpensiveReadAtItsLeaderStopsAtItsDeadline(t *testing.T) {
 	t.Parallel()
 	play(t, func(w *world) {
 		name, via := w.homed(usWest, "user"), w.leader(usWest)

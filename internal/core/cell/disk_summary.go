@@ -19,11 +19,11 @@ func (m machine) Depose(entries [][]byte) []byte {
 			logged = append(logged, record)
 		}
 	}
-	return wire.Newest.Append(nil, m.lanes.Depose(logged))
+	return m.format.Append(nil, m.lanes.Depose(logged))
 }
 
-func (l *leader) Deposition(node topology.NodeID) *lane.Deposition {
-	if d, data := new(lane.Deposition), l.group.Deposition(node); data != nil && wire.Decode(data, d) == nil {
+func (l *leader) DiskSummary(node topology.NodeID) *lane.DiskSummary {
+	if d, data := new(lane.DiskSummary), l.group.DiskSummary(node); data != nil && wire.Decode(data, d) == nil {
 		m := l.group.Bystander(node)
 		d.Member = lane.Member{Node: node, Forgot: m.Forgot, Since: lane.Generation(m.Since), Away: m.Away}
 		return d

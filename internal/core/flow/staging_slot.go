@@ -5,21 +5,21 @@ import (
 	"time"
 )
 
-// A Bay is the room that a node has for one staged copy. Of the cells that claim it, the first has it.
-type Bay struct {
+// A StagingSlot is the room that a node has for one staged copy. Of the cells that claim it, the first has it.
+type StagingSlot struct {
 	mu     sync.Mutex
 	claims claims
 }
 
 // Occupy makes or renews a claim, which lapses at some time.
-func (b *Bay) Occupy(c *Claim, until, now time.Duration) {
+func (b *StagingSlot) Occupy(c *Permit, until, now time.Duration) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.claims.renew(c, until, now)
 }
 
 // Taken reports whether another claim than c has the bay.
-func (b *Bay) Taken(c *Claim, now time.Duration) bool {
+func (b *StagingSlot) Taken(c *Permit, now time.Duration) bool {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	live := b.claims.live(now)

@@ -11,9 +11,9 @@ import (
 // the reports of both rounds go as far, the recovery adopts all that the member could have given it,
 // and so need not wait for it, whoever else is in doubt. The cell still helps no other until it has recovered.
 
-// A Deposition is no lower than anything that a member's disk has.
-type Deposition struct {
-	Lanes    []Testimony
+// A DiskSummary is no lower than anything that a member's disk has.
+type DiskSummary struct {
+	Lanes    []LogSummary
 	Lineages []Lineage
 	Renewals Renewals
 	// Member is what the member's own cell knows of its folders, and is not sent.
@@ -21,26 +21,26 @@ type Deposition struct {
 }
 
 // Code implements wire.Value.
-func (d *Deposition) Code(c *wire.Codec) {
+func (d *DiskSummary) Code(c *wire.Codec) {
 	c.Stamp()
-	wire.Slice(c, &d.Lanes, topology.MaxRegions, (*Testimony).Code)
+	wire.Slice(c, &d.Lanes, topology.MaxRegions, (*LogSummary).Code)
 	wire.Slice(c, &d.Lineages, topology.MaxRegions, (*Lineage).Code)
 	d.Renewals.Code(c)
 	c.Require(len(d.Lanes) == len(d.Lineages))
 }
 
 // Depose returns one for the state, and for records that it has not applied.
-func (s *State) Depose(logged []wire.Value) *Deposition {
-	d := &Deposition{Lanes: s.testify(), Lineages: slices.Clone(s.lineages), Renewals: s.renewals}
+func (s *State) Depose(logged []wire.Value) *DiskSummary {
+	d := &DiskSummary{Lanes: s.testify(), Lineages: slices.Clone(s.lineages), Renewals: s.renewals}
 	for id, end := range s.Claim().Ends {
-		d.Lanes[id].raise(Testimony{Last: end})
+		d.Lanes[id].raise(LogSummary{Last: end})
 	}
 	for _, record := range logged {
 		switch r := record.(type) {
 		case *Batch:
-			d.Lanes[r.Lane].raise(Testimony{r.Epoch, r.End()})
+			d.Lanes[r.Lane].raise(LogSummary{r.Epoch, r.End()})
 		case *Seal:
-			d.Lanes[r.Lane].raise(Testimony{Promised: r.Epoch})
+			d.Lanes[r.Lane].raise(LogSummary{Promised: r.Epoch})
 		case *Recovered:
 			d.Lineages[r.Region].merge(r.Lineage)
 		case *Renewals:
@@ -50,14 +50,14 @@ func (s *State) Depose(logged []wire.Value) *Deposition {
 	return d
 }
 
-func (s *State) testify() (lanes []Testimony) {
+func (s *State) testify() (lanes []LogSummary) {
 	for id := range s.Logs {
-		lanes = append(lanes, Testimony{s.Logs[id].Promised, s.Logs[id].Last()})
+		lanes = append(lanes, LogSummary{s.Logs[id].Promised, s.Logs[id].Last()})
 	}
 	return lanes
 }
 
-func (t *Testimony) raise(to Testimony) {
+func (t *LogSummary) raise(to LogSummary) {
 	if t.Promised = max(t.Promised, to.Promised); t.Last.Before(to.Last) {
 		t.Last = to.Last
 	}
@@ -66,13 +66,13 @@ func (t *Testimony) raise(to Testimony) {
 // unaccounted returns the absent members whose disks may have more than this cell and the present round's reports.
 func (e *Replicator) unaccounted() []topology.NodeID {
 	return slices.DeleteFunc(e.Absent(), func(id topology.NodeID) bool {
-		d := e.env.Deposition(id)
+		d := e.env.DiskSummary(id)
 		return d != nil && len(d.Lanes) == len(e.lanes) && e.reportsCover(d)
 	})
 }
 
 // bestReported returns the highest that this cell, or any in the present round, has in each lane.
-func (e *Replicator) bestReported() []Testimony {
+func (e *Replicator) bestReported() []LogSummary {
 	best := e.state.testify()
 	for _, m := range e.recovery.reports {
 		for id := 0; m != nil && id < len(best); id++ {
@@ -82,7 +82,7 @@ func (e *Replicator) bestReported() []Testimony {
 	return best
 }
 
-func (e *Replicator) reportsCover(d *Deposition) bool {
+func (e *Replicator) reportsCover(d *DiskSummary) bool {
 	lineages := e.reportedLineages()
 	for id, best := range e.bestReported() {
 		if best.Promised < d.Lanes[id].Promised || best.Last.Before(d.Lanes[id].Last) || !lineages[id].covers(d.Lineages[id]) {

@@ -29,9 +29,9 @@ func (w world) load(at string, count, batch int, command func(i int) []any) {
 }
 
 // No fault is injected. A user's balance is raised in eu-west, the user moves back to its first home,
-// and a dear write follows at once. There the header has left memory, and the slot's floor equals the
+// and an expensive write follows at once. There the header has left memory, and the slot's floor equals the
 // user's Moves. The write overtakes the handoff, which waits for word of another user's move.
-func TestDearWriteAfterAMove(t *testing.T) {
+func TestExpensiveWriteAfterAMove(t *testing.T) {
 	w := startWith(t, dev.Options{Shards: 1, MemoryBytes: 16 << 20})
 	var users []string
 	for i := 0; len(users) < 21; i++ {
@@ -66,11 +66,11 @@ func TestDearWriteAfterAMove(t *testing.T) {
 			}
 			return nil
 		})
-		dear := []any{"HS.DO", user, "RUN", 3, "INCRBY", user, 1, 201, "DEL"}
+		expensive := []any{"HS.DO", user, "RUN", 3, "INCRBY", user, 1, 201, "DEL"}
 		for n := range 200 {
-			dear = append(dear, fmt.Sprint("coupon", n, user))
+			expensive = append(expensive, fmt.Sprint("coupon", n, user))
 		}
-		second := w.do(euWest, dear...)
+		second := w.do(euWest, expensive...)
 		if mover.Wait(); first[1].Err() == nil && second.Err() == nil {
 			confirmed++
 			w.expectAll(usWest, "strong", "111", user)

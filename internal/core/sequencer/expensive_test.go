@@ -11,13 +11,13 @@ import (
 	"github.com/homestead-db/homestead/internal/redis/command"
 )
 
-// dearPush appends many elements to a list.
-var dearPush = "RPUSH {here/u}l" + strings.Repeat(" v", 6000)
+// expensivePush appends many elements to a list.
+var expensivePush = "RPUSH {here/u}l" + strings.Repeat(" v", 6000)
 
-func TestDearWriteHoldsUpOnlyItsPartition(t *testing.T) {
+func TestExpensiveWriteHoldsUpOnlyItsPartition(t *testing.T) {
 	r := newRig(t)
 	r.write("RPUSH {here/u}l unconfirmed")
-	r.write(dearPush)
+	r.write(expensivePush)
 	r.write("RPUSH {here/u}l last")
 	r.write("INCR here/neighbour")
 	r.pass(10 * tick)
@@ -29,9 +29,9 @@ func TestDearWriteHoldsUpOnlyItsPartition(t *testing.T) {
 	r.expect("*2 $1 v $4 last")
 }
 
-func TestDearReadStandsOnlyWithTheWritesThatItSaw(t *testing.T) {
+func TestExpensiveReadStandsOnlyWithTheWritesThatItSaw(t *testing.T) {
 	r := newRig(t)
-	r.write(dearPush)
+	r.write(expensivePush)
 	r.work()
 	r.s.CloseEntry()
 	r.run(r.request(call.Read, "LPOS {here/u}l absent"+strings.Repeat(" RANK 1", 5000)))
@@ -43,15 +43,15 @@ func TestDearReadStandsOnlyWithTheWritesThatItSaw(t *testing.T) {
 
 func TestDraftIsDroppedIfItsPartitionLeavesOrItsTimeIsUp(t *testing.T) {
 	r := newRig(t)
-	r.write(dearPush)
+	r.write(expensivePush)
 	r.pass(call.Timeout)
-	r.expect(call.TooDear)
+	r.expect(call.TooExpensive)
 	clear(r.local[0].Program.Commands[0][0])
 	r.write("LLEN {here/u}l")
 	r.work()
 	r.expect(":0")
 
-	r.write(dearPush)
+	r.write(expensivePush)
 	r.s.sendAway([]byte("here/u"), there, 0, nil)
 	r.work()
 	if r.expect(); len(r.confirm().Effects) > 100 {

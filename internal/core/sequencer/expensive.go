@@ -47,7 +47,7 @@ func (s *Sequencer) harm(t *task) time.Duration {
 
 // startDraft runs a queue's first task in the background.
 func (s *Sequencer) startDraft(q *queue, t *task, now time.Duration) {
-	s.Logger.Debug("running a dear call in the background")
+	s.Logger.Debug("running an expensive call in the background")
 	r := t.Request
 	if s.isLocal(t) { // whose memory is its caller's again if it ends meanwhile
 		r = r.Clone()
@@ -59,7 +59,7 @@ func (s *Sequencer) startDraft(q *queue, t *task, now time.Duration) {
 	t.draft, t.reads, q.busy, s.drafts[hash] = d, nil, true, d
 	until := t.until()
 	env.Late = func() bool { return s.Env.Now() >= until }
-	s.Env.Dear(t.hash, until, func() {
+	s.Env.Expensive(t.hash, until, func() {
 		var tx store.Tx
 		var runner command.Runner
 		var account budget.Account
@@ -74,7 +74,7 @@ func (s *Sequencer) startDraft(q *queue, t *task, now time.Duration) {
 		}
 	}, func(ran bool) {
 		if !ran {
-			d.report.Dear = true
+			d.report.Expensive = true
 		}
 		s.wake(q)
 	})

@@ -2,9 +2,9 @@ package lane
 
 import "slices"
 
-// A lobby is where a lane's batches wait, between being taken in and being proposed, for the
+// A reorderBuffer is where a lane's batches wait, between being taken in and being proposed, for the
 // handoffs that they follow. Two lanes may wait for each other in turn, so a batch leaves in parts.
-type lobby struct {
+type reorderBuffer struct {
 	batches []*Batch
 	bytes   int
 	// passed is the highest end of the batches that have left, for as long as some are yet to be stored.
@@ -12,13 +12,13 @@ type lobby struct {
 }
 
 // enter takes a batch that would be accepted under the present promise.
-func (l *lobby) enter(b *Batch, promised Epoch) {
+func (l *reorderBuffer) enter(b *Batch, promised Epoch) {
 	b.Promised = max(b.Promised, promised)
 	l.batches, l.bytes = append(l.batches, b), l.bytes+b.weight()
 }
 
 // leave returns the first batch, or only its first n entries if it has more.
-func (l *lobby) leave(n int) *Batch {
+func (l *reorderBuffer) leave(n int) *Batch {
 	b := l.batches[0]
 	if n < len(b.Entries) {
 		rest := *b

@@ -10,7 +10,7 @@ import (
 	"github.com/homestead-db/homestead/internal/lab/history"
 )
 
-// A line has the dear work of a rush, which waits in vain until that is over.
+// A line has the expensive work of a rush, which waits in vain until that is over.
 type line struct {
 	crowdedOut []uint64 // the partitions, by hash
 	joined     bool     // by the job that is running
@@ -33,7 +33,7 @@ func (l *line) disperse() {
 	*l = line{}
 }
 
-// InTurn implements host.Env. Dear work takes no time here, so only a rush has to wait.
+// InTurn implements host.Env. Expensive work takes no time here, so only a rush has to wait.
 func (l *life) InTurn(hash uint64, timeout time.Duration, work func()) bool {
 	l.line.joined = slices.Contains(l.line.crowdedOut, hash)
 	ran := timeout > 0 && !l.line.joined
@@ -43,7 +43,7 @@ func (l *life) InTurn(hash uint64, timeout time.Duration, work func()) bool {
 	return ran
 }
 
-// A rush is a batch of dear writes that never get their turns, and so run out of time together. The
+// A rush is a batch of expensive writes that never get their turns, and so run out of time together. The
 // first refusal lets more in, as at a socket's window, while the home is still clearing up.
 type rush struct {
 	*workload
@@ -60,8 +60,8 @@ func (l *workload) startRushes() {
 }
 
 // write sends one that has waited at the socket for some time.
-func (r *rush) write(via *process, name string, dear bool, waited time.Duration, then func(*request)) {
-	r.send(via, &request{Op: history.Op{Kind: history.Write, Partition: name, ID: r.nextWrite()}, dear: dear, waited: waited, then: then})
+func (r *rush) write(via *process, name string, expensive bool, waited time.Duration, then func(*request)) {
+	r.send(via, &request{Op: history.Op{Kind: history.Write, Partition: name, ID: r.nextWrite()}, expensive: expensive, waited: waited, then: then})
 }
 
 func (r *rush) begin() {
@@ -81,7 +81,7 @@ func (r *rush) begin() {
 	}
 }
 
-// follow sends more dear writes, and then plain ones.
+// follow sends more expensive writes, and then plain ones.
 func (r *rush) follow(via *process, name string) {
 	if r.stopped {
 		return

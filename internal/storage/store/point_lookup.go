@@ -5,15 +5,15 @@ import (
 	"github.com/homestead-db/homestead/internal/sys/prefetch"
 )
 
-// A Glance looks in memory for a partition's header and one of its keys, as of one moment. It does
+// A PointLookup looks in memory for a partition's header and one of its keys, as of one moment. It does
 // for a plain read what a transaction would.
-type Glance struct {
+type PointLookup struct {
 	// Known says that memory had the last word on both. Either is then nil only if it does not exist.
 	// They never change.
 	Known         bool
 	Header, Value []byte
 
-	shard             *Shard
+	shard             *Bank
 	number            topology.Slot
 	slot              *slot // nil if it is in use
 	name, key         []byte
@@ -29,15 +29,15 @@ type Glance struct {
 // its list of chunks, the record. So each step is taken for all before the next, and their waits overlap.
 // That holds their slots for a few microseconds. It waits for none, and so needs no order among them.
 type Glances struct {
-	All    []Glance
+	All    []PointLookup
 	Batch  prefetch.Batch // for the next step
 	trails []upcoming
 }
 
 // Add notes a key that is in Records or History, if anywhere.
-func (gs *Glances) Add(sh *Shard, number topology.Slot, name, key []byte, wanted bool) {
+func (gs *Glances) Add(sh *Bank, number topology.Slot, name, key []byte, wanted bool) {
 	prefetch.Value(&gs.Batch, &sh.slots[number-sh.bounds.First])
-	gs.All = append(gs.All, Glance{})
+	gs.All = append(gs.All, PointLookup{})
 	g := &gs.All[len(gs.All)-1]
 	g.shard, g.number, g.name, g.key, g.wanted = sh, number, name, key, wanted
 	g.nameHash, g.keyHash = hashName(Headers, name), hashName(Records, key)
@@ -133,7 +133,7 @@ func (gs *Glances) hold(i int) bool {
 	return false
 }
 
-func (g *Glance) take() {
+func (g *PointLookup) take() {
 	s := g.slot
 	header, headerKnown := s.settled(g.nameHash, Headers, g.name)
 	value, known := s.settled(g.keyHash, Records, g.key)
