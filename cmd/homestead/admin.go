@@ -21,6 +21,18 @@ const (
 	adminTimeout     = 30 * time.Second
 )
 
+func newFinishUpgradeCommand() *cobra.Command {
+	return newAdminCommand("FINISH-UPGRADE", &cobra.Command{
+		Use:   "finish-upgrade --addr NODE",
+		Short: "Turn on a new release's features, once every node runs it",
+		Long: `Turn on a new release's features, once every node runs it.
+
+Until this order the cluster writes the previous release's format, so any node
+can go back to that release. Afterwards none can. Give it once, to any node.`,
+		Args: cobra.NoArgs,
+	})
+}
+
 func newDrainCommand() *cobra.Command {
 	return newAdminCommand("DRAIN", &cobra.Command{
 		Use:   "drain --addr NODE",

@@ -22,8 +22,13 @@ func (n *node) reassign(ctx context.Context, add, drain []string) ([]byte, error
 
 // amend changes this region's record.
 func (n *node) amend(ctx context.Context, change func(*directory.Record) error) error {
+	return n.awaitDirectory(ctx, func(done func(error)) { n.host.Directory().Amend(change, done) })
+}
+
+// awaitDirectory starts a change to the directory on the host, and returns its outcome.
+func (n *node) awaitDirectory(ctx context.Context, start func(done func(error))) error {
 	ended := make(chan error, 1)
-	n.onHost(func() { n.host.Directory().Amend(change, func(err error) { ended <- err }) })
+	n.onHost(func() { start(func(err error) { ended <- err }) })
 	select {
 	case err := <-ended:
 		return err

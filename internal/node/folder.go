@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/homestead-db/homestead/internal/base/topology"
+	"github.com/homestead-db/homestead/internal/base/wire"
 	"github.com/homestead-db/homestead/internal/core/founding"
 	"github.com/homestead-db/homestead/internal/redis/command"
 	"github.com/homestead-db/homestead/internal/storage/anchor"
@@ -136,7 +137,9 @@ func (n *node) keptFile(name string) (saved []byte, save func([]byte)) {
 }
 
 // A folder's identity ends with a line for its format. Earlier releases refuse one that has it, and quote it.
+// A start writes formatLine, so the previous release can be put back until the cluster's format has risen.
 const (
+	format6Line = "format 6, for releases after v0.6.0: run one of those, and do not empty this folder\n"
 	formatLine  = "format 5, for releases after v0.5.0: run one of those, and do not empty this folder\n"
 	format4Line = "format 4, for releases after v0.4.0: run one of those, and do not empty this folder\n"
 	format3Line = "format 3, for releases after v0.3.0: run one of those, and do not empty this folder\n"
@@ -145,8 +148,9 @@ const (
 // A folder is what a start found in a node's.
 type folder struct {
 	dir, identity string
-	claimed       bool     // by this release, so that no earlier one can use it
-	id            folderID // zero if it has yet to get one
+	claimed       bool         // so that no release before v0.6.0 can use it
+	format        wire.Version // that its identity names, if it is claimed
+	id            folderID     // zero if it has yet to get one
 	founding      founding.ID
 	hasData       bool
 	alone         string // what had data, if some part of an earlier release's had none
@@ -166,7 +170,9 @@ func checkFolder(dir string, c *topology.Cluster, self topology.Node) (f folder,
 	f = folder{dir: dir, identity: identity, founding: saved.ID}
 	switch found := string(data); {
 	case found == identity+formatLine:
-		f.claimed = true
+		f.claimed, f.format = true, 5
+	case found == identity+format6Line:
+		f.claimed, f.format = true, 6
 	case found == "" || found == identity+format4Line:
 	case found == first || found == identity || found == identity+format3Line:
 		f.founding = founding.Inherited // only the old identity shows that it has one
@@ -244,6 +250,14 @@ func (f *folder) claim() error {
 		return err
 	}
 	return atomicfile.WriteDurably(filepath.Join(f.dir, identityFile), []byte(f.identity+formatLine), 0o600)
+}
+
+// saveFormat has the previous release refuse the folder at its start. Failing that, it stops at the first record that it cannot read.
+func (n *node) saveFormat(wire.Version) {
+	n.anchor.Check()
+	if err := atomicfile.WriteDurably(filepath.Join(n.folder.dir, identityFile), []byte(n.folder.identity+format6Line), 0o600); err != nil {
+		n.logger.Warn("cannot note the cluster's format in the folder", "error", err)
+	}
 }
 
 func withoutFormat(identity string) string {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/homestead-db/homestead/internal/base/topology"
+	"github.com/homestead-db/homestead/internal/base/wire"
 	"github.com/homestead-db/homestead/internal/node/status"
 )
 
@@ -18,6 +19,7 @@ const (
 
 func (n *node) status() status.Node {
 	s := status.Node{Node: n.self.Name, Region: n.config.Cluster.Regions[n.self.Region], Version: n.version}
+	s.Format, s.Reads = n.host.Format(), wire.Newest
 	if n.stopping.Load() {
 		s.Waiting = append(s.Waiting, status.Wait{For: "its shutdown to finish"})
 	}

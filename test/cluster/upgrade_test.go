@@ -112,12 +112,19 @@ func TestTheNextReleaseRollsOut(t *testing.T) {
 		}
 		w.awaitFormats(wire.Newest, last)
 
-		// Until the last node has gone ahead, any can go back.
+		if err := w.do(first, "HS.ADMIN", "FINISH-UPGRADE").Err(); err == nil || !strings.Contains(err.Error(), last) {
+			t.Errorf("while %s was behind, the order to finish got %v", last, err)
+		}
+
+		// Until that order, any node can go back.
+		restart(next, "kill", last)
+		w.awaitFormats(wire.Newest)
 		restart(this, "kill", first)
-		w.awaitFormats(wire.Newest, first, last)
+		w.awaitFormats(wire.Newest, first)
 		writeAndRead(first)
 
-		restart(next, "kill", first, last)
+		restart(next, "kill", first)
+		w.eventually("the upgrade to be finished", func() error { return w.do(last, "HS.ADMIN", "FINISH-UPGRADE").Err() })
 		w.awaitFormats(wire.Newest + 1)
 		writeAndRead(last)
 

@@ -1,11 +1,63 @@
 package directory
 
-import "github.com/homestead-db/homestead/internal/base/wire"
+import (
+	"fmt"
+	"strings"
 
-// The cluster goes on to a new format in three steps, none of which is undone
-// once the next is taken. Each node lists what it reads. Each region that sees a
-// version listed by all nodes promises, in its record, to admit none that reads
-// less. And a process that has every region's promise writes in that version.
+	"github.com/homestead-db/homestead/internal/base/wire"
+)
+
+// The cluster goes on to a new format in four steps, none of which is undone once
+// the next is taken. Each node lists what it reads. On an operator's order, a region
+// that sees a version listed by all nodes promises, in its record, to admit none that
+// reads less. The other regions follow it, once they see the same. And a process that
+// has every region's promise writes in that version.
+
+// FinishUpgrade gives that order, and calls done once this region has promised.
+func (d *Directory) FinishUpgrade(done func(error)) {
+	if d.Format.Version() == wire.Newest {
+		done(nil)
+	} else if err := checkUpgraded(d.records...); err != nil {
+		done(err)
+	} else {
+		d.Amend(func(r *Record) error {
+			r.raiseFormat(wire.Newest)
+			return checkUpgraded(r)
+		}, done)
+	}
+}
+
+func checkUpgraded(records ...*Record) error {
+	const named = 8
+	var names []string
+	for _, r := range records {
+		for _, n := range r.Nodes {
+			if n.Reads < wire.Newest {
+				names = append(names, n.Name)
+			}
+		}
+	}
+	if len(names) == 0 {
+		return nil
+	} else if more := len(names) - named; more > 0 {
+		names = append(names[:named], fmt.Sprintf("and %d more", more))
+	}
+	return fmt.Errorf("nothing has changed, as these nodes are not known to read format %d: %s. "+
+		"Upgrade them, or drain any that is gone for good. An upgraded node is known a few seconds after it starts", wire.Newest, strings.Join(names, ", "))
+}
+
+// formatToPromise returns the newest version that some region has promised, and every listed node reads.
+func (d *Directory) formatToPromise() wire.Version {
+	promised := wire.Oldest
+	for _, r := range d.records {
+		promised = max(promised, r.Format)
+	}
+	return min(promised, d.readEverywhere())
+}
+
+// reads returns the newest version that a node is known to read. A cluster that began
+// in a format admits no node that reads less, so its nodes need not list that.
+func (d *Directory) reads(n *Node) wire.Version { return max(n.Reads, d.Format.Version()) }
 
 // readEverywhere returns the newest version that every listed node reads.
 func (d *Directory) readEverywhere() wire.Version {

@@ -70,7 +70,7 @@ func (d *Directory) Status() Status {
 		if n.Active && d.Down(n.ID) && (replicas[n.ID] > 0 || d.Env.Now()-d.table.changedAt[n.ID] < d.LostAfter) {
 			s.Awaited = append(s.Awaited, n.Name)
 		}
-		s.Nodes = append(s.Nodes, NodeStatus{n.ID, n.Name, n.Zone, n.ClientAddr, state, d.Down(n.ID), replicas[n.ID], leads[n.ID], n.Reads})
+		s.Nodes = append(s.Nodes, NodeStatus{n.ID, n.Name, n.Zone, n.ClientAddr, state, d.Down(n.ID), replicas[n.ID], leads[n.ID], d.reads(&n)})
 	}
 	return s
 }

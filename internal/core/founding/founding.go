@@ -28,6 +28,28 @@ type ID uint64
 // thus agree without a word, and no order draws it.
 const Inherited ID = 1
 
+// An even ID with its highest bit set names, in the rest of its lowest byte, the format
+// that its cluster began in. Releases up to format 5 drew only odd ones.
+const drawn, formatBits ID = 1 << 63, 0xff
+
+// NewID returns an ID for a cluster that begins in a format.
+func NewID(random uint64, format wire.Version) ID {
+	if format <= lastUnnamedFormat {
+		return ID(random) | drawn | 1
+	}
+	return ID(random)&^formatBits | drawn | ID(format)<<1
+}
+
+const lastUnnamedFormat wire.Version = 5
+
+// Format returns the version that the cluster began in, or 5 if that was any up to 5.
+func (id ID) Format() wire.Version {
+	if id&drawn == 0 || id&1 == 1 {
+		return lastUnnamedFormat
+	}
+	return wire.Version(id & formatBits >> 1)
+}
+
 func (id ID) String() string { return fmt.Sprintf("%016x", uint64(id)) }
 
 // LogValue shows an ID in logs as in status.
@@ -53,6 +75,8 @@ type Env interface {
 	Background(work, done func())
 	// IsNode reports whether a process is one, and not a gateway. The cluster's file may not list it.
 	IsNode(id topology.NodeID) bool
+	// Reads returns the newest format that a node is known to read.
+	Reads(id topology.NodeID) wire.Version
 	// Founded reports that the process has come by an ID.
 	Founded()
 }
@@ -86,7 +110,7 @@ type Member struct {
 	id         atomic.Uint64 // Saved.ID
 	unfinished atomic.Bool   // Saved.Unfinished
 	saving     bool
-	called     ID     // what the last roll call that it answered would found
+	called     uint64 // the nonce of the last roll call that it answered
 	ticket     uint64 // what this run of the founder gives to orders
 	started    time.Duration
 	askAt      time.Duration
@@ -161,7 +185,7 @@ func (m *Member) onQuery(from topology.NodeID, q *Query) {
 	if m.saving || m.ID() == 0 && !m.Unfounded() {
 		return // it may be about to have one, which the founder must not miss
 	}
-	a := &Answer{Record: m.Saved, Nonce: q.Nonce, Added: m.added, Unused: m.Saved == Record{m.called, true}}
+	a := &Answer{Record: m.Saved, Nonce: q.Nonce, Added: m.added, Unused: m.Saved == Record{NewID(m.called, m.ID().Format()), true}}
 	if q.Order {
 		if m.ticket == 0 {
 			m.ticket = m.env.Random() | 1
@@ -170,7 +194,7 @@ func (m *Member) onQuery(from topology.NodeID, q *Query) {
 	} else if q.Nonce != 0 && m.ID() == 0 && m.HasData {
 		a.Awaited = ownRecord
 	} else if q.Nonce != 0 && m.ID() == 0 {
-		m.called = drawnAt(q.Nonce)
+		m.called = q.Nonce
 	}
 	m.send(from, a)
 }

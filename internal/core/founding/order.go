@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/homestead-db/homestead/internal/base/topology"
+	"github.com/homestead-db/homestead/internal/base/wire"
 	"github.com/homestead-db/homestead/internal/core/call"
 )
 
@@ -198,14 +199,20 @@ func (m *Member) onRollAnswer(from topology.NodeID, a *Answer) {
 		t.holder = cmp.Or(t.holder, from)
 	}
 	if t.answered[from] = true; len(t.answered) == len(m.nodes) && !m.outdated && t.holder == 0 {
-		id := drawnAt(t.nonce)
+		id := NewID(t.nonce, m.readByAll())
 		m.logger.Warn("founding the cluster, on an operator's order", "founding", id)
 		m.keep(Record{ID: id, Unfinished: true})
 	}
 }
 
-// drawnAt returns the ID that a roll call ends in.
-func drawnAt(nonce uint64) ID { return ID(nonce | 1<<63) }
+// readByAll returns the newest format that all the nodes on the roll read.
+func (m *Member) readByAll() wire.Version {
+	format := wire.Newest
+	for _, n := range m.nodes[1:] {
+		format = min(format, m.env.Reads(n.ID))
+	}
+	return format
+}
 
 // gone reports whether a node has left the cluster's description, which has then no address for it.
 func gone(n topology.Node) bool { return n.PeerAddr == "" }

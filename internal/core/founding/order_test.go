@@ -20,10 +20,11 @@ const gateway = 100
 
 // A room has the members that run, and carries their messages in a tick.
 type room struct {
-	now     time.Duration
-	members map[topology.NodeID]*Member
-	due     []func()
-	deaf    bool // the founder, to the gateway
+	now      time.Duration
+	members  map[topology.NodeID]*Member
+	due      []func()
+	deaf     bool            // the founder, to the gateway
+	outdated topology.NodeID // runs the previous release
 }
 
 type seat struct {
@@ -34,8 +35,14 @@ type seat struct {
 func (s seat) Now() time.Duration             { return s.now }
 func (s seat) Random() uint64                 { return uint64(s.now) }
 func (s seat) IsNode(id topology.NodeID) bool { return id < gateway }
-func (s seat) Founded()                       {}
-func (s seat) Background(work, done func())   { s.due = append(s.due, work, done) }
+func (s seat) Reads(id topology.NodeID) wire.Version {
+	if id == s.outdated {
+		return wire.Oldest
+	}
+	return wire.Newest
+}
+func (s seat) Founded()                     {}
+func (s seat) Background(work, done func()) { s.due = append(s.due, work, done) }
 
 func (s seat) Submit(c *call.Call) {
 	c.Result = call.Begun.Result()
@@ -233,5 +240,20 @@ func TestNoFoundingWhileOnlyAnotherFileHasANodeBack(t *testing.T) {
 	r := newRoom(old, file(1), old)
 	if _, err := r.found(func() {}); err == nil || !strings.Contains(err.Error(), "latest topology.toml") || r.members[1].ID() != 0 {
 		t.Errorf("the order led to founding %v, and ended with %v", r.members[1].ID(), err)
+	}
+}
+
+func TestAClusterBeginsInTheNewestFormatThatAllItsNodesRead(t *testing.T) {
+	for outdated, want := range map[topology.NodeID]wire.Version{0: wire.Newest, 3: wire.Oldest} {
+		r := newRoom(file(0), file(0), file(0))
+		r.outdated = outdated
+		if _, err := r.found(func() {}); err != nil || r.members[2].ID().Format() != want {
+			t.Errorf("with node %d outdated, it began in format %d (%v)", outdated, r.members[2].ID().Format(), err)
+		}
+	}
+	for _, released := range []ID{Inherited, 1<<63 | 13, 1<<64 - 1} {
+		if released.Format() != 5 {
+			t.Errorf("%v is taken to have begun in format %d", released, released.Format())
+		}
 	}
 }

@@ -33,6 +33,7 @@ func (h *Host) tickDirectory(now time.Duration) {
 		}
 	}
 	h.directory.Tick()
+	h.saveFormat()
 }
 
 func (h *Host) placement(region topology.Region, shard topology.Shard) *directory.Placement {

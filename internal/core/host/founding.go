@@ -49,7 +49,15 @@ func (e foundingEnv) IsNode(id topology.NodeID) bool {
 	return id < cmp.Or(e.host.cfg.FirstGateway, transport.FirstGatewayID)
 }
 
+func (e foundingEnv) Reads(id topology.NodeID) wire.Version {
+	if reads := e.host.cfg.PeerReads; reads != nil {
+		return reads(id, transport.Control)
+	}
+	return wire.Newest
+}
+
 func (e foundingEnv) Founded() {
+	e.host.format.Raise(e.host.founding.ID().Format())
 	e.host.exclusively(func() {
 		if err := e.host.openCells(); err != nil {
 			e.Fail(err)

@@ -83,6 +83,10 @@ type Config struct {
 	SavedDirectory  []byte
 	SaveDirectory   func([]byte)
 	LostAfter       time.Duration
+	// SavedFormat is what was last given to SaveFormat, which may be nil. That is called in
+	// the background, once the format has risen further.
+	SavedFormat wire.Version
+	SaveFormat  func(wire.Version)
 	// PeerReads returns the newest version that a peer reads, and may be nil if all
 	// are of this release. Any goroutine may call it.
 	PeerReads func(topology.NodeID, transport.Class) wire.Version
@@ -121,6 +125,7 @@ type Host struct {
 // New opens a host.
 func New(cfg Config) (*Host, error) {
 	h := &Host{cfg: cfg, env: cfg.Env, byShard: make([]atomic.Pointer[cell.Cell], cfg.Cluster.Shards)}
+	h.format.Raise(max(cfg.SavedFormat, cfg.Founding.Saved.ID.Format()))
 	h.clock = clock.New(cfg.Self.Region, cfg.Env, cfg.Logger)
 	h.links = flow.NewLinks(cfg.Cluster, cfg.Self.Region, cfg.Limits.ChunkBytes, cfg.Limits.BatchBytes)
 	h.round = newRound(cfg.Cluster, cfg.Self.Region)

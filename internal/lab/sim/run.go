@@ -55,6 +55,9 @@ func Run(seed uint64, trace Trace) Result {
 	if seed%toilEvery == 0 {
 		w.toil = newToil(seed)
 	}
+	if seed%upgradeEvery == 0 {
+		w.foundOutdated(w.between(0, upgradeSpan))
+	}
 	w.tracef(nil, "seed %d: %+v", seed, w.layout)
 	err := w.attempt(func() {
 		script(w)

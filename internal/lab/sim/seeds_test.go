@@ -67,6 +67,7 @@ var rareEvents = []string{
 	"a deadline was checked",
 	"fault: two regions are emptied",
 	"fault: orderly stop in a rush",
+	"the format has risen",
 	"write aborted",
 	"write unknown",
 }

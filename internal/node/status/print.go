@@ -105,5 +105,9 @@ func (c Cluster) troubles() (lines []string) {
 	if len(versions) > 1 {
 		lines = append(lines, "Nodes run different versions: "+strings.Join(slices.Sorted(maps.Keys(versions)), ", "))
 	}
+	if c.FinishUpgradeAt != "" {
+		lines = append(lines, "Every node is upgraded, but new features are off, so that you can still go back. To turn them on for good:",
+			"    homestead finish-upgrade --addr "+c.FinishUpgradeAt)
+	}
 	return lines
 }

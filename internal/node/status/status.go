@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/homestead-db/homestead/internal/base/topology"
+	"github.com/homestead-db/homestead/internal/base/wire"
 	"github.com/homestead-db/homestead/internal/core/cell"
 	"github.com/homestead-db/homestead/internal/core/clock"
 	"github.com/homestead-db/homestead/internal/core/receiver"
@@ -33,6 +34,9 @@ type Node struct {
 	Node    string `json:"node"`
 	Region  string `json:"region"`
 	Version string `json:"version"`
+	// Format is the version that it writes in, and Reads the newest that it knows.
+	Format wire.Version `json:"format,omitempty"`
+	Reads  wire.Version `json:"reads_format,omitempty"`
 	// Founding is the ID of the one that its data is of, if it knows any.
 	Founding string `json:"founding,omitempty"`
 	// Ready is true if the process is waiting for nothing.
@@ -68,6 +72,8 @@ type Cluster struct {
 	Full []string `json:"full,omitempty"`
 	// Foundings lists the nodes of each, if their data is of more than one.
 	Foundings map[string][]string `json:"foundings,omitempty"`
+	// FinishUpgradeAt is a node's address, if all have been upgraded and the order to finish is due.
+	FinishUpgradeAt string `json:"finish_upgrade_at,omitempty"`
 }
 
 // Region describes a region's nodes and cells.
@@ -123,6 +129,10 @@ func Summarize(roster Roster, answers []Answer) Cluster {
 		c.Regions = append(c.Regions, region)
 		c.Lanes = append(c.Lanes, summarizeLane(name, roster, answers))
 		c.Healthy = c.Healthy && region.ReadyNodes == len(region.Nodes) && region.LedCells == roster.Shards && len(region.ShortCells) == 0
+	}
+	notDue := func(a Answer) bool { return a.Status.Founding == "" || a.Status.Reads <= a.Status.Format }
+	if len(answers) > 0 && !slices.ContainsFunc(answers, notDue) {
+		c.FinishUpgradeAt = roster.Nodes[0].Addr
 	}
 	return c
 }

@@ -7,7 +7,7 @@ import (
 )
 
 // Flags describe a command to the server.
-type Flags uint16
+type Flags uint32
 
 // The flags of a command.
 const (
@@ -33,6 +33,8 @@ const (
 	Guard
 	// Returns marks a write whose reply has stored data.
 	Returns
+	// Format6 marks a command that v0.6.0 cannot run, so that it is refused until the upgrade is finished.
+	Format6
 )
 
 // A Spec describes one command.

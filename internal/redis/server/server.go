@@ -25,6 +25,7 @@ import (
 
 	"github.com/homestead-db/homestead/internal/base/budget"
 	"github.com/homestead-db/homestead/internal/base/topology"
+	"github.com/homestead-db/homestead/internal/base/wire"
 	"github.com/homestead-db/homestead/internal/core/call"
 	"github.com/homestead-db/homestead/internal/redis/session"
 	"github.com/homestead-db/homestead/internal/sys/fiber"
@@ -71,6 +72,8 @@ type Options struct {
 	Scratch *Scratch
 	// Closed, unless empty, is the error with which all but operators are turned away.
 	Closed string
+	// Format, unless nil, returns the version that the cluster writes in.
+	Format func() wire.Version
 	// TokenKey signs session tokens. The whole cluster shares it.
 	TokenKey []byte
 	// Users may connect. If there are none, anyone may do anything.

@@ -1,0 +1,48 @@
+package sim
+
+import (
+	"time"
+
+	"github.com/homestead-db/homestead/internal/base/topology"
+	"github.com/homestead-db/homestead/internal/base/wire"
+	"github.com/homestead-db/homestead/internal/transport"
+)
+
+const (
+	upgradeEvery = 5
+	// upgradeSpan outlasts most runs, so that some meet all their faults in the previous format.
+	upgradeSpan     = 20 * second
+	upgradeInterval = 500 * millisecond
+)
+
+// foundOutdated has the cluster begin in the previous release's format. An operator finishes
+// the upgrade after a while, whatever faults are under way by then.
+func (w *world) foundOutdated(after time.Duration) {
+	w.outdated = true
+	w.after(after, w.finishUpgrade)
+}
+
+func (w *world) peerReads(topology.NodeID, transport.Class) wire.Version {
+	if w.outdated {
+		return wire.Oldest
+	}
+	return wire.Newest
+}
+
+// finishUpgrade repeats the order until the format has risen.
+func (w *world) finishUpgrade() {
+	for _, p := range w.processes {
+		if p.life != nil && p.life.host.Format() == wire.Newest {
+			w.expect(!w.outdated, "%s writes a format that was not ordered", p.node.Name)
+			w.cover("the format has risen")
+			return
+		}
+	}
+	w.outdated = false
+	if via := pick(w.random, w.nodes()...); !via.silent() {
+		w.tracef(via, "operator: finish-upgrade")
+		l := via.life
+		l.do(func() { l.Post(func() { l.host.Directory().FinishUpgrade(func(error) {}) }) })
+	}
+	w.after(upgradeInterval, w.finishUpgrade)
+}
