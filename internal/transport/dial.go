@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"slices"
 	"time"
 
 	"github.com/homestead-db/homestead/internal/base/topology"
@@ -99,22 +100,29 @@ func (ch *channel) dialFailed(err error) {
 	}
 }
 
-// connect opens a TCP connection. The kernel repeats a lost SYN only after a
-// second, so further attempts start meanwhile, and the first outcome counts.
+// connect opens a TCP connection to any of a host's addresses. The kernel repeats a lost SYN
+// only after a second, so further attempts start meanwhile, and take the addresses in turn.
 func (t *Transport) connect(address string) (net.Conn, error) {
 	type outcome struct {
 		conn net.Conn
 		err  error
+		at   string
 	}
 	ctx, cancel := context.WithTimeout(t.ctx, connectTimeout)
 	defer cancel()
+	candidates, err := t.options.Resolver.Resolve(ctx, address)
+	if err != nil {
+		return nil, err
+	}
 	outcomes, decided := make(chan outcome), make(chan struct{})
 	defer close(decided)
 	for {
+		next := candidates[0]
+		candidates = append(candidates[1:], next)
 		t.workers.Go(func() {
-			conn, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+			conn, err := new(net.Dialer).DialContext(ctx, "tcp", next)
 			select {
-			case outcomes <- outcome{conn, err}:
+			case outcomes <- outcome{conn, err, next}:
 			case <-decided:
 				if err == nil {
 					_ = conn.Close()
@@ -122,8 +130,11 @@ func (t *Transport) connect(address string) (net.Conn, error) {
 			}
 		})
 		select {
-		case first := <-outcomes:
-			return first.conn, first.err
+		case o := <-outcomes:
+			candidates = slices.DeleteFunc(candidates, func(c string) bool { return c == o.at })
+			if o.err == nil || len(candidates) == 0 {
+				return o.conn, o.err
+			}
 		case <-time.After(maxRedialPause):
 		}
 	}

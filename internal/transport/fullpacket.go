@@ -65,7 +65,9 @@ func (ch *channel) sendPadding() {
 }
 
 func (c *connection) onPadding(frame []byte) {
-	if len(frame) > 0 && frame[0] == wantsReturn {
+	if len(frame) == 1 && frame[0] == wantsReturn { // a ping
+		c.signal(0)
+	} else if len(frame) > 0 && frame[0] == wantsReturn {
 		c.channel.mu.Lock()
 		defer c.channel.mu.Unlock()
 		c.pad(0)
@@ -75,8 +77,12 @@ func (c *connection) onPadding(frame []byte) {
 // pad sends a full packet. The caller holds the channel's mu.
 func (c *connection) pad(first byte) {
 	if c.path == nil { // an emulated one has no packets
-		f := outgoing{frame: append([]byte{first}, c.padding()...), kept: true} // so the connection's loop writes it
-		f.length, f.sequence = uint32(len(f.frame)), paddingSequence
-		c.enqueue(&f)
+		c.enqueuePadding(append([]byte{first}, c.padding()...))
 	}
+}
+
+func (c *connection) enqueuePadding(frame []byte) {
+	f := outgoing{frame: frame, kept: true} // so the connection's loop writes it
+	f.length, f.sequence = uint32(len(frame)), paddingSequence
+	c.enqueue(&f)
 }

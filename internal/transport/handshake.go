@@ -236,11 +236,13 @@ func (t *Transport) handshake(raw net.Conn, accepted bool, greet func(*connectio
 	keep := context.AfterFunc(ctx, func() { _ = raw.Close() })
 
 	s := poll.NewSocket(raw)
-	c := &connection{socket: s, stream: s, accepted: accepted, opened: poll.Now()}
+	c := &connection{socket: s, accepted: accepted, opened: poll.Now()}
+	plain := watchedSocket{s, &c.watch}
+	c.stream = plain
 	if config := t.options.TLS; config != nil && accepted {
-		c.stream = tls.Server(s, config)
+		c.stream = tls.Server(plain, config)
 	} else if config != nil {
-		c.stream = tls.Client(s, config)
+		c.stream = tls.Client(plain, config)
 	}
 	ch, err := greet(c)
 	if ctx.Err() != nil {

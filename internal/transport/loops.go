@@ -22,7 +22,25 @@ func OnMainLoop(from topology.NodeID, class Class) bool {
 // A loop serves connections, which share its buffer.
 type loop struct {
 	*poll.Loop
-	buffer [readBufferBytes]byte
+	buffer      [readBufferBytes]byte
+	connections map[*connection]struct{} // that are watched for silence
+	ticker      *poll.Timer
+}
+
+func newLoop(reactor *poll.Loop) *loop {
+	l := &loop{Loop: reactor, connections: map[*connection]struct{}{}}
+	l.ticker = reactor.NewTimer(func() {
+		if l.tick(); len(l.connections) > 0 {
+			l.ticker.Set(poll.Now() + tickInterval())
+		}
+	})
+	return l
+}
+
+func (l *loop) watch(c *connection) {
+	if l.connections[c] = struct{}{}; len(l.connections) == 1 {
+		l.ticker.Set(poll.Now() + tickInterval())
+	}
 }
 
 // loops are a transport's. Those at the side are started when they are first needed.
@@ -53,7 +71,7 @@ func (ls *loops) of(key channelKey) (*loop, error) {
 			return nil, err
 		}
 		go reactor.Run(nil)
-		ls.side[key] = &loop{Loop: reactor}
+		ls.side[key] = newLoop(reactor)
 	}
 	return ls.side[key], nil
 }

@@ -99,7 +99,7 @@ func TestARestoredNodeIsRefusedAtTheAddressesInItsBackup(t *testing.T) {
 	if holder := original.registry.holder(1); holder.Instance != 0 {
 		t.Errorf("the restored node has taken its name, as %v", holder)
 	}
-	if rival := restored.probe(2, original.address()); rival.Instance != 0 {
+	if rival, _ := restored.probe(2, original.address()); rival.Instance != 0 {
 		t.Errorf("the original counts as a rival, %v", rival.Identity)
 	}
 

@@ -139,6 +139,9 @@ func (t *Transport) guards(peer *hello) bool {
 
 // vet makes a connection's peer the holder of its name, or says why it cannot be.
 func (t *Transport) vet(c *connection) error {
+	if node, ok := t.options.Lookup(c.peer.From); ok {
+		t.options.Resolver.Alive(node.PeerAddr) // first, as a rival is sought where its name leads now
+	}
 	if err := t.vetResidence(&c.peer); err != nil {
 		return err
 	}
@@ -190,7 +193,7 @@ func (t *Transport) findRival(claimant *hello, addresses []string, harmless []In
 	rivals, timeout := make(chan string, len(addresses)), time.After(probeTimeout)
 	for _, address := range addresses {
 		t.workers.Go(func() {
-			rival := t.probe(claimant.From, address)
+			rival, _ := t.probe(claimant.From, address) // one that does not answer is none
 			if i := rival.Instance; i == 0 || i == claimant.Instance || slices.Contains(harmless, i) || t.succeeds(claimant, &rival) {
 				address = ""
 			}
@@ -210,23 +213,22 @@ func (t *Transport) findRival(claimant *hello, addresses []string, harmless []In
 	return "", false
 }
 
-// probe returns the hello of whoever answers to a name at an address, if anyone does.
-func (t *Transport) probe(id topology.NodeID, address string) (answer hello) {
-	if address == "" {
-		return answer
+// probe returns the hello of whoever answers to a name at an address, or else an empty one.
+func (t *Transport) probe(id topology.NodeID, address string) (answer hello, err error) {
+	raw, err := t.connect(address)
+	if err != nil {
+		return answer, err
 	}
-	if raw, err := t.connect(address); err == nil {
-		_ = t.handshake(raw, false, func(c *connection) (*channel, error) {
-			question := t.greeting(id)
-			question.Probe = true
-			err := t.ask(c, question, address)
-			if err == nil {
-				answer = c.peer
-			}
-			return nil, err
-		})
-	}
-	return answer
+	err = t.handshake(raw, false, func(c *connection) (*channel, error) {
+		question := t.greeting(id)
+		question.Probe = true
+		err := t.ask(c, question, address)
+		if err == nil {
+			answer = c.peer
+		}
+		return nil, err
+	})
+	return answer, err
 }
 
 // transfer passes a name on, and cuts its last holder off.

@@ -22,10 +22,13 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/singleflight"
+
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/base/wire"
 	"github.com/homestead-db/homestead/internal/sys/openfiles"
 	"github.com/homestead-db/homestead/internal/sys/poll"
+	"github.com/homestead-db/homestead/internal/transport/resolver"
 )
 
 // Class is a kind of traffic. Classes have separate connections, queues and limits,
@@ -114,6 +117,8 @@ type Options struct {
 	Listener net.Listener
 	// Lookup finds a node to dial. Any goroutine may call it.
 	Lookup func(topology.NodeID) (topology.Node, bool)
+	// Resolver looks up host names. If it is nil, the transport has one of its own.
+	Resolver *resolver.Resolver
 	// Announced returns another address at which a node may be, if any. It may be nil, and any goroutine may call it.
 	Announced func(topology.NodeID) string
 	// MayDial says whether to use such an address for more than a probe. It may be nil, and any goroutine may call it.
@@ -152,7 +157,8 @@ type Transport struct {
 	endpoint *endpoint // or nil
 	registry registry
 	loops    loops
-	doubts   chan struct{} // see doubtPaths
+	doubts   chan struct{}      // see doubtPaths
+	probes   singleflight.Group // see confirm
 
 	mu       sync.RWMutex
 	channels map[channelKey]*channel
@@ -167,15 +173,22 @@ type Transport struct {
 	refusal                       atomic.Pointer[refusal]
 }
 
-// New starts a transport.
-func New(o Options) *Transport {
+func (o *Options) setDefaults() {
 	if o.Logger == nil {
 		o.Logger = slog.New(slog.DiscardHandler)
 	}
+	if o.Resolver == nil {
+		o.Resolver = resolver.New(net.DefaultResolver.LookupHost)
+	}
+}
+
+// New starts a transport.
+func New(o Options) *Transport {
+	o.setDefaults()
 	t := &Transport{options: o, channels: map[channelKey]*channel{}, doubts: make(chan struct{}, 1)}
 	t.ctx, t.cancel = context.WithCancel(context.Background())
 	t.registry.init(&o)
-	t.loops.main, t.loops.side = &loop{Loop: o.Loop}, map[channelKey]*loop{}
+	t.loops.main, t.loops.side = newLoop(o.Loop), map[channelKey]*loop{}
 	if o.Listener != nil {
 		var err error
 		if t.endpoint, err = t.listenForDatagrams(); err != nil {

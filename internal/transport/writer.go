@@ -162,6 +162,13 @@ func (w *writer) discard() {
 	}
 }
 
+// isIdle reports whether the kernel has taken all that was sent.
+func (w *writer) isIdle() bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return !w.writing
+}
+
 // endTurn gives up the turn and reports true, unless frames are waiting.
 func (w *writer) endTurn() bool {
 	w.mu.Lock()
