@@ -49,6 +49,12 @@ Copy each to its host, and start it there, as in:
 If the cluster is new, then give it the order "homestead found", once.
 Keep %[2]s, and keep it private: it holds the cluster's secrets.
 `, len(generated.Members), out, filepath.Join(out, generated.Members[0], config.FileName))
+			if err == nil && generated.LacksClusterPorts {
+				_, err = fmt.Fprintf(cmd.OutOrStdout(), `
+The nodes have no cluster ports, so each cluster client sends all its requests through one node.
+To change that, let clients reach the port %d above each node's own, and set cluster_ports = true.
+`, config.ClusterPortOffset)
+			}
 			if err == nil && len(generated.Removed) > 0 {
 				_, err = fmt.Fprintf(cmd.OutOrStdout(), `
 Revoked the certificates of: %s.

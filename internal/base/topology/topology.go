@@ -41,6 +41,8 @@ type Node struct {
 	Zone       string // failure zone within the region; may be empty
 	ClientAddr string // host:port that Redis clients dial
 	PeerAddr   string // host:port that other nodes and gateways dial
+	// ClusterAddr is the host:port that slot maps name, for clients that route by slot. It may be empty.
+	ClusterAddr string
 }
 
 // Cluster describes a cluster as it was founded. It is immutable.

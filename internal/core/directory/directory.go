@@ -11,6 +11,7 @@
 // record, and a table of who leads and who is down in its own (table.go). Both
 // spread by gossip among a fixed number of peers (gossip.go).
 //
+// From those it works out where clients should send each shard's requests (layout.go).
 // The records also settle which format the cluster writes in (format.go).
 //
 // A Directory is a state machine without goroutines.
@@ -77,6 +78,7 @@ type Directory struct {
 	gossip     gossip
 	amendments []*amendment // the first is under way
 	manager    manager
+	layouts    layouts
 }
 
 // New returns a directory with the saved records, or else the founding ones.
@@ -99,6 +101,7 @@ func New(cfg Config) *Directory {
 	d.publish()
 	d.raiseFormat()
 	d.gossip.partners, d.gossip.fetchAt = make([]watch, len(d.records)), make([]time.Duration, len(d.records))
+	d.tickLayout(0)
 	return d
 }
 
@@ -108,6 +111,7 @@ func (d *Directory) Tick() {
 	d.tickGossip(now)
 	d.tickManager(now)
 	d.tickAmendments(now)
+	d.tickLayout(now)
 	d.tickDetours()
 	if len(d.Saved) == 0 && d.Save != nil {
 		// Once, at the first start. The founding records have the nodes' addresses, which a later file may not.

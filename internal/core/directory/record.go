@@ -18,6 +18,9 @@ import (
 // maxNodes bounds a region's nodes, and so the size of its record.
 const maxNodes = 4096
 
+// clusterPortsSince is the first format whose records have the nodes' cluster ports.
+const clusterPortsSince wire.Version = 6
+
 // A Record is one version of one region's directory. Once shared it is immutable.
 type Record struct {
 	Region topology.Region
@@ -101,6 +104,9 @@ func (r *Record) Code(c *wire.Codec) {
 		c.String(&n.PeerAddr)
 		c.Bool(&n.Active)
 		codeVersion(c, &n.Reads)
+		if c.Since(clusterPortsSince) {
+			c.String(&n.ClusterAddr)
+		}
 		c.Require(n.Region == r.Region)
 	})
 	wire.Slice(c, &r.Cells, topology.Slots, func(p *Placement, c *wire.Codec) {

@@ -38,6 +38,8 @@ type Options struct {
 	Shards   int // twice Nodes by default
 	// MemoryBytes is each node's memory setting. By default they share a quarter of the machine's.
 	MemoryBytes int64
+	// NoClusterPorts leaves those out, as the files of v0.6.0 do.
+	NoClusterPorts bool
 	// Workload gives the regions and the network between them.
 	Workload *workload.Workload
 	Binary   string    // runs the nodes; this program by default

@@ -39,6 +39,7 @@ func layOut(o Options) (*Manifest, error) {
 		}
 	}
 	m.MemoryBytes = cmp.Or(o.MemoryBytes, m.MemoryBytes)
+	m.NoClusterPorts = m.NoClusterPorts || o.NoClusterPorts
 	if w := o.Workload; w != nil {
 		m.RTTMillis, m.LossPercent, m.JitterMillis, m.Hardware = w.RTTMillis, w.LossPercent, w.JitterMillis, w.Hardware
 	}
@@ -100,7 +101,7 @@ func (m *Manifest) writeConfiguration(dir string) error {
 		if err != nil {
 			return err
 		}
-		node := topology.Node{ID: topology.NodeID(i + 1), Name: n.Name, Region: region, ClientAddr: n.Addr, PeerAddr: n.Peer}
+		node := topology.Node{ID: topology.NodeID(i + 1), Name: n.Name, Region: region, ClientAddr: n.Addr, PeerAddr: n.Peer, ClusterAddr: n.ClusterAddr}
 		if n.Added {
 			cluster.Newcomers = append(cluster.Newcomers, node)
 		} else {

@@ -36,9 +36,10 @@ type Manifest struct {
 	LossPercent  float64     `json:"loss_percent"`
 	JitterMillis float64     `json:"jitter_ms"`
 	workload.Hardware
-	MemoryBytes int64             `json:"memory_bytes,omitempty"` // of each node, unless it is the default
-	Nodes       []ManifestNode    `json:"nodes"`
-	Gateways    []ManifestGateway `json:"gateways"`
+	MemoryBytes    int64             `json:"memory_bytes,omitempty"` // of each node, unless it is the default
+	NoClusterPorts bool              `json:"no_cluster_ports,omitempty"`
+	Nodes          []ManifestNode    `json:"nodes"`
+	Gateways       []ManifestGateway `json:"gateways"`
 }
 
 // ManifestNode describes a node.
@@ -46,6 +47,8 @@ type ManifestNode struct {
 	Name   string `json:"name"`
 	Region string `json:"region"`
 	Addr   string `json:"addr"` // for clients
+	// ClusterAddr is what slot maps name, unless the cluster has no such ports.
+	ClusterAddr string `json:"cluster_addr,omitempty"`
 	// PID is that of the node's latest process, even if it has stopped. It is
 	// never reset to 0, which kill(2) would take for the caller's own group.
 	PID    int    `json:"pid"`

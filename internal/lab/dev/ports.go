@@ -8,6 +8,8 @@ import (
 	"os"
 	"syscall"
 	"time"
+
+	"github.com/homestead-db/homestead/internal/node/config"
 )
 
 var loopback = netip.AddrFrom4([4]byte{127, 0, 0, 1})
@@ -32,12 +34,18 @@ func ReservePort() (address string, release func(), err error) {
 }
 
 // assign gives every node and gateway its addresses. With a base port, nodes'
-// client ports count up from it. Others stay as they were, if they are free.
+// client ports count up from it, and cluster ports are where init would put them, if those
+// are free. Others stay as they were, if they are free.
 func (r *reservation) assign(m *Manifest, basePort int) error {
 	var flexible []*string
 	for i := range m.Nodes {
 		n := &m.Nodes[i]
 		flexible = append(flexible, &n.Peer, &n.HTTP)
+		if m.NoClusterPorts {
+			n.ClusterAddr = ""
+		} else if flexible = append(flexible, &n.ClusterAddr); basePort != 0 {
+			n.ClusterAddr = fmt.Sprintf("%s:%d", loopback, basePort+i+config.ClusterPortOffset)
+		}
 		if basePort == 0 {
 			flexible = append(flexible, &n.Addr)
 			continue

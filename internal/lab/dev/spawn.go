@@ -26,7 +26,11 @@ func (c *Cluster) spawnNodes(regions []string) error {
 	}
 	for i := range m.Nodes[known:] {
 		n := &m.Nodes[known+i]
-		for _, address := range []*string{&n.Addr, &n.Peer, &n.HTTP} {
+		addresses := []*string{&n.Addr, &n.Peer, &n.HTTP}
+		if !m.NoClusterPorts {
+			addresses = append(addresses, &n.ClusterAddr)
+		}
+		for _, address := range addresses {
 			reserved, err := c.ports.reserve(0)
 			if err != nil {
 				return err

@@ -35,6 +35,8 @@ type nodeEntry struct {
 	Zone       string          `toml:"zone,omitempty"`
 	ClientAddr string          `toml:"client_address,omitempty"`
 	PeerAddr   string          `toml:"peer_address,omitempty"`
+	// ClusterAddr is optional, and unknown to releases up to v0.6.0.
+	ClusterAddr string `toml:"cluster_address,omitempty"`
 	// Newcomer marks a node that is not one of the founders.
 	Newcomer bool `toml:"newcomer,omitempty"`
 	// Gone marks a node that has left. Its id is never used again, and a founder
@@ -78,7 +80,7 @@ func newClusterFile(c *topology.Cluster) *clusterFile {
 	for i, n := range slices.Concat(c.Nodes, c.Newcomers) {
 		f.Nodes = append(f.Nodes, nodeEntry{
 			ID: n.ID, Name: n.Name, Region: c.Regions[n.Region], Zone: n.Zone, ClientAddr: n.ClientAddr, PeerAddr: n.PeerAddr,
-			Newcomer: i >= len(c.Nodes), Gone: n.ClientAddr+n.PeerAddr == "",
+			ClusterAddr: n.ClusterAddr, Newcomer: i >= len(c.Nodes), Gone: n.ClientAddr+n.PeerAddr == "",
 		})
 	}
 	return f
@@ -128,8 +130,12 @@ func (f *clusterFile) cluster() (*topology.Cluster, error) {
 		unique(fmt.Sprintf("node name %q", n.Name))
 		node := topology.Node{ID: n.ID, Name: n.Name, Region: region, Zone: n.Zone}
 		if !n.Gone {
-			node.ClientAddr, node.PeerAddr = n.ClientAddr, n.PeerAddr
-			for _, address := range []string{n.ClientAddr, n.PeerAddr} {
+			node.ClientAddr, node.PeerAddr, node.ClusterAddr = n.ClientAddr, n.PeerAddr, n.ClusterAddr
+			addresses := []string{n.ClientAddr, n.PeerAddr}
+			if n.ClusterAddr != "" {
+				addresses = append(addresses, n.ClusterAddr)
+			}
+			for _, address := range addresses {
 				p.check(fmt.Sprintf("node %q", n.Name), checkDialAddress(address))
 				unique(fmt.Sprintf("address %q", address))
 			}

@@ -2,6 +2,7 @@ package config
 
 import (
 	"cmp"
+	"fmt"
 	"maps"
 	"net"
 	"path"
@@ -18,6 +19,8 @@ const (
 	defaultPort   = 7100
 	defaultDir    = "/var/lib/homestead"
 	shardsPerNode = 4
+	// ClusterPortOffset is how far a node's cluster port is above its client port, unless it is given.
+	ClusterPortOffset = 10_000
 	// firstDerivedID is above the ids that were counted out, to founders or by v0.5.0 and older.
 	firstDerivedID topology.NodeID = 1 << 16
 )
@@ -30,6 +33,8 @@ type description struct {
 	Memory   string `toml:"memory"`
 	KeptLog  string `toml:"kept_log"`
 	HTTPHost string `toml:"http_host"`
+	// ClusterPorts is true by default, unless the cluster has so far had none. Firewalls would not know of them.
+	ClusterPorts *bool `toml:"cluster_ports"`
 
 	Regions []regionDescription `toml:"region"`
 	Users   []user              `toml:"user"`
@@ -42,12 +47,14 @@ type regionDescription struct {
 	Gateways  []member           `toml:"gateways"`
 }
 
-// A member is a node or gateway. It takes three ports, from Port up.
+// A member is a node or gateway. It takes three ports, from Port up. A node may have a cluster port too.
 type member struct {
 	Name string `toml:"name"`
 	Host string `toml:"host"`
 	Port int    `toml:"port"`
 	Zone string `toml:"zone"`
+
+	ClusterPort int `toml:"cluster_port"`
 }
 
 const (
@@ -58,6 +65,14 @@ const (
 
 func (m member) address(host string, port int) string {
 	return net.JoinHostPort(host, strconv.Itoa(cmp.Or(m.Port, defaultPort)+port))
+}
+
+// clusterPort returns that port as address takes it, counted from Port.
+func (m member) clusterPort() int {
+	if m.ClusterPort == 0 {
+		return ClusterPortOffset
+	}
+	return m.ClusterPort - cmp.Or(m.Port, defaultPort)
 }
 
 // listen is where the member binds. It takes every interface, because the
@@ -85,6 +100,9 @@ type plannedProcess struct {
 func (d *description) plan(founded *topology.Cluster) (*plan, error) {
 	var p problems
 	p.require(d.Dir == "" || path.IsAbs(d.Dir), "dir must be an absolute path, not %q", d.Dir)
+	if d.ClusterPorts == nil {
+		d.ClusterPorts = new(founded == nil || hasClusterPorts(founded))
+	}
 	convertUsers(&p, d.Users)
 	d.checkHosts(&p)
 	f := d.clusterFile(&p, founded)
@@ -107,9 +125,13 @@ func (d *description) plan(founded *topology.Cluster) (*plan, error) {
 			}
 			p.require(!names[m.Name], "the name %q is used twice", m.Name)
 			names[m.Name] = true
-			for port := range httpPort + 1 {
+			ports := []int{clientPort, peerPort, httpPort}
+			if file.ClusterListen != "" {
+				ports = append(ports, m.clusterPort())
+			}
+			for _, port := range ports {
 				address := m.address(m.Host, port)
-				p.require(addresses[address] == "", "%q and %q both need %s, since each takes three ports", addresses[address], m.Name, address)
+				p.require(addresses[address] == "", "%q and %q both need %s, since each takes three ports, and a node its cluster port", addresses[address], m.Name, address)
 				addresses[address] = m.Name
 			}
 			result.processes = append(result.processes, plannedProcess{m, file})
@@ -118,11 +140,21 @@ func (d *description) plan(founded *topology.Cluster) (*plan, error) {
 	return result, p.err()
 }
 
+func hasClusterPorts(c *topology.Cluster) bool {
+	return slices.ContainsFunc(slices.Concat(c.Nodes, c.Newcomers), func(n topology.Node) bool { return n.ClusterAddr != "" })
+}
+
 // checkHosts says in the description's own terms what a process would refuse.
 func (d *description) checkHosts(p *problems) {
 	exposed := d.HTTPHost != "" && !isLoopback(d.HTTPHost)
 	for _, region := range d.Regions {
-		for _, m := range slices.Concat(region.Nodes, region.Gateways) {
+		for i, m := range slices.Concat(region.Nodes, region.Gateways) {
+			if i < len(region.Nodes) && *d.ClusterPorts {
+				_, err := splitAddress(m.address(m.Host, m.clusterPort()))
+				p.check(fmt.Sprintf("the cluster_port of %q, which is %d above its port by default", m.Name, ClusterPortOffset), err)
+			} else {
+				p.require(m.ClusterPort == 0, "%q has a cluster_port, which is only for a node, and needs cluster_ports = true", m.Name)
+			}
 			p.check("the host and port of "+strconv.Quote(m.Name), checkDialAddress(m.address(m.Host, clientPort)))
 			exposed = exposed || !isLoopback(m.Host)
 		}
@@ -144,6 +176,9 @@ func (d *description) clusterFile(p *problems, founded *topology.Cluster) *clust
 				ID: topology.NodeID(len(f.Nodes) + 1), Name: m.Name, Region: region.Name, Zone: m.Zone,
 				ClientAddr: m.address(m.Host, clientPort), PeerAddr: m.address(m.Host, peerPort),
 			})
+			if *d.ClusterPorts {
+				f.Nodes[len(f.Nodes)-1].ClusterAddr = m.address(m.Host, m.clusterPort())
+			}
 		}
 	}
 	if founded != nil {
@@ -167,7 +202,7 @@ func (f *clusterFile) keepIdentities(p *problems, founded *topology.Cluster) {
 	f.Regions = founded.Regions
 	known, described := newClusterFile(founded).Nodes, f.Nodes
 	for i := range known {
-		known[i].Gone, known[i].ClientAddr, known[i].PeerAddr = true, "", ""
+		known[i].Gone, known[i].ClientAddr, known[i].PeerAddr, known[i].ClusterAddr = true, "", "", ""
 	}
 	f.Nodes = known
 	for _, n := range described {
@@ -179,7 +214,7 @@ func (f *clusterFile) keepIdentities(p *problems, founded *topology.Cluster) {
 		}
 		old := &f.Nodes[i]
 		p.require(old.Region == n.Region && old.Zone == n.Zone, "node %q cannot change its region or zone", n.Name)
-		old.Gone, old.ClientAddr, old.PeerAddr = false, n.ClientAddr, n.PeerAddr
+		old.Gone, old.ClientAddr, old.PeerAddr, old.ClusterAddr = false, n.ClientAddr, n.PeerAddr, n.ClusterAddr
 	}
 	slices.SortFunc(f.Nodes, func(a, b nodeEntry) int { return cmp.Compare(a.ID, b.ID) })
 }
@@ -231,6 +266,9 @@ func (d *description) processFile(m member, region string, gateway bool) File {
 	} else {
 		f.Node, f.PeerListen = m.Name, m.listen(peerPort)
 		f.Dir, f.Memory, f.KeptLog = path.Join(cmp.Or(d.Dir, defaultDir), m.Name), d.Memory, d.KeptLog
+		if *d.ClusterPorts {
+			f.ClusterListen = m.listen(m.clusterPort())
+		}
 	}
 	if d.usesTLS() {
 		f.ClientTLS, f.PeerTLS = &memberFiles, &mutualTLS{memberFiles, authorityFiles.CertFile}

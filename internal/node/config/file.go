@@ -33,9 +33,10 @@ type File struct {
 	Memory  string `toml:"memory,omitempty"`
 	KeptLog string `toml:"kept_log,omitempty"`
 
-	ClientListen string `toml:"client_listen,omitempty"`
-	PeerListen   string `toml:"peer_listen,omitempty"`
-	HTTPListen   string `toml:"http_listen,omitempty"`
+	ClientListen  string `toml:"client_listen,omitempty"`
+	ClusterListen string `toml:"cluster_listen,omitempty"`
+	PeerListen    string `toml:"peer_listen,omitempty"`
+	HTTPListen    string `toml:"http_listen,omitempty"`
 
 	Gateway   *Gateway   `toml:"gateway,omitempty"`
 	ClientTLS *keyPair   `toml:"client_tls,omitempty"`
@@ -133,11 +134,12 @@ func (f *File) settings(cluster *topology.Cluster) (*Process, error) {
 	var p problems
 	process := &Process{
 		Cluster: cluster, Self: self, Users: convertUsers(&p, f.Users),
-		ClientListen: cmp.Or(f.ClientListen, self.ClientAddr),
-		PeerListen:   cmp.Or(f.PeerListen, self.PeerAddr),
-		HTTPListen:   f.HTTPListen,
-		MemoryBytes:  parseSize(&p, "memory", f.Memory, DefaultMemoryBytes()),
-		LogBytes:     parseSize(&p, "kept_log", f.KeptLog, defaultLogBytes),
+		ClientListen:  cmp.Or(f.ClientListen, self.ClientAddr),
+		ClusterListen: cmp.Or(f.ClusterListen, self.ClusterAddr),
+		PeerListen:    cmp.Or(f.PeerListen, self.PeerAddr),
+		HTTPListen:    f.HTTPListen,
+		MemoryBytes:   parseSize(&p, "memory", f.Memory, DefaultMemoryBytes()),
+		LogBytes:      parseSize(&p, "kept_log", f.KeptLog, defaultLogBytes),
 	}
 	if process.IsGateway() {
 		p.require(f.Dir+f.KeptLog+f.PeerListen == "", "a gateway has no dir, kept_log or peer_listen")
@@ -145,6 +147,8 @@ func (f *File) settings(cluster *topology.Cluster) (*Process, error) {
 		p.require(f.Dir != "", "dir is missing")
 	}
 	f.checkListen(&p, "client_listen", process.ClientListen)
+	p.require(f.ClusterListen == "" || self.ClusterAddr != "", "cluster_listen is only for a node that has a cluster_address in %s", f.ClusterFile)
+	f.checkListen(&p, "cluster_listen", process.ClusterListen)
 	f.checkListen(&p, "peer_listen", process.PeerListen)
 	f.checkListen(&p, "http_listen", process.HTTPListen)
 	return process, p.err()

@@ -35,7 +35,11 @@ func NewClusterID() string { return strings.ToLower(rand.Text()[:16]) }
 
 // Generated names the nodes and gateways that Generate wrote folders for, and those
 // whose certificates it revoked.
-type Generated struct{ Members, Removed []string }
+type Generated struct {
+	Members, Removed []string
+	// LacksClusterPorts says that the nodes have none only because they had none before.
+	LacksClusterPorts bool
+}
 
 // Generate turns a cluster's description into a self-contained folder for each
 // node and gateway, under out. Run again on the same out, it keeps
@@ -50,6 +54,7 @@ func Generate(descriptionPath, out string) (*Generated, error) {
 	if err != nil && !errors.Is(err, os.ErrNotExist) {
 		return nil, err
 	}
+	undecided := d.ClusterPorts == nil
 	plan, err := d.plan(founded)
 	if err != nil {
 		return nil, inFile(descriptionPath, err)
@@ -71,7 +76,7 @@ func Generate(descriptionPath, out string) (*Generated, error) {
 	if err != nil {
 		return nil, fmt.Errorf("the cluster's secrets: %w", err)
 	}
-	result := new(Generated)
+	result := &Generated{LacksClusterPorts: undecided && !hasClusterPorts(plan.cluster)}
 	for _, p := range plan.processes {
 		result.Members = append(result.Members, p.Name)
 	}

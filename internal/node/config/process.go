@@ -19,8 +19,10 @@ type Process struct {
 	Self topology.Node
 
 	ClientListen string
-	PeerListen   string // empty for a gateway
-	HTTPListen   string // empty: no metrics or health endpoints
+	// ClusterListen is empty for a gateway, and for a node without a cluster port.
+	ClusterListen string
+	PeerListen    string // empty for a gateway
+	HTTPListen    string // empty: no metrics or health endpoints
 
 	Dir         string // empty for a gateway
 	MemoryBytes int64  // for all caches

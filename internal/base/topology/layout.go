@@ -1,0 +1,41 @@
+package topology
+
+// A Layout says where a region's clients should send the requests for each shard. It is immutable, and no
+// promise depends on it: any node passes any call on.
+type Layout struct {
+	// Serial counts a process's layouts.
+	Serial uint64
+	// Direct says that all the region's nodes have a cluster port, so that slot maps can name the primaries.
+	Direct bool
+	Shards []ShardLayout
+}
+
+// A ShardLayout is one shard's part of a Layout.
+type ShardLayout struct {
+	// Leader has the port that takes every key. While the cell has no leader, it is some node that is up, if any is.
+	Leader Endpoint
+	// Primary is what slot maps name. It follows the leader after a delay, and has its cluster port.
+	Primary Endpoint
+	Phase   Phase
+	// Turned is the Serial at which the lead left a primary that was still up, if that was recent, and else zero.
+	Turned uint64
+}
+
+// An Endpoint is a port of a node.
+type Endpoint struct {
+	Node NodeID
+	Addr string
+}
+
+// A Phase says how a shard's primary stands to its leader.
+type Phase uint8
+
+// The phases.
+const (
+	// Leaderless means that no leader is known to be up.
+	Leaderless Phase = iota
+	// Turning means that the primary is about to change, or that other nodes may not yet know that it has.
+	Turning
+	// Settled means that the primary leads, and that every node's slot map says so.
+	Settled
+)
