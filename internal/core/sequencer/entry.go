@@ -10,6 +10,8 @@ import (
 	"github.com/homestead-db/homestead/internal/core/lane"
 	"github.com/homestead-db/homestead/internal/core/mobility"
 	"github.com/homestead-db/homestead/internal/redis/command"
+	"github.com/homestead-db/homestead/internal/storage/keycount"
+	"github.com/homestead-db/homestead/internal/storage/store"
 )
 
 const (
@@ -29,6 +31,9 @@ type Payload struct {
 	Handoffs []Handoff
 	// Stays are those that it writes for, if they came by a handoff.
 	Stays []Stay
+	// Keys is how the effects change the number of users' keys, if they are Counted, as they are since format 6.
+	Keys    keycount.Count
+	Counted bool
 }
 
 // A Handoff moves a partition to another lane.
@@ -58,6 +63,26 @@ func (p *Payload) Code(c *wire.Codec) {
 	if c.Since(5) {
 		wire.Slice(c, &p.Stays, math.MaxInt, (*Stay).Code)
 	}
+	if c.Since(6) {
+		codeChange(c, &p.Keys.Keys)
+		codeChange(c, &p.Keys.Expiring)
+		p.Counted = true
+	}
+}
+
+// codeChange takes a byte for a small number of either sign.
+func codeChange(c *wire.Codec, n *int64) {
+	zigzag := uint64(*n<<1 ^ *n>>63)
+	wire.Int(c, &zigzag)
+	*n = int64(zigzag>>1) ^ -int64(zigzag&1)
+}
+
+// Apply carries out the effects.
+func (p *Payload) Apply(data *store.Bank) error {
+	if p.Counted {
+		return data.ApplyCounted(p.Effects, p.Keys)
+	}
+	return data.Apply(p.Effects)
 }
 
 // An entry is the lane's next, which writes are gathering in.

@@ -15,6 +15,7 @@ import (
 // the entry's either. It may wait for the disk.
 func (p *Payload) DropOrphans(id lane.ID, lanes *lane.State, cluster *topology.Cluster, data *store.Bank) (err error) {
 	var tx store.Tx
+	p.Counted = false
 	// A transaction has one partition, which it names in some key, as every write changes a key's record.
 	p.Effects = store.SelectTransactions(p.Effects, func(slot topology.Slot, space store.Space, key []byte) bool {
 		name, spread := command.Owner(slot, space, key)

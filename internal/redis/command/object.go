@@ -136,6 +136,9 @@ func (o *object) save() {
 		space := o.settle()
 		r.value = o.append(r.value[:0])
 		r.put(space, o.storeKey, r.value)
+		if !o.exists {
+			r.report.Keys.Keys++
+		}
 	}
 }
 
@@ -162,6 +165,7 @@ func (o *object) remove() {
 	o.index(0)
 	if o.exists {
 		o.r.delete(o.space, o.storeKey)
+		o.r.report.Keys.Keys--
 		o.r.freed, o.r.removed = true, append(o.r.removed, KeyHash(o.key))
 	}
 	o.exists, o.changed = false, false
@@ -194,10 +198,12 @@ func (o *object) index(deadline int64) {
 	if o.indexed != 0 {
 		r.key = appendDeadlineKey(r.key[:0], o.indexed, o.key)
 		r.delete(store.Members, r.key)
+		r.report.Keys.Expiring--
 	}
 	if deadline != 0 {
 		r.key = appendDeadlineKey(r.key[:0], deadline, o.key)
 		r.put(store.Members, r.key, nil)
+		r.report.Keys.Expiring++
 	}
 	o.indexed = deadline
 }

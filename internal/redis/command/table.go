@@ -199,6 +199,7 @@ var table = []struct {
 		{"cluster", -2, Connection, noKeys, nil, "subcommand [arg ...]", "Describes the nodes of the caller's region."},
 		{"command", -1, Connection, noKeys, nil, "[subcommand [arg ...]]", "Describes commands."},
 		{"config", -2, Connection, noKeys, nil, "GET parameter [parameter ...]", "Reports the settings that stock tools ask about."},
+		{"dbsize", 1, Connection | ReadOnly, noKeys, nil, "", "Counts the keys of the database, from any node."},
 		{"info", -1, Connection, noKeys, nil, "[section ...]", "Describes the server."},
 		{"time", 1, Connection, noKeys, nil, "", "Returns the server's clock."},
 	}},
@@ -213,7 +214,7 @@ var unsupportedTable = []struct{ what, names string }{
 	{"Bitmaps and HyperLogLog", "bitcount bitfield bitfield_ro bitop bitpos getbit setbit pfadd pfcount pfdebug pfmerge pfselftest"},
 	{"Geospatial indexes", "geoadd geodist geohash geopos georadius georadius_ro georadiusbymember georadiusbymember_ro geosearch geosearchstore"},
 	{"Expiry of hash fields", "hexpire hexpireat hexpiretime hgetex hpersist hpexpire hpexpireat hpexpiretime hpttl hsetex httl"},
-	{"Whole databases", "clusterscan dbsize flushall flushdb keys move randomkey swapdb"},
+	{"Whole databases", "clusterscan flushall flushdb keys move randomkey swapdb"},
 	{"Other data commands", "dump hgetdel lcs migrate msetex object restore restore-asking sort sort_ro"},
 	{"Running a Valkey server", "acl asking bgrewriteaof bgsave commandlog debug failover lastsave latency lolwut memory module monitor psync replconf replicaof role save shutdown slaveof slowlog sync"},
 }

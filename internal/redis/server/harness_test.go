@@ -30,7 +30,8 @@ const testTimeout = 30 * time.Second
 
 // A fakeBackend runs calls for real on one store, when its test lets it.
 type fakeBackend struct {
-	allLead atomic.Bool
+	allLead     atomic.Bool
+	holdsCounts bool
 
 	cluster *topology.Cluster
 
@@ -90,6 +91,11 @@ func (b *fakeBackend) TryRead(c *call.Call) (ok bool) {
 
 func (b *fakeBackend) Submit(c *call.Call) {
 	b.locked(func() {
+		if q, counts := c.Program.CountRequest(); counts && q.InPassing && !b.holdsCounts { // INFO's, which no test awaits
+			c.Reply = append(c.Reply, "*2\r\n:0\r\n:0\r\n"...)
+			go c.Done(c)
+			return
+		}
 		if b.holding {
 			b.held = append(b.held, c)
 			return

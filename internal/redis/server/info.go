@@ -39,6 +39,7 @@ func (c *conn) info(wanted [][]byte) error {
 		}},
 		{"Replication", fields{"role", "master", "connected_slaves", 0}},
 		{"Cluster", fields{"cluster_enabled", 1}},
+		{"Keyspace", nil},
 	}
 	var out []byte
 	for _, section := range sections {
@@ -47,6 +48,12 @@ func (c *conn) info(wanted [][]byte) error {
 		}
 		if len(wanted) > 0 && !slices.ContainsFunc(wanted, selects) {
 			continue
+		}
+		if section.name == "Keyspace" {
+			var err error
+			if section.fields, err = c.keyspaceSection(slices.ContainsFunc(wanted, func(word []byte) bool { return is(word, "keyspace") })); err != nil {
+				return err
+			}
 		}
 		if len(out) > 0 {
 			out = append(out, "\r\n"...)

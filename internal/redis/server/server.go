@@ -107,6 +107,8 @@ type Server struct {
 	started    time.Time
 	streamBase call.Stream
 
+	passingCount passingCount
+
 	pulse      pulse
 	scheduler  *fiber.Scheduler
 	windows    []windows   // by shard

@@ -1,0 +1,40 @@
+package cell
+
+import (
+	"errors"
+	"time"
+
+	"github.com/homestead-db/homestead/internal/redis/command"
+	"github.com/homestead-db/homestead/internal/redis/resp"
+	"github.com/homestead-db/homestead/internal/storage/keycount"
+	"github.com/homestead-db/homestead/internal/storage/store"
+)
+
+// Keys returns the counter of the replica's keys. Any goroutine may call it.
+func (c *Cell) Keys() *keycount.Counter { return c.store().Keys() }
+
+// appendKeyCount answers a request for the number of keys, and has them counted if that is unknown.
+// Any goroutine may call it.
+func (c *Cell) appendKeyCount(reply []byte, q command.CountRequest, now time.Duration) ([]byte, error) {
+	count, known, err := c.Keys().Since(now - q.Waited)
+	switch {
+	case known:
+		return resp.AppendInt(resp.AppendInt(resp.AppendArray(reply, 2), count.Keys), count.Expiring), nil
+	case errors.Is(err, store.ErrDamaged) && c.store().Damage() != nil:
+		return nil, err
+	case !q.InPassing || !errors.Is(err, keycount.ErrTooMany):
+		c.env.Post(func() { c.recountKeys(q.InPassing) })
+	}
+	return resp.AppendArray(reply, 0), nil
+}
+
+func (c *Cell) recountKeys(inPassing bool) {
+	if c.leader == nil || !c.Keys().Begin(c.env.Now()) {
+		return
+	}
+	counter, snapshot := c.Keys(), c.store().Snapshot()
+	c.env.Background(func() {
+		defer snapshot.Close()
+		counter.End(command.CountKeys(snapshot, inPassing))
+	}, func() {})
+}

@@ -1,0 +1,36 @@
+package store
+
+import (
+	"github.com/homestead-db/homestead/internal/base/topology"
+	"github.com/homestead-db/homestead/internal/storage/keycount"
+)
+
+// Keys returns the bank's counter, which any goroutine may use.
+func (sh *Bank) Keys() *keycount.Counter { return &sh.keys }
+
+// ApplyCounted is Apply for effects that are known to change the number of keys by so much.
+func (sh *Bank) ApplyCounted(effects []byte, change keycount.Count) error {
+	err := sh.apply(effects)
+	if err == nil && change != (keycount.Count{}) {
+		sh.keys.Add(change)
+	}
+	return err
+}
+
+// EachKey visits the keys of some space in every slot, from one up to another, until visit returns
+// false. A nil bound is no bound. It reads no history file.
+func (sn *Snapshot) EachKey(space Space, from, to []byte, visit func(slot topology.Slot, key []byte) bool) error {
+	sn.mu.Lock()
+	defer sn.mu.Unlock()
+	b, more, err := newBounds(&sn.memory, space, from, to), true, sn.err
+	b.heads = space == History
+	for slot := sn.bounds.First; slot < sn.bounds.End && more && err == nil; slot++ {
+		v := sn.viewOf(slot)
+		v.base = sn.base
+		err = v.scan(b, nil, &sn.memory, func(r record) bool {
+			more = r.operation() != opPut || visit(slot, r.key())
+			return more
+		})
+	}
+	return err
+}
