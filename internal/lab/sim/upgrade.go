@@ -33,7 +33,9 @@ func (w *world) peerReads(topology.NodeID, transport.Class) wire.Version {
 func (w *world) finishUpgrade() {
 	for _, p := range w.processes {
 		if p.life != nil && p.life.host.Format() == wire.Newest {
-			w.expect(!w.outdated, "%s writes a format that was not ordered", p.node.Name)
+			if w.outdated {
+				w.failf("%s writes a format that was not ordered", p.node.Name)
+			}
 			w.cover("the format has risen")
 			return
 		}
