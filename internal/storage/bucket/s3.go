@@ -1,0 +1,129 @@
+package bucket
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/url"
+	"os"
+	"slices"
+	"strings"
+
+	"github.com/minio/minio-go/v7"
+	"github.com/minio/minio-go/v7/pkg/credentials"
+)
+
+// s3Attempts keeps an outage from hiding in the library's retries, as callers have their own.
+const s3Attempts = 4
+
+type s3 struct {
+	client         minio.Core
+	bucket, prefix string
+}
+
+// openS3 guesses neither the server nor where the keys are, so it dials only what it was told to.
+func openS3(u *url.URL) (Bucket, error) {
+	query, err := url.ParseQuery(u.RawQuery)
+	if err != nil {
+		return nil, fmt.Errorf("the options of an s3:// URL: %w", err)
+	}
+	for option := range query {
+		if !slices.Contains([]string{"endpoint", "region", "credentials"}, option) {
+			return nil, fmt.Errorf("an s3:// URL takes endpoint, region and credentials, and not %q", option)
+		}
+	}
+	endpoint, err := url.Parse(cmp.Or(query.Get("endpoint"), os.Getenv("AWS_ENDPOINT_URL")))
+	if err != nil || endpoint.Scheme != "https" && endpoint.Scheme != "http" || endpoint.Host == "" || strings.Trim(endpoint.Path, "/") != "" {
+		return nil, errors.New("an s3:// URL needs its server, as in s3://bucket/prefix?endpoint=https://s3.us-east-1.amazonaws.com, or else in $AWS_ENDPOINT_URL")
+	}
+	if u.Host == "" {
+		return nil, errors.New("an s3:// URL needs a bucket, as in s3://bucket/prefix")
+	}
+	options := &minio.Options{Secure: endpoint.Scheme == "https", Region: cmp.Or(query.Get("region"), os.Getenv("AWS_REGION")), MaxRetries: s3Attempts}
+	switch source := query.Get("credentials"); source {
+	case "", "env":
+		options.Creds = credentials.NewEnvAWS()
+	case "file":
+		options.Creds = credentials.NewFileAWSCredentials("", "")
+	case "role":
+		options.Creds = credentials.NewIAM("")
+	default:
+		return nil, fmt.Errorf("credentials is %q, and must be env, file or role", source)
+	}
+	client, err := minio.New(endpoint.Host, options)
+	if err != nil {
+		return nil, err
+	}
+	return &s3{minio.Core{Client: client}, u.Host, strings.TrimPrefix(strings.Trim(u.Path, "/")+"/", "/")}, nil
+}
+
+func (s *s3) explain(name string, err error) error {
+	switch code := minio.ToErrorResponse(err).Code; {
+	case err == nil:
+		return nil
+	case code == minio.NoSuchKey:
+		err = ErrNotFound
+	case code == minio.AccessDenied:
+		err = fmt.Errorf("%w (by default the keys come from $AWS_ACCESS_KEY_ID and $AWS_SECRET_ACCESS_KEY)", err)
+	}
+	return fmt.Errorf("s3://%s/%s%s: %w", s.bucket, s.prefix, name, err)
+}
+
+func (s *s3) Put(ctx context.Context, name string, data []byte) error {
+	// The server checks the MD5, which also buckets with object locks insist on.
+	options := minio.PutObjectOptions{DisableMultipart: true, SendContentMd5: true, DisableContentSha256: true}
+	_, err := s.client.Client.PutObject(ctx, s.bucket, s.prefix+name, bytes.NewReader(data), int64(len(data)), options)
+	return s.explain(name, err)
+}
+
+func (s *s3) Get(ctx context.Context, name string) ([]byte, error) {
+	return s.get(ctx, name, minio.GetObjectOptions{})
+}
+
+func (s *s3) GetRange(ctx context.Context, name string, offset, bytes int64) ([]byte, error) {
+	var options minio.GetObjectOptions
+	if err := options.SetRange(offset, offset+bytes-1); err != nil {
+		return nil, s.explain(name, err)
+	}
+	data, err := s.get(ctx, name, options)
+	if err == nil && int64(len(data)) != bytes {
+		return nil, s.explain(name, io.ErrUnexpectedEOF)
+	}
+	return data, err
+}
+
+func (s *s3) get(ctx context.Context, name string, options minio.GetObjectOptions) ([]byte, error) {
+	body, info, _, err := s.client.GetObject(ctx, s.bucket, s.prefix+name, options)
+	if err != nil {
+		return nil, s.explain(name, err)
+	}
+	defer func() { _ = body.Close() }()
+	data := bytes.NewBuffer(make([]byte, 0, min(max(info.Size, 0), 64<<20)+bytes.MinRead))
+	_, err = data.ReadFrom(body)
+	return data.Bytes(), s.explain(name, err)
+}
+
+func (s *s3) List(ctx context.Context, folder, after string) (objects []Object, _ error) {
+	options := minio.ListObjectsOptions{Prefix: s.prefix + folder}
+	if after != "" {
+		options.StartAfter = options.Prefix + after
+	}
+	for o := range s.client.ListObjectsIter(ctx, s.bucket, options) {
+		if o.Err != nil {
+			return nil, s.explain(folder, o.Err)
+		} else if name := strings.TrimPrefix(o.Key, options.Prefix); name > after {
+			objects = append(objects, Object{name, o.Size})
+		}
+	}
+	slices.SortFunc(objects, compareNames) // folders come after each page's objects
+	return objects, ctx.Err()              // a listing that is cancelled just ends
+}
+
+func compareNames(a, b Object) int { return strings.Compare(a.Name, b.Name) }
+
+func (s *s3) Delete(ctx context.Context, name string) error {
+	return s.explain(name, s.client.RemoveObject(ctx, s.bucket, s.prefix+name, minio.RemoveObjectOptions{}))
+}
