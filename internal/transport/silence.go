@@ -6,7 +6,7 @@ package transport
 //  1. If it has sent frames and hears nothing, it sends a ping, which asks for an answer.
 //  2. If that stays unanswered, it probes the peer over a new connection, and keeps the old one.
 //  3. A paused peer stalls the probe too, and is left alone. Otherwise the old connection is
-//     closed, unless it has spoken up meanwhile, and the next frame dials again.
+//     closed, unless it has spoken up meanwhile, and dialled again.
 //
 // A ping can wait for long behind large frames. So an end that receives, and has nothing to
 // send, says that it is there without being asked.
@@ -113,8 +113,11 @@ func (c *connection) endure(s *silence) {
 			c.abandon()
 		}
 	case c.socket.Delivered() > s.pingAt:
+		if s.unanswered++; s.unanswered == 1 && ch.class == Control {
+			ch.transport.doubtPeer(ch.peer)
+		}
 		// A peer whose loop is stuck still answers probes. Each new connection gives it longer.
-		if s.unanswered++; s.unanswered >= int(ch.class.patience()/tickInterval())<<ch.silences && !s.probing.Swap(true) {
+		if s.unanswered >= int(ch.class.patience()/tickInterval())<<ch.silences && !s.probing.Swap(true) {
 			ch.transport.confirm(ch.peer, s)
 		}
 	}
@@ -149,25 +152,32 @@ func (t *Transport) confirm(peer topology.NodeID, s *silence) {
 	})
 }
 
-// abandon closes a silent connection's channel. The others to its peer have probably died with
-// it, so those that are idle are asked now, and not when a write needs them.
+// abandon replaces a silent connection. It dials at once, as that is all that will tell the peer.
 func (c *connection) abandon() {
 	ch, t := c.channel, c.channel.transport
 	t.complain("closing a connection that has gone silent", "peer", ch.peer, "class", ch.class)
 	ch.silences = min(ch.silences+1, maxSilences)
 	c.readErr = errSilent
+	t.doubtPeer(ch.peer)
 	ch.mu.Lock()
-	ch.disconnect()
-	ch.mu.Unlock()
+	defer ch.mu.Unlock()
+	if ch.disconnect(); !ch.closed {
+		ch.startDialling()
+	}
+}
+
+// doubtPeer expects a word on each connection to a peer. They tend to die together, and one
+// that is idle should not be found dead only when a write needs it.
+func (t *Transport) doubtPeer(peer topology.NodeID) {
 	t.mu.RLock()
 	defer t.mu.RUnlock()
 	for class := range classCount {
-		if other := t.channels[channelKey{ch.peer, class}]; other != nil {
-			other.mu.Lock()
-			for _, c := range other.connections {
+		if ch := t.channels[channelKey{peer, class}]; ch != nil {
+			ch.mu.Lock()
+			for _, c := range ch.connections {
 				c.watch.sent.Store(true)
 			}
-			other.mu.Unlock()
+			ch.mu.Unlock()
 		}
 	}
 }

@@ -102,11 +102,11 @@ func TestAConnectionThatAProxyKeepsOpenIsReplaced(t *testing.T) {
 		for i, from := range []topology.NodeID{1, FirstGatewayID} {
 			to := topology.NodeID(2 + i)
 			a, b, proxy := network.start(from), network.start(to), network.proxyFor(to)
-			for _, class := range []Class{Writes, Control} {
+			for _, class := range []Class{Writes, Calls, Control} {
 				a.Send(to, class, []byte("before"))
 				b.next(t)
 			}
-			idle := a.connection(t, to, Writes)
+			idle, theirs := a.connection(t, to, Calls), b.connection(t, from, Calls)
 			proxy.dead.Store(proxy.dials.Load())
 
 			await(t, "a frame to arrive over a new connection, and the idle one to be closed", func() bool {
@@ -114,6 +114,7 @@ func TestAConnectionThatAProxyKeepsOpenIsReplaced(t *testing.T) {
 				a.tick()
 				return len(b.frames) > 0 && idle.isClosed()
 			})
+			await(t, "the peer, which has noticed nothing, to be given a new one", theirs.isClosed)
 		}
 	})
 }
