@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"os"
+	"path/filepath"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -34,7 +35,9 @@ func (n *node) openDisk() {
 		fs = vfs.Default
 	}
 	fs = anchor.Guard(fs, func() { n.anchor.Check() })
-	n.disk = headroom.NewDisk(openfiles.Patient(fs), n.config.Dir, func(err error) { n.logger.Warn("waiting for room on the disk", "error", err) })
+	dir := n.config.Dir
+	folders := headroom.Folders{Node: dir, Store: filepath.Join(dir, storeFolder), Log: filepath.Join(dir, logFolder)}
+	n.disk = headroom.NewDisk(openfiles.Patient(fs), folders, func(err error) { n.logger.Warn("waiting for room on the disk", "error", err) })
 }
 
 // A coordinator looks after the room on a node's disk.
@@ -94,7 +97,7 @@ func (s *coordinator) measure() {
 	case "":
 		s.logger.Info("the disk has ample room again", "free_mib", usage.FreeBytes>>20)
 	default:
-		s.logger.Warn(trouble, "free_mib", usage.FreeBytes>>20, "reserve_mib", usage.ReserveBytes()>>20)
+		s.logger.Warn(trouble, "folder", usage.Folder, "free_mib", usage.FreeBytes>>20, "reserve_mib", usage.ReserveBytes()>>20)
 	}
 	s.trouble = diskTroubles[level]
 	hangs := s.storeHangs()
@@ -119,7 +122,7 @@ func (s *coordinator) tend() {
 
 // reclaim may take minutes.
 func (s *coordinator) reclaim(ctx context.Context) {
-	if err := s.store.Reclaim(ctx, func() int64 { return s.disk.Usage().MergeBytes() }); err != nil && ctx.Err() == nil {
+	if err := s.store.Reclaim(ctx, s.disk.MergeBytes); err != nil && ctx.Err() == nil {
 		world{s.node}.Fail(fmt.Errorf("reclaiming room: %w", err))
 	}
 }
@@ -139,7 +142,7 @@ func (n *node) diskTrouble() string {
 		return ""
 	}
 	u := n.disk.Usage()
-	return fmt.Sprintf("%s (%d MiB are free, and the reserve is %d MiB)", diskTroubles[n.disk.Level()], u.FreeBytes>>20, u.ReserveBytes()>>20)
+	return fmt.Sprintf("%s (%d MiB are free for %s, and the reserve is %d MiB)", diskTroubles[n.disk.Level()], u.FreeBytes>>20, u.Folder, u.ReserveBytes()>>20)
 }
 
 // scratch lends clients' batches the room that the data is far from needing.

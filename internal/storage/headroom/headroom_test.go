@@ -41,6 +41,37 @@ func TestALevelOutlastsASmallGain(t *testing.T) {
 	}
 }
 
+// A volumesFS has a volume for each folder.
+type volumesFS struct {
+	vfs.FS
+	free map[string]uint64
+}
+
+func (fs volumesFS) GetDiskUsage(path string) (vfs.DiskUsage, error) {
+	return vfs.DiskUsage{AvailBytes: fs.free[path], TotalBytes: 1 << 40}, nil
+}
+
+func TestEveryVolumeIsMeasured(t *testing.T) {
+	const plenty, little = 100 << 30, 200 << 20
+	stored := Usage{StoredBytes: 100 << 30, ShardBytes: 10 << 30}
+	for _, c := range []struct {
+		node, store, log uint64
+		level            Level
+		shortest         string
+	}{
+		{plenty, plenty, plenty, Ample, "store"},
+		{plenty, 10 << 30, plenty, Overdrawn, "store"},
+		{plenty, plenty, little, Full, "log"},
+		{little, plenty, plenty, Full, "node"},
+		{2 << 30, plenty, 1 << 30, Ample, "log"}, // they need no room for merges
+	} {
+		disk := NewDisk(volumesFS{free: map[string]uint64{"node": c.node, "store": c.store, "log": c.log}}, Folders{"node", "store", "log"}, nil)
+		if disk.Measure(stored); disk.Level() != c.level || disk.Usage().Folder != c.shortest || disk.MergeBytes() != int64(c.store)-floorBytes {
+			t.Errorf("%+v gave the level %d, %+v, and %d bytes for merges", c, disk.Level(), disk.Usage(), disk.MergeBytes())
+		}
+	}
+}
+
 // A quotaFS takes only so many more bytes, and writes in part what does not fit.
 type quotaFS struct {
 	vfs.FS
@@ -67,7 +98,7 @@ func (f quotaFile) Write(p []byte) (int, error) {
 
 func TestAWriteWaitsForRoom(t *testing.T) {
 	fs, waits, ended := quotaFS{vfs.NewMem(), new(atomic.Int64)}, make(chan error), make(chan error)
-	disk := NewDisk(fs, "", func(err error) { waits <- err })
+	disk := NewDisk(fs, Folders{}, func(err error) { waits <- err })
 	file, err := disk.FS().Create("file", vfs.WriteCategoryUnspecified)
 	if err != nil {
 		t.Fatal(err)

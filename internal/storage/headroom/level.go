@@ -75,9 +75,6 @@ func (u Usage) ReserveBytes() int64 {
 	return floorBytes + flightBytes + logBytes + u.DirtyBytes + max(u.ShardBytes, u.StoredBytes/20)
 }
 
-// MergeBytes returns how much a merge may write.
-func (u Usage) MergeBytes() int64 { return u.FreeBytes - floorBytes }
-
 func (u Usage) level() Level {
 	switch spare := u.FreeBytes - u.ReserveBytes(); {
 	case u.FreeBytes < floorBytes:
