@@ -130,7 +130,7 @@ func (f *clusterFile) cluster() (*topology.Cluster, error) {
 		unique(fmt.Sprintf("node name %q", n.Name))
 		node := topology.Node{ID: n.ID, Name: n.Name, Region: region, Zone: n.Zone}
 		if !n.Gone {
-			node.ClientAddr, node.PeerAddr, node.ClusterAddr = n.ClientAddr, n.PeerAddr, n.ClusterAddr
+			node.ClientAddr, node.PeerAddr, node.ClusterAddr = forClients(n.ClientAddr), n.PeerAddr, forClients(n.ClusterAddr)
 			addresses := []string{n.ClientAddr, n.PeerAddr}
 			if n.ClusterAddr != "" {
 				addresses = append(addresses, n.ClusterAddr)

@@ -164,7 +164,7 @@ func (f *File) identify(cluster *topology.Cluster) (topology.Node, error) {
 		region, ok := cluster.RegionNamed(g.Region)
 		p.require(ok, "gateway.region is %q, and must be one of %q", g.Region, cluster.Regions)
 		p.check("gateway.address", checkDialAddress(g.Address))
-		return topology.Node{Name: g.Name, Region: region, ClientAddr: g.Address}, p.err()
+		return topology.Node{Name: g.Name, Region: region, ClientAddr: forClients(g.Address)}, p.err()
 	}
 	self, ok := nodeNamed(cluster, f.Node)
 	if !ok || self.PeerAddr == "" {

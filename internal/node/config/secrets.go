@@ -145,7 +145,7 @@ func memberCertificate(name, host string, issued edition) *x509.Certificate {
 	if ip := net.ParseIP(host); ip != nil {
 		template.IPAddresses = append(template.IPAddresses, ip)
 	} else {
-		template.DNSNames = append(template.DNSNames, host)
+		template.DNSNames = append(template.DNSNames, withoutFinalDot(host))
 	}
 	return template
 }
