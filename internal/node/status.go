@@ -2,7 +2,6 @@ package node
 
 import (
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/homestead-db/homestead/internal/base/topology"
@@ -10,27 +9,20 @@ import (
 	"github.com/homestead-db/homestead/internal/node/status"
 )
 
-// A gateway looks for cells for reachTime, which is long enough to turn to
-// another region's and short enough for a health check that allows a second.
-const (
-	reachTime     = 900 * time.Millisecond
-	reachInterval = 10 * time.Millisecond
-)
+var shuttingDown = status.Wait{For: "its shutdown to finish"}
 
 func (n *node) status() status.Node {
 	s := status.Node{Node: n.self.Name, Region: n.config.Cluster.Regions[n.self.Region], Version: n.version}
 	s.Format, s.Reads = n.host.Format(), wire.Newest
 	if n.stopping.Load() {
-		s.Waiting = append(s.Waiting, status.Wait{For: "its shutdown to finish"})
+		s.Waiting = append(s.Waiting, shuttingDown)
 	}
-	var unreachable []topology.Shard
-	if n.config.IsGateway() {
-		unreachable = n.unreachableShards()
+	var probed status.Node
+	if cluster := n.config.Cluster; n.config.IsGateway() {
+		n.probeShards(&probed, spreadShards(cluster, cluster.Shards))
 	}
 	if n.reportFounding(&s) {
-		for _, shard := range unreachable {
-			s.Await(shard, "a cell that this gateway can reach")
-		}
+		s.Waiting = append(s.Waiting, probed.Waiting...)
 	}
 	if s.Disk = n.diskTrouble(); n.storeHangs() {
 		s.Waiting = append(s.Waiting, status.Wait{For: "the disk, which does not respond"})
@@ -65,21 +57,6 @@ func (n *node) status() status.Node {
 	}
 	s.Ready = len(s.Waiting) == 0
 	return s
-}
-
-// unreachableShards returns the shards for which no region's cell answers.
-func (n *node) unreachableShards() (shards []topology.Shard) {
-	for shard := range topology.Shard(n.config.Cluster.Shards) {
-		shards = append(shards, shard)
-	}
-	for deadline := time.Now().Add(reachTime); ; time.Sleep(reachInterval) {
-		n.onHost(func() {
-			shards = slices.DeleteFunc(shards, func(s topology.Shard) bool { return n.host.Router().Shard(s).Reaches() })
-		})
-		if len(shards) == 0 || time.Now().After(deadline) {
-			return shards
-		}
-	}
 }
 
 func (n *node) roster() status.Roster {

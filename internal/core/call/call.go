@@ -141,6 +141,8 @@ type Call struct {
 	// Brief tells TryRead to give up on a read that takes long or has a large reply, and
 	// to set Expensive.
 	Brief, Expensive bool
+	// Uncounted leaves a call that is no client's out of the counters.
+	Uncounted bool
 	// Done is told of the result of a submitted call. It is called once, from
 	// any goroutine, and must not block.
 	Done func(*Call)

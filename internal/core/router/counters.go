@@ -22,7 +22,7 @@ func (r *Router) Counters() *Counters { return &r.counters }
 
 func (counters *Counters) count(c *call.Call, took time.Duration) {
 	switch {
-	case c.Kind.ForCell() || c.Outcome > call.Unknown:
+	case c.Uncounted || c.Kind.ForCell() || c.Outcome > call.Unknown:
 	case !c.Kind.Changes():
 		counters.Reads[c.Outcome].Add(1)
 	default:

@@ -158,7 +158,7 @@ func TestWriteWaitsForTheRepeatAheadOfIt(t *testing.T) {
 
 func TestBypassNeverLetsTheLocalCellGoBack(t *testing.T) {
 	r := newRig(t)
-	r.shard.Reaches() // which starts the wait for a local leader
+	r.shard.route(false).choose(r.Now()) // which starts the wait for a local leader
 	r.failOver()
 	read, write := r.submit(call.Read, "read"), r.submit(call.Write, "write", otherStream)
 	sent := r.expectSent(abroad, "read", "write")
@@ -231,7 +231,7 @@ func TestAnotherRoutersCallIsRunOnlyInItsTermAndInTime(t *testing.T) {
 
 func TestBypassingWriteEndsOnceTheLocalLeaderHasRaisedItsFloor(t *testing.T) {
 	r := newRig(t)
-	r.shard.Reaches()
+	r.shard.route(false).choose(r.Now())
 	r.failOver()
 	write := r.submit(call.Write, "write")
 	r.answer(r.expectSent(abroad, "write")[0], call.Result{Seen: lane.Vector{1, 9}})

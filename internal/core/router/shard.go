@@ -113,10 +113,3 @@ func (s *Shard) Advance() (more bool) {
 
 // Idle reports whether the shard has nothing to send or to time.
 func (s *Shard) Idle() bool { return s.calls.idle() && s.orders.idle() && len(s.uploads) == 0 }
-
-// Reaches reports whether some cell is known to serve the shard. If none is, it
-// asks around, so a later call may do better.
-func (s *Shard) Reaches() bool {
-	_, ok := s.route(false).choose(s.env.Now())
-	return ok
-}

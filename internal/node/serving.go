@@ -1,0 +1,95 @@
+package node
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"github.com/homestead-db/homestead/internal/base/partition"
+	"github.com/homestead-db/homestead/internal/base/topology"
+	"github.com/homestead-db/homestead/internal/core/call"
+	"github.com/homestead-db/homestead/internal/node/status"
+	"github.com/homestead-db/homestead/internal/redis/command"
+)
+
+// Whether a process serves is found out as a user would: by reading a key whose home is its own
+// region. No cell answers that unless it has lately heard from the lane's owner, and that from a
+// second region, which is also what a write needs.
+
+const (
+	// probeTime is long enough to turn to another region's cell, and short enough for a health
+	// check that allows a second.
+	probeTime = 900 * time.Millisecond
+	// sampledShards are probed for a load balancer, which asks every process every few seconds.
+	sampledShards = 16
+)
+
+// probeShards adds to a status each of some shards that does not answer a read, and counts them.
+func (n *node) probeShards(s *status.Node, shards []topology.Shard) (failed int) {
+	ended, causes := make(chan *call.Call, len(shards)), map[topology.Shard]string{}
+	cluster, keys := n.config.Cluster, probeKeys(n.config.Cluster, n.self.Region)
+	for _, shard := range shards {
+		causes[shard] = "no replica has answered"
+		backend{n}.Submit(&call.Call{
+			Request: call.Request{
+				Kind: call.BoundedRead, Stream: call.Stream(rand.Uint64()), Slot: partition.Slot(keys[shard]), Partition: keys[shard],
+				Program: command.Program{Commands: [][][]byte{{[]byte("EXISTS"), keys[shard]}}},
+			},
+			Uncounted: true, Done: func(c *call.Call) { ended <- c },
+		})
+	}
+	n.loop.flush()
+	for left, timeout := len(shards), time.After(probeTime); left > 0; left-- {
+		select {
+		case c := <-ended:
+			if shard := cluster.ShardOf(c.Slot); c.Outcome == call.Answered {
+				delete(causes, shard)
+			} else {
+				causes[shard] = string(c.Reply)
+			}
+		case <-timeout:
+			left = 0
+		}
+	}
+	for _, shard := range shards {
+		if cause, ok := causes[shard]; ok {
+			s.Await(shard, "a cell that serves this region's users ("+cause+")")
+		}
+	}
+	return len(causes)
+}
+
+// probeKeys returns a key of each shard, whose first home is a region.
+func probeKeys(cluster *topology.Cluster, region topology.Region) [][]byte {
+	keys := make([][]byte, cluster.Shards)
+	for i, left := 0, len(keys); left > 0; i++ {
+		key := fmt.Appendf(nil, "%s/homestead-probe-%d", cluster.Regions[region], i)
+		if shard := cluster.ShardOf(partition.Slot(key)); keys[shard] == nil {
+			keys[shard] = key
+			left--
+		}
+	}
+	return keys
+}
+
+// spreadShards returns up to some number of the cluster's shards, evenly spaced.
+func spreadShards(cluster *topology.Cluster, most int) []topology.Shard {
+	shards := make([]topology.Shard, min(most, cluster.Shards))
+	for i := range shards {
+		shards[i] = topology.Shard(i * cluster.Shards / len(shards))
+	}
+	return shards
+}
+
+// whyNotServing says why a load balancer should send users elsewhere, if it should. A few shards
+// that are down are no reason, as they are down for every other process too.
+func (n *node) whyNotServing() []status.Wait {
+	if n.stopping.Load() {
+		return []status.Wait{shuttingDown}
+	}
+	var s status.Node
+	if shards := spreadShards(n.config.Cluster, sampledShards); 2*n.probeShards(&s, shards) > len(shards) {
+		return s.Waiting
+	}
+	return nil
+}
