@@ -11,6 +11,7 @@ import (
 	"github.com/homestead-db/homestead/internal/core/host"
 	"github.com/homestead-db/homestead/internal/transport"
 	"github.com/homestead-db/homestead/internal/transport/netem"
+	"github.com/homestead-db/homestead/internal/transport/resolver"
 )
 
 // holders is the file that says which instance has each name in the region.
@@ -48,12 +49,16 @@ func (n *node) startHost() (stop func(), err error) {
 	}
 	options.Loop, options.Format, options.Lookup = n.loop.Loop, n.host.Format, n.lookup
 	options.Announced, options.MayDial = n.host.Directory().Announced, n.host.Directory().MayDial
+	n.resolver = resolver.New(net.DefaultResolver.LookupHost)
+	options.Resolver = n.resolver
+	stopResolver := n.startResolver(n.host.Founding().ID, n.knownAddresses)
 	if !p.IsGateway() {
 		options.Claim = transport.Identity{Instance: transport.Instance(n.marks.Instance), Address: n.self.PeerAddr}
 		options.SavedHolders, options.SaveHolders = n.holders.saved, n.holders.save
 		options.Residences = n.host.Directory()
 		options.Evicted = func(why error) { n.evicted <- why }
-		if options.Listener, err = net.Listen("tcp", p.PeerListen); err != nil {
+		if options.Listener, err = n.listen(p.PeerListen); err != nil {
+			stopResolver()
 			return nil, fmt.Errorf("listening for peers: %w", err)
 		}
 	}
@@ -75,6 +80,7 @@ func (n *node) startHost() (stop func(), err error) {
 		close(stopping)
 		<-n.loop.done
 		_ = n.transport.Close() // nothing is left to tell of an error
+		stopResolver()
 	}, nil
 }
 
