@@ -1,0 +1,89 @@
+// Package valkeytest starts real Valkey servers for tests, which skip unless valkey-server is on PATH
+// or named by $VALKEY_SERVER. That may name a redis-server too.
+package valkeytest
+
+import (
+	"cmp"
+	"net"
+	"os"
+	"os/exec"
+	"strconv"
+	"testing"
+	"time"
+
+	"github.com/redis/go-redis/v9"
+)
+
+// A Server is one that has started.
+type Server struct {
+	*redis.Client
+	Addr string
+	// Dir is where it saves.
+	Dir string
+}
+
+// Binary returns the server's path, or skips the test.
+func Binary(t testing.TB) string {
+	t.Helper()
+	named := os.Getenv("VALKEY_SERVER")
+	binary, err := exec.LookPath(cmp.Or(named, "valkey-server"))
+	if err != nil && named == "" {
+		t.Skip("valkey-server is not installed")
+	} else if err != nil {
+		t.Fatal(err)
+	}
+	return binary
+}
+
+// Start starts a server on a free port, with further options, and stops it when the test ends.
+func Start(t testing.TB, options ...string) *Server {
+	t.Helper()
+	for range 10 { // another process may take the port first
+		if s := try(t, options); s != nil {
+			return s
+		}
+	}
+	t.Fatal("valkey-server does not start")
+	return nil
+}
+
+func freePort(t testing.TB) string {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer func() { _ = listener.Close() }() // which nobody has dialled
+	return strconv.Itoa(listener.Addr().(*net.TCPAddr).Port)
+}
+
+func try(t testing.TB, options []string) *Server {
+	port, dir := freePort(t), t.TempDir()
+	if len(options) > 0 && options[0] == "--cluster-enabled" {
+		options = append(options, "--cluster-port", freePort(t))
+	}
+	process := exec.Command(Binary(t), append([]string{"--bind", "127.0.0.1", "--port", port, "--save", "", "--dir", dir}, options...)...)
+	if err := process.Start(); err != nil {
+		t.Fatal(err)
+	}
+	s, ended := &Server{Addr: "127.0.0.1:" + port, Dir: dir}, make(chan struct{})
+	s.Client = redis.NewClient(&redis.Options{Addr: s.Addr, Protocol: 2, ReadTimeout: time.Minute})
+	go func() {
+		_ = process.Wait() // reports the kill
+		close(ended)
+	}()
+	t.Cleanup(func() {
+		_, _ = s.Close(), process.Process.Kill()
+		<-ended
+	})
+	for {
+		select {
+		case <-ended:
+			return nil
+		case <-time.After(10 * time.Millisecond):
+		}
+		if conn, err := net.Dial("tcp", s.Addr); err == nil && conn.Close() == nil &&
+			s.InfoMap(t.Context(), "server").Item("Server", "process_id") == strconv.Itoa(process.Process.Pid) {
+			return s
+		}
+	}
+}
