@@ -1,10 +1,8 @@
 package node
 
 import (
-	"cmp"
 	"context"
 	"fmt"
-	"os"
 	"path/filepath"
 	"sync"
 	"sync/atomic"
@@ -12,7 +10,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/homestead-db/homestead/internal/redis/server"
 	"github.com/homestead-db/homestead/internal/storage/anchor"
 	"github.com/homestead-db/homestead/internal/storage/headroom"
 	"github.com/homestead-db/homestead/internal/sys/openfiles"
@@ -143,22 +140,6 @@ func (n *node) diskTrouble() string {
 	}
 	u := n.disk.Usage()
 	return fmt.Sprintf("%s (%d MiB are free for %s, and the reserve is %d MiB)", diskTroubles[n.disk.Level()], u.FreeBytes>>20, u.Folder, u.ReserveBytes()>>20)
-}
-
-// scratch lends clients' batches the room that the data is far from needing.
-func (n *node) scratch() *server.Scratch {
-	const spareBytes, patience = 1 << 30, 500 * time.Millisecond
-	if n.config.IsGateway() {
-		dir := cmp.Or(os.Getenv("TMPDIR"), "/var/tmp") // as /tmp is often memory
-		return &server.Scratch{Dir: dir, Hangs: n.storeHangs, Patience: patience, HasRoom: func() bool {
-			usage, err := vfs.Default.GetDiskUsage(dir)
-			return err == nil && usage.AvailBytes > spareBytes
-		}}
-	}
-	return &server.Scratch{Dir: n.config.Dir, Hangs: n.storeHangs, Patience: patience, HasRoom: func() bool {
-		usage := n.disk.Usage()
-		return n.disk.Level() == headroom.Ample && usage.FreeBytes > usage.ReserveBytes()+spareBytes
-	}}
 }
 
 func (n *node) storeHangs() bool { return n.store != nil && n.store.Latency().Hangs() }

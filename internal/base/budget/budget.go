@@ -34,6 +34,9 @@ func For(memoryBytes int64) *Budget { return New(min(max(memoryBytes/2, 128<<20)
 // Used returns the bytes that are held beyond allowances.
 func (b *Budget) Used() int64 { return b.used.Load() }
 
+// Free returns what is left below the limit, which may be less than nothing.
+func (b *Budget) Free() int64 { return b.limit - b.Used() }
+
 // Exhausted reports whether the limit has been reached, and Overrun whether twice that has.
 func (b *Budget) Exhausted() bool { return b.Used() >= b.limit }
 

@@ -45,16 +45,12 @@ func (w *waiter) Wake() {
 // that is shedding load waits for one only to finish a request that has begun.
 func (c *conn) enter(window *admission.Window, k *call.Call, bytes int, begun bool) (seat admission.Seat, ok bool) {
 	b, applicant := &c.backlog, admission.Applicant{Slot: k.Slot, Bytes: bytes, Bulk: c.backlog.seatedInBulk(c.now)}
-	since := b.arrived
-	if b.deep { // it starts once those before it have
-		since = c.now
-	}
 	if c.resend() {
 		seat, ok = window.Enter(applicant, c.now)
 	}
 	mayWait := func() bool { return (begun || !b.shedding(c.now)) && c.expired() == nil }
 	if !ok && mayWait() {
-		seat, ok = c.awaitSeat(window, applicant, since, mayWait)
+		seat, ok = c.awaitSeat(window, applicant, mayWait)
 	}
 	if !ok && c.expired() == nil {
 		b.shed(c.now)
@@ -62,18 +58,14 @@ func (c *conn) enter(window *admission.Window, k *call.Call, bytes int, begun bo
 	if !b.shedding(c.now) { // or it is known to be live traffic, of which nothing is sent again
 		k.Round = c.resender.round
 	}
-	if k.Bulk = c.inBulk(bytes); k.Bulk {
-		k.Waited = 0
-	} else { // an expensive read may have run for longer already
-		k.Waited = max(k.Waited, min(c.now-since, c.server.limits.roomTimeout))
-	}
+	k.Bulk = c.inBulk(bytes)
+	k.Waited = max(k.Waited, min(c.now-c.since(), c.server.limits.roomTimeout)) // an expensive read may have run for longer
 	return seat, ok
 }
 
-// awaitSeat waits for roomTimeout from a call's start. A bulk load's call waits for as long as its
-// window answers any, and those may be expensive. But other loads' rounds may keep that full for many seconds,
-// and a client that hears nothing sends its batch again. So one with no call under way soon gets one seat.
-func (c *conn) awaitSeat(window *admission.Window, a admission.Applicant, since time.Duration, mayWait func() bool) (admission.Seat, bool) {
+// awaitSeat waits for roomTimeout of a call's time, which in a bulk load that waits begins only with the reply before.
+// Other loads' rounds may keep a window full for many seconds, so a load with no call under way soon gets one seat.
+func (c *conn) awaitSeat(window *admission.Window, a admission.Applicant, mayWait func() bool) (admission.Seat, bool) {
 	w, began, roomTimeout := &waiter{task: c.task}, c.now, c.server.limits.roomTimeout
 	timer, quietTime := time.AfterFunc(roomTimeout, c.task.Wake), roomTimeout/5
 	defer timer.Stop()
@@ -91,13 +83,7 @@ func (c *conn) awaitSeat(window *admission.Window, a admission.Applicant, since 
 			c.await(func() bool { return !c.resender.crowded })
 			began = c.now
 		}
-		until := since + roomTimeout
-		if c.inBulk(a.Bytes) {
-			until = max(began, window.AnsweredAt()) + 2*roomTimeout
-		}
-		if at, applies := c.cutAt(); applies {
-			until = min(until, at)
-		}
+		until := min(c.since()+roomTimeout, max(began, window.AnsweredAt())+2*roomTimeout)
 		if c.now >= until {
 			break
 		}

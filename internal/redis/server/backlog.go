@@ -21,6 +21,9 @@ const (
 	sheddingTime = 500 * time.Millisecond
 	staleTime    = 50 * time.Millisecond
 
+	// turnBytes are read ahead in one turn, which is more than a link delivers between two.
+	turnBytes = 1 << 20
+
 	// recentArrivals is about how many decide whether a client is waiting for its link.
 	recentArrivals = 32
 )
@@ -28,14 +31,14 @@ const (
 // A backlog is what a client has sent beyond the requests that are running. It is the one queue in
 // which requests wait to be let in, be it for a window or for a processor.
 //
-// It is read ahead only to learn when it arrived, which tells three kinds of client apart:
+// It is read ahead to learn when it arrived. That sets its deadline, and tells three kinds of load apart:
 //
 //   - A batch arrives at once, and its sender then waits. It needs only time.
-//   - A stream, such as a file that is piped in, fills any buffer within floodTime. Reading it no
-//     faster than it is served slows its sender down. A batch on a slow link is one in the making.
+//   - A stream, such as a file that is piped in, fills any buffer within floodTime. If its sender bears
+//     that, it is read no faster than it is served. A batch on a slow link is one in the making.
 //     It shows by arriving in packets that end anywhere, and not where a request does.
 //   - Live traffic keeps coming at its own rate, and its senders cannot slow down. Delay would
-//     grow for as long as the overload lasts, and outlast it. So only this is refused.
+//     grow for as long as the overload lasts, and outlast it. So this is shed.
 type backlog struct {
 	arrivals ring.Queue[arrival]
 	bytes    int
@@ -44,6 +47,8 @@ type backlog struct {
 	arrived, excused time.Duration
 	// These last until the connection has caught up.
 	deep, stream bool
+	// overflowed says that its sender can be neither held up nor kept up with. It is refused, to make room, until it is empty.
+	overflowed bool
 	// ragged is by how many its recent arrivals that were cut short outnumber the others. Those ended inside a line
 	// or a record, or where the node had no time to read on.
 	ragged int
@@ -67,6 +72,7 @@ type arrival struct {
 func (c *conn) receive(buf []byte) (n int, err error) {
 	b := &c.backlog
 	if b.bytes == 0 {
+		b.overflowed = false
 		if n, err = c.read(buf); n > 0 {
 			if c.queue.calls == 0 && !b.deep {
 				b.busyBytes, b.freshAt, b.ragged = 0, c.now, 0
@@ -78,7 +84,7 @@ func (c *conn) receive(buf []byte) (n int, err error) {
 		return n, err
 	}
 	b.arrived = max(b.arrivals.Front().at, b.excused)
-	for n < len(buf) && b.bytes > n {
+	for n < len(buf) && b.bytes > n && b.arrivals.Front().at-b.arrived <= staleTime {
 		first := b.arrivals.Front()
 		size := copy(buf[n:], first.bytes)
 		if n, first.bytes = n+size, first.bytes[size:]; len(first.bytes) == 0 {
@@ -98,8 +104,7 @@ func (c *conn) readAhead() {
 	scratch := borrowWorkspace()
 	defer scratch.release()
 	buf := scratch.in[:cap(scratch.in)]
-	full := func() bool { return b.bytes >= b.limit() || c.server.budget.Refuses(b.bytes+len(buf)) }
-	for enough := b.bytes + retainedBytes; !full(); {
+	for enough := b.bytes + turnBytes; c.mayReadAhead(); {
 		n, err := c.read(buf) // an end of the stream will be read again
 		if b.add(buf[:n], c.now); err != nil {
 			if n > 0 {
@@ -113,10 +118,22 @@ func (c *conn) readAhead() {
 			break
 		}
 	}
-	if b.judge(full(), c.now); full() {
-		c.spoolInput()
-	}
 	c.settle()
+	full := !c.mayReadAhead()
+	if b.judge(full || b.bytes >= b.limit(), c.now); full && !c.mayHoldUp() && !b.overflowed {
+		b.overflowed = true
+		c.task.Wake()
+	}
+}
+
+// mayReadAhead reports whether the backlog has room. That of a client which cannot be held up may have twice
+// what is left of the budget, so that one gets two thirds of it and many leave some.
+func (c *conn) mayReadAhead() bool {
+	b, budget := &c.backlog, c.server.budget
+	if c.has(bearsDelay) {
+		return b.bytes < b.limit() && !budget.Refuses(b.bytes+readBytes)
+	}
+	return int64(b.bytes)/2 < budget.Free() || b.bytes < minAheadBytes && !budget.Overrun() || b.bytes <= allowanceBytes
 }
 
 func (b *backlog) limit() int {
@@ -140,8 +157,6 @@ func (b *backlog) add(input []byte, now time.Duration) {
 		b.count(len(input), now)
 	}
 }
-
-func (b *backlog) discard() { b.arrivals, b.bytes = ring.Queue[arrival]{}, 0 }
 
 // paused notes how an arrival ended.
 func (b *backlog) paused(ragged bool) {

@@ -3,6 +3,7 @@ package server
 import (
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"github.com/homestead-db/homestead/internal/core/call"
 	"github.com/homestead-db/homestead/internal/redis/admission"
@@ -15,7 +16,7 @@ import (
 // That must not break the order of a partition's calls. So after a refusal for overload, the
 // connection starts no call until all have ended. It then sends those again that no later one
 // has overtaken, which is nearly all: see call.Round. It stops once a round has had no answer,
-// or the client is gone.
+// or the client is gone, and gives up a call whose client cannot wait for another round.
 //
 // A round has only the first of them whose replies are likely to fit in the connection's share.
 
@@ -26,6 +27,8 @@ type resender struct {
 	setback, answered atomic.Bool
 	// crowded says that the next round waits for the client to take replies.
 	crowded bool
+	// timer ends the wait of the oldest call for its next round.
+	timer *time.Timer
 }
 
 // note is told how a call has ended, before its connection can see that or take its seat. It
@@ -38,7 +41,17 @@ func (r *resender) note(result *call.Result) (wake bool) {
 }
 
 // keeps reports whether the reply of a call that has ended must wait, as it may be sent again.
-func (r *resender) keeps(p *pending) bool { return p.Overloaded() && !p.overtaken && r.setback.Load() }
+func (c *conn) keeps(p *pending) bool {
+	r := &c.resender
+	if !p.Overloaded() || p.overtaken || !r.setback.Load() || !c.mayRepeat(p) {
+		return false
+	}
+	if r.timer != nil {
+		r.timer.Stop()
+	}
+	r.timer = c.wakeAt(c.now - c.waitedFor(p) + c.server.limits.roomTimeout)
+	return true
+}
 
 // resend acts on any setback, and reports whether new calls may start.
 func (c *conn) resend() (open bool) {
@@ -46,7 +59,7 @@ func (c *conn) resend() (open bool) {
 	if !r.setback.Load() {
 		return true
 	}
-	wanted := c.backlog.bulk(c.now) && !c.output.aborted.Load() && (!c.stopped.Load() || c.server.stopping.Err() == nil) && c.expired() == nil
+	wanted := c.backlog.bulk(c.now) && !c.output.aborted.Load() && (!c.stopped.Load() || c.server.stopping.Err() == nil) && c.hindrance() == nil
 	if r.crowded = wanted && c.outputFull(); r.crowded || wanted && !c.queue.allEnded() {
 		return false
 	}
@@ -55,7 +68,7 @@ func (c *conn) resend() (open bool) {
 		return true
 	}
 	room := c.roomForReplies()
-	for i, p := range c.queue.repeatable() {
+	for i, p := range slices.DeleteFunc(c.queue.repeatable(), func(p *pending) bool { return !c.mayRepeat(p) }) {
 		if p.returnsData {
 			room -= int(c.forecast.bytes.Load())
 		}
@@ -89,7 +102,7 @@ func (c *conn) submitAgain(p *pending) {
 		p.Result = c.server.overBudget()
 		return
 	}
-	p.Result, p.Waited, p.Round, p.Bulk = call.Result{Reply: p.Reply[:0]}, 0, c.resender.round, true
+	p.Result, p.Waited, p.Round, p.Bulk = call.Result{Reply: p.Reply[:0]}, c.waitedFor(p), c.resender.round, true
 	p.replyAccount.Settle(c.server.budget, 0)
 	p.seat, _ = p.window.Enter(admission.Applicant{Slot: p.Slot, Bytes: p.Program.Size(), Again: true}, c.now)
 	p.state.Store(running)

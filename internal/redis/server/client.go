@@ -134,6 +134,8 @@ func (c *conn) client(args [][]byte) error {
 		return c.replyWith(text(c.describe()))
 	case sub == "list" && len(rest) == 0:
 		return c.listClients()
+	case sub == "kill" && len(rest) == 2 && (is(rest[0], "id") || is(rest[0], "addr")):
+		return c.killClients(is(rest[0], "id"), string(rest[1]))
 	case sub == "tracking" && len(rest) > 0:
 		// Opt-in tracking promises nothing until CLIENT CACHING, which is refused.
 		if len(rest) == 1 && is(rest[0], "off") || len(rest) == 2 && is(rest[0], "on") && is(rest[1], "optin") {
@@ -143,10 +145,10 @@ func (c *conn) client(args [][]byte) error {
 		}
 		return errNoCaching
 	case sub == "caching":
-		c.wouldCache = id.tracking && !c.uses("go-redis") // which heeds the refusal
+		c.wouldCache = id.tracking && !c.has(heedsCachingRefusal)
 		return errNoCaching
 	}
-	return unsupportedSubcommand(args, "GETNAME, ID, INFO, LIST, SETINFO, SETNAME and TRACKING")
+	return unsupportedSubcommand(args, "GETNAME, ID, INFO, KILL, LIST, SETINFO, SETNAME and TRACKING")
 }
 
 func (c *conn) listClients() error {
@@ -161,6 +163,22 @@ func (c *conn) listClients() error {
 		lines.WriteString(other.describe())
 	}
 	return c.replyWith(text(lines.String()))
+}
+
+// killClients runs CLIENT KILL, by id or else by address. It spares the caller.
+func (c *conn) killClients(byID bool, which string) error {
+	if err := c.require(Admin, "client|kill"); err != nil {
+		return err
+	}
+	c.task.LeaveLoop()
+	killed := 0
+	for _, other := range c.server.connections() {
+		if other != c && (byID && which == strconv.FormatUint(other.id, 10) || !byID && which == other.socket.RemoteAddr().String()) {
+			other.abort()
+			killed++
+		}
+	}
+	return c.replyWith(killed)
 }
 
 // describe returns the connection's line in CLIENT LIST. Any goroutine may ask.

@@ -5,6 +5,7 @@ import (
 	"net"
 	"slices"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -34,8 +35,11 @@ func (p *peer) control(f func(fd int) error) {
 }
 
 func TestTheBatchOfAClientThatIsCutOffRunsNoFurther(t *testing.T) {
-	r, p, sent := startSpooling(t, func(*Scratch, *limits) {})
-	r.awaitSending("all has arrived", func(*conn) bool { return len(sent) > 0 && p.unsent() == 0 })
+	r := startRig(t, func(_ *Options, l *limits) { l.roomTimeout = time.Hour })
+	p := r.dialAs("redis-py")
+	r.backend.hold()
+	must(t, <-p.sendAside(largeIncrements(largeCount)))
+	eventually(t, "all has arrived", func() bool { return p.unsent() == 0 })
 	p.cut()
 	c := r.connections()[0]
 	c.mu.Lock()
@@ -44,9 +48,9 @@ func TestTheBatchOfAClientThatIsCutOffRunsNoFurther(t *testing.T) {
 	eventually(t, "the client is missed", func() bool { return c.socket.Unheard() >= pauseTime })
 	eventually(t, "the batch has ended", func() bool {
 		r.backend.release()
-		return r.Stats().Commands == 1+spoolCount
+		return r.Stats().Commands == 1+largeCount
 	})
-	if refused := r.Stats().Refused; refused < spoolCount/2 {
+	if refused := r.Stats().Refused; refused < largeCount/2 {
 		t.Errorf("only %d requests were refused", refused)
 	}
 }

@@ -3,6 +3,7 @@ package server
 import (
 	"errors"
 	"slices"
+	"strings"
 	"sync"
 
 	"github.com/homestead-db/homestead/internal/core/call"
@@ -61,11 +62,6 @@ func (w *workspace) release() {
 // readRequests runs requests until no more have arrived, or the connection is stopped.
 func (c *conn) readRequests() {
 	for !c.stopped.Load() {
-		if c.spool != nil && c.spool.lost {
-			c.forfeit()
-			continue
-		}
-		c.beginCensus()
 		if c.backlog.deep || c.backlog.bytes > 0 {
 			c.noticeCut()
 		}
@@ -79,13 +75,13 @@ func (c *conn) readRequests() {
 		c.late() // before the read, which then counts as one after the pause
 		resumedAt := c.lateness.resumedAt
 		n, err := c.receive(buf[len(buf):cap(buf)])
-		if n > 0 {
+		if n > 0 || len(buf) > 0 && c.dawdling.Load() {
 			c.runInput(buf[:len(buf)+n])
 		}
 		switch blocked := errors.Is(err, poll.ErrWouldBlock); {
 		case err != nil && !blocked, c.backlog.bytes > 0 && c.socket.Failed(): // its client may be sending it all again
 			c.stopReading()
-		case blocked && c.backlog.bytes == 0 && c.spool == nil:
+		case blocked && c.backlog.bytes == 0:
 			c.catchUp(resumedAt)
 			return
 		default:
@@ -97,18 +93,6 @@ func (c *conn) readRequests() {
 
 // read fills buf with the input behind the backlog. It returns an error unless buf is full.
 func (c *conn) read(buf []byte) (n int, err error) {
-	if n, err = c.readSpool(buf); err == nil {
-		var more int
-		more, err = c.readSocket(buf[n:])
-		n += more
-	}
-	c.arrive(n)
-	c.noteInput(buf[:n])
-	c.dismissal.received += n
-	return n, err
-}
-
-func (c *conn) readSocket(buf []byte) (n int, err error) {
 	for size := 0; n < len(buf) && err == nil; n += size {
 		if c.secure == nil {
 			size, err = c.socket.Read(buf[n:])
@@ -116,7 +100,7 @@ func (c *conn) readSocket(buf []byte) (n int, err error) {
 			size, err = c.secure.Read(buf[n:])
 		}
 	}
-	c.census.follow(buf[:n])
+	c.arrive(n)
 	return n, err
 }
 
@@ -132,11 +116,8 @@ func (c *conn) growInput() []byte {
 
 // runInput runs the whole requests in buf, and keeps the rest for later.
 func (c *conn) runInput(buf []byte) {
-	if d := &c.dismissal; d.due && c.tx == nil {
-		// It is now or never, as later input may not be a pipeline's first.
-		if d.due = c.mayCloseAlone(); d.due {
-			c.stopReading()
-		}
+	if c.closesNow() {
+		c.stopReading()
 	}
 	for size := 1; size > 0 && len(buf) > 0 && !c.stopped.Load(); buf = buf[size:] {
 		if size = 0; c.skipper == nil && c.right != 0 {
@@ -175,18 +156,28 @@ func (c *conn) runAlone(buf []byte) (rest []byte, size int) {
 func (c *conn) count(size int) {
 	if c.work.ran++; c.midRequest.Load() {
 		c.midRequest.Store(false)
+		c.dawdling.Store(false)
 	}
 	c.backlog.ran(size)
 }
 
 func (c *conn) run(args [][]byte) {
 	if len(args) > 0 && (c.leaveLobby == nil || c.mayRunFromLobby(args)) {
-		c.execute(args)
+		if c.crowded && !c.hasRoom() && !c.inMulti() && describesServer(args[0]) {
+			c.refuse(shape{readOnly: true}, causeUnread)
+		} else {
+			c.execute(args)
+		}
 		c.throttle()
 	}
 }
 
-// vet refuses the unparsed request in buf if it is malformed or too large to wait for.
+// describesServer reports whether a command makes no call, and may have a reply far larger than itself.
+func describesServer(name []byte) bool {
+	return slices.Contains([]string{"client", "cluster", "command", "config", "info"}, lower(name))
+}
+
+// vet refuses the unparsed request in buf if it is malformed, or too large to wait for or to keep.
 //
 // It is then skipped if it can be. Closing the connection would make stock clients
 // resend the whole pipeline, with the requests that have already run.
@@ -197,6 +188,8 @@ func (c *conn) vet(buf []byte, parseErr error) {
 		why = refusal("ERR " + parseErr.Error())
 	case budget.Refuses(len(buf) + 1):
 		why = c.server.errOverBudget()
+	case c.dawdling.Swap(false) && len(buf) > allowanceBytes && buf[0] == '*':
+		why = refusalf("%srequest not completed within the limit of %v", tryAgain, c.server.limits.patience)
 	default:
 		return
 	}
@@ -215,7 +208,7 @@ func (c *conn) vet(buf []byte, parseErr error) {
 	case name == nil || is(name, "watch"):
 		c.transaction().obstacle = why
 	case parseErr == nil && spec != nil && spec.Flags&command.Write == 0 && c.refusedRead() == call.Unknown:
-		why = refusal(unknown + c.server.budget.Cause())
+		why = refusal(unknown + strings.TrimPrefix(why.Error(), tryAgain))
 	}
 	if why != nil {
 		c.work.out = resp.AppendError(c.work.out, why.Error())

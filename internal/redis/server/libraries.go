@@ -7,23 +7,8 @@ import (
 	"time"
 )
 
-// Stock libraries, by the names that they give themselves, and by what they do behind their callers' backs.
-var (
-	// pipelineResenders send a whole pipeline again if its connection ends.
-	pipelineResenders = []string{"go-redis", "redis-py"}
-	// timeWholeSends may do so too if it takes long to send, and nothing shows how long.
-	timeWholeSends = []string{"redis-py"}
-	// multiplexers match replies to requests one by one, and resend none that was answered.
-	multiplexers = []string{"ioredis", "node-redis", "rueidis", "Glide"}
-	// otherMultiplexers are said to do the same, but have not been run.
-	otherMultiplexers = []string{"Lettuce", "SE.Redis"}
-	// onNodeJS discard the replies that they have yet to read, if a write meets a reset.
-	onNodeJS = []string{"ioredis", "node-redis"}
-	// closeTogether may close all their connections when one fails, and then go on with a transaction without its WATCH.
-	closeTogether = []string{"redis-py"}
-	// keepToOneSlot split or reject a command on several slots themselves. See needsSoleNode.
-	keepToOneSlot = []string{"rueidis", "jedis", "Lettuce", "Glide"}
-)
+// keepToOneSlot split or reject a command on several slots themselves. See needsSoleNode.
+var keepToOneSlot = []string{"rueidis", "jedis", "Lettuce", "Glide"}
 
 // ioredisAside starts the names of the connections that ioredis keeps for itself, as to ask for the map.
 const ioredisAside = "ioredis-cluster("
@@ -35,14 +20,8 @@ func (c *conn) noteOpening(args [][]byte) {
 	if len(args) == 1 && string(args[0]) == "info" && c.requests.Load()+c.work.ran <= openingRequests {
 		id := *c.identity.Load()
 		id.checkedReady = true
-		c.identity.Store(&id)
+		c.assume(id)
 	}
-}
-
-// onlySeemsIoredis reports whether nothing but its opening says so, which any application may send.
-func (c *conn) onlySeemsIoredis() bool {
-	id := c.identity.Load()
-	return id.library == "" && id.checkedReady && !strings.HasPrefix(id.name, ioredisAside)
 }
 
 // noteRole follows READONLY or READWRITE.

@@ -1,16 +1,12 @@
 package server
 
 import (
-	"io"
 	"net"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
-	"github.com/homestead-db/homestead/internal/base/budget"
 	"github.com/homestead-db/homestead/internal/core/call"
-	"github.com/homestead-db/homestead/internal/lab/knownbug"
 )
 
 func TestClientsThatTrustRedirectsSeeOnePrimary(t *testing.T) {
@@ -79,139 +75,6 @@ func TestRueidisIsKnownUnderAnotherName(t *testing.T) {
 
 func TestInfoSaysThatANodeIsLoading(t *testing.T) {
 	startRig(t, func(o *Options, _ *limits) { o.Closed = "LOADING" }).dial().play("INFO persistence -> …loading:1…")
-}
-
-func TestABatchIsCutOffBeforeGoRedisResendsIt(t *testing.T) {
-	for version, haste := range map[string]time.Duration{"9.24.0": 0, "9.22.0": 0, "9.21.0": 2 * time.Second, "9.7.3": 2 * time.Second} {
-		t.Run(version, func(t *testing.T) { testCutoff(t, "3", version, haste) })
-	}
-	t.Run("RESP2", func(t *testing.T) { testCutoff(t, "2", "9.24.0", 0) })
-}
-
-func TestAPatientGoRedisHasNoCutoff(t *testing.T) {
-	r := startRig(t, func(_ *Options, l *limits) { l.batchTime = 0 })
-	r.dial().play("CLIENT SETINFO LIB-NAME go-redis(patient,go1.26) -> OK\nINCR k -> 1")
-	r.dial().play("CLIENT SETINFO LIB-NAME go-redis(shop,go1.26) -> OK\nINCR k -> -TRYAGAIN: batch too long")
-}
-
-func TestOnlyNewRequestsGetACutoffOfTheirOwn(t *testing.T) {
-	request := func(bytes int) string { return "ECHO " + strings.Repeat("x", bytes-len("ECHO \r\n")) + "\r\n" }
-	long := request(1001)
-	for name, client := range map[string]struct {
-		pieces []string
-		afresh bool
-	}{
-		"a small request":                 {[]string{long, request(32)}, true},
-		"larger ones, one at a time":      {slices.Repeat([]string{long}, cleanEndsOfSends+1), true},
-		"a pipeline in packets":           {slices.Repeat([]string{long + long[:400], long[400:], long + long[:900], long[900:]}, cleanEndsOfSends), false},
-		"a pipeline in step with packets": {slices.Repeat([]string{request(1448)}, 2*cleanEndsOfSends), false},
-		"a pipeline in pages":             {[]string{request(pageBytes), request(32)}, false},
-	} {
-		c := &conn{cutoff: cutoff{applies: true, reached: true}}
-		for _, piece := range client.pieces {
-			c.now += time.Millisecond
-			c.resumeBatch()
-			c.noteInput([]byte(piece))
-			c.midRequest.Store(!strings.HasSuffix(piece, "\n"))
-		}
-		if afresh := c.cutoff.began > 0 && !c.cutoff.reached; afresh != client.afresh {
-			t.Errorf("%s: its time starts afresh: %v", name, afresh)
-		}
-	}
-}
-
-// wakeGoRedis wakes a connection with a call under way for twice the time that go-redis waits, and reports whether it is then cut off.
-func wakeGoRedis(input string) bool {
-	c := &conn{server: &Server{limits: defaultLimits}, cutoff: cutoff{applies: true}, backlog: backlog{deep: true}}
-	for c.queue.calls = 1; c.now < 2*resendTime; c.now += floodTime / 2 {
-		if c.resumeBatch(); input != "" {
-			c.noteInput([]byte(input))
-		}
-	}
-	at, _ := c.cutAt()
-	return c.now >= at
-}
-
-func TestWakingABatchDoesNotPutOffItsCutoff(t *testing.T) {
-	if !wakeGoRedis("") {
-		t.Error("a batch that has all been read runs on while go-redis sends it again")
-	}
-}
-
-func TestGoRedisIsNotCutOffWhileTheNodeKeepsUp(t *testing.T) {
-	knownbug.Expect(t, "full-duplex-writers-are-cut-off", func(t testing.TB) {
-		if wakeGoRedis("ECHO " + strings.Repeat("x", 1024-len("ECHO \r\n")) + "\r\n") {
-			t.Error("requests that are started as they come are refused as a long batch")
-		}
-	})
-}
-
-func TestGoRedisIsNotCutOffWhileItSharesAConnection(t *testing.T) {
-	r := startRig(t, func(_ *Options, l *limits) { l.batchTime = time.Hour })
-	p := r.dial()
-	p.play("CLIENT SETINFO LIB-NAME go-redis(,go1.26) -> OK")
-	r.backend.hold()
-	p.send("INCR first")
-	calls := r.backend.take(t, 1)
-	r.awaitIdle()
-	c := r.connections()[0]
-	c.mu.Lock()
-	c.backlog.deep, c.cutoff.began = true, c.cutoff.began-time.Hour
-	c.mu.Unlock()
-	p.send("INCR second")
-	r.awaitCommands(3)
-	r.backend.answer(calls)
-	p.expect("1", "1")
-}
-
-func TestABatchThatIsCutOffWaitsInNoLine(t *testing.T) {
-	const limit, count = 64 << 20, 20_000
-	buffers := budget.New(limit)
-	r := startRig(t, func(o *Options, l *limits) { o.Budget, l.roomTimeout, l.batchTime = buffers, time.Hour, time.Hour })
-	r.fill(limit)
-	defer buffers.Await(func() {}).Leave() // a first in line that never moves
-	p := r.dial()
-	p.play("CLIENT SETINFO LIB-NAME go-redis(,go1.26) -> OK")
-	r.backend.hold()
-	go func() { _, _ = io.WriteString(p, strings.Repeat("INCR k\r\n", count)) }()
-	c := r.connections()[0]
-	eventually(t, "it waits in the line", func() (waits bool) {
-		c.mu.Lock()
-		defer c.mu.Unlock()
-		if waits = c.inLine.Load(); waits {
-			c.cutoff.began -= time.Hour
-			c.task.Wake()
-		}
-		return waits
-	})
-	r.awaitCommands(1 + count)
-	c.mu.Lock()
-	started := c.queue.calls
-	c.mu.Unlock()
-	r.backend.answer(r.backend.take(t, started))
-}
-
-func testCutoff(t *testing.T, protocol, version string, haste time.Duration) {
-	r := startRig(t, func(_ *Options, l *limits) { l.roomTimeout, l.batchTime = time.Hour, time.Hour })
-	p := r.dial()
-	p.play("HELLO " + protocol + " -> …\nCLIENT SETINFO LIB-NAME go-redis(,go1.26) -> OK\nCLIENT SETINFO LIB-VER " + version + " -> OK")
-	const count = 4000 // more than a window takes
-	r.backend.hold()
-	p.send(slices.Repeat([]string{"INCR k"}, count)...)
-	started := r.awaitBacklog(count, func(c *conn) {
-		if at, _ := c.cutAt(); at-c.cutoff.began != time.Hour-haste {
-			t.Errorf("the batch has %v", at-c.cutoff.began)
-		}
-		c.cutoff.began -= time.Hour - haste
-	})
-	r.backend.answer(started)
-	for i := range count {
-		if got := p.receive().String(); strings.Contains(got, "TRYAGAIN: batch too long") != (i >= len(started)) {
-			t.Fatalf("request %d gave %s, and %d had started", i, got, len(started))
-		}
-	}
-	r.awaitIdle()
-	p.play("SET k 0 -> OK")
 }
 
 func TestTheBacklogOfAResetConnectionIsDropped(t *testing.T) {

@@ -27,18 +27,12 @@ type limits struct {
 	patience time.Duration
 	// fallbackTime is how long ioredis may take to ask for the map, once it has turned to its replica.
 	fallbackTime time.Duration
-	// roomTimeout is how long a call waits to be let in. It rides out an election.
+	// roomTimeout is how long a request may wait to start. It rides out an election.
 	roomTimeout time.Duration
 	// expensiveTime is how long an expensive read may take, if this node's own replica runs it.
 	expensiveTime time.Duration
 	// probeTime is how long a pipeline waits to learn the size of its replies.
 	probeTime time.Duration
-	// batchTime is how long a pipeline's requests go on being started, if it has a cutoff.
-	batchTime time.Duration
-	// spoolBytes of all batches together may wait on the disk.
-	spoolBytes int64
-	// holdTime is how long the sender of one that cannot is held up.
-	holdTime time.Duration
 }
 
 var defaultLimits = limits{
@@ -52,9 +46,6 @@ var defaultLimits = limits{
 	roomTimeout:   time.Second,
 	expensiveTime: call.CellTimeout,
 	probeTime:     500 * time.Millisecond,
-	batchTime:     3 * time.Second,
-	spoolBytes:    8 << 30,
-	holdTime:      time.Second,
 }
 
 // anonymousLimits leave room to authenticate, and for little else.

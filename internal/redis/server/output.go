@@ -5,6 +5,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/klauspost/compress/s2"
+
 	"github.com/homestead-db/homestead/internal/base/budget"
 	"github.com/homestead-db/homestead/internal/base/ring"
 	"github.com/homestead-db/homestead/internal/sys/poll"
@@ -15,6 +17,8 @@ const (
 	chunkBytes = 64 << 10
 	// pieceBytes is the most that is encrypted and sent in one step.
 	pieceBytes = 2 * chunkBytes
+	// packedBytes of replies may wait before refusals are compressed.
+	packedBytes = 1 << 20
 )
 
 // An output holds the replies that a connection's socket has had no room for.
@@ -22,10 +26,11 @@ const (
 // Many clients send a whole pipeline before they read any of it, and would
 // deadlock with a server that stopped reading whenever it could not write.
 type output struct {
-	buffers ring.Queue[[]byte]
-	bytes   int // in them
-	offset  int // up to which the first has gone to the socket
-	unsent  int // by the socket, which gets no more until that is nothing
+	buffers ring.Queue[buffer]
+	bytes   int  // in them
+	offset  int  // up to which the first has gone to the socket
+	unsent  int  // by the socket, which gets no more until that is nothing
+	refused bool // the latest replies have a refusal among them
 	sentAt  time.Duration
 	account budget.Account
 
@@ -34,13 +39,18 @@ type output struct {
 	aborted atomic.Bool
 }
 
+type buffer struct {
+	replies []byte
+	packed  bool
+}
+
 func (o *output) waiting() int { return o.bytes + o.unsent }
 
 // send sends the workspace's replies, and empties it of them.
 func (c *conn) send() {
 	w := c.work
 	replies := w.out
-	if c.dismissal.withholding && len(replies) > 0 {
+	if c.parting.stage != serving && len(replies) > 0 {
 		replies = c.withhold(replies)
 	}
 	if w.out = w.out[:0]; len(replies) > retainedBytes {
@@ -60,32 +70,51 @@ func (c *conn) write(replies []byte) {
 	}
 	switch last := o.buffers.Back(); {
 	case len(replies) == 0:
-	case last != nil && len(*last)+len(replies) <= chunkBytes:
-		*last, o.bytes = append(*last, replies...), o.bytes+len(replies)
+	case last != nil && !last.packed && len(last.replies)+len(replies) <= chunkBytes:
+		last.replies, o.bytes = append(last.replies, replies...), o.bytes+len(replies)
 	default:
 		c.hold(bytes.Clone(replies))
 	}
 }
 
+// hold keeps replies in a buffer of their own. A batch that is refused as fast as it comes may have millions of
+// equal ones, so the buffer before is compressed, unless it is being sent.
 func (c *conn) hold(replies []byte) {
 	o := &c.output
-	o.buffers.Push(replies)
+	if last := o.buffers.Back(); o.refused && o.bytes >= packedBytes && o.buffers.Len() > 1 && len(last.replies) <= retainedBytes {
+		packed := bytes.Clone(s2.Encode(nil, last.replies))
+		*last, o.bytes, o.refused = buffer{packed, true}, o.bytes+len(packed)-len(last.replies), false
+	}
+	o.buffers.Push(buffer{replies: replies})
 	o.bytes += len(replies)
+}
+
+// first returns the replies that are next to leave.
+func (o *output) first() []byte {
+	b := o.buffers.Front()
+	if b.packed {
+		replies, err := s2.Decode(nil, b.replies)
+		if err != nil {
+			panic(err)
+		}
+		*b, o.bytes = buffer{replies: replies}, o.bytes+len(replies)-len(b.replies)
+	}
+	return b.replies
 }
 
 // pump passes on what the socket now has room for, until the task's turn is over.
 func (c *conn) pump() {
 	o := &c.output
 	if o.aborted.Load() {
-		o.buffers, o.bytes, o.offset = ring.Queue[[]byte]{}, 0, 0
+		o.buffers, o.bytes, o.offset = ring.Queue[buffer]{}, 0, 0
 	}
 	if o.unsent > 0 || c.stopped.Load() { // TLS writes its own farewell
 		o.unsent = c.socket.Flush()
 	}
 	for o.unsent == 0 && o.buffers.Len() > 0 {
-		first := *o.buffers.Front()
+		first := o.first()
 		if o.offset += c.transmit(first[o.offset:]); o.offset == len(first) {
-			o.bytes, o.offset = o.bytes-len(o.buffers.Pop()), 0
+			o.bytes, o.offset = o.bytes-len(o.buffers.Pop().replies), 0
 		}
 		if o.buffers.Len() > 0 && c.task.Overdue(poll.Now()) {
 			c.task.Wake()

@@ -158,14 +158,12 @@ func judgeLate(r *rig, library, input string) (shed bool) {
 	c := r.connections()[0]
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.spool = &spool{head: []byte(input)} // which stands in for a socket with that much in it
-	r.spools.Add(1)
+	p.sendRaw(input)
+	eventually(r.t, "it has arrived", func() bool { return c.socket.Unread() == len(input) })
+	c.socket.Recheck()
 	c.backlog.meanBytes, c.backlog.arrived = 4000, c.now-2*floodTime
 	c.readAhead()
-	shed = c.backlog.shedding(c.now)
-	c.closeSpool()
-	c.backlog.discard()
-	return shed
+	return c.backlog.shedding(c.now)
 }
 
 func TestABatchIsNoFloodForEndingWhereRequestsDo(t *testing.T) {
@@ -174,9 +172,8 @@ func TestABatchIsNoFloodForEndingWhereRequestsDo(t *testing.T) {
 		requests int
 		shed     bool
 	}{
-		"live traffic":                     {"unknown", 100, true},
-		"a library that sends none":        {"redis-py", 100, false},
-		"more than a busy node gets round": {"unknown", retainedBytes, false},
+		"live traffic":              {"unknown", 100, true},
+		"a library that sends none": {"redis-py", 100, false},
 	} {
 		if shed := judgeLate(startRig(t, nil), c.library, strings.Repeat("GET ab\r\n", c.requests)); shed != c.shed {
 			t.Errorf("%s: shed is %v", name, shed)
@@ -195,7 +192,7 @@ func TestABatchThatTricklesInLeavesRoomForOthers(t *testing.T) {
 			sent += len(resp.AppendCommand(nil, strings.Fields(request)...))
 		}
 		p.send(requests...)
-		r.awaitSending("it is taken in", func(c *conn) bool { return c.backlog.busyBytes >= sent })
+		r.awaitConn("it is taken in", func(c *conn) bool { return c.backlog.busyBytes >= sent })
 	}
 	trickle("INCR first")
 	for range echoes {

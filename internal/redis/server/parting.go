@@ -1,7 +1,6 @@
 package server
 
 import (
-	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -9,149 +8,185 @@ import (
 	"github.com/homestead-db/homestead/internal/sys/poll"
 )
 
-// A server that stops closes each connection where a drained one would: outside any transaction, and
-// between two pipelines. Elsewhere a client would drop its WATCH, or resend what has run.
+// A client whose connection ends amid a pipeline may send all of it again, with the writes that have run. One whose
+// connection ends amid a transaction may go on without its WATCH. So a node closes a connection that has written only
+// when it stops, and then outside any transaction and between two pipelines.
+//
+// The only sign of a pipeline's end is a silence, which a busy client never leaves. But it does wait for its replies,
+// so the node withholds their last bytes until it has.
 
-// partingPolls is how long a connection gets to reach such a place, unless it is amid a batch that its
-// client would send again.
-const partingPolls = 2 * restlessPolls
+const (
+	pollInterval = 25 * time.Millisecond
+	// noticeTime lets a cluster client follow the leads that have been handed over, before any reply is withheld.
+	noticeTime = 300 * time.Millisecond
+	// haltTime is how long a sender may halt between two requests of a pipeline. No reply can be withheld for longer.
+	haltTime = 1500 * time.Millisecond
+	// withheldBytes leave one at a time, for clients that give each read only a second.
+	withheldBytes = 2
+	// settlingTime is how long transactions get to end before the port closes.
+	settlingTime = 2 * time.Second
+	// stuckTime is how long a client may go without sending anything or taking a reply.
+	stuckTime = 10 * time.Second
+	// PartingTime is the longest that Shutdown needs.
+	PartingTime = 2 * time.Minute
+	// servingTime is how much of that a client is served. The rest is for refusing what is left of its pipeline.
+	servingTime = PartingTime - 2*stuckTime
+)
 
-// haltPolls is how long a sender may halt amid a pipeline, as for its garbage collector or for lost packets.
-const haltPolls = 5 * dismissalPolls
+// A stage is how far a connection is on its way to being closed.
+type stage uint8
 
-// A client that sends briskBytes in briskPolls may be amid one, though it never gets ahead of the node.
-const briskBytes, briskPolls = 128 << 10, restlessPolls / 2
+const (
+	serving     stage = iota
+	withholding       // the last bytes of its replies
+	refusing          // as well: no more calls start
+	closing           // as soon as it is outside a transaction
+	cutOff            // with whatever it is owed
+)
 
-// A pipeline is found between two requests at its end, and otherwise only by chance. A client that shares its
-// connection shows by sharerSends more such finds than others.
-const sharerSends = 5
+// A situation is all that decides a connection's stage.
+type situation struct {
+	traits traits
+	wrote  bool
+	// running says that it is amid its input. If it is at rest, nothing is on its way in either direction, and it is
+	// outside any request or transaction.
+	running, atRest bool
+	// These are the times since the parting began, since its last input, and since it last sent or took anything.
+	lastedFor, silentFor, stuckFor time.Duration
+}
 
-// stuckPolls is how long one may go without sending a request or taking a reply.
-const stuckPolls = 2 * partingPolls
+func (s situation) stage() stage {
+	switch {
+	case s.stuckFor >= stuckTime:
+		return cutOff
+	case s.traits.has(resendsOnlyUnanswered),
+		s.traits.has(opensLikeIoredis) && s.lastedFor >= stuckTime, // which never falls silent, if it is
+		!s.wrote && !s.running,
+		s.atRest && s.silentFor >= haltTime:
+		return closing
+	case s.lastedFor >= servingTime:
+		return refusing
+	case s.lastedFor >= noticeTime:
+		return withholding
+	}
+	return serving
+}
 
-// PartingTime is enough for Shutdown to refuse the longest pipeline, and for a slow client to read that.
-const PartingTime = 2 * time.Minute
-
-// servingTime is how long one that may be ioredis is served meanwhile. The rest lets its last calls end.
-const servingTime = PartingTime - 10*time.Second
+// A parting is a connection's way to being closed. The connection's lock guards it.
+type parting struct {
+	stage    stage
+	drained  bool   // see drain.go
+	withheld []byte // the last bytes of the replies so far
+	// delivered is how much the client had taken at movedAt.
+	delivered int64
+	movedAt   time.Duration
+}
 
 // part returns once all the connections have ended, or the context has.
 func (s *Server) part(ctx context.Context, conns []*conn) {
 	conns = slices.Clone(conns)
-	for polls := 0; ctx.Err() == nil; polls++ {
-		s.beat() // for the patrol, which has ended
-		conns = slices.DeleteFunc(conns, func(c *conn) bool {
-			c.pollParting(polls)
-			return c.pollGone()
-		})
-		if len(conns) == 0 {
+	for began, told := poll.Now(), false; ctx.Err() == nil; time.Sleep(pollInterval) {
+		s.beat() // for the patrol, which may have ended
+		if conns = slices.DeleteFunc(conns, func(c *conn) bool { return c.pollParting(began, poll.Now()) }); len(conns) == 0 {
 			return
 		}
+		if !told && poll.Now()-began > stuckTime+time.Second {
+			told = true
+			s.options.Logger.Warn("waiting for clients that have written and never fall silent, as they may be amid a pipeline",
+				"clients", len(conns), "first", conns[0].describe(), "at_most", PartingTime)
+		}
+	}
+}
+
+// pollParting takes a parting one step further, and reports whether the connection has ended.
+func (c *conn) pollParting(began, now time.Duration) (ended bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if !c.closed {
+		c.advanceParting(began, now)
+	}
+	return c.closed
+}
+
+func (c *conn) advanceParting(began, now time.Duration) {
+	p, s := &c.parting, c.situation(began, now)
+	switch p.stage = s.stage(); {
+	case p.stage == cutOff:
+		c.abort()
+	case p.stage == closing && c.tx == nil:
+		c.stopReading()
+	case c.queue.calls > 0: // a later reply is to come
+		c.releaseWithheld(0)
+	case s.silentFor >= haltTime/2:
+		c.releaseWithheld(1)
+	}
+}
+
+func (c *conn) situation(began, now time.Duration) situation {
+	p, running := &c.parting, c.work != nil
+	if delivered := c.socket.Delivered(); delivered != p.delivered {
+		p.delivered, p.movedAt = delivered, now
+	}
+	return situation{
+		traits: c.identity.Load().traits, wrote: c.wrote.Load(), running: running,
+		atRest: !running && c.tx == nil && !c.midRequest.Load() && c.queue.calls == 0 &&
+			c.output.waiting() == 0 && c.socket.Unread() == 0 && c.socket.Undelivered() == 0,
+		lastedFor: now - began, silentFor: now - c.backlog.newestAt, stuckFor: now - max(began, p.movedAt, c.backlog.newestAt),
+	}
+}
+
+// closesNow precedes new input. A busy client may never be found outside a transaction by a poll.
+func (c *conn) closesNow() bool {
+	return c.parting.drained && c.tx == nil || c.parting.stage == closing && c.tx == nil && (c.has(resendsOnlyUnanswered) || c.has(opensLikeIoredis) || !c.wrote.Load())
+}
+
+// withhold returns the part of some replies that may leave now, having sent what was kept
+// back before them. A transaction is let through, as its connection must outlive it.
+func (c *conn) withhold(replies []byte) []byte {
+	c.releaseWithheld(0)
+	if stage := c.parting.stage; stage != withholding && stage != refusing || c.tx != nil || c.stopped.Load() {
+		return replies
+	}
+	rest := max(0, len(replies)-withheldBytes)
+	c.parting.withheld = slices.Clone(replies[rest:])
+	return replies[:rest]
+}
+
+// releaseWithheld sends all but so many of the withheld bytes.
+func (c *conn) releaseWithheld(keep int) {
+	if p := &c.parting; len(p.withheld) > keep {
+		c.write(p.withheld[:len(p.withheld)-keep])
+		p.withheld = p.withheld[len(p.withheld)-keep:]
+		c.task.Wake() // in case the socket had no room
+	}
+}
+
+// settleTransactions waits for those that any connection's end could unguard, and lets no more of them begin.
+func (s *Server) settleTransactions(ctx context.Context) {
+	s.closing.Store(1)
+	open := func(c *conn) bool {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		return c.tx != nil && c.tx.obstacle == nil && c.has(closesTogether)
+	}
+	for began := poll.Now(); slices.ContainsFunc(s.connections(), open) && ctx.Err() == nil && poll.Now()-began < settlingTime; {
 		time.Sleep(pollInterval)
 	}
 }
 
-// pollParting follows so many earlier polls, and reports whether the connection has stopped.
-func (c *conn) pollParting(polls int) (done bool) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	d, restless := &c.dismissal, polls >= restlessPolls
-	if d.busyFor = countWhile(d.busyFor, c.isBehind()); polls%briskPolls == 0 {
-		d.brisk, d.received = c.sendsAsAPipeline(), 0
-	}
-	switch {
-	case c.closed || c.stopped.Load():
+// beginWatching opens a transaction, and reports whether it did. One that a stop could unguard waits instead for the
+// other ones to end, and its connection then does: such a client sends nothing else with a WATCH.
+func (c *conn) beginWatching() bool {
+	s := c.server
+	if s.closing.Load() == 0 || !c.has(closesTogether) {
+		c.transaction()
 		return true
-	case c.uses(multiplexers...) && !c.onlySeemsIoredis():
-		d.due = true
-	case c.fellSilent():
-		if d.due = d.due || !c.awaitsRest(); d.long { // a halt does not count against its rate
-			d.brisk, d.received = true, briskBytes
-		}
-	case restless && c.mayResendPipeline():
-		d.awaitedAt = cmp.Or(d.awaitedAt, poll.Now())
-		d.refusing = d.refusing || !c.mayBeServed() // which brings its batch to an end
-		d.served = d.served || !d.refusing
-	case restless:
-		d.due = true
 	}
-	amidBatch := d.awaitedAt != 0 && (d.brisk || c.backlog.bulk(c.now) || c.leavesRepliesUnread()) && !d.due
-	overdue := polls >= partingPolls && !amidBatch
-	if overdue && d.served { // so it gets time for what a refusal would have ended, and then for a transaction
-		d.overdueFor++
-		d.due = d.due || c.work == nil || d.overdueFor > restlessPolls
-		overdue = d.overdueFor > partingPolls
-	}
-	if d.due && c.tx == nil || overdue {
+	until := c.now + s.limits.roomTimeout
+	defer c.wakeAt(until).Stop()
+	defer context.AfterFunc(s.stopping, c.task.Wake)()
+	if c.awaitInTime(func() bool { return s.stopping.Err() != nil || c.now >= until }); s.stopping.Err() != nil {
 		c.stopReading()
 	}
-	return c.stopped.Load()
-}
-
-// sendsAsAPipeline judges the last briskPolls. Any rate will do from a library that sends nothing else without
-// waiting, or over a link that is so slow that most polls come amid a request.
-func (c *conn) sendsAsAPipeline() bool {
-	d := &c.dismissal
-	anyRate := c.backlog.waits || d.wholeSends <= -sharerSends
-	return (d.received >= briskBytes || d.received > 0 && anyRate) && !c.showsAsIoredis()
-}
-
-// isBehind reports whether the connection is at work on a batch, or on the same input as at the last poll.
-func (c *conn) isBehind() bool {
-	return c.work != nil && (c.backlog.deep || c.backlog.bytes > 0 || c.requests.Load() == c.dismissal.requests)
-}
-
-// mayBeServed spares one that may be ioredis a refusal, while the node keeps up with it. If it is a pipeline
-// after all, then it is the one that the stop found, and would end no sooner for being refused.
-func (c *conn) mayBeServed() bool {
-	d := &c.dismissal
-	return c.onlySeemsIoredis() && d.silences == 0 && d.busyFor < briskPolls && poll.Now()-d.awaitedAt < servingTime
-}
-
-// awaitsRest follows a poll in a silence, and reports whether that may be only a halt amid a pipeline. One whose
-// client is waiting instead is given its last byte. It then goes on, and soon shows itself by a second silence,
-// unless that too follows a long spell of sending.
-func (c *conn) awaitsRest() bool {
-	d := &c.dismissal
-	if !c.wrote.Load() || !c.mayResendPipeline() || d.quietFor >= haltPolls || poll.Now()-c.backlog.newestAt >= haltPolls*pollInterval {
-		return false
-	}
-	if d.silences > 1 && !d.long {
-		return c.leavesRepliesUnread()
-	}
-	c.releaseLastByte()
-	c.task.Wake() // in case the socket had no room
-	return true
-}
-
-// mayResendPipeline takes an unknown library for one that does, if that could repeat a write. One that seems
-// to be ioredis, which never falls silent to end a refusal, also has to be amid a batch.
-func (c *conn) mayResendPipeline() bool {
-	if d := &c.dismissal; c.onlySeemsIoredis() {
-		amidBatch := d.wholeSends <= -sharerSends || c.backlog.bulk(c.now) || c.leavesRepliesUnread()
-		return c.wrote.Load() && (d.awaitedAt != 0 || amidBatch && !c.showsAsIoredis())
-	}
-	return c.uses(pipelineResenders...) || c.wrote.Load() && !c.uses(otherMultiplexers...)
-}
-
-// showsAsIoredis reports whether one that seems to be ioredis also sends as that does.
-func (c *conn) showsAsIoredis() bool {
-	return c.onlySeemsIoredis() && c.dismissal.wholeSends >= sharerSends
-}
-
-// leavesRepliesUnread shows a client that sends a whole pipeline first, unless a proxy takes them.
-func (c *conn) leavesRepliesUnread() bool {
-	return c.output.waiting() > 0 || c.socket.Undelivered() >= fullSocketBytes
-}
-
-// pollGone reports whether the connection has ended. It cuts off one that is getting nowhere.
-func (c *conn) pollGone() bool {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	d, progress := &c.dismissal, int64(c.requests.Load())+c.socket.Delivered()
-	d.stuckFor, d.progress = countWhile(d.stuckFor, progress == d.progress), progress
-	if d.stuckFor > stuckPolls {
-		c.abort()
-	}
-	return c.closed
+	return false
 }

@@ -47,10 +47,8 @@ type expensiveRead struct {
 // tryExpensiveRead waits for the backend to give the read a turn, and charges its reply at once.
 func (c *conn) tryExpensiveRead(s shape) (answered bool) {
 	w, b := c.work, &c.backlog
-	k, arrived, since := &w.call, b.arrived, poll.Now()
-	if k.Reply, k.Expensive = nil, false; !b.seatedInBulk(c.now) {
-		since = max(arrived, since-c.server.limits.roomTimeout)
-	}
+	k, arrived, since := &w.call, b.arrived, max(c.since(), poll.Now()-c.server.limits.roomTimeout)
+	k.Reply, k.Expensive = nil, false
 	c.leaveLoop(k.Program.Size())
 	c.flush()
 	r, deadline := c.startExpensiveRead(k, poll.Now()-since), since+c.server.limits.expensiveTime

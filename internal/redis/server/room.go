@@ -60,17 +60,18 @@ func (c *conn) mayStart(returnsData bool, s shape) bool {
 // The first in line goes on up to its share, and stays the first until it fits again. Otherwise clients that
 // read only once they have sent everything would wait for each other.
 func (c *conn) awaitRoom() {
-	if c.await(c.withinShare); c.hasRoom() {
+	if c.flush(); c.mayGoOn() {
+		return
+	}
+	defer c.wakeAt(c.backlog.arrived + c.server.limits.roomTimeout).Stop()
+	if c.await(func() bool { return c.withinShare() || c.passes() }); c.mayGoOn() {
 		return
 	}
 	if c.place == nil {
 		c.place = c.server.budget.Await(c.task.Wake)
 	}
 	c.inLine.Store(true)
-	if at, applies := c.cutAt(); applies {
-		defer time.AfterFunc(at-c.now, c.task.Wake).Stop()
-	}
-	c.await(func() bool { return c.place.First() || c.fitsBudget() || c.passesLine() })
+	c.await(func() bool { return c.place.First() || c.fitsBudget() || c.passes() })
 	c.leadsLine.Store(c.place.First())
 	c.inLine.Store(false)
 	c.settle()
@@ -104,12 +105,24 @@ func (c *conn) fitsBudget() bool {
 }
 
 func (c *conn) hasRoom() bool {
-	return c.withinShare() && (c.fitsBudget() || c.place != nil && c.place.First() || c.passesLine())
+	return c.withinShare() && (c.fitsBudget() || c.place != nil && c.place.First())
 }
 
-// passesLine is true once a batch has been cut off. The rest brings only short refusals, and its client
-// would send all of it again if it had to wait for those.
-func (c *conn) passesLine() bool {
-	at, applies := c.cutAt()
-	return applies && c.now >= at && !c.server.budget.Overrun()
+// mayGoOn reports whether the connection may take its next request.
+func (c *conn) mayGoOn() bool {
+	if c.hasRoom() {
+		c.crowded = false
+		return true
+	}
+	return c.passes()
+}
+
+// passes lets a connection go on without room, once its client can wait no longer. Its requests are then refused,
+// and refusals that wait take next to no memory. Only a client that sends nothing refusable meets the last limit.
+func (c *conn) passes() bool {
+	if c.mayHoldUp() || c.heldBytes() >= 2*c.server.limits.pipelineBytes+packedBytes || c.server.budget.Overrun() && c.heldBytes() > allowanceBytes {
+		return false
+	}
+	c.crowded = c.crowded || c.expired() != nil
+	return c.crowded
 }

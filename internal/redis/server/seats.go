@@ -3,6 +3,7 @@ package server
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"net"
 	"slices"
 	"time"
@@ -110,7 +111,7 @@ func (c *conn) turnAway() {
 }
 
 // shed frees files if their limit has been lowered, or the data has come to need more. It starts with
-// the longest idle. Only the patrol may call it.
+// the longest idle of those that have not written. One that has is closed as at a stop. Only the patrol may call it.
 func (s *Server) shed() {
 	s.lobby.Trim(s.lobbyRoom())
 	s.mu.Lock()
@@ -121,17 +122,23 @@ func (s *Server) shed() {
 	}
 	s.options.Logger.Warn("closing clients' connections, for want of open files",
 		"files", s.limits.files(), "kept_by_data", s.options.KeptFiles.Load(), "closed", excess)
-	var seated []*conn
-	for c := range s.conns {
-		if c.seated {
-			seated = append(seated, c)
+	var readers, writers []*conn
+	for _, c := range slices.SortedFunc(maps.Keys(s.conns), func(a, b *conn) int {
+		return cmp.Or(cmp.Compare(b.sightings.quietFor, a.sightings.quietFor), cmp.Compare(a.requests.Load(), b.requests.Load()))
+	}) {
+		if c.seated && c.wrote.Load() {
+			writers = append(writers, c)
+		} else if c.seated {
+			readers = append(readers, c)
 		}
 	}
-	slices.SortFunc(seated, func(a, b *conn) int {
-		return cmp.Or(cmp.Compare(b.sightings.quietFor, a.sightings.quietFor), cmp.Compare(a.requests.Load(), b.requests.Load()))
-	})
-	for _, c := range seated[:excess] {
+	readers = readers[:min(excess, len(readers))]
+	writers = writers[:excess-len(readers)]
+	for _, c := range slices.Concat(readers, writers) {
 		s.unseat(c)
+	}
+	for _, c := range readers {
 		c.turnAway()
 	}
+	go s.part(s.stopping, writers)
 }

@@ -16,7 +16,13 @@ func (c *conn) survey(args [][]byte) error {
 		return err
 	}
 	// Only calls on one partition keep their order. This one reads many, so it runs alone.
-	c.awaitCalls()
+	if c.expired() == nil {
+		c.awaitCalls()
+	}
+	if cause := c.expired(); cause != nil {
+		c.refuse(shape{readOnly: true}, cause)
+		return nil
+	}
 	c.work.batch.void(everySlot)
 	c.prepareCommand(call.Survey, nil, args).Slot = slot
 	var unsettled resp.Value

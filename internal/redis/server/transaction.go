@@ -229,7 +229,7 @@ func (c *conn) exec() error {
 		return tx.obstacle
 	case tx.partition == nil:
 		return c.reply(appendWithAsides(c.work.out, resp.Value{}, tx.asides))
-	case c.uses("ioredis") && missesPrefix(tx.commands):
+	case c.has(prefixesSomeKeys) && missesPrefix(tx.commands):
 		return errUnprefixed
 	case tx.scattered && len(tx.watches) > 0:
 		return errCrossSlot

@@ -1,0 +1,82 @@
+package server
+
+import "time"
+
+// A client whose replies are late sends its whole pipeline again, with the writes that have run. So every request is
+// answered within 1.8 s of its arrival, however many are ahead of it. Its input is read as fast as the link delivers,
+// which dates it. It then has roomTimeout to start, and is refused otherwise. A refusal takes no longer than parsing.
+//
+// A client that is known to wait is slowed instead: within a long pipeline, its time counts from the reply before.
+
+// These causes are short, as there may be millions, and their client may read none until it has sent everything.
+var (
+	causeTooLate  = []byte("batch too long")
+	causeTooLarge = []byte("batch too large")
+	causeUnread   = []byte("replies are unread")
+	causeStalled  = []byte("the batch was held up")
+	causeStopping = []byte("the node is stopping")
+)
+
+// since returns when the time of the running requests began.
+func (c *conn) since() time.Duration {
+	switch b := &c.backlog; {
+	case !c.has(waits) || !b.seatedInBulk(c.now):
+		return b.arrived
+	case c.queue.calls > 0 || c.output.waiting() > 0: // so the reply before has yet to leave
+		return c.now
+	default:
+		return max(b.arrived, c.output.sentAt)
+	}
+}
+
+// expired returns the cause, if the running requests must not start.
+func (c *conn) expired() []byte {
+	switch cause := c.hindrance(); {
+	case cause != nil:
+		return cause
+	case c.backlog.overflowed:
+		return causeTooLarge
+	case c.now-c.backlog.arrived >= c.server.limits.roomTimeout && !c.has(waits):
+		return causeTooLate
+	case c.crowded && !c.hasRoom():
+		return causeUnread
+	}
+	return nil
+}
+
+// hindrance returns the cause, if no call of the connection's may start.
+func (c *conn) hindrance() []byte {
+	if c.now-c.lateness.askedAt >= beatInterval { // as one read may bring many slow requests
+		c.noticeCut()
+	}
+	switch {
+	case c.late():
+		return c.lateCause()
+	case c.parting.stage == refusing:
+		return causeStopping
+	}
+	return nil
+}
+
+// mayRepeat reports whether a call that was crowded out has time for another round.
+func (c *conn) mayRepeat(p *pending) bool {
+	return c.has(bearsDelay) || c.waitedFor(p) < c.server.limits.roomTimeout
+}
+
+// waitedFor returns how much of its time a call has used.
+func (c *conn) waitedFor(p *pending) time.Duration {
+	switch {
+	case c.has(bearsDelay), c.has(waits) && p != c.queue.head:
+		return 0
+	case c.has(waits):
+		return c.now - max(p.since, c.queue.poppedAt)
+	}
+	return c.now - p.since
+}
+
+// mayHoldUp reports whether input may be left in the socket. A client that is deaf may read nothing until it has
+// sent everything, and would wait for ever.
+func (c *conn) mayHoldUp() bool { return c.right == 0 || c.has(bearsDelay) && !c.deaf.Load() }
+
+// wakeAt has the task woken at a time, unless the timer is stopped.
+func (c *conn) wakeAt(at time.Duration) *time.Timer { return time.AfterFunc(at-c.now, c.task.Wake) }

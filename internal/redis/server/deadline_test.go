@@ -1,0 +1,317 @@
+package server
+
+import (
+	"bytes"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/homestead-db/homestead/internal/base/budget"
+	"github.com/homestead-db/homestead/internal/core/call"
+	"github.com/homestead-db/homestead/internal/redis/resp"
+)
+
+// dialAs returns a client that has named its library.
+func (r *rig) dialAs(library string) *peer {
+	p := r.dial()
+	p.play("CLIENT SETINFO LIB-NAME " + library + " -> OK")
+	return p
+}
+
+// awaitConn stands in for the answers and timers that wake the only connection.
+func (r *rig) awaitConn(what string, done func(*conn) bool) {
+	c := r.connections()[0]
+	eventually(r.t, what, func() bool {
+		c.task.Wake()
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		return done(c)
+	})
+}
+
+// resume answers the calls that are held, once there are any, and runs later ones at once.
+func (r *rig) resume() {
+	eventually(r.t, "a call has started", func() (started bool) {
+		r.backend.locked(func() {
+			for _, c := range r.backend.held {
+				r.backend.run(c)
+				go c.Done(c)
+			}
+			if started = len(r.backend.held) > 0; started {
+				r.backend.held, r.backend.holding = nil, false
+			}
+		})
+		return started
+	})
+}
+
+// age makes all that a connection has been sent older. The caller holds its lock.
+func (c *conn) age(by time.Duration) {
+	b := &c.backlog
+	b.arrived, b.excused = b.arrived-by, b.excused-by
+	for range b.arrivals.Len() {
+		a := b.arrivals.Pop()
+		b.arrivals.Push(arrival{a.bytes, a.at - by})
+	}
+}
+
+// sendAside sends so many bytes that they may have to wait.
+func (p *peer) sendAside(requests []byte) <-chan error {
+	sent := make(chan error, 1)
+	go func() {
+		_, err := p.Write(requests)
+		sent <- err
+	}()
+	return sent
+}
+
+// largeIncrements returns requests of 5 kB. Of these, largeCount are more than a window and both sockets hold.
+func largeIncrements(count int) []byte {
+	return bytes.Repeat(resp.AppendCommand(nil, "HS.DO", "k", "RUN", "3", "SET", "{k}v", strings.Repeat("x", 5000), "2", "INCR", "k"), count)
+}
+
+const largeCount = 12_000
+
+func TestTraitsGoByWhatAConnectionSays(t *testing.T) {
+	const name = "CLIENT SETINFO LIB-NAME "
+	for opening, want := range map[string]traits{
+		"PING":                                patient,
+		"CLIENT SETNAME shop":                 patient,
+		"HELLO 3":                             0,
+		name + "shop":                         0,
+		name + "shop\nCLIENT SETNAME patient": patient,
+		name + "shop\nCLIENT SETNAME patient-web": 0,
+		name + "go-redis(,go1.26)":                libraries["go-redis"],
+		name + "go-redis(patient,go1.26)":         libraries["go-redis"] | patient,
+		name + "go-redis\ninfo":                   libraries["go-redis"],
+		name + "valkey-py":                        libraries["redis-py"],
+		name + "valkey":                           libraries["rueidis"],
+		name + "iovalkey":                         libraries["ioredis"],
+		"SELECT 0\ninfo":                          libraries["ioredis"]&^resendsOnlyUnanswered | opensLikeIoredis,
+		"INFO":                                    patient,
+		"info server":                             patient,
+		strings.Repeat("PING\n", 5) + "info":      patient,
+	} {
+		r := startRig(t, nil)
+		r.dial().play(strings.ReplaceAll(opening, "\n", " -> …\n") + " -> …")
+		if got := r.connections()[0].identity.Load().traits; got != want {
+			t.Errorf("after %q it has %b, want %b", opening, got, want)
+		}
+	}
+}
+
+func TestOnlyAClientThatIsKnownToWaitIsSlowedPastTheDeadline(t *testing.T) {
+	const count = 4000 // more than a window takes
+	for opening, refused := range map[string]bool{
+		"CLIENT SETINFO LIB-NAME go-redis(,go1.26)": true, "CLIENT SETINFO LIB-NAME other": true, "HELLO 3": true,
+		"CLIENT SETINFO LIB-NAME go-redis(patient,go1.26)": false, "CLIENT SETINFO LIB-NAME redis-py": false, "PING": false,
+	} {
+		t.Run(opening, func(t *testing.T) {
+			r := startRig(t, func(_ *Options, l *limits) { l.roomTimeout = time.Hour })
+			p := r.dial()
+			p.play(opening + " -> …")
+			r.backend.hold()
+			p.send(slices.Repeat([]string{"INCR k"}, count)...)
+			started := r.awaitBacklog(count, func(c *conn) { c.age(time.Hour) })
+			r.backend.answer(started)
+			for i := range count {
+				if refused && i >= len(started) {
+					p.expect("-TRYAGAIN: batch too long")
+				} else {
+					if reply := p.receive(); reply.Kind != resp.Integer {
+						t.Fatalf("request %d got %s", i, reply)
+					}
+				}
+			}
+			p.play("SET k 0 -> OK")
+		})
+	}
+}
+
+func TestTheWaitInALongPipelineCountsAgainstItsCalls(t *testing.T) {
+	const count = 4000
+	r := startRig(t, func(_ *Options, l *limits) { l.roomTimeout = time.Hour })
+	p := r.dialAs("go-redis")
+	r.backend.hold()
+	p.send(slices.Repeat([]string{"INCR k"}, count)...)
+	started := r.awaitBacklog(count, func(c *conn) { c.age(time.Minute) })
+	r.backend.hold()
+	r.backend.answer(started)
+	eventually(t, "another call has started", func() bool { return r.backend.heldCalls() > 0 })
+	r.backend.locked(func() {
+		if waited := r.backend.held[0].Waited; waited < time.Minute {
+			t.Errorf("it has waited only %v", waited)
+		}
+	})
+	r.resume()
+}
+
+func TestAScanExcusesNothingBehindIt(t *testing.T) {
+	r := startRig(t, func(_ *Options, l *limits) { l.roomTimeout = time.Hour })
+	p := r.dialAs("go-redis")
+	r.backend.hold()
+	p.send("INCR k", "SCAN 0", "INCR k")
+	r.awaitConn("it waits", func(c *conn) bool {
+		if c.queue.calls > 0 {
+			c.age(time.Hour)
+		}
+		return c.queue.calls > 0
+	})
+	r.resume()
+	p.expect("1", "-TRYAGAIN: batch too long", "-TRYAGAIN: batch too long")
+}
+
+func TestARoundIsSentAgainOnlyWhileItsClientWaits(t *testing.T) {
+	const count = 100
+	for library, repeated := range map[string]int{"go-redis": 0, "redis-py": count - 2, "go-redis(patient)": count - 1} {
+		t.Run(library, func(t *testing.T) {
+			r := startRig(t, func(_ *Options, l *limits) { l.roomTimeout = time.Hour })
+			r.stopWindows()
+			p := r.dialAs(library)
+			r.backend.hold()
+			p.send(slices.Repeat([]string{"INCR k"}, count)...)
+			calls := r.backend.take(t, count)
+			r.backend.answer(calls[:1])
+			p.expect("1")
+			r.awaitIdle()
+			c := r.connections()[0]
+			c.mu.Lock()
+			c.backlog.deep, c.queue.poppedAt = true, c.queue.poppedAt-time.Hour
+			for k := c.queue.head; k != nil; k = k.next {
+				k.since -= time.Hour
+			}
+			for _, k := range calls[1:] {
+				endAs(k, call.Refused, busy)
+			}
+			c.mu.Unlock()
+			p.expect(slices.Repeat([]string{"-" + tryAgain + busy}, count-1-repeated)...)
+			for i := range repeated {
+				p.expect(fmt.Sprint(i + 2))
+			}
+		})
+	}
+}
+
+func TestNoWaitHoldsUpASenderThatCannotBearIt(t *testing.T) {
+	for name, wait := range map[string]struct {
+		opening string
+		adjust  func(*limits)
+	}{
+		"for a window":        {"", func(*limits) {}},
+		"for a SCAN":          {"SET other v\r\nSCAN 0\r\n", func(*limits) {}},
+		"for a reply's size":  {strings.Repeat("LPOP other\r\n", probeCalls+1), func(l *limits) { l.probeTime = time.Hour }},
+		"for its share again": {"SET other v\r\n", func(l *limits) { l.pipelineBytes = 1 << 20 }},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := startRig(t, func(_ *Options, l *limits) { l.roomTimeout = time.Hour; wait.adjust(l) })
+			p := r.dialAs("redis-py")
+			r.backend.hold()
+			must(t, <-p.sendAside(append([]byte(wait.opening), largeIncrements(largeCount)...)))
+			r.resume()
+			p.expect(slices.Repeat([]string{"…"}, strings.Count(wait.opening, "\n"))...)
+			for i := range largeCount {
+				p.expect(fmt.Sprintf("…OK %d]]", i+1))
+			}
+		})
+	}
+}
+
+func TestABatchThatOutgrowsMemoryIsRefusedAndNotHeldUp(t *testing.T) {
+	r := startRig(t, func(o *Options, l *limits) { o.Budget, l.roomTimeout = budget.New(16<<20), time.Hour })
+	p := r.dialAs("redis-py")
+	r.backend.hold()
+	must(t, <-p.sendAside(largeIncrements(largeCount)))
+	if held := r.Stats().BufferedBytes; held > 18<<20 {
+		t.Errorf("%d bytes are buffered", held)
+	}
+	r.resume()
+	ran := 0
+	for range largeCount {
+		if reply := p.receive().String(); strings.HasSuffix(reply, fmt.Sprintf("OK %d]]", ran+1)) {
+			ran++
+		} else if !strings.HasPrefix(reply, "-"+tryAgain) {
+			t.Fatalf("after %d had run, it was sent %s", ran, reply)
+		}
+	}
+	p.play(fmt.Sprintf("INCR k -> %d", ran+1))
+}
+
+// Its replies are over its share from the start, and the refusals alone are many times that.
+func TestASenderThatReadsNothingMeanwhileIsNeverStuck(t *testing.T) {
+	const share, count, size = 4 << 20, 1_500_000, 4 << 20
+	for _, opening := range []string{"CLIENT SETINFO LIB-NAME redis-py", "PING"} {
+		r := startRig(t, func(o *Options, l *limits) {
+			o.Budget, l.pipelineBytes, l.roomTimeout, l.patience = budget.New(4*share), share, time.Hour, 300*time.Millisecond
+		})
+		p := r.dial()
+		p.play(opening + " -> …\nSET large " + strings.Repeat("x", size) + " -> OK")
+		p.send(slices.Repeat([]string{"GET large"}, 4)...)
+		must(t, <-p.sendAside(bytes.Repeat(resp.AppendCommand(nil, "GET", strings.Repeat("k", 20)), count)))
+		for range 4 + count {
+			if reply := p.receive(); reply.Kind == resp.Error && !bytes.HasPrefix(reply.Bytes, []byte(tryAgain)) {
+				t.Fatalf("it was sent %s", reply)
+			}
+		}
+		p.play("INCR k -> 1")
+	}
+}
+
+func TestABatchThatIsOutOfTimeWaitsInNoLine(t *testing.T) {
+	const limit, count = 64 << 20, 1000
+	r := startRig(t, func(o *Options, l *limits) { o.Budget, l.roomTimeout = budget.New(limit), time.Hour })
+	r.fill(limit)
+	defer r.budget.Await(func() {}).Leave() // a first in line that never moves
+	p := r.dialAs("go-redis")
+	r.backend.hold()
+	_, err := io.WriteString(p, strings.Repeat("INCR k\r\n", count))
+	must(t, err)
+	r.awaitConn("it has been through them all", func(c *conn) bool {
+		if c.inLine.Load() {
+			c.age(time.Hour)
+		}
+		return c.requests.Load() == 1+count
+	})
+	r.resume()
+	p.expect(slices.Repeat([]string{"…"}, count-1)...)
+	p.expect("-TRYAGAIN: …")
+}
+
+func TestAWriterThatStallsAmidARequestIsKept(t *testing.T) {
+	r := startPatientRig(t, nil, 1<<20)
+	p := r.dial()
+	p.play("INCR k -> 1")
+	stall := func(start string) {
+		p.sendRaw(start)
+		r.awaitConn("it is taken in", func(c *conn) bool { return len(c.input) == len(start) && c.work == nil })
+		r.outwait(func(c *conn) { c.suspended.Store(false) })
+	}
+	stall("*2\r\n$4\r\nINCR\r\n$1")
+	p.sendRaw("\r\nk\r\n")
+	p.expect("2")
+
+	half := strings.Repeat("x", 100_000)
+	stall("*3\r\n$3\r\nSET\r\n$1\r\nk\r\n$200000\r\n" + half)
+	p.expect("-TRYAGAIN: request not completed within…")
+	eventually(t, "its memory is free", func() bool { return r.Stats().BufferedBytes == 0 })
+	p.sendRaw(half + "\r\n")
+	p.play("INCR k -> 3")
+}
+
+func TestAWriterThatTakesNoRepliesIsKeptUntilAnOrder(t *testing.T) {
+	r := startPatientRig(t, nil, 64<<20)
+	p := r.dial()
+	p.play("SET large " + strings.Repeat("x", 8<<20) + " -> OK")
+	deafen := func() {
+		p.send("GET large", "GET large", "GET large")
+		r.awaitConn("the replies wait", func(c *conn) bool { return c.output.waiting() > 16<<20 && c.work == nil })
+		r.outwait(func(*conn) {})
+	}
+	deafen()
+	p.expectLengths(8<<20, 8<<20, 8<<20)
+	deafen()
+	r.dial().play("CLIENT KILL ID 7 -> 0\nCLIENT KILL ADDR " + p.LocalAddr().String() + " -> 1")
+	eventually(t, "it is gone", func() bool { return r.Stats().Connections == 1 && r.Stats().BufferedBytes == 0 })
+}

@@ -1,0 +1,78 @@
+package server
+
+import "strings"
+
+// traits say what a client's library does behind its caller's back. The wire shows none of that, so they go by the
+// name that it gives. No trait is the safe assumption: such a client may give a whole pipeline as little as two
+// seconds, and may send all of it again if that runs out or its connection ends.
+type traits uint16
+
+const (
+	// waits for a pipeline of any length, so long as replies keep coming.
+	waits traits = 1 << iota
+	// bearsDelay in its sending too, so its input may be left in the socket.
+	bearsDelay
+	// sendsInTurns sends one pipeline at a time, and so never live traffic.
+	sendsInTurns
+	// resendsOnlyUnanswered matches replies to requests one by one, so its connection may end between any two.
+	resendsOnlyUnanswered
+	// opensLikeIoredis gave no name, and opened as iovalkey and older releases of ioredis do. Any application may.
+	opensLikeIoredis
+	// readsBeforeWriting has taken all its replies before it can meet a reset.
+	readsBeforeWriting
+	// losesRepliesAtReset discards the replies that it has yet to read, however long ago they came.
+	losesRepliesAtReset
+	// closesTogether may close all its connections when one fails, and then go on with a transaction without its WATCH.
+	closesTogether
+	// resendsRefusedReads does so after any error that starts with TRYAGAIN, once the rest of its pipeline has run.
+	resendsRefusedReads
+	// heedsCachingRefusal caches no reply if CLIENT CACHING has failed.
+	heedsCachingRefusal
+	// prefixesSomeKeys has an option that prefixes the keys of only those commands that it knows.
+	prefixesSomeKeys
+
+	patient = waits | bearsDelay
+)
+
+// libraries has the traits of each, by the start of its name. Those of Jedis, Lettuce, StackExchange.Redis and
+// valkey-glide are from their manuals.
+var libraries = map[string]traits{
+	"go-redis":   readsBeforeWriting | heedsCachingRefusal,
+	"redis-py":   waits | sendsInTurns | readsBeforeWriting | closesTogether,
+	"jedis":      waits | sendsInTurns,
+	"ioredis":    patient | resendsOnlyUnanswered | losesRepliesAtReset | prefixesSomeKeys,
+	"node-redis": patient | resendsOnlyUnanswered | losesRepliesAtReset,
+	"rueidis":    patient | resendsOnlyUnanswered | resendsRefusedReads,
+	"Glide":      patient | resendsOnlyUnanswered,
+	"Lettuce":    patient | resendsOnlyUnanswered,
+	"SE.Redis":   patient | resendsOnlyUnanswered,
+}
+
+// patientName, as a connection's name or in brackets after its library's, says that it has no timeouts.
+const patientName = "patient"
+
+func (t traits) has(trait traits) bool { return t&trait == trait }
+
+// resolveTraits follows each change in what a connection has said about itself.
+func (id *identity) resolveTraits() (t traits) {
+	kin := id.kin()
+	for library, known := range libraries {
+		if strings.HasPrefix(kin, library) {
+			t = known
+		}
+	}
+	if id.library == "" && id.checkedReady && !strings.HasPrefix(id.name, ioredisAside) {
+		t = t&^resendsOnlyUnanswered | opensLikeIoredis
+	}
+	if id.tracking { // by which rueidis is known under any name
+		t |= resendsRefusedReads
+	}
+	// redis-cli --pipe says nothing at all about itself, and neither do other tools and scripts.
+	if id.library == "" && !id.greeted || id.name == patientName || strings.Contains(id.library, "("+patientName) {
+		t |= patient
+	}
+	return t
+}
+
+// has reports whether the connection's client has a trait. Any goroutine may ask.
+func (c *conn) has(trait traits) bool { return c.identity.Load().traits.has(trait) }
