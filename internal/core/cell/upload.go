@@ -100,6 +100,7 @@ func (c *Cell) Close() {
 		k.Close()
 	}
 	c.sender.Close()
+	c.stream.Close()
 	c.dispute.Close()
 	if c.leader != nil {
 		c.leader.load.Close()

@@ -16,6 +16,7 @@ import (
 	"github.com/homestead-db/homestead/internal/core/group"
 	"github.com/homestead-db/homestead/internal/core/router"
 	"github.com/homestead-db/homestead/internal/core/snapshot"
+	"github.com/homestead-db/homestead/internal/core/stream"
 	"github.com/homestead-db/homestead/internal/transport"
 )
 
@@ -28,7 +29,8 @@ var messages = wire.NewUnion(
 	&clock.Query{}, &clock.Answer{}, &cell.ReadIndex{}, &cell.Shortage{}, &flow.Probe{}, &flow.Echo{},
 	&flow.Booking{}, &flow.TurnRequest{}, &flow.TurnGrant{}, &router.Inquiry{}, &router.Pull{}, &router.Piece{}, &group.EntryRequest{}, &group.EntryResponse{},
 	&cell.Salvage{},
-).Since(4, &founding.Query{}, &founding.Answer{}, &router.Floor{}).Since(5, &group.RemnantRequest{}, &group.RemnantResponse{}, &dispute.Statement{}, &dispute.Verdict{})
+).Since(4, &founding.Query{}, &founding.Answer{}, &router.Floor{}).Since(5, &group.RemnantRequest{}, &group.RemnantResponse{}, &dispute.Statement{}, &dispute.Verdict{}).
+	Since(6, &stream.Hold{}, &stream.Query{}, &stream.Watermark{})
 
 // A frame is a head, and then a plain run of messages.
 const headBytes = wire.StampBytes + wire.FixedBytes

@@ -271,7 +271,7 @@ func (e *Replicator) read(t *track, prev, end Position, maxBytes int, archive Ar
 		entry := t.log.cached(position)
 		if entry == nil {
 			if len(archived) == 0 || archived[0].Point != t.log.PointAt(position) {
-				archived = unarchive(t, position, archive)
+				archived = t.log.unarchive(t.id, position, archive)
 			}
 			if len(archived) == 0 {
 				break
@@ -285,11 +285,11 @@ func (e *Replicator) read(t *track, prev, end Position, maxBytes int, archive Ar
 
 // unarchive finds the entry at a position, along with any that followed it in its
 // batch.
-func unarchive(t *track, position Position, archive Archive) []Entry {
-	source, point := t.log.sourcesFrom(position)[0], t.log.PointAt(position)
+func (l *Log) unarchive(id ID, position Position, archive Archive) []Entry {
+	source, point := l.sourcesFrom(position)[0], l.PointAt(position)
 	var found []Entry
 	for _, record := range archive(source) {
-		if b, ok := record.(*Batch); ok && b.Lane == t.id && b.Prev.Position < position && position <= b.End().Position {
+		if b, ok := record.(*Batch); ok && b.Lane == id && b.Prev.Position < position && position <= b.End().Position {
 			if rest := b.Entries[position-b.Prev.Position-1:]; rest[0].Point == point {
 				found = rest
 			}

@@ -2,6 +2,7 @@ package sequencer
 
 import (
 	"math"
+	"time"
 
 	"github.com/homestead-db/homestead/internal/base/partition"
 	"github.com/homestead-db/homestead/internal/base/topology"
@@ -31,6 +32,8 @@ type Payload struct {
 	Handoffs []Handoff
 	// Stays are those that it writes for, if they came by a handoff.
 	Stays []Stay
+	// Date is the owner's as it ordered the entry, or zero if it knew none.
+	Date time.Duration
 	// Keys is how the effects change the number of users' keys, if they are Counted, as they are since format 6.
 	Keys    keycount.Count
 	Counted bool
@@ -64,6 +67,7 @@ func (p *Payload) Code(c *wire.Codec) {
 		wire.Slice(c, &p.Stays, math.MaxInt, (*Stay).Code)
 	}
 	if c.Since(6) {
+		wire.Int(c, &p.Date)
 		codeChange(c, &p.Keys.Keys)
 		codeChange(c, &p.Keys.Expiring)
 		p.Counted = true

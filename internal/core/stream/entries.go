@@ -1,0 +1,140 @@
+package stream
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/homestead-db/homestead/internal/base/topology"
+	"github.com/homestead-db/homestead/internal/base/wire"
+	"github.com/homestead-db/homestead/internal/core/lane"
+	"github.com/homestead-db/homestead/internal/core/sequencer"
+)
+
+const (
+	// maxEntries bounds the time that a read takes of its shard's turn.
+	maxEntries = 2048
+	// maxWatermarks lets a reader that is a few reads behind still find one that it has passed.
+	maxWatermarks = 8
+)
+
+func (s *Server) read(r *Request, respond func(*Response)) {
+	if w, known := s.watermark(); known {
+		s.learn(w)
+	} else if leader := s.replica.Leader(); leader != 0 && leader != s.self {
+		s.env.Send(leader, &Query{}) // for the next read
+	}
+	if refusal := s.check(&r.Cursor); refusal != nil {
+		respond(refusal)
+	} else if sources := s.replica.Lanes().Archived(r.Cursor.Positions(), maxEntries); len(sources) == 0 {
+		respond(s.gather(r, nil))
+	} else {
+		lanes := s.replica.Lanes()
+		s.replica.ReadBack(sources, r.MaxBytes, func(archive lane.Archive) {
+			if s.replica.Lanes() != lanes || s.unfit() != "" {
+				respond(failure(Unavailable, "the replica has changed"))
+			} else if refusal := s.check(&r.Cursor); refusal != nil {
+				respond(refusal)
+			} else {
+				respond(s.gather(r, archive))
+			}
+		})
+	}
+}
+
+// check returns nil if the replica can go on from a cursor. One that is merely ahead of the replica
+// will do, since that catches up within moments.
+func (s *Server) check(c *Cursor) *Response {
+	logs := s.replica.Lanes().Logs
+	for id, point := range c {
+		switch {
+		case point == lane.Point{} && id >= len(logs):
+		case id >= len(logs) || contradicts(&logs[id], point):
+			return failure(Diverged, fmt.Sprintf("the cluster does not have entry %v of lane %d, and never will", point, id))
+		case point.Position < logs[id].Applied && !logs[id].Keeps(point.Position+1):
+			return failure(Gap, "the log no longer goes back that far")
+		}
+	}
+	return nil
+}
+
+// contradicts reports that a lane has gone on without a final entry.
+func contradicts(log *lane.Log, p lane.Point) bool {
+	if p.Position <= log.Applied {
+		return !log.Holds(p)
+	}
+	return p.Before(log.PointAt(log.Applied))
+}
+
+// gather takes the lanes in turns, and an entry only after the handoffs that it names.
+func (s *Server) gather(r *Request, archive lane.Archive) *Response {
+	lanes, response := s.replica.Lanes(), &Response{Cursor: r.Cursor}
+	var runs [topology.MaxRegions][]lane.Entry
+	for bytes, advanced := 0, true; advanced && bytes < r.MaxBytes && len(response.Entries) < maxEntries; {
+		advanced = false
+		for id := range lane.ID(len(lanes.Logs)) {
+			if len(runs[id]) == 0 {
+				runs[id] = lanes.AppliedFrom(id, response.Cursor[id].Position+1, archive)
+			}
+			if len(runs[id]) == 0 || bytes >= r.MaxBytes || !response.Cursor.Covers(handoffsOf(&runs[id][0])) {
+				continue
+			}
+			entry, err := convert(id, &runs[id][0])
+			if err != nil {
+				return failure(Unavailable, err.Error())
+			}
+			response.Entries, response.Cursor[id] = append(response.Entries, entry), entry.Point
+			runs[id], bytes, advanced = runs[id][1:], bytes+len(entry.Effects), true
+		}
+	}
+	if response.More = !response.Cursor.Covers(lanes.Applied()); response.More && len(response.Entries) == 0 {
+		return failure(Unavailable, "the replica cannot read its log")
+	}
+	response.Date = s.completeUntil(&response.Cursor)
+	return response
+}
+
+func handoffsOf(e *lane.Entry) (after lane.Vector) {
+	for _, h := range e.After {
+		after[h.Lane] = max(after[h.Lane], h.Position)
+	}
+	return after
+}
+
+func convert(id lane.ID, e *lane.Entry) (_ Entry, err error) {
+	var p sequencer.Payload
+	if !e.Opens {
+		err = wire.Decode(e.Payload, &p)
+	}
+	return Entry{Lane: id, Point: e.Point, After: handoffsOf(e), Date: Date(p.Date), Effects: p.Effects}, err
+}
+
+// watermark returns a leader's own.
+func (s *Server) watermark() (w Watermark, known bool) {
+	staleness, known := s.replica.Staleness()
+	if date, _ := s.replica.Date(); known && date != 0 && s.unfit() == "" {
+		return Watermark{date - Date(staleness), s.applied()}, true
+	}
+	return w, false
+}
+
+func (s *Server) learn(w Watermark) {
+	if s.watermarks = append(s.watermarks, w); len(s.watermarks) > maxWatermarks {
+		s.watermarks = slices.Delete(s.watermarks, 0, 1)
+	}
+}
+
+// completeUntil returns the date of the latest watermark that a cursor has passed. It counts only
+// what this replica has applied, as it cannot vouch for the rest of a cursor that is ahead.
+func (s *Server) completeUntil(c *Cursor) (date Date) {
+	logs, applied := s.replica.Lanes().Logs, s.applied()
+	for _, w := range s.watermarks {
+		passed := c.Covers(w.Cursor.Positions()) && applied.Covers(w.Cursor.Positions())
+		for id := 0; passed && id < len(logs); id++ {
+			passed = logs[id].Holds(w.Cursor[id])
+		}
+		if passed && applied.Covers(c.Positions()) {
+			date = max(date, w.Date)
+		}
+	}
+	return date
+}

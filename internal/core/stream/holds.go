@@ -1,0 +1,69 @@
+package stream
+
+import (
+	"slices"
+	"time"
+
+	"github.com/homestead-db/homestead/internal/base/topology"
+	"github.com/homestead-db/homestead/internal/core/lane"
+)
+
+// Holds are kept in memory only, and a reader renews its own every few seconds. A replica that
+// restarts may thus let go of entries too soon, and the other replicas then have them.
+
+const (
+	// MaxHoldTime keeps an erased user's writes from staying in logs for a reader that has gone.
+	MaxHoldTime = 12 * time.Hour
+
+	maxHolds       = 32
+	maxReaderBytes = 128
+)
+
+type hold struct {
+	Hold
+	via topology.NodeID
+	at  time.Duration
+}
+
+// keep passes a hold on to the other regions too, as its reader may have to turn to them.
+func (s *Server) keep(h *Hold) *Response {
+	if !s.note(s.self, h) {
+		return failure(Unavailable, "the shard has too many readers")
+	}
+	for region := range topology.Region(len(s.replica.Lanes().Logs)) {
+		for _, node := range s.env.Placement(region) {
+			if node != s.self {
+				s.env.Send(node, h)
+			}
+		}
+	}
+	return &Response{Holds: s.Holds()}
+}
+
+func (s *Server) note(via topology.NodeID, h *Hold) (noted bool) {
+	s.holds = slices.DeleteFunc(s.holds, func(old hold) bool { return old.Reader == h.Reader })
+	if h.For = min(h.For, MaxHoldTime); len(s.holds) == maxHolds {
+		return h.For <= 0
+	} else if h.For > 0 {
+		s.holds = append(s.holds, hold{*h, via, s.env.Now()})
+	}
+	return true
+}
+
+// Holds lists the readers that the replica knows of.
+func (s *Server) Holds() (all []Held) {
+	for _, h := range s.holds {
+		all = append(all, Held{h.Hold, h.via, s.env.Now() - h.at})
+	}
+	return all
+}
+
+// Wanted returns the first source that a reader has yet to store, if any.
+func (s *Server) Wanted() (first lane.Source, found bool) {
+	for _, h := range s.holds {
+		if source, lacks := s.replica.Lanes().SourceAfter(h.After); lacks && (!found || source < first) {
+			first, found = source, true
+		}
+	}
+	return first, found
+}

@@ -1,0 +1,140 @@
+// Package stream lets a reader copy a shard, and then follow its changes. Backups, exports
+// and imports are such readers.
+//
+// A reader takes a snapshot, which comes with a cursor, and then pulls the final entries after
+// that. It may turn to any other replica between two reads. All is served from what a replica
+// keeps anyway, its store and its log, so a write does nothing for a reader and never waits for one.
+//
+// A reader's hold makes every replica keep the log after its cursor, but only within the budget
+// that lagging regions have. Past that the reader is told of a gap, and needs a new snapshot.
+package stream
+
+import (
+	"slices"
+	"time"
+
+	"github.com/homestead-db/homestead/internal/base/topology"
+	"github.com/homestead-db/homestead/internal/base/wire"
+	"github.com/homestead-db/homestead/internal/core/lane"
+	"github.com/homestead-db/homestead/internal/core/snapshot"
+	"github.com/homestead-db/homestead/internal/storage/headroom"
+)
+
+// Since is the format that brought dates to entries, and this package's messages.
+const Since wire.Version = 6
+
+// maxBytes bounds a response, but for its last record or entry.
+const maxBytes = 4 << 20
+
+// Env is what a server needs from its host.
+type Env interface {
+	snapshot.Env
+	Send(to topology.NodeID, message wire.Value)
+	// Placement returns the nodes that a region's cell is expected to be on.
+	Placement(region topology.Region) []topology.NodeID
+	Headroom() headroom.Level
+}
+
+// A Replica is what a server reads.
+type Replica interface {
+	// Unfit says what keeps the replica's data from being relied on, if anything.
+	Unfit() string
+	Lanes() *lane.State
+	Snapshot() snapshot.Source
+	// ReadBack is lane.Env's.
+	ReadBack(sources []lane.Source, maxBytes int, done func(lane.Archive))
+	// Leader returns the cell's, or zero.
+	Leader() topology.NodeID
+	// Staleness says, at a leader, how long ago a write must have been confirmed to be sure to be applied.
+	Staleness() (_ time.Duration, known bool)
+	// Date bounds the present date. Both are zero while that is unknown.
+	Date() (earliest, latest Date)
+}
+
+// A Server serves the readers of one replica. It is a state machine.
+type Server struct {
+	self    topology.NodeID
+	format  *wire.Format
+	env     Env
+	replica Replica
+
+	snapshots  []*openSnapshot
+	holds      []hold
+	watermarks []Watermark // the last few, from the oldest
+}
+
+// NewServer returns a server without readers.
+func NewServer(self topology.NodeID, format *wire.Format, env Env, replica Replica) *Server {
+	return &Server{self: self, format: format, env: env, replica: replica}
+}
+
+// Serve answers a request, at once or after work in the background.
+func (s *Server) Serve(r *Request, done func(*Response)) {
+	respond := func(response *Response) {
+		response.Leads = s.replica.Leader() == s.self
+		done(response)
+	}
+	r.MaxBytes = min(max(r.MaxBytes, 1), maxBytes)
+	switch cause := s.unfit(); {
+	case r.Op == Close:
+		s.closeIf(func(o *openSnapshot) bool { return o.id == r.Snapshot })
+		respond(&Response{})
+	case r.Op == Chunk: // a snapshot outlasts an election
+		s.chunk(r, respond)
+	case cause != "":
+		respond(failure(Unavailable, cause))
+	case r.Op == Open:
+		respond(s.open())
+	case r.Op == Read:
+		s.read(r, respond)
+	case r.Op == Keep:
+		respond(s.keep(&r.Hold))
+	default:
+		respond(&Response{Holds: s.Holds()})
+	}
+}
+
+func failure(f Failure, cause string) *Response { return &Response{Failure: f, Cause: cause} }
+
+func (s *Server) unfit() string {
+	if s.format.Version() < Since {
+		return "the cluster has yet to be raised to format 6"
+	} else if cause := s.replica.Unfit(); cause != "" {
+		return "the replica waits for " + cause
+	} else if slices.ContainsFunc(s.replica.Lanes().Logs, func(l lane.Log) bool { return l.Modern == 0 }) {
+		return "a lane has yet to get an owner" // until then, replicas may leave out some of its writes
+	}
+	return ""
+}
+
+// Receive handles a message from another replica.
+func (s *Server) Receive(from topology.NodeID, message wire.Value) {
+	switch m := message.(type) {
+	case *Hold:
+		s.note(from, m)
+	case *Query:
+		if w, known := s.watermark(); known {
+			s.env.Send(from, &w)
+		}
+	case *Watermark:
+		s.learn(*m)
+	}
+}
+
+// Tick lets go of what readers have abandoned.
+func (s *Server) Tick(now time.Duration) {
+	if len(s.snapshots) > 0 {
+		full := s.env.Headroom() >= headroom.Full // a snapshot keeps deleted data on the disk
+		s.closeIf(func(o *openSnapshot) bool { return full || now-o.usedAt > snapshot.Patience })
+	}
+	s.holds = slices.DeleteFunc(s.holds, func(h hold) bool { return now-h.at >= h.For })
+}
+
+// applied returns the cursor after all that the replica has applied.
+func (s *Server) applied() (c Cursor) {
+	logs := s.replica.Lanes().Logs
+	for id := range logs {
+		c[id] = logs[id].PointAt(logs[id].Applied)
+	}
+	return c
+}
