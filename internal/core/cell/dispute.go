@@ -15,6 +15,7 @@ type party struct {
 func (p party) Store() *store.Bank   { return p.store() }
 func (p party) Applied() lane.Vector { return p.lanes.Applied() }
 func (p party) Loading() bool        { return p.lanes.Loading }
+func (p party) KeepsUp() bool        { return p.leader != nil && p.leader.replicator.KeepsUp() }
 
 // SetAside saves the data first, as what is only in the log would not be kept.
 func (p party) SetAside(done func()) (begun bool) {
@@ -38,5 +39,10 @@ func (p party) Settled() { p.sender.Withdraw() }
 
 // admits reports whether a chunk may go toward replacing the data.
 func (c *Cell) admits(m *snapshot.Chunk) bool {
-	return !c.dispute.Frozen() && (len(m.Meta) == 0 || c.dispute.Trusts(replica{c}.Decode(m.Meta).Dispute))
+	if c.dispute.Frozen() || len(m.Meta) == 0 {
+		return !c.dispute.Frozen()
+	}
+	source := replica{c}.Decode(m.Meta).Dispute
+	c.dispute.Copies(source)
+	return c.dispute.Trusts(source)
 }

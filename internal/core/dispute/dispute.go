@@ -1,4 +1,5 @@
-// Package dispute settles whose data is right, once a patch has shown that a shard's replicas differ.
+// Package dispute settles whose data is right, once a patch has shown that a shard's replicas differ, or
+// an upgrade has brought data of a release that could not tell.
 //
 // Every replica that hears of a dispute stops serving and takes no copy, so all come to rest at the same
 // positions. Each then tells all the others the digest of its data. The digest that is found in most of
@@ -45,6 +46,8 @@ type Replica interface {
 	Unsound() bool
 	// Loading reports that its cell needs another region's data.
 	Loading() bool
+	// KeepsUp reports that it leads a cell whose lanes all have owners, and are fresh.
+	KeepsUp() bool
 	// SaveSoon makes a checkpoint due, as the State has changed.
 	SaveSoon()
 	// SetAside keeps the data as it is now, and then calls done. It may decline for the time being.
@@ -98,7 +101,9 @@ func (p *Party) State() State { return State{p.verdict, p.Open(), p.replica.Stor
 func (p *Party) Open() bool { return p.hearing != nil }
 
 // Silenced reports that no answer may come from the replica's data.
-func (p *Party) Silenced() bool { return p.Open() || p.replica.Store().Outvoted() }
+func (p *Party) Silenced() bool {
+	return p.Open() || p.verdict.unchecked() || p.replica.Store().Outvoted()
+}
 
 // Frozen reports that nothing may take the place of the replica's data.
 func (p *Party) Frozen() bool { return p.Open() && !p.newcomer && !p.empty() }
@@ -106,11 +111,18 @@ func (p *Party) Frozen() bool { return p.Open() && !p.newcomer && !p.empty() }
 // Trusts reports whether a copy that came with some state has passed every verdict that the replica knows of.
 func (p *Party) Trusts(source State) bool { return source.Verdict.Round >= p.verdict.Round }
 
+// Copies notes that the replica's data is being replaced by a copy that came with some state.
+func (p *Party) Copies(source State) {
+	if source.Verdict.unchecked() && p.verdict.Round == 0 {
+		p.verdict = source.Verdict
+	}
+}
+
 func (p *Party) empty() bool { return p.replica.Applied() == lane.Vector{} }
 
 func (p *Party) open() {
 	if !p.Open() {
-		p.logger.Warn("the shard's replicas differ, so it is not served until the regions have compared their data")
+		p.logger.Warn("the shard's replicas may differ, so it is not served until the regions have compared their data")
 		p.hearing, p.speakAt = &hearing{claims: map[topology.NodeID]Claim{}, newcomer: p.empty()}, 0
 		p.replica.SaveSoon()
 	}
@@ -120,6 +132,9 @@ func (p *Party) open() {
 func (p *Party) Tick(now time.Duration) {
 	if !p.Open() && p.replica.Store().Misfit() && !p.replica.Unsound() {
 		p.logger.Error("a patch does not fit, so either this replica's data is wrong, or that of the patch's author", "error", delta.ErrMismatch)
+		p.open()
+	}
+	if p.verdict.unchecked() && p.replica.KeepsUp() { // no sooner, as the regions may need each other's copies to get there
 		p.open()
 	}
 	if now < p.speakAt || !p.Open() && p.verdict.Round == 0 {
@@ -252,6 +267,6 @@ func (p *Party) Waiting() string {
 	if !p.Open() {
 		return ""
 	}
-	return "most regions to agree on the shard's data, as its replicas differ (start the nodes that are down; if the regions are evenly " +
+	return "most regions to agree on the shard's data, as a change or an upgrade has left it in doubt whether its replicas differ (start the nodes that are down; if the regions are evenly " +
 		"divided, HS.ADMIN DIGEST shows how: stop the nodes of a region that is wrong, keep their folders, and start them with empty ones)"
 }

@@ -69,6 +69,12 @@ type State struct {
 	Outvoted bool
 }
 
+// Unchecked returns the state of data that was saved before format 5. Nothing tied its files to each other,
+// so only other replicas can show that none is an old one. No verdict is for an abstention.
+func Unchecked() State { return State{Verdict: Verdict{Claim: abstention}} }
+
+func (m *Verdict) unchecked() bool { return m.Claim == abstention }
+
 // Code implements wire.Value.
 func (s *State) Code(c *wire.Codec) {
 	s.Verdict.Code(c)

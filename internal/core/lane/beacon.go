@@ -172,6 +172,9 @@ func (e *Replicator) trackSteadiness(now time.Duration) {
 	}
 }
 
+// KeepsUp reports whether the cell could own a lane, and finds all of them fresh.
+func (e *Replicator) KeepsUp() bool { return e.steadySince != 0 }
+
 func (e *Replicator) steady(now time.Duration) bool {
 	return e.steadySince != 0 && now-e.steadySince >= steadyTime
 }

@@ -43,6 +43,8 @@ func (cp *Checkpoint) Code(c *wire.Codec) {
 	}
 	if c.Since(5) {
 		cp.Dispute.Code(c)
+	} else if c.Decoding() {
+		cp.Dispute = dispute.Unchecked()
 	}
 }
 
