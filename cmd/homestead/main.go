@@ -59,6 +59,7 @@ To try it, run "homestead dev". To deploy it, start with "homestead init".`,
 		newDeclareLostCommand(),
 		newVouchCommand(),
 		newStartEmptyCommand(),
+		newRestoreFoldersCommand(),
 	)
 	return root
 }

@@ -3,77 +3,146 @@ package cluster
 import (
 	"errors"
 	"os"
+	"os/exec"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"syscall"
 	"testing"
 
-	"github.com/homestead-db/homestead/internal/node/config"
+	"github.com/homestead-db/homestead/internal/lab/dev"
+	"github.com/homestead-db/homestead/internal/lab/dev/devtest"
 )
 
-// These are the steps of docs/restoring.md, on machines that are rebooted, on those that are not, and on new ones, which need no order.
+// backUpFolders stops every node, and returns a folder with a copy of each one's.
+func (w world) backUpFolders() (backup string) {
+	backup = w.TempDir()
+	for _, n := range w.cluster.Nodes {
+		w.must(syscall.Kill(w.process(n.Name).PID, syscall.SIGTERM))
+	}
+	for _, n := range w.cluster.Nodes {
+		w.awaitExit(n.Name)
+		w.must(os.CopyFS(filepath.Join(backup, n.Name), os.DirFS(n.Dir)))
+	}
+	return backup
+}
+
+// restoreFolders runs the command for each region, as if those were on machines of their own.
+func (w world) restoreFolders(backup string) {
+	var founding []string
+	for _, region := range w.cluster.Regions {
+		words := append([]string{"restore-folders", "--from", backup}, founding...)
+		for _, n := range w.cluster.NodesOf(region) {
+			w.must(os.RemoveAll(n.Dir))
+			words = append(words, n.Config)
+		}
+		said, err := exec.CommandContext(w.Context(), devtest.Binary(w), words...).CombinedOutput()
+		if err != nil {
+			w.Fatalf("restore-folders ended with %v, and said:\n%s", err, said)
+		} else if founding == nil {
+			founding = strings.Fields(regexp.MustCompile(`--founding \w+`).FindString(string(said)))
+		}
+	}
+}
+
+// tokenOf returns that of a new session, once it has incremented a key.
+func (w world) tokenOf(key string) (token any) {
+	w.eventually("a token", func() error {
+		reply, err := w.do(usWest, "HS.DO", key, "ONCE", key, "RUN", 2, "INCR", key).Slice()
+		if err == nil {
+			token = reply[0]
+		}
+		return err
+	})
+	return token
+}
+
+func (w world) expectBadToken(token any, key string) {
+	w.Helper()
+	for _, region := range w.cluster.Regions {
+		w.eventually("a verdict on the token", func() error {
+			err := w.do(region, "HS.DO", key, "SESSION", token, "RUN", 2, "GET", key).Err()
+			if err == nil {
+				w.Fatalf("%s took the token", region)
+			} else if hasCode(err, "BADTOKEN") {
+				return nil
+			}
+			return err
+		})
+	}
+}
+
+// These are the steps of docs/restoring.md, on machines that are rebooted, on those that are not, and on new ones.
 func TestTheManualsRestore(t *testing.T) {
 	for machines, stop := range map[string]string{"running": "kill", "rebooted": "power-off", "new": "power-off"} {
 		t.Run(machines, func(t *testing.T) {
 			w := start(t)
 			all, keys := w.cluster.Regions, append(newKeys(usWest), newKeys(euWest)...)
 			w.incrementAll(usWest, keys...)
-			for _, n := range w.cluster.Nodes {
-				w.must(syscall.Kill(w.process(n.Name).PID, syscall.SIGTERM))
-			}
-			for _, n := range w.cluster.Nodes {
-				w.awaitExit(n.Name)
-				w.must(os.CopyFS(n.Dir+".backup", os.DirFS(n.Dir)))
-			}
+			kept := newKey(usWest)
+			token := w.tokenOf(kept) // which names nothing that the backup lacks
+			backup := w.backUpFolders()
 			w.fault("start", all...)
 			w.awaitReady()
 			w.incrementAll(usWest, keys...)
-			var token any
-			w.eventually("a token for a write that the backup lacks", func() error {
-				reply, err := w.do(usWest, "HS.DO", keys[0], "RUN", 2, "INCR", keys[0]).Slice()
-				if err == nil {
-					token = reply[0]
-				}
-				return err
-			})
 
 			w.fault(stop, all...)
 			for _, n := range w.cluster.Nodes {
-				w.must(errors.Join(os.RemoveAll(n.Dir), os.Rename(n.Dir+".backup", n.Dir)))
 				if machines == "new" { // which have no note of the folders that they served from
 					w.must(os.RemoveAll(filepath.Join(filepath.Dir(n.Config), "homestead")))
 				}
 			}
-			key := filepath.Join(filepath.Dir(filepath.Dir(w.cluster.Nodes[0].Config)), "token.key")
-			w.must(errors.Join(os.Remove(key), config.EnsureTokenKey(key)))
+			w.restoreFolders(backup)
 			w.fault("start", all...)
-			w.eventually("status to ask for the last folders", func() error {
-				if said, _ := w.order(usEast, "status"); machines != "new" && !strings.Contains(said, "last served from") {
-					return errors.New(said)
-				}
-				return nil
-			})
-			w.eventually("the orders to end the wait", func() error {
-				for _, region := range all {
-					if machines != "new" {
-						_, _ = w.order(region, "declare-lost", region) // which fails where no shard is waiting
-					}
-				}
-				_, err := w.order(usEast, "status")
-				return err
-			})
-			w.expectEverywhere(1, keys...)
-
+			w.awaitReady()
+			w.expectEverywhere(1, append(keys, kept)...)
 			for _, order := range [][]string{{"vouch"}, {"declare-lost", usEast}, {"declare-lost", w.cluster.NodesOf(usWest)[1].Name}} {
 				w.expectOrder(false, "nothing has changed", usWest, order...)
 			}
-
-			for range 50 { // until the lane is longer than the token says
-				w.incrementAll(usWest, keys[0])
-			}
-			if err := w.do(usWest, "HS.DO", keys[0], "SESSION", token, "RUN", 2, "GET", keys[0]).Err(); !hasCode(err, "BADTOKEN") {
-				t.Errorf("a token from before the restore got %v", err)
-			}
+			w.expectBadToken(token, kept)
 		})
 	}
+}
+
+func TestFoldersOfAnEarlierVersionAreRestored(t *testing.T) {
+	for _, release := range []string{"v0.2.0", "v0.5.0"} {
+		t.Run(release, func(t *testing.T) {
+			fixture := filepath.Join(fixtureDir, release+".zip")
+			w := startWith(t, dev.Options{Dir: unpack(t, fixture)})
+			w.restartOn(func() { w.restoreFolders(filepath.Join(unpack(t, fixture), "data")) })
+			w.awaitReady()
+			w.expectFixtureData()
+		})
+	}
+}
+
+// No machine can tell these copies from ones that are out of date.
+func TestCopiesThatArePutBackByHandWaitForAnOrder(t *testing.T) {
+	w := start(t)
+	keys := append(newKeys(usWest), newKeys(euWest)...)
+	w.incrementAll(usWest, keys...)
+	backup := w.backUpFolders()
+	for _, n := range w.cluster.Nodes {
+		w.must(errors.Join(os.Rename(n.Dir, n.Dir+".original"), os.Rename(filepath.Join(backup, n.Name), n.Dir)))
+	}
+	w.fault("start", w.cluster.Regions...)
+	w.awaitPage(usWest, "/readyz", "last served from")
+	w.expectRefusals(keys)
+	w.declareFoldersLost()
+	w.expectEverywhere(1, keys...)
+}
+
+// One region's data is wrong, and passes every checksum, as when an old table has been copied over one of its name and size.
+func TestWrongDataOfAnEarlierVersionIsNoticedAtTheUpgrade(t *testing.T) {
+	dir, key := unpack(t, filepath.Join(fixtureDir, "v0.5.0.zip")), "string"+fixtureTags[0]
+	folders, err := filepath.Glob(filepath.Join(dir, "data", euWest+"-*"))
+	if err != nil || len(folders) == 0 {
+		t.Fatal("the fixture lacks the region:", err)
+	}
+	for _, folder := range folders {
+		world{TB: t}.plant(dev.ManifestNode{Dir: folder}, map[string]string{key: "older"})
+	}
+	w := startWith(t, dev.Options{Dir: dir})
+	w.expectEverywhere("plain", key)
+	w.awaitLog(euWest+"-1", "it has been set aside")
 }
