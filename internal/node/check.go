@@ -13,7 +13,6 @@ import (
 
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/node/config"
-	"github.com/homestead-db/homestead/internal/storage/marks"
 	"github.com/homestead-db/homestead/internal/storage/store"
 	"github.com/homestead-db/homestead/internal/sys/openfiles"
 )
@@ -29,11 +28,6 @@ func Check(p *config.Process) error {
 	if err := openfiles.Current().Check(nodes, store.FilesToOpen(disk, dir, replicasOf(p))); err != nil {
 		return err
 	}
-	if keepsVisits(p.Cluster) {
-		if err := marks.CheckVisits(p.Dir); err != nil {
-			return cannotKeepVisits(err)
-		}
-	}
 	if _, err := os.Stat(p.Dir); errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
@@ -48,14 +42,6 @@ func Check(p *config.Process) error {
 		return err
 	}
 	return checkRoomToConvert(disk, dir, p.Cluster)
-}
-
-// keepsVisits reports whether only a node's machine may know which folder it served from last. In a larger cluster a third region does.
-func keepsVisits(c *topology.Cluster) bool { return len(c.Regions) == 2 }
-
-func cannotKeepVisits(err error) error {
-	return fmt.Errorf("a node of a cluster with two regions must note on its machine which folder it serves from: %w: "+
-		"set XDG_CACHE_HOME to a folder outside `dir` that it can write and that outlasts a reboot, as the shipped unit does", err)
 }
 
 // WaitsOut reports whether an error of Check's is one that a running node waits out.

@@ -56,34 +56,3 @@ func TestAnUpgradeIsCheckedWhileTheOlderReleaseRuns(t *testing.T) {
 	c.Shards = 1 << 30
 	expect("ulimit")
 }
-
-func TestANodeOfTwoRegionsMustBeAbleToNoteItsFolder(t *testing.T) {
-	home, c := t.TempDir(), smallCluster()
-	p := &config.Process{Cluster: c, Self: c.Nodes[0]}
-	p.Dir, c.Regions = t.TempDir(), []string{"west", "east"}
-	check := func() error {
-		t.Setenv("HOME", home)
-		t.Setenv("XDG_CACHE_HOME", filepath.Join(home, "cache"))
-		return Check(p)
-	}
-	err := check()
-	if left, _ := os.ReadDir(home); err != nil || len(left) > 0 {
-		t.Errorf("the check gave %v, and left %v", err, left)
-	}
-	link := filepath.Join(home, "link")
-	if err := os.Symlink(p.Dir, link); err != nil {
-		t.Fatal(err)
-	}
-	for _, home = range []string{p.Dir, link} {
-		if err := check(); err == nil || !strings.Contains(err.Error(), "would go missing") {
-			t.Errorf("with a cache in %s, which is the node's folder, the check gave %v", home, err)
-		}
-	}
-	home = os.DevNull
-	if err := check(); err == nil || !strings.Contains(err.Error(), "XDG_CACHE_HOME") || WaitsOut(err) {
-		t.Errorf("without a cache the check gave %v", err)
-	}
-	if c.Regions = append(c.Regions, "eu"); check() != nil {
-		t.Errorf("with three regions the check gave %v", check())
-	}
-}

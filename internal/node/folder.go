@@ -72,36 +72,36 @@ func (n *node) openStore(ctx context.Context) (err error) {
 	if err := n.marks.Inherit(p.Dir, identity, p.PeerListen); err != nil {
 		return fmt.Errorf("reading the marks of the node's last folder: %w", err)
 	}
-	imprint, err := marks.ImprintOf(filepath.Join(p.Dir, logFolder)) // which holds the replicas' folder epochs
-	if err != nil {
+	if err := n.locateFolder(identity); err != nil {
 		return err
-	}
-	n.marks.SetImprint(imprint)
-	unnoted := func(err error) {
-		n.logger.Warn("cannot note on the machine which folder the node serves from, so after a reboot an older copy may pass for it: "+
-			"set XDG_CACHE_HOME to a folder outside `dir` that the node can write", "error", err)
-	}
-	roster, err := marks.OpenRoster(p.Dir, identity, unnoted)
-	if n.marks.SetRoster(roster); err != nil {
-		unnoted(err)
 	}
 	listed := slices.Collect(maps.Values(addressesOf(p.Cluster)))
 	if n.formerAddresses, err = marks.NoteAddresses(p.Dir, identity, listed); err != nil {
 		n.logger.Warn("cannot note the peers' addresses on the machine, so change them only one node at a time", "error", err)
-	}
-	if keepsVisits(p.Cluster) {
-		visit, stay := marks.Arrive(identity, uint64(n.folder.id)^imprint)
-		n.marks.SetVisit(visit, func() {
-			if err := stay(); err != nil {
-				world{n}.Fail(cannotKeepVisits(err))
-			}
-		})
 	}
 	n.store, err = store.Open(filepath.Join(p.Dir, storeFolder), store.Options{
 		FS: n.disk.FS(), MemoryBytes: p.MemoryBytes, Logger: n.logger, Fatal: world{n}.Fail, Upgrade: command.UpgradeChunk, Opening: ctx,
 		Converting: n.opening.convert, Gauge: latency.NewGauge(n.Now),
 	})
 	return err
+}
+
+// locateFolder gives the marks what tells the folder, and this place, from any other.
+func (n *node) locateFolder(identity string) error {
+	dir := n.config.Dir
+	unnoted := func(err error) {
+		n.logger.Warn("cannot note on the machine which folder the node serves from, so after a reboot the folder may not count, "+
+			"and a restart of two regions at once then needs an order: set XDG_CACHE_HOME to a folder outside `dir` that the node can write", "error", err)
+	}
+	// A roster that cannot be kept is as good as any while the marks last, so it is named after those.
+	roster, err := marks.OpenRoster(dir, identity, n.marks.Instance, unnoted)
+	if n.marks.SetRoster(roster); err != nil {
+		unnoted(err)
+	}
+	files, err := marks.ImprintOf(filepath.Join(dir, logFolder)) // which holds the replicas' notes
+	place, unplaced := marks.PlaceOf(dir, roster)
+	n.marks.SetImprint(files, place)
+	return cmp.Or(err, unplaced)
 }
 
 func tryPorts(addresses ...string) error {

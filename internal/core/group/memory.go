@@ -13,14 +13,15 @@ import (
 // it runs on. That folder may be lost, or only not mounted, and nothing here can tell. The group
 // just keeps track of who has, for the machine's recovery to judge: see Group.Founders.
 //
-// A replica knows it of itself if it starts empty, behind its mark, or behind its machine's last Shift. It notes that on its disk,
+// A replica knows it of itself if it starts empty, behind its mark, behind its machine's last StartNumber,
+// or anywhere but where it last served: see Imprint. It notes that on its disk,
 // since what it copies from a member that lags would hide it at the next start.
 //
 // A folder that another has replaced looks whole, so the others have to know. Before a folder
 // acknowledges anything in another's place it takes a higher FolderEpoch, which they record. In a
 // generation that recovers, the machine has the founders and the other regions record that instead.
 //
-// A copy of a folder takes its original's place in the same way. It knows itself by its imprint.
+// A backup that is restored under a new founding is recorded in the same way, but has forgotten nothing.
 
 // A FolderEpoch orders the folders that a member has served from.
 type FolderEpoch struct {
@@ -63,10 +64,8 @@ type FolderState struct {
 	// Spared is the last recovery that renewed the member on this folder, with no sign that it had forgotten.
 	// That renewal counts against its other folders alone, even if the recovery never ends.
 	Spared Generation
-	// Visit is the last in which the replica had caught up.
-	Visit MountNumber
-	// Imprint is that of the folder whose FolderEpoch this is, or zero: see Watermarks.
-	Imprint uint64
+	// Imprint is that of the folder whose FolderEpoch this is.
+	Imprint Imprint
 	// Shift is the last in which the replica had caught up.
 	Shift StartNumber
 	// Missed says that the folder has yet to catch up with its FolderEpoch's generation, and Former is the last that it did.
@@ -80,9 +79,9 @@ func (m *FolderState) Code(c *wire.Codec) {
 	m.FolderEpoch.Code(c)
 	wire.Slice(c, &m.Sightings, math.MaxInt8, (*Sighting).Code)
 	wire.Int(c, &m.Spared)
-	wire.Int(c, &m.Visit.Machine)
-	wire.Int(c, &m.Visit.Count)
-	wire.Int(c, &m.Imprint)
+	wire.Int(c, &m.Imprint.Founding)
+	wire.Int(c, &m.Imprint.Place)
+	wire.Int(c, &m.Imprint.Files)
 	wire.Int(c, &m.Shift)
 	c.Bool(&m.Missed)
 	wire.Int(c, &m.Former)
@@ -130,24 +129,21 @@ func (g *Group) forget() {
 	}
 }
 
-// copied reports whether the folder is a copy that nobody could yet tell from its original.
-func (g *Group) copied() bool {
-	return g.log.memory.Imprint != 0 && g.log.memory.Imprint != g.marks.Imprint()
-}
+// copied reports whether the folder is a restored backup that nobody could yet tell from other copies of that.
+func (g *Group) copied() bool { return g.marks.Locate(g.log.memory.Imprint) == Backup }
 
 // regain is for a replica that holds all that its member has acknowledged, as of the next sync.
 func (g *Group) regain() {
 	m := &g.log.memory
-	sighted, visit, imprint := m.sighted(g.self), g.marks.Visit(), g.marks.Imprint()
-	if m.Forgot || m.Missed || m.Visit != visit || m.Imprint != imprint ||
+	sighted, imprint := m.sighted(g.self), g.marks.Imprint()
+	if m.Forgot || m.Missed || m.Imprint != imprint ||
 		m.FolderEpoch.before(sighted) || m.FolderEpoch.Generation < g.standing.RecoveryGeneration || g.Provisional() {
 		for _, s := range [...]FolderEpoch{sighted, {Generation: g.logStanding().RecoveryGeneration}} {
 			if m.FolderEpoch.before(s) {
 				m.FolderEpoch = s
 			}
 		}
-		g.marks.Stay()
-		m.Forgot, m.Visit, m.Imprint = false, visit, imprint
+		m.Forgot, m.Imprint = false, imprint
 		m.Missed, m.Former = false, 0
 		g.noteMemory()
 	}

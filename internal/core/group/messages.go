@@ -54,9 +54,9 @@ type RejoinResponse struct {
 	// Memory is on the sender's disk, unless it is Saving.
 	Memory FolderState
 	Saving bool
-	// Away says that its node may have caught up in another folder, in some shard, since this replica last did.
+	// Away is always set. It has v0.6.0 suspect the member of having served from another folder, as later releases do of all.
 	Away bool
-	// Copied says that its folder is a copy, and still has its original's FolderEpoch.
+	// Copied says that its folder is a restored backup, or to v0.6.0 any copy, and still has its original's FolderEpoch.
 	Copied bool
 }
 

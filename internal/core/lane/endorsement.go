@@ -1,7 +1,6 @@
 package lane
 
 import (
-	"slices"
 	"time"
 
 	"github.com/homestead-db/homestead/internal/base/topology"
@@ -13,22 +12,25 @@ import (
 // it, and has also returned, knows nothing. So two cells that have resumed ignore each other until one is *endorsed*:
 //
 //   - by a cell that answers it, and is neither in doubt nor has resumed itself, or
-//   - by all other cells, if they have. One that is silent is left out, as a lost region must hold nothing up.
+//   - by all other cells, if they have, or
+//   - by an operator. A region that is silent may be lost, or the only one that knows better, and no cell can tell which.
 //
 // It first commits the recoveries that they know of. It may have recorded one on the other machines, and left before its own.
+//
+// In a cluster of two regions, a cell with amnesia may lack the only record of the other's recovery. So it recovers
+// from none that has resumed, and waits for its own folders, or for an operator to endorse that one.
 
 func (e *Replicator) resumed() bool { return !e.InDoubt() && !e.env.Endorsed() }
 
 // trusts takes a message whose lineages are in order, and reports whether to heed it.
 func (e *Replicator) trusts(p *peer, resumed bool, message wire.Value) bool {
 	b, beacon := message.(*Beacon)
-	if beacon {
+	if _, report := message.(*Report); beacon || report {
 		p.resumed = resumed
 	}
 	if beacon && e.resumed() && !b.InDoubt && b.Echo.Replicator == e.id && e.learnRecoveries(b.Recoveries) { // any other may be from before the move
 		e.endorsers = e.endorsers.With(p.region)
-		silent := len(e.peers) - e.endorsers.Len()
-		if !resumed || silent == 0 || silent == 1 && e.allHadTimeToAnswer() {
+		if !resumed || e.endorsers.Len() == len(e.peers) {
 			e.Endorse()
 		}
 	}
@@ -45,10 +47,14 @@ func (e *Replicator) trusts(p *peer, resumed bool, message wire.Value) bool {
 // its leader, and a connection may lose its first packet. TCP, TLS, the greeting and the beacon then take a trip each.
 func (p *peer) answerTime() time.Duration { return 2*leaseTime + 4*p.rtt }
 
-func (e *Replicator) allHadTimeToAnswer() bool {
-	return !slices.ContainsFunc(e.peers, func(p *peer) bool {
-		return !e.endorsers.Has(p.region) && e.env.Now()-e.started < p.answerTime()
-	})
+// distrusts reports whether a recovery must do without a report, until its sender is endorsed.
+func (e *Replicator) distrusts(p *peer, m *Report) bool {
+	return len(e.peers) == 1 && p.resumed && hasAmnesia(e.report(), e.self, e.knownRenewals().with(m.Renewals...))
+}
+
+// Unendorsed returns the other region of two, if the cell's recovery waits for it to be endorsed.
+func (e *Replicator) Unendorsed() (region topology.Region, waits bool) {
+	return e.peers[0].region, e.waiting() && e.recovery.distrustful
 }
 
 func (e *Replicator) recoveriesFor(p *peer) (recoveries []Generation) {
@@ -77,10 +83,11 @@ func (e *Replicator) Endorse() {
 	e.beaconAll()
 }
 
-// Endorsers returns the regions that a cell waits for, if it has resumed, and hears only too few that have too.
+// Endorsers returns the regions that a cell waits for, if it has resumed, and those that it hears cannot endorse it.
 func (e *Replicator) Endorsers() (regions []topology.Region) {
 	for _, p := range e.peers {
-		if e.resumed() && e.endorsers != 0 && !e.endorsers.Has(p.region) && e.env.Now()-e.started >= p.answerTime() {
+		heard := e.endorsers != 0 || len(e.peers) == 1 && p.beacon.InDoubt
+		if e.resumed() && heard && !e.endorsers.Has(p.region) && e.env.Now()-e.started >= p.answerTime() {
 			regions = append(regions, p.region)
 		}
 	}

@@ -20,7 +20,7 @@ type folder struct {
 	directory []byte
 	// spoiled says that its store may have damage.
 	spoiled bool
-	// imprint is kept by a copy, as by a snapshot of a whole device. It is zero unless a test tells folders apart.
+	// imprint is kept by a copy, as by a snapshot of a whole device. A test that copies files changes it.
 	imprint uint64
 }
 

@@ -12,7 +12,13 @@ import (
 
 // mourn has an operator declare the folders lost that a replica's recovery waits for, if they are its own
 // cell's. That is done only once two regions have each lost two disks, or one of only two has, so a cluster that asks sooner makes no progress.
+// In that last case the other region also has to be vouched for, if it has restarted.
 func (p *process) mourn(c *cell.Cell) {
+	if p.regions == 2 && p.bereaved().Has(1-p.node.Region) && strings.Contains(c.Status().Waiting, "has restarted too") {
+		p.cover("operator: vouch for a region of two")
+		order := call.Request{Kind: call.Vouch, Slot: p.cluster.SlotsOf(c.Shard()).First}
+		p.life.deliver(p.life.host.Prepare(&call.Call{Request: order, Done: func(*call.Call) {}}))
+	}
 	for _, id := range c.Unmounted() {
 		if p.processes[id-1].node.Region == p.node.Region && p.bereaved().Len() >= min(2, p.regions-1) {
 			p.cover("operator: declare a folder lost")

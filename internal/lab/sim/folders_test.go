@@ -16,18 +16,23 @@ import (
 type mounts struct {
 	*world
 	other map[*process]*folder
+	// apart says that it is on a second machine instead.
+	apart bool
 }
 
 // unattendedMounts also sends the operator away.
 func (w *world) unattendedMounts() mounts {
 	w.unattended = true
-	return mounts{w, map[*process]*folder{}}
+	return mounts{world: w, other: map[*process]*folder{}}
 }
 
 // swap kills nodes, and mounts or unmounts their volumes.
 func (m mounts) swap(nodes ...*process) (restart func()) {
 	m.tracef(nil, "%s", describe("swap the folders of", nodes))
 	return m.replace(func(p *process) *folder {
+		if m.apart {
+			p.machine, p.marks = p.machine^1, nil
+		}
 		next := m.other[p]
 		if m.other[p] = p.folder; next == nil {
 			next = m.newFolder()
@@ -220,15 +225,16 @@ func playJuggling(t *testing.T, seeds uint64, copies bool) {
 }
 
 func (w *world) juggleFolders(copies bool) {
+	apart := false
 	if copies {
-		w.giveRosters()
-		for _, p := range w.nodes() {
-			p.folder.imprint = uint64(p.node.ID)
+		if apart = w.chance(0.5); !apart { // another machine's would know nothing
+			w.giveRosters()
 		}
 		w.kill(w.nodes()...)()
 	}
 	w.await(recoveryTime, w.unsettled)
 	n, m, served := &nemesis{world: w}, w.unattendedMounts(), map[*process]*folder{}
+	m.apart = apart
 	noteServing := func() {
 		for _, p := range w.nodes() {
 			if mark, _ := p.marks.Load(0); mark.Trust == group.Unbroken {

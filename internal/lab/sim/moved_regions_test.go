@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/core/call"
 	"github.com/homestead-db/homestead/internal/core/cell"
 	"github.com/homestead-db/homestead/internal/core/host"
@@ -123,15 +124,17 @@ func TestARegionThatReturnsFirstLearnsOfTheOthersMove(t *testing.T) {
 	})
 }
 
-// To these two, all is as in TestARestartOfAllThatALostRegionLeavesNeedsNobody.
+// To these two, all is as in TestARestartOfAllThatALostRegionLeavesWaitsForAVouch.
 func TestAllRegionsButOneServeNothingOldOnTheirReturn(t *testing.T) {
 	t.Parallel()
 	l := referenceLayout()
 	l.regions = 3
-	playBug(t, "two-regions-move-and-return", l, "old data", func(w *world) {
+	playUnwatched(t, l, func(w *world) {
 		partition, m := w.homed(usWest, "user"), w.unattendedMounts()
-		m.moveAndReturn(partition, m.moveTogether)
+		heal := m.moveAndReturn(partition, m.moveTogether)
 		w.expectNothingOld(partition)
+		heal()
+		w.expectNext(usWest, partition, 1)
 	})
 }
 
@@ -157,7 +160,7 @@ func TestARegionThatIsSlowToConnectIsNotTakenForLost(t *testing.T) {
 	})
 }
 
-func TestARestartOfAllThatALostRegionLeavesNeedsNobody(t *testing.T) {
+func TestARestartOfAllThatALostRegionLeavesWaitsForAVouch(t *testing.T) {
 	t.Parallel()
 	for _, regions := range []int{3, 4} {
 		l := referenceLayout()
@@ -166,15 +169,25 @@ func TestARestartOfAllThatALostRegionLeavesNeedsNobody(t *testing.T) {
 			partition := w.homed(usWest, "user")
 			w.unattended = true
 			back := w.wipe(w.nodesIn(usWest)...)
+			for region := range topology.Region(regions - 1) { // one at a time needs nobody
+				w.kill(w.nodesIn(region + 1)...)()
+				w.expectNext(usEast, partition, int(region))
+				w.run(second)
+			}
 			w.kill(others(w.nodes(), w.nodesIn(usWest)...)...)()
-			w.expectNext(usEast, partition, 0)
+			w.run(8 * second)
+			w.expectRefusals(partition)
+			waiting := w.leader(usEast).cells()[0].Status().Waiting
+			w.expect(strings.HasPrefix(waiting, "word from us-west, ") && strings.Contains(waiting, "`homestead vouch`"), "status says: %s", waiting)
+			w.insist(usEast, call.Vouch, 0)
+			w.expectNext(usEast, partition, regions-1)
 			back()
 		})
 	}
 }
 
 // They go on while one is left to speak for the other, and then until both restart at once.
-func TestTwoRegionsThatRestartTogetherWaitForAThird(t *testing.T) {
+func TestTwoRegionsThatRestartTogetherWaitForTheRest(t *testing.T) {
 	t.Parallel()
 	for _, vouch := range []bool{false, true} {
 		playOn(t, referenceLayout(), 2, func(w *world) {
@@ -194,11 +207,11 @@ func TestTwoRegionsThatRestartTogetherWaitForAThird(t *testing.T) {
 			w.run(4 * second)
 			w.expectRefusals(partition)
 			waiting := w.leader(usWest).cells()[0].Status().Waiting
-			w.expect(strings.HasPrefix(waiting, "word from eu-west or eu-north, "), "status says: %s", waiting)
+			w.expect(strings.HasPrefix(waiting, "word from eu-west and eu-north, "), "status says: %s", waiting)
 			if vouch {
 				w.insist(usEast, call.Vouch, 0)
 			} else {
-				third()
+				all(third, fourth)()
 			}
 			w.expectNext(usWest, partition, 3)
 			all(third, fourth)()

@@ -6,10 +6,8 @@ import (
 	"testing"
 
 	"github.com/homestead-db/homestead/internal/core/call"
-	"github.com/homestead-db/homestead/internal/core/group"
 	"github.com/homestead-db/homestead/internal/core/lane"
 	"github.com/homestead-db/homestead/internal/lab/history"
-	"github.com/homestead-db/homestead/internal/lab/knownbug"
 	"github.com/homestead-db/homestead/internal/storage/marks"
 )
 
@@ -170,107 +168,97 @@ func TestOneLostRegionOfTwoNeedsNobody(t *testing.T) {
 	playOn(t, twoRegions(), scriptSeeds, func(w *world) {
 		partition := w.homed(usWest, "user")
 		w.unattended = true
+		w.must(w.write(w.gateway(usWest), partition))
+		w.wipe(w.nodesIn(usWest)...)()
+		w.expectNext(usWest, partition, 1)
+	})
+}
+
+func TestOneLostDiskInEachOfTwoRegionsNeedsNobody(t *testing.T) {
+	t.Parallel()
+	playOn(t, twoRegions(), scriptSeeds, func(w *world) {
+		partition := w.homed(usWest, "user")
+		w.unattended = true
+		holders, restart := w.writeWithout((*world).reboot, partition)
+		all(w.wipe(holders[0], holders[2]), restart)()
+		w.expectNext(usWest, partition, 1)
+	})
+}
+
+// To what runs, all is as in TestTwoRegionsMissTheirVolumesInTurn.
+func TestOneLostRegionOfTwoAndARebootOfTheOtherWaitForOrders(t *testing.T) {
+	t.Parallel()
+	playOn(t, twoRegions(), scriptSeeds, func(w *world) {
+		partition := w.homed(usWest, "user")
+		w.unattended = true
 		_, restart := w.writeWithout((*world).reboot, partition)
 		all(w.wipe(w.nodesIn(usWest)...), restart)()
-		w.expectNext(usWest, partition, 1)
-	})
-}
-
-// Only east's machines know that it has had other folders.
-func TestTwoRegionsMissTheirVolumesInTurn(t *testing.T) {
-	t.Parallel()
-	playOn(t, twoRegions(), scriptSeeds, func(w *world) {
-		m, partition := w.unattendedMounts(), w.homed(usWest, "user")
-		m.settleOnOthers(w.nodesIn(usEast)...)
-		w.must(w.write(w.gateway(usWest), partition))
-		all(w.reboot(w.nodes()...), m.swap(w.nodes()...))()
-		w.expectWaitFor(partition, w.nodes()...)
-		m.swap(w.nodesIn(pick(w.random, usWest, usEast))...)()
-		w.expectNext(usWest, partition, 1)
-	})
-}
-
-// East's machines have lost their notes, as containers do, and so cannot say that its folders are the last.
-func TestTwoRegionsMissTheirVolumesInTurnOnNewMachines(t *testing.T) {
-	t.Parallel()
-	playOn(t, twoRegions(), scriptSeeds, func(w *world) {
-		m, partition := w.unattendedMounts(), w.homed(usWest, "user")
-		m.settleOnOthers(w.nodesIn(usEast)...)
-		w.must(w.write(w.gateway(usWest), partition))
-		restart := all(w.reboot(w.nodes()...), m.swap(w.nodes()...))
-		for _, p := range w.nodes() {
-			p.visit, p.visited = group.MountNumber{Machine: 1}, nil
-		}
-		restart()
-		w.expectWaitFor(partition, w.nodes()...)
-		m.swap(w.nodes()...)()
-		w.expectNext(usWest, partition, 1)
-	})
-}
-
-func TestTwoRegionsGoOnOnceTheFoldersThatAMachineKnowsOfAreDeclaredLost(t *testing.T) {
-	t.Parallel()
-	playOn(t, twoRegions(), scriptSeeds, func(w *world) {
-		m, partition := w.unattendedMounts(), w.homed(usWest, "user")
-		w.must(w.write(w.gateway(usWest), partition))
-		w.run(second)
-		east := w.nodesIn(usEast)
-		restart := all(w.reboot(w.nodes()...), m.swap(w.nodesIn(usWest)...))
-		for _, p := range east {
-			p.visited = nil // as if it had served another shard from some other folder
-		}
-		restart()
 		w.expectWaitFor(partition, w.nodes()...)
 		w.insist(usWest, call.DeclareLost, usWest)
-		w.expectWaitFor(partition, east...)
+		w.expectWaitFor(partition, w.nodesIn(usEast)...)
 		w.insist(usEast, call.DeclareLost, usEast)
 		w.expectNext(usWest, partition, 1)
 	})
 }
 
-func TestFoldersThatOnlyWaitedDoNotHoldUpTwoRegions(t *testing.T) {
+// Only west's folders know that east has had others.
+func TestTwoRegionsMissTheirVolumesInTurn(t *testing.T) {
 	t.Parallel()
-	playOn(t, twoRegions(), scriptSeeds, func(w *world) {
-		m, partition := w.unattendedMounts(), w.homed(usWest, "user")
-		w.must(w.write(w.gateway(usWest), partition))
-		all(w.reboot(w.nodes()...), m.swap(w.nodes()[1:]...))()
-		w.run(5 * second)
-		m.swap(w.nodesIn(usEast)...)()
+	for _, apart := range []bool{false, true} {
+		playOn(t, twoRegions(), scriptSeeds, func(w *world) {
+			m, partition := w.unattendedMounts(), w.homed(usWest, "user")
+			m.apart = apart
+			m.settleOnOthers(w.nodesIn(usEast)...)
+			w.must(w.write(w.gateway(usWest), partition))
+			all(w.reboot(w.nodes()...), m.swap(w.nodes()...))()
+			w.expectWaitFor(partition, w.nodes()...)
+			m.swap(w.nodes()...)()
+			w.expectNext(usWest, partition, 1)
+		})
+	}
+}
+
+// East's first machines have not rebooted, so their marks vouch for the folders that it left.
+func TestARegionOfTwoReturnsFromOtherMachinesAsTheOtherLosesItsVolumes(t *testing.T) {
+	t.Parallel()
+	playUnwatched(t, twoRegions(), func(w *world) {
+		m, partition, east, first := w.unattendedMounts(), w.homed(usWest, "user"), w.nodesIn(usEast), map[*process]*marks.Table{}
+		for _, p := range east {
+			first[p] = p.marks
+		}
+		m.apart = true
+		m.settleOnOthers(east...)
+		w.expectNext(usWest, partition, 0)
+		restart := m.swap(w.nodes()...)
+		for _, p := range east {
+			p.marks = first[p]
+		}
+		restart()
+		w.run(8 * second)
+		w.expectRefusals(partition)
+		m.swap(w.nodes()...)()
 		w.expectNext(usWest, partition, 1)
 	})
 }
 
-// missVolumesUnseen has east confirm a write on other machines, and return to its first as west loses its volumes.
-func (m mounts) missVolumesUnseen(partition string) {
-	east := m.nodesIn(usEast)
-	m.settleOnOthers(east...)
-	m.expectNext(usWest, partition, 0)
-	m.run(3 * second)
-	restart := all(m.reboot(m.nodes()...), m.swap(m.nodes()...))
-	for _, p := range east {
-		p.visit.Count, p.visited = p.visit.Count-1, p.folder
-	}
-	restart()
-}
-
-// What runs then is just what one lost region leaves, which must need nobody.
-func TestARegionOfTwoReturnsFromOtherMachinesAsTheOtherLosesItsVolumes(t *testing.T) {
+// To what runs, all is as in the test above.
+func TestOneLostRegionOfTwoAndARestartOfTheOtherWaitForAVouch(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, "two-regions-in-turn", func(t testing.TB) {
-		w := newWorld(newRandom(0), twoRegions(), flaggedTrace())
-		if err := w.attempt(func() {
-			w.await(recoveryTime, w.unsettled)
-			m, partition := w.unattendedMounts(), w.homed(usWest, "user")
-			m.missVolumesUnseen(partition)
-			w.run(8 * second)
-			w.expectRefusals(partition)
-		}); err != nil {
-			t.Fatal(err)
-		}
+	playOn(t, twoRegions(), scriptSeeds, func(w *world) {
+		partition := w.homed(usWest, "user")
+		w.unattended = true
+		w.must(w.write(w.gateway(usWest), partition))
+		all(w.wipe(w.nodesIn(usWest)...), w.kill(w.nodesIn(usEast)...))()
+		w.run(8 * second)
+		w.expectRefusals(partition)
+		west, east := w.leader(usWest).cells()[0].Status().Waiting, w.leader(usEast).cells()[0].Status().Waiting
+		w.expect(strings.Contains(west, "ask us-east for its status") && strings.Contains(east, "`homestead vouch`"), "status says %q and %q", west, east)
+		w.insist(usEast, call.Vouch, 0)
+		w.expectNext(usWest, partition, 1)
 	})
 }
 
-// However the folders that were passed over come back, status says where their data is.
+// An operator gives up the wrong folders. However those come back, status says where their data is.
 func TestFoldersThatTwoRegionsWentOnWithoutAreKept(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(10) {
@@ -279,13 +267,18 @@ func TestFoldersThatTwoRegionsWentOnWithoutAreKept(t *testing.T) {
 			w.await(recoveryTime, w.unsettled)
 			m, partition := w.unattendedMounts(), w.homed(usWest, "user")
 			w.watch.stopped, w.watch.rivalry = true, true
-			m.missVolumesUnseen(partition)
+			west, east := w.nodesIn(usWest), w.nodesIn(usEast)
+			m.settleOnOthers(east...)
+			w.expectNext(usWest, partition, 0)
+			w.run(3 * second)
+			all(w.reboot(w.nodes()...), m.swap(w.nodes()...))()
 			w.receipts, w.history.Ops = nil, nil
+			w.run(5 * second)
+			w.declareOwnFoldersLost()
 			w.run(5 * second)
 			for i := range pick(w.random, 0, 5) {
 				w.expectNext(usWest, partition, i)
 			}
-			west, east := w.nodesIn(usWest), w.nodesIn(usEast)
 			returning := [][]*process{west[:1], west[:2], west, east, slices.Concat(west[:2], east[:1])}[seed%5]
 			all(w.reboot(returning...), m.swap(returning...))()
 			w.run(15 * second)

@@ -19,7 +19,7 @@ func TestRevertedMachineVouchesForNothing(t *testing.T) {
 		if err := w.attempt(func() {
 			w.await(recoveryTime, w.unsettled)
 			west, partition := w.nodesIn(usWest), w.homed(usWest, "user")
-			laggards := w.kill(append(w.nodesIn(euWest), west[1])...)
+			heal, laggard := w.cut(w.in(euWest), bothWays, others(w.processes, w.in(euWest)...)), w.kill(west[1])
 			w.run(5 * second)
 			restore := w.backUp()
 			mark, _ := west[0].marks.Load(0)
@@ -28,7 +28,7 @@ func TestRevertedMachineVouchesForNothing(t *testing.T) {
 			w.kill(append(w.nodesIn(usEast), west[2])...)
 			reverted := restore(west[0])
 			west[0].marks.Store(0, mark)
-			all(reverted, laggards)()
+			all(reverted, laggard, heal)()
 			w.run(10 * second)
 			read := w.wait(w.read(w.gateway(usWest), partition, history.Strong))
 			w.expect(read.Outcome != history.OK || read.Position == 1, "a strong read misses a confirmed write")

@@ -57,16 +57,24 @@ func TestAFolderDoesNotPassForItsClone(t *testing.T) {
 	}
 }
 
-// The nodes go back to machines that never saw the clones, or that keep no roster.
+// The clones are on other machines, whose rosters know nothing. It makes no difference which of the two the nodes go on with.
 func TestAFolderDoesNotPassForACloneOnAnotherMachine(t *testing.T) {
 	t.Parallel()
-	playBug(t, "stale-folder-passes-for-the-last", referenceLayout(), "old data", func(w *world) {
-		m, partition := w.unattendedMounts(), w.homed(usWest, "user")
-		nodes := slices.Concat(w.nodesIn(usWest), w.nodesIn(usEast))
-		m.clone(nodes...)()
-		m.settle()
-		m.hideLastFolders(partition, nodes...)
-	})
+	for _, onClones := range []bool{false, true} {
+		playOn(t, referenceLayout(), 2, func(w *world) {
+			m, partition := w.unattendedMounts(), w.homed(usWest, "user")
+			m.apart = true
+			for _, region := range regions(usWest, usEast) {
+				if restart := m.clone(w.nodesIn(region)...); onClones {
+					m.swap(w.nodesIn(region)...)()
+				} else {
+					restart()
+				}
+				m.settle()
+			}
+			m.hideLastFolders(partition, slices.Concat(w.nodesIn(usWest), w.nodesIn(usEast))...)
+		})
+	}
 }
 
 // Each reboot may fall between the folder's record of a shift and the machine's.

@@ -19,7 +19,7 @@ func NoteAddresses(folder, identity string, listed []string) ([]string, error) {
 	if slices.Equal(all, known) {
 		return all, nil
 	}
-	if err := CheckVisits(folder); err != nil {
+	if err := CheckNotes(folder); err != nil {
 		return all, err
 	}
 	return all, writeNote(path, []byte(strings.Join(all, "\n")))

@@ -27,8 +27,7 @@ type Table struct {
 	Instance uint64
 	founding uint64
 	imprint  uint64
-	visit    group.MountNumber
-	stay     func()
+	place    uint64
 	roster   *Roster
 	slots    []byte
 	sums     []byte // of the tied file's last two versions
@@ -43,12 +42,6 @@ func (t *Table) slot(shard topology.Shard) (checksum, mark []byte) {
 
 // Bind says which founding the node's folder is of. The marks of any other are not found.
 func (t *Table) Bind(founding uint64) { t.founding = founding }
-
-// SetImprint must precede any Load: see ImprintOf.
-func (t *Table) SetImprint(imprint uint64) { t.imprint = imprint }
-
-// Imprint returns that of the node's folder.
-func (t *Table) Imprint() uint64 { return t.imprint }
 
 // Load returns the last mark that was stored for a shard.
 func (t *Table) Load(shard topology.Shard) (group.AckWatermark, bool) {

@@ -188,3 +188,28 @@ func TestNoMarkIsFound(t *testing.T) {
 		})
 	}
 }
+
+// To a process in one container, the folders of the others look gone.
+func TestANeighbourRemovesOnlyMarksThatHaveLongBeenUnused(t *testing.T) {
+	folder, now := marked(t), time.Now()
+	path := pathFor(folder, "a")
+	look := func(after time.Duration, kept bool) {
+		t.Helper()
+		now = now.Add(after)
+		_ = removeIfUnused(path, false, now) // which fails while the node runs
+		if _, err := os.Stat(path); (err == nil) != kept {
+			t.Fatalf("the marks are to be kept: %t, and looking for them gives %v", kept, err)
+		}
+	}
+	look(0, true)
+	running := open(t, folder, "a")
+	if err := os.Remove(folder); err != nil {
+		t.Fatal(err)
+	}
+	_ = open(t, marked(t), "b").Close()
+	look(2*orphanTime, true)
+	_ = running.Close()
+	look(2*orphanTime, true)
+	look(orphanTime/2, true)
+	look(orphanTime, false)
+}

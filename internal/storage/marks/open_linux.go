@@ -16,8 +16,8 @@ import (
 )
 
 // A file is a header, then the instance, and then the slots. The header begins with the
-// path of its node's folder, and ends with a sum of the address that Inherit was given, the sums of Tie,
-// and the date of the boot as it was last reckoned.
+// path of its node's folder, and ends with the date at which removeOrphans found it unused,
+// a sum of the address that Inherit was given, the sums of Tie, and the date of the boot as it was last reckoned.
 const (
 	sharedMemory  = "/dev/shm"
 	filePattern   = "homestead-%s.marks"
@@ -25,10 +25,18 @@ const (
 	bootOffset    = headerBytes - wordBytes
 	sumsOffset    = bootOffset - sumsBytes
 	addressOffset = sumsOffset - wordBytes
+	unusedOffset  = addressOffset - wordBytes
 )
 
 // maxGap is less than it takes to revert a machine to a snapshot.
 const maxGap = time.Second
+
+const (
+	// orphanTime is longer than a container takes to restart.
+	orphanTime = time.Hour
+	// A starting node tries its table's lock so many times, a millisecond apart, as a neighbour may be looking at it.
+	lockTries = 500
+)
 
 // bootDate returns the wall clock less the time since the boot. It moves when the wall
 // clock is set, as it must be once a machine has been stopped without knowing it. The
@@ -50,8 +58,9 @@ func openAsOf(booted time.Duration, folder, identity string, shards int) (_ *Tab
 	if err != nil {
 		return nil, err
 	}
-	removeOrphans()
-	file, err := os.OpenFile(ownPathFor(folder, identity), os.O_RDWR|os.O_CREATE|syscall.O_NOFOLLOW, 0o600)
+	path := ownPathFor(folder, identity)
+	removeOrphans(path, time.Now())
+	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE|syscall.O_NOFOLLOW, 0o600)
 	if err != nil {
 		return nil, err
 	}
@@ -65,7 +74,11 @@ func openAsOf(booted time.Duration, folder, identity string, shards int) (_ *Tab
 	}
 	// The folder has a lock too, but two containers can each have a folder of this name,
 	// and yet share their memory.
-	held, err := lock(file.Name(), info)
+	held, err := lock(path, info)
+	for try := 1; try < lockTries && errors.Is(err, syscall.EWOULDBLOCK); try++ {
+		time.Sleep(time.Millisecond)
+		held, err = lock(path, info)
+	}
 	if errors.Is(err, syscall.EWOULDBLOCK) {
 		return nil, fmt.Errorf("another process is running as this node, in %s: %w", folder, err)
 	} else if err != nil {
@@ -83,7 +96,7 @@ func openAsOf(booted time.Duration, folder, identity string, shards int) (_ *Tab
 	if info.Size() != int64(size) {
 		// Written out, so that a lack of memory is an error now and not a fault later.
 		fresh := make([]byte, size)
-		copy(fresh[:addressOffset], folder)
+		copy(fresh[:unusedOffset], folder)
 		binary.NativeEndian.PutUint64(fresh[headerBytes:], newInstance())
 		if _, err := file.WriteAt(fresh, 0); err != nil {
 			return nil, err
@@ -98,6 +111,7 @@ func openAsOf(booted time.Duration, folder, identity string, shards int) (_ *Tab
 		binary.NativeEndian.PutUint64(memory[headerBytes:], newInstance())
 	}
 	binary.NativeEndian.PutUint64(memory[bootOffset:], uint64(booted))
+	clear(memory[unusedOffset:addressOffset])
 	return &Table{
 		Instance: binary.NativeEndian.Uint64(memory[headerBytes:]), slots: memory[headerBytes+wordBytes:], sums: memory[sumsOffset:bootOffset],
 		address: memory[addressOffset:sumsOffset],
@@ -130,8 +144,10 @@ func lock(path string, expected fs.FileInfo) (*os.File, error) {
 // Forget does to a folder's marks what a reboot would.
 func Forget(folder string) error {
 	folder, err := filepath.Abs(folder)
-	if err == nil {
-		remove(func(of string) bool { return of == folder })
+	for path, of := range tables() {
+		if err == nil && of == folder {
+			_ = os.Remove(path) // or else another process has just done so
+		}
 	}
 	return err
 }
@@ -153,12 +169,37 @@ func ownPathFor(folder, identity string) string {
 
 func ours(info fs.FileInfo) bool { return info.Sys().(*syscall.Stat_t).Uid == uint32(os.Geteuid()) }
 
-// removeOrphans frees the memory of nodes whose folders are gone.
-func removeOrphans() {
-	remove(func(folder string) bool {
-		_, err := os.Stat(folder)
-		return errors.Is(err, fs.ErrNotExist)
-	})
+// removeOrphans frees the memory of nodes whose folders are gone. A folder that this process cannot see may be another
+// container's. So another node's table goes only once it has been found unused twice, with orphanTime and no start in between.
+func removeOrphans(own string, now time.Time) {
+	for path, folder := range tables() {
+		if _, err := os.Stat(folder); errors.Is(err, fs.ErrNotExist) {
+			_ = removeIfUnused(path, path == own, now) // a table that stays does no harm
+		}
+	}
+}
+
+func removeIfUnused(path string, atOnce bool, now time.Time) error {
+	info, err := os.Lstat(path)
+	if err != nil {
+		return err
+	}
+	file, err := lock(path, info)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = file.Close() }() // shared memory has nothing to flush
+	var word [wordBytes]byte
+	if _, err := file.ReadAt(word[:], unusedOffset); err != nil {
+		return err
+	}
+	switch since := int64(binary.NativeEndian.Uint64(word[:])); {
+	case atOnce || since != 0 && now.Sub(time.Unix(since, 0)) > orphanTime:
+		return os.Remove(path)
+	case since == 0:
+		_, err = file.WriteAt(binary.NativeEndian.AppendUint64(nil, uint64(now.Unix())), unusedOffset)
+	}
+	return err
 }
 
 // untieOthers has the marks of a node's other folders stop vouching for them, as they are about to fall behind: see Table.Tie.
@@ -177,15 +218,6 @@ func untieOthers(folder, identity string) error {
 		}
 	}
 	return nil
-}
-
-// remove removes this user's tables for some folders. A table that stays does no harm.
-func remove(unwanted func(folder string) bool) {
-	for path, folder := range tables() {
-		if unwanted(folder) {
-			_ = os.Remove(path)
-		}
-	}
 }
 
 // tables returns the folder of each of this user's tables, by the table's path.

@@ -1,20 +1,20 @@
 package marks
 
 import (
-	"crypto/sha256"
 	"fmt"
 	"os"
-	"path/filepath"
 	"strings"
 	"sync"
 	"time"
 
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/core/group"
-	"github.com/homestead-db/homestead/internal/sys/atomicfile"
 )
 
-const rosterLayout = "founding %x, shard %d, shift %d\n"
+const (
+	rosterLayout = "founding %x, shard %d, shift %d\n"
+	idLayout     = "roster %x\n"
+)
 
 type post struct {
 	founding uint64
@@ -23,6 +23,8 @@ type post struct {
 
 // A Roster has the last group.Shift of each of a node's replicas on its machine.
 type Roster struct {
+	// ID lasts as long as the roster's content does. So a folder that noted another has served where this one cannot speak for it.
+	ID  uint64
 	now func() time.Time
 	// changed asks for a save. It is nil if the roster is only in memory.
 	changed chan struct{}
@@ -38,16 +40,18 @@ func NewRoster(now func() time.Time) *Roster {
 }
 
 // OpenRoster returns that of the node with some identity, for whatever is mounted as some folder. It is in the user's
-// cache, and is saved in the background. What is lost of it only shows no folder to be old.
+// cache, and is saved in the background. If there is none yet, it gets the given id.
 //
 // With an error it returns one that is not saved. Folders must still take shifts, or an earlier roster would count against them.
-func OpenRoster(folder, identity string, failed func(error)) (*Roster, error) {
+func OpenRoster(folder, identity string, id uint64, failed func(error)) (*Roster, error) {
 	r := NewRoster(time.Now)
+	r.ID = id
 	path, err := notePath("rosters", folder, identity)
 	if err != nil {
 		return r, err
 	}
 	saved, _ := os.ReadFile(path)
+	_, unnamed := fmt.Sscanf(string(saved), idLayout, &r.ID)
 	for line := range strings.Lines(string(saved)) {
 		var p post
 		var shift group.StartNumber
@@ -55,7 +59,10 @@ func OpenRoster(folder, identity string, failed func(error)) (*Roster, error) {
 			r.shifts[p] = shift
 		}
 	}
-	if err := CheckVisits(folder); err != nil {
+	if err = CheckNotes(folder); err == nil && unnamed != nil {
+		err = r.save(path) // before any folder notes the id
+	}
+	if err != nil {
 		return r, err
 	}
 	r.changed = make(chan struct{}, 1)
@@ -70,31 +77,13 @@ func OpenRoster(folder, identity string, failed func(error)) (*Roster, error) {
 }
 
 func (r *Roster) save(path string) error {
-	var content []byte
+	content := fmt.Appendf(nil, idLayout, r.ID)
 	r.mu.Lock()
 	for p, shift := range r.shifts {
 		content = fmt.Appendf(content, rosterLayout, p.founding, p.shard, shift)
 	}
 	r.mu.Unlock()
 	return writeNote(path, content)
-}
-
-// notePath returns where the machine keeps one kind of note on a node's folder.
-func notePath(kind, folder, identity string) (string, error) {
-	folder, err := filepath.Abs(folder)
-	if err != nil {
-		return "", err
-	}
-	dir, err := visitsFolder()
-	sum := sha256.Sum256([]byte(folder + "\x00" + identity))
-	return filepath.Join(dir, kind, fmt.Sprintf("%x", sum[:16])), err
-}
-
-func writeNote(path string, content []byte) error {
-	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
-		return err
-	}
-	return atomicfile.WriteDurably(path, content, 0o600)
 }
 
 // close waits for the last save.

@@ -14,7 +14,7 @@ func TestARosterOutlastsARebootAndIsOneFoldersAndFoundings(t *testing.T) {
 	t.Setenv("XDG_CACHE_HOME", t.TempDir())
 	folder := t.TempDir()
 	boot := func(folder string, founding uint64) *Table {
-		roster, err := OpenRoster(folder, "node", func(err error) { t.Error(err) })
+		roster, err := OpenRoster(folder, "node", 1, func(err error) { t.Error(err) })
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -46,7 +46,7 @@ func TestAFolderThatServedUnnotedIsAheadOfTheRoster(t *testing.T) {
 	serve := func(home string, own group.StartNumber) (last, next group.StartNumber, err error) {
 		t.Setenv("HOME", home)
 		t.Setenv("XDG_CACHE_HOME", home)
-		roster, err := OpenRoster(folder, "node", func(err error) { t.Error(err) })
+		roster, err := OpenRoster(folder, "node", 1, func(err error) { t.Error(err) })
 		table := Private(1)
 		defer func() { _ = table.Close() }()
 		table.SetRoster(roster)
@@ -61,7 +61,7 @@ func TestAFolderThatServedUnnotedIsAheadOfTheRoster(t *testing.T) {
 
 	// Permissions do not stop root, so a link takes the cache into the folder, where it may not be written either.
 	_, noted, err := serve(home, 1<<60)
-	cache, _ := visitsFolder()
+	cache, _ := notesFolder()
 	inner := filepath.Join(folder, "cache")
 	if err := errors.Join(err, os.Rename(cache, inner), os.Symlink(inner, cache)); err != nil {
 		t.Fatal(err)
@@ -79,7 +79,7 @@ func TestMarksVouchOnlyForTheFolderThatLeftThem(t *testing.T) {
 		imprint uint64
 		want    group.Trust
 	}{{3, group.Broken}, {3, group.Unbroken}, {5, group.Rebooted}} {
-		table.SetImprint(start.imprint)
+		table.SetImprint(start.imprint, 0)
 		table.Tie(nil, func([]byte) {})([]byte{})
 		if mark, _ := table.Load(0); mark.Trust != start.want {
 			t.Errorf("with imprint %d, the trust is %d, and not %d", start.imprint, mark.Trust, start.want)

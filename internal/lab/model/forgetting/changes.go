@@ -13,6 +13,11 @@ func (s step) copy(i name) {
 		s.left.Clones--
 		s.add("%v's folder is cloned", i)
 	}
+	if s := s; s.left.Exports > 0 {
+		s.left.Exports--
+		s.members[i].shelf.foreign = true
+		s.add("%v's folder is cloned onto another machine", i)
+	}
 	if s.left.Moves > 0 {
 		s.left.Moves--
 		s.swapped |= 1 << i

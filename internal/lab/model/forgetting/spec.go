@@ -32,10 +32,12 @@ type Rules struct {
 	Spared bool
 	// Shared has the founders record those that have forgotten too. Package renewing shows when all of them must.
 	Shared bool
-	// A copy of a folder knows that it is one. It takes a stint before it joins (CopyJoins), or is renewed in a recovery (CopyFounds).
+	// A restored backup knows that it is one. It takes a stint before it joins (CopyJoins), or is renewed in a recovery (CopyFounds).
 	CopyJoins, CopyFounds bool
 	// Roster has a machine note which folder has caught up last, so that the other has forgotten.
 	Roster bool
+	// Placed has a folder count as having forgotten if it is a copy, or on another machine than it last served on.
+	Placed bool
 	// Labels keeps a node down whose store and log are of different folders.
 	Labels bool
 	// Excused has a folder that took a stint only for a missed recovery stop counting as having forgotten, once both others have recorded that.
@@ -44,7 +46,7 @@ type Rules struct {
 }
 
 // Current are the rules that the code follows.
-var Current = Rules{true, true, true, true, true, true, true, true, true, true, true, true, true, true, true, true}
+var Current = Rules{true, true, true, true, true, true, true, true, true, true, true, true, true, true, true, true, true}
 
 // A Budget bounds how often each thing happens in a run. All else is unbounded.
 type Budget struct {
@@ -52,9 +54,10 @@ type Budget struct {
 	Swaps, Reboots uint8
 	// Doubts make the cell form again.
 	Writes, Doubts, Recoveries uint8
-	// Moves start a member on a new copy of its own folder, which is dropped if it is left before it has been recorded.
+	// Moves start a member on a restored copy of its own folder, which is dropped if it is left before it has been recorded.
 	// Clones are kept, need not be used at once, and cannot be told from their originals.
-	Moves, Clones uint8
+	// Exports are clones that are taken to another machine, whose roster knows nothing of the first's.
+	Moves, Clones, Exports uint8
 	// Halves start a member with only the store or the log of its other folder. Replacements put a new node in a member's place.
 	Halves, Replacements uint8
 	// Rosters says that the machines can keep one.
@@ -128,6 +131,8 @@ type folder struct {
 	spared    uint8
 	// copied says that it still has its original's imprint, and superseded that the machine's roster is ahead of it.
 	copied, superseded bool
+	// foreign says that it has noted another machine than the one that it is on.
+	foreign bool
 	// missed says that it has yet to catch up with its stint's generation, and former is the last that it did.
 	missed bool
 	former uint8

@@ -17,14 +17,16 @@ func unshared() Rules {
 }
 
 var (
-	joins       = Budget{Swaps: 4, Writes: 1}
-	recoveries  = Budget{Swaps: 3, Writes: 1, Doubts: 1, Recoveries: 1}
-	longer      = Budget{Swaps: 5, Writes: 1, Doubts: 1, Recoveries: 1}
-	moves       = Budget{Moves: 2, Swaps: 2, Writes: 1}
-	movesAtOnce = Budget{Moves: 1, Swaps: 2, Writes: 1, Doubts: 1, Recoveries: 1}
-	clones      = Budget{Clones: 1, Swaps: 2, Writes: 1, Doubts: 1, Recoveries: 1, Rosters: true}
-	halves      = Budget{Halves: 2, Replacements: 1, Swaps: 3, Writes: 1}
-	longest     = Budget{Swaps: 6, Writes: 1, Doubts: 1, Recoveries: 1}
+	joins         = Budget{Swaps: 4, Writes: 1}
+	recoveries    = Budget{Swaps: 3, Writes: 1, Doubts: 1, Recoveries: 1}
+	longer        = Budget{Swaps: 5, Writes: 1, Doubts: 1, Recoveries: 1}
+	moves         = Budget{Moves: 2, Swaps: 2, Writes: 1}
+	movesAtOnce   = Budget{Moves: 1, Swaps: 2, Writes: 1, Doubts: 1, Recoveries: 1}
+	clones        = Budget{Clones: 1, Swaps: 2, Writes: 1, Doubts: 1, Recoveries: 1, Rosters: true}
+	exports       = Budget{Exports: 2, Swaps: 3, Writes: 1}
+	exportsAtOnce = Budget{Exports: 1, Swaps: 2, Writes: 1, Doubts: 1, Recoveries: 1}
+	halves        = Budget{Halves: 2, Replacements: 1, Swaps: 3, Writes: 1}
+	longest       = Budget{Swaps: 6, Writes: 1, Doubts: 1, Recoveries: 1}
 )
 
 // nobodyCanTell has a member return to its first folder, as both that had recorded its second leave theirs.
@@ -45,12 +47,7 @@ func TestTheRulesHold(t *testing.T) {
 }
 
 func TestTheRulesHoldForCopiesPartsAndNewMembers(t *testing.T) {
-	modeltest.Prove(t, current, moves, movesAtOnce, clones, halves)
-}
-
-// No other node can know which of two folders that are alike was served from last.
-func TestACloneOnAMachineWithoutARosterLoses(t *testing.T) {
-	modeltest.Refute(t, current(Budget{Clones: 1, Swaps: 2, Writes: 1}), AmnesiaShows)
+	modeltest.Prove(t, current, moves, movesAtOnce, clones, exports, exportsAtOnce, halves)
 }
 
 func TestTheRulesHoldAtLarge(t *testing.T) {
@@ -76,6 +73,7 @@ func TestEachRuleIsNeeded(t *testing.T) {
 		{Rule: "CopyJoins", Claim: AmnesiaShows, Budget: moves},
 		{Rule: "CopyFounds", Claim: AmnesiaShows, Budget: movesAtOnce},
 		{Rule: "Roster", Claim: AmnesiaShows, Budget: clones},
+		{Rule: "Placed", Claim: AmnesiaShows, Budget: exports},
 		{Rule: "Labels", Claim: AmnesiaShows, Budget: halves},
 		{Rule: "Renewals", Claim: AmnesiaShows, Budget: recoveries},
 	})

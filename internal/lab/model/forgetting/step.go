@@ -50,8 +50,8 @@ func (s step) restart(i name) {
 		if m.shelf.copied && !s.left.Rosters {
 			m.shelf = folder{forgot: true, standIn: true}
 		}
-		if m.superseded {
-			m.forgot, m.stint, m.superseded = true, stint{}, false
+		if m.superseded || m.foreign && s.Placed {
+			m.forgot, m.stint, m.superseded, m.foreign = true, stint{}, false, false
 		}
 		s.add("%v starts on its other folder", i)
 	}

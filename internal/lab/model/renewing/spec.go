@@ -1,5 +1,5 @@
 // Package renewing models two or three cells whose members each have two folders: who records a
-// change of folders, and when a recovery waits. That is lane's amnesia.go, and group's Renew and Visit.
+// change of folders, and when a recovery waits. That is lane's amnesia.go, and group's Renew.
 //
 // Package forgetting takes the other regions' record of renewals to last. Here it is in folders too, which
 // may go missing in turn. A recovery is one step, every start follows a reboot, and nobody gives an order.
@@ -16,9 +16,8 @@ import (
 type Rules struct {
 	// Shared has every founder record its own cell's renewals, when several cells are in doubt.
 	Shared bool
-	// With two regions, a cell with amnesia waits if a member of the other has forgotten (Hidden),
-	// or if its machine has since served from another folder (Visits).
-	Hidden, Visits bool
+	// With two regions, a cell with amnesia waits beside one that is in doubt (Hidden), even if none of its members is known to have forgotten (Unknown).
+	Hidden, Unknown bool
 }
 
 // Current are the rules that the code follows.
@@ -30,14 +29,12 @@ type Budget struct {
 	// Blackouts start every member on either folder. Restarts do so in one cell, which may go on without a member.
 	// One more blackout is always tried.
 	Blackouts, Restarts, Writes uint8
-	// Moved is how many of the first cell's members have their second folder on another machine.
-	Moved uint8
 }
 
 // The claims.
 const (
 	NothingForgotten = "no recovery goes on without a confirmed write"
-	NeedsNobody      = "one emptied region holds nothing up, beside members that are on the folders that they last served from"
+	NeedsNobody      = "one emptied region of three holds nothing up, beside members that are on the folders that they last served from"
 )
 
 // Spec returns the model, which starts from cells that serve.
@@ -77,8 +74,6 @@ type folder struct {
 	stint    uint8
 	renewals [maxRegions * size]uint8
 	writes   uint8
-	// away says that its machine has served from the other one since.
-	away bool
 }
 
 type member struct {

@@ -12,7 +12,6 @@ func current(b Budget) model.Spec[state] { return Spec(Current, b) }
 var (
 	three = Budget{Regions: 3, Blackouts: 1, Writes: 1}
 	two   = Budget{Regions: 2, Restarts: 1, Writes: 1}
-	moves = Budget{Regions: 2, Restarts: 1, Writes: 1, Moved: 1}
 )
 
 // twoStandIns has two cells recover together, each with one, while their third members die.
@@ -23,25 +22,20 @@ func TestTheRulesHoldAfterTwoStandIns(t *testing.T) {
 }
 
 func TestTheRulesHold(t *testing.T) {
-	if unseen := modeltest.Prove(t, current, two, moves, Budget{Regions: 2, Blackouts: 1, Writes: 1}); len(unseen) > 0 {
+	if unseen := modeltest.Prove(t, current, two, Budget{Regions: 2, Blackouts: 1, Writes: 1}); len(unseen) > 0 {
 		t.Errorf("it never happens that %q", unseen)
 	}
 }
 
 func TestTheRulesHoldAtLarge(t *testing.T) {
 	modeltest.SkipUnlessLarge(t)
-	modeltest.Prove(t, current, three, Budget{Regions: 2, Restarts: 2, Writes: 1}, Budget{Regions: 3, Restarts: 1, Writes: 1}, Budget{Regions: 2, Blackouts: 1, Restarts: 1, Writes: 1, Moved: 1})
+	modeltest.Prove(t, current, three, Budget{Regions: 2, Restarts: 2, Writes: 1}, Budget{Regions: 3, Restarts: 1, Writes: 1}, Budget{Regions: 2, Blackouts: 1, Restarts: 1, Writes: 1})
 }
 
 func TestEachRuleIsNeeded(t *testing.T) {
 	modeltest.RefuteWithout(t, Spec, Current, []modeltest.Need[Budget]{
 		{Rule: "Shared", Claim: NothingForgotten, Budget: three, After: twoStandIns},
-		{Rule: "Hidden", Claim: NothingForgotten, Budget: moves},
-		{Rule: "Visits", Claim: NothingForgotten, Budget: two},
+		{Rule: "Hidden", Claim: NothingForgotten, Budget: two},
+		{Rule: "Unknown", Claim: NothingForgotten, Budget: two},
 	})
-}
-
-// The run ends on the very disks that one emptied region leaves, so no rule can keep both claims.
-func TestARegionOfTwoThatReturnsFromOtherMachinesLoses(t *testing.T) {
-	modeltest.Refute(t, current(Budget{Regions: 2, Restarts: 1, Writes: 1, Moved: 2}), NothingForgotten)
 }

@@ -88,7 +88,7 @@ func (s *step) waits(forgotten set) bool {
 			continue
 		}
 		for i := r * size; i < (r+1)*size; i++ {
-			suspect = suspect || s.Hidden && forgotten.has(i) || s.Visits && s.members[i].away
+			suspect = suspect || s.Hidden && (s.Unknown || forgotten.has(i))
 		}
 	}
 	return cells >= 2 || cells == 1 && s.left.Regions == 2 && suspect
@@ -96,7 +96,7 @@ func (s *step) waits(forgotten set) bool {
 
 // waitsForOneRegion empties the last cell, if every member has kept up.
 func (s step) waitsForOneRegion() bool {
-	if s.lost || s.serving() != s.everyone() {
+	if s.lost || s.serving() != s.everyone() || s.left.Regions == 2 {
 		return false
 	}
 	for i := range uint8(size) {
@@ -115,10 +115,7 @@ func (s *step) renew(known *folder, founders, forgotten set) {
 	}
 }
 
-func (s *step) regain(i uint8, from folder) {
-	m := &s.members[i]
-	m.folder, m.shelf.away = from, i >= s.left.Moved && !m.shelf.forgot
-}
+func (s *step) regain(i uint8, from folder) { s.members[i].folder = from }
 
 // blackout has all cells recover together. Each may lose a member once it has formed.
 func (s step) blackout(swapped set) {

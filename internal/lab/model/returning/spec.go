@@ -1,8 +1,8 @@
 // Package returning models cells that move to other machines with copies of their folders, and return to
 // the first ones, whose marks are still whole: lane's endorsement.go, and Admits.
 //
-// A cell's members move as one, a recovery is one step, and nobody gives an order. What a
-// recovery adopts, and when it waits for folders, is left to packages recovery and renewing.
+// A cell's members move as one, a recovery is one step, and nobody gives an order. What a recovery adopts, and
+// when it waits for folders, is left to packages recovery and renewing. Only the wait of two regions is here too.
 package returning
 
 import (
@@ -18,12 +18,14 @@ type Rules struct {
 	Endorsed bool
 	// An endorsement comes from no cell that is in doubt (Sure), answers the present leader (Echoed), and passes on all recoveries (Told).
 	Sure, Echoed, Told bool
-	// Lenient lets cells that have all resumed go on without one that is silent.
-	Lenient bool
+	// Unanimous has cells that have all resumed wait for one that is silent.
+	Unanimous bool
+	// Wary keeps an emptied cell of two from recovering from one that has resumed.
+	Wary bool
 }
 
 // Current are the rules that the code follows.
-var Current = Rules{true, true, true, true, true}
+var Current = Rules{true, true, true, true, true, true}
 
 // A Budget bounds how often each thing happens in a run. Restarts, reboots and returns are unbounded.
 type Budget struct {
@@ -34,7 +36,7 @@ type Budget struct {
 // The claims.
 const (
 	NothingOld  = "no cell heeds one that has since recovered on other machines"
-	NeedsNobody = "cells that restart on their last folders go on without a region that is lost"
+	NeedsNobody = "a cell that restarts on its last folders goes on beside one that has not, whichever regions are lost"
 )
 
 // Spec returns the model, which starts from cells that serve.
@@ -77,6 +79,7 @@ const (
 type site struct {
 	knows recoveries
 	mode  mode
+	empty bool
 }
 
 type cell struct {

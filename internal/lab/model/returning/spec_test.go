@@ -13,10 +13,11 @@ var (
 	twoOfFour  = Budget{Regions: 4, Movers: 2, Losses: 1, Recoveries: 2}
 	oneOfThree = Budget{Regions: 3, Movers: 1, Losses: 1, Recoveries: 3}
 	twoOfThree = Budget{Regions: 3, Movers: 2, Recoveries: 2}
+	oneOfTwo   = Budget{Regions: 2, Movers: 1, Losses: 1, Recoveries: 3}
 )
 
 func TestTheRulesHold(t *testing.T) {
-	if unseen := modeltest.Prove(t, current, twoOfFour, oneOfThree); len(unseen) > 0 {
+	if unseen := modeltest.Prove(t, current, twoOfFour, oneOfThree, twoOfThree, oneOfTwo); len(unseen) > 0 {
 		t.Errorf("it never happens that %q", unseen)
 	}
 }
@@ -32,19 +33,7 @@ func TestEachRuleIsNeeded(t *testing.T) {
 		{Rule: "Sure", Claim: NothingOld, Budget: twoOfFour},
 		{Rule: "Echoed", Claim: NothingOld, Budget: twoOfFour},
 		{Rule: "Told", Claim: NothingOld, Budget: twoOfFour},
-		{Rule: "Lenient", Claim: NeedsNobody, Budget: twoOfThree},
+		{Rule: "Unanimous", Claim: NothingOld, Budget: twoOfThree},
+		{Rule: "Wary", Claim: NothingOld, Budget: oneOfTwo},
 	})
-}
-
-// They end on the very machines that a restart beside a lost region leaves, so no rule can keep both claims.
-func TestAllRegionsButOneThatReturnServeOldData(t *testing.T) {
-	modeltest.Refute(t, current(twoOfThree), NothingOld)
-
-	strict := Current
-	strict.Lenient = false
-	modeltest.Prove(t, func(b Budget) model.Spec[state] {
-		spec := Spec(strict, b)
-		spec.Invariants = spec.Invariants[:1]
-		return spec
-	}, twoOfThree)
 }

@@ -42,14 +42,14 @@ func (s step) reboot(r name) {
 
 func (s step) move(r name) {
 	if c := &s.cells[r]; r < name(s.left.Movers) {
-		c.left, c.moved, c.mode = site{c.knows, max(c.mode, resumed)}, true, inDoubt
+		c.left, c.moved, c.mode = site{c.knows, max(c.mode, resumed), c.empty}, true, inDoubt
 		s.add("%v moves to other machines, with copies", r)
 	}
 }
 
 func (s step) goBack(r name) {
 	if c := &s.cells[r]; c.moved {
-		c.site, c.left = c.left, site{c.knows, max(c.mode, resumed)}
+		c.site, c.left = c.left, site{c.knows, max(c.mode, resumed), c.empty}
 		s.add("%v returns to the machines and folders that it left", r)
 	}
 }
@@ -57,14 +57,14 @@ func (s step) goBack(r name) {
 func (s step) empty(r name) {
 	if r >= name(s.left.Movers) && s.left.Losses > 0 {
 		s.left.Losses--
-		s.cells[r].site = site{mode: inDoubt}
+		s.cells[r].site = site{mode: inDoubt, empty: true}
 		s.add("%v is emptied", r)
 	}
 }
 
 // recover has every region record all that any knows of the others.
 func (s step) recover(r name) {
-	if s.cells[r].mode != inDoubt || s.left.Recoveries == 0 {
+	if s.cells[r].mode != inDoubt || s.left.Recoveries == 0 || s.regions() == 2 && s.waitsBeside(r, 1-r) {
 		return
 	}
 	s.left.Recoveries--
@@ -81,8 +81,14 @@ func (s step) recover(r name) {
 		}
 		c.learn(other, known)
 	}
-	s.cells[r].site = site{known, endorsed}
+	s.cells[r].site = site{knows: known}
 	s.add("%v recovers", r)
+}
+
+// waitsBeside judges a recovery in a cluster of two regions.
+func (s *step) waitsBeside(r, other name) bool {
+	own, its := &s.cells[r], &s.cells[other]
+	return its.mode == inDoubt && (own.empty || its.empty) || s.Wary && own.empty && its.mode == resumed
 }
 
 // learn takes in the other regions' recoveries.
@@ -119,7 +125,7 @@ func (s step) hear(r, other name) {
 
 func (s *step) allAnswer(r, silent name) bool {
 	for other := range s.regions() {
-		if other != r && (other != silent || !s.Lenient) && !s.answers(r, other) {
+		if other != r && (other != silent || s.Unanimous) && !s.answers(r, other) {
 			return false
 		}
 	}
@@ -152,15 +158,13 @@ func (s step) heedsOld() bool {
 	return false
 }
 
-// outlivesOneRegion restarts cells that serve, all but the last, which stays silent.
+// outlivesOneRegion restarts the first of some cells that serve, and has it hear only the second.
 func (s step) outlivesOneRegion() bool {
 	for r := range s.regions() {
 		if s.cells[r].mode != endorsed || s.old(r) {
 			return true
 		}
-		s.cells[r].mode = resumed
 	}
-	last := s.regions() - 1
-	s.cells[last].mode = inDoubt
-	return !s.Endorsed || s.allAnswer(0, last)
+	s.cells[0].mode = resumed
+	return s.answers(0, 1)
 }

@@ -1,0 +1,47 @@
+package marks
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/homestead-db/homestead/internal/core/founding"
+	"github.com/homestead-db/homestead/internal/core/group"
+)
+
+const machineIDFile = "/etc/machine-id"
+
+// placeFlag is set in every place. v0.6.0 kept a small count in its stead.
+const placeFlag = 1 << 63
+
+// PlaceOf sums up where a folder is: its path, the roster that speaks for it, and the machine's id, in case that roster
+// is on the folder's own volume. Many containers have no such id, and then the roster alone tells them apart.
+func PlaceOf(folder string, r *Roster) (uint64, error) {
+	machine, _ := os.ReadFile(machineIDFile)
+	folder, err := filepath.Abs(folder)
+	return xxhash.Sum64(fmt.Appendf(nil, "%q %q %x", machine, folder, r.ID)), err
+}
+
+// SetImprint must precede any Load. It takes the results of ImprintOf and PlaceOf.
+func (t *Table) SetImprint(files, place uint64) { t.imprint, t.place = files, place|placeFlag }
+
+// Imprint returns that of the node's folder.
+func (t *Table) Imprint() group.Imprint {
+	return group.Imprint{Files: t.imprint, Founding: t.founding, Place: t.place}
+}
+
+// Locate says where a folder last served. One that an earlier release served from is judged by what that noted.
+func (t *Table) Locate(noted group.Imprint) group.Origin {
+	placed := noted.Place&placeFlag != 0
+	switch {
+	case noted == group.Imprint{}:
+		return group.Here
+	case placed && noted.Founding != t.founding, !placed && founding.ID(t.founding).Format() >= 6:
+		return group.Backup
+	case noted.Files != t.imprint, placed && noted.Place != t.place:
+		return group.Elsewhere
+	}
+	return group.Here
+}
