@@ -132,6 +132,9 @@ func untilSettled(progress io.Writer, sharing, detach bool) func(directory.Statu
 		if heldUp {
 			line += "; waiting for nodes that are down: " + strings.Join(region.Awaited, ", ")
 		}
+		if len(region.Avoided) > 0 {
+			line += "; nodes that have no room or do not answer: " + strings.Join(region.Avoided, ", ")
+		}
 		if line != said {
 			said = line
 			_, _ = fmt.Fprintln(progress, line)
@@ -162,6 +165,8 @@ func printRegion(out io.Writer, region directory.Status) error {
 		state := string(n.State)
 		if n.Down {
 			state += ", down"
+		} else if slices.Contains(region.Avoided, n.Name) {
+			state += ", takes no replicas"
 		}
 		_, _ = fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%d\t%d\n", n.Name, n.Zone, n.Address, state, n.Replicas, n.Leads)
 	}

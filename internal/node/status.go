@@ -2,6 +2,7 @@ package node
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/homestead-db/homestead/internal/base/topology"
@@ -61,12 +62,17 @@ func (n *node) status() status.Node {
 
 func (n *node) roster() status.Roster {
 	cluster := n.config.Cluster
-	r := status.Roster{Cluster: cluster.ID, Regions: cluster.Regions, Shards: cluster.Shards}
+	r := status.Roster{Cluster: cluster.ID, Regions: cluster.Regions, Shards: cluster.Shards, FoundingZones: map[string][]string{}}
+	for _, founder := range cluster.Nodes {
+		if name := cluster.Regions[founder.Region]; founder.Zone != "" && !slices.Contains(r.FoundingZones[name], founder.Zone) {
+			r.FoundingZones[name] = append(r.FoundingZones[name], founder.Zone)
+		}
+	}
 	n.onHost(func() {
 		for region, name := range cluster.Regions {
 			for _, listed := range n.host.Directory().Record(topology.Region(region)).Nodes {
 				node, _ := n.lookup(listed.ID)
-				r.Nodes = append(r.Nodes, status.Member{Name: node.Name, Region: name, Addr: node.ClientAddr})
+				r.Nodes = append(r.Nodes, status.Member{Name: node.Name, Region: name, Addr: node.ClientAddr, Zone: node.Zone})
 			}
 		}
 	})

@@ -41,6 +41,11 @@ func (r replica) Install(cp *receiver.Checkpoint, done func()) {
 func (l *leader) Link(region topology.Region) *flow.Link { return l.env.Link(region) }
 func (l *leader) Load()                                  { l.load.Begin() }
 
+// LearnerStalled reports whether the replica knows that its cell's learner cannot join.
+func (c *Cell) LearnerStalled() bool {
+	return c.receiver.Declines(c.env.Now()) || c.group.LearnerSilent()
+}
+
 // groupEnv keeps a new member that has no room for a copy from catching up by the log, too.
 type groupEnv struct {
 	Env

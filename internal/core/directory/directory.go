@@ -5,7 +5,7 @@
 // itself, in a partition that no client can name, and is changed by
 // compare-and-set (amend.go). So it needs no consensus of its own, and outlives
 // its region's disks. Whoever leads the region's cell of that partition, or else the
-// next that has a quorum, plans the moves (manager.go, goal.go and steps.go).
+// next that has a quorum, plans the moves (manager.go, goal.go, steps.go and stalls.go).
 //
 // Nothing waits for that partition. Every process has a copy of every region's
 // record, and a table of who leads and who is down in its own (table.go). Both
@@ -79,11 +79,12 @@ type Directory struct {
 	amendments []*amendment // the first is under way
 	manager    manager
 	layouts    layouts
+	moves      moves
 }
 
 // New returns a directory with the saved records, or else the founding ones.
 func New(cfg Config) *Directory {
-	d := &Directory{Config: cfg, table: newTable(cfg.Cluster.Shards)}
+	d := &Directory{Config: cfg, table: newTable(cfg.Cluster.Shards), moves: newMoves(cfg.Cluster.Shards, cfg.Env.Now())}
 	for region := range cfg.Cluster.Regions {
 		d.records = append(d.records, foundingRecord(cfg.Cluster, topology.Region(region)))
 	}
@@ -130,7 +131,9 @@ func (d *Directory) adopt(r *Record) {
 	if !r.fits(d.Cluster) || r.Version <= d.records[r.Region].Version && !d.outlived(r.Region) {
 		return
 	}
-	d.gossip.aheadSince[r.Region] = 0
+	if d.gossip.aheadSince[r.Region] = 0; r.Region == d.Self.Region {
+		d.noteMoves(d.local(), r)
+	}
 	d.records[r.Region], d.unsaved = r, true
 	d.publish()
 	d.raiseFormat()

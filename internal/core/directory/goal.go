@@ -17,6 +17,7 @@ type draft struct {
 type seat struct {
 	*Node
 	leaving bool // it is drained or lost
+	avoided bool // see stalls.go
 	shards  []int
 	mates   map[*seat]int // how many cells it shares with each other node
 }
@@ -25,26 +26,36 @@ type seat struct {
 type move struct {
 	shard    int
 	from, to *seat
-	// cost ranks moves: by zones, then by load, then by the leads that change hands,
-	// and last by the peers that the new node would gain.
-	cost [4]int
+	cost     [costs]int
 }
+
+// What ranks moves, the weightiest first.
+const (
+	avoidedCost = iota // a third replica in any zone is better than none
+	zoneCost           // how many more of the cell's members share a zone
+	loadCost
+	leadCost // a lead changes hands
+	peerCost // the peers that the new node would gain
+	costs
+)
 
 // goal returns the nodes that each cell should end up on. It starts from where the
 // cells are wanted now, and moves a replica only to get it off a node that is
-// leaving, out of a zone that its cell is in twice, or onto a node with at least
-// two fewer.
+// leaving or cannot take it, out of a zone that its cell is in twice, or onto a node
+// with at least two fewer.
 func goal(r *Record, seen conditions) [][]topology.NodeID {
 	d := newDraft(r, seen)
 	d.forEachReplica(func(shard int, from *seat) {
 		if from.leaving {
 			d.apply(d.best(from, []int{shard}, func(move) bool { return true }))
+		} else if from.avoided && from.ID == r.Cells[shard].newcomer() {
+			d.apply(d.best(from, []int{shard}, func(m move) bool { return !m.to.avoided }))
 		}
 	})
 	if r.calm(seen) {
 		d.forEachReplica(func(shard int, from *seat) {
 			if d.crowding(shard, from, from) > 0 {
-				d.apply(d.best(from, []int{shard}, func(m move) bool { return m.cost[0] < 0 }))
+				d.apply(d.best(from, []int{shard}, func(m move) bool { return m.cost[zoneCost] < 0 && !m.to.avoided }))
 			}
 		})
 		d.level()
@@ -57,7 +68,7 @@ func goal(r *Record, seen conditions) [][]topology.NodeID {
 func newDraft(r *Record, seen conditions) *draft {
 	d, seats := &draft{cells: make([][]*seat, len(r.Cells))}, make(map[topology.NodeID]*seat)
 	for i, n := range r.Nodes {
-		s := &seat{Node: &r.Nodes[i], leaving: !n.Active || seen.lost[n.ID], mates: make(map[*seat]int)}
+		s := &seat{Node: &r.Nodes[i], leaving: !n.Active || seen.lost[n.ID], avoided: seen.avoided[n.ID], mates: make(map[*seat]int)}
 		if seats[n.ID] = s; n.Active && !seen.down[n.ID] {
 			d.open = append(d.open, s)
 		}
@@ -83,7 +94,9 @@ func (d *draft) forEachReplica(visit func(shard int, s *seat)) {
 func (d *draft) level() {
 	for givers := slices.Clone(d.open); len(givers) > 0; {
 		from := slices.MaxFunc(givers, func(a, b *seat) int { return cmp.Compare(len(a.shards), len(b.shards)) })
-		helps := func(m move) bool { return m.cost[0] <= 0 && len(m.to.shards)+2 <= len(from.shards) }
+		helps := func(m move) bool {
+			return m.cost[zoneCost] <= 0 && !m.to.avoided && len(m.to.shards)+2 <= len(from.shards)
+		}
 		if !d.apply(d.best(from, from.shards, helps)) {
 			givers = slices.DeleteFunc(givers, func(s *seat) bool { return s == from })
 		}
@@ -95,16 +108,19 @@ func (d *draft) best(from *seat, shards []int, acceptable func(move) bool) (best
 	for _, shard := range shards {
 		cell, crowding := d.cells[shard], d.crowding(shard, from, from)
 		for _, to := range d.open {
-			m := move{shard, from, to, [4]int{d.crowding(shard, from, to) - crowding, len(to.shards)}}
+			m := move{shard, from, to, [costs]int{zoneCost: d.crowding(shard, from, to) - crowding, loadCost: len(to.shards)}}
+			if to.avoided {
+				m.cost[avoidedCost] = 1
+			}
 			if cell[0] == from {
-				m.cost[2] = 1
+				m.cost[leadCost] = 1
 			}
 			if slices.Contains(cell, to) || !acceptable(m) || best.to != nil && slices.Compare(m.cost[:], best.cost[:]) >= 0 {
 				continue
 			}
 			for _, mate := range cell {
 				if mate != from && to.mates[mate] == 0 {
-					m.cost[3]++
+					m.cost[peerCost]++
 				}
 			}
 			if best.to == nil || slices.Compare(m.cost[:], best.cost[:]) < 0 {

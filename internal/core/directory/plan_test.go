@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/base/wire"
@@ -20,7 +21,10 @@ type region struct {
 }
 
 func newRegion(t testing.TB, nodes, shards, zones int) *region {
-	r := &region{t: t, zones: zones, seen: conditions{make([]Lead, shards), map[topology.NodeID]bool{}, map[topology.NodeID]bool{}}}
+	r := &region{t: t, zones: zones, seen: conditions{
+		leads: make([]Lead, shards), down: map[topology.NodeID]bool{}, lost: map[topology.NodeID]bool{},
+		avoided: map[topology.NodeID]bool{}, beganAt: make([]time.Duration, shards),
+	}}
 	cluster := &topology.Cluster{Regions: []string{"west"}, Shards: shards}
 	for id := range topology.NodeID(nodes) {
 		cluster.Nodes = append(cluster.Nodes, r.describe(id+1))

@@ -16,7 +16,9 @@ type Status struct {
 	// Moves counts the cells that are replacing a member now.
 	Moves int `json:"moves"`
 	// Awaited are the nodes that are down, and hold up all moves but drains until they are back or replaced.
-	Awaited []string     `json:"awaited,omitempty"`
+	Awaited []string `json:"awaited,omitempty"`
+	// Avoided are the nodes that lately had no room for a replica, or did not answer its cell's leader.
+	Avoided []string     `json:"avoided,omitempty"`
 	Nodes   []NodeStatus `json:"nodes"`
 }
 
@@ -69,6 +71,9 @@ func (d *Directory) Status() Status {
 		}
 		if n.Active && d.Down(n.ID) && (replicas[n.ID] > 0 || d.Env.Now()-d.table.changedAt[n.ID] < d.LostAfter) {
 			s.Awaited = append(s.Awaited, n.Name)
+		}
+		if n.Active && d.avoids(n.ID) {
+			s.Avoided = append(s.Avoided, n.Name)
 		}
 		s.Nodes = append(s.Nodes, NodeStatus{n.ID, n.Name, n.Zone, n.ClientAddr, state, d.Down(n.ID), replicas[n.ID], leads[n.ID], d.reads(&n)})
 	}

@@ -3,44 +3,73 @@ package directory
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/homestead-db/homestead/internal/base/topology"
 )
 
-// nodesPerHandover sets how many chains of leads change hands in one plan.
-const nodesPerHandover = 8
+const (
+	// nodesPerHandover sets how many chains of leads change hands in one plan.
+	nodesPerHandover = 8
+	// A move may be long, or be held up by its own cell's trouble, and the planner cannot tell which. So a node
+	// that has n moves gets one more once the latest has lasted for n² times overdueTime.
+	overdueTime = time.Minute
+)
+
+// copies are those that each node is sending, or receiving.
+type copies map[topology.NodeID]struct {
+	count    int
+	youngest time.Duration
+}
+
+func (c copies) add(node topology.NodeID, age time.Duration) {
+	own := c[node]
+	if own.count++; own.count == 1 || age < own.youngest {
+		own.youngest = age
+	}
+	c[node] = own
+}
+
+func (c copies) busy(node topology.NodeID) bool {
+	own := c[node]
+	return own.youngest < time.Duration(own.count*own.count)*overdueTime
+}
 
 // stepToward starts as many of the moves to the goal as the limits allow: a cell
 // replaces one member at a time, and a node sends one copy and receives one.
-func (r *Record) stepToward(goal [][]topology.NodeID, seen conditions) {
-	sending, receiving := map[topology.NodeID]bool{}, map[topology.NodeID]bool{}
-	// A cell without a quorum cannot move, and must not hold up those that can.
-	stuck := func(p *Placement) bool { return p.stuck(func(id topology.NodeID) bool { return seen.down[id] }) }
+// It reports whether any move is under way that is likely to end soon.
+func (r *Record) stepToward(goal [][]topology.NodeID, seen conditions) (moving bool) {
+	sending, receiving := copies{}, copies{}
+	down := func(id topology.NodeID) bool { return seen.down[id] }
+	count := func(shard int, to topology.NodeID, age time.Duration) {
+		if receiving.add(to, age); !seen.avoided[to] {
+			sending.add(seen.leads[shard].Leader, age)
+			moving = moving || age < overdueTime
+		}
+	}
 	for shard := range r.Cells {
-		p := &r.Cells[shard]
-		for _, id := range p.Wanted {
-			if !p.Settled.Has(id) && !stuck(p) && !seen.down[id] {
-				sending[seen.leads[shard].Leader], receiving[id] = true, true
-			}
+		// A cell without a quorum cannot move, and must not hold up those that can.
+		if p := &r.Cells[shard]; p.Moving() && !p.stuck(down) && !down(p.newcomer()) {
+			count(shard, p.newcomer(), seen.now-seen.beganAt[shard])
 		}
 	}
 	for _, urgent := range []bool{true, false} { // cells that lack a replica go first
 		for shard := range r.Cells {
-			p, leader := &r.Cells[shard], seen.leads[shard].Leader
+			p := &r.Cells[shard]
 			from, to := p.nextStep(goal[shard], seen)
-			if to == 0 || seen.down[from] != urgent || stuck(p) {
+			if to == 0 || slices.ContainsFunc(p.Holders(), down) != urgent || p.stuck(down) || receiving.busy(to) {
 				continue
 			}
-			// A move whose new member is no longer wanted is redirected.
-			redirected := !p.Settled.Has(from) && (!r.node(from).Active || seen.lost[from])
-			if receiving[to] || !redirected && (p.Moving() || sending[leader]) {
-				continue
+			// A move whose new member is no longer wanted, or is avoided, is redirected.
+			unwanted := !p.Settled.Has(from) && (!r.node(from).Active || seen.lost[from])
+			free := !p.Moving() || !p.Settled.Has(from) && seen.avoided[from]
+			if unwanted || free && !sending.busy(seen.leads[shard].Leader) {
+				p.replace(from, to)
+				count(shard, to, 0)
 			}
-			p.Wanted = slices.Clone(p.Wanted)
-			p.Wanted[slices.Index(p.Wanted, from)] = to
-			sending[leader], receiving[to] = true, true
 		}
 	}
+	return moving
 }
 
 // nextStep returns a member to replace on the way to the goal, and its successor.
@@ -104,7 +133,7 @@ func (r *Record) shedLead(giver topology.NodeID, leads map[topology.NodeID][]int
 		}
 		for _, shard := range leads[queue[0]] {
 			for _, id := range r.Cells[shard].Wanted {
-				if !visited[id] && !seen.down[id] && r.node(id).Active {
+				if !visited[id] && !seen.down[id] && r.node(id).Active && !r.Cells[shard].Moving() {
 					visited[id], through[id], queue = true, shard, append(queue, id)
 				}
 			}

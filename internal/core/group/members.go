@@ -19,6 +19,8 @@ const (
 	// partingTime is how long a new leader keeps a member that is leaving. That may
 	// be its predecessor, which learns from the log how its last calls ended.
 	partingTime = time.Second
+	// learnerPatience is how long a learner may be silent before its move counts as stalled. It outlasts a restart.
+	learnerPatience = 10 * time.Second
 	// standIn is no node's id. It takes a member's part where Raft needs one.
 	standIn = math.MaxUint32
 )
@@ -166,6 +168,13 @@ func (g *Group) changeMembers(now time.Duration) bool {
 	return true
 }
 
+// LearnerSilent reports whether this replica leads, and has long had no answer from the learner.
+// One that has no room, or whose disk hangs, gives none.
+func (g *Group) LearnerSilent() bool {
+	p := g.leader.peer(g.members.Learner)
+	return p != nil && g.env.Now()-p.silentSince > learnerPatience
+}
+
 // A change is the content of an entry that changes the members, or that establishes a
 // generation. Raft only has to know that it is one. It lists all members, so that a
 // replica can replay it whichever members it started from.
@@ -295,7 +304,7 @@ func (g *Group) trackMembers() {
 		if p := g.leader.peer(id); p != nil {
 			peers = append(peers, p)
 		} else if id != g.self {
-			peers = append(peers, &peer{id: id})
+			peers = append(peers, &peer{id: id, silentSince: g.env.Now()})
 		}
 	}
 	g.leader.peers, g.leader.runner = peers, nil

@@ -66,6 +66,7 @@ type report struct {
 	hedgeAt, commitTime time.Duration
 	leaseEnd            time.Duration
 	members             group.Members
+	learnerStalled      bool
 }
 
 func (a *actor) take(e Event) {
@@ -124,6 +125,7 @@ func (a *actor) run(now, turnEnd time.Duration) {
 		g := c.Group()
 		r.behind, r.urgency, r.hedgeAt, r.commitTime = g.Behind(), c.Urgency(), g.HedgeAt(), g.CommitTime()
 		r.leaseEnd, r.members = g.LeaseEnd(), g.Members()
+		r.learnerStalled = r.members.Learner != 0 && c.LearnerStalled()
 	}
 	if r.idle || o.tick {
 		r.idle = a.route.Idle() && (c == nil || c.Idle())

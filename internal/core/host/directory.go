@@ -28,8 +28,12 @@ func (h *Host) Directory() *directory.Directory { return h.directory }
 
 func (h *Host) tickDirectory(now time.Duration) {
 	for _, c := range h.cells {
-		if r := &h.shards[c.Shard()].report; now < r.leaseEnd {
+		r := &h.shards[c.Shard()].report
+		if now < r.leaseEnd {
 			h.directory.Claim(c.Shard(), r.members)
+		}
+		if r.learnerStalled {
+			h.directory.Stalled(c.Shard(), r.members.Learner)
 		}
 	}
 	h.directory.Tick()

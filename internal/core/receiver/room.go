@@ -26,6 +26,11 @@ func (r *Receiver) HeldBack() bool {
 	return r.env.Headroom() >= headroom.Tight && g != nil && g.Members().Learner == r.self.ID
 }
 
+// Declines reports that a new member is held back, or has found that the copy does not fit.
+func (r *Receiver) Declines(now time.Duration) bool {
+	return r.HeldBack() || r.replica.Group().Members().Learner == r.self.ID && r.noRoom.holds(r.env.Headroom(), now)
+}
+
 // occupyBay claims the room for as long as a source would wait.
 func (r *Receiver) occupyBay(now time.Duration) {
 	if r.doubles() {

@@ -34,6 +34,9 @@ var (
 type layout struct {
 	regions, nodesPerRegion, shards int
 
+	// zones is how many each region's nodes take turns in, if any.
+	zones int
+
 	limits       cell.Limits
 	segmentBytes int
 	keptSegments uint32
@@ -83,6 +86,9 @@ func (l layout) describe() *topology.Cluster {
 			cluster.Nodes = append(cluster.Nodes, topology.Node{
 				ID: topology.NodeID(len(cluster.Nodes) + 1), Name: fmt.Sprintf("%s-%d", name, i+1), Region: topology.Region(region), PeerAddr: "sim",
 			})
+			if l.zones > 0 {
+				cluster.Nodes[len(cluster.Nodes)-1].Zone = fmt.Sprint(i % l.zones)
+			}
 		}
 	}
 	return cluster

@@ -66,6 +66,7 @@ func (c Cluster) troubles() (lines []string) {
 		if len(r.ShortCells) > 0 && r.LedCells > 0 {
 			lines = append(lines, fmt.Sprintf("%s: fewer than three replicas are live of %s", r.Name, nameShards(r.ShortCells)))
 		}
+		lines = append(lines, r.zoneTroubles()...)
 		if r.LedCells == 0 && r.ReadyNodes == len(r.Nodes) && r.ReadyNodes > 0 {
 			lines = append(lines, r.Name+": the nodes that its cells are thought to be on have none of them. If they have moved, "+
 				"put back the file `directory` that any node had in its folder, and restart that node")

@@ -19,6 +19,7 @@ type Member struct {
 	Name   string `json:"name"`
 	Region string `json:"region"`
 	Addr   string `json:"addr"`
+	Zone   string `json:"zone,omitempty"`
 }
 
 // Roster is the reply to HS.ADMIN NODES.
@@ -27,6 +28,8 @@ type Roster struct {
 	Regions []string `json:"regions"`
 	Shards  int      `json:"shards"`
 	Nodes   []Member `json:"nodes"`
+	// FoundingZones are those that each region began with.
+	FoundingZones map[string][]string `json:"founding_zones,omitempty"`
 }
 
 // Node is the reply to HS.ADMIN STATUS.
@@ -64,7 +67,7 @@ type Answer struct {
 type Cluster struct {
 	Cluster string `json:"cluster"`
 	Shards  int    `json:"shards"`
-	// Healthy is true if every node is ready, and every cell has a leader, three live replicas and room.
+	// Healthy is true if every node is ready, and every cell has a leader, three live replicas in as many zones as its region has, and room.
 	Healthy bool     `json:"healthy"`
 	Regions []Region `json:"regions"`
 	Lanes   []Lane   `json:"lanes"`
@@ -84,6 +87,9 @@ type Region struct {
 	DrainedCells int    `json:"drained_cells"`
 	// ShortCells are the shards whose cells have fewer than three live replicas.
 	ShortCells []topology.Shard `json:"short_cells,omitempty"`
+	// CrowdedCells are those that are in fewer zones than the region allows. FewZones says that it allows under three.
+	CrowdedCells []topology.Shard `json:"crowded_cells,omitempty"`
+	FewZones     bool             `json:"few_zones,omitempty"`
 	// LagMillis bounds the age of the oldest copy that one of its leaders holds.
 	LagMillis int64 `json:"lag_ms"`
 	// Relayed are the regions that it reaches only through a third.
@@ -128,7 +134,7 @@ func Summarize(roster Roster, answers []Answer) Cluster {
 		region := summarizeRegion(name, roster, answers)
 		c.Regions = append(c.Regions, region)
 		c.Lanes = append(c.Lanes, summarizeLane(name, roster, answers))
-		c.Healthy = c.Healthy && region.ReadyNodes == len(region.Nodes) && region.LedCells == roster.Shards && len(region.ShortCells) == 0
+		c.Healthy = c.Healthy && region.ReadyNodes == len(region.Nodes) && region.LedCells == roster.Shards && len(region.ShortCells)+len(region.CrowdedCells) == 0
 	}
 	notDue := func(a Answer) bool { return a.Status.Founding == "" || a.Status.Reads <= a.Status.Format }
 	if len(answers) > 0 && !slices.ContainsFunc(answers, notDue) {
@@ -163,7 +169,7 @@ func fullRegions(answers []Answer) (names []string) {
 func summarizeRegion(name string, roster Roster, answers []Answer) Region {
 	r := Region{Name: name}
 	led, drained := map[int]bool{}, map[int]bool{}
-	replicas := map[topology.Shard]int{}
+	holders := map[topology.Shard][]Member{}
 	var copies []receiver.Progress
 	for i, member := range roster.Nodes {
 		if member.Region != name {
@@ -181,7 +187,7 @@ func summarizeRegion(name string, roster Roster, answers []Answer) Region {
 			r.ReadyNodes++
 		}
 		for _, c := range s.Cells {
-			replicas[c.Shard]++
+			holders[c.Shard] = append(holders[c.Shard], member)
 			if c.Copy != nil {
 				copies = append(copies, *c.Copy)
 			}
@@ -197,10 +203,11 @@ func summarizeRegion(name string, roster Roster, answers []Answer) Region {
 		r.Nodes = append(r.Nodes, node)
 	}
 	for shard := range topology.Shard(roster.Shards) {
-		if replicas[shard] < topology.CellSize {
+		if len(holders[shard]) < topology.CellSize {
 			r.ShortCells = append(r.ShortCells, shard)
 		}
 	}
+	r.checkZones(roster, holders)
 	r.Copying = summarizeCopies(copies)
 	slices.Sort(r.Relayed)
 	r.LedCells, r.DrainedCells, r.Relayed = len(led), len(drained), slices.Compact(r.Relayed)
