@@ -58,6 +58,14 @@ const ReservedSlot topology.Slot = 0
 // neither a key's tag nor a whole key's partition, and that tag has another slot.
 func Reserved(region string) []byte { return []byte(region + "/{homestead}") }
 
+// StoredSlot is Slot for a partition that may be a reserved one.
+func StoredSlot(name []byte) topology.Slot {
+	if len(Of(name)) < len(name) {
+		return ReservedSlot
+	}
+	return Slot(name)
+}
+
 // OfStored is Of for a key that is stored in a slot, and so may be a reserved partition's.
 func OfStored(slot topology.Slot, key []byte) []byte {
 	if Hidden(slot, key) {

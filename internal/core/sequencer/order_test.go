@@ -32,3 +32,16 @@ func TestAReplicaNoticesAnEntryAheadOfItsHandoff(t *testing.T) {
 		}
 	}
 }
+
+func TestTheOrderOfAReservedPartitionIsCheckedInItsOwnSlot(t *testing.T) {
+	name, r := partition.Reserved("there"), newRig(t)
+	r.s.begin(partition.ReservedSlot, nil)
+	r.s.putHeader(name, partition.Header{Moves: 1, From: 1, At: 7})
+	r.s.commit(name, partition.Hash(name), new(partition.Header))
+	r.s.endedCold()
+	r.confirm()
+	entry := Payload{Stays: []Stay{{name, 1}}}
+	if err := entry.CheckOrder(0, r.s.Store, new(store.Tx)); err != nil {
+		t.Error(err)
+	}
+}
