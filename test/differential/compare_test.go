@@ -47,7 +47,7 @@ func (r referee) compare(words []string, got, want resp.Value) {
 	}
 	a, b := flatten(got), flatten(want)
 	for i := range min(len(a), len(b)) {
-		if words[0][0] == 'z' && sameScore(a[i], b[i]) {
+		if (words[0][0] == 'z' || words[0][1] == 'z') && sameScore(a[i], b[i]) {
 			a[i] = b[i]
 		}
 	}
@@ -55,6 +55,8 @@ func (r referee) compare(words []string, got, want resp.Value) {
 	case "smembers", "sinter", "sunion", "sdiff", "hkeys", "hvals":
 		slices.Sort(a[1:])
 		slices.Sort(b[1:])
+	case "xinfo", "xpending":
+		a, b = withoutTimes(words, a), withoutTimes(words, b)
 	case "hgetall":
 		a, b = sortPairs(a), sortPairs(b)
 	case "hscan", "sscan", "zscan":

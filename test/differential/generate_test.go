@@ -26,11 +26,14 @@ type generator struct {
 	lexical bool
 	// operands is the number of keys that the current command has counted.
 	operands int
+	// symbols, unless nil, takes the place of terminal.
+	symbols func(name string) []string
 }
 
-// tested lists the commands that Valkey has too, and that one partition answers.
+// tested lists the commands that Valkey has too, and that one partition answers. Streams and
+// scripts have tests of their own.
 var tested = slices.DeleteFunc(slices.Clone(command.All()), func(s *command.Spec) bool {
-	return !s.Transactional() || s.Flags&command.Guard != 0
+	return !s.Transactional() || s.Flags&(command.Guard|command.Scripted) != 0 || s.Group == "stream"
 })
 
 // prefixes names each group's keys. Members of the lexical sorted sets all have
@@ -47,7 +50,11 @@ func (g *generator) request() request {
 		return request{g.filler()}
 	}
 	if !g.oneIn(20) {
-		return request{g.command()}
+		words := g.command()
+		if g.spec.Flags&command.Blocks != 0 {
+			return g.withoutBlocking(words)
+		}
+		return request{words}
 	}
 	var multi request
 	for n := 2 + g.IntN(4); len(multi) < n; {
@@ -56,6 +63,14 @@ func (g *generator) request() request {
 		}
 	}
 	return multi
+}
+
+// withoutBlocking puts a command in a transaction, unless its arity is wrong.
+func (g *generator) withoutBlocking(words []string) request {
+	if !g.spec.CheckArity(len(words)) {
+		return request{words}
+	}
+	return request{words, {"exists", g.tag}}
 }
 
 // filler adds many members at once, to outweigh the commands that remove them.
@@ -132,6 +147,9 @@ func (g *generator) expand(words, grammar []string) []string {
 }
 
 func (g *generator) terminal(symbol string) []string {
+	if g.symbols != nil {
+		return g.symbols(symbol)
+	}
 	switch symbol {
 	case "counted-keys":
 		g.operands = 1 + g.IntN(3)
@@ -195,6 +213,8 @@ func (g *generator) word(symbol string) string {
 			future *= 1000
 		}
 		return strconv.FormatInt(future, 10)
+	case "timeout":
+		return g.pick("0", "1", "0.5", "1e3")
 	case "aggregate":
 		return g.pick("sum", "MIN", "max")
 	case "cursor":

@@ -79,6 +79,7 @@ func copyKey(r *Runner, args [][]byte) error {
 	case source.kind == stringKind:
 		target.setPayload(source.text())
 	default:
+		target.summary = source.summary
 		target.fill(source.gather())
 	}
 	return r.boolean(true)

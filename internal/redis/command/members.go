@@ -138,7 +138,7 @@ func (r *Runner) encode(entries ...entry) page {
 // id is new, so no bucket needs reading.
 func (o *object) spreadOut() {
 	r := o.r
-	if o.id = r.draw(); o.kind == listKind {
+	if o.id = r.draw(); o.kind.hasEnds() {
 		return
 	}
 	o.salt = mix(xxhash.Sum64String(r.env.Cluster) ^ xxhash.Sum64(r.env.Partition))

@@ -119,7 +119,7 @@ func (r *Runner) abandonObjects() {
 func (o *object) save() {
 	r := o.r
 	switch {
-	case o.kind != stringKind && o.count == 0, o.deadline < 0:
+	case !o.kind.mayBeEmpty() && o.count == 0, o.deadline < 0:
 		o.remove()
 	case len(o.key) > MaxKeyBytes:
 		r.refuse(errKeyTooLong)

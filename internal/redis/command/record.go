@@ -14,7 +14,7 @@ import (
 //	Records   hash, key                  record
 //	History   hash, key                  record, if it has seldom changed: see staysHistory
 //	Members   id, 'b', hash(name)        a bucket of a hash, set or sorted set
-//	Members   id, 'p', number            a tree page of a list or sorted set, or a string's chunk
+//	Members   id, 'p', number            a tree page of a list, sorted set or stream, or a string's chunk
 //	Members   id 0, deadline, key        nothing: the index of expiring keys
 //	Outcomes  partition, ONCE id         outcome
 //
@@ -64,12 +64,19 @@ const (
 	setKind
 	listKind
 	zsetKind
+	streamKind // since format 6
 )
 
-var kindNames = [...]string{"none", "string", "hash", "set", "list", "zset"}
+var kindNames = [...]string{"none", "string", "hash", "set", "list", "zset", "stream"}
 
 // ordered reports whether the kind's members have ranks.
-func (k kind) ordered() bool { return k == listKind || k == zsetKind }
+func (k kind) ordered() bool { return k == listKind || k == zsetKind || k == streamKind }
+
+// hasEnds reports whether a spread value of the kind has a head and a tail, and no buckets.
+func (k kind) hasEnds() bool { return k == listKind || k == streamKind }
+
+// mayBeEmpty reports whether a key of the kind outlives its last member.
+func (k kind) mayBeEmpty() bool { return k == stringKind || k == streamKind }
 
 // A record's first byte is its kind and these flags.
 const (
@@ -101,8 +108,10 @@ type record struct {
 	// that it has used.
 	height   int
 	lastPage uint64
-	// head and tail are the ends of a spread list, which are not in its tree.
+	// head and tail are the ends of a spread list or stream, which are not in its tree.
 	head, tail page
+	// summary is a stream's; see streamSummary.
+	summary []byte
 	// payload is a string, a packed collection's page, or a tree's root.
 	payload []byte
 }
@@ -115,7 +124,7 @@ const historyBytes = 256
 // historic reports whether a record that creates its key goes in store.History, which is
 // cheap to write, expensive to change, and seldom in memory.
 func (c *record) historic() bool {
-	return len(c.payload) >= historyBytes && c.deadline == 0 && !c.spread()
+	return len(c.payload) >= historyBytes && c.deadline == 0 && !c.spread() && c.kind != streamKind
 }
 
 // staysHistory reports whether a change leaves a record there, given its earlier changes and size.
@@ -171,6 +180,9 @@ func (c *record) append(b []byte) []byte {
 	if tag&endsFlag != 0 {
 		b = appendField(appendField(b, c.head), c.tail)
 	}
+	if c.kind == streamKind {
+		b = appendField(b, c.summary)
+	}
 	return append(b, c.payload...)
 }
 
@@ -204,11 +216,14 @@ func (c *record) parse(b []byte) bool {
 		c.head, b = cutField(b)
 		c.tail, b = cutField(b)
 	}
+	if c.kind == streamKind {
+		c.summary, b = cutField(b)
+	}
 	c.changes, c.deadline, c.count, c.height, c.payload = uint8(changes), int64(deadline), int(count), int(height), b
 	if c.kind == stringKind {
 		return b != nil && count <= MaxValueBytes
 	}
-	return b != nil && c.kind > stringKind && c.kind <= zsetKind && count <= math.MaxInt64/4 && height <= maxHeight
+	return b != nil && c.kind > stringKind && c.kind <= streamKind && count <= math.MaxInt64/4 && height <= maxHeight
 }
 
 // parseHead is parse for the first byte of a historic record, which gives just its kind.

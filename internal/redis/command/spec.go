@@ -35,6 +35,10 @@ const (
 	Returns
 	// Format6 marks a command that v0.6.0 cannot run, so that it is refused until the upgrade is finished.
 	Format6
+	// Scripted marks EVAL and its kin, which may have no key.
+	Scripted
+	// Blocks marks a command that may wait for something to return; see Wait.
+	Blocks
 )
 
 // A Spec describes one command.
@@ -53,6 +57,8 @@ type Spec struct {
 	Group, Syntax, Summary string
 
 	run handler
+	// findKeys, unless nil, locates keys in place of the numbers.
+	findKeys func(args [][]byte) [][]byte
 }
 
 // A handler runs a command whose arity has been checked.
@@ -78,10 +84,15 @@ func (p *Program) ReturnsData() bool {
 // Transactional reports whether the command can be part of a Program.
 func (s *Spec) Transactional() bool { return s.run != nil }
 
-// Keys appends the command's keys to dst. If a count of keys is malformed, the
-// word after it stands for them, so that the command can be routed to where it
-// gets its error.
+// MovableKeys reports whether FirstKey, LastKey and KeyStep leave some keys out.
+func (s *Spec) MovableKeys() bool { return s.KeyCount > 0 || s.findKeys != nil }
+
+// Keys appends the command's keys to dst. If it is malformed, some other word stands
+// for them, so that the command can be routed to where it gets its error.
 func (s *Spec) Keys(args [][]byte, dst [][]byte) [][]byte {
+	if s.findKeys != nil {
+		return append(dst, s.findKeys(args)...)
+	}
 	if s.FirstKey > 0 {
 		last := s.LastKey
 		if last < 0 {
@@ -152,7 +163,7 @@ func init() {
 			spec := &Spec{
 				Name: row.name, Arity: row.arity, Flags: row.flags,
 				FirstKey: row.keys.first, LastKey: row.keys.last, KeyStep: row.keys.step, KeyCount: row.keys.count,
-				Group: g.name, Syntax: row.syntax, Summary: row.summary, run: row.run,
+				Group: g.name, Syntax: row.syntax, Summary: row.summary, run: row.run, findKeys: row.keys.find,
 			}
 			all = append(all, spec)
 			i := nameHash([]byte(spec.Name))

@@ -1,16 +1,24 @@
 package command
 
 // keySpec locates a command's keys; see Spec.
-type keySpec struct{ first, last, step, count int }
+type keySpec struct {
+	first, last, step, count int
+	find                     func(args [][]byte) [][]byte
+}
 
 var (
 	noKeys           = keySpec{}
-	oneKey           = keySpec{1, 1, 1, 0}
-	twoKeys          = keySpec{1, 2, 1, 0}
-	allKeys          = keySpec{1, -1, 1, 0}
-	pairedKeys       = keySpec{1, -1, 2, 0}
-	countedKeys      = keySpec{0, 0, 0, 1}
-	targetAndCounted = keySpec{1, 1, 1, 2}
+	oneKey           = keySpec{first: 1, last: 1, step: 1}
+	twoKeys          = keySpec{first: 1, last: 2, step: 1}
+	allKeys          = keySpec{first: 1, last: -1, step: 1}
+	allButLast       = keySpec{first: 1, last: -2, step: 1}
+	pairedKeys       = keySpec{first: 1, last: -1, step: 2}
+	countedKeys      = keySpec{count: 1}
+	countedSecond    = keySpec{count: 2}
+	targetAndCounted = keySpec{first: 1, last: 1, step: 1, count: 2}
+	secondWord       = keySpec{first: 2, last: 2, step: 1, find: subcommandKey}
+	afterStreams     = keySpec{find: streamKeys}
+	afterScript      = keySpec{find: scriptKeys}
 )
 
 type row struct {
@@ -27,8 +35,12 @@ const (
 	scanSyntax     = "cursor [MATCH pattern] [COUNT count]"
 	limitOption    = " [LIMIT offset count]"
 	combineOptions = "numkeys key [key ...] [WEIGHTS weight ...] [AGGREGATE SUM|MIN|MAX]"
+	trimOptions    = "MAXLEN|MINID [=|~] threshold [LIMIT count]"
+	scriptOptions  = " numkeys [key ...] [arg ...]"
 	expiryOptions  = "EX seconds|PX milliseconds|EXAT unix-seconds|PXAT unix-milliseconds"
 )
+
+const blockingWrite = Format6 | Write | Returns | Blocks
 
 // table lists every command, in the order of the reference.
 var table = []struct {
@@ -122,6 +134,11 @@ var table = []struct {
 		{"lpos", -3, ReadOnly, oneKey, lpos, "key element [RANK rank] [COUNT count] [MAXLEN length]", "Finds elements by value."},
 		{"lmove", 5, Write | Returns, twoKeys, lmove, "source destination LEFT|RIGHT LEFT|RIGHT", "Moves an element between lists."},
 		{"rpoplpush", 3, Write | Returns, twoKeys, rpoplpush, "source destination", "Older form of LMOVE RIGHT LEFT."},
+		{"blpop", -3, blockingWrite | Frees, allButLast, blockingPop(listKind, left), "key [key ...] timeout", "Takes the head of the first list that has one, or waits for it."},
+		{"brpop", -3, blockingWrite | Frees, allButLast, blockingPop(listKind, right), "key [key ...] timeout", "Takes the tail of the first list that has one, or waits for it."},
+		{"blmpop", -5, blockingWrite | Frees, countedSecond, blockingMultiPop(lmpop), "timeout numkeys key [key ...] LEFT|RIGHT [COUNT count]", "LMPOP that waits."},
+		{"blmove", 6, blockingWrite, twoKeys, blockingMove(lmove), "source destination LEFT|RIGHT LEFT|RIGHT timeout", "LMOVE that waits."},
+		{"brpoplpush", 4, blockingWrite, twoKeys, blockingMove(rpoplpush), "source destination timeout", "Older form of BLMOVE RIGHT LEFT."},
 	}},
 	{"set", []row{
 		{"sadd", -3, Write, oneKey, sadd, "key member [member ...]", "Adds members."},
@@ -166,6 +183,9 @@ var table = []struct {
 		{"zpopmin", -2, Write | Frees | Returns, oneKey, zpop(ascending), "key [count]", "Takes the members with the lowest scores."},
 		{"zpopmax", -2, Write | Frees | Returns, oneKey, zpop(descending), "key [count]", "Takes the members with the highest scores."},
 		{"zmpop", -4, Write | Frees | Returns, countedKeys, zmpop, "numkeys key [key ...] MIN|MAX [COUNT count]", "Takes members from the first sorted set that has any."},
+		{"bzpopmin", -3, blockingWrite | Frees, allButLast, blockingPop(zsetKind, ascending), "key [key ...] timeout", "Takes the lowest member of the first sorted set that has one, or waits for it."},
+		{"bzpopmax", -3, blockingWrite | Frees, allButLast, blockingPop(zsetKind, descending), "key [key ...] timeout", "Takes the highest member of the first sorted set that has one, or waits for it."},
+		{"bzmpop", -5, blockingWrite | Frees, countedSecond, blockingMultiPop(zmpop), "timeout numkeys key [key ...] MIN|MAX [COUNT count]", "ZMPOP that waits."},
 		{"zrandmember", -2, ReadOnly, oneKey, randomMembers(zsetKind), "key [count [WITHSCORES]]", "Returns random members."},
 		{"zinter", -3, ReadOnly, countedKeys, combineSorted(intersection), combineOptions + " [WITHSCORES]", "Returns the members common to all the keys."},
 		{"zunion", -3, ReadOnly, countedKeys, combineSorted(union), combineOptions + " [WITHSCORES]", "Returns the members of any of the keys."},
@@ -175,6 +195,30 @@ var table = []struct {
 		{"zdiffstore", -4, Write, targetAndCounted, storeSorted(difference), "destination numkeys key [key ...]", "Stores what ZDIFF returns."},
 		{"zintercard", -3, ReadOnly, countedKeys, zintercard, "numkeys key [key ...] [LIMIT limit]", "Counts what ZINTER returns."},
 		{"zscan", -3, ReadOnly, oneKey, scanMembers(zsetKind), "key " + scanSyntax + " [NOSCORES]", "Walks over the members."},
+	}},
+	{"stream", []row{
+		{"xadd", -5, Format6 | Write, oneKey, xadd, "key [NOMKSTREAM] [" + trimOptions + "] *|id field value [field value ...]", "Appends an entry."},
+		{"xlen", 2, Format6 | ReadOnly, oneKey, xlen, "key", "Counts the entries."},
+		{"xrange", -4, Format6 | ReadOnly, oneKey, xrange(ascending), "key start end [COUNT count]", "Returns a range of entries."},
+		{"xrevrange", -4, Format6 | ReadOnly, oneKey, xrange(descending), "key end start [COUNT count]", "Returns a range of entries, newest first."},
+		{"xdel", -3, Format6 | Write | Frees, oneKey, xdel, "key id [id ...]", "Removes entries."},
+		{"xtrim", -4, Format6 | Write | Frees, oneKey, xtrim, "key " + trimOptions, "Removes the oldest entries."},
+		{"xsetid", -3, Format6 | Write, oneKey, xsetid, "key id [ENTRIESADDED count] [MAXDELETEDID id]", "Sets the last ID."},
+		{"xread", -4, Format6 | ReadOnly | Blocks, afterStreams, xread, "[COUNT count] [BLOCK milliseconds] STREAMS key [key ...] id [id ...]", "Returns the entries after an ID, or waits for some."},
+		{"xreadgroup", -7, blockingWrite, afterStreams, xread, "GROUP group consumer [COUNT count] [BLOCK milliseconds] [NOACK] STREAMS key [key ...] id [id ...]", "Gives a consumer new entries, or waits for some, or returns its pending ones."},
+		{"xack", -4, Format6 | Write | Frees, oneKey, xack, "key group id [id ...]", "Acknowledges pending entries."},
+		{"xpending", -3, Format6 | ReadOnly, oneKey, xpending, "key group [[IDLE milliseconds] start end count [consumer]]", "Describes pending entries."},
+		{"xclaim", -6, Format6 | Write | Returns, oneKey, xclaim, "key group consumer min-idle-time id [id ...] [IDLE milliseconds] [TIME unix-milliseconds] [RETRYCOUNT count] [FORCE] [JUSTID] [LASTID id]", "Gives pending entries to another consumer."},
+		{"xautoclaim", -6, Format6 | Write | Returns, oneKey, xautoclaim, "key group consumer min-idle-time start [COUNT count] [JUSTID]", "Finds idle pending entries, and claims them."},
+		{"xgroup", -2, Format6 | Write, secondWord, xgroup, "CREATE|SETID|DESTROY|CREATECONSUMER|DELCONSUMER key group [id|$|consumer] [MKSTREAM] [ENTRIESREAD count]", "Manages consumer groups."},
+		{"xinfo", -2, Format6 | ReadOnly, secondWord, xinfo, "STREAM|GROUPS|CONSUMERS key [group] [FULL [COUNT count]]", "Describes a stream, its groups or a group's consumers."},
+	}},
+	{"scripting", []row{
+		{"eval", -3, Format6 | Scripted | Write | Frees | Returns, afterScript, eval, "script" + scriptOptions, "Runs a Lua script in one partition, as one write."},
+		{"evalsha", -3, Format6 | Scripted | Write | Frees | Returns, afterScript, evalSHA, "sha1" + scriptOptions, "Runs a script that this node has seen."},
+		{"eval_ro", -3, Format6 | Scripted | ReadOnly, afterScript, eval, "script" + scriptOptions, "Runs a script that only reads, in the local region."},
+		{"evalsha_ro", -3, Format6 | Scripted | ReadOnly, afterScript, evalSHA, "sha1" + scriptOptions, "EVAL_RO for a script that this node has seen."},
+		{"script", -2, Format6 | Connection, noKeys, nil, "LOAD|EXISTS|SHOW|FLUSH|KILL [arg ...]", "Manages this node's scripts."},
 	}},
 	{"transactions", []row{
 		{"multi", 1, Connection, noKeys, nil, "", "Starts a transaction, which is atomic within a partition."},
@@ -207,10 +251,9 @@ var table = []struct {
 
 // unsupportedTable lists the Valkey commands that Homestead lacks.
 var unsupportedTable = []struct{ what, names string }{
-	{"Scripts", "eval eval_ro evalsha evalsha_ro fcall fcall_ro function script"},
-	{"Blocking commands", "blmove blmpop blpop brpop brpoplpush bzmpop bzpopmax bzpopmin wait waitaof"},
+	{"Functions", "fcall fcall_ro function"},
+	{"Waiting for replicas", "wait waitaof"},
 	{"Publish and subscribe", "psubscribe publish pubsub punsubscribe spublish ssubscribe subscribe sunsubscribe unsubscribe"},
-	{"Streams", "xack xadd xautoclaim xclaim xdel xgroup xinfo xlen xpending xrange xread xreadgroup xrevrange xsetid xtrim"},
 	{"Bitmaps and HyperLogLog", "bitcount bitfield bitfield_ro bitop bitpos getbit setbit pfadd pfcount pfdebug pfmerge pfselftest"},
 	{"Geospatial indexes", "geoadd geodist geohash geopos georadius georadius_ro georadiusbymember georadiusbymember_ro geosearch geosearchstore"},
 	{"Expiry of hash fields", "hexpire hexpireat hexpiretime hgetex hpersist hpexpire hpexpireat hpexpiretime hpttl hsetex httl"},

@@ -5,7 +5,7 @@ import (
 	"slices"
 )
 
-// This file keeps members in order, for lists and sorted sets.
+// This file keeps members in order, for lists, sorted sets and streams.
 //
 // They form a B+ tree whose root is the record's payload, so a small collection
 // is simply a tree of one leaf. An inner page's entries are links, which count
@@ -18,7 +18,7 @@ const (
 )
 
 // A link points from an inner page to a child. In a sorted set, it also holds
-// the child's first member.
+// the child's first member, and in a stream that one's name.
 type link struct {
 	number uint64
 	count  int
@@ -85,7 +85,7 @@ func (o *object) at(rank int) (found entry) {
 	return found
 }
 
-// search counts the members of a sorted set that satisfy before, all of which
+// search counts the members in the tree that satisfy before, all of which
 // must precede those that do not.
 func (o *object) search(before func(entry) bool) (rank int) {
 	p := page(o.payload)
@@ -106,6 +106,11 @@ func (o *object) search(before func(entry) bool) (rank int) {
 		}
 		p = o.page(child.number)
 	}
+	return rank + p.search(before)
+}
+
+// search is object.search within one leaf.
+func (p page) search(before func(entry) bool) (rank int) {
 	for e := range p.all {
 		if !before(e) {
 			break
@@ -124,7 +129,7 @@ func (o *object) splice(rank, cut int, add page) {
 		return
 	}
 	o.changed = true
-	if o.kind == listKind && o.spread() {
+	if o.kind.hasEnds() && o.spread() {
 		o.spliceList(rank, cut, add)
 		return
 	}
@@ -210,9 +215,11 @@ func (o *object) appendLinks(links page, number uint64, p page, height int) page
 		return o.appendLinks(links, 0, p[half:], height)
 	}
 	l := link{count: membersBelow(p, height)}
-	if o.kind == zsetKind {
+	if o.kind != listKind {
 		if l.first, _ = p.next(); height > 0 {
 			l.first = l.first.link().first
+		} else if o.kind == streamKind {
+			l.first.value = nil
 		}
 	}
 	if l.number = number; number == 0 {

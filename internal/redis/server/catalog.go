@@ -81,7 +81,7 @@ func describeCommand(spec *command.Spec) any {
 	case spec.Flags&command.ReadOnly != 0:
 		traits, categories = flags{"readonly"}, flags{"@read"}
 	}
-	if spec.KeyCount > 0 {
+	if spec.MovableKeys() {
 		traits = append(traits, "movablekeys")
 	}
 	tips, keySpecs, subcommands := list{}, list{}, list{}

@@ -27,6 +27,7 @@ import (
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/base/wire"
 	"github.com/homestead-db/homestead/internal/core/call"
+	"github.com/homestead-db/homestead/internal/redis/script"
 	"github.com/homestead-db/homestead/internal/redis/session"
 	"github.com/homestead-db/homestead/internal/sys/fiber"
 	"github.com/homestead-db/homestead/internal/sys/openfiles"
@@ -100,6 +101,7 @@ type Stats struct {
 
 // A Server answers RESP clients.
 type Server struct {
+	scripts    script.Cache
 	options    Options
 	limits     limits
 	tokens     *session.Issuer

@@ -1,0 +1,157 @@
+package command
+
+import (
+	"errors"
+	"strconv"
+
+	"github.com/homestead-db/homestead/internal/redis/resp"
+	"github.com/homestead-db/homestead/internal/redis/script"
+)
+
+// A script reaches its home as EVAL or EVAL_RO, with its source: the server looks SHAs up. Its
+// commands are steps of the one program, so they share its limits, its partition and its fate.
+
+// ScriptArguments splits the words after a script into its keys and its other arguments.
+func ScriptArguments(args [][]byte) (keys, others [][]byte, err error) {
+	switch n, ok := parseInt(args[2]); {
+	case !ok:
+		return nil, nil, errNotInteger
+	case n > int64(len(args)-3):
+		return nil, nil, replyError("ERR Number of keys can't be greater than number of args")
+	case n < 0:
+		return nil, nil, replyError("ERR Number of keys can't be negative")
+	default:
+		return args[3 : 3+n], args[3+n:], nil
+	}
+}
+
+func scriptKeys(args [][]byte) [][]byte {
+	keys, _, _ := ScriptArguments(args)
+	return keys
+}
+
+// ErrNoScript is the reply for a SHA that the node does not have.
+const ErrNoScript replyError = "NOSCRIPT No matching script."
+
+func evalSHA(*Runner, [][]byte) error { return ErrNoScript }
+
+func eval(r *Runner, args [][]byte) error {
+	keys, others, err := ScriptArguments(args)
+	if err != nil {
+		return err
+	}
+	brief := r.env.Brevity.bounds()
+	if brief && script.SlowToLoad(args[1]) {
+		r.exceed(errTooManySteps)
+		return r.refusal
+	}
+	s, err := script.Compiled.Load(args[1])
+	if err != nil {
+		return err
+	}
+	host := &scriptHost{r: r, writes: r.command.Flags&Write != 0 && !s.NoWrites}
+	spec := r.command
+	stopped := s.Run(script.Call{Host: host, Keys: keys, Args: others, Seed: r.draw(), Brief: brief}, func(reply *script.Reply) {
+		// As in Valkey, a script's error undoes nothing, so it is just a reply. HS.DO undoes all.
+		if text, failed := reply.Failure(); failed && r.atomic {
+			err = replyError(text)
+		} else if r.makeRoom(reply.Size()) {
+			r.addShaped(reply.Append)
+		}
+	})
+	if r.command = spec; stopped != nil {
+		r.exceed(stopped)
+	}
+	return err
+}
+
+// A scriptHost runs a script's commands in the runner's program.
+type scriptHost struct {
+	r      *Runner
+	writes bool
+	reply  []byte
+}
+
+// check returns the error for a command that the script may not call.
+func (h *scriptHost) check(spec *Spec) error {
+	switch {
+	case spec == nil:
+		return replyError("ERR Unknown command called from script")
+	case spec.Name == "time" || spec.Name == "select":
+	case spec.run == nil || spec.Flags&(Scripted|Guard|Admin) != 0 || spec.Name == "unwatch":
+		return replyError("ERR This Valkey command is not allowed from script")
+	case spec.Flags&Write != 0 && !h.writes:
+		return replyError("ERR Write commands are not allowed from read-only scripts.")
+	}
+	return nil
+}
+
+// Permits implements script.Host.
+func (h *scriptHost) Permits(name []byte) (known, permitted bool) {
+	spec := Lookup(name)
+	return spec != nil, h.check(spec) == nil
+}
+
+// Call implements script.Host.
+func (h *scriptHost) Call(words [][]byte, resp3 bool) (reply []byte, ok bool) {
+	r := h.r
+	out, outStart, outer, outerTwin := r.out, r.outStart, r.resp3, r.twin
+	r.out, r.outStart, r.resp3, r.twin = h.reply[:0], 0, resp3, twin{}
+	start := r.savepoint()
+	if err := h.run(words); err != nil {
+		r.fail(start, err)
+	}
+	h.reply, r.out, r.outStart, r.resp3, r.twin = r.out, out, outStart, outer, outerTwin
+	// A run whose reply is void would only go on with wrong data.
+	return h.reply, r.refusal == nil
+}
+
+func (h *scriptHost) run(words [][]byte) error {
+	r, spec := h.r, Lookup(words[0])
+	switch err := h.check(spec); {
+	case spec == nil && Unsupported(words[0]):
+		return replyError("ERR unsupported command '" + quote(words[0]) + "' called from script: Homestead does not have it")
+	case spec != nil && !spec.CheckArity(len(words)):
+		return replyError("ERR Wrong number of args calling command from script")
+	case err != nil:
+		return err
+	case spec.Name == "time":
+		now := r.earliest()
+		r.out = resp.AppendCommand(r.out, strconv.FormatInt(now/1000, 10), strconv.FormatInt(now%1000*1000, 10))
+		return nil
+	case spec.Name == "select" && string(words[1]) == "0":
+		return r.ok()
+	case spec.Name == "select":
+		return replyError("ERR DB index is out of range: Homestead has only database 0")
+	}
+	return r.runCommand(words, false)
+}
+
+// A locator runs a script up to the first command that has a key.
+type locator struct {
+	scriptHost
+	key []byte
+}
+
+// Call implements script.Host.
+func (l *locator) Call(words [][]byte, resp3 bool) (reply []byte, ok bool) {
+	if spec := Lookup(words[0]); l.check(spec) == nil && spec.CheckArity(len(words)) {
+		if keys := spec.Keys(words, nil); len(keys) > 0 {
+			l.key = keys[0]
+			return nil, false
+		}
+	}
+	return l.scriptHost.Call(words, resp3)
+}
+
+// FirstKey returns the first key that a script uses, though it declares none. That is nil if it
+// ends without any. It fails as script.Script.Run does.
+func FirstKey(s *script.Script, others [][]byte, nowMillis int64, brief bool) (key []byte, err error) {
+	r := new(Runner)
+	r.env.NowMillis, r.replyLimit = nowMillis, MaxReplyBytes
+	l := &locator{scriptHost: scriptHost{r: r, writes: true}}
+	if err = s.Run(script.Call{Host: l, Args: others, Brief: brief}, func(*script.Reply) {}); errors.Is(err, script.ErrHost) {
+		err = nil
+	}
+	return l.key, err
+}

@@ -1,0 +1,95 @@
+package command
+
+import (
+	"strings"
+	"testing"
+)
+
+// scripted returns a program of one script for each source, with the key {p}k.
+func scripted(mode Mode, name string, sources ...string) *Program {
+	p := &Program{Mode: mode}
+	for _, source := range sources {
+		p.Commands = append(p.Commands, [][]byte{[]byte(name), []byte(source), []byte("1"), []byte("{p}k")})
+	}
+	return p
+}
+
+const setKey = "redis.call('set', KEYS[1], 'written') "
+
+func TestAStoppedScriptWritesNothing(t *testing.T) {
+	h := newHome(t)
+	h.env.Confined = true
+	for rest, want := range map[string]string{
+		"while true do end":                                                  "-ERR script exceeds the limit of 500ms on time…",
+		"pcall(string.rep, 'x', 2^30)":                                       "-ERR script exceeds the limit of 32 MiB on memory…",
+		"redis.pcall('get', '{other}k')":                                     "-CROSSSLOT…",
+		"redis.pcall('del', KEYS[1], 'k')":                                   "-CROSSSLOT…",
+		"redis.pcall('set', '{p}' .. ('k'):rep(2^16), 1)":                    "-ERR key or sorted set member exceeds…",
+		"for i = 1, 5 do redis.pcall('set', '{p}' .. i, ('x'):rep(4e6)) end": "-ERR …",
+	} {
+		h.expect(scripted(Multi, "eval", setKey+rest), want)
+		if len(h.effects) > 0 {
+			t.Errorf("%s has written", rest)
+		}
+	}
+}
+
+func TestAScriptsErrorUndoesOnlyHSDO(t *testing.T) {
+	h := newHome(t)
+	for _, failure := range []string{"error('no')", "return redis.error_reply('no')"} {
+		h.expect(scripted(Atomic, "eval", setKey+failure), "-ERR …")
+		h.check("exists {p}k", ":0")
+		h.expect(scripted(Single, "eval", setKey+failure), "-ERR …")
+		h.check("getdel {p}k", "$7 written")
+	}
+}
+
+func TestAScriptRunsOnceUnderAnID(t *testing.T) {
+	h := newHome(t)
+	p := scripted(Atomic, "eval", "redis.setresp(3) redis.call('hincrby', KEYS[1], 'n', 1) return {redis.call('hgetall', KEYS[1]), false}")
+	p.Once = []byte("id")
+	h.expect(p, "*1 *2 *2 $1 n $1 1 :0")
+	p.RESP3 = true
+	h.expect(p, "*1 *2 %1 $1 n $1 1 #f")
+}
+
+func TestAReadOnlyScriptWritesNothingAtItsHome(t *testing.T) {
+	h := newHome(t)
+	h.expect(scripted(Single, "eval_ro", setKey), "-ERR Write commands are not allowed from read-only scripts…")
+	h.check("set {p}k v px 10", "+OK")
+	h.env.NowMillis += 11
+	if _, report := h.read(scripted(Single, "eval_ro", "return redis.call('get', KEYS[1])")); !report.Overdue {
+		t.Error("a local read has decided on an expired key")
+	}
+}
+
+func TestAScriptHasTheAgreedTime(t *testing.T) {
+	h := newHome(t)
+	h.env.NowMillis += 250
+	p := scripted(Single, "eval_ro", "return redis.call('time')")
+	h.expect(p, "*2 $10 1800000000 $6 250000")
+	h.env.Undated = true
+	if _, report := h.read(p); !report.Undated {
+		t.Error("a script has used a time that is not known")
+	}
+}
+
+func TestALongScriptIsExpensive(t *testing.T) {
+	h := newHome(t)
+	for _, source := range []string{
+		"while true do end", "return #('x'):rep(2^20)", "for i = 1, 200 do redis.call('get', KEYS[1]) end",
+		"return ('a'):rep(99):find('a*a*a*b')", "return 1 -- not compiled yet" + strings.Repeat(" ", 4<<10),
+	} {
+		if !h.expensive(scripted(Single, "eval", source)) {
+			t.Errorf("%.40s is not expensive", source)
+		}
+	}
+}
+
+func TestAScriptMayDeleteWhenDisksAreFull(t *testing.T) {
+	h := newHome(t)
+	h.check("set {p}k v", "+OK")
+	h.env.Full = "west"
+	h.expect(scripted(Single, "eval", "redis.call('del', KEYS[1]) redis.pcall('set', KEYS[1], 1)"), "-DISKFULL…")
+	h.expect(scripted(Single, "eval", "return redis.call('del', KEYS[1])"), ":1")
+}

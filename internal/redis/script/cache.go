@@ -1,0 +1,89 @@
+package script
+
+import "sync"
+
+// A Cache holds the scripts that were used last. It is safe for concurrent use, and its zero
+// value is empty.
+type Cache struct {
+	mu sync.Mutex
+	// When young is full it becomes old, and the old one's scripts that were not used meanwhile go.
+	young, old generation
+}
+
+type generation struct {
+	bySource, bySHA map[string]*Script
+	bytes           int
+}
+
+const (
+	generationBytes = 4 << 20
+	overheadBytes   = 512 // of a script, beside its source
+)
+
+// Compiled saves the process from compiling a script for each call. Other caches fill from it.
+var Compiled Cache
+
+// Find returns the script with a source, or nil.
+func (c *Cache) Find(source []byte) *Script {
+	return c.find(func(g *generation) *Script { return g.bySource[string(source)] })
+}
+
+// Named returns the script with a SHA, or nil.
+func (c *Cache) Named(sha []byte) *Script {
+	return c.find(func(g *generation) *Script { return g.bySHA[string(sha)] })
+}
+
+func (c *Cache) find(in func(*generation) *Script) *Script {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	s := in(&c.young)
+	if s == nil {
+		if s = in(&c.old); s != nil {
+			c.add(s)
+		}
+	}
+	return s
+}
+
+// Load is Find, but compiles a script that is missing. Its error is a reply, code first.
+func (c *Cache) Load(source []byte) (s *Script, err error) {
+	if s = c.Find(source); s != nil {
+		return s, nil
+	}
+	if c == &Compiled {
+		s, err = compile(string(source))
+	} else {
+		s, err = Compiled.Load(source)
+	}
+	if err == nil {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		c.add(s)
+	}
+	return s, err
+}
+
+// SlowToLoad reports whether Load would hold up a goroutine that others depend on.
+func SlowToLoad(source []byte) bool {
+	const briefBytes = 2 << 10
+	return len(source) > briefBytes && len(source) <= MaxSourceBytes && Compiled.Find(source) == nil
+}
+
+func (c *Cache) add(s *Script) {
+	if c.young.bytes >= generationBytes {
+		c.young, c.old = generation{}, c.young
+	}
+	g := &c.young
+	if g.bySHA == nil {
+		g.bySource, g.bySHA = map[string]*Script{}, map[string]*Script{}
+	}
+	g.bySource[string(s.Source)], g.bySHA[s.SHA] = s, s
+	g.bytes += overheadBytes + len(s.Source)
+}
+
+// Flush forgets every script.
+func (c *Cache) Flush() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.young, c.old = generation{}, generation{}
+}

@@ -1,0 +1,348 @@
+package script
+
+import (
+	"context"
+	_ "embed"
+	"errors"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"strings"
+	"sync"
+	"time"
+
+	lua "github.com/mmcdole/lunar"
+)
+
+// Limits on one run.
+const (
+	// MaxTime includes the commands that the script calls.
+	MaxTime = 500 * time.Millisecond
+	// MaxHeapBytes bounds what a script holds, and separately a value that it converts.
+	MaxHeapBytes = 32 << 20
+
+	briefTime  = 400 * time.Microsecond
+	briefBytes = 256 << 10
+)
+
+// Why a run was stopped. No script can catch these.
+var (
+	ErrTime   = fmt.Errorf("ERR script exceeds the limit of %v on time, and has written nothing", MaxTime)
+	ErrMemory = fmt.Errorf("ERR script exceeds the limit of %d MiB on memory, and has written nothing", MaxHeapBytes>>20)
+	// ErrHost means that the Host has said so.
+	ErrHost = errors.New("ERR script was stopped")
+)
+
+// A Host runs a script's commands.
+type Host interface {
+	// Call returns a command's reply, which need only last until the next. It may keep the words.
+	// If it reports false, the script is stopped.
+	Call(words [][]byte, resp3 bool) (reply []byte, ok bool)
+	// Permits reports whether there is such a command, and whether this script may call it.
+	Permits(name []byte) (known, permitted bool)
+}
+
+// A Call is what a run is given.
+type Call struct {
+	Host       Host
+	Keys, Args [][]byte
+	// Seed is the source of math.random.
+	Seed uint64
+	// Brief lowers the limits to what others can wait for. A script that passes those is to be run again without.
+	Brief bool
+}
+
+// Run runs the script, and hands its reply to use, which must not keep it. The script's own errors
+// are replies too. Run fails only if the script was stopped, and its writes must then be undone.
+func (s *Script) Run(call Call, use func(*Reply)) error {
+	m := machines.Get().(*machine)
+	took, err := m.run(s, call)
+	if err == nil {
+		use(&m.reply)
+	}
+	// A long run may have left a large heap. Any leaves a little that only Go's collector frees.
+	const maxRuns, maxSourceBytes, maxTime = 20_000, 1 << 20, 4 * briefTime
+	if m.runs++; m.runs < maxRuns && m.sourceBytes < maxSourceBytes && took < maxTime && !m.large {
+		m.reset()
+		machines.Put(m)
+	}
+	return err
+}
+
+// A machine is an interpreter with the sandbox set up.
+//
+// Tables cross between Go and Lua only as a series of scalars, which the prelude takes apart and puts
+// together. A table that Go has held would count toward the heap's limit until Go's next collection.
+type machine struct {
+	state *lua.State
+	// These come from the prelude.
+	entry, prepare, null lua.Value
+	pass                 *lua.Table
+
+	functions         map[*Script]lua.Value
+	runs, sourceBytes int
+	large             bool // it has held a value that a brief run could not
+
+	current
+	toLua   builder
+	fromLua walker
+	reply   Reply
+}
+
+// current is the state of one run. Nothing else that a script can change outlives it.
+type current struct {
+	Call
+	started time.Time
+	stopped error
+	// endTimer is set once the interpreter has been given a deadline.
+	endTimer context.CancelFunc
+	resp3    bool
+	random   rand.PCG
+	json     jsonOptions
+}
+
+var machines = sync.Pool{New: func() any { return newMachine() }}
+
+//go:embed prelude.lua
+var preludeSource string
+
+const preludeName = "prelude"
+
+var prelude = sync.OnceValue(func() *lua.Prototype { return must(lua.Compile("@"+preludeName, preludeSource)) })
+
+// must is for what fails only if this package has a bug.
+func must[T any](value T, err error) T {
+	check(err)
+	return value
+}
+
+func check(err error) {
+	if err != nil {
+		panic(err)
+	}
+}
+
+type functions = map[string]lua.NativeFunc
+
+func newMachine() *machine {
+	libraries := lua.LibrarySet{lua.BaseLibrary, lua.TableLibrary, lua.StringLibrary, lua.MathLibrary}
+	state := must(lua.New(lua.Options{Libraries: libraries, MaxHeapBytes: MaxHeapBytes}))
+	m := &machine{state: state, functions: map[*Script]lua.Value{}}
+	table := func(sets ...functions) lua.Value {
+		t, all := must(state.NewTable()), functions{}
+		for _, set := range sets {
+			maps.Copy(all, set)
+		}
+		check(state.SetFunctions(t, all))
+		return t.Value()
+	}
+	results := must(state.Call(must(state.LoadPrototype(prelude())).Value(),
+		table(m.guards(), m.tapeFunctions(), m.replyFunctions(), m.hostFunctions(), m.jsonFunctions(), m.msgpackFunctions()),
+		table(m.redisLibrary()), table(m.jsonSettings()), table(bitLibrary), table(m.structLibrary())))
+	m.entry, m.prepare, m.null = results[0], results[1], results[2]
+	m.pass, _ = results[3].AsTable()
+	return m
+}
+
+func (m *machine) run(s *Script, call Call) (took time.Duration, err error) {
+	function, ok := m.functions[s]
+	if !ok {
+		function = must(m.state.CallOne(m.prepare, must(m.state.LoadPrototype(s.code)).Value()))
+		m.functions[s] = function
+		m.sourceBytes += overheadBytes + len(s.Source)
+	}
+	m.current = current{Call: call, started: time.Now(), json: defaultJSON}
+	check(m.pass.RawSetInt(1, lua.Number(1)))
+	m.random.Seed(call.Seed, 0)
+	for _, words := range [][][]byte{call.Keys, call.Args} {
+		m.toLua.table(len(words), 0)
+		for _, word := range words {
+			m.toLua.text(string(word))
+		}
+	}
+	err = m.state.CallDiscard(m.entry, function)
+	if m.endTimer != nil {
+		m.endTimer()
+	}
+	var failure *lua.Error
+	switch errors.As(err, &failure); {
+	case m.stopped != nil || err == nil:
+		err = m.stopped
+	case failure != nil && failure.Category() == lua.ContextError:
+		err = ErrTime
+	default: // the prelude catches all but a lack of heap or stack
+		err, m.large = ErrMemory, true
+	}
+	return time.Since(m.started), err
+}
+
+func (m *machine) reset() {
+	check(m.state.RemoveContext())
+	m.current = current{}
+	m.toLua.reset()
+	m.fromLua.reset()
+	m.reply.reset()
+}
+
+var canceled = func() context.Context {
+	ctx, cancel := context.WithCancel(context.Background())
+	cancel()
+	return ctx
+}()
+
+// stop does not return. The interpreter sees its context before pcall can hand the error back.
+func (m *machine) stop(f lua.Frame, why error) {
+	if m.stopped == nil {
+		m.stopped = why
+	}
+	check(m.state.SetContext(canceled))
+	f.ThrowError(why)
+}
+
+// tick stops a script that is out of time.
+func (m *machine) tick(f lua.Frame) {
+	if took := time.Since(m.started); took > MaxTime || m.Brief && took > briefTime {
+		m.stop(f, ErrTime)
+	}
+}
+
+// reserve stops a script that may not make or search something of a size.
+func (m *machine) reserve(f lua.Frame, bytes float64) {
+	if bytes > briefBytes {
+		if m.Brief || bytes > MaxHeapBytes {
+			m.stop(f, ErrMemory)
+		}
+		m.large = true
+	}
+	m.tick(f)
+}
+
+// guards are what the prelude calls before a library function that could run away.
+func (m *machine) guards() functions {
+	return functions{
+		"tick": func(f lua.Frame) lua.Outcome {
+			m.tick(f)
+			return f.Return()
+		},
+		"reserve": func(f lua.Frame) lua.Outcome {
+			m.reserve(f, numberArg(f, 0))
+			return f.Return()
+		},
+		"index": func(f lua.Frame) lua.Outcome { return f.ReturnNumber(float64(int32(truncate(numberArg(f, 0))))) },
+		"reserve_format": func(f lua.Frame) lua.Outcome {
+			const fieldBytes = 512 // the longest that a number or a padding gets
+			format, _ := f.CoerceString(0)
+			bytes, growth := 0, 1
+			if strings.Contains(format, "q") {
+				growth = 4
+			}
+			for i := range f.ArgumentCount() {
+				text, _ := f.String(i)
+				bytes += fieldBytes + growth*len(text)
+			}
+			m.reserve(f, float64(bytes))
+			return f.Return()
+		},
+		"before_match": m.beforeMatch,
+		"meter": func(f lua.Frame) lua.Outcome {
+			source := stringArg(f, 0)
+			if len(source) > MaxSourceBytes {
+				return f.ReturnValues(lua.Nil(), lua.String("chunk is too long"))
+			}
+			const bytesPerSourceByte = 100 // so that a brief run compiles as little as SlowToLoad allows
+			m.reserve(f, float64(bytesPerSourceByte*len(source)))
+			chunk, err := metered(stringArg(f, 1), source)
+			if err != nil {
+				return f.ReturnValues(lua.Nil(), lua.String(err.Error()))
+			}
+			return f.ReturnString(chunk)
+		},
+	}
+}
+
+// beforeMatch takes a subject and a pattern. Only a timer can stop a match, so one that might be long
+// gets a timer, and never runs in a brief run.
+func (m *machine) beforeMatch(f lua.Frame) lua.Outcome {
+	const briefComparisons = 200_000
+	subject, _ := f.CoerceString(0)
+	pattern, _ := f.CoerceString(1)
+	n := float64(len(subject) + 1)
+	comparisons, captures := float64(len(pattern)), 0.0
+	if !strings.HasPrefix(pattern, "^") {
+		comparisons *= n
+	}
+	for i := 0; i < len(pattern); i++ {
+		switch pattern[i] {
+		case '%':
+			if i++; i < len(pattern) && (pattern[i] == 'b' || isDigit(pattern[i])) {
+				comparisons *= n
+			}
+		case '*', '+', '-':
+			comparisons *= n
+		case '?':
+			comparisons *= 2
+		case '(':
+			captures++
+		}
+	}
+	m.reserve(f, captures*n)
+	switch {
+	case comparisons <= briefComparisons || m.endTimer != nil:
+	case m.Brief:
+		m.stop(f, ErrTime)
+	default:
+		var ctx context.Context
+		ctx, m.endTimer = context.WithDeadline(context.Background(), m.started.Add(MaxTime))
+		check(m.state.SetContext(ctx))
+	}
+	return f.Return()
+}
+
+func numberArg(f lua.Frame, i int) float64 {
+	n, ok := f.CoerceNumber(i)
+	if !ok {
+		f.ThrowArgTypeError(i, lua.NumberKind)
+	}
+	return n
+}
+
+func stringArg(f lua.Frame, i int) string {
+	s, ok := f.CoerceString(i)
+	if !ok {
+		f.ThrowArgTypeError(i, lua.StringKind)
+	}
+	return s
+}
+
+// intArg returns an argument that may be left out.
+func intArg(f lua.Frame, i, otherwise int) int {
+	if f.IsMissingOrNil(i) {
+		return otherwise
+	}
+	return int(truncate(numberArg(f, i)))
+}
+
+// truncate is C's cast on x86-64, where Go's differs between machines.
+func truncate(n float64) int64 {
+	if -1<<63 <= n && n < 1<<63 {
+		return int64(n)
+	}
+	return -1 << 63
+}
+
+// position returns "user_script:3: " for the innermost line of the script itself.
+func (m *machine) position(f lua.Frame) string {
+	const reach = 8 // the prelude's own frames, but for those of a nested value
+	for level := 1; level <= reach; level++ {
+		if where := f.Where(level); where != "" && !strings.HasPrefix(where, preludeName+":") {
+			return where
+		}
+	}
+	line, _ := m.pass.RawGetInt(1).AsNumber()
+	return fmt.Sprintf("%s:%d: ", sourceName, int(line))
+}
+
+// raise does not return. See blame.
+func raise(f lua.Frame, format string, args ...any) {
+	f.ThrowString(preludeName + ":0: " + fmt.Sprintf(format, args...))
+}

@@ -1,0 +1,134 @@
+package server
+
+import (
+	"bytes"
+	"time"
+
+	"github.com/homestead-db/homestead/internal/base/partition"
+	"github.com/homestead-db/homestead/internal/redis/command"
+	"github.com/homestead-db/homestead/internal/redis/resp"
+	"github.com/homestead-db/homestead/internal/redis/script"
+)
+
+// Each process has its own scripts, as each node of a Valkey cluster does, and libraries send one
+// again when they get NOSCRIPT. A call carries its script's source, so any home can run it.
+
+var evalName, evalReadOnlyName = []byte("eval"), []byte("eval_ro")
+
+// resolveScript rewrites EVAL or one of its kin in the form that a home runs, and returns the spec of that.
+func (c *conn) resolveScript(spec *command.Spec, args [][]byte) (*command.Spec, error) {
+	_, _, err := command.ScriptArguments(args)
+	if err != nil {
+		return spec, err
+	}
+	var s *script.Script
+	if spec.Name == "evalsha" || spec.Name == "evalsha_ro" {
+		s, err = c.scriptNamed(args[1])
+	} else {
+		s, err = c.loadScript(args[1])
+	}
+	if err != nil {
+		return spec, err
+	}
+	if args[0], args[1] = evalName, s.Source; s.NoWrites || spec.Flags&command.Write == 0 {
+		args[0] = evalReadOnlyName
+	}
+	return command.Lookup(args[0]), nil
+}
+
+func (c *conn) scriptNamed(sha []byte) (*script.Script, error) {
+	if s := c.server.scripts.Named(bytes.ToLower(clip(sha))); s != nil {
+		return s, nil
+	}
+	return nil, command.ErrNoScript
+}
+
+func (c *conn) loadScript(source []byte) (*script.Script, error) {
+	if script.SlowToLoad(source) {
+		c.task.LeaveLoop()
+	}
+	return c.server.scripts.Load(source)
+}
+
+// locating lets one script at a time run long to find its partition.
+var locating = make(chan struct{}, 1)
+
+// locate returns a key in the partition of a script that declares none: the first that it uses.
+// If it uses none, any will do.
+func (c *conn) locate(args [][]byte) (key []byte, err error) {
+	s, err := c.loadScript(args[1])
+	if err != nil {
+		return nil, err
+	}
+	now := c.server.options.Backend.Time().UnixMilli()
+	if key, err = command.FirstKey(s, args[3:], now, true); err != nil {
+		c.block(func() {
+			select {
+			case locating <- struct{}{}:
+				defer func() { <-locating }()
+				key, err = command.FirstKey(s, args[3:], now, false)
+			case <-time.After(script.MaxTime):
+				err = refusal(tryAgain + "overloaded: other long scripts that declare no keys are running")
+			}
+		})
+	}
+	if key == nil {
+		key = []byte(s.SHA)
+	}
+	return key, err
+}
+
+// executeKeyless runs a script that declares no keys.
+func (c *conn) executeKeyless(spec *command.Spec, args [][]byte) error {
+	key, err := c.locate(args)
+	if err == nil {
+		c.executeIn(partition.Of(key), spec, args, shape{})
+	}
+	return err
+}
+
+// keyInTransaction stands for the keys of a script that declares none, inside MULTI.
+func (c *conn) keyInTransaction(args [][]byte) []byte {
+	if c.tx.partition != nil {
+		return c.tx.partition // which is in itself
+	}
+	key, _ := c.locate(args) // the script will get its error in its turn
+	return key
+}
+
+// script runs SCRIPT.
+func (c *conn) script(args [][]byte) error {
+	switch sub, words := lower(args[1]), args[2:]; {
+	case sub == "load" && len(words) == 1:
+		s, err := c.loadScript(words[0])
+		if err != nil {
+			return err
+		}
+		return c.reply(resp.AppendBulkString(c.work.out, s.SHA))
+	case sub == "show" && len(words) == 1:
+		s, err := c.scriptNamed(words[0])
+		if err != nil {
+			return err
+		}
+		return c.reply(resp.AppendBulk(c.work.out, s.Source))
+	case sub == "exists" && len(words) > 0:
+		out := resp.AppendArray(c.work.out, len(words))
+		for _, sha := range words {
+			var found int64
+			if _, err := c.scriptNamed(sha); err == nil {
+				found = 1
+			}
+			out = resp.AppendInt(out, found)
+		}
+		return c.reply(out)
+	case sub == "flush" && (len(words) == 0 || len(words) == 1 && (is(words[0], "sync") || is(words[0], "async"))):
+		if err := c.require(Write, "script flush"); err != nil {
+			return err
+		}
+		c.server.scripts.Flush()
+		return c.ok()
+	case sub == "kill" && len(words) == 0:
+		return refusalf("NOTBUSY No scripts in execution right now. Homestead stops a script by itself after %v.", script.MaxTime)
+	}
+	return unsupportedSubcommand(args, "EXISTS, FLUSH, KILL, LOAD and SHOW")
+}
