@@ -43,6 +43,9 @@ func newProcessCommand(kind, summary string) *cobra.Command {
 				return err
 			}
 			if checkOnly {
+				if err := node.CheckPaths(p); err != nil {
+					return err
+				}
 				_, err := fmt.Fprintf(cmd.OutOrStdout(), "%s is a valid configuration of the %s %s.\n", path, kind, p.Self.Name)
 				return err
 			}
@@ -52,7 +55,7 @@ func newProcessCommand(kind, summary string) *cobra.Command {
 		},
 	}
 	cmd.Flags().StringVar(&path, "config", "", "the `file` that \"homestead init\" wrote for this process")
-	cmd.Flags().BoolVar(&checkOnly, "check", false, "only check the configuration, the files that it names, the folder and the limit on open files")
+	cmd.Flags().BoolVar(&checkOnly, "check", false, "only check the configuration, the files that it names, the folder, every path that will be written, and the limit on open files")
 	cmd.Flags().DurationVar(&disk.Sync, "emulate-sync", 0, "for \"homestead dev\"")
 	cmd.Flags().DurationVar(&disk.Stall, "emulate-stall", 0, "for \"homestead dev\"")
 	cobra.CheckErr(errors.Join(cmd.Flags().MarkHidden("emulate-sync"), cmd.Flags().MarkHidden("emulate-stall")))

@@ -30,11 +30,7 @@ func CheckNotes(folder string) error {
 	if inside(existing, folder) || inside(dir, folder) {
 		return fmt.Errorf("%s is inside %s, and would go missing with it", dir, folder)
 	}
-	probe, err := os.CreateTemp(existing, ".probe")
-	if err != nil {
-		return fmt.Errorf("%s cannot be written: %w", dir, err)
-	}
-	return errors.Join(probe.Close(), os.Remove(probe.Name()))
+	return atomicfile.Try(dir)
 }
 
 // inside follows the links of paths that exist.
