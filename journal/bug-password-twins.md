@@ -8,6 +8,8 @@
 
 **Cost.** A password that did end in a zero byte must be sent without it.
 
-**Still open.** A long password's hash from an earlier release cannot show that it is one. A node learns that when the password is first used there, and refuses the digest from then on. Before that no fix is possible: the hash is, bit for bit, that of a user whose password is those 32 bytes. We tried refusing all strings of 29 to 32 bytes that are not UTF-8, and took that out, as it locked out such users at their upgrade.
+**Hashes of earlier releases.** A long password's hash from v0.5.0 cannot show that it is one: it is, bit for bit, that of a user whose password is those 32 bytes. v0.6.0 learned the kind when the password was first used at a node, which left a gap after each start. We also tried refusing all strings of 29 to 32 bytes that are not UTF-8, and took that out, as it locked out such users.
 
-**Tests.** `TestAStringWithThePasswordsHashNeitherGetsInNorLocksItOut` and `TestFormerHashesStillAdmitTheirPasswords`. `TestAFormerHashNeverAdmitsALongPasswordsDigest` is expected to fail.
+So now every hash says its kind, and a node does not start on one that does not. A new name for the scheme would have been the plain way, but v0.6.0 refuses unknown names, so each node would have needed one file for the upgrade and another for the way back. The mark is therefore a prefix of the salt, which v0.6.0 takes for part of the salt. Operators hash their passwords again once, before they upgrade, and `node --check` tells them so.
+
+**Tests.** `TestAStringWithThePasswordsHashNeitherGetsInNorLocksItOut` and `TestAHashThatDoesNotSayItsPasswordsKindIsRefused`.

@@ -16,7 +16,7 @@ import (
 	"github.com/homestead-db/homestead/internal/redis/server"
 )
 
-const testHash = "pbkdf2-sha256:1:SECRETSALT:AAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAA"
+const testHash = "pbkdf2-sha256:1:short.SECRETSALT:AAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAA"
 
 var example = strings.ReplaceAll(ExampleDescription, "the output of: homestead hash-password", testHash)
 

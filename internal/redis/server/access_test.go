@@ -13,7 +13,7 @@ import (
 )
 
 func testUsers(t *testing.T) (users []User) {
-	for name, right := range map[string]Right{"reader": Read, "default": Write, "root": Admin} {
+	for name, right := range map[string]Right{"app": Once, "reader": Read, "default": Write, "root": Admin} {
 		hash, err := hashPassword(name+"-secret", 10)
 		must(t, err)
 		users = append(users, User{name, hash, right})
@@ -61,6 +61,25 @@ func TestRights(t *testing.T) {
 	p = r.dial()
 	p.send("AUTH default-secret", large)
 	p.expect("OK", `"xxx…"`)
+}
+
+func TestTheOnceRightAdmitsNothingThatCouldRunTwice(t *testing.T) {
+	t.Parallel()
+	startRig(t, func(o *Options, _ *limits) { o.Users = testUsers(t) }).dial().play(`
+		AUTH app app-secret -> OK
+		PING -> PONG
+		CLIENT SETNAME shop -> OK
+		HS.DO k ONCE id RUN 2 INCR k -> ["…" [1]]
+		HS.DO k ONCE id RUN 2 INCR k -> ["…" [1]]
+		HS.DO k RUN 2 INCR k -> -NOPERM User app has the once right, so 'incr' must be inside HS.DO, with a ONCE id if it writes
+		INCR k -> -NOPERM…
+		GET k -> -NOPERM…
+		SCAN 0 -> -NOPERM…
+		WATCH k -> -NOPERM…
+		MULTI -> -NOPERM…
+		HS.MOVE k east -> -NOPERM…
+		HS.ADMIN echo hi -> -NOPERM…
+		HS.DO k RUN 2 GET k -> ["…" ["1"]]`)
 }
 
 func TestAnonymousClientIsDropped(t *testing.T) {

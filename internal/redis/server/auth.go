@@ -47,7 +47,6 @@ type credentials struct {
 	hash   passwordHash
 	digest atomic.Pointer[[]byte]   // of the right password, once it has been seen
 	wrong  atomic.Pointer[[][]byte] // digests, the latest first
-	long   atomic.Bool              // the right one has been seen to be, which an earlier release's hash does not say
 }
 
 func newPasswords(users []User) (*passwords, error) {
@@ -85,12 +84,9 @@ func (p *passwords) check(from source, password []byte) (Right, error) {
 			return 0, err
 		}
 	}
-	long := len(password) > sha256.BlockSize
-	if right := user.digest.Load(); right == nil || !hmac.Equal(digest, *right) || !long && user.long.Load() {
+	if right := user.digest.Load(); right == nil || !hmac.Equal(digest, *right) {
 		<-penalty
 		return 0, errWrongPassword
-	} else if long {
-		user.long.Store(true)
 	}
 	return user.right, nil
 }

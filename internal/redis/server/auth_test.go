@@ -1,7 +1,6 @@
 package server
 
 import (
-	"crypto/sha256"
 	"errors"
 	"net"
 	"net/netip"
@@ -114,30 +113,12 @@ func TestGuessesFromTheSameSourceDelayNobody(t *testing.T) {
 	})
 }
 
-// signInWithFormerHash tries a string against a hash as v0.5.0 made them, at a node that has just started.
-func signInWithFormerHash(t *testing.T, password, attempt string) error {
-	hash, err := hashPassword(password, 10)
+// Such a hash of a long password is, bit for bit, that of the password's SHA-256.
+func TestAHashThatDoesNotSayItsPasswordsKindIsRefused(t *testing.T) {
+	hash, err := hashPassword(strings.Repeat("long ", 20), 10)
 	must(t, err)
-	p, err := newPasswords([]User{{"u", hashScheme + hash[strings.Index(hash, ":"):], Read}})
-	must(t, err)
-	_, err = p.check(source{user: "u"}, []byte(attempt))
-	return err
-}
-
-func TestFormerHashesStillAdmitTheirPasswords(t *testing.T) {
-	sum := sha256.Sum256(nil)
-	for _, password := range []string{"short", strings.Repeat("long ", 20), string(sum[:])} {
-		must(t, signInWithFormerHash(t, password, password))
+	former := strings.Replace(hash, longHashScheme, hashScheme, 1)
+	if _, err := newPasswords([]User{{"u", former, Read}}); !errors.Is(err, errFormerHash) {
+		t.Errorf("a start with a hash as v0.5.0 made them ended with %v", err)
 	}
-}
-
-func TestAFormerHashNeverAdmitsALongPasswordsDigest(t *testing.T) {
-	long := strings.Repeat("long ", 20)
-	sum := sha256.Sum256([]byte(long))
-	err := signInWithFormerHash(t, long, string(sum[:]))
-	knownbug.Expect(t, "password-twins", func(t testing.TB) {
-		if err == nil {
-			t.Fatal("the digest got in")
-		}
-	})
 }

@@ -22,13 +22,19 @@ func (c *conn) hsDo(args [][]byte) error {
 	if err != nil {
 		return err
 	}
+	right := c.right
+	if right == Once {
+		if right = Read; k.Program.Once != nil {
+			right = Write
+		}
+	}
 	if k.Program.Once != nil { // remembering the outcome is a write
-		if err := c.require(Write, "hs.do once"); err != nil {
+		if err := c.requireOf(right, Write, "hs.do once"); err != nil {
 			return err
 		}
 		k.Kind = call.Write
 	}
-	if err := c.parseDoCommands(k, rest); err != nil {
+	if err := c.parseDoCommands(k, rest, right); err != nil {
 		return err
 	}
 	if options.noWrite && k.Kind == call.Write {
@@ -84,7 +90,7 @@ func parseDoOptions(k *call.Call, words [][]byte) (o doOptions, rest [][]byte, e
 }
 
 // parseDoCommands splits the words after RUN into the call's commands.
-func (c *conn) parseDoCommands(k *call.Call, words [][]byte) error {
+func (c *conn) parseDoCommands(k *call.Call, words [][]byte, right Right) error {
 	w := c.work
 	w.commands = w.commands[:0]
 	for len(words) > 0 {
@@ -93,7 +99,7 @@ func (c *conn) parseDoCommands(k *call.Call, words [][]byte) error {
 			return refusalf("ERR '%s' is not the number of words in the command after it", clip(words[0]))
 		}
 		args := words[1 : 1+n]
-		spec, err := c.admit(args)
+		spec, err := c.admit(args, right)
 		switch {
 		case err != nil:
 			return err

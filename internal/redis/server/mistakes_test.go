@@ -45,24 +45,18 @@ func TestAPartitionIsNotNamedByAnOversizedKey(t *testing.T) {
 func TestAStringWithThePasswordsHashNeitherGetsInNorLocksItOut(t *testing.T) {
 	long := strings.Repeat("p", sha256.BlockSize+1)
 	sum := sha256.Sum256([]byte(long))
-	for name, c := range map[string]struct {
-		password, twin string
-		former         bool // hashed by a release that did not mark long passwords
-	}{
+	for name, c := range map[string]struct{ password, twin string }{
 		"padded": {password: "secret", twin: "secret\x00"},
 		"digest": {password: long, twin: string(sum[:])},
-		"former": {password: long, twin: string(sum[:]), former: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			hash, err := hashPassword(c.password, 10)
-			if must(t, err); c.former {
-				hash = strings.Replace(hash, "-long", "", 1)
-			}
+			must(t, err)
 			p, err := newPasswords([]User{{"u", hash, Read}})
 			must(t, err)
-			for round := range 2 {
-				if _, err := p.check(source{user: "u"}, []byte(c.twin)); err == nil && (round > 0 || !c.former) {
+			for range 2 {
+				if _, err := p.check(source{user: "u"}, []byte(c.twin)); err == nil {
 					t.Error("the wrong password got in")
 				}
 				_, err = p.check(source{user: "u"}, []byte(c.password))

@@ -22,17 +22,20 @@ type User struct {
 	Right        Right
 }
 
-// Right is what a user may do. Each right includes the ones before it.
+// Right is what a user may do. Write includes Once and Read, and Admin includes all.
 type Right uint8
 
 // The rights. A connection that has yet to authenticate has none.
 const (
-	Read Right = iota + 1
+	// Once touches keys only by HS.DO, and writes only under ONCE. So nothing that its
+	// library sends again can run twice, and it has no WATCH for that to drop.
+	Once Right = iota + 1
+	Read
 	Write
 	Admin
 )
 
-var rightNames = []string{"none", "read", "write", "admin"}
+var rightNames = []string{"none", "once", "read", "write", "admin"}
 
 func (r Right) String() string {
 	if r > Admin {
@@ -47,8 +50,8 @@ func (r Right) MarshalText() ([]byte, error) { return []byte(r.String()), nil }
 // UnmarshalText implements encoding.TextUnmarshaler.
 func (r *Right) UnmarshalText(text []byte) error {
 	i := slices.Index(rightNames, string(text))
-	if i < int(Read) {
-		return fmt.Errorf("right %q is not one of read, write and admin", text)
+	if i < int(Once) {
+		return fmt.Errorf("right %q is not one of read, once, write and admin", text)
 	}
 	*r = Right(i)
 	return nil
@@ -59,8 +62,8 @@ func (u User) Validate() error {
 	if u.Name == "" || !isPlainWord([]byte(u.Name)) {
 		return fmt.Errorf("user name %q must be printable ASCII without spaces", u.Name)
 	}
-	if u.Right < Read || u.Right > Admin {
-		return fmt.Errorf("user %q needs a right: read, write or admin", u.Name)
+	if u.Right < Once || u.Right > Admin {
+		return fmt.Errorf("user %q needs a right: read, once, write or admin", u.Name)
 	}
 	if _, err := parsePasswordHash(u.PasswordHash); err != nil {
 		return fmt.Errorf("user %q: %w", u.Name, err)
@@ -70,11 +73,13 @@ func (u User) Validate() error {
 
 // HMAC pads a short key with zeros, and replaces a long one with its SHA-256. So other strings have a
 // password's hash: itself with zeros added, and if it is long, that short digest. No short password may
-// therefore end in a zero, and the hash of a long one says that it is.
+// therefore end in a zero, and a hash says which kind its password is. A short one's says so in its
+// salt, where v0.6.0 takes no notice, so that one file serves both releases amid an upgrade.
 const (
-	hashScheme     = "pbkdf2-sha256"
-	longHashScheme = hashScheme + "-long"
-	hashIterations = 600_000
+	hashScheme      = "pbkdf2-sha256"
+	longHashScheme  = hashScheme + "-long"
+	shortSaltPrefix = "short."
+	hashIterations  = 600_000
 )
 
 // HashPassword returns a salted hash of the password, for User.PasswordHash.
@@ -87,9 +92,9 @@ func hashPassword(password string, iterations int) (string, error) {
 	if padded(password) {
 		return "", errors.New("a password must not end in a zero byte")
 	}
-	scheme, salt := hashScheme, []byte(rand.Text())
+	scheme, salt := hashScheme, []byte(shortSaltPrefix+rand.Text())
 	if len(password) > sha256.BlockSize {
-		scheme = longHashScheme
+		scheme, salt = longHashScheme, salt[len(shortSaltPrefix):]
 	}
 	key, err := pbkdf2.Key(sha256.New, password, salt, iterations, sha256.Size)
 	if err != nil {
@@ -102,6 +107,9 @@ func padded(password string) bool {
 	return len(password) <= sha256.BlockSize && strings.HasSuffix(password, "\x00")
 }
 
+var errFormerHash = errors.New("the password hash is of v0.6.0 or older, and may admit another string than the password: " +
+	"replace it with one from this release's `homestead hash-password`, which v0.6.0 accepts too")
+
 type passwordHash struct {
 	long       bool
 	iterations int
@@ -113,6 +121,9 @@ func parsePasswordHash(text string) (passwordHash, error) {
 		iterations, _ := strconv.Atoi(parts[1])
 		key, err := base64.RawURLEncoding.DecodeString(parts[3])
 		if err == nil && len(key) == sha256.Size && 0 < iterations && iterations <= 10*hashIterations {
+			if parts[0] == hashScheme && !strings.HasPrefix(parts[2], shortSaltPrefix) {
+				return passwordHash{}, errFormerHash
+			}
 			return passwordHash{parts[0] == longHashScheme, iterations, []byte(parts[2]), key}, nil
 		}
 	}
@@ -121,7 +132,7 @@ func parsePasswordHash(text string) (passwordHash, error) {
 
 // admits reports whether a string is of the password's kind, and so worth hashing.
 func (h passwordHash) admits(password string) bool {
-	return len(password) <= maxPasswordBytes && !padded(password) && (!h.long || len(password) > sha256.BlockSize)
+	return len(password) <= maxPasswordBytes && !padded(password) && h.long == (len(password) > sha256.BlockSize)
 }
 
 // matches is slow by design.
