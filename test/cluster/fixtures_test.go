@@ -249,6 +249,15 @@ func (f *fixture) strand(writers, near, far []string) {
 			f.fault("cap", a, b, "300kB")
 		}
 	}
+	// Every region now waits for its logs, until enough of the others have given theirs up.
+	go func() {
+		for f.Context().Err() == nil {
+			for _, region := range f.cluster.Regions {
+				_ = f.do(region, "HS.ADMIN", "LOST", region) // which is refused unless it is awaited
+			}
+			time.Sleep(200 * time.Millisecond)
+		}
+	}()
 }
 
 func TestWriteFixtureAmidACopy(t *testing.T) {

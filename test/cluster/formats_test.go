@@ -148,7 +148,7 @@ func TestFoldersOfEarlierVersionsOpen(t *testing.T) {
 // The first region's disks are gone, the founder's among them, and so is one of each other region.
 func TestFoldersOfEarlierVersionsOpenBesideEmptyOnes(t *testing.T) {
 	t.Parallel()
-	for _, release := range []string{"v0.2.0", "v0.3.0", "v0.4.0", "v0.5.0"} {
+	for _, release := range []string{"v0.2.0", "v0.3.0", "v0.4.0", "v0.5.0", "v0.6.0"} {
 		t.Run(release, func(t *testing.T) {
 			dir := unpack(t, filepath.Join(fixtureDir, release+".zip"))
 			for _, pattern := range []string{usWest + "-*", "*-3"} {
@@ -216,10 +216,12 @@ var interruptions = map[string]string{
 	"v0.4.0-merge":   "a copy of the data",
 	"v0.5.0-copy":    "a copy of the data",
 	"v0.5.0-merge":   "a copy of the data",
+	"v0.6.0-copy":    "a copy of the data",
 	"v0.2.0-rebuild": "rebuilding",
 	"v0.3.0-rebuild": "rebuilding",
 	"v0.4.0-rebuild": "rebuilding",
 	"v0.5.0-rebuild": "rebuilding",
+	"v0.6.0-rebuild": "rebuilding",
 }
 
 func (w world) expectFoldersUsed(release, amid string) {

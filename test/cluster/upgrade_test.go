@@ -110,7 +110,7 @@ func TestTheNextReleaseRollsOut(t *testing.T) {
 			w.awaitReady()
 			writeAndRead(n.Name)
 		}
-		w.awaitFormats(wire.Newest, last)
+		w.awaitFormats(wire.Newest, wire.Newest+1, last)
 
 		if err := w.do(first, "HS.ADMIN", "FINISH-UPGRADE").Err(); err == nil || !strings.Contains(err.Error(), last) {
 			t.Errorf("while %s was behind, the order to finish got %v", last, err)
@@ -118,14 +118,14 @@ func TestTheNextReleaseRollsOut(t *testing.T) {
 
 		// Until that order, any node can go back.
 		restart(next, "kill", last)
-		w.awaitFormats(wire.Newest)
+		w.awaitFormats(wire.Newest, wire.Newest+1)
 		restart(this, "kill", first)
-		w.awaitFormats(wire.Newest, first)
+		w.awaitFormats(wire.Newest, wire.Newest+1, first)
 		writeAndRead(first)
 
 		restart(next, "kill", first)
 		w.eventually("the upgrade to be finished", func() error { return w.do(last, "HS.ADMIN", "FINISH-UPGRADE").Err() })
-		w.awaitFormats(wire.Newest + 1)
+		w.awaitFormats(wire.Newest+1, wire.Newest+1)
 		writeAndRead(last)
 
 		// Logs and checkpoints now hold both formats.
@@ -154,7 +154,7 @@ func TestTheNextReleaseRollsOut(t *testing.T) {
 
 // awaitFormats waits until every node writes in a format, and knows that the next
 // release runs on all of its region's nodes but some.
-func (w world) awaitFormats(inUse wire.Version, behind ...string) {
+func (w world) awaitFormats(inUse, next wire.Version, behind ...string) {
 	w.Helper()
 	w.awaitReady()
 	for _, at := range w.cluster.Nodes {
@@ -163,7 +163,7 @@ func (w world) awaitFormats(inUse wire.Version, behind ...string) {
 			if s.Format > inUse {
 				w.Fatalf("%s writes format %d, which %v cannot read", at.Name, s.Format, behind)
 			}
-			misjudged := func(n directory.NodeStatus) bool { return (n.Reads == wire.Newest) != slices.Contains(behind, n.Name) }
+			misjudged := func(n directory.NodeStatus) bool { return (n.Reads < next) != slices.Contains(behind, n.Name) }
 			if s.Format < inUse || slices.ContainsFunc(s.Nodes, misjudged) {
 				return fmt.Errorf("%+v", s)
 			}

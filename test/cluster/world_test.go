@@ -47,12 +47,21 @@ var room = make(chan struct{}, max(1, runtime.NumCPU()/4))
 func start(tb testing.TB) world { return startWith(tb, dev.Options{}) }
 
 func startWith(tb testing.TB, o dev.Options) world {
+	takeRoom(tb)
+	return open(tb, devtest.Start(tb, o).ManifestPath())
+}
+
+func takeRoom(tb testing.TB) {
 	if t, ok := tb.(*testing.T); ok {
 		t.Parallel()
 	}
 	room <- struct{}{}
 	tb.Cleanup(func() { <-room })
-	cluster, err := verify.Open(devtest.Start(tb, o).ManifestPath())
+}
+
+// open connects to a running cluster.
+func open(tb testing.TB, manifest string) world {
+	cluster, err := verify.Open(manifest)
 	w := world{tb, cluster, map[string]*redis.Client{}}
 	w.must(err)
 	for _, n := range cluster.Nodes {

@@ -1,0 +1,122 @@
+package cluster
+
+import (
+	"errors"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/homestead-db/homestead/internal/base/topology"
+	"github.com/homestead-db/homestead/internal/base/wire"
+	"github.com/homestead-db/homestead/internal/lab/dev"
+	"github.com/homestead-db/homestead/internal/lab/dev/devtest"
+)
+
+// previousVariable names the previous release's program, which .ci/run builds from the history.
+const previousVariable = "HOMESTEAD_TEST_PREVIOUS"
+
+// The previous release writes the cluster's files and founds it, so those are its own too.
+func TestThePreviousReleaseIsUpgradedAndPutBackWithoutAStop(t *testing.T) {
+	previous := os.Getenv(previousVariable)
+	if previous == "" {
+		t.Skip(previousVariable, "is not set")
+	}
+	this, installed := devtest.Binary(t), filepath.Join(t.TempDir(), "homestead")
+	if err := os.Symlink(previous, installed); err != nil {
+		t.Fatal(err)
+	}
+	takeRoom(t)
+	w := open(t, startPrevious(t, previous, installed))
+	install := func(binary string) { w.must(errors.Join(os.Remove(installed), os.Symlink(binary, installed))) }
+	stop := func(name string) {
+		w.must(syscall.Kill(w.process(name).PID, syscall.SIGTERM))
+		w.awaitExit(name)
+	}
+	first, keys, writes := w.cluster.Nodes[0], newKeys(euWest), 0
+	var names []string // by turns from each region
+	for i := range topology.CellSize {
+		for _, region := range w.cluster.Regions {
+			names = append(names, w.cluster.NodesOf(region)[i].Name)
+		}
+	}
+	rollOut := func(binary string, atOnce int) {
+		install(binary)
+		for some := range slices.Chunk(names, atOnce) {
+			for _, name := range some {
+				stop(name)
+				w.fault("start", name)
+			}
+			w.awaitReady()
+			w.incrementAll(some[0], keys...)
+			writes++
+		}
+	}
+	operate := func(verb string) string {
+		output, _ := exec.CommandContext(t.Context(), this, verb, "--addr", first.Addr).CombinedOutput()
+		return string(output)
+	}
+	expectOutput := func(verb, want string) {
+		w.eventually(verb+" to print "+want, func() error {
+			if output := operate(verb); !strings.Contains(output, want) {
+				return errors.New(output)
+			}
+			return nil
+		})
+	}
+
+	w.underLoad(func() {
+		rollOut(this, 1)
+		w.awaitFormats(wire.Oldest, wire.Newest)
+		expectOutput("status", "homestead finish-upgrade --addr")
+		rollOut(previous, len(w.cluster.Regions))
+		rollOut(this, len(w.cluster.Regions))
+		expectOutput("finish-upgrade", "The upgrade is finished")
+		w.awaitFormats(wire.Newest, wire.Newest)
+		if output := operate("status"); strings.Contains(output, "finish-upgrade") {
+			t.Error("status still asks for the order:\n", output)
+		}
+		w.eventually("the folder to name its format", func() error {
+			if identity, err := os.ReadFile(filepath.Join(first.Dir, "identity")); !strings.Contains(string(identity), "format 6") {
+				return errors.Join(err, errors.New(string(identity)))
+			}
+			return nil
+		})
+		stop(first.Name)
+		install(previous)
+		_ = w.cluster.Fault("start", first.Name) // which may see it exit
+		w.awaitLog(first.Name, "which this release cannot read")
+		install(this)
+		w.fault("kill", first.Name)
+		w.fault("start", first.Name)
+	})
+	w.expectEverywhere(writes, keys...)
+}
+
+// startPrevious has the previous release's `dev` run a cluster on a program, and returns its manifest's path.
+func startPrevious(t *testing.T, previous, program string) string {
+	devtest.TakeTurn(t)
+	dir := t.TempDir()
+	supervisor := exec.Command(previous, "dev", "--dir", dir, "--port", "0", "--shards", "3", "--binary", program)
+	supervisor.Stderr = t.Output()
+	if err := supervisor.Start(); err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() {
+		if err := errors.Join(supervisor.Process.Signal(syscall.SIGTERM), supervisor.Wait()); err != nil {
+			t.Error("stop the cluster:", err)
+		}
+	})
+	manifest := filepath.Join(dir, dev.ManifestName)
+	for deadline := time.Now().Add(patience); ; time.Sleep(10 * time.Millisecond) {
+		if _, err := os.Stat(manifest); err == nil {
+			return manifest
+		} else if time.Now().After(deadline) {
+			t.Fatal("the previous release did not start:", err)
+		}
+	}
+}
