@@ -19,8 +19,8 @@ import (
 const (
 	// graceTime is how long a lookup may hold up a caller that could use an earlier answer.
 	graceTime = 100 * time.Millisecond
-	// lookupTimeout has room for several silent name servers, which get 5 s each by default.
-	lookupTimeout = 30 * time.Second
+	// lookupTimeout has room for a silent name server, which gets 5 s for each suffix of the search path.
+	lookupTimeout = time.Minute
 
 	// The pause between two lookups of a name grows by a quarter each time. So a peer that
 	// returns at another address is found within about a quarter of the time that it was away.
