@@ -1,6 +1,7 @@
 package command
 
 import (
+	"cmp"
 	"fmt"
 	"testing"
 )
@@ -43,4 +44,31 @@ func TestXREADIsRememberedInBothProtocols(t *testing.T) {
 	h.expect(p, "*2 *1 *2 $4 {p}s *1 *2 $3 1-0 *2 $1 f $1 v *-1")
 	p.RESP3 = true
 	h.expect(p, "*2 %1 $4 {p}s *1 *2 $3 1-0 *2 $1 f $1 v _")
+}
+
+func TestAStreamSurvivesConversion(t *testing.T) {
+	h := newHome(t)
+	h.check("xgroup create {p}s g 0 mkstream", "+OK")
+	h.check("xgroup create {p}s idle $", "+OK")
+	for i := 1; i <= 300; i++ {
+		h.check(fmt.Sprintf("xadd {p}s %d f %d", i, i), "$…")
+		h.check(fmt.Sprintf("xreadgroup group g c%d streams {p}s >", i%3), "*1 …")
+	}
+	h.expect(program(Atomic, "xdel {p}s 7; xack {p}s g 8"), "*2 :1 :1")
+
+	r := &h.runner
+	h.env.Seed++
+	h.pending.Begin(&h.tx, h.slot)
+	r.begin(&h.tx, h.env, nil, false)
+	r.open([]byte("{p}copy")).fillStream(r.open([]byte("{p}s")).streamValue())
+	r.closeObjects()
+	r.end()
+	effects := h.pending.Commit(&h.tx, h.env.Seed, nil)
+	if err := cmp.Or(h.tx.End(), h.shard.Apply(effects)); err != nil {
+		t.Fatal(err)
+	}
+	want := h.do("xinfo stream {p}s full count 0")
+	if got := h.do("xinfo stream {p}copy full count 0"); got.IsError() || string(got.Bytes) != string(want.Bytes) {
+		t.Errorf("got %v, want %v", got, want)
+	}
 }
