@@ -8,6 +8,7 @@ package rdb
 import (
 	"bytes"
 	"cmp"
+	"fmt"
 	"slices"
 )
 
@@ -98,6 +99,16 @@ type ID struct{ Millis, Sequence uint64 }
 func (id ID) Compare(other ID) int {
 	return cmp.Or(cmp.Compare(id.Millis, other.Millis), cmp.Compare(id.Sequence, other.Sequence))
 }
+
+// Next returns the least id that is greater.
+func (id ID) Next() ID {
+	if id.Sequence++; id.Sequence == 0 {
+		id.Millis++
+	}
+	return id
+}
+
+func (id ID) String() string { return fmt.Sprintf("%d-%d", id.Millis, id.Sequence) }
 
 // A StreamValue is a stream, with its consumer groups.
 type StreamValue struct {

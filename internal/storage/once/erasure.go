@@ -1,0 +1,48 @@
+package once
+
+import (
+	"encoding/binary"
+	"time"
+)
+
+// Outcomes cannot be listed by partition, so erasing one deletes none of them. It stores a marker instead: an outcome
+// with an empty id, whose deadline is after theirs. The partition's later outcomes are given deadlines after the marker's.
+
+// markerLead is far more than the dates of a partition's successive homes differ by.
+const markerLead = time.Hour
+
+// Marker returns the one that erases a partition's outcomes so far, given the deadline of its last marker, or zero.
+func Marker(erasedUpTo, nowMillis int64) Outcome {
+	return Outcome{Deadline: Deadline(erasedUpTo, nowMillis+markerLead.Milliseconds()), RESP2: []byte{0}}
+}
+
+// Deadline returns that of a new outcome, given the deadline of its partition's marker, or zero.
+func Deadline(erasedUpTo, nowMillis int64) int64 {
+	return max(nowMillis+Retention.Milliseconds(), erasedUpTo+millisPerMinute)
+}
+
+// ErasedReply is what a repeat of an erased outcome's id gets.
+const ErasedReply = "-ERASED the write with this ONCE id has run, and its reply was erased\r\n"
+
+// Redacted returns a stored outcome without its replies, and without the digest of its commands.
+func Redacted(stored []byte) []byte {
+	o, _ := Parse(stored)
+	return (&Outcome{Deadline: o.Deadline, RESP2: []byte(ErasedReply)}).Append(nil)
+}
+
+// Erased reports whether an outcome has been redacted, or is due to be by its partition's marker.
+func (o *Outcome) Erased(erasedUpTo int64) bool {
+	return o.Deadline <= erasedUpTo || o.Digest == 0 && string(o.RESP2) == ErasedReply
+}
+
+// markerOf returns the part of an outcome's key that is its marker's: the partition's name, after its length.
+func markerOf(key []byte) []byte {
+	length, size := binary.Uvarint(key)
+	if size <= 0 || length > uint64(len(key)-size) {
+		return nil
+	}
+	return key[:size+int(length)]
+}
+
+// IsMarker reports whether an outcome's key is a marker's.
+func IsMarker(key []byte) bool { return len(key) > 0 && len(markerOf(key)) == len(key) }

@@ -1,0 +1,206 @@
+// Package load moves keys in and out of a running server over the Redis protocol, in pipelines that outlive
+// the death of a node. The server is a Homestead cluster, or for reading also a Valkey or a Redis.
+package load
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/redis/go-redis/v9"
+)
+
+const (
+	// patience is how long commands are sent again while none of them gets through.
+	patience = 2 * time.Minute
+	// The pause before that doubles from one of these to the other.
+	leastPause, longestPause = 20 * time.Millisecond, time.Second
+	// Workers pipelines at once keep a cluster busy across its round trips.
+	Workers = 32
+)
+
+// A Server is a connection pool to one. It is safe for concurrent use.
+type Server struct {
+	// Options are those of the address that was given.
+	Options redis.Options
+	// Info is what INFO gave there.
+	Info map[string]string
+
+	seed    *redis.Client
+	cluster *redis.ClusterClient // nil for a standalone server
+	// nodes are the seed, and a Homestead's other nodes. Any of them answers for all keys.
+	nodes []*redis.Client
+	turn  atomic.Uint32
+}
+
+// Dial connects to a server, and to its peers if it is part of a cluster.
+func Dial(ctx context.Context, o redis.Options) (*Server, error) {
+	// Homestead slows a client of this name down, where it would refuse another.
+	o.ClientName, o.Protocol, o.MaxRetries, o.DialerRetries = "patient", 2, -1, 1
+	o.ReadTimeout, o.WriteTimeout, o.PoolSize, o.ContextTimeoutEnabled = time.Minute, time.Minute, 2*Workers, true
+	s := &Server{Options: o, Info: map[string]string{}, seed: redis.NewClient(&o)}
+	s.nodes = []*redis.Client{s.seed}
+	for _, section := range []string{"server", "cluster"} {
+		text, err := s.seed.Info(ctx, section).Result()
+		if err != nil {
+			return nil, errors.Join(fmt.Errorf("%s: %w", o.Addr, err), s.Close())
+		}
+		for line := range strings.Lines(text) {
+			name, value, _ := strings.Cut(strings.TrimSpace(line), ":")
+			s.Info[name] = value
+		}
+	}
+	if s.Info["cluster_enabled"] == "1" {
+		s.cluster = redis.NewClusterClient(&redis.ClusterOptions{
+			Addrs: []string{o.Addr}, Username: o.Username, Password: o.Password, TLSConfig: o.TLSConfig, ClientName: o.ClientName,
+			Protocol: o.Protocol, MaxRetries: -1, DialerRetries: 1, ReadTimeout: o.ReadTimeout, WriteTimeout: o.WriteTimeout,
+			PoolSize: o.PoolSize, ContextTimeoutEnabled: true, DisableRoutingPolicies: true,
+		})
+	}
+	if s.IsHomestead() {
+		s.findNodes(ctx)
+	}
+	return s, nil
+}
+
+func (s *Server) findNodes(ctx context.Context) {
+	layout := redis.NewClusterSlotsCmd(ctx, "HS.LAYOUT")
+	_ = s.seed.Process(ctx, layout) // the seed alone will do
+	for _, slots := range layout.Val() {
+		for _, node := range slots.Nodes {
+			if o := s.Options; !slices.ContainsFunc(s.nodes, func(known *redis.Client) bool { return known.Options().Addr == node.Addr }) {
+				o.Addr = node.Addr
+				s.nodes = append(s.nodes, redis.NewClient(&o))
+			}
+		}
+	}
+}
+
+// IsHomestead reports whether the server is one.
+func (s *Server) IsHomestead() bool { return s.Info["server_name"] == "homestead" }
+
+// Close closes the connections.
+func (s *Server) Close() (err error) {
+	if s.cluster != nil {
+		err = s.cluster.Close()
+	}
+	for _, node := range s.nodes {
+		err = errors.Join(err, node.Close())
+	}
+	return err
+}
+
+// Primaries returns a client for each node that serves some keys.
+func (s *Server) Primaries(ctx context.Context) (all []*redis.Client, err error) {
+	if s.cluster == nil {
+		return []*redis.Client{s.seed}, nil
+	}
+	found := make(chan *redis.Client)
+	go func() {
+		defer close(found)
+		err = s.cluster.ForEachMaster(ctx, func(_ context.Context, node *redis.Client) error {
+			found <- node
+			return nil
+		})
+	}()
+	for node := range found {
+		all = append(all, node)
+	}
+	slices.SortFunc(all, func(a, b *redis.Client) int { return strings.Compare(a.Options().Addr, b.Options().Addr) })
+	return all, err
+}
+
+// A Command is the words of one. The second is a key.
+type Command = []any
+
+// Run sends commands in a pipeline, and each again until it has an answer, which may be an error. So any of them may
+// run twice, and in any order.
+func (s *Server) Run(ctx context.Context, commands []Command) ([]*redis.Cmd, error) {
+	replies, open := make([]*redis.Cmd, len(commands)), make([]int, len(commands))
+	for i := range open {
+		open[i] = i
+	}
+	var b backoff
+	for len(open) > 0 {
+		pipe := s.seed.Pipeline()
+		if s.cluster != nil {
+			pipe = s.cluster.Pipeline()
+		}
+		for _, i := range open {
+			replies[i] = redis.NewCmd(ctx, commands[i]...)
+			replies[i].SetFirstKeyPos(1)
+			_ = pipe.Process(ctx, replies[i]) // which only queues it
+		}
+		_, _ = pipe.Exec(ctx) // each reply has its own error
+		sent := len(open)
+		if open = slices.DeleteFunc(open, func(i int) bool { return !passing(replies[i].Err()) }); len(open) == 0 {
+			break
+		} else if len(open) < sent {
+			b = backoff{}
+		}
+		if s.cluster != nil {
+			s.cluster.ReloadState(ctx)
+		}
+		if err := b.wait(ctx, replies[open[0]].Err()); err != nil {
+			return nil, err
+		}
+	}
+	return replies, nil
+}
+
+// Retry calls attempt until it succeeds, or fails in a way that will not pass.
+func Retry(ctx context.Context, attempt func() error) error {
+	for b := new(backoff); ; {
+		err := attempt()
+		if !passing(err) {
+			return err
+		}
+		if err := b.wait(ctx, err); err != nil {
+			return err
+		}
+	}
+}
+
+// passing reports an error that is no answer, but a failure of the moment.
+func passing(err error) bool {
+	var reply redis.Error
+	if !errors.As(err, &reply) {
+		return err != nil
+	}
+	return slices.ContainsFunc(
+		[]string{"TRYAGAIN", "UNKNOWN ", "LOADING", "MOVED ", "ASK ", "CLUSTERDOWN", "MASTERDOWN", "BUSY ", "ERR max number of clients"},
+		func(code string) bool { return strings.HasPrefix(reply.Error(), code) })
+}
+
+type backoff struct {
+	since time.Time
+	pause time.Duration
+}
+
+func (b *backoff) wait(ctx context.Context, cause error) error {
+	if b.since.IsZero() {
+		b.since = time.Now()
+	} else if time.Since(b.since) > patience {
+		return fmt.Errorf("no answer for %s: %w", patience, cause)
+	}
+	b.pause = min(max(2*b.pause, leastPause), longestPause)
+	select {
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	case <-time.After(b.pause):
+		return nil
+	}
+}
+
+// Atomically returns the HS.DO that runs commands in the partition of a key, with options.
+func Atomically(key []byte, options []any, commands ...Command) Command {
+	whole := append(append(Command{"HS.DO", key}, options...), "RUN")
+	for _, c := range commands {
+		whole = append(append(whole, len(c)), c...)
+	}
+	return whole
+}
