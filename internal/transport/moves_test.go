@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 
@@ -78,12 +79,22 @@ func TestAPeerThatMissedAMovePrefersTheNewHost(t *testing.T) {
 
 // A backup has the addresses of the cluster that it was made of.
 func TestARestoredNodeIsRefusedAtTheAddressesInItsBackup(t *testing.T) {
-	n := &testNetwork{t: t}
-	key := func(value string) func(*Options) {
-		return func(o *Options) { o.Kinship = Setting{"the key", value} }
+	for setting, of := range map[string]func(cluster uint64) func(*Options){
+		"the founding": func(cluster uint64) func(*Options) {
+			return func(o *Options) { o.Founding = func() uint64 { return cluster } }
+		},
+		"the key": func(cluster uint64) func(*Options) {
+			return func(o *Options) { o.Kinship = Setting{"the key", fmt.Sprint(cluster)} }
+		},
+	} {
+		t.Run(setting, func(t *testing.T) { expectKeptApart(t, setting, of(1), of(2)) })
 	}
-	original := n.claim(2, 20, key("old"))
-	restored := n.claim(1, 10, key("new"))
+}
+
+func expectKeptApart(t *testing.T, setting string, ofOriginal, ofRestored func(*Options)) {
+	n := &testNetwork{t: t}
+	original := n.claim(2, 20, ofOriginal)
+	restored := n.claim(1, 10, ofRestored)
 	dial := func() error {
 		raw, err := restored.connect(original.address())
 		if err != nil {
@@ -93,7 +104,7 @@ func TestARestoredNodeIsRefusedAtTheAddressesInItsBackup(t *testing.T) {
 	}
 
 	// Lookup has the address, as it does that of a node which only the backup's records list.
-	if err := dial(); err == nil || !strings.Contains(err.Error(), "disagree on the key") {
+	if err := dial(); err == nil || !strings.Contains(err.Error(), "disagree on "+setting) {
 		t.Errorf("at an address that is not listed, the handshake ended with %v", err)
 	}
 	if holder := original.registry.holder(1); holder.Instance != 0 {
@@ -104,7 +115,7 @@ func TestARestoredNodeIsRefusedAtTheAddressesInItsBackup(t *testing.T) {
 	}
 
 	filed := func(o *Options) { o.Filed = map[topology.NodeID]string{2: original.address()} }
-	restored = n.claim(3, 30, key("new"), filed) // as while a key is being replaced
+	restored = n.claim(3, 30, ofRestored, filed) // as while a key is being replaced
 	if err := dial(); err != nil {
 		t.Errorf("at the listed address, the handshake ended with %v", err)
 	}

@@ -3,7 +3,8 @@ package directory
 import "slices"
 
 // While addresses are being changed, a node may be where the records say, and not where this process's file does.
-// But the records may have come from a backup, and lead to the cluster that it was made of. So a process goes
+// But the records may have come from a backup, and lead to the cluster that it was made of. A restore has a new
+// founding, which that cluster refuses. A copy that was put back by hand has not. So a process goes
 // only to addresses that its machine has been given, until it has seen records with no others.
 
 func (d *Directory) given(address string) bool {

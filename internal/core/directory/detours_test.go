@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/homestead-db/homestead/internal/base/topology"
-	"github.com/homestead-db/homestead/internal/lab/knownbug"
+	"github.com/homestead-db/homestead/internal/base/wire"
 )
 
 func TestOnlyAMachineThatWasGivenAnAddressDialsIt(t *testing.T) {
@@ -32,20 +32,16 @@ func TestOnlyAMachineThatWasGivenAnAddressDialsIt(t *testing.T) {
 	}
 }
 
-// Only the token key then keeps it out of the real cluster.
-func TestAGatewayDialsNoAddressOfABackupsThatItHearsOfLate(t *testing.T) {
+func TestANodeOfABackupMustBeListed(t *testing.T) {
 	c := newCrowd(t, 3)
-	gateway := c.start(topology.Node{ID: 7, Name: "gateway"}, true)
-	c.run(3 * time.Second)
-	restored := *gateway.local()
-	restored.Version, restored.Nodes = 1, slices.Clone(restored.Nodes)
-	restored.Nodes[1].PeerAddr = "original:1"
-	if gateway.adopt(&restored); gateway.Announced(2) != "original:1" {
-		t.Fatal("it has not taken the record")
+	for i := range c.cluster.Nodes {
+		c.cluster.Nodes[i].PeerAddr = "spare:1"
 	}
-	knownbug.Expect(t, "restored-copy-joins-its-original", func(t testing.TB) {
-		if gateway.MayDial("original:1") {
-			t.Error("it may dial the original")
-		}
-	})
+	record := *foundingRecord(c.cluster, 0)
+	record.Nodes = append(record.Nodes, Node{Node: topology.Node{ID: 8, Name: "added"}, Active: true}, Node{Node: topology.Node{ID: 9, Name: "drained"}})
+	record.Nodes[1].Active = false // but it still has replicas
+	c.cluster.Nodes[1].PeerAddr = ""
+	if names, err := Unlisted(pack(wire.Newest, &record), c.cluster); err != nil || !slices.Equal(names, []string{"2", "added"}) {
+		t.Errorf("it misses %q: %v", names, err)
+	}
 }
