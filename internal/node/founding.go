@@ -92,6 +92,12 @@ func (n *node) foundingStorage() founding.Storage {
 	}}
 }
 
+// Founding implements server.Backend.
+func (b backend) Founding() founding.ID { return b.host.Founding().ID() }
+
+// Founding implements server.Backend.
+func (unopened) Founding() founding.ID { return 0 }
+
 // reportFounding adds the process's founding to its status, and reports whether it has one.
 func (n *node) reportFounding(s *status.Node) bool {
 	id := n.host.Founding().ID()

@@ -121,6 +121,7 @@ func TestCopiesThatArePutBackByHandWaitForAnOrder(t *testing.T) {
 	w := start(t)
 	keys := append(newKeys(usWest), newKeys(euWest)...)
 	w.incrementAll(usWest, keys...)
+	token := w.tokenOf(newKey(usWest))
 	backup := w.backUpFolders()
 	for _, n := range w.cluster.Nodes {
 		w.must(errors.Join(os.Rename(n.Dir, n.Dir+".original"), os.Rename(filepath.Join(backup, n.Name), n.Dir)))
@@ -130,6 +131,9 @@ func TestCopiesThatArePutBackByHandWaitForAnOrder(t *testing.T) {
 	w.expectRefusals(keys)
 	w.declareFoldersLost()
 	w.expectEverywhere(1, keys...)
+	for _, key := range keys { // most of which are in shards that it does not name
+		w.expectBadToken(token, key)
+	}
 }
 
 // One region's data is wrong, and passes every checksum, as when an old table has been copied over one of its name and size.

@@ -10,7 +10,7 @@ import (
 
 // TokenAhead is the error for a session that has seen entries which no region has. That
 // takes a restored backup, or a loss of data that no promise covers.
-const TokenAhead = "BADTOKEN the session token is ahead of the cluster's data: what it saw has been lost, or rolled back"
+const TokenAhead = "BADTOKEN the session token is ahead of the cluster's data: what it saw may have been lost, or rolled back"
 
 // AheadOfData returns the result that appends TokenAhead to a reply.
 func AheadOfData(reply []byte) Result { return Result{Reply: resp.AppendError(reply, TokenAhead)} }

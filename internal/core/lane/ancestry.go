@@ -44,6 +44,8 @@ func (m *TenureIDs) Code(c *wire.Codec, of *Vector) {
 type Cursor struct {
 	Positions Vector
 	Marks     TenureIDs
+	// Begun is set only for a session with a token. It is when that began: see rollback.go.
+	Begun Date
 }
 
 // Merge takes the other's entries where they are further on.
@@ -59,11 +61,15 @@ func (s *Cursor) Merge(other Cursor) {
 func (s *Cursor) Code(c *wire.Codec) {
 	s.Positions.Code(c)
 	s.Marks.Code(c, &s.Positions)
+	if c.Since(6) {
+		wire.Int(c, &s.Begun)
+	}
 }
 
 // An Ancestry lists the tenures that a replica has applied. It is immutable.
 type Ancestry struct {
-	lanes [topology.MaxRegions][]opening
+	lanes    [topology.MaxRegions][]opening
+	rollback Date
 }
 
 type opening struct {
@@ -71,9 +77,9 @@ type opening struct {
 	mark     TenureID
 }
 
-// Ancestry returns one that stays true until the next opening is applied.
+// Ancestry returns one that stays true until the next opening or Rollback is applied.
 func (s *State) Ancestry() *Ancestry {
-	a := new(Ancestry)
+	a := &Ancestry{rollback: s.rollback}
 	for id := range s.Logs {
 		log := &s.Logs[id]
 		for _, start := range log.startsUpTo(log.Applied) {
@@ -112,7 +118,7 @@ func (a *Ancestry) Marks(positions *Vector, session *Cursor) (marks TenureIDs, l
 			marks[id] = a.Mark(ID(id), position)
 		}
 	}
-	return marks, lost
+	return marks, lost || session.Begun != 0 && session.Begun < a.rollback
 }
 
 // refutes reports whether a lane that is known up to some position can never have an entry that was seen.

@@ -156,6 +156,8 @@ func (c *testCell) Members() (present, silent []Member) { return c.members, nil 
 
 func (*testCell) Endorsed() bool             { return true }
 func (*testCell) Keepers() []topology.NodeID { return nil }
+func (*testCell) Format() wire.Version       { return wire.Newest }
+func (*testCell) Date() (Date, bool)         { return 1, true }
 func (*testCell) Endorse()                   {}
 
 func (c *testCell) Renew(topology.NodeID, bool) {}

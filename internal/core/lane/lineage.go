@@ -47,6 +47,8 @@ type Lineages struct {
 	From, To Lineage
 	// Resumed says that the sender's has yet to be endorsed: see endorsement.go.
 	Resumed bool
+	// Rollback is the date of the last that the sender knows of: see rollback.go.
+	Rollback Date
 }
 
 // Code implements wire.Value.
@@ -54,11 +56,14 @@ func (l *Lineages) Code(c *wire.Codec) {
 	l.From.Code(c)
 	l.To.Code(c)
 	c.Bool(&l.Resumed)
+	if c.Since(6) {
+		wire.Int(c, &l.Rollback)
+	}
 }
 
 // LineagesFor returns what a message to a region must come with.
 func (e *Replicator) LineagesFor(to topology.Region) Lineages {
-	return Lineages{e.lineage(), e.state.lineages[to], e.resumed()}
+	return Lineages{e.lineage(), e.state.lineages[to], e.resumed(), max(e.rollback, e.state.rollback)}
 }
 
 func (e *Replicator) lineage() Lineage {
@@ -80,6 +85,7 @@ func (e *Replicator) Admits(from topology.Region, l Lineages, message wire.Value
 	if e.orders.regions.Has(from) {
 		return false // so it cannot recover, and confirm writes, before this cell has
 	}
+	e.hearRollback(l.Rollback)
 	known := e.state.lineages[from]
 	if l.From.covers(known) {
 		e.declared = max(e.declared, l.To.Declared)

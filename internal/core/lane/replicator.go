@@ -17,6 +17,9 @@ type Env interface {
 	Next(period time.Duration) time.Duration
 	Random() uint64
 	Shard() topology.Shard
+	// Format returns the version that the cluster writes in, and Date the latest that it can be, if the node can tell.
+	Format() wire.Version
+	Date() (latest Date, known bool)
 	// Leads reports whether the replica provably still leads its cell.
 	Leads() bool
 	// Delay returns how long records are waiting to be applied.
@@ -103,6 +106,8 @@ type Replicator struct {
 	endorsers   topology.RegionSet
 	superseded  bool       // it has proposed the record that says so
 	declared    Generation // the cell's own Lineage.Declared, as other cells have it
+	// These are the latest that it has heard of, and has proposed: see rollback.go.
+	rollback, proposedRollback Date
 
 	takeovers Takeovers
 }

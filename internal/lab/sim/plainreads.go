@@ -10,7 +10,7 @@ import (
 // readPlainly answers a call as a server would a pipeline of its commands, if each can be a plain read.
 // One batch sees a partition at one moment, so that is as good as the call.
 func (l *life) readPlainly(c *call.Call) (answered bool) {
-	if c.Kind != call.Read || c.After != (lane.Vector{}) {
+	if c.Kind != call.Read || c.Session != (lane.Cursor{}) {
 		return false
 	}
 	lookups := call.Lookups{Stream: c.Stream}

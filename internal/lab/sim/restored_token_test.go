@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/homestead-db/homestead/internal/base/topology"
+	"github.com/homestead-db/homestead/internal/core/call"
 	"github.com/homestead-db/homestead/internal/core/lane"
 	"github.com/homestead-db/homestead/internal/lab/history"
 )
@@ -65,6 +66,61 @@ func TestATokenForLostWritesIsRefusedOnceItsUserHasMoved(t *testing.T) {
 		w.expectTokens(user, kept.token, lost.token, []lane.Cursor{{Positions: lost.token[0].Positions}})
 	}); err != nil {
 		t.Fatal(err)
+	}
+}
+
+// datedToken returns that of a session which has begun just now, and has forgotten the shard.
+func (w *world) datedToken() []lane.Cursor {
+	return []lane.Cursor{{Begun: lane.Date((firstDate + w.now + wallError).Milliseconds())}}
+}
+
+func TestAnOrderThatGivesUpDataEndsEveryOlderSession(t *testing.T) {
+	t.Parallel()
+	for name, lose := range map[string]func(w *world){
+		"two regions' folders": func(w *world) {
+			w.wipe(slices.Concat(w.nodesIn(usWest), w.nodesIn(usEast))...)()
+			w.run(8 * second)
+			w.insist(usWest, call.DeclareLost, usWest)
+			w.insist(usEast, call.DeclareLost, usEast)
+		},
+		"all the data": func(w *world) {
+			kept := w.nodes()[0].folder.founding
+			restart := w.wipe(w.nodes()...)
+			w.nodes()[0].folder.founding = kept
+			restart()
+			w.run(8 * second)
+			w.insist(usWest, call.StartEmpty, 0)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			playUnwatched(t, referenceLayout(), func(w *world) {
+				user, older := w.homed(usWest, "user"), w.datedToken()
+				w.unattended = true
+				w.pin(user, usWest) // as the lanes that lose nothing serve until they hear of the order
+				w.wipe(w.nodesIn(usWest)...)() // which gives up nothing
+				w.run(second)
+				w.await(recoveryTime, w.unsettled)
+				w.expectTokens(user, older)
+
+				w.receipts, w.history.Ops = nil, nil
+				lose(w)
+				for range 100 { // from the first answer on
+					for region := range topology.Region(w.regions) {
+						r := w.send(w.gateway(region), &request{Op: history.Op{Kind: history.Read, Level: history.Session, Partition: user}, token: slices.Clone(older)})
+						w.after(2*second, func() { w.expect(r.Outcome != history.OK, "an older session was answered: %+v", r.Op) })
+					}
+					w.run(30 * millisecond)
+				}
+				w.await(recoveryTime, w.unsettled)
+				later := w.datedToken()
+				w.expectTokens(user, later, older)
+				all(w.reboot(w.nodes()...), w.wipe(w.nodesIn(euNorth)...))()
+				w.run(second)
+				w.await(recoveryTime, w.unsettled)
+				w.expectTokens(user, later, older)
+			})
+		})
 	}
 }
 

@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"errors"
 	"strconv"
 	"strings"
 
@@ -9,6 +10,7 @@ import (
 	"github.com/homestead-db/homestead/internal/core/call"
 	"github.com/homestead-db/homestead/internal/redis/command"
 	"github.com/homestead-db/homestead/internal/redis/resp"
+	"github.com/homestead-db/homestead/internal/redis/session"
 )
 
 // hsDo runs HS.DO key [SESSION token] [ONCE id] [READ level] [NOWRITE] RUN n word...
@@ -40,7 +42,9 @@ func (c *conn) hsDo(args [][]byte) error {
 	if options.noWrite && k.Kind == call.Write {
 		return refusal("ERR NOWRITE forbids commands that write, and ONCE")
 	}
-	if err := c.server.tokens.Open(&w.session, options.token, c.server.options.Cluster.ShardOf(k.Slot)); err != nil {
+	if err := c.server.tokens.Open(&w.session, options.token, c.server.options.Cluster.ShardOf(k.Slot)); errors.Is(err, session.ErrUnfounded) {
+		return refusal(tryAgain + err.Error())
+	} else if err != nil {
 		return refusal("BADTOKEN " + err.Error())
 	}
 	if k.After, k.Session = w.session.After, w.session.Cursor(); k.Kind == call.Read && w.session.Strong {

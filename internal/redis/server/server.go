@@ -27,6 +27,7 @@ import (
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/base/wire"
 	"github.com/homestead-db/homestead/internal/core/call"
+	"github.com/homestead-db/homestead/internal/core/founding"
 	"github.com/homestead-db/homestead/internal/redis/script"
 	"github.com/homestead-db/homestead/internal/redis/session"
 	"github.com/homestead-db/homestead/internal/sys/fiber"
@@ -41,6 +42,8 @@ type Backend interface {
 	Flush()
 	// Time returns the date by which keys expire.
 	Time() time.Time
+	// Founding returns the cluster's, from which the key of its tokens is derived. It is zero until the process has heard of one.
+	Founding() founding.ID
 	// Layout describes this region's shards, in the order of their slots. It may block.
 	Layout() []ShardLayout
 	// Holds reports whether this process has any replica, or is about to.
@@ -157,7 +160,7 @@ func newServer(o Options, l limits) (*Server, error) {
 	if o.Closed != "" {
 		l.connections = 0
 	}
-	tokens, err := session.NewIssuer(o.TokenKey, o.Cluster.ID)
+	tokens, err := session.NewIssuer(session.Cluster{ID: o.Cluster.ID, Key: o.TokenKey, Founding: o.Backend.Founding, Time: o.Backend.Time})
 	if err != nil {
 		return nil, err
 	}

@@ -2,6 +2,7 @@ package session
 
 import (
 	"encoding/binary"
+	"math"
 	"math/bits"
 	"time"
 
@@ -34,6 +35,34 @@ const (
 	// has expired.
 	partialFlag = 1 << 15
 )
+
+// A token's date has the form of a first entry, for a shard that cannot exist, so that v0.6.0 accepts the token. It is in
+// place of the process, and the ticks are all ones. That release may move, change or drop it, and then it counts as unknown.
+const (
+	dateShard      = overflowShard + 1
+	dateEntryBytes = positionsAt
+	// unknownDate is before any order that gave up data.
+	unknownDate lane.Date = 1
+)
+
+func appendDate(b []byte, date lane.Date) []byte {
+	if date == unknownDate {
+		return b
+	}
+	var millis [8]byte
+	binary.LittleEndian.PutUint64(millis[:], uint64(date))
+	return appendEntry(b, dateShard, false, stamp{processID(millis[:]), math.MaxUint32}, &lane.Cursor{})
+}
+
+func cutDate(entries []byte) (date lane.Date, rest []byte) {
+	e := entry(entries)
+	if len(e) < dateEntryBytes || e[0] != dateEntryBytes || e.shard() != dateShard || e.stamp().ticks != math.MaxUint32 {
+		return unknownDate, entries
+	}
+	var millis [8]byte
+	copy(millis[:], e[processAt:ticksAt])
+	return lane.Date(binary.LittleEndian.Uint64(millis[:])), entries[dateEntryBytes:]
+}
 
 // A stamp is a moment by which an entry, and every entry after it, had been
 // seen. Only the process that it names can tell how long ago that was.

@@ -5,7 +5,10 @@
 // replica answers the session once it has applied that much. No replica serves
 // data older than the staleness bound, so an entry is needed only for that
 // long. Its age is measured by the process that stamped it, on that process's
-// monotonic clock; clocks of different machines are never compared.
+// monotonic clock; clocks of different machines are never compared for that.
+//
+// A token also has the date on which its session began, so that a shard which has
+// lost data since can refuse it, whether or not it still lists that shard.
 package session
 
 import (
@@ -15,11 +18,13 @@ import (
 	"encoding/base64"
 	"encoding/binary"
 	"errors"
+	"sync/atomic"
 	"time"
 
 	"github.com/dchest/siphash"
 
 	"github.com/homestead-db/homestead/internal/base/topology"
+	"github.com/homestead-db/homestead/internal/core/founding"
 	"github.com/homestead-db/homestead/internal/core/lane"
 )
 
@@ -27,11 +32,11 @@ const (
 	// MaxTokenBytes bounds a token's length. A cookie holds four times as much.
 	MaxTokenBytes = 1024
 
-	// A token is the base64url of: version, entries, MAC of those.
+	// A token is the base64url of: version, date, entries, MAC of those.
 	version         = 1
 	macBytes        = 8
 	maxRawBytes     = MaxTokenBytes / 4 * 3
-	maxEntriesBytes = maxRawBytes - 1 - macBytes
+	maxEntriesBytes = maxRawBytes - 1 - dateEntryBytes - macBytes
 
 	// lifetime is the 2 s staleness bound, with a margin for clocks' rates.
 	lifetime = 3 * time.Second
@@ -44,34 +49,64 @@ var (
 	ErrMalformed = errors.New("the session token is malformed")
 	ErrVersion   = errors.New("the session token is corrupt, or from a newer version")
 	ErrForged    = errors.New("the session token is corrupt, forged or from another cluster")
+	// ErrUnfounded is no verdict on the token.
+	ErrUnfounded = errors.New("the process has yet to hear which founding the cluster is of")
 )
 
 // An Issuer signs and checks one cluster's tokens. It is safe for concurrent
 // use.
 type Issuer struct {
-	key0, key1 uint64
-	process    processID
-	uptime     func() time.Duration
+	cluster Cluster
+	key     atomic.Pointer[key]
+	process processID
+	uptime  func() time.Duration
 }
 
-// NewIssuer returns an issuer whose tokens are good wherever the key and the
-// cluster's ID are the same.
-func NewIssuer(key []byte, clusterID string) (*Issuer, error) {
-	if len(key) == 0 {
+// A Cluster is what an issuer knows of its own. Any goroutine may call the functions.
+type Cluster struct {
+	ID  string
+	Key []byte
+	// Founding returns zero until the process has heard of one.
+	Founding func() founding.ID
+	Time     func() time.Time
+}
+
+type key struct {
+	founding founding.ID
+	k0, k1   uint64
+}
+
+// NewIssuer returns an issuer whose tokens are good wherever the key, the cluster's ID and its founding are the same.
+func NewIssuer(cluster Cluster) (*Issuer, error) {
+	if len(cluster.Key) == 0 {
 		return nil, errors.New("session tokens need a key")
 	}
-	derived, err := hkdf.Key(sha256.New, key, []byte(clusterID), "homestead session token", 16)
-	if err != nil {
-		return nil, err
-	}
 	start := time.Now()
-	issuer := &Issuer{
-		key0:   binary.LittleEndian.Uint64(derived),
-		key1:   binary.LittleEndian.Uint64(derived[8:]),
-		uptime: func() time.Duration { return time.Since(start) },
-	}
+	issuer := &Issuer{cluster: cluster, uptime: func() time.Duration { return time.Since(start) }}
 	_, _ = rand.Read(issuer.process[:]) // never fails
-	return issuer, nil
+	return issuer, issuer.derive(0)
+}
+
+// derive leaves out a founding from before format 6, as tokens that were issued then must go on passing.
+func (i *Issuer) derive(of founding.ID) error {
+	purpose := "homestead session token"
+	if of.Format() >= 6 {
+		purpose += " of founding " + of.String()
+	}
+	derived, err := hkdf.Key(sha256.New, i.cluster.Key, []byte(i.cluster.ID), purpose, 16)
+	if err == nil {
+		i.key.Store(&key{of, binary.LittleEndian.Uint64(derived), binary.LittleEndian.Uint64(derived[8:])})
+	}
+	return err
+}
+
+// sign needs the founding to be known, as it is once any call has been answered.
+func (i *Issuer) sign(data []byte) uint64 {
+	if of := i.cluster.Founding(); of != i.key.Load().founding {
+		_ = i.derive(of) // which has worked before, with the same key
+	}
+	k := i.key.Load()
+	return siphash.Hash(k.k0, k.k1, data)
 }
 
 // A Session is an opened token, ready for one call on one shard. The zero value
@@ -84,6 +119,8 @@ type Session struct {
 	// only the home can answer a read.
 	Strong bool
 
+	begun   lane.Date
+	fresh   bool // it had no token, and so has seen nothing
 	shard   topology.Shard
 	entries []byte // within raw
 	raw     []byte
@@ -91,15 +128,25 @@ type Session struct {
 	scratch []byte
 }
 
-// Cursor returns After with its Marks.
-func (s *Session) Cursor() lane.Cursor { return lane.Cursor{Positions: s.After, Marks: s.Marks} }
+// Cursor returns After with its Marks, and when the session began.
+func (s *Session) Cursor() lane.Cursor {
+	seen := lane.Cursor{Positions: s.After, Marks: s.Marks}
+	if !s.fresh {
+		seen.Begun = s.begun
+	}
+	return seen
+}
 
 // Open checks a token and looks the shard up in it. An empty token starts a
 // session. The session refers to the token's memory until it is copied.
 func (i *Issuer) Open(s *Session, token []byte, shard topology.Shard) error {
 	s.After, s.Marks, s.Strong, s.shard, s.entries, s.token = lane.Vector{}, lane.TenureIDs{}, false, shard, nil, nil
-	if len(token) == 0 {
+	if s.fresh = len(token) == 0; s.fresh {
+		s.begun = lane.Date(i.cluster.Time().UnixMilli())
 		return nil
+	}
+	if i.cluster.Founding() == 0 {
+		return ErrUnfounded
 	}
 	if err := i.verify(s, token); err != nil {
 		return err
@@ -135,16 +182,17 @@ func (i *Issuer) verify(s *Session, token []byte) (err error) {
 	if signed[0] != version {
 		return ErrVersion
 	}
-	if siphash.Hash(i.key0, i.key1, signed) != binary.LittleEndian.Uint64(mac) {
+	if i.sign(signed) != binary.LittleEndian.Uint64(mac) {
 		return ErrForged
 	}
-	s.entries = signed[1:]
+	s.begun, s.entries = cutDate(signed[1:])
 	return nil
 }
 
 // CopyFrom makes s an independent copy of other.
 func (s *Session) CopyFrom(other *Session) {
 	s.After, s.Marks, s.Strong, s.shard, s.token = other.After, other.Marks, other.Strong, other.shard, nil
+	s.begun, s.fresh = other.begun, other.fresh
 	s.raw = append(s.raw[:0], other.entries...)
 	s.entries = s.raw
 }
@@ -156,13 +204,13 @@ func (i *Issuer) Issue(s *Session, seen lane.Cursor) []byte {
 	if !advanced && s.token != nil {
 		return s.token
 	}
-	b := append(s.scratch[:0], version)
+	b := appendDate(append(s.scratch[:0], version), s.begun)
 	if advanced {
 		b = i.appendAdvanced(b, s, seen)
 	} else {
 		b = append(b, s.entries...)
 	}
-	b = binary.LittleEndian.AppendUint64(b, siphash.Hash(i.key0, i.key1, b))
+	b = binary.LittleEndian.AppendUint64(b, i.sign(b))
 	s.scratch = encoding.AppendEncode(b, b)
 	return s.scratch[len(b):]
 }

@@ -9,17 +9,24 @@ import (
 	"testing"
 	"time"
 
-	"github.com/dchest/siphash"
-
 	"github.com/homestead-db/homestead/internal/base/topology"
+	"github.com/homestead-db/homestead/internal/core/founding"
 	"github.com/homestead-db/homestead/internal/core/lane"
-	"github.com/homestead-db/homestead/internal/lab/knownbug"
 )
+
+var (
+	firstFounding = founding.NewID(1<<20, 6)
+	today         = time.UnixMilli(1_800_000_000_042)
+)
+
+func clusterOf(key, id string, of founding.ID) Cluster {
+	return Cluster{ID: id, Key: []byte(key), Founding: func() founding.ID { return of }, Time: func() time.Time { return today }}
+}
 
 // newIssuer returns a process that has been up for a while, on the given clock.
 func newIssuer(t testing.TB, clock *time.Duration, headStart time.Duration) *Issuer {
 	t.Helper()
-	issuer, err := NewIssuer([]byte("key"), "cluster")
+	issuer, err := NewIssuer(clusterOf("key", "cluster", firstFounding))
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -70,24 +77,47 @@ func TestEachPositionKeepsItsMark(t *testing.T) {
 		s.CopyFrom(open(t, issuer, token, 3))
 		token = string(issuer.Issue(&s, seen))
 	}
-	want := lane.Cursor{Positions: lane.Vector{6, 0, 9, 3}, Marks: lane.TenureIDs{11, 0, 0, math.MaxUint32}}
+	want := lane.Cursor{Positions: lane.Vector{6, 0, 9, 3}, Marks: lane.TenureIDs{11, 0, 0, math.MaxUint32}, Begun: lane.Date(today.UnixMilli())}
 	if got := open(t, issuer, token, 3).Cursor(); got != want {
 		t.Errorf("got %v, want %v", got, want)
 	}
 }
 
-// A shard's loss goes unnoticed by a token that has dropped its entry.
-func TestATokenRemembersEveryShard(t *testing.T) {
+// That is all that a shard has to go by, once the token has dropped its entry.
+func TestATokenRemembersWhenItsSessionBegan(t *testing.T) {
 	var clock time.Duration
 	issuer := newIssuer(t, &clock, 0)
+	if fresh := open(t, issuer, "", 1).Cursor(); fresh != (lane.Cursor{}) {
+		t.Errorf("a session without a token has seen %+v", fresh)
+	}
 	token := advance(t, issuer, "", 1, lane.Vector{5})
+	issuer.cluster.Time = func() time.Time { return today.Add(time.Hour) }
 	clock += 2 * lifetime
-	s := open(t, issuer, advance(t, issuer, token, 2, lane.Vector{7}), 1)
-	knownbug.Expect(t, "token-outlives-its-writes", func(t testing.TB) {
-		if s.After[0] != 5 {
-			t.Error("the token no longer names what its session saw")
+	for shard := range topology.Shard(100) { // until it overflows
+		var s Session
+		s.CopyFrom(open(t, issuer, token, 2+shard))
+		token = string(issuer.Issue(&s, lane.Cursor{Positions: lane.Vector{7}}))
+	}
+	if got := open(t, issuer, token, 1).Cursor(); got != (lane.Cursor{Begun: lane.Date(today.UnixMilli())}) {
+		t.Errorf("the token says %+v", got)
+	}
+}
+
+// v0.6.0 issued this one, for position 5 of shard 1.
+func TestATokenOfAnEarlierReleasePassesOnlyInAClusterOfThat(t *testing.T) {
+	const token = "AQ8BAJk_nrKWmwAAAAABBTJ0kGDXaXZA"
+	upgraded, _ := NewIssuer(clusterOf("key", "cluster", founding.NewID(1<<20, 5)))
+	for _, token := range []string{token, advance(t, upgraded, token, 2, lane.Vector{7})} {
+		if got := open(t, upgraded, token, 1).Cursor(); got != (lane.Cursor{Positions: lane.Vector{5}, Begun: unknownDate}) {
+			t.Errorf("%q says %+v", token, got)
 		}
-	})
+	}
+	for of, want := range map[founding.ID]error{0: ErrUnfounded, firstFounding: ErrForged} {
+		other, _ := NewIssuer(clusterOf("key", "cluster", of))
+		if err := other.Open(new(Session), []byte(token), 1); !errors.Is(err, want) {
+			t.Errorf("under the founding %v it gave %v", of, err)
+		}
+	}
 }
 
 func TestBadTokens(t *testing.T) {
@@ -106,10 +136,13 @@ func TestBadTokens(t *testing.T) {
 			t.Errorf("%q was accepted", token)
 		}
 	}
-	for _, other := range [][2]string{{"key", "another cluster"}, {"another key", "cluster"}} {
-		foreign, _ := NewIssuer([]byte(other[0]), other[1])
+	for _, other := range []Cluster{
+		clusterOf("key", "another cluster", firstFounding), clusterOf("another key", "cluster", firstFounding),
+		clusterOf("key", "cluster", founding.NewID(2<<20, 6)),
+	} {
+		foreign, _ := NewIssuer(other)
 		if err := foreign.Open(new(Session), []byte(token), 1); !errors.Is(err, ErrForged) {
-			t.Errorf("%q: got %v", other, err)
+			t.Errorf("%q, %q, %v: got %v", other.Key, other.ID, other.Founding(), err)
 		}
 	}
 }
@@ -204,7 +237,7 @@ func FuzzToken(f *testing.F) {
 	f.Add(appendEntry(appendEntry(nil, 1, true, issuer.now(), &lane.Cursor{Positions: lane.Vector{7}}), overflowShard, false, stamp{}, &lane.Cursor{}), uint16(1))
 	f.Fuzz(func(t *testing.T, input []byte, number uint16) {
 		raw := append([]byte{version}, input...)
-		raw = binary.LittleEndian.AppendUint64(raw, siphash.Hash(issuer.key0, issuer.key1, raw))
+		raw = binary.LittleEndian.AppendUint64(raw, issuer.sign(raw))
 		shard, seen := topology.Shard(number%topology.Slots), lane.Vector{1: math.MaxUint64}
 		for _, token := range [][]byte{input, encoding.AppendEncode(nil, raw)} {
 			var s Session
