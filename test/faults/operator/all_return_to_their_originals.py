@@ -1,5 +1,5 @@
 """A stopped cluster moves onto volumes: each folder is copied file by file, and the volume is mounted over it. Writes are confirmed. Then all
-machines reboot, and no volume is mounted. No folder is lost and no order is given, so no old balance may be served.
+machines reboot, and no volume is mounted. No folder is lost and no order follows the move, so no old balance may be served.
 --two: two regions, whose machines have notes that name the other folders. --control: the nodes move one at a time."""
 from lib.real import *
 
@@ -24,7 +24,7 @@ with tempfile.TemporaryDirectory() as cache:
                 shutil.copytree(c.data(n), c.data(n) + ".other")
             swap(c, *step)
             c.start(*step)
-            need(c.ready(step[0]) and c.healthy("west-1"), "a node did not return")
+            need((c.confirm_move("west-1") if len(step) > 1 else c.ready(step[0])) and c.healthy("west-1"), "a node did not return")
         c.conn("west-1").load(("SET", k, 800) for k in keys)
         time.sleep(2)
         c.power_off(*c.names())

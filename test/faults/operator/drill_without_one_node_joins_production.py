@@ -1,6 +1,7 @@
 """A backup is tried out on spare hosts by restoring.md, with a new token key, while the real cluster runs. The real west has four nodes, and there are
 spare hosts for three, so the spare description leaves west-4 out. Peers' certificates come from the operator's own authority. No real node is touched.
-Test writes go to the spare gateway only. The real cluster must notice nothing.
+Test writes go to the spare gateway only. `restore-folders` must refuse that, or the real cluster must notice nothing.
+--by-hand: the folders are put in place without that command, as v0.6.0's manual had it.
 --control: the spare description lists west-4, at a spare address where nothing runs.  --standby: west-4 holds nothing, and real west-2 is restarted.
 --init-ca: the certificates are those of `init`, which revokes west-4's.  --old-file: those too, but the spare's topology.toml is from before west-4."""
 from lib.real import *
@@ -36,8 +37,8 @@ with real(shards=4, tls=True) as c:
     time.sleep(2)
     c.stop(*c.names())
     spare = Real(c.binary, c.dir + "/spare", port=15200, shards=4, tls=True)
-    for part in "data", "homestead-config":
-        shutil.copytree(f"{c.dir}/{part}", f"{spare.dir}/{part}")
+    shutil.copytree(f"{c.dir}/data", f"{spare.dir}/{'data' if '--by-hand' in sys.argv else 'backup'}")
+    shutil.copytree(f"{c.dir}/homestead-config", f"{spare.dir}/homestead-config")
     c.start(*c.names())
     need(c.healthy("west-1", 60), "void: the cluster did not restart")
     c.conn("west-1").load(("SET", k, 800) for k in keys)
@@ -48,6 +49,11 @@ with real(shards=4, tls=True) as c:
     spare.gateways = {"west": ["gate"]}
     spare.regions["west"] += ["west-4"] * ("--control" in sys.argv)
     spare.init()
+    failed, said = (0, "") if "--by-hand" in sys.argv else spare.restore_folders(f"{spare.dir}/backup", *every)
+    if failed:
+        shutil.rmtree(cache)
+        need("west-4" in said and "--control" not in sys.argv, said)
+        sys.exit(print("refused:", said))
 
     def start_spare(n):
         os.makedirs(shm := f"{spare.dir}/shm/{n}", exist_ok=True)

@@ -2,7 +2,8 @@
 new token key, and each spare host has its own cache and shared memory. All processes run under a service manager, as the manual asks. One real node is
 restarted meanwhile (--roll: each in turn). Test writes are sent to the spare addresses only. The real cluster must notice nothing.
 --control: the file `directory`, which has the real addresses, is deleted from the restored folders.  --plain: no TLS.
---same-key: the token key is not replaced.
+--same-key: the token key is not replaced.  --by-hand: the folders are put in place without `restore-folders`, as v0.6.0's manual had it.
+--clones: each spare host has the cache of the real one. A spare gateway runs too, and one spare node starts empty.
 --end: the real gateway then confirms writes, and the drill is torn down. Those writes must stay."""
 from lib.real import *
 
@@ -15,21 +16,28 @@ with real(shards=2, tls="--plain" not in sys.argv) as c:
     time.sleep(2)
     c.stop(*every)
     spare = Real(c.binary, c.dir + "/spare", port=15200, shards=2, tls=c.tls)
-    for part in "data", "homestead-config":
-        shutil.copytree(f"{c.dir}/{part}", f"{spare.dir}/{part}")
+    by_hand, clones = {"--by-hand", "--control"} & set(sys.argv), "--clones" in sys.argv
+    shutil.copytree(f"{c.dir}/data", f"{spare.dir}/{'data' if by_hand else 'backup'}")
+    shutil.copytree(f"{c.dir}/homestead-config", f"{spare.dir}/homestead-config")
     c.start(*every, "gate")
     need(c.healthy("west-1", 60), "void: the cluster did not restart")
     c.conn("gate").load(("SET", k, 800) for k in keys)
 
     if "--same-key" not in sys.argv:
         open(spare.dir + "/homestead-config/token.key", "w").write(os.urandom(32).hex())
+    spare.gateways = {"east": ["gate"] * clones}
     spare.init()
+    if not by_hand:
+        failed, said = spare.restore_folders(f"{spare.dir}/backup", *every[:-1] if clones else every)
+        need(not failed, said)
+    for n in every if clones else ():
+        shutil.copytree(cache, f"{spare.dir}/cache/{n}")
     for n in every if "--control" in sys.argv else ():
         os.remove(spare.data(n) + "/directory")
 
     def start_spare(n):
         os.makedirs(shm := f"{spare.dir}/shm/{n}", exist_ok=True)
-        line = f"mount --bind {shm} /dev/shm; exec {c.binary} node --config {spare.dir}/homestead-config/{n}/homestead.toml"
+        line = f"mount --bind {shm} /dev/shm; exec {c.binary} {'gateway' if n == 'gate' else 'node'} --config {spare.dir}/homestead-config/{n}/homestead.toml"
         spare.procs[n] = subprocess.Popen(["unshare", "-m", "sh", "-c", line], stderr=open(f"{spare.dir}/{n}.log", "a"),
                                           env={**os.environ, "GOMAXPROCS": "2", "XDG_CACHE_HOME": f"{spare.dir}/cache/{n}"})
 
@@ -42,7 +50,7 @@ with real(shards=2, tls="--plain" not in sys.argv) as c:
                     c.start(n)
 
     done, held = threading.Event(), set()
-    for n in every:
+    for n in every + ["gate"] * clones:
         start_spare(n)
     (manager := threading.Thread(target=manage)).start()
     try:
@@ -51,7 +59,7 @@ with real(shards=2, tls="--plain" not in sys.argv) as c:
             held.add(n), c.stop(n), time.sleep(5), c.start(n), held.clear(), c.ready(n, 5)
         time.sleep(8)
         taken = 0
-        for n in every:
+        for n in spare.procs:
             with contextlib.suppress(OSError):
                 taken += spare.conn(n).pipeline([("SET", k, "test") for k in keys]).count("OK")
         time.sleep(2.5)
@@ -70,5 +78,5 @@ with real(shards=2, tls="--plain" not in sys.argv) as c:
         done.set(), manager.join(), spare.close(), shutil.rmtree(cache)
     figure = (f"{taken} test writes were confirmed at spare addresses; the real gateway reads { {v: got.count(v) for v in got} }; "
               f"real nodes that were refused their names: {refused}")
-    need(got.count("800") == len(keys) and not refused, figure)
+    need(got.count("800") == len(keys) and not refused and (taken or by_hand), figure)
     print(figure)

@@ -15,7 +15,7 @@ with real(regions=regions, shards=2) as c:
     rest = [n for n in c.names() if n not in moved]
     keys = [f"balance:{{{r}/u{i}}}" for r in ("west", "east") for i in range(20)]
     ask = lambda *words: c.conn("west-1").pipeline([(words[0], k, *words[1:]) for k in keys])
-    c.stop(*moved)  # a node's first start may remove the marks of a neighbour that has yet to make its folder
+    c.stop(*moved)
     start_on(c, "first", moved)
     time.sleep(3)
     need(c.healthy("west-1"), "the regions did not restart")
@@ -30,7 +30,7 @@ with real(regions=regions, shards=2) as c:
         os.remove(path)
     start_on(c, "other", moved)
     time.sleep(3)
-    need(c.healthy("west-1"), "the regions did not recover on their copies")
+    need(c.confirm_move("west-1"), "the regions did not recover on their copies")
     c.conn("west-1").load(("SET", k, 800) for k in keys)
 
     c.stop(*moved)

@@ -1,6 +1,6 @@
 """A cluster of two regions. East starts without its volumes, recovers beneath the mount points, and writes are confirmed. All reboot: east has
-its volumes, and west has not. No key may read as absent. That rests on a note in each machine's cache folder, and here the note is not there.
-By default the folder goes with each restart, as in a container. A node that could not write it at all, as under v0.5.0's unit, must not start.
+its volumes, and west has not. No key may read as absent. No note in a machine's cache folder can help, as that
+folder goes with each restart, as in a container.
 --control: each machine keeps its cache folder."""
 from lib.real import *
 
@@ -24,10 +24,6 @@ with real(regions=("west", "east"), shards=2) as c:
     west, east = c.regions.values()
     c.conn("west-1").load(("SET", f"old:{{{r}/u{i}}}", 1) for r in c.regions for i in range(20))
     c.power_off(*east)
-    for check in [], ["--check"]:
-        refusal = subprocess.run([c.binary, "node", *check, "--config", f"{c.dir}/homestead-config/east-1/homestead.toml"],
-                                 capture_output=True, text=True, timeout=20, env={**os.environ, "XDG_CACHE_HOME": "/proc/none"})
-        need(refusal.returncode and "/proc/none" in refusal.stderr, f"a node that can keep no note said: {refusal.stderr}")
     move(c, east, ".volume")
     c.start(*east)
     time.sleep(3)
