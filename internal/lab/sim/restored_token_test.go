@@ -97,7 +97,7 @@ func TestAnOrderThatGivesUpDataEndsEveryOlderSession(t *testing.T) {
 			playUnwatched(t, referenceLayout(), func(w *world) {
 				user, older := w.homed(usWest, "user"), w.datedToken()
 				w.unattended = true
-				w.pin(user, usWest) // as the lanes that lose nothing serve until they hear of the order
+				w.pin(user, usWest)            // as the lanes that lose nothing serve until they hear of the order
 				w.wipe(w.nodesIn(usWest)...)() // which gives up nothing
 				w.run(second)
 				w.await(recoveryTime, w.unsettled)
