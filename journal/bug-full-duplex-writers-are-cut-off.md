@@ -11,3 +11,5 @@
 Counting only input that follows a whole request passed both. By reading, it would still let a pipeline whose requests are in step with its packets run twice, which no run has shown. A refusal is the lesser bug, so that was left out too.
 
 **Tests.** `TestGoRedisIsNotCutOffWhileTheNodeKeepsUp` and `clients/full_duplex_writers_are_cut_off.py` are expected to fail. `TestWakingABatchDoesNotPutOffItsCutoff` and `clients/costly_batch_outlasts_the_cutoff.py` fail with that attempt.
+
+**Since replaced.** The mechanism above and its Go tests are gone: see [the two rules](no-cause-to-resend.md) that took their place.

@@ -15,3 +15,5 @@
 **A second round.** A model that tested the fix ran go-redis 9.21, whose pipeline still ran three times: releases before 9.22 give up after 3 s. Those are now known by the version that they send, and cut off after 1 s. The same test covers both.
 
 **A third.** A node cannot see a client's timeouts, so the cutoff went by the one default that shows, RESP3. But `Protocol: 2` is often set for other reasons, and left the resend in place. Now every go-redis is cut off, unless its `IdentitySuffix` says `patient`, which a loader with long timeouts has to set. The test covers RESP2 too, and `TestAPatientGoRedisHasNoCutoff` the way out.
+
+**Since replaced.** The mechanism above and its Go tests are gone: see [the two rules](no-cause-to-resend.md) that took their place.

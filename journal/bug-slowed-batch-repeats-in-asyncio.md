@@ -30,3 +30,5 @@ That costs availability. On such a node a large batch from any redis-py gets `TR
 A model that tested it sent 3 MB from each of 150 synchronous loaders at once, to a sound node. 23% of their requests were refused, and none had been before. Only 64 connections have a file, and the others find the buffers full. Nothing ran twice.
 
 That is open, and `clients/many_small_loaders_are_refused.py` shows it. The refusal stays: the node cannot tell these loaders from asyncio ones with a timeout, which would send it all again if they were held up. More files were not tried.
+
+**Since replaced.** The mechanism above and its Go tests are gone: see [the two rules](no-cause-to-resend.md) that took their place.

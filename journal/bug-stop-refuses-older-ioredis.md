@@ -26,3 +26,5 @@ With eight or nine `SCAN`s a second, a stop now takes 5 to 12 s and refuses noth
 **Open.** Twelve a second are about all that one connection can run. On a busy machine the node then stays behind, as with a batch, and `clients/stop_refuses_iovalkey_that_waits.py` failed in three runs of four, with 3 s of refusals. It is still expected to fail. With an iovalkey that half fills its link, a stop still takes two minutes, and refuses it for the last 10 s. `TestAStopEndsSoonWithAnIoredisThatUsesHalfItsLink` is expected to fail.
 
 **Tests.** `TestAStopSplitsNoBatchForOpeningLikeIoredis`, `clients/stop_refuses_older_ioredis.py` and `clients/info_first_repeats_a_slow_pipeline.py`. The first had modelled a batch as whole requests beside a deep backlog, which is just what the busy ioredis is. Its batch now ends amid requests, and is followed for twice as long. It now asks that a batch be waited for, where it had asked that it be refused. The serving has `TestAStopRefusesNothingToAnIoredisThatOftenWaits`, `TestAStopRefusesASeemingIoredisOnceServingItCouldDoHarm` and `TestAStopWaitsForATransactionThatItLetBegin`.
+
+**Since replaced.** The mechanism above and its Go tests are gone: see [the two rules](no-cause-to-resend.md) that took their place.

@@ -27,3 +27,5 @@ That costs time. A loader whose pipelines each take 150 ms even when refused, an
 **Left.** A pipeline is still split by a halt of 1.5 s, or by one of 300 ms that follows under 150 ms of sending, unless that is its first in a stop. So it is if an unknown library sends it request by request, below that rate, for 4 s while its replies are taken. In each case the node gets the same bytes at the same times as from a client that a stop has to close: an idle one, one that pauses between its requests, and one that shares its connection. `TestAStopNeverSplitsAPipelineWhoseSenderHaltsAgain` and `TestAStopNeverSplitsASlowPipelineWhoseRepliesAProxyTakes` are expected to fail.
 
 **Tests.** `TestAStopNeverSplitsAPipeline`, `TestAStopTellsASlowPipelineFromAClientThatReadsAsItSends`, `TestAStopWaitsForAPipelineWhoseRepliesAProxyTakes`, `TestAStopNeverSplitsAPipelineWhoseSenderHalts`, `TestAStopKeepsAWriterWaitingOnlyBrieflyAndRefusesItNothing`, `TestAStopNeverSplitsALongPipelineHoweverOftenItHalts`, `TestADismissalNeverSplitsALongPipelineThatHalts`, `TestAStopWaitsForAPipelineOfAnyRateThatShowsItself`, `clients/stop_repeats_a_nameless_pipeline.py` and `clients/stop_repeats_a_halting_pipeline.py`.
+
+**Since replaced.** The mechanism above and its Go tests are gone: see [the two rules](no-cause-to-resend.md) that took their place.

@@ -52,7 +52,7 @@ func (c *conn) enter(window *admission.Window, k *call.Call, bytes int, begun bo
 	if !ok && mayWait() {
 		seat, ok = c.awaitSeat(window, applicant, mayWait)
 	}
-	if !ok && c.expired() == nil {
+	if !ok && c.hindrance() == nil {
 		b.shed(c.now)
 	}
 	if !b.shedding(c.now) { // or it is known to be live traffic, of which nothing is sent again

@@ -1,8 +1,8 @@
-"""clients.md: go-redis is refused what could not be answered before it sends its pipeline again.
-But its socket takes a whole pipeline at once, so that time runs while a slow link delivers it.
+"""go-redis gives the replies to a whole pipeline 5 s from when its socket has taken it, so that time runs while a slow link delivers it.
 Here a pipeline of credits, on the defaults, takes 4 s to arrive, and its users' home is paused for 2 s near the end. Needs only Go.
---far has no fault: the users' home is far, and the pipeline takes 4.9 s. --control leaves the pause out, or takes 4 s."""
-from lib.real import *
+--far has no fault: the users' home is far, and the pipeline takes 4.9 s. --control leaves the pause out, or takes 4 s.
+--valkey shows the same on Valkey, which is paused itself."""
+from lib.valkey import *
 
 GO = """package main
 import ("context"; "fmt"; "io"; "net"; "os"; "strconv"; "strings"; "time"; "github.com/redis/go-redis/v9")
@@ -50,15 +50,22 @@ func main() {
 	if wrong > 0 { os.Exit(1) }
 }"""
 far, control = "--far" in sys.argv, "--control" in sys.argv
+
+
+def trial(addr, pause, resume):
+    with tempfile.TemporaryDirectory() as scratch:
+        open(f"{scratch}/app.go", "w").write(GO)
+        subprocess.run(["go", "build", "-o", f"{scratch}/app", f"{scratch}/app.go"], check=True)
+        time.sleep(3)
+        app = subprocess.Popen([f"{scratch}/app", addr, "4.9" if far and not control else "4"], stdout=subprocess.PIPE)
+        app.stdout.readline()
+        if not far and not control:
+            time.sleep(3.7), pause(), time.sleep(2), resume()
+        sys.exit(app.wait(60))
+
+
+if "--valkey" in sys.argv:
+    with valkey() as server:
+        trial(f"127.0.0.1:{server.port}", server.pause, server.resume)
 with cluster("--shards", "4", "--memory", "128MiB") as c:
-    open(f"{c.dir}/app.go", "w").write(GO)
-    subprocess.run(["go", "build", "-o", f"{c.dir}/app", f"{c.dir}/app.go"], check=True)
-    time.sleep(3)
-    app = subprocess.Popen([f"{c.dir}/app", c.nodes("us-west")[0]["addr"], "4.9" if far and not control else "4"], stdout=subprocess.PIPE)
-    app.stdout.readline()
-    if not far and not control:
-        time.sleep(3.7)
-        c.fault("pause", "eu-north")
-        time.sleep(2)
-        c.fault("resume", "eu-north")
-    sys.exit(app.wait(60))
+    trial(c.nodes("us-west")[0]["addr"], lambda: c.fault("pause", "eu-north"), lambda: c.fault("resume", "eu-north"))

@@ -1,13 +1,13 @@
 """failures.md says that a node whose disk is frozen "still passes its clients' calls on", and protocol.md that a request is answered within 1.8 s of its start.
-But a redis-py batch waits in a file on that disk, and if its connection waits for the file, it sends no replies, not even for writes that are confirmed.
+If a batch's connection waits for that disk, it sends no replies, not even for writes that are confirmed.
 redis-py with socket_timeout=5 then sends the batch again and again, and every user is credited several times. When the disk thaws, the connections that
 the client closed long ago run more of it, over a later confirmed write. Needs root, loop devices and redis-py.
---control leaves the freeze out. --renamed keeps it, but the client gives another name, and so gets no spool.
+--control leaves the freeze out.
 The freeze is fsfreeze's, as for a snapshot. With --device the block device hangs instead, and the file system blocks only in some runs.
---amid freezes the disk only once the batch has a file."""
+--amid freezes the disk only once the batch has begun."""
 from lib.real import *
 from lib.device import device
-import collections, contextlib, glob, redis, threading
+import collections, redis, threading
 
 isolate("-m")
 USERS = 100_000
@@ -26,14 +26,12 @@ try:
                 subprocess.run(["fsfreeze", "-f" if on else "-u", disk.path], check=on, capture_output=True)
 
         def freeze_amid():
-            while True:
-                for fd in glob.glob(f"/proc/{c.procs['west-1'].pid}/fd/*"):
-                    with contextlib.suppress(OSError):
-                        if "/.batch" in os.readlink(fd):
-                            freeze(True)
-                            frozen.set()
-                            return print("frozen amid the batch", flush=True)
+            witness = c.conn("west-2")
+            while witness("HGET", keys[0], "cents") != "1":
                 time.sleep(0.001)
+            freeze(True)
+            frozen.set()
+            print("frozen amid the batch", flush=True)
 
         try:
             os.rmdir(c.data("west-1") + "/lost+found")
@@ -47,8 +45,7 @@ try:
                 freeze(True)
             time.sleep(5)
             print("an ordinary write through west-1:", c.conn("west-1")("SET", "k{west/k}", 1), flush=True)
-            renamed = {"lib_name": "other"} if "--renamed" in sys.argv else {}
-            pipe = redis.Redis(port=c.port("west-1"), host="127.0.0.1", socket_timeout=5, **renamed).pipeline(transaction=False)
+            pipe = redis.Redis(port=c.port("west-1"), host="127.0.0.1", socket_timeout=5).pipeline(transaction=False)
             for k in keys:
                 pipe.hincrby(k, "cents", 1)
             start, replies = time.monotonic(), []
@@ -61,7 +58,7 @@ try:
             print("users by balance, each credited 1:", dict(before := read()), flush=True)
             right = before == {"1": USERS}
             if "--amid" in sys.argv:  # the calls in flight may fail, as the node gives up leading
-                need(frozen.is_set(), "the trial is void: the batch had no file")
+                need(frozen.is_set(), "the trial is void: the batch did not begin")
                 right = len(replies) == USERS and all(b in allowed(r) for r, b in zip(replies, balances()))
             c.conn("west-2").load(("HSET", k, "cents", 0) for k in keys)
             freeze(False)

@@ -1,8 +1,8 @@
-"""A node's disk hangs while a redis-py batch waits on it, after the system has dropped the file's pages. If the requests in the file get no replies,
-redis-py with socket_timeout=5 sends the batch again, and its credit is paid twice. Needs root, loop devices and redis-py. --control leaves the hang out."""
+"""A node's disk hangs while most of a redis-py batch waits for its turn. If those requests get no replies, redis-py with socket_timeout=5 sends the
+batch again, and its credit is paid twice. Needs root, loop devices and redis-py. --control leaves the hang out."""
 from lib.real import *
 from lib.device import device
-import collections, glob, redis, threading
+import collections, redis, threading
 
 isolate("-m")
 ORDERS = 6000
@@ -14,14 +14,8 @@ balance = lambda: c.conn("west-2")("GET", "balance:{west/u0}")
 def hang(disk):
     c.wait(lambda: balance() == "1", 30)
     time.sleep(1)
-    for fd in glob.glob(f"/proc/{c.procs['west-1'].pid}/fd/*"):
-        with contextlib.suppress(OSError):
-            if "/.batch" in os.readlink(fd):
-                with open(fd) as file:
-                    os.fsync(file)
-                    os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
-                disk.freeze("--control" not in sys.argv)
-                return found.set()
+    disk.freeze("--control" not in sys.argv)
+    found.set()
 
 
 try:
@@ -43,7 +37,7 @@ try:
                 print("errors:", dict(collections.Counter(str(r) for r in pipe.execute(raise_on_error=False) if isinstance(r, Exception))))
             except redis.RedisError as error:
                 print(repr(error))
-            need(found.is_set(), "the trial is void: the batch had no file")
+            need(found.is_set(), "the trial is void: the batch ended before the hang")
             print("the user was credited 1, and has", last := until_answered(balance, 30, "no read"))
         finally:
             disk.freeze(False)

@@ -2,6 +2,45 @@
 from lib.real import *
 
 
+class Valkey:
+    """A server on port 7000. The script must have a network of its own."""
+    port = 7000
+
+    def __init__(self, folder, options):
+        self.folder, self.options = folder, options
+        self.start()
+
+    def start(self):
+        self.process = subprocess.Popen([os.environ.get("VALKEY_SERVER", "valkey-server"), "--port", str(self.port), "--bind", "127.0.0.1", "--save", "",
+                                         *self.options], cwd=self.folder, stdout=subprocess.DEVNULL)
+        self.ask("PING")
+
+    def ask(self, *words):
+        return until_answered(lambda: Conn(f"127.0.0.1:{self.port}")(*words), 10, f"Valkey does not answer {words}")
+
+    def restart(self):
+        self.process.terminate()
+        self.process.wait()
+        self.start()
+
+    def pause(self):
+        self.process.send_signal(signal.SIGSTOP)
+
+    def resume(self):
+        self.process.send_signal(signal.SIGCONT)
+
+
+@contextlib.contextmanager
+def valkey(*options):
+    with tempfile.TemporaryDirectory() as folder:
+        server = Valkey(folder, options)
+        try:
+            yield server
+        finally:
+            server.process.kill()
+            server.process.wait()
+
+
 @contextlib.contextmanager
 def either_server():
     """Yields the port of a node. The script must have a network of its own."""
@@ -9,13 +48,7 @@ def either_server():
         with cluster("--port", "0", "--memory", "128MiB") as c:
             yield int(c.nodes("us-west")[0]["addr"].split(":")[1])
         return
-    with tempfile.TemporaryDirectory() as folder:
-        server = subprocess.Popen([os.environ.get("VALKEY_SERVER", "valkey-server"), "--port", "7000", "--bind", "127.0.0.1", "--cluster-enabled", "yes",
-                                   "--cluster-announce-ip", "127.0.0.1", "--save", ""], cwd=folder, stdout=subprocess.DEVNULL)
-        try:
-            until_answered(lambda: Conn("127.0.0.1:7000")("CLUSTER", "ADDSLOTSRANGE", 0, 16383), 10, "Valkey did not start")
-            until_answered(lambda: Conn("127.0.0.1:7000")("GET", "any"), 10, "Valkey does not serve")
-            yield 7000
-        finally:
-            server.kill()
-            server.wait()
+    with valkey("--cluster-enabled", "yes", "--cluster-announce-ip", "127.0.0.1") as server:
+        server.ask("CLUSTER", "ADDSLOTSRANGE", 0, 16383)
+        server.ask("GET", "any")
+        yield server.port
