@@ -40,3 +40,7 @@ All on paper:
 ## What it missed
 
 A clone of a whole device has its original's imprint. So has any copy on a system other than Linux, and an earlier release's folder has noted none. Nor does an imprint show that a copy is stale, or that every node has gone back to its original. [The machine now notes that](bug-stale-folder-passes-for-the-last.md).
+
+## Later
+
+A copy now counts as having forgotten after all, unless `restore-folders` has given it a new founding: see [where a folder counts](where-a-folder-counts.md).

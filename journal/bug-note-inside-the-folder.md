@@ -17,3 +17,7 @@ A node of two regions refuses to start like that, as does `--check`. A cache tha
 ## Tests
 
 `TestANodeOfTwoRegionsMustBeAbleToNoteItsFolder`, and `operator/note_inside_the_folder.py`.
+
+## Later
+
+A cache beside the folder, on its volume, did lose the same 100 balances (`field/note_beside_the_folder.py`). A cluster of two regions now waits whatever its machines have noted, so the refusal and its Go test are gone: see [where a folder counts](where-a-folder-counts.md).

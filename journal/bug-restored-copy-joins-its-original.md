@@ -16,6 +16,8 @@ That left copies that keep the key, which v0.5.0 had kept apart. So each machine
 
 **Rejected.** Undoing the earlier fix: a rolling change of addresses would split the cluster again.
 
-**Still open,** for copies that keep the token key, against the manual's steps. A clone of a whole machine has its notes too, and is just like a machine whose address changes. And a gateway or an empty node has no saved records, so it may trust its first ones, and then hear of the backup's. A node that the spare description leaves out, also against those steps, is still known by its real addresses. With the same key it is called there, and with any it may be named to cluster clients.
+**That left a gap** for copies that keep the token key, against the manual's steps. A clone of a whole machine has its notes too, and is just like a machine whose address changes. And a gateway or an empty node has no saved records, so it may trust its first ones, and then hear of the backup's. A node that the spare description leaves out, also against those steps, is still known by its real addresses. With the same key it is called there, and with any it may be named to cluster clients.
 
-**Tests.** `TestARestoredNodeIsRefusedAtTheAddressesInItsBackup`, `TestOnlyAMachineThatWasGivenAnAddressDialsIt`, and `operator/restore_drill_joins_production.py`, also with `--roll` and `--same-key`, and `operator/drill_without_one_node_joins_production.py`. `TestAGatewayDialsNoAddressOfABackupsThatItHearsOfLate` is expected to fail.
+**Tests.** `TestARestoredNodeIsRefusedAtTheAddressesInItsBackup`, `TestOnlyAMachineThatWasGivenAnAddressDialsIt`, and `operator/restore_drill_joins_production.py`, also with `--roll` and `--same-key`, and `operator/drill_without_one_node_joins_production.py`.
+
+**Later.** `restore-folders` closes that gap, as it writes a new founding and refuses a description that lacks a node: see [where a folder counts](where-a-folder-counts.md). The first script shows it with `--same-key --clones`, and the old guards with `--by-hand`.

@@ -38,6 +38,8 @@ All on paper:
 
 ## Still open
 
+The first of these has since been fixed: see [where a folder counts](where-a-folder-counts.md).
+
 The roster speaks only for its machine and its `dir`. On another, or where the cache is lost or [could not be written](bug-unnoted-folder-is-blamed.md), only stints tell folders apart. They miss a clone, a stale copy, and a whole cluster's return. In that last case every running machine is as after a long power cut, so no rule can tell.
 
 A copy that is made while its node runs has the last shift until the next start, and so has any in the moment before the roster is synced. Such a one is an old disk, which only marks can show.

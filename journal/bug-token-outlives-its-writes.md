@@ -14,6 +14,15 @@ Another model found that such a token passed again once its user had moved, whil
 
 **Cost.** Four bytes for each lane of each shard in a token. One user's takes about 70 characters instead of 50, and a token holds about 17 shards instead of 25.
 
-**What remains.** A token that is used on one shard drops its entries for others after 3 s, and what it has dropped cannot be checked. 1,024 bytes cannot name the histories of 1,024 shards, which are lost and recovered each by itself. And if one backup is restored twice, the second history's epochs leap no further than the first's, so a moved user's token from the first passes until the lane has grown. So a restore still replaces the token key. `TestATokenRemembersEveryShard` is expected to fail.
+**What that left.** A token that is used on one shard drops its entries for others after 3 s, and what it has dropped cannot be checked. 1,024 bytes cannot name the histories of 1,024 shards, which are lost and recovered each by itself. And if one backup is restored twice, the second history's epochs leap no further than the first's, so a moved user's token from the first passes until the lane has grown.
 
-**Tests.** `TestATokenForLostWritesIsRefusedOnceTheLaneHasGrown`, `TestATokenForLostWritesIsRefusedOnceItsUserHasMoved`, `TestEachPositionKeepsItsMark`, and `replication/lost_token_passes_after_a_move.py`.
+**The second fix** needs no token to name every shard.
+
+- The key is derived from the founding, so a restored or new cluster refuses all earlier tokens. Foundings from before format 6 keep their key.
+- A token carries the date on which its session began. A recovery that may have gone on without confirmed writes commits its own date, every letter passes that on, and the shard refuses older sessions (`lane/rollback.go`). An order that cannot have lost a write, as for one dead node, sets no date.
+
+The date has the form of an entry for a shard that cannot exist. That costs 19 characters, where a new version of token would have cost 8. But gateways may stay a release behind after the format has risen, and v0.6.0 refuses any other version. A count of orders would have needed no clock, but shards are given up each by itself, so they share no count.
+
+The simulation found a slip in the first draft: a home skipped the check for a token that names nothing in its shard, which is the very case.
+
+**Tests.** `TestATokenForLostWritesIsRefusedOnceTheLaneHasGrown`, `TestATokenForLostWritesIsRefusedOnceItsUserHasMoved`, `TestEachPositionKeepsItsMark`, `TestAnOrderThatGivesUpDataEndsEveryOlderSession`, `TestATokenRemembersWhenItsSessionBegan`, `TestTheManualsRestore`, and `replication/lost_token_passes_after_a_move.py`.

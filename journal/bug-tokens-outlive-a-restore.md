@@ -21,3 +21,7 @@ Every session starts again.
 ## Tests
 
 `TestTheManualsRestore`, in `cluster`, follows the steps with and without a reboot.
+
+## Later
+
+The key is now [derived from the founding](bug-token-outlives-its-writes.md), which a restore replaces.

@@ -22,6 +22,8 @@ A file of 60 bytes outside `dir`, and one sync of it for each change of folders.
 
 ## What no rule can do
 
+This proved wrong, as the second run below may wait. Both now do, and the visits are gone: see [where a folder counts](where-a-folder-counts.md).
+
 Let two or three of east's members serve on *other machines*. They then return to their first machines and folders, and west starts empty. Compare a run in which all stop just before east's move, and west's disks are destroyed. Each running folder, each machine's memory and each file outside the folders is the same in both, as none of them ran in between. The second run must go on by itself, so the first does. Refusing east's move instead would refuse one lost region too. The model `renewing` finds the run, and `TestARegionOfTwoReturnsFromOtherMachinesAsTheOtherLosesItsVolumes` is expected to fail.
 
 The folders that were passed over are noticed when they return, alone or together. Their data is set aside, or their replica halts with it, and status names either (`TestFoldersThatTwoRegionsWentOnWithoutAreKept`).

@@ -1,6 +1,6 @@
 # Two regions that moved and returned served old data
 
-Found by a model, reading the fix for [replaced folders](bug-replaced-folder-passes-for-the-last.md), and shown in the simulation and on real processes. It is fixed wherever two regions have stayed put.
+Found by a model, reading the fix for [replaced folders](bug-replaced-folder-passes-for-the-last.md), and shown in the simulation and on real processes.
 
 ## How it showed
 
@@ -28,6 +28,8 @@ A cell that has resumed is not in doubt, so a restart of the whole cluster needs
 - On paper: keeping the generation provisional until it is endorsed. A restart of the whole cluster would be a recovery, which one dead node holds up.
 
 ## What no rule can do
+
+This proved wrong, as the second run below may wait. Both now do, and the tests below pass: see [where a folder counts](where-a-folder-counts.md).
 
 Let *all regions but one* move together, such as two of three, and return while the last is silent. Compare a run in which their processes merely stop for that long, and the last region is destroyed. Every running machine is the same in both. The second run must go on by itself, so the first does. The model finds the run, and none if a cell waits for every region (the rule `Lenient`), which makes one lost region and a restart need an order.
 

@@ -10,8 +10,10 @@
 
 **Cost.** A hash for each value that is read by its pointer or copied. The first start after an upgrade reads all tables, and each later process reads those that are left once more. One flipped bit then costs such a table whole. A history file of format 4 has no salt, so it is never read by a list alone, or through the device's queue: each read takes a lookup in Pebble too.
 
-**Left.** A backup that was copied over a folder *before* its upgrade, or in the case of `ONCE` ids before the checkpoint that follows. Those releases stored nothing but a table's size and bounds, and a file's number of ids, so two such files can be told apart by nothing on the disk.
+**What no disk can show.** A backup that was copied over a folder *before* its upgrade, or in the case of `ONCE` ids before the checkpoint that follows. Those releases stored nothing but a table's size and bounds, and a file's number of ids, so two such files can be told apart by nothing on the disk.
 
-**Tests.** `TestASpoiledFileGivesTheRightDataOrDamage`, `TestTheScrubFindsZerosThatLookLikePadding`, `TestNoTwoLivesGiveATableTheSameName`, `TestAnOldTableOfTheSameSizeIsNoticed`. `TestAnOldTableOfTheSameSizeIsNoticedAtAnUpgrade` shows what is left, and is expected to fail.
+Other replicas can. So data from before format 5 is not served until a [dispute](bug-wrong-data-spread.md) has compared the regions' digests. That reads all data once more at such an upgrade. The first try opened the dispute as the folder opened, and the saved cluster that v0.5.0 left amid a merge then never came up: a dispute stops all copies, and no two regions could reach the same positions without one. It now opens once a leader finds all lanes fresh. A copy that is made before that is unchecked too.
+
+**Tests.** `TestASpoiledFileGivesTheRightDataOrDamage`, `TestTheScrubFindsZerosThatLookLikePadding`, `TestNoTwoLivesGiveATableTheSameName`, `TestAnOldTableOfTheSameSizeIsNoticed`. `TestWrongDataOfAnEarlierVersionIsNoticedAtTheUpgrade` runs on a real cluster.
 
 **What failed.** Sizes alone: two stores that had taken the same writes with other values had tables of the same size. A random padding still left one chance in 1,024. The long numbers at first gave names that did not begin with 0, and scripts that look for Pebble's `0*.sst` found nothing. They are now padded to 20 digits (`TestNamesOfTablesBeginWithZeroAndSortByAge`). Six digits are too few: a skip that fits in them would soon use them up, and names would often recur. Nor may a new store do without the skip, as an emptied folder's tables would have the names of its backup's.

@@ -1,0 +1,61 @@
+# Wait where two histories look alike, and count a folder only where it last served
+
+## The problem
+
+Six known ways to lose a write or answer wrongly involved folders, and a seventh turned up: a cache on the data's own volume. Each earlier fix had added a note somewhere (visits, rosters, imprints, addresses), and each note had a place that it could not speak for. Two were recorded as impossible to fix, by the same argument: a harmless run ends on the same disks as the harmful one, "and the harmless run must go on by itself".
+
+That last step was wrong. What must need nobody is one lost region, or one lost disk in each. The harmless runs were a lost region *and* a restart of everything else, which may wait.
+
+## Rule 1: wait
+
+| Before | Now | Ends |
+|---|---|---|
+| Cells that had all resumed went on without one silent region, after a timer | They need every region, or one that has not resumed, or `vouch` | [Two of three move and return](bug-two-regions-move-and-return.md) |
+| With two regions, a cell in doubt beside one with amnesia waited only if a machine's note of *visits* said so | It always waits. The visits are deleted. | [Two regions in turn](bug-two-regions-in-turn.md), and [a note on the volume](bug-note-inside-the-folder.md) |
+| A cell with amnesia recovered from the other of two, though that had only resumed | It waits for its folders, or for a `vouch` there | The same, when the first machines have not rebooted |
+
+The third line was not in the plan. The known script reboots the first machines, so the cell is in doubt. Without the reboot its marks vouch for it, and it answered the recovery as if it were sure. The model `returning` shows that without the rule `Wary`.
+
+These rules only make a cell wait longer, and change no message. So they run in format 5 too, beside v0.6.0. That release reads the field `Away`, which is now always sent as true, so its leaders apply the second line as well.
+
+## Rule 2: a folder counts only where it last served
+
+A replica notes its *place* as it catches up, and has forgotten if it starts anywhere else, or on a copy of its files. What should a place be?
+
+| Option | Verdict |
+|---|---|
+| `/etc/machine-id` and the path | Many containers have no id, or share their image's. And it says nothing of a cache that has been wiped, which was one of the ways to lose. |
+| A random id in the machine's roster | It lasts exactly as long as what the machine knows of the folder. But a cache on the data's volume travels with a clone. |
+| Both | Chosen |
+
+A roster that cannot be saved, or that goes with its container, takes the id of the marks in shared memory. So it holds until the next reboot, for as long as the marks protect the folder.
+
+The place goes in the two fields of the replica's note that the visits left free, and the imprint of the files stays as it was. A first idea was to hash the place into that imprint. Then the upgrade, and the way back, would each have looked like a copy, and voided the marks of every node. As it is, v0.6.0 overwrites the two fields, and such a folder is judged once by its files alone.
+
+**`Copied` could not go.** A restored backup is a copy on which no order should be needed, but other copies of that backup must not pass for it later. That is just what `Copied` did, so it stays for folders of an earlier founding, and for peers that run v0.6.0.
+
+## Restoring
+
+`restore-folders` writes a new founding. One id must reach every host, so the first run draws it and the others are given it. Deriving it from a name that the operator picks was rejected, as a script would pick the same name twice. An operator who forgets the id gets nodes that ignore each other, which loses nothing.
+
+The plan was to drop the saved addresses, and delete the guards on them. Neither was done:
+
+- The directory is also stored in the data, so the real addresses come back with its next amendment. Frames of another founding are dropped, but the handshake comes first, and takes a name. So the handshake now compares foundings at any address that the process's file lacks.
+- v0.6.0's manual says to copy by hand and replace the token key. Without the old guards, that would join the real cluster.
+
+## Cost
+
+| Case | Before | Now |
+|---|---|---|
+| One region is down, and all others restart at once | Went on after about 2 s | `vouch` |
+| One region of two is lost, and the other restarts | Went on | `vouch`, or after a reboot `declare-lost` in both |
+| Two regions or more move at once, or reboot without their caches | Went on | `declare-lost` in each |
+| A restore | A new token key, and `declare-lost` in each region | One command on each host |
+
+## What remains
+
+Put back the disks *and* the caches of all of a write's holders, on their own machines, and reboot. Every bit is then as if the write had never been made. The same goes for first machines that were only paused, and wake together with no other region in reach. Both are among the [assumptions](../docs/promises.md#what-they-rest-on).
+
+## Tests
+
+The rules `Unanimous` and `Wary` in the model `returning`, `Unknown` in `renewing`, and `Placed` in `forgetting` each fail without their rule. The simulation has `moved_regions_test.go`, `renewals_test.go`, `copied_folders_test.go` and `shifts_test.go`, and real clusters have `restore_test.go`.
