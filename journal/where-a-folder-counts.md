@@ -54,7 +54,7 @@ The plan was to drop the saved addresses, and delete the guards on them. Neither
 
 ## What remains
 
-Put back the disks *and* the caches of all of a write's holders, on their own machines, and reboot. Every bit is then as if the write had never been made. The same goes for first machines that were only paused, and wake together with no other region in reach. Both are among the [assumptions](../docs/promises.md#what-they-rest-on).
+Put back the disks *and* the caches of all of a write's holders, on their own machines, and reboot. Every bit is then as if the write had never been made. The same goes for a whole cluster that has moved, on an order, and returns to the machines that it left. Both are among the [assumptions](../docs/promises.md#what-they-rest-on).
 
 ## Tests
 
