@@ -67,10 +67,12 @@ func (m metrics) collectClients(s scrape) {
 		s.counter("calls_total", help, calls.Reads[outcome].Load(), "kind", "read", "outcome", name)
 		s.counter("calls_total", help, calls.Writes[outcome].Load(), "kind", "write", "outcome", name)
 	}
+	s.counter("calls_passed_on_total", "Clients' calls for a shard that another node leads, which take a hop.", m.passedOn.Load())
 	s.histogram("write_wait_seconds", "Time from a write's arrival to its confirmation.", &calls.WriteWait)
 
 	stats := m.server.Stats()
 	s.counter("commands_total", "Clients' requests of every kind.", stats.Commands)
+	s.counter("redirects_total", "Requests that were answered with MOVED.", stats.Redirected)
 	s.gauge("client_connections", "Open connections from clients.", float64(stats.Connections))
 	s.gauge("client_buffered_bytes", "Memory held for clients' large requests and unread replies.", float64(stats.BufferedBytes))
 	s.counter("client_connections_accepted_total", "Connections accepted from clients.", stats.Accepted)

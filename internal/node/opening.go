@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/core/call"
 	"github.com/homestead-db/homestead/internal/node/status"
 	"github.com/homestead-db/homestead/internal/redis/server"
@@ -107,13 +108,15 @@ func (n *node) serveOperators(ctx context.Context) error {
 // unopened presents a node that has no host yet to a server that takes no calls.
 type unopened struct{ *node }
 
-func (unopened) LookUp(*call.Lookups)         {}
-func (unopened) TryRead(*call.Call) bool      { return false }
-func (unopened) Submit(*call.Call)            { panic("a closed server made a call") }
-func (unopened) Flush()                       {}
-func (unopened) Time() time.Time              { return time.Now() }
-func (unopened) Layout() []server.ShardLayout { return nil }
-func (unopened) Holds() bool                  { return true }
+func (unopened) LookUp(*call.Lookups)    {}
+func (unopened) TryRead(*call.Call) bool { return false }
+func (unopened) Submit(*call.Call)       { panic("a closed server made a call") }
+func (unopened) Flush()                  {}
+func (unopened) Time() time.Time         { return time.Now() }
+
+func (u unopened) Layout() *topology.Layout {
+	return &topology.Layout{Shards: make([]topology.ShardLayout, u.config.Cluster.Shards)}
+}
 
 func (u unopened) Admin(_ context.Context, args [][]byte) ([]byte, error) {
 	cluster, wait := u.config.Cluster, u.opening.wait()

@@ -10,8 +10,19 @@ import (
 	"github.com/homestead-db/homestead/internal/lab/dev/devtest"
 )
 
-func TestASplitRequestKeepsItsPlaceInAClusterPipeline(t *testing.T) {
+func TestASplitRequestIsRefusedOnTheClusterPort(t *testing.T) {
 	manifest := devtest.Start(t, dev.Options{}).Manifest()
+	ctx, client := t.Context(), connectGoRedis(t, manifest.Nodes[0].Addr, true)
+	pipeline := client.Pipeline()
+	deleted := pipeline.Del(ctx, "cart:{guest}", "cart:{user}")
+	pipeline.Get(ctx, "cart:{user}")
+	if _, _ = pipeline.Exec(ctx); !redis.HasErrorPrefix(deleted.Err(), "CROSSSLOT") {
+		t.Errorf("it could have passed its neighbour: %v", deleted)
+	}
+}
+
+func TestASplitRequestKeepsItsPlaceInAClusterPipeline(t *testing.T) {
+	manifest := devtest.Start(t, dev.Options{NoClusterPorts: true}).Manifest()
 	ctx, client := t.Context(), connectGoRedis(t, manifest.Nodes[0].Addr, true)
 	for i := range 4 * usersPerRound {
 		guest, user := fmt.Sprintf("cart:{%s/guest%d}", manifest.Regions[0], i), fmt.Sprintf("cart:{%s/user%d}", manifest.Regions[0], i)

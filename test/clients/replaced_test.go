@@ -205,7 +205,7 @@ func TestClientsThatSendOnlyTransactionsOutliveANode(t *testing.T) {
 
 	used, err := connectGoRedis(t, nodes[0].Addr, true).(*redis.ClusterClient).MasterForKey(t.Context(), "any")
 	must(t, err)
-	victim := slices.IndexFunc(nodes, func(n dev.ManifestNode) bool { return n.Addr == used.Options().Addr })
+	victim := slices.IndexFunc(nodes, func(n dev.ManifestNode) bool { return n.ClusterAddr == used.Options().Addr })
 	must(t, cluster.Fault("kill", nodes[victim].Name))
 	const within = 40 * time.Second // without its setting, go-redis takes a minute from its start
 	awaitRounds(t, "with a node dead", within, working)

@@ -24,9 +24,13 @@ func TestAGuardTestsTheKeyThatIoredisPrefixes(t *testing.T) {
 	host, port, _ := net.SplitHostPort(devtest.Start(t, dev.Options{}).Manifest().Nodes[0].Addr)
 	output, err := exec.CommandContext(t.Context(), "node", filepath.Join("testdata", "prefix.js"), host, port).Output()
 	must(t, err)
-	same, other, _ := strings.Cut(strings.TrimSpace(string(output)), "\n")
+	same, rest, _ := strings.Cut(strings.TrimSpace(string(output)), "\n")
+	other, byFunction, _ := strings.Cut(rest, "\n")
 	if same != "first" {
 		t.Errorf("a write that required a missing key left %q", same)
+	}
+	if byFunction != "null sent" {
+		t.Errorf("with FCALL, a guard that must fail and one that must hold left %q", byFunction)
 	}
 	t.Run("when the write is to another key", func(t *testing.T) {
 		knownbug.Expect(t, "guard-misses-the-prefix", func(t testing.TB) {
@@ -45,7 +49,7 @@ func TestGoRedisLeavesADeadNodeIfItSendsOnlyTransactions(t *testing.T) {
 	t.Cleanup(func() { _ = client.Close() })
 	used, err := client.MasterForKey(ctx, "key")
 	must(t, err)
-	victim := slices.IndexFunc(nodes, func(n dev.ManifestNode) bool { return n.Addr == used.Options().Addr })
+	victim := slices.IndexFunc(nodes, func(n dev.ManifestNode) bool { return n.ClusterAddr == used.Options().Addr })
 	must(t, cluster.Fault("kill", nodes[victim].Name))
 	transact := func(client redis.Cmdable) error {
 		_, err := client.TxPipelined(ctx, func(tx redis.Pipeliner) error { return tx.Set(ctx, "key", 1, 0).Err() })

@@ -147,7 +147,7 @@ func (w world) advertised(at string) (map[string]int, error) {
 	counts := make(map[string]int)
 	for _, shard := range shards {
 		for _, n := range w.cluster.Nodes {
-			if leads(n, shard) {
+			if n.ClusterAddr == fmt.Sprint(shard.Nodes[0].IP, ":", shard.Nodes[0].Port) {
 				counts[n.Name] += len(shard.Slots)
 			}
 		}

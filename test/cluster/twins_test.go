@@ -29,6 +29,7 @@ func (w world) elsewhere(node dev.ManifestNode) (path string, file config.File) 
 	w.must(toml.Unmarshal(text, &file))
 	path, file.Dir = filepath.Join(w.TempDir(), config.FileName), w.TempDir()
 	file.ClientListen, file.PeerListen, file.HTTPListen = w.freeAddress(), w.freeAddress(), ""
+	file.ClusterListen = w.freeAddress()
 	w.must(file.Write(path))
 	return path, file
 }

@@ -232,14 +232,11 @@ func (w world) leaderOf(region, key string) string {
 	w.Helper()
 	slot, err := w.at(region).ClusterKeySlot(w.Context(), key).Result()
 	w.must(err)
-	shards, err := w.at(region).ClusterShards(w.Context()).Result()
+	shards, err := w.layout(region)
 	w.must(err)
 	for _, shard := range shards {
-		if !slices.ContainsFunc(shard.Slots, func(r redis.SlotRange) bool { return r.Start <= slot && slot <= r.End }) {
-			continue
-		}
 		for _, n := range w.cluster.NodesOf(region) {
-			if leads(n, shard) {
+			if int64(shard.Start) <= slot && slot <= int64(shard.End) && n.Addr == shard.Nodes[0].Addr {
 				return n.Name
 			}
 		}
@@ -248,8 +245,11 @@ func (w world) leaderOf(region, key string) string {
 	return ""
 }
 
-func leads(n dev.ManifestNode, shard redis.ClusterShard) bool {
-	return len(shard.Nodes) > 0 && n.Addr == fmt.Sprint(shard.Nodes[0].IP, ":", shard.Nodes[0].Port)
+// layout asks a node who leads each shard.
+func (w world) layout(at string) ([]redis.ClusterSlot, error) {
+	cmd := redis.NewClusterSlotsCmd(w.Context(), "HS.LAYOUT")
+	_ = w.at(at).Process(w.Context(), cmd) // the command has the error
+	return cmd.Result()
 }
 
 // followersOf returns the other nodes of a node's region.

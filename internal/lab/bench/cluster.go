@@ -61,6 +61,9 @@ func (o *Options) UseCluster(path string, gateways map[string][]string) error {
 		}
 		if len(gateways) == 0 {
 			for _, node := range manifest.NodesIn(region) {
+				if o.Target.FollowSlots && node.ClusterAddr != "" {
+					node.Addr = node.ClusterAddr
+				}
 				addrs = append(addrs, node.Addr)
 			}
 		}

@@ -137,7 +137,7 @@ func (s *fakeStore) answer(words []string, region int, shown map[*fakePartition]
 	switch {
 	case s.down[region]:
 		return nil
-	case words[0] == "PING":
+	case words[0] == "PING", words[0] == "HELLO", words[0] == "CLIENT":
 		return []byte("+PONG\r\n")
 	case words[0] == "HS.HOME":
 		return resp.AppendCommand(nil, "epoch", "1", "region", "0")

@@ -52,6 +52,7 @@ var table = []struct {
 		{"hs.require", -3, ReadOnly | Guard, oneKey, require, "key [FIELD field] condition", "Aborts the enclosing HS.DO or MULTI unless a key, or a field of its hash, meets the condition."},
 		{"hs.home", 2, Connection | ReadOnly, oneKey, nil, "key", "Tells where the key's partition has its home."},
 		{"hs.move", -3, Connection | Write, oneKey, nil, "key region [PIN]", "Moves the partition's home. PIN stops automatic moves."},
+		{"hs.layout", 1, Connection, noKeys, nil, "", "Tells which node of this region leads each shard."},
 		{"hs.admin", -2, Connection | Admin, noKeys, nil, "subcommand [arg ...]", "Carries an operator's request."},
 	}},
 	{"string", []row{

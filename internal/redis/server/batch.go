@@ -21,6 +21,9 @@ type batch struct {
 	words    [][]byte
 	lookups  call.Lookups // one for each request that has a key
 	runner   command.Runner
+	// While it is running, behind is the input that was read with the request in hand, and follows it.
+	running bool
+	behind  []byte
 }
 
 type request struct {
@@ -44,6 +47,7 @@ func (c *conn) runBatch(buf []byte) (size int) {
 	for i := 0; i < len(b.requests) && c.right != 0 && !c.stopped.Load(); i++ {
 		r := &b.requests[i]
 		size += r.size
+		b.running, b.behind = true, buf[size:]
 		if c.count(r.size); r.spec == nil || !c.readPlain(r) {
 			c.run(r.args)
 		} else if w.untimed++; len(w.out) >= flushBytes || i == len(b.requests)-1 {
@@ -108,11 +112,13 @@ func (c *conn) readPlain(r *request) bool {
 	if !l.Ready || c.tx != nil || c.wouldCache || c.right < Read || c.leaveLobby != nil || c.backlog.stale(c.now) || c.expired() != nil {
 		return false
 	}
+	if c.routing != nil && !c.belongsHere(l.Slot) {
+		return false
+	}
 	env.Seed++
 	out, answered := w.batch.runner.RunPlain(r.spec, r.args, l.Stored, env, c.resp3, w.out)
 	if answered = answered && !c.server.budget.Refuses(len(out)-len(w.out)); answered {
 		w.out = out
-		c.noteKeyUse()
 	}
 	return answered
 }
@@ -129,6 +135,7 @@ func (b *batch) void(slots topology.SlotRange) {
 var everySlot = topology.SlotRange{End: topology.Slots}
 
 func (b *batch) reset() {
+	b.running, b.behind = false, nil
 	clear(b.requests)
 	clear(b.words)
 	clear(b.lookups.Keys)

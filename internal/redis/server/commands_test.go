@@ -55,10 +55,6 @@ var transcripts = map[string]string{
 		COMMAND GETKEYS PING -> -ERR The command has no key arguments`,
 	"cluster": `
 		CLUSTER KEYSLOT {foo}bar -> 12182
-		CLUSTER SLOTS -> [[0 4095 ["127.0.0.1" 1 "…" []]] [4096 8191 ["127.0.0.1" 2 …]] [8192 12287 …] [12288 16383 …]]
-		CLUSTER SHARDS -> [["slots" [0 4095 8192 12287] "nodes" [["id" "…" "port" 1 …]]] ["slots" [4096 8191 12288 16383] …]]
-		CLUSTER NODES -> "… 127.0.0.1:3@0 myself,master - 0 0 1 connected\n… 127.0.0.1:1@0 master - 0 0 1 connected 0-4095 8192-12287\n…"
-		CLUSTER INFO -> "cluster_state:ok\r\n…cluster_known_nodes:3\r\ncluster_size:2\r\n…"
 		CLUSTER MEET a 1 -> -ERR unknown subcommand…`,
 	"several partitions": `
 		MSET a{1} 1 c{1} 3 -> OK

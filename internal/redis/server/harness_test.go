@@ -30,7 +30,7 @@ const testTimeout = 30 * time.Second
 
 // A fakeBackend runs calls for real on one store, when its test lets it.
 type fakeBackend struct {
-	allLead     atomic.Bool
+	layout      atomic.Pointer[topology.Layout]
 	holdsCounts bool
 
 	cluster *topology.Cluster
@@ -143,19 +143,7 @@ func (b *fakeBackend) run(c *call.Call) {
 
 func (*fakeBackend) Time() time.Time { return time.UnixMicro(1_800_000_000_000_042) }
 
-func (b *fakeBackend) Layout() []ShardLayout {
-	var layout []ShardLayout
-	leaders := topology.Shard(2) // the third node leads nothing
-	if b.allLead.Load() {
-		leaders++
-	}
-	for shard := range topology.Shard(b.cluster.Shards) {
-		nodes := slices.Clone(b.cluster.Nodes)
-		nodes[0], nodes[shard%leaders] = nodes[shard%leaders], nodes[0]
-		layout = append(layout, ShardLayout{b.cluster.SlotsOf(shard), nodes})
-	}
-	return layout
-}
+func (b *fakeBackend) Layout() *topology.Layout { return b.layout.Load() }
 
 func (b *fakeBackend) Admin(_ context.Context, args [][]byte) ([]byte, error) {
 	if !is(args[0], "echo") {
@@ -227,7 +215,10 @@ func startRig(t testing.TB, adjust func(*Options, *limits)) *rig {
 	}
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	must(t, err)
-	r.addr = listener.Addr().String()
+	if r.addr = listener.Addr().String(); options.Self.ClientAddr == "" {
+		options.Self.ClientAddr = r.addr
+	}
+	r.backend.setLayout(false, func(topology.Shard) topology.NodeID { return 1 })
 	r.Server, err = newServer(options, bounds)
 	must(t, err)
 	go loop.Run(func() { r.Work(time.Millisecond) })
@@ -361,5 +352,4 @@ func must(t testing.TB, err error) {
 	}
 }
 
-func (*fakeBackend) Holds() bool { return true }
-func (*fakeBackend) Flush()      {}
+func (*fakeBackend) Flush() {}

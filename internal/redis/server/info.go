@@ -8,12 +8,15 @@ import (
 	"strconv"
 	"strings"
 	"time"
+
+	"github.com/homestead-db/homestead/internal/redis/slotmap"
 )
 
 // info runs INFO [section ...].
 func (c *conn) info(wanted [][]byte) error {
 	s := c.server
-	stats, self := s.Stats(), c.primaryOf(s.options.Self)
+	stats := s.Stats()
+	_, port := slotmap.Split(s.options.Self.ClientAddr)
 	loading := 0
 	if s.options.Closed != "" {
 		loading = 1
@@ -25,7 +28,7 @@ func (c *conn) info(wanted [][]byte) error {
 		{"Server", fields{
 			"redis_version", compatibleVersion, "server_name", "homestead", "homestead_version", s.options.Version,
 			"redis_mode", "cluster", "region", s.options.Cluster.Regions[s.options.Self.Region], "node", s.options.Self.Name,
-			"process_id", os.Getpid(), "tcp_port", self.port, "uptime_in_seconds", int(time.Since(s.started).Seconds()),
+			"process_id", os.Getpid(), "tcp_port", port, "uptime_in_seconds", int(time.Since(s.started).Seconds()),
 		}},
 		{"Clients", fields{
 			"connected_clients", stats.Connections, "maxclients", s.seats(),

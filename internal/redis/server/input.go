@@ -128,6 +128,7 @@ func (c *conn) runInput(buf []byte) {
 		}
 	}
 	c.requests.Add(c.work.ran)
+	c.server.commands.Add(c.work.ran)
 	c.work.ran = 0
 	c.parser.Release()
 	c.keepInput(buf)

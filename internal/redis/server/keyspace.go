@@ -3,6 +3,7 @@ package server
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -10,6 +11,7 @@ import (
 	"github.com/homestead-db/homestead/internal/core/call"
 	"github.com/homestead-db/homestead/internal/redis/command"
 	"github.com/homestead-db/homestead/internal/redis/resp"
+	"github.com/homestead-db/homestead/internal/redis/slotmap"
 	"github.com/homestead-db/homestead/internal/storage/keycount"
 )
 
@@ -52,8 +54,14 @@ func (s *Server) allShards() []topology.Shard {
 	return shards
 }
 
-// countedShards returns those that this connection takes to be the database.
-func (c *conn) countedShards() []topology.Shard { return c.server.allShards() }
+// countedShards returns those that this connection takes to be the database. A cluster client adds up what its masters say.
+func (c *conn) countedShards() []topology.Shard {
+	o, shards := &c.server.options, c.server.allShards()
+	if layout := o.Backend.Layout(); c.routing != nil && layout.Direct && c.dialect() != slotmap.OneMaster {
+		return slices.DeleteFunc(shards, func(s topology.Shard) bool { return layout.Shards[s].Primary.Node != o.Self.ID })
+	}
+	return shards
+}
 
 // dbsize runs DBSIZE.
 func (c *conn) dbsize() error {

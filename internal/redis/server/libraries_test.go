@@ -9,45 +9,6 @@ import (
 	"github.com/homestead-db/homestead/internal/core/call"
 )
 
-func TestClientsThatTrustRedirectsSeeOnePrimary(t *testing.T) {
-	for _, library := range []string{"go-redis(,go1.26)", "node-redis", "redis-py", "valkey-py", "unknown"} {
-		var views []string
-		for self := range 3 {
-			p := startRig(t, func(o *Options, _ *limits) { o.Self = o.Cluster.Nodes[self] }).dial()
-			p.send("CLIENT SETINFO LIB-NAME "+library, "CLUSTER SLOTS")
-			p.expect("OK")
-			view := p.receive()
-			views = append(views, view.String())
-			ranges := view.Len
-			entry := view.Next()
-			for i := 1; library == "node-redis" && i < ranges; i++ { // which goes by the last
-				entry = view.Next()
-			}
-			if nodes := entry.Len - 2 + ranges - 1; nodes != 2 || entry.Next().Int != 0 || entry.Next().Int != 16383 {
-				t.Fatalf("%s is shown %s", library, views[self])
-			}
-		}
-		if len(slices.Compact(views)) > 1 {
-			t.Errorf("the nodes disagree: %q", views)
-		}
-	}
-}
-
-func TestHostsAreSpreadOverTheLeaders(t *testing.T) {
-	r, chosen := startRig(t, nil), map[string]bool{}
-	for host := range 20 {
-		var leaders []*primary
-		for _, shard := range r.backend.Layout()[:2] {
-			leaders = append(leaders, &primary{node: shard.Nodes[0].ID, id: shard.Nodes[0].Name})
-			leaders[len(leaders)-1].ranges = append(leaders[len(leaders)-1].ranges, shard.Slots)
-		}
-		chosen[leadersFor(net.IPv4(10, 0, 0, byte(host)).String(), leaders)[0].id] = true
-	}
-	if len(chosen) != 2 {
-		t.Errorf("only %v were chosen", chosen)
-	}
-}
-
 func TestNothingIsAnsweredThatWouldBeCached(t *testing.T) {
 	p := startRig(t, nil).dial()
 	const refused = "…client-side caching is unsupported…"

@@ -25,8 +25,7 @@ type limits struct {
 	// patience is how long a client may take to authenticate, to finish sending a
 	// request, or to make room for more of its replies.
 	patience time.Duration
-	// fallbackTime is how long ioredis may take to ask for the map, once it has turned to its replica.
-	fallbackTime time.Duration
+	routeLimits
 	// roomTimeout is how long a request may wait to start. It rides out an election.
 	roomTimeout time.Duration
 	// expensiveTime is how long an expensive read may take, if this node's own replica runs it.
@@ -42,7 +41,7 @@ var defaultLimits = limits{
 	pipelineBytes: 64 << 20,
 	fanoutBytes:   command.MaxReplyBytes,
 	patience:      30 * time.Second,
-	fallbackTime:  2 * time.Second,
+	routeLimits:   defaultRouteLimits,
 	roomTimeout:   time.Second,
 	expensiveTime: call.CellTimeout,
 	probeTime:     500 * time.Millisecond,

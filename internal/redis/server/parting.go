@@ -75,7 +75,6 @@ func (s situation) stage() stage {
 // A parting is a connection's way to being closed. The connection's lock guards it.
 type parting struct {
 	stage    stage
-	drained  bool   // see drain.go
 	withheld []byte // the last bytes of the replies so far
 	// delivered is how much the client had taken at movedAt.
 	delivered int64
@@ -137,7 +136,7 @@ func (c *conn) situation(began, now time.Duration) situation {
 
 // closesNow precedes new input. A busy client may never be found outside a transaction by a poll.
 func (c *conn) closesNow() bool {
-	return c.parting.drained && c.tx == nil || c.parting.stage == closing && c.tx == nil && (c.has(resendsOnlyUnanswered) || c.has(opensLikeIoredis) || !c.wrote.Load())
+	return c.parting.stage == closing && c.tx == nil && (c.has(resendsOnlyUnanswered) || c.has(opensLikeIoredis) || !c.wrote.Load())
 }
 
 // withhold returns the part of some replies that may leave now, having sent what was kept

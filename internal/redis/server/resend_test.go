@@ -9,7 +9,6 @@ import (
 	"github.com/redis/rueidis"
 
 	"github.com/homestead-db/homestead/internal/base/budget"
-	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/core/call"
 )
 
@@ -80,10 +79,7 @@ func TestATransactionThatFindsNoMemoryIsRefusedByExec(t *testing.T) {
 }
 
 func TestRueidisDoesNotReadAfterItsOwnLaterDelete(t *testing.T) {
-	r := startRig(t, func(o *Options, _ *limits) {
-		o.Self.ClientAddr = "" // so that every node is at the rig's address
-		o.Cluster.Nodes = []topology.Node{o.Self, o.Self}
-	})
+	r := startRig(t, func(o *Options, _ *limits) { o.Self.ClientAddr = "" }) // so that its map has the rig's address
 	r.dial().play("SET k v -> OK")
 	client, err := rueidis.NewClient(rueidis.ClientOption{InitAddress: []string{r.addr}})
 	must(t, err)

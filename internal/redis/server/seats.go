@@ -33,7 +33,7 @@ func (s *Server) fullMessage() string {
 }
 
 // admit starts serving a new connection, or closes it. It is known to be younger than the pause that ended at resumedAt.
-func (s *Server) admit(accepted net.Conn, resumedAt time.Duration) {
+func (s *Server) admit(accepted net.Conn, resumedAt time.Duration, bySlot bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.stopping.Err() != nil {
@@ -48,7 +48,9 @@ func (s *Server) admit(accepted net.Conn, resumedAt time.Duration) {
 	}
 	s.accepted++
 	c := newConn(s, accepted, s.accepted)
-	c.lateness.resumedAt = resumedAt
+	if c.lateness.resumedAt = resumedAt; bySlot {
+		c.routing = new(routing)
+	}
 	if s.conns[c] = struct{}{}; !s.seat(c) {
 		c.leaveLobby = s.lobby.Enter(s.lobbyRoom(), c.turnAway)
 	}
@@ -66,7 +68,6 @@ func (s *Server) forget(c *conn) {
 	defer s.mu.Unlock()
 	s.unseat(c)
 	delete(s.conns, c)
-	s.closedCommands += c.requests.Load()
 }
 
 // seat reports whether a seat was free. The caller holds mu, as for unseat.

@@ -44,19 +44,10 @@ type Backend interface {
 	Time() time.Time
 	// Founding returns the cluster's, from which the key of its tokens is derived. It is zero until the process has heard of one.
 	Founding() founding.ID
-	// Layout describes this region's shards, in the order of their slots. It may block.
-	Layout() []ShardLayout
-	// Holds reports whether this process has any replica, or is about to.
-	Holds() bool
+	// Layout returns this region's latest layout, at once.
+	Layout() *topology.Layout
 	// Admin answers HS.ADMIN, given the words after that name. It may block.
 	Admin(ctx context.Context, args [][]byte) ([]byte, error)
-}
-
-// A ShardLayout says where a shard is in this region.
-type ShardLayout struct {
-	Slots topology.SlotRange
-	// Nodes lists the shard's replicas, the current leader first.
-	Nodes []topology.Node
 }
 
 // Options configure a server.
@@ -72,8 +63,6 @@ type Options struct {
 	Budget *budget.Budget
 	// KeptFiles, unless nil, counts the open files that the data has taken from clients' share.
 	KeptFiles *atomic.Int64
-	// Scratch, unless nil, is where a batch may wait whose sender cannot.
-	Scratch *Scratch
 	// Closed, unless empty, is the error with which all but operators are turned away.
 	Closed string
 	// Format, unless nil, returns the version that the cluster writes in.
@@ -99,6 +88,7 @@ type Stats struct {
 	AuthFailures uint64
 	Commands     uint64 // requests of any kind
 	Refused      uint64 // calls that ended in TRYAGAIN
+	Redirected   uint64 // requests that got MOVED
 	Unknown      uint64 // calls that ended in UNKNOWN
 }
 
@@ -114,6 +104,9 @@ type Server struct {
 
 	passingCount passingCount
 
+	maps                 atomic.Pointer[slotMaps]
+	commands, redirected atomic.Uint64
+
 	pulse      pulse
 	scheduler  *fiber.Scheduler
 	windows    []windows   // by shard
@@ -123,12 +116,8 @@ type Server struct {
 	rejected, dropped, authFailures, refused, unknown atomic.Uint64
 	// lineMoved says that the first in line for the budget has read replies or had its turn, since the patrol last looked.
 	lineMoved atomic.Bool
-	// The connections that have a spool, and the bytes in their files.
-	spools, spooled atomic.Int64
-	// overdueWrites to those files have yet to end. No spool is begun meanwhile.
-	overdueWrites atomic.Int32
-	// See fragile.go.
-	fragile, closing atomic.Int32
+	// closing is set once a stop lets no more transactions begin: see parting.go.
+	closing atomic.Int32
 
 	stopping context.Context // done once Shutdown is called
 	stop     context.CancelFunc
@@ -136,11 +125,10 @@ type Server struct {
 
 	lobby openfiles.Lobby // see seats.go
 
-	mu             sync.Mutex
-	conns          map[*conn]struct{}
-	seated         int
-	accepted       uint64
-	closedCommands uint64 // of connections that have ended
+	mu       sync.Mutex
+	conns    map[*conn]struct{}
+	seated   int
+	accepted uint64
 }
 
 // New returns a server, which must be shut down after use.
@@ -182,7 +170,6 @@ func newServer(o Options, l limits) (*Server, error) {
 	s.stopping, s.stop = context.WithCancel(context.Background())
 	s.pulse.beat.Store(int64(poll.Now()))
 	s.running.Go(s.patrol)
-	go s.dismissWhenDrained() // not awaited, as a backend that is stuck would hold it up
 	return s, nil
 }
 
@@ -191,7 +178,12 @@ func (s *Server) Work(shift time.Duration) { s.scheduler.Work(shift) }
 
 // Serve accepts connections until Shutdown, and then returns nil. It closes the
 // listener, which must be one of TCP.
-func (s *Server) Serve(l net.Listener) error {
+func (s *Server) Serve(l net.Listener) error { return s.serve(l, false) }
+
+// ServeCluster is Serve for the cluster port.
+func (s *Server) ServeCluster(l net.Listener) error { return s.serve(l, true) }
+
+func (s *Server) serve(l net.Listener, bySlot bool) error {
 	ctx, stop := context.WithCancel(s.stopping)
 	closed := make(chan struct{})
 	context.AfterFunc(ctx, func() {
@@ -206,7 +198,7 @@ func (s *Server) Serve(l net.Listener) error {
 		accepted, err := d.accept(s)
 		switch {
 		case err == nil:
-			s.admit(accepted, d.cleared)
+			s.admit(accepted, d.cleared, bySlot)
 		case s.stopping.Err() != nil:
 			return nil
 		case errors.Is(err, os.ErrDeadlineExceeded):
@@ -222,7 +214,7 @@ func (s *Server) Serve(l net.Listener) error {
 // Shutdown lets pipelines and transactions end, sends the replies that are owed for as long as they are
 // taken, and closes every connection. If ctx ends first, it drops the remaining replies.
 func (s *Server) Shutdown(ctx context.Context) error {
-	s.awaitFragile(ctx, restlessPolls) // with the port open, as a refused connection is a failed one too
+	s.settleTransactions(ctx) // with the port open, as a refused connection is a failed one too
 	s.stop()
 	defer s.scheduler.Close()
 	conns := s.connections()
@@ -247,16 +239,12 @@ func (s *Server) Shutdown(ctx context.Context) error {
 func (s *Server) Stats() Stats {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	stats := Stats{
+	return Stats{
 		Connections: len(s.conns), BufferedBytes: s.budget.Used(),
 		Accepted: s.accepted, Rejected: s.rejected.Load(), Dropped: s.dropped.Load(),
-		AuthFailures: s.authFailures.Load(), Commands: s.closedCommands,
+		AuthFailures: s.authFailures.Load(), Commands: s.commands.Load(), Redirected: s.redirected.Load(),
 		Refused: s.refused.Load(), Unknown: s.unknown.Load(),
 	}
-	for c := range s.conns {
-		stats.Commands += c.requests.Load()
-	}
-	return stats
 }
 
 func (s *Server) connections() []*conn {

@@ -5,7 +5,7 @@ import "strings"
 // traits say what a client's library does behind its caller's back. The wire shows none of that, so they go by the
 // name that it gives. No trait is the safe assumption: such a client may give a whole pipeline as little as two
 // seconds, and may send all of it again if that runs out or its connection ends.
-type traits uint16
+type traits uint32
 
 const (
 	// waits for a pipeline of any length, so long as replies keep coming.
@@ -30,6 +30,16 @@ const (
 	heedsCachingRefusal
 	// prefixesSomeKeys has an option that prefixes the keys of only those commands that it knows.
 	prefixesSomeKeys
+	// routesKnownCommands by their keys, and sends any other to any master.
+	routesKnownCommands
+	// pinsTransactions to one connection, whatever becomes of its slot map.
+	pinsTransactions
+	// sendsUnawaited lets one caller send a request before the last has its reply, and so by another route.
+	sendsUnawaited
+	// dropsUnlistedNodes fails the requests that are under way on a node which its new slot map leaves out.
+	dropsUnlistedNodes
+	// forgetsSeeds asks only the nodes in its slot map for the next one.
+	forgetsSeeds
 
 	patient = waits | bearsDelay
 )
@@ -37,15 +47,15 @@ const (
 // libraries has the traits of each, by the start of its name. Those of Jedis, Lettuce, StackExchange.Redis and
 // valkey-glide are from their manuals.
 var libraries = map[string]traits{
-	"go-redis":   readsBeforeWriting | heedsCachingRefusal,
-	"redis-py":   waits | sendsInTurns | readsBeforeWriting | closesTogether,
-	"jedis":      waits | sendsInTurns,
-	"ioredis":    patient | resendsOnlyUnanswered | losesRepliesAtReset | prefixesSomeKeys,
-	"node-redis": patient | resendsOnlyUnanswered | losesRepliesAtReset,
-	"rueidis":    patient | resendsOnlyUnanswered | resendsRefusedReads,
-	"Glide":      patient | resendsOnlyUnanswered,
-	"Lettuce":    patient | resendsOnlyUnanswered,
-	"SE.Redis":   patient | resendsOnlyUnanswered,
+	"go-redis":   readsBeforeWriting | heedsCachingRefusal | pinsTransactions,
+	"redis-py":   waits | sendsInTurns | readsBeforeWriting | closesTogether | forgetsSeeds,
+	"jedis":      waits | sendsInTurns | pinsTransactions,
+	"ioredis":    patient | resendsOnlyUnanswered | losesRepliesAtReset | prefixesSomeKeys | routesKnownCommands | sendsUnawaited,
+	"node-redis": patient | resendsOnlyUnanswered | losesRepliesAtReset | pinsTransactions | sendsUnawaited | dropsUnlistedNodes,
+	"rueidis":    patient | resendsOnlyUnanswered | resendsRefusedReads | pinsTransactions,
+	"Glide":      patient | resendsOnlyUnanswered | sendsUnawaited,
+	"Lettuce":    patient | resendsOnlyUnanswered | sendsUnawaited,
+	"SE.Redis":   patient | resendsOnlyUnanswered | sendsUnawaited,
 }
 
 // patientName, as a connection's name or in brackets after its library's, says that it has no timeouts.

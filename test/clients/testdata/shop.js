@@ -14,7 +14,7 @@ async function shop({ client, send }, user) {
   await fill(client, balance, cart);
   for (let i = 0; i < 2; i++) {
     await send([
-      "HS.DO", balance, "ONCE", "o-7", "RUN",
+      ...(library === "ioredis" ? ["FCALL", "hs.do", "1"] : ["HS.DO"]), balance, "ONCE", "o-7", "RUN",
       "4", "HS.REQUIRE", balance, ">=", "300",
       "3", "DECRBY", balance, "300",
       "3", "SET", order, "kettle",

@@ -21,7 +21,7 @@ with cluster("--port", "0", "--memory", "128MiB") as c:
 
         need(writes(), "the trial is void: no first write")
         if "--control" in sys.argv:
-            port = next(r[2][1] for r in c.conn("us-west")("CLUSTER", "SLOTS") if r[0] <= c.conn("us-west")("CLUSTER", "KEYSLOT", "{us-west/u42}") <= r[1])
+            port = next(r[2][1] for r in c.conn("us-west").layout() if r[0] <= c.conn("us-west")("CLUSTER", "KEYSLOT", "{us-west/u42}") <= r[1])
             c.fault("kill", next(n["name"] for n in old if n["addr"].endswith(f":{port}")))
         else:
             c.fault("spawn", *["us-west"] * 3)

@@ -11,8 +11,8 @@ with real() as c:
     time.sleep(3)
     apps = [subprocess.Popen(["node", os.path.abspath(__file__)[:-3] + ".js", lib, str(c.port("west-1"))], stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True) for lib in libs]
     try:
-        ports = {int(app.stdout.readline()) for app in apps}
-        victim = next(n for n in c.regions["west"] if (c.port(n) in ports) != ("--control" in sys.argv))
+        used = {c.node_at(int(app.stdout.readline())) for app in apps}
+        victim = next(n for n in c.regions["west"] if (n in used) != ("--control" in sys.argv))
         c.stop(victim, sig=signal.SIGKILL if "--kill" in sys.argv else signal.SIGTERM)
         c.start(victim)
         need(c.ready(victim) and c.healthy("west-1"), "the trial is void: the cluster did not recover")

@@ -13,9 +13,9 @@ with real() as c:
     time.sleep(3)
     apps = [subprocess.Popen(["node", os.path.abspath(__file__)[:-3] + ".js", lib, str(c.port("west-1")), ping], stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True) for lib in libs]
     try:
-        ports = {int(app.stdout.readline()) for app in apps}
+        used = {c.node_at(int(app.stdout.readline())) for app in apps}
         if restart:
-            victim = next(n for n in c.regions["west"] if c.port(n) in ports)
+            victim = next(n for n in c.regions["west"] if n in used)
             c.stop(victim)
             time.sleep(3)
             c.start(victim)

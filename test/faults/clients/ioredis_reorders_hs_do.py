@@ -5,7 +5,7 @@ from lib.dev import *
 mode = sys.argv[1].lstrip("-") if sys.argv[1:] else "cluster"
 need_node("ioredis")
 with cluster("--memory", "128MiB") as c:
-    leaders = lambda: {entry[2][1] for entry in c.conn("us-west")("CLUSTER", "SLOTS")}
+    leaders = lambda: {entry[2][1] for entry in c.conn("us-west").layout()}
     until_answered(lambda: len(leaders()) > 1 or Error(), 30, "one node leads every shard")
     port = c.nodes("us-west")[0]["addr"].split(":")[1]
     sys.exit(subprocess.run(["node", os.path.abspath(__file__)[:-2] + "js", port, mode]).returncode)

@@ -36,7 +36,7 @@ with cluster("--port", "0", "--memory", "128MiB") as c, contextlib.ExitStack() a
     time.sleep(3)
     key, conn = "order:{us-west/u42}:7", c.conn("us-west")
     slot = conn("CLUSTER", "KEYSLOT", key)
-    port = next(r[2][1] for r in conn("CLUSTER", "SLOTS") if r[0] <= slot <= r[1])
+    port = next(r[2][1] for r in conn.layout() if r[0] <= slot <= r[1])
     victim, *others = sorted(c.nodes("us-west"), key=lambda n: n["addr"].endswith(f":{port}"))  # not the key's leader
     stop, go_on = [lambda verb=verb: c.fault(verb, victim["name"]) for verb in (("kill", "start") if control else ("pause", "resume"))]
     if gateway and not control:

@@ -5,6 +5,6 @@ from lib.dev import *
 mode = sys.argv[1].lstrip("-") if sys.argv[1:] else "cluster"
 with tempfile.TemporaryDirectory() as scratch, cluster("--memory", "128MiB") as c:
     subprocess.run(["go", "build", "-pgo=off", "-o", scratch + "/app", os.path.abspath(__file__)[:-2] + "go"], check=True)
-    leaders = lambda: {entry[2][1] for entry in c.conn("us-west")("CLUSTER", "SLOTS")}
+    leaders = lambda: {entry[2][1] for entry in c.conn("us-west").layout()}
     until_answered(lambda: len(leaders()) > 1 or Error(), 30, "one node leads every shard")
     sys.exit(subprocess.run([scratch + "/app", c.nodes("us-west")[0]["addr"], mode]).returncode)

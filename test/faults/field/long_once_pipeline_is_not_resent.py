@@ -11,7 +11,7 @@ CONTROL, LONG = "--control" in sys.argv, "--long-ids" in sys.argv
 CLIENTS, WRITES, ID_BYTES, HOME = (4, 250, 16 if CONTROL else 250, "eu-west") if LONG else (1, 200 if CONTROL else 500, 36, "us-west")
 
 with cluster("--port", "0", "--shards", "1") as c:
-    port = c.conn("us-west")("CLUSTER", "SLOTS")[0][2][1]
+    port = c.conn("us-west").layout()[0][2][1]
     leader, other, _ = sorted(c.nodes("us-west"), key=lambda n: not n["addr"].endswith(f":{port}"))
     conns, replies = {"orders:{%s/u%d}" % (HOME, i): Conn(other["addr"]) for i in range(CLIENTS)}, []
     for key, conn in conns.items():

@@ -10,7 +10,7 @@ ROUNDS, WRITES = 3, 5
 with cluster("--port", "0", "--shards", "1") as c:
     unknown = 0
     for number in range(ROUNDS):
-        port = c.conn("us-west")("CLUSTER", "SLOTS")[0][2][1]
+        port = c.conn("us-west").layout()[0][2][1]
         leader, other, _ = sorted(c.nodes("us-west"), key=lambda n: not n["addr"].endswith(f":{port}"))
         conn = Conn(other["addr"])
         keys = ["orders:{us-west/u%d-%d}" % (number, i if "--control" in sys.argv else 0) for i in range(WRITES)]

@@ -10,7 +10,7 @@ from lib.dev import *
 with cluster("--port", "0", "--shards", "1", "--memory", "256MiB") as c:
     c.await_ready()
     time.sleep(3)
-    leader = c.conn("us-west")("CLUSTER", "SLOTS")[0][2][1]
+    leader = c.conn("us-west").layout()[0][2][1]
     addr = next(n["addr"] for n in c.nodes("us-west") if not n["addr"].endswith(f":{leader}"))
     seller = Conn(addr)
     seller.sock.settimeout(120)

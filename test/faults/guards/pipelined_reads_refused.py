@@ -12,7 +12,7 @@ with real(regions=("west", "east"), shards=1) as c:
     keys, conn = ["photo:{west/u%d}" % i for i in range(KEYS)], c.conn("west-1")
     conn.load((("SET", key, os.urandom(500_000).hex()) for key in keys), 1)
     time.sleep(3)
-    leader = conn("CLUSTER", "SLOTS")[0][2][1]
+    leader = conn.layout()[0][2][1]
     node = next(n for n in c.regions["west"] if (c.port(n) == leader) == ("--control" in sys.argv))
     reader, seen = c.conn(node), collections.Counter()
     reader.sock.settimeout(60)

@@ -16,7 +16,7 @@ with real(regions=("west", "east"), shards=1) as c:
     for i in range(JOBS):
         while isinstance(reply := conn("RPUSH", keys[i % QUEUES], job), Error):
             need(reply.startswith("TRYAGAIN"), reply)
-    leader = conn("CLUSTER", "SLOTS")[0][2][1]
+    leader = conn.layout()[0][2][1]
     node = next(n for n in c.regions["west"] if c.port(n) != leader)
     time.sleep(3)
 

@@ -12,7 +12,7 @@ with real(regions=("west", "east"), shards=1) as c:
     conn = c.conn("west-1")
     conn.load([("SET", "photo:{west/u1}", "p" * 1_000_000)])
     time.sleep(3)
-    leader = conn("CLUSTER", "SLOTS")[0][2][1]
+    leader = conn.layout()[0][2][1]
     client = c.conn(next(n for n in c.regions["west"] if c.port(n) != leader))
     client.sock.sendall(b"GET photo:{west/u1}\r\n" * GETS)
     time.sleep(2)

@@ -23,7 +23,7 @@ with cluster("--port", "0", "--shards", "1", "--memory", "256MiB") as c:
         return dict(seen)
 
     print("behind:", reads(3))
-    leader = writer("CLUSTER", "SLOTS")[0][2][1]
+    leader = writer.layout()[0][2][1]
     node = next(n for n in c.nodes("us-west") if n["addr"].endswith(f":{leader}") != ("--control" in sys.argv))
     os.kill(node["pid"], signal.SIGTERM)
     time.sleep(2)

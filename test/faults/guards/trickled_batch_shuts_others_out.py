@@ -9,7 +9,7 @@ mbit = next((int(a) for a in sys.argv[1:] if a.isdigit()), 5)
 with cluster("--port", "0", "--memory", "256MiB", "--shards", "1") as c:
     c.await_ready()
     time.sleep(2)
-    leader = c.conn("us-west")("CLUSTER", "SLOTS")[0][2][1]
+    leader = c.conn("us-west").layout()[0][2][1]
     conn = Conn(f"127.0.0.1:{leader}")
     if "--control" not in sys.argv:
         conn.sock = socket.socket()

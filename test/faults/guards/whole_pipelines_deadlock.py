@@ -14,7 +14,7 @@ with real(regions=("west", "east"), shards=1) as c:
     conn = c.conn("west-1")
     conn.load([("SET", KEY.decode(), "v" * 100), ("SET", "photo:{west/u2}", "p" * 100_000)])
     time.sleep(3)
-    leader = conn("CLUSTER", "SLOTS")[0][2][1]
+    leader = conn.layout()[0][2][1]
     ends, bystander, other = collections.Counter(), collections.Counter(), Conn(f"127.0.0.1:{leader}")
 
     def client():

@@ -17,7 +17,7 @@ with cluster("--shards", "1") as c:
     backward = 0
     for i in range(ROUNDS):
         c.await_ready(), time.sleep(2)
-        host, port, *_ = c.conn("us-west")("CLUSTER", "SLOTS")[0][2]
+        host, port, *_ = c.conn("us-west").layout()[0][2]
         leader = next(n for n in c.nodes() if n["addr"] == f"{host}:{port}")
         other = next(n for n in c.nodes("us-west") if n["name"] != leader["name"])
         reader, writer = Conn(other["addr"]), Conn(other["addr"])

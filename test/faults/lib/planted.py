@@ -14,7 +14,7 @@ def log(c, node):
 
 
 def leader(c, region):
-    port = until_answered(lambda: c.conn(c.regions[region][0])("CLUSTER", "SLOTS"), 20, "no slots")[0][2][1]
+    port = until_answered(lambda: c.conn(c.regions[region][0]).layout(), 20, "no slots")[0][2][1]
     return next(n for n in c.names() if c.port(n) == port)
 
 

@@ -10,7 +10,7 @@ with cluster("--port", "0", "--shards", "2", "--memory", "256MiB") as c:
     home = c.conn("eu-west")
     home.load([("SET", P + "file", "f" * 20_000), ("HS.MOVE", P, "eu-west", "PIN")] + [("SET", P + n, "x" * 400_000) for n in "abc"])
     slot = home("CLUSTER", "KEYSLOT", P)
-    port = next(r[2][1] for r in home("CLUSTER", "SLOTS") if r[0] <= slot <= r[1])
+    port = next(r[2][1] for r in home.layout() if r[0] <= slot <= r[1])
     leader = next(i for i, n in enumerate(c.nodes("eu-west")) if n["addr"].endswith(f":{port}"))
     deaf = [c.conn("eu-west", leader) for _ in range(0 if "--control" in sys.argv else 3)]
     for conn in deaf:

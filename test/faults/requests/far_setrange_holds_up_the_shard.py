@@ -9,7 +9,7 @@ import binascii, collections
 CONTROL, COUNT = "--control" in sys.argv, 1500
 with cluster("--memory", "256MiB", "--shards", "3") as c:
     time.sleep(2)
-    low, high, (host, port, *_) = c.conn("us-west")("CLUSTER", "SLOTS")[0]
+    low, high, (host, port, *_) = c.conn("us-west").layout()[0]
     names = (f"us-west/{i}" for i in range(COUNT * 9))
     keys = ["t{%s}" % n for n in names if low <= binascii.crc_hqx(n.encode(), 0) % 16384 <= high][:COUNT]
     conn = Conn(f"{host}:{port}")

@@ -34,7 +34,7 @@ def count(addr, hot, counter):
 
 with cluster("--memory", "256MiB", "--shards", "3") as c:
     time.sleep(2)
-    low, high, (host, port, *_) = c.conn("us-west")("CLUSTER", "SLOTS")[0]
+    low, high, (host, port, *_) = c.conn("us-west").layout()[0]
     addr = f"{host}:{port}"
     pid, conn = next(n["pid"] for n in c.nodes() if n["addr"] == addr), Conn(addr)
     names = (f"us-west/{i}" for i in range(USERS * 9))

@@ -22,7 +22,7 @@ def ask(conn, times):
 
 
 with real(regions=("west", "east"), shards=1) as c:
-    port = c.conn("west-1")("CLUSTER", "SLOTS")[0][2][1]
+    port = c.conn("west-1").layout()[0][2][1]
     leader = next(n for n in c.names() if c.port(n) == port)
     peak = lambda: int(re.search(r"VmHWM:\s+(\d+)", open(f"/proc/{c.procs[leader].pid}/status").read())[1]) >> 10
     conn = c.conn(leader)

@@ -8,7 +8,7 @@ BYTES, USERS = 500_000 if "--control" in sys.argv else 600_000, ["doc:{west/u%d}
 take = lambda conn, key: conn.do(key, ("GETDEL", key), options=("ONCE", "take-1"))
 
 with real(regions=("west", "east"), shards=1) as c:
-    port = c.conn("west-1")("CLUSTER", "SLOTS")[0][2][1]
+    port = c.conn("west-1").layout()[0][2][1]
     leader = next(n for n in c.names() if c.port(n) == port)
     peak = lambda: int(re.search(r"VmHWM:\s+(\d+)", open(f"/proc/{c.procs[leader].pid}/status").read())[1]) >> 10
     conn = c.conn(leader)

@@ -20,7 +20,7 @@ with cluster("--port", "0", "--shards", "2", "--memory", "256MiB") as c:
     c.conn("eu-west")("HS.MOVE", "{eu-west/u}", "eu-west", "PIN")
     probe = c.conn("eu-west")
     slot = probe("CLUSTER", "KEYSLOT", "{eu-west/u}")
-    port = next(r[2][1] for r in probe("CLUSTER", "SLOTS") if r[0] <= slot <= r[1])
+    port = next(r[2][1] for r in probe.layout() if r[0] <= slot <= r[1])
     index, node = next((i, n) for i, n in enumerate(c.nodes("eu-west")) if not n["addr"].endswith(f":{port}"))  # not the leader
     probe, clients = c.conn("eu-west", index), [c.conn("eu-west", index) for _ in range(40 if many else 1)]
     small = b"" if many or "--control" in sys.argv else b"GETEX {eu-west/u}small EX 100000\r\n" * 40

@@ -9,7 +9,7 @@ with real(regions=("west", "east"), shards=1, top='kept_log = "32MiB"') as c:
     conn.sock.settimeout(30)
     noise = os.urandom(1 << 20).hex()
     conn.load((("SET", f"cart:{i}{{west/u{i}}}", noise[(at := i * 7919 % 2_000_000):at + 30_000], "EX", 3600) for i in range(20_000)), 200)
-    port = conn("CLUSTER", "SLOTS")[0][2][1]
+    port = conn.layout()[0][2][1]
     victim = next(n for n in c.regions["west"][1:] if c.port(n) != port)
     folder, log, done = c.data(victim), lambda: open(f"{c.dir}/{victim}.log").read(), threading.Event()
     mib = lambda path: int(subprocess.getoutput(f"du -sm {path}").split()[0])

@@ -7,7 +7,7 @@ from lib.real import *
 with real(regions=("west", "east"), shards=1) as c:
     conn = c.conn("west-1")
     conn.load((("SET", f"cart:{i}{{west/u{i % 500}}}", os.urandom(2000).hex(), "EX", 3600) for i in range(30_000)), 500)
-    port = conn("CLUSTER", "SLOTS")[0][2][1]
+    port = conn.layout()[0][2][1]
     victim = next(n for n in c.regions["west"][1:] if c.port(n) != port)
     store, log, done = c.data(victim) + "/store", lambda: open(f"{c.dir}/{victim}.log").read(), threading.Event()
     c.stop(victim)

@@ -30,7 +30,7 @@ with real(regions=("west", "east"), shards=12) as c:
     (shoppers := threading.Thread(target=shop)).start()
     time.sleep(2)
     slot = conn("CLUSTER", "KEYSLOT", TAG)  # as a cluster client would
-    reader = Conn(next(f"{r[2][0]}:{r[2][1]}" for r in conn("CLUSTER", "SLOTS") if r[0] <= slot <= r[1]))
+    reader = Conn(next(f"{r[2][0]}:{r[2][1]}" for r in conn.layout() if r[0] <= slot <= r[1]))
     reader.sock.settimeout(60)
     wrong = 0
     try:

@@ -22,7 +22,7 @@ def last_block(table):
 
 with real(regions=("west", "east"), shards=3) as c:
     conn = c.conn("west-1")
-    leader = lambda: {c.port(n): n for n in c.regions["west"]}[c.conn("west-2")("CLUSTER", "SLOTS")[0][2][1]]
+    leader = lambda: {c.port(n): n for n in c.regions["west"]}[c.conn("west-2").layout()[0][2][1]]
     time.sleep(3)
     victim = leader()
     tables, log = lambda: sorted(glob.glob(c.data(victim) + "/store/00000/[0-9]*.sst")), lambda: open(f"{c.dir}/{victim}.log").read()

@@ -10,7 +10,7 @@ USERS, SECTOR, BLOCK = 600, 512, 4096
 
 with real(regions=("west", "east"), shards=1, top='kept_log = "16MiB"') as c:
     west = c.regions["west"]
-    leader = lambda at: next((n for n in west if c.port(n) == until_answered(lambda: c.conn(at)("CLUSTER", "SLOTS"), 20, "no slots")[0][2][1]), None)
+    leader = lambda at: next((n for n in west if c.port(n) == until_answered(lambda: c.conn(at).layout(), 20, "no slots")[0][2][1]), None)
     users = [f"{{west/u{i}}}" for i in range(USERS)]
     ids = [f"order-{100000 + i}" for i in range(USERS)]
     payments = [("HS.DO", u, "ONCE", id, "RUN", 3, "DECRBY", "balance" + u, 10) for u, id in zip(users, ids)]

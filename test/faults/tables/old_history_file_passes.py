@@ -8,7 +8,7 @@ from lib.real import *
 USERS = 300
 
 with real(regions=("west", "east"), shards=3) as c:
-    leader = lambda: next((n for n in c.regions["west"] if c.port(n) == until_answered(lambda: c.conn(other)("CLUSTER", "SLOTS"), 20, "no slots")[0][2][1]), None)
+    leader = lambda: next((n for n in c.regions["west"] if c.port(n) == until_answered(lambda: c.conn(other).layout(), 20, "no slots")[0][2][1]), None)
     other = "west-1"
     time.sleep(3)
     victim = leader()

@@ -29,7 +29,7 @@ def last_block(table):
 Real.init = init
 with real(regions=("west", "east"), shards=6, top='kept_log = "16MiB"') as c:
     west = c.regions["west"]
-    leader = lambda at: next((n for n in west if c.port(n) == until_answered(lambda: c.conn(at)("CLUSTER", "SLOTS"), 20, "no slots")[0][2][1]), None)
+    leader = lambda at: next((n for n in west if c.port(n) == until_answered(lambda: c.conn(at).layout(), 20, "no slots")[0][2][1]), None)
     time.sleep(3)
     victim, tags = leader("west-1"), [f"{{west/u{i}}}" for i in range(8 * USERS)]
     slots = dict(zip(tags, c.conn("west-1").pipeline([("CLUSTER", "KEYSLOT", u) for u in tags])))

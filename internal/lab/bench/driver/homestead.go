@@ -15,13 +15,16 @@ type Homestead struct {
 	User, Password string
 }
 
-// Greet implements Protocol.
+// Greet implements Protocol. It opens as a stock library does, under a name that no server knows.
 func (h Homestead) Greet(conn net.Conn) error {
-	words := []string{"PING"}
+	hello := []string{"HELLO", "2"}
 	if h.User != "" || h.Password != "" {
-		words = []string{"AUTH", cmp.Or(h.User, "default"), h.Password}
+		hello = append(hello, "AUTH", cmp.Or(h.User, "default"), h.Password)
 	}
-	_, err := Ask(conn, words...)
+	_, err := Ask(conn, hello...)
+	if err == nil {
+		_, err = Ask(conn, "CLIENT", "SETINFO", "LIB-NAME", "homestead-bench")
+	}
 	return err
 }
 
@@ -257,7 +260,7 @@ func Interpret(value resp.Value, kind Kind, reply *Reply) {
 	}
 	reply.Cause = string(value.Bytes)
 	switch code := value.Code(); {
-	case code == "TRYAGAIN", code == "DISKFULL":
+	case code == "TRYAGAIN", code == "DISKFULL", code == "MOVED": // so it asks for the slot map, and tries again
 		reply.Status = Refused
 	case code == "UNKNOWN":
 		reply.Status = Unknown

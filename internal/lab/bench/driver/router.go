@@ -240,7 +240,7 @@ func (r *region) readSlots(conn net.Conn) ([]topology.SlotRange, error) {
 			return nil, fmt.Errorf("CLUSTER SLOTS lists slots %d to %d", first, last)
 		}
 		if index < 0 {
-			return nil, fmt.Errorf("CLUSTER SLOTS names %s, which the cluster file does not list in that region", addr)
+			return nil, fmt.Errorf("CLUSTER SLOTS names %s, which the cluster file lists as no node's cluster_addr in that region", addr)
 		}
 		for slot := first; slot <= last; slot++ {
 			leaders[slot] = uint16(index)

@@ -1,0 +1,160 @@
+package slotmap
+
+import (
+	"fmt"
+	"strings"
+
+	"github.com/homestead-db/homestead/internal/base/topology"
+	"github.com/homestead-db/homestead/internal/redis/resp"
+)
+
+// A view is a part of a reply that is the same for every client.
+type view int
+
+const (
+	claimsView view = iota
+	claimsAsReplicasView
+	shardsView
+	nodesView
+	views
+)
+
+func (m *Map) appendView(out []byte, v view, resp3 bool, encode func() []byte) []byte {
+	c := &m.encoded[v][0]
+	if resp3 {
+		c = &m.encoded[v][1]
+	}
+	c.once.Do(func() { c.bytes = encode() })
+	return append(out, c.bytes...)
+}
+
+// A Dialect is a form of CLUSTER SLOTS that suits how a library reads it. Each routes every slot as the plain one does.
+type Dialect uint8
+
+const (
+	// Plain has one claim for each shard.
+	Plain Dialect = iota
+	// OneMaster is for ioredis. It sends a command whose keys it cannot find, such as HS.DO, to any master, so that
+	// such commands would pass one another. But it skips a node without a host, and routes by the first that is left.
+	// So the primaries are listed where replicas belong, and a first claim, which the next overrides, names a single master.
+	OneMaster
+	// WithSelf is for node-redis, which fails the requests that are under way on a node that a map leaves out, and
+	// routes by the last claim. A first claim keeps the node that has just redirected it.
+	WithSelf
+	// WithSpares is for redis-py, which forgets the nodes that it was given in favour of those in its map, and
+	// routes by the first claim. Last claims name the spares.
+	WithSpares
+)
+
+// MaxSpares is how many second claims to a slot redis-py passes over.
+const MaxSpares = 5
+
+// AppendSlots appends the reply to CLUSTER SLOTS for a client on some host.
+func (m *Map) AppendSlots(out []byte, dialect Dialect, clientHost string, resp3 bool) []byte {
+	var first, last []*primary // these claim slot 0 in vain
+	v := claimsView
+	switch {
+	case dialect == OneMaster && len(m.serving()) > 1:
+		first, v = []*primary{m.primaryFor(clientHost)}, claimsAsReplicasView
+	case dialect == WithSelf && len(m.primaries[0].ranges) == 0:
+		first = m.primaries[:1]
+	case dialect == WithSpares:
+		last = m.spares
+	}
+	appendVain := func(primaries []*primary) {
+		for _, p := range primaries {
+			out = appendClaim(out, topology.SlotRange{End: 1}, resp3, p)
+		}
+	}
+	out = resp.AppendArray(out, len(first)+len(m.claims)+len(last))
+	appendVain(first)
+	out = m.appendView(out, v, resp3, func() (b []byte) {
+		for _, c := range m.claims {
+			if v == claimsAsReplicasView {
+				b = appendClaim(b, c.SlotRange, resp3, new(primary), c.primary)
+			} else {
+				b = appendClaim(b, c.SlotRange, resp3, c.primary)
+			}
+		}
+		return b
+	})
+	appendVain(last)
+	return out
+}
+
+func appendClaim(out []byte, slots topology.SlotRange, resp3 bool, nodes ...*primary) []byte {
+	out = appendBounds(resp.AppendArray(out, 2+len(nodes)), slots)
+	for _, p := range nodes {
+		out = resp.AppendBulkString(resp.AppendArray(out, 4), p.host)
+		out = resp.AppendBulkString(resp.AppendInt(out, int64(p.port)), p.id)
+		out = resp.AppendMap(out, 0, resp3)
+	}
+	return out
+}
+
+func appendBounds(out []byte, slots topology.SlotRange) []byte {
+	return resp.AppendInt(resp.AppendInt(out, int64(slots.First)), int64(slots.End)-1)
+}
+
+// AppendShards appends the reply to CLUSTER SHARDS.
+func (m *Map) AppendShards(out []byte, resp3 bool) []byte {
+	return m.appendView(out, shardsView, resp3, func() []byte {
+		b := resp.AppendArray(nil, len(m.serving()))
+		for _, p := range m.serving() {
+			b = resp.AppendBulkString(resp.AppendMap(b, 2, resp3), "slots")
+			b = resp.AppendArray(b, 2*len(p.ranges))
+			for _, r := range p.ranges {
+				b = appendBounds(b, r)
+			}
+			b = m.appendShardNode(resp.AppendArray(resp.AppendBulkString(b, "nodes"), 1), p, resp3)
+		}
+		return b
+	})
+}
+
+func (m *Map) appendShardNode(out []byte, p *primary, resp3 bool) []byte {
+	var fields []byte
+	count := 0
+	text := func(name, value string) {
+		fields, count = resp.AppendBulkString(resp.AppendBulkString(fields, name), value), count+1
+	}
+	number := func(name string, value int) {
+		fields, count = resp.AppendInt(resp.AppendBulkString(fields, name), int64(value)), count+1
+	}
+	text("id", p.id)
+	number("port", p.port)
+	text("ip", p.host)
+	text("endpoint", p.host)
+	text("role", "master")
+	number("replication-offset", 0)
+	text("health", "online")
+	if m.secure {
+		number("tls-port", p.port)
+	}
+	return append(resp.AppendMap(out, count, resp3), fields...)
+}
+
+// AppendNodes appends the reply to CLUSTER NODES.
+func (m *Map) AppendNodes(out []byte, resp3 bool) []byte {
+	return m.appendView(out, nodesView, resp3, func() []byte {
+		var lines strings.Builder
+		for i, p := range m.primaries {
+			flags := "master"
+			if i == 0 {
+				flags = "myself,master"
+			}
+			fmt.Fprintf(&lines, "%s %s:%d@0 %s - 0 0 1 connected", p.id, p.host, p.port, flags)
+			for _, r := range p.ranges {
+				fmt.Fprintf(&lines, " %d-%d", r.First, r.End-1)
+			}
+			lines.WriteByte('\n')
+		}
+		return resp.AppendText(nil, lines.String(), resp3)
+	})
+}
+
+// Size returns how many nodes the map lists, and how many of those have slots.
+func (m *Map) Size() (known, serving int) { return len(m.primaries), len(m.serving()) }
+
+// SelfID returns the name of the process that answers.
+func (m *Map) SelfID() string { return m.primaries[0].id }

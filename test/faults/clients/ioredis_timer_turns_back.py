@@ -1,0 +1,23 @@
+"""ioredis with slotsRefreshInterval asks for the slot map amid its transactions, while the node that it uses is restarted. None may run without its WATCH.
+Each of three clients may be turned twice: from the node, and back when that leads again. With --no-cluster-ports it may be turned only once.
+Needs Node.js, and in NODE_PATH `npm i ioredis5@npm:ioredis@5`."""
+from lib.real import *
+
+portless = "--no-cluster-ports" in sys.argv
+need_node("ioredis5")
+with real(regions=("west", "east"), top="cluster_ports = false" if portless else "") as c:
+    time.sleep(8)
+    bad = 0
+    for _ in range(3):
+        app = subprocess.Popen(["node", os.path.abspath(__file__)[:-3] + ".js", "ioredis5", *[str(c.port(n)) for n in c.regions["west"]]], stdout=subprocess.PIPE, text=True)
+        try:
+            victim = c.node_at(int(app.stdout.readline()))
+            time.sleep(1)
+            c.stop(victim)
+            time.sleep(3)
+            c.start(victim)
+            print(line := app.stdout.readline().strip(), flush=True)
+            bad += json.loads(line)["unguarded"] or json.loads(line)["flips"] > (1 if portless else 2)
+        finally:
+            app.kill()
+    sys.exit(bad > 0)
