@@ -39,7 +39,7 @@ func startServer(t *testing.T, answers bool) string {
 			go func() {
 				defer conn.Close() //nolint:errcheck // the client has left
 				buffer := make([]byte, 1024)
-				for greeted := false; answers || !greeted; greeted = true {
+				for greetings := 2; answers || greetings > 0; greetings-- {
 					if _, err := conn.Read(buffer); err != nil {
 						return
 					}
