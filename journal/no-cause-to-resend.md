@@ -46,3 +46,22 @@ What still goes by a name is in `traits.go`, and no name means no trait.
 A halt of over 1.5 s, exactly between two requests and during a SIGTERM, still splits a pipeline: the node sees the same as from a client that is done. Valkey's SIGTERM splits it at any halt. The [slow link](bug-buffered-batch-outlasts-the-cutoff.md) remains too. Both are among the manual's traps, with the Valkey control for each.
 
 Shedding live traffic still tells it from a batch by where its packets end (`backlog.go`). A wrong guess there costs refusals or delay, and never repeats a write.
+
+## Measured
+
+Six nodes in two regions, sharing three cores with their client. One run each, of `INCR`s on 20,000 users.
+
+| Pipeline | v0.6.0 | Now |
+|---|---|---|
+| go-redis, 1,000 to 100,000 requests | Whole, in 21 to 946 ms | Whole, in 19 to 845 ms |
+| go-redis, 200,000 | Whole, in 1.6 s | 40,654 refused, in 1.1 s |
+| redis-py with a timeout of 2 s, 400,000 | Whole, in 4.1 s | Whole, in 4.1 s |
+| `redis-cli --pipe`, 1,000,000 | Whole, in 8.1 s | Whole, in 8.0 s |
+
+Of 150 redis-py loaders that each sent 3 MB to one node at once, 67% of the requests were refused. With the spool, 23% had been.
+
+## Mistakes on the way
+
+- A request that ran out of time waiting for a window did not make its connection shed load. A flood's writers then kept their places in the line, and `TestRefusalsRepeatAndReorderNothing` had not ended after 110 rounds, where it needs under 50.
+- A wait read ahead only once it had been woken. But a socket announces its input once, so one that had already filled held its sender up for the whole wait. A test hung now and then, and `TestAWaitLeavesNothingInASocketThatHadFilledBeforeIt` now shows it every time.
+- The system closed connections too: Go's default keep-alive gives up after 150 s. It now takes ten minutes, as on Valkey.

@@ -81,6 +81,9 @@ func (c *conn) receive(buf []byte) (n int, err error) {
 			b.arrived, b.deep, b.stream = c.now, n == len(buf) && n >= readBytes/2, b.stream && n == len(buf)
 			b.count(n, c.now)
 		}
+		if err == nil && !c.mayHoldUp() {
+			c.task.Wake() // so that a wait reads on, as the socket will not announce the rest again
+		}
 		return n, err
 	}
 	b.arrived = max(b.arrivals.Front().at, b.excused)

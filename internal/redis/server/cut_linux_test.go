@@ -124,3 +124,18 @@ func TestARoundIsSentAgainOnlyForAClientThatIsStillThere(t *testing.T) {
 		})
 	}
 }
+
+func TestTheSystemKeepsASilentClientForTenMinutes(t *testing.T) {
+	r := startRig(t, nil)
+	r.dial().play("INCR k -> 1")
+	must(t, r.connections()[0].socket.Control(func(fd int) {
+		option := func(name int) int {
+			value, err := unix.GetsockoptInt(fd, unix.IPPROTO_TCP, name)
+			must(t, err)
+			return value
+		}
+		if seconds := option(unix.TCP_KEEPIDLE) + option(unix.TCP_KEEPINTVL)*option(unix.TCP_KEEPCNT); seconds != 600 {
+			t.Errorf("it is given up after %d s", seconds)
+		}
+	}))
+}

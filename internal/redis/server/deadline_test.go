@@ -11,6 +11,7 @@ import (
 
 	"github.com/homestead-db/homestead/internal/base/budget"
 	"github.com/homestead-db/homestead/internal/core/call"
+	"github.com/homestead-db/homestead/internal/redis/admission"
 	"github.com/homestead-db/homestead/internal/redis/resp"
 )
 
@@ -314,4 +315,28 @@ func TestAWriterThatTakesNoRepliesIsKeptUntilAnOrder(t *testing.T) {
 	deafen()
 	r.dial().play("CLIENT KILL ID 7 -> 0\nCLIENT KILL ADDR " + p.LocalAddr().String() + " -> 1")
 	eventually(t, "it is gone", func() bool { return r.Stats().Connections == 1 && r.Stats().BufferedBytes == 0 })
+}
+
+// A socket announces its input once, and a full one gets no more.
+func TestAWaitLeavesNothingInASocketThatHadFilledBeforeIt(t *testing.T) {
+	r := startRig(t, func(_ *Options, l *limits) { l.roomTimeout = time.Hour })
+	r.stopWindows()
+	for i := range r.windows {
+		others, _ := r.windows[i].writes.Enter(admission.Applicant{Bytes: 1 << 30, Again: true}, 0)
+		defer r.windows[i].writes.Abandon(others, 0)
+	}
+	p := r.dialAs("redis-py")
+	r.awaitIdle()
+	c, batch := r.connections()[0], strings.Repeat("INCR k\r\n", 3*readBytes/2/len("INCR k\r\n"))
+	stopped, resume := make(chan struct{}), make(chan struct{})
+	r.options.Loop.Post(func() {
+		close(stopped)
+		<-resume
+	})
+	<-stopped
+	p.sendRaw(batch)
+	eventually(t, "it has arrived", func() bool { return c.socket.Unread() == len(batch) })
+	close(resume)
+	eventually(t, "it is taken in", func() bool { return c.socket.Unread() == 0 })
+	c.abort()
 }

@@ -123,8 +123,17 @@ func (d *door) accept(s *Server) (net.Conn, error) {
 	if at := s.resumedAt(poll.Now()); at != d.cleared && !readable(d) {
 		d.cleared = at
 	}
-	return d.Accept()
+	accepted, err := d.AcceptTCP()
+	if err != nil {
+		return nil, err
+	}
+	_ = accepted.SetKeepAliveConfig(keepAlive) // if that fails, so will its first read
+	return accepted, nil
 }
+
+// keepAlive gives a client that is cut off ten minutes, as Valkey does. It may be amid a pipeline, and Go's default
+// would have the system close its connection after a quarter of that.
+var keepAlive = net.KeepAliveConfig{Enable: true, Idle: 5 * time.Minute, Interval: 100 * time.Second, Count: 3}
 
 func readable(socket syscall.Conn) bool {
 	ready := 1
