@@ -3,6 +3,7 @@ package client_test
 import (
 	"context"
 	"errors"
+	"flag"
 	"io"
 	"log"
 	"os"
@@ -31,6 +32,9 @@ func (e *examples) Cleanup(f func())       { e.cleanups = append(e.cleanups, f) 
 var allExamples examples
 
 func TestMain(m *testing.M) {
+	if flag.Parse(); testing.Short() { // an example cannot skip itself
+		_ = flag.Set("test.skip", "^Example|^TestAReadRefusesWrites$")
+	}
 	m.Run()
 	for _, cleanup := range slices.Backward(allExamples.cleanups) {
 		cleanup()

@@ -52,6 +52,7 @@ func startWith(tb testing.TB, o dev.Options) world {
 }
 
 func takeRoom(tb testing.TB) {
+	devtest.SkipIfShort(tb)
 	if t, ok := tb.(*testing.T); ok {
 		t.Parallel()
 	}

@@ -43,6 +43,9 @@ func play(t *testing.T, script func(w *world)) {
 
 func playOn(t *testing.T, l layout, seeds uint64, script func(w *world)) {
 	t.Helper()
+	if testing.Short() {
+		seeds = 1
+	}
 	for seed := range seeds {
 		w := newWorld(newRandom(seed), l, flaggedTrace())
 		err := w.attempt(func() {

@@ -21,8 +21,8 @@ var (
 	messagesFlag = flag.Bool("messages", false, "print every message too")
 )
 
-// fixedSeeds are what a plain go test runs.
-const fixedSeeds = 300
+// fixedSeeds are what a plain go test runs, and shortSeeds what it does under -short.
+const fixedSeeds, shortSeeds = 300, 24
 
 // rareSeeds are run with them. They come to rebuiltInLoad, which only one seed in a hundred does.
 var rareSeeds = []uint64{321, 448, 579, 706, 794, 7200131, 7200494, 7200806, 7200846, 7200877, 7200891}
@@ -100,6 +100,10 @@ func flaggedSeeds(t *testing.T, few uint64) (first, last uint64) {
 
 func TestSeeds(t *testing.T) {
 	first, last := flaggedSeeds(t, fixedSeeds)
+	if testing.Short() {
+		first, last = flaggedSeeds(t, shortSeeds)
+	}
+	whole := *seedsFlag == "" && !testing.Short()
 	var mu sync.Mutex
 	seeds := make(chan uint64)
 	var workers sync.WaitGroup
@@ -122,7 +126,7 @@ func TestSeeds(t *testing.T) {
 	for seed := first; seed <= last; seed++ {
 		seeds <- seed
 	}
-	if *seedsFlag == "" {
+	if whole {
 		for _, seed := range rareSeeds {
 			seeds <- seed
 		}
@@ -134,7 +138,7 @@ func TestSeeds(t *testing.T) {
 		seeds := slices.Sorted(slices.Values(failed[kind]))
 		t.Errorf("%d seeds, such as %v: %s", len(seeds), seeds[:min(len(seeds), 8)], kind)
 	}
-	if *seedsFlag == "" {
+	if whole {
 		expected := slices.Clone(rareEvents)
 		for _, kind := range faultKinds {
 			expected = append(expected, "fault: "+kind.name)

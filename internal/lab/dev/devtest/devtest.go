@@ -58,9 +58,18 @@ func Start(t testing.TB, o dev.Options) *dev.Cluster {
 	return cluster
 }
 
+// SkipIfShort leaves a test of real processes out of "go test -short". Binary calls it.
+func SkipIfShort(t testing.TB) {
+	t.Helper()
+	if testing.Short() {
+		t.Skip("runs real processes")
+	}
+}
+
 // Binary returns $HOMESTEAD_BINARY, or else builds the program, once.
 func Binary(t testing.TB) string {
 	t.Helper()
+	SkipIfShort(t)
 	path, err := build()
 	if err != nil {
 		t.Fatal(err)

@@ -25,10 +25,18 @@ func SkipUnlessLarge(t *testing.T) {
 	}
 }
 
+func skipIfShort(t *testing.T) {
+	t.Helper()
+	if testing.Short() {
+		t.Skip("checks a model")
+	}
+}
+
 // Prove checks all of a specification's claims under each budget, and returns the
 // witnesses that were seen under none.
 func Prove[S comparable, B any](t *testing.T, spec func(B) model.Spec[S], budgets ...B) (unseen []string) {
 	t.Helper()
+	skipIfShort(t)
 	for _, witness := range spec(budgets[0]).Witnesses {
 		unseen = append(unseen, witness.Name)
 	}
@@ -77,6 +85,7 @@ func RefuteWithout[S comparable, R, B any](t *testing.T, spec func(R, B) model.S
 // Refute demands a run that breaks one claim, and logs the shortest.
 func Refute[S comparable](t *testing.T, spec model.Spec[S], claim string) {
 	t.Helper()
+	skipIfShort(t)
 	spec.Invariants = slices.DeleteFunc(spec.Invariants, func(p model.Predicate[S]) bool { return p.Name != claim })
 	spec.Prospects = slices.DeleteFunc(spec.Prospects, func(p model.Prospect[S]) bool { return p.Name != claim })
 	if result := model.Check(spec); result.Violation == nil {
