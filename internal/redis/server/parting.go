@@ -162,7 +162,7 @@ func (c *conn) releaseWithheld(keep int) {
 
 // settleTransactions waits for those that any connection's end could unguard, and lets no more of them begin.
 func (s *Server) settleTransactions(ctx context.Context) {
-	s.closing.Store(1)
+	s.settling.Store(true)
 	open := func(c *conn) bool {
 		c.mu.Lock()
 		defer c.mu.Unlock()
@@ -177,7 +177,7 @@ func (s *Server) settleTransactions(ctx context.Context) {
 // other ones to end, and its connection then does: such a client sends nothing else with a WATCH.
 func (c *conn) beginWatching() bool {
 	s := c.server
-	if s.closing.Load() == 0 || !c.has(closesTogether) {
+	if !s.settling.Load() || !c.has(closesTogether) {
 		c.transaction()
 		return true
 	}

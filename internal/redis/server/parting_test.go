@@ -223,7 +223,7 @@ func TestRedisPyBeginsNoWatchAsANodeStops(t *testing.T) {
 	watching, late := openWatch(r), r.dialAs("redis-py")
 	stopped := make(chan error)
 	go func() { stopped <- r.Shutdown(context.Background()) }()
-	eventually(t, "the stop has begun", func() bool { return r.closing.Load() > 0 })
+	eventually(t, "the stop has begun", r.settling.Load)
 	late.send("WATCH k")
 	watching.play("UNWATCH -> OK")
 	late.expectEnd()

@@ -116,8 +116,8 @@ type Server struct {
 	rejected, dropped, authFailures, refused, unknown atomic.Uint64
 	// lineMoved says that the first in line for the budget has read replies or had its turn, since the patrol last looked.
 	lineMoved atomic.Bool
-	// closing is set once a stop lets no more transactions begin: see parting.go.
-	closing atomic.Int32
+	// settling is set once a stop lets no more transactions begin: see parting.go.
+	settling atomic.Bool
 
 	stopping context.Context // done once Shutdown is called
 	stop     context.CancelFunc
