@@ -132,3 +132,11 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.instance }} is at its limit on connections"
+
+      - alert: HomesteadBackupOld
+        expr: max(homestead_backup_age_seconds) > 300
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The backup lacks the writes of the last {{ $value | humanizeDuration }}"
+          description: '"homestead status" says why. See docs/backups.md. A first backup also counts as old until its copy is done.'

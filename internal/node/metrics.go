@@ -48,6 +48,9 @@ func (m metrics) Collect(out chan<- prometheus.Metric) {
 		m.collectEvents(s)
 		m.collectDisk(s, now)
 	}
+	if now.Backup != nil {
+		s.gauge("backup_age_seconds", "How far the backup is behind, in the worst of the shards that the node has.", now.Backup.AgeSeconds)
+	}
 }
 
 // collectKernel gives what /proc shows of the process, beyond the standard metrics.

@@ -37,7 +37,7 @@ func (n *node) status() status.Node {
 	informed := true
 	n.onHost(func() {
 		informed = n.config.IsGateway() || n.host.Placed()
-		s.Clock = n.host.Clock().Status()
+		s.Clock, s.Backup = n.host.Clock().Status(), n.backupStatus()
 		for _, c := range n.host.Cells() {
 			if g := c.Group(); !g.Retired() && g.Members().Learner != n.self.ID { // nothing waits for a learner
 				s.Cells = append(s.Cells, c.Status())

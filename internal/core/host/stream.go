@@ -1,6 +1,9 @@
 package host
 
-import "github.com/homestead-db/homestead/internal/core/stream"
+import (
+	"github.com/homestead-db/homestead/internal/base/topology"
+	"github.com/homestead-db/homestead/internal/core/stream"
+)
 
 // Stream returns the event that serves a reader's request, in its shard's run. Done must not
 // block, and is not called if the host stops first. Any goroutine may call Stream.
@@ -13,4 +16,19 @@ func (h *Host) Stream(r *stream.Request, done func(*stream.Response)) Event {
 		s := &h.shards[r.Shard]
 		s.post(Task(func() { s.cell.Stream().Serve(r, done) }))
 	})
+}
+
+// Held lists the shards that the node has a replica of, or has had. Any goroutine may call it.
+func (h *Host) Held() (shards []topology.Shard) {
+	for shard := range h.byShard {
+		if h.byShard[shard].Load() != nil {
+			shards = append(shards, topology.Shard(shard))
+		}
+	}
+	return shards
+}
+
+// Holders lists the nodes that a region's cell is expected to be on. Any goroutine may call it.
+func (h *Host) Holders(region topology.Region, shard topology.Shard) []topology.NodeID {
+	return h.placement(region, shard).Holders()
 }

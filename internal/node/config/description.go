@@ -36,6 +36,7 @@ type description struct {
 	// ClusterPorts is true by default, unless the cluster has so far had none. Firewalls would not know of them.
 	ClusterPorts *bool `toml:"cluster_ports"`
 
+	Backup  *backupDescription  `toml:"backup"`
 	Regions []regionDescription `toml:"region"`
 	Users   []user              `toml:"user"`
 }
@@ -264,7 +265,7 @@ func (d *description) processFile(m member, region string, gateway bool) File {
 	if gateway {
 		f.Gateway = &Gateway{m.Name, region, m.address(m.Host, clientPort)}
 	} else {
-		f.Node, f.PeerListen = m.Name, m.listen(peerPort)
+		f.Node, f.PeerListen, f.Backup = m.Name, m.listen(peerPort), d.Backup.file()
 		f.Dir, f.Memory, f.KeptLog = path.Join(cmp.Or(d.Dir, defaultDir), m.Name), d.Memory, d.KeptLog
 		if *d.ClusterPorts {
 			f.ClusterListen = m.listen(m.clusterPort())

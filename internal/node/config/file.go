@@ -41,6 +41,7 @@ type File struct {
 	Gateway   *Gateway   `toml:"gateway,omitempty"`
 	ClientTLS *keyPair   `toml:"client_tls,omitempty"`
 	PeerTLS   *mutualTLS `toml:"peer_tls,omitempty"`
+	Backup    *Backup    `toml:"backup,omitempty"`
 	Users     []user     `toml:"user,omitempty"`
 }
 
@@ -107,6 +108,10 @@ func (f *File) load(base folder) (*Process, error) {
 	process.Dir, process.LinksFile = base.resolve(f.Dir), base.resolve(f.LinksFile)
 	process.TokenKey, err = readTokenKey(base.resolve(f.TokenKeyFile))
 	p.check("token_key_file", err)
+	if f.Backup != nil && f.Backup.KeyFile != "" {
+		process.Backup.Key, err = ReadBackupKey(base.resolve(f.Backup.KeyFile))
+		p.check("backup.key_file", err)
+	}
 	if f.ClientTLS != nil {
 		process.ClientTLS, err = f.ClientTLS.load(base)
 		p.check("client_tls", err)
@@ -141,7 +146,8 @@ func (f *File) settings(cluster *topology.Cluster) (*Process, error) {
 		MemoryBytes:   parseSize(&p, "memory", f.Memory, DefaultMemoryBytes()),
 		LogBytes:      parseSize(&p, "kept_log", f.KeptLog, defaultLogBytes),
 	}
-	if process.IsGateway() {
+	if process.Backup = f.Backup.schedule(&p, cluster); process.IsGateway() {
+		p.require(f.Backup == nil, "a gateway has no [backup]")
 		p.require(f.Dir+f.KeptLog+f.PeerListen == "", "a gateway has no dir, kept_log or peer_listen")
 	} else {
 		p.require(f.Dir != "", "dir is missing")

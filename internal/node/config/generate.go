@@ -76,6 +76,11 @@ func Generate(descriptionPath, out string) (*Generated, error) {
 	if err != nil {
 		return nil, fmt.Errorf("the cluster's secrets: %w", err)
 	}
+	if b := d.Backup.file(); b != nil && b.KeyFile != "" {
+		if err := EnsureTokenKey(base.resolve(b.KeyFile)); err != nil {
+			return nil, err
+		}
+	}
 	result := &Generated{LacksClusterPorts: undecided && !hasClusterPorts(plan.cluster)}
 	for _, p := range plan.processes {
 		result.Members = append(result.Members, p.Name)
@@ -110,6 +115,9 @@ func (p plannedProcess) write(base folder, authority *tls.Certificate, issued ed
 		return err
 	}
 	shared := []string{clusterFileName, tokenKeyFileName}
+	if b := p.file.Backup; b != nil && b.KeyFile != "" {
+		shared = append(shared, b.KeyFile)
+	}
 	if p.file.PeerTLS != nil {
 		shared = append(shared, authorityFiles.CertFile)
 		if err := issue(own, memberFiles, memberCertificate(p.Name, p.Host, issued), authority); err != nil {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/homestead-db/homestead/internal/backup"
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/redis/server"
 )
@@ -34,6 +35,8 @@ type Process struct {
 	PeerTLS   *tls.Config // mutual; nil: plain
 
 	CertificateEnds []CertificateEnd
+
+	Backup *backup.Schedule // or nil
 
 	// LinksFile names the emulated network of a dev cluster.
 	LinksFile string

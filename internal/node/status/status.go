@@ -53,6 +53,8 @@ type Node struct {
 	GivenUp []string `json:"given_up,omitempty"`
 	// Refusal says why a peer that it has just reached would not talk to it, or it to that peer.
 	Refusal string `json:"refusal,omitempty"`
+	// Backup is set if the node is to take backups, or knows of one that follows the cluster.
+	Backup *Backup `json:"backup,omitempty"`
 	// Certificate says that one of its certificates has expired, or soon will.
 	Certificate string `json:"certificate,omitempty"`
 }
@@ -68,9 +70,10 @@ type Cluster struct {
 	Cluster string `json:"cluster"`
 	Shards  int    `json:"shards"`
 	// Healthy is true if every node is ready, and every cell has a leader, three live replicas in as many zones as its region has, and room.
-	Healthy bool     `json:"healthy"`
-	Regions []Region `json:"regions"`
-	Lanes   []Lane   `json:"lanes"`
+	Healthy bool          `json:"healthy"`
+	Regions []Region      `json:"regions"`
+	Lanes   []Lane        `json:"lanes"`
+	Backup  *BackupHealth `json:"backup,omitempty"`
 	// Full are the regions whose lack of room has writes refused.
 	Full []string `json:"full,omitempty"`
 	// Foundings lists the nodes of each, if their data is of more than one.
@@ -129,7 +132,7 @@ type Lane struct {
 func Summarize(roster Roster, answers []Answer) Cluster {
 	answers = withoutImpostors(roster, answers)
 	c := Cluster{Cluster: roster.Cluster, Shards: roster.Shards, Full: fullRegions(answers), Foundings: foundings(answers)}
-	c.Healthy = len(c.Full) == 0 && len(c.Foundings) == 0
+	c.Healthy, c.Backup = len(c.Full) == 0 && len(c.Foundings) == 0, summarizeBackup(roster, answers)
 	for _, name := range roster.Regions {
 		region := summarizeRegion(name, roster, answers)
 		c.Regions = append(c.Regions, region)

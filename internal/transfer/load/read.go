@@ -101,15 +101,15 @@ func (s *Server) ask(ctx context.Context, keys [][]byte, names ...string) (answe
 			}
 		}
 		if homestead && failure == nil {
-			values, failure = results(own[0], len(names))
+			values, failure = Results(own[0], len(names))
 		}
 		answers, errs = append(answers, values), append(errs, failure)
 	}
 	return answers, errs, nil
 }
 
-// results returns those of an HS.DO, which follow its token.
-func results(reply *redis.Cmd, want int) ([]any, error) {
+// Results returns those of an HS.DO, which follow its token.
+func Results(reply *redis.Cmd, want int) ([]any, error) {
 	if parts, err := reply.Slice(); err != nil {
 		return nil, err
 	} else if len(parts) == 2 {
@@ -147,7 +147,7 @@ func (s *Server) readInPieces(ctx context.Context, e *rdb.Entry) error {
 		if err != nil {
 			return err
 		}
-		values, err := results(replies[0], 1)
+		values, err := Results(replies[0], 1)
 		if err != nil {
 			return err
 		}

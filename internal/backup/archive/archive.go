@@ -1,0 +1,147 @@
+// Package archive is the layout of a backup in a bucket.
+//
+// Each shard has generations. A generation is one copy of the shard, and the log of the
+// entries after that. It can be read as of any date from its copy's to its log's end.
+//
+//	backup.json                      which cluster it is of; the only object in plain text
+//	shards/N/DATE-ID/parts/N         runs of the copy, each sorted by partition
+//	shards/N/DATE-ID/index           where in those each partition is
+//	shards/N/DATE-ID/copy            the copy's cursor; a generation counts once this exists
+//	shards/N/DATE-ID/log/FROM-TO-END a segment of the log
+//	shards/N/DATE-ID/head            a recent end of the log
+//	shards/N/DATE-ID/erased/NAME     the tombstones of erased users that have been met
+//
+// Two writers of one generation do no harm. Every replica has the same entries, so their segments
+// only overlap. Hence an archive needs no lock, and nothing of a bucket but whole objects.
+package archive
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/homestead-db/homestead/internal/base/topology"
+	"github.com/homestead-db/homestead/internal/base/wire"
+	"github.com/homestead-db/homestead/internal/storage/bucket"
+)
+
+const rootName = "backup.json"
+
+// ErrDamaged is wrapped by the errors that say that an object is missing, cut short or changed.
+var ErrDamaged = errors.New("the backup is damaged")
+
+// ErrNoBackup says that a bucket has none.
+var ErrNoBackup = errors.New("there is no backup at that URL: it has no " + rootName)
+
+// A Mismatch says that a bucket's backup is of another cluster, key or release. Trying again will not help.
+type Mismatch string
+
+func (m Mismatch) Error() string { return string(m) }
+
+// An Origin describes the cluster that a backup is of.
+type Origin struct {
+	Cluster  string   `json:"cluster"`
+	Founding string   `json:"founding"`
+	Regions  []string `json:"regions"`
+	Shards   int      `json:"shards"`
+}
+
+// Same reports whether two origins are one history of one cluster.
+func (o *Origin) Same(other *Origin) bool {
+	return o.Cluster == other.Cluster && o.Founding == other.Founding && o.Shards == other.Shards && slices.Equal(o.Regions, other.Regions)
+}
+
+// Topology returns the cluster's shape, without its nodes.
+func (o *Origin) Topology() *topology.Cluster {
+	return &topology.Cluster{ID: o.Cluster, Regions: o.Regions, Shards: o.Shards}
+}
+
+// AllShards lists the cluster's.
+func (o *Origin) AllShards() (all []topology.Shard) {
+	for shard := range o.Shards {
+		all = append(all, topology.Shard(shard))
+	}
+	return all
+}
+
+type root struct {
+	Format wire.Version `json:"format"`
+	Origin
+	Encrypted bool `json:"encrypted"`
+	// Seal is the origin again, sealed. It tells a wrong key from damage.
+	Seal []byte `json:"seal"`
+}
+
+// An Archive is one cluster's backups. Any goroutine may use it.
+type Archive struct {
+	Origin
+	Encrypted bool
+	objects
+}
+
+// Open opens an existing archive. The key is nil for one that is not encrypted.
+func Open(ctx context.Context, b bucket.Bucket, key []byte) (*Archive, error) {
+	data, err := b.Get(ctx, rootName)
+	if errors.Is(err, bucket.ErrNotFound) {
+		return nil, ErrNoBackup
+	} else if err != nil {
+		return nil, err
+	}
+	var r root
+	switch err := json.Unmarshal(data, &r); {
+	case r.Format > wire.Newest:
+		return nil, Mismatch((&wire.VersionError{Found: r.Format}).Error())
+	case err != nil || r.Format == 0 || r.Shards < 1 || r.Shards > topology.Slots || len(r.Regions) < 1 || len(r.Regions) > topology.MaxRegions:
+		return nil, Mismatch(rootName + " is damaged, or is not Homestead's")
+	case r.Encrypted && key == nil:
+		return nil, Mismatch("the backup is encrypted, and no key was given")
+	case !r.Encrypted && key != nil:
+		return nil, Mismatch("a key was given, but the backup at that URL is not encrypted")
+	}
+	a := newArchive(b, key, r.Origin)
+	if _, err := a.unseal(rootName, 0, r.Seal); err != nil && r.Encrypted {
+		return nil, Mismatch("the key is not the one that the backup was made with, or else " + rootName + " has been changed")
+	} else if err != nil {
+		return nil, Mismatch(rootName + " has been changed")
+	}
+	return a, nil
+}
+
+// newArchive binds all objects to the origin, so none can pass for another backup's.
+func newArchive(b bucket.Bucket, key []byte, origin Origin) *Archive {
+	salt := fmt.Appendf(nil, "%q %q %q %d", origin.Cluster, origin.Founding, origin.Regions, origin.Shards)
+	return &Archive{origin, key != nil, objects{b, key, salt}}
+}
+
+// Create opens a cluster's archive, and starts one if the bucket has none.
+func Create(ctx context.Context, b bucket.Bucket, key []byte, origin Origin) (*Archive, error) {
+	a, err := Open(ctx, b, key)
+	if errors.Is(err, ErrNoBackup) {
+		if err = start(ctx, newArchive(b, key, origin)); err == nil {
+			a, err = Open(ctx, b, key)
+		}
+	}
+	if err == nil && !a.Same(&origin) {
+		return nil, Mismatch(fmt.Sprintf("that URL has the backups of another cluster (%.64q, founding %.64q), so give this one a URL of its own", a.Cluster, a.Founding))
+	}
+	return a, err
+}
+
+func start(ctx context.Context, a *Archive) error {
+	if found, err := a.bucket.List(ctx, shardsFolder, ""); err != nil {
+		return err
+	} else if _, err := a.bucket.Get(ctx, rootName); err == nil { // another node was first
+		return nil
+	} else if !errors.Is(err, bucket.ErrNotFound) {
+		return err
+	} else if len(found) > 0 {
+		return Mismatch("that URL has a folder " + shardsFolder + " but no " + rootName + ", so give another")
+	}
+	text, err := json.MarshalIndent(root{wire.Newest, a.Origin, a.Encrypted, a.seal(nil, rootName, 0, nil)}, "", "  ")
+	if err != nil {
+		return err
+	}
+	return a.bucket.Put(ctx, rootName, append(text, '\n'))
+}

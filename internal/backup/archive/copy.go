@@ -1,0 +1,120 @@
+package archive
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/homestead-db/homestead/internal/base/partition"
+	"github.com/homestead-db/homestead/internal/base/topology"
+	"github.com/homestead-db/homestead/internal/redis/command"
+	"github.com/homestead-db/homestead/internal/storage/store"
+)
+
+var errMalformed = errors.New("a replica sent malformed effects")
+
+// A CopyWriter stores a snapshot's chunks as a generation's copy. It fills one run while it stores another.
+type CopyWriter struct {
+	generation     *Generation
+	wanted         func(name []byte) bool
+	filling, spare *sorter
+	writing        future[run]
+	index          index
+
+	// owners has the partition of each large value in a slot. A snapshot gives a slot's keys before their members.
+	slot    topology.Slot
+	owners  map[uint64][]byte
+	effects []byte
+}
+
+// NewCopyWriter returns a writer of the partitions that are wanted, or of all if that is nil.
+func (g *Generation) NewCopyWriter(wanted func(name []byte) bool) *CopyWriter {
+	return &CopyWriter{generation: g, wanted: wanted, filling: new(sorter), spare: new(sorter), owners: map[uint64][]byte{}}
+}
+
+// Add takes the snapshot's next chunk.
+func (w *CopyWriter) Add(ctx context.Context, chunk []byte) error {
+	if !store.WellFormed(chunk) {
+		return errMalformed
+	}
+	for put := range store.Writes(chunk) {
+		if name, found := w.ownerOf(put); found && (w.wanted == nil || w.wanted(name)) {
+			w.effects = store.AppendPut(w.effects[:0], put)
+			w.filling.add(name, w.effects)
+		}
+		if w.filling.full() {
+			if err := w.flush(ctx); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (w *CopyWriter) ownerOf(put store.Write) (name []byte, found bool) {
+	name, id := command.Owner(put.Slot, put.Space, put.Key)
+	if id != 0 {
+		name, found = w.owners[id]
+		return name, found && put.Slot == w.slot
+	}
+	if put.Space == store.Records {
+		if put.Slot != w.slot {
+			w.slot = put.Slot
+			clear(w.owners)
+		}
+		if id := command.SpreadID(put.Value); id != 0 {
+			w.owners[id] = append([]byte{}, name...)
+		}
+	}
+	return name, isUsers(put.Slot, name)
+}
+
+// isUsers tells a user's partition from the cluster's own, and from a floor: neither is named after its slot.
+func isUsers(slot topology.Slot, name []byte) bool {
+	return !partition.IsFloor(name) && len(partition.Of(name)) == len(name) && partition.Slot(name) == slot
+}
+
+func (w *CopyWriter) flush(ctx context.Context) error {
+	if err := w.Wait(); err != nil || len(w.filling.spans) == 0 {
+		return err
+	}
+	g, full := w.generation, w.filling
+	name := fmt.Sprintf("%s%s%06d", g.folder, partsFolder, len(w.index))
+	w.filling, w.spare = w.spare, full
+	w.writing = begin(func() (run, error) { return full.write(ctx, &g.archive.objects, name) })
+	return nil
+}
+
+// Wait returns once nothing is being stored.
+func (w *CopyWriter) Wait() error {
+	if w.writing == nil {
+		return nil
+	}
+	r, err := w.writing()
+	w.writing, w.index = nil, append(w.index, r)
+	return err
+}
+
+// Close stores the rest, and returns the size of it all. The generation is then ready for Finish.
+func (w *CopyWriter) Close(ctx context.Context) (bytes int64, err error) {
+	g := w.generation
+	if err := errors.Join(w.flush(ctx), w.Wait()); err != nil {
+		return 0, err
+	}
+	bytes, err = g.archive.save(ctx, g.folder+indexName, &w.index)
+	for _, r := range w.index {
+		bytes += r.bytes()
+	}
+	return bytes, err
+}
+
+// Finish makes the generation count, once its copy is stored and its log has reached its From.
+func (g *Generation) Finish(ctx context.Context, copyBytes int64) error {
+	g.Copy.Bytes = copyBytes
+	_, err := g.archive.save(ctx, g.folder+headName, &g.End)
+	if err == nil {
+		_, err = g.archive.save(ctx, g.folder+copyName, &g.Copy)
+	}
+	g.Finished = err == nil
+	return err
+}

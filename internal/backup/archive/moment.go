@@ -1,0 +1,148 @@
+package archive
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/homestead-db/homestead/internal/base/partition"
+	"github.com/homestead-db/homestead/internal/base/topology"
+	"github.com/homestead-db/homestead/internal/core/stream"
+)
+
+// These stand for a date in At.
+const (
+	// Latest is the last date that every shard has reached.
+	Latest stream.Date = -1 - iota
+	// Ends is no one date, but the end of each shard's log.
+	Ends
+)
+
+// Forever is after every date.
+const Forever stream.Date = math.MaxInt64
+
+// A Moment is an archive as of a date. It has every write that was confirmed before then, and of each
+// partition a prefix of its history. It leaves out the users who are known to have been erased since.
+type Moment struct {
+	*Archive
+	// Date is, for Ends, the earliest of them.
+	Date stream.Date
+	// Scratch is the folder for sorting logs that do not fit in memory. The default is the system's.
+	Scratch string
+	// Advanced, unless nil, is told of the stored bytes that have been read, from any goroutine.
+	Advanced func(bytes int64)
+
+	// names are the chosen partitions, or nil for all.
+	names       [][]byte
+	ends        bool
+	generations map[topology.Shard]*Generation
+}
+
+// At returns the moment of a date, for some partitions or else for all. It looks only at their shards.
+func (a *Archive) At(ctx context.Context, date stream.Date, names [][]byte) (*Moment, error) {
+	m := &Moment{Archive: a, Date: date, names: names, ends: date == Ends, generations: map[topology.Shard]*Generation{}}
+	for _, name := range names {
+		m.generations[a.Topology().ShardOf(partition.Slot(name))] = nil
+	}
+	for shard := 0; shard < a.Shards && len(names) == 0; shard++ {
+		m.generations[topology.Shard(shard)] = nil
+	}
+	shards := m.ShardsRead()
+	found := make([]*Generation, len(shards))
+	err := inParallel(ctx, len(shards), func(ctx context.Context, i int) (err error) {
+		if date >= 0 {
+			found[i], err = a.covering(ctx, shards[i], date)
+		} else {
+			found[i], err = a.Newest(ctx, shards[i], Forever)
+		}
+		return err
+	})
+	if err != nil {
+		return nil, err
+	} else if i := slices.Index(found, nil); i >= 0 {
+		return nil, a.explainLack(ctx, shards[i], date)
+	}
+	if date < 0 {
+		m.Date = Forever
+	}
+	for i, g := range found {
+		m.generations[shards[i]], m.Date = g, min(m.Date, g.End.Date)
+	}
+	if date != Latest || !slices.ContainsFunc(found, func(g *Generation) bool { return !g.Covers(m.Date) }) {
+		return m, nil
+	}
+	catalog, err := a.Catalog(ctx) // some shards have newer copies, which the others have yet to reach
+	if spans := catalog.Spans(); err == nil && len(spans) > 0 {
+		return a.At(ctx, spans[len(spans)-1].To, names)
+	}
+	return nil, errors.Join(err, errors.New(`the shards' backups have no moment in common: finish the backup, or take each shard's last with "--at end"`))
+}
+
+func (a *Archive) explainLack(ctx context.Context, shard topology.Shard, date stream.Date) error {
+	catalog, err := a.Catalog(ctx)
+	if err != nil {
+		return err
+	} else if len(catalog[shard]) == 0 {
+		return fmt.Errorf("the backup has no finished copy of shard %d", shard)
+	}
+	var spans []string
+	for _, s := range catalog.Spans() {
+		spans = append(spans, s.String())
+	}
+	return fmt.Errorf("the backup does not have %s; it has [%s]", FormatDate(date), strings.Join(spans[max(0, len(spans)-10):], ", "))
+}
+
+// FormatDate writes a date as an operator would give it.
+func FormatDate(d stream.Date) string { return d.Time().Format("2006-01-02T15:04:05.000Z") }
+
+// String rounds inward, so that both ends can be given as dates.
+func (s Span) String() string {
+	return FormatDate(min(s.From+stream.Date(time.Millisecond-1), s.To)) + " to " + FormatDate(s.To)
+}
+
+// ShardsRead lists the shards that have the chosen partitions, in order.
+func (m *Moment) ShardsRead() []topology.Shard { return slices.Sorted(maps.Keys(m.generations)) }
+
+// EndOf returns the moment at which a generation ends, for its shard alone.
+func (a *Archive) EndOf(g *Generation) *Moment {
+	return &Moment{Archive: a, Date: g.End.Date, ends: true, generations: map[topology.Shard]*Generation{g.Shard: g}}
+}
+
+func (m *Moment) cut() stream.Date {
+	if m.ends {
+		return Forever
+	}
+	return m.Date
+}
+
+// Bytes returns how much of the bucket a reading of some shards takes, if that is of all their partitions.
+func (m *Moment) Bytes(ctx context.Context, shards []topology.Shard) (total int64, _ error) {
+	sizes := make([]int64, len(shards))
+	err := inParallel(ctx, len(shards), func(ctx context.Context, i int) error {
+		g := m.generations[shards[i]]
+		names, err := g.segmentsUntil(ctx, m.cut())
+		sizes[i] = g.Copy.Bytes
+		for _, s := range names {
+			sizes[i] += s.bytes
+		}
+		return err
+	})
+	for _, size := range sizes {
+		total += size
+	}
+	return total, err
+}
+
+// Reading names what Each visits of a shard. Two moments of one date and one name have the same partitions in it.
+func (m *Moment) Reading(shard topology.Shard) string {
+	g := m.generations[shard]
+	return fmt.Sprintf("%s%d.", g, min(m.cut(), g.End.Date))
+}
+
+// Cursor returns one from which a shard's stream has every write that the moment lacks, and some that it has.
+func (m *Moment) Cursor(shard topology.Shard) stream.Cursor { return m.generations[shard].Copy.Cursor }

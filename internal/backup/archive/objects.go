@@ -1,0 +1,124 @@
+package archive
+
+import (
+	"context"
+	"crypto/aes"
+	"crypto/cipher"
+	"crypto/hkdf"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"sync"
+
+	"github.com/klauspost/compress/zstd"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/homestead-db/homestead/internal/base/wire"
+	"github.com/homestead-db/homestead/internal/storage/bucket"
+)
+
+// KeyBytes is the size of the key of an encrypted archive.
+const KeyBytes = 32
+
+// maxBlockBytes is far above what any writer seals at once.
+const maxBlockBytes = 1 << 30
+
+// objects seals all that goes into a bucket: it is compressed, and then encrypted with AES-256-GCM
+// under a key that is derived for the object. So a block is only ever read at its own name and offset.
+//
+// An archive without a key is sealed in the same way, under an empty one. That hides
+// nothing, and finds damage as surely.
+type objects struct {
+	bucket    bucket.Bucket
+	key, salt []byte
+}
+
+var (
+	compressor = sync.OnceValue(func() *zstd.Encoder {
+		return must(zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderCRC(false), zstd.WithWindowSize(1<<20), zstd.WithLowerEncoderMem(true)))
+	})
+	decompressor = sync.OnceValue(func() *zstd.Decoder {
+		return must(zstd.NewReader(nil, zstd.WithDecoderConcurrency(0), zstd.WithDecoderMaxMemory(maxBlockBytes)))
+	})
+)
+
+// must is for calls that fail only on arguments that are constants here.
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+func (o *objects) cipher(name string) cipher.AEAD {
+	key := must(hkdf.Key(sha256.New, o.key, o.salt, name, KeyBytes))
+	return must(cipher.NewGCMWithRandomNonce(must(aes.NewCipher(key))))
+}
+
+// seal appends a block that will lie at an offset in an object.
+func (o *objects) seal(buf []byte, name string, offset int64, plain []byte) []byte {
+	packed := compressor().EncodeAll(plain, make([]byte, 0, len(plain)+64))
+	return o.cipher(name).Seal(buf, nil, packed, binary.AppendVarint(nil, offset))
+}
+
+func (o *objects) unseal(name string, offset int64, sealed []byte) ([]byte, error) {
+	plain, err := o.cipher(name).Open(nil, nil, sealed, binary.AppendVarint(nil, offset))
+	if err == nil {
+		plain, err = decompressor().DecodeAll(plain, nil)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%w: %s is cut short, or has been changed", ErrDamaged, name)
+	}
+	return plain, nil
+}
+
+// save stores a value as an object of one block, and returns its size.
+func (o *objects) save(ctx context.Context, name string, v wire.Value) (bytes int64, _ error) {
+	sealed := o.seal(nil, name, 0, wire.Newest.Append(nil, v))
+	return int64(len(sealed)), o.bucket.Put(ctx, name, sealed)
+}
+
+func (o *objects) load(ctx context.Context, name string, v wire.Value) error {
+	data, err := o.bucket.Get(ctx, name)
+	if err != nil {
+		return asDamage(err)
+	} else if data, err = o.unseal(name, 0, data); err != nil {
+		return err
+	} else if err = wire.Decode(data, v); err != nil {
+		return fmt.Errorf("%s: %w", name, err)
+	}
+	return nil
+}
+
+func asDamage(err error) error {
+	if errors.Is(err, bucket.ErrNotFound) || errors.Is(err, io.ErrUnexpectedEOF) {
+		return fmt.Errorf("%w: %w", ErrDamaged, err)
+	}
+	return err
+}
+
+// A future is the result of work on another goroutine.
+type future[T any] func() (T, error)
+
+func begin[T any](work func() (T, error)) future[T] {
+	result := sync.OnceValues(work)
+	go func() { _, _ = result() }()
+	return result
+}
+
+// inParallel calls f for each number below n, and returns the first error.
+func inParallel(ctx context.Context, n int, f func(ctx context.Context, i int) error) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(parallelReads)
+	for i := 0; i < n; i++ {
+		group.Go(func() error {
+			if err := ctx.Err(); err != nil {
+				return err
+			}
+			return f(ctx, i)
+		})
+	}
+	return group.Wait()
+}

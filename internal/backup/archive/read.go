@@ -1,0 +1,217 @@
+package archive
+
+import (
+	"bytes"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+
+	"github.com/homestead-db/homestead/internal/base/partition"
+	"github.com/homestead-db/homestead/internal/base/topology"
+	"github.com/homestead-db/homestead/internal/core/stream"
+	"github.com/homestead-db/homestead/internal/redis/command"
+	"github.com/homestead-db/homestead/internal/storage/bucket"
+	"github.com/homestead-db/homestead/internal/storage/store"
+)
+
+// A Partition is all that is stored of one user, at a moment.
+type Partition struct {
+	Name []byte
+	// Effects put it in an empty store: its header, keys, members and ONCE ids.
+	Effects []byte
+	// Erased says that the user was erased after the moment, and so has no keys.
+	Erased bool
+}
+
+// Banks puts one partition at a time in a store in memory, where commands can read it. Its zero value is ready for use.
+type Banks struct {
+	bank *store.Bank
+	slot topology.Slot
+}
+
+// Load returns a bank with just the partition, which is valid until the next call.
+func (b *Banks) Load(p *Partition) (_ *store.Bank, err error) {
+	if slot := partition.Slot(p.Name); b.bank == nil || b.slot != slot {
+		if b.bank, _, err = store.NewMemory().Shard(topology.SlotRange{First: slot, End: slot + 1}); err != nil {
+			return nil, err
+		}
+		b.slot = slot
+	}
+	b.bank.Erase()
+	return b.bank, b.bank.Apply(p.Effects)
+}
+
+// Home returns the region whose lane the partition was in, and whether it was pinned there.
+func (m *Moment) Home(p *Partition) (region string, pinned bool) {
+	header := partition.First(m.Topology(), p.Name, partition.Hash(p.Name))
+	for w := range store.Writes(p.Effects) {
+		if w.Space != store.Headers {
+			continue
+		} else if stored, err := partition.DecodeHeader(w.Value); err == nil && int(stored.Lane) < len(m.Regions) {
+			header = stored
+		}
+		break
+	}
+	return m.Regions[header.Lane], header.Pinned
+}
+
+// Each visits a shard's chosen partitions, always in the same order. Each is in memory whole,
+// and is the visitor's to keep. Any goroutine may call it.
+func (m *Moment) Each(ctx context.Context, shard topology.Shard, visit func(*Partition) error) (err error) {
+	r := &reading{Moment: m, generation: m.generations[shard], visit: visit, merge: merge{advanced: m.Advanced}}
+	if m.Advanced == nil {
+		r.merge.advanced = func(int64) {}
+	}
+	defer func() {
+		if r.scratchDir != "" {
+			err = errors.Join(err, os.RemoveAll(r.scratchDir))
+		}
+	}()
+	for _, name := range m.names {
+		r.ranks = append(r.ranks, rankOf(name))
+	}
+	slices.Sort(r.ranks)
+
+	var parts index
+	if err := m.load(ctx, r.generation.folder+indexName, &parts); err != nil {
+		return err
+	}
+	for _, part := range parts {
+		r.merge.add(&m.objects, part, r.ranks)
+	}
+	if err := r.sortLog(ctx); err != nil {
+		return err
+	}
+	if err := r.merge.each(ctx, r.take); err != nil {
+		return err
+	}
+	return r.finish()
+}
+
+// A reading is of one shard. It merges the copy's runs with the log, which it has sorted in the same way.
+type reading struct {
+	*Moment
+	generation *Generation
+	ranks      []rank // of the chosen partitions
+	merge      merge
+	visit      func(*Partition) error
+
+	scratchDir string
+	scratch    *objects
+
+	// The partition that is being gathered, and whether the log has changed it.
+	partition *Partition
+	changed   bool
+	banks     Banks
+}
+
+func (r *reading) chosen(name []byte) bool {
+	if len(r.names) == 0 {
+		return true
+	}
+	_, likely := slices.BinarySearch(r.ranks, rankOf(name))
+	return likely && slices.ContainsFunc(r.names, func(chosen []byte) bool { return bytes.Equal(chosen, name) })
+}
+
+func (r *reading) sortLog(ctx context.Context) error {
+	names, err := r.generation.segmentsUntil(ctx, r.cut())
+	if err != nil {
+		return err
+	}
+	var s sorter
+	err = r.generation.replay(ctx, names, r.cut(), r.merge.advanced, func(e *stream.Entry) error {
+		for transaction := range store.Transactions(e.Effects) {
+			if name, found := partitionOf(transaction); found && r.chosen(name) {
+				s.add(name, transaction)
+			}
+		}
+		if s.full() {
+			return r.spill(ctx, &s)
+		}
+		return nil
+	})
+	r.merge.addSorted(&s)
+	return err
+}
+
+// partitionOf relies on every write's changing a key's record, a header or a ONCE id.
+func partitionOf(transaction []byte) (name []byte, found bool) {
+	for w := range store.Writes(transaction) {
+		if name, id := command.Owner(w.Slot, w.Space, w.Key); id == 0 && isUsers(w.Slot, name) {
+			return name, true
+		}
+	}
+	return nil, false
+}
+
+// spill seals a run under a key that is never stored, so a crash leaves nothing readable.
+func (r *reading) spill(ctx context.Context, s *sorter) (err error) {
+	if r.scratch == nil {
+		if r.scratchDir, err = os.MkdirTemp(r.Scratch, "homestead-sort-"); err != nil {
+			return err
+		}
+		r.scratch = &objects{bucket: bucket.Folder(r.scratchDir), key: []byte(rand.Text())}
+	}
+	run, err := s.write(ctx, r.scratch, fmt.Sprint(len(r.merge.readers)))
+	r.merge.addLog(r.scratch, run)
+	return err
+}
+
+func (r *reading) take(i *item, logged bool) error {
+	if r.partition != nil && !bytes.Equal(i.name, r.partition.Name) {
+		if err := r.finish(); err != nil {
+			return err
+		}
+	}
+	if r.partition != nil {
+		r.partition.Effects = append(r.partition.Effects, i.effects...)
+	} else if r.chosen(i.name) {
+		r.partition, r.changed = &Partition{Name: i.name, Effects: i.effects}, false
+	}
+	r.changed = r.changed || logged
+	return nil
+}
+
+func (r *reading) finish() (err error) {
+	p := r.partition
+	if r.partition = nil; p == nil {
+		return nil
+	}
+	if r.changed {
+		if p.Effects, err = r.settle(p); err != nil {
+			return fmt.Errorf("%w: the log of partition %.64q does not fit its copy in %s: %w", ErrDamaged, p.Name, r.generation, err)
+		}
+	}
+	if len(p.Effects) == 0 {
+		return nil
+	}
+	return r.visit(p)
+}
+
+// settle leaves it to a store to work out what puts, patches and deletions come to.
+func (r *reading) settle(p *Partition) (settled []byte, err error) {
+	bank, err := r.banks.Load(p)
+	if err != nil {
+		return nil, err
+	}
+	snapshot := bank.Snapshot()
+	defer snapshot.Close()
+	for place, more := []byte(nil), true; more; more = len(place) > 0 {
+		var chunk []byte
+		if chunk, place, err = snapshot.Chunk(place, 1<<20); err != nil {
+			return nil, err
+		}
+		for w := range store.Writes(chunk) {
+			if w.Space != store.Headers || !partition.IsFloor(w.Key) {
+				settled = store.AppendPut(settled, w)
+			}
+		}
+	}
+	if len(snapshot.Misfits()) > 0 {
+		return nil, errors.New("a change is for another value")
+	}
+	return settled, nil
+}

@@ -1,0 +1,98 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"time"
+)
+
+// cleanupTime is allowed for removing an unfinished copy. Pruning removes what is left.
+const cleanupTime = 5 * time.Second
+
+// A new generation's log is followed from the moment of its snapshot, beside the old one's.
+// So the archive stays up to date during a copy, and the cluster need not keep its log for that long.
+
+// copying is a copy that is being made on another goroutine.
+type copying struct {
+	cancel context.CancelFunc
+	done   chan struct{}
+	// These are set once done is closed.
+	bytes int64
+	err   error
+}
+
+func (f *follower) copyDue() bool {
+	t := f.current
+	return t == nil || time.Duration(t.read.Date-t.From) >= f.every
+}
+
+func (f *follower) stepCopy(ctx context.Context) (wait time.Duration, err error) {
+	if f.copying == nil {
+		if !f.copyDue() {
+			return pollInterval, nil
+		}
+		select {
+		case f.turns <- struct{}{}:
+			return 0, f.beginCopy(ctx)
+		default:
+			return 2 * eagerInterval, nil
+		}
+	}
+	if wait, err = f.advance(ctx, f.next, f.next.From); err != nil {
+		return 0, err
+	}
+	select {
+	case <-f.copying.done:
+	default:
+		return min(wait, 4*eagerInterval), nil
+	}
+	// The old log reaches the new copy first, so that no date is left between them.
+	if old := f.current; f.copying.err != nil || f.next.End.Date < f.next.From || old != nil && old.End.Date < f.next.From {
+		return wait, f.copying.err
+	}
+	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
+	defer cancel()
+	// If Finish fails, it may yet have taken effect, and another follower have gone on from there.
+	t, bytes := f.next, f.copying.bytes
+	f.copying.cancel()
+	f.current, f.next, f.copying = t, nil, nil
+	return 0, t.Finish(ctx, bytes)
+}
+
+// beginCopy has a turn, which the copy gives back.
+func (f *follower) beginCopy(ctx context.Context) error {
+	snapshot, err := f.source.Open(ctx)
+	if err != nil {
+		<-f.turns
+		return err
+	}
+	g := f.archive.NewGeneration(f.source.Number, snapshot.Date, snapshot.Cursor)
+	ctx, cancel := context.WithCancel(ctx)
+	c := &copying{cancel: cancel, done: make(chan struct{})}
+	f.next, f.copying, f.keptAt = newTail(g), c, time.Time{}
+	go func() {
+		defer close(c.done)
+		defer func() { <-f.turns }()
+		w := g.NewCopyWriter(f.wanted)
+		c.err = snapshot.Each(ctx, func(chunk []byte, share float64) error {
+			f.copied(len(chunk), share)
+			return w.Add(ctx, chunk)
+		})
+		if c.err = errors.Join(c.err, w.Wait()); c.err == nil {
+			c.bytes, c.err = w.Close(ctx)
+		}
+	}()
+	return nil
+}
+
+func (f *follower) abandonCopy(ctx context.Context) {
+	if f.copying == nil {
+		return
+	}
+	f.copying.cancel()
+	<-f.copying.done
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), cleanupTime)
+	defer cancel()
+	_ = f.next.Delete(ctx)
+	f.next, f.copying = nil, nil
+}

@@ -1,0 +1,234 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/homestead-db/homestead/internal/backup/archive"
+	"github.com/homestead-db/homestead/internal/backup/pull"
+	"github.com/homestead-db/homestead/internal/base/progress"
+	"github.com/homestead-db/homestead/internal/base/topology"
+	"github.com/homestead-db/homestead/internal/core/stream"
+)
+
+// The defaults of a backup.
+const (
+	DefaultEvery    = "24h"
+	DefaultKeep     = "35d"
+	DefaultRate     = "128MiB"
+	DefaultParallel = 4
+)
+
+const (
+	// resumeTime is how long the cluster keeps its log for a command that has died.
+	resumeTime = time.Hour
+	// patience is how long a shard may fail before a single backup is given up.
+	patience   = time.Minute
+	retryDelay = 500 * time.Millisecond
+)
+
+// Options describe a run of Create.
+type Options struct {
+	// Reader names the run's holds. A run that resumes another has the same.
+	Reader string
+	// Shards are those to back up. The default is all.
+	Shards []topology.Shard
+	// Wanted, unless nil, picks the partitions that copies have. Such an archive is good for those alone.
+	Wanted func(name []byte) bool
+	// Every is the age at which a shard is copied again, and Parallel the number of copies at once.
+	Every    time.Duration
+	Parallel int
+	// Follow keeps the archive up to date until ctx ends, and prunes it to Keep unless that is zero.
+	Follow bool
+	Keep   time.Duration
+	// Log is told of progress and of trouble.
+	Log io.Writer
+}
+
+// Create brings an archive up to date with a cluster. It returns a date, later than the cluster's
+// Began, that every shard can be read as of. It goes on from what an earlier run has stored.
+func Create(ctx context.Context, cluster *pull.Cluster, a *archive.Archive, o Options) (stream.Date, error) {
+	if len(o.Shards) == 0 {
+		o.Shards = a.AllShards()
+	}
+	running, stop := context.WithCancel(ctx)
+	defer stop()
+	c := &creation{Options: o, began: cluster.Began, stop: stop, meter: progress.New(o.Log, "backing up", progress.Bytes, 0)}
+	defer c.meter.Stop()
+	group, running := errgroup.WithContext(running)
+	turns := make(chan struct{}, max(o.Parallel, 1))
+	for _, shard := range o.Shards {
+		c.shards = append(c.shards, &shardCreation{creation: c, number: shard})
+	}
+	for _, s := range c.shards {
+		f := &follower{
+			archive: a, source: cluster.Shard(s.number), every: o.Every, wanted: o.Wanted, turns: turns, observer: s,
+			hold: stream.Hold{Reader: o.Reader, For: resumeTime},
+		}
+		group.Go(func() error { return s.supervise(running, f) })
+	}
+	if err := group.Wait(); err != nil {
+		return 0, err
+	}
+	if c.reached == 0 {
+		return 0, ctx.Err()
+	}
+	return c.reached, nil
+}
+
+// A creation is what the followers of one run share.
+type creation struct {
+	Options
+	began stream.Date
+	stop  func()
+	meter *progress.Meter
+
+	mu      sync.Mutex
+	shards  []*shardCreation
+	target  stream.Date // once every shard has a copy
+	reached stream.Date
+}
+
+// A shardCreation observes one follower.
+type shardCreation struct {
+	*creation
+	number   topology.Shard
+	span     archive.Span // of its generation
+	storedAt time.Time
+	// Of its copy, so many bytes have been read, which were some share of it.
+	bytes int64
+	share float64
+}
+
+func (s *shardCreation) supervise(ctx context.Context, f *follower) error {
+	if s.Follow && s.Keep > 0 {
+		var pruning sync.WaitGroup
+		defer pruning.Wait()
+		pruning.Go(func() { prune(ctx, f.archive, s.number, s.Every, s.Keep, s.report) })
+	}
+	var failingSince, reportedAt time.Time
+	for {
+		err := f.run(ctx)
+		s.mu.Lock()
+		done, storedAt := s.reached != 0 && !s.Follow, s.storedAt
+		s.bytes, s.share = 0, 0
+		s.mu.Unlock()
+		if done {
+			release, cancel := context.WithTimeout(context.WithoutCancel(ctx), cleanupTime)
+			defer cancel()
+			_ = f.source.Keep(release, stream.Hold{Reader: f.hold.Reader}) // or else it lapses
+		}
+		if ctx.Err() != nil {
+			return nil
+		}
+		if failingSince.IsZero() || storedAt.After(failingSince) {
+			failingSince = time.Now()
+		}
+		if !s.Follow && time.Since(failingSince) > patience {
+			return fmt.Errorf("%w; the same command goes on from here", err)
+		}
+		if time.Since(reportedAt) > patience/4 {
+			reportedAt = time.Now()
+			s.report(fmt.Errorf("%w; trying again", err))
+		}
+		sleep(ctx, retryDelay)
+	}
+}
+
+func sleep(ctx context.Context, d time.Duration) {
+	select {
+	case <-ctx.Done():
+	case <-time.After(d):
+	}
+}
+
+func (s *shardCreation) report(err error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	_, _ = fmt.Fprintln(s.Log, err)
+}
+
+func (s *shardCreation) goal() stream.Date {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.target
+}
+
+// copied takes the shards that have yet to begin to be as large as the others.
+func (s *shardCreation) copied(bytes int, share float64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.reached != 0 {
+		return
+	}
+	s.meter.Add(int64(bytes))
+	s.bytes, s.share = s.bytes+int64(bytes), share
+	var read, shares, copies float64
+	for _, other := range s.shards {
+		if read, shares = read+float64(other.bytes), shares+other.share; other.share > 0 || other.span.From == 0 {
+			copies++
+		}
+	}
+	s.meter.SetTotal(int64(read * copies / max(shares, 1e-6)))
+}
+
+func (s *shardCreation) stored(g *archive.Generation) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	span := archive.Span{From: g.From, To: g.End.Date}
+	if s.reached == 0 && time.Duration(s.began-g.From) >= s.Every {
+		span = archive.Span{} // it is about to be copied again
+	}
+	if span == s.span {
+		return
+	}
+	s.span, s.storedAt = span, time.Now()
+	common := archive.Span{From: s.began, To: span.To}
+	for _, other := range s.shards {
+		if other.span.From == 0 {
+			return
+		}
+		common = archive.Span{From: max(common.From, other.span.From), To: min(common.To, other.span.To)}
+	}
+	if s.target = common.From; common.To < common.From {
+		return
+	}
+	first := s.reached == 0
+	if s.reached = common.To; first {
+		s.meter.Done()
+	}
+	if !s.Follow {
+		s.stop()
+	} else if first {
+		_, _ = fmt.Fprintf(s.Log, "The backup is complete up to %s, and follows the changes.\n", archive.FormatDate(s.reached))
+	}
+}
+
+func (s *shardCreation) gap(cause error) error {
+	s.mu.Lock()
+	s.span = archive.Span{}
+	s.mu.Unlock()
+	s.report(fmt.Errorf("%w, so it is copied again", cause))
+	return nil
+}
+
+func (s *shardCreation) renewing(context.Context) error { return nil }
+
+// prune goes by the archive's own dates, so a machine's wrong clock deletes nothing.
+func prune(ctx context.Context, a *archive.Archive, shard topology.Shard, every, keep time.Duration, report func(error)) {
+	for ; ctx.Err() == nil; sleep(ctx, min(every, time.Hour)) {
+		newest, err := a.Newest(ctx, shard, archive.Forever)
+		if newest != nil {
+			_, err = a.Prune(ctx, shard, newest.End.Date-stream.Date(keep), false)
+		}
+		if err != nil && !errors.Is(err, context.Canceled) {
+			report(fmt.Errorf("pruning shard %d: %w", shard, err))
+		}
+	}
+}

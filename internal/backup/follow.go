@@ -1,0 +1,176 @@
+// Package backup copies a running cluster into an archive, and keeps that up to date.
+//
+// Each shard is backed up by itself, by a follower. "homestead backup create" runs one for
+// every shard. With [backup], nodes run them instead, each for some of its own replicas.
+package backup
+
+import (
+	"context"
+	"errors"
+	"math"
+	"time"
+
+	"github.com/homestead-db/homestead/internal/backup/archive"
+	"github.com/homestead-db/homestead/internal/backup/pull"
+	"github.com/homestead-db/homestead/internal/core/lane"
+	"github.com/homestead-db/homestead/internal/core/stream"
+)
+
+const (
+	// pollInterval is short enough for most entries to be still in a replica's memory.
+	pollInterval = 500 * time.Millisecond
+	// eagerInterval takes its place while someone waits for a date.
+	eagerInterval = 50 * time.Millisecond
+	// A segment is stored once it is segmentTime old, or has segmentBytes.
+	segmentTime  = 2 * time.Second
+	segmentBytes = 8 << 20
+	// keepInterval is how often a follower renews its hold.
+	keepInterval = time.Second
+	// storeTimeout bounds a wait for the bucket, so that a silent one is reported.
+	storeTimeout = 2 * time.Minute
+
+	// ReaderPrefix begins the name of every backup's hold.
+	ReaderPrefix = "backup"
+)
+
+// A follower keeps one shard's part of an archive up to date.
+type follower struct {
+	archive *archive.Archive
+	source  *pull.Shard
+	hold    stream.Hold
+	// every is the age at which a copy is followed by another.
+	every time.Duration
+	// wanted picks the partitions, unless it is nil.
+	wanted func(name []byte) bool
+	// turns has room for the copies that may be made at once.
+	turns chan struct{}
+	observer
+
+	current, next *tail // either may be nil
+	copying       *copying
+	keptAt        time.Time
+}
+
+// An observer is whoever runs a follower.
+type observer interface {
+	// goal is a date that someone is waiting for the archive to reach, or zero.
+	goal() stream.Date
+	// copied and stored are told of progress.
+	copied(bytes int, share float64)
+	stored(g *archive.Generation)
+	// gap and renewing may end the run with an error: as the log can no longer be continued, and before each hold.
+	gap(cause error) error
+	renewing(ctx context.Context) error
+}
+
+// A tail is the end of a generation's log, with what has been read but not stored.
+type tail struct {
+	*archive.Generation
+	entries  []stream.Entry
+	bytes    int
+	read     archive.End
+	storedAt time.Time
+}
+
+func newTail(g *archive.Generation) *tail {
+	return &tail{Generation: g, read: g.End, storedAt: time.Now()}
+}
+
+// run goes on from wherever the archive ends, until it fails or ctx ends.
+func (f *follower) run(ctx context.Context) error {
+	defer f.abandonCopy(ctx)
+	if err := f.resume(ctx); err != nil {
+		return err
+	}
+	for {
+		wait, err := f.step(ctx)
+		if err != nil {
+			return err
+		}
+		if sleep(ctx, wait); ctx.Err() != nil {
+			return ctx.Err()
+		}
+	}
+}
+
+func (f *follower) resume(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
+	defer cancel()
+	f.current = nil
+	g, err := f.archive.Newest(ctx, f.source.Number, archive.Forever)
+	if errors.Is(err, archive.ErrDamaged) { // a new copy is the remedy
+		return nil
+	} else if g != nil {
+		f.current = newTail(g)
+	}
+	return err
+}
+
+func (f *follower) step(ctx context.Context) (wait time.Duration, err error) {
+	wait = pollInterval
+	if t := f.current; t != nil {
+		if wait, err = f.advance(ctx, t, f.goal()); errors.Is(err, pull.ErrGap) {
+			f.current, err = nil, f.gap(err)
+		} else if err == nil && t.read.Date > 0 {
+			f.stored(t.Generation)
+		}
+	}
+	if err == nil {
+		var sooner time.Duration
+		sooner, err = f.stepCopy(ctx)
+		wait = min(wait, sooner)
+	}
+	if err == nil && time.Since(f.keptAt) >= keepInterval {
+		err = f.keep(ctx)
+	}
+	return wait, err
+}
+
+// advance reads once, stores what is due, and says how soon it wants to be called again.
+func (f *follower) advance(ctx context.Context, t *tail, goal stream.Date) (wait time.Duration, _ error) {
+	r, err := f.source.Read(ctx, t.read.Cursor)
+	if err != nil {
+		return 0, err
+	}
+	t.entries, t.read = append(t.entries, r.Entries...), archive.End{Date: max(t.read.Date, r.Date), Cursor: r.Cursor}
+	for i := range r.Entries {
+		t.bytes += len(r.Entries[i].Effects)
+	}
+	awaited := t.End.Date < goal
+	if t.read != t.End && (awaited && t.read.Date >= goal || t.bytes >= segmentBytes || time.Since(t.storedAt) >= segmentTime) {
+		ctx, cancel := context.WithTimeout(ctx, storeTimeout)
+		defer cancel()
+		began := time.Now()
+		if _, err := t.Append(ctx, t.entries, t.read); err != nil {
+			return 0, err
+		}
+		t.entries, t.bytes, t.storedAt = nil, 0, began
+	}
+	switch {
+	case r.More:
+		return 0, nil
+	case awaited:
+		return eagerInterval, nil
+	}
+	return pollInterval, nil
+}
+
+// keep holds the log after both tails. Without any, it only shows that the follower runs.
+func (f *follower) keep(ctx context.Context) error {
+	if err := f.renewing(ctx); err != nil {
+		return err
+	}
+	f.keptAt, f.hold.Complete = time.Now(), 0
+	for id := range f.hold.After {
+		f.hold.After[id] = lane.Position(math.MaxInt64)
+		for _, t := range []*tail{f.current, f.next} {
+			if t != nil {
+				f.hold.After[id] = min(f.hold.After[id], t.End.Cursor[id].Position)
+			}
+		}
+	}
+	if f.current != nil {
+		f.hold.Complete = f.current.End.Date
+	}
+	return f.source.Keep(ctx, f.hold)
+}

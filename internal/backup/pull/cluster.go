@@ -1,0 +1,206 @@
+// Package pull reads a running cluster's shards through package stream, and turns to
+// other replicas as nodes and regions fail.
+package pull
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/redis/go-redis/v9"
+	"golang.org/x/time/rate"
+
+	"github.com/homestead-db/homestead/internal/backup/archive"
+	"github.com/homestead-db/homestead/internal/base/topology"
+	"github.com/homestead-db/homestead/internal/base/wire"
+	"github.com/homestead-db/homestead/internal/core/stream"
+)
+
+// layoutAge is how long a layout is believed once replicas fail.
+const layoutAge = 5 * time.Second
+
+// A Layout is the reply to HS.ADMIN REPLICAS.
+type Layout struct {
+	archive.Origin
+	Format wire.Version `json:"format"`
+	// Date is the present one.
+	Date  time.Time `json:"date"`
+	Nodes []Node    `json:"nodes"`
+	// Replicas has each shard's nodes, as indexes, from the nearest region to the furthest.
+	Replicas [][]int `json:"replicas"`
+}
+
+// A Node holds replicas.
+type Node struct {
+	Name   string `json:"name"`
+	Region string `json:"region"`
+	Addr   string `json:"addr"`
+}
+
+// A Cluster is read through its nodes' client ports, by a user with the admin right.
+type Cluster struct {
+	archive.Origin
+	// Began is the cluster's date when it was dialled.
+	Began stream.Date
+
+	options        redis.Options
+	bytesPerSecond int64
+
+	refreshing sync.Mutex
+	mu         sync.Mutex
+	layout     *Layout
+	askedAt    time.Time
+	nodes      map[string]*remote // by address
+}
+
+type remote struct {
+	*redis.Client
+	pace *rate.Limiter
+}
+
+// Dial asks the node or gateway that the options name for the others. Each node will be
+// asked for no more than so many bytes of snapshots a second.
+func Dial(ctx context.Context, options redis.Options, bytesPerSecond int64) (*Cluster, error) {
+	options.PoolSize, options.DialTimeout = 64, readTimeout
+	c := &Cluster{options: options, bytesPerSecond: bytesPerSecond, nodes: map[string]*remote{}}
+	layout, err := c.askLayout(ctx, options.Addr)
+	switch {
+	case err != nil:
+	case layout.Founding == "":
+		err = errors.New("the cluster has not been founded")
+	case layout.Format < stream.Since:
+		err = errors.New(`the cluster is still in the previous release's format: see "homestead finish-upgrade"`)
+	default:
+		c.Origin, c.Began, c.layout, c.askedAt = layout.Origin, stream.DateOf(layout.Date), layout, time.Now()
+		return c, nil
+	}
+	c.Close()
+	return nil, err
+}
+
+// Close closes the connections.
+func (c *Cluster) Close() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, node := range c.nodes {
+		_ = node.Close()
+	}
+}
+
+func (c *Cluster) node(addr string) *remote {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.nodes[addr] == nil {
+		options := c.options
+		options.Addr = addr
+		c.nodes[addr] = &remote{redis.NewClient(&options), NewPace(c.bytesPerSecond)}
+	}
+	return c.nodes[addr]
+}
+
+func (c *Cluster) askLayout(ctx context.Context, addr string) (*Layout, error) {
+	if addr == "" { // for which the client has a default
+		return nil, errors.New("no address was given")
+	}
+	ctx, cancel := context.WithTimeout(ctx, readTimeout)
+	defer cancel()
+	reply, err := c.node(addr).Do(ctx, "HS.ADMIN", "REPLICAS").Text()
+	if err != nil {
+		return nil, err
+	}
+	layout := new(Layout)
+	if err := json.Unmarshal([]byte(reply), layout); err != nil || len(layout.Replicas) != layout.Shards {
+		return nil, errors.New("its list of replicas is malformed")
+	}
+	return layout, nil
+}
+
+// refresh learns of replicas that have moved, from whichever node answers first.
+func (c *Cluster) refresh(ctx context.Context) {
+	if !c.refreshing.TryLock() {
+		return
+	}
+	defer c.refreshing.Unlock()
+	if time.Since(c.askedAt) < layoutAge {
+		return
+	}
+	defer func() { c.askedAt = time.Now() }()
+	addrs, regions := []string{c.options.Addr}, map[string]int{}
+	for _, n := range c.current().Nodes {
+		if regions[n.Region]++; regions[n.Region] <= topology.CellSize {
+			addrs = append(addrs, n.Addr)
+		}
+	}
+	for _, addr := range addrs {
+		if layout, err := c.askLayout(ctx, addr); err == nil && layout.Same(&c.Origin) {
+			c.mu.Lock()
+			defer c.mu.Unlock()
+			c.layout = layout
+			return
+		}
+	}
+}
+
+func (c *Cluster) current() *Layout {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.layout
+}
+
+// Shard returns a new reader of a shard.
+func (c *Cluster) Shard(number topology.Shard) *Shard {
+	return NewShard(number, func(ctx context.Context, doubted bool) (replicas []Replica) {
+		if doubted {
+			c.refresh(ctx)
+		}
+		layout := c.current()
+		for _, i := range layout.Replicas[number] {
+			if n := layout.Nodes[i]; n.Addr != "" {
+				node := c.node(n.Addr)
+				replicas = append(replicas, Replica{Node: n, Pace: node.pace, Ask: func(ctx context.Context, r *stream.Request) (*stream.Response, error) {
+					return node.ask(ctx, c.Founding, r)
+				}})
+			}
+		}
+		return replicas
+	})
+}
+
+// ask names the founding, as another cluster may have come to have the address.
+func (n *remote) ask(ctx context.Context, founding string, r *stream.Request) (*stream.Response, error) {
+	reply := redis.NewStringCmd(ctx, "HS.ADMIN", "STREAM", founding, stream.Since.Append(nil, r))
+	if err := n.Process(ctx, reply); err != nil {
+		return nil, err
+	}
+	data, _ := reply.Bytes()
+	response := new(stream.Response)
+	if err := wire.Decode(data, response); err != nil {
+		return nil, fmt.Errorf("its reply: %w", err)
+	}
+	return response, nil
+}
+
+// Reach returns the address of a node in a region that answers, or nothing.
+func (c *Cluster) Reach(ctx context.Context, region string) (addr string) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	nodes := slices.DeleteFunc(slices.Clone(c.current().Nodes), func(n Node) bool { return n.Region != region })
+	nodes = nodes[:min(len(nodes), topology.CellSize)]
+	answers := make(chan string, len(nodes))
+	for _, n := range nodes {
+		go func() {
+			if layout, err := c.askLayout(ctx, n.Addr); err != nil || !layout.Same(&c.Origin) {
+				n.Addr = ""
+			}
+			answers <- n.Addr
+		}()
+	}
+	for i := 0; i < len(nodes) && addr == ""; i++ {
+		addr = <-answers
+	}
+	return addr
+}

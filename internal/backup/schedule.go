@@ -1,0 +1,239 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/homestead-db/homestead/internal/backup/archive"
+	"github.com/homestead-db/homestead/internal/backup/pull"
+	"github.com/homestead-db/homestead/internal/base/topology"
+	"github.com/homestead-db/homestead/internal/core/stream"
+	"github.com/homestead-db/homestead/internal/storage/bucket"
+)
+
+// With [backup], each shard is followed by one of its own replicas that does not lead. That
+// one's hold reaches all the others every second. Once it stops, they step in by rank. Two
+// followers do no harm, so this needs no consensus: the one that is behind gives way.
+
+const (
+	scheduledReader = ReaderPrefix
+	// silenceTime without a hold means that a shard has no follower. Each rank waits rankTime longer.
+	silenceTime = 3 * time.Second
+	rankTime    = 250 * time.Millisecond
+	// restTime after a failure gives every other replica its turn.
+	restTime = 10 * time.Second
+	// tieTime is how far apart two followers are that both keep up.
+	tieTime = stream.Date(5 * time.Second)
+)
+
+var errGivesWay = errors.New("another replica is better placed")
+
+// A Schedule is the content of [backup].
+type Schedule struct {
+	To  bucket.Bucket
+	Key []byte
+	// Region is the one whose nodes do the work while they can. By default all share it.
+	Region         string
+	Every, Keep    time.Duration
+	BytesPerSecond int64
+}
+
+// A Host is the node that an agent runs in. Any goroutine may use it.
+type Host interface {
+	// Origin describes the cluster. It has no founding until the node knows that.
+	Origin() archive.Origin
+	// Shards lists those that the node has replicas of.
+	Shards() []topology.Shard
+	// Holders lists the nodes that have a shard in one region.
+	Holders(topology.Shard, topology.Region) []topology.NodeID
+	Ask(context.Context, *stream.Request) (*stream.Response, error)
+}
+
+// An Agent is a node's part in scheduled backups.
+type Agent struct {
+	Schedule
+	self    topology.Node
+	host    Host
+	logger  *slog.Logger
+	replica pull.Replica
+	turns   chan struct{}
+
+	mu      sync.Mutex
+	running map[topology.Shard]bool
+	trouble map[topology.Shard]error
+}
+
+// NewAgent returns an agent that has yet to run.
+func NewAgent(s Schedule, self topology.Node, host Host, logger *slog.Logger) *Agent {
+	return &Agent{
+		Schedule: s, self: self, host: host, logger: logger, turns: make(chan struct{}, 1),
+		replica: pull.Replica{Node: pull.Node{Name: self.Name}, Ask: host.Ask, Pace: pull.NewPace(s.BytesPerSecond)},
+		running: map[topology.Shard]bool{}, trouble: map[topology.Shard]error{},
+	}
+}
+
+// Run stands by for each of the node's replicas, until ctx ends.
+func (a *Agent) Run(ctx context.Context) {
+	var shards sync.WaitGroup
+	defer shards.Wait()
+	for ; ctx.Err() == nil; sleep(ctx, time.Second) {
+		held := a.host.Shards()
+		a.mu.Lock()
+		for _, number := range held {
+			if !a.running[number] {
+				a.running[number] = true
+				s := &standby{Agent: a, source: pull.NewShard(number, func(context.Context, bool) []pull.Replica { return []pull.Replica{a.replica} })}
+				shards.Go(func() { s.run(ctx) })
+			}
+		}
+		a.mu.Unlock()
+	}
+}
+
+// Trouble says why the node's last attempt for some shard failed, unless that has been backed up since.
+func (a *Agent) Trouble() string {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	var all []string
+	for _, err := range a.trouble {
+		all = append(all, err.Error())
+	}
+	if len(all) == 0 {
+		return ""
+	}
+	return slices.Min(all)
+}
+
+// Complete returns the latest date that any backup of a shard is known to have reached, or zero.
+func Complete(holds []stream.Held) (date stream.Date) {
+	for _, h := range holds {
+		if strings.HasPrefix(h.Reader, ReaderPrefix) {
+			date = max(date, h.Complete)
+		}
+	}
+	return date
+}
+
+// A standby follows one shard whenever no other replica does.
+type standby struct {
+	*Agent
+	source   *pull.Shard
+	complete stream.Date // of its own run
+	// metGap says that its log did not reach back to the archive, and that no other replica has gone on since.
+	metGap bool
+}
+
+func (s *standby) note(err error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	old := s.trouble[s.source.Number]
+	if delete(s.trouble, s.source.Number); err != nil {
+		s.trouble[s.source.Number] = err
+	}
+	if err != nil && old == nil {
+		s.logger.Warn("cannot back a shard up", "shard", s.source.Number, "error", err)
+	}
+}
+
+// other returns the hold of another replica that is following.
+func (s *standby) other(r *stream.Response) (h stream.Held, found bool) {
+	for _, h := range r.Holds {
+		if h.Reader == scheduledReader && h.Via != s.self.ID && h.Age < silenceTime {
+			return h, true
+		}
+	}
+	return h, false
+}
+
+func (s *standby) run(ctx context.Context) {
+	for quietSince, latest := time.Now(), stream.Date(0); ctx.Err() == nil; {
+		r, err := s.source.Describe(ctx)
+		if err != nil || r.Leads {
+			quietSince = time.Now()
+		} else if h, found := s.other(r); found {
+			if quietSince = time.Now().Add(-h.Age); h.Complete > latest {
+				latest, s.metGap = h.Complete, false
+				s.note(nil)
+			}
+		} else if wait := time.Until(quietSince.Add(silenceTime + s.rank()*rankTime)); wait > 0 {
+			sleep(ctx, wait)
+			continue
+		} else {
+			if err := s.follow(ctx); !errors.Is(err, errGivesWay) && ctx.Err() == nil {
+				s.note(err)
+				sleep(ctx, restTime)
+			}
+			quietSince = time.Now()
+		}
+		sleep(ctx, keepInterval)
+	}
+}
+
+// rank puts the chosen region first, or else one that depends on the shard.
+func (s *standby) rank() time.Duration {
+	regions, shard := s.host.Origin().Regions, int(s.source.Number)
+	first := slices.Index(regions, s.Region)
+	if first < 0 {
+		first = shard % len(regions)
+	}
+	member := max(slices.Index(s.host.Holders(s.source.Number, s.self.Region), s.self.ID), 0)
+	return time.Duration((int(s.self.Region)-first+len(regions))%len(regions)*topology.CellSize + (member+shard/len(regions))%topology.CellSize)
+}
+
+func (s *standby) follow(ctx context.Context) error {
+	ctx, cancel := context.WithCancel(ctx)
+	var pruning sync.WaitGroup
+	defer pruning.Wait()
+	defer cancel()
+	opening, opened := context.WithTimeout(ctx, restTime)
+	defer opened()
+	a, err := archive.Create(opening, s.To, s.Key, s.host.Origin())
+	if err != nil {
+		return err
+	}
+	s.complete = 0
+	pruning.Go(func() {
+		prune(ctx, a, s.source.Number, s.Every, s.Keep, func(err error) { s.logger.Warn("cannot prune the backup", "error", err) })
+	})
+	f := &follower{archive: a, source: s.source, every: s.Every, turns: s.turns, observer: s, hold: stream.Hold{Reader: scheduledReader, For: stream.MaxHoldTime}}
+	return f.run(ctx)
+}
+
+func (s *standby) goal() stream.Date   { return 0 }
+func (s *standby) copied(int, float64) {}
+
+func (s *standby) stored(g *archive.Generation) {
+	if s.complete != 0 && g.End.Date > s.complete {
+		s.metGap = false
+		s.note(nil)
+	}
+	s.complete = g.End.Date
+}
+
+// gap first leaves the shard to the others, whose logs may be longer.
+func (s *standby) gap(cause error) error {
+	if !s.metGap {
+		s.metGap = true
+		return cause
+	}
+	s.logger.Warn("the backup has a gap, so the shard is copied again", "shard", s.source.Number, "cause", cause)
+	s.complete = 0
+	return nil
+}
+
+func (s *standby) renewing(ctx context.Context) error {
+	r, err := s.source.Describe(ctx)
+	if err != nil {
+		return errGivesWay // its own status says what the replica waits for
+	}
+	h, found := s.other(r)
+	if r.Leads || found && (h.Complete > s.complete+tieTime || h.Complete >= s.complete-tieTime && h.Via < s.self.ID) {
+		return errGivesWay
+	}
+	return nil
+}

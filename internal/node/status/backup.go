@@ -1,0 +1,78 @@
+package status
+
+import (
+	"cmp"
+	"fmt"
+	"time"
+
+	"github.com/homestead-db/homestead/internal/base/topology"
+)
+
+// Backup is what a node knows of the backups that follow its replicas' shards.
+type Backup struct {
+	// Complete has the date up to which each shard is backed up, if that is known.
+	Complete map[topology.Shard]time.Time `json:"complete"`
+	Now      time.Time                    `json:"now"`
+	// AgeSeconds is that of the oldest. One that is not known counts from the node's start.
+	AgeSeconds float64 `json:"age_seconds"`
+	// Trouble says why the node's own last attempt failed.
+	Trouble string `json:"trouble,omitempty"`
+}
+
+// BackupHealth describes a cluster's backup.
+type BackupHealth struct {
+	// Complete is the date that every shard has reached, but for those that are Lacking.
+	Complete   time.Time `json:"complete,omitzero"`
+	AgeSeconds float64   `json:"age_seconds"`
+	// Lacking are the shards for which no follower has reported a finished copy.
+	Lacking []topology.Shard `json:"lacking,omitempty"`
+	Trouble string           `json:"trouble,omitempty"`
+}
+
+// summarizeBackup returns nil if no node knows of one.
+func summarizeBackup(roster Roster, answers []Answer) *BackupHealth {
+	var h BackupHealth
+	var now time.Time
+	complete := make([]time.Time, roster.Shards)
+	for _, a := range answers {
+		b := a.Status.Backup
+		if b == nil {
+			continue
+		}
+		if now = b.Now; b.Trouble != "" {
+			h.Trouble = cmp.Or(h.Trouble, a.Status.Node+": "+b.Trouble)
+		}
+		for shard, date := range b.Complete {
+			if int(shard) < len(complete) && date.After(complete[shard]) {
+				complete[shard] = date
+			}
+		}
+	}
+	if now.IsZero() {
+		return nil
+	}
+	for shard, date := range complete {
+		if date.IsZero() {
+			h.Lacking = append(h.Lacking, topology.Shard(shard))
+		} else if h.Complete.IsZero() || date.Before(h.Complete) {
+			h.Complete, h.AgeSeconds = date, max(now.Sub(date).Seconds(), 0)
+		}
+	}
+	return &h
+}
+
+func (h *BackupHealth) lines() (lines []string) {
+	switch {
+	case h == nil:
+		return nil
+	case len(h.Lacking) > 0:
+		lines = append(lines, "The backup is not known to be up to date for "+nameShards(h.Lacking))
+	default:
+		age := time.Duration(h.AgeSeconds * float64(time.Second)).Round(time.Second)
+		lines = append(lines, fmt.Sprintf("The backup has every write up to %s, %v ago", h.Complete.UTC().Format(time.RFC3339), age))
+	}
+	if h.Trouble != "" {
+		lines = append(lines, "The backup has failed on "+h.Trouble)
+	}
+	return lines
+}

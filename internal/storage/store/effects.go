@@ -1,0 +1,62 @@
+package store
+
+import (
+	"iter"
+
+	"github.com/homestead-db/homestead/internal/base/topology"
+)
+
+// A Write is one of the records in some effects.
+type Write struct {
+	Slot  topology.Slot
+	Space Space
+	Key   []byte
+	// Put says that it sets the key to Value. Any other write deletes or patches.
+	Put   bool
+	Value []byte
+}
+
+// WellFormed reports whether effects from elsewhere may be given to the functions that take them apart.
+func WellFormed(effects []byte) bool {
+	for len(effects) > 0 {
+		slot, body, rest, ok := cutTransaction(effects)
+		if effects = rest; !ok || slot >= topology.Slots || !wellFormed(body) {
+			return false
+		}
+	}
+	return true
+}
+
+// Transactions yields each of some effects', as effects of its own.
+func Transactions(effects []byte) iter.Seq[[]byte] {
+	return func(yield func([]byte) bool) {
+		for {
+			_, _, rest, ok := cutTransaction(effects)
+			if !ok || !yield(effects[:len(effects)-len(rest)]) {
+				return
+			}
+			effects = rest
+		}
+	}
+}
+
+// Writes yields those of some effects, in order.
+func Writes(effects []byte) iter.Seq[Write] {
+	return func(yield func(Write) bool) {
+		for slot, body, rest, ok := cutTransaction(effects); ok; slot, body, rest, ok = cutTransaction(rest) {
+			for _, r := range records(body, 0) {
+				if value, put := r.stored(); !yield(Write{slot, r.space(), r.key(), put, value}) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// AppendPut appends a transaction that makes a write, which is a put.
+func AppendPut(effects []byte, w Write) []byte {
+	start := len(effects)
+	effects = appendRecord(beginTransaction(effects, w.Slot), opPut, w.Space, w.Key, w.Value)
+	endTransaction(effects[start:])
+	return effects
+}
