@@ -33,6 +33,6 @@ These were weighed, and not built.
 
 A copy of a cluster may use the same names for other hosts. Saved answers must not lead it to its original, so they count only in the scope that they were saved in. For a node that is the founding, the token key, the machine's id, and the imprint of the `log` folder, which no copy of files keeps. A restore draws a new founding, so it is enough alone. A gateway has no folder, and starts without a founding. Its scope is the token key and the machine's boot, so after a reboot it needs the name servers once.
 
-One case is left. A gateway is pointed at a copy with the same token key, by changing what the names resolve to, and restarts without a reboot. If one of those names then fails to resolve, it keeps the original's address for that one. Any frame from there is dropped once the gateway has the copy's founding, but it could hear the original's first. Give a copy its own token key, or stop the original.
+One case is left. A gateway is pointed at a copy with the same token key, by changing what the names resolve to, and restarts without a reboot. If one of those names then fails to resolve, it keeps the original's address for that one. Any frame from there is dropped once the gateway has the copy's founding, but it could hear the original's first. The manual says to delete its file then.
 
 **Tests.** Those of `transport/resolver`, `TestAPeerIsDialledAgainWhileTheNameServersFail`, and `TestAddressesOutliveARestartButLeadNoCopyToItsOriginal`.

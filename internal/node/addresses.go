@@ -96,7 +96,7 @@ func (n *node) listen(address string) (net.Listener, error) {
 // knownAddresses returns all that the process may have to dial or to listen at, its own region's first.
 func (n *node) knownAddresses() []string {
 	p := n.config
-	addresses := []string{p.PeerListen, p.ClientListen}
+	addresses := []string{p.PeerListen, p.ClientListen, p.ClusterListen}
 	for _, region := range p.Cluster.ByDistance(n.self.Region) {
 		for _, listed := range n.host.Directory().Record(region).Nodes {
 			node, _ := n.lookup(listed.ID)
