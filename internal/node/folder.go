@@ -80,7 +80,8 @@ func (n *node) openStore(ctx context.Context) (err error) {
 		n.logger.Warn("cannot note the peers' addresses on the machine, so change them only one node at a time", "error", err)
 	}
 	n.store, err = store.Open(filepath.Join(p.Dir, storeFolder), store.Options{
-		FS: n.disk.FS(), MemoryBytes: p.MemoryBytes, Logger: n.logger, Fatal: world{n}.Fail, Upgrade: command.UpgradeChunk, Opening: ctx,
+		ReplayErasures: command.ReplayErasures,
+		FS:             n.disk.FS(), MemoryBytes: p.MemoryBytes, Logger: n.logger, Fatal: world{n}.Fail, Upgrade: command.UpgradeChunk, Opening: ctx,
 		Converting: n.opening.convert, Gauge: latency.NewGauge(n.Now),
 	})
 	return err

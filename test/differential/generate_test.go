@@ -33,7 +33,8 @@ type generator struct {
 // tested lists the commands that Valkey has too, and that one partition answers. Streams and
 // scripts have tests of their own.
 var tested = slices.DeleteFunc(slices.Clone(command.All()), func(s *command.Spec) bool {
-	return !s.Transactional() || s.Flags&(command.Guard|command.Scripted) != 0 || s.Group == "stream"
+	return !s.Transactional() || s.Flags&(command.Guard|command.Scripted) != 0 || s.Group == "stream" || s.Group == "homestead" ||
+		s.Name == "dump" || strings.HasPrefix(s.Name, "restore") // one value has many payloads: see package rdb
 })
 
 // prefixes names each group's keys. Members of the lexical sorted sets all have

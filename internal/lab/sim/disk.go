@@ -111,6 +111,7 @@ type log struct {
 
 	segmentBytes int
 	next         wal.Location
+	cleanFrom    uint32
 }
 
 type record struct {
@@ -176,6 +177,18 @@ func (l *log) Release(before uint32) {
 		l.damage = wal.Location{}
 	}
 }
+
+// Purge implements host.Disk.
+func (l *log) Purge() uint32 {
+	if l.next.Offset > 0 {
+		l.next = wal.Location{Segment: l.next.Segment + 1}
+	}
+	l.cleanFrom = l.next.Segment
+	return l.cleanFrom
+}
+
+// Purged implements host.Disk.
+func (l *log) Purged() bool { return len(l.records) > 0 && l.records[0].at.Segment >= l.cleanFrom }
 
 // Damage implements host.Disk.
 func (l *log) Damage() wal.Location { return l.damage }

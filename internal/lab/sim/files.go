@@ -32,9 +32,10 @@ type files struct {
 	store *store.Store
 	*wal.Log
 
-	records  []wal.Location
-	synced   int    // of the records
-	released uint32 // the first segment that is not
+	records   []wal.Location
+	synced    int    // of the records
+	released  uint32 // the first segment that is not
+	cleanFrom uint32
 }
 
 func (f *files) open(l layout) (*store.Store, openLog, error) {
@@ -77,6 +78,15 @@ func (f *files) Release(before uint32) {
 		f.Log.Release(f.released)
 	}
 }
+
+// Purge implements host.Disk.
+func (f *files) Purge() uint32 {
+	f.cleanFrom = f.Log.Purge()
+	return f.cleanFrom
+}
+
+// Purged implements host.Disk. The real log would answer by how far its goroutine has got.
+func (f *files) Purged() bool { return f.released >= f.cleanFrom }
 
 func (f *files) queue() (begin func()) { return func() {} }
 

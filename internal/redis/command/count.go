@@ -1,7 +1,6 @@
 package command
 
 import (
-	"math"
 	"strconv"
 	"time"
 
@@ -59,7 +58,7 @@ func CountKeys(sn *store.Snapshot, inPassing bool) (c keycount.Count, err error)
 	}
 	count(&c.Keys, store.Records, nil, nil, hashBytes)
 	count(&c.Keys, store.History, nil, nil, hashBytes)
-	count(&c.Expiring, store.Members, appendID(nil, 0), appendDeadlineKey(nil, math.MinInt64, nil), deadlineBytes)
+	count(&c.Expiring, store.Members, appendID(nil, 0), appendTombstoneKey(nil, nil), deadlineBytes)
 	if err == nil && tooMany() {
 		err = keycount.ErrTooMany
 	}

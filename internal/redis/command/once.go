@@ -43,6 +43,8 @@ func (r *Runner) runOnce(p *Program) {
 		r.report.Overdue = true
 	case !ok:
 		r.fail(start, errDamaged)
+	case first.Erased(r.erasedUpTo()):
+		r.out = append(r.out, once.ErasedReply...)
 	case first.Digest != digest:
 		r.fail(start, errOnceMismatch)
 	case p.RESP3 && len(first.RESP3) > 0:
@@ -60,9 +62,9 @@ func (r *Runner) hasOutcome(id []byte) bool {
 // runFirst runs p and stores its outcome. A repeat may come over the other protocol, so the one
 // run builds both replies. A second run could not be trusted to do the same: see sampleBucket.
 func (r *Runner) runFirst(p *Program, start savepoint, digest uint64) {
-	first := once.Outcome{Digest: digest, Deadline: r.latest() + once.Retention.Milliseconds()}
 	r.twin = twin{wanted: true, copied: start.out}
 	r.runProgram(p)
+	first := once.Outcome{Digest: digest, Deadline: once.Deadline(r.erasedUpTo(), r.latest())}
 	if r.lacksRoomForOutcome(len(r.out) - start.out) {
 		r.fail(start, r.errFull())
 		return

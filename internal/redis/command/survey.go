@@ -16,6 +16,8 @@ import (
 const (
 	cursorSlotShift = 8 * hashBytes
 	hashesEnd       = 1 << cursorSlotShift
+	// groupHashes are those that a partition's keys may have.
+	groupHashes = hashesEnd - groupMask
 	// maxScanSlots caps the slots of one step, and maxScanBytes the values that it reads.
 	maxScanSlots = 1024
 	maxScanBytes = 4 << 20
@@ -76,7 +78,7 @@ func newSurvey(args [][]byte) (s survey, err error) {
 // confine skips all that lies before and after a partition's keys.
 func (s *survey) confine(name []byte) {
 	slot, first := partition.Slot(name), uint64(groupOf(name))
-	s.tagEnd = first + hashesEnd - groupMask
+	s.tagEnd = first + groupHashes
 	switch {
 	case s.slot < slot:
 		s.hash = first
@@ -143,14 +145,9 @@ func (r *Runner) Survey(p *Program, sh *store.Bank, slots topology.SlotRange, no
 	return r.out, nil
 }
 
-// scanSlot advances to the next slot, or until the count runs out. It goes equally far
-// in both tiers, so a key that moves from one to the other is still seen once.
+// scanSlot advances to the next slot, or until the count runs out.
 func (s *survey) scanSlot(r *Runner, tx *store.Tx) {
-	end := cmp.Or(s.tagEnd, hashesEnd)
-	if s.visits = s.visits[:0]; s.hash < end {
-		tx.Scan(store.Records, hashBound(s.hash), hashBound(end), s.visitor(r, &end, (*record).parse))
-		tx.ScanHistory(hashBound(s.hash), hashBound(end), s.visitor(r, &end, (*record).parseHead))
-	}
+	end := s.visitTiers(r, tx)
 	for i := range s.visits {
 		v := &s.visits[i]
 		if v.hash >= end {
@@ -158,7 +155,7 @@ func (s *survey) scanSlot(r *Runner, tx *store.Tx) {
 		}
 		s.count, s.bytesLeft = s.count-visitCost(v.key), s.bytesLeft-len(v.payload)-v.surcharge(r)
 		switch {
-		case partition.Hidden(s.slot, v.key) || s.typed && !is(s.typeName, kindNames[v.kind]) || !s.admits(r, v.key):
+		case partition.Hidden(s.slot, v.key) || !s.wants(r, v):
 		case v.overdue(r.env.NowMillis):
 			s.overdue = append(s.overdue, bytes.Clone(v.key))
 		default:
@@ -172,6 +169,21 @@ func (s *survey) scanSlot(r *Runner, tx *store.Tx) {
 	case hashesEnd:
 		s.slot, s.hash = s.slot+1, 0
 	}
+}
+
+// visitTiers notes the next keys, and returns the hash before which it has them all. It goes equally far
+// in both tiers, so a key that moves from one to the other is still seen once.
+func (s *survey) visitTiers(r *Runner, tx *store.Tx) (end uint64) {
+	end = cmp.Or(s.tagEnd, hashesEnd)
+	if s.visits = s.visits[:0]; s.hash < end {
+		tx.Scan(store.Records, hashBound(s.hash), hashBound(end), s.visitor(r, &end, (*record).parse))
+		tx.ScanHistory(hashBound(s.hash), hashBound(end), s.visitor(r, &end, (*record).parseHead))
+	}
+	return end
+}
+
+func (s *survey) wants(r *Runner, v *visit) bool {
+	return (!s.typed || is(s.typeName, kindNames[v.kind])) && s.admits(r, v.key)
 }
 
 // visitor returns a function that notes one tier's keys. Once it has had enough it lowers

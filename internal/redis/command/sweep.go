@@ -56,7 +56,7 @@ func occupied(tx *store.Tx, slot topology.Slot, name []byte) (found bool) {
 		return !found
 	}
 	group := uint64(groupOf(name))
-	from, to := hashBound(group), hashBound(group+hashesEnd-groupMask)
+	from, to := hashBound(group), hashBound(group+groupHashes)
 	if tx.Scan(store.Records, from, to, visit); !found {
 		tx.ScanHistory(from, to, visit)
 	}

@@ -33,6 +33,7 @@ type row struct {
 const (
 	expireOptions  = " [NX|XX|GT|LT]"
 	scanSyntax     = "cursor [MATCH pattern] [COUNT count]"
+	restoreSyntax  = "key milliseconds payload [REPLACE] [ABSTTL] [IDLETIME seconds|FREQ frequency]"
 	limitOption    = " [LIMIT offset count]"
 	combineOptions = "numkeys key [key ...] [WEIGHTS weight ...] [AGGREGATE SUM|MIN|MAX]"
 	trimOptions    = "MAXLEN|MINID [=|~] threshold [LIMIT count]"
@@ -53,6 +54,8 @@ var table = []struct {
 		{"hs.home", 2, Connection | ReadOnly, oneKey, nil, "key", "Tells where the key's partition has its home."},
 		{"hs.move", -3, Connection | Write, oneKey, nil, "key region [PIN]", "Moves the partition's home. PIN stops automatic moves."},
 		{"hs.layout", 1, Connection, noKeys, nil, "", "Tells which node of this region leads each shard."},
+		{"hs.scan", -3, ReadOnly | Format6, oneKey, scanPartition, "key " + scanSyntax + " [TYPE type]", "Walks over the keys of the key's partition."},
+		{"hs.erase", 2, Write | Frees | Format6, oneKey, erase, "key", "Deletes the key's partition and its ONCE replies, and has their bytes purged from every disk."},
 		{"hs.admin", -2, Connection | Admin, noKeys, nil, "subcommand [arg ...]", "Carries an operator's request."},
 	}},
 	{"string", []row{
@@ -88,6 +91,9 @@ var table = []struct {
 		{"rename", 3, Write, twoKeys, rename, "key newkey", "Renames a key."},
 		{"renamenx", 3, Write, twoKeys, renamenx, "key newkey", "Renames a key unless the new name is taken."},
 		{"copy", -3, Write, twoKeys, copyKey, "source destination [DB 0] [REPLACE]", "Copies a key."},
+		{"dump", 2, ReadOnly | Format6, oneKey, dump, "key", "Returns a key's value in Valkey's serialized form."},
+		{"restore", -4, Write | Format6, oneKey, restore, restoreSyntax, "Creates a key from what DUMP returned, here or in Valkey or Redis."},
+		{"restore-asking", -4, Write | Format6, oneKey, restore, restoreSyntax, "Same as RESTORE. A Valkey cluster's MIGRATE sends it."},
 		{"expire", -3, Write | Frees, oneKey, expire(seconds), "key seconds" + expireOptions, "Sets a key's time to live."},
 		{"pexpire", -3, Write | Frees, oneKey, expire(milliseconds), "key milliseconds" + expireOptions, "Sets a key's time to live."},
 		{"expireat", -3, Write | Frees, oneKey, expire(unixSeconds), "key unix-seconds" + expireOptions, "Sets when a key expires."},
@@ -259,6 +265,6 @@ var unsupportedTable = []struct{ what, names string }{
 	{"Geospatial indexes", "geoadd geodist geohash geopos georadius georadius_ro georadiusbymember georadiusbymember_ro geosearch geosearchstore"},
 	{"Expiry of hash fields", "hexpire hexpireat hexpiretime hgetex hpersist hpexpire hpexpireat hpexpiretime hpttl hsetex httl"},
 	{"Whole databases", "clusterscan flushall flushdb keys move randomkey swapdb"},
-	{"Other data commands", "dump hgetdel lcs migrate msetex object restore restore-asking sort sort_ro"},
+	{"Other data commands", "hgetdel lcs migrate msetex object sort sort_ro"},
 	{"Running a Valkey server", "acl asking bgrewriteaof bgsave commandlog debug failover lastsave latency lolwut memory module monitor psync replconf replicaof role save shutdown slaveof slowlog sync"},
 }

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"crypto/sha256"
 	"fmt"
 	"os"
 	"path"
@@ -41,7 +42,10 @@ func (c *conn) info(wanted [][]byte) error {
 			"acl_access_denied_auth", stats.AuthFailures, "tryagain_replies", stats.Refused, "unknown_replies", stats.Unknown,
 		}},
 		{"Replication", fields{"role", "master", "connected_slaves", 0}},
-		{"Cluster", fields{"cluster_enabled", 1}},
+		{"Cluster", fields{
+			"cluster_enabled", 1, "cluster_fingerprint", fmt.Sprintf("%.8x", sha256.Sum256([]byte(s.options.Cluster.ID))),
+			"regions", strings.Join(s.options.Cluster.Regions, ","),
+		}},
 		{"Keyspace", nil},
 	}
 	var out []byte

@@ -33,6 +33,9 @@ func NewFolder(fs vfs.FS, dir string) *Folder {
 	return &Folder{fs: fs, dir: dir, open: map[Number]bool{}}
 }
 
+// ForgetDictionary has the next file learn its own. The last one is made of pieces of values, which may have been erased.
+func (d *Folder) ForgetDictionary() { d.codec.Store(nil) }
+
 func (d *Folder) path(n Number) string { return d.fs.PathJoin(d.dir, n.Name()) }
 
 // Start points to the file's first entry, whatever its length.

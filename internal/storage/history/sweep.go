@@ -75,9 +75,12 @@ func (s *Sweep) Read(f *File, at Pointer) (key, value []byte, err error) {
 	return f.Decode(at, raw)
 }
 
-// VisitAll is Visit for a plain writer's file, in which every entry counts.
+// VisitAll is Visit for every entry, marked or not.
 func (s *Sweep) VisitAll(f *File, offset int64, visit func(at Pointer, key, value []byte) bool) error {
 	return s.each(f, offset, func(at Pointer, raw []byte) (bool, error) {
+		if at.Address == f.Dictionary.Address {
+			return true, nil
+		}
 		key, value, err := f.Decode(at, raw)
 		return err == nil && visit(at, key, value), err
 	})

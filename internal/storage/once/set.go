@@ -22,6 +22,7 @@ type File struct {
 	sum uint64
 
 	ordinal ordinal
+	sealed  bool // see Update.Seal
 }
 
 // Code implements wire.Value.

@@ -22,6 +22,7 @@ type Update struct {
 	next      Set
 	nowMillis int64
 	pacer     history.Pacer
+	dropped   bool // a file, before its date
 
 	spans []span
 	grown []*history.File
@@ -85,7 +86,7 @@ func (u *Update) spanFor(expires int64) *span {
 	w := span{expires: expires}
 	var tail *history.File
 	for _, f := range u.next.files {
-		if f.Expires == expires && f.Salt != 0 && u.next.damage == nil && f.Bytes < fileBytes && f.Entries < history.MaxFileEntries {
+		if f.Expires == expires && f.Salt != 0 && !f.sealed && u.next.damage == nil && f.Bytes < fileBytes && f.Entries < history.MaxFileEntries {
 			tail, w.number, w.ordinal = u.from.Find(f.Number), f.Number, f.ordinal
 		}
 	}
@@ -137,7 +138,7 @@ func (u *Update) Commit() *Set {
 		s.table, s.damage = nil, nil
 	case s.table == nil:
 		s.table = new(table)
-	case u.from.Expired(u.nowMillis):
+	case u.dropped || u.from.Expired(u.nowMillis):
 		var kept [1 << ordinalBits]bool
 		for _, f := range s.files {
 			kept[f.ordinal] = true

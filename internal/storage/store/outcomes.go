@@ -62,6 +62,8 @@ func (sh *Bank) getOutcome(key []byte, found func(value []byte)) error {
 	value, err := set.Get(appendEntryKey(nil, slotOfKey(key), key[slotKeyBytes+1:]))
 	if value != nil {
 		found(value)
+	} else if err == nil && sh.outcomes.Load() != set { // a redaction may have moved it to a file that this set lacks
+		return sh.getOutcome(key, found)
 	}
 	return sh.note(err)
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/homestead-db/homestead/internal/storage/history"
+	"github.com/homestead-db/homestead/internal/storage/upkeep"
 )
 
 // keptSuffix, and a number, ends the name of a folder that only a person deletes.
@@ -40,6 +41,9 @@ func (v *volume) linkInto(dir string) error {
 				err = cmp.Or(err, unknown)
 			}
 		}
+	}
+	if _, due := v.debt.Due(); due && err == nil {
+		err = upkeep.OpenDebt(fs, fs.PathJoin(dir, purgeFile)).Incur()
 	}
 	return cmp.Or(err, history.SyncDir(fs, dir), history.SyncDir(fs, fs.PathDir(dir)))
 }

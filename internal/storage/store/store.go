@@ -52,6 +52,12 @@ type Store struct {
 	// leastFileBytes is the size at which a small shard's history files are full.
 	leastFileBytes int64
 
+	fatal          func(error)
+	logDebt        *upkeep.Debt
+	replayErasures func(present, old *Bank, slots topology.SlotRange) error
+	// linked says that its one volume was set aside, and may share files with another.
+	linked bool
+
 	budget     budget
 	pace       *pace.Pacer
 	keeper     upkeep.Keeper // Reclaim's own

@@ -46,6 +46,7 @@ type volume struct {
 	unsaved  atomic.Bool   // something was applied since the last Freeze
 	behind   atomic.Uint64 // see SetBehind
 	schedule upkeep.Schedule
+	debt     *upkeep.Debt
 
 	writing sync.Mutex // held for a commit, and for what follows
 	saved   stamp
@@ -128,17 +129,21 @@ func (s *Store) volumeDir(slots topology.SlotRange) string {
 	return s.fs.PathJoin(s.dir, volumeName(slots.First))
 }
 
-// openVolume sets aside a folder whose last stamp cannot be read.
-func (s *Store) openVolume(slots topology.SlotRange) (*volume, error) {
-	v := &volume{store: s, bounds: slots, dir: s.volumeDir(slots), saved: stamp{end: slots.End}}
-	v.history = history.NewFolder(s.fs, v.dir)
+func (s *Store) newVolume(slots topology.SlotRange, dir string) *volume {
+	v := &volume{store: s, bounds: slots, dir: dir, saved: stamp{end: slots.End}}
+	v.history, v.debt = history.NewFolder(s.fs, dir), upkeep.OpenDebt(s.fs, s.fs.PathJoin(dir, purgeFile))
 	for i := range v.banks {
 		v.banks[i] = &Bank{store: s, bounds: slots, slots: make([]atomic.Pointer[slot], slots.End-slots.First), volume: v, bank: i}
 		v.banks[i].files.Store(new(history.Set).With(nil))
 		v.banks[i].outcomes.Store(once.Empty(v.history))
 	}
 	v.banks[0].spare, v.banks[1].spare = v.banks[1], v.banks[0]
+	return v
+}
 
+// openVolume sets aside a folder whose last stamp cannot be read.
+func (s *Store) openVolume(slots topology.SlotRange) (*volume, error) {
+	v := s.newVolume(slots, s.volumeDir(slots))
 	err := v.openBase()
 	if errors.Is(err, ErrDamaged) { // a read may fail just once
 		err = v.openBase()

@@ -2,6 +2,7 @@ package upkeep
 
 import (
 	"context"
+	"time"
 
 	"github.com/homestead-db/homestead/internal/storage/history"
 )
@@ -26,6 +27,15 @@ type Volume interface {
 	// ScrubTables checks about so many bytes as are left, from a cursor of its own or from nil.
 	// It returns the next cursor, or nil at the end. It may return one with damage too.
 	ScrubTables(from []byte, left *int64) (next []byte, err error)
+
+	// Debt is incurred before the commit that has an erasure.
+	Debt() *Debt
+	// BeginPurge returns what a purge will pay, and the history files so far. No later file shares anything with those.
+	BeginPurge() (erasures uint64, files []history.Extent)
+	LargestOutcomeFile() (bytes int64)
+	RedactOutcomes(ctx context.Context) error
+	PurgeSetAside(ctx context.Context, roomBytes func() int64) error
+	Purged(took time.Duration)
 
 	// Commits save the scrub's cursor, so a node that is often restarted gets to the end too.
 	Scrubbed() Cursor

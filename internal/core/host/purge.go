@@ -1,0 +1,41 @@
+package host
+
+import (
+	"time"
+
+	"github.com/homestead-db/homestead/internal/core/cell"
+)
+
+const (
+	// purgeInterval is the least time between two purges of the log. Each costs every replica a checkpoint, and the log its spare files.
+	purgeInterval = time.Minute
+	// purgePatience is how long entries from before an erasure are kept for those that lag, who then have to load a copy.
+	purgePatience = 6 * time.Hour
+)
+
+// A logPurge rids the log of erased data, by letting go of all that it had when the purge began.
+type logPurge struct {
+	from     uint32 // the first segment since then; zero unless one is under way
+	erasures uint64
+	began    time.Duration
+	nextAt   time.Duration
+}
+
+// purge starts or ends one, and returns the horizon that it calls for.
+func (l *sharedLog) purge(h cell.Horizon, now time.Duration) cell.Horizon {
+	p, debt := &l.purging, l.cfg.Store.LogDebt()
+	if p.from != 0 && l.disk.Purged() {
+		l.cfg.Logger.Info("erased data has left the log", "took", (now - p.began).Round(time.Second).String())
+		debt.Pay(p.erasures)
+		p.from = 0
+	}
+	if erasures, due := debt.Due(); due && p.from == 0 && now >= p.nextAt {
+		*p = logPurge{l.disk.Purge(), erasures, now, now + purgeInterval}
+		l.segment = p.from
+		l.grown.Store(true) // so that each cell notes its log's end there
+	}
+	if h.Hurry, h.Recent = max(h.Hurry, p.from), max(h.Recent, p.from); now-p.began > purgePatience {
+		h.Budget = max(h.Budget, p.from)
+	}
+	return h
+}

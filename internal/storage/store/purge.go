@@ -1,0 +1,173 @@
+package store
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/homestead-db/homestead/internal/base/topology"
+	"github.com/homestead-db/homestead/internal/storage/history"
+	"github.com/homestead-db/homestead/internal/storage/once"
+	"github.com/homestead-db/homestead/internal/storage/upkeep"
+)
+
+// This file is the store's part in purging erased data, which package upkeep directs.
+
+// TombstonePrefix begins the key in Members that notes a partition's erasure. A checkpoint that has one makes a purge due.
+const TombstonePrefix = "\x00\x00\x00\x00\x00\x00\x00\x00\x80\x00\x00\x00\x00\x00\x00\x00"
+
+// These files say that a purge is due: of a volume, in its folder, and of the node's log, in the store's.
+const purgeFile, logPurgeFile = "purge-due", "log-purge-due"
+
+func isTombstone(r record) bool {
+	return r.space() == Members && r.operation() == opPut && bytes.HasPrefix(r.key(), []byte(TombstonePrefix))
+}
+
+// LogDebt says whether the node's log may have data that has been erased.
+func (s *Store) LogDebt() *upkeep.Debt { return s.logDebt }
+
+// PurgesDue counts the shards that may have erased data in their files, and the log if that may.
+func (s *Store) PurgesDue() (n int) {
+	debts := []*upkeep.Debt{s.logDebt}
+	for _, v := range s.opened() {
+		debts = append(debts, v.debt)
+	}
+	for _, d := range debts {
+		if _, due := d.Due(); due {
+			n++
+		}
+	}
+	return n
+}
+
+func (v keptVolume) Debt() *upkeep.Debt { return v.debt }
+
+func (v keptVolume) BeginPurge() (erasures uint64, files []history.Extent) {
+	v.writing.Lock()
+	defer v.writing.Unlock()
+	erasures, _ = v.debt.Due()
+	v.history.ForgetDictionary()
+	v.saved.banks[v.saved.live].tail = 0
+	return erasures, v.saved.banks[v.saved.live].files
+}
+
+func (v keptVolume) Purged(took time.Duration) {
+	v.store.logger.Info("erased data has left a shard's files", "first_slot", v.bounds.First, "took", took.Round(time.Millisecond).String())
+}
+
+func (v keptVolume) LargestOutcomeFile() (bytes int64) {
+	for _, f := range v.banks[v.liveBank.Load()].outcomes.Load().Files() {
+		bytes = max(bytes, f.Bytes)
+	}
+	return bytes
+}
+
+func (v keptVolume) RedactOutcomes(ctx context.Context) error {
+	sh := v.banks[v.liveBank.Load()]
+	r := once.Redaction{Hold: sh.holdOutcomes, Change: sh.changeOutcomes, Pacer: v.store.pace, PrefixBytes: slotKeyBytes, All: v.store.linked}
+	return sh.note(r.Run(ctx))
+}
+
+// changeOutcomes commits an update of them, between checkpoints.
+func (sh *Bank) changeOutcomes(edit func(*once.Update) error) error {
+	sh.writing.Lock()
+	defer sh.writing.Unlock()
+	u := sh.outcomes.Load().Update(false, sh.date.Load(), sh.store.pace)
+	defer u.Close()
+	err := sh.commit(nil, func(_ batch, next *stamp) (err error) {
+		if err = edit(u); err == nil {
+			next.banks[sh.bank].outcomes, err = u.Sync()
+		}
+		return err
+	})
+	if err == nil {
+		sh.outcomes.Swap(u.Commit()).Release()
+	}
+	return err
+}
+
+// PurgeSetAside repeats the shard's erasures in each folder that has some of its old data. One that cannot be
+// read is left to the operator, as it may have the only copy of other users' writes.
+func (v keptVolume) PurgeSetAside(ctx context.Context, roomBytes func() int64) error {
+	s, own := v.store, volumeName(v.bounds.First)
+	if s.replayErasures == nil {
+		return nil
+	}
+	names, err := s.fs.List(s.dir)
+	for _, name := range names {
+		dir := s.fs.PathJoin(s.dir, name)
+		var failure error
+		switch given := strings.HasPrefix(name, givenUpPrefix+own) && !strings.HasSuffix(name, unfinishedSuffix); {
+		case given:
+			failure = v.purgeFolder(ctx, s.fs.PathJoin(dir, own), roomBytes)
+			if there, _ := exists(s.fs, s.fs.PathJoin(dir, own+asSavedSuffix)); there {
+				failure = errors.Join(failure, fmt.Errorf("%w: %s", ErrDamaged, own+asSavedSuffix))
+			}
+		case strings.HasPrefix(name, own+keptSuffix):
+			failure = v.purgeFolder(ctx, dir, roomBytes)
+		case name == own+asideSuffix || name == legacyFolder:
+			failure = ErrDamaged
+		}
+		if failure != nil && ctx.Err() == nil {
+			s.logger.Error("erased data may remain in a folder that was set aside, until that is deleted", "folder", dir, "error", failure)
+		}
+	}
+	return cmp.Or(err, ctx.Err())
+}
+
+func (v keptVolume) purgeFolder(ctx context.Context, dir string, roomBytes func() int64) (err error) {
+	o := Options{FS: v.store.fs, MemoryBytes: givenUpMemoryBytes, Logger: v.store.logger, Now: v.store.now}
+	o.Fatal = v.store.fatal
+	o.setDefaults()
+	s := newStore(dir, o, o.MemoryBytes)
+	s.engine, s.pace, s.keeper.Pace, s.linked = newPebbleEngine(s, o.MemoryBytes/4, o.Fatal), v.store.pace, v.store.pace, true
+	defer s.engine.close()
+	aside, err := s.openSetAside(v.bounds)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, aside.close()) }()
+	// Its files may be links to the shard's own, so nothing may be appended to them.
+	data, kept := aside.banks[aside.saved.live], keptVolume{aside}
+	kept.BeginPurge()
+	err = data.changeOutcomes(func(u *once.Update) error {
+		u.Seal(func(history.Number) bool { return true })
+		return nil
+	})
+	if err == nil {
+		err = v.store.replayErasures(v.banks[v.liveBank.Load()], data, v.bounds)
+	}
+	if err == nil && aside.unsaved.Load() {
+		data.spare.Erase() // a copy that was on its way in
+		err = data.Freeze(aside.saved.meta).Write()
+	}
+	erasures, left := kept.BeginPurge()
+	if _, due := aside.debt.Due(); err != nil || !due {
+		return err
+	}
+	if done, err := s.keeper.Rewrite(ctx, kept, &left, roomBytes); err != nil || !done {
+		return cmp.Or(err, errors.New("the disk has too little room to write it again"))
+	}
+	aside.debt.Pay(erasures)
+	return aside.debt.Save()
+}
+
+// openSetAside opens the store's own folder as a volume, and leaves it be if it is damaged.
+func (s *Store) openSetAside(slots topology.SlotRange) (*volume, error) {
+	v := s.newVolume(slots, s.dir)
+	err := v.openBase()
+	for _, sh := range v.banks {
+		err = cmp.Or(err, sh.resume(&v.saved.banks[sh.bank]), sh.Damage())
+	}
+	if err == nil && v.saved.count == 0 {
+		err = errStampGone
+	}
+	if err != nil {
+		return nil, errors.Join(err, v.close())
+	}
+	return v, nil
+}
