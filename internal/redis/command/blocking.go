@@ -23,13 +23,9 @@ func parseMillisTimeout(word []byte) (time.Duration, error) {
 }
 
 func parseTimeout(word []byte) (time.Duration, error) {
-	number, ok := parseExtended(word)
+	seconds, ok := parseBound(word)
 	if !ok {
 		return 0, replyError("ERR timeout is not a float or out of range")
-	}
-	seconds, _ := number.Float64()
-	if number.Sign() > 0 {
-		seconds = max(seconds, 0.001)
 	}
 	return timeoutOf(math.Ceil(seconds * 1000))
 }
