@@ -22,8 +22,25 @@ import (
 	"github.com/homestead-db/homestead/internal/storage/store"
 )
 
-// Search returns the files under dir that have some text in them. In a running node's folder, it may fail and need repeating.
+// Search returns the files under dir that have some text in them. It begins again if files come or go meanwhile.
 func Search(dir string, cluster *topology.Cluster, text string) (paths []string, err error) {
+	for {
+		before := names(dir)
+		if paths, err = search(dir, cluster, text); slices.Equal(before, names(dir)) {
+			return paths, err
+		}
+	}
+}
+
+func names(dir string) (all []string) {
+	_ = filepath.WalkDir(dir, func(path string, _ fs.DirEntry, _ error) error { // the search meets any error too
+		all = append(all, path)
+		return nil
+	})
+	return all
+}
+
+func search(dir string, cluster *topology.Cluster, text string) (paths []string, err error) {
 	err = filepath.WalkDir(dir, func(path string, entry fs.DirEntry, err error) error {
 		if err != nil || !entry.Type().IsRegular() {
 			return err

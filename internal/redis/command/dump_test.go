@@ -34,7 +34,7 @@ func TestWhatIsDumpedIsRestored(t *testing.T) {
 		}
 	}
 	seen := 0
-	err := Entries(h.shard, []byte("p"), h.env.NowMillis+6000, func(e *rdb.Entry) error {
+	err := Entries(h.shard, []byte("p"), h.env.NowMillis+6000, func(*rdb.Entry) error {
 		seen++
 		return nil
 	})
