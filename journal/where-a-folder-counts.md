@@ -34,6 +34,10 @@ The place goes in the two fields of the replica's note that the visits left free
 
 **`Copied` could not go.** A restored backup is a copy on which no order should be needed, but other copies of that backup must not pass for it later. That is just what `Copied` did, so it stays for folders of an earlier founding, and for peers that run v0.6.0.
 
+It also stays for a copy of a folder that v0.6.0 served from. The first draft counted that as forgotten, and every saved cluster of v0.6.0 then waited for an order, although that release's manual lets a whole cluster move onto copies. Such a copy now keeps the old rule until the upgrade is finished. After that it can only be from before the upgrade, and has forgotten.
+
+`homestead dev` gives the order itself as it starts, since its folders can be nowhere but in its own.
+
 ## Restoring
 
 `restore-folders` writes a new founding. One id must reach every host, so the first run draws it and the others are given it. Deriving it from a name that the operator picks was rejected, as a script would pick the same name twice. An operator who forgets the id gets nodes that ignore each other, which loses nothing.

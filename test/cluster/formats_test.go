@@ -203,6 +203,9 @@ func (w world) expectFounding(id string) {
 		if saved, err := os.ReadFile(filepath.Join(n.Dir, "founding")); !strings.Contains(string(saved), id) {
 			w.Errorf("the founding of %s is %q, %v", n.Name, saved, err)
 		}
+		if strings.Contains(w.logOf(n.Name), "an operator has declared") {
+			w.Errorf("%s was given an order", n.Name)
+		}
 	}
 }
 

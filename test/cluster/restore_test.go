@@ -150,3 +150,18 @@ func TestWrongDataOfAnEarlierVersionIsNoticedAtTheUpgrade(t *testing.T) {
 	w.expectEverywhere("plain", key)
 	w.awaitLog(euWest+"-1", "it has been set aside")
 }
+
+func TestADevClusterResumesInAFolderThatWasMoved(t *testing.T) {
+	t.Parallel()
+	first, keys := filepath.Join(t.TempDir(), "first"), newKeys(usWest)
+	t.Run("before", func(t *testing.T) {
+		startWith(unparallel{t}, dev.Options{Dir: first, Shards: 1}).incrementAll(usWest, keys...)
+	})
+	if err := os.Rename(first, first+".moved"); err != nil {
+		t.Fatal(err)
+	}
+	startWith(unparallel{t}, dev.Options{Dir: first + ".moved"}).expectEverywhere(1, keys...)
+}
+
+// unparallel keeps a test that starts a cluster from being put off.
+type unparallel struct{ testing.TB }

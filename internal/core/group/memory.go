@@ -129,8 +129,11 @@ func (g *Group) forget() {
 	}
 }
 
-// copied reports whether the folder is a restored backup that nobody could yet tell from other copies of that.
-func (g *Group) copied() bool { return g.marks.Locate(g.log.memory.Imprint) == Backup }
+// copied reports whether the folder is a Copy that nobody could yet tell from the others of its original.
+func (g *Group) copied() bool { return g.marks.Locate(g.log.memory.Imprint) == Copy }
+
+// Founding returns the cluster's.
+func (g *Group) Founding() uint64 { return g.marks.Imprint().Founding }
 
 // regain is for a replica that holds all that its member has acknowledged, as of the next sync.
 func (g *Group) regain() {

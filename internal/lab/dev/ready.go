@@ -24,6 +24,7 @@ const (
 )
 
 // awaitReady waits until each node has said that it is ready, and founds the cluster if one asks.
+// A dev cluster has no folders but those in its own. So if it waits for others, that has been moved or copied.
 func (c *Cluster) awaitReady(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, readyTimeout)
 	defer cancel()
@@ -36,7 +37,9 @@ func (c *Cluster) awaitReady(ctx context.Context) error {
 				return err
 			}
 			if strings.Contains(why.Error(), "`homestead found`") {
-				why = errors.Join(why, n.found(ctx))
+				why = errors.Join(why, n.order(ctx, "FOUND"))
+			} else if strings.Contains(why.Error(), "last served from") {
+				c.confirmMove(ctx)
 			}
 			select {
 			case <-ctx.Done():
@@ -52,12 +55,22 @@ func (c *Cluster) awaitReady(ctx context.Context) error {
 	return nil
 }
 
-// found gives the order, which the node goes on with if it takes longer than an answer may.
-func (n ManifestNode) found(ctx context.Context) error {
+func (c *Cluster) confirmMove(ctx context.Context) {
+	told := map[string]bool{}
+	for _, n := range c.Manifest().Nodes {
+		if !told[n.Region] {
+			told[n.Region] = true
+			_ = n.order(ctx, "LOST", "region:"+n.Region) // which fails where no shard is waiting
+		}
+	}
+}
+
+// order gives one, which the node goes on with if it takes longer than an answer may.
+func (n ManifestNode) order(ctx context.Context, words ...any) error {
 	client := redis.NewClient(&redis.Options{
 		Addr: n.Addr, MaxRetries: -1, DialerRetries: 1, ReadTimeout: askTimeout, ContextTimeoutEnabled: true, DisableIdentity: true,
 	})
-	return errors.Join(client.Do(ctx, "HS.ADMIN", "FOUND").Err(), client.Close())
+	return errors.Join(client.Do(ctx, append([]any{"HS.ADMIN"}, words...)...).Err(), client.Close())
 }
 
 // direct ignores any proxy in the environment.

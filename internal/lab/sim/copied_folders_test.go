@@ -135,6 +135,47 @@ func TestARestoredFolderDoesNotPassForOneThatHasServedSince(t *testing.T) {
 	})
 }
 
+// The copies were made under v0.6.0, which let a whole cluster move onto them. That holds only until the upgrade is finished.
+func TestCopiesFromBeforeAnUpgradeCountOnlyUntilItIsFinished(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(2) {
+		w := newWorld(newRandom(seed), referenceLayout(), flaggedTrace())
+		w.outdated = true
+		for _, p := range w.nodes() {
+			p.unplaced, p.folder.imprint = true, uint64(p.node.ID)
+		}
+		if err := w.attempt(func() {
+			w.kill(w.nodes()...)()
+			w.await(recoveryTime, w.unsettled)
+			m, partition, nodes := w.unattendedMounts(), w.homed(usWest, "user"), slices.Concat(w.nodesIn(usWest), w.nodesIn(usEast))
+			m.settle()
+			restart := m.copyFiles(w.nodes()...)
+			for _, p := range w.nodes() {
+				p.unplaced = false
+			}
+			restart()
+			m.settle()
+			w.kill(nodes...) // which go back to v0.6.0 for a while
+			for _, p := range nodes {
+				p.unplaced = true
+				p.start()
+			}
+			m.settle()
+			restart = m.clone(nodes...)
+			for _, p := range nodes {
+				p.unplaced, m.other[p].imprint = false, w.random.Uint64()|1
+			}
+			restart()
+			w.finishUpgrade()
+			w.until("the upgrade's end", func() bool { return w.coverage["the format has risen"] > 0 })
+			m.settle()
+			m.hideLastFolders(partition, nodes...)
+		}); err != nil {
+			t.Errorf("seed %d: %v", seed, err)
+		}
+	}
+}
+
 // No region would record that the copy has taken its original's place.
 func TestNobodyVouchesBesideACopy(t *testing.T) {
 	t.Parallel()

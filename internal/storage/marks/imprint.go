@@ -38,9 +38,9 @@ func (t *Table) Locate(noted group.Imprint) group.Origin {
 	switch {
 	case noted == group.Imprint{}:
 		return group.Here
-	case placed && noted.Founding != t.founding, !placed && founding.ID(t.founding).Format() >= 6:
-		return group.Backup
-	case noted.Files != t.imprint, placed && noted.Place != t.place:
+	case placed && noted.Founding != t.founding, !placed && (noted.Files != t.imprint || founding.ID(t.founding).Format() >= 6):
+		return group.Copy
+	case placed && noted != t.Imprint():
 		return group.Elsewhere
 	}
 	return group.Here

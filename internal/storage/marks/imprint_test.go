@@ -42,8 +42,8 @@ func TestAFolderCountsOnlyWhereItLastServed(t *testing.T) {
 		"on another machine":                 {func(s *start) { s.cache, s.instance = t.TempDir(), 9 }, group.Elsewhere, group.Here},
 		"after a reboot, without its roster": {func(s *start) { s.cache, s.instance = os.DevNull, 9 }, group.Elsewhere, group.Here},
 		"under another path":                 {func(s *start) { s.folder = filepath.Join(s.folder, "other") }, group.Elsewhere, group.Here},
-		"as a copy":                          {func(s *start) { s.files += 2 }, group.Elsewhere, group.Elsewhere},
-		"restored":                           {func(s *start) { s.files, s.founding = 5, founding.NewID(2<<20, 6) }, group.Backup, group.Backup},
+		"as a copy":                          {func(s *start) { s.files += 2 }, group.Elsewhere, group.Copy},
+		"restored":                           {func(s *start) { s.files, s.founding = 5, founding.NewID(2<<20, 6) }, group.Copy, group.Copy},
 	} {
 		next := first
 		c.change(&next)

@@ -71,7 +71,7 @@ with wired(regions=("us-west", "eu-west", "eu-north"), shards=2) as c:
         os.remove(path)
     start_on("other")
     time.sleep(3)
-    need(c.healthy("eu-west-1", 60), "void: the regions did not recover on their copies")
+    need(c.confirm_move("eu-west-1", 60), "void: the regions did not recover on their copies")
     fill(800)
     time.sleep(2)
     packets = lambda loss: [c.link("us-west", r, loss=loss, udp_loss=loss) for r in ("eu-west", "eu-north")]
