@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/homestead-db/homestead/internal/base/topology"
+	"github.com/homestead-db/homestead/internal/base/wire"
 	"github.com/homestead-db/homestead/internal/core/founding"
 	"github.com/homestead-db/homestead/internal/core/host"
 	"github.com/homestead-db/homestead/internal/transport"
@@ -113,4 +114,12 @@ func (n *node) receive(from topology.NodeID, frame []byte, deliver func(...host.
 		*memory = events[:0]
 		eventLists.Put(memory)
 	}
+}
+
+// peerReads is asked before there is a transport if a cell sends something as it opens.
+func (n *node) peerReads(peer topology.NodeID, class transport.Class) wire.Version {
+	if n.transport == nil {
+		return wire.Newest
+	}
+	return n.transport.Reads(peer, class)
 }
