@@ -104,22 +104,26 @@ func (s *shard) fill() {
 	s.save()
 }
 
-func (s *shard) kinds(text string) (kinds []string) {
-	paths, err := Search(s.dir, oneShard, text)
+// search restarts the store, as Pebble writes and deletes tables in the background.
+func (s *shard) search() []string {
+	s.must(s.store.Close())
+	paths, err := Search(s.dir, oneShard, secret)
 	s.must(err)
-	for _, path := range paths {
+	s.open()
+	return paths
+}
+
+func (s *shard) kinds() (kinds []string) {
+	for _, path := range s.search() {
 		kinds = append(kinds, setAside.FindString(path)+filepath.Ext(path))
 	}
 	slices.Sort(kinds)
 	return slices.Compact(kinds)
 }
 
-// expectGone waits for Pebble, which deletes tables in the background.
 func (s *shard) expectGone() {
 	s.Helper()
-	s.must(s.store.Close())
-	if s.open(); len(s.kinds(secret)) > 0 {
-		paths, _ := Search(s.dir, oneShard, secret)
+	if paths := s.search(); len(paths) > 0 {
 		s.Fatalf("the erased value is still in %q", paths)
 	}
 }
@@ -146,11 +150,9 @@ func TestAPurgeLeavesNothingInAShardsFiles(t *testing.T) {
 	s.fill()
 	s.do("ann", "", "HS.ERASE", "{ann}")
 	s.save()
-	if s.reclaim(0); !slices.Contains(s.kinds(secret), ".history") || s.store.PurgesDue() != 2 {
-		t.Fatalf("without room for a purge, the value is in %q and %d purges are due", s.kinds(secret), s.store.PurgesDue())
+	if s.reclaim(0); !slices.Contains(s.kinds(), ".history") || s.store.PurgesDue() != 2 {
+		t.Fatalf("without room for a purge, and after a restart, the value is in %q and %d purges are due", s.kinds(), s.store.PurgesDue())
 	}
-	s.must(s.store.Close())
-	s.open() // and has not forgotten
 	s.do("ann", "back", "SET", "{ann}new", "start")
 	s.reclaim(math.MaxInt64)
 	s.expectOthersWhole()
@@ -167,8 +169,8 @@ func TestAPurgeReachesDataThatWasSetAside(t *testing.T) {
 	s.fill()
 	differing, err := s.data.SetAside()
 	s.must(errors.Join(err, s.data.Quarantine(nil).Write()))
-	if len(s.kinds(secret)) != 6 {
-		t.Fatalf("before the erasure, the value is only in %q", s.kinds(secret))
+	if len(s.kinds()) != 6 {
+		t.Fatalf("before the erasure, the value is only in %q", s.kinds())
 	}
 	s.do("ann", "", "HS.ERASE", "{ann}")
 	s.save()

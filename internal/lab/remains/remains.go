@@ -22,7 +22,8 @@ import (
 	"github.com/homestead-db/homestead/internal/storage/store"
 )
 
-// Search returns the files under dir that have some text in them. It begins again if files come or go meanwhile.
+// Search returns the files under dir that have some text in them. It begins again if files come or go
+// meanwhile, and fails on one that is half written.
 func Search(dir string, cluster *topology.Cluster, text string) (paths []string, err error) {
 	for {
 		before := names(dir)
