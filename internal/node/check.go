@@ -13,6 +13,7 @@ import (
 
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/node/config"
+	"github.com/homestead-db/homestead/internal/storage/folder"
 	"github.com/homestead-db/homestead/internal/storage/store"
 	"github.com/homestead-db/homestead/internal/sys/openfiles"
 )
@@ -34,7 +35,7 @@ func Check(p *config.Process) error {
 	if err := store.CheckUpgrade(disk, dir); err != nil {
 		return err
 	}
-	if found, err := checkFolder(p.Dir, p.Cluster, p.Self); err != nil || found.claimed {
+	if found, err := folder.Check(p.Dir, p.Cluster, p.Self); err != nil || found.Claimed {
 		return err
 	}
 	// Once it is claimed, no earlier release can use the folder.
@@ -45,7 +46,7 @@ func Check(p *config.Process) error {
 }
 
 // WaitsOut reports whether an error of Check's is one that a running node waits out.
-func WaitsOut(err error) bool { return errors.As(err, new(mismatch)) }
+func WaitsOut(err error) bool { return errors.As(err, new(folder.Mismatch)) }
 
 // replicasOf returns a node's even share of its region's replicas.
 func replicasOf(p *config.Process) int {

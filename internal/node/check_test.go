@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/homestead-db/homestead/internal/node/config"
+	"github.com/homestead-db/homestead/internal/storage/folder"
 )
 
 type diskWithRoom struct {
@@ -28,7 +29,7 @@ func TestAnUpgradeIsCheckedWhileTheOlderReleaseRuns(t *testing.T) {
 	p := &config.Process{Cluster: c, Self: c.Nodes[0]}
 	p.Dir = t.TempDir()
 	running, err := pebble.Open(filepath.Join(p.Dir, storeFolder), &pebble.Options{})
-	if err = errors.Join(err, os.WriteFile(filepath.Join(p.Dir, identityFile), []byte(older), 0o600)); err != nil {
+	if err = errors.Join(err, os.WriteFile(filepath.Join(p.Dir, folder.Identity), []byte(older), 0o600)); err != nil {
 		t.Fatal(err)
 	}
 	defer func() { _ = running.Close() }()
@@ -37,7 +38,7 @@ func TestAnUpgradeIsCheckedWhileTheOlderReleaseRuns(t *testing.T) {
 		if err := Check(p); (err == nil) != (complaint == "") || err != nil && !strings.Contains(err.Error(), complaint) {
 			t.Errorf("the check gave %v, want %q", err, complaint)
 		}
-		if identity, _ := os.ReadFile(filepath.Join(p.Dir, identityFile)); string(identity) != older {
+		if identity, _ := os.ReadFile(filepath.Join(p.Dir, folder.Identity)); string(identity) != older {
 			t.Fatalf("the identity is now %q", identity)
 		}
 	}

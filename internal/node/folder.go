@@ -11,31 +11,19 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 	"time"
 
-	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/base/wire"
-	"github.com/homestead-db/homestead/internal/core/founding"
 	"github.com/homestead-db/homestead/internal/redis/command"
 	"github.com/homestead-db/homestead/internal/storage/anchor"
+	"github.com/homestead-db/homestead/internal/storage/folder"
 	"github.com/homestead-db/homestead/internal/storage/latency"
 	"github.com/homestead-db/homestead/internal/storage/marks"
 	"github.com/homestead-db/homestead/internal/storage/store"
 	"github.com/homestead-db/homestead/internal/sys/atomicfile"
-	"github.com/homestead-db/homestead/internal/sys/directio"
 )
 
-// The contents of a node's folder.
-const (
-	identityFile = "identity"
-	foundingFile = "founding"
-	storeFolder  = "store"
-	logFolder    = "log"
-	// A node can start without either of these, and learns them again from its peers.
-	directoryFile = "directory"
-	holdersFile   = "holders" // which instance has each name in the region
-)
+const storeFolder, logFolder = folder.Store, folder.Log
 
 const (
 	segmentBytes = 32 << 20
@@ -47,21 +35,21 @@ const (
 // known to be there. Up to then that release can still use it.
 func (n *node) openStore(ctx context.Context) (err error) {
 	p := n.config
-	if _, err := os.ReadFile(filepath.Join(p.Dir, identityFile)); directio.Unreadable(err) {
+	if err := folder.IdentityDamage(p.Dir); err != nil {
 		n.logger.Warn("the folder's identity is damaged, so the node goes by the labels of its store and log", "error", err)
 	}
 	found, err := n.awaitFolder(ctx)
 	if err != nil {
 		return err
 	}
-	if err := n.checkFounding(found.founding); err != nil {
+	if err := n.checkFounding(found.Founding); err != nil {
 		return err
 	}
 	identity := p.Cluster.ID + " " + n.self.Name
 	if n.marks, err = marks.Open(p.Dir, identity, p.Cluster.Shards); err != nil {
 		return fmt.Errorf("keeping the marks that tell a crash from an old disk: %w", err)
 	}
-	if !found.claimed {
+	if !found.Claimed {
 		if err := tryPorts(p.PeerListen, p.ClientListen); err != nil {
 			return err
 		}
@@ -137,61 +125,13 @@ func (n *node) keptFile(name string) (saved []byte, save func([]byte)) {
 	}
 }
 
-// A folder's identity ends with a line for its format. Earlier releases refuse one that has it, and quote it.
-// A start writes formatLine, so the previous release can be put back until the cluster's format has risen.
-const (
-	format6Line = "format 6, for releases after v0.6.0: run one of those, and do not empty this folder\n"
-	formatLine  = "format 5, for releases after v0.5.0: run one of those, and do not empty this folder\n"
-	format4Line = "format 4, for releases after v0.4.0: run one of those, and do not empty this folder\n"
-	format3Line = "format 3, for releases after v0.3.0: run one of those, and do not empty this folder\n"
-)
-
-// A folder is what a start found in a node's.
-type folder struct {
-	dir, identity string
-	claimed       bool         // so that no release before v0.6.0 can use it
-	format        wire.Version // that its identity names, if it is claimed
-	id            folderID     // zero if it has yet to get one
-	founding      founding.ID
-	hasData       bool
-	alone         string // what had data, if some part of an earlier release's had none
-}
-
-// checkFolder makes sure that a folder is whole, and the node's or nobody's yet. It changes nothing.
-// Its identity covers all that gives meaning to the numbers in its data.
-func checkFolder(dir string, c *topology.Cluster, self topology.Node) (f folder, err error) {
-	first := fmt.Sprintf("cluster %s with %d shards, node %s\n", c.ID, c.Shards, self.Name) // all that v0.2.0 wrote
-	identity := fmt.Sprintf("%sid %d in %s, of the regions %s\n", first, self.ID, c.Regions[self.Region], strings.Join(c.Regions, " "))
-
-	data, err := os.ReadFile(filepath.Join(dir, identityFile))
-	if err != nil && !errors.Is(err, fs.ErrNotExist) && !directio.Unreadable(err) {
-		return f, err
-	}
-	saved, _ := readFounding(dir) // the labels have it too, and so have the peers
-	f = folder{dir: dir, identity: identity, founding: saved.ID}
-	switch found := string(data); {
-	case found == identity+formatLine:
-		f.claimed, f.format = true, 5
-	case found == identity+format6Line:
-		f.claimed, f.format = true, 6
-	case found == "" || found == identity+format4Line:
-	case found == first || found == identity || found == identity+format3Line:
-		f.founding = founding.Inherited // only the old identity shows that it has one
-	case strings.HasPrefix(found, identity):
-		return f, fmt.Errorf("%s has %q, which this release cannot read: run the release that wrote it", dir, found[len(identity):])
-	default:
-		return f, fmt.Errorf("%s holds the data of %q, not of %q: mend the cluster's file, use another folder, or empty this one", dir, withoutFormat(found), identity)
-	}
-	return f, f.checkParts(len(data) > 0 && !f.claimed)
-}
-
 // awaitFolder tells operators what it is waiting for, while the folder's parts do not belong together.
-func (n *node) awaitFolder(ctx context.Context) (folder, error) {
+func (n *node) awaitFolder(ctx context.Context) (folder.Folder, error) {
 	p := n.config
 	defer n.opening.awaited.Store(nil)
 	for {
-		var awaited mismatch
-		found, err := checkFolder(p.Dir, p.Cluster, p.Self)
+		var awaited folder.Mismatch
+		found, err := folder.Check(p.Dir, p.Cluster, p.Self)
 		if !errors.As(err, &awaited) {
 			if err == nil && n.opening.awaited.Load() != nil {
 				err = Check(p) // which got no further than the parts before
@@ -214,10 +154,10 @@ func (n *node) awaitFolder(ctx context.Context) (folder, error) {
 }
 
 // takeFolder claims the folder that was found, and keeps the node to it from then on.
-func (n *node) takeFolder(found folder) (err error) {
+func (n *node) takeFolder(found folder.Folder) (err error) {
 	p := n.config
 	store, log := filepath.Join(p.Dir, storeFolder), filepath.Join(p.Dir, logFolder)
-	if err := cmp.Or(makeFolder(store), makeFolder(log)); err != nil {
+	if err := folder.MakeParts(p.Dir); err != nil {
 		return err
 	}
 	if n.anchor, err = anchor.Drop(world{n}.Fail, p.Dir, store, log); err != nil {
@@ -226,58 +166,23 @@ func (n *node) takeFolder(found folder) (err error) {
 	if err := n.anchor.Lock(); err != nil {
 		return err
 	}
-	if !found.claimed {
+	if !found.Claimed {
 		if err := cmp.Or(anchor.CheckUnused(store), anchor.CheckUnused(store+".old")); err != nil { // where v0.4.0 converts it
 			return err
 		}
 	}
-	if n.folder, err = checkFolder(p.Dir, p.Cluster, p.Self); err != nil || n.folder != found {
+	if n.folder, err = folder.Check(p.Dir, p.Cluster, p.Self); err != nil || n.folder != found {
 		return errors.Join(fmt.Errorf("%s changed while it was being opened", p.Dir), err)
 	}
 	n.disk.DropBallast()
 	n.anchor.Check()
-	return n.folder.claim()
-}
-
-// claim writes whatever the folder lacks of its founding, its labels and its identity.
-func (f *folder) claim() error {
-	if saved, _ := readFounding(f.dir); saved.ID != f.founding {
-		if err := saveFounding(f.dir, founding.Record{ID: f.founding}); err != nil {
-			return err
-		}
-	}
-	f.id = cmp.Or(f.id, newFolderID())
-	if err := f.label(f.founding); err != nil || f.claimed {
-		return err
-	}
-	return atomicfile.WriteDurably(filepath.Join(f.dir, identityFile), []byte(f.identity+formatLine), 0o600)
+	return n.folder.Claim()
 }
 
 // saveFormat has the previous release refuse the folder at its start. Failing that, it stops at the first record that it cannot read.
 func (n *node) saveFormat(wire.Version) {
 	n.anchor.Check()
-	if err := atomicfile.WriteDurably(filepath.Join(n.folder.dir, identityFile), []byte(n.folder.identity+format6Line), 0o600); err != nil {
+	if err := n.folder.SaveFormat(); err != nil {
 		n.logger.Warn("cannot note the cluster's format in the folder", "error", err)
 	}
-}
-
-func withoutFormat(identity string) string {
-	if end := strings.Index(identity, "\nformat "); end >= 0 {
-		return identity[:end+1]
-	}
-	return identity
-}
-
-// makeFolder is os.MkdirAll, made to outlast a loss of power.
-func makeFolder(dir string) error {
-	if _, err := os.Stat(dir); !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	if err := makeFolder(filepath.Dir(filepath.Clean(dir))); err != nil {
-		return err
-	}
-	if err := os.MkdirAll(dir, 0o700); err != nil { // another node may have made a parent meanwhile
-		return err
-	}
-	return atomicfile.SyncEntry(dir)
 }

@@ -1,18 +1,17 @@
 package node
 
 import (
-	"bytes"
 	"cmp"
 	"errors"
 	"net"
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 	"testing"
 
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/node/config"
+	"github.com/homestead-db/homestead/internal/storage/folder"
 	"github.com/homestead-db/homestead/internal/storage/marks"
 )
 
@@ -53,60 +52,29 @@ func TestMistakesInTheClustersFileAreCaught(t *testing.T) {
 	}
 }
 
-func TestAnIdentityOfVersion020IsCompleted(t *testing.T) {
-	dir, c := t.TempDir(), smallCluster()
-	if err := os.WriteFile(filepath.Join(dir, identityFile), []byte("cluster c with 4 shards, node a\n"), 0o600); err != nil {
-		t.Fatal(err)
-	}
-	if claimFolder(dir, c, c.Nodes[1]) == nil {
-		t.Error("another node opened it")
-	}
-	if err := claimFolder(dir, c, c.Nodes[0]); err != nil {
-		t.Fatal(err)
-	}
-	if slices.Reverse(c.Regions); claimFolder(dir, c, c.Nodes[0]) == nil {
-		t.Error("it opened with the regions in another order")
-	}
-}
-
 func claimFolder(dir string, c *topology.Cluster, self topology.Node) error {
-	found, err := checkFolder(dir, c, self)
+	found, err := folder.Check(dir, c, self)
 	if err != nil {
 		return err
 	}
-	return cmp.Or(makeFolder(filepath.Join(dir, storeFolder)), makeFolder(filepath.Join(dir, logFolder)), found.claim())
+	return cmp.Or(folder.MakeParts(dir), found.Claim())
 }
 
 func TestAStartThatFailsLeavesAnOlderFolderAsItWas(t *testing.T) {
 	const older = "cluster c with 4 shards, node a\n"
 	dir, c := t.TempDir(), smallCluster()
 	taken, err := net.Listen("tcp", "127.0.0.1:0")
-	if err = errors.Join(err, os.WriteFile(filepath.Join(dir, identityFile), []byte(older), 0o600)); err != nil {
+	if err = errors.Join(err, os.WriteFile(filepath.Join(dir, folder.Identity), []byte(older), 0o600)); err != nil {
 		t.Fatal(err)
 	}
 	n := &node{config: &config.Process{Cluster: c, Self: c.Nodes[0]}, self: c.Nodes[0]}
 	n.config.Dir, n.config.ClientListen = dir, taken.Addr().String()
 	err = n.openStore(t.Context())
 	left, _ := os.ReadDir(dir)
-	if identity, _ := os.ReadFile(filepath.Join(dir, identityFile)); err == nil || string(identity) != older || len(left) != 1 {
+	if identity, _ := os.ReadFile(filepath.Join(dir, folder.Identity)); err == nil || string(identity) != older || len(left) != 1 {
 		t.Errorf("after %v, the identity is %q, among %d files", err, identity, len(left))
 	}
 	if err := errors.Join(taken.Close(), n.marks.Close(), marks.Forget(dir)); err != nil {
-		t.Fatal(err)
-	}
-}
-
-func TestALaterReleasesFolderIsRefusedButNotBlamed(t *testing.T) {
-	dir, c := t.TempDir(), smallCluster()
-	path := filepath.Join(dir, identityFile)
-	if err := claimFolder(dir, c, c.Nodes[0]); err != nil {
-		t.Fatal(err)
-	}
-	identity, err := os.ReadFile(path)
-	if err = errors.Join(err, os.WriteFile(path, bytes.Replace(identity, []byte(formatLine), []byte("format 9\n"), 1), 0o600)); err != nil {
-		t.Fatal(err)
-	}
-	if err := claimFolder(dir, c, c.Nodes[0]); err == nil || !strings.HasSuffix(err.Error(), "run the release that wrote it") {
 		t.Fatal(err)
 	}
 }

@@ -4,46 +4,17 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"hash/crc32"
-	"io/fs"
-	"os"
-	"path/filepath"
 	"slices"
 
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/core/founding"
 	"github.com/homestead-db/homestead/internal/node/status"
-	"github.com/homestead-db/homestead/internal/sys/atomicfile"
+	"github.com/homestead-db/homestead/internal/storage/folder"
 	"github.com/homestead-db/homestead/internal/transport"
 )
 
 // errOutlived ends a gateway's run, so that it starts afresh.
 var errOutlived = errors.New("the cluster has been founded again")
-
-const foundingLayout = "founding %016x, unfinished %t\n"
-
-func encodeFounding(r founding.Record) string {
-	line := fmt.Sprintf(foundingLayout, uint64(r.ID), r.Unfinished)
-	return fmt.Sprintf("%schecksum %08x\n", line, crc32.ChecksumIEEE([]byte(line)))
-}
-
-func saveFounding(dir string, r founding.Record) error {
-	return atomicfile.WriteDurably(filepath.Join(dir, foundingFile), []byte(encodeFounding(r)), 0o600)
-}
-
-// readFounding returns the zero record for a folder that has none.
-func readFounding(dir string) (r founding.Record, err error) {
-	data, err := os.ReadFile(filepath.Join(dir, foundingFile))
-	if errors.Is(err, fs.ErrNotExist) {
-		return r, nil
-	} else if err != nil {
-		return r, err
-	}
-	if _, err := fmt.Sscanf(string(data), foundingLayout, &r.ID, &r.Unfinished); err != nil || encodeFounding(r) != string(data) {
-		return founding.Record{}, errors.New("the file is damaged")
-	}
-	return r, nil
-}
 
 // checkFounding refuses a folder, before anything is written to it, if the running cluster is
 // of another founding. A node that cannot tell starts, and is then ignored.
@@ -76,17 +47,13 @@ func (n *node) foundingStorage() founding.Storage {
 			}
 		}}
 	}
-	saved, err := readFounding(n.config.Dir)
+	saved, err := folder.ReadFounding(n.config.Dir)
 	if err != nil {
 		n.logger.Warn("cannot read which founding the folder is of, so taking the other nodes' word", "error", err)
 	}
-	return founding.Storage{Saved: saved, HasData: n.folder.hasData, Save: func(r founding.Record) {
+	return founding.Storage{Saved: saved, HasData: n.folder.HasData, Save: func(r founding.Record) {
 		n.anchor.Check()
-		err := saveFounding(n.config.Dir, r)
-		if err == nil {
-			err = n.folder.label(r.ID)
-		}
-		if err != nil {
+		if err := n.folder.SaveFounding(r); err != nil {
 			world{n}.Fail(fmt.Errorf("saving the cluster's founding: %w", err))
 		}
 	}}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/homestead-db/homestead/internal/node/config"
 	"github.com/homestead-db/homestead/internal/storage/anchor"
+	"github.com/homestead-db/homestead/internal/storage/folder"
 )
 
 func tryToTake(t *testing.T, dir string) error {
@@ -17,7 +18,7 @@ func tryToTake(t *testing.T, dir string) error {
 	n := &node{config: &config.Process{Cluster: c, Self: c.Nodes[0]}, self: c.Nodes[0]}
 	n.config.Dir = dir
 	n.openDisk()
-	found, err := checkFolder(dir, c, n.self)
+	found, err := folder.Check(dir, c, n.self)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -36,7 +37,7 @@ func TestAFolderThatAnEarlierReleaseIsUsingIsLeftAlone(t *testing.T) {
 	const older = "cluster c with 4 shards, node a\n"
 	for _, name := range []string{"store/LOCK", "store.old/LOCK", "store/old/LOCK", "store/04096/LOCK"} {
 		dir := t.TempDir()
-		path, identity := filepath.Join(dir, name), filepath.Join(dir, identityFile)
+		path, identity := filepath.Join(dir, name), filepath.Join(dir, folder.Identity)
 		err := errors.Join(os.MkdirAll(filepath.Dir(path), 0o700), os.WriteFile(identity, []byte(older), 0o600))
 		file, unmade := os.Create(path)
 		// This kind of lock conflicts with its own process's, as Pebble's does with another's.

@@ -16,6 +16,7 @@ import (
 	"github.com/homestead-db/homestead/internal/core/call"
 	"github.com/homestead-db/homestead/internal/node/status"
 	"github.com/homestead-db/homestead/internal/redis/server"
+	"github.com/homestead-db/homestead/internal/storage/folder"
 	"github.com/homestead-db/homestead/internal/sys/poll"
 )
 
@@ -26,7 +27,7 @@ const quietOpening = 5 * time.Second
 // opening is how far a node has got with its folder. Any goroutine may read it.
 type opening struct {
 	done       atomic.Bool
-	awaited    atomic.Pointer[mismatch]
+	awaited    atomic.Pointer[folder.Mismatch]
 	logBytes   atomic.Int64 // read so far
 	logRead    atomic.Bool
 	converting chan struct{} // closed once an earlier release's data turns out to need that

@@ -10,6 +10,7 @@ import (
 	"github.com/homestead-db/homestead/internal/base/wire"
 	"github.com/homestead-db/homestead/internal/core/founding"
 	"github.com/homestead-db/homestead/internal/core/host"
+	"github.com/homestead-db/homestead/internal/storage/folder"
 	"github.com/homestead-db/homestead/internal/transport"
 	"github.com/homestead-db/homestead/internal/transport/netem"
 	"github.com/homestead-db/homestead/internal/transport/resolver"
@@ -24,7 +25,7 @@ type holders struct {
 // openHolders comes before any cell starts. A node that may have forgotten a name's former
 // holder would take that back, and so must not join it in vouching for their cells.
 func (n *node) openHolders() {
-	saved, save := n.keptFile(holdersFile)
+	saved, save := n.keptFile(folder.Holders)
 	n.holders = holders{saved, n.marks.Tie(saved, save)}
 }
 

@@ -13,6 +13,7 @@ import (
 	"github.com/homestead-db/homestead/internal/core/founding"
 	"github.com/homestead-db/homestead/internal/node/config"
 	"github.com/homestead-db/homestead/internal/storage/anchor"
+	"github.com/homestead-db/homestead/internal/storage/folder"
 )
 
 var copiedFounding, newFounding = founding.NewID(1<<20, wire.Newest), founding.NewID(2<<20, wire.Newest)
@@ -23,9 +24,9 @@ func backedUp(t *testing.T) (nodes []*config.Process, backup string) {
 	for _, self := range c.Nodes[:2] {
 		dir := filepath.Join(backup, self.Name)
 		err := claimFolder(dir, c, self)
-		f, unread := checkFolder(dir, c, self)
-		f.founding = copiedFounding
-		if err := cmp.Or(err, unread, f.claim(), os.WriteFile(filepath.Join(dir, logFolder, "1.log"), []byte(self.Name), 0o600)); err != nil {
+		f, unread := folder.Check(dir, c, self)
+		f.Founding = copiedFounding
+		if err := cmp.Or(err, unread, f.Claim(), os.WriteFile(filepath.Join(dir, logFolder, "1.log"), []byte(self.Name), 0o600)); err != nil {
 			t.Fatal(err)
 		}
 		nodes = append(nodes, &config.Process{Cluster: c, Self: self, Dir: filepath.Join(t.TempDir(), "folder")})
@@ -41,12 +42,12 @@ func TestARestoreGivesFoldersANewFounding(t *testing.T) {
 		t.Fatal(err)
 	}
 	for _, p := range nodes {
-		f, err := checkFolder(p.Dir, p.Cluster, p.Self)
+		f, err := folder.Check(p.Dir, p.Cluster, p.Self)
 		log, _ := os.ReadFile(filepath.Join(p.Dir, logFolder, "1.log"))
-		if err != nil || f.founding != newFounding || f.format != wire.Newest || string(log) != p.Self.Name {
+		if err != nil || f.Founding != newFounding || f.Format != wire.Newest || string(log) != p.Self.Name {
 			t.Errorf("%s has %+v and the log %q: %v", p.Self.Name, f, log, err)
 		}
-		if f, err := checkFolder(filepath.Join(backup, p.Self.Name), p.Cluster, p.Self); err != nil || f.founding != copiedFounding {
+		if f, err := folder.Check(filepath.Join(backup, p.Self.Name), p.Cluster, p.Self); err != nil || f.Founding != copiedFounding {
 			t.Errorf("the copy is now %+v: %v", f, err)
 		}
 	}
@@ -63,9 +64,9 @@ func TestARestoreThatIsRefusedChangesNothing(t *testing.T) {
 			return cmp.Or(os.RemoveAll(copied), os.CopyFS(copied, os.DirFS(filepath.Join(copied, "../a"))))
 		},
 		"different foundings": func(_ *testing.T, p *config.Process, copied string) error {
-			f, err := checkFolder(copied, p.Cluster, p.Self)
-			f.founding = founding.Inherited
-			return cmp.Or(err, f.claim())
+			f, err := folder.Check(copied, p.Cluster, p.Self)
+			f.Founding = founding.Inherited
+			return cmp.Or(err, f.Claim())
 		},
 		"another process is using it": func(t *testing.T, _ *config.Process, copied string) error {
 			running, err := anchor.Drop(nil, copied)
@@ -92,7 +93,7 @@ func TestNoNodeStartsOnARestoreThatWasInterrupted(t *testing.T) {
 	if err := RestoreFolders(ctx, nodes, backup, newFounding, func(*config.Process) { cancel() }); !errors.Is(err, context.Canceled) {
 		t.Fatal(err)
 	}
-	if err := Check(nodes[1]); err == nil || !strings.Contains(err.Error(), unfinishedRestore) {
+	if err := Check(nodes[1]); err == nil || !strings.Contains(err.Error(), "a restore that did not finish") {
 		t.Errorf("the check gave %v", err)
 	}
 }

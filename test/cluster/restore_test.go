@@ -105,7 +105,7 @@ func TestTheManualsRestore(t *testing.T) {
 }
 
 func TestFoldersOfAnEarlierVersionAreRestored(t *testing.T) {
-	for _, release := range []string{"v0.2.0", "v0.5.0"} {
+	for _, release := range []string{"v0.2.0", "v0.6.0"} {
 		t.Run(release, func(t *testing.T) {
 			fixture := filepath.Join(fixtureDir, release+".zip")
 			w := startWith(t, dev.Options{Dir: unpack(t, fixture)})

@@ -1,4 +1,4 @@
-package node
+package folder
 
 import (
 	"cmp"
@@ -31,11 +31,11 @@ func (f testFolder) path(names ...string) string {
 	return filepath.Join(append([]string{f.dir}, names...)...)
 }
 
-func (f testFolder) check() (folder, error) {
-	return checkFolder(f.dir, smallCluster(), smallCluster().Nodes[0])
+func (f testFolder) check() (Folder, error) {
+	return Check(f.dir, smallCluster(), smallCluster().Nodes[0])
 }
 
-func (f testFolder) claim() folder {
+func (f testFolder) claim() Folder {
 	f.Helper()
 	f.must(claimFolder(f.dir, smallCluster(), smallCluster().Nodes[0]))
 	found, err := f.check()
@@ -46,15 +46,15 @@ func (f testFolder) claim() folder {
 func usedFolder(t *testing.T, node int, of founding.ID) testFolder {
 	f, c := testFolder{t, t.TempDir()}, smallCluster()
 	f.must(saveFounding(f.dir, founding.Record{ID: of}), claimFolder(f.dir, c, c.Nodes[node]))
-	f.must(os.Mkdir(f.path(storeFolder, "00000"), 0o700), os.WriteFile(f.path(logFolder, "0000000007.log"), nil, 0o600))
+	f.must(os.Mkdir(f.path(Store, "00000"), 0o700), os.WriteFile(f.path(Log, "0000000007.log"), nil, 0o600))
 	return f
 }
 
 // asOfFormat4 takes away what v0.5.0 did not write.
 func (f testFolder) asOfFormat4() testFolder {
 	found := f.claim()
-	f.must(os.Remove(f.path(storeFolder, found.id.label())), os.Remove(f.path(logFolder, found.id.label())))
-	f.must(os.WriteFile(f.path(identityFile), []byte(found.identity+format4Line), 0o600))
+	f.must(os.Remove(f.path(Store, found.id.label())), os.Remove(f.path(Log, found.id.label())))
+	f.must(os.WriteFile(f.path(Identity), []byte(found.identity+format4Line), 0o600))
 	return f
 }
 
@@ -74,7 +74,7 @@ func (f testFolder) expectWaitWith(part string, other testFolder) {
 	own := filepath.Join(f.TempDir(), part)
 	f.must(os.Rename(f.path(part), own), os.CopyFS(f.path(part), os.DirFS(other.path(part))))
 	before := f.contents()
-	if err := claimFolder(f.dir, smallCluster(), smallCluster().Nodes[0]); !errors.As(err, new(mismatch)) || !strings.Contains(err.Error(), f.path(part)) {
+	if err := claimFolder(f.dir, smallCluster(), smallCluster().Nodes[0]); !errors.As(err, new(Mismatch)) || !strings.Contains(err.Error(), f.path(part)) {
 		f.Errorf("the folder was opened with %v", err)
 	}
 	if !maps.Equal(before, f.contents()) {
@@ -85,7 +85,7 @@ func (f testFolder) expectWaitWith(part string, other testFolder) {
 }
 
 func TestAPartThatIsMissingOrForeignKeepsTheNodeOut(t *testing.T) {
-	for _, part := range []string{storeFolder, logFolder} {
+	for _, part := range []string{Store, Log} {
 		unmounted := testFolder{t, t.TempDir()}
 		unmounted.must(os.MkdirAll(unmounted.path(part, "lost+found"), 0o700))
 		for name, other := range map[string]testFolder{
@@ -97,7 +97,7 @@ func TestAPartThatIsMissingOrForeignKeepsTheNodeOut(t *testing.T) {
 		} {
 			t.Run(part+"/"+name, func(t *testing.T) { usedFolder(t, 0, 7).expectWaitWith(part, other) })
 		}
-		if part == storeFolder {
+		if part == Store {
 			t.Run("store/not mounted at an upgrade", func(t *testing.T) { usedFolder(t, 0, 7).asOfFormat4().expectWaitWith(part, unmounted) })
 		}
 	}
@@ -106,7 +106,7 @@ func TestAPartThatIsMissingOrForeignKeepsTheNodeOut(t *testing.T) {
 func TestBothPartsOfAnotherFoundingKeepTheNodeOut(t *testing.T) {
 	f := usedFolder(t, 0, 7)
 	f.must(saveFounding(f.dir, founding.Record{ID: 8}))
-	if _, err := f.check(); !errors.As(err, new(mismatch)) {
+	if _, err := f.check(); !errors.As(err, new(Mismatch)) {
 		t.Error("the folder was opened with", err)
 	}
 }
@@ -116,10 +116,10 @@ func TestAFolderKeepsItsIDAndFoundingThroughDamage(t *testing.T) {
 	want, whole := f.claim(), f.contents()
 	label := want.id.label()
 	for name, damage := range map[string]func() error{
-		"only the parts are left": func() error { return cmp.Or(os.Remove(f.path(identityFile)), os.Remove(f.path(foundingFile))) },
-		"a label is damaged":      func() error { return os.WriteFile(f.path(logFolder, label), make([]byte, 100), 0o600) },
+		"only the parts are left": func() error { return cmp.Or(os.Remove(f.path(Identity)), os.Remove(f.path(foundingFile))) },
+		"a label is damaged":      func() error { return os.WriteFile(f.path(Log, label), make([]byte, 100), 0o600) },
 		"a crash came between the labels": func() error {
-			return os.Rename(f.path(storeFolder, label), f.path(storeFolder, label+pendingSuffix))
+			return os.Rename(f.path(Store, label), f.path(Store, label+pendingSuffix))
 		},
 	} {
 		if f.must(damage()); f.claim() != want || !maps.Equal(f.contents(), whole) {
@@ -131,22 +131,22 @@ func TestAFolderKeepsItsIDAndFoundingThroughDamage(t *testing.T) {
 func TestAFolderThatIsEmptiedOrMixedWithABackupIsANewOne(t *testing.T) {
 	f, backup := usedFolder(t, 0, 7), usedFolder(t, 0, 7)
 	first := f.claim()
-	f.must(os.CopyFS(f.path(storeFolder), os.DirFS(backup.path(storeFolder))))
+	f.must(os.CopyFS(f.path(Store), os.DirFS(backup.path(Store))))
 	mixed := f.claim()
-	f.must(os.RemoveAll(f.path(storeFolder)), os.RemoveAll(f.path(logFolder)))
+	f.must(os.RemoveAll(f.path(Store)), os.RemoveAll(f.path(Log)))
 	if emptied := f.claim(); mixed.id == first.id || mixed.id == backup.claim().id || emptied.id == mixed.id || mixed.id == 0 || emptied.id == 0 {
 		t.Errorf("the ids were %x, %x and %x", first.id, mixed.id, emptied.id)
 	}
 }
 
 func TestAPartThatWasEmptyAtTheUpgradeMayComeBack(t *testing.T) {
-	for _, part := range []string{storeFolder, logFolder} {
+	for _, part := range []string{Store, Log} {
 		f, own := usedFolder(t, 0, 7).asOfFormat4(), filepath.Join(t.TempDir(), part)
-		f.must(os.Rename(f.path(logFolder, "0000000007.log"), f.path(logFolder, "0000000001.log")), os.Rename(f.path(part), own))
+		f.must(os.Rename(f.path(Log, "0000000007.log"), f.path(Log, "0000000001.log")), os.Rename(f.path(part), own))
 		without := f.claim()
 		f.expectWaitWith(part, usedFolder(t, 0, 7))
 		f.must(os.RemoveAll(f.path(part)), os.Rename(own, f.path(part)))
-		if with := f.claim(); with.founding != 7 || with.id == without.id {
+		if with := f.claim(); with.Founding != 7 || with.id == without.id {
 			t.Errorf("the folder is %+v with its %s, and was %+v without", with, part, without)
 		}
 		f.expectWaitWith(part, usedFolder(t, 0, 7).asOfFormat4())
@@ -155,20 +155,20 @@ func TestAPartThatWasEmptyAtTheUpgradeMayComeBack(t *testing.T) {
 
 func TestBothPartsMayComeBackAfterTheUpgrade(t *testing.T) {
 	f, volumes := usedFolder(t, 0, 7).asOfFormat4(), testFolder{t, t.TempDir()}
-	f.must(os.Rename(f.path(storeFolder), volumes.path(storeFolder)), os.Rename(f.path(logFolder), volumes.path(logFolder)))
+	f.must(os.Rename(f.path(Store), volumes.path(Store)), os.Rename(f.path(Log), volumes.path(Log)))
 	without := f.claim()
 	f.claim()
-	f.must(os.RemoveAll(f.path(storeFolder)), os.Rename(volumes.path(storeFolder), f.path(storeFolder)))
-	if _, err := f.check(); !errors.As(err, new(mismatch)) {
+	f.must(os.RemoveAll(f.path(Store)), os.Rename(volumes.path(Store), f.path(Store)))
+	if _, err := f.check(); !errors.As(err, new(Mismatch)) {
 		t.Error("the store was opened beside the log's stand-in, with", err)
 	}
-	f.must(os.RemoveAll(f.path(logFolder)), os.Rename(volumes.path(logFolder), f.path(logFolder)))
+	f.must(os.RemoveAll(f.path(Log)), os.Rename(volumes.path(Log), f.path(Log)))
 	with := f.claim()
-	if with.founding != 7 || with.id == without.id {
+	if with.Founding != 7 || with.id == without.id {
 		t.Errorf("the folder is %+v with its parts, and was %+v without", with, without)
 	}
-	f.must(os.Remove(f.path(storeFolder, with.id.label())), os.Remove(f.path(logFolder, with.id.label())))
-	if _, err := f.check(); !errors.As(err, new(mismatch)) {
+	f.must(os.Remove(f.path(Store, with.id.label())), os.Remove(f.path(Log, with.id.label())))
+	if _, err := f.check(); !errors.As(err, new(Mismatch)) {
 		t.Error("a second pair without labels was opened, with", err)
 	}
 }
@@ -176,7 +176,7 @@ func TestBothPartsMayComeBackAfterTheUpgrade(t *testing.T) {
 // startWithout starts a node with some of its three volumes missing, a bit for each. If it takes
 // part, its store and its log must have been last used together.
 func (f testFolder) startWithout(missing int, shelf, start string) (tookPart bool) {
-	mounts := []string{f.dir, f.path(storeFolder), f.path(logFolder)}
+	mounts := []string{f.dir, f.path(Store), f.path(Log)}
 	exchange := func(i int) {
 		if volume := filepath.Join(shelf, fmt.Sprint(i)); missing&(1<<i) == 0 {
 			f.must(os.MkdirAll(mounts[i], 0o700), os.MkdirAll(volume, 0o700))
@@ -189,12 +189,12 @@ func (f testFolder) startWithout(missing int, shelf, start string) (tookPart boo
 	}
 	before := f.contents()
 	if err := claimFolder(f.dir, smallCluster(), smallCluster().Nodes[0]); err != nil {
-		if !errors.As(err, new(mismatch)) || !maps.Equal(before, f.contents()) {
+		if !errors.As(err, new(Mismatch)) || !maps.Equal(before, f.contents()) {
 			f.Fatalf("%s: the folder has changed, or was refused with %v", start, err)
 		}
 		return false
 	}
-	store, log := f.path(storeFolder, "data"), f.path(logFolder, "data")
+	store, log := f.path(Store, "data"), f.path(Log, "data")
 	if before[store] != before[log] {
 		f.Fatalf("%s: the store of %q was opened beside the log of %q", start, before[store], before[log])
 	}
@@ -220,13 +220,13 @@ func TestANodeOpensOnlyPartsThatBelongTogetherWhicheverVolumesAreMissing(t *test
 
 func TestAStoreAndALogAloneAreNoEmptyFolder(t *testing.T) {
 	f := usedFolder(t, 0, 7).asOfFormat4()
-	f.must(os.Remove(f.path(identityFile)), os.Remove(f.path(foundingFile)))
+	f.must(os.Remove(f.path(Identity)), os.Remove(f.path(foundingFile)))
 	empty := testFolder{t, t.TempDir()}
 	for range 2 { // the first start labels them
-		if found := f.claim(); !found.hasData || found.founding != 0 {
+		if found := f.claim(); !found.HasData || found.Founding != 0 {
 			t.Errorf("a store and a log are taken for %+v", found)
 		}
-		if found := empty.claim(); found.hasData {
+		if found := empty.claim(); found.HasData {
 			t.Errorf("an empty folder is taken for %+v", found)
 		}
 	}

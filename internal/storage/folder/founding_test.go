@@ -1,4 +1,4 @@
-package node
+package folder
 
 import (
 	"os"
@@ -14,7 +14,7 @@ func TestADamagedFoundingCountsAsNone(t *testing.T) {
 	if err := saveFounding(dir, want); err != nil {
 		t.Fatal(err)
 	}
-	if got, err := readFounding(dir); got != want || err != nil {
+	if got, err := ReadFounding(dir); got != want || err != nil {
 		t.Fatalf("read %v, %v", got, err)
 	}
 	for bit := range 8 * len(encodeFounding(want)) {
@@ -23,7 +23,7 @@ func TestADamagedFoundingCountsAsNone(t *testing.T) {
 		if err := os.WriteFile(filepath.Join(dir, foundingFile), data, 0o600); err != nil {
 			t.Fatal(err)
 		}
-		if got, err := readFounding(dir); got != (founding.Record{}) || err == nil {
+		if got, err := ReadFounding(dir); got != (founding.Record{}) || err == nil {
 			t.Fatalf("%q was read as %v", data, got)
 		}
 	}

@@ -1,4 +1,4 @@
-package node
+package folder
 
 import (
 	"cmp"
@@ -42,13 +42,13 @@ func (id folderID) label() string { return fmt.Sprintf("%s%016x", labelPrefix, u
 
 func newFolderID() folderID { return folderID(rand.Uint64() | 1) }
 
-// A mismatch is a folder whose parts do not belong together. It says what the node is waiting for.
-type mismatch string
+// A Mismatch is a folder whose parts do not belong together. It says what the node is waiting for.
+type Mismatch string
 
-func (m mismatch) Error() string { return "the node would wait for " + string(m) }
+func (m Mismatch) Error() string { return "the node would wait for " + string(m) }
 
-func mismatchf(format string, args ...any) mismatch {
-	return mismatch(fmt.Sprintf(format, args...) + ": mount or put back its own, and it goes on by itself; if that is gone for good, empty the whole folder")
+func mismatchf(format string, args ...any) Mismatch {
+	return Mismatch(fmt.Sprintf(format, args...) + ": mount or put back its own, and it goes on by itself; if that is gone for good, empty the whole folder")
 }
 
 // A part is a folder's store or its log.
@@ -112,15 +112,15 @@ func readLabel(path string) (identity string, of founding.ID, err error) {
 
 // checkParts makes sure that the store and the log are each other's, and the node's, and notes
 // what their labels say. older says that an earlier release wrote the folder's identity.
-func (f *folder) checkParts(older bool) error {
-	whole, unreadWhole := readPart(f.dir, wholeFolder)
+func (f *Folder) checkParts(older bool) error {
+	whole, unreadWhole := readPart(f.Dir, wholeFolder)
 	older = older || len(whole.ids(aloneSuffix)) > 0
-	store, unreadStore := readPart(f.dir, storeFolder)
-	log, unreadLog := readPart(f.dir, logFolder)
+	store, unreadStore := readPart(f.Dir, Store)
+	log, unreadLog := readPart(f.Dir, Log)
 	if err := cmp.Or(unreadWhole, unreadStore, unreadLog, f.readLabels(store), f.readLabels(log)); err != nil {
 		return err
 	}
-	f.hasData = store.used() || log.used()
+	f.HasData = store.used() || log.used()
 	inStore, inLog := store.ids(""), log.ids("")
 	shared := slices.DeleteFunc(slices.Concat(inStore, store.ids(pendingSuffix)), func(id folderID) bool { return !slices.Contains(inLog, id) })
 	switch {
@@ -129,7 +129,7 @@ func (f *folder) checkParts(older bool) error {
 			f.id = shared[0]
 		}
 		if len(store.ids(aloneSuffix)) > 0 {
-			f.alone = storeFolder
+			f.alone = Store
 		}
 		return nil
 	case store.empty() && log.empty():
@@ -139,11 +139,11 @@ func (f *folder) checkParts(older bool) error {
 		return nil
 	case store.awaits(log) || log.awaits(store):
 		return nil
-	case (older || !f.claimed) && len(inStore)+len(inLog) == 0 && !lacksStore(store, log):
+	case (older || !f.Claimed) && len(inStore)+len(inLog) == 0 && !lacksStore(store, log):
 		if log.empty() {
-			f.alone = storeFolder
+			f.alone = Store
 		} else if store.empty() {
-			f.alone = logFolder
+			f.alone = Log
 		}
 		return nil
 	case store.empty():
@@ -166,7 +166,7 @@ func (p part) awaits(other part) bool {
 	return len(p.ids(aloneSuffix)) > 0 && len(other.ids("")) == 0 && !other.empty()
 }
 
-func (f *folder) readLabels(p part) error {
+func (f *Folder) readLabels(p part) error {
 	for _, name := range p.labels {
 		identity, of, err := readLabel(filepath.Join(p.path, name))
 		switch {
@@ -174,16 +174,16 @@ func (f *folder) readLabels(p part) error {
 			return err
 		case identity != "" && identity != f.identity:
 			return mismatchf("its own %s, as %s holds the data of %q", filepath.Base(p.path), p.path, identity)
-		case of != 0 && f.founding != 0 && of != f.founding:
-			return mismatchf("its own %s, as %s holds data of the founding %v, and the rest is of %v", filepath.Base(p.path), p.path, of, f.founding)
+		case of != 0 && f.Founding != 0 && of != f.Founding:
+			return mismatchf("its own %s, as %s holds data of the founding %v, and the rest is of %v", filepath.Base(p.path), p.path, of, f.Founding)
 		}
-		f.founding = cmp.Or(f.founding, of)
+		f.Founding = cmp.Or(f.Founding, of)
 	}
 	return nil
 }
 
 // label leaves each part with one label. It goes on from wherever a crash left it.
-func (f *folder) label(of founding.ID) error {
+func (f *Folder) label(of founding.ID) error {
 	text, name := encodeLabel(f.identity, of), f.id.label()
 	has := func(path string) bool {
 		found, _ := os.ReadFile(path) // or else it is written again
@@ -195,24 +195,24 @@ func (f *folder) label(of founding.ID) error {
 		}
 		return atomicfile.WriteDurably(path, []byte(text), 0o600)
 	}
-	inStore, inLog := filepath.Join(f.dir, storeFolder, name), filepath.Join(f.dir, logFolder, name)
+	inStore, inLog := filepath.Join(f.Dir, Store, name), filepath.Join(f.Dir, Log, name)
 	steps := []string{inStore + pendingSuffix, inLog, inStore}
 	if has(inStore) {
 		steps = []string{inLog}
 	}
 	if f.alone != "" {
-		steps = slices.Insert(steps, 0, filepath.Join(f.dir, f.alone, name+aloneSuffix))
+		steps = slices.Insert(steps, 0, filepath.Join(f.Dir, f.alone, name+aloneSuffix))
 	}
 	for _, path := range steps {
 		if err := write(path); err != nil {
 			return err
 		}
 	}
-	return errors.Join(f.removeOtherLabels(storeFolder), f.removeOtherLabels(logFolder), f.removeOtherLabels(wholeFolder))
+	return errors.Join(f.removeOtherLabels(Store), f.removeOtherLabels(Log), f.removeOtherLabels(wholeFolder))
 }
 
-func (f *folder) removeOtherLabels(name string) error {
-	p, err := readPart(f.dir, name)
+func (f *Folder) removeOtherLabels(name string) error {
+	p, err := readPart(f.Dir, name)
 	for _, label := range p.labels {
 		if strings.TrimSuffix(label, aloneSuffix) != f.id.label() {
 			err = errors.Join(err, os.Remove(filepath.Join(p.path, label)))

@@ -1,0 +1,135 @@
+// Package folder judges a node's folder by what is in it: whose it is, of which founding and format, and whether its
+// store and its log belong together. Whether it is the node's last is for the machine to say: see package marks.
+package folder
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"github.com/homestead-db/homestead/internal/base/topology"
+	"github.com/homestead-db/homestead/internal/base/wire"
+	"github.com/homestead-db/homestead/internal/core/founding"
+	"github.com/homestead-db/homestead/internal/sys/atomicfile"
+	"github.com/homestead-db/homestead/internal/sys/directio"
+)
+
+// The contents of a node's folder.
+const (
+	Identity     = "identity"
+	foundingFile = "founding"
+	Store        = "store"
+	Log          = "log"
+	// A node can start without either of these, and learns them again from its peers.
+	Directory = "directory"
+	Holders   = "holders" // which instance has each name in the region
+)
+
+// A folder's identity ends with a line for its format. Earlier releases refuse one that has it, and quote it.
+// A start writes formatLine, so the previous release can be put back until the cluster's format has risen.
+const (
+	format6Line = "format 6, for releases after v0.6.0: run one of those, and do not empty this folder\n"
+	formatLine  = "format 5, for releases after v0.5.0: run one of those, and do not empty this folder\n"
+	format4Line = "format 4, for releases after v0.4.0: run one of those, and do not empty this folder\n"
+	format3Line = "format 3, for releases after v0.3.0: run one of those, and do not empty this folder\n"
+)
+
+// A Folder is what a start found in a node's.
+type Folder struct {
+	Dir      string
+	identity string
+	Claimed  bool         // so that no release before v0.6.0 can use it
+	Format   wire.Version // that its identity names, if it is claimed
+	id       folderID     // zero if it has yet to get one
+	Founding founding.ID
+	HasData  bool
+	alone    string // what had data, if some part of an earlier release's had none
+}
+
+// Check makes sure that a folder is whole, and the node's or nobody's yet. It changes nothing.
+// Its identity covers all that gives meaning to the numbers in its data.
+func Check(dir string, c *topology.Cluster, self topology.Node) (f Folder, err error) {
+	first := fmt.Sprintf("cluster %s with %d shards, node %s\n", c.ID, c.Shards, self.Name) // all that v0.2.0 wrote
+	identity := fmt.Sprintf("%sid %d in %s, of the regions %s\n", first, self.ID, c.Regions[self.Region], strings.Join(c.Regions, " "))
+
+	data, err := os.ReadFile(filepath.Join(dir, Identity))
+	if err != nil && !errors.Is(err, fs.ErrNotExist) && !directio.Unreadable(err) {
+		return f, err
+	}
+	saved, _ := ReadFounding(dir) // the labels have it too, and so have the peers
+	f = Folder{Dir: dir, identity: identity, Founding: saved.ID}
+	switch found := string(data); {
+	case found == identity+formatLine:
+		f.Claimed, f.Format = true, 5
+	case found == identity+format6Line:
+		f.Claimed, f.Format = true, 6
+	case found == "" || found == identity+format4Line:
+	case found == first || found == identity || found == identity+format3Line:
+		f.Founding = founding.Inherited // only the old identity shows that it has one
+	case strings.HasPrefix(found, identity):
+		return f, fmt.Errorf("%s has %q, which this release cannot read: run the release that wrote it", dir, found[len(identity):])
+	default:
+		return f, fmt.Errorf("%s holds the data of %q, not of %q: mend the cluster's file, use another folder, or empty this one", dir, withoutFormat(found), identity)
+	}
+	return f, f.checkParts(len(data) > 0 && !f.Claimed)
+}
+
+// Claim writes whatever the folder lacks of its founding, its labels and its identity.
+func (f *Folder) Claim() error {
+	if saved, _ := ReadFounding(f.Dir); saved.ID != f.Founding {
+		if err := saveFounding(f.Dir, founding.Record{ID: f.Founding}); err != nil {
+			return err
+		}
+	}
+	f.id = cmp.Or(f.id, newFolderID())
+	if err := f.label(f.Founding); err != nil || f.Claimed {
+		return err
+	}
+	return atomicfile.WriteDurably(filepath.Join(f.Dir, Identity), []byte(f.identity+formatLine), 0o600)
+}
+
+func withoutFormat(identity string) string {
+	if end := strings.Index(identity, "\nformat "); end >= 0 {
+		return identity[:end+1]
+	}
+	return identity
+}
+
+// makeFolder is os.MkdirAll, made to outlast a loss of power.
+func makeFolder(dir string) error {
+	if _, err := os.Stat(dir); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if err := makeFolder(filepath.Dir(filepath.Clean(dir))); err != nil {
+		return err
+	}
+	if err := os.MkdirAll(dir, 0o700); err != nil { // another node may have made a parent meanwhile
+		return err
+	}
+	return atomicfile.SyncEntry(dir)
+}
+
+// IdentityDamage returns why a folder's identity cannot be read, if that is for damage. Check then goes by its labels.
+func IdentityDamage(dir string) error {
+	if _, err := os.ReadFile(filepath.Join(dir, Identity)); directio.Unreadable(err) {
+		return err
+	}
+	return nil
+}
+
+// LogAwaited reports that an earlier release's store was found without a log, which may yet be mounted.
+func (f *Folder) LogAwaited() bool { return f.alone == Store }
+
+// SaveFormat has the previous release refuse the folder at its start.
+func (f *Folder) SaveFormat() error {
+	return atomicfile.WriteDurably(filepath.Join(f.Dir, Identity), []byte(f.identity+format6Line), 0o600)
+}
+
+// MakeParts creates whatever is missing of a folder, its store and its log.
+func MakeParts(dir string) error {
+	return cmp.Or(makeFolder(filepath.Join(dir, Store)), makeFolder(filepath.Join(dir, Log)))
+}
