@@ -27,3 +27,5 @@ The fix had [a bug of its own](bug-scale-reads-misses-its-write.md).
 
 - With the other leaders as replicas, `redis-benchmark --cluster` refused to start. A second claim by the primary crashed `valkey-benchmark`.
 - go-redis 8 could be told from a tool by its lower-case `cluster slots`. But 8.11.5 rejects any map in the format of Redis 7, so it never sends a command, and has no order to lose.
+
+**The end.** Maps now name [a port of their own](cluster-port.md), which answers `CROSSSLOT` whatever a client calls itself, and tools ask `HS.LAYOUT`. Without that port every client is shown one node. The tests above gave way to `TestOnlyTheClusterPortRefusesSeveralSlots`, `TestEveryClientIsShownTheClusterPorts`, `TestWithoutClusterPortsAMapNamesOnlyThePortThatIsAsked` and `TestASplitRequestIsRefusedOnTheClusterPort`.

@@ -11,3 +11,5 @@
 **Left.** A guard on a key that the transaction does not otherwise name. A program with no prefix that guards `order:{u}` and sets `app:gift:{u}` sends the same bytes, and that is what guards are for. Refusing all of ioredis's guards in `MULTI` would break every such program, and move it to `HS.DO`, where no key gets the prefix.
 
 **Tests.** `TestAGuardThatIoredisLeftWithoutItsPrefixIsRefused`, and with the library `TestAGuardTestsTheKeyThatIoredisPrefixes`, whose second half is expected to fail.
+
+**A way around.** `FCALL hs.require 1 key ...` is the same guard, and ioredis does prefix its key. The same test shows it.

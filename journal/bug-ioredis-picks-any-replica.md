@@ -15,3 +15,5 @@
 **Left.** These releases send a request again 100 ms after its connection closed, and newer ones at once, on Valkey too. A first command that reaches the replica just as that answers for the map is not seen in time.
 
 **Tests.** `TestAnIoredisThatWouldPickAnyReplicaIsShownOne`, `TestIoredisIsNotTurnedFromAReplicaThatItUses`, `TestAnIoredisWithoutANameIsKnownByItsOpening`, `TestAnyWriterGetsTimeToReadItsLastReply`, `clients/ioredis_idle_at_a_restart.py` and `clients/stop_repeats_iovalkey_writes.py`.
+
+That map has since given way to [the cluster port](cluster-port.md), and its tests to `TestIoredisHasOneMasterAndRoutesByTheLeaders`.

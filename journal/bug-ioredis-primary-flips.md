@@ -21,3 +21,5 @@
 **Tried: a map that lists nodes and claims no slot,** from mock nodes to ioredis 5.11. A client keeps its routes if its primary is among those listed. But a new client that gets it hangs in its first pipeline. And a client that has fallen back keeps its route to the node that it lost, and returns there as soon as any map lists that. After a crash the very next one may. That would turn clients on their defaults, to spare those with the timer, which would still be turned when their first node leads again. So it was not adopted.
 
 **Tests.** `TestIoredisIsNotTurnedToAReplicaThatItDoesNotUse`, `TestAnOldFallbackTurnsNoOtherIoredis` and `clients/ioredis_primary_flips.py`. `TestIoredisIsNotTurnedFromAReplicaThatItUses` now uses a key, and showed that the first attempt missed plain reads.
+
+**The end.** No map depends on other connections any more, and [one changes only after open transactions have had time to end](cluster-port.md). The Go tests above gave way to `TestAnOpenTransactionOutlastsATurnAndANewOneWaitsForIt`, `TestATransactionBeginsOnlyAtThePrimary` and `TestSlotMapsFollowALeadAfterADelay`. In `clients/ioredis_timer_turns_back.py`, three clients of six had run a transaction unguarded. Now none of nine did, in 16,000 transactions.

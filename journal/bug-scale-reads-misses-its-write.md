@@ -15,3 +15,5 @@ Showing them as primaries would send `HS.DO` to any of them. Leaving them out wo
 **Left.** When a connection closes, ioredis sends its requests again, and then a read goes to any replica. That is what the option asks for, on Valkey too.
 
 **Test.** `TestNoSlotOfIoredisHasAReplica`.
+
+That map has since given way to [the cluster port](cluster-port.md), and its tests to `TestIoredisHasOneMasterAndRoutesByTheLeaders`.

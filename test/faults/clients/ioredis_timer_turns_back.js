@@ -17,6 +17,7 @@ const Redis = require(lib);
       await app.watch(key);
       const seen = Number(await app.get(key));
       await other.incrby(key, 100);
+      if (process.env.PAUSE_MS) await new Promise((go) => setTimeout(go, +process.env.PAUSE_MS));
       r.checkouts++;
       if (await app.multi().set(key, seen - 1).exec()) r.unguarded++;
     } catch { r.errors++; }

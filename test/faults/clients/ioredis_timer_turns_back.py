@@ -1,5 +1,6 @@
 """ioredis with slotsRefreshInterval asks for the slot map amid its transactions, while the node that it uses is restarted. None may run without its WATCH.
 Each of three clients may be turned twice: from the node, and back when that leads again. With --no-cluster-ports it may be turned only once.
+--slow keeps each transaction open for 3 s, which is longer than a slot map waits for it.
 Needs Node.js, and in NODE_PATH `npm i ioredis5@npm:ioredis@5`."""
 from lib.real import *
 
@@ -9,7 +10,8 @@ with real(regions=("west", "east"), top="cluster_ports = false" if portless else
     time.sleep(8)
     bad = 0
     for _ in range(3):
-        app = subprocess.Popen(["node", os.path.abspath(__file__)[:-3] + ".js", "ioredis5", *[str(c.port(n)) for n in c.regions["west"]]], stdout=subprocess.PIPE, text=True)
+        app = subprocess.Popen(["node", os.path.abspath(__file__)[:-3] + ".js", "ioredis5", *[str(c.port(n)) for n in c.regions["west"]]], stdout=subprocess.PIPE, text=True,
+                               env={**os.environ, "PAUSE_MS": "3000" if "--slow" in sys.argv else ""})
         try:
             victim = c.node_at(int(app.stdout.readline()))
             time.sleep(1)
