@@ -210,7 +210,7 @@ func (s *shardCreation) stored(g *archive.Generation) {
 	}
 }
 
-func (s *shardCreation) gap(cause error) error {
+func (s *shardCreation) gap(_ context.Context, cause error) error {
 	s.mu.Lock()
 	s.span = archive.Span{}
 	s.mu.Unlock()

@@ -59,7 +59,7 @@ type observer interface {
 	copied(bytes int, share float64)
 	stored(g *archive.Generation)
 	// gap and renewing may end the run with an error: as the log can no longer be continued, and before each hold.
-	gap(cause error) error
+	gap(ctx context.Context, cause error) error
 	renewing(ctx context.Context) error
 }
 
@@ -110,7 +110,7 @@ func (f *follower) step(ctx context.Context) (wait time.Duration, err error) {
 	wait = pollInterval
 	if t := f.current; t != nil {
 		if wait, err = f.advance(ctx, t, f.goal()); errors.Is(err, pull.ErrGap) {
-			f.current, err = nil, f.gap(err)
+			f.current, err = nil, f.gap(ctx, err)
 		} else if err == nil && t.read.Date > 0 {
 			f.stored(t.Generation)
 		}

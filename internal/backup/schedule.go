@@ -140,10 +140,14 @@ func (s *standby) note(err error) {
 	}
 }
 
+func (s *standby) isOthers(h stream.Held) bool {
+	return h.Reader == scheduledReader && h.Via != s.self.ID
+}
+
 // other returns the hold of another replica that is following.
 func (s *standby) other(r *stream.Response) (h stream.Held, found bool) {
 	for _, h := range r.Holds {
-		if h.Reader == scheduledReader && h.Via != s.self.ID && h.Age < silenceTime {
+		if s.isOthers(h) && h.Age < silenceTime {
 			return h, true
 		}
 	}
@@ -215,9 +219,11 @@ func (s *standby) stored(g *archive.Generation) {
 	s.complete = g.End.Date
 }
 
-// gap first leaves the shard to the others, whose logs may be longer.
-func (s *standby) gap(cause error) error {
-	if !s.metGap {
+// gap leaves the shard to the others, whose logs may be longer: once, and for as long as one of them can read on.
+func (s *standby) gap(ctx context.Context, cause error) error {
+	r, err := s.source.Describe(ctx)
+	readsOn := func(h stream.Held) bool { return s.isOthers(h) && h.Complete != 0 && h.Age < 2*restTime }
+	if !s.metGap || err != nil || slices.ContainsFunc(r.Holds, readsOn) {
 		s.metGap = true
 		return cause
 	}

@@ -201,6 +201,32 @@ func TestAWrongClockLeavesAPrefixOfEachPartition(t *testing.T) {
 	s.expect(moment, want)
 }
 
+func TestAnErasedUserIsInNoMoment(t *testing.T) {
+	for _, gap := range []bool{false, true} {
+		s := newShard(t, nil)
+		s.write(0, "", "SET", "address:{eve}", "secret")
+		s.write(0, "", "SET", "address:{bob}", "public")
+		g := s.copy()
+		s.write(0, "order-1", "GETSET", "address:{eve}", "secret too")
+		s.flush(g)
+		before := s.date
+		if s.write(0, "", "HS.ERASE", "{eve}"); gap {
+			g = s.copy()
+		}
+		s.write(0, "", "SET", "address:{eve}", "given again")
+		s.flush(g)
+		if got := fmt.Sprint(must(s.read(before))); strings.Contains(got, "secret") || !strings.Contains(got, "public") || !strings.Contains(got, "order-1") {
+			t.Errorf("before the erasure, the archive has %q", got)
+		}
+		s.expect(Latest, s.content())
+
+		s.check(os.RemoveAll(filepath.Join(s.dir, g.folder, erasedFolder)))
+		if err := s.archive.EndOf(g).Each(t.Context(), 0, func(*Partition) error { return nil }); !errors.Is(err, ErrDamaged) {
+			t.Errorf("without its list of erasures, a generation gives %v", err)
+		}
+	}
+}
+
 // counting counts the bytes of copies that are read.
 type counting struct {
 	bucket.Bucket

@@ -2,6 +2,7 @@ package archive
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -65,6 +66,22 @@ func (a *Archive) covering(ctx context.Context, shard topology.Shard, date strea
 		}
 		notAfter = g.From - 1
 	}
+}
+
+// furthest returns the generation of a shard that ends last, or nil. That is the newest, unless a
+// second writer has gone on with the one before.
+func (a *Archive) furthest(ctx context.Context, shard topology.Shard) (*Generation, error) {
+	newest, err := a.Newest(ctx, shard, Forever)
+	if newest == nil {
+		return nil, err
+	}
+	before, err := a.Newest(ctx, shard, newest.From-1)
+	if before != nil && before.End.Date > newest.End.Date {
+		return before, nil
+	} else if errors.Is(err, ErrDamaged) { // the newest does without it
+		err = nil
+	}
+	return newest, err
 }
 
 // Prune deletes those of a shard's generations that no date from the cutoff on needs, but never

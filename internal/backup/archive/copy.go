@@ -20,6 +20,7 @@ type CopyWriter struct {
 	filling, spare *sorter
 	writing        future[run]
 	index          index
+	tombstones     tombstones
 
 	// owners has the partition of each large value in a slot. A snapshot gives a slot's keys before their members.
 	slot    topology.Slot
@@ -37,6 +38,7 @@ func (w *CopyWriter) Add(ctx context.Context, chunk []byte) error {
 	if !store.WellFormed(chunk) {
 		return errMalformed
 	}
+	w.tombstones.gather(chunk)
 	for put := range store.Writes(chunk) {
 		if name, found := w.ownerOf(put); found && (w.wanted == nil || w.wanted(name)) {
 			w.effects = store.AppendPut(w.effects[:0], put)
@@ -98,7 +100,7 @@ func (w *CopyWriter) Wait() error {
 // Close stores the rest, and returns the size of it all. The generation is then ready for Finish.
 func (w *CopyWriter) Close(ctx context.Context) (bytes int64, err error) {
 	g := w.generation
-	if err := errors.Join(w.flush(ctx), w.Wait()); err != nil {
+	if err := errors.Join(w.flush(ctx), w.Wait(), w.tombstones.save(ctx, g, copyName)); err != nil {
 		return 0, err
 	}
 	bytes, err = g.archive.save(ctx, g.folder+indexName, &w.index)

@@ -51,12 +51,16 @@ func (g *Generation) segments(ctx context.Context, after string) (names []segmen
 func (g *Generation) Append(ctx context.Context, entries []stream.Entry, end End) (bytes int64, err error) {
 	if end.Date = max(end.Date, g.End.Date); len(entries) > 0 {
 		name := segmentName{from: g.End.Cursor.Count(), to: end.Cursor.Count(), date: end.Date}.String()
+		var erased tombstones
 		for i := range entries {
 			if !store.WellFormed(entries[i].Effects) {
 				return 0, errMalformed
 			}
+			erased.gather(entries[i].Effects)
 		}
-		bytes, err = g.archive.save(ctx, g.folder+logFolder+name, &segment{entries, end})
+		if err = erased.save(ctx, g, name); err == nil {
+			bytes, err = g.archive.save(ctx, g.folder+logFolder+name, &segment{entries, end})
+		}
 	}
 	// A head spares a reader the listing of the log, and is all that an idle shard writes.
 	const headInterval = stream.Date(time.Minute)

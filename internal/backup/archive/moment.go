@@ -38,9 +38,9 @@ type Moment struct {
 	Advanced func(bytes int64)
 
 	// names are the chosen partitions, or nil for all.
-	names       [][]byte
-	ends        bool
-	generations map[topology.Shard]*Generation
+	names        [][]byte
+	ends, audits bool
+	generations  map[topology.Shard]*Generation
 }
 
 // At returns the moment of a date, for some partitions or else for all. It looks only at their shards.
@@ -58,7 +58,7 @@ func (a *Archive) At(ctx context.Context, date stream.Date, names [][]byte) (*Mo
 		if date >= 0 {
 			found[i], err = a.covering(ctx, shards[i], date)
 		} else {
-			found[i], err = a.Newest(ctx, shards[i], Forever)
+			found[i], err = a.furthest(ctx, shards[i])
 		}
 		return err
 	})
@@ -108,9 +108,10 @@ func (s Span) String() string {
 // ShardsRead lists the shards that have the chosen partitions, in order.
 func (m *Moment) ShardsRead() []topology.Shard { return slices.Sorted(maps.Keys(m.generations)) }
 
-// EndOf returns the moment at which a generation ends, for its shard alone.
+// EndOf returns the moment at which a generation ends, for its shard alone. Reading
+// that also checks the lists of erasures, which only earlier moments need.
 func (a *Archive) EndOf(g *Generation) *Moment {
-	return &Moment{Archive: a, Date: g.End.Date, ends: true, generations: map[topology.Shard]*Generation{g.Shard: g}}
+	return &Moment{Archive: a, Date: g.End.Date, ends: true, audits: true, generations: map[topology.Shard]*Generation{g.Shard: g}}
 }
 
 func (m *Moment) cut() stream.Date {

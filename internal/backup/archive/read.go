@@ -85,6 +85,9 @@ func (m *Moment) Each(ctx context.Context, shard topology.Shard, visit func(*Par
 	if err := r.sortLog(ctx); err != nil {
 		return err
 	}
+	if r.erased, err = m.erasures(ctx, shard, r.generation); err != nil {
+		return err
+	}
 	if err := r.merge.each(ctx, r.take); err != nil {
 		return err
 	}
@@ -96,6 +99,7 @@ type reading struct {
 	*Moment
 	generation *Generation
 	ranks      []rank // of the chosen partitions
+	erased     map[string]erasure
 	merge      merge
 	visit      func(*Partition) error
 
@@ -184,6 +188,12 @@ func (r *reading) finish() (err error) {
 		if p.Effects, err = r.settle(p); err != nil {
 			return fmt.Errorf("%w: the log of partition %.64q does not fit its copy in %s: %w", ErrDamaged, p.Name, r.generation, err)
 		}
+	}
+	if r.audits && !r.notesErasure(p) {
+		return fmt.Errorf("%w: %s%s lacks an erasure", ErrDamaged, r.generation, erasedFolder)
+	}
+	if e, erased := r.erased[string(p.Name)]; erased {
+		p.Effects, p.Erased = e.without(p.Effects)
 	}
 	if len(p.Effects) == 0 {
 		return nil

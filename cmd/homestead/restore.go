@@ -1,0 +1,93 @@
+package main
+
+import (
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"github.com/homestead-db/homestead/internal/backup"
+	"github.com/homestead-db/homestead/internal/backup/archive"
+	"github.com/homestead-db/homestead/internal/backup/restore"
+	"github.com/homestead-db/homestead/internal/base/partition"
+)
+
+func newRestoreCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "restore --from URL --addr NODE",
+		Short: "Fill a new cluster from a backup, or restore chosen users into a running one",
+		Long: `Fill a new cluster from a backup, or restore chosen users into a running one.
+
+Without --partition or --match, the cluster at --addr must be founded and empty.
+It may have any regions, nodes and shards. Keep clients away until the restore
+has ended. If it is interrupted, the same command goes on.
+
+With either, the chosen keys are written into the cluster as new writes, each
+user's at once. A user who has any of them now is left alone, unless --replace
+is given. That makes the user's chosen keys exactly what they were.
+
+It reads the backup once before it writes, so a damaged one changes nothing.
+A user who has been erased since the moment is never restored.`,
+		Args: cobra.NoArgs,
+	}
+	var place backupPlace
+	var target adminTarget
+	var o restore.Options
+	var at, pattern, shards string
+	var partitions []string
+	place.addFlags(cmd, "from")
+	target.addFlags(cmd)
+	flags := cmd.Flags()
+	flags.StringVar(&at, "at", "latest", "the `moment`: a time such as 2027-01-08T14:30:00Z, latest, or end for each shard's own last")
+	flags.StringArrayVar(&partitions, "partition", nil, "restore the user with this hash `tag`; it may be repeated")
+	flags.StringVar(&pattern, "match", "", "restore the keys that match this `glob`")
+	flags.BoolVar(&o.Replace, "replace", false, "overwrite and delete the chosen keys that a user has now")
+	flags.BoolVar(&o.OtherCluster, "other-cluster", false, "allow chosen users to come from another cluster's backup")
+	flags.BoolVar(&o.SkipVerify, "skip-verify", false, "do not read the backup first; damage then stops the restore partway")
+	flags.IntVar(&o.Parallel, "parallel", backup.DefaultParallel, "the `number` of the backup's shards to restore at once")
+	flags.StringVar(&shards, "shards", "", "restore only this `range` of the backup's shards, so that machines can share a whole restore")
+	flags.StringVar(&o.Scratch, "scratch", "", "the `folder` for sorting long logs (default $TMPDIR)")
+	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {
+		if o.At, err = parseMoment(at); err != nil {
+			return err
+		}
+		if o.Log = cmd.ErrOrStderr(); flags.Changed("match") {
+			o.Pattern = append([]byte{}, pattern...)
+		}
+		for _, tag := range partitions { // a key, or a tag in its braces, stands for its partition
+			o.Partitions = append(o.Partitions, partition.Of([]byte(tag)))
+		}
+		a, err := place.open(cmd.Context())
+		if err != nil {
+			return err
+		}
+		if shards != "" {
+			if o.Shards, err = parseShards(shards, a.AllShards()); err != nil {
+				return err
+			}
+		}
+		options, err := target.checkedOptions(cmd)
+		if err != nil {
+			return err
+		}
+		result, err := restore.Run(cmd.Context(), a, options, o)
+		if err != nil {
+			return err
+		}
+		return reportRestore(cmd, result)
+	}
+	return cmd
+}
+
+func reportRestore(cmd *cobra.Command, r restore.Result) error {
+	text := fmt.Sprintf("Restored %d keys of %d partitions, as of %s.", r.Keys, r.Users, archive.FormatDate(r.At))
+	if r.Erased > 0 {
+		text += fmt.Sprintf(" Left out %d that have been erased since.", r.Erased)
+	}
+	if r.Unfinished > 0 {
+		text += fmt.Sprintf(" The restore is not finished: %d other shards of the backup remain.", r.Unfinished)
+	}
+	if _, err := fmt.Fprintln(cmd.OutOrStdout(), text); err != nil || r.Exist == 0 {
+		return err
+	}
+	return fmt.Errorf("left %d partitions alone, such as %.64q, as they have some of the chosen keys: add --replace, or narrow the choice with --match", r.Exist, r.Example)
+}

@@ -1,0 +1,175 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"maps"
+	"strings"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/homestead-db/homestead/internal/backup/archive"
+	"github.com/homestead-db/homestead/internal/base/topology"
+	"github.com/homestead-db/homestead/internal/core/lane"
+	"github.com/homestead-db/homestead/internal/core/stream"
+	"github.com/homestead-db/homestead/internal/storage/bucket"
+)
+
+// A mockShard has an empty entry for each second, of which each node keeps some.
+type mockShard struct {
+	mu    sync.Mutex
+	began time.Time
+	hold  stream.Held
+	at    time.Time
+	// These are by node.
+	kept      map[topology.NodeID]time.Duration
+	dead      map[topology.NodeID]bool
+	snapshots map[topology.NodeID]int
+	readAt    map[topology.NodeID]time.Time
+	outage    bool
+}
+
+const mockLeader = 1
+
+type mockHost struct {
+	*mockShard
+	id topology.NodeID
+}
+
+func (mockHost) Origin() archive.Origin {
+	return archive.Origin{Cluster: "c", Founding: "f", Regions: []string{"a", "b"}, Shards: 1}
+}
+
+func (mockHost) Shards() []topology.Shard { return []topology.Shard{0} }
+
+func (mockHost) Holders(_ topology.Shard, r topology.Region) []topology.NodeID {
+	return [][]topology.NodeID{{1, 2, 3}, {4, 5, 6}}[r]
+}
+
+func (h mockHost) Ask(_ context.Context, r *stream.Request) (*stream.Response, error) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.dead[h.id] {
+		return nil, errors.New("dead")
+	}
+	response, last := &stream.Response{Leads: h.id == mockLeader, Date: stream.DateOf(time.Now())}, lane.Position(time.Since(h.began)/time.Second)
+	switch response.Cursor[0].Position = last; r.Op {
+	case stream.Open:
+		h.snapshots[h.id]++
+	case stream.Keep:
+		h.hold, h.at = stream.Held{Hold: r.Hold, Via: h.id}, time.Now()
+	case stream.Describe:
+		h.hold.Age = time.Since(h.at)
+		response.Holds = []stream.Held{h.hold}
+	case stream.Read:
+		if time.Duration(last-r.Cursor[0].Position)*time.Second > h.kept[h.id] {
+			return &stream.Response{Failure: stream.Gap, Cause: "trimmed"}, nil
+		}
+		for p := r.Cursor[0].Position + 1; p <= last; p++ {
+			response.Entries = append(response.Entries, stream.Entry{Point: lane.Point{Position: p}})
+		}
+		h.readAt[h.id] = time.Now()
+	}
+	return response, nil
+}
+
+func (s *mockShard) change(f func()) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	f()
+}
+
+type flakyBucket struct {
+	bucket.Bucket
+	*mockShard
+}
+
+func (b flakyBucket) Put(ctx context.Context, name string, data []byte) (err error) {
+	if b.change(func() {
+		if b.outage {
+			err = errors.New("the bucket is away")
+		}
+	}); err != nil {
+		return err
+	}
+	return b.Bucket.Put(ctx, name, data)
+}
+
+func TestAgentsKeepOneFollowerThroughFailures(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := &mockShard{
+			began: time.Now(), kept: map[topology.NodeID]time.Duration{}, dead: map[topology.NodeID]bool{},
+			snapshots: map[topology.NodeID]int{}, readAt: map[topology.NodeID]time.Time{},
+		}
+		folder := bucket.Folder(t.TempDir())
+		schedule := Schedule{To: flakyBucket{folder, s}, Every: 200 * time.Second, Keep: 30 * time.Second, BytesPerSecond: 1 << 20}
+		var agents []*Agent
+		for id := topology.NodeID(1); id <= 6; id++ {
+			s.kept[id] = 10 * time.Second
+			agents = append(agents, NewAgent(schedule, topology.Node{ID: id, Region: topology.Region(id / 4)}, mockHost{s, id}, slog.New(slog.DiscardHandler)))
+		}
+		var running sync.WaitGroup
+		ctx, stop := context.WithCancel(t.Context())
+		defer running.Wait()
+		defer stop()
+		for _, a := range agents {
+			running.Go(func() { a.Run(ctx) })
+		}
+		expect := func(when string, after time.Duration, spans, copies int) []archive.Span {
+			t.Helper()
+			time.Sleep(after)
+			synctest.Wait()
+			a, err := archive.Open(ctx, folder, nil)
+			if err != nil {
+				t.Fatal(err)
+			}
+			catalog, err := a.Catalog(ctx)
+			got, taken, followers := catalog.Spans(), 0, 0
+			s.change(func() {
+				for n := range maps.Values(s.snapshots) {
+					taken += n
+				}
+				for at := range maps.Values(s.readAt) {
+					if time.Since(at) < time.Second {
+						followers++
+					}
+				}
+				if s.snapshots[mockLeader] > 0 {
+					t.Errorf("%s, the leader has made a copy", when)
+				}
+			})
+			if err != nil || len(got) != spans || taken != copies || followers != 1 || time.Since(got[spans-1].To.Time()) > 3*time.Second {
+				t.Fatalf("%s, at %v, there are %d followers, %d copies and the spans %v (%v)", when, time.Now(), followers, taken, got, err)
+			}
+			return got
+		}
+		expect("at the start", 10*time.Second, 1, 1)
+
+		s.change(func() { s.dead[2], s.dead[3] = true, true })
+		expect("after the death of a region", 7*time.Second, 1, 1)
+
+		s.change(func() { s.outage, s.kept[6] = true, time.Hour })
+		time.Sleep(30 * time.Second)
+		if trouble := agents[5].Trouble(); !strings.Contains(trouble, "the bucket is away") {
+			t.Errorf("in an outage, a node's trouble is %q", trouble)
+		}
+		s.change(func() { s.outage = false })
+		expect("after an outage that one node's log covers", 30*time.Second, 1, 1)
+
+		s.change(func() { s.outage, s.kept[6] = true, 10*time.Second })
+		time.Sleep(30 * time.Second)
+		s.change(func() { s.outage = false })
+		gap := expect("after a longer one", 30*time.Second, 2, 2)[1].From
+		for _, a := range agents[3:] {
+			if trouble := a.Trouble(); trouble != "" {
+				t.Errorf("a node still has the trouble %q", trouble)
+			}
+		}
+		if kept := expect("once two more copies were due", 440*time.Second, 1, 4); kept[0].From <= gap {
+			t.Errorf("nothing was pruned: the backup begins at %v", kept[0])
+		}
+	})
+}

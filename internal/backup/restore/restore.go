@@ -1,0 +1,174 @@
+// Package restore writes a moment of a backup into a running cluster: all of it into a new
+// cluster, or chosen users into one that is in use.
+//
+// Both are ordinary writes, by HS.LOAD. So the cluster may have any shape, keeps its
+// promises meanwhile, and takes nothing of the old one's identity.
+package restore
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"sync"
+
+	"github.com/redis/go-redis/v9"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/homestead-db/homestead/internal/backup/archive"
+	"github.com/homestead-db/homestead/internal/backup/pull"
+	"github.com/homestead-db/homestead/internal/base/progress"
+	"github.com/homestead-db/homestead/internal/base/topology"
+	"github.com/homestead-db/homestead/internal/core/stream"
+	"github.com/homestead-db/homestead/internal/transfer/load"
+)
+
+// Options describe a restore.
+type Options struct {
+	At stream.Date // as for archive.At
+	// Partitions and Pattern choose users, and their keys. With neither, the restore is whole.
+	Partitions [][]byte
+	Pattern    []byte
+	// Replace deletes the chosen keys that a user has. Without it, such a user is left alone.
+	Replace bool
+	// OtherCluster allows chosen users to come from a backup of another cluster.
+	OtherCluster bool
+	// Shards are the backup's that this run of a whole restore is to do. The default is all.
+	Shards []topology.Shard
+	// SkipVerify spares the reading of the backup before the first write.
+	SkipVerify bool
+	Parallel   int
+	Scratch    string
+	Log        io.Writer
+}
+
+// A Result says what a restore has done.
+type Result struct {
+	At          stream.Date
+	Users, Keys int64
+	// Erased users were left out, and so were those who Exist, of whom Example is one.
+	Erased, Exist int64
+	Example       []byte
+	// Unfinished counts the shards that other runs of a whole restore have yet to do.
+	Unfinished int
+}
+
+// A job is one run of a restore.
+type job struct {
+	Options
+	moment *archive.Moment
+	near   *load.Server
+	homes  map[string]*load.Server // by region
+	// nowMillis is the cluster's date as the job began.
+	nowMillis int64
+
+	mu     sync.Mutex
+	result Result
+}
+
+// Run restores from an archive into the cluster that some options dial.
+func Run(ctx context.Context, a *archive.Archive, target redis.Options, o Options) (Result, error) {
+	cluster, err := pull.Dial(ctx, target, 1)
+	if err != nil {
+		return Result{}, fmt.Errorf("%s: %w", target.Addr, err)
+	}
+	defer cluster.Close()
+	j := &job{Options: o, homes: map[string]*load.Server{}, nowMillis: cluster.Began.Time().UnixMilli()}
+	if j.near, err = load.Dial(ctx, target); err != nil {
+		return Result{}, err
+	}
+	defer j.close()
+	whole := len(o.Partitions) == 0 && o.Pattern == nil
+	switch {
+	case whole && o.Replace:
+		err = errors.New("--replace needs --partition or --match: a whole restore only fills a new cluster")
+	case whole:
+		j.dialHomes(ctx, cluster, target)
+		err = j.restoreWhole(ctx, a)
+	case len(o.Shards) > 0:
+		err = errors.New("--shards is only for a whole restore")
+	case !a.Same(&cluster.Origin) && !o.OtherCluster:
+		err = fmt.Errorf("the backup is of another cluster (%.64q, founding %.64q); if you mean that, add --other-cluster", a.Cluster, a.Founding)
+	default:
+		j.dialHomes(ctx, cluster, target)
+		err = j.restoreChosen(ctx, a)
+	}
+	return j.result, err
+}
+
+// dialHomes connects to each region, since a user's first write makes its region the user's home.
+func (j *job) dialHomes(ctx context.Context, cluster *pull.Cluster, options redis.Options) {
+	var dialling sync.WaitGroup
+	defer dialling.Wait()
+	for _, region := range cluster.Regions {
+		dialling.Go(func() {
+			options := options
+			if options.Addr = cluster.Reach(ctx, region); options.Addr == "" {
+				return
+			}
+			if server, err := load.Dial(ctx, options); err == nil {
+				j.mu.Lock()
+				defer j.mu.Unlock()
+				j.homes[region] = server
+			}
+		})
+	}
+}
+
+func (j *job) close() {
+	_ = j.near.Close()
+	for _, server := range j.homes {
+		_ = server.Close()
+	}
+}
+
+func (j *job) count(change func(*Result)) {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	change(&j.result)
+}
+
+func (j *job) open(ctx context.Context, a *archive.Archive) (err error) {
+	if j.moment, err = a.At(ctx, j.At, j.Partitions); err == nil {
+		j.moment.Scratch, j.result.At = j.Scratch, j.moment.Date
+	}
+	return err
+}
+
+// pass does some work for each shard, a few at once, and shows how much of the backup has been read.
+func (j *job) pass(ctx context.Context, label string, shards []topology.Shard, work func(context.Context, topology.Shard) error) error {
+	var total int64
+	if len(j.Partitions) == 0 {
+		var err error
+		if total, err = j.moment.Bytes(ctx, shards); err != nil {
+			return err
+		}
+	}
+	meter := progress.New(j.Log, label, progress.Bytes, total)
+	defer meter.Stop()
+	j.moment.Advanced = meter.Add
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(max(j.Parallel, 1))
+	for _, shard := range shards {
+		group.Go(func() error { return work(ctx, shard) })
+	}
+	err := group.Wait()
+	if err == nil {
+		meter.Done()
+	}
+	return err
+}
+
+// verify reads what is to be restored, so that a damaged backup changes nothing.
+func (j *job) verify(ctx context.Context, shards []topology.Shard, visit func(*archive.Partition)) error {
+	err := j.pass(ctx, "verifying", shards, func(ctx context.Context, shard topology.Shard) error {
+		return j.moment.Each(ctx, shard, func(p *archive.Partition) error {
+			visit(p)
+			return nil
+		})
+	})
+	if err != nil {
+		return fmt.Errorf("%w; nothing was restored", err)
+	}
+	return nil
+}

@@ -1,0 +1,107 @@
+package restore
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+
+	"github.com/redis/go-redis/v9"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/homestead-db/homestead/internal/backup/archive"
+	"github.com/homestead-db/homestead/internal/redis/command"
+	"github.com/homestead-db/homestead/internal/storage/store"
+	"github.com/homestead-db/homestead/internal/transfer/load"
+)
+
+// A piece of a whole restore is small enough to be run and shipped like any other write.
+const pieceBytes, pieceWrites = 96 << 10, 1000
+
+// A user is what is to be written of a partition.
+type user struct {
+	name     []byte
+	writes   []store.Write
+	keys     int
+	erasedAt int64
+}
+
+func (j *job) userOf(p *archive.Partition) *user {
+	u := &user{name: p.Name}
+	u.writes, u.keys, u.erasedAt = command.Loadable(p.Effects, j.Pattern, j.nowMillis)
+	return u
+}
+
+func (u *user) step(nonce uint64, step string, data []byte) load.Command {
+	return load.Command{"HS.LOAD", u.name, nonce, u.erasedAt, step, data}
+}
+
+// pieces returns the user's writes as effects of about some size.
+func (u *user) pieces(mostBytes, mostWrites int) (all [][]byte) {
+	var piece []byte
+	count := 0
+	for _, w := range u.writes {
+		if count == mostWrites || count > 0 && len(piece)+len(w.Key)+len(w.Value) > mostBytes {
+			all, piece, count = append(all, piece), nil, 0
+		}
+		piece, count = store.AppendPut(piece, w), count+1
+	}
+	if count > 0 {
+		all = append(all, piece)
+	}
+	return all
+}
+
+// A sender takes one shard's writes to their regions. Any may run more than once.
+type sender struct {
+	*job
+	ctx     context.Context
+	loaders map[*load.Server]*load.Loader
+}
+
+func (j *job) newSender(ctx context.Context) *sender {
+	return &sender{j, ctx, map[*load.Server]*load.Loader{}}
+}
+
+// serverFor returns a user's former home, or else the region that the operator named.
+func (j *job) serverFor(region string) *load.Server { return cmp.Or(j.homes[region], j.near) }
+
+// send keeps the order of the writes that have one queue's name.
+func (s *sender) send(to *load.Server, queue []byte, write load.Command, judge load.Judge) error {
+	if s.loaders[to] == nil {
+		s.loaders[to] = to.NewLoader(s.ctx)
+	}
+	return s.loaders[to].Do(queue, write, func(reply *redis.Cmd) error {
+		if err := judge(reply); err != nil {
+			return fmt.Errorf("restoring %.64q: %w", write[1], err)
+		}
+		return nil
+	})
+}
+
+// flush returns once all has been answered.
+func (s *sender) flush() error {
+	var regions errgroup.Group
+	for _, l := range s.loaders {
+		regions.Go(l.Flush)
+	}
+	return regions.Wait()
+}
+
+// firstResult returns the reply of an HS.DO's first command, or nil.
+func firstResult(reply *redis.Cmd, commands int) any {
+	if results, err := load.Results(reply, commands); err == nil {
+		return results[0]
+	}
+	return nil
+}
+
+// do runs one command until it has an answer.
+func do(ctx context.Context, server *load.Server, words ...any) *redis.Cmd {
+	replies, err := server.Run(ctx, []load.Command{words})
+	if err != nil {
+		failed := redis.NewCmd(ctx)
+		failed.SetErr(err)
+		return failed
+	}
+	return replies[0]
+}

@@ -1,0 +1,188 @@
+package restore
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/redis/go-redis/v9"
+
+	"github.com/homestead-db/homestead/internal/backup/archive"
+	"github.com/homestead-db/homestead/internal/base/topology"
+	"github.com/homestead-db/homestead/internal/core/stream"
+	"github.com/homestead-db/homestead/internal/redis/command"
+	"github.com/homestead-db/homestead/internal/transfer/load"
+)
+
+// A whole restore notes its progress in the cluster that it fills, so any machine can go on
+// with it, and several can share it. The note is a hash, which is deleted at the end.
+const (
+	// NoteKey is its key.
+	NoteKey = "homestead:restore"
+	// planField has the plan. Each shard has a field with the number of its partitions that are done.
+	planField = "plan"
+	shardDone = "done"
+)
+
+// noteInterval is the most work that a crash wastes.
+const noteInterval = 15 * time.Second
+
+// A plan is what all runs of one restore agree on.
+type plan struct {
+	cluster, founding string
+	at                stream.Date
+	nonce             uint64
+}
+
+const planLayout = "%q %q %d %d"
+
+func (p plan) String() string {
+	return fmt.Sprintf(planLayout, p.cluster, p.founding, int64(p.at), p.nonce)
+}
+
+func (j *job) readNote(ctx context.Context) (map[string]string, error) {
+	reply := do(ctx, j.near, load.Atomically([]byte(NoteKey), []any{"READ", "strong"}, load.Command{"HGETALL", NoteKey})...)
+	if err := reply.Err(); redis.HasErrorPrefix(err, "WRONGTYPE") {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	note := map[string]string{}
+	fields, _ := firstResult(reply, 1).([]any)
+	for pair := range slices.Chunk(fields, 2) {
+		note[fmt.Sprint(pair[0])] = fmt.Sprint(pair[1])
+	}
+	return note, nil
+}
+
+// agree returns the plan of the restore that is under way, if it is this one, or else makes one for an empty cluster.
+func (j *job) agree(ctx context.Context, a *archive.Archive, note map[string]string) (p plan, _ error) {
+	if note[planField] == "" {
+		if keys, err := j.near.Count(ctx); err != nil {
+			return p, err
+		} else if keys > 0 {
+			return p, fmt.Errorf("the cluster has %d keys, and a whole restore only fills an empty one; to restore chosen users, give --partition or --match", keys)
+		} else if err := j.open(ctx, a); err != nil {
+			return p, err
+		}
+		if p = (plan{a.Cluster, a.Founding, j.moment.Date, rand.Uint64()}); j.At == archive.Ends {
+			p.at = j.At
+		}
+		return p, nil
+	}
+	_, err := fmt.Sscanf(note[planField], planLayout, &p.cluster, &p.founding, &p.at, &p.nonce)
+	if err != nil || p.cluster != a.Cluster || p.founding != a.Founding || j.At != archive.Latest && j.At != p.at {
+		return p, errors.New("the cluster is being filled from another backup or moment; finish that restore, or begin with a new cluster")
+	}
+	j.At = p.at
+	return p, j.open(ctx, a)
+}
+
+func (j *job) restoreWhole(ctx context.Context, a *archive.Archive) error {
+	note, err := j.readNote(ctx)
+	if err != nil {
+		return err
+	}
+	p, err := j.agree(ctx, a, note)
+	if err != nil {
+		return err
+	}
+	if len(j.Shards) == 0 {
+		j.Shards = a.AllShards()
+	}
+	if shards := undone(j.Shards, note); !j.SkipVerify {
+		if err := j.verify(ctx, shards, func(*archive.Partition) {}); err != nil {
+			return err
+		}
+	}
+	if err := do(ctx, j.near, "HSETNX", NoteKey, planField, p.String()).Err(); err != nil {
+		return err
+	} else if note, err = j.readNote(ctx); err != nil {
+		return err
+	} else if p, err = j.agree(ctx, a, note); err != nil { // another machine may have been first
+		return err
+	}
+	err = j.pass(ctx, "restoring", undone(j.Shards, note), func(ctx context.Context, shard topology.Shard) error {
+		return j.fill(ctx, shard, p.nonce, note[fieldOf(shard)])
+	})
+	if err == nil {
+		note, err = j.readNote(ctx)
+	}
+	if err != nil {
+		return fmt.Errorf("%w; the same command goes on from here", err)
+	} else if note[planField] == "" { // another machine has found it finished
+		return nil
+	} else if j.result.Unfinished = len(undone(a.AllShards(), note)); j.result.Unfinished > 0 {
+		return nil
+	}
+	return do(ctx, j.near, "DEL", NoteKey).Err()
+}
+
+func fieldOf(shard topology.Shard) string { return strconv.Itoa(int(shard)) }
+
+func undone(shards []topology.Shard, note map[string]string) []topology.Shard {
+	return slices.DeleteFunc(slices.Clone(shards), func(s topology.Shard) bool { return note[fieldOf(s)] == shardDone })
+}
+
+// fill restores one of the backup's shards, from where a note says that an earlier run got to.
+func (j *job) fill(ctx context.Context, shard topology.Shard, nonce uint64, noted string) error {
+	// A count holds only for the very same partitions.
+	reading, skipped, visited := j.moment.Reading(shard), 0, 0
+	if _, err := fmt.Sscanf(noted, "%d "+reading, &skipped); err != nil {
+		skipped = 0
+	}
+	s, notedAt := j.newSender(ctx), time.Now()
+	err := j.moment.Each(ctx, shard, func(p *archive.Partition) error {
+		if visited++; visited <= skipped || bytes.Equal(p.Name, []byte(NoteKey)) {
+			return nil
+		}
+		if err := s.put(p, nonce); err != nil || time.Since(notedAt) < noteInterval {
+			return err
+		} else if err := s.flush(); err != nil {
+			return err
+		}
+		notedAt = time.Now()
+		return do(ctx, j.near, "HSET", NoteKey, fieldOf(shard), fmt.Sprint(visited, " ", reading)).Err()
+	})
+	if err = cmp.Or(err, s.flush()); err != nil {
+		return err
+	}
+	return do(ctx, j.near, "HSET", NoteKey, fieldOf(shard), shardDone).Err()
+}
+
+// put sends a partition in pieces. Nobody reads the cluster yet, so they need no order.
+func (s *sender) put(p *archive.Partition, nonce uint64) error {
+	u := s.userOf(p)
+	region, pinned := s.moment.Home(p)
+	to := s.serverFor(region)
+	for i, piece := range u.pieces(pieceBytes, pieceWrites) {
+		if err := s.send(to, binary.AppendUvarint(slices.Clip(u.name), uint64(i)), u.step(nonce, command.LoadPut, piece), unlessErased); err != nil {
+			return err
+		}
+	}
+	s.count(func(r *Result) {
+		if r.Keys += int64(u.keys); p.Erased {
+			r.Erased++
+		} else if u.keys > 0 {
+			r.Users++
+		}
+	})
+	if pinned && !p.Erased && s.homes[region] != nil {
+		return s.send(to, u.name, load.Command{"HS.MOVE", u.name, region, "PIN"}, (*redis.Cmd).Err)
+	}
+	return nil
+}
+
+func unlessErased(reply *redis.Cmd) error {
+	if redis.HasErrorPrefix(reply.Err(), command.LoadErasedCode) {
+		return nil
+	}
+	return reply.Err()
+}

@@ -1,0 +1,156 @@
+package command
+
+import (
+	"bytes"
+	"encoding/binary"
+	"math"
+	"slices"
+	"strconv"
+
+	"github.com/homestead-db/homestead/internal/base/partition"
+	"github.com/homestead-db/homestead/internal/storage/once"
+	"github.com/homestead-db/homestead/internal/storage/store"
+)
+
+// HS.LOAD key nonce erased-at step data
+//
+// is how a restore writes a partition. It takes the records as another cluster stored them, so it need know
+// no type of value. A value's members get a new id, from the nonce, since an id that has been dropped must never return.
+// It fails if the partition has been erased later than the backup knows.
+
+// The steps of HS.LOAD.
+const (
+	// LoadPut stores some effects, which are puts of the partition.
+	LoadPut = "put"
+	// LoadClear deletes the keys that match a pattern, or many of them, and replies 1 if any are left.
+	LoadClear = "clear"
+	// LoadVacant fails if a key matches a pattern.
+	LoadVacant = "vacant"
+)
+
+// The codes of its errors.
+const (
+	LoadErasedCode = "ERASED"
+	LoadExistsCode = "BUSYKEY"
+)
+
+// LoadedBytes of effects, or LoadedWrites puts, fit in one program beside a LoadClear.
+const (
+	LoadedBytes  = 6 << 20
+	LoadedWrites = 10_000
+)
+
+const (
+	errLoadErased    replyError = LoadErasedCode + " the partition has been erased since the backup"
+	errLoadExists    replyError = LoadExistsCode + " the partition has keys"
+	errLoadMalformed replyError = "ERR HS.LOAD is for \"homestead restore\", and these are not the partition's records"
+)
+
+func load(r *Runner, args [][]byte) error {
+	nonce, badNonce := strconv.ParseUint(string(args[2]), 10, 64)
+	erasedAt, ok := parseInt(args[3])
+	switch step, data := args[4], args[5]; {
+	case badNonce != nil || !ok:
+		return errLoadMalformed
+	case r.erasedAt() > erasedAt:
+		return errLoadErased
+	case is(step, LoadPut):
+		return r.loadPuts(data, nonce)
+	case is(step, LoadClear), is(step, LoadVacant):
+		return r.loadClear(data, is(step, LoadVacant))
+	}
+	return errLoadMalformed
+}
+
+func (r *Runner) loadClear(pattern []byte, onlyCheck bool) error {
+	keys := slices.DeleteFunc(r.partitionKeys(math.MaxInt), func(k storedKey) bool { return !Matches(pattern, k.key) })
+	for _, k := range keys[:min(len(keys), LoadedWrites)] {
+		if o := r.openToRemove(k.key); o.exists && onlyCheck {
+			return errLoadExists
+		} else if o.exists {
+			o.remove()
+		}
+		r.closeObjects()
+	}
+	return r.count(min(len(keys)/(LoadedWrites+1), 1))
+}
+
+func (r *Runner) loadPuts(effects []byte, nonce uint64) error {
+	if !store.WellFormed(effects) {
+		return errLoadMalformed
+	}
+	renew := func(id uint64) uint64 { return max(mix(id^nonce), 1) }
+	slot, outcomes := partition.Slot(r.env.Partition), appendField(nil, r.env.Partition)
+	for w := range store.Writes(effects) {
+		name, _, tombstone := Erasure(w.Slot, w.Space, w.Key, w.Value)
+		switch {
+		case !w.Put || w.Slot != slot:
+			return errLoadMalformed
+		case w.Space == store.Records || w.Space == store.History:
+			if !r.loadRecord(w, renew) {
+				return errLoadMalformed
+			}
+		case tombstone && bytes.Equal(name, r.env.Partition):
+			r.put(w.Space, w.Key, w.Value)
+		case w.Space == store.Members && len(w.Key) > idBytes && binary.BigEndian.Uint64(w.Key) != 0:
+			r.key = append(appendID(r.key[:0], renew(binary.BigEndian.Uint64(w.Key))), w.Key[idBytes:]...)
+			r.put(w.Space, r.key, w.Value)
+		case w.Space == store.Outcomes && bytes.HasPrefix(w.Key, outcomes):
+			if _, ok := once.Parse(w.Value); !ok {
+				return errLoadMalformed
+			} else if _, found := r.load(w.Space, w.Key); !found && !once.Overdue(w.Value, r.earliest()) {
+				r.put(w.Space, w.Key, w.Value)
+			}
+		default:
+			return errLoadMalformed
+		}
+	}
+	return r.ok()
+}
+
+// loadRecord saves a key as any write would, which picks its tier and indexes its deadline.
+func (r *Runner) loadRecord(w store.Write, renew func(id uint64) uint64) (ok bool) {
+	var c record
+	if len(w.Key) < hashBytes || !c.parse(w.Value) || !r.env.holds(w.Key[hashBytes:]) {
+		return false
+	}
+	if c.spread() {
+		c.id, c.salt = renew(c.id), (&object{record: c}).seed()
+	}
+	o := r.openToRemove(w.Key[hashBytes:])
+	if o.id == c.id { // a repeat, whose members stay
+		o.id = 0
+	}
+	o.become(c.kind)
+	o.record = c
+	r.closeObjects()
+	return true
+}
+
+// Matches reports whether a key matches a pattern of SCAN.
+func Matches(pattern, key []byte) bool { return matches(pattern, key, new(math.MaxInt)) }
+
+// Loadable picks what HS.LOAD takes of a partition's effects, in an order in which no key is ever seen without its
+// members. Unless the pattern is nil, it takes only the keys that match. It leaves out those that are overdue at a time.
+func Loadable(effects, pattern []byte, nowMillis int64) (writes []store.Write, keys int, erasedAt int64) {
+	var records []store.Write
+	ids := map[uint64]bool{}
+	for w := range store.Writes(effects) {
+		var c record
+		if w.Space != store.Records && w.Space != store.History || pattern != nil && !Matches(pattern, w.Key[hashBytes:]) {
+			continue
+		} else if c.parse(w.Value); c.overdue(nowMillis) {
+			continue
+		} else if records = append(records, w); c.spread() {
+			ids[c.id] = true
+		}
+	}
+	for w := range store.Writes(effects) {
+		if _, at, tombstone := Erasure(w.Slot, w.Space, w.Key, w.Value); tombstone {
+			writes, erasedAt = append(writes, w), at
+		} else if w.Space == store.Outcomes && !once.Overdue(w.Value, nowMillis) || w.Space == store.Members && ids[binary.BigEndian.Uint64(w.Key)] {
+			writes = append(writes, w)
+		}
+	}
+	return append(writes, records...), len(records), erasedAt
+}
