@@ -40,8 +40,7 @@ func (f *Forwarder) advance(r *Request, now time.Duration) (held bool) {
 	if r.Kind.Local() && r.prev == nil && !loading {
 		switch f.read(r) {
 		case Answered:
-			f.finish(r)
-			return false
+			return f.finishRead(r, now)
 		case Cold:
 			return f.readCold(r, now)
 		case Expensive:

@@ -124,12 +124,13 @@ type Forwarder struct {
 	applied  lane.Vector
 	ancestry atomic.Pointer[lane.Ancestry]
 
-	waiting  wait.List[*Request]
-	watches  []watch // by lane
-	anyLane  wait.Event[*Request]
-	measured wait.Event[*Request]
-	isolated bool // at the last tick
-	setbacks call.Setbacks
+	waiting   wait.List[*Request]
+	watches   []watch // by lane
+	anyLane   wait.Event[*Request]
+	measured  wait.Event[*Request]
+	isolated  bool // at the last tick
+	setbacks  call.Setbacks
+	lingering lingering
 
 	message  call.ForwardRequest // on its way to a home
 	counters Counters

@@ -11,6 +11,7 @@ import (
 	"github.com/homestead-db/homestead/internal/core/cell"
 	"github.com/homestead-db/homestead/internal/core/forward"
 	"github.com/homestead-db/homestead/internal/core/lane"
+	"github.com/homestead-db/homestead/internal/redis/command"
 )
 
 // A Shard routes the calls for one shard: this process's own, and those that other
@@ -41,7 +42,7 @@ func (s *Shard) raiseToFloor(c *call.Call) {
 
 func (s *Shard) tryRead(c *call.Call, servingTerm *cell.ServingTerm) bool {
 	replica := s.env.Replica()
-	if replica == nil || !c.Kind.Local() {
+	if replica == nil || !c.Kind.Local() || c.Program.Mode == command.Ready { // which may have to wait
 		return false
 	}
 	hash := partition.Hash(c.Partition)

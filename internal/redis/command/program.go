@@ -32,6 +32,9 @@ const (
 	// is not RESP but each key's version in eight big-endian bytes, and then as many
 	// for the caller to fill with the Watch's Since.
 	Versions
+	// Ready is a read for blocked clients, since format 6. Commands[0] is a Wait's Condition, and the
+	// reply is the number of those that could now be served.
+	Ready
 )
 
 // A Watch is a key's version, which is zero if it is missing. If that has changed, a Multi does nothing.
@@ -61,7 +64,7 @@ type Program struct {
 // Code describes the program's encoding.
 func (p *Program) Code(c *wire.Codec) {
 	wire.Int(c, &p.Mode)
-	c.Require(p.Mode <= Versions)
+	c.Require(p.Mode <= Ready)
 	c.Bool(&p.RESP3)
 	c.Bytes(&p.Once)
 	if c.Since(5) {

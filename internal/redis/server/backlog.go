@@ -2,9 +2,11 @@ package server
 
 import (
 	"bytes"
+	"errors"
 	"time"
 
 	"github.com/homestead-db/homestead/internal/base/ring"
+	"github.com/homestead-db/homestead/internal/sys/poll"
 )
 
 const (
@@ -49,6 +51,8 @@ type backlog struct {
 	deep, stream bool
 	// overflowed says that its sender can be neither held up nor kept up with. It is refused, to make room, until it is empty.
 	overflowed bool
+	// ended says that reading ahead has met the end of the stream.
+	ended bool
 	// ragged is by how many its recent arrivals that were cut short outnumber the others. Those ended inside a line
 	// or a record, or where the node had no time to read on.
 	ragged int
@@ -110,7 +114,7 @@ func (c *conn) readAhead() {
 	for enough := b.bytes + turnBytes; c.mayReadAhead(); {
 		n, err := c.read(buf) // an end of the stream will be read again
 		if b.add(buf[:n], c.now); err != nil {
-			if n > 0 {
+			if b.ended = !errors.Is(err, poll.ErrWouldBlock); n > 0 {
 				b.paused(c.ragged(buf[n-1]))
 			}
 			break

@@ -33,7 +33,7 @@ func (c *conn) info(wanted [][]byte) error {
 		}},
 		{"Clients", fields{
 			"connected_clients", stats.Connections, "maxclients", s.seats(),
-			"client_buffered_bytes", stats.BufferedBytes,
+			"blocked_clients", s.blocked.Len(), "client_buffered_bytes", stats.BufferedBytes,
 		}},
 		{"Persistence", fields{"loading", loading}},
 		{"Stats", fields{

@@ -28,6 +28,7 @@ import (
 	"github.com/homestead-db/homestead/internal/base/wire"
 	"github.com/homestead-db/homestead/internal/core/call"
 	"github.com/homestead-db/homestead/internal/core/founding"
+	"github.com/homestead-db/homestead/internal/redis/blocking"
 	"github.com/homestead-db/homestead/internal/redis/script"
 	"github.com/homestead-db/homestead/internal/redis/session"
 	"github.com/homestead-db/homestead/internal/sys/fiber"
@@ -95,6 +96,7 @@ type Stats struct {
 // A Server answers RESP clients.
 type Server struct {
 	scripts    script.Cache
+	blocked    blocking.Room
 	options    Options
 	limits     limits
 	tokens     *session.Issuer

@@ -1,0 +1,81 @@
+package server
+
+import (
+	"cmp"
+	"context"
+	"math"
+
+	"github.com/homestead-db/homestead/internal/core/call"
+	"github.com/homestead-db/homestead/internal/redis/command"
+	"github.com/homestead-db/homestead/internal/redis/resp"
+)
+
+// executeBlocking runs a command that may wait. The first attempt is like any other call, so the command
+// never misses what was there before it. The others are made when package blocking says so.
+func (c *conn) executeBlocking(name []byte, spec *command.Spec, args [][]byte) {
+	wait, blocks := command.WaitOf(spec, args)
+	if !blocks {
+		c.executeIn(name, spec, args, shape{})
+		return
+	}
+	waiting, cancel := context.WithTimeout(c.server.stopping, cmp.Or(wait.Timeout, math.MaxInt64))
+	defer cancel()
+	pinned := command.PinIDs(args, func(read [][]byte) (reply []byte, ok bool) {
+		ok = c.attempt(name, command.Lookup(read[0]), read, func(result *call.Result) bool {
+			reply = append(reply, result.Reply...)
+			return !failed(result)
+		})
+		return reply, ok
+	})
+	if !pinned || !c.attempt(name, spec, args, foundNothing) {
+		return
+	}
+	wait, _ = command.WaitOf(spec, args)
+	waiter := c.server.blocked.Join(c.server.options.Backend, name, wait.Condition, c.task.Wake)
+	defer waiter.Leave()
+	defer context.AfterFunc(waiting, c.task.Wake)()
+	// A refusal, as during a change of leader, is no news to a client that would wait anyway.
+	inVain := func(result *call.Result) bool {
+		return foundNothing(result) || result.Outcome == call.Refused || result.Outcome == call.Unknown && spec.Flags&command.Write == 0
+	}
+	for ; ; waiter.Stay() {
+		c.awaitExcused(func() bool { return c.clientLeft() || waiting.Err() != nil || waiter.Called() })
+		switch cause := c.expired(); {
+		case c.clientLeft():
+			c.stopReading() // the requests behind this one might pop something too
+		case c.server.stopping.Err() != nil:
+			c.refuse(shape{}, causeStopping)
+		case waiting.Err() != nil:
+			c.work.out = resp.AppendNullArray(c.work.out, c.resp3)
+		case cause != nil:
+			c.refuse(shape{}, cause)
+		case c.attempt(name, spec, args, inVain):
+			continue
+		}
+		return
+	}
+}
+
+func foundNothing(result *call.Result) bool {
+	return result.Outcome == call.Answered && command.NothingYet(result.Reply)
+}
+
+// attempt runs a command to its end. Its result becomes the reply, unless it is to be withheld.
+func (c *conn) attempt(name []byte, spec *command.Spec, args [][]byte, withhold func(*call.Result) bool) (withheld bool) {
+	ended := false
+	c.executeIn(name, spec, args, shape{render: func(out []byte, result *call.Result) []byte {
+		if ended, withheld = true, withhold(result); withheld {
+			return out
+		}
+		return appendResult(out, result)
+	}})
+	c.awaitExcused(func() bool { return ended })
+	return withheld
+}
+
+// clientLeft reports whether the connection is known to have ended.
+func (c *conn) clientLeft() bool {
+	c.backlog.excuse(c.now) // what it sends meanwhile is not late
+	c.readAhead()
+	return c.backlog.ended || c.stopped.Load() || c.socket.Failed()
+}

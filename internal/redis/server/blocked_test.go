@@ -1,0 +1,117 @@
+package server
+
+import (
+	"context"
+	"net"
+	"slices"
+	"testing"
+
+	"github.com/homestead-db/homestead/internal/core/call"
+	"github.com/homestead-db/homestead/internal/redis/command"
+)
+
+// block sends requests on a new connection, and waits until the first has blocked.
+func (r *rig) block(requests ...string) *peer {
+	p, before := r.dial(), r.blocked.Len()
+	p.send(requests...)
+	r.awaitBlocked(before + 1)
+	return p
+}
+
+func (r *rig) awaitBlocked(n int) {
+	eventually(r.t, "so many clients are blocked", func() bool { return r.blocked.Len() == n })
+}
+
+func TestEachCommandWaitsForItsElement(t *testing.T) {
+	r := startRig(t, nil)
+	other := r.dial()
+	other.play("XADD {q}x 1 old v -> …\nXGROUP CREATE {q}x g $ -> OK")
+	for _, c := range []struct{ blocked, write, want string }{
+		{"BLPOP {q}a {q}b 0", "RPUSH {q}b v", `["{q}b" "v"]`},
+		{"BRPOP {q}a 0", "RPUSH {q}a v", `["{q}a" "v"]`},
+		{"BLMPOP 0 2 {q}a {q}b LEFT COUNT 2", "RPUSH {q}b v w", `["{q}b" ["v" "w"]]`},
+		{"BLMOVE {q}a {q}c LEFT LEFT 0", "RPUSH {q}a v", `"v"`},
+		{"BRPOPLPUSH {q}a {q}c 0", "RPUSH {q}a w", `"w"`},
+		{"BZPOPMIN {q}z 0", "ZADD {q}z 1 m", `["{q}z" "m" "1"]`},
+		{"BZPOPMAX {q}z 0", "ZADD {q}z 2 m", `["{q}z" "m" "2"]`},
+		{"BZMPOP 0 1 {q}z MIN", "ZADD {q}z 3 m", `["{q}z" [["m" "3"]]]`},
+		{"XREADGROUP GROUP g c BLOCK 0 STREAMS {q}x >", "XADD {q}x 2 f v", `[["{q}x" [["2-0" ["f" "v"]]]]]`},
+		{"XREAD BLOCK 0 STREAMS {q}y {q}x $ $", "XADD {q}x 3 f v", `[["{q}x" [["3-0" ["f" "v"]]]]]`},
+		{"XREAD BLOCK 0 STREAMS {q}y $", "XADD {q}y 1 f v", `[["{q}y" [["1-0" ["f" "v"]]]]]`},
+	} {
+		p := r.block(c.blocked, "PING")
+		other.play(c.write + " -> …")
+		p.expect(c.want, "PONG")
+		r.awaitBlocked(0)
+	}
+}
+
+func TestAWaitEnds(t *testing.T) {
+	r := startRig(t, nil)
+	p := r.dial()
+	p.play(`BLPOP a 0.01 -> nil
+		XREAD BLOCK 1 STREAMS x $ -> nil
+		BLPOP a -1 -> -ERR timeout is negative
+		BLPOP a b 0 -> -CROSSSLOT…
+		HS.DO a RUN 3 BLPOP a 0 -> [… [nil]]
+		XGROUP CREATE x g $ MKSTREAM -> OK`)
+	reader := r.block("XREADGROUP GROUP g c BLOCK 0 STREAMS x >")
+	p.play("DEL x -> 1")
+	reader.expect("-NOGROUP…")
+
+	r.awaitBlocked(0)
+	last := r.block("BLPOP a 0")
+	must(t, p.Close())
+	must(t, reader.Close())
+	go func() { _ = r.Shutdown(context.Background()) }()
+	last.expect("-TRYAGAIN: the node is stopping")
+	must(t, last.Close())
+}
+
+func TestBlockedClientsAreServedInTurn(t *testing.T) {
+	r := startRig(t, nil)
+	clients, other := []*peer{r.block("BLPOP a 0"), r.block("BLPOP a 0"), r.block("BLPOP a 0")}, r.dial()
+	other.play("SET a wrong-type -> OK\nDEL a -> 1")
+	for _, p := range clients {
+		other.play("RPUSH a v -> 1")
+		p.expect(`["a" "v"]`)
+	}
+}
+
+func TestNothingIsPoppedForAClientThatHasGone(t *testing.T) {
+	r := startRig(t, nil)
+	gone := r.block("BLPOP a 0", "LPOP b")
+	other := r.dial()
+	other.play("RPUSH b v -> 1")
+	must(t, gone.Conn.(*net.TCPConn).CloseWrite())
+	gone.expectEnd()
+	r.awaitBlocked(0)
+	other.play("RPUSH a v -> 1\nLLEN a -> 1\nLLEN b -> 1")
+}
+
+func TestABlockedClientOutlastsRefusals(t *testing.T) {
+	r := startRig(t, nil)
+	p := r.block("BLPOP a 0")
+	r.backend.hold()
+	r.backend.locked(func() {
+		push := &call.Call{}
+		push.Kind, push.Partition, push.Slot = call.Write, []byte("a"), slotOf([]byte("a"))
+		push.Program.Commands = [][][]byte{{[]byte("rpush"), []byte("a"), []byte("v")}}
+		r.backend.run(push)
+	})
+	for _, c := range []struct {
+		mode    command.Mode
+		refused bool
+	}{{command.Ready, true}, {command.Ready, false}, {command.Single, true}, {command.Ready, false}, {command.Single, false}} {
+		calls := r.backend.take(t, 1)
+		r.backend.hold()
+		if !slices.ContainsFunc(calls, func(k *call.Call) bool { return k.Program.Mode == c.mode }) {
+			t.Fatalf("got a call in mode %d, want %d", calls[0].Program.Mode, c.mode)
+		} else if c.refused {
+			endAs(calls[0], call.Refused, "no leader")
+		} else {
+			r.backend.answer(calls)
+		}
+	}
+	p.expect(`["a" "v"]`)
+}

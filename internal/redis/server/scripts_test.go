@@ -1,0 +1,68 @@
+package server
+
+import (
+	"testing"
+
+	"github.com/homestead-db/homestead/internal/base/wire"
+	"github.com/homestead-db/homestead/internal/core/call"
+)
+
+// These have no spaces, which would split them.
+const (
+	counting    = "return(redis.call('incr',KEYS[1]))"
+	countingSHA = "a79a73d4efb6d4d8861290b54f6770d6422c2144"
+)
+
+func TestScriptsAreKeptByTheirSHA(t *testing.T) {
+	startRig(t, nil).dial().play(`EVALSHA ` + countingSHA + ` 1 n -> -NOSCRIPT…
+		SCRIPT LOAD ` + counting + ` -> "` + countingSHA + `"
+		SCRIPT EXISTS ` + countingSHA + ` 00 -> [1 0]
+		EVALSHA ` + countingSHA + ` 1 n -> 1
+		EVALSHA_RO ` + countingSHA + ` 1 n -> -ERR Write commands are not allowed…
+		SCRIPT FLUSH -> OK
+		EVALSHA ` + countingSHA + ` 1 n -> -NOSCRIPT…
+		SCRIPT LOAD return( -> -ERR Error compiling script…
+		HS.DO n ONCE id RUN 4 EVAL ` + counting + ` 1 n -> [… [2]]
+		HS.DO n ONCE id RUN 4 EVALSHA ` + countingSHA + ` 1 n -> [… [2]]
+		EVAL ` + counting + ` 2 n m -> -CROSSSLOT…
+		MULTI -> OK
+		EVALSHA ` + countingSHA + ` 1 n -> QUEUED
+		EVAL return(redis.call('get','n')) 0 -> QUEUED
+		EXEC -> [3 "3"]`)
+}
+
+func TestAScriptWithoutKeysRunsWhereItsFirstIs(t *testing.T) {
+	r := startRig(t, nil)
+	p := r.dial()
+	p.play(`EVAL return(redis.call('incr',ARGV[1])) 0 {u}n -> 1
+		EVAL for(i)in 0 -> -ERR Error compiling script…
+		EVAL string.rep('x',2^20)return(redis.call('incr','{u}n')) 0 -> 2
+		EVAL while(true)do(type)(1)end 0 -> -ERR script exceeds the limit of 500ms…
+		GET {u}n -> "2"
+		EVAL return(7) 0 -> 7`)
+	p.send("EVAL #!lua\tflags=no-writes\nreturn(redis.call('get',KEYS[1])) 1 {u}n")
+	if p.expect(`"2"`); r.backend.lastRequest().Kind != call.Read {
+		t.Error("a script that cannot write was sent to its home")
+	}
+}
+
+func TestScriptsObeyRights(t *testing.T) {
+	hash, err := hashPassword("secret", 1)
+	must(t, err)
+	r := startRig(t, func(o *Options, _ *limits) { o.Users = []User{{Name: "reader", PasswordHash: hash, Right: Read}} })
+	r.dial().play(`SCRIPT LOAD ` + counting + ` -> -NOAUTH…
+		AUTH reader secret -> OK
+		EVAL ` + counting + ` 1 n -> -NOPERM…
+		HS.DO n RUN 4 EVAL ` + counting + ` 1 n -> -NOPERM…
+		EVAL_RO ` + counting + ` 1 n -> -ERR Write commands are not allowed…
+		EVAL_RO return(redis.call('hs.admin','drain')) 1 n -> -ERR This Valkey command is not allowed from script…
+		EVAL_RO return(redis.call('exists',KEYS[1])) 1 n -> 0
+		SCRIPT FLUSH -> -NOPERM…`)
+}
+
+func TestScriptsStreamsAndWaitsNeedFormat6(t *testing.T) {
+	p := startRig(t, func(o *Options, _ *limits) { o.Format = func() wire.Version { return 5 } }).dial()
+	for _, request := range []string{"EVAL return 0", "EVAL_RO return 0", "XADD x * f v", "XLEN x", "BLPOP a 0", "HS.DO x RUN 2 XLEN x"} {
+		p.play(request + " -> -ERR … is off until the cluster's upgrade is finished…")
+	}
+}
