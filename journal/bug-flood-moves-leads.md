@@ -6,6 +6,8 @@
 
 **Why it stays.** Longer leases would slow every failover. Heartbeats from another thread would vouch for a leader that is stuck. What is left is to bound each pass's work on peers' sockets, which needs those machines to measure. We did not try it. A lead that moves costs time, and no right answer.
 
+**Since then** [one window for the whole process](process-window.md) narrows as turns run late, and a strained follower waits 150 ms longer for its leader. That makes such turns rare. The test imposes them, and still fails.
+
 Two relatives have no test: a [returning region](returns.md) with no processor to spare refuses its users, and a processor that has merely become slow [passes for load](sick-leaders.md).
 
 **Test.** `TestAFloodMovesNoLead`, in `sim`, which is expected to fail. It imposes the long turns, so a fix that prevents them needs another.

@@ -15,6 +15,8 @@ The first row is of seven runs or more, and the second of one, on a busy host. T
 
 A dear run also went on after its call had been refused, keeping its turn and its reply. It now looks at the clock every 1,024 steps. A read that its shard's leader got from the client itself is never refused for its time, and still runs to its end.
 
+That quarter at first left out what the runtime holds beside the heap: see [the window for the whole process](process-window.md#what-else-was-wrong).
+
 **Cost.** Once what is in use nears the limit, the collector runs up to twice as often.
 
 **Left.** The largest reply is 64 MiB and the least budget 128, which one more reply may pass. So a node with 256 MiB or less can still take over twice that. Fitting it in takes lower limits on values and replies, or replies that are sent as they are built.

@@ -8,6 +8,8 @@ import (
 	"runtime/debug"
 	"testing"
 	"time"
+
+	"github.com/homestead-db/homestead/internal/base/budget"
 )
 
 func TestGarbageIsBoundedAndWhatIsInUseIsNot(t *testing.T) {
@@ -32,10 +34,32 @@ func TestGarbageIsBoundedAndWhatIsInUseIsNot(t *testing.T) {
 			}
 		}
 	}
-	boundGarbage(memory, math.MaxInt64)
+	calls := budget.For(memory)
+	watchHeap(memory, math.MaxInt64, true, calls)
 	awaitLimit(memory, 2*memory)
+	if room := calls.CallRoom(); room < memory || room > 2*memory {
+		t.Errorf("an empty heap leaves calls %d bytes", room)
+	}
 	inUse := make([]byte, 2*memory)
 	awaitLimit(2*memory+memory/4, 3*memory)
+	if room := calls.CallRoom(); room != leastCallBytes {
+		t.Errorf("a full heap leaves calls %d bytes", room)
+	}
 	runtime.KeepAlive(inUse)
 	awaitLimit(memory, 2*memory)
+}
+
+// The runtime's limit covers more than the heap. It once left garbage a twentieth of what was in use.
+func TestGarbageAlwaysHasAQuarterOfWhatIsInUse(t *testing.T) {
+	h := heap{liveBytes: 400 << 20, overheadBytes: 80 << 20}
+	if garbage := h.limit(464<<20) - h.liveBytes - h.overheadBytes; garbage < h.liveBytes/4 {
+		t.Errorf("garbage may take %d MiB", garbage>>20)
+	}
+}
+
+func TestCallsGetNoMemoryThatTheMachineLacks(t *testing.T) {
+	h := heap{liveBytes: 700 << 20, overheadBytes: 60 << 20}
+	if room := h.callRoom(464<<20, 768<<20); room != 8<<20 {
+		t.Errorf("calls may take %d MiB", room>>20)
+	}
 }

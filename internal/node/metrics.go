@@ -73,6 +73,12 @@ func (m metrics) collectClients(s scrape) {
 	s.counter("calls_passed_on_total", "Clients' calls for a shard that another node leads, which take a hop.", m.passedOn.Load())
 	s.histogram("write_wait_seconds", "Time from a write's arrival to its confirmation.", &calls.WriteWait)
 
+	for limit, count := range m.server.Refusals() {
+		s.counter("refusals_total", "Clients' requests that were refused, by the limit that they met.", count, "limit", limit)
+	}
+	s.gauge("strain", "How short of processors the process is, from 0 to 1.", float64(m.host.Strain())/float64(call.MaxStrain))
+	s.gauge("call_room_bytes", "Memory that calls under way may take.", float64(m.budget.CallRoom()))
+
 	stats := m.server.Stats()
 	s.counter("commands_total", "Clients' requests of every kind.", stats.Commands)
 	s.counter("redirects_total", "Requests that were answered with MOVED.", stats.Redirected)

@@ -41,13 +41,14 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("pattern", nargs="?", default="", help="only the cases that this regular expression matches")
     parser.add_argument("--times", type=int, default=1, help="runs of each case")
-    parser.add_argument("--cores", type=int, default=4, help="cores for each run")
+    parser.add_argument("--cores", type=int, default=4, help="cores for each run; those in load/ are left out with fewer than 8")
     parser.add_argument("--skip-failing", action="store_true", help="leave out the scripts of failing.txt")
     options = parser.parse_args()
     if os.geteuid() != 0:
         sys.exit("The scripts make namespaces and mounts, which takes root.")
     failing = [c for c in cases() if {tuple(c), (c[0],)} & {tuple(words) for words in listed("failing.txt")}]
     chosen = [c for c in cases() if re.search(options.pattern, " ".join(c)) and not (options.skip_failing and c in failing)]
+    chosen = [c for c in chosen if options.cores >= 8 or not c[0].startswith("load/")]
     if not chosen:
         sys.exit(f"No case matches {options.pattern!r}.")
     cores, free = sorted(os.sched_getaffinity(0)), queue.Queue()

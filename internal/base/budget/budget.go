@@ -18,6 +18,8 @@ const AllowanceBytes = 32 << 10
 type Budget struct {
 	limit int64
 	used  atomic.Int64
+	// callRoom is the memory that calls under way may take.
+	callRoom atomic.Int64
 
 	mu      sync.Mutex
 	waiters list.List    // of *Place
@@ -25,7 +27,20 @@ type Budget struct {
 }
 
 // New returns a budget of so many bytes.
-func New(limit int64) *Budget { return &Budget{limit: limit} }
+func New(limit int64) *Budget {
+	b := &Budget{limit: limit}
+	b.SetCallRoom(mostCallBytes)
+	return b
+}
+
+// mostCallBytes has room for a second of any process's calls.
+const mostCallBytes = 1 << 30
+
+// SetCallRoom says how much memory calls under way may take, with all their copies. The garbage collector knows that.
+func (b *Budget) SetCallRoom(bytes int64) { b.callRoom.Store(min(bytes, mostCallBytes)) }
+
+// CallRoom returns that.
+func (b *Budget) CallRoom() int64 { return b.callRoom.Load() }
 
 // For returns the budget that suits a process's memory. The least leaves one connection at its
 // limits room for the largest reply.
@@ -95,8 +110,11 @@ func (b *Budget) wakeFirst() {
 
 // Cause is the text of a refusal.
 func (b *Budget) Cause() string {
-	return fmt.Sprintf("the node is at its limit of %d bytes buffered for clients", b.limit)
+	return fmt.Sprintf("%s%d bytes buffered for clients", CausePrefix, b.limit)
 }
+
+// CausePrefix is how that begins.
+const CausePrefix = "the node is at its limit of "
 
 // An Account is one holder's share of a budget. It is charged in whole allowances, so that
 // small holders never write to the shared counter.

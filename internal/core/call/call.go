@@ -121,7 +121,15 @@ type Result struct {
 	Trip time.Duration
 	// Age is how long all that an answer shows has been final, at least. Only a home knows of any.
 	Age time.Duration
+	// Strain is the highest of the processes that took the call to its cell and back.
+	Strain Strain
 }
+
+// Strain says how short of processors a process is, from zero to MaxStrain. Sockets let in fewer calls as it rises.
+type Strain uint8
+
+// MaxStrain is that of a process whose turns have long been late.
+const MaxStrain Strain = 255
 
 // Cursor returns Seen with its Marks.
 func (r *Result) Cursor() lane.Cursor { return lane.Cursor{Positions: r.Seen, Marks: r.Marks} }

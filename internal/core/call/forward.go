@@ -24,6 +24,9 @@ const TooExpensive = Overload + "large or long requests, such as this partition'
 // TooCold is the cause for refusing one that has waited in vain for its data.
 const TooCold = Overload + "the disk was not read in time"
 
+// DiskBusy is the cause for refusing one that would have to wait too long for it.
+const DiskBusy = Overload + "calls are arriving faster than the disk can be read"
+
 // An ID names a forwarded call to its sender.
 type ID struct{ Channel, Number uint64 }
 

@@ -13,6 +13,12 @@ const BulkyBytes = 4 << 10
 // Overload begins the cause of a refusal that a shorter queue would have spared.
 const Overload = "overloaded: "
 
+// The causes for refusing a write that has waited in vain for room in its lane.
+const (
+	LaneFull      = Overload + "more bytes are being written than the home and its partner are confirming"
+	RegionsBehind = Overload + "disks or other regions are behind with storing the shard's writes"
+)
+
 // Overloaded reports whether a call was refused for such a cause.
 func (r *Result) Overloaded() bool {
 	return r.Outcome == Refused && bytes.HasPrefix(r.Reply, []byte(Overload))

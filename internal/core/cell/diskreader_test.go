@@ -1,6 +1,10 @@
 package cell
 
-import "testing"
+import (
+	"testing"
+
+	"github.com/homestead-db/homestead/internal/core/call"
+)
 
 func TestABulkLoadsQueueForTheDiskHoldsUpNobodyElse(t *testing.T) {
 	var q diskReader
@@ -18,7 +22,7 @@ func TestABulkLoadsQueueForTheDiskHoldsUpNobodyElse(t *testing.T) {
 			t.Fatalf("in turn %d, bulk is %v", turn, bulk)
 		}
 	}
-	if q.add(loadTask{queuedAt: 2 * late}, false) != diskOverloaded || q.add(loadTask{queuedAt: 2 * late}, true) != "" {
+	if q.add(loadTask{queuedAt: 2 * late}, false) != call.DiskBusy || q.add(loadTask{queuedAt: 2 * late}, true) != "" {
 		t.Error("a long queue must refuse live traffic, and only that")
 	}
 }

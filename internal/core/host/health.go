@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/homestead-db/homestead/internal/base/topology"
+	"github.com/homestead-db/homestead/internal/core/call"
 	"github.com/homestead-db/homestead/internal/core/group"
 	"github.com/homestead-db/homestead/internal/storage/latency"
 )
@@ -32,11 +33,15 @@ func (e cellEnv) Fitness() group.Fitness { return e.orders.fitness }
 
 func (h *Host) fitness(now time.Duration) group.Fitness {
 	f := h.health.Fitness(now)
-	if h.clock.Restless() {
+	f.Strained = h.Strain() > call.MaxStrain/4
+	if f.Busy = f.Busy || f.Strained; h.clock.Restless() {
 		// Calls wait for leases that keep being voided.
 		f.Delay, f.IdleDelay, f.PeakDelay = f.Delay+time.Second, f.IdleDelay+time.Second, f.PeakDelay+time.Second
 	}
 	return f
 }
+
+// Strain says how short of processors the process is. Any goroutine may call it.
+func (h *Host) Strain() call.Strain { return h.strain.Level() }
 
 func (e cellEnv) Scout() { e.scouts = true }

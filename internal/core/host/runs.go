@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/homestead-db/homestead/internal/core/cell"
+	"github.com/homestead-db/homestead/internal/core/health"
 )
 
 // runs are the shards that are running. The driver takes those that would hold the turn up to
@@ -21,6 +22,7 @@ type runs struct {
 	absence, lateAt time.Duration
 	// starved says that this turn came a heartbeat late. A shard that left would wait as long to be joined.
 	starved bool
+	strain  health.StrainGauge
 }
 
 // work runs the shards that are runnable, or has them run.
@@ -133,4 +135,5 @@ func (h *Host) noteLateness(now time.Duration) {
 		h.lateAt = now
 	}
 	h.health.Turned(late)
+	h.strain.Turned(late, now)
 }

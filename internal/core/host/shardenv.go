@@ -91,6 +91,8 @@ type routerEnv struct{ *shard }
 func (e routerEnv) Now() time.Duration { return e.host.env.Now() }
 func (e routerEnv) Random() uint64     { return e.host.env.Random() }
 
+func (e routerEnv) Strain() call.Strain { return e.host.Strain() }
+
 func (e routerEnv) Background(work, done func()) { cellEnv{e.host.env, e.shard}.Background(work, done) }
 
 func (e routerEnv) Done(c *call.Call) {

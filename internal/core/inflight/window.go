@@ -19,6 +19,9 @@ import (
 const (
 	// queueTime is how long bytes may queue, beyond their round trip.
 	queueTime = 60 * time.Millisecond
+	// smallQueueTime is the same for small writes at their home. A window cannot tell a queue from machines that stall, and
+	// shrinks to a trickle if confirmations take longer. Few links are filled by those writes.
+	smallQueueTime = 300 * time.Millisecond
 	// slackBytes may be in flight on top of that, which lets the rate grow. Once
 	// the queue is that long there is no call for growth, and trickleBytes will do for fullTime.
 	// Confirmations come in clumps, so a moment without a queue shows nothing.
@@ -78,17 +81,41 @@ func (l *Load) upTo(c class) (bytes int) {
 
 // A Window has lines of Ts. Its zero value is ready, and must not be copied after use.
 type Window[T any] struct {
+	// AtHome says that it is a lane's own, and not a forwarding cell's.
+	AtHome bool
+
 	inFlight Load
 	lines    [classes]wait.Event[T]
 
-	horizon   time.Duration            // a round trip, and the time that may be spent in queues
-	confirmed int                      // ever, as far as it was in time
-	history   ring.Queue[confirmation] // within the horizon, and one before
-	earned    int
-	lagging   bool
+	horizon time.Duration // a round trip, and the time that may be spent in queues
+	// Of all writes within the horizon, of the small ones within that, and of those within their own.
+	all, small, smallLonger earnings
+	lagging                 bool
 	// A class loses its slack only for a queue that is mostly of it and of smaller ones.
 	slackless [classes]bool
 	fullUntil [classes]time.Duration
+}
+
+// earnings are the bytes that were confirmed lately, as far as they were in time.
+type earnings struct {
+	bytes, ever int
+	history     ring.Queue[confirmation] // within the span, and one before
+}
+
+func (e *earnings) tick(now, span time.Duration) {
+	e.history.Push(confirmation{now, e.ever})
+	for e.history.Len() > 1 && now-e.history.At(e.history.First()+1).at >= span {
+		e.history.Pop()
+	}
+	e.bytes = e.ever - e.history.Front().confirmed
+}
+
+// inTime returns the share of some bytes that a horizon allows for the time that they took.
+func inTime(bytes int, took, horizon time.Duration) int {
+	if took <= horizon {
+		return bytes
+	}
+	return int(float64(bytes) * float64(horizon) / float64(took))
 }
 
 type confirmation struct {
@@ -97,10 +124,12 @@ type confirmation struct {
 }
 
 func (w *Window[T]) hasRoom(c class) bool {
+	// What small writes have earned by their longer horizon counts against none, or they would shut larger ones out.
+	bytes := w.inFlight.upTo(c) - max(0, min(w.inFlight[small], w.smallLonger.bytes)-w.small.bytes)
 	if w.slackless[c] {
-		return w.inFlight.upTo(c) <= w.earned+trickleBytes
+		return bytes <= w.all.bytes+trickleBytes
 	}
-	return w.inFlight.upTo(c) <= w.earned+slackBytes
+	return bytes <= w.all.bytes+slackBytes
 }
 
 // Admits reports whether a write may go now. One that has stood in its line need not do so again.
@@ -146,27 +175,25 @@ func (w *Window[T]) Drop(l Load) {
 // window of them is confirmed at once, and would otherwise earn itself again however long it took.
 func (w *Window[T]) Confirm(l Load, took time.Duration) {
 	w.Drop(l)
-	bulky := l[medium] + l[large]
-	if took > w.horizon {
-		bulky = int(float64(bulky) * float64(w.horizon) / float64(took))
-	}
-	w.confirmed += l[small] + bulky
+	w.all.ever += l[small] + inTime(l[medium]+l[large], took, w.horizon)
+	w.small.ever += l[small]
+	w.smallLonger.ever += inTime(l[small], took, w.horizon-queueTime+smallQueueTime)
 }
 
 // Tick moves the window on, given how long its oldest load has been in flight. The partner's own
 // queue is in its confirmations, but the other regions' lag is not: the window shrinks while that lasts.
 func (w *Window[T]) Tick(now, trip, oldestAge, lag time.Duration) {
 	w.horizon, w.lagging = trip+queueTime, lag > LaggingDelay
-	remembered := w.horizon
+	span, longer := w.horizon, trip+smallQueueTime
 	if w.lagging {
-		remembered = trip
+		span, longer = trip, trip
+	} else if !w.AtHome {
+		longer = span
 	}
-	w.history.Push(confirmation{now, w.confirmed})
-	for w.history.Len() > 1 && now-w.history.At(w.history.First()+1).at >= remembered {
-		w.history.Pop()
-	}
-	if w.earned = w.confirmed - w.history.Front().confirmed; w.lagging {
-		w.earned /= 2
+	w.all.tick(now, span)
+	w.small.tick(now, span)
+	if w.smallLonger.tick(now, longer); w.lagging {
+		w.all.bytes /= 2
 	}
 	for c := range classes {
 		if oldestAge > w.horizon && 2*w.inFlight.upTo(c) >= w.inFlight.upTo(large) {
@@ -179,7 +206,7 @@ func (w *Window[T]) Tick(now, trip, oldestAge, lag time.Duration) {
 // Cause says why a write has waited in vain.
 func (w *Window[T]) Cause() string {
 	if w.lagging {
-		return "overloaded: disks or other regions are behind with storing the shard's writes"
+		return call.RegionsBehind
 	}
-	return "overloaded: more bytes are being written than the home and its partner are confirming"
+	return call.LaneFull
 }

@@ -16,6 +16,7 @@ type link struct {
 	bytesPerTick int
 	lanes        [6]Window[int]
 	lag          time.Duration
+	slowness     time.Duration // of each confirmation, which is no queue
 
 	now, freeAt time.Duration
 	crossing    []entry
@@ -41,10 +42,11 @@ func (l *link) run(span time.Duration, sources ...*source) (longest time.Duratio
 			l.lanes[e.lane].Confirm(e.load, l.now-e.sentAt)
 		}
 		for i := range l.lanes {
+			l.lanes[i].AtHome = true
 			l.lanes[i].Tick(l.now, trip, l.oldestAge(i), l.lag)
 			if load := l.offer(&l.lanes[i], sources); load != (Load{}) {
 				l.freeAt = max(l.freeAt, l.now) + tick*time.Duration(load.upTo(large))/time.Duration(l.bytesPerTick)
-				l.crossing = append(l.crossing, entry{i, load, l.now, l.freeAt + trip})
+				l.crossing = append(l.crossing, entry{i, load, l.now, l.freeAt + trip + l.slowness})
 			}
 		}
 		longest = max(longest, l.freeAt-l.now)
@@ -113,5 +115,23 @@ func TestWhatDidNotGetThroughEarnsNothing(t *testing.T) {
 	w.Tick(tick, trip, 0, 0)
 	if w.Enter(LoadOf(slackBytes + 1)); w.Admits(slackBytes, false) {
 		t.Error("the window has grown")
+	}
+}
+
+func TestSmallWritesAreNotHeldBackBySlowMachines(t *testing.T) {
+	l, shoppers, photos := &link{bytesPerTick: 10 << 20}, &source{bytes: 400, perTick: 50}, &source{bytes: 5000, perTick: 1}
+	l.run(time.Second, shoppers, photos)
+	l.slowness = 200 * time.Millisecond
+	l.run(2*time.Second, shoppers, photos)
+	if l.run(5*time.Second, shoppers, photos); shoppers.admitted < shoppers.offered || photos.admitted < photos.offered/10 {
+		t.Errorf("small writes fared so: %+v, and larger ones so: %+v", shoppers, photos)
+	}
+}
+
+func TestAFloodOfSmallWritesKeepsALinksQueueBounded(t *testing.T) {
+	l, flood := &link{bytesPerTick: 50_000}, &source{bytes: 400, perTick: 100}
+	l.run(5*time.Second, flood)
+	if longest := l.run(10*time.Second, flood); longest > smallQueueTime+100*time.Millisecond || flood.admitted*flood.bytes < 950*l.bytesPerTick {
+		t.Errorf("they queued for %v, and fared so: %+v", longest, flood)
 	}
 }

@@ -27,6 +27,7 @@ type rig struct {
 	*testing.T
 	shard   *Shard
 	now     time.Duration
+	strain  call.Strain
 	replica *replica
 	// leaders announce themselves at every tick.
 	leaders    map[topology.NodeID]group.Term
@@ -48,6 +49,7 @@ func newRig(t *testing.T) *rig {
 }
 
 func (r *rig) Now() time.Duration                          { return r.now }
+func (r *rig) Strain() call.Strain                         { return r.strain }
 func (r *rig) TurnEnd() time.Duration                      { return r.now + time.Millisecond }
 func (r *rig) Random() uint64                              { return 1000 }
 func (r *rig) Placement(topology.Region) []topology.NodeID { return nil }

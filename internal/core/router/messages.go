@@ -108,6 +108,11 @@ func (m *Outcome) Code(c *wire.Codec) {
 	wire.Int(c, &m.Clock)
 	m.Result.Code(c)
 	wire.Int(c, &m.Rest)
+	if c.Since(6) {
+		wire.Int(c, &m.Result.Strain)
+	} else if c.Decoding() {
+		m.Result.Strain = call.MaxStrain / 2 // as it is not known
+	}
 	c.Require(m.Rest >= 0 && m.Rest <= 2*command.MaxReplyBytes)
 }
 

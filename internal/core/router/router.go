@@ -26,13 +26,14 @@ import (
 	"github.com/homestead-db/homestead/internal/core/lane"
 )
 
-// Env is what one shard of a router needs from its host. Now and Replica are called
+// Env is what one shard of a router needs from its host. Now, Strain and Replica are called
 // from any goroutine.
 type Env interface {
 	Now() time.Duration
 	// TurnEnd is when to leave work for a later call of Advance.
 	TurnEnd() time.Duration
 	Random() uint64
+	Strain() call.Strain
 	// Send may lose messages, but neither repeats nor reorders them. It keeps none
 	// that is for another process.
 	Send(to topology.NodeID, message wire.Value)

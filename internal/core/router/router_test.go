@@ -250,3 +250,15 @@ func TestRouterThatHasJustStartedSoonTurnsToAnotherRegion(t *testing.T) {
 	r.pass(4 * locateInterval)
 	r.expectSent(abroad, "read")
 }
+
+func TestAnAnswerHasTheStrainOfBothProcesses(t *testing.T) {
+	for _, strains := range [][2]call.Strain{{10, 200}, {200, 10}} {
+		r := newRig(t)
+		r.lead(first, 1)
+		r.strain = strains[0]
+		c := r.submit(call.Write, "a")
+		if r.answer(r.expectSent(first, "a")[0], call.Result{Strain: strains[1]}); c.Strain != 200 {
+			t.Errorf("strains of %v make %d", strains, c.Strain)
+		}
+	}
+}

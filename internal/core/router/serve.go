@@ -20,7 +20,7 @@ func (r *Router) Intercept(shard topology.Shard, m *Dispatch, outcome *Outcome) 
 	c.Brief = true
 	if c.Reply = outcome.Result.Reply[:0]; !m.Incidental && r.shardOf(c) == s && s.tryRead(c, &m.ServingTerm) {
 		*outcome = Outcome{Number: m.Number, Result: c.Result}
-		if m.Number%clockEvery == 0 {
+		if outcome.Result.Strain = s.env.Strain(); m.Number%clockEvery == 0 {
 			outcome.Clock = s.env.Now()
 		}
 		c.Reply = own
@@ -57,6 +57,7 @@ func (v *visitors) reply(r *forward.Request, m Outcome) {
 	if m.Number, m.ForCell = r.Number, r.Kind.ForCell(); m.Number%clockEvery == 0 {
 		m.Clock = v.env.Now()
 	}
+	m.Result.Strain = v.env.Strain()
 	if v.outcome = m; len(m.Result.Reply) > firstPieceBytes {
 		(*Shard)(v).keepRest(r, &v.outcome)
 	}

@@ -18,6 +18,8 @@ type room struct {
 	entries ring.Queue[share]
 }
 
+func newRoom() room { return room{Window: inflight.Window[*queue]{AtHome: true}} }
+
 // A share is one entry's part of the window.
 type share struct {
 	load       inflight.Load

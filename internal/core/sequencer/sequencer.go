@@ -143,7 +143,7 @@ type response struct {
 // New starts a sequencer, once its tenure's opening entry has been applied.
 func New(cfg Config) *Sequencer {
 	return &Sequencer{
-		Config: cfg, pending: cfg.Store.NewPending(), ages: ages{since: cfg.Env.Now()},
+		Config: cfg, pending: cfg.Store.NewPending(), ages: ages{since: cfg.Env.Now()}, room: newRoom(),
 		next: make(map[uint64]uint64), drafts: make(map[uint64]*draft), parked: parking{queues: make(map[uint64]*queue)},
 	}
 }

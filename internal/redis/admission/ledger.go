@@ -26,36 +26,32 @@ type cohort struct {
 	answeredBefore uint32
 }
 
-// hasRoom is for a call that may take span, and may have so many quarters of the unearned seats.
-func (l *ledger) hasRoom(span time.Duration, quarters int) bool {
-	if l.seated < trickle {
-		return true
-	}
-	spare := trickle
-	if l.now-l.oldest < ticks(span) {
-		spare = slack
-	}
+// hasRoom is for a call that may take span, if so many seats may be taken without having been earned.
+func (l *ledger) hasRoom(span time.Duration, unearned int) bool {
 	since := l.now - min(ticks(span), rememberedTicks-1)
-	return l.seated < int(l.answered-l.cohort(since).answeredBefore)+spare*quarters/4
+	return l.seated < max(trickle, int(l.answered-l.cohort(since).answeredBefore)+unearned)
 }
 
-func (l *ledger) enter(seat Seat) {
-	l.cohort(l.now).seated += seat.width
-	l.seated += int(seat.width)
+// onTime reports whether the oldest call has been seated for less than span.
+func (l *ledger) onTime(span time.Duration) bool { return l.now-l.oldest < ticks(span) }
+
+func (l *ledger) enter(width int32) {
+	l.cohort(l.now).seated += width
+	l.seated += int(width)
 }
 
 // leave reports whether the call has earned any seat.
-func (l *ledger) leave(seat Seat, answered bool) (earned bool) {
+func (l *ledger) leave(entered tick, width int32, answered bool) (earned bool) {
 	// The members of a cohort are not told apart, so those that end last count as unseated.
 	var freed int32
-	if seat.entered >= l.oldest {
-		freed = l.unseat(seat.entered, seat.width)
+	if entered >= l.oldest {
+		freed = l.unseat(entered, width)
 	}
 	if !answered || freed == 0 {
 		return false
 	}
 	l.answered += uint32(freed)
-	for left := unseated * freed; left > 0 && l.oldest < seat.entered-1; {
+	for left := unseated * freed; left > 0 && l.oldest < entered-1; {
 		left -= l.unseat(l.oldest, left)
 	}
 	return true

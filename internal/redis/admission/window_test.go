@@ -7,18 +7,20 @@ import (
 	"time"
 
 	"github.com/homestead-db/homestead/internal/base/topology"
+	"github.com/homestead-db/homestead/internal/core/call"
 	"github.com/homestead-db/homestead/internal/lab/knownbug"
 )
 
 const ms = time.Millisecond
 
-// A plant is a shard that serves so many calls in each millisecond, in their order, and answers
+// A plant is a node that serves so many calls in each millisecond, in their order, and answers
 // them a round trip later.
 type plant struct {
-	Window
+	shards   []Window
 	capacity int
 	trip     time.Duration
 	lag      time.Duration // of each answer besides, as from a slow disk
+	strain   call.Strain
 
 	now    time.Duration
 	random *rand.Rand
@@ -27,9 +29,10 @@ type plant struct {
 }
 
 type job struct {
-	seat  Seat
-	began time.Duration
-	from  *source
+	seat   Seat
+	began  time.Duration
+	from   *source
+	window *Window
 }
 
 // A source offers so many calls in each millisecond, and gives up on those that find no room.
@@ -41,17 +44,18 @@ type source struct {
 	oneUser, stuck, instant bool
 
 	offered, answered int
+	refused           [Backlog]int
 	waits             []time.Duration
 }
 
 func newPlant(capacity int, trip time.Duration) *plant {
-	return &plant{capacity: capacity, trip: trip, now: time.Hour, random: rand.New(rand.NewPCG(1, 2)), ending: map[time.Duration][]job{}}
+	return &plant{shards: make([]Window, 1), capacity: capacity, trip: trip, now: time.Hour, random: rand.New(rand.NewPCG(1, 2)), ending: map[time.Duration][]job{}}
 }
 
 // run starts the sources' counts afresh.
 func (p *plant) run(d time.Duration, sources ...*source) {
 	for _, s := range sources {
-		s.offered, s.answered, s.waits = 0, 0, nil
+		s.offered, s.answered, s.refused, s.waits = 0, 0, [Backlog]int{}, nil
 	}
 	for end := p.now + d; p.now < end; p.now += ms {
 		var offers []*source
@@ -77,9 +81,11 @@ func (p *plant) offer(s *source) {
 	if s.offered++; !s.oneUser {
 		a.Slot = topology.Slot(p.random.Uint64())
 	}
-	seat, ok := p.Enter(a, p.now)
-	switch j := (job{seat, p.now, s}); {
-	case !ok:
+	window := &p.shards[int(a.Slot)%len(p.shards)]
+	seat, full := window.Enter(a, p.now)
+	switch j := (job{seat, p.now, s, window}); {
+	case full != None:
+		s.refused[full]++
 	case s.stuck:
 		p.ending[p.now+1700*ms] = append(p.ending[p.now+1700*ms], j)
 	case s.instant:
@@ -92,12 +98,12 @@ func (p *plant) offer(s *source) {
 func (p *plant) end(j job) {
 	switch {
 	case j.from.stuck:
-		p.Abandon(j.seat, p.now)
+		j.window.Abandon(j.seat, p.now)
 		return
 	case j.from.instant:
-		p.Leave(j.seat, p.now, 0)
+		j.window.Leave(j.seat, p.now, Answer{})
 	default:
-		p.Leave(j.seat, p.now, p.trip)
+		j.window.Leave(j.seat, p.now, Answer{p.trip, p.strain})
 	}
 	j.from.answered++
 	j.from.waits = append(j.from.waits, p.now-j.began)
@@ -171,11 +177,11 @@ func TestOthersFindRoomBesideABatchThatTurnsOutExpensive(t *testing.T) {
 		}
 		for now := tickTime; now < 1700*ms; now += tickTime {
 			// Any other slot will do, however like the batch's.
-			seat, ok := w.Enter(Applicant{Slot: 256}, now)
-			if !ok {
+			seat, full := w.Enter(Applicant{Slot: 256}, now)
+			if full != None {
 				t.Fatalf("%s: another user was refused after %v", name, now)
 			}
-			w.Leave(seat, now, 0)
+			w.Leave(seat, now, Answer{})
 			if now > bulkQueueTime && w.hasRoom(true) {
 				t.Fatalf("%s: there is room for more of it after %v", name, now)
 			}
@@ -221,7 +227,7 @@ func TestEveryWaiterIsWoken(t *testing.T) {
 	var seats []Seat
 	const refused = 3 * slack
 	for i := range topology.Slot(slack + refused) {
-		if seat, ok := w.Enter(Applicant{Slot: i, Waiter: &woken}, 0); ok {
+		if seat, full := w.Enter(Applicant{Slot: i, Waiter: &woken}, 0); full == None {
 			seats = append(seats, seat)
 		}
 	}
@@ -241,10 +247,10 @@ func TestCallsThatOutlastItsMemoryLeaveTheWindowSound(t *testing.T) {
 	old, _ := w.Enter(Applicant{}, 0)
 	later := rememberedTicks * tickTime
 	young, _ := w.Enter(Applicant{}, later)
-	if w.Leave(old, later, 0); w.all.seated != 1 {
+	if w.Leave(old, later, Answer{}); w.all.seated != 1 {
 		t.Errorf("%d calls are seated, want the young one", w.all.seated)
 	}
-	if w.Leave(young, later, 0); w.all.seated != 0 || len(w.underWay) != 0 {
+	if w.Leave(young, later, Answer{}); w.all.seated != 0 || len(w.underWay) != 0 {
 		t.Errorf("%d calls are seated, and %d under way", w.all.seated, w.underWay[0])
 	}
 }

@@ -4,20 +4,35 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/homestead-db/homestead/internal/base/budget"
 	"github.com/homestead-db/homestead/internal/core/call"
 	"github.com/homestead-db/homestead/internal/redis/admission"
 	"github.com/homestead-db/homestead/internal/sys/fiber"
 )
 
-// The causes of refusals at the socket.
-var (
-	causePaused   = []byte(call.Paused)
-	causeBehind   = []byte(call.Overload + "the node is behind with this connection's requests")
-	causeNoWindow = []byte(call.Overload + "more requests are under way in this shard than it has lately answered")
-)
+var causePaused = []byte(call.Paused)
 
-// windows admit one shard's calls. These kinds wait for different things, so each has its own.
+// overloads are the causes of refusals at the socket, by their limit.
+var overloads = [...][]byte{
+	admission.ShardQueue: []byte(call.Overload + "more requests are under way in this shard than it has lately answered"),
+	admission.Processors: []byte(call.Overload + "nodes are short of processors"),
+	admission.Memory:     []byte(call.Overload + "the node has no memory for more requests"),
+	admission.Backlog:    []byte(call.Overload + "the node is behind with this connection's requests"),
+}
+
+// windows admit one shard's calls. These kinds wait for different things, so each has its own, and one for the process.
 type windows struct{ reads, writes, bulkyWrites admission.Window }
+
+func newWindows(shards int, memory *budget.Budget) []windows {
+	process := func() *admission.ProcessWindow { return &admission.ProcessWindow{Room: memory.CallRoom} }
+	reads, writes, bulkyWrites := process(), process(), process()
+	all := make([]windows, shards)
+	for i := range all {
+		w := &all[i]
+		w.reads.Process, w.writes.Process, w.bulkyWrites.Process = reads, writes, bulkyWrites
+	}
+	return all
+}
 
 func (s *Server) windowFor(k *call.Call, bytes int) *admission.Window {
 	switch shard := &s.windows[s.options.Cluster.ShardOf(k.Slot)]; {
@@ -41,18 +56,18 @@ func (w *waiter) Wake() {
 	w.task.Wake()
 }
 
-// enter finds a call of some size a seat in its window, and reports whether it did. A connection
+// enter finds a call of some size a seat in its window, or else says what kept it out. A connection
 // that is shedding load waits for one only to finish a request that has begun.
-func (c *conn) enter(window *admission.Window, k *call.Call, bytes int, begun bool) (seat admission.Seat, ok bool) {
-	b, applicant := &c.backlog, admission.Applicant{Slot: k.Slot, Bytes: bytes, Bulk: c.backlog.seatedInBulk(c.now)}
-	if c.resend() {
-		seat, ok = window.Enter(applicant, c.now)
+func (c *conn) enter(window *admission.Window, k *call.Call, bytes int, begun bool) (seat admission.Seat, full admission.Limit) {
+	b, applicant := &c.backlog, admission.Applicant{Slot: k.Slot, Bytes: bytes, Bulk: c.yieldsSeats()}
+	if full = admission.Backlog; c.resend() {
+		seat, full = window.Enter(applicant, c.now)
 	}
 	mayWait := func() bool { return (begun || !b.shedding(c.now)) && c.expired() == nil }
-	if !ok && mayWait() {
-		seat, ok = c.awaitSeat(window, applicant, mayWait)
+	if full != admission.None && mayWait() {
+		seat, full = c.awaitSeat(window, applicant, full, mayWait)
 	}
-	if !ok && c.hindrance() == nil {
+	if full != admission.None && c.hindrance() == nil {
 		b.shed(c.now)
 	}
 	if !b.shedding(c.now) { // or it is known to be live traffic, of which nothing is sent again
@@ -60,12 +75,12 @@ func (c *conn) enter(window *admission.Window, k *call.Call, bytes int, begun bo
 	}
 	k.Bulk = c.inBulk(bytes)
 	k.Waited = max(k.Waited, min(c.now-c.since(), c.server.limits.roomTimeout)) // an expensive read may have run for longer
-	return seat, ok
+	return seat, full
 }
 
 // awaitSeat waits for roomTimeout of a call's time, which in a bulk load that waits begins only with the reply before.
 // Other loads' rounds may keep a window full for many seconds, so a load with no call under way soon gets one seat.
-func (c *conn) awaitSeat(window *admission.Window, a admission.Applicant, mayWait func() bool) (admission.Seat, bool) {
+func (c *conn) awaitSeat(window *admission.Window, a admission.Applicant, full admission.Limit, mayWait func() bool) (seat admission.Seat, _ admission.Limit) {
 	w, began, roomTimeout := &waiter{task: c.task}, c.now, c.server.limits.roomTimeout
 	timer, quietTime := time.AfterFunc(roomTimeout, c.task.Wake), roomTimeout/5
 	defer timer.Stop()
@@ -74,9 +89,9 @@ func (c *conn) awaitSeat(window *admission.Window, a admission.Applicant, mayWai
 		quiet := c.queue.calls == 0 && c.inBulk(a.Bytes)
 		a.Again = quiet && c.now-began >= quietTime && window.AnsweredAt() > began
 		if c.resend() && (a.Again || !w.listed.Swap(true)) {
-			a.Bulk = c.backlog.seatedInBulk(c.now)
-			if seat, ok := window.Enter(a, c.now); ok {
-				return seat, true
+			a.Bulk = c.yieldsSeats()
+			if seat, full = window.Enter(a, c.now); full == admission.None {
+				return seat, full
 			}
 		}
 		if c.resender.crowded { // which is the client's doing
@@ -94,7 +109,7 @@ func (c *conn) awaitSeat(window *admission.Window, a admission.Applicant, mayWai
 		c.heldBack.Store(true)
 		c.suspend()
 	}
-	return admission.Seat{}, false
+	return seat, full
 }
 
 // inBulk reports whether a request of some size is one of many, whose sender would rather wait
@@ -102,4 +117,15 @@ func (c *conn) awaitSeat(window *admission.Window, a admission.Applicant, mayWai
 func (c *conn) inBulk(bytes int) bool {
 	alone := bytes >= readBytes/2 && c.queue.calls == 0 && c.backlog.bytes == 0
 	return !alone && c.backlog.bulk(c.now)
+}
+
+// yieldsSeats reports whether the connection's calls must leave part of a window to others. Live traffic looks like a
+// batch after any stall, and would never catch up in that part. So one that has lately been seen to be live need not.
+func (c *conn) yieldsSeats() bool {
+	const liveTime = 2 * time.Second
+	b := &c.backlog
+	if b.shedding(c.now) || !b.deep && c.queue.calls > 0 && (c.now < b.liveUntil || b.newestAt-b.freshAt > floodTime) {
+		b.liveUntil = c.now + liveTime
+	}
+	return b.seatedInBulk(c.now) && (b.stream || b.waits || c.now >= b.liveUntil)
 }

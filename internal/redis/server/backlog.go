@@ -22,6 +22,9 @@ const (
 	// once, and whatever has waited for staleTime.
 	sheddingTime = 500 * time.Millisecond
 	staleTime    = 50 * time.Millisecond
+	// A read from memory costs little more than its refusal. It is refused only if refusing all else has not
+	// let the connection catch up in hopelessTime.
+	hopelessTime = 250 * time.Millisecond
 
 	// turnBytes are read ahead in one turn, which is more than a link delivers between two.
 	turnBytes = 1 << 20
@@ -59,12 +62,15 @@ type backlog struct {
 	// waits says that its library sends one pipeline at a time, and so never live traffic.
 	waits bool
 
-	shedUntil time.Duration
+	shedUntil  time.Duration
+	liveUntil  time.Duration // see yieldsSeats
+	staleSince time.Duration // zero unless it is
 	// The connection has been sent busyBytes since it was idle. It was last idle or deep at freshAt,
 	// and its newest input came at newestAt.
 	busyBytes         int
 	freshAt, newestAt time.Duration
 	meanBytes         float64 // of its recent requests
+	counted           int     // in that mean
 }
 
 type arrival struct {
@@ -150,11 +156,9 @@ func (b *backlog) limit() int {
 // ran notes the size of a request. The mean moves slowly, or a few short reads would make the
 // backlog seem full, and live traffic pass for a stream.
 func (b *backlog) ran(bytes int) {
-	const weight = 1.0 / 256
-	if b.meanBytes == 0 {
-		b.meanBytes = float64(bytes)
-	}
-	b.meanBytes += weight * (float64(bytes) - b.meanBytes)
+	const recentRequests = 256
+	b.counted = min(b.counted+1, recentRequests) // a greeting is no sign of what follows
+	b.meanBytes += (float64(bytes) - b.meanBytes) / float64(b.counted)
 }
 
 func (b *backlog) add(input []byte, now time.Duration) {
@@ -204,7 +208,17 @@ func (b *backlog) shed(now time.Duration) { b.shedUntil = now + sheddingTime }
 
 func (b *backlog) shedding(now time.Duration) bool { return now < b.shedUntil }
 
-// stale reports whether the running requests are to be refused without a look.
+// stale reports whether the running requests are to be refused without a look, unless they only read memory.
 func (b *backlog) stale(now time.Duration) bool {
-	return b.shedding(now) && !b.stream && now-b.arrived > staleTime
+	if !b.shedding(now) || b.stream || now-b.arrived <= staleTime {
+		b.staleSince = 0
+	} else if b.staleSince == 0 {
+		b.staleSince = now
+	}
+	return b.staleSince != 0
+}
+
+// hopeless reports whether that goes for reads from memory too.
+func (b *backlog) hopeless(now time.Duration) bool {
+	return b.stale(now) && now-b.staleSince > hopelessTime
 }

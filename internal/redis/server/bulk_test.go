@@ -133,7 +133,7 @@ func sendStarved(t *testing.T) (*rig, *peer) {
 		defer window.Abandon(rounds, 0)
 		for ; t.Context().Err() == nil; time.Sleep(10 * time.Millisecond) {
 			seat, _ := window.Enter(admission.Applicant{Again: true}, 0)
-			window.Leave(seat, poll.Now(), 0)
+			window.Leave(seat, poll.Now(), admission.Answer{})
 		}
 	}()
 	p := r.dial()

@@ -21,7 +21,7 @@ func (c *conn) tryRead(s shape) bool {
 	answered := c.server.options.Backend.TryRead(k)
 	switch k.Brief = false; {
 	case !answered:
-		return k.Expensive && c.tryExpensiveRead(s)
+		return k.Expensive && !c.backlog.stale(c.now) && c.tryExpensiveRead(s)
 	case c.server.budget.Refuses(len(k.Reply) - start):
 		k.Result = c.server.overBudget()
 	case plain:

@@ -109,6 +109,7 @@ type Server struct {
 	maps                 atomic.Pointer[slotMaps]
 	commands, redirected atomic.Uint64
 
+	refusals
 	pulse      pulse
 	scheduler  *fiber.Scheduler
 	windows    []windows   // by shard
@@ -157,10 +158,11 @@ func newServer(o Options, l limits) (*Server, error) {
 	s := &Server{
 		options: o, limits: l, tokens: tokens, started: time.Now(),
 		streamBase: call.Stream(rand.Uint64()),
-		scheduler:  fiber.NewScheduler(o.Loop), windows: make([]windows, o.Cluster.Shards),
-		budget: cmp.Or(o.Budget, budget.For(math.MaxInt64)),
-		conns:  make(map[*conn]struct{}),
+		scheduler:  fiber.NewScheduler(o.Loop),
+		budget:     cmp.Or(o.Budget, budget.For(math.MaxInt64)),
+		conns:      make(map[*conn]struct{}),
 	}
+	s.windows = newWindows(o.Cluster.Shards, s.budget)
 	if o.TLS != nil {
 		s.handshakes = newHandshakes(o.TLS)
 	}

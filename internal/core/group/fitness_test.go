@@ -1,0 +1,44 @@
+package group
+
+import (
+	"testing"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/homestead-db/homestead/internal/base/timing"
+)
+
+func TestABusyLeadersLateProbesDoNotPassForACut(t *testing.T) {
+	for busy, want := range map[bool]time.Duration{false: verdictTime, true: timing.LaneLease} {
+		began := time.Hour
+		g, p := &Group{machine: idleMachine{}, leader: &leader{narrowedAt: began}}, &peer{fitness: Fitness{Reached: 3, Reachable: 3}}
+		now := began
+		for p.heardAt = now; g.ailment(Fitness{Reached: 2, Reachable: 2, Busy: busy}, p, now) == "" && now < 2*began; p.heardAt = now {
+			now += timing.Heartbeat
+		}
+		if now-began != want {
+			t.Errorf("with busy %v, it hands over after %v", busy, now-began)
+		}
+	}
+}
+
+func TestAStrainedFollowerWaitsLongerForItsLeader(t *testing.T) {
+	wait := func(strained bool) time.Duration {
+		r := newReplica(t)
+		r.fitness.Strained = strained
+		r.welcome(1, 5, Point{})
+		r.welcome(2, 5, Point{})
+		r.Receive(1, &Heartbeat{Term: 5, Ticket: r.nonce(), Members: founders})
+		heardAt := r.now
+		for ; !r.agreed(raftpb.MsgPreVote) && r.now-heardAt < time.Second; r.now += time.Millisecond {
+			r.Tick()
+			r.Advance()
+			r.sync()
+		}
+		return r.now - heardAt
+	}
+	if usual, strained := wait(false), wait(true); strained != usual+3*timing.Heartbeat {
+		t.Errorf("it campaigns after %v, and when strained after %v", usual, strained)
+	}
+}

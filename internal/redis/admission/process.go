@@ -1,0 +1,71 @@
+package admission
+
+import (
+	"math"
+	"time"
+
+	"github.com/homestead-db/homestead/internal/core/call"
+)
+
+const (
+	// seatMemoryBytes is about what a seat's call takes of the heap, with its copies in logs and frames.
+	seatMemoryBytes = 4 << 10
+	// strainedSlack seats need not be earned even under the most strain, which makes every answer late.
+	strainedSlack = 256
+)
+
+// A ProcessWindow bounds the calls of all shards together, as they share the processors and the memory.
+//
+// While nothing is strained, it lets in all that there is memory for, and leaves queues to the shards' windows. As
+// the strain rises, the seats that need not be earned fall from that number to a few, by the same factor for
+// each step. So a stall or a burst is served, and only what keeps turns late is refused.
+type ProcessWindow struct {
+	// Room returns the memory that calls under way may take.
+	Room func() (bytes int64)
+
+	seating
+	underWay int     // seats, with those that were overtaken
+	strain   float64 // the mean of recent answers, from 0 to 1
+}
+
+func (p *ProcessWindow) enter(a Applicant, seat *Seat, now time.Duration) (full Limit) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.advance(now)
+	if !a.Again {
+		if full = p.limit(seat.bulk); full != None {
+			p.keep(a.Waiter, seat.bulk)
+			return full
+		}
+	}
+	seat.enteredProcess = p.all.now
+	p.take(*seat)
+	p.underWay += int(seat.width)
+	return None
+}
+
+func (p *ProcessWindow) leave(seat Seat, now time.Duration, answer *Answer) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.underWay -= int(seat.width)
+	if answer != nil {
+		p.strain += (float64(answer.Strain)/float64(call.MaxStrain) - p.strain) / recentAnswers
+	}
+	p.free(seat, seat.enteredProcess, now, answer)
+	p.wake(int(seat.width), func(bulk bool) bool { return p.limit(bulk) == None })
+}
+
+func (p *ProcessWindow) limit(bulk bool) Limit {
+	calls, most, span := p.ledgerFor(bulk), max(int(p.Room()/seatMemoryBytes), trickle), p.trip+queueTime
+	if bulk { // a strained node adds more than bulkQueueTime to any call
+		span -= queueTime / 2
+	}
+	switch {
+	case p.underWay >= share(most, bulk) && (bulk || calls.seated >= trickle): // one large request shuts nobody out
+		return Memory
+	case calls.hasRoom(span, 0): // which spares most calls the power
+	case !calls.hasRoom(span, share(int(float64(most)*math.Pow(strainedSlack/float64(most), p.strain)), bulk)):
+		return Processors
+	}
+	return None
+}

@@ -1,0 +1,85 @@
+package server
+
+import (
+	"testing"
+	"time"
+
+	"github.com/homestead-db/homestead/internal/base/budget"
+	"github.com/homestead-db/homestead/internal/core/call"
+)
+
+func TestAllShardsShareTheMemoryForCalls(t *testing.T) {
+	const users, seats = 1000, 200
+	r := startRig(t, func(o *Options, l *limits) {
+		o.Cluster.Shards, o.Budget, l.roomTimeout = 64, budget.For(0), time.Hour
+		o.Budget.SetCallRoom(seats * 4 << 10)
+	})
+	p, sent := r.dial(), 0
+	r.backend.hold()
+	eventually(t, "requests are refused", func() bool {
+		p.send(increments(sent%users, 4)...)
+		sent += 4
+		return r.Refusals()["memory"] > 0
+	})
+	r.dial().play("GET other -> nil")
+	if n := r.backend.release(); n > seats {
+		t.Errorf("%d calls were under way", n)
+	}
+}
+
+func TestRefusalsAreCountedByTheirLimit(t *testing.T) {
+	r := startRig(t, nil)
+	p := r.dial()
+	for cause, limit := range map[string]string{
+		call.LaneFull: "lane", call.DiskBusy: "disk", call.Overload + "anything else": "overload", "the node is stopping": "other",
+	} {
+		r.backend.hold()
+		p.send("INCR k")
+		endAs(r.backend.take(t, 1)[0], call.Refused, cause)
+		if p.expect("-" + tryAgain + cause); r.Refusals()[limit] != 1 {
+			t.Errorf("after %q, the counts are %v", cause, r.Refusals())
+		}
+	}
+}
+
+func TestReadsFromMemoryAreRefusedLast(t *testing.T) {
+	r := startRig(t, func(_ *Options, l *limits) { l.roomTimeout = time.Hour })
+	p := r.dial()
+	p.play("SET k v -> OK")
+	fallBehind := func(staleSince time.Duration) {
+		r.awaitIdle()
+		c := r.connections()[0]
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		b := &c.backlog
+		b.add([]byte("*2\r\n$3\r\nGET\r\n$1\r\nk\r\n"+"EXISTS k\r\nINCR n\r\n"), c.now-2*staleTime)
+		b.excused, b.shedUntil, b.staleSince = c.now-time.Hour, c.now+time.Hour, c.now+staleSince
+	}
+	const refused = "-TRYAGAIN: overloaded: the node is behind with this connection's requests"
+	fallBehind(time.Hour)
+	p.send("PING")
+	p.expect(`"v"`, "1", refused, "PONG")
+	fallBehind(-2 * hopelessTime)
+	p.send("PING")
+	p.expect(refused, refused, refused, "PONG")
+}
+
+func TestLiveTrafficIsNoBatchAfterAStall(t *testing.T) {
+	const step = 10 * time.Millisecond
+	for _, live := range []bool{true, false} {
+		c := &conn{now: time.Hour}
+		c.backlog.freshAt, c.backlog.arrived, c.queue.calls = c.now, c.now+time.Second, 1
+		for end := c.now + time.Second; live && c.now < end; c.now += step {
+			c.backlog.count(100, c.now)
+			c.yieldsSeats()
+		}
+		c.now += 300 * time.Millisecond
+		c.backlog.add(make([]byte, 2*readBytes), c.now)
+		if c.backlog.judge(false, c.now); c.yieldsSeats() == live {
+			t.Errorf("live is %v, and so is whether it yields", live)
+		}
+		if c.now += 3 * time.Second; !c.yieldsSeats() {
+			t.Error("a connection that stays deep does not yield")
+		}
+	}
+}
