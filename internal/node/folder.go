@@ -50,7 +50,7 @@ func (n *node) openStore(ctx context.Context) (err error) {
 		return fmt.Errorf("keeping the marks that tell a crash from an old disk: %w", err)
 	}
 	if !found.Claimed {
-		if err := tryPorts(p.PeerListen, p.ClientListen); err != nil {
+		if err := tryPorts(p.PeerListen, p.ClientListen, p.ClusterListen); err != nil {
 			return err
 		}
 	}

@@ -2,7 +2,6 @@ package host
 
 import (
 	"cmp"
-	"slices"
 	"time"
 
 	"github.com/homestead-db/homestead/internal/base/topology"
@@ -52,25 +51,6 @@ func (h *Host) Placed() bool {
 		}
 	}
 	return h.directory.Informed()
-}
-
-// Layout returns the members of a shard's cell in this region that are up, as far
-// as the host knows, with the leader first. It is for an Exclusive task.
-func (h *Host) Layout(shard topology.Shard) []topology.NodeID {
-	members, leader := h.placement(h.cfg.Self.Region, shard).Settled.Voters, h.directory.Leader(shard)
-	if c := h.byShard[shard].Load(); c != nil && !c.Group().Retired() {
-		members, leader = c.Group().Members().Voters, cmp.Or(c.Group().Leader(), leader)
-	}
-	layout := make([]topology.NodeID, 0, len(members)+1)
-	if leader != 0 && !h.directory.Down(leader) {
-		layout = append(layout, leader)
-	}
-	for _, id := range members {
-		if !h.directory.Down(id) && !slices.Contains(layout, id) {
-			layout = append(layout, id)
-		}
-	}
-	return layout
 }
 
 // directoryEnv presents a host to its directory.

@@ -149,7 +149,8 @@ func TestEveryProcessKnowsTheLeader(t *testing.T) {
 		expectLeader := func(want topology.NodeID) {
 			for _, p := range w.in(usEast) {
 				if p.life != nil {
-					w.expect(p.life.host.Layout(0)[0] == want, "%s has the layout %v", p.node.Name, p.life.host.Layout(0))
+					shard := p.life.host.Directory().Layout().Shards[0]
+					w.expect(shard.Leader.Node == want, "%s has the layout %v", p.node.Name, shard)
 				}
 			}
 		}

@@ -7,7 +7,7 @@ need_node("ioredis")
 with cluster("--port", "0", "--memory", "128MiB") as c:
     time.sleep(3)
     victim, other = c.nodes("us-west")[:2]
-    app = subprocess.Popen(["node", os.path.abspath(__file__)[:-3] + ".js", other["addr"].split(":")[1], victim["addr"]], stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
+    app = subprocess.Popen(["node", os.path.abspath(__file__)[:-3] + ".js", other["addr"].split(":")[1], victim["cluster_addr"]], stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
     try:
         need(app.stdout.readline() == "ready\n", "the trial is void")
         if "--control" not in sys.argv:

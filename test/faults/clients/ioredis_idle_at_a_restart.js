@@ -6,7 +6,7 @@ let errors = 0;
 client.on("error", () => errors++);
 (async () => {
   await client.set(`warm:{west/${lib}}`, 1);
-  console.log(client.nodes("master")[0].options.port);
+  console.log(client.slots[await client.cluster("KEYSLOT", `{west/${lib}}`)][0].split(":")[1]);
   await new Promise((go) => process.stdin.once("data", go));
   const other = new Redis(+port), r = { transactions: 30, unguarded: 0, pairs: 30, missedOwnWrite: 0, oldValueWon: 0 };
   for (let i = 0; i < r.transactions; i++) {

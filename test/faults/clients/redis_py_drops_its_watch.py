@@ -15,7 +15,7 @@ with cluster("--port", "0", "--memory", "128MiB") as c:
     host, port = nodes[0]["addr"].split(":")
     client = redis.RedisCluster(host=host, port=int(port), decode_responses=True, **({"reinitialize_steps": 1} if kill else {}))
     client.set(key, 100)
-    victim = next(n for n in nodes if n["addr"] == client.get_node_from_key(key).name)
+    victim = next(n for n in nodes if n["cluster_addr"] == client.get_node_from_key(key).name)
     other = next(n for n in nodes if n is not victim)
     with client.pipeline(transaction=True) as pipe:
         pipe.watch(key)

@@ -7,7 +7,7 @@ key = "balance:{us-west/u42}"
 with cluster("--port", "0", "--memory", "128MiB") as c:
     time.sleep(3)
     client = redis.RedisCluster(host="127.0.0.1", port=int(c.nodes("us-west")[0]["addr"].split(":")[1]))
-    c.fault("kill", next(n["name"] for n in c.nodes() if n["addr"] == client.get_node_from_key(key).name))
+    c.fault("kill", next(n["name"] for n in c.nodes() if n["cluster_addr"] == client.get_node_from_key(key).name))
     time.sleep(3)
     for _ in range(6):
         try:

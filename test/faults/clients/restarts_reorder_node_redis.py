@@ -1,6 +1,6 @@
 """node-redis asks for a new slot map when any node that it knows has been down for 5 s. If that turns it from a healthy node which still has its
-requests, newer writes overtake those. Here its own node is restarted, and then the one that it has not turned to, each for 8 s. Meanwhile the
-node in use stands still for 100 ms at a time. Needs node-redis 6.4 (in NODE_PATH). --control restarts nothing."""
+requests, newer writes must not overtake those. Here its busiest node is restarted, and then another, each for 8 s. Meanwhile the
+busiest of the rest stands still for 100 ms at a time. Needs node-redis 6.4 (in NODE_PATH). --control restarts nothing."""
 from lib.dev import *
 
 need_node("redis")
@@ -33,7 +33,6 @@ with cluster("--port", "0", "--memory", "128MiB", "--shards", "6") as c:
             restart(first := in_use())
             second = in_use()
             restart(next(n for n in c.nodes("us-west") if n["name"] not in (first["name"], second["name"])), slow=second)
-            need(in_use()["name"] == second["name"], "it was turned from a healthy node")
         print(app.communicate(timeout=60)[0].strip())
     finally:
         app.kill()

@@ -17,7 +17,7 @@ def credit_everyone(port):
 with real(regions=("west", "east")) as c:
     time.sleep(3)
     used = redis.RedisCluster(host="127.0.0.1", port=c.port("west-1")).get_node_from_key("any").name
-    victim = next(n for n in c.names() if c.addr(n) == used)
+    victim = c.node_at(int(used.rsplit(":", 1)[1]))
     job = multiprocessing.get_context("fork").Process(target=credit_everyone, args=(c.port("west-1"),), daemon=True)
     job.start()
 
