@@ -61,6 +61,8 @@ To try it, run "homestead dev". To deploy it, start with "homestead init".`,
 		newDeclareLostCommand(),
 		newVouchCommand(),
 		newStartEmptyCommand(),
+		newImportCommand(),
+		newExportCommand(),
 		newRestoreFoldersCommand(),
 	)
 	return root

@@ -32,3 +32,11 @@ func SpreadID(stored []byte) uint64 {
 	c.parse(stored)
 	return c.id
 }
+
+// UserKey returns the key whose record one of the store's keys is, if any. Every change to a key changes its record.
+func UserKey(space store.Space, key []byte) (_ []byte, ok bool) {
+	if space != store.Records && space != store.History {
+		return nil, false
+	}
+	return key[hashBytes:], true
+}

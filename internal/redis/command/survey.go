@@ -69,7 +69,7 @@ func newSurvey(args [][]byte) (s survey, err error) {
 	}
 	s.slot, s.hash, s.bytesLeft = topology.Slot(cursor>>cursorSlotShift), cursor&math.MaxUint32, maxScanBytes
 	s.scanOptions, err = parseScanOptions(args[2:], noKind)
-	if name, ok := partitionOfPattern(s.pattern); ok {
+	if name, ok := PartitionOfPattern(s.pattern); ok {
 		s.confine(name)
 	}
 	return s, err
@@ -88,9 +88,9 @@ func (s *survey) confine(name []byte) {
 	s.slot, s.hash = slot, min(max(s.hash, first), s.tagEnd)
 }
 
-// partitionOfPattern returns the partition of all keys that match, if they have the same. A
+// PartitionOfPattern returns the partition of all keys that match, if they have the same. A
 // wildcard before the tag could match another tag, which would come first.
-func partitionOfPattern(pattern []byte) (name []byte, ok bool) {
+func PartitionOfPattern(pattern []byte) (name []byte, ok bool) {
 	literal := pattern
 	if i := bytes.IndexAny(pattern, `*?[\`); i >= 0 {
 		literal = pattern[:i]

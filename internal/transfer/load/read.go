@@ -14,8 +14,13 @@ import (
 	"github.com/homestead-db/homestead/internal/redis/rdb"
 )
 
-// bounded keeps a read from drawing its partition's home to the reader's region.
-var bounded = []any{"READ", "bounded"}
+// readLevel is one that does not draw a partition's home to the reader's region.
+func (s *Server) readLevel() []any {
+	if s.Strong {
+		return []any{"READ", "strong"}
+	}
+	return []any{"READ", "bounded"}
+}
 
 // ExactExpiry reports whether the server tells when a key expires. Before Redis 7 it tells only how long is left.
 func (s *Server) ExactExpiry() bool {
@@ -85,7 +90,7 @@ func (s *Server) ask(ctx context.Context, keys [][]byte, names ...string) (answe
 			commands = append(commands, Command{name, key})
 		}
 		if homestead {
-			commands = append(commands[:start], Atomically(key, bounded, commands[start:]...))
+			commands = append(commands[:start], Atomically(key, s.readLevel(), commands[start:]...))
 		}
 	}
 	replies, err := s.Run(ctx, commands)
@@ -143,7 +148,7 @@ func (s *Server) readInPieces(ctx context.Context, e *rdb.Entry) error {
 		if e.Type == rdb.List {
 			read = Command{"LRANGE", e.Key, len(e.Members), len(e.Members) + step - 1}
 		}
-		replies, err := s.Run(ctx, []Command{Atomically(e.Key, bounded, read)})
+		replies, err := s.Run(ctx, []Command{Atomically(e.Key, s.readLevel(), read)})
 		if err != nil {
 			return err
 		}
@@ -220,6 +225,15 @@ func scan(ctx context.Context, node func() *redis.Client, visit func(keys []stri
 
 // anyNode returns each of the nodes in turn.
 func (s *Server) anyNode() *redis.Client { return s.nodes[s.turn.Add(1)%uint32(len(s.nodes))] }
+
+// Time returns the server's date.
+func (s *Server) Time(ctx context.Context) (now time.Time, err error) {
+	err = Retry(ctx, func() (err error) {
+		now, err = s.anyNode().Time(ctx).Result()
+		return err
+	})
+	return now, err
+}
 
 // Count returns the number of keys.
 func (s *Server) Count(ctx context.Context) (total int64, err error) {

@@ -29,6 +29,8 @@ type Server struct {
 	Options redis.Options
 	// Info is what INFO gave there.
 	Info map[string]string
+	// Strong has a Homestead answer reads at their homes, so that they show every confirmed write.
+	Strong bool
 
 	seed    *redis.Client
 	cluster *redis.ClusterClient // nil for a standalone server

@@ -1,0 +1,141 @@
+package ingest
+
+import (
+	"context"
+	"sync"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/homestead-db/homestead/internal/redis/rdb"
+	"github.com/homestead-db/homestead/internal/transfer/load"
+)
+
+// A batch has as many keys as came to about batchBytes last time, within bounds.
+const firstBatch, longestBatch, batchBytes = 16, 1000, 1 << 20
+
+// A crew reads keys in batches, and hands them to some work. A key always goes to the same worker,
+// so an older reading of it is never written after a newer one.
+type crew struct {
+	ctx     context.Context
+	fail    context.CancelCauseFunc
+	source  Source
+	work    func(ctx context.Context, items []*rdb.Item) error
+	workers [load.Workers]worker
+	running sync.WaitGroup
+}
+
+type worker struct {
+	mu      sync.Mutex
+	changed sync.Cond
+	order   []string
+	waiting map[string]*rdb.Item
+	bytes   int // of the items that wait
+	// added and finished count keys, which are worked on in their order.
+	added, finished int
+}
+
+func startCrew(ctx context.Context, source Source, work func(context.Context, []*rdb.Item) error) *crew {
+	c := &crew{source: source, work: work}
+	c.ctx, c.fail = context.WithCancelCause(ctx)
+	for i := range c.workers {
+		w := &c.workers[i]
+		w.changed.L, w.waiting = &w.mu, map[string]*rdb.Item{}
+		context.AfterFunc(c.ctx, func() { w.when(c.ctx, func() bool { return true }, func() {}) })
+		c.running.Go(func() { c.fail(c.run(w)) })
+	}
+	return c
+}
+
+func (c *crew) stop() {
+	c.fail(nil)
+	c.running.Wait()
+}
+
+// when waits for a condition or for the end, acts under the lock, and wakes the others who wait.
+func (w *worker) when(ctx context.Context, ready func() bool, act func()) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for !ready() && ctx.Err() == nil {
+		w.changed.Wait()
+	}
+	act()
+	w.changed.Broadcast()
+}
+
+// add queues a key of a walk, once there is room.
+func (c *crew) add(key string, item *rdb.Item) error {
+	w := c.workerOf(key)
+	w.when(c.ctx, func() bool { return len(w.order) < 2*longestBatch && w.bytes < batchBytes }, func() { w.add(key, item) })
+	return context.Cause(c.ctx)
+}
+
+// notice queues a key that has changed. It never waits, as the source would have to keep the notices meanwhile.
+func (c *crew) notice(key string) {
+	w := c.workerOf(key)
+	w.when(c.ctx, func() bool { return true }, func() { w.add(key, nil) })
+}
+
+func (c *crew) workerOf(key string) *worker { return &c.workers[xxhash.Sum64String(key)%load.Workers] }
+
+func (w *worker) add(key string, item *rdb.Item) {
+	if _, waits := w.waiting[key]; waits {
+		return
+	}
+	if w.waiting[key], w.order, w.added = item, append(w.order, key), w.added+1; item != nil {
+		w.bytes += load.Size(&item.Value)
+	}
+}
+
+// drain waits for the keys that have been queued so far.
+func (c *crew) drain() error {
+	var added [load.Workers]int
+	for i := range c.workers {
+		w := &c.workers[i]
+		w.when(c.ctx, func() bool { return true }, func() { added[i] = w.added })
+	}
+	for i := range c.workers {
+		w := &c.workers[i]
+		w.when(c.ctx, func() bool { return w.finished >= added[i] }, func() {})
+	}
+	return context.Cause(c.ctx)
+}
+
+func (c *crew) run(w *worker) error {
+	for most := firstBatch; ; {
+		var unread [][]byte
+		var items []*rdb.Item
+		w.when(c.ctx, func() bool { return len(w.order) > 0 }, func() { unread, items = w.take(most) })
+		if c.ctx.Err() != nil {
+			return nil
+		}
+		if len(unread) > 0 {
+			read, err := c.source.server().Read(c.ctx, unread)
+			if items = append(items, read...); err != nil {
+				return err
+			}
+		}
+		taken, bytes := len(items), 1
+		for _, item := range items {
+			bytes += load.Size(&item.Value)
+		}
+		if err := c.work(c.ctx, items); err != nil {
+			return err
+		}
+		most = max(1, min(longestBatch, 4*most, taken*batchBytes/bytes))
+		w.when(c.ctx, func() bool { return true }, func() { w.finished += taken })
+	}
+}
+
+func (w *worker) take(most int) (unread [][]byte, items []*rdb.Item) {
+	n := min(most, len(w.order))
+	for _, key := range w.order[:n] {
+		if item := w.waiting[key]; item == nil {
+			unread = append(unread, []byte(key))
+		} else {
+			items, w.bytes = append(items, item), w.bytes-load.Size(&item.Value)
+		}
+		delete(w.waiting, key)
+	}
+	w.order = w.order[n:]
+	return unread, items
+}

@@ -1,0 +1,98 @@
+package ingest
+
+import (
+	"context"
+	"encoding/csv"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"slices"
+	"strings"
+
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+
+	"github.com/homestead-db/homestead/internal/base/partition"
+	"github.com/homestead-db/homestead/internal/base/progress"
+	"github.com/homestead-db/homestead/internal/transfer/load"
+)
+
+// readHomes visits the rows of a CSV file with a hash tag and a region in each.
+func readHomes(path string, regions []string, visit func(name []byte, region string) error) error {
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = file.Close() }() // which was only read
+	rows := csv.NewReader(transform.NewReader(file, unicode.BOMOverride(transform.Nop)))
+	rows.FieldsPerRecord, rows.TrimLeadingSpace, rows.ReuseRecord = -1, true, true
+	chosen := map[uint64]int{}
+	for first := true; ; {
+		row, err := rows.Read()
+		if errors.Is(err, io.EOF) {
+			if len(chosen) == 0 {
+				return fmt.Errorf("%s has no row with a hash tag and a region", path)
+			}
+			return nil
+		} else if err != nil {
+			return fmt.Errorf("%s: %w", path, err)
+		}
+		for i := range row {
+			row[i] = strings.TrimSpace(row[i])
+		}
+		for len(row) > 0 && row[len(row)-1] == "" {
+			row = row[:len(row)-1]
+		}
+		if len(row) == 0 {
+			continue
+		}
+		line, _ := rows.FieldPos(0)
+		if len(row) != 2 || row[0] == "" {
+			return fmt.Errorf("%s, line %d: want a hash tag, a comma and a region, not %.100q", path, line, strings.Join(row, ","))
+		}
+		region := slices.IndexFunc(regions, func(name string) bool { return strings.EqualFold(name, row[1]) })
+		heading := first && slices.Contains([]string{"region", "home"}, strings.ToLower(row[1]))
+		if first = false; region < 0 && heading {
+			continue
+		} else if region < 0 {
+			return fmt.Errorf("%s, line %d: %.100q is none of the regions, which are %s", path, line, row[1], strings.Join(regions, ", "))
+		}
+		name := partition.Of([]byte(row[0]))
+		if earlier, twice := chosen[partition.Hash(name)]; twice && earlier != region {
+			return fmt.Errorf("%s, line %d: %.100q was given the home %s on an earlier line", path, line, name, regions[earlier])
+		}
+		chosen[partition.Hash(name)] = region
+		if err := visit(name, regions[region]); err != nil {
+			return err
+		}
+	}
+}
+
+func (j *job) eachHome(visit func(name []byte, region string) error) error {
+	if j.Homes == "" {
+		return nil
+	}
+	return readHomes(j.Homes, strings.Split(j.Cluster.Info["regions"], ","), visit)
+}
+
+// moveHomes comes last, as the import's own writes would draw the homes back. It moves only partitions that it brought.
+func (j *job) moveHomes(ctx context.Context) error {
+	if j.Homes == "" {
+		return nil
+	}
+	partitions := func(n int64) string { return strings.Replace(progress.Keys(n), "key", "partition", 1) }
+	meter, loader := progress.New(j.Out, "Moving homes", partitions, j.homes), j.Cluster.NewLoader(ctx)
+	defer meter.Stop()
+	err := j.eachHome(func(name []byte, region string) error {
+		if !j.partitions.has(name) {
+			return nil
+		}
+		meter.Add(1)
+		return loader.Do(name, load.Command{"HS.MOVE", name, region}, nil)
+	})
+	if err = errors.Join(err, loader.Flush()); err == nil {
+		meter.Done()
+	}
+	return err
+}
