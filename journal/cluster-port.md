@@ -24,7 +24,7 @@ These were chosen by reading five libraries' code. Only the last was built.
 | Library | Does | So |
 |---|---|---|
 | ioredis, node-redis | Resend the request, while their callers go on sending | Only a request with no other of its partition near it is redirected. The node waits for the connection's calls to end, listens for 20 ms, and searches the unread input for the partition's name. Later requests for that slot are redirected too. |
-| The same | Change route for all slots at once, with requests under way | The new primary holds a connection's first request for 250 ms |
+| The same | Change route for all slots at once, with requests under way | The new primary holds a connection's first request for that shard for 500 ms |
 | ioredis, redis-py | Route `WATCH` and `EXEC` separately | Only one node begins their transactions. Maps lag the lead by 0.7 s, and meanwhile new ones wait. |
 | go-redis, rueidis, node-redis | Keep a transaction on its connection. The last two give `MOVED` to the application there, and go-redis follows it without a new map. | Their transactions are passed on |
 | redis-py with asyncio | Closes every connection at each fifth `MOVED`. A write holds its connection for 60 ms, so a busy client would repeat several. | It is never redirected. It has the blocking client's name, but sends its version without awaiting the reply to that, which the node sees by holding the reply for 20 ms. |
@@ -43,15 +43,19 @@ These were chosen by reading five libraries' code. Only the last was built.
 
 ioredis knows no keys for `HS.DO`, and sends it to any master. With one master, those commands keep their order among themselves, and that looked like enough. But the script of the old bug also sends a `GET` behind an `HS.DO`, and that goes to the leader. No server can order two connections. So the cluster port refuses ioredis's `HS.DO`, and names `FCALL hs.do`, whose key ioredis does find.
 
+The new primary first waited for 250 ms, once for all the shards that had turned. `clients/restarts_reorder_node_redis.py`, whose old node stands still for 100 ms of every 115, then had one write of 59,000 out of order, in one run of two. The cause was not traced. Either the wait was too short, or a connection had used it up on another shard before it was turned for this one. So it is now 500 ms, for each shard, and input that has sat through one wait needs no other.
+
 ## Results
 
 On three cores that all twelve nodes and the clients shared, one run each:
 
 - `TestClusterClientsGoStraightToLeaders` has five libraries send 1,000 requests a round. After a new node took leads, rounds had 75, 33 and then 2 hops, 2 s later.
-- `clients/moving_leads_disturb_cluster_clients.py` moved at least six leads under 376,000 writes, most of them not awaited, and 3,499 transactions. None was repeated, reordered or unguarded, and 21 requests were redirected. node-redis failed six requests, when a map from another node left a drained one out.
+- `clients/moving_leads_disturb_cluster_clients.py` moved at least six leads under 376,000 writes, most of them not awaited, and 3,499 transactions. None was repeated, reordered or unguarded, and 21 requests were redirected. node-redis failed six requests, as it dropped a node that a new map left out.
+
+On eight cores, 2,000 requests at once for a map of 1,024 shards took 0.2 to 0.4 s and caused no election, in three runs.
 
 ## Left
 
-A transaction of ioredis or redis-py that stays open for over 0.7 s after a lead has moved can still lose its `WATCH`: `clients/ioredis_timer_turns_back.py --slow`. The order of unawaited writes rests on the 20 and 250 ms above.
+A transaction of ioredis or redis-py that stays open for over 0.7 s after a lead has moved can still lose its `WATCH`: `clients/ioredis_timer_turns_back.py --slow`. The order of unawaited writes rests on the 20 and 500 ms above.
 
 A layout has an address for each shard, and maps group shards by address. So a node could have a port for each reactor. `route.go` compares nodes, and would then have to compare ports.

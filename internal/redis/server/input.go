@@ -159,7 +159,9 @@ func (c *conn) count(size int) {
 		c.midRequest.Store(false)
 		c.dawdling.Store(false)
 	}
-	c.backlog.ran(size)
+	if c.backlog.ran(size); c.routing != nil {
+		c.routing.agedBytes -= size
+	}
 }
 
 func (c *conn) run(args [][]byte) {

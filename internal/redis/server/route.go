@@ -32,11 +32,15 @@ type routeLimits struct {
 	redirectInterval time.Duration
 	// passingTime is how long a call that is passed on may be under way, if all is well.
 	passingTime time.Duration
+	// overtakingTime is how long a new primary waits for such calls. The old one may have lost its lead for being slow.
+	overtakingTime time.Duration
 	// maxTurnTime is the longest that a WATCH waits for its shard to settle.
 	maxTurnTime time.Duration
 }
 
-var defaultRouteLimits = routeLimits{redirectInterval: 500 * time.Millisecond, passingTime: 250 * time.Millisecond, maxTurnTime: time.Second}
+var defaultRouteLimits = routeLimits{
+	redirectInterval: 500 * time.Millisecond, passingTime: 250 * time.Millisecond, overtakingTime: 500 * time.Millisecond, maxTurnTime: time.Second,
+}
 
 const (
 	// maxBackoffs is how often attempts that fail double the interval.
@@ -60,10 +64,11 @@ type routing struct {
 	moves []move // oldest first
 	// strictUntil is when the latest of them has had time to arrive.
 	strictUntil time.Duration
-	// waited is the serial of the latest layout whose turns it has waited for.
-	waited   uint64
-	tryAt    time.Duration
-	backoffs int
+	// waited has the latest turn that it has waited for, by shard. The next agedBytes of its input came before that wait.
+	waited    map[topology.Shard]uint64
+	agedBytes int
+	tryAt     time.Duration
+	backoffs  int
 	// spared says that it is never redirected.
 	spared bool
 }
@@ -84,7 +89,7 @@ func (c *conn) shardLayout(slot topology.Slot) (*topology.Layout, *topology.Shar
 // belongsHere reports whether route would let any request for a slot go on at once.
 func (c *conn) belongsHere(slot topology.Slot) bool {
 	_, shard := c.shardLayout(slot)
-	return shard.Primary.Node == c.server.options.Self.ID && shard.Turned <= c.routing.waited && c.now >= c.routing.strictUntil
+	return shard.Primary.Node == c.server.options.Self.ID && !c.awaitsOthers(slot, shard) && c.now >= c.routing.strictUntil
 }
 
 // route returns the error for a request that is not to run here. It may wait. The client sent it under some name.
@@ -204,11 +209,23 @@ func (c *conn) mayFollow(name []byte) bool {
 // letOthersPass holds up a client that has just been turned to this node, and may not have awaited what it sent to the other.
 func (c *conn) letOthersPass(slot topology.Slot) {
 	layout, shard := c.shardLayout(slot)
-	if shard.Turned > c.routing.waited && shard.Leader.Node == c.server.options.Self.ID {
-		if c.routing.waited = layout.Serial; layout.Direct && c.has(sendsUnawaited) {
-			c.awaitAtMost(c.server.limits.passingTime, func() bool { return false })
-		}
+	if !c.awaitsOthers(slot, shard) || shard.Leader.Node != c.server.options.Self.ID {
+		return
 	}
+	r := c.routing
+	if r.waited == nil {
+		r.waited = make(map[topology.Shard]uint64)
+	}
+	if r.waited[c.server.options.Cluster.ShardOf(slot)] = shard.Turned; layout.Direct && r.agedBytes <= 0 {
+		c.readAhead()
+		r.agedBytes = 1 + len(c.work.batch.behind) + c.backlog.bytes // which wait too, and so need not again
+		c.awaitAtMost(c.server.limits.overtakingTime, func() bool { return false })
+	}
+}
+
+// awaitsOthers reports whether this is such a client's first request for a shard since that turned.
+func (c *conn) awaitsOthers(slot topology.Slot, shard *topology.ShardLayout) bool {
+	return shard.Turned != 0 && c.has(sendsUnawaited) && shard.Turned > c.routing.waited[c.server.options.Cluster.ShardOf(slot)]
 }
 
 // noteAsyncio spares redis-py's asyncio client. At every fifth MOVED it closes all its connections, and its other tasks

@@ -197,17 +197,20 @@ func TestNothingIsRedirectedToACellWithoutALeader(t *testing.T) {
 }
 
 func TestANewPrimaryLetsEarlierRequestsPass(t *testing.T) {
-	const passingTime = 100 * time.Millisecond
-	r := startRoutedRig(t, func(l *limits) { l.passingTime = passingTime })
+	const wait = 100 * time.Millisecond
+	r := startRoutedRig(t, func(l *limits) { l.overtakingTime = wait })
 	p := r.dialNamed("ioredis")
 	p.play("SET b 1 -> OK")
 	r.backend.turn(1, 3, 3, topology.Settled)
-	began := time.Now()
-	if p.play("GET c -> nil"); time.Since(began) < passingTime/2 {
-		t.Error("it was not held up")
+	r.backend.turn(3, 3, 3, topology.Settled)
+	for _, key := range []string{"c", "a"} { // as it may be turned for each shard at another time
+		began := time.Now()
+		if p.play("GET " + key + " -> nil"); time.Since(began) < wait/2 {
+			t.Errorf("%s was not held up", key)
+		}
 	}
 
-	r = startRoutedRig(t, func(l *limits) { l.passingTime = time.Hour })
+	r = startRoutedRig(t, func(l *limits) { l.overtakingTime = time.Hour })
 	r.backend.turn(1, 3, 3, topology.Settled)
 	r.dialNamed("go-redis").play("GET c -> nil") // which awaits all that it sends
 }

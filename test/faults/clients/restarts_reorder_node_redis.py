@@ -38,6 +38,6 @@ with cluster("--port", "0", "--memory", "128MiB", "--shards", "6") as c:
         app.kill()
     lists = [[int(n) for n in c.conn("us-west")("LRANGE", f"list:{{us-west/u{user}}}", 0, -1)] for user in range(4)]
     need(all(lists), "the trial is void: nothing was written")
-    wrong = sum(b <= a for numbers in lists for a, b in zip(numbers, numbers[1:]))
-    print(f"{wrong} writes came out of order, or twice")
-    sys.exit(wrong > 0)
+    wrong = [(a, b) for numbers in lists for a, b in zip(numbers, numbers[1:]) if b <= a]
+    print(f"{len(wrong)} writes came out of order, or twice: {wrong[:5]}")
+    sys.exit(bool(wrong))
