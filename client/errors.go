@@ -24,6 +24,8 @@ var (
 	// ErrDiskFull means that a region's disks are nearly full. Until there is room
 	// again, a write is taken only if it deletes something and adds nothing.
 	ErrDiskFull = errors.New("homestead: the disks are full")
+	// ErrErased means that a write with this id has run, and that its reply was erased with its partition.
+	ErrErased = errors.New("homestead: the reply was erased")
 	// ErrUnavailable means that the context ended, or the client was closed, before
 	// any region took the request.
 	ErrUnavailable = errors.New("homestead: unavailable")
@@ -51,6 +53,7 @@ var errorsByPrefix = map[string]error{
 	"CROSSSLOT":                    ErrCrossPartition,
 	"BADTOKEN":                     ErrBadToken,
 	"DISKFULL":                     ErrDiskFull,
+	"ERASED":                       ErrErased,
 	"ERR NOWRITE":                  ErrNotARead,
 	"ERR ONCE id was already used": ErrIDReused,
 }

@@ -169,6 +169,7 @@ func (m metrics) collectDisk(s scrape, now status.Node) {
 	s.gauge("refusing_for_room", "Whether a cell that the node leads refuses writes because some region's disks are full.", oneIf(full))
 	s.histogram("log_sync_seconds", "Time to write and sync a batch of the log.", m.host.SyncTimes())
 	stats := m.store.Stats()
+	s.gauge("purges_due", "Shards whose files may still have erased data, and one more if the log may.", float64(m.store.PurgesDue()))
 	s.gauge("store_dirty_bytes", "Memory held by writes that await a checkpoint.", float64(stats.DirtyBytes))
 	s.gauge("store_cached_bytes", "Memory held by data that is also on disk.", float64(stats.CachedBytes))
 	s.gauge("store_once_bytes", "Memory held by the tables of ONCE ids.", float64(m.store.OutcomeTableBytes()))
