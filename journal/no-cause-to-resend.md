@@ -65,3 +65,7 @@ Of 150 redis-py loaders that each sent 3 MB to one node at once, 67% of the requ
 - A request that ran out of time waiting for a window did not make its connection shed load. A flood's writers then kept their places in the line, and `TestRefusalsRepeatAndReorderNothing` had not ended after 110 rounds, where it needs under 50.
 - A wait read ahead only once it had been woken. But a socket announces its input once, so one that had already filled held its sender up for the whole wait. A test hung now and then, and `TestAWaitLeavesNothingInASocketThatHadFilledBeforeIt` now shows it every time.
 - The system closed connections too: Go's default keep-alive gives up after 150 s. It now takes ten minutes, as on Valkey.
+
+## An independent check
+
+A separate checker ran some 900,000 requests with batches and pipes, while regions were paused or cut off and pairs of nodes killed. In one run each, v0.6.0 answered two requests late, after up to 2.32 s. The slowest now took 1.74 s.

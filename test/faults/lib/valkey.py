@@ -52,3 +52,22 @@ def either_server():
         server.ask("CLUSTER", "ADDSLOTSRANGE", 0, 16383)
         server.ask("GET", "any")
         yield server.port
+
+
+def relay(port, through):
+    """Returns a port that leads to another. All data goes through a function, which ends its connection by returning none."""
+    def pump(source, sink):
+        with contextlib.suppress(OSError):
+            while data := through(source.recv(65536)):
+                sink.sendall(data)
+            sink.shutdown(socket.SHUT_RDWR)
+
+    def accept():
+        while True:
+            client, server = listener.accept()[0], socket.create_connection(("127.0.0.1", port))
+            for ends in (client, server), (server, client):
+                threading.Thread(target=pump, args=ends, daemon=True).start()
+
+    listener = socket.create_server(("127.0.0.1", 0))
+    threading.Thread(target=accept, daemon=True).start()
+    return listener.getsockname()[1]
