@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"io"
+	"net"
 	"slices"
 	"strings"
 	"testing"
@@ -138,8 +139,14 @@ func TestTheWaitInALongPipelineCountsAgainstItsCalls(t *testing.T) {
 	p := r.dialAs("go-redis")
 	r.backend.hold()
 	p.send(slices.Repeat([]string{"INCR k"}, count)...)
-	started := r.awaitBacklog(count, func(c *conn) { c.age(time.Minute) })
-	r.backend.hold()
+	var started []*call.Call
+	r.awaitConn("the batch waits", func(c *conn) bool {
+		if c.backlog.busyBytes >= count*len(resp.AppendCommand(nil, "INCR", "k")) && c.queue.calls > 0 {
+			c.age(time.Minute)
+			r.backend.locked(func() { started, r.backend.held = r.backend.held, nil })
+		}
+		return started != nil
+	})
 	r.backend.answer(started)
 	eventually(t, "another call has started", func() bool { return r.backend.heldCalls() > 0 })
 	r.backend.locked(func() {
@@ -245,10 +252,11 @@ func TestASenderThatReadsNothingMeanwhileIsNeverStuck(t *testing.T) {
 	const share, count, size = 4 << 20, 1_500_000, 4 << 20
 	for _, opening := range []string{"CLIENT SETINFO LIB-NAME redis-py", "PING"} {
 		r := startRig(t, func(o *Options, l *limits) {
-			o.Budget, l.pipelineBytes, l.roomTimeout, l.patience = budget.New(4*share), share, time.Hour, 300*time.Millisecond
+			o.Budget, l.pipelineBytes, l.roomTimeout, l.patience = budget.New(4*share), share, time.Hour, 1000*time.Hour
 		})
 		p := r.dial()
 		p.play(opening + " -> …\nSET large " + strings.Repeat("x", size) + " -> OK")
+		r.connections()[0].deaf.Store(true) // as the patrol would find in the end
 		p.send(slices.Repeat([]string{"GET large"}, 4)...)
 		must(t, <-p.sendAside(bytes.Repeat(resp.AppendCommand(nil, "GET", strings.Repeat("k", 20)), count)))
 		for range 4 + count {
@@ -305,12 +313,17 @@ func TestAWriterThatTakesNoRepliesIsKeptUntilAnOrder(t *testing.T) {
 	r := startPatientRig(t, nil, 64<<20)
 	p := r.dial()
 	p.play("SET large " + strings.Repeat("x", 8<<20) + " -> OK")
+	must(t, p.Conn.(*net.TCPConn).SetReadBuffer(1<<20))
 	deafen := func() {
 		p.send("GET large", "GET large", "GET large")
 		r.awaitConn("the replies wait", func(c *conn) bool { return c.output.waiting() > 16<<20 && c.work == nil })
 		r.outwait(func(*conn) {})
 	}
 	deafen()
+	eventually(t, "the patrol has noticed", func() bool {
+		r.outwait(func(*conn) {})
+		return r.connections()[0].deaf.Load()
+	})
 	p.expectLengths(8<<20, 8<<20, 8<<20)
 	deafen()
 	r.dial().play("CLIENT KILL ID 7 -> 0\nCLIENT KILL ADDR " + p.LocalAddr().String() + " -> 1")
