@@ -147,6 +147,8 @@ type runner struct {
 	writes  uint64
 	// cold checkpoints each write, and has no cache.
 	cold bool
+	// took is the time of the last run.
+	took time.Duration
 }
 
 func newRunner(t *testing.T, resp3, cold bool) *runner {
@@ -189,7 +191,9 @@ func (r *runner) run(p *command.Program) []byte {
 		if tx.Use(reads); !reads.Stalled() {
 			tx.StayInMemory()
 		}
+		began := time.Now()
 		reply, _ := r.runner.Run(p, &tx, command.Env{NowMillis: time.Now().UnixMilli(), Seed: r.writes}, nil)
+		r.took = time.Since(began)
 		effects := r.pending.Commit(&tx, r.writes, nil)
 		err := tx.End()
 		if errors.Is(err, store.ErrCold) {

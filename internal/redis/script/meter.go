@@ -2,6 +2,7 @@ package script
 
 import (
 	"errors"
+	"fmt"
 	"strconv"
 	"strings"
 
@@ -11,13 +12,15 @@ import (
 // The interpreter can only be stopped by a timer, which fires late on a busy machine, and it looks
 // at that once in 256 turns of a loop, whatever those cost. So a script is given checks of its own:
 //
-//   - Each loop, label and function starts with a call of tick, which reads the clock.
+//   - Each loop, label and function starts with a call of tick, which reads the clock. If it joins no
+//     strings, that is skipped in most turns.
 //   - Some operators get an extra operand, pass, whose metamethod ticks and returns the other one.
 //     That splits a long a..b..c, which would be allocated whole before the heap is measured,
 //     and code that is long without any loop.
 //
 // A return also notes its line in pass, for errors: "return redis.call()" leaves no frame that has it.
 const (
+	turnsPerCheck     = 16
 	concatsPerCheck   = 3
 	operatorsPerCheck = 32
 )
@@ -35,49 +38,87 @@ func metered(name, source string) (string, error) {
 	for strings.Contains(source, tick) { // no script may shadow these names
 		tick = "_" + sha1Hex(tick + source)[:8]
 	}
-	pass := tick + "p"
-
-	var out strings.Builder
-	out.WriteString("local " + tick + "," + pass + "=... return function(...) ")
-	var concats, operators, colons int
-	inParameters, line := false, 1
+	m := meter{tick: tick, pass: tick + "p", turns: tick + "n", line: 1}
+	m.add("local " + m.tick + "," + m.pass + "=... local " + m.turns + "=0 return function(...) ")
 	for source != "" {
 		token := source[:tokenSize(source)]
 		source = source[len(token):]
-		if line += strings.Count(token, "\n"); token == "return" {
-			out.WriteString(" " + pass + "[1]=" + strconv.Itoa(line) + " ")
+		m.take(token, source)
+	}
+	return strings.Join(m.out, "") + "\nend", nil
+}
+
+// A meter copies a source, and adds the checks.
+type meter struct {
+	tick, pass, turns string // their names
+	out               []string
+	// blocks has an index in out for each open block: that of its check, or zero.
+	blocks                           []int
+	line, concats, operators, colons int
+	inParameters                     bool
+	joined                           bool // there has been a .. since the last loop began
+}
+
+func (m *meter) add(text string) { m.out = append(m.out, text) }
+
+func (m *meter) take(token, rest string) {
+	if m.line += strings.Count(token, "\n"); token == "return" {
+		m.add(" " + m.pass + "[1]=" + strconv.Itoa(m.line) + " ")
+	}
+	switch m.add(token); token {
+	case "while", "for":
+		m.joined = false
+	case "do":
+		m.open(m.joined, rest)
+	case "repeat": // whose condition lies outside its block
+		m.open(true, rest)
+	case "if":
+		m.blocks = append(m.blocks, 0)
+	case "end", "until":
+		m.blocks = m.blocks[:max(len(m.blocks)-1, 0)]
+	case "::":
+		if m.colons++; m.colons%2 == 0 {
+			m.addCheck(m.tick+"()", rest)
 		}
-		out.WriteString(token)
-		ticks := false
-		switch token {
-		case "do", "repeat":
-			ticks = true
-		case "::":
-			colons++
-			ticks = colons%2 == 0
-		case "function":
-			inParameters = true
-		case ")":
-			ticks, inParameters = inParameters, false
-		case "..":
-			if concats++; concats%concatsPerCheck == 0 {
-				out.WriteString(" " + pass + " .. ")
-			}
-		case "+", "-", "*", "/", "%", "^", "<", ">", "<=", ">=", "==", "~=", "[":
-			if operators++; operators%operatorsPerCheck == 0 {
-				out.WriteString(" " + pass + "^")
+	case "function":
+		m.inParameters = true
+	case ")":
+		if m.inParameters {
+			m.inParameters = false
+			m.open(false, rest)
+		}
+	case "..":
+		m.joined = true
+		for _, check := range m.blocks { // a few more turns could double a string many times
+			if check != 0 {
+				m.out[check] = " " + m.tick + "()"
 			}
 		}
-		if ticks {
-			// A statement may be followed by one semicolon, and must be if a parenthesis comes next.
-			out.WriteString(" " + tick + "()")
-			if !strings.HasPrefix(skipBlanks(source), ";") {
-				out.WriteByte(';')
-			}
+		if m.concats++; m.concats%concatsPerCheck == 0 {
+			m.add(" " + m.pass + " .. ")
+		}
+	case "+", "-", "*", "/", "%", "^", "<", ">", "<=", ">=", "==", "~=", "[":
+		if m.operators++; m.operators%operatorsPerCheck == 0 {
+			m.add(" " + m.pass + "^")
 		}
 	}
-	out.WriteString("\nend")
-	return out.String(), nil
+}
+
+// open starts a block that can be run again and again.
+func (m *meter) open(everyTurn bool, rest string) {
+	check := m.tick + "()"
+	if !everyTurn {
+		check = fmt.Sprintf("%[1]s=%[1]s-1 if %[1]s<0 then %[1]s=%[2]d %[3]s end", m.turns, turnsPerCheck, check)
+	}
+	m.blocks = append(m.blocks, len(m.out))
+	m.addCheck(check, rest)
+}
+
+func (m *meter) addCheck(statement, rest string) {
+	// A statement may be followed by one semicolon, and must be if a parenthesis comes next.
+	if m.add(" " + statement); !strings.HasPrefix(skipBlanks(rest), ";") {
+		m.add(";")
+	}
 }
 
 func skipBlanks(source string) string {

@@ -5,7 +5,8 @@ local go, redis, cjson, bit, struct = ...
 
 local error, next, rawget, select, tonumber, type, unpack = error, next, rawget, select, tonumber, type, unpack
 local tick, reserve, before_match = go.tick, go.reserve, go.before_match
-local pull, push, pop, put, put_as = go.pull, go.push, go.pop, go.put, go.put_as
+local pull, pull_flat, push, push_pair, pop = go.pull, go.pull_flat, go.push, go.push_pair, go.pop
+local put, put_as = go.put, go.put_as
 
 local globals = {}
 
@@ -58,6 +59,8 @@ end
 local function build(scalar, length, fields)
   if not length then
     return scalar
+  elseif not fields then
+    return { pull_flat(length) }
   end
   local t = {}
   for i = 1, length do
@@ -73,8 +76,10 @@ end
 local function walk(value)
   if push(value) then
     for key, element in next, value do
-      walk(key)
-      walk(element)
+      if not push_pair(key, element) then
+        walk(key)
+        walk(element)
+      end
     end
     pop()
   end
@@ -380,14 +385,20 @@ local function reply(value, depth)
     return put_as("-", "ERR reached lua stack limit")
   end
   local n = 0
-  while rawget(value, n + 1) ~= nil do
-    n = n + 1
+  for i in ipairs(value) do
+    n = i
   end
   tick()
-  if count(value) == n or not reply_special(value, reply, depth + 1) then
+  if n <= 8 and count(value) == n or not reply_special(value, reply, depth + 1) then
     put_as("*", n)
-    for i = 1, n do
-      reply(value[i], depth + 1)
+    local i = 1
+    while i <= n do
+      if type(value[i]) == "table" then
+        reply(value[i], depth + 1)
+        i = i + 1
+      else
+        i = i + put(unpack(value, i, n - i > 32 and i + 32 or n))
+      end
     end
   end
 end

@@ -87,7 +87,15 @@ func (m *machine) replyFunctions() functions {
 		return f.Return()
 	}
 	return functions{
-		"put": func(f lua.Frame) lua.Outcome { return put(f, m.scalarPart(scalarArg(f, 0))) },
+		// put takes values up to the first table, and returns how many those were.
+		"put": func(f lua.Frame) lua.Outcome {
+			n := 0
+			for ; n < f.ArgumentCount() && f.Kind(n) != lua.TableKind; n++ {
+				m.checkCells(f, len(m.reply.parts))
+				m.reply.add(m.scalarPart(scalarArg(f, n)))
+			}
+			return f.ReturnNumber(float64(n))
+		},
 		// put_as takes the first byte of a kind of reply, and its text or number.
 		"put_as": func(f lua.Frame) lua.Outcome {
 			switch p := (part{kind: resp.Kind(stringArg(f, 0)[0])}); p.kind {

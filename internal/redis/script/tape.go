@@ -1,6 +1,10 @@
 package script
 
-import lua "github.com/mmcdole/lunar"
+import (
+	"slices"
+
+	lua "github.com/mmcdole/lunar"
+)
 
 // cellBytes is about the memory of one scalar or table on its way between Go and Lua.
 const cellBytes = 48
@@ -12,6 +16,7 @@ const ticksEvery = 64
 type builder struct {
 	cells  []cell
 	pulled int
+	flat   []lua.Value
 }
 
 // A cell is a scalar, or a table whose elements and then keys and values follow it.
@@ -56,7 +61,29 @@ func (m *machine) pull(f lua.Frame) lua.Outcome {
 	if b.pulled++; c.scalar.Valid() {
 		return f.ReturnValue(c.scalar)
 	}
-	return f.ReturnValues(lua.Nil(), lua.Number(float64(c.length)), lua.Number(float64(c.pairs)))
+	pairs := lua.Number(float64(c.pairs))
+	if c.pairs == 0 && c.length <= maxFlatLength && !slices.ContainsFunc(b.cells[b.pulled:][:c.length], isTable) {
+		pairs = lua.Bool(false)
+	}
+	return f.ReturnValues(lua.Nil(), lua.Number(float64(c.length)), pairs)
+}
+
+// An array of up to maxFlatLength scalars has false for its number of pairs, and is pulled at once.
+const maxFlatLength = 16_000
+
+func isTable(c cell) bool { return !c.scalar.Valid() }
+
+func (m *machine) pullFlat(f lua.Frame) lua.Outcome {
+	b, n := &m.toLua, int(numberArg(f, 0))
+	b.flat = b.flat[:0]
+	for _, c := range b.cells[b.pulled:][:n] {
+		b.flat = append(b.flat, c.scalar)
+	}
+	if b.pulled += n; n >= ticksEvery || b.pulled%ticksEvery < n {
+		m.tick(f)
+	}
+	defer clear(b.flat)
+	return f.ReturnValues(b.flat...)
 }
 
 // A walker takes the values that the prelude's walk function pushes.
@@ -134,6 +161,19 @@ func (m *machine) push(f lua.Frame) lua.Outcome {
 	return f.ReturnBool(n.kind == lua.TableKind)
 }
 
+// pushPair takes a key and its value at once, and returns true, unless either is a table.
+func (m *machine) pushPair(f lua.Frame) lua.Outcome {
+	w, kinds := &m.fromLua, [...]lua.Kind{f.Kind(0), f.Kind(1)}
+	if slices.Contains(kinds[:], lua.TableKind) {
+		return f.ReturnBool(false)
+	}
+	for i, kind := range kinds {
+		m.checkCells(f, len(w.nodes))
+		w.nodes = append(w.nodes, node{kind, scalarArg(f, i), len(w.nodes) + 1})
+	}
+	return f.ReturnBool(true)
+}
+
 // scalarArg returns nil for any other kind of argument.
 func scalarArg(f lua.Frame, i int) lua.Value {
 	if kind := f.Kind(i); kind != lua.BoolKind && kind != lua.NumberKind && kind != lua.StringKind {
@@ -150,7 +190,7 @@ func (m *machine) beginWalk(f lua.Frame, maxDepth int, strict bool) lua.Outcome 
 }
 
 func (m *machine) tapeFunctions() functions {
-	return functions{"pull": m.pull, "push": m.push, "pop": func(f lua.Frame) lua.Outcome {
+	return functions{"pull": m.pull, "pull_flat": m.pullFlat, "push": m.push, "push_pair": m.pushPair, "pop": func(f lua.Frame) lua.Outcome {
 		w := &m.fromLua
 		last := len(w.open) - 1
 		w.nodes[w.open[last]].end, w.open = len(w.nodes), w.open[:last]
