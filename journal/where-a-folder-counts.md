@@ -62,4 +62,4 @@ Put back the disks *and* the caches of all of a write's holders, on their own ma
 
 ## Tests
 
-The rules `Unanimous` and `Wary` in the model `returning`, `Unknown` in `renewing`, and `Placed` in `forgetting` each fail without their rule. The simulation has `moved_regions_test.go`, `renewals_test.go`, `copied_folders_test.go` and `shifts_test.go`, and real clusters have `restore_test.go`.
+The rules `Unanimous` and `Wary` in the model `returning`, `Unknown` in `renewing`, and `Placed` in `forgetting` each fail without their rule. The simulation has `moved_regions_test.go`, `renewals_test.go`, `copied_folders_test.go` and `shifts_test.go`, and real clusters have `restore_test.go`. `operator/clones_on_other_machines.py` moves one region at a time, and then reads 100 old balances of 100 on v0.6.0, and none now.
