@@ -45,7 +45,7 @@ const (
 )
 
 // libraries has the traits of each, by the start of its name. Those of Jedis, Lettuce, StackExchange.Redis and
-// valkey-glide are from their manuals.
+// valkey-glide have not been tested.
 var libraries = map[string]traits{
 	"go-redis":   readsBeforeWriting | heedsCachingRefusal | pinsTransactions,
 	"redis-py":   waits | sendsInTurns | readsBeforeWriting | closesTogether | forgetsSeeds,
