@@ -133,6 +133,14 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} is at its limit on connections"
 
+      - alert: HomesteadBackupFailing
+        expr: homestead_backup_failing == 1
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} cannot write or find the backup"
+          description: '"homestead status" says why. If a folder is not shared by all nodes, the backup in it cannot be restored.'
+
       - alert: HomesteadBackupOld
         expr: max(homestead_backup_age_seconds) > 300
         for: 10m

@@ -10,6 +10,8 @@ Choosing that replica by consensus would need a record in every region. It was s
 
 **A wrong guess.** A replica whose log was too short at first gave up on the old generation the second time that it met the gap. In the agents' test, with the bucket away for 30 s, that lost 31 s of moments although another replica had them all: that one was failing too, on the bucket. A replica now waits for as long as any other can still read on.
 
+**A write that succeeds proves little.** If the bucket is emptied, or a mount goes away, segments are still stored, and the age looks fine. So a follower reads its copy's record each minute. If a folder is not shared, each node writes its own shards to its own disk. So a replica that stands by looks for the backup that another reports, and says if it does not find it.
+
 ## The layout
 
 | Option | Against it |

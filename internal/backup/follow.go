@@ -26,6 +26,8 @@ const (
 	segmentBytes = 8 << 20
 	// keepInterval is how often a follower renews its hold.
 	keepInterval = time.Second
+	// checkInterval is how often a follower makes sure that its copy is still there. A write would not show that.
+	checkInterval = time.Minute
 	// storeTimeout bounds a wait for the bucket, so that a silent one is reported.
 	storeTimeout = 2 * time.Minute
 
@@ -46,9 +48,9 @@ type follower struct {
 	turns chan struct{}
 	observer
 
-	current, next *tail // either may be nil
-	copying       *copying
-	keptAt        time.Time
+	current, next     *tail // either may be nil
+	copying           *copying
+	keptAt, checkedAt time.Time
 }
 
 // An observer is whoever runs a follower.
@@ -96,7 +98,10 @@ func (f *follower) run(ctx context.Context) error {
 func (f *follower) resume(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
 	defer cancel()
-	f.current = nil
+	f.current, f.checkedAt = nil, time.Now()
+	if err := f.archive.Renew(ctx); err != nil {
+		return err
+	}
 	g, err := f.archive.Newest(ctx, f.source.Number, archive.Forever)
 	if errors.Is(err, archive.ErrDamaged) { // a new copy is the remedy
 		return nil
@@ -119,6 +124,11 @@ func (f *follower) step(ctx context.Context) (wait time.Duration, err error) {
 		var sooner time.Duration
 		sooner, err = f.stepCopy(ctx)
 		wait = min(wait, sooner)
+	}
+	if err == nil && f.current != nil && time.Since(f.checkedAt) >= checkInterval {
+		checking, cancel := context.WithTimeout(ctx, storeTimeout)
+		defer cancel()
+		f.checkedAt, err = time.Now(), f.current.Check(checking)
 	}
 	if err == nil && time.Since(f.keptAt) >= keepInterval {
 		err = f.keep(ctx)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"log/slog"
 	"maps"
+	"os"
 	"strings"
 	"sync"
 	"testing"
@@ -99,6 +100,10 @@ func (b flakyBucket) Put(ctx context.Context, name string, data []byte) (err err
 }
 
 func TestAgentsKeepOneFollowerThroughFailures(t *testing.T) {
+	// The compressor's channels are made at its first use, which must not be inside the bubble.
+	if _, err := archive.Create(t.Context(), bucket.Folder(t.TempDir()), nil, mockHost{}.Origin()); err != nil {
+		t.Fatal(err)
+	}
 	synctest.Test(t, func(t *testing.T) {
 		s := &mockShard{
 			began: time.Now(), kept: map[topology.NodeID]time.Duration{}, dead: map[topology.NodeID]bool{},
@@ -170,6 +175,19 @@ func TestAgentsKeepOneFollowerThroughFailures(t *testing.T) {
 		}
 		if kept := expect("once two more copies were due", 440*time.Second, 1, 4); kept[0].From <= gap {
 			t.Errorf("nothing was pruned: the backup begins at %v", kept[0])
+		}
+
+		if err := os.RemoveAll(string(folder)); err != nil {
+			t.Fatal(err)
+		}
+		expect("after the bucket was emptied", 80*time.Second, 1, 5)
+
+		schedule.To = bucket.Folder(t.TempDir())
+		s.change(func() { s.dead[3] = false })
+		stray := NewAgent(schedule, topology.Node{ID: 3}, mockHost{s, 3}, slog.New(slog.DiscardHandler))
+		running.Go(func() { stray.Run(ctx) })
+		if time.Sleep(5 * time.Second); stray.Trouble() != errNotShared.Error() {
+			t.Errorf("a node with a folder of its own has the trouble %q", stray.Trouble())
 		}
 	})
 }

@@ -31,7 +31,10 @@ const (
 	tieTime = stream.Date(5 * time.Second)
 )
 
-var errGivesWay = errors.New("another replica is better placed")
+var (
+	errGivesWay  = errors.New("another replica is better placed")
+	errNotShared = errors.New("this node does not find the backup that another one writes; a folder must be one shared file system on all nodes")
+)
 
 // A Schedule is the content of [backup].
 type Schedule struct {
@@ -125,7 +128,8 @@ type standby struct {
 	source   *pull.Shard
 	complete stream.Date // of its own run
 	// metGap says that its log did not reach back to the archive, and that no other replica has gone on since.
-	metGap bool
+	metGap    bool
+	witnessAt time.Time
 }
 
 func (s *standby) note(err error) {
@@ -162,19 +166,43 @@ func (s *standby) run(ctx context.Context) {
 		} else if h, found := s.other(r); found {
 			if quietSince = time.Now().Add(-h.Age); h.Complete > latest {
 				latest, s.metGap = h.Complete, false
-				s.note(nil)
+				s.witness(ctx)
 			}
 		} else if wait := time.Until(quietSince.Add(silenceTime + s.rank()*rankTime)); wait > 0 {
 			sleep(ctx, wait)
 			continue
 		} else {
 			if err := s.follow(ctx); !errors.Is(err, errGivesWay) && ctx.Err() == nil {
+				s.witnessAt = time.Time{}
 				s.note(err)
 				sleep(ctx, restTime)
 			}
 			quietSince = time.Now()
 		}
 		sleep(ctx, keepInterval)
+	}
+}
+
+// witness makes sure, now and then, that the node finds the backup that another is writing. A folder
+// that is not shared, or missing keys, would otherwise show only when it had to step in.
+func (s *standby) witness(ctx context.Context) {
+	if time.Now().Before(s.witnessAt) {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, silenceTime)
+	defer cancel()
+	a, err := archive.Open(ctx, s.To, s.Key)
+	var g *archive.Generation
+	if err == nil {
+		g, err = a.Newest(ctx, s.source.Number, archive.Forever)
+	}
+	if errors.Is(err, archive.ErrNoBackup) || err == nil && g == nil {
+		err = errNotShared
+	}
+	if s.note(err); err == nil {
+		s.witnessAt = time.Now().Add(time.Hour)
+	} else {
+		s.witnessAt = time.Now().Add(restTime)
 	}
 }
 

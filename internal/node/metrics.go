@@ -50,6 +50,7 @@ func (m metrics) Collect(out chan<- prometheus.Metric) {
 	}
 	if now.Backup != nil {
 		s.gauge("backup_age_seconds", "How far the backup is behind, in the worst of the shards that the node has.", now.Backup.AgeSeconds)
+		s.gauge("backup_failing", "Whether the node cannot write the backup, or does not find what others write.", oneIf(now.Backup.Trouble != ""))
 	}
 }
 

@@ -21,6 +21,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/base/wire"
@@ -129,6 +130,12 @@ func Create(ctx context.Context, b bucket.Bucket, key []byte, origin Origin) (*A
 	return a, err
 }
 
+// Renew is Create again, for a writer whose bucket may have been emptied or exchanged since.
+func (a *Archive) Renew(ctx context.Context) error {
+	_, err := Create(ctx, a.bucket, a.key, a.Origin)
+	return err
+}
+
 func start(ctx context.Context, a *Archive) error {
 	if found, err := a.bucket.List(ctx, shardsFolder, ""); err != nil {
 		return err
@@ -136,7 +143,7 @@ func start(ctx context.Context, a *Archive) error {
 		return nil
 	} else if !errors.Is(err, bucket.ErrNotFound) {
 		return err
-	} else if len(found) > 0 {
+	} else if len(found) > 0 && !a.wrote(ctx, shardsFolder) {
 		return Mismatch("that URL has a folder " + shardsFolder + " but no " + rootName + ", so give another")
 	}
 	text, err := json.MarshalIndent(root{wire.Newest, a.Origin, a.Encrypted, a.seal(nil, rootName, 0, nil)}, "", "  ")
@@ -144,4 +151,20 @@ func start(ctx context.Context, a *Archive) error {
 		return err
 	}
 	return a.bucket.Put(ctx, rootName, append(text, '\n'))
+}
+
+// wrote reports whether a folder has a head or a segment of this archive's, as one does that was emptied while in use.
+func (a *Archive) wrote(ctx context.Context, folder string) bool {
+	found, _ := a.bucket.List(ctx, folder, "")
+	for _, o := range found[max(0, len(found)-8):] {
+		switch name := folder + o.Name; {
+		case strings.HasSuffix(name, "/") && a.wrote(ctx, name):
+			return true
+		case o.Name == headName && a.load(ctx, name, new(End)) == nil:
+			return true
+		case strings.HasSuffix(folder, "/"+logFolder) && a.load(ctx, name, new(segment)) == nil:
+			return true
+		}
+	}
+	return false
 }

@@ -299,7 +299,8 @@ func TestAnyDamageIsFound(t *testing.T) {
 func TestABucketTakesOneClusterAndOneKey(t *testing.T) {
 	key, refounded := bytes.Repeat([]byte{7}, KeyBytes), origin
 	refounded.Founding = "2"
-	b := bucket.Folder(newShard(t, key).dir)
+	s := newShard(t, key)
+	b := bucket.Folder(s.dir)
 	for want, try := range map[string]struct {
 		key    []byte
 		origin Origin
@@ -308,4 +309,10 @@ func TestABucketTakesOneClusterAndOneKey(t *testing.T) {
 			t.Errorf("got %v, and wanted %q", err, want)
 		}
 	}
+	s.copy()
+	s.check(b.Delete(t.Context(), rootName))
+	if _, err := Create(t.Context(), b, key, refounded); err == nil {
+		t.Error("another cluster has taken a bucket that lost its record")
+	}
+	must(Create(t.Context(), b, key, origin))
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 
 	"github.com/homestead-db/homestead/internal/base/partition"
 	"github.com/homestead-db/homestead/internal/base/topology"
@@ -12,6 +13,9 @@ import (
 )
 
 var errMalformed = errors.New("a replica sent malformed effects")
+
+// sorters passes empty ones from one shard's copy to the next.
+var sorters = sync.Pool{New: func() any { return new(sorter) }}
 
 // A CopyWriter stores a snapshot's chunks as a generation's copy. It fills one run while it stores another.
 type CopyWriter struct {
@@ -30,7 +34,7 @@ type CopyWriter struct {
 
 // NewCopyWriter returns a writer of the partitions that are wanted, or of all if that is nil.
 func (g *Generation) NewCopyWriter(wanted func(name []byte) bool) *CopyWriter {
-	return &CopyWriter{generation: g, wanted: wanted, filling: new(sorter), spare: new(sorter), owners: map[uint64][]byte{}}
+	return &CopyWriter{generation: g, wanted: wanted, filling: sorters.Get().(*sorter), spare: sorters.Get().(*sorter), owners: map[uint64][]byte{}}
 }
 
 // Add takes the snapshot's next chunk.
@@ -103,6 +107,9 @@ func (w *CopyWriter) Close(ctx context.Context) (bytes int64, err error) {
 	if err := errors.Join(w.flush(ctx), w.Wait(), w.tombstones.save(ctx, g, copyName)); err != nil {
 		return 0, err
 	}
+	sorters.Put(w.filling)
+	sorters.Put(w.spare)
+	w.filling, w.spare = nil, nil
 	bytes, err = g.archive.save(ctx, g.folder+indexName, &w.index)
 	for _, r := range w.index {
 		bytes += r.bytes()

@@ -134,6 +134,14 @@ func (g *Generation) Load(ctx context.Context) error {
 	return err
 }
 
+// Check returns an error if a finished generation has gone from the bucket, or the archive's own record has.
+func (g *Generation) Check(ctx context.Context) error {
+	if _, err := Open(ctx, g.archive.bucket, g.archive.key); err != nil {
+		return err
+	}
+	return g.archive.load(ctx, g.folder+copyName, new(Copy))
+}
+
 // Covers reports whether a generation that is loaded can be read as of a date.
 func (g *Generation) Covers(date stream.Date) bool {
 	return g.Finished && g.From <= date && date <= g.End.Date

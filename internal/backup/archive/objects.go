@@ -36,6 +36,8 @@ type objects struct {
 }
 
 var (
+	// packings hold a block while it is compressed but not encrypted.
+	packings   = sync.Pool{New: func() any { return new([]byte) }}
 	compressor = sync.OnceValue(func() *zstd.Encoder {
 		return must(zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderCRC(false), zstd.WithWindowSize(1<<20), zstd.WithLowerEncoderMem(true)))
 	})
@@ -59,14 +61,17 @@ func (o *objects) cipher(name string) cipher.AEAD {
 
 // seal appends a block that will lie at an offset in an object.
 func (o *objects) seal(buf []byte, name string, offset int64, plain []byte) []byte {
-	packed := compressor().EncodeAll(plain, make([]byte, 0, len(plain)+64))
-	return o.cipher(name).Seal(buf, nil, packed, binary.AppendVarint(nil, offset))
+	packed := packings.Get().(*[]byte)
+	defer packings.Put(packed)
+	*packed = compressor().EncodeAll(plain, (*packed)[:0])
+	return o.cipher(name).Seal(buf, nil, *packed, binary.AppendVarint(nil, offset))
 }
 
-func (o *objects) unseal(name string, offset int64, sealed []byte) ([]byte, error) {
-	plain, err := o.cipher(name).Open(nil, nil, sealed, binary.AppendVarint(nil, offset))
-	if err == nil {
-		plain, err = decompressor().DecodeAll(plain, nil)
+func (o *objects) unseal(name string, offset int64, sealed []byte) (plain []byte, err error) {
+	packed := packings.Get().(*[]byte)
+	defer packings.Put(packed)
+	if *packed, err = o.cipher(name).Open((*packed)[:0], nil, sealed, binary.AppendVarint(nil, offset)); err == nil {
+		plain, err = decompressor().DecodeAll(*packed, nil)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("%w: %s is cut short, or has been changed", ErrDamaged, name)

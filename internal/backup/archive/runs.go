@@ -73,8 +73,8 @@ func (r *run) Code(c *wire.Codec) {
 
 // A sorter gathers the items of one run. Those of a partition keep their order.
 type sorter struct {
-	arena []byte
-	spans []span
+	arena, sealed []byte
+	spans         []span
 }
 
 type span struct {
@@ -84,8 +84,8 @@ type span struct {
 
 func (s *sorter) add(name, effects []byte) {
 	start := len(s.arena)
-	if need := len(name) + len(effects) + 2*binary.MaxVarintLen64; cap(s.arena)-start < need {
-		s.arena = slices.Grow(s.arena, max(need, min(start, runBytes-start)))
+	if start > runBytes/32 && cap(s.arena) < runBytes { // it will likely fill, and growing by steps costs more than sealing
+		s.arena = slices.Grow(s.arena, runBytes-min(start, runBytes))
 	}
 	s.arena = append(binary.AppendUvarint(s.arena, uint64(len(name))), name...)
 	s.arena = append(binary.AppendUvarint(s.arena, uint64(len(effects))), effects...)
@@ -116,12 +116,13 @@ func (s *sorter) eachBlock(visit func(plain []byte, first, last rank)) {
 
 // write stores the items as a run, and empties the sorter.
 func (s *sorter) write(ctx context.Context, to *objects, name string) (run, error) {
-	r, sealed := run{Name: name}, make([]byte, 0, len(s.arena)+len(s.arena)/64)
+	r, sealed := run{Name: name}, slices.Grow(s.sealed[:0], len(s.arena)+len(s.arena)/16)
 	s.eachBlock(func(plain []byte, first, last rank) {
 		offset := int64(len(sealed))
 		sealed = to.seal(sealed, name, offset, plain)
 		r.Blocks = append(r.Blocks, block{first, last, offset, int64(len(sealed)) - offset})
 	})
+	s.sealed = sealed
 	return r, to.bucket.Put(ctx, name, sealed)
 }
 

@@ -19,6 +19,7 @@ var ErrNotFound = fs.ErrNotExist
 // A Bucket holds objects. Any goroutine may use it.
 type Bucket interface {
 	// Put creates or replaces an object. A reader finds the old content or the new, and never a mix.
+	// It keeps nothing of the data once it has succeeded.
 	Put(ctx context.Context, name string, data []byte) error
 	// Get returns all of an object.
 	Get(ctx context.Context, name string) ([]byte, error)
