@@ -260,8 +260,10 @@ func Interpret(value resp.Value, kind Kind, reply *Reply) {
 	}
 	reply.Cause = string(value.Bytes)
 	switch code := value.Code(); {
-	case code == "TRYAGAIN", code == "DISKFULL", code == "MOVED": // so it asks for the slot map, and tries again
+	case code == "TRYAGAIN", code == "DISKFULL":
 		reply.Status = Refused
+	case code == "MOVED": // so it asks for the slot map, and tries again
+		reply.Status, reply.Cause = Refused, code
 	case code == "UNKNOWN":
 		reply.Status = Unknown
 	case code == "ABORTED" && kind == Checkout:
