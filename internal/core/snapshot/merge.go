@@ -16,6 +16,7 @@ import (
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/core/lane"
 	"github.com/homestead-db/homestead/internal/redis/command"
+	"github.com/homestead-db/homestead/internal/storage/once"
 	"github.com/homestead-db/homestead/internal/storage/store"
 )
 
@@ -56,8 +57,8 @@ func (p *Part) Chunk(cursor []byte, maxBytes int) (effects, next []byte, err err
 }
 
 func (p *Part) includes(slot topology.Slot, space store.Space, key []byte) bool {
-	if space == store.Outcomes {
-		return true // of both copies, as none ever changes
+	if space == store.Outcomes && !once.IsMarker(key) {
+		return true // of both copies, as only an erasure's marker ever changes
 	}
 	name, id := command.Owner(slot, space, key)
 	if id != 0 {

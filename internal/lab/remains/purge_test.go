@@ -84,9 +84,12 @@ func order(i int, address string) string {
 	return fmt.Sprintf(`{"order":%d,"ship_to":%q,"items":[%s]}`, i, address, strings.Repeat(fmt.Sprintf(`{"sku":%d,"count":1},`, i*7919), 12))
 }
 
-// fill gives one user in a hundred's worth of data to ann, in every place that a value can be. That is
-// too little for any upkeep but a purge to bother with.
+// fill puts the secret in every place that a value can be, among others' data.
 func (s *shard) fill() {
+	for i := range 300 { // from which the first dictionary is learnt, and later files find that it suits them
+		s.do("ann", "", "SET", fmt.Sprint("{ann}first", i), order(i, harmless)+secret)
+	}
+	s.save()
 	for i := range 3000 {
 		user, address := fmt.Sprint("u", i%50), harmless
 		if i%100 == 0 {
@@ -219,4 +222,27 @@ func TestAPurgeLeavesNothingInALogsRecycledFiles(t *testing.T) {
 		t.Errorf("it opens with %d records, and damage at %v", records, log.Damage())
 	}
 	s.must(log.Close())
+}
+
+func TestACopyHasAPartitionsLatestErasure(t *testing.T) {
+	s := openShard(t, t.TempDir())
+	const later = 8 * time.Hour
+	s.now = s.now.Add(later + time.Hour)
+	s.do("bob", "early", "GET", "{bob}") // begins the file that the second marker goes to, so it comes before the first's
+	s.save()
+	s.now = s.now.Add(-later - time.Hour)
+	for _, id := range []string{"second", "third"} {
+		s.do("ann", id, "SET", "{ann}address", secret, "GET")
+		s.do("ann", "", "HS.ERASE", "{ann}")
+		s.save()
+		s.now = s.now.Add(later)
+	}
+	snapshot := s.data.Snapshot()
+	effects, _, err := snapshot.Chunk(nil, 1<<30)
+	snapshot.Close()
+	copied := openShard(t, t.TempDir())
+	s.must(errors.Join(err, copied.data.Apply(effects)))
+	if got := copied.do("ann", "third", "SET", "{ann}address", secret, "GET"); !strings.HasPrefix(got, "-ERASED") {
+		t.Errorf("in the copy, an erased id gives %q", got)
+	}
 }

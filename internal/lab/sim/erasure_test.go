@@ -71,7 +71,7 @@ func (w *world) logsWithErasedText() (names string) {
 
 func TestErasuresHoldAmidFaultsAndLeaveEveryLog(t *testing.T) {
 	t.Parallel()
-	first, last := flaggedSeeds(t, 6)
+	first, last := flaggedSeeds(t, 8)
 	for seed := first; seed <= last; seed++ {
 		random := newRandom(seed)
 		l := randomLayout(random)

@@ -46,3 +46,21 @@ func markerOf(key []byte) []byte {
 
 // IsMarker reports whether an outcome's key is a marker's.
 func IsMarker(key []byte) bool { return len(key) > 0 && len(markerOf(key)) == len(key) }
+
+// Markers has the latest deadline among each partition's markers so far. Its zero value has none.
+type Markers struct{ latest map[string]int64 }
+
+// Note takes any outcome, and reports whether it still counts: a marker does not once a later one has been noted.
+func (m *Markers) Note(key, stored []byte) bool {
+	if !IsMarker(key) {
+		return true
+	}
+	o, _ := Parse(stored)
+	if o.Deadline < m.latest[string(key)] {
+		return false
+	} else if m.latest == nil {
+		m.latest = map[string]int64{}
+	}
+	m.latest[string(key)] = o.Deadline
+	return true
+}

@@ -24,7 +24,7 @@ type Redaction struct {
 	// All has every file written again, whatever it holds.
 	All bool
 
-	markers map[string]int64 // the latest deadline of each partition's
+	markers Markers
 }
 
 // Run does the work.
@@ -32,18 +32,14 @@ func (r *Redaction) Run(ctx context.Context) error {
 	set := r.Hold()
 	files := set.files
 	set.Release()
-	r.markers = map[string]int64{}
 	var err error
 	for i := 0; i < len(files) && err == nil; i++ {
 		err = r.each(ctx, files[i].Number, func(key, stored []byte) bool {
-			if IsMarker(key[r.PrefixBytes:]) {
-				o, _ := Parse(stored)
-				r.markers[string(key[r.PrefixBytes:])] = max(r.markers[string(key[r.PrefixBytes:])], o.Deadline)
-			}
+			r.markers.Note(key[r.PrefixBytes:], stored)
 			return true
 		})
 	}
-	for i := 0; i < len(files) && err == nil && (r.All || len(r.markers) > 0); i++ {
+	for i := 0; i < len(files) && err == nil && (r.All || len(r.markers.latest) > 0); i++ {
 		due := r.All
 		err = r.each(ctx, files[i].Number, func(key, stored []byte) bool {
 			due = due || r.erased(key, stored)
@@ -70,7 +66,7 @@ func (r *Redaction) each(ctx context.Context, n history.Number, visit func(key, 
 
 // erased reports an outcome that still has a reply which it should not.
 func (r *Redaction) erased(key, stored []byte) bool {
-	upTo, marked := r.markers[string(markerOf(key[r.PrefixBytes:]))]
+	upTo, marked := r.markers.latest[string(markerOf(key[r.PrefixBytes:]))]
 	if !marked || IsMarker(key[r.PrefixBytes:]) {
 		return false
 	}
@@ -101,7 +97,9 @@ func (r *Redaction) rewrite(ctx context.Context, n history.Number) error {
 		return nil
 	})
 	unread := r.each(ctx, n, func(key, stored []byte) bool {
-		if r.erased(key, stored) {
+		if !r.markers.Note(key[r.PrefixBytes:], stored) {
+			return true
+		} else if r.erased(key, stored) {
 			stored = Redacted(stored)
 		}
 		piece, size = append(piece, [2][]byte{bytes.Clone(key), bytes.Clone(stored)}), size+len(key)+len(stored)

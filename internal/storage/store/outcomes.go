@@ -90,7 +90,7 @@ func (sn *Snapshot) readOutcomes(effects, cursor []byte, limit int) (_, next []b
 			next = outcomesCursor(address)
 			return false
 		}
-		if !rewritten(slotOfKey(key), key[slotKeyBytes:]) {
+		if !rewritten(slotOfKey(key), key[slotKeyBytes:]) && sn.markers.Note(key[slotKeyBytes:], value) {
 			out.put(Outcomes, key, value)
 		}
 		return true

@@ -47,11 +47,13 @@ type Snapshot struct {
 	base     *pinnedBank // nil if the shard was erased
 	outcomes *once.Set   // likewise
 	date     int64
-	sweep    history.Sweep
-	err      error
-	memory   slab
-	misfits  *misfits   // the bank's
-	unfit    []NameHash // that have been read
+	// markers have been read. In files the latest counts wherever it lies, but in effects the last.
+	markers once.Markers
+	sweep   history.Sweep
+	err     error
+	memory  slab
+	misfits *misfits   // the bank's
+	unfit   []NameHash // that have been read
 }
 
 // Snapshot captures the shard, without copying its data.

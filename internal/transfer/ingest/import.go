@@ -7,6 +7,7 @@ import (
 	"io"
 	"maps"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -202,12 +203,13 @@ func (j *job) reportCheck(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	var strangers findings
+	var strangers []string
+	var passed int
 	err = j.eachHome(func(name []byte, _ string) error {
 		if j.partitions.has(name) {
 			j.homes++
-		} else {
-			strangers.add("no key in the source", name)
+		} else if passed++; passed <= shownKeys {
+			strangers = append(strangers, quote(name))
 		}
 		return nil
 	})
@@ -216,7 +218,9 @@ func (j *job) reportCheck(ctx context.Context) error {
 	} else if j.Homes != "" && j.homes == 0 {
 		return fmt.Errorf("no hash tag in %s is that of any key; --tag adds tags to keys that lack them", j.Homes)
 	}
-	strangers.print(j.Out, "These tags of "+j.Homes+" will be passed over:")
+	if passed > 0 {
+		say(j.Out, "No key has the tag on %d of the lines of %s, which are passed over: %s", passed, j.Homes, strings.Join(strangers, ", "))
+	}
 	j.leftOut.print(j.Out, "These cannot be imported:")
 	left := j.leftOut.count()
 	for _, db := range slices.Sorted(maps.Keys(others)) {

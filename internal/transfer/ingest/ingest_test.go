@@ -1,0 +1,85 @@
+package ingest
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+)
+
+func write(t *testing.T, content string) string {
+	path := filepath.Join(t.TempDir(), "file")
+	if err := os.WriteFile(path, []byte(content), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	return path
+}
+
+func TestTagsAreAdded(t *testing.T) {
+	tags, err := ParseTags([]string{`^cart:(\d*)`, `:(\w+)$`})
+	if err != nil {
+		t.Fatal(err)
+	}
+	for key, want := range map[string]string{
+		"cart:42:x": "cart:{42}:x", "name:ann": "name:{ann}", "cart:{7}:8": "cart:{7}:8", "plain": "plain", "cart:": "", "a{b:ann": "",
+	} {
+		if got, ok := tags.apply([]byte(key)); ok != (want != "") || ok && string(got) != want {
+			t.Errorf("%s becomes %s (%v), want %q", key, got, ok, want)
+		}
+	}
+	for _, bad := range []string{`cart:\d+`, `(a)(b)`, `(`} {
+		if _, err := ParseTags([]string{bad}); err == nil {
+			t.Errorf("%s is taken", bad)
+		}
+	}
+}
+
+func TestHomesAreReadAsPeopleSaveThem(t *testing.T) {
+	for content, want := range map[string]string{
+		"7,west\n8,east": "7=west 8=east ",
+		"\ufeffUser,Home\r\n\r\n\"7\", WEST ,\r\n,,\r\n{8},east\r\n": "7=west 8=east ",
+		"\xff\xfe7\x00,\x00w\x00e\x00s\x00t\x00":                     "7=west ",
+		"7;west\n":                                                   "line 1: want a hash tag, a comma and a region",
+		"7,wset\n":                                                   `line 1: "wset" is none of the regions`,
+		"7,west\n7,east\n":                                           "line 2: \"7\" was given the home west",
+		"user,region\n":                                              "has no row",
+	} {
+		var got string
+		err := readHomes(write(t, content), []string{"west", "east"}, func(name []byte, region string) error {
+			got += fmt.Sprintf("%s=%s ", name, region)
+			return nil
+		})
+		if err == nil && got != want || err != nil && !strings.Contains(err.Error(), want) {
+			t.Errorf("%q gives %q and %v, want %q", content, got, err, want)
+		}
+	}
+}
+
+func TestALedgerIsForOneJobAndOutlivesATornWrite(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "state")
+	first, err := openLedger(path, "job")
+	if err != nil || first.claim([][]byte{[]byte("a")}) != nil {
+		t.Fatal(err)
+	}
+	if _, err := openLedger(path, "job"); err == nil || !strings.Contains(err.Error(), "another import") {
+		t.Errorf("a second import at once gets %v", err)
+	}
+	if _, err := first.file.WriteString("torn"); err != nil || first.close() != nil {
+		t.Fatal(err)
+	}
+	for other, job := range map[string]string{path: "another job", write(t, "somebody's notes, which are long enough for a header"): "job"} {
+		if _, err := openLedger(other, job); err == nil {
+			t.Errorf("%s is taken for the state of %q", other, job)
+		}
+	}
+	for _, key := range []string{"a", "b"} {
+		l, err := openLedger(path, "job")
+		if err != nil {
+			t.Fatal(err)
+		}
+		if owned, _ := l.owns([]byte(key), false); !owned || l.claim([][]byte{[]byte("b")}) != nil || l.close() != nil {
+			t.Errorf("it has forgotten %s", key)
+		}
+	}
+}
