@@ -6,7 +6,7 @@
 |---|---|---|
 | `dns_outage_stops_the_cluster.py`: silent name servers, and a cut of 2 s | No writes until they answer | Writes 0.4 s after the cut |
 | The same with `--first`: one of two is silent | 15 s | 0.4 s |
-| `restart_needs_the_name_servers.py`: all nodes lose power meanwhile, and a gateway restarts | No writes in 40 s | Writes after 3 s |
+| `restart_needs_the_name_servers.py`: all nodes lose power meanwhile, and a gateway restarts | No writes in 40 s | Writes after 9.5 s |
 | `dead_peers_flood_the_resolver.py`: queries a second from each node, for three dead peers | Over 320 | 4 |
 
 ## Design
@@ -33,6 +33,15 @@ These were weighed, and not built.
 
 A copy of a cluster may use the same names for other hosts. Saved answers must not lead it to its original, so they count only in the scope that they were saved in. For a node that is the founding, the token key, the machine's id, and the imprint of the `log` folder, which no copy of files keeps. A restore draws a new founding, so it is enough alone. A gateway has no folder, and starts without a founding. Its scope is the token key and the machine's boot, so after a reboot it needs the name servers once.
 
-One case is left. A gateway is pointed at a copy with the same token key, by changing what the names resolve to, and restarts without a reboot. If one of those names then fails to resolve, it keeps the original's address for that one. Any frame from there is dropped once the gateway has the copy's founding, but it could hear the original's first. The manual says to delete its file then.
+That scope does not help a gateway that is pointed at a copy with the same token key, by changing what the names resolve to, and restarts without a reboot. We first thought that it took a failed lookup to mislead it. A review found that a lookup of over 100 ms was enough, as saved answers got the same short grace as any other. With name servers that took 0.5 s, `names_move.py` showed the gateway connected to the old address, where it stayed. A node that listens at its own name had the same fault: it would bind to its former IP address, or exit.
 
-**Tests.** Those of `transport/resolver`, `TestAPeerIsDialledAgainWhileTheNameServersFail`, and `TestAddressesOutliveARestartButLeadNoCopyToItsOriginal`.
+| Option | Outcome |
+|---|---|
+| Save the founding with a gateway's addresses | Not built. The original has that very founding, so it passes. |
+| **Use saved answers only once all their lookups have ended, or after 6 s** | Chosen. That outlasts one silent name server. A restart while all are silent takes 9.5 s in place of 3 s. |
+| **One moved name voids all of a gateway's saved answers** | Chosen, as a copy may lack some of the names. Nodes keep theirs: a pod's own name moves at each restart. |
+| Close only the misled gateway's connections | Not built. A dial that is under way would slip through. The gateway starts again, as it does for a new founding: 4 s after the name servers returned. |
+
+One case is left, and cannot be told from a plain outage: the names have moved, and no name server answers. The gateway then serves the original until one does. The manual says to delete its file then.
+
+**Tests.** `test/faults/links/names_move.py`, those of `transport/resolver`, `TestAPeerIsDialledAgainWhileTheNameServersFail`, and `TestAddressesOutliveARestartButLeadNoCopyToItsOriginal`.

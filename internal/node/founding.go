@@ -14,7 +14,15 @@ import (
 )
 
 // errOutlived ends a gateway's run, so that it starts afresh.
-var errOutlived = errors.New("the cluster has been founded again")
+var errOutlived = errors.New("the cluster has been founded again, or its names lead elsewhere than the saved addresses did")
+
+// outlive does that, and does not block.
+func (n *node) outlive() {
+	select {
+	case n.evicted <- errOutlived:
+	default:
+	}
+}
 
 // checkFounding refuses a folder, before anything is written to it, if the running cluster is
 // of another founding. A node that cannot tell starts, and is then ignored.
@@ -40,12 +48,7 @@ func (n *node) checkFounding(id founding.ID) error {
 
 func (n *node) foundingStorage() founding.Storage {
 	if n.config.IsGateway() {
-		return founding.Storage{Outlived: func() {
-			select {
-			case n.evicted <- errOutlived:
-			default:
-			}
-		}}
+		return founding.Storage{Outlived: n.outlive}
 	}
 	saved, err := folder.ReadFounding(n.config.Dir)
 	if err != nil {

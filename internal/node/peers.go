@@ -52,7 +52,9 @@ func (n *node) startHost() (stop func(), err error) {
 	options.Loop, options.Format, options.Lookup = n.loop.Loop, n.host.Format, n.lookup
 	options.Announced, options.MayDial = n.host.Directory().Announced, n.host.Directory().MayDial
 	n.resolver = resolver.New(net.DefaultResolver.LookupHost)
-	options.Resolver = n.resolver
+	if options.Resolver = n.resolver; p.IsGateway() {
+		n.resolver.Misled = n.outlive
+	}
 	stopResolver := n.startResolver(n.host.Founding().ID, n.knownAddresses)
 	if !p.IsGateway() {
 		options.Claim = transport.Identity{Instance: transport.Instance(n.marks.Instance), Address: n.self.PeerAddr}

@@ -14,26 +14,6 @@ const (
 	firstLookups = 20
 )
 
-// saved is what outlives a process.
-type saved struct {
-	Scope string              `json:"scope"`
-	Hosts map[string][]string `json:"hosts"`
-}
-
-// Restore takes on the answers that Keep has saved, if that was in the same scope. It must
-// precede any other use. What cannot be read is looked up again.
-func (r *Resolver) Restore(data []byte, scope string) {
-	var s saved
-	if json.Unmarshal(data, &s) != nil || s.Scope != scope {
-		return
-	}
-	for host, ips := range s.Hosts {
-		if len(ips) > 0 {
-			r.names[host] = &name{ips: ips}
-		}
-	}
-}
-
 // Keep looks up all of a cluster's host:ports before they are needed, until ctx ends. A
 // takeover makes processes talk that never have, and the name servers may have died in the same
 // fault. It saves the answers whenever they or their scope have changed.

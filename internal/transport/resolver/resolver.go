@@ -7,6 +7,7 @@
 package resolver
 
 import (
+	"cmp"
 	"context"
 	"math/rand/v2"
 	"net"
@@ -33,16 +34,24 @@ type LookupFunc func(ctx context.Context, host string) (ips []string, err error)
 
 // A Resolver remembers what names have resolved to. Any goroutine may use it.
 type Resolver struct {
+	// Misled is for a process whose scope does not tell a cluster from its copy, and is set before any use.
+	// If it is not nil, one name that has moved voids all saved answers, and it is called if any had been used.
+	// It must not block.
+	Misled func()
+
 	lookup LookupFunc
 
-	mu      sync.Mutex
-	names   map[string]*name
-	changes int // to any name's addresses
+	mu       sync.Mutex
+	names    map[string]*name
+	changes  int // to any name's addresses
+	restored restored
 }
 
 type name struct {
 	ips []string // the last answer, which is never changed in place
 	err error    // of the last lookup
+	// saved says that the answer is an earlier run's.
+	saved bool
 
 	pending chan struct{} // closed when the lookup that is under way ends, or nil
 	askedAt time.Time
@@ -60,30 +69,58 @@ func (r *Resolver) Resolve(ctx context.Context, address string) ([]string, error
 	if !ok {
 		return []string{address}, nil
 	}
-	n := r.ask(host)
-	if n.pending != nil && (n.ips == nil || n.err == nil) { // name servers that have just failed get no grace
+	var ips []string
+	var err error
+	if r.await(ctx, host) {
+		ips, err = r.take(host)
+	}
+	if ips == nil {
+		return nil, cmp.Or[error](err, &net.DNSError{Name: host, Err: "the name servers have not answered", UnwrapErr: ctx.Err(), IsTimeout: true})
+	}
+	addresses := make([]string, len(ips))
+	for i, ip := range ips {
+		addresses[i] = net.JoinHostPort(ip, port)
+	}
+	return addresses, nil
+}
+
+// await gives the name servers as long as a name's last answer allows. It reports false if ctx ends first.
+func (r *Resolver) await(ctx context.Context, host string) bool {
+	for n := r.ask(host); ; n = r.known(host) {
 		var impatient <-chan time.Time
-		if n.ips != nil {
+		var usable <-chan struct{}
+		switch {
+		case n.saved && !r.restored.isUsable():
+			usable = r.restored.usable
+		case n.pending == nil, n.ips != nil && n.err != nil: // name servers that have just failed get no grace
+			return true
+		case n.ips != nil:
 			impatient = time.After(time.Until(n.askedAt.Add(graceTime)))
 		}
 		select {
 		case <-n.pending:
+		case <-usable:
 		case <-impatient:
+			return true
 		case <-ctx.Done():
-			return nil, &net.DNSError{Name: host, Err: "the name servers have not answered", UnwrapErr: ctx.Err(), IsTimeout: true}
+			return false
 		}
-		r.mu.Lock()
-		n = *r.names[host]
-		r.mu.Unlock()
 	}
-	if n.ips == nil {
-		return nil, n.err
-	}
-	addresses := make([]string, len(n.ips))
-	for i, ip := range n.ips {
-		addresses[i] = net.JoinHostPort(ip, port)
-	}
-	return addresses, nil
+}
+
+func (r *Resolver) known(host string) name {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return *r.names[host]
+}
+
+// take returns a name's last answer, which is about to be used, and the error of its last lookup.
+func (r *Resolver) take(host string) ([]string, error) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	n := r.names[host]
+	r.restored.anyInUse = r.restored.anyInUse || n.saved
+	return n.ips, n.err
 }
 
 // Alive says that the peer at a host:port has been heard from. That ends the backoff, and
@@ -140,11 +177,14 @@ func (r *Resolver) start(host string, n *name) {
 		ips, err := r.lookup(ctx, host)
 		r.mu.Lock()
 		defer r.mu.Unlock()
+		if n.saved {
+			r.review(host, ips)
+		}
 		if n.err = err; err == nil {
 			if !slices.Equal(slices.Sorted(slices.Values(ips)), slices.Sorted(slices.Values(n.ips))) {
 				r.changes++
 			}
-			n.ips = ips
+			n.ips, n.saved = ips, false
 		}
 		close(n.pending)
 		n.pending = nil
