@@ -23,3 +23,10 @@ The founder takes the lowest version that any node on the roll reads, so foundin
 ## The folder
 
 A start used to write the format's line into `identity`, which would have barred going back. The line for format 6 is now written in the background, once the format has risen. Writing it before the first record in that format would put a sync on whichever goroutine meets the first such frame. A crash in between is harmless: v0.6.0 is refused at the handshake, and stops at a stamp that it does not know.
+
+## Gateways
+
+A review found two faults.
+
+- **A v0.6.0 gateway joined a cluster that had begun in format 6,** as it would after a restore with the old files. It served plain commands, but such a cluster signs its session tokens with a key of its founding, so a node's token got `BADTOKEN` at the gateway. The handshake now refuses it, and says to upgrade it. An upgraded cluster keeps the old key, and its old gateways. The test of the real roll now passes one session of the Go client between such a gateway and the nodes, and allows no error.
+- **A process that had just started said that the upgrade was unfinished,** with an `ERR` that no client retries. A gateway or an empty node is in format 5 until it hears otherwise. It now answers `TRYAGAIN` until it has a founding, and takes the format from the frames that told it the founding. Raising the format on any stranger's frame would have been shorter, but that may be of another founding.

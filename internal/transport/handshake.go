@@ -136,12 +136,17 @@ func (t *Transport) hello(ch *channel, c *connection) hello {
 }
 
 // needs returns the version that a peer must read. A node must read what others
-// store, but a gateway only what is written for it.
+// store, but a gateway only what is written for it, and the session tokens, whose key
+// depends on the format that the cluster began in.
 func (t *Transport) needs(peer topology.NodeID) wire.Version {
-	if peer >= FirstGatewayID || t.options.Format == nil {
+	format := t.options.Format
+	if peer >= FirstGatewayID {
+		format = t.options.FirstFormat
+	}
+	if format == nil {
 		return wire.Oldest
 	}
-	return t.options.Format()
+	return max(format(), wire.Oldest)
 }
 
 // check says why this process will not talk to the sender of a hello.

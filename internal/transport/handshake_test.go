@@ -78,6 +78,15 @@ func TestTheHelloIsPinned(t *testing.T) {
 	}
 }
 
+// It would sign session tokens with another key than the nodes do.
+func TestAGatewayThatIsOlderThanItsClusterIsRefused(t *testing.T) {
+	node := (&testNetwork{t: t}).start(1, func(o *Options) { o.FirstFormat = func() wire.Version { return wire.Newest } })
+	answer := node.greet(t, encodeHello(hello{ClusterID: "test", From: FirstGatewayID, To: 1, Reads: wire.Newest - 1}))
+	if !strings.Contains(answer.Refusal, "upgrade it") {
+		t.Errorf("the refusal is %q", answer.Refusal)
+	}
+}
+
 func TestVersionsAreNegotiated(t *testing.T) {
 	const this, next = wire.Newest, wire.Newest + 1
 	for name, c := range map[string]struct {

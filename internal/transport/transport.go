@@ -109,6 +109,8 @@ type Options struct {
 	// Format returns the version that the cluster writes in, and may be nil. Any
 	// goroutine may call it.
 	Format func() wire.Version
+	// FirstFormat is the same for the version that the cluster began in.
+	FirstFormat func() wire.Version
 	// Founding returns the one that the process is of, or zero, and may be nil. Any
 	// goroutine may call it.
 	Founding func() uint64

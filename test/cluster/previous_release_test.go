@@ -1,16 +1,23 @@
 package cluster
 
 import (
+	"context"
 	"errors"
+	"fmt"
+	"math/rand/v2"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
 
+	"github.com/homestead-db/homestead/client"
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/base/wire"
 	"github.com/homestead-db/homestead/internal/lab/dev"
@@ -69,7 +76,16 @@ func TestThePreviousReleaseIsUpgradedAndPutBackWithoutAStop(t *testing.T) {
 		})
 	}
 
+	gateway, err := w.cluster.StartGateway(t.Context(), usEast, previous) // which nobody upgrades
+	w.must(err)
+	defer func() { w.must(gateway.Stop()) }()
+	var addrs []string
+	for _, n := range w.cluster.NodesOf(usEast) {
+		addrs = append(addrs, n.Addr)
+	}
+
 	w.underLoad(func() {
+		defer w.countThrough(addrs, []string{gateway.Addr})()
 		rollOut(this, 1)
 		w.awaitFormats(wire.Oldest, wire.Newest)
 		expectOutput("status", "homestead finish-upgrade --addr")
@@ -95,6 +111,45 @@ func TestThePreviousReleaseIsUpgradedAndPutBackWithoutAStop(t *testing.T) {
 		w.fault("start", first.Name)
 	})
 	w.expectEverywhere(writes, keys...)
+}
+
+// countThrough has one session of the Go client add to counters and read them back, by turns through
+// each of some lists of addresses. Any error fails the test, as does a count that is off.
+func (w world) countThrough(ways ...[]string) (stop func()) {
+	var clients []*client.Client
+	for _, addrs := range ways {
+		c, err := client.New(client.Options{Regions: []client.Region{{Name: usEast, Addrs: addrs}}})
+		w.must(err)
+		w.Cleanup(func() { _ = c.Close() })
+		clients = append(clients, c)
+	}
+	keys, token, turn := append(newKeys(usEast)[:4], newKeys(euWest)[:4]...), "", 0
+	do := func(run func(*client.Session, context.Context, string, ...client.Command) ([]client.Reply, error), verb, key string, want int) {
+		ctx, cancel := context.WithTimeout(context.Background(), patience)
+		defer cancel()
+		session := clients[turn%len(clients)].Session(token)
+		if got, err := run(session, ctx, key, client.Command{verb, key}); err != nil || fmt.Sprint(got[0].Val()) != strconv.Itoa(want) {
+			w.Errorf("the client's %s %s through %v gave %v and %v, want %d", verb, key, ways[turn%len(ways)], got, err, want)
+		}
+		token = session.Token()
+	}
+	var stopping atomic.Bool
+	var counter sync.WaitGroup
+	counter.Go(func() {
+		for count, last := 1, false; !last && !w.Failed(); count++ {
+			last = stopping.Load() // so one whole round follows all that the caller has done
+			for _, key := range keys {
+				turn = rand.N(len(clients))
+				do((*client.Session).Write, "INCR", key, count)
+				turn++
+				do((*client.Session).Read, "GET", key, count)
+			}
+		}
+	})
+	return func() {
+		stopping.Store(true)
+		counter.Wait()
+	}
 }
 
 // startPrevious has the previous release's `dev` run a cluster on a program, and returns its manifest's path.

@@ -1,9 +1,28 @@
 package host
 
-import "github.com/homestead-db/homestead/internal/base/wire"
+import (
+	"github.com/homestead-db/homestead/internal/base/wire"
+	"github.com/homestead-db/homestead/internal/core/founding"
+)
 
 // Format returns the version that the cluster writes in. Any goroutine may call it.
 func (h *Host) Format() wire.Version { return h.format.Version() }
+
+// A foundingFormat is the head of a frame that came while the host had no founding.
+type foundingFormat struct {
+	id      founding.ID
+	version wire.Version
+}
+
+// adoptFormat takes on the format of the founding that the host has just joined. So whoever knows
+// the founding knows the format, and no client is told that a finished upgrade is not.
+func (h *Host) adoptFormat() {
+	id := h.founding.ID()
+	h.format.Raise(id.Format())
+	if heard := h.overheard.Load(); heard != nil && heard.id == id {
+		h.format.Raise(heard.version)
+	}
+}
 
 // saveFormat notes in the folder that the previous release can no longer use it.
 func (h *Host) saveFormat() {

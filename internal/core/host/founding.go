@@ -57,7 +57,7 @@ func (e foundingEnv) Reads(id topology.NodeID) wire.Version {
 }
 
 func (e foundingEnv) Founded() {
-	e.host.format.Raise(e.host.founding.ID().Format())
+	e.host.adoptFormat()
 	e.host.exclusively(func() {
 		if err := e.host.openCells(); err != nil {
 			e.Fail(err)

@@ -60,6 +60,8 @@ func (h *Host) Accept(from topology.NodeID, frame []byte, events []Event) ([]Eve
 	ours := id == h.founding.ID()
 	if ours {
 		h.format.Raise(c.Version())
+	} else if h.founding.ID() == 0 && c.Version() > wire.Oldest {
+		h.overheard.Store(&foundingFormat{id, c.Version()})
 	}
 	for c.More() {
 		events = append(events, Event{from: from})

@@ -33,3 +33,21 @@ func TestLargestReplyFitsAfterAFrameThatIsNearlyFull(t *testing.T) {
 		t.Fatalf("sent frames of %v bytes, and the limit is %d", env.sent, transport.MaxFrameBytes)
 	}
 }
+
+// The cluster has been upgraded, so its founding's id does not name its format.
+func TestAGatewayKnowsTheFormatAsSoonAsTheFounding(t *testing.T) {
+	h, id := newLonely(t).host, founding.NewID(1, wire.Oldest)
+	for from := range topology.NodeID(2) {
+		answer := &founding.Answer{Record: founding.Record{ID: id}}
+		c, shard, message := wire.Newest.Encoder(nil), topology.Shard(0), wire.Value(answer)
+		codeHead(&c, &id)
+		codeMessage(&c, &shard, &message)
+		if _, err := h.Accept(from+1, c.Buffer(), nil); err != nil || h.Format() != wire.Oldest {
+			t.Fatalf("a stranger's frame left it in format %d (%v)", h.Format(), err)
+		}
+		h.founding.Receive(from+1, answer)
+	}
+	if h.founding.ID() != id || h.Format() != wire.Newest {
+		t.Errorf("it has joined %v in format %d", h.founding.ID(), h.Format())
+	}
+}

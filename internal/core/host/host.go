@@ -105,6 +105,7 @@ type Host struct {
 	cells         []*cell.Cell
 	byShard       []atomic.Pointer[cell.Cell]
 	founding      *founding.Member
+	overheard     atomic.Pointer[foundingFormat]
 	directory     *directory.Directory
 	router        *router.Router
 	health        *health.Monitor

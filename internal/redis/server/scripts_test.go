@@ -5,6 +5,7 @@ import (
 
 	"github.com/homestead-db/homestead/internal/base/wire"
 	"github.com/homestead-db/homestead/internal/core/call"
+	"github.com/homestead-db/homestead/internal/core/founding"
 )
 
 // These have no spaces, which would split them.
@@ -58,6 +59,16 @@ func TestScriptsObeyRights(t *testing.T) {
 		EVAL_RO return(redis.call('hs.admin','drain')) 1 n -> -ERR This Valkey command is not allowed from script…
 		EVAL_RO return(redis.call('exists',KEYS[1])) 1 n -> 0
 		SCRIPT FLUSH -> -NOPERM…`)
+}
+
+type unfoundedBackend struct{ Backend }
+
+func (unfoundedBackend) Founding() founding.ID { return 0 }
+
+func TestAProcessThatHasJustStartedDoesNotSayThatAnUpgradeIsUnfinished(t *testing.T) {
+	startRig(t, func(o *Options, _ *limits) {
+		o.Backend, o.Format = unfoundedBackend{o.Backend}, func() wire.Version { return wire.Oldest }
+	}).dial().play("XLEN x -> -TRYAGAIN…")
 }
 
 func TestScriptsStreamsAndWaitsNeedFormat6(t *testing.T) {
