@@ -129,3 +129,30 @@ func TestAWriteWaitsForRoom(t *testing.T) {
 		t.Errorf("the file holds %q, %v", text, err)
 	}
 }
+
+// mounted is in memory, but one folder of it seems to be on the device of a real one.
+type mounted struct {
+	vfs.FS
+	folder, like string
+}
+
+func (m mounted) Stat(name string) (vfs.FileInfo, error) {
+	if name == m.folder {
+		return vfs.Default.Stat(m.like)
+	}
+	return m.FS.Stat(name)
+}
+
+func TestTheBallastIsOnTheStoresVolume(t *testing.T) {
+	folders := Folders{Node: "node", Store: "node/store", Log: "node/log"}
+	for mount, want := range map[string]string{folders.Store: "node/store/.ballast", folders.Log: "node/ballast"} {
+		fs := mounted{vfs.NewMem(), mount, t.TempDir()}
+		if err := fs.MkdirAll(folders.Store, 0o700); err != nil {
+			t.Fatal(err)
+		}
+		NewDisk(fs, folders, nil).TakeBallast()
+		if info, err := fs.Stat(want); err != nil || info.Size() != ballastBytes {
+			t.Errorf("with a volume at %s, %s is not the ballast (%v)", mount, want, err)
+		}
+	}
+}
