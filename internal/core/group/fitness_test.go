@@ -10,15 +10,16 @@ import (
 )
 
 func TestABusyLeadersLateProbesDoNotPassForACut(t *testing.T) {
-	for busy, want := range map[bool]time.Duration{false: verdictTime, true: timing.LaneLease} {
-		began := time.Hour
+	const began, never = time.Minute, time.Minute
+	for own, want := range map[Fitness]time.Duration{{}: verdictTime, {Busy: true}: timing.LaneLease, {Busy: true, Strained: true}: never} {
+		own.Reached, own.Reachable = 2, 2
 		g, p := &Group{machine: idleMachine{}, leader: &leader{narrowedAt: began}}, &peer{fitness: Fitness{Reached: 3, Reachable: 3}}
 		now := began
-		for p.heardAt = now; g.ailment(Fitness{Reached: 2, Reachable: 2, Busy: busy}, p, now) == "" && now < 2*began; p.heardAt = now {
+		for p.heardAt = now; g.ailment(own, p, now) == "" && now < began+never; p.heardAt = now {
 			now += timing.Heartbeat
 		}
 		if now-began != want {
-			t.Errorf("with busy %v, it hands over after %v", busy, now-began)
+			t.Errorf("with %+v, it hands over after %v", own, now-began)
 		}
 	}
 }

@@ -13,9 +13,9 @@ const (
 	lateTime  = 10 * time.Millisecond
 	stallTime = 30 * time.Millisecond
 	// The strain rises after each strainInterval in which turns were late for over half of the time, and otherwise falls.
-	// It takes about half a second to reach its most, and a second to be gone.
+	// It takes 300 ms to reach its most, and a second to be gone.
 	strainInterval         = 100 * time.Millisecond
-	strainRise, strainFall = 48, 24
+	strainRise, strainFall = 85, 24
 )
 
 // A StrainGauge says how short of processors a process is. It rises while the host's turns are late one after

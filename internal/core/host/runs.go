@@ -4,6 +4,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/homestead-db/homestead/internal/base/timing"
+	"github.com/homestead-db/homestead/internal/core/call"
 	"github.com/homestead-db/homestead/internal/core/cell"
 	"github.com/homestead-db/homestead/internal/core/health"
 )
@@ -20,9 +22,11 @@ type runs struct {
 	// absence is the longest of a shard that is back for this turn, and lateAt the last turn to
 	// have reported a wait, which no absence counts again.
 	absence, lateAt time.Duration
-	// starved says that this turn came a heartbeat late. A shard that left would wait as long to be joined.
-	starved bool
-	strain  health.StrainGauge
+	// starved says that this turn came a heartbeat late. A shard that left would wait as long to be joined, and its
+	// heartbeats with it. Under strain that lasts for a lease from starvedAt, and a shard's absence counts too.
+	starvedAt time.Duration
+	starved   bool
+	strain    health.StrainGauge
 }
 
 // work runs the shards that are runnable, or has them run.
@@ -129,8 +133,11 @@ func (h *Host) noteLateness(now time.Duration) {
 	if h.dueAt == 0 {
 		return
 	}
-	h.starved = now-h.dueAt > idleTickInterval
 	late := max(now-h.dueAt, h.absence)
+	if late > idleTickInterval && h.Strain() > call.MaxStrain/2 {
+		h.starvedAt = now
+	}
+	h.starved = now-h.dueAt > idleTickInterval || h.starvedAt != 0 && now-h.starvedAt < timing.LeaderLease
 	if h.absence = 0; late > turnTime {
 		h.lateAt = now
 	}

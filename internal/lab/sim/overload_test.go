@@ -24,9 +24,10 @@ func TestOverloadedFollowersStillReplaceADeadLeader(t *testing.T) {
 		leader := w.leader(usEast)
 		defer w.overload(usEast)()
 		w.run(2 * second)
-		restart := w.kill(leader)
+		const elected = "leading the cell"
+		restart, before := w.kill(leader), w.coverage[elected]
 		w.run(second)
-		w.expect(w.leader(usEast) != leader && w.leader(usEast).cells()[0].Announcement() != nil, "the cell has no leader")
+		w.expect(w.coverage[elected] > before, "the cell has no leader")
 		restart()
 	})
 }

@@ -11,7 +11,9 @@ const (
 	// seatMemoryBytes is about what a seat's call takes of the heap, with its copies in logs and frames.
 	seatMemoryBytes = 4 << 10
 	// strainedSlack seats need not be earned even under the most strain, which makes every answer late.
-	strainedSlack = 256
+	strainedSlack = 128
+	// strainedQueueTime is what a call may then spend in queues. More makes batches larger, but turns longer.
+	strainedQueueTime = 150 * time.Millisecond
 )
 
 // A ProcessWindow bounds the calls of all shards together, as they share the processors and the memory.
@@ -56,9 +58,9 @@ func (p *ProcessWindow) leave(seat Seat, now time.Duration, answer *Answer) {
 }
 
 func (p *ProcessWindow) limit(bulk bool) Limit {
-	calls, most, span := p.ledgerFor(bulk), max(int(p.Room()/seatMemoryBytes), trickle), p.trip+queueTime
+	calls, most, span := p.ledgerFor(bulk), max(int(p.Room()/seatMemoryBytes), trickle), p.trip+strainedQueueTime
 	if bulk { // a strained node adds more than bulkQueueTime to any call
-		span -= queueTime / 2
+		span -= strainedQueueTime / 5
 	}
 	switch {
 	case p.underWay >= share(most, bulk) && (bulk || calls.seated >= trickle): // one large request shuts nobody out

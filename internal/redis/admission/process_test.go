@@ -26,7 +26,7 @@ func TestAStrainedProcessKeepsItsQueueShortWithAnyNumberOfShards(t *testing.T) {
 		p.strain = call.MaxStrain
 		p.run(3*time.Second, s)
 		p.run(5*time.Second, s)
-		if s.expect(t, 4900*4, 60*ms+queueTime+strainedSlack*ms/4+4*tickTime); shards > 1 && s.refused[Processors] == 0 {
+		if s.expect(t, 4900*4, 60*ms+strainedQueueTime+strainedSlack*ms/4+4*tickTime); shards > 1 && s.refused[Processors] == 0 {
 			t.Errorf("with %d shards, the refusals were %v", shards, s.refused)
 		}
 
