@@ -204,9 +204,6 @@ function table.sort(t, order)
   return sort(t, order)
 end
 
-string.dump = function()
-  return "\27Lua" -- which loadstring refuses, as it does any compiled chunk
-end
 math.random, math.randomseed = go.random, go.randomseed
 
 -- The collector's settings would outlive the script.

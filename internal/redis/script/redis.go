@@ -75,8 +75,9 @@ func (m *machine) call(f lua.Frame) lua.Outcome {
 		}
 		words[i] = buffer[start:len(buffer):len(buffer)]
 	}
+	m.inHost = true
 	reply, ok := m.Host.Call(words, m.resp3)
-	if !ok {
+	if m.inHost = false; !ok {
 		m.stop(f, ErrHost)
 	}
 	m.reserve(f, float64(len(reply)))

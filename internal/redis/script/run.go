@@ -33,6 +33,11 @@ var (
 	ErrHost = errors.New("ERR script was stopped")
 )
 
+// errFault keeps a bug in the interpreter from stopping every home that a script is sent to.
+func errFault(fault any) error {
+	return fmt.Errorf("ERR the Lua interpreter has failed on this script, which has written nothing: %v", fault)
+}
+
 // A Host runs a script's commands.
 type Host interface {
 	// Call returns a command's reply, which need only last until the next. It may keep the words.
@@ -62,7 +67,7 @@ func (s *Script) Run(call Call, use func(*Reply)) error {
 	}
 	// A long run may have left a large heap. Any leaves a little that only Go's collector frees.
 	const maxRuns, maxSourceBytes, maxTime = 20_000, 1 << 20, 4 * briefTime
-	if m.runs++; m.runs < maxRuns && m.sourceBytes < maxSourceBytes && took < maxTime && !m.large {
+	if m.runs++; m.runs < maxRuns && m.sourceBytes < maxSourceBytes && took < maxTime && !m.spent {
 		m.reset()
 		machines.Put(m)
 	}
@@ -81,7 +86,7 @@ type machine struct {
 
 	functions         map[*Script]lua.Value
 	runs, sourceBytes int
-	large             bool // it has held a value that a brief run could not
+	spent             bool // it has failed, or held a value that a brief run could not
 
 	current
 	toLua   builder
@@ -95,10 +100,10 @@ type current struct {
 	started time.Time
 	stopped error
 	// endTimer is set once the interpreter has been given a deadline.
-	endTimer context.CancelFunc
-	resp3    bool
-	random   rand.PCG
-	json     jsonOptions
+	endTimer      context.CancelFunc
+	inHost, resp3 bool
+	random        rand.PCG
+	json          jsonOptions
 }
 
 var machines = sync.Pool{New: func() any { return newMachine() }}
@@ -145,6 +150,13 @@ func newMachine() *machine {
 }
 
 func (m *machine) run(s *Script, call Call) (took time.Duration, err error) {
+	defer func() {
+		if m.inHost { // a fault of the host's own
+			return
+		} else if fault := recover(); fault != nil {
+			err, m.spent = errFault(fault), true
+		}
+	}()
 	function, ok := m.functions[s]
 	if !ok {
 		function = must(m.state.CallOne(m.prepare, must(m.state.LoadPrototype(s.code)).Value()))
@@ -171,7 +183,7 @@ func (m *machine) run(s *Script, call Call) (took time.Duration, err error) {
 	case failure != nil && failure.Category() == lua.ContextError:
 		err = ErrTime
 	default: // the prelude catches all but a lack of heap or stack
-		err, m.large = ErrMemory, true
+		err, m.spent = ErrMemory, true
 	}
 	return time.Since(m.started), err
 }
@@ -212,7 +224,7 @@ func (m *machine) reserve(f lua.Frame, bytes float64) {
 		if m.Brief || bytes > MaxHeapBytes {
 			m.stop(f, ErrMemory)
 		}
-		m.large = true
+		m.spent = true
 	}
 	m.tick(f)
 }

@@ -32,7 +32,12 @@ type Script struct {
 }
 
 // compile returns errors as a client sees them, code first.
-func compile(source string) (*Script, error) {
+func compile(source string) (_ *Script, err error) {
+	defer func() {
+		if fault := recover(); fault != nil {
+			err = errFault(fault)
+		}
+	}()
 	if len(source) > MaxSourceBytes {
 		return nil, fmt.Errorf("ERR script exceeds the limit of %d KiB", MaxSourceBytes>>10)
 	}

@@ -5,6 +5,8 @@ import (
 	"runtime"
 	"strings"
 	"testing"
+
+	lua "github.com/mmcdole/lunar"
 )
 
 // An echoHost answers each command with its last word, taken as RESP.
@@ -122,13 +124,28 @@ func TestHostStopsAScript(t *testing.T) {
 	}
 }
 
+func TestAFaultInTheInterpreterStopsOnlyTheScript(t *testing.T) {
+	m := newMachine()
+	m.entry = must(m.state.NewNativeFunction(func(lua.Frame) lua.Outcome { panic("a bug") })).Value()
+	if _, err := m.run(must(Compiled.Load([]byte("return"))), Call{}); err == nil || !m.spent {
+		t.Errorf("got %v, and spent is %v", err, m.spent)
+	}
+
+	defer func() {
+		if recover() == nil {
+			t.Error("a fault in the host was hidden")
+		}
+	}()
+	_ = must(Compiled.Load([]byte("pcall(redis.call, 'x')"))).Run(Call{}, func(*Reply) {})
+}
+
 func TestNothingOutsideIsInReach(t *testing.T) {
 	for name := range strings.FieldsSeq("io debug package require module dofile loadfile print getfenv setfenv newproxy go _hs") {
 		expect(t, "return "+name, "nonexistent global variable '"+name+"'")
 	}
 	expect(t, `local names = {} for name in pairs(os) do names[#names+1] = name end return names`, "*1 $5 clock")
 	expect(t, `return loadstring("return io")()`, "nonexistent global variable 'io'")
-	expect(t, `return select(2, loadstring("\27Lua"))`, "binary chunks")
+	expect(t, `return select(2, loadstring(string.dump(function() end)))`, "binary chunks")
 	expect(t, `return select('#', ...)`, ":0")
 }
 
