@@ -181,6 +181,9 @@ func (c *conn) signIn(id *identity, name, password []byte) (err error) {
 	}
 	from := source{string(name), networkOf(c.socket.RemoteAddr()), c.failedSignIn}
 	c.block(func() { id.right, err = c.server.passwords.check(from, password) })
+	if !c.wrote.Load() { // so a resend could repeat nothing
+		c.backlog.excuse(c.now)
+	}
 	if err != nil {
 		c.failedSignIn = true
 		// The name is left out, in case a password was typed in its place.

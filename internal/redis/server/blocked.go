@@ -33,13 +33,14 @@ func (c *conn) executeBlocking(name []byte, spec *command.Spec, args [][]byte) {
 	wait, _ = command.WaitOf(spec, args)
 	waiter := c.server.blocked.Join(c.server.options.Backend, name, wait.Condition, c.task.Wake)
 	defer waiter.Leave()
+	defer func() { c.backlog.excuse(c.now) }() // only now does its client expect a wait
 	defer context.AfterFunc(waiting, c.task.Wake)()
 	// A refusal, as during a change of leader, is no news to a client that would wait anyway.
 	inVain := func(result *call.Result) bool {
 		return foundNothing(result) || result.Outcome == call.Refused || result.Outcome == call.Unknown && spec.Flags&command.Write == 0
 	}
 	for ; ; waiter.Stay() {
-		c.awaitExcused(func() bool { return c.clientLeft() || waiting.Err() != nil || waiter.Called() })
+		c.await(func() bool { return c.clientLeft() || waiting.Err() != nil || waiter.Called() })
 		switch cause := c.expired(); {
 		case c.clientLeft():
 			c.stopReading() // the requests behind this one might pop something too
@@ -69,7 +70,7 @@ func (c *conn) attempt(name []byte, spec *command.Spec, args [][]byte, withhold 
 		}
 		return appendResult(out, result)
 	}})
-	c.awaitExcused(func() bool { return ended })
+	c.await(func() bool { return ended })
 	return withheld
 }
 

@@ -44,6 +44,14 @@ func (c *conn) expired() []byte {
 	return nil
 }
 
+// awaitEarlierCalls precedes a request that runs alone. It returns the cause, if that must not start.
+func (c *conn) awaitEarlierCalls() []byte {
+	if c.expired() == nil {
+		c.awaitCalls()
+	}
+	return c.expired()
+}
+
 // hindrance returns the cause, if no call of the connection's may start.
 func (c *conn) hindrance() []byte {
 	if c.now-c.lateness.askedAt >= beatInterval { // as one read may bring many slow requests

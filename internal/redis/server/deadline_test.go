@@ -353,3 +353,40 @@ func TestAWaitLeavesNothingInASocketThatHadFilledBeforeIt(t *testing.T) {
 	eventually(t, "it is taken in", func() bool { return c.socket.Unread() == 0 })
 	c.abort()
 }
+
+// Each of these runs alone, so a pipeline of them takes a round trip for each.
+func TestACommandThatRunsAloneExcusesNothingBehindIt(t *testing.T) {
+	for _, request := range []string{"BLPOP jobs 0", "DBSIZE", "INFO keyspace"} {
+		t.Run(request, func(t *testing.T) {
+			r := startRig(t, func(_ *Options, l *limits) { l.roomTimeout = time.Hour })
+			p := r.dialAs("go-redis")
+			p.play("RPUSH jobs a b -> 2")
+			r.backend.locked(func() { r.backend.holdsCounts = true })
+			r.backend.hold()
+			p.send(request, request, "INCR k")
+			eventually(t, "it has started", func() bool { return r.backend.heldCalls() > 0 })
+			r.awaitConn("it is old", func(c *conn) bool { c.age(time.Hour); return true })
+			r.resume()
+			p.expect("…", "-TRYAGAIN: batch too long", "-TRYAGAIN: batch too long")
+		})
+	}
+}
+
+func TestACountHasOnlyWhatIsLeftOfItsTime(t *testing.T) {
+	r := startRig(t, func(_ *Options, l *limits) { l.roomTimeout = time.Hour })
+	p := r.dialAs("go-redis")
+	r.backend.locked(func() { r.backend.holdsCounts = true })
+	r.backend.hold()
+	p.send("INCR k", "DBSIZE")
+	write := r.backend.take(t, 1)
+	r.backend.hold()
+	r.awaitConn("it is old", func(c *conn) bool { c.age(time.Minute); return true })
+	r.backend.answer(write)
+	for _, k := range r.backend.take(t, r.backend.cluster.Shards) {
+		if k.Waited < time.Minute {
+			t.Errorf("it has waited only %v", k.Waited)
+		}
+		endAs(k, call.Refused, "dark")
+	}
+	p.expect("1", "-TRYAGAIN: …")
+}

@@ -36,6 +36,7 @@ type shardCount struct {
 // A keyspace has the counts of some shards, once it is done.
 type keyspace struct {
 	began  time.Time
+	queued time.Duration // what its request had used of its time by then
 	done   chan struct{}
 	shards map[topology.Shard]shardCount
 }
@@ -74,10 +75,12 @@ func (c *conn) dbsize() error {
 
 // countKeys returns a count that covers the connection's earlier writes, or says why there is none.
 func (c *conn) countKeys() (keycount.Count, error) {
-	c.awaitCalls()
-	shards, k := c.countedShards(), &keyspace{began: time.Now()}
-	c.block(func() { c.server.askShards(k, c.stream(), shards, false) })
-	total := k.sum(shards)
+	total := shardCount{cause: string(c.awaitEarlierCalls())}
+	if total.cause == "" {
+		shards, k := c.countedShards(), &keyspace{began: time.Now(), queued: min(c.now-c.since(), c.server.limits.roomTimeout)}
+		c.block(func() { c.server.askShards(k, c.stream(), shards, false) })
+		total = k.sum(shards)
+	}
 	switch {
 	case total.cause == "":
 		return total.Count, nil
@@ -133,7 +136,7 @@ func (k *keyspace) sum(shards []topology.Shard) (total shardCount) {
 
 // askShards fills k, and waits for those that are counting for as long as a request may take.
 func (s *Server) askShards(k *keyspace, stream call.Stream, shards []topology.Shard, inPassing bool) {
-	patience := call.Timeout - 20*countingPause
+	patience := call.Timeout - 20*countingPause - k.queued
 	if inPassing {
 		patience = passingWait - 2*countingPause
 	}
@@ -145,7 +148,7 @@ func (s *Server) askShards(k *keyspace, stream call.Stream, shards []topology.Sh
 		answered.Add(len(shards))
 		for i, shard := range shards {
 			q := &calls[i]
-			q.Kind, q.Stream, q.Slot, q.Waited = call.Survey, stream, s.options.Cluster.SlotsOf(shard).First, waited
+			q.Kind, q.Stream, q.Slot, q.Waited = call.Survey, stream, s.options.Cluster.SlotsOf(shard).First, k.queued+waited
 			q.Program.Commands, q.Done = [][][]byte{request}, func(*call.Call) { answered.Done() }
 			s.options.Backend.Submit(q)
 		}

@@ -50,7 +50,7 @@ func (o *output) waiting() int { return o.bytes + o.unsent }
 func (c *conn) send() {
 	w := c.work
 	replies := w.out
-	if c.parting.stage != serving && len(replies) > 0 {
+	if p := &c.parting; (p.stage != serving || len(p.withheld) > 0) && len(replies) > 0 {
 		replies = c.withhold(replies)
 	}
 	if w.out = w.out[:0]; len(replies) > retainedBytes {

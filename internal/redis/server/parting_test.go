@@ -260,3 +260,20 @@ func (c askedContext) Err() error {
 	c.asked()
 	return c.Context.Err()
 }
+
+// A node that is short of files begins a parting, and a stop then begins it anew.
+func TestWithheldBytesKeepTheirPlaceWhenAPartingBeginsAnew(t *testing.T) {
+	r := startRig(t, nil)
+	p := r.dialAs("go-redis")
+	p.play("INCR k -> 1")
+	r.awaitConn("it withholds", func(c *conn) bool { c.parting.stage = withholding; return true })
+	p.send("INCR k")
+	r.awaitConn("it serves again", func(c *conn) bool {
+		if len(c.parting.withheld) > 0 {
+			c.parting.stage = serving
+		}
+		return c.parting.stage == serving
+	})
+	p.send("INCR k")
+	p.expect("2", "3")
+}

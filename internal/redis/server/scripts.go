@@ -62,6 +62,9 @@ func (c *conn) locate(args [][]byte) (key []byte, err error) {
 	}
 	now := c.server.options.Backend.Time().UnixMilli()
 	if key, err = command.FirstKey(s, args[3:], now, true); err != nil {
+		if cause := c.expired(); cause != nil {
+			return []byte(s.SHA), refusal(tryAgain + string(cause))
+		}
 		c.block(func() {
 			select {
 			case locating <- struct{}{}:

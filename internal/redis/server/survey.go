@@ -16,10 +16,7 @@ func (c *conn) survey(args [][]byte) error {
 		return err
 	}
 	// Only calls on one partition keep their order. This one reads many, so it runs alone.
-	if c.expired() == nil {
-		c.awaitCalls()
-	}
-	if cause := c.expired(); cause != nil {
+	if cause := c.awaitEarlierCalls(); cause != nil {
 		c.refuse(shape{readOnly: true}, cause)
 		return nil
 	}
