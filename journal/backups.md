@@ -43,3 +43,13 @@ A collection's members are stored under its id, and an id that has been dropped 
 ## Erasures
 
 A mark in the stream alone would be lost in a gap. So an erasure leaves a tombstone among the data, which every later copy has. A reader drops a user if the archive knows a later tombstone than the user has at the moment, which compares no clocks with the moment. `HS.LOAD` makes the same check against the cluster, for erasures that the backup has not seen.
+
+## Speed
+
+[The manual](../docs/backups.md#speed) has the present figures.
+
+- A node first rested after each chunk for `4 × busy / (1 − busy)` of the chunk's time, where *busy* is its reactor's share. But beacons and the chunks themselves keep an idle node's reactor somewhat busy. The first fifth no longer counts. Copies of 54 MB shards, one at a time, ran at 63 to 73 MB/s before, and one of 650 MB at 113 MB/s after. The two runs differ in size too, so the gain of the change alone is not known.
+- Reusing a copy's buffers took its allocations from 431 to 46 MB for 134 MB of data (`BenchmarkCopy`). Its speed, about 300 MB/s, did not change beyond the noise of a busy host.
+- The cost of following was first to be measured as the nodes' CPU with and without it. Three runs without it differed by a fifth, so it is read from a profile instead. That leaves out the collector's share of its garbage.
+- A partition that the log has changed goes through a store in memory, for 8 µs. That makes a log of 500,000 one-key partitions 18 times slower to read than their copy. It is still faster than a cluster takes them.
+- One user's restore reads all of their shard's log since its copy. Merging old segments into sorted runs would bound that, and was not built.

@@ -15,4 +15,4 @@ These choices were argued, and only the chosen ones built.
 
 **A hold is weaker than a lagging region's claim.** It keeps entries only within `kept_log`, and less on a disk that is short of room. `Cell.retentionPoints` now lists both kinds.
 
-**How it is checked.** `TestStreamsUnderFaults` has a reader of each shard, which changes node at random, follow the simulation's faults, and compares its digest with the replicas'. Two scripts check that a hold keeps the log in another region but not past the budget, and that a reader in a region that is cut off is never told that it is complete.
+**How it is checked.** `TestStreamsUnderFaults` has a reader of each shard, which changes node at random, follow the simulation's faults, and compares its digest with the replicas'. Two scripts check that a hold keeps the log in another region but not past the budget, and that a reader in a region that is cut off is never told that it is complete. Each fails if its rule is taken out. The script for holds at first did not: no log is trimmed before a checkpoint, and steady writes had put that off, so it now waits for one.

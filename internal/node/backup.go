@@ -81,9 +81,9 @@ func (s streams) Ask(ctx context.Context, r *stream.Request) (*stream.Response, 
 }
 
 // takeChunkTurn paces snapshots under the main job. After each chunk the node rests, for longer the busier
-// its reactor has been: hardly at all while that is idle, and four times what the chunk took at half its capacity.
+// its reactor has been: not at all while that has only beacons and chunks to carry, and three times what the chunk took at half its capacity.
 func (s streams) takeChunkTurn(ctx context.Context) (end func(), _ error) {
-	const restFactor, mostBusy, longestRest = 4, 0.9, time.Second
+	const restFactor, idleBusy, mostBusy, longestRest = 5, 0.2, 0.9, time.Second
 	b := &s.backups
 	select {
 	case b.chunkTurn <- struct{}{}:
@@ -96,7 +96,7 @@ func (s streams) takeChunkTurn(ctx context.Context) (end func(), _ error) {
 		_, spent, _ := s.loop.passTimes.Read()
 		now := time.Now()
 		busy := min((spent-b.reactorSpent)/now.Sub(b.chunkAt).Seconds(), mostBusy)
-		b.restUntil = now.Add(min(time.Duration(float64(now.Sub(began))*restFactor*busy/(1-busy)), longestRest))
+		b.restUntil = now.Add(min(time.Duration(float64(now.Sub(began))*restFactor*max(busy-idleBusy, 0)/(1-busy)), longestRest))
 		b.chunkAt, b.reactorSpent = now, spent
 		<-b.chunkTurn
 	}, nil

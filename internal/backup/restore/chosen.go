@@ -104,16 +104,21 @@ func (s *sender) replace(to *load.Server, u *user) error {
 }
 
 // replaceInSteps is for a user who is too large for one write. Each key appears whole, but not all at once.
+// An interruption waits for it, as the user's old keys are gone by then.
 func (s *sender) replaceInSteps(to *load.Server, u *user) error {
+	if err := s.ctx.Err(); err != nil {
+		return err
+	}
+	ctx := context.WithoutCancel(s.ctx)
 	for more := true; more; {
-		reply := do(s.ctx, to, once(u, s.makeRoom(u))...)
+		reply := do(ctx, to, once(u, s.makeRoom(u))...)
 		if more = leftKeys(reply, 1); reply.Err() != nil {
 			return reply.Err()
 		}
 	}
 	nonce := mathrand.Uint64()
 	for _, piece := range u.pieces(command.LoadedBytes/4, command.LoadedWrites) {
-		if err := do(s.ctx, to, once(u, u.step(nonce, command.LoadPut, piece))...).Err(); err != nil {
+		if err := do(ctx, to, once(u, u.step(nonce, command.LoadPut, piece))...).Err(); err != nil {
 			return err
 		}
 	}

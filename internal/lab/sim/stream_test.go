@@ -201,7 +201,8 @@ func TestAHoldKeepsTheLogInEveryRegionButOnlyWithinItsBudget(t *testing.T) {
 			r := w.follow(0, 0)
 			w.keepWriting(second)
 			r.paused = true
-			w.keepWriting(15 * second)
+			w.keepWriting(10 * second)
+			w.run(8 * second) // for checkpoints, before which no log is trimmed
 			r.paused, r.via = false, w.nodesIn(euNorth)[1]
 			w.await(recoveryTime, w.unequal)
 			w.await(recoveryTime, r.unlike)

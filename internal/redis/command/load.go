@@ -130,27 +130,26 @@ func (r *Runner) loadRecord(w store.Write, renew func(id uint64) uint64) (ok boo
 // Matches reports whether a key matches a pattern of SCAN.
 func Matches(pattern, key []byte) bool { return matches(pattern, key, new(math.MaxInt)) }
 
-// Loadable picks what HS.LOAD takes of a partition's effects, in an order in which no key is ever seen without its
-// members. Unless the pattern is nil, it takes only the keys that match. It leaves out those that are overdue at a time.
+// Loadable picks what HS.LOAD takes of a partition's effects. Each key comes right after its members, so it is never
+// seen without them. Unless the pattern is nil, it takes only the keys that match. It leaves out what is overdue at a time.
 func Loadable(effects, pattern []byte, nowMillis int64) (writes []store.Write, keys int, erasedAt int64) {
-	var records []store.Write
-	ids := map[uint64]bool{}
+	members := map[uint64][]store.Write{}
+	for w := range store.Writes(effects) {
+		if _, at, tombstone := Erasure(w.Slot, w.Space, w.Key, w.Value); tombstone {
+			writes, erasedAt = append(writes, w), at
+		} else if w.Space == store.Outcomes && !once.Overdue(w.Value, nowMillis) {
+			writes = append(writes, w)
+		} else if _, id := Owner(w.Slot, w.Space, w.Key); id != 0 {
+			members[id] = append(members[id], w)
+		}
+	}
 	for w := range store.Writes(effects) {
 		var c record
 		if w.Space != store.Records && w.Space != store.History || pattern != nil && !Matches(pattern, w.Key[hashBytes:]) {
 			continue
-		} else if c.parse(w.Value); c.overdue(nowMillis) {
-			continue
-		} else if records = append(records, w); c.spread() {
-			ids[c.id] = true
+		} else if c.parse(w.Value); !c.overdue(nowMillis) {
+			writes, keys = append(append(writes, members[c.id]...), w), keys+1
 		}
 	}
-	for w := range store.Writes(effects) {
-		if _, at, tombstone := Erasure(w.Slot, w.Space, w.Key, w.Value); tombstone {
-			writes, erasedAt = append(writes, w), at
-		} else if w.Space == store.Outcomes && !once.Overdue(w.Value, nowMillis) || w.Space == store.Members && ids[binary.BigEndian.Uint64(w.Key)] {
-			writes = append(writes, w)
-		}
-	}
-	return append(writes, records...), len(records), erasedAt
+	return writes, keys, erasedAt
 }
