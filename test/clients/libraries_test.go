@@ -217,17 +217,23 @@ func TestABlockedClientOutlastsAMoveAnElectionAndATakeover(t *testing.T) {
 	worker := redis.NewClient(&redis.Options{Addr: addr, MaxRetries: -1})
 	t.Cleanup(func() { _ = worker.Close() })
 	neighbour, producer := connectGoRedis(t, addr, false), connectGoRedis(t, l.addrs[3], false)
+	awaitBlocked := func(n string) {
+		l.await(n+" clients are blocked", func() bool {
+			return strings.Contains(neighbour.Info(t.Context(), "clients").Val(), "blocked_clients:"+n)
+		})
+	}
 	for _, fault := range []func() error{
 		func() error { return producer.Do(t.Context(), "hs.move", "queue", regions[1], "pin").Err() },
 		func() error { return l.cluster.Fault("kill", regions[1]) },
 		func() error { return l.cluster.Fault("kill", nodes[leader].Name) },
 	} {
 		popped := make(chan error, 1)
+		awaitBlocked("0")
 		go func() { popped <- worker.BLPop(t.Context(), 0, "queue").Err() }()
-		l.await("the worker is blocked", func() bool {
-			return strings.Contains(neighbour.Info(t.Context(), "clients").Val(), "blocked_clients:1")
-		})
+		awaitBlocked("1")
 		must(t, fault())
+		// A pop that meets the fault itself may end in UNKNOWN.
+		l.await("the worker's node can write", func() bool { return neighbour.Del(t.Context(), "{queue}other").Err() == nil })
 		id := time.Now().String()
 		l.await("an element is pushed", func() bool {
 			return producer.Do(t.Context(), "hs.do", "queue", "once", id, "run", 3, "rpush", "queue", "job").Err() == nil
