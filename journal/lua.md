@@ -63,3 +63,22 @@ A home that kept scripts by SHA would need them replicated, or a second trip to 
 ## Cost
 
 A checkout takes 11.4 µs in the runner as a script, and 1.6 µs as `HS.DO` (`BenchmarkScriptedCheckout`). Only the home runs it, and twelve replicas store it. Over a whole cluster on three busy cores, in three alternating runs of 30,000 checkouts with `ONCE`, it took 295, 250 and 286 µs of CPU, against 222, 211 and 232.
+
+One BullMQ queue finishes about 600 jobs a second, and Valkey 5,700. The guess was that its scripts are too long for a brief run, but 92% of them fit: `moveToFinished` takes 93 steps and 170 µs. The next suspect is its 40 KB of source, which each window counts. That was not tested.
+
+The reference workload at 30,000 operations a second, in alternating runs on eight cores of a busy host, did 14,548, 14,373 and 12,630 operations for each core-second before scripts, streams and blocking reads, and 16,359, 13,122 and 13,252 with them. Any difference is within the noise.
+
+## Neighbours of a runaway
+
+Two clients sent one script without pause, to twelve nodes with `memory = "128MiB"` on eight cores. Six others read and wrote their own keys for 8 s, about 750 times in all, so each p99 rests on eight samples. Every script was stopped within 0.6 s and wrote nothing.
+
+| The script | Read p99, ms | Write p99, ms | Largest node so far, MiB |
+|---|--:|--:|--:|
+| None | 2.1 | 68 | 62 |
+| Loops | 3.0 | 72 | 65 |
+| Recurses | 3.2 | 71 | 66 |
+| Allocates tables | 7.9 | 75 | 166 |
+| Quadruples a string | 6.8 | 79 | 355 |
+| Matches a pathological pattern | 1.8 | 65 | 355 |
+
+Those that allocate are felt, probably through Go's collector. A script's heap is measured only after an allocation, and is not charged to the process's budget.
