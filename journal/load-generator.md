@@ -115,4 +115,6 @@ Every figure for history had orders that were written once, and the store was tu
 
 Sharing cores with the generator cost 15 ms of the write p99, so it now binds itself to the host's last cores and the servers to the rest. On a host that other work has saturated this gains nothing: the generator was 400 ms late.
 
-Waiting for *no* unsaved bytes after the preload would take up to 45 s, since a replica saves its remainder only when idle, and would start every memtable empty together. So it waits for the unsaved bytes to stand still for 3 s, which took 4 s more after 150,000 users.
+At first it waited only for the unsaved bytes to stand still for 3 s, since waiting for none takes 45 s. That was wrong. Sampled each second after a preload of 300,000 users, twelve nodes held 3,560 MB unsaved, stood still at 1,480 MB from the 7th second to the 11th, and then wrote up to 105 MB a second until they reached zero in the 44th. A replica saves its remainder 15 to 45 s after its last entry, so two fifths of the preload were saved during the measurement. Watching the disks instead would have failed too: they were idle in the same seconds. It now waits for both. A remainder under 8 MiB a node is let pass, so that small runs start at once: saving it costs about half a core-second in all.
+
+The price is that every memtable starts empty. Their thresholds are drawn at random, so they do not fill together, but a short run meets fewer checkpoints than a long one.

@@ -167,22 +167,27 @@ func testReuse(t *testing.T) {
 	}
 }
 
-// slowSavers are servers whose backlog shrinks in the first few times that they are asked.
+// slowSavers are servers that move on a second each time that their disks are looked at.
 type slowSavers struct {
 	Servers
-	backlog []float64
+	written, unsaved []float64
 }
 
+func (s *slowSavers) Unsaved(context.Context) float64 { return s.unsaved[0] }
+
 func (s *slowSavers) Saving(context.Context) (bytes float64) {
-	bytes, s.backlog = s.backlog[0], s.backlog[1:]
+	bytes, s.written, s.unsaved = s.written[0], s.written[1:], s.unsaved[1:]
 	return bytes
 }
 
 func testAwaitsSaving(t *testing.T) {
-	servers := &slowSavers{backlog: []float64{9e6, 9e6, 5e6, 5e6, 5.1e6, 5e6, 5e6}}
+	servers := &slowSavers{ // they rest, save the remainder, and then compact
+		written: []float64{0, 0, 0, 0, 5e7, 6e7, 6.01e7, 6.02e7, 6.02e7, 6.02e7},
+		unsaved: []float64{5e7, 5e7, 5e7, 5e7, 0, 0, 0, 0, 0, 0},
+	}
 	r := run{Options: &Options{Servers: servers, Progress: io.Discard}}
-	if err := r.awaitSaving(t.Context()); err != nil || len(servers.backlog) != 1 {
-		t.Errorf("stopped with %v to come, want three quiet seconds; %v", servers.backlog, err)
+	if err := r.awaitSaving(t.Context()); err != nil || len(servers.written) != 1 {
+		t.Errorf("stopped with %v to come, want three quiet seconds with nothing unsaved; %v", servers.written, err)
 	}
 }
 

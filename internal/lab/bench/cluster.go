@@ -3,6 +3,7 @@ package bench
 import (
 	"context"
 	"fmt"
+	"math"
 	"net"
 	"path/filepath"
 	"reflect"
@@ -153,11 +154,23 @@ func (c *cluster) LocalProcesses() (pids []int) {
 	return pids
 }
 
-func (c *cluster) Saving(ctx context.Context) (unsaved float64) {
-	survey(c, func(node dev.ManifestNode) map[string]float64 { return metricsOf(ctx, node) },
-		func(_ string, metrics map[string]float64) { unsaved += metrics["homestead_store_dirty_bytes"] })
-	return unsaved
+func (c *cluster) Saving(ctx context.Context) float64 { return c.Totals(ctx)[results.BytesWritten] }
+
+func (c *cluster) Unsaved(ctx context.Context) float64 {
+	var unsaved, nodes float64
+	survey(c, func(node dev.ManifestNode) map[string]float64 {
+		if node.HTTP == "" || node.State == dev.Stopped {
+			return nil
+		}
+		if metrics := metricsOf(ctx, node); len(metrics) > 0 {
+			return metrics
+		}
+		return map[string]float64{dirtyMetric: math.Inf(1)}
+	}, func(_ string, metrics map[string]float64) { unsaved, nodes = unsaved+metrics[dirtyMetric], nodes+1 })
+	return unsaved / max(nodes, 1)
 }
+
+const dirtyMetric = "homestead_store_dirty_bytes"
 
 // survey asks all processes at once, and then takes their answers in turn.
 func survey[Values ~map[Name]float64, Name comparable](c *cluster, ask func(dev.ManifestNode) Values, take func(process string, values Values)) {

@@ -55,3 +55,14 @@ func DeviceTotals(dir string) (device string, _ results.Totals) {
 	}
 	return device, results.Totals{results.DeviceReads: reads}
 }
+
+// stolenSeconds returns how long this host's cores have had work while its hypervisor
+// ran something else, if the kernel says.
+func stolenSeconds() (_ float64, known bool) {
+	proc, err := procfs.NewDefaultFS()
+	if err != nil {
+		return 0, false
+	}
+	stat, err := proc.Stat()
+	return stat.CPUTotal.Steal, err == nil
+}

@@ -2,6 +2,7 @@ package bench
 
 import (
 	"context"
+	"sync"
 	"syscall"
 	"time"
 
@@ -30,8 +31,11 @@ func (r *run) observe(ctx context.Context) error {
 		return err
 	}
 	before := ownCPUTime()
+	var watching sync.WaitGroup
+	defer watching.Wait()
+	watching.Go(func() { r.observeSteal(ctx) })
 	if r.Servers != nil && r.leads() {
-		r.observeServers(ctx)
+		watching.Go(func() { r.observeServers(ctx) })
 	}
 	err := r.sleepUntil(ctx, r.timeline.end())
 	r.recording.GeneratorCPUSeconds = (ownCPUTime() - before).Seconds()
@@ -40,17 +44,31 @@ func (r *run) observe(ctx context.Context) error {
 
 func (r *run) observeServers(ctx context.Context) {
 	first, before, timed := r.Servers.Usage(ctx), r.Servers.Totals(ctx), timingsOf(ctx, r.Servers)
-	for at := time.Duration(0); at < r.timeline.end(); {
-		at = min(at+time.Second, r.timeline.end())
-		if r.sleepUntil(ctx, at) != nil {
-			return
-		}
+	r.eachSecond(ctx, func() {
 		usage := r.Servers.Usage(ctx)
 		usage.CPUSeconds -= first.CPUSeconds
 		r.recording.Usage = append(r.recording.Usage, usage)
-	}
+	})
 	r.recording.Totals = r.Servers.Totals(ctx).Since(before)
 	r.recording.Timings = timingsOf(ctx, r.Servers).Since(timed)
+}
+
+func (r *run) observeSteal(ctx context.Context) {
+	last, known := stolenSeconds()
+	r.eachSecond(ctx, func() {
+		if now, ok := stolenSeconds(); known && ok {
+			r.recording.Stolen, last = append(r.recording.Stolen, now-last), now
+		}
+	})
+}
+
+// eachSecond calls sample at the end of each second of the measurement.
+func (r *run) eachSecond(ctx context.Context, sample func()) {
+	for at := time.Duration(0); at < r.timeline.end(); sample() {
+		if at = min(at+time.Second, r.timeline.end()); r.sleepUntil(ctx, at) != nil {
+			return
+		}
+	}
 }
 
 func ownCPUTime() time.Duration {

@@ -26,6 +26,17 @@ const (
 	maxUnaskedBytes = 1 << 10
 )
 
+var (
+	errConnectionFailed = errors.New("connection failed")
+	errTimedOut         = errors.New("timed out")
+)
+
+// turnedAway is a server's last reply on a connection that it has no room for, or is
+// not ready for. None of the requests that are still unanswered there has run.
+type turnedAway string
+
+func (t turnedAway) Error() string { return string(t) }
+
 // A Client sends requests, and passes on exactly one reply for each. It never
 // blocks, and belongs to one goroutine.
 type Client struct {
@@ -194,9 +205,9 @@ func (c *Client) Poll() {
 	for _, a := range c.spare.arrivals {
 		if !a.conn.dead {
 			if err := c.receive(a.conn, bytes[:a.size], a.at); err != nil {
-				c.fail(a.conn, err.Error(), a.at)
+				c.fail(a.conn, err, a.at)
 			} else if a.err != nil {
-				c.fail(a.conn, "connection failed", a.at)
+				c.fail(a.conn, errConnectionFailed, a.at)
 			}
 		}
 		bytes = bytes[a.size:]
@@ -289,7 +300,7 @@ func (c *Client) sweep(p *pool, now time.Duration) {
 		}
 		oldest := conn.pending.Front().sentAt
 		if silence := now - max(oldest, conn.heardAt); silence > silenceLimit || now-oldest > ReplyLimit {
-			c.fail(conn, "timed out", now)
+			c.fail(conn, errTimedOut, now)
 		} else if silence > worryAfter {
 			p.server.region.suspect()
 		}
@@ -297,13 +308,13 @@ func (c *Client) sweep(p *pool, now time.Duration) {
 }
 
 // fail closes a connection and ends every attempt on it.
-func (c *Client) fail(failed *conn, cause string, at time.Duration) {
+func (c *Client) fail(failed *conn, cause error, at time.Duration) {
 	p := failed.pool
 	p.conns = slices.DeleteFunc(p.conns, func(other *conn) bool { return other == failed })
 	p.server.down.Store(true)
 	p.server.region.suspect()
-	reply := Reply{Status: Refused, Cause: cause}
-	if failed.close() {
+	reply := Reply{Status: Refused, Cause: cause.Error()}
+	if _, refused := errors.AsType[turnedAway](cause); failed.close() && !refused {
 		reply.Status = Unknown
 	}
 	for _, held := range failed.held {

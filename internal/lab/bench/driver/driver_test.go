@@ -27,8 +27,8 @@ func TestRequestsAreWholeCommands(t *testing.T) {
 	}
 }
 
-// startServer greets every connection, and then answers reads or says nothing.
-func startServer(t *testing.T, answers bool) string {
+// startScriptedServer greets every connection, hands it to serve, and then says nothing more.
+func startScriptedServer(t *testing.T, serve func(net.Conn)) string {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
@@ -37,13 +37,9 @@ func startServer(t *testing.T, answers bool) string {
 	go func() {
 		for conn, err := listener.Accept(); err == nil; conn, err = listener.Accept() {
 			go func() {
-				defer conn.Close() //nolint:errcheck // the client has left
-				buffer := make([]byte, 1024)
-				for greetings := 2; answers || greetings > 0; greetings-- {
-					if _, err := conn.Read(buffer); err != nil {
-						return
-					}
-					_, _ = conn.Write([]byte("$1\r\n7\r\n"))
+				defer conn.Close()                        //nolint:errcheck // the client has left
+				if answerOnce(conn) && answerOnce(conn) { //nolint:staticcheck // the greeting is two commands
+					serve(conn)
 				}
 				_, _ = io.Copy(io.Discard, conn)
 			}()
@@ -52,20 +48,39 @@ func startServer(t *testing.T, answers bool) string {
 	return listener.Addr().String()
 }
 
-func TestSilentServerLeavesRequestsInDoubt(t *testing.T) {
-	router, err := NewRouter(t.Context(), Target{Protocol: Homestead{}, Addrs: [][]string{{startServer(t, false), startServer(t, true)}}})
+func answerOnce(conn net.Conn) (ok bool) {
+	_, err := conn.Read(make([]byte, 1024))
+	if err == nil {
+		_, err = conn.Write([]byte("$1\r\n7\r\n"))
+	}
+	return err == nil
+}
+
+// startClient returns a client of one region, which gives no failed server another chance.
+func startClient(t *testing.T, replies *[]Reply, addrs ...string) *Client {
+	router, err := NewRouter(t.Context(), Target{Protocol: Homestead{}, Addrs: [][]string{addrs}})
 	if err != nil {
 		t.Fatal(err)
 	}
-	router.Close() // so that the silent server is not given another chance
+	router.Close()
+	client := NewClient(router, 0, func(_ *Request, reply *Reply, _ time.Duration) { *replies = append(*replies, *reply) })
+	t.Cleanup(client.Close)
+	return client
+}
+
+func await(client *Client, replies *[]Reply, count int) {
+	for ; len(*replies) < count; time.Sleep(time.Millisecond) {
+		client.Flush(Now())
+		client.Poll()
+	}
+}
+
+func TestSilentServerLeavesRequestsInDoubt(t *testing.T) {
 	var replies []Reply
-	client := NewClient(router, 0, func(_ *Request, reply *Reply, _ time.Duration) { replies = append(replies, *reply) })
-	defer client.Close()
+	client := startClient(t, &replies, startScriptedServer(t, func(net.Conn) {}), startScriptedServer(t, func(conn net.Conn) { answerOnce(conn) }))
 	for sent := range 2 {
 		client.Send(&Request{Kind: ReadBalance}, 0, Reads, Now())
-		for client.Flush(Now()); len(replies) == sent; time.Sleep(time.Millisecond) {
-			client.Poll()
-		}
+		await(client, &replies, sent+1)
 	}
 	if replies[0].Status != Unknown || replies[1].Status != Answered || replies[1].Balance != 7 {
 		t.Fatalf("got %+v, want doubt and then the other server's answer", replies)
@@ -80,4 +95,24 @@ func FuzzParseReply(f *testing.F) {
 			t.Fatalf("took %d bytes of %d", size, len(data))
 		}
 	})
+}
+
+func TestTurnedAwayRequestsAreRefused(t *testing.T) {
+	for _, farewell := range []string{"LOADING the node is opening its data", "ERR max number of clients reached: the limit is 5 connections"} {
+		addr := startScriptedServer(t, func(conn net.Conn) {
+			_, _ = conn.Read(make([]byte, 1024))
+			_, _ = conn.Write(resp.AppendError(nil, farewell))
+		})
+		var replies []Reply
+		client := startClient(t, &replies, addr)
+		for _, kind := range []Kind{SetItem, TopUp, ReadCart} {
+			client.Send(&Request{Kind: kind}, 0, Writes, Now())
+		}
+		await(client, &replies, 3)
+		for _, reply := range replies {
+			if reply.Status != Refused || reply.Cause != farewell {
+				t.Errorf("got %+v, want a refusal with %q", reply, farewell)
+			}
+		}
+	}
 }

@@ -1,6 +1,7 @@
 package driver
 
 import (
+	"bytes"
 	"cmp"
 	"fmt"
 	"net"
@@ -233,6 +234,9 @@ func (Homestead) ParseReply(buffer []byte, r *Request, reply *Reply) (int, error
 	whole, size, err := resp.ParseReply(buffer)
 	if size == 0 || err != nil {
 		return 0, err
+	}
+	if whole.IsError() && (whole.Code() == "LOADING" || bytes.HasPrefix(whole.Bytes, []byte("ERR max number of clients"))) {
+		return 0, turnedAway(whole.Bytes)
 	}
 	value := whole
 	if needsDo(r) && !value.IsError() {

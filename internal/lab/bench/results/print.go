@@ -35,6 +35,7 @@ func (r *Report) Text() string {
 	if r.Pass {
 		text.line("PASS")
 	}
+	r.printSummary(&text)
 	return text.String()
 }
 
@@ -140,6 +141,27 @@ func (r *Report) printCosts(p *page) {
 		p.line("servers          %.1f cores; %.0f operations a core-second; peak memory %d MiB in all, %d MiB in one",
 			r.ServerCores, r.OpsPerCoreSecond, r.PeakRSSBytes/mebibyte, r.PeakNodeRSSBytes/mebibyte)
 	}
+}
+
+// printSummary repeats the figures by which runs are compared, on lines that grep can pick out.
+func (r *Report) printSummary(p *page) {
+	verdict, servers, stolen := "passed", "servers unknown", "unknown"
+	if !r.Pass {
+		verdict = "failed"
+	}
+	if r.OpsPerCoreSecond > 0 {
+		servers = fmt.Sprintf("servers %.1f (%.0f operations a core)", r.ServerCores, r.OpsPerCoreSecond)
+	}
+	if r.Stolen != nil {
+		stolen = fmt.Sprintf("%.2f (%.2f in the worst second)", r.Stolen.Cores, r.Stolen.WorstSecond)
+	}
+	share := func(w Waits) float64 { return 100 * float64(w.Refused) / float64(max(w.Count, 1)) }
+	p.line("\nsummary  %s %s: %.0f operations a second for %g s, %d wrong answers", r.Workload, verdict, r.OpsPerSecond, r.Seconds, r.SafetyViolations)
+	p.line("summary  p99 ms: reads %s, writes %s, writes in the worst %d s %s, sent late %s",
+		r.Reads.P99, r.Writes.P99, windowSeconds, r.WorstWindow.WriteP99, r.Lateness.P99)
+	p.line("summary  refused: %d reads (%.3f%%), %d writes (%.3f%%); %d retries",
+		r.Reads.Refused, share(r.Reads), r.Writes.Refused, share(r.Writes), r.Retries)
+	p.line("summary  cores: %s, generator %.1f, stolen %s", servers, r.GeneratorCores, stolen)
 }
 
 func showSeconds(seconds *float64) string {

@@ -135,6 +135,9 @@ type Recording struct {
 	Lateness  Histogram   `json:"lateness"`  // an operation that was never sent counts as refused
 	Counts
 	GeneratorCPUSeconds float64 `json:"generator_cpu_s"`
+	// Stolen is the CPU time that a hypervisor took from the generator's host in each
+	// second. Of several generators it is the most, as they may share a host.
+	Stolen []float64 `json:"stolen_s,omitempty"`
 
 	// One generator of a run watches the servers, and fills these in.
 	Usage      []Usage    `json:"usage,omitempty"` // at the end of each second
@@ -240,6 +243,12 @@ func (r *Recording) Merge(other *Recording) error {
 		}
 		r.Completed[i].Reads += from.Reads
 		r.Completed[i].Writes += from.Writes
+	}
+	for i, stolen := range other.Stolen {
+		if i == len(r.Stolen) {
+			r.Stolen = append(r.Stolen, 0)
+		}
+		r.Stolen[i] = max(r.Stolen[i], stolen)
 	}
 	r.Lateness.Add(&other.Lateness)
 	r.Add(other.Counts)

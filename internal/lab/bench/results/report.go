@@ -30,6 +30,7 @@ type Report struct {
 	Lateness       Waits   `json:"lateness"`
 	SentShare      float64 `json:"sent_share"`
 	GeneratorCores float64 `json:"generator_cores"`
+	Stolen         *Stolen `json:"stolen,omitempty"` // absent if the kernel does not say
 
 	// These are absent if the servers could not be observed.
 	ServerCores      float64  `json:"server_cores,omitempty"`
@@ -73,11 +74,18 @@ type Window struct {
 	WriteP99   Millis `json:"write_p99_ms"`
 }
 
+// Stolen is the CPU time that a hypervisor took from the generator's host.
+type Stolen struct {
+	Cores       float64 `json:"cores"`
+	WorstSecond float64 `json:"worst_second_cores"`
+}
+
 // A Point describes one second.
 type Point struct {
 	Reads       Waits   `json:"reads"`
 	Writes      Waits   `json:"writes"`
 	ServerCores float64 `json:"server_cores,omitempty"`
+	StolenCores float64 `json:"stolen_cores,omitempty"`
 	RSSBytes    int64   `json:"rss_bytes,omitempty"`
 }
 
@@ -159,10 +167,24 @@ func (r *Recording) Report() *Report {
 	}
 	report.Floods = r.floods(report.Series)
 	r.reportServers(report)
+	r.reportStolen(report)
 	var undisturbed Window
 	report.WorstWindow, undisturbed = r.worstWindows()
 	r.judge(report, undisturbed)
 	return report
+}
+
+func (r *Recording) reportStolen(report *Report) {
+	if len(r.Stolen) == 0 {
+		return
+	}
+	report.Stolen = &Stolen{WorstSecond: slices.Max(r.Stolen)}
+	for i, stolen := range r.Stolen {
+		report.Stolen.Cores += stolen / report.Seconds
+		if i < len(report.Series) {
+			report.Series[i].StolenCores = math.Round(100*stolen) / 100
+		}
+	}
 }
 
 func (r *Recording) reportServers(report *Report) {

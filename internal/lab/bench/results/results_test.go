@@ -159,3 +159,27 @@ func TestServersThatDroppedOutOfSightHaveNoCost(t *testing.T) {
 		t.Fatalf("part of their CPU time gave %v operations a core-second", got)
 	}
 }
+
+func TestSummaryEndsTheReport(t *testing.T) {
+	recording := record(workload.Pass{}, func(s *Sample) {
+		if s.Class == HomeWrite && s.Scheduled > 15*time.Second {
+			s.Wait = 90 * time.Millisecond
+		}
+		if s.Scheduled == 0 {
+			s.Wait = Refused
+		}
+	})
+	recording.Stolen, recording.GeneratorCPUSeconds, recording.Usage = []float64{0, 1, 3}, 30, []Usage{{CPUSeconds: 40}}
+	other := &Recording{Workload: recording.Workload, Stolen: []float64{2, 1}}
+	if err := recording.Merge(other); err != nil {
+		t.Fatal(err)
+	}
+	_, summary, _ := strings.Cut(recording.Report().Text(), "\nsummary")
+	for _, want := range []string{
+		"160 operations a second", "worst 10 s 90.", "1 reads (0.125%)", "servers 2.0 (80 operations a core), generator 1.5, stolen 0.30 (3.00 in the worst second)\n",
+	} {
+		if !strings.Contains(summary, want) || strings.Count(summary, "\n") != 4 {
+			t.Errorf("want four lines with %q, got:\n%s", want, summary)
+		}
+	}
+}
