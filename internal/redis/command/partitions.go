@@ -95,7 +95,8 @@ func erase(r *Runner, _ [][]byte) error {
 	}
 	marker := once.Marker(r.erasedUpTo(), r.latest())
 	r.put(store.Outcomes, r.outcomeKey(nil), marker.Append(nil))
-	r.put(store.Members, appendTombstoneKey(nil, r.env.Partition), binary.AppendUvarint(nil, uint64(r.latest())))
+	at := max(r.latest(), r.erasedAt()+1) // later than the last, whatever the clock of the home that made that
+	r.put(store.Members, appendTombstoneKey(nil, r.env.Partition), binary.AppendUvarint(nil, uint64(at)))
 	switch {
 	case cost <= erasedBytes:
 		return r.count(removed)

@@ -113,7 +113,7 @@ func TestAHugePartitionIsErasedInSteps(t *testing.T) {
 	h.shard.Begin(&h.tx, h.slot)
 	h.tx.Scan(store.Members, nil, nil, func(key, value []byte) bool {
 		owner, _ := Owner(h.slot, store.Members, key)
-		if name, at, ok := Erasure(h.slot, store.Members, key, value); !ok || string(name) != "p" || string(owner) != "p" || at != h.env.NowMillis {
+		if name, at, ok := Erasure(h.slot, store.Members, key, value); !ok || string(name) != "p" || string(owner) != "p" || at != h.env.NowMillis+1 {
 			t.Errorf("the tombstone is of %q or %q, at %d", name, owner, at)
 		}
 		return true
