@@ -156,6 +156,11 @@ func (g *Group) NoteEnd() {
 	l.disk.Append(l.head, nil)
 }
 
+// NoteVacant appends such a note for a shard that has no replica on this node.
+func (l *Log) NoteVacant() {
+	l.disk.Append(wire.Append(nil, &Header{Shard: l.shard, class: endNote}), nil)
+}
+
 // lacking reports whether the replica has yet to get back what damage has cost it.
 func (g *Group) lacking() bool { return g.log.lost != Point{} }
 

@@ -22,7 +22,7 @@ type logPurge struct {
 }
 
 // purge starts or ends one, and returns the horizon that it calls for.
-func (l *sharedLog) purge(h cell.Horizon, now time.Duration) cell.Horizon {
+func (l *sharedLog) purge(h cell.Horizon, cells int, now time.Duration) cell.Horizon {
 	p, debt := &l.purging, l.cfg.Store.LogDebt()
 	if p.from != 0 && l.disk.Purged() {
 		l.cfg.Logger.Info("erased data has left the log", "took", (now - p.began).Round(time.Second).String())
@@ -33,6 +33,9 @@ func (l *sharedLog) purge(h cell.Horizon, now time.Duration) cell.Horizon {
 		*p = logPurge{l.disk.Purge(), erasures, now, now + purgeInterval}
 		l.segment = p.from
 		l.grown.Store(true) // so that each cell notes its log's end there
+		if cells == 0 {     // a segment is on disk only once it has a record
+			l.shards[0].log.NoteVacant()
+		}
 	}
 	if h.Hurry, h.Recent = max(h.Hurry, p.from), max(h.Recent, p.from); now-p.began > purgePatience {
 		h.Budget = max(h.Budget, p.from)

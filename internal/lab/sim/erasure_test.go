@@ -71,8 +71,11 @@ func (w *world) logsWithErasedText() (names string) {
 
 func TestErasuresHoldAmidFaultsAndLeaveEveryLog(t *testing.T) {
 	t.Parallel()
-	first, last := flaggedSeeds(t, 8)
-	for seed := first; seed <= last; seed++ {
+	seeds := []uint64{7, 209} // which came to a merge, and to a node without replicas
+	for seed, last := flaggedSeeds(t, 4); seed <= last; seed++ {
+		seeds = append(seeds, seed)
+	}
+	for _, seed := range seeds {
 		random := newRandom(seed)
 		l := randomLayout(random)
 		torment := drawTorment(random, &l)

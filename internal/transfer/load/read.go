@@ -70,12 +70,14 @@ func (s *Server) fill(item *rdb.Item, dump, expiry any) (err error) {
 
 // Exist reports which of some keys do.
 func (s *Server) Exist(ctx context.Context, keys [][]byte) ([]bool, error) {
-	answers, errs, err := s.ask(ctx, keys, "EXISTS")
-	exist := make([]bool, len(answers))
-	for i := 0; i < len(answers) && err == nil; i++ {
-		if err = errs[i]; err == nil {
-			exist[i] = answers[i][0] == int64(1)
-		}
+	commands := make([]Command, len(keys))
+	for i, key := range keys {
+		commands[i] = Command{"EXISTS", key} // which for a missing key is the cheapest of reads, and draws no home
+	}
+	replies, err := s.Run(ctx, commands)
+	exist := make([]bool, len(replies))
+	for i := 0; i < len(replies) && err == nil; i++ {
+		exist[i], err = replies[i].Bool()
 	}
 	return exist, err
 }
