@@ -9,7 +9,7 @@
 | Option | Why not, or why |
 |---|---|
 | Always print a `db0` line | It would have satisfied RedisShake, with a number that is false. |
-| Count on every request | A shard of 20 GB has some 33 million keys. That is about ten seconds, against a request's 1.8. |
+| Count on every request | A shard of 20 GB has some 33 million keys. That is some ten seconds, against a request's 1.8: five million keys in six shards took 0.3 s on two nodes, and the next count 4 ms. |
 | Remember a count for each slot, and recount the slots that were written | At 300 writes a second, all 16 slots of a shard are always written. It is exact only for a small or idle cluster. |
 | Estimate from a sample of hashes | `DBSIZE` is a bare integer, with no place to say that it is an estimate. |
 | Work the change out in each replica | A put does not say whether its key existed. Finding out is a lookup for each write, and replicas never read in order to write. |

@@ -16,7 +16,7 @@ Outcomes are found by a hash of partition and id, and cannot be listed.
 | The time of the erasure in the partition's header | A header is given up 30 s after the last key, and the time is needed for 27 hours |
 | **A marker among the outcomes, under the empty id** | Chosen. It expires with them, travels in copies and merges with them, and the table in memory says that it is absent. |
 
-An outcome has only its deadline, in minutes, by the clock of whichever region was home. So "before the erasure" cannot be a comparison of dates. The marker's deadline is an hour ahead, and every later outcome is given one beyond it. That costs each `ONCE` write one probe of the table.
+An outcome has only its deadline, in minutes, by the clock of whichever region was home. So "before the erasure" cannot be a comparison of dates. The marker's deadline is an hour ahead, and every later outcome is given one beyond it. That costs each `ONCE` write one probe of the table. `BenchmarkShop/checkout` took 3.7 to 4.6 µs with that and the counting of keys, and 3.8 to 4.3 without, in three runs each on a busy host.
 
 A tombstone stays for good as well, since a backup of Monday may be restored on Friday.
 
@@ -29,11 +29,11 @@ A tombstone stays for good as well, since a backup of Monday may be restored on 
 | Rewrite only the files that have the user | A user with 850 orders is in nearly all of a shard's 80 files. And dictionaries. |
 | **Write the whole shard again, once for all erasures so far** | Chosen. It needs to know nothing about who was erased, except for replies. |
 
-At 20 GB a shard and twelve shards a node, twice a day is 5.6 MB/s of writes on each node. That is arithmetic: the largest purge that was run had a few hundred megabytes. The rest between purges follows from how long the last took, so a small cluster needs no setting to be quick. On an idle cluster of twelve nodes, with one killed during the erasure, a search that decodes every file found nothing after 47 s. Most of that is the wait for an idle checkpoint.
+At 20 GB a shard and twelve shards a node, twice a day is 5.6 MB/s of writes on each node. That is arithmetic: the largest shard that was purged had 32 MB, and took about 2 s. The rest between purges follows from how long the last took, so a small cluster needs no setting to be quick. On an idle cluster of twelve nodes, with one killed during the erasure, a search that decodes every file found nothing after 47 s. Most of that is the wait for an idle checkpoint.
 
 What is due is an empty file, made before the checkpoint that has the tombstone. A field in the stamp would have needed a format, and the stamp is written in the oldest. A copy of a shard has all its tombstones, so it causes a purge too. That is wasted on the shard's new files, but it is what cleans the log and the set-aside folders of a node that was down.
 
-A node that gives up a replica never hears of later erasures, so it purges its log at once.
+A node that gives up a replica never hears of later erasures, so it purges its log at once. The simulation found that a node with no replica left then waited for ever: it logs nothing, so its new segment never came to be.
 
 ## Redacting ONCE files while they are read
 

@@ -26,6 +26,10 @@ The comparison repairs nothing. An operator may have switched the application ov
 
 A write draws an idle partition to the writer's region, and so does a plain read. So the import reads with `READ bounded`, and moves homes after its last write.
 
+## Speed
+
+Five million keys were copied at 83,000 a second on eight cores that also ran twelve nodes and Valkey, and one million at 28,000 on three. So the rate follows the cores, at about 100 µs a key for all twelve replicas. A profile gives the import itself a tenth of that. The target of 100,000 a second was not reached on eight cores.
+
 ## The format
 
 `hdt3213/rdb` was not to be had, and RedisShake's parser is internal and panics on bad input. `RESTORE` takes its payload from clients, so every length is checked against the input that is left, and everything that expands is charged to a budget. Files saved by Redis 6.2, 7.2 and 8.8 and by Valkey 9.1 are test data. The encodings of later Redis releases (templated hashes, released stream entries) follow RedisShake's description, and have met no real server.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/homestead-db/homestead/internal/lab/dev"
 	"github.com/homestead-db/homestead/internal/lab/dev/devtest"
+	"github.com/homestead-db/homestead/internal/lab/valkeytest"
 )
 
 var seeds = flag.Int("seeds", 6, "how many random sequences to send")
@@ -23,7 +24,7 @@ func TestRunnerAgreesWithValkeyOnColdData(t *testing.T) {
 // TestClusterAgreesWithValkey takes each seed through another node, so most
 // writes are forwarded to a home in another region.
 func TestClusterAgreesWithValkey(t *testing.T) {
-	findValkey(t)
+	valkeytest.Binary(t)
 	nodes := devtest.Start(t, dev.Options{}).Manifest().Nodes
 	compareSeeds(t, 10, func(t *testing.T, seed int, resp3 bool) target {
 		return connect(t, "tcp", nodes[seed*5%len(nodes)].Addr, resp3)

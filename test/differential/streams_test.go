@@ -10,6 +10,7 @@ import (
 
 	"github.com/homestead-db/homestead/internal/lab/dev"
 	"github.com/homestead-db/homestead/internal/lab/dev/devtest"
+	"github.com/homestead-db/homestead/internal/lab/valkeytest"
 	"github.com/homestead-db/homestead/internal/redis/command"
 )
 
@@ -116,7 +117,7 @@ func TestStreamsAgreeWithValkeyOnColdData(t *testing.T) {
 }
 
 func TestClusterAgreesOnStreamsAndScripts(t *testing.T) {
-	findValkey(t)
+	valkeytest.Binary(t)
 	nodes := devtest.Start(t, dev.Options{}).Manifest().Nodes
 	open := func(t *testing.T, seed int, resp3 bool) target {
 		return connect(t, "tcp", nodes[seed*5%len(nodes)].Addr, resp3)

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/homestead-db/homestead/internal/base/topology"
+	"github.com/homestead-db/homestead/internal/lab/valkeytest"
 	"github.com/homestead-db/homestead/internal/redis/command"
 	"github.com/homestead-db/homestead/internal/redis/resp"
 	"github.com/homestead-db/homestead/internal/storage/store"
@@ -94,23 +95,10 @@ func (c *connection) receive() resp.Value {
 	}
 }
 
-// findValkey returns the server's path, or skips the test.
-func findValkey(t *testing.T) string {
-	t.Helper()
-	named := os.Getenv("VALKEY_SERVER")
-	binary, err := exec.LookPath(cmp.Or(named, "valkey-server"))
-	if err != nil && named == "" {
-		t.Skip("valkey-server is not installed")
-	} else if err != nil {
-		t.Fatal(err)
-	}
-	return binary
-}
-
 // startValkey returns the socket of a new server.
 func startValkey(t *testing.T) string {
 	t.Helper()
-	binary := findValkey(t)
+	binary := valkeytest.Binary(t)
 	dir, err := os.MkdirTemp("", "valkey") // t.TempDir can be too long for a socket
 	if err != nil {
 		t.Fatal(err)

@@ -40,7 +40,7 @@ func (s *Server) Read(ctx context.Context, keys [][]byte) ([]*rdb.Item, error) {
 	for i := 0; i < len(answers) && err == nil; i++ {
 		item := &rdb.Item{Entry: rdb.Entry{Key: keys[i]}}
 		items[i], err = item, errs[i]
-		if err != nil && strings.Contains(err.Error(), "exceeds the limit") {
+		if err != nil && strings.Contains(err.Error(), " limit") {
 			err = s.readInPieces(ctx, &item.Entry)
 		} else if err == nil {
 			err = s.fill(item, answers[i][0], answers[i][1])
