@@ -28,7 +28,7 @@ A write draws an idle partition to the writer's region, and so does a plain read
 
 ## Speed
 
-Five million keys were copied at 83,000 a second on eight cores that also ran twelve nodes and Valkey, and one million at 28,000 on three. So the rate follows the cores, at about 100 µs a key for all twelve replicas. A profile gives the import itself a tenth of that. The target of 100,000 a second was not reached on eight cores.
+Five million keys were copied at 83,000 a second on eight cores that also ran twelve nodes and Valkey, and one million at 28,000 on three. So the rate follows the cores, at about 100 µs a key for all twelve replicas. A profile gives the import itself a tenth of that. Asking whether a name is taken with a plain `EXISTS`, and not inside `HS.DO`, took its CPU from 102 to 89 s, and the rate to 88,000 (one run each). The target of 100,000 a second was not reached on eight cores.
 
 ## The format
 
