@@ -26,9 +26,6 @@ const (
 	// let the connection catch up in hopelessTime.
 	hopelessTime = 250 * time.Millisecond
 
-	// turnBytes are read ahead in one turn, which is more than a link delivers between two.
-	turnBytes = 1 << 20
-
 	// recentArrivals is about how many decide whether a client is waiting for its link.
 	recentArrivals = 32
 )
@@ -117,7 +114,7 @@ func (c *conn) readAhead() {
 	scratch := borrowWorkspace()
 	defer scratch.release()
 	buf := scratch.in[:cap(scratch.in)]
-	for enough := b.bytes + turnBytes; c.mayReadAhead(); {
+	for enough := b.bytes + c.server.limits.turnBytes; c.mayReadAhead(); {
 		n, err := c.read(buf) // an end of the stream will be read again
 		if b.add(buf[:n], c.now); err != nil {
 			if b.ended = !errors.Is(err, poll.ErrWouldBlock); n > 0 {

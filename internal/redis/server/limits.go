@@ -20,6 +20,8 @@ type limits struct {
 	// pipelineBytes is a connection's share of the budget. It is not read while it has that much
 	// in calls that are in progress, and in replies that its client has not taken.
 	pipelineBytes int
+	// turnBytes are read ahead in one turn, which is more than a link delivers between two.
+	turnBytes int
 	// fanoutBytes bounds the reply to a request on several partitions.
 	fanoutBytes int
 	// patience is how long a client may take to authenticate, to finish sending a
@@ -39,6 +41,7 @@ var defaultLimits = limits{
 	files:         openfiles.Current,
 	request:       resp.Limits{Bytes: 16 << 20, Words: 1 << 20},
 	pipelineBytes: 64 << 20,
+	turnBytes:     1 << 20,
 	fanoutBytes:   command.MaxReplyBytes,
 	patience:      30 * time.Second,
 	routeLimits:   defaultRouteLimits,

@@ -172,12 +172,27 @@ func TestABatchIsNoFloodForEndingWhereRequestsDo(t *testing.T) {
 		requests int
 		shed     bool
 	}{
-		"live traffic":              {"unknown", 100, true},
-		"a library that sends none": {"redis-py", 100, false},
+		"live traffic":                     {"unknown", 100, true},
+		"a library that sends none":        {"redis-py", 100, false},
+		"more than a busy node gets round": {"unknown", readBytes/len("GET ab\r\n") + 100, false},
 	} {
-		if shed := judgeLate(startRig(t, nil), c.library, strings.Repeat("GET ab\r\n", c.requests)); shed != c.shed {
+		r := startRig(t, func(_ *Options, l *limits) { l.turnBytes = readBytes })
+		if shed := judgeLate(r, c.library, strings.Repeat("GET ab\r\n", c.requests)); shed != c.shed {
 			t.Errorf("%s: shed is %v", name, shed)
 		}
+	}
+}
+
+// Its backlog would be full at once, and it would pass for a stream, which is never shed.
+func TestAGreetingDoesNotSizeABacklog(t *testing.T) {
+	const greeting, request = 14, 200
+	var b backlog
+	b.ran(greeting)
+	for range 20 {
+		b.ran(request)
+	}
+	if held := b.limit() / request; held < aheadRequests*9/10 {
+		t.Errorf("it holds %d requests", held)
 	}
 }
 

@@ -27,6 +27,8 @@ const (
 	settlingTime = 2 * time.Second
 	// stuckTime is how long a client may go without sending anything or taking a reply.
 	stuckTime = 10 * time.Second
+	// unbatchedTime without a sign of a batch lets a connection be taken for the ioredis that it seems to be.
+	unbatchedTime = 300 * time.Millisecond
 	// PartingTime is the longest that Shutdown needs.
 	PartingTime = 2 * time.Minute
 	// servingTime is how much of that a client is served. The rest is for refusing what is left of its pipeline.
@@ -53,6 +55,8 @@ type situation struct {
 	running, atRest bool
 	// These are the times since the parting began, since its last input, and since it last sent or took anything.
 	lastedFor, silentFor, stuckFor time.Duration
+	// unbatchedFor is the time since it was last seen amid a request or a bulk load.
+	unbatchedFor time.Duration
 }
 
 func (s situation) stage() stage {
@@ -60,7 +64,7 @@ func (s situation) stage() stage {
 	case s.stuckFor >= stuckTime:
 		return cutOff
 	case s.traits.has(resendsOnlyUnanswered),
-		s.traits.has(opensLikeIoredis) && s.lastedFor >= stuckTime, // which never falls silent, if it is
+		s.traits.has(opensLikeIoredis) && s.lastedFor >= stuckTime && s.unbatchedFor >= unbatchedTime, // which never falls silent, if it is
 		!s.wrote && !s.running,
 		s.atRest && s.silentFor >= haltTime:
 		return closing
@@ -79,6 +83,7 @@ type parting struct {
 	// delivered is how much the client had taken at movedAt.
 	delivered int64
 	movedAt   time.Duration
+	batchAt   time.Duration // see unbatchedFor
 }
 
 // part returns once all the connections have ended, or the context has.
@@ -126,11 +131,15 @@ func (c *conn) situation(began, now time.Duration) situation {
 	if delivered := c.socket.Delivered(); delivered != p.delivered {
 		p.delivered, p.movedAt = delivered, now
 	}
+	if c.midRequest.Load() || c.backlog.seatedInBulk(now) {
+		p.batchAt = now
+	}
 	return situation{
 		traits: c.identity.Load().traits, wrote: c.wrote.Load(), running: running,
 		atRest: !running && c.tx == nil && !c.midRequest.Load() && c.queue.calls == 0 &&
 			c.output.waiting() == 0 && c.socket.Unread() == 0 && c.socket.Undelivered() == 0,
 		lastedFor: now - began, silentFor: now - c.backlog.newestAt, stuckFor: now - max(began, p.movedAt, c.backlog.newestAt),
+		unbatchedFor: now - p.batchAt,
 	}
 }
 

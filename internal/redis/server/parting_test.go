@@ -30,8 +30,8 @@ func TestStages(t *testing.T) {
 		"a writer that goes on":        {situation{wrote: true, lastedFor: servingTime - 1}, withholding},
 		"a writer that never ends":     {situation{wrote: true, lastedFor: servingTime}, refusing},
 		"ioredis":                      {situation{traits: shared, wrote: true, running: true}, closing},
-		"perhaps ioredis":              {situation{traits: nameless, wrote: true, lastedFor: stuckTime - 1}, withholding},
-		"perhaps ioredis, in the end":  {situation{traits: nameless, wrote: true, lastedFor: stuckTime}, closing},
+		"perhaps ioredis":              {situation{traits: nameless, wrote: true, lastedFor: stuckTime - 1, unbatchedFor: time.Hour}, withholding},
+		"perhaps ioredis, in the end":  {situation{traits: nameless, wrote: true, lastedFor: stuckTime, unbatchedFor: unbatchedTime}, closing},
 	} {
 		if got := c.stage(); got != c.want {
 			t.Errorf("%s: stage %d, want %d", name, got, c.want)
@@ -98,6 +98,32 @@ func TestAStopNeverSplitsAPipelineHoweverSlowAndHalting(t *testing.T) {
 			s.expect(fmt.Sprint(i + 2))
 		}
 		s.expectEnd()
+	}
+}
+
+func TestAStopSplitsNoBatchForOpeningLikeIoredis(t *testing.T) {
+	for name, batch := range map[string]func(*conn, bool){
+		"that the node is behind with": func(c *conn, is bool) { c.backlog.deep = is },
+		"on a slow link":               func(c *conn, is bool) { c.midRequest.Store(is) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := startStop(t, "info")
+			c, began := s.conn, poll.Now()
+			c.mu.Lock()
+			defer c.mu.Unlock()
+			pollAt := func(lastedFor time.Duration, isBatch bool) (closed bool) {
+				batch(c, isBatch)
+				c.backlog.newestAt = began + lastedFor
+				c.advanceParting(began, began+lastedFor)
+				return c.stopped.Load()
+			}
+			if pollAt(2*stuckTime, true) || pollAt(2*stuckTime+pollInterval, false) {
+				t.Error("it was closed amid its batch")
+			}
+			if !pollAt(3*stuckTime, false) {
+				t.Error("it was not closed, though it has long sent only single requests")
+			}
+		})
 	}
 }
 

@@ -1,10 +1,10 @@
-"""clients.md: a SIGTERM closes each connection between two pipelines. A nameless one that opened with `info` is still closed amid one, 2 s into the stop,
-unless the node is behind with it at that very poll. Here go-redis 8, with a long ReadTimeout, sends batches of credits over a link of 400 kB/s.
-The stop splits one, and the client sends all of it again, with no error. Needs Go, and go-redis 8.11.5. --control leaves out the INFO, and keeps the stop."""
+"""A SIGTERM must close each connection between two pipelines, also a nameless one that opened with `info`, as older releases of ioredis do.
+Here go-redis 8, with a long ReadTimeout, sends batches of credits over a link of 400 kB/s. If the stop splits one, the client sends all of it again, with
+no error. Needs Go, and go-redis 8.11.5. --long has each batch take 15 s. --control leaves out the INFO, and keeps the stop."""
 from lib.real import *
 import collections
 
-USERS = 30_000
+USERS = 120_000 if "--long" in sys.argv else 30_000
 MODULE, VERSION = ("github.com/redis/go-redis/v9", "v9.21.0") if "--v9" in sys.argv else ("github.com/go-redis/redis/v8", "v8.11.5")
 GO = """package main
 import ("context"; "fmt"; "os"; "time"; "%s")
@@ -52,7 +52,7 @@ with real() as c:
     job = subprocess.Popen([program, str(listener.getsockname()[1]), "no" if "--control" in sys.argv else "info", f"{c.dir}/end"], stdout=subprocess.PIPE, text=True)
     try:
         watcher = c.conn("west-3")
-        need(c.wait(lambda: watcher("GET", "balance:{west/u0}") not in (None, "1", "2"), 30), "the batches did not start")
+        need(c.wait(lambda: watcher("GET", "balance:{west/u0}") not in (None, "1", "2"), USERS / 1000), "the batches did not start")
         seen = watcher("GET", "balance:{west/u0}")
         while watcher("GET", "balance:{west/u0}") == seen:  # so that the stop comes early in a batch
             pass
