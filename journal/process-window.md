@@ -54,7 +54,7 @@ A shard's queue of 500 ms would suit slow machines better than 300. But in the w
 
 - **The collector had next to no room.** Its limit gave way to a quarter above the live heap, but the runtime counts stacks and its own tables against that too. So it aimed for 3 to 5% above, and ran up to four times a second. The limit now adds that overhead. We had meant to let it give way further once the collector took a tenth of the processor. With this it took about that, so we did not.
 - **A leader's table for the policy on moves** was 2.3 MB, however small the node: 100 MB for 43 leads. It now goes by the replica's share of `memory`.
-- **Late probes passed for a cut link,** and caused 531 handovers. A busy leader now waits a second for that verdict. That still let 29 leads go in one run, so a strained one ignores it until its strain is gone.
+- **Late probes passed for a cut link,** and caused 531 handovers. A busy leader now waits a second for that verdict. That still let 29 leads go in one run, so a strained one ignored it until its strain was gone. [That hid real cuts](bug-strained-leader-stays-cut-off.md), and it now waits 3 s.
 - **A new connection passed for a stream.** Its backlog is sized by the mean of its requests, which began at the size of its greeting and moved by 1/256. Streams are slowed and never shed, so 43,000 requests timed out at their client in one small run. With a true mean of the first 256, none did.
 - **Reads from memory were refused along with the writes around them,** though serving one costs little more. They now go on for as long as refusing the rest lets the connection catch up.
 - **A shard that is away on a helper sends no heartbeat.** One node lost 9 leads at once that way, we think, though no pass of its reactor was seen to take 300 ms. A strained node now keeps its shards on the reactor for 250 ms after any was late by 50.

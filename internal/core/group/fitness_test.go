@@ -10,12 +10,12 @@ import (
 )
 
 func TestABusyLeadersLateProbesDoNotPassForACut(t *testing.T) {
-	const began, never = time.Minute, time.Minute
-	for own, want := range map[Fitness]time.Duration{{}: verdictTime, {Busy: true}: timing.LaneLease, {Busy: true, Strained: true}: never} {
+	const began = time.Minute
+	for own, want := range map[Fitness]time.Duration{{}: verdictTime, {Busy: true}: timing.LaneLease, {Busy: true, Strained: true}: timing.Steady} {
 		own.Reached, own.Reachable = 2, 2
 		g, p := &Group{machine: idleMachine{}, leader: &leader{narrowedAt: began}}, &peer{fitness: Fitness{Reached: 3, Reachable: 3}}
 		now := began
-		for p.heardAt = now; g.ailment(own, p, now) == "" && now < began+never; p.heardAt = now {
+		for p.heardAt = now; g.ailment(own, p, now) == "" && now < 2*began; p.heardAt = now {
 			now += timing.Heartbeat
 		}
 		if now-began != want {

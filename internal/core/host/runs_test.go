@@ -4,7 +4,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/homestead-db/homestead/internal/base/timing"
+	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/core/call"
+	"github.com/homestead-db/homestead/internal/core/health"
 )
 
 // sendAway gives shard 1 a call, and returns the run that the driver takes for it.
@@ -64,5 +67,34 @@ func TestNoShardRunsBetweenALeapAndTheNextEra(t *testing.T) {
 	comeBack()
 	if ran := l.run(time.Second); len(ran) != 2 || l.host.clock.Era() == era {
 		t.Errorf("once it was back, shards %v ran, or no era began", ran)
+	}
+}
+
+// A shard that is away sends no heartbeat.
+func TestAStrainedHostKeepsItsShardsForALeaseAfterOneCameBackLate(t *testing.T) {
+	for _, strained := range []bool{true, false} {
+		l := newLonely(t)
+		work, comeBack := l.sendAway(t, func(*call.Call) {})
+		l.run(2 * idleTickInterval)
+		l.host.strain = health.StrainGauge{}
+		for at := l.now - time.Second; strained && at < l.now; at += idleTickInterval {
+			l.host.strain.Turned(idleTickInterval, at)
+		}
+		work()
+		comeBack()
+		l.host.Advance()
+		leaves := func(shard topology.Shard) (left bool) {
+			l.taker = func(_, _ func()) { left, l.taker = true, nil }
+			l.submit(shard, func(*call.Call) {})
+			l.host.Advance()
+			l.taker = nil
+			return left
+		}
+		if leaves(2) == strained {
+			t.Errorf("strained is %v, and so is whether a shard left", strained)
+		}
+		if l.run(2 * timing.LeaderLease); !leaves(3) {
+			t.Errorf("with strained %v, no shard leaves any more", strained)
+		}
 	}
 }

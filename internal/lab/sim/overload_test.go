@@ -2,8 +2,10 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 
+	"github.com/homestead-db/homestead/internal/base/timing"
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/core/call"
 )
@@ -23,12 +25,31 @@ func TestOverloadedFollowersStillReplaceADeadLeader(t *testing.T) {
 	play(t, func(w *world) {
 		leader := w.leader(usEast)
 		defer w.overload(usEast)()
+		user := w.probe(w.gateway(usEast), w.homed(usEast, "user"), false)
 		w.run(2 * second)
 		const elected = "leading the cell"
-		restart, before := w.kill(leader), w.coverage[elected]
+		restart, before, diedAt := w.kill(leader), w.coverage[elected], w.now
 		w.run(second)
 		w.expect(w.coverage[elected] > before, "the cell has no leader")
+		w.run(2 * second)
+		w.stop(user)
+		w.expect(user.outage(diedAt) < 2*second, "writes failed for %v", user.outage(diedAt))
 		restart()
+	})
+}
+
+func TestAnOverloadedLeaderThatReachesNoOtherRegionHandsOver(t *testing.T) {
+	t.Parallel()
+	play(t, func(w *world) {
+		defer w.overload(usEast)()
+		user := w.probe(w.gateway(usEast), w.homed(usEast, "user"), false)
+		w.run(2 * second)
+		abroad := slices.DeleteFunc(slices.Clone(w.nodes()), func(p *process) bool { return slices.Contains(w.nodesIn(usEast), p) })
+		heal, cutAt := w.cut([]*process{w.leader(usEast)}, bothWays, abroad), w.now
+		w.run(2 * timing.Steady)
+		w.stop(user)
+		w.expect(user.outage(cutAt) < 2*timing.Steady, "writes failed for %v", user.outage(cutAt))
+		heal()
 	})
 }
 
