@@ -179,6 +179,15 @@ func TestAPurgeReachesDataThatWasSetAside(t *testing.T) {
 	s.save()
 	_, err = s.data.SetAside() // which has the erasure, and the bytes too
 	s.must(err)
+	s.must(s.store.Reclaim(s.Context(), func() int64 { // which has room until it comes to the first such folder
+		if _, err := os.Stat(filepath.Join(differing, "purge-due")); err == nil {
+			return 0
+		}
+		return math.MaxInt64
+	}))
+	if s.store.PurgesDue() != 2 {
+		t.Fatal("the purge counts as done, although a folder had no room")
+	}
 	s.reclaim(math.MaxInt64)
 	s.expectGone()
 	s.expectOthersWhole()

@@ -23,6 +23,8 @@ const TombstonePrefix = "\x00\x00\x00\x00\x00\x00\x00\x00\x80\x00\x00\x00\x00\x0
 // These files say that a purge is due: of a volume, in its folder, and of the node's log, in the store's.
 const purgeFile, logPurgeFile = "purge-due", "log-purge-due"
 
+var errNoRoomToPurge = errors.New("the disk has too little room to write it again")
+
 func isTombstone(r record) bool {
 	return r.space() == Members && r.operation() == opPut && bytes.HasPrefix(r.key(), []byte(TombstonePrefix))
 }
@@ -92,10 +94,10 @@ func (sh *Bank) changeOutcomes(edit func(*once.Update) error) error {
 
 // PurgeSetAside repeats the shard's erasures in each folder that has some of its old data. One that cannot be
 // read is left to the operator, as it may have the only copy of other users' writes.
-func (v keptVolume) PurgeSetAside(ctx context.Context, roomBytes func() int64) error {
+func (v keptVolume) PurgeSetAside(ctx context.Context, roomBytes func() int64) (done bool, err error) {
 	s, own := v.store, volumeName(v.bounds.First)
 	if s.replayErasures == nil {
-		return nil
+		return true, nil
 	}
 	names, err := s.fs.List(s.dir)
 	for _, name := range names {
@@ -112,11 +114,13 @@ func (v keptVolume) PurgeSetAside(ctx context.Context, roomBytes func() int64) e
 		case name == own+asideSuffix || name == legacyFolder:
 			failure = ErrDamaged
 		}
-		if failure != nil && ctx.Err() == nil {
+		if errors.Is(failure, errNoRoomToPurge) {
+			return false, nil
+		} else if failure != nil && ctx.Err() == nil {
 			s.logger.Error("erased data may remain in a folder that was set aside, until that is deleted", "folder", dir, "error", failure)
 		}
 	}
-	return cmp.Or(err, ctx.Err())
+	return true, cmp.Or(err, ctx.Err())
 }
 
 func (v keptVolume) purgeFolder(ctx context.Context, dir string, roomBytes func() int64) (err error) {
@@ -150,7 +154,7 @@ func (v keptVolume) purgeFolder(ctx context.Context, dir string, roomBytes func(
 		return err
 	}
 	if done, err := s.keeper.Rewrite(ctx, kept, &left, roomBytes); err != nil || !done {
-		return cmp.Or(err, errors.New("the disk has too little room to write it again"))
+		return cmp.Or(err, errNoRoomToPurge)
 	}
 	aside.debt.Pay(erasures)
 	return aside.debt.Save()

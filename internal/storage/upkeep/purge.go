@@ -38,7 +38,7 @@ func (k *Keeper) purge(ctx context.Context, v Volume, roomBytes func() int64) er
 	}
 	done, err := k.Rewrite(ctx, v, &s.purging.left, roomBytes)
 	if done && err == nil {
-		err = v.PurgeSetAside(ctx, roomBytes)
+		done, err = v.PurgeSetAside(ctx, roomBytes)
 	}
 	s.purging.took += k.Now().Sub(began)
 	if s.purgeAt = k.Now().Add(leastPurgeRest); !done || err != nil {

@@ -34,7 +34,8 @@ type Volume interface {
 	BeginPurge() (erasures uint64, files []history.Extent)
 	LargestOutcomeFile() (bytes int64)
 	RedactOutcomes(ctx context.Context) error
-	PurgeSetAside(ctx context.Context, roomBytes func() int64) error
+	// PurgeSetAside is not done if the disk lacks room.
+	PurgeSetAside(ctx context.Context, roomBytes func() int64) (done bool, err error)
 	Purged(took time.Duration)
 
 	// Commits save the scrub's cursor, so a node that is often restarted gets to the end too.
