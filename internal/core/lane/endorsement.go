@@ -19,6 +19,7 @@ import (
 //
 // In a cluster of two regions, a cell with amnesia may lack the only record of the other's recovery. So it recovers
 // from none that has resumed, and waits for its own folders, or for an operator to endorse that one.
+// A cell that is short of a member may lack it too, and waits for that member, as it would beside a cell in doubt.
 
 func (e *Replicator) resumed() bool { return !e.InDoubt() && !e.env.Endorsed() }
 
@@ -47,9 +48,12 @@ func (e *Replicator) trusts(p *peer, resumed bool, message wire.Value) bool {
 // its leader, and a connection may lose its first packet. TCP, TLS, the greeting and the beacon then take a trip each.
 func (p *peer) answerTime() time.Duration { return 2*leaseTime + 4*p.rtt }
 
+// mayHaveMoved reports whether a cell has resumed, and only this one's members could know that it has served elsewhere.
+func (e *Replicator) mayHaveMoved(p *peer) bool { return len(e.peers) == 1 && p.resumed }
+
 // distrusts reports whether a recovery must do without a report, until its sender is endorsed.
 func (e *Replicator) distrusts(p *peer, m *Report) bool {
-	return len(e.peers) == 1 && p.resumed && hasAmnesia(e.report(), e.self, e.knownRenewals().with(m.Renewals...))
+	return e.mayHaveMoved(p) && hasAmnesia(e.report(), e.self, e.knownRenewals().with(m.Renewals...))
 }
 
 // Unendorsed returns the other region of two, if the cell's recovery waits for it to be endorsed.

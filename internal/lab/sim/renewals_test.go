@@ -290,3 +290,32 @@ func TestFoldersThatTwoRegionsWentOnWithoutAreKept(t *testing.T) {
 		}
 	}
 }
+
+// Two of west's members recorded east's move. One of them has lost its disk, and the other is silent.
+func TestARegionOfTwoReturnsFromOtherMachinesAsTheOtherLacksItsWitnesses(t *testing.T) {
+	t.Parallel()
+	playUnwatched(t, twoRegions(), func(w *world) {
+		m, partition, first := w.unattendedMounts(), w.homed(usWest, "user"), map[*process]*marks.Table{}
+		west, east := w.nodesIn(usWest), w.nodesIn(usEast)
+		for _, p := range east {
+			first[p] = p.marks
+		}
+		laggard := w.kill(west[0])
+		w.run(3 * second)
+		m.apart = true
+		m.clone(east...)
+		m.swap(east...)()
+		w.run(8 * second)
+		w.expectNext(usWest, partition, 0)
+		witness, restart := w.kill(west[2]), all(w.wipe(west[1]), m.swap(east...), laggard)
+		for _, p := range east {
+			p.marks = first[p]
+		}
+		restart()
+		w.run(10 * second)
+		w.expectNothingOld(partition)
+		witness()
+		m.swap(east...)()
+		w.expectNext(usWest, partition, 1)
+	})
+}
