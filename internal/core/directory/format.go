@@ -43,7 +43,7 @@ func checkUpgraded(records ...*Record) error {
 		names = append(names[:named], fmt.Sprintf("and %d more", more))
 	}
 	return fmt.Errorf("nothing has changed, as these nodes are not known to read format %d: %s. "+
-		"Upgrade them, or drain any that is gone for good. An upgraded node is known a few seconds after it starts", wire.Newest, strings.Join(names, ", "))
+		"Upgrade them, or drain any that is gone for good. An upgraded node is known a few seconds after all its replicas have caught up", wire.Newest, strings.Join(names, ", "))
 }
 
 // formatToPromise returns the newest version that some region has promised, and every listed node reads.
@@ -58,6 +58,14 @@ func (d *Directory) formatToPromise() wire.Version {
 // reads returns the newest version that a node is known to read. A cluster that began
 // in a format admits no node that reads less, so its nodes need not list that.
 func (d *Directory) reads(n *Node) wire.Version { return max(n.Reads, d.Format.Version()) }
+
+// readsItself returns the version that the node lists. That is the newest once its replicas are ready for it, or it is too late to wait.
+func (d *Directory) readsItself() wire.Version {
+	if d.Env.Upgraded() {
+		return wire.Newest
+	}
+	return min(wire.Newest, max(d.Format.Version(), d.local().Format))
+}
 
 // readEverywhere returns the newest version that every listed node reads.
 func (d *Directory) readEverywhere() wire.Version {

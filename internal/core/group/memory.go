@@ -132,13 +132,15 @@ func (g *Group) forget() {
 // copied reports whether the folder is a Copy that nobody could yet tell from the others of its original.
 func (g *Group) copied() bool { return g.marks.Locate(g.log.memory.Imprint) == Copy }
 
-// Founding returns the cluster's.
-func (g *Group) Founding() uint64 { return g.marks.Imprint().Founding }
-
 // regain is for a replica that holds all that its member has acknowledged, as of the next sync.
 func (g *Group) regain() {
 	m := &g.log.memory
 	sighted, imprint := m.sighted(g.self), g.marks.Imprint()
+	if m.Forgot {
+		g.unplaced = false // the format can tell nothing more of it
+	} else if g.unplaced && !m.Imprint.Placed() && !g.copied() {
+		imprint = m.Imprint // which is left to notePlace
+	}
 	if m.Forgot || m.Missed || m.Imprint != imprint ||
 		m.FolderEpoch.before(sighted) || m.FolderEpoch.Generation < g.standing.RecoveryGeneration || g.Provisional() {
 		for _, s := range [...]FolderEpoch{sighted, {Generation: g.logStanding().RecoveryGeneration}} {

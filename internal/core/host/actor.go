@@ -67,6 +67,7 @@ type report struct {
 	leaseEnd            time.Duration
 	members             group.Members
 	learnerStalled      bool
+	upgraded            bool // its replica has noted its place, if it had to
 }
 
 func (a *actor) take(e Event) {
@@ -124,7 +125,7 @@ func (a *actor) run(now, turnEnd time.Duration) {
 		}
 		g := c.Group()
 		r.behind, r.urgency, r.hedgeAt, r.commitTime = g.Behind(), c.Urgency(), g.HedgeAt(), g.CommitTime()
-		r.leaseEnd, r.members = g.LeaseEnd(), g.Members()
+		r.leaseEnd, r.members, r.upgraded = g.LeaseEnd(), g.Members(), !g.Unplaced()
 		r.learnerStalled = r.members.Learner != 0 && c.LearnerStalled()
 	}
 	if r.idle || o.tick {

@@ -70,6 +70,15 @@ func (e directoryEnv) Send(to topology.NodeID, message wire.Value) {
 
 func (e directoryEnv) Submit(c *call.Call) { e.host.Handle(e.host.Prepare(c)) }
 
+func (e directoryEnv) Upgraded() bool {
+	for _, c := range e.host.cells {
+		if !e.host.shards[c.Shard()].report.upgraded {
+			return false
+		}
+	}
+	return true
+}
+
 func (e directoryEnv) Replanned() { e.host.exclusively(e.replan) }
 
 func (e directoryEnv) replan() {

@@ -8,7 +8,9 @@ import (
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/base/wire"
 	"github.com/homestead-db/homestead/internal/core/call"
+	"github.com/homestead-db/homestead/internal/core/cell"
 	"github.com/homestead-db/homestead/internal/core/founding"
+	"github.com/homestead-db/homestead/internal/storage/marks"
 )
 
 // copyFiles kills nodes, and mounts copies of their folders over the originals.
@@ -172,6 +174,84 @@ func TestCopiesFromBeforeAnUpgradeCountOnlyUntilItIsFinished(t *testing.T) {
 			m.hideLastFolders(partition, nodes...)
 		}); err != nil {
 			t.Errorf("seed %d: %v", seed, err)
+		}
+	}
+}
+
+// The clones were made under v0.6.0, and the nodes went on with them on other machines. The first machines may never have rebooted.
+func TestClonesFromBeforeAnUpgradeDoNotCountOnceItIsFinished(t *testing.T) {
+	t.Parallel()
+	for seed, rebooted := range []bool{true, false, true, false} {
+		w := newWorld(newRandom(uint64(seed)), referenceLayout(), flaggedTrace())
+		w.outdated, w.watch.stopped = true, true
+		w.runRelease(true, w.nodes()...)
+		if err := w.attempt(func() {
+			m, partition, moved := w.unattendedMounts(), w.homed(usWest, "user"), slices.Concat(w.nodesIn(usWest), w.nodesIn(usEast))
+			w.unattended, m.apart = false, true
+			m.settle()
+			w.unattended = true
+			first := map[*process]*marks.Table{}
+			for _, p := range moved {
+				first[p] = p.marks
+			}
+			m.clone(moved...)
+			m.settleOnOthers(moved...)
+			w.runRelease(false, w.nodes()...)
+			w.finishUpgrade()
+			w.until("the upgrade's end", func() bool { return w.coverage["the format has risen"] > 0 })
+			m.settle()
+
+			_, restart := w.writeWithout((*world).reboot, partition)
+			back := m.swap(moved...)
+			for _, p := range moved {
+				if !rebooted {
+					p.marks = first[p]
+				}
+			}
+			all(back, restart)()
+			w.run(8 * second)
+			w.expectRefusals(partition)
+			m.swap(moved...)()
+			w.expectNext(usWest, partition, 1)
+		}); err != nil {
+			t.Errorf("seed %d: %v", seed, err)
+		}
+	}
+}
+
+// runRelease restarts nodes, all at once, so that they note no place, as v0.6.0 does, or do.
+func (w *world) runRelease(previous bool, nodes ...*process) {
+	for _, p := range nodes {
+		p.unplaced = previous
+	}
+	w.kill(nodes...)()
+}
+
+// Each shard in turn is kept from recovering. The format must not rise before its replicas have noted their places.
+func TestAnUpgradeThatIsFinishedAtOnceNeedsNoOtherOrder(t *testing.T) {
+	t.Parallel()
+	l := referenceLayout()
+	l.regions, l.nodesPerRegion, l.shards = 2, 6, 2
+	for shard := range topology.Shard(l.shards) {
+		w := newWorld(newRandom(0), l, flaggedTrace())
+		w.outdated = true
+		w.runRelease(true, w.nodes()...)
+		if err := w.attempt(func() {
+			w.await(recoveryTime, w.unsettled)
+			m := w.unattendedMounts()
+			members := slices.DeleteFunc(slices.Clone(w.nodesIn(usWest)), func(p *process) bool {
+				return !slices.ContainsFunc(p.cells(), func(c *cell.Cell) bool { return c.Shard() == shard })
+			})
+			heal := w.cut(members[:1], bothWays, members[1:])
+			w.reboot(w.nodes()...)
+			w.runRelease(false, w.nodes()...)
+			w.finishUpgrade()
+			w.run(15 * second)
+			heal()
+			w.until("the upgrade's end", func() bool { return w.coverage["the format has risen"] > 0 })
+			m.settle()
+		}); err != nil {
+			t.Errorf("shard %d: %v", shard, err)
 		}
 	}
 }

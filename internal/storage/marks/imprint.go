@@ -13,9 +13,6 @@ import (
 
 const machineIDFile = "/etc/machine-id"
 
-// placeFlag is set in every place. v0.6.0 kept a small count in its stead.
-const placeFlag = 1 << 63
-
 // PlaceOf sums up where a folder is: its path, the roster that speaks for it, and the machine's id, in case that roster
 // is on the folder's own volume. Many containers have no such id, and then the roster alone tells them apart.
 func PlaceOf(folder string, r *Roster) (uint64, error) {
@@ -25,16 +22,16 @@ func PlaceOf(folder string, r *Roster) (uint64, error) {
 }
 
 // SetImprint must precede any Load. It takes the results of ImprintOf and PlaceOf.
-func (t *Table) SetImprint(files, place uint64) { t.imprint, t.place = files, place|placeFlag }
+func (t *Table) SetImprint(files, place uint64) { t.imprint, t.place = files, place }
 
 // Imprint returns that of the node's folder.
 func (t *Table) Imprint() group.Imprint {
-	return group.Imprint{Files: t.imprint, Founding: t.founding, Place: t.place}
+	return group.NewImprint(t.imprint, t.founding, t.place)
 }
 
 // Locate says where a folder last served. One that an earlier release served from is judged by what that noted.
 func (t *Table) Locate(noted group.Imprint) group.Origin {
-	placed := noted.Place&placeFlag != 0
+	placed := noted.Placed()
 	switch {
 	case noted == group.Imprint{}:
 		return group.Here
