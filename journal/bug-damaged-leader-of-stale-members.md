@@ -17,3 +17,5 @@ The member with the best log has a flipped bit, and both others are behind that 
 **Rejected.** Counting the member as forgotten, and no more: old disks that nothing shows to be old would then lose a write that it has. Counting it so as well: beside a stale member on an old disk and an emptied region, the shard waited for folders. Having the stale member with less data take a forfeit: one more lost disk would leave the region none.
 
 **Left.** The shard still waits while another region is in doubt, if the member has an entry that no region does, or a load that it has yet to apply, or if two cells are in this state at once. Such an entry may be a confirmed write's last copy. Status then names the member, or says to empty a stale one.
+
+**Also left: a second damaged member.** Two random runs stalled with no other cause. The leader stands aside, but the better of the two other logs is damaged too, and the third member is too far behind to follow it. So the pair is in the state that the leader was, and one member cannot form a cell. A fix would have the third give way to a copy from another region, without a quorum to commit that. Status says to empty a stale member. `TestTwoDamagedMembersHoldUpNoStaleOne` is expected to fail. A third run was the case above: a leader with more than any region, while others were in doubt.

@@ -21,3 +21,5 @@ That left copies that keep the key, which v0.5.0 had kept apart. So each machine
 **Tests.** `TestARestoredNodeIsRefusedAtTheAddressesInItsBackup`, `TestOnlyAMachineThatWasGivenAnAddressDialsIt`, and `operator/restore_drill_joins_production.py`, also with `--roll` and `--same-key`, and `operator/drill_without_one_node_joins_production.py`.
 
 **Later.** `restore-folders` closes that gap, as it writes a new founding and refuses a description that lacks a node: see [where a folder counts](where-a-folder-counts.md). The first script shows it with `--same-key --clones`, and the old guards with `--by-hand`.
+
+The gap stays for copies that are put in place by hand. It was for a while an assumption of the promises, which made them weaker than v0.6.0's, and its test was removed. It is a known issue again, with that test. The copied nodes wait for an order, but nothing keeps a gateway from dialling.

@@ -46,6 +46,6 @@ A copy that is made while its node runs has the last shift until the next start,
 
 ## Tests
 
-`shifts_test.go` in the simulation, `roster_test.go` in `marks`, the rule `Roster` in the model `forgetting`, and in `operator/`: `stale_copy_passes_for_the_last_folder.py`, `all_return_to_their_originals.py` and `idle_stand_in_passes_for_the_last_folder.py`. `TestAFolderDoesNotPassForACloneOnAnotherMachine` is expected to fail. A script of the idle stand-in in the simulation passed without the fix, and was dropped.
+`shifts_test.go` in the simulation, `roster_test.go` in `marks`, the rule `Roster` in the model `forgetting`, and in `operator/`: `stale_copy_passes_for_the_last_folder.py`, `all_return_to_their_originals.py` and `idle_stand_in_passes_for_the_last_folder.py`. `TestAFolderDoesNotPassForACloneOnAnotherMachine` was expected to fail, and now passes. A script of the idle stand-in in the simulation passed without the fix, and was dropped.
 
 `TestTheManualsRestore` now demands the wait, and gives the order, after a power-off too.

@@ -105,6 +105,27 @@ Another model, which wrote none of them, read these changes up to 9ed66c1.
 | `operator/second_upgrade_waits_for_folders.py` | Sound. The finder's demand cannot be met: the same rosters and folders arise when a cluster comes up on copies from before its upgrade, and that must wait. It still demands every balance. |
 | `operator/far_region_is_taken_for_silent.py` | Its longer links are harder. **It passed when nothing was served in its 8 s,** as happened on a busy machine. It should wait for answers, but a version that did was stopped after 110 s, and was not kept. So its passing shows only that nothing old is served in that time. |
 
+## The rules for folders
+
+Another model, which wrote none of them, read the changes of 63f87b4, 07b06f1, 1741121, 42ee119, c420e93, afc008f and fa301ac.
+
+| Test | Verdict |
+|---|---|
+| `TestAGatewayDialsNoAddressOfABackupsThatItHearsOfLate` | **Removed while it still failed, and restored.** `restore-folders` avoids its case, but a copy by hand does not. |
+| `TestANeighbourRemovesOnlyMarksThatHaveLongBeenUnused` | **Passed when a neighbour removed a stopped node's marks at once.** It now starts a neighbour while the node is stopped, and fails without the fix. |
+| `TestARestoredNodeIsRefusedAtTheAddressesInItsBackup` | Stricter. Its new case fails without the founding in the handshake. |
+| `TestAClusterMovesOntoCopiesWithoutAnOrder`, `TestARestartOfAllThatALostRegionLeavesNeedsNobody`, `TestTwoRegionsThatRestartTogetherWaitForAThird` | Reversed with the product, and as strict. Each demands the wait, the status and the data after the order. Moving or restarting one region at a time is now tested to need nobody. |
+| `renewals_test.go` | Sound. The lost region of two is no longer rebooted beside the other, which has a test with orders. One lost disk in each is new. `TestTwoRegionsMissTheirVolumesInTurn` puts both regions' folders back, where it took either: so it no longer shows that one region's are enough. |
+| `NeedsNobody` in `returning` and `renewing` | **Weaker, as the rules are.** The first now follows almost from its definition, and the second says nothing of two regions. For those, only the simulation shows that a lost region needs nobody. |
+| `all_return_to_their_originals.py`, `two_regions_move_and_return.py` | As strict. The order is given for the move only, and not after the fault. The first no longer shows a return without any order, which `TestAClusterThatMovedWithoutAnOrderServesNothingOldOnItsReturn` now does. |
+| Both drill scripts | Sound. The old steps remain as `--by-hand`, and a drill must now confirm writes. By default the one without a node shows only the command's refusal, and no Go test would notice that refusal's loss. |
+| `TestTheManualsRestore` | Stricter: no order, no new key, and a token that names nothing lost is refused. The wait for copies by hand has its own test. |
+| `TestRevertedMachineVouchesForNothing` | Sound. The new rule would have hidden its fault. It cuts a region off instead of restarting it, and still fails. |
+| The tests of visits, the refusal without a cache (also in `two_regions_without_their_notes.py`), `TestFoldersThatOnlyWaitedDoNotHoldUpTwoRegions` | Gone with what they tested. Two regions now wait whatever their caches say, and that script's fault is unchanged. |
+| Six copies at once, in `TestAFolderDoesNotPassForItsCopy` | That now takes an order. Originals that return after it are tested only by the script above. |
+| `TestAnOldTableOfTheSameSizeIsNoticedAtAnUpgrade` | Replaced by a test on a cluster, as the fix compares replicas. The store alone still cannot tell. |
+| The simulated operator | It vouches only with two regions, of which one has lost two disks. No checker changed. |
+
 ## Not yet checked by a second reader
 
 | Test | Change |

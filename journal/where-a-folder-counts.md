@@ -14,9 +14,9 @@ That last step was wrong. What must need nobody is one lost region, or one lost 
 | With two regions, a cell in doubt beside one with amnesia waited only if a machine's note of *visits* said so | It always waits. The visits are deleted. | [Two regions in turn](bug-two-regions-in-turn.md), and [a note on the volume](bug-note-inside-the-folder.md) |
 | A cell with amnesia recovered from the other of two, though that had only resumed | It waits for its folders, or for a `vouch` there | The same, when the first machines have not rebooted |
 
-The third line was not in the plan. The known script reboots the first machines, so the cell is in doubt. Without the reboot its marks vouch for it, and it answered the recovery as if it were sure. The model `returning` shows that without the rule `Wary`.
+The third line was not in the plan. The known script reboots the first machines, so the cell is in doubt. Without the reboot its marks vouch for it, and it answered the recovery as if it were sure. The model `returning` shows that without the rule `Wary`. A review found that [a silent member](bug-a-region-of-two-lacks-its-witnesses.md) can hide the same record.
 
-These rules only make a cell wait longer, and change no message. So they run in format 5 too, beside v0.6.0. That release reads the field `Away`, which is now always sent as true, so its leaders apply the second line as well.
+These rules only make a cell wait longer, and change no message. So they run in format 5 too, beside v0.6.0. That release reads the field `Away`, which is now always sent as true, so its leaders apply the second line as well. It takes no `vouch` for the third, so status says to upgrade that region first.
 
 ## Rule 2: a folder counts only where it last served
 
@@ -34,7 +34,7 @@ The place goes in the two fields of the replica's note that the visits left free
 
 **`Copied` could not go.** A restored backup is a copy on which no order should be needed, but other copies of that backup must not pass for it later. That is just what `Copied` did, so it stays for folders of an earlier founding, and for peers that run v0.6.0.
 
-It also stays for a copy of a folder that v0.6.0 served from. The first draft counted that as forgotten, and every saved cluster of v0.6.0 then waited for an order, although that release's manual lets a whole cluster move onto copies. Such a copy now keeps the old rule until the upgrade is finished. After that it can only be from before the upgrade, and has forgotten.
+It also stays for a copy of a folder that v0.6.0 served from. The first draft counted that as forgotten, and every saved cluster of v0.6.0 then waited for an order, although that release's manual lets a whole cluster move onto copies. Such a copy now keeps the old rule until the upgrade is finished. After that it can only be from before the upgrade, and has forgotten, [as has a clone](bug-clone-from-before-an-upgrade.md).
 
 `homestead dev` gives the order itself as it starts, since its folders can be nowhere but in its own.
 
@@ -58,7 +58,9 @@ The plan was to drop the saved addresses, and delete the guards on them. Neither
 
 ## What remains
 
-Put back the disks *and* the caches of all of a write's holders, on their own machines, and reboot. Every bit is then as if the write had never been made. The same goes for a whole cluster that has moved, on an order, and returns to the machines that it left. Both are among the [assumptions](../docs/promises.md#what-they-rest-on).
+Put back the disks *and* the caches of all of a write's holders, on their own machines, and reboot. Every bit is then as if the write had never been made. The caches need not go back if the snapshots are from the nodes' latest run.
+
+The same goes for regions that have moved at once, on an order, and return to the folders that it gave up, if every other region is then empty. Waiting there would ask for an order whenever a lost region and a reboot of the rest coincide, in a cluster of any size. Two regions must pay that, as one of them moves without an order. With more, the folders were declared lost, so no region is sound. A cluster that has moved without an order does notice its return. Both cases are among the [assumptions](../docs/promises.md#what-they-rest-on).
 
 ## Tests
 

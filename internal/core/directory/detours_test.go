@@ -7,6 +7,7 @@ import (
 
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/base/wire"
+	"github.com/homestead-db/homestead/internal/lab/knownbug"
 )
 
 func TestOnlyAMachineThatWasGivenAnAddressDialsIt(t *testing.T) {
@@ -44,4 +45,22 @@ func TestANodeOfABackupMustBeListed(t *testing.T) {
 	if names, err := Unlisted(pack(wire.Newest, &record), c.cluster); err != nil || !slices.Equal(names, []string{"2", "added"}) {
 		t.Errorf("it misses %q: %v", names, err)
 	}
+}
+
+// Only a new founding or token key then keeps it out of the real cluster, and a copy that is put back by hand may have neither.
+func TestAGatewayDialsNoAddressOfABackupsThatItHearsOfLate(t *testing.T) {
+	c := newCrowd(t, 3)
+	gateway := c.start(topology.Node{ID: 7, Name: "gateway"}, true)
+	c.run(3 * time.Second)
+	restored := *gateway.local()
+	restored.Version, restored.Nodes = 1, slices.Clone(restored.Nodes)
+	restored.Nodes[1].PeerAddr = "original:1"
+	if gateway.adopt(&restored); gateway.Announced(2) != "original:1" {
+		t.Fatal("it has not taken the record")
+	}
+	knownbug.Expect(t, "restored-copy-joins-its-original", func(t testing.TB) {
+		if gateway.MayDial("original:1") {
+			t.Error("it may dial the original")
+		}
+	})
 }

@@ -91,3 +91,25 @@ func TestRecoveryWaitsForAMemberThatStandsAsideWithMoreThanTheOthers(t *testing.
 		t.Fatal(err)
 	}
 }
+
+// The leader stands aside, but the member with the next best log is damaged too, and the third is behind both.
+func TestTwoDamagedMembersHoldUpNoStaleOne(t *testing.T) {
+	t.Parallel()
+	playBug(t, "damaged-leader-of-stale-members", crampedLayout(), "no progress", func(w *world) {
+		w.unattended = true
+		nodes := w.nodesIn(usEast)
+		w.stock(usWest, usWest, "old", 50, 200, 10*millisecond)
+		w.run(10 * second)
+		restore := w.backUp()
+		w.stock(usWest, usEast, "newer", 100, 200, 10*millisecond)
+		w.run(10 * second)
+		laggard := w.kill(nodes[1])
+		w.stock(usWest, usEast, "newest", 100, 200, 10*millisecond)
+		w.run(10 * second)
+		members := all(laggard, restore(nodes[2]), w.kill(nodes[0]))
+		w.spoilStores(nodes[0], nodes[1])
+		members()
+		w.run(second)
+		w.await(4*recoveryTime, func() string { return w.unready(nodes) })
+	})
+}

@@ -226,3 +226,49 @@ func (w *world) expectNothingOld(partition string) {
 	missed, replaced := read.Outcome == history.OK && read.ID == 0, write.Outcome == history.OK && write.Position == 1
 	w.expect(!missed && !replaced, "old data was served: a read missed the write: %v, and another took its place: %v", missed, replaced)
 }
+
+// The folders that each region leaves behind know of the moves before its own.
+func TestAClusterThatMovedWithoutAnOrderServesNothingOldOnItsReturn(t *testing.T) {
+	t.Parallel()
+	for _, regions := range []int{2, 3} {
+		for _, atOnce := range []int{1, 3} {
+			l := referenceLayout()
+			l.regions = regions
+			playOn(t, l, 1, func(w *world) {
+				m, partition := w.unattendedMounts(), w.homed(usWest, "user")
+				m.apart = true
+				for nodes := range slices.Chunk(w.nodes(), atOnce) {
+					m.clone(nodes...)
+					m.settleOnOthers(nodes...)
+				}
+				w.expectNext(usWest, partition, 0)
+				m.swap(w.nodes()...)()
+				w.run(8 * second)
+				w.expectRefusals(partition)
+				m.swap(w.nodes()...)()
+				w.expectNext(usWest, partition, 1)
+			})
+		}
+	}
+}
+
+// An order gave those folders up, so no region is sound. To what runs, one region is lost and the others have rebooted.
+func TestFoldersThatWereGivenUpServeNothingOldBesideAnEmptiedRegion(t *testing.T) {
+	t.Parallel()
+	l := referenceLayout()
+	l.regions = 3
+	playBug(t, "two-regions-move-and-return", l, "old data", func(w *world) {
+		m, partition, moved := w.unattendedMounts(), w.homed(usWest, "user"), slices.Concat(w.nodesIn(usWest), w.nodesIn(usEast))
+		m.apart = true
+		m.clone(moved...)
+		m.swap(moved...)()
+		w.expectWaitFor(partition, moved...)
+		for _, region := range regions(usWest, usEast) {
+			w.insist(region, call.DeclareLost, region)
+		}
+		w.expectNext(usWest, partition, 0)
+		all(m.swap(moved...), w.wipe(w.nodesIn(euWest)...))()
+		w.run(8 * second)
+		w.expectNothingOld(partition)
+	})
+}

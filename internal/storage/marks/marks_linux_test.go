@@ -201,7 +201,14 @@ func TestANeighbourRemovesOnlyMarksThatHaveLongBeenUnused(t *testing.T) {
 			t.Fatalf("the marks are to be kept: %t, and looking for them gives %v", kept, err)
 		}
 	}
+	if err := os.Rename(folder, folder+".unseen"); err != nil {
+		t.Fatal(err)
+	}
+	_ = open(t, marked(t), "b").Close() // while the node is being restarted
 	look(0, true)
+	if err := os.Rename(folder+".unseen", folder); err != nil {
+		t.Fatal(err)
+	}
 	running := open(t, folder, "a")
 	if err := os.Remove(folder); err != nil {
 		t.Fatal(err)
