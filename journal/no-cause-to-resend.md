@@ -39,7 +39,7 @@ What still goes by a name is in `traits.go`, and no name means no trait.
 - A redis-py batch that outgrows memory is partly refused, where the disk used to take 8 GiB. `client_name="patient"` loads it whole.
 - At a SIGTERM, one reply on each writing connection of go-redis or redis-py takes 1.5 s, where two took 0.3 s each.
 - An unknown library that shares one connection and never pauses makes a stop last two minutes, unless it is moved away first.
-- A writer that never reads keeps up to its share of the buffers until it ends or `CLIENT KILL` ends it. The node logs it.
+- A writer that never reads keeps up to its share of the buffers, [until others need them](bug-stalled-writers-keep-the-buffers.md). The node logs it.
 
 ## What is left
 

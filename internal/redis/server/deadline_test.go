@@ -390,3 +390,32 @@ func TestACountHasOnlyWhatIsLeftOfItsTime(t *testing.T) {
 	}
 	p.expect("1", "-TRYAGAIN: …")
 }
+
+func TestAWriterThatTakesNoRepliesGivesUpTheirMemoryOnceOthersNeedIt(t *testing.T) {
+	const limit, size, count = 64 << 20, 1 << 20, 40
+	r := startPatientRig(t, budget.New(limit), limit)
+	p := r.dial()
+	p.play("SET large " + strings.Repeat("x", size) + " -> OK")
+	must(t, p.Conn.(*net.TCPConn).SetReadBuffer(size))
+	p.send(slices.Repeat([]string{"GET large", "INCR k"}, count)...)
+	r.awaitConn("the replies wait", func(c *conn) bool {
+		return c.requests.Load() == 1+2*count && c.queue.calls == 0 && c.work == nil
+	})
+	r.fill(limit - 4*size)
+	eventually(t, "there is room again", func() bool {
+		r.outwait(func(*conn) {})
+		return !r.budget.Exhausted()
+	})
+	dropped := 0
+	for i := range count {
+		if reply := p.receive(); reply.Kind == resp.Error && bytes.HasPrefix(reply.Bytes, []byte(unknown)) {
+			dropped++
+		} else if len(reply.Bytes) != size {
+			t.Fatalf("read %d got %.100s", i, reply)
+		}
+		p.expect(fmt.Sprint(i + 1))
+	}
+	if p.play("PING -> PONG"); dropped == 0 {
+		t.Error("no reply was dropped")
+	}
+}

@@ -37,11 +37,30 @@ type output struct {
 	// For other goroutines.
 	held    atomic.Int64
 	aborted atomic.Bool
+	// inTheWay says that its client is deaf, and the budget exhausted.
+	inTheWay atomic.Bool
 }
 
 type buffer struct {
 	replies []byte
 	packed  bool
+	pruned  bool // see dropUnread
+}
+
+func (b *buffer) pack() {
+	if !b.packed {
+		b.replies, b.packed = bytes.Clone(s2.Encode(nil, b.replies)), true
+	}
+}
+
+func (b *buffer) unpack() {
+	if b.packed {
+		replies, err := s2.Decode(nil, b.replies)
+		if err != nil {
+			panic(err)
+		}
+		b.replies, b.packed = replies, false
+	}
 }
 
 func (o *output) waiting() int { return o.bytes + o.unsent }
@@ -82,8 +101,9 @@ func (c *conn) write(replies []byte) {
 func (c *conn) hold(replies []byte) {
 	o := &c.output
 	if last := o.buffers.Back(); o.refused && o.bytes >= packedBytes && o.buffers.Len() > 1 && len(last.replies) <= retainedBytes {
-		packed := bytes.Clone(s2.Encode(nil, last.replies))
-		*last, o.bytes, o.refused = buffer{packed, true}, o.bytes+len(packed)-len(last.replies), false
+		o.bytes -= len(last.replies)
+		last.pack()
+		o.bytes, o.refused = o.bytes+len(last.replies), false
 	}
 	o.buffers.Push(buffer{replies: replies})
 	o.bytes += len(replies)
@@ -92,13 +112,9 @@ func (c *conn) hold(replies []byte) {
 // first returns the replies that are next to leave.
 func (o *output) first() []byte {
 	b := o.buffers.Front()
-	if b.packed {
-		replies, err := s2.Decode(nil, b.replies)
-		if err != nil {
-			panic(err)
-		}
-		*b, o.bytes = buffer{replies: replies}, o.bytes+len(replies)-len(b.replies)
-	}
+	o.bytes -= len(b.replies)
+	b.unpack()
+	o.bytes += len(b.replies)
 	return b.replies
 }
 
@@ -107,6 +123,9 @@ func (c *conn) pump() {
 	o := &c.output
 	if o.aborted.Load() {
 		o.buffers, o.bytes, o.offset = ring.Queue[buffer]{}, 0, 0
+	}
+	if o.inTheWay.Load() && o.inTheWay.Swap(false) {
+		c.dropUnread()
 	}
 	if o.unsent > 0 || c.stopped.Load() { // TLS writes its own farewell
 		o.unsent = c.socket.Flush()
