@@ -32,13 +32,17 @@ func (c *Cluster) awaitReady(ctx context.Context) error {
 	defer progress.Stop()
 
 	for _, n := range c.Manifest().Nodes {
+		lastOtherwise := time.Now() // than waiting for folders
 		for why := CheckReady(ctx, n); why != nil; why = CheckReady(ctx, n) {
 			if err := c.checkAllAlive(); err != nil {
 				return err
 			}
 			if strings.Contains(why.Error(), "`homestead found`") {
 				why = errors.Join(why, n.order(ctx, "FOUND"))
-			} else if strings.Contains(why.Error(), "last served from") {
+			}
+			if !strings.Contains(why.Error(), "last served from") {
+				lastOtherwise = time.Now()
+			} else if time.Since(lastOtherwise) >= movedAfter {
 				c.confirmMove(ctx)
 			}
 			select {
@@ -54,6 +58,10 @@ func (c *Cluster) awaitReady(ctx context.Context) error {
 	}
 	return nil
 }
+
+// movedAfter is how long a wait for folders must last to show that they have moved. One can
+// also end by itself, as a recovery hears from the last region or finishes a copy.
+const movedAfter = 10 * time.Second
 
 func (c *Cluster) confirmMove(ctx context.Context) {
 	told := map[string]bool{}
