@@ -12,7 +12,7 @@ A leader hands over to a member that reaches more regions. In a flood, late prob
 
 A strained leader waits 3 s for the verdict, where a busy one waits 1 s. Any moment in which it reaches as many regions starts that time again. `TestAnOverloadedLeaderThatReachesNoOtherRegionHandsOver` is the gate.
 
-With the busy leader's second, writes were back after 2.0 to 2.3 s. That had let 29 leads go in one flood, which is why it was not taken.
+With the busy leader's second, writes were back after 2.0 to 2.3 s. That had let 29 leads go in one flood, which is why it was not taken. With 3 s, `load/flood_on_many_shards.py` passed twice on a crowded host: 23,500 and 17,600 writes a second, with 8 and 0 elections. The second run had no handover for this cause, and the first was not looked at.
 
 ## A dead leader under overload
 
