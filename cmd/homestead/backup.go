@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -215,7 +216,7 @@ func newBackupListCommand() *cobra.Command {
 	place.addFlags(cmd, "from")
 	cmd.Flags().BoolVar(&asJSON, "json", false, "print JSON")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		a, catalog, err := place.catalog(cmd.Context())
+		a, catalog, damage, err := place.catalog(cmd.Context())
 		if err != nil {
 			return err
 		}
@@ -239,21 +240,22 @@ func newBackupListCommand() *cobra.Command {
 			l.Moments, text = append(l.Moments, momentsSpan{s.From.Time(), s.To.Time()}), text+"  "+s.String()+"\n"
 		}
 		if asJSON {
-			return json.NewEncoder(cmd.OutOrStdout()).Encode(l)
+			return errors.Join(json.NewEncoder(cmd.OutOrStdout()).Encode(l), damage)
 		}
 		_, err = fmt.Fprint(cmd.OutOrStdout(), text)
-		return err
+		return errors.Join(err, damage)
 	}
 	return cmd
 }
 
-func (p *backupPlace) catalog(ctx context.Context) (*archive.Archive, archive.Catalog, error) {
-	a, err := p.open(ctx)
-	if err != nil {
-		return nil, nil, err
+// catalog leaves out the generations whose ends cannot be read, and returns their damage.
+func (p *backupPlace) catalog(ctx context.Context) (a *archive.Archive, catalog archive.Catalog, damage, err error) {
+	if a, err = p.open(ctx); err != nil {
+		return nil, nil, nil, err
+	} else if catalog, err = a.Catalog(ctx); errors.Is(err, archive.ErrDamaged) {
+		return a, catalog, err, nil
 	}
-	catalog, err := a.Catalog(ctx)
-	return a, catalog, err
+	return a, catalog, nil, err
 }
 
 func newBackupVerifyCommand() *cobra.Command {
@@ -273,19 +275,19 @@ fits the data that it is for. It needs no cluster.`,
 	cmd.Flags().BoolVar(&newest, "newest", false, "read only each shard's last copy, with its log")
 	cmd.Flags().IntVar(&parallel, "parallel", backup.DefaultParallel, "the `number` of shards to read at once")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		a, catalog, err := place.catalog(cmd.Context())
+		a, catalog, damage, err := place.catalog(cmd.Context())
 		if err != nil {
 			return err
 		}
 		spans := catalog.Spans()
 		if len(spans) == 0 {
-			return errors.New("the backup is unfinished: there is no moment that it has of every shard")
+			return cmp.Or(damage, errors.New("the backup is unfinished: there is no moment that it has of every shard"))
 		}
 		for shard := 0; newest && shard < len(catalog); shard++ {
 			catalog[shard] = catalog[shard][len(catalog[shard])-1:]
 		}
-		if err := backup.Verify(cmd.Context(), a, slices.Concat(catalog...), parallel, cmd.ErrOrStderr()); err != nil {
-			return err
+		if err := backup.Verify(cmd.Context(), a, slices.Concat(catalog...), parallel, cmd.ErrOrStderr()); err != nil || damage != nil {
+			return errors.Join(damage, err)
 		}
 		_, err = fmt.Fprintf(cmd.OutOrStdout(), "The backup is sound, up to %s.\n", archive.FormatDate(spans[len(spans)-1].To))
 		return err
@@ -314,13 +316,13 @@ Every moment of the last AGE stays, and so does the latest, however old it is.`,
 		if err != nil {
 			return fmt.Errorf("--keep: %w", err)
 		}
-		a, catalog, err := place.catalog(cmd.Context())
+		a, catalog, damage, err := place.catalog(cmd.Context())
 		if err != nil {
 			return err
 		}
 		spans := catalog.Spans()
 		if len(spans) == 0 {
-			return errors.New("the backup is unfinished, so nothing was deleted")
+			return errors.Join(damage, errors.New("the backup is unfinished, so nothing was deleted"))
 		}
 		cutoff, count, verb := min(stream.DateOf(time.Now().Add(-age)), spans[len(spans)-1].To), 0, "Deleted"
 		for _, shard := range a.AllShards() {

@@ -188,6 +188,31 @@ func TestEveryMomentHasWhatTheStoreHad(t *testing.T) {
 	}
 }
 
+func TestAReadingStaysAsItWasWhileTheLogGrows(t *testing.T) {
+	for _, date := range []stream.Date{Latest, Ends} {
+		s := newShard(t, nil)
+		g := s.copy()
+		s.write(0, "", "SET", "early", 1)
+		s.flush(g)
+		first, want := must(s.archive.At(t.Context(), date, nil)), s.content()
+		reading := must(first.Reading(t.Context(), 0))
+		s.write(0, "", "DEL", "early").Date = first.Date // it was under way then
+		s.flush(g)
+		s.copy()
+		if date == Latest {
+			date = first.Date
+		}
+		got := content{}
+		s.check(must(must(s.archive.At(t.Context(), date, nil)).Fixed(t.Context(), 0, reading)).Each(t.Context(), 0, func(p *Partition) error {
+			got.add(p.Effects)
+			return nil
+		}))
+		if !maps.Equal(got, want) {
+			t.Errorf("the reading had %q, and now has %q", want, got)
+		}
+	}
+}
+
 func TestAWrongClockLeavesAPrefixOfEachPartition(t *testing.T) {
 	s := newShard(t, nil)
 	g := s.copy()
@@ -296,6 +321,23 @@ func TestAnyDamageIsFound(t *testing.T) {
 	s.check(readAll())
 }
 
+func TestADamagedGenerationHidesNoOtherAndIsPrunedInItsTurn(t *testing.T) {
+	s := newShard(t, nil)
+	damaged := s.copy()
+	s.check(os.WriteFile(filepath.Join(s.dir, damaged.folder, headName), nil, 0o600))
+	s.write(0, "", "SET", "k", 1)
+	sound := s.copy()
+	if catalog, err := s.archive.Catalog(t.Context()); !errors.Is(err, ErrDamaged) || !slices.Equal(catalog.Spans(), []Span{{sound.From, sound.From}}) {
+		t.Errorf("the catalog has %v (%v)", catalog.Spans(), err)
+	}
+	for want, cutoff := range []stream.Date{sound.From - 1, sound.From} {
+		if pruned, err := s.archive.Prune(t.Context(), 0, cutoff, false); err != nil || len(pruned) != want {
+			t.Errorf("%v was pruned, and not %d (%v)", pruned, want, err)
+		}
+	}
+	s.expect(Latest, s.content())
+}
+
 func TestABucketTakesOneClusterAndOneKey(t *testing.T) {
 	key, refounded := bytes.Repeat([]byte{7}, KeyBytes), origin
 	refounded.Founding = "2"
@@ -315,4 +357,29 @@ func TestABucketTakesOneClusterAndOneKey(t *testing.T) {
 		t.Error("another cluster has taken a bucket that lost its record")
 	}
 	must(Create(t.Context(), b, key, origin))
+}
+
+// A cluster that is being restored into gets a collection's members in writes that change no key.
+func TestABackupHasWhatARestoreLoadedMeanwhile(t *testing.T) {
+	source := newShard(t, nil)
+	for i := range 20 {
+		source.write(0, "", "HSET", "hash:{ann}", i, strings.Repeat("x", 3000))
+	}
+	snapshot := source.bank.Snapshot()
+	defer snapshot.Close()
+	effects, _, err := snapshot.Chunk(nil, 1<<30)
+	source.check(err)
+	writes, _, _ := command.Loadable(effects, nil, 0)
+	for _, copiedAt := range []int{0, len(writes) / 2} {
+		s := newShard(t, nil)
+		var g *Generation
+		for i, w := range writes {
+			if i == copiedAt {
+				g = s.copy()
+			}
+			s.write(0, "", "HS.LOAD", "ann", 1, 0, command.LoadPut, string(store.AppendPut(nil, w)))
+		}
+		s.flush(g)
+		s.expect(Latest, s.content())
+	}
 }

@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -19,18 +20,23 @@ type Span struct{ From, To stream.Date }
 // A Catalog has each shard's finished generations, from the oldest.
 type Catalog [][]*Generation
 
-// Catalog loads every generation.
+// Catalog loads every generation. If its error is ErrDamaged, it still has all that could be loaded.
 func (a *Archive) Catalog(ctx context.Context) (Catalog, error) {
-	c := make(Catalog, a.Shards)
-	return c, inParallel(ctx, a.Shards, func(ctx context.Context, shard int) error {
+	c, damage := make(Catalog, a.Shards), make([]error, a.Shards)
+	err := inParallel(ctx, a.Shards, func(ctx context.Context, shard int) error {
 		all, err := a.Generations(ctx, topology.Shard(shard))
-		for i := 0; i < len(all) && err == nil; i++ {
-			if err = all[i].Load(ctx); all[i].Finished {
-				c[shard] = append(c[shard], all[i])
+		for _, g := range all {
+			if err := g.Load(ctx); errors.Is(err, ErrDamaged) {
+				damage[shard] = errors.Join(damage[shard], err)
+			} else if err != nil {
+				return err
+			} else if g.Finished {
+				c[shard] = append(c[shard], g)
 			}
 		}
 		return err
 	})
+	return c, cmp.Or(err, errors.Join(damage...))
 }
 
 // Spans returns the dates that every shard can be read as of, in order.
@@ -95,11 +101,20 @@ func (a *Archive) Prune(ctx context.Context, shard topology.Shard, cutoff stream
 	if err != nil {
 		return nil, err
 	}
-	for _, g := range slices.DeleteFunc(all, func(g *Generation) bool { return g.From >= newest.From }) {
-		if err := g.Load(ctx); err != nil {
+	next := newest // the first sound one after g
+	for _, g := range slices.Backward(slices.DeleteFunc(all, func(g *Generation) bool { return g.From >= newest.From })) {
+		switch err := g.Load(ctx); {
+		case errors.Is(err, ErrDamaged): // its end is unknown, so it stays until the next has all the dates that are kept
+			if next.From > cutoff {
+				continue
+			}
+		case err != nil:
 			return pruned, err
-		}
-		if g.Finished && g.End.Date >= cutoff || !g.Finished && g.From >= min(cutoff, newest.End.Date-abandonedAfter) {
+		case g.Finished:
+			if next = g; g.End.Date >= cutoff {
+				continue
+			}
+		case g.From >= min(cutoff, newest.End.Date-abandonedAfter):
 			continue
 		}
 		if pruned = append(pruned, g); !dry {

@@ -26,7 +26,7 @@ type CopyWriter struct {
 	index          index
 	tombstones     tombstones
 
-	// owners has the partition of each large value in a slot. A snapshot gives a slot's keys before their members.
+	// owners has the partition of each large value in a slot. A snapshot gives a slot's keys and loading lists before their members.
 	slot    topology.Slot
 	owners  map[uint64][]byte
 	effects []byte
@@ -63,14 +63,12 @@ func (w *CopyWriter) ownerOf(put store.Write) (name []byte, found bool) {
 		name, found = w.owners[id]
 		return name, found && put.Slot == w.slot
 	}
-	if put.Space == store.Records {
+	for _, id := range command.SpreadIDs(put.Space, put.Key, put.Value) {
 		if put.Slot != w.slot {
 			w.slot = put.Slot
 			clear(w.owners)
 		}
-		if id := command.SpreadID(put.Value); id != 0 {
-			w.owners[id] = append([]byte{}, name...)
-		}
+		w.owners[id] = append([]byte{}, name...)
 	}
 	return name, isUsers(put.Slot, name)
 }

@@ -44,6 +44,9 @@ type Generation struct {
 	Finished bool
 	Copy     Copy
 	End      End
+
+	// fixed says that End.Cursor is where a Reading stops, whatever has been stored since.
+	fixed bool
 }
 
 // A Copy describes a generation's.
@@ -89,12 +92,18 @@ func (a *Archive) NewGeneration(shard topology.Shard, date stream.Date, cursor s
 func (a *Archive) Generations(ctx context.Context, shard topology.Shard) (all []*Generation, _ error) {
 	found, err := a.bucket.List(ctx, shardFolder(shard), "")
 	for _, o := range found {
-		date, _, _ := strings.Cut(o.Name, "-")
-		if from, err := time.Parse(generationDate, date); err == nil && strings.HasSuffix(o.Name, "/") {
-			all = append(all, &Generation{archive: a, Shard: shard, folder: shardFolder(shard) + o.Name, From: stream.DateOf(from)})
+		if from, ok := dateIn(o.Name); ok {
+			all = append(all, &Generation{archive: a, Shard: shard, folder: shardFolder(shard) + o.Name, From: from})
 		}
 	}
 	return all, err
+}
+
+// dateIn returns the From in the name of a generation's folder.
+func dateIn(name string) (_ stream.Date, ok bool) {
+	date, _, _ := strings.Cut(name, "-")
+	from, err := time.Parse(generationDate, date)
+	return stream.DateOf(from), err == nil && strings.HasSuffix(name, "/")
 }
 
 // Newest returns a shard's last finished generation that begins no later than a date, or nil.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/homestead-db/homestead/internal/base/topology"
@@ -103,7 +104,7 @@ func (g *Generation) replay(ctx context.Context, names []segmentName, at stream.
 			} else if e.Position > seen[e.Lane].Position+1 {
 				return g.lacksSegment(name.String())
 			}
-			if seen[e.Lane] = e.Point; stopped[e.Lane] || e.Date > at || !applied.Covers(e.After) {
+			if seen[e.Lane] = e.Point; stopped[e.Lane] || e.Date > at || g.fixed && e.Position > g.End.Cursor[e.Lane].Position || !applied.Covers(e.After) {
 				stopped[e.Lane] = true
 			} else if applied[e.Lane] = e.Point; len(e.Effects) > 0 {
 				if err := visit(e); err != nil {
@@ -115,7 +116,7 @@ func (g *Generation) replay(ctx context.Context, names []segmentName, at stream.
 			return g.lacksSegment(name.String())
 		}
 	}
-	if (len(names) == 0 || names[len(names)-1].date <= at) && !seen.Covers(g.End.Cursor.Positions()) {
+	if (g.fixed || len(names) == 0 || names[len(names)-1].date <= at) && !seen.Covers(g.End.Cursor.Positions()) {
 		return g.lacksSegment("its end")
 	}
 	return nil
@@ -128,6 +129,9 @@ func (g *Generation) lacksSegment(before string) error {
 // segmentsUntil lists those that a date needs. Whatever follows them was confirmed after it.
 func (g *Generation) segmentsUntil(ctx context.Context, at stream.Date) ([]segmentName, error) {
 	names, err := g.segments(ctx, "")
+	if g.fixed {
+		return slices.DeleteFunc(names, func(s segmentName) bool { return s.from >= g.End.Cursor.Count() }), err
+	}
 	for i, s := range names {
 		if s.date > at {
 			return names[:i+1], err

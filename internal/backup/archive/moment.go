@@ -12,6 +12,7 @@ import (
 
 	"github.com/homestead-db/homestead/internal/base/partition"
 	"github.com/homestead-db/homestead/internal/base/topology"
+	"github.com/homestead-db/homestead/internal/base/wire"
 	"github.com/homestead-db/homestead/internal/core/stream"
 )
 
@@ -139,10 +140,31 @@ func (m *Moment) Bytes(ctx context.Context, shards []topology.Shard) (total int6
 	return total, err
 }
 
-// Reading names what Each visits of a shard. Two moments of one date and one name have the same partitions in it.
-func (m *Moment) Reading(shard topology.Shard) string {
+// Reading names exactly what the moment has of a shard. A date does not: a write that was under way
+// at that date may reach the log later, and so may a newer copy.
+func (m *Moment) Reading(ctx context.Context, shard topology.Shard) (string, error) {
 	g := m.generations[shard]
-	return fmt.Sprintf("%s%d.", g, min(m.cut(), g.End.Date))
+	last := segment{End: g.End}
+	names, err := g.segmentsUntil(ctx, m.cut())
+	if n := len(names); err == nil && n > 0 && names[n-1].date > m.cut() {
+		err = m.load(ctx, g.folder+logFolder+names[n-1].String(), &last)
+	}
+	return fmt.Sprintf(readingLayout, g.folder, wire.Newest.Append(nil, &last.End)), err
+}
+
+const readingLayout = "%s %x"
+
+// Fixed returns the moment of one shard as a Reading of it was, which may be of an earlier run.
+func (m *Moment) Fixed(ctx context.Context, shard topology.Shard, reading string) (*Moment, error) {
+	g := &Generation{archive: m.Archive, Shard: shard, fixed: true, Finished: true}
+	var end []byte
+	if _, err := fmt.Sscanf(reading, readingLayout, &g.folder, &end); err != nil || wire.Decode(end, &g.End) != nil {
+		return nil, fmt.Errorf("%.64q names no reading of shard %d", reading, shard)
+	}
+	g.From, _ = dateIn(strings.TrimPrefix(g.folder, shardFolder(shard)))
+	fixed := *m
+	fixed.generations = map[topology.Shard]*Generation{shard: g}
+	return &fixed, m.load(ctx, g.folder+copyName, &g.Copy)
 }
 
 // Cursor returns one from which a shard's stream has every write that the moment lacks, and some that it has.

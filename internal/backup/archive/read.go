@@ -141,7 +141,7 @@ func (r *reading) sortLog(ctx context.Context) error {
 	return err
 }
 
-// partitionOf relies on every write's changing a key's record, a header or a ONCE id.
+// partitionOf relies on every write's changing a key's record, a header, a ONCE id or a loading list.
 func partitionOf(transaction []byte) (name []byte, found bool) {
 	for w := range store.Writes(transaction) {
 		if name, id := command.Owner(w.Slot, w.Space, w.Key); id == 0 && isUsers(w.Slot, name) {

@@ -83,6 +83,14 @@ func (j *job) makeRoom(u *user) load.Command {
 	return u.step(0, step, pattern)
 }
 
+// putStep returns the step that stores them. Without Replace it checks each key again, as clients go on writing.
+func (j *job) putStep() string {
+	if j.Replace {
+		return command.LoadPut
+	}
+	return command.LoadAdd
+}
+
 func once(u *user, steps ...load.Command) load.Command {
 	return load.Atomically(u.name, []any{"ONCE", "restore " + rand.Text()}, steps...)
 }
@@ -95,7 +103,7 @@ func (s *sender) replace(to *load.Server, u *user) error {
 	if len(pieces) > 1 {
 		return s.settle(u, s.replaceInSteps(to, u))
 	}
-	return s.send(to, u.name, once(u, s.makeRoom(u), u.step(mathrand.Uint64(), command.LoadPut, pieces[0])), func(reply *redis.Cmd) error {
+	return s.send(to, u.name, once(u, s.makeRoom(u), u.step(mathrand.Uint64(), s.putStep(), pieces[0].effects)), func(reply *redis.Cmd) error {
 		if leftKeys(reply, 2) {
 			return s.settle(u, s.replaceInSteps(to, u))
 		}
@@ -116,9 +124,11 @@ func (s *sender) replaceInSteps(to *load.Server, u *user) error {
 			return reply.Err()
 		}
 	}
-	nonce := mathrand.Uint64()
+	nonce, put := mathrand.Uint64(), s.putStep()
 	for _, piece := range u.pieces(command.LoadedBytes/4, command.LoadedWrites) {
-		if err := do(ctx, to, once(u, u.step(nonce, command.LoadPut, piece))...).Err(); err != nil {
+		if err := do(ctx, to, once(u, u.step(nonce, put, piece.effects))...).Err(); redis.HasErrorPrefix(err, command.LoadExistsCode) {
+			return fmt.Errorf("a client has written one of the chosen keys of partition %.64q meanwhile, so it is only partly restored; --replace overwrites that", u.name)
+		} else if err != nil {
 			return err
 		}
 	}

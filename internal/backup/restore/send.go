@@ -35,19 +35,35 @@ func (u *user) step(nonce uint64, step string, data []byte) load.Command {
 	return load.Command{"HS.LOAD", u.name, nonce, u.erasedAt, step, data}
 }
 
-// pieces returns the user's writes as effects of about some size.
-func (u *user) pieces(mostBytes, mostWrites int) (all [][]byte) {
-	var piece []byte
-	count := 0
-	for _, w := range u.writes {
-		if count == mostWrites || count > 0 && len(piece)+len(w.Key)+len(w.Value) > mostBytes {
-			all, piece, count = append(all, piece), nil, 0
+// A piece is the effects of one HS.LOAD.
+type piece struct {
+	effects []byte
+	// closes says that it is the record of a collection whose members are in earlier pieces, and must come after those.
+	closes bool
+}
+
+// pieces returns the user's writes in pieces of about some size.
+func (u *user) pieces(mostBytes, mostWrites int) (all []piece) {
+	var effects []byte
+	// Since the last record, there have been members, and a piece has ended after one of those.
+	count, members, split := 0, false, false
+	end := func() {
+		if count > 0 {
+			all, effects, count, split = append(all, piece{effects: effects}), nil, 0, members
 		}
-		piece, count = store.AppendPut(piece, w), count+1
 	}
-	if count > 0 {
-		all = append(all, piece)
+	for _, w := range u.writes {
+		if count == mostWrites || len(effects)+len(w.Key)+len(w.Value) > mostBytes {
+			end()
+		}
+		if _, id := command.Owner(w.Slot, w.Space, w.Key); id == 0 && split {
+			end()
+			all, members, split = append(all, piece{store.AppendPut(nil, w), true}), false, false
+		} else {
+			effects, count, members = store.AppendPut(effects, w), count+1, id != 0
+		}
 	}
+	end()
 	return all
 }
 
@@ -56,10 +72,12 @@ type sender struct {
 	*job
 	ctx     context.Context
 	loaders map[*load.Server]*load.Loader
+	// later are to be sent once all earlier writes have been answered.
+	later []func() error
 }
 
 func (j *job) newSender(ctx context.Context) *sender {
-	return &sender{j, ctx, map[*load.Server]*load.Loader{}}
+	return &sender{job: j, ctx: ctx, loaders: map[*load.Server]*load.Loader{}}
 }
 
 // serverFor returns a user's former home, or else the region that the operator named.
@@ -84,7 +102,17 @@ func (s *sender) flush() error {
 	for _, l := range s.loaders {
 		regions.Go(l.Flush)
 	}
-	return regions.Wait()
+	later := s.later
+	if err := regions.Wait(); err != nil || len(later) == 0 {
+		return err
+	}
+	s.later = nil
+	for _, send := range later {
+		if err := send(); err != nil {
+			return err
+		}
+	}
+	return s.flush()
 }
 
 // firstResult returns the reply of an HS.DO's first command, or nil.

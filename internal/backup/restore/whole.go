@@ -10,6 +10,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/redis/go-redis/v9"
@@ -26,13 +27,16 @@ import (
 const (
 	// NoteKey is its key.
 	NoteKey = "homestead:restore"
-	// planField has the plan. Each shard has a field with the number of its partitions that are done.
+	// planField has the plan. Each shard has a field with the number of its partitions that are done, and its reading.
 	planField = "plan"
 	shardDone = "done"
 )
 
 // noteInterval is the most work that a crash wastes.
 const noteInterval = 15 * time.Second
+
+// maxUnclosed bounds the collections that wait for their records, and so the length of a partition's loading list.
+const maxUnclosed = 256
 
 // A plan is what all runs of one restore agree on.
 type plan struct {
@@ -62,14 +66,24 @@ func (j *job) readNote(ctx context.Context) (map[string]string, error) {
 	return note, nil
 }
 
+// readNoteOrRefuse returns the note, of a cluster that is being filled or else is empty.
+func (j *job) readNoteOrRefuse(ctx context.Context) (map[string]string, error) {
+	keys := int64(0)
+	for range 2 { // the keys may be those of another machine, which has just begun
+		note, err := j.readNote(ctx)
+		if err != nil || note[planField] != "" {
+			return note, err
+		} else if keys, err = j.near.Count(ctx); err != nil || keys == 0 {
+			return note, err
+		}
+	}
+	return nil, fmt.Errorf("the cluster has %d keys, and a whole restore only fills an empty one; to restore chosen users, give --partition or --match", keys)
+}
+
 // agree returns the plan of the restore that is under way, if it is this one, or else makes one for an empty cluster.
 func (j *job) agree(ctx context.Context, a *archive.Archive, note map[string]string) (p plan, _ error) {
 	if note[planField] == "" {
-		if keys, err := j.near.Count(ctx); err != nil {
-			return p, err
-		} else if keys > 0 {
-			return p, fmt.Errorf("the cluster has %d keys, and a whole restore only fills an empty one; to restore chosen users, give --partition or --match", keys)
-		} else if err := j.open(ctx, a); err != nil {
+		if err := j.open(ctx, a); err != nil {
 			return p, err
 		}
 		if p = (plan{a.Cluster, a.Founding, j.moment.Date, rand.Uint64()}); j.At == archive.Ends {
@@ -86,7 +100,7 @@ func (j *job) agree(ctx context.Context, a *archive.Archive, note map[string]str
 }
 
 func (j *job) restoreWhole(ctx context.Context, a *archive.Archive) error {
-	note, err := j.readNote(ctx)
+	note, err := j.readNoteOrRefuse(ctx)
 	if err != nil {
 		return err
 	}
@@ -102,24 +116,25 @@ func (j *job) restoreWhole(ctx context.Context, a *archive.Archive) error {
 			return err
 		}
 	}
-	if err := do(ctx, j.near, "HSETNX", NoteKey, planField, p.String()).Err(); err != nil {
+	if _, err := j.readNoteOrRefuse(ctx); err != nil { // verifying may have taken hours
 		return err
-	} else if note, err = j.readNote(ctx); err != nil {
+	} else if err := do(ctx, j.near, "HSETNX", NoteKey, planField, p.String()).Err(); err != nil {
+		return err
+	} else if note, err = j.readNoteOrRefuse(ctx); err != nil {
 		return err
 	} else if p, err = j.agree(ctx, a, note); err != nil { // another machine may have been first
 		return err
 	}
 	err = j.pass(ctx, "restoring", undone(j.Shards, note), func(ctx context.Context, shard topology.Shard) error {
-		return j.fill(ctx, shard, p.nonce, note[fieldOf(shard)])
+		return j.fill(ctx, shard, p.nonce)
 	})
 	if err == nil {
 		note, err = j.readNote(ctx)
 	}
 	if err != nil {
 		return fmt.Errorf("%w; the same command goes on from here", err)
-	} else if note[planField] == "" { // another machine has found it finished
-		return nil
-	} else if j.result.Unfinished = len(undone(a.AllShards(), note)); j.result.Unfinished > 0 {
+	} else if left := len(undone(a.AllShards(), note)); left > 0 && note[planField] != "" { // or else another machine has found it finished
+		j.result.Unfinished = left
 		return nil
 	}
 	return do(ctx, j.near, "DEL", NoteKey).Err()
@@ -131,15 +146,35 @@ func undone(shards []topology.Shard, note map[string]string) []topology.Shard {
 	return slices.DeleteFunc(slices.Clone(shards), func(s topology.Shard) bool { return note[fieldOf(s)] == shardDone })
 }
 
-// fill restores one of the backup's shards, from where a note says that an earlier run got to.
-func (j *job) fill(ctx context.Context, shard topology.Shard, nonce uint64, noted string) error {
-	// A count holds only for the very same partitions.
-	reading, skipped, visited := j.moment.Reading(shard), 0, 0
-	if _, err := fmt.Sscanf(noted, "%d "+reading, &skipped); err != nil {
-		skipped = 0
+// begin returns the reading of a shard that the first run has noted, or none if the shard is done, and how many of its
+// partitions are. Every run must read the very same: else the count would skip others, and a user be a mix of two states.
+func (j *job) begin(ctx context.Context, shard topology.Shard) (reading string, done int, err error) {
+	if reading, err = j.moment.Reading(ctx, shard); err != nil {
+		return "", 0, err
 	}
-	s, notedAt := j.newSender(ctx), time.Now()
-	err := j.moment.Each(ctx, shard, func(p *archive.Partition) error {
+	field := fieldOf(shard)
+	results, err := load.Results(do(ctx, j.near, load.Atomically([]byte(NoteKey), nil,
+		load.Command{"HSETNX", NoteKey, field, "0 " + reading}, load.Command{"HGET", NoteKey, field}, load.Command{"HGET", NoteKey, planField})...), 3)
+	if err != nil || results[1] == shardDone || results[2] == nil { // without a plan, another machine has finished it all
+		return "", 0, err
+	}
+	count, reading, _ := strings.Cut(fmt.Sprint(results[1]), " ")
+	done, err = strconv.Atoi(count)
+	return reading, done, err
+}
+
+// fill restores one of the backup's shards, from where a note says that an earlier run got to.
+func (j *job) fill(ctx context.Context, shard topology.Shard, nonce uint64) error {
+	reading, skipped, err := j.begin(ctx, shard)
+	if err != nil || reading == "" {
+		return err
+	}
+	moment, err := j.moment.Fixed(ctx, shard, reading)
+	if err != nil {
+		return err
+	}
+	s, notedAt, visited := j.newSender(ctx), time.Now(), 0
+	err = moment.Each(ctx, shard, func(p *archive.Partition) error {
 		if visited++; visited <= skipped || bytes.Equal(p.Name, []byte(NoteKey)) {
 			return nil
 		}
@@ -157,13 +192,20 @@ func (j *job) fill(ctx context.Context, shard topology.Shard, nonce uint64, note
 	return do(ctx, j.near, "HSET", NoteKey, fieldOf(shard), shardDone).Err()
 }
 
-// put sends a partition in pieces. Nobody reads the cluster yet, so they need no order.
+// put sends a partition in pieces, side by side. Only one that closes a collection waits for the others.
 func (s *sender) put(p *archive.Partition, nonce uint64) error {
 	u := s.userOf(p)
 	region, pinned := s.moment.Home(p)
 	to := s.serverFor(region)
 	for i, piece := range u.pieces(pieceBytes, pieceWrites) {
-		if err := s.send(to, binary.AppendUvarint(slices.Clip(u.name), uint64(i)), u.step(nonce, command.LoadPut, piece), unlessErased); err != nil {
+		queue, write := binary.AppendUvarint(slices.Clone(u.name), uint64(i)), u.step(nonce, command.LoadPut, piece.effects)
+		var err error
+		if send := func() error { return s.send(to, queue, write, unlessErased) }; !piece.closes {
+			err = send()
+		} else if s.later = append(s.later, send); len(s.later) == maxUnclosed {
+			err = s.flush()
+		}
+		if err != nil {
 			return err
 		}
 	}

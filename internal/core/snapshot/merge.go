@@ -85,16 +85,13 @@ func (p *Part) spreadIn(slot topology.Slot) map[uint64]bool {
 	if slot == p.slot {
 		return p.spread
 	}
-	owners := map[uint64][]byte{}
-	p.err = errors.Join(p.err, p.Walk(slot, store.Records, nil, func(key, stored []byte) bool {
-		if id := command.SpreadID(stored); id != 0 {
-			owners[id] = key
-		}
-		return true
+	owners := map[uint64]store.Write{}
+	p.err = errors.Join(p.err, command.WalkSpread(p.Snapshot, slot, func(space store.Space, key []byte, id uint64) {
+		owners[id] = store.Write{Space: space, Key: key}
 	}))
 	p.slot, p.spread = slot, make(map[uint64]bool, len(owners))
-	for id, key := range owners {
-		p.spread[id] = p.includes(slot, store.Records, key)
+	for id, owner := range owners {
+		p.spread[id] = p.includes(slot, owner.Space, owner.Key)
 	}
 	return p.spread
 }

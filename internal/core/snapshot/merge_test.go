@@ -116,6 +116,24 @@ func digest(shard *store.Bank) uint64 {
 	return must(snapshot.Digest())
 }
 
+func TestAMergeKeepsMembersThatARestoreHasYetToGiveAKey(t *testing.T) {
+	name, tx := []byte("u1"), new(store.Tx)
+	member := store.AppendPut(nil, store.Write{Slot: partition.Slot(name), Space: store.Members, Key: []byte("12345678p1"), Value: name})
+	pending := newShard().NewPending()
+	pending.Begin(tx, partition.Slot(name))
+	program := command.Program{Commands: [][][]byte{append(words("HS.LOAD u1 1 0 put"), member)}}
+	if reply, _ := new(command.Runner).Run(&program, tx, command.Env{Partition: name, NowMillis: 1 << 40}, nil); reply[0] != '+' {
+		t.Fatalf("the load gives %q", reply)
+	}
+	var h history
+	h[partition.First(cluster, name, partition.Hash(name)).Lane] = []entry{{effects: pending.Commit(tx, 1, nil)}}
+	must(0, tx.End())
+	loaded, applied := h.apply(lane.Vector{lane.Position(len(h[0])), lane.Position(len(h[1])), lane.Position(len(h[2]))})
+	if digest(merged(newShard(), loaded, lane.Vector{}, applied)) != digest(loaded) {
+		t.Error("the merge lacks them")
+	}
+}
+
 func TestAMergeHasWhatEitherCopyHadApplied(t *testing.T) {
 	mixed := 0
 	for seed := range uint64(600) {

@@ -22,6 +22,8 @@ import (
 const (
 	// LoadPut stores some effects, which are puts of the partition.
 	LoadPut = "put"
+	// LoadAdd is LoadPut, but fails if one of the keys exists.
+	LoadAdd = "add"
 	// LoadClear deletes the keys that match a pattern, or many of them, and replies 1 if any are left.
 	LoadClear = "clear"
 	// LoadVacant fails if a key matches a pattern.
@@ -54,8 +56,8 @@ func load(r *Runner, args [][]byte) error {
 		return errLoadMalformed
 	case r.erasedAt() > erasedAt:
 		return errLoadErased
-	case is(step, LoadPut):
-		return r.loadPuts(data, nonce)
+	case is(step, LoadPut), is(step, LoadAdd):
+		return r.loadPuts(data, nonce, is(step, LoadPut))
 	case is(step, LoadClear), is(step, LoadVacant):
 		return r.loadClear(data, is(step, LoadVacant))
 	}
@@ -75,25 +77,29 @@ func (r *Runner) loadClear(pattern []byte, onlyCheck bool) error {
 	return r.count(min(len(keys)/(LoadedWrites+1), 1))
 }
 
-func (r *Runner) loadPuts(effects []byte, nonce uint64) error {
+func (r *Runner) loadPuts(effects []byte, nonce uint64, overwrite bool) error {
 	if !store.WellFormed(effects) {
 		return errLoadMalformed
 	}
 	renew := func(id uint64) uint64 { return max(mix(id^nonce), 1) }
 	slot, outcomes := partition.Slot(r.env.Partition), appendField(nil, r.env.Partition)
+	var members, records []uint64 // their new ids
 	for w := range store.Writes(effects) {
 		name, _, tombstone := Erasure(w.Slot, w.Space, w.Key, w.Value)
 		switch {
 		case !w.Put || w.Slot != slot:
 			return errLoadMalformed
 		case w.Space == store.Records || w.Space == store.History:
-			if !r.loadRecord(w, renew) {
-				return errLoadMalformed
+			if id, err := r.loadRecord(w, renew, overwrite); err != nil {
+				return err
+			} else if id != 0 {
+				records = append(records, id)
 			}
 		case tombstone && bytes.Equal(name, r.env.Partition):
 			r.put(w.Space, w.Key, w.Value)
 		case w.Space == store.Members && len(w.Key) > idBytes && binary.BigEndian.Uint64(w.Key) != 0:
-			r.key = append(appendID(r.key[:0], renew(binary.BigEndian.Uint64(w.Key))), w.Key[idBytes:]...)
+			members = append(members, renew(binary.BigEndian.Uint64(w.Key)))
+			r.key = append(appendID(r.key[:0], members[len(members)-1]), w.Key[idBytes:]...)
 			r.put(w.Space, r.key, w.Value)
 		case w.Space == store.Outcomes && bytes.HasPrefix(w.Key, outcomes):
 			if _, ok := once.Parse(w.Value); !ok {
@@ -105,26 +111,29 @@ func (r *Runner) loadPuts(effects []byte, nonce uint64) error {
 			return errLoadMalformed
 		}
 	}
+	r.noteLoading(members, records)
 	return r.ok()
 }
 
-// loadRecord saves a key as any write would, which picks its tier and indexes its deadline.
-func (r *Runner) loadRecord(w store.Write, renew func(id uint64) uint64) (ok bool) {
+// loadRecord saves a key as any write would, which picks its tier and indexes its deadline. It returns its members' id, if any.
+func (r *Runner) loadRecord(w store.Write, renew func(id uint64) uint64, overwrite bool) (id uint64, _ error) {
 	var c record
 	if len(w.Key) < hashBytes || !c.parse(w.Value) || !r.env.holds(w.Key[hashBytes:]) {
-		return false
+		return 0, errLoadMalformed
 	}
 	if c.spread() {
 		c.id, c.salt = renew(c.id), (&object{record: c}).seed()
 	}
 	o := r.openToRemove(w.Key[hashBytes:])
-	if o.id == c.id { // a repeat, whose members stay
+	if o.exists && !overwrite {
+		return 0, errLoadExists
+	} else if o.id == c.id { // a repeat, whose members stay
 		o.id = 0
 	}
 	o.become(c.kind)
 	o.record = c
 	r.closeObjects()
-	return true
+	return c.id, nil
 }
 
 // Matches reports whether a key matches a pattern of SCAN.

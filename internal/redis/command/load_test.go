@@ -1,6 +1,8 @@
 package command
 
 import (
+	"bytes"
+	"encoding/binary"
 	"fmt"
 	"slices"
 	"strings"
@@ -17,12 +19,16 @@ func (h *home) words(words ...any) string {
 	return string(h.write(&Program{Commands: [][][]byte{args}}))
 }
 
-// loadable returns each of the writes that a restore would make of the home's data.
-func (h *home) loadable() (pieces [][]byte) {
+func (h *home) contents() []byte {
 	snapshot := h.shard.Snapshot()
 	defer snapshot.Close()
 	effects, _, _ := snapshot.Chunk(nil, 1<<30)
-	writes, _, _ := Loadable(effects, nil, h.env.NowMillis)
+	return effects
+}
+
+// loadable returns each of the writes that a restore would make of the home's data.
+func (h *home) loadable() (pieces [][]byte) {
+	writes, _, _ := Loadable(h.contents(), nil, h.env.NowMillis)
 	for _, w := range writes {
 		pieces = append(pieces, store.AppendPut(nil, w))
 	}
@@ -59,6 +65,85 @@ func TestLoadsMayComeInAnyOrderAndTwice(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestAnErasureFindsWhatARestoreLeftUnfinished(t *testing.T) {
+	source := newHome(t)
+	for i := range 30 {
+		source.words("RPUSH", "{p}list", strings.Repeat("secret", 500))
+		source.words("HSET", "{p}hash", fmt.Sprint(i), strings.Repeat("secret", 500))
+	}
+	pieces := source.loadable()
+	for killedAt := range len(pieces) + 1 {
+		target := newHome(t)
+		for _, piece := range pieces[:killedAt] {
+			target.words("HS.LOAD", "{p}", "1", "0", LoadPut, piece)
+		}
+		if killedAt == len(pieces) && bytes.Contains(target.contents(), []byte(loadingPrefix)) {
+			t.Error("a finished restore has left its loading list")
+		}
+		if target.words("HS.ERASE", "{p}"); bytes.Contains(target.contents(), []byte("secret")) {
+			t.Fatalf("after %d pieces and an erasure, members remain", killedAt)
+		}
+	}
+}
+
+func TestALoadThatAddsOverwritesNothing(t *testing.T) {
+	source, target := newHome(t), newHome(t)
+	source.words("SET", "{p}cart", "old")
+	for _, want := range []string{"+OK", "-" + LoadExistsCode} {
+		if reply := target.words("HS.LOAD", "{p}", "1", "0", LoadAdd, source.loadable()[0]); !strings.HasPrefix(reply, want) {
+			t.Errorf("the load gives %q, not %q", reply, want)
+		}
+	}
+}
+
+func TestNoPartitionPassesForAReservedOne(t *testing.T) {
+	for name, key := range map[string]string{"": "stray", "a}": "a}stray"} {
+		if env := (Env{Partition: []byte(name)}); env.holds([]byte(key)) {
+			t.Errorf("a script or a load in partition %q may write %q", name, key)
+		}
+	}
+}
+
+// FuzzLoad changes one of the writes of a restore. The value may come out wrong, but no command may panic or loop on it.
+func FuzzLoad(f *testing.F) {
+	source := seedHome(f)
+	for i := range 150 {
+		source.words("XADD", "x2", fmt.Sprint(i+1), "f", strings.Repeat("v", 100))
+	}
+	source.do("xadd x1 1 f v; xgroup create x1 g 0; xgroup create x2 g 0; xreadgroup group g c count 90 streams x1 x2 > >")
+	var writes []store.Write
+	for w := range store.Writes(source.contents()) {
+		if w.Space != store.Members || binary.BigEndian.Uint64(w.Key) != 0 {
+			if _, id := Owner(w.Slot, w.Space, w.Key); id == 0 {
+				w.Key = AppendRecordKey(nil, append([]byte("{p}"), w.Key[hashBytes:]...))
+			}
+			if writes = append(writes, w); len(w.Value) > 100 || w.Space != store.Members {
+				f.Add(uint(len(writes)-1), uint(12), []byte{0xff})
+			}
+		}
+	}
+	p := program(Multi, strings.ReplaceAll("getrange @long 8000 8500; setrange @long 17000 x; hgetall @h2; hset @h2 a b; hdel @h2 m1; hrandfield @h2 2; hscan @h2 0;"+
+		"hgetall @h1; spop @s2 2; sunion @s1 @s2; lrange @r2 0 -1; lindex @r2 -2; linsert @r2 before m9 x; lpop @r2 70; rpop @r2 70; rpush @r2 a; lpop @r1 2;"+
+		"zadd @z2 1 a; zrank @z2 m1; zrange @z2 0 -1 rev; zremrangebyscore @z2 1 50; zpopmax @z1; copy @z2 @c; dump @z2; dump @h2; dump @r2; dump @x2; dump @x1;"+
+		"xrange @x2 - +; xinfo stream @x2 full; xinfo stream @x1 full; xpending @x2 g; xautoclaim @x2 g d 0 0; xack @x2 g 3; xreadgroup group g c streams @x2 >;"+
+		"xadd @x2 * f v; xdel @x2 7; xtrim @x2 maxlen 3; xgroup destroy @x2 g; xadd @x1 maxlen 1 * f v; hs.erase p", "@", "{p}"))
+	f.Fuzz(func(t *testing.T, which, at uint, change []byte) {
+		var effects []byte
+		for i, w := range writes {
+			if uint(i) == which%uint(len(writes)) {
+				at %= uint(len(w.Value) + 1)
+				w.Value = slices.Concat(w.Value[:at], change, w.Value[min(int(at)+len(change), len(w.Value)):])
+			}
+			effects = store.AppendPut(effects, w)
+		}
+		h := newHome(t)
+		h.words("HS.LOAD", "{p}", "1", "0", LoadPut, effects)
+		for _, command := range p.Commands {
+			h.write(&Program{Commands: [][][]byte{command}})
+		}
+	})
 }
 
 func TestALoadTakesOnlyItsPartitionsRecords(t *testing.T) {

@@ -84,7 +84,11 @@ func (r *Runner) lookUp(key []byte, evenIfLost bool) *object {
 
 // holds reports whether a key is in the program's partition, which may be a reserved one.
 func (e *Env) holds(key []byte) bool {
-	return bytes.Equal(partition.Of(key), e.Partition) || bytes.Equal(partition.OfStored(partition.ReservedSlot, key), e.Partition)
+	if bytes.Equal(partition.Of(key), e.Partition) {
+		return true
+	}
+	reserved := len(partition.Of(e.Partition)) < len(e.Partition)
+	return reserved && bytes.Equal(partition.OfStored(partition.ReservedSlot, key), e.Partition)
 }
 
 // openAs opens a key that must be of kind k, or missing. A missing one acts as

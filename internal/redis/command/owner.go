@@ -26,13 +26,6 @@ func Owner(slot topology.Slot, space store.Space, key []byte) (name []byte, id u
 	return partition.OfStored(slot, key[deadlineBytes:]), 0
 }
 
-// SpreadID returns the id of a value in store.Records, or zero if it is packed.
-func SpreadID(stored []byte) uint64 {
-	var c record
-	c.parse(stored)
-	return c.id
-}
-
 // UserKey returns the key whose record one of the store's keys is, if any. Every change to a key changes its record.
 func UserKey(space store.Space, key []byte) (_ []byte, ok bool) {
 	if space != store.Records && space != store.History {

@@ -93,6 +93,7 @@ func erase(r *Runner, _ [][]byte) error {
 		}
 		r.closeObjects()
 	}
+	r.dropLoading()
 	marker := once.Marker(r.erasedUpTo(), r.latest())
 	r.put(store.Outcomes, r.outcomeKey(nil), marker.Append(nil))
 	at := max(r.latest(), r.erasedAt()+1) // later than the last, whatever the clock of the home that made that

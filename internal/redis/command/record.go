@@ -16,6 +16,8 @@ import (
 //	Members   id, 'b', hash(name)        a bucket of a hash, set or sorted set
 //	Members   id, 'p', number            a tree page of a list, sorted set or stream, or a string's chunk
 //	Members   id 0, deadline, key        nothing: the index of expiring keys
+//	Members   id 0, 2^63, partition      the time of its last erasure
+//	Members   id 0, 2^63+1, partition    the ids of its collections that a restore is loading
 //	Outcomes  partition, ONCE id         outcome
 //
 // Ordering by hash is what lets a number be a SCAN cursor. A key's hash begins with half of
