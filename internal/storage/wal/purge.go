@@ -1,5 +1,7 @@
 package wal
 
+import "errors"
+
 // Purge begins to rid the disk of every record so far, and returns the first segment that will have none. It ends the
 // present one. Earlier segments are deleted as they are released, where they would be recycled, and so is each file
 // that is waiting for that. It does no I/O.
@@ -12,9 +14,8 @@ func (l *Log) Purge() (from uint32) {
 	d := l.segments
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if d.cleanFrom, d.stale, d.spares = l.open.segment, append(d.stale, d.spares...), nil; !d.closed {
-		d.wakeJanitor()
-	}
+	d.cleanFrom, d.stale, d.spares = l.open.segment, append(d.stale, d.spares...), nil
+	d.wake(d.janitor)
 	return d.cleanFrom
 }
 
@@ -23,7 +24,7 @@ func (l *Log) Purged() bool {
 	d := l.segments
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	return !d.tidying && len(d.stale) == 0 && len(d.headers) > 0 && d.headers[0].number >= d.cleanFrom
+	return !d.tidying && !d.preparing && !d.readyUnwanted() && len(d.stale) == 0 && len(d.headers) > 0 && d.headers[0].number >= d.cleanFrom
 }
 
 // tidy is one round of the janitor's.
@@ -31,7 +32,7 @@ func (d *directory) tidy() (err error) {
 	d.mu.Lock()
 	d.tidying = true
 	d.mu.Unlock()
-	if err = d.retireReleased(); err == nil {
+	if err = errors.Join(d.closeFinished(), d.retireReleased()); err == nil {
 		err = d.removeSurplus()
 	}
 	d.mu.Lock()

@@ -27,8 +27,6 @@ const (
 	maxIdleBufferBytes = 8 << 20
 	// One batch fills while another is written, so two buffers take turns.
 	maxIdleBuffers = 2
-	// maxBegunBytes bounds the checksumming that BeginSync does for its caller.
-	maxBegunBytes = 1 << 20
 )
 
 var (
@@ -37,8 +35,8 @@ var (
 	// ErrReleased reports a read from a segment that the log does not keep.
 	ErrReleased = errors.New("the log does not keep that segment")
 
-	// ErrNoRoom says that a sync which was begun must be finished by Sync, which can wait for room.
-	ErrNoRoom = directio.ErrNoRoom
+	// ErrMustWait says that a sync which was begun must be finished by Sync, which can wait for room or for a file.
+	ErrMustWait = errors.New("the sync must be waited for")
 
 	errClosed = errors.New("wal: the log is closed")
 )
@@ -73,7 +71,7 @@ type Log struct {
 
 	syncing sync.Mutex // guards writer and begun; taken before mu
 	writer  writer
-	begun   batch // see BeginSync; empty unless that is under way
+	begun   []batch // what is left of a BeginSync; the first is being written
 
 	mu      sync.Mutex // guards what follows; never held during I/O
 	open    batch      // takes the next record
@@ -104,7 +102,7 @@ func Open(dir string, o Options, replay func(record []byte, at Location) error) 
 	if o.SegmentBytes < 0 || o.SegmentBytes > maxSegmentBytes {
 		return nil, fmt.Errorf("wal: a segment cannot have %d bytes", o.SegmentBytes)
 	}
-	segments, numbers, err := openDirectory(o.FS, dir)
+	segments, numbers, err := openDirectory(o.FS, dir, o.SegmentBytes)
 	if err != nil {
 		return nil, fmt.Errorf("wal: open %s: %w", dir, err)
 	}
@@ -128,7 +126,8 @@ func Open(dir string, o Options, replay func(record []byte, at Location) error) 
 		writer:       writer{segments: segments, segmentBytes: o.SegmentBytes, disk: disk, end: found.end},
 		open:         batch{segment: found.next, offset: blockBytes},
 	}
-	segments.startJanitor(l.fail)
+	segments.start(segments.janitor, segments.tidy, l.fail)
+	segments.start(segments.preparer, segments.prepare, l.fail)
 	return l, nil
 }
 
@@ -181,14 +180,19 @@ func (l *Log) Sync() error {
 	return l.sync()
 }
 
-func (l *Log) sync() error {
+// takeBatches returns all that a sync is to write.
+func (l *Log) takeBatches() (batches []batch, failure error) {
 	l.mu.Lock()
+	defer l.mu.Unlock()
 	if len(l.open.data) > 0 {
 		l.endBatch(l.open.segment, directio.RoundUp(l.open.end()))
 	}
-	batches, err := l.full, l.failure
-	l.full = nil
-	l.mu.Unlock()
+	batches, l.full = l.full, nil
+	return batches, l.failure
+}
+
+func (l *Log) sync() error {
+	batches, err := l.takeBatches()
 	if err != nil {
 		return err
 	}
@@ -203,6 +207,7 @@ func (l *Log) sync() error {
 
 // recycle follows a batch's sync.
 func (l *Log) recycle(b batch) {
+	l.writer.synced(b)
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.synced = Location{Segment: b.segment, Offset: uint32(b.end())}
@@ -214,27 +219,38 @@ func (l *Log) recycle(b batch) {
 // Signal returns an eventfd that is written to when EndSync is due, if BeginSync ever works.
 func (l *Log) Signal() (fd int, ok bool) { return l.writer.disk.Signal() }
 
-// BeginSync starts a Sync without waiting, if that takes just one modest write. It reports
-// whether it did. No other sync may then start until EndSync has reported the end.
-func (l *Log) BeginSync() bool {
+// BeginSync starts a Sync without waiting, and answers as EndSync does. No other sync may
+// start until one of the two has reported the end.
+func (l *Log) BeginSync() (ended bool, err error) {
 	l.syncing.Lock()
 	defer l.syncing.Unlock()
-	w := &l.writer
-	l.mu.Lock()
-	b := l.open
-	simple := l.failure == nil && len(l.full) == 0 && len(b.data) > 0 && len(b.data) <= maxBegunBytes &&
-		w.file != nil && b.segment == w.header.number && w.disk.CanBegin(w.file)
-	if simple {
-		l.begun, l.open = b, batch{segment: b.segment, offset: directio.RoundUp(b.end())}
+	batches, err := l.takeBatches()
+	if err != nil {
+		return true, err
 	}
-	l.mu.Unlock()
-	if simple {
-		w.disk.Begin(w.file, w.prepare(b), int64(b.offset))
-	}
-	return simple
+	return l.beginFirst(batches)
 }
 
-// EndSync reports whether a sync that was begun has now ended, and how.
+func (l *Log) beginFirst(batches []batch) (ended bool, err error) {
+	if len(batches) == 0 {
+		return true, nil
+	}
+	if !l.writer.begin(batches[0]) {
+		return true, l.putBack(batches)
+	}
+	l.begun = batches
+	return false, nil
+}
+
+// putBack leaves batches to Sync.
+func (l *Log) putBack(batches []batch) error {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.full = slices.Concat(batches, l.full)
+	return ErrMustWait
+}
+
+// EndSync reports whether a sync that was begun has now ended, and how. If not, it may have begun its next batch.
 func (l *Log) EndSync() (ended bool, err error) {
 	if !l.syncing.TryLock() { // so the signal was a stale one
 		return false, nil
@@ -244,24 +260,21 @@ func (l *Log) EndSync() (ended bool, err error) {
 }
 
 func (l *Log) endSync() (ended bool, err error) {
-	b := l.begun
-	if len(b.data) == 0 {
+	batches := l.begun
+	if len(batches) == 0 {
 		return false, nil
 	}
 	if ended, err = l.writer.disk.End(); !ended {
 		return false, nil
 	}
-	switch l.begun = (batch{}); {
-	case err == nil:
-		l.recycle(b)
-	case errors.Is(err, ErrNoRoom):
-		l.mu.Lock()
-		l.full = slices.Insert(l.full, 0, b)
-		l.mu.Unlock()
-	default:
-		err = l.fail(err)
+	switch l.begun = nil; {
+	case errors.Is(err, directio.ErrNoRoom):
+		return true, l.putBack(batches)
+	case err != nil:
+		return true, l.fail(err)
 	}
-	return true, err
+	l.recycle(batches[0])
+	return l.beginFirst(batches[1:])
 }
 
 // fail records the log's first failure, and returns it.
@@ -295,7 +308,7 @@ func (l *Log) SetThrifty(thrifty bool) { l.segments.setThrifty(thrifty) }
 func (l *Log) Close() error {
 	l.syncing.Lock()
 	defer l.syncing.Unlock()
-	for _, _ = l.endSync(); len(l.begun.data) > 0; _, _ = l.endSync() { // sync repeats it, or reports its failure
+	for _, _ = l.endSync(); len(l.begun) > 0; _, _ = l.endSync() { // sync repeats it, or reports its failure
 		time.Sleep(time.Millisecond)
 	}
 	err := l.sync()

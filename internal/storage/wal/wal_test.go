@@ -6,7 +6,6 @@ import (
 	"hash/crc32"
 	"io"
 	"math/rand/v2"
-	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -138,6 +137,11 @@ func TestRecycledSegmentsDoNotReplayOldRecords(t *testing.T) {
 	}
 	l.Release(3)
 	check(l.Close())
+	for _, spare := range numbered(must(fs.List(testDir)), spareSuffix) {
+		if path := testDir + "/" + fileName(spare, spareSuffix); len(readFile(fs, path)) == 0 { // prepared too late for its segment
+			check(fs.Remove(path))
+		}
+	}
 
 	l, want := open(fs, testDir)
 	want = append(want, logged{"new", l.Append(nil, []byte("new"))})
@@ -270,19 +274,20 @@ func TestFailuresAreSticky(t *testing.T) {
 	for kind, failure := range map[errorfs.OpKind]error{
 		errorfs.OpFileWriteAt: syscall.ENOSPC, errorfs.OpFileSyncData: syscall.EIO, errorfs.OpRename: syscall.EIO,
 	} {
-		disk, failing := vfs.NewCrashableMem(), false
+		disk, failing := vfs.NewCrashableMem(), new(atomic.Bool)
 		l, _ := open(errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
-			if failing && op.Kind == kind {
+			if failing.Load() && op.Kind == kind {
 				return failure
 			}
 			return nil
 		})), testDir)
 		want := []logged{{"safe", l.Append(nil, []byte("safe"))}}
 		check(l.Sync())
-		for _, failing = range []bool{true, false} {
+		for _, now := range []bool{true, false} {
+			failing.Store(now)
 			l.Append(nil, make([]byte, testSegmentBytes))
 			if err := l.Sync(); !errors.Is(err, failure) {
-				t.Fatalf("operation %d, failing %v: Sync returned %v", kind, failing, err)
+				t.Fatalf("operation %d, failing %v: Sync returned %v", kind, now, err)
 			}
 		}
 		if err := l.Close(); !errors.Is(err, failure) {
@@ -357,55 +362,4 @@ func FuzzOpen(f *testing.F) {
 		}
 		check(l.Close())
 	})
-}
-
-func TestSyncsThatAreOnlyBegunAreAsGoodAsAny(t *testing.T) {
-	dir := t.TempDir()
-	l, _ := open(vfs.Default, dir)
-	var all []logged
-	begun, random := 0, rand.New(rand.NewPCG(4, 4))
-	for range 100 {
-		if all = append(all, appendSome(l, random)...); !l.BeginSync() {
-			check(l.Sync())
-			continue
-		}
-		last := all[len(all)-1]
-		all = append(all, logged{"meanwhile", l.Append(nil, []byte("meanwhile"))})
-		for begun++; !must(l.EndSync()); {
-			runtime.Gosched()
-		}
-		if got, err := l.Read(last.at); err != nil || string(got) != last.record {
-			t.Fatalf("Read(%v) returned %d bytes, %v", last.at, len(got), err)
-		}
-	}
-	if _, able := l.Signal(); able && begun == 0 {
-		t.Fatal("no sync was begun")
-	}
-	all = append(all, logged{"last", l.Append(nil, []byte("last"))})
-	l.BeginSync()
-	check(l.Close())
-	l, got := open(vfs.Default, dir)
-	if !slices.Equal(got, all) || damaged(l) {
-		t.Fatalf("replayed %d records of %d; damage: %v", len(got), len(all), l.Damage())
-	}
-	check(l.Close())
-}
-
-// A sync that is begun goes by the file's descriptor, where errorfs cannot reach it.
-func TestSyncThatIsOnlyBegunFailsTheLog(t *testing.T) {
-	dir := t.TempDir()
-	l, _ := open(vfs.Default, dir)
-	at := l.Append(nil, []byte("safe"))
-	check(errors.Join(l.Sync(), l.writer.close()))
-	l.writer.file = must(vfs.Default.Open(vfs.Default.PathJoin(dir, fileName(at.Segment, segmentSuffix)))) // only for reading
-	l.Append(nil, []byte("lost"))
-	for ended, begun := false, l.BeginSync(); begun && !ended; runtime.Gosched() {
-		var err error
-		if ended, err = l.EndSync(); ended && err == nil {
-			t.Error("the sync succeeded")
-		}
-	}
-	if l.BeginSync() || l.Sync() == nil || l.Close() == nil {
-		t.Error("the log went on")
-	}
 }

@@ -30,51 +30,78 @@ type writer struct {
 	end      int // of that segment's last record
 	smallRun int // how many batches in a row have been small
 	written  int // how much of the file has been written, in this or a past life
+	// A segment gets its name only once its header and first batch are durable, so a segment
+	// with a bad header is always damage. Until then, this is not nil.
+	naming *directio.Naming
 }
 
+func (w *writer) hasBegun(segment uint32) bool { return w.file != nil && segment == w.header.number }
+
+// write waits for the disk, and for room on it.
 func (w *writer) write(b batch) error {
-	if w.file != nil && b.segment == w.header.number {
-		return w.writeBatch(b)
+	d := w.segments
+	if !w.hasBegun(b.segment) {
+		s, err := d.takeSpare()
+		if err != nil {
+			return err
+		}
+		w.turnTo(s, b.segment)
 	}
-	// A segment gets its name only once its header is durable, so a segment
-	// with a bad header is always damage.
-	if err := w.close(); err != nil {
+	if w.naming != nil {
+		if _, err := w.file.WriteAt(w.naming.Head, 0); err != nil {
+			return err
+		}
+	}
+	if err := w.disk.WriteAndSync(w.file, w.prepare(b), int64(b.offset)); err != nil || w.naming == nil {
 		return err
 	}
-	path, recycled := w.segments.takeSpare()
-	if err := w.begin(path, b.segment, recycled); err != nil {
-		return err
-	}
-	if err := w.writeBatch(b); err != nil {
-		return err
-	}
-	return w.segments.install(path, w.header)
+	return d.rename(d.fs.PathJoin(d.path, w.naming.From), d.fs.PathJoin(d.path, w.naming.To))
 }
 
-// begin makes a spare file the newest segment, and writes its header.
-func (w *writer) begin(path string, number uint32, recycled bool) error {
-	file, err := w.segments.fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
-	if err != nil {
-		return err
+// begin has the disk's thread do what write does, and reports whether it could. It does no I/O.
+func (w *writer) begin(b batch) bool {
+	if !w.hasBegun(b.segment) {
+		s, ok := w.segments.takeReady()
+		if !ok {
+			return false
+		}
+		w.turnTo(s, b.segment)
 	}
-	w.file, w.written = file, 0
-	if recycled {
+	if !w.disk.CanBegin(w.file) || w.naming != nil && !w.disk.CanBegin(w.naming.Dir) {
+		return false
+	}
+	w.disk.Begin(w.file, w.prepare(b), int64(b.offset), w.naming)
+	return true
+}
+
+// synced follows each batch that has become durable. It does no I/O.
+func (w *writer) synced(b batch) {
+	if w.naming != nil {
+		w.naming = nil
+		w.segments.add(w.header)
+	}
+	if b.end() > w.segmentBytes/2 { // any sooner, and an idle log would hold two files
+		w.segments.expect(b.segment + 1)
+	}
+}
+
+// turnTo makes a spare file the one to write. It does no I/O.
+func (w *writer) turnTo(s spare, number uint32) {
+	if w.file != nil {
+		w.segments.closeLater(w.file)
+	}
+	w.file, w.written = s.file, 0
+	if s.recycled {
 		w.written = w.segmentBytes
 	}
-	directio.Use(file, true)
-	directio.Reserve(file, directio.RoundUp(w.segmentBytes))
-
 	var salt [4]byte
 	_, _ = rand.Read(salt[:]) // never fails
 	w.header = header{number: number, salt: order.Uint32(salt[:]), previousEnd: uint32(w.end)}
-	block := directio.Grow(nil, blockBytes)[:blockBytes]
-	w.header.encode(block)
-	_, err = file.WriteAt(block, 0)
-	return err
-}
-
-func (w *writer) writeBatch(b batch) error {
-	return w.disk.WriteAndSync(w.file, w.prepare(b), int64(b.offset))
+	w.naming = &directio.Naming{
+		Head: directio.Grow(nil, blockBytes)[:blockBytes],
+		Dir:  w.segments.handle, From: fileName(s.number, spareSuffix), To: fileName(number, segmentSuffix),
+	}
+	w.header.encode(w.naming.Head)
 }
 
 // prepare returns the blocks to write for a batch of the newest segment.

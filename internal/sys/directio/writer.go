@@ -6,8 +6,15 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// ErrNoRoom ends a write that found the disk full before it came to sync, and so may be repeated.
+// ErrNoRoom ends a write that found the disk full, though not in a sync, and so may be repeated.
 var ErrNoRoom = errors.New("no room on the disk")
+
+// A Naming makes a write the first of a file that is to get its name only once that write is durable.
+type Naming struct {
+	Head     []byte   // is written at the file's start
+	Dir      vfs.File // is synced after the rename
+	From, To string   // within Dir
+}
 
 // next stands for a file's own position, in place of an offset.
 const next = -1
