@@ -34,12 +34,16 @@ func startOnDevices(t *testing.T, count int, o blockdev.Options) (world, []*bloc
 			disk.Thaw()
 		}
 	})
-	w.fault("power-off", w.cluster.Regions...)
-	for i, disk := range disks {
-		disk.Replace(w.cluster.Nodes[i].Dir)
+	for _, region := range w.cluster.Regions { // two at once would need an order
+		w.fault("power-off", region)
+		for i, disk := range disks {
+			if n := w.cluster.Nodes[i]; n.Region == region {
+				disk.Replace(n.Dir)
+			}
+		}
+		w.fault("start", region)
+		w.awaitReady()
 	}
-	w.fault("start", w.cluster.Regions...)
-	w.awaitReady()
 	return w, disks
 }
 
