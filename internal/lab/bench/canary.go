@@ -53,10 +53,13 @@ func (r *run) awaitWritable(ctx context.Context, since time.Duration) *float64 {
 	defer client.Close()
 	for canaries := r.newCanaries(); len(canaries) > 0; {
 		r.sendCanaries(client, canaries)
-		if r.sleepUntil(ctx, r.elapsed()+canaryInterval) != nil {
-			return nil
+		for next := r.elapsed() + canaryInterval; r.elapsed() < next; {
+			client.Flush(driver.Now()) // a new connection carries nothing until then
+			if r.sleepUntil(ctx, r.elapsed()+tick) != nil {
+				return nil
+			}
+			client.Poll()
 		}
-		client.Poll()
 		canaries = slices.DeleteFunc(canaries, func(c *canary) bool { return c.confirmed })
 	}
 	return new((lastConfirmedAt - r.origin - since).Seconds())
@@ -80,7 +83,6 @@ func (r *run) sendCanaries(client *driver.Client, canaries []*canary) {
 		c.waiting, c.sentAt = c.waiting+1, now
 		client.Send(&c.Request, int(region), driver.Unpredictable, now)
 	}
-	client.Flush(now)
 }
 
 func (r *run) newCanaries() (canaries []*canary) {

@@ -2,10 +2,8 @@ package driver
 
 import (
 	"cmp"
-	"context"
 	"errors"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/homestead-db/homestead/internal/sys/prefetch"
@@ -62,9 +60,12 @@ type Client struct {
 	expected []*Request
 	wanted   prefetch.Batch
 
-	inbox   inbox
-	spare   mail
-	running sync.WaitGroup
+	dialler   dialler
+	watcher   watcher
+	sockets   map[int]*conn // by descriptor
+	readable  []int
+	buffer    []byte
+	flushedAt time.Duration
 }
 
 // A pool is one lane's connections to one server.
@@ -85,17 +86,22 @@ var barrier = &Request{Kind: Barrier}
 // If unpipelined is not zero, the client keeps that many connections to each
 // server that it uses, with one request at a time on each.
 func NewClient(router *Router, unpipelined int, done func(request *Request, reply *Reply, at time.Duration)) *Client {
-	return &Client{router: router, unpipelined: unpipelined, done: done, pools: make([][lanes]*pool, router.servers)}
+	return &Client{
+		router: router, unpipelined: unpipelined, done: done,
+		pools: make([][lanes]*pool, router.servers), sockets: map[int]*conn{}, buffer: make([]byte, readBytes),
+	}
 }
 
 // Close drops all connections, and the requests on them.
 func (c *Client) Close() {
 	for _, p := range c.opened {
 		for _, conn := range p.conns {
-			conn.close()
+			c.close(conn)
 		}
 	}
-	c.running.Wait()
+	c.dialler.running.Wait()
+	c.adopt(Now()) // which closes them
+	c.watcher.close()
 }
 
 // Send queues a request until the next Flush. The client keeps it until its
@@ -140,36 +146,37 @@ func (c *Client) pool(s *server, lane Lane) *pool {
 }
 
 func (c *Client) dial(p *pool) *conn {
-	ctx, cancel := context.WithCancel(context.Background())
 	c.lastID++
-	conn := &conn{id: c.lastID, pool: p, wake: make(chan struct{}, 1), cancel: cancel}
+	conn := &conn{id: c.lastID, pool: p}
 	p.conns = append(p.conns, conn)
-	c.running.Go(func() { c.inbox.post(conn, nil, conn.write(ctx, c, p.server.addr)) })
+	c.dialler.start(conn, &c.router.Target)
 	return conn
 }
 
 func (c *Client) encode(conn *conn, call call) {
-	if len(conn.output) == 0 {
-		c.dirty = append(c.dirty, conn)
+	if conn.fresh = true; !conn.dirty {
+		conn.dirty, c.dirty = true, append(c.dirty, conn)
 	}
 	conn.output = c.router.Protocol.AppendRequest(conn.output, call.request)
 	conn.pending.Push(call)
 }
 
-// Flush starts sending everything that is queued and has a connection.
+// Flush sends what is queued, as far as there are connections with room for it. The rest
+// waits for a later Flush.
 func (c *Client) Flush(now time.Duration) {
 	c.backlog = slices.DeleteFunc(c.backlog, func(p *pool) bool {
 		c.dispatch(p, now)
 		p.listed = p.waiting.Len() > 0
 		return !p.listed
 	})
-	for _, conn := range c.dirty {
-		if conn.pool.sharing == Pipelined {
+	c.dirty = slices.DeleteFunc(c.dirty, func(conn *conn) bool {
+		if conn.fresh && conn.pool.sharing == Pipelined {
 			conn.output = c.router.Protocol.AppendFlush(conn.output)
 		}
-		conn.flush()
-	}
-	c.dirty = c.dirty[:0]
+		conn.fresh, conn.dirty = false, !conn.dead && !conn.flush()
+		return !conn.dirty
+	})
+	c.flushedAt = now
 }
 
 // dispatch gives a pool's waiting calls to its free connections.
@@ -200,17 +207,10 @@ func (c *Client) dispatch(p *pool, now time.Duration) {
 // have waited too long. The callback must not call Send.
 func (c *Client) Poll() {
 	now := Now()
-	c.spare = c.inbox.swap(c.spare)
-	bytes := c.spare.bytes
-	for _, a := range c.spare.arrivals {
-		if !a.conn.dead {
-			if err := c.receive(a.conn, bytes[:a.size], a.at); err != nil {
-				c.fail(a.conn, err, a.at)
-			} else if a.err != nil {
-				c.fail(a.conn, errConnectionFailed, a.at)
-			}
-		}
-		bytes = bytes[a.size:]
+	c.adopt(now)
+	c.readable = c.watcher.appendReadable(c.readable[:0])
+	for _, fd := range c.readable {
+		c.read(c.sockets[fd])
 	}
 	if now-c.sweptAt >= sweepInterval {
 		c.sweptAt = now
@@ -311,10 +311,11 @@ func (c *Client) sweep(p *pool, now time.Duration) {
 func (c *Client) fail(failed *conn, cause error, at time.Duration) {
 	p := failed.pool
 	p.conns = slices.DeleteFunc(p.conns, func(other *conn) bool { return other == failed })
+	c.close(failed)
 	p.server.down.Store(true)
 	p.server.region.suspect()
 	reply := Reply{Status: Refused, Cause: cause.Error()}
-	if _, refused := errors.AsType[turnedAway](cause); failed.close() && !refused {
+	if _, refused := errors.AsType[turnedAway](cause); failed.used && !refused {
 		reply.Status = Unknown
 	}
 	for _, held := range failed.held {

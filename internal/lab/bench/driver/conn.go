@@ -2,15 +2,14 @@ package driver
 
 import (
 	"context"
+	"errors"
 	"net"
 	"sync"
 	"time"
 )
 
-const (
-	minReadBytes = 4 << 10
-	maxReadBytes = 256 << 10
-)
+// readBytes is the most that is taken from a socket at once. It stays in the processor's cache.
+const readBytes = 128 << 10
 
 // A call is a request on its way, and when it set out.
 type call struct {
@@ -21,26 +20,29 @@ type call struct {
 // A ConnectionID tells a connection from all others that its client has made.
 type ConnectionID uint32
 
-// A conn is one connection. Its client's goroutine encodes and decodes; two
-// goroutines of its own do the system calls, so that no server can block the
-// client.
+// A conn is one connection. Another goroutine dials it. From then on its client's
+// goroutine makes all of its system calls, none of which can block.
 type conn struct {
-	// Only the client's goroutine uses these.
 	id      ConnectionID
 	pool    *pool
 	pending Queue[call]
 	held    []heldReply // Batched replies that await their barrier
-	output  []byte      // encoded since the last flush
+	output  []byte      // encoded, and not yet written
 	partial []byte      // the start of a reply
 	heardAt time.Duration
+	dirty   bool // listed in Client.dirty
+	fresh   bool // has requests that were encoded since the last flush
+	used    bool // whether any request may have left
 	dead    bool
 
-	wake   chan struct{}
-	cancel context.CancelFunc
+	cancel context.CancelFunc // ends the dialling
+	link                      // zero until that is over
+}
 
-	mu     sync.Mutex
-	queued []byte // flushed, but not yet taken by the writer
-	used   bool   // whether the writer has ever taken anything
+// A link is a socket, and the stream over it: TLS, or the socket itself.
+type link struct {
+	stream net.Conn
+	socket *socket
 }
 
 type heldReply struct {
@@ -48,107 +50,108 @@ type heldReply struct {
 	reply   Reply
 }
 
-// flush hands the encoded requests to the writer.
-func (c *conn) flush() {
-	c.mu.Lock()
-	if len(c.queued) == 0 {
-		c.queued, c.output = c.output, c.queued
-	} else {
-		c.queued, c.output = append(c.queued, c.output...), c.output[:0]
+// flush writes as much as it can, and reports whether that was all.
+func (c *conn) flush() (done bool) {
+	if c.socket == nil {
+		return false
 	}
-	c.mu.Unlock()
-	c.wakeWriter()
+	c.socket.push()
+	if len(c.output) > 0 {
+		_, _ = c.stream.Write(c.output) // the next read reports a failure
+		c.output, c.used = c.output[:0], true
+	}
+	return len(c.socket.unsent) == 0
 }
 
-func (c *conn) wakeWriter() {
-	select {
-	case c.wake <- struct{}{}:
-	default:
-	}
+// A dialler opens connections in the background.
+type dialler struct {
+	running sync.WaitGroup
+	mu      sync.Mutex
+	ended   []dialled
 }
 
-// close ends the connection, and reports whether any request may have left.
-func (c *conn) close() (used bool) {
-	c.dead = true
-	c.cancel()
-	c.wakeWriter()
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.queued = nil
-	return c.used
+type dialled struct {
+	conn *conn
+	link
+	err error
 }
 
-// write dials, and then sends whatever is flushed until ctx ends.
-func (c *conn) write(ctx context.Context, client *Client, addr string) error {
-	socket, err := client.router.Dial(ctx, addr, silenceLimit)
-	if err != nil {
-		return err
-	}
-	context.AfterFunc(ctx, func() { _ = socket.Close() })
-	if err := socket.SetDeadline(time.Time{}); err != nil {
-		return err
-	}
-	client.running.Go(func() { c.read(socket, &client.inbox) })
-	for batch := []byte(nil); ; {
-		if <-c.wake; ctx.Err() != nil { // a select would cost twice the locks, every tick
-			return ctx.Err()
+func (d *dialler) start(c *conn, target *Target) {
+	var ctx context.Context
+	ctx, c.cancel = context.WithCancel(context.Background())
+	d.running.Go(func() {
+		l, err := target.dial(ctx, c.pool.server.addr, silenceLimit)
+		if err == nil {
+			if err = l.socket.detach(); err != nil {
+				err = errors.Join(err, l.stream.Close())
+			}
 		}
-		c.mu.Lock()
-		batch, c.queued, c.used = c.queued, batch[:0], true
-		c.mu.Unlock()
-		if _, err := socket.Write(batch); err != nil {
-			return err
+		d.mu.Lock()
+		defer d.mu.Unlock()
+		d.ended = append(d.ended, dialled{c, l, err})
+	})
+}
+
+func (d *dialler) take() (ended []dialled) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	ended, d.ended = d.ended, nil
+	return ended
+}
+
+// adopt starts to use the connections that have been dialled.
+func (c *Client) adopt(now time.Duration) {
+	for _, d := range c.dialler.take() {
+		switch {
+		case d.err == nil && !d.conn.dead && c.watcher.add(d.socket.fd) == nil:
+			d.conn.link, c.sockets[d.socket.fd] = d.link, d.conn
+			continue
+		case d.err == nil:
+			_ = d.stream.Close()
+		}
+		if !d.conn.dead {
+			c.fail(d.conn, errConnectionFailed, now)
 		}
 	}
 }
 
-func (c *conn) read(socket net.Conn, inbox *inbox) {
-	for buffer := make([]byte, minReadBytes); ; {
-		n, err := socket.Read(buffer)
-		inbox.post(c, buffer[:n], err)
-		if err != nil {
+// read passes on the replies that a connection has received.
+func (c *Client) read(conn *conn) {
+	for conn.socket.readable = true; ; {
+		n, err := conn.stream.Read(c.buffer)
+		if n == 0 && errors.Is(err, errDrained) {
 			return
 		}
-		if n == len(buffer) && n < maxReadBytes {
-			buffer = make([]byte, 2*n)
+		at := c.arrivalTime(conn.socket.arrivedAt)
+		failure := c.receive(conn, c.buffer[:n], at)
+		if failure == nil && err != nil && !errors.Is(err, errDrained) {
+			failure = errConnectionFailed
+		}
+		if failure != nil {
+			c.fail(conn, failure, at)
+			return
 		}
 	}
 }
 
-// An inbox collects what a client's connections receive between two polls.
-// It holds only replies, so the requests in flight bound it.
-type inbox struct {
-	mu sync.Mutex
-	mail
+// arrivalTime puts the kernel's date for a reply on Now's clock, so that a wait does not
+// include the time until the next poll. Even if the date was set meanwhile, the reply
+// never seems to precede the last requests that were sent without knowledge of it.
+func (c *Client) arrivalTime(date time.Time) time.Duration {
+	now := time.Now()
+	at := now.Sub(origin)
+	if date.IsZero() {
+		return at
+	}
+	return min(at, max(at-now.Sub(date), c.flushedAt))
 }
 
-type mail struct {
-	bytes    []byte
-	arrivals []arrival
-}
-
-// An arrival is the next size bytes of the mail. It is timed as it is read, so
-// that a wait does not include the time until the next poll.
-type arrival struct {
-	conn *conn
-	size int
-	at   time.Duration
-	err  error
-}
-
-func (i *inbox) post(c *conn, data []byte, err error) {
-	at := Now()
-	i.mu.Lock()
-	i.bytes = append(i.bytes, data...)
-	i.arrivals = append(i.arrivals, arrival{c, len(data), at, err})
-	i.mu.Unlock()
-}
-
-// swap returns the mail, and reuses spare's memory for the next.
-func (i *inbox) swap(spare mail) mail {
-	i.mu.Lock()
-	defer i.mu.Unlock()
-	full := i.mail
-	i.mail = mail{spare.bytes[:0], spare.arrivals[:0]}
-	return full
+func (c *Client) close(conn *conn) {
+	conn.dead = true
+	if conn.cancel(); conn.socket != nil {
+		c.watcher.remove(conn.socket.fd)
+		delete(c.sockets, conn.socket.fd)
+		_ = conn.stream.Close()
+		conn.link = link{}
+	}
 }

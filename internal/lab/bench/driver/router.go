@@ -39,11 +39,18 @@ type Target struct {
 
 // Dial opens and greets a connection. Its deadline stays in force afterwards.
 func (t *Target) Dial(ctx context.Context, addr string, patience time.Duration) (net.Conn, error) {
+	l, err := t.dial(ctx, addr, patience)
+	return l.stream, err
+}
+
+func (t *Target) dial(ctx context.Context, addr string, patience time.Duration) (link, error) {
 	deadline := time.Now().Add(patience)
 	conn, err := (&net.Dialer{Deadline: deadline}).DialContext(ctx, "tcp", addr)
 	if err != nil {
-		return nil, err
+		return link{}, err
 	}
+	s := &socket{Conn: conn}
+	conn = s
 	if t.TLS != nil {
 		config := t.TLS.Clone()
 		config.ServerName, _, _ = net.SplitHostPort(addr)
@@ -53,9 +60,9 @@ func (t *Target) Dial(ctx context.Context, addr string, patience time.Duration) 
 		err = t.Protocol.Greet(conn)
 	}
 	if err != nil {
-		return nil, errors.Join(err, conn.Close())
+		return link{}, errors.Join(err, conn.Close())
 	}
-	return conn, nil
+	return link{conn, s}, nil
 }
 
 // Ask runs one RESP command on a connection of its own.
