@@ -3,6 +3,8 @@ package driver
 import (
 	"io"
 	"net"
+	"reflect"
+	"slices"
 	"testing"
 	"time"
 
@@ -114,5 +116,33 @@ func TestTurnedAwayRequestsAreRefused(t *testing.T) {
 				t.Errorf("got %+v, want a refusal with %q", reply, farewell)
 			}
 		}
+	}
+}
+
+// TestQuickCartsAgree compares the two parsers on carts, their beginnings, and every change of one byte.
+func TestQuickCartsAgree(t *testing.T) {
+	request, quick := &Request{Kind: ReadCart}, 0
+	compare := func(data []byte) {
+		if items, size := parseUsualCart(data, nil); size > 0 {
+			var want Reply
+			wantSize, err := parseAnyReply(data, request, &want)
+			if quick++; err != nil || size != wantSize || !reflect.DeepEqual(Reply{Items: items}, want) {
+				t.Fatalf("%q: got %v in %d bytes, want %+v in %d, %v", data, items, size, want, wantSize, err)
+			}
+		}
+	}
+	for _, words := range [][]string{{}, {"7"}, {"0", ""}, {"3", "an\r\nitem of some size", "29", "12", "1", "x"}} {
+		cart := append(resp.AppendCommand(nil, words...), ":1\r\n"...)
+		for i := range cart {
+			compare(cart[:i:i])
+			for b := range 256 {
+				changed := slices.Clone(cart)
+				changed[i] = byte(b)
+				compare(changed)
+			}
+		}
+	}
+	if quick < 1000 {
+		t.Errorf("the quick parser took only %d carts", quick)
 	}
 }

@@ -231,6 +231,60 @@ func AppendKey(b []byte, name string, tag, suffix []byte) []byte {
 
 // ParseReply implements Protocol.
 func (Homestead) ParseReply(buffer []byte, r *Request, reply *Reply) (int, error) {
+	if r.Kind == ReadCart && !needsDo(r) {
+		if items, size := parseUsualCart(buffer, reply.Items); size > 0 {
+			reply.Items = items
+			return size, nil
+		}
+	}
+	return parseAnyReply(buffer, r, reply)
+}
+
+// parseUsualCart reads a whole, well-formed cart in one pass, where parseAnyReply takes
+// two. Half of all replies are carts. It returns a size of zero for anything else.
+func parseUsualCart(b []byte, items []Item) (_ []Item, size int) {
+	count, at := parseHeader(b, 0, '*')
+	for ; count >= 2 && at > 0; count -= 2 {
+		digits, name := parseHeader(b, at, '$')
+		field, next := parseDigits(b, name)
+		if name == 0 || next != name+digits+2 {
+			return nil, 0
+		}
+		length, start := parseHeader(b, next, '$')
+		end := start + length
+		if at = end + 2; start == 0 || at > len(b) || string(b[end:at]) != "\r\n" {
+			return nil, 0
+		}
+		items = append(items, Item{field, b[start:end:end]})
+	}
+	if count != 0 {
+		return nil, 0
+	}
+	return items, at
+}
+
+// parseHeader reads the line that begins a value of the given kind.
+func parseHeader(b []byte, at int, kind byte) (length, next int) {
+	if at >= len(b) || b[at] != kind {
+		return 0, 0
+	}
+	return parseDigits(b, at+1)
+}
+
+// parseDigits reads a line that is a small number, and returns where the next begins, or else zero.
+func parseDigits(b []byte, at int) (n, next int) {
+	const most = 8
+	i := at
+	for ; i < len(b) && i-at < most && b[i]-'0' <= 9; i++ {
+		n = n*10 + int(b[i]-'0')
+	}
+	if i == at || i+1 >= len(b) || b[i] != '\r' || b[i+1] != '\n' {
+		return 0, 0
+	}
+	return n, i + 2
+}
+
+func parseAnyReply(buffer []byte, r *Request, reply *Reply) (int, error) {
 	whole, size, err := resp.ParseReply(buffer)
 	if size == 0 || err != nil {
 		return 0, err
