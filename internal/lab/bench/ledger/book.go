@@ -25,6 +25,9 @@ type book struct {
 	// open holds orders by number. Any other from first to last has reached its final
 	// stage, and every read is owed that.
 	open []order
+	// These two spare most reads a search of open, which would wait for memory.
+	unconfirmed uint32        // orders, including those that were refused
+	confirmedAt time.Duration // the latest of any write of an order
 }
 
 // An order's changes are sent one at a time, each once the last is confirmed.
@@ -64,6 +67,9 @@ func (a *Account) LastOrder() uint32 { return a.book.confirmedOrder(a.book.last)
 
 // confirmedOrder returns the last confirmed order's number up to the given one.
 func (b *book) confirmedOrder(number uint32) uint32 {
+	if b.unconfirmed == 0 {
+		return number
+	}
 	for o := b.find(number); o != nil && o.confirmed[Placed].at == never; o = b.find(number) {
 		number--
 	}
@@ -77,6 +83,7 @@ func (b *book) begin(op *Operation, shape Shape) {
 			b.open = slices.DeleteFunc(b.open, func(o order) bool { return o.confirmed[shape.FinalStage].at < op.sentAt-memory })
 		}
 		b.last++
+		b.unconfirmed++
 		op.Order, b.open = b.last, append(b.open, newOrder(b.last, receipt{at: never}))
 	case driver.SetStatus:
 		o := b.find(op.Order)
@@ -86,6 +93,9 @@ func (b *book) begin(op *Operation, shape Shape) {
 }
 
 func (b *book) confirm(op *Operation, confirmed receipt) {
+	if b.confirmedAt = max(b.confirmedAt, confirmed.at); op.Kind == driver.Checkout {
+		b.unconfirmed--
+	}
 	if o := b.find(op.Order); !o.strayed {
 		// A checkout is retried only under ONCE, so no second copy of it can land.
 		o.confirmed[op.Stage], o.strayed = confirmed, op.InDoubt && op.Kind == driver.SetStatus
@@ -103,7 +113,10 @@ func (b *book) withdraw(op *Operation) {
 // bounds returns the stages in which a read may find an order, and whether it may
 // find the order at all, or must.
 func (b *book) bounds(op *Operation, number uint32, shape Shape) (least, most Stage, may, must bool) {
-	o := b.find(number)
+	var o *order
+	if shape.FinalStage != Placed || b.unconfirmed > 0 || b.confirmedAt >= op.sentAt-StalenessBound {
+		o = b.find(number)
+	}
 	if o == nil {
 		exists := number >= b.first && number <= b.last
 		return shape.FinalStage, shape.FinalStage, exists, exists
