@@ -41,6 +41,7 @@ const (
 // An operation is a request through all of its attempts.
 type operation struct {
 	driver.Request
+	tag     [32]byte // room for the usual Tag
 	note    ledger.Operation
 	account *account // nil in the preload
 	loading *user    // nil outside it
@@ -62,19 +63,13 @@ type operation struct {
 	distance  time.Duration // the round trips that its attempts spent leaving the generator's region
 }
 
-// A pooledOperation has room for the usual tag beside it.
-type pooledOperation struct {
-	operation
-	tag [32]byte
-}
-
 func (w *worker) newOperation(why purpose, kind driver.Kind, a *account, from uint8, scheduled time.Duration) *operation {
 	var op *operation
 	if last := len(w.spare) - 1; last >= 0 {
 		op, w.spare = w.spare[last], w.spare[:last]
 	} else {
-		pooled := w.operations.next()
-		op, pooled.Tag = &pooled.operation, pooled.tag[:]
+		op = w.operations.next()
+		op.Tag = op.tag[:]
 	}
 	*op = operation{
 		Request: driver.Request{
@@ -179,6 +174,9 @@ func (w *worker) expect(requests []*driver.Request) {
 	step(func(op *operation) {
 		if op.account != nil {
 			prefetch.Value(&w.wanted, op.account)
+		}
+		if op.visit != nil && !op.readsInConnection() {
+			prefetch.Value(&w.wanted, op.visit)
 		}
 	})
 	step(func(op *operation) {

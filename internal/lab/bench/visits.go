@@ -124,6 +124,9 @@ func (w *worker) drawVisits() {
 		w.upcoming = append(w.upcoming, v)
 		prefetch.Value(&w.wanted, v)
 	}
+	for _, op := range w.spare[max(0, len(w.spare)-visitsDrawnAhead):] {
+		prefetch.Value(&w.wanted, op)
+	}
 	w.wanted.Load()
 	for _, v := range w.upcoming {
 		if v.account != nil {

@@ -47,7 +47,7 @@ type worker struct {
 	underWay, starting chooser // kinds of visit
 	visits             []visit // never reallocated: operations point into it
 	accounts           slab[account]
-	operations         slab[pooledOperation]
+	operations         slab[operation]
 	upcoming           []*visit
 	wanted             prefetch.Batch
 	secondSessions     driver.Queue[*account]
