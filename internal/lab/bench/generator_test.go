@@ -2,6 +2,7 @@ package bench
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"encoding/json"
 	"flag"
@@ -28,6 +29,7 @@ var (
 	generatorRate    = flag.Float64("rate", 3_300_000, "BenchmarkGenerator's operations a second, over all parts")
 	generatorParts   = flag.Int("parts", 1, "BenchmarkGenerator runs one of this many parts, to fit a small host")
 	generatorSeconds = flag.Float64("seconds", 10, "how long BenchmarkGenerator measures")
+	generatorCores   = flag.Int("cores", 0, "BenchmarkGenerator's cores, if not as many as bench would take")
 	mockProcess      = flag.Bool("mock", false, "be BenchmarkGenerator's store")
 )
 
@@ -57,8 +59,8 @@ func BenchmarkGenerator(b *testing.B) {
 	if o.Workload.SetSeconds(*generatorSeconds); *generatorParts > 1 {
 		o.Start = time.Now().Add(ledger.StalenessBound + 5*time.Second)
 	}
-	o.OwnCores = o.Threads()
-	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(o.Threads()))
+	o.OwnCores = cmp.Or(*generatorCores, o.Threads())
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(o.OwnCores))
 	recording, err := Run(b.Context(), o)
 	if err != nil {
 		b.Fatal(err)

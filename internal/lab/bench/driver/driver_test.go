@@ -1,8 +1,13 @@
 package driver
 
 import (
+	"bytes"
+	"crypto/tls"
 	"io"
+	"math/rand/v2"
 	"net"
+	"net/http"
+	"net/http/httptest"
 	"reflect"
 	"slices"
 	"testing"
@@ -31,9 +36,16 @@ func TestRequestsAreWholeCommands(t *testing.T) {
 
 // startScriptedServer greets every connection, hands it to serve, and then says nothing more.
 func startScriptedServer(t *testing.T, serve func(net.Conn)) string {
+	return startSecureServer(t, nil, serve)
+}
+
+func startSecureServer(t *testing.T, config *tls.Config, serve func(net.Conn)) string {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
+	}
+	if config != nil {
+		listener = tls.NewListener(listener, config)
 	}
 	t.Cleanup(func() { _ = listener.Close() })
 	go func() {
@@ -60,12 +72,19 @@ func answerOnce(conn net.Conn) (ok bool) {
 
 // startClient returns a client of one region, which gives no failed server another chance.
 func startClient(t *testing.T, replies *[]Reply, addrs ...string) *Client {
-	router, err := NewRouter(t.Context(), Target{Protocol: Homestead{}, Addrs: [][]string{addrs}})
+	return startClientOf(t, replies, Target{Protocol: Homestead{}, Addrs: [][]string{addrs}})
+}
+
+func startClientOf(t *testing.T, replies *[]Reply, target Target) *Client {
+	router, err := NewRouter(t.Context(), target)
 	if err != nil {
 		t.Fatal(err)
 	}
 	router.Close()
-	client := NewClient(router, 0, func(_ *Request, reply *Reply, _ time.Duration) { *replies = append(*replies, *reply) })
+	client := NewClient(router, 0, func(_ *Request, reply *Reply, _ time.Duration) {
+		reply.Order = bytes.Clone(reply.Order)
+		*replies = append(*replies, *reply)
+	})
 	t.Cleanup(client.Close)
 	return client
 }
@@ -86,6 +105,57 @@ func TestSilentServerLeavesRequestsInDoubt(t *testing.T) {
 	}
 	if replies[0].Status != Unknown || replies[1].Status != Answered || replies[1].Balance != 7 {
 		t.Fatalf("got %+v, want doubt and then the other server's answer", replies)
+	}
+}
+
+// TestLargeExchanges fills the sockets both ways, and splits replies and TLS records between reads.
+func TestLargeExchanges(t *testing.T) {
+	certified := httptest.NewTLSServer(nil)
+	certified.Close()
+	order := make([]byte, 1<<20+13)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(order)
+	for _, secure := range []bool{false, true} {
+		const count = 12
+		write := &Request{Kind: SetStatus, Payload: order}
+		want := bytes.Repeat(Homestead{}.AppendRequest(nil, write), count)
+		target, serverConfig := Target{Protocol: Homestead{}}, (*tls.Config)(nil)
+		if secure {
+			target.TLS, serverConfig = certified.Client().Transport.(*http.Transport).TLSClientConfig, certified.TLS
+		}
+		target.Addrs = [][]string{{startSecureServer(t, serverConfig, func(conn net.Conn) {
+			got := make([]byte, len(want))
+			if _, err := io.ReadFull(conn, got); err == nil && bytes.Equal(got, want) {
+				_, _ = conn.Write(append(bytes.Repeat([]byte("+OK\r\n"), count), bytes.Repeat(resp.AppendBulk(nil, order), count)...))
+			}
+		})}}
+		var replies []Reply
+		client := startClientOf(t, &replies, target)
+		// The client's patience is judged by these times, so a slow host cannot exhaust it.
+		for _, request := range []*Request{write, {Kind: ReadOrder}} {
+			for range count {
+				client.Send(request, 0, Writes, Now()+time.Minute)
+			}
+		}
+		await(client, &replies, 2*count)
+		for i, reply := range replies {
+			if reply.Status != Answered || i >= count && !bytes.Equal(reply.Order, order) {
+				t.Fatalf("with TLS %v, reply %d has status %d, cause %q and %d bytes", secure, i, reply.Status, reply.Cause, len(reply.Order))
+			}
+		}
+	}
+}
+
+func TestArrivalTimesSurviveAChangeOfDate(t *testing.T) {
+	c := Client{flushedAt: Now() - time.Minute}
+	date := func(offset time.Duration) time.Time { return time.Now().Round(0).Add(offset) }
+	if at := c.arrivalTime(date(-30 * time.Second)); at <= c.flushedAt || at > Now()-29*time.Second {
+		t.Errorf("a reply of 30 s ago arrived at %v, and it is now %v", at, Now())
+	}
+	if at := c.arrivalTime(date(-time.Hour)); at != c.flushedAt {
+		t.Errorf("a reply arrived at %v, before the last flush at %v", at, c.flushedAt)
+	}
+	if at := c.arrivalTime(date(time.Hour)); at > Now() {
+		t.Errorf("a reply arrived in the future, at %v", at)
 	}
 }
 
