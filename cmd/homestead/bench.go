@@ -85,6 +85,7 @@ to stderr, and the last line of stdout is the report as JSON. The exit status is
 	flags.StringArrayVar(&f.gateways, "gateway", nil, "send a region's load through `REGION=ADDR`; repeat for every region")
 	flags.BoolVar(&f.noPipeline, "no-pipeline", false, "keep one request at a time on each connection")
 	flags.IntVar(&f.connections, "connections", 5000, "how many unpipelined connections; implies --no-pipeline")
+	flags.BoolVar(&o.Harsh, "harsh-clients", false, "go back to a node or region as soon as it starts, and open more connections than applications would")
 	f.bindTLS(cmd)
 	flags.StringVar(&f.user, "user", "", "the user to log in as")
 	flags.StringVar(&f.passwordFile, "password-file", "", "`file` that holds the user's password (default $"+passwordVariable+")")

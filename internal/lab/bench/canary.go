@@ -77,7 +77,7 @@ func (r *run) sendCanaries(client *driver.Client, canaries []*canary) {
 			}
 		}
 		region, at := c.home, now-r.origin
-		if r.timeline.isOut(region, at) || r.timeline.isCut(region, at) {
+		if r.timeline.isDown(region, at) || r.timeline.isCut(region, at) {
 			region = r.timeline.nearestLive(region, at)
 		}
 		c.waiting, c.sentAt = c.waiting+1, now

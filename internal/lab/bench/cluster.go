@@ -11,6 +11,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/procfs"
@@ -24,6 +25,7 @@ import (
 const (
 	// observeTimeout keeps a silent node from delaying the next second's sample.
 	observeTimeout = 700 * time.Millisecond
+	healthTimeout  = 2 * time.Second
 )
 
 // A cluster is the Homestead cluster that a cluster.json describes.
@@ -283,6 +285,26 @@ func totalsOf(ctx context.Context, node dev.ManifestNode) results.Totals {
 func (c *cluster) Ready(ctx context.Context, region int) (ready, known bool) {
 	nodes := c.manifest.NodesIn(c.regions[region])
 	return dev.CheckReady(ctx, nodes...) == nil, nodes[0].HTTP != ""
+}
+
+// Serving takes a ready node for a serving one, which covers releases without /servingz.
+func (c *cluster) Serving(ctx context.Context, region int) (serving, known bool) {
+	ctx, cancel := context.WithTimeout(ctx, healthTimeout)
+	defer cancel()
+	var (
+		nodes   = c.manifest.NodesIn(c.regions[region])
+		passing atomic.Int64
+		asking  sync.WaitGroup
+	)
+	for _, node := range nodes {
+		asking.Go(func() {
+			if _, err := node.Get(ctx, "/servingz"); err == nil || dev.CheckReady(ctx, node) == nil {
+				passing.Add(1)
+			}
+		})
+	}
+	asking.Wait()
+	return 2*int(passing.Load()) > len(nodes), nodes[0].HTTP != ""
 }
 
 func metricsOf(ctx context.Context, node dev.ManifestNode) map[string]float64 {

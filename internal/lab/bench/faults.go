@@ -70,6 +70,9 @@ func (r *run) conduct(ctx context.Context, index int) (err error) {
 	}
 	close(o.undone)
 	canaries.Go(func() { recovery.WritableAgainSeconds = r.awaitWritable(ctx, o.until) })
+	if o.balanced.Load() {
+		canaries.Go(func() { recovery.CallersBackSeconds = r.awaitServing(ctx, o) })
+	}
 	recovery.ReadySeconds = r.awaitReady(ctx, o)
 	o.overAt.Store(int64(min(o.over(), r.elapsed())))
 	return context.Cause(ctx)

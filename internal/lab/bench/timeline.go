@@ -29,12 +29,22 @@ type outage struct {
 	from, until time.Duration
 	// overAt is until, except that a wiped region stays out while it is rebuilt.
 	overAt atomic.Int64
-	undone chan struct{}
+	// If balanced, the region's callers return at backAt instead. That changes no limit.
+	balanced atomic.Bool
+	backAt   atomic.Int64
+	undone   chan struct{}
 }
 
 func (o *outage) over() time.Duration { return time.Duration(o.overAt.Load()) }
 
 func (o *outage) lasts(at time.Duration) bool { return at >= o.from && at < o.over() }
+
+func (o *outage) keepsCallersAway(at time.Duration) bool {
+	if o.balanced.Load() {
+		return at >= o.from && at < time.Duration(o.backAt.Load())
+	}
+	return o.lasts(at)
+}
 
 func (o *outage) evacuates(region uint8) bool {
 	return (o.Do == workload.KillRegion || o.Do == workload.RebootRegion || o.Do == workload.WipeRegion) && o.target.Region == int(region)
@@ -65,6 +75,7 @@ func newTimeline(w *workload.Workload) *timeline {
 		o.undone = make(chan struct{})
 		o.target, _ = w.TargetOf(fault) // the workload is valid
 		o.overAt.Store(int64(o.until))
+		o.backAt.Store(int64(o.until + results.RebuildLimit))
 		if fault.Do == workload.WipeRegion {
 			o.overAt.Add(int64(results.RebuildLimit))
 		}
@@ -100,13 +111,19 @@ func (t *timeline) mayEvacuate(region uint8) bool {
 	return false
 }
 
+// isOut reports whether a region's callers are elsewhere.
 func (t *timeline) isOut(region uint8, at time.Duration) bool {
 	for _, o := range t.outages {
-		if o.evacuates(region) && o.lasts(at) {
+		if o.evacuates(region) && o.keepsCallersAway(at) {
 			return true
 		}
 	}
 	return false
+}
+
+// isDown reports whether a region is dead or being rebuilt, wherever its callers are.
+func (t *timeline) isDown(region uint8, at time.Duration) bool {
+	return slices.ContainsFunc(t.outages, func(o *outage) bool { return o.evacuates(region) && o.lasts(at) })
 }
 
 func (t *timeline) isCut(region uint8, at time.Duration) bool {

@@ -216,3 +216,14 @@ func TestQuickCartsAgree(t *testing.T) {
 		t.Errorf("the quick parser took only %d carts", quick)
 	}
 }
+
+func TestLoadingServerStaysDown(t *testing.T) {
+	s := &server{addr: startScriptedServer(t, func(conn net.Conn) { _, _ = conn.Write([]byte("-LOADING soon\r\n")) })}
+	for _, trusting := range []bool{false, true} {
+		s.down.Store(true)
+		(&Router{Target: Target{Protocol: Homestead{}, TrustGreeting: trusting}}).revive(t.Context(), s)
+		if s.down.Load() == trusting {
+			t.Errorf("down is %v with TrustGreeting %v", s.down.Load(), trusting)
+		}
+	}
+}

@@ -29,6 +29,12 @@ func (h Homestead) Greet(conn net.Conn) error {
 	return err
 }
 
+// Check fails unless the server would run requests on a connection that it has greeted.
+func (Homestead) Check(conn net.Conn) error {
+	_, err := Ask(conn, "PING")
+	return err
+}
+
 // Pool implements Protocol.
 func (Homestead) Pool(lane Lane) (Sharing, int) {
 	switch lane {

@@ -35,6 +35,9 @@ type Target struct {
 	// FollowSlots sends each request to the server that CLUSTER SLOTS names.
 	// Otherwise users are spread over a region's servers blindly.
 	FollowSlots bool
+	// TrustGreeting goes back to a failed server as soon as it greets a connection, which
+	// a node does even while it is loading or full. Otherwise it must also pass a check.
+	TrustGreeting bool
 }
 
 // Dial opens and greets a connection. Its deadline stays in force afterwards.
@@ -224,12 +227,17 @@ func (r *Router) refresh(ctx context.Context, region *region, conn net.Conn, s *
 func (r *Router) revive(ctx context.Context, s *server) {
 	defer s.reviving.Store(false)
 	conn, err := r.Dial(ctx, s.addr, silenceLimit)
+	if err == nil {
+		if protocol, ok := r.Protocol.(interface{ Check(net.Conn) error }); ok && !r.TrustGreeting {
+			err = protocol.Check(conn)
+		}
+		_ = conn.Close()
+	}
 	if err != nil {
 		time.Sleep(reviveInterval)
 		return
 	}
 	s.down.Store(false)
-	_ = conn.Close()
 }
 
 func (r *region) readSlots(conn net.Conn) ([]topology.SlotRange, error) {

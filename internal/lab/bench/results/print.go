@@ -91,6 +91,9 @@ func (r *Report) printChecks(p *page) {
 	for _, f := range r.Recoveries {
 		p.line("fault            %s %s: writable %s after it began and %s after it ended; all nodes ready %s after it ended",
 			f.Do, f.Target, showSeconds(f.WritableSeconds), showSeconds(f.WritableAgainSeconds), showSeconds(f.ReadySeconds))
+		if f.CallersBackSeconds != nil {
+			p.line("                 its callers returned %s after it ended", showSeconds(f.CallersBackSeconds))
+		}
 	}
 	p.line("wrong answers    %d, with %d reads in the final audit", r.SafetyViolations, r.Audited)
 	p.counts(r.Violations)

@@ -65,6 +65,8 @@ type Recovery struct {
 	WritableSeconds      *float64 `json:"writable_after_start_s"`
 	WritableAgainSeconds *float64 `json:"writable_after_end_s"`
 	ReadySeconds         *float64 `json:"ready_after_end_s"` // every node, so a wiped one has been rebuilt
+	// CallersBackSeconds is set only if a balancer sent a region's callers back.
+	CallersBackSeconds *float64 `json:"callers_back_after_end_s,omitempty"`
 }
 
 // A Part is one generator's share of a run: the Index-th of Count equal shares
