@@ -2,7 +2,6 @@ package bench
 
 import (
 	"bufio"
-	"cmp"
 	"context"
 	"encoding/json"
 	"flag"
@@ -29,7 +28,6 @@ var (
 	generatorRate    = flag.Float64("rate", 3_300_000, "BenchmarkGenerator's operations a second, over all parts")
 	generatorParts   = flag.Int("parts", 1, "BenchmarkGenerator runs one of this many parts, to fit a small host")
 	generatorSeconds = flag.Float64("seconds", 10, "how long BenchmarkGenerator measures")
-	generatorCores   = flag.Int("cores", 0, "BenchmarkGenerator's cores, if not as many as bench would take")
 	mockProcess      = flag.Bool("mock", false, "be BenchmarkGenerator's store")
 )
 
@@ -59,7 +57,7 @@ func BenchmarkGenerator(b *testing.B) {
 	if o.Workload.SetSeconds(*generatorSeconds); *generatorParts > 1 {
 		o.Start = time.Now().Add(ledger.StalenessBound + 5*time.Second)
 	}
-	o.OwnCores = cmp.Or(*generatorCores, o.Threads())
+	o.OwnCores = o.Threads()
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(o.OwnCores))
 	recording, err := Run(b.Context(), o)
 	if err != nil {
@@ -72,6 +70,7 @@ func BenchmarkGenerator(b *testing.B) {
 	b.ReportMetric(1e9*report.GeneratorCores/report.OpsPerSecond, "ns/op")
 	b.ReportMetric(report.GeneratorCores, "cores")
 	b.ReportMetric(report.OpsPerSecond, "ops/s")
+	b.ReportMetric(float64(report.Lateness.P50), "late-p50-ms")
 	b.ReportMetric(float64(report.Lateness.P99), "late-p99-ms")
 	b.ReportMetric(float64(report.Reads.P50), "read-p50-ms")
 	b.ReportMetric(float64(report.Reads.P99), "read-p99-ms")
