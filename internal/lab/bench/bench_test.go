@@ -64,7 +64,6 @@ func TestRuns(t *testing.T) {
 		"reuse":                                 testReuse,
 		"bounded":                               func(t *testing.T) { testReadLevel(t, driver.Bounded) },
 		"awaits saving":                         testAwaitsSaving,
-		"workers that share threads":            testSharedThreads,
 		"unpipelined":                           testUnpipelined,
 		"region is killed":                      testRegionIsKilled,
 		"parts that start on time":              func(t *testing.T) { testPartsMerge(t, "", time.Now().Add(8*time.Second)) },
@@ -215,21 +214,6 @@ func testReadLevel(t *testing.T, level driver.Level) {
 	defer store.mu.Unlock()
 	if plain := store.commands["GET"] + store.commands["HGETALL"]; plain > 0 {
 		t.Errorf("%d reads were sent without a level", plain)
-	}
-}
-
-// testSharedThreads has two jobs of different lengths take turns.
-func testSharedThreads(t *testing.T) {
-	var turns []int
-	jobOf := func(id, steps int) job {
-		w := &worker{client: driver.NewClient(&driver.Router{}, 0, nil)}
-		return job{w, func() (done, behind bool) {
-			turns, steps = append(turns, id), steps-1
-			return steps == 0, id == 1
-		}}
-	}
-	if err := loop(t.Context(), jobOf(1, 3), jobOf(2, 2), jobOf(3, 4)); err != nil || !slices.Equal(turns, []int{1, 2, 3, 1, 2, 3, 1, 3, 3}) {
-		t.Errorf("the turns went to %v; %v", turns, err)
 	}
 }
 

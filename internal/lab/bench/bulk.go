@@ -45,7 +45,7 @@ func (w *worker) pace(op *operation, answered bool, at time.Duration) {
 func (w *worker) inBulk(ctx context.Context, operations iter.Seq[*operation]) error {
 	next, stop := iter.Pull(operations)
 	defer stop()
-	return loop(ctx, job{w, func() (done, behind bool) {
+	return w.loop(ctx, func() (done, behind bool) {
 		for range maxBurst {
 			if w.inFlightBytes >= w.window.bytes {
 				return false, false
@@ -57,7 +57,7 @@ func (w *worker) inBulk(ctx context.Context, operations iter.Seq[*operation]) er
 			w.send(w.complete(op))
 		}
 		return false, true
-	}})
+	})
 }
 
 // audit reads back the cart, balance and last order or page of every user who

@@ -70,7 +70,6 @@ func BenchmarkGenerator(b *testing.B) {
 	b.ReportMetric(1e9*report.GeneratorCores/report.OpsPerSecond, "ns/op")
 	b.ReportMetric(report.GeneratorCores, "cores")
 	b.ReportMetric(report.OpsPerSecond, "ops/s")
-	b.ReportMetric(float64(report.Lateness.P50), "late-p50-ms")
 	b.ReportMetric(float64(report.Lateness.P99), "late-p99-ms")
 	b.ReportMetric(float64(report.Reads.P50), "read-p50-ms")
 	b.ReportMetric(float64(report.Reads.P99), "read-p99-ms")

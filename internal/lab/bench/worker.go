@@ -1,11 +1,9 @@
 package bench
 
 import (
-	"cmp"
 	"context"
 	"math"
 	"math/rand/v2"
-	"slices"
 	"strconv"
 	"time"
 
@@ -66,10 +64,9 @@ type worker struct {
 	retries       [len(backoffs)]driver.Queue[*operation]
 	retryBudgets  [topology.MaxRegions]float64 // by the caller's own region
 
-	samples     []results.Sample
-	submittedAt time.Duration
-	counts      results.Counts
-	err         error
+	samples []results.Sample
+	counts  results.Counts
+	err     error
 }
 
 func newWorker(r *run, c *crowd, stream uint64, unpipelined int) *worker {
@@ -88,55 +85,40 @@ func newWorker(r *run, c *crowd, stream uint64, unpipelined int) *worker {
 
 func (w *worker) measuring() bool { return w.now >= w.origin }
 
-// A job is what a worker sends. Its step sends what has come due.
-type job struct {
-	worker *worker
-	step   func() (done, behind bool)
-}
-
-// loop gives each job a turn in every tick, or at once if one is behind, until all are done.
-// Go's scheduler cannot share cores among workers so: while all of its threads are busy, it
-// does not notice that a sleeping worker's tick has come.
-func loop(ctx context.Context, jobs ...job) error {
+// loop runs step once a tick, or at once if step says that it is behind, until
+// step is done and nothing is left in flight.
+func (w *worker) loop(ctx context.Context, step func() (done, behind bool)) error {
 	metronome, err := alarm.New()
 	if err != nil {
 		return err
 	}
 	defer metronome.Close()
 	metronome.Repeat(tick)
-	for ctx.Err() == nil {
-		hurry := false
-		jobs = slices.DeleteFunc(jobs, func(j job) bool {
-			done, behind := j.worker.turn(j.step)
-			hurry, err = hurry || behind, cmp.Or(err, j.worker.err)
-			return done
-		})
-		if len(jobs) == 0 || err != nil {
-			return err
+	for submittedAt := w.now; w.err == nil && ctx.Err() == nil; {
+		w.client.Poll()
+		w.now = driver.Now()
+		w.sendDue(&w.followUps)
+		w.sendDue(&w.pages)
+		for i := range w.retries {
+			w.sendDue(&w.retries[i])
 		}
-		if !hurry {
+		done, behind := step()
+		w.client.Flush(w.now)
+		done = done && w.inFlight == 0
+		if len(w.samples) > 0 && (done || w.now-submittedAt >= submitInterval) {
+			w.samples, submittedAt = w.recorder.Submit(w.samples), w.now
+		}
+		if done {
+			return w.err
+		}
+		if !behind {
 			metronome.Wait()
 		}
 	}
+	if w.err != nil {
+		return w.err
+	}
 	return context.Cause(ctx)
-}
-
-// turn takes in replies and sends what is due. It is done once step is, and nothing is in flight.
-func (w *worker) turn(step func() (done, behind bool)) (done, behind bool) {
-	w.client.Poll()
-	w.now = driver.Now()
-	w.sendDue(&w.followUps)
-	w.sendDue(&w.pages)
-	for i := range w.retries {
-		w.sendDue(&w.retries[i])
-	}
-	done, behind = step()
-	w.client.Flush(w.now)
-	done = done && w.inFlight == 0
-	if len(w.samples) > 0 && (done || w.now-w.submittedAt >= submitInterval) {
-		w.samples, w.submittedAt = w.recorder.Submit(w.samples), w.now
-	}
-	return done, behind
 }
 
 func (w *worker) sendDue(queue *driver.Queue[*operation]) {
@@ -145,14 +127,14 @@ func (w *worker) sendDue(queue *driver.Queue[*operation]) {
 	}
 }
 
-// generation returns the job of sending the warm-up and the phases.
-func (w *worker) generation() job {
+// generate sends the warm-up and the phases.
+func (w *worker) generate(ctx context.Context) error {
 	w.enterPhase(0)
 	for region := range w.retryBudgets {
 		w.retryBudgets[region] = w.fullRetryBudget()
 	}
 	next := w.arrivalAfter(w.origin - w.Warmup)
-	return job{w, func() (done, behind bool) {
+	return w.loop(ctx, func() (done, behind bool) {
 		for range maxBurst {
 			phaseEnd := w.origin + w.timeline.phaseEnds[w.phase]
 			switch {
@@ -169,7 +151,7 @@ func (w *worker) generation() job {
 			}
 		}
 		return false, true
-	}}
+	})
 }
 
 func (w *worker) arrivalAfter(previous time.Duration) time.Duration {
