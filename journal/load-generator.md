@@ -118,3 +118,55 @@ Sharing cores with the generator cost 15 ms of the write p99, so it now binds it
 At first it waited only for the unsaved bytes to stand still for 3 s, since waiting for none takes 45 s. That was wrong. Sampled each second after a preload of 300,000 users, twelve nodes held 3,560 MB unsaved, stood still at 1,480 MB from the 7th second to the 11th, and then wrote up to 105 MB a second until they reached zero in the 44th. A replica saves its remainder 15 to 45 s after its last entry, so two fifths of the preload were saved during the measurement. Watching the disks instead would have failed too: they were idle in the same seconds. It now waits for both. A remainder under 8 MiB a node is let pass, so that small runs start at once: saving it costs about half a core-second in all.
 
 The price is that every memtable starts empty. Their thresholds are drawn at random, so they do not fill together, but a short run meets fewer checkpoints than a long one.
+
+## A cheaper generator
+
+**Problem.** The peak of 3,300,000 operations a second is to run on one 32-core host, so the generator should take under 7 cores, or 2.1 µs an operation. Against the mock in `BenchmarkGenerator` it took 12.6 to 12.9. **That aim was missed.** It is now over a quarter cheaper, which would be about 9 cores at the peak.
+
+**The floor** (estimated). The traffic must not change, so each of 17 workers still writes to about twelve connections in each millisecond, and reads as many. At 8.5 µs for such a pair on loopback that is 0.5 µs an operation. Making, parsing and checking one is about 0.4 µs if nothing waits for memory. So the floor is near 3 cores.
+
+**The profile** had 18% in the scheduler, 9% in the runtime's monitor thread, and 23% in the goroutines that read and wrote sockets.
+
+**Each change by itself,** in nanoseconds of CPU for an operation, with `-parts 9` on three cores of a crowded AMD EPYC virtual machine. The last four builds alternated.
+
+| Change | Runs | Gain of the median |
+|---|---|--:|
+| As it was | 2,749 | |
+| The worker makes its own system calls, and none tells the scheduler | 2,041, 2,072, 2,220 | 25% |
+| A cart is parsed in one pass | 1,918, 1,995, 2,135 | 4% |
+| No search for an order when every read is owed all of the account's | 2,101, 1,811, 1,900 | 5% |
+| Spare operations, and the visits that replies continue, are prefetched | 1,793, 1,771, 1,771 | 7% |
+
+The middle two gains are within the noise of these runs. The profile had put 5 and 4% on the code that they skip.
+
+The first change had been turned down above for two reasons, and both had answers. TLS needs no second path: it runs over a socket whose reads fail as a timeout does, which it survives. And replies are not timed late, since `SO_TIMESTAMPNS` gives the time at which the last byte of a read arrived. Replies that are read together all get the last one's time, which can only lengthen a wait.
+
+**Against a real cluster,** at 1,100,000 with 200,000 users, in alternating runs of 9 s on an otherwise idle host of 32 cores. The nodes were the same code, and were still saving the preload. The hypervisor took 0.3 to 1.3 cores.
+
+| Generator | Its cores | Servers' cores | Write p99, ms | Read p50, ms |
+|---|---|---|---|---|
+| Before | 5.1, 5.2, 5.3 | 17.3, 17.2, 17.0 | 105, 105, 92 | 1.4, 1.5, 1.6 |
+| After | 3.7, 3.8, 3.7 | 17.6, 17.4, 17.5 | 90, 82, 80 | 1.3, 1.3, 1.2 |
+
+The servers do the same work, but their p99s look better. They have one more core, and a wait no longer includes the waking of the generator's reader. So compare builds only under one generator, with `--binary`.
+
+**What lost: fewer threads than workers.** Three runs each at 3,300,000 against the mock, on that host.
+
+| Design | Cores | Sent late, ms |
+|---|---|---|
+| As it was, on 19 threads | 12.6 to 12.9 | 3 to 5 at p99 |
+| 17 workers on 10 threads, shared out by Go | 9.5 to 9.6 | 39 to 56 at p99 |
+| On 7 threads ("Give the generator fewer cores") | 7.0 | 69 to 104 at p99 |
+| Three workers take turns on each of 6 threads ("Have bench's workers take turns on fixed threads") | 6.2 | 600 to 850 at p50, and 2 to 16% were not sent |
+
+The guess was that 1.8 µs on three cores would hold on thirty-two. It did not. Sharing also saves only by stretching the tick, which gives the servers larger batches. Go's sharing is unfair besides, probably because nobody polls for a sleeping worker's timer while every thread is busy. So each worker keeps a thread. That design has not been timed at the peak, where it shares the servers' cores.
+
+**What is left** is mostly waiting for memory. At the peak, the prefetching and the first touch of an operation, a visit or an account were about 30% of the profile. An operation and an account each span several cache lines. Halving them, and prefetching a whole batch ahead instead of the current one, are the next things to try.
+
+## Callers as a fleet
+
+On 48 nodes, generators opened a connection for each slow request until a returning node was full at 11,722, and sent it a region's callers while it was still opening its data. Real applications have bounded pools and a balancer, so those runs measured the generator's manners as well as the store.
+
+The bound of 4,000 for a node is divided among the run's workers by their shares of the load, so generators need not talk to each other. It is a fifth of a node's default limit, and about five times the 750 that travellers' writes need on each of twelve nodes in the burst (estimated). One generator's own limit is usually lower, so runs on one host open as many as before.
+
+Callers return when most of a region's nodes pass, not all, since another fault may keep one node down. A ready node counts as serving, so that releases without `/servingz` can be compared. The wait moves no limit and no waiver, and the writes that time a recovery still go to the returning region at once. The earlier behaviour finds faults in admission that kinder callers would hide, so `--harsh-clients` keeps it.
