@@ -156,12 +156,12 @@ The servers do the same work, but their p99s look better. They have one more cor
 |---|---|---|
 | As it was, on 19 threads | 12.6 to 12.9 | 3 to 5 at p99 |
 | 17 workers on 10 threads, shared out by Go | 9.5 to 9.6 | 39 to 56 at p99 |
-| On 7 threads ("Give the generator fewer cores") | 7.0 | 69 to 104 at p99 |
-| Three workers take turns on each of 6 threads ("Have bench's workers take turns on fixed threads") | 6.2 | 600 to 850 at p50, and 2 to 16% were not sent |
+| On 7 threads (`e3b5e69`) | 7.0 | 69 to 104 at p99 |
+| Three workers take turns on each of 6 threads (`5cbcc00`) | 6.2 | 600 to 850 at p50, and 2 to 16% were not sent |
 
 The guess was that 1.8 µs on three cores would hold on thirty-two. It did not. Sharing also saves only by stretching the tick, which gives the servers larger batches. Go's sharing is unfair besides, probably because nobody polls for a sleeping worker's timer while every thread is busy. So each worker keeps a thread. That design has not been timed at the peak, where it shares the servers' cores.
 
-**What is left** is mostly waiting for memory. At the peak, the prefetching and the first touch of an operation, a visit or an account were about 30% of the profile. An operation and an account each span several cache lines. Halving them, and prefetching a whole batch ahead instead of the current one, are the next things to try.
+**What is left** is mostly waiting for memory. At the peak, the prefetching and the first touch of an operation, a visit or an account were about 30% of a profile taken in the warm-up. An operation and an account each span several cache lines. Halving them, and prefetching a whole batch ahead instead of the current one, are the next things to try.
 
 ## Callers as a fleet
 
