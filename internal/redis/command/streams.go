@@ -84,7 +84,7 @@ func (s *stream) trim(t trim) int {
 		return 0
 	}
 	if old = old.first(t.limit); t.approximate && old.count() < s.length {
-		old.to -= int((s.added - int64(s.length-old.count())) % trimBatch)
+		old.to -= int(uint64(s.added-int64(s.length-old.count())) % trimBatch) // XSETID can make it overflow
 	}
 	if old.count() > 0 {
 		s.edit(old, nil)
