@@ -30,7 +30,7 @@ lunar is young, but its authors run the official 5.1 suite on it. A panic inside
 
 ## Stopping a script
 
-lunar stops only by a context, which it looks at once in 256 turns of a loop. A timer does not suit the brief run: on a busy machine it fires when the scheduler next gets a turn, which can be 10 ms later. So `meter.go` adds checks to the source, and the prelude guards each function that can allocate much in one call. A pattern's worst case is estimated first. One that might be long is never run briefly, and only that kind gets a timer.
+lunar stops only by a context, which it looks at once in 256 turns of a loop. A timer does not suit the brief run: on a busy machine it fires when the scheduler next gets a turn, which can be 10 ms later. So `meter.go` adds checks to the source, and the prelude guards each function that can allocate much in one call. A pattern's worst case is estimated first. One that might be long is never run briefly. A timer is the backstop, for time spent in the libraries.
 
 Counting instructions would have kept the core free of clocks, but one instruction can compare 8 MiB. So the limit is time. It decides only where a script runs and whether it is stopped, and replicas copy effects. The price is that the simulation cannot replay a script exactly, and so runs none.
 
@@ -39,7 +39,7 @@ Counting instructions would have kept the core free of clocks, but one instructi
 | The clock is read in every turn | 9.8 ms | 0.8 ms |
 | In one turn of 16, unless the loop joins strings | 3.0 ms | 0.9 ms |
 
-A check lies on an operator, so code that jumps over every check can still do a script's length of long comparisons between two. The limit of 256 KiB on the source bounds that.
+The first checks could be jumped over: see [bug-runaway-scripts.md](bug-runaway-scripts.md).
 
 ## Nothing passes between scripts
 
@@ -64,7 +64,7 @@ A home that kept scripts by SHA would need them replicated, or a second trip to 
 
 A checkout takes 11.4 µs in the runner as a script, and 1.6 µs as `HS.DO` (`BenchmarkScriptedCheckout`). Only the home runs it, and twelve replicas store it. Over a whole cluster on three busy cores, in three alternating runs of 30,000 checkouts with `ONCE`, it took 295, 250 and 286 µs of CPU, against 222, 211 and 232.
 
-One BullMQ queue finishes about 600 jobs a second, and Valkey 5,700. The guess was that its scripts are too long for a brief run, but 92% of them fit: `moveToFinished` takes 93 steps and 170 µs. The next suspect is its 40 KB of source, which each window counts. That was not tested.
+One BullMQ queue finishes about 600 jobs a second, and Valkey 5,700. The guess was that its scripts are too long for a brief run, but 92% of them fit: `moveToFinished` takes 93 steps and 170 µs. The next suspect was its 40 KB of source, which each window counts. With the source left out of that count it finished 685 a second against 659, so that was wrong too. In a profile of the leader, finding the source in the cache took 1%. The queue's scripts run one after another, at about 0.35 ms of the interpreter and its commands for each job, on three cores that twelve nodes and the clients share.
 
 The reference workload at 30,000 operations a second, in alternating runs on eight cores of a busy host, did 14,548, 14,373 and 12,630 operations for each core-second before scripts, streams and blocking reads, and 16,359, 13,122 and 13,252 with them. Any difference is within the noise.
 
@@ -81,4 +81,4 @@ Two clients sent one script without pause, to twelve nodes with `memory = "128Mi
 | Quadruples a string | 6.8 | 79 | 355 |
 | Matches a pathological pattern | 1.8 | 65 | 355 |
 
-Those that allocate are felt, probably through Go's collector. A script's heap is measured only after an allocation, and is not charged to the process's budget.
+Those that allocate are felt, probably through Go's collector. Two runaways were too few: [bug-runaway-scripts.md](bug-runaway-scripts.md) has 24, and what they changed.

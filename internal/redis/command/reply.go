@@ -86,12 +86,17 @@ const bulkMarginBytes = 256
 // growReply doubles a large reply's buffer, where append would copy it five times over.
 func (r *Runner) growReply(needed int) (grown bool) {
 	size := max(needed, min(2*cap(r.out), r.outStart+r.replyLimit+bulkMarginBytes))
-	if r.env.Afford != nil && r.refusal == nil && !r.env.Afford(size) {
+	if r.afford(size) {
+		r.out = append(make([]byte, 0, size), r.out...)
+	}
+	return r.refusal == nil
+}
+
+// afford charges the budget for a reply's buffer and a script's heap, and reports whether the program may go on.
+func (r *Runner) afford(replyBytes int) bool {
+	if r.env.Afford != nil && r.refusal == nil && !r.env.Afford(replyBytes+r.scriptBytes) {
 		r.report.Unaffordable = true
 		r.refuse(errReplyTooLarge)
-	}
-	if r.refusal == nil {
-		r.out = append(make([]byte, 0, size), r.out...)
 	}
 	return r.refusal == nil
 }

@@ -3,6 +3,8 @@ package command
 import (
 	"errors"
 	"strconv"
+	"strings"
+	"time"
 
 	"github.com/homestead-db/homestead/internal/redis/resp"
 	"github.com/homestead-db/homestead/internal/redis/script"
@@ -49,9 +51,13 @@ func eval(r *Runner, args [][]byte) error {
 	if err != nil {
 		return err
 	}
-	host := &scriptHost{r: r, writes: r.command.Flags&Write != 0 && !s.NoWrites}
 	spec := r.command
-	stopped := s.Run(script.Call{Host: host, Keys: keys, Args: others, Seed: r.draw(), Brief: brief}, func(reply *script.Reply) {
+	host := &scriptHost{r: r, writes: spec.Flags&Write != 0 && !s.NoWrites, start: r.savepoint(), stepsLeft: r.stepsLeft, putBytes: r.putBytes}
+	call := script.Call{Host: host, Keys: keys, Args: others, Seed: r.draw(), Brief: brief}
+	if r.env.Late != nil {
+		call.Patience, call.Partition = scriptPatience, r.env.Partition
+	}
+	stopped := s.Run(call, func(reply *script.Reply) {
 		// As in Valkey, a script's error undoes nothing, so it is just a reply. HS.DO undoes all.
 		if text, failed := reply.Failure(); failed && r.atomic {
 			err = replyError(text)
@@ -59,7 +65,8 @@ func eval(r *Runner, args [][]byte) error {
 			r.addShaped(reply.Append)
 		}
 	})
-	if r.command = spec; stopped != nil {
+	if r.command, r.scriptBytes = spec, 0; stopped != nil {
+		r.report.Expensive = r.report.Expensive || errors.Is(stopped, script.ErrBusy) // so it starts again, if it has time
 		r.exceed(stopped)
 	}
 	return err
@@ -70,6 +77,21 @@ type scriptHost struct {
 	r      *Runner
 	writes bool
 	reply  []byte
+	// These are as the script found them.
+	start               savepoint
+	stepsLeft, putBytes int
+}
+
+// scriptPatience is short, as a script that waits for another keeps expensive calls from their turn.
+// It then goes to the back of their line.
+const scriptPatience = time.Millisecond
+
+// Restart implements script.Host.
+func (h *scriptHost) Restart() bool {
+	r := h.r
+	r.fail(h.start, script.ErrMemory)
+	r.out, r.stepsLeft, r.putBytes, r.scriptBytes = r.out[:h.start.out], h.stepsLeft, h.putBytes, script.PeakBytes
+	return r.afford(cap(r.out))
 }
 
 // check returns the error for a command that the script may not call.
@@ -123,6 +145,9 @@ func (h *scriptHost) run(words [][]byte) error {
 		return r.ok()
 	case spec.Name == "select":
 		return replyError("ERR DB index is out of range: Homestead has only database 0")
+	case strings.HasPrefix(spec.Name, "hs.") && r.env.Confined && !r.env.holds(words[1]): // which never open that key
+		r.refuse(errStrayKey)
+		return r.refusal
 	}
 	return r.runCommand(words, false)
 }
@@ -150,7 +175,7 @@ func FirstKey(s *script.Script, others [][]byte, nowMillis int64, brief bool) (k
 	r := new(Runner)
 	r.env.NowMillis, r.replyLimit = nowMillis, MaxReplyBytes
 	l := &locator{scriptHost: scriptHost{r: r, writes: true}}
-	if err = s.Run(script.Call{Host: l, Args: others, Brief: brief}, func(*script.Reply) {}); errors.Is(err, script.ErrHost) {
+	if err = s.Run(script.Call{Host: l, Args: others, Brief: brief, Patience: script.MaxTime}, func(*script.Reply) {}); errors.Is(err, script.ErrHost) {
 		err = nil
 	}
 	return l.key, err

@@ -1,8 +1,13 @@
 package command
 
 import (
+	"bytes"
+	"errors"
+	"math/rand/v2"
 	"strings"
 	"testing"
+
+	"github.com/homestead-db/homestead/internal/redis/script"
 )
 
 // scripted returns a program of one script for each source, with the key {p}k.
@@ -92,4 +97,57 @@ func TestAScriptMayDeleteWhenDisksAreFull(t *testing.T) {
 	h.env.Full = "west"
 	h.expect(scripted(Single, "eval", "redis.call('del', KEYS[1]) redis.pcall('set', KEYS[1], 1)"), "-DISKFULL…")
 	h.expect(scripted(Single, "eval", "return redis.call('del', KEYS[1])"), ":1")
+}
+
+func TestAScriptNamesOnlyItsOwnPartition(t *testing.T) {
+	h := newHome(t)
+	h.env.Confined = true
+	h.check("set {p}k v", "+OK")
+	h.expect(scripted(Single, "eval", "return redis.call('hs.erase', '{other}')"), "-CROSSSLOT…")
+	h.expect(scripted(Single, "eval", "return redis.call('hs.scan', '{other}', 0)"), "-CROSSSLOT…")
+	h.check("get {p}k", "$1 v")
+
+	// These keys would pass for a reserved partition's, and be stored where nobody looks for them.
+	for name, stray := range map[string]string{"": "k", "{}": "{}k", "a}": "a}k"} {
+		h.enter([]byte(name))
+		words := [][]byte{[]byte("eval"), []byte("return redis.call('set', ARGV[1], 1)"), []byte("1"), []byte(name), []byte(stray)}
+		h.expect(&Program{Commands: [][][]byte{words}}, "-CROSSSLOT…")
+	}
+}
+
+func TestAScriptThatOutgrowsItsHeapTakesEffectOnce(t *testing.T) {
+	const source = "return redis.call('incr', KEYS[1]) + #('x'):rep(5 * 2^20)"
+	h, charged := newHome(t), 0
+	h.env.Afford = func(bytes int) bool { charged = bytes; return true }
+	p := scripted(Atomic, "eval", "return redis.call('incr', KEYS[1])", source)
+	p.Once = []byte("id")
+	h.expect(p, "*2 :1 :5242882")
+	if h.check("get {p}k", "$1 2"); charged < script.PeakBytes {
+		t.Errorf("the budget was charged %d bytes", charged)
+	}
+
+	h.env.Afford = func(int) bool { return false }
+	if _, report := h.read(scripted(Single, "eval_ro", "return #('x'):rep(5 * 2^20)")); !report.Unaffordable {
+		t.Error("it ran without room")
+	}
+}
+
+// A script that declares no keys is first run without a store, so each command must own up to its keys.
+func TestFindingTheFirstKeySurvivesAnyCommand(t *testing.T) {
+	s, err := script.Compiled.Load([]byte("redis.pcall(unpack(ARGV))"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	random, words := rand.New(rand.NewPCG(1, 2)), bytes.Fields([]byte("k 0 1 2 -1 9 left min streams group help count 1.5 +1"))
+	for _, spec := range All() {
+		for range 200 {
+			args := [][]byte{[]byte(spec.Name)}
+			for range random.IntN(7) {
+				args = append(args, words[random.IntN(len(words))])
+			}
+			if _, err := FirstKey(s, args, 0, false); err != nil && !errors.Is(err, script.ErrTime) {
+				t.Fatalf("%s: %v", args, err)
+			}
+		}
+	}
 }

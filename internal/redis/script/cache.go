@@ -16,8 +16,8 @@ type generation struct {
 }
 
 const (
-	generationBytes = 4 << 20
-	overheadBytes   = 512 // of a script, beside its source
+	generationBytes = 8 << 20
+	overheadBytes   = 512 // of a script, beside its source and its code
 )
 
 // Compiled saves the process from compiling a script for each call. Other caches fill from it.
@@ -45,10 +45,20 @@ func (c *Cache) find(in func(*generation) *Script) *Script {
 	return s
 }
 
+// compiling is held for a long source, which can take tens of megabytes to compile.
+var compiling sync.Mutex
+
 // Load is Find, but compiles a script that is missing. Its error is a reply, code first.
 func (c *Cache) Load(source []byte) (s *Script, err error) {
 	if s = c.Find(source); s != nil {
 		return s, nil
+	}
+	if c == &Compiled && isLong(source) {
+		compiling.Lock()
+		defer compiling.Unlock()
+		if s = c.Find(source); s != nil {
+			return s, nil
+		}
 	}
 	if c == &Compiled {
 		s, err = compile(string(source))
@@ -64,9 +74,11 @@ func (c *Cache) Load(source []byte) (s *Script, err error) {
 }
 
 // SlowToLoad reports whether Load would hold up a goroutine that others depend on.
-func SlowToLoad(source []byte) bool {
+func SlowToLoad(source []byte) bool { return isLong(source) && Compiled.Find(source) == nil }
+
+func isLong(source []byte) bool {
 	const briefBytes = 2 << 10
-	return len(source) > briefBytes && len(source) <= MaxSourceBytes && Compiled.Find(source) == nil
+	return len(source) > briefBytes && len(source) <= MaxSourceBytes
 }
 
 func (c *Cache) add(s *Script) {
@@ -78,7 +90,7 @@ func (c *Cache) add(s *Script) {
 		g.bySource, g.bySHA = map[string]*Script{}, map[string]*Script{}
 	}
 	g.bySource[string(s.Source)], g.bySHA[s.SHA] = s, s
-	g.bytes += overheadBytes + len(s.Source)
+	g.bytes += overheadBytes + 2*len(s.Source) + s.codeBytes
 }
 
 // Flush forgets every script.

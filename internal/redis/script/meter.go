@@ -9,20 +9,21 @@ import (
 	lua "github.com/mmcdole/lunar"
 )
 
-// The interpreter can only be stopped by a timer, which fires late on a busy machine, and it looks
-// at that once in 256 turns of a loop, whatever those cost. So a script is given checks of its own:
+// The interpreter can only be stopped by a timer, which fires late on a busy machine. It looks at that
+// around calls and once in 256 turns of a loop, but one operator on long strings can take milliseconds.
+// So a script is given checks of its own, a few operators apart on every path:
 //
-//   - Each loop, label and function starts with a call of tick, which reads the clock. If it joins no
-//     strings, that is skipped in most turns.
+//   - Each label, and the body of each loop and function, starts with a call of tick, which reads the clock.
+//     A body with few operators skips that in most turns.
 //   - Some operators get an extra operand, pass, whose metamethod ticks and returns the other one.
-//     That splits a long a..b..c, which would be allocated whole before the heap is measured,
-//     and code that is long without any loop.
+//     That also splits a long a..b..c, which would be allocated whole before the heap is measured.
 //
 // A return also notes its line in pass, for errors: "return redis.call()" leaves no frame that has it.
 const (
-	turnsPerCheck     = 16
-	concatsPerCheck   = 3
-	operatorsPerCheck = 32
+	costPerCheck = 32
+	concatCost   = 8 // any other operator costs 1
+	// concatsPerCheck makes one allocation at most three times the heap's limit.
+	concatsPerCheck = 2
 )
 
 // metered returns a chunk that takes tick and pass, and returns the source as a function.
@@ -38,7 +39,7 @@ func metered(name, source string) (string, error) {
 	for strings.Contains(source, tick) { // no script may shadow these names
 		tick = "_" + sha1Hex(tick + source)[:8]
 	}
-	m := meter{tick: tick, pass: tick + "p", turns: tick + "n", line: 1}
+	m := meter{tick: tick, pass: tick + "p", turns: tick + "n", line: 1, scopes: make([]scope, 1)}
 	m.add("local " + m.tick + "," + m.pass + "=... local " + m.turns + "=0 return function(...) ")
 	for source != "" {
 		token := source[:tokenSize(source)]
@@ -52,73 +53,151 @@ func metered(name, source string) (string, error) {
 type meter struct {
 	tick, pass, turns string // their names
 	out               []string
-	// blocks has an index in out for each open block: that of its check, or zero.
-	blocks                           []int
-	line, concats, operators, colons int
-	inParameters                     bool
-	joined                           bool // there has been a .. since the last loop began
+	scopes            []scope
+	line, colons      int
+	// cost is that of all operators so far, and unchecked the most that any path has had since its last check.
+	cost, unchecked int
+	// These describe what has just been read.
+	operand, inParameters, inFor bool
+}
+
+// A scope is an open block or bracket.
+type scope struct {
+	// check is the index in out of the check that starts a body, or zero. began is the cost by then.
+	check, began int
+	// head is the cost where the scope's latest loop began, with its condition.
+	head int
+	// A check is no use to a path that jumps over it. These are what is unchecked on the paths
+	// that jump ahead in the current expression, and in the block.
+	pastOperands, pastStatements int
+	concats                      int // in the current expression
 }
 
 func (m *meter) add(text string) { m.out = append(m.out, text) }
 
+func (m *meter) scope() *scope { return &m.scopes[len(m.scopes)-1] }
+
 func (m *meter) take(token, rest string) {
-	if m.line += strings.Count(token, "\n"); token == "return" {
+	if m.line += strings.Count(token, "\n"); token[0] <= ' ' || strings.HasPrefix(token, "--") {
+		m.add(token)
+		return
+	}
+	switch s := m.scope(); {
+	case token == "and" || token == "or":
+		m.join(&s.pastOperands)
+	case m.operand && isWordByte(token[0]), len(token) == 1 && strings.Contains(",;)]}", token):
+		m.unchecked, s.pastOperands, s.concats = max(m.unchecked, s.pastOperands), 0, 0
+	case token == "{" && !m.operand:
+		m.charge(0, "^")
+	}
+	if token == "return" {
 		m.add(" " + m.pass + "[1]=" + strconv.Itoa(m.line) + " ")
 	}
-	switch m.add(token); token {
+	m.add(token)
+	m.follow(token, rest)
+	m.operand = endsOperand(token)
+}
+
+// follow adds what comes after a token.
+func (m *meter) follow(token, rest string) {
+	switch s := m.scope(); token {
 	case "while", "for":
-		m.joined = false
+		s.head, m.inFor = m.cost, token == "for"
+	case "=", "in":
+		if m.inFor && token == "=" { // its bounds may be strings
+			m.charge(3, "^")
+		}
+		m.inFor = false
 	case "do":
-		m.open(m.joined, rest)
+		m.openBody(s.head, rest)
 	case "repeat": // whose condition lies outside its block
-		m.open(true, rest)
-	case "if":
-		m.blocks = append(m.blocks, 0)
-	case "end", "until":
-		m.blocks = m.blocks[:max(len(m.blocks)-1, 0)]
+		m.openBody(m.cost-costPerCheck, rest)
+	case "then", "else", "elseif":
+		m.join(&s.pastStatements)
+	case "break":
+		for i := range m.scopes {
+			m.scopes[i].pastStatements = max(m.scopes[i].pastStatements, m.unchecked)
+		}
 	case "::":
 		if m.colons++; m.colons%2 == 0 {
-			m.addCheck(m.tick+"()", rest)
+			m.add(" " + m.tick + "()")
+			m.endStatement(rest)
 		}
 	case "function":
 		m.inParameters = true
-	case ")":
-		if m.inParameters {
+	case "if", "(", "{", "[":
+		if m.scopes = append(m.scopes, scope{head: m.cost}); token == "[" {
+			m.charge(1, "^")
+		}
+	case "end", "until", ")", "}", "]":
+		m.close()
+		if token == "until" { // a break jumps over the condition
+			m.join(&m.scope().pastOperands)
+		} else if m.inParameters {
 			m.inParameters = false
-			m.open(false, rest)
+			m.openBody(m.cost, rest)
 		}
 	case "..":
-		m.joined = true
-		for _, check := range m.blocks { // a few more turns could double a string many times
-			if check != 0 {
-				m.out[check] = " " + m.tick + "()"
-			}
+		if s.concats++; s.concats%concatsPerCheck == 0 {
+			m.unchecked = costPerCheck
 		}
-		if m.concats++; m.concats%concatsPerCheck == 0 {
-			m.add(" " + m.pass + " .. ")
-		}
-	case "+", "-", "*", "/", "%", "^", "<", ">", "<=", ">=", "==", "~=", "[":
-		if m.operators++; m.operators%operatorsPerCheck == 0 {
-			m.add(" " + m.pass + "^")
-		}
+		m.charge(concatCost, " .. ")
+	case "...": // which may be thousands of values
+		m.cost, m.unchecked = m.cost+1, m.unchecked+1
+	case "+", "-", "*", "/", "%", "^", "<", ">", "<=", ">=", "==", "~=":
+		m.charge(1, "^")
 	}
 }
 
-// open starts a block that can be run again and again.
-func (m *meter) open(everyTurn bool, rest string) {
-	check := m.tick + "()"
-	if !everyTurn {
-		check = fmt.Sprintf("%[1]s=%[1]s-1 if %[1]s<0 then %[1]s=%[2]d %[3]s end", m.turns, turnsPerCheck, check)
+// charge counts an operator. If a check is due, it adds pass and one of pass's own operators.
+func (m *meter) charge(cost int, operator string) {
+	if m.cost, m.unchecked = m.cost+cost, m.unchecked+cost; m.unchecked >= costPerCheck {
+		m.add(" " + m.pass + operator)
+		m.unchecked = 0
 	}
-	m.blocks = append(m.blocks, len(m.out))
-	m.addCheck(check, rest)
 }
 
-func (m *meter) addCheck(statement, rest string) {
-	// A statement may be followed by one semicolon, and must be if a parenthesis comes next.
-	if m.add(" " + statement); !strings.HasPrefix(skipBlanks(rest), ";") {
+// join is for a place where some paths may jump ahead, and those that have may land.
+func (m *meter) join(jumped *int) {
+	m.unchecked = max(m.unchecked, *jumped)
+	*jumped = m.unchecked
+}
+
+// openBody starts a block that can be run again and again, or never.
+func (m *meter) openBody(began int, rest string) {
+	m.scopes = append(m.scopes, scope{check: len(m.out), began: began, head: m.cost, pastStatements: m.unchecked})
+	m.add("")
+	m.endStatement(rest)
+}
+
+// close ends a scope. Only now is it known what a turn of its body costs.
+func (m *meter) close() {
+	s := m.scope()
+	if m.join(&s.pastStatements); s.check != 0 {
+		m.out[s.check] = " " + m.tick + "()"
+		if cost := 1 + m.cost - s.began; cost < costPerCheck {
+			m.out[s.check] = fmt.Sprintf(" %[1]s=%[1]s-%[2]d if %[1]s<0 then %[1]s=%[3]d %[4]s() end", m.turns, cost, costPerCheck, m.tick)
+		}
+	}
+	m.scopes = m.scopes[:max(len(m.scopes)-1, 1)]
+}
+
+// endStatement follows an added one. That may have one semicolon, and must if a parenthesis comes next.
+func (m *meter) endStatement(rest string) {
+	if !strings.HasPrefix(skipBlanks(rest), ";") {
 		m.add(";")
 	}
+}
+
+// endsOperand reports whether an expression could end with a token.
+func endsOperand(token string) bool {
+	switch token {
+	case "and", "or", "not", "if", "elseif", "then", "else", "while", "do", "repeat", "until", "for", "in", "local", "function", "return":
+		return false
+	case ")", "]", "}", "...":
+		return true
+	}
+	return isWordByte(token[0]) || len(token) > 1 && token != ".." && strings.Contains(`"'[.`, token[:1])
 }
 
 func skipBlanks(source string) string {

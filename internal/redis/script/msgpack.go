@@ -3,6 +3,7 @@ package script
 import (
 	"encoding/binary"
 	"math"
+	"strings"
 
 	lua "github.com/mmcdole/lunar"
 )
@@ -153,6 +154,9 @@ func (d *msgpackDecoder) take(n uint64) (taken string) {
 	return taken
 }
 
+// text adds a copy. A part of the input would keep all of it alive, and the heap would count only the part.
+func (d *msgpackDecoder) text(n uint64) { d.toLua.text(strings.Clone(d.take(n))) }
+
 func (d *msgpackDecoder) unsigned(size uint64) (n uint64) {
 	for _, c := range []byte(d.take(size)) {
 		n = n<<8 | uint64(c)
@@ -171,7 +175,7 @@ func (d *msgpackDecoder) value(depth int) {
 	case tag < 0xa0:
 		d.table(tag&15, 0, depth)
 	case tag < 0xc0:
-		b.text(d.take(tag & 31))
+		d.text(tag & 31)
 	case tag == 0xc0:
 		b.add(lua.Nil())
 	case tag == 0xc2 || tag == 0xc3:
@@ -186,7 +190,7 @@ func (d *msgpackDecoder) value(depth int) {
 		size := uint64(1) << (tag - 0xd0)
 		b.number(float64(int64(d.unsigned(size)<<(64-8*size)) >> (64 - 8*size)))
 	case 0xd9 <= tag && tag <= 0xdb:
-		b.text(d.take(d.unsigned(1 << (tag - 0xd9))))
+		d.text(d.unsigned(1 << (tag - 0xd9)))
 	case tag == 0xdc || tag == 0xdd:
 		d.table(d.unsigned(2<<(tag-0xdc)), 0, depth)
 	case tag == 0xde || tag == 0xdf:

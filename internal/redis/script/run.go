@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math"
 	"math/rand/v2"
 	"strings"
 	"sync"
@@ -23,12 +24,22 @@ const (
 
 	briefTime  = 400 * time.Microsecond
 	briefBytes = 256 << 10
+	// briefBackstop is a brief run's timer. A shorter one would fire no sooner on a busy machine.
+	briefBackstop = 5 * time.Millisecond
+	// Any number of runs may have this much. Few at a time may have more, and one that needs more heap starts again.
+	smallHeapBytes = 4 << 20
+	shortTime      = 20 * time.Millisecond
+
+	// PeakBytes is about what the process holds for a script at the limit: its heap, and a value on its way in or out.
+	PeakBytes = 2 * MaxHeapBytes
 )
 
 // Why a run was stopped. No script can catch these.
 var (
 	ErrTime   = fmt.Errorf("ERR script exceeds the limit of %v on time, and has written nothing", MaxTime)
 	ErrMemory = fmt.Errorf("ERR script exceeds the limit of %d MiB on memory, and has written nothing", MaxHeapBytes>>20)
+	// ErrBusy means that the script needs much time or memory, and others have had the room for that past its Patience.
+	ErrBusy = errors.New("TRYAGAIN: overloaded: other scripts that need much time or memory are running")
 	// ErrHost means that the Host has said so.
 	ErrHost = errors.New("ERR script was stopped")
 )
@@ -45,6 +56,9 @@ type Host interface {
 	Call(words [][]byte, resp3 bool) (reply []byte, ok bool)
 	// Permits reports whether there is such a command, and whether this script may call it.
 	Permits(name []byte) (known, permitted bool)
+	// Restart undoes all calls so far, as the script is to start again with up to PeakBytes.
+	// If it reports false, the script is stopped.
+	Restart() bool
 }
 
 // A Call is what a run is given.
@@ -55,21 +69,51 @@ type Call struct {
 	Seed uint64
 	// Brief lowers the limits to what others can wait for. A script that passes those is to be run again without.
 	Brief bool
+	// Patience bounds each wait for other scripts. Zero is for a run that holds nobody up.
+	Patience time.Duration
+	// Partition, unless nil, says that a call which gets ErrBusy is made again, and tells it from others.
+	Partition []byte
 }
 
 // Run runs the script, and hands its reply to use, which must not keep it. The script's own errors
 // are replies too. Run fails only if the script was stopped, and its writes must then be undone.
 func (s *Script) Run(call Call, use func(*Reply)) error {
+	if call.Brief || call.Partition == nil {
+		return s.runSmall(call, use)
+	}
+	return s.unlessBusy(call, func() error { return s.runSmall(call, use) })
+}
+
+func (s *Script) runSmall(call Call, use func(*Reply)) error {
 	m := machines.Get().(*machine)
 	took, err := m.run(s, call)
 	if err == nil {
 		use(&m.reply)
 	}
 	// A long run may have left a large heap. Any leaves a little that only Go's collector frees.
-	const maxRuns, maxSourceBytes, maxTime = 20_000, 1 << 20, 4 * briefTime
-	if m.runs++; m.runs < maxRuns && m.sourceBytes < maxSourceBytes && took < maxTime && !m.spent {
+	const maxRuns, maxCodeBytes, maxTime = 20_000, smallHeapBytes / 2, 4 * briefTime
+	if m.runs++; m.runs < maxRuns && m.codeBytes < maxCodeBytes && took < maxTime && !m.spent {
 		m.reset()
 		machines.Put(m)
+	}
+	if errors.Is(err, ErrMemory) && !call.Brief {
+		return s.runLarge(call, use)
+	}
+	return err
+}
+
+func (s *Script) runLarge(call Call, use func(*Reply)) error {
+	if !largeHeap.take(call.Patience) {
+		return ErrBusy
+	}
+	defer largeHeap.leave()
+	if !call.Host.Restart() {
+		return ErrHost
+	}
+	m := newMachine(MaxHeapBytes)
+	_, err := m.run(s, call)
+	if err == nil {
+		use(&m.reply)
 	}
 	return err
 }
@@ -79,14 +123,18 @@ func (s *Script) Run(call Call, use func(*Reply)) error {
 // Tables cross between Go and Lua only as a series of scalars, which the prelude takes apart and puts
 // together. A table that Go has held would count toward the heap's limit until Go's next collection.
 type machine struct {
-	state *lua.State
+	state     *lua.State
+	heapBytes int // its limit
+	// The timer ends the context, which stops a script that is in the libraries and meets no check.
+	timer   *time.Timer
+	context context.Context
 	// These come from the prelude.
 	entry, prepare, null lua.Value
 	pass                 *lua.Table
 
-	functions         map[*Script]lua.Value
-	runs, sourceBytes int
-	spent             bool // it has failed, or held a value that a brief run could not
+	functions       map[*Script]lua.Value
+	runs, codeBytes int
+	spent           bool // it has failed, or held a value that a brief run could not
 
 	current
 	toLua   builder
@@ -97,16 +145,15 @@ type machine struct {
 // current is the state of one run. Nothing else that a script can change outlives it.
 type current struct {
 	Call
-	started time.Time
-	stopped error
-	// endTimer is set once the interpreter has been given a deadline.
-	endTimer      context.CancelFunc
+	started       time.Time
+	stopped       error
 	inHost, resp3 bool
+	long          bool // it has a place in longTime
 	random        rand.PCG
 	json          jsonOptions
 }
 
-var machines = sync.Pool{New: func() any { return newMachine() }}
+var machines = sync.Pool{New: func() any { return newMachine(smallHeapBytes) }}
 
 //go:embed prelude.lua
 var preludeSource string
@@ -129,10 +176,12 @@ func check(err error) {
 
 type functions = map[string]lua.NativeFunc
 
-func newMachine() *machine {
+func newMachine(heapBytes int) *machine {
 	libraries := lua.LibrarySet{lua.BaseLibrary, lua.TableLibrary, lua.StringLibrary, lua.MathLibrary}
-	state := must(lua.New(lua.Options{Libraries: libraries, MaxHeapBytes: MaxHeapBytes}))
-	m := &machine{state: state, functions: map[*Script]lua.Value{}}
+	state := must(lua.New(lua.Options{Libraries: libraries, MaxHeapBytes: heapBytes}))
+	ctx, cancel := context.WithCancel(context.Background())
+	m := &machine{state: state, heapBytes: heapBytes, context: ctx, timer: time.AfterFunc(math.MaxInt64, cancel), functions: map[*Script]lua.Value{}}
+	m.timer.Stop()
 	table := func(sets ...functions) lua.Value {
 		t, all := must(state.NewTable()), functions{}
 		for _, set := range sets {
@@ -151,7 +200,11 @@ func newMachine() *machine {
 
 func (m *machine) run(s *Script, call Call) (took time.Duration, err error) {
 	defer func() {
-		if m.inHost { // a fault of the host's own
+		if m.long {
+			longTime.leave()
+			m.spent = true
+		}
+		if m.spent = !m.timer.Stop() || m.spent; m.inHost { // a fault of the host's own
 			return
 		} else if fault := recover(); fault != nil {
 			err, m.spent = errFault(fault), true
@@ -159,9 +212,13 @@ func (m *machine) run(s *Script, call Call) (took time.Duration, err error) {
 	}()
 	function, ok := m.functions[s]
 	if !ok {
-		function = must(m.state.CallOne(m.prepare, must(m.state.LoadPrototype(s.code)).Value()))
+		if m.codeBytes += s.codeBytes; s.codeBytes > m.heapBytes/2 {
+			return 0, ErrMemory
+		}
+		if function, err = m.state.CallOne(m.prepare, must(m.state.LoadPrototype(s.code)).Value()); err != nil {
+			return 0, ErrMemory // with what earlier scripts have left
+		}
 		m.functions[s] = function
-		m.sourceBytes += overheadBytes + len(s.Source)
 	}
 	m.current = current{Call: call, started: time.Now(), json: defaultJSON}
 	check(m.pass.RawSetInt(1, lua.Number(1)))
@@ -172,10 +229,13 @@ func (m *machine) run(s *Script, call Call) (took time.Duration, err error) {
 			m.toLua.text(string(word))
 		}
 	}
-	err = m.state.CallDiscard(m.entry, function)
-	if m.endTimer != nil {
-		m.endTimer()
+	check(m.state.SetContext(m.context))
+	if m.Brief {
+		m.timer.Reset(briefBackstop)
+	} else {
+		m.timer.Reset(MaxTime)
 	}
+	err = m.state.CallDiscard(m.entry, function)
 	var failure *lua.Error
 	switch errors.As(err, &failure); {
 	case m.stopped != nil || err == nil:
@@ -215,13 +275,25 @@ func (m *machine) stop(f lua.Frame, why error) {
 func (m *machine) tick(f lua.Frame) {
 	if took := time.Since(m.started); took > MaxTime || m.Brief && took > briefTime {
 		m.stop(f, ErrTime)
+	} else if took > shortTime {
+		m.prolong(f)
+	}
+}
+
+// prolong stops a script that may not run long now.
+func (m *machine) prolong(f lua.Frame) {
+	if m.long || m.Patience == 0 {
+		return
+	}
+	if m.long = longTime.take(m.Patience); !m.long {
+		m.stop(f, ErrBusy)
 	}
 }
 
 // reserve stops a script that may not make or search something of a size.
 func (m *machine) reserve(f lua.Frame, bytes float64) {
 	if bytes > briefBytes {
-		if m.Brief || bytes > MaxHeapBytes {
+		if m.Brief || bytes > float64(m.heapBytes) {
 			m.stop(f, ErrMemory)
 		}
 		m.spent = true
@@ -273,7 +345,7 @@ func (m *machine) guards() functions {
 }
 
 // beforeMatch takes a subject and a pattern. Only a timer can stop a match, so one that might be long
-// gets a timer, and never runs in a brief run.
+// never runs in a brief run.
 func (m *machine) beforeMatch(f lua.Frame) lua.Outcome {
 	const briefComparisons = 200_000
 	subject, _ := f.CoerceString(0)
@@ -297,15 +369,14 @@ func (m *machine) beforeMatch(f lua.Frame) lua.Outcome {
 			captures++
 		}
 	}
+	if strings.Contains(pattern, "[") && len(pattern) > MaxSourceBytes { // a set is read whole for each character
+		raise(f, "pattern is too long")
+	}
 	m.reserve(f, captures*n)
-	switch {
-	case comparisons <= briefComparisons || m.endTimer != nil:
-	case m.Brief:
+	if m.Brief && comparisons > briefComparisons {
 		m.stop(f, ErrTime)
-	default:
-		var ctx context.Context
-		ctx, m.endTimer = context.WithDeadline(context.Background(), m.started.Add(MaxTime))
-		check(m.state.SetContext(ctx))
+	} else if comparisons > float64(briefComparisons*shortTime/briefTime) {
+		m.prolong(f)
 	}
 	return f.Return()
 }

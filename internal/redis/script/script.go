@@ -9,6 +9,7 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"runtime"
 	"strings"
 
 	lua "github.com/mmcdole/lunar"
@@ -28,7 +29,8 @@ type Script struct {
 	// NoWrites says that its first line has that flag.
 	NoWrites bool
 
-	code *lua.Prototype
+	code      *lua.Prototype
+	codeBytes int // of memory, which can be a hundred times the source
 }
 
 // compile returns errors as a client sees them, code first.
@@ -52,6 +54,10 @@ func compile(source string) (_ *Script, err error) {
 	if err != nil {
 		return nil, fmt.Errorf("ERR Error compiling script (new function): %w", err)
 	}
+	scale := must(lua.New(lua.Options{}))
+	loaded := must(scale.LoadPrototype(s.code))
+	s.codeBytes = int(must(scale.HeapBytes()))
+	runtime.KeepAlive(loaded)
 	return s, nil
 }
 

@@ -18,6 +18,8 @@ func (echoHost) Call(words [][]byte, _ bool) ([]byte, bool) {
 
 func (echoHost) Permits([]byte) (bool, bool) { return true, true }
 
+func (echoHost) Restart() bool { return true }
+
 // run returns a script's reply, with spaces for line ends.
 func run(tb testing.TB, source string, brief bool) (reply string, stopped error) {
 	tb.Helper()
@@ -54,6 +56,8 @@ var runaways = map[string]string{
 	"doubling in a condition": `local s = 'x' local function f(t) s = t return true end while f(s .. s) do end`,
 	"doubling":                `local s = 'x' while true do s = s .. s end`,
 	"long concat":             `local s = ('x'):rep(2^23) return #(s` + strings.Repeat("..s", 90) + `)`,
+	"nested concat":           `local s, t = ('x'):rep(2^22), {} t['111'] = s return #(s` + strings.Repeat("..t[1 .. 1 .. 1]", 90) + `)`,
+	"library calls":           `local s = ('0'):rep(2^23) local f = tonumber ` + strings.Repeat("f(s)", 60_000),
 	"garbage":                 `local s = ('x'):rep(2^22) while true do local t = s .. s end`,
 	"no loop":                 `local a, b = ('x'):rep(2^23), ('x'):rep(2^23-1) .. 'y' local c ` + strings.Repeat("c=a<b ", 40_000),
 	"rep":                     `return #string.rep('x', 2^31-1)`,
@@ -97,7 +101,7 @@ func TestRunawaysAreStopped(t *testing.T) {
 
 // These would ask for gigabytes in one go, before the interpreter could measure its heap.
 func TestHugeStringsAreNeverMade(t *testing.T) {
-	for _, name := range []string{"long concat", "rep", "table.concat", "separator", "format", "gsub", "gsub capture", "captures", "long command"} {
+	for _, name := range []string{"long concat", "nested concat", "rep", "table.concat", "separator", "format", "gsub", "gsub capture", "captures", "long command"} {
 		var before, after runtime.MemStats
 		runtime.ReadMemStats(&before)
 		_, err := run(t, runaways[name], false)
@@ -125,7 +129,7 @@ func TestHostStopsAScript(t *testing.T) {
 }
 
 func TestAFaultInTheInterpreterStopsOnlyTheScript(t *testing.T) {
-	m := newMachine()
+	m := newMachine(smallHeapBytes)
 	m.entry = must(m.state.NewNativeFunction(func(lua.Frame) lua.Outcome { panic("a bug") })).Value()
 	if _, err := m.run(must(Compiled.Load([]byte("return"))), Call{}); err == nil || !m.spent {
 		t.Errorf("got %v, and spent is %v", err, m.spent)
@@ -173,7 +177,7 @@ func TestNoSharedTableCanBeChanged(t *testing.T) {
 }
 
 func TestSettingsEndWithTheRun(t *testing.T) {
-	m := newMachine()
+	m := newMachine(smallHeapBytes)
 	for _, source := range []string{
 		`cjson.encode_number_precision(2) redis.setresp(3) math.randomseed(7) ARGV[1] = 'mark' error('stop')`,
 		`return {cjson.encode(1.2345), redis.call('x', '_\r\n') == false, #ARGV, math.random(1e9)}`,

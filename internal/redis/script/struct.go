@@ -152,7 +152,7 @@ func (m *machine) unpackStruct(f lua.Frame) lua.Outcome {
 	if at < 0 {
 		l.refuse(2, "offset must be 1 or greater")
 	}
-	var values []lua.Value
+	var values []lua.Value // whose strings are copies, as the heap counts only the part of one that is in view
 	for ; l.next(); at += l.size {
 		if l.code == 'c' && l.size == 0 { // the number before it is its size
 			n, ok := 0.0, false
@@ -171,13 +171,13 @@ func (m *machine) unpackStruct(f lua.Frame) lua.Outcome {
 		switch l.code {
 		case 'x':
 		case 'c':
-			values = append(values, lua.String(data[at:at+l.size]))
+			values = append(values, lua.String(strings.Clone(data[at:at+l.size])))
 		case 's':
 			text, _, ended := strings.Cut(data[at:], "\x00")
 			if !ended {
 				raise(f, "unfinished string in data")
 			}
-			values, l.size = append(values, lua.String(text)), len(text)+1
+			values, l.size = append(values, lua.String(strings.Clone(text))), len(text)+1
 		default:
 			values = append(values, lua.Number(l.decode(data[at:])))
 		}

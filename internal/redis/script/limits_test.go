@@ -1,0 +1,135 @@
+package script
+
+import (
+	"errors"
+	"fmt"
+	"runtime"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	lua "github.com/mmcdole/lunar"
+)
+
+// Each of these runs a costly step thousands of times, and tries to have every check jumped over.
+func TestNoPathAvoidsTheChecks(t *testing.T) {
+	const repeats = 200
+	for _, step := range []string{"c=a<b", "c=a..b", "c=a+0", "c=_G[a and '_G']", "for i=a,0 do end", "c={...}"} {
+		for _, decoy := range []string{
+			"if no then c=%s end", "if a then else c=%s end", "if a then elseif %s then end", "c=no and %s", "c=a or (%s)",
+			"c={no and %s,1}", "while no do c=%s end", "c=function() return %s end", "repeat break until %s",
+			"repeat if a then break end c=%s until a", "if no and %s then end",
+		} {
+			for operators := 1; operators <= costPerCheck; operators = 2*operators + 1 {
+				skipped := fmt.Sprintf(decoy, "1"+strings.Repeat("+1", operators))
+				source := "local a,b,no,c='1','2' " + strings.Repeat(step+" "+skipped+" ", repeats/operators+2*costPerCheck)
+				if steps, checks := repeats/operators+2*costPerCheck, countChecks(source); checks < steps/costPerCheck-1 {
+					t.Fatalf("%d checks in %d of %s %s", checks, steps, step, skipped)
+				}
+			}
+		}
+	}
+}
+
+// countChecks runs a source without the sandbox.
+func countChecks(source string) int {
+	state := must(lua.New(lua.Options{Libraries: lua.LibrarySet{lua.BaseLibrary}}))
+	driver := must(state.LoadString("driver", `local n = 0
+		local function second(_, operand) n = n + 1 return operand end
+		local chunk = ...
+		chunk(second, setmetatable({}, {__concat = second, __pow = second}))()
+		return n`))
+	n, _ := must(state.CallOne(driver.Value(), must(state.LoadString("test", must(metered("test", source)))).Value())).AsNumber()
+	return int(n)
+}
+
+func TestALoopsConditionCountsTowardItsChecks(t *testing.T) {
+	if n := countChecks("local i = 0 while (i" + strings.Repeat("+0", 20) + ") < 100 do i = i + 1 end"); n < 50 {
+		t.Errorf("%d checks", n)
+	}
+}
+
+// A heapHost notes the most live memory that it has seen, at each command.
+type heapHost struct {
+	echoHost
+	most uint64
+}
+
+func liveBytes() uint64 {
+	var stats runtime.MemStats
+	runtime.GC()
+	runtime.ReadMemStats(&stats)
+	return stats.HeapAlloc
+}
+
+func (h *heapHost) Call([][]byte, bool) ([]byte, bool) {
+	h.most = max(h.most, liveBytes())
+	return []byte(":1\r\n"), true
+}
+
+func TestAPartOfAStringKeepsNoMoreAlive(t *testing.T) {
+	for _, part := range []string{"struct.unpack('c99', s)", "struct.unpack('s', s)", "select(2, cmsgpack.unpack_one(s))", "s:sub(1, 99)", "s:match('^%Z*')"} {
+		h, before := new(heapHost), liveBytes()
+		source := `local t, long = {}, ('x'):rep(2^20) for i = 1, 40 do local s = '\217\99' .. ('y'):rep(99) .. '\0' .. long t[i] = ` + part + ` end redis.call('x') return #t`
+		if err := must(Compiled.Load([]byte(source))).Run(Call{Host: h}, func(*Reply) {}); err != nil && !errors.Is(err, ErrTime) {
+			t.Error(part, err)
+		} else if h.most > before+20<<20 {
+			t.Errorf("%s kept %d MiB", part, (h.most-before)>>20)
+		}
+	}
+}
+
+func TestOneScriptAtATimeHasALargeHeap(t *testing.T) {
+	attempt := func(source string) error {
+		return must(Compiled.Load([]byte(source))).Run(Call{Host: echoHost{}, Patience: time.Millisecond}, func(*Reply) {})
+	}
+	const large = "return #('x'):rep(5 * 2^20)"
+	largeHeap <- struct{}{}
+	if small, large := attempt("return #('x'):rep(2^20)"), attempt(large); small != nil || !errors.Is(large, ErrBusy) {
+		t.Errorf("got %v and %v", small, large)
+	}
+	<-largeHeap
+	expect(t, large, ":5242880")
+}
+
+func TestFewScriptsAtATimeRunLong(t *testing.T) {
+	for range cap(longTime) {
+		longTime.take(0)
+		defer longTime.leave()
+	}
+	for _, name := range []string{"while", "pattern"} {
+		err := ErrTime // which only a pause of the whole process gives
+		for tries := 0; tries < 10 && errors.Is(err, ErrTime); tries++ {
+			err = must(Compiled.Load([]byte(runaways[name]))).Run(Call{Host: echoHost{}, Patience: time.Millisecond}, func(*Reply) {})
+		}
+		if !errors.Is(err, ErrBusy) {
+			t.Errorf("%s: %v", name, err)
+		}
+	}
+}
+
+func TestACallThatWasTurnedAwayWaitsWithoutRunning(t *testing.T) {
+	s, runs := must(Compiled.Load([]byte("return 1"))), 0
+	attempt := func(partition string, result error) error {
+		return s.unlessBusy(Call{Partition: []byte(partition)}, func() error { runs++; return result })
+	}
+	largeHeap.take(0)
+	got := []error{attempt("a", ErrBusy), attempt("a", nil), attempt("b", nil)}
+	largeHeap.leave()
+	if got = append(got, attempt("a", nil)); !slices.Equal(got, []error{ErrBusy, ErrBusy, nil, nil}) || runs != 3 {
+		t.Errorf("got %v in %d runs", got, runs)
+	}
+}
+
+func TestCacheCountsCompiledCode(t *testing.T) {
+	var c Cache
+	before := liveBytes()
+	for i := range 40 {
+		must(c.Load([]byte(fmt.Sprint("local a=", i, strings.Repeat(" a=function()end", 4000)))))
+	}
+	if after := liveBytes(); after > before+5*generationBytes {
+		t.Errorf("it holds %d MiB", (after-before)>>20)
+	}
+	runtime.KeepAlive(&c)
+}
