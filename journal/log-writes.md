@@ -36,6 +36,6 @@ The thread makes the same system calls as before, so durability is unchanged. It
 
 ## The reactor takes the worker's place
 
-A worker goroutine gave the thread its order and waited for the answer, so a sync woke it twice and then woke the loop. Now the loop gives the order itself, and watches the thread's eventfd. A sync that begins a segment, has over a megabyte to checksum or finds the disk full still goes to a worker.
+A worker goroutine gave the thread its order and waited for the answer, so a sync woke it twice and then woke the loop. Now the loop gives the order itself, and watches the thread's eventfd. A sync that began a segment, had over a megabyte to checksum or found the disk full still went to a worker, until [the next segment was prepared ahead](next-segment.md).
 
 On a loaded host the two hand-overs had cost under 0.1 ms at the median, but 1 to 3 ms each at the 99th percentile, against 1 ms and 8 ms for the write itself. Asynchronous I/O would save the thread's wake-up too, but was not tried again: the kernel's worker that made it lose is still there.
