@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 
 	"github.com/spf13/cobra"
@@ -86,8 +87,12 @@ func reportRestore(cmd *cobra.Command, r restore.Result) error {
 	if r.Unfinished > 0 {
 		text += fmt.Sprintf(" The restore is not finished: %d other shards of the backup remain.", r.Unfinished)
 	}
-	if _, err := fmt.Fprintln(cmd.OutOrStdout(), text); err != nil || r.Exist == 0 {
-		return err
+	_, err := fmt.Fprintln(cmd.OutOrStdout(), text)
+	if r.Lost > 0 {
+		err = errors.Join(err, fmt.Errorf("left out %d keys whose values were damaged at that moment; an earlier one may have them", r.Lost))
 	}
-	return fmt.Errorf("left %d partitions alone, such as %.64q, as they have some of the chosen keys: add --replace, or narrow the choice with --match", r.Exist, r.Example)
+	if r.Exist > 0 {
+		err = errors.Join(err, fmt.Errorf("left %d partitions alone, such as %.64q, as they have some of the chosen keys: add --replace, or narrow the choice with --match", r.Exist, r.Example))
+	}
+	return err
 }

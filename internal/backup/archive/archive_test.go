@@ -21,6 +21,7 @@ import (
 	"github.com/homestead-db/homestead/internal/core/stream"
 	"github.com/homestead-db/homestead/internal/redis/command"
 	"github.com/homestead-db/homestead/internal/storage/bucket"
+	"github.com/homestead-db/homestead/internal/storage/delta"
 	"github.com/homestead-db/homestead/internal/storage/store"
 )
 
@@ -213,6 +214,54 @@ func TestAReadingStaysAsItWasWhileTheLogGrows(t *testing.T) {
 	}
 }
 
+// A cluster keeps a marker for a value that every replica has lost, until its key is deleted.
+func TestALostValueKeepsNoOtherFromBeingRestored(t *testing.T) {
+	for _, space := range []store.Space{store.Records, store.Members} {
+		s := newShard(t, nil)
+		for i := range 20 {
+			s.write(0, "", "HSET", "lost:{ann}", i, strings.Repeat("x", 3000))
+		}
+		for w := range store.Writes(s.entries[len(s.entries)-1].Effects) {
+			if w.Space == space {
+				w.Value = []byte("\x00a patch did not fit \x9c\x41\xe7\x05\xb8\x6d\x2f\xd3\x7a\x18\xc6" + strings.Repeat("h", delta.HashBytes))
+				s.check(s.bank.Apply(store.AppendPut(nil, w)))
+			}
+		}
+		g := s.copy()
+		s.write(0, "", "SET", "cart:{ann}", "kettle")
+		s.flush(g)
+		var load command.Load
+		s.check(s.archive.EndOf(g).Each(t.Context(), 0, func(p *Partition) error {
+			load = command.Loadable(p.Effects, nil, 0)
+			return nil
+		}))
+		if load.Keys != 1 || load.Lost != 1 || len(load.Writes) != 1 {
+			t.Errorf("%d keys are loaded, in %d writes, and %d are lost", load.Keys, len(load.Writes), load.Lost)
+		}
+	}
+}
+
+func TestAPatchThatDoesNotFitCostsOnlyItsKey(t *testing.T) {
+	s := newShard(t, nil)
+	s.write(0, "", "SET", "note:{ann}", strings.Repeat("x", 3000), "EX", 1000)
+	s.write(0, "", "SET", "cart:{ann}", "kettle")
+	g := s.copy()
+	s.write(0, "", "SETRANGE", "note:{ann}", 5, "only at its author").Effects = nil
+	s.write(0, "", "APPEND", "note:{ann}", "y")
+	s.flush(g)
+	var load command.Load
+	visit := func(p *Partition) error {
+		load = command.Loadable(p.Effects, nil, 0)
+		return nil
+	}
+	if s.check(must(s.archive.At(t.Context(), Latest, nil)).Each(t.Context(), 0, visit)); load.Keys != 1 || load.Lost != 1 {
+		t.Errorf("%d keys are loaded, and %d are lost", load.Keys, load.Lost)
+	}
+	if err := s.archive.EndOf(g).Each(t.Context(), 0, visit); !errors.Is(err, ErrDamaged) {
+		t.Errorf("a verification gives %v", err)
+	}
+}
+
 func TestAWrongClockLeavesAPrefixOfEachPartition(t *testing.T) {
 	s := newShard(t, nil)
 	g := s.copy()
@@ -369,7 +418,7 @@ func TestABackupHasWhatARestoreLoadedMeanwhile(t *testing.T) {
 	defer snapshot.Close()
 	effects, _, err := snapshot.Chunk(nil, 1<<30)
 	source.check(err)
-	writes, _, _ := command.Loadable(effects, nil, 0)
+	writes := command.Loadable(effects, nil, 0).Writes
 	for _, copiedAt := range []int{0, len(writes) / 2} {
 		s := newShard(t, nil)
 		var g *Generation

@@ -215,13 +215,13 @@ func (r *reading) settle(p *Partition) (settled []byte, err error) {
 			return nil, err
 		}
 		for w := range store.Writes(chunk) {
-			if w.Space != store.Headers || !partition.IsFloor(w.Key) {
+			// A restore leaves such a value's key out. One that the copy has as lost is no fault of the backup's.
+			if r.audits && store.Unfit(w.Value) && !bytes.Contains(p.Effects, w.Value) {
+				return nil, errors.New("a change is for another value")
+			} else if w.Space != store.Headers || !partition.IsFloor(w.Key) {
 				settled = store.AppendPut(settled, w)
 			}
 		}
-	}
-	if len(snapshot.Misfits()) > 0 {
-		return nil, errors.New("a change is for another value")
 	}
 	return settled, nil
 }

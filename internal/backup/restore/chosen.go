@@ -32,7 +32,8 @@ func (j *job) restoreChosen(ctx context.Context, a *archive.Archive) error {
 	return j.pass(ctx, "restoring", shards, func(ctx context.Context, shard topology.Shard) error {
 		s := j.newSender(ctx)
 		err := j.moment.Each(ctx, shard, func(p *archive.Partition) error {
-			if u := j.userOf(p); u.keys > 0 {
+			u := j.userOf(p)
+			if j.count(func(r *Result) { r.Lost += int64(u.Lost) }); u.Keys > 0 {
 				region, _ := j.moment.Home(p)
 				return s.replace(j.serverFor(region), u)
 			} else if p.Erased {
@@ -51,7 +52,7 @@ func (j *job) verifyChosen(ctx context.Context, shards []topology.Shard) error {
 		causes[string(name)] = "the backup has no chosen key of partition %.64q at that moment, or all have expired since"
 	}
 	err := j.verify(ctx, shards, func(p *archive.Partition) {
-		keys := j.userOf(p).keys
+		keys := j.userOf(p).Keys
 		j.count(func(*Result) {
 			if found = found || keys > 0; keys > 0 {
 				delete(causes, string(p.Name))
@@ -140,7 +141,7 @@ func (j *job) settle(u *user, err error) (fatal error) {
 	j.count(func(r *Result) {
 		switch {
 		case err == nil:
-			r.Users, r.Keys = r.Users+1, r.Keys+int64(u.keys)
+			r.Users, r.Keys = r.Users+1, r.Keys+int64(u.Keys)
 		case redis.HasErrorPrefix(err, command.LoadErasedCode):
 			r.Erased++
 		case redis.HasErrorPrefix(err, command.LoadExistsCode):

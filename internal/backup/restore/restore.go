@@ -46,6 +46,8 @@ type Options struct {
 type Result struct {
 	At          stream.Date
 	Users, Keys int64
+	// Lost keys were left out, as a patch did not fit their values.
+	Lost int64
 	// Erased users were left out, and so were those who Exist, of whom Example is one.
 	Erased, Exist int64
 	Example       []byte

@@ -19,20 +19,16 @@ const pieceBytes, pieceWrites = 96 << 10, 1000
 
 // A user is what is to be written of a partition.
 type user struct {
-	name     []byte
-	writes   []store.Write
-	keys     int
-	erasedAt int64
+	name []byte
+	command.Load
 }
 
 func (j *job) userOf(p *archive.Partition) *user {
-	u := &user{name: p.Name}
-	u.writes, u.keys, u.erasedAt = command.Loadable(p.Effects, j.Pattern, j.nowMillis)
-	return u
+	return &user{p.Name, command.Loadable(p.Effects, j.Pattern, j.nowMillis)}
 }
 
 func (u *user) step(nonce uint64, step string, data []byte) load.Command {
-	return load.Command{"HS.LOAD", u.name, nonce, u.erasedAt, step, data}
+	return load.Command{"HS.LOAD", u.name, nonce, u.ErasedAt, step, data}
 }
 
 // A piece is the effects of one HS.LOAD.
@@ -52,7 +48,7 @@ func (u *user) pieces(mostBytes, mostWrites int) (all []piece) {
 			all, effects, count, split = append(all, piece{effects: effects}), nil, 0, members
 		}
 	}
-	for _, w := range u.writes {
+	for _, w := range u.Writes {
 		if count == mostWrites || len(effects)+len(w.Key)+len(w.Value) > mostBytes {
 			end()
 		}

@@ -14,9 +14,9 @@ func TestOnlyTheRecordOfASplitCollectionWaitsForOtherPieces(t *testing.T) {
 	for writes, want := range map[string]string{"mmkk": "mmk k", "kmmk": "kmm K", "mmmmkmk": "mmm m K mk", "kkkmk": "kkk mk", "kkmkk": "kkm K k"} {
 		u := new(user)
 		for _, kind := range writes {
-			u.writes = append(u.writes, store.Write{Space: store.Members, Key: []byte("12345678p")})
+			u.Writes = append(u.Writes, store.Write{Space: store.Members, Key: []byte("12345678p")})
 			if kind == 'k' {
-				u.writes[len(u.writes)-1] = store.Write{Space: store.Records, Key: command.AppendRecordKey(nil, []byte("k"))}
+				u.Writes[len(u.Writes)-1] = store.Write{Space: store.Records, Key: command.AppendRecordKey(nil, []byte("k"))}
 			}
 		}
 		var got []string

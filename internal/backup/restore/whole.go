@@ -210,9 +210,9 @@ func (s *sender) put(p *archive.Partition, nonce uint64) error {
 		}
 	}
 	s.count(func(r *Result) {
-		if r.Keys += int64(u.keys); p.Erased {
+		if r.Keys, r.Lost = r.Keys+int64(u.Keys), r.Lost+int64(u.Lost); p.Erased {
 			r.Erased++
-		} else if u.keys > 0 {
+		} else if u.Keys > 0 {
 			r.Users++
 		}
 	})

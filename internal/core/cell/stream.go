@@ -28,6 +28,8 @@ func (s streamed) Unfit() string {
 	return s.waiting(nil)
 }
 
+func (s streamed) Doubted() bool { return s.dispute.Silenced() || s.store().Misfit() }
+
 func (s streamed) ReadBack(sources []lane.Source, maxBytes int, done func(lane.Archive)) {
 	s.readBack(sources, maxBytes, done)
 }

@@ -39,6 +39,8 @@ type Env interface {
 type Replica interface {
 	// Unfit says what keeps the replica's data from being relied on, if anything.
 	Unfit() string
+	// Doubted reports that its data may differ from the other replicas'. Reading a snapshot can bring that out.
+	Doubted() bool
 	Lanes() *lane.State
 	Snapshot() snapshot.Source
 	// ReadBack is lane.Env's.

@@ -50,7 +50,12 @@ func (s *Server) chunk(r *Request, respond func(*Response)) {
 		} else if len(response.Place) > 0 {
 			response.Share = int(o.Share(response.Place) * WholeShare)
 		}
-	}, func() { respond(response) })
+	}, func() {
+		if s.replica.Doubted() {
+			response = failure(Unavailable, "the replica's data may differ from the others'")
+		}
+		respond(response)
+	})
 }
 
 func (s *Server) closeIf(doomed func(*openSnapshot) bool) {

@@ -212,6 +212,25 @@ func TestAHoldKeepsTheLogInEveryRegionButOnlyWithinItsBudget(t *testing.T) {
 	}
 }
 
+// A replica notices a patch that does not fit only once it reads the value, which a snapshot may be first to do.
+func TestASnapshotGivesNoValueThatOnlyItsReplicaHasLost(t *testing.T) {
+	t.Parallel()
+	playDispute(t, 3, func(s *shopper, _ *[]*process) {
+		wrong := others(s.nodesIn(usEast), s.leader(usEast))[0]
+		s.plant(wrong)
+		s.addToCart()
+		s.run(200 * millisecond)
+		r := &streamReader{world: s.world, via: wrong, claims: map[stream.Date]lane.Vector{}}
+		r.step()
+		s.until("a copy", func() bool { return r.data != nil })
+		copied := r.data.Snapshot()
+		defer copied.Close()
+		_, err := copied.Digest()
+		s.expect(err == nil && len(copied.Misfits()) == 0, "the copy has lost a value (%v)", err)
+		s.awaitAgreement()
+	})
+}
+
 // TestAStreamIsCompleteUpToItsDate cuts the reader's region off, so that it falls behind.
 func TestAStreamIsCompleteUpToItsDate(t *testing.T) {
 	play(t, func(w *world) {

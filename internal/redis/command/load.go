@@ -87,7 +87,7 @@ func (r *Runner) loadPuts(effects []byte, nonce uint64, overwrite bool) error {
 	for w := range store.Writes(effects) {
 		name, _, tombstone := Erasure(w.Slot, w.Space, w.Key, w.Value)
 		switch {
-		case !w.Put || w.Slot != slot:
+		case !w.Put || w.Slot != slot || store.Unfit(w.Value):
 			return errLoadMalformed
 		case w.Space == store.Records || w.Space == store.History:
 			if id, err := r.loadRecord(w, renew, overwrite); err != nil {
@@ -139,15 +139,23 @@ func (r *Runner) loadRecord(w store.Write, renew func(id uint64) uint64, overwri
 // Matches reports whether a key matches a pattern of SCAN.
 func Matches(pattern, key []byte) bool { return matches(pattern, key, new(math.MaxInt)) }
 
+// A Load is what HS.LOAD is to store of a partition.
+type Load struct {
+	Writes []store.Write
+	// Keys counts those among the writes, and Lost those that are left out, as every replica had lost their values.
+	Keys, Lost int
+	ErasedAt   int64
+}
+
 // Loadable picks what HS.LOAD takes of a partition's effects. Each key comes right after its members, so it is never
 // seen without them. Unless the pattern is nil, it takes only the keys that match. It leaves out what is overdue at a time.
-func Loadable(effects, pattern []byte, nowMillis int64) (writes []store.Write, keys int, erasedAt int64) {
-	members := map[uint64][]store.Write{}
+func Loadable(effects, pattern []byte, nowMillis int64) (l Load) {
+	members, lost := map[uint64][]store.Write{}, func(w store.Write) bool { return store.Unfit(w.Value) }
 	for w := range store.Writes(effects) {
 		if _, at, tombstone := Erasure(w.Slot, w.Space, w.Key, w.Value); tombstone {
-			writes, erasedAt = append(writes, w), at
+			l.Writes, l.ErasedAt = append(l.Writes, w), at
 		} else if w.Space == store.Outcomes && !once.Overdue(w.Value, nowMillis) {
-			writes = append(writes, w)
+			l.Writes = append(l.Writes, w)
 		} else if _, id := Owner(w.Slot, w.Space, w.Key); id != 0 {
 			members[id] = append(members[id], w)
 		}
@@ -156,9 +164,15 @@ func Loadable(effects, pattern []byte, nowMillis int64) (writes []store.Write, k
 		var c record
 		if w.Space != store.Records && w.Space != store.History || pattern != nil && !Matches(pattern, w.Key[hashBytes:]) {
 			continue
-		} else if c.parse(w.Value); !c.overdue(nowMillis) {
-			writes, keys = append(append(writes, members[c.id]...), w), keys+1
+		} else if lost(w) {
+			l.Lost++
+		} else if c.parse(w.Value); c.overdue(nowMillis) {
+			continue
+		} else if slices.ContainsFunc(members[c.id], lost) {
+			l.Lost++
+		} else {
+			l.Writes, l.Keys = append(append(l.Writes, members[c.id]...), w), l.Keys+1
 		}
 	}
-	return writes, keys, erasedAt
+	return l
 }

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/homestead-db/homestead/internal/storage/delta"
 	"github.com/homestead-db/homestead/internal/storage/store"
 )
 
@@ -28,8 +29,7 @@ func (h *home) contents() []byte {
 
 // loadable returns each of the writes that a restore would make of the home's data.
 func (h *home) loadable() (pieces [][]byte) {
-	writes, _, _ := Loadable(h.contents(), nil, h.env.NowMillis)
-	for _, w := range writes {
+	for _, w := range Loadable(h.contents(), nil, h.env.NowMillis).Writes {
 		pieces = append(pieces, store.AppendPut(nil, w))
 	}
 	return pieces
@@ -146,6 +146,9 @@ func FuzzLoad(f *testing.F) {
 	})
 }
 
+// lostValue is what a store has in place of a value that a patch did not fit.
+var lostValue = "\x00a patch did not fit \x9c\x41\xe7\x05\xb8\x6d\x2f\xd3\x7a\x18\xc6" + strings.Repeat("h", delta.HashBytes)
+
 func TestALoadTakesOnlyItsPartitionsRecords(t *testing.T) {
 	source, target := newHome(t), newHome(t)
 	source.words("SET", "{p}own", "1")
@@ -159,6 +162,7 @@ func TestALoadTakesOnlyItsPartitionsRecords(t *testing.T) {
 		"another's key":      put(store.Records, AppendRecordKey(nil, []byte("{q}k")), record),
 		"no key":             put(store.Records, nil, record),
 		"no record":          put(store.Records, AppendRecordKey(nil, []byte("{p}k")), "x"),
+		"a lost member":      put(store.Members, []byte("12345678p"), lostValue),
 		"a header":           put(store.Headers, []byte("p"), "x"),
 		"a deadline":         put(store.Members, appendDeadlineKey(nil, 1, []byte("{p}k")), ""),
 		"another's erasure":  put(store.Members, appendTombstoneKey(nil, []byte("q")), "1"),
