@@ -36,3 +36,13 @@ Twelve nodes had `memory = "128MiB"` and four processors each, on eight cores of
 | Join four strings of 31 MiB | 1,414, 1,761, 1,865 and `UNKNOWN`s | 680 | 110, 153, 202 | 347 |
 
 Without remembering the scripts that were turned away, and with a wait of 10 ms for a place, the neighbours' scripts had a p99 of 441 ms beside the loops.
+
+Those that allocate were still felt, as they made garbage without pause. So the large heap now stays unused for 400 ms after a script has passed its limit. That was run alone, where the p99s without runaways were 23, 75 and 77 ms.
+
+| The runaways | p99 of read, write, script, ms | Largest node so far, MiB |
+|---|---|--:|
+| Allocate tables | 25, 130, 311 | 132 |
+| Quadruple a string | 32, 88, 98 | 176 |
+| Join four strings of 31 MiB | 32, 195, 208 | 310 |
+
+Reads are now close to unharmed. The slowest writes still take up to 2.6 times as long, and the cause of that was not found.

@@ -133,3 +133,13 @@ func TestCacheCountsCompiledCode(t *testing.T) {
 	}
 	runtime.KeepAlive(&c)
 }
+
+func TestTheLargeHeapRestsAfterARunaway(t *testing.T) {
+	began := time.Now()
+	err := must(Compiled.Load([]byte(runaways["rep"]))).Run(Call{Host: echoHost{}, Partition: []byte("p")}, func(*Reply) {})
+	largeHeap.take(0)
+	defer largeHeap.leave()
+	if took := time.Since(began); errors.Is(err, ErrMemory) && took < restTime || err == nil {
+		t.Errorf("it was free after %v, and %v", took, err)
+	}
+}

@@ -29,6 +29,8 @@ const (
 	// Any number of runs may have this much. Few at a time may have more, and one that needs more heap starts again.
 	smallHeapBytes = 4 << 20
 	shortTime      = 20 * time.Millisecond
+	// restTime keeps the large heap unused after a runaway. Its garbage slows all that the process does.
+	restTime = 400 * time.Millisecond
 
 	// PeakBytes is about what the process holds for a script at the limit: its heap, and a value on its way in or out.
 	PeakBytes = 2 * MaxHeapBytes
@@ -102,17 +104,22 @@ func (s *Script) runSmall(call Call, use func(*Reply)) error {
 	return err
 }
 
-func (s *Script) runLarge(call Call, use func(*Reply)) error {
+func (s *Script) runLarge(call Call, use func(*Reply)) (err error) {
 	if !largeHeap.take(call.Patience) {
 		return ErrBusy
 	}
-	defer largeHeap.leave()
+	defer func() {
+		if errors.Is(err, ErrMemory) && call.Partition != nil {
+			time.AfterFunc(restTime, largeHeap.leave)
+		} else {
+			largeHeap.leave()
+		}
+	}()
 	if !call.Host.Restart() {
 		return ErrHost
 	}
 	m := newMachine(MaxHeapBytes)
-	_, err := m.run(s, call)
-	if err == nil {
+	if _, err = m.run(s, call); err == nil {
 		use(&m.reply)
 	}
 	return err
