@@ -56,6 +56,6 @@ On eight cores, 2,000 requests at once for a map of 1,024 shards took 0.2 to 0.4
 
 ## Left
 
-A transaction of ioredis or redis-py that stays open for over 0.7 s after a lead has moved can still lose its `WATCH`: `clients/ioredis_timer_turns_back.py --slow`. The order of unawaited writes rests on the 20 and 500 ms above.
+The waits of 0.7 s and 500 ms have since been [replaced by rules](bug-turns-rested-on-timers.md).
 
 A layout has an address for each shard, and maps group shards by address. So a node could have a port for each reactor. `route.go` compares nodes, and would then have to compare ports.

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/homestead-db/homestead/internal/base/topology"
-	"github.com/homestead-db/homestead/internal/core/directory"
 )
 
 // openPorts serves clients on the port that takes every key, and on the cluster port if there is one. The
@@ -23,6 +22,7 @@ func (n *node) openPorts() (ended <-chan error, err error) {
 		if err != nil {
 			return nil, errors.Join(fmt.Errorf("listening on the cluster port: %w", err), anyKey.Close())
 		}
+		n.onHost(func() { n.host.Directory().Serve(n.server) })
 		ports = append(ports, func() error { return n.server.ServeCluster(cluster) })
 	}
 	each, all := make(chan error, len(ports)), make(chan error, 1)
@@ -42,7 +42,7 @@ func (n *node) openPorts() (ended <-chan error, err error) {
 // awaitTurns keeps a node that has handed over its leads until slot maps have ceased to name it, and it has had
 // a moment to redirect its clients.
 func (n *node) awaitTurns() {
-	const redirectTime = 100 * time.Millisecond
+	const maxTime, redirectTime = time.Second, 100 * time.Millisecond
 	turning := func() bool {
 		layout := n.host.Directory().Layout()
 		return layout.Direct && slices.ContainsFunc(layout.Shards, func(s topology.ShardLayout) bool {
@@ -52,7 +52,7 @@ func (n *node) awaitTurns() {
 	if n.config.ClusterListen == "" || !turning() {
 		return
 	}
-	for deadline := time.Now().Add(directory.TurnTime + redirectTime); turning() && time.Now().Before(deadline); {
+	for deadline := time.Now().Add(maxTime); turning() && time.Now().Before(deadline); {
 		time.Sleep(10 * time.Millisecond)
 	}
 	time.Sleep(redirectTime)

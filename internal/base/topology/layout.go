@@ -1,5 +1,7 @@
 package topology
 
+import "maps"
+
 // A Layout says where a region's clients should send the requests for each shard. It is immutable, and no
 // promise depends on it: any node passes any call on.
 type Layout struct {
@@ -14,11 +16,26 @@ type Layout struct {
 type ShardLayout struct {
 	// Leader has the port that takes every key. While the cell has no leader, it is some node that is up, if any is.
 	Leader Endpoint
-	// Primary is what slot maps name. It follows the leader after a delay, and has its cluster port.
+	// Primary is what slot maps name. It follows the leader, and has its cluster port.
 	Primary Endpoint
-	Phase   Phase
-	// Turned is the Serial at which the lead left a primary that was still up, if that was recent, and else zero.
+	// Kept are the slots for which maps still name an earlier primary, as they are watched there.
+	Kept  map[Slot]Endpoint
+	Phase Phase
+	// Turned is the Serial at which any of its slots last went from one node to another, or zero.
 	Turned uint64
+}
+
+// PrimaryOf returns what maps name for one of the shard's slots.
+func (s *ShardLayout) PrimaryOf(slot Slot) Endpoint {
+	if keeper, kept := s.Kept[slot]; kept {
+		return keeper
+	}
+	return s.Primary
+}
+
+// Equal reports whether two are the same.
+func (s ShardLayout) Equal(t ShardLayout) bool {
+	return s.Leader == t.Leader && s.Primary == t.Primary && s.Phase == t.Phase && s.Turned == t.Turned && maps.Equal(s.Kept, t.Kept)
 }
 
 // An Endpoint is a port of a node.

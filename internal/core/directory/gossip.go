@@ -66,6 +66,8 @@ func (d *Directory) Receive(from topology.NodeID, message wire.Value) {
 		}
 	case *Record:
 		d.adopt(m)
+	case *Barrier:
+		d.onBarrier(from, m)
 	case *News:
 		now := d.Env.Now()
 		for _, l := range m.Leads {
@@ -73,6 +75,12 @@ func (d *Directory) Receive(from topology.NodeID, message wire.Value) {
 		}
 		for _, h := range m.Health {
 			d.table.noteHealth(h, now)
+		}
+		for _, p := range m.Primaries {
+			d.table.notePrimary(p)
+		}
+		for _, k := range m.Kept {
+			d.table.noteKept(k)
 		}
 		d.table.declare(d.Self.ID, false, now)
 	}
@@ -93,7 +101,7 @@ func (d *Directory) tickGossip(now time.Duration) {
 			d.Env.Send(l.node, d.ping(true))
 		}
 	}
-	if news := d.table.news; len(news.Leads)+len(news.Health) > 0 {
+	if news := d.table.news; len(news.Leads)+len(news.Health)+len(news.Primaries)+len(news.Kept) > 0 {
 		d.table.news = News{}
 		for _, l := range g.listeners {
 			d.tell(l.node, news)

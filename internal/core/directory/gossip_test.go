@@ -15,7 +15,7 @@ import (
 
 const tick = 10 * time.Millisecond
 
-var messages = wire.NewUnion(&Ping{}, &Fetch{}, &Record{}, &News{})
+var messages = wire.NewUnion(&Ping{}, &Fetch{}, &Record{}, &News{}).Since(clusterPortsSince, &Barrier{})
 
 // A crowd is two regions of directories without a store, where a message takes a tick.
 type crowd struct {
@@ -64,12 +64,13 @@ func (m *member) Upgraded() bool               { return true }
 func (m *member) Replanned()                   {}
 
 func (m *member) Send(to topology.NodeID, message wire.Value) {
-	var out wire.Codec
+	version := m.Format.Version()
+	out := version.Encoder(nil)
 	messages.Code(&out, &message)
 	receiver := m.members[to-1]
 	m.sent, m.peers[to], receiver.peers[m.Self.ID] = m.sent+len(out.Buffer()), true, true
 	m.mail = append(m.mail, func() {
-		in := wire.Decoder(out.Buffer())
+		in := version.Decoder(out.Buffer())
 		if messages.Code(&in, &message); in.Err() != nil {
 			m.t.Fatalf("%T: %v", message, in.Err())
 		} else if !receiver.dead {

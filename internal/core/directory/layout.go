@@ -1,103 +1,89 @@
 package directory
 
 import (
-	"cmp"
+	"maps"
 	"math"
 	"slices"
 	"sync/atomic"
 	"time"
 
 	"github.com/homestead-db/homestead/internal/base/topology"
+	"github.com/homestead-db/homestead/internal/base/wire"
 )
 
-const (
-	// turnDelay is how long slot maps go on naming a node that has lost a lead. The transactions that are open
-	// there get this long to end: some clients would send the rest of one to whichever node their map names.
-	turnDelay = 700 * time.Millisecond
-	// turnSpread is how much later than one node another may hear of a lead.
-	turnSpread = 200 * time.Millisecond
-	// TurnTime is how long a shard is Turning after its lead has moved.
-	TurnTime = turnDelay + turnSpread
-	// turnMemory is how long clients may take to follow a turn.
-	turnMemory = time.Minute
-)
+// TurnTime is how much later than one node another may hear of a primary. A shard is Turning for that long.
+const TurnTime = 200 * time.Millisecond
 
 // layouts works out the region's layout whenever the record, the table or the time has changed it.
 type layouts struct {
 	published atomic.Pointer[topology.Layout]
-	primaries []primary // by shard
+	settledAt []time.Duration // by shard
+	clients   Clients         // nil until the node has any
+	barriers  barriers
 
 	// The latest was made from these, and holds until reviewAt.
 	record   *Record
 	digest   uint64
+	format   wire.Version
 	reviewAt time.Duration
-}
-
-// A primary is the node that slot maps name for a shard.
-type primary struct {
-	node topology.NodeID
-	// yieldAt, unless 0, is when it gives way to the leader.
-	yieldAt   time.Duration
-	settledAt time.Duration
-	turned    uint64 // see topology.ShardLayout
 }
 
 // Layout returns the region's latest layout. Any goroutine may call it.
 func (d *Directory) Layout() *topology.Layout { return d.layouts.published.Load() }
 
 func (d *Directory) tickLayout(now time.Duration) {
+	d.tickBarriers(now)
 	l := &d.layouts
-	if l.record == d.local() && l.digest == d.table.digest && now < l.reviewAt {
+	current := func() bool {
+		return l.record == d.local() && l.digest == d.table.digest && l.format == d.Format.Version() && now < l.reviewAt
+	}
+	if current() && d.keptBy(d.Self.ID) == nil {
 		return
 	}
-	l.record, l.digest, l.reviewAt = d.local(), d.table.digest, math.MaxInt64
-	old := cmp.Or(d.Layout(), new(topology.Layout))
-	if l.primaries == nil {
-		l.primaries = make([]primary, d.Cluster.Shards)
-	}
-	next := &topology.Layout{Serial: old.Serial + 1, Direct: d.direct(), Shards: make([]topology.ShardLayout, len(l.primaries))}
-	for shard := range l.primaries {
-		p := &l.primaries[shard]
-		next.Shards[shard] = d.layOut(topology.Shard(shard), p, next.Serial, now)
-		if p.yieldAt != 0 {
-			l.reviewAt = min(l.reviewAt, p.yieldAt)
-		} else if now < p.settledAt {
-			l.reviewAt = min(l.reviewAt, p.settledAt)
-		} else if p.turned != 0 {
-			l.reviewAt = min(l.reviewAt, p.settledAt+turnMemory)
+	review := func(watched func(topology.Slot) bool) {
+		if d.takeAndYield(watched); !current() {
+			d.publishLayout(now)
 		}
 	}
-	if next.Direct != old.Direct || !slices.Equal(next.Shards, old.Shards) {
-		l.published.Store(next)
+	if l.clients == nil {
+		review(func(topology.Slot) bool { return false })
+	} else {
+		l.clients.WithWatches(review)
 	}
 }
 
-func (d *Directory) layOut(shard topology.Shard, p *primary, serial uint64, now time.Duration) topology.ShardLayout {
-	leader, phase := d.Leader(shard), topology.Settled
-	switch {
-	case !d.up(leader):
-		if !d.up(p.node) {
-			p.node = d.standIn(shard)
-		}
-		named := p.node
-		if leader == 0 { // so this process has yet to hear anything, and others' maps do not name its guess
-			p.node = 0
-		}
-		*p = primary{node: p.node}
-		return topology.ShardLayout{Leader: d.anyKeyPort(named), Primary: d.clusterPort(named), Phase: topology.Leaderless}
-	case p.node == leader:
-		p.yieldAt = 0
-	case !d.up(p.node) || p.yieldAt != 0 && now >= p.yieldAt:
-		p.node, p.yieldAt, p.settledAt = leader, 0, now+turnSpread
-	case p.yieldAt == 0:
-		p.yieldAt, p.turned = now+turnDelay, serial
+func (d *Directory) publishLayout(now time.Duration) {
+	l := &d.layouts
+	l.record, l.digest, l.format, l.reviewAt = d.local(), d.table.digest, d.Format.Version(), math.MaxInt64
+	old := d.Layout()
+	if old == nil {
+		old, l.settledAt = &topology.Layout{Shards: make([]topology.ShardLayout, d.Cluster.Shards)}, make([]time.Duration, d.Cluster.Shards)
 	}
-	if p.yieldAt != 0 || now < p.settledAt {
-		phase = topology.Turning
-	} else if now >= p.settledAt+turnMemory {
-		p.turned = 0
+	next, keepers := &topology.Layout{Serial: old.Serial + 1, Direct: d.direct()}, d.keepers()
+	for i, was := range old.Shards {
+		shard := topology.Shard(i)
+		leader, primary := d.Leader(shard), d.primary(shard)
+		s := topology.ShardLayout{Leader: d.anyKeyPort(leader), Primary: d.clusterPort(primary), Kept: keepers[shard], Phase: topology.Settled, Turned: was.Turned}
+		turned := s.Primary != was.Primary || !maps.Equal(s.Kept, was.Kept)
+		if turned {
+			l.settledAt[shard] = now + TurnTime
+		}
+		if d.table.primaries[shard].Former != 0 && (turned || s.Turned == 0) {
+			s.Turned = next.Serial
+		}
+		if !d.up(leader) {
+			s.Leader, s.Phase = d.anyKeyPort(primary), topology.Leaderless
+		} else if primary != leader {
+			s.Phase = topology.Turning
+		}
+		if now < l.settledAt[shard] {
+			s.Phase, l.reviewAt = topology.Turning, min(l.reviewAt, l.settledAt[shard])
+		}
+		next.Shards = append(next.Shards, s)
 	}
-	return topology.ShardLayout{Leader: d.anyKeyPort(leader), Primary: d.clusterPort(p.node), Phase: phase, Turned: p.turned}
+	if old.Serial == 0 || next.Direct != old.Direct || !slices.EqualFunc(next.Shards, old.Shards, topology.ShardLayout.Equal) {
+		l.published.Store(next)
+	}
 }
 
 func (d *Directory) up(id topology.NodeID) bool { return d.local().node(id) != nil && !d.Down(id) }

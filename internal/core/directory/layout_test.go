@@ -2,6 +2,7 @@ package directory
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -18,7 +19,7 @@ func newPortedCrowd(t *testing.T) *crowd {
 		n.ClientAddr, n.PeerAddr, n.ClusterAddr = fmt.Sprint("any:", n.ID), fmt.Sprint("peer:", n.ID), fmt.Sprint("cluster:", n.ID)
 	}
 	for _, n := range c.cluster.Nodes {
-		c.start(n, false)
+		c.start(n, false).Format.Raise(clusterPortsSince)
 	}
 	c.run(time.Second)
 	c.lead(1)
@@ -39,39 +40,108 @@ func (c *crowd) expectShard(leader, primary topology.NodeID, phase topology.Phas
 			Leader: topology.Endpoint{Node: leader, Addr: fmt.Sprint("any:", leader)}, Phase: phase, Turned: got.Turned,
 			Primary: topology.Endpoint{Node: primary, Addr: fmt.Sprint("cluster:", primary)},
 		}
-		if !m.dead && got != want {
+		if !m.dead && !got.Equal(want) {
 			c.t.Errorf("node %d has %+v, want %+v", m.Self.ID, got, want)
 		}
 	}
 }
 
-func TestSlotMapsFollowALeadAfterADelay(t *testing.T) {
-	c := newPortedCrowd(t)
-	c.expectShard(1, 1, topology.Settled)
-	c.lead(2)
-	c.run(turnDelay - tick)
-	c.expectShard(2, 1, topology.Turning)
-	c.run(turnSpread / 2)
-	c.expectShard(2, 2, topology.Turning)
-	c.run(turnSpread)
-	c.expectShard(2, 2, topology.Settled)
+// someClients watch the slots that are true.
+type someClients struct {
+	watched map[topology.Slot]bool
+	drains  int
+}
 
-	before := c.members[1].Layout()
-	if c.run(turnMemory / 2); c.members[1].Layout() != before || before.Shards[0].Turned == 0 {
-		t.Errorf("%+v has become %+v", before, c.members[1].Layout())
-	}
-	if c.run(turnMemory); c.members[1].Layout().Shards[0].Turned != 0 {
-		t.Error("the turn is never forgotten")
+func (s *someClients) WithWatches(f func(func(topology.Slot) bool)) {
+	f(func(slot topology.Slot) bool { return s.watched[slot] })
+}
+
+func (s *someClients) Drain() bool {
+	s.drains++
+	return true
+}
+
+func (c *crowd) serve(id topology.NodeID, watched topology.Slot) *someClients {
+	clients := &someClients{watched: map[topology.Slot]bool{watched: true}}
+	c.members[id-1].Serve(clients)
+	return clients
+}
+
+// keepSlotAt runs for a while, in which every map must name one node for a slot of shard 0.
+func (c *crowd) keepSlotAt(slot topology.Slot, id topology.NodeID, span time.Duration) {
+	c.t.Helper()
+	for end := c.now + span; c.now < end; c.run(tick) {
+		for _, m := range c.members[:4] {
+			if got := m.Layout().Shards[0].PrimaryOf(slot).Node; !m.dead && got != id {
+				c.t.Fatalf("node %d names node %d for slot %d, want %d", m.Self.ID, got, slot, id)
+			}
+		}
 	}
 }
 
-func TestALeadThatComesStraightBackTurnsNobody(t *testing.T) {
+func TestSlotMapsFollowALead(t *testing.T) {
 	c := newPortedCrowd(t)
-	c.lead(2)
-	c.run(turnDelay / 2)
-	c.lead(1)
-	c.run(turnDelay / 2)
 	c.expectShard(1, 1, topology.Settled)
+	before := c.members[1].Layout().Shards[0].Turned
+	c.lead(2)
+	c.run(TurnTime)
+	c.expectShard(2, 2, topology.Turning)
+	c.run(TurnTime)
+	c.expectShard(2, 2, topology.Settled)
+	if c.run(2 * time.Minute); c.members[1].Layout().Shards[0].Turned <= before {
+		t.Error("the turn is forgotten, though clients may have yet to follow it")
+	}
+}
+
+func TestAWatchedSlotStaysWhereItIsHoweverLeadsMove(t *testing.T) {
+	c := newPortedCrowd(t)
+	clients := c.serve(1, 7)
+	for _, leader := range []topology.NodeID{2, 3, 1, 4} {
+		c.lead(leader)
+		c.keepSlotAt(7, 1, 20*time.Second)
+		c.keepSlotAt(8, leader, tick)
+	}
+	before := c.members[3].Layout().Shards[0].Turned
+	clear(clients.watched)
+	c.run(time.Second)
+	if c.expectShard(4, 4, topology.Settled); c.members[3].Layout().Shards[0].Turned <= before {
+		t.Error("the slot's turn is not noted")
+	}
+}
+
+func TestANodeThatHasBeenDownKeepsNoSlot(t *testing.T) {
+	c := newPortedCrowd(t)
+	c.serve(1, 7)
+	c.lead(2)
+	c.run(time.Second)
+	c.members[0].dead = true
+	c.run(2 * time.Second)
+	c.keepSlotAt(7, 2, tick)
+	c.members[0].dead = false
+	c.run(2 * time.Second)
+	c.keepSlotAt(7, 2, time.Second)
+}
+
+func TestABarrierWaitsForTheFormerPrimary(t *testing.T) {
+	c := newPortedCrowd(t)
+	former, other := c.serve(1, 7), c.serve(3, 7)
+	var answers []bool
+	ask := func() { c.members[1].AwaitFormers(func(redirecting bool) { answers = append(answers, redirecting) }) }
+	c.lead(2)
+	ask() // before it has heard that it is the primary
+	c.run(time.Second)
+	ask()
+	if c.run(3 * tick); !slices.Equal(answers, []bool{true, true}) || former.drains != 2 || other.drains != 0 {
+		t.Fatalf("answers %v, after %d and %d drains", answers, former.drains, other.drains)
+	}
+	c.members[0].dead = true
+	ask()
+	if c.run(pingInterval); len(answers) != 2 {
+		t.Fatal("it did not wait")
+	}
+	if c.run(2 * time.Second); len(answers) != 3 {
+		t.Fatal("it waits for a node that is down")
+	}
 }
 
 func TestSlotMapsNameNoNodeThatIsDown(t *testing.T) {
@@ -91,7 +161,7 @@ func TestSlotMapsNameNoNodeThatIsDown(t *testing.T) {
 
 func TestSlotMapsNameClusterPortsOnlyIfAllNodesHaveThem(t *testing.T) {
 	c := newPortedCrowd(t)
-	m := c.members[0]
+	m := c.start(c.cluster.Nodes[0], false)
 	for _, version := range []wire.Version{clusterPortsSince - 1, clusterPortsSince} {
 		r := foundingRecord(c.cluster, 0)
 		r.Version = uint64(version)

@@ -33,12 +33,18 @@ func (m *Fetch) Code(c *wire.Codec) { wire.Int(c, &m.Region) }
 
 // News carries facts to a process of the same region.
 type News struct {
-	Leads  []Lead
-	Health []Health
+	Leads     []Lead
+	Health    []Health
+	Primaries []Primary
+	Kept      []Kept
 }
 
 // Code implements wire.Value.
 func (m *News) Code(c *wire.Codec) {
 	wire.Slice(c, &m.Leads, math.MaxInt, (*Lead).Code)
 	wire.Slice(c, &m.Health, math.MaxInt, (*Health).Code)
+	if c.Since(clusterPortsSince) {
+		wire.Slice(c, &m.Primaries, math.MaxInt, (*Primary).Code)
+		wire.Slice(c, &m.Kept, math.MaxInt, (*Kept).Code)
+	}
 }

@@ -15,13 +15,15 @@ import (
 )
 
 // A table holds what changes too fast for a record: who leads each of the
-// region's cells, and which nodes are down. No promise depends on it.
+// region's cells, which nodes are down, and which the slot maps name. No promise depends on it.
 //
 // A fact gives way to one with a higher serial, so tables agree whatever the
 // order in which facts arrive. A node that sees a false one about itself
 // outbids it.
 type table struct {
-	leads     []Lead // by shard
+	leads     []Lead    // by shard
+	primaries []Primary // by shard
+	kept      map[topology.NodeID]Kept
 	health    map[topology.NodeID]Health
 	changedAt map[topology.NodeID]time.Duration // when each node's health was noted
 	digest    uint64                            // of all facts
@@ -62,7 +64,7 @@ func (h *Health) Code(c *wire.Codec) {
 
 func newTable(shards int) table {
 	return table{
-		leads:  make([]Lead, shards),
+		leads: make([]Lead, shards), primaries: make([]Primary, shards), kept: make(map[topology.NodeID]Kept),
 		health: make(map[topology.NodeID]Health), changedAt: make(map[topology.NodeID]time.Duration),
 	}
 }
@@ -138,6 +140,10 @@ func (t *table) everything() News {
 	all := News{Leads: slices.DeleteFunc(slices.Clone(t.leads), func(l Lead) bool { return l.Serial == 0 })}
 	for _, id := range slices.Sorted(maps.Keys(t.health)) {
 		all.Health = append(all.Health, t.health[id])
+	}
+	all.Primaries = slices.DeleteFunc(slices.Clone(t.primaries), func(p Primary) bool { return p.Serial == 0 })
+	for _, id := range slices.Sorted(maps.Keys(t.kept)) {
+		all.Kept = append(all.Kept, t.kept[id])
 	}
 	return all
 }

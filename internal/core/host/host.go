@@ -196,7 +196,7 @@ func (h *Host) Handle(e Event) {
 		}
 	case *founding.Query, *founding.Answer:
 		h.founding.Receive(e.from, e.message)
-	case *directory.Ping, *directory.Fetch, *directory.Record, *directory.News:
+	case *directory.Ping, *directory.Fetch, *directory.Record, *directory.News, *directory.Barrier:
 		h.directory.Receive(e.from, e.message)
 	case *flow.TurnRequest:
 		h.outbox.add(e.from, transport.Control, 0, h.answerTurns(e.from, m))

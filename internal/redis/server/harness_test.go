@@ -30,6 +30,7 @@ const testTimeout = 30 * time.Second
 
 // A fakeBackend runs calls for real on one store, when its test lets it.
 type fakeBackend struct {
+	barriers    atomic.Pointer[chan func(bool)] // unless nil, takes what AwaitFormers is given
 	layout      atomic.Pointer[topology.Layout]
 	holdsCounts bool
 
@@ -142,6 +143,14 @@ func (b *fakeBackend) run(c *call.Call) {
 }
 
 func (*fakeBackend) Time() time.Time { return time.UnixMicro(1_800_000_000_000_042) }
+
+func (b *fakeBackend) AwaitFormers(done func(bool)) {
+	if barriers := b.barriers.Load(); barriers != nil {
+		*barriers <- done
+	} else {
+		done(false)
+	}
+}
 
 func (b *fakeBackend) Layout() *topology.Layout { return b.layout.Load() }
 

@@ -100,7 +100,9 @@ func (c *conn) read(buf []byte) (n int, err error) {
 			size, err = c.secure.Read(buf[n:])
 		}
 	}
-	c.arrive(n)
+	if c.arrive(n); c.routing != nil {
+		c.routing.readBytes += uint64(n)
+	}
 	return n, err
 }
 
@@ -160,7 +162,7 @@ func (c *conn) count(size int) {
 		c.dawdling.Store(false)
 	}
 	if c.backlog.ran(size); c.routing != nil {
-		c.routing.agedBytes -= size
+		c.routing.took(size)
 	}
 }
 

@@ -20,11 +20,11 @@ import (
 //
 //   - Now and then a request gets MOVED, if no other for its partition is near it. The rest are passed on.
 //     Whatever still follows it for its slot gets MOVED too, and so is sent again behind it.
-//   - A transaction begins only at the primary, and is never redirected once it has. While a shard is turning,
-//     new ones wait, so that those which are open end before any map changes.
+//     But those could be passed in turn. So a client that is seen not to await its requests has only reads redirected.
+//   - A WATCH begins only at the primary, and maps name that node for its slot until the transaction has ended.
 //   - A new primary lets a connection's first request wait, for those that the old one is still passing on.
 //
-// journal/cluster-port.md has the alternatives.
+// The last two are in route_turns.go. journal/cluster-port.md has the alternatives.
 
 // routeLimits are those of the cluster port.
 type routeLimits struct {
@@ -32,14 +32,17 @@ type routeLimits struct {
 	redirectInterval time.Duration
 	// passingTime is how long a call that is passed on may be under way, if all is well.
 	passingTime time.Duration
-	// overtakingTime is how long a new primary waits for such calls. The old one may have lost its lead for being slow.
-	overtakingTime time.Duration
+	// fetchTime is how long a client may take to fetch a map after MOVED.
+	fetchTime time.Duration
+	// maxDrainTime is the longest that one client's old requests hold up others at a new primary.
+	maxDrainTime time.Duration
 	// maxTurnTime is the longest that a WATCH waits for its shard to settle.
 	maxTurnTime time.Duration
 }
 
 var defaultRouteLimits = routeLimits{
-	redirectInterval: 500 * time.Millisecond, passingTime: 250 * time.Millisecond, overtakingTime: 500 * time.Millisecond, maxTurnTime: time.Second,
+	redirectInterval: 500 * time.Millisecond, passingTime: 250 * time.Millisecond, fetchTime: 500 * time.Millisecond,
+	maxDrainTime: 5 * time.Second, maxTurnTime: time.Second,
 }
 
 const (
@@ -64,13 +67,31 @@ type routing struct {
 	moves []move // oldest first
 	// strictUntil is when the latest of them has had time to arrive.
 	strictUntil time.Duration
-	// waited has the latest turn that it has waited for, by shard. The next agedBytes of its input came before that wait.
-	waited    map[topology.Shard]uint64
-	agedBytes int
-	tryAt     time.Duration
-	backoffs  int
-	// spared says that it is never redirected.
-	spared bool
+	// waited is by shard. The next agedBytes of its input came before the latest such wait, which began at the layout
+	// agedAt and ended with the answer redirecting.
+	waited      map[topology.Shard]turnWait
+	agedBytes   int
+	agedAt      uint64
+	redirecting bool
+	// kept is the slot of its WATCH, if it keeps one.
+	kept  topology.Slot
+	keeps bool
+	// These counts are for Drain. So is parked, which says that the request in hand waits for others.
+	readBytes, ranBytes, submitted uint64
+	parked                         bool
+
+	tryAt    time.Duration
+	backoffs int
+	// overlaps says that it has sent a request while an earlier one for that slot was under way.
+	overlaps bool
+	// host is where it comes from, if it is redis-py's. See route_asyncio.go.
+	host    string
+	asyncio bool
+}
+
+// took notes that a request has been taken from the input.
+func (r *routing) took(bytes int) {
+	r.agedBytes, r.ranBytes, r.parked = r.agedBytes-bytes, r.ranBytes+uint64(bytes), false
 }
 
 // A move is the latest redirect for a slot.
@@ -78,6 +99,8 @@ type move struct {
 	slot  topology.Slot
 	reply redirection
 	at    time.Duration
+	// ofReads says that only reads have been redirected.
+	ofReads bool
 }
 
 func (c *conn) shardLayout(slot topology.Slot) (*topology.Layout, *topology.ShardLayout) {
@@ -89,7 +112,12 @@ func (c *conn) shardLayout(slot topology.Slot) (*topology.Layout, *topology.Shar
 // belongsHere reports whether route would let any request for a slot go on at once.
 func (c *conn) belongsHere(slot topology.Slot) bool {
 	_, shard := c.shardLayout(slot)
-	return shard.Primary.Node == c.server.options.Self.ID && !c.awaitsOthers(slot, shard) && c.now >= c.routing.strictUntil
+	return shard.PrimaryOf(slot).Node == c.server.options.Self.ID && !c.awaitsOthers(slot, shard) && c.now >= c.routing.strictUntil
+}
+
+func (c *conn) isPrimary(slot topology.Slot) bool {
+	_, shard := c.shardLayout(slot)
+	return shard.PrimaryOf(slot).Node == c.server.options.Self.ID
 }
 
 // route returns the error for a request that is not to run here. It may wait. The client sent it under some name.
@@ -99,7 +127,9 @@ func (c *conn) route(spec *command.Spec, args [][]byte, sentAs []byte) error {
 	}
 	keys := c.keysOf(spec, args)
 	if len(keys) == 0 {
-		c.noteAsyncio(spec, args)
+		if c.noteAsyncio(spec, args); spec.Name == "exec" {
+			c.routeExec()
+		}
 		return nil
 	}
 	name := partition.Of(keys[0])
@@ -113,28 +143,74 @@ func (c *conn) route(spec *command.Spec, args [][]byte, sentAs []byte) error {
 	if begun && tx.open && !bytes.Equal(tx.partition, name) && partition.Slot(tx.partition) != slot {
 		tx.obstacle = errCrossSlots // as in Valkey, it is EXEC that reports this
 	}
-	watches := spec.Name == "watch"
-	if !watches && c.belongsHere(slot) {
-		return nil
+	watches := spec.Name == "watch" && (!begun || tx.abandonedFor(keys))
+	if r := c.routing; !r.overlaps && c.work.ran == 1 && c.has(sendsUnawaited) { // the first of new input, and so of no awaited pipeline
+		r.overlaps = c.queue.holds(slot)
 	}
+	var err error
+	if watches || !c.belongsHere(slot) {
+		reads := !watches && !c.inMulti() && spec.Flags&command.Write == 0 && (spec.Name != "hs.do" || !mayWrite(args))
+		err = c.routeSlot(slot, name, watches, reads)
+	}
+	c.routing.parked = spec.Flags&command.Blocks != 0
+	return err
+}
+
+func (c *conn) routeSlot(slot topology.Slot, name []byte, watches, reads bool) error {
 	c.letOthersPass(slot)
-	pins := c.has(pinsTransactions)
-	if begun && (!watches || !tx.abandonedFor(keys)) || c.routing.spared || pins && watches {
+	r, tx, pins := c.routing, c.tx, c.has(pinsTransactions)
+	// Other callers' requests may share the connection with a WATCH, and are none of its business.
+	beside := tx != nil && r.keeps && r.kept != slot && !tx.open && c.has(sendsUnawaited)
+	switch {
+	case watches && pins, !watches && tx != nil && tx.partition != nil && !beside:
+		return nil
+	case c.spared():
+		if watches {
+			c.keepSlot(slot)
+		}
 		return nil
 	}
-	if err := c.redirectAgain(slot); err != nil {
+	if err := c.redirectAgain(slot, reads); err != nil {
 		return err
 	}
 	switch {
 	case watches:
-		c.awaitTurn(slot)
+		return c.routeWatch(slot)
+	case c.inMulti() && !pins && !c.has(sendsUnawaited):
 		return c.redirect(slot)
-	case c.inMulti() && !pins:
-		return c.redirect(slot)
-	case tx != nil:
+	case tx != nil && (!beside || !c.isPrimary(r.kept)): // which it is not if this node has been taken for down
 		return nil
 	}
-	return c.redirectIfAlone(slot, name)
+	return c.redirectIfAlone(slot, name, reads)
+}
+
+// routeWatch lets a transaction begin only where every map will send the rest of it.
+func (c *conn) routeWatch(slot topology.Slot) error {
+	c.awaitAtMost(c.server.limits.maxTurnTime, func() bool {
+		layout, shard := c.shardLayout(slot)
+		return !layout.Direct || shard.Phase != topology.Turning
+	})
+	for !c.keepSlot(slot) {
+		layout, shard := c.shardLayout(slot)
+		if to := shard.PrimaryOf(slot); !layout.Direct || to.Addr == "" {
+			break
+		} else if to.Node != c.server.options.Self.ID {
+			return c.redirectTo(slot, to)
+		}
+	}
+	return nil
+}
+
+// routeExec takes a transaction without a WATCH for one request, which could change places with another as it is sent again.
+func (c *conn) routeExec() {
+	tx, r := c.tx, c.routing
+	if !c.inMulti() || tx.partition == nil || tx.obstacle != nil || tx.spoiled || r.keeps || !c.has(sendsUnawaited) || c.has(pinsTransactions) {
+		return
+	}
+	if c.queue.calls == 0 {
+		r.tryAt = 0 // its WATCH may be at the primary, if it has since got an old map
+	}
+	tx.obstacle = c.redirectIfAlone(partition.Slot(tx.partition), tx.partition, !tx.writes)
 }
 
 // A redirection is the error MOVED.
@@ -145,7 +221,8 @@ func (r redirection) Error() string { return string(r) }
 // elsewhere returns the node that a slot's requests should go to, if that is surely another.
 func (c *conn) elsewhere(slot topology.Slot) (to topology.Endpoint, ok bool) {
 	layout, shard := c.shardLayout(slot)
-	return shard.Primary, layout.Direct && shard.Phase == topology.Settled && shard.Primary.Node != c.server.options.Self.ID
+	to = shard.PrimaryOf(slot)
+	return to, layout.Direct && shard.Phase == topology.Settled && to.Node != c.server.options.Self.ID
 }
 
 // redirect returns the error that sends a slot elsewhere, if it belongs there.
@@ -154,45 +231,49 @@ func (c *conn) redirect(slot topology.Slot) error {
 	if !ok {
 		return nil
 	}
-	r, m := c.routing, move{slot, redirection(slotmap.Moved(slot, to.Addr)), c.now}
+	return c.redirectTo(slot, to)
+}
+
+func (c *conn) redirectTo(slot topology.Slot, to topology.Endpoint) error {
+	r, m := c.routing, move{slot: slot, reply: redirection(slotmap.Moved(slot, to.Addr)), at: c.now}
 	r.moves = slices.DeleteFunc(r.moves, func(old move) bool { return old.slot == slot })
 	r.moves, r.strictUntil = append(r.moves[max(0, len(r.moves)+1-maxMoves):], m), c.now+c.server.limits.passingTime
-	c.server.redirected.Add(1)
+	if c.server.redirected.Add(1); c.has(sendsUnawaited) {
+		c.server.turns.redirectedAt.Store(int64(c.now))
+	}
 	return m.reply
 }
 
 // redirectAgain is for a slot whose earlier request may be on its way to another node, and must be followed there.
-func (c *conn) redirectAgain(slot topology.Slot) error {
+// A write stays behind if only reads have gone, as it could then pass none but those, and might else be passed by writes.
+func (c *conn) redirectAgain(slot topology.Slot, reads bool) error {
 	moves := c.routing.moves
 	i := slices.IndexFunc(moves, func(m move) bool { return m.slot == slot && c.now-m.at < moveMemory })
-	if i < 0 {
+	if i < 0 || moves[i].ofReads && !reads {
 		return nil
 	}
 	earlier := moves[i]
-	if err := c.redirect(slot); err != nil || c.now-earlier.at >= c.server.limits.passingTime {
+	if err := c.redirect(slot); err != nil {
+		c.routing.moves[len(c.routing.moves)-1].ofReads = earlier.ofReads
 		return err
+	} else if c.now-earlier.at >= c.server.limits.passingTime {
+		return nil
 	}
 	return earlier.reply // the lead has just moved again, so the other node redirects nothing yet
 }
 
-// awaitTurn holds up a WATCH while the map may change before its EXEC.
-func (c *conn) awaitTurn(slot topology.Slot) {
-	c.awaitAtMost(c.server.limits.maxTurnTime, func() bool {
-		layout, shard := c.shardLayout(slot)
-		return !layout.Direct || shard.Phase != topology.Turning || shard.Leader.Node == c.server.options.Self.ID
-	})
-}
-
 // redirectIfAlone is for a request outside any transaction, which must not change places with another as it is sent again.
-func (c *conn) redirectIfAlone(slot topology.Slot, name []byte) (err error) {
+func (c *conn) redirectIfAlone(slot topology.Slot, name []byte, reads bool) (err error) {
 	r := c.routing
-	if _, ok := c.elsewhere(slot); !ok || c.now < r.tryAt || c.has(sendsUnawaited) && c.queue.holds(slot) || c.mayFollow(name) {
+	if _, ok := c.elsewhere(slot); !ok || c.now < r.tryAt || r.overlaps && !reads || c.has(sendsUnawaited) && c.queue.holds(slot) || c.mayFollow(name) {
 		return nil
 	}
 	// The reply must leave as soon as it is made, or more might be sent meanwhile.
 	c.awaitAtMost(c.server.limits.passingTime, func() bool { return c.queue.calls == 0 })
 	if c.listen(); c.queue.calls == 0 && !c.mayFollow(name) {
-		err, r.backoffs = c.redirect(slot), 0
+		if err, r.backoffs = c.redirect(slot), 0; err != nil {
+			r.moves[len(r.moves)-1].ofReads = reads && r.overlaps
+		}
 	} else {
 		r.backoffs = min(r.backoffs+1, maxBackoffs)
 	}
@@ -200,42 +281,18 @@ func (c *conn) redirectIfAlone(slot topology.Slot, name []byte) (err error) {
 	return err
 }
 
+// mayWrite reports whether any word of an HS.DO names a command that writes.
+func mayWrite(args [][]byte) bool {
+	return slices.ContainsFunc(args[2:], func(word []byte) bool {
+		spec := command.Lookup(word)
+		return spec != nil && spec.Flags&command.Write != 0
+	})
+}
+
 // mayFollow reports whether the input behind the running request may name a partition.
 func (c *conn) mayFollow(name []byte) bool {
 	behind, known := c.inputBehind()
 	return !known || bytes.Contains(behind, name)
-}
-
-// letOthersPass holds up a client that has just been turned to this node, and may not have awaited what it sent to the other.
-func (c *conn) letOthersPass(slot topology.Slot) {
-	layout, shard := c.shardLayout(slot)
-	if !c.awaitsOthers(slot, shard) || shard.Leader.Node != c.server.options.Self.ID {
-		return
-	}
-	r := c.routing
-	if r.waited == nil {
-		r.waited = make(map[topology.Shard]uint64)
-	}
-	if r.waited[c.server.options.Cluster.ShardOf(slot)] = shard.Turned; layout.Direct && r.agedBytes <= 0 {
-		c.readAhead()
-		r.agedBytes = 1 + len(c.work.batch.behind) + c.backlog.bytes // which wait too, and so need not again
-		c.awaitAtMost(c.server.limits.overtakingTime, func() bool { return false })
-	}
-}
-
-// awaitsOthers reports whether this is such a client's first request for a shard since that turned.
-func (c *conn) awaitsOthers(slot topology.Slot, shard *topology.ShardLayout) bool {
-	return shard.Turned != 0 && c.has(sendsUnawaited) && shard.Turned > c.routing.waited[c.server.options.Cluster.ShardOf(slot)]
-}
-
-// noteAsyncio spares redis-py's asyncio client. At every fifth MOVED it closes all its connections, and its other tasks
-// then send their writes again. It has the blocking client's name, but gives its version without awaiting this reply.
-func (c *conn) noteAsyncio(spec *command.Spec, args [][]byte) {
-	if spec.Name == "client" && len(args) == 4 && is(args[2], "lib-name") && (&identity{library: string(args[3])}).resolveTraits().has(closesTogether) {
-		c.listen()
-		behind, known := c.inputBehind()
-		c.routing.spared = !known || len(behind) > 0
-	}
 }
 
 // listen takes in what the client sends while it has no reply to the running request.

@@ -170,8 +170,9 @@ func TestATransactionBeginsOnlyAtThePrimary(t *testing.T) {
 		p.send("WATCH c", "MULTI", "INCR c", "INCR c", "EXEC")
 		p.expect(movedC, "OK", movedC, movedC, "-EXECABORT…")
 		p.play("WATCH c -> " + movedC + "\nWATCH b -> OK\n" + multi("SET b 1") + " -> [OK]")
-		r.dialNamed(library).play("MULTI -> OK\nINCR c -> " + movedC + "\nEXEC -> -EXECABORT…")
 	}
+	r.dialNamed("redis-py").play("MULTI -> OK\nINCR c -> " + movedC + "\nEXEC -> -EXECABORT…")
+	r.dialNamed("ioredis").play("GET a -> -MOVED…\n" + multi("INCR c") + " -> " + movedC)
 	for _, library := range []string{"go-redis", "rueidis", "node-redis"} { // which keep to the connection
 		r.dialNamed(library).play("WATCH c -> OK\nGET c -> …\n" + multi("SET c 1") + " -> [OK]")
 	}
@@ -190,29 +191,34 @@ func TestAnOpenTransactionOutlastsATurnAndANewOneWaitsForIt(t *testing.T) {
 	open.play("GET b -> \"1\"\n" + multi("INCR b") + " -> nil")
 }
 
-func TestNothingIsRedirectedToACellWithoutALeader(t *testing.T) {
+func TestNoPlainRequestIsRedirectedToACellWithoutALeader(t *testing.T) {
 	r := startRoutedRig(t, eager)
 	r.backend.turn(1, 2, 2, topology.Leaderless)
-	r.dial().play("INCR c -> 1\nWATCH c -> OK")
+	r.dial().play("INCR c -> 1")
 }
 
-func TestANewPrimaryLetsEarlierRequestsPass(t *testing.T) {
-	const wait = 100 * time.Millisecond
-	r := startRoutedRig(t, func(l *limits) { l.overtakingTime = wait })
-	p := r.dialNamed("ioredis")
-	p.play("SET b 1 -> OK")
-	r.backend.turn(1, 3, 3, topology.Settled)
-	r.backend.turn(3, 3, 3, topology.Settled)
-	for _, key := range []string{"c", "a"} { // as it may be turned for each shard at another time
-		began := time.Now()
-		if p.play("GET " + key + " -> nil"); time.Since(began) < wait/2 {
-			t.Errorf("%s was not held up", key)
-		}
-	}
+func TestATransactionIsNotRedirectedPastARequestBehindIt(t *testing.T) {
+	p := startRoutedRig(t, eager).dialNamed("ioredis")
+	p.send("MULTI", "INCR c", "EXEC", "INCR c")
+	p.expect("OK", "QUEUED", "[1]", "…")
+}
 
-	r = startRoutedRig(t, func(l *limits) { l.overtakingTime = time.Hour })
-	r.backend.turn(1, 3, 3, topology.Settled)
-	r.dialNamed("go-redis").play("GET c -> nil") // which awaits all that it sends
+func TestAClientThatDoesNotAwaitItsWritesHasOnlyReadsRedirected(t *testing.T) {
+	r := startRoutedRig(t, eager)
+	p := r.dialNamed("node-redis")
+	r.backend.hold()
+	p.send("INCR b")
+	first := r.backend.take(t, 1)
+	r.backend.hold()
+	p.send("INCR b")
+	r.backend.answer(append(first, r.backend.take(t, 1)...))
+	p.expect("1", "2")
+	p.play("INCR c -> 1\nHS.DO c RUN 2 INCR c -> [\"…\" [2]]\nGET c -> " + movedC + "\nINCR c -> 3\nGET c -> " + movedC + "\nINCR c -> 4")
+}
+
+func TestAnotherSlotsWatchLetsNoRequestPassARedirectedOne(t *testing.T) {
+	p := startRoutedRig(t, nil).dialNamed("ioredis")
+	p.play("INCR c -> " + movedC + "\nWATCH b -> OK\nINCR c -> " + movedC + "\n" + multi("SET b 1") + " -> [OK]")
 }
 
 func TestRedisPyWithAsyncioIsNeverRedirected(t *testing.T) {
@@ -221,7 +227,9 @@ func TestRedisPyWithAsyncioIsNeverRedirected(t *testing.T) {
 	p.send("CLIENT SETINFO LIB-NAME redis-py", "CLIENT SETINFO LIB-VER 7.4.0")
 	p.expect("OK", "OK")
 	p.play("INCR c -> 1\nWATCH c -> OK")
-	r.dialNamed("redis-py").play("CLIENT SETINFO LIB-VER 7.4.0 -> OK\nINCR c -> " + movedC)
+	slow := r.dialNamed("redis-py") // as is one of that client's, if the client is busy
+	slow.play("CLIENT SETINFO LIB-VER 7.4.0 -> OK\nINCR c -> 2")
+	startRoutedRig(t, eager).dialNamed("redis-py").play("CLIENT SETINFO LIB-VER 7.4.0 -> OK\nINCR c -> " + movedC)
 }
 
 func TestASlotMapIsEncodedOnceForEachLayout(t *testing.T) {

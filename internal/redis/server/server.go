@@ -47,6 +47,8 @@ type Backend interface {
 	Founding() founding.ID
 	// Layout returns this region's latest layout, at once.
 	Layout() *topology.Layout
+	// AwaitFormers calls done, on any goroutine, once this node's shards' former primaries have drained. It does not block.
+	AwaitFormers(done func(redirecting bool))
 	// Admin answers HS.ADMIN, given the words after that name. It may block.
 	Admin(ctx context.Context, args [][]byte) ([]byte, error)
 }
@@ -106,6 +108,8 @@ type Server struct {
 
 	passingCount passingCount
 
+	asyncioHosts         asyncioHosts
+	turns                turns
 	maps                 atomic.Pointer[slotMaps]
 	commands, redirected atomic.Uint64
 

@@ -9,6 +9,7 @@ import (
 	"crypto/sha256"
 	"encoding/hex"
 	"fmt"
+	"maps"
 	"net"
 	"slices"
 	"strconv"
@@ -55,20 +56,34 @@ type Source struct {
 	Secure bool
 }
 
-// ByShard returns a map that gives each shard to an endpoint. One without an address stands for the process itself.
-func (s Source) ByShard(endpointOf func(topology.Shard) topology.Endpoint) *Map {
+// ByShard returns a map that gives each shard to an endpoint, but for some slots that go to others. One without an
+// address stands for the process itself.
+func (s Source) ByShard(endpointsOf func(topology.Shard) (topology.Endpoint, map[topology.Slot]topology.Endpoint)) *Map {
 	self := s.primary(s.Self)
 	m := &Map{secure: s.Secure, primaries: []*primary{self}}
 	known := map[topology.Endpoint]*primary{s.Self: self}
-	for shard := range topology.Shard(s.Cluster.Shards) {
-		endpoint, p := endpointOf(shard), self
+	give := func(first, end topology.Slot, endpoint topology.Endpoint) {
+		if first == end {
+			return
+		}
+		p := self
 		if endpoint.Addr != "" {
 			if p = known[endpoint]; p == nil {
 				p = s.primary(endpoint)
 				m.primaries, known[endpoint] = append(m.primaries, p), p
 			}
 		}
-		m.give(s.Cluster.SlotsOf(shard), p)
+		m.give(topology.SlotRange{First: first, End: end}, p)
+	}
+	for shard := range topology.Shard(s.Cluster.Shards) {
+		endpoint, exceptions := endpointsOf(shard)
+		rest := s.Cluster.SlotsOf(shard)
+		for _, slot := range slices.Sorted(maps.Keys(exceptions)) {
+			give(rest.First, slot, endpoint)
+			give(slot, slot+1, exceptions[slot])
+			rest.First = slot + 1
+		}
+		give(rest.First, rest.End, endpoint)
 	}
 	return m
 }

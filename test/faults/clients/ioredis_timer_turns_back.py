@@ -1,10 +1,10 @@
 """ioredis with slotsRefreshInterval asks for the slot map amid its transactions, while the node that it uses is restarted. None may run without its WATCH.
 Each of three clients may be turned twice: from the node, and back when that leads again. With --no-cluster-ports it may be turned only once.
---slow keeps each transaction open for 3 s, which is longer than a slot map waits for it.
+--slow keeps each transaction open for 3 s. With --pause as well, the node stands still for 3 s in place of its restart.
 Needs Node.js, and in NODE_PATH `npm i ioredis5@npm:ioredis@5`."""
 from lib.real import *
 
-portless = "--no-cluster-ports" in sys.argv
+portless, paused = "--no-cluster-ports" in sys.argv, "--pause" in sys.argv
 need_node("ioredis5")
 with real(regions=("west", "east"), top="cluster_ports = false" if portless else "") as c:
     time.sleep(8)
@@ -15,9 +15,9 @@ with real(regions=("west", "east"), top="cluster_ports = false" if portless else
         try:
             victim = c.node_at(int(app.stdout.readline()))
             time.sleep(1)
-            c.stop(victim)
+            c.procs[victim].send_signal(signal.SIGSTOP) if paused else c.stop(victim)
             time.sleep(3)
-            c.start(victim)
+            c.procs[victim].send_signal(signal.SIGCONT) if paused else c.start(victim)
             print(line := app.stdout.readline().strip(), flush=True)
             bad += json.loads(line)["unguarded"] or json.loads(line)["flips"] > (1 if portless else 2)
         finally:

@@ -1,8 +1,7 @@
 """A cluster client on its defaults sends RPUSHes without waiting for each, through a rolling restart. With iovalkey, confirmed ones are stored behind
-later ones, with no error. Needs Node.js and iovalkey (in NODE_PATH). --control restarts nothing. --lib=NAME takes ioredis or redis, which pass.
+later ones, with no error. Needs Node.js and iovalkey (in NODE_PATH). --control restarts nothing. --lib=NAME takes ioredis or redis.
 --valkey does the same to a primary and two replicas of Valkey. With --hand-over, each does that before it stops."""
-from lib.real import *
-import tempfile
+from lib.valkey import *
 
 libs = [a[6:] for a in sys.argv if a.startswith("--lib=")] or ["iovalkey"]
 
@@ -25,43 +24,22 @@ def trial(port, restarts):
     sys.exit(any(r["overtaken"] or r["twice"] or r["lost"] for _, r in results))
 
 
-def on_valkey(folder):
-    ports, servers = (14191, 14192, 14193), {}
-    ask = lambda port, *words: Conn(f"127.0.0.1:{port}")(*words)
-
-    def start(port):
-        os.makedirs(f"{folder}/{port}", exist_ok=True)
-        servers[port] = subprocess.Popen([os.environ.get("VALKEY_SERVER", "valkey-server"), "--port", str(port), "--cluster-enabled", "yes",
-                                          "--appendonly", "yes", "--repl-diskless-sync-delay", "0"], cwd=f"{folder}/{port}", stdout=subprocess.DEVNULL)
-        time.sleep(3)
-
+def on_valkey(v):
     def restart(port):
         if "--hand-over" in sys.argv:
-            ask(ports[(ports.index(port) + 1) % 3], "CLUSTER", "FAILOVER")
+            v.ask(v.ports[(v.ports.index(port) + 1) % 3], "CLUSTER", "FAILOVER")
             time.sleep(1)
-        servers[port].terminate()
-        servers[port].wait()
-        start(port)
+        v.servers[port].terminate()
+        v.servers[port].wait()
+        v.start(port)
 
-    try:
-        for port in ports:
-            start(port)
-            ask(port, "CLUSTER", "MEET", "127.0.0.1", ports[0])
-        ask(ports[0], "CLUSTER", "ADDSLOTSRANGE", 0, 16383)
-        time.sleep(3)
-        for port in ports[1:]:
-            ask(port, "CLUSTER", "REPLICATE", ask(ports[0], "CLUSTER", "MYID"))
-        time.sleep(3)
-        trial(ports[0], [lambda port=port: restart(port) for port in ports])
-    finally:
-        for server in servers.values():
-            server.kill()
+    trial(v.ports[0], [lambda port=port: restart(port) for port in v.ports])
 
 
 need_node(*libs)
 if "--valkey" in sys.argv:
-    with tempfile.TemporaryDirectory() as folder:
-        on_valkey(folder)
+    with replicated_valkey() as servers:
+        on_valkey(servers)
 with real() as c:
     def restart(name):
         c.stop(name)

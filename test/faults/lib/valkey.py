@@ -41,6 +41,43 @@ def valkey(*options):
             server.process.wait()
 
 
+class Replicated:
+    """A primary for all slots, on the first port, and two replicas."""
+    ports = (14191, 14192, 14193)
+
+    def __init__(self, folder):
+        self.folder, self.servers = folder, {}
+
+    def ask(self, port, *words):
+        return Conn(f"127.0.0.1:{port}")(*words)
+
+    def start(self, port):
+        os.makedirs(folder := f"{self.folder}/{port}", exist_ok=True)
+        self.servers[port] = subprocess.Popen([os.environ.get("VALKEY_SERVER", "valkey-server"), "--port", str(port), "--cluster-enabled", "yes",
+                                               "--appendonly", "yes", "--repl-diskless-sync-delay", "0"], cwd=folder, stdout=subprocess.DEVNULL)
+        time.sleep(3)
+
+
+@contextlib.contextmanager
+def replicated_valkey():
+    with tempfile.TemporaryDirectory() as folder:
+        v = Replicated(folder)
+        try:
+            for port in v.ports:
+                v.start(port)
+                v.ask(port, "CLUSTER", "MEET", "127.0.0.1", v.ports[0])
+            v.ask(v.ports[0], "CLUSTER", "ADDSLOTSRANGE", 0, 16383)
+            time.sleep(3)
+            for port in v.ports[1:]:
+                v.ask(port, "CLUSTER", "REPLICATE", v.ask(v.ports[0], "CLUSTER", "MYID"))
+            time.sleep(3)
+            yield v
+        finally:
+            for server in v.servers.values():
+                server.kill()
+                server.wait()
+
+
 @contextlib.contextmanager
 def either_server():
     """Yields the port of a node. The script must have a network of its own."""

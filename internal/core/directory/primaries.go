@@ -1,0 +1,135 @@
+package directory
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/homestead-db/homestead/internal/base/topology"
+	"github.com/homestead-db/homestead/internal/base/wire"
+)
+
+// Some clients send each step of a transaction to whichever node their slot map names just then, so a map must not
+// change under an open WATCH. Only the node that took it knows of it. So it is a shard's primary that gives the shard
+// to its leader, and it keeps each watched slot until that is watched no more. Only one that is down is replaced unasked.
+
+// Clients are those of this node's cluster port.
+type Clients interface {
+	// WithWatches calls a function, and lets no WATCH begin until that has returned.
+	WithWatches(func(watched func(topology.Slot) bool))
+	// Drain blocks until the requests that had arrived for other nodes' slots have ended. It reports whether any were redirected lately.
+	Drain() (redirecting bool)
+}
+
+// Serve makes the node's clients known.
+func (d *Directory) Serve(clients Clients) { d.layouts.clients = clients }
+
+// A Primary says which node the slot maps name for a shard.
+type Primary struct {
+	Shard  topology.Shard
+	Serial uint64
+	Node   topology.NodeID
+	// Former is the one before it, or zero.
+	Former topology.NodeID
+}
+
+// Code implements wire.Value.
+func (p *Primary) Code(c *wire.Codec) {
+	wire.Int(c, &p.Shard)
+	wire.Int(c, &p.Serial)
+	wire.Int(c, &p.Node)
+	wire.Int(c, &p.Former)
+}
+
+// Kept says which slots a node has kept of the shards that it gave up. It must not be changed.
+type Kept struct {
+	Node   topology.NodeID
+	Serial uint64
+	// Health is the serial of the node's. Once that has been down, others have taken its slots.
+	Health uint64
+	Slots  []topology.Slot
+}
+
+// Code implements wire.Value.
+func (k *Kept) Code(c *wire.Codec) {
+	wire.Int(c, &k.Node)
+	wire.Int(c, &k.Serial)
+	wire.Int(c, &k.Health)
+	wire.Ints(c, &k.Slots, topology.Slots)
+	c.Require(!slices.ContainsFunc(k.Slots, func(s topology.Slot) bool { return s >= topology.Slots }))
+}
+
+func (t *table) notePrimary(p Primary) {
+	if int(p.Shard) >= len(t.primaries) {
+		return
+	}
+	if old := &t.primaries[p.Shard]; t.replaces(rankOf(p.Serial, &p), rankOf(old.Serial, old)) {
+		*old, t.news.Primaries = p, append(t.news.Primaries, p)
+	}
+}
+
+func (t *table) noteKept(k Kept) {
+	if old := t.kept[k.Node]; t.replaces(rankOf(k.Serial, &k), rankOf(old.Serial, &old)) {
+		t.kept[k.Node], t.news.Kept = k, append(t.news.Kept, k)
+	}
+}
+
+func (d *Directory) keptBy(id topology.NodeID) []topology.Slot {
+	if k := d.table.kept[id]; len(k.Slots) > 0 && k.Health == d.table.health[id].Serial && d.up(id) {
+		return k.Slots
+	}
+	return nil
+}
+
+// keepers returns the node that has each kept slot, by shard.
+func (d *Directory) keepers() map[topology.Shard]map[topology.Slot]topology.Endpoint {
+	all := make(map[topology.Shard]map[topology.Slot]topology.Endpoint)
+	for _, id := range slices.Sorted(maps.Keys(d.table.kept)) {
+		for _, slot := range d.keptBy(id) {
+			shard := d.Cluster.ShardOf(slot)
+			if all[shard] == nil {
+				all[shard] = make(map[topology.Slot]topology.Endpoint)
+			}
+			all[shard][slot] = d.clusterPort(id)
+		}
+	}
+	return all
+}
+
+// primary returns the node that maps name for a shard: the one that has it, or else the one that is to take it.
+func (d *Directory) primary(shard topology.Shard) topology.NodeID {
+	if named := d.table.primaries[shard].Node; d.up(named) {
+		return named
+	}
+	if leader := d.Leader(shard); d.up(leader) {
+		return leader
+	}
+	return d.standIn(shard)
+}
+
+// takeAndYield takes the shards that fall to this node, gives up those that another leads, and lets go of slots that are no longer watched.
+func (d *Directory) takeAndYield(watched func(topology.Slot) bool) {
+	if d.Format.Version() < clusterPortsSince || !d.direct() {
+		return
+	}
+	self, t := d.Self.ID, &d.table
+	kept := slices.DeleteFunc(slices.Clone(d.keptBy(self)), func(s topology.Slot) bool { return !watched(s) })
+	for shard := range topology.Shard(len(t.primaries)) {
+		known, leader := t.primaries[shard], d.Leader(shard)
+		switch {
+		case leader == 0 || d.primary(shard) != self: // without a leader's name, it has yet to hear anything
+		case known.Node != self:
+			t.notePrimary(Primary{Shard: shard, Serial: known.Serial + 1, Node: self, Former: known.Node})
+		case leader != self && d.up(leader):
+			for slots := d.Cluster.SlotsOf(shard); slots.First < slots.End; slots.First++ {
+				if watched(slots.First) {
+					kept = append(kept, slots.First)
+				}
+			}
+			t.notePrimary(Primary{Shard: shard, Serial: known.Serial + 1, Node: leader, Former: self})
+		}
+	}
+	slices.Sort(kept)
+	if kept = slices.Compact(kept); !slices.Equal(kept, d.keptBy(self)) {
+		t.noteKept(Kept{Node: self, Serial: t.kept[self].Serial + 1, Health: t.health[self].Serial, Slots: kept})
+	}
+}

@@ -1,0 +1,56 @@
+package server
+
+import (
+	"net"
+	"sync"
+
+	"github.com/homestead-db/homestead/internal/redis/command"
+)
+
+// redis-py's asyncio client must never be redirected. At every fifth MOVED it closes all its connections, and its other
+// tasks then send their writes again. It has the blocking client's name, but gives its version without awaiting the
+// reply to that. A busy one may be late with the version, so one connection that shows it speaks for its whole host.
+
+// asyncioHosts counts the open connections that have shown it, by host.
+type asyncioHosts struct {
+	mu   sync.Mutex
+	open map[string]int
+}
+
+func (a *asyncioHosts) add(host string, n int) (count int) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if a.open == nil {
+		a.open = make(map[string]int)
+	}
+	if count = a.open[host] + n; count > 0 {
+		a.open[host] = count
+	} else {
+		delete(a.open, host)
+	}
+	return count
+}
+
+func (c *conn) noteAsyncio(spec *command.Spec, args [][]byte) {
+	r := c.routing
+	if spec.Name != "client" || len(args) != 4 || !is(args[2], "lib-name") || r.asyncio || !(&identity{library: string(args[3])}).resolveTraits().has(closesTogether) {
+		return
+	}
+	r.host, _, _ = net.SplitHostPort(c.socket.RemoteAddr().String())
+	c.listen()
+	if behind, known := c.inputBehind(); !known || len(behind) > 0 {
+		r.asyncio = true
+		c.server.asyncioHosts.add(r.host, 1)
+	}
+}
+
+func (c *conn) forgetAsyncio() {
+	if r := c.routing; r != nil && r.asyncio {
+		c.server.asyncioHosts.add(r.host, -1)
+	}
+}
+
+// spared reports whether the connection may be that client's.
+func (c *conn) spared() bool {
+	return c.routing.host != "" && c.server.asyncioHosts.add(c.routing.host, 0) > 0
+}
