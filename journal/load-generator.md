@@ -150,6 +150,10 @@ The first change had been turned down above for two reasons, and both had answer
 
 The servers do the same work, but their p99s look better. They have one more core, and a wait no longer includes the waking of the generator's reader. So compare builds only under one generator, with `--binary`.
 
+**Whether the better p99s are honest.** A wait still starts at the scheduled time, and now ends at the kernel's date. A build that also recorded the time from that date to the worker's read ran `shop.json` and `tripled.json` at a rate of 6,000, on three crowded cores shared with the nodes. In each full 10 s of load that gap was 0.8 to 0.9 ms at p50 and 3.6 to 11 ms at p99. Every read had a date, and under 2% were raised to the previous flush. So a starved generator's own delay in reading can be of the order of the gain, and the old one counted part of it. The gain belongs to the tool, not to the store. How it divides between the clock and the freed core was not measured.
+
+The kernel dates a read by its last packet in the stream's order. After a loss, that packet may have arrived before the resent one ahead of it. The floor at the previous flush bounds this error to one pass of the worker, as it does a step of the clock. This was reasoned, not reproduced.
+
 **What lost: fewer threads than workers.** Three runs each at 3,300,000 against the mock, on that host.
 
 | Design | Cores | Sent late, ms |

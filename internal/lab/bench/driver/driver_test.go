@@ -62,6 +62,21 @@ func startSecureServer(t *testing.T, config *tls.Config, serve func(net.Conn)) s
 	return listener.Addr().String()
 }
 
+// startTarget starts a scripted server, with or without TLS.
+func startTarget(t *testing.T, secure bool, serve func(net.Conn)) Target {
+	target, config := Target{Protocol: Homestead{}}, (*tls.Config)(nil)
+	if secure {
+		certified := httptest.NewTLSServer(nil)
+		certified.Close()
+		target.TLS, config = certified.Client().Transport.(*http.Transport).TLSClientConfig, certified.TLS
+	}
+	target.Addrs = [][]string{{startSecureServer(t, config, serve)}}
+	return target
+}
+
+// farFuture is a time of sending from which a slow host cannot exhaust a client's patience.
+func farFuture() time.Duration { return Now() + time.Minute }
+
 func answerOnce(conn net.Conn) (ok bool) {
 	_, err := conn.Read(make([]byte, 1024))
 	if err == nil {
@@ -110,30 +125,23 @@ func TestSilentServerLeavesRequestsInDoubt(t *testing.T) {
 
 // TestLargeExchanges fills the sockets both ways, and splits replies and TLS records between reads.
 func TestLargeExchanges(t *testing.T) {
-	certified := httptest.NewTLSServer(nil)
-	certified.Close()
 	order := make([]byte, 1<<20+13)
 	_, _ = rand.NewChaCha8([32]byte{}).Read(order)
 	for _, secure := range []bool{false, true} {
 		const count = 12
 		write := &Request{Kind: SetStatus, Payload: order}
 		want := bytes.Repeat(Homestead{}.AppendRequest(nil, write), count)
-		target, serverConfig := Target{Protocol: Homestead{}}, (*tls.Config)(nil)
-		if secure {
-			target.TLS, serverConfig = certified.Client().Transport.(*http.Transport).TLSClientConfig, certified.TLS
-		}
-		target.Addrs = [][]string{{startSecureServer(t, serverConfig, func(conn net.Conn) {
+		target := startTarget(t, secure, func(conn net.Conn) {
 			got := make([]byte, len(want))
 			if _, err := io.ReadFull(conn, got); err == nil && bytes.Equal(got, want) {
 				_, _ = conn.Write(append(bytes.Repeat([]byte("+OK\r\n"), count), bytes.Repeat(resp.AppendBulk(nil, order), count)...))
 			}
-		})}}
+		})
 		var replies []Reply
 		client := startClientOf(t, &replies, target)
-		// The client's patience is judged by these times, so a slow host cannot exhaust it.
 		for _, request := range []*Request{write, {Kind: ReadOrder}} {
 			for range count {
-				client.Send(request, 0, Writes, Now()+time.Minute)
+				client.Send(request, 0, Writes, farFuture())
 			}
 		}
 		await(client, &replies, 2*count)
@@ -141,6 +149,46 @@ func TestLargeExchanges(t *testing.T) {
 			if reply.Status != Answered || i >= count && !bytes.Equal(reply.Order, order) {
 				t.Fatalf("with TLS %v, reply %d has status %d, cause %q and %d bytes", secure, i, reply.Status, reply.Cause, len(reply.Order))
 			}
+		}
+	}
+}
+
+// TestRepliesAreDatedByTheirLastByte reads both halves of a reply at once, with no flush
+// in between that could hide an early date. A busy host can only make the date later.
+func TestRepliesAreDatedByTheirLastByte(t *testing.T) {
+	const pause = 40 * time.Millisecond
+	for _, secure := range []bool{false, true} {
+		answer, resumed := make(chan struct{}), make(chan time.Duration)
+		client := startClientOf(t, nil, startTarget(t, secure, func(conn net.Conn) {
+			if _, err := conn.Read(make([]byte, 1024)); err != nil {
+				return
+			}
+			<-answer
+			_, _ = conn.Write([]byte("$1\r\n7\r"))
+			time.Sleep(pause)
+			at := Now()
+			_, _ = conn.Write([]byte("\n"))
+			resumed <- at
+		}))
+		var arrived time.Duration
+		client.done = func(_ *Request, reply *Reply, at time.Duration) {
+			if arrived = at; reply.Status != Answered {
+				t.Fatalf("with TLS %v, got %+v", secure, reply)
+			}
+		}
+		client.Send(&Request{Kind: ReadBalance}, 0, Reads, farFuture())
+		for len(client.dirty) > 0 {
+			time.Sleep(time.Millisecond)
+			client.Poll()
+			client.Flush(Now())
+		}
+		close(answer)
+		lastByteAt := <-resumed
+		for ; arrived == 0; time.Sleep(time.Millisecond) {
+			client.Poll()
+		}
+		if early := lastByteAt - arrived; early > pause/2 {
+			t.Errorf("with TLS %v, the reply is dated %v before its last byte was sent", secure, early)
 		}
 	}
 }
@@ -178,7 +226,7 @@ func TestTurnedAwayRequestsAreRefused(t *testing.T) {
 		var replies []Reply
 		client := startClient(t, &replies, addr)
 		for _, kind := range []Kind{SetItem, TopUp, ReadCart} {
-			client.Send(&Request{Kind: kind}, 0, Writes, Now())
+			client.Send(&Request{Kind: kind}, 0, Writes, farFuture())
 		}
 		await(client, &replies, 3)
 		for _, reply := range replies {
@@ -218,7 +266,10 @@ func TestQuickCartsAgree(t *testing.T) {
 }
 
 func TestLoadingServerStaysDown(t *testing.T) {
-	s := &server{addr: startScriptedServer(t, func(conn net.Conn) { _, _ = conn.Write([]byte("-LOADING soon\r\n")) })}
+	s := &server{addr: startScriptedServer(t, func(conn net.Conn) {
+		_, _ = conn.Read(make([]byte, 1024))
+		_, _ = conn.Write([]byte("-LOADING soon\r\n"))
+	})}
 	for _, trusting := range []bool{false, true} {
 		s.down.Store(true)
 		(&Router{Target: Target{Protocol: Homestead{}, TrustGreeting: trusting}}).revive(t.Context(), s)
