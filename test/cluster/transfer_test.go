@@ -274,6 +274,20 @@ func TestDataMovesInFromAFileAValkeyClusterAndAnotherHomestead(t *testing.T) {
 	w.changeUsers(sharded, random, 100, 500)
 	followInto(halves[0].Addr, w, sharded)
 
+	w.run("what is written after a cut-over outlives a repeat of the import", func(w world) {
+		source, dir := valkeytest.Start(w), w.TempDir()
+		w.must(source.Set(w.Context(), "cut over", "old", 0).Err())
+		args := []string{"import", "--from", "redis://" + source.Addr, "--addr", w.addr(usWest)}
+		run := w.startTool(dir, append(args, "--follow")...)
+		run.await("Following.")
+		w.eventually("a write", func() error { return w.do(usWest, "SET", "cut over", "new").Err() }) // early, so that the comparison meets it
+		_, err := run.input.Write([]byte("\n"))
+		w.must(err)
+		run.expect(false, "Cut over", "another value")
+		w.startTool(dir, args...).expect(false, "--replace would overwrite")
+		w.expectAll(usWest, "strong", "new", "cut over")
+	})
+
 	w.startTool(dir, "import", "--from", "redis://"+w.addr(euWest), "--addr", w.addr(usWest)).expect(false, "the cluster itself")
 	followInto(w.addr(euWest), open(t, devtest.Start(t, small).ManifestPath()), w.at(usEast))
 }

@@ -126,7 +126,12 @@ func (j *job) keepUp(c *crew, w changes) (missed, err error) {
 		if err = c.drain(); err != nil || missed != nil {
 			return missed, err
 		} else if last {
+			// The keys are the application's from here on, so running the import again must not overwrite them unasked.
+			if err := j.ledger.remove(); err != nil {
+				return nil, err
+			}
 			say(j.Out, "Cut over: the cluster has every change, and nothing more will be copied.")
+			j.cutOver = true
 			return nil, nil
 		}
 		say(j.Out, "Following: %s behind, %s written since the last line", time.Since(began).Round(time.Millisecond), progress.Keys(j.written.Load()-before))

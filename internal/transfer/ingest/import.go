@@ -50,8 +50,8 @@ type job struct {
 	copying sync.RWMutex
 	leftOut findings
 	written atomic.Int64
-	// comparing says that copying is over.
-	comparing bool
+	// comparing says that copying is over, and cutOver that the cluster may be in use.
+	comparing, cutOver bool
 
 	// renamed has the hash of the key that each name came from, if there are tags.
 	renamed nameSet
@@ -90,10 +90,16 @@ func Run(ctx context.Context, o Options) (err error) {
 	if err := j.check(ctx); err != nil || o.CheckOnly {
 		return err
 	}
-	for _, step := range []func(context.Context) error{j.copy, j.compare, j.moveHomes} {
-		if err := step(ctx); err != nil {
-			return fmt.Errorf("%w\nRun the same command again to resume. That overwrites any change to a key that was imported", err)
-		}
+	if err = j.copy(ctx); err == nil {
+		err = j.compare(ctx)
+	}
+	if err == nil || j.cutOver { // after which keys may differ for good reason
+		err = errors.Join(err, j.moveHomes(ctx))
+	}
+	if err != nil && j.cutOver {
+		return fmt.Errorf("%w\nThe cut-over was made, so this import cannot be resumed. A new one overwrites keys only with --replace", err)
+	} else if err != nil {
+		return fmt.Errorf("%w\nRun the same command again to resume. That overwrites any change to a key that was imported", err)
 	}
 	return j.ledger.remove()
 }

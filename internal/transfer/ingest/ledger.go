@@ -20,6 +20,7 @@ import (
 type ledger struct {
 	path, job string
 	resumed   bool
+	removed   bool
 
 	mu   sync.Mutex
 	file *os.File // nil until the first claim, so an import that is refused leaves none
@@ -78,11 +79,14 @@ func (l *ledger) close() error {
 	return l.file.Close()
 }
 
-// remove ends the job.
+// remove gives up the keys, as far as any later import is concerned.
 func (l *ledger) remove() error {
-	if l.file == nil {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.file == nil || l.removed {
 		return nil
 	}
+	l.removed = true
 	return os.Remove(l.path)
 }
 
