@@ -21,13 +21,17 @@ type logPurge struct {
 	nextAt   time.Duration
 }
 
+// noteCarry keeps the debt from being paid, as entries from before the purge are about to be logged again after it.
+func (p *logPurge) noteCarry() { p.erasures = 0 }
+
 // purge starts or ends one, and returns the horizon that it calls for.
 func (l *sharedLog) purge(h cell.Horizon, cells int, now time.Duration) cell.Horizon {
 	p, debt := &l.purging, l.cfg.Store.LogDebt()
 	if p.from != 0 && l.disk.Purged() {
-		l.cfg.Logger.Info("erased data has left the log", "took", (now - p.began).Round(time.Second).String())
-		debt.Pay(p.erasures)
-		p.from = 0
+		if p.from = 0; p.erasures != 0 {
+			l.cfg.Logger.Info("erased data has left the log", "took", (now - p.began).Round(time.Second).String())
+			debt.Pay(p.erasures)
+		}
 	}
 	if erasures, due := debt.Due(); due && p.from == 0 && now >= p.nextAt {
 		*p = logPurge{l.disk.Purge(), erasures, now, now + purgeInterval}
@@ -38,7 +42,7 @@ func (l *sharedLog) purge(h cell.Horizon, cells int, now time.Duration) cell.Hor
 		}
 	}
 	if h.Hurry, h.Recent = max(h.Hurry, p.from), max(h.Recent, p.from); now-p.began > purgePatience {
-		h.Budget = max(h.Budget, p.from)
+		h.Purge = p.from
 	}
 	return h
 }

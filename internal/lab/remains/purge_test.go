@@ -152,7 +152,10 @@ func TestAPurgeLeavesNothingInAShardsFiles(t *testing.T) {
 	s := openShard(t, t.TempDir())
 	s.fill()
 	s.do("ann", "", "HS.ERASE", "{ann}")
-	s.save()
+	awaited := s.data.PurgeAwaitsCheckpoint()
+	if s.save(); !awaited || s.data.PurgeAwaitsCheckpoint() {
+		t.Error("an erasure should call for exactly one checkpoint")
+	}
 	if s.reclaim(0); !slices.Contains(s.kinds(), ".history") || s.store.PurgesDue() != 2 {
 		t.Fatalf("without room for a purge, and after a restart, the value is in %q and %d purges are due", s.kinds(), s.store.PurgesDue())
 	}
@@ -253,5 +256,57 @@ func TestACopyHasAPartitionsLatestErasure(t *testing.T) {
 	s.must(errors.Join(err, copied.data.Apply(effects)))
 	if got := copied.do("ann", "third", "SET", "{ann}address", secret, "GET"); !strings.HasPrefix(got, "-ERASED") {
 		t.Errorf("in the copy, an erased id gives %q", got)
+	}
+}
+
+func TestAPurgeFollowsTheSwitchToAStagedCopy(t *testing.T) {
+	source, s := openShard(t, t.TempDir()), openShard(t, t.TempDir())
+	source.fill()
+	s.fill()
+	source.do("ann", "", "HS.ERASE", "{ann}")
+	snapshot := source.data.Snapshot() // which has the erased replies, as its own purge is yet to come
+	effects, _, err := snapshot.Chunk(nil, 1<<30)
+	snapshot.Close()
+	s.must(errors.Join(err, s.data.Spare().Apply(effects)))
+	s.save()
+	s.reclaim(math.MaxInt64)
+	s.must(s.store.Close())
+	s.open()
+	s.reclaim(math.MaxInt64)
+
+	_, err = s.data.SetAside()
+	s.must(err)
+	s.data = s.data.Switch()
+	s.save()
+	s.reclaim(math.MaxInt64)
+	s.expectGone()
+	s.expectOthersWhole()
+}
+
+func TestAPurgeDeletesWhatACrashLeftInASetAsideFolder(t *testing.T) {
+	s := openShard(t, t.TempDir())
+	s.fill()
+	differing, err := s.data.SetAside()
+	s.must(errors.Join(err, os.WriteFile(filepath.Join(differing, "009999.history"), []byte(secret), 0o600)))
+	s.do("ann", "", "HS.ERASE", "{ann}")
+	s.save()
+	s.reclaim(math.MaxInt64)
+	if _, err := os.Stat(filepath.Join(differing, "009999.history")); err == nil {
+		t.Fatal("a file that no checkpoint names is still there")
+	}
+}
+
+func TestErasingOneUserOverAndOverStopsNoCheckpoint(t *testing.T) {
+	s := openShard(t, t.TempDir())
+	erasures := 0
+	for erasures < 900_000 && s.do("ann", fmt.Sprint(erasures), "HS.ERASE", "{ann}") == ":0\r\n" {
+		erasures++
+	}
+	if s.save(); erasures < 10_000 {
+		t.Fatalf("only %d erasures in a row were taken", erasures)
+	}
+	s.now = s.now.Add(time.Minute)
+	if got := s.do("ann", "", "HS.ERASE", "{ann}"); got != ":0\r\n" {
+		t.Errorf("a minute later an erasure gives %q", got)
 	}
 }

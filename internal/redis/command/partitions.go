@@ -77,9 +77,15 @@ const incompleteCode = "INCOMPLETE"
 
 const errErasesPart replyError = "ERR the partition has too many keys to erase inside a transaction; send HS.ERASE by itself"
 
+const errErasedTooOften replyError = "ERR the partition has been erased too often; wait a minute, or use DEL"
+
 // erase is HS.ERASE. Beside deleting the keys, it leaves two things. A marker among the partition's outcomes voids
 // their replies, and has each replica purge its disk. A tombstone stays for good, so that no restore undoes it.
 func erase(r *Runner, _ [][]byte) error {
+	marker, ok := once.Marker(r.erasedUpTo(), r.latest())
+	if !ok {
+		return errErasedTooOften
+	}
 	keys, removed, cost := r.partitionKeys(erasedBytes), 0, 0
 	for _, k := range keys {
 		cost += keyCostBytes + len(k.key)
@@ -94,7 +100,6 @@ func erase(r *Runner, _ [][]byte) error {
 		r.closeObjects()
 	}
 	r.dropLoading()
-	marker := once.Marker(r.erasedUpTo(), r.latest())
 	r.put(store.Outcomes, r.outcomeKey(nil), marker.Append(nil))
 	at := max(r.latest(), r.erasedAt()+1) // later than the last, whatever the clock of the home that made that
 	r.put(store.Members, appendTombstoneKey(nil, r.env.Partition), binary.AppendUvarint(nil, uint64(at)))

@@ -11,9 +11,15 @@ import (
 // markerLead is far more than the dates of a partition's successive homes differ by.
 const markerLead = time.Hour
 
+// Each marker is at least a minute after the last. Without a limit, the outcomes in between would spread over more
+// files than a set can have, and no checkpoint could be written.
+const longestRetention = Retention + 8*24*time.Hour
+
 // Marker returns the one that erases a partition's outcomes so far, given the deadline of its last marker, or zero.
-func Marker(erasedUpTo, nowMillis int64) Outcome {
-	return Outcome{Deadline: Deadline(erasedUpTo, nowMillis+markerLead.Milliseconds()), RESP2: []byte{0}}
+// There is none for now if the partition has had over ten thousand more erasures than minutes have passed.
+func Marker(erasedUpTo, nowMillis int64) (marker Outcome, ok bool) {
+	deadline := Deadline(erasedUpTo, nowMillis+markerLead.Milliseconds())
+	return Outcome{Deadline: deadline, RESP2: []byte{0}}, deadline <= nowMillis+longestRetention.Milliseconds()
 }
 
 // Deadline returns that of a new outcome, given the deadline of its partition's marker, or zero.

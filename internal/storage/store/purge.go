@@ -20,14 +20,36 @@ import (
 // TombstonePrefix begins the key in Members that notes a partition's erasure. A checkpoint that has one makes a purge due.
 const TombstonePrefix = "\x00\x00\x00\x00\x00\x00\x00\x00\x80\x00\x00\x00\x00\x00\x00\x00"
 
-// These files say that a purge is due: of a volume, in its folder, and of the node's log, in the store's.
-const purgeFile, logPurgeFile = "purge-due", "log-purge-due"
+// These files say that a purge is due: of a volume, now or once it has switched to its staged copy, and of the node's log.
+const purgeFile, stagedPurgeFile, logPurgeFile = "purge-due", "purge-due-after-copy", "log-purge-due"
 
 var errNoRoomToPurge = errors.New("the disk has too little room to write it again")
 
 func isTombstone(r record) bool {
 	return r.space() == Members && r.operation() == opPut && bytes.HasPrefix(r.key(), []byte(TombstonePrefix))
 }
+
+// incurDebts notes, ahead of a checkpoint's commit, the purges that one of its banks calls for. A purge reaches
+// only the live bank, so the tombstones of a staged copy count from the switch to it.
+func (f *frozenBank) incurDebts(tombstones bool) (err error) {
+	sh, debt := f.shard, f.shard.debt
+	if _, staged := sh.stagedDebt.Due(); f.live && !f.wasLive {
+		tombstones = tombstones || staged
+	} else if !f.live {
+		debt = sh.stagedDebt
+	}
+	if tombstones {
+		err = debt.Incur()
+	}
+	// A node that gives up its replica will not hear of later erasures, so its log has to let go of the shard now.
+	if gone := f.erases && f.live && f.wasLive && sh.saved.count > 0; err == nil && (tombstones || gone) {
+		err = sh.store.logDebt.Incur()
+	}
+	return err
+}
+
+// PurgeAwaitsCheckpoint reports whether an erasure has been applied since the last Freeze.
+func (sh *Bank) PurgeAwaitsCheckpoint() bool { return sh.tombstone }
 
 // LogDebt says whether the node's log may have data that has been erased.
 func (s *Store) LogDebt() *upkeep.Debt { return s.logDebt }
@@ -169,6 +191,8 @@ func (s *Store) openSetAside(slots topology.SlotRange) (*volume, error) {
 	}
 	if err == nil && v.saved.count == 0 {
 		err = errStampGone
+	} else if err == nil {
+		err = v.history.RemoveStrays() // which a crash in an earlier purge may have left
 	}
 	if err != nil {
 		return nil, errors.Join(err, v.close())

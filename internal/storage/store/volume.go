@@ -47,6 +47,8 @@ type volume struct {
 	behind   atomic.Uint64 // see SetBehind
 	schedule upkeep.Schedule
 	debt     *upkeep.Debt
+	// stagedDebt is never paid, as tombstones stay for good, and so every later copy has some too.
+	stagedDebt *upkeep.Debt
 
 	writing sync.Mutex // held for a commit, and for what follows
 	saved   stamp
@@ -132,6 +134,7 @@ func (s *Store) volumeDir(slots topology.SlotRange) string {
 func (s *Store) newVolume(slots topology.SlotRange, dir string) *volume {
 	v := &volume{store: s, bounds: slots, dir: dir, saved: stamp{end: slots.End}}
 	v.history, v.debt = history.NewFolder(s.fs, dir), upkeep.OpenDebt(s.fs, s.fs.PathJoin(dir, purgeFile))
+	v.stagedDebt = upkeep.OpenDebt(s.fs, s.fs.PathJoin(dir, stagedPurgeFile))
 	for i := range v.banks {
 		v.banks[i] = &Bank{store: s, bounds: slots, slots: make([]atomic.Pointer[slot], slots.End-slots.First), volume: v, bank: i}
 		v.banks[i].files.Store(new(history.Set).With(nil))
