@@ -36,4 +36,13 @@ So an idle machine gains little: three syncs remain, of the last segment, the ne
 | Before | 8 | 8 | 107 | 0 |
 | After | 151 | 25 | 877 | 0 |
 
-**These runs do not establish a gain.** The host withheld much time in five of them, and the only calm run, which is the best, was of the old code. Among the five, the new code had the shorter syncs and refused nothing, which is what fewer trips through the scheduler should give. It is kept for that and for the benchmark. A comparison on a calm host, and one with `sale.json`, remain to be made.
+**These runs do not establish a gain.** The host withheld much time in five of them, and the only calm run, which is the best, was of the old code. Among the five, the new code had the shorter syncs and refused nothing, which is what fewer trips through the scheduler should give.
+
+The comparison was repeated on a calm host, with 300,000 users and under a quarter of a core withheld. Nothing was refused or wrong.
+
+| Build | Write p99 in four runs, ms | The home's commit, p99, ms |
+|---|---|---|
+| Before | 132, 92, 211, 94 | 36, 14, 120, 18 |
+| After | 101, 87, 91, 449 | 22, 14, 14, 184 |
+
+The change was ahead in three pairs of four, and also has the worst run. So **no gain is shown**, and a change of segment is not what stalls the bad runs: each build had one, with commits of over 100 ms while syncs stayed near 13. That cause is still to be found. The change is kept, as it gives every sync one path.

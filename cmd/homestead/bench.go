@@ -97,7 +97,7 @@ to stderr, and the last line of stdout is the report as JSON. The exit status is
 	flags.BoolVar(&o.ExternalFaults, "external-faults", false, "someone else causes the workload's faults, on time")
 	flags.StringVar(&f.record, "record", "", "save the histograms in this `file`, for \"bench merge\"")
 	flags.StringVar(&o.ProfileDir, "profile", "", "save profiles of the measurement, all nodes' merged, in this `folder`")
-	for _, name := range []string{"nodes", "shards", "memory", "binary"} {
+	for _, name := range []string{"nodes", "shards", "memory", "no-cluster-ports", "binary"} {
 		cmd.MarkFlagsMutuallyExclusive("cluster", name)
 	}
 	cmd.MarkFlagsMutuallyExclusive("run", "start")

@@ -61,7 +61,6 @@ same DIR, it resumes, with the flags that it had unless you give others.`,
 	flags.StringVar(&o.Dir, "dir", defaultDevDir, "the `folder` for the cluster's data, logs and configuration")
 	flags.IntVar(&o.BasePort, "port", 7100, "the first node's client port, from which the others count up; 0 takes any free ones")
 	flags.IntVar(&o.Nodes, "nodes", 3, "nodes in each region")
-	flags.BoolVar(&o.NoClusterPorts, "no-cluster-ports", false, "give nodes no cluster ports, so that each shows cluster clients only itself")
 	bindNodeFlags(cmd, &o)
 	flags.StringVar(&workloadPath, "workload", "", "take the regions, round trips, loss and jitter from this workload `file`")
 	_ = cmd.MarkFlagDirname("dir")
@@ -77,7 +76,8 @@ func bindNodeFlags(cmd *cobra.Command, o *dev.Options) {
 		o.MemoryBytes, err = config.ParseBytes(size)
 		return err
 	})
-	flags.StringVar(&o.Binary, "binary", "", "run the nodes with this `program`, such as an earlier release (default: this one)")
+	flags.BoolVar(&o.NoClusterPorts, "no-cluster-ports", false, "give nodes no cluster ports, so that each shows cluster clients only itself")
+	flags.StringVar(&o.Binary, "binary", "", "run the nodes with this `program`, such as an earlier release; v0.6.0 needs --no-cluster-ports too (default: this one)")
 }
 
 func welcome(m *dev.Manifest, dir string) string {
