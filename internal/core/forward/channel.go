@@ -10,8 +10,12 @@ import (
 	"github.com/homestead-db/homestead/internal/core/lane"
 )
 
-// resendTime, beyond a round trip, is how long a request may go unanswered.
-const resendTime = 200 * time.Millisecond
+const (
+	// resendTime, beyond a round trip, is how long a request may go unanswered.
+	resendTime = 200 * time.Millisecond
+	// largeTrip is how long a large one may, and those that were sent behind it.
+	largeTrip = 2 * lane.CarryTime
+)
 
 // A channel carries requests to one tenure of one lane.
 //
@@ -39,7 +43,8 @@ type channel struct {
 
 	expireAt    time.Duration // no deadline is earlier
 	resendAt    time.Duration
-	firstAtTick uint64 // the number of the oldest request, at the last tick
+	carriedAt   time.Duration // when the large requests that were sent should have been there and back
+	firstAtTick uint64        // the number of the oldest request, at the last tick
 }
 
 func (f *Forwarder) openChannel(id lane.ID, tenure lane.Position) {
@@ -52,6 +57,10 @@ func (f *Forwarder) openChannel(id lane.ID, tenure lane.Position) {
 // enter counts a request as sent.
 func (ch *channel) enter(r *Request, moves uint32, logged, paced bool, now time.Duration) {
 	r.passage = passage{channel: ch, number: ch.sent.Push(r), moves: moves, enteredAt: now, sentAt: now}
+	if r.large() {
+		ch.carriedAt = now + largeTrip
+	}
+	r.patientUntil = ch.carriedAt
 	r.queued = r.prev != nil && (r.prev.queued || !r.prev.AnyCopy())
 	if logged {
 		ch.sequence++
@@ -114,7 +123,7 @@ func (f *Forwarder) send(r *Request, owner topology.Region, now time.Duration) {
 		} else {
 			f.counters.Reads++
 		}
-		f.sendAbroad(r, owner, ch.oldest().sequence, now)
+		f.leader.Send(owner, f.messageFor(r, ch.oldest().sequence))
 	} else if ran := f.leader.Run(f.messageFor(r, 0), r.Hash, now); ran {
 		return // and it may have ended
 	}
@@ -122,14 +131,7 @@ func (f *Forwarder) send(r *Request, owner topology.Region, now time.Duration) {
 	ch.unsettled[r.Hash]++
 }
 
-// sendAbroad sends a request, with word that none below floor is still wanted.
-func (f *Forwarder) sendAbroad(r *Request, home topology.Region, floor uint64, now time.Duration) {
-	if r.bytes >= lane.LargeBytes { // it takes long, there and back
-		r.channel.resendAt = now + 2*lane.CarryTime
-	}
-	f.leader.Send(home, f.messageFor(r, floor))
-}
-
+// messageFor returns a request as it is sent, with word that none below floor is still wanted.
 func (f *Forwarder) messageFor(r *Request, floor uint64) *call.ForwardRequest {
 	ch := r.channel
 	f.message = call.ForwardRequest{
@@ -141,9 +143,13 @@ func (f *Forwarder) messageFor(r *Request, floor uint64) *call.ForwardRequest {
 
 func (f *Forwarder) tickChannel(ch *channel, now time.Duration) {
 	f.concludeResponded(ch)
+	if ch.sent.First() != ch.firstAtTick { // what is slow but moving has not been lost
+		ch.resendAt = max(ch.resendAt, now+resendTime)
+	}
 	if now >= ch.expireAt {
 		f.expire(ch, now)
 	}
+	ch.firstAtTick = ch.sent.First() // requests that expire are no sign of moving
 	if f.leader == nil {
 		return
 	}
@@ -151,11 +157,10 @@ func (f *Forwarder) tickChannel(ch *channel, now time.Duration) {
 	if ch.sent.Len() > 0 {
 		oldestAge = now - ch.oldest().sentAt
 	}
-	ch.window.Tick(now, state.Trip, oldestAge, 0)          // regions that lag are the home's concern
-	if first := ch.sent.First(); first != ch.firstAtTick { // what is slow but moving has not been lost
-		ch.firstAtTick, ch.resendAt = first, max(ch.resendAt, now+resendTime)
-	}
-	if timeout := state.Trip + resendTime; (state.Open || state.Succeeded) && state.Owner != f.region && oldestAge >= timeout && now >= ch.resendAt {
+	ch.window.Tick(now, state.Trip, oldestAge, 0) // regions that lag are the home's concern
+	timeout := state.Trip + resendTime
+	overdue := oldestAge >= timeout && now >= max(ch.resendAt, ch.oldest().patientUntil)
+	if overdue && (state.Open || state.Succeeded) && state.Owner != f.region {
 		ch.resendAt = now + timeout
 		f.resend(ch, state.Owner, now)
 	}
@@ -185,6 +190,9 @@ func (f *Forwarder) resend(ch *channel, home topology.Region, now time.Duration)
 		if floor == 0 {
 			floor = r.sequence
 		}
-		f.sendAbroad(r, home, floor, now)
+		if r.large() {
+			ch.resendAt = now + largeTrip
+		}
+		f.leader.Send(home, f.messageFor(r, floor))
 	}
 }

@@ -130,7 +130,7 @@ func (f *Forwarder) sendHome(r *Request, detour bool, now time.Duration) (held b
 
 // clear judges a call's way to another region. What it writes has to come back in the lane.
 func (f *Forwarder) clear(r *Request, state Lane, now time.Duration) (verdict flow.Verdict, cause string) {
-	if r.bytes < lane.LargeBytes {
+	if !r.large() {
 		return flow.InTime, ""
 	}
 	return f.leader.Clear(state.Owner, r.bytes, (r.Deadline-now-2*state.Trip)/2)

@@ -107,6 +107,8 @@ type passage struct {
 	queued    bool // see call.ForwardRequest
 	enteredAt time.Duration
 	sentAt    time.Duration // or zero, to have it sent again
+	// patientUntil allows for the large requests that were sent up to this one. Later ones do not delay it.
+	patientUntil time.Duration
 
 	// known says that the call has its result, which stands once the lane is applied
 	// up to position.
@@ -127,6 +129,8 @@ func (r *Request) follow(turn call.Turn) {
 		r.priorTurn = turn
 	}
 }
+
+func (r *Request) large() bool { return r.bytes >= lane.LargeBytes }
 
 // logged reports whether the lane will record how a sent request ended.
 func (r *Request) logged() bool { return r.sequence != 0 }
