@@ -44,5 +44,6 @@ After a new node took leads, five libraries' rounds of 1,000 requests had 42, 33
 
 - A node that is taken for down cannot say what it keeps. Waiting for it would stall its shards' clients at every crash.
 - ioredis 6.2 reorders a steady run of writes when its node stops, and did before these rules. Such a run is never redirected, so its connection closes. New requests then go at once to the one master, and unanswered ones 100 ms later. Having a stopping node redirect every request of ioredis's left 1 client of 4 with a wrong order, in place of all 4. It was not kept, as a pipeline that is only partly redirected would give `MOVED` to the application.
+- A node that stops closes its port first, and keeps a watched slot until that connection ends. In `clients/open_watch_strands_its_slot.py`, maps named the closed port for 10.0 s, against 0.1 s without the `WATCH` and 0.6 s after a kill. Letting the slot go with the port would let the transaction run unguarded.
 - No redirect of a request can be exact, as the client may send more while `MOVED` is on its way.
 - By reading, a few bounds remain. A node that hears of a handover over 0.2 s late can turn a client back. The old node drains for at most 5 s, and not behind a blocking read or a wait of its own for another node. Only the last primary is asked. ioredis gets 500 ms after `MOVED` to fetch its map.

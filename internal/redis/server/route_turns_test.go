@@ -26,6 +26,25 @@ func TestASlotIsWatchedUntilItsTransactionEnds(t *testing.T) {
 	}
 }
 
+func TestASlotIsLetGoWhenItsWatcherHangsUp(t *testing.T) {
+	r := startRoutedRig(t, nil)
+	for _, opening := range []string{"WATCH b -> OK", "WATCH b -> OK\nMULTI -> OK\nSET b 1 -> QUEUED"} {
+		p := r.dialNamed("ioredis")
+		if p.play(opening); !r.watched(slotB) {
+			t.Fatal("the slot is not watched")
+		}
+		_ = p.Close()
+		eventually(t, "the slot is let go", func() bool { return !r.watched(slotB) })
+	}
+}
+
+func TestARedirectedWatchLeavesAnOpenOneItsSlot(t *testing.T) {
+	r := startRoutedRig(t, nil)
+	if r.dialNamed("ioredis").play("WATCH b -> OK\nGET b -> nil\nWATCH c -> " + movedC); !r.watched(slotB) {
+		t.Fatal("maps may turn under the open WATCH")
+	}
+}
+
 func TestAWatchIsTakenOnlyWhereMapsSendItsExec(t *testing.T) {
 	r := startRoutedRig(t, func(l *limits) { l.maxTurnTime = 0 })
 	for _, phase := range []topology.Phase{topology.Leaderless, topology.Turning} {

@@ -1,13 +1,15 @@
 """A cluster client on its defaults sends RPUSHes without waiting for each, through a rolling restart. With iovalkey, confirmed ones are stored behind
 later ones, with no error. Needs Node.js and iovalkey (in NODE_PATH). --control restarts nothing. --lib=NAME takes ioredis or redis.
+--no-cluster-ports makes the cluster without them. --standalone takes the library's standalone client.
 --valkey does the same to a primary and two replicas of Valkey. With --hand-over, each does that before it stops."""
 from lib.valkey import *
 
 libs = [a[6:] for a in sys.argv if a.startswith("--lib=")] or ["iovalkey"]
+mode = "standalone" if "--standalone" in sys.argv else "cluster"
 
 
 def trial(port, restarts):
-    apps = [(lib, subprocess.Popen(["node", os.path.abspath(__file__)[:-3] + ".js", lib, "cluster", str(port), f"{lib}{i}", "0"],
+    apps = [(lib, subprocess.Popen(["node", os.path.abspath(__file__)[:-3] + ".js", lib, mode, str(port), f"{lib}{i}", "0"],
                                    stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)) for lib in libs for i in range(2)]
     try:
         time.sleep(3)
@@ -40,7 +42,7 @@ need_node(*libs)
 if "--valkey" in sys.argv:
     with replicated_valkey() as servers:
         on_valkey(servers)
-with real() as c:
+with real(top="cluster_ports = false" if "--no-cluster-ports" in sys.argv else "") as c:
     def restart(name):
         c.stop(name)
         time.sleep(7)
