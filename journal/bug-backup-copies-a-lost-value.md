@@ -10,4 +10,6 @@ It was found by asking what a snapshot can hold that no write can. The simulatio
 
 **The fix.** After each chunk is read, the replica refuses to give it if its data is in doubt, and the reader copies from another. Refusing every marker would be simpler, but a value that all replicas have lost keeps its marker until the key is deleted, and the shard could then never be backed up. So those are stored, and a restore leaves their keys out and counts them. It does the same if a patch in the log does not fit, which used to make one key block its whole shard; `backup verify` still reports that. `HS.LOAD` refuses a marker.
 
+**A gap in that fix,** found by reading. The doubt ends when an outvoted replica has taken a copy. A read of the old data that was slow enough to end after that would have been given out. So a chunk is also refused if its snapshot was let go meanwhile. No run has shown this, and it has only a unit test.
+
 `FuzzLoad` changed bytes in the records and members of every type, and ran some 40 commands on the result. In 80,000 runs nothing panicked or looped. It could not have guessed the marker.

@@ -14,6 +14,8 @@ const maxSnapshots = 4
 // WholeShare is the Share at a snapshot's end.
 const WholeShare = 1_000_000
 
+const snapshotGone = "the replica has let go of the snapshot"
+
 type openSnapshot struct {
 	snapshot.Source
 	id     uint64
@@ -38,7 +40,7 @@ func (s *Server) open() *Response {
 func (s *Server) chunk(r *Request, respond func(*Response)) {
 	i := slices.IndexFunc(s.snapshots, func(o *openSnapshot) bool { return o.id == r.Snapshot })
 	if i < 0 {
-		respond(failure(Gap, "the replica has let go of the snapshot"))
+		respond(failure(Gap, snapshotGone))
 		return
 	}
 	o, response := s.snapshots[i], &Response{Share: WholeShare}
@@ -51,7 +53,9 @@ func (s *Server) chunk(r *Request, respond func(*Response)) {
 			response.Share = int(o.Share(response.Place) * WholeShare)
 		}
 	}, func() {
-		if s.replica.Doubted() {
+		if !slices.Contains(s.snapshots, o) { // the data may have been replaced, which ends any doubt
+			response = failure(Gap, snapshotGone)
+		} else if s.replica.Doubted() {
 			response = failure(Unavailable, "the replica's data may differ from the others'")
 		}
 		respond(response)
