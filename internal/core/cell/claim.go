@@ -1,9 +1,6 @@
 package cell
 
 import (
-	"fmt"
-	"strings"
-
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/base/wire"
 	"github.com/homestead-db/homestead/internal/core/lane"
@@ -53,17 +50,4 @@ func (l *leader) heedLoads(from topology.NodeID, logged []wire.Value) {
 	if claim.Node = from; claim.Ends != nil {
 		l.logged[from] = claim
 	}
-}
-
-// claimed says whose claims a recovery waits for.
-func (l *leader) claimed(nodes []topology.NodeID) string {
-	var names, orders []string
-	for _, id := range nodes {
-		node, _ := l.env.Lookup(id)
-		names = append(names, node.Name)
-		orders = append(orders, fmt.Sprintf("`homestead declare-lost %s` in %s", node.Name, l.cluster.Regions[node.Region]))
-	}
-	return fmt.Sprintf("writes that %s had copied from another region, and that no region has now "+
-		"(that region's nodes may be on old folders: restart them on their latest, which loses nothing; "+
-		"or, if those are gone for good, go on without the writes with %s)", strings.Join(names, " and "), strings.Join(orders, ", "))
 }

@@ -2,19 +2,18 @@ package cell
 
 import (
 	"slices"
-	"time"
 
-	"github.com/homestead-db/homestead/internal/base/timing"
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/core/group"
 	"github.com/homestead-db/homestead/internal/core/lane"
+	"github.com/homestead-db/homestead/internal/core/relay"
 )
 
 // Only leaders take letters. So one failed path between two leaders parts their cells, if no third can
 // relay, while each node's probes find the other region well. But a leader that gets no answer sends its
 // beacons to every member. Those pass them on, which tells their own leader that it alone is deaf.
 
-func (c *Cell) receiveLetter(from topology.NodeID, m *Envelope) {
+func (c *Cell) receiveLetter(from topology.NodeID, m *relay.Envelope) {
 	_, beacon := m.Body.(*lane.Beacon)
 	switch l, leader := c.leader, c.group.Leader(); {
 	case int(m.From) >= len(c.cluster.Regions):
@@ -23,9 +22,8 @@ func (c *Cell) receiveLetter(from topology.NodeID, m *Envelope) {
 			c.env.Send(leader, m)
 		}
 	case from != m.Leader && slices.Contains(c.group.Members().Voters, from):
-		l.contacts[m.From].overheardAt = c.env.Now()
+		l.contacts.Overheard(m.From, c.env.Now())
 	default:
-		l.contacts[m.From].arrivedAt = c.env.Now()
 		l.onLetter(from, m)
 	}
 }
@@ -34,17 +32,8 @@ func (c *Cell) receiveLetter(from topology.NodeID, m *Envelope) {
 func (e groupEnv) Fitness() group.Fitness {
 	f := e.Env.Fitness()
 	if l := e.cell.leader; l != nil {
-		f.Reachable -= min(f.Reachable, l.deafTo(e.Now()))
+		f.Reachable -= min(f.Reachable, l.contacts.DeafTo(e.Now()))
 		f.Reached, f.Bidding = min(f.Reached, f.Reachable), l.replicator.Bidding()
 	}
 	return f
-}
-
-func (l *leader) deafTo(now time.Duration) (regions uint8) {
-	for i := range l.contacts {
-		if c := &l.contacts[i]; now-c.overheardAt < contactTime && c.overheardAt-max(c.arrivedAt, l.since) > timing.Silence {
-			regions++
-		}
-	}
-	return regions
 }

@@ -11,10 +11,10 @@ import (
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/base/wire"
 	"github.com/homestead-db/homestead/internal/core/call"
-	"github.com/homestead-db/homestead/internal/core/cell"
 	"github.com/homestead-db/homestead/internal/core/directory"
 	"github.com/homestead-db/homestead/internal/core/group"
 	"github.com/homestead-db/homestead/internal/core/lane"
+	"github.com/homestead-db/homestead/internal/core/relay"
 	"github.com/homestead-db/homestead/internal/redis/command"
 )
 
@@ -108,7 +108,7 @@ func makeValid(value any) {
 	case *lane.Batch:
 		entry := &v.Entries[0]
 		entry.Position, entry.Epoch = v.Prev.Position+1, v.Prev.Epoch+8
-	case *cell.Envelope:
+	case *relay.Envelope:
 		v.Body = exampleOf(reflect.TypeFor[lane.Ack]())
 	case *lane.State:
 		*v = *exampleState()

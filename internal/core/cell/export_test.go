@@ -3,7 +3,4 @@ package cell
 // What formats_test.go pins. It is outside the package, as it needs package host too.
 type Records = records
 
-var (
-	LetterBodies = letterBodies
-	RecordKinds  = recordKinds
-)
+var RecordKinds = recordKinds

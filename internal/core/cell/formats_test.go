@@ -20,6 +20,7 @@ import (
 	"github.com/homestead-db/homestead/internal/core/host"
 	"github.com/homestead-db/homestead/internal/core/lane"
 	"github.com/homestead-db/homestead/internal/core/receiver"
+	"github.com/homestead-db/homestead/internal/core/relay"
 	"github.com/homestead-db/homestead/internal/core/sequencer"
 )
 
@@ -44,7 +45,7 @@ type kind struct {
 }
 
 func allKinds() (kinds []kind) {
-	kinds = slices.Concat(sentKinds("message", host.Messages()), sentKinds("letter", cell.LetterBodies))
+	kinds = slices.Concat(sentKinds("message", host.Messages()), sentKinds("letter", relay.Bodies))
 	for _, of := range cell.RecordKinds.Types() {
 		kinds = append(kinds, kind{
 			"record " + of.String(), of,

@@ -18,10 +18,8 @@ func (c *Cell) Submit(servingTerm ServingTerm, r *forward.Request, now time.Dura
 	switch l := c.leader; {
 	case !c.Holds(servingTerm) || !l.serving && !r.Kind.ForCell():
 		r.Owner.Returned(r)
-	case l.declaresARunningNodeLost(r):
-		r.Refuse("the node is running, so see what its status waits for, and stop it first if its disk is gone for good")
 	case r.Kind.ForCell():
-		l.command(r)
+		l.orders.Take(r)
 	default:
 		c.forwarder.Submit(r, now)
 	}

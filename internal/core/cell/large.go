@@ -13,6 +13,7 @@ import (
 	"github.com/homestead-db/homestead/internal/core/flow"
 	"github.com/homestead-db/homestead/internal/core/group"
 	"github.com/homestead-db/homestead/internal/core/lane"
+	"github.com/homestead-db/homestead/internal/core/relay"
 	"github.com/homestead-db/homestead/internal/core/sequencer"
 )
 
@@ -46,7 +47,7 @@ func Classify(message wire.Value) (_ Series, large bool) {
 		return Loose, len(m.Data) >= lane.LargeBytes
 	case *group.RemnantResponse:
 		return Loose, slices.ContainsFunc(m.Data, func(data []byte) bool { return len(data) >= lane.LargeBytes })
-	case *Envelope:
+	case *relay.Envelope:
 		return Classify(m.Body)
 	case *lane.Batch:
 		return Batches, slices.ContainsFunc(m.Entries, func(e lane.Entry) bool { return len(e.Payload) >= lane.LargeBytes })
@@ -56,7 +57,7 @@ func Classify(message wire.Value) (_ Series, large bool) {
 		return Requests, m.Request.Program.Size() >= lane.LargeBytes
 	case *call.ForwardResponse:
 		return Loose, len(m.Reply) >= lane.LargeBytes
-	case *lane.Ack, *visit:
+	case *lane.Ack, *relay.Visit:
 		return Loose, false
 	}
 	return Vital, false
@@ -98,7 +99,7 @@ func (l *leader) consign(legs []leg, left time.Duration) (verdict flow.Verdict, 
 // routesAbroad returns the other cells' leaders that are reached directly, nearest first.
 func (l *leader) routesAbroad() (routes []flow.Route) {
 	for _, region := range l.cluster.ByDistance(l.self.Region)[1:] {
-		if l.reaches(region, l.Now()) {
+		if l.contacts.Reaches(region, l.Now()) {
 			routes = append(routes, l.routeTo(region))
 		}
 	}
@@ -106,13 +107,13 @@ func (l *leader) routesAbroad() (routes []flow.Route) {
 }
 
 func (l *leader) routeTo(region topology.Region) flow.Route {
-	return flow.Route{To: l.contacts[region].leader, RTT: l.cluster.RTT[l.self.Region][region], Abroad: true, Region: region}
+	return flow.Route{To: l.contacts.Leader(region), RTT: l.cluster.RTT[l.self.Region][region], Abroad: true, Region: region}
 }
 
 // legTo returns the leg to one region, or to whichever may relay to it.
 func (l *leader) legTo(region topology.Region, what string, bytes int) leg {
 	routes := []flow.Route{l.routeTo(region)}
-	if l.relays(region) {
+	if l.contacts.Relays(region, l.Now()) {
 		routes = l.routesAbroad()
 	}
 	return leg{what, bytes, routes, "to " + l.cluster.Regions[region]}

@@ -2,11 +2,8 @@ package cell
 
 import (
 	"errors"
-	"slices"
 	"time"
 
-	"github.com/homestead-db/homestead/internal/core/call"
-	"github.com/homestead-db/homestead/internal/core/forward"
 	"github.com/homestead-db/homestead/internal/core/lane"
 )
 
@@ -31,11 +28,6 @@ func (c *Cell) maySave(now time.Duration) bool {
 	return !c.saving.busy && (len(c.saving.quarantines) == 0 || c.receiver.ReserveRoomToSetAside(now))
 }
 
-// declaresARunningNodeLost reports an order to give up a member that answers, and only takes no part, as on a frozen disk.
-func (l *leader) declaresARunningNodeLost(r *forward.Request) bool {
-	return r.Kind == call.DeclareNodeLost && slices.Contains(l.replicator.Absent(), r.Node) && l.env.Answers(r.Node)
-}
-
 // noteConflict reports whether an error is one, and has the replica stop before it next acts.
 func (c *Cell) noteConflict(err error) bool {
 	found := errors.Is(err, lane.ErrDiverged)
@@ -51,9 +43,4 @@ func (c *Cell) stopOnConflict() {
 	if c.conflict != nil {
 		c.group.Halt()
 	}
-}
-
-func (c *Cell) conflictAdvice() string {
-	return "an operator, as its " + c.conflict.Error() + " (stop every node, and put back the folders of one history; " +
-		"or keep a copy of this region's folders, which have writes that the others lack, and start it on empty ones)"
 }

@@ -122,12 +122,12 @@ func (c *Cell) toldShortage() headroom.Level {
 // bar names the region whose lack of room limits the shard's writes, if any does, and gives its level.
 func (l *leader) bar(now time.Duration) (name string, worst headroom.Level) {
 	working, short := l.replicator.Working(), 0
-	for region := range topology.Region(len(l.contacts)) {
-		level := l.toldShortage()
-		if c := &l.contacts[region]; region != l.self.Region {
-			if level = c.shortage; now-c.heardAt >= shortageTime {
-				continue
-			}
+	for region := range topology.Region(len(l.cluster.Regions)) {
+		level, heardAt := l.contacts.Shortage(region)
+		if region == l.self.Region {
+			level = l.toldShortage()
+		} else if now-heardAt >= shortageTime {
+			continue
 		}
 		if level >= headroom.Full {
 			short, working = short+1, working&^topology.RegionSet(0).With(region)

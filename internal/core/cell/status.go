@@ -6,6 +6,7 @@ import (
 	"github.com/homestead-db/homestead/internal/base/timing"
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/core/lane"
+	"github.com/homestead-db/homestead/internal/core/operator"
 	"github.com/homestead-db/homestead/internal/core/receiver"
 	"github.com/homestead-db/homestead/internal/storage/headroom"
 	"github.com/homestead-db/homestead/internal/storage/store"
@@ -71,7 +72,7 @@ func (c *Cell) Status() Status {
 		s.Lanes = append(s.Lanes, ls)
 	}
 	for region, name := range c.cluster.Regions {
-		if l := c.leader; l != nil && l.relays(topology.Region(region)) {
+		if l := c.leader; l != nil && l.contacts.Relays(topology.Region(region), c.env.Now()) {
 			s.Relayed = append(s.Relayed, name)
 		}
 	}
@@ -95,7 +96,7 @@ func (c *Cell) copyProgress() *receiver.Progress {
 
 func (c *Cell) waiting(lanes []LaneStatus) string {
 	if c.conflict != nil {
-		return c.conflictAdvice()
+		return operator.Conflict(c.conflict)
 	}
 	if c.env.Headroom() == headroom.Exhausted {
 		return "room on the disk"
@@ -122,11 +123,11 @@ func (c *Cell) waiting(lanes []LaneStatus) string {
 	if c.lanes.Loading {
 		return "a copy of another region's data"
 	}
-	if l != nil && l.awaited() != "" {
-		return l.awaited()
+	if l != nil && l.orders.Awaited() != "" {
+		return l.orders.Awaited()
 	}
 	if c.env.Unfinished() {
-		return unfinished
+		return operator.Unfinished
 	}
 	if c.inDoubt() {
 		return "the entries that the cell may have forgotten"

@@ -14,6 +14,7 @@ import (
 	"github.com/homestead-db/homestead/internal/core/flow"
 	"github.com/homestead-db/homestead/internal/core/founding"
 	"github.com/homestead-db/homestead/internal/core/group"
+	"github.com/homestead-db/homestead/internal/core/relay"
 	"github.com/homestead-db/homestead/internal/core/router"
 	"github.com/homestead-db/homestead/internal/core/snapshot"
 	"github.com/homestead-db/homestead/internal/core/stream"
@@ -23,7 +24,7 @@ import (
 // messages are all that nodes say to each other.
 var messages = wire.NewUnion(
 	&group.Raft{}, &group.Heartbeat{}, &group.HeartbeatResponse{}, &group.RejoinRequest{}, &group.RejoinResponse{},
-	&cell.Envelope{}, &snapshot.Request{}, &snapshot.Chunk{}, &cell.Announcement{},
+	&relay.Envelope{}, &snapshot.Request{}, &snapshot.Chunk{}, &cell.Announcement{},
 	&router.Dispatch{}, &router.Outcome{}, &router.Locate{},
 	&directory.Ping{}, &directory.Fetch{}, &directory.Record{}, &directory.News{}, &group.Bootstrap{},
 	&clock.Query{}, &clock.Answer{}, &cell.ReadIndex{}, &cell.Shortage{}, &flow.Probe{}, &flow.Echo{},

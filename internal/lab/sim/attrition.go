@@ -22,8 +22,8 @@ type attrition struct {
 	clients *workload
 }
 
-// A relay has regions or nodes take turns at being away, so that each has to catch up from others.
-type relay struct {
+// A relayRace has regions or nodes take turns at being away, so that each has to catch up from others.
+type relayRace struct {
 	name  string
 	fit   func(*rand.Rand, *layout)
 	start func(*attrition)
@@ -35,7 +35,7 @@ var (
 		"crash of all followers", "pause of a node in each region", "full disk in each region", reshuffling.name)
 )
 
-var relays = []relay{
+var relays = []relayRace{
 	{"no relay", func(*rand.Rand, *layout) {}, func(*attrition) {}},
 	{"relay of regions", func(random *rand.Rand, l *layout) {
 		l.regions, l.shards, l.limits.BatchBytes = pick(random, 3, 3, 4), 1, 256
@@ -73,7 +73,7 @@ func drawAttrition(turn uint64, random *rand.Rand, l *layout) func(*world) {
 	return func(w *world) { w.wearDown(r) }
 }
 
-func (w *world) wearDown(r relay) {
+func (w *world) wearDown(r relayRace) {
 	w.await(recoveryTime, w.unsettled)
 	for region := range topology.Region(w.regions) {
 		w.stock(region, region, "old", pick(w.random, 3, 10, 25), 1500, 10*millisecond)

@@ -6,9 +6,9 @@ import (
 
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/core/call"
-	"github.com/homestead-db/homestead/internal/core/cell"
 	"github.com/homestead-db/homestead/internal/core/host"
 	"github.com/homestead-db/homestead/internal/core/lane"
+	"github.com/homestead-db/homestead/internal/core/relay"
 	"github.com/homestead-db/homestead/internal/lab/history"
 )
 
@@ -21,7 +21,7 @@ func (w *world) starve(region, of topology.Region) (feed func()) {
 	}
 	set(func(e host.Event) bool {
 		m := reflect.ValueOf(e).FieldByName("message").Elem()
-		if !m.IsValid() || m.Type() != reflect.TypeFor[*cell.Envelope]() {
+		if !m.IsValid() || m.Type() != reflect.TypeFor[*relay.Envelope]() {
 			return false
 		}
 		body := m.Elem().FieldByName("Body").Elem()

@@ -8,9 +8,9 @@ import (
 
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/core/call"
-	"github.com/homestead-db/homestead/internal/core/cell"
 	"github.com/homestead-db/homestead/internal/core/host"
 	"github.com/homestead-db/homestead/internal/core/lane"
+	"github.com/homestead-db/homestead/internal/core/relay"
 	"github.com/homestead-db/homestead/internal/lab/history"
 	"github.com/homestead-db/homestead/internal/storage/marks"
 )
@@ -103,7 +103,7 @@ func TestARegionThatReturnsFirstLearnsOfTheOthersMove(t *testing.T) {
 		for _, p := range east {
 			p.ignores = func(e host.Event) bool {
 				letter := reflect.ValueOf(e).FieldByName("message").Elem()
-				return letter.IsValid() && letter.Type() == reflect.TypeFor[*cell.Envelope]() &&
+				return letter.IsValid() && letter.Type() == reflect.TypeFor[*relay.Envelope]() &&
 					letter.Elem().FieldByName("Body").Elem().Type() == reflect.TypeFor[*lane.Report]()
 			}
 		}

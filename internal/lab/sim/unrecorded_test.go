@@ -4,9 +4,9 @@ import (
 	"reflect"
 	"testing"
 
-	"github.com/homestead-db/homestead/internal/core/cell"
 	"github.com/homestead-db/homestead/internal/core/host"
 	"github.com/homestead-db/homestead/internal/core/lane"
+	"github.com/homestead-db/homestead/internal/core/relay"
 )
 
 // dropSecondRounds has nodes hear only the first round of any recovery.
@@ -18,7 +18,7 @@ func (w *world) dropSecondRounds(nodes ...*process) (heal func()) {
 	}
 	set(func(e host.Event) bool {
 		letter := reflect.ValueOf(e).FieldByName("message").Elem()
-		if !letter.IsValid() || letter.Type() != reflect.TypeFor[*cell.Envelope]() {
+		if !letter.IsValid() || letter.Type() != reflect.TypeFor[*relay.Envelope]() {
 			return false
 		}
 		body := letter.Elem().FieldByName("Body").Elem()

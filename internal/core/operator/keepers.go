@@ -1,4 +1,4 @@
-package cell
+package operator
 
 import (
 	"fmt"
@@ -19,31 +19,28 @@ import (
 // keeperSilence is how long a keeper counts after its last inquiry.
 const keeperSilence = 2 * time.Second
 
-// keepers says when each was last heard.
-type keepers map[topology.NodeID]time.Duration
+// Keepers says when each was last heard.
+type Keepers map[topology.NodeID]time.Duration
 
-// Keepers returns those that run.
-func (c *Cell) Keepers() []topology.NodeID {
-	return slices.DeleteFunc(slices.Sorted(maps.Keys(c.keepers)), func(id topology.NodeID) bool { return c.env.Now()-c.keepers[id] >= keeperSilence })
+// Running returns those that run.
+func (k Keepers) Running(now time.Duration) []topology.NodeID {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(k)), func(id topology.NodeID) bool { return now-k[id] >= keeperSilence })
 }
 
 // keeperNames lists them, and those of other regions that an order to start empty would pass over.
-func (c *Cell) keeperNames() string {
-	ids := c.Keepers()
-	if c.leader != nil {
-		ids = append(ids, c.leader.replicator.OthersKeepers()...)
-	}
+func (o *Orders) keeperNames() string {
+	ids := append(o.Leader.Keepers(), o.Replicator.OthersKeepers()...)
 	var names []string
 	for _, id := range ids {
-		node, _ := c.env.Lookup(id)
+		node, _ := o.Env.Lookup(id)
 		names = append(names, node.Name)
 	}
 	return strings.Join(names, ", ")
 }
 
 // unlessKept returns the advice to give data up, or what takes its place while there are keepers.
-func (c *Cell) unlessKept(advice string) string {
-	names := c.keeperNames()
+func (o *Orders) unlessKept(advice string) string {
+	names := o.keeperNames()
 	if names == "" {
 		return advice
 	}
@@ -52,12 +49,12 @@ func (c *Cell) unlessKept(advice string) string {
 }
 
 // passesOverKeepers reports an order that would have the cell go on without what its keepers have.
-func (l *leader) passesOverKeepers(r *forward.Request) bool {
-	if l.keeperNames() == "" {
+func (o *Orders) passesOverKeepers(r *forward.Request) bool {
+	if o.keeperNames() == "" {
 		return false
 	}
 	if r.Kind == call.StartEmpty {
-		return l.replicator.Vacant()
+		return o.Replicator.Vacant()
 	}
-	return slices.ContainsFunc(l.givenUp(r), func(id topology.NodeID) bool { return slices.Contains(l.replicator.Forgetful(), id) })
+	return slices.ContainsFunc(o.givenUp(r), func(id topology.NodeID) bool { return slices.Contains(o.Replicator.Forgetful(), id) })
 }
