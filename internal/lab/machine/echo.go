@@ -8,11 +8,13 @@ import (
 
 // Echo sends back what other machines' probes send. Its result stops taking new ones, and waits
 // for those that began later to end.
-func Echo(listener net.Listener) (finish func()) {
+func Echo(listener net.Listener) (finish func()) { return serve(listener, echo) }
+
+func serve(listener net.Listener, handle func(net.Conn)) (finish func()) {
 	var serving sync.WaitGroup
 	serving.Go(func() {
 		for conn, err := listener.Accept(); err == nil; conn, err = listener.Accept() {
-			serving.Go(func() { echo(conn) })
+			serving.Go(func() { handle(conn) })
 		}
 	})
 	return func() {

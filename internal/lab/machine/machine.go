@@ -124,15 +124,21 @@ func timeSyncs(ctx context.Context, dir string, duration time.Duration) (_ Timin
 	return Timing{"a sync of 16 KiB", waits, syncP99}, err
 }
 
-// timeTrips waits for a peer that starts later.
+// dialPatiently waits for a peer that starts later.
+func dialPatiently(ctx context.Context, addr string, patience time.Duration) (net.Conn, error) {
+	dialer := net.Dialer{Deadline: time.Now().Add(patience)}
+	for {
+		conn, err := dialer.DialContext(ctx, "tcp", addr)
+		if err == nil || ctx.Err() != nil || time.Until(dialer.Deadline) < 20*interval {
+			return conn, err
+		}
+		time.Sleep(10 * interval)
+	}
+}
+
 func timeTrips(ctx context.Context, peer Peer, duration time.Duration) (Timing, error) {
 	end := time.Now().Add(duration)
-	dialer := net.Dialer{Deadline: end}
-	conn, err := dialer.DialContext(ctx, "tcp", peer.Addr)
-	for err != nil && ctx.Err() == nil && time.Until(end) > duration/2 {
-		time.Sleep(10 * interval)
-		conn, err = dialer.DialContext(ctx, "tcp", peer.Addr)
-	}
+	conn, err := dialPatiently(ctx, peer.Addr, duration/2)
 	if err != nil {
 		return Timing{}, err
 	}
@@ -172,7 +178,9 @@ func (r *Report) String() string {
 	for _, t := range r.Timings {
 		fmt.Fprintf(&b, "%-44s%10v%10v%10v%10v\n", t.Name, t.P50, t.P99, t.P999, t.Limit)
 	}
-	fmt.Fprintf(&b, "hashing 256 KiB takes %.0f µs, and %.0f at the 90th percentile\n", r.HashMicros[0], r.HashMicros[1])
+	if r.HashMicros[0] > 0 {
+		fmt.Fprintf(&b, "hashing 256 KiB takes %.0f µs, and %.0f at the 90th percentile\n", r.HashMicros[0], r.HashMicros[1])
+	}
 	for _, fault := range r.Faults() {
 		fmt.Fprintln(&b, "VOID:", fault)
 	}
