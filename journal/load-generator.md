@@ -167,6 +167,16 @@ The guess was that 1.8 µs on three cores would hold on thirty-two. It did not. 
 
 **What is left** is mostly waiting for memory. At the peak, the prefetching and the first touch of an operation, a visit or an account were about 30% of a profile taken in the warm-up. An operation and an account each span several cache lines. Halving them, and prefetching a whole batch ahead instead of the current one, are the next things to try.
 
+**Sleeping in the kernel.** A worker used to wait for a timer through Go's poller, and so woke on any thread and core. It now sleeps in `nanosleep` until its next tick, and goes on at once if that has passed, so batches are as large as before. At 1,400,000, in alternating runs of 14 s on a 32-core AMD EPYC virtual machine, with seven workers:
+
+| Generator | Its cores | Sent late at p99, ms |
+|---|---|---|
+| Go's poller, on eight cores of its own | 5.0, 5.0, 5.1 | 2.1, 2.0, 3.6 |
+| Sleeping, on five of its own | 4.4, 4.4, 4.3 | 10.7, 8.3, 36.7 |
+| Sleeping, on the nodes' cores | 4.6, 4.6, 4.4 | 5.8, 4.0, 3.7 |
+
+That saves about a tenth. The hope was also to leave the nodes more cores, since a worker is busy for under two thirds of its time. But at 88% busy the workers queue, so each still gets a core. A fifth of what remains is the cost of waking a server's thread from `sendto`, which on these machines is an interrupt through the hypervisor.
+
 ## Callers as a fleet
 
 On 48 nodes, generators opened a connection for each slow request until a returning node was full at 11,722, and sent it a region's callers while it was still opening its data. Real applications have bounded pools and a balancer, so those runs measured the generator's manners as well as the store.

@@ -131,11 +131,11 @@ func BenchmarkDelayLine(b *testing.B) {
 	from, to := n.start(1), n.start(far)
 	pace := must(alarm.New())
 	defer pace.Close()
-	pace.Repeat(500 * time.Microsecond)
 	var sent []time.Time
 	for b.Loop() {
 		sent = append(sent, time.Now())
 		from.Send(far, Control, nil)
+		pace.Set(500 * time.Microsecond)
 		pace.Wait()
 	}
 	var late time.Duration

@@ -57,8 +57,8 @@ func BenchmarkGenerator(b *testing.B) {
 	if o.Workload.SetSeconds(*generatorSeconds); *generatorParts > 1 {
 		o.Start = time.Now().Add(ledger.StalenessBound + 5*time.Second)
 	}
-	o.OwnCores = o.Threads()
-	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(o.OwnCores))
+	o.OwnCores = o.Cores()
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(o.Threads()))
 	recording, err := Run(b.Context(), o)
 	if err != nil {
 		b.Fatal(err)

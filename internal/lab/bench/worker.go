@@ -4,6 +4,7 @@ import (
 	"context"
 	"math"
 	"math/rand/v2"
+	"runtime"
 	"strconv"
 	"time"
 
@@ -88,13 +89,13 @@ func (w *worker) measuring() bool { return w.now >= w.origin }
 // loop runs step once a tick, or at once if step says that it is behind, until
 // step is done and nothing is left in flight.
 func (w *worker) loop(ctx context.Context, step func() (done, behind bool)) error {
-	metronome, err := alarm.New()
-	if err != nil {
-		return err
+	sleep := alarm.Sleep
+	if runtime.GOMAXPROCS(0) < w.Threads() { // none can be spared for a sleeper
+		sleep = time.Sleep
 	}
-	defer metronome.Close()
-	metronome.Repeat(tick)
+	phase := time.Duration(w.nonce % uint64(tick)) // so that workers that share a core take turns
 	for submittedAt := w.now; w.err == nil && ctx.Err() == nil; {
+		nextTick := (driver.Now() + phase).Truncate(tick) + tick - phase
 		w.client.Poll()
 		w.now = driver.Now()
 		w.sendDue(&w.followUps)
@@ -111,8 +112,8 @@ func (w *worker) loop(ctx context.Context, step func() (done, behind bool)) erro
 		if done {
 			return w.err
 		}
-		if !behind {
-			metronome.Wait()
+		for !behind && driver.Now() < nextTick {
+			sleep(nextTick - driver.Now())
 		}
 	}
 	if w.err != nil {

@@ -29,13 +29,8 @@ func New() (*Alarm, error) {
 
 // Set makes the alarm ring after d, and at no time that it was set for before. Any
 // goroutine may call it, until Close.
-func (a *Alarm) Set(d time.Duration) { a.set(d, 0) }
-
-// Repeat makes the alarm ring once in every period.
-func (a *Alarm) Repeat(period time.Duration) { a.set(period, period) }
-
-func (a *Alarm) set(first, period time.Duration) {
-	setting := unix.ItimerSpec{Value: unix.NsecToTimespec(int64(max(first, 1))), Interval: unix.NsecToTimespec(int64(period))}
+func (a *Alarm) Set(d time.Duration) {
+	setting := unix.ItimerSpec{Value: unix.NsecToTimespec(int64(max(d, 1)))}
 	// Neither system call can block, so they do not tell the scheduler.
 	_, _, _ = syscall.RawSyscall6(unix.SYS_TIMERFD_SETTIME, a.fd, 0, uintptr(unsafe.Pointer(&setting)), 0, 0, 0) // fails only for bad arguments
 }
@@ -51,3 +46,13 @@ func rang(fd uintptr) bool {
 
 // Close ends any Wait.
 func (a *Alarm) Close() { _ = a.file.Close() }
+
+// Sleep pauses the caller's thread for up to d, which should be a millisecond or so. The caller keeps
+// its thread and its share of GOMAXPROCS meanwhile, so no other thread is woken for it. A signal ends
+// the pause early.
+func Sleep(d time.Duration) {
+	if d > 0 {
+		pause := unix.NsecToTimespec(int64(d))
+		_, _, _ = syscall.RawSyscall(unix.SYS_NANOSLEEP, uintptr(unsafe.Pointer(&pause)), 0, 0)
+	}
+}

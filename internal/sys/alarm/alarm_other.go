@@ -10,7 +10,6 @@ import (
 // An Alarm wakes one goroutine.
 type Alarm struct {
 	timer  *time.Timer
-	ticks  <-chan time.Time
 	closed chan struct{}
 }
 
@@ -23,15 +22,10 @@ func New() (*Alarm, error) {
 // goroutine may call it, until Close.
 func (a *Alarm) Set(d time.Duration) { a.timer.Reset(d) }
 
-// Repeat makes the alarm ring once in every period.
-func (a *Alarm) Repeat(period time.Duration) { a.ticks = time.Tick(period) }
-
 // Wait returns true once the alarm has rung, or false once it is closed.
 func (a *Alarm) Wait() bool {
 	select {
 	case <-a.timer.C:
-		return true
-	case <-a.ticks:
 		return true
 	case <-a.closed:
 		return false
@@ -40,3 +34,6 @@ func (a *Alarm) Wait() bool {
 
 // Close ends any Wait.
 func (a *Alarm) Close() { close(a.closed) }
+
+// Sleep pauses the caller for d.
+func Sleep(d time.Duration) { time.Sleep(d) }

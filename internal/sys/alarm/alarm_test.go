@@ -17,9 +17,8 @@ func TestRingsOnlyAtItsLastSetting(t *testing.T) {
 	if !a.Wait() || time.Since(began) < delay {
 		t.Errorf("it rang after %v", time.Since(began))
 	}
-	a.Repeat(time.Millisecond)
 	for i := range 3 {
-		if !a.Wait() {
+		if a.Set(time.Millisecond); !a.Wait() {
 			t.Errorf("it rang only %d times", i)
 		}
 	}

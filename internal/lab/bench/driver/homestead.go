@@ -14,13 +14,20 @@ import (
 // wherever one will do, as an application would, and HS.DO for the rest.
 type Homestead struct {
 	User, Password string
+	// Nameless connections say nothing about themselves. v0.6.0 shows its leaders only to those.
+	Nameless bool
 }
 
 // Greet implements Protocol. It opens as a stock library does, under a name that no server knows.
 func (h Homestead) Greet(conn net.Conn) error {
-	hello := []string{"HELLO", "2"}
+	hello, nameless := []string{"HELLO", "2"}, []string{"PING"}
 	if h.User != "" || h.Password != "" {
-		hello = append(hello, "AUTH", cmp.Or(h.User, "default"), h.Password)
+		nameless = []string{"AUTH", cmp.Or(h.User, "default"), h.Password}
+		hello = append(hello, nameless...)
+	}
+	if h.Nameless {
+		_, err := Ask(conn, nameless...)
+		return err
 	}
 	_, err := Ask(conn, hello...)
 	if err == nil {

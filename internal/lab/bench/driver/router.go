@@ -140,9 +140,11 @@ func (r *Router) Addr(region int, slot topology.Slot) string { return r.pick(reg
 
 func (r *Router) pick(regionIndex int, slot topology.Slot) *server {
 	region := r.regions[regionIndex]
-	first := int(slot) % len(region.servers)
+	var first int
 	if leaders := region.leaders.Load(); leaders != nil {
 		first = int(leaders[slot])
+	} else {
+		first = int(slot) % len(region.servers)
 	}
 	for i := range region.servers {
 		if s := region.servers[(first+i)%len(region.servers)]; !s.down.Load() {
