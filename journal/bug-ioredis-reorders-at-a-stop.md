@@ -1,6 +1,6 @@
 # ioredis reorders unawaited writes when its node stops
 
-This is open, and v0.6.0 did not have it.
+No release had this. [The fix](redirects-keep-their-place.md) came after the options below.
 
 ## How it shows
 

@@ -42,6 +42,8 @@ After a new node took leads, five libraries' rounds of 1,000 requests had 42, 33
 
 ## Left
 
+The first four have since been [taken up](redirects-keep-their-place.md).
+
 - A node that is taken for down cannot say what it keeps. Waiting for it would stall its shards' clients at every crash.
 - ioredis 6.2 reorders a steady run of writes when its node stops, and did before these rules. Such a run is never redirected, so its connection closes. New requests then go at once to the one master, and unanswered ones 100 ms later. Having a stopping node redirect every request of ioredis's left 1 client of 4 with a wrong order, in place of all 4. It was not kept, as a pipeline that is only partly redirected would give `MOVED` to the application.
 - A node that stops closes its port first, and keeps a watched slot until that connection ends. In `clients/open_watch_strands_its_slot.py`, maps named the closed port for 10.0 s, against 0.1 s without the `WATCH` and 0.6 s after a kill. Letting the slot go with the port would let the transaction run unguarded.

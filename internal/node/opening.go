@@ -109,12 +109,15 @@ func (n *node) serveOperators(ctx context.Context) error {
 // unopened presents a node that has no host yet to a server that takes no calls.
 type unopened struct{ *node }
 
-func (unopened) LookUp(*call.Lookups)         {}
-func (unopened) TryRead(*call.Call) bool      { return false }
-func (unopened) Submit(*call.Call)            { panic("a closed server made a call") }
-func (unopened) AwaitFormers(done func(bool)) { done(false) }
-func (unopened) Flush()                       {}
-func (unopened) Time() time.Time              { return time.Now() }
+func (unopened) LookUp(*call.Lookups)    {}
+func (unopened) TryRead(*call.Call) bool { return false }
+func (unopened) Submit(*call.Call)       { panic("a closed server made a call") }
+func (unopened) AwaitDrains(_ []topology.Redirect, done func(topology.Drained)) {
+	done(topology.Drained{})
+}
+
+func (unopened) Flush()          {}
+func (unopened) Time() time.Time { return time.Now() }
 
 func (u unopened) Layout() *topology.Layout {
 	return &topology.Layout{Shards: make([]topology.ShardLayout, u.config.Cluster.Shards)}

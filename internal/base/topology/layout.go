@@ -21,8 +21,10 @@ type ShardLayout struct {
 	// Kept are the slots for which maps still name an earlier primary, as they are watched there.
 	Kept  map[Slot]Endpoint
 	Phase Phase
-	// Turned is the Serial at which any of its slots last went from one node to another, or zero.
+	// Turned is the Serial at which any of its slots last went to the node that has it.
 	Turned uint64
+	// Orphaned is the Serial at which a node failed that may have had a WATCH on one of its slots. It is zero unless that was lately.
+	Orphaned uint64
 }
 
 // PrimaryOf returns what maps name for one of the shard's slots.
@@ -35,7 +37,8 @@ func (s *ShardLayout) PrimaryOf(slot Slot) Endpoint {
 
 // Equal reports whether two are the same.
 func (s ShardLayout) Equal(t ShardLayout) bool {
-	return s.Leader == t.Leader && s.Primary == t.Primary && s.Phase == t.Phase && s.Turned == t.Turned && maps.Equal(s.Kept, t.Kept)
+	return s.Leader == t.Leader && s.Primary == t.Primary && s.Phase == t.Phase && s.Turned == t.Turned && s.Orphaned == t.Orphaned &&
+		maps.Equal(s.Kept, t.Kept)
 }
 
 // An Endpoint is a port of a node.

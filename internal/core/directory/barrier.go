@@ -8,13 +8,13 @@ import (
 	"github.com/homestead-db/homestead/internal/base/wire"
 )
 
-// A Barrier asks a former primary to answer once the requests that it has got for other nodes' slots have ended.
+// A Barrier asks a node to answer once the requests that it has got for other nodes' slots have ended.
 // A client that has not awaited those may be sending later ones to the node that asks.
 type Barrier struct {
 	ID     uint64
 	Answer bool
-	// Redirecting is in an answer: see Clients.Drain.
-	Redirecting bool
+	// Drained is an answer's report. A question has the states that it asks some redirects to take.
+	topology.Drained
 }
 
 // Code implements wire.Value.
@@ -22,6 +22,20 @@ func (m *Barrier) Code(c *wire.Codec) {
 	wire.Int(c, &m.ID)
 	c.Bool(&m.Answer)
 	c.Bool(&m.Redirecting)
+	wire.Slice(c, &m.Redirects, maxRedirects, func(r *topology.Redirect, c *wire.Codec) {
+		wire.Fixed(c, &r.ID)
+		wire.Int(c, &r.Slot)
+		wire.Fixed(c, &r.Digest)
+		wire.Int(c, &r.State)
+		c.Bool(&r.Holding)
+	})
+}
+
+// maxRedirects fit in a message. Each is answered within moments, unless its client ignores MOVED.
+const maxRedirects = 1 << 14
+
+func clip(redirects []topology.Redirect) []topology.Redirect {
+	return redirects[:min(len(redirects), maxRedirects)]
 }
 
 // maxBarrierTime is for a node that is up, but cut off from this one. Its calls cannot get here either, and have expired by then.
@@ -38,8 +52,9 @@ type barrier struct {
 	id           uint64
 	awaited      []topology.NodeID
 	askAt, endAt time.Duration
-	redirecting  bool
-	done         func(redirecting bool)
+	requests     []topology.Redirect
+	report       topology.Drained
+	done         func(topology.Drained)
 }
 
 type asker struct {
@@ -47,19 +62,13 @@ type asker struct {
 	id   uint64
 }
 
-// AwaitFormers calls done once each node that had one of this node's shards before it has drained, or is down.
-func (d *Directory) AwaitFormers(done func(redirecting bool)) {
-	b := &barrier{id: d.Env.Random(), endAt: d.Env.Now() + maxBarrierTime, done: done}
-	for shard, p := range d.table.primaries {
-		former := p.Former
-		if p.Node != d.Self.ID {
-			if d.Leader(topology.Shard(shard)) != d.Self.ID {
-				continue
-			}
-			former = p.Node // which may have given it up, with the news still on its way
-		}
-		if !slices.Contains(b.awaited, former) {
-			b.awaited = append(b.awaited, former)
+// AwaitDrains calls done once each of the region's other nodes has advanced the requested redirects and drained, or is
+// down. Any of them may have a client's earlier requests, as its map may be many moves old.
+func (d *Directory) AwaitDrains(requests []topology.Redirect, done func(topology.Drained)) {
+	b := &barrier{id: d.Env.Random(), endAt: d.Env.Now() + maxBarrierTime, requests: clip(requests), done: done}
+	for _, n := range d.local().Nodes {
+		if n.ID != d.Self.ID {
+			b.awaited = append(b.awaited, n.ID)
 		}
 	}
 	d.layouts.barriers.own = append(d.layouts.barriers.own, b)
@@ -70,13 +79,13 @@ func (d *Directory) tickBarriers(now time.Duration) {
 	all := &d.layouts.barriers
 	all.own = slices.DeleteFunc(all.own, func(b *barrier) bool {
 		if b.awaited = slices.DeleteFunc(b.awaited, func(id topology.NodeID) bool { return !d.up(id) }); len(b.awaited) == 0 || now >= b.endAt {
-			b.done(b.redirecting)
+			b.done(b.report)
 			return true
 		}
 		if now >= b.askAt {
 			b.askAt = now + pingInterval
 			for _, id := range b.awaited {
-				d.Env.Send(id, &Barrier{ID: b.id})
+				d.Env.Send(id, &Barrier{ID: b.id, Drained: topology.Drained{Redirects: b.requests}})
 			}
 		}
 		return false
@@ -86,12 +95,17 @@ func (d *Directory) tickBarriers(now time.Duration) {
 func (d *Directory) onBarrier(from topology.NodeID, m *Barrier) {
 	all := &d.layouts.barriers
 	if !m.Answer {
+		if clients := d.layouts.clients; clients != nil {
+			for _, r := range m.Redirects {
+				clients.Advance(r)
+			}
+		}
 		all.askers = append(all.askers, asker{from, m.ID})
 		d.drain()
 	} else if i := slices.IndexFunc(all.own, func(b *barrier) bool { return b.id == m.ID }); i >= 0 {
 		b := all.own[i]
 		b.awaited = slices.DeleteFunc(b.awaited, func(id topology.NodeID) bool { return id == from })
-		b.redirecting = b.redirecting || m.Redirecting
+		b.report = topology.Drained{Redirects: append(b.report.Redirects, m.Redirects...), Redirecting: b.report.Redirecting || m.Redirecting}
 		d.tickBarriers(d.Env.Now())
 	}
 }
@@ -101,11 +115,16 @@ func (d *Directory) drain() {
 	if all.draining || len(all.askers) == 0 {
 		return
 	}
-	askers, redirecting := all.askers, false
+	askers, report := all.askers, topology.Drained{}
 	all.askers, all.draining = nil, true
-	d.Env.Background(func() { redirecting = clients != nil && clients.Drain() }, func() {
+	d.Env.Background(func() {
+		if clients != nil {
+			report = clients.Drain()
+			report.Redirects = clip(report.Redirects)
+		}
+	}, func() {
 		for _, a := range askers {
-			d.Env.Send(a.node, &Barrier{ID: a.id, Answer: true, Redirecting: redirecting})
+			d.Env.Send(a.node, &Barrier{ID: a.id, Answer: true, Drained: report})
 		}
 		all.draining = false
 		d.drain()

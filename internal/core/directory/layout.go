@@ -14,12 +14,18 @@ import (
 // TurnTime is how much later than one node another may hear of a primary. A shard is Turning for that long.
 const TurnTime = 200 * time.Millisecond
 
+// orphanTime is how long after its node has failed a transaction may still come to its EXEC. Valkey Cluster takes as
+// long to give up on a node. Without a limit, every new connection would be refused one.
+const orphanTime = 15 * time.Second
+
 // layouts works out the region's layout whenever the record, the table or the time has changed it.
 type layouts struct {
-	published atomic.Pointer[topology.Layout]
-	settledAt []time.Duration // by shard
-	clients   Clients         // nil until the node has any
-	barriers  barriers
+	published     atomic.Pointer[topology.Layout]
+	settledAt     []time.Duration            // by shard
+	orphanedUntil []time.Duration            // likewise
+	outages       map[topology.NodeID]uint64 // of each node with watchers
+	clients       Clients                    // nil until the node has any
+	barriers      barriers
 
 	// The latest was made from these, and holds until reviewAt.
 	record   *Record
@@ -37,7 +43,7 @@ func (d *Directory) tickLayout(now time.Duration) {
 	current := func() bool {
 		return l.record == d.local() && l.digest == d.table.digest && l.format == d.Format.Version() && now < l.reviewAt
 	}
-	if current() && d.keptBy(d.Self.ID) == nil {
+	if current() && d.keptBy(d.Self.ID) == nil && d.hasWatchers() == d.table.kept[d.Self.ID].Watchers {
 		return
 	}
 	review := func(watched func(topology.Slot) bool) {
@@ -58,18 +64,22 @@ func (d *Directory) publishLayout(now time.Duration) {
 	old := d.Layout()
 	if old == nil {
 		old, l.settledAt = &topology.Layout{Shards: make([]topology.ShardLayout, d.Cluster.Shards)}, make([]time.Duration, d.Cluster.Shards)
+		l.orphanedUntil = make([]time.Duration, d.Cluster.Shards)
 	}
+	failed := d.failedWatchers()
 	next, keepers := &topology.Layout{Serial: old.Serial + 1, Direct: d.direct()}, d.keepers()
 	for i, was := range old.Shards {
 		shard := topology.Shard(i)
 		leader, primary := d.Leader(shard), d.primary(shard)
 		s := topology.ShardLayout{Leader: d.anyKeyPort(leader), Primary: d.clusterPort(primary), Kept: keepers[shard], Phase: topology.Settled, Turned: was.Turned}
-		turned := s.Primary != was.Primary || !maps.Equal(s.Kept, was.Kept)
-		if turned {
-			l.settledAt[shard] = now + TurnTime
+		if s.Primary != was.Primary || !maps.Equal(s.Kept, was.Kept) {
+			s.Turned, l.settledAt[shard] = next.Serial, now+TurnTime
 		}
-		if d.table.primaries[shard].Former != 0 && (turned || s.Turned == 0) {
-			s.Turned = next.Serial
+		if slices.ContainsFunc(append(slices.Collect(maps.Values(was.Kept)), was.Primary), func(e topology.Endpoint) bool { return failed[e.Node] }) {
+			was.Orphaned, l.orphanedUntil[shard] = next.Serial, now+orphanTime
+		}
+		if now < l.orphanedUntil[shard] {
+			s.Orphaned, l.reviewAt = was.Orphaned, min(l.reviewAt, l.orphanedUntil[shard])
 		}
 		if !d.up(leader) {
 			s.Leader, s.Phase = d.anyKeyPort(primary), topology.Leaderless

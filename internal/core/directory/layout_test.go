@@ -48,17 +48,22 @@ func (c *crowd) expectShard(leader, primary topology.NodeID, phase topology.Phas
 
 // someClients watch the slots that are true.
 type someClients struct {
-	watched map[topology.Slot]bool
-	drains  int
+	watched  map[topology.Slot]bool
+	drains   int
+	advanced []topology.Redirect
 }
 
 func (s *someClients) WithWatches(f func(func(topology.Slot) bool)) {
 	f(func(slot topology.Slot) bool { return s.watched[slot] })
 }
 
-func (s *someClients) Drain() bool {
+func (s *someClients) HasWatchers() bool { return s.watched != nil }
+
+func (s *someClients) Advance(r topology.Redirect) { s.advanced = append(s.advanced, r) }
+
+func (s *someClients) Drain() topology.Drained {
 	s.drains++
-	return true
+	return topology.Drained{Redirects: s.advanced, Redirecting: true}
 }
 
 func (c *crowd) serve(id topology.NodeID, watched topology.Slot) *someClients {
@@ -122,16 +127,21 @@ func TestANodeThatHasBeenDownKeepsNoSlot(t *testing.T) {
 	c.keepSlotAt(7, 2, time.Second)
 }
 
-func TestABarrierWaitsForTheFormerPrimary(t *testing.T) {
+func TestABarrierWaitsForEveryNodeThatIsUp(t *testing.T) {
 	c := newPortedCrowd(t)
 	former, other := c.serve(1, 7), c.serve(3, 7)
 	var answers []bool
-	ask := func() { c.members[1].AwaitFormers(func(redirecting bool) { answers = append(answers, redirecting) }) }
+	request := topology.Redirect{ID: 9, Slot: 7, Digest: 5, State: topology.Arrived, Holding: true}
+	ask := func() {
+		c.members[1].AwaitDrains([]topology.Redirect{request}, func(d topology.Drained) {
+			answers = append(answers, d.Redirecting && len(d.Redirects) >= 2 && d.Redirects[0] == request)
+		})
+	}
 	c.lead(2)
 	ask() // before it has heard that it is the primary
 	c.run(time.Second)
 	ask()
-	if c.run(3 * tick); !slices.Equal(answers, []bool{true, true}) || former.drains != 2 || other.drains != 0 {
+	if c.run(3 * tick); !slices.Equal(answers, []bool{true, true}) || former.drains != 2 || other.drains != 2 {
 		t.Fatalf("answers %v, after %d and %d drains", answers, former.drains, other.drains)
 	}
 	c.members[0].dead = true
@@ -141,6 +151,33 @@ func TestABarrierWaitsForTheFormerPrimary(t *testing.T) {
 	}
 	if c.run(2 * time.Second); len(answers) != 3 {
 		t.Fatal("it waits for a node that is down")
+	}
+}
+
+func TestAShardIsOrphanedOnlyIfANodeWithWatchersFails(t *testing.T) {
+	for _, watchers := range []bool{false, true} {
+		c := newPortedCrowd(t)
+		expect := func(when string, want bool) {
+			t.Helper()
+			for _, m := range c.members[2:4] {
+				if got := m.Layout().Shards[0].Orphaned != 0; got != want {
+					t.Errorf("with watchers %t, %s: node %d has orphaned %t", watchers, when, m.Self.ID, got)
+				}
+			}
+		}
+		if c.serve(1, topology.Slots-1); watchers {
+			c.serve(2, 7)
+		}
+		c.lead(2)
+		c.run(time.Second)
+		c.members[0].dead = true
+		c.run(2 * time.Second)
+		expect("after a handover and a stop", false)
+		c.members[1].dead = true
+		c.run(orphanTime)
+		expect("after a failure", watchers)
+		c.run(5 * time.Second)
+		expect("long after it", false)
 	}
 }
 

@@ -16,8 +16,12 @@ import (
 type Clients interface {
 	// WithWatches calls a function, and lets no WATCH begin until that has returned.
 	WithWatches(func(watched func(topology.Slot) bool))
-	// Drain blocks until the requests that had arrived for other nodes' slots have ended. It reports whether any were redirected lately.
-	Drain() (redirecting bool)
+	// HasWatchers reports whether any slot has ever been watched.
+	HasWatchers() bool
+	// Advance puts a redirect in a state, if it is this node's and may take that.
+	Advance(topology.Redirect)
+	// Drain blocks until the requests that had arrived for other nodes' slots have ended.
+	Drain() topology.Drained
 }
 
 // Serve makes the node's clients known.
@@ -28,8 +32,6 @@ type Primary struct {
 	Shard  topology.Shard
 	Serial uint64
 	Node   topology.NodeID
-	// Former is the one before it, or zero.
-	Former topology.NodeID
 }
 
 // Code implements wire.Value.
@@ -37,7 +39,6 @@ func (p *Primary) Code(c *wire.Codec) {
 	wire.Int(c, &p.Shard)
 	wire.Int(c, &p.Serial)
 	wire.Int(c, &p.Node)
-	wire.Int(c, &p.Former)
 }
 
 // Kept says which slots a node has kept of the shards that it gave up. It must not be changed.
@@ -47,6 +48,8 @@ type Kept struct {
 	// Health is the serial of the node's. Once that has been down, others have taken its slots.
 	Health uint64
 	Slots  []topology.Slot
+	// Watchers says that its clients use WATCH, and so may lose one with it.
+	Watchers bool
 }
 
 // Code implements wire.Value.
@@ -55,6 +58,7 @@ func (k *Kept) Code(c *wire.Codec) {
 	wire.Int(c, &k.Serial)
 	wire.Int(c, &k.Health)
 	wire.Ints(c, &k.Slots, topology.Slots)
+	c.Bool(&k.Watchers)
 	c.Require(!slices.ContainsFunc(k.Slots, func(s topology.Slot) bool { return s >= topology.Slots }))
 }
 
@@ -78,6 +82,24 @@ func (d *Directory) keptBy(id topology.NodeID) []topology.Slot {
 		return k.Slots
 	}
 	return nil
+}
+
+func (d *Directory) hasWatchers() bool {
+	return d.layouts.clients != nil && d.layouts.clients.HasWatchers()
+}
+
+// failedWatchers returns the nodes with watchers that have been taken for down since the last call.
+func (d *Directory) failedWatchers() map[topology.NodeID]bool {
+	failed, outages := make(map[topology.NodeID]bool), make(map[topology.NodeID]uint64)
+	for id, k := range d.table.kept {
+		if k.Watchers {
+			outages[id] = (d.table.health[id].Serial + 1) / 2
+			before, known := d.layouts.outages[id]
+			failed[id] = known && outages[id] > before
+		}
+	}
+	d.layouts.outages = outages
+	return failed
 }
 
 // keepers returns the node that has each kept slot, by shard.
@@ -118,18 +140,18 @@ func (d *Directory) takeAndYield(watched func(topology.Slot) bool) {
 		switch {
 		case leader == 0 || d.primary(shard) != self: // without a leader's name, it has yet to hear anything
 		case known.Node != self:
-			t.notePrimary(Primary{Shard: shard, Serial: known.Serial + 1, Node: self, Former: known.Node})
+			t.notePrimary(Primary{Shard: shard, Serial: known.Serial + 1, Node: self})
 		case leader != self && d.up(leader):
 			for slots := d.Cluster.SlotsOf(shard); slots.First < slots.End; slots.First++ {
 				if watched(slots.First) {
 					kept = append(kept, slots.First)
 				}
 			}
-			t.notePrimary(Primary{Shard: shard, Serial: known.Serial + 1, Node: leader, Former: self})
+			t.notePrimary(Primary{Shard: shard, Serial: known.Serial + 1, Node: leader})
 		}
 	}
 	slices.Sort(kept)
-	if kept = slices.Compact(kept); !slices.Equal(kept, d.keptBy(self)) {
-		t.noteKept(Kept{Node: self, Serial: t.kept[self].Serial + 1, Health: t.health[self].Serial, Slots: kept})
+	if kept = slices.Compact(kept); !slices.Equal(kept, d.keptBy(self)) || d.hasWatchers() != t.kept[self].Watchers {
+		t.noteKept(Kept{Node: self, Serial: t.kept[self].Serial + 1, Health: t.health[self].Serial, Slots: kept, Watchers: d.hasWatchers()})
 	}
 }

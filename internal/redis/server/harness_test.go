@@ -30,7 +30,7 @@ const testTimeout = 30 * time.Second
 
 // A fakeBackend runs calls for real on one store, when its test lets it.
 type fakeBackend struct {
-	barriers    atomic.Pointer[chan func(bool)] // unless nil, takes what AwaitFormers is given
+	barriers    atomic.Pointer[chan barrier] // unless nil, takes what AwaitDrains is given
 	layout      atomic.Pointer[topology.Layout]
 	holdsCounts bool
 
@@ -144,11 +144,16 @@ func (b *fakeBackend) run(c *call.Call) {
 
 func (*fakeBackend) Time() time.Time { return time.UnixMicro(1_800_000_000_000_042) }
 
-func (b *fakeBackend) AwaitFormers(done func(bool)) {
+type barrier struct {
+	requests []topology.Redirect
+	done     func(topology.Drained)
+}
+
+func (b *fakeBackend) AwaitDrains(requests []topology.Redirect, done func(topology.Drained)) {
 	if barriers := b.barriers.Load(); barriers != nil {
-		*barriers <- done
+		*barriers <- barrier{requests, done}
 	} else {
-		done(false)
+		done(topology.Drained{})
 	}
 }
 

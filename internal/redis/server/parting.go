@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -50,6 +51,8 @@ const (
 type situation struct {
 	traits traits
 	wrote  bool
+	// leaves says that a redirect takes its client away. If it were closed, its unanswered requests would be passed.
+	leaves bool
 	// running says that it is amid its input. If it is at rest, nothing is on its way in either direction, and it is
 	// outside any request or transaction.
 	running, atRest bool
@@ -63,6 +66,8 @@ func (s situation) stage() stage {
 	switch {
 	case s.stuckFor >= stuckTime:
 		return cutOff
+	case s.leaves && s.lastedFor < stuckTime && (!s.atRest || s.silentFor < haltTime):
+		return serving
 	case s.traits.has(resendsOnlyUnanswered),
 		s.traits.has(opensLikeIoredis) && s.lastedFor >= stuckTime && s.unbatchedFor >= unbatchedTime, // which never falls silent, if it is
 		!s.wrote && !s.running,
@@ -135,7 +140,7 @@ func (c *conn) situation(began, now time.Duration) situation {
 		p.batchAt = now
 	}
 	return situation{
-		traits: c.identity.Load().traits, wrote: c.wrote.Load(), running: running,
+		traits: c.identity.Load().traits, wrote: c.wrote.Load(), running: running, leaves: c.leavesByRedirect(),
 		atRest: !running && c.tx == nil && !c.midRequest.Load() && c.queue.calls == 0 &&
 			c.output.waiting() == 0 && c.socket.Unread() == 0 && c.socket.Undelivered() == 0,
 		lastedFor: now - began, silentFor: now - c.backlog.newestAt, stuckFor: now - max(began, p.movedAt, c.backlog.newestAt),
@@ -169,8 +174,31 @@ func (c *conn) releaseWithheld(keep int) {
 	}
 }
 
+// awaitKeepers waits for the transactions for whose sake slot maps still name this node.
+func (s *Server) awaitKeepers(ctx context.Context) {
+	began, awaited := poll.Now(), make(map[*conn]*transaction)
+	ended := func(c *conn) bool {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		if awaited[c] = cmp.Or(awaited[c], c.tx); c.closed || c.tx != awaited[c] || c.routing == nil || !c.routing.keeps {
+			return true
+		}
+		if c.situation(began, poll.Now()).stage() == cutOff {
+			c.abort()
+		}
+		_, shard := c.shardLayout(c.routing.kept)
+		return shard.Primary.Node == s.options.Self.ID
+	}
+	for conns := s.connections(); ctx.Err() == nil && poll.Now()-began < servingTime; time.Sleep(pollInterval) {
+		if conns = slices.DeleteFunc(conns, ended); len(conns) == 0 {
+			return
+		}
+	}
+}
+
 // settleTransactions waits for those that any connection's end could unguard, and lets no more of them begin.
 func (s *Server) settleTransactions(ctx context.Context) {
+	s.awaitKeepers(ctx)
 	s.settling.Store(true)
 	open := func(c *conn) bool {
 		c.mu.Lock()

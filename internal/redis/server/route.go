@@ -8,6 +8,7 @@ import (
 	"github.com/homestead-db/homestead/internal/base/partition"
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/redis/command"
+	"github.com/homestead-db/homestead/internal/redis/redirect"
 	"github.com/homestead-db/homestead/internal/redis/slotmap"
 )
 
@@ -19,12 +20,12 @@ import (
 // on sends the shard's requests to the other node, perhaps amid a transaction. So:
 //
 //   - Now and then a request gets MOVED, if no other for its partition is near it. The rest are passed on.
-//     Whatever still follows it for its slot gets MOVED too, and so is sent again behind it.
-//     But those could be passed in turn. So a client that is seen not to await its requests has only reads redirected.
+//   - Whatever still follows it for its slot gets MOVED too, if the client awaits its pipelines. Otherwise it waits
+//     here until the redirected one has run: see package redirect.
 //   - A WATCH begins only at the primary, and maps name that node for its slot until the transaction has ended.
 //   - A new primary lets a connection's first request wait, for those that the old one is still passing on.
 //
-// The last two are in route_turns.go. journal/cluster-port.md has the alternatives.
+// The waits are in route_turns.go. journal/cluster-port.md has the alternatives.
 
 // routeLimits are those of the cluster port.
 type routeLimits struct {
@@ -32,7 +33,7 @@ type routeLimits struct {
 	redirectInterval time.Duration
 	// passingTime is how long a call that is passed on may be under way, if all is well.
 	passingTime time.Duration
-	// fetchTime is how long a client may take to fetch a map after MOVED.
+	// fetchTime is how long a client may take to fetch a map after MOVED, and to send that request again.
 	fetchTime time.Duration
 	// maxDrainTime is the longest that one client's old requests hold up others at a new primary.
 	maxDrainTime time.Duration
@@ -46,12 +47,8 @@ var defaultRouteLimits = routeLimits{
 }
 
 const (
-	// maxBackoffs is how often attempts that fail double the interval.
-	maxBackoffs = 3
-	// silenceTime is how long a client must send nothing more, to count as waiting for its reply.
-	silenceTime = 20 * time.Millisecond
-	// A connection remembers up to maxMoves redirected slots, each for moveMemory.
-	maxMoves, moveMemory = 64, 10 * time.Second
+	// maxMoves is how many redirected slots a connection remembers.
+	maxMoves = 64
 	// maxSearchedBytes of a connection's input are searched for a partition's name. Any more may have it.
 	maxSearchedBytes = 1 << 20
 )
@@ -60,6 +57,8 @@ const (
 	errCrossSlots refusal = "CROSSSLOT Keys in request don't hash to the same slot"
 	errUnrouted   refusal = "ERR ioredis sends HS.DO to any node, where it could change places with other commands: " +
 		"send FCALL hs.do 1 key ... in place of HS.DO key ..."
+	errPassed   refusal = tryAgain + "this request was redirected, and later ones have run before it"
+	errOrphaned refusal = tryAgain + "a node has failed, and this transaction's WATCH may have been there"
 )
 
 // routing is the state of a connection to the cluster port.
@@ -68,11 +67,16 @@ type routing struct {
 	// strictUntil is when the latest of them has had time to arrive.
 	strictUntil time.Duration
 	// waited is by shard. The next agedBytes of its input came before the latest such wait, which began at the layout
-	// agedAt and ended with the answer redirecting.
-	waited      map[topology.Shard]turnWait
-	agedBytes   int
-	agedAt      uint64
-	redirecting bool
+	// agedAt and ended at drainedAt with the report drained.
+	waited    map[topology.Shard]turnWait
+	agedBytes int
+	agedAt    uint64
+	drained   topology.Drained
+	drainedAt time.Duration
+	// The request in hand waits for the redirect with the id heldBy, or is the one with the id resent.
+	heldBy, resent uint64
+	// orphaned is that of the latest shard for which a transaction was refused.
+	orphaned uint64
 	// kept is the slot of its WATCH, if it keeps one.
 	kept  topology.Slot
 	keeps bool
@@ -80,8 +84,7 @@ type routing struct {
 	readBytes, ranBytes, submitted uint64
 	parked                         bool
 
-	tryAt    time.Duration
-	backoffs int
+	tryAt time.Duration
 	// overlaps says that it has sent a request while an earlier one for that slot was under way.
 	overlaps bool
 	// host is where it comes from, if it is redis-py's. See route_asyncio.go.
@@ -99,8 +102,8 @@ type move struct {
 	slot  topology.Slot
 	reply redirection
 	at    time.Duration
-	// ofReads says that only reads have been redirected.
-	ofReads bool
+	// id is that of its entry in the ledger, if it has one.
+	id uint64
 }
 
 func (c *conn) shardLayout(slot topology.Slot) (*topology.Layout, *topology.ShardLayout) {
@@ -149,15 +152,17 @@ func (c *conn) route(spec *command.Spec, args [][]byte, sentAs []byte) error {
 	}
 	var err error
 	if watches || !c.belongsHere(slot) {
-		reads := !watches && !c.inMulti() && spec.Flags&command.Write == 0 && (spec.Name != "hs.do" || !mayWrite(args))
-		err = c.routeSlot(slot, name, watches, reads)
+		err = c.routeSlot(slot, name, spec, args, watches)
 	}
 	c.routing.parked = spec.Flags&command.Blocks != 0
 	return err
 }
 
-func (c *conn) routeSlot(slot topology.Slot, name []byte, watches, reads bool) error {
-	c.letOthersPass(slot)
+func (c *conn) routeSlot(slot topology.Slot, name []byte, spec *command.Spec, args [][]byte, watches bool) error {
+	c.followRedirect(slot)
+	if err := c.letOthersPass(slot, args); err != nil {
+		return err
+	}
 	r, tx, pins := c.routing, c.tx, c.has(pinsTransactions)
 	// Other callers' requests may share the connection with a WATCH, and are none of its business.
 	beside := tx != nil && r.keeps && r.kept != slot && !tx.open && c.has(sendsUnawaited)
@@ -170,7 +175,7 @@ func (c *conn) routeSlot(slot topology.Slot, name []byte, watches, reads bool) e
 		}
 		return nil
 	}
-	if err := c.redirectAgain(slot, reads); err != nil {
+	if err := c.redirectAgain(slot); err != nil {
 		return err
 	}
 	switch {
@@ -180,8 +185,10 @@ func (c *conn) routeSlot(slot topology.Slot, name []byte, watches, reads bool) e
 		return c.redirect(slot)
 	case tx != nil && (!beside || !c.isPrimary(r.kept)): // which it is not if this node has been taken for down
 		return nil
+	case spec.Flags&command.Blocks != 0 && c.has(sendsUnawaited): // or the write that it waits for would wait for it
+		return nil
 	}
-	return c.redirectIfAlone(slot, name, reads)
+	return c.redirectIfAlone(slot, name, args, spec.Flags&command.Write == 0 && (spec.Name != "hs.do" || !mayWrite(args)))
 }
 
 // routeWatch lets a transaction begin only where every map will send the rest of it.
@@ -204,13 +211,21 @@ func (c *conn) routeWatch(slot topology.Slot) error {
 // routeExec takes a transaction without a WATCH for one request, which could change places with another as it is sent again.
 func (c *conn) routeExec() {
 	tx, r := c.tx, c.routing
-	if !c.inMulti() || tx.partition == nil || tx.obstacle != nil || tx.spoiled || r.keeps || !c.has(sendsUnawaited) || c.has(pinsTransactions) {
+	if !c.inMulti() || len(tx.commands) == 0 || tx.obstacle != nil || tx.spoiled || r.keeps || c.has(pinsTransactions) {
+		return
+	}
+	slot := partition.Slot(tx.partition)
+	if _, shard := c.shardLayout(slot); shard.Orphaned > r.orphaned && len(tx.watches)+tx.capturing == 0 {
+		r.orphaned, tx.obstacle = shard.Orphaned, errOrphaned
+		return
+	}
+	if !c.has(sendsUnawaited) {
 		return
 	}
 	if c.queue.calls == 0 {
 		r.tryAt = 0 // its WATCH may be at the primary, if it has since got an old map
 	}
-	tx.obstacle = c.redirectIfAlone(partition.Slot(tx.partition), tx.partition, !tx.writes)
+	tx.obstacle = c.redirectIfAlone(slot, tx.partition, tx.commands[0], !tx.writes)
 }
 
 // A redirection is the error MOVED.
@@ -238,47 +253,61 @@ func (c *conn) redirectTo(slot topology.Slot, to topology.Endpoint) error {
 	r, m := c.routing, move{slot: slot, reply: redirection(slotmap.Moved(slot, to.Addr)), at: c.now}
 	r.moves = slices.DeleteFunc(r.moves, func(old move) bool { return old.slot == slot })
 	r.moves, r.strictUntil = append(r.moves[max(0, len(r.moves)+1-maxMoves):], m), c.now+c.server.limits.passingTime
-	if c.server.redirected.Add(1); c.has(sendsUnawaited) {
-		c.server.turns.redirectedAt.Store(int64(c.now))
-	}
+	c.server.redirected.Add(1)
 	return m.reply
 }
 
 // redirectAgain is for a slot whose earlier request may be on its way to another node, and must be followed there.
-// A write stays behind if only reads have gone, as it could then pass none but those, and might else be passed by writes.
-func (c *conn) redirectAgain(slot topology.Slot, reads bool) error {
-	moves := c.routing.moves
-	i := slices.IndexFunc(moves, func(m move) bool { return m.slot == slot && c.now-m.at < moveMemory })
-	if i < 0 || moves[i].ofReads && !reads {
+func (c *conn) redirectAgain(slot topology.Slot) error {
+	earlier, ok := c.moveOf(slot)
+	if !ok || earlier.id != 0 {
 		return nil
 	}
-	earlier := moves[i]
-	if err := c.redirect(slot); err != nil {
-		c.routing.moves[len(c.routing.moves)-1].ofReads = earlier.ofReads
+	if err := c.redirect(slot); err != nil || c.now-earlier.at >= c.server.limits.passingTime {
 		return err
-	} else if c.now-earlier.at >= c.server.limits.passingTime {
-		return nil
 	}
 	return earlier.reply // the lead has just moved again, so the other node redirects nothing yet
 }
 
-// redirectIfAlone is for a request outside any transaction, which must not change places with another as it is sent again.
-func (c *conn) redirectIfAlone(slot topology.Slot, name []byte, reads bool) (err error) {
-	r := c.routing
-	if _, ok := c.elsewhere(slot); !ok || c.now < r.tryAt || r.overlaps && !reads || c.has(sendsUnawaited) && c.queue.holds(slot) || c.mayFollow(name) {
+func (c *conn) moveOf(slot topology.Slot) (move, bool) {
+	for _, m := range c.routing.moves {
+		if m.slot == slot {
+			return m, c.now-m.at < redirect.Memory
+		}
+	}
+	return move{}, false
+}
+
+// redirectIfAlone is for a request outside any transaction. Amid others for its partition, a client might not send it
+// again before those, or at all. So that is left for when this node has no slots, and may be about to stop.
+func (c *conn) redirectIfAlone(slot topology.Slot, name []byte, words [][]byte, reads bool) error {
+	r, unawaited := c.routing, c.has(sendsUnawaited)
+	if _, ok := c.elsewhere(slot); !ok || c.now < r.tryAt {
 		return nil
 	}
-	// The reply must leave as soon as it is made, or more might be sent meanwhile.
-	c.awaitAtMost(c.server.limits.passingTime, func() bool { return c.queue.calls == 0 })
-	if c.listen(); c.queue.calls == 0 && !c.mayFollow(name) {
-		if err, r.backoffs = c.redirect(slot), 0; err != nil {
-			r.moves[len(r.moves)-1].ofReads = reads && r.overlaps
-		}
-	} else {
-		r.backoffs = min(r.backoffs+1, maxBackoffs)
+	leaves := c.leavesByRedirect()
+	if !leaves && (r.overlaps && !reads || unawaited && c.queue.holds(slot) || c.mayFollow(name)) {
+		return nil
 	}
-	r.tryAt = c.now + c.server.limits.redirectInterval<<r.backoffs
+	// The reply must leave as soon as it is made, as the request keeps its place only briefly.
+	if c.awaitAtMost(c.server.limits.passingTime, func() bool { return c.queue.calls == 0 }); leaves {
+		c.awaitCalls()
+	}
+	c.readAhead()
+	if r.tryAt = c.now + c.server.limits.redirectInterval; !leaves && (c.queue.calls > 0 || c.mayFollow(name)) {
+		r.tryAt += 3 * c.server.limits.redirectInterval // as the wait has held up its other requests in vain
+		return nil
+	}
+	err := c.redirect(slot)
+	if err != nil && unawaited {
+		r.moves[len(r.moves)-1].id = c.server.turns.redirects.Add(slot, words, c.now)
+	}
 	return err
+}
+
+// leavesByRedirect reports whether any one redirect would take all of the client's requests from this node, in their order.
+func (c *conn) leavesByRedirect() bool {
+	return c.routing != nil && c.has(resendsInPlace) && c.server.slotMaps().omitSelf
 }
 
 // mayWrite reports whether any word of an HS.DO names a command that writes.
@@ -293,12 +322,6 @@ func mayWrite(args [][]byte) bool {
 func (c *conn) mayFollow(name []byte) bool {
 	behind, known := c.inputBehind()
 	return !known || bytes.Contains(behind, name)
-}
-
-// listen takes in what the client sends while it has no reply to the running request.
-func (c *conn) listen() {
-	c.awaitAtMost(silenceTime, func() bool { return false })
-	c.readAhead()
 }
 
 // inputBehind returns what has been read behind the running request, unless that is too much or is not at hand.

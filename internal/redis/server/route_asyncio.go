@@ -3,6 +3,7 @@ package server
 import (
 	"net"
 	"sync"
+	"time"
 
 	"github.com/homestead-db/homestead/internal/redis/command"
 )
@@ -10,6 +11,9 @@ import (
 // redis-py's asyncio client must never be redirected. At every fifth MOVED it closes all its connections, and its other
 // tasks then send their writes again. It has the blocking client's name, but gives its version without awaiting the
 // reply to that. A busy one may be late with the version, so one connection that shows it speaks for its whole host.
+
+// versionTime is how long the reply to the name is held for that.
+const versionTime = 20 * time.Millisecond
 
 // asyncioHosts counts the open connections that have shown it, by host.
 type asyncioHosts struct {
@@ -37,7 +41,8 @@ func (c *conn) noteAsyncio(spec *command.Spec, args [][]byte) {
 		return
 	}
 	r.host, _, _ = net.SplitHostPort(c.socket.RemoteAddr().String())
-	c.listen()
+	c.awaitAtMost(versionTime, func() bool { return false })
+	c.readAhead()
 	if behind, known := c.inputBehind(); !known || len(behind) > 0 {
 		r.asyncio = true
 		c.server.asyncioHosts.add(r.host, 1)

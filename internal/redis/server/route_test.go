@@ -217,8 +217,13 @@ func TestAClientThatDoesNotAwaitItsWritesHasOnlyReadsRedirected(t *testing.T) {
 }
 
 func TestAnotherSlotsWatchLetsNoRequestPassARedirectedOne(t *testing.T) {
-	p := startRoutedRig(t, nil).dialNamed("ioredis")
-	p.play("INCR c -> " + movedC + "\nWATCH b -> OK\nINCR c -> " + movedC + "\n" + multi("SET b 1") + " -> [OK]")
+	r := startRoutedRig(t, func(l *limits) { l.fetchTime = time.Hour })
+	p := r.dialNamed("ioredis")
+	p.play("INCR c -> " + movedC + "\nWATCH b -> OK")
+	p.send("INCR c")
+	r.Advance(topology.Redirect{ID: r.awaitHeld(t), State: topology.Answered})
+	p.expect("1")
+	p.play(multi("SET b 1") + " -> [OK]")
 }
 
 func TestRedisPyWithAsyncioIsNeverRedirected(t *testing.T) {

@@ -1,12 +1,14 @@
 package server
 
 import (
+	"cmp"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/homestead-db/homestead/internal/base/topology"
+	"github.com/homestead-db/homestead/internal/redis/redirect"
 	"github.com/homestead-db/homestead/internal/sys/poll"
 )
 
@@ -17,8 +19,9 @@ import (
 type turns struct {
 	mu      sync.Mutex
 	watches [topology.Slots]int32
-	// redirectedAt is when a client that sends unawaited requests last got MOVED.
-	redirectedAt atomic.Int64
+	// watched says that any slot has ever been.
+	watched   atomic.Bool
+	redirects redirect.Ledger
 }
 
 // A turnWait says how far a connection has waited for a shard's former primary.
@@ -36,6 +39,9 @@ func (s *Server) WithWatches(f func(watched func(topology.Slot) bool)) {
 	f(func(slot topology.Slot) bool { return t.watches[slot] > 0 })
 }
 
+// HasWatchers implements directory.Clients.
+func (s *Server) HasWatchers() bool { return s.turns.watched.Load() }
+
 // keepSlot has maps name this node for a slot until the connection's transaction ends, if they do now.
 func (c *conn) keepSlot(slot topology.Slot) bool {
 	c.releaseSlot()
@@ -46,6 +52,7 @@ func (c *conn) keepSlot(slot topology.Slot) bool {
 		return false
 	}
 	t.watches[slot]++
+	t.watched.Store(true)
 	c.routing.kept, c.routing.keeps = slot, true
 	return true
 }
@@ -59,47 +66,102 @@ func (c *conn) releaseSlot() {
 	}
 }
 
-// letOthersPass holds up a client that may just have been turned to this node, until what it sent to the other has ended.
-func (c *conn) letOthersPass(slot topology.Slot) {
+// followRedirect holds up a request that was sent behind a redirected one, until that has run at the new primary.
+func (c *conn) followRedirect(slot topology.Slot) {
+	r, l := c.routing, &c.server.limits
+	m, _ := c.moveOf(slot)
+	free := func() bool {
+		return !redirect.KeepsPlace(c.server.turns.redirects.Advance(m.id, topology.Passed, c.now))
+	}
+	if m.id != 0 && !free() {
+		r.heldBy = m.id
+		c.awaitAtMost(redirect.Memory, free)
+		r.heldBy, r.tryAt = 0, c.now+l.redirectInterval // as the client has turned, and a redirect would be passed
+	}
+}
+
+// letOthersPass holds up a client that may just have been turned to this node, until what it sent to others has ended.
+// It returns the error for a redirected request that has lost its place.
+func (c *conn) letOthersPass(slot topology.Slot, words [][]byte) error {
+	const retryInterval = 2 * time.Millisecond
 	layout, shard := c.shardLayout(slot)
 	r, o := c.routing, &c.server.options
 	// A leader may be the last to hear that it has become the primary.
 	primary := shard.PrimaryOf(slot).Node == o.Self.ID
-	if early := !primary && shard.Leader.Node == o.Self.ID && c.has(sendsUnawaited); !early && (!primary || !c.awaitsOthers(slot, shard)) {
-		return
+	early := !primary && shard.Leader.Node == o.Self.ID && c.has(sendsUnawaited)
+	if r.resent != 0 || !early && (!primary || !c.awaitsOthers(slot, shard)) {
+		return nil
 	}
 	if layout.Direct && (r.agedBytes <= 0 || r.agedAt < shard.Turned) {
-		c.readAhead()
-		r.agedBytes, r.agedAt = 1+len(c.work.batch.behind)+c.backlog.bytes, layout.Serial // which wait too, and so need not again
-		var ended, redirecting atomic.Bool
-		o.Backend.AwaitFormers(func(lately bool) {
-			redirecting.Store(lately)
-			ended.Store(true)
-			c.task.Wake()
-		})
-		r.parked = true // or two nodes that have swapped leads would wait for each other
-		c.await(func() bool { return ended.Load() || c.stopped.Load() })
-		r.parked, r.redirecting = false, redirecting.Load()
+		c.awaitDrains(nil)
+	}
+	for !c.stopped.Load() {
+		if id, found := redirect.Find(r.drained.Redirects, slot, words); found {
+			return c.takePlace(id)
+		}
+		awaited := redirect.Awaited(r.drained.Redirects, slot)
+		if awaited == nil {
+			break
+		}
+		c.awaitAtMost(retryInterval, func() bool { return false })
+		c.awaitDrains(awaited)
 	}
 	if r.waited == nil {
 		r.waited = make(map[topology.Shard]turnWait)
 	}
 	if id := o.Cluster.ShardOf(slot); primary && r.waited[id].turn < shard.Turned {
 		w := turnWait{turn: shard.Turned}
-		if r.redirecting {
+		if r.drained.Redirecting {
 			w.againUntil = c.now + c.server.limits.fetchTime
 		}
 		r.waited[id] = w
 	}
+	return nil
 }
 
-// awaitsOthers reports whether the client may have sent the shard's earlier requests to another node, and not awaited them.
+// awaitDrains has the other nodes advance some of their redirects and drain. The input that has arrived waits too, and so need not again.
+func (c *conn) awaitDrains(requests []topology.Redirect) {
+	r, backend := c.routing, c.server.options.Backend
+	c.readAhead()
+	r.agedBytes, r.agedAt = 1+len(c.work.batch.behind)+c.backlog.bytes, backend.Layout().Serial
+	var report atomic.Pointer[topology.Drained]
+	backend.AwaitDrains(requests, func(d topology.Drained) {
+		report.Store(&d)
+		c.task.Wake()
+	})
+	r.parked = true // or two nodes that have swapped leads would wait for each other
+	c.await(func() bool { return report.Load() != nil || c.stopped.Load() })
+	r.parked, r.drained, r.drainedAt = false, *cmp.Or(report.Load(), new(topology.Drained)), c.now
+	c.work.batch.void(everySlot) // even if the report came at once
+}
+
+// takePlace lets the request in hand run as a redirected one, unless that has been passed.
+func (c *conn) takePlace(id uint64) error {
+	r := c.routing
+	c.awaitDrains([]topology.Redirect{{ID: id, State: topology.Arrived}})
+	if r.resent = id; slices.ContainsFunc(r.drained.Redirects, func(e topology.Redirect) bool { return e.ID == id && e.State == topology.Passed }) {
+		return errPassed
+	}
+	return nil
+}
+
+// leavePlace follows a redirected request, and lets those run that were sent behind it to the old primary.
+func (c *conn) leavePlace() {
+	r := c.routing
+	c.awaitCalls()
+	c.awaitDrains([]topology.Redirect{{ID: r.resent, State: topology.Answered}})
+	r.resent = 0
+}
+
+// awaitsOthers reports whether the client may have sent a slot's earlier requests to another node, and not awaited them.
 func (c *conn) awaitsOthers(slot topology.Slot, shard *topology.ShardLayout) bool {
-	if shard.Turned == 0 || !c.has(sendsUnawaited) {
+	if !c.has(sendsUnawaited) {
 		return false
 	}
-	w := c.routing.waited[c.server.options.Cluster.ShardOf(slot)]
-	return w.turn < shard.Turned || c.now < w.againUntil
+	r := c.routing
+	w := r.waited[c.server.options.Cluster.ShardOf(slot)]
+	return w.turn < shard.Turned || c.now < w.againUntil ||
+		c.now-r.drainedAt < redirect.Memory && slices.ContainsFunc(r.drained.Redirects, func(e topology.Redirect) bool { return e.Slot == slot })
 }
 
 // A drain follows one connection: first through the input that had arrived, and then through the calls that came of it.
@@ -107,10 +169,15 @@ type drain struct {
 	*conn
 	bytes, calls uint64
 	read         bool
+	// heldBy is the redirect that kept it from the end of that input, if any did.
+	heldBy []topology.Redirect
 }
 
+// Advance implements directory.Clients.
+func (s *Server) Advance(r topology.Redirect) { s.turns.redirects.Advance(r.ID, r.State, poll.Now()) }
+
 // Drain implements directory.Clients.
-func (s *Server) Drain() (redirecting bool) {
+func (s *Server) Drain() topology.Drained {
 	var drains []*drain
 	for _, c := range s.connections() {
 		if c.has(sendsUnawaited) {
@@ -121,13 +188,16 @@ func (s *Server) Drain() (redirecting bool) {
 			c.mu.Unlock()
 		}
 	}
-	for began := poll.Now(); poll.Now()-began < s.limits.maxDrainTime; time.Sleep(time.Millisecond) {
-		if drains = slices.DeleteFunc(drains, (*drain).ended); len(drains) == 0 {
+	for began, left := poll.Now(), slices.Clone(drains); poll.Now()-began < s.limits.maxDrainTime; time.Sleep(time.Millisecond) {
+		if left = slices.DeleteFunc(left, (*drain).ended); len(left) == 0 {
 			break
 		}
 	}
-	at := time.Duration(s.turns.redirectedAt.Load())
-	return at != 0 && poll.Now()-at < s.limits.maxDrainTime+s.limits.fetchTime
+	report := s.turns.redirects.Report(poll.Now())
+	for _, d := range drains {
+		report.Redirects = append(report.Redirects, d.heldBy...)
+	}
+	return report
 }
 
 func (d *drain) ended() bool {
@@ -137,7 +207,13 @@ func (d *drain) ended() bool {
 	popped := r.submitted - uint64(d.queue.calls)
 	if !d.read {
 		idle := d.work == nil && (r.readBytes >= d.bytes || d.socket.Unread() == 0) && d.backlog.bytes == 0
-		if d.read = idle || r.ranBytes > d.bytes || r.parked || d.closed || d.deaf.Load(); !d.read {
+		if r.heldBy != 0 {
+			if held := d.server.turns.redirects.Advance(r.heldBy, topology.Away, poll.Now()); redirect.KeepsPlace(held) {
+				held.Holding = true
+				d.heldBy = append(d.heldBy, held)
+			}
+		}
+		if d.read = idle || d.heldBy != nil || r.ranBytes > d.bytes || r.parked || d.closed || d.deaf.Load(); !d.read {
 			return false
 		}
 		for p, n := d.queue.head, popped+1; p != nil; p, n = p.next, n+1 {

@@ -62,16 +62,16 @@ func TestAWatchIsTakenOnlyWhereMapsSendItsExec(t *testing.T) {
 
 func TestANewPrimaryLetsEarlierRequestsPass(t *testing.T) {
 	r := startRoutedRig(t, func(l *limits) { l.fetchTime = time.Hour })
-	barriers := make(chan func(bool), 8)
+	barriers := make(chan barrier, 8)
 	r.backend.barriers.Store(&barriers)
 	p, other := r.dialNamed("ioredis"), r.dialNamed("go-redis") // which awaits all that it sends, and so never waits
 	heldUp := func(key, value string, redirecting bool) {
 		t.Helper()
 		p.send("GET " + key)
 		select {
-		case done := <-barriers:
+		case b := <-barriers:
 			other.play("SET " + key + " " + value + " -> OK")
-			done(redirecting)
+			b.done(topology.Drained{Redirecting: redirecting})
 		case <-time.After(time.Minute):
 			t.Fatalf("%s was not held up", key)
 		}
@@ -94,7 +94,7 @@ func TestADrainWaitsForWhatIsPassedOn(t *testing.T) {
 	r.backend.turn(1, 2, 2, topology.Turning) // so that nothing is redirected
 	r.backend.hold()
 	p.send("INCR c", "INCR c")
-	calls, drained := r.backend.take(t, 2), make(chan bool)
+	calls, drained := r.backend.take(t, 2), make(chan topology.Drained)
 	go func() { drained <- r.Drain() }()
 	select {
 	case <-drained:
@@ -110,7 +110,7 @@ func TestADrainDoesNotWaitForABlockingRead(t *testing.T) {
 	blocked := r.dialNamed("ioredis")
 	blocked.send("PING", "BLPOP b 0", "PING")
 	blocked.expect("PONG")
-	if r.Drain() {
+	if r.Drain().Redirecting {
 		t.Error("it reports a redirect")
 	}
 }

@@ -47,8 +47,9 @@ type Backend interface {
 	Founding() founding.ID
 	// Layout returns this region's latest layout, at once.
 	Layout() *topology.Layout
-	// AwaitFormers calls done, on any goroutine, once this node's shards' former primaries have drained. It does not block.
-	AwaitFormers(done func(redirecting bool))
+	// AwaitDrains has the region's other nodes advance some of their redirects, and calls done, on any goroutine, once
+	// they have drained. It does not block.
+	AwaitDrains(requests []topology.Redirect, done func(topology.Drained))
 	// Admin answers HS.ADMIN, given the words after that name. It may block.
 	Admin(ctx context.Context, args [][]byte) ([]byte, error)
 }
@@ -166,6 +167,7 @@ func newServer(o Options, l limits) (*Server, error) {
 		budget:     cmp.Or(o.Budget, budget.For(math.MaxInt64)),
 		conns:      make(map[*conn]struct{}),
 	}
+	s.turns.redirects.Patience = l.fetchTime
 	s.windows = newWindows(o.Cluster.Shards, s.budget)
 	if o.TLS != nil {
 		s.handshakes = newHandshakes(o.TLS)

@@ -1,6 +1,10 @@
 package server
 
-import "strings"
+import (
+	"fmt"
+	"slices"
+	"strings"
+)
 
 // traits say what a client's library does behind its caller's back. The wire shows none of that, so they go by the
 // name that it gives. No trait is the safe assumption: such a client may give a whole pipeline as little as two
@@ -36,6 +40,9 @@ const (
 	pinsTransactions
 	// sendsUnawaited lets one caller send a request before the last has its reply, and so by another route.
 	sendsUnawaited
+	// resendsInPlace sends any redirected request again before its caller's next, even from amid a pipeline. After losing
+	// its only master it keeps its requests in order too, provided that it knows some other node.
+	resendsInPlace
 	// dropsUnlistedNodes fails the requests that are under way on a node which its new slot map leaves out.
 	dropsUnlistedNodes
 	// forgetsSeeds asks only the nodes in its slot map for the next one.
@@ -69,6 +76,11 @@ func (id *identity) resolveTraits() (t traits) {
 	for library, known := range libraries {
 		if strings.HasPrefix(kin, library) {
 			t = known
+		}
+	}
+	if version := make([]int, 2); strings.HasPrefix(id.library, "ioredis") {
+		if _, _ = fmt.Sscanf(id.libraryVersion, "%d.%d", &version[0], &version[1]); slices.Compare(version, []int{6, 2}) >= 0 {
+			t |= resendsInPlace
 		}
 	}
 	if id.library == "" && id.checkedReady && !strings.HasPrefix(id.name, ioredisAside) {

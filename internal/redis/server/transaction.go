@@ -114,12 +114,12 @@ func (c *conn) queued() error { return c.reply(resp.AppendSimple(c.work.out, "QU
 
 // leaveOut answers a command that the open transaction cannot take, which dooms it.
 //
-// A lack of memory is no fault of the command's, so it is EXEC that reports it. Besides,
+// A refusal is no fault of the command's, so it is EXEC that reports it. Besides,
 // rueidis would answer TRYAGAIN here by resending the transaction without its WATCH.
 func (c *conn) leaveOut(why error) error {
 	tx := c.tx
 	tx.commands, tx.asides = nil, nil
-	if errors.Is(why, c.server.errOverBudget()) {
+	if errors.Is(why, c.server.errOverBudget()) || errors.Is(why, errPassed) {
 		tx.obstacle = why
 		return c.queued()
 	}

@@ -2,6 +2,7 @@ package slotmap
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/homestead-db/homestead/internal/base/topology"
@@ -80,6 +81,16 @@ func (m *Map) AppendSlots(out []byte, dialect Dialect, clientHost string, resp3 
 	})
 	appendVain(last)
 	return out
+}
+
+// AppendSole appends a reply to CLUSTER SLOTS that gives every slot to the one primary for a client's host. It is for
+// ioredis where no node redirects. That asks any node that it knows for its next map, so all must name the same. A first
+// claim, which the second overrides, has the others as replicas.
+func (m *Map) AppendSole(out []byte, clientHost string, resp3 bool) []byte {
+	sole := m.primaryFor(clientHost)
+	others := slices.DeleteFunc(slices.Clone(m.serving()), func(p *primary) bool { return p == sole })
+	out = appendClaim(resp.AppendArray(out, 2), topology.SlotRange{End: 1}, resp3, append([]*primary{sole}, others...)...)
+	return appendClaim(out, topology.SlotRange{End: topology.Slots}, resp3, sole)
 }
 
 func appendClaim(out []byte, slots topology.SlotRange, resp3 bool, nodes ...*primary) []byte {

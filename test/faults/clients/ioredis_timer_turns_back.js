@@ -7,7 +7,7 @@ const Redis = require(lib);
   const key = `balance:{west/${lib}}`;
   await app.set("warm", 1);
   const slot = await app.cluster("KEYSLOT", key), own = app.slots[slot][0].split(":")[1];
-  const other = new Redis(Number(ports.find((p) => p % 10000 !== own % 10000)), "127.0.0.1");
+  const other = process.env.VALKEY ? app.duplicate() : new Redis(Number(ports.find((p) => p % 10000 !== own % 10000)), "127.0.0.1");
   console.log(own);
   const r = { flips: 0, checkouts: 0, unguarded: 0, errors: 0 };
   let last = app.slots[slot][0];

@@ -35,13 +35,17 @@ async function checkOut(app, other) {
   }
 }
 
+// With AT_ONCE, the first of a run is sent before a redirect of the lone one can be read, but too late for the node to see it.
+const spin = (ms) => Atomics.wait(new Int32Array(new SharedArrayBuffer(4)), 0, 0, ms);
+const gap = () => (process.env.AT_ONCE ? new Promise(setImmediate).then(() => spin(2)) : sleep(18 + 4 * Math.random()));
+
 // Each user has a client of its own, which sends one write, and a run of them some 20 ms later.
 async function sudden(user) {
   const app = await connect(), read = (k) => app.get(k).then((n) => Number(n) + 0.5);
   await write(app, "sudden", user, async (sent) => {
     const { length } = sent;
     if (length % 30 === 0) await sent.at(-1);
-    await (length % 30 === 1 ? sleep(18 + 4 * Math.random()) : length % 3 ? new Promise(setImmediate) : sleep(0));
+    await (length % 30 === 1 ? gap() : length % 3 ? new Promise(setImmediate) : sleep(0));
   }, (k, i) => (process.env.READS && i % 30 === 0 ? read(k) : app.incr(k)));
 }
 

@@ -1,12 +1,13 @@
 """Leads move again and again between healthy nodes, as a node is added and drained, while cluster clients on their defaults are busy. Each has watched
 transactions that must fail, and writes that must run once and in order. In Node.js those are not awaited, and in Python many threads or tasks share a client.
 --slow keeps each transaction open for 3 s. --sudden sends only runs of writes that begin some 20 ms after a lone one, and so as that is redirected.
-With --reads as well, the lone one is a read. --valkey does the same to Valkey Cluster, with CLUSTER FAILOVER, but without asyncio, which hangs there.
+With --reads as well, the lone one is a read. With --at-once, the run begins after 2 ms.
+--valkey does the same to Valkey Cluster, with CLUSTER FAILOVER, but without asyncio, which hangs there.
 --control moves nothing. --lib=NAME runs only that client. Beside asyncio, redis-py is never redirected. Needs redis-py, and in NODE_PATH `npm i ioredis redis ioredis5@npm:ioredis@5`."""
 from lib.valkey import *
 
 SECONDS, USERS = 45, 12
-os.environ.update({flag[2:].upper(): "1" for flag in ("--slow", "--sudden", "--reads") if flag in sys.argv})
+os.environ.update({flag[2:].upper().replace("-", "_"): "1" for flag in ("--slow", "--sudden", "--reads", "--at-once") if flag in sys.argv})
 
 
 def python_app(kind, port):

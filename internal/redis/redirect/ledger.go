@@ -1,0 +1,117 @@
+// Package redirect keeps a redirected request's place among the requests that did not await it.
+//
+// A client may send more while MOVED is on its way. So its requests for one slot can be in three places, and must run
+// in this order: the redirected one at the new primary, those that followed it to the old primary, and those that
+// follow it to the new. The old primary's ledger decides between them. A request that takes too long to arrive loses
+// its place to any that are waiting, and is then refused.
+package redirect
+
+import (
+	"encoding/binary"
+	"maps"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/homestead-db/homestead/internal/base/topology"
+)
+
+// Memory is how long a redirect is remembered, if its client never sends it again.
+const Memory = 10 * time.Second
+
+// A Ledger has a node's redirects. Any goroutine may use it.
+type Ledger struct {
+	// Patience is how long a request keeps its place while others wait for it.
+	Patience time.Duration
+
+	mu       sync.Mutex
+	entries  map[uint64]*entry
+	latestAt time.Duration
+}
+
+type entry struct {
+	topology.Redirect
+	at time.Duration
+}
+
+// Digest returns that of a request's words.
+func Digest(words [][]byte) uint64 {
+	digest := xxhash.New()
+	for _, word := range words {
+		_, _ = digest.Write(binary.AppendUvarint(nil, uint64(len(word))))
+		_, _ = digest.Write(word)
+	}
+	return digest.Sum64()
+}
+
+// Add precedes a request's MOVED, and returns its id.
+func (l *Ledger) Add(slot topology.Slot, words [][]byte, now time.Duration) uint64 {
+	r := topology.Redirect{ID: rand.Uint64() | 1, Slot: slot, Digest: Digest(words)}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.expire(now); l.entries == nil {
+		l.entries = make(map[uint64]*entry)
+	}
+	l.entries[r.ID], l.latestAt = &entry{r, now}, now
+	return r.ID
+}
+
+func (l *Ledger) expire(now time.Duration) {
+	maps.DeleteFunc(l.entries, func(_ uint64, e *entry) bool { return now-e.at >= Memory })
+}
+
+// Advance puts a redirect in a state, if it may take that, and returns it as it then is. Whoever waits for one asks for
+// Passed. Asking for Away changes nothing.
+func (l *Ledger) Advance(id uint64, to topology.RedirectState, now time.Duration) topology.Redirect {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	e := l.entries[id]
+	if e == nil || to == topology.Answered || now-e.at >= Memory {
+		delete(l.entries, id)
+		return topology.Redirect{ID: id, State: topology.Answered}
+	}
+	if e.State == topology.Away && (to != topology.Passed || now-e.at >= l.Patience) {
+		e.State = to
+	}
+	return e.Redirect
+}
+
+// Report returns the redirects that are not yet answered.
+func (l *Ledger) Report(now time.Duration) topology.Drained {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.expire(now)
+	report := topology.Drained{Redirecting: l.latestAt != 0 && now-l.latestAt < Memory}
+	for _, e := range l.entries {
+		report.Redirects = append(report.Redirects, e.Redirect)
+	}
+	return report
+}
+
+// KeepsPlace reports whether later requests must wait for a redirected one.
+func KeepsPlace(r topology.Redirect) bool {
+	return r.State == topology.Away || r.State == topology.Arrived
+}
+
+// Find returns the redirect that a request at the new primary is taken for. Equal requests cannot be told apart, so
+// the first to come takes the place.
+func Find(redirects []topology.Redirect, slot topology.Slot, words [][]byte) (id uint64, found bool) {
+	for _, r := range redirects {
+		if r.Slot == slot && r.State != topology.Arrived && r.Digest == Digest(words) {
+			return r.ID, true
+		}
+	}
+	return 0, false
+}
+
+// Awaited returns the redirects that any other request for a slot must wait for, as requests to pass them.
+func Awaited(redirects []topology.Redirect, slot topology.Slot) (requests []topology.Redirect) {
+	for _, r := range redirects {
+		if KeepsPlace(r) && (r.Slot == slot || r.Holding) {
+			requests = append(requests, topology.Redirect{ID: r.ID, State: topology.Passed})
+		}
+	}
+	return requests
+}

@@ -1,0 +1,136 @@
+package server
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/homestead-db/homestead/internal/base/topology"
+)
+
+// awaitHeld returns the redirect for which some request is waiting.
+func (r *rig) awaitHeld(t *testing.T) (id uint64) {
+	t.Helper()
+	eventually(t, "a request waits for a redirected one", func() bool {
+		return slices.ContainsFunc(r.Drain().Redirects, func(e topology.Redirect) bool { id = e.ID; return e.Holding })
+	})
+	return id
+}
+
+// startPrimaries returns the old and the new primary of the key c, which share their data.
+func startPrimaries(t *testing.T, patience time.Duration) (old, next routedRig) {
+	old, next = startRoutedRig(t, func(l *limits) { l.fetchTime, l.redirectInterval = patience, time.Hour }), startRoutedRig(t, nil)
+	next.backend.turn(1, 3, 3, topology.Settled)
+	next.backend.shard, next.backend.writes = old.backend.shard, old.backend.writes
+	barriers := make(chan barrier, 8)
+	next.backend.barriers.Store(&barriers)
+	go func() {
+		for {
+			select {
+			case b := <-barriers:
+				for _, r := range b.requests {
+					old.Advance(r)
+				}
+				b.done(old.Drain())
+			case <-t.Context().Done():
+				return
+			}
+		}
+	}()
+	return old, next
+}
+
+func TestARedirectedRequestKeepsItsPlace(t *testing.T) {
+	for request, replies := range map[*[]string][2][]string{
+		{"GET c"}:                  {{movedC}, {"nil"}},
+		{"INCRBY c 0"}:             {{movedC}, {"0"}},
+		{"MULTI", "GET c", "EXEC"}: {{"OK", "QUEUED", movedC}, {"OK", "QUEUED", "[nil]"}},
+	} {
+		old, next := startPrimaries(t, time.Hour)
+		before, after := old.dialNamed("ioredis"), next.dialNamed("ioredis")
+		before.send(*request...)
+		before.expect(replies[0]...)
+		before.send("INCR c", "GET c") // as if MOVED were still on its way
+		old.awaitHeld(t)
+		after.send(append(*request, "INCR c")...)
+		after.expect(append(replies[1], "2")...)
+		before.expect("1", `"1"`)
+	}
+}
+
+func TestARedirectedRequestThatWasPassedIsRefused(t *testing.T) {
+	for _, at := range []string{"old", "next"} {
+		old, next := startPrimaries(t, 0)
+		peers := map[string]*peer{"old": old.dialNamed("node-redis"), "next": next.dialNamed("node-redis")}
+		peers["old"].play("SET c first -> " + movedC)
+		peers[at].play("SET c second -> OK")
+		peers["next"].play("SET c first -> -TRYAGAIN: …redirected…\nGET c -> \"second\"\nSET c first -> OK")
+	}
+}
+
+func TestOnlyANodeWithoutSlotsRedirectsAmidARun(t *testing.T) {
+	r := startRoutedRig(t, func(l *limits) { l.redirectInterval, l.fetchTime = time.Hour, 0 })
+	run := func(version, first string) {
+		t.Helper()
+		p := r.dialNamed("ioredis")
+		p.play("CLIENT SETINFO LIB-VER " + version + " -> OK")
+		p.send("SET c 1", "SET c 2")
+		p.expect(first, "…")
+	}
+	run("6.2.0", "OK")
+	r.backend.turn(0, 1, 1, topology.Settled)
+	run("5.11.1", "OK") // which would give MOVED to the application
+	run("6.2.0", movedC)
+	run("10.0.0", movedC)
+}
+
+func TestAStopLetsIoredisLeaveByItself(t *testing.T) {
+	for s, want := range map[situation]stage{
+		{leaves: true}: serving,
+		{leaves: true, atRest: true, silentFor: haltTime}: closing,
+		{leaves: true, lastedFor: stuckTime}:              closing,
+		{}:                                                closing,
+	} {
+		if s.traits = resendsOnlyUnanswered; s.stage() != want {
+			t.Errorf("%+v is at stage %d, want %d", s, s.stage(), want)
+		}
+	}
+}
+
+func TestWithoutClusterPortsIoredisHasOneMasterAndSpares(t *testing.T) {
+	r := startRoutedRig(t, nil)
+	r.backend.setLayout(false, func(shard topology.Shard) topology.NodeID { return topology.NodeID(1 + shard%3) })
+	r.anyKey.dialNamed("ioredis").play(`CLIENT SETINFO LIB-VER 6.2.0 -> OK
+		CLUSTER SLOTS -> [[0 0 ["127.0.0.1" …] ["127.0.0.1" …] ["127.0.0.1" …]] [0 16383 ["127.0.0.1" …]]]`)
+}
+
+func TestATransactionThatMayHaveLostItsWatchIsRefusedOnce(t *testing.T) {
+	r := startRoutedRig(t, nil)
+	layout := *r.backend.Layout()
+	layout.Shards = slices.Clone(layout.Shards)
+	layout.Shards[0].Orphaned = 1
+	r.backend.layout.Store(&layout)
+	runs := multi("SET b 1") + " -> [OK]\n"
+	for _, library := range []string{"ioredis", "redis-py"} {
+		r.dialNamed(library).play("WATCH b -> OK\n" + runs + multi("SET b 2") + " -> -TRYAGAIN: …WATCH…\nGET b -> \"1\"\n" + runs)
+	}
+	r.dialNamed("go-redis").play(runs)
+}
+
+func TestAStopKeepsItsPortOpenForAKeptSlot(t *testing.T) {
+	r := startRoutedRig(t, nil)
+	watcher, stopped := r.dialNamed("ioredis"), make(chan error)
+	watcher.play("WATCH b -> OK")
+	layout := *r.backend.Layout()
+	layout.Shards = slices.Clone(layout.Shards)
+	layout.Shards[0].Primary, layout.Shards[0].Kept = portOf(1, 10), map[topology.Slot]topology.Endpoint{slotB: portOf(3, 10)}
+	r.backend.layout.Store(&layout)
+	go func() { stopped <- r.Shutdown(t.Context()) }()
+	time.Sleep(4 * pollInterval) // in which it would have closed
+	r.dialNamed("ioredis").play("SET b 1 -> OK\nQUIT -> OK")
+	watcher.play(multi("SET b 2") + " -> nil")
+	for _, c := range r.connections() {
+		c.abort()
+	}
+	must(t, <-stopped)
+}
