@@ -17,27 +17,29 @@ func (r *rig) awaitHeld(t *testing.T) (id uint64) {
 	return id
 }
 
-// startPrimaries returns the old and the new primary of the key c, which share their data.
+// An heir has the data of the rig whose slots it has taken, and a layout of its own.
+type heir struct {
+	*fakeBackend
+	former *rig
+	layout *topology.Layout
+}
+
+func (h heir) Layout() *topology.Layout { return h.layout }
+
+func (h heir) AwaitDrains(requests []topology.Redirect, done func(topology.Drained)) {
+	for _, r := range requests {
+		h.former.Advance(r)
+	}
+	go func() { done(h.former.Drain()) }()
+}
+
+// startPrimaries returns the old and the new primary of the key c.
 func startPrimaries(t *testing.T, patience time.Duration) (old, next routedRig) {
-	old, next = startRoutedRig(t, func(l *limits) { l.fetchTime, l.redirectInterval = patience, time.Hour }), startRoutedRig(t, nil)
-	next.backend.turn(1, 3, 3, topology.Settled)
-	next.backend.shard, next.backend.writes = old.backend.shard, old.backend.writes
-	barriers := make(chan barrier, 8)
-	next.backend.barriers.Store(&barriers)
-	go func() {
-		for {
-			select {
-			case b := <-barriers:
-				for _, r := range b.requests {
-					old.Advance(r)
-				}
-				b.done(old.Drain())
-			case <-t.Context().Done():
-				return
-			}
-		}
-	}()
-	return old, next
+	old = startRoutedRig(t, func(l *limits) { l.fetchTime, l.redirectInterval = patience, time.Hour })
+	layout := *old.backend.Layout()
+	layout.Shards = slices.Clone(layout.Shards)
+	layout.Shards[1] = topology.ShardLayout{Leader: portOf(3, 0), Primary: portOf(3, 10), Phase: topology.Settled, Turned: layout.Serial}
+	return old, openClusterPort(t, startRig(t, func(o *Options, _ *limits) { o.Backend = heir{old.backend, old.rig, &layout} }))
 }
 
 func TestARedirectedRequestKeepsItsPlace(t *testing.T) {

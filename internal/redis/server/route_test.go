@@ -48,6 +48,10 @@ func startRoutedRig(t *testing.T, adjust func(*limits)) routedRig {
 		}
 	})
 	r.backend.setLayout(true, func(shard topology.Shard) topology.NodeID { return []topology.NodeID{3, 2, 1, 2}[shard] })
+	return openClusterPort(t, r)
+}
+
+func openClusterPort(t *testing.T, r *rig) routedRig {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	must(t, err)
 	go func() { _ = r.ServeCluster(listener) }()
