@@ -55,6 +55,13 @@ The nodes have no cluster ports, so each cluster client sends all its requests t
 To change that, let clients reach the port %d above each node's own, and set cluster_ports = true.
 `, config.ClusterPortOffset)
 			}
+			if err == nil && generated.Apart {
+				_, err = fmt.Fprint(cmd.OutOrStdout(), `
+Every node's address has changed, so these processes will not talk to any that run on the former files.
+That suits a copy, or a cluster that is stopped. For a rolling restart, give one node its former
+address and run init again. Change that one in a second round.
+`)
+			}
 			if err == nil && len(generated.Removed) > 0 {
 				_, err = fmt.Fprintf(cmd.OutOrStdout(), `
 Revoked the certificates of: %s.

@@ -6,11 +6,9 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"maps"
 	"net"
 	"os"
 	"path/filepath"
-	"slices"
 	"time"
 
 	"github.com/homestead-db/homestead/internal/base/wire"
@@ -62,10 +60,6 @@ func (n *node) openStore(ctx context.Context) (err error) {
 	}
 	if err := n.locateFolder(identity); err != nil {
 		return err
-	}
-	listed := slices.Collect(maps.Values(addressesOf(p.Cluster)))
-	if n.formerAddresses, err = marks.NoteAddresses(p.Dir, identity, listed); err != nil {
-		n.logger.Warn("cannot note the peers' addresses on the machine, so change them only one node at a time", "error", err)
 	}
 	n.store, err = store.Open(filepath.Join(p.Dir, storeFolder), store.Options{
 		ReplayErasures: command.ReplayErasures,

@@ -51,7 +51,7 @@ func (n *node) startHost() (stop func(), err error) {
 	}
 	options.Loop, options.Format, options.Lookup = n.loop.Loop, n.host.Format, n.lookup
 	options.FirstFormat = func() wire.Version { return n.host.Founding().ID().Format() }
-	options.Announced, options.MayDial = n.host.Directory().Announced, n.host.Directory().MayDial
+	options.Announced = n.host.Directory().Announced
 	n.resolver = resolver.New(net.DefaultResolver.LookupHost)
 	if options.Resolver = n.resolver; p.IsGateway() {
 		n.resolver.Misled = n.outlive

@@ -38,9 +38,7 @@ func kinshipOf(tokenKey []byte) transport.Setting {
 func addressesOf(c *topology.Cluster) map[topology.NodeID]string {
 	addresses := map[topology.NodeID]string{}
 	for _, n := range slices.Concat(c.Nodes, c.Newcomers) {
-		if n.PeerAddr != "" {
-			addresses[n.ID] = n.PeerAddr
-		}
+		addresses[n.ID] = n.PeerAddr
 	}
 	return addresses
 }

@@ -70,7 +70,7 @@ func (ch *channel) dial() error {
 		t.registry.awaitVetting()
 	}
 	if ch.elsewhere && t.options.Announced != nil {
-		if address := t.options.Announced(ch.peer); address != "" && (t.options.MayDial == nil || t.options.MayDial(address)) {
+		if address := t.options.Announced(ch.peer); address != "" {
 			node.PeerAddr = address
 		}
 	}

@@ -48,11 +48,12 @@ type hello struct {
 	Settings     []Setting
 	Identity     // none for a gateway
 	Predecessors predecessors
-	Probe        bool     // the dialler only asks for the answer's Claim and Founding
-	Eviction     Eviction // with a Refusal, if that is of the dialler's name
-	Founding     uint64   // in the answer to a Probe
-	Padding      []byte   // which fills a packet
-	Residence    uint64   // see Residences
+	Probe        bool       // the dialler only asks for the answer's Claim and Founding
+	Eviction     Eviction   // with a Refusal, if that is of the dialler's name
+	Founding     uint64     // in the answer to a Probe
+	Padding      []byte     // which fills a packet
+	Residence    uint64     // see Residences
+	Landmarks    []landmark // of a dialler whose file lacks the address
 }
 
 func (h *hello) Code(c *wire.Codec) {
@@ -84,6 +85,9 @@ func (h *hello) Code(c *wire.Codec) {
 	}
 	if !c.Decoding() || c.More() {
 		wire.Int(c, &h.Residence)
+	}
+	if !c.Decoding() || c.More() {
+		wire.Ints(c, &h.Landmarks, maxLandmarks)
 	}
 	c.Require(h.Region < topology.MaxRegions && h.Class < classCount)
 }
@@ -176,7 +180,7 @@ func (t *Transport) check(h hello) error {
 			}
 		}
 	}
-	return nil
+	return t.checkKinship(&h)
 }
 
 // introduce runs the dialler's side of the handshake.
@@ -185,13 +189,16 @@ func (t *Transport) introduce(raw net.Conn, ch *channel, address string) error {
 		if err := t.ask(c, t.hello(ch, c), address); err != nil {
 			return nil, err
 		}
+		if t.options.Filed != nil && c.peer.Reads >= landmarksSince {
+			t.landmarks.add(ch.peer, address)
+		}
 		return ch, t.vet(c)
 	})
 }
 
 // ask sends the dialler's hello, and checks the answer.
 func (t *Transport) ask(c *connection, h hello, address string) (err error) {
-	h.Settings = t.settingsAt(h.To, address)
+	t.showKinship(&h, address)
 	if err := writeHello(c.stream, h); err != nil {
 		return err
 	}

@@ -2,7 +2,6 @@ package transport
 
 import (
 	"fmt"
-	"slices"
 
 	"github.com/homestead-db/homestead/internal/base/topology"
 )
@@ -24,30 +23,6 @@ func (t *Transport) residence() uint64 {
 		return 0
 	}
 	return t.options.Residences.Residence()
-}
-
-// settingsAt returns what a peer at some address must have alike. One that is not in this process's file
-// comes from some folder. If that is a backup, it leads to the cluster that the backup was made of,
-// which has another founding. A copy that was put back by hand may at least have another token key.
-func (t *Transport) settingsAt(peer topology.NodeID, address string) []Setting {
-	if t.options.Filed[peer] == address {
-		return t.options.Settings
-	} else if t.founding() == 0 { // it has yet to ask for one
-		return append(slices.Clip(t.options.Settings), t.options.Kinship)
-	}
-	return t.allSettings()
-}
-
-func (t *Transport) allSettings() []Setting {
-	founding := Setting{"the founding, which a restore replaces", fmt.Sprintf("%016x", t.founding())}
-	return append(slices.Clip(t.options.Settings), t.options.Kinship, founding)
-}
-
-func (t *Transport) founding() uint64 {
-	if t.options.Founding == nil {
-		return 0
-	}
-	return t.options.Founding()
 }
 
 // vetResidence refuses an old host. One that this node's file still lists, or lists again, is refused

@@ -95,13 +95,7 @@ func expectKeptApart(t *testing.T, setting string, ofOriginal, ofRestored func(*
 	n := &testNetwork{t: t}
 	original := n.claim(2, 20, ofOriginal)
 	restored := n.claim(1, 10, ofRestored)
-	dial := func() error {
-		raw, err := restored.connect(original.address())
-		if err != nil {
-			t.Fatal(err)
-		}
-		return restored.introduce(raw, restored.channel(channelKey{2, Calls}), original.address())
-	}
+	dial := func() error { return restored.call(2, original.address()) }
 
 	// Lookup has the address, as it does that of a node which only the backup's records list.
 	if err := dial(); err == nil || !strings.Contains(err.Error(), "disagree on "+setting) {

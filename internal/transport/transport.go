@@ -104,7 +104,7 @@ type Options struct {
 	Settings []Setting
 	// Kinship is compared too, but only with a peer that is called at another address than Filed has for it.
 	Kinship Setting
-	// Filed are the nodes' addresses in this process's own file.
+	// Filed are the nodes' addresses in this process's own file. One that has left the cluster has an empty one.
 	Filed map[topology.NodeID]string
 	// Format returns the version that the cluster writes in, and may be nil. Any
 	// goroutine may call it.
@@ -123,8 +123,6 @@ type Options struct {
 	Resolver *resolver.Resolver
 	// Announced returns another address at which a node may be, if any. It may be nil, and any goroutine may call it.
 	Announced func(topology.NodeID) string
-	// MayDial says whether to use such an address for more than a probe. It may be nil, and any goroutine may call it.
-	MayDial func(address string) bool
 	// Residences is nil for a gateway, and otherwise needs Announced.
 	Residences Residences
 	// TLS serves both ends of a connection, and must verify both. Nil is plain.
@@ -152,15 +150,16 @@ type Stats struct {
 
 // A Transport is one process's end of all its channels.
 type Transport struct {
-	options  Options
-	ctx      context.Context
-	cancel   context.CancelFunc
-	workers  sync.WaitGroup
-	endpoint *endpoint // or nil
-	registry registry
-	loops    loops
-	doubts   chan struct{}      // see doubtPaths
-	probes   singleflight.Group // see confirm
+	options   Options
+	ctx       context.Context
+	cancel    context.CancelFunc
+	workers   sync.WaitGroup
+	endpoint  *endpoint // or nil
+	registry  registry
+	landmarks landmarks
+	loops     loops
+	doubts    chan struct{}      // see doubtPaths
+	probes    singleflight.Group // see confirm
 
 	mu       sync.RWMutex
 	channels map[channelKey]*channel
@@ -190,6 +189,7 @@ func New(o Options) *Transport {
 	t := &Transport{options: o, channels: map[channelKey]*channel{}, doubts: make(chan struct{}, 1)}
 	t.ctx, t.cancel = context.WithCancel(context.Background())
 	t.registry.init(&o)
+	t.landmarks.init(o.Filed)
 	t.loops.main, t.loops.side = newLoop(o.Loop), map[channelKey]*loop{}
 	if o.Listener != nil {
 		var err error

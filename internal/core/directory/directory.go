@@ -55,8 +55,6 @@ type Config struct {
 	// Save keeps the records for the next start, and may be nil. It is called one
 	// call at a time, and but for the first in the background.
 	Save func([]byte)
-	// FormerAddresses are the peers' addresses that this process's files have listed on its machine: see detours.go.
-	FormerAddresses []string
 	// LostAfter is how long a node is down before its replicas are rebuilt elsewhere.
 	LostAfter time.Duration
 	// Format is raised as the records allow.
@@ -71,8 +69,8 @@ type Directory struct {
 	records   []*Record                 // by region
 	published atomic.Pointer[[]*Record] // a copy of those, for other goroutines
 	addresses atomic.Pointer[map[topology.NodeID]topology.Node]
-	residence atomic.Pointer[Record] // see residence.go
-	atHome    atomic.Bool            // see detours.go
+	residence atomic.Pointer[Record]   // see residence.go
+	filed     map[topology.NodeID]bool // whether this process's file has a node's address
 	unsaved   bool
 	saving    bool
 
@@ -87,6 +85,10 @@ type Directory struct {
 // New returns a directory with the saved records, or else the founding ones.
 func New(cfg Config) *Directory {
 	d := &Directory{Config: cfg, table: newTable(cfg.Cluster.Shards), moves: newMoves(cfg.Cluster.Shards, cfg.Env.Now())}
+	d.filed = make(map[topology.NodeID]bool)
+	for _, n := range slices.Concat(cfg.Cluster.Nodes, cfg.Cluster.Newcomers) {
+		d.filed[n.ID] = n.PeerAddr != ""
+	}
 	for region := range cfg.Cluster.Regions {
 		d.records = append(d.records, foundingRecord(cfg.Cluster, topology.Region(region)))
 	}
@@ -115,7 +117,6 @@ func (d *Directory) Tick() {
 	d.tickManager(now)
 	d.tickAmendments(now)
 	d.tickLayout(now)
-	d.tickDetours()
 	if len(d.Saved) == 0 && d.Save != nil {
 		// Once, at the first start. The founding records have the nodes' addresses, which a later file may not.
 		d.Saved = pack(d.Format.Version(), d.records...)

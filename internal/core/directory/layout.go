@@ -98,15 +98,23 @@ func (d *Directory) publishLayout(now time.Duration) {
 
 func (d *Directory) up(id topology.NodeID) bool { return d.local().node(id) != nil && !d.Down(id) }
 
-// standIn returns a node that can pass on a shard's calls, or zero. All who know the same nodes to be down pick the same.
+// standIn returns a node that can pass on a shard's calls, or zero. All who have the same file, and know the same nodes
+// to be down, pick the same. Nodes in the file come first: in a copy of a cluster, any other is the original's.
 func (d *Directory) standIn(shard topology.Shard) topology.NodeID {
+	if id := d.standInAmong(shard, func(id topology.NodeID) bool { return d.filed[id] && d.up(id) }); id != 0 {
+		return id
+	}
+	return d.standInAmong(shard, d.up)
+}
+
+func (d *Directory) standInAmong(shard topology.Shard, fit func(topology.NodeID) bool) topology.NodeID {
 	r := d.local()
 	holders := r.Cells[shard].Holders()
-	if i := slices.IndexFunc(holders, d.up); i >= 0 {
+	if i := slices.IndexFunc(holders, fit); i >= 0 {
 		return holders[i]
 	}
 	for i := range r.Nodes {
-		if n := &r.Nodes[(int(shard)+i)%len(r.Nodes)]; n.Active && !d.Down(n.ID) {
+		if n := &r.Nodes[(int(shard)+i)%len(r.Nodes)]; n.Active && fit(n.ID) {
 			return n.ID
 		}
 	}

@@ -18,7 +18,7 @@ func (h *Host) openDirectory() {
 	h.directory = directory.New(directory.Config{
 		Cluster: h.cfg.Cluster, Self: h.cfg.Self, Gateway: h.cfg.Store == nil,
 		Saved: h.cfg.SavedDirectory, Save: h.cfg.SaveDirectory, LostAfter: cmp.Or(h.cfg.LostAfter, defaultLostAfter),
-		FormerAddresses: h.cfg.FormerAddresses, Format: &h.format, Env: directoryEnv{h.env, h}, Logger: h.cfg.Logger,
+		Format: &h.format, Env: directoryEnv{h.env, h}, Logger: h.cfg.Logger,
 	})
 }
 

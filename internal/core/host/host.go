@@ -78,11 +78,10 @@ type Config struct {
 	LogAwaited bool
 	// FirstGateway is the lowest ID that a gateway may have, if that is not transport.FirstGatewayID.
 	FirstGateway topology.NodeID
-	// These four are optional; see directory.Config.
-	FormerAddresses []string
-	SavedDirectory  []byte
-	SaveDirectory   func([]byte)
-	LostAfter       time.Duration
+	// These three are optional; see directory.Config.
+	SavedDirectory []byte
+	SaveDirectory  func([]byte)
+	LostAfter      time.Duration
 	// SavedFormat is what was last given to SaveFormat, which may be nil. That is called in
 	// the background, once the format has risen further.
 	SavedFormat wire.Version

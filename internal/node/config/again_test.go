@@ -81,3 +81,13 @@ func wantNone(t *testing.T, errs ...error) {
 		}
 	}
 }
+
+func TestInitSaysWhenNoAddressIsKept(t *testing.T) {
+	for changed, apart := range map[int]bool{0: false, 1: false, -1: true} {
+		out, path := generated(t, example), filepath.Join(t.TempDir(), "cluster.toml")
+		wantNone(t, os.WriteFile(path, []byte(strings.Replace(example, `, host = "`, `, host = "spare-`, changed)), 0o600))
+		if got := must(Generate(path, out)).Apart; got != apart {
+			t.Errorf("with %d hosts changed, it is apart: %t", changed, got)
+		}
+	}
+}

@@ -7,8 +7,10 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"strings"
 
+	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/sys/atomicfile"
 )
 
@@ -39,6 +41,8 @@ type Generated struct {
 	Members, Removed []string
 	// LacksClusterPorts says that the nodes have none only because they had none before.
 	LacksClusterPorts bool
+	// Apart says that no node has kept its address, so these processes will not talk to any that run on the former files.
+	Apart bool
 }
 
 // Generate turns a cluster's description into a self-contained folder for each
@@ -82,6 +86,7 @@ func Generate(descriptionPath, out string) (*Generated, error) {
 		}
 	}
 	result := &Generated{LacksClusterPorts: undecided && !hasClusterPorts(plan.cluster)}
+	result.Apart = founded != nil && !shareAnAddress(founded, plan.cluster)
 	for _, p := range plan.processes {
 		result.Members = append(result.Members, p.Name)
 	}
@@ -96,6 +101,13 @@ func Generate(descriptionPath, out string) (*Generated, error) {
 		}
 	}
 	return result, nil
+}
+
+func shareAnAddress(a, b *topology.Cluster) bool {
+	others := slices.Concat(b.Nodes, b.Newcomers)
+	return slices.ContainsFunc(slices.Concat(a.Nodes, a.Newcomers), func(n topology.Node) bool {
+		return n.PeerAddr != "" && slices.ContainsFunc(others, func(o topology.Node) bool { return o.ID == n.ID && o.PeerAddr == n.PeerAddr })
+	})
 }
 
 func createSecrets(base folder, clusterID string) error {

@@ -1,7 +1,7 @@
 """go-redis gives the replies to a whole pipeline 5 s from when its socket has taken it, so that time runs while a slow link delivers it.
 Here a pipeline of credits, on the defaults, takes 4 s to arrive, and its users' home is paused for 2 s near the end. Needs only Go.
 --far has no fault: the users' home is far, and the pipeline takes 4.9 s. --control leaves the pause out, or takes 4 s.
---valkey shows the same on Valkey, which is paused itself."""
+--valkey shows the same on a Valkey that waits, for at most 1.7 s, until a replica has the writes. The replica is as far as that home, and is what is paused."""
 from lib.valkey import *
 
 GO = """package main
@@ -33,6 +33,7 @@ func main() {
 	time.Sleep(300 * time.Millisecond)
 	pipe, start := client.Pipeline(), time.Now()
 	for u := range users { pipe.Incr(ctx, key(u)) }
+	if len(os.Args) > 3 { pipe.Do(ctx, "WAIT", 1, os.Args[3]) }
 	fmt.Println("sending")
 	credits, _ := pipe.Exec(ctx)
 	took, outcomes, balances, wrong := time.Since(start), map[string]int{}, map[int]int{}, 0
@@ -52,12 +53,12 @@ func main() {
 far, control = "--far" in sys.argv, "--control" in sys.argv
 
 
-def trial(addr, pause, resume):
+def trial(addr, pause, resume, *wait_ms):
     with tempfile.TemporaryDirectory() as scratch:
         open(f"{scratch}/app.go", "w").write(GO)
         subprocess.run(["go", "build", "-o", f"{scratch}/app", f"{scratch}/app.go"], check=True)
         time.sleep(3)
-        app = subprocess.Popen([f"{scratch}/app", addr, "4.9" if far and not control else "4"], stdout=subprocess.PIPE)
+        app = subprocess.Popen([f"{scratch}/app", addr, "4.9" if far and not control else "4", *wait_ms], stdout=subprocess.PIPE)
         app.stdout.readline()
         if not far and not control:
             time.sleep(3.7), pause(), time.sleep(2), resume()
@@ -65,7 +66,9 @@ def trial(addr, pause, resume):
 
 
 if "--valkey" in sys.argv:
-    with valkey() as server:
-        trial(f"127.0.0.1:{server.port}", server.pause, server.resume)
+    with valkey("--repl-diskless-sync-delay", "0") as server, valkey(port=7001) as replica:
+        replica.ask("REPLICAOF", "127.0.0.1", relay(server.port, lambda data: data, delay=0.09))
+        until_answered(lambda: "state=online" in server.ask("INFO", "replication") or Error(), 20, "void: the replica did not join")
+        trial(f"127.0.0.1:{server.port}", replica.pause, replica.resume, "1700")
 with cluster("--shards", "4", "--memory", "128MiB") as c:
     trial(c.nodes("us-west")[0]["addr"], lambda: c.fault("pause", "eu-north"), lambda: c.fault("resume", "eu-north"))

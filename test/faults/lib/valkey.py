@@ -1,13 +1,13 @@
 """Runs one case against Homestead or, with --valkey, against a Valkey cluster of one node as the control."""
 from lib.real import *
+from concurrent.futures import ThreadPoolExecutor
 
 
 class Valkey:
-    """A server on port 7000. The script must have a network of its own."""
-    port = 7000
+    """One server. The script must have a network of its own."""
 
-    def __init__(self, folder, options):
-        self.folder, self.options = folder, options
+    def __init__(self, folder, options, port):
+        self.folder, self.options, self.port = folder, options, port
         self.start()
 
     def start(self):
@@ -31,9 +31,9 @@ class Valkey:
 
 
 @contextlib.contextmanager
-def valkey(*options):
+def valkey(*options, port=7000):
     with tempfile.TemporaryDirectory() as folder:
-        server = Valkey(folder, options)
+        server = Valkey(folder, options, port)
         try:
             yield server
         finally:
@@ -91,12 +91,18 @@ def either_server():
         yield server.port
 
 
-def relay(port, through):
-    """Returns a port that leads to another. All data goes through a function, which ends its connection by returning none."""
+def relay(port, through, delay=0):
+    """Returns a port that leads to another. All data goes through a function, which ends its connection by returning none.
+    It then takes so many seconds each way."""
+    def deliver(sink, data, due):
+        time.sleep(max(0, due - time.monotonic()))
+        sink.sendall(data)
+
     def pump(source, sink):
         with contextlib.suppress(OSError):
-            while data := through(source.recv(65536)):
-                sink.sendall(data)
+            with ThreadPoolExecutor(1) as line:
+                while data := through(source.recv(65536)):
+                    line.submit(deliver, sink, data, time.monotonic() + delay) if delay else sink.sendall(data)
             sink.shutdown(socket.SHUT_RDWR)
 
     def accept():

@@ -1,7 +1,7 @@
 """A backup is tried out on spare hosts by restoring.md, with a new token key, while the real cluster runs. The real west has four nodes, and there are
 spare hosts for three, so the spare description leaves west-4 out. Peers' certificates come from the operator's own authority. No real node is touched.
 Test writes go to the spare gateway only. `restore-folders` must refuse that, or the real cluster must notice nothing.
---by-hand: the folders are put in place without that command, as v0.6.0's manual had it.
+--by-hand: the folders are put in place without that command, as v0.6.0's manual had it.  --same-key: the token key is not replaced.
 --control: the spare description lists west-4, at a spare address where nothing runs.  --standby: west-4 holds nothing, and real west-2 is restarted.
 --init-ca: the certificates are those of `init`, which revokes west-4's.  --old-file: those too, but the spare's topology.toml is from before west-4."""
 from lib.real import *
@@ -43,7 +43,8 @@ with real(shards=4, tls=True) as c:
     need(c.healthy("west-1", 60), "void: the cluster did not restart")
     c.conn("west-1").load(("SET", k, 800) for k in keys)
 
-    open(spare.dir + "/homestead-config/token.key", "w").write(os.urandom(32).hex())
+    if "--same-key" not in sys.argv:
+        open(spare.dir + "/homestead-config/token.key", "w").write(os.urandom(32).hex())
     if "--old-file" in sys.argv:
         open(spare.dir + "/homestead-config/topology.toml", "w").write(old_file)
     spare.gateways = {"west": ["gate"]}
@@ -90,5 +91,5 @@ with real(shards=4, tls=True) as c:
         done.set(), manager.join(), spare.close(), shutil.rmtree(cache)
     figure = (f"{taken} test writes were confirmed at the spare gateway; the real cluster reads { {v: got.count(v) for v in got} }; real nodes that were refused "
               f"their names: {refused}; real ports in the spare gateway's CLUSTER SLOTS: {[p for p in shown if p < 15200]}")
-    need(got.count("800") == len(keys) and not refused, figure)
+    need(got.count("800") == len(keys) and not refused and all(p >= 15200 for p in shown), figure)
     print(figure)

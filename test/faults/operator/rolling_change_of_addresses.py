@@ -1,6 +1,6 @@
 """`init` again, and a restart of one node at a time, "changes users, hosts, ports, sizes and round trips".
 Each restart waits for /readyz, as the manual says, though only for 8 s. Meanwhile users of each region write through a node that is up.
-By default every node's port changes. With --one only the first node's does. --control: none does."""
+By default every node's port changes, the last one's in a second round. With --one only the first node's does. --control: none does."""
 from lib.real import *
 
 with real() as c:
@@ -20,18 +20,19 @@ with real() as c:
     users = [threading.Thread(target=user, args=(r,), daemon=True) for r in c.regions]
     for u in users:
         u.start()
-    for i, n in enumerate([] if "--control" in sys.argv else c.names()[:1] if "--one" in sys.argv else c.names()):
-        c.ports[n] = 15000 + 3 * i
-    c.init()
-    stuck = {}
-    for n in c.names():
-        del live[n]
-        c.stop(n)
-        c.start(n)
-        time.sleep(5 if "--one" in sys.argv and n == "west-1" else 0)  # until it has taken its leads back
-        if not c.ready(n, 8):
-            stuck[n] = c.http(n, "/readyz").strip().split("\n")[-1]
-        live[n] = c.addr(n)
+    stuck, every = {}, c.names()
+    for moved in [[]] if "--control" in sys.argv else [every[:1]] if "--one" in sys.argv else [every[:-1], every[-1:]]:
+        for n in moved:
+            c.ports[n] = 15000 + 3 * every.index(n)
+        c.init()
+        for n in every:
+            del live[n]
+            c.stop(n)
+            c.start(n)
+            time.sleep(5 if "--one" in sys.argv and n == "west-1" else 0)  # until it has taken its leads back
+            if not c.ready(n, 8):
+                stuck[n] = c.http(n, "/readyz").strip().split("\n")[-1]
+            live[n] = c.addr(n)
     done.set()
     print(*stuck.items(), sep="\n")
     figure = f"{len(stuck)} of {len(c.names())} restarted nodes never became ready; {len(refused)} writes failed, and a region's user could not write for {max(longest.values()):.0f} s"
