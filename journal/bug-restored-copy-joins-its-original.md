@@ -18,8 +18,20 @@ That left copies that keep the key, which v0.5.0 had kept apart. So each machine
 
 **That left a gap** for copies that keep the token key, against the manual's steps. A clone of a whole machine has its notes too, and is just like a machine whose address changes. And a gateway or an empty node has no saved records, so it may trust its first ones, and then hear of the backup's. A node that the spare description leaves out, also against those steps, is still known by its real addresses. With the same key it is called there, and with any it may be named to cluster clients.
 
-**Tests.** `TestARestoredNodeIsRefusedAtTheAddressesInItsBackup`, `TestOnlyAMachineThatWasGivenAnAddressDialsIt`, and `operator/restore_drill_joins_production.py`, also with `--roll` and `--same-key`, and `operator/drill_without_one_node_joins_production.py`.
+**Tests.** `TestARestoredNodeIsRefusedAtTheAddressesInItsBackup`, `operator/restore_drill_joins_production.py`, also with `--roll` and `--same-key`, and `operator/drill_without_one_node_joins_production.py`.
 
 **Later.** `restore-folders` closes that gap, as it writes a new founding and refuses a description that lacks a node: see [where a folder counts](where-a-folder-counts.md). The first script shows it with `--same-key --clones`, and the old guards with `--by-hand`.
 
-The gap stays for copies that are put in place by hand. It was for a while an assumption of the promises, which made them weaker than v0.6.0's, and its test was removed. It is a known issue again, with that test. The copied nodes wait for an order, but nothing keeps a gateway from dialling.
+The gap stayed for copies that are put in place by hand. It was for a while an assumption of the promises, which made them weaker than v0.6.0's, and its test was removed. It then became a known issue again. The copied nodes wait for an order, but nothing kept a gateway from dialling.
+
+## The rule that closed it
+
+With a node left out and the same key, a spare gateway overwrote 15 of 60 real balances.
+
+Nothing on a disk can tell a copy from its original, as a clone has all of it. The one thing that a copy must change is the cluster's file. So a process that dials an address which its file lacks sends a hash of each node's id and address there, and the listener refuses it unless one is also its own (`transport/kin.go`). That holds for gateways, empty nodes, clones and probes alike. A process adds the nodes that have accepted it, so a gateway can outlive all those in its file. The machine's note of addresses, and the guess of when records could be trusted, are deleted. Slot maps prefer nodes in the file as stand-ins, so a copy does not name a node that it left out.
+
+One harmless history looks the same as a copy: a rolling restart that changes every address at once. It now takes two rounds, and `init` says so. `rolling_change_of_addresses.py` moves eight nodes of nine and then the last, under the same limits. A flag for `init` could have allowed one round, at the cost of a field that v0.6.0 cannot read.
+
+v0.6.0 makes no such check, and gives a name away before it answers. So the dialler claims to need format 6 if its file has the node elsewhere, or as gone. It cannot do that for a node that its file has never heard of, as a gateway with an old file must reach added nodes during the upgrade. Only the token key guards that case, as v0.6.0's manual said.
+
+**Tests.** `kin_test.go`, `TestClientsAreNotSentToAnUnlistedNodeThatNobodyHasHeard`, and both scripts with `--by-hand --same-key`.
