@@ -3,7 +3,6 @@ package server
 import (
 	"bytes"
 	"fmt"
-	"io"
 	"net"
 	"slices"
 	"strings"
@@ -269,14 +268,13 @@ func TestASenderThatReadsNothingMeanwhileIsNeverStuck(t *testing.T) {
 }
 
 func TestABatchThatIsOutOfTimeWaitsInNoLine(t *testing.T) {
-	const limit, count = 64 << 20, 1000
+	const limit, count = 64 << 20, 20_000
 	r := startRig(t, func(o *Options, l *limits) { o.Budget, l.roomTimeout = budget.New(limit), time.Hour })
 	r.fill(limit)
 	defer r.budget.Await(func() {}).Leave() // a first in line that never moves
 	p := r.dialAs("go-redis")
 	r.backend.hold()
-	_, err := io.WriteString(p, strings.Repeat("INCR k\r\n", count))
-	must(t, err)
+	p.sendAside(bytes.Repeat([]byte("INCR k\r\n"), count))
 	r.awaitConn("it has been through them all", func(c *conn) bool {
 		if c.inLine.Load() {
 			c.age(time.Hour)
@@ -418,4 +416,30 @@ func TestAWriterThatTakesNoRepliesGivesUpTheirMemoryOnceOthersNeedIt(t *testing.
 	if p.play("PING -> PONG"); dropped == 0 {
 		t.Error("no reply was dropped")
 	}
+}
+
+func TestAnOldCallOnASharedConnectionCostsANewOneNothing(t *testing.T) {
+	r := startRig(t, func(_ *Options, l *limits) { l.roomTimeout = time.Hour })
+	p := r.dialAs("go-redis")
+	r.backend.hold()
+	p.send("INCR first")
+	calls := r.backend.take(t, 1)
+	r.awaitIdle()
+	r.awaitConn("it is old", func(c *conn) bool { c.age(time.Hour); c.backlog.deep = true; return true })
+	p.send("INCR second")
+	r.awaitConn("it is taken", func(c *conn) bool { return c.requests.Load() == 3 })
+	r.backend.answer(calls)
+	p.expect("1", "1")
+}
+
+func TestAWaitInVainForARedirectCountsAgainstTheRequest(t *testing.T) {
+	r := startRoutedRig(t, func(l *limits) { l.roomTimeout = time.Hour })
+	p := r.dial()
+	r.backend.hold()
+	p.send("INCR b", "INCR c")
+	calls := r.backend.take(t, 2)
+	if waited := calls[1].Waited; waited < r.limits.passingTime {
+		t.Errorf("it has waited only %v", waited)
+	}
+	r.backend.answer(calls)
 }

@@ -290,8 +290,11 @@ func (c *conn) redirectIfAlone(slot topology.Slot, name []byte, words [][]byte, 
 		return nil
 	}
 	// The reply must leave as soon as it is made, as the request keeps its place only briefly.
+	arrived, excused := c.backlog.arrived, c.backlog.excused
 	if c.awaitAtMost(c.server.limits.passingTime, func() bool { return c.queue.calls == 0 }); leaves {
 		c.awaitCalls()
+	} else { // the wait counts against this request, and those behind it
+		c.backlog.arrived, c.backlog.excused = arrived, excused
 	}
 	c.readAhead()
 	if r.tryAt = c.now + c.server.limits.redirectInterval; !leaves && (c.queue.calls > 0 || c.mayFollow(name)) {

@@ -99,6 +99,7 @@ func TestWithoutClusterPortsAMapNamesOnlyThePortThatIsAsked(t *testing.T) {
 			}
 			p.play(strings.ReplaceAll(`
 				CLUSTER SLOTS -> [[0 16383 ["127.0.0.1" PORT "…" []]]]
+				CLUSTER SHARDS -> [["slots" [0 16383] "nodes" [["id" "…" "port" PORT …]]]]
 				CLUSTER NODES -> "… 127.0.0.1:PORT@0 myself,master - 0 0 1 connected 0-16383\n"
 				SET c 1 -> OK
 				WATCH c -> OK`, "PORT", fmt.Sprint(number)))
