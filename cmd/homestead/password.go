@@ -11,7 +11,7 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/term"
 
-	"github.com/homestead-db/homestead/internal/redis/server"
+	"github.com/homestead-db/homestead/internal/redis/access"
 )
 
 func newHashPasswordCommand() *cobra.Command {
@@ -29,7 +29,7 @@ func newHashPasswordCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			hash, err := server.HashPassword(password)
+			hash, err := access.HashPassword(password)
 			if err == nil {
 				_, err = fmt.Fprintln(cmd.OutOrStdout(), hash)
 			}

@@ -19,7 +19,7 @@ import (
 
 	"github.com/homestead-db/homestead/internal/lab/dev"
 	"github.com/homestead-db/homestead/internal/lab/dev/devtest"
-	"github.com/homestead-db/homestead/internal/redis/server"
+	"github.com/homestead-db/homestead/internal/redis/access"
 )
 
 func TestSecuredNodeRefusesStrangers(t *testing.T) {
@@ -82,7 +82,7 @@ func secure(t *testing.T, node dev.ManifestNode) *tls.Config {
 	must(t, err)
 	file = fmt.Appendf(file, "\n[client_tls]\ncert_file = %q\nkey_file = %q\n", path, path)
 	for _, right := range []string{"read", "write"} {
-		hash, err := server.HashPassword(right + "-secret")
+		hash, err := access.HashPassword(right + "-secret")
 		must(t, err)
 		file = fmt.Appendf(file, "[[user]]\nname = %q\nright = %q\npassword_hash = %q\n", right, right, hash)
 	}

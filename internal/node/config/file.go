@@ -11,7 +11,7 @@ import (
 	"github.com/dustin/go-humanize"
 
 	"github.com/homestead-db/homestead/internal/base/topology"
-	"github.com/homestead-db/homestead/internal/redis/server"
+	"github.com/homestead-db/homestead/internal/redis/access"
 )
 
 const (
@@ -200,16 +200,16 @@ func (f *File) checkListen(p *problems, key, address string) {
 		"%s %q reaches beyond loopback, which needs client_tls, peer_tls and at least one user", key, address)
 }
 
-func convertUsers(p *problems, entries []user) []server.User {
-	var users []server.User
+func convertUsers(p *problems, entries []user) []access.User {
+	var users []access.User
 	for _, entry := range entries {
-		u := server.User{Name: entry.Name, PasswordHash: entry.PasswordHash}
+		u := access.User{Name: entry.Name, PasswordHash: entry.PasswordHash}
 		if err := u.Right.UnmarshalText([]byte(entry.Right)); err != nil {
 			p.add("user %q: %w", u.Name, err)
 		} else if err := u.Validate(); err != nil {
 			p.add("%w", err)
 		}
-		p.require(!slices.ContainsFunc(users, func(other server.User) bool { return other.Name == u.Name }), "user %q is listed twice", u.Name)
+		p.require(!slices.ContainsFunc(users, func(other access.User) bool { return other.Name == u.Name }), "user %q is listed twice", u.Name)
 		users = append(users, u)
 	}
 	return users

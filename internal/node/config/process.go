@@ -10,7 +10,7 @@ import (
 
 	"github.com/homestead-db/homestead/internal/backup"
 	"github.com/homestead-db/homestead/internal/base/topology"
-	"github.com/homestead-db/homestead/internal/redis/server"
+	"github.com/homestead-db/homestead/internal/redis/access"
 )
 
 // Process is one node's or gateway's configuration, loaded and validated.
@@ -30,7 +30,7 @@ type Process struct {
 	LogBytes    int64  // log kept for replicas and regions that lag
 
 	TokenKey  []byte // authenticates session tokens
-	Users     []server.User
+	Users     []access.User
 	ClientTLS *tls.Config // nil: plain
 	PeerTLS   *tls.Config // mutual; nil: plain
 

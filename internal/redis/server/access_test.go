@@ -1,22 +1,22 @@
 package server
 
 import (
-	"context"
 	"crypto/ed25519"
 	"crypto/rand"
 	"crypto/tls"
 	"crypto/x509"
 	"strings"
-	"sync"
 	"testing"
 	"time"
+
+	"github.com/homestead-db/homestead/internal/redis/access"
 )
 
-func testUsers(t *testing.T) (users []User) {
-	for name, right := range map[string]Right{"app": Once, "reader": Read, "default": Write, "root": Admin} {
-		hash, err := hashPassword(name+"-secret", 10)
+func testUsers(t *testing.T) (users []access.User) {
+	for name, right := range map[string]access.Right{"app": access.Once, "reader": access.Read, "default": access.Write, "root": access.Admin} {
+		hash, err := access.HashAtCost(name+"-secret", 10)
 		must(t, err)
-		users = append(users, User{name, hash, right})
+		users = append(users, access.User{Name: name, PasswordHash: hash, Right: right})
 	}
 	return users
 }
@@ -88,48 +88,7 @@ func TestAnonymousClientIsDropped(t *testing.T) {
 	p.expectEnd()
 }
 
-func TestKnownPasswordsNeedNoTurnAtTheSlowHash(t *testing.T) {
-	t.Parallel()
-	r := startRig(t, func(o *Options, _ *limits) { o.Users = testUsers(t) })
-	r.dial().play("AUTH root root-secret -> OK")
-	r.passwords.turn <- struct{}{} // as during a flood of guesses
-	r.dial().play(`
-		AUTH root guess -> -WRONGPASS…
-		AUTH root root-secret -> OK`)
-	var flood sync.WaitGroup
-	ctx, stop := context.WithCancel(t.Context())
-	defer flood.Wait()
-	defer stop()
-	flood.Go(func() {
-		for ; ctx.Err() == nil; time.Sleep(pollInterval) {
-			r.passwords.guesses.Add(1)
-		}
-	})
-	r.dial().play("AUTH reader guess -> -TRYAGAIN: …")
-}
-
-func TestHashPassword(t *testing.T) {
-	t.Parallel()
-	text, err := HashPassword("secret")
-	must(t, err)
-	hash, err := parsePasswordHash(text)
-	must(t, err)
-	if !hash.matches("secret") || hash.matches("Secret") {
-		t.Error("the hash does not tell the password from another")
-	}
-	for _, user := range []User{{"a", "secret", Read}, {"a b", text, Read}, {"a", text, 0}} {
-		if err := user.Validate(); err == nil || strings.Contains(err.Error(), user.PasswordHash) {
-			t.Errorf("%+v: got %v", user, err)
-		}
-	}
-}
-
 func startTLSRig(t *testing.T) (dial func() *peer) {
-	_, dial = startTLSServer(t)
-	return dial
-}
-
-func startTLSServer(t *testing.T) (_ *rig, dial func() *peer) {
 	public, private, err := ed25519.GenerateKey(rand.Reader)
 	must(t, err)
 	template := &x509.Certificate{DNSNames: []string{"localhost"}, NotAfter: time.Now().Add(time.Hour)}
@@ -142,7 +101,7 @@ func startTLSServer(t *testing.T) (_ *rig, dial func() *peer) {
 	r := startRig(t, func(o *Options, _ *limits) {
 		o.TLS = &tls.Config{Certificates: []tls.Certificate{{Certificate: [][]byte{der}, PrivateKey: private}}}
 	})
-	return r, func() *peer {
+	return func() *peer {
 		p := r.dial()
 		p.Conn = tls.Client(p.Conn, &tls.Config{RootCAs: roots, ServerName: "localhost"})
 		return p

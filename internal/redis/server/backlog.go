@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/homestead-db/homestead/internal/base/ring"
+	"github.com/homestead-db/homestead/internal/redis/library"
 	"github.com/homestead-db/homestead/internal/sys/poll"
 )
 
@@ -140,7 +141,7 @@ func (c *conn) readAhead() {
 // what is left of the budget, so that one gets two thirds of it and many leave some.
 func (c *conn) mayReadAhead() bool {
 	b, budget := &c.backlog, c.server.budget
-	if c.has(bearsDelay) {
+	if c.has(library.BearsDelay) {
 		return b.bytes < b.limit() && !budget.Refuses(b.bytes+readBytes)
 	}
 	return int64(b.bytes)/2 < budget.Free() || b.bytes < minAheadBytes && !budget.Overrun() || b.bytes <= allowanceBytes

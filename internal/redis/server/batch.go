@@ -4,6 +4,7 @@ import (
 	"github.com/homestead-db/homestead/internal/base/partition"
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/core/call"
+	"github.com/homestead-db/homestead/internal/redis/access"
 	"github.com/homestead-db/homestead/internal/redis/command"
 	"github.com/homestead-db/homestead/internal/redis/resp"
 )
@@ -109,7 +110,7 @@ func firstCommand(args [][]byte) [][]byte {
 func (c *conn) readPlain(r *request) bool {
 	w := c.work
 	l, env := &w.batch.lookups.Keys[r.lookup], &w.batch.lookups.Env
-	if !l.Ready || c.tx != nil || c.wouldCache || c.right < Read || c.leaveLobby != nil || c.backlog.hopeless(c.now) || c.expired() != nil {
+	if !l.Ready || c.tx != nil || c.wouldCache || c.right < access.Read || c.leaveLobby != nil || c.backlog.hopeless(c.now) || c.expired() != nil {
 		return false
 	}
 	if c.routing != nil && !c.belongsHere(l.Slot) {

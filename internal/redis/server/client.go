@@ -8,7 +8,9 @@ import (
 	"strings"
 	"time"
 
+	"github.com/homestead-db/homestead/internal/redis/access"
 	"github.com/homestead-db/homestead/internal/redis/command"
+	"github.com/homestead-db/homestead/internal/redis/library"
 	"github.com/homestead-db/homestead/internal/redis/resp"
 )
 
@@ -65,7 +67,7 @@ func (c *conn) hello(args [][]byte) error {
 		case is(args[0], "auth") && len(args) >= 3:
 			login, args = args[1:3], args[3:]
 		case is(args[0], "setname") && len(args) >= 2:
-			if err := setName(&id.name, args[1]); err != nil {
+			if err := setName(&id.Name, args[1]); err != nil {
 				return err
 			}
 			args = args[2:]
@@ -81,11 +83,11 @@ func (c *conn) hello(args [][]byte) error {
 	if id.right == 0 {
 		return refusal("NOAUTH HELLO must be called with the client already authenticated, or with AUTH <user> <pass>")
 	}
-	id.greeted = true
+	id.Greeted = true
 	c.assume(id)
-	return c.replyWith(fields{
+	return c.replyWith(resp.Fields{
 		"server", "homestead", "version", compatibleVersion, "proto", id.protocol(), "id", int(c.id),
-		"mode", "cluster", "role", "master", "modules", list{},
+		"mode", "cluster", "role", "master", "modules", resp.List{},
 	})
 }
 
@@ -100,7 +102,7 @@ func setName(field *string, name []byte) error {
 	if len(name) > maxNameBytes {
 		return refusalf("ERR name exceeds the limit of %d bytes", maxNameBytes)
 	}
-	if !isPlainWord(name) {
+	if !access.IsPlainWord(name) {
 		return refusal("ERR Client names cannot contain spaces, newlines or special characters.")
 	}
 	*field = string(name)
@@ -120,18 +122,18 @@ func (c *conn) client(args [][]byte) error {
 	case sub == "id" && len(rest) == 0:
 		return c.replyWith(int(c.id))
 	case sub == "getname" && len(rest) == 0:
-		if id.name == "" {
+		if id.Name == "" {
 			return c.replyWith(nil)
 		}
-		return c.replyWith(id.name)
+		return c.replyWith(id.Name)
 	case sub == "setname" && len(rest) == 1:
-		return rename(&id.name, rest[0])
+		return rename(&id.Name, rest[0])
 	case sub == "setinfo" && len(rest) == 2 && is(rest[0], "lib-name"):
-		return rename(&id.library, rest[1])
+		return rename(&id.Library, rest[1])
 	case sub == "setinfo" && len(rest) == 2 && is(rest[0], "lib-ver"):
-		return rename(&id.libraryVersion, rest[1])
+		return rename(&id.Version, rest[1])
 	case sub == "info" && len(rest) == 0:
-		return c.replyWith(text(c.describe()))
+		return c.replyWith(resp.Text(c.describe()))
 	case sub == "list" && len(rest) == 0:
 		return c.listClients()
 	case sub == "kill" && len(rest) == 2 && (is(rest[0], "id") || is(rest[0], "addr")):
@@ -139,20 +141,20 @@ func (c *conn) client(args [][]byte) error {
 	case sub == "tracking" && len(rest) > 0:
 		// Opt-in tracking promises nothing until CLIENT CACHING, which is refused.
 		if len(rest) == 1 && is(rest[0], "off") || len(rest) == 2 && is(rest[0], "on") && is(rest[1], "optin") {
-			id.tracking = len(rest) == 2
+			id.Tracking = len(rest) == 2
 			c.assume(id)
 			return c.ok()
 		}
 		return errNoCaching
 	case sub == "caching":
-		c.wouldCache = id.tracking && !c.has(heedsCachingRefusal)
+		c.wouldCache = id.Tracking && !c.has(library.HeedsCachingRefusal)
 		return errNoCaching
 	}
 	return unsupportedSubcommand(args, "GETNAME, ID, INFO, KILL, LIST, SETINFO, SETNAME and TRACKING")
 }
 
 func (c *conn) listClients() error {
-	if err := c.require(Admin, "client|list"); err != nil {
+	if err := c.require(access.Admin, "client|list"); err != nil {
 		return err
 	}
 	c.task.LeaveLoop()
@@ -162,12 +164,12 @@ func (c *conn) listClients() error {
 	for _, other := range conns {
 		lines.WriteString(other.describe())
 	}
-	return c.replyWith(text(lines.String()))
+	return c.replyWith(resp.Text(lines.String()))
 }
 
 // killClients runs CLIENT KILL, by id or else by address. It spares the caller.
 func (c *conn) killClients(byID bool, which string) error {
-	if err := c.require(Admin, "client|kill"); err != nil {
+	if err := c.require(access.Admin, "client|kill"); err != nil {
 		return err
 	}
 	c.task.LeaveLoop()
@@ -185,6 +187,6 @@ func (c *conn) killClients(byID bool, which string) error {
 func (c *conn) describe() string {
 	id := c.identity.Load()
 	return fmt.Sprintf("id=%d addr=%s laddr=%s name=%s age=%d flags=N db=0 omem=%d user=%s resp=%d lib-name=%s lib-ver=%s tot-cmds=%d\n",
-		c.id, c.socket.RemoteAddr(), c.socket.LocalAddr(), id.name, int(time.Since(c.opened).Seconds()),
-		c.output.held.Load(), id.user, id.protocol(), id.library, id.libraryVersion, c.requests.Load())
+		c.id, c.socket.RemoteAddr(), c.socket.LocalAddr(), id.Name, int(time.Since(c.opened).Seconds()),
+		c.output.held.Load(), id.user, id.protocol(), id.Library, id.Version, c.requests.Load())
 }

@@ -1,6 +1,10 @@
 package server
 
-import "time"
+import (
+	"time"
+
+	"github.com/homestead-db/homestead/internal/redis/library"
+)
 
 // A client whose replies are late sends its whole pipeline again, with the writes that have run. So every request is
 // answered within 1.8 s of its arrival, however many are ahead of it. Its input is read as fast as the link delivers,
@@ -20,7 +24,7 @@ var (
 // since returns when the time of the running requests began.
 func (c *conn) since() time.Duration {
 	switch b := &c.backlog; {
-	case !c.has(waits) || !b.seatedInBulk(c.now):
+	case !c.has(library.Waits) || !b.seatedInBulk(c.now):
 		return b.arrived
 	case c.queue.calls > 0 || c.output.waiting() > 0: // so the reply before has yet to leave
 		return c.now
@@ -36,7 +40,7 @@ func (c *conn) expired() []byte {
 		return cause
 	case c.backlog.overflowed:
 		return causeTooLarge
-	case c.now-c.backlog.arrived >= c.server.limits.roomTimeout && !c.has(waits):
+	case c.now-c.backlog.arrived >= c.server.limits.roomTimeout && !c.has(library.Waits):
 		return causeTooLate
 	case c.crowded && !c.hasRoom():
 		return causeUnread
@@ -68,15 +72,15 @@ func (c *conn) hindrance() []byte {
 
 // mayRepeat reports whether a call that was crowded out has time for another round.
 func (c *conn) mayRepeat(p *pending) bool {
-	return c.has(bearsDelay) || c.waitedFor(p) < c.server.limits.roomTimeout
+	return c.has(library.BearsDelay) || c.waitedFor(p) < c.server.limits.roomTimeout
 }
 
 // waitedFor returns how much of its time a call has used.
 func (c *conn) waitedFor(p *pending) time.Duration {
 	switch {
-	case c.has(bearsDelay), c.has(waits) && p != c.queue.head:
+	case c.has(library.BearsDelay), c.has(library.Waits) && p != c.queue.head:
 		return 0
-	case c.has(waits):
+	case c.has(library.Waits):
 		return c.now - max(p.since, c.queue.poppedAt)
 	}
 	return c.now - p.since
@@ -84,7 +88,7 @@ func (c *conn) waitedFor(p *pending) time.Duration {
 
 // mayHoldUp reports whether input may be left in the socket. A client that is deaf may read nothing until it has
 // sent everything, and would wait for ever.
-func (c *conn) mayHoldUp() bool { return c.right == 0 || c.has(bearsDelay) && !c.deaf.Load() }
+func (c *conn) mayHoldUp() bool { return c.right == 0 || c.has(library.BearsDelay) && !c.deaf.Load() }
 
 // wakeAt has the task woken at a time, unless the timer is stopped.
 func (c *conn) wakeAt(at time.Duration) *time.Timer { return time.AfterFunc(at-c.now, c.task.Wake) }

@@ -12,6 +12,7 @@ import (
 	"github.com/homestead-db/homestead/internal/base/budget"
 	"github.com/homestead-db/homestead/internal/core/call"
 	"github.com/homestead-db/homestead/internal/redis/admission"
+	"github.com/homestead-db/homestead/internal/redis/library"
 	"github.com/homestead-db/homestead/internal/redis/resp"
 )
 
@@ -78,23 +79,23 @@ const largeCount = 12_000
 
 func TestTraitsGoByWhatAConnectionSays(t *testing.T) {
 	const name = "CLIENT SETINFO LIB-NAME "
-	for opening, want := range map[string]traits{
-		"PING":                                patient,
-		"CLIENT SETNAME shop":                 patient,
+	for opening, want := range map[string]library.Traits{
+		"PING":                                library.Patient,
+		"CLIENT SETNAME shop":                 library.Patient,
 		"HELLO 3":                             0,
 		name + "shop":                         0,
-		name + "shop\nCLIENT SETNAME patient": patient,
+		name + "shop\nCLIENT SETNAME patient": library.Patient,
 		name + "shop\nCLIENT SETNAME patient-web": 0,
-		name + "go-redis(,go1.26)":                libraries["go-redis"],
-		name + "go-redis(patient,go1.26)":         libraries["go-redis"] | patient,
-		name + "go-redis\ninfo":                   libraries["go-redis"],
-		name + "valkey-py":                        libraries["redis-py"],
-		name + "valkey":                           libraries["rueidis"],
-		name + "iovalkey":                         libraries["ioredis"],
-		"SELECT 0\ninfo":                          libraries["ioredis"]&^resendsOnlyUnanswered | opensLikeIoredis,
-		"INFO":                                    patient,
-		"info server":                             patient,
-		strings.Repeat("PING\n", 5) + "info":      patient,
+		name + "go-redis(,go1.26)":                traitsOf("go-redis"),
+		name + "go-redis(patient,go1.26)":         traitsOf("go-redis") | library.Patient,
+		name + "go-redis\ninfo":                   traitsOf("go-redis"),
+		name + "valkey-py":                        traitsOf("redis-py"),
+		name + "valkey":                           traitsOf("rueidis"),
+		name + "iovalkey":                         traitsOf("ioredis"),
+		"SELECT 0\ninfo":                          traitsOf("ioredis")&^library.ResendsOnlyUnanswered | library.OpensLikeIoredis,
+		"INFO":                                    library.Patient,
+		"info server":                             library.Patient,
+		strings.Repeat("PING\n", 5) + "info":      library.Patient,
 	} {
 		r := startRig(t, nil)
 		r.dial().play(strings.ReplaceAll(opening, "\n", " -> …\n") + " -> …")
@@ -443,3 +444,5 @@ func TestAWaitInVainForARedirectCountsAgainstTheRequest(t *testing.T) {
 	}
 	r.backend.answer(calls)
 }
+
+func traitsOf(name string) library.Traits { return library.Greeting{Library: name}.Traits() }

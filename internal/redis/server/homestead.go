@@ -8,6 +8,7 @@ import (
 
 	"github.com/homestead-db/homestead/internal/base/partition"
 	"github.com/homestead-db/homestead/internal/core/call"
+	"github.com/homestead-db/homestead/internal/redis/access"
 	"github.com/homestead-db/homestead/internal/redis/command"
 	"github.com/homestead-db/homestead/internal/redis/resp"
 	"github.com/homestead-db/homestead/internal/redis/session"
@@ -25,13 +26,13 @@ func (c *conn) hsDo(args [][]byte) error {
 		return err
 	}
 	right := c.right
-	if right == Once {
-		if right = Read; k.Program.Once != nil {
-			right = Write
+	if right == access.Once {
+		if right = access.Read; k.Program.Once != nil {
+			right = access.Write
 		}
 	}
 	if k.Program.Once != nil { // remembering the outcome is a write
-		if err := c.requireOf(right, Write, "hs.do once"); err != nil {
+		if err := c.requireOf(right, access.Write, "hs.do once"); err != nil {
 			return err
 		}
 		k.Kind = call.Write
@@ -94,7 +95,7 @@ func parseDoOptions(k *call.Call, words [][]byte) (o doOptions, rest [][]byte, e
 }
 
 // parseDoCommands splits the words after RUN into the call's commands.
-func (c *conn) parseDoCommands(k *call.Call, words [][]byte, right Right) error {
+func (c *conn) parseDoCommands(k *call.Call, words [][]byte, right access.Right) error {
 	w := c.work
 	w.commands = w.commands[:0]
 	for len(words) > 0 {

@@ -2,6 +2,7 @@ package server
 
 import (
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"os"
 	"path"
@@ -10,6 +11,8 @@ import (
 	"strings"
 	"time"
 
+	"github.com/homestead-db/homestead/internal/redis/command"
+	"github.com/homestead-db/homestead/internal/redis/resp"
 	"github.com/homestead-db/homestead/internal/redis/slotmap"
 )
 
@@ -24,25 +27,25 @@ func (c *conn) info(wanted [][]byte) error {
 	}
 	sections := []struct {
 		name   string
-		fields fields
+		fields resp.Fields
 	}{
-		{"Server", fields{
+		{"Server", resp.Fields{
 			"redis_version", compatibleVersion, "server_name", "homestead", "homestead_version", s.options.Version,
 			"redis_mode", "cluster", "region", s.options.Cluster.Regions[s.options.Self.Region], "node", s.options.Self.Name,
 			"process_id", os.Getpid(), "tcp_port", port, "uptime_in_seconds", int(time.Since(s.started).Seconds()),
 		}},
-		{"Clients", fields{
+		{"Clients", resp.Fields{
 			"connected_clients", stats.Connections, "maxclients", s.seats(),
 			"blocked_clients", s.blocked.Len(), "client_buffered_bytes", stats.BufferedBytes,
 		}},
-		{"Persistence", fields{"loading", loading}},
-		{"Stats", fields{
+		{"Persistence", resp.Fields{"loading", loading}},
+		{"Stats", resp.Fields{
 			"total_connections_received", stats.Accepted, "total_commands_processed", stats.Commands,
 			"rejected_connections", stats.Rejected, "evicted_clients", stats.Dropped,
 			"acl_access_denied_auth", stats.AuthFailures, "tryagain_replies", stats.Refused, "unknown_replies", stats.Unknown,
 		}},
-		{"Replication", fields{"role", "master", "connected_slaves", 0}},
-		{"Cluster", fields{
+		{"Replication", resp.Fields{"role", "master", "connected_slaves", 0}},
+		{"Cluster", resp.Fields{
 			"cluster_enabled", 1, "cluster_fingerprint", fmt.Sprintf("%.8x", sha256.Sum256([]byte(s.options.Cluster.ID))),
 			"regions", strings.Join(s.options.Cluster.Regions, ","),
 		}},
@@ -67,10 +70,10 @@ func (c *conn) info(wanted [][]byte) error {
 		}
 		out = appendInfoLines(fmt.Appendf(out, "# %s\r\n", section.name), section.fields)
 	}
-	return c.replyWith(text(out))
+	return c.replyWith(resp.Text(out))
 }
 
-func appendInfoLines(out []byte, lines fields) []byte {
+func appendInfoLines(out []byte, lines resp.Fields) []byte {
 	for line := range slices.Chunk(lines, 2) {
 		out = fmt.Appendf(out, "%s:%v\r\n", line[0], line[1])
 	}
@@ -83,7 +86,7 @@ func (c *conn) config(args [][]byte) error {
 		return unsupportedSubcommand(args, "only GET")
 	}
 	limits := &c.server.limits
-	var found fields
+	var found resp.Fields
 	for _, setting := range [][2]string{
 		{"appendfsync", "always"},
 		{"appendonly", "yes"},
@@ -105,4 +108,15 @@ func (c *conn) config(args [][]byte) error {
 		}
 	}
 	return c.replyWith(found)
+}
+
+// command runs COMMAND.
+func (c *conn) command(args [][]byte) error {
+	reply, err := command.Describe(args)
+	if errors.Is(err, command.ErrUnknownSubcommand) {
+		return unsupportedSubcommand(args, "COUNT, DOCS, GETKEYS, INFO and LIST")
+	} else if err != nil {
+		return err
+	}
+	return c.replyWith(reply)
 }

@@ -182,7 +182,7 @@ func parseShardCount(shard topology.Shard, result *call.Result) shardCount {
 
 // keyspaceSection returns those lines of INFO. Valkey has none for an empty database, and tools take their absence
 // for that. So a count that is not known is an error for a client that names the section, and -1 for any other.
-func (c *conn) keyspaceSection(named bool) (_ fields, err error) {
+func (c *conn) keyspaceSection(named bool) (_ resp.Fields, err error) {
 	var total shardCount
 	if named {
 		total.Count, err = c.countKeys()
@@ -191,9 +191,9 @@ func (c *conn) keyspaceSection(named bool) (_ fields, err error) {
 	}
 	switch {
 	case total.cause != "":
-		return fields{"db0", "keys=-1,expires=-1,avg_ttl=0", "keyspace_unknown", "ask with INFO keyspace"}, nil
+		return resp.Fields{"db0", "keys=-1,expires=-1,avg_ttl=0", "keyspace_unknown", "ask with INFO keyspace"}, nil
 	case total.Keys == 0:
 		return nil, err
 	}
-	return fields{"db0", fmt.Sprintf("keys=%d,expires=%d,avg_ttl=0", total.Keys, total.Expiring)}, err
+	return resp.Fields{"db0", fmt.Sprintf("keys=%d,expires=%d,avg_ttl=0", total.Keys, total.Expiring)}, err
 }

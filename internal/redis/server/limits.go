@@ -54,11 +54,10 @@ var defaultLimits = limits{
 var anonymousLimits = resp.Limits{Bytes: 16 << 10, Words: 16}
 
 const (
-	maxPasswordBytes = 1024
-	maxNameBytes     = 256 // of a client or its library
-	maxOnceBytes     = 256
-	maxQuotedBytes   = 128 // of a client's input, in an error
-	adminTimeout     = time.Minute
+	maxNameBytes   = 256 // of a client or its library
+	maxOnceBytes   = 256
+	maxQuotedBytes = 128 // of a client's input, in an error
+	adminTimeout   = time.Minute
 
 	// allowanceBytes is what a connection may always hold.
 	allowanceBytes = budget.AllowanceBytes

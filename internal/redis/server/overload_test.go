@@ -2,6 +2,7 @@ package server
 
 import (
 	"fmt"
+	"net"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/homestead-db/homestead/internal/core/call"
 	"github.com/homestead-db/homestead/internal/redis/resp"
+	"github.com/homestead-db/homestead/internal/sys/poll"
 )
 
 // increments returns requests for as many users, all of whom are in the rig's one shard.
@@ -351,35 +353,19 @@ func TestALargeReplyWaitsForTheCallsBeforeIt(t *testing.T) {
 	p.expect("1", `"behind"`, `"`+large+`"`, "1")
 }
 
-func TestTheNewestHandshakeGoesFirst(t *testing.T) {
-	r, dial := startTLSServer(t)
-	h := r.handshakes
-	waiting := func(n int) func() bool {
-		return func() bool {
-			h.mu.Lock()
-			defer h.mu.Unlock()
-			return len(h.waiting) == n
-		}
+func TestAHandshakeSeesThatItsClientHasLeft(t *testing.T) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	must(t, err)
+	defer func() { _ = listener.Close() }()
+	client, err := net.Dial("tcp", listener.Addr().String())
+	must(t, err)
+	accepted, err := listener.Accept()
+	must(t, err)
+	c := &conn{socket: poll.NewSocket(accepted)}
+	defer func() { _ = c.socket.Close() }()
+	if c.departed() {
+		t.Error("a silent client is taken to have left")
 	}
-	h.mu.Lock()
-	h.free = 0
-	h.mu.Unlock()
-	oldest, leaver, newest := dial(), dial(), dial()
-	for i, p := range []*peer{oldest, leaver, newest} {
-		go func() { _, _ = p.Write(nil) }()
-		eventually(t, "a handshake waits", waiting(i+1))
-	}
-	must(t, leaver.Close())
-	eventually(t, "the client that left is forgotten", waiting(2))
-
-	h.mu.Lock()
-	first := h.waiting[0]
-	h.free++
-	h.giveTurns()
-	if len(h.waiting) != 1 || h.waiting[0] != first {
-		t.Error("the oldest was given the turn")
-	}
-	h.mu.Unlock()
-	newest.play("PING -> PONG")
-	oldest.play("PING -> PONG")
+	must(t, client.Close())
+	eventually(t, "the client is seen to have left", c.departed)
 }

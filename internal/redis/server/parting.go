@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/homestead-db/homestead/internal/redis/library"
 	"github.com/homestead-db/homestead/internal/sys/poll"
 )
 
@@ -49,7 +50,7 @@ const (
 
 // A situation is all that decides a connection's stage.
 type situation struct {
-	traits traits
+	traits library.Traits
 	wrote  bool
 	// leaves says that a redirect takes its client away. If it were closed, its unanswered requests would be passed.
 	leaves bool
@@ -68,8 +69,8 @@ func (s situation) stage() stage {
 		return cutOff
 	case s.leaves && s.lastedFor < stuckTime && (!s.atRest || s.silentFor < haltTime):
 		return serving
-	case s.traits.has(resendsOnlyUnanswered),
-		s.traits.has(opensLikeIoredis) && s.lastedFor >= stuckTime && s.unbatchedFor >= unbatchedTime, // which never falls silent, if it is
+	case s.traits.Has(library.ResendsOnlyUnanswered),
+		s.traits.Has(library.OpensLikeIoredis) && s.lastedFor >= stuckTime && s.unbatchedFor >= unbatchedTime, // which never falls silent, if it is
 		!s.wrote && !s.running,
 		s.atRest && s.silentFor >= haltTime:
 		return closing
@@ -150,7 +151,7 @@ func (c *conn) situation(began, now time.Duration) situation {
 
 // closesNow precedes new input. A busy client may never be found outside a transaction by a poll.
 func (c *conn) closesNow() bool {
-	return c.parting.stage == closing && c.tx == nil && (c.has(resendsOnlyUnanswered) || c.has(opensLikeIoredis) || !c.wrote.Load())
+	return c.parting.stage == closing && c.tx == nil && (c.has(library.ResendsOnlyUnanswered) || c.has(library.OpensLikeIoredis) || !c.wrote.Load())
 }
 
 // withhold returns the part of some replies that may leave now, having sent what was kept
@@ -203,7 +204,7 @@ func (s *Server) settleTransactions(ctx context.Context) {
 	open := func(c *conn) bool {
 		c.mu.Lock()
 		defer c.mu.Unlock()
-		return c.tx != nil && c.tx.obstacle == nil && c.has(closesTogether)
+		return c.tx != nil && c.tx.obstacle == nil && c.has(library.ClosesTogether)
 	}
 	for began := poll.Now(); slices.ContainsFunc(s.connections(), open) && ctx.Err() == nil && poll.Now()-began < settlingTime; {
 		time.Sleep(pollInterval)
@@ -214,7 +215,7 @@ func (s *Server) settleTransactions(ctx context.Context) {
 // other ones to end, and its connection then does: such a client sends nothing else with a WATCH.
 func (c *conn) beginWatching() bool {
 	s := c.server
-	if !s.settling.Load() || !c.has(closesTogether) {
+	if !s.settling.Load() || !c.has(library.ClosesTogether) {
 		c.transaction()
 		return true
 	}

@@ -9,12 +9,13 @@ import (
 	"testing"
 	"time"
 
+	"github.com/homestead-db/homestead/internal/redis/library"
 	"github.com/homestead-db/homestead/internal/sys/poll"
 )
 
 func TestStages(t *testing.T) {
 	const second = time.Second
-	shared, nameless := libraries["ioredis"], opensLikeIoredis
+	shared, nameless := traitsOf("ioredis"), library.OpensLikeIoredis
 	for name, c := range map[string]struct {
 		situation
 		want stage

@@ -8,6 +8,7 @@ import (
 	"github.com/homestead-db/homestead/internal/base/partition"
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/redis/command"
+	"github.com/homestead-db/homestead/internal/redis/library"
 	"github.com/homestead-db/homestead/internal/redis/redirect"
 	"github.com/homestead-db/homestead/internal/redis/slotmap"
 )
@@ -125,7 +126,7 @@ func (c *conn) isPrimary(slot topology.Slot) bool {
 
 // route returns the error for a request that is not to run here. It may wait. The client sent it under some name.
 func (c *conn) route(spec *command.Spec, args [][]byte, sentAs []byte) error {
-	if c.has(routesKnownCommands) && is(sentAs, "hs.do") {
+	if c.has(library.RoutesKnownCommands) && is(sentAs, "hs.do") {
 		return errUnrouted
 	}
 	keys := c.keysOf(spec, args)
@@ -147,7 +148,7 @@ func (c *conn) route(spec *command.Spec, args [][]byte, sentAs []byte) error {
 		tx.obstacle = errCrossSlots // as in Valkey, it is EXEC that reports this
 	}
 	watches := spec.Name == "watch" && (!begun || tx.abandonedFor(keys))
-	if r := c.routing; !r.overlaps && c.work.ran == 1 && c.has(sendsUnawaited) { // the first of new input, and so of no awaited pipeline
+	if r := c.routing; !r.overlaps && c.work.ran == 1 && c.has(library.SendsUnawaited) { // the first of new input, and so of no awaited pipeline
 		r.overlaps = c.queue.holds(slot)
 	}
 	var err error
@@ -163,9 +164,9 @@ func (c *conn) routeSlot(slot topology.Slot, name []byte, spec *command.Spec, ar
 	if err := c.letOthersPass(slot, args); err != nil {
 		return err
 	}
-	r, tx, pins := c.routing, c.tx, c.has(pinsTransactions)
+	r, tx, pins := c.routing, c.tx, c.has(library.PinsTransactions)
 	// Other callers' requests may share the connection with a WATCH, and are none of its business.
-	beside := tx != nil && r.keeps && r.kept != slot && !tx.open && c.has(sendsUnawaited)
+	beside := tx != nil && r.keeps && r.kept != slot && !tx.open && c.has(library.SendsUnawaited)
 	switch {
 	case watches && pins, !watches && tx != nil && tx.partition != nil && !beside:
 		return nil
@@ -181,11 +182,11 @@ func (c *conn) routeSlot(slot topology.Slot, name []byte, spec *command.Spec, ar
 	switch {
 	case watches:
 		return c.routeWatch(slot)
-	case c.inMulti() && !pins && !c.has(sendsUnawaited):
+	case c.inMulti() && !pins && !c.has(library.SendsUnawaited):
 		return c.redirect(slot)
 	case tx != nil && (!beside || !c.isPrimary(r.kept)): // which it is not if this node has been taken for down
 		return nil
-	case spec.Flags&command.Blocks != 0 && c.has(sendsUnawaited): // or the write that it waits for would wait for it
+	case spec.Flags&command.Blocks != 0 && c.has(library.SendsUnawaited): // or the write that it waits for would wait for it
 		return nil
 	}
 	return c.redirectIfAlone(slot, name, args, spec.Flags&command.Write == 0 && (spec.Name != "hs.do" || !mayWrite(args)))
@@ -211,7 +212,7 @@ func (c *conn) routeWatch(slot topology.Slot) error {
 // routeExec takes a transaction without a WATCH for one request, which could change places with another as it is sent again.
 func (c *conn) routeExec() {
 	tx, r := c.tx, c.routing
-	if !c.inMulti() || len(tx.commands) == 0 || tx.obstacle != nil || tx.spoiled || r.keeps || c.has(pinsTransactions) {
+	if !c.inMulti() || len(tx.commands) == 0 || tx.obstacle != nil || tx.spoiled || r.keeps || c.has(library.PinsTransactions) {
 		return
 	}
 	slot := partition.Slot(tx.partition)
@@ -219,7 +220,7 @@ func (c *conn) routeExec() {
 		r.orphaned, tx.obstacle = shard.Orphaned, errOrphaned
 		return
 	}
-	if !c.has(sendsUnawaited) {
+	if !c.has(library.SendsUnawaited) {
 		return
 	}
 	if c.queue.calls == 0 {
@@ -281,7 +282,7 @@ func (c *conn) moveOf(slot topology.Slot) (move, bool) {
 // redirectIfAlone is for a request outside any transaction. Amid others for its partition, a client might not send it
 // again before those, or at all. So that is left for when this node has no slots, and may be about to stop.
 func (c *conn) redirectIfAlone(slot topology.Slot, name []byte, words [][]byte, reads bool) error {
-	r, unawaited := c.routing, c.has(sendsUnawaited)
+	r, unawaited := c.routing, c.has(library.SendsUnawaited)
 	if _, ok := c.elsewhere(slot); !ok || c.now < r.tryAt {
 		return nil
 	}
@@ -310,7 +311,7 @@ func (c *conn) redirectIfAlone(slot topology.Slot, name []byte, words [][]byte, 
 
 // leavesByRedirect reports whether any one redirect would take all of the client's requests from this node, in their order.
 func (c *conn) leavesByRedirect() bool {
-	return c.routing != nil && c.has(resendsInPlace) && c.server.slotMaps().omitSelf
+	return c.routing != nil && c.has(library.ResendsInPlace) && c.server.slotMaps().OmitSelf
 }
 
 // mayWrite reports whether any word of an HS.DO names a command that writes.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/homestead-db/homestead/internal/redis/command"
+	"github.com/homestead-db/homestead/internal/redis/library"
 )
 
 // redis-py's asyncio client must never be redirected. At every fifth MOVED it closes all its connections, and its other
@@ -37,7 +38,7 @@ func (a *asyncioHosts) add(host string, n int) (count int) {
 
 func (c *conn) noteAsyncio(spec *command.Spec, args [][]byte) {
 	r := c.routing
-	if spec.Name != "client" || len(args) != 4 || !is(args[2], "lib-name") || r.asyncio || !(&identity{library: string(args[3])}).resolveTraits().has(closesTogether) {
+	if spec.Name != "client" || len(args) != 4 || !is(args[2], "lib-name") || r.asyncio || !(library.Greeting{Library: string(args[3])}).Traits().Has(library.ClosesTogether) {
 		return
 	}
 	r.host, _, _ = net.SplitHostPort(c.socket.RemoteAddr().String())

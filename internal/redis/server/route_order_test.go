@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/homestead-db/homestead/internal/base/topology"
+	"github.com/homestead-db/homestead/internal/redis/library"
 )
 
 // awaitHeld returns the redirect for which some request is waiting.
@@ -93,7 +94,7 @@ func TestAStopLetsIoredisLeaveByItself(t *testing.T) {
 		{leaves: true, lastedFor: stuckTime}:              closing,
 		{}:                                                closing,
 	} {
-		if s.traits = resendsOnlyUnanswered; s.stage() != want {
+		if s.traits = library.ResendsOnlyUnanswered; s.stage() != want {
 			t.Errorf("%+v is at stage %d, want %d", s, s.stage(), want)
 		}
 	}

@@ -249,7 +249,7 @@ func TestASlotMapIsEncodedOnceForEachLayout(t *testing.T) {
 	p.send("CLUSTER SLOTS")
 	p.receive()
 	c, out := r.connections()[0], make([]byte, 0, 1<<20)
-	if n := testing.AllocsPerRun(100, func() { r.slotMaps().ofAnyKeyPort().AppendSlots(out, c.dialect(), "host", false) }); n > 100 {
+	if n := testing.AllocsPerRun(100, func() { r.slotMaps().OfAnyKeyPort().AppendSlots(out, c.dialect(), "host", false) }); n > 100 {
 		t.Errorf("a map of 1,024 shards takes %.0f allocations", n)
 	}
 	r.backend.turn(0, 2, 2, topology.Settled)

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/homestead-db/homestead/internal/base/topology"
+	"github.com/homestead-db/homestead/internal/redis/library"
 	"github.com/homestead-db/homestead/internal/redis/redirect"
 	"github.com/homestead-db/homestead/internal/sys/poll"
 )
@@ -88,7 +89,7 @@ func (c *conn) letOthersPass(slot topology.Slot, words [][]byte) error {
 	r, o := c.routing, &c.server.options
 	// A leader may be the last to hear that it has become the primary.
 	primary := shard.PrimaryOf(slot).Node == o.Self.ID
-	early := !primary && shard.Leader.Node == o.Self.ID && c.has(sendsUnawaited)
+	early := !primary && shard.Leader.Node == o.Self.ID && c.has(library.SendsUnawaited)
 	if r.resent != 0 || !early && (!primary || !c.awaitsOthers(slot, shard)) {
 		return nil
 	}
@@ -155,7 +156,7 @@ func (c *conn) leavePlace() {
 
 // awaitsOthers reports whether the client may have sent a slot's earlier requests to another node, and not awaited them.
 func (c *conn) awaitsOthers(slot topology.Slot, shard *topology.ShardLayout) bool {
-	if !c.has(sendsUnawaited) {
+	if !c.has(library.SendsUnawaited) {
 		return false
 	}
 	r := c.routing
@@ -180,7 +181,7 @@ func (s *Server) Advance(r topology.Redirect) { s.turns.redirects.Advance(r.ID, 
 func (s *Server) Drain() topology.Drained {
 	var drains []*drain
 	for _, c := range s.connections() {
-		if c.has(sendsUnawaited) {
+		if c.has(library.SendsUnawaited) {
 			c.mu.Lock()
 			if c.routing != nil && !c.closed {
 				drains = append(drains, &drain{conn: c, bytes: c.routing.readBytes + uint64(c.socket.Unread())})

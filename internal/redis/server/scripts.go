@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/homestead-db/homestead/internal/base/partition"
+	"github.com/homestead-db/homestead/internal/redis/access"
 	"github.com/homestead-db/homestead/internal/redis/command"
 	"github.com/homestead-db/homestead/internal/redis/resp"
 	"github.com/homestead-db/homestead/internal/redis/script"
@@ -125,7 +126,7 @@ func (c *conn) script(args [][]byte) error {
 		}
 		return c.reply(out)
 	case sub == "flush" && (len(words) == 0 || len(words) == 1 && (is(words[0], "sync") || is(words[0], "async"))):
-		if err := c.require(Write, "script flush"); err != nil {
+		if err := c.require(access.Write, "script flush"); err != nil {
 			return err
 		}
 		c.server.scripts.Flush()

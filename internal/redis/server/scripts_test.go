@@ -6,6 +6,7 @@ import (
 	"github.com/homestead-db/homestead/internal/base/wire"
 	"github.com/homestead-db/homestead/internal/core/call"
 	"github.com/homestead-db/homestead/internal/core/founding"
+	"github.com/homestead-db/homestead/internal/redis/access"
 )
 
 // These have no spaces, which would split them.
@@ -48,9 +49,11 @@ func TestAScriptWithoutKeysRunsWhereItsFirstIs(t *testing.T) {
 }
 
 func TestScriptsObeyRights(t *testing.T) {
-	hash, err := hashPassword("secret", 1)
+	hash, err := access.HashAtCost("secret", 1)
 	must(t, err)
-	r := startRig(t, func(o *Options, _ *limits) { o.Users = []User{{Name: "reader", PasswordHash: hash, Right: Read}} })
+	r := startRig(t, func(o *Options, _ *limits) {
+		o.Users = []access.User{{Name: "reader", PasswordHash: hash, Right: access.Read}}
+	})
 	r.dial().play(`SCRIPT LOAD ` + counting + ` -> -NOAUTH…
 		AUTH reader secret -> OK
 		EVAL ` + counting + ` 1 n -> -NOPERM…

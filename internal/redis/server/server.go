@@ -28,9 +28,12 @@ import (
 	"github.com/homestead-db/homestead/internal/base/wire"
 	"github.com/homestead-db/homestead/internal/core/call"
 	"github.com/homestead-db/homestead/internal/core/founding"
+	"github.com/homestead-db/homestead/internal/redis/access"
 	"github.com/homestead-db/homestead/internal/redis/blocking"
+	"github.com/homestead-db/homestead/internal/redis/handshake"
 	"github.com/homestead-db/homestead/internal/redis/script"
 	"github.com/homestead-db/homestead/internal/redis/session"
+	"github.com/homestead-db/homestead/internal/redis/slotmap"
 	"github.com/homestead-db/homestead/internal/sys/fiber"
 	"github.com/homestead-db/homestead/internal/sys/openfiles"
 	"github.com/homestead-db/homestead/internal/sys/poll"
@@ -74,7 +77,7 @@ type Options struct {
 	// TokenKey signs session tokens. The whole cluster shares it.
 	TokenKey []byte
 	// Users may connect. If there are none, anyone may do anything.
-	Users []User
+	Users []access.User
 	// TLS, unless nil, is required of every connection.
 	TLS     *tls.Config
 	Version string
@@ -103,7 +106,7 @@ type Server struct {
 	options    Options
 	limits     limits
 	tokens     *session.Issuer
-	passwords  *passwords // nil if access is open
+	passwords  *access.Passwords // nil if access is open
 	started    time.Time
 	streamBase call.Stream
 
@@ -111,14 +114,14 @@ type Server struct {
 
 	asyncioHosts         asyncioHosts
 	turns                turns
-	maps                 atomic.Pointer[slotMaps]
+	maps                 atomic.Pointer[slotmap.Set]
 	commands, redirected atomic.Uint64
 
 	refusals
 	pulse      pulse
 	scheduler  *fiber.Scheduler
-	windows    []windows   // by shard
-	handshakes *handshakes // nil without TLS
+	windows    []windows        // by shard
+	handshakes *handshake.Turns // nil without TLS
 
 	budget                                            *budget.Budget
 	rejected, dropped, authFailures, refused, unknown atomic.Uint64
@@ -170,10 +173,10 @@ func newServer(o Options, l limits) (*Server, error) {
 	s.turns.redirects.Patience = l.fetchTime
 	s.windows = newWindows(o.Cluster.Shards, s.budget)
 	if o.TLS != nil {
-		s.handshakes = newHandshakes(o.TLS)
+		s.handshakes = handshake.NewTurns(o.TLS)
 	}
 	if len(o.Users) > 0 {
-		if s.passwords, err = newPasswords(o.Users); err != nil {
+		if s.passwords, err = access.NewPasswords(o.Users); err != nil {
 			return nil, err
 		}
 	}

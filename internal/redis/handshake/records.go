@@ -1,4 +1,4 @@
-package server
+package handshake
 
 import (
 	"encoding/binary"
@@ -28,8 +28,3 @@ func (r *records) Read(p []byte) (int, error) {
 }
 
 func (r *records) midway() bool { return r.headerBytes+r.bodyBytes > 0 }
-
-// ragged reports whether the client's input, of which this is the last, stops inside a line or a record.
-func (c *conn) ragged(last byte) bool {
-	return last != '\n' || c.secure != nil && c.secure.NetConn().(*greeter).midway()
-}

@@ -1,4 +1,5 @@
-package server
+// Package access has users, their rights, and the check of their passwords.
+package access
 
 import (
 	"crypto/pbkdf2"
@@ -59,7 +60,7 @@ func (r *Right) UnmarshalText(text []byte) error {
 
 // Validate reports what is wrong with the user, without quoting the hash.
 func (u User) Validate() error {
-	if u.Name == "" || !isPlainWord([]byte(u.Name)) {
+	if u.Name == "" || !IsPlainWord([]byte(u.Name)) {
 		return fmt.Errorf("user name %q must be printable ASCII without spaces", u.Name)
 	}
 	if u.Right < Once || u.Right > Admin {
@@ -83,9 +84,10 @@ const (
 )
 
 // HashPassword returns a salted hash of the password, for User.PasswordHash.
-func HashPassword(password string) (string, error) { return hashPassword(password, hashIterations) }
+func HashPassword(password string) (string, error) { return HashAtCost(password, hashIterations) }
 
-func hashPassword(password string, iterations int) (string, error) {
+// HashAtCost is HashPassword with a number of iterations, for tests that cannot wait.
+func HashAtCost(password string, iterations int) (string, error) {
 	if password == "" || len(password) > maxPasswordBytes {
 		return "", fmt.Errorf("a password must have 1 to %d bytes", maxPasswordBytes)
 	}
@@ -141,7 +143,7 @@ func (h passwordHash) matches(password string) bool {
 	return err == nil && subtle.ConstantTimeCompare(key, h.key) == 1
 }
 
-// isPlainWord reports whether s can stand as one field of a line of text.
-func isPlainWord(s []byte) bool {
+// IsPlainWord reports whether s can stand as one field of a line of text.
+func IsPlainWord(s []byte) bool {
 	return !slices.ContainsFunc(s, func(c byte) bool { return c < '!' || c > '~' })
 }

@@ -1,4 +1,4 @@
-package server
+package handshake
 
 import (
 	"net"
@@ -16,7 +16,9 @@ func TestTheEndsOfRecordsAreFollowed(t *testing.T) {
 		r := &records{Conn: socket}
 		for total := 0; total < 4*len(record); {
 			n, err := r.Read(make([]byte, packetBytes))
-			must(t, err)
+			if err != nil {
+				t.Fatal(err)
+			}
 			if total += n; r.midway() != (total%len(record) > 0) {
 				t.Errorf("after %d bytes in packets of %d, midway is %v", total, packetBytes, r.midway())
 			}

@@ -1,4 +1,4 @@
-package server
+package library
 
 import (
 	"bytes"
@@ -10,14 +10,11 @@ import (
 // ioredis puts its keyPrefix only on the keys of commands in its own table, which lacks HS.REQUIRE. The
 // prefix is never sent by itself, but it shows when a transaction names one key both with and without it.
 
-const errUnprefixed refusal = "ERR HS.REQUIRE names a key without the prefix that the other commands have, " +
-	"as ioredis's keyPrefix leaves it: add the prefix, or use HS.DO if that key is meant"
-
 // maxComparedGuards bounds the work of that. The prefix is missing from all guards or from none.
 const maxComparedGuards = 32
 
-// missesPrefix reports whether a guard's key is another command's but for a prefix, which all the others have.
-func missesPrefix(commands [][][]byte) bool {
+// MissesPrefix reports whether a guard's key is another command's but for a prefix, which all the others have.
+func MissesPrefix(commands [][][]byte) bool {
 	var guarded, others [][]byte
 	for _, args := range commands {
 		if spec := command.Lookup(args[0]); spec.Flags&command.Guard == 0 {

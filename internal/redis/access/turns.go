@@ -1,4 +1,4 @@
-package server
+package access
 
 import (
 	"net"
@@ -7,15 +7,15 @@ import (
 	"time"
 )
 
-// A source is all that tells one attempt to sign in from another, short of hashing it.
-type source struct {
-	user    string
-	network netip.Prefix
-	failed  bool // its connection has before
+// A Source is all that tells one attempt to sign in from another, short of hashing it.
+type Source struct {
+	User    string
+	Network netip.Prefix
+	Failed  bool // its connection has before
 }
 
-// networkOf returns an IPv4 address, or the part of an IPv6 one that a host cannot choose.
-func networkOf(remote net.Addr) netip.Prefix {
+// NetworkOf returns an IPv4 address, or the part of an IPv6 one that a host cannot choose.
+func NetworkOf(remote net.Addr) netip.Prefix {
 	full, _ := netip.ParseAddrPort(remote.String())
 	address := full.Addr().Unmap()
 	network, _ := address.Prefix(min(address.BitLen(), 64))
@@ -39,7 +39,7 @@ func (t turn) end() { <-t }
 // sourceTurns has a turn for each source that is trying to sign in.
 type sourceTurns struct {
 	mu    sync.Mutex
-	turns map[source]*sharedTurn
+	turns map[Source]*sharedTurn
 }
 
 type sharedTurn struct {
@@ -48,7 +48,7 @@ type sharedTurn struct {
 }
 
 // join returns a source's turn, which is kept until each attempt has left.
-func (s *sourceTurns) join(from source) (_ turn, leave func()) {
+func (s *sourceTurns) join(from Source) (_ turn, leave func()) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	shared := s.turns[from]
