@@ -49,5 +49,11 @@ func (l *leader) post(to topology.Region, body wire.Value, bulk bool) {
 	case *lane.Beacon:
 		m.Members = l.group.Members().Voters
 	}
-	l.contacts.Post(m, now)
+	cargo := relay.Timed
+	if series, large := Classify(body); bulk || series == Vital {
+		cargo = relay.Untimed
+	} else if large {
+		cargo = relay.Large
+	}
+	l.contacts.Post(m, cargo, now)
 }

@@ -153,3 +153,26 @@ func TestDelayFollowsTheStoresReads(t *testing.T) {
 		t.Errorf("with a read that hangs, the delay is %v", delay)
 	}
 }
+
+func TestGapsInAnswersDoNotMultiplyProbes(t *testing.T) {
+	const span, gap = 10 * time.Second, 200 * time.Millisecond
+	env := &threeWitnesses{node: newNode()}
+	m := &Monitor{scout: scout{env: env, routes: []route{{region: 1}}}}
+	for now := time.Hour; now < time.Hour+span; now += probeInterval {
+		if m.Scout(now); now%gap == 0 {
+			m.Heard(1, 1, now)
+		}
+	}
+	if usual := int(span / probeInterval); env.probes > usual*5/4 {
+		t.Fatalf("it sent %d probes, where a sound link gets %d", env.probes, usual)
+	}
+}
+
+// threeWitnesses answer no probe by themselves.
+type threeWitnesses struct{ *node }
+
+func (w *threeWitnesses) Probe(topology.NodeID) { w.probes++ }
+
+func (*threeWitnesses) Witnesses(topology.Region) []topology.NodeID {
+	return []topology.NodeID{1, 2, 3}
+}

@@ -18,6 +18,9 @@ const (
 	patience    = 100 * time.Millisecond
 	// scoutTime is how long a call of Scout lasts.
 	scoutTime = 300 * time.Millisecond
+	// searchInterval spaces the probes to all witnesses of a region that has been answering. On a full link answers
+	// come with gaps, and each gap would otherwise add probes.
+	searchInterval = time.Second
 	// idleInterval keeps the connections open, so that a first probe takes one round trip.
 	idleInterval = 20 * time.Second
 )
@@ -32,10 +35,11 @@ type scout struct {
 }
 
 type route struct {
-	region  topology.Region
-	rtt     time.Duration
-	heardAt time.Duration
-	witness topology.NodeID // the last to answer
+	region   topology.Region
+	rtt      time.Duration
+	heardAt  time.Duration
+	witness  topology.NodeID // the last to answer
+	searchAt time.Duration
 }
 
 // Scout has the routes probed for a while.
@@ -64,15 +68,20 @@ func (s *scout) tick(now time.Duration) {
 		return
 	}
 	s.probedAt = now
-	for _, r := range s.routes {
+	for i := range s.routes {
+		r := &s.routes[i]
 		if now < s.until && now-r.heardAt < reachedTime {
 			s.env.Probe(r.witness)
 			continue
 		}
 		// A silence may be a full link's, which probes to all would keep full. So they take turns.
 		witnesses, silent := s.env.Witnesses(r.region), now < s.until && now-max(s.since, r.heardAt) > r.rtt+silentTime
+		all := !silent && (r.heardAt < s.since || now >= r.searchAt)
+		if all && r.heardAt >= s.since {
+			r.searchAt = now + searchInterval
+		}
 		for i, node := range witnesses {
-			if !silent || i == int(now/probeInterval)%len(witnesses) {
+			if all || i == int(now/probeInterval)%len(witnesses) {
 				s.env.Probe(node)
 			}
 		}

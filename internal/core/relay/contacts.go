@@ -1,10 +1,11 @@
 // Package relay takes letters from one cell's leader to another's.
 //
-// Letters go around a cut link through a third cell. Everything between regions
-// travels in them, so nothing else has to know that a link is cut.
+// Letters go around a link that is cut, or that stalls, through a third cell. Everything between
+// regions travels in them, so nothing else has to know of either.
 package relay
 
 import (
+	"log/slog"
 	"time"
 
 	"github.com/homestead-db/homestead/internal/base/timing"
@@ -39,8 +40,11 @@ type Contacts struct {
 	cluster *topology.Cluster
 	self    topology.Region
 	env     Env
+	logger  *slog.Logger
 	since   time.Duration
 	regions []contact
+
+	tickedAt, calmFrom time.Duration // see stalls.go
 }
 
 type contact struct {
@@ -57,11 +61,13 @@ type contact struct {
 	hears    topology.RegionSet
 	reaches  topology.RegionSet
 	shortage headroom.Level
+
+	stalls stalls
 }
 
 // New returns the contacts of a leader that begins now.
-func New(cluster *topology.Cluster, self topology.Region, env Env, now time.Duration) *Contacts {
-	return &Contacts{cluster: cluster, self: self, env: env, since: now, regions: make([]contact, len(cluster.Regions))}
+func New(cluster *topology.Cluster, self topology.Region, env Env, logger *slog.Logger, now time.Duration) *Contacts {
+	return &Contacts{cluster: cluster, self: self, env: env, logger: logger, since: now, tickedAt: now, regions: make([]contact, len(cluster.Regions))}
 }
 
 // Leader returns the last known leader of a region's cell, or zero.
@@ -72,10 +78,20 @@ func (cs *Contacts) Shortage(region topology.Region) (_ headroom.Level, heardAt 
 	return cs.regions[region].shortage, cs.regions[region].heardAt
 }
 
-// Reaches reports whether letters sent straight to a region are arriving.
-func (cs *Contacts) Reaches(region topology.Region, now time.Duration) bool {
+// linked reports whether letters sent straight to a region are arriving, however late.
+func (cs *Contacts) linked(region topology.Region, now time.Duration) bool {
 	c := &cs.regions[region]
 	return now-c.heardAt < contactTime && c.hears.Has(cs.self)
+}
+
+// sound is linked for a link that has not stalled either.
+func (cs *Contacts) sound(region topology.Region, now time.Duration) bool {
+	return cs.linked(region, now) && !cs.regions[region].stalls.avoided(now)
+}
+
+// Reaches reports whether letters go straight to a region, and arrive.
+func (cs *Contacts) Reaches(region topology.Region, now time.Duration) bool {
+	return cs.sound(region, now) || cs.linked(region, now) && cs.relayTo(region, now) == 0
 }
 
 // Relays reports whether a region is heard from, yet not reached directly.
@@ -83,10 +99,11 @@ func (cs *Contacts) Relays(region topology.Region, now time.Duration) bool {
 	return now-cs.regions[region].heardAt < contactTime && !cs.Reaches(region, now)
 }
 
-// Troubled reports whether some other region should be reached by now, and is not.
+// Troubled reports whether some other region should be reached by now, and is not. A link that stalls does not
+// count: its gaps would make each member in turn seem the better leader.
 func (cs *Contacts) Troubled(now time.Duration) bool {
 	for region := range topology.Region(len(cs.regions)) {
-		if region != cs.self && now-cs.since > contactTime && !cs.Reaches(region, now) {
+		if region != cs.self && now-cs.since > contactTime && !cs.linked(region, now) && !cs.regions[region].stalls.avoided(now) {
 			return true
 		}
 	}
@@ -94,38 +111,45 @@ func (cs *Contacts) Troubled(now time.Duration) bool {
 }
 
 // Post adds what the leader hears to one of its letters, and sends it by the best way. It keeps nothing of it.
-func (cs *Contacts) Post(m *Envelope, now time.Duration) {
+func (cs *Contacts) Post(m *Envelope, cargo Cargo, now time.Duration) {
 	for region := range topology.Region(len(cs.regions)) {
 		if now-max(cs.regions[region].directAt, cs.since) < contactTime {
 			m.Hears = m.Hears.With(region)
 		}
-		if cs.Reaches(region, now) {
+		if cs.sound(region, now) {
 			m.Reaches = m.Reaches.With(region)
 		}
 	}
-	if m.Reaches.Has(m.To) {
-		cs.deliver(cs.regions[m.To].leader, m)
+	c := &cs.regions[m.To]
+	_, beacon := m.Body.(*lane.Beacon)
+	if m.Stalled = now < c.stalls.foundUntil; beacon {
+		m.Number = c.stalls.sent
+	}
+	if cs.Reaches(m.To, now) {
+		m.Number = max(m.Number, c.stalls.number(cargo, now))
+		cs.deliver(c.leader, m)
 		return
 	}
-	relay, relayed := cs.relayTo(m)
-	if relayed {
-		cs.deliver(relay, m)
-	}
-	if _, beacon := m.Body.(*lane.Beacon); !relayed || beacon { // beacons find out when the link is back
+	relay := cs.relayTo(m.To, now)
+	switch cs.deliver(relay, m); {
+	case relay != 0 && !beacon: // beacons find out when the link is back
+	case cs.linked(m.To, now):
+		cs.deliver(c.leader, m)
+	default:
 		cs.deliverBlindly(m)
 	}
 }
 
-// relayTo picks the cell that gives a letter the shortest way around.
-func (cs *Contacts) relayTo(m *Envelope) (relay topology.NodeID, found bool) {
+// relayTo returns the leader that gives letters the shortest way around, or zero.
+func (cs *Contacts) relayTo(to topology.Region, now time.Duration) (relay topology.NodeID) {
 	var shortest time.Duration
 	for via := range topology.Region(len(cs.regions)) {
-		c, way := &cs.regions[via], cs.cluster.RTT[m.From][via]+cs.cluster.RTT[via][m.To]
-		if m.Reaches.Has(via) && c.reaches.Has(m.To) && (!found || way < shortest) {
-			relay, shortest, found = c.leader, way, true
+		c, way := &cs.regions[via], cs.cluster.RTT[cs.self][via]+cs.cluster.RTT[via][to]
+		if cs.sound(via, now) && c.reaches.Has(to) && (relay == 0 || way < shortest) {
+			relay, shortest = c.leader, way
 		}
 	}
-	return relay, found
+	return relay
 }
 
 // deliverBlindly sends a letter to whichever node may lead its cell. Batches
@@ -175,6 +199,7 @@ func (cs *Contacts) Receive(from topology.NodeID, m *Envelope, now time.Duration
 	if m.Version.Former(cs.env.SettledVersion(m.From)) || m.Version.Former(c.version) && now-c.heardAt < rivalTime {
 		return false
 	}
+	cs.watchLink(from, m, now)
 	c.version, c.shortage = m.Version, m.Shortage
 	c.leader, c.term, c.heardAt, c.hears, c.reaches = m.Leader, m.Term, now, m.Hears, m.Reaches
 	if from == m.Leader {

@@ -26,8 +26,13 @@ type Envelope struct {
 	Members []topology.NodeID
 	// Shortage says how short of room the sender's cell is, if it is Full or worse.
 	Shortage headroom.Level
-	Bulk     bool
-	Body     wire.Value
+	// Number counts the letters of entries and calls that the sender has sent straight to the addressee.
+	// A beacon has the last one's, and any other letter has zero.
+	Number uint64
+	// Stalled says that the sender has found the link between the two to stall: see stalls.go.
+	Stalled bool
+	Bulk    bool
+	Body    wire.Value
 }
 
 // Bodies are the kinds of message that a letter may carry.
@@ -49,6 +54,10 @@ func (m *Envelope) Code(c *wire.Codec) {
 	wire.Ints(c, &m.Members, topology.CellSize+1)
 	wire.Int(c, &m.Shortage)
 	c.Bool(&m.Bulk)
+	if c.Since(6) {
+		wire.Int(c, &m.Number)
+		c.Bool(&m.Stalled)
+	}
 	Bodies.Code(c, &m.Body)
 }
 

@@ -23,8 +23,10 @@ type network struct {
 
 // A link is one direction between two processes.
 type link struct {
-	cuts    int
-	sockets [transport.Classes]socket
+	// packetLoss is the share of packets that TCP has to send again.
+	packetLoss float64
+	cuts       int
+	sockets    [transport.Classes]socket
 }
 
 // weather is the chance of each accident that a frame can have. The real
@@ -80,7 +82,11 @@ func (w *world) propagate(from, to *process, receiver *life, class transport.Cla
 			return
 		}
 	}
-	s := &n.link(from, to).sockets[class]
+	link := n.link(from, to)
+	for wait := 3 * latency; link.packetLoss > 0 && wait < 5*second && w.chance(link.packetLoss); wait = 2*wait + 200*millisecond {
+		latency += wait // and all that follows on the connection waits too
+	}
+	s := &link.sockets[class]
 	s.arrives = max(s.arrives, w.now+latency)
 	w.queue.push(s.arrives, func() { receiver.arrive(from, frame) })
 }
