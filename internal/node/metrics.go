@@ -13,6 +13,7 @@ import (
 	"github.com/homestead-db/homestead/internal/base/tally"
 	"github.com/homestead-db/homestead/internal/core/call"
 	"github.com/homestead-db/homestead/internal/core/cell"
+	"github.com/homestead-db/homestead/internal/core/outbox"
 	"github.com/homestead-db/homestead/internal/node/status"
 )
 
@@ -47,11 +48,21 @@ func (m metrics) Collect(out chan<- prometheus.Metric) {
 		m.collectCells(s, now)
 		m.collectEvents(s)
 		m.collectDisk(s, now)
+		collectRelays(s, &now.Events)
 	}
 	if now.Backup != nil {
 		s.gauge("backup_age_seconds", "How far the backup is behind, in the worst of the shards that the node has.", now.Backup.AgeSeconds)
 		s.gauge("backup_failing", "Whether the node cannot write the backup, or does not find what others write.", oneIf(now.Backup.Trouble != ""))
 	}
+}
+
+func collectRelays(s scrape, now *outbox.Status) {
+	s.gauge("sends_waiting", "Sends that the node has yet to deliver.", float64(now.Waiting))
+	s.gauge("oldest_send_seconds", "How long the oldest of those has waited.", now.OldestSeconds)
+	s.counter("sends_delivered_total", "Sends that it has seen run at their receivers.", now.Delivered)
+	s.counter("sends_failed_total", "Those of them that failed there.", now.Failed)
+	s.gauge("feed_lag_seconds", "The age of the oldest change that the node has yet to put in its feed.", now.LagSeconds)
+	s.counter("feed_gaps_total", "Times that it found changes to be lost to the feeds.", now.Gaps)
 }
 
 // collectKernel gives what /proc shows of the process, beyond the standard metrics.

@@ -39,6 +39,7 @@ func (n *node) status() status.Node {
 		informed = n.config.IsGateway() || n.host.Placed()
 		s.Clock, s.Backup = n.host.Clock().Status(), n.backupStatus()
 		for _, c := range n.host.Cells() {
+			s.Events.Add(c.Relay().Status())
 			if g := c.Group(); !g.Retired() && g.Members().Learner != n.self.ID { // nothing waits for a learner
 				s.Cells = append(s.Cells, c.Status())
 			} else if g.Leaving() {

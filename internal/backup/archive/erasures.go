@@ -86,7 +86,7 @@ func (a *Archive) erasures(ctx context.Context, shard topology.Shard, since *Gen
 }
 
 // without returns a partition's effects as they are, if those have its last erasure behind them. If not, all
-// that is left is its tombstone, and its ONCE ids without their replies.
+// that is left is its tombstone, its ONCE ids without their replies, and what makes sends run once.
 func (e *erasure) without(effects []byte) (_ []byte, dropped bool) {
 	left := store.AppendPut(nil, e.tombstone)
 	for w := range store.Writes(effects) {
@@ -94,6 +94,8 @@ func (e *erasure) without(effects []byte) (_ []byte, dropped bool) {
 			return effects, false
 		} else if w.Space == store.Outcomes && !once.IsMarker(w.Key) {
 			w.Value = once.Redacted(w.Value)
+			left = store.AppendPut(left, w)
+		} else if command.IsOfSends(w) {
 			left = store.AppendPut(left, w)
 		}
 	}

@@ -20,6 +20,9 @@ import (
 // write has a ONCE id, or a repeat could undo what the user has done since.
 
 func (j *job) restoreChosen(ctx context.Context, a *archive.Archive) error {
+	if j.Pattern == nil {
+		j.Pattern = []byte("*")
+	}
 	if err := j.open(ctx, a); err != nil {
 		return err
 	}
@@ -74,14 +77,10 @@ func (j *job) verifyChosen(ctx context.Context, shards []topology.Shard) error {
 
 // makeRoom returns the step that comes before a user's keys are put.
 func (j *job) makeRoom(u *user) load.Command {
-	step, pattern := command.LoadVacant, j.Pattern
 	if j.Replace {
-		step = command.LoadClear
+		return u.step(0, command.LoadClear, j.Pattern)
 	}
-	if pattern == nil {
-		pattern = []byte("*")
-	}
-	return u.step(0, step, pattern)
+	return u.step(0, command.LoadVacant, j.Pattern)
 }
 
 // putStep returns the step that stores them. Without Replace it checks each key again, as clients go on writing.

@@ -90,6 +90,8 @@ type Request struct {
 	Bulk bool
 	// Promoted says that a StrongRead was asked for as a local one, and has that one's limits.
 	Promoted bool
+	// NoMove says that the caller is a worker, and so no sign of where the partition's user is.
+	NoMove bool
 }
 
 // Promote sends a local read to its partition's home.

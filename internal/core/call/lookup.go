@@ -20,6 +20,8 @@ type Lookup struct {
 	// Plain says that the request is such a read. Otherwise the key is only a hint, and Read says
 	// whether its value is about to be read on this goroutine.
 	Plain, Read bool
+	// NoMove is Request's.
+	NoMove bool
 
 	// Ready says that Stored is what such a read would have found, with every proof that it needs,
 	// and that no call of the stream on the partition was in progress. Stored is nil if the key is

@@ -19,6 +19,9 @@ func (r *Request) Code(c *wire.Codec) {
 		r.Session.Code(c)
 		c.Bool(&r.Promoted)
 	}
+	if c.Since(6) {
+		c.Bool(&r.NoMove)
+	}
 	wire.Int(c, &r.Region)
 	c.Bool(&r.Pin)
 	if r.Kind == DeclareNodeLost {

@@ -74,7 +74,7 @@ func (f *Finder) Find(env *command.Env) {
 		if l.Ready = err == nil && s.shows(header.Lane, &unseen); !l.Ready {
 			continue
 		}
-		if l.Stored = g.Value; l.Stored != nil {
+		if l.Stored = g.Value; l.Stored != nil && !l.NoMove {
 			s.noteRead(s.basis, &header, l.Partition, l.hash, s.at)
 		}
 	}

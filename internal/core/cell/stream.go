@@ -51,7 +51,10 @@ func (s streamed) Staleness() (staleness time.Duration, known bool) {
 }
 
 func (s streamed) Date() (earliest, latest stream.Date) {
-	date, _ := s.clock.Date(s.env.Now())
+	date, known := s.clock.Date(s.env.Now())
+	if known {
+		date = s.relay.Widen(date)
+	}
 	return stream.Date(date.Earliest), stream.Date(date.Latest)
 }
 

@@ -37,6 +37,8 @@ type Payload struct {
 	// Keys is how the effects change the number of users' keys, if they are Counted, as they are since format 6.
 	Keys    keycount.Count
 	Counted bool
+	// Events are for feeds and sends: see package event.
+	Events []byte
 }
 
 // A Handoff moves a partition to another lane.
@@ -70,6 +72,7 @@ func (p *Payload) Code(c *wire.Codec) {
 		wire.Int(c, &p.Date)
 		codeChange(c, &p.Keys.Keys)
 		codeChange(c, &p.Keys.Expiring)
+		c.Bytes(&p.Events)
 		p.Counted = true
 	}
 }
@@ -93,7 +96,7 @@ func (p *Payload) Apply(data *store.Bank) error {
 type entry struct {
 	Payload
 	open         bool // it has something that someone waits for
-	watched      bool // a WATCH has been dated with it, so it takes no more
+	watched      bool // a WATCH or the feeds' progress has been dated with it, so it takes no more
 	writtenBytes int  // which is more than the effects take, if those have patches
 	receiptBytes int
 	heldBytes    int   // of the replies that wait for it in this cell
@@ -127,7 +130,7 @@ func (s *Sequencer) commit(name []byte, hash uint64, header *partition.Header) {
 }
 
 func (s *Sequencer) closeEntryIfFull() {
-	if e := &s.entry; e.watched || max(len(e.Effects), e.writtenBytes)+e.receiptBytes+e.heldBytes >= entryBytes {
+	if e := &s.entry; e.watched || max(len(e.Effects), e.writtenBytes)+len(e.Events)+e.receiptBytes+e.heldBytes >= entryBytes {
 		s.CloseEntry()
 	}
 }
@@ -138,12 +141,12 @@ func (s *Sequencer) CloseEntry() {
 	if !e.open {
 		return
 	}
-	size := len(e.Effects) + e.receiptBytes + receiptBytes*len(e.Receipts) + 16
+	size := len(e.Effects) + len(e.Events) + e.receiptBytes + receiptBytes*len(e.Receipts) + 16
 	s.Log.Append(e.after, &e.Payload, size, e.waiting)
 	s.room.appended(e.share, s.Env.Now())
-	effects := e.Effects[:0]
-	if cap(effects) > 4*entryBytes {
-		effects = nil
+	effects, events := e.Effects[:0], e.Events[:0]
+	if cap(effects)+cap(events) > 4*entryBytes {
+		effects, events = nil, nil
 	}
-	*e = entry{Payload: Payload{Effects: effects}}
+	*e = entry{Payload: Payload{Effects: effects, Events: events}}
 }

@@ -28,6 +28,7 @@ type draft struct {
 	report  command.Report
 	err     error
 	removed []uint64 // see command.Runner.Removed
+	events  []byte
 	// unkept says that it was thrown away. The other two are its keeper's.
 	unkept, dropped bool
 	charged         int
@@ -69,8 +70,8 @@ func (s *Sequencer) startDraft(q *queue, t *task, now time.Duration) {
 			d.reply, d.report = runner.Run(&r.Program, &tx, env, d.reply[:0])
 		})
 		account.Settle(s.Budget, 0)
-		if d.removed = runner.Removed(); !s.keeper.keep(s.Budget, d) {
-			d.writes, d.reply, d.unkept = store.Draft{}, nil, true
+		if d.removed, d.events = runner.Removed(), runner.Events(); !s.keeper.keep(s.Budget, d) {
+			d.writes, d.reply, d.events, d.unkept = store.Draft{}, nil, nil, true
 		}
 	}, func(ran bool) {
 		if !ran {

@@ -17,6 +17,7 @@ import (
 	"github.com/homestead-db/homestead/internal/core/lane"
 	"github.com/homestead-db/homestead/internal/core/mobility"
 	"github.com/homestead-db/homestead/internal/redis/command"
+	"github.com/homestead-db/homestead/internal/redis/event"
 	"github.com/homestead-db/homestead/internal/storage/store"
 )
 
@@ -182,3 +183,5 @@ func (r *rig) parked() (tasks int) {
 	}
 	return tasks
 }
+
+func (r *rig) Feeds() ([]event.Feed, bool) { return nil, true }

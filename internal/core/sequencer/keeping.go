@@ -26,7 +26,7 @@ type keeper struct {
 // keep charges for a draft that has just been made, and reports whether there is room for it.
 func (k *keeper) keep(b *budget.Budget, d *draft) bool {
 	_, bytes := d.writes.Size()
-	if bytes += len(d.reply); bytes < lane.LargeBytes {
+	if bytes += len(d.reply) + len(d.events); bytes < lane.LargeBytes {
 		return true
 	}
 	k.mu.Lock()

@@ -32,7 +32,7 @@ func (s *Sequencer) awaitsLinks(t *task) bool {
 
 // weigh judges the cargo of a task that has just run.
 func (s *Sequencer) weigh(t *task) (verdict flow.Verdict, cause string) {
-	t.cargo = Cargo{EntryBytes: s.tx.WrittenBytes()}
+	t.cargo = Cargo{EntryBytes: s.tx.WrittenBytes() + len(s.eventsOf(t))}
 	if !s.isLocal(t) {
 		if t.cargo.ReplyBytes = len(s.result.Reply); t.Logged() {
 			t.cargo.EntryBytes += len(s.result.Reply)

@@ -261,6 +261,7 @@ var delays = [...]string{
 	needsReadIndex: "the shard's leader could not reach a quorum",
 	needsLease:     "the partition's home has lost touch with the other regions",
 	needsDate:      "the node cannot tell the time, as it hears no other whose clock agrees with its own",
+	needsFeeds:     "the partition's home has yet to read its list of feeds",
 	needsLinks:     "overloaded: the links are busy with other large writes or replies, or could not be measured",
 }
 

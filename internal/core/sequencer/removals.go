@@ -31,22 +31,22 @@ type removals struct {
 }
 
 type removalAge struct {
-	entries  map[event]lane.Position // the last in which each happened
-	arrivals map[uint64]arrival      // by the partition's hash
+	entries  map[removal]lane.Position // the last in which each happened
+	arrivals map[uint64]arrival        // by the partition's hash
 	last     lane.Position
 	count    int // of the entries, but for partitionLostKey, which repeats another
 }
 
-// An event is something that an entry does to a key or a partition, by its hash.
-type event struct {
-	kind eventKind
+// A removal is something that an entry does to a key or a partition, by its hash.
+type removal struct {
+	kind removalKind
 	hash uint64
 }
 
-type eventKind uint8
+type removalKind uint8
 
 const (
-	keyRemoved eventKind = iota
+	keyRemoved removalKind = iota
 	partitionLostKey
 	partitionLeft
 )
@@ -62,7 +62,7 @@ func (r *removals) current() *removalAge {
 		r.turn()
 	}
 	if r.ages[0].entries == nil {
-		r.ages[0] = removalAge{entries: make(map[event]lane.Position), arrivals: make(map[uint64]arrival)}
+		r.ages[0] = removalAge{entries: make(map[removal]lane.Position), arrivals: make(map[uint64]arrival)}
 	}
 	return &r.ages[0]
 }
@@ -78,17 +78,17 @@ func (r *removals) tick(now time.Duration) {
 	}
 }
 
-func (r *removals) note(kind eventKind, hash uint64, at lane.Position) {
+func (r *removals) note(kind removalKind, hash uint64, at lane.Position) {
 	age := r.current()
-	if kind != partitionLostKey && age.entries[event{kind, hash}] == 0 {
+	if kind != partitionLostKey && age.entries[removal{kind, hash}] == 0 {
 		age.count++
 	}
-	age.entries[event{kind, hash}], age.last = at, at
+	age.entries[removal{kind, hash}], age.last = at, at
 }
 
 // latest returns the last entry in which something is remembered to have happened, or zero.
-func (r *removals) latest(kind eventKind, hash uint64) lane.Position {
-	return max(r.ages[0].entries[event{kind, hash}], r.ages[1].entries[event{kind, hash}])
+func (r *removals) latest(kind removalKind, hash uint64) lane.Position {
+	return max(r.ages[0].entries[removal{kind, hash}], r.ages[1].entries[removal{kind, hash}])
 }
 
 // arrival returns a partition's last, or the zero value. All that has followed one is remembered too.
@@ -101,7 +101,7 @@ func (r *removals) arrival(hash uint64) arrival {
 
 // quietSince returns, for each lane, the position from which a WATCH there has missed no such event
 // of a partition that is here now. Zero means that none can be vouched for.
-func (s *Sequencer) quietSince(hash uint64, kind eventKind, subject uint64) (quiet lane.Vector) {
+func (s *Sequencer) quietSince(hash uint64, kind removalKind, subject uint64) (quiet lane.Vector) {
 	r := &s.removals
 	last, left := r.latest(kind, subject), r.latest(partitionLeft, hash)
 	if a := r.arrival(hash); max(last, left) <= a.head {
@@ -138,6 +138,7 @@ func (s *Sequencer) noteRemovals(t *task) {
 // programEnv returns the world for a call's program.
 func (s *Sequencer) programEnv(r *call.Request, hash uint64, now time.Duration) command.Env {
 	env := s.Env.ProgramEnv(r, now)
+	env.Log = s.logFor(r)
 	env.Outdated = slices.ContainsFunc(r.Program.Watches, func(w command.Watch) bool {
 		if w.Version != 0 {
 			return false

@@ -19,6 +19,7 @@ import (
 	"github.com/homestead-db/homestead/internal/core/lane"
 	"github.com/homestead-db/homestead/internal/core/mobility"
 	"github.com/homestead-db/homestead/internal/redis/command"
+	"github.com/homestead-db/homestead/internal/redis/event"
 	"github.com/homestead-db/homestead/internal/storage/store"
 )
 
@@ -86,6 +87,8 @@ type Env interface {
 	// Expensive does a partition's work in the background when its turn comes, unless that is
 	// after the deadline. Then it calls done.
 	Expensive(hash uint64, deadline time.Duration, work func(), done func(ran bool))
+	// Feeds returns the lane's, as of its last applied entry, once they are known.
+	Feeds() (_ []event.Feed, known bool)
 	// Fail stops the node, and does not return.
 	Fail(err error)
 }
@@ -126,6 +129,7 @@ type Sequencer struct {
 	removals removals
 	keeper   keeper
 	ages     ages
+	feeds    feeds
 
 	next      map[uint64]uint64 // the sequence number that each channel sends next
 	parked    parking

@@ -83,7 +83,7 @@ func (s *Server) gather(r *Request, archive lane.Archive) *Response {
 				return failure(Unavailable, err.Error())
 			}
 			response.Entries, response.Cursor[id] = append(response.Entries, entry), entry.Point
-			runs[id], bytes, advanced = runs[id][1:], bytes+len(entry.Effects), true
+			runs[id], bytes, advanced = runs[id][1:], bytes+len(entry.Effects)+len(entry.Events), true
 		}
 	}
 	if response.More = !response.Cursor.Covers(lanes.Applied()); response.More && len(response.Entries) == 0 {
@@ -105,7 +105,7 @@ func convert(id lane.ID, e *lane.Entry) (_ Entry, err error) {
 	if !e.Opens {
 		err = wire.Decode(e.Payload, &p)
 	}
-	return Entry{Lane: id, Point: e.Point, After: handoffsOf(e), Date: Date(p.Date), Effects: p.Effects}, err
+	return Entry{Lane: id, Point: e.Point, After: handoffsOf(e), Date: Date(p.Date), Effects: p.Effects, Events: p.Events}, err
 }
 
 // watermark returns a leader's own.

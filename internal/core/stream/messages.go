@@ -61,6 +61,8 @@ type Entry struct {
 	Date Date
 	// Effects are for store.Bank.Apply. Each transaction in them is of one partition.
 	Effects []byte
+	// Events are for the replica's own relay, and are not encoded.
+	Events []byte
 }
 
 // Code implements wire.Value.

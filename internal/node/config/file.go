@@ -56,6 +56,7 @@ type user struct {
 	Name         string `toml:"name"`
 	Right        string `toml:"right"`
 	PasswordHash string `toml:"password_hash"`
+	Moves        *bool  `toml:"moves,omitempty"`
 }
 
 // Write saves the file.
@@ -203,7 +204,7 @@ func (f *File) checkListen(p *problems, key, address string) {
 func convertUsers(p *problems, entries []user) []access.User {
 	var users []access.User
 	for _, entry := range entries {
-		u := access.User{Name: entry.Name, PasswordHash: entry.PasswordHash}
+		u := access.User{Name: entry.Name, PasswordHash: entry.PasswordHash, NoMove: entry.Moves != nil && !*entry.Moves}
 		if err := u.Right.UnmarshalText([]byte(entry.Right)); err != nil {
 			p.add("user %q: %w", u.Name, err)
 		} else if err := u.Validate(); err != nil {

@@ -32,7 +32,7 @@ func (c Cluster) String() string {
 	}
 	_ = table.Flush() // a Builder takes everything
 
-	if troubles := append(c.Backup.lines(), c.troubles()...); len(troubles) > 0 {
+	if troubles := slices.Concat(c.Backup.lines(), eventLines(c.Events), c.troubles()); len(troubles) > 0 {
 		fmt.Fprintf(&b, "\n%s\n", strings.Join(troubles, "\n"))
 	}
 	return b.String()

@@ -11,6 +11,7 @@ import (
 	"github.com/homestead-db/homestead/internal/base/wire"
 	"github.com/homestead-db/homestead/internal/core/cell"
 	"github.com/homestead-db/homestead/internal/core/clock"
+	"github.com/homestead-db/homestead/internal/core/outbox"
 	"github.com/homestead-db/homestead/internal/core/receiver"
 )
 
@@ -55,6 +56,8 @@ type Node struct {
 	Refusal string `json:"refusal,omitempty"`
 	// Backup is set if the node is to take backups, or knows of one that follows the cluster.
 	Backup *Backup `json:"backup,omitempty"`
+	// Events describes the sends and changes that it relays.
+	Events outbox.Status `json:"events,omitzero"`
 	// Certificate says that one of its certificates has expired, or soon will.
 	Certificate string `json:"certificate,omitempty"`
 }
@@ -74,6 +77,7 @@ type Cluster struct {
 	Regions []Region      `json:"regions"`
 	Lanes   []Lane        `json:"lanes"`
 	Backup  *BackupHealth `json:"backup,omitempty"`
+	Events  outbox.Status `json:"events,omitzero"`
 	// Full are the regions whose lack of room has writes refused.
 	Full []string `json:"full,omitempty"`
 	// Foundings lists the nodes of each, if their data is of more than one.
@@ -133,6 +137,7 @@ func Summarize(roster Roster, answers []Answer) Cluster {
 	answers = withoutImpostors(roster, answers)
 	c := Cluster{Cluster: roster.Cluster, Shards: roster.Shards, Full: fullRegions(answers), Foundings: foundings(answers)}
 	c.Healthy, c.Backup = len(c.Full) == 0 && len(c.Foundings) == 0, summarizeBackup(roster, answers)
+	c.Events = summarizeEvents(answers)
 	for _, name := range roster.Regions {
 		region := summarizeRegion(name, roster, answers)
 		c.Regions = append(c.Regions, region)

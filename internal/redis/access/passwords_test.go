@@ -119,7 +119,7 @@ func TestAHashThatDoesNotSayItsPasswordsKindIsRefused(t *testing.T) {
 	hash, err := HashAtCost(strings.Repeat("long ", 20), 10)
 	must(t, err)
 	former := strings.Replace(hash, longHashScheme, hashScheme, 1)
-	if _, err := NewPasswords([]User{{"u", former, Read}}); !errors.Is(err, errFormerHash) {
+	if _, err := NewPasswords([]User{{Name: "u", PasswordHash: former, Right: Read}}); !errors.Is(err, errFormerHash) {
 		t.Errorf("a start with a hash as v0.5.0 made them ended with %v", err)
 	}
 }
@@ -133,7 +133,7 @@ func TestHashPassword(t *testing.T) {
 	if !hash.matches("secret") || hash.matches("Secret") {
 		t.Error("the hash does not tell the password from another")
 	}
-	for _, user := range []User{{"a", "secret", Read}, {"a b", text, Read}, {"a", text, 0}} {
+	for _, user := range []User{{Name: "a", PasswordHash: "secret", Right: Read}, {Name: "a b", PasswordHash: text, Right: Read}, {Name: "a", PasswordHash: text, Right: 0}} {
 		if err := user.Validate(); err == nil || strings.Contains(err.Error(), user.PasswordHash) {
 			t.Errorf("%+v: got %v", user, err)
 		}
@@ -151,7 +151,7 @@ func TestAStringWithThePasswordsHashNeitherGetsInNorLocksItOut(t *testing.T) {
 			t.Parallel()
 			hash, err := HashAtCost(c.password, 10)
 			must(t, err)
-			p, err := NewPasswords([]User{{"u", hash, Read}})
+			p, err := NewPasswords([]User{{Name: "u", PasswordHash: hash, Right: Read}})
 			must(t, err)
 			for range 2 {
 				if _, err := p.Check(Source{User: "u"}, []byte(c.twin)); err == nil {
@@ -190,7 +190,7 @@ func testUsers(t *testing.T) (users []User) {
 	for _, name := range []string{"reader", "default", "root"} {
 		hash, err := HashAtCost(name+"-secret", 10)
 		must(t, err)
-		users = append(users, User{name, hash, Read})
+		users = append(users, User{Name: name, PasswordHash: hash, Right: Read})
 	}
 	return users
 }

@@ -21,6 +21,8 @@ type User struct {
 	// PasswordHash comes from HashPassword.
 	PasswordHash string
 	Right        Right
+	// NoMove keeps the user's reads and writes from moving any home.
+	NoMove bool
 }
 
 // Right is what a user may do. Write includes Once and Read, and Admin includes all.

@@ -23,7 +23,7 @@ var rdbTypes = [...]rdb.Type{stringKind: rdb.String, hashKind: rdb.Hash, setKind
 
 func dump(r *Runner, args [][]byte) error {
 	o := r.open(args[1])
-	if !o.exists {
+	if !o.exists || o.fed { // a feed is of this cluster's history, so tools that move keys leave it behind
 		return r.null()
 	}
 	if v := o.whole(); r.refusal == nil && r.tx.Err() == nil {
@@ -164,7 +164,7 @@ func Entries(data *store.Bank, name []byte, nowMillis int64, visit func(*rdb.Ent
 	r.begin(&tx, Env{Partition: name, NowMillis: nowMillis}, nil, false)
 	r.stepsLeft, r.replyLimit = math.MaxInt, math.MaxInt
 	for _, k := range r.partitionKeys(math.MaxInt) {
-		if o := r.open(k.key); o.exists {
+		if o := r.open(k.key); o.exists && !o.fed {
 			if e := (rdb.Entry{Key: k.key, ExpiresAt: o.deadline, Value: o.whole()}); r.refusal == nil && tx.Err() == nil {
 				err = visit(&e)
 			}

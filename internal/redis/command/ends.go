@@ -39,11 +39,11 @@ func (o *object) spliceList(rank, cut int, add page) {
 	}
 	o.count += add.length() - cut
 
-	if overfull(o.head, 0) {
+	if len(o.head) > leafBytes {
 		o.spliceTree(0, 0, o.head)
 		o.head = nil
 	}
-	if overfull(o.tail, 0) {
+	if len(o.tail) > leafBytes {
 		o.spliceTree(o.treeCount(), 0, o.tail)
 		o.tail = nil
 	}

@@ -67,9 +67,9 @@ func load(r *Runner, args [][]byte) error {
 func (r *Runner) loadClear(pattern []byte, onlyCheck bool) error {
 	keys := slices.DeleteFunc(r.partitionKeys(math.MaxInt), func(k storedKey) bool { return !Matches(pattern, k.key) })
 	for _, k := range keys[:min(len(keys), LoadedWrites)] {
-		if o := r.openToRemove(k.key); o.exists && onlyCheck {
+		if o := r.openToRemove(k.key); o.exists && !o.fed && onlyCheck {
 			return errLoadExists
-		} else if o.exists {
+		} else if o.exists && !o.fed {
 			o.remove()
 		}
 		r.closeObjects()
@@ -97,6 +97,10 @@ func (r *Runner) loadPuts(effects []byte, nonce uint64, overwrite bool) error {
 			}
 		case tombstone && bytes.Equal(name, r.env.Partition):
 			r.put(w.Space, w.Key, w.Value)
+		case IsOfSends(w):
+			if err := r.loadOfSends(w); err != nil {
+				return err
+			}
 		case w.Space == store.Members && len(w.Key) > idBytes && binary.BigEndian.Uint64(w.Key) != 0:
 			members = append(members, renew(binary.BigEndian.Uint64(w.Key)))
 			r.key = append(appendID(r.key[:0], members[len(members)-1]), w.Key[idBytes:]...)
@@ -125,7 +129,7 @@ func (r *Runner) loadRecord(w store.Write, renew func(id uint64) uint64, overwri
 		c.id, c.salt = renew(c.id), (&object{record: c}).seed()
 	}
 	o := r.openToRemove(w.Key[hashBytes:])
-	if o.exists && !overwrite {
+	if o.exists && !overwrite || o.fed {
 		return 0, errLoadExists
 	} else if o.id == c.id { // a repeat, whose members stay
 		o.id = 0
@@ -148,13 +152,15 @@ type Load struct {
 }
 
 // Loadable picks what HS.LOAD takes of a partition's effects. Each key comes right after its members, so it is never
-// seen without them. Unless the pattern is nil, it takes only the keys that match. It leaves out what is overdue at a time.
+// seen without them. It leaves out feeds' streams, and what is overdue at a time.
+//
+// A pattern is for chosen users. It takes only the keys that match, and nothing of sends, as other users go on from where they are.
 func Loadable(effects, pattern []byte, nowMillis int64) (l Load) {
 	members, lost := map[uint64][]store.Write{}, func(w store.Write) bool { return store.Unfit(w.Value) }
 	for w := range store.Writes(effects) {
 		if _, at, tombstone := Erasure(w.Slot, w.Space, w.Key, w.Value); tombstone {
 			l.Writes, l.ErasedAt = append(l.Writes, w), at
-		} else if w.Space == store.Outcomes && !once.Overdue(w.Value, nowMillis) {
+		} else if w.Space == store.Outcomes && !once.Overdue(w.Value, nowMillis) || pattern == nil && IsOfSends(w) {
 			l.Writes = append(l.Writes, w)
 		} else if _, id := Owner(w.Slot, w.Space, w.Key); id != 0 {
 			members[id] = append(members[id], w)
@@ -166,7 +172,7 @@ func Loadable(effects, pattern []byte, nowMillis int64) (l Load) {
 			continue
 		} else if lost(w) {
 			l.Lost++
-		} else if c.parse(w.Value); c.overdue(nowMillis) {
+		} else if c.parse(w.Value); c.overdue(nowMillis) || c.isFeed() {
 			continue
 		} else if slices.ContainsFunc(members[c.id], lost) {
 			l.Lost++

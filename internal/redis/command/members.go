@@ -170,7 +170,9 @@ func (o *object) editBucket(name []byte, replacement ...entry) int {
 	if from == to && len(replacement) == 0 {
 		return 0
 	}
-	o.changed = true
+	if o.changed = true; o.logsEdits() {
+		o.noteEdit(name, replacement)
+	}
 	if r.value = append(append(r.encode(replacement...), bucket[:from]...), bucket[to:]...); len(r.value) > 0 {
 		r.put(store.Members, key, r.value)
 	} else {

@@ -34,6 +34,12 @@ type object struct {
 	owned bool
 	// drafts holds the edited pages, by number.
 	drafts map[uint64]draft
+	// wasSpread describes the stored value, and fed says that it is a feed's stream.
+	wasSpread, fed bool
+	// These are for feeds that match the key: see changes.go.
+	matched bool
+	feeds   uint16
+	edits   []page
 
 	// These buffers outlive the command.
 	storeKey, buffer []byte
@@ -68,13 +74,16 @@ func (r *Runner) lookUp(key []byte, evenIfLost bool) *object {
 		return o
 	}
 	o.exists, o.space, o.indexed, o.counted = true, space, o.deadline, o.count
-	o.storedBytes, o.storedChanges = len(o.payload), o.changes
+	o.storedBytes, o.storedChanges, o.wasSpread = len(o.payload), o.changes, o.spread()
+	if o.fed = o.isFeed(); o.fed && !r.mayUseFeed() {
+		r.refuse(errFeedStream)
+	}
 	switch {
 	case o.deadline == 0 || !o.overdue(r.earliest()):
 		r.report.Found = true
 	case r.writable:
 		r.expired = append(r.expired, key)
-		o.remove()
+		o.removeAs("expired")
 	default:
 		r.report.Overdue = true
 		o.record, o.exists = record{}, false
@@ -130,6 +139,7 @@ func (o *object) save() {
 	case o.kind == stringKind && len(o.payload) > MaxValueBytes:
 		r.refuse(errValueTooLong)
 	default:
+		o.logValue()
 		if o.kind == stringKind && len(o.payload) > chunkBytes && o.exists && !o.replaced {
 			o.spreadText()
 		}
@@ -164,10 +174,13 @@ func (o *object) settle() store.Space {
 }
 
 // remove deletes the key at once.
-func (o *object) remove() {
+func (o *object) remove() { o.removeAs("del") }
+
+func (o *object) removeAs(op string) {
 	o.become(noKind)
 	o.index(0)
 	if o.exists {
+		o.logRemoval(op)
 		o.r.delete(o.space, o.storeKey)
 		o.r.report.Keys.Keys--
 		o.r.freed, o.r.removed = true, append(o.r.removed, KeyHash(o.key))

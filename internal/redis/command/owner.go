@@ -23,6 +23,12 @@ func Owner(slot topology.Slot, space store.Space, key []byte) (name []byte, id u
 	if id = binary.BigEndian.Uint64(key); id != 0 {
 		return nil, id
 	}
+	switch string(key[:deadlineBytes]) {
+	case receivedPrefix:
+		return key[deadlineBytes+senderBytes:], 0
+	case catalogPrefix, progressPrefix:
+		return key[deadlineBytes:], 0
+	}
 	return partition.OfStored(slot, key[deadlineBytes:]), 0
 }
 

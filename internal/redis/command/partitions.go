@@ -93,13 +93,14 @@ func erase(r *Runner, _ [][]byte) error {
 			o := object{r: r, key: k.key, exists: true, space: k.space, storeKey: AppendRecordKey(nil, k.key)}
 			o.remove()
 			removed++
-		} else if o := r.openToRemove(k.key); o.exists {
+		} else if o := r.openToRemove(k.key); o.exists && !o.fed {
 			o.remove()
 			removed++
 		}
 		r.closeObjects()
 	}
 	r.dropLoading()
+	r.logErasure()
 	r.put(store.Outcomes, r.outcomeKey(nil), marker.Append(nil))
 	at := max(r.latest(), r.erasedAt()+1) // later than the last, whatever the clock of the home that made that
 	r.put(store.Members, appendTombstoneKey(nil, r.env.Partition), binary.AppendUvarint(nil, uint64(at)))
@@ -135,7 +136,7 @@ func (r *Runner) erasedAt() int64 {
 
 // Erasure reports whether something that is stored is a tombstone: the note that a partition was last erased at some time.
 func Erasure(_ topology.Slot, space store.Space, key, value []byte) (name []byte, atMillis int64, ok bool) {
-	if name, ok = bytes.CutPrefix(key, []byte(store.TombstonePrefix)); !ok || space != store.Members {
+	if name, ok = bytes.CutPrefix(key, []byte(store.TombstonePrefix)); !ok || space != store.Members || len(partition.Of(name)) < len(name) {
 		return nil, 0, false
 	}
 	at, size := binary.Uvarint(value)

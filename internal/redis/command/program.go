@@ -35,6 +35,8 @@ const (
 	// Ready is a read for blocked clients, since format 6. Commands[0] is a Wait's Condition, and the
 	// reply is the number of those that could now be served.
 	Ready
+	// Relay is the cluster's own work on feeds and sends, since format 6. Commands[0] begins with an event.Op.
+	Relay
 )
 
 // A Watch is a key's version, which is zero if it is missing. If that has changed, a Multi does nothing.
@@ -64,7 +66,7 @@ type Program struct {
 // Code describes the program's encoding.
 func (p *Program) Code(c *wire.Codec) {
 	wire.Int(c, &p.Mode)
-	c.Require(p.Mode <= Ready)
+	c.Require(p.Mode <= Relay)
 	c.Bool(&p.RESP3)
 	c.Bytes(&p.Once)
 	if c.Since(5) {

@@ -18,6 +18,11 @@ import (
 //	Members   id 0, deadline, key        nothing: the index of expiring keys
 //	Members   id 0, 2^63, partition      the time of its last erasure
 //	Members   id 0, 2^63+1, partition    the ids of its collections that a restore is loading
+//	Members   id 0, 2^63+2, partition    the number of its last send
+//	Members   id 0, 2^63+3, digest of a sender, partition    the number of the last send that it has had from that
+//	Members   id 0, 2^63+4, partition    a catalog of feeds
+//	Members   id 0, 2^63+5, partition    a shard's progress with those
+//	Members   id 0, 0x81 and seven bytes of its number, partition    a send that is yet to be settled
 //	Outcomes  partition, ONCE id         outcome
 //
 // Ordering by hash is what lets a number be a SCAN cursor. A key's hash begins with half of

@@ -100,7 +100,7 @@ func (h *scriptHost) check(spec *Spec) error {
 	case spec == nil:
 		return replyError("ERR Unknown command called from script")
 	case spec.Name == "time" || spec.Name == "select":
-	case spec.run == nil || spec.Flags&(Scripted|Guard|Admin) != 0 || spec.Name == "unwatch":
+	case spec.run == nil || spec.Flags&(Scripted|Guard|Admin) != 0 && spec.Name != SendName || spec.Name == "unwatch":
 		return replyError("ERR This Valkey command is not allowed from script")
 	case spec.Flags&Write != 0 && !h.writes:
 		return replyError("ERR Write commands are not allowed from read-only scripts.")
@@ -145,7 +145,7 @@ func (h *scriptHost) run(words [][]byte) error {
 		return r.ok()
 	case spec.Name == "select":
 		return replyError("ERR DB index is out of range: Homestead has only database 0")
-	case strings.HasPrefix(spec.Name, "hs.") && r.env.Confined && !r.env.holds(words[1]): // which never open that key
+	case strings.HasPrefix(spec.Name, "hs.") && spec.FirstKey > 0 && r.env.Confined && !r.env.holds(words[1]): // which never open that key
 		r.refuse(errStrayKey)
 		return r.refusal
 	}

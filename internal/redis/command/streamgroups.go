@@ -134,7 +134,9 @@ func (s *stream) placeGroup(g *group, args [][]byte, create bool, entriesRead in
 	case create:
 		g = &group{name: args[3], number: s.number(args[3])}
 	}
-	g.lastDelivered, g.entriesRead = id, entriesRead
+	if g.lastDelivered, g.entriesRead = id, entriesRead; id.zero() {
+		g.lastDelivered = s.lost
+	}
 	s.store(g.row())
 	return s.r.ok()
 }
@@ -172,7 +174,7 @@ func xack(r *Runner, args [][]byte) error {
 	if err != nil {
 		return err
 	}
-	g, acknowledged := s.group(args[2]), 0
+	g := s.group(args[2])
 	if g == nil {
 		return r.count(0)
 	}
@@ -180,12 +182,7 @@ func xack(r *Runner, args [][]byte) error {
 	if err != nil {
 		return err
 	}
-	for _, id := range ids {
-		if r.step() && s.acknowledge(g, id) {
-			acknowledged++
-		}
-	}
-	return r.count(acknowledged)
+	return r.count(s.acknowledgeAll(g, ids))
 }
 
 // A pendingQuery is the arguments of XPENDING's long form.
@@ -330,7 +327,7 @@ func (k *claim) reply(s *stream) {
 	}
 	s.r.array(len(k.claimed))
 	for _, id := range k.claimed {
-		s.r.addEntry(s.at(s.rankBefore(entryRows.at(id))))
+		s.addEntry(s.at(s.rankBefore(entryRows.at(id))))
 	}
 }
 

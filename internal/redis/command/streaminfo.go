@@ -72,7 +72,7 @@ func (s *stream) describe() {
 		if r.field([...]string{"first-entry", "last-entry"}[i]); s.length == 0 {
 			r.addShaped(resp.AppendNull)
 		}
-		s.each(end, r.addEntry)
+		s.each(end, s.addEntry)
 	}
 }
 

@@ -95,13 +95,20 @@ func (q *streamRead) open(r *Runner, i int) (p position, err error) {
 		err = replyError("ERR The > ID can be specified only when calling XREADGROUP using the GROUP <group> <consumer> option.")
 	case id == ">":
 		p.after = p.group.lastDelivered
+		err = p.errGap(p.after, "XGROUP SETID to 0 goes on without them")
 	case id == "$":
 		p.after = p.lastID
+	case id == "+" && p.length > 0 && p.fed: // where an erasure takes an ID too
+		p.after = p.topID().previous()
 	case id == "+" && p.length > 0:
 		p.after = p.lastID.previous()
 	case id != "+":
 		p.after, err = parseID(q.ids[i], 0)
-		p.history = q.grouped
+		if p.history = q.grouped; !p.history && err == nil && !p.after.zero() {
+			err = p.errGap(p.after, "read after that ID to go on without them")
+		} else if !p.history {
+			p.after = p.lost
+		}
 	}
 	return p, err
 }
@@ -121,6 +128,9 @@ func xread(r *Runner, args [][]byte) error {
 			return err
 		}
 		unread := p.unread().first(q.count)
+		if p.fed {
+			unread, r.report.Consumed = p.withinReply(unread), q.grouped
+		}
 		if p.history || unread.count() > 0 {
 			served++
 			r.addKey(key)
@@ -206,7 +216,7 @@ func (s *stream) deliver(c *consumer, w rows, noAck bool) {
 			g.entriesRead = s.entriesUpTo(id, first)
 		}
 		g.lastDelivered, ids = id, append(ids, id)
-		s.r.addEntry(e)
+		s.addEntry(e)
 	})
 	if s.store(g.row()); noAck || len(ids) == 0 {
 		return
@@ -245,13 +255,16 @@ func (s *stream) redeliver(c *consumer, owned rows) {
 	for _, id := range s.ids(owned) {
 		name := entryRows.at(id)
 		fields, _, found := s.row(name)
+		if !found && s.fed {
+			r.refuse(s.errGap(id.previous(), "XACK the consumer's pending entries up to there to go on without them"))
+		}
 		if !found {
 			r.array(2)
 			r.addID(id)
 			r.addShaped(resp.AppendNullArray)
 			continue
 		}
-		r.addEntry(entry{name, fields})
+		s.addEntry(entry{name, fields})
 		d, _ := s.delivery(c.group, id)
 		d.at, d.count = c.seen, d.count+1
 		s.assign(d, c)

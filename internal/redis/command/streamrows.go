@@ -3,6 +3,9 @@ package command
 import (
 	"bytes"
 	"encoding/binary"
+	"slices"
+
+	"github.com/homestead-db/homestead/internal/redis/event"
 )
 
 // A stream is one tree of rows, in the order of their names:
@@ -36,6 +39,15 @@ type streamSummary struct {
 	// added counts all entries ever, and numbered the groups and consumers.
 	added, numbered    int64
 	lastID, maxDeleted streamID
+	feedSummary
+}
+
+func parseSummary(n numbers) (s streamSummary) {
+	s.length, s.added, s.numbered, s.lastID, s.maxDeleted = int(n.take()), n.take(), n.take(), n.takeID(), n.takeID()
+	if len(n) > 0 {
+		s.feedSummary = feedSummary{event.FeedID(n.take()), n.takeID(), n.takeID(), n.takeID(), n.takeID()}
+	}
+	return s
 }
 
 func (r *Runner) openStream(key []byte) (*stream, error) {
@@ -47,8 +59,7 @@ func (r *Runner) openStream(key []byte) (*stream, error) {
 }
 
 func (o *object) asStream() *stream {
-	s, n := &stream{object: o}, numbers(o.summary)
-	s.length, s.added, s.numbered, s.lastID, s.maxDeleted = int(n.take()), n.take(), n.take(), n.takeID(), n.takeID()
+	s := &stream{o, parseSummary(o.summary)}
 	if s.length < 0 || s.length > o.count {
 		o.r.refuse(errDamaged)
 		s.length = 0
@@ -59,7 +70,9 @@ func (o *object) asStream() *stream {
 // saveSummary must follow a change to it.
 func (s *stream) saveSummary() {
 	s.summary = make(numbers, 0, 32).add(int64(s.length), s.added, s.numbered).addID(s.lastID).addID(s.maxDeleted)
-	s.changed = true
+	if s.changed = true; s.feed != 0 {
+		s.summary = numbers(s.summary).add(int64(s.feed)).addID(s.lost).addID(s.erased).addID(s.scrubbed).addID(s.scrubEnd)
+	}
 }
 
 // numbers is a row of varints.
@@ -360,4 +373,48 @@ func (s *stream) acknowledge(g *group, id streamID) bool {
 		s.disown(d)
 	}
 	return found
+}
+
+// acknowledgeAll is acknowledge for many, and returns their number.
+func (s *stream) acknowledgeAll(g *group, ids []streamID) int {
+	slices.SortFunc(ids, streamID.compare)
+	removed := s.deleteRows(g.pending(), slices.Compact(ids))
+	for rest := removed; len(rest) > 0; {
+		owner := ownerOf(rest[0].value)
+		for ids = ids[:0]; len(rest) > 0 && ownerOf(rest[0].value) == owner; rest = rest[1:] {
+			ids = append(ids, idOf(rest[0].name))
+		}
+		s.deleteRows(numberedSection(ownedTag, owner), ids)
+	}
+	return len(removed)
+}
+
+func ownerOf(delivery numbers) int64 {
+	delivery.take()
+	delivery.take()
+	return delivery.take()
+}
+
+// deleteRows deletes a section's rows at some IDs, which are in order, and returns those that it had.
+// A consumer mostly acknowledges what it has just read, and that takes one edit.
+func (s *stream) deleteRows(c section, ids []streamID) (deleted []entry) {
+	if len(ids) == 0 || !s.r.step() {
+		return nil
+	}
+	w := s.between(c, ids[0], ids[len(ids)-1])
+	if half := len(ids) / 2; w.count() > 2*len(ids) && half > 0 {
+		return append(s.deleteRows(c, ids[:half]), s.deleteRows(c, ids[half:])...)
+	}
+	var kept, gone page
+	s.each(w, func(e entry) {
+		if _, found := slices.BinarySearchFunc(ids, idOf(e.name), streamID.compare); found {
+			gone = gone.append(e)
+		} else {
+			kept = kept.append(e)
+		}
+	})
+	if len(gone) > 0 {
+		s.edit(w, kept)
+	}
+	return slices.AppendSeq(make([]entry, 0, len(ids)), gone.all)
 }

@@ -263,7 +263,7 @@ func xrange(dir direction) handler {
 		default:
 			w := s.between(entryRows, from, to).last(int(most))
 			r.array(w.count())
-			s.visit(s.count-w.to, w.count(), descending, r.addEntry)
+			s.visit(s.count-w.to, w.count(), descending, s.addEntry)
 		}
 		return nil
 	}
@@ -271,11 +271,13 @@ func xrange(dir direction) handler {
 
 func (s *stream) addEntries(w rows) {
 	s.r.array(w.count())
-	s.each(w, s.r.addEntry)
+	s.each(w, s.addEntry)
 }
 
 // addEntry replies with an entry's ID, and its fields and values.
-func (r *Runner) addEntry(e entry) {
+func (s *stream) addEntry(e entry) {
+	r := s.r
+	e.value, _ = s.redacted(e)
 	r.array(2)
 	r.addID(idOf(e.name))
 	r.array(2 * page(e.value).length())

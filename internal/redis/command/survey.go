@@ -59,6 +59,9 @@ func SurveySlot(args [][]byte) (topology.Slot, error) {
 	return s.slot, err
 }
 
+// SurveyCursor returns the cursor that points at the start of a slot.
+func SurveyCursor(slot topology.Slot) uint64 { return uint64(slot) << cursorSlotShift }
+
 func newSurvey(args [][]byte) (s survey, err error) {
 	if len(args) < 2 {
 		return s, errArity("scan")

@@ -51,6 +51,9 @@ var table = []struct {
 	{"homestead", []row{
 		{"hs.do", -5, Connection | Write, oneKey, nil, "key [SESSION token] [ONCE id] [READ session|bounded|strong] [NOWRITE] RUN n command [arg ...] [n command [arg ...] ...]", "Runs commands in the key's partition, all or nothing."},
 		{"hs.require", -3, ReadOnly | Guard, oneKey, require, "key [FIELD field] condition", "Aborts the enclosing HS.DO or MULTI unless a key, or a field of its hash, meets the condition."},
+		{"hs.send", -3, Write | Guard | Format6, noKeys, send, "command [arg ...]", "Inside HS.DO or MULTI, has a command run exactly once in another partition."},
+		{"hs.feed", -2, Connection | Format6, noKeys, nil, "CREATE name MATCH pattern [STREAMS n] [RETAIN seconds] [SNAPSHOT] | DROP name | INFO name | LIST", "Manages the feeds of changes."},
+		{"hs.client", 3, Connection | Format6, noKeys, nil, "NOMOVE ON|OFF", "Says whether the connection's reads and writes may move homes."},
 		{"hs.home", 2, Connection | ReadOnly, oneKey, nil, "key", "Tells where the key's partition has its home."},
 		{"hs.move", -3, Connection | Write, oneKey, nil, "key region [PIN]", "Moves the partition's home. PIN stops automatic moves."},
 		{"hs.layout", 1, Connection, noKeys, nil, "", "Tells which node of this region leads each shard."},

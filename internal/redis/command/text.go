@@ -71,6 +71,9 @@ func (o *object) overwrite(offset int64, value []byte) {
 		copy(o.payload[from:], value)
 		return
 	}
+	if o.logsEdits() {
+		o.noteOverwrite(offset, value)
+	}
 	for start := min(from, o.count) / chunkBytes * chunkBytes; start < to; start += chunkBytes {
 		var chunk page
 		if start < o.count {

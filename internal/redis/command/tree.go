@@ -128,7 +128,9 @@ func (o *object) splice(rank, cut int, add page) {
 	if o.r.stepsLeft -= added / membersPerStep; cut+added == 0 || !o.r.step() {
 		return
 	}
-	o.changed = true
+	if o.changed = true; o.kind.hasEnds() && o.logsEdits() {
+		o.noteSplice(rank, cut, add)
+	}
 	if o.kind.hasEnds() && o.spread() {
 		o.spliceList(rank, cut, add)
 		return
@@ -142,7 +144,7 @@ func (o *object) spliceTree(rank, cut int, add page) {
 	o.r.stepsLeft -= min(o.height, 1) // for the path
 	o.own()
 	root := o.splicePage(o.payload, o.height, rank, cut, add)
-	for overfull(root, o.height) {
+	for o.overfull(root, o.height) {
 		if o.payload = root; !o.spread() {
 			o.spreadOut()
 		}
@@ -153,7 +155,7 @@ func (o *object) spliceTree(rank, cut int, add page) {
 		if len(root) > 0 {
 			only, _ := root.next()
 			number := only.link().number
-			if overfull(o.page(number), o.height-1) {
+			if o.overfull(o.page(number), o.height-1) {
 				break
 			}
 			root = o.editablePage(number)
@@ -183,7 +185,7 @@ func (o *object) splicePage(p page, height, rank, cut int, add page) page {
 		switch {
 		case n == l.count && len(add) == 0:
 			o.dropPages(l.number, height-1)
-		case n == 0 && height == 1 && l.count == 1 && overfull(o.page(l.number), 0):
+		case n == 0 && height == 1 && l.count == 1 && o.overfull(o.page(l.number), 0):
 			// A huge member keeps its leaf, so that it is not logged again.
 			if rank == 0 {
 				links = o.appendLinks(links, 0, slices.Clone(add), 0).append(e)
@@ -199,8 +201,10 @@ func (o *object) splicePage(p page, height, rank, cut int, add page) page {
 	return slices.Replace(p, from, len(p)-len(rest), links...)
 }
 
-func overfull(p page, height int) bool {
-	if height == 0 {
+func (o *object) overfull(p page, height int) bool {
+	if height == 0 && o.fed {
+		return len(p) > feedLeafBytes
+	} else if height == 0 {
 		return len(p) > leafBytes
 	}
 	return p.offset(fanout) < len(p)
@@ -209,7 +213,7 @@ func overfull(p page, height int) bool {
 // appendLinks stores p, in halves if it is overfull, and appends the links to
 // it. A number of zero asks for a new one.
 func (o *object) appendLinks(links page, number uint64, p page, height int) page {
-	if overfull(p, height) && p.offset(1) < len(p) {
+	if o.overfull(p, height) && p.offset(1) < len(p) {
 		half := p.offset(p.length() / 2)
 		links = o.appendLinks(links, number, p[:half:half], height)
 		return o.appendLinks(links, 0, p[half:], height)

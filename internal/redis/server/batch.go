@@ -93,7 +93,7 @@ func (c *conn) expect(r *request) {
 	if plain && !c.queue.holds(slot) {
 		r.spec, r.lookup = spec, len(lookups.Keys)
 	}
-	lookups.Keys = append(lookups.Keys, call.Lookup{Key: args[1], Partition: name, Slot: slot, Plain: r.spec != nil, Read: spec.Flags&command.Write == 0})
+	lookups.Keys = append(lookups.Keys, call.Lookup{Key: args[1], Partition: name, Slot: slot, Plain: r.spec != nil, Read: spec.Flags&command.Write == 0, NoMove: c.noMove})
 }
 
 // firstCommand guesses at the words of an HS.DO from its first command on.

@@ -107,7 +107,7 @@ func (b *fakeBackend) Submit(c *call.Call) {
 }
 
 func (b *fakeBackend) run(c *call.Call) {
-	b.last = call.Request{Kind: c.Kind, Promoted: c.Promoted, After: c.After, Region: c.Region, Pin: c.Pin}
+	b.last = call.Request{Kind: c.Kind, Promoted: c.Promoted, After: c.After, Region: c.Region, Pin: c.Pin, NoMove: c.NoMove}
 	var tx store.Tx
 	var effects []byte
 	var err error

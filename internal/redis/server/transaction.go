@@ -153,7 +153,7 @@ func (c *conn) reserve(words [][]byte) error {
 // join reports whether the keys are in the transaction's partition, which the
 // first of all its keys decides.
 func (tx *transaction) join(keys [][]byte) bool {
-	if tx.partition == nil {
+	if tx.partition == nil && len(keys) > 0 {
 		tx.partition = append([]byte{}, partition.Of(keys[0])...)
 	}
 	return allIn(tx.partition, keys)
@@ -230,6 +230,8 @@ func (c *conn) exec() error {
 		return errExecAbort
 	case tx.obstacle != nil:
 		return tx.obstacle
+	case tx.partition == nil && len(tx.commands) > 0:
+		return errNoSender
 	case tx.partition == nil:
 		return c.reply(appendWithAsides(c.work.out, resp.Value{}, tx.asides))
 	case c.has(library.PrefixesSomeKeys) && library.MissesPrefix(tx.commands):

@@ -1,0 +1,24 @@
+package cell
+
+import (
+	"github.com/homestead-db/homestead/internal/core/clock"
+	"github.com/homestead-db/homestead/internal/core/lane"
+	"github.com/homestead-db/homestead/internal/core/outbox"
+	"github.com/homestead-db/homestead/internal/redis/event"
+	"github.com/homestead-db/homestead/internal/storage/store"
+)
+
+// Relay returns what carries the replica's sends and changes on.
+func (c *Cell) Relay() *outbox.Relay { return c.relay }
+
+// relayed presents a Cell to that.
+type relayed struct{ streamed }
+
+func (r relayed) Store() *store.Bank       { return r.store() }
+func (r relayed) Date() (clock.Date, bool) { return r.clock.Date(r.env.Now()) }
+
+func (r relayed) Owns(id lane.ID) bool {
+	return r.leader != nil && r.leader.serving && r.leader.sequencer(id) != nil && r.format.Version() >= event.Since
+}
+
+func (s *sequencing) Feeds() ([]event.Feed, bool) { return s.relay.Feeds(s.lane) }

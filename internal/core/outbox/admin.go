@@ -1,0 +1,241 @@
+package outbox
+
+import (
+	"errors"
+	"fmt"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/homestead-db/homestead/internal/base/topology"
+	"github.com/homestead-db/homestead/internal/base/wire"
+	"github.com/homestead-db/homestead/internal/core/call"
+	"github.com/homestead-db/homestead/internal/core/lane"
+	"github.com/homestead-db/homestead/internal/redis/command"
+	"github.com/homestead-db/homestead/internal/redis/event"
+	"github.com/homestead-db/homestead/internal/redis/resp"
+)
+
+const (
+	defaultStreams       = 16
+	defaultRetainSeconds = 24 * 60 * 60
+	maxRetainSeconds     = 366 * defaultRetainSeconds
+
+	// callsAtOnce of an order are under way, and each gets so many attempts.
+	callsAtOnce = 1024
+	attempts    = 3
+
+	errUsage Refusal = "ERR HS.FEED takes CREATE name MATCH pattern [MATCH pattern ...] [STREAMS n] [RETAIN seconds] [SNAPSHOT], DROP name, INFO name or LIST"
+)
+
+var validName = regexp.MustCompile(`^[A-Za-z0-9_.-]{1,` + strconv.Itoa(event.MaxNameBytes) + `}$`)
+
+// An Admin carries out HS.FEED. An order takes many writes, so one that fails may be half done. Sending it again finishes it.
+type Admin struct {
+	Cluster *topology.Cluster
+	// Do submits some calls, and returns once all have ended.
+	Do    func([]*call.Call)
+	RESP3 bool
+}
+
+// Run takes the words after the command's name. An error that is no Refusal may pass.
+func (a Admin) Run(words [][]byte) (reply []byte, err error) {
+	switch verb := strings.ToLower(string(words[0])); {
+	case verb == "create" && len(words) > 1:
+		return resp.AppendSimple(nil, "OK"), a.create(words[1:])
+	case verb == "drop" && len(words) == 2:
+		dropped, err := a.drop(words[1])
+		return resp.AppendInt(nil, dropped), err
+	case verb == "info" && len(words) == 2:
+		return a.info(string(words[1]))
+	case verb == "list" && len(words) == 1:
+		g, err := a.master(call.StrongRead, event.ReadCatalog, nil)
+		reply = resp.AppendArray(nil, len(g.Feeds))
+		for _, f := range g.Feeds {
+			reply = resp.AppendBulkString(reply, f.Name)
+		}
+		return reply, err
+	}
+	return nil, errUsage
+}
+
+func parseFeed(words [][]byte) (f event.Feed, err error) {
+	f = event.Feed{Name: string(words[0]), RetainSeconds: defaultRetainSeconds}
+	if !validName.MatchString(f.Name) {
+		return f, Refusal(fmt.Sprintf("ERR a feed's name must have 1 to %d letters, digits, dots, hyphens and underscores", event.MaxNameBytes))
+	}
+	number := func(word []byte, option string, most int64) int64 {
+		n, malformed := strconv.ParseInt(string(word), 10, 64)
+		if malformed != nil || n < 1 || n > most {
+			err = Refusal(fmt.Sprintf("ERR %s must be from 1 to %d", option, most))
+		}
+		return n
+	}
+	streams := int64(defaultStreams)
+	for words = words[1:]; len(words) > 0 && err == nil; words = words[1:] {
+		switch option := strings.ToUpper(string(words[0])); {
+		case option == "SNAPSHOT":
+			f.Snapshot = true
+			continue
+		case len(words) == 1:
+			return f, errUsage
+		case option == "STREAMS":
+			streams = number(words[1], option, event.MaxStreams)
+		case option == "RETAIN":
+			f.RetainSeconds = number(words[1], option, maxRetainSeconds)
+		case option != "MATCH":
+			return f, errUsage
+		case len(f.Patterns) == event.MaxPatterns || len(words[1]) > event.MaxPatternBytes:
+			return f, Refusal(fmt.Sprintf("ERR a feed can have %d patterns, of up to %d bytes each", event.MaxPatterns, event.MaxPatternBytes))
+		default:
+			f.Patterns = append(f.Patterns, words[1])
+		}
+		words = words[1:]
+	}
+	if f.Streams = int(streams); err == nil && len(f.Patterns) == 0 {
+		err = errUsage
+	}
+	return f, err
+}
+
+// all returns the calls' results, or the first error.
+func (a Admin) all(calls []*call.Call) (results [][]byte, _ error) {
+	for ; len(calls) > 0; calls = calls[min(callsAtOnce, len(calls)):] {
+		some := calls[:min(callsAtOnce, len(calls))]
+		for left, try := some, 0; len(left) > 0 && try < attempts; try++ {
+			for _, c := range left {
+				c.Result = call.Result{}
+			}
+			a.Do(left)
+			left = nil
+			for _, c := range some {
+				if c.Outcome != call.Answered {
+					left = append(left, c)
+				}
+			}
+		}
+		for _, c := range some {
+			reply, err := replyOf(c)
+			if err != nil {
+				return nil, err
+			}
+			results = append(results, reply.Bytes)
+		}
+	}
+	return results, nil
+}
+
+func (a Admin) master(kind call.Kind, op event.Op, word []byte) (g event.Catalog, _ error) {
+	results, err := a.all([]*call.Call{newCall(kind, []byte(event.MasterPartition), command.RelayProgram(op, word))})
+	if err == nil {
+		err = event.Decode(results[0], &g)
+	}
+	return g, err
+}
+
+// inLanes returns the results by shard, and then by lane.
+func (a Admin) inLanes(kind call.Kind, op event.Op, word []byte) ([][]byte, error) {
+	var calls []*call.Call
+	for shard := range topology.Shard(a.Cluster.Shards) {
+		for id := range lane.ID(len(a.Cluster.Regions)) {
+			calls = append(calls, laneCall(kind, a.Cluster, shard, id, op, word))
+		}
+	}
+	return a.all(calls)
+}
+
+func (a Admin) inStreams(op event.Op, f *event.Feed) error {
+	var calls []*call.Call
+	for number := range f.Streams {
+		calls = append(calls, streamCall(call.Write, op, f, number, nil))
+	}
+	_, err := a.all(calls)
+	return err
+}
+
+// create opens the streams before any lane logs a change for them.
+func (a Admin) create(words [][]byte) error {
+	wanted, err := parseFeed(words)
+	if err != nil {
+		return err
+	}
+	g, err := a.master(call.Write, event.Define, event.Encode(&wanted))
+	if err != nil {
+		return err
+	}
+	if err = a.inStreams(event.Open, g.Named(wanted.Name)); errors.As(err, new(Refusal)) {
+		_, _ = a.drop([]byte(wanted.Name)) // or else INFO shows it as unfinished
+	} else if err == nil {
+		_, err = a.inLanes(call.Write, event.Install, event.Encode(&g))
+	}
+	return err
+}
+
+func (a Admin) drop(name []byte) (dropped int64, _ error) {
+	if !validName.Match(name) {
+		return 0, nil
+	}
+	g, err := a.master(call.Write, event.Retire, name)
+	f := g.Named(string(name))
+	if err != nil || f == nil {
+		return 0, err
+	} else if _, err = a.inLanes(call.Write, event.Install, event.Encode(&g)); err != nil {
+		return 0, err
+	} else if err = a.inStreams(event.Remove, f); err != nil {
+		return 0, err
+	}
+	_, err = a.master(call.Write, event.Forget, event.Encode(f))
+	return 1, err
+}
+
+func (a Admin) info(name string) ([]byte, error) {
+	g, err := a.master(call.StrongRead, event.ReadCatalog, nil)
+	f := g.Named(name)
+	if err != nil {
+		return nil, err
+	} else if f == nil {
+		return nil, Refusal("ERR no such feed")
+	}
+	state, err := a.stateOf(f)
+	reply := resp.AppendMap(nil, 5, a.RESP3)
+	reply = resp.AppendBulkString(resp.AppendBulkString(reply, "name"), f.Name)
+	reply = resp.AppendBulkString(resp.AppendBulkString(reply, "state"), state)
+	reply = resp.AppendCommand(resp.AppendBulkString(reply, "match"), f.Patterns...)
+	reply = resp.AppendInt(resp.AppendBulkString(reply, "streams"), int64(f.Streams))
+	return resp.AppendInt(resp.AppendBulkString(reply, "retain"), f.RetainSeconds), err
+}
+
+func (a Admin) stateOf(f *event.Feed) (string, error) {
+	if f.Retired {
+		return "dropping", nil
+	}
+	catalogs, err := readLanes[event.Catalog](a, event.ReadCatalog)
+	for i := range catalogs {
+		if catalogs[i].Find(f.ID) == nil {
+			return "unfinished", err
+		}
+	}
+	if err != nil || !f.Snapshot {
+		return "ready", err
+	}
+	all, err := readLanes[event.Progress](a, event.ReadProgress)
+	for lanes := range slices.Chunk(all, len(a.Cluster.Regions)) {
+		if !slices.ContainsFunc(lanes, func(p event.Progress) bool { return p.Scanned(f.ID) == event.ScanDone }) {
+			return "snapshot", err
+		}
+	}
+	return "ready", err
+}
+
+func readLanes[T any, P interface {
+	*T
+	wire.Value
+}](a Admin, op event.Op) ([]T, error) {
+	results, err := a.inLanes(call.StrongRead, op, nil)
+	values := make([]T, len(results))
+	for i := range results {
+		err = errors.Join(err, event.Decode(results[i], P(&values[i])))
+	}
+	return values, err
+}

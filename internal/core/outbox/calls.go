@@ -1,0 +1,68 @@
+package outbox
+
+import (
+	"errors"
+
+	"github.com/homestead-db/homestead/internal/base/partition"
+	"github.com/homestead-db/homestead/internal/base/topology"
+	"github.com/homestead-db/homestead/internal/core/call"
+	"github.com/homestead-db/homestead/internal/core/lane"
+	"github.com/homestead-db/homestead/internal/redis/command"
+	"github.com/homestead-db/homestead/internal/redis/event"
+	"github.com/homestead-db/homestead/internal/redis/resp"
+)
+
+// newCall returns one that moves nobody, and would rather wait than be refused.
+func newCall(kind call.Kind, name []byte, p command.Program) *call.Call {
+	return &call.Call{Uncounted: true, Request: call.Request{
+		Kind: kind, Slot: partition.StoredSlot(name), Partition: name, Program: p, Bulk: true, NoMove: true,
+	}}
+}
+
+func writeTo(name []byte, op event.Op, words ...[]byte) *call.Call {
+	return newCall(call.Write, name, command.RelayProgram(op, words...))
+}
+
+// laneCall returns a call for the partition that has a lane's catalog.
+func laneCall(kind call.Kind, cluster *topology.Cluster, shard topology.Shard, id lane.ID, op event.Op, words ...[]byte) *call.Call {
+	c := newCall(kind, event.LanePartition(cluster, id), command.RelayProgram(op, words...))
+	c.Slot = cluster.SlotsOf(shard).First
+	return c
+}
+
+// streamCall returns a call for one of a feed's streams.
+func streamCall(kind call.Kind, op event.Op, f *event.Feed, number int, batch []byte) *call.Call {
+	key, brief := f.Key(number), event.Feed{ID: f.ID, RetainSeconds: f.RetainSeconds}
+	return newCall(kind, partition.Of(key), command.RelayProgram(op, key, event.Encode(&brief), batch))
+}
+
+// A Refusal is an error that a call was answered with. It begins with its code.
+type Refusal string
+
+func (r Refusal) Error() string { return string(r) }
+
+// replyOf returns an error for a call that failed in any way.
+func replyOf(c *call.Call) (resp.Value, error) {
+	if c.Outcome != call.Answered {
+		return resp.Value{}, errors.New(string(c.Reply))
+	}
+	reply, _, err := resp.ParseReply(c.Reply)
+	if reply.Kind == resp.Error {
+		err = Refusal(reply.Bytes)
+	}
+	return reply, err
+}
+
+func (r *Relay) call(c *call.Call, done func(reply resp.Value, err error)) {
+	c.Stream = call.Stream(r.env.Random())
+	r.callInOrder(c, done)
+}
+
+// callInOrder is call for one that has its stream.
+func (r *Relay) callInOrder(c *call.Call, done func(reply resp.Value, err error)) {
+	r.env.Call(c, func() { done(replyOf(c)) })
+}
+
+func (r *Relay) advance(progress *event.Progress, done func(error)) {
+	r.call(laneCall(call.Write, r.cluster, r.shard, r.duty, event.Advance, event.Encode(progress)), func(_ resp.Value, err error) { done(err) })
+}

@@ -1,0 +1,128 @@
+package outbox
+
+import (
+	"time"
+
+	"github.com/homestead-db/homestead/internal/core/call"
+	"github.com/homestead-db/homestead/internal/redis/command"
+	"github.com/homestead-db/homestead/internal/redis/event"
+	"github.com/homestead-db/homestead/internal/redis/resp"
+)
+
+// A courier hears of new sends as they are applied. It scans the store for the rest: those from before its
+// duty, those that it had no room for, and those of a restore.
+
+func (c *courier) hasRoom(held, ofRoute int) bool {
+	return held < c.heldBytes && ofRoute < c.heldBytes/4
+}
+
+const restoreInterval = 500 * time.Millisecond
+
+type scanner struct {
+	// due says that some route is closed.
+	due, busy bool
+	scanAt    time.Duration
+	// A restore stores a sender's sends in any order, and may not have stored their receivers yet. So
+	// only a scan that began after it had ended counts.
+	restoring, restored bool
+}
+
+// leave notes a send that stays in the store for now.
+func (to *route) leave(s *event.Send) {
+	if to.left++; to.left == 1 || s.AtMillis < to.oldestMillis {
+		to.oldestMillis = s.AtMillis
+	}
+}
+
+// awaitRestore starts again with a courier that holds nothing.
+func (c *courier) awaitRestore() {
+	if !c.restoring || c.busy {
+		c.courier = newCourier(c.Relay)
+		c.courier.restoring, c.courier.scanAt = true, c.env.Now()+restoreInterval
+	}
+}
+
+func (c *courier) tickScanner(now time.Duration) {
+	switch {
+	case !c.due || c.busy || now < c.scanAt:
+	case c.restoring:
+		key := []byte(event.RestoreKey)
+		c.busy, c.scanAt = true, now+restoreInterval
+		c.call(newCall(call.StrongRead, key, command.Program{Commands: [][][]byte{{[]byte("exists"), key}}}), func(exists resp.Value, err error) {
+			c.restored = err == nil && exists.Int == 0
+			c.busy, c.restoring = false, !c.restored
+		})
+	default:
+		c.scanAt = now + retryPause
+		c.scan()
+	}
+}
+
+// scan is for the closed routes that have settled all that they had.
+func (c *courier) scan() {
+	found, some := make([]finding, len(c.routes)), false
+	for i := range c.routes {
+		if to := &c.routes[i]; !to.open && to.bytes == 0 && c.hasRoom(c.bytes, 0) {
+			*to, found[i].open, found[i].scanned, some = route{scanned: true, left: to.left, oldestMillis: to.oldestMillis}, true, true, true
+			found[i].leftBefore = to.left
+		}
+	}
+	if c.busy = some; !some {
+		return
+	}
+	data, held, restored := c.replica.Store().Snapshot(), c.bytes, false
+	var err error
+	c.env.Background(func() {
+		defer data.Close()
+		err = command.Outboxes(data, c.cluster.SlotsOf(c.shard), func(s event.Send) {
+			to := &found[shardOf(c.cluster, &s)]
+			if to.open, restored = to.open && c.hasRoom(held, to.bytes), restored || s.Restored; to.open {
+				held, to.bytes, to.heard = held+s.Size(), to.bytes+s.Size(), append(to.heard, s)
+			} else {
+				to.leave(&s)
+			}
+		})
+	}, func() {
+		switch c.busy = false; {
+		case c.courier != c:
+		case restored && !c.restored:
+			c.awaitRestore()
+		default:
+			c.takeScan(found, err)
+		}
+	})
+}
+
+func (c *courier) takeScan(found []finding, err error) {
+	if c.due = false; err != nil {
+		c.trouble = err
+	}
+	for i := range c.routes {
+		to, f := &c.routes[i], &found[i]
+		if f.scanned {
+			since := to.heard
+			c.bytes, to.bytes, to.heard = c.bytes-to.bytes, 0, nil
+			to.open, to.scanned, to.left = to.scanned && f.open && err == nil, false, to.left-f.leftBefore+f.left
+			if f.left > 0 {
+				to.oldestMillis = f.oldestMillis
+			}
+			for _, s := range f.heard { // each sender's first, even after an error
+				c.enqueue(s)
+			}
+			for _, s := range since {
+				if to.open {
+					c.enqueue(s)
+				} else {
+					to.leave(&s)
+				}
+			}
+		}
+		c.due = c.due || !to.open
+	}
+}
+
+// A finding is what a scan has for one route: the sends that there is room for, and a count of the rest.
+type finding struct {
+	route
+	leftBefore int // by the courier's own count, as the scan began
+}

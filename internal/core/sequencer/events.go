@@ -1,0 +1,77 @@
+package sequencer
+
+import (
+	"bytes"
+	"time"
+
+	"github.com/homestead-db/homestead/internal/core/call"
+	"github.com/homestead-db/homestead/internal/redis/command"
+	"github.com/homestead-db/homestead/internal/redis/event"
+)
+
+// feeds is what the sequencer keeps for logging events. The lane's catalog is written through the
+// lane itself, so once a tenure has read that, it sees every change.
+type feeds struct {
+	known bool
+	log   *command.Log // nil without feeds
+	// events are those of the running call, if it is to stand.
+	events []byte
+}
+
+func (s *Sequencer) learnFeeds() (known bool) {
+	all, known := s.Env.Feeds()
+	s.setFeeds(all)
+	s.feeds.known = known
+	return known
+}
+
+func (s *Sequencer) setFeeds(all []event.Feed) {
+	if s.feeds.log = nil; len(all) > 0 {
+		s.feeds.log = &command.Log{Feeds: all}
+	}
+}
+
+func (s *Sequencer) logFor(r *call.Request) *command.Log {
+	if r.Program.Mode != command.Relay {
+		return s.feeds.log
+	}
+	log := &command.Log{Lane: s.Lane, Head: s.Log.Head(), Alone: !s.entry.open}
+	if s.feeds.log != nil {
+		log.Feeds = s.feeds.log.Feeds
+	}
+	return log
+}
+
+func (s *Sequencer) eventsOf(t *task) []byte {
+	if t.draft != nil {
+		return t.draft.events
+	}
+	return s.runner.Events()
+}
+
+// noteEvents precedes the commit of a task's program.
+func (s *Sequencer) noteEvents(t *task, report *command.Report) {
+	s.feeds.events = s.eventsOf(t)
+	s.entry.Date = max(s.entry.Date, time.Duration(report.DateMillis)*time.Millisecond)
+}
+
+// takeEvents adds the running call's to the next entry, if that is committed.
+func (s *Sequencer) takeEvents(r *call.Request, committed bool) {
+	events := s.feeds.events
+	if s.feeds.events = nil; len(events) == 0 || !committed {
+		return
+	}
+	if s.entry.Events = append(s.entry.Events, events...); r.Program.Mode != command.Relay {
+		return
+	}
+	for e := range event.All(events) {
+		var catalog event.Catalog
+		switch e.Kind {
+		case event.Installed:
+			s.must(event.Decode(bytes.Clone(e.Body), &catalog))
+			s.setFeeds(catalog.Feeds)
+		case event.Progressed: // which may cover this very entry
+			s.entry.watched = true
+		}
+	}
+}

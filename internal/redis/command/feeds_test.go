@@ -1,0 +1,285 @@
+package command
+
+import (
+	"bytes"
+	"fmt"
+	"math/rand/v2"
+	"reflect"
+	"strconv"
+	"strings"
+	"testing"
+
+	"github.com/homestead-db/homestead/internal/lab/market"
+	"github.com/homestead-db/homestead/internal/redis/event"
+	"github.com/homestead-db/homestead/internal/redis/resp"
+	"github.com/homestead-db/homestead/internal/storage/store"
+)
+
+const feedKey = "feed:{f:0}"
+
+// A fedHome has a feed of the keys that begin with {p}, whose one stream is in another home.
+type fedHome struct {
+	*home
+	stream *home
+	feed   event.Feed
+	cursor event.Cursor
+	lastID string
+}
+
+func newFedHome(tb testing.TB) *fedHome {
+	h := &fedHome{home: newHome(tb), stream: newHome(tb), lastID: "0"}
+	h.feed = event.Feed{ID: 1, Patterns: [][]byte{[]byte("{[pq]}*")}, RetainSeconds: 3600}
+	h.env.Log = &Log{Feeds: []event.Feed{h.feed}}
+	h.stream.enter([]byte("f:0"))
+	h.onStream(event.Open, nil)
+	return h
+}
+
+func (h *fedHome) onStream(op event.Op, batch []byte) resp.Value {
+	return h.parse(h.stream.write(new(RelayProgram(op, []byte(feedKey), event.Encode(&h.feed), batch))))
+}
+
+// batch returns one with the last program's events.
+func (h *fedHome) batch() *event.Batch {
+	after := h.cursor
+	h.cursor[0].Position++
+	return &event.Batch{After: after, End: h.cursor, Entries: []event.Entry{{Point: h.cursor[0], Events: bytes.Clone(h.runner.Events())}}}
+}
+
+func (h *fedHome) relay(p *Program) {
+	h.write(p)
+	if reply := h.onStream(event.Append, event.Encode(h.batch())); reply.IsError() {
+		h.Fatal(reply)
+	}
+}
+
+// news returns the fields of the entries since its last call.
+func (h *fedHome) news() (all [][]string) {
+	for entry := range h.stream.do("xrange " + feedKey + " (" + h.lastID + " +").Elements() {
+		h.lastID = string(entry.Next().Bytes)
+		all = append(all, market.Strings(entry.Next()))
+	}
+	return all
+}
+
+func (h *fedHome) expectNews(text, want string) {
+	h.Helper()
+	h.relay(program(Multi, text))
+	got := strings.ReplaceAll(fmt.Sprint(h.news()), fmt.Sprint(" time ", h.env.NowMillis), "")
+	if got != "["+want+"]" {
+		h.Fatalf("%s: got %.300s, want [%s]", text, got, want)
+	}
+}
+
+func TestWhatAFeedSaysOfEachWrite(t *testing.T) {
+	h := newFedHome(t)
+	h.expectNews("set {p}a 1; set other{p} 1; get {p}a", "[key {p}a op set type string value 1 version 1]")
+	h.expectNews("hset {p}h f v; lpush {p}a wrongtype", "[key {p}h op set type hash +f v version 2]")
+	h.expectNews("del {p}h; hs.require {p}a missing", "")
+	h.expectNews("rename {p}h {p}g", "[key {p}h op del type none version 3] [key {p}g op set type hash +f v version 4]")
+	h.expectNews("pexpire {p}a 5", "[key {p}a op set type string expires 1800000000005 value 1 version 5]")
+	h.env.NowMillis += 10
+	h.expectNews("hs.require {p}a exists", "[key {p}a op expired type none version 6]")
+	h.fill("zadd", "{p}z", 1000)
+	h.expectNews("zadd {p}z 1.5 m7; zrem {p}z m8", "[key {p}z op update type zset +m7 1.5 version 7] [key {p}z op update type zset -m8  version 8]")
+	h.expectNews("xadd {p}s 1-1 f v; xgroup create {p}s g 0", "[key {p}s op set type stream +1-1 f v version 9]")
+	h.fill("sadd", "other{p}set", maxLoggedMembers+1)
+	h.expectNews("rename other{p}set {p}set", "[key {p}set op set type set omitted 1 version 10]")
+}
+
+// valueOf reads a key by ordinary commands.
+func (h *home) valueOf(key string) *market.Value {
+	v := &market.Value{Type: string(h.do("type " + key).Bytes), Members: map[string]string{}}
+	if at := h.do("pexpiretime " + key).Int; at > 0 {
+		v.Expires = fmt.Sprint(at)
+	}
+	pairs := func(prefix string, all []string) {
+		for ; len(all) > 0; all = all[2:] {
+			v.Members[prefix+all[0]] = all[1]
+		}
+	}
+	switch v.Type {
+	case "none":
+		return nil
+	case "string":
+		v.Text = string(h.do("get " + key).Bytes)
+	case "list":
+		v.Elements = market.Strings(h.do("lrange " + key + " 0 -1"))
+	case "hash":
+		pairs("", market.Strings(h.do("hgetall "+key)))
+	case "zset":
+		pairs("", market.Strings(h.do("zrange "+key+" 0 -1 withscores")))
+	case "set":
+		for _, member := range market.Strings(h.do("smembers " + key)) {
+			v.Members[member] = ""
+		}
+	case "stream":
+		for entry := range h.do("xrange " + key + " - +").Elements() {
+			pairs(string(entry.Next().Bytes)+" ", market.Strings(entry.Next()))
+		}
+	}
+	return v
+}
+
+func TestAFeedRebuildsEveryTypeOfValue(t *testing.T) {
+	// K is a key, N a number, W a word and L a long one. What follows a bar is repeated, now and then many times.
+	templates := map[string]string{
+		"s": "set K W,set K L,append K L,setrange K N00 W,incr K,getdel K",
+		"h": "hset K | N W,hdel K | N,hincrby K N 1,hset K N L",
+		"t": "sadd K | N,srem K | N,spop K 3,smove K K N,sunionstore K K K",
+		"z": "zadd K | N N,zrem K | N,zpopmin K 3,zremrangebyrank K 5 N,zincrby K 0.5 N,zunionstore K 2 K K",
+		"l": "rpush K | W,lpush K | W,rpush K L L L L,lpop K 3,rpop K,lset K N W,lrem K 0 W,lrem K -2 W,ltrim K 2 N,linsert K before W W,lmove K K left right",
+		"x": "xadd K * a L b W,xadd K N-* a W,xadd K maxlen 3 * a W,xdel K N-0,xtrim K maxlen 2,xgroup create K g 0 mkstream,xreadgroup group g c streams K >",
+	}
+	for kind, commands := range templates {
+		h, random, copied := newFedHome(t), rand.New(rand.NewPCG(1, uint64(kind[0]))), market.Copy{}
+		keys, choices := []string{"{p}1", "{p}2", "other{p}"}, strings.Split(strings.Repeat(commands+",", 4)+"del K,rename K K,copy K K replace,pexpire K N,persist K", ",")
+		fill := func(template string) (text string) {
+			for _, c := range template {
+				n := random.IntN(400)
+				words := map[rune]string{'K': keys[n%3], 'N': strconv.Itoa(n), 'W': "w" + strconv.Itoa(n%40), 'L': strings.Repeat(strconv.Itoa(n), 30*n+1)}
+				if word, found := words[c]; found {
+					text += word
+				} else {
+					text += string(c)
+				}
+			}
+			return text
+		}
+		for step := range 1000 {
+			once, repeated, _ := strings.Cut(choices[random.IntN(len(choices))], "|")
+			text := fill(once + strings.Repeat(repeated, 1+150*(random.IntN(6)/5)))
+			if h.relay(program(Single, text)); step%50 == 0 {
+				clear(copied)
+				for _, key := range keys[:2] {
+					h.relay(new(RelayProgram(event.Announce, event.Encode(&h.feed), []byte(key))))
+				}
+			}
+			h.env.NowMillis += 10
+			h.relay(program(Single, "exists {p}1 {p}2"))
+			for _, fields := range h.news() {
+				if err := copied.Apply(fields); err != nil {
+					t.Fatal(err)
+				}
+			}
+			for _, key := range keys[:2] {
+				if want := h.valueOf(key); !reflect.DeepEqual(copied[key], want) {
+					t.Fatalf("after %.80s, the copy of %s is %.200s, not %.200s", text, key, fmt.Sprint(copied[key]), fmt.Sprint(want))
+				}
+			}
+		}
+	}
+}
+
+func TestAStreamTakesEachBatchOnceAndInOrder(t *testing.T) {
+	h := newFedHome(t)
+	h.do("set {p}a 1")
+	first := h.batch()
+	h.do("set {p}a 2")
+	second := h.batch()
+	if reply := h.onStream(event.Append, event.Encode(second)); !reply.IsError() {
+		t.Fatal("a batch has overtaken another")
+	}
+	both := &event.Batch{End: second.End, Entries: append(first.Entries, second.Entries...)}
+	for _, b := range []*event.Batch{first, first, both, second, first} {
+		h.onStream(event.Append, event.Encode(b))
+	}
+	h.stream.check("xlen "+feedKey, ":2")
+}
+
+func TestAReaderThatFallsBehindAFeedGetsAnError(t *testing.T) {
+	h := newFedHome(t)
+	s := h.stream
+	s.expect(program(Multi, "xgroup create feed:{f:0} slow 0; xgroup create feed:{f:0} quick 0"), "*2 +OK +OK")
+	h.relay(program(Single, "mset {p}a 1 {p}b 1"))
+	s.check("xreadgroup group quick c streams feed:{f:0} >", "*1 …")
+	if h.onStream(event.Tend, nil); len(s.effects) > 0 {
+		t.Error("tending has written with nothing to do")
+	}
+	s.env.NowMillis += 3601_000
+	h.relay(program(Single, "set {p}a 2"))
+	h.onStream(event.Tend, nil)
+	s.check("xlen feed:{f:0}", ":1")
+	s.check("xreadgroup group quick c streams feed:{f:0} >", "*1 …")
+	s.check("xreadgroup group quick c streams feed:{f:0} 0", "-GAP …")
+	s.check("xreadgroup group slow c streams feed:{f:0} >", "-GAP …")
+	s.check("xread streams feed:{f:0} 1800000000000-0", "-GAP …")
+	s.check("xread streams feed:{f:0} 1800000000000-1", "*1 …")
+	s.check("xread streams feed:{f:0} 0", "*1 …")
+	s.check("xgroup setid feed:{f:0} slow 0", "+OK")
+	s.check("xreadgroup group slow c streams feed:{f:0} >", "*1 …")
+	s.expect(program(Ready, "xread streams feed:{f:0} 1-1"), ":2147483647")
+}
+
+func TestNoClientCanChangeAFeedsEntries(t *testing.T) {
+	h := newFedHome(t)
+	h.relay(program(Single, "set {p}a 1"))
+	for _, text := range []string{"xadd K * a b", "xtrim K maxlen 0", "xdel K 1-1", "xsetid K 9-9", "del K", "set K 1", "expire K 1", "rename K K2", "copy K K2"} {
+		h.stream.check(strings.ReplaceAll(text, "K", feedKey), "-"+string(errFeedStream))
+	}
+	h.stream.check("hs.erase {f:0}", ":0")
+	h.stream.check("xlen "+feedKey, ":1")
+	if keys := Loadable(h.stream.contents(), nil, 0).Keys; keys > 0 {
+		t.Error("a restore would bring the stream back")
+	}
+}
+
+func TestAnErasureReachesTheFeed(t *testing.T) {
+	h := newFedHome(t)
+	in := func(name, text string) {
+		h.enter([]byte(name))
+		h.relay(program(Multi, text))
+	}
+	for range 3 * maxRedactions {
+		in("p", "set {p}a secret; set {p}gone secret; del {p}gone")
+		in("q", "set {q}a private")
+	}
+	in("p", "hs.erase {p}; set {p}a anew")
+	h.onStream(event.Tend, nil)
+	if seen := fmt.Sprint(h.news()); strings.Contains(seen, "secret") || strings.Count(seen, "private") != 3*maxRedactions {
+		t.Error("readers see erased values, or have lost others")
+	}
+	in("q", "hs.erase {q}") // amid a scrub
+	purged := false
+	for len(h.onStream(event.Untended, nil).Bytes) > 0 {
+		if reply := h.onStream(event.Tend, nil); reply.IsError() {
+			t.Fatal(reply)
+		}
+		purged = bytes.Contains(h.stream.effects, []byte(store.TombstonePrefix))
+	}
+	if stored := string(h.stream.contents()); strings.Contains(stored, "secret") || strings.Contains(stored, "private") || !strings.Contains(stored, "anew") || !purged {
+		t.Errorf("the stream has erased values, lacks a later one, or has asked for no purge (%v)", purged)
+	}
+}
+
+// BenchmarkFeed times each step of a change's way, for one in a batch of 100.
+func BenchmarkFeed(b *testing.B) {
+	h, set := newFedHome(b), program(Single, "set {p}cart "+strings.Repeat("x", 200))
+	b.Run("log", func(b *testing.B) {
+		for b.Loop() {
+			h.write(set)
+		}
+	})
+	h.write(set)
+	h.stream.do("xgroup create feed:{f:0} g 0")
+	events := bytes.Repeat(h.runner.Events(), 100)
+	for _, steps := range []string{"append", "append+read+ack"} {
+		b.Run(steps, func(b *testing.B) {
+			h.stream.do("xgroup setid feed:{f:0} g $")
+			for range (b.N + 99) / 100 {
+				batch := h.batch()
+				batch.Entries[0].Events = events
+				if h.onStream(event.Append, event.Encode(batch)); steps == "append" {
+					continue
+				}
+				ack, read := program(Single, "xack feed:{f:0} g"), h.stream.do("xreadgroup group g c streams feed:{f:0} >")
+				read = read.Next()
+				read.Next()
+				for entry := range read.Next().Elements() {
+					ack.Commands[0] = append(ack.Commands[0], entry.Next().Bytes)
+				}
+				h.stream.expect(ack, ":100")
+			}
+		})
+	}
+}

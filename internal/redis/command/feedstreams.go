@@ -1,0 +1,238 @@
+package command
+
+import (
+	"bytes"
+	"encoding/binary"
+	"slices"
+
+	"github.com/homestead-db/homestead/internal/base/partition"
+	"github.com/homestead-db/homestead/internal/redis/event"
+	"github.com/homestead-db/homestead/internal/storage/headroom"
+	"github.com/homestead-db/homestead/internal/storage/store"
+)
+
+// A feed's stream is an ordinary one to its readers, but only relays add and remove entries. It has more in
+// its summary, and two more sections:
+//
+//	'E', partition    the ID before which the partition's entries are erased, until they have been scrubbed
+//	'S', shard        the cursor up to which the shard's changes have been appended
+const (
+	erasureTag = 'E'
+	sourceTag  = 'S'
+
+	// feedLeafBytes is leafBytes for a feed, whose entries come and go in batches.
+	feedLeafBytes = 8 << 10
+	// One Tend goes through so many entries, and at most tendedBytes of them.
+	tendedEntries = 10_000
+	tendedBytes   = 4 << 20
+	// maxRedactions bounds the rows that it rewrites.
+	maxRedactions = 200
+	// feedReplyBytes is the size at which XREAD and XREADGROUP stop, whatever their COUNT.
+	feedReplyBytes = 1 << 20
+)
+
+var erasureRows = section{erasureTag}
+
+const errFeedStream replyError = "ERR the key is a feed's stream, which can only be read; HS.FEED DROP deletes it"
+
+// A feedSummary follows the rest of a streamSummary, unless its feed is zero.
+type feedSummary struct {
+	feed event.FeedID
+	// lost is the last ID that a reader can no longer have.
+	lost streamID
+	// erased is the latest of the erasure rows. A scrub has been through the entries up to scrubbed, and stops at scrubEnd.
+	erased, scrubbed, scrubEnd streamID
+}
+
+func (c *record) isFeed() bool { return c.kind == streamKind && parseSummary(c.summary).feed != 0 }
+
+// mayUseFeed reports whether the running command may open a feed's stream.
+func (r *Runner) mayUseFeed() bool {
+	others := []string{"xreadgroup", "xack", "xgroup", "xclaim", "xautoclaim", "hs.erase", "hs.load"} // the last two pass it over
+	return r.command == nil || r.command.Flags&Write == 0 || slices.Contains(others, r.command.Name)
+}
+
+func (r *Runner) runOnFeed(op event.Op, key, feed, batch []byte) (result []byte, err error) {
+	var f event.Feed
+	if event.Decode(feed, &f) != nil {
+		return nil, errMalformed
+	}
+	s := r.open(key).asStream()
+	switch {
+	case op == event.Open && s.exists && !s.fed:
+		err = replyError(LoadExistsCode + " the key '" + quote(key) + "' exists, and the feed needs it")
+	case op == event.Open && s.feed < f.ID:
+		s.become(streamKind)
+		s.fed, s.streamSummary = true, streamSummary{feedSummary: feedSummary{feed: f.ID}}
+		s.saveSummary()
+	case s.feed != f.ID || op == event.Open: // it has been dropped, or this is a repeat
+	case op == event.Remove:
+		s.remove()
+		s.purge()
+	case op == event.Append:
+		err = s.appendBatch(batch)
+	case op == event.Tend || op == event.Untended:
+		oldest := streamID{millis: uint64(max(r.earliest()-1000*f.RetainSeconds, 0))}
+		if op == event.Tend {
+			s.expire(oldest)
+			s.scrub()
+		}
+		if s.length > 0 && s.firstID().before(oldest) || op == event.Untended && !s.erased.zero() {
+			result = []byte("more")
+		}
+	default:
+		err = errMalformed
+	}
+	if err == nil {
+		r.closeObjects()
+	}
+	return result, err
+}
+
+func (s *stream) appendBatch(encoded []byte) error {
+	var b event.Batch
+	var cursor event.Cursor
+	if event.Decode(encoded, &b) != nil {
+		return errMalformed
+	} else if s.r.env.Shortage >= headroom.Overdrawn { // not sooner, as a full disk keeps little log for changes to wait in
+		return s.r.errFull()
+	}
+	source := numberedSection(sourceTag, int64(b.Shard))
+	if stored, _, found := s.row(source); found && event.Decode(stored, &cursor) != nil {
+		return errDamaged
+	}
+	end := cursor
+	if end.Raise(&b.After) {
+		return replyError("EARLY an earlier batch has yet to arrive")
+	} else if !end.Raise(&b.End) {
+		return nil
+	}
+	add, added, name, fields := make(page, 0, 3*len(encoded)/2), 0, entryRows.at(streamID{}), page(nil)
+	if b.Gap {
+		s.lost = s.takeID()
+	}
+	for _, e := range b.Entries {
+		if !cursor[e.Lane].Before(e.Point) {
+			continue
+		}
+		for change := range event.All(e.Events) {
+			if id := s.takeID(); change.Kind == event.Erased {
+				s.erased = id
+				s.setRow(erasureRows.named(change.Body), numbers{}.addID(id))
+			} else {
+				added++
+				fields = append(fields[:0], change.Body...).withInt("version", s.added+int64(added))
+				add = add.append(entry{id.appendTo(name[:len(entryRows)]), fields})
+			}
+		}
+	}
+	s.setRow(source, event.Encode(&end))
+	s.edit(rows{s.count, s.count}, add)
+	s.length, s.added = s.length+added, s.added+int64(added)
+	s.saveSummary()
+	return nil
+}
+
+func (s *stream) takeID() streamID {
+	s.lastID, _ = s.nextID(newID{anyMillis: true})
+	return s.lastID
+}
+
+// expire removes some of the entries before an ID.
+func (s *stream) expire(oldest streamID) {
+	if old := s.between(entryRows, streamID{}, oldest.previous()).first(tendedEntries); old.count() > 0 && !oldest.zero() {
+		if last := s.idAt(old.to - 1); s.lost.before(last) {
+			s.lost = last
+		}
+		s.trim(trim{byLength: true, length: s.length - old.count()})
+	}
+}
+
+// errGap returns the error, if any, for a reader that has had the entries up to an ID.
+func (s *stream) errGap(after streamID, remedy string) error {
+	if !after.before(s.lost) {
+		return nil
+	}
+	return replyError("GAP the feed no longer has the entries up to " + string(s.lost.appendText(nil)) + " of '" + quote(s.key) + "'; " + remedy)
+}
+
+// withinReply shortens a run of a feed's entries to what a reply is sure to hold.
+func (s *stream) withinReply(w rows) rows {
+	if w = w.first(tendedEntries); w.count() == 0 {
+		return w
+	}
+	n, size := 0, 0
+	s.walk(w.from, ascending, func(e entry) bool {
+		n, size = n+1, size+len(e.value)
+		return n < w.count() && size < feedReplyBytes
+	})
+	return w.first(n)
+}
+
+// An erasure cannot find a partition's entries without reading the whole stream. So it leaves a row, by which
+// readers are given them without their values, until a scrub has rewritten them so. One scrub serves for many erasures.
+
+// redacted returns an entry's fields as they are to be seen, and whether that is not as they are stored.
+func (s *stream) redacted(e entry) (_ page, changed bool) {
+	id := idOf(e.name)
+	if !id.before(s.erased) {
+		return e.value, false
+	}
+	key, _ := page(e.value).next()
+	stored, _, _ := s.row(erasureRows.named(partition.Of(key.value)))
+	if n := numbers(stored); !id.before(n.takeID()) {
+		return e.value, false
+	}
+	at, _, _ := page(e.value).find([]byte("time"))
+	version, _, _ := page(e.value).find([]byte("version"))
+	fields := page(nil).append(key).with("op", []byte("del")).with("type", []byte(kindNames[noKind])).with("time", at).withInt("erased", 1).with("version", version)
+	return fields, !bytes.Equal(fields, e.value)
+}
+
+func (s *stream) scrub() {
+	if s.erased.zero() {
+		return
+	} else if s.scrubEnd.zero() {
+		s.scrubbed, s.scrubEnd = streamID{}, s.erased
+	}
+	defer s.saveSummary()
+	var redactions []entry
+	if left := s.between(entryRows, s.scrubbed.next(), s.scrubEnd).first(tendedEntries); left.count() > 0 {
+		n, size := 0, 0
+		s.walk(left.from, ascending, func(e entry) bool {
+			if fields, changed := s.redacted(e); changed {
+				redactions = append(redactions, entry{bytes.Clone(e.name), fields})
+			}
+			s.scrubbed, n, size = idOf(e.name), n+1, size+len(e.value)
+			return n < left.count() && size < tendedBytes && len(redactions) < maxRedactions && (s.r.env.Brevity.bounds() || s.r.stepsLeft > MaxHomeSteps/2)
+		})
+		for _, e := range redactions {
+			s.store(e)
+		}
+		if n < left.count() {
+			return
+		}
+	}
+	var served [][]byte
+	s.each(s.rowsOf(erasureRows), func(e entry) {
+		if n := numbers(e.value); !s.scrubEnd.before(n.takeID()) && len(served) < maxRedactions {
+			served = append(served, bytes.Clone(e.name))
+		}
+	})
+	for _, name := range served {
+		s.deleteRow(name)
+	}
+	if len(served) < maxRedactions {
+		if s.erased == s.scrubEnd {
+			s.erased = streamID{}
+		}
+		s.scrubEnd = streamID{}
+		s.purge()
+	}
+}
+
+// purge has every replica rid its files of what the stream no longer has. The tombstone
+// is named after the key, and so is no partition's.
+func (s *stream) purge() {
+	s.r.put(store.Members, appendTombstoneKey(nil, s.key), binary.AppendUvarint(nil, uint64(s.r.latest())))
+}

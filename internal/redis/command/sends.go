@@ -1,0 +1,237 @@
+package command
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"slices"
+	"strconv"
+
+	"github.com/homestead-db/homestead/internal/base/partition"
+	"github.com/homestead-db/homestead/internal/base/topology"
+	"github.com/homestead-db/homestead/internal/redis/event"
+	"github.com/homestead-db/homestead/internal/storage/store"
+)
+
+// A send is stored in its sender's outbox by the write that makes it. A relay then has the receiver run it, and
+// afterwards deletes it. It may do either twice, but keeps the order of each sender's sends to a receiver. So the
+// receiver need remember only the number of the last. None of these records is a key, so
+// erasing a user, or restoring their keys, leaves them alone.
+
+// SendName is that of HS.SEND.
+const SendName = "hs.send"
+
+const (
+	errSendTooLarge  replyError = "ERR the command in HS.SEND exceeds the limit of 1 MiB"
+	errSendScattered replyError = "CROSSSLOT The command in HS.SEND must have its keys in one partition"
+	errReceiverGone  replyError = LoadErasedCode + " the receiver was erased after the moment that was restored"
+	errEarly         replyError = "EARLY the partition's home has yet to reach the date"
+
+	// numbersPerMilli leaves a number within seven bytes.
+	numbersPerMilli = 1 << 10
+	senderBytes     = 16
+)
+
+// Receiver returns the partition in which a command would run, or why it cannot be sent.
+func Receiver(args [][]byte) ([]byte, error) {
+	spec := Lookup(args[0])
+	switch {
+	case spec == nil:
+		return nil, replyError("ERR HS.SEND cannot send '" + quote(args[0]) + "', as Homestead has no such command")
+	case !spec.CheckArity(len(args)):
+		return nil, errArity(spec.Name)
+	case spec.run == nil || spec.Flags&Write == 0 || spec.Flags&(Admin|Guard|Blocks) != 0 || spec.Name == "evalsha":
+		return nil, replyError("ERR HS.SEND takes a command that writes and does not block, so not '" + spec.Name + "'")
+	case (&event.Send{Command: args}).Size() > event.MaxSendBytes:
+		return nil, errSendTooLarge
+	}
+	keys := spec.Keys(args, nil)
+	if len(keys) == 0 {
+		return nil, replyError("ERR a script in HS.SEND must declare a key")
+	}
+	name := partition.Of(keys[0])
+	if slices.ContainsFunc(keys, func(key []byte) bool { return !bytes.Equal(partition.Of(key), name) }) {
+		return nil, errSendScattered
+	}
+	return name, CheckSizes(keys, nil)
+}
+
+// IsSend reports whether a command is HS.SEND.
+func IsSend(args [][]byte) bool { return len(args) > 0 && is(args[0], SendName) }
+
+func send(r *Runner, args [][]byte) error {
+	to, err := Receiver(args[1:])
+	if err != nil {
+		return err
+	}
+	r.post(to, args[1:])
+	return r.ok()
+}
+
+// post adds a send to the partition's outbox.
+func (r *Runner) post(to []byte, args [][]byte) {
+	stored, _ := r.load(store.Members, r.ownKey(counterPrefix))
+	last, _ := binary.Uvarint(stored)
+	s := event.Send{From: r.env.Partition, To: to, AtMillis: r.earliest(), Command: args}
+	// The date keeps new sends from passing for repeats, should an operator ever give up a sender's last writes.
+	s.Number = max(last+1, uint64(s.AtMillis)*numbersPerMilli)
+	r.put(store.Members, r.ownKey(counterPrefix), binary.AppendUvarint(r.digits[:0], s.Number))
+	encoded := event.Encode(&s)
+	r.put(store.Members, r.outboxKey(s.Number), encoded)
+	r.emit(event.Sent, encoded)
+}
+
+// outboxKey and receivedKey are valid until the next use of r.key.
+func (r *Runner) outboxKey(number uint64) []byte {
+	r.key = append(binary.BigEndian.AppendUint64(appendID(r.key[:0], 0), number), r.env.Partition...)
+	copy(r.key, outboxPrefix)
+	return r.key
+}
+
+// receivedKey does not spell out the sender, as it outlasts an erasure of either.
+func (r *Runner) receivedKey(from []byte) []byte {
+	r.key = append(appendField(r.key[:0], from), r.env.Partition...)
+	digest := sha256.Sum256(r.key)
+	r.key = append(append(append(r.key[:0], receivedPrefix...), digest[:senderBytes]...), r.env.Partition...)
+	return r.key
+}
+
+func (r *Runner) takeParcel(op event.Op, encoded []byte) (receipt []byte, _ error) {
+	var p event.Parcel
+	if event.Decode(encoded, &p) != nil {
+		return nil, errMalformed
+	} else if r.report.DateMillis = r.earliest(); r.report.DateMillis <= p.AfterMillis {
+		return nil, errEarly
+	}
+	if op == event.Settle {
+		for i := range p.Sends {
+			r.delete(store.Members, r.outboxKey(p.Sends[i].Number))
+		}
+		return nil, nil
+	} else if r.env.Full != "" {
+		return nil, r.errFull()
+	}
+	return event.Encode(r.deliver(p.Sends)), nil
+}
+
+// deliver runs sends until one passes a limit of the program. That one has failed only if it had the program to itself.
+func (r *Runner) deliver(sends []event.Send) *event.Receipt {
+	receipt := &event.Receipt{AtMillis: r.latest()}
+	for r.atomic = true; receipt.Done < len(sends); receipt.Done++ {
+		s, start := &sends[receipt.Done], r.savepoint()
+		stored, _ := r.load(store.Members, r.receivedKey(s.From))
+		last, _ := binary.Uvarint(stored)
+		fresh, failed := r.refusal == nil && s.Number > last, false
+		if fresh {
+			r.put(store.Members, r.receivedKey(s.From), binary.AppendUvarint(r.digits[:0], s.Number))
+			failed = r.receive(s, receipt.Done == 0)
+		}
+		if r.refusal != nil {
+			if receipt.Done > 0 && !r.void() {
+				r.undo(start)
+			}
+			break
+		} else if fresh {
+			receipt.Ran++
+		}
+		if failed {
+			receipt.Failed++
+		}
+	}
+	return receipt
+}
+
+// receive runs a send. If that fails, it sends the error on to the stream of those.
+func (r *Runner) receive(s *event.Send, first bool) (failed bool) {
+	start := r.savepoint()
+	var err error = errReceiverGone
+	if !s.Restored || r.erasedAt() < s.AtMillis {
+		err = r.runCommand(s.Command, true)
+	}
+	if r.refusal != nil && (!first || r.void()) {
+		return false
+	} else if r.refusal != nil {
+		err = r.refusal
+	}
+	if r.out = r.out[:start.out]; err == nil {
+		return false
+	}
+	if r.undo(start); first && !r.env.Brevity.bounds() {
+		r.stepsLeft = MaxHomeSteps
+	}
+	if isFailure(s) { // someone has put another value in the stream's place, so it waits
+		r.refuse(err)
+		return false
+	}
+	words := failureWords("from", string(s.From), "to", string(s.To), "time", strconv.FormatInt(s.AtMillis, 10), "error", err.Error())
+	for i, word := range s.Command {
+		words = append(words, strconv.AppendInt(nil, int64(i), 10), word)
+	}
+	r.post([]byte(event.ErrorsKey), words)
+	return true
+}
+
+func failureWords(fields ...string) (words [][]byte) {
+	for _, word := range append([]string{"xadd", event.ErrorsKey, "*"}, fields...) {
+		words = append(words, []byte(word))
+	}
+	return words
+}
+
+func isFailure(s *event.Send) bool {
+	start := failureWords("from")
+	return len(s.Command) > len(start) && len(s.Command)%2 == 1 && slices.EqualFunc(s.Command[:len(start)], start, bytes.Equal)
+}
+
+// void reports that the run counts for nothing, whatever it goes on to do.
+func (r *Runner) void() bool { return r.report.Expensive || r.report.Unaffordable || r.tx.Err() != nil }
+
+// undo returns to a savepoint as if nothing had failed.
+func (r *Runner) undo(s savepoint) {
+	r.refusal = nil
+	r.fail(s, errMalformed)
+	r.out = r.out[:s.out]
+}
+
+// Outboxes visits the sends that a shard has stored, with each sender's in order.
+func Outboxes(data *store.Snapshot, slots topology.SlotRange, visit func(event.Send)) (err error) {
+	for slot := slots.First; slot < slots.End && err == nil; slot++ {
+		unread := data.Walk(slot, store.Members, []byte(outboxPrefix), func(key, stored []byte) bool {
+			var s event.Send
+			if !bytes.HasPrefix(key, []byte(outboxPrefix)) {
+				return false
+			} else if err = event.Decode(bytes.Clone(stored), &s); err == nil {
+				visit(s)
+			}
+			return err == nil
+		})
+		err = errors.Join(err, unread)
+	}
+	return err
+}
+
+// IsOfSends reports whether a write is of an outbox, of its counter, or of what has been received.
+func IsOfSends(w store.Write) bool {
+	has := func(prefix string) bool { return bytes.HasPrefix(w.Key, []byte(prefix)) }
+	return w.Space == store.Members && len(w.Key) >= deadlineBytes &&
+		(has(outboxPrefix) || has(counterPrefix) || has(receivedPrefix) && len(w.Key) >= deadlineBytes+senderBytes)
+}
+
+// loadOfSends stores such a write for a whole restore.
+func (r *Runner) loadOfSends(w store.Write) error {
+	if name, _ := Owner(w.Slot, w.Space, w.Key); !bytes.Equal(name, r.env.Partition) {
+		return errLoadMalformed
+	}
+	if bytes.HasPrefix(w.Key, []byte(outboxPrefix)) {
+		var s event.Send
+		if event.Decode(w.Value, &s) != nil || !bytes.Equal(s.From, r.env.Partition) || !bytes.Equal(w.Key, r.outboxKey(s.Number)) {
+			return errLoadMalformed
+		}
+		s.Restored = true
+		w.Value = event.Encode(&s)
+		r.emit(event.Restored, nil)
+	}
+	r.put(w.Space, w.Key, w.Value)
+	return nil
+}

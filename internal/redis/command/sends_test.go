@@ -1,0 +1,117 @@
+package command
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/homestead-db/homestead/internal/base/topology"
+	"github.com/homestead-db/homestead/internal/redis/event"
+	"github.com/homestead-db/homestead/internal/storage/store"
+)
+
+func (h *home) outbox() (sends []event.Send) {
+	snapshot := h.shard.Snapshot()
+	defer snapshot.Close()
+	if err := Outboxes(snapshot, topology.SlotRange{First: h.slot, End: h.slot + 1}, func(s event.Send) { sends = append(sends, s) }); err != nil {
+		h.Fatal(err)
+	}
+	return sends
+}
+
+func parcel(op event.Op, afterMillis int64, sends []event.Send) *Program {
+	return new(RelayProgram(op, event.Encode(&event.Parcel{AfterMillis: afterMillis, Sends: sends})))
+}
+
+func (h *home) deliverAll(sends []event.Send) {
+	for len(sends) > 0 {
+		var receipt event.Receipt
+		if reply := h.parse(h.write(parcel(event.Deliver, 0, sends))); event.Decode(reply.Bytes, &receipt) != nil || receipt.Done == 0 {
+			h.Fatalf("a delivery gives %v", reply)
+		}
+		sends = sends[receipt.Done:]
+	}
+}
+
+func newReceiver(t *testing.T) *home {
+	h := newHome(t)
+	h.enter([]byte("q"))
+	h.env.Confined = true
+	return h
+}
+
+func TestASendGoesOnlyWithAllOfItsTransaction(t *testing.T) {
+	h := newHome(t)
+	h.check("set {p}text x", "+OK")
+	for _, mode := range []Mode{Multi, Atomic} {
+		h.expect(program(mode, "hs.send incr {q}; decr {p}text"), "-ERR value is not an integer…")
+		h.expect(program(mode, "eval error() 0; hs.send incr {q}"), "-ERR …")
+		for _, bad := range []string{"nosuch a", "incr a b", "get a", "blpop a 0", "mset a 1 b 1", "hs.send incr a", "eval return 0", "hs.move a b", "set a " + strings.Repeat("x", 1<<20)} {
+			h.expect(program(mode, "decr {p}; hs.send "+bad), "-…")
+		}
+	}
+	if h.check("exists {p}", ":0"); len(h.outbox())+len(h.runner.Events()) > 0 {
+		t.Errorf("failed transactions have sent %v", h.outbox())
+	}
+	if h.check("eval redis.call('hs.send','incr','{q}') 0", "$-1"); len(h.outbox()) != 1 {
+		t.Error("a script cannot send")
+	}
+}
+
+func TestASendRunsOnceThroughErasuresOfBothSides(t *testing.T) {
+	sender, receiver := newHome(t), newReceiver(t)
+	sender.expect(program(Atomic, "hs.send append {q} a; hs.send append {q} b; hs.erase {p}"), "*3 +OK +OK :0")
+	receiver.expect(parcel(event.Deliver, receiver.env.NowMillis, sender.outbox()), "-EARLY …")
+	receiver.deliverAll(sender.outbox()[:1])
+	receiver.check("hs.erase {q}", ":1")
+	sender.env.NowMillis -= 1000
+	sender.expect(program(Atomic, "hs.send append {q} c"), "*1 +OK")
+	receiver.deliverAll(slices.Repeat(sender.outbox(), 2))
+	receiver.check("get {q}", "$2 bc")
+	if sender.write(parcel(event.Settle, 0, sender.outbox())); len(sender.outbox()) > 0 {
+		t.Error("settled sends remain")
+	}
+}
+
+func TestASendThatFailsHoldsNoOtherUp(t *testing.T) {
+	sender, receiver, errors := newHome(t), newReceiver(t), newHome(t)
+	sender.expect(program(Atomic, "hs.send incr {q}; hs.send lpush {q} x; hs.send setrange {q}long 9000000 x;"+
+		"hs.send eval redis.call('incr',KEYS[1])redis.call('incr','stray') 1 {q}; hs.send incr {q}"), "*5 …")
+	receiver.env.Full = "us-west"
+	receiver.expect(parcel(event.Deliver, 0, sender.outbox()), "-DISKFULL …")
+	receiver.env.Full = ""
+	receiver.deliverAll(slices.Repeat(sender.outbox(), 2))
+	receiver.check("get {q}", "$1 2")
+
+	errors.enter([]byte(event.ErrorsKey))
+	errors.check("set "+event.ErrorsKey+" mistake", "+OK")
+	errors.expect(parcel(event.Deliver, 0, receiver.outbox()), "-WRONGTYPE …")
+	errors.check("del "+event.ErrorsKey, ":1")
+	errors.deliverAll(slices.Repeat(receiver.outbox(), 2))
+	errors.check("xlen "+event.ErrorsKey, ":3")
+	errors.check("xrange "+event.ErrorsKey+" - + count 1", "*1 *2 $15 1800000000000-0 *14 $4 from $1 p $2 to $1 q $4 time $13 1800000000000 $5 error $65 WRONGTYPE …")
+}
+
+func TestOnlyAWholeRestoreBringsSendsBack(t *testing.T) {
+	sender, receiver := newHome(t), newReceiver(t)
+	sender.expect(program(Atomic, "hs.send append {q} a; hs.send append {q} b; hs.send append {q} c"), "*3 …")
+	receiver.deliverAll(sender.outbox()[:1])
+	if slices.ContainsFunc(Loadable(append(sender.contents(), receiver.contents()...), []byte("*"), 0).Writes, func(w store.Write) bool { return IsOfSends(w) }) {
+		t.Error("a restore of chosen users would turn their sends back")
+	}
+	newSender, newReceiver := newHome(t), newReceiver(t)
+	for from, to := range map[*home]*home{sender: newSender, receiver: newReceiver} {
+		for _, piece := range from.loadable() {
+			to.words("HS.LOAD", to.env.Partition, "1", "0", LoadPut, piece)
+		}
+	}
+	newReceiver.deliverAll(newSender.outbox()[:2])
+	newReceiver.check("get {q}", "$2 ab")
+
+	newReceiver.check("hs.erase {q}", ":1")
+	newReceiver.deliverAll(newSender.outbox())
+	if newReceiver.check("exists {q}", ":0"); !strings.Contains(fmt.Sprintf("%s", newReceiver.outbox()[0].Command), "ERASED") {
+		t.Error("a restored send to an erased user is not among the errors")
+	}
+}

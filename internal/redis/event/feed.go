@@ -1,0 +1,192 @@
+package event
+
+import (
+	"math"
+	"slices"
+	"strconv"
+
+	"github.com/homestead-db/homestead/internal/base/topology"
+	"github.com/homestead-db/homestead/internal/base/wire"
+	"github.com/homestead-db/homestead/internal/core/lane"
+)
+
+// Limits on feeds.
+const (
+	MaxFeeds        = 16
+	MaxPatterns     = 8
+	MaxPatternBytes = 256
+	MaxNameBytes    = 64
+	MaxStreams      = 1024
+)
+
+// A FeedID is the version of the catalog that defined a feed. One that is dropped and created again has another.
+type FeedID uint64
+
+// A Feed is the changes of the keys that match some patterns.
+type Feed struct {
+	ID            FeedID
+	Name          string
+	Patterns      [][]byte
+	Streams       int
+	RetainSeconds int64
+	Snapshot      bool
+	// Retired says that it has been dropped, and that its streams may still exist.
+	Retired bool
+}
+
+// Code implements wire.Value.
+func (f *Feed) Code(c *wire.Codec) {
+	wire.Int(c, &f.ID)
+	c.String(&f.Name)
+	wire.Slice(c, &f.Patterns, MaxPatterns, func(pattern *[]byte, c *wire.Codec) { c.Bytes(pattern) })
+	wire.Int(c, &f.Streams)
+	wire.Int(c, &f.RetainSeconds)
+	c.Bool(&f.Snapshot)
+	c.Bool(&f.Retired)
+}
+
+// Key returns that of one of the feed's streams.
+func (f *Feed) Key(stream int) []byte {
+	return []byte("feed:{" + f.Name + ":" + strconv.Itoa(stream) + "}")
+}
+
+// A Catalog lists the feeds. The master is in one partition. Each lane of each shard has a copy, which it writes
+// itself, so its owner knows exactly from which entry on to log changes.
+type Catalog struct {
+	Version uint64
+	Feeds   []Feed
+	// Since is, in a lane's copy, a position after which the lane has always had some feed.
+	Since lane.Position
+}
+
+// Code implements wire.Value.
+func (g *Catalog) Code(c *wire.Codec) {
+	wire.Int(c, &g.Version)
+	wire.Slice(c, &g.Feeds, MaxFeeds, (*Feed).Code)
+	wire.Int(c, &g.Since)
+}
+
+// Named returns nil if there is no such feed.
+func (g *Catalog) Named(name string) *Feed {
+	if i := slices.IndexFunc(g.Feeds, func(f Feed) bool { return f.Name == name }); i >= 0 {
+		return &g.Feeds[i]
+	}
+	return nil
+}
+
+// Find is Named for an ID.
+func (g *Catalog) Find(id FeedID) *Feed {
+	for i := range g.Feeds {
+		if g.Feeds[i].ID == id {
+			return &g.Feeds[i]
+		}
+	}
+	return nil
+}
+
+// MasterPartition has the master catalog, in slot 0. No client can reach a name with a tag inside.
+const MasterPartition = "{feeds}"
+
+// LanePartition names the partition that has a lane's catalog, in the first slot of each shard. It never moves.
+func LanePartition(cluster *topology.Cluster, id lane.ID) []byte {
+	return []byte(cluster.Regions[id] + "/" + MasterPartition)
+}
+
+// A Cursor names an entry in each of a shard's lanes.
+type Cursor [topology.MaxRegions]lane.Point
+
+// Code implements wire.Value.
+func (u *Cursor) Code(c *wire.Codec) {
+	for id := range u {
+		u[id].Code(c)
+	}
+}
+
+// Raise moves the cursor up to another, and reports whether that was ahead in any lane.
+func (u *Cursor) Raise(other *Cursor) (raised bool) {
+	for id := range u {
+		if u[id].Before(other[id]) {
+			u[id], raised = other[id], true
+		}
+	}
+	return raised
+}
+
+// Progress says how much of a shard is in the feeds' streams.
+type Progress struct {
+	Cursor Cursor
+	Scans  []Scan
+	// Sends says that the shard has ever had one.
+	Sends bool
+}
+
+// A Scan is how far a feed's snapshot has come.
+type Scan struct {
+	Feed FeedID
+	// Cursor is SCAN's, or ScanDone.
+	Cursor uint64
+}
+
+// ScanDone is after every cursor.
+const ScanDone = math.MaxUint64
+
+// Code implements wire.Value.
+func (p *Progress) Code(c *wire.Codec) {
+	p.Cursor.Code(c)
+	c.Bool(&p.Sends)
+	wire.Slice(c, &p.Scans, math.MaxInt, func(s *Scan, c *wire.Codec) {
+		wire.Int(c, &s.Feed)
+		wire.Int(c, &s.Cursor)
+	})
+}
+
+// Scanned returns a feed's Scan.Cursor.
+func (p *Progress) Scanned(id FeedID) uint64 {
+	if i := slices.IndexFunc(p.Scans, func(s Scan) bool { return s.Feed == id }); i >= 0 {
+		return p.Scans[i].Cursor
+	}
+	return 0
+}
+
+// Raise merges another progress into this one.
+func (p *Progress) Raise(other *Progress) {
+	p.Cursor.Raise(&other.Cursor)
+	p.Sends = p.Sends || other.Sends
+	for _, scan := range other.Scans {
+		if scan.Cursor > p.Scanned(scan.Feed) {
+			p.Scans = append(slices.DeleteFunc(p.Scans, func(s Scan) bool { return s.Feed == scan.Feed }), scan)
+		}
+	}
+}
+
+// A Batch is all that a run of a shard's entries has for one stream. The stream keeps a cursor for
+// each shard, and leaves out what that covers.
+type Batch struct {
+	Shard topology.Shard
+	// After is the end of the batch before this one, if that may not have arrived.
+	After, End Cursor
+	// Gap says that some entries before End are lost.
+	Gap     bool
+	Entries []Entry
+}
+
+// An Entry is one of a lane's, with only the events for one stream.
+type Entry struct {
+	Lane lane.ID
+	lane.Point
+	Events []byte
+}
+
+// Code implements wire.Value.
+func (b *Batch) Code(c *wire.Codec) {
+	wire.Int(c, &b.Shard)
+	b.After.Code(c)
+	b.End.Code(c)
+	c.Bool(&b.Gap)
+	wire.Slice(c, &b.Entries, math.MaxInt, func(e *Entry, c *wire.Codec) {
+		wire.Int(c, &e.Lane)
+		c.Require(e.Lane < topology.MaxRegions)
+		e.Code(c)
+		c.Bytes(&e.Events)
+	})
+}

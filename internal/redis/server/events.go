@@ -1,0 +1,76 @@
+package server
+
+import (
+	"errors"
+	"slices"
+	"sync"
+
+	"github.com/homestead-db/homestead/internal/core/call"
+	"github.com/homestead-db/homestead/internal/core/outbox"
+	"github.com/homestead-db/homestead/internal/redis/access"
+	"github.com/homestead-db/homestead/internal/redis/command"
+)
+
+const errNoSender refusal = "EXECABORT Transaction discarded because HS.SEND needs a sender: add a command with one of its keys, or use HS.DO"
+
+// admitSend checks the command in an HS.SEND, so that a mistake in it stops the transaction. It may rewrite the words.
+func (c *conn) admitSend(args [][]byte, right access.Right) (err error) {
+	if spec := command.Lookup(args[1]); spec != nil && spec.Name != command.SendName {
+		_, err = c.admit(args[1:], right)
+	}
+	if err == nil {
+		_, err = command.Receiver(args[1:])
+	}
+	return err
+}
+
+// hsClient runs HS.CLIENT NOMOVE ON|OFF.
+func (c *conn) hsClient(args [][]byte) error {
+	id := *c.identity.Load()
+	if id.noMove = is(args[2], "on"); !is(args[1], "nomove") || !id.noMove && !is(args[2], "off") {
+		return refusal("ERR HS.CLIENT takes NOMOVE ON or NOMOVE OFF")
+	} else if !id.noMove && c.server.isWorker(id.user) {
+		return refusalf("NOPERM User %s has moves = false", id.user)
+	}
+	c.assume(id)
+	return c.ok()
+}
+
+func (s *Server) isWorker(user string) bool {
+	return slices.ContainsFunc(s.options.Users, func(u access.User) bool { return u.Name == user && u.NoMove })
+}
+
+// hsFeed runs HS.FEED, after the connection's earlier requests.
+func (c *conn) hsFeed(args [][]byte) error {
+	right := access.Admin
+	if is(args[1], "list") || is(args[1], "info") {
+		right = access.Read
+	}
+	if err := c.require(right, "hs.feed "+lower(args[1])); err != nil {
+		return err
+	} else if c.awaitCalls(); c.late() {
+		return refusal(tryAgain + call.Paused)
+	}
+	admin := outbox.Admin{Cluster: c.server.options.Cluster, Do: c.server.submitAll, RESP3: c.resp3}
+	var reply []byte
+	var err error
+	c.block(func() { reply, err = admin.Run(args[1:]) })
+	if c.backlog.excuse(c.now); errors.As(err, new(outbox.Refusal)) {
+		return err
+	} else if err != nil {
+		return refusal(unknown + err.Error() + "; send the same HS.FEED again to finish it")
+	}
+	return c.reply(append(c.work.out, reply...))
+}
+
+// submitAll returns once some calls have ended.
+func (s *Server) submitAll(calls []*call.Call) {
+	var ended sync.WaitGroup
+	ended.Add(len(calls))
+	for _, k := range calls {
+		k.Stream, k.Done = s.streamBase, func(*call.Call) { ended.Done() }
+		s.options.Backend.Submit(k)
+	}
+	s.options.Backend.Flush()
+	ended.Wait()
+}

@@ -1,0 +1,74 @@
+package server
+
+import (
+	"strings"
+	"testing"
+)
+
+func TestSendsAreCheckedAtTheSocket(t *testing.T) {
+	t.Parallel()
+	startRig(t, nil).dial().play(`
+		HS.SEND INCR b -> -ERR HS.SEND is allowed only inside HS.DO or MULTI
+		HS.DO a RUN 2 DECR a 3 HS.SEND INCR b -> ["…" [-1 OK]]
+		HS.DO a RUN 2 DECR a 3 HS.SEND GET b -> -ERR HS.SEND takes a command that writes…
+		HS.DO a RUN 2 DECR a 4 HS.SEND HS.SEND INCR b -> -ERR HS.SEND takes…
+		HS.DO a RUN 2 DECR a 4 HS.SEND DEL b c -> -CROSSSLOT…
+		HS.DO a RUN 5 HS.SEND EVALSHA 00 1 b -> -NOSCRIPT…
+		HS.DO a NOWRITE RUN 3 HS.SEND INCR b -> -ERR NOWRITE…
+		MULTI -> OK
+		HS.SEND INCR b -> QUEUED
+		EXEC -> -EXECABORT Transaction discarded because HS.SEND needs a sender…
+		MULTI -> OK
+		HS.SEND INCR b -> QUEUED
+		DEL a c -> QUEUED
+		EXEC -> -CROSSSLOT…
+		MULTI -> OK
+		DECR a -> QUEUED
+		HS.SEND INCR b c -> -ERR wrong number of arguments…
+		EXEC -> -EXECABORT…
+		MULTI -> OK
+		HS.SEND INCR b -> QUEUED
+		DECR a -> QUEUED
+		EXEC -> [OK -2]`)
+}
+
+func TestBadOrdersForFeedsAreRefused(t *testing.T) {
+	t.Parallel()
+	startRig(t, func(o *Options, _ *limits) { o.Users = testUsers(t) }).dial().play(`
+		HS.FEED LIST -> -NOAUTH…
+		AUTH reader reader-secret -> OK
+		HS.DO a RUN 3 HS.SEND INCR b -> -NOPERM…
+		HS.FEED LIST -> []
+		AUTH default-secret -> OK
+		HS.FEED CREATE f MATCH * -> -NOPERM…
+		HS.FEED DROP f -> -NOPERM…
+		HS.DO a RUN 7 HS.SEND HS.LOAD b 0 0 clear * -> -NOPERM…
+		AUTH root root-secret -> OK
+		HS.FEED CREATE f -> -ERR HS.FEED takes…
+		HS.FEED CREATE f MATCH -> -ERR HS.FEED takes…
+		HS.FEED CREATE f} MATCH * -> -ERR a feed's name…
+		HS.FEED CREATE f MATCH * STREAMS 0 -> -ERR STREAMS must be from 1 to 1024
+		HS.FEED CREATE f MATCH * RETAIN 1d -> -ERR RETAIN must be…
+		HS.FEED CREATE f` + strings.Repeat(" MATCH *", 9) + ` -> -ERR a feed can have 8 patterns…
+		HS.FEED INFO f -> -ERR no such feed
+		HS.FEED DROP f -> 0`)
+}
+
+func TestWorkersCallsAreMarked(t *testing.T) {
+	t.Parallel()
+	r := startRig(t, func(o *Options, _ *limits) {
+		for _, u := range testUsers(t) {
+			u.NoMove = u.Name == "root"
+			o.Users = append(o.Users, u)
+		}
+	})
+	p := r.dial()
+	for i, step := range []string{
+		"AUTH default-secret -> OK", "HS.CLIENT NOMOVE ON -> OK", "HS.CLIENT nomove off -> OK\nHS.CLIENT NOMOVE 1 -> -ERR…",
+		"AUTH root root-secret -> OK\nHS.CLIENT NOMOVE OFF -> -NOPERM…", "HS.CLIENT NOMOVE ON -> OK\nRESET -> RESET\nAUTH default-secret -> OK",
+	} {
+		if p.play(step + "\nSET k 1 -> OK"); r.backend.lastRequest().NoMove != (i%2 == 1) {
+			t.Errorf("a write is marked wrongly after %q", step)
+		}
+	}
+}
