@@ -38,6 +38,7 @@ type streamReader struct {
 	claims  map[stream.Date]lane.Vector
 	regions topology.RegionSet // that it has had entries from
 	copies  int
+	entries []stream.Entry
 }
 
 func (w *world) follow(shard topology.Shard, fickle float64) *streamReader {
@@ -110,6 +111,7 @@ func (r *streamReader) take(read *stream.Response) {
 		r.expect(r.data.Apply(e.Effects) == nil, "an entry does not apply")
 		r.cursor[e.Lane], r.regions = e.Point, r.regions.With(r.via.node.Region)
 	}
+	r.entries = append(r.entries, read.Entries...)
 	r.expect(read.Cursor == r.cursor, "a response ends at %v, and its entries at %v", read.Cursor, r.cursor)
 	if clear(r.refused); read.Date > r.complete {
 		r.complete, r.claims[read.Date] = read.Date, r.cursor.Positions()

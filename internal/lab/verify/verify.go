@@ -55,9 +55,9 @@ func Run(ctx context.Context, cluster *Cluster, options Options) (*history.Histo
 		}
 		gateways[region], target.Endpoints = g, append(target.Endpoints, g.Endpoint)
 	}
-	start := time.Now()
+	start, name := time.Now(), "verify-"+rand.Text()[:8]
 	in := &injector{
-		recorder: newRecorder(target, "verify-"+rand.Text()[:8]),
+		recorder: newRecorder(target, name),
 		cluster:  cluster,
 		gateways: gateways,
 		kinds:    kinds,
@@ -67,14 +67,15 @@ func Run(ctx context.Context, cluster *Cluster, options Options) (*history.Histo
 			_, _ = fmt.Fprintf(options.Log, "%7.1f s  %s\n", time.Since(start).Seconds(), fmt.Sprintf(format, args...))
 		},
 	}
-	problem := in.recordWhile(ctx, options.Seed, func() error {
+	torment := func() error {
 		deadline := start.Add(options.Duration)
 		if err := in.run(ctx, deadline); err != nil {
 			return err
 		}
 		sleep(ctx, time.Until(deadline))
 		return in.confirm(ctx)
-	})
+	}
+	problem := in.trade(ctx, "market-"+name, options.Seed, func() error { return in.recordWhile(ctx, options.Seed, torment) })
 	if problem == nil {
 		in.log("comparing replicas")
 		problem = CompareReplicas(ctx, cluster.Target())
