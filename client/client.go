@@ -40,6 +40,8 @@ type Options struct {
 	Password string
 	// TLS is nil for plain connections.
 	TLS *tls.Config
+	// NoMove is for a worker that serves the users of all regions. Its reads and writes leave their homes where they are.
+	NoMove bool
 }
 
 // Client holds pools of connections to a cluster. It is safe for concurrent use,
@@ -81,17 +83,41 @@ func (c *Client) Close() error {
 	return errors.Join(errs...)
 }
 
-// request is one HS.DO command.
+// request is one command.
 type request struct {
 	args []any
+	// before, unless nil, is another that each attempt sends ahead of it.
+	before []any
+	// patience, unless zero, is how long a reply may take.
+	patience time.Duration
 	// crossesRegions is set for writes and strong reads.
 	crossesRegions bool
 	// once is the ONCE id of a write, and empty for a read.
 	once string
 }
 
+// attempt sends a request once. A null reply is no error.
+func (r *request) attempt(ctx context.Context, pool *redis.Client) (reply any, err error) {
+	if r.patience > 0 {
+		pool = pool.WithTimeout(r.patience)
+	}
+	if r.before == nil {
+		reply, err = pool.Do(ctx, r.args...).Result()
+	} else {
+		both := pool.Pipeline()
+		both.Do(ctx, r.before...)
+		last := both.Do(ctx, r.args...)
+		_, err = both.Exec(ctx)
+		reply = last.Val()
+	}
+	if errors.Is(err, redis.Nil) {
+		return nil, nil
+	}
+	return reply, err
+}
+
 // do sends a request until it gets an answer, or ctx ends.
-func (c *Client) do(ctx context.Context, r request) ([]any, error) {
+func (c *Client) do(ctx context.Context, r request) (any, error) {
 	var failure error
 	inDoubt := false
 	for backoff := firstBackoff; ctx.Err() == nil && c.closed.Err() == nil; backoff = min(2*backoff, maxBackoff) {
@@ -102,10 +128,10 @@ func (c *Client) do(ctx context.Context, r request) ([]any, error) {
 		} else if r.crossesRegions {
 			pool = n.slow
 		}
-		reply := pool.Do(ctx, r.args...)
-		switch failure = reply.Err(); {
+		var reply any
+		switch reply, failure = r.attempt(ctx, pool); {
 		case failure == nil:
-			return reply.Slice()
+			return reply, nil
 		case !retryable(failure) && inDoubt && !settles(failure):
 			return nil, &UnknownError{ID: r.once, Cause: failure}
 		case !retryable(failure):

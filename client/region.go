@@ -72,6 +72,11 @@ func newPool(addr string, options Options) *redis.Client {
 		DisableIdentity:          true,
 		MaintNotificationsConfig: &maintnotifications.Config{Mode: maintnotifications.ModeDisabled},
 	}
+	if options.NoMove {
+		settings.OnConnect = func(ctx context.Context, conn *redis.Conn) error {
+			return conn.Do(ctx, "HS.CLIENT", "NOMOVE", "ON").Err()
+		}
+	}
 	dial := redis.NewDialer(settings)
 	settings.Dialer = func(ctx context.Context, network, addr string) (net.Conn, error) {
 		conn, err := dial(ctx, network, addr)

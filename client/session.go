@@ -88,7 +88,7 @@ func (s *Session) run(ctx context.Context, r request, commands []Command) ([]Rep
 	if err != nil {
 		return nil, err
 	}
-	if len(answer) == 2 {
+	if answer, _ := answer.([]any); len(answer) == 2 {
 		token, isToken := answer[0].(string)
 		if values, _ := answer[1].([]any); isToken && len(values) == len(commands) {
 			s.token = token

@@ -8,6 +8,7 @@ import (
 	"net/url"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/homestead-db/homestead/internal/lab/dev"
 	"github.com/homestead-db/homestead/internal/lab/dev/devtest"
@@ -29,6 +30,14 @@ func TestATripAndARegionsDeath(t *testing.T) {
 		return shop.URL
 	}
 	west, north := open("us-west"), open("eu-north")
+
+	worker, err := connect(cluster.ManifestPath(), "eu-north")
+	must(err)
+	defer func() { _ = worker.Close() }()
+	mails, stopped := make(chan string, 100), make(chan error, 1)
+	go func() {
+		stopped <- mailOrders(t.Context(), worker, func(_, text string) error { mails <- text; return nil })
+	}()
 
 	// Cookies ignore ports, so this browser shows both shops the same one.
 	jar, err := cookiejar.New(nil)
@@ -65,6 +74,26 @@ func TestATripAndARegionsDeath(t *testing.T) {
 	visit(west, "PUT", "/orders/o1", 200, `{"items":{"tulips":2},"total_cents":1000}`)
 	visit(west, "PUT", "/orders/o3", 409, "the cart is empty")
 	visit(west, "GET", "", 200, `{"balance_cents":100,"cart":{}}`)
+
+	// So does its mail, and each seller is paid once.
+	for due := map[string]bool{"Dear ada, your order o1 comes to 1000 cents.": true, "Dear ada, your order o2 comes to 1200 cents.": true}; len(due) > 0; {
+		select {
+		case text := <-mails:
+			delete(due, text)
+		case err := <-stopped:
+			t.Fatal(err)
+		}
+	}
+	for seller, want := range map[string]int64{"flora": 1000, "smith": 1200} {
+		for deadline := time.Now().Add(2 * time.Minute); ; time.Sleep(20 * time.Millisecond) {
+			paid, err := shopper{seller, worker.Session("")}.view(t.Context())
+			if must(err); paid.BalanceCents == want {
+				break
+			} else if paid.BalanceCents > want || time.Now().After(deadline) {
+				t.Fatalf("%s has %d cents, want %d", seller, paid.BalanceCents, want)
+			}
+		}
+	}
 
 	// Bad input is turned away, and a mangled cookie just starts a new session.
 	visit(west, "PUT", "/cart/tulips?quantity=-1", 400, "quantity must be a number from 0 to 99")

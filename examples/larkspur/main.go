@@ -4,6 +4,7 @@ package main
 
 import (
 	"cmp"
+	"context"
 	"encoding/json"
 	"flag"
 	"fmt"
@@ -20,14 +21,20 @@ func main() {
 	manifest := flag.String("cluster", "cluster.json", "the cluster's cluster.json")
 	region := flag.String("region", "us-west", "the region that this copy runs in")
 	listen := flag.String("listen", "127.0.0.1:8080", "the address to serve HTTP on")
+	mail := flag.Bool("mail", false, "send the mail for all regions' orders, which one copy should")
 	flag.Parse()
-	log.Fatal(serve(*manifest, *region, *listen))
+	log.Fatal(serve(*manifest, *region, *listen, *mail))
 }
 
-func serve(manifest, region, listen string) error {
+func serve(manifest, region, listen string, mail bool) error {
 	store, err := connect(manifest, region)
 	if err != nil {
 		return err
+	}
+	if mail {
+		go func() {
+			log.Fatal(mailOrders(context.Background(), store, func(_, text string) error { return log.Output(1, text) }))
+		}()
 	}
 	log.Printf("Larkspur %s is at http://%s", region, listen)
 	server := &http.Server{Addr: listen, Handler: newShop(store), ReadTimeout: 10 * time.Second}

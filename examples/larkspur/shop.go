@@ -12,6 +12,9 @@ import (
 
 var priceCents = map[string]int64{"tulips": 500, "trowel": 1200, "seeds": 150}
 
+// sellers are users too.
+var sellers = map[string]string{"tulips": "flora", "trowel": "smith", "seeds": "flora"}
+
 // shopper is one user, during one HTTP request.
 type shopper struct {
 	user    string
@@ -170,14 +173,20 @@ func (s shopper) tryCheckout(ctx context.Context, id string, read readFunc) (pla
 		return order{}, refusal{http.StatusPaymentRequired, "the balance is too low"}
 	}
 
-	_, err = s.session.Write(ctx, orderKey,
+	commands := []client.Command{
 		client.RequireMissing(orderKey),
 		client.Require(s.key("cart-version"), "=", version),
 		client.Require(s.key("balance"), ">=", placed.TotalCents),
-		client.Command{"DECRBY", s.key("balance"), strconv.FormatInt(placed.TotalCents, 10)},
-		client.Command{"SET", orderKey, string(record)},
-		client.Command{"DEL", s.key("cart")},
-		client.Command{"INCR", s.key("cart-version")})
+		{"DECRBY", s.key("balance"), strconv.FormatInt(placed.TotalCents, 10)},
+		{"SET", orderKey, string(record)},
+		{"DEL", s.key("cart")},
+		{"INCR", s.key("cart-version")},
+	}
+	for item, quantity := range items {
+		seller, cents := shopper{user: sellers[item]}, strconv.FormatInt(priceCents[item]*quantity, 10)
+		commands = append(commands, client.Send(client.Command{"INCRBY", seller.key("balance"), cents}))
+	}
+	_, err = s.session.Write(ctx, orderKey, commands...)
 	return placed, err
 }
 

@@ -1,0 +1,154 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"strconv"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+)
+
+const (
+	batchChanges = 2000
+	blockTime    = 5 * time.Second
+)
+
+// Send wraps a command for a Write. It commits with the write, and then runs exactly once
+// in the partition of its own keys. If it fails there, it goes to the stream homestead:send-errors.
+func Send(command Command) Command { return append(Command{"HS.SEND"}, command...) }
+
+// A Feed is the changes of the keys that match some patterns.
+type Feed struct {
+	Name  string
+	Match []string
+	// Streams is 16 by default, and Retain a day.
+	Streams int
+	Retain  time.Duration
+	// Snapshot has it give the keys that exist already, too.
+	Snapshot bool
+}
+
+// CreateFeed does so, unless the very same feed exists. It needs the admin right.
+func (c *Client) CreateFeed(ctx context.Context, f Feed) error {
+	args := []any{"HS.FEED", "CREATE", f.Name}
+	for _, pattern := range f.Match {
+		args = append(args, "MATCH", pattern)
+	}
+	if f.Streams != 0 {
+		args = append(args, "STREAMS", f.Streams)
+	}
+	if f.Retain != 0 {
+		args = append(args, "RETAIN", int64(f.Retain/time.Second))
+	}
+	if f.Snapshot {
+		args = append(args, "SNAPSHOT")
+	}
+	_, err := c.do(ctx, request{args: args, crossesRegions: true, patience: time.Minute})
+	return err
+}
+
+// A Change is one entry of a feed.
+type Change struct {
+	Key string
+	// Op is set, update, del or expired, and Type is what TYPE would now give.
+	Op, Type string
+	// Version grows with each of the key's changes.
+	Version int64
+	Time    time.Time
+	// Value is a string's. Fields has it too, and a collection's members: see docs/feeds.md.
+	Value  string
+	Fields map[string]string
+}
+
+// A Consumer reads a feed for a group. The cluster keeps the group's place, and a new group begins at the oldest change.
+type Consumer struct {
+	Feed, Group string
+	// Several processes can share a group's streams. Give each the same Parts, and its own Part, from zero.
+	Part, Parts int
+}
+
+// Consume passes a feed's changes to handle, until ctx ends or that fails. Each stream has a goroutine, and one
+// partition's changes come in order. Changes count as done once handle has returned nil. If the process
+// stops before the cluster has heard of that, the next gets them again, in whichever region it runs.
+//
+// The error is ErrGap if the group has fallen behind what the feed retains.
+func (c *Client) Consume(ctx context.Context, who Consumer, handle func(context.Context, []Change) error) error {
+	if who.Parts = max(who.Parts, 1); who.Part < 0 || who.Part >= who.Parts {
+		return fmt.Errorf("homestead: there is no part %d of %d", who.Part, who.Parts)
+	}
+	reply, err := c.do(ctx, request{args: []any{"HS.FEED", "INFO", who.Feed}, crossesRegions: true, patience: time.Minute})
+	if err != nil {
+		return err
+	}
+	streams, _ := strconv.Atoi(fieldsOf(reply)["streams"])
+	if who.Parts > streams {
+		return fmt.Errorf("homestead: the feed has %d streams, which is too few for %d parts", streams, who.Parts)
+	}
+	readers, ctx := errgroup.WithContext(ctx)
+	for i := who.Part; i < streams; i += who.Parts {
+		readers.Go(func() error { return c.consume(ctx, fmt.Sprintf("feed:{%s:%d}", who.Feed, i), who.Group, handle) })
+	}
+	return readers.Wait()
+}
+
+// consume reads one stream. Every process does so under one name, and so inherits what the last left pending.
+func (c *Client) consume(ctx context.Context, key, group string, handle func(context.Context, []Change) error) error {
+	if _, err := c.do(ctx, request{args: []any{"XGROUP", "CREATE", key, group, 0}, crossesRegions: true}); err != nil && code(err) != "BUSYGROUP" {
+		return err
+	}
+	var done []any // an XACK, which shares the next read's trip
+	for from, last := "0", int64(0); ; {
+		read := []any{"XREADGROUP", "GROUP", group, "go", "COUNT", batchChanges, "BLOCK", blockTime.Milliseconds(), "STREAMS", key, from}
+		reply, err := c.do(ctx, request{before: done, args: read, crossesRegions: true, patience: blockTime + replyTimeout})
+		if err != nil {
+			return err
+		}
+		ids, changes := changesIn(reply)
+		switch done = nil; {
+		case from == ">" && (len(changes) == 0 || changes[0].Version != last+1):
+			from = "0" // an attempt whose reply was lost may have taken earlier ones
+		case len(changes) == 0:
+			from = ">"
+		default:
+			if err := handle(ctx, changes); err != nil {
+				return err
+			}
+			done, last = append([]any{"XACK", key, group}, ids...), changes[len(changes)-1].Version
+		}
+	}
+}
+
+// element returns nil unless a reply is a list that is long enough.
+func element(reply any, i int) any {
+	if list, _ := reply.([]any); i < len(list) {
+		return list[i]
+	}
+	return nil
+}
+
+func fieldsOf(reply any) map[string]string {
+	fields := map[string]string{}
+	for i := 0; element(reply, i) != nil; i += 2 {
+		name, _ := element(reply, i).(string)
+		switch value := element(reply, i+1).(type) {
+		case string:
+			fields[name] = value
+		case int64:
+			fields[name] = strconv.FormatInt(value, 10)
+		}
+	}
+	return fields
+}
+
+func changesIn(reply any) (ids []any, changes []Change) {
+	entries, _ := element(element(reply, 0), 1).([]any)
+	for _, entry := range entries {
+		f := fieldsOf(element(entry, 1))
+		version, _ := strconv.ParseInt(f["version"], 10, 64)
+		millis, _ := strconv.ParseInt(f["time"], 10, 64)
+		ids = append(ids, element(entry, 0))
+		changes = append(changes, Change{f["key"], f["op"], f["type"], version, time.UnixMilli(millis), f["value"], f})
+	}
+	return ids, changes
+}

@@ -1,0 +1,223 @@
+package cluster
+
+import (
+	"context"
+	"errors"
+	"flag"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/homestead-db/homestead/client"
+	"github.com/homestead-db/homestead/internal/lab/dev"
+	"github.com/homestead-db/homestead/internal/lab/dev/devtest"
+	"github.com/homestead-db/homestead/internal/lab/market"
+	"github.com/homestead-db/homestead/internal/lab/workload"
+	"github.com/homestead-db/homestead/internal/redis/resp"
+)
+
+var transfersFlag = flag.Uint64("transfers", 2000, "make at least so many in TestTransfersOutliveFaultsAndRestores")
+
+func (w world) goClient(first int, noMove bool) *client.Client {
+	options := client.Options{NoMove: noMove}
+	for i := range w.cluster.Regions {
+		region := client.Region{Name: w.cluster.Regions[(first+i)%len(w.cluster.Regions)]}
+		for _, n := range w.cluster.NodesOf(region.Name) {
+			region.Addrs = append(region.Addrs, n.Addr)
+		}
+		options.Regions = append(options.Regions, region)
+	}
+	c, err := client.New(options)
+	w.must(err)
+	w.Cleanup(func() { _ = c.Close() })
+	return c
+}
+
+func appendReply(out []byte, reply any) []byte {
+	list, isList := reply.([]any)
+	if text, _ := reply.(string); !isList {
+		return resp.AppendBulkString(out, text)
+	}
+	out = resp.AppendArray(out, len(list))
+	for _, element := range list {
+		out = appendReply(out, element)
+	}
+	return out
+}
+
+func (w world) awaitBooks(m *market.Market, check func(*market.Books) error) {
+	w.Helper()
+	w.eventually("the books to balance", func() error {
+		books, err := m.Read(func(words ...string) (resp.Value, error) {
+			var args []any
+			for _, word := range words {
+				args = append(args, word)
+			}
+			reply, _, err := resp.ParseReply(appendReply(nil, w.surely(usWest, args...)))
+			return reply, err
+		})
+		return errors.Join(err, check(books))
+	})
+}
+
+// fieldsInOrder puts a list's elements in the order of their indexes.
+func fieldsInOrder(change client.Change) (fields []string) {
+	index := func(name string) int { n, _ := strconv.Atoi(name); return n }
+	for _, name := range slices.SortedFunc(maps.Keys(change.Fields), func(a, b string) int { return index(a) - index(b) }) {
+		fields = append(fields, name, change.Fields[name])
+	}
+	return fields
+}
+
+func TestTransfersOutliveFaultsAndRestores(t *testing.T) {
+	takeRoom(t)
+	url, source := "file://"+filepath.Join(t.TempDir(), "backups"), devtest.Start(t, dev.Options{Shards: 3})
+	w := open(t, source.ManifestPath())
+	for _, n := range w.cluster.Nodes {
+		text, err := os.ReadFile(n.Config)
+		w.must(errors.Join(err, os.WriteFile(n.Config, fmt.Appendf(text, "\n[backup]\nto = %q\n", url), 0o600)))
+	}
+	m := market.New("shop", w.cluster.Regions, max(40, int(*transfersFlag/500)), 8)
+	clients := []*client.Client{w.goClient(0, false), w.goClient(1, false), w.goClient(2, true), w.goClient(3, false)}
+	w.must(clients[0].CreateFeed(t.Context(), client.Feed{Name: m.Name, Match: m.CreateFeed()[4:5], Streams: m.Streams}))
+	w.fault("kill", w.cluster.Regions...)
+	w.fault("start", w.cluster.Regions...)
+	w.awaitReady()
+	w.awaitBackup(usWest)
+
+	var mu sync.Mutex
+	var trading, consuming sync.WaitGroup
+	var made atomic.Uint64
+	var calm atomic.Bool
+	ctx, stop := context.WithCancel(t.Context())
+	defer consuming.Wait()
+	defer trading.Wait()
+	defer stop()
+	began := time.Now()
+	for i := range max(16, *transfersFlag/1000) {
+		trading.Go(func() {
+			for random := rand.New(rand.NewPCG(1, i)); ctx.Err() == nil && (made.Load() < *transfersFlag || !calm.Load()); {
+				transfer, commands := m.Transfer(random, made.Add(1)), []client.Command(nil)
+				for _, words := range transfer.Commands {
+					commands = append(commands, words)
+				}
+				region := slices.Index(m.Accounts, transfer.From) + random.IntN(20)/19*random.IntN(4) // one in twenty is away
+				if _, err := clients[region%4].Session("").Write(ctx, transfer.From, commands...); err == nil {
+					mu.Lock()
+					m.Confirmed = append(m.Confirmed, transfer.ID)
+					mu.Unlock()
+				} else if ctx.Err() == nil {
+					t.Error(err)
+				}
+			}
+		})
+	}
+	copied, versions := &market.Consumer{Copy: market.Copy{}}, map[string]int64{}
+	consuming.Go(func() {
+		for region := 0; ctx.Err() == nil; region++ {
+			stay, leave := context.WithTimeout(ctx, 4*time.Second)
+			err := clients[region%4].Consume(stay, client.Consumer{Feed: m.Name, Group: market.Group}, func(_ context.Context, changes []client.Change) (err error) {
+				mu.Lock()
+				defer mu.Unlock()
+				for _, change := range changes {
+					if change.Version > versions[change.Key] {
+						versions[change.Key], err = change.Version, errors.Join(err, copied.Apply(fieldsInOrder(change)))
+					}
+				}
+				return err
+			})
+			if leave(); !errors.Is(err, client.ErrUnavailable) {
+				t.Error("consuming the feed:", err)
+				return
+			}
+		}
+	})
+
+	w.fault("kill", w.cluster.NodesOf(euNorth)[0].Name, w.cluster.NodesOf(euWest)[1].Name)
+	w.awaitBackup(usWest)
+	w.fault("kill", usEast) // whose leaders are on duty for two shards
+	time.Sleep(2 * time.Second)
+	moment := time.Now()
+	w.awaitBackup(usWest)
+	w.fault("start", w.cluster.Regions...)
+	w.awaitReady()
+	calm.Store(true)
+	trading.Wait()
+	t.Logf("%d transfers took %v", len(m.Confirmed), time.Since(began))
+	w.awaitBooks(m, func(b *market.Books) error {
+		mu.Lock()
+		defer mu.Unlock()
+		return errors.Join(b.CheckSends(), b.CheckFeed([]*market.Consumer{copied}))
+	})
+	stop()
+	w.fault("kill", w.cluster.Regions...)
+	w.must(source.Stop())
+
+	moments := []time.Time{moment}
+	if *transfersFlag > 100_000 {
+		moments = append(moments, began.Add(time.Since(began)*3/4))
+	}
+	for _, moment := range moments {
+		shape := &workload.Workload{Regions: []string{usWest, "asia"}, RTTMillis: [][]float64{{0, 10}, {10, 0}}}
+		target := devtest.Start(t, dev.Options{Shards: 5, Workload: shape})
+		w, m.Confirmed = open(t, target.ManifestPath()), nil
+		restore := []string{"restore", "--from", url, "--addr", w.addrIn("asia"), "--at", moment.Format(time.RFC3339Nano)}
+		for shard := range 3 { // so that senders are there well before their receivers
+			w.expectTool(true, "", append(restore, "--shards", strconv.Itoa(shard))...)
+			time.Sleep(time.Second)
+		}
+		w.awaitBooks(m, (*market.Books).CheckSends)
+		received := w.surely(usWest, "LLEN", "received:{"+m.Accounts[0]+"}")
+		if t.Logf("as of %v, the first seller has had %v", moment.Sub(began), received); received == int64(0) || w.surely(usWest, "EXISTS", "feed:{shop:0}") != int64(0) {
+			t.Error("the restored cluster has no transfers, or has the old one's feed")
+		}
+		w.fault("kill", w.cluster.Regions...)
+	}
+}
+
+func TestRestoringOrErasingAUserLeavesSendsAlone(t *testing.T) {
+	url := "file://" + filepath.Join(t.TempDir(), "backups")
+	w := startWith(t, dev.Options{Shards: 3, Workload: &workload.Workload{Regions: []string{usWest, usEast}, RTTMillis: [][]float64{{0, 10}, {10, 0}}}})
+	sent := 0
+	pay := func(more ...any) {
+		sent++
+		w.surely(usWest, append([]any{"HS.DO", "{ann}", "ONCE", sent, "RUN", 2, "DECR", "{ann}", 3, "HS.SEND", "INCR", "{bob}", 4, "HS.SEND", "SET", "last{bob}", sent}, more...)...)
+	}
+	expectPaid := func(times int) {
+		t.Helper()
+		w.eventually("the last send", func() error {
+			if got := w.strongly(usWest, "{bob}", []any{"GET", "last{bob}"}); got != fmt.Sprint([]int{sent}) {
+				return errors.New(got)
+			}
+			return nil
+		})
+		w.expectAll(usWest, "strong", times, "{bob}")
+	}
+	create := []string{"backup", "create", "--to", url, "--addr", w.addrIn(usWest)}
+	w.expectTool(true, "has every write", create...)
+	pay()
+	expectPaid(1)
+	pay()
+	moment := time.Now().Format(time.RFC3339Nano) // when that is in the outbox
+	w.expectTool(true, "has every write", create...)
+	restore := []string{"restore", "--from", url, "--addr", w.addrIn(usWest), "--at", moment, "--replace", "--partition"}
+	pay()
+	w.expectTool(true, "Restored", append(restore, "ann")...)
+	pay(2, "HS.ERASE", "{ann}")
+	expectPaid(4)
+
+	// The next relays find those sends unsettled, and offer them again.
+	w.surely(usWest, "HS.ERASE", "{bob}")
+	w.fault("kill", w.cluster.Regions...)
+	w.fault("start", w.cluster.Regions...)
+	pay()
+	expectPaid(1)
+}
