@@ -14,7 +14,7 @@
 
 A table of format 4 can hold both banks, and Pebble opens it in order to erase one. Damage to its footer or index failed that checkpoint, which stopped the node once. [Hashing those tables](bug-zeros-and-old-files-pass-for-data.md) made that so for a bit anywhere, as another model found.
 
-**Fix.** Pebble is shown a *husk* in place of such a table: one that opens, and whose only block spans all keys and cannot be read (`store/husk.go`). Reads and merges meet damage, and the cut, which is only made when the table has nothing to keep, drops it. An empty table would have done for the cut, but a reader or a merge would have taken it for the truth. It costs a read of each such table's index as a process first opens it.
+**Fix.** Pebble is shown a *husk* in place of such a table: one that opens, and whose only block spans all keys and cannot be read (`lsm/husk.go`). Reads and merges meet damage, and the cut, which is only made when the table has nothing to keep, drops it. An empty table would have done for the cut, but a reader or a merge would have taken it for the truth. It costs a read of each such table's index as a process first opens it.
 
 **Tests.** `TestADamagedTableOfFormat4FailsNoCheckpoint`, `TestEveryKeyOfATableThatHasChangedIsRightOrDamaged`, and `storage/one_bit_in_an_inherited_table_ends_the_node.py`.
 

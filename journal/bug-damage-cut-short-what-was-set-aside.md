@@ -14,7 +14,7 @@
 
 A seek reads a block of every layer, so the copy lacked what any table had in the range of a damaged block. That range is wide if the table is small.
 
-**Fix.** In such a range each table is read alone, but only for its keys (`store/glean.go`). Each value comes from Pebble's own lookup, as for any read. That stops at the newest layer that has the key, and passes the damaged table only if its filter lacks the key. So no replaced or deleted value comes back, and no code of ours merges layers.
+**Fix.** In such a range each table is read alone, but only for its keys (`lsm/glean.go`). Each value comes from Pebble's own lookup, as for any read. That stops at the newest layer that has the key, and passes the damaged table only if its filter lacks the key. So no replaced or deleted value comes back, and no code of ours merges layers.
 
 **Cost.** None for sound data. In the range, a lookup for each key. The filter takes about one absent key in a hundred for present, and that key is left out, as the block may have replaced it.
 

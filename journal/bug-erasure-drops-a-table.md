@@ -6,7 +6,7 @@
 
 **Cause.** Every table ended with the stamp, and so reached across both banks. Erasing one bank had Pebble cut each of them, and Pebble 2.1.7 takes a seek that fails there for "no keys". Damage was known only in memory, and a switch forgot it. The same cutting stopped a node whose damage was in a table's index, and left damaged tables with only a stamp, so that a replica copied its shard for ever.
 
-**Fix.** No table has keys of both banks (`store/ingest.go`). A checkpoint is a table for each, ingested together; the stamp is the live bank's last key; merges end their tables at the border. An erasure drops whole tables.
+**Fix.** No table has keys of both banks (`lsm/ingest.go`). A checkpoint is a table for each, ingested together; the stamp is the live bank's last key; merges end their tables at the border. An erasure drops whole tables.
 
 - While tables of format 4 may have data of the bank that stays, the other is erased by a range deletion. The conversion of v0.3.0's store deletes a shard in that way too, and excises only what touches no table of another shard.
 - Damage counts against the bank whose table has it. A stamp remembers it. A rebuild drops a staged copy that has any.

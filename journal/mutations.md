@@ -51,7 +51,7 @@ The last column is how many random seeds failed too. A plain number is out of 20
 | Raft acknowledges only after the sync | `Group.store` | `TestEntriesAreAcknowledgedOnlyOnceDurable` | 2 | 0 → 0 |
 | The host syncs its log | `sharedLog.sync` | `TestConfirmedWritesSurviveAPowerCutEverywhere` | 5 | 114 |
 | The log syncs its file | `wal/writer.go` | `TestPowerLossKeepsWhatWasSynced` | 3 | Not simulated |
-| A checkpoint syncs its table | `store/tablefile.go` | `TestPowerLossLeavesAWholeCheckpoint` | 3 | Not simulated |
+| A checkpoint syncs its table | `lsm/tablefile.go` | `TestPowerLossLeavesAWholeCheckpoint` | 3 | Not simulated |
 | **Reads and handoffs** | | | | |
 | The staleness check | `leader.publish` | `TestCutOffRegionStopsServingReads` | 6 | 20 |
 | A read needs the leader's lease | `leader.publish` | `TestPausedLeaderWakesUpDeposed` | 1 | 0 → 0 |

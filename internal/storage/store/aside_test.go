@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/homestead-db/homestead/internal/base/topology"
+	"github.com/homestead-db/homestead/internal/storage/lsm"
 )
 
 // Each damage is to the first thing of its kind that a copy reads.
@@ -105,7 +106,7 @@ func upTo(n int) (all []int) {
 }
 
 func TestTheCopyThatIsSetAsideGoesOnBehindDamage(t *testing.T) {
-	for space, mostLost := range map[Space]int{Records: blockBytes/200 + 1, History: 1} {
+	for space, mostLost := range map[Space]int{Records: lsm.BlockBytes/200 + 1, History: 1} {
 		for _, spoiled := range []int{0, 500, 999} {
 			disk, want := diskOfTables(upTo(1000))
 			got := setAsideDamaged(disk, scrambled(space, spoiled)[50:70])
@@ -174,7 +175,7 @@ func layeredDisk(t *testing.T, random *rand.Rand) (*vfs.MemFS, content) {
 			}
 		}
 		if check(sh.Freeze([]byte("meta")).Write()); layer == 1 && random.IntN(2) == 0 {
-			check(sh.index().merge(t.Context(), spanOfBanks(0, 1)))
+			check(sh.index().Compact(t.Context(), lsm.SpanOfBanks(0, 1)))
 		}
 	}
 	want := must(dump(sh))
@@ -188,7 +189,7 @@ func TestTheCopyThatIsSetAsideHasWhatCanBeReadAndNothingOld(t *testing.T) {
 	for seed := range uint64(10) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		disk, want := layeredDisk(t, random)
-		tables := slices.Sorted(slices.Values(filesIn(disk, testVolume, "*"+tableSuffix)))
+		tables := slices.Sorted(slices.Values(filesIn(disk, testVolume, "*"+lsm.TableSuffix)))
 		file := must(disk.OpenReadWrite(tables[random.IntN(len(tables))], ""))
 		must(file.WriteAt([]byte("spoil"), random.Int64N(must(file.Stat()).Size()-5)))
 		check(file.Close())

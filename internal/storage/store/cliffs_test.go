@@ -13,12 +13,13 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/homestead-db/homestead/internal/base/topology"
+	"github.com/homestead-db/homestead/internal/storage/lsm"
 )
 
 // countTableReads counts those that are made within a function of some name.
 func countTableReads(fs vfs.FS, reads *atomic.Int64, within string) vfs.FS {
 	return errorfs.Wrap(fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
-		if op.Kind == errorfs.OpFileReadAt && strings.HasSuffix(op.Path, tableSuffix) && strings.Contains(string(debug.Stack()), within) {
+		if op.Kind == errorfs.OpFileReadAt && strings.HasSuffix(op.Path, lsm.TableSuffix) && strings.Contains(string(debug.Stack()), within) {
 			reads.Add(1)
 		}
 		return nil

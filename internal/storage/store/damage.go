@@ -7,6 +7,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/homestead-db/homestead/internal/storage/history"
+	"github.com/homestead-db/homestead/internal/storage/lsm"
 )
 
 // Damage costs only the reads that meet it. The bank notes it, and goes on taking
@@ -31,19 +32,8 @@ func (sh *Bank) Damage() error {
 	return nil
 }
 
-// A tableDamage is damage to a file of the base.
-type tableDamage struct {
-	error
-	bank int    // or eitherBank
-	path string // if it is known
-}
-
-const eitherBank = -1
-
-func (d *tableDamage) Unwrap() error { return d.error }
-
 func (sh *Bank) note(err error) error {
-	if table, ok := errors.AsType[*tableDamage](err); ok && table.bank == sh.spare.bank {
+	if table, ok := errors.AsType[*lsm.Damage](err); ok && table.Bank == sh.spare.bank {
 		sh.store.noteDamageIn(sh.dir, err)
 	} else if flaw, confined := errors.AsType[*history.Flaw](err); confined && sh.outcomes.Load().Find(flaw.At.File()) == nil {
 		sh.flaws.Add(flaw)
@@ -145,12 +135,12 @@ func (s *Store) noteDamageIn(dir string, err error) {
 			continue
 		}
 		sh := v.banks[v.liveBank.Load()]
-		table, _ := errors.AsType[*tableDamage](err)
-		if table != nil && table.bank != eitherBank {
-			sh = v.banks[table.bank]
+		table, _ := errors.AsType[*lsm.Damage](err)
+		if table != nil && table.Bank != lsm.EitherBank {
+			sh = v.banks[table.Bank]
 		}
 		// An erasure may end, or begin, between these.
-		if !sh.void.Load() && (table == nil || table.path == "" || v.index().has(table.path)) && !sh.void.Load() {
+		if !sh.void.Load() && (table == nil || table.Path == "" || v.index().Has(table.Path)) && !sh.void.Load() {
 			sh.damage.CompareAndSwap(nil, &err)
 		}
 	}

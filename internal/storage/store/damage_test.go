@@ -13,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/homestead-db/homestead/internal/base/topology"
+	"github.com/homestead-db/homestead/internal/storage/lsm"
 	"github.com/homestead-db/homestead/internal/storage/once"
 )
 
@@ -71,7 +72,7 @@ func TestDamagedShardGoesOnTakingWrites(t *testing.T) {
 		s := must(Open(testDir, Options{FS: disk}))
 		s.Hurry()
 		sh, other := openShard(s, testSlots), openShard(s, otherSlots)
-		for range 2 * mergeDepth { // like a follower, which only its upkeep makes read
+		for range 2 * lsm.MergeDepth { // like a follower, which only its upkeep makes read
 			deleteSome(sh, want, "a")
 			putMany(sh, want, "a")
 			check(sh.Freeze([]byte("meta")).Write())

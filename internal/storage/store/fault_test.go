@@ -20,6 +20,7 @@ import (
 
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/base/wire"
+	"github.com/homestead-db/homestead/internal/storage/lsm"
 )
 
 const (
@@ -178,7 +179,7 @@ func TestFailedCheckpointLosesNothing(t *testing.T) {
 
 func TestFullDiskDuringCompactionIsFatal(t *testing.T) {
 	fs := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
-		if op.Kind == errorfs.OpFileWrite && strings.HasSuffix(op.Path, ".sst") && !strings.Contains(op.Path, stagedTable) {
+		if op.Kind == errorfs.OpFileWrite && strings.HasSuffix(op.Path, ".sst") && !strings.Contains(op.Path, lsm.StagedTable) {
 			return syscall.ENOSPC
 		}
 		return nil
@@ -191,7 +192,7 @@ func TestFullDiskDuringCompactionIsFatal(t *testing.T) {
 	go func() {
 		sh := openShard(s, testSlots)
 		s.Hurry()
-		for range 2 * mergeDepth {
+		for range 2 * lsm.MergeDepth {
 			putMany(sh, content{}, "a")
 			check(sh.Freeze(nil).Write())
 		}
@@ -232,7 +233,7 @@ func TestAnotherFormatOrLayoutIsRefused(t *testing.T) {
 		t.Error("a shard opened with another number of slots")
 	}
 	sh := openShard(s, testSlots)
-	check(sh.index().write(nil, func(b batch) error { return b.Set(stampKey(0), (wire.Newest+1).Append(nil, &sh.saved)) }))
+	check(sh.index().Write(nil, func(b lsm.Batch) error { return b.Set(lsm.StampKey(0), (wire.Newest+1).Append(nil, &sh.saved)) }))
 	check(s.Close())
 	s = must(Open(dir, Options{}))
 	if _, _, err := s.Shard(testSlots); err == nil || errors.Is(err, ErrDamaged) {

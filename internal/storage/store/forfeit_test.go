@@ -6,6 +6,8 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/homestead-db/homestead/internal/storage/lsm"
 )
 
 // A forfeit bank goes on taking patches, of values that it does not have. No merge can resolve
@@ -22,14 +24,14 @@ func TestAForfeitBankThatTookPatchesIsReplaced(t *testing.T) {
 		check(sh.Spare().Apply(appendPut(nil, 0, Records, fmt.Append(nil, i), []byte(noise(20_000)))))
 		check(sh.Freeze(nil).Write())
 	}
-	check(sh.index().merge(t.Context(), spanOfBanks(0, 1)))
+	check(sh.index().Compact(t.Context(), lsm.SpanOfBanks(0, 1)))
 	if _, err := readPatched(sh); !errors.Is(err, ErrDamaged) {
 		t.Fatal("a read gave", err)
 	}
 	sh = sh.Switch()
 	for range 2 {
 		check(sh.Freeze(nil).Write())
-		check(sh.index().merge(t.Context(), spanOfBanks(0, 1)))
+		check(sh.index().Compact(t.Context(), lsm.SpanOfBanks(0, 1)))
 		if must(readPatched(sh)) != values[59] || sh.Damage() != nil {
 			t.Fatal("the copy is not sound:", sh.Damage())
 		}

@@ -8,6 +8,8 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/homestead-db/homestead/internal/storage/lsm"
 )
 
 // A shrunkSet had many members, and has few.
@@ -57,7 +59,7 @@ func TestScansPassOverDeletedKeysOnce(t *testing.T) {
 	for _, checkpointed := range []bool{false, true} {
 		s := must(Open("store", Options{FS: vfs.NewMem()}))
 		filled := filledShard(s, onceMembers)
-		undeleted := filled.index().(*pebbleBase).db.NewSnapshot() // or else Pebble may compact the keys away
+		undeleted := filled.index().(*lsm.Pebble).DB().NewSnapshot() // or else Pebble may compact the keys away
 		set := shrink(filled, checkpointed)
 		var tx Tx
 		for round := range 3 {

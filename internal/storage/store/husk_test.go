@@ -6,6 +6,8 @@ import (
 	"path"
 	"slices"
 	"testing"
+
+	"github.com/homestead-db/homestead/internal/storage/lsm"
 )
 
 // The damage comes before the upgrade has hashed the table, or after.
@@ -19,7 +21,7 @@ func TestADamagedTableOfFormat4FailsNoCheckpoint(t *testing.T) {
 			check(errors.Join(sh.Freeze([]byte("meta")).Write(), sh.store.Close()))
 			for _, sound := range []folder{old, folderOf(disk, testVolume)} {
 				for name := range old {
-					if path.Ext(name) != tableSuffix || sound[name] == "" {
+					if path.Ext(name) != lsm.TableSuffix || sound[name] == "" {
 						continue
 					}
 					all := spoilings(name, sound[name], "")
@@ -44,7 +46,7 @@ func TestEveryKeyOfATableThatHasChangedIsRightOrDamaged(t *testing.T) {
 	check(errors.Join(sh.Freeze([]byte("meta")).Write(), sh.store.Close()))
 	sound, met := folderOf(disk, testVolume), 0
 	for name, data := range old {
-		if path.Ext(name) != tableSuffix || sound[name] == "" {
+		if path.Ext(name) != lsm.TableSuffix || sound[name] == "" {
 			continue
 		}
 		sh := openTestShard(withOnly(sound, name, "\xa5"+data[1:]).disk())
@@ -55,7 +57,7 @@ func TestEveryKeyOfATableThatHasChangedIsRightOrDamaged(t *testing.T) {
 				t.Errorf("%s: the reads gave %v", name, err)
 			}
 			check(sh.Freeze([]byte("meta")).Write())
-			if err := sh.index().merge(t.Context(), spanOfBanks(0, 1)); !errors.Is(err, ErrDamaged) {
+			if err := sh.index().Compact(t.Context(), lsm.SpanOfBanks(0, 1)); !errors.Is(err, ErrDamaged) {
 				t.Errorf("%s: a merge gave %v", name, err)
 			}
 		}

@@ -7,6 +7,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"github.com/homestead-db/homestead/internal/storage/lsm"
 )
 
 func TestNoTwoLivesGiveATableTheSameName(t *testing.T) {
@@ -18,7 +20,7 @@ func TestNoTwoLivesGiveATableTheSameName(t *testing.T) {
 		check(sh.Apply(appendPut(nil, testSlots.First, Records, []byte("key"), []byte("value"))))
 		check(errors.Join(sh.Freeze(nil).Write(), sh.store.Close()))
 		for name := range folderOf(disk, testVolume) {
-			if _, inBackup := old[name]; !inBackup && path.Ext(name) == tableSuffix {
+			if _, inBackup := old[name]; !inBackup && path.Ext(name) == lsm.TableSuffix {
 				if written[name] {
 					t.Fatalf("two lives have written %s", name)
 				}
@@ -38,8 +40,8 @@ func TestNamesOfTablesBeginWithZeroAndSortByAge(t *testing.T) {
 		sh := openTestShard(disk)
 		check(sh.Apply(appendPut(nil, testSlots.First, Records, []byte("key"), []byte("value"))))
 		check(errors.Join(sh.Freeze(nil).Write(), sh.store.Close()))
-		tables := filesIn(disk, testVolume, "0*"+tableSuffix)
-		if all := filesIn(disk, testVolume, "*"+tableSuffix); len(tables) != len(all) || slices.Max(tables) <= newest {
+		tables := filesIn(disk, testVolume, "0*"+lsm.TableSuffix)
+		if all := filesIn(disk, testVolume, "*"+lsm.TableSuffix); len(tables) != len(all) || slices.Max(tables) <= newest {
 			t.Fatalf("after %q, the tables are %v", newest, all)
 		}
 		newest = slices.Max(tables)
@@ -60,13 +62,13 @@ func TestAnOldTableOfTheSameSizeIsNoticed(t *testing.T) {
 	others, _ := upgrade(0)
 	tried := map[string]bool{}
 	for name, data := range sound {
-		if other := others[name]; len(other) != len(data) || other == data || path.Ext(name) != tableSuffix && !strings.Contains(data, "id0 0") {
+		if other := others[name]; len(other) != len(data) || other == data || path.Ext(name) != lsm.TableSuffix && !strings.Contains(data, "id0 0") {
 			continue
 		}
 		files := maps.Clone(sound)
 		files[name], tried[path.Ext(name)] = others[name], true
 		for name, data := range others {
-			if strings.HasPrefix(name, sumsPrefix) { // which a backup would bring too
+			if strings.HasPrefix(name, lsm.SumsPrefix) { // which a backup would bring too
 				files[name] = data
 			}
 		}

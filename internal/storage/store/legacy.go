@@ -16,6 +16,7 @@ import (
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/base/wire"
 	"github.com/homestead-db/homestead/internal/storage/history"
+	"github.com/homestead-db/homestead/internal/storage/lsm"
 	"github.com/homestead-db/homestead/internal/storage/pace"
 )
 
@@ -94,12 +95,12 @@ func openLegacy(s *Store, o Options) (*legacy, error) {
 // open first only reads.
 func (l *legacy) open() (err error) {
 	// It is only read and cut, for Pebble panics if a merge meets a damaged blob file.
-	options := l.store.engine.(*pebbleEngine).options(l.dir)
+	options := l.store.engine.(*lsm.PebbleEngine).Options(l.dir)
 	options.Cache, options.FileCache = nil, nil // its own, which it may leak: see close
 	options.ErrorIfNotExists, options.DisableAutomaticCompactions, options.DisableTableStats = true, true, true
 	options.ReadOnly = true
 	if l.db, err = pebble.Open(l.dir, options); err != nil {
-		return markDamage(err)
+		return lsm.MarkDamage(err)
 	}
 	awaited, err := awaitedShards(l.store.fs, l.store.dir, l.dir)
 	if l.readOnly = slices.ContainsFunc(awaited, func(first topology.Slot) bool {
@@ -115,7 +116,7 @@ func (l *legacy) open() (err error) {
 	if err == nil {
 		l.db, err = pebble.Open(l.dir, options)
 	}
-	return markDamage(err)
+	return lsm.MarkDamage(err)
 }
 
 func (l *legacy) scratch() string { return l.store.fs.PathJoin(l.store.dir, scratchFolder) }
@@ -174,14 +175,14 @@ func (l *legacy) cut(slots topology.SlotRange) error {
 	}
 	l.gone.End = slots.End
 	if whole := spanOf(slots); !l.lacks(whole) {
-		if err := cmp.Or(l.db.DeleteRange(whole.start, whole.end, pebble.NoSync), l.db.Flush()); err != nil {
+		if err := cmp.Or(l.db.DeleteRange(whole.Start, whole.End, pebble.NoSync), l.db.Flush()); err != nil {
 			return err
 		}
 		free, err := clearOfBorders(l.db, spanOf(l.gone))
-		if err == nil && bytes.Compare(free.start, free.end) < 0 {
-			err = l.db.Excise(context.Background(), pebble.KeyRange{Start: free.start, End: free.end})
+		if err == nil && bytes.Compare(free.Start, free.End) < 0 {
+			err = l.db.Excise(context.Background(), pebble.KeyRange{Start: free.Start, End: free.End})
 		}
-		if err = unlessDamage(err); err != nil { // damage costs only room
+		if err = lsm.UnlessDamage(err); err != nil { // damage costs only room
 			return err
 		}
 	}
@@ -189,8 +190,8 @@ func (l *legacy) cut(slots topology.SlotRange) error {
 }
 
 // clearOfBorders returns the part of a span that touches no table with keys outside it. Only
-// that may be excised: see ingest.go.
-func clearOfBorders(db *pebble.DB, whole span) (span, error) {
+// that may be excised: see package lsm's ingest.go.
+func clearOfBorders(db *pebble.DB, whole lsm.Span) (lsm.Span, error) {
 	levels, err := db.SSTables()
 	part := whole
 	for _, table := range slices.Concat(levels...) {
@@ -198,18 +199,18 @@ func clearOfBorders(db *pebble.DB, whole span) (span, error) {
 		if !table.Largest.IsExclusiveSentinel() {
 			end = append(bytes.Clone(end), 0)
 		}
-		if bytes.Compare(first, whole.start) < 0 && bytes.Compare(end, part.start) > 0 {
-			part.start = end
+		if bytes.Compare(first, whole.Start) < 0 && bytes.Compare(end, part.Start) > 0 {
+			part.Start = end
 		}
-		if bytes.Compare(end, whole.end) > 0 && bytes.Compare(first, part.end) < 0 {
-			part.end = first
+		if bytes.Compare(end, whole.End) > 0 && bytes.Compare(first, part.End) < 0 {
+			part.End = first
 		}
 	}
 	return part, err
 }
 
 // lacks reports that a span is known to have no key.
-func (l *legacy) lacks(within span) bool {
+func (l *legacy) lacks(within lsm.Span) bool {
 	empty := true
 	err := l.scan(within, func(_, _ []byte) bool {
 		empty = false
@@ -226,7 +227,7 @@ func (l *legacy) lastStamp(first topology.Slot) (last legacyStamp, err error) {
 	}
 	key := legacyStampKey(first)
 	var malformed error
-	err = l.scan(span{key, append(key, 0)}, func(_, value []byte) bool {
+	err = l.scan(lsm.Span{Start: key, End: append(key, 0)}, func(_, value []byte) bool {
 		malformed = wire.Decode(bytes.Clone(value), &last)
 		return false
 	})
@@ -241,10 +242,10 @@ func (l *legacy) lastStamp(first topology.Slot) (last legacyStamp, err error) {
 	return last, nil
 }
 
-func (l *legacy) scan(within span, visit func(key, value []byte) bool) (err error) {
-	it, err := l.db.NewIter(&pebble.IterOptions{LowerBound: within.start, UpperBound: within.end})
+func (l *legacy) scan(within lsm.Span, visit func(key, value []byte) bool) (err error) {
+	it, err := l.db.NewIter(&pebble.IterOptions{LowerBound: within.Start, UpperBound: within.End})
 	if err != nil {
-		return markDamage(err)
+		return lsm.MarkDamage(err)
 	}
 	defer func() {
 		// Pebble panics while reporting a blob file that is missing or has a bad footer.
@@ -253,7 +254,7 @@ func (l *legacy) scan(within span, visit func(key, value []byte) bool) (err erro
 		} else if complaint != nil {
 			panic(complaint)
 		}
-		err = markDamage(cmp.Or(err, it.Close()))
+		err = lsm.MarkDamage(cmp.Or(err, it.Close()))
 	}()
 	for more := it.First(); more; {
 		var value []byte
@@ -313,8 +314,8 @@ func (l *legacy) convertAfresh(slots topology.SlotRange, meta []byte) error {
 // copy converts a shard's keys from one on, or all of them.
 func (l *legacy) copy(sh *Bank, from []byte) (err error) {
 	s, rest := l.store, spanOf(sh.bounds)
-	if rest.start = append(rest.start, byte(Headers)); len(from) > 0 { // after the stamp
-		rest.start = from
+	if rest.Start = append(rest.Start, byte(Headers)); len(from) > 0 { // after the stamp
+		rest.Start = from
 	}
 	var effects []byte
 	var reportAt time.Time
@@ -339,7 +340,7 @@ func (l *legacy) copy(sh *Bank, from []byte) (err error) {
 		return err == nil
 	})
 	if err == nil && unread == nil {
-		apply(rest.end)
+		apply(rest.End)
 	}
 	return cmp.Or(err, unread)
 }

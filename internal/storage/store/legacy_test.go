@@ -5,7 +5,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"log/slog"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -38,7 +37,6 @@ func longToHistory(effects []byte) []byte {
 func legacyDisk() (*crashableDisk, []content) {
 	disk := &crashableDisk{MemFS: vfs.NewCrashableMem()}
 	options := &pebble.Options{FS: disk, DisableWAL: true, FormatMajorVersion: pebble.FormatValueSeparation}
-	options.Logger = pebbleLogger{log: slog.New(slog.DiscardHandler)}
 	options.Levels[0].Compression = func() *sstable.CompressionProfile { return sstable.NoCompression }
 	options.Experimental.ValueSeparationPolicy = func() pebble.ValueSeparationPolicy {
 		return pebble.ValueSeparationPolicy{Enabled: true, MinimumSize: 512, MaxBlobReferenceDepth: 20, TargetGarbageRatio: 1}

@@ -5,20 +5,18 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"io"
-	"log/slog"
 	"os"
 	"regexp"
 	"slices"
 	"strconv"
 	"strings"
 
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/base/wire"
 	"github.com/homestead-db/homestead/internal/storage/history"
+	"github.com/homestead-db/homestead/internal/storage/lsm"
 )
 
 // This file finds a store of v0.3.0 or older, and tells it from a backup, and from what an upgrade
@@ -30,8 +28,6 @@ var (
 	// convertedFolders matches those that a conversion makes, once it has moved all of that aside.
 	convertedFolders = regexp.MustCompile(`^(\d{5}(\` + asideSuffix + `)?|` + scratchFolder + `)$`)
 )
-
-const manifestMarker = "marker.manifest"
 
 // namesIn lists what matches in a folder, which need not exist.
 func namesIn(fs vfs.FS, dir string, pattern *regexp.Regexp) ([]string, error) {
@@ -65,7 +61,7 @@ func findLegacy(fs vfs.FS, dir string) (string, error) {
 	if err := cmp.Or(err1, err2, err3); err != nil {
 		return "", err
 	}
-	if slices.ContainsFunc(unmoved, startsWith("MANIFEST-")) && (len(left) > 0 || slices.ContainsFunc(moved, startsWith(manifestMarker))) {
+	if slices.ContainsFunc(unmoved, startsWith("MANIFEST-")) && (len(left) > 0 || slices.ContainsFunc(moved, startsWith(lsm.ManifestMarker))) {
 		if len(moved) > 0 {
 			left = append(left, legacyFolder)
 		}
@@ -90,9 +86,9 @@ func hasUnconverted(fs vfs.FS, dir, old string) (found bool, err error) {
 		return true, err
 	}
 	// A witness may have been lost in a crash.
-	db, err := peekAtLegacy(fs, old)
+	db, err := lsm.Peek(fs, old)
 	if err != nil {
-		return false, unlessDamage(err)
+		return false, lsm.UnlessDamage(err)
 	}
 	l := legacy{db: db}
 	defer func() { _ = l.close() }() // nothing was written
@@ -110,14 +106,7 @@ func hasUnconverted(fs vfs.FS, dir, old string) (found bool, err error) {
 		}
 		found, err = lacksVolume(fs, dir, first)
 	}
-	return found, unlessDamage(err)
-}
-
-func unlessDamage(err error) error {
-	if errors.Is(markDamage(err), ErrDamaged) {
-		return nil
-	}
-	return err
+	return found, lsm.UnlessDamage(err)
 }
 
 func lacksVolume(fs vfs.FS, dir string, first topology.Slot) (bool, error) {
@@ -152,7 +141,7 @@ func (l *legacy) moveAside() error {
 	err = errors.Join(fs.MkdirAll(l.dir, folderMode), syncParents(fs, l.dir))
 	for _, markers := range []bool{false, true} {
 		for _, name := range names {
-			if err == nil && strings.HasPrefix(name, manifestMarker) == markers {
+			if err == nil && strings.HasPrefix(name, lsm.ManifestMarker) == markers {
 				err = fs.Rename(fs.PathJoin(from, name), fs.PathJoin(l.dir, name))
 			}
 		}
@@ -161,25 +150,13 @@ func (l *legacy) moveAside() error {
 	return err
 }
 
-// peekAtLegacy opens one that its release may be running on.
-func peekAtLegacy(fs vfs.FS, dir string) (*pebble.DB, error) {
-	quiet := pebbleLogger{slog.New(slog.DiscardHandler), func(error) {}}
-	return pebble.Open(dir, &pebble.Options{
-		FS: unlockedFS{&tableFS{FS: fs}}, ReadOnly: true, Logger: quiet, DisableTableStats: true, DisableConsistencyCheck: true,
-	})
-}
-
-type unlockedFS struct{ vfs.FS }
-
-func (unlockedFS) Lock(string) (io.Closer, error) { return io.NopCloser(nil), nil }
-
 // RoomToConvert returns the free space that the store in dir needs before it is first opened: none,
 // unless a release that has to be converted wrote it. It changes nothing, so that release may be running.
 func RoomToConvert(fs vfs.FS, dir string, shards []topology.SlotRange) (most int64) {
 	if names, err := namesIn(fs, dir, legacyFiles); len(names) == 0 && err == nil {
 		return 0
 	}
-	db, err := peekAtLegacy(fs, dir)
+	db, err := lsm.Peek(fs, dir)
 	if err != nil {
 		return conversionBytes // damaged shards are copied from peers instead
 	}
@@ -187,7 +164,7 @@ func RoomToConvert(fs vfs.FS, dir string, shards []topology.SlotRange) (most int
 	for _, slots := range shards {
 		// All that the old store has yet to free is there twice.
 		freed, _ := clearOfBorders(db, spanOf(topology.SlotRange{End: slots.First}))
-		size, _ := db.EstimateDiskUsage(freed.end, spanOf(slots).end)
+		size, _ := db.EstimateDiskUsage(freed.End, spanOf(slots).End)
 		most = max(most, int64(size))
 	}
 	return most + most/4 + conversionBytes // orders come out a tenth smaller, and tiny keys larger

@@ -17,9 +17,6 @@ import (
 // copied like any other, and which no caller takes for data. The bank notes the misfit, and its replica
 // has the regions compare their data.
 
-// unfit begins a marker. Its first byte is that of no record, and no transaction may put one.
-const unfit = "\x00a patch did not fit \x9c\x41\xe7\x05\xb8\x6d\x2f\xd3\x7a\x18\xc6"
-
 var (
 	errUnfit    = fmt.Errorf("%w: %w", ErrDamaged, delta.ErrMismatch)
 	errOutvoted = fmt.Errorf("%w: it differs from what the regions agree on", ErrDamaged)
@@ -28,31 +25,7 @@ var (
 // Unfit reports whether a value of Records stands for one that is lost, as a patch did not fit it.
 // A transaction that reads one fails until it is excused, as other replicas may have the value. For
 // one of Members it fails even then, unless it has a LossHandler.
-func Unfit(value []byte) bool {
-	return len(value) == len(unfit)+delta.HashBytes && string(value[:len(unfit)]) == unfit
-}
-
-// marker stands for the result of a name's last delta, however that was composed with earlier ones.
-// It has that result's hash, so that a verdict on one loss does not excuse the name's next.
-func marker(last delta.Delta) []byte { return append([]byte(unfit), last[:delta.HashBytes]...) }
-
-// resolve returns what some deltas make of a value.
-func resolve(value []byte, deltas ...delta.Delta) []byte {
-	value, err := delta.Resolve(value, deltas...)
-	if err != nil {
-		return marker(deltas[len(deltas)-1])
-	}
-	return value
-}
-
-// compose joins two deltas. Those that do not fit leave one that will not either.
-func compose(first, second delta.Delta) delta.Delta {
-	both, err := first.Then(second)
-	if err != nil {
-		return second
-	}
-	return both
-}
+func Unfit(value []byte) bool { return delta.IsMarker(value) }
 
 // A NameHash stands for one name of a shard, with its marker.
 type NameHash uint64
@@ -84,7 +57,7 @@ func (m *misfits) distinguish(slot topology.Slot, r record, d delta.Delta) {
 	if excused := m.excused.Load(); excused == nil || len(*excused) == 0 {
 		return
 	}
-	if _, known := m.lookUp(slot, newRecord(opPut, r.space(), r.key(), marker(d))); known {
+	if _, known := m.lookUp(slot, newRecord(opPut, r.space(), r.key(), delta.Marker(d))); known {
 		d.Rename()
 	}
 }

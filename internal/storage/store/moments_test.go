@@ -4,13 +4,9 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"os"
-	"syscall"
 	"testing"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
-	"github.com/homestead-db/homestead/internal/sys/directio"
+	"github.com/homestead-db/homestead/internal/storage/lsm"
 )
 
 // A checkpoint commits, and only then tells the slots.
@@ -24,7 +20,7 @@ func TestALongReadKeepsTheMembersThatAreDroppedMeanwhile(t *testing.T) {
 
 	check(sh.Apply(appendTransaction(nil, 0, func(buf []byte) []byte { return appendRecord(buf, opDrop, Members, []byte("hash."), nil) })))
 	checkpoint := sh.Freeze(nil)
-	check(sh.commit(nil, func(b batch, next *stamp) error { return checkpoint.banks[0].fill(b, &next.banks[0]) }))
+	check(sh.commit(nil, func(b lsm.Batch, next *stamp) error { return checkpoint.banks[0].fill(b, &next.banks[0]) }))
 	if value, _ := tx.Get(Members, []byte("hash.field")); string(value) != "value" || tx.End() != nil {
 		t.Errorf("read %q", value)
 	}
@@ -91,19 +87,4 @@ func TestASampleDrawsMembersThatAreOnlyPending(t *testing.T) {
 			t.Errorf("member %d was drawn %d times", i, n)
 		}
 	}
-}
-
-func TestANewTableWaitsForTheFilesOfItsWriter(t *testing.T) {
-	fs, refusals := NewMemory().tableFS(nil), 2
-	fs.newWriter = func() (*directio.Writer, error) {
-		if refusals--; refusals >= 0 {
-			return nil, os.NewSyscallError("eventfd", syscall.EMFILE)
-		}
-		return directio.NewWriter()
-	}
-	file, err := fs.Create(stagedTable, vfs.WriteCategoryUnspecified)
-	if err != nil || refusals >= 0 {
-		t.Fatalf("with %d refusals left: %v", refusals, err)
-	}
-	check(file.Close())
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/sstable"
 
 	"github.com/homestead-db/homestead/internal/lab/knownbug"
+	"github.com/homestead-db/homestead/internal/storage/lsm"
 )
 
 // A checkpoint that fails ends the node. Each table is spoiled in place, once the process has opened it.
@@ -19,7 +20,7 @@ func TestATableOfFormat4ThatDecaysWhileOpenFailsNoCheckpoint(t *testing.T) {
 		sh := openTestShard(disk)
 		check(readEveryWay(sh, want))
 		for name, data := range old {
-			if path.Ext(name) == tableSuffix && len(filesIn(disk, testVolume, name)) > 0 {
+			if path.Ext(name) == lsm.TableSuffix && len(filesIn(disk, testVolume, name)) > 0 {
 				must(must(disk.OpenReadWrite(testVolume+"/"+name, "")).WriteAt(make([]byte, len(data)), 0))
 			}
 		}
@@ -35,7 +36,7 @@ func TestATableOfFormat4ThatDecaysWhileOpenFailsNoCheckpoint(t *testing.T) {
 
 func TestADamagedIndexCostsTheCopyThatIsSetAsideNoKeys(t *testing.T) {
 	disk, want := diskOfTables(upTo(100)[1:], []int{0, 100}, nil)
-	name := filesIn(disk, testVolume, "*"+tableSuffix)[1]
+	name := filesIn(disk, testVolume, "*"+lsm.TableSuffix)[1]
 	table := must(sstable.NewReader(t.Context(), must(sstable.NewSimpleReadable(must(disk.Open(name)))), sstable.ReaderOptions{}))
 	index := must(table.Layout()).Index[0]
 	check(table.Close())

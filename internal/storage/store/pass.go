@@ -1,18 +1,22 @@
 package store
 
-import "bytes"
+import (
+	"bytes"
+
+	"github.com/homestead-db/homestead/internal/storage/lsm"
+)
 
 // A pass is a pinned base for a reader that goes through it in order, a span at a time. It keeps one iterator
 // for each tier. A new one would read a block of every layer for each span, and that block may be a huge value
 // that lies many spans further on.
 type pass struct {
-	pinned
+	lsm.Pinned
 	places [4]place // by tier
 }
 
 // A place is an iterator that goes to the end of its tier, and is at the first key from some key on.
 type place struct {
-	iterator
+	lsm.Iterator
 	from  []byte
 	valid bool
 	end   []byte // of the span that is being read
@@ -22,23 +26,23 @@ type place struct {
 func (sh *Bank) pinForPass() (*pinnedBank, error) {
 	p, err := sh.pin()
 	if err == nil {
-		p.base = &pass{pinned: p.base}
+		p.base = &pass{Pinned: p.base}
 	}
 	return p, err
 }
 
-func (p *pass) iterate(within span) (_ iterator, err error) {
-	t := tier(within.start[0])
+func (p *pass) Iterate(within lsm.Span) (_ lsm.Iterator, err error) {
+	t := tier(within.Start[0])
 	at := &p.places[t]
-	if at.iterator == nil {
-		if at.iterator, err = p.pinned.iterate(span{t.key(nil), (t + 1).key(nil)}); err != nil {
+	if at.Iterator == nil {
+		if at.Iterator, err = p.Pinned.Iterate(lsm.Span{Start: t.key(nil), End: (t + 1).key(nil)}); err != nil {
 			return nil, err
 		}
 	}
-	if len(at.from) == 0 || bytes.Compare(within.start, at.from) < 0 || at.valid && bytes.Compare(at.Key(), within.start) < 0 {
-		at.valid = at.SeekGE(within.start)
+	if len(at.from) == 0 || bytes.Compare(within.Start, at.from) < 0 || at.valid && bytes.Compare(at.Key(), within.Start) < 0 {
+		at.valid = at.SeekGE(within.Start)
 	}
-	at.from, at.end = append(at.from[:0], within.start...), within.end
+	at.from, at.end = append(at.from[:0], within.Start...), within.End
 	return at, nil
 }
 
@@ -46,14 +50,14 @@ func (at *place) First() bool { return at.valid && bytes.Compare(at.Key(), at.en
 
 func (at *place) Next() bool {
 	at.from = append(append(at.from[:0], at.Key()...), 0)
-	at.valid = at.iterator.Next()
+	at.valid = at.Iterator.Next()
 	return at.First()
 }
 
 // Close ends only the span, unless there was an error.
 func (at *place) Close() (err error) {
 	if at.Error() != nil {
-		err = at.iterator.Close()
+		err = at.Iterator.Close()
 		*at = place{}
 	}
 	return err
@@ -62,14 +66,14 @@ func (at *place) Close() (err error) {
 // rewind lets go of the iterators.
 func (p *pass) rewind() {
 	for _, at := range p.places {
-		if at.iterator != nil {
-			_ = at.iterator.Close() // each span has reported its own error
+		if at.Iterator != nil {
+			_ = at.Iterator.Close() // each span has reported its own error
 		}
 	}
 	clear(p.places[:])
 }
 
-func (p *pass) close() error {
+func (p *pass) Close() error {
 	p.rewind()
-	return p.pinned.close()
+	return p.Pinned.Close()
 }

@@ -9,6 +9,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/homestead-db/homestead/internal/base/topology"
+	"github.com/homestead-db/homestead/internal/storage/delta"
+	"github.com/homestead-db/homestead/internal/storage/lsm"
 )
 
 var patchSlots = topology.SlotRange{End: 1}
@@ -133,7 +135,7 @@ func TestPatchesOfAColdValueOutliveCheckpointsAndMerges(t *testing.T) {
 		if got := must(readPatched(sh)); got != values[50+49*round] {
 			t.Fatalf("round %d: the value is wrong", round)
 		}
-		check(sh.index().merge(t.Context(), spanOfBanks(0, 1)))
+		check(sh.index().Compact(t.Context(), lsm.SpanOfBanks(0, 1)))
 		check(s.Close())
 	}
 }
@@ -151,7 +153,7 @@ func TestAPatchThatDoesNotFitLosesOneValue(t *testing.T) {
 			sh.Forget(0, func() bool { return cold })
 			if check(sh.Apply(effects[2])); saved {
 				check(sh.Freeze(nil).Write())
-				check(sh.index().merge(t.Context(), spanOfBanks(0, 1)))
+				check(sh.index().Compact(t.Context(), lsm.SpanOfBanks(0, 1)))
 			}
 			if value, err := readPatched(sh); !errors.Is(err, ErrDamaged) || value != "" || !sh.Misfit() || sh.Damage() != nil {
 				t.Errorf("cold %v, saved %v: read %d bytes, %v; misfit %v, damage %v", cold, saved, len(value), err, sh.Misfit(), sh.Damage())
@@ -239,7 +241,7 @@ func TestAPatchIsNotFittedToAnOlderValue(t *testing.T) {
 func TestTheMarkerOfAMisfitCannotBePut(t *testing.T) {
 	var tx Tx
 	openShard(NewMemory(), patchSlots).NewPending().Begin(&tx, 0)
-	if tx.Put(Members, []byte("k"), marker(make([]byte, 8))); tx.End() == nil {
+	if tx.Put(Members, []byte("k"), delta.Marker(make([]byte, 8))); tx.End() == nil {
 		t.Error("it was taken")
 	}
 }
@@ -273,7 +275,7 @@ func TestAPreloadBringsBackNoDroppedMember(t *testing.T) {
 // A checkpoint commits, and only then lets go of its memtables.
 func TestASnapshotNeedsNoBaseForADroppedMember(t *testing.T) {
 	sh, checkpoint := dropPatched(t)
-	check(sh.commit(nil, func(b batch, next *stamp) error { return checkpoint.banks[0].fill(b, &next.banks[0]) }))
+	check(sh.commit(nil, func(b lsm.Batch, next *stamp) error { return checkpoint.banks[0].fill(b, &next.banks[0]) }))
 	sn := sh.Snapshot()
 	defer sn.Close()
 	if effects, _, err := sn.Chunk(nil, 1<<20); err != nil || len(effects) > 50 || sh.Damage() != nil {

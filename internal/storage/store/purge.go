@@ -11,6 +11,7 @@ import (
 
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/storage/history"
+	"github.com/homestead-db/homestead/internal/storage/lsm"
 	"github.com/homestead-db/homestead/internal/storage/once"
 	"github.com/homestead-db/homestead/internal/storage/upkeep"
 )
@@ -102,7 +103,7 @@ func (sh *Bank) changeOutcomes(edit func(*once.Update) error) error {
 	defer sh.writing.Unlock()
 	u := sh.outcomes.Load().Update(false, sh.date.Load(), sh.store.pace)
 	defer u.Close()
-	err := sh.commit(nil, func(_ batch, next *stamp) (err error) {
+	err := sh.commit(nil, func(_ lsm.Batch, next *stamp) (err error) {
 		if err = edit(u); err == nil {
 			next.banks[sh.bank].outcomes, err = u.Sync()
 		}
@@ -150,8 +151,9 @@ func (v keptVolume) purgeFolder(ctx context.Context, dir string, roomBytes func(
 	o.Fatal = v.store.fatal
 	o.setDefaults()
 	s := newStore(dir, o, o.MemoryBytes)
-	s.engine, s.pace, s.keeper.Pace, s.linked = newPebbleEngine(s, o.MemoryBytes/4, o.Fatal), v.store.pace, v.store.pace, true
-	defer s.engine.close()
+	s.pace, s.keeper.Pace, s.linked = v.store.pace, v.store.pace, true
+	s.engine = s.newEngine(o.MemoryBytes/4, o.Fatal)
+	defer s.engine.Close()
 	aside, err := s.openSetAside(v.bounds)
 	if err != nil {
 		return err

@@ -32,7 +32,7 @@ func (v *volume) linkInto(dir string) error {
 	v.writing.Lock()
 	defer v.writing.Unlock()
 	fs := v.store.fs
-	err := cmp.Or(v.index().link(dir), fs.MkdirAll(dir, folderMode))
+	err := cmp.Or(v.index().Link(dir), fs.MkdirAll(dir, folderMode))
 	for _, bank := range v.banks {
 		for _, f := range slices.Concat(bank.files.Load().Files(), bank.outcomes.Load().Files()) {
 			if there, unknown := exists(fs, f.Path()); err == nil && there { // or else that is its damage

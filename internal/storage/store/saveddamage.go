@@ -9,6 +9,7 @@ import (
 
 	"github.com/homestead-db/homestead/internal/base/wire"
 	"github.com/homestead-db/homestead/internal/storage/history"
+	"github.com/homestead-db/homestead/internal/storage/lsm"
 	"github.com/homestead-db/homestead/internal/storage/upkeep"
 )
 
@@ -35,7 +36,7 @@ func (sh *Bank) damageToSave(last savedDamage) savedDamage {
 	d := savedDamage{flawed: sh.flaws.Files()}
 	if err := sh.damage.Load(); err != nil {
 		d.said = (*err).Error()
-		d.inFile = errors.As(*err, new(*tableDamage)) || errors.As(*err, new(*history.Flaw)) || errors.Is(*err, upkeep.ErrTooFlawed)
+		d.inFile = errors.As(*err, new(*lsm.Damage)) || errors.As(*err, new(*history.Flaw)) || errors.Is(*err, upkeep.ErrTooFlawed)
 	} else if err := sh.suspect.Load(); err != nil {
 		d.said, d.inFile = (*err).Error(), true
 	}

@@ -12,6 +12,7 @@ import (
 	"testing"
 
 	"github.com/homestead-db/homestead/internal/base/topology"
+	"github.com/homestead-db/homestead/internal/storage/lsm"
 )
 
 func numberKey(n int) []byte { return binary.BigEndian.AppendUint32(nil, uint32(n)) }
@@ -102,13 +103,13 @@ func TestLongScanDoesNotHoldUpApply(t *testing.T) {
 
 // slowBase runs a function after each lookup, before its answer is used.
 type slowBase struct {
-	base
+	lsm.Base
 	meanwhile func()
 }
 
-func (b *slowBase) get(key []byte, found func(value []byte)) error {
+func (b *slowBase) Get(key []byte, found func(value []byte)) error {
 	defer b.meanwhile()
-	return b.base.get(key, found)
+	return b.Base.Get(key, found)
 }
 
 func TestReadingTheDiskNeitherHoldsUpApplyNorCachesAnOldValue(t *testing.T) {
@@ -120,7 +121,7 @@ func TestReadingTheDiskNeitherHoldsUpApplyNorCachesAnOldValue(t *testing.T) {
 		check(sh.Freeze(nil).Write())
 	}
 	put("old")
-	sh.onDisk.Store(new(base(&slowBase{sh.index(), sync.OnceFunc(func() { put("new") })})))
+	sh.onDisk.Store(new(lsm.Base(&slowBase{sh.index(), sync.OnceFunc(func() { put("new") })})))
 	var tx Tx
 	var value []byte
 	check(sh.Read(&tx, testSlots.First, func() { value, _ = tx.Get(Records, []byte("key")) }))
@@ -178,16 +179,18 @@ func TestDataThatFitsStaysInMemory(t *testing.T) {
 func TestPreloadingWhatIsInMemoryReadsNothing(t *testing.T) {
 	s := NewMemory()
 	sh := filledShard(s, 10)
-	sh.onDisk.Store(new(base(unreadableBase{sh.index()})))
+	sh.onDisk.Store(new(lsm.Base(unreadableBase{sh.index()})))
 	if err := sh.Preload(); err != nil {
 		t.Fatal(err)
 	}
 }
 
-type unreadableBase struct{ base }
+type unreadableBase struct{ lsm.Base }
 
-func (b unreadableBase) pin() (pinned, error)           { return b, nil }
-func (b unreadableBase) iterate(span) (iterator, error) { return nil, errors.New("the base was read") }
+func (b unreadableBase) Pin() (lsm.Pinned, error) { return b, nil }
+func (b unreadableBase) Iterate(lsm.Span) (lsm.Iterator, error) {
+	return nil, errors.New("the base was read")
+}
 
 func TestADetachedTransactionScansItsOwnView(t *testing.T) {
 	sh := filledShard(NewMemory(), 10)
@@ -210,7 +213,7 @@ func TestScanningAVacantSlotReadsNothing(t *testing.T) {
 	sh := openShard(s, testSlots)
 	sh.slot(testSlots.First + 1) // as by an early read
 	check(sh.Preload())
-	sh.onDisk.Store(new(base(unreadableBase{sh.index()})))
+	sh.onDisk.Store(new(lsm.Base(unreadableBase{sh.index()})))
 	var tx Tx
 	for slot := testSlots.First; slot < testSlots.End; slot++ {
 		sh.Begin(&tx, slot)

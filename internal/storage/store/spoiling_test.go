@@ -14,6 +14,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/homestead-db/homestead/internal/storage/lsm"
 	"github.com/homestead-db/homestead/internal/storage/once"
 )
 
@@ -67,7 +68,7 @@ func (s specimen) files(life byte) (folder, content) {
 func spoilings(name, data, other string) map[string]string {
 	all := map[string]string{"cut": data[:len(data)/2]}
 	// Format 4's tables often have the same size, and nothing tells those apart before their first start.
-	if other != "" && other != data && (path.Ext(name) != tableSuffix || len(other) != len(data)) {
+	if other != "" && other != data && (path.Ext(name) != lsm.TableSuffix || len(other) != len(data)) {
 		all["from another store"] = other
 	}
 	for at := 0; at < len(data); at += 512 {
@@ -77,7 +78,7 @@ func spoilings(name, data, other string) map[string]string {
 	flip := func(at int) {
 		all[fmt.Sprint("a bit at ", at)] = data[:at] + string([]byte{data[at] ^ 1}) + data[at+1:]
 	}
-	for at := len(data) - footerEndBytes; at >= 0; at -= max(len(data)/8, 30) {
+	for at := len(data) - lsm.FooterEndBytes; at >= 0; at -= max(len(data)/8, 30) {
 		flip(at)
 	}
 	maps.DeleteFunc(all, func(_, spoiled string) bool { return spoiled == data })
@@ -250,11 +251,11 @@ func TestNoMergeMakesATableOfBothBanks(t *testing.T) {
 	files, want := specimen{true, 0, true}.files(1)
 	sh := openTestShard(files.disk())
 	defer func() { check(sh.store.Close()) }()
-	shared := func() bool { return must(sh.index().(*pebbleBase).cuts(&erasure{span: spanOfBanks(0, 0)})) }
+	shared := func() bool { return must(sh.index().(*lsm.Pebble).Cuts(&lsm.Erasure{Span: lsm.SpanOfBanks(0, 0)})) }
 	if stageCopy(sh, want); !shared() {
 		t.Fatal("format 4 has no such table")
 	}
-	check(errors.Join(sh.Freeze(nil).Write(), sh.index().merge(t.Context(), spanOfBanks(0, 1))))
+	check(errors.Join(sh.Freeze(nil).Write(), sh.index().Compact(t.Context(), lsm.SpanOfBanks(0, 1))))
 	if err := cmp.Or(readEveryWay(sh, want), readEveryWay(sh.Spare(), want)); err != nil || shared() {
 		t.Error("after a merge:", shared(), err)
 	}

@@ -36,6 +36,7 @@ import (
 
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/storage/latency"
+	"github.com/homestead-db/homestead/internal/storage/lsm"
 	"github.com/homestead-db/homestead/internal/storage/pace"
 	"github.com/homestead-db/homestead/internal/storage/upkeep"
 )
@@ -45,7 +46,7 @@ type Store struct {
 	fs     vfs.FS
 	gauge  *latency.Gauge
 	dir    string
-	engine engine
+	engine lsm.Engine
 	legacy *legacy // nil unless an earlier release has left data
 	logger *slog.Logger
 	now    func() time.Time
@@ -77,7 +78,7 @@ func (s *Store) Close() (err error) {
 		err = errors.Join(err, v.close())
 	}
 	err = errors.Join(err, s.legacy.close())
-	s.engine.close()
+	s.engine.Close()
 	return err
 }
 

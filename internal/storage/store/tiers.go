@@ -9,6 +9,7 @@ import (
 
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/storage/history"
+	"github.com/homestead-db/homestead/internal/storage/lsm"
 )
 
 // This file reads a bank's two tiers as one map from a slot's keys to their values.
@@ -81,7 +82,7 @@ func (sh *Bank) get(key []byte, found func(value []byte)) error {
 	} else if Space(key[slotKeyBytes]) == Outcomes {
 		return sh.getOutcome(key, found)
 	} else if !isHistory(key) {
-		return sh.note(sh.index().get(hotTier(sh.bank).key(key), found))
+		return sh.note(sh.index().Get(hotTier(sh.bank).key(key), found))
 	}
 	for {
 		files := sh.holdFiles()
@@ -101,7 +102,7 @@ func (sh *Bank) get(key []byte, found func(value []byte)) error {
 
 // pointerOf returns zero for a key of History that the base lacks.
 func (sh *Bank) pointerOf(key []byte) (at pointer, of summary, malformed error) {
-	err := sh.index().get(historyTier(sh.bank).key(key), func(stored []byte) { at, of, malformed = parsePointer(stored) })
+	err := sh.index().Get(historyTier(sh.bank).key(key), func(stored []byte) { at, of, malformed = parsePointer(stored) })
 	return at, of, cmp.Or(err, malformed)
 }
 
@@ -161,14 +162,14 @@ func (sh *Bank) pointers(slot topology.Slot, from, to []byte, visit func(key []b
 // A pinnedBank is what a bank had on disk at one moment.
 type pinnedBank struct {
 	shard *Bank
-	base  pinned
+	base  lsm.Pinned
 	files *history.Set
 }
 
 func (sh *Bank) pin() (*pinnedBank, error) {
 	for !sh.forfeit.Load() {
 		files := sh.holdFiles()
-		base, err := sh.index().pin()
+		base, err := sh.index().Pin()
 		if err != nil {
 			files.Release()
 			return nil, sh.note(err)
@@ -184,20 +185,20 @@ func (sh *Bank) pin() (*pinnedBank, error) {
 
 func (p *pinnedBank) close() error {
 	p.files.Release()
-	return p.base.close()
+	return p.base.Close()
 }
 
 // iterate covers the tier that the span starts in.
-func (p *pinnedBank) iterate(within span) (*bankIterator, error) {
-	return p.iterateTier(p.shard.tierOf(within.start), within)
+func (p *pinnedBank) iterate(within lsm.Span) (*bankIterator, error) {
+	return p.iterateTier(p.shard.tierOf(within.Start), within)
 }
 
-func (p *pinnedBank) iterateTier(t tier, within span) (*bankIterator, error) {
-	it, err := p.base.iterate(t.span(within))
+func (p *pinnedBank) iterateTier(t tier, within lsm.Span) (*bankIterator, error) {
+	it, err := p.base.Iterate(t.span(within))
 	if err != nil {
 		return nil, p.shard.note(err)
 	}
-	return &bankIterator{iterator: it, bank: p}, nil
+	return &bankIterator{Iterator: it, bank: p}, nil
 }
 
 // firstOccupied returns the first of some slots that has data in a tier, or else their end.
@@ -222,16 +223,16 @@ func (p *pinnedBank) firstOccupied(slots topology.SlotRange, tiers ...tier) (top
 
 // A bankIterator has a slot's keys. It reads a file only when it is asked for a value.
 type bankIterator struct {
-	iterator
+	lsm.Iterator
 	bank *pinnedBank
 	err  error
 }
 
-func (it *bankIterator) Key() []byte { return it.iterator.Key()[1:] }
+func (it *bankIterator) Key() []byte { return it.Iterator.Key()[1:] }
 
 func (it *bankIterator) ValueAndErr() (value []byte, err error) {
 	if !isHistory(it.Key()) {
-		return it.iterator.ValueAndErr()
+		return it.Iterator.ValueAndErr()
 	}
 	if at, of, ok := it.pointer(); ok {
 		value, it.err = readValue(it.bank.files, it.Key(), at, of)
@@ -241,7 +242,7 @@ func (it *bankIterator) ValueAndErr() (value []byte, err error) {
 
 // pointer is for a key of History. If it fails, Close says why.
 func (it *bankIterator) pointer() (at pointer, of summary, ok bool) {
-	stored, err := it.iterator.ValueAndErr()
+	stored, err := it.Iterator.ValueAndErr()
 	if err == nil {
 		at, of, err = parsePointer(stored)
 	}
@@ -249,4 +250,4 @@ func (it *bankIterator) pointer() (at pointer, of summary, ok bool) {
 	return at, of, it.err == nil
 }
 
-func (it *bankIterator) Close() error { return it.bank.shard.note(cmp.Or(it.iterator.Close(), it.err)) }
+func (it *bankIterator) Close() error { return it.bank.shard.note(cmp.Or(it.Iterator.Close(), it.err)) }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/homestead-db/homestead/internal/storage/lsm"
 	"github.com/homestead-db/homestead/internal/storage/once"
 	"github.com/homestead-db/homestead/internal/storage/upkeep"
 	"github.com/homestead-db/homestead/internal/storage/worn"
@@ -34,7 +35,7 @@ func TestAnUnreadableSectorOfAnyFileIsDamage(t *testing.T) {
 			s.Hurry()
 			sh := openShard(s, testSlots)
 			scrubAll(sh)
-			if found := sh.Lost() || sh.Damage() != nil; !found && path.Ext(name) != "" && path.Base(name) != stagedTable {
+			if found := sh.Lost() || sh.Damage() != nil; !found && path.Ext(name) != "" && path.Base(name) != lsm.StagedTable {
 				t.Errorf("%s, byte %d of %d: the scrub found nothing", name, offset, size)
 			} else if got, err := dump(sh); !sh.Lost() && !errors.Is(err, ErrDamaged) && (err != nil || !maps.Equal(got, want)) {
 				t.Errorf("%s, byte %d of %d: read %d keys, %v", name, offset, size, len(got), err)

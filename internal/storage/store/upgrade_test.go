@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"log/slog"
 	"maps"
 	"strings"
 	"syscall"
@@ -67,7 +66,7 @@ func TestABackupThatWasCopiedOverAnUpgradeIsRefused(t *testing.T) {
 // mergedLegacyDisk has both shards in one table.
 func mergedLegacyDisk() (*crashableDisk, []content) {
 	disk, want := legacyDisk()
-	db := must(pebble.Open(testDir, &pebble.Options{FS: disk, DisableWAL: true, Logger: pebbleLogger{log: slog.New(slog.DiscardHandler)}}))
+	db := must(pebble.Open(testDir, &pebble.Options{FS: disk, DisableWAL: true}))
 	bridge := [][]byte{appendKey(nil, testSlots.First, []byte{1}), appendKey(nil, otherSlots.First, []byte{1})}
 	check(errors.Join(db.Delete(bridge[0], pebble.NoSync), db.Delete(bridge[1], pebble.NoSync), db.Flush()))
 	check(errors.Join(db.Compact(context.Background(), []byte{0}, []byte{0xff}, false), db.Close()))

@@ -6,6 +6,7 @@ import (
 	"github.com/tidwall/btree"
 
 	"github.com/homestead-db/homestead/internal/base/topology"
+	"github.com/homestead-db/homestead/internal/storage/lsm"
 )
 
 // A view is a slot's content at one moment, in order. Reading it takes no lock.
@@ -69,7 +70,7 @@ func (v *view) scan(b bounds, top cursor, memory *slab, visit func(record) bool)
 		merge(layers, v.dropped, visit)
 		return nil
 	}
-	it, err := v.base.iterate(span{appendKey(nil, v.slot, b.lower.name()), appendKey(nil, v.slot, b.upper.name())})
+	it, err := v.base.iterate(lsm.Span{Start: appendKey(nil, v.slot, b.lower.name()), End: appendKey(nil, v.slot, b.upper.name())})
 	if err != nil {
 		return err
 	}
@@ -77,7 +78,7 @@ func (v *view) scan(b bounds, top cursor, memory *slab, visit func(record) bool)
 		unread := Unfit(r.value()) && it.Error() != nil // the old value, so this is no misfit
 		return !unread && visit(r)
 	})
-	v.dead += it.hidden()
+	v.dead += it.Hidden()
 	return it.Close()
 }
 

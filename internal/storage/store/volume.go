@@ -16,6 +16,7 @@ import (
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/base/wire"
 	"github.com/homestead-db/homestead/internal/storage/history"
+	"github.com/homestead-db/homestead/internal/storage/lsm"
 	"github.com/homestead-db/homestead/internal/storage/once"
 	"github.com/homestead-db/homestead/internal/storage/upkeep"
 )
@@ -37,7 +38,7 @@ type volume struct {
 	found   bool // the loop's own
 
 	// onDisk is nil until there is a first commit. A node opens every shard, and holds few.
-	onDisk atomic.Pointer[base]
+	onDisk atomic.Pointer[lsm.Base]
 
 	liveBank atomic.Int32  // that of the last commit, for those who cannot wait for the lock
 	commits  atomic.Uint64 // since it was opened, counted before any slot is told
@@ -192,7 +193,7 @@ func (v *volume) openBase() error {
 	}
 	var last stamp
 	var stamped int
-	b, err := s.engine.open(v.dir, func(b base) (err error) {
+	b, err := s.engine.Open(v.dir, func(b lsm.Base) (err error) {
 		if last, stamped, err = readStamp(b); err == nil && last.count < witnessed {
 			err = errStampGone
 		} else if err == nil && last.count > 0 && last.end != v.bounds.End {
@@ -214,10 +215,10 @@ var errStampGone = fmt.Errorf("%w: its last checkpoint is gone", ErrDamaged)
 
 // readStamp returns zero if there has been no commit. Only one bank has a stamp, so damage in
 // the other is no obstacle.
-func readStamp(b base) (last stamp, bank int, err error) {
+func readStamp(b lsm.Base) (last stamp, bank int, err error) {
 	for bank = range 2 {
 		var stored []byte
-		unread := b.get(stampKey(bank), func(value []byte) { stored = bytes.Clone(value) })
+		unread := b.Get(lsm.StampKey(bank), func(value []byte) { stored = bytes.Clone(value) })
 		if unread != nil && !errors.Is(unread, ErrDamaged) {
 			return last, bank, unread
 		} else if err = cmp.Or(err, unread); len(stored) == 0 {
@@ -250,9 +251,9 @@ func (sh *Bank) resume(saved *bankStamp) error {
 }
 
 // noBase is what a volume has before its first commit.
-var noBase base = newMemoryBase()
+var noBase lsm.Base = lsm.NewTree()
 
-func (v *volume) index() base {
+func (v *volume) index() lsm.Base {
 	if b := v.onDisk.Load(); b != nil {
 		return *b
 	}
@@ -264,7 +265,7 @@ func (v *volume) create() error {
 	if err := errors.Join(s.fs.MkdirAll(v.dir, folderMode), history.SyncDir(s.fs, s.dir)); err != nil {
 		return err
 	}
-	b, err := s.engine.open(v.dir, func(b base) error {
+	b, err := s.engine.Open(v.dir, func(b lsm.Base) error {
 		last, _, err := readStamp(b)
 		if last.count > 0 {
 			err = fmt.Errorf("store: %s has data that was not there when the node started", v.dir)
@@ -279,7 +280,7 @@ func (v *volume) create() error {
 
 // commit writes what fill puts in the batch, and the stamp as fill leaves it. The caller holds
 // the lock, and after telling the slots, calls dropFiles.
-func (v *volume) commit(erase *erasure, fill func(b batch, next *stamp) error) error {
+func (v *volume) commit(erase *lsm.Erasure, fill func(b lsm.Batch, next *stamp) error) error {
 	if v.onDisk.Load() == nil {
 		if err := v.create(); err != nil {
 			return err
@@ -287,7 +288,7 @@ func (v *volume) commit(erase *erasure, fill func(b batch, next *stamp) error) e
 	}
 	next := v.saved
 	next.count++
-	err := v.index().write(erase, func(b batch) error {
+	err := v.index().Write(erase, func(b lsm.Batch) error {
 		if err := fill(b, &next); err != nil {
 			return err
 		}
@@ -295,14 +296,14 @@ func (v *volume) commit(erase *erasure, fill func(b batch, next *stamp) error) e
 		for i, sh := range v.banks {
 			next.banks[i].damage = sh.damageToSave(next.banks[i].damage)
 		}
-		if old := stampKey(v.stamped); v.saved.count > 0 && v.stamped != next.live && (erase == nil || !erase.has(old)) {
+		if old := lsm.StampKey(v.stamped); v.saved.count > 0 && v.stamped != next.live && (erase == nil || !erase.Has(old)) {
 			if err := b.Set(old, nil); err != nil {
 				return err
 			}
 		}
-		return b.Set(stampKey(next.live), wire.Append(nil, &next))
+		return b.Set(lsm.StampKey(next.live), wire.Append(nil, &next))
 	})
-	if errors.Is(err, errUncut) {
+	if errors.Is(err, lsm.ErrUncut) {
 		return errors.Join(err, v.markUnwritable())
 	} else if err != nil {
 		return err
@@ -335,5 +336,5 @@ func (v *volume) close() error {
 		sh.files.Swap(new(history.Set).With(nil)).Release()
 		sh.outcomes.Swap(once.Empty(v.history)).Release()
 	}
-	return v.index().close()
+	return v.index().Close()
 }

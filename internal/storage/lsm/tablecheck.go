@@ -1,4 +1,4 @@
-package store
+package lsm
 
 import (
 	"cmp"
@@ -50,7 +50,7 @@ func (fs *tableFS) examine(file vfs.File, name string) error {
 // check closes the file if it fails.
 func (fs *tableFS) check(file vfs.File, name string) (vfs.File, error) {
 	checked := checkedFile{File: file, name: fs.PathBase(name)}
-	if !strings.HasSuffix(name, tableSuffix) {
+	if !strings.HasSuffix(name, TableSuffix) {
 		return checked, nil
 	}
 	info, err := file.Stat()
@@ -92,10 +92,10 @@ func (f checkedFile) Read(p []byte) (int, error) {
 // checksum, Pebble tries flipping each bit of the block's first 40 KiB, and for 8 MiB that takes minutes.
 func (f checkedFile) ReadAt(p []byte, offset int64) (int, error) {
 	n, err := f.File.ReadAt(p, offset)
-	if n >= footerEndBytes && offset+int64(n) == f.tableBytes && !endsAsWritten(p[:n]) {
+	if n >= FooterEndBytes && offset+int64(n) == f.tableBytes && !endsAsWritten(p[:n]) {
 		return 0, fmt.Errorf("%w: the footer of %s names another format", pebble.ErrCorruption, f.name)
 	}
-	if err == nil && n > 2*blockBytes && f.tableBytes > 0 {
+	if err == nil && n > 2*BlockBytes && f.tableBytes > 0 {
 		data, trailer, sums := p[:n-block.TrailerLen], p[n-block.TrailerLen:], block.Checksummer{Type: block.ChecksumTypeCRC32c}
 		if sums.Checksum(data, trailer[0]) != binary.LittleEndian.Uint32(trailer[1:]) {
 			return 0, fmt.Errorf("%w: the block at byte %d of %s fails its checksum", pebble.ErrCorruption, offset, f.name)
@@ -104,20 +104,20 @@ func (f checkedFile) ReadAt(p []byte, offset int64) (int, error) {
 	return n, markUnreadable(err)
 }
 
-// A table ends with its version, and then eight bytes of magic.
-const footerEndBytes = 12
+// FooterEndBytes end a table: its version, and then eight bytes of magic.
+const FooterEndBytes = 12
 
 // endsAsWritten checks that version. No checksum covers it, and Pebble may panic on another.
 func endsAsWritten(end []byte) bool {
 	_, older := checkpointFormat.AsTuple()
 	_, newer := mergedFormat.AsTuple()
-	version := binary.LittleEndian.Uint32(end[len(end)-footerEndBytes:])
+	version := binary.LittleEndian.Uint32(end[len(end)-FooterEndBytes:])
 	return version == older || version == newer
 }
 
-// scrub checks whole tables, on the device: an iterator would be served from two caches, and would pass
+// Scrub checks whole tables, on the device: an iterator would be served from two caches, and would pass
 // over the filters. It goes from the newest to the oldest, or it might never overtake the merges.
-func (p *pebbleBase) scrub(from []byte, left *int64) (next []byte, err error) {
+func (p *Pebble) Scrub(from []byte, left *int64) (next []byte, err error) {
 	tables, err := p.tables()
 	for _, number := range slices.Backward(slices.Sorted(maps.Keys(tables))) {
 		cursor := binary.BigEndian.AppendUint64(nil, number)
@@ -126,14 +126,14 @@ func (p *pebbleBase) scrub(from []byte, left *int64) (next []byte, err error) {
 		} else if *left <= 0 {
 			return cursor, nil
 		}
-		err := markDamage(p.scrubTable(number, left))
+		err := MarkDamage(p.scrubTable(number, left))
 		if err == nil {
 			continue
 		}
 		tables, _ := p.tables()
 		if bank, kept := tables[number]; kept { // or else it was merged away meanwhile
-			if damage, ok := errors.AsType[*tableDamage](err); ok {
-				damage.bank, damage.path = bank, tableName(number)
+			if damage, ok := errors.AsType[*Damage](err); ok {
+				damage.Bank, damage.Path = bank, tableName(number)
 			}
 			return binary.BigEndian.AppendUint64(nil, number-1), err
 		}
@@ -142,7 +142,7 @@ func (p *pebbleBase) scrub(from []byte, left *int64) (next []byte, err error) {
 }
 
 // tables returns the bank of each table's file, by its number.
-func (p *pebbleBase) tables() (map[uint64]int, error) {
+func (p *Pebble) tables() (map[uint64]int, error) {
 	levels, err := p.db.SSTables()
 	banks := map[uint64]int{}
 	for _, table := range slices.Concat(levels...) {
@@ -151,24 +151,25 @@ func (p *pebbleBase) tables() (map[uint64]int, error) {
 	return banks, err
 }
 
-func (p *pebbleBase) has(path string) bool {
+// Has implements Base.
+func (p *Pebble) Has(path string) bool {
 	tables, err := p.tables()
 	for number := range tables {
-		if tableName(number) == p.engine.store.fs.PathBase(path) {
+		if tableName(number) == p.engine.FS.PathBase(path) {
 			return true
 		}
 	}
 	return err != nil
 }
 
-func (p *pebbleBase) scrubTable(number uint64, left *int64) error {
-	s := p.engine.store
-	name := s.fs.PathJoin(p.dir, tableName(number))
-	file, err := s.fs.Open(name)
+func (p *Pebble) scrubTable(number uint64, left *int64) error {
+	e := p.engine
+	name := e.FS.PathJoin(p.dir, tableName(number))
+	file, err := e.FS.Open(name)
 	if err != nil {
 		return markUnreadable(err)
 	}
-	if file, err = s.tableFS(p.known).check(directio.Uncached(pacedFile{file, s.pace}), name); err != nil {
+	if file, err = e.tableFS(p.known).check(directio.Uncached(pacedFile{file, e.Pace}), name); err != nil {
 		return err
 	}
 	readable, err := sstable.NewSimpleReadable(file)

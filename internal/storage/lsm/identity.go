@@ -1,4 +1,4 @@
-package store
+package lsm
 
 import (
 	"cmp"
@@ -26,14 +26,14 @@ import (
 const (
 	// Earlier releases never came to leastSkip. Numbers last for 16 million starts.
 	leastSkip  = 1 << 40
-	sumsPrefix = "sums-"
+	SumsPrefix = "sums-"
 )
 
 // skipNumbers leaves a temporary file, which Pebble deletes as it opens, and numbers on from.
 func skipNumbers(fs vfs.FS, dir string, names []string) error {
 	var last uint64
 	for _, name := range names {
-		number, _ := strconv.ParseUint(strings.TrimPrefix(strings.TrimSuffix(name, tableSuffix), "MANIFEST-"), 10, 64) // or else zero
+		number, _ := strconv.ParseUint(strings.TrimPrefix(strings.TrimSuffix(name, TableSuffix), "MANIFEST-"), 10, 64) // or else zero
 		last = max(last, number)
 	}
 	file, err := fs.Create(fs.PathJoin(dir, fmt.Sprintf("temporary.%d.dbtmp", last+leastSkip+rand.Uint64N(leastSkip))), vfs.WriteCategoryUnspecified)
@@ -61,15 +61,15 @@ type knownTable struct {
 // tableName pads a long number too, so that names still begin with zeros and sort by age, as Pebble's do.
 func tableName(number uint64) string {
 	if number < leastSkip {
-		return fmt.Sprintf("%06d%s", number, tableSuffix)
+		return fmt.Sprintf("%06d%s", number, TableSuffix)
 	}
-	return fmt.Sprintf("%020d%s", number, tableSuffix)
+	return fmt.Sprintf("%020d%s", number, TableSuffix)
 }
 
 // PathJoin is how Pebble makes every path of a table. It reads names with any padding.
 func (fs *tableFS) PathJoin(parts ...string) string {
 	path := fs.FS.PathJoin(parts...)
-	if digits, isTable := strings.CutSuffix(fs.PathBase(path), tableSuffix); isTable {
+	if digits, isTable := strings.CutSuffix(fs.PathBase(path), TableSuffix); isTable {
 		if number, err := strconv.ParseUint(digits, 10, 64); err == nil {
 			return fs.FS.PathJoin(fs.PathDir(path), tableName(number))
 		}
@@ -89,7 +89,7 @@ func (known knownTables) learn(db *pebble.DB) error {
 			known[tableName(uint64(table.BackingSSTNum))] = t
 		}
 	}
-	return markDamage(err)
+	return MarkDamage(err)
 }
 
 // verify checks that a file is the table of its name. An inherited one is read whole, once in each process.
@@ -123,12 +123,12 @@ func sumOf(r io.Reader) (uint64, error) {
 	return h.Sum64(), markUnreadable(err)
 }
 
-func sumsName(data []byte) string { return fmt.Sprintf("%s%016x", sumsPrefix, xxhash.Sum64(data)) }
+func sumsName(data []byte) string { return fmt.Sprintf("%s%016x", SumsPrefix, xxhash.Sum64(data)) }
 
 // inherit gives the inherited tables their sums, and saves those of any that have none yet.
 func (known knownTables) inherit(fs vfs.FS, dir string, names []string) error {
 	for _, name := range names {
-		if strings.HasPrefix(name, sumsPrefix) {
+		if strings.HasPrefix(name, SumsPrefix) {
 			if err := known.loadSums(fs, fs.PathJoin(dir, name)); err != nil {
 				return err
 			}
@@ -146,7 +146,7 @@ func (known knownTables) inherit(fs vfs.FS, dir string, names []string) error {
 				return err
 			}); err == nil {
 				fresh[name] = sum
-			} else if !errors.Is(err, ErrDamaged) { // which is for its readers to report
+			} else if !errors.Is(err, history.ErrDamaged) { // which is for its readers to report
 				return err
 			}
 		}
@@ -178,7 +178,7 @@ func (known knownTables) loadSums(fs vfs.FS, path string) error {
 			t.sums = append(t.sums, sum)
 		}
 	}
-	if errors.Is(err, ErrDamaged) {
+	if errors.Is(err, history.ErrDamaged) {
 		return nil
 	}
 	return err
@@ -189,5 +189,5 @@ func readWith(fs vfs.FS, path string, read func(io.Reader) error) error {
 	if err == nil {
 		err = cmp.Or(read(file), file.Close())
 	}
-	return markDamage(markUnreadable(err))
+	return MarkDamage(markUnreadable(err))
 }

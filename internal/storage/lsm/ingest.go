@@ -1,4 +1,4 @@
-package store
+package lsm
 
 import (
 	"cmp"
@@ -12,6 +12,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/homestead-db/homestead/internal/storage/history"
 )
 
 // This file writes a batch to Pebble, without a read of anything that is there.
@@ -23,15 +25,15 @@ import (
 // A batch's table also has its bank's first and last keys. Pebble then sees from their bounds alone
 // that it overlaps the others.
 
-// stagedTable ends the name of a table that is yet to be ingested.
-const stagedTable = "staged" + tableSuffix
+// StagedTable ends the name of a table that is yet to be ingested.
+const StagedTable = "staged" + TableSuffix
 
-// errUncut is for a table of format 4 that is too damaged for a bank to be cut out of it.
-var errUncut = errors.New("a bank cannot be erased")
+// ErrUncut is for a table of format 4 that is too damaged for a bank to be cut out of it.
+var ErrUncut = errors.New("a bank cannot be erased")
 
 func endTablesWithBanks(first []byte) (_ pebble.SpanPolicy, end []byte, _ error) {
 	if bankOf(first) == 0 {
-		end = spanOfBanks(1, 1).start
+		end = SpanOfBanks(1, 1).Start
 	}
 	return pebble.SpanPolicy{}, end, nil
 }
@@ -39,17 +41,18 @@ func endTablesWithBanks(first []byte) (_ pebble.SpanPolicy, end []byte, _ error)
 // bankBetween returns that of a table, given its first and last keys.
 func bankBetween(first, last []byte) int {
 	if bankOf(first) != bankOf(last) {
-		return eitherBank
+		return EitherBank
 	}
 	return bankOf(first)
 }
 
-func (p *pebbleBase) write(erase *erasure, fill func(batch) error) error {
+// Write implements Base.
+func (p *Pebble) Write(erase *Erasure, fill func(Batch) error) error {
 	b := &tableBatch{base: p}
-	cuts, err := p.cuts(erase)
-	if err == nil && cuts && !erase.alone { // it is left to merges, which check their reads
-		err = b.DeleteRange(erase.start, erase.end)
-		b.tables[bankOf(erase.start)].emptied, erase, cuts = true, nil, false
+	cuts, err := p.Cuts(erase)
+	if err == nil && cuts && !erase.Alone { // it is left to merges, which check their reads
+		err = b.DeleteRange(erase.Start, erase.End)
+		b.tables[bankOf(erase.Start)].emptied, erase, cuts = true, nil, false
 	}
 	if err == nil {
 		err = fill(b)
@@ -57,32 +60,32 @@ func (p *pebbleBase) write(erase *erasure, fill func(batch) error) error {
 	if err = errors.Join(err, b.finish()); err == nil && erase == nil {
 		err = p.db.Ingest(context.Background(), b.paths)
 	} else if err == nil {
-		_, err = p.db.IngestAndExcise(context.Background(), b.paths, nil, nil, pebble.KeyRange{Start: erase.start, End: erase.end})
+		_, err = p.db.IngestAndExcise(context.Background(), b.paths, nil, nil, pebble.KeyRange{Start: erase.Start, End: erase.End})
 	}
-	if err = markDamage(err); cuts && errors.Is(err, ErrDamaged) {
-		err = fmt.Errorf("%w: %w", errUncut, err)
+	if err = MarkDamage(err); cuts && errors.Is(err, history.ErrDamaged) {
+		err = fmt.Errorf("%w: %w", ErrUncut, err)
 	}
 	if err != nil {
 		return fmt.Errorf("store: checkpoint: %w", err)
 	}
-	p.backlog()
+	p.Backlog()
 	return nil
 }
 
-// cuts reports whether an erasure would leave part of a table. Only format 4 wrote such tables.
-func (p *pebbleBase) cuts(erase *erasure) (bool, error) {
+// Cuts reports whether an erasure would leave part of a table. Only format 4 wrote such tables.
+func (p *Pebble) Cuts(erase *Erasure) (bool, error) {
 	if erase == nil {
 		return false, nil
 	}
 	levels, err := p.db.SSTables()
-	return bankBetween(erase.start, erase.end) != eitherBank && slices.ContainsFunc(slices.Concat(levels...), func(t pebble.SSTableInfo) bool {
-		return bankBetween(t.Smallest.UserKey, t.Largest.UserKey) == eitherBank
+	return bankBetween(erase.Start, erase.End) != EitherBank && slices.ContainsFunc(slices.Concat(levels...), func(t pebble.SSTableInfo) bool {
+		return bankBetween(t.Smallest.UserKey, t.Largest.UserKey) == EitherBank
 	}), err
 }
 
 // A tableBatch begins a bank's table when it is first given a key of that.
 type tableBatch struct {
-	base   *pebbleBase
+	base   *Pebble
 	tables [2]bankTable
 	paths  []string
 }
@@ -104,23 +107,23 @@ func (b *tableBatch) add(key []byte, add func(*bankTable) error) error {
 }
 
 func (b *tableBatch) begin(bank int) error {
-	s := b.base.engine.store
-	path := s.fs.PathJoin(b.base.dir, [...]string{stagedTable, "also-" + stagedTable}[len(b.paths)])
+	e := b.base.engine
+	path := e.FS.PathJoin(b.base.dir, [...]string{StagedTable, "also-" + StagedTable}[len(b.paths)])
 	// What a crash has left may be another name of a table that was ingested.
-	if err := s.fs.Remove(path); err != nil && !errors.Is(err, os.ErrNotExist) {
+	if err := e.FS.Remove(path); err != nil && !errors.Is(err, os.ErrNotExist) {
 		return err
 	}
-	file, err := s.tableFS(nil).Create(path, vfs.WriteCategoryUnspecified)
+	file, err := e.tableFS(nil).Create(path, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
 	b.tables[bank].Writer, b.paths = sstable.NewWriter(objstorageprovider.NewFileWritable(file), b.base.table), append(b.paths, path)
-	return b.tables[bank].Set(spanOfBanks(bank, bank).start, nil)
+	return b.tables[bank].Set(SpanOfBanks(bank, bank).Start, nil)
 }
 
 func (b *tableBatch) Set(key, value []byte) error {
 	return b.add(key, func(t *bankTable) error {
-		t.ended = slices.Equal(key, stampKey(bankOf(key)))
+		t.ended = slices.Equal(key, StampKey(bankOf(key)))
 		return t.Set(key, value)
 	})
 }
@@ -146,7 +149,7 @@ func (b *tableBatch) DeleteRange(start, end []byte) error {
 func (b *tableBatch) finish() (err error) {
 	for bank, t := range b.tables {
 		if t.Writer != nil && !t.ended {
-			err = cmp.Or(err, t.Set(stampKey(bank), nil))
+			err = cmp.Or(err, t.Set(StampKey(bank), nil))
 		}
 		if t.Writer != nil {
 			err = cmp.Or(err, t.Close())

@@ -1,4 +1,4 @@
-package store
+package lsm
 
 import (
 	"bytes"
@@ -16,9 +16,9 @@ import (
 // fails if it needs the damaged block. It passes that table only if its filter shows it to lack the key, so no
 // value that was replaced or deleted comes back.
 type gleaner struct {
-	base   *pebbleBase
-	within span
-	held   pinned         // and with it the tables' files
+	base   *Pebble
+	within Span
+	held   Pinned         // and with it the tables' files
 	tables []gleanedTable // yet to be opened, by their first keys
 	open   []*gleanedTable
 	// opaque tables fail every lookup that reaches them, and slowly. So the keys beneath them are not tried.
@@ -36,7 +36,7 @@ type gleanedTable struct {
 	next   func()
 }
 
-func (p *pebbleBase) glean(within span) *gleaner {
+func (p *Pebble) glean(within Span) *gleaner {
 	g := &gleaner{base: p, within: within}
 	for g.held == nil && g.err == nil {
 		g.err = g.hold()
@@ -50,13 +50,13 @@ func (g *gleaner) hold() error {
 	if err != nil {
 		return err
 	}
-	held, err := g.base.pin()
+	held, err := g.base.Pin()
 	if err != nil {
 		return err
 	}
 	after, err := g.list()
 	if err != nil || !slices.EqualFunc(before, after, func(a, b gleanedTable) bool { return a.FileNum == b.FileNum }) {
-		return errors.Join(err, held.close())
+		return errors.Join(err, held.Close())
 	}
 	g.held, g.tables = held, after
 	return nil
@@ -66,7 +66,7 @@ func (g *gleaner) list() (tables []gleanedTable, err error) {
 	levels, err := g.base.db.SSTables()
 	for level, all := range levels {
 		for _, t := range all {
-			if bytes.Compare(t.Smallest.UserKey, g.within.end) < 0 && bytes.Compare(t.Largest.UserKey, g.within.start) >= 0 {
+			if bytes.Compare(t.Smallest.UserKey, g.within.End) < 0 && bytes.Compare(t.Largest.UserKey, g.within.Start) >= 0 {
 				tables = append(tables, gleanedTable{SSTableInfo: t, level: level})
 			}
 		}
@@ -114,7 +114,7 @@ func (g *gleaner) first() (key []byte) {
 		}
 		t := &g.tables[0]
 		g.tables = g.tables[1:]
-		if err := markDamage(t.begin(g.base, g.within)); err != nil {
+		if err := MarkDamage(t.begin(g.base, g.within)); err != nil {
 			g.note(err)
 			g.opaque = append(g.opaque, *t)
 		}
@@ -126,14 +126,14 @@ func (g *gleaner) first() (key []byte) {
 	}
 }
 
-func (g *gleaner) note(err error) { g.err = cmp.Or(g.err, unlessDamage(err)) }
+func (g *gleaner) note(err error) { g.err = cmp.Or(g.err, UnlessDamage(err)) }
 
 func (g *gleaner) closeTable(t *gleanedTable) {
 	if t.keys != nil {
-		g.note(markDamage(t.keys.Close()))
+		g.note(MarkDamage(t.keys.Close()))
 	}
 	if t.reader != nil {
-		g.note(markDamage(t.reader.Close()))
+		g.note(MarkDamage(t.reader.Close()))
 	}
 }
 
@@ -142,20 +142,20 @@ func (g *gleaner) close() error {
 		g.closeTable(t)
 	}
 	if g.held != nil {
-		g.note(g.held.close())
+		g.note(g.held.Close())
 	}
 	return g.err
 }
 
 // begin moves to a table's first key in a span. It fails if the table lacks something that every lookup needs.
-func (t *gleanedTable) begin(p *pebbleBase, within span) error {
-	s, ctx := p.engine.store, context.Background()
-	name := s.fs.PathJoin(p.dir, tableName(uint64(t.BackingSSTNum)))
-	file, err := s.fs.Open(name)
+func (t *gleanedTable) begin(p *Pebble, within Span) error {
+	e, ctx := p.engine, context.Background()
+	name := e.FS.PathJoin(p.dir, tableName(uint64(t.BackingSSTNum)))
+	file, err := e.FS.Open(name)
 	if err != nil {
 		return markUnreadable(err)
 	}
-	if file, err = s.tableFS(p.known).check(file, name); err != nil {
+	if file, err = e.tableFS(p.known).check(file, name); err != nil {
 		return err
 	}
 	readable, err := sstable.NewSimpleReadable(file)
@@ -165,13 +165,13 @@ func (t *gleanedTable) begin(p *pebbleBase, within span) error {
 	if t.reader, err = sstable.NewReader(ctx, readable, p.reading); err != nil {
 		return cmp.Or(err, readable.Close())
 	}
-	if t.keys, err = t.reader.NewIter(sstable.NoTransforms, nil, within.end, sstable.AssertNoBlobHandles); err != nil {
+	if t.keys, err = t.reader.NewIter(sstable.NoTransforms, nil, within.End, sstable.AssertNoBlobHandles); err != nil {
 		return err
 	}
-	absent := append(bytes.Clone(within.start), "\x00 is in no filter"...)
+	absent := append(bytes.Clone(within.Start), "\x00 is in no filter"...)
 	t.keys.SeekPrefixGE(absent, absent, 0)
 	unfiltered := t.keys.Error()
-	kv := t.keys.SeekGE(within.start, 0)
+	kv := t.keys.SeekGE(within.Start, 0)
 	t.next = func() { // a patch needs a whole value, so that is all to look for
 		for ; kv != nil; kv = t.keys.Next() {
 			if kind := kv.Kind(); (kind == pebble.InternalKeyKindSet || kind == pebble.InternalKeyKindSetWithDelete) && !bytes.Equal(kv.K.UserKey, t.key) {

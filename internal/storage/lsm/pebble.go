@@ -1,9 +1,10 @@
-package store
+package lsm
 
 import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"math/rand/v2"
 	"os"
@@ -17,24 +18,30 @@ import (
 	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
 	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/homestead-db/homestead/internal/storage/history"
+	"github.com/homestead-db/homestead/internal/storage/latency"
+	"github.com/homestead-db/homestead/internal/storage/pace"
 	"github.com/homestead-db/homestead/internal/storage/upkeep"
 	"github.com/homestead-db/homestead/internal/sys/openfiles"
 )
 
 const (
-	// About mergeDepth of a shard's checkpoints pile up before they are merged, which spares
+	// MergeDepth or so of a shard's checkpoints pile up before they are merged, which spares
 	// rewrites. Each replica draws its own number, or all would merge in the same minute.
-	mergeDepth = 32
+	MergeDepth = 32
 	// With lateLayers more, background work no longer rests, so that merges always keep up.
 	lateLayers = 24
 
-	// A table's filter is read whole, and so must be small, like its blocks.
-	tableBytes     = 8 << 20
-	blockBytes     = 4 << 10
+	// TableBytes is the size of a merged table. Its filter is read whole, and so must be small.
+	TableBytes = 8 << 20
+	// BlockBytes are read for one key.
+	BlockBytes     = 4 << 10
 	firstLevelSize = 64 << 20
 
-	tableSuffix = ".sst"
+	// TableSuffix ends the name of a table's file.
+	TableSuffix = ".sst"
 
 	// The writer of the newer, columnar format wakes a goroutine for each block.
 	checkpointFormat = sstable.TableFormatPebblev4
@@ -42,32 +49,48 @@ const (
 	mergedFormat = sstable.TableFormatPebblev7
 )
 
-// A pebbleEngine has what the shards' Pebbles share.
-type pebbleEngine struct {
-	store  *Store
-	fatal  func(error)
+// Config is what a PebbleEngine needs of its store.
+type Config struct {
+	FS              vfs.FS
+	Pace            *pace.Pacer
+	Gauge           *latency.Gauge // may be nil
+	Logger          *slog.Logger
+	BlockCacheBytes int64
+	// Fatal is told of a failure in the background, and must not return.
+	Fatal func(error)
+	// Damaged is told of damage that a merge has met in a folder. Pebble may hold its lock.
+	Damaged func(dir string, err error)
+	// OftenAbsent picks the keys that are written once, and mostly looked for in vain.
+	OftenAbsent func(key []byte) bool
+}
+
+// A PebbleEngine has what the shards' Pebbles share.
+type PebbleEngine struct {
+	Config
 	blocks *pebble.Cache
 	tables *pebble.FileCache
 }
 
-func newPebbleEngine(s *Store, blockCacheBytes int64, fatal func(error)) *pebbleEngine {
+// NewPebbleEngine returns one that has no base open.
+func NewPebbleEngine(c Config) *PebbleEngine {
 	tables := openfiles.Tables()
-	return &pebbleEngine{
-		store: s, fatal: fatal,
-		blocks: pebble.NewCache(blockCacheBytes), tables: pebble.NewFileCache(min(runtime.GOMAXPROCS(0), tables), tables),
+	return &PebbleEngine{
+		Config: c,
+		blocks: pebble.NewCache(c.BlockCacheBytes), tables: pebble.NewFileCache(min(runtime.GOMAXPROCS(0), tables), tables),
 	}
 }
 
-func (e *pebbleEngine) close() {
+// Close implements Engine.
+func (e *PebbleEngine) Close() {
 	e.blocks.Unref()
 	e.tables.Unref()
 }
 
-func (e *pebbleEngine) options(dir string) *pebble.Options {
-	s := e.store
+// Options returns those for a Pebble in a folder.
+func (e *PebbleEngine) Options(dir string) *pebble.Options {
 	options := &pebble.Options{
-		FS:                 s.tableFS(nil),
-		Logger:             pebbleLogger{s.logger, e.fatal},
+		FS:                 e.tableFS(nil),
+		Logger:             pebbleLogger{e.Logger, e.Fatal},
 		FormatMajorVersion: pebble.FormatValueSeparation,
 		Merger:             patchMerger,
 		Cache:              e.blocks,
@@ -85,11 +108,11 @@ func (e *pebbleEngine) options(dir string) *pebble.Options {
 
 		EventListener: &pebble.EventListener{
 			BackgroundError: func(err error) {
-				if err = markDamage(err); errors.Is(err, ErrDamaged) {
-					s.noteDamageIn(dir, err)
+				if err = MarkDamage(err); errors.Is(err, history.ErrDamaged) {
+					e.Damaged(dir, err)
 					time.Sleep(30 * time.Millisecond) // a merge leaves the table be for a while, but the gathering of statistics would spin
 				} else {
-					e.fatal(err)
+					e.Fatal(err)
 				}
 			},
 			// The read or the compaction that met the damage reports it.
@@ -97,13 +120,13 @@ func (e *pebbleEngine) options(dir string) *pebble.Options {
 		},
 	}
 	options.Levels[0] = pebble.LevelOptions{ // which deeper levels inherit
-		BlockSize:      blockBytes,
-		IndexBlockSize: 8 * blockBytes,
+		BlockSize:      BlockBytes,
+		IndexBlockSize: 8 * BlockBytes,
 		FilterPolicy:   bloom.FilterPolicy(10),
 		Compression:    func() *sstable.CompressionProfile { return sstable.SnappyCompression },
 	}
 	for level := range options.TargetFileSizes {
-		options.TargetFileSizes[level] = tableBytes
+		options.TargetFileSizes[level] = TableBytes
 	}
 	options.Experimental.LevelMultiplier = 6
 	// The kernel's own readahead can be megabytes, which the log's syncs would queue behind.
@@ -122,14 +145,14 @@ func (e *pebbleEngine) options(dir string) *pebble.Options {
 	return options
 }
 
-// open first only reads. Pebble may take damage in its manifest for the end of that, and
+// Open first only reads. Pebble may take damage in its manifest for the end of that, and
 // would delete all later tables.
-func (e *pebbleEngine) open(dir string, vet func(base) error) (base, error) {
-	names, err := e.store.fs.List(dir)
+func (e *PebbleEngine) Open(dir string, vet func(Base) error) (Base, error) {
+	names, err := e.FS.List(dir)
 	if err != nil {
 		return nil, err
 	}
-	known, hasTables := knownTables{}, slices.ContainsFunc(names, func(name string) bool { return strings.HasSuffix(name, tableSuffix) })
+	known, hasTables := knownTables{}, slices.ContainsFunc(names, func(name string) bool { return strings.HasSuffix(name, TableSuffix) })
 	if hasTables {
 		p, err := e.openWith(dir, known, true)
 		if err != nil {
@@ -138,36 +161,36 @@ func (e *pebbleEngine) open(dir string, vet func(base) error) (base, error) {
 		if err = known.learn(p.db); err == nil {
 			err = vet(p)
 		}
-		if err = errors.Join(err, p.close()); err == nil {
-			err = known.inherit(e.store.fs, dir, names)
+		if err = errors.Join(err, p.Close()); err == nil {
+			err = known.inherit(e.FS, dir, names)
 		}
 		if err != nil {
 			return nil, err
 		}
 	}
-	if err := skipNumbers(e.store.fs, dir, names); err != nil {
+	if err := skipNumbers(e.FS, dir, names); err != nil {
 		return nil, err
 	}
 	p, err := e.openWith(dir, known, false)
 	if err == nil && !hasTables {
 		if err = vet(p); err != nil {
-			err = errors.Join(err, p.close())
+			err = errors.Join(err, p.Close())
 		}
 	}
 	return p, err
 }
 
-func (e *pebbleEngine) openWith(dir string, known knownTables, readOnly bool) (_ *pebbleBase, err error) {
-	p := &pebbleBase{engine: e, dir: dir, known: known, depth: mergeDepth*3/4 + rand.Int32N(mergeDepth/2)}
-	options := e.options(dir)
-	fs := e.store.tableFS(known)
+func (e *PebbleEngine) openWith(dir string, known knownTables, readOnly bool) (_ *Pebble, err error) {
+	p := &Pebble{engine: e, dir: dir, known: known, depth: MergeDepth*3/4 + rand.Int32N(MergeDepth/2)}
+	options := e.Options(dir)
+	fs := e.tableFS(known)
 	options.FS, fs.options, options.ReadOnly, options.DisableTableStats = fs, options, readOnly, readOnly
 	options.L0CompactionThreshold = 2 * int(p.depth) // Pebble counts each layer twice
 	options.CompactionConcurrencyRange = p.compactionRange
 	options.Experimental.CompactionScheduler = newGranter()
 	options.EnsureDefaults()
 	if p.db, err = pebble.Open(dir, options); err != nil {
-		return nil, markDamage(err)
+		return nil, MarkDamage(err)
 	}
 	p.table, p.reading = options.MakeWriterOptions(0, checkpointFormat), options.MakeReaderOptions()
 	p.opened.Store(true)
@@ -175,37 +198,37 @@ func (e *pebbleEngine) openWith(dir string, known knownTables, readOnly bool) (_
 }
 
 type pebbleLogger struct {
-	log   *slog.Logger
+	Log   *slog.Logger
 	fatal func(error)
 }
 
 func (l pebbleLogger) Infof(format string, args ...any) {
-	l.log.Debug("pebble", "message", fmt.Sprintf(format, args...))
+	l.Log.Debug("pebble", "message", fmt.Sprintf(format, args...))
 }
 
 func (l pebbleLogger) Errorf(format string, args ...any) {
-	l.log.Error("pebble", "message", fmt.Sprintf(format, args...))
+	l.Log.Error("pebble", "message", fmt.Sprintf(format, args...))
 }
 
 func (l pebbleLogger) Fatalf(format string, args ...any) { l.fatal(fmt.Errorf(format, args...)) }
 
-// markDamage makes Pebble's reports of corrupt, missing and truncated files match ErrDamaged.
-func markDamage(err error) error {
+// MarkDamage makes Pebble's reports of corrupt, missing and truncated files match history.ErrDamaged.
+func MarkDamage(err error) error {
 	if !pebble.IsCorruptionError(err) && !errors.Is(err, os.ErrNotExist) && !errors.Is(err, pebble.ErrDBNotPristine) &&
 		!errors.Is(err, pebble.ErrDBDoesNotExist) {
 		return err
 	}
 	said, _, _ := strings.Cut(err.Error(), "\n") // the rest is for Pebble's own use
-	damage := &tableDamage{fmt.Errorf("%w: %s", ErrDamaged, said), eitherBank, ""}
+	damage := &Damage{fmt.Errorf("%w: %s", history.ErrDamaged, said), EitherBank, ""}
 	if info := pebble.ExtractDataCorruptionInfo(err); info != nil && len(info.Bounds.Start) > 0 {
-		damage.bank, damage.path = bankBetween(info.Bounds.Start, info.Bounds.End.Key), info.Path
+		damage.Bank, damage.Path = bankBetween(info.Bounds.Start, info.Bounds.End.Key), info.Path
 	}
 	return damage
 }
 
-// A pebbleBase writes each batch as a table, which Pebble then ingests.
-type pebbleBase struct {
-	engine  *pebbleEngine
+// A Pebble writes each batch as a table, which Pebble then ingests.
+type Pebble struct {
+	engine  *PebbleEngine
 	db      *pebble.DB
 	dir     string
 	known   knownTables
@@ -216,64 +239,68 @@ type pebbleBase struct {
 	opened  atomic.Bool
 }
 
+// DB returns Pebble itself.
+func (p *Pebble) DB() *pebble.DB { return p.db }
+
 // compactionRange allows no compaction while Pebble opens. It would start one and then
 // wait for it, which can take minutes. It asks again at the first checkpoint.
-func (p *pebbleBase) compactionRange() (lower, upper int) {
+func (p *Pebble) compactionRange() (lower, upper int) {
 	if !p.opened.Load() {
 		return -1, -1 // Pebble divides by the upper bound
 	}
 	return 1, 1
 }
 
-// get stops at a hot key's newest version, of which it may have one in every layer.
-func (p *pebbleBase) get(key []byte, found func(value []byte)) error {
-	if isHistory(key[1:]) {
+// Get stops at a hot key's newest version, of which it may have one in every layer.
+func (p *Pebble) Get(key []byte, found func(value []byte)) error {
+	if p.engine.OftenAbsent(key) {
 		return p.seek(key, found)
 	}
 	return p.getNewest(key, found)
 }
 
-func (p *pebbleBase) getNewest(key []byte, found func(value []byte)) error {
+func (p *Pebble) getNewest(key []byte, found func(value []byte)) error {
 	value, closer, err := p.db.Get(key)
 	if errors.Is(err, pebble.ErrNotFound) {
 		return nil
 	} else if err != nil {
-		return markDamage(err)
+		return MarkDamage(err)
 	}
 	found(value)
-	return markDamage(closer.Close())
+	return MarkDamage(closer.Close())
 }
 
 // seek is for keys that are written once, and often absent. Pebble's Get passes over the filters
 // of the last level, and so would read a block for nearly each of those.
-func (p *pebbleBase) seek(key []byte, found func(value []byte)) error {
+func (p *Pebble) seek(key []byte, found func(value []byte)) error {
 	it, err := p.db.NewIter(&pebble.IterOptions{UseL6Filters: true})
 	if err != nil {
-		return markDamage(err)
+		return MarkDamage(err)
 	}
 	if it.SeekPrefixGE(key) {
 		if value, err := it.ValueAndErr(); err == nil { // or else Close reports it
 			found(value)
 		}
 	}
-	return markDamage(it.Close())
+	return MarkDamage(it.Close())
 }
 
-// size counts a table where it starts. Pebble's own estimate opens tables.
-func (p *pebbleBase) size(within span) (size int64, err error) {
+// Size counts a table where it starts. Pebble's own estimate opens tables.
+func (p *Pebble) Size(within Span) (size int64, err error) {
 	levels, err := p.db.SSTables()
 	for _, table := range slices.Concat(levels...) {
-		if within.has(table.Smallest.UserKey) {
+		if within.Has(table.Smallest.UserKey) {
 			size += int64(table.Size)
 		}
 	}
 	return size, err
 }
 
-func (p *pebbleBase) urgency() float64 { return float64(p.late.Load()) / lateLayers }
+// Urgency implements Base.
+func (p *Pebble) Urgency() float64 { return float64(p.late.Load()) / lateLayers }
 
-// backlog also brings urgency up to date.
-func (p *pebbleBase) backlog() upkeep.Tables {
+// Backlog also brings urgency up to date.
+func (p *Pebble) Backlog() upkeep.Tables {
 	m := p.db.Metrics()
 	p.late.Store(m.Levels[0].Sublevels - p.depth)
 	garbage := m.Table.Garbage
@@ -282,46 +309,72 @@ func (p *pebbleBase) backlog() upkeep.Tables {
 	return upkeep.Tables{UnmergedBytes: layered + firstLevelSize, DeletedBytes: int64(deleted), LayeredBytes: layered}
 }
 
-func (p *pebbleBase) merge(ctx context.Context, within span) error {
-	return markDamage(p.db.Compact(ctx, within.start, within.end, true))
+// Compact implements Base.
+func (p *Pebble) Compact(ctx context.Context, within Span) error {
+	return MarkDamage(p.db.Compact(ctx, within.Start, within.End, true))
 }
 
-func (p *pebbleBase) link(dir string) error { return p.db.Checkpoint(dir) }
+// Link implements Base.
+func (p *Pebble) Link(dir string) error { return p.db.Checkpoint(dir) }
 
-func (p *pebbleBase) close() error { return p.db.Close() }
+// Close implements Base.
+func (p *Pebble) Close() error { return p.db.Close() }
 
-// pin uses an iterator rather than a Pebble snapshot, because an erasure also
+// Pin uses an iterator rather than a Pebble snapshot, because an erasure also
 // removes data from snapshots.
-func (p *pebbleBase) pin() (pinned, error) {
+func (p *Pebble) Pin() (Pinned, error) {
 	it, err := p.db.NewIter(nil)
 	if err != nil {
-		return nil, markDamage(err)
+		return nil, MarkDamage(err)
 	}
 	return pinnedIterator{it}, nil
 }
 
 type pinnedIterator struct{ origin *pebble.Iterator }
 
-func (p pinnedIterator) iterate(within span) (iterator, error) {
-	it, err := p.origin.Clone(pebble.CloneOptions{IterOptions: &pebble.IterOptions{LowerBound: within.start, UpperBound: within.end}})
+func (p pinnedIterator) Iterate(within Span) (Iterator, error) {
+	it, err := p.origin.Clone(pebble.CloneOptions{IterOptions: &pebble.IterOptions{LowerBound: within.Start, UpperBound: within.End}})
 	if err != nil {
-		return nil, markDamage(err)
+		return nil, MarkDamage(err)
 	}
 	return pebbleIterator{it}, nil
 }
 
-func (p pinnedIterator) close() error { return markDamage(p.origin.Close()) }
+func (p pinnedIterator) Close() error { return MarkDamage(p.origin.Close()) }
 
 type pebbleIterator struct{ *pebble.Iterator }
 
 func (it pebbleIterator) ValueAndErr() ([]byte, error) {
 	value, err := it.Iterator.ValueAndErr()
-	return value, markDamage(err)
+	return value, MarkDamage(err)
 }
 
-func (it pebbleIterator) hidden() int {
+func (it pebbleIterator) Hidden() int {
 	stats := it.Stats()
 	return max(0, stats.ForwardStepCount[pebble.InternalIterCall]-stats.ForwardStepCount[pebble.InterfaceCall])
 }
 
-func (it pebbleIterator) Close() error { return markDamage(it.Iterator.Close()) }
+func (it pebbleIterator) Close() error { return MarkDamage(it.Iterator.Close()) }
+
+// ManifestMarker begins the name of the file that says which manifest counts.
+const ManifestMarker = "marker.manifest"
+
+// UnlessDamage returns nil for an error that reports damage.
+func UnlessDamage(err error) error {
+	if errors.Is(MarkDamage(err), history.ErrDamaged) {
+		return nil
+	}
+	return err
+}
+
+// Peek opens a Pebble, only to read it, that another process may be running on.
+func Peek(fs vfs.FS, dir string) (*pebble.DB, error) {
+	quiet := pebbleLogger{slog.New(slog.DiscardHandler), func(error) {}}
+	return pebble.Open(dir, &pebble.Options{
+		FS: unlockedFS{&tableFS{FS: fs}}, ReadOnly: true, Logger: quiet, DisableTableStats: true, DisableConsistencyCheck: true,
+	})
+}
+
+type unlockedFS struct{ vfs.FS }
+
+func (unlockedFS) Lock(string) (io.Closer, error) { return io.NopCloser(nil), nil }

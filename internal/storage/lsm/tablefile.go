@@ -1,4 +1,4 @@
-package store
+package lsm
 
 import (
 	"errors"
@@ -26,21 +26,21 @@ type tableFS struct {
 	newWriter func() (*directio.Writer, error)
 }
 
-func (s *Store) tableFS(known knownTables) *tableFS {
-	return &tableFS{s.fs, s.pace, s.gauge, known, nil, directio.NewWriter}
+func (e *PebbleEngine) tableFS(known knownTables) *tableFS {
+	return &tableFS{e.FS, e.Pace, e.Gauge, known, nil, directio.NewWriter}
 }
 
 func (fs *tableFS) Unwrap() vfs.FS { return fs.FS }
 
 func (fs *tableFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	// Pebble names a new manifest in a marker before it has synced the manifest's own name.
-	if strings.HasPrefix(fs.PathBase(name), manifestMarker) {
+	if strings.HasPrefix(fs.PathBase(name), ManifestMarker) {
 		if err := history.SyncDir(fs.FS, fs.PathDir(name)); err != nil {
 			return nil, err
 		}
 	}
 	file, err := fs.FS.Create(name, category)
-	if err != nil || !strings.HasSuffix(name, tableSuffix) {
+	if err != nil || !strings.HasSuffix(name, TableSuffix) {
 		return file, err
 	}
 	disk, err := openfiles.Persist(fs.newWriter)

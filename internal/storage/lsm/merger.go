@@ -1,13 +1,15 @@
-package store
+package lsm
 
 import (
 	"bytes"
+	"fmt"
 	"io"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/homestead-db/homestead/internal/storage/delta"
+	"github.com/homestead-db/homestead/internal/storage/history"
 )
 
 // patchMerger has Pebble apply overlays' deltas, as it reads or merges its tables. It has the name of the default,
@@ -43,14 +45,14 @@ func (o operands) Finish(includesBase bool) (value []byte, _ io.Closer, err erro
 	for _, operand := range o {
 		d, _, ok := delta.Cut(operand)
 		if !ok {
-			return nil, nil, errUnfit
+			return nil, nil, fmt.Errorf("%w: %w", history.ErrDamaged, delta.ErrMismatch)
 		}
-		all = compose(all, d)
+		all = delta.Compose(all, d)
 	}
 	if baseless {
-		return marker(all), nil, nil
+		return delta.Marker(all), nil, nil
 	} else if includesBase {
-		return resolve(value, all), nil, nil
+		return delta.ResolveOrMark(value, all), nil, nil
 	}
 	return all, nil, nil
 }
