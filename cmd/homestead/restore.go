@@ -43,6 +43,7 @@ A user who has been erased since the moment is never restored.`,
 	flags.StringVar(&pattern, "match", "", "restore the keys that match this `glob`")
 	flags.BoolVar(&o.Replace, "replace", false, "overwrite and delete the chosen keys that a user has now")
 	flags.BoolVar(&o.OtherCluster, "other-cluster", false, "allow chosen users to come from another cluster's backup")
+	flags.BoolVar(&o.OthersStopped, "others-stopped", false, "finish a whole restore although an earlier run was killed, or its machine lost")
 	flags.BoolVar(&o.SkipVerify, "skip-verify", false, "do not read the backup first; damage then stops the restore partway")
 	flags.IntVar(&o.Parallel, "parallel", backup.DefaultParallel, "the `number` of the backup's shards to restore at once")
 	flags.StringVar(&shards, "shards", "", "restore only this `range` of the backup's shards, so that machines can share a whole restore")

@@ -210,7 +210,9 @@ func TestScheduledBackupsOutliveARegionAndRestoreIntoAnotherShape(t *testing.T) 
 	}
 	w.expectTool(true, "2 other shards of the backup remain", append(restore, "--shards", "1")...)
 	w.expectTool(false, "another backup or moment", append(restore, "--at", moments[0].Format(time.RFC3339Nano))...)
-	w.expectTool(true, "Restored", restore...)
+	w.surely("asia", "HSET", "homestead:restore", "run 1", "process 1 on a paused host")
+	w.expectTool(false, "process 1 on a paused host", restore...)
+	w.expectTool(true, "Restored", append(restore, "--others-stopped")...)
 	if got := w.strongly(usWest, "homestead:restore", []any{"EXISTS", "homestead:restore"}); got != "[0]" {
 		t.Errorf("a finished restore has left its note: %s", got)
 	}

@@ -35,6 +35,8 @@ type Options struct {
 	OtherCluster bool
 	// Shards are the backup's that this run of a whole restore is to do. The default is all.
 	Shards []topology.Shard
+	// OthersStopped lets a whole restore finish although other runs of it never said that they had ended.
+	OthersStopped bool
 	// SkipVerify spares the reading of the backup before the first write.
 	SkipVerify bool
 	Parallel   int

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"os"
 	"slices"
 	"strconv"
 	"strings"
@@ -30,7 +31,12 @@ const (
 	// planField has the plan. Each shard has a field with the number of its partitions that are done, and its reading.
 	planField = "plan"
 	shardDone = "done"
+	// runField begins the field of each run that may be writing.
+	runField = "run "
 )
+
+// signOutTime is how long a run that has been interrupted tries to say that it has ended.
+const signOutTime = 10 * time.Second
 
 // noteInterval is the most work that a crash wastes.
 const noteInterval = 15 * time.Second
@@ -125,8 +131,10 @@ func (j *job) restoreWhole(ctx context.Context, a *archive.Archive) error {
 	} else if p, err = j.agree(ctx, a, note); err != nil { // another machine may have been first
 		return err
 	}
-	err = j.pass(ctx, "restoring", undone(j.Shards, note), func(ctx context.Context, shard topology.Shard) error {
-		return j.fill(ctx, shard, p.nonce)
+	err = j.signedIn(ctx, p, func() error {
+		return j.pass(ctx, "restoring", undone(j.Shards, note), func(ctx context.Context, shard topology.Shard) error {
+			return j.fill(ctx, shard, p.nonce)
+		})
 	})
 	if err == nil {
 		note, err = j.readNote(ctx)
@@ -137,7 +145,29 @@ func (j *job) restoreWhole(ctx context.Context, a *archive.Archive) error {
 		j.result.Unfinished = left
 		return nil
 	}
+	for field, run := range note {
+		if strings.HasPrefix(field, runField) && !j.OthersStopped {
+			return fmt.Errorf("every shard is restored, but another run (%.200q) has not ended, and could overwrite what clients write; "+
+				"let it end, or make sure that it is stopped and add --others-stopped", run)
+		}
+	}
 	return do(ctx, j.near, "DEL", NoteKey).Err()
+}
+
+// signedIn has the note name this run while it writes. One that is silent may only be paused, so no other finishes meanwhile.
+func (j *job) signedIn(ctx context.Context, p plan, write func() error) error {
+	host, _ := os.Hostname()
+	field := fmt.Sprint(runField, rand.Uint64())
+	err := do(ctx, j.near, load.Atomically([]byte(NoteKey), nil, load.Command{"HS.REQUIRE", NoteKey, "FIELD", planField, "IS", p.String()},
+		load.Command{"HSET", NoteKey, field, fmt.Sprintf("process %d on %s", os.Getpid(), host)})...).Err()
+	if redis.HasErrorPrefix(err, "ABORTED") { // another machine has finished it all
+		return nil
+	} else if err == nil {
+		err = write()
+	}
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), signOutTime)
+	defer cancel()
+	return cmp.Or(err, do(ctx, j.near, "HDEL", NoteKey, field).Err())
 }
 
 func fieldOf(shard topology.Shard) string { return strconv.Itoa(int(shard)) }

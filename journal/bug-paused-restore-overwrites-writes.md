@@ -1,0 +1,18 @@
+# A paused restore overwrote later writes
+
+**Found by** a model, reading how a whole restore is resumed.
+
+**How it showed.** A restore's process was paused, as a suspended laptop's would be. The same command was run again, as the manual says, and reported that all was restored. Clients then wrote, and the first process woke. It put the backup's values over 3,000 of 3,000 confirmed writes, and reported success.
+
+**Cause.** A run looked at the restore's note only as it began a shard. Nothing told the second run that the first was still there.
+
+| Option | Against it |
+|---|---|
+| Never overwrite a key | Keys that clients have deleted come back, and so do a collection's old members. |
+| Read the note before each batch | A run can be paused just after that, or halfway through sending. |
+| A deadline in each `HS.LOAD`, which the last run waits out | It needs nobody, but changes the command, and each retry would need a new deadline. It was not built. |
+| **Each run signs in and out in the note** | A run that is killed cannot sign out. |
+
+The restore does not finish while another run is signed in. It names that run's host and process, and the operator says `--others-stopped` once that is true. A run that ends by Ctrl-C or an error signs out if it can reach the cluster.
+
+**Tests.** `operator/paused_restore_overwrites_writes.py`, and the end of `TestScheduledBackupsOutliveARegionAndRestoreIntoAnotherShape`.
