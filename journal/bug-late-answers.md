@@ -11,3 +11,19 @@
 **Not tried.** A timer outside the loop would need a processor just the same. An earlier deadline only moves the margin, and takes time from writes that go through another region.
 
 **Test.** `clients/late_answers_after_a_power_off.py`, which is expected to fail.
+
+## Two causes that need no shortage of processors
+
+The checker went on finding a few in a million, on eight processors.
+
+**A wait for a redirect (fixed).** On a cluster port, a request waits up to 250 ms for earlier calls, so that it can be redirected. If that was in vain, a client that is known to wait got a fresh 1.7 s. That fits the answers of 1.88 and 1.98 s in short pipelines. The wait now counts, as `TestAWaitInVainForARedirectCountsAgainstTheRequest` shows.
+
+**A second round (kept).** The answers of 2.0 to 2.4 s were in pipelines of over 32 KiB, from clients with no name. Such a request gets a fresh 1.7 s each time that the node starts it again, as the manual says and v0.6.0's did. We tried counting from the reply before, as for redis-py. One run each, from nameless clients:
+
+| Batch | Fresh time for each round | Counted from the reply before |
+|---|---|---|
+| 2,000 `COPY`s of 200 kB, by one or four loaders | Whole | Whole |
+| 60 values of 500 kB, over links of 5 MB/s | Whole | 2 refused |
+| The same from four loaders | 5 refused | 23 refused |
+
+A request that cannot run in time is either late or refused. `redis-cli --pipe` needs the first, and a nameless client with a timeout the second, and they send the same bytes. The pipe wins, as it cannot say what it is. A client that gives its library's name is never taken for it.

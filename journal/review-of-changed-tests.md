@@ -132,3 +132,15 @@ Another model, which wrote none of them, read the changes of 63f87b4, 07b06f1, 1
 |---|---|
 | `requests/long_read_is_answered_late.py` | Its writer deletes collections in the read's slot, so that it fails without the fix in place of now and then. It holds the same 1.8 s, and now checks the replies. |
 | The server's rig | It gives dear reads an hour, as they had no deadline before. `TestADearReadIsRefusedAtItsDeadline` has the real one. |
+
+## The cutoff and the single primary
+
+Another model compared v0.6.0's `libraries_test.go` and `sole_test.go` with the tests that took their place.
+
+| Test | Verdict |
+|---|---|
+| `TestGoRedisIsNotCutOffWhileItSharesAConnection` | **Had no successor.** It is back as `TestAnOldCallOnASharedConnectionCostsANewOneNothing`. |
+| `TestABatchThatIsCutOffWaitsInNoLine` | **Its successor sent 1,000 requests, which fit in one read.** It sends 20,000 again. |
+| `TestAnUnknownLibrarySeesOnePrimaryInEveryView` | **`CLUSTER SHARDS` was no longer asked without cluster ports.** It is again. |
+| The cutoff by go-redis's version, and the patient go-redis | As strict in `deadline_test.go`, where the version no longer matters. |
+| Those of packet sizes, replicas in slot maps, fallbacks and the spreading of hosts | Gone with what they tested. |

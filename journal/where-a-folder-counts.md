@@ -62,7 +62,7 @@ Put back the disks *and* the caches of all of a write's holders, on their own ma
 
 The same goes for regions that have moved at once, on an order, and return to the folders that it gave up, if every other region is then empty. Waiting there would ask for an order whenever a lost region and a reboot of the rest coincide, in a cluster of any size. Two regions must pay that, as one of them moves without an order. With more, the folders were declared lost, so no region is sound. A cluster that has moved without an order does notice its return. Both cases were made [assumptions](../docs/promises.md#what-they-rest-on).
 
-A second reader found that this weakened v0.6.0's promise that a missing folder loses nothing. Only a return of *all* regions looks like a plain reboot, so only that is assumed now. Beside an empty region, rule 1 would wait, and so that case is a known issue. The remedy is to apply the wait of two regions in `missingFolders` whenever all cells are in doubt. It costs `declare-lost` in every region when one is lost during a power failure of all the others, which today needs nobody.
+A second reader found that this weakened v0.6.0's promise that a missing folder loses nothing. Only a return of *all* regions looks like a plain reboot, so only that is assumed now. Beside an empty region, rule 1 would wait, and so that case is a known issue. The remedy is to apply the wait of two regions in `missingFolders` whenever all cells are in doubt. It costs `declare-lost` in every region when one is lost during a power failure of all the others, which today needs nobody. Tried: it cures the known issue's test, and fails at least nine other simulations, among them `TestOneLostRegionAndADiskInEachOtherNeedNobody`. So the two promises cannot both hold here.
 
 ## Tests
 
