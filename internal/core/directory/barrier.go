@@ -75,6 +75,9 @@ func (d *Directory) AwaitDrains(requests []topology.Redirect, done func(topology
 	d.tickBarriers(d.Env.Now())
 }
 
+// writesBarriers is false for a node that has started empty, until it has learnt the cluster's format.
+func (d *Directory) writesBarriers() bool { return d.Format.Version() >= clusterPortsSince }
+
 func (d *Directory) tickBarriers(now time.Duration) {
 	all := &d.layouts.barriers
 	all.own = slices.DeleteFunc(all.own, func(b *barrier) bool {
@@ -82,7 +85,7 @@ func (d *Directory) tickBarriers(now time.Duration) {
 			b.done(b.report)
 			return true
 		}
-		if now >= b.askAt {
+		if now >= b.askAt && d.writesBarriers() {
 			b.askAt = now + pingInterval
 			for _, id := range b.awaited {
 				d.Env.Send(id, &Barrier{ID: b.id, Drained: topology.Drained{Redirects: b.requests}})
@@ -94,6 +97,9 @@ func (d *Directory) tickBarriers(now time.Duration) {
 
 func (d *Directory) onBarrier(from topology.NodeID, m *Barrier) {
 	all := &d.layouts.barriers
+	if !d.writesBarriers() { // it will be asked again
+		return
+	}
 	if !m.Answer {
 		if clients := d.layouts.clients; clients != nil {
 			for _, r := range m.Redirects {
