@@ -32,7 +32,13 @@ func (c *Cell) receiveLetter(from topology.NodeID, m *relay.Envelope) {
 func (e groupEnv) Fitness() group.Fitness {
 	f := e.Env.Fitness()
 	if l := e.cell.leader; l != nil {
-		f.Reachable -= min(f.Reachable, l.contacts.DeafTo(e.Now()))
+		now, relayed := e.Now(), false
+		for region := range topology.Region(len(l.cluster.Regions)) {
+			relayed = relayed || l.contacts.Relays(region, now)
+		}
+		deaf := l.contacts.DeafTo(now)
+		f.Reachable -= min(f.Reachable, deaf)
+		f.Bypassed, f.Unreached = deaf > 0 || relayed, deaf > 0 || relayed && l.replicator.Isolated()
 		f.Reached, f.Bidding = min(f.Reached, f.Reachable), l.replicator.Bidding()
 	}
 	return f

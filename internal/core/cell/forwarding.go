@@ -5,6 +5,7 @@ import (
 
 	"github.com/homestead-db/homestead/internal/base/partition"
 	"github.com/homestead-db/homestead/internal/base/topology"
+	"github.com/homestead-db/homestead/internal/core/balance"
 	"github.com/homestead-db/homestead/internal/core/call"
 	"github.com/homestead-db/homestead/internal/core/flow"
 	"github.com/homestead-db/homestead/internal/core/forward"
@@ -21,6 +22,7 @@ func (c *Cell) Submit(servingTerm ServingTerm, r *forward.Request, now time.Dura
 	case r.Kind.ForCell():
 		l.orders.Take(r)
 	default:
+		c.account.Count(balance.WriteCost, now)
 		c.forwarder.Submit(r, now)
 	}
 }

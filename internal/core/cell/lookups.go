@@ -43,6 +43,7 @@ func (f *Finder) Add(c *Cell, l *call.Lookup, hash uint64) {
 		}
 		i, f.sources = len(f.sources), append(f.sources, source{Cell: c, basis: basis{v, c.env.Now()}})
 	}
+	c.account.Count(1, f.sources[i].at)
 	start := len(f.storeKeys)
 	f.storeKeys = command.AppendRecordKeyIn(f.storeKeys, l.Key, l.Partition, hash)
 	f.glances.Add(c.store(), l.Slot, l.Partition, f.storeKeys[start:], l.Plain || l.Read)

@@ -192,8 +192,14 @@ func (d *Directory) Informed() bool { return d.gossip.caughtUp && d.local().node
 
 // Plan returns the plan for a cell of this region.
 func (d *Directory) Plan(shard topology.Shard) group.Plan {
-	p := &d.local().Cells[shard]
-	return group.Plan{Number: d.local().Version, Settled: p.Settled, Wanted: p.Wanted}
+	cells := d.local().Cells
+	plan := group.Plan{Number: d.local().Version, Settled: cells[shard].Settled, Wanted: cells[shard].Wanted}
+	for i := range cells[:shard] {
+		if cells[i].Wanted[0] == plan.Wanted[0] {
+			plan.Reversed = !plan.Reversed
+		}
+	}
+	return plan
 }
 
 // Claim says that this node holds a cell's lease. It wants a call before each Tick.

@@ -51,11 +51,11 @@ func TestAGroupThatAppliesNothingCatchesUpAtFullSpeed(t *testing.T) {
 func TestTheOtherMembersShareALeadersCells(t *testing.T) {
 	r := newReplica(t)
 	var next []topology.NodeID
-	for _, shard := range []topology.Shard{0, 3} { // which one node leads, in a region of three
-		r.log.shard = shard
+	for _, reversed := range []bool{false, true} {
+		r.plan.Reversed = reversed
 		order := []topology.NodeID{r.successor(0), r.successor(1)}
 		if order[0] != founders.Voters[0] {
-			t.Fatalf("shard %d campaigns in the order %v", shard, order)
+			t.Fatalf("the members campaign in the order %v", order)
 		}
 		next = append(next, order[1])
 	}

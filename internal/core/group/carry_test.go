@@ -11,6 +11,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/homestead-db/homestead/internal/base/wire"
+	"github.com/homestead-db/homestead/internal/core/balance"
 	"github.com/homestead-db/homestead/internal/lab/knownbug"
 	"github.com/homestead-db/homestead/internal/storage/wal"
 )
@@ -121,7 +122,8 @@ func restartOn(spans ...span) *replica {
 		}
 	}
 	r.Group = New(Config{
-		Self: 3, Checkpoint: Checkpoint{Members: founders}, Log: l, Marks: r.marks,
+		Account: new(balance.Ledger).Open(),
+		Self:    3, Checkpoint: Checkpoint{Members: founders}, Log: l, Marks: r.marks,
 		Env: r, Machine: idleMachine{}, Logger: slog.New(slog.DiscardHandler),
 	})
 	return r
@@ -188,7 +190,8 @@ func (d *countingDisk) restartFrom(t *testing.T, first, last uint32) (*replica, 
 	}
 	l.Replayed(wal.Location{})
 	r.Group = New(Config{
-		Self: 3, Checkpoint: Checkpoint{Members: founders}, Log: l, Marks: r.marks,
+		Account: new(balance.Ledger).Open(),
+		Self:    3, Checkpoint: Checkpoint{Members: founders}, Log: l, Marks: r.marks,
 		Env: r, Machine: idleMachine{}, Logger: slog.New(slog.DiscardHandler),
 	})
 	r.drain()

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/homestead-db/homestead/internal/core/balance"
 	"github.com/homestead-db/homestead/internal/storage/wal"
 )
 
@@ -37,7 +38,8 @@ func TestALogThatBeginsLateBesideNoCheckpointIsALoss(t *testing.T) {
 		l.Replay(Header{Point: Point{1, index}, PrevTerm: 1}, wal.Location{Segment: 3, Offset: uint32(index)})
 	}
 	g := New(Config{
-		Self: 3, Checkpoint: Checkpoint{Members: founders}, Log: l, Marks: r.marks,
+		Account: new(balance.Ledger).Open(),
+		Self:    3, Checkpoint: Checkpoint{Members: founders}, Log: l, Marks: r.marks,
 		Env: r, Machine: idleMachine{}, Logger: slog.New(slog.DiscardHandler),
 	})
 	if m := g.describe(); m.Lost != (Point{1, 9}) || m.Trust != Broken {

@@ -13,7 +13,7 @@ func TestABusyLeadersLateProbesDoNotPassForACut(t *testing.T) {
 	const began = time.Minute
 	for own, want := range map[Fitness]time.Duration{{}: verdictTime, {Busy: true}: timing.LaneLease, {Busy: true, Strained: true}: timing.Steady} {
 		own.Reached, own.Reachable = 2, 2
-		g, p := &Group{machine: idleMachine{}, leader: &leader{narrowedAt: began}}, &peer{fitness: Fitness{Reached: 3, Reachable: 3}}
+		g, p := &Group{machine: idleMachine{}, leader: &leader{reach: reach{lostAt: began}}}, &peer{fitness: Fitness{Reached: 3, Reachable: 3}}
 		now := began
 		for p.heardAt = now; g.ailment(own, p, now) == "" && now < 2*began; p.heardAt = now {
 			now += timing.Heartbeat

@@ -116,6 +116,9 @@ type Plan struct {
 	Settled Members
 	// Wanted are the nodes to be on, the preferred leader first.
 	Wanted []topology.NodeID
+	// Reversed turns round the order in which the other members succeed that one. The cells that a node
+	// leads often have the same members, which share its load if every second cell has this.
+	Reversed bool
 }
 
 // Place gives the group a plan. Whoever leads follows it, one member at a time.

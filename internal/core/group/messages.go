@@ -7,6 +7,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/homestead-db/homestead/internal/base/wire"
+	"github.com/homestead-db/homestead/internal/core/balance"
 )
 
 // RejoinRequest asks a member what the sender may have promised before it restarted.
@@ -149,6 +150,7 @@ type HeartbeatResponse struct {
 	// Reluctant says that it would rather not be handed the lead, unless the leader is ill.
 	Reluctant bool
 	Fitness   Fitness
+	Load      balance.Load
 	Saved     Index      // by the machine
 	Recorded  int        // of the heartbeat's Renewed, durably
 	Spared    Generation // see Memory
@@ -174,6 +176,9 @@ func (m *HeartbeatResponse) Code(c *wire.Codec) {
 	wire.Int(c, &m.Recorded)
 	wire.Int(c, &m.Spared)
 	c.Bytes(&m.Claim)
+	if c.Since(loadsSince) {
+		m.Load.Code(c)
+	}
 }
 
 type raftMessage = raftpb.Message

@@ -33,6 +33,8 @@ type delays struct {
 	lateTurns [2]delay         // the last two
 	recent    [2]delay         // in the last two windows
 	waited    [2]time.Duration // the processor's part of those
+	starved   [2]time.Duration // the idle part of that
+	usage     [2]float64       // the processors that were in use
 }
 
 // A tally gathers what happens in one window.
@@ -45,6 +47,7 @@ type tally struct {
 	syncs       int
 	syncing     time.Duration
 	store       latency.Reading // as it began
+	used        time.Duration   // the same
 }
 
 // Turned notes by how much one of the host's turns came later than it asked for.
@@ -92,6 +95,13 @@ func (d *delays) busy() bool {
 	return max(d.waited[0], d.waited[1]) > busyWait || d.open.waiting > busyWait.Seconds()*window.Seconds()
 }
 
+// Starved reports that the process has lately been kept from running. The monitor then wants a turn at every tick,
+// or a node that is stopped only between its heartbeats would seem well as soon as it was idle.
+func (m *Monitor) Starved() bool { return max(m.delays.starved[0], m.delays.starved[1]) > time.Millisecond }
+
+// processors returns how many have lately been in use.
+func (d *delays) processors() float64 { return (d.usage[0] + d.usage[1]) / 2 }
+
 // diskTime is the mean of the open window's syncs, or of its reads if those are slower.
 func (d *delays) diskTime() time.Duration {
 	reads, reading := d.store.Reads-d.open.store.Reads, d.store.Time-d.open.store.Time
@@ -114,5 +124,7 @@ func (d *delays) tick(now time.Duration) {
 	idle := mean(d.open.waitingIdle) + max(0, disk-d.open.longestWork)
 	d.recent = [...]delay{{waited + disk, idle}, d.recent[0]}
 	d.waited = [...]time.Duration{waited, d.waited[0]}
-	d.open = tally{began: now, store: d.store}
+	d.starved = [...]time.Duration{mean(d.open.waitingIdle), d.starved[0]}
+	d.usage = [...]float64{(d.used - d.open.used).Seconds() / span.Seconds(), d.usage[0]}
+	d.open = tally{began: now, store: d.store, used: d.used}
 }

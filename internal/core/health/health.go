@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/homestead-db/homestead/internal/base/topology"
+	"github.com/homestead-db/homestead/internal/core/balance"
 	"github.com/homestead-db/homestead/internal/core/group"
 	"github.com/homestead-db/homestead/internal/storage/latency"
 )
@@ -22,6 +23,8 @@ type Env interface {
 	StoreLatency() latency.Reading
 	// ProcessorTime returns how much the process has used, on all processors.
 	ProcessorTime() time.Duration
+	// Processors returns how many it may use at once.
+	Processors() int
 }
 
 // A Monitor watches a node's delays, and its routes to the other regions.
@@ -52,6 +55,7 @@ func (m *Monitor) Tick(now time.Duration) {
 func (m *Monitor) Fitness(now time.Duration) group.Fitness {
 	least, most := m.delays.bounds()
 	f := group.Fitness{Delay: least.whole, IdleDelay: least.idle, PeakDelay: most, Busy: m.delays.busy()}
+	f.Starvation, f.Usage = min(m.delays.starved[0], m.delays.starved[1]), balance.Percent(100*m.delays.processors()/float64(m.env.Processors()))
 	f.Reached, f.Reachable = m.scout.count(now)
 	return f
 }

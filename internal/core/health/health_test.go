@@ -36,6 +36,8 @@ func (n *node) StoreLatency() latency.Reading { return n.store }
 
 func (n *node) ProcessorTime() time.Duration { return n.used }
 
+func (n *node) Processors() int { return 4 }
+
 func (n *node) Probe(id topology.NodeID) {
 	if n.probes++; !n.cut.Has(topology.Region(id)) {
 		n.Heard(id, topology.Region(id), n.now)

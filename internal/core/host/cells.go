@@ -48,7 +48,7 @@ func (h *Host) openCell(shard topology.Shard, members group.Members) error {
 	c, err := cell.New(cell.Config{
 		Cluster: h.cfg.Cluster, Self: h.cfg.Self, Shard: shard, Members: members,
 		Store: data.store, Checkpoint: data.checkpoint, Log: data.log,
-		Marks: h.cfg.Marks, Format: &h.format, Limits: &h.cfg.Limits, Clock: h.clock, Stages: &h.stages,
+		Marks: h.cfg.Marks, Format: &h.format, Limits: &h.cfg.Limits, Clock: h.clock, Stages: &h.stages, Account: h.leads.Open(),
 		Env: cellEnv{h.env, &h.shards[shard]}, Logger: h.cfg.Logger,
 	})
 	if err != nil {

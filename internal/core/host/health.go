@@ -23,6 +23,8 @@ func (e healthEnv) StoreLatency() latency.Reading { return e.cfg.Store.Latency()
 
 func (e healthEnv) ProcessorTime() time.Duration { return e.env.ProcessorTime() }
 
+func (e healthEnv) Processors() int { return max(e.cfg.Processors, 1) }
+
 func (h *Host) noteAnswer(from topology.NodeID) {
 	if node, known := h.directory.Lookup(from); known {
 		h.health.Heard(from, node.Region, h.env.Now())

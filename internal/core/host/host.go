@@ -19,6 +19,7 @@ import (
 	"github.com/homestead-db/homestead/internal/base/tally"
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/base/wire"
+	"github.com/homestead-db/homestead/internal/core/balance"
 	"github.com/homestead-db/homestead/internal/core/call"
 	"github.com/homestead-db/homestead/internal/core/cell"
 	"github.com/homestead-db/homestead/internal/core/clock"
@@ -74,6 +75,8 @@ type Config struct {
 	KeptSegments uint32
 	Limits       cell.Limits
 	Founding     founding.Storage
+	// Processors is how many the process may use at once.
+	Processors int
 	// LogAwaited says that the store was once found without any log, which may have been on a volume.
 	LogAwaited bool
 	// FirstGateway is the lowest ID that a gateway may have, if that is not transport.FirstGatewayID.
@@ -115,6 +118,7 @@ type Host struct {
 	coordinator   flow.LinkCoordinator
 	coordinatorID atomic.Uint64 // the region's, as of the last tick, or zero
 	stages        cell.StageTimes
+	leads         balance.Ledger
 
 	turn
 	runs

@@ -98,7 +98,7 @@ func (h *Host) tick(now time.Duration) {
 		}
 		return !s.watched
 	})
-	h.restless = false
+	h.restless = h.health.Starved()
 	if h.founding.Tick(); h.founded() {
 		h.tickDirectory(now)
 		h.tickTurns(now)

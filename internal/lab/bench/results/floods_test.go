@@ -51,3 +51,11 @@ func TestIncidentsFailARun(t *testing.T) {
 		t.Errorf("got %q", failures)
 	}
 }
+
+func TestAPlannedHandoverIsNoIncident(t *testing.T) {
+	recording := recordFlood(1.5)
+	recording.Totals = Totals{Elections: 9, Handovers: 9}
+	if failures := recording.Report().Failures; len(failures) != 0 {
+		t.Errorf("got %q", failures)
+	}
+}

@@ -59,7 +59,7 @@ func (r *Recording) judge(report *Report, worstUndisturbed Window) {
 	for _, flood := range report.Floods {
 		r.judgeFlood(&v, flood)
 	}
-	incidents := r.Unknown + int64(r.Totals[Elections]+r.Totals[Takeovers])
+	incidents := r.Unknown + int64(max(r.Totals[Elections]-r.Totals[Handovers], 0)+r.Totals[Takeovers])
 	if limit := pass.Incidents; limit != nil && incidents > *limit {
 		v.fail("there were %d elections, takeovers and unknown outcomes, over the limit of %d", incidents, *limit)
 	}

@@ -1,0 +1,87 @@
+package balance
+
+import (
+	"sync/atomic"
+	"time"
+
+	"github.com/homestead-db/homestead/internal/base/timing"
+)
+
+const (
+	// moveInterval separates a node's moves, so that each is judged by loads that reflect the last.
+	moveInterval = 3 * timing.Heartbeat
+	// settleTime is how long a node's usage takes to reflect its leads.
+	settleTime = 3 * time.Second
+	// rateWindow is the time over which a shard's calls are counted.
+	rateWindow = time.Second
+	// One reading of the clock in sampling counts calls, so that threads seldom share the counter. It is a
+	// prime, as some clocks move in steps.
+	sampling = 17
+)
+
+// WriteCost is how many local reads a call costs that has to go to its home.
+const WriteCost = 10
+
+// A Ledger sums the accounts of a node's replicas, which may run side by side. The zero value is ready.
+type Ledger struct {
+	surplus, rate      atomic.Int64
+	changedAt, movedAt atomic.Int64
+}
+
+// An Account is one replica's part of a Ledger.
+type Account struct {
+	ledger        *Ledger
+	calls         atomic.Int64
+	leads         bool
+	surplus, rate int64
+	countedFrom   time.Duration
+}
+
+// Open returns a new account.
+func (l *Ledger) Open() *Account { return &Account{ledger: l} }
+
+// Count notes some local reads, or their equal. Any goroutine may call it.
+func (a *Account) Count(reads int, now time.Duration) {
+	if now%sampling == 0 {
+		a.calls.Add(int64(reads))
+	}
+}
+
+// Note says whether the replica leads, and whether it is planned to. It wants a call at every tick.
+func (a *Account) Note(leads, planned bool, now time.Duration) {
+	surplus, rate := int64(0), a.rate
+	if leads && !planned {
+		surplus = 1
+	} else if planned && !leads {
+		surplus = -1
+	}
+	if span := now - a.countedFrom; leads != a.leads {
+		a.calls.Store(0)
+		a.leads, a.countedFrom, rate = leads, now, 0
+		a.ledger.changedAt.Store(int64(now))
+	} else if leads && span >= rateWindow {
+		a.countedFrom, rate = now, int64(float64(a.calls.Swap(0)*sampling)/span.Seconds())
+	}
+	if surplus != a.surplus || rate != a.rate {
+		a.ledger.surplus.Add(surplus - a.surplus)
+		a.ledger.rate.Add(rate - a.rate)
+		a.surplus, a.rate = surplus, rate
+	}
+}
+
+// Load returns that of the node, given its usage.
+func (a *Account) Load(usage Percent, now time.Duration) Load {
+	changing := now-time.Duration(a.ledger.changedAt.Load()) < settleTime
+	return Load{Surplus: int(a.ledger.surplus.Load()), Usage: usage, Changing: changing}
+}
+
+// MoveTo describes a handover of the replica's lead. All of the node's usage is put down to its leads.
+func (a *Account) MoveTo(to Load, usage Percent, now time.Duration) Move {
+	return Move{From: a.Load(usage, now), To: to, Share: Percent(int64(usage) * a.rate / max(a.ledger.rate.Load(), 1))}
+}
+
+// TakeTurn reports whether the node may make a move now, and if so counts it as made.
+func (a *Account) TakeTurn(now time.Duration) bool {
+	last := a.ledger.movedAt.Load()
+	return now-time.Duration(last) >= moveInterval && a.ledger.movedAt.CompareAndSwap(last, int64(now))
+}

@@ -1,0 +1,91 @@
+package group
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/homestead-db/homestead/internal/base/timing"
+	"github.com/homestead-db/homestead/internal/base/topology"
+)
+
+// roomier returns the least loaded member that package balance would move the lead to, if any.
+func (g *Group) roomier(own Fitness, successors []*peer, now time.Duration) (best *peer) {
+	for _, p := range successors {
+		move := g.account.MoveTo(p.load, own.Usage, now)
+		helps := move.Spreads() || move.Relieves() && p.settledFor(timing.Steady, now)
+		if !helps || p.reluctant || p.fitness.Busy || p.fitness.Reachable < own.Reached || !g.asSound(p, own) || !slices.Contains(g.wanted(), p.id) || g.spares(p.id) {
+			continue
+		}
+		if best == nil || cmp.Or(p.load.Surplus-best.load.Surplus, int(p.load.Usage-best.load.Usage)) < 0 {
+			best = p
+		}
+	}
+	return best
+}
+
+// successors returns the members that could take the lead, the readiest first.
+func (g *Group) successors(now time.Duration) (peers []*peer) {
+	for id := range topology.Either(g.wanted(), g.members.Voters) {
+		if p := g.leader.peer(id); p.settledFor(0, now) && g.members.votes(id) {
+			peers = append(peers, p)
+		}
+	}
+	drawbacks := func(p *peer) (n int) {
+		for _, has := range [...]bool{p.damaged, p.reluctant, !p.complete, p.match < g.applied.Index, p.id != g.leader.heir} {
+			if n *= 2; has {
+				n++
+			}
+		}
+		return n
+	}
+	slices.SortStableFunc(peers, func(p, q *peer) int { return drawbacks(p) - drawbacks(q) })
+	return peers
+}
+
+// indispensable reports that even the readiest successor lacks entries, and has lately
+// given the lead up. It would hand it straight back.
+func (g *Group) indispensable(now time.Duration) bool {
+	peers := g.successors(now)
+	return len(peers) > 0 && peers[0].reluctant && !peers[0].complete && g.machine.Complete()
+}
+
+// Withdraw prepares for a shutdown: the replica hands the lead over, and does not
+// offer to take it again.
+func (g *Group) Withdraw() {
+	g.withdrawn = true
+	g.tickWithdrawal()
+}
+
+// tickWithdrawal waits for a bid to end, as a successor would find the lane without an owner.
+func (g *Group) tickWithdrawal() {
+	if g.withdrawn && g.leader != nil && !g.env.Fitness().Bidding {
+		g.resign()
+	}
+}
+
+// resign hands the lead, if this replica has it, to any member that is fit.
+func (g *Group) resign() {
+	now := g.env.Now()
+	if peers := g.successors(now); len(peers) > 0 && !g.leader.resigned {
+		g.handOver(peers[0].id, now)
+	}
+}
+
+// Handovers counts the times that the replica has handed the lead over.
+func (g *Group) Handovers() uint64 { return g.handovers }
+
+func (g *Group) handOver(to topology.NodeID, now time.Duration) {
+	g.logger.Info("handing over the lead of the cell", "to", to)
+	g.leader.resigned, g.leader.resignEnd = true, now+timing.Election
+	g.handovers++
+	g.noteLead(now)
+	g.stopServing()
+	g.sendAllHeld()
+	g.touch().TransferLeader(uint64(to))
+}
+
+// noteLead keeps the replica's account.
+func (g *Group) noteLead(now time.Duration) {
+	g.account.Note(g.leader != nil && !g.leader.resigned, g.Preferred() == g.self, now)
+}

@@ -1,0 +1,139 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/homestead-db/homestead/internal/base/partition"
+	"github.com/homestead-db/homestead/internal/base/topology"
+	"github.com/homestead-db/homestead/internal/lab/history"
+)
+
+func wideLayout(nodes, shards int) layout {
+	l := referenceLayout()
+	l.regions, l.nodesPerRegion, l.shards = 3, nodes, shards
+	return l
+}
+
+func (p *process) led() (shards []topology.Shard) {
+	for _, c := range p.cells() {
+		if c.Announcement() != nil {
+			shards = append(shards, c.Shard())
+		}
+	}
+	return shards
+}
+
+// leads returns how many cells each node of a region leads.
+func (w *world) leads(region topology.Region) (counts []int) {
+	for _, p := range w.nodesIn(region) {
+		counts = append(counts, len(p.led()))
+	}
+	return counts
+}
+
+// userIn returns the name of a partition of a shard, whose first home is the region.
+func (w *world) userIn(region topology.Region, shard topology.Shard) string {
+	for i := 0; ; i++ {
+		if name := w.homed(region, fmt.Sprint("user", i)); w.cluster.ShardOf(partition.Slot([]byte(name))) == shard {
+			return name
+		}
+	}
+}
+
+func TestADeadNodesLeadsSpreadOverItsRegion(t *testing.T) {
+	t.Parallel()
+	playOn(t, wideLayout(6, 24), 2, func(w *world) {
+		w.run(10 * second)
+		even, victim := w.leads(usEast), w.nodesIn(usEast)[2]
+		var probers []*prober
+		for _, shard := range victim.led() {
+			probers = append(probers, w.probe(w.gateway(usEast), w.userIn(usEast, shard), true))
+		}
+		w.run(second)
+		clear(w.coverage)
+		died, restart := w.now, w.kill(victim)
+		for w.now < died+2*second {
+			w.run(10 * millisecond)
+			w.expect(slices.Max(w.leads(usEast)) <= 6, "one neighbour took most of them: %v", w.leads(usEast))
+		}
+		w.expect(slices.Max(w.leads(usEast)) == 5, "after two seconds the leads are %v", w.leads(usEast))
+		w.stop(probers...)
+		for _, p := range probers {
+			w.expect(p.outage(died) < 700*millisecond, "a shard took no write for %v", p.outage(died))
+		}
+		moved := w.coverage[handover]
+		w.run(15 * second)
+		w.expect(moved <= 3 && w.coverage[handover] == moved, "%d handovers became %d", moved, w.coverage[handover])
+		restart()
+		w.run(15 * second)
+		w.expect(slices.Equal(w.leads(usEast), even), "after its return the leads are %v, not %v", w.leads(usEast), even)
+		w.expect(w.coverage[handover] <= 2*moved+4 && w.coverage[takeover] == 0, "%d handovers, %d takeovers", w.coverage[handover], w.coverage[takeover])
+	})
+}
+
+// Two shards have all the callers, and each takes 45% of its leader's processor.
+func TestALeadMovesOffAHotNodeAndStaysOff(t *testing.T) {
+	t.Parallel()
+	playOn(t, wideLayout(3, 6), 2, func(w *world) {
+		w.run(10 * second)
+		hot := w.nodesIn(usEast)[0]
+		shards := hot.led()
+		clear(w.coverage)
+		for i := range 6000 {
+			for _, p := range w.nodesIn(usEast) {
+				for _, shard := range p.led() {
+					if slices.Contains(shards, shard) {
+						p.life.worked += 2250 * microsecond
+						w.read(p, w.userIn(usEast, shard), history.Bounded)
+					}
+				}
+			}
+			w.run(5 * millisecond)
+			w.expect(i < 1000 || len(hot.led()) == 1, "after %d ms the hot node leads %v", 5*i, hot.led())
+		}
+		w.expect(w.coverage[handover] == 1, "%d handovers", w.coverage[handover])
+		w.run(5 * second)
+		w.expect(slices.Equal(hot.led(), shards), "without the load, it leads %v", hot.led())
+	})
+}
+
+func TestAThrottledLeaderGivesWayUntilItIsWell(t *testing.T) {
+	t.Parallel()
+	for _, stopped := range []time.Duration{45 * millisecond, 60 * millisecond} {
+		play(t, func(w *world) {
+			sick := w.leader(usEast)
+			p := w.probe(w.gateway(usEast), w.homed(usEast, "user"), true)
+			for i := range 200 {
+				resume := w.pause(sick)
+				w.run(stopped)
+				resume()
+				w.run(100*millisecond - stopped)
+				w.expect(i < 35 || w.leader(usEast) != sick, "stopped for %v in every 100 ms, it leads after %d00 ms", stopped, i)
+			}
+			w.stop(p)
+			w.expect(w.coverage[handover] == 1 && w.coverage[takeover] == 0, "%d handovers and %d takeovers", w.coverage[handover], w.coverage[takeover])
+			w.until("its return to the lead", func() bool { return len(sick.led()) > 0 })
+		})
+	}
+}
+
+// Each node probes three of another region's, so some find it back long before others.
+func TestNoLeadMovesAsARegionReturnsNodeByNode(t *testing.T) {
+	t.Parallel()
+	playOn(t, wideLayout(6, 6), scriptSeeds, func(w *world) {
+		var restarts []func()
+		for _, p := range w.nodesIn(usWest) {
+			restarts = append(restarts, w.kill(p))
+		}
+		w.run(5 * second)
+		for _, restart := range restarts {
+			restart()
+			w.run(1500 * millisecond)
+		}
+		w.await(recoveryTime, w.unsettled)
+		w.expect(w.coverage[foundIll] == 0, "a leader was found ill %d times", w.coverage[foundIll])
+	})
+}
