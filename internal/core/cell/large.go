@@ -47,6 +47,8 @@ func Classify(message wire.Value) (_ Series, large bool) {
 		return Loose, len(m.Data) >= lane.LargeBytes
 	case *group.RemnantResponse:
 		return Loose, slices.ContainsFunc(m.Data, func(data []byte) bool { return len(data) >= lane.LargeBytes })
+	case *relay.Passed:
+		return Classify(m.Letter.Body)
 	case *relay.Envelope:
 		return Classify(m.Body)
 	case *lane.Batch:

@@ -16,7 +16,8 @@ func (l *leader) trackReturn() {
 }
 
 // RaiseFloors stops the cell's reads until they reflect some positions, which another region has
-// found final. It reports whether it did. A later leader needs no telling, as it starts from all that is final by then.
+// found final. It reports whether it did. A later leader needs no telling, as it starts from all that is final by then,
+// and inherits no proof from before.
 //
 // A router that does not hear the cell would keep it from ever serving, and so only binds one that does not.
 func (c *Cell) RaiseFloors(positions lane.Vector, heard bool) bool {
@@ -24,7 +25,7 @@ func (c *Cell) RaiseFloors(positions lane.Vector, heard bool) bool {
 	if !c.leadsAlone() || l != nil && l.serving && !heard {
 		return false
 	}
-	if l != nil {
+	if c.handover.received = nil; l != nil {
 		for id, position := range positions[:len(c.lanes.Logs)] {
 			l.floors[id].raise(position, c.env.Now())
 		}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/homestead-db/homestead/internal/base/timing"
 	"github.com/homestead-db/homestead/internal/base/topology"
+	"github.com/homestead-db/homestead/internal/base/wire"
 )
 
 // roomier returns the least loaded member that package balance would move the lead to, if any.
@@ -60,12 +61,12 @@ func (g *Group) Withdraw() {
 // tickWithdrawal waits for a bid to end, as a successor would find the lane without an owner.
 func (g *Group) tickWithdrawal() {
 	if g.withdrawn && g.leader != nil && !g.env.Fitness().Bidding {
-		g.resign()
+		g.Resign()
 	}
 }
 
-// resign hands the lead, if this replica has it, to any member that is fit.
-func (g *Group) resign() {
+// Resign hands the lead, if this replica has it, to any member that is fit.
+func (g *Group) Resign() {
 	now := g.env.Now()
 	if peers := g.successors(now); len(peers) > 0 && !g.leader.resigned {
 		g.handOver(peers[0].id, now)
@@ -77,12 +78,60 @@ func (g *Group) Handovers() uint64 { return g.handovers }
 
 func (g *Group) handOver(to topology.NodeID, now time.Duration) {
 	g.logger.Info("handing over the lead of the cell", "to", to)
+	l, p := g.leader, g.leader.peer(to)
+	if l.serving {
+		g.machine.HandOver(&Successor{to, Succession{g.term, p.ticket, p.clock}, p.clockAt})
+	}
+	if g.leader != l { // Raft has refused the machine's last proposal
+		return
+	}
 	g.leader.resigned, g.leader.resignEnd = true, now+timing.Election
 	g.handovers++
 	g.noteLead(now)
 	g.stopServing()
 	g.sendAllHeld()
 	g.touch().TransferLeader(uint64(to))
+}
+
+// A Succession names one handover, and a reading of the successor's clock from before it.
+type Succession struct {
+	Term   Term
+	Ticket uint64
+	Clock  time.Duration
+}
+
+// Code implements wire.Value.
+func (s *Succession) Code(c *wire.Codec) {
+	wire.Int(c, &s.Term)
+	wire.Int(c, &s.Ticket)
+	wire.Int(c, &s.Clock)
+}
+
+// A Successor is a member that a leader is handing over to.
+type Successor struct {
+	ID topology.NodeID
+	Succession
+	readAt time.Duration // when the leader got that reading
+}
+
+// Translate returns a time on the leader's clock as one on the successor's, erring early. Zero stays long ago.
+func (s *Successor) Translate(at time.Duration) time.Duration {
+	if at <= 0 {
+		return 0
+	}
+	span := at - s.readAt
+	return max(0, s.Clock+span-(span-timing.Shorten(span)).Abs())
+}
+
+// Awaits reports that a handover is to this very process, whose clock has missed no time since its
+// reading, and that the replica has yet to campaign.
+func (g *Group) Awaits(s Succession) bool { return g.term == s.Term && g.readClock(s) }
+
+// Succeeds reports that the replica leads by a handover, with no other leader between.
+func (g *Group) Succeeds(s Succession) bool { return g.term == s.Term+1 && g.readClock(s) }
+
+func (g *Group) readClock(s Succession) bool {
+	return s.Ticket == g.follower.ticket && s.Clock > g.follower.voidedAt
 }
 
 // noteLead keeps the replica's account.

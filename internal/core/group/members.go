@@ -147,7 +147,7 @@ func (g *Group) changeMembers(now time.Duration) bool {
 			return false
 		}
 		if leaver == g.self && !g.indispensable(now) {
-			g.resign()
+			g.Resign()
 		}
 		if leaver == g.self || now-g.leader.since < partingTime {
 			return true

@@ -134,6 +134,7 @@ func (m *Heartbeat) Code(c *wire.Codec) {
 type HeartbeatResponse struct {
 	Term   Term
 	SentAt time.Duration // the heartbeat's
+	Clock  time.Duration // the follower's
 	// Ticket changes whenever the follower's log may have shrunk, so that the
 	// leader forgets what it knew of it.
 	Ticket    uint64
@@ -178,6 +179,7 @@ func (m *HeartbeatResponse) Code(c *wire.Codec) {
 	c.Bytes(&m.Claim)
 	if c.Since(loadsSince) {
 		m.Load.Code(c)
+		wire.Int(c, &m.Clock)
 	}
 }
 

@@ -5,7 +5,7 @@ package group
 // stands: missed time only makes that last longer.
 func (g *Group) VoidLease() {
 	l := g.leader
-	if l == nil {
+	if g.follower.voidedAt = g.env.Now(); l == nil {
 		return
 	}
 	l.since, l.leaseEnd = g.env.Now()+1, 0

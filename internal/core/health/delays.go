@@ -97,7 +97,9 @@ func (d *delays) busy() bool {
 
 // Starved reports that the process has lately been kept from running. The monitor then wants a turn at every tick,
 // or a node that is stopped only between its heartbeats would seem well as soon as it was idle.
-func (m *Monitor) Starved() bool { return max(m.delays.starved[0], m.delays.starved[1]) > time.Millisecond }
+func (m *Monitor) Starved() bool {
+	return max(m.delays.starved[0], m.delays.starved[1]) > time.Millisecond
+}
 
 // processors returns how many have lately been in use.
 func (d *delays) processors() float64 { return (d.usage[0] + d.usage[1]) / 2 }

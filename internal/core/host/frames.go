@@ -31,7 +31,7 @@ var messages = wire.NewUnion(
 	&flow.Booking{}, &flow.TurnRequest{}, &flow.TurnGrant{}, &router.Inquiry{}, &router.Pull{}, &router.Piece{}, &group.EntryRequest{}, &group.EntryResponse{},
 	&cell.Salvage{},
 ).Since(4, &founding.Query{}, &founding.Answer{}, &router.Floor{}).Since(5, &group.RemnantRequest{}, &group.RemnantResponse{}, &dispute.Statement{}, &dispute.Verdict{}).
-	Since(6, &stream.Hold{}, &stream.Query{}, &stream.Watermark{}, &directory.Barrier{})
+	Since(6, &stream.Hold{}, &stream.Query{}, &stream.Watermark{}, &directory.Barrier{}, &cell.Handover{}, &relay.Passed{})
 
 // A frame is a head, and then a plain run of messages.
 const headBytes = wire.StampBytes + wire.FixedBytes

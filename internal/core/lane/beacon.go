@@ -139,14 +139,14 @@ func (e *Replicator) Translate(at time.Duration, region topology.Region) Stamp {
 func (e *Replicator) Stamped(s Stamp) bool { return s.Replicator == e.id }
 
 // Isolated reports whether the cell is out of touch with every other.
-func (e *Replicator) Isolated() bool {
-	now := e.env.Now()
+func (e *Replicator) Isolated() bool { return e.env.Now() >= e.isolatedAt() }
+
+func (e *Replicator) isolatedAt() time.Duration {
+	inTouch := e.started
 	for _, p := range e.peers {
-		if now-max(e.started, min(p.heardAt, p.hearsUsAt+p.rtt)) < leaseTime {
-			return false
-		}
+		inTouch = max(inTouch, min(p.heardAt, p.hearsUsAt+p.rtt))
 	}
-	return true
+	return inTouch + leaseTime
 }
 
 // able reports whether the cell could complete a takeover.

@@ -44,7 +44,7 @@ func (f *freshness) advance(log *Log) {
 }
 
 // FreshUntil returns the time until which the applied copy of a lane may be
-// read. That copy includes all that was confirmed before this replicator started.
+// read. That copy includes all that the cell's earlier leaders have shown to callers.
 func (e *Replicator) FreshUntil(id ID) time.Duration {
 	if asOf := e.lanes[id].fresh.asOf; asOf != 0 && e.active() {
 		return asOf + timing.Staleness

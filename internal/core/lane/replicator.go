@@ -99,6 +99,7 @@ type Replicator struct {
 	started     time.Duration
 	beaconAt    time.Duration
 	spreadAt    time.Duration
+	predecessor predecessor
 	found       finding       // see retention.go
 	steadySince time.Duration // zero while some lane is not keeping up
 	recovery    *recovery     // set while the cell is in doubt
@@ -224,6 +225,7 @@ func (e *Replicator) Tick() {
 		return
 	}
 	for _, t := range e.lanes {
+		t.fresh.advance(t.log)
 		t.finals.note(t.log.PointAt(t.log.Final), now)
 		e.tickTransit(t, now)
 		e.tickTenure(t, now)
@@ -256,6 +258,7 @@ func (e *Replicator) Flush() {
 	if !leads {
 		return
 	}
+	e.recordForPredecessor(now)
 	for _, p := range e.peers {
 		e.payReport(p)
 		if p.beaconDue {

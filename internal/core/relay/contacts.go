@@ -58,6 +58,9 @@ type contact struct {
 	// arrivedAt counts letters that are not heeded too, and overheardAt is when a follower last passed a beacon on.
 	arrivedAt, overheardAt time.Duration
 
+	beacon   Passed // the last
+	beaconAt time.Duration
+
 	hears    topology.RegionSet
 	reaches  topology.RegionSet
 	shortage headroom.Level
@@ -206,7 +209,7 @@ func (cs *Contacts) Receive(from topology.NodeID, m *Envelope, now time.Duration
 		c.directAt = now
 	}
 	if len(m.Members) > 0 {
-		c.members = m.Members
+		c.members, c.beacon, c.beaconAt = m.Members, Passed{from, *m}, now
 	}
 	return true
 }

@@ -1,9 +1,12 @@
 package router
 
 import (
+	"time"
+
 	"github.com/homestead-db/homestead/internal/base/partition"
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/core/call"
+	"github.com/homestead-db/homestead/internal/core/cell"
 	"github.com/homestead-db/homestead/internal/core/forward"
 )
 
@@ -69,11 +72,35 @@ func (v *visitors) reply(r *forward.Request, m Outcome) {
 	}
 }
 
+// A seeker is a router that has asked a follower who leads. It is told if that is elected before it would ask again.
+type seeker struct {
+	node    topology.NodeID
+	askedAt time.Duration
+}
+
 func (s *Shard) onLocate(from topology.NodeID) {
-	if replica := s.env.Replica(); replica != nil {
-		if a := replica.Announcement(); a != nil {
-			s.env.Send(from, a)
-		}
+	replica := s.env.Replica()
+	if replica == nil {
+		return
+	}
+	if a := replica.Announcement(); a != nil {
+		s.env.Send(from, a)
+		return
+	}
+	now := s.env.Now()
+	s.forgetSeekers(now)
+	s.seekers.Push(seeker{from, now})
+}
+
+func (s *Shard) forgetSeekers(now time.Duration) {
+	for s.seekers.Len() > 0 && now-s.seekers.Front().askedAt > locateInterval {
+		s.seekers.Pop()
+	}
+}
+
+func (s *Shard) tellSeekers(a *cell.Announcement) {
+	for s.forgetSeekers(s.env.Now()); s.seekers.Len() > 0; {
+		s.env.Send(s.seekers.Pop().node, a)
 	}
 }
 

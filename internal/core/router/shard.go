@@ -27,6 +27,7 @@ type Shard struct {
 	floor atomic.Pointer[lane.Vector]
 
 	clock   turnClock
+	seekers ring.Queue[seeker]
 	uploads map[uploadKey]*upload
 
 	// These are on their way to Send.
@@ -57,7 +58,8 @@ func (s *Shard) route(orders bool) *route {
 	if *place == nil {
 		*place = &route{
 			Shard: s, forCell: orders, sent: ring.From[slot](s.env.Random() >> 1),
-			contacts: make([]contact, len(s.cluster.Regions)),
+			overtaking: overtaking{reads: ring.From[overtaker](s.env.Random() >> 1)},
+			contacts:   make([]contact, len(s.cluster.Regions)),
 		}
 	}
 	return *place
@@ -93,6 +95,9 @@ func (s *Shard) Receive(from topology.NodeID, message wire.Value) {
 		s.route(false).onAnnouncement(from, m)
 		if s.orders != nil {
 			s.orders.onAnnouncement(from, m)
+		}
+		if from == s.self.ID {
+			s.tellSeekers(m)
 		}
 	}
 }
