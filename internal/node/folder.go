@@ -134,7 +134,7 @@ func (n *node) awaitFolder(ctx context.Context) (folder.Folder, error) {
 		}
 		last := n.opening.awaited.Swap(&awaited)
 		if last == nil {
-			defer n.answerWhileOpening(0)()
+			defer n.answerWithoutFolder()()
 		}
 		if last == nil || *last != awaited {
 			n.logger.Error("the node takes no part, and has changed nothing", "waiting_for", string(awaited))

@@ -20,34 +20,27 @@ import (
 	"github.com/homestead-db/homestead/internal/sys/poll"
 )
 
-// quietOpening is how long the clients' port stays shut while a node opens its folder. A refused
-// connection is the answer that clients get over best, but an operator needs to see progress.
-const quietOpening = 5 * time.Second
-
 // opening is how far a node has got with its folder. Any goroutine may read it.
 type opening struct {
 	done       atomic.Bool
 	awaited    atomic.Pointer[folder.Mismatch]
 	logBytes   atomic.Int64 // read so far
 	logRead    atomic.Bool
-	converting chan struct{} // closed once an earlier release's data turns out to need that
+	converting atomic.Bool // an earlier release's data
 	leftBytes  atomic.Int64
-	once       sync.Once
 }
 
 func (o *opening) convert(leftBytes int64) {
 	o.leftBytes.Store(leftBytes)
-	o.once.Do(func() { close(o.converting) })
+	o.converting.Store(true)
 }
 
 func (o *opening) wait() status.Wait {
 	if awaited := o.awaited.Load(); awaited != nil {
 		return status.Wait{For: string(*awaited)}
 	}
-	select {
-	case <-o.converting:
+	if o.converting.Load() {
 		return status.Wait{For: fmt.Sprintf("an earlier release's data to be converted (%d MiB are left)", o.leftBytes.Load()>>20)}
-	default:
 	}
 	if o.logBytes.Load() > 0 && !o.logRead.Load() {
 		return status.Wait{For: fmt.Sprintf("its log to be read (%d MiB so far)", o.logBytes.Load()>>20)}
@@ -55,17 +48,28 @@ func (o *opening) wait() status.Wait {
 	return status.Wait{For: "its folder to open"}
 }
 
-// answerWhileOpening serves operators on the clients' port, if opening takes longer than quiet.
-func (n *node) answerWhileOpening(quiet time.Duration) (stop func()) {
+func (o *opening) refusal() error { return errors.New("the node is waiting for " + o.wait().For) }
+
+// openReplicas reads the node's data while its host passes calls on. What it returns stops the disk's coordinator, even with an error.
+func (n *node) openReplicas(ctx context.Context) (stop func(), err error) {
+	defer context.AfterFunc(ctx, n.disk.GiveUp)()
+	if err := n.host.ReadDisk(); err != nil {
+		return func() {}, err
+	}
+	stop = n.startCoordinator()
+	n.onHost(func() {
+		if err = n.startSyncer(); err == nil {
+			err = n.host.OpenReplicas()
+		}
+	})
+	return stop, err
+}
+
+// answerWithoutFolder serves operators on the clients' port, while a part of the folder is missing.
+func (n *node) answerWithoutFolder() (stop func()) {
 	ctx, cancel := context.WithCancel(context.Background())
 	var running sync.WaitGroup
 	running.Go(func() {
-		select {
-		case <-ctx.Done():
-			return
-		case <-n.opening.converting:
-		case <-time.After(quiet):
-		}
 		if err := n.serveOperators(ctx); err != nil {
 			n.logger.Warn("cannot answer operators until the folder is open", "error", err)
 		}
@@ -135,5 +139,5 @@ func (u unopened) Admin(_ context.Context, args [][]byte) ([]byte, error) {
 		}
 		return json.Marshal(roster)
 	}
-	return nil, errors.New("the node is waiting for " + wait.For)
+	return nil, u.opening.refusal()
 }

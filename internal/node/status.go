@@ -18,6 +18,9 @@ func (n *node) status() status.Node {
 	if n.stopping.Load() {
 		s.Waiting = append(s.Waiting, shuttingDown)
 	}
+	if !n.opening.done.Load() && !n.config.IsGateway() {
+		s.Waiting = append(s.Waiting, n.opening.wait())
+	}
 	var probed status.Node
 	if cluster := n.config.Cluster; n.config.IsGateway() {
 		n.probeShards(&probed, spreadShards(cluster, cluster.Shards))

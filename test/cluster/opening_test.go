@@ -45,9 +45,11 @@ func TestANodeAnswersWhileItConverts(t *testing.T) {
 	})
 	w.must(w.expectPage(node.Name, "/healthz", "ok"))
 	w.must(w.expectPage(node.Name, "/readyz", progress))
-	if err := w.connect(node.Addr).Ping(t.Context()).Err(); !hasCode(err, "LOADING") {
-		t.Errorf("a client got %v", err)
-	}
+	client := w.connect(node.Addr)
+	w.eventually("it to pass calls on", func() error {
+		return errors.Join(client.Set(t.Context(), "note:{us-east/early}", 1, 0).Err(), client.Del(t.Context(), "note:{us-east/early}").Err())
+	})
+	w.must(w.expectPage(node.Name, "/readyz", progress))
 
 	w.setDisk(node.Name, sound)
 	w.awaitReady()

@@ -66,6 +66,9 @@ type Config struct {
 // A Directory is one process's view of the cluster.
 type Directory struct {
 	Config
+	// Opening says that the node has yet to open its replicas, and so cannot say which format it reads.
+	Opening bool
+
 	records   []*Record                 // by region
 	published atomic.Pointer[[]*Record] // a copy of those, for other goroutines
 	addresses atomic.Pointer[map[topology.NodeID]topology.Node]

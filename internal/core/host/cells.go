@@ -22,7 +22,7 @@ func (h *Host) openShards() {
 
 // openCells starts a replica of each cell that the node is placed in or has data for.
 func (h *Host) openCells() error {
-	if h.cfg.Store == nil || !h.founded() {
+	if !h.hasDisk() || !h.founded() {
 		return nil
 	}
 	h.cfg.Marks.Bind(uint64(h.founding.ID()))
@@ -66,6 +66,9 @@ func (h *Host) openCell(shard topology.Shard, members group.Members) error {
 // handleWithoutCell takes a message for a replica that the node lacks. A member's word that this
 // node is one too makes it.
 func (h *Host) handleWithoutCell(e Event) {
+	if h.directory.Opening { // so it cannot say that it has none
+		return
+	}
 	var members group.Members
 	switch m := e.message.(type) {
 	case *group.Heartbeat:
@@ -87,7 +90,7 @@ func (h *Host) handleWithoutCell(e Event) {
 // joinCell returns the node's replica of a shard, which it starts if it has none
 // and is among the members.
 func (h *Host) joinCell(shard topology.Shard, members group.Members) *cell.Cell {
-	if h.byShard[shard].Load() == nil && h.cfg.Store != nil && members.Has(h.cfg.Self.ID) {
+	if h.byShard[shard].Load() == nil && h.hasDisk() && members.Has(h.cfg.Self.ID) {
 		if err := h.openCell(shard, members); err != nil {
 			h.env.Fail(err)
 		}

@@ -71,6 +71,8 @@ type Config struct {
 	Marks Marks
 	// OpenDisk opens the node's log, and replays it.
 	OpenDisk func(replay Replay) (Disk, error)
+	// OpenLater leaves it to the driver to call ReadDisk and OpenReplicas.
+	OpenLater bool
 	// KeptSegments of the log are kept for replicas and regions that lag.
 	KeptSegments uint32
 	Limits       cell.Limits
@@ -139,16 +141,14 @@ func New(cfg Config) (*Host, error) {
 	h.gauges = flow.NewGauges(gaugeEnv{cfg.Env, h})
 	h.health = health.New(cfg.Cluster, cfg.Self.Region, healthEnv{h})
 	h.outbox.init(cfg, &h.format, h.founding)
-	if cfg.Store == nil {
+	h.log.cfg, h.log.health = cfg, h.health
+	if h.directory.Opening = cfg.Store != nil; cfg.Store == nil || cfg.OpenLater {
 		return h, nil
 	}
-	if err := h.log.open(cfg, h.health); err != nil {
+	if err := h.ReadDisk(); err != nil {
 		return nil, err
 	}
-	if err := h.openCells(); err != nil {
-		return nil, err
-	}
-	return h, nil
+	return h, h.OpenReplicas()
 }
 
 // An Event is something for a host to handle.

@@ -102,7 +102,7 @@ func (h *Host) tick(now time.Duration) {
 	if h.founding.Tick(); h.founded() {
 		h.tickDirectory(now)
 		h.tickTurns(now)
-		if h.log.upkeepDue(now) {
+		if h.hasDisk() && h.log.upkeepDue(now) {
 			h.exclusively(func() { h.log.upkeep(h.cells) })
 		}
 	}

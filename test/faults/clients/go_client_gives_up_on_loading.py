@@ -41,10 +41,10 @@ with cluster("--port", "0", "--memory", "256MiB") as c, contextlib.ExitStack() a
         disk.slow(0.1)
         c.fault("start", "us-west-3")
         deadline = time.monotonic() + 120
-        while not (reply := answer()):
+        while not answer():
             need(time.monotonic() < deadline, "the trial is void: us-west-3 never answered")
             time.sleep(0.1)
-        need(reply.startswith("LOADING"), "the trial is void: us-west-3 opened too quickly")
+        need(" 503 " in c.get(third(), "/metrics")[:15], "the trial is void: us-west-3 opened too quickly")
     app = subprocess.Popen([program, c.file, "5"], stdout=subprocess.PIPE, stderr=subprocess.DEVNULL, text=True)
     time.sleep(2)
     c.fault("kill", "us-west-2")
