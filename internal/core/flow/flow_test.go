@@ -168,3 +168,18 @@ func TestCoordinatorAddsCopiesOnlyWhileALinkHasRoom(t *testing.T) {
 		t.Errorf("after the holder fell silent, there are %d copies", copies)
 	}
 }
+
+func TestTurnsDoubleWhileCopiesAreBrief(t *testing.T) {
+	var s LinkCoordinator
+	var brief [250]topology.RegionSet
+	now, link, rounds := time.Hour, topology.RegionSet(0).With(1), 0
+	for ; brief[len(brief)-1] == 0 && rounds < len(brief); rounds++ {
+		now += askInterval
+		for i := range brief {
+			brief[i] = s.Answer(topology.NodeID(i+1), &TurnRequest{Wanted: link, Brief: brief[i]}, []topology.Region{1}, now).Regions
+		}
+	}
+	if rounds != 8 {
+		t.Errorf("%d nodes had turns after %d rounds", len(brief), rounds)
+	}
+}

@@ -25,6 +25,11 @@ const (
 	// a batch in each round trip could not catch up with less.
 	FetchBatches = 4
 
+	// A copy is brief if it ends within briefTime, and its last answer is within briefQueue of the link's round
+	// trip. It was then held back by round trips, and not by the link. Each earns one more turn, up to maxTurns.
+	briefTime, briefQueue = 2 * time.Second, 3 * copyQueue
+	maxTurns              = 8
+
 	// claimTime is how long a claim lasts unless it is made again.
 	claimTime = time.Second
 	// wantTime is the same for a place in a queue.
@@ -32,17 +37,22 @@ const (
 )
 
 // A Link is one node's use of the way from a region, which may be its own. The node
-// copies one shard over it at a time, and its lanes queue for room to fetch entries.
+// copies one shard over it at a time, or several while copies are brief, and its
+// lanes queue for room to fetch entries.
 type Link struct {
 	// Copies and Fetches are the windows for each.
 	Copies, Fetches Window
 
 	fetchBytes int // the most for one
+	rtt        time.Duration
 
 	mu                sync.Mutex // as a node's cells run side by side
 	copying, fetching claims
 	wantedUntil       time.Duration
 	granted           bool // by the coordinator
+	// extraTurns have been earned by brief copies, the last at earnedAt.
+	extraTurns int
+	earnedAt   time.Duration
 }
 
 // A Permit is a cell's share of a link. It lapses if its cell forgets it.
@@ -82,13 +92,30 @@ func (l *Link) MayCopy(now time.Duration) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.wantedUntil = now + wantTime
-	return l.granted && len(l.copying.live(now)) == 0
+	return l.granted && len(l.copying.live(now)) <= l.earned(now)
 }
 
-func (l *Link) use(now time.Duration) (wanted, copying bool) {
+func (l *Link) earned(now time.Duration) (turns int) {
+	if now-l.earnedAt > briefTime {
+		return 0
+	}
+	return l.extraTurns
+}
+
+// Copied notes the end of a copy, and how long it took. While copies are brief, their number doubles in each round.
+func (l *Link) Copied(took, now time.Duration) {
+	brief := took < briefTime && l.Copies.lastTrip() < l.rtt+briefQueue
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return now < l.wantedUntil, len(l.copying.live(now)) > 0
+	if l.extraTurns, l.earnedAt = min(l.earned(now)+1, maxTurns-1), now; !brief {
+		l.extraTurns = 0
+	}
+}
+
+func (l *Link) use(now time.Duration) (wanted, copying, brief bool) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return now < l.wantedUntil, len(l.copying.live(now)) > 0, l.earned(now) > 0
 }
 
 func (l *Link) grant(granted bool) {

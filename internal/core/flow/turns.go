@@ -18,14 +18,17 @@ const (
 )
 
 // A TurnRequest tells the coordinator which regions a node wants to copy shards from, which
-// it is copying from, and which of those links have room to spare.
-type TurnRequest struct{ Wanted, Copying, Spare topology.RegionSet }
+// it is copying from, which of those links have room to spare, and on which its last copy was brief.
+type TurnRequest struct{ Wanted, Copying, Spare, Brief topology.RegionSet }
 
 // Code implements wire.Value.
 func (m *TurnRequest) Code(c *wire.Codec) {
 	wire.Int(c, &m.Wanted)
 	wire.Int(c, &m.Copying)
 	wire.Int(c, &m.Spare)
+	if c.Since(6) {
+		wire.Int(c, &m.Brief)
+	}
 }
 
 // A TurnGrant answers with the regions that the node may begin a copy from.
@@ -51,7 +54,7 @@ func NewLinks(cluster *topology.Cluster, self topology.Region, chunkBytes, batch
 		ls.links = append(ls.links, Link{
 			Copies:     NewWindow(copyQueue, initialCopyBytes, copyChunks*chunkBytes),
 			Fetches:    NewWindow(max(fetchQueue, rtt), initialFetchBytes, windowBatches*batchBytes),
-			fetchBytes: FetchBatches * batchBytes,
+			fetchBytes: FetchBatches * batchBytes, rtt: rtt,
 		})
 	}
 	ls.From(self).Copies.target, ls.From(self).granted = localQueue, true
@@ -69,7 +72,10 @@ func (ls *Links) Tick(now time.Duration) *TurnRequest {
 	var m TurnRequest
 	for region := range topology.Region(len(ls.links)) {
 		l := ls.From(region)
-		wanted, copying := l.use(now)
+		wanted, copying, brief := l.use(now)
+		if region != ls.self && brief {
+			m.Brief = m.Brief.With(region)
+		}
 		if region != ls.self && wanted {
 			m.Wanted = m.Wanted.With(region)
 		}
@@ -80,7 +86,7 @@ func (ls *Links) Tick(now time.Duration) *TurnRequest {
 			m.Spare = m.Spare.With(region)
 		}
 	}
-	if m.Wanted|m.Copying == 0 {
+	if m.Wanted|m.Copying|m.Brief == 0 {
 		ls.Granted(&TurnGrant{}, now)
 		return nil
 	}
@@ -102,7 +108,8 @@ func (ls *Links) Granted(m *TurnGrant, now time.Duration) {
 //
 // Copies that share a link all end late, and their sources must keep snapshots and logs
 // for that long. So a link has one copy at a time, and gets another only while those that
-// it has cannot fill it. Any node can be the coordinator, as requests say all that it knows.
+// it has cannot fill it. Each node whose copies are brief makes room for one more that is yet to tell.
+// Any node can be the coordinator, as requests say all that it knows.
 type LinkCoordinator struct {
 	turns [topology.MaxRegions][]turn
 }
@@ -111,6 +118,7 @@ type turn struct {
 	node    topology.NodeID
 	heardAt time.Duration
 	fullAt  time.Duration // when its link last had no room to spare
+	brief   bool
 }
 
 // Answer decides on a node's request. Regions are those of the links, nearest first.
@@ -124,15 +132,23 @@ func (s *LinkCoordinator) Answer(node topology.NodeID, m *TurnRequest, regions [
 			}
 			return t.node == node || now-t.heardAt > turnTime
 		})
-		full := slices.ContainsFunc(others, func(t turn) bool { return t.heardAt-t.fullAt < spareTime })
+		room := 1
+		for _, t := range others {
+			if t.brief {
+				room++
+			} else if t.heardAt-t.fullAt < spareTime {
+				room--
+			}
+		}
+		own.brief = m.Brief.Has(region)
 		// It gains one link at a time, which leaves the rest to other nodes.
-		if m.Wanted.Has(region) && !full && (held || !gained) {
+		if m.Wanted.Has(region) && (room > 0 || own.brief) && (held || !gained) {
 			grant.Regions, gained = grant.Regions.With(region), gained || !held
 		}
 		if own.heardAt = now; !m.Spare.Has(region) {
 			own.fullAt = now
 		}
-		if s.turns[region] = others; grant.Regions.Has(region) || m.Copying.Has(region) {
+		if s.turns[region] = others; grant.Regions.Has(region) || m.Copying.Has(region) || own.brief {
 			s.turns[region] = append(others, own)
 		}
 	}

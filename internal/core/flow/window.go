@@ -44,7 +44,8 @@ type Window struct {
 type estimate struct {
 	bytes   int
 	heardAt time.Duration
-	queued  bool // at some time, which ends the doubling
+	trip    time.Duration // of the last answer
+	queued  bool          // at some time, which ends the doubling
 	spare   bool
 	lateAt  time.Duration // when an answer last met a queue
 
@@ -102,6 +103,12 @@ func (w *Window) Full(now time.Duration) bool {
 	return w.lateAt != 0 && now-w.lateAt < basePeriod
 }
 
+func (w *Window) lastTrip() time.Duration {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.trip
+}
+
 func (w *Window) base() time.Duration { return min(w.shortest[0], w.shortest[1]) }
 
 // Observe notes an answer that was asked for at some time. Filled says that more
@@ -113,7 +120,7 @@ func (w *Window) Observe(askedAt time.Duration, filled bool, now time.Duration) 
 	if w.idle(now) {
 		w.estimate = estimate{bytes: w.initialBytes, shortest: [2]time.Duration{trip, trip}, periodEnd: now + basePeriod}
 	}
-	w.heardAt, w.shortest[0] = now, min(w.shortest[0], trip)
+	w.heardAt, w.trip, w.shortest[0] = now, trip, min(w.shortest[0], trip)
 	if trip-w.base() > w.target {
 		w.lateAt = now
 	}

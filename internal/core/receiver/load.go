@@ -310,6 +310,7 @@ func (l *RegionCopy) Receive(m *snapshot.Chunk) {
 				return
 			}
 			t.turn.Release()
+			t.link.Copied(now-t.beganAt, now)
 		}
 		l.propose(record)
 	}

@@ -17,14 +17,15 @@ const (
 // A transfer is a download that has its turn on a link.
 type transfer struct {
 	*snapshot.Download
-	link *flow.Link
-	turn flow.Permit
+	link    *flow.Link
+	turn    flow.Permit
+	beganAt time.Duration
 	// excusedAt is when the source last had a reason to send nothing.
 	excusedAt time.Duration
 }
 
 func (r *Receiver) transfer(link *flow.Link, from snapshot.Position, wants snapshot.Wants, send func(*snapshot.Request), now time.Duration) *transfer {
-	return &transfer{Download: snapshot.NewDownload(from, wants, r.env.Random(), &link.Copies, send, now), link: link}
+	return &transfer{Download: snapshot.NewDownload(from, wants, r.env.Random(), &link.Copies, send, now), link: link, beganAt: now}
 }
 
 // pursue keeps the turn, and asks for more. Its arguments are those of Ask.

@@ -140,7 +140,14 @@ func TestRegionsCellsTakeTurnsToCopy(t *testing.T) {
 	l := crampedLayout()
 	l.nodesPerRegion, l.shards, l.limits.ChunkBytes = 6, 12, 16<<10
 	playOn(t, l, 1, func(w *world) {
-		w.populate(1500)
+		for i := range 600 {
+			w.writeLarge(w.gateway(usWest), w.homed(usWest, fmt.Sprint("user", i)), 4000)
+			w.run(2 * millisecond)
+		}
+		w.run(second)
+		for from := range euNorth { // so that one copy fills a link
+			w.throttle(from, euNorth, 100_000)
+		}
 		w.wipe(w.nodesIn(euNorth)...)()
 		sources := make(map[string]bool)
 		for began := w.now; w.coverage[loaded] < 3*l.shards; w.run(5 * millisecond) {
@@ -248,5 +255,20 @@ func TestRegionCatchesUpWhileWritesTakeHalfOfEachLink(t *testing.T) {
 		w.run(9 * second)
 		w.awaitReady(euNorth)
 		writing = false
+	})
+}
+
+// A short copy is mostly round trips, and ended before it could show that its link had room for another.
+func TestAnEmptiedRegionCopiesManySmallShardsAtOnce(t *testing.T) {
+	t.Parallel()
+	l := crampedLayout()
+	l.regions, l.shards, l.limits.ChunkBytes = 3, 48, 16<<10
+	playOn(t, l, 1, func(w *world) {
+		w.populate(1000)
+		w.wipe(w.nodesIn(euWest)...)()
+		w.until("the first copy", func() bool { return w.coverage[loaded] > 0 })
+		took := w.await(recoveryTime, func() string { return w.unready(w.nodesIn(euWest)) })
+		t.Logf("%d copies took %v", w.coverage[loaded]/3, took)
+		w.expect(w.coverage[loaded]/3 > 15 && took < second, "%d copies took %v", w.coverage[loaded]/3, took)
 	})
 }
