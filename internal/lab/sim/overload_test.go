@@ -72,3 +72,20 @@ func TestAGatewayLearnsOfItsLeadersStrain(t *testing.T) {
 		w.expect(strain() == 0, "an idle leader shows a strain of %d", strain())
 	})
 }
+
+// Their turns are longer than their campaigns are apart. A second round came too late for the lane's lease.
+func TestOverloadedFollowersDoNotSplitTheVote(t *testing.T) {
+	t.Parallel()
+	playOn(t, referenceLayout(), 12, func(w *world) {
+		leader := w.leader(usEast)
+		defer w.overload(usEast)()
+		user := w.probe(w.gateway(usEast), w.homed(usEast, "user"), false)
+		w.run(2 * second)
+		term, restart := leader.cells()[0].Group().Term(), w.kill(leader)
+		w.run(1500 * millisecond)
+		w.stop(user)
+		rounds := w.leader(usEast).cells()[0].Group().Term() - term
+		w.expect(rounds == 1 && w.coverage[takeover] == 0, "%d rounds, and %d takeovers", rounds, w.coverage[takeover])
+		restart()
+	})
+}
