@@ -68,3 +68,9 @@ The 2 MB/s runs were repeated after that change, each on its own machine of 8 co
 | The region restarts | 90 s | 72% | 0.89 | 121 and 188 ms |
 
 The p99 was over 80 ms before any copy began, and rose by 20 ms or more in every run. These runs cannot tell whether the links or the shared cores did that. That takes a machine for each node.
+
+## Many small shards
+
+An emptied region took 0.24 s for each shard, however small, and however many nodes it had. A link got a second copy only after 2 s of spare room, and a short copy is over before then.
+
+Starting with several turns would put several large copies on a thin link, where none can be taken back. So turns are earned instead. A copy that ends within 2 s, with no queue behind its last answer, gives its node one more turn on that link, up to eight, and lets one more node begin. Both double in each round: 250 nodes have turns after eight. In the simulation, 23 copies to three nodes took 0.4 s from the first, against 3.4 s.

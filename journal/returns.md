@@ -57,8 +57,13 @@ The last row is no measure of the region's own users: their generator had failed
 
 **One reader of the log at a time**, to leave cores to the calls. Leaders then replayed no faster than followers. On the twelve machines the return took 16 s rather than 11, with as many refusals in all.
 
+## While a node reads its disk
+
+On 48 machines a node took 6 to 9 s to open its data. Its port was shut for 5 s, and it then answered `LOADING`. The host now starts first, without replicas, and routes calls as a gateway's does. It drops every message for a replica, since its usual answer, that it has none, would make its disk pass for an empty one.
+
+A gateway inside the process was the alternative. Its connections would have had to be closed or handed over once the node was open.
+
 ## What is left
 
 - **A region that has no processor to spare still refuses while it returns.** It must replay up to 32 MiB for each of twelve replicas, take hundreds of TLS connections a second, fetch what it missed, and pass all its calls on. Two thirds of that replay is followers', which could wait.
 - **A lane could go back in a third of the time.** If the stand-in and the returning cell have both promised nothing since the stand-in's epoch, no other takeover can have a quorum, and the two could do without a third region. It needs the model first, above all for two lost disks.
-- **A handover could pass on the leader's proofs of freshness**, and its floors with them.
