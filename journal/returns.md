@@ -57,6 +57,21 @@ The last row is no measure of the region's own users: their generator had failed
 
 **One reader of the log at a time**, to leave cores to the calls. Leaders then replayed no faster than followers. On the twelve machines the return took 16 s rather than 11, with as many refusals in all.
 
+## Paced by the processor
+
+A region that came back after 50 s, at 140,000 operations a second on six shared cores, still had a fifth of all reads refused for six seconds (`test/faults/load/region_returns.py`). The cluster needs 3.5 cores, and the return took all six.
+
+The guess was that the returning nodes were busy applying. A profile showed that the *stand-in* was the busiest, and spent 55% of its time reading its log back. It opened the segment, and checked the folder, for each record. A log now keeps up to eight segments open, until its next trim.
+
+And nothing limited fetches but the link. A node now has a pace for them, which grows by a quarter every 100 ms, and halves whenever events wait over 1 ms for a turn. A lane always gets three entries for every two that are written, so a node that is busy for good still catches up. The pace applies only while a stand-in serves the cell's callers: otherwise they are waiting for those very entries.
+
+| | Refused | Ready after |
+|---|--:|--:|
+| Before, two runs | 1.4% and 1.6% of the run's reads | 18 s |
+| With both changes | None | 26 s |
+
+Pacing by `Busy`, as a member's backlog is, was rejected. That takes a mean wait of 10 ms, by when calls are being refused. Shrinking the link's window instead would have confused two limits: the floor that outruns the writes must not apply on a thin link.
+
 ## While a node reads its disk
 
 On 48 machines a node took 6 to 9 s to open its data. Its port was shut for 5 s, and it then answered `LOADING`. The host now starts first, without replicas, and routes calls as a gateway's does. It drops every message for a replica, since its usual answer, that it has none, would make its disk pass for an empty one.
@@ -65,5 +80,5 @@ A gateway inside the process was the alternative. Its connections would have had
 
 ## What is left
 
-- **A region that has no processor to spare still refuses while it returns.** It must replay up to 32 MiB for each of twelve replicas, take hundreds of TLS connections a second, fetch what it missed, and pass all its calls on. Two thirds of that replay is followers', which could wait.
+- **Calls that go round a returning cell are expensive.** The read p99 is over 200 ms until it has caught up. A balancer that waits for `/readyz` avoids that.
 - **A lane could go back in a third of the time.** If the stand-in and the returning cell have both promised nothing since the stand-in's epoch, no other takeover can have a quorum, and the two could do without a third region. It needs the model first, above all for two lost disks.

@@ -42,6 +42,8 @@ const (
 type Link struct {
 	// Copies and Fetches are the windows for each.
 	Copies, Fetches Window
+	// Pace is shared by all of the node's links.
+	Pace *Pace
 
 	fetchBytes int // the most for one
 	rtt        time.Duration

@@ -39,7 +39,8 @@ func (m *TurnGrant) Code(c *wire.Codec) { wire.Int(c, &m.Regions) }
 
 // Links are a node's, by region, and the bay that their copies are staged in.
 type Links struct {
-	Bay StagingSlot
+	Bay  StagingSlot
+	Pace Pace
 
 	links         []Link
 	self          topology.Region
@@ -49,12 +50,12 @@ type Links struct {
 // NewLinks returns the links of a node whose copies and fetches travel in units of up
 // to chunkBytes and batchBytes.
 func NewLinks(cluster *topology.Cluster, self topology.Region, chunkBytes, batchBytes int) *Links {
-	ls := &Links{self: self}
+	ls := &Links{self: self, Pace: Pace{bytes: initialPace, left: initialPace}}
 	for _, rtt := range cluster.RTT[self] {
 		ls.links = append(ls.links, Link{
 			Copies:     NewWindow(copyQueue, initialCopyBytes, copyChunks*chunkBytes),
 			Fetches:    NewWindow(max(fetchQueue, rtt), initialFetchBytes, windowBatches*batchBytes),
-			fetchBytes: FetchBatches * batchBytes, rtt: rtt,
+			fetchBytes: FetchBatches * batchBytes, rtt: rtt, Pace: &ls.Pace,
 		})
 	}
 	ls.From(self).Copies.target, ls.From(self).granted = localQueue, true

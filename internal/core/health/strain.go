@@ -22,6 +22,8 @@ const (
 // another, which is how a node comes to lose its leases. The zero value is ready.
 type StrainGauge struct {
 	began, late, last time.Duration
+	waiting           float64 // as in a tally
+	wait              time.Duration
 	level             atomic.Int64
 }
 
@@ -30,7 +32,7 @@ func (g *StrainGauge) Turned(late, now time.Duration) {
 	if late > lateTime {
 		g.late += min(late, max(g.last, stallTime))
 	}
-	g.last = late
+	g.last, g.waiting = late, g.waiting+waitDuring(max(late, 0))
 	span := now - g.began
 	if span < strainInterval {
 		return
@@ -42,8 +44,12 @@ func (g *StrainGauge) Turned(late, now time.Duration) {
 		change = 0
 	}
 	g.level.Store(min(max(g.level.Load()+change, 0), int64(call.MaxStrain)))
-	g.began, g.late = now, 0
+	g.wait = time.Duration(g.waiting / span.Seconds() * float64(time.Second))
+	g.began, g.late, g.waiting = now, 0, 0
 }
+
+// Wait returns how long an event would have waited for a turn in the last interval, on average.
+func (g *StrainGauge) Wait() time.Duration { return g.wait }
 
 // Level may be called from any goroutine.
 func (g *StrainGauge) Level() call.Strain { return call.Strain(g.level.Load()) }

@@ -52,7 +52,12 @@ func (e *Replicator) pull(t *track, now time.Duration) {
 	request := &Fetch{Lane: t.id, Prev: prev, MaxBytes: shareBytes}
 	if pressed {
 		request.MaxBytes = max(shareBytes, e.batchBytes)
-	} else if shareBytes == 0 {
+	} else if shareBytes > 0 && e.Replaced() {
+		if request.MaxBytes = e.paced(t, from, shareBytes, now); request.MaxBytes == 0 {
+			in.claims[from.region].Release()
+		}
+	}
+	if request.MaxBytes == 0 {
 		// Waiting for a turn is no stall, unless the source has since lost what is wanted.
 		if e.recovery != nil && (adopt == nil || !from.beacon.Lanes[t.id].Last.Before(adopt.last)) {
 			e.recovery.progress(now)
@@ -60,7 +65,7 @@ func (e *Replicator) pull(t *track, now time.Duration) {
 		return
 	}
 	request.Nonce = e.env.Random() | 1
-	in.fetch = &fetch{nonce: request.Nonce, from: from, sentAt: now, deadline: now + timeout, maxBytes: request.MaxBytes, adopt: adopt, prev: prev}
+	in.fetch = &fetch{nonce: request.Nonce, from: from, sentAt: now, deadline: now + timeout, maxBytes: max(request.MaxBytes, shareBytes), adopt: adopt, prev: prev}
 	if adopt != nil {
 		request.Adopt = adopt.last
 	}
@@ -102,6 +107,9 @@ func (t *track) pressed(now time.Duration) bool {
 // fetched ends a fetch with its answer.
 func (e *Replicator) fetched(in *intake, b *Batch) {
 	f, now := in.fetch, e.env.Now()
+	if n := len(b.Entries); n > 0 {
+		in.allowance.entryBytes = b.weight() / n
+	}
 	filled := f.maxBytes <= b.weight() && f.maxBytes < flow.FetchBatches*e.batchBytes
 	e.env.Link(f.from.region).Fetches.Observe(f.sentAt, filled, now)
 	if now-f.sentAt < f.from.rtt+fetchTimeout {

@@ -213,3 +213,39 @@ func TestALeaderThatIsToldToStopFirstTakesTheLaneThatItHasSealed(t *testing.T) {
 		})
 	}
 }
+
+// It has missed four seconds of writes, which go on at three times the least pace.
+func TestABusyRegionCatchesUpSlowlyButSurely(t *testing.T) {
+	t.Parallel()
+	l := referenceLayout()
+	l.regions, l.segmentBytes = 3, 64<<20
+	for name, c := range map[string]struct{ work, least, most time.Duration }{
+		"idle": {0, 0, 2500 * millisecond},
+		"busy": {15 * millisecond, 3 * second, 10 * second},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			playOn(t, l, 1, func(w *world) {
+				w.run(3 * second)
+				restart := w.kill(w.nodesIn(usWest)...)
+				w.run(3 * second)
+				write := func() {
+					w.writeLarge(w.gateway(usEast), w.homed(usWest, fmt.Sprint("user", w.writes%200)), 10_000)
+					w.run(10 * millisecond)
+				}
+				for range 400 {
+					write()
+				}
+				for _, p := range w.nodesIn(usWest) {
+					defer w.slow(p, slowness{work: c.work})()
+				}
+				began := w.now
+				for restart(); w.coverage[returned] == 0 && w.now-began < c.most; {
+					write()
+				}
+				t.Logf("it caught up in %v", w.now-began)
+				w.expect(w.coverage[returned] > 0 && w.now-began > c.least, "that is not between %v and %v", c.least, c.most)
+			})
+		})
+	}
+}
