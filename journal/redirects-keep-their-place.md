@@ -25,7 +25,7 @@ This is from their source.
 |---|---|
 | The old primary notes a digest of each request that it redirects, and holds that connection's later requests for the slot. The new primary gets the digests with the answer to its barrier. It runs the request with that digest, says so, and waits for the held ones before it goes on. | `TestARedirectedRequestKeepsItsPlace` |
 | A request that keeps others waiting for 0.5 s loses its place, and is refused when it comes. Only the old primary decides that. The time thus chooses between a wait and a refusal, and not between a right and a wrong order. | `TestARedirectedRequestThatWasPassedIsRefused` |
-| A node that has no slots redirects one request of ioredis 6.2, whatever is near it, and at a stop waits for the client to leave. | `TestOnlyANodeWithoutSlotsRedirectsAmidARun`, `TestAStopLetsIoredisLeaveByItself` |
+| A node that has no slots redirects one request of ioredis, whatever is near it, and at a stop waits for the client to leave. Before 6.2, and with iovalkey, it must have arrived by itself, and so in no pipeline. | `TestOnlyANodeWithoutSlotsRedirectsAmidARun`, `TestAStopLetsIoredisLeaveByItself` |
 | A barrier asks all of the region's nodes, as a client's map may be several moves old. | `TestABarrierWaitsForEveryNodeThatIsUp` |
 | Without cluster ports, ioredis 6.2 gets one master by its host, and the other nodes as replicas. | `TestWithoutClusterPortsIoredisHasOneMasterAndSpares` |
 | Nodes gossip whether they have ever taken a `WATCH` from a client that routes each step. For 15 s after such a node fails, a connection's first transaction without a `WATCH` on its shards is refused. | `TestATransactionThatMayHaveLostItsWatchIsRefusedOnce`, `TestAShardIsOrphanedOnlyIfANodeWithWatchersFails` |
@@ -52,6 +52,7 @@ One run each, on a crowded host.
 |---|---|---|---|
 | `restart_reorders_iovalkey_writes.py --lib=ioredis`: out of order | 14 of 18,000 | 0 of 17,207, and no error | 0 |
 | The same with `--no-cluster-ports` | 27 | 0 of 17,251 | |
+| With ports, iovalkey and ioredis 5 | 14 of 25,592 with iovalkey | 0 of 33,857, and no error | 0 after a planned failover, and 740 of 11,322 without |
 | `moving_leads_disturb_cluster_clients.py --sudden --reads`: wrong | 11 in 15 redirects | 0 in 21 | 0 |
 | The same with `--at-once` | 7 in 10, with neither the 20 ms nor the hold | 0 in 13 | 0 |
 | `--slow` in their place | 0 | 0 of 386,000 | 477 of 1,323,000 |
@@ -62,5 +63,8 @@ One run each, on a crowded host.
 
 - Without cluster ports, ioredis 6.2 with `slotsRefreshInterval` is turned at a stop and at the return, as in v0.6.0: 6 of 24 slow transactions ran unguarded, against 3 on Valkey. The map with one node had prevented that, but reordered clients on their defaults. It asks a random node of its map, so no map serves both. The manual has long warned of that option.
 - A connection of ioredis 6.2 that is idle through a stop is not redirected. If it begins a run of writes just as it is closed, the first is passed. `ioredis_writes_as_its_node_closes.py` forces that: the write landed 23 places late, and 22 on Valkey with two primaries. Only a map with a single route avoids it.
+- Without cluster ports, iovalkey still had 3 of 20,456 writes out of order.
+- node-redis is not redirected amid a run, as it may send the request again behind an equal one. So a stop still fails a steady run of its writes for 5 s.
+- Checking the other traps showed that phpredis 5.3.7 crashes on a `MOVED` to a node that it does not know. It does so on Valkey too, once the primary's replicas are gone. The first three attempts to show that did not crash it. They had checked neither that the slot had moved nor that the map had no replicas. Listing a replica would probably avoid it, but phpredis gives no name, so every nameless client would get that map. It was not tried.
 - A new connection of a Node.js client waits for one barrier for each shard, also in a cluster whose leads have never moved.
 - By reading: an equal request can take a redirected one's place. A request that comes back after 10 s, or to a node that has lost the shard meanwhile, is not recognized. If several of redis-py's threads have lost their `WATCH` and use the same pooled connection in turn, only the first is refused. ioredis 6.2 in cluster mode still gets a map of one node from a gateway of a cluster without cluster ports.

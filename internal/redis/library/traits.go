@@ -41,9 +41,12 @@ const (
 	PinsTransactions
 	// SendsUnawaited lets one caller send a request before the last has its reply, and so by another route.
 	SendsUnawaited
-	// ResendsInPlace sends any redirected request again before its caller's next, even from amid a pipeline. After losing
-	// its only master it keeps its requests in order too, provided that it knows some other node.
+	// ResendsInPlace sends a redirected request again before its caller's next, unless it was part of a pipeline.
 	ResendsInPlace
+	// ResendsFromPipelines does so even then.
+	ResendsFromPipelines
+	// QueuesWithoutMaster keeps its requests in order after losing its only master, if it knows some other node.
+	QueuesWithoutMaster
 	// DropsUnlistedNodes fails the requests that are under way on a node which its new slot map leaves out.
 	DropsUnlistedNodes
 	// ForgetsSeeds asks only the nodes in its slot map for the next one.
@@ -59,7 +62,7 @@ var libraries = map[string]Traits{
 	"go-redis":   ReadsBeforeWriting | HeedsCachingRefusal | PinsTransactions,
 	"redis-py":   Waits | SendsInTurns | ReadsBeforeWriting | ClosesTogether | ForgetsSeeds,
 	"jedis":      Waits | SendsInTurns | PinsTransactions,
-	"ioredis":    Patient | ResendsOnlyUnanswered | LosesRepliesAtReset | PrefixesSomeKeys | RoutesKnownCommands | SendsUnawaited,
+	"ioredis":    Patient | ResendsOnlyUnanswered | LosesRepliesAtReset | PrefixesSomeKeys | RoutesKnownCommands | SendsUnawaited | ResendsInPlace,
 	"node-redis": Patient | ResendsOnlyUnanswered | LosesRepliesAtReset | PinsTransactions | SendsUnawaited | DropsUnlistedNodes,
 	"rueidis":    Patient | ResendsOnlyUnanswered | ResendsRefusedReads | PinsTransactions,
 	"Glide":      Patient | ResendsOnlyUnanswered | SendsUnawaited,
@@ -90,7 +93,7 @@ func (g Greeting) Traits() (t Traits) {
 	}
 	if version := make([]int, 2); strings.HasPrefix(g.Library, "ioredis") {
 		if _, _ = fmt.Sscanf(g.Version, "%d.%d", &version[0], &version[1]); slices.Compare(version, []int{6, 2}) >= 0 {
-			t |= ResendsInPlace
+			t |= ResendsFromPipelines | QueuesWithoutMaster
 		}
 	}
 	if g.Library == "" && g.CheckedReady && !strings.HasPrefix(g.Name, ioredisAside) {

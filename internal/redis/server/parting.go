@@ -67,7 +67,7 @@ func (s situation) stage() stage {
 	switch {
 	case s.stuckFor >= stuckTime:
 		return cutOff
-	case s.leaves && s.lastedFor < stuckTime && (!s.atRest || s.silentFor < haltTime):
+	case s.leaves && s.traits.Has(library.ResendsOnlyUnanswered) && s.lastedFor < stuckTime && (!s.atRest || s.silentFor < haltTime):
 		return serving
 	case s.traits.Has(library.ResendsOnlyUnanswered),
 		s.traits.Has(library.OpensLikeIoredis) && s.lastedFor >= stuckTime && s.unbatchedFor >= unbatchedTime, // which never falls silent, if it is

@@ -286,7 +286,8 @@ func (c *conn) redirectIfAlone(slot topology.Slot, name []byte, words [][]byte, 
 	if _, ok := c.elsewhere(slot); !ok || c.now < r.tryAt {
 		return nil
 	}
-	leaves := c.leavesByRedirect()
+	unpipelined := c.work.ran == 1 && len(c.input)+len(c.work.batch.behind) == 0
+	leaves := c.leavesByRedirect() && (unpipelined || c.has(library.ResendsFromPipelines))
 	if !leaves && (r.overlaps && !reads || unawaited && c.queue.holds(slot) || c.mayFollow(name)) {
 		return nil
 	}

@@ -85,6 +85,20 @@ func TestOnlyANodeWithoutSlotsRedirectsAmidARun(t *testing.T) {
 	run("5.11.1", "OK") // which would give MOVED to the application
 	run("6.2.0", movedC)
 	run("10.0.0", movedC)
+
+	r = startRoutedRig(t, nil)
+	r.backend.turn(0, 1, 1, topology.Settled)
+	p := r.dialNamed("iovalkey") // whose unawaited writes come one by one
+	r.backend.turn(1, 2, 2, topology.Turning)
+	r.backend.hold()
+	p.send("SET c 1")
+	first := r.backend.take(t, 1)
+	r.awaitIdle()
+	r.backend.turn(1, 2, 2, topology.Settled)
+	p.send("SET c 2")
+	r.awaitConn("it has seen the overlap", func(c *conn) bool { return c.routing.overlaps })
+	r.backend.answer(first)
+	p.expect("OK", movedC)
 }
 
 func TestAStopLetsIoredisLeaveByItself(t *testing.T) {
