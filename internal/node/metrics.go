@@ -184,6 +184,9 @@ func (m metrics) collectDisk(s scrape, now status.Node) {
 	s.gauge("purges_due", "Shards whose files may still have erased data, and one more if the log may.", float64(m.store.PurgesDue()))
 	s.gauge("store_dirty_bytes", "Memory held by writes that await a checkpoint.", float64(stats.DirtyBytes))
 	s.gauge("store_cached_bytes", "Memory held by data that is also on disk.", float64(stats.CachedBytes))
+	s.counter("store_page_cache_reads_total", "Values of history that were read from the system's page cache.", m.store.Reads().PageCache.Load())
+	s.counter("store_disk_reads_total", "Reads of the disk for other values of history.", m.store.Reads().Disk.Load())
+	s.counter("store_lookups_total", "Lookups in tables and among ONCE ids, for what was not in memory.", m.store.Reads().Lookups.Load())
 	s.gauge("store_once_bytes", "Memory held by the tables of ONCE ids.", float64(m.store.OutcomeTableBytes()))
 }
 

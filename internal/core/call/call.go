@@ -151,6 +151,8 @@ type Call struct {
 	// Brief tells TryRead to give up on a read that takes long or has a large reply, and
 	// to set Expensive.
 	Brief, Expensive bool
+	// Cold is set by a TryRead that gave up because it would have had to wait for the disk.
+	Cold bool
 	// Uncounted leaves a call that is no client's out of the counters.
 	Uncounted bool
 	// Done is told of the result of a submitted call. It is called once, from

@@ -236,6 +236,9 @@ func (c *cluster) usageOf(ctx context.Context, node dev.ManifestNode) map[string
 var counterMetrics = map[results.Counter]string{
 	results.Allocations:    "go_memstats_mallocs_total",
 	results.AllocatedBytes: "go_memstats_alloc_bytes_total",
+	results.PageCacheReads: "homestead_store_page_cache_reads_total",
+	results.HistoryReads:   "homestead_store_disk_reads_total",
+	results.Lookups:        "homestead_store_lookups_total",
 	results.BytesRead:      "homestead_disk_read_bytes_total",
 	results.BytesWritten:   "homestead_disk_written_bytes_total",
 	results.Syncs:          "homestead_log_sync_seconds_count",

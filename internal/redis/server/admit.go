@@ -21,21 +21,23 @@ var overloads = [...][]byte{
 }
 
 // windows admit one shard's calls. These kinds wait for different things, so each has its own, and one for the process.
-type windows struct{ reads, writes, bulkyWrites admission.Window }
+type windows struct{ reads, coldReads, writes, bulkyWrites admission.Window }
 
 func newWindows(shards int, memory *budget.Budget) []windows {
 	process := func() *admission.ProcessWindow { return &admission.ProcessWindow{Room: memory.CallRoom} }
-	reads, writes, bulkyWrites := process(), process(), process()
+	reads, coldReads, writes, bulkyWrites := process(), process(), process(), process()
 	all := make([]windows, shards)
 	for i := range all {
 		w := &all[i]
-		w.reads.Process, w.writes.Process, w.bulkyWrites.Process = reads, writes, bulkyWrites
+		w.reads.Process, w.coldReads.Process, w.writes.Process, w.bulkyWrites.Process = reads, coldReads, writes, bulkyWrites
 	}
 	return all
 }
 
 func (s *Server) windowFor(k *call.Call, bytes int) *admission.Window {
 	switch shard := &s.windows[s.options.Cluster.ShardOf(k.Slot)]; {
+	case k.Cold:
+		return &shard.coldReads
 	case !k.Kind.Changes():
 		return &shard.reads
 	case bytes < call.BulkyBytes:
@@ -67,7 +69,7 @@ func (c *conn) enter(window *admission.Window, k *call.Call, bytes int, begun bo
 	if full != admission.None && mayWait() {
 		seat, full = c.awaitSeat(window, applicant, full, mayWait)
 	}
-	if full != admission.None && c.hindrance() == nil {
+	if full != admission.None && c.hindrance() == nil && (!k.Cold || full != admission.ShardQueue) { // a slow disk is no reason to refuse other requests
 		b.shed(c.now)
 	}
 	if !b.shedding(c.now) { // or it is known to be live traffic, of which nothing is sent again

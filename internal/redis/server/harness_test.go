@@ -80,7 +80,8 @@ func (b *fakeBackend) LookUp(lookups *call.Lookups) {
 
 func (b *fakeBackend) TryRead(c *call.Call) (ok bool) {
 	b.locked(func() {
-		if ok = !b.far; ok {
+		c.Cold = strings.HasPrefix(string(c.Partition), "cold")
+		if ok = !b.far && !c.Cold; ok {
 			before := c.Reply
 			if b.run(c); c.Brief && len(c.Reply)-len(before) > briefBytes {
 				c.Reply, c.Expensive, ok = before, true, false

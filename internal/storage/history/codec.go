@@ -114,7 +114,7 @@ func codesFor(data []byte) (table []byte, size int) {
 
 var codedBuffers = sync.Pool{New: func() any { return new([maxCodedBytes]byte) }}
 
-func (c *codec) decode(how method, body []byte) (_ []byte, err error) {
+func (c *codec) decode(into []byte, how method, body []byte) (_ []byte, err error) {
 	if how == matchedCoded {
 		buffer := codedBuffers.Get().(*[maxCodedBytes]byte)
 		defer codedBuffers.Put(buffer)
@@ -122,7 +122,7 @@ func (c *codec) decode(how method, body []byte) (_ []byte, err error) {
 			return nil, err
 		}
 	}
-	return c.text.Decode(nil, body)
+	return c.text.Decode(into, body)
 }
 
 // An encoder belongs to one writer. Its tables are too large to keep for every file.

@@ -63,9 +63,8 @@ func (d *Folder) claim(n Number) *handle {
 func (h *handle) openReader() (err error) {
 	reader, err := h.folder.fs.Open(h.Path(), vfs.RandomReadsOption)
 	if err == nil {
-		if h.reader = reader; reader.Fd() != vfs.InvalidFd {
-			h.direct, _ = aio.Open(h.Path()) // or else all reads go through the first
-		}
+		h.reader, h.fd = reader, reader.Fd()
+		h.cacheable = h.fd != vfs.InvalidFd && aio.Prepare(h.fd)
 	}
 	return err
 }

@@ -14,9 +14,10 @@ type Sweep struct {
 	Pacer Pacer
 	Tally Tally
 
-	file   *File
-	offset int64 // of the buffer
-	buffer []byte
+	file    *File
+	offset  int64 // of the buffer
+	buffer  []byte
+	decoder Decoder
 }
 
 // A Tally counts a file's entries up to where a sweep has stopped. One that goes on from
@@ -72,7 +73,7 @@ func (s *Sweep) Read(f *File, at Pointer) (key, value []byte, err error) {
 	if err != nil {
 		return nil, nil, err
 	}
-	return f.Decode(at, raw)
+	return s.decoder.Decode(f, at, raw)
 }
 
 // VisitAll is Visit for every entry, marked or not.
@@ -81,7 +82,7 @@ func (s *Sweep) VisitAll(f *File, offset int64, visit func(at Pointer, key, valu
 		if at.Address == f.Dictionary.Address {
 			return true, nil
 		}
-		key, value, err := f.Decode(at, raw)
+		key, value, err := s.decoder.Decode(f, at, raw)
 		return err == nil && visit(at, key, value), err
 	})
 }

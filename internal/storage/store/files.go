@@ -10,8 +10,6 @@ import (
 const (
 	// filesPerVolume are Pebble's lock, manifest and log, and its handles on the folder.
 	filesPerVolume = 8
-	// filesPerHistory are one that reads through the page cache, and one that goes round it.
-	filesPerHistory = 2
 )
 
 // OpenFiles returns how many files the store keeps open, apart from tables.
@@ -21,7 +19,7 @@ func (s *Store) OpenFiles() (files int) {
 			files += filesPerVolume
 		}
 		for _, sh := range v.banks {
-			files += filesPerHistory * (len(sh.files.Load().Files()) + len(sh.outcomes.Load().Files()))
+			files += len(sh.files.Load().Files()) + len(sh.outcomes.Load().Files())
 		}
 	}
 	return files
@@ -45,5 +43,5 @@ func FilesToOpen(fs vfs.FS, dir string, replicas int) int {
 			}
 		}
 	}
-	return filesPerVolume*max(volumes, replicas) + filesPerHistory*max(histories, firstHistories*replicas)
+	return filesPerVolume*max(volumes, replicas) + max(histories, firstHistories*replicas)
 }

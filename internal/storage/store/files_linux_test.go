@@ -30,7 +30,7 @@ func TestOpenFilesAreCounted(t *testing.T) {
 	}
 	// A file system that has no direct I/O spares one for each history file.
 	counted, foreseen := s.OpenFiles(), FilesToOpen(vfs.Default, dir, 2)
-	if len(open) > counted || len(open) < counted/2 || foreseen != counted || counted < 2*(filesPerVolume+5*filesPerHistory) {
+	if len(open) > counted || len(open) < counted/2 || foreseen != counted || counted < 2*(filesPerVolume+5) {
 		t.Errorf("%d files are counted, %d foreseen, and %d open: %v", counted, foreseen, len(open), open)
 	}
 }

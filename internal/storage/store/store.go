@@ -62,6 +62,7 @@ type Store struct {
 	budget     budget
 	pace       *pace.Pacer
 	keeper     upkeep.Keeper // Reclaim's own
+	reads      Reads
 	getNanos   atomic.Int64
 	preloading sync.Mutex // one shard at a time leaves the disk to the log
 
@@ -133,3 +134,10 @@ func (s *Store) Stats() Stats {
 
 // Latency returns the reading of the store's gauge. Any goroutine may call it.
 func (s *Store) Latency() latency.Reading { return s.gauge.Reading() }
+
+// Reads count what requests have needed beyond the cache: values of history that the system's page cache had,
+// reads of the disk for others, and lookups in Pebble or among ONCE ids.
+type Reads struct{ PageCache, Disk, Lookups atomic.Uint64 }
+
+// Reads may be called from any goroutine.
+func (s *Store) Reads() *Reads { return &s.reads }

@@ -77,7 +77,7 @@ func (sh *Bank) addFiles(files []*history.File) {
 // get calls found with the value that a slot's key has on disk, if any.
 func (sh *Bank) get(key []byte, found func(value []byte)) error {
 	defer sh.store.noteGet(sh.store.now())
-	if sh.forfeit.Load() {
+	if sh.store.reads.Lookups.Add(1); sh.forfeit.Load() {
 		return errForfeit
 	} else if Space(key[slotKeyBytes]) == Outcomes {
 		return sh.getOutcome(key, found)
@@ -90,6 +90,7 @@ func (sh *Bank) get(key []byte, found func(value []byte)) error {
 		current := sh.files.Load() == files
 		if current && at.Length > 0 {
 			var value []byte
+			sh.store.reads.Disk.Add(1)
 			if value, err = readValue(files, key, at, of); err == nil {
 				found(value)
 			}
@@ -109,6 +110,10 @@ func (sh *Bank) pointerOf(key []byte) (at pointer, of summary, malformed error) 
 // An entry's key is the slot's, without the space.
 func appendEntryKey(buf []byte, slot topology.Slot, key []byte) []byte {
 	return appendKey(buf, slot, key)
+}
+
+func isEntryOf(entryKey, key []byte) bool {
+	return len(entryKey) >= slotKeyBytes && bytes.Equal(entryKey[slotKeyBytes:], key)
 }
 
 func readValue(files *history.Set, key []byte, at pointer, of summary) ([]byte, error) {
@@ -143,6 +148,7 @@ func (sh *Bank) readEntry(at pointer) (key, value []byte, err error) {
 		return nil, nil, errGone
 	}
 	defer f.Release()
+	sh.store.reads.Disk.Add(1)
 	return sh.entry(f.Read(at))
 }
 

@@ -1,13 +1,8 @@
-// Package aio reads files in batches, past the system's cache, and without waiting.
+// Package aio reads files for a goroutine that must never wait for the disk.
 //
-// A blocking read costs a system call, two switches of thread and a signal to the device. A
-// batch shares them all, and no thread waits for its end.
+// ReadCached returns what the system's page cache has. A Queue reads the rest in batches, on threads
+// of its own, and leaves it in that cache. A batch shares one wake-up and one signal.
 package aio
 
-// BlockBytes is the unit in which the device is read.
-const BlockBytes = 4 << 10
-
-// MaxBytes is the longest read.
-const MaxBytes = bufferBytes - BlockBytes
-
-const bufferBytes = 8 * BlockBytes
+// MaxBytes is the longest read of a queue's.
+const MaxBytes = 64 << 10

@@ -20,6 +20,9 @@ const (
 	Allocations     Counter = "allocations"
 	AllocatedBytes  Counter = "allocated_bytes"
 	DeviceReads     Counter = "device_reads" // by any program, from the disks that hold the servers' folders
+	PageCacheReads  Counter = "history_page_cache_reads"
+	HistoryReads    Counter = "history_disk_reads"
+	Lookups         Counter = "table_lookups"
 	BytesRead       Counter = "disk_bytes_read"
 	BytesWritten    Counter = "disk_bytes_written"
 	Syncs           Counter = "log_syncs"
@@ -39,7 +42,8 @@ const (
 // rare, in the order in which they are printed.
 var (
 	workCounters = []Counter{
-		KernelMicros, ContextSwitches, Allocations, AllocatedBytes, DeviceReads, BytesRead, BytesWritten, Syncs, BytesSent, Frames,
+		KernelMicros, ContextSwitches, Allocations, AllocatedBytes, DeviceReads, PageCacheReads, HistoryReads, Lookups,
+		BytesRead, BytesWritten, Syncs, BytesSent, Frames,
 	}
 	eventCounters = []Counter{Elections, Handovers, Takeovers, Rebuilds}
 )

@@ -1,0 +1,24 @@
+package server
+
+import (
+	"fmt"
+	"testing"
+	"time"
+)
+
+func TestASlowDiskRefusesOnlyTheReadsThatNeedIt(t *testing.T) {
+	const users = 3000
+	r := startRig(t, func(o *Options, l *limits) { o.Cluster.Shards, l.roomTimeout, l.probeTime = 1, 50*time.Millisecond, 0 })
+	var reads []string
+	for i := range users {
+		reads = append(reads, fmt.Sprint("EXISTS cold", i))
+	}
+	r.backend.hold()
+	r.dial().send(reads...)
+	eventually(t, "all are let in or refused", func() bool { return r.backend.heldCalls()+int(r.Stats().Refused) == users })
+	r.backend.locked(func() { r.backend.holding, r.backend.far = false, true })
+	r.dial().play("GET cart -> nil")
+	if r.backend.release() == users {
+		t.Error("no read of the disk was refused")
+	}
+}
