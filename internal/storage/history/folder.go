@@ -51,10 +51,10 @@ func (d *Folder) claim(n Number) *handle {
 	defer d.mu.Unlock()
 	for next := d.last; n == 0; {
 		if next = (next + 1) % (1 << numberBits); !d.open[next] {
-			n = next
+			n, d.last = next, next
 		}
 	}
-	d.open[n], d.last = true, n
+	d.open[n], d.last = true, max(d.last, n)
 	h := &handle{folder: d, number: n}
 	h.refs.Store(1)
 	return h

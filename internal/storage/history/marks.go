@@ -5,8 +5,6 @@ import (
 	"math/bits"
 
 	"github.com/cespare/xxhash/v2"
-
-	"github.com/homestead-db/homestead/internal/sys/directio"
 )
 
 // Marks say which entries of some files are live, in a bit for each minEntryBytes. With them a
@@ -14,8 +12,7 @@ import (
 type Marks map[Number]*marked
 
 type marked struct {
-	starts    []uint64
-	liveBytes int64
+	starts []uint64
 	// sum is over the entries that were marked, less those before readTo, which have been read.
 	sum    uint64
 	readTo int64
@@ -42,26 +39,9 @@ func (m Marks) Mark(files *Set, key []byte, at Pointer, value Summary) error {
 	}
 	if word := &of.starts[bit/64]; *word&(1<<(bit%64)) == 0 {
 		*word |= 1 << (bit % 64)
-		of.liveBytes += int64(at.Length)
 		of.sum += entrySum(key, at, value)
 	}
 	return nil
-}
-
-// LiveBytes returns the size of a file's marked entries.
-func (m Marks) LiveBytes(n Number) int64 {
-	if of := m[n]; of != nil {
-		return of.liveBytes
-	}
-	return 0
-}
-
-// DeadBytes returns about how much it would free to move those to another file.
-func (m Marks) DeadBytes(e Extent) int64 {
-	if m[e.Number] == nil {
-		return e.Bytes
-	}
-	return max(0, e.Bytes-m.LiveBytes(e.Number)-int64(e.Dictionary.Length)-directio.BlockBytes)
 }
 
 // next returns the first offset of the first marked stretch that ends after an offset.

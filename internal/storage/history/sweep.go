@@ -76,6 +76,31 @@ func (s *Sweep) Read(f *File, at Pointer) (key, value []byte, err error) {
 	return s.decoder.Decode(f, at, raw)
 }
 
+// Next reads the entry that follows the end of another, or that starts at an offset. It is valid until the next call.
+func (s *Sweep) Next(f *File, offset int64) (Entry, error) {
+	for {
+		at := pointerTo(f.Number, offset, 0)
+		raw, err := s.read(f, offset, binary.MaxVarintLen32)
+		if err != nil {
+			return Entry{}, err
+		}
+		_, end := measure(raw)
+		switch at.Length = uint32(max(end, minEntryBytes)); {
+		case at.Address == f.Dictionary.Address:
+			offset += int64(f.Dictionary.Length)
+		case offset < f.Bytes && len(raw) > 0 && raw[0] == 0:
+			offset = int64(directio.RoundUp(int(offset) + 1))
+		case end == 0 || offset+int64(end) > f.Bytes:
+			return Entry{}, at.damaged("is not where an entry starts")
+		default:
+			if raw, err = s.read(f, offset, end); err != nil {
+				return Entry{}, err
+			}
+			return s.decoder.entry(f, at, raw)
+		}
+	}
+}
+
 // VisitAll is Visit for every entry, marked or not.
 func (s *Sweep) VisitAll(f *File, offset int64, visit func(at Pointer, key, value []byte) bool) error {
 	return s.each(f, offset, func(at Pointer, raw []byte) (bool, error) {

@@ -2,6 +2,7 @@ package upkeep
 
 import (
 	"context"
+	"math"
 	"slices"
 	"time"
 
@@ -55,11 +56,7 @@ func (k *Keeper) purge(ctx context.Context, v Volume, roomBytes func() int64) er
 func (k *Keeper) Rewrite(ctx context.Context, v Volume, left *[]history.Extent, roomBytes func() int64) (done bool, err error) {
 	isLeft := func(e history.Extent) bool { return slices.Contains(*left, e) }
 	bank := v.Live()
-	if slices.ContainsFunc(bank.Inventory().Files, isLeft) {
-		err = k.collectSome(ctx, v, bank, roomBytes, func(c *collection) ([]history.Extent, bool) {
-			return slices.DeleteFunc(slices.Clone(c.began.Files), func(e history.Extent) bool { return !isLeft(e) }), true
-		})
-	}
+	_, err = k.collectSome(ctx, bank, new(bank.Inventory().victims(isLeft)), math.MaxInt64, roomBytes)
 	if err != nil || slices.ContainsFunc(v.Live().Inventory().Files, isLeft) {
 		return false, err
 	}

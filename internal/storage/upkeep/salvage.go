@@ -23,7 +23,6 @@ const maxLostValues, maxLostBytes = 16 << 10, 64 << 20
 var ErrTooFlawed = fmt.Errorf("%w: too much of a history file is lost", history.ErrDamaged)
 
 type salvage struct {
-	Mover
 	flaws *Flaws
 	sweep history.Sweep
 }
@@ -31,52 +30,65 @@ type salvage struct {
 // salvage goes as far as it can with each of the live bank's damaged files.
 func (k *Keeper) salvage(ctx context.Context, v Volume, _ func() int64) (err error) {
 	for bank := v.Live(); err == nil; {
-		s := salvage{flaws: bank.Flaws(), sweep: history.Sweep{Pacer: k.Pace}}
-		if s.flaws == nil || s.flaws.ready() == 0 {
+		flaws := bank.Flaws()
+		if flaws == nil || flaws.ready() == 0 {
 			break
 		}
-		if s.Mover, err = bank.BeginMoving(); s.Mover == nil {
-			break
-		}
-		err = bank.Note(s.mend(ctx, s.flaws.ready()))
-		s.End(false)
+		err = bank.Note(k.mend(ctx, bank, flaws.ready()))
 	}
 	return err
 }
 
-func (s *salvage) mend(ctx context.Context, n history.Number) error {
+// mend writes a file again by following its pointers, unless it has lost values that are still wanted.
+func (k *Keeper) mend(ctx context.Context, bank Bank, n history.Number) error {
+	defer k.collecting()()
+	s := salvage{flaws: bank.Flaws(), sweep: history.Sweep{Pacer: k.Pace}}
+	if s.flaws == nil {
+		return nil
+	}
 	mended := func() { s.flaws.drop(func(m history.Number) bool { return m == n }) }
-	i := slices.IndexFunc(s.Inventory().Files, func(e history.Extent) bool { return e.Number == n })
-	if i < 0 { // it was a snapshot's
+	old := bank.Seal(slices.DeleteFunc(slices.Clone(bank.Inventory().Files), func(e history.Extent) bool { return e.Number != n }))
+	files := bank.HoldFiles()
+	defer files.Release()
+	if len(old) == 0 || files.Find(n) == nil { // it was a snapshot's
 		mended()
 		return nil
 	}
-	file := s.Files().Borrow(n)
-	defer file.Release()
-	old := s.Seal(s.Inventory().Files[i : i+1])
-	if len(old) == 0 { // it has just grown, for the last time
-		return nil
-	}
-	var moves []Move
-	if err := s.EachPointer(ctx, func(key []byte, at history.Pointer, of history.Summary) error {
-		if at.File() == n {
-			moves = append(moves, Move{Key: bytes.Clone(key), Was: at, Of: of})
-		}
-		return nil
-	}); err != nil {
+	mover, err := bank.BeginMoving()
+	if err != nil {
 		return err
 	}
-	slices.SortFunc(moves, func(a, b Move) int { return cmp.Compare(a.Was.Address, b.Was.Address) })
-
-	out := s.NewWriter()
+	defer mover.End()
+	moves, err := k.pointersInto(ctx, bank, n)
+	if err != nil {
+		return err
+	}
+	out := mover.NewWriter()
 	defer out.Close()
-	whole, err := s.copySound(ctx, file, moves, out)
+	whole, err := s.copySound(ctx, files.Find(n), moves, out)
 	if whole && err == nil {
-		if err = s.Commit(old, out, moves); err == nil {
+		if err = mover.Commit(old, true, out, moves); err == nil {
 			mended()
 		}
+	} else if err == nil {
+		s.flaws.Add(n.Flawed())
 	}
 	return err
+}
+
+// pointersInto returns those of a file, in the order of their entries.
+func (k *Keeper) pointersInto(ctx context.Context, bank Bank, n history.Number) (moves []Move, err error) {
+	for from, more := []byte(nil), true; more && err == nil; more, err = from != nil, cmp.Or(err, ctx.Err()) {
+		k.Pace.Step(func() {
+			from, err = bank.SomePointers(from, stepPointers, func(key []byte, at history.Pointer, of history.Summary) {
+				if at.File() == n {
+					moves = append(moves, Move{Key: bytes.Clone(key), Was: at, Of: of})
+				}
+			})
+		})
+	}
+	slices.SortFunc(moves, func(a, b Move) int { return cmp.Compare(a.Was.Address, b.Was.Address) })
+	return moves, err
 }
 
 // copySound writes the moves' values, until it finds one that is still wanted. It notes all of those.

@@ -2,6 +2,7 @@ package upkeep
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"github.com/homestead-db/homestead/internal/storage/history"
@@ -66,14 +67,25 @@ type Bank interface {
 	Inventory() Inventory
 	// HoldFiles returns all its history files, those of outcomes too. The caller releases them.
 	HoldFiles() *history.Set
-	// BeginMoving returns nil if the bank is no longer live. A volume has one Mover at a time.
+	// SomePointers visits so many of the pointers that it now has, from a cursor of its own or from nil.
+	// It returns the next cursor, or nil at the end.
+	SomePointers(from []byte, count int, visit func(key []byte, at history.Pointer, of history.Summary)) (next []byte, err error)
+	// CountDeletes adds to the inventory's, or takes away.
+	CountDeletes(change int64)
+	// Seal keeps checkpoints from adding to some files. It returns those that the bank still has, as they now are, oldest first.
+	// No new pointer will lead into them.
+	Seal(files []history.Extent) []history.Extent
+	// BeginMoving fails with ErrReplaced if the bank is no longer live. A volume has one Mover at a time.
 	BeginMoving() (Mover, error)
 }
 
+// ErrReplaced ends work on a bank that has been erased, or has given way to a copy.
+var ErrReplaced = errors.New("the shard's data has been replaced")
+
 // An Inventory describes the files that a bank's pointers lead to.
 type Inventory struct {
-	Files []history.Extent
-	Tail  history.Number // the one that checkpoints append to, if any
+	Files []history.Extent // oldest first
+	Tail  history.Number   // the one that checkpoints append to, if any
 	// Deletes have been saved since the files' garbage was last looked for.
 	Deletes int64
 	// FileBytes is the size at which the next is full.
@@ -89,19 +101,13 @@ func (i Inventory) entries() (n int64) {
 
 // A Mover moves entries to new files, while checkpoints go on.
 type Mover interface {
-	// Inventory and Files are as they were at the beginning. The files stay open until EachPointer returns.
-	Inventory() Inventory
-	Files() *history.Set
-	// EachPointer visits the pointers that the bank had then. It may be called once.
-	EachPointer(ctx context.Context, visit func(key []byte, at history.Pointer, of history.Summary) error) error
-
-	// Seal keeps checkpoints from adding to some files, and returns those that are still as they were.
-	Seal(files []history.Extent) []history.Extent
+	// LookUp sets Was and Of for those of some keys, in order, that have a pointer.
+	LookUp([]*Move) error
 	NewWriter() *history.Writer
-	// Commit points the keys that have not changed meanwhile to their new entries, and deletes the old files.
-	Commit(old []history.Extent, out *history.Writer, moves []Move) error
-	// End is told whether the garbage of the inventory's deletes has been dealt with.
-	End(collected bool)
+	// Commit points the keys that have not changed meanwhile to their new entries. The new files are as old as
+	// the first of those that they are from, and take their place if they are emptied.
+	Commit(from []history.Extent, emptied bool, out *history.Writer, moves []Move) error
+	End()
 }
 
 // A Move is an entry that has been copied.

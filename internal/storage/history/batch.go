@@ -1,0 +1,48 @@
+package history
+
+import "slices"
+
+// An Entry has been read in order to be copied. It keeps its compressed form, which spares a writer most of its work.
+type Entry struct {
+	At         Pointer
+	Key, Value []byte
+
+	codec  *codec
+	how    method
+	stored []byte
+}
+
+// A Batch keeps copies of entries, in memory that it reuses. The zero value is empty.
+type Batch struct {
+	Entries []Entry
+
+	memory, raw []byte
+	decoder     Decoder
+}
+
+// Add copies an entry.
+func (b *Batch) Add(e Entry) {
+	for _, part := range [...]*[]byte{&e.Key, &e.Value, &e.stored} {
+		b.memory = append(b.memory, *part...)
+		*part = b.memory[len(b.memory)-len(*part):]
+	}
+	b.Entries = append(b.Entries, e)
+}
+
+// Read adds the entry at a pointer.
+func (b *Batch) Read(f *File, at Pointer) (err error) {
+	if b.raw, err = f.readAt(slices.Grow(b.raw[:0], int(at.Length))[:at.Length], at.Offset()); err != nil {
+		return err
+	}
+	e, err := b.decoder.entry(f, at, b.raw)
+	if err == nil {
+		b.Add(e)
+	}
+	return err
+}
+
+// Bytes returns the size of the copies.
+func (b *Batch) Bytes() int { return len(b.memory) }
+
+// Reset ends them.
+func (b *Batch) Reset() { b.Entries, b.memory = b.Entries[:0], b.memory[:0] }

@@ -1,0 +1,155 @@
+package upkeep
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	"github.com/homestead-db/homestead/internal/storage/history"
+	"github.com/homestead-db/homestead/internal/storage/pack"
+)
+
+// batchBytes of entries have their pointers looked up together.
+const batchBytes = 1 << 20
+
+// A packer copies the live ones of the entries that it is given to packs, and commits each pack as it fills.
+// It looks up only those entries' pointers, so neither its work nor its memory grows with the bank.
+type packer struct {
+	bank      Bank
+	pacer     history.Pacer
+	from      []history.Extent // oldest first
+	fileBytes int64
+
+	batch history.Batch
+	mover Mover // nil between packs
+	out   *history.Writer
+	moves []Move
+	bytes int64
+}
+
+func (p *packer) add(ctx context.Context, e *history.Entry) error {
+	if p.batch.Add(*e); int64(p.batch.Bytes()) < min(batchBytes, p.fileBytes) {
+		return nil
+	}
+	err := cmp.Or(p.copyLive(), ctx.Err())
+	if err == nil && (p.bytes >= p.fileBytes || len(p.moves) >= history.MaxFileEntries*15/16) {
+		return p.commit(false)
+	}
+	return err
+}
+
+func (p *packer) copyLive() (err error) {
+	defer p.batch.Reset()
+	if p.mover == nil { // before any lookup, so that it knows of all that changes afterwards
+		if p.mover, err = p.bank.BeginMoving(); err != nil {
+			return err
+		}
+		p.out = p.mover.NewWriter()
+	}
+	entries := p.batch.Entries
+	moves, sorted := make([]Move, len(entries)), make([]*Move, len(entries))
+	for i := range entries {
+		moves[i].Key, sorted[i] = entries[i].Key, &moves[i]
+	}
+	slices.SortFunc(sorted, func(a, b *Move) int { return bytes.Compare(a.Key, b.Key) })
+	if p.pacer.Step(func() { err = p.mover.LookUp(sorted) }); err != nil {
+		return err
+	}
+	for i, m := range moves {
+		if m.Was.Address != entries[i].At.Address {
+			continue
+		} else if m.Of != history.Summarize(entries[i].Value) {
+			return m.Was.Foreign()
+		} else if m.At, err = p.out.Copy(&entries[i]); err != nil {
+			return err
+		}
+		m.Key = bytes.Clone(m.Key)
+		p.moves, p.bytes = append(p.moves, m), p.bytes+int64(m.At.Length)
+	}
+	return nil
+}
+
+// commit is told whether the files that the entries came from have no others.
+func (p *packer) commit(emptied bool) error {
+	defer p.close()
+	if err := p.copyLive(); err != nil || len(p.moves) == 0 && !emptied {
+		return err
+	}
+	return p.mover.Commit(p.from, emptied, p.out, p.moves)
+}
+
+// close gives up what has not been committed.
+func (p *packer) close() {
+	if p.mover != nil {
+		p.out.Close()
+		p.mover.End()
+	}
+	p.mover, p.moves, p.bytes = nil, p.moves[:0], 0
+}
+
+// repack moves the live entries of some files to packs, and deletes those files.
+func (k *Keeper) repack(ctx context.Context, bank Bank, piece []history.Extent) error {
+	p := packer{bank: bank, pacer: k.Pace, fileBytes: bank.Inventory().FileBytes}
+	defer p.close()
+	for _, e := range bank.Seal(piece) {
+		if e.Salt != 0 {
+			p.from = append(p.from, e)
+		} else if err := k.mend(ctx, bank, e.Number); err != nil { // only its pointers can show that it is the right file
+			return err
+		}
+	}
+	held := bank.HoldFiles()
+	defer held.Release()
+	var files []*history.File
+	for _, e := range p.from {
+		f := held.Find(e.Number)
+		if f == nil || !f.Is(e) {
+			return ErrReplaced
+		}
+		files = append(files, f)
+	}
+	if len(files) == 0 {
+		return nil
+	} else if err := pack.Merge(files, k.Pace, ctx.Err, func(e *history.Entry) error { return p.add(ctx, e) }); err != nil {
+		return err
+	}
+	return p.commit(true)
+}
+
+// Each gathering adds a file, and a layer to the tables. So unless many entries wait, it is followed by a rest.
+const gatherRests, longestGatherRest = 1000, 10 * time.Second
+
+// gather writes a pack of the entries that requests have found scattered.
+func (k *Keeper) gather(ctx context.Context, v Volume, _ func() int64) error {
+	s, began := v.Schedule(), k.Now()
+	if full := s.Scattered.Fullness(); full == 0 || full < 0.5 && began.Before(s.gatherAt) || k.Pace.Thrifty.Load() {
+		return nil
+	}
+	bank := v.Live()
+	inventory := bank.Inventory()
+	if len(inventory.Files) == 0 || bank.Damage() != nil {
+		return nil
+	}
+	defer k.collecting()()
+	files, p := bank.HoldFiles(), packer{bank: bank, pacer: k.Pace, from: inventory.Files[len(inventory.Files)-1:], fileBytes: inventory.FileBytes}
+	defer files.Release()
+	defer p.close()
+	var entries int64
+	err := s.Scattered.Drain(files, k.Pace, func(e *history.Entry) error {
+		entries++
+		return p.add(ctx, e)
+	})
+	if bank.CountDeletes(entries); err == nil {
+		err = p.commit(false)
+	}
+	s.gatherAt = k.Now().Add(min(gatherRests*k.Now().Sub(began), longestGatherRest))
+	return bank.Note(err)
+}
+
+// collecting quickens the pace, until what it returns is called.
+func (k *Keeper) collecting() (end func()) {
+	was := k.Pace.Collecting.Swap(true)
+	return func() { k.Pace.Collecting.Store(was) }
+}
