@@ -59,6 +59,7 @@ func (n *node) startCoordinator() (stop func()) {
 	var running sync.WaitGroup
 	running.Go(func() { every(ctx, measureInterval, s.measure) })
 	running.Go(func() { every(ctx, tendInterval, s.tend) })
+	running.Go(func() { every(ctx, tendInterval, n.store.Scrub) })
 	running.Go(func() { every(ctx, tendInterval, func() { s.reclaim(ctx) }) })
 	return func() {
 		cancel()

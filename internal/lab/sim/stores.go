@@ -19,6 +19,7 @@ func (l *life) reclaimEverySecond(s *store.Store) {
 				if err := s.Reclaim(context.Background(), func() int64 { return math.MaxInt64 }); err != nil {
 					l.Fail(err)
 				}
+				s.Scrub()
 			}
 			l.reclaimEverySecond(s)
 		})

@@ -131,7 +131,7 @@ func (d *Folder) RemoveStrays() error {
 	names, err := d.fs.List(d.dir)
 	for _, name := range names {
 		var n Number
-		if _, unparsed := fmt.Sscanf(name, "%d", &n); unparsed == nil && strings.HasSuffix(name, suffix) && !d.open[n] {
+		if _, unparsed := fmt.Sscanf(name, "%d", &n); unparsed == nil && (strings.HasSuffix(name, suffix) || strings.HasSuffix(name, indexSuffix)) && !d.open[n] {
 			err = errors.Join(err, d.fs.Remove(d.path(n)))
 		}
 	}

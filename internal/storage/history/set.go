@@ -33,6 +33,7 @@ func (s *Set) Only(extents []Extent) *Set {
 	return newSet(slices.DeleteFunc(slices.Clone(s.files), func(f *File) bool {
 		dropped := !slices.ContainsFunc(extents, func(e Extent) bool { return e.Number == f.Number })
 		if dropped {
+			f.folder.RemoveIndex(f.Number)
 			_ = f.folder.fs.Remove(f.Path()) // or else it is a stray
 		}
 		return dropped

@@ -115,10 +115,8 @@ func (s *Sweep) VisitAll(f *File, offset int64, visit func(at Pointer, key, valu
 // Check verifies about so many bytes of a file, from the start of an entry on, and returns the start
 // of the next. It reads the device, as the system's cache may have a sound copy of a bad block.
 func (s *Sweep) Check(f *File, offset, count int64) (next int64, err error) {
-	if file, err := f.folder.fs.Open(f.Path()); err == nil { // or else it was dropped from its set, or is missing
-		defer file.Close() //nolint:errcheck // it is only read
-		f = &File{Extent: f.Extent, handle: &handle{reader: directio.Uncached(file)}}
-	}
+	f, done := f.Uncached()
+	defer done()
 	next = f.Bytes
 	err = s.each(f, offset, func(at Pointer, raw []byte) (bool, error) {
 		if at.Offset()-offset >= count {

@@ -3,7 +3,7 @@
 // Nearly every write leaves one, hardly any is looked up again, and all end after the same time.
 // So each is appended to a file with others of its deadline, and never rewritten or deleted: every
 // replica drops the whole file once that has passed. A table in memory says which ids are absent,
-// and where the rest are.
+// and where the rest are. Once a file has stopped growing, an index beside it takes that over.
 //
 // An entry keeps its whole key, which names its partition, so a file can be copied without one user's.
 package once

@@ -34,6 +34,8 @@ func (f *File) Code(c *wire.Codec) {
 	}
 }
 
+func (f *File) full() bool { return f.Bytes >= fileBytes || f.Entries >= history.MaxFileEntries }
+
 // A Set is the outcomes as of one checkpoint. Any goroutine may read it, for as long as it holds it.
 type Set struct {
 	*history.Set
@@ -49,7 +51,7 @@ type Set struct {
 // Empty returns a set without files, held once.
 func Empty(folder *history.Folder) *Set { return &Set{Set: new(history.Set).With(nil), folder: folder} }
 
-// Open reads some files through. If the error is damage it also returns a set, which takes more
+// Open reads some files' indexes, and reads through those that have none. If the error is damage it also returns a set, which takes more
 // outcomes, but fails every lookup.
 func Open(folder *history.Folder, files []File, pacer history.Pacer) (*Set, error) {
 	if len(files) == 0 {
@@ -58,7 +60,7 @@ func Open(folder *history.Folder, files []File, pacer history.Pacer) (*Set, erro
 	s, entries := &Set{folder: folder, files: slices.Clone(files), table: new(table)}, 0
 	for i := range s.files {
 		s.last++
-		s.files[i].ordinal, entries = s.last, entries+int(files[i].Entries)
+		s.files[i].ordinal = s.last
 	}
 	var flaws []*history.Flaw
 	var err error
@@ -67,10 +69,19 @@ func Open(folder *history.Folder, files []File, pacer history.Pacer) (*Set, erro
 	} else if len(flaws) > 0 {
 		s.damage = flaws[0]
 	}
+	for _, f := range s.Files() {
+		if x := loadIndex(f); x != nil {
+			s.table.addIndex(x)
+		} else {
+			entries += int(f.Entries)
+		}
+	}
 	s.table.reserve(entries)
 	sweep := history.Sweep{Pacer: pacer}
 	for i := 0; i < len(files) && s.damage == nil; i++ {
-		s.damage = s.index(&sweep, &s.files[i])
+		if s.table.indexOf(files[i].Extent) == nil {
+			s.damage = s.tabulate(&sweep, &s.files[i])
+		}
 	}
 	if s.damage != nil && !errors.Is(s.damage, history.ErrDamaged) {
 		s.Release()
@@ -79,7 +90,7 @@ func Open(folder *history.Folder, files []File, pacer history.Pacer) (*Set, erro
 	return s, s.damage
 }
 
-func (s *Set) index(sweep *history.Sweep, f *File) error {
+func (s *Set) tabulate(sweep *history.Sweep, f *File) error {
 	sum := xxhash.New()
 	err := sweep.VisitAll(s.Find(f.Number), 0, func(at history.Pointer, key, value []byte) bool {
 		if f.Salt == 0 {
@@ -108,7 +119,11 @@ func extents(files []File) (all []history.Extent) {
 // MayHave reports whether a key is worth a Get. It does no I/O, and needs no hold.
 func (s *Set) MayHave(key []byte) bool {
 	var room [4]entry
-	return s.damage != nil || s.table != nil && len(s.table.find(room[:0], hashOf(key))) > 0
+	if s.damage != nil || s.table != nil && len(s.table.find(room[:0], hashOf(key))) > 0 {
+		return true
+	}
+	h := xxhash.Sum64(key)
+	return slices.ContainsFunc(s.table.allIndexes(), func(x *Index) bool { return x.filter.Contains(h) })
 }
 
 // Get returns a key's outcome, or nil. An id that was used again after its time has the later one.
@@ -117,19 +132,35 @@ func (s *Set) Get(key []byte) (stored []byte, err error) {
 		return nil, s.damage
 	}
 	var latest Outcome
-	for _, e := range s.table.find(nil, hashOf(key)) {
-		i := slices.IndexFunc(s.files, func(f File) bool { return f.ordinal == e.file() })
-		if i < 0 || e.offset() >= s.files[i].Bytes {
-			continue
+	read := func(f *history.File, e entry) {
+		if err != nil || e.offset() >= f.Bytes {
+			return
 		}
-		f := s.Find(s.files[i].Number)
-		there, value, err := f.Read(f.PointerTo(e.offset(), min(e.readBytes(), f.Bytes-e.offset())))
-		if err != nil {
-			return nil, err
-		}
-		if o, _ := Parse(value); bytes.Equal(there, key) && o.Deadline >= latest.Deadline {
+		var there, value []byte
+		there, value, err = f.Read(f.PointerTo(e.offset(), min(e.readBytes(), f.Bytes-e.offset())))
+		if o, _ := Parse(value); err == nil && bytes.Equal(there, key) && o.Deadline >= latest.Deadline {
 			stored, latest = value, o
 		}
+	}
+	for _, e := range s.table.find(nil, hashOf(key)) {
+		if i := slices.IndexFunc(s.files, func(f File) bool { return f.ordinal == e.file() }); i >= 0 {
+			read(s.Find(s.files[i].Number), e)
+		}
+	}
+	h := xxhash.Sum64(key)
+	for _, x := range s.table.allIndexes() {
+		if err != nil || !x.filter.Contains(h) {
+			continue
+		} else if f := s.Find(x.of.Number); f != nil && f.Is(x.of) {
+			var found []entry
+			found, err = x.find(f, key)
+			for _, e := range found {
+				read(f, e)
+			}
+		}
+	}
+	if err != nil {
+		return nil, err
 	}
 	return stored, nil
 }
@@ -158,7 +189,7 @@ func (s *Set) Expired(nowMillis int64) bool {
 	return slices.ContainsFunc(s.files, func(f File) bool { return f.Expires <= nowMillis })
 }
 
-// MemoryBytes returns the size of the table. It needs no hold.
+// MemoryBytes returns the size of the table and the filters. It needs no hold.
 func (s *Set) MemoryBytes() int64 {
 	if s.table == nil {
 		return 0

@@ -4,6 +4,7 @@ import (
 	"hash/maphash"
 	"slices"
 	"sync"
+	"sync/atomic"
 )
 
 // An entry says where some key's outcome is. From the top, its bits are
@@ -46,7 +47,11 @@ func (e entry) readBytes() int64 { return readBytes[e%(1<<sizeBits)] }
 
 // A table finds entries by hash, in about ten bytes each. One goroutine at a time changes it, and
 // any may read it. It is in parts, so that growing one takes little memory, and holds nobody up.
-type table [parts]part
+// The files that have indexes are left to those.
+type table struct {
+	parts   [parts]part
+	indexes atomic.Pointer[[]*Index] // by their files' numbers
+}
 
 // A part keeps its entries in order, each at its hash's home or as soon after as there is room.
 // A search for one that is absent thus ends within a few places, however full the part is.
@@ -60,7 +65,7 @@ type part struct {
 // A part grows when it is fullest, to be emptiest. Both are in sixteenths.
 const fullest, emptiest = 14, 11
 
-func (t *table) part(h hash) *part { return &t[h>>hashBits] }
+func (t *table) part(h hash) *part { return &t.parts[h>>hashBits] }
 
 func home(e entry, homes int) int { return int(uint64(e.hash()) * uint64(homes) >> hashBits) }
 
@@ -99,22 +104,22 @@ func (t *table) add(h hash, e entry) {
 
 // reserve makes room for so many entries at once.
 func (t *table) reserve(count int) {
-	for i := range t {
-		t[i].rebuild(count/parts*emptiest/(fullest-1), func(entry) bool { return true })
+	for i := range t.parts {
+		t.parts[i].rebuild(count/parts*emptiest/(fullest-1), func(entry) bool { return true })
 	}
 }
 
 // keep removes the entries of all but some files.
 func (t *table) keep(files func(ordinal) bool) {
 	kept := func(e entry) bool { return files(e.file()) }
-	for i := range t {
+	for i := range t.parts {
 		count := 0
-		for _, e := range t[i].places {
+		for _, e := range t.parts[i].places {
 			if e != 0 && kept(e) {
 				count++
 			}
 		}
-		t[i].rebuild(count, kept)
+		t.parts[i].rebuild(count, kept)
 	}
 }
 
@@ -141,10 +146,13 @@ func (p *part) rebuild(roomFor int, kept func(entry) bool) {
 }
 
 func (t *table) bytes() (n int64) {
-	for i := range t {
-		t[i].mu.Lock()
-		n += 8 * int64(cap(t[i].places))
-		t[i].mu.Unlock()
+	for i := range t.parts {
+		t.parts[i].mu.Lock()
+		n += 8 * int64(cap(t.parts[i].places))
+		t.parts[i].mu.Unlock()
+	}
+	for _, x := range t.allIndexes() {
+		n += int64(2*len(x.filter.Fingerprints) + entryBytes*len(x.fences))
 	}
 	return n
 }

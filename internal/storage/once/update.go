@@ -86,7 +86,7 @@ func (u *Update) spanFor(expires int64) *span {
 	w := span{expires: expires}
 	var tail *history.File
 	for _, f := range u.next.files {
-		if f.Expires == expires && f.Salt != 0 && !f.sealed && u.next.damage == nil && f.Bytes < fileBytes && f.Entries < history.MaxFileEntries {
+		if f.Expires == expires && f.Salt != 0 && !f.sealed && u.next.damage == nil && !f.full() && u.next.table.indexOf(f.Extent) == nil {
 			tail, w.number, w.ordinal = u.from.Find(f.Number), f.Number, f.ordinal
 		}
 	}
@@ -144,6 +144,7 @@ func (u *Update) Commit() *Set {
 			kept[f.ordinal] = true
 		}
 		s.table.keep(func(o ordinal) bool { return kept[o] })
+		s.table.indexes.Store(new(slices.DeleteFunc(slices.Clone(s.table.allIndexes()), func(x *Index) bool { return s.Find(x.of.Number) == nil })))
 	}
 	for _, piece := range u.added {
 		for _, a := range piece {

@@ -57,6 +57,7 @@ func reclaim(s *Store) {
 	s.Hurry()
 	s.SetThrifty(true)
 	check(s.Reclaim(context.Background(), func() int64 { return math.MaxInt64 }))
+	s.Scrub()
 }
 
 // recovered opens a disk, and returns its meta and content.

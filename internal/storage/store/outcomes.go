@@ -1,6 +1,8 @@
 package store
 
 import (
+	"cmp"
+	"context"
 	"encoding/binary"
 
 	"github.com/homestead-db/homestead/internal/storage/once"
@@ -18,8 +20,7 @@ func (sh *Bank) ForgetOutcomes(nowMillis int64) bool {
 	return !sh.blank && sh.outcomes.Load().Expired(nowMillis)
 }
 
-// OutcomeTableBytes returns the memory that finding outcomes takes. No cache could give it back,
-// so it is outside the budget.
+// OutcomeTableBytes returns the memory that finding outcomes takes. The cache gives way to it.
 func (s *Store) OutcomeTableBytes() (bytes int64) {
 	for _, v := range s.opened() {
 		bytes += v.banks[0].outcomes.Load().MemoryBytes() + v.banks[1].outcomes.Load().MemoryBytes()
@@ -44,6 +45,23 @@ func (sh *Bank) openOutcomes(saved []once.File) error {
 	sh.outcomes.Swap(set).Release()
 	_ = sh.note(err) // which is damage, if anything
 	return nil
+}
+
+func (v keptVolume) IndexOutcomes(ctx context.Context) (err error) {
+	for _, sh := range v.banks {
+		if sh.Damage() != nil {
+			continue
+		}
+		set := sh.holdOutcomes()
+		indexes, unwritten := set.WriteIndexes(ctx, v.date.Load(), v.store.leastFileBytes/4, v.store.pace)
+		if set.Release(); len(indexes) > 0 {
+			v.writing.Lock()
+			sh.outcomes.Load().Adopt(indexes)
+			v.writing.Unlock()
+		}
+		err = cmp.Or(err, sh.note(unwritten))
+	}
+	return err
 }
 
 // lacksOutcome reports that no checkpoint has saved a key's.

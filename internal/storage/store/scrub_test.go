@@ -62,3 +62,24 @@ func TestScrubDoesNotResumeInAnotherFileOfTheSameNumber(t *testing.T) {
 		t.Fatal(sh.Damage())
 	}
 }
+
+func TestScrubKeepsToAWeekHoweverLittleItsUsualRateCovers(t *testing.T) {
+	now := time.Unix(1, 0)
+	s := must(Open(testDir, Options{FS: vfs.NewMem(), FileBytes: 64 << 20, Now: func() time.Time { return now }}))
+	defer func() { check(s.Close()) }()
+	s.Hurry()
+	sh := openShard(s, testSlots)
+	for i := range 300 {
+		check(sh.Apply(appendPut(nil, testSlots.First, History, fmt.Append(nil, i), []byte(noise(100_000+i)))))
+	}
+	check(sh.Freeze(nil).Write())
+	path := filesIn(s.fs, sh.dir, "*.history")[0]
+	check(spoilFile(s.fs, path, int64(len(contentOf(s.fs, path))-5000), 1))
+	for range 12 { // at a megabyte each, these are to 30 MB as six days of seconds are to 1.3 TB
+		now = now.Add(12 * time.Hour)
+		s.Scrub()
+	}
+	if sh.Damage() == nil {
+		t.Error("six days have not reached the end")
+	}
+}

@@ -22,12 +22,17 @@ type Volume interface {
 	// SaveDamage has a restart remember what has been found, if no checkpoint has seen to that.
 	SaveDamage() error
 
+	// Bytes estimates the size of all its files, and reads nothing.
+	Bytes() int64
 	Tables() (Tables, error)
 	// Merge rewrites all tables, in about so many pieces.
 	Merge(ctx context.Context, pieces int64) error
 	// ScrubTables checks about so many bytes as are left, from a cursor of its own or from nil.
 	// It returns the next cursor, or nil at the end. It may return one with damage too.
 	ScrubTables(from []byte, left *int64) (next []byte, err error)
+
+	// IndexOutcomes saves the indexes of some files of ONCE ids, if any are due.
+	IndexOutcomes(ctx context.Context) error
 
 	// Debt is incurred before the commit that has an erasure.
 	Debt() *Debt
