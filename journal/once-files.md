@@ -38,6 +38,25 @@ That is 3.5 GB of memory for a stored terabyte, where the trial had 2.2, and 0.0
 
 Opening reads every file, which also checks it. A replica whose files are damaged fails every lookup until it is mended, as it cannot say that any id is absent.
 
+## Indexes
+
+A node of 2 TB has 600 million ids at the peak. Reading them took six minutes of every start, and their table 6.5 GB. So a file that has stopped growing now gets an index beside it: its entries in the order of their hashes, and a filter, which alone is kept in memory.
+
+A lookup has to ask every file's filter, and such a shard has 200, so each must be wrong very seldom.
+
+| Option | Verdict |
+|---|---|
+| Save the table | A start would still read 5 GB, and the memory would stay. |
+| Bloom filters of 16 bits an id | By the formula, one new id in ten would cost a read. |
+| Merge the indexes, so that there are few | Another tree to merge, whose parts no longer go with their files. |
+| **A binary fuse filter for each file** | 18 bits an id, and wrong once in 65,536. |
+
+An index holds nothing that its file does not, so it needs no new format and no mending. A bad one is noticed when it is read, the file is searched instead, and the index is written again. v0.6.0 ignores them. The index is published before the table lets go of its entries, and lookups go in the opposite order. Our first plan put indexes in the next set, where a reader of the last one would have found an id in neither.
+
+ONCE
+
+The price is 40 ns for each file, in every write with a new id. Damage to an indexed file is now found by the scrub or by a lookup, and no longer by a start.
+
 ## The sweep
 
 With outcomes gone, the sweep still could not keep up with keys that expire. It had two speeds, the faster a fifth of a core, and each deletion then loaded its key among users' calls. Now a walk rests in proportion to what it did not find, and loads what each deletion will read.
@@ -55,6 +74,5 @@ The new run refused 0.7% of its writes for overload, nearly all within 15 s, and
 
 ## What is left
 
-- A node opens its shards one after another, so twelve full ones add some 40 s to a start. Saving each sealed file's part of the table would remove most of that, and would let a filter of 2 bytes an id stand in for it in memory.
 - Every region reads the header of every overdue key, to find the quarter that are its own.
 - Erasing one user's replies means copying the files without that partition's keys. Nothing does that yet.

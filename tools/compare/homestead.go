@@ -13,6 +13,9 @@ import (
 	"github.com/homestead-db/homestead/internal/lab/dev"
 )
 
+// homesteadNodes are in each region.
+const homesteadNodes = 3
+
 // startHomestead builds this checkout, and starts it with default settings.
 func startHomestead(ctx context.Context, l *lab, o *bench.Options) error {
 	root, err := exec.CommandContext(ctx, "go", "list", "-m", "-f", "{{.Dir}}", "github.com/homestead-db/homestead").Output()
@@ -31,7 +34,7 @@ type build string
 
 func (b build) start(ctx context.Context, l *lab, o *bench.Options) error {
 	cluster, err := dev.Start(ctx, dev.Options{
-		Dir: filepath.Join(l.dir, "cluster"), Workload: l.workload, MemoryBytes: l.memoryBytes, Binary: string(b), Log: os.Stderr,
+		Dir: filepath.Join(l.dir, "cluster"), Workload: l.workload, Nodes: homesteadNodes, MemoryBytes: l.memoryBytes, Binary: string(b), Log: os.Stderr,
 	})
 	if err != nil {
 		return err

@@ -65,11 +65,15 @@ func (c *conn) enter(window *admission.Window, k *call.Call, bytes int, begun bo
 	if full = admission.Backlog; c.resend() {
 		seat, full = window.Enter(applicant, c.now)
 	}
-	mayWait := func() bool { return (begun || !b.shedding(c.now)) && c.expired() == nil }
+	mayWait := func() bool {
+		return (begun || !b.shedding(c.now) && (!k.Cold || c.now >= b.shedColdUntil)) && c.expired() == nil
+	}
 	if full != admission.None && mayWait() {
 		seat, full = c.awaitSeat(window, applicant, full, mayWait)
 	}
-	if full != admission.None && c.hindrance() == nil && (!k.Cold || full != admission.ShardQueue) { // a slow disk is no reason to refuse other requests
+	if full == admission.ShardQueue && k.Cold { // a slow disk is no reason to refuse other requests
+		b.shedColdUntil = c.now + sheddingTime
+	} else if full != admission.None && c.hindrance() == nil {
 		b.shed(c.now)
 	}
 	if !b.shedding(c.now) { // or it is known to be live traffic, of which nothing is sent again

@@ -60,9 +60,10 @@ type backlog struct {
 	// waits says that its library sends one pipeline at a time, and so never live traffic.
 	waits bool
 
-	shedUntil  time.Duration
-	liveUntil  time.Duration // see yieldsSeats
-	staleSince time.Duration // zero unless it is
+	shedUntil     time.Duration
+	shedColdUntil time.Duration // for reads that need the disk
+	liveUntil     time.Duration // see yieldsSeats
+	staleSince    time.Duration // zero unless it is
 	// The connection has been sent busyBytes since it was idle. It was last idle or deep at freshAt,
 	// and its newest input came at newestAt.
 	busyBytes         int

@@ -11,7 +11,7 @@ func TestASlowDiskRefusesOnlyTheReadsThatNeedIt(t *testing.T) {
 	r := startRig(t, func(o *Options, l *limits) { o.Cluster.Shards, l.roomTimeout, l.probeTime = 1, 50*time.Millisecond, 0 })
 	var reads []string
 	for i := range users {
-		reads = append(reads, fmt.Sprint("EXISTS cold", i))
+		reads = append(reads, fmt.Sprintf("MGET {cold%[1]d}1 {cold%[1]d}2", i))
 	}
 	r.backend.hold()
 	r.dial().send(reads...)

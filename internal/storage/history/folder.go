@@ -132,7 +132,7 @@ func (d *Folder) RemoveStrays() error {
 	for _, name := range names {
 		var n Number
 		if _, unparsed := fmt.Sscanf(name, "%d", &n); unparsed == nil && (strings.HasSuffix(name, suffix) || strings.HasSuffix(name, indexSuffix)) && !d.open[n] {
-			err = errors.Join(err, d.fs.Remove(d.path(n)))
+			err = errors.Join(err, d.fs.Remove(d.fs.PathJoin(d.dir, name)))
 		}
 	}
 	return err

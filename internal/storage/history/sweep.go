@@ -112,6 +112,16 @@ func (s *Sweep) VisitAll(f *File, offset int64, visit func(at Pointer, key, valu
 	})
 }
 
+// Locate visits the places of all a file's entries, and checks only their number.
+func (s *Sweep) Locate(f *File, visit func(at Pointer) error) error {
+	return s.each(f, 0, func(at Pointer, _ []byte) (bool, error) {
+		if at.Address == f.Dictionary.Address {
+			return true, nil
+		}
+		return true, visit(at)
+	})
+}
+
 // Check verifies about so many bytes of a file, from the start of an entry on, and returns the start
 // of the next. It reads the device, as the system's cache may have a sound copy of a bad block.
 func (s *Sweep) Check(f *File, offset, count int64) (next int64, err error) {

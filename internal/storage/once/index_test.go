@@ -86,8 +86,10 @@ func TestASpoiledIndexChangesNoAnswerAndIsWrittenAgain(t *testing.T) {
 				k.must(k.restart())
 			}
 			k.expect(want)
-			k.index()
-			k.must(k.restart())
+			for range 2 { // only a start reads the footer
+				k.index()
+				k.must(k.restart())
+			}
 			if k.expect(want); len(k.writeIndexes()) > 0 {
 				t.Errorf("spoiling %d has lasted", i)
 			}

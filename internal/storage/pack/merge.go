@@ -9,6 +9,7 @@
 package pack
 
 import (
+	"cmp"
 	"container/heap"
 	"encoding/binary"
 
@@ -84,23 +85,46 @@ func (r *run) advance() (err error) {
 // runs is a heap.
 type runs []*run
 
-// find adds a file's runs.
+// find adds a file's runs. To miss the end of one would only leave some entries out of order, and decoding is most of
+// a merge's work. So it looks at one entry in a stride, and at the others only where that has gone backward.
 func (h *runs) find(f *history.File, pacer history.Pacer, interrupted func() error) error {
+	const stride = 32
 	var r *run
+	var starts []history.Pointer
+	var unread error
 	sweep := history.Sweep{Pacer: pacer}
-	err := sweep.VisitAll(f, 0, func(at history.Pointer, key, _ []byte) bool {
-		if r == nil || groupOf(key) < r.group {
-			r = &run{file: f, next: at.Offset(), age: len(*h)}
-			*h = append(*h, r)
-		}
-		r.last, r.group = at.Offset(), groupOf(key)
-		r.left++
-		return interrupted() == nil
-	})
-	if err != nil {
-		return err
+	groupAt := func(at history.Pointer) group {
+		key, _, err := sweep.Read(f, at)
+		unread = cmp.Or(unread, err)
+		return groupOf(key)
 	}
-	return interrupted()
+	take := func() error {
+		last := groupAt(starts[len(starts)-1])
+		inOrder := r != nil && last >= r.group
+		for _, at := range starts {
+			g := last
+			if !inOrder {
+				g = groupAt(at)
+			}
+			if r == nil || g < r.group {
+				r = &run{file: f, next: at.Offset(), age: len(*h)}
+				*h = append(*h, r)
+			}
+			r.last, r.group, r.left = at.Offset(), g, r.left+1
+		}
+		starts = starts[:0]
+		return cmp.Or(unread, interrupted())
+	}
+	err := sweep.Locate(f, func(at history.Pointer) error {
+		if starts = append(starts, at); len(starts) < stride {
+			return nil
+		}
+		return take()
+	})
+	if err == nil && len(starts) > 0 {
+		return take()
+	}
+	return err
 }
 
 func (h *runs) Len() int      { return len(*h) }

@@ -5,8 +5,11 @@ import (
 	"fmt"
 	"os"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/homestead-db/homestead/internal/storage/history"
 )
 
 const shopOrders = 200
@@ -73,8 +76,10 @@ func TestTheDeviceReadsOldOrdersInOneBatch(t *testing.T) {
 	}
 	wanted := []int{0, 77, shopOrders - 1}
 	_, rs := s.find(nil, wanted...)
-	if rs == nil || !s.load(rs) || rs.indirect {
-		t.Skip("the file system has no direct reads that do not wait")
+	if rs == nil {
+		t.Skip("the file system has cached what was written")
+	} else if !s.load(rs) || rs.indirect {
+		t.Fatal("the device has not read them")
 	}
 	values, rs := s.find(rs, wanted...)
 	for i, order := range wanted {
@@ -87,6 +92,9 @@ func TestTheDeviceReadsOldOrdersInOneBatch(t *testing.T) {
 func TestWhatTheDeviceCannotReadIsLeftToALoadThatReportsIt(t *testing.T) {
 	s := openShop(t)
 	_, rs := s.find(nil, 9)
+	if rs == nil {
+		t.Skip("the file system has cached what was written")
+	}
 	at := rs.missing[0].at
 	f := s.fileOf(at)
 	file := must(os.OpenFile(f.Path(), os.O_WRONLY, 0))
@@ -99,5 +107,44 @@ func TestWhatTheDeviceCannotReadIsLeftToALoadThatReportsIt(t *testing.T) {
 	}
 	if err := rs.Load(); !errors.Is(err, ErrDamaged) || s.Damage() == nil || !rs.Failed() {
 		t.Errorf("the load ended in %v", err)
+	}
+}
+
+func TestNeighboursShareAReadAndThenComeFromThePageCache(t *testing.T) {
+	s := openShop(t)
+	_, rs := s.find(nil, 114, 110, 112)
+	if rs == nil {
+		t.Skip("the file system has cached what was written")
+	}
+	reads := s.store.Reads()
+	if !s.load(rs) || rs.indirect || reads.Disk.Load() != 1 {
+		t.Fatalf("three neighbours took %d reads", reads.Disk.Load())
+	}
+	f := s.fileOf(rs.missing[0].at)
+	defer f.Release()
+	if new(history.Window).Fetch(f, rs.missing[0].at) == nil {
+		t.Skip("the system cannot read its cache without waiting")
+	}
+	if values, rs := s.find(nil, 111); rs != nil || values[0] != s.orders[111] || reads.PageCache.Load() != 1 {
+		t.Error("an order that lies among them was not read at once")
+	}
+}
+
+func TestADeviceThatIsBehindTakesNoMore(t *testing.T) {
+	s, now := openShop(t), time.Unix(1, 0)
+	s.store.now = func() time.Time { return now }
+	_, first := s.find(nil, 1)
+	_, second := s.find(nil, 99, 99)
+	if first == nil || second == nil {
+		t.Skip("the file system has cached what was written")
+	} else if len(second.missing) != 1 {
+		t.Errorf("one key has missed %d times", len(second.missing))
+	}
+	s.device.Start(first, func() {})
+	if now = now.Add(2 * LoadTimeout); s.load(second) || !second.Congested() {
+		t.Error("a read has joined a queue that is not moving")
+	}
+	if s.device.Submit(); !s.load(second) || second.Congested() {
+		t.Error("a read was refused once it had moved")
 	}
 }

@@ -1,0 +1,40 @@
+# Reading old orders: the page cache first
+
+## Problem
+
+`orders.json` had a quarter of its requests refused at 400,000 operations a second, with cores idle. Counts inside the node showed why.
+
+- An old order cost about 80 µs. It missed at the socket, became a call, missed again in the cell, was read with direct I/O, and ran a third time.
+- Direct reads left the page cache empty, although a node's own cache is by default only a quarter of its machine's memory. Kvrocks, in the same comparison, read nothing from the device.
+- The device's queue held 256 reads, or twelve pages of orders. The overflow went to as few as two goroutines for each cell, so a stall of the disk fed itself.
+- Cold reads shared an admission window with other reads, and a full window made the whole connection shed load, carts included.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Keep direct reads, and finish them at the connection | A later write on the same connection must not overtake the read, and the router is what sees to that. It would need a second copy of that logic, to save a few microseconds of the 10 to 80 that a read of the device costs. Not built. |
+| Map the files | A page fault on the reactor stops every cell's heartbeats. Not built. |
+| io_uring | Reads through the page cache without threads, but container runtimes block it by default. Not built. |
+| **Read the page cache inside the transaction, and leave the rest to threads** | Chosen. A hit needs no call at all, for a read or for a write. |
+
+`preadv2` with `RWF_NOWAIT` seemed to be all that a hit needs. But newer kernels start the missing read before they return `EAGAIN`, and ext4 may [wait for the file's extents](bad-disks.md) to do so. So `cachestat` is asked first. Files are opened without access times, as setting one can wait for the journal.
+
+Linux's asynchronous reads are only asynchronous past the page cache, so they could never fill it. Eight threads now take a batch each: they call `readahead` for all of it, and then `pread`. One thread would do for throughput, but one slow read would then hold up all that follow.
+
+## The trade-off
+
+A miss now costs more. This is CPU for a batch of random reads that all miss, in µs, in one run each on a busy virtual machine (`go test ./internal/sys/aio -bench Batch`). The second row includes evicting the pages again.
+
+| Reads in the batch | 1 | 4 | 16 |
+|---|--:|--:|--:|
+| Direct, as in v0.6.0 | 67 | 85 | 151 |
+| Through the page cache | 85 | 123 | 223 |
+
+So the page cache pays once about a third of reads hit it. A dense node serves a twelfth of what it stores, mostly recent orders, and [packs](packs.md) put sixteen of one user's in each page. A machine with no memory beyond `memory` loses.
+
+On two regions with 3,000 users of 200 orders, 64 MiB a node and 30,000 operations a second, 15 s after a restart, bytes read from the disk fell from 1,081 to 435 for each operation. Of 0.18 old orders an operation, 0.152 came from the page cache.
+
+## Refusals
+
+The queue has no depth now, only an age: once its oldest read has waited 100 ms to start, requests that would join it are refused. Reads that need the disk have an admission window of their own, and when that is full only they are shed.
