@@ -53,9 +53,12 @@ A lookup has to ask every file's filter, and such a shard has 200, so each must 
 
 An index holds nothing that its file does not, so it needs no new format and no mending. A bad one is noticed when it is read, the file is searched instead, and the index is written again. v0.6.0 ignores them. The index is published before the table lets go of its entries, and lookups go in the opposite order. Our first plan put indexes in the next set, where a reader of the last one would have found an id in neither.
 
-ONCE
+| `BenchmarkDay`, one run each on a busy machine | Memory | An absent id | Opening |
+|---|---|---|---|
+| 7 million ids | 2.5 bytes an id | 0.0003 reads, 0.9 µs | 0.04 s |
+| 30 million | 2.4 bytes an id | 0.0009 reads, 7.6 µs | 0.14 s |
 
-The price is 40 ns for each file, in every write with a new id. Damage to an indexed file is now found by the scrub or by a lookup, and no longer by a start.
+The price is 40 to 120 ns for each file, in every write with a new id. Damage to an indexed file is now found by the scrub or by a lookup, and no longer by a start.
 
 ## The sweep
 

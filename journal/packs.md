@@ -21,7 +21,9 @@ Moving an order costs about as much CPU as reading it from the device, and all t
 
 Both of the last feed one writer. `go test ./internal/lab/storebench -bench Pages -benchtime 1x -memory 40` is one shard's leader through ten minutes of `orders.json` at 400,000 operations a second, without a page cache. These are single runs.
 
-PAGES
+| Reads of the disk for a page, in minute | 1 | 2 | 10 |
+|---|--:|--:|--:|
+| Sorted and gathered | 6.0 | 1.6 | 1.9 |
 
 ## Collecting without marks
 
