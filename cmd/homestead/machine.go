@@ -92,7 +92,7 @@ func (f *writeProbeFlags) probe(ctx context.Context, listen string, o machine.Op
 	if !(f.rate >= 1 && f.rate <= 1e9) {
 		return nil, errors.New("--rate must be from 1 to 1e9")
 	}
-	w := machine.WriteOptions{Workload: workload.Reference(), Rate: f.rate}
+	w := machine.WriteOptions{Workload: workload.Reference(), Rate: f.rate, Warmup: 10 * time.Second}
 	if f.workload != "" {
 		if w.Workload, err = workload.Load(f.workload); err != nil {
 			return nil, err

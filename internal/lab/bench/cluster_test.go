@@ -24,7 +24,7 @@ func TestRealClusterThroughANodesDeath(t *testing.T) {
 	load.Pass = workload.Pass{SafetyViolations: new(int64(0))}
 	path := devtest.Start(t, dev.Options{Workload: load}).ManifestPath()
 
-	o := Options{Workload: load, Rate: 1000, ProfileDir: t.TempDir(), Target: driver.Target{Protocol: driver.Homestead{}, FollowSlots: true}}
+	o := Options{Workload: load, Rate: 1000, Name: "met", ProfileDir: t.TempDir(), Target: driver.Target{Protocol: driver.Homestead{}, FollowSlots: true}}
 	if err := o.UseCluster(path, nil); err != nil {
 		t.Fatal(err)
 	}
@@ -48,6 +48,7 @@ func TestRealClusterThroughANodesDeath(t *testing.T) {
 		}
 	}
 
+	o.Name = ""
 	load.Faults, load.Phases[0].Seconds, o.Reuse, o.ProfileDir = nil, 0.5, true, ""
 	requireSafe(t, mustRun(t, o)) // over the statuses and indexes that the first run changed
 

@@ -4,10 +4,10 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
-	"math/rand/v2"
 	"slices"
 	"time"
 
+	"github.com/homestead-db/homestead/internal/base/partition"
 	"github.com/homestead-db/homestead/internal/lab/bench/ledger"
 	"github.com/homestead-db/homestead/internal/lab/bench/results"
 	"github.com/homestead-db/homestead/internal/redis/resp"
@@ -82,8 +82,8 @@ func (r *run) arrivals(ctx context.Context) (parts []results.Part, start time.Ti
 	return parts, start, err
 }
 
-// ask sends a command to any server of the generator's own region.
+// ask sends a command on the meeting's key to its server in the generator's own region.
 func (r *run) ask(ctx context.Context, words ...string) (resp.Value, error) {
-	addrs := r.Target.Addrs[max(0, r.Workload.RegionIndex(r.Part.Region))]
-	return r.Target.Ask(ctx, addrs[rand.IntN(len(addrs))], askTimeout, words...)
+	addr := r.router.Addr(max(0, r.Workload.RegionIndex(r.Part.Region)), partition.Slot(partition.Of([]byte(r.meetingKey()))))
+	return r.Target.Ask(ctx, addr, askTimeout, words...)
 }

@@ -36,7 +36,8 @@ type Member struct{ Addr, Region string }
 // WriteOptions describe a cluster's writes. All but Self must be the same on all members.
 type WriteOptions struct {
 	Workload *workload.Workload
-	Rate     float64 // operations a second in the whole cluster, reads included
+	Rate     float64       // operations a second in the whole cluster, reads included
+	Warmup   time.Duration // in which new connections reach their speed
 	Members  []Member
 	Self     int
 }
@@ -53,7 +54,7 @@ func ProbeWrites(ctx context.Context, listener net.Listener, o Options, w WriteO
 		return nil, errors.Join(err, listener.Close())
 	}
 	defer func() { err = errors.Join(err, log.file.Close()) }()
-	ctx, cancel := context.WithTimeoutCause(ctx, o.Duration+2*startSpread+answerTime, errors.New("another machine stopped answering"))
+	ctx, cancel := context.WithTimeoutCause(ctx, w.Warmup+o.Duration+2*startSpread+answerTime, errors.New("another machine stopped answering"))
 	defer cancel()
 
 	r := &replica{log: log, dialled: make(chan struct{}), members: make([]*rpc.Client, len(w.Members))}
@@ -78,7 +79,7 @@ func ProbeWrites(ctx context.Context, listener net.Listener, o Options, w WriteO
 	if err := meeting.attend(ctx, r.members); err != nil {
 		return nil, err
 	}
-	windows, err := r.timeWrites(ctx, Batch{route, make([]byte, w.batchBytes())}, o.Duration)
+	windows, err := r.timeWrites(ctx, Batch{route, make([]byte, w.batchBytes())}, w.Warmup, o.Duration)
 	if err != nil {
 		return nil, err
 	}
@@ -176,21 +177,23 @@ func (r *replica) hangUp() {
 }
 
 // timeWrites sends a batch on every beat, and times a write that arrived at a random moment since the last.
-func (r *replica) timeWrites(ctx context.Context, batch Batch, duration time.Duration) ([]results.Histogram, error) {
+func (r *replica) timeWrites(ctx context.Context, batch Batch, warmup, duration time.Duration) ([]results.Histogram, error) {
 	var (
 		mu      sync.Mutex
 		windows = make([]results.Histogram, max(1, duration/window))
-		began   = time.Now()
+		began   = time.Now().Add(warmup)
 	)
 	group, ctx := errgroup.WithContext(ctx)
-	for due := beat; due < duration && ctx.Err() == nil; due += beat {
+	for due := beat - warmup; due < duration && ctx.Err() == nil; due += beat {
 		time.Sleep(due - time.Since(began))
 		group.Go(func() error {
 			select {
 			case call := <-r.members[batch.Member].Go("replica.Take", batch, nil, nil).Done:
 				mu.Lock()
 				defer mu.Unlock()
-				windows[min(int(due/window), len(windows)-1)].Record(time.Since(began) - due + rand.N(beat))
+				if due > 0 {
+					windows[min(int(due/window), len(windows)-1)].Record(time.Since(began) - due + rand.N(beat))
+				}
 				return call.Error
 			case <-ctx.Done():
 				return context.Cause(ctx)
