@@ -39,7 +39,7 @@ func Classify(message wire.Value) (_ Series, large bool) {
 	case *group.Raft:
 		switch m.Type {
 		case raftpb.MsgApp:
-			return Appends, slices.ContainsFunc(m.Entries, func(e *raftpb.Entry) bool { return len(e.GetData()) >= lane.LargeBytes })
+			return Appends, slices.ContainsFunc(m.Entries, func(e raftpb.Entry) bool { return len(e.Data) >= lane.LargeBytes })
 		case raftpb.MsgAppResp:
 			return Loose, false
 		}

@@ -25,8 +25,8 @@ const (
 type backlog struct {
 	*Group
 	reading bool
-	entries []*raftpb.Entry // only while Raft is being prompted
-	more    bool            // Raft's last append stopped short of their end
+	entries []raftpb.Entry // only while Raft is being prompted
+	more    bool           // Raft's last append stopped short of their end
 
 	owedBytes    int           // read, and not yet paid for by ticks
 	appliedBytes int           // since the last tick
@@ -81,8 +81,8 @@ func (g *Group) followHint(p *peer, m *Raft) {
 }
 
 // take returns one message's worth of what has been read, or else starts a read.
-func (b *backlog) take(from, end Index) ([]*raftpb.Entry, error) {
-	if i := slices.IndexFunc(b.entries, func(e *raftpb.Entry) bool { return Index(e.GetIndex()) == from }); i >= 0 {
+func (b *backlog) take(from, end Index) ([]raftpb.Entry, error) {
+	if i := slices.IndexFunc(b.entries, func(e raftpb.Entry) bool { return Index(e.Index) == from }); i >= 0 {
 		rest, n := b.entries[i:min(len(b.entries), i+int(end-from))], 0
 		for bytes := 0; n < len(rest) && bytes < b.batchBytes; n++ {
 			bytes += weigh(rest[n])
@@ -104,7 +104,7 @@ func (b *backlog) read(from Index) {
 	}
 	node := b.raft
 	b.reading = true
-	b.readBack(b.log.coldRun(from, b.log.last().Index), bytes, func(entries []*raftpb.Entry) {
+	b.readBack(b.log.coldRun(from, b.log.last().Index), bytes, func(entries []raftpb.Entry) {
 		if b.reading = false; b.raft != node || b.leader == nil {
 			return
 		}
@@ -112,7 +112,7 @@ func (b *backlog) read(from Index) {
 			b.owedBytes += weigh(e)
 		}
 		// It may have followed another leader meanwhile.
-		b.entries = slices.DeleteFunc(entries, func(e *raftpb.Entry) bool { return !b.log.holds(pointOf(e)) })
+		b.entries = slices.DeleteFunc(entries, func(e raftpb.Entry) bool { return !b.log.holds(pointOf(e)) })
 		b.promptAll()
 		b.entries = nil
 	})

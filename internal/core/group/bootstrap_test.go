@@ -43,7 +43,7 @@ func TestTheMarkMovesBeforeAnAcknowledgementLeaves(t *testing.T) {
 	if r.sync(); r.marks[0].Trust != Broken {
 		t.Fatal("the replica is trusted before it has caught up")
 	}
-	r.Receive(1, &Raft{Ticket: r.nonce(), Type: raftpb.MsgApp, Term: 5, Entries: []*raftpb.Entry{newEntry(Point{5, 1}, raftpb.EntryNormal, nil)}})
+	r.Receive(1, &Raft{Ticket: r.nonce(), Type: raftpb.MsgApp, Term: 5, Entries: []raftpb.Entry{newEntry(Point{5, 1}, raftpb.EntryNormal, nil)}})
 	r.Advance()
 	if r.sync(); r.marks[0] != (AckWatermark{Unbroken, 5, Point{5, 1}}) {
 		t.Fatalf("the mark is %+v", r.marks[0])

@@ -95,7 +95,7 @@ func (g *Group) Carry(before uint32, maxBytes int) (bytes int) {
 			links, bytes = append(links, link{at: at}), left
 		}
 	}
-	var entries []*raftpb.Entry
+	var entries []raftpb.Entry
 	c.busy = true
 	g.env.Background(func() { entries = l.load(links) }, func() {
 		if c.fits(l) && len(entries) == len(links) {
@@ -107,21 +107,21 @@ func (g *Group) Carry(before uint32, maxBytes int) (bytes int) {
 	return bytes
 }
 
-func (g *Group) appendAgain(entries []*raftpb.Entry) {
+func (g *Group) appendAgain(entries []raftpb.Entry) {
 	l, c, whole := g.log, &g.carry, true
 	for r, index := range c.left(l) {
 		if whole = len(entries) > 0; !whole {
 			break
 		}
 		e := entries[0]
-		h := Header{Shard: l.shard, Point: pointOf(e), PrevTerm: r.pointAt(index - 1).Term, Type: e.GetType(), class: r.classAt(index)}
+		h := Header{Shard: l.shard, Point: pointOf(e), PrevTerm: r.pointAt(index - 1).Term, Type: e.Type, class: r.classAt(index)}
 		if c.remnants && index-1 == r.base.Index {
 			h.class = remnantStart
 		} else if c.remnants {
 			h.class = remnantRest
 		}
 		l.head = wire.Append(l.head[:0], &h)
-		c.places, entries = append(c.places, l.disk.Append(l.head, e.GetData())), entries[1:]
+		c.places, entries = append(c.places, l.disk.Append(l.head, e.Data)), entries[1:]
 	}
 	if !c.remnants {
 		l.echoAt = c.places[len(c.places)-1]

@@ -173,7 +173,7 @@ func TestAnOverwrittenTailIsCarriedWithItsLog(t *testing.T) {
 // overwrite replaces the log's entries from an index on with some of a later term.
 func (r *replica) overwrite(term Term, first, last Index) {
 	for index := first; index <= last; index++ {
-		r.log.synced = r.log.append([]*raftpb.Entry{newEntry(Point{term, index}, raftpb.EntryNormal, []byte{byte(term), byte(index)})}, 0)
+		r.log.synced = r.log.append([]raftpb.Entry{newEntry(Point{term, index}, raftpb.EntryNormal, []byte{byte(term), byte(index)})}, 0)
 	}
 }
 
@@ -200,7 +200,7 @@ func (d *countingDisk) restartFrom(t *testing.T, first, last uint32) (*replica, 
 
 func (l *Log) describe(links []link) (all []string) {
 	for _, e := range l.load(slices.Clone(links)) {
-		all = append(all, fmt.Sprintf("%v %x", pointOf(e), e.GetData()))
+		all = append(all, fmt.Sprintf("%v %x", pointOf(e), e.Data))
 	}
 	return all
 }

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/base/wire"
@@ -97,8 +96,7 @@ func (m Members) all() []topology.NodeID {
 
 func (m Members) quorum() int { return len(m.Voters)/2 + 1 }
 
-func (m Members) confState() *raftpb.ConfState {
-	state := &raftpb.ConfState{AutoLeave: new(false)}
+func (m Members) confState() (state raftpb.ConfState) {
 	for _, id := range m.Voters {
 		state.Voters = append(state.Voters, uint64(id))
 	}
@@ -192,20 +190,20 @@ const changeLayout wire.Version = 1
 func (g *Group) proposeChange(c change) (proposed bool) {
 	context := append(changeLayout.Append(nil, &c.members), c.data...)
 	g.reportApplied()
-	g.leader.changing = g.touch().ProposeConfChange(&raftpb.ConfChange{Context: context}) == nil
+	g.leader.changing = g.touch().ProposeConfChange(raftpb.ConfChange{Context: context}) == nil
 	return g.leader.changing
 }
 
-func changeIn(e *raftpb.Entry) (c change) {
+func changeIn(e raftpb.Entry) (c change) {
 	var outer raftpb.ConfChange
-	err := proto.Unmarshal(e.GetData(), &outer)
+	err := outer.Unmarshal(e.Data)
 	if err == nil {
-		in := changeLayout.Decoder(outer.GetContext())
+		in := changeLayout.Decoder(outer.Context)
 		c.members.Code(&in)
 		c.data, err = in.Buffer(), in.Err()
 	}
 	if err != nil {
-		panic(fmt.Sprintf("group: entry %d is not a change of members: %v", e.GetIndex(), err))
+		panic(fmt.Sprintf("group: entry %d is not a change of members: %v", e.Index, err))
 	}
 	return c
 }
@@ -288,7 +286,7 @@ func (g *Group) setMembers(next Members) {
 }
 
 func (g *Group) configure(kind raftpb.ConfChangeType, id topology.NodeID) {
-	g.touch().ApplyConfChange(&raftpb.ConfChange{Type: &kind, NodeId: new(uint64(id))})
+	g.touch().ApplyConfChange(raftpb.ConfChange{Type: kind, NodeID: uint64(id)})
 }
 
 // admit gives Raft a member, in the role that it has.

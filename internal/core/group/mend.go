@@ -146,7 +146,9 @@ func (g *Group) tickMend() {
 func (g *Group) onEntryRequest(from topology.NodeID, m *EntryRequest) {
 	response, r := &EntryResponse{Point: m.Point}, g.log.find(m.Point)
 	respond := func(e *raftpb.Entry) {
-		response.Found, response.Type, response.Data = e != nil, e.GetType(), e.GetData()
+		if e != nil {
+			response.Found, response.Type, response.Data = true, e.Type, e.Data
+		}
 		g.env.Send(from, response)
 	}
 	if r == nil {
@@ -154,7 +156,7 @@ func (g *Group) onEntryRequest(from topology.NodeID, m *EntryRequest) {
 		return
 	}
 	if response.PrevTerm = r.pointAt(m.Point.Index - 1).Term; r == &g.log.run && g.log.cached(m.Point.Index) {
-		respond(g.log.entry(m.Point.Index))
+		respond(new(g.log.entry(m.Point.Index)))
 		return
 	}
 	links := []link{{at: r.placeOf(m.Point.Index)}}
@@ -175,7 +177,7 @@ func (g *Group) onEntryResponse(from topology.NodeID, r *EntryResponse) {
 	case m.reading || r.Point != m.next:
 	case r.Found:
 		e := newEntry(r.Point, r.Type, r.Data)
-		m.links, m.bytes = append(m.links, link{entry: e}), m.bytes+weigh(e)
+		m.links, m.bytes = append(m.links, link{entry: &e}), m.bytes+weigh(e)
 		m.next = Point{r.PrevTerm, r.Point.Index - 1}
 		g.advanceMend()
 	case g.rejoin.answers[from].RejoinResponse != nil:
@@ -190,7 +192,7 @@ func (g *Group) onEntryResponse(from topology.NodeID, r *EntryResponse) {
 func (g *Group) finishMend(m *mend) {
 	m.reading = true
 	slices.Reverse(m.links)
-	var entries []*raftpb.Entry
+	var entries []raftpb.Entry
 	g.env.Background(func() { entries = g.log.load(m.links) }, func() {
 		if g.rejoin == nil || g.mend != m {
 			return
@@ -209,7 +211,7 @@ func (g *Group) finishMend(m *mend) {
 
 // load reads the entries that some links lack, and returns them all, up to the first that
 // the disk has let go of. Any goroutine may call it.
-func (l *Log) load(links []link) (entries []*raftpb.Entry) {
+func (l *Log) load(links []link) (entries []raftpb.Entry) {
 	for i := range links {
 		var err error
 		if links[i].entry == nil {
@@ -220,7 +222,7 @@ func (l *Log) load(links []link) (entries []*raftpb.Entry) {
 		} else if err != nil {
 			l.fail(err)
 		}
-		entries = append(entries, links[i].entry)
+		entries = append(entries, *links[i].entry)
 	}
 	return entries
 }

@@ -6,6 +6,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/base/wire"
 	"github.com/homestead-db/homestead/internal/core/balance"
 )
@@ -198,7 +199,7 @@ type Raft struct {
 	Reject     bool
 	RejectHint uint64
 	Context    []byte
-	Entries    []*raftpb.Entry
+	Entries    []raftpb.Entry
 	// Leisurely says that nobody waits for these entries to be acknowledged.
 	Leisurely bool
 }
@@ -218,44 +219,34 @@ func (m *Raft) Code(c *wire.Codec) {
 	c.Bool(&m.Leisurely)
 	wire.Int(c, &m.RejectHint)
 	c.Bytes(&m.Context)
-	index := Index(m.Index)
-	wire.Slice(c, &m.Entries, math.MaxInt, func(p **raftpb.Entry, c *wire.Codec) {
-		index++
-		term, kind, data := Term((*p).GetTerm()), (*p).GetType(), (*p).GetData()
-		wire.Int(c, &term)
-		wire.Int(c, &kind)
-		c.Bytes(&data)
-		if c.Decoding() {
-			*p = newEntry(Point{term, index}, kind, data)
+	index := m.Index
+	wire.Slice(c, &m.Entries, math.MaxInt, func(e *raftpb.Entry, c *wire.Codec) {
+		wire.Int(c, &e.Term)
+		wire.Int(c, &e.Type)
+		c.Bytes(&e.Data)
+		if index++; c.Decoding() {
+			e.Index = index
 		}
 	})
 }
 
-func wrap(m *raftMessage, ticket uint64) *Raft {
-	return &Raft{
-		Ticket: ticket, Type: m.GetType(), Term: m.GetTerm(), LogTerm: m.GetLogTerm(),
-		Index: m.GetIndex(), Commit: m.GetCommit(), Reject: m.GetReject(),
-		RejectHint: m.GetRejectHint(), Context: m.GetContext(), Entries: m.GetEntries(),
+func wrap(m *raftMessage, ticket uint64) Raft {
+	return Raft{
+		Ticket: ticket, Type: m.Type, Term: m.Term, LogTerm: m.LogTerm,
+		Index: m.Index, Commit: m.Commit, Reject: m.Reject,
+		RejectHint: m.RejectHint, Context: m.Context, Entries: m.Entries,
 	}
 }
 
-func (m *Raft) unwrap(from uint64) *raftMessage {
-	return &raftMessage{
-		From: &from, Type: &m.Type, Term: &m.Term, LogTerm: &m.LogTerm, Index: &m.Index,
-		Commit: &m.Commit, Reject: &m.Reject, RejectHint: &m.RejectHint,
-		Context: m.Context, Entries: m.Entries,
+func (m *Raft) unwrap(from topology.NodeID) raftMessage {
+	return raftMessage{
+		From: uint64(from), Type: m.Type, Term: m.Term, LogTerm: m.LogTerm, Index: m.Index,
+		Commit: m.Commit, Reject: m.Reject, RejectHint: m.RejectHint, Context: m.Context, Entries: m.Entries,
 	}
 }
 
-// newEntry builds an entry and the fields that it points to in one allocation.
-func newEntry(at Point, kind raftpb.EntryType, data []byte) *raftpb.Entry {
-	e := &struct {
-		raftpb.Entry
-		term, index uint64
-		kind        raftpb.EntryType
-	}{term: uint64(at.Term), index: uint64(at.Index), kind: kind}
-	e.Term, e.Index, e.Type, e.Data = &e.term, &e.index, &e.kind, data
-	return &e.Entry
+func newEntry(at Point, kind raftpb.EntryType, data []byte) raftpb.Entry {
+	return raftpb.Entry{Term: uint64(at.Term), Index: uint64(at.Index), Type: kind, Data: data}
 }
 
-func pointOf(e *raftpb.Entry) Point { return Point{Term(e.GetTerm()), Index(e.GetIndex())} }
+func pointOf(e raftpb.Entry) Point { return Point{Term(e.Term), Index(e.Index)} }

@@ -10,7 +10,7 @@ import (
 // order. Each is a read of the disk, and thousands of those on the host's goroutine
 // would cost the node its leases. It stops after about maxBytes, or at an entry
 // that the log has let go of.
-func (g *Group) readBack(indexes iter.Seq[Index], maxBytes int, done func([]*raftpb.Entry)) {
+func (g *Group) readBack(indexes iter.Seq[Index], maxBytes int, done func([]raftpb.Entry)) {
 	var links []link
 	for index := range indexes {
 		if maxBytes <= 0 || index < g.log.First() || index > g.log.last().Index {
@@ -20,7 +20,7 @@ func (g *Group) readBack(indexes iter.Seq[Index], maxBytes int, done func([]*raf
 		links = append(links, next)
 		maxBytes -= int(next.at.Length) + entryOverheadBytes
 	}
-	var entries []*raftpb.Entry
+	var entries []raftpb.Entry
 	g.env.Background(func() { entries = g.log.load(links) }, func() { done(entries) })
 }
 
@@ -28,17 +28,17 @@ func (g *Group) readBack(indexes iter.Seq[Index], maxBytes int, done func([]*raf
 func (l *Log) linkTo(index Index) link {
 	next := link{at: l.placeOf(index)}
 	if l.cached(index) {
-		next.entry = l.entry(index)
+		next.entry = new(l.entry(index))
 	}
 	return next
 }
 
 // ReadBack is readBack for the machine: done gets the entries' data by index.
 func (g *Group) ReadBack(indexes iter.Seq[Index], maxBytes int, done func(map[Index][]byte)) {
-	g.readBack(indexes, maxBytes, func(entries []*raftpb.Entry) {
+	g.readBack(indexes, maxBytes, func(entries []raftpb.Entry) {
 		data := make(map[Index][]byte, len(entries))
 		for _, e := range entries {
-			data[Index(e.GetIndex())] = e.GetData()
+			data[Index(e.Index)] = e.Data
 		}
 		done(data)
 	})
@@ -60,13 +60,13 @@ func (l *Log) coldRun(first, last Index) iter.Seq[Index] {
 // disk. If not, it has that read done in the background.
 func (g *Group) readyToReplay() bool {
 	next := g.applied.Index + 1
-	if g.log.cached(next) || g.log.readAhead(next) != nil {
+	if g.log.cached(next) || g.log.readAhead(next) {
 		return true
 	}
 	if !g.replaying {
 		node := g.raft
 		g.replaying = true
-		g.readBack(g.log.coldRun(next, g.committed), 4*g.batchBytes, func(entries []*raftpb.Entry) {
+		g.readBack(g.log.coldRun(next, g.committed), 4*g.batchBytes, func(entries []raftpb.Entry) {
 			if g.replaying = false; g.raft == node {
 				g.log.ahead = entries
 			}
@@ -75,12 +75,7 @@ func (g *Group) readyToReplay() bool {
 	return false
 }
 
-// readAhead returns an entry that a replay has read in advance, or nil.
-func (l *Log) readAhead(index Index) *raftpb.Entry {
-	if len(l.ahead) > 0 {
-		if i := index - Index(l.ahead[0].GetIndex()); i < Index(len(l.ahead)) {
-			return l.ahead[i]
-		}
-	}
-	return nil
+// readAhead reports whether a replay has read an entry in advance.
+func (l *Log) readAhead(index Index) bool {
+	return len(l.ahead) > 0 && index-Index(l.ahead[0].Index) < Index(len(l.ahead))
 }

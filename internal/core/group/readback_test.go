@@ -32,7 +32,7 @@ func coldReplica(t *testing.T, last Index) (*replica, *countingDisk) {
 	r, disk := newReplica(t), new(countingDisk)
 	r.log.disk = disk
 	for index := Index(1); index <= last; index++ {
-		r.log.synced = r.log.append([]*raftpb.Entry{newEntry(Point{1, index}, raftpb.EntryNormal, []byte{byte(index)})}, 0)
+		r.log.synced = r.log.append([]raftpb.Entry{newEntry(Point{1, index}, raftpb.EntryNormal, []byte{byte(index)})}, 0)
 	}
 	r.log.trimCache(last, 0)
 	return r, disk

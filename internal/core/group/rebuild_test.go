@@ -15,7 +15,7 @@ func TestACopyWaitsForProvisionalEntriesThatTheMemberMayHave(t *testing.T) {
 		"it is still in doubt":      {standing: LogRank{Point: Point{former, 1}}, kept: Point{first, 3}},
 	} {
 		r := startReplica(t, memoryMarks{}, former)
-		r.log.append([]*raftpb.Entry{
+		r.log.append([]raftpb.Entry{
 			newEntry(Point{first, 2}, raftpb.EntryNormal, nil), newEntry(Point{first, 3}, raftpb.EntryNormal, []byte("promise")),
 		}, former.Generation())
 		if owed := r.owedTo(p, r.lastKept().Index); owed != 3 {

@@ -159,7 +159,7 @@ func (g *Group) onRemnantRequest(from topology.NodeID, m *RemnantRequest) {
 	g.env.Background(func() {
 		for i := range links { // one at a time, as the disk may have let go of the oldest
 			for _, e := range g.log.load(links[i : i+1]) {
-				response.Data = append(response.Data, e.GetData())
+				response.Data = append(response.Data, e.Data)
 			}
 		}
 	}, func() {

@@ -23,14 +23,8 @@ type delivery struct {
 	message wire.Value
 }
 
-// Send codes Raft's messages, as a host does.
 func (m *member) Send(to topology.NodeID, message wire.Value) {
-	if _, ok := message.(*Raft); ok {
-		encoded := wire.Append(make([]byte, 0, 512), message)
-		message = new(Raft)
-		_ = wire.Decode(encoded, message)
-	}
-	m.trio[to-1].inbox = append(m.trio[to-1].inbox, delivery{m.self, message})
+	m.trio[to-1].inbox = append(m.trio[to-1].inbox, delivery{m.self, kept(message)})
 }
 
 // newTrio returns one that its first member leads.
