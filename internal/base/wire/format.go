@@ -27,9 +27,14 @@ func (f *Format) Append(buf []byte, v Value) []byte { return f.Version().Append(
 
 // Decode is the package's Decode for a stamped value, whose version it follows.
 func (f *Format) Decode(buf []byte, v Value) error {
-	version, err := decode(buf, v)
+	return f.DecodeWith(new(Codec), buf, v)
+}
+
+// DecodeWith is Decode with a codec that the caller keeps.
+func (f *Format) DecodeWith(c *Codec, buf []byte, v Value) error {
+	err := c.Decode(buf, v)
 	if err == nil {
-		f.Raise(version)
+		f.Raise(c.Version())
 	}
 	return err
 }

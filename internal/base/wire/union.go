@@ -17,6 +17,12 @@ type Union struct {
 // Reused is a type that has its own source of values to decode into.
 type Reused interface{ Fresh() Value }
 
+// Resettable is a type whose values may be decoded into again, if the caller offers one.
+type Resettable interface {
+	// Reset makes the value as good as a new one, but for the room in its lists.
+	Reset()
+}
+
 // NewUnion returns the union of the types that the given pointers have.
 func NewUnion(examples ...Value) *Union {
 	return (&Union{tags: make(map[reflect.Type]int)}).Since(1, examples...)
@@ -44,7 +50,8 @@ func (u *Union) Has(v Version, value Value) bool {
 // Types returns the union's types, by tag.
 func (u *Union) Types() []reflect.Type { return u.types }
 
-// Code codes a value of one of the union's types.
+// Code codes a value of one of the union's types. It decodes into the one that is there, if that is
+// Resettable and of the right type.
 func (u *Union) Code(c *Codec, p *Value) {
 	var tag int
 	if !c.decoding {
@@ -58,12 +65,21 @@ func (u *Union) Code(c *Codec, p *Value) {
 	if c.failed {
 		return
 	}
-	if c.decoding && u.reused[tag] != nil {
-		*p = u.reused[tag].Fresh()
-	} else if c.decoding {
-		*p = reflect.New(u.types[tag]).Interface().(Value)
+	if c.decoding {
+		*p = u.empty(tag, *p)
 	}
 	(*p).Code(c)
+}
+
+func (u *Union) empty(tag int, old Value) Value {
+	if r, ok := old.(Resettable); ok && reflect.TypeOf(old).Elem() == u.types[tag] {
+		r.Reset()
+		return old
+	}
+	if u.reused[tag] != nil {
+		return u.reused[tag].Fresh()
+	}
+	return reflect.New(u.types[tag]).Interface().(Value)
 }
 
 // More reports whether a decoding codec has input left.

@@ -28,11 +28,7 @@ func (v Version) Encoder(buf []byte) Codec { return Codec{buf: buf, version: v} 
 func (v Version) Decoder(buf []byte) Codec { return Codec{buf: buf, version: v, decoding: true} }
 
 // Append appends the encoding of value, in version v, to buf.
-func (v Version) Append(buf []byte, value Value) []byte {
-	c := v.Encoder(buf)
-	value.Code(&c)
-	return c.buf
-}
+func (v Version) Append(buf []byte, value Value) []byte { return new(Codec).Append(v, buf, value) }
 
 // Version returns the version that the codec codes.
 func (c *Codec) Version() Version {

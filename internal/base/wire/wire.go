@@ -36,16 +36,24 @@ func Append(buf []byte, v Value) []byte { return Oldest.Append(buf, v) }
 
 // Decode fills v from buf, which must hold nothing else. Byte slices in v
 // alias buf.
-func Decode(buf []byte, v Value) error {
-	_, err := decode(buf, v)
-	return err
+func Decode(buf []byte, v Value) error { return new(Codec).Decode(buf, v) }
+
+// Decode is the package's, for a caller that keeps a codec so as not to allocate one each time.
+// The codec is left with the version that it read.
+func (c *Codec) Decode(buf []byte, v Value) error {
+	*c = Decoder(buf)
+	v.Code(c)
+	c.Require(!c.More())
+	c.buf = nil
+	return c.Err()
 }
 
-func decode(buf []byte, v Value) (Version, error) {
-	c := Decoder(buf)
-	v.Code(&c)
-	c.Require(!c.More())
-	return c.Version(), c.Err()
+// Append is the same for Version.Append.
+func (c *Codec) Append(version Version, buf []byte, v Value) []byte {
+	*c = version.Encoder(buf)
+	v.Code(c)
+	buf, c.buf = c.buf, nil
+	return buf
 }
 
 // DecodePrefix fills v from the start of buf, and returns what follows.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"time"
 
+	"github.com/homestead-db/homestead/internal/base/ring"
 	"github.com/homestead-db/homestead/internal/core/inflight"
 )
 
@@ -12,21 +13,21 @@ const usualPeriod = 10 * time.Second
 
 // congestion times a leader's entries from proposal to application.
 type congestion struct {
-	proposedAt []time.Duration
+	proposedAt ring.Queue[time.Duration]
 	// quickest is the least time taken in this period and in the last. It is what
 	// the disks and the network need without a queue.
 	quickest  [2]time.Duration
 	periodEnd time.Duration
 }
 
-func (c *congestion) proposed(now time.Duration) { c.proposedAt = append(c.proposedAt, now) }
+func (c *congestion) proposed(now time.Duration) { c.proposedAt.Push(now) }
 
 func (c *congestion) applied(now time.Duration) {
-	if len(c.proposedAt) == 0 {
+	if c.proposedAt.Len() == 0 {
 		return
 	}
-	took := now - c.proposedAt[0]
-	c.proposedAt, c.quickest[0] = c.proposedAt[1:], min(c.quickest[0], took)
+	took := now - c.proposedAt.Pop()
+	c.quickest[0] = min(c.quickest[0], took)
 	if now >= c.periodEnd {
 		c.quickest, c.periodEnd = [2]time.Duration{took, cmp.Or(c.quickest[0], took)}, now+usualPeriod
 	}
@@ -40,8 +41,8 @@ func (l *leader) Delay() time.Duration {
 	if l.savingLags() {
 		return 2 * inflight.LaggingDelay
 	}
-	if len(c.proposedAt) == 0 {
+	if c.proposedAt.Len() == 0 {
 		return 0
 	}
-	return max(0, l.env.Now()-c.proposedAt[0]-2*min(c.quickest[0], c.quickest[1]))
+	return max(0, l.env.Now()-*c.proposedAt.Front()-2*min(c.quickest[0], c.quickest[1]))
 }

@@ -39,7 +39,8 @@ func (l *leader) SendBulk(to topology.Region, body wire.Value) {
 
 func (l *leader) post(to topology.Region, body wire.Value, bulk bool) {
 	now := l.env.Now()
-	m := &relay.Envelope{
+	m := &l.envelope
+	*m = relay.Envelope{
 		From: l.self.Region, To: to, Leader: l.self.ID, Term: l.servingTerm.Term, Version: l.group.Members().Rank(),
 		Lineages: l.replicator.LineagesFor(to), Shortage: l.toldShortage(), Bulk: bulk, Body: body,
 	}
@@ -56,4 +57,5 @@ func (l *leader) post(to topology.Region, body wire.Value, bulk bool) {
 		cargo = relay.Large
 	}
 	l.contacts.Post(m, cargo, now)
+	m.Body = nil
 }

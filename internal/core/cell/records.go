@@ -25,5 +25,16 @@ var recordKinds = wire.NewUnion(
 
 func (r *records) Code(c *wire.Codec) {
 	c.Stamp()
-	wire.Slice(c, (*[]wire.Value)(r), math.MaxInt, func(v *wire.Value, c *wire.Codec) { recordKinds.Code(c, v) })
+	wire.Refill(c, (*[]wire.Value)(r), math.MaxInt, func(v *wire.Value, c *wire.Codec) { recordKinds.Code(c, v) })
+}
+
+// release lets go of the bytes that the records point to, and keeps those that can be decoded into again.
+func (r *records) release() {
+	for i, record := range *r {
+		if kept, ok := record.(wire.Resettable); ok {
+			kept.Reset()
+		} else {
+			(*r)[i] = nil
+		}
+	}
 }

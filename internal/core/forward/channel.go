@@ -142,6 +142,9 @@ func (f *Forwarder) messageFor(r *Request, floor uint64) *call.ForwardRequest {
 }
 
 func (f *Forwarder) tickChannel(ch *channel, now time.Duration) {
+	if ch.sent.End() == ch.firstAtTick && ch.window.Idle() { // as most channels are
+		return
+	}
 	f.concludeResponded(ch)
 	if ch.sent.First() != ch.firstAtTick { // what is slow but moving has not been lost
 		ch.resendAt = max(ch.resendAt, now+resendTime)

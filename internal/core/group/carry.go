@@ -6,7 +6,6 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/homestead-db/homestead/internal/base/wire"
 	"github.com/homestead-db/homestead/internal/storage/wal"
 )
 
@@ -78,7 +77,7 @@ func (g *Group) carryDue(before uint32) (due, remnants bool) {
 func (g *Group) Carry(before uint32, maxBytes int) (bytes int) {
 	l, c := g.log, &g.carry
 	due, remnants := g.carryDue(before)
-	if c.busy || !due || g.syncsAwaited > 0 {
+	if c.busy || !due || g.unsynced.Len() > 0 {
 		return 0
 	}
 	if c.remnants != remnants || !c.fits(l) {
@@ -120,8 +119,7 @@ func (g *Group) appendAgain(entries []raftpb.Entry) {
 		} else if c.remnants {
 			h.class = remnantRest
 		}
-		l.head = wire.Append(l.head[:0], &h)
-		c.places, entries = append(c.places, l.disk.Append(l.head, e.Data)), entries[1:]
+		c.places, entries = append(c.places, l.write(h, e.Data)), entries[1:]
 	}
 	if !c.remnants {
 		l.echoAt = c.places[len(c.places)-1]

@@ -152,8 +152,7 @@ func (g *Group) NoteEnd() {
 	if g.lacking() {
 		h.Point, h.class = l.lost, lossNote
 	}
-	l.head = wire.Append(l.head[:0], &h)
-	l.disk.Append(l.head, nil)
+	l.write(h, nil)
 }
 
 // NoteVacant appends such a note for a shard that has no replica on this node.

@@ -110,9 +110,7 @@ func (l *Log) StandsIn() { l.standsIn = true }
 
 // noteMemory appends the memory to the disk. NoteEnd repeats it, so that old segments can go.
 func (g *Group) noteMemory() {
-	l := g.log
-	l.head = wire.Append(l.head[:0], &Header{Shard: l.shard, class: memoryNote, memory: l.memory})
-	l.disk.Append(l.head, nil)
+	g.log.write(Header{Shard: g.log.shard, class: memoryNote, memory: g.log.memory}, nil)
 }
 
 func (g *Group) saveMemory() {

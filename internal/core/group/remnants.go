@@ -136,7 +136,7 @@ func (o *offering) follow(old []stored, places []wal.Location) {
 
 func (g *Group) onRemnantRequest(from topology.NodeID, m *RemnantRequest) {
 	o := &g.offering
-	if g.raft == nil || m.Term != g.term || o.reading || o.term != m.Term && g.syncsAwaited > 0 {
+	if g.raft == nil || m.Term != g.term || o.reading || o.term != m.Term && g.unsynced.Len() > 0 {
 		return
 	}
 	if o.term != m.Term {

@@ -203,6 +203,12 @@ func (w *Window[T]) Tick(now, trip, oldestAge, lag time.Duration) {
 	}
 }
 
+// Idle reports that nothing is in flight, and that nothing is left of what was. The window then needs no Tick.
+func (w *Window[T]) Idle() bool {
+	oldest := w.all.history.Front()
+	return w.inFlight == Load{} && w.slackless == [classes]bool{} && w.smallLonger.bytes == 0 && oldest != nil && oldest.confirmed == w.all.ever
+}
+
 // Cause says why a write has waited in vain.
 func (w *Window[T]) Cause() string {
 	if w.lagging {

@@ -37,7 +37,7 @@ func (t *track) holds(p *peer, now time.Duration) (has, due Position) {
 // unproven reports whether an owned lane's tenure is too young to find a region lagging, and that has yet to show that it keeps up.
 func (t *track) unproven(p *peer, now time.Duration) bool {
 	has, due := t.holds(p, now)
-	return has < due && t.tenure.history.asOf(t.tenure.judged(p, now)) < t.tenure.opening
+	return has < due && t.tenure.due(p, now) < t.tenure.opening
 }
 
 // A Reach says which regions would soon have a handoff.

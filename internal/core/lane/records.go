@@ -35,7 +35,7 @@ func (b *Batch) Code(c *wire.Codec) {
 	wire.Int(c, &b.Lane)
 	wire.Int(c, &b.Epoch)
 	b.Prev.Code(c)
-	wire.Slice(c, &b.Entries, math.MaxInt, (*Entry).Code)
+	wire.Refill(c, &b.Entries, math.MaxInt, (*Entry).Code)
 	wire.Int(c, &b.Final)
 	wire.Int(c, &b.Promised)
 	c.Bool(&b.Shipped)
@@ -52,6 +52,12 @@ func (b *Batch) Code(c *wire.Codec) {
 			prev = next
 		}
 	}
+}
+
+// Reset implements wire.Resettable.
+func (b *Batch) Reset() {
+	clear(b.Entries)
+	*b = Batch{Entries: b.Entries[:0]}
 }
 
 // End returns the point of the batch's last entry, or Prev if it has none.

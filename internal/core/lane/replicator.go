@@ -115,8 +115,9 @@ type Replicator struct {
 
 // track is a replicator's work on one lane.
 type track struct {
-	id  ID
-	log *Log
+	id      ID
+	log     *Log
+	nearest []topology.Region // all, by their distance from its own
 
 	tenure   *tenure   // set while this cell owns the lane
 	takeover *takeover // set while it tries to
@@ -146,7 +147,7 @@ func NewReplicator(cluster *topology.Cluster, state *State, batchBytes int, env 
 		e.peers = append(e.peers, newPeer(region, cluster.RTT[e.self][region], len(state.Logs)))
 	}
 	for id := range state.Logs {
-		t := &track{id: ID(id), log: &state.Logs[id]}
+		t := &track{id: ID(id), log: &state.Logs[id], nearest: cluster.ByDistance(ID(id).Native())}
 		t.intake.expected = t.log.Last()
 		t.finals.note(t.log.PointAt(t.log.Final), 0)           // for all it knows, since long ago
 		t.grant = grant{until: now + leaseTime, assumed: true} // the last leader may have just granted one

@@ -70,8 +70,9 @@ func (e *Replicator) drained() bool { return e.state.Drained || e.env.RegionDrai
 // lane: nearest to its native region first, and drained ones last.
 func (e *Replicator) preference(id ID, now time.Duration, steadyOr topology.Region, needSteady bool) []topology.Region {
 	var order, drained []topology.Region
-	for _, region := range e.cluster.ByDistance(id.Native()) {
-		b := Beacon{Able: e.able(now), Steady: e.steady(now), Drained: e.drained()}
+	own := Beacon{Able: e.able(now), Steady: e.steady(now), Drained: e.drained()}
+	for _, region := range e.lanes[id].nearest {
+		b := own
 		if p := e.peer(region); p != nil {
 			b = p.beacon
 			b.Able = b.Able && p.live(now)

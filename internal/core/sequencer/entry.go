@@ -20,6 +20,8 @@ const (
 	entryBytes = 256 << 10
 	// receiptBytes is about what a receipt takes beside its reply.
 	receiptBytes = 24
+	// framingBytes is the most that a payload takes for its lengths, date and counts.
+	framingBytes = 32
 )
 
 // A Payload is the content of a lane's entry. Regions pass it on as it was written.
@@ -56,8 +58,8 @@ func (p *Payload) Code(c *wire.Codec) {
 	if c.Bytes(&p.Effects); c.Decoding() && !c.Since(3) {
 		p.Effects = command.UpgradeEffects(p.Effects)
 	}
-	wire.Slice(c, &p.Receipts, math.MaxInt, (*call.Receipt).Code)
-	wire.Slice(c, &p.Handoffs, math.MaxInt, func(h *Handoff, c *wire.Codec) {
+	wire.Refill(c, &p.Receipts, math.MaxInt, (*call.Receipt).Code)
+	wire.Refill(c, &p.Handoffs, math.MaxInt, func(h *Handoff, c *wire.Codec) {
 		c.Bytes(&h.Partition)
 		wire.Int(c, &h.To)
 		wire.Int(c, &h.Why)
@@ -66,7 +68,7 @@ func (p *Payload) Code(c *wire.Codec) {
 		}
 	})
 	if c.Since(5) {
-		wire.Slice(c, &p.Stays, math.MaxInt, (*Stay).Code)
+		wire.Refill(c, &p.Stays, math.MaxInt, (*Stay).Code)
 	}
 	if c.Since(6) {
 		wire.Int(c, &p.Date)
@@ -75,6 +77,14 @@ func (p *Payload) Code(c *wire.Codec) {
 		c.Bytes(&p.Events)
 		p.Counted = true
 	}
+}
+
+// Reset empties the payload for another, and keeps the room in its lists.
+func (p *Payload) Reset() {
+	clear(p.Receipts)
+	clear(p.Handoffs)
+	clear(p.Stays)
+	*p = Payload{Receipts: p.Receipts[:0], Handoffs: p.Handoffs[:0], Stays: p.Stays[:0]}
 }
 
 // codeChange takes a byte for a small number of either sign.
@@ -99,8 +109,9 @@ type entry struct {
 	watched      bool // a WATCH or the feeds' progress has been dated with it, so it takes no more
 	writtenBytes int  // which is more than the effects take, if those have patches
 	receiptBytes int
-	heldBytes    int   // of the replies that wait for it in this cell
-	share        share // of the window
+	heldBytes    int    // of the replies that wait for it in this cell
+	share        share  // of the window
+	names        []byte // of the Stays
 	after        lane.Vector
 	waiting      topology.RegionSet
 }
@@ -141,12 +152,14 @@ func (s *Sequencer) CloseEntry() {
 	if !e.open {
 		return
 	}
-	size := len(e.Effects) + len(e.Events) + e.receiptBytes + receiptBytes*len(e.Receipts) + 16
+	size := len(e.Effects) + len(e.Events) + e.receiptBytes + receiptBytes*len(e.Receipts) + framingBytes
 	s.Log.Append(e.after, &e.Payload, size, e.waiting)
 	s.room.appended(e.share, s.Env.Now())
 	effects, events := e.Effects[:0], e.Events[:0]
 	if cap(effects)+cap(events) > 4*entryBytes {
 		effects, events = nil, nil
 	}
-	*e = entry{Payload: Payload{Effects: effects, Events: events}}
+	e.Reset()
+	*e = entry{Payload: e.Payload, names: e.names[:0]}
+	e.Effects, e.Events = effects, events
 }
