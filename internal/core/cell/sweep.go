@@ -17,10 +17,10 @@ const (
 	// Limits.SweepKeys. A longer run of reads from the disk would hold up the log's syncs.
 	sweepStepTime = 5 * time.Millisecond
 	minSweepKeys  = 8
-	// A walk that finds nothing rests for sweepInterval, or longer if that keeps it to one part
-	// in sweepRest of a core.
+	// A walk that finds nothing rests for sweepInterval, or longer if that keeps all of a node's
+	// walks of its kind to about one part in sweepRest of a core.
 	sweepInterval = time.Second
-	sweepRest     = 500
+	sweepRest     = 250
 	// vacantTime without a use lets an empty partition give up its header. Until then a user
 	// whose only key comes and goes keeps a home.
 	vacantTime = 30 * time.Second
@@ -80,7 +80,8 @@ func (l *leader) take(w *walk, look step) {
 		if w.busy = false; l.leader != l {
 			return
 		}
-		rest := min(max(sweepInterval, sweepRest*took), 30*sweepInterval)
+		leads := time.Duration(max(len(l.env.Held())/topology.CellSize, 2))
+		rest := min(max(sweepInterval, leads*sweepRest*took), 30*sweepInterval)
 		if found := act() * len(l.cluster.Regions); found > 0 { // each region has its share
 			rest = min(rest, took*time.Duration(max(w.keys-found, 0))/time.Duration(found))
 		}

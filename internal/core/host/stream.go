@@ -28,6 +28,8 @@ func (h *Host) Held() (shards []topology.Shard) {
 	return shards
 }
 
+func (e cellEnv) Held() []topology.Shard { return e.host.Held() }
+
 // Holders lists the nodes that a region's cell is expected to be on. Any goroutine may call it.
 func (h *Host) Holders(region topology.Region, shard topology.Shard) []topology.NodeID {
 	return h.placement(region, shard).Holders()
