@@ -46,14 +46,14 @@ The 20 ms of listening went, with its back-offs, and so did the record of each s
 
 ## Results
 
-One run each, on a crowded host.
+One run each unless stated, on a crowded host.
 
 | Script in `clients/` | Before | Now | Valkey Cluster 9.1 |
 |---|---|---|---|
 | `restart_reorders_iovalkey_writes.py --lib=ioredis`: out of order | 14 of 18,000 | 0 of 17,207, and no error | 0 |
 | The same with `--no-cluster-ports` | 27 | 0 of 17,251 | |
 | With ports, iovalkey and ioredis 5 | 14 of 25,592 with iovalkey | 0 of 33,857, and no error | 0 after a planned failover, and 740 of 11,322 without |
-| `moving_leads_disturb_cluster_clients.py --sudden --reads`: wrong | 11 in 15 redirects | 0 in 21 | 0 |
+| `moving_leads_disturb_cluster_clients.py --sudden --reads`: wrong | 11 in 15 redirects | 0 in 21, in each of two runs. In one, node-redis had 4 requests refused. | 0 |
 | The same with `--at-once` | 7 in 10, with neither the 20 ms nor the hold | 0 in 13 | 0 |
 | `--slow` in their place | 0 | 0 of 386,000 | 477 of 1,323,000 |
 | `ioredis_timer_turns_back.py --slow --pause`: unguarded | Failed | 0 of 23, and 3 refused | 3 of 24, at planned failovers |
