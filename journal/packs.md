@@ -23,7 +23,10 @@ Both of the last feed one writer. `go test ./internal/lab/storebench -bench Page
 
 | Reads of the disk for a page, in minute | 1 | 2 | 10 |
 |---|--:|--:|--:|
-| Sorted and gathered | 6.0 | 1.6 | 1.9 |
+| Collections sort | 13.9 | 13.0 | 6.3 |
+| And scattered pages are gathered | 6.1 | 2.0 | 1.6 |
+
+Gathering saves the disk's time and not the processor's: the runs took 138 and 154 s of CPU. A profile of an earlier one, of 169 s, had a sixth in collections, of files that were 30% dead and still dying. Such a file now waits until 70%, unless its whole shard has 30%.
 
 ## Collecting without marks
 

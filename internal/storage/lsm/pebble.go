@@ -235,8 +235,9 @@ type Pebble struct {
 	table   sstable.WriterOptions
 	reading sstable.ReaderOptions
 	depth   int32
-	late    atomic.Int32 // layers past that depth
 	opened  atomic.Bool
+	layers atomic.Int32
+	probes atomic.Int64 // of those layers, since they were last merged
 }
 
 // DB returns Pebble itself.
@@ -253,7 +254,7 @@ func (p *Pebble) compactionRange() (lower, upper int) {
 
 // Get stops at a hot key's newest version, of which it may have one in every layer.
 func (p *Pebble) Get(key []byte, found func(value []byte)) error {
-	if p.engine.OftenAbsent(key) {
+	if p.probes.Add(int64(p.layers.Load())); p.engine.OftenAbsent(key) {
 		return p.seek(key, found)
 	}
 	return p.getNewest(key, found)
@@ -297,20 +298,23 @@ func (p *Pebble) Size(within Span) (size int64, err error) {
 }
 
 // Urgency implements Base.
-func (p *Pebble) Urgency() float64 { return float64(p.late.Load()) / lateLayers }
+func (p *Pebble) Urgency() float64 { return float64(p.layers.Load()-p.depth) / lateLayers }
 
 // Backlog also brings urgency up to date.
 func (p *Pebble) Backlog() upkeep.Tables {
 	m := p.db.Metrics()
-	p.late.Store(m.Levels[0].Sublevels - p.depth)
+	if p.layers.Swap(m.Levels[0].Sublevels) > m.Levels[0].Sublevels {
+		p.probes.Store(0)
+	}
 	garbage := m.Table.Garbage
 	layered := m.Levels[0].TablesSize
 	deleted := garbage.PointDeletionsBytesEstimate + garbage.RangeDeletionsBytesEstimate
-	return upkeep.Tables{UnmergedBytes: layered + firstLevelSize, DeletedBytes: int64(deleted), LayeredBytes: layered}
+	return upkeep.Tables{UnmergedBytes: layered + firstLevelSize, DeletedBytes: int64(deleted), LayeredBytes: layered, Probes: p.probes.Load()}
 }
 
 // Compact implements Base.
 func (p *Pebble) Compact(ctx context.Context, within Span) error {
+	defer p.probes.Store(0)
 	return MarkDamage(p.db.Compact(ctx, within.Start, within.End, true))
 }
 

@@ -165,3 +165,23 @@ func TestValuesThatWereOverwrittenAndThenDeletedAreFreed(t *testing.T) {
 	w.now = w.now.Add(time.Hour)
 	w.reclaimDownTo(t, 1<<20, math.MaxInt64, 0)
 }
+
+func TestLayersAreMergedEarlyOnlyWhereLookupsPayForIt(t *testing.T) {
+	w := newWarehouse(t, Records, 4000)
+	for i := range 15 {
+		w.write(opPut, i, 100)
+	}
+	layered := func() bool {
+		check(w.store.Reclaim(t.Context(), func() int64 { return math.MaxInt64 }))
+		return w.index().Backlog().LayeredBytes > 0
+	}
+	if !layered() {
+		t.Fatal("they were merged without any")
+	}
+	for i := range 6000 {
+		must(w.fetch(w.slot(0), Records, fmt.Append(nil, "absent", i)))
+	}
+	if layered() {
+		t.Error("they were not merged")
+	}
+}

@@ -38,3 +38,18 @@ func (k *Keeper) merge(ctx context.Context, v Volume, roomBytes func() int64) er
 	v.Schedule().replaced = 0
 	return v.Merge(ctx, 1+t.Bytes/mergedPieceBytes)
 }
+
+// A probe costs about as much CPU as merging so many bytes.
+const probeBytes = 100
+
+// mergeLayers is for a replica whose requests often miss its memory. Each lookup searches every checkpoint that has yet
+// to be merged, so those are merged early once that has cost as much as an extra merge does. Followers never are.
+func (k *Keeper) mergeLayers(ctx context.Context, v Volume, roomBytes func() int64) error {
+	const leastBytes, mostBytes = 8 << 20, 128 << 20 // that it rewrites beside the layers, with its fixed costs
+	t, err := v.Tables()
+	extra := min(max(t.Bytes-t.LayeredBytes, leastBytes), mostBytes)
+	if err != nil || t.Probes*probeBytes < extra || 2*(t.LayeredBytes+extra) > roomBytes() || v.Live().Damage() != nil {
+		return err
+	}
+	return v.MergeLayers(ctx)
+}

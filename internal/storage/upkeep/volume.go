@@ -27,6 +27,8 @@ type Volume interface {
 	Tables() (Tables, error)
 	// Merge rewrites all tables, in about so many pieces.
 	Merge(ctx context.Context, pieces int64) error
+	// MergeLayers rewrites little but the checkpoints that have piled up, and the level below them.
+	MergeLayers(ctx context.Context) error
 	// ScrubTables checks about so many bytes as are left, from a cursor of its own or from nil.
 	// It returns the next cursor, or nil at the end. It may return one with damage too.
 	ScrubTables(from []byte, left *int64) (next []byte, err error)
@@ -55,6 +57,8 @@ type Tables struct {
 	UnmergedBytes int64 // the merge of any piece rewrites these too
 	DeletedBytes  int64
 	LayeredBytes  int64 // of checkpoints that have piled up, and may have overwritten each other
+	// Probes counts the searches that lookups have made in those layers.
+	Probes int64
 }
 
 // A Bank is one copy of a shard's data.
