@@ -38,3 +38,9 @@ On two regions with 3,000 users of 200 orders, 64 MiB a node and 30,000 operatio
 ## Refusals
 
 The queue has no depth now, only an age: once its oldest read has waited 100 ms to start, requests that would join it are refused. Reads that need the disk have an admission window of their own, and when that is full only they are shed.
+
+## Lookups in Pebble
+
+On twelve machines with ten million users, whose carts did not all fit, lookups were 14% of the CPU. Under a quarter of that read data. The rest went to opening, and asking the filters of, each of up to forty unmerged checkpoints. That depth suits a follower, which looks nothing up. A replica now counts those probes, and merges its layers once they have cost as much as an extra merge does.
+
+In `-bench Misses` of `storebench`, that took lookups from 13.2 to 11.1 s of CPU, and the whole from 32.5 and 33.7 s to 31.2 and 32.0. Bytes written for a write rose from 187 and 225 to 256. We had expected far more. That loop keeps the filters in the processor's cache, so its probes are cheaper than a node's. The gain on separate machines has not been measured.
