@@ -236,8 +236,8 @@ type Pebble struct {
 	reading sstable.ReaderOptions
 	depth   int32
 	opened  atomic.Bool
-	layers atomic.Int32
-	probes atomic.Int64 // of those layers, since they were last merged
+	layers  atomic.Int32
+	probes  atomic.Int64 // of those layers, since they were last merged
 }
 
 // DB returns Pebble itself.
