@@ -236,6 +236,10 @@ func TestASnapshotGivesNoValueThatOnlyItsReplicaHasLost(t *testing.T) {
 // TestAStreamIsCompleteUpToItsDate cuts the reader's region off, so that it falls behind.
 func TestAStreamIsCompleteUpToItsDate(t *testing.T) {
 	play(t, func(w *world) {
+		for _, p := range w.processes { // as one machine's date is compared with another's
+			p.skew = -(p.life.origin % wallError)
+		}
+		w.run(2 * second)
 		r := w.follow(0, 0)
 		w.keepWriting(second)
 		heal := w.isolate(usWest, bothWays)
