@@ -1,5 +1,7 @@
 # A node's threads
 
+**Replaced** by [a reactor for each core](reactors.md), which keeps the actors and drops the shifts.
+
 **Decision.** One goroutine, a reactor, serves a node's peers, clients, timers and syncs. Its turn runs only the shards that have work, and hands any that do not fit a short shift to other goroutines, without waiting for them: see [Actors](#actors). The sections before that led to a turn that forked and joined.
 
 ## The problem

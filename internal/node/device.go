@@ -17,7 +17,7 @@ func (n *node) openDevice() (closeDevice func()) {
 		}
 		return func() {}
 	}
-	loaded := func(done func()) { n.loop.arrive(host.Task(done)) }
+	loaded := func(done func()) { n.loop.post(host.Task(done)) }
 	if _, err := n.loop.Watch(device.Signal(), func() { device.Collect(loaded) }); err == nil {
 		n.device, n.loop.afterTurn = device, device.Submit
 	}

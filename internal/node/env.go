@@ -17,10 +17,6 @@ func (w world) Random() uint64 { return rand.Uint64() }
 
 func (w world) ProcessorTime() time.Duration { return processorTime() }
 
-func (w world) Delegate(cost time.Duration, work, done func()) bool {
-	return w.loop.crew.take(cost, work, done)
-}
-
 func (w world) Send(to topology.NodeID, class transport.Class, frame []byte) {
 	w.transport.Send(to, class, frame)
 }
@@ -45,10 +41,7 @@ func (n *node) work(job func()) {
 	}
 }
 
-func (w world) Post(f func()) {
-	w.loop.offer(host.Task(f), true)
-	w.loop.flush()
-}
+func (w world) Post(f func()) { w.loop.post(host.Task(f)) }
 
 // Fail exits at once. A node that cannot trust its disk or its state must not
 // answer or vote again, not even to shut down.

@@ -15,15 +15,9 @@ type puppet struct {
 	*loop
 	stop func()
 
-	handled   int
-	gathering bool
-	turns     chan int // the events that each has handled
-	endings   chan ending
-}
-
-type ending struct {
-	wait      time.Duration
-	gathering bool
+	handled int
+	turns   chan int // the events that each has handled
+	waits   chan time.Duration
 }
 
 func startPuppet(t *testing.T) *puppet {
@@ -31,11 +25,11 @@ func startPuppet(t *testing.T) *puppet {
 	if err != nil {
 		t.Fatal(err)
 	}
-	p, stopping := &puppet{T: t, loop: l, turns: make(chan int, 16), endings: make(chan ending)}, make(chan struct{})
+	p, stopping := &puppet{T: t, loop: l, turns: make(chan int, 16), waits: make(chan time.Duration)}, make(chan struct{})
 	p.stop = sync.OnceFunc(func() {
 		close(stopping)
-		close(p.endings)
-		<-l.done
+		close(p.waits)
+		<-l.Done()
 	})
 	t.Cleanup(p.stop)
 	go l.run(p, stopping)
@@ -44,15 +38,14 @@ func startPuppet(t *testing.T) *puppet {
 }
 
 func (p *puppet) Handle(host.Event) { p.handled++ }
-func (p *puppet) Gathering() bool   { return p.gathering }
 
 func (p *puppet) Advance() time.Duration {
 	p.turns <- p.handled
-	e, ok := <-p.endings
-	if p.handled, p.gathering = 0, e.gathering; !ok {
-		e.wait = time.Hour
+	wait, ok := <-p.waits
+	if p.handled = 0; !ok {
+		wait = time.Hour
 	}
-	return poll.Now() + e.wait
+	return poll.Now() + wait
 }
 
 func (p *puppet) expectTurn(events int) {
@@ -82,47 +75,29 @@ func (p *puppet) settle() {
 
 func TestTheHostGetsTheTurnsThatItAsksFor(t *testing.T) {
 	p := startPuppet(t)
-	p.endings <- ending{wait: 0}
+	p.waits <- 0
 	p.expectTurn(0)
 	asked := poll.Now()
-	p.endings <- ending{wait: 20 * time.Millisecond}
+	p.waits <- 20 * time.Millisecond
 	if p.expectTurn(0); poll.Now()-asked < 20*time.Millisecond {
 		t.Error("the turn came early")
 	}
-	p.endings <- ending{wait: time.Hour}
+	p.waits <- time.Hour
 	p.settle()
 }
 
 func TestWhatArrivesInATurnSharesTheNext(t *testing.T) {
 	p := startPuppet(t)
 	p.deliver(host.Event{}, host.Event{})
-	p.offer(host.Event{}, true)
-	p.endings <- ending{wait: time.Hour}
+	p.post(host.Event{})
+	p.waits <- time.Hour
 	p.expectTurn(3)
-}
-
-func TestAWriteWaitsOnlyForARoundThatIsGathering(t *testing.T) {
-	p := startPuppet(t)
-	p.endings <- ending{wait: time.Hour, gathering: true}
-	p.settle()
-	p.offer(host.Event{}, true)
-	p.flush()
-	p.settle()
-
-	p.offer(host.Event{}, false)
-	p.flush()
-	p.expectTurn(2)
-	p.endings <- ending{wait: time.Hour}
-	p.settle()
-	p.offer(host.Event{}, true)
-	p.flush()
-	p.expectTurn(1)
 }
 
 func TestAFullInboxHoldsOnlyPeersBack(t *testing.T) {
 	p := startPuppet(t)
 	p.deliver(make([]host.Event, inboxEvents)...)
-	if !p.offer(host.Event{}, false) {
+	if !p.post(host.Event{}) {
 		t.Error("a call that had been let in was not taken")
 	}
 	delivered := make(chan struct{})
@@ -130,10 +105,10 @@ func TestAFullInboxHoldsOnlyPeersBack(t *testing.T) {
 		p.deliver(host.Event{})
 		close(delivered)
 	}()
-	p.endings <- ending{wait: time.Hour}
+	p.waits <- time.Hour
 	p.expectTurn(inboxEvents + 1)
 	<-delivered
-	p.endings <- ending{wait: time.Hour}
+	p.waits <- time.Hour
 	p.expectTurn(1)
 }
 
@@ -142,7 +117,7 @@ func TestAStoppedLoopKeepsNobodyWaiting(t *testing.T) {
 	p.stop()
 	p.deliver(make([]host.Event, inboxEvents)...)
 	p.deliver(host.Event{})
-	if p.offer(host.Event{}, false) {
+	if p.post(host.Event{}) {
 		t.Error("a call was taken")
 	}
 }

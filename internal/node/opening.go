@@ -99,7 +99,7 @@ func (n *node) serveOperators(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	go reactor.Run(func() { s.Work(maxShift) })
+	go reactor.Run(s.Queue().Work)
 	defer reactor.Stop()
 	served := make(chan error, 1)
 	go func() { served <- s.Serve(listener) }()

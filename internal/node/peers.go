@@ -70,7 +70,7 @@ func (n *node) startHost() (stop func(), err error) {
 	connected := make(chan struct{})
 	options.Receive = func(from topology.NodeID, class transport.Class, frame []byte) {
 		if transport.OnMainLoop(from, class) {
-			n.receive(from, frame, n.loop.arrive)
+			n.receive(from, frame, n.loop.post)
 		} else {
 			<-connected
 			n.receive(from, frame, n.loop.deliver)
@@ -83,7 +83,8 @@ func (n *node) startHost() (stop func(), err error) {
 	go n.loop.run(n.host, stopping)
 	return func() {
 		close(stopping)
-		<-n.loop.done
+		<-n.loop.Done()
+		n.reactors.stop()
 		_ = n.transport.Close() // nothing is left to tell of an error
 		stopResolver()
 	}, nil
@@ -104,7 +105,7 @@ const maxKeptEvents = 256
 
 var eventLists = sync.Pool{New: func() any { return new([]host.Event) }}
 
-func (n *node) receive(from topology.NodeID, frame []byte, deliver func(...host.Event)) {
+func (n *node) receive(from topology.NodeID, frame []byte, deliver func(...host.Event) bool) {
 	memory := eventLists.Get().(*[]host.Event)
 	events, err := n.host.Accept(from, frame, *memory)
 	if err != nil {

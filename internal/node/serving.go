@@ -38,7 +38,7 @@ func (n *node) probeShards(s *status.Node, shards []topology.Shard) (failed int)
 			Uncounted: true, Done: func(c *call.Call) { ended <- c },
 		})
 	}
-	n.loop.flush()
+	n.host.Flush()
 	for left, timeout := len(shards), time.After(probeTime); left > 0; left-- {
 		select {
 		case c := <-ended:

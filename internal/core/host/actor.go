@@ -1,7 +1,6 @@
 package host
 
 import (
-	"sync/atomic"
 	"time"
 
 	"github.com/homestead-db/homestead/internal/base/ring"
@@ -18,10 +17,11 @@ const maxWaitingCalls = 1 << 16
 
 // An actor is a shard's part of the router, and perhaps a replica.
 //
-// It runs beside its host and the other actors, so it changes nothing but itself. The host
+// It runs beside its host and other parts' actors, so it changes nothing but itself. Its part
 // briefs it before a run, and joins what it has left after.
 type actor struct {
 	host  *Host
+	part  *Part // which only Move changes
 	id    topology.Shard
 	route *router.Shard
 	cell  *cell.Cell // or nil
@@ -30,7 +30,7 @@ type actor struct {
 	orders       orders
 	inbox, spare []Event
 	calls        ring.Queue[Event]
-	turnEnd      atomic.Int64 // a time.Duration, which the host may bring forward
+	turnEnd      time.Duration
 
 	// What it has left.
 	left      report
@@ -45,8 +45,9 @@ type actor struct {
 
 // Orders describe a run, and what an actor may know of its host during it.
 type orders struct {
-	kind        runKind
 	tick, apply bool
+	// yielding says that the run is only to apply, so that any mail for its part cuts it short.
+	yielding bool
 	// proposeFrom is the least urgency that is worth a proposal. See cell.Propose for withWrites.
 	proposeFrom cell.Urgency
 	withWrites  bool
@@ -57,7 +58,6 @@ type orders struct {
 
 // A report is what a host knows of an actor, as of the end of a run.
 type report struct {
-	took                     time.Duration
 	proposed, proposedWrites bool
 	heardFrom                topology.NodeID // a leader whose entries a write may be waiting for
 
@@ -85,21 +85,9 @@ func (a *actor) releaseSynced() {
 	}
 }
 
-// runAway is run on another goroutine, which the machine may have been suspended before. The
-// host then has to void the actor's leases first, so it goes back with its work undone.
-func (a *actor) runAway() {
-	clock := a.host.clock
-	if now, steady := clock.In(clock.Era()); steady {
-		a.run(now, now+turnTime)
-	} else {
-		a.left.more, a.left.proposed, a.left.proposedWrites, a.left.heardFrom = true, false, false, 0
-	}
-}
-
 // run does all that the actor has to, but calls and applying only until the turn's end.
-func (a *actor) run(now, turnEnd time.Duration) {
-	a.turnEnd.CompareAndSwap(int64(never), int64(turnEnd))
-	a.left = report{idle: a.left.idle}
+func (a *actor) run(turnEnd time.Duration) {
+	a.turnEnd, a.left = turnEnd, report{idle: a.left.idle}
 	inbox, c, o, r := a.inbox, a.cell, &a.orders, &a.left
 	a.inbox = a.spare
 	for _, e := range inbox {
@@ -131,7 +119,6 @@ func (a *actor) run(now, turnEnd time.Duration) {
 	if r.idle || o.tick {
 		r.idle = a.route.Idle() && (c == nil || c.Idle())
 	}
-	r.took = a.host.env.Now() - now
 }
 
 func (a *actor) advance() {
@@ -149,10 +136,12 @@ func (a *actor) catchUp() {
 	a.advance()
 }
 
-func (a *actor) hasTime() bool { return a.host.env.Now() < a.TurnEnd() }
+func (a *actor) hasTime() bool {
+	return a.host.env.Now() < a.turnEnd && (!a.orders.yielding || !a.part.summoned.Load())
+}
 
 // TurnEnd implements cell.Env and router.Env.
-func (a *actor) TurnEnd() time.Duration { return time.Duration(a.turnEnd.Load()) }
+func (a *actor) TurnEnd() time.Duration { return a.turnEnd }
 
 func (a *actor) takeCalls() {
 	const callsPerReading = 8 // of the clock

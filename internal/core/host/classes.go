@@ -14,39 +14,31 @@ import (
 // convoyTime outlasts the crossing of any large message that was admitted for the link.
 const convoyTime = 2 * lane.CarryTime
 
-// A convoy is a series of messages that has lately had a large one. The rest follow that
+// A convoy is a series of a shard's messages that has lately had a large one. The rest follow that
 // in its class, since to overtake it would look like a loss. No other series waits.
 type convoy struct {
 	to     topology.NodeID
-	shard  topology.Shard
 	series cell.Series
 }
 
 // travelsAsLarge reports whether a message must leave the class of Writes.
-func (o *outbox) travelsAsLarge(shard topology.Shard, m spooled) bool {
-	if m.series == cell.Loose {
+func (o *outbox) travelsAsLarge(sp *sendBuffer, m spooled) bool {
+	if m.series == cell.Loose || !m.large && len(sp.convoys) == 0 {
 		return m.large
 	}
-	return o.inConvoy(convoy{m.node, shard, m.series}, m.large)
-}
-
-func (o *outbox) inConvoy(c convoy, large bool) bool {
-	if !large && len(o.convoys) == 0 {
-		return false
-	}
-	now := o.env.Now()
-	until, formed := o.convoys[c]
-	if formed && now >= until || !formed && now >= o.disbandAt {
-		maps.DeleteFunc(o.convoys, func(_ convoy, until time.Duration) bool { return now >= until })
-		formed, o.disbandAt = false, now+convoyTime
-	}
-	if large {
+	c, now := convoy{m.node, m.series}, o.env.Now()
+	maps.DeleteFunc(sp.convoys, func(_ convoy, until time.Duration) bool { return now >= until })
+	_, formed := sp.convoys[c]
+	if m.large {
 		if ahead := o.frames[address{c.to, transport.Writes}]; ahead != nil && !formed {
 			o.send(ahead)
 		}
-		o.convoys[c] = now + convoyTime
+		if sp.convoys == nil {
+			sp.convoys = map[convoy]time.Duration{}
+		}
+		sp.convoys[c] = now + convoyTime
 	}
-	return large || formed
+	return m.large || formed
 }
 
 // clockProbe makes a task of a gauge's message. It does the part that is timed on the

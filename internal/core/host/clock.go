@@ -16,20 +16,32 @@ func (h *Host) Clock() *clock.Clock { return h.clock }
 
 // watchClock comes before anything else that the host does, as the machine may have
 // been suspended since the last thing. A new era must find every lease void, so it cannot
-// begin while a shard is away. The clock is then not steady, and no shard may run.
+// begin while another part is amid a turn. The clock is then not steady, and no turn may begin.
 func (h *Host) watchClock() (steady bool) {
-	if len(h.away) > 0 {
-		_, steady = h.clock.In(h.clock.Era())
-		return steady
+	if !h.alone {
+		if _, steady = h.clock.In(h.clock.Era()); !steady {
+			h.exclusively(func() {}) // which comes back here
+		}
+		return steady || len(h.exclusive) == 0
 	}
 	if h.clock.Leapt() {
 		for _, c := range h.cells {
 			c.VoidLeases()
-			h.shards[c.Shard()].report.leaseEnd = 0
+			s := &h.shards[c.Shard()]
+			s.report.leaseEnd = 0
+			s.stir()
 		}
-		h.tickAt, h.idleTickAt, h.canvassAt = 0, 0, 0
+		h.tickAtOnce()
 	}
 	return true
+}
+
+// tickAtOnce is for exclusive work.
+func (h *Host) tickAtOnce() {
+	h.canvassAt = 0
+	for i := range h.parts {
+		h.parts[i].tickAt, h.parts[i].idleTickAt = 0, 0
+	}
 }
 
 // tickClock looks for witnesses if the nodes that the directory pings will not do. It

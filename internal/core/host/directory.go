@@ -27,7 +27,7 @@ func (h *Host) Directory() *directory.Directory { return h.directory }
 
 func (h *Host) tickDirectory(now time.Duration) {
 	for _, c := range h.cells {
-		r := &h.shards[c.Shard()].report
+		r := h.shards[c.Shard()].lastReport()
 		if now < r.leaseEnd {
 			h.directory.Claim(c.Shard(), r.members)
 		}
@@ -68,11 +68,16 @@ func (e directoryEnv) Send(to topology.NodeID, message wire.Value) {
 	}
 }
 
-func (e directoryEnv) Submit(c *call.Call) { e.host.Handle(e.host.Prepare(c)) }
+func (e directoryEnv) Submit(c *call.Call) {
+	done := c.Done
+	c.Done = func(c *call.Call) { e.Post(func() { done(c) }) }
+	e.host.Submit(e.host.Prepare(c))
+	e.host.Flush()
+}
 
 func (e directoryEnv) Upgraded() bool {
 	for _, c := range e.host.cells {
-		if !e.host.shards[c.Shard()].report.upgraded {
+		if !e.host.shards[c.Shard()].lastReport().upgraded {
 			return false
 		}
 	}

@@ -62,6 +62,6 @@ func (e foundingEnv) Founded() {
 		if err := e.host.openCells(); err != nil {
 			e.Fail(err)
 		}
-		e.host.tickAt, e.host.idleTickAt, e.host.canvassAt = 0, 0, 0
+		e.host.tickAtOnce()
 	})
 }

@@ -1,6 +1,8 @@
 package host
 
 import (
+	"slices"
+	"sync"
 	"time"
 
 	"github.com/homestead-db/homestead/internal/base/topology"
@@ -43,7 +45,71 @@ func (h *Host) fitness(now time.Duration) group.Fitness {
 	return f
 }
 
+// vitals are what the host and its other parts tell each other of the node's health.
+type vitals struct {
+	mu      sync.Mutex
+	fitness group.Fitness
+	strains [MaxParts]call.Strain
+	waits   [MaxParts]time.Duration
+	// late is the most that a part's turn has been since the host's last, and lateAt the last
+	// turn to have reported a wait, which no part counts again.
+	late, lateAt time.Duration
+}
+
+// exchange notes how late a part's turn is, and gives it the fitness.
+func (v *vitals) exchange(p *Part, now time.Duration) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if p.fitness = v.fitness; p.dueAt != 0 {
+		v.late = max(v.late, now-max(p.dueAt, v.lateAt))
+		v.gauge(p, now)
+	}
+}
+
+func (v *vitals) gauge(p *Part, now time.Duration) {
+	p.strain.Turned(max(now-p.dueAt, 0), now)
+	v.strains[p.number], v.waits[p.number] = p.strain.Level(), p.strain.Wait()
+}
+
+func (v *vitals) longestWait() time.Duration {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	return slices.Max(v.waits[:])
+}
+
+// forget is for a part that wants no more turns.
+func (v *vitals) forget(p *Part) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	v.strains[p.number], v.waits[p.number] = 0, 0
+}
+
+// noteLateness tells the monitor how long an event might have waited, for this turn or for another part's.
+func (h *Host) noteLateness(now time.Duration) {
+	v := &h.vitals
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if h.first.dueAt != 0 {
+		late := max(now-h.first.dueAt, v.late)
+		if v.late = 0; late > turnTime {
+			v.lateAt = now
+		}
+		h.health.Turned(late)
+		v.gauge(h.first, now)
+		if most := slices.Max(v.strains[:len(h.parts)]); most != h.Strain() {
+			h.strain.Store(int64(most))
+		}
+	}
+}
+
+func (h *Host) shareFitness(now time.Duration) {
+	h.first.fitness = h.fitness(now)
+	h.vitals.mu.Lock()
+	defer h.vitals.mu.Unlock()
+	h.vitals.fitness = h.first.fitness
+}
+
 // Strain says how short of processors the process is. Any goroutine may call it.
-func (h *Host) Strain() call.Strain { return h.strain.Level() }
+func (h *Host) Strain() call.Strain { return call.Strain(h.strain.Load()) }
 
 func (e cellEnv) Scout() { e.scouts = true }

@@ -8,7 +8,7 @@
 // What the host adds to its cells is sharing. One sync of one log covers them
 // all, one frame carries all their messages to a peer, and their proposals are
 // gathered into rounds so that both happen together. The shards are independent of each
-// other and of the host, so a driver may run them on as many cores: see Env.Delegate.
+// other and of the host, so a driver may divide them among cores: see Part.
 package host
 
 import (
@@ -34,8 +34,7 @@ import (
 	"github.com/homestead-db/homestead/internal/transport"
 )
 
-// Env is the world as a host sees it. Any goroutine may call its methods, except
-// for Delegate.
+// Env is the world as a host sees it. Any goroutine may call its methods.
 type Env interface {
 	clock.Env
 	// Send sends a frame, which it does not keep, as transport.Transport does.
@@ -47,10 +46,9 @@ type Env interface {
 	LoadFromDevice(reads *store.ReadSet, done func()) (started bool)
 	// SyncLog is Background for work that only syncs the Disk, which it may do by other means.
 	SyncLog(work, done func())
-	// Delegate offers a shard's run, and says how long that is likely to take. A driver that takes
-	// it does as for Background. Otherwise the host runs it in this turn.
-	Delegate(cost time.Duration, work, done func()) (taken bool)
-	// Post hands f to the host as an Event, unless the host is too busy.
+	// Wake causes a call of a part's Advance, or for part 0 of the host's, that begins after this one.
+	Wake(part int)
+	// Post hands f to the host as an Event, and does not wait.
 	Post(f func())
 	// InTurn is cell.Env's.
 	InTurn(partitionHash uint64, timeout time.Duration, work func()) (done bool)
@@ -77,7 +75,7 @@ type Config struct {
 	KeptSegments uint32
 	Limits       cell.Limits
 	Founding     founding.Storage
-	// Processors is how many the process may use at once.
+	// Processors is how many the process may use at once. The host has as many parts, up to MaxParts.
 	Processors int
 	// LogAwaited says that the store was once found without any log, which may have been on a volume.
 	LogAwaited bool
@@ -109,12 +107,14 @@ type Host struct {
 	cells         []*cell.Cell
 	byShard       []atomic.Pointer[cell.Cell]
 	founding      *founding.Member
+	unfounded     atomic.Bool // as of the last turn
 	overheard     atomic.Pointer[foundingFormat]
 	directory     *directory.Directory
 	router        *router.Router
 	health        *health.Monitor
+	strain        atomic.Int64 // the most of any part
 	log           sharedLog
-	outbox        outbox
+	outbox        *outbox // the first part's
 	links         *flow.Links
 	gauges        *flow.Gauges
 	coordinator   flow.LinkCoordinator
@@ -122,10 +122,15 @@ type Host struct {
 	stages        cell.StageTimes
 	leads         balance.Ledger
 
-	turn
-	runs
 	canvassAt time.Duration
-	round     round
+
+	parts     []Part
+	first     *Part
+	unflushed atomic.Uint64 // the parts that Flush is to summon, as bits
+	vitals    vitals
+	barrier   barrier
+	exclusive []func() // work that reaches into cells, and waits for the barrier
+	alone     bool     // such work is running
 }
 
 // New opens a host.
@@ -134,13 +139,13 @@ func New(cfg Config) (*Host, error) {
 	h.format.Raise(max(cfg.SavedFormat, cfg.Founding.Saved.ID.Format()))
 	h.clock = clock.New(cfg.Self.Region, cfg.Env, cfg.Logger)
 	h.links = flow.NewLinks(cfg.Cluster, cfg.Self.Region, cfg.Limits.ChunkBytes, cfg.Limits.BatchBytes)
-	h.round = newRound(cfg.Cluster, cfg.Self.Region)
 	h.founding = founding.New(cfg.Cluster, cfg.Self, cfg.Founding, foundingEnv{directoryEnv{h.env, h}}, cfg.Logger)
+	h.barrier.wake = cfg.Env.Wake
+	h.openParts()
 	h.openDirectory()
 	h.openShards()
 	h.gauges = flow.NewGauges(gaugeEnv{cfg.Env, h})
 	h.health = health.New(cfg.Cluster, cfg.Self.Region, healthEnv{h})
-	h.outbox.init(cfg, &h.format, h.founding)
 	h.log.cfg, h.log.health = cfg, h.health
 	if h.directory.Opening = cfg.Store != nil; cfg.Store == nil || cfg.OpenLater {
 		return h, nil
@@ -184,14 +189,26 @@ func (h *Host) Prepare(c *call.Call) Event { return Event{request: h.router.Prep
 // Reject refuses a prepared call instead. Any goroutine may call it.
 func (h *Host) Reject(e Event, cause string) { h.router.Reject(e.request, cause) }
 
+// Submit is Handle for a prepared call. Any goroutine may call it, and Flush must follow.
+func (h *Host) Submit(e Event) {
+	if h.unfounded.Load() && !h.founded() {
+		h.Reject(e, unfounded)
+		return
+	}
+	patient := e.request.Kind == call.Write
+	h.shards[h.cfg.Cluster.ShardOf(e.request.Slot)].leave(e).summonAtFlush(patient)
+}
+
 // Handle takes an event. What is for a shard waits for Advance, as do all effects.
 func (h *Host) Handle(e Event) {
+	if !h.first.summoned.Load() {
+		h.first.summoned.Store(true) // as Advance follows
+	}
 	switch m := e.message.(type) {
 	case nil:
-		if e.request != nil && h.founding.Unfounded() {
-			h.Reject(e, unfounded)
-		} else if e.request != nil {
-			h.shards[h.cfg.Cluster.ShardOf(e.request.Slot)].post(e)
+		if e.request != nil {
+			h.Submit(e)
+			h.Flush()
 		} else if h.watchClock(); e.exclusive {
 			h.exclusively(e.task)
 		} else {

@@ -44,6 +44,7 @@ func TestRoundsAreAsWideAsTheirPairsSlackAllows(t *testing.T) {
 func TestAQuietNodeProposesAndSyncsAtOnce(t *testing.T) {
 	r, now := busyRound(60*ms, 0, 0)
 	now += 100 * ms
+	m := muster{width: r.width}
 	for range 20 {
 		now += 30 * ms
 		r.pass(now, now)
@@ -51,10 +52,10 @@ func TestAQuietNodeProposesAndSyncsAtOnce(t *testing.T) {
 			t.Fatal("the proposal waits")
 		}
 		r.charge(now)
-		if r.proposed(1, ms, now); r.syncAt(false, now) > now {
+		if m.heard(origin{node: 1}, ownPatience(ms), now); m.syncAt(now) > now {
 			t.Fatal("the sync waits")
 		}
-		r.syncing(now)
+		m.syncing(now)
 	}
 }
 
@@ -91,19 +92,24 @@ func TestABatchBetweenBeatsIsProposedAtOnceAndAlone(t *testing.T) {
 }
 
 func TestASyncWaitsOnlyForTheLastRoundsSources(t *testing.T) {
-	const self, neighbour = 1, 2
+	expectSyncToWaitFor(t, origin{node: 2})
+	expectSyncToWaitFor(t, origin{node: 1, part: 1})
+}
+
+func expectSyncToWaitFor(t *testing.T, neighbour origin) {
 	r, now := busyRound(60*ms, 0, 0)
-	r.proposed(self, 2*ms, now)
-	r.heard(neighbour, musterTime, now)
-	r.syncing(now)
-	if at := r.syncAt(false, now); at <= now+r.width {
+	self, m := origin{node: 1}, muster{width: r.width}
+	m.heard(self, ownPatience(2*ms), now)
+	m.heard(neighbour, musterTime, now)
+	m.syncing(now)
+	if at := m.syncAt(now); at <= now+r.width {
 		t.Fatalf("what nobody waits for is synced after %v", at-now)
 	}
 	now += r.width
-	if r.proposed(self, 2*ms, now); r.syncAt(false, now) != now+ms {
-		t.Fatalf("the sync waits %v for a neighbour that has yet to send", r.syncAt(false, now)-now)
+	if m.heard(self, ownPatience(2*ms), now); m.syncAt(now) != now+ms {
+		t.Fatalf("the sync waits %v for a neighbour that has yet to send", m.syncAt(now)-now)
 	}
-	if r.heard(neighbour, musterTime, now); r.syncAt(false, now) > now {
+	if m.heard(neighbour, musterTime, now); m.syncAt(now) > now {
 		t.Fatal("the sync waits although all have sent")
 	}
 }

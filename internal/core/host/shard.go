@@ -1,6 +1,8 @@
 package host
 
 import (
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/homestead-db/homestead/internal/base/topology"
@@ -8,96 +10,77 @@ import (
 	"github.com/homestead-db/homestead/internal/core/router"
 )
 
-// A shard is all that a host has of one: an actor, and the host's dealings with it.
-//
-// While the actor is away on another goroutine, the host touches only the fields here. Mail
-// gathers for the next run, and the last report stands in for the actor's state.
+// A shard is all that a host has of one: an actor, its mailbox, and its part's dealings with it.
 type shard struct {
 	actor
-	report report
+	listing
+	tickDue    bool
+	putOff     bool // the last run left its applying for later
+	proposedAt time.Duration
+	spareMail  []Event
+	synced     func() // bound once
+	spent      atomic.Int64
 
-	mail               []Event
-	tickDue, beatDue   bool
-	putOff             bool // the last run left its applying for later
-	proposedAt, leftAt time.Duration
-	// costs are how long its runs take, by their kind.
-	costs [runKinds]time.Duration
-
-	work, returned, synced func() // bound once
-
-	// runnable lasts from when it has work until its run has been joined. So an actor that stirs
-	// itself only reads it.
-	runnable, away                      bool
-	watched, proposing, hedging, behind bool // it is on these lists of its host's
+	mu     sync.Mutex
+	mail   []Event
+	report report // which its own part reads without the lock
 }
 
-// A runKind tells apart the runs that take very different times.
-type runKind uint8
-
-const (
-	forMessages runKind = iota
-	forCalls
-	forApplying // and nothing else, so that any mail cuts it short
-	runKinds
-)
+// A listing says which of its part's lists a shard is on. It stays runnable until its run has been joined.
+type listing struct{ runnable, watched, proposing, hedging, behind bool }
 
 func (s *shard) init(h *Host, id topology.Shard) {
-	s.host, s.id, s.route, s.report.idle = h, id, h.router.Shard(id), true
+	s.host, s.part, s.id, s.route, s.report.idle = h, h.first, id, h.router.Shard(id), true
 	s.left = s.report
-	s.work, s.returned = s.runAway, func() { h.welcome(s) }
 	release := Task(s.releaseSynced)
 	s.synced = func() { s.post(release) }
 }
 
-// post leaves an event for the shard's next run.
-func (s *shard) post(e Event) {
-	s.mail = append(s.mail, e)
-	s.summon()
+// post has the shard run for an event. Any goroutine may call it, as it may leave and lastReport.
+func (s *shard) post(e Event) { s.leave(e).summon() }
+
+// leave keeps an event for the next turn of a part, which it returns.
+func (s *shard) leave(e Event) *Part {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	p := s.part
+	if s.mail = append(s.mail, e); len(s.mail) == 1 {
+		p.mu.Lock()
+		p.mailed = append(p.mailed, s)
+		p.mu.Unlock()
+	}
+	return p
 }
 
-// summon asks for a run, as soon as can be.
-func (s *shard) summon() {
-	if s.stir(); s.away && s.orders.kind == forApplying {
-		s.turnEnd.Store(0)
-	}
+func (s *shard) lastReport() report {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.report
 }
 
 func (s *shard) stir() {
 	if !s.runnable {
-		s.runnable, s.host.runnable = true, append(s.host.runnable, s)
+		s.runnable, s.part.runnable = true, append(s.part.runnable, s)
 	}
 }
 
 // brief gives the actor its mail and its orders.
 func (s *shard) brief(o orders) {
-	for _, e := range s.mail {
+	s.mu.Lock()
+	mail := s.mail
+	s.mail = s.spareMail
+	s.mu.Unlock()
+	for _, e := range mail {
 		s.take(e)
 	}
-	clear(s.mail)
-	if s.mail = s.mail[:0]; s.beatDue {
-		o.proposeFrom, o.withWrites = cell.Leisurely, true
-	}
-	if o.kind != forApplying && (s.calls.Len() > 0 || s.report.more) {
-		o.kind = forCalls
-	}
+	clear(mail)
+	s.spareMail = mail[:0]
 	// Applying gives way to mail, but not twice in a row.
-	o.tick, o.apply = s.tickDue, o.kind == forApplying || s.putOff
-	s.orders, s.tickDue, s.beatDue, s.putOff = o, false, false, s.report.behind && !o.apply
-	s.turnEnd.Store(int64(never))
+	o.tick, o.apply = s.tickDue, o.yielding || s.putOff
+	s.orders, s.tickDue, s.putOff = o, false, s.report.behind && !o.apply
 }
 
-func (s *shard) hasWork() bool {
-	return s.report.more || s.tickDue || s.beatDue || len(s.mail)+len(s.inbox)+s.calls.Len() > 0
-}
-
-// noteCost learns from the last run. One that ran out of time would have liked a whole turn.
-func (s *shard) noteCost() {
-	cost, took := &s.costs[s.orders.kind], s.report.took
-	if s.report.behind && s.orders.kind == forApplying {
-		took = turnTime
-	}
-	*cost += (min(took, turnTime) - *cost) / 4
-}
+func (s *shard) hasWork() bool { return s.report.more || len(s.inbox)+s.calls.Len() > 0 }
 
 // resting reports whether the shard has nothing to time but heartbeats and beacons.
 func (s *shard) resting(now time.Duration) bool {

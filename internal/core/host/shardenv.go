@@ -47,7 +47,10 @@ func (e cellEnv) LoadFromDevice(reads *store.ReadSet, done func()) bool {
 	return e.Env.LoadFromDevice(reads, func() { e.post(Task(done)) })
 }
 
-func (e cellEnv) Post(f func()) { e.Env.Post(func() { e.post(Task(f)) }) }
+func (e cellEnv) Post(f func()) {
+	e.leave(Task(f)).summonAtFlush(true)
+	e.host.Flush()
+}
 
 func (e cellEnv) AfterSync(done func()) {
 	e.unsynced.Push(done)

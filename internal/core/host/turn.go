@@ -12,93 +12,52 @@ const (
 	// A shard that has nothing in hand ticks only for heartbeats.
 	tickInterval     = 10 * time.Millisecond
 	idleTickInterval = timing.Heartbeat
-	// turnTime is when a turn, or a run on another goroutine, leaves calls and applying for the
+	// turnTime is when a turn leaves calls and applying for the
 	// next, which first takes all other events. So a flood of either delays no heartbeat.
 	turnTime = time.Millisecond
 )
 
-// A turn is what a host keeps to run only the shards that have something to do.
+// A turn is what a part keeps to run only the shards that have something to do.
 type turn struct {
-	runnable  []*shard // have work now
-	watched   []*shard // want ticks
-	proposing []*shard // have records for the next round
-	hedging   []*shard // have entries that are yet to be committed
-	behind    []*shard // follow, and have entries to apply
-	urgency   cell.Urgency
-	restless  bool // some shard wants every tick
-	wrote     bool // in this turn
+	runnable       []*shard // have work now
+	watched        []*shard // want ticks
+	proposing      []*shard // have records for the next round
+	hedging        []*shard // have entries that are yet to be committed
+	behind         []*shard // follow, and have entries to apply
+	running, spare []*shard
+	urgency        cell.Urgency
+	restless       bool // some shard wants every tick
+	wrote          bool // in this turn
 
 	grid               grid
 	tickAt, idleTickAt time.Duration
 	turnEnd            time.Duration
 }
 
-// Advance does the work that events and the passing of time have caused. It
-// returns when it next wants to be called, which may be at once.
+// Advance does the work that events and the passing of time have caused, for the host itself and for its
+// first part. It returns when it next wants to be called, which may be at once.
 func (h *Host) Advance() (next time.Duration) {
+	h.runExclusive()
 	steady := h.watchClock()
 	now := h.env.Now()
 	if !steady {
-		return now + tickInterval // but the shards that are away will be back sooner
+		return now + tickInterval // but the other parts' turns will end sooner
 	}
-	h.noteLateness(now)
-	h.runExclusive()
-	h.dueAt = max(now, h.advance(now))
-	return h.dueAt
-}
-
-func (h *Host) advance(now time.Duration) (next time.Duration) {
-	if h.turnEnd = now + turnTime; now >= h.tickAt {
+	if h.noteLateness(now); now >= h.first.tickAt {
 		h.tick(now)
 	}
-	h.beginRound(now)
-	h.work(forMessages, now)
-	if h.wrote {
-		h.wrote = false
-		h.round.charge(now)
+	if !h.founded() {
+		h.unfounded.Store(h.founding.Unfounded())
 	}
-	h.round.pass(now, now+h.grid.ahead)
-	// Frames go first: the neighbours' syncs are waiting for them. Followers apply while they sync.
-	h.outbox.flush()
-	h.sync(now)
-	h.catchUp(now)
-	next = min(h.hedge(now), h.sync(now), h.round.proposeAt(h.urgency, now))
-
-	switch {
-	case len(h.runnable)+len(h.behind) > 0:
-		return now
-	case h.round.busy(now):
-		return min(next, h.round.beatAt) // which is soon enough for a tick too
-	case h.restless:
-		return min(next, h.tickAt)
-	}
-	return min(next, h.idleTickAt)
+	h.shareFitness(now)
+	return h.first.advance(now)
 }
-
-// Gathering reports whether a write submitted now would wait for the next call
-// of Advance anyway, and so need not cause one.
-func (h *Host) Gathering() bool { return h.round.busy(h.env.Now()) }
 
 func (h *Host) tick(now time.Duration) {
 	h.tickClock(now)
 	if len(h.cells) > 0 {
 		h.health.Tick(now)
 	}
-	all := now >= h.idleTickAt
-	if all {
-		h.grid.follow(h.clock, now)
-		h.idleTickAt = h.grid.next(idleTickInterval, now)
-	}
-	h.tickAt = h.grid.next(tickInterval, now)
-	h.watched = slices.DeleteFunc(h.watched, func(s *shard) bool {
-		resting := s.resting(now)
-		if s.watched = s.cell != nil || !resting; s.watched && (all || !resting) {
-			s.tickDue = true
-			s.summon()
-		}
-		return !s.watched
-	})
-	h.restless = h.health.Starved()
 	if h.founding.Tick(); h.founded() {
 		h.tickDirectory(now)
 		h.tickTurns(now)
@@ -108,51 +67,165 @@ func (h *Host) tick(now time.Duration) {
 	}
 }
 
+func (p *Part) advance(now time.Duration) (next time.Duration) {
+	p.collectMail()
+	if p.turnEnd = now + turnTime; now >= p.tickAt {
+		p.tick(now)
+	}
+	p.beginRound(now)
+	p.work(false, now)
+	if p.wrote {
+		p.wrote = false
+		p.round.charge(now)
+	}
+	p.round.pass(now, now+p.grid.ahead)
+	// Frames go first: the neighbours' syncs are waiting for them. Followers apply while they sync.
+	p.outbox.flush()
+	log := &p.host.log
+	if next = log.syncIfDue(now); len(p.behind) > 0 {
+		p.catchUp(now)
+		next = log.syncIfDue(now)
+	}
+	next = min(next, p.hedge(now), p.round.proposeAt(p.urgency, now))
+
+	switch busy := p.round.busy(now); {
+	case p.gather(busy) || len(p.runnable)+len(p.behind) > 0:
+		next = now
+	case busy:
+		next = min(next, p.round.beatAt) // which is soon enough for a tick too
+	case p.restless:
+		next = min(next, p.tickAt)
+	case len(p.watched) > 0 || p == p.host.first:
+		next = min(next, p.idleTickAt)
+	}
+	p.dueAt = max(now, next)
+	return p.dueAt
+}
+
+func (p *Part) tick(now time.Duration) {
+	all := now >= p.idleTickAt
+	if all {
+		p.grid.follow(p.host.clock, now)
+		p.idleTickAt = p.grid.next(idleTickInterval, now)
+	}
+	p.tickAt, p.restless = p.grid.next(tickInterval, now), p == p.host.first && p.host.health.Starved()
+	p.watched = slices.DeleteFunc(p.watched, func(s *shard) bool {
+		resting := s.resting(now)
+		if s.watched = s.cell != nil || !resting; s.watched && (all || !resting) {
+			s.tickDue = true
+			s.stir()
+		}
+		return !s.watched
+	})
+}
+
 // beginRound stirs the shards whose records are due to be proposed. Between beats, a busy node
 // proposes only those that another region waits for.
-func (h *Host) beginRound(now time.Duration) {
-	least, beat := h.round.proposeFrom(now), now >= h.round.beatAt
-	if beat {
-		for _, s := range h.away { // which may come back with some
-			s.beatDue = s.orders.kind != forApplying
-		}
-	}
-	if h.urgency < least {
+func (p *Part) beginRound(now time.Duration) {
+	least := p.round.proposeFrom(now)
+	if p.urgency < least {
 		return
 	}
-	h.urgency = cell.None
-	h.proposing = slices.DeleteFunc(h.proposing, func(s *shard) bool {
+	p.urgency = cell.None
+	p.proposing = slices.DeleteFunc(p.proposing, func(s *shard) bool {
 		if urgency := s.report.urgency; urgency >= least {
 			s.proposing = false
 			s.stir()
 		} else {
-			s.proposing, h.urgency = urgency != cell.None, max(h.urgency, urgency)
+			s.proposing, p.urgency = urgency != cell.None, max(p.urgency, urgency)
 		}
 		return !s.proposing
 	})
 }
 
-// catchUp has the followers that have nothing else to do apply their entries.
-func (h *Host) catchUp(now time.Duration) {
-	if len(h.behind) == 0 {
+// work runs the shards that are runnable.
+func (p *Part) work(yielding bool, now time.Duration) {
+	if len(p.runnable) == 0 {
 		return
 	}
-	pressed := h.runnable
-	h.runnable = h.spare
-	for _, s := range h.behind {
+	o := orders{yielding: yielding, proposeFrom: p.round.proposeFrom(now), withWrites: p.round.takesWrites(now), fitness: p.fitness, grid: p.grid}
+	p.running, p.runnable = p.runnable, p.running[:0]
+	now = p.host.env.Now()
+	for _, s := range p.running {
+		// Each gets its share of the turn, even if the others have used that up.
+		began := now
+		s.brief(o)
+		s.run(max(p.turnEnd, began+turnTime/time.Duration(len(p.running))))
+		now = p.host.env.Now()
+		s.spent.Add(int64(now - began))
+	}
+	for _, s := range p.running {
+		p.join(s, now)
+	}
+}
+
+// join takes what a run has left.
+func (p *Part) join(s *shard, now time.Duration) {
+	s.mu.Lock()
+	s.runnable, s.report = false, s.left
+	s.mu.Unlock()
+	h, r := p.host, &s.report
+	p.outbox.post(&s.spool)
+	if s.wantsSync {
+		s.wantsSync = false
+		s.unsynced.Push(nil)
+		h.log.afterSync(s.synced)
+	}
+	if r.heardFrom != 0 {
+		h.log.heard(origin{r.heardFrom, p.number}, musterTime, now)
+	}
+	if r.proposed {
+		s.proposedAt, p.wrote = now, p.wrote || r.proposedWrites
+		h.log.heard(origin{h.cfg.Self.ID, p.number}, ownPatience(r.commitTime), now)
+	}
+	if s.scouts {
+		s.scouts = false
+		h.env.Post(func() { h.health.Scout(h.env.Now()) })
+	}
+	if p.urgency = max(p.urgency, r.urgency); r.urgency != cell.None && !s.proposing {
+		s.proposing, p.proposing = true, append(p.proposing, s)
+	}
+	if r.hedgeAt != 0 && !s.hedging {
+		s.hedging, p.hedging = true, append(p.hedging, s)
+	}
+	if r.behind && !s.behind {
+		s.behind, p.behind = true, append(p.behind, s)
+	}
+	if !s.resting(now) {
+		p.restless = true
+		p.watch(s)
+	}
+	if s.hasWork() {
+		s.stir()
+	}
+	for _, c := range s.ended {
+		c.Done(c)
+	}
+	clear(s.ended)
+	s.ended = s.ended[:0]
+}
+
+// catchUp has the followers that have nothing else to do apply their entries.
+func (p *Part) catchUp(now time.Duration) {
+	if len(p.behind) == 0 {
+		return
+	}
+	pressed := p.runnable
+	p.runnable = p.spare
+	for _, s := range p.behind {
 		s.behind = false
 		s.stir()
 	}
-	h.behind = h.behind[:0]
-	h.work(forApplying, now)
-	h.runnable, h.spare = append(pressed, h.runnable...), h.runnable[:0]
-	h.outbox.flush()
+	p.behind = p.behind[:0]
+	p.work(true, now)
+	p.runnable, p.spare = append(pressed, p.runnable...), p.runnable[:0]
+	p.outbox.flush()
 }
 
 // hedge runs the shards whose commits are overdue, and returns when the next will be.
-func (h *Host) hedge(now time.Duration) (next time.Duration) {
+func (p *Part) hedge(now time.Duration) (next time.Duration) {
 	next = never
-	h.hedging = slices.DeleteFunc(h.hedging, func(s *shard) bool {
+	p.hedging = slices.DeleteFunc(p.hedging, func(s *shard) bool {
 		at := s.report.hedgeAt
 		if s.hedging = at > now; s.hedging {
 			next = min(next, at)
@@ -164,29 +237,15 @@ func (h *Host) hedge(now time.Duration) (next time.Duration) {
 	return next
 }
 
-// sync starts a sync if it is due, or else returns when it will be.
-func (h *Host) sync(now time.Duration) (next time.Duration) {
-	if !h.log.wantsSync() {
-		return never
-	}
-	proposing := slices.ContainsFunc(h.away, func(s *shard) bool { return s.orders.proposeFrom == cell.Leisurely && s.orders.kind != forApplying })
-	if at := h.round.syncAt(proposing, now); at > now {
-		return at
-	}
-	h.round.syncing(now)
-	h.log.sync()
-	return never
-}
-
-func (h *Host) watch(s *shard) {
+func (p *Part) watch(s *shard) {
 	if !s.watched {
-		s.watched, h.watched = true, append(h.watched, s)
+		s.watched, p.watched = true, append(p.watched, s)
 	}
 }
 
-// stirAll gives every shard that is watched a run, for something that they share has changed.
+// stirAll gives every replica a run, for something that they share has changed.
 func (h *Host) stirAll() {
-	for _, s := range h.watched {
-		s.post(Task(func() {}))
+	for _, c := range h.cells {
+		h.shards[c.Shard()].post(Task(func() {}))
 	}
 }

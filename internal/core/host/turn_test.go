@@ -17,11 +17,10 @@ type lonely struct {
 	Env
 	host *Host
 	now  time.Duration
-	ran  []topology.Shard
 	// slept is how long its machine has been suspended.
 	slept time.Duration
-	// taker, unless nil, takes the runs that are offered.
-	taker func(work, done func())
+	// woken are the parts that have been.
+	woken [2]bool
 }
 
 func newLonely(t *testing.T) *lonely {
@@ -31,7 +30,7 @@ func newLonely(t *testing.T) *lonely {
 		cluster.Nodes = append(cluster.Nodes, topology.Node{ID: id + 1, Region: topology.Region(id / topology.CellSize)})
 	}
 	var err error
-	l.host, err = New(Config{Cluster: cluster, Self: topology.Node{ID: transport.FirstGatewayID}, Env: l, Logger: slog.New(slog.DiscardHandler)})
+	l.host, err = New(Config{Cluster: cluster, Self: topology.Node{ID: transport.FirstGatewayID}, Processors: len(l.woken), Env: l, Logger: slog.New(slog.DiscardHandler)})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -52,30 +51,29 @@ func (l *lonely) Clocks() clock.Readings {
 	return clock.Readings{Wall: l.now + l.slept, Boot: l.now + l.slept, Monotonic: l.now}
 }
 
-func (l *lonely) Delegate(_ time.Duration, work, done func()) bool {
-	if l.taker != nil {
-		l.taker(work, done)
-		return true
-	}
-	for _, s := range l.host.running {
-		l.ran = append(l.ran, s.id)
-	}
-	return false
-}
+func (l *lonely) Wake(part int) { l.woken[part] = true }
 
 func (l *lonely) submit(shard topology.Shard, done func(*call.Call)) {
 	request := call.Request{Kind: call.Write, Slot: l.host.cfg.Cluster.SlotsOf(shard).First}
-	l.host.Handle(l.host.Prepare(&call.Call{Request: request, Done: done}))
+	l.host.Submit(l.host.Prepare(&call.Call{Request: request, Done: done}))
+	l.host.Flush()
 }
 
 // run takes the turns of a span of time, and returns the shards that they ran.
-func (l *lonely) run(span time.Duration) []topology.Shard {
-	l.ran = nil
-	for end := l.now + span; l.now < end; {
-		l.now = max(l.host.Advance(), l.now)
+func (l *lonely) run(span time.Duration) (ran []topology.Shard) {
+	var before []time.Duration
+	for shard := range topology.Shard(len(l.host.shards)) {
+		before = append(before, l.host.Spent(shard))
 	}
-	slices.Sort(l.ran)
-	return slices.Compact(l.ran)
+	for end := l.now + span; l.now < end; {
+		l.now = max(min(l.host.Advance(), l.host.Part(1).Advance()), l.now)
+	}
+	for shard := range topology.Shard(len(before)) {
+		if l.host.Spent(shard) > before[shard] {
+			ran = append(ran, shard)
+		}
+	}
+	return ran
 }
 
 func TestAShardRunsOnlyWhileItHasWork(t *testing.T) {

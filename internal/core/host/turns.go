@@ -12,7 +12,7 @@ import (
 func (h *Host) tickTurns(now time.Duration) {
 	coordinator, ok := h.regionCoordinator()
 	h.coordinatorID.Store(uint64(coordinator))
-	h.links.Pace.Tick(h.strain.Wait(), now)
+	h.links.Pace.Tick(h.vitals.longestWait(), now)
 	m := h.links.Tick(now)
 	if m == nil {
 		return

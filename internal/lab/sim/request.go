@@ -69,7 +69,8 @@ func (w *world) send(via *process, r *request) *request {
 		if r.token == nil && l.readPlainly(c) || l.host.TryRead(c) {
 			c.Done(c)
 		} else {
-			l.deliver(l.host.Prepare(c))
+			l.host.Submit(l.host.Prepare(c))
+			l.host.Flush()
 		}
 	})
 	return r

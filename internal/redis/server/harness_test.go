@@ -236,7 +236,7 @@ func startRig(t testing.TB, adjust func(*Options, *limits)) *rig {
 	r.backend.setLayout(false, func(topology.Shard) topology.NodeID { return 1 })
 	r.Server, err = newServer(options, bounds)
 	must(t, err)
-	go loop.Run(func() { r.Work(time.Millisecond) })
+	go loop.Run(r.Queue().Work)
 	served := make(chan error)
 	go func() { served <- r.Serve(listener) }()
 	t.Cleanup(func() {

@@ -30,9 +30,9 @@ type pulse struct {
 	beat, resumed atomic.Int64
 }
 
-// beat has the loop show that it is turning.
+// beat has the loops show that they are turning.
 func (s *Server) beat() {
-	s.options.Loop.Post(func() {
+	s.scheduler.AfterAllLoops(func() {
 		now := poll.Now()
 		s.resumedAt(now)
 		s.pulse.beat.Store(int64(now))

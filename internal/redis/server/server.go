@@ -1,7 +1,7 @@
 // Package server turns clients' RESP requests into calls.
 //
-// Each connection is a task, which runs in the spare time of the node's loop or, when that is
-// short, on other threads. It parses requests where they were read, and answers local reads on
+// Each connection is a task, which runs in the spare time of one of the node's
+// reactors. It parses requests where they were read, and answers local reads on
 // the spot. Any other request must find room in a window, and is then copied and submitted.
 // Parsing goes on, so that pipelined writes wait together. Replies leave in the order of their
 // requests, as many to a write as are ready.
@@ -63,7 +63,7 @@ type Options struct {
 	// Self is this process. A gateway has ID 0.
 	Self    topology.Node
 	Backend Backend
-	// Loop watches the sockets. It must call Work in each pass, until Shutdown has returned.
+	// Loop serves the connections, unless the Scheduler is told of others. It must call the Queue's Work in each pass, until Shutdown has returned.
 	Loop *poll.Loop
 	// Budget bounds what all connections buffer. Should replies to writes overrun it, their
 	// connections are cut.
@@ -120,6 +120,7 @@ type Server struct {
 	refusals
 	pulse      pulse
 	scheduler  *fiber.Scheduler
+	firstQueue *fiber.Queue
 	windows    []windows        // by shard
 	handshakes *handshake.Turns // nil without TLS
 
@@ -166,11 +167,11 @@ func newServer(o Options, l limits) (*Server, error) {
 	s := &Server{
 		options: o, limits: l, tokens: tokens, started: time.Now(),
 		streamBase: call.Stream(rand.Uint64()),
-		scheduler:  fiber.NewScheduler(o.Loop),
 		budget:     cmp.Or(o.Budget, budget.For(math.MaxInt64)),
 		conns:      make(map[*conn]struct{}),
 	}
 	s.turns.redirects.Patience = l.fetchTime
+	s.scheduler, s.firstQueue = fiber.NewScheduler(o.Loop)
 	s.windows = newWindows(o.Cluster.Shards, s.budget)
 	if o.TLS != nil {
 		s.handshakes = handshake.NewTurns(o.TLS)
@@ -186,8 +187,11 @@ func newServer(o Options, l limits) (*Server, error) {
 	return s, nil
 }
 
-// Work serves connections after the loop's turn, for about a shift, and leaves the rest to other goroutines.
-func (s *Server) Work(shift time.Duration) { s.scheduler.Work(shift) }
+// Queue has the connections of Options.Loop.
+func (s *Server) Queue() *fiber.Queue { return s.firstQueue }
+
+// Scheduler has a task for each connection, whose socket follows it from loop to loop.
+func (s *Server) Scheduler() *fiber.Scheduler { return s.scheduler }
 
 // Serve accepts connections until Shutdown, and then returns nil. It closes the
 // listener, which must be one of TCP.

@@ -1,6 +1,7 @@
 package fiber
 
 import (
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -9,20 +10,27 @@ import (
 	"github.com/homestead-db/homestead/internal/sys/poll"
 )
 
-func start(t *testing.T) *Scheduler { return startWith(t, func(s *Scheduler) { s.Work(shiftTime) }) }
-
-func startWith(t *testing.T, pass func(*Scheduler)) *Scheduler {
-	loop, err := poll.New()
-	if err != nil {
-		t.Fatal(err)
+// start returns a scheduler with two loops, the first of which has all its tasks.
+func start(t *testing.T) *Scheduler {
+	var s *Scheduler
+	for _, open := range []func() (*poll.Loop, error){poll.New, poll.NewDedicated} {
+		loop, err := open()
+		if err != nil {
+			t.Fatal(err)
+		}
+		var q *Queue
+		if s == nil {
+			s, q = NewScheduler(loop)
+			t.Cleanup(s.Close)
+		} else {
+			q = s.NewQueue(loop)
+		}
+		go loop.Run(q.Work)
+		t.Cleanup(func() {
+			loop.Stop()
+			<-loop.Done()
+		})
 	}
-	s := NewScheduler(loop)
-	go loop.Run(func() { pass(s) })
-	t.Cleanup(func() {
-		loop.Stop()
-		<-loop.Done()
-		s.Close()
-	})
 	return s
 }
 
@@ -30,15 +38,20 @@ func startWith(t *testing.T, pass func(*Scheduler)) *Scheduler {
 // lost wake-up hangs the test, and two turns at once are a race.
 func TestNoWakeIsLost(t *testing.T) {
 	expectEveryWake(start(t))
-	passes := 0
-	expectEveryWake(startWith(t, func(s *Scheduler) {
-		if passes++; passes%16 < 8 {
-			s.Work(0)
-		} else {
-			s.Work(shiftTime)
+}
+
+func TestNoWakeIsLostAsTasksChangeLoops(t *testing.T) {
+	s := start(t)
+	var done atomic.Bool
+	defer done.Store(true)
+	var move func()
+	move = func() {
+		if s.Assign(rand.N(Groups), s.queues[rand.N(2)]); !done.Load() {
+			s.queues[rand.N(2)].loop.Post(move)
 		}
-		s.loop.Wake() // as one that delegates is busy
-	}))
+	}
+	move()
+	expectEveryWake(s)
 }
 
 func expectEveryWake(s *Scheduler) {
@@ -96,7 +109,6 @@ func TestAWakeThatEndsAWaitIsNotSpentOnIt(t *testing.T) {
 
 func TestTasksThatYieldTakeTurns(t *testing.T) {
 	s := start(t)
-	s.maxWorkers = 0
 	var order []int
 	var tasks []*Task
 	var done sync.WaitGroup
@@ -110,7 +122,7 @@ func TestTasksThatYieldTakeTurns(t *testing.T) {
 			done.Done()
 		})))
 	}
-	s.loop.Post(func() {
+	s.queues[0].loop.Post(func() {
 		tasks[0].Start()
 		tasks[1].Start()
 	})
@@ -121,7 +133,7 @@ func TestTasksThatYieldTakeTurns(t *testing.T) {
 
 func TestATaskThatLeftDoesNotHoldTheLoop(t *testing.T) {
 	s := start(t)
-	s.maxWorkers = 0 // as on one processor
+	s.maxWorkers = 1 // as on one processor
 	left, release := make(chan struct{}), make(chan struct{})
 	var task *Task
 	task = s.NewTask(sync.OnceFunc(func() {
@@ -135,22 +147,26 @@ func TestATaskThatLeftDoesNotHoldTheLoop(t *testing.T) {
 	<-release
 }
 
-func TestWorkersHelpALoopThatFallsBehind(t *testing.T) {
+func TestALoopThatIsHeldUpHoldsUpOnlyItsOwnGroups(t *testing.T) {
 	s := start(t)
-	s.maxWorkers = 2
-	var helped atomic.Bool
-	var done sync.WaitGroup
-	for range 2 {
-		done.Add(1)
-		var task *Task
-		task = s.NewTask(sync.OnceFunc(func() {
-			for task.onLoop && !helped.Load() {
-				task.Yield()
-			}
-			helped.Store(true)
-			done.Done()
-		}))
-		task.Start()
+	holding, release := make(chan struct{}), make(chan struct{})
+	s.NewTask(sync.OnceFunc(func() {
+		close(holding)
+		<-release
+	})).Start()
+	<-holding
+	passed := make(chan struct{})
+	s.AfterAllLoops(func() { close(passed) })
+	for group := range Groups {
+		s.Assign(group, s.queues[1])
 	}
-	done.Wait()
+	s.NewTask(func() {
+		select {
+		case <-passed:
+			t.Error("all loops were said to have made a pass")
+		default:
+		}
+		close(release)
+	}).Start()
+	<-passed
 }

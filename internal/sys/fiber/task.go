@@ -4,6 +4,8 @@ import (
 	"iter"
 	"sync/atomic"
 	"time"
+
+	"github.com/homestead-db/homestead/internal/sys/poll"
 )
 
 // A Task is a function that is called whenever the task has been woken, by one goroutine at a
@@ -13,6 +15,7 @@ import (
 // Any goroutine may call Wake. The other methods, apart from Start, are for the function.
 type Task struct {
 	scheduler *Scheduler
+	group     *group
 	run       func()
 	state     atomic.Uint32
 
@@ -30,15 +33,20 @@ const (
 )
 
 // NewTask returns a task, which ignores Wake until it is started.
-func (s *Scheduler) NewTask(run func()) *Task { return &Task{scheduler: s, run: run} }
+func (s *Scheduler) NewTask(run func()) *Task {
+	return &Task{scheduler: s, group: &s.groups[s.tasks.Add(1)%Groups], run: run}
+}
+
+// Loop returns the one that is to give the task its next turn. Any goroutine may call it.
+func (t *Task) Loop() *poll.Loop { return t.group.queue.Load().loop }
 
 // Start gives the task its first turn.
-func (t *Task) Start() { t.scheduler.add(t) }
+func (t *Task) Start() { t.group.queue.Load().add(t) }
 
 // Wake sees to it that a turn begins after this call.
 func (t *Task) Wake() {
 	if t.state.Swap(due) == asleep {
-		t.scheduler.add(t)
+		t.group.queue.Load().add(t)
 	}
 }
 
@@ -78,6 +86,18 @@ func (t *Task) resume(onLoop bool, ends time.Duration) (done *coroutine) {
 		}
 	}
 	return done
+}
+
+// settle follows a turn, and queues the task again if it was woken meanwhile.
+func (t *Task) settle() {
+	switch heavy := t.heavy; {
+	case t.state.CompareAndSwap(busy, asleep):
+	case heavy:
+		t.heavy = false
+		t.scheduler.addHeavy(t)
+	default:
+		t.group.queue.Load().add(t)
+	}
 }
 
 // A coroutine calls one function after another. It yields true between them.

@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/http/httptest"
+	"runtime"
 	"slices"
 	"sync"
 	"testing"
@@ -21,8 +22,9 @@ func must[T any](v T, err error) T {
 	return v
 }
 
-func start(t testing.TB) *Loop {
-	l := must(New())
+func start(t testing.TB) *Loop { return run(t, must(New())) }
+
+func run(t testing.TB, l *Loop) *Loop {
 	go l.Run(nil)
 	t.Cleanup(func() {
 		l.Stop()
@@ -83,7 +85,55 @@ func TestAPassHasItsOrder(t *testing.T) {
 }
 
 func TestNoWakeUpIsLost(t *testing.T) {
-	l, count := start(t), 0
+	expectEveryWakeUp(t, start(t))
+	expectEveryWakeUp(t, run(t, must(NewDedicated())))
+}
+
+// The loop's timer keeps its sleeps short.
+func TestADedicatedLoopBringsAProcessorAndHoldsUpNoCollection(t *testing.T) {
+	before, l := runtime.GOMAXPROCS(0), must(NewDedicated())
+	var timer *Timer
+	timer = l.NewTimer(func() { timer.Set(Now() + time.Millisecond) })
+	timer.Set(0)
+	onLoop(t, run(t, l), func() {})
+	for range 20 {
+		runtime.GC()
+	}
+	during := runtime.GOMAXPROCS(0)
+	l.Stop()
+	if await(t, l.Done()); during != before+1 || runtime.GOMAXPROCS(0) != before {
+		t.Errorf("there were %d processors, then %d, and then %d", before, during, runtime.GOMAXPROCS(0))
+	}
+}
+
+// The socket echoes more than its buffers hold, and changes loops at each step.
+func TestASocketThatChangesLoopsMissesNoInputAndNoRoom(t *testing.T) {
+	loops := []*Loop{start(t), run(t, must(NewDedicated()))}
+	client, s := connect(t)
+	var mu sync.Mutex
+	buffer := make([]byte, 16<<10)
+	if err := s.Attach(loops[0], func() {
+		mu.Lock()
+		defer mu.Unlock()
+		for n, err := s.Read(buffer); err == nil; n, err = s.Read(buffer) {
+			s.Send(buffer[:n])
+			s.Follow(loops[rand.N(2)])
+		}
+	}); err != nil {
+		t.Fatal(err)
+	}
+	for _, size := range append(slices.Repeat([]int{1}, 500), 16<<20) {
+		sent, got := make([]byte, size), make([]byte, size)
+		_, _ = rand.NewChaCha8([32]byte{}).Read(sent)
+		must(client.Write(sent))
+		if must(io.ReadFull(client, got)); !bytes.Equal(got, sent) {
+			t.Fatal("the echo differs")
+		}
+	}
+}
+
+func expectEveryWakeUp(t *testing.T, l *Loop) {
+	count := 0
 	var posters sync.WaitGroup
 	for range 4 {
 		posters.Go(func() {

@@ -23,7 +23,7 @@ type poller struct {
 	watches []*Watch // of the fds after the bell's
 }
 
-func newPoller() (*poller, error) {
+func newPoller(bool) (*poller, error) {
 	p := new(poller)
 	if err := unix.Pipe(p.bell[:]); err != nil {
 		return nil, os.NewSyscallError("pipe", err)

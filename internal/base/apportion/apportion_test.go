@@ -1,0 +1,72 @@
+package apportion
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+)
+
+// node returns the loads of peers, two leaders among four followers, and 64 groups of clients, which add up to a total.
+func node(total float64) []float64 {
+	loads := append([]float64{0.1, 0.2, 0.05, 0.05, 0.2, 0.05, 0.05}, slices.Repeat([]float64{0.3 / 64}, 64)...)
+	for job := range loads {
+		loads[job] *= total
+	}
+	return loads
+}
+
+// steady gives a balancer the same loads for some updates, and returns how many moved a job.
+func steady(b *Balancer, loads []float64, updates int) (changes int) {
+	for range updates {
+		if b.Update(loads) {
+			changes++
+		}
+	}
+	return changes
+}
+
+func TestWorkersFollowTheLoadUpAtOnceAndDownSlowly(t *testing.T) {
+	b := New(len(node(0)), 32)
+	if steady(b, node(0.65), 100) > 0 {
+		t.Fatal("jobs moved under a load that one worker can carry")
+	}
+	if steady(b, node(2), 3); b.peak(b.owners) > high || b.Workers() > 5 {
+		t.Fatalf("in a burst, the busiest of %d workers has %.2f", b.Workers(), b.peak(b.owners))
+	}
+	if steady(b, node(0.3), calmUpdates/2); b.Workers() == 1 {
+		t.Fatal("a short lull took the workers away")
+	}
+	if steady(b, node(0.3), 2*calmUpdates); b.Workers() != 1 {
+		t.Errorf("%d workers stay", b.Workers())
+	}
+}
+
+func TestAJobThatFillsAWorkerGetsOneToItselfAndCallsForNoMore(t *testing.T) {
+	loads := node(0.3)
+	loads[1] = 0.95
+	b := New(len(loads), 32)
+	steady(b, loads, 10)
+	if owners := b.Owners(); owners[0] == owners[1] || owners[3] == owners[1] || b.Workers() > 3 || steady(b, loads, 200) > 0 {
+		t.Errorf("the workers are %v, or they keep changing", owners)
+	}
+}
+
+func TestAnySteadyLoadSettlesOnTheWorkersThatThereAre(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 1))
+	for range 300 {
+		loads, most, scale := make([]float64, 1+random.IntN(80)), 1+random.IntN(8), random.Float64()
+		var total float64
+		for job := range loads {
+			loads[job] = float64(random.IntN(2)) * scale * random.Float64() * random.Float64()
+			total += loads[job]
+		}
+		b := New(len(loads), most)
+		steady(b, loads, 3*calmUpdates)
+		if changes := steady(b, loads, 2*calmUpdates); changes > 0 || b.Workers() > most || b.owners[0] != 0 {
+			t.Fatalf("with %d workers for %.2f there were %d more changes, to %v", most, loads, changes, b.owners)
+		}
+		if peak := b.peak(b.owners); peak > max(high, total/float64(most)+slices.Max(loads)+gain) {
+			t.Fatalf("with %d workers for %.2f the busiest has %.2f", most, loads, peak)
+		}
+	}
+}

@@ -1,0 +1,171 @@
+package host
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/homestead-db/homestead/internal/base/topology"
+	"github.com/homestead-db/homestead/internal/core/call"
+)
+
+// newDivided returns a host whose second part has shard 1.
+func newDivided(t *testing.T) *lonely {
+	l := newLonely(t)
+	l.move(1, 1)
+	l.run(time.Millisecond)
+	clear(l.woken[:])
+	return l
+}
+
+func (l *lonely) move(shard topology.Shard, part int) {
+	l.host.Handle(Exclusive(func() { l.host.Move(shard, part) }))
+}
+
+// amidATurn does something while the second part is in the middle of one.
+func (l *lonely) amidATurn(t *testing.T, meanwhile func()) {
+	done := false
+	l.submit(1, func(*call.Call) {
+		meanwhile()
+		clear(l.woken[:])
+		done = true
+	})
+	for end := l.now + 2*call.Timeout; !done; l.now += tickInterval {
+		if l.host.Advance(); l.now > end {
+			t.Fatal("the call never ended")
+		}
+		l.host.Part(1).Advance()
+	}
+}
+
+func TestAPartThatTakesNoTurnHoldsUpOnlyItsOwnShards(t *testing.T) {
+	l, own, others := newDivided(t), 0, 0
+	if l.submit(1, func(*call.Call) { own++ }); l.woken != [...]bool{false, true} {
+		t.Fatalf("a call for the second part woke %v", l.woken)
+	}
+	l.submit(2, func(*call.Call) { others++ })
+	for end := l.now + 2*call.Timeout; l.now < end; {
+		l.now = l.host.Advance()
+	}
+	if own != 0 || others != 1 {
+		t.Fatalf("%d of its calls have ended, and %d of another part's", own, others)
+	}
+	if l.run(tickInterval); own != 1 {
+		t.Errorf("%d of its calls ended once it took a turn", own)
+	}
+}
+
+func TestAShardTakesItsMailAndItsTimersAlong(t *testing.T) {
+	l := newDivided(t)
+	var ended []int
+	for i := range 4 {
+		l.submit(1, func(*call.Call) { ended = append(ended, i) })
+		if i == 1 {
+			l.host.Advance()
+		}
+		clear(l.woken[:])
+		if l.move(1, i%2); i%2 == 1 && !l.woken[1] {
+			t.Fatal("its new part was not woken")
+		}
+	}
+	for end := l.now + 2*call.Timeout; l.now < end; {
+		l.now = min(l.host.Part(1).Advance(), end)
+	}
+	if !slices.Equal(ended, []int{0, 1, 2, 3}) {
+		t.Errorf("calls %v ended", ended)
+	}
+}
+
+func TestAPartWithNoShardWantsNoTurn(t *testing.T) {
+	l := newDivided(t)
+	l.submit(1, func(*call.Call) {})
+	l.run(tickInterval)
+	l.move(1, 0)
+	if l.run(2 * tickInterval); l.host.Part(1).Advance() != never {
+		t.Error("it does")
+	}
+}
+
+func TestAWriteWaitsOnlyForARoundThatIsGathering(t *testing.T) {
+	l := newDivided(t)
+	p := l.host.Part(1)
+	p.round.owedUntil = l.now + time.Second
+	beat := p.Advance()
+	if l.submit(1, func(*call.Call) {}); l.woken[1] || beat > l.now+maxWidth {
+		t.Fatalf("the write woke its part, or that wants no turn for %v", beat-l.now)
+	}
+	l.host.Submit(l.host.Prepare(&call.Call{Request: call.Request{Kind: call.Read, Slot: l.host.cfg.Cluster.SlotsOf(1).First}}))
+	if l.host.Flush(); !l.woken[1] {
+		t.Fatal("a read waits for the beat")
+	}
+}
+
+func TestAWriteThatComesAsTheBeatsEndIsNotLeftWaiting(t *testing.T) {
+	l := newDivided(t)
+	p := l.host.Part(1)
+	p.gathering.Store(true)
+	l.host.shards[1].post(Task(func() { l.submit(1, func(*call.Call) {}) }))
+	if next := p.Advance(); next > l.now {
+		t.Errorf("it waits %v", next-l.now)
+	}
+}
+
+func TestExclusiveWorkWaitsForTurnsAndLetsNoMoreBegin(t *testing.T) {
+	l, done := newDivided(t), false
+	l.amidATurn(t, func() {
+		l.host.Handle(Exclusive(func() { done = true }))
+		l.host.Advance()
+	})
+	if done || !l.woken[0] {
+		t.Fatal("it ran beside a turn, or the host was not woken for it")
+	}
+	spent := l.host.Spent(1)
+	l.host.shards[1].post(Task(func() {}))
+	if l.host.Part(1).Advance(); l.host.Spent(1) != spent {
+		t.Fatal("another turn began")
+	}
+	clear(l.woken[:])
+	if l.host.Advance(); !done || !l.woken[1] {
+		t.Error("it has yet to run, or the part that was turned away was not woken")
+	}
+}
+
+func TestNoShardRunsBetweenALeapAndTheNextEra(t *testing.T) {
+	l, ran := newDivided(t), 0
+	era := l.host.clock.Era()
+	l.amidATurn(t, func() {
+		l.slept = time.Minute
+		l.host.shards[1].post(Task(func() { ran++ }))
+		l.host.shards[2].post(Task(func() { ran++ }))
+		l.host.Advance()
+	})
+	if l.host.Part(1).Advance(); ran > 0 || l.host.clock.Era() != era {
+		t.Fatalf("%d shards ran, or an era began amid a turn", ran)
+	}
+	if l.run(time.Millisecond); ran != 2 || l.host.clock.Era() == era {
+		t.Errorf("after the turn, %d shards ran, or no era began", ran)
+	}
+}
+
+func TestAPartThatIsFirstToSeeALeapLeavesItToTheHost(t *testing.T) {
+	l := newDivided(t)
+	l.slept = time.Minute
+	l.host.shards[1].post(Task(func() { t.Error("its shard ran") }))
+	if l.host.Part(1).Advance(); !l.woken[0] {
+		t.Error("the host was not woken")
+	}
+}
+
+func TestAnyPartsLatenessStrainsTheHost(t *testing.T) {
+	l := newDivided(t)
+	l.submit(1, func(*call.Call) {})
+	for range 10 {
+		l.host.Part(1).Advance()
+		for end := l.now + 2*idleTickInterval; l.now < end; {
+			l.now = l.host.Advance()
+		}
+	}
+	if strain := l.host.Strain(); strain < call.MaxStrain/2 {
+		t.Errorf("its strain is %d", strain)
+	}
+}

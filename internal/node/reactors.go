@@ -1,0 +1,155 @@
+package node
+
+import (
+	"math/rand/v2"
+	"runtime"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/homestead-db/homestead/internal/base/apportion"
+	"github.com/homestead-db/homestead/internal/base/topology"
+	"github.com/homestead-db/homestead/internal/core/host"
+	"github.com/homestead-db/homestead/internal/sys/fiber"
+	"github.com/homestead-db/homestead/internal/sys/poll"
+)
+
+// balanceInterval is how often the reactors' loads are weighed.
+const balanceInterval = 25 * time.Millisecond
+
+// There may be a reactor for each processor. Those are counted before any reactor has added its own.
+var (
+	processors  = runtime.GOMAXPROCS(0)
+	maxReactors = min(processors, host.MaxParts)
+)
+
+// reactors are a process's. Each has a part of the host and a queue of clients. The first, its loop, also
+// reads from the peers, and has everything while the load is light. The others start when they are first needed.
+//
+// What they share out are jobs: the peers, which never move, then each shard, then each group of clients.
+type reactors struct {
+	started [host.MaxParts]atomic.Pointer[reactor]
+	inUse   atomic.Int64
+
+	// These belong to the loop.
+	balancer   *apportion.Balancer
+	owners     []int // by job
+	moving     bool
+	measuredAt time.Duration
+	used       time.Duration   // of all processors, as of then
+	spent      []time.Duration // by job, likewise
+	loads      []float64
+}
+
+// startBalancing is called on the loop, once there is a server.
+func (n *node) startBalancing() {
+	r, jobs := &n.reactors, 1+n.config.Cluster.Shards+fiber.Groups
+	r.balancer, r.owners, r.spent, r.loads = apportion.New(jobs, maxReactors), make([]int, jobs), make([]time.Duration, jobs), make([]float64, jobs)
+	r.inUse.Store(1)
+	n.loop.clients = n.server.Queue()
+	n.loop.afterPass = func(now time.Duration) {
+		if now-r.measuredAt >= balanceInterval && !r.moving {
+			n.balance(now)
+		}
+	}
+}
+
+func (n *node) balance(now time.Duration) {
+	r := &n.reactors
+	if due := r.balancer.Update(n.measureLoads(now)) || shuffled && rand.N(10) == 0; !due {
+		return
+	}
+	owners := slices.Clone(r.balancer.Owners())
+	for job := 1; job < len(owners) && shuffled; job++ {
+		owners[job] = rand.N(min(maxReactors, 3))
+	}
+	for number := 1; number <= slices.Max(owners); number++ {
+		if err := n.startReactor(number); err != nil {
+			n.logger.Warn("cannot start another reactor, so the process will not use all its cores", "error", err)
+			r.balancer = apportion.New(len(owners), number)
+			return
+		}
+	}
+	r.moving = true
+	n.loop.post(host.Exclusive(func() { n.moveJobs(owners) }))
+}
+
+// measureLoads returns the share of a reactor's time that each job has taken since the last call.
+func (n *node) measureLoads(now time.Duration) []float64 {
+	r, shards := &n.reactors, n.config.Cluster.Shards
+	var busy, accounted [host.MaxParts]time.Duration
+	for job := 1; job < len(r.owners); job++ {
+		var spent time.Duration
+		if job <= shards {
+			spent = n.host.Spent(topology.Shard(job - 1))
+		} else {
+			spent = n.server.Scheduler().Spent(job - 1 - shards)
+		}
+		accounted[r.owners[job]] += spent - r.spent[job]
+		r.loads[job], r.spent[job] = float64(spent-r.spent[job]), spent
+	}
+	var allBusy time.Duration
+	for number, reactor := range r.all {
+		busy[number] = time.Duration(reactor.busy.Swap(0))
+		allBusy += busy[number]
+	}
+	// A reactor that waits for a core looks busy too, and another would only make that worse.
+	used := processorTime()
+	scale := min(1, float64(used-r.used)/float64(allBusy+1)) / float64(now-r.measuredAt)
+	r.measuredAt, r.used = now, used
+	// What else the loop did goes to its peers' account, and what else another reactor did to all its jobs'.
+	r.loads[0] = float64(max(0, busy[0]-accounted[0]))
+	for job, owner := range r.owners {
+		if r.loads[job] *= scale; owner > 0 {
+			r.loads[job] *= float64(busy[owner]) / float64(accounted[owner]+1)
+		}
+	}
+	return r.loads
+}
+
+// moveJobs is an Exclusive task.
+func (n *node) moveJobs(owners []int) {
+	r, shards := &n.reactors, n.config.Cluster.Shards
+	for shard, owner := range owners[1 : 1+shards] {
+		n.host.Move(topology.Shard(shard), owner)
+	}
+	for group, owner := range owners[1+shards:] {
+		n.server.Scheduler().Assign(group, r.started[owner].Load().clients)
+	}
+	r.owners, r.moving = owners, false
+	r.inUse.Store(int64(slices.Max(owners) + 1))
+}
+
+func (n *node) startReactor(number int) error {
+	if n.reactors.started[number].Load() != nil {
+		return nil
+	}
+	loop, err := poll.NewDedicated()
+	if err != nil {
+		return err
+	}
+	r := newReactor(loop, n.Now, n.loop.passTimes)
+	r.advance, r.afterTurn, r.clients = n.host.Part(number).Advance, n.loop.afterTurn, n.server.Scheduler().NewQueue(loop)
+	n.reactors.started[number].Store(r)
+	go r.Run(r.pass)
+	return nil
+}
+
+// all yields the reactors that have been started.
+func (r *reactors) all(yield func(int, *reactor) bool) {
+	for number := range r.started {
+		if reactor := r.started[number].Load(); reactor == nil || !yield(number, reactor) {
+			return
+		}
+	}
+}
+
+// stop follows the loop's own.
+func (r *reactors) stop() {
+	for _, reactor := range r.all {
+		reactor.Stop()
+		<-reactor.Done()
+	}
+}
+
+func (w world) Wake(part int) { w.reactors.started[part].Load().summon() }

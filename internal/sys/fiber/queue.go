@@ -1,0 +1,104 @@
+package fiber
+
+import (
+	"sync"
+
+	"github.com/homestead-db/homestead/internal/base/ring"
+	"github.com/homestead-db/homestead/internal/sys/poll"
+)
+
+// idleCoroutines are kept by a queue for the next tasks.
+const idleCoroutines = 256
+
+// A Queue has the tasks that wait for one reactor.
+type Queue struct {
+	loop      *poll.Loop
+	afterTurn func() // bound once
+
+	mu       sync.Mutex
+	ready    ring.Queue[*Task]
+	attended bool // the reactor will look at them again in this pass
+	idle     []*coroutine
+	closed   bool
+}
+
+// NewQueue returns a queue whose Work the loop must call in each pass.
+func (s *Scheduler) NewQueue(loop *poll.Loop) *Queue {
+	q := &Queue{loop: loop}
+	q.afterTurn = q.work
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.queues = append(s.queues, q)
+	return q
+}
+
+// Work has the loop run the tasks that are ready after its turn. It leaves some to the next pass, if they take long.
+func (q *Queue) Work() {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	q.attended = true
+	q.loop.Defer(q.afterTurn)
+}
+
+func (q *Queue) work() {
+	t := q.take(true)
+	if t == nil {
+		return
+	}
+	now := poll.Now()
+	for ends := now + passTime; t != nil; t = q.take(now < ends) {
+		began := now
+		if done := t.resume(true, began+turnTime); done != nil {
+			q.keep(done)
+		}
+		now = poll.Now()
+		t.group.spent.Add(int64(now - began))
+		t.settle()
+	}
+}
+
+// take returns the next task, or nil to end the pass.
+func (q *Queue) take(inTime bool) *Task {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if q.attended = inTime && q.ready.Len() > 0; !q.attended {
+		if q.ready.Len() > 0 {
+			q.loop.Wake()
+		}
+		return nil
+	}
+	t := q.ready.Pop()
+	if last := len(q.idle) - 1; t.coroutine == nil && last >= 0 {
+		t.coroutine, q.idle = q.idle[last], q.idle[:last]
+	}
+	return t
+}
+
+func (q *Queue) add(t *Task) {
+	q.mu.Lock()
+	q.ready.Push(t)
+	unnoticed := q.ready.Len() == 1 && !q.attended
+	q.mu.Unlock()
+	if unnoticed {
+		q.loop.Wake()
+	}
+}
+
+func (q *Queue) keep(c *coroutine) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if len(q.idle) < idleCoroutines && !q.closed {
+		q.idle = append(q.idle, c)
+	} else {
+		c.stop()
+	}
+}
+
+func (q *Queue) close() {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	for _, c := range q.idle {
+		c.stop()
+	}
+	q.idle, q.closed = nil, true
+}
