@@ -160,6 +160,7 @@ func (c *conn) route(spec *command.Spec, args [][]byte, sentAs []byte) error {
 }
 
 func (c *conn) routeSlot(slot topology.Slot, name []byte, spec *command.Spec, args [][]byte, watches bool) error {
+	defer c.countWaits(c.backlog.arrived, c.backlog.excused)
 	c.followRedirect(slot)
 	if err := c.letOthersPass(slot, args); err != nil {
 		return err
@@ -190,6 +191,11 @@ func (c *conn) routeSlot(slot topology.Slot, name []byte, spec *command.Spec, ar
 		return nil
 	}
 	return c.redirectIfAlone(slot, name, args, spec.Flags&command.Write == 0 && (spec.Name != "hs.do" || !mayWrite(args)))
+}
+
+// countWaits has the waits since those times were read count against the request in hand, and those behind it.
+func (c *conn) countWaits(arrived, excused time.Duration) {
+	c.backlog.arrived, c.backlog.excused = arrived, excused
 }
 
 // routeWatch lets a transaction begin only where every map will send the rest of it.
@@ -292,11 +298,8 @@ func (c *conn) redirectIfAlone(slot topology.Slot, name []byte, words [][]byte, 
 		return nil
 	}
 	// The reply must leave as soon as it is made, as the request keeps its place only briefly.
-	arrived, excused := c.backlog.arrived, c.backlog.excused
 	if c.awaitAtMost(c.server.limits.passingTime, func() bool { return c.queue.calls == 0 }); leaves {
 		c.awaitCalls()
-	} else { // the wait counts against this request, and those behind it
-		c.backlog.arrived, c.backlog.excused = arrived, excused
 	}
 	c.readAhead()
 	if r.tryAt = c.now + c.server.limits.redirectInterval; !leaves && (c.queue.calls > 0 || c.mayFollow(name)) {

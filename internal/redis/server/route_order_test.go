@@ -151,3 +151,20 @@ func TestAStopKeepsItsPortOpenForAKeptSlot(t *testing.T) {
 	}
 	must(t, <-stopped)
 }
+
+func TestAHoldCountsAgainstTheRequest(t *testing.T) {
+	const held = 50 * time.Millisecond
+	r := startRoutedRig(t, func(l *limits) { l.fetchTime, l.roomTimeout = time.Hour, time.Hour })
+	p := r.dialNamed("ioredis")
+	p.play("GET c -> " + movedC)
+	r.backend.hold()
+	p.send("INCR c")
+	id := r.awaitHeld(t)
+	time.Sleep(held)
+	r.Advance(topology.Redirect{ID: id, State: topology.Answered})
+	calls := r.backend.take(t, 1)
+	if calls[0].Waited < held {
+		t.Errorf("it has waited only %v", calls[0].Waited)
+	}
+	r.backend.answer(calls)
+}

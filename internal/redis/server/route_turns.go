@@ -149,6 +149,7 @@ func (c *conn) takePlace(id uint64) error {
 // leavePlace follows a redirected request, and lets those run that were sent behind it to the old primary.
 func (c *conn) leavePlace() {
 	r := c.routing
+	defer c.countWaits(c.backlog.arrived, c.backlog.excused)
 	c.awaitCalls()
 	c.awaitDrains([]topology.Redirect{{ID: r.resent, State: topology.Answered}})
 	r.resent = 0
