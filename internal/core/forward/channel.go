@@ -35,7 +35,7 @@ type channel struct {
 	// that this cell ran at once, as it does most, are not among them.
 	unsettled map[uint64]int
 	// These are the numbers of requests whose results are known.
-	ran       ring.Queue[uint64] // from this cell, in order of position
+	ran       ring.Queue[result] // from this cell, in order of position
 	ranUpTo   lane.Position      // of the last of those
 	responded []uint64           // from another region
 
@@ -45,6 +45,12 @@ type channel struct {
 	resendAt    time.Duration
 	carriedAt   time.Duration // when the large requests that were sent should have been there and back
 	firstAtTick uint64        // the number of the oldest request, at the last tick
+}
+
+// A result stands once the lane is applied up to its position.
+type result struct {
+	number   uint64
+	position lane.Position
 }
 
 func (f *Forwarder) openChannel(id lane.ID, tenure lane.Position) {

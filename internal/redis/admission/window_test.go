@@ -79,7 +79,7 @@ func (p *plant) run(d time.Duration, sources ...*source) {
 func (p *plant) offer(s *source) {
 	a := Applicant{Bytes: s.bytes, Bulk: s.bulk}
 	if s.offered++; !s.oneUser {
-		a.Slot = topology.Slot(p.random.Uint64())
+		a.Slot = 1 + topology.Slot(p.random.Uint64()%(topology.Slots-1)) // any but that one user's
 	}
 	window := &p.shards[int(a.Slot)%len(p.shards)]
 	seat, full := window.Enter(a, p.now)
@@ -250,7 +250,7 @@ func TestCallsThatOutlastItsMemoryLeaveTheWindowSound(t *testing.T) {
 	if w.Leave(old, later, Answer{}); w.all.seated != 1 {
 		t.Errorf("%d calls are seated, want the young one", w.all.seated)
 	}
-	if w.Leave(young, later, Answer{}); w.all.seated != 0 || len(w.underWay) != 0 {
-		t.Errorf("%d calls are seated, and %d under way", w.all.seated, w.underWay[0])
+	if w.Leave(young, later, Answer{}); w.all.seated != 0 || w.underWay != 0 || *w.ofSlot(0) != 0 {
+		t.Errorf("%d calls are seated, and %d under way", w.all.seated, w.underWay)
 	}
 }

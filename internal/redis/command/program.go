@@ -102,6 +102,16 @@ type Buffer struct {
 	commands [][][]byte
 }
 
+// Room is memory for a typical program, which its owner can keep among its own fields.
+type Room struct {
+	commands [2][][]byte
+	words    [8][]byte
+	text     [160]byte
+}
+
+// Buffer returns one that uses the room for as long as programs fit.
+func (r *Room) Buffer() Buffer { return Buffer{r.text[:0], r.words[:0], r.commands[:0]} }
+
 // Copy returns a copy of p, which lasts until the next.
 func (b *Buffer) Copy(p *Program) Program {
 	words, bytes := p.measure()

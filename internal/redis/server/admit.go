@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/homestead-db/homestead/internal/base/budget"
+	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/core/call"
 	"github.com/homestead-db/homestead/internal/redis/admission"
 	"github.com/homestead-db/homestead/internal/sys/fiber"
@@ -26,10 +27,11 @@ type windows struct{ reads, coldReads, writes, bulkyWrites admission.Window }
 func newWindows(shards int, memory *budget.Budget) []windows {
 	process := func() *admission.ProcessWindow { return &admission.ProcessWindow{Room: memory.CallRoom} }
 	reads, coldReads, writes, bulkyWrites := process(), process(), process(), process()
-	all := make([]windows, shards)
+	all, slots := make([]windows, shards), topology.Slots/shards+1
 	for i := range all {
 		w := &all[i]
 		w.reads.Process, w.coldReads.Process, w.writes.Process, w.bulkyWrites.Process = reads, coldReads, writes, bulkyWrites
+		w.reads.Slots, w.coldReads.Slots, w.writes.Slots, w.bulkyWrites.Slots = slots, slots, slots, slots
 	}
 	return all
 }

@@ -189,6 +189,9 @@ func (i *Issuer) verify(s *Session, token []byte) (err error) {
 	return nil
 }
 
+// In returns a session for CopyFrom, which keeps its entries in the given memory if they fit.
+func In(room []byte) Session { return Session{raw: room[:0]} }
+
 // CopyFrom makes s an independent copy of other.
 func (s *Session) CopyFrom(other *Session) {
 	s.After, s.Marks, s.Strong, s.shard, s.token = other.After, other.Marks, other.Strong, other.shard, nil

@@ -16,6 +16,17 @@ type Batch struct{ lines []uintptr }
 // Value adds *p to a batch.
 func Value[T any](b *Batch, p *T) { b.add(unsafe.Pointer(p), unsafe.Sizeof(*p)) }
 
+// Now starts loading *p, for a caller that has other work to do first.
+func Now[T any](p *T) {
+	const mostLines = 32
+	var lines [mostLines]uintptr
+	start, n := uintptr(unsafe.Pointer(p)), 0
+	for at := start &^ (LineBytes - 1); at < start+unsafe.Sizeof(*p) && n < mostLines; at += LineBytes {
+		lines[n], n = at, n+1
+	}
+	load(lines[:n])
+}
+
 // Bytes adds p to the batch.
 func (b *Batch) Bytes(p []byte) {
 	if len(p) > 0 {
