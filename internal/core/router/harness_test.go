@@ -169,6 +169,7 @@ func (*replica) TryRead(*call.Call, uint64, *cell.ServingTerm) bool { return tru
 
 func (*replica) Announcement() *cell.Announcement   { return nil }
 func (*replica) RaiseFloors(lane.Vector, bool) bool { return false }
+func (c *replica) Expect([]*forward.Request)        {}
 func (c *replica) HasCalls() bool                   { return len(c.requests) > 0 }
 func (c *replica) Holds(term cell.ServingTerm) bool { return term == c.term }
 

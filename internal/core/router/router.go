@@ -52,6 +52,7 @@ type Env interface {
 // A Replica is what a router uses of a cell.Cell.
 type Replica interface {
 	TryRead(c *call.Call, hash uint64, servingTerm *cell.ServingTerm) bool
+	Expect(requests []*forward.Request)
 	Submit(servingTerm cell.ServingTerm, r *forward.Request, now time.Duration)
 	Holds(servingTerm cell.ServingTerm) bool
 	HasCalls() bool

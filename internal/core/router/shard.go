@@ -30,6 +30,8 @@ type Shard struct {
 	seekers ring.Queue[seeker]
 	uploads map[uploadKey]*upload
 
+	expected [16]*forward.Request // on their way to Expect
+
 	// These are on their way to Send.
 	dispatch Dispatch
 	outcome  Outcome

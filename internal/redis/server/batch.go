@@ -77,7 +77,7 @@ func (c *conn) parseBatch(buf []byte) {
 	}
 }
 
-// expect adds a request's first key to the lookups.
+// expect adds a read's first key to the lookups. A write's is looked up by its shard, as that runs it.
 func (c *conn) expect(r *request) {
 	lookups, args, spec := &c.work.batch.lookups, r.args, command.Lookup(r.args[0])
 	plain := spec != nil && spec.Plain(len(args))
@@ -85,7 +85,7 @@ func (c *conn) expect(r *request) {
 		args = firstCommand(args)
 		spec = command.Lookup(args[0])
 	}
-	if spec == nil || spec.FirstKey != 1 || len(args) < 2 || len(args[1]) > command.MaxKeyBytes {
+	if spec == nil || spec.Flags&command.Write != 0 || spec.FirstKey != 1 || len(args) < 2 || len(args[1]) > command.MaxKeyBytes {
 		return
 	}
 	name := partition.Of(args[1])
@@ -93,7 +93,7 @@ func (c *conn) expect(r *request) {
 	if plain && !c.queue.holds(slot) {
 		r.spec, r.lookup = spec, len(lookups.Keys)
 	}
-	lookups.Keys = append(lookups.Keys, call.Lookup{Key: args[1], Partition: name, Slot: slot, Plain: r.spec != nil, Read: spec.Flags&command.Write == 0, NoMove: c.noMove})
+	lookups.Keys = append(lookups.Keys, call.Lookup{Key: args[1], Partition: name, Slot: slot, Plain: r.spec != nil, Read: true, NoMove: c.noMove})
 }
 
 // firstCommand guesses at the words of an HS.DO from its first command on.
