@@ -4,7 +4,7 @@ import (
 	"slices"
 
 	"github.com/homestead-db/homestead/internal/base/topology"
-	"github.com/homestead-db/homestead/internal/core/group"
+	"github.com/homestead-db/homestead/internal/core/health"
 	"github.com/homestead-db/homestead/internal/core/lane"
 	"github.com/homestead-db/homestead/internal/core/relay"
 )
@@ -29,7 +29,7 @@ func (c *Cell) receiveLetter(from topology.NodeID, m *relay.Envelope) {
 }
 
 // Fitness takes a leader not to reach the regions whose letters reach only its followers, and says if it is bidding.
-func (e groupEnv) Fitness() group.Fitness {
+func (e groupEnv) Fitness() health.Fitness {
 	f := e.Env.Fitness()
 	if l := e.cell.leader; l != nil {
 		now, relayed := e.Now(), false

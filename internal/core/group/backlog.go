@@ -75,7 +75,7 @@ func (b *backlog) feed(p *peer) {
 // followHint asks a member that has refused an append to acknowledge what it does share with
 // the leader. Raft would go back to its last acknowledgement, which after a restart is its checkpoint.
 func (g *Group) followHint(p *peer, m *Raft) {
-	if hint := (Point{Term(m.LogTerm), Index(m.RejectHint)}); m.Reject && hint.Index > p.match && g.log.holds(hint) {
+	if hint := (Point{Term: Term(m.LogTerm), Index: Index(m.RejectHint)}); m.Reject && hint.Index > p.match && g.log.holds(hint) {
 		g.env.Send(p.id, &Raft{Ticket: p.ticket, Type: raftpb.MsgApp, Term: m.Term, LogTerm: m.LogTerm, Index: m.RejectHint})
 	}
 }

@@ -13,7 +13,7 @@ import (
 func catchUp(t *testing.T, ticks int, busy bool, appliedBytes ...int) (readBytes int) {
 	const last = 5000
 	r, disk := coldReplica(t, last)
-	r.applied, r.leader, r.fitness.Busy = Point{1, last}, new(leader), busy
+	r.applied, r.leader, r.fitness.Busy = Point{Term: 1, Index: last}, new(leader), busy
 	b := &backlog{Group: r.Group}
 	for tick := range ticks {
 		_, _ = b.take(1, last)
@@ -67,12 +67,12 @@ func TestTheOtherMembersShareALeadersCells(t *testing.T) {
 func TestAMemberThatIsCatchingUpIsNotSettled(t *testing.T) {
 	const last, member = 1000, 1
 	r, _ := coldReplica(t, last)
-	r.applied, r.term = Point{1, last}, 1
+	r.applied, r.term = Point{Term: 1, Index: last}, 1
 	r.startRaft()
 	p := &peer{id: member, ticket: 1, match: last}
 	for committed, want := range map[Index]bool{last / 2: false, last - 1: true} {
 		r.leader = &leader{term: 1, peers: []*peer{p}}
-		r.onHeartbeatResponse(member, &HeartbeatResponse{Term: 1, SentAt: r.now, Ticket: 1, Committed: Point{1, committed}, Settled: true})
+		r.onHeartbeatResponse(member, &HeartbeatResponse{Term: 1, SentAt: r.now, Ticket: 1, Committed: Point{Term: 1, Index: committed}, Settled: true})
 		if got := p.settledFor(0, r.now); got != want {
 			t.Errorf("with %d of %d entries, settled is %v", committed, last, got)
 		}

@@ -165,7 +165,7 @@ func (g *Group) moveRemnants(places []wal.Location) {
 
 // replayRemnant takes an entry of one that was carried.
 func (l *Log) replayRemnant(h Header, at wal.Location) {
-	prev := Point{h.PrevTerm, h.Point.Index - 1}
+	prev := Point{Term: h.PrevTerm, Index: h.Point.Index - 1}
 	if h.class == remnantStart || l.found.carried == 0 || l.remnants[l.found.carried-1].last() != prev {
 		l.remnants = append(l.remnants, run{base: prev})
 		l.found.carried = len(l.remnants)
@@ -190,7 +190,7 @@ type echo struct {
 // that is whole, or once the log turns out to go on from its end.
 func (l *Log) replayEcho(h Header, at wal.Location) (echoed bool) {
 	e := &l.found.echo
-	if e.last != (Point{h.PrevTerm, h.Point.Index - 1}) {
+	if e.last != (Point{Term: h.PrevTerm, Index: h.Point.Index - 1}) {
 		*e = echo{}
 	}
 	if echoed = l.has(h.Point); echoed {

@@ -118,7 +118,7 @@ func restartOn(spans ...span) *replica {
 	l := NewLog(0, r, nil)
 	for i, s := range spans {
 		for index, prev := s.first, min(1, Term(s.first-1)); index <= s.last; index, prev = index+1, s.term {
-			l.Replay(Header{Point: Point{s.term, index}, PrevTerm: prev}, wal.Location{Segment: uint32(i + 1), Offset: uint32(index)})
+			l.Replay(Header{Point: Point{Term: s.term, Index: index}, PrevTerm: prev}, wal.Location{Segment: uint32(i + 1), Offset: uint32(index)})
 		}
 	}
 	r.Group = New(Config{
@@ -173,7 +173,7 @@ func TestAnOverwrittenTailIsCarriedWithItsLog(t *testing.T) {
 // overwrite replaces the log's entries from an index on with some of a later term.
 func (r *replica) overwrite(term Term, first, last Index) {
 	for index := first; index <= last; index++ {
-		r.log.synced = r.log.append([]raftpb.Entry{newEntry(Point{term, index}, raftpb.EntryNormal, []byte{byte(term), byte(index)})}, 0)
+		r.log.synced = r.log.append([]raftpb.Entry{newEntry(Point{Term: term, Index: index}, raftpb.EntryNormal, []byte{byte(term), byte(index)})}, 0)
 	}
 }
 

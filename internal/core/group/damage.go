@@ -4,7 +4,9 @@ import (
 	"math"
 	"slices"
 
+	"github.com/homestead-db/homestead/internal/base/logpos"
 	"github.com/homestead-db/homestead/internal/base/wire"
+	"github.com/homestead-db/homestead/internal/storage/provenance"
 	"github.com/homestead-db/homestead/internal/storage/wal"
 )
 
@@ -18,7 +20,7 @@ import (
 // is not trusted, and may keep its cell from going on: see Group.Damaged.
 
 // unknownEnd is how far a log may have reached, if nothing says.
-var unknownEnd = Point{math.MaxUint64, math.MaxUint64}
+var unknownEnd = Point{Term: math.MaxUint64, Index: math.MaxUint64}
 
 // findings are what a replay has learnt of a log, beyond its entries.
 type findings struct {
@@ -45,7 +47,7 @@ func (l *Log) Replay(h Header, at wal.Location) {
 	case lossNote:
 		l.lost = h.Point
 	default:
-		if prev := (Point{h.PrevTerm, h.Point.Index - 1}); prev != l.last() {
+		if prev := (Point{Term: h.PrevTerm, Index: h.Point.Index - 1}); prev != l.last() {
 			l.continueAfter(prev)
 		}
 		if l.replayEcho(h, at) {
@@ -106,7 +108,7 @@ func (l *Log) setAsideFor(next run) {
 
 // judgeLog makes the log continue the checkpoint, and works out what it has lost. It reports
 // whether the two belong together. Without damage, they part only in a rebuild.
-func (g *Group) judgeLog(checkpointLost bool, mark AckWatermark, marked bool) (matched bool) {
+func (g *Group) judgeLog(checkpointLost bool, mark provenance.AckWatermark, marked bool) (matched bool) {
 	l, found := g.log, g.log.found
 	// Nothing else shows that a log's oldest files are gone, or the checkpoint that had taken their place.
 	beheaded := l.base.Index > g.applied.Index && (g.applied.Index > 0 || found.end != Point{}) ||
@@ -123,15 +125,15 @@ func (g *Group) judgeLog(checkpointLost bool, mark AckWatermark, marked bool) (m
 		end := found.end
 		switch {
 		case marked && g.covers(mark):
-		case mark.Trust == Unbroken: // so its last entry is not provisional
-			end = latest(end, mark.Last)
+		case mark.Trust == provenance.Unbroken: // so its last entry is not provisional
+			end = logpos.Latest(end, mark.Last)
 		case !checkpointLost && end == Point{} && g.standing.Index == 0: // it had yet to be founded or filled
 		case !found.damageAt.Before(found.seenAt):
 			end = unknownEnd
 		}
-		l.lost = latest(l.lost, end)
+		l.lost = logpos.Latest(l.lost, end)
 	}
-	if !g.establishedUpTo(l.last().Index).Before(l.lost) || l.holds(l.lost) || mark.Trust == Unbroken && g.covers(mark) {
+	if !g.establishedUpTo(l.last().Index).Before(l.lost) || l.holds(l.lost) || mark.Trust == provenance.Unbroken && g.covers(mark) {
 		l.lost = Point{}
 		l.dropStrays()
 	} else {

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/homestead-db/homestead/internal/core/balance"
+	"github.com/homestead-db/homestead/internal/storage/provenance"
 	"github.com/homestead-db/homestead/internal/storage/wal"
 )
 
@@ -13,7 +14,7 @@ func TestReplayPutsAMendOnTheRunThatReachesFurthestBack(t *testing.T) {
 	l := NewLog(0, nil, nil)
 	replay := func(first, last Index) {
 		for index := first; index <= last; index++ {
-			l.Replay(Header{Point: Point{1, index}, PrevTerm: 1}, wal.Location{Segment: 1})
+			l.Replay(Header{Point: Point{Term: 1, Index: index}, PrevTerm: 1}, wal.Location{Segment: 1})
 		}
 	}
 	replay(1, 3)
@@ -22,7 +23,7 @@ func TestReplayPutsAMendOnTheRunThatReachesFurthestBack(t *testing.T) {
 	replay(8, 9) // the rest of it, after another hole
 
 	replay(7, 7) // a crash might end the second mend here
-	if l.find(Point{1, 9}) == nil {
+	if l.find(Point{Term: 1, Index: 9}) == nil {
 		t.Error("half a mend has cost the log its last entries")
 	}
 	if replay(8, 9); l.First() != 1 || l.last().Index != 9 {
@@ -35,14 +36,14 @@ func TestALogThatBeginsLateBesideNoCheckpointIsALoss(t *testing.T) {
 	r := &replica{marks: memoryMarks{}}
 	l := NewLog(0, r, nil)
 	for index := Index(5); index <= 9; index++ {
-		l.Replay(Header{Point: Point{1, index}, PrevTerm: 1}, wal.Location{Segment: 3, Offset: uint32(index)})
+		l.Replay(Header{Point: Point{Term: 1, Index: index}, PrevTerm: 1}, wal.Location{Segment: 3, Offset: uint32(index)})
 	}
 	g := New(Config{
 		Account: new(balance.Ledger).Open(),
 		Self:    3, Checkpoint: Checkpoint{Members: founders}, Log: l, Marks: r.marks,
 		Env: r, Machine: idleMachine{}, Logger: slog.New(slog.DiscardHandler),
 	})
-	if m := g.describe(); m.Lost != (Point{1, 9}) || m.Trust != Broken {
+	if m := g.describe(); m.Lost != (Point{Term: 1, Index: 9}) || m.Trust != provenance.Broken {
 		t.Errorf("the replica says %+v", m)
 	}
 	if segment, needed := l.SegmentAfter(0); !needed || segment != 3 {
@@ -64,7 +65,7 @@ func TestReplayOfEntriesThatWereAppendedAgain(t *testing.T) {
 		l := NewLog(0, nil, nil)
 		for i, s := range append([]span{{1, 1, 4}}, c.spans...) {
 			for index := s.first; index <= s.last; index++ {
-				l.Replay(Header{Point: Point{s.term, index}, PrevTerm: 1}, wal.Location{Segment: uint32(i + 1)})
+				l.Replay(Header{Point: Point{Term: s.term, Index: index}, PrevTerm: 1}, wal.Location{Segment: uint32(i + 1)})
 			}
 		}
 		var got []uint32
@@ -80,12 +81,12 @@ func TestReplayOfEntriesThatWereAppendedAgain(t *testing.T) {
 // It may be hours before a copy of the data has brought it up to date.
 func TestRemnantsKeepNoSegmentOnceTheOthersHaveVouched(t *testing.T) {
 	r := newReplica(t)
-	r.log.Replay(Header{Point: Point{4, 1}}, wal.Location{Segment: 1})
-	r.log.Replay(Header{Point: Point{5, 1}}, wal.Location{Segment: 2})
+	r.log.Replay(Header{Point: Point{Term: 4, Index: 1}}, wal.Location{Segment: 1})
+	r.log.Replay(Header{Point: Point{Term: 5, Index: 1}}, wal.Location{Segment: 2})
 	if segment, _ := r.log.SegmentAfter(0); segment != 1 {
 		t.Fatal("the log let go of an overwritten entry while it rejoined")
 	}
-	r.join(5, Point{5, 9})
+	r.join(5, Point{Term: 5, Index: 9})
 	if segment, _ := r.log.SegmentAfter(0); segment != 2 {
 		t.Error("the log still keeps it")
 	}

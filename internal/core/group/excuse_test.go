@@ -4,25 +4,26 @@ import (
 	"testing"
 
 	"github.com/homestead-db/homestead/internal/base/topology"
+	"github.com/homestead-db/homestead/internal/storage/provenance"
 )
 
 func TestAFolderIsExcusedOnlyIfItHasJustMissedARecovery(t *testing.T) {
 	const former, missed Generation = 1, 2
 	for name, c := range map[string]struct {
-		sighted        FolderEpoch
+		sighted        provenance.FolderEpoch
 		stops, excused bool
 	}{
 		"it has":                         {excused: true},
-		"another folder served":          {sighted: FolderEpoch{Generation: missed}},
+		"another folder served":          {sighted: provenance.FolderEpoch{Generation: missed}},
 		"it stops amid its folder epoch": {stops: true},
 	} {
 		r := startReplica(t, memoryMarks{}, 5)
-		r.log.memory = FolderState{FolderEpoch: FolderEpoch{Generation: former}}
-		tell := func(seen FolderEpoch, from ...topology.NodeID) {
+		r.log.memory = provenance.FolderState{FolderEpoch: provenance.FolderEpoch{Generation: former}}
+		tell := func(seen provenance.FolderEpoch, from ...topology.NodeID) {
 			for _, id := range from {
 				r.Receive(id, &RejoinResponse{
-					Nonce: r.nonce(), Term: 6, Last: Point{6, 9}, Standing: LogRank{missed, Point{6, 9}}, Members: founders,
-					Life: 1, Joined: true, Sure: true, Led: true, Memory: FolderState{Sightings: []Sighting{{r.self, seen}}},
+					Nonce: r.nonce(), Term: 6, Last: Point{Term: 6, Index: 9}, Standing: LogRank{RecoveryGeneration: missed, Point: Point{Term: 6, Index: 9}}, Members: founders,
+					Life: 1, Joined: true, Sure: true, Led: true, Memory: provenance.FolderState{Sightings: []provenance.Sighting{{ID: r.self, FolderEpoch: seen}}},
 				})
 			}
 		}
@@ -34,7 +35,7 @@ func TestAFolderIsExcusedOnlyIfItHasJustMissedARecovery(t *testing.T) {
 		if c.stops {
 			r.startRejoin()
 		}
-		if tell(m.FolderEpoch, 1, 2); r.raft == nil || m.Forgot == c.excused || c.excused && m.since() != former {
+		if tell(m.FolderEpoch, 1, 2); r.raft == nil || m.Forgot == c.excused || c.excused && m.Since() != former {
 			t.Errorf("%s: it has joined: %t, with %+v", name, r.raft != nil, *m)
 		}
 	}

@@ -7,13 +7,14 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/homestead-db/homestead/internal/base/timing"
+	"github.com/homestead-db/homestead/internal/core/health"
 )
 
 func TestABusyLeadersLateProbesDoNotPassForACut(t *testing.T) {
 	const began = time.Minute
-	for own, want := range map[Fitness]time.Duration{{}: verdictTime, {Busy: true}: timing.LaneLease, {Busy: true, Strained: true}: timing.Steady} {
+	for own, want := range map[health.Fitness]time.Duration{{}: verdictTime, {Busy: true}: timing.LaneLease, {Busy: true, Strained: true}: timing.Steady} {
 		own.Reached, own.Reachable = 2, 2
-		g, p := &Group{machine: idleMachine{}, leader: &leader{reach: reach{lostAt: began}}}, &peer{fitness: Fitness{Reached: 3, Reachable: 3}}
+		g, p := &Group{machine: idleMachine{}, leader: &leader{reach: health.Reach{LostAt: began}}}, &peer{fitness: health.Fitness{Reached: 3, Reachable: 3}}
 		now := began
 		for p.heardAt = now; g.ailment(own, p, now) == "" && now < 2*began; p.heardAt = now {
 			now += timing.Heartbeat

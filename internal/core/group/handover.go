@@ -8,10 +8,11 @@ import (
 	"github.com/homestead-db/homestead/internal/base/timing"
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/base/wire"
+	"github.com/homestead-db/homestead/internal/core/health"
 )
 
 // roomier returns the least loaded member that package balance would move the lead to, if any.
-func (g *Group) roomier(own Fitness, successors []*peer, now time.Duration) (best *peer) {
+func (g *Group) roomier(own health.Fitness, successors []*peer, now time.Duration) (best *peer) {
 	for _, p := range successors {
 		move := g.account.MoveTo(p.load, own.Usage, now)
 		helps := move.Spreads() || move.Relieves() && p.settledFor(timing.Steady, now)

@@ -39,7 +39,7 @@ func TestFollowerWhoseAcknowledgementWasLostOutlivesCompaction(t *testing.T) {
 
 	r.sent = nil
 	r.Propose([]byte("second"))
-	hear(2, &HeartbeatResponse{Term: 6, SentAt: r.now, Ticket: 2, Committed: Point{6, 2}})
+	hear(2, &HeartbeatResponse{Term: 6, SentAt: r.now, Ticket: 2, Committed: Point{Term: 6, Index: 2}})
 	r.Tick()
 	if !slices.ContainsFunc(r.sent, func(v wire.Value) bool {
 		m, ok := v.(*Raft)

@@ -1,12 +1,10 @@
 package group
 
 import (
-	"cmp"
-	"math"
 	"slices"
 
 	"github.com/homestead-db/homestead/internal/base/topology"
-	"github.com/homestead-db/homestead/internal/base/wire"
+	"github.com/homestead-db/homestead/internal/storage/provenance"
 )
 
 // A member has forgotten if what it acknowledged may be in some other folder than the one that
@@ -22,85 +20,6 @@ import (
 // generation that recovers, the machine has the founders and the other regions record that instead.
 //
 // A backup that is restored under a new founding is recorded in the same way, but has forgotten nothing.
-
-// A FolderEpoch orders the folders that a member has served from.
-type FolderEpoch struct {
-	// Generation is the last recovery that the folder has caught up with, or had heard of when it took another's place.
-	Generation Generation
-	// Count has random low bits, as another folder may have taken the same step, and told nobody.
-	Count uint64
-}
-
-const folderEpochUnit = 1 << 32
-
-// Code implements wire.Value.
-func (s *FolderEpoch) Code(c *wire.Codec) {
-	wire.Int(c, &s.Generation)
-	wire.Int(c, &s.Count)
-}
-
-func (s FolderEpoch) before(t FolderEpoch) bool {
-	return cmp.Or(cmp.Compare(s.Generation, t.Generation), cmp.Compare(s.Count, t.Count)) < 0
-}
-
-// A Sighting is the highest folder epoch that a member is known to have had.
-type Sighting struct {
-	ID          topology.NodeID
-	FolderEpoch FolderEpoch
-}
-
-// Code implements wire.Value.
-func (s *Sighting) Code(c *wire.Codec) {
-	wire.Int(c, &s.ID)
-	s.FolderEpoch.Code(c)
-}
-
-// A FolderState is what a replica's folder says of itself, and of the members' folders.
-type FolderState struct {
-	// Forgot holds until the replica has caught up with an established generation.
-	Forgot      bool
-	FolderEpoch FolderEpoch
-	Sightings   []Sighting // never changed in place
-	// Spared is the last recovery that renewed the member on this folder, with no sign that it had forgotten.
-	// That renewal counts against its other folders alone, even if the recovery never ends.
-	Spared Generation
-	// Imprint is that of the folder whose FolderEpoch this is.
-	Imprint Imprint
-	// Shift is the last in which the replica had caught up.
-	Shift StartNumber
-	// Missed says that the folder has yet to catch up with its FolderEpoch's generation, and Former is the last that it did.
-	Missed bool
-	Former Generation
-}
-
-// Code implements wire.Value.
-func (m *FolderState) Code(c *wire.Codec) {
-	c.Bool(&m.Forgot)
-	m.FolderEpoch.Code(c)
-	wire.Slice(c, &m.Sightings, math.MaxInt8, (*Sighting).Code)
-	wire.Int(c, &m.Spared)
-	wire.Int(c, &m.Imprint.Founding)
-	wire.Int(c, &m.Imprint.Place)
-	wire.Int(c, &m.Imprint.Files)
-	wire.Int(c, &m.Shift)
-	c.Bool(&m.Missed)
-	wire.Int(c, &m.Former)
-}
-
-// since returns the generation after which a renewal of the member counts against the folder.
-func (m *FolderState) since() Generation {
-	if m.Missed {
-		return m.Former
-	}
-	return m.FolderEpoch.Generation
-}
-
-func (m *FolderState) sighted(id topology.NodeID) FolderEpoch {
-	if i := slices.IndexFunc(m.Sightings, func(s Sighting) bool { return s.ID == id }); i >= 0 {
-		return m.Sightings[i].FolderEpoch
-	}
-	return FolderEpoch{}
-}
 
 // NotedIn returns the segment with the last note of the replica's memory that a replay found, or zero.
 func (l *Log) NotedIn() uint32 { return l.memoryAt.Segment }
@@ -121,28 +40,28 @@ func (g *Group) saveMemory() {
 
 // forget notes that the folder lacks what the member may have acknowledged.
 func (g *Group) forget() {
-	if m := &g.log.memory; !m.Forgot || m.FolderEpoch != (FolderEpoch{}) {
-		m.Forgot, m.FolderEpoch = true, FolderEpoch{}
+	if m := &g.log.memory; !m.Forgot || m.FolderEpoch != (provenance.FolderEpoch{}) {
+		m.Forgot, m.FolderEpoch = true, provenance.FolderEpoch{}
 		g.saveMemory()
 	}
 }
 
 // copied reports whether the folder is a Copy that nobody could yet tell from the others of its original.
-func (g *Group) copied() bool { return g.marks.Locate(g.log.memory.Imprint) == Copy }
+func (g *Group) copied() bool { return g.marks.Locate(g.log.memory.Imprint) == provenance.Copy }
 
 // regain is for a replica that holds all that its member has acknowledged, as of the next sync.
 func (g *Group) regain() {
 	m := &g.log.memory
-	sighted, imprint := m.sighted(g.self), g.marks.Imprint()
+	sighted, imprint := m.Sighted(g.self), g.marks.Imprint()
 	if m.Forgot {
 		g.unplaced = false // the format can tell nothing more of it
 	} else if g.unplaced && !m.Imprint.Placed() && !g.copied() {
 		imprint = m.Imprint // which is left to notePlace
 	}
 	if m.Forgot || m.Missed || m.Imprint != imprint ||
-		m.FolderEpoch.before(sighted) || m.FolderEpoch.Generation < g.standing.RecoveryGeneration || g.Provisional() {
-		for _, s := range [...]FolderEpoch{sighted, {Generation: g.logStanding().RecoveryGeneration}} {
-			if m.FolderEpoch.before(s) {
+		m.FolderEpoch.Before(sighted) || m.FolderEpoch.Generation < g.standing.RecoveryGeneration || g.Provisional() {
+		for _, s := range [...]provenance.FolderEpoch{sighted, {Generation: g.logStanding().RecoveryGeneration}} {
+			if m.FolderEpoch.Before(s) {
 				m.FolderEpoch = s
 			}
 		}
@@ -167,11 +86,11 @@ func (g *Group) beginShift() {
 }
 
 // sight records members' folder epochs.
-func (g *Group) sight(sightings ...Sighting) {
+func (g *Group) sight(sightings ...provenance.Sighting) {
 	m := &g.log.memory
 	for _, s := range sightings {
-		if g.members.Has(s.ID) && m.sighted(s.ID).before(s.FolderEpoch) {
-			others := slices.DeleteFunc(slices.Clone(m.Sightings), func(o Sighting) bool { return o.ID == s.ID || !g.members.Has(o.ID) })
+		if g.members.Has(s.ID) && m.Sighted(s.ID).Before(s.FolderEpoch) {
+			others := slices.DeleteFunc(slices.Clone(m.Sightings), func(o provenance.Sighting) bool { return o.ID == s.ID || !g.members.Has(o.ID) })
 			m.Sightings = append(others, s)
 			g.saveMemory()
 		}
@@ -180,14 +99,14 @@ func (g *Group) sight(sightings ...Sighting) {
 
 // replaced reports whether a member, as it describes itself, is known to have served from a later folder.
 func (g *Group) replaced(id topology.NodeID, m *RejoinResponse) bool {
-	return m.Trust != Unbroken && m.Memory.FolderEpoch.before(g.log.memory.sighted(id))
+	return m.Trust != provenance.Unbroken && m.Memory.FolderEpoch.Before(g.log.memory.Sighted(id))
 }
 
 // owesFolderEpoch reports whether a member needs a new one to serve. A folder that has missed a recovery
 // may have been replaced in it.
 func (g *Group) owesFolderEpoch(id topology.NodeID, heard map[topology.NodeID]*RejoinResponse) bool {
 	m := heard[id]
-	return m.Copied || g.replaced(id, m) || m.Trust != Unbroken && m.Memory.FolderEpoch.Generation < lastRecovery(heard)
+	return m.Copied || g.replaced(id, m) || m.Trust != provenance.Unbroken && m.Memory.FolderEpoch.Generation < lastRecovery(heard)
 }
 
 func lastRecovery(heard map[topology.NodeID]*RejoinResponse) (last Generation) {
@@ -201,7 +120,7 @@ func lastRecovery(heard map[topology.NodeID]*RejoinResponse) (last Generation) {
 func (g *Group) recorded(id topology.NodeID, heard map[topology.NodeID]*RejoinResponse) bool {
 	own := heard[id].Memory
 	for other, m := range heard {
-		if other != id && own.Forgot && (m.Saving || m.Memory.sighted(id).before(own.FolderEpoch)) {
+		if other != id && own.Forgot && (m.Saving || m.Memory.Sighted(id).Before(own.FolderEpoch)) {
 			return false
 		}
 	}
@@ -224,15 +143,15 @@ func (g *Group) takeFolderEpoch(heard map[topology.NodeID]*RejoinResponse) bool 
 		}
 		return recorded
 	}
-	last := m.sighted(g.self)
-	if sound = sound && !g.copied() && !m.FolderEpoch.before(last); sound {
-		m.Missed, m.Former = true, m.since()
+	last := m.Sighted(g.self)
+	if sound = sound && !g.copied() && !m.FolderEpoch.Before(last); sound {
+		m.Missed, m.Former = true, m.Since()
 	}
-	if g.copied() && last.before(m.FolderEpoch) {
+	if g.copied() && last.Before(m.FolderEpoch) {
 		last = m.FolderEpoch // which its original has too
 	}
 	m.Imprint = g.marks.Imprint()
-	m.Forgot, m.FolderEpoch = true, FolderEpoch{max(last.Generation, lastRecovery(heard)), (last.Count/folderEpochUnit+1)*folderEpochUnit + g.env.Random()%folderEpochUnit}
+	m.Forgot, m.FolderEpoch = true, last.Next(lastRecovery(heard), g.env.Random())
 	if sound {
 		r.excusable = m.FolderEpoch
 	}
@@ -260,7 +179,7 @@ func (g *Group) Renew(r Renewal) {
 func (g *Group) recordRenewed(renewed []Renewal) int {
 	for _, r := range renewed {
 		if m, generation := &g.log.memory, g.term.Generation(); r.Forgot {
-			g.sight(Sighting{r.ID, FolderEpoch{Generation: generation}})
+			g.sight(provenance.Sighting{ID: r.ID, FolderEpoch: provenance.FolderEpoch{Generation: generation}})
 		} else if r.ID == g.self && m.Spared < generation {
 			m.Spared = generation
 			g.saveMemory()

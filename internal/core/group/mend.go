@@ -7,6 +7,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/homestead-db/homestead/internal/base/logpos"
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/base/wire"
 	"github.com/homestead-db/homestead/internal/storage/wal"
@@ -104,9 +105,9 @@ func (g *Group) mendUpTo(limit Point) {
 	end := g.lastKept()
 	for _, r := range g.log.strays {
 		if r.has(limit) {
-			end = latest(end, limit)
+			end = logpos.Latest(end, limit)
 		} else if r.last().Before(limit) {
-			end = latest(end, r.last())
+			end = logpos.Latest(end, r.last())
 		}
 	}
 	if end != g.lastKept() {
@@ -178,7 +179,7 @@ func (g *Group) onEntryResponse(from topology.NodeID, r *EntryResponse) {
 	case r.Found:
 		e := newEntry(r.Point, r.Type, r.Data)
 		m.links, m.bytes = append(m.links, link{entry: &e}), m.bytes+weigh(e)
-		m.next = Point{r.PrevTerm, r.Point.Index - 1}
+		m.next = Point{Term: r.PrevTerm, Index: r.Point.Index - 1}
 		g.advanceMend()
 	case g.rejoin.answers[from].RejoinResponse != nil:
 		if m.lacked[from] = cmp.Or(g.rejoin.answers[from].Life, m.lacked[from]); len(m.lacked)+1 >= len(g.members.Voters) {

@@ -9,6 +9,8 @@ import (
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/base/wire"
 	"github.com/homestead-db/homestead/internal/core/balance"
+	"github.com/homestead-db/homestead/internal/core/health"
+	"github.com/homestead-db/homestead/internal/storage/provenance"
 )
 
 // RejoinRequest asks a member what the sender may have promised before it restarted.
@@ -16,7 +18,7 @@ type RejoinRequest struct {
 	Nonce   uint64
 	Members Members
 	// FolderEpoch is that of the sender's folder, which the addressee records.
-	FolderEpoch FolderEpoch
+	FolderEpoch provenance.FolderEpoch
 	// DiskSummary is that of a sender which stands aside.
 	DiskSummary DiskSummary
 }
@@ -41,7 +43,7 @@ type RejoinResponse struct {
 	Lost Point
 	// Life is zero if the sender cannot be a founder, as its disk does not respond, it is mending its log or it stands aside.
 	Life  uint64
-	Trust Trust
+	Trust provenance.Trust
 	// Joined says that Term covers all the sender's votes. Sure says that its log
 	// covers all that it acknowledged too, and that its generation is established.
 	Joined, Sure bool
@@ -54,7 +56,7 @@ type RejoinResponse struct {
 	// Members being the latest.
 	Current bool
 	// Memory is on the sender's disk, unless it is Saving.
-	Memory FolderState
+	Memory provenance.FolderState
 	Saving bool
 	// Away is always set. It has v0.6.0 suspect the member of having served from another folder, as later releases do of all.
 	Away bool
@@ -151,7 +153,7 @@ type HeartbeatResponse struct {
 	Complete, Damaged, Gapped bool
 	// Reluctant says that it would rather not be handed the lead, unless the leader is ill.
 	Reluctant bool
-	Fitness   Fitness
+	Fitness   health.Fitness
 	Load      balance.Load
 	Saved     Index      // by the machine
 	Recorded  int        // of the heartbeat's Renewed, durably
@@ -178,7 +180,7 @@ func (m *HeartbeatResponse) Code(c *wire.Codec) {
 	wire.Int(c, &m.Recorded)
 	wire.Int(c, &m.Spared)
 	c.Bytes(&m.Claim)
-	if c.Since(loadsSince) {
+	if c.Since(health.LoadsSince) {
 		m.Load.Code(c)
 		wire.Int(c, &m.Clock)
 	}
@@ -249,4 +251,4 @@ func newEntry(at Point, kind raftpb.EntryType, data []byte) raftpb.Entry {
 	return raftpb.Entry{Term: uint64(at.Term), Index: uint64(at.Index), Type: kind, Data: data}
 }
 
-func pointOf(e raftpb.Entry) Point { return Point{Term(e.Term), Index(e.Index)} }
+func pointOf(e raftpb.Entry) Point { return Point{Term: Term(e.Term), Index: Index(e.Index)} }

@@ -1,33 +1,8 @@
 package group
 
-import (
-	"cmp"
-
-	"github.com/homestead-db/homestead/internal/base/wire"
-)
-
 // A generation is provisional until it is known to lack nothing that matters. Its leader
 // then establishes it, with an entry that changes the members to what they are. A
 // provisional generation has no other such entry, so a log can be ranked unapplied.
-
-// LogRank ranks logs by their history, leaving out a provisional tail.
-type LogRank struct {
-	// RecoveryGeneration is the last generation that the machine established. One that the group
-	// established by itself only continues that, and nobody else need know its number. So
-	// members that lose their disks may later choose a lower one, but never recover in one.
-	RecoveryGeneration Generation
-	Point
-}
-
-func (s LogRank) compare(t LogRank) int {
-	return cmp.Or(cmp.Compare(s.RecoveryGeneration, t.RecoveryGeneration), s.Point.compare(t.Point))
-}
-
-// Code implements wire.Value.
-func (s *LogRank) Code(c *wire.Codec) {
-	wire.Int(c, &s.RecoveryGeneration)
-	s.Point.Code(c)
-}
 
 // class says how an entry counts toward its log's standing.
 type class uint8
@@ -96,7 +71,7 @@ func (g *Group) lastOf(most class, index Index, applied Point) Point {
 
 // logStanding returns the standing of the whole log.
 func (g *Group) logStanding() LogRank {
-	s := LogRank{g.standing.RecoveryGeneration, g.establishedUpTo(g.log.last().Index)}
+	s := LogRank{RecoveryGeneration: g.standing.RecoveryGeneration, Point: g.establishedUpTo(g.log.last().Index)}
 	for index := s.Index; index > g.applied.Index; index-- {
 		if g.log.classAt(index) == recovered {
 			s.RecoveryGeneration = g.log.pointAt(index).Term.Generation()
@@ -111,7 +86,7 @@ func (g *Group) noteApplied(at Point) {
 	g.applied = at
 	switch g.log.classAt(at.Index) {
 	case recovered:
-		g.standing, g.kept = LogRank{at.Term.Generation(), at}, at
+		g.standing, g.kept = LogRank{RecoveryGeneration: at.Term.Generation(), Point: at}, at
 	case established:
 		g.standing.Point, g.kept = at, at
 	case provisional:

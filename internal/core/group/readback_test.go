@@ -32,7 +32,7 @@ func coldReplica(t *testing.T, last Index) (*replica, *countingDisk) {
 	r, disk := newReplica(t), new(countingDisk)
 	r.log.disk = disk
 	for index := Index(1); index <= last; index++ {
-		r.log.synced = r.log.append([]raftpb.Entry{newEntry(Point{1, index}, raftpb.EntryNormal, []byte{byte(index)})}, 0)
+		r.log.synced = r.log.append([]raftpb.Entry{newEntry(Point{Term: 1, Index: index}, raftpb.EntryNormal, []byte{byte(index)})}, 0)
 	}
 	r.log.trimCache(last, 0)
 	return r, disk
@@ -75,7 +75,7 @@ func TestRaftNeverReadsTheDiskItself(t *testing.T) {
 	r, disk := coldReplica(t, last) // and none of them applied, as after a restart
 	r.leader = new(leader)
 	s := storage{log: r.log, backlog: &backlog{Group: r.Group}}
-	if got, err := s.Entries(3, last, inspection); err != nil || len(got) != 1 || pointOf(got[0]) != (Point{1, 3}) {
+	if got, err := s.Entries(3, last, inspection); err != nil || len(got) != 1 || pointOf(got[0]) != (Point{Term: 1, Index: 3}) {
 		t.Errorf("an inspection gave %v, %v", got, err)
 	}
 	if got, err := s.Entries(3, last, 1<<20); err == nil || disk.reads != 0 {

@@ -67,7 +67,7 @@ func TestAnEntryThatIsCarriedDuringAReadIsStillFound(t *testing.T) {
 	r, disk := coldReplica(t, 20)
 	r.sync()
 	r.sent = nil
-	r.Receive(1, &EntryRequest{Point{1, 7}})
+	r.Receive(1, &EntryRequest{Point{Term: 1, Index: 7}})
 	reads := r.syncing
 	r.syncing = nil
 	r.carryPiece()

@@ -24,7 +24,7 @@ func TestARetiredReplicaSetsAsideEntriesThatItHasYetToSync(t *testing.T) {
 	r, disk := coldReplica(t, 2)
 	machine := new(collectingMachine)
 	r.machine = machine
-	r.log.append([]raftpb.Entry{newEntry(Point{1, 3}, raftpb.EntryNormal, []byte{3})}, 0)
+	r.log.append([]raftpb.Entry{newEntry(Point{Term: 1, Index: 3}, raftpb.EntryNormal, []byte{3})}, 0)
 	if r.setAside(); disk.reads != 2 || !bytes.Equal(machine.applied, []byte{1, 2, 3}) {
 		t.Errorf("with two of three entries synced, it read %d and applied %v", disk.reads, machine.applied)
 	}

@@ -29,7 +29,7 @@ func (r *run) pointAt(index Index) Point {
 	if index == r.base.Index {
 		return r.base
 	}
-	return Point{r.entries[index-r.base.Index-1].term, index}
+	return Point{Term: r.entries[index-r.base.Index-1].term, Index: index}
 }
 
 func (r *run) classAt(index Index) class        { return r.entries[index-r.base.Index-1].class }

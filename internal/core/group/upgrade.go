@@ -1,6 +1,9 @@
 package group
 
-import "github.com/homestead-db/homestead/internal/core/founding"
+import (
+	"github.com/homestead-db/homestead/internal/core/founding"
+	"github.com/homestead-db/homestead/internal/storage/provenance"
+)
 
 // Releases before format 6 noted no place, so nothing shows whether one of their folders is a clone that is out of
 // date. It is taken at its word, as they took it, but only until the cluster's format rises. The format waits for
@@ -8,17 +11,6 @@ import "github.com/homestead-db/homestead/internal/core/founding"
 //
 // A replica may not know the format when it starts. It notes its place only once it has caught up and its cell is
 // endorsed, which takes word from another region, and that comes in the cluster's format.
-
-// placeFlag is set in every place. v0.6.0 kept a small count in its stead.
-const placeFlag = 1 << 63
-
-// NewImprint returns that of a folder which is at some place.
-func NewImprint(files, founding, place uint64) Imprint {
-	return Imprint{Files: files, Founding: founding, Place: place | placeFlag}
-}
-
-// Placed reports whether a release with format 6 has noted the imprint.
-func (i Imprint) Placed() bool { return i.Place&placeFlag != 0 }
 
 // judgeAge is for a start. A folder of a later founding has been restored, if it has no place.
 func (g *Group) judgeAge() {
@@ -34,7 +26,7 @@ func (g *Group) watchFormat() {
 	if g.Unplaced() && g.format.Version() >= 6 {
 		g.logger.Warn("the folder has not served since the cluster was upgraded, so it may be out of date")
 		g.forget()
-		g.setMark(Broken, g.mark.Last)
+		g.setMark(provenance.Broken, g.mark.Last)
 		g.life = g.nonce() // as it is no longer as it described itself
 		g.startRejoin()
 	}
@@ -47,7 +39,7 @@ func (g *Group) notePlace() {
 	case !g.unplaced:
 	case m.Imprint.Placed():
 		g.unplaced = g.memoriesUnsaved > 0
-	case !m.Forgot && g.raft != nil && g.mark.Trust == Unbroken && g.Endorsed():
+	case !m.Forgot && g.raft != nil && g.mark.Trust == provenance.Unbroken && g.Endorsed():
 		m.Imprint = g.marks.Imprint()
 		g.saveMemory()
 	}

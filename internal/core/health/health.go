@@ -1,5 +1,5 @@
 // Package health measures how well a node could lead a cell, in a way that is the same
-// whether or not it does. Members compare their measures: see group.Fitness.
+// whether or not it does. Members compare their measures: see Fitness.
 //
 // A Monitor is a state machine without goroutines.
 package health
@@ -9,7 +9,6 @@ import (
 
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/core/balance"
-	"github.com/homestead-db/homestead/internal/core/group"
 	"github.com/homestead-db/homestead/internal/storage/latency"
 )
 
@@ -52,9 +51,9 @@ func (m *Monitor) Tick(now time.Duration) {
 }
 
 // Fitness returns the node's present measures.
-func (m *Monitor) Fitness(now time.Duration) group.Fitness {
+func (m *Monitor) Fitness(now time.Duration) Fitness {
 	least, most := m.delays.bounds()
-	f := group.Fitness{Delay: least.whole, IdleDelay: least.idle, PeakDelay: most, Busy: m.delays.busy()}
+	f := Fitness{Delay: least.whole, IdleDelay: least.idle, PeakDelay: most, Busy: m.delays.busy()}
 	f.Starvation, f.Usage = min(m.delays.starved[0], m.delays.starved[1]), balance.Percent(100*m.delays.processors()/float64(m.env.Processors()))
 	f.Reached, f.Reachable = m.scout.count(now)
 	return f

@@ -8,6 +8,7 @@ import (
 	"github.com/homestead-db/homestead/internal/core/call"
 	"github.com/homestead-db/homestead/internal/core/cell"
 	"github.com/homestead-db/homestead/internal/core/group"
+	"github.com/homestead-db/homestead/internal/core/health"
 	"github.com/homestead-db/homestead/internal/core/router"
 )
 
@@ -52,7 +53,7 @@ type orders struct {
 	proposeFrom cell.Urgency
 	withWrites  bool
 
-	fitness group.Fitness
+	fitness health.Fitness
 	grid    grid
 }
 

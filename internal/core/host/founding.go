@@ -7,7 +7,7 @@ import (
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/base/wire"
 	"github.com/homestead-db/homestead/internal/core/founding"
-	"github.com/homestead-db/homestead/internal/core/group"
+	"github.com/homestead-db/homestead/internal/storage/provenance"
 	"github.com/homestead-db/homestead/internal/transport"
 )
 
@@ -18,7 +18,7 @@ const unfounded = "the cluster has not been founded, or its nodes' folders are m
 
 // Marks are a node's. They are bound to its founding, as those of another say nothing of its folder.
 type Marks interface {
-	group.Watermarks
+	provenance.Watermarks
 	Bind(founding uint64)
 }
 

@@ -7,7 +7,7 @@ import (
 
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/core/call"
-	"github.com/homestead-db/homestead/internal/core/group"
+	"github.com/homestead-db/homestead/internal/core/health"
 	"github.com/homestead-db/homestead/internal/storage/latency"
 )
 
@@ -33,9 +33,9 @@ func (h *Host) noteAnswer(from topology.NodeID) {
 	}
 }
 
-func (e cellEnv) Fitness() group.Fitness { return e.orders.fitness }
+func (e cellEnv) Fitness() health.Fitness { return e.orders.fitness }
 
-func (h *Host) fitness(now time.Duration) group.Fitness {
+func (h *Host) fitness(now time.Duration) health.Fitness {
 	f := h.health.Fitness(now)
 	f.Strained = h.Strain() > call.MaxStrain/4
 	if f.Busy = f.Busy || f.Strained; h.clock.Restless() {
@@ -48,7 +48,7 @@ func (h *Host) fitness(now time.Duration) group.Fitness {
 // vitals are what the host and its other parts tell each other of the node's health.
 type vitals struct {
 	mu      sync.Mutex
-	fitness group.Fitness
+	fitness health.Fitness
 	strains [MaxParts]call.Strain
 	waits   [MaxParts]time.Duration
 	// late is the most that a part's turn has been since the host's last, and lateAt the last

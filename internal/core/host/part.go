@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/homestead-db/homestead/internal/base/topology"
-	"github.com/homestead-db/homestead/internal/core/group"
 	"github.com/homestead-db/homestead/internal/core/health"
 )
 
@@ -26,7 +25,7 @@ type Part struct {
 	turn
 	round   round
 	outbox  outbox
-	fitness group.Fitness // the host's
+	fitness health.Fitness // the host's
 	strain  *health.StrainGauge
 	dueAt   time.Duration // when Advance asked to be called, or zero
 

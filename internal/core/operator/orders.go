@@ -12,6 +12,7 @@ import (
 	"github.com/homestead-db/homestead/internal/core/forward"
 	"github.com/homestead-db/homestead/internal/core/group"
 	"github.com/homestead-db/homestead/internal/core/lane"
+	"github.com/homestead-db/homestead/internal/storage/provenance"
 )
 
 // Env is what orders need from their node.
@@ -150,5 +151,5 @@ func (o *Orders) startEmpty(founding bool) call.Start {
 
 // vouchable reports whether the cell is in doubt only because its members have rebooted.
 func (o *Orders) vouchable() bool {
-	return o.Group.Provisional() && !o.Leader.Lanes().Doubt && o.Group.Trust() >= group.Rebooted && o.Replicator.Remembers()
+	return o.Group.Provisional() && !o.Leader.Lanes().Doubt && o.Group.Trust() >= provenance.Rebooted && o.Replicator.Remembers()
 }

@@ -9,7 +9,7 @@ import (
 
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/core/call"
-	"github.com/homestead-db/homestead/internal/core/group"
+	"github.com/homestead-db/homestead/internal/storage/provenance"
 )
 
 // mounts gives each node a second folder: the one under its mount point, which starts empty.
@@ -237,7 +237,7 @@ func (w *world) juggleFolders(copies bool) {
 	m.apart = apart
 	noteServing := func() {
 		for _, p := range w.nodes() {
-			if mark, _ := p.marks.Load(0); mark.Trust == group.Unbroken {
+			if mark, _ := p.marks.Load(0); mark.Trust == provenance.Unbroken {
 				served[p] = p.folder
 			}
 		}

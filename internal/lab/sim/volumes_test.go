@@ -5,7 +5,7 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/homestead-db/homestead/internal/core/group"
+	"github.com/homestead-db/homestead/internal/storage/provenance"
 )
 
 // The mount points of a node: its folder, and the store and the log in that.
@@ -77,7 +77,7 @@ func (w *world) juggleVolumes() {
 	noteServing := func() {
 		for _, p := range w.nodes() {
 			if p.life != nil {
-				if mark, _ := p.marks.Load(0); mark.Trust == group.Unbroken {
+				if mark, _ := p.marks.Load(0); mark.Trust == provenance.Unbroken {
 					of[p].served = of[p].missing
 				}
 			}

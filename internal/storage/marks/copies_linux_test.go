@@ -5,7 +5,7 @@ import (
 	"path/filepath"
 	"testing"
 
-	"github.com/homestead-db/homestead/internal/core/group"
+	"github.com/homestead-db/homestead/internal/storage/provenance"
 )
 
 func TestAnImprintOutlastsUseAndNoCopyHasIt(t *testing.T) {
@@ -34,14 +34,14 @@ func TestAnImprintOutlastsUseAndNoCopyHasIt(t *testing.T) {
 }
 
 func TestMarksFollowTheirNodeToAnotherFolder(t *testing.T) {
-	own, later, broken := example, example, group.AckWatermark{}
-	own.Trust = group.Rebooted
+	own, later, broken := example, example, provenance.AckWatermark{}
+	own.Trust = provenance.Rebooted
 	later.Last.Index++
 	demoted := later
-	demoted.Trust = group.Rebooted
+	demoted.Trust = provenance.Rebooted
 	for name, c := range map[string]struct {
 		address    string
-		left, want group.AckWatermark
+		left, want provenance.AckWatermark
 		running    bool
 	}{
 		"that served there":     {"here", later, demoted, false},
@@ -71,7 +71,7 @@ func TestMarksFollowTheirNodeToAnotherFolder(t *testing.T) {
 			} else {
 				_ = other.Close()
 			}
-			for _, want := range []group.AckWatermark{c.want, own} { // it inherits only once
+			for _, want := range []provenance.AckWatermark{c.want, own} { // it inherits only once
 				table = start(first, "here")
 				if mark, _ := table.Load(2); mark != want {
 					t.Errorf("the mark is %+v, and not %+v", mark, want)

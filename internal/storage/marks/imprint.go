@@ -8,7 +8,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/homestead-db/homestead/internal/core/founding"
-	"github.com/homestead-db/homestead/internal/core/group"
+	"github.com/homestead-db/homestead/internal/storage/provenance"
 )
 
 const machineIDFile = "/etc/machine-id"
@@ -25,20 +25,20 @@ func PlaceOf(folder string, r *Roster) (uint64, error) {
 func (t *Table) SetImprint(files, place uint64) { t.imprint, t.place = files, place }
 
 // Imprint returns that of the node's folder.
-func (t *Table) Imprint() group.Imprint {
-	return group.NewImprint(t.imprint, t.founding, t.place)
+func (t *Table) Imprint() provenance.Imprint {
+	return provenance.NewImprint(t.imprint, t.founding, t.place)
 }
 
 // Locate says where a folder last served. One that an earlier release served from is judged by what that noted.
-func (t *Table) Locate(noted group.Imprint) group.Origin {
+func (t *Table) Locate(noted provenance.Imprint) provenance.Origin {
 	placed := noted.Placed()
 	switch {
-	case noted == group.Imprint{}:
-		return group.Here
+	case noted == provenance.Imprint{}:
+		return provenance.Here
 	case placed && noted.Founding != t.founding, !placed && (noted.Files != t.imprint || founding.ID(t.founding).Format() >= 6):
-		return group.Copy
+		return provenance.Copy
 	case placed && noted != t.Imprint():
-		return group.Elsewhere
+		return provenance.Elsewhere
 	}
-	return group.Here
+	return provenance.Here
 }

@@ -6,7 +6,7 @@ import (
 	"testing"
 
 	"github.com/homestead-db/homestead/internal/core/founding"
-	"github.com/homestead-db/homestead/internal/core/group"
+	"github.com/homestead-db/homestead/internal/storage/provenance"
 )
 
 func TestAFolderCountsOnlyWhereItLastServed(t *testing.T) {
@@ -32,18 +32,18 @@ func TestAFolderCountsOnlyWhereItLastServed(t *testing.T) {
 		return table
 	}
 	noted := open(first).Imprint()
-	released := group.Imprint{Files: first.files, Founding: 0xabcdef, Place: 2} // as v0.6.0 left it, with its count of visits
+	released := provenance.Imprint{Files: first.files, Founding: 0xabcdef, Place: 2} // as v0.6.0 left it, with its count of visits
 	for name, c := range map[string]struct {
 		change        func(*start)
-		want, upgrade group.Origin
+		want, upgrade provenance.Origin
 	}{
-		"after a reboot":                     {func(s *start) { s.instance++ }, group.Here, group.Here},
-		"in a new container on one boot":     {func(s *start) { s.cache = t.TempDir() }, group.Here, group.Here},
-		"on another machine":                 {func(s *start) { s.cache, s.instance = t.TempDir(), 9 }, group.Elsewhere, group.Here},
-		"after a reboot, without its roster": {func(s *start) { s.cache, s.instance = os.DevNull, 9 }, group.Elsewhere, group.Here},
-		"under another path":                 {func(s *start) { s.folder = filepath.Join(s.folder, "other") }, group.Elsewhere, group.Here},
-		"as a copy":                          {func(s *start) { s.files += 2 }, group.Elsewhere, group.Copy},
-		"restored":                           {func(s *start) { s.files, s.founding = 5, founding.NewID(2<<20, 6) }, group.Copy, group.Copy},
+		"after a reboot":                     {func(s *start) { s.instance++ }, provenance.Here, provenance.Here},
+		"in a new container on one boot":     {func(s *start) { s.cache = t.TempDir() }, provenance.Here, provenance.Here},
+		"on another machine":                 {func(s *start) { s.cache, s.instance = t.TempDir(), 9 }, provenance.Elsewhere, provenance.Here},
+		"after a reboot, without its roster": {func(s *start) { s.cache, s.instance = os.DevNull, 9 }, provenance.Elsewhere, provenance.Here},
+		"under another path":                 {func(s *start) { s.folder = filepath.Join(s.folder, "other") }, provenance.Elsewhere, provenance.Here},
+		"as a copy":                          {func(s *start) { s.files += 2 }, provenance.Elsewhere, provenance.Copy},
+		"restored":                           {func(s *start) { s.files, s.founding = 5, founding.NewID(2<<20, 6) }, provenance.Copy, provenance.Copy},
 	} {
 		next := first
 		c.change(&next)
@@ -51,7 +51,7 @@ func TestAFolderCountsOnlyWhereItLastServed(t *testing.T) {
 		if got, upgrade := table.Locate(noted), table.Locate(released); got != c.want || upgrade != c.upgrade {
 			t.Errorf("%s, its origin is %d, and that of a folder of v0.6.0 %d; want %d and %d", name, got, upgrade, c.want, c.upgrade)
 		}
-		if table.Locate(group.Imprint{}) != group.Here || table.Locate(table.Imprint()) != group.Here {
+		if table.Locate(provenance.Imprint{}) != provenance.Here || table.Locate(table.Imprint()) != provenance.Here {
 			t.Errorf("%s, a folder that has noted nothing, or has since served there, is not at home", name)
 		}
 	}

@@ -11,7 +11,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/homestead-db/homestead/internal/base/topology"
-	"github.com/homestead-db/homestead/internal/core/group"
+	"github.com/homestead-db/homestead/internal/storage/provenance"
 )
 
 // Inherit takes over the marks that the node left if it last ran in another folder, as they show what this one lacks.
@@ -58,7 +58,7 @@ func (t *Table) inheritFrom(path string, address uint64) error {
 	}
 	for shard := range topology.Shard(len(t.slots) / slotBytes) {
 		// A broken mark shows nothing, and may be that of a folder which only stood in for this one.
-		if _, mark := last.slot(shard); binary.NativeEndian.Uint64(mark) != uint64(group.Broken) {
+		if _, mark := last.slot(shard); binary.NativeEndian.Uint64(mark) != uint64(provenance.Broken) {
 			last.demote(shard)
 			copy(t.slots[int(shard)*slotBytes:][:slotBytes], last.slots[int(shard)*slotBytes:])
 		}

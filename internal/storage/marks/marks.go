@@ -11,6 +11,7 @@ import (
 
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/core/group"
+	"github.com/homestead-db/homestead/internal/storage/provenance"
 )
 
 // A slot is a checksum, and then a mark's four numbers. A process that is killed while it
@@ -44,20 +45,20 @@ func (t *Table) slot(shard topology.Shard) (checksum, mark []byte) {
 func (t *Table) Bind(founding uint64) { t.founding = founding }
 
 // Load returns the last mark that was stored for a shard.
-func (t *Table) Load(shard topology.Shard) (group.AckWatermark, bool) {
+func (t *Table) Load(shard topology.Shard) (provenance.AckWatermark, bool) {
 	checksum, mark := t.slot(shard)
 	if binary.NativeEndian.Uint64(checksum) != xxhash.Sum64(mark)^t.founding {
-		return group.AckWatermark{}, false
+		return provenance.AckWatermark{}, false
 	}
 	word := func(i int) uint64 { return binary.NativeEndian.Uint64(mark[i*wordBytes:]) }
-	return group.AckWatermark{
-		Trust: group.Trust(word(0)), Term: group.Term(word(1)),
+	return provenance.AckWatermark{
+		Trust: provenance.Trust(word(0)), Term: group.Term(word(1)),
 		Last: group.Point{Term: group.Term(word(2)), Index: group.Index(word(3))},
 	}, true
 }
 
 // Store replaces a shard's mark. It makes no system call.
-func (t *Table) Store(shard topology.Shard, m group.AckWatermark) {
+func (t *Table) Store(shard topology.Shard, m provenance.AckWatermark) {
 	checksum, mark := t.slot(shard)
 	for i, word := range [...]uint64{uint64(m.Trust), uint64(m.Term), uint64(m.Last.Term), uint64(m.Last.Index)} {
 		binary.NativeEndian.PutUint64(mark[i*wordBytes:], word)
@@ -88,9 +89,9 @@ func (t *Table) Tie(content []byte, save func([]byte)) (tiedSave func([]byte)) {
 // demote lowers the trust in a slot, of whichever founding it is.
 func (t *Table) demote(shard topology.Shard) {
 	checksum, mark := t.slot(shard)
-	if binary.NativeEndian.Uint64(mark) == uint64(group.Unbroken) {
+	if binary.NativeEndian.Uint64(mark) == uint64(provenance.Unbroken) {
 		founding := binary.NativeEndian.Uint64(checksum) ^ xxhash.Sum64(mark)
-		binary.NativeEndian.PutUint64(mark, uint64(group.Rebooted))
+		binary.NativeEndian.PutUint64(mark, uint64(provenance.Rebooted))
 		binary.NativeEndian.PutUint64(checksum, xxhash.Sum64(mark)^founding)
 	}
 }

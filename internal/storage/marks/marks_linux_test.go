@@ -11,9 +11,10 @@ import (
 	"unsafe"
 
 	"github.com/homestead-db/homestead/internal/core/group"
+	"github.com/homestead-db/homestead/internal/storage/provenance"
 )
 
-var example = group.AckWatermark{Trust: group.Unbroken, Term: 1 << 50, Last: group.Point{Term: 1 << 49, Index: 7}}
+var example = provenance.AckWatermark{Trust: provenance.Unbroken, Term: 1 << 50, Last: group.Point{Term: 1 << 49, Index: 7}}
 
 // marked returns a folder whose node has stored a mark for shard 2, and stopped.
 func marked(t *testing.T) (folder string) {
@@ -49,7 +50,7 @@ func TestAMarkOutlivesItsTable(t *testing.T) {
 }
 
 func TestMarksStopVouchingOnceTheirNodeStartsInAnotherFolder(t *testing.T) {
-	for node, want := range map[string]group.Trust{"a": group.Rebooted, "b": group.Unbroken} {
+	for node, want := range map[string]provenance.Trust{"a": provenance.Rebooted, "b": provenance.Unbroken} {
 		first, second := marked(t), t.TempDir()
 		t.Cleanup(func() { _ = Forget(second) })
 		table := open(t, first, "a")
@@ -71,14 +72,14 @@ func TestMarksVouchOnlyBesideTheirTiedFile(t *testing.T) {
 	for name, c := range map[string]struct {
 		found  string
 		killed bool // while it saved the second version
-		want   group.Trust
+		want   provenance.Trust
 	}{
-		"as it was left":            {second, false, group.Unbroken},
-		"missing":                   {"", false, group.Rebooted},
-		"damaged":                   {"sdcond", false, group.Rebooted},
-		"old, or never replaced":    {first, false, group.Rebooted},
-		"killed before it was kept": {first, true, group.Unbroken},
-		"killed once it was kept":   {second, true, group.Unbroken},
+		"as it was left":            {second, false, provenance.Unbroken},
+		"missing":                   {"", false, provenance.Rebooted},
+		"damaged":                   {"sdcond", false, provenance.Rebooted},
+		"old, or never replaced":    {first, false, provenance.Rebooted},
+		"killed before it was kept": {first, true, provenance.Unbroken},
+		"killed once it was kept":   {second, true, provenance.Unbroken},
 	} {
 		t.Run(name, func(t *testing.T) {
 			folder := marked(t)

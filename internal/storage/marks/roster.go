@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/homestead-db/homestead/internal/base/topology"
-	"github.com/homestead-db/homestead/internal/core/group"
+	"github.com/homestead-db/homestead/internal/storage/provenance"
 )
 
 const (
@@ -31,12 +31,12 @@ type Roster struct {
 	saver   sync.WaitGroup
 
 	mu     sync.Mutex
-	shifts map[post]group.StartNumber
+	shifts map[post]provenance.StartNumber
 }
 
 // NewRoster returns one that is only in memory.
 func NewRoster(now func() time.Time) *Roster {
-	return &Roster{now: now, shifts: map[post]group.StartNumber{}}
+	return &Roster{now: now, shifts: map[post]provenance.StartNumber{}}
 }
 
 // OpenRoster returns that of the node with some identity, for whatever is mounted as some folder. It is in the user's
@@ -54,7 +54,7 @@ func OpenRoster(folder, identity string, id uint64, failed func(error)) (*Roster
 	_, unnamed := fmt.Sscanf(string(saved), idLayout, &r.ID)
 	for line := range strings.Lines(string(saved)) {
 		var p post
-		var shift group.StartNumber
+		var shift provenance.StartNumber
 		if _, err := fmt.Sscanf(line, rosterLayout, &p.founding, &p.shard, &shift); err == nil {
 			r.shifts[p] = shift
 		}
@@ -98,7 +98,7 @@ func (r *Roster) close() {
 func (t *Table) SetRoster(r *Roster) { t.roster = r }
 
 // LastShift returns the last that was noted for a shard, or zero.
-func (t *Table) LastShift(shard topology.Shard) group.StartNumber {
+func (t *Table) LastShift(shard topology.Shard) provenance.StartNumber {
 	if t.roster == nil {
 		return 0
 	}
@@ -109,15 +109,15 @@ func (t *Table) LastShift(shard topology.Shard) group.StartNumber {
 
 // NextShift returns one above that and a folder's own, or zero if there is no roster. It follows the date
 // while that is higher, so that a folder which was filled on another machine is not taken for an old one.
-func (t *Table) NextShift(shard topology.Shard, own group.StartNumber) group.StartNumber {
+func (t *Table) NextShift(shard topology.Shard, own provenance.StartNumber) provenance.StartNumber {
 	if t.roster == nil {
 		return 0
 	}
-	return max(own+1, t.LastShift(shard)+1, group.StartNumber(t.roster.now().UnixMilli()))
+	return max(own+1, t.LastShift(shard)+1, provenance.StartNumber(t.roster.now().UnixMilli()))
 }
 
 // NoteShift takes one that the folder has synced.
-func (t *Table) NoteShift(shard topology.Shard, shift group.StartNumber) {
+func (t *Table) NoteShift(shard topology.Shard, shift provenance.StartNumber) {
 	r, p := t.roster, post{t.founding, shard}
 	r.mu.Lock()
 	defer r.mu.Unlock()

@@ -6,7 +6,7 @@ import (
 	"path/filepath"
 	"testing"
 
-	"github.com/homestead-db/homestead/internal/core/group"
+	"github.com/homestead-db/homestead/internal/storage/provenance"
 )
 
 func TestARosterOutlastsARebootAndIsOneFoldersAndFoundings(t *testing.T) {
@@ -23,7 +23,7 @@ func TestARosterOutlastsARebootAndIsOneFoldersAndFoundings(t *testing.T) {
 		table.Bind(founding)
 		return table
 	}
-	table, ahead := boot(folder, 7), group.StartNumber(1<<60)
+	table, ahead := boot(folder, 7), provenance.StartNumber(1<<60)
 	shift := table.NextShift(2, ahead)
 	table.NoteShift(2, shift)
 	_ = table.Close()
@@ -43,7 +43,7 @@ func TestARosterOutlastsARebootAndIsOneFoldersAndFoundings(t *testing.T) {
 
 func TestAFolderThatServedUnnotedIsAheadOfTheRoster(t *testing.T) {
 	folder, home := t.TempDir(), t.TempDir()
-	serve := func(home string, own group.StartNumber) (last, next group.StartNumber, err error) {
+	serve := func(home string, own provenance.StartNumber) (last, next provenance.StartNumber, err error) {
 		t.Setenv("HOME", home)
 		t.Setenv("XDG_CACHE_HOME", home)
 		roster, err := OpenRoster(folder, "node", 1, func(err error) { t.Error(err) })
@@ -77,13 +77,13 @@ func TestMarksVouchOnlyForTheFolderThatLeftThem(t *testing.T) {
 	table := Private(1)
 	for _, start := range []struct {
 		imprint uint64
-		want    group.Trust
-	}{{3, group.Broken}, {3, group.Unbroken}, {5, group.Rebooted}} {
+		want    provenance.Trust
+	}{{3, provenance.Broken}, {3, provenance.Unbroken}, {5, provenance.Rebooted}} {
 		table.SetImprint(start.imprint, 0)
 		table.Tie(nil, func([]byte) {})([]byte{})
 		if mark, _ := table.Load(0); mark.Trust != start.want {
 			t.Errorf("with imprint %d, the trust is %d, and not %d", start.imprint, mark.Trust, start.want)
 		}
-		table.Store(0, group.AckWatermark{Trust: group.Unbroken})
+		table.Store(0, provenance.AckWatermark{Trust: provenance.Unbroken})
 	}
 }

@@ -1,4 +1,4 @@
-package group
+package logpos
 
 import (
 	"math/rand/v2"
@@ -11,7 +11,7 @@ import (
 func TestGenerationsWithOneCounterDiffer(t *testing.T) {
 	random, drawn := rand.New(rand.NewPCG(1, 2)), map[Term]bool{}
 	for range 2000 {
-		term := Generation(0).successor(random.Uint64())
+		term := Generation(0).Successor(random.Uint64())
 		if drawn[term] {
 			t.Fatalf("drew %d twice", term)
 		}

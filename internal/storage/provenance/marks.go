@@ -1,0 +1,81 @@
+// Package provenance is the evidence by which a replica tells whether its folder is the one that it last served
+// from: what the folder says of itself, and what the machine has noted outside it. Package group gives the verdict.
+package provenance
+
+import (
+	"github.com/homestead-db/homestead/internal/base/logpos"
+	"github.com/homestead-db/homestead/internal/base/topology"
+)
+
+// Trust says how far a replica's disk can be believed.
+type Trust uint8
+
+// The degrees of trust, from the least.
+const (
+	// Broken is known to have lost entries, or to have had none.
+	Broken Trust = iota
+	// Rebooted has data, and no mark to show that it is the latest.
+	Rebooted
+	// Unbroken holds all that it ever acknowledged in an established generation.
+	Unbroken
+)
+
+// An AckWatermark covers all that a replica has told others: its votes, and its acknowledgements.
+// It keeps its trust only if it finds Last on its disk.
+type AckWatermark struct {
+	Trust Trust
+	Term  logpos.Term
+	Last  logpos.Point
+}
+
+// Watermarks outlive a process, but not its machine's memory. So nothing that puts back an
+// old disk can put back an old mark with it.
+type Watermarks interface {
+	Load(shard topology.Shard) (mark AckWatermark, found bool)
+	Store(shard topology.Shard, mark AckWatermark)
+	// Imprint says which folder the node serves from, and where. Locate compares it with one that a folder has noted.
+	Imprint() Imprint
+	Locate(noted Imprint) Origin
+	// LastShift is the last that the machine has been given by NoteShift, once a folder had synced it. That outlasts a reboot.
+	LastShift(shard topology.Shard) StartNumber
+	NoteShift(shard topology.Shard, shift StartNumber)
+	// NextShift is above that and the folder's own, or zero if the machine notes none.
+	NextShift(shard topology.Shard, own StartNumber) StartNumber
+}
+
+// A StartNumber numbers the starts after which a replica has caught up. A folder with a lower one than its machine's is not the last that
+// the replica served from, however alike the two are: it may be a stand-in, a copy or a clone that was put aside, or the original of one.
+type StartNumber int64
+
+// An Imprint says where a replica served. A folder counts only there: anywhere else it may be a
+// copy or a clone that is out of date, and no note on that machine could show it.
+type Imprint struct {
+	// Files tells a folder from copies of its files. It is zero up to v0.5.0.
+	Files uint64
+	// Place stands for the machine and the folder's path. v0.6.0 noted something else in it and in Founding.
+	Founding, Place uint64
+}
+
+// An Origin is where a folder last served.
+type Origin uint8
+
+const (
+	// Here also stands for a folder that has noted no imprint.
+	Here Origin = iota
+	// Elsewhere is another machine or another path, or else the folder is a copy.
+	Elsewhere
+	// Copy is an earlier founding, whose backup an operator has restored. It is also a copy of a
+	// folder that v0.6.0 served from, which is held to that release's rule until the format has risen: see group/upgrade.go.
+	Copy
+)
+
+// placeFlag is set in every place. v0.6.0 kept a small count in its stead.
+const placeFlag = 1 << 63
+
+// NewImprint returns that of a folder which is at some place.
+func NewImprint(files, founding, place uint64) Imprint {
+	return Imprint{Files: files, Founding: founding, Place: place | placeFlag}
+}
+
+// Placed reports whether a release with format 6 has noted the imprint.
+func (i Imprint) Placed() bool { return i.Place&placeFlag != 0 }
