@@ -152,6 +152,9 @@ func TestWrongDataOfAnEarlierVersionIsNoticedAtTheUpgrade(t *testing.T) {
 }
 
 func TestADevClusterResumesInAFolderThatWasMoved(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it starts a cluster")
+	}
 	t.Parallel()
 	first, keys := filepath.Join(t.TempDir(), "first"), newKeys(usWest)
 	t.Run("before", func(t *testing.T) {
