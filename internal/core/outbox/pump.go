@@ -10,7 +10,7 @@ import (
 
 const (
 	// batchInterval is how long changes gather. A write to a stream costs as much as some dozens of its entries.
-	batchInterval = 50 * time.Millisecond
+	batchInterval = 80 * time.Millisecond
 	// Progress is stored every progressInterval, or every idleInterval while no write matches a feed.
 	progressInterval = time.Second
 	idleInterval     = 5 * time.Second
@@ -66,7 +66,7 @@ func (p *pump) tick(now time.Duration, onDuty bool) {
 	if p.gapped {
 		interval = progressInterval
 	} else if p.cursor.Covers(p.changed) {
-		interval = 4 * batchInterval // soon enough to find the entries in memory
+		interval = 3 * batchInterval // soon enough to find the entries in memory
 	}
 	if now-p.readAt >= interval && (p.gapped || !p.cursor.Covers(p.replica.Lanes().Applied())) {
 		p.more, p.readAt = true, now

@@ -46,6 +46,20 @@ type feedSummary struct {
 
 func (c *record) isFeed() bool { return c.kind == streamKind && parseSummary(c.summary).feed != 0 }
 
+// firstSection returns the size of the rows that have the first one's tag. A feed's large leaves have no
+// others, or every change of a cursor or a group would copy one.
+func (p page) firstSection() int {
+	first, rest := p.next()
+	for len(rest) > 0 {
+		e, next := rest.next()
+		if e.name[0] != first.name[0] {
+			break
+		}
+		rest = next
+	}
+	return len(p) - len(rest)
+}
+
 // mayUseFeed reports whether the running command may open a feed's stream.
 func (r *Runner) mayUseFeed() bool {
 	others := []string{"xreadgroup", "xack", "xgroup", "xclaim", "xautoclaim", "hs.erase", "hs.load"} // the last two pass it over

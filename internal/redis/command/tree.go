@@ -185,8 +185,9 @@ func (o *object) splicePage(p page, height, rank, cut int, add page) page {
 		switch {
 		case n == l.count && len(add) == 0:
 			o.dropPages(l.number, height-1)
-		case n == 0 && height == 1 && l.count == 1 && o.overfull(o.page(l.number), 0):
-			// A huge member keeps its leaf, so that it is not logged again.
+		case n == 0 && height == 1 && o.fed && rank%l.count == 0 && len(add) > leafBytes,
+			n == 0 && height == 1 && l.count == 1 && o.overfull(o.page(l.number), 0):
+			// A huge member keeps its leaf, and so does a feed's batch, so that it is not logged again.
 			if rank == 0 {
 				links = o.appendLinks(links, 0, slices.Clone(add), 0).append(e)
 			} else {
@@ -203,7 +204,7 @@ func (o *object) splicePage(p page, height, rank, cut int, add page) page {
 
 func (o *object) overfull(p page, height int) bool {
 	if height == 0 && o.fed {
-		return len(p) > feedLeafBytes
+		return len(p) > feedLeafBytes || len(p) > leafBytes && p.firstSection() < len(p)
 	} else if height == 0 {
 		return len(p) > leafBytes
 	}
@@ -215,6 +216,9 @@ func (o *object) overfull(p page, height int) bool {
 func (o *object) appendLinks(links page, number uint64, p page, height int) page {
 	if o.overfull(p, height) && p.offset(1) < len(p) {
 		half := p.offset(p.length() / 2)
+		if o.fed && height == 0 && p.firstSection() < len(p) {
+			half = p.firstSection()
+		}
 		links = o.appendLinks(links, number, p[:half:half], height)
 		return o.appendLinks(links, 0, p[half:], height)
 	}
