@@ -2,12 +2,12 @@ package cluster
 
 import (
 	"context"
+	"encoding/binary"
 	"flag"
 	"fmt"
 	"math/rand/v2"
 	"slices"
 	"strconv"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -88,9 +88,13 @@ func (w world) flood(label string, rate int, command func(user string, pipeline 
 
 // BenchmarkEvents prints what a feed and sends cost the nodes, and how long they take. Run it with -benchtime 1x.
 func BenchmarkEvents(b *testing.B) {
-	w, padding := start(b), strings.Repeat("x", max(*valueFlag-8, 0))
+	w := start(b)
 	set := func(user string, pipeline int) []any {
-		return []any{"SET", "cart:" + user, fmt.Sprintf("%08d%s", pipeline, padding)}
+		value := fmt.Appendf(nil, "%08d", pipeline)
+		for len(value) < *valueFlag {
+			value = binary.LittleEndian.AppendUint64(value, rand.Uint64())
+		}
+		return []any{"SET", "cart:" + user, value}
 	}
 	w.flood("warming up", *rateFlag, set)
 	w.flood("plain writes", *rateFlag, set)

@@ -96,6 +96,7 @@ func TestTransfersOutliveFaultsAndRestores(t *testing.T) {
 	var mu sync.Mutex
 	var trading, consuming sync.WaitGroup
 	var made atomic.Uint64
+	var consumed atomic.Int64
 	var calm atomic.Bool
 	ctx, stop := context.WithCancel(t.Context())
 	defer consuming.Wait()
@@ -127,6 +128,7 @@ func TestTransfersOutliveFaultsAndRestores(t *testing.T) {
 			err := clients[region%4].Consume(stay, client.Consumer{Feed: m.Name, Group: market.Group}, func(_ context.Context, changes []client.Change) (err error) {
 				mu.Lock()
 				defer mu.Unlock()
+				consumed.Add(int64(len(changes)))
 				for _, change := range changes {
 					if change.Version > versions[change.Key] {
 						versions[change.Key], err = change.Version, errors.Join(err, copied.Apply(fieldsInOrder(change)))
@@ -152,6 +154,10 @@ func TestTransfersOutliveFaultsAndRestores(t *testing.T) {
 	calm.Store(true)
 	trading.Wait()
 	t.Logf("%d transfers took %v", len(m.Confirmed), time.Since(began))
+	for last := int64(-1); *transfersFlag > 100_000 && consumed.Load() > last; time.Sleep(10 * time.Second) { // a small machine falls behind
+		last = consumed.Load()
+		t.Logf("after %v the consumer has had %d changes", time.Since(began), last)
+	}
 	w.awaitBooks(m, func(b *market.Books) error {
 		mu.Lock()
 		defer mu.Unlock()

@@ -279,14 +279,19 @@ func TestAFeedThatHasLostChangesGivesAnError(t *testing.T) {
 				}
 			}
 			write("SET", "1")
+			first, _ := w.askAny(call.StrongRead, key, "XRANGE", key, "-", "+", "COUNT", "1")
+			first = first.Next()
+			after := string(first.Next().Bytes)
 			makeRoom := w.fillDisks(headroom.Overdrawn, w.nodes()...)
 			w.run(3 * second)
 			write("DEL")
 			w.run(20 * second)
+			_, held := w.nodesIn(euNorth)[1].cells()[0].Relay().Wanted()
+			w.expect(held || overrun, "a replica does not keep the log that the feed needs")
 			makeRoom()
 			w.await(2*time.Minute, func() string {
-				reply, _ := w.askAny(call.StrongRead, key, "XREAD", "STREAMS", key, "0-1")
-				if overrun && strings.HasPrefix(string(reply.Bytes), "GAP") || !overrun && strings.Count(string(reply.Bytes), "version") == 2*keys {
+				reply, _ := w.askAny(call.StrongRead, key, "XREAD", "STREAMS", key, after)
+				if overrun && strings.HasPrefix(string(reply.Bytes), "GAP") || !overrun && strings.Count(string(reply.Bytes), "version") == 2*keys-1 {
 					return ""
 				}
 				return fmt.Sprintf("the feed has %d changes: %.100s", strings.Count(string(reply.Bytes), "version"), reply)

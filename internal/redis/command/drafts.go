@@ -25,6 +25,8 @@ func (o *object) page(number uint64) page {
 	p, ok := o.r.loadMember(o.pageKey(number))
 	if !ok {
 		o.r.refuse(errDamaged)
+	} else if o.fed {
+		return o.decompressed(number, p)
 	}
 	return p
 }
@@ -62,7 +64,10 @@ func (o *object) savePages() {
 		switch d := o.drafts[number]; {
 		case len(d.edited) == 0:
 			o.r.delete(store.Members, o.pageKey(number))
-		case !bytes.Equal(d.edited, d.stored):
+		case bytes.Equal(d.edited, d.stored):
+		case o.fed && len(d.edited) > 2*leafBytes:
+			o.r.put(store.Members, o.pageKey(number), o.r.compressed(d.edited))
+		default:
 			o.r.put(store.Members, o.pageKey(number), d.edited)
 		}
 	}

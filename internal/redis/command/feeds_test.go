@@ -203,12 +203,28 @@ func TestAReaderThatFallsBehindAFeedGetsAnError(t *testing.T) {
 	s.check("xreadgroup group quick c streams feed:{f:0} >", "*1 …")
 	s.check("xreadgroup group quick c streams feed:{f:0} 0", "-GAP …")
 	s.check("xreadgroup group slow c streams feed:{f:0} >", "-GAP …")
-	s.check("xread streams feed:{f:0} 1800000000000-0", "-GAP …")
-	s.check("xread streams feed:{f:0} 1800000000000-1", "*1 …")
+	s.check("xread streams feed:{f:0} 1800000000000-1", "-GAP …")
+	s.check("xread streams feed:{f:0} 1800000000000-2", "*1 …")
 	s.check("xread streams feed:{f:0} 0", "*1 …")
 	s.check("xgroup setid feed:{f:0} slow 0", "+OK")
 	s.check("xreadgroup group slow c streams feed:{f:0} >", "*1 …")
 	s.expect(program(Ready, "xread streams feed:{f:0} 1-1"), ":2147483647")
+}
+
+func TestAFeedTakesOverOnlyAStreamWithoutEntries(t *testing.T) {
+	h := newFedHome(t)
+	h.onStream(event.Remove, nil)
+	for _, text := range []string{"set feed:{f:0} mine", "xadd feed:{f:0} * a b"} {
+		if h.stream.do(text); !h.onStream(event.Open, nil).IsError() {
+			t.Errorf("a feed has overwritten the key of %q", text)
+		}
+		h.stream.check("del feed:{f:0}", ":1")
+	}
+	h.stream.check("xgroup create feed:{f:0} early $ mkstream", "+OK")
+	h.onStream(event.Open, nil)
+	h.relay(program(Single, "set {p}a 1"))
+	h.stream.check("xreadgroup group early c streams feed:{f:0} >", "*1 …")
+	h.stream.check("xread streams feed:{f:0} 1700000000000-0", "-GAP …")
 }
 
 func TestNoClientCanChangeAFeedsEntries(t *testing.T) {

@@ -5,6 +5,8 @@ import (
 	"encoding/binary"
 	"slices"
 
+	"github.com/klauspost/compress/s2"
+
 	"github.com/homestead-db/homestead/internal/base/partition"
 	"github.com/homestead-db/homestead/internal/redis/event"
 	"github.com/homestead-db/homestead/internal/storage/headroom"
@@ -60,6 +62,29 @@ func (p page) firstSection() int {
 	return len(p) - len(rest)
 }
 
+// compressed returns a feed's leaf as it is stored: a zero, which no row begins with, and then an S2 block. Its
+// entries repeat each other, and twelve replicas handle each byte. It is valid until the next use of r.value.
+func (r *Runner) compressed(p page) []byte {
+	r.value = slices.Grow(append(r.value[:0], 0), s2.MaxEncodedLen(len(p)))
+	return append(r.value, s2.Encode(r.value[1:cap(r.value)], p)...)
+}
+
+func (o *object) decompressed(number uint64, stored page) page {
+	if len(stored) == 0 || stored[0] != 0 {
+		return stored
+	} else if p, found := o.plainPages[number]; found {
+		return p
+	} else if o.plainPages == nil {
+		o.plainPages = map[uint64]page{}
+	}
+	p, err := s2.Decode(nil, stored[1:])
+	if o.r.touch(p); err != nil {
+		o.r.refuse(errDamaged)
+	}
+	o.plainPages[number] = p
+	return p
+}
+
 // mayUseFeed reports whether the running command may open a feed's stream.
 func (r *Runner) mayUseFeed() bool {
 	others := []string{"xreadgroup", "xack", "xgroup", "xclaim", "xautoclaim", "hs.erase", "hs.load"} // the last two pass it over
@@ -73,12 +98,8 @@ func (r *Runner) runOnFeed(op event.Op, key, feed, batch []byte) (result []byte,
 	}
 	s := r.open(key).asStream()
 	switch {
-	case op == event.Open && s.exists && !s.fed:
-		err = replyError(LoadExistsCode + " the key '" + quote(key) + "' exists, and the feed needs it")
 	case op == event.Open && s.feed < f.ID:
-		s.become(streamKind)
-		s.fed, s.streamSummary = true, streamSummary{feedSummary: feedSummary{feed: f.ID}}
-		s.saveSummary()
+		err = s.openFor(f.ID)
 	case s.feed != f.ID || op == event.Open: // it has been dropped, or this is a repeat
 	case op == event.Remove:
 		s.remove()
@@ -101,6 +122,24 @@ func (r *Runner) runOnFeed(op event.Op, key, feed, batch []byte) (result []byte,
 		r.closeObjects()
 	}
 	return result, err
+}
+
+// openFor keeps the groups of a stream that has never had an entry, as consumers may have started first, with MKSTREAM.
+// A reader that comes with an ID of some earlier feed gets an error.
+func (s *stream) openFor(id event.FeedID) error {
+	if !s.exists || s.fed {
+		s.become(streamKind)
+		s.streamSummary = streamSummary{}
+	} else if s.kind != streamKind || s.added > 0 || !s.lastID.zero() {
+		return replyError(LoadExistsCode + " the key '" + quote(s.key) + "' exists, and the feed needs it")
+	}
+	s.fed, s.deadline, s.feedSummary = true, 0, feedSummary{feed: id, lost: s.takeID()}
+	for _, g := range s.groups() {
+		g.lastDelivered = s.lost
+		s.store(g.row())
+	}
+	s.saveSummary()
+	return nil
 }
 
 func (s *stream) appendBatch(encoded []byte) error {

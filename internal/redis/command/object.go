@@ -36,6 +36,8 @@ type object struct {
 	drafts map[uint64]draft
 	// wasSpread describes the stored value, and fed says that it is a feed's stream.
 	wasSpread, fed bool
+	// plainPages are those of a feed's stream that have been decompressed.
+	plainPages map[uint64]page
 	// These are for feeds that match the key: see changes.go.
 	matched bool
 	feeds   uint16
