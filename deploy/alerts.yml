@@ -133,6 +133,36 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} is at its limit on connections"
 
+      - alert: HomesteadSendsLate
+        expr: max(homestead_oldest_send_seconds) > 30
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: "A send has waited for {{ $value | humanizeDuration }}"
+          description: '"homestead status" says why. It is not lost.'
+
+      - alert: HomesteadSendsFailing
+        expr: sum(increase(homestead_sends_failed_total[15m])) > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: "Sends have failed at their receivers"
+          description: "They are in the stream homestead:send-errors. See docs/sends.md."
+
+      - alert: HomesteadFeedsLate
+        expr: max(homestead_feed_lag_seconds) > 30
+        for: 2m
+        labels: {severity: ticket}
+        annotations:
+          summary: "A change has waited {{ $value | humanizeDuration }} to reach its feed"
+          description: '"homestead status" says why.'
+
+      - alert: HomesteadFeedGap
+        expr: sum(increase(homestead_feed_gaps_total[1h])) > 0
+        labels: {severity: page}
+        annotations:
+          summary: "The feeds have lost changes, and their readers get an error"
+          description: "See docs/feeds.md."
+
       - alert: HomesteadBackupFailing
         expr: homestead_backup_failing == 1
         for: 15m

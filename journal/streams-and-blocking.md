@@ -8,7 +8,7 @@ Job queues need both. Polling an empty list cost a write each time, 65 ms and a 
 
 A stream has entries, groups, consumers, and pending entries by group and by consumer. A structure for each would have needed its own code for renaming, copying, expiry, snapshots and cold loads. Lists already have a counted B+ tree, so a stream is one such tree whose rows are named by section. Counts are differences of ranks. Entries sort last, where a list's tail takes them without touching the tree.
 
-The price is that a pending entry is two rows, each with its own path. On 100,000 entries `XACK` takes 18 µs to Valkey's 1.2, and `XAUTOCLAIM` of ten 276 µs to 42. Delivery inserts its rows as two runs, so `XREADGROUP` of 100 takes 109 µs to Valkey's 119. Acknowledging and claiming could do the same.
+The price is that a pending entry is two rows, each with its own path. On 100,000 entries `XACK` takes 18 µs to Valkey's 1.2, and `XAUTOCLAIM` of ten 276 µs to 42. Delivery inserts its rows as two runs, so `XREADGROUP` of 100 takes 109 µs to Valkey's 119. `XACK` has since been made to do the same, for feeds, and claiming could.
 
 The differential test found two faults before they landed. `XREADGROUP` counted the streams in its reply beforehand, which is wrong if a key is named twice. `COPY` of a large stream left out its last ID and its length. Valkey's tests found a third: `~` must trim to a multiple of 100 entries ever added, and not by 100 from wherever the stream now starts.
 
