@@ -68,4 +68,8 @@ An index from users to entries would cost every entry a second row. So an erasur
 
 Large leaves alone were a wrong guess: each append and each read patched some, which all twelve replicas then copied. The three changes were timed only together. The two to leaves took an append's allocations from 2,650 to 2,115 bytes an entry.
 
-Half of what remains is checkpoints, as a feed's entries never overwrite each other, and half of that is settling the patches of trees' inner pages. Appending a feed's leaves to the history files, which are written once, is the next step.
+On 32 cores, at 100,000 writes a second, that design took the nodes from 5.4 cores to 11.7, far over the target of 15%. Those runs lasted 8 s, in which the heaps were still growing. Leaves have since been compressed with S2 at the stream's home, so the other eleven replicas handle fewer bytes. That took an append from 1,260 to 920 ns an entry, for values that compress well. With random values, 60,000 writes a second then took 4.67 cores without a feed and 6.03 with it, on eight that the clients saturated. It has not been timed on 32.
+
+The reference workload at 400,000 operations a second, with neither feature in use, did 43,400, 47,000 and 53,000 operations a core before these changes, and 44,000, 49,200 and 43,200 after. The host's stolen time explains more of that than the commits do.
+
+In the profile at 40,000, half of what remained was checkpoints, as a feed's entries never overwrite each other, and half of that was settling the patches of trees' inner pages. Appending a feed's leaves to the history files, which are written once, is the next step.

@@ -20,7 +20,6 @@ import (
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/core/stream"
 	"github.com/homestead-db/homestead/internal/redis/command"
-	"github.com/homestead-db/homestead/internal/redis/event"
 	"github.com/homestead-db/homestead/internal/transfer/load"
 )
 
@@ -28,7 +27,7 @@ import (
 // with it, and several can share it. The note is a hash, which is deleted at the end.
 const (
 	// NoteKey is its key.
-	NoteKey = event.RestoreKey
+	NoteKey = "homestead:restore"
 	// planField has the plan. Each shard has a field with the number of its partitions that are done, and its reading.
 	planField = "plan"
 	shardDone = "done"
