@@ -16,3 +16,7 @@
 The restore does not finish while another run is signed in. It names that run's host and process, and the operator says `--others-stopped` once that is true. A run that ends by Ctrl-C or an error signs out if it can reach the cluster.
 
 **Tests.** `operator/paused_restore_overwrites_writes.py`, and the end of `TestScheduledBackupsOutliveARegionAndRestoreIntoAnotherShape`.
+
+## A pause before signing in
+
+A second reading found one more place. A run could find the cluster empty, be paused, and note its plan after another run had finished and deleted the note. It then took its own plan as proof that the keys were a restore's. Now a note proves that only once some run has signed in. Until then the cluster must have no other key. A run that is refused there leaves `homestead:restore` behind, since deleting it would tell a run that is just signing in that all was finished.

@@ -210,6 +210,7 @@ func TestScheduledBackupsOutliveARegionAndRestoreIntoAnotherShape(t *testing.T) 
 	}
 	w.expectTool(true, "2 other shards of the backup remain", append(restore, "--shards", "1")...)
 	w.expectTool(false, "another backup or moment", append(restore, "--at", moments[0].Format(time.RFC3339Nano))...)
+	plan := w.surely("asia", "HGET", "homestead:restore", "plan")
 	w.surely("asia", "HSET", "homestead:restore", "run 1", "process 1 on a paused host")
 	w.expectTool(false, "process 1 on a paused host", restore...)
 	w.expectTool(true, "Restored", append(restore, "--others-stopped")...)
@@ -222,6 +223,9 @@ func TestScheduledBackupsOutliveARegionAndRestoreIntoAnotherShape(t *testing.T) 
 			t.Errorf("%s's transaction %d ran again, though it has a ONCE id", s.tag, n)
 		}
 	}
+	// So it is when a run was paused between finding the cluster empty and noting its plan.
+	w.surely("asia", "HSET", "homestead:restore", "plan", plan)
+	w.expectTool(false, "only fills an empty one", restore...)
 }
 
 func TestChosenUsersAreRestoredFromAFolder(t *testing.T) {

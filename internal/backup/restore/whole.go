@@ -72,16 +72,22 @@ func (j *job) readNote(ctx context.Context) (map[string]string, error) {
 	return note, nil
 }
 
-// readNoteOrRefuse returns the note, of a cluster that is being filled or else is empty.
+// begun reports whether some run has got past noting the plan. The plan alone proves nothing: a run that
+// was paused after finding the cluster empty may note it when another has finished, and clients have come.
+func begun(note map[string]string) bool { return note[planField] != "" && len(note) > 1 }
+
+// readNoteOrRefuse returns the note, of a cluster that is being filled or else has no other key.
 func (j *job) readNoteOrRefuse(ctx context.Context) (map[string]string, error) {
-	keys := int64(0)
-	for range 2 { // the keys may be those of another machine, which has just begun
-		note, err := j.readNote(ctx)
-		if err != nil || note[planField] != "" {
-			return note, err
-		} else if keys, err = j.near.Count(ctx); err != nil || keys == 0 {
-			return note, err
-		}
+	keys, err := j.near.Count(ctx) // first, as they may be those of another machine, which has just begun
+	if err != nil {
+		return nil, err
+	}
+	note, err := j.readNote(ctx)
+	if note[planField] != "" {
+		keys--
+	}
+	if err != nil || begun(note) || keys <= 0 {
+		return note, err
 	}
 	return nil, fmt.Errorf("the cluster has %d keys, and a whole restore only fills an empty one; to restore chosen users, give --partition or --match", keys)
 }
