@@ -219,12 +219,12 @@ func (d *Directory) Claim(shard topology.Shard, members group.Members) {
 func (d *Directory) Leader(shard topology.Shard) topology.NodeID { return d.table.leads[shard].Leader }
 
 // Down reports whether a node of this region has stopped answering. Any goroutine may call it.
-func (d *Directory) Down(id topology.NodeID) bool {
-	down := d.table.down.Load()
-	return down != nil && (*down)[id]
-}
+func (d *Directory) Down(id topology.NodeID) bool { return d.table.absence(id).Down }
+
+// absent reports whether a node's replicas take no part, as it is down or has yet to open them.
+func (d *Directory) absent(id topology.NodeID) bool { return d.table.absence(id).absent() }
 
 // Stuck reports whether too many members of a cell of this region are down for it to elect a leader. Any goroutine may call it.
 func (d *Directory) Stuck(shard topology.Shard) bool {
-	return d.Record(d.Self.Region).Cells[shard].stuck(d.Down)
+	return d.Record(d.Self.Region).Cells[shard].stuck(d.absent)
 }

@@ -82,12 +82,20 @@ func (d *Directory) Receive(from topology.NodeID, message wire.Value) {
 		for _, k := range m.Kept {
 			d.table.noteKept(k)
 		}
-		d.table.declare(d.Self.ID, false, now)
+		d.declareItself(now)
+	}
+}
+
+// declareItself corrects what is said of this node. If the format cannot say that it is opening, it stays down meanwhile.
+func (d *Directory) declareItself(now time.Duration) {
+	if !d.Opening || d.Format.Version() >= openingSince {
+		d.table.declare(Health{Node: d.Self.ID, Opening: d.Opening}, now)
 	}
 }
 
 func (d *Directory) tickGossip(now time.Duration) {
 	g := &d.gossip
+	d.declareItself(now)
 	if now >= g.pingAt {
 		g.pingAt = now.Truncate(pingInterval) + pingInterval // with the heartbeats, to share their frames
 		g.listeners = slices.DeleteFunc(g.listeners, func(l listener) bool { return now-l.heardAt > listenTime })
@@ -136,7 +144,7 @@ func (d *Directory) pingSuccessors(now time.Duration) {
 			w = old[i]
 		}
 		if w.missed >= missedPings {
-			d.table.declare(w.node, true, now)
+			d.table.declare(Health{Node: w.node, Down: true}, now)
 			w.missed = 0
 		}
 		w.missed++
@@ -152,7 +160,7 @@ func (d *Directory) pingPartners(now time.Duration) {
 			continue
 		}
 		if w.missed >= missedPings && local && !d.Gateway {
-			d.table.declare(w.node, true, now)
+			d.table.declare(Health{Node: w.node, Down: true}, now)
 		}
 		// A gateway has no other source of news, so it does not wait as long.
 		if w.node == 0 || w.missed >= missedPings || w.missed > 0 && local && d.Gateway {

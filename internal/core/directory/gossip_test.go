@@ -173,7 +173,7 @@ func TestNoNodeIsLostInAGreatOutage(t *testing.T) {
 
 func FuzzMessages(f *testing.F) {
 	d := newCrowd(f, 3).members[0]
-	for _, message := range []wire.Value{d.ping(false), &Fetch{}, d.local(), &News{Health: []Health{{1, 1, true}}}} {
+	for _, message := range []wire.Value{d.ping(false), &Fetch{}, d.local(), &News{Health: []Health{{Node: 1, Serial: 1, Down: true}}}} {
 		var c wire.Codec
 		messages.Code(&c, &message)
 		f.Add(c.Buffer())

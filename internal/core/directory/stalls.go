@@ -72,7 +72,7 @@ func (d *Directory) noteMoves(old, next *Record) {
 		}
 		m.beganAt[shard] = now
 		// The planner itself takes moves only from nodes that are drained, lost or already avoided.
-		if n := next.node(was); n != nil && n.Active && !next.Cells[shard].Settled.Has(was) && !d.Down(was) && !d.avoids(was) {
+		if n := next.node(was); n != nil && n.Active && !next.Cells[shard].Settled.Has(was) && !d.absent(was) && !d.avoids(was) {
 			m.withdrawnAt[was] = now
 		}
 	}

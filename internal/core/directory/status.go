@@ -55,7 +55,7 @@ func (d *Directory) Status() Status {
 		for _, id := range p.Holders() {
 			replicas[id]++
 		}
-		if leader := d.table.leads[shard].Leader; !d.Down(leader) && slices.Contains(p.Holders(), leader) {
+		if leader := d.table.leads[shard].Leader; !d.absent(leader) && slices.Contains(p.Holders(), leader) {
 			leads[leader]++
 		}
 		if p.Moving() {
@@ -69,13 +69,13 @@ func (d *Directory) Status() Status {
 		} else if replicas[n.ID] > 0 {
 			state = Draining
 		}
-		if n.Active && d.Down(n.ID) && (replicas[n.ID] > 0 || d.Env.Now()-d.table.changedAt[n.ID] < d.LostAfter) {
+		if n.Active && d.absent(n.ID) && (replicas[n.ID] > 0 || d.Env.Now()-d.table.changedAt[n.ID] < d.LostAfter) {
 			s.Awaited = append(s.Awaited, n.Name)
 		}
 		if n.Active && d.avoids(n.ID) {
 			s.Avoided = append(s.Avoided, n.Name)
 		}
-		s.Nodes = append(s.Nodes, NodeStatus{n.ID, n.Name, n.Zone, n.ClientAddr, state, d.Down(n.ID), replicas[n.ID], leads[n.ID], d.reads(&n)})
+		s.Nodes = append(s.Nodes, NodeStatus{n.ID, n.Name, n.Zone, n.ClientAddr, state, d.absent(n.ID), replicas[n.ID], leads[n.ID], d.reads(&n)})
 	}
 	return s
 }

@@ -25,11 +25,11 @@ type table struct {
 	primaries []Primary // by shard
 	kept      map[topology.NodeID]Kept
 	health    map[topology.NodeID]Health
-	changedAt map[topology.NodeID]time.Duration // when each node's health was noted
+	changedAt map[topology.NodeID]time.Duration // when each node's health was noted, or its absence began
 	digest    uint64                            // of all facts
 	news      News                              // not yet passed on
-	// down is a copy of who is, for other goroutines.
-	down atomic.Pointer[map[topology.NodeID]bool]
+	// absent is a copy of the health of those that are, for other goroutines.
+	absent atomic.Pointer[map[topology.NodeID]Health]
 }
 
 // A Lead says who leads a cell.
@@ -53,13 +53,23 @@ type Health struct {
 	Node   topology.NodeID
 	Serial uint64
 	Down   bool
+	// Opening says that it answers, but has yet to open its replicas.
+	Opening bool
 }
+
+// openingSince is the first format that has Health.Opening.
+const openingSince wire.Version = 6
+
+func (h Health) absent() bool { return h.Down || h.Opening }
 
 // Code implements wire.Value.
 func (h *Health) Code(c *wire.Codec) {
 	wire.Int(c, &h.Node)
 	wire.Int(c, &h.Serial)
 	c.Bool(&h.Down)
+	if c.Since(openingSince) {
+		c.Bool(&h.Opening)
+	}
 }
 
 func newTable(shards int) table {
@@ -91,6 +101,14 @@ func (l *Lead) rank() rank {
 	return r
 }
 
+func (h *Health) rank() rank {
+	r := rankOf(h.Serial, h)
+	if h.Opening { // which the oldest format leaves out
+		r.hash++
+	}
+	return r
+}
+
 func rankOf(serial uint64, fact wire.Value) rank {
 	if serial == 0 {
 		return rank{}
@@ -117,22 +135,34 @@ func (t *table) noteLead(l Lead) {
 }
 
 func (t *table) noteHealth(h Health, now time.Duration) {
-	if old := t.health[h.Node]; t.replaces(rankOf(h.Serial, &h), rankOf(old.Serial, &old)) {
-		t.health[h.Node], t.changedAt[h.Node], t.news.Health = h, now, append(t.news.Health, h)
-		down := make(map[topology.NodeID]bool)
+	if old := t.health[h.Node]; t.replaces(h.rank(), old.rank()) {
+		t.health[h.Node], t.news.Health = h, append(t.news.Health, h)
+		if !old.absent() || !h.absent() {
+			t.changedAt[h.Node] = now
+		}
+		absent := make(map[topology.NodeID]Health)
 		for id, known := range t.health {
-			if known.Down {
-				down[id] = true
+			if known.absent() {
+				absent[id] = known
 			}
 		}
-		t.down.Store(&down)
+		t.absent.Store(&absent)
 	}
 }
 
+// absence returns the health of a node that is absent, or else nothing. Any goroutine may call it.
+func (t *table) absence(id topology.NodeID) Health {
+	if absent := t.absent.Load(); absent != nil {
+		return (*absent)[id]
+	}
+	return Health{}
+}
+
 // declare outbids what the table says of a node, if that is wrong.
-func (t *table) declare(id topology.NodeID, down bool, now time.Duration) {
-	if old := t.health[id]; old.Down != down {
-		t.noteHealth(Health{Node: id, Serial: old.Serial + 1, Down: down}, now)
+func (t *table) declare(h Health, now time.Duration) {
+	if old := t.health[h.Node]; old.Down != h.Down || old.Opening != h.Opening {
+		h.Serial = old.Serial + 1
+		t.noteHealth(h, now)
 	}
 }
 
