@@ -8,12 +8,14 @@ import (
 	"github.com/homestead-db/homestead/internal/core/call"
 	"github.com/homestead-db/homestead/internal/core/lane"
 	"github.com/homestead-db/homestead/internal/core/relay"
+	"github.com/homestead-db/homestead/internal/core/sequencer"
 )
 
 // lastRequest is the last forwarded call that a leader has taken from a region.
 type lastRequest struct {
 	servingTerm ServingTerm
 	at          time.Duration
+	early       sequencer.ReorderBuffer // of that serving term only
 }
 
 // admits keeps an earlier serving term's calls from landing behind a later one's,
@@ -22,8 +24,25 @@ func (r *lastRequest) admits(servingTerm ServingTerm, now time.Duration) bool {
 	if servingTerm.Before(r.servingTerm) && now-r.at < call.Timeout {
 		return false
 	}
-	*r = lastRequest{servingTerm, now}
+	if servingTerm != r.servingTerm {
+		*r = lastRequest{servingTerm: servingTerm}
+	}
+	r.at = now
 	return true
+}
+
+// onRequest takes a letter's forwarded call, and then those that have overtaken it.
+func (l *leader) onRequest(letter *relay.Envelope, m *call.ForwardRequest) {
+	for last, now := &l.requests[letter.From], l.Now(); m != nil; m = last.early.After(m) {
+		s := l.sequencer(m.Lane)
+		if s == nil || s.Tenure != m.Tenure && m.Logged() || l.dispute.Silenced() || !last.admits(ServingTerm{letter.Term, m.ServingTermCount}, now) {
+			return
+		}
+		if early := s.Receive(letter.From, m); early {
+			last.early.Hold(m, now)
+			return
+		}
+	}
 }
 
 func (l *leader) Send(to topology.Region, body wire.Value) { l.post(to, body, false) }

@@ -158,14 +158,14 @@ func (s *Sequencer) Run(m *call.ForwardRequest, hash uint64, now time.Duration) 
 	return s.take(&task{ForwardRequest: *m, from: s.Region, hash: hash, deadline: m.Expiry.Time}, now)
 }
 
-// Receive takes a call from another region.
-func (s *Sequencer) Receive(from topology.Region, m *call.ForwardRequest) {
+// Receive takes a call from another region, unless it is early: one before it in its channel has yet to come.
+func (s *Sequencer) Receive(from topology.Region, m *call.ForwardRequest) (early bool) {
 	if m.Logged() {
 		if !s.Regions.Stamped(m.Expiry) {
-			return // it will be sent again, once the sender has heard from this leader
+			return false // it will be sent again, once the sender has heard from this leader
 		}
 		if next := max(s.next[m.ID.Channel], m.Floor, 1); m.Sequence != next {
-			return // a repeat, or one before it was lost and all will be sent again
+			return m.Sequence > next // or else it is a repeat
 		}
 		s.next[m.ID.Channel] = m.Sequence + 1
 	}
@@ -177,6 +177,7 @@ func (s *Sequencer) Receive(from topology.Region, m *call.ForwardRequest) {
 	if s.Cluster.ShardOf(m.Request.Slot) == s.Shard {
 		s.take(&task{ForwardRequest: *m, from: from, hash: partition.Hash(m.Request.Partition), deadline: deadline}, now)
 	}
+	return false
 }
 
 // Applied acts on the lane's next entry having been applied.
