@@ -28,6 +28,7 @@ type rig struct {
 	shard   *Shard
 	now     time.Duration
 	strain  call.Strain
+	draws   uint64
 	replica *replica
 	// leaders announce themselves at every tick.
 	leaders    map[topology.NodeID]group.Term
@@ -51,7 +52,7 @@ func newRig(t *testing.T) *rig {
 func (r *rig) Now() time.Duration                          { return r.now }
 func (r *rig) Strain() call.Strain                         { return r.strain }
 func (r *rig) TurnEnd() time.Duration                      { return r.now + time.Millisecond }
-func (r *rig) Random() uint64                              { return 1000 }
+func (r *rig) Random() uint64                              { r.draws++; return r.draws << 32 }
 func (r *rig) Placement(topology.Region) []topology.NodeID { return nil }
 func (r *rig) Stuck() bool                                 { return false }
 func (r *rig) Done(c *call.Call)                           { c.Done(c) }

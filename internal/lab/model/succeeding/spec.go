@@ -24,10 +24,12 @@ type Rules struct {
 	NextTermOnly bool
 	// SameClock has it use none if its clock may have missed time since the reading that the proof counts from.
 	SameClock bool
+	// AppliesFirst has a leader apply what is final before its followers learn of that, as a former leader then answers its callers.
+	AppliesFirst bool
 }
 
 // Current are the rules that the code follows.
-var Current = Rules{CoversFinal: true, NoneUnderAFloor: true, FloorDropsIt: true, BeforeCampaign: true, NextTermOnly: true, SameClock: true}
+var Current = Rules{CoversFinal: true, NoneUnderAFloor: true, FloorDropsIt: true, BeforeCampaign: true, NextTermOnly: true, SameClock: true, AppliesFirst: true}
 
 // A Budget bounds a run.
 type Budget struct{ Writes, Elections uint8 }

@@ -22,6 +22,7 @@ func TestEachRuleIsNeeded(t *testing.T) {
 		{Rule: "FloorDropsIt", Claim: NeverBack, Budget: budget},
 		{Rule: "BeforeCampaign", Claim: NeverBack, Budget: budget},
 		{Rule: "NextTermOnly", Claim: NeverBack, Budget: budget},
+		{Rule: "AppliesFirst", Claim: NeverBack, Budget: budget},
 		{Rule: "SameClock", Claim: Bounded, Budget: budget},
 	})
 }

@@ -38,7 +38,7 @@ func (x step) world() {
 	if x.from.confirmed < x.from.left.Writes {
 		x.allow("another region confirms a write", func(s *state, _ *leader) { s.confirmed++ })
 	}
-	x.allow("the leader answers a caller, or a former one does", func(s *state, l *leader) { s.shown = max(s.shown, s.known, l.applied) })
+	x.allow("the leader answers a caller, or a former one does", func(s *state, l *leader) { s.shown = max(s.shown, s.known, s.recorded, l.applied) })
 	x.allow("the leader loses its lease", stepDown)
 	x.allow("the handover arrives", func(s *state, l *leader) {
 		// A replica that does not lead may know of no later term.
@@ -83,7 +83,11 @@ func (x step) serve() {
 	x.allow("the owner echoes the leader's beacon", func(s *state, l *leader) { l.proof, l.inherited = proof{true, s.confirmed}, false })
 	x.allow("the leader learns that a write is final", func(s *state, l *leader) { l.final = min(l.final+1, s.confirmed) })
 	x.allow("the leader applies", func(_ *state, l *leader) { l.applied = l.final })
-	x.allow("the cell records what is final", func(s *state, l *leader) { s.recorded = l.final })
+	x.allow("the cell records what is final", func(s *state, l *leader) {
+		if s.recorded = l.final; x.AppliesFirst {
+			l.applied = l.final
+		}
+	})
 	for to := range uint8(replicas) {
 		x.allow("the leader hands over", func(s *state, l *leader) {
 			if to == l.id {
