@@ -124,7 +124,15 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "A certificate of {{ $labels.instance }} expires within 30 days, or has"
-          description: Renew it, and restart the processes one at a time. Once it has expired, they must restart together.
+          description: Renew it, and copy the new files to the host. No restart is needed.
+
+      - alert: HomesteadConfigRefused
+        expr: homestead_config_refused == 1
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} keeps its former users and certificates"
+          description: '"homestead status" says what is wrong with its files. It may not start with them either.'
 
       - alert: HomesteadClientsTurnedAway
         expr: rate(homestead_client_connections_rejected_total[5m]) > 0

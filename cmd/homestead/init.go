@@ -65,7 +65,7 @@ address and run init again. Change that one in a second round.
 			if err == nil && len(generated.Removed) > 0 {
 				_, err = fmt.Fprintf(cmd.OutOrStdout(), `
 Revoked the certificates of: %s.
-Each node and gateway refuses them once it has been restarted with its new folder.
+Each node and gateway refuses them once it has its new folder, without a restart.
 `, strings.Join(generated.Removed, ", "))
 			}
 			return err

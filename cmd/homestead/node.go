@@ -30,7 +30,7 @@ func newProcessCommand(kind, summary string) *cobra.Command {
 		Short: summary,
 		Args:  cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			// Log rotation and closed terminals send the first, and a log that has lost its reader the second.
+			// The first must not end a process that has yet to listen for it. A log that has lost its reader sends the second.
 			signal.Ignore(syscall.SIGHUP, syscall.SIGPIPE)
 			p, err := config.Load(path)
 			if err != nil {

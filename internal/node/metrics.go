@@ -42,7 +42,7 @@ func (m metrics) Collect(out chan<- prometheus.Metric) {
 	s.gauge("reactors", "Reactors that have shards or clients. There is at most one for each core.", float64(m.reactors.inUse.Load()))
 	collectKernel(s)
 	s.counter("dropped_log_lines_total", "Lines that found the reader of standard error stuck or gone.", m.lines.Dropped())
-	m.collectCertificates(s)
+	m.collectCredentials(s)
 	m.collectClients(s)
 	m.collectPeers(s)
 	if !m.config.IsGateway() {
@@ -220,4 +220,11 @@ func oneIf(condition bool) float64 {
 		return 1
 	}
 	return 0
+}
+
+func (m metrics) collectCredentials(s scrape) {
+	for _, end := range m.credentials.CertificateEnds() {
+		s.gauge("certificate_expiry_timestamp_seconds", "When a certificate expires, in Unix time.", float64(end.At.Unix()), "for", end.For)
+	}
+	s.gauge("config_refused", "Whether the process keeps its former users and certificates, as its files cannot be used.", float64(min(1, len(m.credentials.Refusal()))))
 }

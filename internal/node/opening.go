@@ -93,7 +93,7 @@ func (n *node) serveOperators(ctx context.Context) error {
 	}
 	s, err := server.New(server.Options{
 		Cluster: p.Cluster, Self: p.Self, Backend: unopened{n}, Loop: reactor, TokenKey: p.TokenKey,
-		Users: p.Users, TLS: p.ClientTLS, Version: n.version, Logger: n.logger,
+		Users: n.credentials.Users, TLS: n.credentials.ClientTLS(), Version: n.version, Logger: n.logger,
 		Closed: "LOADING the node is opening its data",
 	})
 	if err != nil {

@@ -33,7 +33,7 @@ func (n *node) openHolders() {
 func (n *node) peerOptions(id func() founding.ID) (options transport.Options, err error) {
 	p := n.config
 	options = transport.Options{
-		ClusterID: p.Cluster.ID, Self: n.self.ID, Region: n.self.Region, TLS: p.PeerTLS, Settings: settingsOf(p.Cluster),
+		ClusterID: p.Cluster.ID, Self: n.self.ID, Region: n.self.Region, TLS: n.credentials.PeerTLS, Settings: settingsOf(p.Cluster),
 		Kinship: kinshipOf(p.TokenKey), Filed: addressesOf(p.Cluster), Founding: func() uint64 { return uint64(id()) }, Logger: n.logger,
 	}
 	if p.LinksFile != "" {

@@ -3,7 +3,6 @@ package node
 import (
 	"fmt"
 	"slices"
-	"time"
 
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/base/wire"
@@ -36,7 +35,7 @@ func (n *node) status() status.Node {
 	if err := n.transport.Refusal(); err != nil {
 		s.Refusal = fmt.Sprintf("a peer answers, but they cannot connect (compare their releases, certificates and cluster files, and check the MTU between them): %v", err)
 	}
-	s.Certificate = n.config.CertificateTrouble(time.Now())
+	s.Certificate, s.Reload = n.credentials.Expiring(), n.credentials.Refusal()
 	informed := true
 	n.onHost(func() {
 		informed = n.config.IsGateway() || n.host.Placed()

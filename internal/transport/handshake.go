@@ -250,8 +250,8 @@ func (t *Transport) handshake(raw net.Conn, accepted bool, greet func(*connectio
 	s := poll.NewSocket(raw)
 	c := &connection{socket: s, accepted: accepted, opened: poll.Now()}
 	plain := watchedSocket{s, &c.watch}
-	c.stream = plain
-	if config := t.options.TLS; config != nil && accepted {
+	c.stream, c.trustedBy = plain, t.options.TLS()
+	if config := c.trustedBy; config != nil && accepted {
 		c.stream = tls.Server(plain, config)
 	} else if config != nil {
 		c.stream = tls.Client(plain, config)

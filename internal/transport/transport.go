@@ -125,8 +125,9 @@ type Options struct {
 	Announced func(topology.NodeID) string
 	// Residences is nil for a gateway, and otherwise needs Announced.
 	Residences Residences
-	// TLS serves both ends of a connection, and must verify both. Nil is plain.
-	TLS *tls.Config
+	// TLS returns what serves both ends of a connection, and must verify both. If either is nil, they are plain.
+	// Once it returns another, that one's VerifyConnection judges the open connections. Any goroutine may call it.
+	TLS func() *tls.Config
 	// Emulate is nil on a real network. Otherwise it returns what stands in for that, if
 	// anything does, under a new connection whose frames wait for up to the timeout.
 	Emulate func(peer topology.Region, timeout time.Duration) Path
@@ -177,6 +178,9 @@ type Transport struct {
 func (o *Options) setDefaults() {
 	if o.Logger == nil {
 		o.Logger = slog.New(slog.DiscardHandler)
+	}
+	if o.TLS == nil {
+		o.TLS = func() *tls.Config { return nil }
 	}
 	if o.Resolver == nil {
 		o.Resolver = resolver.New(net.DefaultResolver.LookupHost)
@@ -308,6 +312,7 @@ func (t *Transport) acceptLoop() {
 func (t *Transport) sweepLoop() {
 	for t.pause(sweepInterval) {
 		t.sweep(idleTimeout)
+		t.dropDistrusted()
 	}
 }
 

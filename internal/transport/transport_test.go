@@ -73,7 +73,7 @@ func must[T any](v T, err error) T {
 func (n *testNetwork) start(id topology.NodeID, adjust ...func(*Options)) *testNode {
 	node := &testNode{frames: make(chan received, 1<<16)}
 	o := Options{
-		ClusterID: "test", Self: id, TLS: n.tls, Loop: must(poll.New()),
+		ClusterID: "test", Self: id, TLS: func() *tls.Config { return n.tls }, Loop: must(poll.New()),
 		Logger: slog.New(slog.NewTextHandler(&node.log, nil)),
 		Lookup: func(id topology.NodeID) (topology.Node, bool) {
 			address, ok := n.addresses.Load(id)
@@ -273,8 +273,9 @@ func TestStrangersAreRefused(t *testing.T) {
 		"wrong node":      {func(*Options) {}, 3, "meant for node 3 reached node 1"},
 		"no TLS":          {func(o *Options) { o.TLS = nil }, 1, "cannot reach peer"},
 		"foreign certificate": {func(o *Options) {
-			o.TLS = o.TLS.Clone()
-			o.TLS.Certificates = mutualTLS().Certificates
+			config := o.TLS().Clone()
+			config.Certificates = mutualTLS().Certificates
+			o.TLS = func() *tls.Config { return config }
 		}, 1, "cannot reach peer"},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -62,6 +62,11 @@ func connect(side int, b briefing, receive func([]byte)) (send func([]byte), sto
 	address := func(side int) string { return net.JoinHostPort(host(side), fmt.Sprint(port)) }
 	trusted := x509.NewCertPool()
 	trusted.AddCert(must(x509.ParseCertificate(b.Certificate)))
+	config := &tls.Config{
+		Certificates: []tls.Certificate{{Certificate: [][]byte{b.Certificate}, PrivateKey: ed25519.PrivateKey(b.Key)}},
+		RootCAs:      trusted, ClientCAs: trusted, ClientAuth: tls.RequireAndVerifyClientCert,
+		ServerName: "peer", MinVersion: tls.VersionTLS13, DynamicRecordSizingDisabled: true,
+	}
 	loop := must(poll.New())
 	go loop.Run(nil)
 	t := transport.New(transport.Options{
@@ -70,11 +75,7 @@ func connect(side int, b briefing, receive func([]byte)) (send func([]byte), sto
 		Lookup: func(id topology.NodeID) (topology.Node, bool) {
 			return topology.Node{ID: id, PeerAddr: address(int(id) - 1)}, true
 		},
-		TLS: &tls.Config{
-			Certificates: []tls.Certificate{{Certificate: [][]byte{b.Certificate}, PrivateKey: ed25519.PrivateKey(b.Key)}},
-			RootCAs:      trusted, ClientCAs: trusted, ClientAuth: tls.RequireAndVerifyClientCert,
-			ServerName: "peer", MinVersion: tls.VersionTLS13, DynamicRecordSizingDisabled: true,
-		},
+		TLS:     func() *tls.Config { return config },
 		Receive: func(_ topology.NodeID, _ transport.Class, frame []byte) { receive(frame) },
 	})
 	return func(frame []byte) { t.Send(topology.NodeID(2-side), transport.Writes, frame) }, func() { check(t.Close()) }

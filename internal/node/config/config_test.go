@@ -75,7 +75,7 @@ func TestGeneratedFilesLoad(t *testing.T) {
 	}
 	want := []any{
 		node.Cluster.Nodes[4].ID, "east-2.example.com:7101", ":7100", "127.0.0.1:7102", "/var/lib/homestead/east-2", int64(3 << 29), int64(2 << 30),
-		12, 130 * time.Millisecond, access.User{Name: "operator", PasswordHash: testHash, Right: access.Admin}, true, "west-gateway.example.com:7100", "",
+		12, 130 * time.Millisecond, access.User{Name: "operator", PasswordHashes: []string{testHash}, Right: access.Admin}, true, "west-gateway.example.com:7100", "",
 	}
 	if !reflect.DeepEqual(got, want) {
 		t.Errorf("got  %v\nwant %v", got, want)

@@ -36,6 +36,10 @@ type description struct {
 	// ClusterPorts is true by default, unless the cluster has so far had none. Firewalls would not know of them.
 	ClusterPorts *bool `toml:"cluster_ports"`
 
+	// These name certificates from another authority, by their paths on the hosts.
+	ClientTLS *keyPair   `toml:"client_tls"`
+	PeerTLS   *mutualTLS `toml:"peer_tls"`
+
 	Backup  *backupDescription  `toml:"backup"`
 	Regions []regionDescription `toml:"region"`
 	Users   []user              `toml:"user"`
@@ -46,6 +50,8 @@ type regionDescription struct {
 	RTTMillis map[string]float64 `toml:"rtt_ms"`
 	Nodes     []member           `toml:"nodes"`
 	Gateways  []member           `toml:"gateways"`
+	// ClientNames are further names by which clients reach its members, such as a load balancer's.
+	ClientNames []string `toml:"client_names"`
 }
 
 // A member is a node or gateway. It takes three ports, from Port up. A node may have a cluster port too.
@@ -93,7 +99,8 @@ type plan struct {
 
 type plannedProcess struct {
 	member
-	file File
+	file        File
+	clientNames []string
 }
 
 // plan validates the description. If the cluster has been founded already, its
@@ -106,6 +113,7 @@ func (d *description) plan(founded *topology.Cluster) (*plan, error) {
 	}
 	convertUsers(&p, d.Users)
 	d.checkHosts(&p)
+	d.checkCertificates(&p)
 	f := d.clusterFile(&p, founded)
 	if len(p) > 0 {
 		return nil, p.err()
@@ -135,7 +143,7 @@ func (d *description) plan(founded *topology.Cluster) (*plan, error) {
 				p.require(addresses[address] == "", "%q and %q both need %s, since each takes three ports, and a node its cluster port", addresses[address], m.Name, address)
 				addresses[address] = m.Name
 			}
-			result.processes = append(result.processes, plannedProcess{m, file})
+			result.processes = append(result.processes, plannedProcess{m, file, region.ClientNames})
 		}
 	}
 	return result, p.err()
@@ -272,7 +280,7 @@ func (d *description) processFile(m member, region string, gateway bool) File {
 		}
 	}
 	if d.usesTLS() {
-		f.ClientTLS, f.PeerTLS = &memberFiles, &mutualTLS{memberFiles, authorityFiles.CertFile}
+		f.ClientTLS, f.PeerTLS = d.certificatesOf(m.Name)
 	}
 	return f
 }

@@ -72,9 +72,9 @@ func (p *Process) CertificateTrouble(now time.Time) string {
 	}
 	switch at := first.At.Format(time.RFC3339); {
 	case now.After(first.At):
-		return fmt.Sprintf("%s expired at %s: renew it, and restart every process whose own has expired, all together", which, at)
+		return fmt.Sprintf("%s expired at %s: renew it, and copy the new files to the host", which, at)
 	case now.Add(expiryNotice).After(first.At):
-		return fmt.Sprintf("%s expires at %s: renew it before then, and restart the processes one at a time", which, at)
+		return fmt.Sprintf("%s expires at %s: renew it before then, and copy the new files to the host", which, at)
 	}
 	return ""
 }

@@ -53,10 +53,12 @@ type Gateway struct {
 }
 
 type user struct {
-	Name         string `toml:"name"`
-	Right        string `toml:"right"`
-	PasswordHash string `toml:"password_hash"`
-	Moves        *bool  `toml:"moves,omitempty"`
+	Name           string    `toml:"name"`
+	Keys           *[]string `toml:"keys,omitempty"` // before what is required, so that no file that is cut short lacks only this
+	Right          string    `toml:"right"`
+	PasswordHash   string    `toml:"password_hash,omitempty"`
+	PasswordHashes []string  `toml:"password_hashes,omitempty"`
+	Moves          *bool     `toml:"moves,omitempty"`
 }
 
 // Write saves the file.
@@ -76,7 +78,24 @@ func Load(path string) (*Process, error) {
 		return nil, err
 	}
 	p, err := f.load(folder(base))
-	return p, inFile(path, err)
+	if err != nil {
+		return nil, inFile(path, err)
+	}
+	for _, name := range append([]string{filepath.Base(path)}, f.credentialFiles()...) {
+		p.Files = append(p.Files, folder(base).resolve(name))
+	}
+	return p, nil
+}
+
+func (f *File) credentialFiles() []string {
+	names := []string{f.ClusterFile}
+	if t := f.ClientTLS; t != nil {
+		names = append(names, t.CertFile, t.KeyFile)
+	}
+	if t := f.PeerTLS; t != nil {
+		names = append(names, t.CertFile, t.KeyFile, t.CAFile)
+	}
+	return names
 }
 
 // A folder is where relative paths start.
@@ -204,7 +223,17 @@ func (f *File) checkListen(p *problems, key, address string) {
 func convertUsers(p *problems, entries []user) []access.User {
 	var users []access.User
 	for _, entry := range entries {
-		u := access.User{Name: entry.Name, PasswordHash: entry.PasswordHash, NoMove: entry.Moves != nil && !*entry.Moves}
+		u := access.User{Name: entry.Name, PasswordHashes: entry.PasswordHashes, NoMove: entry.Moves != nil && !*entry.Moves}
+		if entry.PasswordHash != "" {
+			p.require(len(u.PasswordHashes) == 0, "user %q has both password_hash and password_hashes", u.Name)
+			u.PasswordHashes = []string{entry.PasswordHash}
+		}
+		if entry.Keys != nil {
+			u.Keys = [][]byte{}
+			for _, pattern := range *entry.Keys {
+				u.Keys = append(u.Keys, []byte(pattern))
+			}
+		}
 		if err := u.Right.UnmarshalText([]byte(entry.Right)); err != nil {
 			p.add("user %q: %w", u.Name, err)
 		} else if err := u.Validate(); err != nil {

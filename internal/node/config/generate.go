@@ -132,7 +132,7 @@ func (p plannedProcess) write(base folder, authority *tls.Certificate, issued ed
 	}
 	if p.file.PeerTLS != nil {
 		shared = append(shared, authorityFiles.CertFile)
-		if err := issue(own, memberFiles, memberCertificate(p.Name, p.Host, issued), authority); err != nil {
+		if err := issue(own, memberFiles, memberCertificate(p.Name, p.Host, issued, p.clientNames...), authority); err != nil {
 			return err
 		}
 	}

@@ -35,6 +35,8 @@ type Process struct {
 	PeerTLS   *tls.Config // mutual; nil: plain
 
 	CertificateEnds []CertificateEnd
+	// Files are those that the credentials came from, with the process's own first.
+	Files []string
 
 	Backup *backup.Schedule // or nil
 

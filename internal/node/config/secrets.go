@@ -100,10 +100,14 @@ func (m mutualTLS) load(base folder) (*tls.Config, error) {
 }
 
 // verifyMember asks more than a handshake does, which takes any chain, and of those who dial in
-// asks neither the name nor the servers' usage.
+// asks neither the name nor the servers' usage. It leaves expiry to the handshake, as a connection may outlast its certificate.
 func verifyMember(leaf *x509.Certificate, authorities *x509.CertPool) error {
+	at := time.Now()
+	if at.After(leaf.NotAfter) {
+		at = leaf.NotAfter
+	}
 	for _, usage := range []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth} {
-		if _, err := leaf.Verify(x509.VerifyOptions{DNSName: peerName, Roots: authorities, KeyUsages: []x509.ExtKeyUsage{usage}}); err != nil {
+		if _, err := leaf.Verify(x509.VerifyOptions{DNSName: peerName, Roots: authorities, CurrentTime: at, KeyUsages: []x509.ExtKeyUsage{usage}}); err != nil {
 			return err
 		}
 	}
@@ -134,7 +138,7 @@ func authorityCertificate(clusterID string) *x509.Certificate {
 
 // memberCertificate describes the certificate that a node or gateway shows to
 // peers and to clients.
-func memberCertificate(name, host string, issued edition) *x509.Certificate {
+func memberCertificate(name, host string, issued edition, clientNames ...string) *x509.Certificate {
 	template := &x509.Certificate{
 		Subject:  pkix.Name{CommonName: name, SerialNumber: strconv.FormatInt(int64(issued), 10)},
 		NotAfter: time.Now().AddDate(certificateYears, 0, 0),
@@ -142,10 +146,12 @@ func memberCertificate(name, host string, issued edition) *x509.Certificate {
 		KeyUsage:    x509.KeyUsageDigitalSignature,
 		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth},
 	}
-	if ip := net.ParseIP(host); ip != nil {
-		template.IPAddresses = append(template.IPAddresses, ip)
-	} else {
-		template.DNSNames = append(template.DNSNames, withoutFinalDot(host))
+	for _, host := range append([]string{host}, clientNames...) {
+		if ip := net.ParseIP(host); ip != nil {
+			template.IPAddresses = append(template.IPAddresses, ip)
+		} else {
+			template.DNSNames = append(template.DNSNames, withoutFinalDot(host))
+		}
 	}
 	return template
 }

@@ -80,7 +80,7 @@ func (c Cluster) troubles() (lines []string) {
 				continue
 			}
 			versions[n.Version] = true
-			for _, trouble := range []string{n.Refusal, n.Certificate, n.Clock, n.Disk} {
+			for _, trouble := range []string{n.Refusal, n.Certificate, n.Reload, n.Clock, n.Disk} {
 				if trouble != "" {
 					lines = append(lines, fmt.Sprintf("%s: %s", n.Name, trouble))
 				}

@@ -60,6 +60,8 @@ type Node struct {
 	Events outbox.Status `json:"events,omitzero"`
 	// Certificate says that one of its certificates has expired, or soon will.
 	Certificate string `json:"certificate,omitempty"`
+	// Reload says why it keeps its former users and certificates, though their files have changed.
+	Reload string `json:"reload,omitempty"`
 }
 
 // An Answer is a node's status, or else why there is none.
@@ -120,6 +122,7 @@ type NodeHealth struct {
 	GivenUp     []string `json:"given_up,omitempty"`
 	Refusal     string   `json:"refusal,omitempty"`
 	Certificate string   `json:"certificate,omitempty"`
+	Reload      string   `json:"reload,omitempty"`
 	// Unreachable says why the node gave no answer.
 	Unreachable string `json:"unreachable,omitempty"`
 }
@@ -185,7 +188,7 @@ func summarizeRegion(name string, roster Roster, answers []Answer) Region {
 		}
 		s := answers[i].Status
 		node := NodeHealth{Member: member, Version: s.Version, Ready: s.Ready, Replicas: len(s.Cells), Waiting: s.Waiting}
-		node.GivenUp, node.Disk, node.Refusal, node.Certificate = s.GivenUp, s.Disk, s.Refusal, s.Certificate
+		node.GivenUp, node.Disk, node.Refusal, node.Certificate, node.Reload = s.GivenUp, s.Disk, s.Refusal, s.Certificate, s.Reload
 		if !s.Clock.Unknown || s.Refusal == "" { // or else that is why it hears no other clock
 			node.Clock = s.Clock.Trouble()
 		}

@@ -2,6 +2,7 @@
 package access
 
 import (
+	"bytes"
 	"crypto/pbkdf2"
 	"crypto/rand"
 	"crypto/sha256"
@@ -12,15 +13,19 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+
+	"github.com/homestead-db/homestead/internal/redis/command"
 )
 
 // A User is a name that clients can authenticate as. AUTH with only a password
 // means the user named "default".
 type User struct {
 	Name string
-	// PasswordHash comes from HashPassword.
-	PasswordHash string
-	Right        Right
+	// PasswordHashes come from HashPassword. There are two while one replaces the other.
+	PasswordHashes []string
+	Right          Right
+	// Keys, unless nil, are all that the user may touch.
+	Keys command.KeyPatterns
 	// NoMove keeps the user's reads and writes from moving any home.
 	NoMove bool
 }
@@ -68,10 +73,32 @@ func (u User) Validate() error {
 	if u.Right < Once || u.Right > Admin {
 		return fmt.Errorf("user %q needs a right: read, once, write or admin", u.Name)
 	}
-	if _, err := parsePasswordHash(u.PasswordHash); err != nil {
-		return fmt.Errorf("user %q: %w", u.Name, err)
+	if len(u.PasswordHashes) == 0 || len(u.PasswordHashes) > 2 {
+		return fmt.Errorf("user %q needs a password_hash, or one or two password_hashes", u.Name)
+	}
+	for _, text := range u.PasswordHashes {
+		if _, err := parsePasswordHash(text); err != nil {
+			return fmt.Errorf("user %q: %w", u.Name, err)
+		}
+	}
+	const maxPatterns, maxPatternBytes = 64, 256
+	unfit := func(pattern []byte) bool { return len(pattern) == 0 || len(pattern) > maxPatternBytes }
+	switch {
+	case u.Keys == nil:
+	case u.Right == Admin:
+		return fmt.Errorf("user %q cannot be held to keys, as the admin right can export and restore them all", u.Name)
+	case len(u.Keys) == 0 || len(u.Keys) > maxPatterns || slices.ContainsFunc(u.Keys, unfit):
+		return fmt.Errorf("user %q: keys must have 1 to %d patterns of 1 to %d bytes", u.Name, maxPatterns, maxPatternBytes)
 	}
 	return nil
+}
+
+// Includes reports whether the user is sure to be allowed all that another is.
+func (u User) Includes(other *User) bool {
+	beyond := func(pattern []byte) bool {
+		return !slices.ContainsFunc(u.Keys, func(own []byte) bool { return bytes.Equal(own, pattern) })
+	}
+	return u.Right >= other.Right && (u.Keys == nil || other.Keys != nil && !slices.ContainsFunc(other.Keys, beyond))
 }
 
 // HMAC pads a short key with zeros, and replaces a long one with its SHA-256. So other strings have a
@@ -85,7 +112,7 @@ const (
 	hashIterations  = 600_000
 )
 
-// HashPassword returns a salted hash of the password, for User.PasswordHash.
+// HashPassword returns a salted hash of the password, for User.PasswordHashes.
 func HashPassword(password string) (string, error) { return HashAtCost(password, hashIterations) }
 
 // HashAtCost is HashPassword with a number of iterations, for tests that cannot wait.

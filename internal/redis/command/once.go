@@ -91,7 +91,8 @@ func (r *Runner) digest(p *Program) uint64 {
 	b := r.value[:0]
 	for _, args := range p.Commands {
 		b = binary.AppendUvarint(b, uint64(len(args)))
-		for i, arg := range args {
+		for i := range args {
+			arg := asSent(args, i) // a repeat is one even if its user's patterns have changed
 			b = appendField(b, arg)
 			for j := len(b) - len(arg); i == 0 && j < len(b); j++ {
 				b[j] |= 'a' - 'A'

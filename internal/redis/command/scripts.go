@@ -43,16 +43,17 @@ func eval(r *Runner, args [][]byte) error {
 		return err
 	}
 	brief := r.env.Brevity.bounds()
-	if brief && script.SlowToLoad(args[1]) {
+	source, patterns := Unbind(args[1])
+	if brief && script.SlowToLoad(source) {
 		r.exceed(errTooManySteps)
 		return r.refusal
 	}
-	s, err := script.Compiled.Load(args[1])
+	s, err := script.Compiled.Load(source)
 	if err != nil {
 		return err
 	}
 	spec := r.command
-	host := &scriptHost{r: r, writes: spec.Flags&Write != 0 && !s.NoWrites, start: r.savepoint(), stepsLeft: r.stepsLeft, putBytes: r.putBytes}
+	host := &scriptHost{r: r, keys: patterns, writes: spec.Flags&Write != 0 && !s.NoWrites, start: r.savepoint(), stepsLeft: r.stepsLeft, putBytes: r.putBytes}
 	call := script.Call{Host: host, Keys: keys, Args: others, Seed: r.draw(), Brief: brief}
 	if r.env.Late != nil {
 		call.Patience, call.Partition = scriptPatience, r.env.Partition
@@ -75,6 +76,7 @@ func eval(r *Runner, args [][]byte) error {
 // A scriptHost runs a script's commands in the runner's program.
 type scriptHost struct {
 	r      *Runner
+	keys   KeyPatterns
 	writes bool
 	reply  []byte
 	// These are as the script found them.
@@ -148,6 +150,10 @@ func (h *scriptHost) run(words [][]byte) error {
 	case strings.HasPrefix(spec.Name, "hs.") && spec.FirstKey > 0 && r.env.Confined && !r.env.holds(words[1]): // which never open that key
 		r.refuse(errStrayKey)
 		return r.refusal
+	case h.keys != nil:
+		if words, err = h.keys.admit(spec, words); err != nil {
+			return err
+		}
 	}
 	return r.runCommand(words, false)
 }

@@ -165,8 +165,8 @@ func (r *Runner) receive(s *event.Send, first bool) (failed bool) {
 		return false
 	}
 	words := failureWords("from", string(s.From), "to", string(s.To), "time", strconv.FormatInt(s.AtMillis, 10), "error", err.Error())
-	for i, word := range s.Command {
-		words = append(words, strconv.AppendInt(nil, int64(i), 10), word)
+	for i := range s.Command {
+		words = append(words, strconv.AppendInt(nil, int64(i), 10), asSent(s.Command, i))
 	}
 	r.post([]byte(event.ErrorsKey), words)
 	return true

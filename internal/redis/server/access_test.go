@@ -12,11 +12,19 @@ import (
 	"github.com/homestead-db/homestead/internal/redis/access"
 )
 
-func testUsers(t *testing.T) (users []access.User) {
+func testUsers(t *testing.T) *access.Users { return usersOf(t, testUserList(t)...) }
+
+func usersOf(t *testing.T, list ...access.User) *access.Users {
+	users, err := access.NewUsers(list)
+	must(t, err)
+	return users
+}
+
+func testUserList(t *testing.T) (users []access.User) {
 	for name, right := range map[string]access.Right{"app": access.Once, "reader": access.Read, "default": access.Write, "root": access.Admin} {
 		hash, err := access.HashAtCost(name+"-secret", 10)
 		must(t, err)
-		users = append(users, access.User{Name: name, PasswordHash: hash, Right: right})
+		users = append(users, access.User{Name: name, PasswordHashes: []string{hash}, Right: right})
 	}
 	return users
 }

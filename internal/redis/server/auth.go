@@ -16,7 +16,7 @@ func (c *conn) auth(args [][]byte) error {
 		return errSyntax
 	case len(args) == 2:
 		name = args[0]
-	case c.server.passwords == nil: // clients know these words, and carry on
+	case c.users == nil: // clients know these words, and carry on
 		return refusal("ERR AUTH <password> called without any password configured for the default user. Are you sure your configuration is correct?")
 	}
 	id := *c.identity.Load()
@@ -28,14 +28,14 @@ func (c *conn) auth(args [][]byte) error {
 }
 
 func (c *conn) signIn(id *identity, name, password []byte) (err error) {
-	if c.server.passwords == nil {
+	if c.users == nil {
 		if string(name) != access.DefaultUser {
 			return errWrongPassword
 		}
 		return nil
 	}
 	from := access.Source{User: string(name), Network: access.NetworkOf(c.socket.RemoteAddr()), Failed: c.failedSignIn}
-	c.block(func() { id.right, err = c.server.passwords.Check(from, password) })
+	c.block(func() { err = c.server.options.Users.Check(from, password) })
 	if !c.wrote.Load() { // so a resend could repeat nothing
 		c.backlog.excuse(c.now)
 	}
@@ -52,4 +52,28 @@ func (c *conn) signIn(id *identity, name, password []byte) (err error) {
 		return errWrongPassword
 	}
 	return nil
+}
+
+// followUsers brings the connection's rights up to date.
+func (c *conn) followUsers() {
+	if c.users != c.server.options.Users.Table() {
+		c.assume(*c.identity.Load())
+	}
+}
+
+// takeRights gives the connection those that a user has now, or none if the name is empty.
+func (c *conn) takeRights(name string) {
+	c.users = c.server.options.Users.Table()
+	switch user := c.users.Named(name); {
+	case name == "":
+		c.user = new(access.User)
+	case user == nil:
+		c.end(farewell{"NOAUTH the user " + name + " has been removed", readingTime})
+	default:
+		if c.inMulti() && !user.Includes(c.user) {
+			c.tx.obstacle = refusal("NOPERM the user's rights were narrowed during the transaction")
+		}
+		c.user = user
+	}
+	c.right = c.user.Right
 }

@@ -113,7 +113,7 @@ func (c *conn) readPlain(r *request) bool {
 	if !l.Ready || c.tx != nil || c.wouldCache || c.right < access.Read || c.leaveLobby != nil || c.backlog.hopeless(c.now) || c.expired() != nil {
 		return false
 	}
-	if c.routing != nil && !c.belongsHere(l.Slot) {
+	if c.user.Keys != nil && !c.user.Keys.Allow(l.Key) || c.routing != nil && !c.belongsHere(l.Slot) {
 		return false
 	}
 	env.Seed++

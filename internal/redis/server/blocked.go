@@ -40,12 +40,18 @@ func (c *conn) executeBlocking(name []byte, spec *command.Spec, args [][]byte) {
 		return foundNothing(result) || result.Outcome == call.Refused || result.Outcome == call.Unknown && spec.Flags&command.Write == 0
 	}
 	for ; ; waiter.Stay() {
-		c.await(func() bool { return c.clientLeft() || waiting.Err() != nil || waiter.Called() })
+		var denied error
+		c.await(func() bool {
+			_, denied = c.authorize(args, c.right) // its user may have changed
+			return c.clientLeft() || denied != nil || waiting.Err() != nil || waiter.Called()
+		})
 		switch cause := c.expired(); {
 		case c.clientLeft():
 			c.stopReading() // the requests behind this one might pop something too
 		case c.server.stopping.Err() != nil:
 			c.refuse(shape{}, causeStopping)
+		case denied != nil:
+			c.work.out = resp.AppendError(c.work.out, denied.Error())
 		case waiting.Err() != nil:
 			c.work.out = resp.AppendNullArray(c.work.out, c.resp3)
 		case cause != nil:

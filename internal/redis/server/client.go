@@ -80,7 +80,7 @@ func (c *conn) hello(args [][]byte) error {
 			return err
 		}
 	}
-	if id.right == 0 {
+	if id.user == "" {
 		return refusal("NOAUTH HELLO must be called with the client already authenticated, or with AUTH <user> <pass>")
 	}
 	id.Greeted = true
@@ -136,8 +136,8 @@ func (c *conn) client(args [][]byte) error {
 		return c.replyWith(resp.Text(c.describe()))
 	case sub == "list" && len(rest) == 0:
 		return c.listClients()
-	case sub == "kill" && len(rest) == 2 && (is(rest[0], "id") || is(rest[0], "addr")):
-		return c.killClients(is(rest[0], "id"), string(rest[1]))
+	case sub == "kill" && len(rest) == 2 && killFilters[lower(rest[0])] != nil:
+		return c.killClients(killFilters[lower(rest[0])], string(rest[1]))
 	case sub == "tracking" && len(rest) > 0:
 		// Opt-in tracking promises nothing until CLIENT CACHING, which is refused.
 		if len(rest) == 1 && is(rest[0], "off") || len(rest) == 2 && is(rest[0], "on") && is(rest[1], "optin") {
@@ -167,15 +167,22 @@ func (c *conn) listClients() error {
 	return c.replyWith(resp.Text(lines.String()))
 }
 
-// killClients runs CLIENT KILL, by id or else by address. It spares the caller.
-func (c *conn) killClients(byID bool, which string) error {
+// killFilters are what CLIENT KILL can tell connections by.
+var killFilters = map[string]func(*conn) string{
+	"id":   func(c *conn) string { return strconv.FormatUint(c.id, 10) },
+	"addr": func(c *conn) string { return c.socket.RemoteAddr().String() },
+	"user": func(c *conn) string { return c.identity.Load().user },
+}
+
+// killClients runs CLIENT KILL. It spares the caller.
+func (c *conn) killClients(filter func(*conn) string, which string) error {
 	if err := c.require(access.Admin, "client|kill"); err != nil {
 		return err
 	}
 	c.task.LeaveLoop()
 	killed := 0
 	for _, other := range c.server.connections() {
-		if other != c && (byID && which == strconv.FormatUint(other.id, 10) || !byID && which == other.socket.RemoteAddr().String()) {
+		if other != c && filter(other) == which {
 			other.abort()
 			killed++
 		}

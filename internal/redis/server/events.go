@@ -2,7 +2,6 @@ package server
 
 import (
 	"errors"
-	"slices"
 	"sync"
 
 	"github.com/homestead-db/homestead/internal/core/call"
@@ -29,15 +28,11 @@ func (c *conn) hsClient(args [][]byte) error {
 	id := *c.identity.Load()
 	if id.noMove = is(args[2], "on"); !is(args[1], "nomove") || !id.noMove && !is(args[2], "off") {
 		return refusal("ERR HS.CLIENT takes NOMOVE ON or NOMOVE OFF")
-	} else if !id.noMove && c.server.isWorker(id.user) {
+	} else if !id.noMove && c.user.NoMove {
 		return refusalf("NOPERM User %s has moves = false", id.user)
 	}
 	c.assume(id)
 	return c.ok()
-}
-
-func (s *Server) isWorker(user string) bool {
-	return slices.ContainsFunc(s.options.Users, func(u access.User) bool { return u.Name == user && u.NoMove })
 }
 
 // hsFeed runs HS.FEED, after the connection's earlier requests.

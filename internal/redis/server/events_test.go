@@ -57,10 +57,11 @@ func TestBadOrdersForFeedsAreRefused(t *testing.T) {
 func TestWorkersCallsAreMarked(t *testing.T) {
 	t.Parallel()
 	r := startRig(t, func(o *Options, _ *limits) {
-		for _, u := range testUsers(t) {
-			u.NoMove = u.Name == "root"
-			o.Users = append(o.Users, u)
+		list := testUserList(t)
+		for i := range list {
+			list[i].NoMove = list[i].Name == "root"
 		}
+		o.Users = usersOf(t, list...)
 	})
 	p := r.dial()
 	for i, step := range []string{

@@ -31,7 +31,7 @@ func (c *conn) resolveScript(spec *command.Spec, args [][]byte) (*command.Spec, 
 	if err != nil {
 		return spec, err
 	}
-	if args[0], args[1] = evalName, s.Source; s.NoWrites || spec.Flags&command.Write == 0 {
+	if args[0], args[1] = evalName, c.user.Keys.Bind(s.Source); s.NoWrites || spec.Flags&command.Write == 0 {
 		args[0] = evalReadOnlyName
 	}
 	return command.Lookup(args[0]), nil
@@ -57,7 +57,8 @@ var locating = make(chan struct{}, 1)
 // locate returns a key in the partition of a script that declares none: the first that it uses.
 // If it uses none, any will do.
 func (c *conn) locate(args [][]byte) (key []byte, err error) {
-	s, err := c.loadScript(args[1])
+	source, _ := command.Unbind(args[1])
+	s, err := c.loadScript(source)
 	if err != nil {
 		return nil, err
 	}

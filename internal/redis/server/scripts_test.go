@@ -52,7 +52,7 @@ func TestScriptsObeyRights(t *testing.T) {
 	hash, err := access.HashAtCost("secret", 1)
 	must(t, err)
 	r := startRig(t, func(o *Options, _ *limits) {
-		o.Users = []access.User{{Name: "reader", PasswordHash: hash, Right: access.Read}}
+		o.Users = usersOf(t, access.User{Name: "reader", PasswordHashes: []string{hash}, Right: access.Read})
 	})
 	r.dial().play(`SCRIPT LOAD ` + counting + ` -> -NOAUTH…
 		AUTH reader secret -> OK

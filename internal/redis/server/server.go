@@ -76,8 +76,8 @@ type Options struct {
 	Format func() wire.Version
 	// TokenKey signs session tokens. The whole cluster shares it.
 	TokenKey []byte
-	// Users may connect. If there are none, anyone may do anything.
-	Users []access.User
+	// Users may connect. If it is nil, anyone may do anything.
+	Users *access.Users
 	// TLS, unless nil, is required of every connection.
 	TLS     *tls.Config
 	Version string
@@ -106,7 +106,6 @@ type Server struct {
 	options    Options
 	limits     limits
 	tokens     *session.Issuer
-	passwords  *access.Passwords // nil if access is open
 	started    time.Time
 	streamBase call.Stream
 
@@ -175,11 +174,6 @@ func newServer(o Options, l limits) (*Server, error) {
 	s.windows = newWindows(o.Cluster.Shards, s.budget)
 	if o.TLS != nil {
 		s.handshakes = handshake.NewTurns(o.TLS)
-	}
-	if len(o.Users) > 0 {
-		if s.passwords, err = access.NewPasswords(o.Users); err != nil {
-			return nil, err
-		}
 	}
 	s.stopping, s.stop = context.WithCancel(context.Background())
 	s.pulse.beat.Store(int64(poll.Now()))

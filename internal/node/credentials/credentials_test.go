@@ -1,0 +1,101 @@
+package credentials
+
+import (
+	"context"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/homestead-db/homestead/internal/node/config"
+	"github.com/homestead-db/homestead/internal/redis/access"
+)
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
+
+// generate runs init on the example, with a password and some replacements, and returns the file of west-1.
+func generate(dir, password string, changes ...string) string {
+	changes = append(changes, "the output of: homestead hash-password", must(access.HashAtCost(password, 1)))
+	path := filepath.Join(dir, "cluster.toml")
+	must(0, os.WriteFile(path, []byte(strings.NewReplacer(changes...).Replace(config.ExampleDescription)), 0o600))
+	must(config.Generate(path, dir))
+	return filepath.Join(dir, "west-1", config.FileName)
+}
+
+func TestChangedFilesAreTakenWholeOrNotAtAll(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		dir, hangups := t.TempDir(), make(chan os.Signal)
+		c := must(New(must(config.Load(generate(dir, "first")))))
+		go c.Watch(t.Context(), hangups, slog.New(slog.DiscardHandler))
+		served, peers := c.ClientTLS(), c.PeerTLS()
+		expect := func(password, refusal string) {
+			t.Helper()
+			synctest.Wait()
+			if err := c.Users.Check(access.Source{User: "shop"}, []byte(password)); err != nil {
+				t.Errorf("%q got %v", password, err)
+			}
+			if got := c.Refusal(); !strings.Contains(got, refusal) || (got == "") != (refusal == "") {
+				t.Errorf("the refusal is %q, and should have %q", got, refusal)
+			}
+			if renewed := !c.PeerTLS().Certificates[0].Leaf.Equal(peers.Certificates[0].Leaf); renewed != (refusal == "") {
+				t.Errorf("with the password %q, the certificate was renewed: %t", password, renewed)
+			}
+			peers = c.PeerTLS()
+		}
+
+		generate(dir, "second", `name = "us-west"`, `name = "us-west"`+"\nclient_names = ['store.example.com', '192.0.2.1']")
+		hangups <- syscall.SIGHUP
+		expect("second", "")
+		for _, name := range []string{"store.example.com", "192.0.2.1", "west-1.example.com"} {
+			must(0, must(served.GetConfigForClient(nil)).Certificates[0].Leaf.VerifyHostname(name))
+		}
+
+		generate(dir, "third")
+		key := filepath.Join(dir, "west-1", "key.pem")
+		must(0, os.Rename(key, key+".away"))
+		time.Sleep(3 * lookInterval)
+		expect("second", "key.pem")
+		must(0, os.Rename(key+".away", key))
+		time.Sleep(3 * lookInterval)
+		expect("third", "")
+
+		generate(dir, "fourth", "west-1.example.com", "moved.example.com")
+		time.Sleep(3 * lookInterval)
+		expect("third", "needs a restart")
+
+		outside := "[client_tls]\ncert_file = '../east-1/cert.pem'\nkey_file = '../{name}/../east-1/key.pem'"
+		generate(dir, "fifth", "# shards = 12", outside)
+		time.Sleep(3 * lookInterval)
+		expect("fifth", "")
+		must(0, must(served.GetConfigForClient(nil)).Certificates[0].Leaf.VerifyHostname("east-1.example.com"))
+
+		generate(dir, "sixth", `right = "write"`, `right = "write"`+"\nkeys = ['cart:*']")
+		time.Sleep(3 * lookInterval)
+		if keys := c.Users.Table().Named("shop").Keys; !keys.Allow([]byte("cart:1")) || keys.Allow([]byte("pay:1")) {
+			t.Errorf("the user's keys are %q", keys)
+		}
+	})
+}
+
+func TestACertificatesEndIsLoggedDailyFromAMonthBefore(t *testing.T) {
+	const day = 24 * time.Hour
+	synctest.Test(t, func(t *testing.T) {
+		var log strings.Builder
+		c := must(New(&config.Process{CertificateEnds: []config.CertificateEnd{{For: "peers", At: time.Now().Add(40 * day)}}}))
+		ctx, cancel := context.WithTimeout(t.Context(), 41*day+time.Hour)
+		defer cancel()
+		c.Announce(ctx, slog.New(slog.NewTextHandler(&log, nil)))
+		if before, after := strings.Count(log.String(), " expires at "), strings.Count(log.String(), " expired at "); before != 30 || after != 2 {
+			t.Errorf("%d lines came before its end, and %d after", before, after)
+		}
+	})
+}

@@ -1,0 +1,114 @@
+package command
+
+import (
+	"bytes"
+	"encoding/binary"
+	"slices"
+
+	"github.com/homestead-db/homestead/internal/redis/event"
+)
+
+// KeyPatterns are the globs that a user's keys must match. Nil allows every key.
+type KeyPatterns [][]byte
+
+const (
+	errScanOutsidePatterns replyError = "NOPERM This user is held to patterns of keys, so a scan needs MATCH with one of them, or with a longer prefix"
+	errWholePartition      replyError = "NOPERM This user is held to patterns of keys, and HS.ERASE deletes all of a partition's"
+)
+
+// Allow reports whether a key matches. The streams of feeds and of failed sends hold other keys' values,
+// so a pattern must spell out their prefix: a wildcard does not reach them by accident.
+func (p KeyPatterns) Allow(key []byte) bool {
+	var prefix []byte
+	if bytes.HasPrefix(key, []byte("feed:{")) || string(key) == event.ErrorsKey {
+		prefix = key[:bytes.IndexByte(key, ':')+1]
+	}
+	return p == nil || len(key) <= MaxKeyBytes && slices.ContainsFunc(p, func(pattern []byte) bool {
+		return bytes.HasPrefix(pattern, prefix) && Matches(pattern, key)
+	})
+}
+
+// Cover reports whether every key that a glob matches is sure to match one of the patterns.
+func (p KeyPatterns) Cover(glob []byte) bool {
+	return p == nil || slices.ContainsFunc(p, func(pattern []byte) bool {
+		prefix, open := bytes.CutSuffix(pattern, []byte("*"))
+		return bytes.Equal(pattern, glob) || open && !bytes.ContainsAny(prefix, `*?[\`) && bytes.HasPrefix(glob, prefix)
+	})
+}
+
+// Check returns the error for a command of the right arity that reaches beyond the patterns. It cannot
+// know which keys a script will use: see Bind.
+func (p KeyPatterns) Check(spec *Spec, args [][]byte) error {
+	switch spec.Name {
+	case "hs.do": // whose key only names a partition
+		return nil
+	case "hs.erase":
+		return errWholePartition
+	case "scan", "hs.scan":
+		options, err := parseScanOptions(args[-spec.Arity:], noKind)
+		if err == nil && (!options.patterned || !p.Cover(options.pattern)) {
+			return errScanOutsidePatterns
+		}
+		return err
+	}
+	for _, key := range spec.Keys(args, make([][]byte, 0, 4)) {
+		if !p.Allow(key) {
+			return replyError("NOPERM No permissions to access the key '" + quote(key) + "'")
+		}
+	}
+	return nil
+}
+
+// boundMark begins a script's source that has patterns before it. No Lua begins so.
+const boundMark = "\x00keys"
+
+// Bind returns a script's source in a form that holds the script to the patterns. As a part of
+// the command, they go wherever it does: to a far home, or into an outbox.
+func (p KeyPatterns) Bind(source []byte) []byte {
+	if p == nil {
+		return source
+	}
+	bound := []byte(boundMark)
+	for _, pattern := range p {
+		bound = append(binary.AppendUvarint(bound, uint64(len(pattern))), pattern...)
+	}
+	return append(append(bound, 0), source...)
+}
+
+// Unbind undoes Bind. It leaves any other word as it is.
+func Unbind(word []byte) (source []byte, _ KeyPatterns) {
+	rest, bound := bytes.CutPrefix(word, []byte(boundMark))
+	for patterns := (KeyPatterns{}); bound; {
+		length, size := binary.Uvarint(rest)
+		if size <= 0 || length > uint64(len(rest)-size) {
+			break
+		} else if rest = rest[size:]; length == 0 {
+			return rest, patterns
+		}
+		patterns, rest = append(patterns, rest[:length]), rest[length:]
+	}
+	return word, nil
+}
+
+// asSent returns a word of a command without any patterns that were bound to it.
+func asSent(args [][]byte, i int) []byte {
+	word := args[i]
+	if len(word) > 0 && word[0] == boundMark[0] && (i == 1 || i == 2 && IsSend(args)) && (is(args[i-1], "eval") || is(args[i-1], "eval_ro")) {
+		word, _ = Unbind(word)
+	}
+	return word
+}
+
+// admit checks a command that a script calls. It returns its words, with the patterns bound to any script that it sends.
+func (p KeyPatterns) admit(spec *Spec, words [][]byte) ([][]byte, error) {
+	if spec.Name != SendName {
+		return words, p.Check(spec, words)
+	} else if _, err := Receiver(words[1:]); err != nil {
+		return words, err
+	}
+	if spec = Lookup(words[1]); spec.Flags&Scripted != 0 {
+		words = slices.Clone(words)
+		words[2] = p.Bind(words[2])
+	}
+	return words, p.Check(spec, words[1:])
+}
