@@ -152,9 +152,7 @@ func TestWrongDataOfAnEarlierVersionIsNoticedAtTheUpgrade(t *testing.T) {
 }
 
 func TestADevClusterResumesInAFolderThatWasMoved(t *testing.T) {
-	if testing.Short() {
-		t.Skip("it starts a cluster")
-	}
+	devtest.SkipIfShort(t)
 	t.Parallel()
 	first, keys := filepath.Join(t.TempDir(), "first"), newKeys(usWest)
 	t.Run("before", func(t *testing.T) {
