@@ -11,6 +11,8 @@ type Lookups struct {
 	Keys   []Lookup
 	// Env is the world in which the reads of those that are Ready are to run.
 	Env command.Env
+	// Values has the copies that the keys were given. It is reused for the next keys.
+	Values []byte
 }
 
 // A Lookup stands in for a Read of one key, with no session token.
@@ -25,7 +27,7 @@ type Lookup struct {
 
 	// Ready says that Stored is what such a read would have found, with every proof that it needs,
 	// and that no call of the stream on the partition was in progress. Stored is nil if the key is
-	// missing, and never changes.
+	// missing, and lasts until its Lookups are next used.
 	Ready  bool
 	Stored []byte
 }

@@ -43,7 +43,7 @@ func (c *Cell) Expect(requests []*forward.Request) {
 			e.finder.Add(c, &keys[i], r.Hash)
 		}
 	}
-	e.finder.Find(&e.lookups.Env)
+	e.finder.Find(&e.lookups)
 	clear(keys)
 	e.lookups.Keys = keys
 }

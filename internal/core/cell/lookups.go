@@ -17,6 +17,9 @@ type Finder struct {
 	storeKeys []byte
 }
 
+// keptLookupBytes bounds a buffer that is kept from one batch to the next.
+const keptLookupBytes = 256 << 10
+
 type sought struct {
 	*call.Lookup
 	hash   uint64
@@ -52,17 +55,19 @@ func (f *Finder) Add(c *Cell, l *call.Lookup, hash uint64) {
 }
 
 // Find makes ready those of the keys that it can, and forgets them all.
-func (f *Finder) Find(env *command.Env) {
+func (f *Finder) Find(lookups *call.Lookups) {
 	if len(f.sought) == 0 {
 		return
 	}
-	f.glances.Take()
+	if lookups.Values = f.glances.Take(lookups.Values[:0]); cap(lookups.Values) > keptLookupBytes {
+		lookups.Values = nil
+	}
 	for i := range f.sources {
 		s := &f.sources[i]
 		_, _, s.stands = s.Cell.stands(s.basis)
 	}
 	last := &f.sources[len(f.sources)-1]
-	*env = last.programEnv(nil, f.sought[0].hash+uint64(last.at), last.at)
+	lookups.Env = last.programEnv(nil, f.sought[0].hash+uint64(last.at), last.at)
 
 	var unseen lane.Vector
 	for i := range f.sought {
@@ -83,11 +88,10 @@ func (f *Finder) Find(env *command.Env) {
 }
 
 func (f *Finder) reset() {
-	const keptBytes = 64 << 10
 	f.glances.Reset()
 	clear(f.sought)
 	clear(f.sources)
-	if f.sought, f.sources, f.storeKeys = f.sought[:0], f.sources[:0], f.storeKeys[:0]; cap(f.storeKeys) > keptBytes {
+	if f.sought, f.sources, f.storeKeys = f.sought[:0], f.sources[:0], f.storeKeys[:0]; cap(f.storeKeys) > keptLookupBytes {
 		f.storeKeys = nil
 	}
 }

@@ -1,6 +1,8 @@
 package cell
 
 import (
+	"time"
+
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/storage/store"
 )
@@ -15,6 +17,9 @@ type warmth struct {
 	leading bool        // or about to be
 	due     bool
 	loading bool
+	// A refill brings back what a passing shortage of memory has cost. The replica counts as warm meanwhile.
+	refilling bool
+	refillAt  time.Duration
 }
 
 func (c *Cell) tickWarmth() {
@@ -27,6 +32,12 @@ func (c *Cell) tickWarmth() {
 	if w.due && !w.loading && !c.group.Replaying() { // which comes first, and has use for every core
 		w.due, w.loading = false, true
 		c.env.Background(func() { _ = bank.Preload() }, func() { w.loading = false }) // the store notes any damage
+	}
+	if !c.warming() && !w.refilling && bank.WorthPreloading() && c.env.Now() >= w.refillAt {
+		w.refilling = true
+		c.env.Background(func() { _ = bank.Preload() }, func() {
+			w.refilling, w.refillAt = false, c.env.Now()+c.limits.CheckpointInterval
+		})
 	}
 }
 

@@ -22,6 +22,6 @@ func (h *Host) LookUp(lookups *call.Lookups) {
 			finder.Add(replica, l, hash)
 		}
 	}
-	finder.Find(&lookups.Env)
+	finder.Find(lookups)
 	finders.Put(finder)
 }

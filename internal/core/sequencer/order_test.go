@@ -5,7 +5,6 @@ import (
 
 	"github.com/homestead-db/homestead/internal/base/partition"
 	"github.com/homestead-db/homestead/internal/core/call"
-	"github.com/homestead-db/homestead/internal/storage/store"
 )
 
 func TestAReplicaNoticesAnEntryAheadOfItsHandoff(t *testing.T) {
@@ -27,7 +26,7 @@ func TestAReplicaNoticesAnEntryAheadOfItsHandoff(t *testing.T) {
 		if moves > 0 {
 			arrive(replica, moves)
 		}
-		if err := entry.CheckOrder(0, replica.s.Store, new(store.Tx)); (err == nil) != (moves == 3) {
+		if err := entry.CheckOrder(0, replica.s.Store, new(OrderChecker)); (err == nil) != (moves == 3) {
 			t.Errorf("after %d moves, the check gives %v", moves, err)
 		}
 	}
@@ -41,7 +40,7 @@ func TestTheOrderOfAReservedPartitionIsCheckedInItsOwnSlot(t *testing.T) {
 	r.s.endedCold()
 	r.confirm()
 	entry := Payload{Stays: []Stay{{name, 1}}}
-	if err := entry.CheckOrder(0, r.s.Store, new(store.Tx)); err != nil {
+	if err := entry.CheckOrder(0, r.s.Store, new(OrderChecker)); err != nil {
 		t.Error(err)
 	}
 }

@@ -41,7 +41,7 @@ type files struct {
 func (f *files) open(l layout) (*store.Store, openLog, error) {
 	var err error
 	f.store, err = store.Open("store", store.Options{
-		FS: f.fs, MemoryBytes: l.limits.DirtyBytes, Now: func() time.Time { return time.Time{} },
+		FS: f.fs, MemoryBytes: l.limits.DirtyBytes, Repeatable: true, Now: func() time.Time { return time.Time{} },
 	})
 	if err != nil {
 		return nil, nil, err

@@ -39,7 +39,7 @@ func TestPlainReadsAgreeWithTransactions(t *testing.T) {
 		key := []byte("{p}" + name)
 		var glances store.Glances
 		glances.Add(shard, slot, []byte("p"), AppendRecordKey(nil, key), true)
-		if glances.Take(); !glances.All[0].Known {
+		if glances.Take(nil); !glances.All[0].Known {
 			t.Fatalf("%s is not known", key)
 		}
 		for _, spec := range All() {

@@ -67,7 +67,7 @@ func (b *fakeBackend) LookUp(lookups *call.Lookups) {
 		for _, l := range lookups.Keys {
 			glances.Add(b.shard, l.Slot, l.Partition, command.AppendRecordKey(nil, l.Key), l.Plain && !b.far)
 		}
-		glances.Take()
+		glances.Take(nil)
 		for i, g := range glances.All {
 			lookups.Keys[i].Ready, lookups.Keys[i].Stored = g.Known, g.Value
 			if g.Known {

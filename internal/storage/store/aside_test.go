@@ -20,7 +20,7 @@ func TestDamageCostsDataThatIsSetAsideOnlyWhatItTouches(t *testing.T) {
 		for key, value := range want {
 			var right bool
 			if sh.Read(&tx, slotOfKey([]byte(key)), func() {
-				got, _ := tx.Get(Space(key[slotKeyBytes]), []byte(key[slotKeyBytes+1:]))
+				got := keptGet(&tx, Space(key[slotKeyBytes]), []byte(key[slotKeyBytes+1:]))
 				right = string(got) == value
 			}) == nil && right {
 				n++
@@ -203,7 +203,7 @@ func TestTheCopyThatIsSetAsideHasWhatCanBeReadAndNothingOld(t *testing.T) {
 			var tx Tx
 			var value []byte
 			if sh.Read(&tx, slotOfKey([]byte(key)), func() {
-				value, _ = tx.Get(Space(key[slotKeyBytes]), []byte(key[slotKeyBytes+1:]))
+				value = keptGet(&tx, Space(key[slotKeyBytes]), []byte(key[slotKeyBytes+1:]))
 			}) == nil && value != nil {
 				readable[key] = string(value)
 			}

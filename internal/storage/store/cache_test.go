@@ -3,10 +3,13 @@ package store
 import (
 	"bytes"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"testing"
+
+	"github.com/homestead-db/homestead/internal/base/topology"
 )
 
 // A market has users with a cart and some orders each, all checkpointed.
@@ -204,8 +207,8 @@ func TestNoLoadBringsBackAnOldOrder(t *testing.T) {
 					if seed == 0 {
 						tx.Detach()
 					}
-					stub, _, _ = tx.Find(userKey(user, fmt.Sprint("stub", n)))
-					order, _, _ = tx.Find(userKey(user, fmt.Sprint("order", n)))
+					stub = keptFind(&tx, userKey(user, fmt.Sprint("stub", n)))
+					order = keptFind(&tx, userKey(user, fmt.Sprint("order", n)))
 				}))
 				if !bytes.Equal(order, bytes.Repeat(stub, 100)) {
 					t.Errorf("the stub is %x, and the order %.4x", stub, order)
@@ -238,4 +241,58 @@ func TestNoLoadBringsBackAnOldOrder(t *testing.T) {
 	checkpoint.Wait()
 	done.Store(true)
 	readers.Wait()
+}
+
+func fillHot(sh *Bank, bytes int) (keys int) {
+	for ; keys*512 < bytes; keys++ {
+		if check(sh.Apply(appendPut(nil, sh.bounds.First+topology.Slot(keys%4), Records, numberKey(keys), make([]byte, 480)))); keys%16 == 0 {
+			check(sh.Freeze(nil).Write())
+		}
+	}
+	check(sh.Freeze(nil).Write())
+	return keys
+}
+
+// coldKeys counts those that memory cannot answer for, among some that exist and as many that do not.
+func coldKeys(sh *Bank, keys int) (cold int) {
+	for i := range 2 * keys {
+		var glances Glances
+		glances.Add(sh, sh.bounds.First+topology.Slot(i%4), nil, numberKey(i), true)
+		if glances.Take(nil); !glances.All[0].Known {
+			cold++
+		}
+	}
+	return cold
+}
+
+func TestALeaderLosesNothingWhileAFollowerHasAnything(t *testing.T) {
+	s := NewMemoryWithCache(1 << 20)
+	leader, follower := openShard(s, topology.SlotRange{End: 4}), openShard(s, topology.SlotRange{First: 4, End: 8})
+	leader.SetWarm(true)
+	fillHot(leader, 10<<10)
+	fillHot(follower, 550<<10)
+	if cold := coldKeys(leader, fillHot(leader, 700<<10)); cold > 0 {
+		t.Errorf("%d of the leader's keys are cold", cold)
+	}
+	leader.SetWarm(false)
+	follower.SetWarm(true)
+	if check(follower.Preload()); coldKeys(follower, 1000) > 0 {
+		t.Error("the next leader is cold after its preload")
+	}
+}
+
+func TestWhatABurstOfWritesEvictedComesBack(t *testing.T) {
+	sh := openShard(NewMemoryWithCache(1<<20), topology.SlotRange{End: 4})
+	sh.SetWarm(true)
+	keys := fillHot(sh, 500<<10)
+	for i := range 1500 {
+		check(sh.Apply(appendPut(nil, 0, History, userKey(i, "order"), make([]byte, 600))))
+	}
+	sh.store.budget.trim(math.MaxInt)
+	if check(sh.Freeze(nil).Write()); coldKeys(sh, keys) == 0 || !sh.WorthPreloading() {
+		t.Fatalf("after the burst, %d keys are cold, and a preload is wanted: %v", coldKeys(sh, keys), sh.WorthPreloading())
+	}
+	if check(sh.Preload()); coldKeys(sh, keys) > 0 || sh.WorthPreloading() {
+		t.Errorf("after that, %d keys are cold, and another is wanted: %v", coldKeys(sh, keys), sh.WorthPreloading())
+	}
 }

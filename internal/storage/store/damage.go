@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 
@@ -64,7 +65,11 @@ func (sh *Bank) Recall(key []byte) (value []byte) {
 		return nil
 	}
 	var tx Tx
-	if sh.Read(&tx, slotOfKey(key), func() { value, _ = tx.Get(History, key[slotKeyBytes:]) }) != nil {
+	read := func() {
+		stored, _ := tx.Get(History, key[slotKeyBytes:])
+		value = bytes.Clone(stored)
+	}
+	if sh.Read(&tx, slotOfKey(key), read) != nil {
 		return nil
 	}
 	return value
@@ -80,7 +85,10 @@ func (sh *Bank) Forfeit() {
 	defer sh.mu.Unlock()
 	sh.forfeit.Store(true)
 	sh.blank, sh.beganEmpty = false, false
-	sh.eachSlot(func(s *slot) { s.vacant, s.complete, s.loading, s.rewrites = false, 0, 0, s.rewrites+1 })
+	sh.eachSlot(func(s *slot) {
+		s.setComplete(0)
+		s.vacant, s.loading, s.rewrites = false, 0, s.rewrites+1
+	})
 }
 
 // Lost reports that the shard once had data whose last checkpoint could not be read, and began

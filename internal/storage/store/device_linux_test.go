@@ -49,7 +49,7 @@ func (s *shop) find(rs *ReadSet, orders ...int) (values []string, missed *ReadSe
 	tx.Use(rs)
 	tx.StayInMemory()
 	for _, i := range orders {
-		value, _, _ := tx.Find(orderKey(i))
+		value := keptFind(&tx, orderKey(i))
 		values = append(values, string(value))
 	}
 	if tx.End() != nil {

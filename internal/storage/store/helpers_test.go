@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"math/rand/v2"
 
 	"github.com/homestead-db/homestead/internal/base/topology"
@@ -57,4 +58,16 @@ func digest(sh *Bank) uint64 {
 	sn := sh.Snapshot()
 	defer sn.Close()
 	return must(sn.Digest())
+}
+
+// keptGet and keptFind return copies, which outlast the transaction.
+
+func keptGet(tx *Tx, space Space, key []byte) []byte {
+	value, _ := tx.Get(space, key)
+	return bytes.Clone(value)
+}
+
+func keptFind(tx *Tx, key []byte) []byte {
+	value, _, _ := tx.Find(key)
+	return bytes.Clone(value)
 }

@@ -25,6 +25,9 @@ func (sn *Snapshot) EachKey(space Space, from, to []byte, visit func(slot topolo
 	b, more, err := newBounds(&sn.memory, space, from, to), true, sn.err
 	b.heads = space == History
 	for slot := sn.bounds.First; slot < sn.bounds.End && more && err == nil; slot++ {
+		if slot, err = sn.occupiedFrom(slot, sn.shard.tierOf(appendKey(nil, slot, b.lower.name()))); slot == sn.bounds.End || err != nil {
+			break
+		}
 		v := sn.viewOf(slot)
 		v.base = sn.base
 		err = v.scan(b, nil, &sn.memory, func(r record) bool {

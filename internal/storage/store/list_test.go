@@ -17,7 +17,7 @@ func findInMemory(sh *Bank, key []byte) (value []byte, loads []miss) {
 		sh.Begin(&tx, testSlots.First)
 		tx.Use(rs)
 		tx.StayInMemory()
-		if value, _, _ = tx.Find(key); tx.End() == nil {
+		if value = keptFind(&tx, key); tx.End() == nil {
 			return value, loads
 		}
 		rs = tx.ReadSet()
@@ -53,7 +53,9 @@ func TestABigSellersOrdersAreListedThroughout(t *testing.T) {
 			sh = openShard(s, testSlots)
 			check(sh.Preload())
 		case 3:
-			slot.cache.delete(lists, groupOf(sellerKey(0)))
+			slot.Lock()
+			slot.remove(lists, groupOf(sellerKey(0)))
+			slot.Unlock()
 			slot.lose(lists)
 		}
 

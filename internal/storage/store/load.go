@@ -47,7 +47,11 @@ func (rs *ReadSet) loadAll(batch []miss) error {
 	}
 	var others sync.WaitGroup
 	for i := 1; i < n; i++ {
-		others.Go(func() { run(i) })
+		if rs.slot.budget.repeatable { // their order decides which lists are cached
+			run(i)
+		} else {
+			others.Go(func() { run(i) })
+		}
 	}
 	run(0)
 	others.Wait()
@@ -102,10 +106,10 @@ func (rs *ReadSet) loadHistory(key []byte, at pointer) (r record, err error) {
 func (rs *ReadSet) locate(key []byte) (presence, pointer, error) {
 	s := rs.slot
 	for loaded := 0; ; {
-		s.mu.Lock()
+		s.Lock()
 		presence, at := s.listed(key, false)
 		_, width := s.listOf(key, false)
-		s.mu.Unlock()
+		s.Unlock()
 		if presence != unlisted || width <= loaded || untagged(key) || !s.budget.admitsList() {
 			return presence, at, nil
 		}
@@ -124,16 +128,15 @@ func (rs *ReadSet) loadList(group []byte, width int) error {
 	} else if len(r) == 0 {
 		r = appendList(nil, group, nil)
 	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
+	s.Lock()
+	defer s.Unlock()
 	switch {
 	case s.rewrites != rs.rewrites:
 	case width == groupBytes:
 		s.fill(r)
-	case s.get(lists, group, false) == nil && !s.cache.crowded(): // which says nothing of whether the groups' are complete
+	case s.get(lists, group, false) == nil: // which says nothing of whether the groups' are complete
 		s.subgrouped = true
-		s.cache.set(r, s.keep(r))
-		s.charge()
+		s.put(r)
 	}
 	return nil
 }

@@ -28,7 +28,7 @@ func NewMemoryWithCache(limitBytes int64) *Store {
 }
 
 func newMemory(e memoryEngine, limitBytes int64) *Store {
-	o := Options{FS: e.fs, FileBytes: memoryFileBytes, Now: func() time.Time { return time.Time{} }}
+	o := Options{FS: e.fs, FileBytes: memoryFileBytes, Repeatable: true, Now: func() time.Time { return time.Time{} }}
 	o.setDefaults()
 	s := newStore("/", o, limitBytes)
 	s.engine, s.pace.Instant = e, true

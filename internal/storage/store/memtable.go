@@ -2,109 +2,115 @@ package store
 
 import (
 	"bytes"
-	"iter"
 	"slices"
 
 	"github.com/tidwall/btree"
+
+	"github.com/homestead-db/homestead/internal/storage/table"
+	"github.com/homestead-db/homestead/internal/sys/prefetch"
 )
 
-// maxChunkBytes bounds the work of evicting one chunk, and an offset in the
-// index. A larger record gets a chunk to itself.
-const maxChunkBytes = 1 << offsetBits
-
-// newChunk returns an empty chunk with room for need bytes. Chunks grow with
-// what the slot already holds, so that quiet slots waste little.
-func newChunk(need, heldBytes int) []byte {
-	if need >= maxChunkBytes {
-		return make([]byte, 0, need)
-	}
-	return slices.Grow([]byte(nil), min(max(2*need, heldBytes/4), maxChunkBytes))
-}
-
-// newCleanChunk is newChunk for the cache, where what is left over stays unused for longer.
-func newCleanChunk(need, heldBytes int) []byte {
-	const minBytes = 256
-	return slices.Grow([]byte(nil), min(max(need, minBytes, heldBytes/8), maxChunkBytes))
-}
-
-// A memtable is what one slot was told to write between two checkpoints: an
-// append-only log of records in pointer-free chunks. Written bytes never
-// change, so a copy of the struct is a snapshot of the log.
+// A memtable lists what one slot was told to write between two checkpoints, and has a hold on each record.
+// A name's next record takes the place of its last, unless some reader has been given that. It is then
+// added at the end. So a name's last record in the list is its newest.
 type memtable struct {
-	tail          []byte   // the chunk being filled; nil while the log is empty
-	capacityBytes int      // of all chunks
-	expectedBytes int      // judging by the memtable before
-	unsettled     bool     // it has patches after what is indexed
-	sealed        [][]byte // the chunks before the tail
-
+	entries []uint64 // each a record's space above its table.Ref
+	heap    *table.Heap
+	bytes   int   // of the records
+	fixed   int32 // so many entries may be read through a clone, and must stay as they are
+	members int32 // entries in that space
 	// Only scans need order, so most slots never sort most spaces.
-	spaces *[lastSpace]sortedSpace
+	sorted  *sortedSpaces
+	readers *memtableReaders // nil until it is cloned
+}
+
+const spaceShift = 56
+
+// A dirty record's tag gives its place in its memtable, and tells the active one from the frozen.
+// A record that has been superseded has the clean tag too, but is not in the table.
+const cleanTag = 0
+
+func (s *slot) tagFor(place int) uint32 { return uint32(place+1)<<1 | s.memtables&1 }
+
+// placeInActive returns -1 for a record of the table that the active memtable does not have.
+func (s *slot) placeInActive(ref table.Ref) int {
+	if tag := ref.Tag(); tag&1 == s.memtables&1 {
+		return int(tag>>1) - 1
+	}
+	return -1
+}
+
+// write makes a record its name's newest, and dirty.
+func (s *slot) write(at table.Place, r record) {
+	m, space, place := &s.active, r.space(), len(s.active.entries)
+	if old := at.Ref; old != 0 && old.Tag() == cleanTag {
+		s.countClean(space, old, -1)
+	} else if old != 0 {
+		was := s.placeInActive(old)
+		if old.SetTag(cleanTag); m.replaceable(was, space) {
+			place = was
+			s.countDirty(-m.heap.Size(old))
+			s.Release(nil, old) // the table has it still
+		}
+	}
+	ref := s.putAt(at, r)
+	ref.Hold()
+	ref.SetTag(s.tagFor(place))
+	s.list(place, space, ref)
+}
+
+// replaceable reports that no clone or tree has an entry. Nor is it a deletion from History, of which a
+// checkpoint has to see each, as it leaves garbage in a file.
+func (m *memtable) replaceable(place int, space Space) bool {
+	if place < int(m.fixed) || space == Members && place < m.sortedEntries(Members) { // only clones sort the other spaces
+		return false
+	}
+	return space != History || m.record(place).operation() != opDelete
+}
+
+// list gives the active memtable a hold that the caller has.
+func (s *slot) list(place int, space Space, ref table.Ref) {
+	m := &s.active
+	if place == len(m.entries) {
+		if m.entries = append(m.entries, 0); space == Members {
+			m.members++
+		}
+	}
+	m.entries[place] = uint64(space)<<spaceShift | uint64(ref)
+	s.countDirty(m.heap.Size(ref))
+}
+
+func (s *slot) countDirty(bytes int) {
+	s.active.bytes += bytes
+	s.count(dirtyClass, bytes)
+}
+
+func (m *memtable) empty() bool { return len(m.entries) == 0 }
+
+func (m *memtable) ref(place int) table.Ref { return table.RefIn(m.entries[place]) }
+func (m *memtable) space(place int) Space   { return Space(m.entries[place] >> spaceShift) }
+func (m *memtable) record(place int) record { return m.heap.Record(m.ref(place)) }
+
+// aheadRecords are loaded together. By the time that a memtable is read, the processor has long forgotten it.
+const aheadRecords = 64
+
+// expect loads the beginnings of some records from a place on.
+func (m *memtable) expect(batch *prefetch.Batch, from int) {
+	for place := from; place < min(from+aheadRecords, len(m.entries)); place++ {
+		m.ref(place).Expect(batch, prefetch.LineBytes/2)
+	}
+	batch.Load()
+}
+
+type sortedSpaces struct {
+	spaces [lastSpace]sortedSpace
 	drops  []record // found while sorting Members
-
-	// How far the slot's cache has indexed the log, and its ids for the chunks.
-	indexed  position
-	chunkIDs []chunkID
 }
 
-// A sortedSpace is the newest record of each name in one space, for the part of
-// a memtable's log that comes before upTo.
+// A sortedSpace is the newest record of each name in one space, among a memtable's first entries.
 type sortedSpace struct {
-	tree *btree.BTreeG[record]
-	upTo position
-}
-
-// A position is a place in a memtable's log.
-type position struct{ chunk, offset int }
-
-func (p position) before(other position) bool {
-	return p.chunk < other.chunk || p.chunk == other.chunk && p.offset < other.offset
-}
-
-func (m *memtable) empty() bool { return m.tail == nil }
-
-func (m *memtable) end() position { return position{len(m.sealed), len(m.tail)} }
-
-func (m *memtable) chunk(i int) []byte {
-	if i < len(m.sealed) {
-		return m.sealed[i]
-	}
-	return m.tail
-}
-
-// append copies well-formed records to the log.
-func (m *memtable) append(body []byte) {
-	if len(body) <= cap(m.tail)-len(m.tail) {
-		m.tail = append(m.tail, body...)
-		return
-	}
-	for _, r := range records(body, 0) {
-		m.tail = append(m.room(len(r)), r...)
-	}
-}
-
-// room returns the tail, once that has room for a record.
-func (m *memtable) room(size int) []byte {
-	if size > cap(m.tail)-len(m.tail) {
-		if !m.empty() {
-			m.sealed = append(m.sealed, m.tail)
-		}
-		m.tail = newChunk(size, max(m.capacityBytes, m.expectedBytes))
-		m.capacityBytes += cap(m.tail)
-	}
-	return m.tail
-}
-
-// since yields the records from a position on, oldest first.
-func (m *memtable) since(from position) iter.Seq2[position, record] {
-	return func(yield func(position, record) bool) {
-		for at := from; at.chunk <= len(m.sealed); at = (position{chunk: at.chunk + 1}) {
-			for offset, r := range records(m.chunk(at.chunk), at.offset) {
-				if !yield(position{at.chunk, offset}, r) {
-					return
-				}
-			}
-		}
-	}
+	tree    *btree.BTreeG[record]
+	entries int
 }
 
 // sort returns a space's records in order, or nil if it has none.
@@ -112,42 +118,106 @@ func (m *memtable) sort(space Space) *btree.BTreeG[record] {
 	if m == nil || m.empty() {
 		return nil
 	}
-	if m.spaces == nil {
-		m.spaces = new([lastSpace]sortedSpace)
+	if m.sorted == nil {
+		m.sorted = new(sortedSpaces)
 	}
-	sorted := &m.spaces[space-Headers]
-	for _, r := range m.since(sorted.upTo) {
+	sorted := &m.sorted.spaces[space-Headers]
+	for place := sorted.entries; place < len(m.entries); place++ {
 		switch {
-		case r.space() != space || r.operation() == opPatch:
-		case r.operation() == opDrop:
-			m.drops = append(m.drops, r)
+		case m.space(place) != space:
+		case m.record(place).operation() == opDrop:
+			m.sorted.drops = append(m.sorted.drops, m.record(place))
 		default:
 			if sorted.tree == nil {
 				sorted.tree = newTree(compareRecords)
 			}
-			sorted.tree.Set(r)
+			sorted.tree.Set(m.record(place))
 		}
 	}
-	sorted.upTo = m.end()
+	sorted.entries = len(m.entries)
 	return sorted.tree
 }
 
-// clone returns, in constant time, a copy that later writes do not reach.
+// sortedEntries returns how far a space has been sorted.
+func (m *memtable) sortedEntries(space Space) int {
+	if m.sorted == nil {
+		return 0
+	}
+	return m.sorted.spaces[space-Headers].entries
+}
+
+// drops returns the records that drop members.
+func (m *memtable) drops() []record {
+	if m.sort(Members); m.sorted == nil {
+		return nil
+	}
+	return m.sorted.drops
+}
+
+// adoptOrder keeps what a clone that is no longer needed has sorted, for later scans.
+func (m *memtable) adoptOrder(clone *memtable) {
+	if m == nil || clone.sorted == nil || m.readers != clone.readers {
+		return
+	}
+	if m.sorted == nil {
+		m.sorted = new(sortedSpaces)
+	}
+	for i, theirs := range clone.sorted.spaces {
+		if own := &m.sorted.spaces[i]; theirs.entries > own.entries {
+			if *own = theirs; Headers+Space(i) == Members {
+				m.sorted.drops = clone.sorted.drops
+			}
+		}
+	}
+}
+
+// memtableReaders counts a memtable's clones. The last to be released frees the records, if the slot has let go of them.
+type memtableReaders struct {
+	clones int
+	left   []uint64 // by the slot
+}
+
+// clone returns, in constant time, a copy that later writes do not reach. It is given back with releaseClone.
 func (m *memtable) clone() memtable {
-	if m == nil {
+	if m == nil || m.empty() {
 		return memtable{}
 	}
+	if m.readers == nil {
+		m.readers = new(memtableReaders)
+	}
+	m.readers.clones++
+	m.fixed = int32(len(m.entries))
 	c := *m
-	c.drops = slices.Clip(c.drops)
-	if m.spaces != nil {
-		c.spaces = new(*m.spaces)
-		for i, sorted := range m.spaces {
+	if m.sorted != nil {
+		c.sorted = &sortedSpaces{m.sorted.spaces, slices.Clip(m.sorted.drops)}
+		for i, sorted := range m.sorted.spaces {
 			if sorted.tree != nil {
-				c.spaces[i].tree = sorted.tree.Copy()
+				c.sorted.spaces[i].tree = sorted.tree.Copy()
 			}
 		}
 	}
 	return c
+}
+
+func (s *slot) releaseClone(clone *memtable) {
+	if readers := clone.readers; readers != nil {
+		if readers.clones--; readers.clones == 0 {
+			s.budget.discard(s, readers.left)
+		}
+	}
+	*clone = memtable{}
+}
+
+func (m *memtable) cloned() bool { return m.readers != nil && m.readers.clones > 0 }
+
+// discard empties one of the slot's memtables, whose records are freed once no clone has them.
+func (s *slot) discard(m *memtable) {
+	if m.cloned() {
+		m.readers.left = m.entries
+	} else {
+		s.budget.discard(s, m.entries)
+	}
+	*m = memtable{heap: m.heap}
 }
 
 func newTree[T any](compare func(a, b T) int) *btree.BTreeG[T] {

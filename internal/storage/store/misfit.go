@@ -118,6 +118,7 @@ func (tx *Tx) value(r record) (value []byte, ok bool) {
 
 // visit hands a put to a scan's visitor.
 func (tx *Tx) visit(r record, visit func(key, value []byte) bool) bool {
+	r = tx.decoy(r)
 	value, ok := tx.value(r)
 	return ok && visit(r.key(), value)
 }

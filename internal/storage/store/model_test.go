@@ -14,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/homestead-db/homestead/internal/base/topology"
+	"github.com/homestead-db/homestead/internal/storage/table"
 )
 
 // A content is the naive twin of a shard: a map from the base's keys to values.
@@ -131,12 +132,16 @@ func (m *model) checkBudget() {
 	b := &m.store.budget
 	m.shard.blank = false
 	m.shard.Erase()
+	if m.checkpoint != nil {
+		m.advanceCheckpoint()
+	}
 	b.limitBytes = 0
 	b.trim(math.MaxInt)
-	for c := range classes {
-		if dead := b.pools[c].deadBytes.Load(); dead != 0 || m.store.Stats() != (Stats{}) {
-			m.t.Fatalf("an empty store counts %d dead bytes in class %d, and %+v", dead, c, m.store.Stats())
-		}
+	if stats := m.store.Stats(); stats != (Stats{}) {
+		m.t.Fatalf("an empty store counts %+v", stats)
+	}
+	if bytes := b.heap.UsedBytes(); bytes != 0 {
+		m.t.Fatalf("an empty store has %d bytes of records", bytes)
 	}
 }
 
@@ -188,7 +193,7 @@ func (m *model) space() Space { return []Space{Headers, Records, Members, Histor
 func (m *model) value() string {
 	size := m.random.IntN([]int{1, 20, 20, 700}[m.random.IntN(4)])
 	if m.random.IntN(500) == 0 {
-		size = maxChunkBytes - 20 + m.random.IntN(40)
+		size = table.MaxRecordBytes - 20 + m.random.IntN(40)
 	}
 	return strings.Repeat(fmt.Sprintf("%08x", m.random.Uint32()), size/8+1)[:size]
 }
@@ -407,13 +412,13 @@ func (m *model) checkGlances(state content) {
 		slots = append(slots, m.slot())
 		glances.Add(m.shard, slots[len(slots)-1], m.key(Headers), m.userKey(), m.random.IntN(4) > 0)
 	}
-	glances.Take()
+	glances.Take(nil)
 	for i, g := range glances.All {
-		header, hasHeader := state[contentKey(slots[i], Headers, g.name)]
-		hot, isHot := state[contentKey(slots[i], Records, g.key)]
-		old, isOld := state[contentKey(slots[i], History, g.key)]
+		header, hasHeader := state[contentKey(slots[i], Headers, g.name.Key)]
+		hot, isHot := state[contentKey(slots[i], Records, g.key.Key)]
+		old, isOld := state[contentKey(slots[i], History, g.key.Key)]
 		if g.Known && (hasHeader != (g.Header != nil) || header != string(g.Header) || (isHot || isOld) != (g.Value != nil) || hot+old != string(g.Value)) {
-			m.t.Fatalf("a glance at %q and %q found %.20q and %.20q; want %.20q and %.20q", g.name, g.key, g.Header, g.Value, header, hot+old)
+			m.t.Fatalf("a glance at %q and %q found %.20q and %.20q; want %.20q and %.20q", g.name.Key, g.key.Key, g.Header, g.Value, header, hot+old)
 		}
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"testing"
 
+	"github.com/homestead-db/homestead/internal/storage/delta"
 	"github.com/homestead-db/homestead/internal/storage/lsm"
 )
 
@@ -27,25 +28,22 @@ func TestALongReadKeepsTheMembersThatAreDroppedMeanwhile(t *testing.T) {
 }
 
 func TestWhatPatchesComeToCountsTowardACheckpoint(t *testing.T) {
-	home := openShard(NewMemory(), patchSlots)
-	pending, value := home.NewPending(), []byte(noise(30_000))
-	var effects [][]byte
-	for i := range 300 {
-		var tx Tx
-		pending.Begin(&tx, 0)
-		value[i]++
-		tx.Put(Members, []byte("k"), value)
-		effects = append(effects, pending.Commit(&tx, 1, nil))
-		check(tx.End())
-	}
-	for _, role := range []string{"leader", "follower", "follower that is read"} {
-		sh := openShard(NewMemory(), patchSlots)
-		if sh.SetWarm(role == "leader"); role == "follower" {
-			check(sh.Apply(appendPut(nil, 0, Records, []byte("other"), []byte(noise(eagerBytes)))))
+	const keys = 300
+	for _, role := range []string{"leader", "follower", "cold follower that is read"} {
+		s, value := NewMemoryWithCache(64<<20), []byte(noise(30_000))
+		sh := openShard(s, patchSlots)
+		for i := range keys {
+			check(sh.Apply(appendPut(nil, 0, Members, numberKey(i), value)))
 		}
-		for _, e := range effects {
-			if check(sh.Apply(e)); role == "follower that is read" {
-				must(readPatched(sh))
+		if check(sh.Freeze(nil).Write()); role == "cold follower that is read" {
+			sh = openShard(s.Reopen(), patchSlots)
+		}
+		sh.SetWarm(role == "leader")
+		change := delta.Append(nil, value, append([]byte("new"), value...))
+		for i := range keys {
+			check(sh.Apply(appendTransaction(nil, 0, func(buf []byte) []byte { return appendRecord(buf, opPatch, Members, numberKey(i), change) })))
+			if tx := new(Tx); role == "cold follower that is read" {
+				check(sh.Read(tx, 0, func() { tx.Get(Members, numberKey(i)) }))
 			}
 		}
 		if held, counted := sh.store.Stats().DirtyBytes, sh.DirtyBytes(); held < 5<<20 || counted < held/2 || counted > held {

@@ -8,22 +8,22 @@ import (
 )
 
 // A loggedWrite stands for a record during sorting. It carries the start of the
-// name, which settles most comparisons without a visit to the log.
+// name, which settles most comparisons without a visit to the record.
 type loggedWrite struct {
-	high, low     uint64
-	chunk, offset int32
+	high, low uint64
+	place     int // in the memtable
 }
 
-func newLoggedWrite(name []byte, at position) loggedWrite {
+func newLoggedWrite(name []byte, place int) loggedWrite {
 	if len(name) < 16 {
 		var start [16]byte
 		copy(start[:], name)
 		name = start[:]
 	}
-	return loggedWrite{binary.BigEndian.Uint64(name), binary.BigEndian.Uint64(name[8:]), int32(at.chunk), int32(at.offset)}
+	return loggedWrite{binary.BigEndian.Uint64(name), binary.BigEndian.Uint64(name[8:]), place}
 }
 
-func (w loggedWrite) in(m *memtable) record { return m.chunk(int(w.chunk))[w.offset:] }
+func (w loggedWrite) in(m *memtable) record { return m.record(w.place) }
 
 // A sorter finds the newest write of each name, in the order of names. It reuses its memory.
 //
@@ -37,7 +37,7 @@ type sorter struct {
 
 const placeBits = 24
 
-// newest takes writes in the order of the log, and overwrites them with its result.
+// newest takes writes in the order of their memtable, and overwrites them with its result.
 func (s *sorter) newest(m *memtable, writes []loggedWrite) []loggedWrite {
 	if len(writes) >= 1<<placeBits {
 		return appendNewest(writes[:0], m, writes)
@@ -79,7 +79,7 @@ func appendNewest(newest []loggedWrite, m *memtable, writes []loggedWrite) []log
 		if a.low != b.low {
 			return cmp.Compare(a.low, b.low)
 		}
-		return cmp.Or(compareRecords(a.in(m), b.in(m)), int(b.chunk-a.chunk), int(b.offset-a.offset))
+		return cmp.Or(compareRecords(a.in(m), b.in(m)), b.place-a.place)
 	})
 	return append(newest, slices.CompactFunc(writes, func(a, b loggedWrite) bool { return sameName(m, a, b) })...)
 }

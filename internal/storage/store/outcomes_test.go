@@ -70,7 +70,7 @@ func expectOutcomes(t *testing.T, sh *Bank, want [][]byte, now int64) {
 	var tx Tx
 	for id, value := range append(want, nil) {
 		var got []byte
-		check(sh.Read(&tx, topology.Slot(id%4), func() { got, _ = tx.Get(Outcomes, fmt.Append(nil, id)) }))
+		check(sh.Read(&tx, topology.Slot(id%4), func() { got = keptGet(&tx, Outcomes, fmt.Append(nil, id)) }))
 		if !bytes.Equal(got, value) && (got != nil || !once.Overdue(value, now)) {
 			t.Fatalf("outcome %d is %q, want %q", id, got, value)
 		}
@@ -109,7 +109,7 @@ func TestCopyHasTheLaterOutcomeOfAnID(t *testing.T) {
 	var tx Tx
 	var o once.Outcome
 	check(twin.Read(&tx, testSlots.First, func() {
-		stored, _ := tx.Get(Outcomes, []byte("id"))
+		stored := keptGet(&tx, Outcomes, []byte("id"))
 		o, _ = once.Parse(stored)
 	}))
 	if string(o.RESP2) != "new" {

@@ -49,7 +49,7 @@ var patchedReaders = []func(*Bank) string{
 	func(sh *Bank) string { // a writer that may wait for the disk
 		var tx Tx
 		sh.NewPending().Begin(&tx, 0)
-		value, _ := tx.Get(Members, []byte("k"))
+		value := keptGet(&tx, Members, []byte("k"))
 		check(tx.End())
 		return string(value)
 	},

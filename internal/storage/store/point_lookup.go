@@ -2,6 +2,7 @@ package store
 
 import (
 	"github.com/homestead-db/homestead/internal/base/topology"
+	"github.com/homestead-db/homestead/internal/storage/table"
 	"github.com/homestead-db/homestead/internal/sys/prefetch"
 )
 
@@ -9,38 +10,40 @@ import (
 // for a plain read what a transaction would.
 type PointLookup struct {
 	// Known says that memory had the last word on both. Either is then nil only if it does not exist.
-	// They never change.
 	Known         bool
 	Header, Value []byte
 
-	shard             *Bank
-	number            topology.Slot
-	slot              *slot // nil if it is in use
-	name, key         []byte
-	nameHash, keyHash entry
-	wanted            bool // or else it only warms the processor's cache
-	locked            bool // by this glance, and not by an earlier one of the batch
-	unlisted          bool // the key is missing, unless its list has it
+	budget    *budget
+	slot      *slot
+	reader    table.Reader
+	name, key table.Name // the key is zero if only the header is wanted
+	listHash  uint64
+	wanted    bool // or else it only warms the processor's cache
+	unlisted  bool // the key is missing, unless its list has it
 }
 
-// Glances are taken together.
+// Glances are taken together, by any goroutine. They take no lock and wait for none.
 //
-// One follows five pointers, each to memory that is likely to be cold: the slot's place, the slot, its index,
-// its list of chunks, the record. So each step is taken for all before the next, and their waits overlap.
-// That holds their slots for a few microseconds. It waits for none, and so needs no order among them.
+// One follows three pointers, each to memory that may be cold: the slot, its place in the index, and
+// the record. So each step is taken for all before the next, and their waits overlap.
 type Glances struct {
-	All    []PointLookup
-	Batch  prefetch.Batch // for the next step
-	trails []upcoming
+	All   []PointLookup
+	Batch prefetch.Batch // for the next step
 }
 
 // Add notes a key that is in Records or History, if anywhere.
 func (gs *Glances) Add(sh *Bank, number topology.Slot, name, key []byte, wanted bool) {
-	prefetch.Value(&gs.Batch, &sh.slots[number-sh.bounds.First])
+	gs.AddHeader(sh, number, name)
+	g := &gs.All[len(gs.All)-1]
+	g.key, g.wanted = sh.store.budget.name(Records, key), wanted
+}
+
+// AddHeader notes a partition, of which no key is wanted.
+func (gs *Glances) AddHeader(sh *Bank, number topology.Slot, name []byte) {
 	gs.All = append(gs.All, PointLookup{})
 	g := &gs.All[len(gs.All)-1]
-	g.shard, g.number, g.name, g.key, g.wanted = sh, number, name, key, wanted
-	g.nameHash, g.keyHash = hashName(Headers, name), hashName(Records, key)
+	g.budget, g.slot, g.name, g.wanted = &sh.store.budget, sh.slot(number), sh.store.budget.name(Headers, name), true
+	prefetch.Value(&gs.Batch, g.slot.top())
 }
 
 // Reset lets go of all that was added and found.
@@ -49,108 +52,114 @@ func (gs *Glances) Reset() {
 	gs.All = gs.All[:0]
 }
 
-// Take fills in the glances. Those of one slot see it at the same moment, or not at all.
-func (gs *Glances) Take() {
+// glanceAheadBytes of a record are loaded before it is copied out. The processor sees to the rest.
+const glanceAheadBytes = 1 << 10
+
+// Take fills in the glances. Those of one slot see it at the same moment, or not at all. It appends
+// what they find to buf, but for large values, which never change.
+func (gs *Glances) Take(buf []byte) []byte {
 	all, batch := gs.All, &gs.Batch
 	batch.Load()
 	for i := range all {
 		g := &all[i]
-		g.slot = g.shard.slot(g.number)
-		prefetch.Value(batch, g.slot.top())
+		g.reader, _ = g.slot.Read()
+		if g.reader.ExpectPlace(batch, g.name.Hash); g.key.Space != 0 {
+			g.reader.ExpectPlace(batch, g.key.Hash)
+		}
 	}
 	batch.Load()
 	for i := range all {
-		if g := &all[i]; gs.hold(i) {
-			gs.trails = append(gs.trails, upcoming{g.slot, g.keyHash}, upcoming{g.slot, g.nameHash})
-		} else {
-			g.slot = nil
+		g := &all[i]
+		if g.reader.ExpectRecord(batch, g.name.Hash, glanceAheadBytes); g.key.Space != 0 {
+			g.reader.ExpectRecord(batch, g.key.Hash, glanceAheadBytes)
 		}
 	}
-	gs.follow()
+	batch.Load()
+	if buf == nil {
+		buf = []byte{} // so that an empty value is not nil
+	}
 	for i := range all {
-		if g := &all[i]; g.slot != nil && g.wanted {
-			g.take()
-			if batch.Bytes(g.Value[:min(len(g.Value), glanceAheadBytes)]); g.unlisted {
-				gs.trails = append(gs.trails, upcoming{g.slot, hashName(lists, groupOf(g.key))})
+		if g := &all[i]; g.wanted {
+			if buf = g.take(buf); g.unlisted {
+				g.listHash = g.budget.name(lists, groupOf(g.key.Key)).Hash
+				g.reader.ExpectPlace(batch, g.listHash)
 			}
 		}
 	}
-	gs.follow()
+	batch.Load()
 	for i := range all {
 		if g := &all[i]; g.unlisted {
-			listed, _ := g.slot.listed(g.key, true)
-			g.Known = listed == absent
+			g.reader.ExpectRecord(batch, g.listHash, 2*prefetch.LineBytes)
 		}
 	}
+	batch.Load()
 	for i := range all {
-		if g := &all[i]; g.locked {
-			g.slot.mu.Unlock()
+		g := &all[i]
+		if g.unlisted {
+			g.Known = g.absentFromList()
 		}
+		if g.Known = g.Known && g.reader.Valid(); !g.Known {
+			g.Header, g.Value = nil, nil
+		}
+	}
+	return buf
+}
+
+// AwaitHeader returns the header of a glance from AddHeader, if memory has the last word on it. If the slot was changing as the
+// glance was taken, it waits for the slot's lock and looks again.
+func (g *PointLookup) AwaitHeader() (header []byte, known bool) {
+	if g.Known || g.reader.Valid() {
+		return g.Header, g.Known
+	}
+	g.slot.Lock()
+	defer g.slot.Unlock()
+	g.reader, _ = g.slot.Read()
+	g.take([]byte{})
+	return g.Header, g.Known
+}
+
+func (g *PointLookup) take(buf []byte) []byte {
+	header, known := g.settled(g.name)
+	if g.Header, buf = copyOut(buf, header); g.key.Space != 0 {
+		value, hotKnown := g.settled(g.key)
+		if value == nil {
+			old, oldKnown := g.settled(table.Name{Hash: g.key.Hash, Space: byte(History), Key: g.key.Key}) // which has no patches
+			g.unlisted = known && hotKnown && !oldKnown
+			value, hotKnown = old, old != nil || hotKnown && oldKnown
+		}
+		g.Value, buf = copyOut(buf, value)
+		known = known && hotKnown && !Unfit(g.Value)
+	}
+	g.Known = known
+	return buf
+}
+
+func copyOut(buf, value []byte) (copied, grown []byte) {
+	if value == nil || len(value) > table.MaxRecordBytes {
+		return value, buf
+	}
+	grown = append(buf, value...)
+	return grown[len(buf):len(grown):len(grown)], grown
+}
+
+// settled returns a name's value, if memory is enough to tell.
+func (g *PointLookup) settled(name table.Name) (value []byte, known bool) {
+	switch kind, value := g.reader.Get(name, true); operation(kind) {
+	case 0:
+		return nil, g.slot.complete().has(Space(name.Space))
+	case opPut:
+		return value, true
+	default:
+		return nil, operation(kind) == opDelete
 	}
 }
 
-// follow loads the start of the record that each trail leads to, and forgets them.
-func (gs *Glances) follow() {
-	batch, found := &gs.Batch, gs.trails[:0]
-	for _, t := range gs.trails {
-		if c := &t.slot.cache; len(c.entries) > 0 {
-			prefetch.Value(batch, &c.entries[c.home(t.hash)])
-		}
-	}
-	batch.Load()
-	for _, t := range gs.trails {
-		if t.hash = t.slot.cache.first(t.hash); t.hash != 0 {
-			found = append(found, t)
-			prefetch.Value(batch, &t.slot.cache.chunks[t.hash.chunk()])
-		}
-	}
-	batch.Load()
-	for _, t := range found {
-		r := t.slot.cache.at(t.hash)
-		batch.Bytes(r[:min(len(r), prefetch.LineBytes)])
-	}
-	batch.Load()
-	gs.trails = gs.trails[:0]
-}
-
-// glanceAheadBytes of a value are loaded before it is copied out. The processor sees to the rest.
-const glanceAheadBytes = 1 << 10
-
-// hold reports whether the batch has a glance's slot.
-func (gs *Glances) hold(i int) bool {
-	g := &gs.All[i]
-	if g.locked = g.slot.mu.TryLock(); g.locked {
-		if g.slot.unindexed {
-			g.slot.index()
-		}
-		return true
-	}
-	for j := i - 1; j >= 0; j-- {
-		if gs.All[j].slot == g.slot {
-			return true
-		}
-	}
-	return false
-}
-
-func (g *PointLookup) take() {
-	s := g.slot
-	header, headerKnown := s.settled(g.nameHash, Headers, g.name)
-	value, known := s.settled(g.keyHash, Records, g.key)
-	if value == nil {
-		old, oldKnown := s.settled(g.keyHash, History, g.key) // which has no patches
-		g.unlisted = headerKnown && known && !oldKnown
-		value, known = old, old != nil || known && oldKnown
-	}
-	g.Header, g.Value, g.Known = header, value, headerKnown && known
-}
-
-// settled returns a name's value, if the cache is enough to tell.
-func (s *slot) settled(hash entry, space Space, key []byte) (value []byte, known bool) {
-	r := s.cache.getHashed(hash, space, key, true)
-	if r == nil {
-		return nil, s.complete.has(space)
-	}
-	value, known = r.stored()
-	return value, known && !Unfit(value) || r.operation() == opDelete
+// absentFromList reads the list where it lies. Searching one is safe whatever its bytes are.
+func (g *PointLookup) absentFromList() bool {
+	l, width := findList(g.key.Key, func(group []byte) (list, bool) {
+		kind, value := g.reader.Get(g.budget.name(lists, group), true)
+		return value, kind != 0
+	})
+	listed, _ := g.slot.listedIn(l, width, g.key.Key)
+	return listed == absent
 }

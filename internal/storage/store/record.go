@@ -9,6 +9,7 @@ import (
 
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/storage/delta"
+	"github.com/homestead-db/homestead/internal/storage/table"
 )
 
 // A Space is one of the ordered key spaces inside each slot.
@@ -35,13 +36,8 @@ const (
 	opOverlay // is only ever in a memtable
 )
 
-// A record is one write. Effects, the dirty log and the cache share its
-// encoding, so that moving it from one to the next is a plain copy:
-//
-//	operation | key length | value length | space | key | value
-//
-// The lengths are varints. The space and key together are the record's name,
-// by which a slot is ordered. A record never changes once it is written.
+// A record is one write, laid out as table.Layout says, with its operation as its kind. Effects and tables
+// share that, so applying one is a plain copy. A slot is ordered by its records' names.
 type record []byte
 
 var errMalformed = errors.New("store: malformed effects")
@@ -78,21 +74,7 @@ func newRecord(op operation, space Space, key, value []byte) record {
 
 // layout returns the offsets of the name, the value and the end of the
 // well-formed record at the start of r.
-func (r record) layout() (name, value, end int) {
-	keyBytes, valueBytes, name := uint64(r[1]), uint64(r[2]), 3
-	switch {
-	case keyBytes|valueBytes < 0x80:
-	case keyBytes < 0x80 && r[3] < 0x80: // as for most carts and orders
-		valueBytes, name = valueBytes&0x7f|uint64(r[3])<<7, 4
-	default:
-		var n, m int
-		keyBytes, n = binary.Uvarint(r[1:])
-		valueBytes, m = binary.Uvarint(r[1+n:])
-		name = 1 + n + m
-	}
-	value = name + 1 + int(keyBytes)
-	return name, value, value + int(valueBytes)
-}
+func (r record) layout() (name, value, end int) { return table.Layout(r) }
 
 func (r record) operation() operation { return operation(r[0]) }
 

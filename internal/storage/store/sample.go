@@ -10,27 +10,26 @@ const rarest = 16
 // part of it. Otherwise the caller must scan.
 func (tx *Tx) Sample(prefix []byte, count int, draw func() uint64) (value []byte, ok bool) {
 	if tx.detached {
-		tx.slot.mu.Lock()
-		defer tx.slot.mu.Unlock()
+		tx.slot.Lock()
+		defer tx.slot.Unlock()
 	}
 	s := tx.slot
-	if s.unindexed {
-		s.index()
-	}
-	entries := s.cache.entries
-	if !s.complete.has(Members) || len(entries) == 0 || count*rarest < len(entries) || s.applies != tx.applies || s.rewrites != tx.rewrites {
+	entries := s.Places()
+	if !s.complete().has(Members) || entries == 0 || count*rarest < entries || s.applies != tx.applies || s.rewrites != tx.rewrites {
 		return nil, false
 	}
-	places := uint64(len(entries))
+	places := uint64(entries)
 	if tx.pending != nil {
 		places += uint64(tx.pending.writes.Len())
 	}
 	for range 8 * rarest {
 		var r record
-		if place := draw() % places; place >= uint64(len(entries)) {
-			r = tx.onlyPending(tx.pending.writes.First() + place - uint64(len(entries)))
-		} else if e := entries[place]; e != 0 {
-			r = s.cache.at(e)
+		if place := draw() % places; place >= uint64(entries) {
+			r = tx.onlyPending(tx.pending.writes.First() + place - uint64(entries))
+		} else if ref := s.At(int(place)); ref != 0 {
+			if r = s.recordAt(ref); !r.isOverlay() {
+				tx.keep(ref)
+			}
 		}
 		if r == nil || r.space() != Members || !bytes.HasPrefix(r.key(), prefix) {
 			continue

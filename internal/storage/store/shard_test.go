@@ -37,14 +37,14 @@ func TestReadersSeeWholeTransactions(t *testing.T) {
 				same, scans := true, random.IntN(10) == 0
 				keyA, keyB := numberKey(random.IntN(keys)), numberKey(random.IntN(keys))
 				check(sh.Read(&tx, testSlots.First+topology.Slot(reader%2), func() {
-					first, _ = tx.Get(Members, keyA)
+					first = keptGet(&tx, Members, keyA)
 					if scans {
 						tx.Scan(Members, nil, nil, func(_, value []byte) bool {
 							same = bytes.Equal(value, first)
 							return same
 						})
 					}
-					last, _ = tx.Get(Members, keyB)
+					last = keptGet(&tx, Members, keyB)
 				}))
 				if !same || !bytes.Equal(first, last) || bytes.Compare(first, newest) < 0 {
 					t.Errorf("after %x, read %x and then %x; the scan agreed: %v", newest, first, last, same)
@@ -124,7 +124,7 @@ func TestReadingTheDiskNeitherHoldsUpApplyNorCachesAnOldValue(t *testing.T) {
 	sh.onDisk.Store(new(lsm.Base(&slowBase{sh.index(), sync.OnceFunc(func() { put("new") })})))
 	var tx Tx
 	var value []byte
-	check(sh.Read(&tx, testSlots.First, func() { value, _ = tx.Get(Records, []byte("key")) }))
+	check(sh.Read(&tx, testSlots.First, func() { value = keptGet(&tx, Records, []byte("key")) }))
 	if string(value) != "new" {
 		t.Fatalf("read %q", value)
 	}

@@ -2,14 +2,20 @@ package store
 
 import "github.com/homestead-db/homestead/internal/base/topology"
 
-// Walk visits a slot's keys in a space other than History, from one on, until visit returns false.
+// Walk visits a slot's keys in a space other than History, from one on, until visit returns false. That is given copies.
 func (sn *Snapshot) Walk(slot topology.Slot, space Space, from []byte, visit func(key, value []byte) bool) error {
 	sn.mu.Lock()
 	defer sn.mu.Unlock()
 	if sn.err != nil {
 		return sn.err
 	}
-	return sn.scan(slot, sn.memory.bound(space, from), func(r record) bool { return r.space() == space && visit(r.key(), r.value()) })
+	return sn.scan(slot, sn.memory.bound(space, from), func(r record) bool {
+		if r.space() != space {
+			return false
+		}
+		r = sn.memory.record(opPut, space, r.key(), r.value())
+		return visit(r.key(), r.value())
+	})
 }
 
 // A Picker chooses among the keys of a snapshot.

@@ -39,6 +39,7 @@ const (
 // A Snapshot is a shard's content at one moment. It holds on to memory and
 // files until it is closed. Any goroutine may use it.
 type Snapshot struct {
+	shard  *Bank
 	bounds topology.SlotRange
 	files  []*history.File
 
@@ -58,7 +59,7 @@ type Snapshot struct {
 
 // Snapshot captures the shard, without copying its data.
 func (sh *Bank) Snapshot() *Snapshot {
-	sn := &Snapshot{bounds: sh.bounds, date: sh.date.Load(), misfits: &sh.misfits, sweep: history.Sweep{Marks: history.Marks{}, Pacer: pace.None{}}}
+	sn := &Snapshot{shard: sh, bounds: sh.bounds, date: sh.date.Load(), misfits: &sh.misfits, sweep: history.Sweep{Marks: history.Marks{}, Pacer: pace.None{}}}
 	sh.mu.Lock()
 	defer sh.mu.Unlock()
 	sh.eachSlot(func(s *slot) {
@@ -129,7 +130,7 @@ func (sn *Snapshot) readKeys(cursor []byte, limit int) (effects, next []byte, er
 		if err != nil || next != nil {
 			return effects, next, err
 		}
-		slot, err = sn.occupiedFrom(slot + 1)
+		slot, err = sn.occupiedFrom(slot+1, hotTier(sn.shard.bank))
 		from = sn.memory.bound(Headers, nil)
 	}
 	if sn.outcomes != nil && len(sn.outcomes.Files()) > 0 {
@@ -268,9 +269,7 @@ func (sn *Snapshot) viewOf(slot topology.Slot) *view {
 // scan visits a slot's puts from a name on, leaving out dropped members, and what is in history files.
 func (sn *Snapshot) scan(slot topology.Slot, from record, visit func(record) bool) error {
 	v := sn.viewOf(slot)
-	v.active.sort(Members)
-	v.frozen.sort(Members)
-	v.dropped = newDropSet(slices.Concat(v.active.drops, v.frozen.drops))
+	v.dropped = newDropSet(slices.Concat(v.active.drops(), v.frozen.drops()))
 	more := true
 	for space, key := from.space(), from.name()[1:]; more && space <= lastSpace; space, key = space+1, nil {
 		if v.base = sn.base; space == History || space == Outcomes {
@@ -287,9 +286,9 @@ func (sn *Snapshot) scan(slot topology.Slot, from record, visit func(record) boo
 	return nil
 }
 
-// occupiedFrom returns the first slot from the given one on that scan may find anything in,
+// occupiedFrom returns the first slot from the given one on that has a memtable, or data in a tier,
 // or else the end of the shard.
-func (sn *Snapshot) occupiedFrom(slot topology.Slot) (topology.Slot, error) {
+func (sn *Snapshot) occupiedFrom(slot topology.Slot, t tier) (topology.Slot, error) {
 	found := sn.bounds.End
 	if i, _ := sn.findDirty(slot); i < len(sn.dirty) {
 		found = sn.dirty[i].slot
@@ -297,7 +296,7 @@ func (sn *Snapshot) occupiedFrom(slot topology.Slot) (topology.Slot, error) {
 	if sn.base == nil {
 		return found, nil
 	}
-	return sn.base.firstOccupied(topology.SlotRange{First: slot, End: found}, hotTier(sn.base.shard.bank))
+	return sn.base.firstOccupied(topology.SlotRange{First: slot, End: found}, t)
 }
 
 // Digest hashes the content. It is a sum over the keys, so shards that hold the same keys and
@@ -333,6 +332,12 @@ func (sn *Snapshot) Close() {
 	if sn.base != nil {
 		_ = sn.base.close() // only repeats errors that reads have reported
 		sn.outcomes.Release()
+	}
+	for i := range sn.dirty {
+		s := sn.shard.slot(sn.dirty[i].slot)
+		s.Lock()
+		s.releaseView(&sn.dirty[i])
+		s.Unlock()
 	}
 	sn.dirty, sn.base, sn.outcomes, sn.sweep, sn.err = nil, nil, nil, history.Sweep{}, errSnapshotClosed
 }

@@ -99,7 +99,7 @@ func readEveryWay(sh *Bank, want content) (failed error) {
 	for _, key := range slices.Sorted(maps.Keys(want)) {
 		var got string
 		err := sh.Read(&tx, slotOfKey([]byte(key)), func() {
-			value, _ := tx.Get(Space(key[slotKeyBytes]), []byte(key[slotKeyBytes+1:]))
+			value := keptGet(&tx, Space(key[slotKeyBytes]), []byte(key[slotKeyBytes+1:]))
 			got = string(value)
 		})
 		judge(fmt.Sprintf("a lookup of %q", key), got == want[key], err)

@@ -1,7 +1,8 @@
 // Package store holds a node's applied state.
 //
-// It is a write-back layer. Applying a write appends it to a memtable, one for each hash
-// slot. Every so often a checkpoint writes a shard's memtables out, together with a note of
+// It is a write-back layer. Each hash slot has a table of records in memory. Applying a write
+// puts it there, and lists it in the slot's memtable.
+// Every so often a checkpoint writes a shard's memtables out, together with a note of
 // how far the shard had got. Whatever was applied after that is lost in a crash, and comes
 // back from the node's write-ahead log.
 //
@@ -16,7 +17,7 @@
 // History are appended to files, where they stay until they are deleted. Pointers to them,
 // and all other spaces, are in Pebble, or in a tree in memory for simulations.
 //
-// In front of the base is a cache, of hot records, of lists that say where each partition's
+// The rest of the tables is a cache of the base: of hot records, of lists that say where each partition's
 // history lies, and of some of that history. A transaction that must not wait stays within
 // it, and runs again once its ReadSet has been loaded.
 //
@@ -129,7 +130,7 @@ type Stats struct {
 
 // Stats may be called from any goroutine.
 func (s *Store) Stats() Stats {
-	return Stats{DirtyBytes: s.budget.dirtyBytes.Load(), CachedBytes: s.budget.cleanBytes()}
+	return Stats{DirtyBytes: s.budget.bytes[dirtyClass].Load(), CachedBytes: s.budget.cleanBytes()}
 }
 
 // Latency returns the reading of the store's gauge. Any goroutine may call it.

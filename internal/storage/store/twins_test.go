@@ -86,11 +86,11 @@ func TestTwinsInHashAreToldApart(t *testing.T) {
 				i := random.IntN(len(keys))
 				var glances Glances
 				glances.Add(sh, testSlots.First, []byte("seller"), keys[i], true)
-				glances.Take()
+				glances.Take(nil)
 				g := glances.All[0]
 				var tx Tx
 				var value []byte
-				check(sh.Read(&tx, testSlots.First, func() { value, _, _ = tx.Find(keys[i]) }))
+				check(sh.Read(&tx, testSlots.First, func() { value = keptFind(&tx, keys[i]) }))
 				if string(value) != want[i] || g.Known && string(g.Value) != want[i] {
 					t.Fatalf("seed %d, step %d: %q is %.20q, and %.20q at a glance; want %.20q", seed, step, keys[i], value, g.Value, want[i])
 				}

@@ -22,10 +22,15 @@ type view struct {
 	dropped        dropSet     // by the memtables, if scans may come upon those members
 }
 
-// capture starts a view of the slot, whose lock the caller holds.
+// capture starts a view of the slot, whose lock the caller holds. Its records are valid until it is released.
 func (s *slot) capture() view {
-	s.settleAll()
 	return view{slot: s.number, active: s.active.clone(), frozen: s.frozen.clone()}
+}
+
+// releaseView needs the lock too.
+func (s *slot) releaseView(v *view) {
+	s.releaseClone(&v.active)
+	s.releaseClone(&v.frozen)
 }
 
 // bounds select the names of one space from lower up to, but not including,

@@ -137,7 +137,8 @@ func (s *Store) newVolume(slots topology.SlotRange, dir string) *volume {
 	v.history, v.debt = history.NewFolder(s.fs, dir), upkeep.OpenDebt(s.fs, s.fs.PathJoin(dir, purgeFile))
 	v.stagedDebt = upkeep.OpenDebt(s.fs, s.fs.PathJoin(dir, stagedPurgeFile))
 	for i := range v.banks {
-		v.banks[i] = &Bank{store: s, bounds: slots, slots: make([]atomic.Pointer[slot], slots.End-slots.First), volume: v, bank: i}
+		v.banks[i] = &Bank{store: s, bounds: slots, volume: v, bank: i}
+		v.banks[i].initSlots()
 		v.banks[i].files.Store(new(history.Set).With(nil))
 		v.banks[i].outcomes.Store(once.Empty(v.history))
 	}

@@ -27,12 +27,15 @@ func Now[T any](p *T) {
 	load(lines[:n])
 }
 
-// Bytes adds p to the batch.
-func (b *Batch) Bytes(p []byte) {
-	if len(p) > 0 {
-		b.add(unsafe.Pointer(&p[0]), uintptr(len(p)))
+// Slice adds the elements of s to a batch.
+func Slice[T any](b *Batch, s []T) {
+	if len(s) > 0 {
+		b.add(unsafe.Pointer(&s[0]), uintptr(len(s))*unsafe.Sizeof(s[0]))
 	}
 }
+
+// Bytes adds p to the batch.
+func (b *Batch) Bytes(p []byte) { Slice(b, p) }
 
 func (b *Batch) add(p unsafe.Pointer, size uintptr) {
 	for at := uintptr(p) &^ (LineBytes - 1); at < uintptr(p)+size; at += LineBytes {
