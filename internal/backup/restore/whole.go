@@ -20,6 +20,7 @@ import (
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/core/stream"
 	"github.com/homestead-db/homestead/internal/redis/command"
+	"github.com/homestead-db/homestead/internal/redis/event"
 	"github.com/homestead-db/homestead/internal/transfer/load"
 )
 
@@ -27,7 +28,7 @@ import (
 // with it, and several can share it. The note is a hash, which is deleted at the end.
 const (
 	// NoteKey is its key.
-	NoteKey = "homestead:restore"
+	NoteKey = event.RestoreKey
 	// planField has the plan. Each shard has a field with the number of its partitions that are done, and its reading.
 	planField = "plan"
 	shardDone = "done"
