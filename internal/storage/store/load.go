@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	"github.com/homestead-db/homestead/internal/base/partition"
+	"github.com/homestead-db/homestead/internal/base/topology"
 )
 
 // This file reads a read set's misses from the base, on goroutines that may wait.
@@ -73,12 +74,23 @@ func (rs *ReadSet) load(m miss, found []record) ([]record, error) {
 	}
 	if m.space != History {
 		r, err := rs.shard.fetch(rs.slot, m.space, m.key)
+		if m.space == Members && err == nil && r.operation() != opPut {
+			rs.shard.noteAbsentMember(rs.slot.number, m.key)
+		}
 		if found = append(found, r); err != nil || !m.orHistory || r.operation() == opPut {
 			return found, err
 		}
 	}
 	r, err := rs.loadHistory(m.key, m.at)
 	return append(found, r), err
+}
+
+// noteAbsentMember may make a filter of its collection. A store's filters have up to a sixteenth of its memory.
+func (sh *Bank) noteAbsentMember(slot topology.Slot, key []byte) {
+	s, shards := sh.store, int64(max(1, len(sh.store.kept())))
+	sh.absences.Missed(slot, key, s.budget.limitBytes/16/shards, func(prefix []byte, visit func([]byte) bool) error {
+		return sh.walk(slot, Members, prefix, groupEnd(prefix, len(prefix)), func(key []byte, _ *bankIterator) bool { return visit(key) })
+	})
 }
 
 func (rs *ReadSet) loadHistory(key []byte, at pointer) (r record, err error) {

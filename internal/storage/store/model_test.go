@@ -14,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/homestead-db/homestead/internal/base/topology"
+	"github.com/homestead-db/homestead/internal/storage/absence"
 	"github.com/homestead-db/homestead/internal/storage/table"
 )
 
@@ -173,7 +174,7 @@ func (m *model) prefix(space Space) []byte {
 	if space != Members {
 		return nil
 	}
-	return []byte{byte(m.collection >> 8), byte(m.collection), 0xff}
+	return []byte{byte(m.collection >> 8), byte(m.collection), absence.PrefixBytes - 1: 0xff}
 }
 
 func (m *model) key(space Space) []byte {
