@@ -44,3 +44,16 @@ The queue has no depth now, only an age: once its oldest read has waited 100 ms 
 On twelve machines with ten million users, whose carts did not all fit, lookups were 14% of the CPU. Under a quarter of that read data. The rest went to opening, and asking the filters of, each of up to forty unmerged checkpoints. That depth suits a follower, which looks nothing up. A replica now counts those probes, and merges its layers once they have cost as much as an extra merge does.
 
 In `-bench Misses` of `storebench`, that took lookups from 13.2 to 11.1 s of CPU, and the whole from 32.5 and 33.7 s to 31.2 and 32.0. Bytes written for a write rose from 187 and 225 to 256. We had expected far more. That loop keeps the filters in the processor's cache, so its probes are cheaper than a node's. The gain on separate machines has not been measured.
+
+## Absent members, and the slow preload
+
+Each `ZADD` to a user's index looked its new member up in Pebble twice, as a run's repeated misses were not merged. They now are. For the lookup that was left:
+
+| Option | Verdict |
+|---|---|
+| Keep the greatest name in the collection's record, as most ids only rise | Half built, and wrong. A member's bucket is shared by all names with its 32-bit hash, so a new name does not make a new bucket, and writing it blindly would lose the other member. |
+| Lists, as history has | Ten bytes a member, and every checkpoint would have to note each member for them. Not built. |
+| A filter for each slot | 3 GB on a dense node, nearly all for other regions' users. Not built. |
+| **A filter for each collection that has had lookups in vain** | It is told of members as they leave memory, so checkpoints need no part in it. Lookups pay for the scan that makes it. |
+
+This was also why three million orders took five minutes to preload. Each is four writes, and a quarter of them belong to eight users. A partition's writes run in order, and each that missed waited for its load before the next could even find out what it needed. With little but those eight users, 120,000 orders and 16 MiB a node, on three cores, the preload took 46 s, 44 with the page cache, and 30 with the filters and the store's new table, by when the cores were full. These are single runs, and the last does not separate its two changes.
