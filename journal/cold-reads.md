@@ -57,3 +57,12 @@ Each `ZADD` to a user's index looked its new member up in Pebble twice, as a run
 | **A filter for each collection that has had lookups in vain** | It is told of members as they leave memory, so checkpoints need no part in it. Lookups pay for the scan that makes it. |
 
 This was also why three million orders took five minutes to preload. Each is four writes, and a quarter of them belong to eight users. A partition's writes run in order, and each that missed waited for its load before the next could even find out what it needed. With little but those eight users, 120,000 orders and 16 MiB a node, on three cores, the preload took 46 s, 44 with the page cache, and 30 with the filters and the store's new table, by when the cores were full. These are single runs, and the last does not separate its two changes.
+
+## At full rate: still a miss
+
+[The manual](../docs/performance.md#order-history) has four runs of `orders.json` at 400,000 on 32 cores. v0.6.0, with 160 MiB, had refused 23% of reads at 72 µs an operation. With 96 MiB and the page cache, the better run refused none, at 50 µs, and read the disk 0.02 times an operation. It missed both p99s. Without the page cache a third of reads are still refused, at 0.12 to 0.14 reads an operation.
+
+- The preload fell only from 318 to 218 s, and now fills 22 cores. So the serial loads had hidden a second limit: twelve copies each compress an order three times, and collect it.
+- Collections took 16 to 21% of the CPU. Two entries in three are dead, and each is decoded and looked up before that is known.
+- Checkpoints took 13% and merges 7%, as so little memory makes checkpoints of 4 MB.
+- In the runs that collapsed, loads on goroutines took 20 to 25%, and up to half of that was for lists. The nodes had just restarted, and never became warm.

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -201,4 +202,30 @@ func TestASpoiledPackGivesNoWrongAnswerAndIsMended(t *testing.T) {
 		}
 		check(sh.store.Close())
 	}
+}
+
+func TestAPurgeReachesPacks(t *testing.T) {
+	m := newBazaar(t)
+	secret := m.want[contentKey(testSlots.First, History, bazaarKey(1, 9))]
+	copies := func() (n int) {
+		for _, path := range filesIn(m.fs, testVolume, "*.history") {
+			n += strings.Count(contentOf(m.fs, path), secret)
+		}
+		return n
+	}
+	m.askForPage(1)
+	m.askForPage(2)
+	if m.tend(); copies() != 2 {
+		t.Fatalf("a gathered order is in %d places", copies())
+	}
+	for order := range pageOrders {
+		m.remove(1, order)
+	}
+	m.want[contentKey(testSlots.First, Members, []byte(TombstonePrefix))] = "1"
+	check(m.Apply(appendPut(nil, testSlots.First, Members, []byte(TombstonePrefix), []byte("1"))))
+	check(m.Freeze(nil).Write())
+	if m.tend(); copies() > 0 {
+		t.Errorf("an erased order is in %d places", copies())
+	}
+	m.expectAll()
 }
