@@ -14,12 +14,18 @@ const canvassInterval = 100 * time.Millisecond
 // Clock returns the host's sense of time.
 func (h *Host) Clock() *clock.Clock { return h.clock }
 
+// steady reports whether the clock's era still lasts. Any goroutine may call it.
+func (h *Host) steady() bool {
+	_, steady := h.clock.In(h.clock.Era())
+	return steady
+}
+
 // watchClock comes before anything else that the host does, as the machine may have
 // been suspended since the last thing. A new era must find every lease void, so it cannot
 // begin while another part is amid a turn. The clock is then not steady, and no turn may begin.
 func (h *Host) watchClock() (steady bool) {
 	if !h.alone {
-		if _, steady = h.clock.In(h.clock.Era()); !steady {
+		if steady = h.steady(); !steady {
 			h.exclusively(func() {}) // which comes back here
 		}
 		return steady || len(h.exclusive) == 0

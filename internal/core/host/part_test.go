@@ -169,3 +169,23 @@ func TestAnyPartsLatenessStrainsTheHost(t *testing.T) {
 		t.Errorf("its strain is %d", strain)
 	}
 }
+
+// It may be a write that has lain in a socket past its deadline, on a clock that stood still.
+func TestMailFromAfterALeapWaitsForTheNextEra(t *testing.T) {
+	l, ran := newDivided(t), 0
+	l.move(2, 1)
+	l.run(time.Millisecond)
+	era := l.host.clock.Era()
+	l.host.shards[1].post(Task(func() {
+		l.slept = time.Minute
+		l.host.shards[2].post(Task(func() {
+			if ran++; l.host.clock.Era() == era {
+				t.Error("a turn that began before the leap has taken it")
+			}
+		}))
+	}))
+	l.host.shards[2].post(Task(func() {}))
+	if l.run(2 * tickInterval); ran != 1 {
+		t.Errorf("it was taken %d times", ran)
+	}
+}

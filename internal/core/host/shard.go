@@ -64,8 +64,8 @@ func (s *shard) stir() {
 	}
 }
 
-// brief gives the actor its mail and its orders.
-func (s *shard) brief(o orders) {
+// takeMail gives the actor what has been left for it.
+func (s *shard) takeMail() {
 	s.mu.Lock()
 	mail := s.mail
 	s.mail = s.spareMail
@@ -75,6 +75,10 @@ func (s *shard) brief(o orders) {
 	}
 	clear(mail)
 	s.spareMail = mail[:0]
+}
+
+// brief gives the actor its orders.
+func (s *shard) brief(o orders) {
 	// Applying gives way to mail, but not twice in a row.
 	o.tick, o.apply = s.tickDue, o.yielding || s.putOff
 	s.orders, s.tickDue, s.putOff = o, false, s.report.behind && !o.apply

@@ -146,7 +146,13 @@ func (p *Part) work(yielding bool, now time.Duration) {
 	o := orders{yielding: yielding, proposeFrom: p.round.proposeFrom(now), withWrites: p.round.takesWrites(now), fitness: p.fitness, grid: p.grid}
 	p.running, p.runnable = p.runnable, p.running[:0]
 	now = p.host.env.Now()
-	for _, s := range p.running {
+	for i, s := range p.running {
+		// The mail may have lain in a socket through a suspension, since this turn began. Its
+		// deadlines are on a clock that stood still, so it has to wait for the next era.
+		if s.takeMail(); !p.host.steady() {
+			p.running, p.runnable = p.running[:i], append(p.runnable, p.running[i:]...)
+			break
+		}
 		// Each gets its share of the turn, even if the others have used that up.
 		began := now
 		s.brief(o)
