@@ -28,14 +28,20 @@ type Partition struct {
 
 // Banks puts one partition at a time in a store in memory, where commands can read it. Its zero value is ready for use.
 type Banks struct {
-	bank *store.Bank
-	slot topology.Slot
+	store *store.Store
+	bank  *store.Bank
+	slot  topology.Slot
 }
 
 // Load returns a bank with just the partition, which is valid until the next call.
 func (b *Banks) Load(p *Partition) (_ *store.Bank, err error) {
 	if slot := partition.Slot(p.Name); b.bank == nil || b.slot != slot {
-		if b.bank, _, err = store.NewMemory().Shard(topology.SlotRange{First: slot, End: slot + 1}); err != nil {
+		if b.bank != nil {
+			b.bank.Erase()
+			_ = b.store.Close() // memory does not fail
+		}
+		b.store = store.NewMemory()
+		if b.bank, _, err = b.store.Shard(topology.SlotRange{First: slot, End: slot + 1}); err != nil {
 			return nil, err
 		}
 		b.slot = slot

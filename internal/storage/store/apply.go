@@ -64,6 +64,10 @@ type upcomingWrite struct {
 func (a *applier) run(effects []byte) {
 	b := &a.store.budget
 	a.loggedBytes += int64(len(effects))
+	// What an erasure has left is used again before new memory is, even if no checkpoint ever comes.
+	for steps := 2 + len(effects)/1024; steps > 0 && b.freeDiscarded(false); {
+		steps--
+	}
 	for len(effects) > 0 {
 		number, body, rest, _ := cutTransaction(effects)
 		s := a.slot(number) // no other is held here, as this may take the bank's lock

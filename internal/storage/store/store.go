@@ -76,6 +76,7 @@ type Store struct {
 // checkpoints must have ended.
 func (s *Store) Close() (err error) {
 	s.Hurry()
+	s.budget.tidy(func() {})
 	for _, v := range s.opened() {
 		err = errors.Join(err, v.close())
 	}
