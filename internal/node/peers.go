@@ -111,7 +111,7 @@ func (n *node) receive(from topology.NodeID, frame []byte, deliver func(...host.
 	if err != nil {
 		n.logger.Warn("a peer sent a frame that cannot be read", "peer", from, "error", err)
 	}
-	if len(events) > 0 {
+	if events = n.host.Route(events); len(events) > 0 {
 		deliver(events...)
 	}
 	if cap(events) <= maxKeptEvents {

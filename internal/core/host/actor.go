@@ -63,6 +63,7 @@ type report struct {
 	heardFrom                topology.NodeID // a leader whose entries a write may be waiting for
 
 	more, behind, idle  bool
+	leads               bool
 	urgency             cell.Urgency
 	hedgeAt, commitTime time.Duration
 	leaseEnd            time.Duration
@@ -115,6 +116,7 @@ func (a *actor) run(turnEnd time.Duration) {
 		g := c.Group()
 		r.behind, r.urgency, r.hedgeAt, r.commitTime = g.Behind(), c.Urgency(), g.HedgeAt(), g.CommitTime()
 		r.leaseEnd, r.members, r.upgraded = g.LeaseEnd(), g.Members(), !g.Unplaced()
+		r.leads = g.Leader() == a.host.cfg.Self.ID
 		r.learnerStalled = r.members.Learner != 0 && c.LearnerStalled()
 	}
 	if r.idle || o.tick {

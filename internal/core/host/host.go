@@ -195,8 +195,23 @@ func (h *Host) Submit(e Event) {
 		h.Reject(e, unfounded)
 		return
 	}
-	patient := e.request.Kind == call.Write
-	h.shards[h.cfg.Cluster.ShardOf(e.request.Slot)].leave(e).summonAtFlush(patient)
+	h.shards[h.cfg.Cluster.ShardOf(e.request.Slot)].offer(e, e.request.Kind == call.Write)
+}
+
+// Route hands other routers' messages straight to their shards, and returns the other events, for Handle.
+// Any goroutine may call it.
+func (h *Host) Route(events []Event) (rest []Event) {
+	defer h.Flush()
+	rest = events[:0]
+	for _, e := range events {
+		if !isForRouter(e) {
+			rest = append(rest, e)
+			continue
+		}
+		m, dispatched := e.message.(*router.Dispatch)
+		h.shards[e.shard].offer(e, dispatched && m.Call.Kind == call.Write)
+	}
+	return rest
 }
 
 // Handle takes an event. What is for a shard waits for Advance, as do all effects.

@@ -7,6 +7,7 @@ import (
 
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/core/call"
+	"github.com/homestead-db/homestead/internal/core/router"
 )
 
 // newDivided returns a host whose second part has shard 1.
@@ -90,13 +91,26 @@ func TestAWriteWaitsOnlyForARoundThatIsGathering(t *testing.T) {
 	l := newDivided(t)
 	p := l.host.Part(1)
 	p.round.owedUntil = l.now + time.Second
-	beat := p.Advance()
-	if l.submit(1, func(*call.Call) {}); l.woken[1] || beat > l.now+maxWidth {
-		t.Fatalf("the write woke its part, or that wants no turn for %v", beat-l.now)
-	}
-	l.host.Submit(l.host.Prepare(&call.Call{Request: call.Request{Kind: call.Read, Slot: l.host.cfg.Cluster.SlotsOf(1).First}}))
-	if l.host.Flush(); !l.woken[1] {
-		t.Fatal("a read waits for the beat")
+	for _, c := range []struct {
+		kind         call.Kind
+		leads, waits bool
+	}{{call.Write, true, true}, {call.Write, false, false}, {call.Read, true, false}} {
+		request := call.Request{Kind: c.kind, Slot: l.host.cfg.Cluster.SlotsOf(1).First}
+		for _, arrive := range []func(){
+			func() { l.host.Submit(l.host.Prepare(&call.Call{Request: request})) },
+			func() {
+				l.host.Route([]Event{{from: 1, shard: 1, message: &router.Dispatch{Call: call.Call{Request: request}}}})
+			},
+		} {
+			if beat := p.Advance(); beat > l.now+maxWidth {
+				t.Fatalf("the part wants no turn for %v", beat-l.now)
+			}
+			l.host.shards[1].report.leads, l.woken[1] = c.leads, false
+			arrive()
+			if l.host.Flush(); l.woken[1] == c.waits || l.woken[0] || len(l.host.shards[1].mail) != 1 {
+				t.Errorf("%+v woke %v, or is not in its mailbox", c, l.woken)
+			}
+		}
 	}
 }
 
@@ -104,6 +118,7 @@ func TestAWriteThatComesAsTheBeatsEndIsNotLeftWaiting(t *testing.T) {
 	l := newDivided(t)
 	p := l.host.Part(1)
 	p.gathering.Store(true)
+	l.host.shards[1].report.leads = true
 	l.host.shards[1].post(Task(func() { l.submit(1, func(*call.Call) {}) }))
 	if next := p.Advance(); next > l.now {
 		t.Errorf("it waits %v", next-l.now)

@@ -36,11 +36,21 @@ func (s *shard) init(h *Host, id topology.Shard) {
 	s.synced = func() { s.post(release) }
 }
 
-// post has the shard run for an event. Any goroutine may call it, as it may leave and lastReport.
-func (s *shard) post(e Event) { s.leave(e).summon() }
+// post has the shard run for an event. Any goroutine may call it, as it may offer and lastReport.
+func (s *shard) post(e Event) {
+	p, _ := s.leave(e)
+	p.summon()
+}
+
+// offer is post, put off until Flush. What is only to be proposed here waits for a beat that is coming. A write
+// that is to be passed on does not, as it will wait for its leader's.
+func (s *shard) offer(e Event, forProposal bool) {
+	p, leads := s.leave(e)
+	p.summonAtFlush(forProposal && leads)
+}
 
 // leave keeps an event for the next turn of a part, which it returns.
-func (s *shard) leave(e Event) *Part {
+func (s *shard) leave(e Event) (_ *Part, leads bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	p := s.part
@@ -49,7 +59,7 @@ func (s *shard) leave(e Event) *Part {
 		p.mailed = append(p.mailed, s)
 		p.mu.Unlock()
 	}
-	return p
+	return p, s.report.leads
 }
 
 func (s *shard) lastReport() report {

@@ -48,7 +48,7 @@ func (e cellEnv) LoadFromDevice(reads *store.ReadSet, done func()) bool {
 }
 
 func (e cellEnv) Post(f func()) {
-	e.leave(Task(f)).summonAtFlush(true)
+	e.offer(Task(f), true)
 	e.host.Flush()
 }
 
