@@ -23,7 +23,9 @@ Writes and peers' messages still cross, through each shard's mailbox, and replie
 
 The mailbox belongs to the shard and not to the reactor, so a move cannot reorder calls. So does the note of which messages follow a large one.
 
-Work that needs all cells closes a barrier. Nobody blocks at it: a reactor that is turned away serves its clients, and is woken.
+Work that needs all cells closes a barrier. Nobody blocks at it: a reactor that is turned away serves its clients, and is woken. At first it stayed closed until every turn had ended. But the log's upkeep closes it seven times a second, so one shard's long turn would have cost every other its lease. It now gives way after 5 ms, and closes again when the long turn ends.
+
+Calls from other processes go straight into their shard's mailbox too, from whichever thread reads them. And only a write whose shard is led here waits for the beat. Before, one that was to be passed on waited for a beat at both nodes, unless a read came by. With only writes sent to any node, that took the median from 67.3 to 65.4 ms (one run each, six nodes).
 
 ## Balancing
 
@@ -36,6 +38,8 @@ My first limits were 70% to split and 55% to merge. But jobs cost more apart tha
 ## How a further reactor sleeps
 
 The runtime's poller has one thread. When that wakes a goroutine it runs it, and nobody watches the other reactors' sockets until some thread falls idle. An ordinary blocking call wakes the runtime's monitor instead. So a further reactor sleeps in its own epoll set without telling the scheduler, and adds one to `GOMAXPROCS` for the processor that it keeps. After 15 ms without an event it blocks in the ordinary way, so one that is no longer used costs nothing.
+
+I tried the same for the first reactor. A profile gave its polling 5.5% of the CPU in place of 8%, but whole runs showed nothing: 1.82 and 1.77 cores against 1.83 and 1.71, and 18.1 against 17.6. So it stays in the runtime's poller, and a node with one reactor has no more threads than before.
 
 ## Measurements
 

@@ -1,53 +1,72 @@
 package host
 
-import "sync"
+import (
+	"sync"
+	"time"
+)
+
+// barrierPatience is how long parts are kept from their turns for another's to end.
+const barrierPatience = 5 * time.Millisecond
 
 // A barrier keeps the other parts from their turns while the host reaches into cells. Nobody waits at
 // it: whoever cannot pass goes on with other work, and is woken.
+//
+// One long turn must not cost all parts their leases. So if the host cannot soon be alone, turns go on until
+// those that it was waiting for have ended, and it then tries again.
 type barrier struct {
-	wake func(part int)
+	env Env
 
-	mu     sync.Mutex
-	closed bool
-	inside int // parts that are amid a turn
-	barred uint64
+	mu           sync.Mutex
+	wanted, held bool
+	closedUntil  time.Duration
+	// These are parts, as bits: those amid a turn, those that have been since the barrier closed, and those turned away.
+	inside, awaited, barred uint64
 }
 
 // enter reports whether a part may take a turn. If so, leave must follow.
 func (b *barrier) enter(p *Part) bool {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if b.closed {
+	if b.held || b.wanted && b.env.Now() < b.closedUntil {
 		b.barred |= 1 << p.number
 		return false
 	}
-	b.inside++
+	b.inside |= 1 << p.number
 	return true
 }
 
-func (b *barrier) leave() {
+func (b *barrier) leave(p *Part) {
 	b.mu.Lock()
-	b.inside--
-	awaited := b.closed && b.inside == 0
+	b.inside &^= 1 << p.number
+	if b.awaited &= b.inside; b.wanted && b.awaited == 0 {
+		b.close()
+	}
+	vacated := b.wanted && b.inside == 0
 	b.mu.Unlock()
-	if awaited {
-		b.wake(0)
+	if vacated {
+		b.env.Wake(0)
 	}
 }
 
-// close lets no more turns begin, and reports whether all have ended.
-func (b *barrier) close() (alone bool) {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	b.closed = true
-	return b.inside == 0
+func (b *barrier) close() {
+	b.wanted, b.awaited, b.closedUntil = true, b.inside, b.env.Now()+barrierPatience
 }
 
-// open returns the parts that have been turned away, as bits.
-func (b *barrier) open() (barred uint64) {
+// hold reports whether the host is now alone, until release. If not, it is woken when it could be.
+func (b *barrier) hold() (alone bool) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	barred, b.barred, b.closed = b.barred, 0, false
+	if b.held = b.inside == 0; !b.held && !b.wanted {
+		b.close()
+	}
+	return b.held
+}
+
+// release returns the parts that have been turned away.
+func (b *barrier) release() (barred uint64) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	barred, b.barred, b.wanted, b.held = b.barred, 0, false, false
 	return barred
 }
 
@@ -62,7 +81,7 @@ func (h *Host) exclusively(work func()) {
 }
 
 func (h *Host) runExclusive() {
-	if len(h.exclusive) == 0 || !h.barrier.close() {
+	if len(h.exclusive) == 0 || !h.barrier.hold() {
 		return
 	}
 	h.alone = true
@@ -77,7 +96,7 @@ func (h *Host) runExclusive() {
 			stirred |= 1 << number
 		}
 	}
-	stirred |= h.barrier.open()
+	stirred |= h.barrier.release()
 	for number := 1; stirred>>number != 0; number++ {
 		if stirred>>number&1 != 0 {
 			h.env.Wake(number)

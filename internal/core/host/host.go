@@ -140,7 +140,7 @@ func New(cfg Config) (*Host, error) {
 	h.clock = clock.New(cfg.Self.Region, cfg.Env, cfg.Logger)
 	h.links = flow.NewLinks(cfg.Cluster, cfg.Self.Region, cfg.Limits.ChunkBytes, cfg.Limits.BatchBytes)
 	h.founding = founding.New(cfg.Cluster, cfg.Self, cfg.Founding, foundingEnv{directoryEnv{h.env, h}}, cfg.Logger)
-	h.barrier.wake = cfg.Env.Wake
+	h.barrier.env = cfg.Env
 	h.openParts()
 	h.openDirectory()
 	h.openShards()

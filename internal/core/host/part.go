@@ -54,9 +54,9 @@ func (h *Host) Part(number int) *Part { return &h.parts[number] }
 func (p *Part) Advance() (next time.Duration) {
 	h := p.host
 	if !h.barrier.enter(p) {
-		return never
+		return h.env.Now() + barrierPatience
 	}
-	defer h.barrier.leave()
+	defer h.barrier.leave(p)
 	now, steady := h.clock.In(h.clock.Era())
 	if !steady { // the host has to void all leases first
 		h.env.Wake(0)

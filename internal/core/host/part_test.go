@@ -31,7 +31,8 @@ func (l *lonely) amidATurn(t *testing.T, meanwhile func()) {
 		clear(l.woken[:])
 		done = true
 	})
-	for end := l.now + 2*call.Timeout; !done; l.now += tickInterval {
+	for end := l.now + 2*call.Timeout; !done; {
+		l.now += tickInterval
 		if l.host.Advance(); l.now > end {
 			t.Fatal("the call never ended")
 		}
@@ -41,7 +42,7 @@ func (l *lonely) amidATurn(t *testing.T, meanwhile func()) {
 
 func TestAPartThatTakesNoTurnHoldsUpOnlyItsOwnShards(t *testing.T) {
 	l, own, others := newDivided(t), 0, 0
-	if l.submit(1, func(*call.Call) { own++ }); l.woken != [...]bool{false, true} {
+	if l.submit(1, func(*call.Call) { own++ }); l.woken != [...]bool{false, true, false} {
 		t.Fatalf("a call for the second part woke %v", l.woken)
 	}
 	l.submit(2, func(*call.Call) { others++ })
@@ -142,6 +143,28 @@ func TestExclusiveWorkWaitsForTurnsAndLetsNoMoreBegin(t *testing.T) {
 	clear(l.woken[:])
 	if l.host.Advance(); !done || !l.woken[1] {
 		t.Error("it has yet to run, or the part that was turned away was not woken")
+	}
+}
+
+// The log's upkeep is exclusive, and comes more often than a lease lasts.
+func TestALongTurnDoesNotStopOtherPartsWhileExclusiveWorkWaitsForIt(t *testing.T) {
+	l, done, ran := newDivided(t), false, 0
+	l.move(2, 2)
+	third := l.host.Part(2)
+	l.amidATurn(t, func() {
+		l.host.Handle(Exclusive(func() { done = true }))
+		l.host.shards[2].post(Task(func() { ran++ }))
+		for end := l.now + idleTickInterval/2; l.now < end; {
+			l.now = max(min(l.host.Advance(), third.Advance(), end), l.now)
+		}
+	})
+	if done || ran != 1 {
+		t.Fatal("the work ran beside a turn, or the third part took none")
+	}
+	l.host.shards[2].post(Task(func() { ran++ }))
+	third.Advance()
+	if l.host.Advance(); !done || ran != 1 {
+		t.Error("once the long turn had ended, the work did not come first")
 	}
 }
 

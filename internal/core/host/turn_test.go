@@ -20,7 +20,7 @@ type lonely struct {
 	// slept is how long its machine has been suspended.
 	slept time.Duration
 	// woken are the parts that have been.
-	woken [2]bool
+	woken [3]bool
 }
 
 func newLonely(t *testing.T) *lonely {
