@@ -126,7 +126,8 @@ func TestStalledCopyDoesNotHoldTheLogForEver(t *testing.T) {
 		w.kill(w.nodesIn(usEast)...)
 		source := w.leader(usWest).cells()[0]
 		kept := func() uint32 { first, _ := source.Trim(cell.Horizon{}); return first }
-		held := w.leader(usWest).model().log.next.Segment // the snapshot is of no later one
+		w.wait(w.write(w.gateway(usWest), w.homed(usWest, "busy")))
+		held := w.leader(usWest).model().log.next.Segment // the first entry after the snapshot is in no later one
 		for began := w.now; w.now-began < snapshot.Patience+5*second; w.run(100 * millisecond) {
 			w.write(w.gateway(usWest), w.homed(usWest, "busy"))
 			w.expect(w.now-began > snapshot.Patience*9/10 || kept() <= held, "the log was let go of after %v", w.now-began)
