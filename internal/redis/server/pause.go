@@ -30,12 +30,14 @@ type pulse struct {
 	beat, resumed atomic.Int64
 }
 
-// beat has the loops show that they are turning.
+// beat has the loops show that they are turning. It counts from the first to do so, which may have stood still since.
 func (s *Server) beat() {
-	s.scheduler.AfterAllLoops(func() {
-		now := poll.Now()
-		s.resumedAt(now)
-		s.pulse.beat.Store(int64(now))
+	s.scheduler.AfterAllLoops(func(first time.Duration) {
+		s.resumedAt(poll.Now())
+		p := &s.pulse
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		p.beat.Store(max(p.beat.Load(), int64(first)))
 	})
 }
 
@@ -60,6 +62,7 @@ func (s *Server) resumedAt(now time.Duration) time.Duration {
 // A lateness is what a connection knows of pauses.
 type lateness struct {
 	resumedAt time.Duration // of the latest
+	noticedAt time.Duration // which is later, if only its own reactor stood still
 	behind    bool          // its input has not run dry since
 	bytes     int           // of input while it was behind
 	stalled   bool          // it is behind for a cause of its own
@@ -88,11 +91,11 @@ func (c *conn) lateCause() []byte {
 func (c *conn) late() bool {
 	l := &c.lateness
 	if at := c.server.resumedAt(c.now); at != l.resumedAt {
-		*l = lateness{resumedAt: at, behind: true, bytes: c.backlog.bytes}
+		*l = lateness{resumedAt: at, noticedAt: max(at, c.now), behind: true, bytes: c.backlog.bytes}
 		c.socket.Recheck()
 		c.task.Wake()
 	}
-	return l.behind || l.bytes >= readBytes && c.now < l.resumedAt+refillTime
+	return l.behind || l.bytes >= readBytes && c.now < l.noticedAt+refillTime
 }
 
 // arrive notes input from the socket.

@@ -115,3 +115,20 @@ func TestWhatWasReadAheadOfAPauseIsRefused(t *testing.T) {
 		}
 	}
 }
+
+// The other reactors notice that one stands still, and that may go on for most of another pauseTime.
+func TestAFullSocketGetsItsTimeToRefillFromWhenItIsReadAgain(t *testing.T) {
+	r := startRig(t, nil)
+	r.dial().play("PING -> PONG")
+	r.awaitIdle()
+	c := r.connections()[0]
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.now = poll.Now()
+	noticed := c.now - refillTime
+	r.pulse.resumed.Store(int64(noticed))
+	c.arrive(readBytes)
+	if c.catchUp(noticed); !c.late() {
+		t.Error("what its client had yet to send would run")
+	}
+}

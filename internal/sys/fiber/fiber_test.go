@@ -6,6 +6,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/homestead-db/homestead/internal/sys/poll"
 )
@@ -156,7 +157,7 @@ func TestALoopThatIsHeldUpHoldsUpOnlyItsOwnGroups(t *testing.T) {
 	})).Start()
 	<-holding
 	passed := make(chan struct{})
-	s.AfterAllLoops(func() { close(passed) })
+	s.AfterAllLoops(func(time.Duration) { close(passed) })
 	for group := range Groups {
 		s.Assign(group, s.queues[1])
 	}
@@ -169,4 +170,17 @@ func TestALoopThatIsHeldUpHoldsUpOnlyItsOwnGroups(t *testing.T) {
 		close(release)
 	}).Start()
 	<-passed
+}
+
+func TestALateLoopDoesNotVouchForAnEarlyOne(t *testing.T) {
+	s := start(t)
+	release, times := make(chan struct{}), make(chan time.Duration)
+	s.queues[1].loop.Post(func() { <-release })
+	s.AfterAllLoops(func(first time.Duration) { times <- first })
+	s.queues[0].loop.Post(func() { times <- poll.Now() })
+	lastSeen := <-times
+	close(release)
+	if first := <-times; first > lastSeen {
+		t.Errorf("the first loop is said to have made its pass %v later than it did", first-lastSeen)
+	}
 }
