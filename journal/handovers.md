@@ -12,7 +12,7 @@ The known cause was that a new leader has no proof of freshness, and waits for a
 | Reads that the old leader sent back overtake too. The new one records at once what becomes final, and sends that to both followers. | 45 ms | 132 ms |
 | The new leader tells the routers that had just asked who leads | 4.9 ms | 136 ms |
 
-The writes of a region whose partner is handing over take at most 71 ms, as the old leader passes their batches on. On real processes, no second of that script now has a read p99 over 10 ms.
+The writes of a region whose partner is handing over take at most 71 ms, as the old leader passes their batches on. On real processes, the worst second of that script now has a read p99 of 9 to 11 ms, in three runs.
 
 ## What makes a proof safe to pass on
 

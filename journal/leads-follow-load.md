@@ -54,7 +54,22 @@ A changed seed showed that a dead leader could cost 2.1 s under overload. With t
 
 Each applies once in a spell without a leader, so a member that cannot win holds nobody up for long.
 
+## On real processes
+
+`test/faults/load/node_faults.py` has six nodes a region, and kills one, pauses one and erases one, at 60% of a rate that passes without faults. Each row is one run. Nothing was refused in any, and all shards were writable within 0.9 s of each fault.
+
+| Cores | Workload | Rate | Seconds outside the limits, from 2 s after each fault |
+|---|---|--:|---|
+| 8 of a busy host | The reference | 18,000 | None |
+| The same | `shop.json` | 7,200 | None |
+| The same | `history.json`, 8,000 users | 18,000 | Three. Two had no fault near them. In the third the erased node returned: writes 81 ms, reads 13. |
+| 32 | `shop.json` | 120,000 | Three. One had no fault near it. Two followed the erased node's return: reads just over 10 ms, and writes just over 80. |
+
+The script at first also counted the second before the first fault, which was slow in the last three rows. On 32 cores the reference gave no result, as its read p99 was 11 ms or more without faults at every rate from 400,000 up. `history.json` ran out of time there.
+
 ## What is left
 
 - A hot node gives away one lead every 3 s, and none that is under 2% of its processors. With hundreds of leads a node that does little, but there the counts even the load out.
 - A node that is limited by one thread, and not by its processors in all, does not count as hot.
+- On a host whose nodes starve each other, a lead may now move with no fault. A flood still moved none, with 12 shards or with 128.
+- A copy within a region is paced by its own delay, and not by the processor as fetches are.

@@ -68,9 +68,9 @@ And nothing limited fetches but the link. A node now has a pace for them, which 
 | | Refused | Ready after |
 |---|--:|--:|
 | Before, two runs | 1.4% and 1.6% of the run's reads | 18 s |
-| With both changes | None | 26 s |
+| With both changes, four runs | None | 26 to 28 s |
 
-Pacing by `Busy`, as a member's backlog is, was rejected. That takes a mean wait of 10 ms, by when calls are being refused. Shrinking the link's window instead would have confused two limits: the floor that outruns the writes must not apply on a thin link.
+The two changes were not run apart. Pacing by `Busy`, as a member's backlog is, was rejected. That takes a mean wait of 10 ms, by when calls are being refused. Shrinking the link's window instead would have confused two limits: the floor that outruns the writes must not apply on a thin link.
 
 ## While a node reads its disk
 

@@ -1,7 +1,7 @@
-"""Runs `homestead bench` on two cores against a cluster on six, with its folders in memory, while a script does things to it."""
+"""Runs `homestead bench` on a quarter of some cores against a cluster on the rest, while a script does things to it."""
 from lib.dev import *
 
-CORES = sorted(os.sched_getaffinity(0))[:8]
+CORES = sorted(os.sched_getaffinity(0))
 
 
 class Report(dict):
@@ -18,24 +18,24 @@ class Report(dict):
 
 
 @contextlib.contextmanager
-def loaded(nodes=3, shards=12, workload="node-kill", **changes):
+def loaded(nodes=3, shards=12, workload="node-kill", cores=8, folder="/dev/shm", **changes):
     """Yields a cluster, and a function that runs the workload at some rate. A script for that is given at(s), which sleeps until second s."""
-    need(len(CORES) == 8, "this needs eight cores")
+    need(len(CORES) >= 8, "this needs eight cores")
     with open(f"workloads/{workload}.json") as f:
         described = {**json.load(f), "users": 40000, "faults": [], **changes}
-    tempfile.tempdir = "/dev/shm"
+    tempfile.tempdir, split = folder, cores * 3 // 4
 
-    def bench(rate, script=None):
-        os.sched_setaffinity(0, CORES[6:])
-        command = [c.binary, "bench", "--cluster", c.file, "--workload", file.name, "--rate", str(rate), "--warmup", "2s", "--await-saving=false", "--share-cores"]
+    def bench(rate, script=None, warmup=2):
+        os.sched_setaffinity(0, CORES[split:cores])
+        command = [c.binary, "bench", "--cluster", c.file, "--workload", file.name, "--rate", str(rate), "--warmup", f"{warmup}s", "--await-saving=false", "--share-cores"]
         thread, said = None, []
         with tempfile.TemporaryFile("w+") as out:
             with subprocess.Popen(command, stdout=out, stderr=subprocess.PIPE, text=True) as run:
-                os.sched_setaffinity(0, CORES)
+                os.sched_setaffinity(0, CORES[:cores])
                 for line in run.stderr:
                     said.append(line)
                     if script and re.match(r"preload: \d+ users in", line):
-                        zero = time.monotonic() + 4  # the preload has 2 s to reach every region, and then comes the warm-up
+                        zero = time.monotonic() + 2 + warmup  # the preload has 2 s to reach every region, and then comes the warm-up
                         thread = threading.Thread(target=script, args=(lambda s, zero=zero: time.sleep(max(0, zero + s - time.monotonic())),), daemon=True)
                         thread.start()
             if thread:
@@ -51,6 +51,6 @@ def loaded(nodes=3, shards=12, workload="node-kill", **changes):
     with tempfile.NamedTemporaryFile("w", suffix=".json") as file:
         json.dump(described, file)
         file.flush()
-        os.sched_setaffinity(0, CORES[:6])
+        os.sched_setaffinity(0, CORES[:split])
         with cluster("--workload", file.name, "--nodes", str(nodes), "--shards", str(shards), "--memory", "256MiB", "--port", "0") as c:
             yield c, bench
