@@ -13,6 +13,10 @@ const (
 	tolerableReads = 2
 	// One that wants more than this is going through a history, and will hardly do so again.
 	maxPageBytes = 128 << 10
+	// Larger entries fill their blocks, and so gain little from being neighbours.
+	maxEntryBytes = 4 << 10
+	// MaxQueuedBytes is the most that a queue's entries come to.
+	MaxQueuedBytes = maxQueued * maxEntryBytes
 	// maxQueued entries take a megabyte. Later ones wait until they are wanted again.
 	maxQueued = 64 << 10
 	// stepEntries are read in one step of a pacer's.
@@ -56,7 +60,7 @@ func scattered(page []history.Pointer) bool {
 		_, n := history.FirstSpan(rest, func(at history.Pointer) history.Pointer { return at })
 		rest = rest[n:]
 	}
-	return reads > tolerableReads && bytes <= maxPageBytes
+	return reads > tolerableReads && bytes <= min(maxPageBytes, len(page)*maxEntryBytes)
 }
 
 // Fullness goes from zero to one.

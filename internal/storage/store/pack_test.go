@@ -137,6 +137,10 @@ func TestOrdersThatAreReadTogetherAreGathered(t *testing.T) {
 	m.put(4, 5, 1)
 	check(m.Freeze(nil).Write())
 	m.remove(5, 5)
+	commits := m.saved.count
+	if check(m.store.Reclaim(t.Context(), func() int64 { return 1000 })); m.saved.count != commits {
+		t.Error("they were gathered without room")
+	}
 	m.tend()
 	check(m.Freeze(nil).Write())
 	if users := m.scattered(); users > 4 { // the one whose order changed, and those at the end of a pack

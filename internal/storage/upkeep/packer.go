@@ -122,9 +122,10 @@ func (k *Keeper) repack(ctx context.Context, bank Bank, piece []history.Extent) 
 const gatherRests, longestGatherRest = 1000, 10 * time.Second
 
 // gather writes a pack of the entries that requests have found scattered.
-func (k *Keeper) gather(ctx context.Context, v Volume, _ func() int64) error {
+func (k *Keeper) gather(ctx context.Context, v Volume, roomBytes func() int64) error {
 	s, began := v.Schedule(), k.Now()
-	if full := s.Scattered.Fullness(); full == 0 || full < 0.5 && began.Before(s.gatherAt) || k.Pace.Thrifty.Load() {
+	full := s.Scattered.Fullness()
+	if full == 0 || full < 0.5 && began.Before(s.gatherAt) || k.Pace.Thrifty.Load() || int64(full*pack.MaxQueuedBytes) > roomBytes() {
 		return nil
 	}
 	bank := v.Live()
