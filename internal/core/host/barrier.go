@@ -5,19 +5,20 @@ import (
 	"time"
 )
 
-// barrierPatience is how long parts are kept from their turns for another's to end.
+// barrierPatience is how long parts are at first kept from their turns for another's to end.
 const barrierPatience = 5 * time.Millisecond
 
 // A barrier keeps the other parts from their turns while the host reaches into cells. Nobody waits at
 // it: whoever cannot pass goes on with other work, and is woken.
 //
 // One long turn must not cost all parts their leases. So if the host cannot soon be alone, turns go on until
-// those that it was waiting for have ended, and it then tries again.
+// those that it was waiting for have ended, and it then tries again, for twice as long.
 type barrier struct {
 	env Env
 
 	mu           sync.Mutex
 	wanted, held bool
+	patience     time.Duration
 	closedUntil  time.Duration
 	// These are parts, as bits: those amid a turn, those that have been since the barrier closed, and those turned away.
 	inside, awaited, barred uint64
@@ -49,7 +50,13 @@ func (b *barrier) leave(p *Part) {
 }
 
 func (b *barrier) close() {
-	b.wanted, b.awaited, b.closedUntil = true, b.inside, b.env.Now()+barrierPatience
+	now := b.env.Now()
+	if !b.wanted {
+		b.patience = barrierPatience
+	} else if now >= b.closedUntil { // or long turns could overlap for ever
+		b.patience *= 2
+	}
+	b.wanted, b.awaited, b.closedUntil = true, b.inside, now+b.patience
 }
 
 // hold reports whether the host is now alone, until release. If not, it is woken when it could be.
