@@ -71,3 +71,30 @@ With `memory = "64MiB"`, 30,000 users and 50,000 operations a second, the cache 
 | All | 55.9 | 63.3 | 65.7 | 56.6 | 58.9 |
 
 Half of those reads were of old orders, which had a 25th of the cache. The other half were lookups of hot keys in Pebble, though the live ones would have fitted. Up to a third of the cache was replaced records, and one eviction makes every absent key of its slot a lookup for good. Now nothing dead is kept, leaders give way last, and a replica reads back what a burst has cost it.
+
+A later build, which also reads orders through the page cache, ran the same way for six minutes. Its cores by half-minute were 1.99, 1.85, 1.94, 1.92, 1.71, 1.71, 1.71, 1.78, 1.82, 2.34, 1.93 and 1.77. In the tenth every part of the profile was up by about a third, and the hypervisor took up to two cores during the run. Evicting, merging and packing together grew from 0.1% of the CPU to 1.7%. The p99 was too noisy to judge. **Ten minutes at 600,000 have not been run.**
+
+## Other loads
+
+One run each, on three crowded cores. In the clusters the later build has other changes too, so only the store's own functions are counted: applying, `CheckOrder`, saving and marking.
+
+| | Before | After |
+|---|--:|--:|
+| `sale.json` at 25,000 for 20 s, seconds of CPU | 6.8 | 5.1 |
+| `shop.json`, likewise | 5.0 | 3.4 |
+| `BenchmarkOverwrites`, 100 MB of 4 kB values, µs a write | 29 | 26 |
+
+With four million users, `BenchmarkUsers` found 353 bytes a user, 265 ns to look up a header and a cart, and 8 ms for a whole collection. Forty million have not been run.
+
+## What separates us from the floor
+
+The floor is 0.7 µs a copy. From the profiles at 1,100,000:
+
+| Part | µs | What might reduce it |
+|---|--:|---|
+| Applying: three rounds of waiting for memory | 0.47 | Load ahead for all of a turn's entries at once, rather than for each entry. Keep a block's size in its entry of the index. |
+| Making patches whole, and checking effects | 0.25 | Parse a delta once, not twice |
+| The rest of applying: hashes, locks, blocks, copies | 0.6 | |
+| Pebble's table, with sorting | 0.35 | Larger checkpoints. They now cost less memory, as a key is held once, but still lengthen a restart. |
+| History and `ONCE` files | 0.27 | |
+| Walking memtables, cleaning records, amending lists | 0.55 | One walk in place of two |
