@@ -121,6 +121,19 @@ func (a *adminTarget) addFlags(cmd *cobra.Command) {
 	flags.StringVar(&a.caFile, "ca-file", "", "use TLS, trusting the authority in this `file`, such as the cluster's ca.pem")
 }
 
+// credentialFlags returns those that were given, for another command.
+func (a *adminTarget) credentialFlags() (words []string) {
+	if a.user != "" {
+		words = append(words, "--user", a.user)
+	}
+	if a.caFile != "" {
+		words = append(words, "--ca-file", a.caFile)
+	} else if a.useTLS {
+		words = append(words, "--tls")
+	}
+	return words
+}
+
 // ask sends HS.ADMIN, once, and returns its reply.
 func (a *adminTarget) ask(cmd *cobra.Command, words ...string) (reply string, err error) {
 	options, err := a.options(cmd)

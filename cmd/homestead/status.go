@@ -25,8 +25,8 @@ func newStatusCommand() *cobra.Command {
 	var asJSON bool
 	cmd := &cobra.Command{
 		Use:   "status --addr NODE",
-		Short: "Show who owns which lanes, how far regions lag, and what is being waited for",
-		Long: `Show who owns which lanes, how far regions lag, and what is being waited for.
+		Short: "Show who can read and write, what is wrong, and what to do",
+		Long: `Show who can read and write, what is wrong, and what to do.
 
 It gets the list of nodes from the node or gateway at --addr, and then asks each
 of them. The exit status is 1 unless the whole cluster is healthy.`,
@@ -45,7 +45,7 @@ of them. The exit status is 1 unless the whole cluster is healthy.`,
 				encoder.SetIndent("", "  ")
 				err = encoder.Encode(cluster)
 			} else {
-				_, err = fmt.Fprint(cmd.OutOrStdout(), cluster)
+				_, err = fmt.Fprint(cmd.OutOrStdout(), cluster.Text(target.credentialFlags()...))
 			}
 			if err == nil && !cluster.Healthy {
 				return errors.New("the cluster is not healthy")
@@ -59,25 +59,43 @@ of them. The exit status is 1 unless the whole cluster is healthy.`,
 }
 
 func askCluster(ctx context.Context, options redis.Options) (status.Cluster, error) {
-	var roster status.Roster
-	if err := askJSON(ctx, options, "NODES", &roster); err != nil {
-		return status.Cluster{}, fmt.Errorf("%s: %w", options.Addr, err)
-	}
-	answers := make([]status.Answer, len(roster.Nodes))
-	var asking errgroup.Group
-	asking.SetLimit(statusParallel)
-	for i, member := range roster.Nodes {
-		asking.Go(func() error {
-			options := options
-			options.Addr = member.Addr
-			answers[i].Err = askJSON(ctx, options, "STATUS", &answers[i].Status)
-			return ctx.Err()
-		})
-	}
-	if err := asking.Wait(); err != nil {
+	roster, err := askRoster(ctx, options)
+	if err != nil {
 		return status.Cluster{}, err
 	}
-	return status.Summarize(roster, answers), nil
+	nodes, errs := askEach[status.Node](ctx, options, roster.Addrs(), "STATUS")
+	answers := make([]status.Answer, len(nodes))
+	for i := range nodes {
+		answers[i] = status.Answer{Status: nodes[i], Err: errs[i]}
+	}
+	cluster := status.Summarize(roster, answers)
+	probes, _ := askEach[status.Probe](ctx, options, cluster.Probers(), "PROBE")
+	cluster.JudgeService(probes)
+	return cluster, ctx.Err()
+}
+
+func askRoster(ctx context.Context, options redis.Options) (roster status.Roster, err error) {
+	if err = askJSON(ctx, options, "NODES", &roster); err != nil {
+		err = fmt.Errorf("%s: %w", options.Addr, err)
+	}
+	return roster, err
+}
+
+// askEach returns the answer of the process at each address, or why there is none.
+func askEach[T any](ctx context.Context, options redis.Options, addrs []string, verb string) ([]T, []error) {
+	answers, errs := make([]T, len(addrs)), make([]error, len(addrs))
+	var asking errgroup.Group
+	asking.SetLimit(statusParallel)
+	for i, addr := range addrs {
+		asking.Go(func() error {
+			options := options
+			options.Addr = addr
+			errs[i] = askJSON(ctx, options, verb, &answers[i])
+			return nil
+		})
+	}
+	_ = asking.Wait() // each has its own error
+	return answers, errs
 }
 
 func askJSON(ctx context.Context, options redis.Options, verb string, into any) error {

@@ -85,6 +85,10 @@ func (m metrics) collectClients(s scrape) {
 	}
 	s.counter("calls_passed_on_total", "Clients' calls for a shard that another node leads, which take a hop.", m.passedOn.Load())
 	s.histogram("write_wait_seconds", "Time from a write's arrival to its confirmation.", &calls.WriteWait)
+	s.histogram("read_wait_seconds", "Time from a read's arrival to its answer, unless that was given on the spot.", &m.server.Activity().ReadWait)
+	for name, count := range m.server.Activity().Commands() {
+		s.counter("command_calls_total", "Clients' requests, by their command.", count.Calls, "command", name)
+	}
 
 	for limit, count := range m.server.Refusals() {
 		s.counter("refusals_total", "Clients' requests that were refused, by the limit that they met.", count, "limit", limit)
@@ -176,6 +180,7 @@ func (m metrics) collectDisk(s scrape, now status.Node) {
 	m.onHost(func() { stalled = m.host.DiskStalled() })
 	s.gauge("disk_stalled", "Whether a sync of the log is over a second late, or the disk has no room for one.", oneIf(stalled))
 	usage, full := m.disk.Usage(), slices.ContainsFunc(now.Cells, func(c cell.Status) bool { return c.Full != "" })
+	s.gauge("stored_bytes", "The size of the store's files, for all of this node's replicas.", float64(m.disk.StoredBytes()))
 	s.gauge("disk_free_bytes", "Room on the disk.", float64(usage.FreeBytes))
 	s.gauge("disk_reserve_bytes", "The room below which the disk counts as full.", float64(usage.ReserveBytes()))
 	s.gauge("disk_level", "0 with ample room, 1 low, 2 tight, 3 down to the reserve, 4 exhausted.", float64(m.disk.Level().Grade()))

@@ -3,6 +3,7 @@ package node
 import (
 	"fmt"
 	"math/rand/v2"
+	"sync"
 	"time"
 
 	"github.com/homestead-db/homestead/internal/base/partition"
@@ -24,15 +25,15 @@ const (
 	sampledShards = 16
 )
 
-// probeShards adds to a status each of some shards that does not answer a read, and counts them.
-func (n *node) probeShards(s *status.Node, shards []topology.Shard) (failed int) {
+// probeShards adds to a status each of some shards that does not answer a read of a region's user, and counts them.
+func (n *node) probeShards(s *status.Node, home topology.Region, shards []topology.Shard) (failed int) {
 	ended, causes := make(chan *call.Call, len(shards)), map[topology.Shard]string{}
-	cluster, keys := n.config.Cluster, probeKeys(n.config.Cluster, n.self.Region)
+	cluster, keys := n.config.Cluster, probeKeys(n.config.Cluster, home)
 	for _, shard := range shards {
 		causes[shard] = "no replica has answered"
 		backend{n}.Submit(&call.Call{
 			Request: call.Request{
-				Kind: call.BoundedRead, Stream: call.Stream(rand.Uint64()), Slot: partition.Slot(keys[shard]), Partition: keys[shard],
+				Kind: call.BoundedRead, Stream: call.Stream(rand.Uint64()), Slot: partition.Slot(keys[shard]), Partition: keys[shard], NoMove: home != n.self.Region,
 				Program: command.Program{Commands: [][][]byte{{[]byte("EXISTS"), keys[shard]}}},
 			},
 			Uncounted: true, Done: func(c *call.Call) { ended <- c },
@@ -57,6 +58,22 @@ func (n *node) probeShards(s *status.Node, shards []topology.Shard) (failed int)
 		}
 	}
 	return len(causes)
+}
+
+// probe answers HS.ADMIN PROBE.
+func (n *node) probe() status.Probe {
+	cluster := n.config.Cluster
+	var failed [topology.MaxRegions]int
+	var probing sync.WaitGroup
+	for home := range topology.Region(len(cluster.Regions)) {
+		probing.Go(func() { failed[home] = n.probeShards(new(status.Node), home, spreadShards(cluster, cluster.Shards)) })
+	}
+	probing.Wait()
+	p := status.Probe{Region: cluster.Regions[n.self.Region], Answered: map[string]int{}}
+	for home, name := range cluster.Regions {
+		p.Answered[name] = cluster.Shards - failed[home]
+	}
+	return p
 }
 
 // probeKeys returns a key of each shard, whose first home is a region.
@@ -88,7 +105,7 @@ func (n *node) whyNotServing() []status.Wait {
 		return []status.Wait{shuttingDown}
 	}
 	var s status.Node
-	if shards := spreadShards(n.config.Cluster, sampledShards); 2*n.probeShards(&s, shards) > len(shards) {
+	if shards := spreadShards(n.config.Cluster, sampledShards); 2*n.probeShards(&s, n.self.Region, shards) > len(shards) {
 		return s.Waiting
 	}
 	return nil

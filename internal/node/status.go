@@ -2,6 +2,7 @@ package node
 
 import (
 	"fmt"
+	"path/filepath"
 	"slices"
 
 	"github.com/homestead-db/homestead/internal/base/topology"
@@ -22,7 +23,7 @@ func (n *node) status() status.Node {
 	}
 	var probed status.Node
 	if cluster := n.config.Cluster; n.config.IsGateway() {
-		n.probeShards(&probed, spreadShards(cluster, cluster.Shards))
+		n.probeShards(&probed, n.self.Region, spreadShards(cluster, cluster.Shards))
 	}
 	if n.reportFounding(&s) {
 		s.Waiting = append(s.Waiting, probed.Waiting...)
@@ -66,6 +67,9 @@ func (n *node) status() status.Node {
 func (n *node) roster() status.Roster {
 	cluster := n.config.Cluster
 	r := status.Roster{Cluster: cluster.ID, Regions: cluster.Regions, Shards: cluster.Shards, FoundingZones: map[string][]string{}}
+	if n.config.LinksFile != "" {
+		r.DevDir = filepath.Dir(n.config.LinksFile)
+	}
 	for _, founder := range cluster.Nodes {
 		if name := cluster.Regions[founder.Region]; founder.Zone != "" && !slices.Contains(r.FoundingZones[name], founder.Zone) {
 			r.FoundingZones[name] = append(r.FoundingZones[name], founder.Zone)

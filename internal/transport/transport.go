@@ -270,6 +270,19 @@ func (t *Transport) Stats() Stats {
 	}
 }
 
+// Gateways counts those that are connected.
+func (t *Transport) Gateways() int {
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	gateways := map[topology.NodeID]bool{}
+	for key, ch := range t.channels {
+		if key.peer >= FirstGatewayID && ch.isConnected() {
+			gateways[key.peer] = true
+		}
+	}
+	return len(gateways)
+}
+
 // channel finds or makes a channel. It returns nil after Close.
 func (t *Transport) channel(key channelKey) *channel {
 	t.mu.RLock()

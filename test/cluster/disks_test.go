@@ -76,6 +76,7 @@ func TestADiskThatFailsOnlyTheStoreCostsOnlyTheLead(t *testing.T) {
 			w.awaitPage(victim, "/metrics", "homestead_cells_led 0\n")
 			if c != slowReads {
 				w.awaitPage(victim, "/readyz", "waiting for the disk")
+				w.awaitAdvice("Fix or replace the disks of [^\n]*" + victim)
 			}
 			w.incrementAll(victim, keys...)
 			w.expectAll(victim, "session", 2, keys...)

@@ -82,6 +82,7 @@ func TestEqualDisksFillTogether(t *testing.T) {
 			doomed = append(doomed, w.fillDisks()...)
 			return w.expectPage(w.leaderOf(usWest, kept[0]), "/metrics", "homestead_refusing_for_room 1")
 		})
+		w.awaitAdvice("TO DO: Enlarge the disks of all nodes, add nodes, or delete data")
 
 		shop, err := client.New(client.Options{Regions: []client.Region{{Name: usWest, Addrs: []string{w.cluster.NodesOf(usWest)[0].Addr}}}})
 		w.must(err)
@@ -132,6 +133,7 @@ func TestSomethingElseFillsOneDisk(t *testing.T) {
 		victim := w.cluster.NodesOf(w.leaderOf(usEast, keys[0]))[0]
 		w.setDisk(victim.Name, holding(0))
 		w.awaitPage(victim.Name, "/readyz", "room on the disk")
+		w.awaitAdvice("TO DO: Enlarge the disks of [^\n]*" + victim.Name)
 		w.incrementAll(victim.Name, keys...)
 
 		w.fault("kill", victim.Name)

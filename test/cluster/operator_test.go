@@ -6,7 +6,10 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"os"
 	"os/exec"
+	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -90,6 +93,24 @@ func TestWhatAnOperatorSees(t *testing.T) {
 	} {
 		if got := w.metric(series); got < least {
 			t.Errorf("%s adds up to %v, want at least %v", series, got, least)
+		}
+	}
+	w.eventually("top to name a hot user", func() error {
+		w.pipeline(usEast, slices.Repeat([]string{key}, 2000), func(key string) []any { return []any{"GET", key} })
+		if said, _ := w.order(euWest, "top"); !strings.Contains(said, "FROM\n\""+strings.Trim(key, "{}")) {
+			return fmt.Errorf("it says:\n%s", said)
+		}
+		return nil
+	})
+	for _, file := range []string{"dashboard.json", "alerts.yml"} {
+		text, err := os.ReadFile("../../deploy/" + file)
+		w.must(err)
+		page, err := w.page(usWest, "/metrics")
+		w.must(err)
+		for _, name := range regexp.MustCompile(`(homestead|process)_\w+`).FindAllString(string(text), -1) {
+			if optional := regexp.MustCompile("backup|certificate").MatchString(name); !optional && !strings.Contains(page, "\n"+name) {
+				t.Errorf("%s uses %s, which is not a metric", file, name)
+			}
 		}
 	}
 	w.awaitStatus("a healthy cluster", func(c status.Cluster) bool {

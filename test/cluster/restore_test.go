@@ -128,6 +128,7 @@ func TestCopiesThatArePutBackByHandWaitForAnOrder(t *testing.T) {
 	}
 	w.fault("start", w.cluster.Regions...)
 	w.awaitPage(usWest, "/readyz", "last served from")
+	w.awaitAdvice("TO DO: [^\n]*restart each node on that folder.*\n    homestead declare-lost us-west --addr")
 	w.expectRefusals(keys)
 	w.declareFoldersLost()
 	w.expectEverywhere(1, keys...)

@@ -8,9 +8,14 @@ import (
 	"text/tabwriter"
 )
 
-// String lays the cluster out for a terminal: a line for each region, and then
-// one for each thing that is wrong.
-func (c Cluster) String() string {
+// maxLines leaves one of 25 for the command's last word.
+const maxLines = 24
+
+func (c Cluster) String() string { return c.Text() }
+
+// Text lays the cluster out for a terminal: who can read and write, each thing that is wrong, and what to do.
+// The flags are added to the commands that it suggests.
+func (c Cluster) Text(flags ...string) string {
 	var b strings.Builder
 	verdict := "healthy"
 	if !c.Healthy {
@@ -19,7 +24,7 @@ func (c Cluster) String() string {
 	fmt.Fprintf(&b, "Cluster %s is %s.\n\n", c.Cluster, verdict)
 
 	table := tabwriter.NewWriter(&b, 0, 0, 3, ' ', 0)
-	_, _ = fmt.Fprintln(table, "REGION\tNODES READY\tCELLS LED\tLAG\tITS LANES ARE OWNED BY")
+	_, _ = fmt.Fprintln(table, "REGION\tITS USERS CAN\tNODES UP\tCELLS LED\tLAG\tTHEIR HOME IS NOW")
 	for i, r := range c.Regions {
 		name, lag := r.Name, "-"
 		if r.DrainedCells > 0 {
@@ -28,12 +33,20 @@ func (c Cluster) String() string {
 		if r.LedCells > 0 {
 			lag = fmt.Sprintf("%d ms", r.LagMillis)
 		}
-		_, _ = fmt.Fprintf(table, "%s\t%d/%d\t%d/%d\t%s\t%s\n", name, r.ReadyNodes, len(r.Nodes), r.LedCells, c.Shards, lag, c.Lanes[i].owners())
+		_, _ = fmt.Fprintf(table, "%s\t%s\t%d/%d\t%d/%d\t%s\t%s\n",
+			name, r.Service.describe(c.Shards, len(c.Full) > 0), len(r.live()), len(r.Nodes), r.LedCells, c.Shards, lag, c.Lanes[i].owners())
 	}
 	_ = table.Flush() // a Builder takes everything
 
-	if troubles := slices.Concat(c.Backup.lines(), eventLines(c.Events), c.troubles()); len(troubles) > 0 {
-		fmt.Fprintf(&b, "\n%s\n", strings.Join(troubles, "\n"))
+	advice := c.advice(flags)
+	causes := slices.Concat(c.causes(), c.Backup.lines(), eventLines(c.Events))
+	if room := maxLines - strings.Count(b.String(), "\n") - len(advice) - 2; len(causes) > room {
+		causes = append(causes[:room-1], fmt.Sprintf("And %d more, which --json shows.", len(causes)-room+1))
+	}
+	for _, lines := range [][]string{causes, advice} {
+		if len(lines) > 0 {
+			fmt.Fprintf(&b, "\n%s\n", strings.Join(lines, "\n"))
+		}
 	}
 	return b.String()
 }
@@ -49,66 +62,35 @@ func (l Lane) owners() string {
 	return strings.Join(parts, ", ")
 }
 
-func (c Cluster) troubles() (lines []string) {
-	awaited := Unfounded
-	if len(c.Full) > 0 {
-		lines = append(lines, "Writes that add data are refused, for lack of room in "+strings.Join(c.Full, ", "))
-	}
-	if len(c.Foundings) > 0 {
-		lines = append(lines, describeFoundings(c.Foundings))
-	}
-	unfounded := 0
-	versions := map[string]bool{}
+// nameNodes lists some nodes briefly.
+func (c Cluster) nameNodes(names []string) string {
+	const most = 6
+	var parts []string
+	named, all := 0, 0
 	for _, r := range c.Regions {
-		if r.Copying != nil {
-			lines = append(lines, fmt.Sprintf("%s: %s", r.Name, r.Copying))
+		own := slices.DeleteFunc(slices.Clone(r.Nodes), func(n NodeHealth) bool { return !slices.Contains(names, n.Name) })
+		if all += len(r.Nodes); len(own) == len(r.Nodes) && len(own) > 1 {
+			parts, named = append(parts, "all of "+r.Name), named+len(own)
+			continue
 		}
-		if len(r.ShortCells) > 0 && r.LedCells > 0 {
-			lines = append(lines, fmt.Sprintf("%s: fewer than three replicas are live of %s", r.Name, nameShards(r.ShortCells)))
-		}
-		lines = append(lines, r.zoneTroubles()...)
-		if r.LedCells == 0 && r.ReadyNodes == len(r.Nodes) && r.ReadyNodes > 0 {
-			lines = append(lines, r.Name+": the nodes that its cells are thought to be on have none of them. If they have moved, "+
-				"put back the file `directory` that any node had in its folder, and restart that node")
-		}
-		for _, other := range r.Relayed {
-			lines = append(lines, fmt.Sprintf("%s: reaches %s only through a third region", r.Name, other))
-		}
-		for _, n := range r.Nodes {
-			if n.Unreachable != "" {
-				lines = append(lines, fmt.Sprintf("%s: unreachable: %s", n.Name, n.Unreachable))
-				continue
-			}
-			versions[n.Version] = true
-			for _, trouble := range []string{n.Refusal, n.Certificate, n.Reload, n.Clock, n.Disk} {
-				if trouble != "" {
-					lines = append(lines, fmt.Sprintf("%s: %s", n.Name, trouble))
-				}
-			}
-			if len(n.GivenUp) > 0 {
-				lines = append(lines, fmt.Sprintf("%s: has set aside data that the cluster went on without, in %s", n.Name, strings.Join(n.GivenUp, ", ")))
-			}
-			for _, wait := range n.Waiting {
-				if wait.For == Unfounded {
-					unfounded++
-				} else {
-					lines = append(lines, fmt.Sprintf("%s: %s", n.Name, wait))
-				}
-				if wait.For == Unrecorded {
-					awaited = "the founding of those that have data"
-				}
-			}
+		for _, n := range own[:max(0, min(len(own), most-len(parts)))] {
+			parts, named = append(parts, n.Name), named+1
 		}
 	}
-	if unfounded > 0 {
-		lines = append(lines, fmt.Sprintf("%d of the nodes have empty folders, and are waiting for %s", unfounded, awaited))
+	switch {
+	case len(names) == all && all > 1:
+		return "all nodes"
+	case len(names) > named:
+		return fmt.Sprintf("%s and %d more", strings.Join(parts, ", "), len(names)-named)
 	}
-	if len(versions) > 1 {
-		lines = append(lines, "Nodes run different versions: "+strings.Join(slices.Sorted(maps.Keys(versions)), ", "))
+	return strings.Join(parts, ", ")
+}
+
+// include adds to a list what it lacks.
+func include[T comparable](list *[]T, items ...T) {
+	for _, item := range items {
+		if !slices.Contains(*list, item) {
+			*list = append(*list, item)
+		}
 	}
-	if c.FinishUpgradeAt != "" {
-		lines = append(lines, "Every node is upgraded, but new features are off, so that you can still go back. To turn them on for good:",
-			"    homestead finish-upgrade --addr "+c.FinishUpgradeAt)
-	}
-	return lines
 }

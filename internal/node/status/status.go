@@ -31,6 +31,16 @@ type Roster struct {
 	Nodes   []Member `json:"nodes"`
 	// FoundingZones are those that each region began with.
 	FoundingZones map[string][]string `json:"founding_zones,omitempty"`
+	// DevDir is the folder of a cluster that "homestead dev" runs.
+	DevDir string `json:"dev_dir,omitempty"`
+}
+
+// Addrs returns the nodes' client addresses.
+func (r Roster) Addrs() (addrs []string) {
+	for _, member := range r.Nodes {
+		addrs = append(addrs, member.Addr)
+	}
+	return addrs
 }
 
 // Node is the reply to HS.ADMIN STATUS.
@@ -86,14 +96,16 @@ type Cluster struct {
 	Foundings map[string][]string `json:"foundings,omitempty"`
 	// FinishUpgradeAt is a node's address, if all have been upgraded and the order to finish is due.
 	FinishUpgradeAt string `json:"finish_upgrade_at,omitempty"`
+	DevDir          string `json:"dev_dir,omitempty"`
 }
 
 // Region describes a region's nodes and cells.
 type Region struct {
-	Name         string `json:"name"`
-	ReadyNodes   int    `json:"ready_nodes"`
-	LedCells     int    `json:"led_cells"`
-	DrainedCells int    `json:"drained_cells"`
+	Name         string  `json:"name"`
+	Service      Service `json:"service"`
+	ReadyNodes   int     `json:"ready_nodes"`
+	LedCells     int     `json:"led_cells"`
+	DrainedCells int     `json:"drained_cells"`
 	// ShortCells are the shards whose cells have fewer than three live replicas.
 	ShortCells []topology.Shard `json:"short_cells,omitempty"`
 	// CrowdedCells are those that are in fewer zones than the region allows. FewZones says that it allows under three.
@@ -140,13 +152,14 @@ func Summarize(roster Roster, answers []Answer) Cluster {
 	answers = withoutImpostors(roster, answers)
 	c := Cluster{Cluster: roster.Cluster, Shards: roster.Shards, Full: fullRegions(answers), Foundings: foundings(answers)}
 	c.Healthy, c.Backup = len(c.Full) == 0 && len(c.Foundings) == 0, summarizeBackup(roster, answers)
-	c.Events = summarizeEvents(answers)
+	c.Events, c.DevDir = summarizeEvents(answers), roster.DevDir
 	for _, name := range roster.Regions {
 		region := summarizeRegion(name, roster, answers)
 		c.Regions = append(c.Regions, region)
 		c.Lanes = append(c.Lanes, summarizeLane(name, roster, answers))
 		c.Healthy = c.Healthy && region.ReadyNodes == len(region.Nodes) && region.LedCells == roster.Shards && len(region.ShortCells)+len(region.CrowdedCells) == 0
 	}
+	c.JudgeService(nil)
 	notDue := func(a Answer) bool { return a.Status.Founding == "" || a.Status.Reads <= a.Status.Format }
 	if len(answers) > 0 && !slices.ContainsFunc(answers, notDue) {
 		c.FinishUpgradeAt = roster.Nodes[0].Addr

@@ -41,6 +41,9 @@ const (
 	Blocks
 )
 
+// MaxCommands is more than there are.
+const MaxCommands = 256
+
 // A Spec describes one command.
 type Spec struct {
 	// Name is in lower case.
@@ -48,6 +51,8 @@ type Spec struct {
 	// Arity counts words, the name included. Negative means at least that many.
 	Arity int
 	Flags Flags
+	// Index is its place in tables that have MaxCommands.
+	Index uint8
 	// FirstKey, LastKey and KeyStep locate keys as Valkey's COMMAND does.
 	FirstKey, LastKey, KeyStep int
 	// KeyCount, unless zero, is the index of a word that counts further keys,
@@ -161,11 +166,13 @@ func init() {
 	for _, g := range table {
 		for _, row := range g.rows {
 			spec := &Spec{
-				Name: row.name, Arity: row.arity, Flags: row.flags,
+				Name: row.name, Arity: row.arity, Flags: row.flags, Index: uint8(len(all)),
 				FirstKey: row.keys.first, LastKey: row.keys.last, KeyStep: row.keys.step, KeyCount: row.keys.count,
 				Group: g.name, Syntax: row.syntax, Summary: row.summary, run: row.run, findKeys: row.keys.find,
 			}
-			all = append(all, spec)
+			if all = append(all, spec); len(all) > MaxCommands {
+				panic("Spec.Index is too narrow")
+			}
 			i := nameHash([]byte(spec.Name))
 			for index[i] != nil {
 				i = (i + 1) % len(index)

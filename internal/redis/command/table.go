@@ -107,6 +107,8 @@ var table = []struct {
 		{"expiretime", 2, ReadOnly, oneKey, ttl(unixSeconds), "key", "Returns when a key expires, in Unix seconds."},
 		{"pexpiretime", 2, ReadOnly, oneKey, ttl(unixMilliseconds), "key", "Returns when a key expires, in Unix milliseconds."},
 		{"persist", 2, Write | Frees, oneKey, persist, "key", "Removes a key's expiry."},
+		{"memory", -2, ReadOnly | Format6, secondWord, memory, "USAGE key [SAMPLES count]", "Estimates the bytes that one replica stores for a key."},
+		{"object", -2, Connection | ReadOnly, secondWord, nil, "FREQ key", "Rates how much this node's clients have lately used a key."},
 		{"scan", -2, ReadOnly | Surveys, noKeys, nil, scanSyntax + " [TYPE type]", "Walks over all keys of the database, from any node."},
 	}},
 	{"hash", []row{
@@ -256,6 +258,7 @@ var table = []struct {
 		{"config", -2, Connection, noKeys, nil, "GET parameter [parameter ...]", "Reports the settings that stock tools ask about."},
 		{"dbsize", 1, Connection | ReadOnly, noKeys, nil, "", "Counts the keys of the database, from any node."},
 		{"info", -1, Connection, noKeys, nil, "[section ...]", "Describes the server."},
+		{"slowlog", -2, Connection | Admin, noKeys, nil, "GET [count] | LEN | RESET", "Lists this node's latest slow requests."},
 		{"time", 1, Connection, noKeys, nil, "", "Returns the server's clock."},
 	}},
 }
@@ -269,6 +272,6 @@ var unsupportedTable = []struct{ what, names string }{
 	{"Geospatial indexes", "geoadd geodist geohash geopos georadius georadius_ro georadiusbymember georadiusbymember_ro geosearch geosearchstore"},
 	{"Expiry of hash fields", "hexpire hexpireat hexpiretime hgetex hpersist hpexpire hpexpireat hpexpiretime hpttl hsetex httl"},
 	{"Whole databases", "clusterscan flushall flushdb keys move randomkey swapdb"},
-	{"Other data commands", "hgetdel lcs migrate msetex object sort sort_ro"},
-	{"Running a Valkey server", "acl asking bgrewriteaof bgsave commandlog debug failover lastsave latency lolwut memory module monitor psync replconf replicaof role save shutdown slaveof slowlog sync"},
+	{"Other data commands", "hgetdel lcs migrate msetex sort sort_ro"},
+	{"Running a Valkey server", "acl asking bgrewriteaof bgsave commandlog debug failover lastsave latency lolwut module monitor psync replconf replicaof role save shutdown slaveof sync"},
 }

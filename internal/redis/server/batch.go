@@ -120,6 +120,9 @@ func (c *conn) readPlain(r *request) bool {
 	out, answered := w.batch.runner.RunPlain(r.spec, r.args, l.Stored, env, c.resp3, w.out)
 	if answered = answered && !c.server.budget.Refuses(len(out)-len(w.out)); answered {
 		w.out = out
+		if w.tally.Of(r.spec).Calls++; w.tally.Samples() {
+			c.server.activity.Samples.Add(c.now, l.Key, l.Slot, false)
+		}
 	}
 	return answered
 }

@@ -11,6 +11,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/homestead-db/homestead/internal/redis/activity"
 	"github.com/homestead-db/homestead/internal/redis/command"
 	"github.com/homestead-db/homestead/internal/redis/resp"
 	"github.com/homestead-db/homestead/internal/redis/slotmap"
@@ -25,6 +26,8 @@ func (c *conn) info(wanted [][]byte) error {
 	if s.options.Closed != "" {
 		loading = 1
 	}
+	heap, resident := activity.Memory()
+	user, system := activity.ProcessorTime()
 	sections := []struct {
 		name   string
 		fields resp.Fields
@@ -38,13 +41,19 @@ func (c *conn) info(wanted [][]byte) error {
 			"connected_clients", stats.Connections, "maxclients", s.seats(),
 			"blocked_clients", s.blocked.Len(), "client_buffered_bytes", stats.BufferedBytes,
 		}},
+		{"Memory", resp.Fields{
+			"used_memory", heap, "used_memory_human", humanSize(heap), "used_memory_rss", resident, "used_memory_rss_human", humanSize(resident),
+			"maxmemory", 0, "maxmemory_policy", "noeviction",
+		}},
 		{"Persistence", resp.Fields{"loading", loading}},
 		{"Stats", resp.Fields{
-			"total_connections_received", stats.Accepted, "total_commands_processed", stats.Commands,
+			"total_connections_received", stats.Accepted, "total_commands_processed", stats.Commands, "instantaneous_ops_per_sec", s.commandsPerSecond.Load(),
 			"rejected_connections", stats.Rejected, "evicted_clients", stats.Dropped,
 			"acl_access_denied_auth", stats.AuthFailures, "tryagain_replies", stats.Refused, "unknown_replies", stats.Unknown,
 		}},
 		{"Replication", resp.Fields{"role", "master", "connected_slaves", 0}},
+		{"CPU", resp.Fields{"used_cpu_sys", fmt.Sprintf("%.6f", system.Seconds()), "used_cpu_user", fmt.Sprintf("%.6f", user.Seconds())}},
+		{"Commandstats", nil},
 		{"Cluster", resp.Fields{
 			"cluster_enabled", 1, "cluster_fingerprint", fmt.Sprintf("%.8x", sha256.Sum256([]byte(s.options.Cluster.ID))),
 			"regions", strings.Join(s.options.Cluster.Regions, ","),
@@ -53,13 +62,17 @@ func (c *conn) info(wanted [][]byte) error {
 	}
 	var out []byte
 	for _, section := range sections {
+		byDefault := section.name != "Commandstats"
 		selects := func(word []byte) bool {
-			return slices.Contains([]string{strings.ToLower(section.name), "all", "default", "everything"}, lower(word))
+			return slices.Contains([]string{strings.ToLower(section.name), "all", "everything"}, lower(word)) || byDefault && is(word, "default")
 		}
-		if len(wanted) > 0 && !slices.ContainsFunc(wanted, selects) {
+		if (len(wanted) > 0 || !byDefault) && !slices.ContainsFunc(wanted, selects) {
 			continue
 		}
-		if section.name == "Keyspace" {
+		switch section.name {
+		case "Commandstats":
+			section.fields = c.commandStats()
+		case "Keyspace":
 			var err error
 			if section.fields, err = c.keyspaceSection(slices.ContainsFunc(wanted, func(word []byte) bool { return is(word, "keyspace") })); err != nil {
 				return err
@@ -72,6 +85,16 @@ func (c *conn) info(wanted [][]byte) error {
 	}
 	return c.replyWith(resp.Text(out))
 }
+
+func (c *conn) commandStats() (fields resp.Fields) {
+	c.server.activity.Take(&c.work.tally, c.id)
+	for name, n := range c.server.activity.Commands() {
+		fields = append(fields, "cmdstat_"+name, fmt.Sprintf("calls=%d,usec=%d,usec_per_call=%.2f", n.Calls, n.Micros, float64(n.Micros)/float64(n.Calls)))
+	}
+	return fields
+}
+
+func humanSize(bytes uint64) string { return fmt.Sprintf("%.2fM", float64(bytes)/(1<<20)) }
 
 func appendInfoLines(out []byte, lines resp.Fields) []byte {
 	for line := range slices.Chunk(lines, 2) {
@@ -97,6 +120,8 @@ func (c *conn) config(args [][]byte) error {
 		{"maxmemory-policy", "noeviction"},
 		{"proto-max-bulk-len", strconv.Itoa(limits.request.Bytes)},
 		{"save", ""},
+		{"slowlog-log-slower-than", strconv.FormatInt(activity.SlowRead.Microseconds(), 10)},
+		{"slowlog-max-len", strconv.Itoa(activity.SlowEntries)},
 		{"timeout", "0"},
 	} {
 		matches := func(pattern []byte) bool {

@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	"github.com/homestead-db/homestead/internal/core/call"
+	"github.com/homestead-db/homestead/internal/redis/activity"
 	"github.com/homestead-db/homestead/internal/redis/command"
 	"github.com/homestead-db/homestead/internal/redis/resp"
 	"github.com/homestead-db/homestead/internal/redis/session"
@@ -41,11 +42,14 @@ type workspace struct {
 	batch batch
 
 	// The request in hand.
+	spec     *command.Spec
 	call     call.Call
 	session  session.Session
 	commands [][][]byte
 	keys     [][]byte
 	reply    []byte
+
+	tally activity.Tally
 }
 
 var workspaces = sync.Pool{New: func() any { return &workspace{in: make([]byte, 0, readBytes)} }}
@@ -131,6 +135,7 @@ func (c *conn) runInput(buf []byte) {
 	}
 	c.requests.Add(c.work.ran)
 	c.server.commands.Add(c.work.ran)
+	c.server.activity.Take(&c.work.tally, c.id)
 	c.work.ran = 0
 	c.parser.Release()
 	c.keepInput(buf)
@@ -179,7 +184,7 @@ func (c *conn) run(args [][]byte) {
 
 // describesServer reports whether a command makes no call, and may have a reply far larger than itself.
 func describesServer(name []byte) bool {
-	return slices.Contains([]string{"client", "cluster", "command", "config", "info"}, lower(name))
+	return slices.Contains([]string{"client", "cluster", "command", "config", "info", "slowlog"}, lower(name))
 }
 
 // vet refuses the unparsed request in buf if it is malformed, or too large to wait for or to keep.

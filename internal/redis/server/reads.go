@@ -61,8 +61,10 @@ func (c *conn) tryExpensiveRead(s shape) (answered bool) {
 	}
 	switch now := poll.Now(); {
 	case ended && r.answered:
+		c.noteWait(w.spec, k, now-since)
 		c.appendLargeReply(s, &w.session, &r.Result, c.queue.calls == 0)
 	case now >= deadline:
+		c.noteWait(w.spec, k, now-since)
 		c.refuse(s, []byte(call.TooExpensive))
 	default: // so it is submitted, with what is left of its time
 		b.arrived, k.Waited = arrived, now-since

@@ -29,6 +29,7 @@ import (
 	"github.com/homestead-db/homestead/internal/core/call"
 	"github.com/homestead-db/homestead/internal/core/founding"
 	"github.com/homestead-db/homestead/internal/redis/access"
+	"github.com/homestead-db/homestead/internal/redis/activity"
 	"github.com/homestead-db/homestead/internal/redis/blocking"
 	"github.com/homestead-db/homestead/internal/redis/handshake"
 	"github.com/homestead-db/homestead/internal/redis/script"
@@ -107,6 +108,7 @@ type Server struct {
 	limits     limits
 	tokens     *session.Issuer
 	started    time.Time
+	activity   *activity.Monitor
 	streamBase call.Stream
 
 	passingCount passingCount
@@ -115,6 +117,7 @@ type Server struct {
 	turns                turns
 	maps                 atomic.Pointer[slotmap.Set]
 	commands, redirected atomic.Uint64
+	commandsPerSecond    atomic.Uint64
 
 	refusals
 	pulse      pulse
@@ -164,7 +167,7 @@ func newServer(o Options, l limits) (*Server, error) {
 		return nil, err
 	}
 	s := &Server{
-		options: o, limits: l, tokens: tokens, started: time.Now(),
+		options: o, limits: l, tokens: tokens, started: time.Now(), activity: new(activity.Monitor),
 		streamBase: call.Stream(rand.Uint64()),
 		budget:     cmp.Or(o.Budget, budget.For(math.MaxInt64)),
 		conns:      make(map[*conn]struct{}),

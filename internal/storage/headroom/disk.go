@@ -71,6 +71,9 @@ func (d *Disk) Usage() Volume {
 	})
 }
 
+// StoredBytes returns the store's size, as last measured.
+func (d *Disk) StoredBytes() int64 { return d.volumes.Load()[0].StoredBytes }
+
 // MergeBytes returns how much a merge in the store may write.
 func (d *Disk) MergeBytes() int64 { return d.volumes.Load()[0].FreeBytes - floorBytes }
 

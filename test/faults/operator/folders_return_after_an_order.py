@@ -32,7 +32,7 @@ with real() as c:
     if "discard" not in sys.argv:
         put_back(c, *(first if control else first[:-1]))
         time.sleep(10)
-        advised = c.run("west-1", "status")[1].count("declare-lost eu-3")
+        advised = c.run("west-1", "status", "--json")[1].count("declare-lost eu-3")
         taken = advised and c.run("eu-1", "declare-lost", "eu-3")[0] == 0 and "declared a node lost" in "".join(open(f"{c.dir}/{n}.log").read() for n in first)
         figure = f"eu-3 runs and answers; status advised declaring it lost {advised} times, and the order was {'taken' if taken else 'not taken'}"
         need(not advised, figure)

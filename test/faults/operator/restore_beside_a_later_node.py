@@ -33,7 +33,7 @@ with real(regions=("west", "east"), shards=2) as c:
                 break
             for region, names in c.regions.items():
                 c.run(names[0], "declare-lost", region)
-            if "`homestead start-empty`" in c.run("west-1", "status")[1]:
+            if "`homestead start-empty`" in c.run("west-1", "status", "--json")[1]:
                 c.run("west-1", "start-empty")
         return c.run("west-1", "status")[1]
 

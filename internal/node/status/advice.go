@@ -1,0 +1,200 @@
+package status
+
+import (
+	"cmp"
+	"fmt"
+	"regexp"
+	"slices"
+	"strings"
+)
+
+// Nodes decide what an operator may do, and say so in their waits, as in "WHAT (REMEDY; REMEDY)". The first remedy
+// loses nothing. Taking that text apart, rather than asking for fields, works with the previous release too.
+
+var (
+	remediesPattern = regexp.MustCompile(`^(.*?) \((\D.*)\)$`)
+	orderPattern    = regexp.MustCompile("`homestead (found|vouch|start-empty|declare-lost) ?([\\w-]*)`(?: in ([\\w-]+))?")
+	plainPattern    = regexp.MustCompile(`^[\w./:@=-]+$`)
+)
+
+func (w Wait) split() (cause string, remedies []string) {
+	if parts := remediesPattern.FindStringSubmatch(w.For); parts != nil {
+		return parts[1], strings.Split(parts[2], "; ")
+	}
+	return w.For, nil
+}
+
+// A step is something to do, with the commands that do it.
+type step struct {
+	text     string
+	commands []string
+	about    []string // the nodes whose folders it gives up, if its text names none
+	risk     int
+}
+
+// The risks of steps. A node must be declared lost before any region.
+const (
+	safe = iota
+	unlessTrue
+	losesNode
+	losesMore
+)
+
+type adviser struct {
+	Cluster
+	flags []string
+	steps []*step
+}
+
+// advice says what to do. What loses nothing comes first.
+func (c Cluster) advice(flags []string) []string {
+	a := adviser{Cluster: c, flags: flags}
+	a.mendMachines()
+	for n := range c.nodes() {
+		for _, w := range n.Waiting {
+			_, remedies := w.split()
+			for i, remedy := range remedies {
+				a.relay(n.Region, remedy, i == 0)
+			}
+		}
+	}
+	if len(c.waitingFor(Unfounded)) > 0 && len(c.waitingFor(Unrecorded)) == 0 {
+		a.add(safe, "If the cluster is not new, stop the nodes, and start them on their own folders")
+		a.add(unlessTrue, "If it is new", a.order("", "found"))
+	}
+	if c.FinishUpgradeAt != "" {
+		a.add(safe, "Every node is upgraded, but new features are off, so that you can still go back. To turn them on for good", a.order("", "finish-upgrade"))
+	}
+	if len(a.steps) == 0 && !c.Healthy {
+		a.add(safe, "No order applies. Unless a line above says what to do, wait, and ask again")
+	}
+	return a.lines()
+}
+
+// mendMachines adds what no order can do.
+func (a *adviser) mendMachines() {
+	about := func(nodes []string, format string, commands ...string) {
+		if len(nodes) > 0 {
+			a.add(safe, fmt.Sprintf(format, a.nameNodes(nodes)), commands...)
+		}
+	}
+	stopped, silent := a.namesOf(NodeHealth.stopped), a.namesOf(func(n NodeHealth) bool { return n.Unreachable != "" && !n.stopped() })
+	if a.DevDir == "" {
+		about(stopped, "Start %s again, on the same data, which loses nothing. Under systemd, run this on each host", "systemctl start homestead")
+	} else {
+		about(stopped, "Start %s again, which loses nothing", a.fault("start", stopped...)...)
+	}
+	about(silent, "Bring back %s, whose machines may be down, frozen or cut off from this one", a.fault("resume", silent...)...)
+	for _, r := range a.Regions {
+		if len(r.Relayed) > 0 {
+			a.add(safe, "Repair the link between those regions", a.fault("heal")...)
+		}
+	}
+	if len(stopped)+len(silent) == 0 {
+		about(a.waitingFor("contact with any other region"), "Repair the network between %s and the other regions", a.fault("heal")...)
+	}
+	about(a.waitingFor("the disk, which does not respond"), "Fix or replace the disks of %s")
+	about(a.namesOf(func(n NodeHealth) bool { return n.Disk != "" }), "Enlarge the disks of %s, add nodes, or delete data")
+	if len(a.waitingFor("most regions to agree")) > 0 {
+		a.add(safe, `Let the regions compare their data. If that does not end, see "Replicas differ" in docs/failures.md`)
+	}
+}
+
+// relay adds a remedy that a node of some region has named.
+func (a *adviser) relay(region, remedy string, first bool) {
+	if first && strings.HasPrefix(remedy, "start or reconnect") && len(a.namesOf(func(n NodeHealth) bool { return n.Unreachable != "" })) > 0 {
+		return // mendMachines has said whom
+	}
+	text, _, listed := strings.Cut(strings.TrimPrefix(remedy, "or, "), " with `")
+	text = strings.NewReplacer("this region", region, "each node here", "each node in "+region).Replace(text)
+	risk, commands, about := losesMore, []string{}, []string{}
+	for _, found := range orderPattern.FindAllStringSubmatch(remedy, -1) {
+		verb, name, home := found[1], found[2], found[3]
+		switch {
+		case verb == "vouch":
+			risk, commands = unlessTrue, append(commands, a.order(region, verb))
+		case name == "":
+			commands = append(commands, a.order("", verb))
+		case home == "":
+			commands = append(commands, a.order(region, verb, a.unambiguous("region:", name)))
+		case strings.Contains(text, "the folders are gone"): // a region's own name stands for all such nodes
+			risk, commands = losesNode, append(commands, a.order(home, verb, a.unambiguous("region:", home)))
+		default:
+			risk, commands = losesNode, append(commands, a.order(home, verb, a.unambiguous("node:", name)))
+		}
+		if listed {
+			about = append(about, name)
+		}
+	}
+	if first {
+		risk = safe
+	} else {
+		text = orderPattern.ReplaceAllString(text, "this")
+	}
+	include(&a.add(risk, text, commands...).about, about...)
+}
+
+func (a *adviser) unambiguous(prefix, name string) string {
+	if a.region(name) != nil && len(a.namesOf(func(n NodeHealth) bool { return n.Name == name })) > 0 {
+		return prefix + name
+	}
+	return name
+}
+
+func (a *adviser) add(risk int, text string, commands ...string) *step {
+	i := slices.IndexFunc(a.steps, func(s *step) bool { return s.text == text })
+	if i < 0 {
+		i, a.steps = len(a.steps), append(a.steps, &step{text: text, risk: risk})
+	}
+	include(&a.steps[i].commands, slices.DeleteFunc(commands, func(command string) bool { return command == "" })...)
+	return a.steps[i]
+}
+
+// order returns the command that gives one in a region, or in any if that is empty. It is empty if no node there answers.
+func (a *adviser) order(region string, words ...string) string {
+	for n := range a.nodes() {
+		if n.Unreachable == "" && cmp.Or(region, n.Region) == n.Region {
+			return shellLine(slices.Concat(words, []string{"--addr", n.Addr}, a.flags))
+		}
+	}
+	return ""
+}
+
+// fault returns the command that mends a dev cluster, if this is one.
+func (a *adviser) fault(verb string, nodes ...string) []string {
+	if a.DevDir == "" {
+		return nil
+	}
+	return []string{shellLine(append([]string{"fault", "--dir", a.DevDir, verb}, nodes...))}
+}
+
+func shellLine(words []string) string {
+	for i, word := range words {
+		if !plainPattern.MatchString(word) {
+			words[i] = "'" + strings.ReplaceAll(word, "'", `'\''`) + "'"
+		}
+	}
+	return "homestead " + strings.Join(words, " ")
+}
+
+// lines has up to two safe steps, and two others. Any more show once those are done.
+func (a *adviser) lines() (lines []string) {
+	slices.SortStableFunc(a.steps, func(x, y *step) int { return cmp.Compare(x.risk, y.risk) })
+	risky, _ := slices.BinarySearchFunc(a.steps, unlessTrue, func(s *step, risk int) int { return cmp.Compare(s.risk, risk) })
+	show := func(steps []*step, labels ...string) {
+		for i, s := range steps[:min(len(steps), len(labels))] {
+			text := labels[i] + strings.ToUpper(s.text[:min(1, len(s.text))]) + s.text[min(1, len(s.text)):]
+			if len(s.about) > 0 {
+				text += " (" + a.nameNodes(s.about) + ")"
+			}
+			if len(s.commands) == 0 {
+				lines = append(lines, text+".")
+			} else {
+				lines = append(lines, text+":", "    "+strings.Join(s.commands, "; "))
+			}
+		}
+	}
+	show(a.steps[:risky], "TO DO: ", "ALSO: ")
+	show(a.steps[risky:], "OR ELSE: ", "OR ELSE: ")
+	return lines
+}
