@@ -15,7 +15,3 @@ Fixed gaps would be cheaper still, but a client that repeats a pipeline of 128 r
 Samples are taken at the socket, so `top` has to ask gateways too, and the cluster has no list of those. Sampling at the leaders would cover them, but would put a second hook into the core. `top` says how many gateways it has left out.
 
 The slow log keeps no values. They would outlive an erasure, and copying them would cost most just when a node is overloaded. For the same reason it takes about one entry a millisecond. Valkey's one threshold of 10 ms would log every write here, so calls that must cross regions have 250 ms.
-
-## Cost
-
-COST

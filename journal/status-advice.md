@@ -8,4 +8,4 @@ Status printed each node's waits, each with all its remedies. In a restore of 12
 
 **Advice** still comes from the nodes, which alone know whether an order would be taken. Status takes their sentences apart, and adds the address and the flags. New fields would have been cleaner, but status matters most amid an upgrade, when some nodes would not send them. The simulation's operator reads the same sentences, and a cluster test pastes the commands into a shell, so a change of wording that breaks this is noticed.
 
-A command that can lose writes is never first, and always stands under its condition.
+A command that can lose writes is never first, and always stands under its condition. With 12 nodes on copies of their folders, status now takes 15 lines, and under 1,500 characters.

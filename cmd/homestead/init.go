@@ -12,8 +12,8 @@ import (
 
 func newInitCommand() *cobra.Command {
 	var (
-		out     string
-		example bool
+		out                 string
+		example, kubernetes bool
 	)
 	cmd := &cobra.Command{
 		Use:   "init DESCRIPTION",
@@ -34,21 +34,29 @@ The certificates of a node or gateway that is left out are revoked.`,
 		},
 		RunE: func(cmd *cobra.Command, args []string) error {
 			if example {
-				_, err := fmt.Fprint(cmd.OutOrStdout(), config.ExampleDescription)
+				text := config.ExampleDescription
+				if kubernetes {
+					text = config.KubernetesExample()
+				}
+				_, err := fmt.Fprint(cmd.OutOrStdout(), text)
 				return err
 			}
 			generated, err := config.Generate(args[0], out)
 			if err != nil {
 				return err
 			}
+			next := "Copy each to its host, and start it there, as in:\n\n  homestead node --config " + filepath.Join(out, generated.Members[0], config.FileName)
+			if len(generated.Manifests) > 0 {
+				next = "Apply each region's manifests in its Kubernetes cluster, as in:\n\n  kubectl apply --server-side -f " + generated.Manifests[0]
+			} else if kubernetes {
+				return fmt.Errorf("wrote the folders, but no manifests, as %s has no [kubernetes]: see %q", args[0], "homestead init --example --kubernetes")
+			}
 			_, err = fmt.Fprintf(cmd.OutOrStdout(), `Wrote a folder for each of %d nodes and gateways in %s.
-Copy each to its host, and start it there, as in:
-
-  homestead node --config %s
+%s
 
 If the cluster is new, then give it the order "homestead found", once.
 Keep %[2]s, and keep it private: it holds the cluster's secrets.
-`, len(generated.Members), out, filepath.Join(out, generated.Members[0], config.FileName))
+`, len(generated.Members), out, next)
 			if err == nil && generated.LacksClusterPorts {
 				_, err = fmt.Fprintf(cmd.OutOrStdout(), `
 The nodes have no cluster ports, so each cluster client sends all its requests through one node.
@@ -73,6 +81,7 @@ Each node and gateway refuses them once it has its new folder, without a restart
 	}
 	cmd.Flags().StringVar(&out, "out", "homestead-config", "the `folder` to write")
 	cmd.Flags().BoolVar(&example, "example", false, "print an example description instead")
+	cmd.Flags().BoolVar(&kubernetes, "kubernetes", false, "write manifests for Kubernetes, as any description with [kubernetes] does; with --example, print such a one")
 	_ = cmd.MarkFlagDirname("out")
 	return cmd
 }

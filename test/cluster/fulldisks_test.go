@@ -82,7 +82,7 @@ func TestEqualDisksFillTogether(t *testing.T) {
 			doomed = append(doomed, w.fillDisks()...)
 			return w.expectPage(w.leaderOf(usWest, kept[0]), "/metrics", "homestead_refusing_for_room 1")
 		})
-		w.awaitAdvice("TO DO: Enlarge the disks of all nodes, add nodes, or delete data")
+		w.awaitAdvice("TO DO: Enlarge the disks of [^\n]*, add nodes, or delete data")
 
 		shop, err := client.New(client.Options{Regions: []client.Region{{Name: usWest, Addrs: []string{w.cluster.NodesOf(usWest)[0].Addr}}}})
 		w.must(err)

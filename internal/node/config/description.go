@@ -12,6 +12,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/homestead-db/homestead/internal/base/topology"
+	"github.com/homestead-db/homestead/internal/node/kubernetes"
 	"github.com/homestead-db/homestead/internal/transport"
 )
 
@@ -39,6 +40,8 @@ type description struct {
 	// These name certificates from another authority, by their paths on the hosts.
 	ClientTLS *keyPair   `toml:"client_tls"`
 	PeerTLS   *mutualTLS `toml:"peer_tls"`
+
+	Kubernetes *kubernetes.Settings `toml:"kubernetes"`
 
 	Backup  *backupDescription  `toml:"backup"`
 	Regions []regionDescription `toml:"region"`

@@ -39,6 +39,8 @@ func NewClusterID() string { return strings.ToLower(rand.Text()[:16]) }
 // whose certificates it revoked.
 type Generated struct {
 	Members, Removed []string
+	// Manifests are the files for Kubernetes, if the description asks for any.
+	Manifests []string
 	// LacksClusterPorts says that the nodes have none only because they had none before.
 	LacksClusterPorts bool
 	// Apart says that no node has kept its address, so these processes will not talk to any that run on the former files.
@@ -60,6 +62,10 @@ func Generate(descriptionPath, out string) (*Generated, error) {
 	}
 	undecided := d.ClusterPorts == nil
 	plan, err := d.plan(founded)
+	if err != nil {
+		return nil, inFile(descriptionPath, err)
+	}
+	sets, err := d.statefulSets()
 	if err != nil {
 		return nil, inFile(descriptionPath, err)
 	}
@@ -100,7 +106,8 @@ func Generate(descriptionPath, out string) (*Generated, error) {
 			return nil, err
 		}
 	}
-	return result, nil
+	result.Manifests, err = plan.writeManifests(base, sets)
+	return result, err
 }
 
 func shareAnAddress(a, b *topology.Cluster) bool {
@@ -121,22 +128,29 @@ func createSecrets(base folder, clusterID string) error {
 	return issue(base, authorityFiles, authorityCertificate(clusterID), nil)
 }
 
-func (p plannedProcess) write(base folder, authority *tls.Certificate, issued edition) error {
-	own := folder(base.resolve(p.Name))
-	if err := os.MkdirAll(string(own), 0o700); err != nil {
-		return err
-	}
+// sharedFiles returns those of its files that are the same for every process.
+func (p plannedProcess) sharedFiles() []string {
 	shared := []string{clusterFileName, tokenKeyFileName}
 	if b := p.file.Backup; b != nil && b.KeyFile != "" {
 		shared = append(shared, b.KeyFile)
 	}
 	if p.file.PeerTLS != nil {
 		shared = append(shared, authorityFiles.CertFile)
+	}
+	return shared
+}
+
+func (p plannedProcess) write(base folder, authority *tls.Certificate, issued edition) error {
+	own := folder(base.resolve(p.Name))
+	if err := os.MkdirAll(string(own), 0o700); err != nil {
+		return err
+	}
+	if p.file.PeerTLS != nil {
 		if err := issue(own, memberFiles, memberCertificate(p.Name, p.Host, issued, p.clientNames...), authority); err != nil {
 			return err
 		}
 	}
-	for _, name := range shared {
+	for _, name := range p.sharedFiles() {
 		content, err := os.ReadFile(base.resolve(name))
 		if err != nil {
 			return err

@@ -7,8 +7,10 @@ import (
 )
 
 const (
-	// SlowRead is for calls that their own region can answer, and SlowWrite for those that must cross to another.
-	SlowRead, SlowWrite = 10 * time.Millisecond, 250 * time.Millisecond
+	// SlowRead is for calls that their own region can answer.
+	SlowRead = 10 * time.Millisecond
+	// SlowWrite is for those that must cross to another.
+	SlowWrite = 250 * time.Millisecond
 	// SlowEntries is the length of the log.
 	SlowEntries = 128
 	// slowInterval keeps the log cheap when all calls are slow.

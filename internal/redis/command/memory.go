@@ -25,7 +25,7 @@ func memory(r *Runner, args [][]byte) error {
 	if !o.exists {
 		return r.null()
 	}
-	r.value = o.record.append(r.value[:0])
+	r.value = o.append(r.value[:0])
 	return r.count(hashBytes + len(o.key) + len(r.value) + o.spreadBytes(samples))
 }
 

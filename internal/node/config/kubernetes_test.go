@@ -1,0 +1,51 @@
+package config
+
+import (
+	"encoding/base64"
+	"errors"
+	"io"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"go.yaml.in/yaml/v3"
+)
+
+func TestEachPodCanStartFromItsSecret(t *testing.T) {
+	text := strings.ReplaceAll(KubernetesExample(), "the output of: homestead hash-password", testHash)
+	decoder := yaml.NewDecoder(strings.NewReader(string(must(os.ReadFile(filepath.Join(generated(t, text), "us-west.yaml"))))))
+	var pods []*Process
+	for {
+		var object struct{ Data map[string]string }
+		err := decoder.Decode(&object)
+		if errors.Is(err, io.EOF) {
+			break
+		}
+		mount := t.TempDir()
+		if wantNone(t, err); object.Data[authorityFiles.KeyFile] != "" {
+			t.Error("the authority's key is in a Secret")
+		}
+		for name, content := range object.Data {
+			wantNone(t, os.WriteFile(filepath.Join(mount, name), must(base64.StdEncoding.DecodeString(content)), 0o400))
+		}
+		for _, path := range must(filepath.Glob(mount + "/west-*.toml")) {
+			pods = append(pods, must(Load(path)))
+		}
+	}
+	if len(pods) != 4 || pods[0].HTTPListen != ":7102" {
+		t.Fatalf("the pods are %+v", pods)
+	}
+	wantNone(t, handshake(t, pods[3].PeerTLS, pods[0].PeerTLS))
+
+	for _, c := range [][3]string{
+		{"east-3", "east-4", "have a gap"},
+		{"east-3", "spare-3", "named as a pod"},
+		{"east-3.east.", "east-3.west.", "its pod's name"},
+		{`name = "east-3",`, `name = "east-3", zone = "a",`, "keeps a pod in its zone"},
+		{`name = "east-3",`, `name = "east-3", port = 7200,`, "same ports"},
+		{"100Gi", "100 GiB", "quantities"},
+	} {
+		wantError(t, generate(t, strings.ReplaceAll(text, c[0], c[1]), t.TempDir()), c[2])
+	}
+}
