@@ -43,6 +43,9 @@ type meteredFile struct {
 	disk *meteredDisk
 }
 
+// Fd keeps the store from reading the page cache by itself, which would not be counted.
+func (meteredFile) Fd() uintptr { return vfs.InvalidFd }
+
 func (f meteredFile) ReadAt(p []byte, offset int64) (int, error) {
 	f.disk.reads.Add(1)
 	f.disk.pages.Add((offset+int64(len(p))+pageBytes-1)/pageBytes - offset/pageBytes)

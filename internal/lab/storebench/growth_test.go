@@ -54,6 +54,11 @@ func (r *run) measure(b *testing.B, payloadBytes int64) {
 	r.data.SetThrifty(true) // days of writes come in minutes, so merges must not rest
 	_, written := usage()
 	writes := r.growTo(payloadBytes)
+	r.data.SetThrifty(false)
+	r.data.Hurry()
+	for range 3 { // which indexes a day of ONCE ids
+		check(r.data.Reclaim(b.Context(), func() int64 { return 1 << 40 }))
+	}
 	_, writtenNow := usage()
 	b.ReportMetric(float64(writtenNow-written)/float64(writes), "disk-B/write")
 
