@@ -55,3 +55,35 @@ A 32-vCPU AMD EPYC virtual machine, twelve nodes, 100,000 users, 10 s, built wit
 | | Reactors | 17.6 | 147 | 53 |
 
 At 1,800,000 the scheduler took 3% of the CPU, the further reactors' sleeps 3.7%, and contended locks 0.2%. Shards took 39% and clients 31%.
+
+### With the present limits
+
+This change alone against its parent, in turn, for 8 s. The hypervisor disturbed most runs.
+
+| Operations a second | Design | Cores | Write p99, ms | Read p99, ms |
+|--:|---|--:|--:|--:|
+| 1,100,000 | The crew | 17.0*, 17.6* | 97*, 89* | 9*, 8* |
+| | Reactors | 15.1, 15.0* | 83, 91* | 8, 13* |
+| 1,600,000 | The crew | 17.4* | 175* | 44* |
+| | Reactors | 17.6* | 131* | 52* |
+
+**So reactors save about 13% at 1,100,000, which is less than the one run of the crew from 90% saved.** Nodes had split at that load. A thread that stays nearly full gets larger batches and warmer caches, so a limit of 90% may do better here too. That was not tried.
+
+### Two, four and eight cores
+
+Two regions, twelve shards and folders in memory, with ten writes to a read. To fit the machine, one node in each region was killed, and 98% of the users were in the first. Its two nodes were pinned. The build also has the flat table. One run of 8 s each.
+
+| Cores a node | Writes offered a second | Confirmed | Cores that each used |
+|--:|--:|--:|--:|
+| 2 | 200,000 | 200,000 | 1.8 |
+| 4 | 350,000 | 350,000 | 3.3 |
+| 8 | 600,000 | 560,000 | 6.6 and 7.1 |
+
+Eight cores carry at most 2.8 times what two do, where the aim was 3.4. The smaller nodes refused nothing, so their limits are higher still. The large ones refused with 12 to 17% of their cores idle.
+
+## What is left
+
+- **Calls that are passed on.** At 400,000, sending to any node took 16.9 cores against 7.1, or 2.4 times, in one run each. v0.6.0 had 1.8 on another machine. The crew was not run beside it, so reactors may have made this worse: nodes had split, and each such read then crosses threads twice. On three shared cores the ratio was 1.3 to 1.45. Each read that is passed on is a whole call, with a flat profile. One message for a batch of keys would be the cure.
+- The first reactor reads and decodes all peers' frames, and answers other nodes' reads.
+- At 2,200,000, twelve nodes took 18.3 cores beside the generator, and refused 1.9% of writes.
+- `burst.json` at 600,000 for 20 s had write p99s of 92 and 91 ms. No commit took over 60 ms, so [the stalls](next-segment.md) did not show, and their cause is still unknown. Syncs do not overlap, so one that stalls counts once, and may hide behind a good p99.
