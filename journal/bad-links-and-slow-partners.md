@@ -20,7 +20,7 @@ The script in the simulation then showed three things that I had not thought of.
 
 Of 30 seeds with 12 s of such loss, three had a failed write before the last change, and one after. There a leader handed over in the first second, just as the stall was found, and a forwarded write ended as unknown.
 
-On real processes, with the loss emulated, the same load now has no refusal and no unknown attempt. Its write p99 was 153 and 183 ms in two runs, and the read p99 7 ms in the first. Nothing here was tried on real TCP.
+On real processes, with the loss emulated, the same load had no refusal and no unknown attempt in five runs. Three were in a row on a quiet machine, with write p99s of 172, 166 and 165 ms, and read p99s of 7. Their worst seconds had read p99s of 168, 332 and 10 ms. Nothing here was tried on real TCP.
 
 Avoiding a link is only a preference, so no promise depends on it. A false alarm costs the two regions 5 s of their second partners' round trips.
 
