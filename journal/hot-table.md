@@ -55,6 +55,7 @@ The reference workload at 1,100,000 operations a second, with 300,000 users, for
 - **The first version made lookups 2.5 times as expensive.** We took the address of a slot's field in order to load it ahead. Go reads the struct there, to check that its pointer is not nil, so every lookup waited for that line alone. Finding the slot's pointer was a second wait. Slots now lie in arrays of 512.
 - **We used memory after freeing it, twice, in the first hour.** A checkpoint kept the names of dropped collections in records that it had released. And the table first kept a large record rather than copy it, though one caller passed a scratch buffer. It now always copies.
 - **Memory outside the heap does not hurry the collector.** Reading a backup erases and refills a small store for each user, with no checkpoint, and makes a new store for each slot. Neither gave its records back in time. Applying now frees what an erasure has left, and so does closing a store.
+- **Each checkpoint first compacted until the gaps were back within an eighth.** No test on one host had a large cache that was full. On twelve machines with ten million users, in a burst, that was 13% of all CPU. A page has records of many slots, so hardly any comes free before a whole round, which moves nearly every record. Upkeep now takes 2,000 steps a second, and a checkpoint compacts only once the gaps are half of the limit.
 - **The race detector does not see this memory.** So race builds and simulations overwrite each block as it is freed. Half of a simulation's transactions are also given copies, which are wiped at `End`. That found four tests that kept values too long. Reading had found the one place in the product, `Recall`.
 - **Evicting in the order of hashes made a simulation depend on the hash's seed,** so it has a fixed one. One seed still ran differently: a read set's loaders raced for which list was cached. They now take turns there.
 

@@ -153,12 +153,18 @@ func TestAGlanceNeverSeesAnotherUsersData(t *testing.T) {
 
 // Blocks of one size are no use for another, and a few survivors could keep all their pages.
 func TestMemoryStaysWithinItsLimitAsValuesChangeTheirSize(t *testing.T) {
+	t.Run("with upkeep", func(t *testing.T) { changeSizes(t, true) })
+	t.Run("without", func(t *testing.T) { changeSizes(t, false) })
+}
+
+func changeSizes(t *testing.T, reclaims bool) {
 	const limit = 4 << 20
 	s := NewMemoryWithCache(limit)
 	sh := openShard(s, testSlots)
 	sh.SetWarm(true)
 	var tx Tx
 	var popular [][]byte
+	var mostAfterSaving int64
 	for _, size := range []int{100, 200, 400, 800, 1600, 3200, 20_000} {
 		for i := range limit / size {
 			key := fmt.Append(nil, size, "/", i)
@@ -174,9 +180,18 @@ func TestMemoryStaysWithinItsLimitAsValuesChangeTheirSize(t *testing.T) {
 				}
 			}))
 			check(sh.Freeze(nil).Write())
-			if cached, waste := s.Stats().CachedBytes, s.budget.heap.WasteBytes(); cached > limit || cached+waste > limit+limit/wasteShare {
+			mostAfterSaving = max(mostAfterSaving, s.Stats().CachedBytes+s.budget.heap.WasteBytes())
+			slack := int64(limit / 2)
+			if reclaims {
+				slack = limit / wasteShare
+				check(s.Reclaim(t.Context(), func() int64 { return 1 << 30 }))
+			}
+			if cached, waste := s.Stats().CachedBytes, s.budget.heap.WasteBytes(); cached > limit || cached+waste > limit+slack {
 				t.Fatalf("with values of %d bytes, %d are cached and %d wasted", size, cached, waste)
 			}
 		}
+	}
+	if mostAfterSaving <= limit+limit/wasteShare {
+		t.Error("checkpoints compact, though there is no hurry")
 	}
 }

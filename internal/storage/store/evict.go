@@ -1,6 +1,7 @@
 package store
 
 import (
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -18,6 +19,7 @@ type evictor struct {
 	busy       sync.Mutex // guards the rest; nobody waits for it
 	hands      [classes]hand
 	compacting hand
+	laps       int // of that
 	// compactedWaste is what was left when that last went all the way round, or less if there has been less since.
 	compactedWaste int64
 }
@@ -164,8 +166,12 @@ func (b *budget) advance(h *hand, onlyFollowers bool, step func(*slot) (more boo
 // bytes: enough to keep up even if most records are of other classes, or get a second chance.
 func evictionsFor(addedBytes int) int { return 8 + addedBytes/32 }
 
-// compact moves records together for as long as the room between them takes memory well past its limit.
-func (b *budget) compact(breathe func()) {
+// compactingSteps in each second take a few hundredths of a core.
+const compactingSteps = 2000
+
+// compact moves records together for as long as the room between them takes memory past its limit by
+// some slack, but in at most so many steps. Few pages come free before it has been round all slots.
+func (b *budget) compact(slackBytes int64, steps int, breathe func()) {
 	h := &b.compacting
 	step := func(s *slot) bool {
 		return s.sweep(&h.sweep, table.AnyClass, func(at table.Place) bool {
@@ -173,25 +179,29 @@ func (b *budget) compact(breathe func()) {
 			return true
 		})
 	}
-	for more, laps := true, 0; more && b.busy.TryLock(); breathe() {
+	for more, taken := true, 0; more && taken < steps && b.busy.TryLock(); breathe() {
 		waste := b.heap.WasteBytes()
-		if laps == 2 || waste < b.compactedWaste { // the first may have been part of one
-			b.compactedWaste = waste
+		if b.compactedWaste = min(b.compactedWaste, waste); b.laps == 2 { // the first may have been part of one
+			b.compactedWaste, b.laps = waste, 0
 		}
-		more = waste > max(b.unusedBytes(), 0)+b.limitBytes/wasteShare && waste > b.compactedWaste+b.limitBytes/wasteShare/4
+		more = waste > max(b.unusedBytes(), 0)+slackBytes && waste > b.compactedWaste+b.limitBytes/wasteShare/4
 		if more && b.advance(h, false, step) {
-			laps++
+			b.laps++
+		} else if !more && taken > 0 {
+			b.laps = 0
 		}
+		taken++
 		b.busy.Unlock()
 	}
 }
 
-// tidy does what is too slow for those who add to the cache.
+// tidy does what is too slow for those who add to the cache. Going round a full one takes seconds,
+// so it compacts only if waste has got far ahead of Reclaim, which does that a little at a time.
 func (b *budget) tidy(breathe func()) {
 	for b.freeDiscarded(true) {
 		breathe()
 	}
-	b.compact(breathe)
+	b.compact(b.limitBytes/2, math.MaxInt, breathe)
 	const keptBytes = 16 << 20 // which would soon be wanted again
 	if !b.repeatable {
 		table.ReleaseIdle(max(b.unusedBytes()-b.heap.WasteBytes(), keptBytes))
