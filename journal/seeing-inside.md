@@ -15,3 +15,12 @@ Fixed gaps would be cheaper still, but a client that repeats a pipeline of 128 r
 Samples are taken at the socket, so `top` has to ask gateways too, and the cluster has no list of those. Sampling at the leaders would cover them, but would put a second hook into the core. `top` says how many gateways it has left out.
 
 The slow log keeps no values. They would outlive an erasure, and copying them would cost most just when a node is overloaded. For the same reason it takes about one entry a millisecond. Valkey's one threshold of 10 ms would log every write here, so calls that must cross regions have 250 ms.
+
+## Cost
+
+None could be measured. These are three alternating runs of the reference workload for each, at 1,100,000 operations a second with 300,000 users, for 15 s on one machine of 32 cores. The time stolen from it varied, and was least in the last run of each.
+
+| | Cores of the servers | Read p99, ms | Write p99, ms |
+|---|---|---|---|
+| Without | 13.8, 13.3, 13.4 | 10.2, 6.2, 5.8 | 87.0, 81.2, 78.8 |
+| With | 13.4, 13.5, 12.7 | 8.0, 6.8, 5.0 | 82.6, 80.0, 76.5 |
