@@ -19,7 +19,7 @@ Twelve nodes with 24 shards took 1,000 writes a second for 8 s, on three cores o
 
 CPU time did not separate these rows.
 
-**Raft.** In v3.7 every field of a message is a pointer, and each proposal is cloned. It made about half of all allocations. Compared line by line, the two releases have the same rules for all that a group uses. In `BenchmarkRound`, three members commit one entry:
+**Raft.** In v3.7 every field of a message is a pointer, and each proposal is cloned. It made about half of all allocations. Compared line by line, the two releases have the same rules for all that a group uses. v3.6 lacks a fix for stale answers to a repeated `ReadIndex`, so a group must go on confirming reads by its own heartbeats, and not by Raft's. In `BenchmarkRound`, three members commit one entry:
 
 | | Allocations | Bytes | µs, three runs |
 |---|--:|--:|---|
