@@ -6,7 +6,6 @@ import (
 	"net/rpc"
 	"os"
 	"sync"
-	"syscall"
 )
 
 // A Route says where a batch goes: to a machine, which logs it and meanwhile sends it on. The
@@ -77,7 +76,7 @@ func newScratchLog(dir string) (*scratchLog, error) {
 	if err != nil {
 		return nil, err
 	}
-	file, err := os.OpenFile(created.Name(), os.O_WRONLY|syscall.O_DSYNC, 0)
+	file, err := os.OpenFile(created.Name(), os.O_WRONLY|os.O_SYNC, 0)
 	if err = errors.Join(err, created.Close(), os.Remove(created.Name())); err == nil {
 		_, err = file.Write(make([]byte, scratchLogBytes)) // so that the file system has nothing of its own to record later
 	}
