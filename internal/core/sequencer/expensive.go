@@ -20,6 +20,9 @@ import (
 // Safety does not rest on the parking, though. A partition has one current draft at most, and any
 // commit to the partition voids that. A task whose draft is void starts again.
 
+// slowTime is how long a delivery goes on to further sends, while the receiver's other calls wait.
+const slowTime = 25 * time.Millisecond
+
 // A draft is the result of a run in the background.
 type draft struct {
 	header  partition.Header
@@ -64,6 +67,8 @@ func (s *Sequencer) startDraft(q *queue, t *task, now time.Duration) {
 		var tx store.Tx
 		var runner command.Runner
 		var account budget.Account
+		began := s.Env.Now()
+		env.Slow = func() bool { return s.Env.Now()-began >= slowTime }
 		env.Afford = func(bytes int) bool { return account.Grow(s.Budget, bytes) }
 		d.writes, d.err = fork.Draft(&tx, func() {
 			d.header, _ = Header(&tx, s.Cluster, r.Partition, hash) // the commit reads it too, and reports any error

@@ -268,6 +268,41 @@ func TestAnErasureReachesTheFeed(t *testing.T) {
 	}
 }
 
+func TestAScrubGoesThroughAllOfALongStream(t *testing.T) {
+	h := newFedHome(t)
+	h.enter([]byte("q"))
+	for range tendedEntries/1000 + 1 {
+		h.relay(program(Multi, strings.Repeat("set {q}a 1;", 999)+"set {q}a 1"))
+	}
+	h.enter([]byte("p"))
+	h.relay(program(Multi, "set {p}a secret; hs.erase {p}"))
+	for len(h.onStream(event.Untended, nil).Bytes) > 0 {
+		h.onStream(event.Tend, nil)
+	}
+	if last := h.stream.do("xrevrange " + feedKey + " + - count 3"); last.IsError() || strings.Contains(fmt.Sprint(last), "secret") {
+		t.Errorf("after the scrub, readers get %v", last)
+	}
+}
+
+func TestAScrubHurriesIfItWouldEndLate(t *testing.T) {
+	h := newFedHome(t)
+	h.relay(program(Multi, strings.Repeat("set {p}a secret;", 10*maxRedactions)+"hs.erase {p}"))
+	if len(h.onStream(event.Tend, nil).Bytes) > 0 {
+		t.Error("a scrub hurries with an hour to go")
+	}
+	h.feed.RetainSeconds *= 24
+	h.stream.env.NowMillis += 3595_000
+	for range 6 { // seconds, in each of which a relay goes on for as long as it is told to
+		for len(h.onStream(event.Tend, nil).Bytes) > 0 {
+			h.stream.env.NowMillis++
+		}
+		h.stream.env.NowMillis += 1000
+	}
+	if len(h.onStream(event.Untended, nil).Bytes) > 0 {
+		t.Error("a scrub has taken over an hour")
+	}
+}
+
 // BenchmarkFeed times each step of a change's way, for one in a batch of 100.
 func BenchmarkFeed(b *testing.B) {
 	h, set := newFedHome(b), program(Single, "set {p}cart "+strings.Repeat("x", 200))

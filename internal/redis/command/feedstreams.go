@@ -29,6 +29,8 @@ const (
 	tendedBytes   = 4 << 20
 	// maxRedactions bounds the rows that it rewrites.
 	maxRedactions = 200
+	// scrubMillis is the time from an erasure to the end of the scrub that it begins.
+	scrubMillis = 60 * 60 * 1000
 	// feedReplyBytes is the size at which XREAD and XREADGROUP stop, whatever their COUNT.
 	feedReplyBytes = 1 << 20
 )
@@ -108,11 +110,12 @@ func (r *Runner) runOnFeed(op event.Op, key, feed, batch []byte) (result []byte,
 		err = s.appendBatch(batch)
 	case op == event.Tend || op == event.Untended:
 		oldest := streamID{millis: uint64(max(r.earliest()-1000*f.RetainSeconds, 0))}
+		due := !s.erased.zero()
 		if op == event.Tend {
 			s.expire(oldest)
-			s.scrub()
+			due = s.scrub()
 		}
-		if s.length > 0 && s.firstID().before(oldest) || op == event.Untended && !s.erased.zero() {
+		if due || s.length > 0 && s.firstID().before(oldest) {
 			result = []byte("more")
 		}
 	default:
@@ -242,28 +245,29 @@ func (s *stream) redacted(e entry) (_ page, changed bool) {
 	return fields, !bytes.Equal(fields, e.value)
 }
 
-func (s *stream) scrub() {
+// scrub takes one step. It reports whether the next cannot wait for the usual second.
+func (s *stream) scrub() (hurry bool) {
 	if s.erased.zero() {
-		return
+		return false
 	} else if s.scrubEnd.zero() {
 		s.scrubbed, s.scrubEnd = streamID{}, s.erased
 	}
 	defer s.saveSummary()
 	var redactions []entry
-	if left := s.between(entryRows, s.scrubbed.next(), s.scrubEnd).first(tendedEntries); left.count() > 0 {
+	if left := s.between(entryRows, s.scrubbed.next(), s.scrubEnd); left.count() > 0 {
 		n, size := 0, 0
 		s.walk(left.from, ascending, func(e entry) bool {
 			if fields, changed := s.redacted(e); changed {
 				redactions = append(redactions, entry{bytes.Clone(e.name), fields})
 			}
 			s.scrubbed, n, size = idOf(e.name), n+1, size+len(e.value)
-			return n < left.count() && size < tendedBytes && len(redactions) < maxRedactions && (s.r.env.Brevity.bounds() || s.r.stepsLeft > MaxHomeSteps/2)
+			return n < min(left.count(), tendedEntries) && size < tendedBytes && len(redactions) < maxRedactions && (s.r.env.Brevity.bounds() || s.r.stepsLeft > MaxHomeSteps/2)
 		})
 		for _, e := range redactions {
 			s.store(e)
 		}
 		if n < left.count() {
-			return
+			return int64(left.count()/max(n, 1))*1000 >= int64(s.scrubEnd.millis)+scrubMillis-s.r.earliest()
 		}
 	}
 	var served [][]byte
@@ -282,6 +286,7 @@ func (s *stream) scrub() {
 		s.scrubEnd = streamID{}
 		s.purge()
 	}
+	return len(served) == maxRedactions
 }
 
 // purge has every replica rid its files of what the stream no longer has. The tombstone

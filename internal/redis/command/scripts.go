@@ -60,7 +60,11 @@ func eval(r *Runner, args [][]byte) error {
 	}
 	stopped := s.Run(call, func(reply *script.Reply) {
 		// As in Valkey, a script's error undoes nothing, so it is just a reply. HS.DO undoes all.
-		if text, failed := reply.Failure(); failed && r.atomic {
+		text, failed := reply.Failure()
+		if failed && !r.atomic && r.failure == nil {
+			r.failure = replyError(text)
+		}
+		if failed && r.atomic {
 			err = replyError(text)
 		} else if r.makeRoom(reply.Size()) {
 			r.addShaped(reply.Append)

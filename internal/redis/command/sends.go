@@ -25,6 +25,7 @@ const SendName = "hs.send"
 const (
 	errSendTooLarge  replyError = "ERR the command in HS.SEND exceeds the limit of 1 MiB"
 	errSendScattered replyError = "CROSSSLOT The command in HS.SEND must have its keys in one partition"
+	errSendAgain     replyError = "ERR a script that was sent with HS.SEND cannot send another script"
 	errReceiverGone  replyError = LoadErasedCode + " the receiver was erased after the moment that was restored"
 	errEarly         replyError = "EARLY the partition's home has yet to reach the date"
 
@@ -64,7 +65,10 @@ func send(r *Runner, args [][]byte) error {
 	to, err := Receiver(args[1:])
 	if err != nil {
 		return err
+	} else if r.receiving && Lookup(args[1]).Flags&Scripted != 0 { // or they could multiply for ever, with no client to stop
+		return errSendAgain
 	}
+	r.sent = true
 	r.post(to, args[1:])
 	return r.ok()
 }
@@ -118,7 +122,10 @@ func (r *Runner) takeParcel(op event.Op, encoded []byte) (receipt []byte, _ erro
 // deliver runs sends until one passes a limit of the program. That one has failed only if it had the program to itself.
 func (r *Runner) deliver(sends []event.Send) *event.Receipt {
 	receipt := &event.Receipt{AtMillis: r.latest()}
-	for r.atomic = true; receipt.Done < len(sends); receipt.Done++ {
+	for r.atomic, r.receiving = true, true; receipt.Done < len(sends); receipt.Done++ {
+		if receipt.Ran > 0 && r.env.Slow != nil && r.env.Slow() {
+			break
+		}
 		s, start := &sends[receipt.Done], r.savepoint()
 		stored, _ := r.load(store.Members, r.receivedKey(s.From))
 		last, _ := binary.Uvarint(stored)

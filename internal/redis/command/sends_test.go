@@ -115,3 +115,54 @@ func TestOnlyAWholeRestoreBringsSendsBack(t *testing.T) {
 		t.Error("a restored send to an erased user is not among the errors")
 	}
 }
+
+func TestAScriptsSendGoesOnlyIfNothingFails(t *testing.T) {
+	const send, debit = "redis.call('hs.send','incr','{q}')", "redis.call('decr','{p}text')"
+	h := newHome(t)
+	h.check("set {p}text x", "+OK")
+	for _, p := range []*Program{
+		program(Single, "eval redis.call('incr','{p}')"+send+debit+" 0"),
+		program(Single, "eval "+send+"return{err='ERR\\32declined'} 0"),
+		program(Multi, "decr {p}text; eval "+send+" 0"),
+		program(Multi, "eval "+send+" 0; decr {p}text"),
+		program(Multi, "incr {p}; eval "+debit+" 0; eval "+send+" 0"),
+	} {
+		if reply := h.parse(h.write(p)); !reply.IsError() || len(h.runner.Events()) > 0 {
+			t.Errorf("%s gives %v, and has paid without a debit", p.Commands, reply)
+		}
+	}
+	h.check("exists {p}", ":0")
+	if h.check("eval redis.pcall('decr','{p}text')"+send+" 0", "$-1"); len(h.outbox()) != 1 {
+		t.Error("an error that a script has handled stops its send")
+	}
+}
+
+func TestSendsCannotMultiplyWithoutEnd(t *testing.T) {
+	const again = "redis.call('hs.send','eval',ARGV[1],1,KEYS[1],ARGV[1])"
+	sender, receiver := newHome(t), newReceiver(t)
+	sender.expect(program(Atomic, "hs.send eval "+again+again+" 1 {q} "+again+again+"; hs.send eval redis.call('hs.send','incr','{p}') 1 {q}"), "*2 +OK +OK")
+	receiver.deliverAll(sender.outbox())
+	if sent := receiver.outbox(); len(sent) != 2 || string(sent[0].To) != event.ErrorsKey || string(sent[1].To) != "p" {
+		t.Errorf("the receiver has made %d sends, not an error and a refund", len(sent))
+	}
+}
+
+func TestTheLargestSendsThatFailAreReported(t *testing.T) {
+	sender, receiver, errors := newHome(t), newReceiver(t), newHome(t)
+	receiver.check("set {q} text", "+OK")
+	sender.expect(program(Atomic, "hs.send lpush {q}"+strings.Repeat(" x", 41_000)+"; hs.send lpush {q} "+strings.Repeat("x", event.MaxSendBytes-200)), "*2 +OK +OK")
+	receiver.deliverAll(sender.outbox())
+	errors.enter([]byte(event.ErrorsKey))
+	errors.deliverAll(receiver.outbox())
+	errors.check("xlen "+event.ErrorsKey, ":2")
+}
+
+func TestASlowDeliveryLetsTheReceiversOtherWritesIn(t *testing.T) {
+	sender, receiver := newHome(t), newReceiver(t)
+	sender.expect(program(Atomic, "hs.send incr {q}; hs.send incr {q}; hs.send incr {q}"), "*3 …")
+	receiver.env.Slow = func() bool { return true }
+	for _, want := range []string{"$1 1", "$1 2", "$1 3", "$1 3"} {
+		receiver.write(parcel(event.Deliver, 0, sender.outbox()))
+		receiver.check("get {q}", want)
+	}
+}

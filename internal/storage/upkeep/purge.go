@@ -14,10 +14,10 @@ import (
 // whole volume again, and one serves for all the erasures since the last. journal/erasure.md has the alternatives.
 
 // After a purge the next waits for purgeRests times as long, within bounds. That keeps to the day that
-// docs/erasing.md promises for as long as all of a node's volumes take under six hours.
+// docs/erasing.md promises for as long as all of a node's volumes take under six hours, and feeds under two.
 const (
 	purgeRests                       = 100
-	leastPurgeRest, longestPurgeRest = 10 * time.Second, 12 * time.Hour
+	leastPurgeRest, longestPurgeRest = 10 * time.Second, 10 * time.Hour
 )
 
 // A purge is one that is under way.
