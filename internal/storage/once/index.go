@@ -80,7 +80,8 @@ func writeIndex(ctx context.Context, f *history.File, pacer history.Pacer) (*Ind
 	if err = cmp.Or(err, ctx.Err()); err != nil {
 		return nil, err
 	}
-	filter, err := xorfilter.NewBinaryFuse[uint16](hashes)
+	slices.Sort(hashes)
+	filter, err := xorfilter.NewBinaryFuse[uint16](slices.Compact(hashes)) // which may fail on keys that repeat
 	if err != nil {
 		return nil, err
 	}

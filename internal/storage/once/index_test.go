@@ -3,9 +3,11 @@ package once
 import (
 	"errors"
 	"fmt"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -137,5 +139,63 @@ func TestNoIDIsMissedWhileAnIndexTakesOver(t *testing.T) {
 			}
 		}
 		adopting.Wait()
+	}
+}
+
+// A redaction moves ids against the direction of a lookup: out of an index, and into the table.
+func TestNoIDIsMissedWhileItsIndexedFileIsWrittenAgain(t *testing.T) {
+	k, _ := endedFile(t, 1)
+	set, key := k.set, []byte("id0")
+	var ended, missed atomic.Bool
+	var readers sync.WaitGroup
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(17)) // so that it is the system that interrupts them
+	for range 16 {
+		readers.Go(func() {
+			for !ended.Load() {
+				if !set.MayHave(key) {
+					missed.Store(true)
+				}
+			}
+		})
+	}
+	defer readers.Wait()
+	defer ended.Store(true)
+	r := Redaction{Pacer: unpaced{}, All: true, Hold: func() *Set { k.set.Hold(); return k.set }}
+	r.Change = func(edit func(*Update) error) error {
+		u := k.set.Update(false, k.now, unpaced{})
+		defer u.Close()
+		k.must(edit(u))
+		_, err := u.Sync()
+		defer k.set.Release()
+		k.set = u.Commit()
+		return err
+	}
+	for began := time.Now(); time.Since(began) < time.Second && !missed.Load(); {
+		k.index()
+		k.must(r.Run(t.Context()))
+	}
+	if missed.Load() {
+		t.Error("the id seemed absent")
+	}
+}
+
+// A partition's marker is written for each erasure, and a redaction that was interrupted adds its ids again.
+func TestAFileThatRepeatsIDsIsIndexed(t *testing.T) {
+	for _, ids := range []int{1, 2, 3, 5, 40, 700, 12_000} {
+		for _, copies := range []int{1, 2, 3, 4, 64, 65, 300} {
+			k, want := endedFile(t, ids)
+			var pairs [][]byte
+			for i := range min(ids, 12_000/copies) * (copies - 1) {
+				key := fmt.Append(nil, "id", i%min(ids, 12_000/copies))
+				pairs = append(pairs, key, want[string(key)])
+			}
+			k.save(false, true, pairs...)
+			k.index()
+			for key := range want {
+				if len(k.set.table.allIndexes()) != 1 || !k.set.MayHave([]byte(key)) {
+					t.Fatalf("among %d ids with %d copies, %s is in no index", ids, copies, key)
+				}
+			}
+		}
 	}
 }

@@ -118,12 +118,17 @@ func extents(files []File) (all []history.Extent) {
 
 // MayHave reports whether a key is worth a Get. It does no I/O, and needs no hold.
 func (s *Set) MayHave(key []byte) bool {
+	if s.damage != nil || s.table == nil {
+		return s.damage != nil
+	}
+	// Ids move both ways between the table and the indexes, so only a look at both at one moment shows that one is absent.
 	var room [4]entry
-	if s.damage != nil || s.table != nil && len(s.table.find(room[:0], hashOf(key))) > 0 {
+	indexes := s.table.indexes.Load()
+	if len(s.table.find(room[:0], hashOf(key))) > 0 || s.table.indexes.Load() != indexes {
 		return true
 	}
 	h := xxhash.Sum64(key)
-	return slices.ContainsFunc(s.table.allIndexes(), func(x *Index) bool { return x.filter.Contains(h) })
+	return indexes != nil && slices.ContainsFunc(*indexes, func(x *Index) bool { return x.filter.Contains(h) })
 }
 
 // Get returns a key's outcome, or nil. An id that was used again after its time has the later one.
