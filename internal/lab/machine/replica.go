@@ -6,6 +6,8 @@ import (
 	"net/rpc"
 	"os"
 	"sync"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 // A Route says where a batch goes: to a machine, which logs it and meanwhile sends it on. The
@@ -67,7 +69,7 @@ type scratchLog struct {
 	taken   int // how often pending has been taken to be written
 
 	writing sync.Mutex
-	file    *os.File
+	file    vfs.File
 	offset  int64
 }
 
@@ -76,11 +78,12 @@ func newScratchLog(dir string) (*scratchLog, error) {
 	if err != nil {
 		return nil, err
 	}
-	file, err := os.OpenFile(created.Name(), os.O_WRONLY|os.O_SYNC, 0)
-	if err = errors.Join(err, created.Close(), os.Remove(created.Name())); err == nil {
-		_, err = file.Write(make([]byte, scratchLogBytes)) // so that the file system has nothing of its own to record later
+	file, err := vfs.Default.OpenReadWrite(created.Name(), vfs.WriteCategoryUnspecified)
+	if err = errors.Join(err, created.Close(), os.Remove(created.Name())); err != nil {
+		return nil, err
 	}
-	if err != nil {
+	_, err = file.Write(make([]byte, scratchLogBytes)) // so that the file system has nothing of its own to record later
+	if err = errors.Join(err, file.Sync()); err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
 	return &scratchLog{file: file}, nil
@@ -102,10 +105,13 @@ func (l *scratchLog) sync(turn int) error {
 		group, l.pending, l.taken = l.pending, nil, turn+1
 	}
 	l.mu.Unlock()
+	if len(group) == 0 {
+		return nil
+	}
 	if l.offset+int64(len(group)) > scratchLogBytes {
 		l.offset = 0
 	}
 	n, err := l.file.WriteAt(group, l.offset)
 	l.offset += int64(n)
-	return err
+	return errors.Join(err, l.file.SyncData())
 }
