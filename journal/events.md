@@ -73,3 +73,7 @@ On 32 cores, at 100,000 writes a second, that design took the nodes from 5.4 cor
 The reference workload at 400,000 operations a second, with neither feature in use, did 43,400, 47,000 and 53,000 operations a core before these changes, and 44,000, 49,200 and 43,200 after. The host's stolen time explains more of that than the commits do.
 
 In the profile at 40,000, half of what remained was checkpoints, as a feed's entries never overwrite each other, and half of that was settling the patches of trees' inner pages. Appending a feed's leaves to the history files, which are written once, is the next step.
+
+## A seed that catches up slowly
+
+Seed 258 of `TestEventsUnderFaults` once left us-west 81 of a lane's 798 entries behind after 30 s. A cell has one fetch under way for each lane, which that seed's tiny batches held to 1,024 bytes, over a round trip of 70 ms. That is 15 KB a second, and a feed's appends make the lane some hundreds of KB. It fetched without a pause throughout, so nothing was stuck.

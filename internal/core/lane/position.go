@@ -39,6 +39,9 @@ func (e Epoch) leap(owner topology.Region) Epoch {
 // era grows with each leap, and otherwise hardly ever.
 func (e Epoch) era() uint64 { return uint64(e / (leapTakeovers * topology.MaxRegions)) }
 
+// FarAbove reports whether more lies between two epochs than takeovers and a leap can explain.
+func (e Epoch) FarAbove(other Epoch) bool { return e.era() > other.era()+2 }
+
 // Position counts a lane's entries, from 1.
 type Position uint64
 

@@ -18,6 +18,9 @@ type Rollback struct{ At Date }
 // Code implements wire.Value.
 func (r *Rollback) Code(c *wire.Codec) { wire.Int(c, &r.At) }
 
+// RolledBack returns the date of the last Rollback that has been applied.
+func (s *State) RolledBack() Date { return s.rollback }
+
 // dateRollback is for a recovery that is about to adopt the best logs. It reports false while it needs the date, and cannot tell.
 func (e *Replicator) dateRollback() bool {
 	if _, exposed := e.missingFolders(); (exposed || e.orders.startAbove != 0) && e.env.Format() >= 6 {

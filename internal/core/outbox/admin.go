@@ -11,7 +11,6 @@ import (
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/base/wire"
 	"github.com/homestead-db/homestead/internal/core/call"
-	"github.com/homestead-db/homestead/internal/core/lane"
 	"github.com/homestead-db/homestead/internal/redis/command"
 	"github.com/homestead-db/homestead/internal/redis/event"
 	"github.com/homestead-db/homestead/internal/redis/resp"
@@ -138,9 +137,7 @@ func (a Admin) master(kind call.Kind, op event.Op, word []byte) (g event.Catalog
 func (a Admin) inLanes(kind call.Kind, op event.Op, word []byte) ([][]byte, error) {
 	var calls []*call.Call
 	for shard := range topology.Shard(a.Cluster.Shards) {
-		for id := range lane.ID(len(a.Cluster.Regions)) {
-			calls = append(calls, laneCall(kind, a.Cluster, shard, id, op, word))
-		}
+		calls = append(calls, laneCalls(kind, a.Cluster, shard, op, word)...)
 	}
 	return a.all(calls)
 }

@@ -30,6 +30,14 @@ func laneCall(kind call.Kind, cluster *topology.Cluster, shard topology.Shard, i
 	return c
 }
 
+// laneCalls returns one for each of a shard's lanes.
+func laneCalls(kind call.Kind, cluster *topology.Cluster, shard topology.Shard, op event.Op, word []byte) (calls []*call.Call) {
+	for id := range lane.ID(len(cluster.Regions)) {
+		calls = append(calls, laneCall(kind, cluster, shard, id, op, word))
+	}
+	return calls
+}
+
 // streamCall returns a call for one of a feed's streams.
 func streamCall(kind call.Kind, op event.Op, f *event.Feed, number int, batch []byte) *call.Call {
 	key, brief := f.Key(number), event.Feed{ID: f.ID, RetainSeconds: f.RetainSeconds}
@@ -63,6 +71,10 @@ func (r *Relay) callInOrder(c *call.Call, done func(reply resp.Value, err error)
 	r.env.Call(c, func() { done(replyOf(c)) })
 }
 
+func (r *Relay) advanceCall(progress *event.Progress) *call.Call {
+	return laneCall(call.Write, r.cluster, r.shard, r.duty, event.Advance, event.Encode(progress))
+}
+
 func (r *Relay) advance(progress *event.Progress, done func(error)) {
-	r.call(laneCall(call.Write, r.cluster, r.shard, r.duty, event.Advance, event.Encode(progress)), func(_ resp.Value, err error) { done(err) })
+	r.call(r.advanceCall(progress), func(_ resp.Value, err error) { done(err) })
 }

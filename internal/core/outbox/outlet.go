@@ -42,7 +42,7 @@ type batch struct {
 	from  stream.Cursor
 	date  stream.Date
 	bytes int
-	// encoded is nil until it has been sent. It must not change after that.
+	// encoded is nil until it has been sent. Its entries must not change after that.
 	encoded []byte
 }
 
@@ -88,7 +88,9 @@ func (o *outlet) tick(now time.Duration) bool {
 		delete(o.pump.byKey, outletKey{o.feed.ID, o.number})
 		return false
 	} else if o.failed && o.calls == 0 && now >= o.retryAt {
-		o.failed, o.sent = false, 0
+		if o.failed, o.sent = false, 0; len(o.batches) > 0 {
+			o.batches[0].lead()
+		}
 	}
 	for ; !o.failed && o.sent < len(o.batches) && o.calls < maxAppends; o.sent++ {
 		o.send(o.batches[o.sent])
@@ -96,10 +98,22 @@ func (o *outlet) tick(now time.Duration) bool {
 	return true
 }
 
+// lead frees the first batch from those that were confirmed. An order may have given them up, and it would wait for ever.
+func (b *batch) lead() {
+	if b.After != (event.Cursor{}) && (b.encoded == nil || event.Decode(b.encoded, &b.Batch) == nil) {
+		b.After = event.Cursor{}
+		b.encode()
+	}
+}
+
+func (b *batch) encode() {
+	b.encoded = event.Encode(&b.Batch)
+	b.Entries = nil
+}
+
 func (o *outlet) send(b *batch) {
 	if b.encoded == nil {
-		b.encoded = event.Encode(&b.Batch)
-		b.Entries = nil
+		b.encode()
 	}
 	c := streamCall(call.Write, event.Append, &o.feed, o.number, b.encoded)
 	c.Stream = o.stream

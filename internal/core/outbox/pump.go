@@ -167,11 +167,7 @@ func (p *pump) declareGap() {
 	p.logger.Error("the feeds have a gap, as no replica's log goes back to where they stopped", "cause", p.trouble)
 	p.counts.Gaps++
 	p.rounds++
-	var end stream.Cursor
-	for id, logs := 0, p.replica.Lanes().Logs; id < len(logs); id++ {
-		end[id] = logs[id].PointAt(logs[id].Applied)
-	}
-	catalog := p.feeds()
+	end, catalog := p.applied(), p.feeds()
 	for i := range catalog.Feeds {
 		for number := range catalog.Feeds[i].Streams {
 			p.outletFor(&catalog.Feeds[i], number).begin(&end, 0).Gap = true

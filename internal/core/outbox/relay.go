@@ -72,6 +72,7 @@ type Relay struct {
 	// These are nil unless they are at work. What a former one still has under way changes nothing here.
 	courier *courier
 	pump    *pump
+	repair  *repair
 	counts  Counts
 }
 
@@ -108,7 +109,7 @@ func dutyLane(cluster *topology.Cluster, shard topology.Shard) lane.ID {
 
 // Reset says that the replica has data that does not continue from what it had.
 func (r *Relay) Reset() {
-	r.knowledge, r.courier, r.pump = new(knowledge), nil, nil
+	r.knowledge, r.courier, r.pump, r.repair = new(knowledge), nil, nil, nil
 	r.known = r.replica.Lanes().Applied() == lane.Vector{}
 	r.dated = r.known
 }
@@ -207,6 +208,13 @@ func (r *Relay) start() (c stream.Cursor) {
 	return c
 }
 
+func (r *Relay) applied() (c stream.Cursor) {
+	for id, logs := 0, r.replica.Lanes().Logs; id < len(logs); id++ {
+		c[id] = logs[id].PointAt(logs[id].Applied)
+	}
+	return c
+}
+
 // Wanted returns the first source that feeds may need, if any. Unlike a reader's hold, that outlasts a restart.
 func (r *Relay) Wanted() (first lane.Source, found bool) {
 	switch {
@@ -247,7 +255,7 @@ func (r *Relay) Tick(now time.Duration) {
 	}
 	onDuty := r.replica.Owns(r.duty)
 	if r.dated && !onDuty && !r.hasFeeds() {
-		r.courier, r.pump, r.behindSince = nil, nil, now
+		r.courier, r.pump, r.repair, r.behindSince = nil, nil, nil, now
 		return
 	}
 	date, dated := r.replica.Date()
@@ -255,7 +263,7 @@ func (r *Relay) Tick(now time.Duration) {
 		r.dated, r.horizon = true, max(r.horizon, date.Latest+maxSkew)
 	}
 	if !r.known || !dated || r.replica.Unfit() != "" {
-		r.courier, r.pump, r.behindSince = nil, nil, now
+		r.courier, r.pump, r.repair, r.behindSince = nil, nil, nil, now
 		return
 	}
 	if !onDuty {
@@ -268,6 +276,7 @@ func (r *Relay) Tick(now time.Duration) {
 	} else if r.pump == nil {
 		r.pump = newPump(r, now)
 	}
+	r.tickRepair(onDuty, now)
 	if r.courier != nil {
 		r.courier.tick(now, date)
 	}
@@ -276,9 +285,19 @@ func (r *Relay) Tick(now time.Duration) {
 	}
 }
 
+func (r *Relay) tickRepair(onDuty bool, now time.Duration) {
+	if !onDuty || !r.needsRepair() {
+		r.repair = nil
+		return
+	} else if r.repair == nil || r.repair.rollback != r.replica.Lanes().RolledBack() {
+		r.repair = newRepair(r, now)
+	}
+	r.repair.tick(now)
+}
+
 // mustPump has any replica step in while progress stands still, as the log of the one on duty may not go back far enough.
 func (r *Relay) mustPump(onDuty bool, now time.Duration) bool {
-	if !r.hasFeeds() {
+	if !r.hasFeeds() || r.needsRepair() {
 		r.behindSince = now
 		return false
 	} else if r.patience == 0 {
@@ -295,5 +314,5 @@ func (r *Relay) mustPump(onDuty bool, now time.Duration) bool {
 
 // Idle reports whether the relay can do with the ticks of a shard at rest.
 func (r *Relay) Idle() bool {
-	return (r.courier == nil || len(r.courier.queues) == 0) && (r.pump == nil || r.pump.idle())
+	return r.repair == nil && (r.courier == nil || len(r.courier.queues) == 0) && (r.pump == nil || r.pump.idle())
 }

@@ -57,6 +57,11 @@ func (r *Relay) Status() Status {
 			s.SendTrouble = c.trouble.Error()
 		}
 	}
+	if p := r.repair; p != nil && (r.hasFeeds() || len(p.catalog.Feeds) > 0) {
+		if s.LagSeconds = (r.env.Now() - p.beganAt).Seconds(); s.LagSeconds > LateSeconds && p.trouble != nil {
+			s.FeedTrouble = p.trouble.Error()
+		}
+	}
 	if p := r.pump; p != nil {
 		if b := p.oldest(); b != nil && b.date != 0 {
 			s.LagSeconds = max(date.Latest-time.Duration(b.date), 0).Seconds()

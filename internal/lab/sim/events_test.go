@@ -176,15 +176,35 @@ func (b *bazaar) unbalanced() string {
 		b.cover("every log was lost, and the feed gave an error")
 		b.broken, b.consumers = nil, nil
 	}
-	b.expect(b.broken == nil, "%v", b.broken)
+	// An order gives an error too, but the operator here gives up no confirmed write. So the streams must still have them all.
+	consumers := b.consumers
+	if b.broken != nil && strings.Contains(b.broken.Error(), "GAP") && b.coverage["the feeds have a gap, as an order may have given up data"] > 0 {
+		consumers = b.reread()
+	} else {
+		b.expect(b.broken == nil, "%v", b.broken)
+	}
 	books, err := b.Read(func(words ...string) (resp.Value, error) { return b.askAny(call.StrongRead, words[1], words...) })
 	if err == nil {
 		err = books.CheckSends()
 	}
-	if err == nil && b.consumers != nil {
-		err = books.CheckFeed(b.consumers)
+	if err == nil && consumers != nil {
+		err = books.CheckFeed(consumers)
 	}
 	return errorText(err)
+}
+
+// reread returns new consumers that have had all that XRANGE gives.
+func (b *bazaar) reread() []*market.Consumer {
+	consumers := b.Consumers()
+	for _, c := range consumers {
+		all := callOf(call.StrongRead, c.Key, []string{"XRANGE", c.Key, "-", "+"})
+		if b.callAll(pick(b.random, b.processes...), all); all.Outcome == call.Answered {
+			reply, _, _ := resp.ParseReply(append(resp.AppendBulkString([]byte("*1\r\n*2\r\n"), c.Key), all.Reply...))
+			err := c.Take(reply)
+			b.expect(err == nil, "%v", err)
+		}
+	}
+	return consumers
 }
 
 // close also checks that the sends are settled, and that the shards then come to rest.

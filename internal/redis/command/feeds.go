@@ -81,6 +81,16 @@ func (r *Runner) amendCatalog(op event.Op, word []byte) (catalog []byte, _ error
 	return catalog, nil
 }
 
+func (r *Runner) adoptCatalog(encoded []byte) error {
+	var g event.Catalog
+	if event.Decode(encoded, &g) != nil {
+		return errMalformed
+	} else if g.Version > r.catalog().Version {
+		r.put(store.Members, r.ownKey(catalogPrefix), encoded)
+	}
+	return nil
+}
+
 func (r *Runner) install(encoded []byte) error {
 	var g event.Catalog
 	old := r.catalog()

@@ -211,6 +211,33 @@ func TestAReaderThatFallsBehindAFeedGetsAnError(t *testing.T) {
 	s.expect(program(Ready, "xread streams feed:{f:0} 1-1"), ":2147483647")
 }
 
+func TestAStreamGoesOnAfterDataIsGivenUp(t *testing.T) {
+	h := newFedHome(t)
+	h.cursor[0].Epoch = 1 << 30
+	for _, lose := range []func(){
+		func() { h.cursor[0].Epoch = 1 << 29 }, // the source starts empty for a second time
+		func() { h.onStream(event.Remove, nil) },
+	} {
+		h.do("set {p}a 1")
+		b := h.batch()
+		b.After = event.Cursor{}
+		if h.onStream(event.Append, event.Encode(b)); len(h.news()) != 1 {
+			t.Fatal("the stream has passed over a change")
+		}
+		lose()
+		h.stream.env.NowMillis++
+		h.onStream(event.Interrupt, event.Encode(&event.Batch{End: h.cursor}))
+		h.stream.check("xread streams feed:{f:0} "+h.lastID, "-GAP …")
+	}
+	for _, version := range []uint64{5, 4} {
+		h.write(new(RelayProgram(event.Adopt, event.Encode(&event.Catalog{Version: version}))))
+		var g event.Catalog
+		if event.Decode(h.parse(h.write(new(RelayProgram(event.ReadCatalog)))).Bytes, &g) != nil || g.Version != 5 {
+			t.Errorf("the master catalog has version %d", g.Version)
+		}
+	}
+}
+
 func TestAFeedTakesOverOnlyAStreamWithoutEntries(t *testing.T) {
 	h := newFedHome(t)
 	h.onStream(event.Remove, nil)

@@ -102,10 +102,14 @@ func (r *Runner) runOnFeed(op event.Op, key, feed, batch []byte) (result []byte,
 	switch {
 	case op == event.Open && s.feed < f.ID:
 		err = s.openFor(f.ID)
+	case op == event.Interrupt && s.feed < f.ID:
+		_ = s.openFor(f.ID) // if a client has taken the key since, there is no reader to tell
 	case s.feed != f.ID || op == event.Open: // it has been dropped, or this is a repeat
 	case op == event.Remove:
 		s.remove()
 		s.purge()
+	case op == event.Interrupt:
+		err = s.interrupt(batch)
 	case op == event.Append:
 		err = s.appendBatch(batch)
 	case op == event.Tend || op == event.Untended:
@@ -145,17 +149,41 @@ func (s *stream) openFor(id event.FeedID) error {
 	return nil
 }
 
-func (s *stream) appendBatch(encoded []byte) error {
-	var b event.Batch
-	var cursor event.Cursor
+// takeBatch decodes one, with the name of its shard's row and the cursor there.
+func (s *stream) takeBatch(encoded []byte) (b event.Batch, source section, cursor event.Cursor, _ error) {
 	if event.Decode(encoded, &b) != nil {
-		return errMalformed
+		return b, source, cursor, errMalformed
+	}
+	source = numberedSection(sourceTag, int64(b.Shard))
+	if stored, _, found := s.row(source); found && event.Decode(stored, &cursor) != nil {
+		return b, source, cursor, errDamaged
+	}
+	return b, source, cursor, nil
+}
+
+// interrupt also forgets a cursor that a new history would never pass. One that starts empty draws its first epoch.
+func (s *stream) interrupt(encoded []byte) error {
+	b, source, cursor, err := s.takeBatch(encoded)
+	if err != nil {
+		return err
+	}
+	for id := range cursor {
+		if cursor[id].Epoch.FarAbove(b.End[id].Epoch) {
+			clear(cursor[id : id+1])
+		}
+	}
+	s.setRow(source, event.Encode(&cursor))
+	s.lost = s.takeID()
+	s.saveSummary()
+	return nil
+}
+
+func (s *stream) appendBatch(encoded []byte) error {
+	b, source, cursor, err := s.takeBatch(encoded)
+	if err != nil {
+		return err
 	} else if s.r.env.Shortage >= headroom.Overdrawn { // not sooner, as a full disk keeps little log for changes to wait in
 		return s.r.errFull()
-	}
-	source := numberedSection(sourceTag, int64(b.Shard))
-	if stored, _, found := s.row(source); found && event.Decode(stored, &cursor) != nil {
-		return errDamaged
 	}
 	end := cursor
 	if end.Raise(&b.After) {

@@ -37,6 +37,8 @@ func (r *Runner) runRelay(words [][]byte) (err error) {
 		result, err = r.takeParcel(op, padded[1])
 	case op == event.Define || op == event.Retire || op == event.Forget:
 		result, err = r.amendCatalog(op, padded[1])
+	case op == event.Adopt:
+		err = r.adoptCatalog(padded[1])
 	case op == event.Install:
 		err = r.install(padded[1])
 	case op == event.Advance:

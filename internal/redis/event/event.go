@@ -104,6 +104,8 @@ const (
 	Define Op = "define"
 	Retire Op = "retire"
 	Forget Op = "forget"
+	// Adopt takes a Catalog, and makes it the master if that is older.
+	Adopt Op = "adopt"
 	// Install takes a Catalog, and makes it a lane's.
 	Install Op = "install"
 	// Advance takes a Progress, and merges it into a shard's.
@@ -122,4 +124,6 @@ const (
 	Append   Op = "append"
 	Tend     Op = "tend"
 	Untended Op = "untended"
+	// Interrupt takes an empty Batch of a shard that may have given up data. It gives the stream a gap, or opens it if it is gone.
+	Interrupt Op = "interrupt"
 )

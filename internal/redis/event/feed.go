@@ -118,6 +118,8 @@ type Progress struct {
 	Scans  []Scan
 	// Sends says that the shard has ever had one.
 	Sends bool
+	// Rollback is the date of the last order to give up data that the streams know of.
+	Rollback lane.Date
 }
 
 // A Scan is how far a feed's snapshot has come.
@@ -134,6 +136,7 @@ const ScanDone = math.MaxUint64
 func (p *Progress) Code(c *wire.Codec) {
 	p.Cursor.Code(c)
 	c.Bool(&p.Sends)
+	wire.Int(c, &p.Rollback)
 	wire.Slice(c, &p.Scans, math.MaxInt, func(s *Scan, c *wire.Codec) {
 		wire.Int(c, &s.Feed)
 		wire.Int(c, &s.Cursor)
@@ -151,7 +154,7 @@ func (p *Progress) Scanned(id FeedID) uint64 {
 // Raise merges another progress into this one.
 func (p *Progress) Raise(other *Progress) {
 	p.Cursor.Raise(&other.Cursor)
-	p.Sends = p.Sends || other.Sends
+	p.Sends, p.Rollback = p.Sends || other.Sends, max(p.Rollback, other.Rollback)
 	for _, scan := range other.Scans {
 		if scan.Cursor > p.Scanned(scan.Feed) {
 			p.Scans = append(slices.DeleteFunc(p.Scans, func(s Scan) bool { return s.Feed == scan.Feed }), scan)

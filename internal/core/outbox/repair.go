@@ -1,0 +1,101 @@
+package outbox
+
+import (
+	"time"
+
+	"github.com/homestead-db/homestead/internal/base/partition"
+	"github.com/homestead-db/homestead/internal/base/topology"
+	"github.com/homestead-db/homestead/internal/core/call"
+	"github.com/homestead-db/homestead/internal/core/lane"
+	"github.com/homestead-db/homestead/internal/redis/command"
+	"github.com/homestead-db/homestead/internal/redis/event"
+	"github.com/homestead-db/homestead/internal/redis/resp"
+)
+
+// A repair follows an order that may have given up some of the shard's data. Readers may have had changes that
+// are now undone, and the shard may have lost entries of streams, whole streams, or its catalogs. So the relay
+// on duty puts the catalogs back, and then has every stream give its readers an error. No pump runs meanwhile.
+type repair struct {
+	*Relay
+	rollback lane.Date
+	catalog  event.Catalog
+
+	// Each step makes its calls once all of the last one's have succeeded.
+	steps   []func() []*call.Call
+	todo    []*call.Call
+	calls   int
+	retryAt time.Duration
+	beganAt time.Duration
+	trouble error
+}
+
+func (r *Relay) needsRepair() bool { return r.replica.Lanes().RolledBack() > r.progress.Rollback }
+
+func newRepair(r *Relay, now time.Duration) *repair {
+	p := &repair{Relay: r, rollback: r.replica.Lanes().RolledBack(), beganAt: now}
+	p.steps = []func() []*call.Call{p.readCatalogs, p.writeCatalogs, p.interruptStreams, p.finish}
+	return p
+}
+
+// inCatalogs returns a call for the master catalog, and one for each copy in the shard. The master's
+// own shard takes every shard's copies, as others may have found nothing in the master.
+func (p *repair) inCatalogs(kind call.Kind, inMaster, inCopy event.Op, word []byte) []*call.Call {
+	master := []byte(event.MasterPartition)
+	calls := []*call.Call{newCall(kind, master, command.RelayProgram(inMaster, word))}
+	for shard := range topology.Shard(p.cluster.Shards) {
+		if shard == p.shard || p.shard == p.cluster.ShardOf(partition.StoredSlot(master)) {
+			calls = append(calls, laneCalls(kind, p.cluster, shard, inCopy, word)...)
+		}
+	}
+	return calls
+}
+
+func (p *repair) readCatalogs() []*call.Call {
+	return p.inCatalogs(call.StrongRead, event.ReadCatalog, event.ReadCatalog, nil)
+}
+
+func (p *repair) writeCatalogs() []*call.Call {
+	if p.catalog.Version == 0 {
+		return nil
+	}
+	return p.inCatalogs(call.Write, event.Adopt, event.Install, event.Encode(&p.catalog))
+}
+
+func (p *repair) interruptStreams() (calls []*call.Call) {
+	batch := event.Encode(&event.Batch{Shard: p.shard, End: event.Cursor(p.applied())})
+	for _, f := range p.catalog.Feeds {
+		for number := 0; number < f.Streams && !f.Retired; number++ {
+			calls = append(calls, streamCall(call.Write, event.Interrupt, &f, number, batch))
+		}
+	}
+	if len(calls) > 0 {
+		p.logger.Error("the feeds have a gap, as an order may have given up data")
+		p.counts.Gaps++
+	}
+	return calls
+}
+
+func (p *repair) finish() []*call.Call {
+	return []*call.Call{p.advanceCall(&event.Progress{Rollback: p.rollback})}
+}
+
+func (p *repair) tick(now time.Duration) {
+	for len(p.todo) == 0 && p.calls == 0 && len(p.steps) > 0 {
+		p.todo, p.steps = p.steps[0](), p.steps[1:]
+	}
+	for len(p.todo) > 0 && p.calls < callsAtOnce && now >= p.retryAt {
+		c, again := p.todo[0], &call.Call{Uncounted: true, Request: p.todo[0].Request}
+		p.todo, p.calls = p.todo[1:], p.calls+1
+		p.call(c, func(reply resp.Value, err error) {
+			var g event.Catalog
+			if p.calls--; err == nil && again.Kind == call.StrongRead {
+				err = event.Decode(reply.Bytes, &g)
+			}
+			if err != nil {
+				p.todo, p.trouble, p.retryAt = append(p.todo, again), err, p.env.Now()+retryPause
+			} else if g.Version > p.catalog.Version {
+				p.catalog = g
+			}
+		})
+	}
+}

@@ -1,0 +1,55 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/homestead-db/homestead/internal/base/topology"
+	"github.com/homestead-db/homestead/internal/core/call"
+)
+
+func TestAnOrderThatGivesUpDataGivesFeedsAGap(t *testing.T) {
+	t.Parallel()
+	l := referenceLayout()
+	l.shards = 2
+	playUnwatched(t, l, func(w *world) {
+		const key = "feed:{all:0}"
+		await := func(want string, kind call.Kind, key string, words ...string) {
+			w.await(recoveryTime, func() string {
+				if reply, err := w.askAny(kind, key, words...); err != nil || !strings.Contains(string(reply.Bytes), want) {
+					return fmt.Sprint(words, " gives ", reply, err)
+				}
+				return ""
+			})
+		}
+		read := []string{"XREADGROUP", "GROUP", "g", "c", "STREAMS", key, ">"}
+		flows := func(value string) {
+			for shard := range topology.Shard(w.shards) {
+				user := w.userIn(usWest, shard)
+				await("OK", call.Write, user, "SET", user, value)
+				await(value, call.Write, key, read...)
+			}
+		}
+		w.feedOrder("CREATE", "all", "MATCH", "*", "STREAMS", "1")
+		await("OK", call.Write, key, "XGROUP", "CREATE", key, "g", "0")
+		flows("before")
+
+		w.unattended = true
+		w.wipe(slices.Concat(w.nodesIn(usWest), w.nodesIn(usEast))...)()
+		w.run(8 * second)
+		w.insist(usWest, call.DeclareLost, usWest)
+		w.insist(usEast, call.DeclareLost, usEast)
+		await("GAP", call.Write, key, read...)
+		w.await(recoveryTime, w.unsettled)
+		w.run(5 * second)
+		await("OK", call.Write, key, "XGROUP", "SETID", key, "g", "0")
+		flows("after")
+
+		w.reboot(w.nodes()...)()
+		w.run(5 * second)
+		w.await(recoveryTime, w.unsettled)
+		flows("with no second gap")
+	})
+}

@@ -1,0 +1,21 @@
+# A feed was silent after an order that gave up data
+
+**The problem.** Reading the relay showed five ways in which `declare-lost` or `start-empty` broke a feed with no error:
+
+| The shard lost | Then |
+|---|---|
+| Writes that a stream had | Readers kept changes that were undone. |
+| A stream's last entries | Other shards had gone past them. One with a batch under way got `EARLY` for ever. |
+| A whole stream | Appends took it for dropped, and succeeded. |
+| Its catalogs | It never logged a change again. |
+| The master catalog | Versions began again at 1, so lanes ignored the next `HS.FEED CREATE`. |
+
+A second `start-empty` can also draw a lower epoch than the first, so that a stream's cursor covers all of the new history.
+
+**The fix.** A cell already records the date of such an order, to end older sessions. A shard's progress now has the last date that its feeds know of. While that is behind, its relay puts back the latest catalog, has each stream record a gap or open again, and then stores the date. A batch that is sent again no longer waits for those that were confirmed.
+
+Comparing cursors would give a gap only where something was lost, and none after an order that only moved folders. But the records to compare are among what may be lost. Sessions make the same choice.
+
+**Tests.** `TestAnOrderThatGivesUpDataGivesFeedsAGap` simulates two regions that are declared lost. `TestAStreamGoesOnAfterDataIsGivenUp` has the lost stream, the lower epoch and the master, as single steps. Nothing simulates one shard of several that starts empty.
+
+The operator in `TestEventsUnderFaults` gives such orders in about a fifth of the seeds, and gives up no confirmed write. Its consumers now get `GAP` there. So the test reads those streams again with `XRANGE`, and checks them as before.
