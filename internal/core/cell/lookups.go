@@ -24,13 +24,16 @@ type sought struct {
 	*call.Lookup
 	hash   uint64
 	source int
+	call   *call.Call // if it is another process's
 }
 
 // A source is a replica, and the basis of the reads from it.
 type source struct {
 	*Cell
 	basis
-	stands bool
+	stands   bool
+	seen     lane.Vector
+	ancestry *lane.Ancestry
 }
 
 // Add notes a key, whose partition has the given hash.
@@ -51,7 +54,17 @@ func (f *Finder) Add(c *Cell, l *call.Lookup, hash uint64) {
 	f.storeKeys = command.AppendRecordKeyIn(f.storeKeys, l.Key, l.Partition, hash)
 	f.glances.Add(c.store(), l.Slot, l.Partition, f.storeKeys[start:], l.Plain || l.Read)
 	f.sources[i].policy.Expect(&f.glances.Batch, hash)
-	f.sought = append(f.sought, sought{l, hash, i})
+	f.sought = append(f.sought, sought{Lookup: l, hash: hash, source: i})
+}
+
+// AddCall is Add for the key of a call that was addressed to a serving term, and may have a session.
+// If the key becomes ready, the call has all of its result but the reply.
+func (f *Finder) AddCall(c *Cell, l *call.Lookup, hash uint64, q *call.Call, servingTerm ServingTerm) {
+	i := len(f.sought)
+	if f.Add(c, l, hash); i < len(f.sought) {
+		f.sought[i].call = q
+		l.Plain = l.Plain && f.sources[f.sought[i].source].servingTerm == servingTerm
+	}
 }
 
 // Find makes ready those of the keys that it can, and forgets them all.
@@ -64,12 +77,11 @@ func (f *Finder) Find(lookups *call.Lookups) {
 	}
 	for i := range f.sources {
 		s := &f.sources[i]
-		_, _, s.stands = s.Cell.stands(s.basis)
+		s.seen, s.ancestry, s.stands = s.Cell.stands(s.basis)
 	}
 	last := &f.sources[len(f.sources)-1]
 	lookups.Env = last.programEnv(nil, f.sought[0].hash+uint64(last.at), last.at)
 
-	var unseen lane.Vector
 	for i := range f.sought {
 		l, g := &f.sought[i], &f.glances.All[i]
 		s := &f.sources[l.source]
@@ -77,7 +89,7 @@ func (f *Finder) Find(lookups *call.Lookups) {
 			continue
 		}
 		header, err := sequencer.HomeFrom(g.Header, s.cluster, l.Partition, l.hash)
-		if l.Ready = err == nil && s.shows(header.Lane, &unseen); !l.Ready {
+		if l.Ready = err == nil && s.serves(header.Lane, l.call); !l.Ready {
 			continue
 		}
 		if l.Stored = g.Value; l.Stored != nil && !l.NoMove {
@@ -86,6 +98,22 @@ func (f *Finder) Find(lookups *call.Lookups) {
 	}
 	f.reset()
 }
+
+// serves reports whether the source's copy of a lane is good enough for a call, or with nil for
+// a read that has no session. It tells a call what that has then seen.
+func (s *source) serves(id lane.ID, q *call.Call) bool {
+	if q == nil {
+		return s.shows(id, &unseen)
+	}
+	marks, lost := s.ancestry.Marks(&s.seen, &q.Session)
+	if lost || !s.shows(id, &q.After) {
+		return false
+	}
+	q.Seen, q.Marks = s.seen, marks
+	return true
+}
+
+var unseen lane.Vector
 
 func (f *Finder) reset() {
 	f.glances.Reset()

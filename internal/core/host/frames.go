@@ -6,7 +6,6 @@ import (
 
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/base/wire"
-	"github.com/homestead-db/homestead/internal/core/call"
 	"github.com/homestead-db/homestead/internal/core/cell"
 	"github.com/homestead-db/homestead/internal/core/clock"
 	"github.com/homestead-db/homestead/internal/core/directory"
@@ -84,15 +83,13 @@ func (h *Host) Accept(from topology.NodeID, frame []byte, events []Event) ([]Eve
 	return events, c.Err()
 }
 
-// lookaheadCalls are announced to the router at a time.
-const lookaheadCalls = 32
-
 // An interception is the memory for answering one frame's reads.
 type interception struct {
 	spool   sendBuffer
 	replies frame
 	outcome router.Outcome
-	hints   call.Lookups
+	records router.Records
+	finder  cell.Finder
 }
 
 var interceptions = sync.Pool{New: func() any { return new(interception) }}
@@ -101,10 +98,10 @@ var interceptions = sync.Pool{New: func() any { return new(interception) }}
 func (h *Host) intercept(from topology.NodeID, events []Event) (rest []Event) {
 	s := interceptions.Get().(*interception)
 	rest, s.replies.address = events[:0], address{from, transport.Calls}
-	for some := range slices.Chunk(events, lookaheadCalls) {
-		h.LookUp(s.firstKeys(some))
+	for some := range slices.Chunk(events, router.MaxRecords) {
+		h.lookUpCalls(s, some)
 		for _, e := range some {
-			if m, ok := e.message.(*router.Dispatch); !ok || !h.router.Intercept(e.shard, m, &s.outcome) {
+			if m, ok := e.message.(*router.Dispatch); !ok || !h.router.Intercept(e.shard, m, &s.records, &s.outcome) {
 				rest = append(rest, e)
 				continue
 			}
@@ -116,20 +113,22 @@ func (h *Host) intercept(from topology.NodeID, events []Event) (rest []Event) {
 				s.outcome = router.Outcome{}
 			}
 		}
+		s.records.Reset()
 	}
 	h.outbox.send(&s.replies)
-	clear(s.hints.Keys[:cap(s.hints.Keys)])
 	interceptions.Put(s)
 	return rest
 }
 
-// firstKeys returns the first argument of each call's first command.
-func (s *interception) firstKeys(events []Event) *call.Lookups {
-	s.hints.Keys = s.hints.Keys[:0]
+// lookUpCalls looks up the first key of each call among some events.
+func (h *Host) lookUpCalls(s *interception, events []Event) {
 	for _, e := range events {
-		if m, ok := e.message.(*router.Dispatch); ok && len(m.Call.Program.Commands) > 0 && len(m.Call.Program.Commands[0]) > 1 {
-			s.hints.Keys = append(s.hints.Keys, call.Lookup{Key: m.Call.Program.Commands[0][1], Partition: m.Call.Partition, Slot: m.Call.Slot, Read: m.Call.Kind.Local()})
+		if m, ok := e.message.(*router.Dispatch); ok {
+			l, hash := s.records.Add(h.router.Shard(e.shard), m)
+			if replica := h.byShard[e.shard].Load(); replica != nil && l.Key != nil {
+				s.finder.AddCall(replica, l, hash, &m.Call, m.ServingTerm)
+			}
 		}
 	}
-	return &s.hints
+	s.finder.Find(&s.records.Lookups)
 }

@@ -3,6 +3,7 @@ package sim
 import (
 	"github.com/homestead-db/homestead/internal/core/call"
 	"github.com/homestead-db/homestead/internal/core/lane"
+	"github.com/homestead-db/homestead/internal/lab/history"
 	"github.com/homestead-db/homestead/internal/redis/command"
 	"github.com/homestead-db/homestead/internal/redis/resp"
 )
@@ -33,4 +34,23 @@ func (l *life) readPlainly(c *call.Call) (answered bool) {
 	}
 	c.Result = call.Result{Reply: reply}
 	return true
+}
+
+// One seed in bareEvery has bareReads.
+const bareEvery = 19
+
+// makeBare cuts a read down to its first command in some seeds, so that a leader
+// on another node can answer it from its record. The guard then seems to be missing.
+func (w *world) makeBare(r *request, c *call.Call) {
+	if !w.bareReads || r.Kind != history.Read || len(c.Program.Commands) != 2 {
+		return
+	}
+	done := c.Done
+	c.Program.Mode, c.Program.Commands = command.Single, c.Program.Commands[:1]
+	c.Done = func(c *call.Call) {
+		if c.Outcome == call.Answered && c.Reply[0] != byte(resp.Error) {
+			c.Reply = resp.AppendBulk(append(resp.AppendArray(nil, 2), c.Reply...), nil)
+		}
+		done(c)
+	}
 }

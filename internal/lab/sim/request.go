@@ -69,6 +69,7 @@ func (w *world) send(via *process, r *request) *request {
 		if r.token == nil && l.readPlainly(c) || l.host.TryRead(c) {
 			c.Done(c)
 		} else {
+			w.makeBare(r, c)
 			l.host.Submit(l.host.Prepare(c))
 			l.host.Flush()
 		}
