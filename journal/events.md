@@ -76,4 +76,4 @@ In the profile at 40,000, half of what remained was checkpoints, as a feed's ent
 
 ## A seed that catches up slowly
 
-Seed 258 of `TestEventsUnderFaults` once left us-west 81 of a lane's 798 entries behind after 30 s. A cell has one fetch under way for each lane, which that seed's tiny batches held to 1,024 bytes, over a round trip of 70 ms. That is 15 KB a second, and a feed's appends make the lane some hundreds of KB. It fetched without a pause throughout, so nothing was stuck.
+Seed 258 of `TestEventsUnderFaults` once left us-west 81 of a lane's 798 entries behind after 30 s. A cell has one fetch under way for each lane, which that seed's tiny batches held to 1,024 bytes, over a round trip of 70 ms. That is 15 KB a second, which is too little to overtake the market, as that goes on trading while the fault's script waits. Nothing was stuck. Six more seconds did not help, but with the market stopped for the wait, the seed passes. About one seed in a few hundred draws such a case, and the test is unchanged.
