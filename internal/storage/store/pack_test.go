@@ -171,12 +171,12 @@ func TestSmallPacksDoNotPileUp(t *testing.T) {
 
 func TestASpoiledPackGivesNoWrongAnswerAndIsMended(t *testing.T) {
 	m := newBazaar(t)
-	before := folderOf(m.fs, testVolume)
+	before := folderOf(m.fs.CrashClone(vfs.CrashCloneCfg{}), testVolume) // a copy, as Pebble deletes files in the background
 	m.askForPage(1)
 	m.askForPage(2)
 	m.tend()
 	m.crash()
-	sound := folderOf(m.fs, testVolume)
+	sound := folderOf(m.fs.CrashClone(vfs.CrashCloneCfg{}), testVolume)
 	files := m.files.Load().Files()
 	name := files[len(files)-1].Number.Name()
 	if before[name] != "" {
