@@ -65,7 +65,7 @@ Each applies once in a spell without a leader, so a member that cannot win holds
 | The same | `history.json`, 8,000 users | 18,000 | Three. Two had no fault near them. In the third the erased node returned: writes 81 ms, reads 13. |
 | 32 | `shop.json` | 120,000 | Three. One had no fault near it. Two followed the erased node's return: reads just over 10 ms, and writes just over 80. |
 
-The script at first also counted the second before the first fault, which was slow in the last three rows. On 32 cores the reference gave no result, as its read p99 was 11 ms or more without faults at every rate from 400,000 up. `history.json` ran out of time there.
+The script also counts the second before the first fault, which the table leaves out. It was slow in the last three rows, and we have not found why. On 32 cores the reference gave no result, as its read p99 was 11 ms or more without faults at every rate from 400,000 up. `history.json` ran out of time there.
 
 ## What is left
 

@@ -229,3 +229,15 @@ func BenchmarkReplan(b *testing.B) {
 		})
 	}
 }
+
+func TestHalfOfALeadersCellsReverseTheirSuccession(t *testing.T) {
+	d, reversed := &Directory{records: []*Record{newRegion(t, 3, 12, 0).Record}}, map[topology.NodeID]int{}
+	for shard := range topology.Shard(12) {
+		if plan := d.Plan(shard); plan.Reversed {
+			reversed[plan.Wanted[0]]++
+		}
+	}
+	if !maps.Equal(reversed, map[topology.NodeID]int{1: 2, 2: 2, 3: 2}) {
+		t.Errorf("of each node's four cells, so many are reversed: %v", reversed)
+	}
+}

@@ -19,7 +19,7 @@ need(highest, "the trial is void: no rate passes without faults")
 faults = [{"at_s": 1 + 20 * i, "do": do, "target": f"{REGIONS[i]}/{i}", "for_s": 5} for i, do in enumerate(["kill_node", "pause_node", "wipe_node"])]
 with loaded(**shape, phases=[{"seconds": 61}], faults=faults) as (_, bench):
     report = bench(highest * 6 // 10, warmup=5)
-excused = set(range(faults[0]["at_s"])) | {fault["at_s"] + s for fault in faults for s in (0, 1)}
+excused = {fault["at_s"] + s for fault in faults for s in (0, 1)}
 slow = [s for s, (write, read) in enumerate(zip(report.p99s("writes"), report.p99s("reads"))) if (write > 80 or read > 10) and s not in excused]
 share = report.refused() / (report["reads"]["count"] + report["writes"]["count"])
 figure = f"seconds {slow} were outside the limits, and {share:.3%} was refused"
