@@ -38,6 +38,7 @@ type Pacer struct {
 	Collecting atomic.Bool
 
 	urgency    func() float64
+	ramp       atomic.Pointer[ramp]
 	processors chan struct{}
 
 	mu   sync.Mutex
@@ -50,6 +51,17 @@ func New(urgency func() float64) *Pacer {
 	return &Pacer{urgency: urgency, processors: make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/2))}
 }
 
+type ramp struct {
+	began  time.Time
+	length time.Duration
+}
+
+// Quicken is for work that has a deadline. Until it ends, the least share of the disk's time rises steadily, to all of it after some time.
+func (p *Pacer) Quicken(over time.Duration) (end func()) {
+	p.ramp.Store(&ramp{time.Now(), over})
+	return func() { p.ramp.Store(nil) }
+}
+
 // rests returns the multiple of a step's time that is left to the log.
 func (p *Pacer) rests() float64 {
 	if p.Instant || p.Hurried.Load() {
@@ -60,6 +72,9 @@ func (p *Pacer) rests() float64 {
 		parts = min(parts, thriftyParts)
 	} else if p.Collecting.Load() {
 		parts = min(parts, collectingParts)
+	}
+	if r := p.ramp.Load(); r != nil {
+		parts = min(parts, max(1, float64(r.length)/float64(1+time.Since(r.began))))
 	}
 	return parts - 1
 }

@@ -13,9 +13,14 @@ import (
 // deletion in any table. And nothing says where those lie that were overwritten long before. So a purge writes the
 // whole volume again, and one serves for all the erasures since the last. journal/erasure.md has the alternatives.
 
-// After a purge the next waits for purgeRests times as long, within bounds. That keeps to the day that
-// docs/erasing.md promises for as long as all of a node's volumes take under six hours, and feeds under two.
+// docs/erasing.md promises a day, of which feeds may take two hours. An erasure that just misses a purge waits
+// for the end of that one, for a pause, and then for a purge of each of the node's volumes.
 const (
+	// The pause is cut short to fit all that into purgeCycle.
+	purgeCycle = 20 * time.Hour
+	// The volumes share purgeRamp, in which their pace rises to full speed. So pacing delays them all by at most half of it.
+	purgeRamp = 8 * time.Hour
+	// Otherwise the pause is purgeRests times what the purge took, within bounds.
 	purgeRests                       = 100
 	leastPurgeRest, longestPurgeRest = 10 * time.Second, 10 * time.Hour
 )
@@ -37,6 +42,7 @@ func (k *Keeper) purge(ctx context.Context, v Volume, roomBytes func() int64) er
 		s.purging = new(purge)
 		s.purging.erasures, s.purging.left = v.BeginPurge()
 	}
+	defer k.Pace.Quicken(purgeRamp / time.Duration(k.volumes))()
 	done, err := k.Rewrite(ctx, v, &s.purging.left, roomBytes)
 	if done && err == nil {
 		done, err = v.PurgeSetAside(ctx, roomBytes)
@@ -45,7 +51,8 @@ func (k *Keeper) purge(ctx context.Context, v Volume, roomBytes func() int64) er
 	if s.purgeAt = k.Now().Add(leastPurgeRest); !done || err != nil {
 		return err
 	}
-	s.purgeAt = s.purgeAt.Add(min(purgeRests*s.purging.took, longestPurgeRest))
+	spare := max(0, purgeCycle-time.Duration(k.volumes+1)*s.purging.took)
+	s.purgeAt = s.purgeAt.Add(min(purgeRests*s.purging.took, longestPurgeRest, spare))
 	v.Debt().Pay(s.purging.erasures)
 	v.Purged(s.purging.took)
 	s.purging = nil
