@@ -74,7 +74,7 @@ func TestADeadNodesLeadsSpreadOverItsRegion(t *testing.T) {
 	})
 }
 
-// Two shards have all the callers, and each takes 45% of its leader's processor.
+// Two shards have all the callers, and each takes 45% of its leader's processors.
 func TestALeadMovesOffAHotNodeAndStaysOff(t *testing.T) {
 	t.Parallel()
 	playOn(t, wideLayout(3, 6), 2, func(w *world) {
@@ -86,7 +86,7 @@ func TestALeadMovesOffAHotNodeAndStaysOff(t *testing.T) {
 			for _, p := range w.nodesIn(usEast) {
 				for _, shard := range p.led() {
 					if slices.Contains(shards, shard) {
-						p.life.worked += 2250 * microsecond
+						p.life.worked += 2250 * microsecond * time.Duration(len(p.life.reactors))
 						w.read(p, w.userIn(usEast, shard), history.Bounded)
 					}
 				}
