@@ -34,6 +34,7 @@ type generator struct {
 // scripts have tests of their own.
 var tested = slices.DeleteFunc(slices.Clone(command.All()), func(s *command.Spec) bool {
 	return !s.Transactional() || s.Flags&(command.Guard|command.Scripted) != 0 || s.Group == "stream" || s.Group == "homestead" ||
+		s.Name == "memory" || // each store counts its own bytes
 		s.Name == "dump" || strings.HasPrefix(s.Name, "restore") // one value has many payloads: see package rdb
 })
 
