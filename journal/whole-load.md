@@ -32,3 +32,30 @@ One run, in consecutive phases, with TLS and default settings. No answer was wro
 | 1, 3 | 30 | ∞ | ∞ | 21% of writes, 11% of reads |
 
 At the peak a node used 1.2 to 1.8 cores, and a quarter of its machine was idle. One host had hidden the largest single cost: 15% of the profile was lookups in Pebble, since the carts, balances and headers of 10 million users did not stay in the default 4 GiB. Shards took 32%, clients' connections 21%, and checkpoints 6%.
+
+## With reactors and tables off the heap
+
+The same phases, on twelve other machines of that kind. Bare writes there had p99s of 90 to 117 ms with a partner at 60 ms, and of 60 to 145 with one at 30. One node in eu-west lost 36% of its time to its host when it was sampled. No answer was wrong.
+
+| Reads, writes, as shares of the peak | Write p99, ms | Read p99, ms | Refused |
+|---|--:|--:|---|
+| 0.5, 0.5 | 135 | 78 | None |
+| 1, 1 | 117 | 112 | 0.28% of reads |
+| 1, 3 | ∞ | ∞ | 5.9% of writes, 4.0% of reads |
+
+A core did 49,000 operations a second over the run, against 38,000, and lookups in Pebble were gone. The machines differ between the two runs, so only large changes count. In the burst the largest new cost was compacting the tables' memory, at 13%. It has been paced since, and that has not been measured here.
+
+In the seconds that were looked at, the refusals were in the starved node's region. **That node kept its leads:** there was no handover in the run. Most refusals said that the node was behind with the connection, and those hit reads from memory as often as writes.
+
+### Faults
+
+At three quarters of the peak, in one run of 130 s. No answer was wrong, with 5 million reads in the audit.
+
+| Event | What followed |
+|---|---|
+| A node is killed | Writable after 1.0 s. Its region refused requests for about 3 s. |
+| It returns 15 s later | Ready after 8 s, and its region refused nothing in the seconds looked at. |
+| eu-north is killed | Writable after 2.3 s. Its stand-in, the region with the starved node, refused about a quarter of both regions' requests while it was away. |
+| It returns 20 s later, with its disks | Ready after 67 s. Its callers came back after about 5 s, when `/servingz` passed, and then had about half of their requests refused for 25 s. |
+
+Over the run 6.8% of reads and 4.1% of writes were refused. So a node's death is now mild, and a region's death and return are not. The next things to try are to keep `/servingz` failing until a region can read for itself, and to move leads off a node whose host takes its time.
