@@ -23,7 +23,7 @@ Writes and peers' messages still cross, through each shard's mailbox, and replie
 
 The mailbox belongs to the shard and not to the reactor, so a move cannot reorder calls. So does the note of which messages follow a large one.
 
-Work that needs all cells closes a barrier. Nobody blocks at it: a reactor that is turned away serves its clients, and is woken. At first it stayed closed until every turn had ended. But the log's upkeep closes it seven times a second, so one shard's long turn would have cost every other its lease. It now gives way after 5 ms, and closes again when the long turn ends. With that wait fixed, three reactors whose turns took 12 ms were never all between turns, so the log would not have been trimmed. So the wait doubles with each attempt that fails.
+Work that needs all cells closes a barrier. Nobody blocks at it: a reactor that is turned away serves its clients, and is woken. At first it stayed closed until every turn had ended. But the log's upkeep closes it seven times a second, so one shard's long turn would have cost every other its lease. It now gives way after 5 ms, and closes again when the long turn ends. With that wait fixed, three reactors whose turns took 12 ms were never all between turns, so the log would not have been trimmed. So the wait doubles with each attempt that fails. A long turn of the host itself then counted as many failures, and kept the others out for up to half its length. So after a chance that it has missed, only the host closes the barrier again.
 
 Calls from other processes go straight into their shard's mailbox too, from whichever thread reads them. And only a write whose shard is led here waits for the beat. Before, one that was to be passed on waited for a beat at both nodes, unless a read came by. With only writes sent to any node, that took the median from 67.3 to 65.4 ms (one run each, six nodes).
 

@@ -12,7 +12,8 @@ const barrierPatience = 5 * time.Millisecond
 // it: whoever cannot pass goes on with other work, and is woken.
 //
 // One long turn must not cost all parts their leases. So if the host cannot soon be alone, turns go on until
-// those that it was waiting for have ended, and it then tries again, for twice as long.
+// those that it was waiting for have ended, and it then tries again, for twice as long. If it misses
+// its chance through a long turn of its own, they go on until it is back.
 type barrier struct {
 	env Env
 
@@ -39,9 +40,10 @@ func (b *barrier) enter(p *Part) bool {
 func (b *barrier) leave(p *Part) {
 	b.mu.Lock()
 	b.inside &^= 1 << p.number
-	if b.awaited &= b.inside; b.wanted && b.awaited == 0 {
+	if b.awaited == 1<<p.number {
 		b.close()
 	}
+	b.awaited &= b.inside
 	vacated := b.wanted && b.inside == 0
 	b.mu.Unlock()
 	if vacated {
@@ -63,7 +65,7 @@ func (b *barrier) close() {
 func (b *barrier) hold() (alone bool) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if b.held = b.inside == 0; !b.held && !b.wanted {
+	if b.held = b.inside == 0; !b.held && b.awaited == 0 {
 		b.close()
 	}
 	return b.held
