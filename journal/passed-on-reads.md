@@ -14,7 +14,7 @@ Not on eight cores. Twelve nodes and the generator shared them, on a busy host, 
 |---|--:|--:|
 | An earlier one, without reactors | 5.3, 5.3 | 4.0, with 0.6 stolen |
 | With reactors | 4.9, 4.8 | 3.4 |
-| With this change too | 4.0, 5.0 | 3.3 |
+| With this change too | 4.0, 5.0, and 4.7 with 0.7 stolen | 3.3 |
 
 So the ratio is 1.2 to 1.5 here. The run of 4.0 looked like a large gain, but did not repeat. The first build lacks other changes too, and eight cores leave nodes less room to split than 32 do. The comparison on 32 cores has yet to be made.
 
