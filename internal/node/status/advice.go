@@ -19,7 +19,7 @@ var (
 
 func (w Wait) split() (cause string, remedies []string) {
 	if parts := remediesPattern.FindStringSubmatch(w.For); parts != nil {
-		return parts[1], strings.Split(parts[2], "; ")
+		return parts[1], strings.Split(strings.TrimSuffix(parts[2], "; "), "; ")
 	}
 	return w.For, nil
 }
@@ -30,6 +30,11 @@ type step struct {
 	commands []string
 	about    []string // the nodes whose folders it gives up, if its text names none
 	risk     int
+}
+
+func (s *step) sentence() string {
+	first := min(1, len(s.text))
+	return strings.ToUpper(s.text[:first]) + s.text[first:]
 }
 
 // The risks of steps. A node must be declared lost before any region.
@@ -62,11 +67,11 @@ func (c Cluster) advice(flags []string) []string {
 		a.add(safe, "If the cluster is not new, stop the nodes, and start them on their own folders")
 		a.add(unlessTrue, "If it is new", a.order("", "found"))
 	}
-	if c.FinishUpgradeAt != "" {
-		a.add(safe, "Every node is upgraded, but new features are off, so that you can still go back. To turn them on for good", a.order("", "finish-upgrade"))
-	}
 	if len(a.steps) == 0 && !c.Healthy {
 		a.add(safe, "No order applies. Unless a line above says what to do, wait, and ask again")
+	}
+	if c.FinishUpgradeAt != "" { // which cannot be undone, and so is never the first answer to a fault
+		a.add(safe, "Every node is upgraded, but new features are off, so that you can still go back. To turn them on for good", a.order("", "finish-upgrade"))
 	}
 	return a.lines()
 }
@@ -177,13 +182,14 @@ func shellLine(words []string) string {
 	return "homestead " + strings.Join(words, " ")
 }
 
-// lines has up to two safe steps, and two others. Any more show once those are done.
+// lines has every safe step, and then up to two others. Further safe steps share a line, and get their commands
+// once the first two are done.
 func (a *adviser) lines() (lines []string) {
 	slices.SortStableFunc(a.steps, func(x, y *step) int { return cmp.Compare(x.risk, y.risk) })
 	risky, _ := slices.BinarySearchFunc(a.steps, unlessTrue, func(s *step, risk int) int { return cmp.Compare(s.risk, risk) })
 	show := func(steps []*step, labels ...string) {
 		for i, s := range steps[:min(len(steps), len(labels))] {
-			text := labels[i] + strings.ToUpper(s.text[:min(1, len(s.text))]) + s.text[min(1, len(s.text)):]
+			text := labels[i] + s.sentence()
 			if len(s.about) > 0 {
 				text += " (" + a.nameNodes(s.about) + ")"
 			}
@@ -195,6 +201,13 @@ func (a *adviser) lines() (lines []string) {
 		}
 	}
 	show(a.steps[:risky], "TO DO: ", "ALSO: ")
+	if risky > 2 {
+		line := "ALSO:"
+		for _, s := range a.steps[2:risky] {
+			line += " " + s.sentence() + "."
+		}
+		lines = append(lines, line)
+	}
 	show(a.steps[risky:], "OR ELSE: ", "OR ELSE: ")
 	return lines
 }

@@ -41,3 +41,39 @@ func TestALargeClusterWithEveryTroubleFitsOnAScreen(t *testing.T) {
 		t.Error(text)
 	}
 }
+
+// adviceOf returns the advice for a region whose nodes give these answers.
+func adviceOf(answers ...Answer) string {
+	roster := Roster{Shards: 1, Regions: []string{"west"}}
+	for i := range answers {
+		name := fmt.Sprint("west-", i)
+		roster.Nodes = append(roster.Nodes, Member{Name: name, Region: "west", Addr: name + ":7100"})
+	}
+	return strings.Join(Summarize(roster, answers).advice(nil), "\n")
+}
+
+func TestOtherTroublesNeverHideTheWayThatLosesNothing(t *testing.T) {
+	for wait, harmless := range map[string]string{
+		Unfounded: "start them on their own folders",
+		"its data (stop every node, and put back their folders; or, if the data is gone for good, `homestead start-empty` goes on)": "put back their folders",
+	} {
+		text := adviceOf(Answer{Err: errors.New(refused)}, Answer{Status: Node{Disk: "the disk is filling up", Waiting: []Wait{{For: wait}}}})
+		if before, _, risky := strings.Cut(text, "OR ELSE"); !risky || !strings.Contains(before, harmless) {
+			t.Errorf("%q should come before the order that gives data up:\n%s", harmless, text)
+		}
+	}
+}
+
+func TestAClusterInTroubleIsNotToldToGiveUpItsWayBack(t *testing.T) {
+	n := Node{Founding: "f", Format: 5, Reads: 6, Waiting: []Wait{{For: "the election of a leader"}}}
+	if text := adviceOf(Answer{Status: n}); !strings.HasPrefix(text, "TO DO: No order applies") {
+		t.Error(text)
+	}
+}
+
+func TestAWaitThatNoOrderEndsOffersNone(t *testing.T) {
+	n := Node{Waiting: []Wait{{For: "word from west (start or reconnect what is silent; )"}}}
+	if text := adviceOf(Answer{Status: n}); text != "TO DO: Start or reconnect what is silent." {
+		t.Error(text)
+	}
+}
