@@ -49,6 +49,11 @@ func readCluster(path string) (*topology.Cluster, *roll, error) {
 	if err := readTOML(path, &f); err != nil {
 		return nil, nil, err
 	}
+	for _, node := range f.Nodes {
+		if f.Roll != nil && !node.Gone && f.Roll.since(node.Name, -1) < 0 {
+			f.Roll.lacksNodes = true
+		}
+	}
 	c, err := f.cluster()
 	return c, f.Roll, inFile(path, err)
 }

@@ -147,6 +147,7 @@ func (f *File) load(base folder) (*Process, error) {
 		return nil, p.err()
 	}
 	process.CertificateEnds = process.certificateEnds()
+	process.ListsMembers = members != nil && !members.lacksNodes
 	return process, nil
 }
 

@@ -37,6 +37,8 @@ type Process struct {
 	CertificateEnds []CertificateEnd
 	// Files are those that the credentials came from, with the process's own first.
 	Files []string
+	// ListsMembers says that the cluster's file has every node in its list of good certificates.
+	ListsMembers bool
 
 	Backup *backup.Schedule // or nil
 

@@ -25,6 +25,8 @@ type roll struct {
 	// Members has each node and gateway, with the edition since which it has been one.
 	// A name that leaves and returns thus does not revive its old certificates.
 	Members map[string]edition `toml:"members"`
+
+	lacksNodes bool // that its own file lists
 }
 
 // next returns the roll that follows r, which is nil for a cluster that has had none.

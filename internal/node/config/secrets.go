@@ -68,7 +68,15 @@ func (k keyPair) load(base folder) (*tls.Config, error) {
 	if k.CertFile == "" || k.KeyFile == "" {
 		return nil, errors.New("cert_file and key_file are both needed")
 	}
-	certificate, err := tls.LoadX509KeyPair(base.resolve(k.CertFile), base.resolve(k.KeyFile))
+	chain, err := readPEM(base.resolve(k.CertFile))
+	if err != nil {
+		return nil, err
+	}
+	key, err := readPEM(base.resolve(k.KeyFile))
+	if err != nil {
+		return nil, err
+	}
+	certificate, err := tls.X509KeyPair(chain, key)
 	if err != nil {
 		return nil, err
 	}
@@ -116,7 +124,7 @@ func verifyMember(leaf *x509.Certificate, authorities *x509.CertPool) error {
 
 // ReadAuthorities reads the certificates of the authorities to trust.
 func ReadAuthorities(path string) (*x509.CertPool, error) {
-	text, err := os.ReadFile(path)
+	text, err := readPEM(path)
 	if err != nil {
 		return nil, err
 	}
@@ -125,6 +133,15 @@ func ReadAuthorities(path string) (*x509.CertPool, error) {
 		return nil, fmt.Errorf("%s holds no PEM certificate", path)
 	}
 	return pool, nil
+}
+
+// readPEM refuses a file with an unfinished block, which the parsers would skip in silence.
+func readPEM(path string) ([]byte, error) {
+	text, err := os.ReadFile(path)
+	if err == nil && bytes.Count(text, []byte("-----BEGIN ")) > bytes.Count(text, []byte("-----END ")) {
+		return nil, fmt.Errorf("%s is cut short: a PEM block has no end", path)
+	}
+	return text, err
 }
 
 func authorityName(clusterID string) string { return "Homestead " + clusterID }

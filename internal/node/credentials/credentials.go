@@ -137,6 +137,10 @@ func (c *Credentials) reload() error {
 		return errors.New("turning TLS on or off needs a restart")
 	case (len(next.Users) == 0) != (c.Users == nil):
 		return errors.New("adding the first user or removing the last needs a restart")
+	case last.ListsMembers && !next.ListsMembers: // which would revoke live members, or admit revoked ones
+		return errors.New("cluster_file is cut short: its [certificates] do not list every node")
+	case time.Now().Before(validFrom(next.ClientTLS)) && validFrom(next.ClientTLS).After(validFrom(last.ClientTLS)):
+		return errors.New("the certificate for clients is not valid until " + validFrom(next.ClientTLS).Format(time.RFC3339))
 	case c.Users != nil:
 		if err := c.Users.Replace(next.Users); err != nil {
 			return err
@@ -144,6 +148,13 @@ func (c *Credentials) reload() error {
 	}
 	c.loaded.Store(next)
 	return nil
+}
+
+func validFrom(settings *tls.Config) time.Time {
+	if settings == nil {
+		return time.Time{}
+	}
+	return settings.Certificates[0].Leaf.NotBefore
 }
 
 // stamps tell whether files have changed. That of a missing one is nil.

@@ -99,3 +99,40 @@ func TestACertificatesEndIsLoggedDailyFromAMonthBefore(t *testing.T) {
 		}
 	})
 }
+
+func TestAFileThatIsCutShortChangesNothing(t *testing.T) {
+	path := generate(t.TempDir(), "first")
+	c := must(New(must(config.Load(path))))
+	halfAgain := func(text string) string { return text + text[:len(text)/2] }
+	upTo := func(end string) func(string) string {
+		return func(text string) string { return text[:strings.LastIndex(text, end)] }
+	}
+	for i, test := range []struct {
+		name string
+		cut  func(string) string
+	}{
+		{"ca.pem", halfAgain}, {"cert.pem", halfAgain},
+		{"topology.toml", upTo("[certificates]")}, {"topology.toml", upTo("west-2 =")},
+	} {
+		file := filepath.Join(filepath.Dir(path), test.name)
+		whole := must(os.ReadFile(file))
+		must(0, os.WriteFile(file, []byte(test.cut(string(whole))), 0o600))
+		if err := c.reload(); err == nil || !strings.Contains(err.Error(), "cut short") {
+			t.Errorf("cut %d, of %s, got %v", i, test.name, err)
+		}
+		must(0, os.WriteFile(file, whole, 0o600))
+		must(0, c.reload())
+	}
+}
+
+func TestACertificateIsNotServedBeforeItsTime(t *testing.T) {
+	later := filepath.Dir(generate(t.TempDir(), "first")) // as the bubble's clock starts in 2000
+	synctest.Test(t, func(t *testing.T) {
+		dir := t.TempDir()
+		c := must(New(must(config.Load(generate(dir, "first")))))
+		generate(dir, "second", "# shards = 12", "[client_tls]\ncert_file = '"+later+"/cert.pem'\nkey_file = '"+later+"/key.pem'")
+		if err := c.reload(); err == nil || !strings.Contains(err.Error(), "not valid until") {
+			t.Errorf("it got %v", err)
+		}
+	})
+}

@@ -87,3 +87,22 @@ func TestOpenConnectionsFollowTheirUsers(t *testing.T) {
 	gone.expectEnd()
 	root.play(`GET k -> "1"` + "\nCLIENT KILL USER shop -> 3")
 }
+
+func TestARemovedUserFinishesNothing(t *testing.T) {
+	t.Parallel()
+	users := usersOf(t, userWith(t, "root", access.Admin), userWith(t, "gone", access.Write))
+	r := startRig(t, func(o *Options, _ *limits) { o.Users = users })
+	root, queued, blocked := r.dial(), r.dial(), r.dial()
+	queued.play("AUTH gone secret -> OK\nMULTI -> OK\nDEL q -> QUEUED")
+	blocked.play("AUTH gone secret -> OK")
+	blocked.send("BLPOP q 0")
+	eventually(t, "the pop to wait", func() bool { return r.blocked.Len() == 1 })
+
+	must(t, users.Replace([]access.User{userWith(t, "root", access.Admin)}))
+	queued.send("EXEC")
+	root.play("AUTH root secret -> OK\nRPUSH q job -> 1")
+	for _, p := range []*peer{queued, blocked} {
+		p.expect("-NOAUTH the user gone has been removed")
+	}
+	root.play("LLEN q -> 1\nAUTH gone secret -> -WRONGPASS…")
+}
