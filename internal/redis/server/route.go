@@ -81,9 +81,9 @@ type routing struct {
 	// kept is the slot of its WATCH, if it keeps one.
 	kept  topology.Slot
 	keeps bool
-	// These counts are for Drain. So is parked, which says that the request in hand waits for others.
+	// These counts are for Drain. So are the flags, which say that the request in hand blocks, or waits for other nodes' drains.
 	readBytes, ranBytes, submitted uint64
-	parked                         bool
+	parked, atBarrier              bool
 
 	tryAt time.Duration
 	// overlaps says that it has sent a request while an earlier one for that slot was under way.

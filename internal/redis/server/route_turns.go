@@ -7,9 +7,12 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/homestead-db/homestead/internal/base/partition"
 	"github.com/homestead-db/homestead/internal/base/topology"
+	"github.com/homestead-db/homestead/internal/redis/command"
 	"github.com/homestead-db/homestead/internal/redis/library"
 	"github.com/homestead-db/homestead/internal/redis/redirect"
+	"github.com/homestead-db/homestead/internal/redis/resp"
 	"github.com/homestead-db/homestead/internal/sys/poll"
 )
 
@@ -96,7 +99,10 @@ func (c *conn) letOthersPass(slot topology.Slot, words [][]byte) error {
 	if layout.Direct && (r.agedBytes <= 0 || r.agedAt < shard.Turned) {
 		c.awaitDrains(nil)
 	}
-	for !c.stopped.Load() {
+	for began := c.now; !c.stopped.Load(); {
+		if c.now-began >= c.server.limits.maxDrainTime { // as two clients may be waiting for each other
+			r.drained.Redirects = slices.DeleteFunc(r.drained.Redirects, redirect.IsQueued)
+		}
 		if id, found := redirect.Find(r.drained.Redirects, slot, words); found {
 			return c.takePlace(id)
 		}
@@ -130,9 +136,15 @@ func (c *conn) awaitDrains(requests []topology.Redirect) {
 		report.Store(&d)
 		c.task.Wake()
 	})
-	r.parked = true // or two nodes that have swapped leads would wait for each other
-	c.await(func() bool { return report.Load() != nil || c.stopped.Load() })
-	r.parked, r.drained, r.drainedAt = false, *cmp.Or(report.Load(), new(topology.Drained)), c.now
+	r.atBarrier = true
+	c.await(func() bool {
+		if report.Load() != nil || c.stopped.Load() {
+			return true
+		}
+		c.readAhead() // for a drain to search
+		return false
+	})
+	r.atBarrier, r.drained, r.drainedAt = false, *cmp.Or(report.Load(), new(topology.Drained)), c.now
 	c.work.batch.void(everySlot) // even if the report came at once
 }
 
@@ -171,7 +183,7 @@ type drain struct {
 	*conn
 	bytes, calls uint64
 	read         bool
-	// heldBy is the redirect that kept it from the end of that input, if any did.
+	// heldBy is the redirect that kept it from the end of that input, or else what a barrier kept it from.
 	heldBy []topology.Redirect
 }
 
@@ -215,7 +227,14 @@ func (d *drain) ended() bool {
 				d.heldBy = append(d.heldBy, held)
 			}
 		}
-		if d.read = idle || d.heldBy != nil || r.ranBytes > d.bytes || r.parked || d.closed || d.deaf.Load(); !d.read {
+		if r.atBarrier && r.ranBytes < d.bytes { // if it were awaited, two nodes could wait for each other
+			if r.readBytes < d.bytes && d.socket.Unread() > 0 && d.mayReadAhead() {
+				d.task.Wake()
+				return false
+			}
+			d.heldBy = d.queued()
+		}
+		if d.read = idle || d.heldBy != nil || r.ranBytes > d.bytes || r.atBarrier || r.parked || d.closed || d.deaf.Load(); !d.read {
 			return false
 		}
 		for p, n := d.queue.head, popped+1; p != nil; p, n = p.next, n+1 {
@@ -225,4 +244,30 @@ func (d *drain) ended() bool {
 		}
 	}
 	return popped >= d.calls || d.closed || d.deaf.Load()
+}
+
+// queued returns the requests for other nodes' slots that are behind the one in hand. Input that cannot be searched
+// is taken to have none, or a new client's bulk load would wait for itself at every node.
+func (d *drain) queued() (queued []topology.Redirect) {
+	input, _ := d.inputBehind()
+	var words, keys [][]byte
+	for size, seen := 0, make(map[topology.Slot]bool); ; input = input[size:] {
+		if words, size = resp.AppendWords(words[:0], input, d.parser.Limits); size == 0 {
+			return queued
+		}
+		if len(words) < 2 {
+			continue
+		}
+		args := unwrapFunction(words)
+		spec := command.Lookup(args[0])
+		if spec == nil || !spec.CheckArity(len(args)) {
+			continue
+		}
+		if keys = spec.Keys(args, keys[:0]); len(keys) == 0 {
+			continue
+		}
+		if slot := partition.Slot(partition.Of(keys[0])); !seen[slot] && !d.isPrimary(slot) {
+			seen[slot], queued = true, append(queued, redirect.Queued(slot))
+		}
+	}
 }

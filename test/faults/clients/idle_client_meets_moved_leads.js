@@ -1,0 +1,35 @@
+// See idle_client_meets_moved_leads.py. Its argument is a port.
+const Redis = require("ioredis"), { once } = require("events"), CLIENTS = 40, USERS = 48, ROUNDS = 8;
+const key = (client, user) => `list:{us-west/c${client}u${user}}`;
+
+// Nothing is awaited until the end. Each user's counts must come in order.
+async function disorders(app, client) {
+  const sent = [];
+  for (let i = 0; i < USERS * ROUNDS; i++) {
+    sent.push(app.rpush(key(client, i % USERS), i).catch((error) => { console.error(error.message); return NaN; }));
+    if (i % 4 === 3) await new Promise(setImmediate);
+  }
+  const counts = await Promise.all(sent);
+  return [counts.filter((n, i) => n <= counts[i - USERS]).length, counts.filter(Number.isNaN).length];
+}
+
+(async () => {
+  const apps = [];
+  for (let client = 0; client < CLIENTS; client++) {
+    const app = new Redis.Cluster([{ host: "127.0.0.1", port: +process.argv[2] }]).on("error", () => {});
+    await once(app, "ready");
+    await Promise.all(app.nodes().map((node) => node.ping()));
+    if (process.env.WARM) await Promise.all([...Array(USERS).keys()].map((user) => app.llen(key(client, user))));
+    apps.push(app);
+  }
+  console.log("ready");
+  await once(process.stdin, "data");
+  const r = { writes: CLIENTS * USERS * ROUNDS, wrong: 0, refused: 0 };
+  for (const [client, app] of apps.entries()) {
+    const [wrong, refused] = await disorders(app, client);
+    r.wrong += wrong;
+    r.refused += refused;
+  }
+  console.log(JSON.stringify(r));
+  process.exit(0);
+})();

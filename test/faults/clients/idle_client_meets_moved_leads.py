@@ -1,0 +1,25 @@
+"""Leads move to a new node while ioredis clients are idle. Each then writes for many users, and awaits nothing. No write may be out of order or refused.
+With --warm, the clients have used the shards before. --control moves nothing. Needs ioredis in NODE_PATH."""
+from lib.valkey import *
+
+need_node("ioredis")
+if "--warm" in sys.argv:
+    os.environ["WARM"] = "1"
+with cluster("--memory", "128MiB", "--shards", "12") as c:
+    c.fault("spawn", "us-west")
+    time.sleep(5)
+    first, extra, probe = c.nodes("us-west")[0], c.nodes("us-west")[3], c.conn("us-west")
+    command = ["node", os.path.abspath(__file__)[:-2] + "js", first["addr"].split(":")[1]]
+    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True) as app:
+        try:
+            need(app.stdout.readline() == "ready\n", "the trial is void: the clients did not connect")
+            if "--control" not in sys.argv:
+                before = probe.layout()
+                subprocess.run([c.binary, "nodes", "add", extra["name"], "--addr", first["addr"]], check=True, capture_output=True)
+                time.sleep(4)
+                need(probe.layout() != before, "the trial is void: no lead moved")
+            result = json.loads(app.communicate("\n", timeout=120)[0])
+        finally:
+            app.kill()
+    print(result, f"{c.total('redirects_total'):.0f} requests were redirected")
+    sys.exit(result["wrong"] + result["refused"] > 0)
