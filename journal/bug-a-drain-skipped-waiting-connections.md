@@ -9,3 +9,5 @@
 **Turned down.** Holding every slot while a waiting connection has any input. A new client waits at all nodes at once, and so would wait for itself.
 
 **What is left.** A connection is still skipped if its input cannot be searched: over 1 MiB of it is waiting, or the waiting request has too many words for a batch.
+
+The trial above is `clients/idle_client_meets_moved_leads.py`. Of some 30 redirects, 7 and 8 ended in a refusal before the fix, and 11 in each of two runs after it. A third run, beside a build on the same cores, had 175 errors whose kinds were not recorded. The likely cause of the refusals is that a second old primary redirects a request after the first one's `MOVED` has turned the client. That request then comes back behind later ones, which wait 0.5 s for it and pass it.
