@@ -2,7 +2,7 @@
 
 These were measured on v0.2.0 and the builds around it, which kept everything in Pebble and had a goroutine for each socket. [Performance](../docs/performance.md) has today's.
 
-They are from one host that runs twelve nodes and the generator, with fsync, default settings and the reference round trips. Load is open-loop, and every answer is checked. [Benchmarking](../docs/benchmarking.md) explains the tool, and [another page](early-scale.md) has runs on separate machines.
+They are from one host that runs twelve nodes and the generator, with fsync, default settings and the reference round trips. Load is open-loop, and every answer is checked. [Benchmarking](../docs/contributing/benchmarking.md) explains the tool, and [another page](early-scale.md) has runs on separate machines.
 
 The hosts are virtual machines with 32 AMD EPYC processors and one shared virtual disk, unless an Intel Xeon is named. Their speed varies with their neighbours: the same load took 10.5 cores in one hour and 15 in the next. A figure is from one run unless it says otherwise.
 
@@ -32,7 +32,7 @@ Travellers' p99 is 135 ms, their homes move 1.3 times a trip, and a write makes 
     go run -C tools/compare . -seconds 10 -warmup 3s -stores postgres-early,postgres \
         -users 100000 -rates 110000,220000,400000,800000
 
-This is a lighter workload, without travel, tokens or `ONCE`, with all stores on one AMD host (`37ec078`). [Benchmarking](../docs/benchmarking.md) says how each is set up. Homestead keeps twelve copies and the others five. Valkey and early commit let readers see writes that may yet be lost.
+This is a lighter workload, without travel, tokens or `ONCE`, with all stores on one AMD host (`37ec078`). [Benchmarking](../docs/contributing/benchmarking.md) says how each is set up. Homestead keeps twelve copies and the others five. Valkey and early commit let readers see writes that may yet be lost.
 
 Homestead and Valkey ran twice, alternately. The host's neighbours were busy the first time, and those figures are in brackets. The plot shows the second.
 
@@ -92,7 +92,7 @@ These ran three times each, on hosts with busy neighbours, with the files in [`w
 
 ## Packet loss
 
-This is `loss.json` at 110,000 operations a second, with a million users for 60 s. Twelve nodes and [four generators](../docs/benchmarking.md#many-generators) each had a virtual machine of four cores, with huge pages and TLS. Tunnels added the round trips and dropped the packets, at an MTU of 1,500. The build had v0.2.0's transport, and rounds that were 3 ms slower.
+This is `loss.json` at 110,000 operations a second, with a million users for 60 s. Twelve nodes and [four generators](../docs/contributing/benchmarking.md#many-generators) each had a virtual machine of four cores, with huge pages and TLS. Tunnels added the round trips and dropped the packets, at an MTU of 1,500. The build had v0.2.0's transport, and rounds that were 3 ms slower.
 
 | Lost each way | Home users' write p99, slowest region, ms | Read p99, ms | Takeovers |
 |---|---|---|---|

@@ -56,7 +56,7 @@ A collection copies without the lock. Checkpoints meanwhile note the hashes of t
 
 ## The real thing
 
-[The manual](../docs/storage.md#costs) has the figures. At 15 GB it writes 177 bytes where the model said 194, takes 1.18 of its payload where that said 1.17, and 0.53 for JSON. Two things are worse than the model's.
+[The manual](../docs/contributing/storage.md#costs) has the figures. At 15 GB it writes 177 bytes where the model said 194, takes 1.18 of its payload where that said 1.17, and 0.53 for JSON. Two things are worse than the model's.
 
 - An old order takes 1.08 reads rather than 1.00, and 3.6 just after a restart. The model held one region's lists in memory from the start. Here they are loaded as users come.
 - From 1.5 to 15 GB its reads rise 1.49 times, and its KiB 1.54 times, against a target of 1.5. The smaller store answers over a quarter of old orders from memory.

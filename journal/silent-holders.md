@@ -14,7 +14,7 @@ Scripts written against 84b0eaa lost a confirmed write in five ways, although 14
 
 The first is about copying. The other four have one root: a new generation was a mere jump in the term, so it took effect, and outranked everything, before anyone knew whether it lacked something. The aim became one rule: while a current member's disk holds a confirmed write, the cluster serves it or waits.
 
-All of this was decided by argument and then by [the model](../docs/model.md) and the simulation. None of it is on the path of a request, except for 21 more bytes in a letter and 14 in a batch.
+All of this was decided by argument and then by [the model](../docs/contributing/model.md) and the simulation. None of it is on the path of a request, except for 21 more bytes in a letter and 14 in a batch.
 
 ## A generation must be revocable
 

@@ -2,7 +2,7 @@
 
 ## The problem
 
-The core has two layers of consensus, disks that forget, and routers that retry. Its bugs need three or four faults in the right order, which a real cluster meets a few times an hour and never twice alike. So the production state machines run in [a seeded simulation](../docs/simulation.md), at about 15 simulated seconds in 0.12 s of one core.
+The core has two layers of consensus, disks that forget, and routers that retry. Its bugs need three or four faults in the right order, which a real cluster meets a few times an hour and never twice alike. So the production state machines run in [a seeded simulation](../docs/contributing/simulation.md), at about 15 simulated seconds in 0.12 s of one core.
 
 ## The bugs
 
