@@ -158,7 +158,7 @@ func TestFormatsArePinned(t *testing.T) {
 		}
 	}
 	if t.Failed() {
-		t.Logf("Versions up to %d are released, and must stay readable: see docs/formats.md. For a change to a later one, "+
+		t.Logf("Versions up to %d are released, and must stay readable: see docs/contributing/formats.md. For a change to a later one, "+
 			"or to a field's name, run this and read the diff:\n\n\t%s", released, repin)
 	}
 }

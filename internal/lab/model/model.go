@@ -1,6 +1,6 @@
 // Package model checks a specification by visiting every state that it can reach.
 //
-// The specifications are in the packages below it, and docs/model.md says what
+// The specifications are in the packages below it, and docs/contributing/model.md says what
 // they leave out.
 package model
 

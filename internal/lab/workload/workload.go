@@ -1,6 +1,6 @@
 // Package workload reads the JSON files that describe a map of regions, its
 // users, their load, the faults to inject and the limits that a run must meet.
-// docs/benchmarking.md explains every field.
+// docs/contributing/benchmarking.md explains every field.
 package workload
 
 import (
