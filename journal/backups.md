@@ -46,7 +46,7 @@ A mark in the stream alone would be lost in a gap. So an erasure leaves a tombst
 
 ## Speed
 
-[The manual](../docs/backups.md#speed) has the present figures.
+[The manual](../docs/contributing/costs.md#backups) has the present figures.
 
 - A node first rested after each chunk for `4 × busy / (1 − busy)` of the chunk's time, where *busy* is its reactor's share. But beacons and the chunks themselves keep an idle node's reactor somewhat busy. The first fifth no longer counts. Copies of 54 MB shards, one at a time, ran at 63 to 73 MB/s before, and one of 650 MB at 113 MB/s after. The two runs differ in size too, so the gain of the change alone is not known.
 - Reusing a copy's buffers took its allocations from 431 to 46 MB for 134 MB of data (`BenchmarkCopy`). Its speed, about 300 MB/s, did not change beyond the noise of a busy host.

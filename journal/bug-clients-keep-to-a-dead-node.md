@@ -12,6 +12,6 @@
 
 A drained node could answer phpredis with `MOVED`. But its data connections say nothing about themselves, and so look like those of standalone clients, which would hand that to the application as an error on every request. Remembering which hosts have asked for a map would hit a standalone client on the same host. Closing the connection, as for other libraries, only makes it dial the same node again.
 
-The manual has [what to set](../docs/clients.md#when-nodes-come-and-go).
+The manual has [what to set](../docs/contributing/clients.md#when-a-node-stops).
 
 **Tests.** `TestGoRedisLeavesADeadNodeIfItSendsOnlyTransactions`, `clients/redis_py_keeps_to_a_dead_node.py` and `clients/drain_strands_phpredis.py`, which are expected to fail.

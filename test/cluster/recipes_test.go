@@ -9,7 +9,7 @@ import (
 
 // manualsRecipe runs the requests of the manual's "Orders that change", as they are printed there.
 func manualsRecipe(w world) {
-	page, err := os.ReadFile("../../docs/clients.md")
+	page, err := os.ReadFile("../../docs/modelling.md")
 	w.must(err)
 	_, section, _ := strings.Cut(string(page), "## Orders that change")
 	section, _, _ = strings.Cut(section, "\n## ")
