@@ -81,6 +81,11 @@ func TestTheManualsRestore(t *testing.T) {
 			w.incrementAll(usWest, keys...)
 			kept := newKey(usWest)
 			token := w.tokenOf(kept) // which names nothing that the backup lacks
+			w.eventually("a feed", func() error { return w.do(usWest, "HS.FEED", "CREATE", "all", "MATCH", "*", "STREAMS", 1).Err() })
+			w.eventually("a group", func() error {
+				_ = w.do(usWest, "XGROUP", "CREATE", "feed:{all:0}", "g", 0)
+				return w.do(usWest, "XGROUP", "SETID", "feed:{all:0}", "g", 0).Err()
+			})
 			backup := w.backUpFolders()
 			w.fault("start", all...)
 			w.awaitReady()
@@ -100,6 +105,12 @@ func TestTheManualsRestore(t *testing.T) {
 				w.expectOrder(false, "nothing has changed", usWest, order...)
 			}
 			w.expectBadToken(token, kept)
+			w.eventually("a gap in the feed", func() error {
+				if err := w.do(usWest, "XREADGROUP", "GROUP", "g", "c", "STREAMS", "feed:{all:0}", ">").Err(); err == nil || !hasCode(err, "GAP") {
+					return errors.Join(errors.New("there is none"), err)
+				}
+				return nil
+			})
 		})
 	}
 }

@@ -27,6 +27,8 @@ func (h *Host) Founding() *founding.Member { return h.founding }
 
 func (e cellEnv) Unfinished() bool { return e.host.founding.Unfinished() }
 
+func (e cellEnv) Founding() uint64 { return uint64(e.host.founding.ID()) }
+
 func (h *Host) founded() bool { return h.founding.ID() != 0 }
 
 // fromStranger reduces the events of a frame from another founding to what may pass between two.

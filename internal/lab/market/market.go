@@ -39,7 +39,11 @@ func key(kind, account string) string { return kind + "{" + account + "}" }
 
 // CreateFeed returns that command.
 func (m *Market) CreateFeed() []string {
-	return []string{"HS.FEED", "CREATE", m.Name, "MATCH", "*/" + m.Name + "-*}", "STREAMS", strconv.Itoa(m.Streams), "SNAPSHOT"}
+	words := []string{"HS.FEED", "CREATE", m.Name, "STREAMS", strconv.Itoa(m.Streams), "SNAPSHOT"}
+	for _, kind := range []string{balanceKey, countKey, sentKey, receivedKey} {
+		words = append(words, "MATCH", key(kind, "*/"+m.Name+"-*"))
+	}
+	return words
 }
 
 // Consumers returns one for each stream. Their group has yet to be created.
@@ -75,7 +79,9 @@ func (m *Market) Transfer(random *rand.Rand, number uint64) Transfer {
 type Books struct {
 	*Market
 	values Copy
+	// failed are the sends that have come back to their senders, of which the cluster's stream has listed so many.
 	failed []string
+	listed int
 }
 
 // Read fetches them, with a function that runs a read of one key, which is its second word.
@@ -94,11 +100,15 @@ func (m *Market) Read(read func(words ...string) (resp.Value, error)) (_ *Books,
 		for _, kind := range []string{sentKey, receivedKey} {
 			b.values[key(kind, account)] = &Value{Elements: Strings(ask("LRANGE", key(kind, account), "0", "-1"))}
 		}
+		for entry := range ask("XRANGE", string(event.ErrorsKeyOf([]byte(account))), "-", "+").Elements() {
+			entry.Next()
+			b.failed = append(b.failed, field(Strings(entry.Next()), "3"))
+		}
 	}
 	for entry := range ask("XRANGE", event.ErrorsKey, "-", "+").Elements() {
 		entry.Next()
 		if fields := Strings(entry.Next()); slices.Contains(m.Accounts, field(fields, "from")) {
-			b.failed = append(b.failed, field(fields, "3"))
+			b.listed++
 		}
 	}
 	return b, failure
@@ -131,6 +141,9 @@ func (b *Books) CheckSends() error {
 				return fmt.Errorf("a send is lost, repeated or out of order: %q was received where %q was sent", in[i], out[i])
 			}
 		}
+	}
+	if b.listed != len(b.failed) {
+		return fmt.Errorf("%d sends have failed, and %s lists %d", len(b.failed), event.ErrorsKey, b.listed)
 	}
 	if i := slices.IndexFunc(b.Confirmed, func(id string) bool { return !known[id] }); i >= 0 {
 		return fmt.Errorf("the confirmed transfer %q is lost", b.Confirmed[i])

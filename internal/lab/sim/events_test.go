@@ -384,7 +384,7 @@ func (b *bazaar) restoreTo(at stream.Date, readers []*streamReader) *market.Book
 		reply, _, _ := resp.ParseReply(out)
 		return reply, errors.Join(tx.End(), data.Apply(effects))
 	}
-	for range 2 { // the second time for the errors of the first
+	for range 3 { // a send that fails goes back to its sender, and then to the stream of errors
 		snapshot := data.Snapshot()
 		for _, account := range b.Accounts {
 			slot := partition.Slot([]byte(account))

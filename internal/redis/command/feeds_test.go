@@ -238,6 +238,42 @@ func TestAStreamGoesOnAfterDataIsGivenUp(t *testing.T) {
 	}
 }
 
+func TestARestoreOfFoldersGivesAGapBeforeAnyNewEntry(t *testing.T) {
+	h := newFedHome(t)
+	s := h.stream
+	s.check("xgroup create feed:{f:0} g 0", "+OK")
+	for _, first := range []func(){
+		func() { h.relay(program(Single, "set {p}a 1")) },
+		func() {
+			for len(h.onStream(event.Untended, nil).Bytes) > 0 {
+				h.onStream(event.Tend, nil)
+			}
+		},
+	} {
+		s.env.Founding--
+		first()
+		s.check("xreadgroup group g c streams feed:{f:0} >", "-GAP …")
+		s.check("xgroup setid feed:{f:0} g 0", "+OK")
+		h.relay(program(Single, "set {p}a 2"))
+		s.check("xreadgroup group g c streams feed:{f:0} >", "*1 …")
+	}
+}
+
+func TestNoStoredReplyHasAFeedsValues(t *testing.T) {
+	h := newFedHome(t)
+	h.stream.check("xgroup create feed:{f:0} g 0", "+OK")
+	h.relay(program(Single, "set {p}a secret"))
+	for _, read := range []string{
+		"xreadgroup group g c streams feed:{f:0} >", "xrange feed:{f:0} - +", "xinfo stream feed:{f:0}",
+		"eval return(redis.pcall('xrange',KEYS[1],'-','+')) 1 feed:{f:0}",
+	} {
+		p := program(Atomic, read)
+		p.Once = []byte(read)
+		h.stream.expect(p, "-ERR a feed cannot be read under a ONCE id…")
+	}
+	h.stream.check("xreadgroup group g c streams feed:{f:0} >", "*1 …")
+}
+
 func TestAFeedTakesOverOnlyAStreamWithoutEntries(t *testing.T) {
 	h := newFedHome(t)
 	h.onStream(event.Remove, nil)

@@ -37,11 +37,17 @@ const (
 
 var erasureRows = section{erasureTag}
 
-const errFeedStream replyError = "ERR the key is a feed's stream, which can only be read; HS.FEED DROP deletes it"
+const (
+	errFeedStream    replyError = "ERR the key is a feed's stream, which can only be read; HS.FEED DROP deletes it"
+	errFeedUnderOnce replyError = "ERR a feed cannot be read under a ONCE id, as the stored reply would outlast an erasure; " +
+		"read without one, and after an error read the pending entries"
+)
 
 // A feedSummary follows the rest of a streamSummary, unless its feed is zero.
 type feedSummary struct {
 	feed event.FeedID
+	// founding is the cluster's, as of the last gap or the opening.
+	founding uint64
 	// lost is the last ID that a reader can no longer have.
 	lost streamID
 	// erased is the latest of the erasure rows. A scrub has been through the entries up to scrubbed, and stops at scrubEnd.
@@ -99,6 +105,12 @@ func (r *Runner) runOnFeed(op event.Op, key, feed, batch []byte) (result []byte,
 		return nil, errMalformed
 	}
 	s := r.open(key).asStream()
+	// Readers may have had changes that a restore of folders has undone. They get a gap before any new one.
+	restored := s.feed == f.ID && s.founding != r.env.Founding
+	if restored && op != event.Untended {
+		s.founding, s.lost = r.env.Founding, s.takeID()
+		s.saveSummary()
+	}
 	switch {
 	case op == event.Open && s.feed < f.ID:
 		err = s.openFor(f.ID)
@@ -114,7 +126,7 @@ func (r *Runner) runOnFeed(op event.Op, key, feed, batch []byte) (result []byte,
 		err = s.appendBatch(batch)
 	case op == event.Tend || op == event.Untended:
 		oldest := streamID{millis: uint64(max(r.earliest()-1000*f.RetainSeconds, 0))}
-		due := !s.erased.zero()
+		due := restored || !s.erased.zero()
 		if op == event.Tend {
 			s.expire(oldest)
 			due = s.scrub()
@@ -140,7 +152,7 @@ func (s *stream) openFor(id event.FeedID) error {
 	} else if s.kind != streamKind || s.added > 0 || !s.lastID.zero() {
 		return replyError(LoadExistsCode + " the key '" + quote(s.key) + "' exists, and the feed needs it")
 	}
-	s.fed, s.deadline, s.feedSummary = true, 0, feedSummary{feed: id, lost: s.takeID()}
+	s.fed, s.deadline, s.feedSummary = true, 0, feedSummary{feed: id, founding: s.r.env.Founding, lost: s.takeID()}
 	for _, g := range s.groups() {
 		g.lastDelivered = s.lost
 		s.store(g.row())

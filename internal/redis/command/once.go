@@ -62,7 +62,7 @@ func (r *Runner) hasOutcome(id []byte) bool {
 // runFirst runs p and stores its outcome. A repeat may come over the other protocol, so the one
 // run builds both replies. A second run could not be trusted to do the same: see sampleBucket.
 func (r *Runner) runFirst(p *Program, start savepoint, digest uint64) {
-	r.twin = twin{wanted: true, copied: start.out}
+	r.twin, r.remembering = twin{wanted: true, copied: start.out}, true
 	r.runProgram(p)
 	first := once.Outcome{Digest: digest, Deadline: once.Deadline(r.erasedUpTo(), r.latest())}
 	if r.lacksRoomForOutcome(len(r.out) - start.out) {

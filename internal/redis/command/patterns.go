@@ -16,11 +16,11 @@ const (
 	errWholePartition      replyError = "NOPERM This user is held to patterns of keys, and HS.ERASE deletes all of a partition's"
 )
 
-// Allow reports whether a key matches. The streams of feeds and of failed sends hold other keys' values,
+// Allow reports whether a key matches. The streams of feeds and of failed sends tell of other keys,
 // so a pattern must spell out their prefix: a wildcard does not reach them by accident.
 func (p KeyPatterns) Allow(key []byte) bool {
 	var prefix []byte
-	if bytes.HasPrefix(key, []byte("feed:{")) || string(key) == event.ErrorsKey {
+	if bytes.HasPrefix(key, []byte("feed:{")) || bytes.HasPrefix(key, []byte(event.ErrorsKey)) {
 		prefix = key[:bytes.IndexByte(key, ':')+1]
 	}
 	return p == nil || len(key) <= MaxKeyBytes && slices.ContainsFunc(p, func(pattern []byte) bool {

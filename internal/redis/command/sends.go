@@ -26,6 +26,7 @@ const (
 	errSendTooLarge  replyError = "ERR the command in HS.SEND exceeds the limit of 1 MiB"
 	errSendScattered replyError = "CROSSSLOT The command in HS.SEND must have its keys in one partition"
 	errSendAgain     replyError = "ERR a script that was sent with HS.SEND cannot send another script"
+	errSendUntagged  replyError = "ERR the sender of HS.SEND must have a hash tag, or a key that could be one"
 	errReceiverGone  replyError = LoadErasedCode + " the receiver was erased after the moment that was restored"
 	errEarly         replyError = "EARLY the partition's home has yet to reach the date"
 
@@ -67,6 +68,8 @@ func send(r *Runner, args [][]byte) error {
 		return err
 	} else if r.receiving && Lookup(args[1]).Flags&Scripted != 0 { // or they could multiply for ever, with no client to stop
 		return errSendAgain
+	} else if key := event.ErrorsKeyOf(r.env.Partition); len(key) > MaxKeyBytes || !bytes.Equal(partition.Of(key), r.env.Partition) {
+		return errSendUntagged
 	}
 	r.sent = true
 	r.post(to, args[1:])
@@ -149,11 +152,14 @@ func (r *Runner) deliver(sends []event.Send) *event.Receipt {
 	return receipt
 }
 
-// receive runs a send. If that fails, it sends the error on to the stream of those.
+// receive runs a send. One that fails goes back to its sender, where an erasure will find it. The sender then lists it in the cluster's stream.
 func (r *Runner) receive(s *event.Send, first bool) (failed bool) {
 	start := r.savepoint()
 	var err error = errReceiverGone
-	if !s.Restored || r.erasedAt() < s.AtMillis {
+	returned := isFailure(s, event.ErrorsKeyOf(s.To))
+	if returned {
+		err = r.takeBack(s)
+	} else if !s.Restored || r.erasedAt() < s.AtMillis {
 		err = r.runCommand(s.Command, true)
 	}
 	if r.refusal != nil && (!first || r.void()) {
@@ -167,28 +173,49 @@ func (r *Runner) receive(s *event.Send, first bool) (failed bool) {
 	if r.undo(start); first && !r.env.Brevity.bounds() {
 		r.stepsLeft = MaxHomeSteps
 	}
-	if isFailure(s) { // someone has put another value in the stream's place, so it waits
+	if returned || isFailure(s, []byte(event.ErrorsKey)) { // someone has put another value in the stream's place, so it waits
 		r.refuse(err)
 		return false
 	}
-	words := failureWords("from", string(s.From), "to", string(s.To), "time", strconv.FormatInt(s.AtMillis, 10), "error", err.Error())
+	words := failureWords(event.ErrorsKeyOf(s.From), "from", string(s.From), "to", string(s.To), "time", strconv.FormatInt(s.AtMillis, 10), "error", err.Error())
 	for i := range s.Command {
 		words = append(words, strconv.AppendInt(nil, int64(i), 10), asSent(s.Command, i))
 	}
-	r.post([]byte(event.ErrorsKey), words)
+	r.post(s.From, words)
 	return true
 }
 
-func failureWords(fields ...string) (words [][]byte) {
-	for _, word := range append([]string{"xadd", event.ErrorsKey, "*"}, fields...) {
+// A failure is an XADD, with these among its words.
+const failureTo, failureTime = 6, 8
+
+// takeBack stores a send that has failed, unless its sender has been erased since it was sent.
+func (r *Runner) takeBack(s *event.Send) error {
+	fields := []string{"from", string(s.To), "to", string(s.Command[failureTo]), "time", string(s.Command[failureTime])}
+	if sentAt, _ := parseInt(s.Command[failureTime]); sentAt <= r.erasedAt() {
+		fields = append(fields, "erased", "1")
+	} else if err := r.runCommand(s.Command, true); err != nil {
+		return err
+	} else {
+		fields = append(fields, "key", string(s.Command[1]))
+	}
+	r.post([]byte(event.ErrorsKey), failureWords([]byte(event.ErrorsKey), fields...))
+	return nil
+}
+
+func failureWords(key []byte, fields ...string) [][]byte {
+	words := [][]byte{[]byte("xadd"), key, []byte("*")}
+	for _, word := range fields {
 		words = append(words, []byte(word))
 	}
 	return words
 }
 
-func isFailure(s *event.Send) bool {
-	start := failureWords("from")
-	return len(s.Command) > len(start) && len(s.Command)%2 == 1 && slices.EqualFunc(s.Command[:len(start)], start, bytes.Equal)
+func isFailure(s *event.Send, key []byte) bool {
+	if len(s.Command) <= failureTime || len(s.Command)%2 == 0 {
+		return false
+	}
+	start := failureWords(key, "from")
+	return slices.EqualFunc(s.Command[:len(start)], start, bytes.Equal)
 }
 
 // void reports that the run counts for nothing, whatever it goes on to do.

@@ -85,12 +85,36 @@ func TestASendThatFailsHoldsNoOtherUp(t *testing.T) {
 	receiver.check("get {q}", "$1 2")
 
 	errors.enter([]byte(event.ErrorsKey))
-	errors.check("set "+event.ErrorsKey+" mistake", "+OK")
-	errors.expect(parcel(event.Deliver, 0, receiver.outbox()), "-WRONGTYPE …")
-	errors.check("del "+event.ErrorsKey, ":1")
-	errors.deliverAll(slices.Repeat(receiver.outbox(), 2))
-	errors.check("xlen "+event.ErrorsKey, ":3")
-	errors.check("xrange "+event.ErrorsKey+" - + count 1", "*1 *2 $15 1800000000000-0 *14 $4 from $1 p $2 to $1 q $4 time $13 1800000000000 $5 error $65 WRONGTYPE …")
+	sender.write(parcel(event.Settle, 0, sender.outbox()))
+	pass := func(from, to *home, key, fields string) {
+		to.check("set "+key+" mistake", "+OK")
+		to.expect(parcel(event.Deliver, 0, from.outbox()), "-WRONGTYPE …")
+		to.check("del "+key, ":1")
+		to.deliverAll(slices.Repeat(from.outbox(), 2))
+		to.check("xlen "+key, ":3")
+		to.check("xrange "+key+" - + count 1", "*1 *2 $15 1800000000000-0 "+fields)
+	}
+	pass(receiver, sender, event.ErrorsKey+":{p}", "*14 $4 from $1 p $2 to $1 q $4 time $13 1800000000000 $5 error $65 WRONGTYPE …")
+	pass(sender, errors, event.ErrorsKey, "*8 $4 from $1 p $2 to $1 q $4 time $13 1800000000000 $3 key $25 homestead:send-errors:{p}")
+}
+
+func TestAnErasureReachesFailedSends(t *testing.T) {
+	sender, receiver, errors := newHome(t), newReceiver(t), newHome(t)
+	errors.enter([]byte(event.ErrorsKey))
+	sender.expect(program(Atomic, "hs.send lset {q} 0 secret; hs.send lset {q} 0 secret"), "*2 …")
+	receiver.deliverAll(sender.outbox())
+	sender.write(parcel(event.Settle, 0, sender.outbox()))
+	sender.deliverAll(receiver.outbox()[:1])
+	sender.check("hs.erase {p}", ":1")
+	sender.deliverAll(receiver.outbox()) // the second was on its way back
+	errors.deliverAll(sender.outbox())
+	receiver.write(parcel(event.Settle, 0, receiver.outbox()))
+	errors.check("xlen "+event.ErrorsKey, ":2")
+	if stored := slices.Concat(sender.contents(), receiver.contents(), errors.contents()); strings.Contains(string(stored), "secret") {
+		t.Error("an erased sender's value is still stored")
+	}
+	sender.enter([]byte("a}b")) // which no other key can share a partition with
+	sender.expect(program(Atomic, "hs.send incr {q}"), "-ERR the sender …")
 }
 
 func TestOnlyAWholeRestoreBringsSendsBack(t *testing.T) {
@@ -142,19 +166,18 @@ func TestSendsCannotMultiplyWithoutEnd(t *testing.T) {
 	sender, receiver := newHome(t), newReceiver(t)
 	sender.expect(program(Atomic, "hs.send eval "+again+again+" 1 {q} "+again+again+"; hs.send eval redis.call('hs.send','incr','{p}') 1 {q}"), "*2 +OK +OK")
 	receiver.deliverAll(sender.outbox())
-	if sent := receiver.outbox(); len(sent) != 2 || string(sent[0].To) != event.ErrorsKey || string(sent[1].To) != "p" {
+	if sent := receiver.outbox(); len(sent) != 2 || !isFailure(&sent[0], event.ErrorsKeyOf([]byte("p"))) || string(sent[1].To) != "p" {
 		t.Errorf("the receiver has made %d sends, not an error and a refund", len(sent))
 	}
 }
 
 func TestTheLargestSendsThatFailAreReported(t *testing.T) {
-	sender, receiver, errors := newHome(t), newReceiver(t), newHome(t)
+	sender, receiver := newHome(t), newReceiver(t)
 	receiver.check("set {q} text", "+OK")
 	sender.expect(program(Atomic, "hs.send lpush {q}"+strings.Repeat(" x", 41_000)+"; hs.send lpush {q} "+strings.Repeat("x", event.MaxSendBytes-200)), "*2 +OK +OK")
 	receiver.deliverAll(sender.outbox())
-	errors.enter([]byte(event.ErrorsKey))
-	errors.deliverAll(receiver.outbox())
-	errors.check("xlen "+event.ErrorsKey, ":2")
+	sender.deliverAll(receiver.outbox())
+	sender.check("xlen "+event.ErrorsKey+":{p}", ":2")
 }
 
 func TestASlowDeliveryLetsTheReceiversOtherWritesIn(t *testing.T) {

@@ -45,7 +45,7 @@ type streamSummary struct {
 func parseSummary(n numbers) (s streamSummary) {
 	s.length, s.added, s.numbered, s.lastID, s.maxDeleted = int(n.take()), n.take(), n.take(), n.takeID(), n.takeID()
 	if len(n) > 0 {
-		s.feedSummary = feedSummary{event.FeedID(n.take()), n.takeID(), n.takeID(), n.takeID(), n.takeID()}
+		s.feedSummary = feedSummary{event.FeedID(n.take()), uint64(n.take()), n.takeID(), n.takeID(), n.takeID(), n.takeID()}
 	}
 	return s
 }
@@ -71,7 +71,7 @@ func (o *object) asStream() *stream {
 func (s *stream) saveSummary() {
 	s.summary = make(numbers, 0, 32).add(int64(s.length), s.added, s.numbered).addID(s.lastID).addID(s.maxDeleted)
 	if s.changed = true; s.feed != 0 {
-		s.summary = numbers(s.summary).add(int64(s.feed)).addID(s.lost).addID(s.erased).addID(s.scrubbed).addID(s.scrubEnd)
+		s.summary = numbers(s.summary).add(int64(s.feed), int64(s.founding)).addID(s.lost).addID(s.erased).addID(s.scrubbed).addID(s.scrubEnd)
 	}
 }
 

@@ -277,7 +277,9 @@ func (s *stream) addEntries(w rows) {
 // addEntry replies with an entry's ID, and its fields and values.
 func (s *stream) addEntry(e entry) {
 	r := s.r
-	e.value, _ = s.redacted(e)
+	if e.value, _ = s.redacted(e); s.fed && r.remembering {
+		r.refuse(errFeedUnderOnce)
+	}
 	r.array(2)
 	r.addID(idOf(e.name))
 	r.array(2 * page(e.value).length())

@@ -7,13 +7,16 @@ import (
 )
 
 const (
-	// ErrorsKey is the stream of the sends that failed at their receivers.
+	// ErrorsKey is the stream that lists the sends that failed at their receivers. It has no user's values.
 	ErrorsKey = "homestead:send-errors"
 	// RestoreKey exists while a whole restore is filling the cluster. The sends that it restores wait until it is gone.
 	RestoreKey = "homestead:restore"
 	// MaxSendBytes bounds the command in one HS.SEND.
 	MaxSendBytes = 1 << 20
 )
+
+// ErrorsKeyOf returns the key of the stream, in a sender's own partition, that has its failed sends.
+func ErrorsKeyOf(sender []byte) []byte { return []byte(ErrorsKey + ":{" + string(sender) + "}") }
 
 // A Send is a command that one partition has promised to run in another. Its sender stores it until it has.
 type Send struct {
