@@ -54,15 +54,26 @@ The plan was to drop the saved addresses, and delete the guards on them. Neither
 | One region is down, and all others restart at once | Went on after about 2 s | `vouch` |
 | One region of two is lost, and the other restarts | Went on | `vouch`, or after a reboot `declare-lost` in both |
 | Two regions or more move at once, or reboot without their caches | Went on | `declare-lost` in each |
+| One region loses its disks, and all others restart at once | Went on | `declare-lost` in that region |
 | A restore | A new token key, and `declare-lost` in each region | One command on each host |
 
 ## What remains
 
 Put back the disks *and* the caches of all of a write's holders, on their own machines, and reboot. Every bit is then as if the write had never been made. The caches need not go back if the snapshots are from the nodes' latest run.
 
-The same goes for regions that have moved at once, on an order, and return to the folders that it gave up, if every other region is then empty. Waiting there would ask for an order whenever a lost region and a reboot of the rest coincide, in a cluster of any size. Two regions must pay that, as one of them moves without an order. With more, the folders were declared lost, so no region is sound. A cluster that has moved without an order does notice its return. Both cases were made [assumptions](../docs/promises.md#what-they-rest-on).
+The same goes for a cluster whose regions have all moved at once, on an order, and all return to the folders that it gave up. One that has moved without an order does notice its return. Both cases are [assumptions](../docs/promises.md#what-they-rest-on).
 
-A second reader found that this weakened v0.6.0's promise that a missing folder loses nothing. Only a return of *all* regions looks like a plain reboot, so only that is assumed now. Beside an empty region, rule 1 would wait, and so that case is a known issue. The remedy is to apply the wait of two regions in `missingFolders` whenever all cells are in doubt. It costs `declare-lost` in every region when one is lost during a power failure of all the others, which today needs nobody. Tried: it cures the known issue's test, and fails at least nine other simulations, among them `TestOneLostRegionAndADiskInEachOtherNeedNobody`. So the two promises cannot both hold here.
+## All regions but an empty one return
+
+Two regions of three move on an order, and later return to their first folders, just as the third is without its own. That looks exactly like one lost region during a restart of the rest, which needed nobody, so old data was served.
+
+This was first made an assumption, and then a known issue, because waiting failed nine simulations that expected no order. That was the same wrong step as at the top of this page. Each of those tests loses a region *and* restarts everything else.
+
+A recovery now waits for an emptied cell's folders unless some cell has kept serving: one that is neither in doubt nor awaits an endorsement. The first trial asked for `declare-lost` in every region. Only the empty region's folders can show the move, so one order there is enough, as it already was for a region that stays silent. The first trial also missed the case in which the old machines have not rebooted, which the model now covers by emptying one region of three.
+
+The wait can be long, and a member that [stood aside for a loaded copy](bug-copy-loaded-in-doubt.md) came back after a few seconds without entries, which cost the others that copy. The waiting cell now logs a seal each second that changes nothing.
+
+The tests that expected no order keep their faults, and now check the wait, give the order, and find the write. `TestOneLostRegionAndADiskInEachOtherNeedNobody` lost its reboot of one region, and `TestARegionThatIsLostAsAllRestartNeedsOneOrder` has its former faults.
 
 ## Tests
 

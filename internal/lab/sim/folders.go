@@ -11,8 +11,8 @@ import (
 )
 
 // mourn has an operator declare the folders lost that a replica's recovery waits for, if they are its own
-// cell's. That is done only once two regions have each lost two disks, or one of only two has, so a cluster that asks sooner makes no progress.
-// In that last case the other region also has to be vouched for, if it has restarted.
+// cell's. That is done only once two regions have each lost two disks, or one has and all the others have restarted,
+// or one of only two has. So a cluster that asks sooner makes no progress. In that last case the other region also has to be vouched for, if it has restarted.
 func (p *process) mourn(c *cell.Cell) {
 	if p.regions == 2 && p.bereaved().Has(1-p.node.Region) && strings.Contains(c.Status().Waiting, "has restarted too") {
 		p.cover("operator: vouch for a region of two")
@@ -20,7 +20,7 @@ func (p *process) mourn(c *cell.Cell) {
 		p.life.deliver(p.life.host.Prepare(&call.Call{Request: order, Done: func(*call.Call) {}}))
 	}
 	for _, id := range c.Unmounted() {
-		if p.processes[id-1].node.Region == p.node.Region && p.bereaved().Len() >= min(2, p.regions-1) {
+		if p.processes[id-1].node.Region == p.node.Region && p.mayMourn() {
 			p.cover("operator: declare a folder lost")
 			p.stopKeepers(c)
 			order := call.Request{Kind: call.DeclareNodeLost, Node: id, Slot: p.cluster.SlotsOf(c.Shard()).First}
@@ -40,6 +40,17 @@ func (w *world) stopKeepers(c *cell.Cell) {
 			}
 		}
 	}
+}
+
+func (w *world) mayMourn() bool {
+	bereaved := w.bereaved()
+	restarted := bereaved
+	for _, p := range w.nodes() {
+		if p.life == nil || p.life.born > 0 {
+			restarted = restarted.With(p.node.Region)
+		}
+	}
+	return bereaved.Len() >= min(2, w.regions-1) || bereaved != 0 && restarted.Len() == w.regions
 }
 
 // bereaved returns the regions in which the data of two nodes counts as lost.

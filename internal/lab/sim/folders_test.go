@@ -67,6 +67,16 @@ func (w *world) expectWaitFor(partition string, nodes ...*process) {
 	}
 }
 
+// giveUpFolders is for a shard that waits for those of one region's nodes.
+func (w *world) giveUpFolders(partition string, nodes ...*process) {
+	region := nodes[0].node.Region
+	w.until("a wait for folders", func() bool {
+		return slices.ContainsFunc(w.nodesIn(region), func(p *process) bool { return len(p.cells()) > 0 && len(p.cells()[0].Unmounted()) > 0 })
+	})
+	w.expectWaitFor(partition, nodes...)
+	w.insist(region, call.DeclareLost, region)
+}
+
 // Some shards go on beneath the mount points, and others wait for the volumes. The operator restarts the nodes that status asks for first.
 func TestStatusEndsTheWaitOfShardsThatServedFromDifferentFolders(t *testing.T) {
 	t.Parallel()
@@ -107,7 +117,9 @@ func TestRecoveryWaitsForTheFoldersOfAWritesHolders(t *testing.T) {
 			w.expectWaitFor(partition, holders...)
 			stop(w, w.nodes()...)()
 			w.expectWaitFor(partition, holders...)
-			m.swap(pick(w.random, holders...))()
+			back := pick(w.random, holders...)
+			m.swap(back)()
+			w.giveUpFolders(partition, others(holders, w.nodesIn(back.node.Region)...)...)
 			w.expectNext(usWest, partition, 1)
 		})
 	}
@@ -134,6 +146,7 @@ func TestAFolderThatWasReplacedHasForgotten(t *testing.T) {
 			all(m.swap(replaced...), restart)()
 			w.expectWaitFor(partition, replaced...)
 			m.swap(groups[0]...)()
+			w.giveUpFolders(partition, others(replaced, w.nodesIn(usWest)...)...)
 			w.expectNext(usWest, partition, 1)
 		})
 	}
@@ -189,10 +202,29 @@ func TestOneLostRegionAndADiskInEachOtherNeedNobody(t *testing.T) {
 	play(t, func(w *world) {
 		partition := w.homed(usWest, "user")
 		w.unattended = true
-		_, restart := w.writeWithout((*world).reboot, partition)
-		all(w.wipe(slices.Concat(w.nodesIn(usWest), w.nth(0))...), restart)()
+		far := w.in(euNorth)
+		heal := w.cut(far, bothWays, others(w.processes, far...))
+		holders := slices.Concat(w.nodesIn(usWest)[:2], w.nodesIn(usEast)[:2])
+		back := w.reboot(others(w.nodes(), slices.Concat(holders, far)...)...)
+		w.must(w.write(w.gateway(usWest), partition))
+		all(w.reboot(holders...), w.wipe(slices.Concat(w.nodesIn(usWest), w.nth(0))...), back, heal)()
 		w.expectNext(usWest, partition, 1)
 	})
+}
+
+// To these, all is as in TestFoldersThatWereGivenUpServeNothingOldBesideAnEmptiedRegion.
+func TestARegionThatIsLostAsAllRestartNeedsOneOrder(t *testing.T) {
+	t.Parallel()
+	for _, stop := range stops {
+		play(t, func(w *world) {
+			partition := w.homed(usWest, "user")
+			w.unattended = true
+			_, restart := w.writeWithout(stop, partition)
+			all(w.wipe(slices.Concat(w.nodesIn(usWest), w.nth(0))...), restart)()
+			w.giveUpFolders(partition, w.nodesIn(usWest)...)
+			w.expectNext(usWest, partition, 1)
+		})
+	}
 }
 
 // Any nodes change folders at any time, amid absences and changes of members, and nobody gives an order.

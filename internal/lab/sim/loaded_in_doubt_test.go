@@ -44,6 +44,7 @@ func TestACopyThatWasLoadedInDoubtHoldsItsWrites(t *testing.T) {
 	playOn(t, threeCrampedRegions(), scriptSeeds, func(w *world) {
 		l := w.loadInDoubt()
 		all(w.reboot(w.nodes()...), l.restore(l.rest...), l.third)()
+		w.giveUpFolders(l.partition, l.loaders...)
 		w.expectNext(usWest, l.partition, 2)
 	})
 }
@@ -68,6 +69,7 @@ func TestACopyThatCannotPrevailIsAwaited(t *testing.T) {
 	playOn(t, threeCrampedRegions(), scriptSeeds, func(w *world) {
 		l := w.loadInDoubt()
 		w.outrankForGood(l)(l.rest...)()
+		w.giveUpFolders(l.partition, l.loaders...)
 		w.expectNext(usWest, l.partition, 2)
 	})
 }
@@ -81,6 +83,7 @@ func TestAnOrderGivesUpSuchACopy(t *testing.T) {
 		l := w.loadInDoubt()
 		w.outrankForGood(l)
 		w.declareLost(l.loaders[0])
+		w.giveUpFolders(l.partition, l.loaders[1])
 		w.expectNext(usWest, l.partition, 1)
 		w.reboot(w.nodes()...)()
 		w.expectNext(usWest, l.partition, 2)
@@ -95,6 +98,7 @@ func TestACopyThatOthersHaveTooHoldsUpNoRecovery(t *testing.T) {
 	playOn(t, threeCrampedRegions(), scriptSeeds, func(w *world) {
 		l := w.loadInDoubt()
 		all(w.reboot(w.nodes()...), l.restore(l.loaders[:w.random.IntN(2)]...), l.third)()
+		w.giveUpFolders(l.partition, l.loaders...)
 		w.expectNext(usWest, l.partition, 2)
 	})
 }

@@ -252,23 +252,38 @@ func TestAClusterThatMovedWithoutAnOrderServesNothingOldOnItsReturn(t *testing.T
 	}
 }
 
-// An order gave those folders up, so no region is sound. To what runs, one region is lost and the others have rebooted.
+// To what runs, one region is lost and the others have restarted, with their marks or without.
 func TestFoldersThatWereGivenUpServeNothingOldBesideAnEmptiedRegion(t *testing.T) {
 	t.Parallel()
 	l := referenceLayout()
 	l.regions = 3
-	playBug(t, "two-regions-move-and-return", l, "old data", func(w *world) {
-		m, partition, moved := w.unattendedMounts(), w.homed(usWest, "user"), slices.Concat(w.nodesIn(usWest), w.nodesIn(usEast))
-		m.apart = true
-		m.clone(moved...)
-		m.swap(moved...)()
-		w.expectWaitFor(partition, moved...)
-		for _, region := range regions(usWest, usEast) {
-			w.insist(region, call.DeclareLost, region)
-		}
-		w.expectNext(usWest, partition, 0)
-		all(m.swap(moved...), w.wipe(w.nodesIn(euWest)...))()
-		w.run(8 * second)
-		w.expectNothingOld(partition)
-	})
+	for _, marked := range []int{0, 3, 6} {
+		playUnwatched(t, l, func(w *world) {
+			m, partition := w.unattendedMounts(), w.homed(usWest, "user")
+			moved, last, first := slices.Concat(w.nodesIn(usWest), w.nodesIn(usEast)), w.nodesIn(euWest), map[*process]*marks.Table{}
+			for _, p := range moved[:marked] {
+				first[p] = p.marks
+			}
+			m.apart = true
+			m.clone(moved...)
+			m.swap(moved...)()
+			w.expectWaitFor(partition, moved...)
+			for _, region := range regions(usWest, usEast) {
+				w.insist(region, call.DeclareLost, region)
+			}
+			w.expectNext(usWest, partition, 0)
+			m.settle()
+
+			restart := m.swap(w.nodes()...)
+			for _, p := range moved {
+				p.marks = first[p]
+			}
+			restart()
+			w.run(8 * second)
+			w.expectNothingOld(partition)
+			w.expectWaitFor(partition, last...)
+			m.swap(w.nodes()...)()
+			w.expectNext(usWest, partition, 1)
+		})
+	}
 }

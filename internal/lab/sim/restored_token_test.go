@@ -116,7 +116,7 @@ func TestAnOrderThatGivesUpDataEndsEveryOlderSession(t *testing.T) {
 				later := w.datedToken()
 				w.expectTokens(user, later, older)
 				all(w.reboot(w.nodes()...), w.wipe(w.nodesIn(euNorth)...))()
-				w.run(second)
+				w.giveUpFolders(user, w.nodesIn(euNorth)...)
 				w.await(recoveryTime, w.unsettled)
 				w.expectTokens(user, later, older)
 			})

@@ -30,7 +30,10 @@ func TestALaterDirectoryErasesNoRestoredReplica(t *testing.T) {
 		keeps := func(p *process) bool { return p.cells()[0].Group().Applied().Index > 0 }
 		w.expect(!slices.ContainsFunc(founders, func(p *process) bool { return !keeps(p) }), "a replica was erased for members that have nothing")
 
+		w.unattended = true
 		restartOthers()
+		w.expectWaitFor(partition, spares...)
+		w.insist(usWest, call.Vouch, 0)
 		w.until("the erasure", func() bool { return !slices.ContainsFunc(founders, keeps) })
 		w.expectNext(usEast, partition, 1)
 	})

@@ -2,7 +2,7 @@
 // the first ones, whose marks are still whole: lane's endorsement.go, and Admits.
 //
 // A cell's members move as one, a recovery is one step, and nobody gives an order. What a recovery adopts, and
-// when it waits for folders, is left to packages recovery and renewing. Only the wait of two regions is here too.
+// when it waits for folders, is left to packages recovery and renewing. Only the wait for an emptied cell is here too.
 package returning
 
 import (
@@ -20,7 +20,7 @@ type Rules struct {
 	Sure, Echoed, Told bool
 	// Unanimous has cells that have all resumed wait for one that is silent.
 	Unanimous bool
-	// Wary keeps an emptied cell of two from recovering from one that has resumed.
+	// Wary holds recoveries up beside an emptied cell, unless some cell is endorsed.
 	Wary bool
 }
 

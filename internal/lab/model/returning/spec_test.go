@@ -12,7 +12,7 @@ func current(b Budget) model.Spec[state] { return Spec(Current, b) }
 var (
 	twoOfFour  = Budget{Regions: 4, Movers: 2, Losses: 1, Recoveries: 2}
 	oneOfThree = Budget{Regions: 3, Movers: 1, Losses: 1, Recoveries: 3}
-	twoOfThree = Budget{Regions: 3, Movers: 2, Recoveries: 2}
+	twoOfThree = Budget{Regions: 3, Movers: 2, Losses: 1, Recoveries: 3}
 	oneOfTwo   = Budget{Regions: 2, Movers: 1, Losses: 1, Recoveries: 3}
 )
 
@@ -35,5 +35,6 @@ func TestEachRuleIsNeeded(t *testing.T) {
 		{Rule: "Told", Claim: NothingOld, Budget: twoOfFour},
 		{Rule: "Unanimous", Claim: NothingOld, Budget: twoOfThree},
 		{Rule: "Wary", Claim: NothingOld, Budget: oneOfTwo},
+		{Rule: "Wary", Claim: NothingOld, Budget: twoOfThree},
 	})
 }

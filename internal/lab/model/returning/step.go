@@ -1,6 +1,10 @@
 package returning
 
-import "github.com/homestead-db/homestead/internal/lab/model"
+import (
+	"slices"
+
+	"github.com/homestead-db/homestead/internal/lab/model"
+)
 
 // A step works on its own copy of a state.
 type step struct {
@@ -64,7 +68,7 @@ func (s step) empty(r name) {
 
 // recover has every region record all that any knows of the others.
 func (s step) recover(r name) {
-	if s.cells[r].mode != inDoubt || s.left.Recoveries == 0 || s.regions() == 2 && s.waitsBeside(r, 1-r) {
+	if s.cells[r].mode != inDoubt || s.left.Recoveries == 0 || s.Wary && s.waitsForFolders() {
 		return
 	}
 	s.left.Recoveries--
@@ -85,10 +89,10 @@ func (s step) recover(r name) {
 	s.add("%v recovers", r)
 }
 
-// waitsBeside judges a recovery in a cluster of two regions.
-func (s *step) waitsBeside(r, other name) bool {
-	own, its := &s.cells[r], &s.cells[other]
-	return its.mode == inDoubt && (own.empty || its.empty) || s.Wary && own.empty && its.mode == resumed
+// waitsForFolders reports whether an emptied cell may have had the only record that the others have moved.
+func (s *step) waitsForFolders() bool {
+	cells := s.cells[:s.regions()]
+	return slices.ContainsFunc(cells, func(c cell) bool { return c.empty }) && !slices.ContainsFunc(cells, func(c cell) bool { return c.mode == endorsed })
 }
 
 // learn takes in the other regions' recoveries.
