@@ -41,11 +41,15 @@ func clip(redirects []topology.Redirect) []topology.Redirect {
 // maxBarrierTime is for a node that is up, but cut off from this one. Its calls cannot get here either, and have expired by then.
 const maxBarrierTime = 6 * time.Second
 
+// drainInterval is how long a slow drain keeps the next from starting beside it.
+const drainInterval = 500 * time.Millisecond
+
 type barriers struct {
 	own []*barrier
 	// askers are waiting for the next drain, as one that is under way began too early for them.
-	askers   []asker
-	draining bool
+	askers []asker
+	// nextAt is when that begins at the latest, so that they have their answer within maxBarrierTime.
+	nextAt time.Duration
 }
 
 type barrier struct {
@@ -118,11 +122,11 @@ func (d *Directory) onBarrier(from topology.NodeID, m *Barrier) {
 
 func (d *Directory) drain() {
 	all, clients := &d.layouts.barriers, d.layouts.clients
-	if all.draining || len(all.askers) == 0 {
+	if d.Env.Now() < all.nextAt || len(all.askers) == 0 {
 		return
 	}
 	askers, report := all.askers, topology.Drained{}
-	all.askers, all.draining = nil, true
+	all.askers, all.nextAt = nil, d.Env.Now()+drainInterval
 	d.Env.Background(func() {
 		if clients != nil {
 			report = clients.Drain()
@@ -132,7 +136,7 @@ func (d *Directory) drain() {
 		for _, a := range askers {
 			d.Env.Send(a.node, &Barrier{ID: a.id, Answer: true, Drained: report})
 		}
-		all.draining = false
+		all.nextAt = 0
 		d.drain()
 	})
 }

@@ -51,6 +51,8 @@ const (
 	DropsUnlistedNodes
 	// ForgetsSeeds asks only the nodes in its slot map for the next one.
 	ForgetsSeeds
+	// NeedsReplicas may be phpredis, which gives no name, and crashes at a redirect if its slot map lists none.
+	NeedsReplicas
 
 	// Patient has no timeouts.
 	Patient = Waits | BearsDelay
@@ -101,6 +103,9 @@ func (g Greeting) Traits() (t Traits) {
 	}
 	if g.Tracking { // by which rueidis is known under any name
 		t |= ResendsRefusedReads
+	}
+	if kin == "" && !g.Greeted {
+		t |= NeedsReplicas
 	}
 	// redis-cli --pipe says nothing at all about itself, and neither do other tools and scripts.
 	if g.Library == "" && !g.Greeted || g.Name == patientName || strings.Contains(g.Library, "("+patientName) {

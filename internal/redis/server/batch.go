@@ -22,9 +22,8 @@ type batch struct {
 	words    [][]byte
 	lookups  call.Lookups // one for each request that has a key
 	runner   command.Runner
-	// While it is running, behind is the input that was read with the request in hand, and follows it.
-	running bool
-	behind  []byte
+	// behind is the input that was read with the request in hand, and follows it.
+	behind []byte
 }
 
 type request struct {
@@ -48,7 +47,7 @@ func (c *conn) runBatch(buf []byte) (size int) {
 	for i := 0; i < len(b.requests) && c.right != 0 && !c.stopped.Load(); i++ {
 		r := &b.requests[i]
 		size += r.size
-		b.running, b.behind = true, buf[size:]
+		b.behind = buf[size:]
 		if c.count(r.size); r.spec == nil || !c.readPlain(r) {
 			c.run(r.args)
 		} else if w.untimed++; len(w.out) >= flushBytes || i == len(b.requests)-1 {
@@ -139,7 +138,7 @@ func (b *batch) void(slots topology.SlotRange) {
 var everySlot = topology.SlotRange{End: topology.Slots}
 
 func (b *batch) reset() {
-	b.running, b.behind = false, nil
+	b.behind = nil
 	clear(b.requests)
 	clear(b.words)
 	clear(b.lookups.Keys)

@@ -134,7 +134,7 @@ func (q *queue) repeatable() (calls []*pending) {
 		if p.Outcome != call.Refused {
 			overtaken[string(p.Partition)] = true
 		}
-		if p.overtaken = overtaken[string(p.Partition)]; p.overtaken || !p.Overloaded() {
+		if p.overtaken = p.overtaken || overtaken[string(p.Partition)]; p.overtaken || !p.Overloaded() {
 			calls[i] = nil
 		}
 	}

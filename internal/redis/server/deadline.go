@@ -38,6 +38,8 @@ func (c *conn) expired() []byte {
 	switch cause := c.hindrance(); {
 	case cause != nil:
 		return cause
+	case c.passed():
+		return []byte(causeSkipped)
 	case c.backlog.overflowed:
 		return causeTooLarge
 	case c.now-c.backlog.arrived >= c.server.limits.roomTimeout && !c.has(library.Waits):

@@ -80,8 +80,8 @@ const largeCount = 12_000
 func TestTraitsGoByWhatAConnectionSays(t *testing.T) {
 	const name = "CLIENT SETINFO LIB-NAME "
 	for opening, want := range map[string]library.Traits{
-		"PING":                                library.Patient,
-		"CLIENT SETNAME shop":                 library.Patient,
+		"PING":                                library.Patient | library.NeedsReplicas,
+		"CLIENT SETNAME shop":                 library.Patient | library.NeedsReplicas,
 		"HELLO 3":                             0,
 		name + "shop":                         0,
 		name + "shop\nCLIENT SETNAME patient": library.Patient,
@@ -93,9 +93,9 @@ func TestTraitsGoByWhatAConnectionSays(t *testing.T) {
 		name + "valkey":                           traitsOf("rueidis"),
 		name + "iovalkey":                         traitsOf("ioredis"),
 		"SELECT 0\ninfo":                          traitsOf("ioredis")&^library.ResendsOnlyUnanswered | library.OpensLikeIoredis,
-		"INFO":                                    library.Patient,
-		"info server":                             library.Patient,
-		strings.Repeat("PING\n", 5) + "info":      library.Patient,
+		"INFO":                                    library.Patient | library.NeedsReplicas,
+		"info server":                             library.Patient | library.NeedsReplicas,
+		strings.Repeat("PING\n", 5) + "info":      library.Patient | library.NeedsReplicas,
 	} {
 		r := startRig(t, nil)
 		r.dial().play(strings.ReplaceAll(opening, "\n", " -> …\n") + " -> …")

@@ -9,6 +9,7 @@ import (
 	"github.com/homestead-db/homestead/internal/core/call"
 	"github.com/homestead-db/homestead/internal/redis/activity"
 	"github.com/homestead-db/homestead/internal/redis/command"
+	"github.com/homestead-db/homestead/internal/redis/redirect"
 	"github.com/homestead-db/homestead/internal/redis/resp"
 	"github.com/homestead-db/homestead/internal/redis/session"
 	"github.com/homestead-db/homestead/internal/sys/poll"
@@ -87,6 +88,9 @@ func (c *conn) readRequests() {
 			c.stopReading()
 		case blocked && c.backlog.bytes == 0:
 			c.catchUp(resumedAt)
+			if r := c.routing; r != nil && r.skipped.Has(r.readBytes) && len(c.input)+c.socket.Unread() == 0 {
+				r.skipped = redirect.Skipped{} // as its client is held up no more
+			}
 			return
 		default:
 			c.work.untimed = requestsPerReading
@@ -105,7 +109,7 @@ func (c *conn) read(buf []byte) (n int, err error) {
 		}
 	}
 	if c.arrive(n); c.routing != nil {
-		c.routing.readBytes += uint64(n)
+		c.routing.readBytes, c.routing.readsOn = c.routing.readBytes+uint64(n), err == nil
 	}
 	return n, err
 }
@@ -155,7 +159,9 @@ func (c *conn) runAlone(buf []byte) (rest []byte, size int) {
 	}
 	if size > 0 {
 		c.count(size)
+		c.work.batch.behind = buf[size:]
 		c.run(args)
+		c.work.batch.behind = nil
 	}
 	return buf, size
 }

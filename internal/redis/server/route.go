@@ -26,7 +26,7 @@ import (
 //   - A WATCH begins only at the primary, and maps name that node for its slot until the transaction has ended.
 //   - A new primary lets a connection's first request wait, for those that the old one is still passing on.
 //
-// The waits are in route_turns.go. journal/cluster-port.md has the alternatives.
+// The waits are in route_turns.go and route_drain.go. journal/cluster-port.md has the alternatives.
 
 // routeLimits are those of the cluster port.
 type routeLimits struct {
@@ -40,11 +40,13 @@ type routeLimits struct {
 	maxDrainTime time.Duration
 	// maxTurnTime is the longest that a WATCH waits for its shard to settle.
 	maxTurnTime time.Duration
+	// awaitedCalls in a row show that a client which need not await its requests does.
+	awaitedCalls uint64
 }
 
 var defaultRouteLimits = routeLimits{
 	redirectInterval: 500 * time.Millisecond, passingTime: 250 * time.Millisecond, fetchTime: 500 * time.Millisecond,
-	maxDrainTime: 5 * time.Second, maxTurnTime: time.Second,
+	maxDrainTime: 3 * time.Second, maxTurnTime: time.Second, awaitedCalls: 64,
 }
 
 const (
@@ -54,11 +56,15 @@ const (
 	maxSearchedBytes = 1 << 20
 )
 
+const causeSkipped = "this request's slot has moved, and later ones may have run before it"
+
 const (
 	errCrossSlots refusal = "CROSSSLOT Keys in request don't hash to the same slot"
 	errUnrouted   refusal = "ERR ioredis sends HS.DO to any node, where it could change places with other commands: " +
 		"send FCALL hs.do 1 key ... in place of HS.DO key ..."
 	errPassed   refusal = tryAgain + "this request was redirected, and later ones have run before it"
+	errSkipped  refusal = tryAgain + causeSkipped
+	errQueued   refusal = tryAgain + "this slot has moved, and earlier requests for it are still waiting at another node"
 	errOrphaned refusal = tryAgain + "a node has failed, and this transaction's WATCH may have been there"
 )
 
@@ -68,12 +74,11 @@ type routing struct {
 	// strictUntil is when the latest of them has had time to arrive.
 	strictUntil time.Duration
 	// waited is by shard. The next agedBytes of its input came before the latest such wait, which began at the layout
-	// agedAt and ended at drainedAt with the report drained.
+	// agedAt and ended with the report drained.
 	waited    map[topology.Shard]turnWait
 	agedBytes int
 	agedAt    uint64
 	drained   topology.Drained
-	drainedAt time.Duration
 	// The request in hand waits for the redirect with the id heldBy, or is the one with the id resent.
 	heldBy, resent uint64
 	// orphaned is that of the latest shard for which a transaction was refused.
@@ -81,9 +86,17 @@ type routing struct {
 	// kept is the slot of its WATCH, if it keeps one.
 	kept  topology.Slot
 	keeps bool
-	// These counts are for Drain. So are the flags, which say that the request in hand blocks, or waits for other nodes' drains.
-	readBytes, ranBytes, submitted uint64
-	parked, atBarrier              bool
+
+	// These are for Drain. The request in hand is the input from begunBytes to ranBytes, and slot is the latest that was
+	// named. The flags say that it blocks, or waits for other nodes' drains.
+	readBytes, begunBytes, ranBytes, submitted uint64
+	slot                                       topology.Slot
+	parked, atBarrier                          bool
+	// readsOn says that the latest read may have left some input, perhaps where TLS has decrypted it.
+	readsOn bool
+	// Drains have covered the input up to drainedBytes.
+	drainedBytes uint64
+	skipped      redirect.Skipped
 
 	tryAt time.Duration
 	// overlaps says that it has sent a request while an earlier one for that slot was under way.
@@ -95,6 +108,7 @@ type routing struct {
 
 // took notes that a request has been taken from the input.
 func (r *routing) took(bytes int) {
+	r.begunBytes = r.ranBytes
 	r.agedBytes, r.ranBytes, r.parked = r.agedBytes-bytes, r.ranBytes+uint64(bytes), false
 }
 
@@ -116,12 +130,18 @@ func (c *conn) shardLayout(slot topology.Slot) (*topology.Layout, *topology.Shar
 // belongsHere reports whether route would let any request for a slot go on at once.
 func (c *conn) belongsHere(slot topology.Slot) bool {
 	_, shard := c.shardLayout(slot)
-	return shard.PrimaryOf(slot).Node == c.server.options.Self.ID && !c.awaitsOthers(slot, shard) && c.now >= c.routing.strictUntil
+	return shard.PrimaryOf(slot).Node == c.server.options.Self.ID && !c.awaitsOthers(slot, shard) && c.now >= c.routing.strictUntil &&
+		!c.routing.skipped.Has(c.routing.begunBytes)
 }
 
 func (c *conn) isPrimary(slot topology.Slot) bool {
 	_, shard := c.shardLayout(slot)
 	return shard.PrimaryOf(slot).Node == c.server.options.Self.ID
+}
+
+func (c *conn) leads(slot topology.Slot) bool {
+	_, shard := c.shardLayout(slot)
+	return shard.Leader.Node == c.server.options.Self.ID
 }
 
 // route returns the error for a request that is not to run here. It may wait. The client sent it under some name.
@@ -152,8 +172,11 @@ func (c *conn) route(spec *command.Spec, args [][]byte, sentAs []byte) error {
 		r.overlaps = c.queue.holds(slot)
 	}
 	var err error
-	if watches || !c.belongsHere(slot) {
+	if c.routing.slot = slot; (watches || !c.belongsHere(slot)) && !c.passed() {
 		err = c.routeSlot(slot, name, spec, args, watches)
+	}
+	if c.passed() {
+		return errSkipped
 	}
 	c.routing.parked = spec.Flags&command.Blocks != 0
 	return err
@@ -232,7 +255,9 @@ func (c *conn) routeExec() {
 	if c.queue.calls == 0 {
 		r.tryAt = 0 // its WATCH may be at the primary, if it has since got an old map
 	}
-	tx.obstacle = c.redirectIfAlone(slot, tx.partition, tx.commands[0], !tx.writes)
+	if tx.obstacle = c.redirectIfAlone(slot, tx.partition, tx.commands[0], !tx.writes); c.passed() {
+		tx.obstacle = errSkipped
+	}
 }
 
 // A redirection is the error MOVED.
@@ -294,7 +319,10 @@ func (c *conn) redirectIfAlone(slot topology.Slot, name []byte, words [][]byte, 
 	}
 	unpipelined := c.work.ran == 1 && len(c.input)+len(c.work.batch.behind) == 0
 	leaves := c.leavesByRedirect() && (unpipelined || c.has(library.ResendsFromPipelines))
-	if !leaves && (r.overlaps && !reads || unawaited && c.queue.holds(slot) || c.mayFollow(name)) {
+	// A drain may mean that the client has turned already, and has sent later requests to the other node.
+	drained := func() bool { return r.begunBytes < r.drainedBytes }
+	awaits := !unawaited || !r.overlaps && (c.inMulti() || r.submitted >= c.server.limits.awaitedCalls)
+	if !leaves && (drained() || !awaits && !reads || unawaited && c.queue.holds(slot) || c.mayFollow(name)) {
 		return nil
 	}
 	// The reply must leave as soon as it is made, as the request keeps its place only briefly.
@@ -302,7 +330,7 @@ func (c *conn) redirectIfAlone(slot topology.Slot, name []byte, words [][]byte, 
 		c.awaitCalls()
 	}
 	c.readAhead()
-	if r.tryAt = c.now + c.server.limits.redirectInterval; !leaves && (c.queue.calls > 0 || c.mayFollow(name)) {
+	if r.tryAt = c.now + c.server.limits.redirectInterval; !leaves && (c.queue.calls > 0 || drained() || c.mayFollow(name)) {
 		r.tryAt += 3 * c.server.limits.redirectInterval // as the wait has held up its other requests in vain
 		return nil
 	}
@@ -332,10 +360,10 @@ func (c *conn) mayFollow(name []byte) bool {
 	return !known || bytes.Contains(behind, name)
 }
 
-// inputBehind returns what has been read behind the running request, unless that is too much or is not at hand.
+// inputBehind returns what has been read behind the running request, unless that is too much.
 func (c *conn) inputBehind() (input []byte, known bool) {
 	b := &c.work.batch
-	if !b.running || c.backlog.bytes > maxSearchedBytes {
+	if c.backlog.bytes > maxSearchedBytes {
 		return nil, false
 	}
 	input = b.behind[:len(b.behind):len(b.behind)]

@@ -43,7 +43,7 @@ type routedRig struct {
 
 func startRoutedRig(t *testing.T, adjust func(*limits)) routedRig {
 	r := startRig(t, func(o *Options, l *limits) {
-		if o.Self.ClusterAddr = "127.0.0.1:13"; adjust != nil {
+		if o.Self.ClusterAddr, l.awaitedCalls = "127.0.0.1:13", 0; adjust != nil {
 			adjust(l)
 		}
 	})

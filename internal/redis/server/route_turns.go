@@ -7,12 +7,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/homestead-db/homestead/internal/base/partition"
 	"github.com/homestead-db/homestead/internal/base/topology"
-	"github.com/homestead-db/homestead/internal/redis/command"
 	"github.com/homestead-db/homestead/internal/redis/library"
 	"github.com/homestead-db/homestead/internal/redis/redirect"
-	"github.com/homestead-db/homestead/internal/redis/resp"
 	"github.com/homestead-db/homestead/internal/sys/poll"
 )
 
@@ -100,15 +97,15 @@ func (c *conn) letOthersPass(slot topology.Slot, words [][]byte) error {
 		c.awaitDrains(nil)
 	}
 	for began := c.now; !c.stopped.Load(); {
-		if c.now-began >= c.server.limits.maxDrainTime { // as two clients may be waiting for each other
-			r.drained.Redirects = slices.DeleteFunc(r.drained.Redirects, redirect.IsQueued)
-		}
 		if id, found := redirect.Find(r.drained.Redirects, slot, words); found {
 			return c.takePlace(id)
 		}
 		awaited := redirect.Awaited(r.drained.Redirects, slot)
 		if awaited == nil {
 			break
+		}
+		if c.now-began >= c.server.limits.maxDrainTime && slices.ContainsFunc(awaited, redirect.IsQueued) {
+			return errQueued // as two clients may be waiting for each other
 		}
 		c.awaitAtMost(retryInterval, func() bool { return false })
 		c.awaitDrains(awaited)
@@ -144,7 +141,7 @@ func (c *conn) awaitDrains(requests []topology.Redirect) {
 		c.readAhead() // for a drain to search
 		return false
 	})
-	r.atBarrier, r.drained, r.drainedAt = false, *cmp.Or(report.Load(), new(topology.Drained)), c.now
+	r.atBarrier, r.drained = false, *cmp.Or(report.Load(), new(topology.Drained))
 	c.work.batch.void(everySlot) // even if the report came at once
 }
 
@@ -175,99 +172,8 @@ func (c *conn) awaitsOthers(slot topology.Slot, shard *topology.ShardLayout) boo
 	r := c.routing
 	w := r.waited[c.server.options.Cluster.ShardOf(slot)]
 	return w.turn < shard.Turned || c.now < w.againUntil ||
-		c.now-r.drainedAt < redirect.Memory && slices.ContainsFunc(r.drained.Redirects, func(e topology.Redirect) bool { return e.Slot == slot })
-}
-
-// A drain follows one connection: first through the input that had arrived, and then through the calls that came of it.
-type drain struct {
-	*conn
-	bytes, calls uint64
-	read         bool
-	// heldBy is the redirect that kept it from the end of that input, or else what a barrier kept it from.
-	heldBy []topology.Redirect
+		slices.ContainsFunc(r.drained.Redirects, func(e topology.Redirect) bool { return e.Slot == slot })
 }
 
 // Advance implements directory.Clients.
 func (s *Server) Advance(r topology.Redirect) { s.turns.redirects.Advance(r.ID, r.State, poll.Now()) }
-
-// Drain implements directory.Clients.
-func (s *Server) Drain() topology.Drained {
-	var drains []*drain
-	for _, c := range s.connections() {
-		if c.has(library.SendsUnawaited) {
-			c.mu.Lock()
-			if c.routing != nil && !c.closed {
-				drains = append(drains, &drain{conn: c, bytes: c.routing.readBytes + uint64(c.socket.Unread())})
-			}
-			c.mu.Unlock()
-		}
-	}
-	for began, left := poll.Now(), slices.Clone(drains); poll.Now()-began < s.limits.maxDrainTime; time.Sleep(time.Millisecond) {
-		if left = slices.DeleteFunc(left, (*drain).ended); len(left) == 0 {
-			break
-		}
-	}
-	report := s.turns.redirects.Report(poll.Now())
-	for _, d := range drains {
-		report.Redirects = append(report.Redirects, d.heldBy...)
-	}
-	return report
-}
-
-func (d *drain) ended() bool {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	r := d.routing
-	popped := r.submitted - uint64(d.queue.calls)
-	if !d.read {
-		idle := d.work == nil && (r.readBytes >= d.bytes || d.socket.Unread() == 0) && d.backlog.bytes == 0
-		if r.heldBy != 0 {
-			if held := d.server.turns.redirects.Advance(r.heldBy, topology.Away, poll.Now()); redirect.KeepsPlace(held) {
-				held.Holding = true
-				d.heldBy = append(d.heldBy, held)
-			}
-		}
-		if r.atBarrier && r.ranBytes < d.bytes { // if it were awaited, two nodes could wait for each other
-			if r.readBytes < d.bytes && d.socket.Unread() > 0 && d.mayReadAhead() {
-				d.task.Wake()
-				return false
-			}
-			d.heldBy = d.queued()
-		}
-		if d.read = idle || d.heldBy != nil || r.ranBytes > d.bytes || r.atBarrier || r.parked || d.closed || d.deaf.Load(); !d.read {
-			return false
-		}
-		for p, n := d.queue.head, popped+1; p != nil; p, n = p.next, n+1 {
-			if _, shard := d.shardLayout(topology.Slot(p.slot)); shard.Leader.Node != d.server.options.Self.ID {
-				d.calls = n
-			}
-		}
-	}
-	return popped >= d.calls || d.closed || d.deaf.Load()
-}
-
-// queued returns the requests for other nodes' slots that are behind the one in hand. Input that cannot be searched
-// is taken to have none, or a new client's bulk load would wait for itself at every node.
-func (d *drain) queued() (queued []topology.Redirect) {
-	input, _ := d.inputBehind()
-	var words, keys [][]byte
-	for size, seen := 0, make(map[topology.Slot]bool); ; input = input[size:] {
-		if words, size = resp.AppendWords(words[:0], input, d.parser.Limits); size == 0 {
-			return queued
-		}
-		if len(words) < 2 {
-			continue
-		}
-		args := unwrapFunction(words)
-		spec := command.Lookup(args[0])
-		if spec == nil || !spec.CheckArity(len(args)) {
-			continue
-		}
-		if keys = spec.Keys(args, keys[:0]); len(keys) == 0 {
-			continue
-		}
-		if slot := partition.Slot(partition.Of(keys[0])); !seen[slot] && !d.isPrimary(slot) {
-			seen[slot], queued = true, append(queued, redirect.Queued(slot))
-		}
-	}
-}

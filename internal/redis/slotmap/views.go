@@ -15,6 +15,7 @@ type view int
 const (
 	claimsView view = iota
 	claimsAsReplicasView
+	claimsTwiceView
 	shardsView
 	nodesView
 	views
@@ -45,6 +46,9 @@ const (
 	// WithSpares is for redis-py, which forgets the nodes that it was given in favour of those in its map, and
 	// routes by the first claim. Last claims name the spares.
 	WithSpares
+	// OwnReplicas is for phpredis 5.3, which crashes at a MOVED to a new node if its map has no replica. Each primary is
+	// listed as its own.
+	OwnReplicas
 )
 
 // MaxSpares is how many second claims to a slot redis-py passes over.
@@ -61,6 +65,8 @@ func (m *Map) AppendSlots(out []byte, dialect Dialect, clientHost string, resp3 
 		first = m.primaries[:1]
 	case dialect == WithSpares:
 		last = m.spares
+	case dialect == OwnReplicas:
+		v = claimsTwiceView
 	}
 	appendVain := func(primaries []*primary) {
 		for _, p := range primaries {
@@ -71,9 +77,12 @@ func (m *Map) AppendSlots(out []byte, dialect Dialect, clientHost string, resp3 
 	appendVain(first)
 	out = m.appendView(out, v, resp3, func() (b []byte) {
 		for _, c := range m.claims {
-			if v == claimsAsReplicasView {
+			switch v {
+			case claimsAsReplicasView:
 				b = appendClaim(b, c.SlotRange, resp3, new(primary), c.primary)
-			} else {
+			case claimsTwiceView:
+				b = appendClaim(b, c.SlotRange, resp3, c.primary, c.primary)
+			default:
 				b = appendClaim(b, c.SlotRange, resp3, c.primary)
 			}
 		}

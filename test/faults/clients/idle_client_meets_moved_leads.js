@@ -6,7 +6,8 @@ const key = (client, user) => `list:{us-west/c${client}u${user}}`;
 async function disorders(app, client) {
   const sent = [];
   for (let i = 0; i < USERS * ROUNDS; i++) {
-    sent.push(app.rpush(key(client, i % USERS), i).catch((error) => { console.error(error.message); return NaN; }));
+    const name = key(client, i % USERS);
+    sent.push((process.env.EQUAL ? app.incr(name) : app.rpush(name, i)).catch((error) => { console.error(error.message); return NaN; }));
     if (i % 4 === 3) await new Promise(setImmediate);
   }
   const counts = await Promise.all(sent);

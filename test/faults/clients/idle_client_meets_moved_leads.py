@@ -1,10 +1,11 @@
 """Leads move to a new node while ioredis clients are idle. Each then writes for many users, and awaits nothing. No write may be out of order or refused.
-With --warm, the clients have used the shards before. --control moves nothing. Needs ioredis in NODE_PATH."""
+With --warm, the clients have used the shards before. With --equal, a user's writes are all the same INCR. --control moves nothing. Needs ioredis in NODE_PATH."""
 from lib.valkey import *
 
 need_node("ioredis")
-if "--warm" in sys.argv:
-    os.environ["WARM"] = "1"
+for option in "warm", "equal":
+    if f"--{option}" in sys.argv:
+        os.environ[option.upper()] = "1"
 with cluster("--memory", "128MiB", "--shards", "12") as c:
     c.fault("spawn", "us-west")
     time.sleep(5)

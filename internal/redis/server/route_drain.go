@@ -1,0 +1,143 @@
+package server
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/homestead-db/homestead/internal/base/partition"
+	"github.com/homestead-db/homestead/internal/base/topology"
+	"github.com/homestead-db/homestead/internal/redis/command"
+	"github.com/homestead-db/homestead/internal/redis/library"
+	"github.com/homestead-db/homestead/internal/redis/redirect"
+	"github.com/homestead-db/homestead/internal/redis/resp"
+	"github.com/homestead-db/homestead/internal/sys/poll"
+)
+
+// Once a drain has ended, other nodes run the later requests of this one's clients. So each request that has been sent
+// here for their slots must by then have ended, or be in the drain's report. Any other is skipped, and will be refused.
+
+// callTime is how long a drain waits for the calls that are under way when its own time is up.
+const callTime = 2 * time.Second
+
+// A drain follows one connection: first through the input that had been sent, and then through the calls that came of it.
+type drain struct {
+	*conn
+	bytes, calls uint64
+	// heldUp says that its client may have more that it has not been able to send.
+	heldUp, read bool
+	// heldBy is the redirect that kept it from the end of that input, or else what a barrier kept it from.
+	heldBy []topology.Redirect
+}
+
+// Drain implements directory.Clients.
+func (s *Server) Drain() topology.Drained {
+	var drains []*drain
+	for _, c := range s.connections() {
+		if c.has(library.SendsUnawaited) && c.routing != nil {
+			drains = append(drains, &drain{conn: c, heldUp: true})
+		}
+	}
+	for due, left := poll.Now()+s.limits.maxDrainTime, slices.Clone(drains); ; time.Sleep(time.Millisecond) {
+		now := poll.Now()
+		if left = slices.DeleteFunc(left, func(d *drain) bool { return d.ended(now >= due) }); len(left) == 0 || now >= due+callTime {
+			break
+		}
+	}
+	report := s.turns.redirects.Report(poll.Now())
+	for _, d := range drains {
+		report.Redirects = append(report.Redirects, d.heldBy...)
+	}
+	return report
+}
+
+func (d *drain) ended(overdue bool) bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	deaf, first := d.deaf.Load(), !d.read
+	if d.closed {
+		return true
+	}
+	if d.read = d.read || d.followInput(overdue || deaf); !d.read {
+		return false
+	}
+	popped := d.routing.submitted - uint64(d.queue.calls)
+	for p, n := d.queue.head, popped+1; p != nil && (first || (overdue || deaf) && n <= d.calls); p, n = p.next, n+1 {
+		if !d.leads(topology.Slot(p.slot)) {
+			d.calls, p.overtaken = max(d.calls, n), p.overtaken || overdue || deaf
+		}
+	}
+	return popped >= d.calls || deaf
+}
+
+// followInput reports whether all the input has been submitted, reported or skipped.
+func (d *drain) followInput(giveUp bool) bool {
+	r, unread := d.routing, d.socket.Unread()
+	if d.heldUp {
+		d.bytes, d.heldUp = r.readBytes+uint64(unread), unread >= readBytes || r.readsOn || d.backlog.stream
+		r.drainedBytes = d.bytes
+	}
+	if r.begunBytes >= d.bytes || d.work == nil && (r.readBytes >= d.bytes || unread == 0) && d.backlog.bytes+len(d.input) == 0 {
+		return true
+	}
+	if held := d.server.turns.redirects.Advance(r.heldBy, topology.Away, poll.Now()); redirect.KeepsPlace(held) {
+		held.Holding = true
+		d.heldBy = append(d.heldBy, held)
+		return true
+	}
+	from, to := r.begunBytes, d.bytes
+	switch {
+	case r.atBarrier && !giveUp && r.readBytes < d.bytes && unread > 0 && d.mayReadAhead():
+		d.task.Wake()
+		return false
+	case r.atBarrier: // if it were awaited, two nodes could wait for each other
+		from = d.search()
+	case r.parked:
+		from = r.ranBytes
+	case !giveUp:
+		return false
+	}
+	if d.heldUp {
+		to = math.MaxUint64
+	} else if unread == 0 { // with TLS, the socket had more bytes than the requests do
+		to = min(to, r.readBytes)
+	}
+	r.skipped.Add(from, to, r.begunBytes, d.server.options.Backend.Layout().Serial)
+	return true
+}
+
+// search notes the other nodes' slots among the requests that have yet to run. It returns how far it could read.
+func (d *drain) search() (bytes uint64) {
+	r, seen := d.routing, make(map[topology.Slot]bool)
+	note := func(slot topology.Slot) {
+		if !seen[slot] && !d.isPrimary(slot) {
+			seen[slot], d.heldBy = true, append(d.heldBy, redirect.Queued(slot))
+		}
+	}
+	if !d.leads(r.slot) {
+		note(r.slot)
+	}
+	input, _ := d.inputBehind()
+	var words, keys [][]byte
+	for size := 0; ; bytes += uint64(size) {
+		if words, size = resp.AppendWords(words[:0], input[bytes:], d.parser.Limits); size == 0 {
+			return r.ranBytes + bytes
+		}
+		args := unwrapFunction(words)
+		if spec := command.Lookup(args[0]); spec != nil && spec.CheckArity(len(args)) {
+			if keys = spec.Keys(args, keys[:0]); len(keys) > 0 {
+				note(partition.Slot(partition.Of(keys[0])))
+			}
+		}
+	}
+}
+
+// passed reports whether another node may have run requests that were sent after the one in hand.
+func (c *conn) passed() bool {
+	r := c.routing
+	if r == nil || !r.skipped.Has(r.begunBytes) {
+		return false
+	}
+	_, shard := c.shardLayout(r.slot)
+	return !c.isPrimary(r.slot) || shard.Turned > r.skipped.Serial
+}

@@ -1,0 +1,125 @@
+package server
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/homestead-db/homestead/internal/base/topology"
+	"github.com/homestead-db/homestead/internal/redis/redirect"
+)
+
+const refusedAsPassed = "-TRYAGAIN: …later ones…"
+
+// startDrainedRig returns a primary of the key b that passes c on, and a client of its.
+func startDrainedRig(t *testing.T, maxDrainTime time.Duration) (routedRig, *peer) {
+	r := startRoutedRig(t, func(l *limits) { l.maxDrainTime = maxDrainTime })
+	r.backend.turn(0, 3, 3, topology.Settled)
+	r.backend.turn(1, 2, 2, topology.Turning) // so that nothing is redirected
+	return r, r.dialNamed("ioredis")
+}
+
+// sendToBarrier returns once the first of the requests is waiting for other nodes.
+func (r routedRig) sendToBarrier(p *peer, requests ...string) barrier {
+	barriers := make(chan barrier, 1)
+	r.backend.barriers.Store(&barriers)
+	defer r.backend.barriers.Store(nil)
+	p.send(requests...)
+	return <-barriers
+}
+
+func (r routedRig) expectQueued(t *testing.T, slot topology.Slot) {
+	t.Helper()
+	if got := r.Drain().Redirects; len(got) != 1 || got[0] != redirect.Queued(slot) {
+		t.Errorf("a drain reports %v, and so would let slot %d be passed", got, slot)
+	}
+}
+
+func TestADrainSearchesBehindARequestOfManyWords(t *testing.T) {
+	r, p := startDrainedRig(t, time.Hour)
+	b := r.sendToBarrier(p, "DEL"+strings.Repeat(" b", batchWords), "INCR c")
+	r.expectQueued(t, slotC)
+	b.done(topology.Drained{})
+	p.expect("0", "1")
+}
+
+func TestADrainReportsARequestWhoseSlotMovesAsItWaits(t *testing.T) {
+	r, p := startDrainedRig(t, time.Hour)
+	b := r.sendToBarrier(p, "INCR b")
+	r.backend.turn(0, 2, 2, topology.Turning)
+	r.expectQueued(t, slotB)
+	b.done(topology.Drained{})
+	p.expect("1")
+}
+
+func TestAWriteBehindMoreThanADrainSearchesIsRefused(t *testing.T) {
+	const fillers = 6
+	r, p := startDrainedRig(t, time.Hour)
+	filler := "SET b " + strings.Repeat("x", maxSearchedBytes/4)
+	p.play(filler + " -> OK") // so that it reads far ahead
+	r.backend.turn(0, 2, 2, topology.Settled)
+	r.backend.turn(0, 3, 3, topology.Settled)
+	b := r.sendToBarrier(p, "DEL b")
+	for range fillers {
+		p.send(filler)
+	}
+	p.send("SET c first")
+	r.awaitConn("it has read everything", func(c *conn) bool {
+		last := c.backlog.arrivals.Back()
+		return last != nil && strings.HasSuffix(string(last.bytes), "first\r\n")
+	})
+	r.Drain()
+	r.anyKey.dialNamed("go-redis").play("SET c second -> OK") // as the new primary now would
+	b.done(topology.Drained{})
+	p.expect("1")
+	for range fillers {
+		p.expect("OK")
+	}
+	p.expect(refusedAsPassed)
+	p.play(`GET c -> "second"`)
+}
+
+func TestAWriteThatADrainLeftBehindABlockingReadIsRefused(t *testing.T) {
+	for _, returns := range []bool{false, true} {
+		r, p := startDrainedRig(t, time.Hour)
+		p.play("DEL b -> 0")
+		p.send("PING", "BLPOP b 0", "INCR c", "INCR {b}2")
+		p.expect("PONG")
+		if r.Drain(); returns {
+			r.backend.turn(1, 3, 3, topology.Settled)
+		}
+		r.dialNamed("go-redis").play("RPUSH b x -> 1")
+		p.expect(`["b" "x"]`, refusedAsPassed, "1")
+		p.play("INCR c -> 1")
+	}
+}
+
+func TestAWriteThatADrainHasNoTimeForIsRefused(t *testing.T) {
+	r, p := startDrainedRig(t, 0)
+	_, err := p.Write([]byte("*2\r\n$4\r\nINCR\r\n"))
+	must(t, err)
+	r.awaitConn("it has the start", func(c *conn) bool { return len(c.input) > 0 })
+	r.Drain()
+	_, err = p.Write([]byte("$1\r\nc\r\n"))
+	must(t, err)
+	p.expect(refusedAsPassed)
+	p.play("INCR c -> 1")
+}
+
+func TestARequestThatADrainHasSeenIsNotRedirected(t *testing.T) {
+	r, p := startDrainedRig(t, time.Hour)
+	r.backend.turn(1, 2, 2, topology.Settled)
+	b := r.sendToBarrier(p, "GET b", "INCR c")
+	r.expectQueued(t, slotC) // for an equal request, which would take its place
+	b.done(topology.Drained{})
+	p.expect("nil", "1")
+}
+
+func TestOnlyAClientThatAwaitsItsWritesHasOneRedirected(t *testing.T) {
+	r := startRoutedRig(t, func(l *limits) { l.awaitedCalls = 2 })
+	r.dialNamed("ioredis").play("INCR c -> 1\nINCR c -> 2\nINCR c -> " + movedC)
+}
+
+func TestANamelessClientsMapListsReplicas(t *testing.T) {
+	startRoutedRig(t, nil).dial().play(`CLUSTER SLOTS -> [[0 4095 ["127.0.0.1" 13 …] ["127.0.0.1" 13 …]] [4096 …]`)
+}
