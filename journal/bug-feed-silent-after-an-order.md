@@ -19,3 +19,5 @@ Comparing cursors would give a gap only where something was lost, and none after
 **Tests.** `TestAnOrderThatGivesUpDataGivesFeedsAGap` simulates two regions that are declared lost. `TestAStreamGoesOnAfterDataIsGivenUp` has the lost stream, the lower epoch and the master, as single steps. Nothing simulates one shard of several that starts empty.
 
 The operator in `TestEventsUnderFaults` gives such orders in about a fifth of the seeds, and gives up no confirmed write. Its consumers now get `GAP` there. So the test reads those streams again with `XRANGE`, and checks them as before.
+
+**A restore of folders** was silent too, as it is no order. A stream now notes the founding, and records a gap at the first append or check under another, which is within a second. Using the repair above would have given one gap for each shard. `TestTheManualsRestore` checks it on real processes.

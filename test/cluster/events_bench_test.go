@@ -42,14 +42,21 @@ func (s *waits) String() string {
 	if slices.Sort(s.all); len(s.all) == 0 {
 		return "none"
 	}
-	return fmt.Sprintf("p50 %d ms, p99 %d ms of %d", s.all[len(s.all)/2].Milliseconds(), s.all[len(s.all)*99/100].Milliseconds(), len(s.all))
+	return fmt.Sprintf("p50 %.1f, p99 %.1f ms of %d", 1e3*s.all[len(s.all)/2].Seconds(), 1e3*s.all[len(s.all)*99/100].Seconds(), len(s.all))
+}
+
+// processes returns those of the nodes that run.
+func (w world) processes() (all []procfs.Proc) {
+	for _, n := range w.cluster.Nodes {
+		if process, err := procfs.NewProc(w.process(n.Name).PID); err == nil {
+			all = append(all, process)
+		}
+	}
+	return all
 }
 
 func (w world) nodesSeconds() (total float64) {
-	for _, n := range w.cluster.Nodes {
-		pid, _ := strconv.Atoi(w.clients[n.Name].InfoMap(w.Context(), "server").Item("Server", "process_id"))
-		process, err := procfs.NewProc(pid)
-		w.must(err)
+	for _, process := range w.processes() {
 		stat, err := process.Stat()
 		w.must(err)
 		total += stat.CPUTime()

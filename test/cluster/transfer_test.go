@@ -132,16 +132,20 @@ func (w world) describe(server *valkeytest.Server) map[string]string {
 	return all
 }
 
-// expectExportEquals pipes an export into an empty Valkey.
-func (w world) expectExportEquals(source *valkeytest.Server) {
+// exportInto pipes an export into a Valkey.
+func (w world) exportInto(server *valkeytest.Server) {
 	commands := w.startTool("", "export", "--addr", w.addr(usEast), "--format", "resp").expect(true).output
-	again := valkeytest.Start(w)
-	conn, err := net.Dial("tcp", again.Addr)
+	conn, err := net.Dial("tcp", server.Addr)
 	w.must(err)
 	go func() { _, _ = conn.Write(append(commands.Bytes(), "QUIT\r\n"...)) }() // the replies show how far it got
 	if replies, err := io.ReadAll(conn); err != nil || bytes.Contains(replies, []byte("\n-")) {
 		w.Fatalf("piping the export: %v, %.200q", err, replies[max(0, bytes.Index(replies, []byte("\n-"))):])
 	}
+}
+
+func (w world) expectExportEquals(source *valkeytest.Server) {
+	again := valkeytest.Start(w)
+	w.exportInto(again)
 	got, want := w.describe(again), w.describe(source)
 	for key := range want {
 		if got[key] != want[key] {

@@ -1,0 +1,133 @@
+package cluster
+
+import (
+	"context"
+	"flag"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/redis/go-redis/v9"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/homestead-db/homestead/internal/lab/dev"
+	"github.com/homestead-db/homestead/internal/lab/dev/devtest"
+	"github.com/homestead-db/homestead/internal/lab/valkeytest"
+	"github.com/homestead-db/homestead/internal/lab/workload"
+	"github.com/homestead-db/homestead/internal/storage/bucket/buckettest"
+	"github.com/homestead-db/homestead/internal/transfer/load"
+)
+
+var (
+	megabytesFlag = flag.Int("megabytes", 300, "the size of the values in BenchmarkBackup")
+	keysFlag      = flag.Int("keys", 500_000, "how many BenchmarkImport copies")
+)
+
+// timeStep prints how long a step takes, its rate, and the nodes' CPU time.
+func (w world) timeStep(label string, amount int, unit string, step func()) {
+	began, spent := time.Now(), w.nodesSeconds()
+	step()
+	took := time.Since(began).Seconds()
+	fmt.Printf("%s: %.2f s, %.0f %s/s, nodes' CPU %.1f s\n", label, took, float64(amount)/took, unit, w.nodesSeconds()-spent)
+}
+
+// fillOrders gives each user 50 of 600 bytes, which do not compress.
+func (w world) fillOrders(megabytes int) (keys int) {
+	const orders, orderBytes = 50, 600
+	users, regions := megabytes*1e6/(orders*orderBytes), w.cluster.Regions
+	var filling errgroup.Group
+	for first, region := range regions {
+		server, err := load.Dial(w.Context(), redis.Options{Addr: w.addr(region)})
+		w.must(err)
+		filling.Go(func() (err error) {
+			defer func() { _ = server.Close() }()
+			loader, random := server.NewLoader(w.Context()), rand.NewChaCha8([32]byte{byte(first)})
+			for user := first; user < users && err == nil; user += len(regions) {
+				write := load.Command{"MSET"}
+				for order := range orders {
+					value := make([]byte, orderBytes)
+					_, _ = random.Read(value)
+					write = append(write, fmt.Appendf(nil, "order:{%d}:%d", user, order), value)
+				}
+				err = loader.Do(fmt.Append(nil, user), write, nil)
+			}
+			return loader.Flush() // which has any error of Do's
+		})
+	}
+	w.must(filling.Wait())
+	return users * orders
+}
+
+// BenchmarkBackup times an encrypted backup and its restores. Each of the six nodes has all of the data. Run it with -benchtime 1x.
+func BenchmarkBackup(b *testing.B) {
+	b.Run("folder", func(b *testing.B) { timeBackup(b, "file://"+b.TempDir()) })
+	b.Run("S3", func(b *testing.B) { timeBackup(b, buckettest.S3(b)) })
+}
+
+func timeBackup(b *testing.B, url string) {
+	keyFile, size := filepath.Join(b.TempDir(), "key"), *megabytesFlag
+	options := dev.Options{Dir: b.TempDir(), Workload: &workload.Workload{Regions: []string{usWest, usEast}, RTTMillis: [][]float64{{0, 60}, {60, 0}}}}
+	source := devtest.Start(b, options)
+	w := open(b, source.ManifestPath())
+	w.must(os.WriteFile(keyFile, []byte(strings.Repeat("5a", 32)), 0o600))
+	keys := w.fillOrders(size)
+	run := func(label string, amount int, unit, want string, args ...string) {
+		w.timeStep(label, amount, unit, func() { w.expectTool(true, want, append(args, "--key-file", keyFile, "--addr", w.addr(usWest))...) })
+	}
+	run("backup", size, "MB", "has every write", "backup", "create", "--to", url)
+	run("one user's restore", 50, "keys", "Restored 50 keys", "restore", "--from", url, "--partition", "42", "--replace")
+	w.must(source.Stop())
+	w.must(os.RemoveAll(options.Dir))
+	w = open(b, devtest.Start(b, options).ManifestPath())
+	run("whole restore", size, "MB", fmt.Sprint("Restored ", keys, " keys"), "restore", "--from", url)
+	w.expectKeys(usEast, keys, 0)
+}
+
+// BenchmarkImport copies keys of all types from a Valkey that takes 2,000 writes a second, while a node
+// dies. It then exports them into another, and compares those two's digests. Run it with -benchtime 1x.
+func BenchmarkImport(b *testing.B) {
+	const types, usersAtOnce = 6, 1000
+	w, keys := start(b), *keysFlag
+	source, again := valkeytest.Start(b, "--enable-debug-command", "yes"), valkeytest.Start(b, "--enable-debug-command", "yes")
+	for first := 0; first*types < keys; first += usersAtOnce {
+		w.must(source.Eval(b.Context(), `for i = ARGV[1], ARGV[1] + ARGV[2] - 1 do
+			redis.call('SET', 'session:' .. i, redis.sha1hex(i), 'EX', 9999) redis.call('HSET', 'cart:' .. i, 'tulips', i % 7, 'roses', 2)
+			redis.call('RPUSH', 'log:' .. i, 'in', 'out', i) redis.call('SADD', 'tags:' .. i, 'new', i)
+			redis.call('ZADD', 'orders:' .. i, i / 7, 'a', i, 'b') redis.call('XADD', 'events:' .. i, '*', 'n', i)
+			end return 1`, nil, first, usersAtOnce).Err())
+	}
+	ctx, stop := context.WithCancel(b.Context())
+	defer stop()
+	var writing sync.WaitGroup
+	writing.Go(func() {
+		for random, ticks := rand.New(rand.NewPCG(1, 2)), time.Tick(10*time.Millisecond); ctx.Err() == nil; <-ticks {
+			w.changeUsers(source, random, keys/types, 20)
+		}
+	})
+
+	run := w.startTool(b.TempDir(), "import", "--from", "redis://"+source.Addr, "--addr", w.addr(usWest), "--follow")
+	w.timeStep("checking", keys, "keys", func() { run.await("Every key can be imported") })
+	w.fault("kill", "us-west-2")
+	w.timeStep("copying", keys, "keys", func() { run.await("Following.") })
+	stop()
+	writing.Wait()
+	_, _ = io.WriteString(run.input, "\n")
+	w.timeStep("comparing", keys, "keys", func() { run.expect(true, "The cluster equals the source.") })
+	fmt.Printf("the import's own CPU: %.1f s\n", (run.ProcessState.UserTime() + run.ProcessState.SystemTime()).Seconds())
+	w.timeStep("exporting", keys, "keys", func() { w.exportInto(again) })
+
+	digest := func(s *valkeytest.Server) string {
+		text, err := s.WithTimeout(patience).Do(b.Context(), "DEBUG", "DIGEST").Text()
+		w.must(err)
+		return text
+	}
+	if digest(source) != digest(again) {
+		b.Fatal("the export differs from the source")
+	}
+}
