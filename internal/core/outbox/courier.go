@@ -19,6 +19,8 @@ const (
 	// maxDeliveries to one shard, and maxSettlements, are under way at once.
 	maxDeliveries  = 1024
 	maxSettlements = 2048
+	// stuckTime of failures is longer than a takeover, or than a wait for a slow clock.
+	stuckTime = 3 * time.Second
 )
 
 // A courier delivers a shard's sends, and then settles them.
@@ -26,6 +28,9 @@ const (
 // Exactly once rests on one rule here: it never offers a receiver a send while an earlier one, of the same
 // sender, may be undelivered and is not ahead of it in the parcel. So each receiver has one
 // queue, and one parcel under way. A send that there is no room for closes its shard's route until the next scan.
+//
+// That waits for the route's queues to empty, so it passes over a receiver that keeps failing. Such a queue is
+// stuck: it keeps only its first send, takes no other, and closes the route again once that one has been delivered.
 type courier struct {
 	*Relay
 	routes []route // by the receivers' shard
@@ -54,8 +59,10 @@ type route struct {
 	scanned bool
 	heard   []event.Send
 
-	bytes, calls int
-	waiting      ring.Queue[*queue] // for one of those calls to end
+	// Of its bytes, so many are in stuck queues.
+	bytes, stuckBytes int
+	calls             int
+	waiting           ring.Queue[*queue] // for one of those calls to end
 }
 
 // A queue is one receiver's sends. It is in exactly one list, or has a parcel under way.
@@ -63,8 +70,10 @@ type queue struct {
 	route   *route
 	sends   ring.Queue[datedSend]
 	retryAt time.Duration
+	movedAt time.Duration // when it began, or last delivered
 	// most bounds its next parcel. That shrinks after a failure, as the sends may be too slow to run together.
-	most int
+	most  int
+	stuck bool
 }
 
 type datedSend struct {
@@ -93,8 +102,11 @@ func shardOf(cluster *topology.Cluster, s *event.Send) topology.Shard {
 func (c *courier) enqueue(s event.Send) {
 	to, size := &c.routes[shardOf(c.cluster, &s)], s.Size()
 	q := c.queues[string(s.To)]
-	if q == nil {
-		q = &queue{route: to, most: parcelSends}
+	if q != nil && q.stuck {
+		to.leave(&s)
+		return
+	} else if q == nil {
+		q = &queue{route: to, most: parcelSends, movedAt: c.env.Now()}
 		c.queues[string(s.To)] = q
 		c.ready.Push(q)
 	}
@@ -145,8 +157,13 @@ func (c *courier) deliver(q *queue, date clock.Date) {
 		}
 		if err != nil {
 			c.trouble, q.retryAt, q.most = err, c.env.Now()+retryPause, (len(parcel.Sends)+3)/4
-			c.paused.Push(q)
+			if c.paused.Push(q); !q.stuck && !q.route.open && c.env.Now()-q.movedAt > stuckTime {
+				c.stick(q)
+			}
 			return
+		} else if q.stuck && receipt.Done > 0 {
+			q.route.stuckBytes -= size
+			c.closeRoute(q.route)
 		}
 		c.noteDelivered(q, &receipt)
 		if q.most = min(4*q.most, parcelSends); q.sends.Len() > 0 {
@@ -157,9 +174,23 @@ func (c *courier) deliver(q *queue, date clock.Date) {
 	})
 }
 
+func (c *courier) stick(q *queue) {
+	first := q.sends.Pop()
+	for q.sends.Len() > 0 {
+		s := q.sends.Pop()
+		c.bytes, q.route.bytes = c.bytes-s.Size(), q.route.bytes-s.Size()
+		q.route.leave(&s.Send)
+	}
+	q.sends.Push(first)
+	q.stuck, q.route.stuckBytes = true, q.route.stuckBytes+first.Size()
+}
+
+func (c *courier) closeRoute(to *route) { to.open, to.scanned, c.due = false, false, true }
+
 // noteDelivered has the sends settled once any restore that has that has the delivery too. The
 // receiver's lane may have entries that other nodes dated later than it did.
 func (c *courier) noteDelivered(q *queue, receipt *event.Receipt) {
+	q.movedAt = c.env.Now()
 	c.counts.Delivered += uint64(receipt.Ran)
 	c.counts.Failed += uint64(receipt.Failed)
 	for range min(receipt.Done, q.sends.Len()) {
@@ -220,7 +251,7 @@ func (c *courier) hear(e *event.Event) {
 	}
 	switch to := &c.routes[shardOf(c.cluster, &s)]; {
 	case !c.hasRoom(c.bytes, to.bytes), !to.open && !to.scanned:
-		to.open, to.scanned, c.due = false, false, true
+		c.closeRoute(to)
 		to.leave(&s)
 	case to.scanned:
 		c.bytes, to.bytes, to.heard = c.bytes+s.Size(), to.bytes+s.Size(), append(to.heard, s)

@@ -53,7 +53,7 @@ type pump struct {
 }
 
 func newPump(r *Relay, now time.Duration) *pump {
-	start := r.start()
+	start := r.Start()
 	return &pump{Relay: r, cursor: start, saved: start, more: true, byKey: map[outletKey]*outlet{}, ableAt: now}
 }
 

@@ -192,8 +192,8 @@ func (k *knowledge) feeds() *event.Catalog {
 	return latest
 }
 
-// start returns the cursor after which the log may have something that a feed lacks.
-func (r *Relay) start() (c stream.Cursor) {
+// Start returns the cursor after which the log may have something that a feed lacks.
+func (r *Relay) Start() (c stream.Cursor) {
 	logs := r.replica.Lanes().Logs
 	for id := range logs {
 		switch g := &r.catalogs[id]; {
@@ -221,7 +221,7 @@ func (r *Relay) Wanted() (first lane.Source, found bool) {
 	case !r.known:
 		return r.replica.Lanes().SourceAfter(lane.Vector{})
 	case r.hasFeeds():
-		start := r.start()
+		start := r.Start()
 		return r.replica.Lanes().SourceAfter(start.Positions())
 	}
 	return 0, false
@@ -303,7 +303,7 @@ func (r *Relay) mustPump(onDuty bool, now time.Duration) bool {
 	} else if r.patience == 0 {
 		r.patience = standbyTime + time.Duration(r.env.Random()%uint64(standbyTime))
 	}
-	start, patience := r.start(), r.patience
+	start, patience := r.Start(), r.patience
 	if start.Covers(r.replica.Lanes().Applied()) {
 		r.behindSince = now
 	} else if start.Covers(r.changed) {

@@ -58,17 +58,23 @@ func (c *courier) tickScanner(now time.Duration) {
 	}
 }
 
-// scan is for the closed routes that have settled all that they had.
+// scan is for the closed routes that have settled all that they had, but for their stuck queues.
 func (c *courier) scan() {
 	found, some := make([]finding, len(c.routes)), false
 	for i := range c.routes {
-		if to := &c.routes[i]; !to.open && to.bytes == 0 && c.hasRoom(c.bytes, 0) {
-			*to, found[i].open, found[i].scanned, some = route{scanned: true, left: to.left, oldestMillis: to.oldestMillis}, true, true, true
-			found[i].leftBefore = to.left
+		if to := &c.routes[i]; !to.open && to.bytes == to.stuckBytes && c.hasRoom(c.bytes, to.bytes) {
+			to.scanned, some = true, true
+			found[i] = finding{route{open: true, scanned: true, bytes: to.bytes}, to.left}
 		}
 	}
 	if c.busy = some; !some {
 		return
+	}
+	stuck := map[string]bool{}
+	for name, q := range c.queues {
+		if q.stuck {
+			stuck[name] = true
+		}
 	}
 	data, held, restored := c.replica.Store().Snapshot(), c.bytes, false
 	var err error
@@ -76,7 +82,7 @@ func (c *courier) scan() {
 		defer data.Close()
 		err = command.Outboxes(data, c.cluster.SlotsOf(c.shard), func(s event.Send) {
 			to := &found[shardOf(c.cluster, &s)]
-			if to.open, restored = to.open && c.hasRoom(held, to.bytes), restored || s.Restored; to.open {
+			if to.open, restored = to.open && c.hasRoom(held, to.bytes), restored || s.Restored; to.open && !stuck[string(s.To)] {
 				held, to.bytes, to.heard = held+s.Size(), to.bytes+s.Size(), append(to.heard, s)
 			} else {
 				to.leave(&s)
@@ -101,7 +107,7 @@ func (c *courier) takeScan(found []finding, err error) {
 		to, f := &c.routes[i], &found[i]
 		if f.scanned {
 			since := to.heard
-			c.bytes, to.bytes, to.heard = c.bytes-to.bytes, 0, nil
+			to.heard = nil
 			to.open, to.scanned, to.left = to.scanned && f.open && err == nil, false, to.left-f.leftBefore+f.left
 			if f.left > 0 {
 				to.oldestMillis = f.oldestMillis
@@ -110,7 +116,7 @@ func (c *courier) takeScan(found []finding, err error) {
 				c.enqueue(s)
 			}
 			for _, s := range since {
-				if to.open {
+				if c.bytes, to.bytes = c.bytes-s.Size(), to.bytes-s.Size(); to.open {
 					c.enqueue(s)
 				} else {
 					to.leave(&s)

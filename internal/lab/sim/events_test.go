@@ -15,6 +15,7 @@ import (
 	"github.com/homestead-db/homestead/internal/base/partition"
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/core/call"
+	"github.com/homestead-db/homestead/internal/core/cell"
 	"github.com/homestead-db/homestead/internal/core/outbox"
 	"github.com/homestead-db/homestead/internal/core/stream"
 	"github.com/homestead-db/homestead/internal/lab/market"
@@ -34,6 +35,8 @@ type bazaar struct {
 	stopped, resting bool
 	// broken is the first promise that a consumer found broken.
 	broken error
+	// gaps counts the times that a relay has given up on a shard's logs, and was right to.
+	gaps int
 }
 
 func wordsOf(words []string) (args [][]byte) {
@@ -144,6 +147,33 @@ func (b *bazaar) createFeed() {
 		})
 		b.consume(c, b.processes[0])
 	}
+	b.auditGaps(map[*outbox.Relay]uint64{})
+}
+
+// auditGaps fails if a relay gives up while some replica of its shard could have read on. It looks before
+// the relay can have stored its new place.
+func (b *bazaar) auditGaps(known map[*outbox.Relay]uint64) {
+	b.after(millisecond, func() { b.auditGaps(known) })
+	gaps := b.coverage["the feeds have a gap, as no replica's log goes back to where they stopped"]
+	if gaps == b.gaps {
+		return
+	}
+	b.gaps = gaps
+	var replicas []*cell.Cell
+	for _, p := range b.nodes() {
+		replicas = append(replicas, p.cells()...)
+	}
+	for _, c := range replicas {
+		before := known[c.Relay()]
+		known[c.Relay()] = c.Relay().Status().Gaps
+		for _, other := range replicas {
+			if known[c.Relay()] > before && other.Shard() == c.Shard() {
+				other.Stream().Serve(&stream.Request{Op: stream.Read, Cursor: c.Relay().Start()}, func(read *stream.Response) {
+					b.expect(len(read.Entries) == 0, "the feeds got a gap, though a replica of shard %d has their changes", c.Shard())
+				})
+			}
+		}
+	}
 }
 
 func (b *bazaar) consume(consumer *market.Consumer, via *process) {
@@ -172,7 +202,7 @@ func (b *bazaar) consume(consumer *market.Consumer, via *process) {
 // unbalanced says what is wrong with the books, or has yet to arrive.
 func (b *bazaar) unbalanced() string {
 	// Changes wait in the logs, and a replica that loads a copy has none. If all have, an error is right.
-	if b.broken != nil && strings.Contains(b.broken.Error(), "GAP") && b.coverage[loaded]+b.coverage["rebuilding the replica from its leader"] >= topology.CellSize*b.regions {
+	if b.broken != nil && strings.Contains(b.broken.Error(), "GAP") && b.gaps > 0 {
 		b.cover("every log was lost, and the feed gave an error")
 		b.broken, b.consumers = nil, nil
 	}
@@ -400,6 +430,42 @@ func (b *bazaar) restoreTo(at stream.Date, readers []*streamReader) *market.Book
 	})
 	b.expect(err == nil, "%v", err)
 	return books
+}
+
+func TestAStuckReceiverHoldsUpNoOther(t *testing.T) {
+	t.Parallel()
+	l := referenceLayout()
+	l.limits.RelayBytes = 16 << 10
+	playOn(t, l, 1, func(w *world) {
+		const sends, sender, seller = 100, "us-west/b", "eu-west/s"
+		write := func(key string, commands ...[]string) {
+			c := callOf(call.Write, key, commands...)
+			w.callAll(w.gateway(usWest), c)
+			w.expect(c.Outcome == call.Answered && c.Reply[0] != '-', "%v gives %s", commands, c.Reply)
+		}
+		await := func(key string) {
+			w.await(2*time.Minute, func() string {
+				entries, _ := w.askAny(call.StrongRead, key, "XRANGE", key, "-", "+")
+				if entries.Len < sends {
+					return fmt.Sprint(key, " has had ", entries.Len, " sends")
+				}
+				for i := 0; entries.Len > 0; i++ {
+					entry := entries.Next()
+					entry.Next()
+					w.expect(market.Strings(entry.Next())[1] == fmt.Sprint(i), "send %d to %s is out of order", i, key)
+				}
+				return ""
+			})
+		}
+		write(events.ErrorsKey, []string{"SET", events.ErrorsKey, "no stream"})
+		for i := range sends {
+			write(sender, []string{"HS.SEND", "xadd", events.ErrorsKey, "*", "from", fmt.Sprint(i), "to", "", "time", "0"},
+				[]string{"HS.SEND", "xadd", seller, "*", "n", fmt.Sprint(i)})
+		}
+		await(seller)
+		write(events.ErrorsKey, []string{"DEL", events.ErrorsKey})
+		await(events.ErrorsKey)
+	})
 }
 
 func TestWorkersAndDeliveriesMoveNobody(t *testing.T) {
