@@ -37,10 +37,12 @@ func (n *node) status() status.Node {
 		s.Refusal = fmt.Sprintf("a peer answers, but they cannot connect (compare their releases, certificates and cluster files, and check the MTU between them): %v", err)
 	}
 	s.Certificate, s.Reload = n.credentials.Expiring(), n.credentials.Refusal()
+	s.LimitsMet = n.server.LimitsMet()
 	informed := true
 	n.onHost(func() {
 		informed = n.config.IsGateway() || n.host.Placed()
 		s.Clock, s.Backup = n.host.Clock().Status(), n.backupStatus()
+		s.Slow = status.Slowness(n.host.Fitness())
 		for _, c := range n.host.Cells() {
 			s.Events.Add(c.Relay().Status())
 			if g := c.Group(); !g.Retired() && g.Members().Learner != n.self.ID { // nothing waits for a learner

@@ -1,14 +1,23 @@
 package cluster
 
 import (
+	"context"
+	"errors"
 	"fmt"
+	"math/rand/v2"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"regexp"
 	"strings"
+	"sync"
+	"syscall"
 	"testing"
+	"time"
 
+	"github.com/redis/go-redis/v9"
+
+	"github.com/homestead-db/homestead/internal/lab/dev"
 	"github.com/homestead-db/homestead/internal/lab/dev/devtest"
 )
 
@@ -52,6 +61,9 @@ func (w world) paste(line string) error {
 
 const firstCommand = `.*\nTO DO: [^\n]*:\n    ([^\n]*)`
 
+// mended allows for a machine that is busy with other tests.
+const mended = `(\S+ +read and write +3/3[^\n]*\n){4}(.*No order applies|(\n|[^\n]*(CPU time|disk is slow|slow disks)[^\n]*)*$)`
+
 func TestTheFirstAdviceEndsEachFault(t *testing.T) {
 	w := start(t)
 	keys := newKeys(usWest)
@@ -60,6 +72,7 @@ func TestTheFirstAdviceEndsEachFault(t *testing.T) {
 		{"kill us-west-1", `us-west +read and write +2/3.*\nus-west-1: unreachable: connection refused`},
 		{"kill us-west-1 us-west-2", `us-west +read and write +1/3.*\nus-west-1, us-west-2: unreachable: connection refused`},
 		{"cut us-west us-east", `us-west: reaches us-east only through a third`},
+		{"cap us-west us-east 1KB", `reaches us-\w+ only through a third`},
 		{"cut us-west", `us-west +read and write, ONLY through other regions +3/3`},
 		{"pause us-west-3", `\nus-west-3: unreachable`},
 		{"kill us-west us-east", `us-east +NOT read or write +0/3.*eu-west +read and write +3/3.*\nall of us-west, all of us-east: unreachable: connection refused`},
@@ -70,7 +83,7 @@ func TestTheFirstAdviceEndsEachFault(t *testing.T) {
 			w.fault(words[0], words[1:]...)
 		}
 		w.must(w.paste(w.awaitAdvice(step.shows + firstCommand)))
-		w.awaitAdvice(`(\S+ +read and write +3/3[^\n]*\n){4}(.*TO DO: No order applies|$)`)
+		w.awaitAdvice(mended)
 	}
 	w.expectAll(usWest, "strong", 1, keys...)
 
@@ -78,6 +91,10 @@ func TestTheFirstAdviceEndsEachFault(t *testing.T) {
 	w.fault("wipe", usWest, usEast)
 	w.fault("start", usWest, usEast)
 	w.awaitAdvice(`\nTO DO: [^\n]*restart each node on that folder[^\n]*\n.*OR ELSE: If the folders are gone[^\n]*\(all of us-west, all of us-east\):`)
+	w.declareAsAdvised()
+}
+
+func (w world) declareAsAdvised() {
 	w.eventually("the orders to end the wait", func() error {
 		text := w.briefStatus()
 		if order := regexp.MustCompile(`OR ELSE: If the folders are gone.*\n(.*)`).FindStringSubmatch(text); order != nil {
@@ -87,4 +104,114 @@ func TestTheFirstAdviceEndsEachFault(t *testing.T) {
 		}
 		return nil
 	})
+}
+
+// keep repeats something on some goroutines, until it is told to stop.
+func (w world) keep(goroutines int, doing func()) (stop func()) {
+	ctx, cancel := context.WithCancel(w.Context())
+	var running sync.WaitGroup
+	for range goroutines {
+		running.Go(func() {
+			for ctx.Err() == nil {
+				doing()
+			}
+		})
+	}
+	stop = func() { cancel(); running.Wait() }
+	w.Cleanup(stop)
+	return stop
+}
+
+func (w world) awaitText(part string, get func() string) {
+	w.Helper()
+	w.eventually(part, func() error {
+		if text := get(); !strings.Contains(text, part) {
+			return fmt.Errorf("there is only:\n%s", text)
+		}
+		return nil
+	})
+}
+
+func TestStatusAdvisesOnTroublesThatLeaveNodesReady(t *testing.T) {
+	w := startOnBadDisks(t, sound, dev.Options{})
+
+	w.setDisk("us-east-2", slowReads)
+	w.awaitAdvice(`its disk is slow.*Fix or replace the slow disks of [^\n]*(us-east-2|all)`)
+	w.setDisk("us-east-2", sound)
+
+	pid := w.process("eu-west-3").PID
+	raiseQuota := w.keep(1, func() {
+		_ = syscall.Kill(pid, syscall.SIGSTOP)
+		time.Sleep(80 * time.Millisecond)
+		_ = syscall.Kill(pid, syscall.SIGCONT)
+		time.Sleep(20 * time.Millisecond)
+	})
+	w.awaitAdvice(`too little CPU time.*Give [^\n]*(eu-west-3|all|more)[^\n]* more CPU time`)
+	raiseQuota()
+
+	hot, large := newKey(usWest), noiseOf("large", 1<<20)
+	split := w.keep(16, func() { w.do(usWest, "EVAL", "while true do end", 1, hot) })
+	w.awaitAdvice(`refused, as some take too long.*SLOWLOG GET`)
+	w.awaitText(hot, func() string { return fmt.Sprint(w.do(usWest, "SLOWLOG", "GET", 128).Val()) })
+	split()
+
+	capLinks := func(rate string) {
+		for _, other := range w.othersThan(usWest) {
+			w.fault("cap", usWest, other, rate)
+		}
+	}
+	capLinks("5MB") // so that this is too much on any machine
+	hasty := redis.NewClient(&redis.Options{Addr: w.addr(usWest), MaxRetries: -1, PoolSize: 1000})
+	defer func() { _ = hasty.Close() }()
+	shed := w.keep(1000, func() { hasty.Set(w.Context(), hot, large[rand.N(1<<19):][:16<<10], 0) })
+	top := w.awaitAdvice(`refused, as more come than can be served.*Shed load[^\n]*\n    homestead ([^\n]*)`)
+	w.awaitText(strings.Trim(hot, "{}"), func() string { return fmt.Sprint(w.tool(append(strings.Fields(top), "--once")...)) })
+	shed()
+
+	w.fault("heal")
+	w.surely(usWest, "SET", hot, large)
+	capLinks("200KB")
+	stop := w.keep(1, func() { w.do(usWest, "SET", hot, large) })
+	w.awaitAdvice(`a link between regions is too slow.*Add bandwidth between the regions`)
+	w.fault("heal")
+	stop()
+	w.surely(usWest, "SET", hot, large)
+
+	file := w.process("us-east-1").Config
+	text, err := os.ReadFile(file)
+	w.must(errors.Join(err, os.WriteFile(file, []byte("[cut short"), 0o600)))
+	w.awaitAdvice("Correct the files of us-east-1")
+	w.must(os.WriteFile(file, text, 0o600))
+	w.awaitAdvice(mended)
+
+	obstacle := filepath.Join(t.TempDir(), "backups")
+	w.must(os.WriteFile(obstacle, nil, 0o600))
+	defer w.fault("kill", w.cluster.Regions...) // before that folder is removed
+	w.addToConfigs(fmt.Sprintf("[backup]\nto = %q\n", "file://"+obstacle))
+	w.awaitAdvice("The backup has failed on .*Remove the cause")
+	w.must(os.Remove(obstacle))
+	w.awaitAdvice("The backup has every write")
+}
+
+func TestTheAdviceEndsDamageInEveryReplica(t *testing.T) {
+	w := startOnBadDisks(t, sound, dev.Options{Shards: damagedShards})
+	keys, kept := w.storeReceipts()[0], w.cluster.Nodes[0]
+	w.restartOn(func() {
+		w.must(os.CopyFS(kept.Dir+".sound", os.DirFS(kept.Dir)))
+		for _, n := range w.cluster.Nodes {
+			w.flipReceipt(n, keys[100])
+		}
+	})
+	stop := w.keep(1, func() {
+		for _, n := range w.cluster.Nodes {
+			w.do(n.Name, "HS.ADMIN", "DIGEST") // which finds it
+		}
+	})
+	w.awaitAdvice(`\nTO DO: Let all nodes fetch sound data[^\n]*put back a sound folder`)
+	stop()
+	w.fault("wipe", kept.Name)
+	w.must(os.CopyFS(kept.Dir, os.DirFS(kept.Dir+".sound")))
+	w.fault("start", kept.Name)
+	w.awaitAdvice("is healthy")
+	w.expectAll(euNorth, "strong", receiptOf(keys[100]), keys[100])
 }

@@ -34,6 +34,18 @@ func (w world) expectTool(succeeds bool, want string, args ...string) {
 	}
 }
 
+// addToConfigs restarts every node with more in its file.
+func (w world) addToConfigs(table string) {
+	w.restartOn(func() {
+		for _, n := range w.cluster.Nodes {
+			text, err := os.ReadFile(n.Config)
+			w.must(err)
+			w.must(os.WriteFile(n.Config, append(text, "\n"+table...), 0o600))
+		}
+	})
+	w.awaitReady()
+}
+
 func (w world) addrIn(region string) string { return w.cluster.NodesOf(region)[0].Addr }
 
 // surely repeats a command that does no harm if it runs twice.
@@ -148,14 +160,7 @@ func TestScheduledBackupsOutliveARegionAndRestoreIntoAnotherShape(t *testing.T) 
 	source := devtest.Start(t, dev.Options{Shards: 3})
 	w := open(t, source.ManifestPath())
 	w.must(os.WriteFile(keyFile, []byte(strings.Repeat("5a", 32)+"\r\n"), 0o600))
-	for _, n := range w.cluster.Nodes {
-		text, err := os.ReadFile(n.Config)
-		w.must(err)
-		w.must(os.WriteFile(n.Config, fmt.Appendf(text, "\n[backup]\nto = %q\nevery = \"8s\"\nregion = %q\nkey_file = %q\n", url, euNorth, keyFile), 0o600))
-	}
-	w.fault("kill", w.cluster.Regions...)
-	w.fault("start", w.cluster.Regions...)
-	w.awaitReady()
+	w.addToConfigs(fmt.Sprintf("[backup]\nto = %q\nevery = \"8s\"\nregion = %q\nkey_file = %q\n", url, euNorth, keyFile))
 
 	ctx, stop := context.WithCancel(t.Context())
 	var shopping sync.WaitGroup

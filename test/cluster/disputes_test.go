@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/homestead-db/homestead/internal/base/partition"
 	"github.com/homestead-db/homestead/internal/base/topology"
@@ -34,29 +35,49 @@ func (w world) plant(n dev.ManifestNode, values map[string]string) {
 	w.must(errors.Join(data.Freeze(meta).Write(), s.Close()))
 }
 
-func TestALeadersWrongDataDoesNotSpread(t *testing.T) {
-	w := startOnBadDisks(t, sound, dev.Options{Shards: 1})
-	user := newKey(usWest)
+// dispute gives some nodes older values of a user's, and has the one that leads us-west log a change to one.
+func (w world) dispute(user string, wrong ...dev.ManifestNode) (cart, balance string) {
 	cart, balance, items := "cart"+user, "balance"+user, receiptOf(user)[:200]
 	w.eventually("a purchase", func() error { return w.do(usWest, "MSET", cart, items, balance, 100).Err() })
-	author := w.cluster.NodesOf(usWest)[0]
 	w.eventually("a checkpoint of the purchase", func() error {
-		if w.fillTables(); len(findInStore(author, items)) == 0 {
+		if w.fillTables(); slices.ContainsFunc(wrong, func(n dev.ManifestNode) bool { return len(findInStore(n, items)) == 0 }) {
 			return errors.New("there is none yet")
 		}
 		return nil
 	})
-	w.fault("kill", author.Name)
-	w.plant(author, map[string]string{cart: receiptOf("older")[:200], balance: "5"})
-	w.fault("start", author.Name)
+	for _, n := range wrong {
+		w.fault("kill", n.Name)
+		w.plant(n, map[string]string{cart: receiptOf("older")[:200], balance: "5"})
+		w.fault("start", n.Name)
+	}
+	w.awaitReady()
 	w.eventually("the wrong replica to lead", func() error {
 		if got := w.do(usWest, "GET", balance).Val(); got != "5" {
 			return fmt.Errorf("the balance is %v", got)
 		}
 		return nil
 	})
-
 	w.answer(usWest, "APPEND", cart, "socks")
+	return cart, balance
+}
+
+func TestTheAdviceEndsAnEvenDispute(t *testing.T) {
+	w := startOnBadDisks(t, sound, dev.Options{Shards: 1})
+	cart, balance := w.dispute(newKey(usWest), append(w.cluster.NodesOf(usWest), w.cluster.NodesOf(usEast)...)...)
+	w.keep(1, func() { w.do(euWest, "GET", cart); time.Sleep(10 * time.Millisecond) })
+	w.awaitAdvice(`all nodes: shard 0 is waiting for most regions to agree.*\nTO DO: Let the regions compare.*\nOR ELSE: [^\n]*a region that is wrong[^\n]*start them on empty ones`)
+	w.fault("wipe", usWest)
+	w.fault("start", usWest)
+	w.awaitAdvice("is healthy")
+	for _, region := range w.cluster.Regions {
+		w.expectAll(region, "bounded", 100, balance)
+	}
+}
+
+func TestALeadersWrongDataDoesNotSpread(t *testing.T) {
+	w := startOnBadDisks(t, sound, dev.Options{Shards: 1})
+	user, author := newKey(usWest), w.cluster.NodesOf(usWest)[0]
+	cart, balance := w.dispute(user, author)
 	w.eventually("the wrong data to be set aside", func() error {
 		_ = w.do(usEast, "GET", cart)
 		if kept, _ := filepath.Glob(filepath.Join(author.Dir, "store", "*.differing-*")); len(kept) == 0 {

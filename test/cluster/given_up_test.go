@@ -20,15 +20,13 @@ func (w world) declareFoldersLost() {
 	})
 }
 
-// It ends with the manual's steps for getting at that data.
-func TestDataThatReturnsAfterAnOrderIsSetAside(t *testing.T) {
-	w := start(t)
+// giveUpVolumes returns keys that are 3 on the nodes' unmounted volumes, and 1 in a history that has started empty since.
+func (w world) giveUpVolumes() (keys []string, remount func(...string)) {
 	keys, first, all := newKeys(usWest), w.cluster.NodesOf(usWest)[0], w.cluster.Regions
 	for range 3 {
 		w.incrementAll(usWest, keys...)
 	}
 	w.expectEverywhere(3, keys...)
-	var remount func(...string)
 	w.restartOn(func() {
 		remount = w.unmount(all...)
 		w.must(os.Mkdir(first.Dir, 0o700))
@@ -40,7 +38,27 @@ func TestDataThatReturnsAfterAnOrderIsSetAside(t *testing.T) {
 		return err
 	})
 	w.incrementAll(usWest, keys...)
+	return keys, remount
+}
 
+func TestTheAdviceEndsAConflictOfHistories(t *testing.T) {
+	w := start(t)
+	keys, remount := w.giveUpVolumes()
+	w.fault("kill", usEast, euWest)
+	remount(usEast, euWest)
+	w.fault("start", usEast, euWest)
+	w.awaitAdvice("final entries conflict.*Stop every node, and put back the folders of one history")
+	w.restartOn(func() { remount(usWest, euNorth) })
+	w.awaitAdvice("or the nodes have brought all that was in them along")
+	w.declareAsAdvised()
+	w.expectAll(usEast, "strong", 3, keys...)
+}
+
+// It ends with the manual's steps for getting at that data.
+func TestDataThatReturnsAfterAnOrderIsSetAside(t *testing.T) {
+	w := start(t)
+	first := w.cluster.NodesOf(usWest)[0]
+	keys, remount := w.giveUpVolumes()
 	w.fault("kill", first.Name)
 	remount(first.Name)
 	w.fault("start", first.Name)
@@ -50,6 +68,7 @@ func TestDataThatReturnsAfterAnOrderIsSetAside(t *testing.T) {
 		return c.Healthy && len(dirs) == c.Shards
 	})
 	w.expectOrder(true, dirs[0], usEast, "status")
+	w.awaitAdvice("Delete what " + first.Name + " set aside, or first read it")
 	w.expectEverywhere(1, keys...)
 
 	w.restartOn(func() {

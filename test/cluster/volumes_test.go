@@ -40,6 +40,7 @@ func TestNodesWaitForTheirStoresAndLogs(t *testing.T) {
 		w.awaitPage(n.Name, "/readyz", "waiting for its "+parts[i%2])
 	}
 	w.expectOrder(false, "mount or put back its own", usWest, "status")
+	w.awaitAdvice("\nTO DO: Mount the volumes that hold the store and the log of all nodes")
 	for i, n := range w.cluster.Nodes {
 		if !maps.Equal(before[n.Name], w.contents(n.Dir)) {
 			t.Errorf("%s has changed its folder", n.Name)

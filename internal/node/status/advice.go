@@ -67,7 +67,9 @@ func (c Cluster) advice(flags []string) []string {
 		a.add(safe, "If the cluster is not new, stop the nodes, and start them on their own folders")
 		a.add(unlessTrue, "If it is new", a.order("", "found"))
 	}
-	if len(a.steps) == 0 && !c.Healthy {
+	a.about(c.waitingFor("a sound copy in place"), "Let %s fetch sound data from other replicas. If none has any, put back a sound folder, or restore a backup")
+	unexplained := len(a.steps) == 0 && !c.Healthy
+	if a.heedWarnings(); unexplained {
 		a.add(safe, "No order applies. Unless a line above says what to do, wait, and ask again")
 	}
 	if c.FinishUpgradeAt != "" { // which cannot be undone, and so is never the first answer to a fault
@@ -76,33 +78,38 @@ func (c Cluster) advice(flags []string) []string {
 	return a.lines()
 }
 
+// about adds a safe step for some nodes, if there are any.
+func (a *adviser) about(nodes []string, format string, commands ...string) {
+	if len(nodes) > 0 {
+		a.add(safe, fmt.Sprintf(format, a.nameNodes(nodes)), commands...)
+	}
+}
+
 // mendMachines adds what no order can do.
 func (a *adviser) mendMachines() {
-	about := func(nodes []string, format string, commands ...string) {
-		if len(nodes) > 0 {
-			a.add(safe, fmt.Sprintf(format, a.nameNodes(nodes)), commands...)
-		}
-	}
 	stopped, silent := a.namesOf(NodeHealth.stopped), a.namesOf(func(n NodeHealth) bool { return n.Unreachable != "" && !n.stopped() })
 	if a.DevDir == "" {
-		about(stopped, "Start %s again, on the same data, which loses nothing. Under systemd, run this on each host", "systemctl start homestead")
+		a.about(stopped, "Start %s again, on the same data, which loses nothing. Under systemd, run this on each host", "systemctl start homestead")
 	} else {
-		about(stopped, "Start %s again, which loses nothing", a.fault("start", stopped...)...)
+		a.about(stopped, "Start %s again, which loses nothing", a.fault("start", stopped...)...)
 	}
-	about(silent, "Bring back %s, whose machines may be down, frozen or cut off from this one", a.fault("resume", silent...)...)
+	a.about(silent, "Bring back %s, whose machines may be down, frozen or cut off from this one", a.fault("resume", silent...)...)
 	for _, r := range a.Regions {
 		if len(r.Relayed) > 0 {
 			a.add(safe, "Repair the link between those regions", a.fault("heal")...)
 		}
 	}
 	if len(stopped)+len(silent) == 0 {
-		about(a.waitingFor("contact with any other region"), "Repair the network between %s and the other regions", a.fault("heal")...)
+		a.about(a.waitingFor("contact with any other region"), "Repair the network between %s and the other regions", a.fault("heal")...)
 	}
-	about(a.waitingFor("the disk, which does not respond"), "Fix or replace the disks of %s")
-	about(a.namesOf(func(n NodeHealth) bool { return n.Disk != "" }), "Enlarge the disks of %s, add nodes, or delete data")
+	a.about(a.waitingFor("the disk, which does not respond"), "Fix or replace the disks of %s")
+	a.about(a.namesOf(func(n NodeHealth) bool { return n.Disk != "" }), "Enlarge the disks of %s, add nodes, or delete data")
 	if len(a.waitingFor("most regions to agree")) > 0 {
-		a.add(safe, `Let the regions compare their data. If that does not end, see "Replicas differ" in docs/failures.md`)
+		a.add(safe, "Let the regions compare their data")
+		a.add(losesMore, "If that does not end, they are evenly divided, and HS.ADMIN DIGEST shows which agree. "+
+			"Stop the nodes of a region that is wrong, keep their folders, and start them on empty ones")
 	}
+	a.about(a.waitingFor("its store, ", "its log, ", "its own store"), "Mount the volumes that hold the store and the log of %s")
 }
 
 // relay adds a remedy that a node of some region has named.

@@ -98,7 +98,9 @@ func (c Cluster) causes() (lines []string) {
 	for _, r := range c.Regions {
 		lines = append(lines, r.troubles()...)
 	}
+	lines = append(lines, c.overloads()...)
 	trouble("has set aside data that the cluster went on without, in ", func(n NodeHealth) string { return strings.Join(n.GivenUp, ", ") })
+	trouble("", func(n NodeHealth) string { return n.Slow })
 	return lines
 }
 
@@ -168,8 +170,10 @@ func (c Cluster) namesOf(meets func(NodeHealth) bool) (names []string) {
 	return names
 }
 
-func (c Cluster) waitingFor(prefix string) []string {
+func (c Cluster) waitingFor(prefixes ...string) []string {
 	return c.namesOf(func(n NodeHealth) bool {
-		return slices.ContainsFunc(n.Waiting, func(w Wait) bool { return strings.HasPrefix(w.For, prefix) })
+		return slices.ContainsFunc(n.Waiting, func(w Wait) bool {
+			return slices.ContainsFunc(prefixes, func(prefix string) bool { return strings.HasPrefix(w.For, prefix) })
+		})
 	})
 }

@@ -60,6 +60,9 @@ type Node struct {
 	Clock   clock.Status  `json:"clock"`
 	// Disk says how short of room the node is, if at all.
 	Disk string `json:"disk,omitempty"`
+	// Slow is its Slowness, and LimitsMet are those at which its clients have lately been refused.
+	Slow      string   `json:"slow,omitempty"`
+	LimitsMet []string `json:"limits_met,omitempty"`
 	// GivenUp are the folders with data that it has set aside.
 	GivenUp []string `json:"given_up,omitempty"`
 	// Refusal says why a peer that it has just reached would not talk to it, or it to that peer.
@@ -131,6 +134,8 @@ type NodeHealth struct {
 	// Clock says what is wrong with the node's clock, if anything.
 	Clock       string   `json:"clock,omitempty"`
 	Disk        string   `json:"disk,omitempty"`
+	Slow        string   `json:"slow,omitempty"`
+	LimitsMet   []string `json:"limits_met,omitempty"`
 	GivenUp     []string `json:"given_up,omitempty"`
 	Refusal     string   `json:"refusal,omitempty"`
 	Certificate string   `json:"certificate,omitempty"`
@@ -202,6 +207,7 @@ func summarizeRegion(name string, roster Roster, answers []Answer) Region {
 		s := answers[i].Status
 		node := NodeHealth{Member: member, Version: s.Version, Ready: s.Ready, Replicas: len(s.Cells), Waiting: s.Waiting}
 		node.GivenUp, node.Disk, node.Refusal, node.Certificate, node.Reload = s.GivenUp, s.Disk, s.Refusal, s.Certificate, s.Reload
+		node.Slow, node.LimitsMet = s.Slow, s.LimitsMet
 		if !s.Clock.Unknown || s.Refusal == "" { // or else that is why it hears no other clock
 			node.Clock = s.Clock.Trouble()
 		}

@@ -2,7 +2,9 @@ package server
 
 import (
 	"bytes"
+	"slices"
 	"sync/atomic"
+	"time"
 
 	"github.com/homestead-db/homestead/internal/base/budget"
 	"github.com/homestead-db/homestead/internal/core/call"
@@ -28,6 +30,9 @@ var refusalLimits = [...]struct {
 	{"disk", []byte(call.TooCold)},
 	{"disk", []byte(call.DiskBusy)},
 	{"expensive", []byte(call.TooExpensive)},
+	{"link", []byte(call.Overload + "the link")},
+	{"link", []byte("the write is too large for the link")},
+	{"link", []byte("the reply is too large for the link")},
 	{"order", []byte(call.BehindRefusal)},
 	{"overload", []byte(call.Overload)},
 	{"other", nil},
@@ -36,12 +41,14 @@ var refusalLimits = [...]struct {
 // refusals counts the requests that clients were told to try again.
 type refusals struct {
 	byLimit [len(refusalLimits)]atomic.Uint64
+	lastAt  [len(refusalLimits)]atomic.Int64 // in Unix seconds
 }
 
 func (r *refusals) countRefusal(cause []byte) {
 	for i := range refusalLimits {
 		if bytes.HasPrefix(cause, refusalLimits[i].cause) {
 			r.byLimit[i].Add(1)
+			r.lastAt[i].Store(time.Now().Unix())
 			return
 		}
 	}
@@ -54,4 +61,15 @@ func (r *refusals) Refusals() map[string]uint64 {
 		counts[limit.name] += r.byLimit[i].Load()
 	}
 	return counts
+}
+
+// LimitsMet names those that have refused a request in the last few seconds.
+func (r *refusals) LimitsMet() (names []string) {
+	const seconds = 5
+	for i, limit := range refusalLimits {
+		if age := time.Now().Unix() - r.lastAt[i].Load(); age >= 0 && age <= seconds {
+			names = append(names, limit.name)
+		}
+	}
+	return slices.Compact(names)
 }
