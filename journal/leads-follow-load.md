@@ -22,7 +22,7 @@ That alone gives the neighbours half as much again. To reach the rest, leads hav
 
 ## The rules
 
-Package `balance` has three, and a test that none undoes another.
+Package `balance` has four, and a test that none undoes another.
 
 They count a node's leads *beyond its plan*, rather than its leads. With plain counts, the rule that spreads fights the planner's own chains, and three nodes that each hold the next one's lead stay so for ever.
 
@@ -37,6 +37,8 @@ Its mean wait is 18 ms, and "slow" asked for 40. Lowering that for everything wo
 The first version flapped in the simulation. As an idle follower the node wakes every 50 ms, and a stop of 45 ms can fall between two of those for seconds on end. A node that has been starved now keeps waking every 10 ms.
 
 With `test/faults/load/throttled_node.py`, slow seconds fell from all 20 to 3.
+
+A host that takes its share in short slices [needed another measure](starved-nodes.md).
 
 ## A region that returns
 
@@ -70,6 +72,5 @@ The script also counts the second before the first fault, which the table leaves
 ## What is left
 
 - A hot node gives away one lead every 3 s, and none that is under 2% of its processors. With hundreds of leads a node that does little, but there the counts even the load out.
-- A node that is limited by one thread, and not by its processors in all, does not count as hot.
 - On a host whose nodes starve each other, a lead may now move with no fault. A flood still moved none, with 12 shards or with 128.
 - A copy within a region is paced by its own delay, and not by the processor as fetches are.

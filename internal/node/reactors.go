@@ -30,6 +30,7 @@ var (
 type reactors struct {
 	started [host.MaxParts]atomic.Pointer[reactor]
 	inUse   atomic.Int64
+	busiest atomic.Int64 // the time at work of whichever was busiest, since that was last taken
 
 	// These belong to the loop.
 	balancer   *apportion.Balancer
@@ -93,6 +94,7 @@ func (n *node) measureLoads(now time.Duration) []float64 {
 		busy[number] = time.Duration(reactor.busy.Swap(0))
 		allBusy += busy[number]
 	}
+	r.busiest.Add(int64(slices.Max(busy[:])))
 	// A reactor that waits for a core looks busy too, and another would only make that worse.
 	used := processorTime()
 	scale := min(1, float64(used-r.used)/float64(allBusy+1)) / float64(now-r.measuredAt)

@@ -12,7 +12,9 @@ func TestNoRuleUndoesAnother(t *testing.T) {
 	var loads []Load
 	for surplus := -2; surplus <= 4; surplus++ {
 		for usage := Percent(0); usage <= 100; usage += 5 {
-			loads = append(loads, Load{Surplus: surplus, Usage: usage})
+			for _, withheld := range []Percent{0, 15, 30, 75} {
+				loads = append(loads, Load{Surplus: surplus, Processors: Processors{Usage: usage, Withheld: withheld, PeakWithheld: withheld}})
+			}
 		}
 	}
 	moves := 0
@@ -20,10 +22,12 @@ func TestNoRuleUndoesAnother(t *testing.T) {
 		for _, to := range loads {
 			for share := Percent(0); share <= from.Usage; share += 5 {
 				m := Move{From: from, To: to, Share: share}
-				for cost := Percent(0); cost <= share && (m.Spreads() || m.Relieves()); cost += 5 {
+				for cost := Percent(0); cost <= share && (m.Spreads() || m.Relieves() || m.Escapes()); cost += 5 {
 					moves++
-					back := Move{From: Load{Surplus: to.Surplus + 1, Usage: to.Usage + cost}, To: Load{Surplus: from.Surplus - 1, Usage: from.Usage - cost}, Share: cost}
-					if back.Spreads() || back.Relieves() || back.Restores() {
+					back := Move{From: to, To: from, Share: cost}
+					back.From.Surplus, back.From.Usage = to.Surplus+1, to.Usage+cost
+					back.To.Surplus, back.To.Usage = from.Surplus-1, from.Usage-cost
+					if back.Spreads() || back.Relieves() || back.Escapes() || back.Restores() {
 						t.Fatalf("%+v is undone by %+v", m, back)
 					}
 				}
@@ -38,7 +42,7 @@ func TestNoRuleUndoesAnother(t *testing.T) {
 func TestALedgerSharesUsageByCalls(t *testing.T) {
 	var ledger Ledger
 	busy, quiet, follower := ledger.Open(), ledger.Open(), ledger.Open()
-	now := time.Hour
+	now, own := time.Hour, Processors{Usage: 80}
 	for end := now + 2*settleTime; now < end; now += time.Millisecond {
 		busy.Count(3, now)
 		quiet.Count(1, now)
@@ -46,11 +50,11 @@ func TestALedgerSharesUsageByCalls(t *testing.T) {
 		quiet.Note(true, false, now)
 		follower.Note(false, true, now)
 	}
-	if m := busy.MoveTo(Load{}, 80, now); m.Share != 60 || m.From != (Load{Surplus: 1, Usage: 80}) {
+	if m := busy.MoveTo(Load{}, own, now); m.Share != 60 || m.From != (Load{Surplus: 1, Processors: own}) {
 		t.Errorf("with two leads: %+v", m)
 	}
 	busy.Note(false, false, now)
-	if m := quiet.MoveTo(Load{}, 80, now); m.Share != 80 || m.From != (Load{Usage: 80, Changing: true}) {
+	if m := quiet.MoveTo(Load{}, own, now); m.Share != 80 || m.From != (Load{Processors: own, Changing: true}) {
 		t.Errorf("with one: %+v", m)
 	}
 	if !busy.TakeTurn(now) || quiet.TakeTurn(now+moveInterval-1) || !quiet.TakeTurn(now+moveInterval) {
@@ -59,8 +63,42 @@ func TestALedgerSharesUsageByCalls(t *testing.T) {
 }
 
 func TestALackOfLeadsSurvivesTheWire(t *testing.T) {
-	sent, got := Load{Surplus: -3, Usage: 140, Changing: true}, Load{}
+	sent, got := Load{Surplus: -3, Processors: Processors{140.25, 90, 30, 40, true}, Changing: true}, Load{}
 	if err := wire.Decode(wire.Append(nil, &sent), &got); err != nil || got != sent {
 		t.Errorf("got %+v, %v", got, err)
+	}
+}
+
+// One thread of 32 is all that the giver can use.
+func TestASaturatedNodeIsHotAtAnyUsage(t *testing.T) {
+	const thread = 100.0 / 32
+	for name, c := range map[string]struct {
+		to       Processors
+		share    Percent
+		relieves bool
+	}{
+		"to a node with room":      {Processors{Usage: thread / 2}, thread / 4, true},
+		"to one that is as busy":   {Processors{Usage: thread * 0.8}, thread / 4, false},
+		"to a crowded machine":     {Processors{Usage: thread / 2, Taken: 90}, thread / 4, false},
+		"a load that would follow": {Processors{}, thread, false},
+	} {
+		m := Move{From: Load{Processors: Processors{Usage: thread, Saturated: true}}, To: Load{Processors: c.to}, Share: c.share}
+		if m.Relieves() != c.relieves {
+			t.Errorf("%s: it moves is %v", name, !c.relieves)
+		}
+	}
+}
+
+// Each of the giver's four leads takes a tenth of a machine.
+func TestOnlyAsManyLeadsEscapeAsThereIsRoomFor(t *testing.T) {
+	for taken, want := range map[Percent]int{40: 3, 72: 1, 80: 0} {
+		m := Move{From: Load{Processors: Processors{Usage: 40, Withheld: 40}}, To: Load{Processors: Processors{Usage: 40, Taken: taken}}, Share: 10}
+		for m.To.Surplus < 3 && m.Escapes() {
+			m.From.Surplus, m.To.Surplus, m.To.Changing = m.From.Surplus-1, m.To.Surplus+1, true
+			m.Share = m.From.Usage / Percent(4+m.From.Surplus)
+		}
+		if m.To.Surplus != want {
+			t.Errorf("a machine with %v%% taken gets %d", taken, m.To.Surplus)
+		}
 	}
 }

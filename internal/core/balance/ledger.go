@@ -69,15 +69,15 @@ func (a *Account) Note(leads, planned bool, now time.Duration) {
 	}
 }
 
-// Load returns that of the node, given its usage.
-func (a *Account) Load(usage Percent, now time.Duration) Load {
+// Load returns that of the node.
+func (a *Account) Load(own Processors, now time.Duration) Load {
 	changing := now-time.Duration(a.ledger.changedAt.Load()) < settleTime
-	return Load{Surplus: int(a.ledger.surplus.Load()), Usage: usage, Changing: changing}
+	return Load{Surplus: int(a.ledger.surplus.Load()), Processors: own, Changing: changing}
 }
 
 // MoveTo describes a handover of the replica's lead. All of the node's usage is put down to its leads.
-func (a *Account) MoveTo(to Load, usage Percent, now time.Duration) Move {
-	return Move{From: a.Load(usage, now), To: to, Share: Percent(int64(usage) * a.rate / max(a.ledger.rate.Load(), 1))}
+func (a *Account) MoveTo(to Load, own Processors, now time.Duration) Move {
+	return Move{From: a.Load(own, now), To: to, Share: own.Usage * Percent(a.rate) / Percent(max(a.ledger.rate.Load(), 1))}
 }
 
 // TakeTurn reports whether the node may make a move now, and if so counts it as made.

@@ -14,12 +14,12 @@ import (
 // roomier returns the least loaded member that package balance would move the lead to, if any.
 func (g *Group) roomier(own health.Fitness, successors []*peer, now time.Duration) (best *peer) {
 	for _, p := range successors {
-		move := g.account.MoveTo(p.load, own.Usage, now)
-		helps := move.Spreads() || move.Relieves() && p.settledFor(timing.Steady, now)
+		move := g.account.MoveTo(p.load, own.Processors, now)
+		helps := move.Spreads() || (move.Relieves() || move.Escapes()) && p.settledFor(timing.Steady, now)
 		if !helps || p.reluctant || p.fitness.Busy || p.fitness.Reachable < own.Reached || !g.asSound(p, own) || !slices.Contains(g.wanted(), p.id) || g.spares(p.id) {
 			continue
 		}
-		if best == nil || cmp.Or(p.load.Surplus-best.load.Surplus, int(p.load.Usage-best.load.Usage)) < 0 {
+		if best == nil || cmp.Or(p.load.Surplus-best.load.Surplus, cmp.Compare(p.load.Usage, best.load.Usage)) < 0 {
 			best = p
 		}
 	}

@@ -113,10 +113,11 @@ func (d *delays) diskTime() time.Duration {
 	return max(d.open.syncing/time.Duration(max(d.open.syncs, 1)), reading/time.Duration(max(reads, 1)))
 }
 
-func (d *delays) tick(now time.Duration) {
+// tick reports whether it has ended a window.
+func (d *delays) tick(now time.Duration) bool {
 	span := now - d.open.began
 	if span < window {
-		return
+		return false
 	}
 	mean := func(waiting float64) time.Duration {
 		return time.Duration(waiting / span.Seconds() * float64(time.Second))
@@ -129,4 +130,5 @@ func (d *delays) tick(now time.Duration) {
 	d.starved = [...]time.Duration{mean(d.open.waitingIdle), d.starved[0]}
 	d.usage = [...]float64{(d.used - d.open.used).Seconds() / span.Seconds(), d.usage[0]}
 	d.open = tally{began: now, store: d.store, used: d.used}
+	return true
 }

@@ -35,8 +35,8 @@ type Fitness struct {
 	IdleDelay time.Duration
 	// Starvation is the part of IdleDelay in which the process could not run.
 	Starvation time.Duration
-	// Usage is what it has lately used of its processors. It is sent as part of a balance.Load.
-	Usage balance.Percent
+	// Processors is sent as part of a balance.Load.
+	Processors balance.Processors
 	// Busy says that it has no processor to spare, or is still warming its cache.
 	Busy bool
 	// Strained says that its turns have been late one after another. It is not sent.

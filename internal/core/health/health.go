@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/homestead-db/homestead/internal/base/topology"
-	"github.com/homestead-db/homestead/internal/core/balance"
 	"github.com/homestead-db/homestead/internal/storage/latency"
 )
 
@@ -24,13 +23,16 @@ type Env interface {
 	ProcessorTime() time.Duration
 	// Processors returns how many it may use at once.
 	Processors() int
+	// Supply returns the latest measure.
+	Supply() Supply
 }
 
 // A Monitor watches a node's delays, and its routes to the other regions.
 type Monitor struct {
-	env    Env
-	delays delays
-	scout  scout
+	env      Env
+	delays   delays
+	supplies supplies
+	scout    scout
 }
 
 // New returns the monitor of a node in some region.
@@ -46,7 +48,9 @@ func New(cluster *topology.Cluster, self topology.Region, env Env) *Monitor {
 func (m *Monitor) Tick(now time.Duration) {
 	m.delays.store = m.env.StoreLatency()
 	m.delays.use(m.env.ProcessorTime())
-	m.delays.tick(now)
+	if m.delays.tick(now) {
+		m.supplies.note(m.env.Supply(), m.delays.processors(), m.env.Processors())
+	}
 	m.scout.tick(now)
 }
 
@@ -54,7 +58,7 @@ func (m *Monitor) Tick(now time.Duration) {
 func (m *Monitor) Fitness(now time.Duration) Fitness {
 	least, most := m.delays.bounds()
 	f := Fitness{Delay: least.whole, IdleDelay: least.idle, PeakDelay: most, Busy: m.delays.busy()}
-	f.Starvation, f.Usage = min(m.delays.starved[0], m.delays.starved[1]), balance.Percent(100*m.delays.processors()/float64(m.env.Processors()))
+	f.Starvation, f.Processors = min(m.delays.starved[0], m.delays.starved[1]), m.supplies.load
 	f.Reached, f.Reachable = m.scout.count(now)
 	return f
 }

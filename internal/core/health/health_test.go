@@ -18,6 +18,7 @@ type node struct {
 	probes int
 	store  latency.Reading
 	used   time.Duration
+	supply Supply
 }
 
 func newNode() *node {
@@ -35,6 +36,8 @@ func (n *node) Witnesses(region topology.Region) []topology.NodeID {
 func (n *node) StoreLatency() latency.Reading { return n.store }
 
 func (n *node) ProcessorTime() time.Duration { return n.used }
+
+func (n *node) Supply() Supply { return n.supply }
 
 func (n *node) Processors() int { return 4 }
 
@@ -177,4 +180,23 @@ func (w *threeWitnesses) Probe(topology.NodeID) { w.probes++ }
 
 func (*threeWitnesses) Witnesses(topology.Region) []topology.NodeID {
 	return []topology.NodeID{1, 2, 3}
+}
+
+func TestOnlyALastingLossOfNeededTimeCountsAsWithheld(t *testing.T) {
+	for name, c := range map[string]struct {
+		span, work time.Duration // the second in each 10 ms
+		counts     bool
+	}{
+		"a busy node": {2 * window, 10 * ms, true},
+		"a moment":    {window, 10 * ms, false},
+		"an idle one": {9 * window, ms / 2, false},
+	} {
+		n := newNode()
+		work := func() { n.used += c.work }
+		n.run(5*window+50*ms, work)
+		n.supply.Withheld = 0.4
+		if n.run(c.span, work); n.Fitness(n.now).Processors.Withheld > 25 != c.counts || n.Fitness(n.now).Processors.PeakWithheld != 40 {
+			t.Errorf("%s: %+v", name, n.Fitness(n.now).Processors)
+		}
+	}
 }

@@ -25,6 +25,8 @@ func (e healthEnv) StoreLatency() latency.Reading { return e.cfg.Store.Latency()
 
 func (e healthEnv) ProcessorTime() time.Duration { return e.env.ProcessorTime() }
 
+func (e healthEnv) Supply() health.Supply { return e.env.Supply() }
+
 func (e healthEnv) Processors() int { return max(e.cfg.Processors, 1) }
 
 func (h *Host) noteAnswer(from topology.NodeID) {

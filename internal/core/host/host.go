@@ -52,8 +52,9 @@ type Env interface {
 	Post(f func())
 	// InTurn is cell.Env's.
 	InTurn(partitionHash uint64, timeout time.Duration, work func()) (done bool)
-	// ProcessorTime is health.Env's.
+	// ProcessorTime and Supply are health.Env's.
 	ProcessorTime() time.Duration
+	Supply() health.Supply
 	// Headroom says how short of room the disk is.
 	Headroom() headroom.Level
 	// Fail stops the node, and does not return.

@@ -9,6 +9,7 @@ import (
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/core/call"
 	"github.com/homestead-db/homestead/internal/core/clock"
+	"github.com/homestead-db/homestead/internal/core/health"
 	"github.com/homestead-db/homestead/internal/transport"
 )
 
@@ -39,6 +40,8 @@ func newLonely(t *testing.T) *lonely {
 
 func (l *lonely) Random() uint64                                { return 1 + uint64(l.slept) }
 func (l *lonely) Send(topology.NodeID, transport.Class, []byte) {}
+
+func (l *lonely) Supply() health.Supply { return health.Supply{} }
 
 func (l *lonely) ProcessorTime() time.Duration { return 0 }
 

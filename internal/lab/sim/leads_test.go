@@ -8,6 +8,7 @@ import (
 
 	"github.com/homestead-db/homestead/internal/base/partition"
 	"github.com/homestead-db/homestead/internal/base/topology"
+	"github.com/homestead-db/homestead/internal/core/health"
 	"github.com/homestead-db/homestead/internal/lab/history"
 )
 
@@ -71,6 +72,49 @@ func TestADeadNodesLeadsSpreadOverItsRegion(t *testing.T) {
 		w.run(15 * second)
 		w.expect(slices.Equal(w.leads(usEast), even), "after its return the leads are %v, not %v", w.leads(usEast), even)
 		w.expect(w.coverage[handover] <= 2*moved+4 && w.coverage[takeover] == 0, "%d handovers, %d takeovers", w.coverage[handover], w.coverage[takeover])
+	})
+}
+
+// toilFor has each lead in a region take some of a processor. The function gives a node's supply.
+func (w *world) toilFor(span time.Duration, region topology.Region, share float64, supply func(*process) health.Supply) {
+	const step = 10 * millisecond
+	for end := w.now + span; w.now < end; w.run(step) {
+		for _, p := range w.nodesIn(region) {
+			p.life.supply = supply(p)
+			p.life.worked += step / 3 // as a follower
+			for _, shard := range p.led() {
+				p.life.worked += time.Duration(share * float64(step))
+				w.read(p, w.userIn(region, shard), history.Bounded)
+			}
+		}
+	}
+}
+
+// No turn is late, as when a host takes its share a few milliseconds at a time.
+func TestLeadsLeaveAStarvedNodeUnlessAllAre(t *testing.T) {
+	t.Parallel()
+	playOn(t, wideLayout(3, 12), 2, func(w *world) {
+		w.run(10 * second)
+		victim := w.nodesIn(usEast)[0]
+		starve := func(span time.Duration, own, others float64) {
+			w.toilFor(span, usEast, 0.02, func(p *process) health.Supply {
+				mean := others
+				if p == victim {
+					mean = own
+				}
+				return health.Supply{Withheld: mean * (0.75 + w.random.Float64()/2)}
+			})
+		}
+		clear(w.coverage)
+		starve(10*second, 0.4, 0.3)
+		w.expect(w.coverage[handover] == 0, "%d handovers among nodes that are all starved", w.coverage[handover])
+		starve(3*second, 0, 0)
+		starve(5*second, 0.36, 0.01)
+		w.expect(slices.Equal(w.leads(usEast), []int{0, 6, 6}), "after 5 s the leads are %v", w.leads(usEast))
+		starve(12*second, 0.2, 0.03)
+		w.expect(w.coverage[handover] == 4, "%d handovers", w.coverage[handover])
+		starve(6*second, 0, 0)
+		w.expect(len(victim.led()) == 4, "once it is well, the leads are %v", w.leads(usEast))
 	})
 }
 

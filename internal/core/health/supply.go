@@ -1,0 +1,53 @@
+package health
+
+import (
+	"slices"
+
+	"github.com/homestead-db/homestead/internal/core/balance"
+)
+
+const (
+	// saturation is the share of the time from which a thread counts as never idle.
+	saturation = 0.92
+	// lightDemand is in processors. Few calls wait for a process that wants less, so what it is denied counts for less.
+	lightDemand = 0.5
+)
+
+// Supply describes the processor time of a process in the last second. All figures are shares, from 0 to 1.
+type Supply struct {
+	// Withheld is the part of what it asked for that went to other processes or machines.
+	Withheld float64
+	// Taken is how much of the time its processors were not idle.
+	Taken float64
+	// Busiest is how much of the time its busiest reactor was at work.
+	Busiest float64
+}
+
+// supplies follow the supply over the last few windows. Rented machines often lose a single second, which counts for nothing.
+type supplies struct {
+	withheld, felt, taken, busiest series
+	load                           balance.Processors
+}
+
+type series [5]float64
+
+// add returns the median, or more if the last two values both are.
+func (s *series) add(value float64) float64 {
+	copy(s[1:], s[:])
+	s[0] = value
+	sorted := *s
+	slices.Sort(sorted[:])
+	return max(sorted[len(s)/2], min(s[0], s[1]))
+}
+
+// note ends a window, given how many processors have been in use, and how many there are.
+func (s *supplies) note(supply Supply, used float64, processors int) {
+	wanted := used / max(1-supply.Withheld, 0.01)
+	s.load = balance.Processors{
+		Usage:        balance.Percent(100 * used / float64(processors)),
+		Withheld:     balance.Percent(100 * s.felt.add(supply.Withheld*min(1, wanted/lightDemand))),
+		PeakWithheld: balance.Percent(100 * max(s.withheld.add(supply.Withheld), supply.Withheld)),
+		Taken:        balance.Percent(100 * s.taken.add(supply.Taken)),
+		Saturated:    min(s.busiest.add(supply.Busiest), supply.Busiest) >= saturation,
+	}
+}

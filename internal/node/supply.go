@@ -1,0 +1,43 @@
+package node
+
+import (
+	"context"
+	"os"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/procfs"
+
+	"github.com/homestead-db/homestead/internal/core/health"
+	"github.com/homestead-db/homestead/internal/sys/contention"
+)
+
+// supply is the latest measure of the processor time that the process gets.
+type supply struct{ latest atomic.Pointer[health.Supply] }
+
+// Supply implements host.Env.
+func (s *supply) Supply() health.Supply {
+	if latest := s.latest.Load(); latest != nil {
+		return *latest
+	}
+	return health.Supply{}
+}
+
+// watchSupply measures it every second, until ctx ends.
+func (n *node) watchSupply(ctx context.Context) {
+	fs, _ := procfs.NewDefaultFS() // without it, nothing counts as withheld
+	last, at := contention.Read(fs, os.Getpid()), time.Now()
+	for ticks := time.Tick(time.Second); ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticks:
+		}
+		reading, now := contention.Read(fs, os.Getpid()), time.Now()
+		n.latest.Store(&health.Supply{
+			Withheld: reading.WithheldSince(last), Taken: reading.TakenSince(last),
+			Busiest: float64(n.reactors.busiest.Swap(0)) / float64(now.Sub(at)),
+		})
+		last, at = reading, now
+	}
+}

@@ -1,0 +1,33 @@
+# A node whose host takes its time
+
+## The problem
+
+On [twelve rented machines](whole-load.md), one lost 36% of its time to its host. It kept its four leads, and its region refused requests while the other two nodes had room.
+
+The [rule for a throttled node](leads-follow-load.md#a-throttled-node) could not see it, for two reasons. It goes by the mean wait for a turn, which grows with the square of each stop, and a host takes a few milliseconds at a time. And it excuses a late turn by the whole process's processor time, so on a node that uses over a core, other threads explain everything.
+
+`test/faults/load/starved_node.py` shows the same on one host, with a program that takes 4 ms in every 10 of one node's core.
+
+## The measure
+
+| Option | Verdict |
+|---|---|
+| Set each pass's length against its thread's processor time | Two system calls a pass. It misses a late wake-up, and the first reactor changes threads. Not built. |
+| Compare the members' mean waits, with a lower limit | A follower's are short because it has no callers. [That moved leads in circles](sick-leaders.md#load-told-from-illness-after-all). Not built. |
+| **Read the kernel's counts once a second** | Stolen time, and each thread's time in the run queue. On Linux only. |
+
+The first version counted all the time in run queues, and asked for twice another member's share. It never fired: the starved node had 70% withheld, and its sound neighbours 43%. Threads that wake each other wait about as long as they run, even beside an idle core. On the rented machines that was 0.7 to 1.1 cores of waiting for 1.2 of running. So that much now counts for nothing, and the same nodes show 35 to 55% against 1%.
+
+## The rule
+
+A lead leaves a node that has had 25 points more withheld than a member for two seconds. It goes back once the difference is under 10, by the median of five seconds, and after a rest that doubles each time. A difference, unlike a ratio, stays small when all are starved. A node that wants under half a core counts for less, so an idle cluster on a busy host moves nothing.
+
+It is a rule of package `balance`, and no illness, because a starved node still has some capacity. In the burst those machines had 1.1 of four cores idle, though a node used only 1.65. Two more leads would have tipped a neighbour over. So a member also reports how much of its machine is taken, by whatever, and gets a lead only if that stays under 85%. By that arithmetic all four leads move at the peak, and two in the burst.
+
+A node whose busiest reactor is at work for 92% of the time counts as hot, and its usage as all that it can use. It gives a lead only to a node that would then still use less, so a load that would follow the lead stays where it is.
+
+## What is left
+
+- Steal on those machines comes in spells of 5 to 15 s, and the first two or three seconds of each are still borne.
+- A node that one thread bounds gets its lead back after each rest, as nothing remembers its limit.
+- The rule for one thread has only a test of the arithmetic.
