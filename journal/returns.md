@@ -78,7 +78,23 @@ On 48 machines a node took 6 to 9 s to open its data. Its port was shut for 5 s,
 
 A gateway inside the process was the alternative. Its connections would have had to be closed or handed over once the node was open.
 
+## Users stay away until it has caught up
+
+On [twelve machines](whole-load.md#faults), `/servingz` called a region's users back 5 s after its start, and half of their requests were then refused for 25 s. It passed because the stand-in answered for the region. Every request then cost the stand-in a read at the home, where a user's own had been a plain one, and took the returning nodes' processors from catching up.
+
+`/servingz` now fails while most shards are read abroad. Shards catch up one by one, over as much as 30 s there, so it then waits for the last, or for a minute. We had held back for fear of emptying a balancer that knows only one region. That one has `/servingz/anywhere`, as do the gateways' pods.
+
+The region had also needed 67 s to be ready after 20 s away. That is about what three entries for every two allow, so we take it that waits never fell to the pace's 1 ms there. It is now 4 ms. And all lanes were fetched from the nearest region, which is the stand-in. They now come from the other two, while those links have room.
+
+One run each, at 200,000 a second on six shared cores, after 15 s away:
+
+| | Reads refused | Worst read p99 from its start | Users back after | Ready after |
+|---|--:|--:|--:|--:|
+| Before | 18,483 | ∞, and over 180 ms for 18 s | 2.4 s | 28.8 s |
+| `/servingz` waits, with [later shedding](shedding.md) | None | 132 ms | 11.1 s | 18.1 s |
+| And the other sources, at the quicker pace | None | 112 ms | 7.9 s | 15.3 s |
+
 ## What is left
 
-- **Calls that go round a returning cell are expensive.** The read p99 is over 200 ms until it has caught up. A balancer that waits for `/readyz` avoids that.
+- **Calls that go round a returning cell are expensive.** The read p99 is over 200 ms until it has caught up, for callers who do not wait for `/servingz`.
 - **A lane could go back in a third of the time.** If the stand-in and the returning cell have both promised nothing since the stand-in's epoch, no other takeover can have a quorum, and the two could do without a third region. It needs the model first, above all for two lost disks.

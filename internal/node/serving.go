@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/homestead-db/homestead/internal/base/partition"
@@ -23,10 +24,13 @@ const (
 	probeTime = 900 * time.Millisecond
 	// sampledShards are probed for a load balancer, which asks every process every few seconds.
 	sampledShards = 16
+	// returnTime is how long a region that is back waits for its last shards, once most have caught up.
+	returnTime = time.Minute
 )
 
 // probeShards adds to a status each of some shards that does not answer a read of a region's user, and counts them.
-func (n *node) probeShards(s *status.Node, home topology.Region, shards []topology.Shard) (failed int) {
+// It also returns those for which another region answered.
+func (n *node) probeShards(s *status.Node, home topology.Region, shards []topology.Shard) (failed int, abroad []topology.Shard) {
 	ended, causes := make(chan *call.Call, len(shards)), map[topology.Shard]string{}
 	cluster, keys := n.config.Cluster, probeKeys(n.config.Cluster, home)
 	for _, shard := range shards {
@@ -43,10 +47,10 @@ func (n *node) probeShards(s *status.Node, home topology.Region, shards []topolo
 	for left, timeout := len(shards), time.After(probeTime); left > 0; left-- {
 		select {
 		case c := <-ended:
-			if shard := cluster.ShardOf(c.Slot); c.Outcome == call.Answered {
-				delete(causes, shard)
-			} else {
+			if shard := cluster.ShardOf(c.Slot); c.Outcome != call.Answered {
 				causes[shard] = string(c.Reply)
+			} else if delete(causes, shard); c.Trip > 0 {
+				abroad = append(abroad, shard)
 			}
 		case <-timeout:
 			left = 0
@@ -57,7 +61,7 @@ func (n *node) probeShards(s *status.Node, home topology.Region, shards []topolo
 			s.Await(shard, "a cell that serves this region's users ("+cause+")")
 		}
 	}
-	return len(causes)
+	return len(causes), abroad
 }
 
 // probe answers HS.ADMIN PROBE.
@@ -66,7 +70,7 @@ func (n *node) probe() status.Probe {
 	var failed [topology.MaxRegions]int
 	var probing sync.WaitGroup
 	for home := range topology.Region(len(cluster.Regions)) {
-		probing.Go(func() { failed[home] = n.probeShards(new(status.Node), home, spreadShards(cluster, cluster.Shards)) })
+		probing.Go(func() { failed[home], _ = n.probeShards(new(status.Node), home, spreadShards(cluster, cluster.Shards)) })
 	}
 	probing.Wait()
 	p := status.Probe{Region: cluster.Regions[n.self.Region], Answered: map[string]int{}}
@@ -100,13 +104,35 @@ func spreadShards(cluster *topology.Cluster, most int) []topology.Shard {
 
 // whyNotServing says why a load balancer should send users elsewhere, if it should. A few shards
 // that are down are no reason, as they are down for every other process too.
-func (n *node) whyNotServing() []status.Wait {
+//
+// A region that passes its users' calls on to another is slower than that one, and adds to its load. So unless
+// an answer from anywhere will do, it must read for itself.
+func (n *node) whyNotServing(anywhere bool) []status.Wait {
 	if n.stopping.Load() {
 		return []status.Wait{shuttingDown}
 	}
 	var s status.Node
-	if shards := spreadShards(n.config.Cluster, sampledShards); 2*n.probeShards(&s, n.self.Region, shards) > len(shards) {
-		return s.Waiting
+	shards := spreadShards(n.config.Cluster, sampledShards)
+	failed, abroad := n.probeShards(&s, n.self.Region, shards)
+	if !anywhere && n.absence.lasts(len(shards), failed, len(abroad), n.Now()) {
+		for _, shard := range abroad {
+			s.Await(shard, "this region's own cell, as another region answers for it")
+		}
+	} else if 2*failed <= len(shards) {
+		return nil
 	}
-	return nil
+	return s.Waiting
+}
+
+// An absence begins when a region cannot read most of its shards for itself. They catch up one by
+// one, so it lasts until none is read abroad, or for returnTime more.
+type absence struct{ until atomic.Int64 }
+
+func (a *absence) lasts(shards, failed, abroad int, now time.Duration) bool {
+	if 2*(failed+abroad) > shards {
+		a.until.Store(int64(now + returnTime))
+	} else if abroad == 0 {
+		a.until.Store(0)
+	}
+	return int64(now) < a.until.Load()
 }

@@ -61,3 +61,17 @@ func TestHealthChecksSayWhetherUsersAreServed(t *testing.T) {
 	awaitServing(true)
 	w.incrementAll(euNorth, newKeys(euNorth)...)
 }
+
+func TestARegionThatOnlyPassesCallsOnSendsItsUsersAway(t *testing.T) {
+	w := start(t)
+	nodes := w.cluster.NodesOf(euNorth)
+	w.fault("kill", nodes[1].Name, nodes[2].Name)
+	w.eventually("only the check for a balancer with no other region to pass", func() error {
+		here, _ := w.page(nodes[0].Name, "/servingz")
+		anywhere, _ := w.page(nodes[0].Name, "/servingz/anywhere")
+		if !strings.Contains(here, "another region answers") || anywhere != "serving\n" {
+			return fmt.Errorf("it says %q and %q", here, anywhere)
+		}
+		return nil
+	})
+}

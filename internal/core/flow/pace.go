@@ -8,7 +8,8 @@ import (
 const (
 	paceRound = 100 * time.Millisecond
 	// paceWait is how long an event may wait for the node's processor, on average, before fetches slow down.
-	paceWait = time.Millisecond
+	// Rented machines have waits of over a millisecond while they are idle.
+	paceWait = 4 * time.Millisecond
 	// These are bytes in a round.
 	leastPace, initialPace = 32 << 10, 128 << 10
 )

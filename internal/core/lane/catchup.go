@@ -172,6 +172,9 @@ func (e *Replicator) pickSource(t *track, prev Position, now time.Duration) (*pe
 			best = p
 		}
 	}
+	if best != nil && best.beacon.Lanes[e.self].Owning && !t.pressed(now) {
+		best = e.spareStandIn(t, best, prev, now)
+	}
 	a := in.adopt
 	for _, p := range e.peers {
 		if a != nil && a.from != nil && !canSend(a.from) && canSend(p) && p.beacon.Lanes[t.id].Last == a.last {

@@ -25,3 +25,20 @@ func (e *Replicator) paced(t *track, from *peer, shareBytes int, now time.Durati
 	a.bytes = min(a.bytes-allowed, shareBytes)
 	return allowed + e.env.Link(from.region).Pace.Take(shareBytes-allowed, now)
 }
+
+// spareStandIn returns another source for a lane that has far to go, if there is one whose link has room. The
+// stand-in has two regions' users. Lanes and shards share the others out.
+func (e *Replicator) spareStandIn(t *track, standIn *peer, prev Position, now time.Duration) *peer {
+	var others []*peer
+	for _, p := range e.peers {
+		s, end := &p.beacon.Lanes[t.id], standIn.beacon.Lanes[t.id].Last.Position
+		hasMost := s.First <= prev+1 && s.Final.Position > max(prev, (prev+3*end)/4)
+		if p != standIn && p != t.intake.slowPeer && p.live(now) && hasMost && !e.env.Link(p.region).Fetches.Full(now) {
+			others = append(others, p)
+		}
+	}
+	if len(others) == 0 {
+		return standIn
+	}
+	return others[(int(e.env.Shard())+int(t.id))%len(others)]
+}

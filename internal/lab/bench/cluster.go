@@ -290,7 +290,7 @@ func (c *cluster) Ready(ctx context.Context, region int) (ready, known bool) {
 	return dev.CheckReady(ctx, nodes...) == nil, nodes[0].HTTP != ""
 }
 
-// Serving takes a ready node for a serving one, which covers releases without /servingz.
+// Serving asks a release without /servingz whether it is ready.
 func (c *cluster) Serving(ctx context.Context, region int) (serving, known bool) {
 	ctx, cancel := context.WithTimeout(ctx, healthTimeout)
 	defer cancel()
@@ -301,7 +301,7 @@ func (c *cluster) Serving(ctx context.Context, region int) (serving, known bool)
 	)
 	for _, node := range nodes {
 		asking.Go(func() {
-			if _, err := node.Get(ctx, "/servingz"); err == nil || dev.CheckReady(ctx, node) == nil {
+			if _, err := node.Get(ctx, "/servingz"); err == nil || strings.HasPrefix(err.Error(), "404 ") && dev.CheckReady(ctx, node) == nil {
 				passing.Add(1)
 			}
 		})

@@ -68,17 +68,19 @@ func TestCallersReturnAfterTwoPassesInARow(t *testing.T) {
 func TestARegionServesIfMostOfItsNodesDo(t *testing.T) {
 	for _, test := range []struct {
 		passing []string // the check that each node passes
+		others  string   // the answer to any other
 		want    bool
 	}{
-		{[]string{"/servingz", "/servingz", ""}, true},
-		{[]string{"/servingz", "", ""}, false},
-		{[]string{"/readyz", "/readyz", "/readyz"}, true},
+		{[]string{"/servingz", "/servingz", ""}, "not yet", true},
+		{[]string{"/servingz", "", ""}, "not yet", false},
+		{[]string{"/readyz", "/readyz", "/readyz"}, "not yet", false},
+		{[]string{"/readyz", "/readyz", "/readyz"}, "404 page not found", true},
 	} {
 		c := &cluster{manifest: &dev.Manifest{}, regions: []string{"eu"}}
 		for _, path := range test.passing {
 			node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 				if r.URL.Path != path {
-					http.Error(w, "not yet", http.StatusServiceUnavailable)
+					http.Error(w, test.others, http.StatusServiceUnavailable)
 				}
 			}))
 			t.Cleanup(node.Close)
