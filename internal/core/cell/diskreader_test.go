@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/homestead-db/homestead/internal/core/call"
+	"github.com/homestead-db/homestead/internal/storage/latency"
 )
 
 func TestABulkLoadsQueueForTheDiskHoldsUpNobodyElse(t *testing.T) {
@@ -11,7 +12,7 @@ func TestABulkLoadsQueueForTheDiskHoldsUpNobodyElse(t *testing.T) {
 	for range 1000 {
 		q.add(loadTask{}, true)
 	}
-	const late = 2 * loadTimeout
+	const late = 2*latency.LongQueue + latency.BurstTime
 	for range 10 * loadBatch {
 		if cause := q.add(loadTask{queuedAt: late}, false); cause != "" {
 			t.Fatalf("a call got %q", cause)

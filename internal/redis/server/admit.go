@@ -61,14 +61,14 @@ func (w *waiter) Wake() {
 }
 
 // enter finds a call of some size a seat in its window, or else says what kept it out. A connection
-// that is shedding load waits for one only to finish a request that has begun.
+// that is shedding load waits for one only briefly, or to finish a request that has begun.
 func (c *conn) enter(window *admission.Window, k *call.Call, bytes int, begun bool) (seat admission.Seat, full admission.Limit) {
 	b, applicant := &c.backlog, admission.Applicant{Slot: k.Slot, Bytes: bytes, Bulk: c.yieldsSeats()}
 	if full = admission.Backlog; c.resend() {
 		seat, full = window.Enter(applicant, c.now)
 	}
 	mayWait := func() bool {
-		return (begun || !b.shedding(c.now) && (!k.Cold || c.now >= b.shedColdUntil)) && c.expired() == nil
+		return (begun || (!b.shedding(c.now) || c.now < b.arrived+graceTime) && (!k.Cold || c.now >= b.shedColdUntil)) && c.expired() == nil
 	}
 	if full != admission.None && mayWait() {
 		seat, full = c.awaitSeat(window, applicant, full, mayWait)
@@ -112,6 +112,9 @@ func (c *conn) awaitSeat(window *admission.Window, a admission.Applicant, full a
 		}
 		if quiet {
 			until = min(until, c.now+quietTime)
+		}
+		if graceEnd := c.backlog.arrived + graceTime; c.backlog.shedding(c.now) && c.now < graceEnd {
+			until = min(until, graceEnd)
 		}
 		timer.Reset(until - c.now)
 		c.heldBack.Store(true)

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/homestead-db/homestead/internal/base/budget"
+	"github.com/homestead-db/homestead/internal/base/timing"
 	"github.com/homestead-db/homestead/internal/core/call"
 )
 
@@ -46,22 +47,32 @@ func TestReadsFromMemoryAreRefusedLast(t *testing.T) {
 	r := startRig(t, func(_ *Options, l *limits) { l.roomTimeout = time.Hour })
 	p := r.dial()
 	p.play("SET k v -> OK")
-	fallBehind := func(staleSince time.Duration) {
-		r.awaitIdle()
-		c := r.connections()[0]
-		c.mu.Lock()
-		defer c.mu.Unlock()
-		b := &c.backlog
-		b.add([]byte("*2\r\n$3\r\nGET\r\n$1\r\nk\r\n"+"EXISTS k\r\nINCR n\r\n"), c.now-2*staleTime)
-		b.excused, b.shedUntil, b.staleSince = c.now-time.Hour, c.now+time.Hour, c.now+staleSince
+	r.awaitIdle()
+	c := r.connections()[0]
+	c.mu.Lock()
+	c.backlog.add([]byte("*2\r\n$3\r\nGET\r\n$1\r\nk\r\n"+"EXISTS k\r\nINCR n\r\n"), c.now-stallTime)
+	c.backlog.excused, c.backlog.shedUntil = c.now-time.Hour, c.now+time.Hour
+	c.backlog.arrived = c.now - time.Hour
+	stale := c.backlog.stale(c.now - time.Minute)
+	c.mu.Unlock()
+	if !stale {
+		t.Fatal("it has not long been behind")
 	}
-	const refused = "-TRYAGAIN: overloaded: the node is behind with this connection's requests"
-	fallBehind(time.Hour)
 	p.send("PING")
-	p.expect(`"v"`, "1", refused, "PONG")
-	fallBehind(-2 * hopelessTime)
-	p.send("PING")
-	p.expect(refused, refused, refused, "PONG")
+	p.expect(`"v"`, "1", "-TRYAGAIN: overloaded: the node is behind with this connection's requests", "PONG")
+}
+
+func TestAStallThatLeavesTimeToAnswerShedsNothing(t *testing.T) {
+	var b backlog
+	for now := time.Duration(0); now < defaultLimits.roomTimeout; now += 10 * time.Millisecond {
+		b.add(make([]byte, 100), now)
+		if b.judge(false, now); b.shedding(now) && now < timing.Failover {
+			t.Fatalf("it sheds load after %v", now)
+		}
+	}
+	if !b.stale(defaultLimits.roomTimeout) {
+		t.Error("it lets its requests run out of time")
+	}
 }
 
 func TestLiveTrafficIsNoBatchAfterAStall(t *testing.T) {

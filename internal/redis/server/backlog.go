@@ -17,15 +17,19 @@ const (
 	minAheadBytes = 256 << 10
 	maxAheadBytes = 8 << 20
 
-	// floodTime is how far a connection may fall behind a client that keeps sending.
+	// A client that is still sending floodTime after its oldest request is live.
 	floodTime = 500 * time.Millisecond
-	// It then sheds load until it has refused nothing for sheddingTime: whatever finds no room at
-	// once, and whatever has waited for staleTime.
+	// stallTime is how far a connection may fall behind such a client. That rides out an election or a
+	// stall, and still leaves each request the time to be answered.
+	stallTime = 900 * time.Millisecond
+	// It then sheds load until it has refused nothing for sheddingTime: whatever has found no room within graceTime
+	// of its arrival, and whatever has waited for staleTime. The gap lets requests through that were only
+	// behind those of a full window. A read from memory costs no more than its refusal, and is never shed.
 	sheddingTime = 500 * time.Millisecond
-	staleTime    = 50 * time.Millisecond
-	// A read from memory costs little more than its refusal. It is refused only if refusing all else has not
-	// let the connection catch up in hopelessTime.
-	hopelessTime = 250 * time.Millisecond
+	graceTime    = 100 * time.Millisecond
+	staleTime    = 300 * time.Millisecond
+	// Input that arrived within runTime is run together, and dated by the oldest.
+	runTime = 50 * time.Millisecond
 
 	// recentArrivals is about how many decide whether a client is waiting for its link.
 	recentArrivals = 32
@@ -63,7 +67,6 @@ type backlog struct {
 	shedUntil     time.Duration
 	shedColdUntil time.Duration // for reads that need the disk
 	liveUntil     time.Duration // see yieldsSeats
-	staleSince    time.Duration // zero unless it is
 	// The connection has been sent busyBytes since it was idle. It was last idle or deep at freshAt,
 	// and its newest input came at newestAt.
 	busyBytes         int
@@ -96,7 +99,7 @@ func (c *conn) receive(buf []byte) (n int, err error) {
 		return n, err
 	}
 	b.arrived = max(b.arrivals.Front().at, b.excused)
-	for n < len(buf) && b.bytes > n && b.arrivals.Front().at-b.arrived <= staleTime {
+	for n < len(buf) && b.bytes > n && b.arrivals.Front().at-b.arrived <= runTime {
 		first := b.arrivals.Front()
 		size := copy(buf[n:], first.bytes)
 		if n, first.bytes = n+size, first.bytes[size:]; len(first.bytes) == 0 {
@@ -195,7 +198,11 @@ func (b *backlog) seatedInBulk(now time.Duration) bool { return b.deep || b.bulk
 // judge decides what kind of client this is.
 func (b *backlog) judge(full bool, now time.Duration) {
 	b.deep = b.deep || b.bytes >= readBytes
-	if last := b.arrivals.Back(); last != nil && !b.stream && !b.waits && b.ragged == 0 && last.at-b.arrived > floodTime {
+	patience := stallTime
+	if full { // so it can learn no more
+		patience = floodTime
+	}
+	if last := b.arrivals.Back(); last != nil && !b.stream && !b.waits && b.ragged == 0 && last.at-b.arrived > patience {
 		b.shed(now)
 	}
 	b.stream = b.stream || full && !b.shedding(now)
@@ -209,15 +216,5 @@ func (b *backlog) shedding(now time.Duration) bool { return now < b.shedUntil }
 
 // stale reports whether the running requests are to be refused without a look, unless they only read memory.
 func (b *backlog) stale(now time.Duration) bool {
-	if !b.shedding(now) || b.stream || now-b.arrived <= staleTime {
-		b.staleSince = 0
-	} else if b.staleSince == 0 {
-		b.staleSince = now
-	}
-	return b.staleSince != 0
-}
-
-// hopeless reports whether that goes for reads from memory too.
-func (b *backlog) hopeless(now time.Duration) bool {
-	return b.stale(now) && now-b.staleSince > hopelessTime
+	return b.shedding(now) && !b.stream && now-b.arrived > staleTime
 }

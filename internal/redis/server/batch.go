@@ -109,7 +109,7 @@ func firstCommand(args [][]byte) [][]byte {
 func (c *conn) readPlain(r *request) bool {
 	w := c.work
 	l, env := &w.batch.lookups.Keys[r.lookup], &w.batch.lookups.Env
-	if !l.Ready || c.tx != nil || c.wouldCache || c.right < access.Read || c.leaveLobby != nil || c.backlog.hopeless(c.now) || c.expired() != nil {
+	if !l.Ready || c.tx != nil || c.wouldCache || c.right < access.Read || c.leaveLobby != nil || c.expired() != nil {
 		return false
 	}
 	if c.user.Keys != nil && !c.user.Keys.Allow(l.Key) || c.routing != nil && !c.belongsHere(l.Slot) {

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/homestead-db/homestead/internal/storage/history"
+	"github.com/homestead-db/homestead/internal/storage/latency"
 )
 
 const shopOrders = 200
@@ -141,7 +142,7 @@ func TestADeviceThatIsBehindTakesNoMore(t *testing.T) {
 		t.Errorf("one key has missed %d times", len(second.missing))
 	}
 	s.device.Start(first, func() {})
-	if now = now.Add(2 * LoadTimeout); s.load(second) || !second.Congested() {
+	if now = now.Add(2*latency.LongQueue + latency.BurstTime); s.load(second) || !second.Congested() {
 		t.Error("a read has joined a queue that is not moving")
 	}
 	if s.device.Submit(); !s.load(second) || second.Congested() {

@@ -1,0 +1,25 @@
+# When a connection sheds load
+
+## The problem
+
+On [twelve rented machines](whole-load.md), most refusals said that the node was behind with the connection. They hit reads from memory as often as writes, while cores were idle. Retries then raised a node's requests from 80,000 a second to 110,000.
+
+A connection that fell 500 ms behind began to shed. It then refused whatever was 50 ms old or found no seat at once, and each refusal kept it shedding for 500 ms more. Three things were wrong with that.
+
+- An election or a stall takes 500 ms, and the requests behind it had over a second left.
+- Machines that stall for 50 ms twice a second never stopped shedding.
+- After 250 ms, reads from memory were refused too. But a plain read's key has been looked up by then, and its refusal takes the longer way through the server. So that saved nothing, and the client sent it again.
+
+A leader's queue for the disk had the first fault too. It refused as soon as its oldest read had waited 100 ms, which one hiccup of a shared disk causes.
+
+## The change
+
+A connection now sheds from 900 ms behind, just before its requests would run out of their second. While it sheds, a request may wait for a seat until it is 100 ms old, and is refused unseen at 300 ms. Reads from memory are never shed. The disk's queue refuses only once it has been long for 700 ms, as CoDel does.
+
+| Option | Verdict |
+|---|---|
+| A limit on age that shrinks while refusals go on | A connection's requests wait in one line. With a long limit, one full window makes those for every other shard as old. Not built. |
+| Narrow the writes' windows when some connection is behind with reads | One client that pipes reads would shut all writers out. Not built. |
+| **Later, with a gap between the two ages** | Under lasting overload, the first refusal comes 400 ms later, and a write that is let in may have waited 100 ms more. |
+
+`test/faults/load/stalling_nodes.py` stops each of twelve nodes at random, for up to 600 ms, at 55,000 writes and 136,000 reads a second. In one run each, 24,031 attempts were refused for overload before, and none after.
