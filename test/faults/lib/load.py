@@ -54,3 +54,16 @@ def loaded(nodes=3, shards=12, workload="node-kill", cores=8, folder="/dev/shm",
         os.sched_setaffinity(0, CORES[:split])
         with cluster("--workload", file.name, "--nodes", str(nodes), "--shards", str(shards), "--memory", "256MiB", "--port", "0") as c:
             yield c, bench
+
+
+def highest_passing(rates, **shape):
+    """Returns the first of some falling rates that passes without faults."""
+    def passes(rate):
+        with loaded(**shape, phases=[{"seconds": 6}]) as (_, bench):
+            report = bench(rate, warmup=5)
+        print(f"{rate} a second:", report.get("failures") or "passes")
+        return report["pass"]
+
+    highest = next(filter(passes, map(int, rates)), None)
+    need(highest, "the trial is void: no rate passes without faults")
+    return highest

@@ -5,17 +5,7 @@ from lib.load import *
 
 workload, *rates = sys.argv[1:] or ("node-kill", 100000, 70000, 50000, 30000)
 shape = {"nodes": 6, "shards": 12, "workload": workload, "cores": len(CORES), "folder": None, "users": 8000 if workload == "history" else 40000}
-
-
-def passes(rate):
-    with loaded(**shape, phases=[{"seconds": 6}]) as (_, bench):
-        report = bench(rate, warmup=5)
-    print(f"{rate} a second:", report.get("failures") or "passes")
-    return report["pass"]
-
-
-highest = next(filter(passes, map(int, rates)), None)
-need(highest, "the trial is void: no rate passes without faults")
+highest = highest_passing(rates, **shape)
 faults = [{"at_s": 1 + 20 * i, "do": do, "target": f"{REGIONS[i]}/{i}", "for_s": 5} for i, do in enumerate(["kill_node", "pause_node", "wipe_node"])]
 with loaded(**shape, phases=[{"seconds": 61}], faults=faults) as (_, bench):
     report = bench(highest * 6 // 10, warmup=5)
