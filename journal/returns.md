@@ -84,7 +84,7 @@ On [twelve machines](whole-load.md#faults), `/servingz` called a region's users 
 
 `/servingz` now fails while most shards are read abroad. Shards catch up one by one, over as much as 30 s there, so it then waits for the last, or for a minute. We had held back for fear of emptying a balancer that knows only one region. That one has `/servingz/anywhere`, as do the gateways' pods.
 
-The region had also needed 67 s to be ready after 20 s away. That is about what three entries for every two allow, so we take it that waits never fell to the pace's 1 ms there. It is now 4 ms. And all lanes were fetched from the nearest region, which is the stand-in. They now come from the other two, while those links have room.
+The region had also needed 67 s to be ready after 20 s away. That is about what three entries for every two allow, so we take it that waits never fell to the pace's 1 ms there. It is now 2 ms. The last row below had 4, but with that a simulated node whose turns took 15 ms was not slowed. And all lanes were fetched from the nearest region, which is the stand-in. Those that are over 1,000 entries behind now come from the other two, while those links have room.
 
 One run each, at 200,000 a second on six shared cores, after 15 s away:
 

@@ -20,7 +20,7 @@ The first version counted all the time in run queues, and asked for twice anothe
 
 ## The rule
 
-A lead leaves a node that has had 25 points more withheld than a member for two seconds. It goes back once the difference is under 10, by the median of five seconds, and after a rest that doubles each time. A difference, unlike a ratio, stays small when all are starved. A node that wants under half a core counts for less, so an idle cluster on a busy host moves nothing.
+A lead leaves a node that has had 25 points more withheld than a member for two seconds. It goes back once the difference is under 10, by the median of five seconds, and after a rest that doubles each time. A difference, unlike a ratio, stays small when all are starved. A node that wants under 0.3 cores counts for less, so an idle cluster on a busy host moves nothing.
 
 It is a rule of package `balance`, and no illness, because a starved node still has some capacity. In the burst those machines had 1.1 of four cores idle, though a node used only 1.65. Two more leads would have tipped a neighbour over. So a member also reports how much of its machine is taken, by whatever, and gets a lead only if that stays under 85%. By that arithmetic all four leads move at the peak, and two in the burst.
 

@@ -8,8 +8,7 @@ import (
 const (
 	paceRound = 100 * time.Millisecond
 	// paceWait is how long an event may wait for the node's processor, on average, before fetches slow down.
-	// Rented machines have waits of over a millisecond while they are idle.
-	paceWait = 4 * time.Millisecond
+	paceWait = 2 * time.Millisecond
 	// These are bytes in a round.
 	leastPace, initialPace = 32 << 10, 128 << 10
 )

@@ -10,7 +10,7 @@ const (
 	// saturation is the share of the time from which a thread counts as never idle.
 	saturation = 0.92
 	// lightDemand is in processors. Few calls wait for a process that wants less, so what it is denied counts for less.
-	lightDemand = 0.5
+	lightDemand = 0.3
 )
 
 // Supply describes the processor time of a process in the last second. All figures are shares, from 0 to 1.

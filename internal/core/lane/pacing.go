@@ -5,12 +5,16 @@ import "time"
 // While a stand-in serves a cell's callers, its lanes are fetched only as fast as its node's processors allow.
 // However busy those are, each gets three entries for every two that are written, and so catches up.
 
+// farEntries are a few seconds of a busy lane. Fewer are not worth a longer round trip.
+const farEntries = 1000
+
 // allowance is what a lane may fetch by the second rule.
 type allowance struct {
 	end        Position // of the lane in any region, as last counted
 	countedAt  time.Duration
 	entryBytes int // the mean in the last batch fetched
 	bytes      int
+	far        bool // it was farEntries behind
 }
 
 // paced returns how much of its share of a link a lane may fetch now, which may be nothing.
@@ -29,9 +33,13 @@ func (e *Replicator) paced(t *track, from *peer, shareBytes int, now time.Durati
 // spareStandIn returns another source for a lane that has far to go, if there is one whose link has room. The
 // stand-in has two regions' users. Lanes and shards share the others out.
 func (e *Replicator) spareStandIn(t *track, standIn *peer, prev Position, now time.Duration) *peer {
+	a, end := &t.intake.allowance, standIn.beacon.Lanes[t.id].Last.Position
+	if a.far = a.far || end > prev+farEntries; !a.far {
+		return standIn
+	}
 	var others []*peer
 	for _, p := range e.peers {
-		s, end := &p.beacon.Lanes[t.id], standIn.beacon.Lanes[t.id].Last.Position
+		s := &p.beacon.Lanes[t.id]
 		hasMost := s.First <= prev+1 && s.Final.Position > max(prev, (prev+3*end)/4)
 		if p != standIn && p != t.intake.slowPeer && p.live(now) && hasMost && !e.env.Link(p.region).Fetches.Full(now) {
 			others = append(others, p)
