@@ -22,7 +22,7 @@ func (c *Cell) serveMember(id topology.NodeID, m *snapshot.Request) {
 		if !c.group.MayCopyTo(id) || c.unsound() && !c.unrelieved() {
 			return nil
 		}
-		data, cp := c.receiver.Offer(m.Has)
+		data, cp := c.receiver.Offer(m.Wants)
 		return c.upload(data, cp, func() group.Index { return max(cp.Group.Applied.Index, c.group.Matched(id)) })
 	}, func(chunk *snapshot.Chunk) { c.env.SendBulk(id, chunk) })
 }

@@ -5,7 +5,7 @@
 // store's spare bank, and one checkpoint switches to it (stage.go). A replica that has no room
 // for that waits (room.go). Every copy comes by a transfer (transfer.go), from one of two places:
 //
-//   - A rebuild brings one replica its leader's data (rebuild.go).
+//   - A rebuild brings one replica its leader's data (rebuild.go). Its files outlast it (inbox.go).
 //   - A load brings a whole cell another region's, through the cell's log (load.go, merge.go).
 //
 // Each runs one transfer of the whole shard. Neither the stage nor the switch depends on that, so
@@ -100,6 +100,7 @@ type Receiver struct {
 	retryAt  time.Duration // of a rebuild
 	refused  bool          // the last, before it had sent anything
 	rebuilds uint64
+	inbox    inbox
 	noRoom   backoff
 	// shunTime doubles with each load that fails a damaged replica.
 	shunTime time.Duration
@@ -118,6 +119,7 @@ func (r *Receiver) Live() *store.Bank { return r.live.Load() }
 // Tick acts on the passing of time.
 func (r *Receiver) Tick(now time.Duration) {
 	r.tickRebuild(now)
+	r.tickInbox(now)
 	r.vacateBay()
 	if !r.replica.Unsound() {
 		r.shunTime = 0

@@ -50,7 +50,7 @@ func (d *Download) Receive(m *Chunk, now time.Duration) (next bool) {
 	if d.refused = m.Kind == Refusal; d.refused || r.Snapshot != 0 && m.Snapshot != r.Snapshot {
 		return false
 	}
-	r.Snapshot = m.Snapshot
+	r.Snapshot, r.Held = m.Snapshot, nil
 	fits := bytes.Equal(m.Cursor, r.Cursor) && m.Cut == r.Cut
 	switch {
 	case m.Kind == Data && fits:

@@ -15,10 +15,12 @@
 package snapshot
 
 import (
+	"math"
 	"time"
 
 	"github.com/homestead-db/homestead/internal/base/wire"
 	"github.com/homestead-db/homestead/internal/core/lane"
+	"github.com/homestead-db/homestead/internal/storage/filecopy"
 )
 
 // An ID names a snapshot. Its sender draws it, so no two have the same. Zero is none.
@@ -63,6 +65,9 @@ type Wants struct {
 	// Has, unless zero, is the fingerprint of the receiver's data. If the sender's is the same, it
 	// wants what that has staged instead.
 	Has uint64
+	// Files says that it can take a copy by files, of which it already has those that are Held.
+	Files bool
+	Held  []filecopy.ID
 }
 
 // A Request asks for the chunks from a position on. The zero position asks for a new snapshot.
@@ -94,6 +99,10 @@ func (m *Request) Code(c *wire.Codec) {
 	wire.Int(c, &m.SentAt)
 	c.Bool(&m.Probe)
 	c.Bool(&m.Done)
+	if c.Since(filecopy.Since) {
+		c.Bool(&m.Files)
+		wire.Ints(c, &m.Held, math.MaxInt32)
+	}
 }
 
 // Kind says what a Chunk brings.

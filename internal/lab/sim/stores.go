@@ -13,6 +13,7 @@ import (
 
 // reclaimEverySecond frees what has been deleted from a node's store, as package node does.
 func (l *life) reclaimEverySecond(s *store.Store) {
+	s.SetSalts(l.salts.Uint32)
 	l.after(second, func() {
 		l.do(func() {
 			if l.frozen.shut == 0 {

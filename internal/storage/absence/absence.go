@@ -89,6 +89,14 @@ func (f *Filters) Leaves(slot topology.Slot, key []byte) {
 	})
 }
 
+// Clear forgets all filters, and the scans that are under way. It is for keys that have reached the disk without passing through memory.
+func (f *Filters) Clear() {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.all, f.oldest = nil, ring.Queue[name]{}
+	f.bytes.Store(0)
+}
+
 // A Scan visits the keys on disk that have a prefix, until visit returns false.
 type Scan func(prefix []byte, visit func(key []byte) bool) error
 

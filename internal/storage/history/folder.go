@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"os"
 	"strings"
 	"sync"
@@ -19,6 +20,9 @@ const suffix = ".history"
 
 // A Folder has history files, perhaps among others.
 type Folder struct {
+	// Salts draws those of new files. A simulation replaces it, before any other use.
+	Salts func() uint32
+
 	fs    vfs.FS
 	dir   string
 	codec atomic.Pointer[codec] // the last that was learnt or loaded
@@ -30,7 +34,7 @@ type Folder struct {
 
 // NewFolder does no I/O.
 func NewFolder(fs vfs.FS, dir string) *Folder {
-	return &Folder{fs: fs, dir: dir, open: map[Number]bool{}}
+	return &Folder{Salts: rand.Uint32, fs: fs, dir: dir, open: map[Number]bool{}}
 }
 
 // ForgetDictionary has the next file learn its own. The last one is made of pieces of values, which may have been erased.

@@ -10,6 +10,9 @@ func (sh *Bank) Spare() *Bank { return sh.spare }
 // Switch erases this bank, and returns the other, which is now the live one, with any damage
 // that it has. That becomes durable with its next checkpoint.
 func (sh *Bank) Switch() *Bank {
+	if sh.spare.intake != nil {
+		panic("store: Switch before the copy was Staged")
+	}
 	sh.spare.warm.Store(sh.warm.Swap(false))
 	sh.blank = false // it has had the stamp, at least
 	sh.Erase()

@@ -85,10 +85,7 @@ func (sh *Bank) Forfeit() {
 	defer sh.mu.Unlock()
 	sh.forfeit.Store(true)
 	sh.blank, sh.beganEmpty = false, false
-	sh.eachSlot(func(s *slot) {
-		s.setComplete(0)
-		s.vacant, s.loading, s.rewrites = false, 0, s.rewrites+1
-	})
+	sh.eachSlot((*slot).setUnknown)
 }
 
 // Lost reports that the shard once had data whose last checkpoint could not be read, and began

@@ -35,6 +35,9 @@ func newMemory(e memoryEngine, limitBytes int64) *Store {
 	return s
 }
 
+// SetSalts is for a simulation, as history files travel as they are stored. It comes before any shard is opened.
+func (s *Store) SetSalts(draw func() uint32) { s.salts = draw }
+
 // Reopen returns what a store from NewMemory would hold after a loss of power: an
 // independent copy of what its checkpoints wrote.
 func (s *Store) Reopen() *Store {

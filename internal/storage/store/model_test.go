@@ -113,6 +113,8 @@ func runModel(t *testing.T, seed uint64, steps int, s *Store, crash func(*Store)
 			m.snapshots = append(m.snapshots, heldSnapshot{m.shard.Snapshot(), m.applied})
 		case n < 965:
 			m.checkSnapshots()
+		case n < 975:
+			m.replaceByFileCopy()
 		case n < 990:
 			m.shard.SetWarm(m.random.IntN(4) > 0)
 		case n < 994:

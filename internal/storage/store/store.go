@@ -53,6 +53,7 @@ type Store struct {
 	now    func() time.Time
 	// leastFileBytes is the size at which a small shard's history files are full.
 	leastFileBytes int64
+	salts          func() uint32 // see SetSalts
 
 	fatal          func(error)
 	logDebt        *upkeep.Debt

@@ -15,6 +15,7 @@ import (
 
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/base/wire"
+	"github.com/homestead-db/homestead/internal/storage/filecopy"
 	"github.com/homestead-db/homestead/internal/storage/history"
 	"github.com/homestead-db/homestead/internal/storage/lsm"
 	"github.com/homestead-db/homestead/internal/storage/once"
@@ -33,6 +34,7 @@ type volume struct {
 	bounds  topology.SlotRange
 	dir     string
 	history *history.Folder
+	inbox   *filecopy.Inbox
 	banks   [2]*Bank
 	lost    bool
 	found   bool // the loop's own
@@ -44,6 +46,7 @@ type volume struct {
 	commits  atomic.Uint64 // since it was opened, counted before any slot is told
 	date     atomic.Int64  // see ForgetOutcomes
 	freezing atomic.Bool   // a checkpoint is outstanding
+	takingIn atomic.Bool   // and is writing part of a copy by files
 	unsaved  atomic.Bool   // something was applied since the last Freeze
 	behind   atomic.Uint64 // see SetBehind
 	schedule upkeep.Schedule
@@ -133,8 +136,11 @@ func (s *Store) volumeDir(slots topology.SlotRange) string {
 }
 
 func (s *Store) newVolume(slots topology.SlotRange, dir string) *volume {
-	v := &volume{store: s, bounds: slots, dir: dir, saved: stamp{end: slots.End}}
+	v := &volume{store: s, bounds: slots, dir: dir, inbox: filecopy.NewInbox(s.fs, dir), saved: stamp{end: slots.End}}
 	v.history, v.debt = history.NewFolder(s.fs, dir), upkeep.OpenDebt(s.fs, s.fs.PathJoin(dir, purgeFile))
+	if s.salts != nil {
+		v.history.Salts = s.salts
+	}
 	v.stagedDebt = upkeep.OpenDebt(s.fs, s.fs.PathJoin(dir, stagedPurgeFile))
 	for i := range v.banks {
 		v.banks[i] = &Bank{store: s, bounds: slots, volume: v, bank: i}
@@ -163,7 +169,7 @@ func (s *Store) openVolume(slots topology.SlotRange) (*volume, error) {
 		err = cmp.Or(err, sh.resume(&v.saved.banks[sh.bank]))
 	}
 	if err == nil && v.onDisk.Load() != nil {
-		err = v.history.RemoveStrays()
+		err = errors.Join(v.history.RemoveStrays(), v.inbox.Open())
 	}
 	if err != nil {
 		return nil, errors.Join(err, v.close())
@@ -333,6 +339,7 @@ func (v *volume) dropFiles() {
 }
 
 func (v *volume) close() error {
+	v.inbox.Close()
 	for _, sh := range v.banks {
 		sh.files.Swap(new(history.Set).With(nil)).Release()
 		sh.outcomes.Swap(once.Empty(v.history)).Release()
