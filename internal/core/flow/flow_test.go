@@ -135,6 +135,16 @@ func TestNodeCopiesOneShardAtATimeOnceItIsGranted(t *testing.T) {
 	}
 }
 
+func TestCopiesWithinARegionGoSideBySide(t *testing.T) {
+	link, copies := newTestLinks().From(0), 0
+	for ; link.MayCopy(time.Hour) && copies < 100; copies++ {
+		link.Copy(new(Permit), time.Hour)
+	}
+	if copies != localTurns {
+		t.Errorf("%d began at once", copies)
+	}
+}
+
 func TestCoordinatorAddsCopiesOnlyWhileALinkHasRoom(t *testing.T) {
 	var s LinkCoordinator
 	now, link := time.Hour, topology.RegionSet(0).With(1)

@@ -29,6 +29,8 @@ const (
 	// trip. It was then held back by round trips, and not by the link. Each earns one more turn, up to maxTurns.
 	briefTime, briefQueue = 2 * time.Second, 3 * copyQueue
 	maxTurns              = 8
+	// localTurns need no earning. One copy within a region leaves the disk idle while it works on its keys.
+	localTurns = 3
 
 	// claimTime is how long a claim lasts unless it is made again.
 	claimTime = time.Second
@@ -37,7 +39,7 @@ const (
 )
 
 // A Link is one node's use of the way from a region, which may be its own. The node
-// copies one shard over it at a time, or several while copies are brief, and its
+// copies one shard over it at a time, or several within its region or while copies are brief, and its
 // lanes queue for room to fetch entries.
 type Link struct {
 	// Copies and Fetches are the windows for each.
@@ -46,6 +48,7 @@ type Link struct {
 	Pace *Pace
 
 	fetchBytes int // the most for one
+	leastTurns int
 	rtt        time.Duration
 
 	mu                sync.Mutex // as a node's cells run side by side
@@ -94,7 +97,7 @@ func (l *Link) MayCopy(now time.Duration) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.wantedUntil = now + wantTime
-	return l.granted && len(l.copying.live(now)) <= l.earned(now)
+	return l.granted && len(l.copying.live(now)) < max(l.leastTurns, 1+l.earned(now))
 }
 
 func (l *Link) earned(now time.Duration) (turns int) {

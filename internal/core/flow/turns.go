@@ -58,7 +58,8 @@ func NewLinks(cluster *topology.Cluster, self topology.Region, chunkBytes, batch
 			fetchBytes: FetchBatches * batchBytes, rtt: rtt, Pace: &ls.Pace,
 		})
 	}
-	ls.From(self).Copies.target, ls.From(self).granted = localQueue, true
+	own := ls.From(self)
+	own.Copies.target, own.leastTurns, own.granted = localQueue, localTurns, true
 	return ls
 }
 
