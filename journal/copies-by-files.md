@@ -44,6 +44,8 @@ So three cost writes 4 ms, on one disk that all six nodes shared, and one misses
 
 Each member has its own files, so that helps only with the same source. A source that restarts loses its lead, and gets it back some seconds later. The receiver therefore waits for it, for as long as its files would take to send again, and at most a minute.
 
+On real processes, a receiver that restarted at first kept none of its files: a replica that starts with an empty checkpoint is erased, and that cleared them too.
+
 ## Not built: mending a range of keys
 
 Damage to a history file already costs only its values. Damage to a table still costs a copy of the shard, which is now 25 minutes for 300 GB where it was four hours. To copy only a range, the leader's snapshot and the follower's other keys would have to be of the same entry of the log, or else each range would replay the log from its own point. Either is a new way to catch up, for a fault that no user notices, as the damaged member goes on voting.

@@ -44,11 +44,12 @@ func (r *Receiver) tickInbox(now time.Duration) {
 	if _, used := r.Live().Inbox().Held(); !used || r.rebuild != nil {
 		r.inbox.usedAt = 0
 	} else if r.inbox.usedAt = cmp.Or(r.inbox.usedAt, now); now-r.inbox.usedAt > inboxTime || !r.hasRoomToRebuild() {
-		r.clearInbox()
+		r.ClearInbox()
 	}
 }
 
-func (r *Receiver) clearInbox() {
+// ClearInbox deletes them, in the background.
+func (r *Receiver) ClearInbox() {
 	files := r.Live().Inbox()
 	if _, used := files.Held(); !used || r.inbox.clearing {
 		return

@@ -2,6 +2,7 @@ package receiver
 
 import (
 	"testing"
+	"time"
 
 	"github.com/homestead-db/homestead/internal/core/lane"
 	"github.com/homestead-db/homestead/internal/storage/store"
@@ -29,5 +30,18 @@ func TestAnEntryThatIsNotYetAppliedIsNotGivenUpForAForfeit(t *testing.T) {
 	}
 	if lanes.Applied() != (lane.Vector{}) || r.expendable() {
 		t.Errorf("having applied %v, it is expendable: %v", lanes.Applied(), r.expendable())
+	}
+}
+
+func TestARestartingSourceIsAwaitedOnlyAsLongAsItsFilesAreWorth(t *testing.T) {
+	const source, other = 1, 2
+	for bytes, want := range map[int]time.Duration{1 << 20: 0, 1 << 30: 20 * time.Second, 1<<31 - 1: 39 * time.Second} {
+		var in inbox
+		for range 5 {
+			in.received(source, bytes, time.Hour)
+		}
+		if in.awaits(source, time.Hour) || want > 0 && !in.awaits(other, time.Hour+want-1) || in.awaits(other, time.Hour+want) {
+			t.Errorf("after %d bytes, another leader is not put off for just %v", in.bytes, want)
+		}
 	}
 }
