@@ -46,3 +46,17 @@ Those that allocate were still felt, as they made garbage without pause. So the 
 | Join four strings of 31 MiB | 32, 195, 208 | 310 |
 
 Reads are now close to unharmed. The slowest writes still take up to 2.6 times as long, and the cause of that was not found.
+
+## A rest for a script that keeps running away
+
+`BenchmarkRunaways` has six connections repeat one endless script, beside 96 that read and write, on eight cores. Each run that allocates set off two collections, whose pauses reached 11 ms. So a script that meets a limit twice within 8 s now gets no long time or large heap for 4 s. Its short calls go on. A longer rest for the large heap itself would also refuse every other script that needs it.
+
+| Neighbours' p99 of reads and writes, ms | Before | After |
+|---|--:|--:|
+| No script | 1.4, 65.9 | 1.4 to 2.9, 68.4 to 69.5 |
+| A loop | 2.2, 67.5 | 3.4, 69.6 |
+| Recursion | 3.0, 68.3 | 1.8, 67.4 |
+| Tables | 4.0, 69.8 | 2.0, 66.8 |
+| A string | 9.5, 92.8 | 1.5, 66.4 |
+
+Each is one run, of 5,700 or 9,000 samples. A client that varies its script's text gets the first column.

@@ -29,7 +29,7 @@ func BenchmarkRunaways(b *testing.B) {
 }
 
 func (w world) timeNeighbours(label, script string) {
-	const runaways, neighbours, span = 6, 96, 5 * time.Second
+	const runaways, neighbours, span = 6, 96, 8 * time.Second
 	ctx, stop := context.WithTimeout(w.Context(), span)
 	defer stop()
 	var running sync.WaitGroup

@@ -136,10 +136,23 @@ func TestCacheCountsCompiledCode(t *testing.T) {
 
 func TestTheLargeHeapRestsAfterARunaway(t *testing.T) {
 	began := time.Now()
-	err := must(Compiled.Load([]byte(runaways["rep"]))).Run(Call{Host: echoHost{}, Partition: []byte("p")}, func(*Reply) {})
+	err := must(compile(runaways["rep"])).Run(Call{Host: echoHost{}, Partition: []byte("p")}, func(*Reply) {})
 	largeHeap.take(0)
 	defer largeHeap.leave()
 	if took := time.Since(began); errors.Is(err, ErrMemory) && took < restTime || err == nil {
 		t.Errorf("it was free after %v, and %v", took, err)
+	}
+}
+
+func TestAScriptThatKeepsRunningAwayGetsNoQuota(t *testing.T) {
+	s, call, q := must(compile("return 1")), Call{Partition: []byte("p")}, make(quota, 9)
+	var got []bool
+	for range 2 {
+		_ = s.unlessBusy(call, func() error { return ErrTime })
+		got = append(got, s.take(q, call))
+	}
+	s.overruns.last.Load()[0] = time.Now().Add(-runawayRest)
+	if got = append(got, s.take(q, call)); !slices.Equal(got, []bool{true, false, true}) {
+		t.Errorf("after one runaway, two, and a rest: %v", got)
 	}
 }

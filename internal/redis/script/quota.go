@@ -33,6 +33,10 @@ func (q quota) take(patience time.Duration) bool {
 	}
 }
 
+func (s *Script) take(q quota, call Call) bool {
+	return (call.Partition == nil || !s.overruns.resting()) && q.take(call.Patience)
+}
+
 func (q quota) leave() { <-q }
 
 func (q quota) full() bool { return len(q) == cap(q) }
@@ -48,7 +52,7 @@ var (
 func (s *Script) unlessBusy(call Call, run func() error) error {
 	hash := maphash.String(seed, s.SHA) ^ maphash.Bytes(seed, call.Partition)
 	mark := &turnedAway[hash%uint64(len(turnedAway))]
-	if mark.Load() == hash && (longTime.full() || largeHeap.full()) {
+	if mark.Load() == hash && (longTime.full() || largeHeap.full() || s.overruns.resting()) {
 		time.Sleep(call.Patience)
 		return ErrBusy
 	}
@@ -56,6 +60,27 @@ func (s *Script) unlessBusy(call Call, run func() error) error {
 	err := run()
 	if errors.Is(err, ErrBusy) {
 		mark.Store(hash)
+	} else if errors.Is(err, ErrTime) || errors.Is(err, ErrMemory) {
+		s.overruns.note()
 	}
 	return err
+}
+
+// overruns are the last two times that a script met a limit. A client with a bug sends it again and again,
+// and each run holds a core, or sets off the collector. So after two in a row it gets no quota for a while.
+type overruns struct{ last atomic.Pointer[[2]time.Time] }
+
+const runawayRest = 4 * time.Second
+
+func (r *overruns) note() {
+	times := [2]time.Time{time.Now()}
+	if last := r.last.Load(); last != nil {
+		times[1] = last[0]
+	}
+	r.last.Store(&times)
+}
+
+func (r *overruns) resting() bool {
+	last := r.last.Load()
+	return last != nil && time.Since(last[0]) < runawayRest && last[0].Sub(last[1]) < 2*runawayRest
 }

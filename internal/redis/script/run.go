@@ -105,7 +105,7 @@ func (s *Script) runSmall(call Call, use func(*Reply)) error {
 }
 
 func (s *Script) runLarge(call Call, use func(*Reply)) (err error) {
-	if !largeHeap.take(call.Patience) {
+	if !s.take(largeHeap, call) {
 		return ErrBusy
 	}
 	defer func() {
@@ -152,6 +152,7 @@ type machine struct {
 // current is the state of one run. Nothing else that a script can change outlives it.
 type current struct {
 	Call
+	script        *Script
 	started       time.Time
 	stopped       error
 	inHost, resp3 bool
@@ -227,7 +228,7 @@ func (m *machine) run(s *Script, call Call) (took time.Duration, err error) {
 		}
 		m.functions[s] = function
 	}
-	m.current = current{Call: call, started: time.Now(), json: defaultJSON}
+	m.current = current{Call: call, script: s, started: time.Now(), json: defaultJSON}
 	check(m.pass.RawSetInt(1, lua.Number(1)))
 	m.random.Seed(call.Seed, 0)
 	for _, words := range [][][]byte{call.Keys, call.Args} {
@@ -292,7 +293,7 @@ func (m *machine) prolong(f lua.Frame) {
 	if m.long || m.Patience == 0 {
 		return
 	}
-	if m.long = longTime.take(m.Patience); !m.long {
+	if m.long = m.script.take(longTime, m.Call); !m.long {
 		m.stop(f, ErrBusy)
 	}
 }

@@ -31,6 +31,7 @@ type Script struct {
 
 	code      *lua.Prototype
 	codeBytes int // of memory, which can be a hundred times the source
+	overruns  overruns
 }
 
 // compile returns errors as a client sees them, code first.
