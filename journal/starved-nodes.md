@@ -20,14 +20,29 @@ The first version counted all the time in run queues, and asked for twice anothe
 
 ## The rule
 
-A lead leaves a node that has had 25 points more withheld than a member for two seconds. It goes back once the difference is under 10, by the median of five seconds, and after a rest that doubles each time. A difference, unlike a ratio, stays small when all are starved. A node that wants under 0.3 cores counts for less, so an idle cluster on a busy host moves nothing.
+A lead leaves a node that has had 25 points more withheld than a member for two seconds, and another every 3 s. It goes back once the difference is under 10, by the median of five seconds, and after a rest of 24 s that doubles each time. A difference, unlike a ratio, stays small when all are starved. A node that wants under 0.3 cores counts for less, so an idle cluster on a busy host moves nothing.
 
-It is a rule of package `balance`, and no illness, because a starved node still has some capacity. In the burst those machines had 1.1 of four cores idle, though a node used only 1.65. Two more leads would have tipped a neighbour over. So a member also reports how much of its machine is taken, by whatever, and gets a lead only if that stays under 85%. By that arithmetic all four leads move at the peak, and two in the burst.
+It is a rule of package `balance`, and no illness, because a starved node still has some capacity. In the burst those machines had 1.1 of four cores idle, though a node used only 1.65. Two more leads would have tipped a neighbour over. So a member also reports how much of its machine is taken, by whatever, and gets a lead only if that stays under 85%. By that arithmetic all four leads would move at the peak, and two in the burst.
 
-A node whose busiest reactor is at work for 92% of the time counts as hot, and its usage as all that it can use. It gives a lead only to a node that would then still use less, so a load that would follow the lead stays where it is.
+A node whose busiest reactor is at work for 92% of the time, on a machine with a third to spare, counts as hot, and its usage as all that it can use. It gives a lead only to a node that would then still use less, so a load that would follow the lead stays where it is.
+
+## The first version made things worse
+
+On those machines, at the peak, it moved about 20 leads from each node in 150 s, and 8% of reads were refused in regions that had no fault. Before, none had been. One host had hidden two things.
+
+**A taker was cold.** With 10 million users, the shards that a node followed did not fit its memory. Filling it again for a new lead cost 0.6 cores for tens of seconds.
+
+**Its own load passed for starvation.** At 2.2 cores its threads waited twice as long as they ran, for each other. So it passed leads on, up to four in half a second, to the next cold member.
+
+| Change | Why |
+|---|---|
+| Waits in the run queue count only if other processes have run more than this one | Otherwise they follow the lead. |
+| No lead goes for the sake of load to a member that lacks the shard's hot records | The move would cost more than the starvation. |
+| One at a time, and none within 3 s of a change at either node | Each is judged by the effect of the last. The price is that the last of four leaves after 11 s, not 3. |
+| The first rest is 24 s, not 3 | A lead had come back just in time for the next spell. |
 
 ## What is left
 
-- Steal on those machines comes in spells of 5 to 15 s, and the first two or three seconds of each are still borne.
+- Steal on those machines comes in spells of 5 to 15 s, and only a long one moves all leads.
 - A node that one thread bounds gets its lead back after each rest, as nothing remembers its limit.
 - The rule for one thread has only a test of the arithmetic.

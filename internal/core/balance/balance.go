@@ -64,7 +64,8 @@ type Load struct {
 	// Surplus is the number of cells that it leads, less the number that it is planned to.
 	Surplus int
 	Processors
-	// Changing says that it has gained or lost a lead too recently for Usage to show.
+	// Changing says that it has gained or lost a lead too recently for Usage to show, or that it would
+	// have to read this lead's data into memory.
 	Changing bool
 }
 
@@ -94,13 +95,9 @@ func (m Move) fits() bool {
 // fed reports that the taker is not much more starved than the giver.
 func (m Move) fed() bool { return m.To.Withheld <= m.From.PeakWithheld+margin }
 
-// roomy reports that the taker's machine has room for the lead, and for any others that it has just taken.
+// roomy reports that the taker's machine has room for the lead, and that the last move of each node has shown its effect.
 func (m Move) roomy() bool {
-	leads := 1
-	if m.To.Changing {
-		leads += max(m.To.Surplus, 0)
-	}
-	return !m.To.Saturated && m.To.Taken+Percent(leads)*m.Share <= crowded
+	return !m.From.Changing && !m.To.Changing && !m.To.Saturated && m.To.Taken+m.Share <= crowded
 }
 
 // Spreads reports whether the move shares out the leads of a node that is away. A node that lacks some
@@ -111,11 +108,11 @@ func (m Move) Spreads() bool {
 
 // Relieves reports whether the move takes load off a hot node, and leaves both cooler than that is.
 func (m Move) Relieves() bool {
-	known, scale := !m.From.Changing && !m.To.Changing && m.roomy() && m.fed(), Percent(1)
+	scale := Percent(1)
 	if m.From.Saturated {
 		scale = min(m.From.Usage/100, 1)
 	}
-	return known && m.From.Usage >= scale*hot && m.Share > scale*leastShare && m.To.Usage+m.Share <= m.From.Usage-scale*margin
+	return m.roomy() && m.fed() && m.From.Usage >= scale*hot && m.Share > scale*leastShare && m.To.Usage+m.Share <= m.From.Usage-scale*margin
 }
 
 // Escapes reports whether the move takes a lead from a starved node to one that fares clearly better. The

@@ -93,8 +93,12 @@ func TestASaturatedNodeIsHotAtAnyUsage(t *testing.T) {
 func TestOnlyAsManyLeadsEscapeAsThereIsRoomFor(t *testing.T) {
 	for taken, want := range map[Percent]int{40: 3, 72: 1, 80: 0} {
 		m := Move{From: Load{Processors: Processors{Usage: 40, Withheld: 40}}, To: Load{Processors: Processors{Usage: 40, Taken: taken}}, Share: 10}
+		cold := m
+		if cold.To.Changing = true; cold.Escapes() {
+			t.Error("a lead goes to a member that is cold, or has just taken one")
+		}
 		for m.To.Surplus < 3 && m.Escapes() {
-			m.From.Surplus, m.To.Surplus, m.To.Changing = m.From.Surplus-1, m.To.Surplus+1, true
+			m.From.Surplus, m.To.Surplus, m.To.Taken = m.From.Surplus-1, m.To.Surplus+1, m.To.Taken+10
 			m.Share = m.From.Usage / Percent(4+m.From.Surplus)
 		}
 		if m.To.Surplus != want {

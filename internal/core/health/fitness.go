@@ -18,6 +18,8 @@ const (
 	// A rest doubles each time, up to longestRest, for a node may be ill only while it leads.
 	// It starts from timing.Steady again once the node has been well for that long.
 	longestRest = 5 * time.Minute
+	// longRest outlasts most spells in which a host is crowded.
+	longRest = 8 * timing.Steady
 )
 
 // LoadsSince is the first format in which members say how loaded and how starved they are.
@@ -88,6 +90,13 @@ func (r *Rest) Begin(now, delay time.Duration) {
 	}
 	r.span = min(max(2*r.span, timing.Steady), longestRest)
 	r.until, r.delay = now+r.span, delay
+}
+
+// BeginLong starts one for a member that was well, and only had too little room.
+func (r *Rest) BeginLong(now time.Duration) {
+	r.Begin(now, 0)
+	r.span = max(r.span, longRest)
+	r.until = now + r.span
 }
 
 // Lasts reports whether the member is still resting.

@@ -9,6 +9,8 @@ import (
 const (
 	// saturation is the share of the time from which a thread counts as never idle.
 	saturation = 0.92
+	// With more than roomTaken of the machine taken, it is more likely to be waiting for a processor.
+	roomTaken = 0.65
 	// lightDemand is in processors. Few calls wait for a process that wants less, so what it is denied counts for less.
 	lightDemand = 0.3
 )
@@ -48,6 +50,6 @@ func (s *supplies) note(supply Supply, used float64, processors int) {
 		Withheld:     balance.Percent(100 * s.felt.add(supply.Withheld*min(1, wanted/lightDemand))),
 		PeakWithheld: balance.Percent(100 * max(s.withheld.add(supply.Withheld), supply.Withheld)),
 		Taken:        balance.Percent(100 * s.taken.add(supply.Taken)),
-		Saturated:    min(s.busiest.add(supply.Busiest), supply.Busiest) >= saturation,
+		Saturated:    min(s.busiest.add(supply.Busiest), supply.Busiest) >= saturation && supply.Taken < roomTaken,
 	}
 }

@@ -34,10 +34,17 @@ func Read(fs procfs.FS, pid int) (r Reading) {
 	return r
 }
 
-// WithheldSince returns the share, from 0 to 1, that has gone to other processes and other machines. Threads that
-// wake each other wait about as long as they run, even beside an idle processor, so that much does not count.
+// WithheldSince returns the share, from 0 to 1, that has gone to other processes and other machines.
+//
+// Threads that wake each other wait about as long as they run, even beside an idle processor, so that much does not
+// count. Nor does any wait of a process that runs more than all others together, which is its own load.
 func (r Reading) WithheldSince(old Reading) float64 {
-	return 1 - min(1, 2*granted(r.ran-old.ran, r.waited-old.waited))*granted(r.machineRan-old.machineRan, r.stolen-old.stolen)
+	ran, machineRan := r.ran-old.ran, r.machineRan-old.machineRan
+	share := granted(machineRan, r.stolen-old.stolen)
+	if 2*ran < machineRan {
+		share *= min(1, 2*granted(ran, r.waited-old.waited))
+	}
+	return 1 - share
 }
 
 // TakenSince returns the share of the time in which the processors were not idle.

@@ -33,8 +33,9 @@ func TestWhatNeighboursAndTheHostTakeIsWithheld(t *testing.T) {
 		after Reading
 		want  float64
 	}{
-		"nobody":          {read(t, 20, 19, 40, 10), 0},
+		"nobody":          {read(t, 12, 12, 40, 10), 0},
 		"other processes": {read(t, 11, 13, 40, 10), 0.5},
+		"its own load":    {read(t, 20, 60, 40, 10), 0},
 		"the host":        {read(t, 20, 10, 74, 46), 0.36},
 		"both":            {read(t, 11, 13, 20, 20), 0.75},
 		"an idle machine": {before, 0},

@@ -1,5 +1,5 @@
 """One node shares its core with a program that takes 4 ms in every 10, as a crowded host does. No wait is long, but they
-add up. Within 8 s the node must lead nothing, and it must not be given a lead back while that lasts."""
+add up. The node must give a lead away within 5 s and all within 16, and get none back while that lasts."""
 from lib.load import *
 
 HOG = "import time\nwhile True:\n end = time.monotonic() + .004\n while time.monotonic() < end: pass\n time.sleep(.006)"
@@ -25,5 +25,5 @@ with loaded(phases=[{"seconds": 22}]) as (c, bench):
 
     refused = bench(40000, starve).refused()
 figure = f"its leads, by the second: {leads}; {refused} requests were refused"
-need(len(leads) == 20 and not any(leads[7:]) and refused == 0, figure)
+need(len(leads) == 20 and leads[4] < 4 and not any(leads[15:]) and leads == sorted(leads, reverse=True) and refused == 0, figure)
 print(figure)
