@@ -41,6 +41,8 @@ type Payload struct {
 	Counted bool
 	// Events are for feeds and sends: see package event.
 	Events []byte
+
+	buffer []byte // see codeEffects
 }
 
 // A Handoff moves a partition to another lane.
@@ -55,7 +57,7 @@ type Handoff struct {
 // Code implements wire.Value.
 func (p *Payload) Code(c *wire.Codec) {
 	c.Stamp()
-	if c.Bytes(&p.Effects); c.Decoding() && !c.Since(3) {
+	if p.codeEffects(c); c.Decoding() && !c.Since(3) {
 		p.Effects = command.UpgradeEffects(p.Effects)
 	}
 	wire.Refill(c, &p.Receipts, math.MaxInt, (*call.Receipt).Code)
@@ -84,7 +86,7 @@ func (p *Payload) Reset() {
 	clear(p.Receipts)
 	clear(p.Handoffs)
 	clear(p.Stays)
-	*p = Payload{Receipts: p.Receipts[:0], Handoffs: p.Handoffs[:0], Stays: p.Stays[:0]}
+	*p = Payload{Receipts: p.Receipts[:0], Handoffs: p.Handoffs[:0], Stays: p.Stays[:0], buffer: p.buffer}
 }
 
 // codeChange takes a byte for a small number of either sign.

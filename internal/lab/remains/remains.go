@@ -4,6 +4,7 @@ package remains
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -17,6 +18,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/homestead-db/homestead/internal/base/topology"
+	"github.com/homestead-db/homestead/internal/core/sequencer"
 	"github.com/homestead-db/homestead/internal/storage/history"
 	"github.com/homestead-db/homestead/internal/storage/pace"
 	"github.com/homestead-db/homestead/internal/storage/store"
@@ -47,10 +49,8 @@ func search(dir string, cluster *topology.Cluster, text string) (paths []string,
 			return err
 		}
 		content, err := os.ReadFile(path)
-		found := bytes.Contains(content, []byte(text))
-		note := func(key, value []byte) {
-			found = found || bytes.Contains(key, []byte(text)) || bytes.Contains(value, []byte(text))
-		}
+		found := has(content, text)
+		note := func(key, value []byte) { found = found || has(key, text) || has(value, text) }
 		switch {
 		case err != nil:
 		case strings.HasSuffix(path, ".sst"):
@@ -67,6 +67,23 @@ func search(dir string, cluster *topology.Cluster, text string) (paths []string,
 		return nil
 	})
 	return paths, err
+}
+
+// has also looks inside compressed effects, which logs and checkpoints have. It tries every offset, as
+// a recycled file of the log has records that nothing leads to.
+func has(content []byte, text string) bool {
+	var effects []byte
+	for i, b := range content {
+		if b == 0 {
+			continue
+		}
+		if length, n := binary.Uvarint(content[i:]); n > 0 && length <= uint64(len(content)-i-n) {
+			if effects = sequencer.ExpandEffects(effects, content[i+n:][:length]); bytes.Contains(effects, []byte(text)) {
+				return true
+			}
+		}
+	}
+	return bytes.Contains(content, []byte(text))
 }
 
 func readTable(content []byte, visit func(key, value []byte)) error {
