@@ -169,7 +169,7 @@ func (p *Pebble) scrubTable(number uint64, left *int64) error {
 	if err != nil {
 		return markUnreadable(err)
 	}
-	if file, err = e.tableFS(p.known).check(directio.Uncached(pacedFile{file, e.Pace}), name); err != nil {
+	if file, err = e.tableFS(p.known).check(directio.Uncached(pacedFile{file, e.Pace.Upkeep}), name); err != nil {
 		return err
 	}
 	readable, err := sstable.NewSimpleReadable(file)
@@ -186,7 +186,7 @@ func (p *Pebble) scrubTable(number uint64, left *int64) error {
 
 type pacedFile struct {
 	vfs.File
-	pacer *pace.Pacer
+	pacer *pace.Upkeep
 }
 
 func (f pacedFile) ReadAt(p []byte, offset int64) (n int, err error) {

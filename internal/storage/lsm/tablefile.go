@@ -48,7 +48,12 @@ func (fs *tableFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File
 		return nil, errors.Join(err, file.Close())
 	}
 	directio.Use(file, true)
-	return &tableFile{File: file, disk: disk, buffer: directio.Borrow(), pacer: fs.pacer, gauge: fs.gauge}, nil
+	f := &tableFile{File: file, disk: disk, buffer: directio.Borrow(), pacer: fs.pacer, breathe: func() {}, gauge: fs.gauge}
+	if !strings.HasSuffix(name, StagedTable) { // so it is a merge's, which can be held up only here
+		worker := fs.pacer.Upkeep.NewWorker()
+		f.pacer, f.breathe = worker, worker.Breathe
+	}
+	return f, nil
 }
 
 // A tableFile is written once, from start to end. Pebble would hand it to the
@@ -59,11 +64,13 @@ type tableFile struct {
 	disk      *directio.Writer
 	buffer    []byte
 	fullBytes int // of the buffer
-	pacer     *pace.Pacer
+	pacer     history.Pacer
+	breathe   func()
 	gauge     *latency.Gauge
 }
 
 func (f *tableFile) Write(p []byte) (int, error) {
+	f.breathe()
 	for rest := p; len(rest) > 0; {
 		if len(f.buffer) == 0 {
 			f.fullBytes = f.pacer.StepBytes()

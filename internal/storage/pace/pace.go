@@ -1,9 +1,11 @@
-// Package pace makes a store's background work yield to the log, whose syncs every client's write waits for.
+// Package pace makes a store's background work yield to the requests that clients wait for.
 //
-// Checkpoints, merges, collections and the scrub all go to the disk in small steps, and share one
-// allowance of its time: each step is paid for with a rest, which is a multiple of the time that it
-// took. So together they take a small share of any disk, and all but stop while one is congested.
-// The share grows only as memory or room runs short, and not because there is much to do.
+// It goes to the disk in small steps, and each step is paid for with a rest, which is a multiple of the time
+// that it took. So it takes a small share of any disk, and all but stops while one is congested. The share
+// grows only as the work becomes urgent, and not because there is much to do.
+//
+// Checkpoints have one such allowance. Upkeep has another, and one of the processors' time too. Each has its
+// own urgency, as merges and collections must not speed up just when checkpoints are short of time.
 package pace
 
 import (
@@ -17,98 +19,97 @@ import (
 const (
 	// StepBytes leave the log's next sync little to queue behind.
 	StepBytes = 256 << 10
-	// Work that is not urgent takes one part of the disk's time in calmParts, and each fifth of urgency halves them.
-	calmParts = 32
-	// Nothing says how urgent garbage is, so it is collected at a pace that keeps up with any that is likely.
-	collectingParts = 9
-	thriftyParts    = 2
+	// Work that is not urgent takes one part of the time in calmParts, and each fifth of urgency halves them.
+	calmParts    = 32
+	thriftyParts = 2
 	// maxRest keeps one stalled write from holding up those after it.
 	maxRest = 250 * time.Millisecond
 	// spellTime is how long background work keeps a processor.
 	spellTime = time.Millisecond
 )
 
-// A Pacer implements history.Pacer, for all of one store.
+// A Pacer implements history.Pacer, for the checkpoints of one store.
 type Pacer struct {
 	// Instant is for a simulation, which has no time to spread work over.
 	Instant bool
-	// Hurried ends all pacing, and Thrifty says that room matters more than the disk's time.
+	// Hurried ends all pacing, and Thrifty says that room matters more than time.
 	Hurried, Thrifty atomic.Bool
-	// Collecting says that history files are being rewritten, to free or to mend them.
-	Collecting atomic.Bool
+	Upkeep           *Upkeep
 
 	urgency    func() float64
-	ramp       atomic.Pointer[ramp]
+	disk       allowance
 	processors chan struct{}
-
-	mu   sync.Mutex
-	next time.Time     // for a step to begin
-	cost time.Duration // of the last, with its rest
 }
 
-// New is told how urgent the work is, from zero to one.
-func New(urgency func() float64) *Pacer {
-	return &Pacer{urgency: urgency, processors: make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/2))}
+// New is told how urgent checkpoints and merges are, from zero to one.
+func New(checkpoints, merges func() float64) *Pacer {
+	p := &Pacer{urgency: checkpoints, processors: make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/2))}
+	p.Upkeep = &Upkeep{pacer: p, urgency: merges}
+	return p
 }
 
-type ramp struct {
-	began  time.Time
-	length time.Duration
-}
+// urge returns what is left of some parts at an urgency.
+func urge(parts, urgency float64) float64 { return math.Pow(parts, 1-min(max(urgency, 0), 1)) }
 
-// Quicken is for work that has a deadline. Until it ends, the least share of the disk's time rises steadily, to all of it after some time.
-func (p *Pacer) Quicken(over time.Duration) (end func()) {
-	p.ramp.Store(&ramp{time.Now(), over})
-	return func() { p.ramp.Store(nil) }
-}
-
-// rests returns the multiple of a step's time that is left to the log.
-func (p *Pacer) rests() float64 {
-	if p.Instant || p.Hurried.Load() {
-		return 0
+// parts says that work is to take one part of the time in so many.
+func (p *Pacer) parts(urgency func() float64) float64 {
+	switch {
+	case p.Instant || p.Hurried.Load():
+		return 1
+	case p.Thrifty.Load():
+		return min(urge(calmParts, urgency()), thriftyParts)
 	}
-	parts := math.Pow(calmParts, 1-min(max(p.urgency(), 0), 1))
-	if p.Thrifty.Load() {
-		parts = min(parts, thriftyParts)
-	} else if p.Collecting.Load() {
-		parts = min(parts, collectingParts)
-	}
-	if r := p.ramp.Load(); r != nil {
-		parts = min(parts, max(1, float64(r.length)/float64(1+time.Since(r.began))))
-	}
-	return parts - 1
+	return urge(calmParts, urgency())
 }
 
 // Step waits for its turn, and does some work. What the caller has done since its last step counts as rest.
-func (p *Pacer) Step(work func()) {
-	// This thread may have been watching the sockets, and another must take that over.
-	defer runtime.Gosched()
-	rests := p.rests()
-	if rests == 0 {
-		work()
-		return
-	}
-	now := time.Now()
-	p.mu.Lock()
-	wait := max(0, p.next.Sub(now))
-	p.next = now.Add(wait + p.cost) // its own has yet to be known
-	p.mu.Unlock()
-	time.Sleep(wait)
+func (p *Pacer) Step(work func()) { p.disk.step(p.parts(p.urgency), work) }
 
-	began := time.Now()
-	work()
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	p.cost = min(time.Duration(float64(time.Since(began))*(1+rests)), maxRest)
-}
+// StepBytes returns how much to read or write at once.
+func (p *Pacer) StepBytes() int { return stepBytes(p.parts(p.urgency)) }
 
-// StepBytes returns how much to read or write at once. A congested disk serves its writers in turn,
-// so one that must catch up needs large steps.
-func (p *Pacer) StepBytes() int {
-	if p.rests() == 0 {
+// A congested disk serves its writers in turn, so one that must catch up needs large steps.
+func stepBytes(parts float64) int {
+	if parts == 1 {
 		return 4 * StepBytes
 	}
 	return StepBytes
+}
+
+// An allowance spaces out the turns of any number of workers.
+type allowance struct {
+	mu   sync.Mutex
+	next time.Time     // for a turn to begin
+	cost time.Duration // of the last, with its rest
+}
+
+// book returns how long to wait for a turn.
+func (a *allowance) book() (wait time.Duration) {
+	now := time.Now()
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	wait = max(0, a.next.Sub(now))
+	a.next = now.Add(wait + a.cost) // its own has yet to be known
+	return wait
+}
+
+func (a *allowance) charge(took time.Duration, parts float64) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.cost = min(time.Duration(float64(took)*parts), maxRest)
+}
+
+func (a *allowance) step(parts float64, work func()) {
+	// This thread may have been watching the sockets, and another must take that over.
+	defer runtime.Gosched()
+	if parts == 1 {
+		work()
+		return
+	}
+	time.Sleep(a.book())
+	began := time.Now()
+	work()
+	a.charge(time.Since(began), parts)
 }
 
 // A Spell is a long piece of work's hold on a processor. Half of them can be held at once.

@@ -8,10 +8,13 @@ import (
 	"time"
 )
 
+func calm() float64   { return 0 }
+func urgent() float64 { return 1 }
+
 // share returns how much of a disk's time some workers take.
 func share(t *testing.T, workers int, step time.Duration, urgency float64, thrifty bool) (share float64) {
 	synctest.Test(t, func(*testing.T) {
-		p, disk, began := New(func() float64 { return urgency }), make(chan struct{}, 1), time.Now()
+		p, disk, began := New(func() float64 { return urgency }, urgent), make(chan struct{}, 1), time.Now()
 		p.Thrifty.Store(thrifty)
 		var working sync.WaitGroup
 		const steps = 1000
@@ -32,7 +35,7 @@ func share(t *testing.T, workers int, step time.Duration, urgency float64, thrif
 	return share
 }
 
-func TestAllWorkSharesOneAllowanceOfAnyDisk(t *testing.T) {
+func TestAllCheckpointsShareOneAllowanceOfAnyDisk(t *testing.T) {
 	for _, workers := range []int{1, 16} {
 		for _, step := range []time.Duration{100 * time.Microsecond, 5 * time.Millisecond} {
 			for _, c := range []struct {
@@ -50,7 +53,7 @@ func TestAllWorkSharesOneAllowanceOfAnyDisk(t *testing.T) {
 
 func TestSpellsTakeTurnsOnHalfTheProcessors(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		p := New(func() float64 { return 0 })
+		p := New(calm, calm)
 		var running, most, unfinished atomic.Int32
 		var working sync.WaitGroup
 		for range 2 * cap(p.processors) {
@@ -73,4 +76,39 @@ func TestSpellsTakeTurnsOnHalfTheProcessors(t *testing.T) {
 			t.Errorf("only %d had begun when the first ended", most.Load())
 		}
 	})
+}
+
+func TestUpkeepKeepsItsOwnPaceWhileCheckpointsAreUrgent(t *testing.T) {
+	const pieces, piece = 5000, spellTime / 3
+	work := func() { time.Sleep(piece) }
+	for resource, use := range map[string]func(*Worker){
+		"the disk":    func(w *Worker) { w.Step(work); w.Breathe() },
+		"a processor": func(w *Worker) { work(); w.Breathe() },
+	} {
+		for _, c := range []struct {
+			workers            int
+			merges, collection float64 // which is negative if there is none
+			want               float64
+		}{{1, 0, -1, 1. / 32}, {6, 0, -1, 1. / 32}, {6, 0.6, -1, 1. / 4}, {1, 0, 0, 1. / 9}, {1, 0, 0.5, 1. / 3}, {1, 0, 1, 1}, {1, 1, -1, 1}} {
+			synctest.Test(t, func(t *testing.T) {
+				p, began := New(urgent, func() float64 { return c.merges }), time.Now()
+				if p.processors = make(chan struct{}, 1); c.collection >= 0 {
+					defer p.Upkeep.Collect(c.collection)()
+				}
+				var working sync.WaitGroup
+				for range c.workers {
+					working.Go(func() {
+						w := p.Upkeep.NewWorker()
+						for range pieces {
+							use(w)
+						}
+					})
+				}
+				working.Wait()
+				if got := float64(c.workers) * pieces * piece.Seconds() / time.Since(began).Seconds(); got < 0.9*c.want || got > 1.1*c.want {
+					t.Errorf("%+v took %.3f of %s", c, got, resource)
+				}
+			})
+		}
+	}
 }

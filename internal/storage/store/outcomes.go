@@ -53,7 +53,7 @@ func (v keptVolume) IndexOutcomes(ctx context.Context) (err error) {
 			continue
 		}
 		set := sh.holdOutcomes()
-		indexes, unwritten := set.WriteIndexes(ctx, v.date.Load(), v.store.leastFileBytes/4, v.store.pace)
+		indexes, unwritten := set.WriteIndexes(ctx, v.date.Load(), v.store.leastFileBytes/4, v.store.pace.Upkeep)
 		if set.Release(); len(indexes) > 0 {
 			v.writing.Lock()
 			sh.outcomes.Load().Adopt(indexes)

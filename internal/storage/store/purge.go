@@ -93,7 +93,7 @@ func (v keptVolume) LargestOutcomeFile() (bytes int64) {
 
 func (v keptVolume) RedactOutcomes(ctx context.Context) error {
 	sh := v.banks[v.liveBank.Load()]
-	r := once.Redaction{Hold: sh.holdOutcomes, Change: sh.changeOutcomes, Pacer: v.store.pace, PrefixBytes: slotKeyBytes, All: v.store.linked}
+	r := once.Redaction{Hold: sh.holdOutcomes, Change: sh.changeOutcomes, Pacer: v.store.pace.Upkeep, PrefixBytes: slotKeyBytes, All: v.store.linked}
 	return sh.note(r.Run(ctx))
 }
 

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/homestead-db/homestead/internal/storage/history"
+	"github.com/homestead-db/homestead/internal/storage/pace"
 	"github.com/homestead-db/homestead/internal/storage/pack"
 )
 
@@ -18,7 +19,7 @@ const batchBytes = 1 << 20
 // It looks up only those entries' pointers, so neither its work nor its memory grows with the bank.
 type packer struct {
 	bank      Bank
-	pacer     history.Pacer
+	pacer     *pace.Worker
 	from      []history.Extent // oldest first
 	fileBytes int64
 
@@ -30,6 +31,7 @@ type packer struct {
 }
 
 func (p *packer) add(ctx context.Context, e *history.Entry) error {
+	p.pacer.Breathe()
 	if p.batch.Add(*e); int64(p.batch.Bytes()) < min(batchBytes, p.fileBytes) {
 		return nil
 	}
@@ -54,7 +56,7 @@ func (p *packer) copyLive() (err error) {
 		moves[i].Key, sorted[i] = entries[i].Key, &moves[i]
 	}
 	slices.SortFunc(sorted, func(a, b *Move) int { return bytes.Compare(a.Key, b.Key) })
-	if p.pacer.Step(func() { err = p.mover.LookUp(sorted) }); err != nil {
+	if err = p.mover.LookUp(sorted, p.pacer.Breathe); err != nil {
 		return err
 	}
 	for i, m := range moves {
@@ -89,17 +91,10 @@ func (p *packer) close() {
 	p.mover, p.moves, p.bytes = nil, p.moves[:0], 0
 }
 
-// repack moves the live entries of some files to packs, and deletes those files.
-func (k *Keeper) repack(ctx context.Context, bank Bank, piece []history.Extent) error {
-	p := packer{bank: bank, pacer: k.Pace, fileBytes: bank.Inventory().FileBytes}
+// repack moves the live entries of some sealed files to packs. It is told whether to delete those files.
+func (k *Keeper) repack(ctx context.Context, bank Bank, piece []history.Extent, deleting bool) error {
+	p := packer{bank: bank, pacer: k.Pace.Upkeep.NewWorker(), from: piece, fileBytes: bank.Inventory().FileBytes}
 	defer p.close()
-	for _, e := range bank.Seal(piece) {
-		if e.Salt != 0 {
-			p.from = append(p.from, e)
-		} else if err := k.mend(ctx, bank, e.Number); err != nil { // only its pointers can show that it is the right file
-			return err
-		}
-	}
 	held := bank.HoldFiles()
 	defer held.Release()
 	var files []*history.File
@@ -110,12 +105,16 @@ func (k *Keeper) repack(ctx context.Context, bank Bank, piece []history.Extent) 
 		}
 		files = append(files, f)
 	}
+	interrupted := func() error {
+		p.pacer.Breathe()
+		return ctx.Err()
+	}
 	if len(files) == 0 {
 		return nil
-	} else if err := pack.Merge(files, k.Pace, ctx.Err, func(e *history.Entry) error { return p.add(ctx, e) }); err != nil {
+	} else if err := pack.Merge(files, p.pacer, interrupted, func(e *history.Entry) error { return p.add(ctx, e) }); err != nil {
 		return err
 	}
-	return p.commit(true)
+	return p.commit(deleting)
 }
 
 // Each gathering adds a file, and a layer to the tables. So unless many entries wait, it is followed by a rest.
@@ -133,12 +132,12 @@ func (k *Keeper) gather(ctx context.Context, v Volume, roomBytes func() int64) e
 	if len(inventory.Files) == 0 || bank.Damage() != nil {
 		return nil
 	}
-	defer k.collecting()()
-	files, p := bank.HoldFiles(), packer{bank: bank, pacer: k.Pace, from: inventory.Files[len(inventory.Files)-1:], fileBytes: inventory.FileBytes}
+	defer k.Pace.Upkeep.Collect(0)()
+	files, p := bank.HoldFiles(), packer{bank: bank, pacer: k.Pace.Upkeep.NewWorker(), from: inventory.Files[len(inventory.Files)-1:], fileBytes: inventory.FileBytes}
 	defer files.Release()
 	defer p.close()
 	var entries int64
-	err := s.Scattered.Drain(files, k.Pace, func(e *history.Entry) error {
+	err := s.Scattered.Drain(files, p.pacer, func(e *history.Entry) error {
 		entries++
 		return p.add(ctx, e)
 	})
@@ -147,10 +146,4 @@ func (k *Keeper) gather(ctx context.Context, v Volume, roomBytes func() int64) e
 	}
 	s.gatherAt = k.Now().Add(min(gatherRests*k.Now().Sub(began), longestGatherRest))
 	return bank.Note(err)
-}
-
-// collecting quickens the pace, until what it returns is called.
-func (k *Keeper) collecting() (end func()) {
-	was := k.Pace.Collecting.Swap(true)
-	return func() { k.Pace.Collecting.Store(was) }
 }

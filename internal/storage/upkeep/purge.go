@@ -42,7 +42,7 @@ func (k *Keeper) purge(ctx context.Context, v Volume, roomBytes func() int64) er
 		s.purging = new(purge)
 		s.purging.erasures, s.purging.left = v.BeginPurge()
 	}
-	defer k.Pace.Quicken(purgeRamp / time.Duration(k.volumes))()
+	defer k.Pace.Upkeep.Quicken(purgeRamp / time.Duration(k.volumes))()
 	done, err := k.Rewrite(ctx, v, &s.purging.left, roomBytes)
 	if done && err == nil {
 		done, err = v.PurgeSetAside(ctx, roomBytes)
@@ -61,9 +61,10 @@ func (k *Keeper) purge(ctx context.Context, v Volume, roomBytes func() int64) er
 
 // Rewrite does what is left of a purge, and reports whether that was all. It stops short if the disk lacks room.
 func (k *Keeper) Rewrite(ctx context.Context, v Volume, left *[]history.Extent, roomBytes func() int64) (done bool, err error) {
+	defer k.Pace.Upkeep.Collect(0)()
 	isLeft := func(e history.Extent) bool { return slices.Contains(*left, e) }
 	bank := v.Live()
-	_, err = k.collectSome(ctx, bank, new(bank.Inventory().victims(isLeft)), math.MaxInt64, roomBytes)
+	_, err = k.collectSome(ctx, bank, new(bank.Inventory().victims(isLeft)), 0, math.MaxInt64, roomBytes)
 	if err != nil || slices.ContainsFunc(v.Live().Inventory().Files, isLeft) {
 		return false, err
 	}

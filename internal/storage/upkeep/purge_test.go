@@ -25,6 +25,8 @@ type largeVolume struct {
 	lasted   time.Duration // the first of those users' data
 }
 
+func calm() float64 { return 0 }
+
 type soundBank struct{ Bank }
 
 func (soundBank) Damage() error        { return nil }
@@ -52,7 +54,7 @@ func (v *largeVolume) BeginPurge() (erasures uint64, _ []history.Extent) {
 func (v *largeVolume) Merge(context.Context, int64) error {
 	const step = 50 * time.Millisecond
 	for range v.work / step {
-		v.pacer.Step(func() { time.Sleep(step) })
+		v.pacer.Upkeep.Step(func() { time.Sleep(step) })
 	}
 	return nil
 }
@@ -66,7 +68,7 @@ func (v *largeVolume) Purged(time.Duration) {
 func TestALargeNodePurgesWithinADay(t *testing.T) {
 	for shards, work := range map[int]time.Duration{1: 6 * time.Hour, 6: 14 * time.Hour} {
 		synctest.Test(t, func(t *testing.T) {
-			k, fs := Keeper{Pace: pace.New(func() float64 { return 0 }), Now: time.Now}, vfs.NewMem()
+			k, fs := Keeper{Pace: pace.New(calm, calm), Now: time.Now}, vfs.NewMem()
 			var volumes []Volume
 			for i := range shards {
 				v := &largeVolume{pacer: k.Pace, work: work / time.Duration(shards), debt: OpenDebt(fs, fmt.Sprint("/", i))}

@@ -41,8 +41,8 @@ func (k *Keeper) salvage(ctx context.Context, v Volume, _ func() int64) (err err
 
 // mend writes a file again by following its pointers, unless it has lost values that are still wanted.
 func (k *Keeper) mend(ctx context.Context, bank Bank, n history.Number) error {
-	defer k.collecting()()
-	s := salvage{flaws: bank.Flaws(), sweep: history.Sweep{Pacer: k.Pace}}
+	defer k.Pace.Upkeep.Collect(0)()
+	s := salvage{flaws: bank.Flaws(), sweep: history.Sweep{Pacer: k.Pace.Upkeep}}
 	if s.flaws == nil {
 		return nil
 	}
@@ -76,17 +76,20 @@ func (k *Keeper) mend(ctx context.Context, bank Bank, n history.Number) error {
 	return err
 }
 
+func (k *Keeper) allPointers(ctx context.Context, bank Bank, visit func(key []byte, at history.Pointer, of history.Summary)) (err error) {
+	for from, more := []byte(nil), true; more && err == nil; more, err = from != nil, cmp.Or(err, ctx.Err()) {
+		k.Pace.Upkeep.Step(func() { from, err = bank.SomePointers(from, stepPointers, visit) })
+	}
+	return err
+}
+
 // pointersInto returns those of a file, in the order of their entries.
 func (k *Keeper) pointersInto(ctx context.Context, bank Bank, n history.Number) (moves []Move, err error) {
-	for from, more := []byte(nil), true; more && err == nil; more, err = from != nil, cmp.Or(err, ctx.Err()) {
-		k.Pace.Step(func() {
-			from, err = bank.SomePointers(from, stepPointers, func(key []byte, at history.Pointer, of history.Summary) {
-				if at.File() == n {
-					moves = append(moves, Move{Key: bytes.Clone(key), Was: at, Of: of})
-				}
-			})
-		})
-	}
+	err = k.allPointers(ctx, bank, func(key []byte, at history.Pointer, of history.Summary) {
+		if at.File() == n {
+			moves = append(moves, Move{Key: bytes.Clone(key), Was: at, Of: of})
+		}
+	})
 	slices.SortFunc(moves, func(a, b Move) int { return cmp.Compare(a.Was.Address, b.Was.Address) })
 	return moves, err
 }

@@ -110,8 +110,8 @@ func (i Inventory) entries() (n int64) {
 
 // A Mover moves entries to new files, while checkpoints go on.
 type Mover interface {
-	// LookUp sets Was and Of for those of some keys, in order, that have a pointer.
-	LookUp([]*Move) error
+	// LookUp sets Was and Of for those of some keys, in order, that have a pointer. It calls breathe between them.
+	LookUp(moves []*Move, breathe func()) error
 	NewWriter() *history.Writer
 	// Commit points the keys that have not changed meanwhile to their new entries. The new files are as old as
 	// the first of those that they are from, and take their place if they are emptied.
