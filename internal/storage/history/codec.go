@@ -36,25 +36,20 @@ type codec struct {
 	stored []byte
 	text   *s2.Dict
 	codes  *huff0.Decoder
-}
 
-func parseDictionary(stored []byte) (*s2.Dict, *huff0.Scratch, error) {
-	codes, rest, err := huff0.ReadTable(stored, nil)
-	if err != nil {
-		return nil, nil, err
-	}
-	if text := s2.NewDict(rest); text != nil {
-		return text, codes, nil
-	}
-	return nil, nil, errors.New("the dictionary has no text")
+	prepared sync.Once
+	encoder  encoder // without buffers
 }
 
 func newCodec(stored []byte) (*codec, error) {
-	text, codes, err := parseDictionary(stored)
+	codes, rest, err := huff0.ReadTable(stored, nil)
 	if err != nil {
 		return nil, err
 	}
-	return &codec{stored, text, codes.Decoder()}, nil
+	if text := s2.NewDict(rest); text != nil {
+		return &codec{stored: stored, text: text, codes: codes.Decoder()}, nil
+	}
+	return nil, errors.New("the dictionary has no text")
 }
 
 // suits reports whether the codec does nearly as well on a sample as one that has just learnt from it.
@@ -77,14 +72,17 @@ var noText = s2.MakeDict(make([]byte, s2.MinDictSize), nil).Bytes()
 
 // learn returns a codec for bodies like some, or nil if none would pay.
 func learn(sample [][]byte) *codec {
-	text := s2.MakeDict(bytes.Join(sample[:len(sample)/4], nil), nil)
+	joined := bytes.Join(sample[:len(sample)/4], nil)
+	text := s2.MakeDict(joined, nil)
 	if text == nil {
 		return nil
 	}
 	sample = sample[len(sample)/4:]
 	var matched []byte
+	e := encoder{text: text, short: newMatcher(joined)}
 	for _, body := range sample {
-		matched = append(matched, text.Encode(nil, body)...)
+		e.match(body)
+		matched = append(matched, e.buffer...)
 	}
 	whole := bytes.Join(sample, nil)
 	table, size := codesFor(whole)
@@ -125,19 +123,33 @@ func (c *codec) decode(into []byte, how method, body []byte) (_ []byte, err erro
 	return c.text.Decode(into, body)
 }
 
-// An encoder belongs to one writer. Its tables are too large to keep for every file.
+// An encoder belongs to one writer, but shares its tables.
 type encoder struct {
-	text   *s2.Dict // nil if it has none
-	codes  *huff0.Scratch
-	buffer []byte
+	text          *s2.Dict // nil if it has none
+	short         *matcher // of the same text
+	codes         *codebook
+	buffer, coded []byte
 }
 
 func (c *codec) newEncoder() *encoder {
-	text, codes, _ := parseDictionary(c.stored) // as it was once before
-	if codes.Reuse = huff0.ReusePolicyMust; bytes.Equal(text.Bytes(), noText) {
-		text = nil
+	c.prepared.Do(func() { // and not before, as most files are only read
+		c.encoder.codes = newCodebook(c.codes)
+		if stored := c.text.Bytes(); !bytes.Equal(stored, noText) {
+			_, start := binary.Uvarint(stored)
+			c.encoder.text, c.encoder.short = c.text, newMatcher(stored[start:])
+		}
+	})
+	return new(c.encoder)
+}
+
+// match fills the buffer. A body that is long, or unlike the text, is searched for repeats of its own too.
+func (e *encoder) match(body []byte) {
+	if len(body) <= maxMatcherBytes {
+		if e.buffer = e.short.append(e.buffer[:0], body); len(e.buffer) <= len(body)*2/3 {
+			return
+		}
 	}
-	return &encoder{text: text, codes: codes}
+	e.buffer = e.text.Encode(e.buffer[:cap(e.buffer)], body)
 }
 
 // encode returns the shortest form of a body, which is valid until the next call.
@@ -146,18 +158,16 @@ func (e *encoder) encode(body []byte) (method, []byte) {
 		return plain, body
 	}
 	if e.text != nil {
-		e.buffer = e.text.Encode(e.buffer[:cap(e.buffer)], body)
+		e.match(body)
 	} else if len(body) < maxCodedBytes {
-		const literal = 61 << 2 // S2's tag, before two bytes of length
-		e.buffer = append(binary.AppendUvarint(e.buffer[:0], uint64(len(body))), literal)
-		e.buffer = append(binary.LittleEndian.AppendUint16(e.buffer, uint16(len(body)-1)), body...)
+		e.buffer = appendLiteral(binary.AppendUvarint(e.buffer[:0], uint64(len(body))), body)
 	} else {
 		e.buffer = s2.Encode(e.buffer[:cap(e.buffer)], body)
 	}
 	how, shortest := matched, e.buffer
-	if len(shortest) < maxCodedBytes {
-		if coded, _, err := huff0.Compress1X(shortest, e.codes); err == nil {
-			how, shortest = matchedCoded, coded
+	if len(shortest) < maxCodedBytes && e.codes != nil {
+		if e.coded = e.codes.encode(e.coded, shortest); len(e.coded) < len(shortest) {
+			how, shortest = matchedCoded, e.coded
 		}
 	}
 	if len(shortest) >= len(body) {
