@@ -134,7 +134,7 @@ func (rs *ReadSet) locate(key []byte) (presence, pointer, error) {
 
 func (rs *ReadSet) loadList(group []byte, width int) error {
 	s := rs.slot
-	r, _, err := rs.shard.readLists(s, width, group, groupEnd(group, width), 0)
+	r, _, err := readLists(rs.shard.walk, s, width, group, groupEnd(group, width), 0)
 	if err != nil {
 		return err
 	} else if len(r) == 0 {

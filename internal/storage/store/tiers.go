@@ -157,14 +157,6 @@ func (sh *Bank) entry(key, value []byte, err error) ([]byte, []byte, error) {
 	return key[min(len(key), slotKeyBytes):], value, sh.note(err)
 }
 
-// pointers visits the History keys that the base has in part of a slot.
-func (sh *Bank) pointers(slot topology.Slot, from, to []byte, visit func(key []byte, at pointer, head byte) bool) error {
-	return sh.walk(slot, History, from, to, func(key []byte, it *bankIterator) bool {
-		at, of, ok := it.pointer()
-		return ok && visit(key, at, of.Head)
-	})
-}
-
 // A pinnedBank is what a bank had on disk at one moment.
 type pinnedBank struct {
 	shard *Bank
