@@ -138,7 +138,7 @@ func (w *world) callFor(r *request) *call.Call {
 		run(append([]string{"EXISTS"}, slices.Repeat([]string{guard}, 200)...)...)
 	}
 	if key := "b{" + r.Partition + "}"; r.ballast > 0 && r.Kind == history.Write {
-		run("SET", key, strings.Repeat("b", r.ballast))
+		run("SET", key, ballastOf(key, r.ballast))
 	} else if r.ballast > 0 {
 		run("GET", key)
 	}
