@@ -16,4 +16,11 @@ Six hours of work in one shard now keep the data for 20.0 hours, and 14 hours in
 ## What is left
 
 - A node purges one shard at a time on one core, and its other upkeep waits. A restart begins that shard again.
-- Each history file from before format 5 costs a pass over all of its shard's pointers, the first time that it is written again.
+
+## Files from before format 5
+
+Such a file has no salt, so only its pointers can show that it is the right one. Each cost a pass over all of its shard's pointers. For a shard of 300 GB that is 1,200 passes of about eight minutes, or a week.
+
+They are now copied like any other file, but deleted only after a pass has found no pointer into them. One that still has some is mended. A pass serves all the files that were copied into a fifth of the free space, or a seventeenth on a disk that is nearly full. A disk that takes writes has room for its largest shard, so that is at most five passes for a shard, or seventeen.
+
+Comparing sums of pointers with sums of entries would need no room, but every write between the two would look like damage.

@@ -32,7 +32,7 @@ Gathering saves the disk's time and not the processor's: the runs took 138 and 1
 
 A collection now reads its own files' entries, and looks up their pointers, a sorted megabyte at a time. A file is a series of sorted runs, one for each checkpoint, so a merge of the runs sorts up to sixteen files in 16 MiB of buffers. Each pack is committed as it fills, and the old files go with the last.
 
-Marks had also shown that a file was the one that its pointers meant. A file's salt and its count of entries show that too. Files from before format 5 have no salt, so they are moved by following their pointers, as damaged ones are.
+Marks had also shown that a file was the one that its pointers meant. A file's salt and its count of entries show that too. Files from before format 5 have no salt, so they are deleted only after [a pass over the pointers](bug-paced-purge.md#files-from-before-format-5).
 
 Which files are worth it is still found by going through all pointers. But that is now an estimate, which takes a counter for each file and a million pointers a second, and holds nothing open in between. It is due when deletes come to a tenth of the entries, so it costs at most ten pointers for each, or else a hundredth of the time. A purge needs no estimate.
 

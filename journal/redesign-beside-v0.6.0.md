@@ -13,7 +13,7 @@ With 300,000 users. Neither build passes.
 | v0.6.0 | 65,700, 67,500, 70,300\* | 130, 353, ∞ | 198, 899, ∞ | 11.0, 9.4, 18.2 | None, none, 2.5% |
 | 46feafbe | 89,600, 95,500, 95,300 | 103, 101, 213 | 209, 181, 406 | 4.9, 4.6, 4.8 | None |
 
-A core does 1.4 times the work, where the aim is 1.8. The nodes now leave half of their cores idle, so the processor no longer sets the tail. The disk probably does: both builds wrote 380 to 430 MB/s to it, or about 4 kB a write, and a sync's p99 was 13 to 38 ms. That guess has not been tested.
+A core does 1.4 times the work, where the aim is 1.8. The nodes now leave half of their cores idle, so the processor no longer sets the tail. The disk probably does: both builds wrote 380 to 430 MB/s to it, or about 4 kB a write, and a sync's p99 was 13 to 38 ms. [The bytes are accounted for](bytes-on-disk.md) elsewhere.
 
 ## The shop at 400,000
 
@@ -24,7 +24,7 @@ With 100,000 users, and writes tripled for the second half. Neither build passes
 | v0.6.0 | 26,500\*, 27,900\*, 32,500\* | 111, 89, ∞ | 12%, 2.2%, 32% | 29, 26, 57 |
 | 5fc61bd3 | 36,400\*, 36,700, 33,600\* | 82, 76, 101 | 18%, 11%, 26% | 38, 40, 72 |
 
-**The burst may have got worse.** The new build's calm run refused five times as much as the old build's calmest, with half of the cores idle and slower syncs. The cause is not known.
+The new build's calm run refused five times as much as the old build's calmest, so we feared that the burst had got worse. **The cause is the shared disk.** With the folders in memory, in runs of 50 s, the new build's write p99s were 78.7, 78.1 and 79.5 ms, against v0.6.0's 621, 89 and ∞. That disk [drops to half its speed](bytes-on-disk.md#what-the-disk-does) at a moment that differs from run to run, and that moment decides how much is refused.
 
 ## A higher limit for splitting a reactor
 
