@@ -17,6 +17,8 @@ import (
 var (
 	savedMiB      = flag.Int64("saved", 150, "of orders, for BenchmarkSaving")
 	checkpointMiB = flag.Int64("checkpoint", 28, "applied between its checkpoints")
+	savingUsers   = flag.Int("saving-users", 50_000, "that it has")
+	savingMiB     = flag.Int64("saving-memory", 1024, "MiB that it may use")
 )
 
 // BenchmarkSaving has a replica of one of six shards take the reference workload's writes, which are made
@@ -24,7 +26,7 @@ var (
 func BenchmarkSaving(b *testing.B) {
 	for _, format := range []string{"noise", "json"} {
 		b.Run(format, func(b *testing.B) {
-			s := newShopOf(50_000, topology.SlotRange{End: topology.Slots / 6}, format == "json")
+			s := newShopOf(*savingUsers, topology.SlotRange{End: topology.Slots / 6}, format == "json")
 			batches, writes := s.record(*savedMiB << 20)
 			for _, role := range []string{"follower", "leader"} {
 				b.Run(role, func(b *testing.B) {
@@ -60,7 +62,7 @@ func (s *shop) record(payloadBytes int64) (batches [][]byte, writes int64) {
 }
 
 func (s *shop) replay(b *testing.B, batches [][]byte, writes float64, leads bool) {
-	data := must(store.Open(b.TempDir(), store.Options{MemoryBytes: 1 << 30}))
+	data := must(store.Open(b.TempDir(), store.Options{MemoryBytes: *savingMiB << 20}))
 	data.Hurry()
 	s.open(data)
 	s.shard.SetWarm(leads)
