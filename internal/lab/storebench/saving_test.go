@@ -3,7 +3,9 @@ package storebench
 import (
 	"bytes"
 	"flag"
+	"math/rand/v2"
 	"runtime"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -58,7 +60,33 @@ func (s *shop) record(payloadBytes int64) (batches [][]byte, writes int64) {
 		writes += h.writes
 	}
 	s.homes = nil
-	return batches, writes
+	return interleave(batches, s.random), writes
+}
+
+// interleave spreads each visit's writes among those of the next few seconds, and cuts them into entries as small as a node's.
+func interleave(batches [][]byte, random *rand.Rand) (entries [][]byte) {
+	const spreadWrites, entryWrites = 100_000, 16
+	var turns []topology.Slot
+	bySlot := map[topology.Slot][][]byte{}
+	for _, effects := range batches {
+		for transaction := range store.Transactions(effects) {
+			for w := range store.Writes(transaction) {
+				turns, bySlot[w.Slot] = append(turns, w.Slot), append(bySlot[w.Slot], transaction)
+				break
+			}
+		}
+	}
+	for some := range slices.Chunk(turns, spreadWrites) {
+		random.Shuffle(len(some), func(i, j int) { some[i], some[j] = some[j], some[i] })
+	}
+	for some := range slices.Chunk(turns, entryWrites) {
+		var effects []byte
+		for _, slot := range some {
+			effects, bySlot[slot] = append(effects, bySlot[slot][0]...), bySlot[slot][1:]
+		}
+		entries = append(entries, effects)
+	}
+	return entries
 }
 
 func (s *shop) replay(b *testing.B, batches [][]byte, writes float64, leads bool) {
