@@ -7,7 +7,6 @@ package delta
 import (
 	"encoding/binary"
 	"errors"
-	"iter"
 
 	"github.com/cespare/xxhash/v2"
 )
@@ -33,69 +32,55 @@ const HashBytes = 8
 
 // A piece is some bytes of a result.
 type piece struct {
-	size int
-	text []byte // nil if it is copied
-	from int
-}
-
-func (p piece) part(start, end int) piece {
-	if p.text != nil {
-		return piece{size: end - start, text: p.text[start:end]}
-	}
-	return piece{size: end - start, from: p.from + start}
+	size, from int
+	copied     bool // from the old value, or else from the delta itself
 }
 
 func appendHead(buf []byte, hash uint64, size int) []byte {
 	return binary.AppendUvarint(binary.LittleEndian.AppendUint64(buf, hash), uint64(size))
 }
 
-func (p piece) append(buf []byte) []byte {
-	switch {
-	case p.size == 0:
+func appendText(buf, text []byte) []byte {
+	if len(text) == 0 {
 		return buf
-	case p.text != nil:
-		return append(binary.AppendUvarint(buf, uint64(2*p.size)), p.text...)
 	}
-	return binary.AppendUvarint(binary.AppendUvarint(buf, uint64(2*p.size+1)), uint64(p.from))
+	return append(binary.AppendUvarint(buf, uint64(2*len(text))), text...)
 }
 
-// cutNumber returns a nil rest unless buf starts with a number that is no more than limit.
-func cutNumber(buf []byte, limit int) (number int, rest []byte) {
-	n, width := binary.Uvarint(buf)
-	if width <= 0 || n > uint64(limit) {
-		return 0, nil
-	}
-	return int(n), buf[width:]
+func appendCopy(buf []byte, from, size int) []byte {
+	return binary.AppendUvarint(binary.AppendUvarint(buf, uint64(2*size+1)), uint64(from))
 }
 
-// cutPiece returns a nil rest if there is none.
-func cutPiece(buf []byte) (p piece, rest []byte) {
-	n, rest := cutNumber(buf, 2*MaxBytes+1)
-	switch p.size = n / 2; {
-	case p.size == 0:
-		return p, nil
-	case n%2 == 1:
-		p.from, rest = cutNumber(rest, MaxBytes)
-		return p, rest
-	case p.size > len(rest):
-		return p, nil
+// numberAt returns the varint at an offset, and the offset after it. One that is cut short or too long counts as tooLarge.
+func numberAt(buf []byte, at int) (number, next int) {
+	for shift := 0; shift < numberBits && at < len(buf); shift += 7 {
+		b := buf[at]
+		if number, at = number|int(b&0x7f)<<shift, at+1; b < 0x80 {
+			return number, at
+		}
 	}
-	p.text = rest[:p.size]
-	return p, rest[p.size:]
+	return tooLarge, at
 }
+
+const numberBits, tooLarge = 21, 1 << 21
 
 // Cut splits off the delta at the start of buf, unless that is malformed.
 func Cut(buf []byte) (d Delta, rest []byte, ok bool) {
-	if len(buf) < HashBytes {
+	left, at := numberAt(buf, HashBytes)
+	for ok = left <= MaxBytes; ok && left > 0; {
+		var n, from int
+		if n, at = numberAt(buf, at); n%2 == 1 {
+			from, at = numberAt(buf, at)
+		} else {
+			at += n / 2
+		}
+		left -= n / 2
+		ok = n > 1 && left >= 0 && from <= MaxBytes && at <= len(buf)
+	}
+	if !ok {
 		return nil, nil, false
 	}
-	left, rest := cutNumber(buf[HashBytes:], MaxBytes)
-	for left > 0 && rest != nil {
-		var p piece
-		p, rest = cutPiece(rest)
-		left -= p.size
-	}
-	return buf[:len(buf)-len(rest)], rest, left == 0 && rest != nil
+	return buf[:at], buf[at:], true
 }
 
 const spareBit = 1
@@ -110,28 +95,35 @@ func (d Delta) Rename() { d[0] ^= spareBit }
 
 // Size returns that of the result.
 func (d Delta) Size() int {
-	size, _ := cutNumber(d[HashBytes:], MaxBytes)
+	size, _ := numberAt(d, HashBytes)
 	return size
 }
 
-func (d Delta) pieces() iter.Seq[piece] {
-	return func(yield func(piece) bool) {
-		for _, rest := cutNumber(d[HashBytes:], MaxBytes); len(rest) > 0; {
-			var p piece
-			if p, rest = cutPiece(rest); !yield(p) {
-				return
-			}
+func (d Delta) pieces(yield func(piece) bool) {
+	for _, at := numberAt(d, HashBytes); at < len(d); {
+		var p piece
+		if p, at = d.pieceAt(at); !yield(p) {
+			return
 		}
 	}
+}
+
+func (d Delta) pieceAt(at int) (p piece, next int) {
+	n, at := numberAt(d, at)
+	if n%2 == 0 {
+		return piece{n / 2, at, false}, at + n/2
+	}
+	from, next := numberAt(d, at)
+	return piece{n / 2, from, true}, next
 }
 
 // Apply appends the result to buf.
 func (d Delta) Apply(buf, old []byte) ([]byte, error) {
 	start := len(buf)
-	for p := range d.pieces() {
+	for p := range d.pieces {
 		switch {
-		case p.text != nil:
-			buf = append(buf, p.text...)
+		case !p.copied:
+			buf = append(buf, d[p.from:p.from+p.size]...)
 		case p.from+p.size > len(old):
 			return nil, ErrMismatch
 		default:

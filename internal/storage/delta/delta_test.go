@@ -46,7 +46,7 @@ func TestDeltasInARowAndComposed(t *testing.T) {
 			var err error
 			if i == 0 {
 				all = d
-			} else if all, err = all.Then(d); err != nil || len(all) > len(value)*3/2+32 {
+			} else if all, err = all.Then(nil, d); err != nil || len(all) > len(value)*3/2+32 {
 				t.Fatalf("seed %d: composed %d bytes for a value of %d: %v", seed, len(all), len(value), err)
 			} else if !bytes.Equal(all[:HashBytes], d[:HashBytes]) {
 				t.Fatalf("seed %d: composed, it lacks the last one's name", seed)
@@ -100,8 +100,8 @@ func FuzzAcceptedDeltasAreSafeToUse(f *testing.F) {
 			return
 		}
 		_, _ = Resolve(old, first, second)
-		if both, err := first.Then(second); err == nil {
-			_, _ = both.Apply(nil, old)
+		if both, err := first.Then(nil, second); err == nil {
+			_, _ = Delta(both).Apply(nil, old)
 		}
 	})
 }

@@ -45,11 +45,10 @@ func Append(buf, old, value []byte) []byte {
 		for at > done && at+shift > 0 && value[at-1] == old[at+shift-1] {
 			at--
 		}
-		buf = piece{size: at - done, text: value[done:at]}.append(buf)
-		buf = piece{size: end - at, from: at + shift}.append(buf)
+		buf = appendCopy(appendText(buf, value[done:at]), at+shift, end-at)
 		done, at, searchAfter = end, end, firstSearch
 	}
-	return piece{size: len(value) - done, text: value[done:]}.append(buf)
+	return appendText(buf, value[done:])
 }
 
 func hasAt(b []byte, at int, word []byte) bool {

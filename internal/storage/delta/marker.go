@@ -21,11 +21,11 @@ func ResolveOrMark(value []byte, deltas ...Delta) []byte {
 	return value
 }
 
-// Compose joins two deltas. Those that do not fit leave one that will not either.
-func Compose(first, second Delta) Delta {
-	both, err := first.Then(second)
+// Compose appends two deltas as one. Those that do not fit leave one that will not either.
+func Compose(buf []byte, first, second Delta) []byte {
+	both, err := first.Then(buf, second)
 	if err != nil {
-		return second
+		return append(buf, second...)
 	}
 	return both
 }

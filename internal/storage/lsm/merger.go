@@ -47,7 +47,7 @@ func (o operands) Finish(includesBase bool) (value []byte, _ io.Closer, err erro
 		if !ok {
 			return nil, nil, fmt.Errorf("%w: %w", history.ErrDamaged, delta.ErrMismatch)
 		}
-		all = delta.Compose(all, d)
+		all = delta.Compose(make([]byte, 0, len(all)+len(d)), all, d)
 	}
 	if baseless {
 		return delta.Marker(all), nil, nil

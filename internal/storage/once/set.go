@@ -11,6 +11,7 @@ import (
 
 	"github.com/homestead-db/homestead/internal/base/wire"
 	"github.com/homestead-db/homestead/internal/storage/history"
+	"github.com/homestead-db/homestead/internal/sys/prefetch"
 )
 
 // A File is the durable part of one file. Its owner records it, along with the rest of a checkpoint.
@@ -129,6 +130,13 @@ func (s *Set) MayHave(key []byte) bool {
 	}
 	h := xxhash.Sum64(key)
 	return indexes != nil && slices.ContainsFunc(*indexes, func(x *Index) bool { return x.filter.Contains(h) })
+}
+
+// Expect adds to a batch what MayHave will wait for.
+func (s *Set) Expect(batch *prefetch.Batch, key []byte) {
+	if s.table != nil {
+		s.table.expect(batch, hashOf(key))
+	}
 }
 
 // Get returns a key's outcome, or nil. An id that was used again after its time has the later one.

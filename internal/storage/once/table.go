@@ -5,6 +5,8 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+
+	"github.com/homestead-db/homestead/internal/sys/prefetch"
 )
 
 // An entry says where some key's outcome is. From the top, its bits are
@@ -68,6 +70,16 @@ const fullest, emptiest = 14, 11
 func (t *table) part(h hash) *part { return &t.parts[h>>hashBits] }
 
 func home(e entry, homes int) int { return int(uint64(e.hash()) * uint64(homes) >> hashBits) }
+
+// expect adds to a batch the place at which a hash's entries begin.
+func (t *table) expect(batch *prefetch.Batch, h hash) {
+	p := t.part(h)
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.homes > 0 {
+		prefetch.Value(batch, &p.places[home(entry(h)<<placeBits, p.homes)])
+	}
+}
 
 // find appends the entries that may be a hash's.
 func (t *table) find(found []entry, h hash) []entry {

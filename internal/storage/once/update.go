@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/homestead-db/homestead/internal/storage/history"
+	"github.com/homestead-db/homestead/internal/sys/prefetch"
 )
 
 const (
@@ -146,9 +147,17 @@ func (u *Update) Commit() *Set {
 		s.table.keep(func(o ordinal) bool { return kept[o] })
 		s.table.indexes.Store(new(slices.DeleteFunc(slices.Clone(s.table.allIndexes()), func(x *Index) bool { return s.Find(x.of.Number) == nil })))
 	}
+	const together = 64
+	var ahead prefetch.Batch
 	for _, piece := range u.added {
-		for _, a := range piece {
-			s.table.add(a.hash, a.entry)
+		for some := range slices.Chunk(piece, together) {
+			for _, a := range some {
+				s.table.expect(&ahead, a.hash)
+			}
+			ahead.Load()
+			for _, a := range some {
+				s.table.add(a.hash, a.entry)
+			}
 		}
 	}
 	return new(*s)

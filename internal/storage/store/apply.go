@@ -1,6 +1,7 @@
 package store
 
 import (
+	"github.com/homestead-db/homestead/internal/storage/delta"
 	"github.com/homestead-db/homestead/internal/storage/table"
 	"github.com/homestead-db/homestead/internal/sys/prefetch"
 )
@@ -25,8 +26,8 @@ func (sh *Bank) apply(effects []byte) error {
 	if sh.applier == nil {
 		sh.applier = &applier{Bank: sh}
 	}
-	sh.applier.batch.Bytes(effects[:min(len(effects), patchAheadBytes)]) // which came some milliseconds ago
-	sh.applier.batch.Load()
+	sh.applier.ahead.Batch.Bytes(effects[:min(len(effects), patchAheadBytes)]) // which came some milliseconds ago
+	sh.applier.ahead.Batch.Load()
 	for rest := effects; len(rest) > 0; {
 		number, body, after, ok := cutTransaction(rest)
 		if !ok || number < sh.bounds.First || number >= sh.bounds.End || !wellFormed(body) {
@@ -42,13 +43,10 @@ func (sh *Bank) apply(effects []byte) error {
 }
 
 // An applier is the loop's memory for applying a bank's effects.
-//
-// A write follows three pointers, each to memory that is likely to be cold: the slot, its place in the
-// index, and the old record. So each step is taken for a batch of writes before the next, and their waits overlap.
 type applier struct {
 	*Bank
 	account  account
-	batch    prefetch.Batch
+	ahead    Lookahead
 	upcoming []upcomingWrite
 	held     *slot // whose transaction is under way
 }
@@ -56,9 +54,17 @@ type applier struct {
 type upcomingWrite struct {
 	record record
 	name   table.Name
+	value  int // its offset in the record
 	slot   *slot
-	reader table.Reader
 	last   bool // of its transaction
+}
+
+// appliedBytes returns about the size of the record that it leaves in memory, if the old value is there.
+func (w *upcomingWrite) appliedBytes() int {
+	if w.record.operation() == opPatch {
+		return w.value + 1 + delta.Delta(w.record[w.value:]).Size()
+	}
+	return len(w.record)
 }
 
 func (a *applier) run(effects []byte) {
@@ -71,12 +77,14 @@ func (a *applier) run(effects []byte) {
 	for len(effects) > 0 {
 		number, body, rest, _ := cutTransaction(effects)
 		s := a.slot(number) // no other is held here, as this may take the bank's lock
-		prefetch.Value(&a.batch, s.front())
+		prefetch.Value(&a.ahead.Batch, s.front())
 		for len(body) > 0 {
 			name, value, end := table.Layout(body)
 			a.upcoming = append(a.upcoming, upcomingWrite{})
 			w := &a.upcoming[len(a.upcoming)-1]
-			w.record, w.name, w.slot, w.last = body[:end:end], b.name(Space(body[name]), body[name+1:value]), s, end == len(body)
+			w.name = b.name(Space(body[name]), body[name+1:value])
+			w.record, w.value, w.slot, w.last = body[:end:end], value, s, end == len(body)
+			a.ahead.add(s, w.name.Hash, patchAheadBytes)
 			if body = body[end:]; len(a.upcoming) == aheadRecords {
 				a.flush()
 			}
@@ -89,28 +97,19 @@ func (a *applier) run(effects []byte) {
 	a.settle(&a.account)
 }
 
-func (a *applier) lookAhead() {
-	batch := &a.batch
-	batch.Load()
-	for i := range a.upcoming {
-		w := &a.upcoming[i]
-		a.account.blocks.Expect(a.store.budget.heap, batch, w.record.appliedBytes(), patchAheadBytes)
-		w.reader, _ = w.slot.Read()
-		if w.reader.ExpectPlace(batch, w.name.Hash); w.last && w.slot.tail != nil {
-			prefetch.Value(batch, w.slot.tail)
-		}
-	}
-	batch.Load()
-	for i := range a.upcoming {
-		w := &a.upcoming[i]
-		w.reader.ExpectRecord(batch, w.name.Hash, patchAheadBytes)
-	}
-	batch.Load()
-}
-
 // flush applies the upcoming writes.
 func (a *applier) flush() {
-	a.lookAhead()
+	a.ahead.Batch.Load()
+	for i := range a.upcoming {
+		w := &a.upcoming[i]
+		a.account.blocks.Expect(a.store.budget.heap, &a.ahead.Batch, w.appliedBytes(), patchAheadBytes)
+	}
+	for i := range a.upcoming {
+		if w := &a.upcoming[i]; w.last && w.slot.tail != nil {
+			prefetch.Value(&a.ahead.Batch, w.slot.tail)
+		}
+	}
+	a.ahead.Load()
 	for i := range a.upcoming {
 		w := &a.upcoming[i]
 		if a.held == nil {
@@ -134,7 +133,7 @@ func (a *applier) begin(s *slot) {
 }
 
 func (a *applier) write(w *upcomingWrite) {
-	s, r := w.slot, w.record
+	s, r, space := w.slot, w.record, Space(w.name.Space())
 	if r.operation() == opDrop {
 		s.drops++
 		s.list(len(s.active.entries), Members, s.active.heap.Store(&a.account.blocks, r))
@@ -142,13 +141,13 @@ func (a *applier) write(w *upcomingWrite) {
 	}
 	at, old := s.Seek(w.name)
 	if r.operation() == opPatch {
-		a.account.record = s.appendPatched(a.account.record[:0], at.Ref, old, r)
+		a.account.record = s.appendPatched(a.account.record[:0], at.Ref, old, w.name, delta.Delta(r[w.value:]))
 		r = a.account.record
 	} else if s.gaps.tree != nil {
 		s.gaps.split(r)
 	}
-	a.tombstone = a.tombstone || Space(w.name.Space) == Members && isTombstone(w.record)
-	s.write(at, r)
+	a.tombstone = a.tombstone || space == Members && isTombstone(w.record)
+	s.write(at, space, r)
 }
 
 func (a *applier) end() {
@@ -156,6 +155,7 @@ func (a *applier) end() {
 	if s.active.members >= eagerMembers && a.warm.Load() {
 		s.active.sort(Members)
 	}
-	a.held, s.account, s.tail = nil, nil, &s.active.entries[len(s.active.entries)-1]
+	room := s.active.entries[:cap(s.active.entries)]
+	a.held, s.account, s.tail = nil, nil, &room[min(len(s.active.entries), len(room)-1)]
 	s.Unlock()
 }

@@ -204,7 +204,8 @@ func (b *budget) tidy(breathe func()) {
 	b.compact(b.limitBytes/2, math.MaxInt, breathe)
 	const keptBytes = 16 << 20 // which would soon be wanted again
 	if !b.repeatable {
-		table.ReleaseIdle(max(b.unusedBytes()-b.heap.WasteBytes(), keptBytes))
+		// Giving a page back breaks up its huge page, so idle ones may take what the gaps do not.
+		table.ReleaseIdle(max(b.unusedBytes()+b.limitBytes/wasteShare-b.heap.WasteBytes(), keptBytes))
 	}
 }
 

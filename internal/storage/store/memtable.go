@@ -41,8 +41,8 @@ func (s *slot) placeInActive(ref table.Ref) int {
 }
 
 // write makes a record its name's newest, and dirty.
-func (s *slot) write(at table.Place, r record) {
-	m, space, place := &s.active, r.space(), len(s.active.entries)
+func (s *slot) write(at table.Place, space Space, r record) {
+	m, place := &s.active, len(s.active.entries)
 	if old := at.Ref; old != 0 && old.Tag() == cleanTag {
 		s.countClean(space, old, -1)
 	} else if old != 0 {
@@ -53,10 +53,14 @@ func (s *slot) write(at table.Place, r record) {
 			s.Release(nil, old) // the table has it still
 		}
 	}
-	ref := s.putAt(at, r)
+	ref := s.putAt(at, space, r)
 	ref.Hold()
 	ref.SetTag(s.tagFor(place))
-	s.list(place, space, ref)
+	if ref == at.Ref && place < len(m.entries) { // which spares the list, likely to be cold, a write
+		s.countDirty(m.heap.Size(ref))
+	} else {
+		s.list(place, space, ref)
+	}
 }
 
 // replaceable reports that no clone or tree has an entry. Nor is it a deletion from History, of which a
@@ -94,10 +98,10 @@ func (m *memtable) record(place int) record { return m.heap.Record(m.ref(place))
 // aheadRecords are loaded together. By the time that a memtable is read, the processor has long forgotten it.
 const aheadRecords = 64
 
-// expect loads the beginnings of some records from a place on.
-func (m *memtable) expect(batch *prefetch.Batch, from int) {
+// expect loads up to so many bytes of some records, from a place on.
+func (m *memtable) expect(batch *prefetch.Batch, from, bytes int) {
 	for place := from; place < min(from+aheadRecords, len(m.entries)); place++ {
-		m.ref(place).Expect(batch, prefetch.LineBytes/2)
+		m.ref(place).Expect(batch, bytes)
 	}
 	batch.Load()
 }

@@ -62,15 +62,15 @@ func (gs *Glances) Take(buf []byte) []byte {
 	batch.Load()
 	for i := range all {
 		g := &all[i]
-		g.reader, _ = g.slot.Read()
-		if g.reader.ExpectPlace(batch, g.name.Hash); g.key.Space != 0 {
+		g.slot.Read(&g.reader)
+		if g.reader.ExpectPlace(batch, g.name.Hash); g.key.Hash != 0 {
 			g.reader.ExpectPlace(batch, g.key.Hash)
 		}
 	}
 	batch.Load()
 	for i := range all {
 		g := &all[i]
-		if g.reader.ExpectRecord(batch, g.name.Hash, glanceAheadBytes); g.key.Space != 0 {
+		if g.reader.ExpectRecord(batch, g.name.Hash, glanceAheadBytes); g.key.Hash != 0 {
 			g.reader.ExpectRecord(batch, g.key.Hash, glanceAheadBytes)
 		}
 	}
@@ -113,17 +113,17 @@ func (g *PointLookup) AwaitHeader() (header []byte, known bool) {
 	}
 	g.slot.Lock()
 	defer g.slot.Unlock()
-	g.reader, _ = g.slot.Read()
+	g.slot.Read(&g.reader)
 	g.take([]byte{})
 	return g.Header, g.Known
 }
 
 func (g *PointLookup) take(buf []byte) []byte {
 	header, known := g.settled(g.name)
-	if g.Header, buf = copyOut(buf, header); g.key.Space != 0 {
+	if g.Header, buf = copyOut(buf, header); g.key.Hash != 0 {
 		value, hotKnown := g.settled(g.key)
 		if value == nil {
-			old, oldKnown := g.settled(table.Name{Hash: g.key.Hash, Space: byte(History), Key: g.key.Key}) // which has no patches
+			old, oldKnown := g.settled(table.NewName(g.key.Hash, byte(History), g.key.Key)) // which has no patches
 			g.unlisted = known && hotKnown && !oldKnown
 			value, hotKnown = old, old != nil || hotKnown && oldKnown
 		}
@@ -146,7 +146,7 @@ func copyOut(buf, value []byte) (copied, grown []byte) {
 func (g *PointLookup) settled(name table.Name) (value []byte, known bool) {
 	switch kind, value := g.reader.Get(name, true); operation(kind) {
 	case 0:
-		return nil, g.slot.complete().has(Space(name.Space))
+		return nil, g.slot.complete().has(Space(name.Space()))
 	case opPut:
 		return value, true
 	default:

@@ -5,7 +5,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"iter"
-	"math"
 
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/storage/delta"
@@ -127,17 +126,8 @@ func records(buf []byte, from int) iter.Seq2[int, record] {
 // wellFormed reports whether buf is a sequence of whole records.
 func wellFormed(buf []byte) bool {
 	for len(buf) > 0 {
-		keyBytes, n := binary.Uvarint(buf[1:])
-		if n <= 0 || keyBytes > math.MaxInt32 {
-			return false
-		}
-		valueBytes, m := binary.Uvarint(buf[1+n:])
-		if m <= 0 || valueBytes > math.MaxInt32 {
-			return false
-		}
-		name := 1 + n + m
-		end := uint64(name) + 1 + keyBytes + valueBytes
-		if end > uint64(len(buf)) {
+		name, value, end, whole := table.Parse(buf)
+		if !whole {
 			return false
 		}
 		op, space := operation(buf[0]), Space(buf[name])
@@ -145,7 +135,7 @@ func wellFormed(buf []byte) bool {
 			return false
 		}
 		if op == opPatch {
-			if _, rest, ok := delta.Cut(buf[end-valueBytes : end]); !ok || len(rest) > 0 || !patchable(space) {
+			if _, rest, ok := delta.Cut(buf[value:end]); !ok || len(rest) > 0 || !patchable(space) {
 				return false
 			}
 		}
@@ -201,12 +191,19 @@ type slab []byte
 const slabBytes = 4 << 10
 
 func (s *slab) record(op operation, space Space, key, value []byte) record {
-	if size := recordBytes(key, value); size > cap(*s)-len(*s) {
-		*s = make([]byte, 0, max(size, slabBytes))
+	return appendRecord(s.take(recordBytes(key, value)), op, space, key, value)
+}
+
+// keep returns a copy of some bytes.
+func (s *slab) keep(b []byte) []byte { return append(s.take(len(b)), b...) }
+
+// take returns an empty slice with room for just so many bytes.
+func (s *slab) take(size int) (room []byte) {
+	if size > len(*s) {
+		*s = make([]byte, max(size, slabBytes))
 	}
-	start := len(*s)
-	*s = appendRecord(*s, op, space, key, value)
-	return record((*s)[start:len(*s):len(*s)])
+	room, *s = (*s)[:0:size], (*s)[size:]
+	return room
 }
 
 // bound returns a record that stands for a name in a search.

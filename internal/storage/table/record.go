@@ -26,6 +26,22 @@ func Layout(r []byte) (name, value, end int) {
 	return name, value, value + int(valueBytes)
 }
 
+// Parse is Layout for bytes that may not start with a whole record.
+func Parse(b []byte) (name, value, end int, whole bool) {
+	if len(b) < 4 {
+		return 0, 0, 0, false
+	}
+	if b[1] >= 0x80 || b[2]&b[3] >= 0x80 { // so some length is long
+		keyBytes, n := binary.Uvarint(b[1:])
+		valueBytes, m := binary.Uvarint(b[1+max(n, 0):])
+		if n <= 0 || m <= 0 || keyBytes > uint64(len(b)) || valueBytes > uint64(len(b))-keyBytes {
+			return 0, 0, 0, false
+		}
+	}
+	name, value, end = Layout(b)
+	return name, value, end, end <= len(b)
+}
+
 // match returns where the value lies, if b starts with a record of some name. It is safe on any bytes, even as they change.
 func match(b []byte, space byte, key []byte) (value, end int, ok bool) {
 	name, value, end := Layout(b)

@@ -33,13 +33,18 @@ const (
 // A Class is one of four kinds of record, which a sweep can tell apart without reading them.
 type Class uint8
 
-// A Name is what a record is found by.
+// A Name is what a record is found by. It has four words, as the compiler keeps nothing larger in registers.
 type Name struct {
-	// Hash is the same for equal names. Only its top bits count.
-	Hash  uint64
-	Space byte
-	Key   []byte
+	// Hash is the same for equal names. Its lowest byte is the space, and only its top bits count in the index.
+	Hash uint64
+	Key  []byte
 }
+
+// NewName returns the name of a key in a space.
+func NewName(hash uint64, space byte, key []byte) Name { return Name{hash&^0xff | uint64(space), key} }
+
+// Space returns the name's.
+func (n Name) Space() byte { return byte(n.Hash) }
 
 // A Table finds records by their names. Except for Read, its methods are for the holder of its lock.
 // All that one holder changes appears to Readers at once.
@@ -136,7 +141,7 @@ func (x index) seek(h *Heap, name Name) (at Place, record []byte, value int) {
 					break // likewise
 				}
 			}
-			if value, end, ok := match(b, name.Space, name.Key); ok {
+			if value, end, ok := match(b, name.Space(), name.Key); ok {
 				return Place{RefIn(e), at.i, e}, b[:end:end], value
 			}
 		}
@@ -246,13 +251,15 @@ type Reader struct {
 	index   index
 }
 
-// Read fails if the table is being changed.
-func (t *Table) Read() (r Reader, ok bool) {
+// Read makes r a Reader of the table, or else the zero Reader if the table is being changed.
+func (t *Table) Read(r *Reader) (ok bool) {
 	version, first, places := t.version.Load(), t.first.Load(), t.places.Load()
 	if version%2 == 1 || t.version.Load() != version {
-		return r, false
+		*r = Reader{}
+		return false
 	}
-	return Reader{t, version, unsafe.Slice(first, places)}, true
+	r.table, r.version, r.index = t, version, unsafe.Slice(first, places)
+	return true
 }
 
 // Valid reports that the table has not changed since Read. That is never so for the zero Reader, which finds nothing.
@@ -285,15 +292,14 @@ func (r *Reader) ExpectPlace(batch *prefetch.Batch, hash uint64) {
 	}
 }
 
-// ExpectRecord adds the second, which is up to so many bytes of the record.
-func (r *Reader) ExpectRecord(batch *prefetch.Batch, hash uint64, bytes int) {
+// ExpectRecord adds the second, which is up to so many bytes of the record. It reports whether there seems to be one.
+func (r *Reader) ExpectRecord(batch *prefetch.Batch, hash uint64, bytes int) bool {
 	x := r.index
-	for i, left := x.home(hash), len(x); left > 0; i, left = x.after(i), left-1 {
-		if e := x.load(i); e == 0 {
-			return
-		} else if (e^hash)>>hashShift == 0 {
+	for i, left := x.home(hash), len(x); left > 0 && x.load(i) != 0; i, left = x.after(i), left-1 {
+		if e := x.load(i); e != 0 && (e^hash)>>hashShift == 0 {
 			RefIn(e).Expect(batch, bytes)
-			return
+			return true
 		}
 	}
+	return false
 }

@@ -17,12 +17,12 @@ import (
 
 func nameOf(n int) Name {
 	key := fmt.Append(nil, "key", n/2)
-	return Name{Hash: xxhash.Sum64(key), Space: byte(n % 2), Key: key} // so two names share each hash
+	return NewName(xxhash.Sum64(key), byte(n%2), key) // so two names share each hash
 }
 
 func appendRecord(buf []byte, name Name, value []byte) []byte {
 	buf = binary.AppendUvarint(binary.AppendUvarint(append(buf, 1), uint64(len(name.Key))), uint64(len(value)))
-	return append(append(append(buf, name.Space), name.Key...), value...)
+	return append(append(append(buf, name.Space()), name.Key...), value...)
 }
 
 func newTable(h *Heap) *Table {
@@ -33,7 +33,7 @@ func newTable(h *Heap) *Table {
 
 func (t *Table) set(cache *BlockCache, name Name, value []byte) Ref {
 	at, _ := t.Seek(name)
-	return t.Put(cache, at, appendRecord(nil, name, value), Class(name.Space))
+	return t.Put(cache, at, appendRecord(nil, name, value), Class(name.Space()))
 }
 
 func (t *Table) sweep(class Class, visit func(Place)) {
@@ -85,7 +85,8 @@ func TestATableAgreesWithAMap(t *testing.T) {
 				clear(want)
 			}
 			table.Unlock()
-			reader, _ := table.Read()
+			var reader Reader
+			table.Read(&reader)
 			if kind, value := reader.Get(nameOf(n), true); !reader.Valid() || (kind != 0) != (want[n] != nil) || kind != 0 && !bytes.Equal(appendRecord(nil, nameOf(n), value), want[n]) {
 				t.Fatalf("seed %d, step %d: a reader finds %.20q", seed, step, value)
 			}
@@ -144,7 +145,8 @@ func TestAReaderNeverTrustsReusedMemory(t *testing.T) {
 		})
 		readers.Go(func() {
 			for n, trusted := 0, 0; !done.Load() || trusted == 0; n = (n + 2) % (2 * pairs) {
-				reader, _ := table.Read()
+				var reader Reader
+				table.Read(&reader)
 				_, first := reader.Get(nameOf(n), true)
 				_, second := reader.Get(nameOf(n+1), true)
 				if first, second = bytes.Clone(first), bytes.Clone(second); !reader.Valid() || first == nil && second == nil {
@@ -174,14 +176,15 @@ func TestEveryChangeVoidsAReader(t *testing.T) {
 		table.Lock()
 		table.set(nil, nameOf(0), nil)
 		table.Unlock()
-		reader, _ := table.Read()
+		var reader Reader
+		table.Read(&reader)
 		table.Lock()
 		at, _ := table.Seek(nameOf(0))
 		if table.MarkRead(at); !reader.Valid() {
 			t.Error("a holder of the lock that only reads voids a reader")
 		}
 		change(table, at)
-		if _, ok := table.Read(); ok || reader.Valid() {
+		if table.Read(new(Reader)) || reader.Valid() {
 			t.Errorf("a table can be read amid a %s", what)
 		}
 		if table.Unlock(); reader.Valid() {
@@ -240,7 +243,8 @@ func TestAMarkLastsUntilItIsTaken(t *testing.T) {
 	table.Lock()
 	table.set(nil, nameOf(0), nil)
 	table.Unlock()
-	reader, _ := table.Read()
+	var reader Reader
+	table.Read(&reader)
 	reader.Get(nameOf(0), true)
 	table.set(nil, nameOf(0), make([]byte, 500))
 	for _, want := range []bool{true, false} {
@@ -286,7 +290,7 @@ func BenchmarkTable(b *testing.B) {
 					var batch prefetch.Batch
 					var reader Reader
 					for range b.N / size {
-						reader, _ = table.Read()
+						table.Read(&reader)
 						for i := range names {
 							names[i] = name(names[i].Key, rand.IntN(records))
 							reader.ExpectPlace(&batch, names[i].Hash)

@@ -3,7 +3,10 @@
 // memory, and with this many lookups can wait at once.
 package prefetch
 
-import "unsafe"
+import (
+	"sync"
+	"unsafe"
+)
 
 // LineBytes is the size of a line of the processor's cache.
 const LineBytes = 64
@@ -32,6 +35,25 @@ func Slice[T any](b *Batch, s []T) {
 	if len(s) > 0 {
 		b.add(unsafe.Pointer(&s[0]), uintptr(len(s))*unsafe.Sizeof(s[0]))
 	}
+}
+
+// Start adds the beginning of s, however long that is.
+func Start[T any](b *Batch, s []T) {
+	if len(s) > 0 {
+		b.add(unsafe.Pointer(&s[0]), min(uintptr(len(s))*unsafe.Sizeof(s[0]), 2*LineBytes))
+	}
+}
+
+// Closure adds what calling f reads first.
+func Closure[T any](b *Batch, f func(T)) { b.add(*(*unsafe.Pointer)(unsafe.Pointer(&f)), 1) }
+
+// FromPool is pool.Get, and starts loading what the next call will return. A pool whose values are each in use
+// for long holds more than the processor's cache does.
+func FromPool[T any](pool *sync.Pool) *T {
+	value, next := pool.Get().(*T), pool.Get().(*T)
+	Now(next)
+	pool.Put(next)
+	return value
 }
 
 // Bytes adds p to the batch.

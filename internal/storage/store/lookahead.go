@@ -1,0 +1,69 @@
+package store
+
+import (
+	"github.com/homestead-db/homestead/internal/base/topology"
+	"github.com/homestead-db/homestead/internal/storage/table"
+	"github.com/homestead-db/homestead/internal/sys/prefetch"
+)
+
+// A Lookahead brings records into the processor's cache before they are used. It takes no lock. The zero value is ready for use.
+//
+// Finding a record follows three pointers, each to memory that is likely to be cold: the slot, its place in the
+// index, and the record. So each step is taken for all records before the next, and their waits overlap.
+type Lookahead struct {
+	// Batch is loaded with the first step.
+	Batch    prefetch.Batch
+	expected []expectedRecord
+}
+
+type expectedRecord struct {
+	slot  *slot
+	hash  uint64
+	bytes int
+	// fallback says that it is needed only if the one before it is missing.
+	fallback bool
+}
+
+// Expect notes a key that a transaction on p is about to read or write.
+func (p *Pending) Expect(l *Lookahead, number topology.Slot, space Space, key []byte) {
+	s, b := p.shard.slot(number), &p.shard.store.budget
+	if n := len(l.expected); n == 0 || l.expected[n-1].slot != s {
+		prefetch.Value(&l.Batch, s)
+	}
+	name := b.name(space, key)
+	l.add(s, name.Hash, patchAheadBytes)
+	prefetch.Value(&l.Batch, p.bucket(pendingHash(number, name)))
+	switch space {
+	case Records:
+		l.expected = append(l.expected, expectedRecord{s, b.name(lists, groupOf(key)).Hash, 2 * prefetch.LineBytes, true})
+	case Outcomes:
+		p.key = appendEntryKey(p.key[:0], number, key)
+		p.shard.outcomes.Load().Expect(&l.Batch, p.key)
+	default:
+	}
+}
+
+// add notes up to so many bytes of a record. The caller has added its slot to the batch.
+func (l *Lookahead) add(s *slot, hash uint64, bytes int) {
+	l.expected = append(l.expected, expectedRecord{slot: s, hash: hash, bytes: bytes})
+}
+
+// Load starts loading all that has been noted, and forgets it.
+func (l *Lookahead) Load() {
+	var reader table.Reader
+	l.Batch.Load()
+	for _, e := range l.expected {
+		e.slot.Read(&reader)
+		reader.ExpectPlace(&l.Batch, e.hash)
+	}
+	l.Batch.Load()
+	found := false
+	for _, e := range l.expected {
+		if !e.fallback || !found {
+			e.slot.Read(&reader)
+			found = reader.ExpectRecord(&l.Batch, e.hash, e.bytes)
+		}
+	}
+	l.Batch.Load()
+	l.expected = l.expected[:0]
+}
