@@ -1,49 +1,21 @@
 package cell
 
 import (
-	"github.com/homestead-db/homestead/internal/core/call"
 	"github.com/homestead-db/homestead/internal/core/forward"
-	"github.com/homestead-db/homestead/internal/redis/command"
-	"github.com/homestead-db/homestead/internal/sys/prefetch"
+	"github.com/homestead-db/homestead/internal/core/lane"
 )
 
-// expecting is the memory for Expect.
-type expecting struct {
-	batch   prefetch.Batch
-	finder  Finder
-	lookups call.Lookups
-}
-
-// Expect starts loading what some requests that are about to be submitted will need: their own
-// words, and their first keys' records. They were read up to a beat ago, perhaps on another core,
-// and run one by one they would spend much of their time waiting for memory.
+// Expect starts loading what some requests that are about to be submitted will need. Most are for the region's own lane.
 func (c *Cell) Expect(requests []*forward.Request) {
-	e := &c.expecting
-	for _, r := range requests {
-		prefetch.Value(&e.batch, r)
+	if c.leader == nil {
+		return
 	}
-	e.batch.Load()
-	for _, r := range requests {
-		prefetch.Value(&e.batch, r.Call)
-	}
-	e.batch.Load()
-	keys := e.lookups.Keys[:0]
-	for _, r := range requests {
-		l := call.Lookup{Partition: r.Partition, Slot: r.Slot}
-		if commands := r.Program.Commands; len(commands) > 0 && len(commands[0]) > 1 && len(commands[0][1]) <= command.MaxKeyBytes {
-			l.Key = commands[0][1]
-			e.batch.Bytes(l.Key)
-			e.batch.Bytes(l.Partition)
+	if s := c.leader.sequencers[lane.ID(c.self.Region)]; s != nil {
+		for _, r := range requests {
+			if !r.Kind.ForCell() {
+				s.Expect(&r.Request, r.Hash)
+			}
 		}
-		keys = append(keys, l)
+		s.LoadExpected()
 	}
-	e.batch.Load()
-	for i, r := range requests {
-		if keys[i].Key != nil {
-			e.finder.Add(c, &keys[i], r.Hash)
-		}
-	}
-	e.finder.Find(&e.lookups)
-	clear(keys)
-	e.lookups.Keys = keys
 }

@@ -18,6 +18,7 @@ import (
 	"github.com/homestead-db/homestead/internal/core/lane"
 	"github.com/homestead-db/homestead/internal/core/wait"
 	"github.com/homestead-db/homestead/internal/storage/store"
+	"github.com/homestead-db/homestead/internal/sys/prefetch"
 )
 
 // maxPerLane bounds the calls in progress for one lane. Those that are stuck do not count at
@@ -134,6 +135,7 @@ type Forwarder struct {
 
 	message  call.ForwardRequest // on its way to a home
 	counters Counters
+	ahead    prefetch.Batch
 }
 
 // A watch is the event that a lane has changed since it was last seen.

@@ -12,9 +12,13 @@ type streams struct {
 // minBuckets is the size of an empty table.
 const minBuckets = 256
 
+func (s *streams) bucket(r *Request) **Request {
+	return &s.buckets[r.streamHash>>32&uint64(len(s.buckets)-1)]
+}
+
 // place returns the link that leads to the last request of r's stream, or else ends its chain.
 func (s *streams) place(r *Request) **Request {
-	link := &s.buckets[r.streamHash>>32&uint64(len(s.buckets)-1)]
+	link := s.bucket(r)
 	for last := *link; last != nil; last = *link {
 		if last.streamHash == r.streamHash && last.Hash == r.Hash { // which implies the same Stream
 			break
@@ -25,7 +29,7 @@ func (s *streams) place(r *Request) **Request {
 }
 
 func (s *streams) push(r *Request) {
-	if s.count >= len(s.buckets)/2 {
+	if s.count >= len(s.buckets)/8 { // as each request that a chain leads through is a wait for memory
 		s.grow()
 	}
 	const golden = 0x9E3779B97F4A7C15

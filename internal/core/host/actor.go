@@ -7,9 +7,11 @@ import (
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/core/call"
 	"github.com/homestead-db/homestead/internal/core/cell"
+	"github.com/homestead-db/homestead/internal/core/forward"
 	"github.com/homestead-db/homestead/internal/core/group"
 	"github.com/homestead-db/homestead/internal/core/health"
 	"github.com/homestead-db/homestead/internal/core/router"
+	"github.com/homestead-db/homestead/internal/sys/prefetch"
 )
 
 // maxWaitingCalls for one shard can be put off to later runs. Any more are handed to the
@@ -39,6 +41,9 @@ type actor struct {
 	ended     []*call.Call
 	wantsSync bool
 	scouts    bool
+
+	expected [16]*forward.Request // the next calls, while they are loaded ahead
+	ahead    prefetch.Batch
 
 	// unsynced are its AfterSync callbacks. A nil ends those of each run.
 	unsynced ring.Queue[func()]
@@ -147,10 +152,19 @@ func (a *actor) hasTime() bool {
 func (a *actor) TurnEnd() time.Duration { return a.turnEnd }
 
 func (a *actor) takeCalls() {
-	const callsPerReading = 8 // of the clock
-	for n := 1; a.calls.Len() > 0; n++ {
-		a.handle(a.calls.Pop())
-		if n%callsPerReading == 0 && a.calls.Len() < maxWaitingCalls && !a.hasTime() {
+	for a.calls.Len() > 0 {
+		n, requests := min(a.calls.Len(), len(a.expected)), a.expected[:0]
+		for i := range uint64(n) {
+			if r := a.calls.At(a.calls.First() + i).request; r != nil {
+				requests = append(requests, r)
+			}
+		}
+		forward.Expect(&a.ahead, requests)
+		clear(requests)
+		for range n {
+			a.handle(a.calls.Pop())
+		}
+		if n == len(a.expected) && a.calls.Len() < maxWaitingCalls && !a.hasTime() {
 			return
 		}
 	}

@@ -79,3 +79,6 @@ func (p *Policy) Expect(b *prefetch.Batch, hash uint64) {
 	i, _ := locate(hash, len(p.reads))
 	prefetch.Value(b, &p.reads[i])
 }
+
+// ExpectWrite is Expect for Write.
+func (p *Policy) ExpectWrite(b *prefetch.Batch, hash uint64) { prefetch.Slice(b, p.uses.setOf(hash)) }

@@ -99,16 +99,21 @@ func locate(hash uint64, size int) (int, uint16) {
 }
 
 func (t *useTable) touchedWithin(hash uint64, d, now time.Duration) bool {
-	i, fingerprint := locate(hash, len(t.uses))
-	return t.started.within(d, now) || slices.ContainsFunc(t.uses[i&^(ways-1):][:ways], func(u use) bool {
+	_, fingerprint := locate(hash, len(t.uses))
+	return t.started.within(d, now) || slices.ContainsFunc(t.setOf(hash), func(u use) bool {
 		return u.fingerprint == fingerprint && u.touchedAt.within(d, now)
 	})
 }
 
+func (t *useTable) setOf(hash uint64) []use {
+	i, _ := locate(hash, len(t.uses))
+	return t.uses[i&^(ways-1):][:ways]
+}
+
 // touch returns a partition's record, in place of the set's oldest if need be.
 func (t *useTable) touch(hash uint64, now time.Duration) *use {
-	i, fingerprint := locate(hash, len(t.uses))
-	set := t.uses[i&^(ways-1):][:ways]
+	_, fingerprint := locate(hash, len(t.uses))
+	set := t.setOf(hash)
 	oldest := &set[0]
 	for i := range set {
 		u := &set[i]

@@ -24,6 +24,7 @@ import (
 	"github.com/homestead-db/homestead/internal/core/cell"
 	"github.com/homestead-db/homestead/internal/core/forward"
 	"github.com/homestead-db/homestead/internal/core/lane"
+	"github.com/homestead-db/homestead/internal/sys/prefetch"
 )
 
 // Env is what one shard of a router needs from its host. Now, Strain and Replica are called
@@ -119,7 +120,7 @@ func (r *Router) release(request *forward.Request, now time.Duration) *call.Call
 var requests = sync.Pool{New: func() any { return new(forward.Request) }}
 
 func newRequest(c *call.Call) *forward.Request {
-	request := requests.Get().(*forward.Request)
+	request := prefetch.FromPool[forward.Request](&requests)
 	request.Call, request.Hash = c, partition.Hash(c.Partition)
 	return request
 }

@@ -117,6 +117,7 @@ type Config struct {
 type Sequencer struct {
 	Config
 	pending *store.Pending
+	ahead   store.Lookahead
 	tx      store.Tx
 	runner  command.Runner
 	result  call.ForwardResponse // of the call that is running

@@ -12,9 +12,11 @@ import (
 
 // outcomeKey is valid until the next use of r.key.
 func (r *Runner) outcomeKey(id []byte) []byte {
-	r.key = append(appendField(r.key[:0], r.env.Partition), id...)
+	r.key = appendOutcomeKey(r.key[:0], r.env.Partition, id)
 	return r.key
 }
+
+func appendOutcomeKey(b, name, id []byte) []byte { return append(appendField(b, name), id...) }
 
 // A twin is the reply in the other protocol. It stays empty until the two may differ.
 type twin struct {
