@@ -115,7 +115,7 @@ func (m *Manifest) writeConfiguration(dir string) error {
 		return err
 	}
 
-	share := max(config.DefaultMemoryBytes()/int64(len(m.Nodes)), config.MinMemoryBytes)
+	share := config.DefaultMemoryBytes(len(m.Nodes))
 	common := config.File{
 		ClusterFile:  filepath.Join(dir, topologyName),
 		TokenKeyFile: filepath.Join(dir, tokenKeyName),

@@ -164,7 +164,7 @@ func (f *File) settings(cluster *topology.Cluster) (*Process, error) {
 		ClusterListen: cmp.Or(f.ClusterListen, self.ClusterAddr),
 		PeerListen:    cmp.Or(f.PeerListen, self.PeerAddr),
 		HTTPListen:    f.HTTPListen,
-		MemoryBytes:   parseSize(&p, "memory", f.Memory, DefaultMemoryBytes()),
+		MemoryBytes:   parseSize(&p, "memory", f.Memory, DefaultMemoryBytes(1)),
 		LogBytes:      parseSize(&p, "kept_log", f.KeptLog, defaultLogBytes),
 	}
 	if process.Backup = f.Backup.schedule(&p, cluster); process.IsGateway() {

@@ -28,10 +28,19 @@ func heapLimitBytes() int64 {
 	return debug.SetMemoryLimit(-1) // as the runtime has read it
 }
 
-// DefaultMemoryBytes is a third of what the heap may take, which is three quarters of
-// the machine unless GOMEMLIMIT is lower.
-func DefaultMemoryBytes() int64 {
-	return max(min(MachineMemoryBytes()/4, heapLimitBytes()/3), MinMemoryBytes)
+// DefaultMemoryBytes returns the memory setting for each of some processes that share this machine.
+func DefaultMemoryBytes(processes int) int64 {
+	return defaultMemoryBytes(MachineMemoryBytes(), heapLimitBytes(), int64(processes))
+}
+
+// defaultMemoryBytes gives caches a quarter of a machine. A process that has a large one to itself takes up to
+// half, as its buffers and garbage do not grow with its caches.
+func defaultMemoryBytes(machine, heapLimit, processes int64) int64 {
+	bytes := machine / 4
+	if processes == 1 {
+		bytes = max(bytes, min(machine-6<<30, machine/2))
+	}
+	return max(min(bytes, heapLimit/3)/processes, MinMemoryBytes)
 }
 
 // checkMemory refuses caches that could not fit. They fill slowly, so the process would
