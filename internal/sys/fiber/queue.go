@@ -2,7 +2,6 @@ package fiber
 
 import (
 	"sync"
-	"time"
 
 	"github.com/homestead-db/homestead/internal/base/ring"
 	"github.com/homestead-db/homestead/internal/sys/poll"
@@ -14,8 +13,7 @@ const idleCoroutines = 256
 // A Queue has the tasks that wait for one reactor.
 type Queue struct {
 	loop      *poll.Loop
-	afterTurn func()        // bound once
-	leftAt    time.Duration // when a pass last ran out of time
+	afterTurn func() // bound once
 
 	mu       sync.Mutex
 	ready    ring.Queue[*Task]
@@ -48,16 +46,7 @@ func (q *Queue) work() {
 		return
 	}
 	now := poll.Now()
-	ends := now + passTime
-	if q.leftAt != 0 {
-		ends = now + min(max(passTime, now-q.leftAt), 10*passTime)
-	}
-	defer func() {
-		if q.leftAt = 0; now >= ends {
-			q.leftAt = now
-		}
-	}()
-	for ; t != nil; t = q.take(now < ends) {
+	for ends := now + passTime; t != nil; t = q.take(now < ends) {
 		began := now
 		if done := t.resume(true, began+turnTime); done != nil {
 			q.keep(done)
