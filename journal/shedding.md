@@ -23,3 +23,18 @@ A connection now sheds from 900 ms behind, just before its requests would run ou
 | **Later, with a gap between the two ages** | Under lasting overload, the first refusal comes 400 ms later, and a write that is let in may have waited 100 ms more. |
 
 `test/faults/load/stalling_nodes.py` stops each of twelve nodes at random, for up to 600 ms, at 55,000 writes and 136,000 reads a second. In one run each, 24,031 attempts were refused for overload before, and none after.
+
+## Longer turns for a connection that lags
+
+Under a real flood of writes, a quarter of all reads were still refused, now for being a second old. Connections took turns of 200 µs. On a node that is short of processors a round took about 20 ms, so a pipeline with thousands of callers behind it got a hundredth of the time.
+
+Live traffic now gets a tenth of its lag on top of each turn, up to 10 ms. A connection that has written gets 4 ms at most, and a batch or a pipe none. One run each, of twelve nodes on six shared cores, offered 382,000 reads and 178,000 writes a second for 9 s:
+
+| | Reads refused | Median read, ms | Writes confirmed a second |
+|---|--:|--:|--:|
+| Equal turns | 836,631 | 1,018 | 72,000 |
+| Up to 4 ms more for any that lags | 576,453 | 956 | 59,000 |
+| **And 10 ms for one that only reads** | None | 237 | 82,000 |
+| And clients get as much of a pass as the shards took | None | 249 | 69,000 |
+
+The last is the commit "Give clients as much of a pass as the shards took". Where every connection both reads and writes, the second row applies: each sheds its own writes first, but has to parse them to do so.

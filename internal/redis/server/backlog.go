@@ -28,6 +28,8 @@ const (
 	sheddingTime = 500 * time.Millisecond
 	graceTime    = 100 * time.Millisecond
 	staleTime    = 300 * time.Millisecond
+	// These are the most overtime, for a connection that only reads and for any other.
+	readersOvertime, writersOvertime = 10 * time.Millisecond, 4 * time.Millisecond
 	// Input that arrived within runTime is run together, and dated by the oldest.
 	runTime = 50 * time.Millisecond
 
@@ -195,6 +197,24 @@ func (b *backlog) bulk(now time.Duration) bool {
 // seatedInBulk reports whether its calls must leave part of a window to others.
 func (b *backlog) seatedInBulk(now time.Duration) bool { return b.deep || b.bulk(now) }
 
+// lag returns how far the connection is behind live traffic.
+func (b *backlog) lag() time.Duration {
+	if last := b.arrivals.Back(); last != nil && !b.stream && !b.waits && b.ragged == 0 {
+		return max(last.at-b.arrived, 0)
+	}
+	return 0
+}
+
+// overtime lengthens the turns of a connection that lags. It may carry thousands of callers, and
+// would otherwise get no more of a busy reactor than one that carries a single request.
+func (c *conn) overtime() time.Duration {
+	lag := min(c.backlog.lag(), graceTime)
+	if c.wrote.Load() {
+		return lag / (graceTime / writersOvertime)
+	}
+	return lag / (graceTime / readersOvertime)
+}
+
 // judge decides what kind of client this is.
 func (b *backlog) judge(full bool, now time.Duration) {
 	b.deep = b.deep || b.bytes >= readBytes
@@ -202,7 +222,7 @@ func (b *backlog) judge(full bool, now time.Duration) {
 	if full { // so it can learn no more
 		patience = floodTime
 	}
-	if last := b.arrivals.Back(); last != nil && !b.stream && !b.waits && b.ragged == 0 && last.at-b.arrived > patience {
+	if b.lag() > patience {
 		b.shed(now)
 	}
 	b.stream = b.stream || full && !b.shedding(now)

@@ -369,3 +369,18 @@ func TestAHandshakeSeesThatItsClientHasLeft(t *testing.T) {
 	must(t, client.Close())
 	eventually(t, "the client is seen to have left", c.departed)
 }
+
+func TestOnlyLiveTrafficThatLagsGetsLongerTurns(t *testing.T) {
+	overtime := func(lag time.Duration, wrote, stream bool) time.Duration {
+		c := &conn{backlog: backlog{stream: stream}}
+		c.wrote.Store(wrote)
+		c.backlog.add([]byte("PING\r\n"), lag)
+		return c.overtime()
+	}
+	if overtime(0, false, false) != 0 || overtime(time.Second, false, true) != 0 {
+		t.Error("a batch or a stream holds others up")
+	}
+	if reader, writer := overtime(time.Second, false, false), overtime(time.Second, true, false); reader != readersOvertime || writer != writersOvertime {
+		t.Errorf("a reader gets %v, and a writer %v", reader, writer)
+	}
+}
