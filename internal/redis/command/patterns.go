@@ -5,6 +5,8 @@ import (
 	"encoding/binary"
 	"slices"
 
+	"github.com/homestead-db/homestead/internal/redis/script"
+
 	"github.com/homestead-db/homestead/internal/redis/event"
 )
 
@@ -75,7 +77,7 @@ func (p KeyPatterns) Bind(source []byte) []byte {
 	return append(append(bound, 0), source...)
 }
 
-// Unbind undoes Bind. It leaves any other word as it is.
+// Unbind undoes Bind, and unpacks the source. It leaves any other word as it is.
 func Unbind(word []byte) (source []byte, _ KeyPatterns) {
 	rest, bound := bytes.CutPrefix(word, []byte(boundMark))
 	for patterns := (KeyPatterns{}); bound; {
@@ -83,14 +85,14 @@ func Unbind(word []byte) (source []byte, _ KeyPatterns) {
 		if size <= 0 || length > uint64(len(rest)-size) {
 			break
 		} else if rest = rest[size:]; length == 0 {
-			return rest, patterns
+			return script.Unpack(rest), patterns
 		}
 		patterns, rest = append(patterns, rest[:length]), rest[length:]
 	}
-	return word, nil
+	return script.Unpack(word), nil
 }
 
-// asSent returns a word of a command without any patterns that were bound to it.
+// asSent returns a word of a command as its client gave it. A packed script begins as a bound one does.
 func asSent(args [][]byte, i int) []byte {
 	word := args[i]
 	if len(word) > 0 && word[0] == boundMark[0] && (i == 1 || i == 2 && IsSend(args)) && (is(args[i-1], "eval") || is(args[i-1], "eval_ro")) {

@@ -151,3 +151,16 @@ func TestFindingTheFirstKeySurvivesAnyCommand(t *testing.T) {
 		}
 	}
 }
+
+func TestAPackedScriptRunsAtAHomeThatHasNeverSeenIt(t *testing.T) {
+	h, source := newHome(t), []byte(strings.Repeat("-- a comment\n", 1000)+"return redis.call('incr', '{p}n')")
+	s, err := script.Compiled.Load(source)
+	if err != nil || len(s.Packed) > len(source)/10 {
+		t.Fatal("it is not packed:", err)
+	}
+	for _, word := range [][]byte{s.Packed, KeyPatterns{[]byte("*")}.Bind(s.Packed), source} {
+		script.Compiled.Flush()
+		h.expect(&Program{Once: []byte("id"), Commands: [][][]byte{{[]byte("eval"), word, []byte("0")}}}, ":1")
+	}
+	h.expect(&Program{Commands: [][][]byte{{[]byte("eval"), s.Packed[:len(s.Packed)-9], []byte("0")}}}, "-ERR Error compiling…")
+}

@@ -90,7 +90,7 @@ func (c *Cache) add(s *Script) {
 		g.bySource, g.bySHA = map[string]*Script{}, map[string]*Script{}
 	}
 	g.bySource[string(s.Source)], g.bySHA[s.SHA] = s, s
-	g.bytes += overheadBytes + 2*len(s.Source) + s.codeBytes
+	g.bytes += overheadBytes + 2*len(s.Source) + len(s.Packed) + s.codeBytes
 }
 
 // Flush forgets every script.

@@ -24,6 +24,8 @@ const sourceName = "user_script"
 // A Script is a compiled source. It is immutable.
 type Script struct {
 	Source []byte
+	// Packed is what a call carries in its place.
+	Packed []byte
 	// SHA is the source's SHA-1 in lower-case hex.
 	SHA string
 	// NoWrites says that its first line has that flag.
@@ -59,6 +61,7 @@ func compile(source string) (_ *Script, err error) {
 	loaded := must(scale.LoadPrototype(s.code))
 	s.codeBytes = int(must(scale.HeapBytes()))
 	runtime.KeepAlive(loaded)
+	s.Packed = s.pack()
 	return s, nil
 }
 

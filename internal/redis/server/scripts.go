@@ -31,7 +31,7 @@ func (c *conn) resolveScript(spec *command.Spec, args [][]byte) (*command.Spec, 
 	if err != nil {
 		return spec, err
 	}
-	if args[0], args[1] = evalName, c.user.Keys.Bind(s.Source); s.NoWrites || spec.Flags&command.Write == 0 {
+	if args[0], args[1] = evalName, c.user.Keys.Bind(s.Packed); s.NoWrites || spec.Flags&command.Write == 0 {
 		args[0] = evalReadOnlyName
 	}
 	return command.Lookup(args[0]), nil
