@@ -82,3 +82,17 @@ Two clients sent one script without pause, to twelve nodes with `memory = "128Mi
 | Matches a pathological pattern | 1.8 | 65 | 355 |
 
 Those that allocate are felt, probably through Go's collector. Two runaways were too few: [bug-runaway-scripts.md](bug-runaway-scripts.md) has 24, and what they changed.
+
+## BullMQ with many jobs in flight
+
+One queue, with twelve nodes and the clients on three cores. At 200 jobs in flight the round trip is the limit. At 600 the queue collapsed.
+
+| With 600 in flight | Added a second | Finished a second | Refusals |
+|---|--:|--:|--:|
+| Before, two runs | 2,900, 3,800 | 340, 340 | 35,000, 49,000 |
+| Long scripts travel compressed, two runs | 5,200, 5,500 | 350, 380 | 2,200, 1,000 |
+| A brief script may also take 1,024 more steps, one run | 6,200 | 1,880 | 0 |
+
+The size of the source, 26 to 40 KB in each call, was only half of the cause. With a long list of active jobs, each finishing script passed the brief run's 128 steps, and a partition runs only some 350 calls a second aside. A brief script already has 400 µs by the clock, so steps need only bound one command. In return each script now takes 16 of its transaction's steps, where one without commands took none.
+
+Sending only the SHA would save more bytes. But a home that lacked the script would have to turn a call back from the middle of a pipeline.

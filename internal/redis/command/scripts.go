@@ -37,6 +37,9 @@ const ErrNoScript replyError = "NOSCRIPT No matching script."
 
 func evalSHA(*Runner, [][]byte) error { return ErrNoScript }
 
+// scriptSteps is what a script takes of a brief run's.
+const scriptSteps = 16
+
 func eval(r *Runner, args [][]byte) error {
 	keys, others, err := ScriptArguments(args)
 	if err != nil {
@@ -44,13 +47,17 @@ func eval(r *Runner, args [][]byte) error {
 	}
 	brief := r.env.Brevity.bounds()
 	source, patterns := Unbind(args[1])
-	if brief && script.SlowToLoad(source) {
+	if brief && (r.stepsLeft < scriptSteps || script.SlowToLoad(source)) {
 		r.exceed(errTooManySteps)
 		return r.refusal
 	}
 	s, err := script.Compiled.Load(source)
 	if err != nil {
 		return err
+	}
+	if brief { // its clock is read at each command, so the steps need only keep one of those short
+		defer func(steps int) { r.stepsLeft = min(r.stepsLeft, steps-scriptSteps) }(r.stepsLeft)
+		r.stepsLeft += Ample.steps
 	}
 	spec := r.command
 	host := &scriptHost{r: r, keys: patterns, writes: spec.Flags&Write != 0 && !s.NoWrites, start: r.savepoint(), stepsLeft: r.stepsLeft, putBytes: r.putBytes}

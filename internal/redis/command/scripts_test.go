@@ -82,7 +82,7 @@ func TestAScriptHasTheAgreedTime(t *testing.T) {
 func TestALongScriptIsExpensive(t *testing.T) {
 	h := newHome(t)
 	for _, source := range []string{
-		"while true do end", "return #('x'):rep(2^20)", "for i = 1, 200 do redis.call('get', KEYS[1]) end",
+		"while true do end", "return #('x'):rep(2^20)", "for i = 1, 2000 do redis.call('get', KEYS[1]) end",
 		"return ('a'):rep(99):find('a*a*a*b')", "return 1 -- not compiled yet" + strings.Repeat(" ", 4<<10),
 	} {
 		if !h.expensive(scripted(Single, "eval", source)) {
@@ -163,4 +163,11 @@ func TestAPackedScriptRunsAtAHomeThatHasNeverSeenIt(t *testing.T) {
 		h.expect(&Program{Once: []byte("id"), Commands: [][][]byte{{[]byte("eval"), word, []byte("0")}}}, ":1")
 	}
 	h.expect(&Program{Commands: [][][]byte{{[]byte("eval"), s.Packed[:len(s.Packed)-9], []byte("0")}}}, "-ERR Error compiling…")
+}
+
+func TestABriefRunTakesOnlyAFewScripts(t *testing.T) {
+	h := newHome(t)
+	if !h.expensive(program(Multi, strings.Repeat("eval return(1) 0; ", 9)+"ping")) {
+		t.Error("nine scripts have run while others waited")
+	}
 }
