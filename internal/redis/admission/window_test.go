@@ -8,7 +8,6 @@ import (
 
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/core/call"
-	"github.com/homestead-db/homestead/internal/lab/knownbug"
 )
 
 const ms = time.Millisecond
@@ -196,11 +195,12 @@ func TestAHotUserIsNotRefusedWhileThereIsCapacity(t *testing.T) {
 	hot.expect(t, hot.offered*99/100, 60*ms)
 	p.lag = 110 * ms
 	p.run(5*time.Second, hot, others)
-	knownbug.Expect(t, "hot-user-is-refused", func(t testing.TB) {
-		if hot.answered < hot.offered*9/10 {
-			t.Fatalf("%d of %d calls were answered", hot.answered, hot.offered)
-		}
-	})
+	hot.expect(t, hot.offered*9/10, 170*ms)
+
+	p.lag, p.capacity = 0, 10
+	p.run(probeInterval, hot, others)
+	p.run(time.Second, hot, others)
+	others.expect(t, others.offered*9/10, 120*ms)
 }
 
 func TestStuckCallsDoNotFillTheWindow(t *testing.T) {
