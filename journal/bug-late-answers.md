@@ -27,3 +27,9 @@ The checker went on finding a few in a million, on eight processors.
 | The same from four loaders | 5 refused | 23 refused |
 
 A request that cannot run in time is either late or refused. `redis-cli --pipe` needs the first, and a nameless client with a timeout the second, and they send the same bytes. The pipe wins, as it cannot say what it is. A client that gives its library's name is never taken for it.
+
+## Time in the socket
+
+After a power cut, the checker had ten answers of 2.0 to 2.2 s from one node, for requests that were sent within 60 ms of each other. We take it that the node stood still for half a second, which is too short to count as a pause. A request was dated as it was read, so those got a fresh 1.7 s.
+
+For a second after a reactor has stalled, it now asks the kernel when each socket's last input came, and takes that off the call's time. Asking always would cost every request a system call. A connection that went on sending through the stall gains nothing, as only its newest input has a date. `TestAStallCountsAgainstTheRequestsThatLayInTheSocket` shows it.

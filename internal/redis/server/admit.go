@@ -82,7 +82,11 @@ func (c *conn) enter(window *admission.Window, k *call.Call, bytes int, begun bo
 		k.Round = c.resender.round
 	}
 	k.Bulk = c.inBulk(bytes)
-	k.Waited = max(k.Waited, min(c.now-c.since(), c.server.limits.roomTimeout)) // an expensive read may have run for longer
+	waited := c.now - c.since()
+	if !k.Bulk {
+		waited += b.unseen
+	}
+	k.Waited = max(k.Waited, min(waited, c.server.limits.roomTimeout)) // an expensive read may have run for longer
 	return seat, full
 }
 

@@ -1,12 +1,14 @@
 package server
 
 import (
+	"runtime"
 	"testing"
 	"time"
 
 	"github.com/homestead-db/homestead/internal/base/budget"
 	"github.com/homestead-db/homestead/internal/base/timing"
 	"github.com/homestead-db/homestead/internal/core/call"
+	"github.com/homestead-db/homestead/internal/sys/poll"
 )
 
 func TestAllShardsShareTheMemoryForCalls(t *testing.T) {
@@ -93,4 +95,31 @@ func TestLiveTrafficIsNoBatchAfterAStall(t *testing.T) {
 			t.Error("a connection that stays deep does not yield")
 		}
 	}
+}
+
+func TestAStallCountsAgainstTheRequestsThatLayInTheSocket(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("the system does not date input")
+	}
+	const stall = 200 * time.Millisecond
+	r := startRig(t, nil)
+	p := r.dial()
+	p.play("PING -> PONG")
+	r.backend.hold()
+	stalled, sent := make(chan struct{}), make(chan struct{})
+	r.options.Loop.Post(func() {
+		close(stalled)
+		<-sent
+		r.pulse.beat.Store(int64(poll.Now() + time.Hour)) // so that a busy host makes no pause of it
+		time.Sleep(stall)
+	})
+	<-stalled
+	p.send("INCR k")
+	close(sent)
+	calls := r.backend.take(t, 1)
+	if calls[0].Waited < stall/2 {
+		t.Errorf("it has waited only %v", calls[0].Waited)
+	}
+	r.backend.answer(calls)
+	p.expect("1")
 }

@@ -54,6 +54,8 @@ type backlog struct {
 	// arrived is when the oldest of the running requests did, and excused is the earliest that
 	// any counts as having done so.
 	arrived, excused time.Duration
+	// unseen is how long they had at least lain in the socket by then.
+	unseen time.Duration
 	// These last until the connection has caught up.
 	deep, stream bool
 	// overflowed says that its sender can be neither held up nor kept up with. It is refused, to make room, until it is empty.
@@ -93,6 +95,9 @@ func (c *conn) receive(buf []byte) (n int, err error) {
 				c.resender.answered.Store(false)
 			}
 			b.arrived, b.deep, b.stream = c.now, n == len(buf) && n >= readBytes/2, b.stream && n == len(buf)
+			if b.unseen = 0; c.task.Loop().Stalled(c.now) {
+				b.unseen = c.socket.InputAge()
+			}
 			b.count(n, c.now)
 		}
 		if err == nil && !c.mayHoldUp() {
@@ -100,7 +105,7 @@ func (c *conn) receive(buf []byte) (n int, err error) {
 		}
 		return n, err
 	}
-	b.arrived = max(b.arrivals.Front().at, b.excused)
+	b.arrived, b.unseen = max(b.arrivals.Front().at, b.excused), 0
 	for n < len(buf) && b.bytes > n && b.arrivals.Front().at-b.arrived <= runTime {
 		first := b.arrivals.Front()
 		size := copy(buf[n:], first.bytes)
@@ -228,7 +233,7 @@ func (b *backlog) judge(full bool, now time.Duration) {
 	b.stream = b.stream || full && !b.shedding(now)
 }
 
-func (b *backlog) excuse(now time.Duration) { b.arrived, b.excused = now, now }
+func (b *backlog) excuse(now time.Duration) { b.arrived, b.excused, b.unseen = now, now, 0 }
 
 func (b *backlog) shed(now time.Duration) { b.shedUntil = now + sheddingTime }
 

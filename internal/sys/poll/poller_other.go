@@ -100,4 +100,6 @@ func unacknowledged(int) int { return 0 }
 
 func unread(int) int { return 0 }
 
+func inputAge(int) time.Duration { return 0 }
+
 func unheard(int) time.Duration { return 0 }
