@@ -14,6 +14,7 @@ import (
 
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/core/call"
+	"github.com/homestead-db/homestead/internal/core/proxy"
 	"github.com/homestead-db/homestead/internal/node/status"
 	"github.com/homestead-db/homestead/internal/redis/server"
 	"github.com/homestead-db/homestead/internal/storage/folder"
@@ -113,9 +114,11 @@ func (n *node) serveOperators(ctx context.Context) error {
 // unopened presents a node that has no host yet to a server that takes no calls.
 type unopened struct{ *node }
 
-func (unopened) LookUp(*call.Lookups)    {}
-func (unopened) TryRead(*call.Call) bool { return false }
-func (unopened) Submit(*call.Call)       { panic("a closed server made a call") }
+func (unopened) LookUp(*call.Lookups)                      {}
+func (unopened) TryRead(*call.Call) bool                   { return false }
+func (unopened) Unhindered(call.Stream, *call.Lookup) bool { return false }
+func (unopened) PassOn(b *proxy.Batch)                     { b.Done() }
+func (unopened) Submit(*call.Call)                         { panic("a closed server made a call") }
 func (unopened) AwaitDrains(_ []topology.Redirect, done func(topology.Drained)) {
 	done(topology.Drained{})
 }

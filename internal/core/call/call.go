@@ -160,8 +160,8 @@ type Call struct {
 	Done func(*Call)
 }
 
-// A Handler answers calls. It is safe for concurrent use.
-type Handler interface {
+// A Reader answers the reads that need no waiting. It is safe for concurrent use.
+type Reader interface {
 	// LookUp makes ready what it can without waiting, and brings the memory behind the
 	// other keys near. It keeps none of them.
 	LookUp(lookups *Lookups)
@@ -169,6 +169,11 @@ type Handler interface {
 	// it can do so without waiting. It then appends to c.Reply, sets c.Seen and
 	// returns true. It keeps nothing of c, so the call may borrow its memory.
 	TryRead(c *Call) bool
+}
+
+// A Handler answers any call.
+type Handler interface {
+	Reader
 	// Submit takes over a call of any kind, and ends it within Timeout. It does not
 	// wait for the result. It may append to an empty c.Reply, or replace that. Once Done has been
 	// told, it keeps nothing of the call, nor of the reply.

@@ -2,8 +2,12 @@ package call
 
 import (
 	"github.com/homestead-db/homestead/internal/base/topology"
+	"github.com/homestead-db/homestead/internal/core/lane"
 	"github.com/homestead-db/homestead/internal/redis/command"
 )
+
+// MaxLookups are made together.
+const MaxLookups = 32
 
 // Lookups are the keys of a stream's next few requests.
 type Lookups struct {
@@ -15,13 +19,23 @@ type Lookups struct {
 	Values []byte
 }
 
-// A Lookup stands in for a Read of one key, with no session token.
+// Reset forgets the keys.
+func (l *Lookups) Reset() {
+	clear(l.Keys)
+	l.Keys = l.Keys[:0]
+}
+
+// Cursors are those of a read with a session token: Request's Session, and Result's Cursor.
+type Cursors struct{ Session, Seen lane.Cursor }
+
+// A Lookup stands in for a Read of one key.
 type Lookup struct {
 	Key, Partition []byte
 	Slot           topology.Slot
-	// Plain says that the request is such a read. Otherwise the key is only a hint, and Read says
-	// whether its value is about to be read on this goroutine.
-	Plain, Read bool
+	// Plain says that the request is such a read. Otherwise the key is only a hint.
+	Plain bool
+	// Cursors is nil without a session. Its Seen is set with Ready.
+	Cursors *Cursors
 	// NoMove is Request's.
 	NoMove bool
 
@@ -30,4 +44,31 @@ type Lookup struct {
 	// missing, and lasts until its Lookups are next used.
 	Ready  bool
 	Stored []byte
+}
+
+// A SlotSet is small, and so may have some slots that were never added.
+type SlotSet struct {
+	some, all bool
+	bits      [32]uint64
+}
+
+// Add adds a slot.
+func (s *SlotSet) Add(slot topology.Slot) {
+	s.some = true
+	s.bits[int(slot/64)%len(s.bits)] |= 1 << (slot % 64)
+}
+
+// Fill adds all.
+func (s *SlotSet) Fill() { s.some, s.all = true, true }
+
+// Has reports whether a slot may have been added.
+func (s *SlotSet) Has(slot topology.Slot) bool {
+	return s.some && (s.all || s.bits[int(slot/64)%len(s.bits)]>>(slot%64)&1 != 0)
+}
+
+// Clear empties the set.
+func (s *SlotSet) Clear() {
+	if s.some {
+		*s = SlotSet{}
+	}
 }

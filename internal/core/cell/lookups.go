@@ -24,7 +24,6 @@ type sought struct {
 	*call.Lookup
 	hash   uint64
 	source int
-	call   *call.Call // if it is another process's
 }
 
 // A source is a replica, and the basis of the reads from it.
@@ -52,19 +51,9 @@ func (f *Finder) Add(c *Cell, l *call.Lookup, hash uint64) {
 	c.account.Count(1, f.sources[i].at)
 	start := len(f.storeKeys)
 	f.storeKeys = command.AppendRecordKeyIn(f.storeKeys, l.Key, l.Partition, hash)
-	f.glances.Add(c.store(), l.Slot, l.Partition, f.storeKeys[start:], l.Plain || l.Read)
+	f.glances.Add(c.store(), l.Slot, l.Partition, f.storeKeys[start:], true)
 	f.sources[i].policy.Expect(&f.glances.Batch, hash)
 	f.sought = append(f.sought, sought{Lookup: l, hash: hash, source: i})
-}
-
-// AddCall is Add for the key of a call that was addressed to a serving term, and may have a session.
-// If the key becomes ready, the call has all of its result but the reply.
-func (f *Finder) AddCall(c *Cell, l *call.Lookup, hash uint64, q *call.Call, servingTerm ServingTerm) {
-	i := len(f.sought)
-	if f.Add(c, l, hash); i < len(f.sought) {
-		f.sought[i].call = q
-		l.Plain = l.Plain && f.sources[f.sought[i].source].servingTerm == servingTerm
-	}
 }
 
 // Find makes ready those of the keys that it can, and forgets them all.
@@ -89,7 +78,7 @@ func (f *Finder) Find(lookups *call.Lookups) {
 			continue
 		}
 		header, err := sequencer.HomeFrom(g.Header, s.cluster, l.Partition, l.hash)
-		if l.Ready = err == nil && s.serves(header.Lane, l.call); !l.Ready {
+		if l.Ready = err == nil && s.serves(header.Lane, l.Cursors); !l.Ready {
 			continue
 		}
 		if l.Stored = g.Value; l.Stored != nil && !l.NoMove {
@@ -99,17 +88,17 @@ func (f *Finder) Find(lookups *call.Lookups) {
 	f.reset()
 }
 
-// serves reports whether the source's copy of a lane is good enough for a call, or with nil for
-// a read that has no session. It tells a call what that has then seen.
-func (s *source) serves(id lane.ID, q *call.Call) bool {
+// serves reports whether the source's copy of a lane is good enough for a session, or with nil for
+// a read that has none. It tells the session what that has then seen.
+func (s *source) serves(id lane.ID, q *call.Cursors) bool {
 	if q == nil {
 		return s.shows(id, &unseen)
 	}
 	marks, lost := s.ancestry.Marks(&s.seen, &q.Session)
-	if lost || !s.shows(id, &q.After) {
+	if lost || !s.shows(id, &q.Session.Positions) {
 		return false
 	}
-	q.Seen, q.Marks = s.seen, marks
+	q.Seen = lane.Cursor{Positions: s.seen, Marks: marks}
 	return true
 }
 

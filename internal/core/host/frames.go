@@ -13,6 +13,7 @@ import (
 	"github.com/homestead-db/homestead/internal/core/flow"
 	"github.com/homestead-db/homestead/internal/core/founding"
 	"github.com/homestead-db/homestead/internal/core/group"
+	"github.com/homestead-db/homestead/internal/core/proxy"
 	"github.com/homestead-db/homestead/internal/core/relay"
 	"github.com/homestead-db/homestead/internal/core/router"
 	"github.com/homestead-db/homestead/internal/core/snapshot"
@@ -30,7 +31,7 @@ var messages = wire.NewUnion(
 	&flow.Booking{}, &flow.TurnRequest{}, &flow.TurnGrant{}, &router.Inquiry{}, &router.Pull{}, &router.Piece{}, &group.EntryRequest{}, &group.EntryResponse{},
 	&cell.Salvage{},
 ).Since(4, &founding.Query{}, &founding.Answer{}, &router.Floor{}).Since(5, &group.RemnantRequest{}, &group.RemnantResponse{}, &dispute.Statement{}, &dispute.Verdict{}).
-	Since(6, &stream.Hold{}, &stream.Query{}, &stream.Watermark{}, &directory.Barrier{}, &cell.Handover{}, &relay.Passed{})
+	Since(6, &stream.Hold{}, &stream.Query{}, &stream.Watermark{}, &directory.Barrier{}, &cell.Handover{}, &relay.Passed{}, &proxy.Reads{})
 
 // A frame is a head, and then a plain run of messages.
 const headBytes = wire.StampBytes + wire.FixedBytes
@@ -77,7 +78,7 @@ func (h *Host) Accept(from topology.NodeID, frame []byte, events []Event) ([]Eve
 	}
 	if !ours {
 		events = append(events[:first], fromStranger(from, id, events[first:])...)
-	} else if slices.ContainsFunc(events[first:], Event.IsCall) {
+	} else if slices.ContainsFunc(events[first:], Event.mayRead) {
 		events = events[:first+len(h.intercept(from, events[first:]))]
 	}
 	return events, c.Err()
@@ -88,8 +89,7 @@ type interception struct {
 	spool   sendBuffer
 	replies frame
 	outcome router.Outcome
-	records router.Records
-	finder  cell.Finder
+	batches proxy.Answerer
 }
 
 var interceptions = sync.Pool{New: func() any { return new(interception) }}
@@ -98,37 +98,29 @@ var interceptions = sync.Pool{New: func() any { return new(interception) }}
 func (h *Host) intercept(from topology.NodeID, events []Event) (rest []Event) {
 	s := interceptions.Get().(*interception)
 	rest, s.replies.address = events[:0], address{from, transport.Calls}
-	for some := range slices.Chunk(events, router.MaxRecords) {
-		h.lookUpCalls(s, some)
-		for _, e := range some {
-			if m, ok := e.message.(*router.Dispatch); !ok || !h.router.Intercept(e.shard, m, &s.records, &s.outcome) {
-				rest = append(rest, e)
-				continue
-			}
-			h.outbox.write(&s.spool, spooled{address: s.replies.address}, e.shard, &s.outcome)
-			for _, encoded := range s.spool.drain {
-				h.outbox.put(&s.replies, encoded)
-			}
-			if len(s.outcome.Result.Reply) >= frameBytes {
-				s.outcome = router.Outcome{}
-			}
+	reply := func(shard topology.Shard, message wire.Value) {
+		h.outbox.write(&s.spool, spooled{address: s.replies.address}, shard, message)
+		for _, encoded := range s.spool.drain {
+			h.outbox.put(&s.replies, encoded)
 		}
-		s.records.Reset()
+	}
+	for _, e := range events {
+		if m, ok := e.message.(*proxy.Reads); ok && !m.Answer {
+			s.batches.Answer(m, h)
+			reply(e.shard, m)
+			m.Release()
+		} else if m, ok := e.message.(*router.Dispatch); !ok || !h.router.Intercept(e.shard, m, &s.outcome) {
+			rest = append(rest, e)
+		} else if reply(e.shard, &s.outcome); len(s.outcome.Result.Reply) >= frameBytes {
+			s.outcome = router.Outcome{}
+		}
 	}
 	h.outbox.send(&s.replies)
 	interceptions.Put(s)
 	return rest
 }
 
-// lookUpCalls looks up the first key of each call among some events.
-func (h *Host) lookUpCalls(s *interception, events []Event) {
-	for _, e := range events {
-		if m, ok := e.message.(*router.Dispatch); ok {
-			l, hash := s.records.Add(h.router.Shard(e.shard), m)
-			if replica := h.byShard[e.shard].Load(); replica != nil && l.Key != nil {
-				s.finder.AddCall(replica, l, hash, &m.Call, m.ServingTerm)
-			}
-		}
-	}
-	s.finder.Find(&s.records.Lookups)
+func (e Event) mayRead() bool {
+	m, batch := e.message.(*proxy.Reads)
+	return batch && !m.Answer || e.IsCall()
 }

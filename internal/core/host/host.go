@@ -28,6 +28,7 @@ import (
 	"github.com/homestead-db/homestead/internal/core/forward"
 	"github.com/homestead-db/homestead/internal/core/founding"
 	"github.com/homestead-db/homestead/internal/core/health"
+	"github.com/homestead-db/homestead/internal/core/proxy"
 	"github.com/homestead-db/homestead/internal/core/router"
 	"github.com/homestead-db/homestead/internal/storage/headroom"
 	"github.com/homestead-db/homestead/internal/storage/store"
@@ -112,6 +113,7 @@ type Host struct {
 	overheard     atomic.Pointer[foundingFormat]
 	directory     *directory.Directory
 	router        *router.Router
+	batches       *proxy.Sender // or nil
 	health        *health.Monitor
 	strain        atomic.Int64 // the most of any part
 	log           sharedLog
@@ -230,6 +232,11 @@ func (h *Host) Handle(e Event) {
 		} else {
 			e.task()
 		}
+	case *proxy.Batch:
+		h.proxy().Send(m, h.env.Now())
+	case *proxy.Reads:
+		h.proxy().Receive(e.from, m)
+		m.Release()
 	case *founding.Query, *founding.Answer:
 		h.founding.Receive(e.from, e.message)
 	case *directory.Ping, *directory.Fetch, *directory.Record, *directory.News, *directory.Barrier:

@@ -25,3 +25,8 @@ func (h *Host) LookUp(lookups *call.Lookups) {
 	finder.Find(lookups)
 	finders.Put(finder)
 }
+
+// Unhindered reports whether a stream's read is owed no more than its shard's leader would show anyone. Any goroutine may call it.
+func (h *Host) Unhindered(stream call.Stream, l *call.Lookup) bool {
+	return h.router.Shard(h.cfg.Cluster.ShardOf(l.Slot)).Unhindered(stream, partition.Hash(l.Partition))
+}

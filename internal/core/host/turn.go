@@ -50,7 +50,7 @@ func (h *Host) Advance() (next time.Duration) {
 		h.unfounded.Store(h.founding.Unfounded())
 	}
 	h.shareFitness(now)
-	return h.first.advance(now)
+	return min(h.first.advance(now), h.expireBatches(now))
 }
 
 func (h *Host) tick(now time.Duration) {

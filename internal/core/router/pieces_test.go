@@ -16,7 +16,7 @@ func startReply(gateway, leader *rig, kind call.Kind, reply []byte) *client {
 	c := gateway.submit(kind, "a")
 	m := &gateway.expectSent(first, "a")[0].Dispatch
 	m.Incidental, m.Deadline = true, leader.now+call.Timeout // which is not answered on the spot
-	leader.intercept(m)
+	leader.shard.Intercept(0, m, new(Outcome))
 	leader.shard.Receive(second, m)
 	leader.replica.requests[0].End(call.Result{Reply: reply})
 	gateway.shard.Receive(first, &leader.outcomes[0])

@@ -219,7 +219,7 @@ func TestAnotherRoutersCallIsRunOnlyInItsTermAndInTime(t *testing.T) {
 		{ServingTerm: cell.ServingTerm{Term: 2}, Deadline: r.now},
 		{ServingTerm: cell.ServingTerm{Term: 2}, Deadline: r.now + time.Second},
 	} {
-		if m.Number, m.Call.Kind = uint64(number), call.Write; !r.intercept(m) {
+		if m.Number, m.Call.Kind = uint64(number), call.Write; !r.shard.Intercept(0, m, new(Outcome)) {
 			r.shard.Receive(first, m)
 		}
 	}

@@ -17,12 +17,11 @@ const clockEvery = 16
 // the order of their arrival, from any goroutine. If it is a read that needs no
 // waiting, not even for the disk, Intercept puts the outcome in memory that it
 // reuses. The message's is then reused too. Otherwise it must go on to Receive.
-// The call must be the next of the records.
-func (r *Router) Intercept(shard topology.Shard, m *Dispatch, records *Records, outcome *Outcome) (answered bool) {
+func (r *Router) Intercept(shard topology.Shard, m *Dispatch, outcome *Outcome) (answered bool) {
 	s, c := r.shards[shard], &m.Call
 	own := c.Reply[:0]
 	c.Brief = true
-	if c.Reply = outcome.Result.Reply[:0]; records.answer(c) || !m.Incidental && r.shardOf(c) == s && s.tryRead(c, &m.ServingTerm) {
+	if c.Reply = outcome.Result.Reply[:0]; !m.Incidental && r.shardOf(c) == s && s.tryRead(c, &m.ServingTerm) {
 		*outcome = Outcome{Number: m.Number, Result: c.Result}
 		if outcome.Result.Strain = s.env.Strain(); m.Number%clockEvery == 0 {
 			outcome.Clock = s.env.Now()

@@ -43,6 +43,13 @@ func (s *Shard) raiseToFloor(c *call.Call) {
 	}
 }
 
+// Unhindered reports whether a stream's read of a partition is owed nothing beyond what the local
+// leader would show anyone: it is behind no call, and none has lately bypassed the local cell.
+// Any goroutine may call it.
+func (s *Shard) Unhindered(stream call.Stream, hash uint64) bool {
+	return !s.busy.has(stream, hash) && s.floor.Load() == nil // a call raises the floor before it ends
+}
+
 func (s *Shard) tryRead(c *call.Call, servingTerm *cell.ServingTerm) bool {
 	replica := s.env.Replica()
 	if replica == nil || !c.Kind.Local() || c.Program.Mode == command.Ready { // which may have to wait

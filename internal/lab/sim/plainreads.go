@@ -2,7 +2,8 @@ package sim
 
 import (
 	"github.com/homestead-db/homestead/internal/core/call"
-	"github.com/homestead-db/homestead/internal/core/lane"
+	"github.com/homestead-db/homestead/internal/core/host"
+	"github.com/homestead-db/homestead/internal/core/proxy"
 	"github.com/homestead-db/homestead/internal/lab/history"
 	"github.com/homestead-db/homestead/internal/redis/command"
 	"github.com/homestead-db/homestead/internal/redis/resp"
@@ -10,16 +11,20 @@ import (
 
 // readPlainly answers a call as a server would a pipeline of its commands, if each can be a plain read.
 // One batch sees a partition at one moment, so that is as good as the call.
-func (l *life) readPlainly(c *call.Call) (answered bool) {
-	if c.Kind != call.Read || c.Session != (lane.Cursor{}) {
+func (l *life) readPlainly(r *request, c *call.Call) (answered bool) {
+	if c.Kind != call.Read {
 		return false
+	}
+	var cursors *call.Cursors
+	if r.token != nil {
+		cursors = &call.Cursors{Session: c.Session}
 	}
 	lookups := call.Lookups{Stream: c.Stream}
 	for _, args := range c.Program.Commands {
 		if !command.Lookup(args[0]).Plain(len(args)) {
 			return false
 		}
-		lookups.Keys = append(lookups.Keys, call.Lookup{Key: args[1], Partition: c.Partition, Slot: c.Slot, Plain: true})
+		lookups.Keys = append(lookups.Keys, call.Lookup{Key: args[1], Partition: c.Partition, Slot: c.Slot, Plain: true, Cursors: cursors})
 	}
 	l.host.LookUp(&lookups)
 	var runner command.Runner
@@ -32,25 +37,38 @@ func (l *life) readPlainly(c *call.Call) (answered bool) {
 			return false
 		}
 	}
-	c.Result = call.Result{Reply: reply}
+	if c.Result = (call.Result{Reply: reply}); cursors != nil {
+		c.Seen, c.Marks = cursors.Seen.Positions, cursors.Seen.Marks
+	}
 	return true
 }
 
-// One seed in bareEvery has bareReads.
-const bareEvery = 19
-
-// makeBare cuts a read down to its first command in some seeds, so that a leader
-// on another node can answer it from its record. The guard then seems to be missing.
-func (w *world) makeBare(r *request, c *call.Call) {
-	if !w.bareReads || r.Kind != history.Read || len(c.Program.Commands) != 2 {
+// passOn has the shard's leader answer such a call, as a server would, and otherwise submits it. Only some seeds do
+// that, and only for a connection with no other requests, as a server holds those meanwhile.
+func (l *life) passOn(r *request, c *call.Call) {
+	w, submit := l.world, func() {
+		l.host.Submit(l.host.Prepare(c))
+		l.host.Flush()
+	}
+	leader := l.host.Directory().Layout().Shards[w.cluster.ShardOf(c.Slot)].Leader.Node
+	if !w.batchesReads || r.stream != 0 || r.Kind != history.Read || c.Kind == call.StrongRead || len(c.Program.Commands) != 2 ||
+		l.host.Format() < 6 || leader == 0 || leader == l.node.ID || !l.host.Unhindered(c.Stream, &call.Lookup{Partition: c.Partition, Slot: c.Slot}) {
+		submit()
 		return
 	}
-	done := c.Done
-	c.Program.Mode, c.Program.Commands = command.Single, c.Program.Commands[:1]
-	c.Done = func(c *call.Call) {
-		if c.Outcome == call.Answered && c.Reply[0] != byte(resp.Error) {
-			c.Reply = resp.AppendBulk(append(resp.AppendArray(nil, 2), c.Reply...), nil)
+	read := proxy.Read{Words: c.Program.Commands[0], NoMove: c.Kind == call.BoundedRead, InSession: r.token != nil, Cursors: call.Cursors{Session: c.Session}}
+	b, began := &proxy.Batch{Node: leader, Reads: proxy.Reads{Stream: c.Stream, All: []proxy.Read{read}}}, l.Now()
+	b.Done = func() {
+		if answer := b.All[0]; len(answer.Reply) == 0 {
+			c.Waited += l.Now() - began
+			l.do(submit)
+		} else { // without the guard, which could be of another moment, and so seems to be missing
+			c.Result = call.Result{Reply: resp.AppendBulk(append(resp.AppendArray(nil, 2), answer.Reply...), nil), Seen: answer.Seen.Positions, Marks: answer.Seen.Marks}
+			c.Done(c)
 		}
-		done(c)
 	}
+	l.host.Handle(host.PassOn(b))
 }
+
+// One seed in batchEvery has batchesReads.
+const batchEvery = 3

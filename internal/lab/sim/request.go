@@ -66,12 +66,10 @@ func (w *world) send(via *process, r *request) *request {
 		scribble(c)
 	}
 	l.do(func() {
-		if r.token == nil && l.readPlainly(c) || l.host.TryRead(c) {
+		if l.readPlainly(r, c) || l.host.TryRead(c) {
 			c.Done(c)
 		} else {
-			w.makeBare(r, c)
-			l.host.Submit(l.host.Prepare(c))
-			l.host.Flush()
+			l.passOn(r, c)
 		}
 	})
 	return r

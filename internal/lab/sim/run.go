@@ -52,7 +52,7 @@ func Run(seed uint64, trace Trace) Result {
 	}
 
 	w := newWorld(random, l, trace)
-	w.bareReads = seed%bareEvery == 1
+	w.batchesReads = seed%batchEvery == 0
 	if seed%toilEvery == 0 {
 		w.toil = newToil(seed)
 	}

@@ -1,27 +1,32 @@
 package server
 
 import (
+	"bytes"
+	"slices"
+
 	"github.com/homestead-db/homestead/internal/base/partition"
-	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/core/call"
+	"github.com/homestead-db/homestead/internal/core/proxy"
 	"github.com/homestead-db/homestead/internal/redis/access"
 	"github.com/homestead-db/homestead/internal/redis/command"
 	"github.com/homestead-db/homestead/internal/redis/resp"
+	"github.com/homestead-db/homestead/internal/redis/session"
 )
 
-// Up to batchRequests are parsed and looked up together, if each has at most batchWords.
-const batchRequests, batchWords = 32, 64
-
-// A batch is a pipeline's next requests. Their keys are looked up at once, which shares the waits for
-// memory and the proofs. A plain read is then answered from its record, and makes no call.
+// A batch is a pipeline's next requests. Their keys are looked up at once, which shares the waits for memory and the
+// proofs, and those that other nodes lead are passed on at once. A plain read is then answered from its record, or with
+// that node's reply, and makes no call.
 //
-// Those records are as of the batch's start. A call may change them, or show something newer, so it
+// Those may be as old as the batch. A call may change them, or show something newer, so it
 // voids those of its slot. A wait voids all.
 type batch struct {
 	requests []request
 	words    [][]byte
-	lookups  call.Lookups // one for each request that has a key
+	lookups  call.Lookups
+	passed   passedReads
+	void     call.SlotSet
 	runner   command.Runner
+	sessions []*openSession // with spare ones beyond its length
 	// behind is the input that was read with the request in hand, and follows it.
 	behind []byte
 }
@@ -29,10 +34,22 @@ type batch struct {
 type request struct {
 	args [][]byte
 	size int
-	// These are set for a plain read.
-	spec   *command.Spec
-	lookup int
+	// key is the first that it reads, if any. It is then lookups' or another node's, at an index.
+	key   call.Lookup
+	asked *proxy.Batch
+	index int
+	// A plain read has its command, and a session if that is inside HS.DO.
+	spec    *command.Spec
+	command [][]byte
+	session *openSession
 }
+
+type openSession struct {
+	session.Session
+	cursors call.Cursors
+}
+
+var doSpec = command.Lookup([]byte("hs.do"))
 
 // runBatch runs the first few requests in buf, unless the first is unusual or incomplete. It returns their size.
 func (c *conn) runBatch(buf []byte) (size int) {
@@ -41,10 +58,11 @@ func (c *conn) runBatch(buf []byte) (size int) {
 		return 0
 	}
 	c.parser.Reset(c.parser.Limits) // which may have begun on the first
-	if keys := b.lookups.Keys; len(keys) > 1 || len(keys) == 1 && keys[0].Plain {
-		c.server.options.Backend.LookUp(&b.lookups)
-	}
+	c.passOn()
 	for i := 0; i < len(b.requests) && c.right != 0 && !c.stopped.Load(); i++ {
+		if i%call.MaxLookups == 0 {
+			c.lookUp(b.requests[i:min(i+call.MaxLookups, len(b.requests))])
+		}
 		r := &b.requests[i]
 		size += r.size
 		b.behind = buf[size:]
@@ -58,89 +76,124 @@ func (c *conn) runBatch(buf []byte) (size int) {
 	return size
 }
 
+// parseBatch takes more requests if some have to wait for other nodes.
 func (c *conn) parseBatch(buf []byte) {
 	b, limits := &c.work.batch, c.parser.Limits
-	limits.Words, b.lookups.Stream = min(limits.Words, batchWords), c.stream()
-	for len(b.requests) < batchRequests {
+	limits.Words, b.passed.layout = min(limits.Words, proxy.MaxWords), c.layoutForReads()
+	for b.void.Clear(); len(b.requests) < call.MaxLookups || len(b.passed.batches) > 0 && len(b.requests) < proxy.MaxReads; {
 		first := len(b.words)
 		words, size := resp.AppendWords(b.words, buf, limits)
 		if size == 0 {
 			clear(words[first:])
 			return
 		}
-		r := request{args: words[first:len(words):len(words)], size: size}
-		if b.words, buf = words, buf[size:]; len(r.args) > 1 {
-			c.expect(&r)
-		}
-		b.requests = append(b.requests, r)
+		b.requests = append(b.requests, request{args: words[first:len(words):len(words)], size: size})
+		b.words, buf = words, buf[size:]
+		c.expect(&b.requests[len(b.requests)-1])
 	}
 }
 
-// expect adds a read's first key to the lookups. A write's is looked up by its shard, as that runs it.
+// expect finds a read's first key. A write's is looked up by its shard, as that runs it.
 func (c *conn) expect(r *request) {
-	lookups, args, spec := &c.work.batch.lookups, r.args, command.Lookup(r.args[0])
-	plain := spec != nil && spec.Plain(len(args))
-	if !plain && spec != nil && spec.Name == "hs.do" {
-		args = firstCommand(args)
+	args, spec := r.args, command.Lookup(r.args[0])
+	var o doOptions
+	inDo, alone := spec == doSpec, true
+	if inDo {
+		o, args, alone = firstOfDo(args)
 		spec = command.Lookup(args[0])
+	} else if spec != nil && spec.Flags&command.Connection != 0 {
+		c.work.batch.passed.layout = nil // as it may change the protocol, or begin a transaction
 	}
 	if spec == nil || spec.Flags&command.Write != 0 || spec.FirstKey != 1 || len(args) < 2 || len(args[1]) > command.MaxKeyBytes {
 		return
 	}
 	name := partition.Of(args[1])
-	slot := partition.Slot(name)
-	if plain && !c.queue.holds(slot) {
-		r.spec, r.lookup = spec, len(lookups.Keys)
+	r.key = call.Lookup{Key: args[1], Partition: name, Slot: partition.Slot(name), NoMove: c.noMove || o.kind == call.BoundedRead}
+	if alone && spec.Plain(len(args)) && !c.queue.holds(r.key.Slot) && (!inDo || c.openSession(r, o.token)) {
+		r.spec, r.command, r.key.Plain = spec, args, true
+		c.askLeader(r)
 	}
-	lookups.Keys = append(lookups.Keys, call.Lookup{Key: args[1], Partition: name, Slot: slot, Plain: r.spec != nil, Read: true, NoMove: c.noMove})
 }
 
-// firstCommand guesses at the words of an HS.DO from its first command on.
-func firstCommand(args [][]byte) [][]byte {
-	for i := 2; i+2 < len(args); i++ {
-		if is(args[i], "run") {
-			return args[i+2:]
+// openSession reports whether an HS.DO has a good token, and names its command's partition.
+func (c *conn) openSession(r *request, token []byte) bool {
+	s := reuse(&c.work.batch.sessions)
+	if len(r.args[1]) > command.MaxKeyBytes || !bytes.Equal(partition.Of(r.args[1]), r.key.Partition) ||
+		c.server.tokens.Open(&s.Session, token, c.server.options.Cluster.ShardOf(r.key.Slot)) != nil || s.Strong {
+		return false
+	}
+	r.session, r.key.Cursors, s.cursors.Session = s, &s.cursors, s.Cursor()
+	return true
+}
+
+// reuse lengthens a list by an element that it has had before, or else by a new one.
+func reuse[T any](list *[]*T) *T {
+	n := len(*list)
+	if *list = slices.Grow(*list, 1)[:n+1]; (*list)[n] == nil {
+		(*list)[n] = new(T)
+	}
+	return (*list)[n]
+}
+
+func (c *conn) lookUp(requests []request) {
+	l := &c.work.batch.lookups
+	l.Reset()
+	for i := range requests {
+		if r := &requests[i]; r.key.Key != nil && r.asked == nil {
+			r.index, l.Keys = len(l.Keys), append(l.Keys, r.key)
 		}
 	}
-	return args
+	if l.Stream = c.stream(); len(l.Keys) > 1 || len(l.Keys) == 1 && l.Keys[0].Plain {
+		c.server.options.Backend.LookUp(l)
+	}
 }
 
-// readPlain answers a request from its record, unless it needs any of what dispatch does.
+// readPlain answers a request without a call, unless it needs any of what dispatch does.
 func (c *conn) readPlain(r *request) bool {
-	w := c.work
-	l, env := &w.batch.lookups.Keys[r.lookup], &w.batch.lookups.Env
-	if !l.Ready || c.tx != nil || c.wouldCache || c.right < access.Read || c.leaveLobby != nil || c.expired() != nil {
+	w, key, spec := c.work, &r.key, r.spec
+	if w.batch.void.Has(key.Slot) || c.tx != nil || c.wouldCache || c.right < access.Read && r.session == nil || c.leaveLobby != nil || c.expired() != nil {
 		return false
 	}
-	if c.user.Keys != nil && !c.user.Keys.Allow(l.Key) || c.routing != nil && !c.belongsHere(l.Slot) {
+	if keys := c.user.Keys; keys != nil && (!keys.Allow(key.Key) || !keys.Allow(r.args[1])) || c.routing != nil && !c.belongsHere(key.Slot) {
 		return false
 	}
-	env.Seed++
-	out, answered := w.batch.runner.RunPlain(r.spec, r.args, l.Stored, env, c.resp3, w.out)
-	if answered = answered && !c.server.budget.Refuses(len(out)-len(w.out)); answered {
-		w.out = out
-		if w.tally.Of(r.spec).Calls++; w.tally.Samples() {
-			c.server.activity.Samples.Add(c.now, l.Key, l.Slot, false)
-		}
+	out, answered := c.appendPlain(w.out, r)
+	if !answered || c.server.budget.Refuses(len(out)-len(w.out)) {
+		return false
 	}
-	return answered
+	if w.out = out; r.session != nil {
+		spec = doSpec
+	}
+	if w.tally.Of(spec).Calls++; w.tally.Samples() {
+		c.server.activity.Samples.Add(c.now, key.Key, key.Slot, false)
+	}
+	return true
 }
 
-// void gives up the records of some slots.
-func (b *batch) void(slots topology.SlotRange) {
-	for i := range b.lookups.Keys {
-		if l := &b.lookups.Keys[i]; slots.First <= l.Slot && l.Slot < slots.End {
-			l.Ready, l.Stored = false, nil
-		}
+func (c *conn) appendPlain(out []byte, r *request) (_ []byte, answered bool) {
+	b, cursors := &c.work.batch, r.key.Cursors
+	var reply []byte
+	if r.asked != nil {
+		reply, cursors = r.asked.All[r.index].Reply, &r.asked.All[r.index].Cursors
 	}
+	if answered = len(reply) > 0; !answered && (r.asked != nil || !b.lookups.Keys[r.index].Ready) {
+		return out, false
+	}
+	if r.session != nil {
+		out = resp.AppendArray(c.appendToken(out, &r.session.Session, cursors.Seen), 1)
+	}
+	start := len(out)
+	if out = append(out, reply...); !answered {
+		b.lookups.Env.Seed++
+		out, answered = b.runner.RunPlain(r.spec, r.command, b.lookups.Keys[r.index].Stored, &b.lookups.Env, c.resp3, out)
+	}
+	return out, answered && (r.session == nil || out[start] != byte(resp.Error)) // HS.DO gives that by itself
 }
-
-var everySlot = topology.SlotRange{End: topology.Slots}
 
 func (b *batch) reset() {
-	b.behind = nil
 	clear(b.requests)
 	clear(b.words)
-	clear(b.lookups.Keys)
-	b.requests, b.words, b.lookups.Keys = b.requests[:0], b.words[:0], b.lookups.Keys[:0]
+	b.lookups.Reset()
+	b.passed.reset()
+	b.requests, b.words, b.sessions, b.behind = b.requests[:0], b.words[:0], b.sessions[:0], nil
 }

@@ -18,6 +18,15 @@ func TestAPlainReadFollowsAllThatCameBeforeItInItsBatch(t *testing.T) {
 			APPEND k er -> QUEUED
 			EXEC -> ["old" 5]
 			GET k -> "older"`,
+		"sessions": `
+			HS.DO k RUN 2 GET k -> ["…" ["old"]]
+			HS.DO k RUN 2 HGETALL k -> -WRONGTYPE…
+			HS.DO a RUN 2 GET b -> -CROSSSLOT…
+			HS.DO c SESSION wrong RUN 2 GET c -> -BADTOKEN…
+			HS.DO d RUN 1 GET d -> -ERR…
+			HS.DO -> -ERR…
+			HS.DO k RUN 2 GET k 3 SET k new -> ["…" ["old" OK]]
+			HS.DO k RUN 2 GET k -> ["…" ["new"]]`,
 		"a reset": `
 			GET k -> "old"
 			RESET -> RESET
@@ -30,12 +39,14 @@ func TestAPlainReadFollowsAllThatCameBeforeItInItsBatch(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			p := startRig(t, func(o *Options, _ *limits) { o.Users = testUsers(t) }).dial()
-			p.play("AUTH root root-secret -> OK")
-			p.play("SET k old -> OK")
-			requests, replies := parseTranscript(script)
-			p.send(requests...)
-			p.expect(replies...)
+			for _, start := range []func(testing.TB, func(*Options, *limits)) *rig{startRig, startGatewayRig} {
+				p := start(t, func(o *Options, _ *limits) { o.Users = testUsers(t) }).dial()
+				p.play("AUTH root root-secret -> OK")
+				p.play("SET k old -> OK")
+				requests, replies := parseTranscript(script)
+				p.send(requests...)
+				p.expect(replies...)
+			}
 		})
 	}
 }

@@ -71,11 +71,21 @@ func (b *fakeBackend) LookUp(lookups *call.Lookups) {
 		for i, g := range glances.All {
 			lookups.Keys[i].Ready, lookups.Keys[i].Stored = g.Known, g.Value
 			if g.Known {
-				b.last = call.Request{Kind: call.Read} // which it stands in for
+				b.standIn(&lookups.Keys[i])
 			}
 		}
 		lookups.Env = command.Env{NowMillis: 1}
 	})
+}
+
+// standIn notes the read that a lookup stands in for.
+func (b *fakeBackend) standIn(l *call.Lookup) {
+	if b.last = (call.Request{Kind: call.Read, NoMove: l.NoMove}); l.NoMove {
+		b.last.Kind = call.BoundedRead
+	}
+	if c := l.Cursors; c != nil {
+		b.last.After, c.Seen = c.Session.Positions, lane.Cursor{Positions: lane.Vector{b.position}}
+	}
 }
 
 func (b *fakeBackend) TryRead(c *call.Call) (ok bool) {

@@ -20,11 +20,11 @@ func (c *conn) hsDo(args [][]byte) error {
 		return err
 	}
 	k, w := c.prepare(call.Read, partition.Of(args[1])), c.work
-	k.Program.Mode = command.Atomic
-	options, rest, err := parseDoOptions(k, args[2:])
+	options, rest, err := parseDoOptions(args[2:])
 	if err != nil {
 		return err
 	}
+	k.Kind, k.Program.Mode, k.Program.Once = options.kind, command.Atomic, options.once
 	right := c.right
 	if right == access.Once {
 		if right = access.Read; k.Program.Once != nil {
@@ -55,14 +55,24 @@ func (c *conn) hsDo(args [][]byte) error {
 	return nil
 }
 
-// doOptions are those of HS.DO that are no part of its call.
+// firstOfDo returns the words of an HS.DO from its first command on, and reports whether that is all of a local read.
+func firstOfDo(args [][]byte) (o doOptions, first [][]byte, alone bool) {
+	o, rest, err := parseDoOptions(args[min(2, len(args)):])
+	if err != nil || len(rest) < 2 {
+		return o, args[:1], false
+	}
+	n, _ := strconv.Atoi(string(rest[0]))
+	return o, rest[1:], n == len(rest)-1 && o.once == nil && o.kind != call.StrongRead
+}
+
 type doOptions struct {
-	token   []byte
-	noWrite bool
+	kind        call.Kind
+	token, once []byte
+	noWrite     bool
 }
 
 // parseDoOptions reads up to RUN, and returns the words after it.
-func parseDoOptions(k *call.Call, words [][]byte) (o doOptions, rest [][]byte, err error) {
+func parseDoOptions(words [][]byte) (o doOptions, rest [][]byte, err error) {
 	var hasToken, hasLevel bool
 	for ; len(words) >= 2; words = rest {
 		rest = words[2:]
@@ -73,17 +83,17 @@ func parseDoOptions(k *call.Call, words [][]byte) (o doOptions, rest [][]byte, e
 			o.noWrite, rest = true, words[1:]
 		case is(option, "session") && !hasToken:
 			o.token, hasToken = value, true
-		case is(option, "once") && k.Program.Once == nil:
+		case is(option, "once") && o.once == nil:
 			if len(value) == 0 || len(value) > maxOnceBytes {
 				return o, nil, refusalf("ERR a ONCE id must have 1 to %d bytes", maxOnceBytes)
 			}
-			k.Program.Once = value
+			o.once = value
 		case is(option, "read") && !hasLevel:
 			switch hasLevel = true; {
 			case is(value, "bounded"):
-				k.Kind = call.BoundedRead
+				o.kind = call.BoundedRead
 			case is(value, "strong"):
-				k.Kind = call.StrongRead
+				o.kind = call.StrongRead
 			case !is(value, "session"):
 				return o, nil, refusal("ERR READ takes session, bounded or strong")
 			}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/homestead-db/homestead/internal/base/topology"
+	"github.com/homestead-db/homestead/internal/core/proxy"
 	"github.com/homestead-db/homestead/internal/redis/redirect"
 )
 
@@ -37,7 +38,7 @@ func (r routedRig) expectQueued(t *testing.T, slot topology.Slot) {
 
 func TestADrainSearchesBehindARequestOfManyWords(t *testing.T) {
 	r, p := startDrainedRig(t, time.Hour)
-	b := r.sendToBarrier(p, "DEL"+strings.Repeat(" b", batchWords), "INCR c")
+	b := r.sendToBarrier(p, "DEL"+strings.Repeat(" b", proxy.MaxWords), "INCR c")
 	r.expectQueued(t, slotC)
 	b.done(topology.Drained{})
 	p.expect("0", "1")

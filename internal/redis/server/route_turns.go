@@ -142,7 +142,7 @@ func (c *conn) awaitDrains(requests []topology.Redirect) {
 		return false
 	})
 	r.atBarrier, r.drained = false, *cmp.Or(report.Load(), new(topology.Drained))
-	c.work.batch.void(everySlot) // even if the report came at once
+	c.work.batch.void.Fill() // even if the report came at once
 }
 
 // takePlace lets the request in hand run as a redirected one, unless that has been passed.

@@ -28,6 +28,7 @@ import (
 	"github.com/homestead-db/homestead/internal/base/wire"
 	"github.com/homestead-db/homestead/internal/core/call"
 	"github.com/homestead-db/homestead/internal/core/founding"
+	"github.com/homestead-db/homestead/internal/core/proxy"
 	"github.com/homestead-db/homestead/internal/redis/access"
 	"github.com/homestead-db/homestead/internal/redis/activity"
 	"github.com/homestead-db/homestead/internal/redis/blocking"
@@ -43,6 +44,9 @@ import (
 // A Backend is the node or gateway behind a server.
 type Backend interface {
 	call.Handler
+	// Unhindered reports whether a stream's read may be passed on in a batch. PassOn sends one, and does not block.
+	Unhindered(stream call.Stream, l *call.Lookup) bool
+	PassOn(b *proxy.Batch)
 	// Flush must follow a run of submissions, which may wait for it.
 	Flush()
 	// Time returns the date by which keys expire.

@@ -20,7 +20,7 @@ func (c *conn) survey(args [][]byte) error {
 		c.refuse(shape{readOnly: true}, cause)
 		return nil
 	}
-	c.work.batch.void(everySlot)
+	c.work.batch.void.Fill()
 	c.prepareCommand(call.Survey, nil, args).Slot = slot
 	var unsettled resp.Value
 	c.dispatch(shape{render: func(out []byte, result *call.Result) []byte {

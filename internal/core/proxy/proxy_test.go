@@ -1,0 +1,79 @@
+package proxy
+
+import (
+	"bytes"
+	"slices"
+	"testing"
+
+	"github.com/homestead-db/homestead/internal/base/topology"
+	"github.com/homestead-db/homestead/internal/core/call"
+)
+
+func readsOf(commands ...string) (m Reads) {
+	for _, text := range commands {
+		m.All = append(m.All, Read{Words: bytes.Fields([]byte(text))})
+	}
+	return m
+}
+
+// byName has no record for a key that starts with "spread", "large" or "cold", and cannot read the last at all.
+type byName struct{}
+
+func (byName) LookUp(l *call.Lookups) {
+	for i := range l.Keys {
+		l.Keys[i].Ready = l.Keys[i].Key[0] == '{'
+	}
+}
+
+func (byName) TryRead(c *call.Call) bool {
+	key := c.Program.Commands[0][1]
+	if c.Reply = append(c.Reply, "+newer\r\n"...); bytes.HasPrefix(key, []byte("large")) {
+		c.Reply = append(c.Reply, make([]byte, maxReplyBytes)...)
+	}
+	return !bytes.HasPrefix(key, []byte("cold"))
+}
+
+func TestNoReplyIsOlderThanAnEarlierOneOfItsSlot(t *testing.T) {
+	const record, newer = "$-1\r\n", "+newer\r\n"
+	for commands, want := range map[*[]string][]string{
+		{"get {a}", "get spread{a}", "get {a}", "get cold{b}", "get {c}"}: {record, newer, newer, "", record},
+		{"get {a}", "get large{b}", "get {c}"}:                            {record, "", ""},
+		{"get {a}", "del {a}"}:                                            {"", ""},
+		{"get"}:                                                           {""},
+	} {
+		m := readsOf(*commands...)
+		new(Answerer).Answer(&m, byName{})
+		if !slices.EqualFunc(m.All, want, func(r Read, want string) bool { return string(r.Reply) == want }) {
+			t.Errorf("%q got %v", *commands, m.All)
+		}
+	}
+}
+
+func TestASlowNodeIsNotWaitedForUntilItAnswersInTime(t *testing.T) {
+	var sent []Reads
+	s, ended := NewSender(7, func(_ topology.NodeID, m *Reads) { sent = append(sent, *m) }), 0
+	b := &Batch{Node: 2, Reads: readsOf("get a"), Done: func() { ended++ }}
+	expect := func(what string, wantSent, wantEnded int, reply string) {
+		t.Helper()
+		if len(sent) != wantSent || ended != wantEnded || string(b.All[0].Reply) != reply {
+			t.Fatalf("after %s, %d were sent and %d ended, with the reply %q", what, len(sent), ended, b.All[0].Reply)
+		}
+	}
+	answer := func(from topology.NodeID, i int) {
+		s.Receive(from, &Reads{Number: sent[i].Number, All: slices.Repeat([]Read{{Reply: []byte("x")}}, len(sent[i].All))})
+	}
+	s.Send(b, 0)
+	s.Advance(s.Advance(0))
+	answer(2, 0)
+	expect("a late answer", 1, 1, "")
+	s.Send(b, Patience)
+	s.Send(b, Patience)
+	expect("one probe", 2, 3, "")
+	answer(2, 1)
+	s.Send(b, Patience)
+	answer(3, 2)
+	expect("another node's answer", 3, 3, "")
+	answer(2, 2)
+	answer(2, 2)
+	expect("its own", 3, 4, "x")
+}

@@ -1,0 +1,88 @@
+package server
+
+import (
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/homestead-db/homestead/internal/base/topology"
+	"github.com/homestead-db/homestead/internal/core/proxy"
+	"github.com/homestead-db/homestead/internal/sys/fiber"
+)
+
+// passedReads are those of a batch that other nodes are asked to answer.
+type passedReads struct {
+	layout  *topology.Layout // nil if no more may be added
+	batches []*proxy.Batch   // one for each node
+	awaited atomic.Int32
+	task    *fiber.Task
+}
+
+// layoutForReads returns nil unless the connection's next reads may be passed on without calls.
+func (c *conn) layoutForReads() *topology.Layout {
+	if c.routing != nil || c.tx != nil || c.leaveLobby != nil || !c.server.hasFormat(6) || c.server.budget.Exhausted() || c.expired() != nil {
+		return nil
+	}
+	return c.server.options.Backend.Layout()
+}
+
+// askLeader adds a plain read to the batch for its shard's leader, if that is another node.
+func (c *conn) askLeader(r *request) {
+	p, o := &c.work.batch.passed, &c.server.options
+	if p.layout == nil {
+		return
+	}
+	node := p.layout.Shards[o.Cluster.ShardOf(r.key.Slot)].Leader.Node
+	if node == 0 || node == o.Self.ID || !o.Backend.Unhindered(c.stream(), &r.key) {
+		return
+	}
+	var b *proxy.Batch
+	if i := slices.IndexFunc(p.batches, func(b *proxy.Batch) bool { return b.Node == node }); i >= 0 {
+		b = p.batches[i]
+	} else if b = reuse(&p.batches); b.Done == nil {
+		b.Done = p.done
+	}
+	r.asked, r.index = b, len(b.All)
+	b.Node, b.All = node, append(b.All, proxy.Read{Words: r.command, NoMove: r.key.NoMove, InSession: r.session != nil})
+	if r.session != nil {
+		b.All[r.index].Session = r.key.Cursors.Session
+	}
+}
+
+// passOn sends those batches, and waits for them, which takes at most proxy.Patience.
+func (c *conn) passOn() {
+	const unreadTime = 5 * time.Millisecond // for which new input may go undated
+	p, began := &c.work.batch.passed, c.now
+	if len(p.batches) == 0 {
+		return
+	}
+	p.task = c.task
+	p.awaited.Store(int32(len(p.batches)))
+	for _, b := range p.batches {
+		b.Stream, b.RESP3 = c.stream(), c.resp3
+		c.server.options.Backend.PassOn(b)
+	}
+	for p.awaited.Load() > 0 {
+		if c.flush(); p.awaited.Load() > 0 { // a flush may use up the wake-up
+			c.sleep()
+		}
+		if c.backlog.deep || c.now-c.backlog.arrived > unreadTime {
+			c.readAhead()
+		}
+	}
+	c.server.activity.ReadWait.Observe(c.now - began)
+}
+
+func (p *passedReads) done() {
+	if task := p.task; p.awaited.Add(-1) == 0 {
+		task.Wake()
+	}
+}
+
+func (p *passedReads) reset() {
+	for _, b := range p.batches {
+		clear(b.All)
+		b.All = b.All[:0]
+	}
+	p.batches, p.layout, p.task = p.batches[:0], nil, nil
+}

@@ -1,0 +1,66 @@
+package server
+
+import (
+	"testing"
+
+	"github.com/homestead-db/homestead/internal/base/topology"
+	"github.com/homestead-db/homestead/internal/base/wire"
+	"github.com/homestead-db/homestead/internal/core/call"
+	"github.com/homestead-db/homestead/internal/core/proxy"
+	"github.com/homestead-db/homestead/internal/redis/resp"
+)
+
+func (*fakeBackend) Unhindered(call.Stream, *call.Lookup) bool { return true }
+
+func (b *fakeBackend) PassOn(batch *proxy.Batch) {
+	go func() {
+		new(proxy.Answerer).Answer(&batch.Reads, b)
+		batch.Done()
+	}()
+}
+
+// A gatewayBackend reads nothing by itself.
+type gatewayBackend struct{ *fakeBackend }
+
+func (gatewayBackend) LookUp(*call.Lookups)    {}
+func (gatewayBackend) TryRead(*call.Call) bool { return false }
+
+// startGatewayRig returns a server whose shards are led by two other nodes.
+func startGatewayRig(t testing.TB, adjust func(*Options, *limits)) *rig {
+	r := startRig(t, func(o *Options, l *limits) {
+		if o.Backend = (gatewayBackend{o.Backend.(*fakeBackend)}); adjust != nil {
+			adjust(o, l)
+		}
+	})
+	r.backend.setLayout(true, func(shard topology.Shard) topology.NodeID { return topology.NodeID(1 + shard%2) })
+	return r
+}
+
+func TestPlainReadsArePassedOnWithoutCalls(t *testing.T) {
+	r := startGatewayRig(t, nil)
+	p := r.dial()
+	p.play("SET b 1 -> OK\nHSET c f v -> 1")
+	token := p.do("b", "", "RUN 2 INCR b")
+	r.backend.hold()
+	p.send("GET b", "HGETALL c", "GET c", "GET a", "HS.DO b SESSION "+token+" RUN 2 GET b")
+	p.expect(`"2"`, `["f" "v"]`, "-WRONGTYPE…", "nil", `["…" ["2"]]`)
+}
+
+func TestReadsArePassedOnAsCallsUntilFormat6(t *testing.T) {
+	r := startGatewayRig(t, func(o *Options, _ *limits) { o.Format = func() wire.Version { return 5 } })
+	p := r.dial()
+	r.backend.hold()
+	p.send("GET b")
+	r.backend.answer(r.backend.take(t, 1))
+	p.expect("nil")
+}
+
+func TestAReadThatIsPassedOnFollowsAChangeOfProtocol(t *testing.T) {
+	p := startGatewayRig(t, nil).dial()
+	p.send("HGETALL b", "HELLO 3", "HGETALL b")
+	for i, want := range []resp.Kind{resp.Array, resp.Map, resp.Map} {
+		if got := p.receive().Kind; got != want {
+			t.Errorf("reply %d is of kind %c, want %c", i, got, want)
+		}
+	}
+}
