@@ -15,6 +15,8 @@ const (
 	// turnTime is when a turn leaves calls and applying for the
 	// next, which first takes all other events. So a flood of either delays no heartbeat.
 	turnTime = time.Millisecond
+	// Followers apply for as long as the rest of their turn took, but at least for leastApplyTime. Peers and clients wait meanwhile.
+	leastApplyTime = turnTime / 5
 )
 
 // A turn is what a part keeps to run only the shards that have something to do.
@@ -73,7 +75,7 @@ func (p *Part) advance(now time.Duration) (next time.Duration) {
 		p.tick(now)
 	}
 	p.beginRound(now)
-	p.work(false, now)
+	p.work(false, turnTime, now)
 	if p.wrote {
 		p.wrote = false
 		p.round.charge(now)
@@ -138,8 +140,8 @@ func (p *Part) beginRound(now time.Duration) {
 	})
 }
 
-// work runs the shards that are runnable.
-func (p *Part) work(yielding bool, now time.Duration) {
+// work runs the shards that are runnable, for about so long in all.
+func (p *Part) work(yielding bool, allowance, now time.Duration) {
 	if len(p.runnable) == 0 {
 		return
 	}
@@ -156,7 +158,7 @@ func (p *Part) work(yielding bool, now time.Duration) {
 		// Each gets its share of the turn, even if the others have used that up.
 		began := now
 		s.brief(o)
-		s.run(max(p.turnEnd, began+turnTime/time.Duration(len(p.running))))
+		s.run(max(p.turnEnd, began+allowance/time.Duration(len(p.running))))
 		now = p.host.env.Now()
 		s.spent.Add(int64(now - began))
 	}
@@ -223,7 +225,8 @@ func (p *Part) catchUp(now time.Duration) {
 		s.stir()
 	}
 	p.behind = p.behind[:0]
-	p.work(true, now)
+	p.turnEnd = now
+	p.work(true, min(max(p.host.env.Now()-now, leastApplyTime), turnTime), now)
 	p.runnable, p.spare = append(pressed, p.runnable...), p.runnable[:0]
 	p.outbox.flush()
 }
