@@ -17,6 +17,9 @@ import (
 // balanceInterval is how often the reactors' loads are weighed.
 const balanceInterval = 25 * time.Millisecond
 
+// coalescingLoad is the share of one core from which a node's shards count as busy.
+const coalescingLoad = 0.25
+
 // There may be a reactor for each processor. Those are counted before any reactor has added its own.
 var (
 	processors  = runtime.GOMAXPROCS(0)
@@ -57,7 +60,9 @@ func (n *node) startBalancing() {
 
 func (n *node) balance(now time.Duration) {
 	r := &n.reactors
-	if due := r.balancer.Update(n.measureLoads(now)) || shuffled && rand.N(10) == 0; !due {
+	loads := n.measureLoads(now)
+	n.coalesce(loads[1 : 1+n.config.Cluster.Shards])
+	if due := r.balancer.Update(loads) || shuffled && rand.N(10) == 0; !due {
 		return
 	}
 	owners := slices.Clone(r.balancer.Owners())
@@ -73,6 +78,19 @@ func (n *node) balance(now time.Duration) {
 	}
 	r.moving = true
 	n.loop.post(host.Exclusive(func() { n.moveJobs(owners) }))
+}
+
+// coalesce trades a fraction of a millisecond for fewer wake-ups, while writes keep the node busy. Its reads wait
+// about as long for turns then. On any other node, a client that awaits each reply would be several times slower.
+func (n *node) coalesce(shardLoads []float64) {
+	var load float64
+	for _, l := range shardLoads {
+		load += l
+	}
+	on := (load >= coalescingLoad || shuffled) && n.host.KeepsBeats()
+	for _, reactor := range n.reactors.all {
+		reactor.Coalesce(on)
+	}
 }
 
 // measureLoads returns the share of a reactor's time that each job has taken since the last call.

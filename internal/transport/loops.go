@@ -2,7 +2,6 @@ package transport
 
 import (
 	"net"
-	"runtime"
 	"sync"
 
 	"github.com/homestead-db/homestead/internal/base/topology"
@@ -77,7 +76,7 @@ func (ls *loops) of(key channelKey) (*loop, error) {
 }
 
 // gatewayLoops must not change, or a channel's connections could be on different ones.
-var gatewayLoops = sync.OnceValue(func() int { return runtime.GOMAXPROCS(0) })
+var gatewayLoops = sync.OnceValue(poll.Processors)
 
 // close returns once every loop has seen that its connections are closed.
 func (ls *loops) close() {

@@ -115,6 +115,16 @@ func (p *Part) gather(gathering bool) (stranded bool) {
 	return !gathering && len(p.mailed) > 0
 }
 
+// KeepsBeats reports whether so many writes are ordered here that they wait for beats. Any goroutine may call it.
+func (h *Host) KeepsBeats() bool {
+	for i := range h.parts {
+		if h.parts[i].gathering.Load() {
+			return true
+		}
+	}
+	return false
+}
+
 // Move gives a shard to a part. It is for an Exclusive task.
 func (h *Host) Move(id topology.Shard, part int) {
 	s, to := &h.shards[id], &h.parts[part]

@@ -9,6 +9,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/homestead-db/homestead/internal/sys/poll"
 )
 
 // departureInterval is how often a handshake that waits for its turn sees if its client has left.
@@ -30,7 +32,7 @@ type Turns struct {
 
 // NewTurns returns those for a server's settings.
 func NewTurns(config *tls.Config) *Turns {
-	h := &Turns{config: config.Clone(), free: max(1, runtime.GOMAXPROCS(0)/2)}
+	h := &Turns{config: config.Clone(), free: max(1, poll.Processors()/2)}
 	h.config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 		if err := hello.Conn.(*greeter).awaitTurn(); err != nil || config.GetConfigForClient == nil {
 			return nil, err

@@ -89,6 +89,30 @@ func TestNoWakeUpIsLost(t *testing.T) {
 	expectEveryWakeUp(t, run(t, must(NewDedicated())))
 }
 
+// Each byte causes a pause, and is answered at once, so the task and the next byte mostly come during one.
+func TestWhatArrivesWhileALoopPausesIsServed(t *testing.T) {
+	l, served := run(t, must(NewDedicated())), make(chan struct{}, 1)
+	l.Coalesce(true)
+	client, s := connect(t)
+	onLoop(t, l, func() {
+		err := s.Attach(l, func() {
+			for n := 1; n > 0; {
+				if n, _ = s.Read(make([]byte, 1)); n > 0 {
+					served <- struct{}{}
+				}
+			}
+		})
+		if err != nil {
+			t.Error(err)
+		}
+	})
+	for range 200 {
+		must(client.Write([]byte{0}))
+		await(t, served)
+		onLoop(t, l, func() {})
+	}
+}
+
 // The loop's timer keeps its sleeps short.
 func TestADedicatedLoopBringsAProcessorAndHoldsUpNoCollection(t *testing.T) {
 	before, l := runtime.GOMAXPROCS(0), must(NewDedicated())
@@ -100,6 +124,9 @@ func TestADedicatedLoopBringsAProcessorAndHoldsUpNoCollection(t *testing.T) {
 		runtime.GC()
 	}
 	during := runtime.GOMAXPROCS(0)
+	if Processors() != before {
+		t.Errorf("%d processors count, of %d", Processors(), before)
+	}
 	l.Stop()
 	if await(t, l.Done()); during != before+1 || runtime.GOMAXPROCS(0) != before {
 		t.Errorf("there were %d processors, then %d, and then %d", before, during, runtime.GOMAXPROCS(0))

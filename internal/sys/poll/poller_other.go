@@ -47,6 +47,8 @@ func (p *poller) run(work func() (stop bool)) {
 	}
 }
 
+func (p *poller) pause(d time.Duration) { time.Sleep(d) }
+
 func (p *poller) add(*Watch) error    { return nil }
 func (p *poller) remove(*Watch)       {}
 func (p *poller) update(*Watch) error { return nil }
