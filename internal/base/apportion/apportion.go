@@ -1,8 +1,11 @@
 // Package apportion shares jobs among as few workers as can carry them.
 //
 // The jobs stand in a line, and each worker gets a stretch of it. So jobs that are listed
-// together stay together, and a change of load moves only those near the ends of stretches.
+// together stay together, and a change of load moves only those near the ends of stretches. Only if
+// no such cut is good enough do single jobs go wherever there is room.
 package apportion
+
+import "slices"
 
 // A load is a share of one worker's time. The journal has the trials, in reactors.md.
 const (
@@ -19,17 +22,21 @@ const (
 
 // A Balancer says which worker is to do each job. Worker 0 always has job 0, and at first all others.
 type Balancer struct {
-	most    int
-	loads   []float64 // smoothed
-	owners  []int
-	trial   []int
-	means   []float64 // since the last change or review
-	updates int       // likewise
+	most          int
+	loads         []float64 // smoothed
+	owners        []int
+	trial         []int
+	means         []float64 // since the last change or review
+	sums, largest []float64 // by worker: see weigh
+	updates       int       // likewise
 }
 
 // New returns a balancer for some jobs, and up to some workers.
 func New(jobs, workers int) *Balancer {
-	return &Balancer{most: workers, loads: make([]float64, jobs), owners: make([]int, jobs), trial: make([]int, jobs), means: make([]float64, jobs)}
+	return &Balancer{
+		most: workers, loads: make([]float64, jobs), owners: make([]int, jobs), trial: make([]int, jobs), means: make([]float64, jobs),
+		sums: make([]float64, workers), largest: make([]float64, workers),
+	}
 }
 
 // Owners returns each job's worker. It holds until the next Update.
@@ -38,7 +45,7 @@ func (b *Balancer) Owners() []int { return b.owners }
 // Workers returns how many have jobs.
 func (b *Balancer) Workers() int { return count(b.owners) }
 
-func count(owners []int) int { return owners[len(owners)-1] + 1 }
+func count(owners []int) int { return slices.Max(owners) + 1 }
 
 // Update takes each job's load since the last call, and reports whether any is to move.
 func (b *Balancer) Update(loads []float64) (changed bool) {
@@ -63,6 +70,9 @@ func (b *Balancer) relieve() bool {
 		return false
 	}
 	b.divide(b.loads, min(max(b.Workers(), b.fill(b.loads, aim)), b.most))
+	for moves := 0; moves < len(b.trial) && b.peak(b.trial) > aim+gain && b.level(); {
+		moves++
+	}
 	return b.peak(b.trial) <= peak-gain
 }
 
@@ -75,18 +85,40 @@ func (b *Balancer) merge() bool {
 	return b.peak(b.trial) <= high
 }
 
-// peak returns the most that any worker has, apart from those that nothing can be taken from.
-func (b *Balancer) peak(owners []int) (peak float64) {
-	var sum, largest float64
-	for job, load := range b.loads {
-		if job > 0 && owners[job] != owners[job-1] {
-			sum, largest = 0, 0
-		}
-		if sum, largest = sum+load, max(largest, load); sum > largest+trifle {
-			peak = max(peak, sum)
+func (b *Balancer) peak(owners []int) float64 {
+	_, load := b.weigh(owners)
+	return load
+}
+
+// weigh sums each worker's loads. It returns the busiest, apart from those that nothing can be taken from.
+func (b *Balancer) weigh(owners []int) (busiest int, load float64) {
+	clear(b.sums)
+	clear(b.largest)
+	for job, worker := range owners {
+		b.sums[worker], b.largest[worker] = b.sums[worker]+b.loads[job], max(b.largest[worker], b.loads[job])
+	}
+	for worker, sum := range b.sums {
+		if sum > max(load, b.largest[worker]+trifle) {
+			busiest, load = worker, sum
 		}
 	}
-	return peak
+	return busiest, load
+}
+
+// level gives the trial's idlest worker the job that brings it nearest to the busiest, and reports whether any did.
+func (b *Balancer) level() bool {
+	busiest, load := b.weigh(b.trial)
+	idlest := slices.Index(b.sums, slices.Min(b.sums[:min(count(b.trial)+1, b.most)]))
+	chosen, relief := 0, 0.0
+	for job := 1; job < len(b.trial); job++ {
+		if r := min(b.loads[job], load-b.sums[idlest]-b.loads[job]); b.trial[job] == busiest && r > relief {
+			chosen, relief = job, r
+		}
+	}
+	if chosen > 0 {
+		b.trial[chosen] = idlest
+	}
+	return chosen > 0
 }
 
 // divide makes the trial as even as it can be, with up to some workers.

@@ -51,6 +51,16 @@ func TestAJobThatFillsAWorkerGetsOneToItselfAndCallsForNoMore(t *testing.T) {
 	}
 }
 
+// No cut of the line leaves the clients more than two workers.
+func TestSmallJobsFillTheRoomBesideLargeOnes(t *testing.T) {
+	loads := slices.Concat([]float64{0.2}, slices.Repeat([]float64{0.55, 0.05}, 6), slices.Repeat([]float64{2.2 / 64}, 64))
+	b := New(len(loads), 8)
+	steady(b, loads, 3*calmUpdates)
+	if peak := b.peak(b.owners); peak > high+gain || steady(b, loads, 200) > 0 {
+		t.Errorf("the busiest worker has %.2f, or the jobs keep moving", peak)
+	}
+}
+
 func TestAnySteadyLoadSettlesOnTheWorkersThatThereAre(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 1))
 	for range 300 {
