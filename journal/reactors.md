@@ -39,7 +39,7 @@ My first limits were 70% to split and 55% to merge. But jobs cost more apart tha
 
 The runtime's poller has one thread. When that wakes a goroutine it runs it, and nobody watches the other reactors' sockets until some thread falls idle. An ordinary blocking call wakes the runtime's monitor instead. So a further reactor sleeps in its own epoll set without telling the scheduler, and adds one to `GOMAXPROCS` for the processor that it keeps. After 15 ms without an event it blocks in the ordinary way, so one that is no longer used costs nothing.
 
-I tried the same for the first reactor. A profile gave its polling 5.5% of the CPU in place of 8%, but whole runs showed nothing: 1.82 and 1.77 cores against 1.83 and 1.71, and 18.1 against 17.6. So it stays in the runtime's poller, and a node with one reactor has no more threads than before.
+I tried the same for the first reactor. A profile gave its polling 5.5% of the CPU in place of 8%, but whole runs showed nothing: 1.82 and 1.77 cores against 1.83 and 1.71, and 18.1 against 17.6. So it stays in the runtime's poller, and a node with one reactor has no more threads than before. [Longer trials](flat-profile.md#waking) later reversed that.
 
 ## Measurements
 
