@@ -90,7 +90,7 @@ func (m metrics) collectClients(s scrape) {
 		s.counter("command_calls_total", "Clients' requests, by their command.", count.Calls, "command", name)
 	}
 
-	for limit, count := range m.server.Refusals() {
+	for limit, count := range m.server.Refusals.Counts() {
 		s.counter("refusals_total", "Clients' requests that were refused, by the limit that they met.", count, "limit", limit)
 	}
 	s.gauge("strain", "How short of processors the process is, from 0 to 1.", float64(m.host.Strain())/float64(call.MaxStrain))

@@ -37,7 +37,7 @@ func (n *node) status() status.Node {
 		s.Refusal = fmt.Sprintf("a peer answers, but they cannot connect (compare their releases, certificates and cluster files, and check the MTU between them): %v", err)
 	}
 	s.Certificate, s.Reload = n.credentials.Expiring(), n.credentials.Refusal()
-	s.LimitsMet = n.server.LimitsMet()
+	s.LimitsMet = n.server.Refusals.LimitsMet()
 	informed := true
 	n.onHost(func() {
 		informed = n.config.IsGateway() || n.host.Placed()

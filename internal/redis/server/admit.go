@@ -13,14 +13,6 @@ import (
 
 var causePaused = []byte(call.Paused)
 
-// overloads are the causes of refusals at the socket, by their limit.
-var overloads = [...][]byte{
-	admission.ShardQueue: []byte(call.Overload + "more requests are under way in this shard than it has lately answered"),
-	admission.Processors: []byte(call.Overload + "nodes are short of processors"),
-	admission.Memory:     []byte(call.Overload + "the node has no memory for more requests"),
-	admission.Backlog:    []byte(call.Overload + "the node is behind with this connection's requests"),
-}
-
 // windows admit one shard's calls. These kinds wait for different things, so each has its own, and one for the process.
 type windows struct{ reads, coldReads, writes, bulkyWrites admission.Window }
 

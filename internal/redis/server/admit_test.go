@@ -22,7 +22,7 @@ func TestAllShardsShareTheMemoryForCalls(t *testing.T) {
 	eventually(t, "requests are refused", func() bool {
 		p.send(increments(sent%users, 4)...)
 		sent += 4
-		return r.Refusals()["memory"] > 0
+		return r.Refusals.Counts()["memory"] > 0
 	})
 	r.dial().play("GET other -> nil")
 	if n := r.backend.release(); n > seats {
@@ -39,8 +39,8 @@ func TestRefusalsAreCountedByTheirLimit(t *testing.T) {
 		r.backend.hold()
 		p.send("INCR k")
 		endAs(r.backend.take(t, 1)[0], call.Refused, cause)
-		if p.expect("-" + tryAgain + cause); r.Refusals()[limit] != 1 {
-			t.Errorf("after %q, the counts are %v", cause, r.Refusals())
+		if p.expect("-" + tryAgain + cause); r.Refusals.Counts()[limit] != 1 {
+			t.Errorf("after %q, the counts are %v", cause, r.Refusals.Counts())
 		}
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"math"
 
 	"github.com/homestead-db/homestead/internal/core/call"
+	"github.com/homestead-db/homestead/internal/redis/admission"
 	"github.com/homestead-db/homestead/internal/redis/command"
 	"github.com/homestead-db/homestead/internal/redis/resp"
 )
@@ -23,7 +24,7 @@ func (c *conn) executeBlocking(name []byte, spec *command.Spec, args [][]byte) {
 	pinned := command.PinIDs(args, func(read [][]byte) (reply []byte, ok bool) {
 		ok = c.attempt(name, command.Lookup(read[0]), read, func(result *call.Result) bool {
 			reply = append(reply, result.Reply...)
-			return !failed(result)
+			return !result.Failed()
 		})
 		return reply, ok
 	})
@@ -49,7 +50,7 @@ func (c *conn) executeBlocking(name []byte, spec *command.Spec, args [][]byte) {
 		case c.clientLeft():
 			c.stopReading() // the requests behind this one might pop something too
 		case c.server.stopping.Err() != nil:
-			c.refuse(shape{}, causeStopping)
+			c.refuse(shape{}, admission.CauseStopping)
 		case denied != nil:
 			c.work.out = resp.AppendError(c.work.out, denied.Error())
 		case waiting.Err() != nil:

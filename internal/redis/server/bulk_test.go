@@ -13,6 +13,7 @@ import (
 	"github.com/homestead-db/homestead/internal/base/budget"
 	"github.com/homestead-db/homestead/internal/core/call"
 	"github.com/homestead-db/homestead/internal/redis/admission"
+	"github.com/homestead-db/homestead/internal/redis/scatter"
 	"github.com/homestead-db/homestead/internal/sys/poll"
 )
 
@@ -201,7 +202,7 @@ func TestASplitRequestIsChargedForItsParts(t *testing.T) {
 	r.backend.hold()
 	first := r.dial()
 	first.send("DEL" + request.String())
-	eventually(t, "it is charged", func() bool { return r.Stats().BufferedBytes >= keys*splitWordBytes })
+	eventually(t, "it is charged", func() bool { return r.Stats().BufferedBytes >= keys*scatter.WordBytes })
 	r.dial().play("MGET" + request.String()[:5000] + " -> -TRYAGAIN: the node is at its limit…\nMGET a b -> [nil nil]")
 	r.backend.release()
 	first.expect("0")

@@ -3,6 +3,7 @@ package server
 import (
 	"time"
 
+	"github.com/homestead-db/homestead/internal/redis/admission"
 	"github.com/homestead-db/homestead/internal/redis/library"
 )
 
@@ -11,15 +12,6 @@ import (
 // which dates it. It then has roomTimeout to start, and is refused otherwise. A refusal takes no longer than parsing.
 //
 // A client that is known to wait is slowed instead: within a long pipeline, its time counts from the reply before.
-
-// These causes are short, as there may be millions, and their client may read none until it has sent everything.
-var (
-	causeTooLate  = []byte("batch too long")
-	causeTooLarge = []byte("batch too large")
-	causeUnread   = []byte("replies are unread")
-	causeStalled  = []byte("the batch was held up")
-	causeStopping = []byte("the node is stopping")
-)
 
 // since returns when the time of the running requests began.
 func (c *conn) since() time.Duration {
@@ -41,11 +33,11 @@ func (c *conn) expired() []byte {
 	case c.passed():
 		return []byte(causeSkipped)
 	case c.backlog.overflowed:
-		return causeTooLarge
+		return admission.CauseTooLarge
 	case c.now-c.backlog.arrived >= c.server.limits.roomTimeout && !c.has(library.Waits):
-		return causeTooLate
+		return admission.CauseTooLate
 	case c.crowded && !c.hasRoom():
-		return causeUnread
+		return admission.CauseUnread
 	}
 	return nil
 }
@@ -66,8 +58,8 @@ func (c *conn) hindrance() []byte {
 	switch {
 	case c.late():
 		return c.lateCause()
-	case c.parting.stage == refusing:
-		return causeStopping
+	case c.parting.stage == library.Refusing:
+		return admission.CauseStopping
 	}
 	return nil
 }

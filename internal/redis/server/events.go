@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"errors"
 	"sync"
 
@@ -63,7 +64,7 @@ func (s *Server) submitAll(calls []*call.Call) {
 	var ended sync.WaitGroup
 	ended.Add(len(calls))
 	for _, k := range calls {
-		k.Stream, k.Done = s.streamBase, func(*call.Call) { ended.Done() }
+		k.Stream, k.Done = cmp.Or(k.Stream, s.streamBase), func(*call.Call) { ended.Done() }
 		s.options.Backend.Submit(k)
 	}
 	s.options.Backend.Flush()

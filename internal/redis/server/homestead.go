@@ -120,7 +120,7 @@ func (c *conn) parseDoCommands(k *call.Call, words [][]byte, right access.Right)
 			return err
 		case !runsInPartition(spec):
 			return refusalf("ERR '%s' is not allowed inside HS.DO", spec.Name)
-		case !allIn(k.Partition, c.keysOf(spec, args)):
+		case !partition.Has(k.Partition, c.keysOf(spec, args)):
 			return errCrossSlot
 		case spec.Flags&command.Write != 0:
 			k.Kind = call.Write

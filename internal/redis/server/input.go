@@ -8,6 +8,7 @@ import (
 
 	"github.com/homestead-db/homestead/internal/core/call"
 	"github.com/homestead-db/homestead/internal/redis/activity"
+	"github.com/homestead-db/homestead/internal/redis/admission"
 	"github.com/homestead-db/homestead/internal/redis/command"
 	"github.com/homestead-db/homestead/internal/redis/redirect"
 	"github.com/homestead-db/homestead/internal/redis/resp"
@@ -180,7 +181,7 @@ func (c *conn) count(size int) {
 func (c *conn) run(args [][]byte) {
 	if len(args) > 0 && (c.leaveLobby == nil || c.mayRunFromLobby(args)) {
 		if c.crowded && !c.hasRoom() && !c.inMulti() && describesServer(args[0]) {
-			c.refuse(shape{readOnly: true}, causeUnread)
+			c.refuse(shape{readOnly: true}, admission.CauseUnread)
 		} else {
 			c.execute(args)
 		}

@@ -1,14 +1,13 @@
 package server
 
 import (
-	"bytes"
 	"sync/atomic"
 	"time"
 
-	"github.com/klauspost/compress/s2"
-
 	"github.com/homestead-db/homestead/internal/base/budget"
-	"github.com/homestead-db/homestead/internal/base/ring"
+	"github.com/homestead-db/homestead/internal/redis/library"
+	"github.com/homestead-db/homestead/internal/redis/replies"
+	"github.com/homestead-db/homestead/internal/redis/resp"
 	"github.com/homestead-db/homestead/internal/sys/poll"
 )
 
@@ -17,8 +16,6 @@ const (
 	chunkBytes = 64 << 10
 	// pieceBytes is the most that is encrypted and sent in one step.
 	pieceBytes = 2 * chunkBytes
-	// packedBytes of replies may wait before refusals are compressed.
-	packedBytes = 1 << 20
 )
 
 // An output holds the replies that a connection's socket has had no room for.
@@ -26,11 +23,8 @@ const (
 // Many clients send a whole pipeline before they read any of it, and would
 // deadlock with a server that stopped reading whenever it could not write.
 type output struct {
-	buffers ring.Queue[buffer]
-	bytes   int  // in them
-	offset  int  // up to which the first has gone to the socket
-	unsent  int  // by the socket, which gets no more until that is nothing
-	refused bool // the latest replies have a refusal among them
+	queue   replies.Queue
+	unsent  int // by the socket, which gets no more until that is nothing
 	sentAt  time.Duration
 	account budget.Account
 
@@ -41,40 +35,18 @@ type output struct {
 	inTheWay atomic.Bool
 }
 
-type buffer struct {
-	replies []byte
-	packed  bool
-	pruned  bool // see dropUnread
-}
-
-func (b *buffer) pack() {
-	if !b.packed {
-		b.replies, b.packed = bytes.Clone(s2.Encode(nil, b.replies)), true
-	}
-}
-
-func (b *buffer) unpack() {
-	if b.packed {
-		replies, err := s2.Decode(nil, b.replies)
-		if err != nil {
-			panic(err)
-		}
-		b.replies, b.packed = replies, false
-	}
-}
-
-func (o *output) waiting() int { return o.bytes + o.unsent }
+func (o *output) waiting() int { return o.queue.Bytes() + o.unsent }
 
 // send sends the workspace's replies, and empties it of them.
 func (c *conn) send() {
 	w := c.work
 	replies := w.out
-	if p := &c.parting; (p.stage != serving || len(p.withheld) > 0) && len(replies) > 0 {
+	if p := &c.parting; (p.stage != library.Serving || len(p.withheld) > 0) && len(replies) > 0 {
 		replies = c.withhold(replies)
 	}
 	if w.out = w.out[:0]; len(replies) > retainedBytes {
 		w.out = nil // it is given away rather than copied
-		c.hold(replies)
+		c.output.queue.Keep(replies)
 	} else {
 		c.write(replies)
 	}
@@ -87,55 +59,30 @@ func (c *conn) write(replies []byte) {
 	if o.waiting() == 0 && len(replies) > 0 {
 		replies = replies[c.transmit(replies):]
 	}
-	switch last := o.buffers.Back(); {
-	case len(replies) == 0:
-	case last != nil && !last.packed && len(last.replies)+len(replies) <= chunkBytes:
-		last.replies, o.bytes = append(last.replies, replies...), o.bytes+len(replies)
-	default:
-		c.hold(bytes.Clone(replies))
-	}
+	o.queue.Add(replies)
 }
 
-// hold keeps replies in a buffer of their own. A batch that is refused as fast as it comes may have millions of
-// equal ones, so the buffer before is compressed, unless it is being sent.
-func (c *conn) hold(replies []byte) {
-	o := &c.output
-	if last := o.buffers.Back(); o.refused && o.bytes >= packedBytes && o.buffers.Len() > 1 && len(last.replies) <= retainedBytes {
-		o.bytes -= len(last.replies)
-		last.pack()
-		o.bytes, o.refused = o.bytes+len(last.replies), false
-	}
-	o.buffers.Push(buffer{replies: replies})
-	o.bytes += len(replies)
-}
-
-// first returns the replies that are next to leave.
-func (o *output) first() []byte {
-	b := o.buffers.Front()
-	o.bytes -= len(b.replies)
-	b.unpack()
-	o.bytes += len(b.replies)
-	return b.replies
-}
+// replyDropped holds for any request, as nothing says any more which replies are those of writes.
+var replyDropped = resp.AppendError(nil, unknown+"its reply was not read in time")
 
 // pump passes on what the socket now has room for, until the task's turn is over.
 func (c *conn) pump() {
 	o := &c.output
 	if o.aborted.Load() {
-		o.buffers, o.bytes, o.offset = ring.Queue[buffer]{}, 0, 0
+		o.queue = replies.Queue{}
 	}
-	if o.inTheWay.Load() && o.inTheWay.Swap(false) {
-		c.dropUnread()
+	// A connection that has written stays open however long its client takes no replies. But a few such clients would keep the
+	// whole budget, so their large replies then give way to an error. Withheld bytes would cut those in two.
+	if o.inTheWay.Load() && o.inTheWay.Swap(false) && c.parting.stage == library.Serving {
+		c.leaveLoop(o.queue.Bytes())
+		o.queue.Prune(replyDropped)
 	}
 	if o.unsent > 0 || c.stopped.Load() { // TLS writes its own farewell
 		o.unsent = c.socket.Flush()
 	}
-	for o.unsent == 0 && o.buffers.Len() > 0 {
-		first := o.first()
-		if o.offset += c.transmit(first[o.offset:]); o.offset == len(first) {
-			o.bytes, o.offset = o.bytes-len(o.buffers.Pop().replies), 0
-		}
-		if o.buffers.Len() > 0 && c.task.Overdue(poll.Now()) {
+	for o.unsent == 0 && o.queue.Bytes() > 0 {
+		o.queue.Send(c.transmit)
+		if o.queue.Bytes() > 0 && c.task.Overdue(poll.Now()) {
 			c.task.Wake()
 			break
 		}

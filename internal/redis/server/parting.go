@@ -19,77 +19,22 @@ import (
 
 const (
 	pollInterval = 25 * time.Millisecond
-	// noticeTime lets a cluster client follow the leads that have been handed over, before any reply is withheld.
-	noticeTime = 300 * time.Millisecond
-	// haltTime is how long a sender may halt between two requests of a pipeline. No reply can be withheld for longer.
-	haltTime = 1500 * time.Millisecond
 	// withheldBytes leave one at a time, for clients that give each read only a second.
 	withheldBytes = 2
 	// settlingTime is how long transactions get to end before the port closes.
 	settlingTime = 2 * time.Second
-	// stuckTime is how long a client may go without sending anything or taking a reply.
-	stuckTime = 10 * time.Second
-	// unbatchedTime without a sign of a batch lets a connection be taken for the ioredis that it seems to be.
-	unbatchedTime = 300 * time.Millisecond
 	// PartingTime is the longest that Shutdown needs.
-	PartingTime = 2 * time.Minute
-	// servingTime is how much of that a client is served. The rest is for refusing what is left of its pipeline.
-	servingTime = PartingTime - 2*stuckTime
+	PartingTime = library.PartingTime
 )
-
-// A stage is how far a connection is on its way to being closed.
-type stage uint8
-
-const (
-	serving     stage = iota
-	withholding       // the last bytes of its replies
-	refusing          // as well: no more calls start
-	closing           // as soon as it is outside a transaction
-	cutOff            // with whatever it is owed
-)
-
-// A situation is all that decides a connection's stage.
-type situation struct {
-	traits library.Traits
-	wrote  bool
-	// leaves says that a redirect takes its client away. If it were closed, its unanswered requests would be passed.
-	leaves bool
-	// running says that it is amid its input. If it is at rest, nothing is on its way in either direction, and it is
-	// outside any request or transaction.
-	running, atRest bool
-	// These are the times since the parting began, since its last input, and since it last sent or took anything.
-	lastedFor, silentFor, stuckFor time.Duration
-	// unbatchedFor is the time since it was last seen amid a request or a bulk load.
-	unbatchedFor time.Duration
-}
-
-func (s situation) stage() stage {
-	switch {
-	case s.stuckFor >= stuckTime:
-		return cutOff
-	case s.leaves && s.traits.Has(library.ResendsOnlyUnanswered) && s.lastedFor < stuckTime && (!s.atRest || s.silentFor < haltTime):
-		return serving
-	case s.traits.Has(library.ResendsOnlyUnanswered),
-		s.traits.Has(library.OpensLikeIoredis) && s.lastedFor >= stuckTime && s.unbatchedFor >= unbatchedTime, // which never falls silent, if it is
-		!s.wrote && !s.running,
-		s.atRest && s.silentFor >= haltTime:
-		return closing
-	case s.lastedFor >= servingTime:
-		return refusing
-	case s.lastedFor >= noticeTime:
-		return withholding
-	}
-	return serving
-}
 
 // A parting is a connection's way to being closed. The connection's lock guards it.
 type parting struct {
-	stage    stage
+	stage    library.Stage
 	withheld []byte // the last bytes of the replies so far
 	// delivered is how much the client had taken at movedAt.
 	delivered int64
 	movedAt   time.Duration
-	batchAt   time.Duration // see unbatchedFor
+	batchAt   time.Duration // see UnbatchedFor
 }
 
 // part returns once all the connections have ended, or the context has.
@@ -100,7 +45,7 @@ func (s *Server) part(ctx context.Context, conns []*conn) {
 		if conns = slices.DeleteFunc(conns, func(c *conn) bool { return c.pollParting(began, poll.Now()) }); len(conns) == 0 {
 			return
 		}
-		if !told && poll.Now()-began > stuckTime+time.Second {
+		if !told && poll.Now()-began > library.StuckTime+time.Second {
 			told = true
 			s.options.Logger.Warn("waiting for clients that have written and never fall silent, as they may be amid a pipeline",
 				"clients", len(conns), "first", conns[0].describe(), "at_most", PartingTime)
@@ -120,19 +65,19 @@ func (c *conn) pollParting(began, now time.Duration) (ended bool) {
 
 func (c *conn) advanceParting(began, now time.Duration) {
 	p, s := &c.parting, c.situation(began, now)
-	switch p.stage = s.stage(); {
-	case p.stage == cutOff:
+	switch p.stage = s.Stage(); {
+	case p.stage == library.CutOff:
 		c.abort()
-	case p.stage == closing && c.tx == nil:
+	case p.stage == library.Closing && c.tx == nil:
 		c.stopReading()
 	case c.queue.calls > 0: // a later reply is to come
 		c.releaseWithheld(0)
-	case s.silentFor >= haltTime/2:
+	case s.SilentFor >= library.HaltTime/2:
 		c.releaseWithheld(1)
 	}
 }
 
-func (c *conn) situation(began, now time.Duration) situation {
+func (c *conn) situation(began, now time.Duration) library.Situation {
 	p, running := &c.parting, c.work != nil
 	if delivered := c.socket.Delivered(); delivered != p.delivered {
 		p.delivered, p.movedAt = delivered, now
@@ -140,25 +85,25 @@ func (c *conn) situation(began, now time.Duration) situation {
 	if c.midRequest.Load() || c.backlog.seatedInBulk(now) {
 		p.batchAt = now
 	}
-	return situation{
-		traits: c.identity.Load().traits, wrote: c.wrote.Load(), running: running, leaves: c.leavesByRedirect(),
-		atRest: !running && c.tx == nil && !c.midRequest.Load() && c.queue.calls == 0 &&
+	return library.Situation{
+		Traits: c.identity.Load().traits, Wrote: c.wrote.Load(), Running: running, Leaves: c.leavesByRedirect(),
+		AtRest: !running && c.tx == nil && !c.midRequest.Load() && c.queue.calls == 0 &&
 			c.output.waiting() == 0 && c.socket.Unread() == 0 && c.socket.Undelivered() == 0,
-		lastedFor: now - began, silentFor: now - c.backlog.newestAt, stuckFor: now - max(began, p.movedAt, c.backlog.newestAt),
-		unbatchedFor: now - p.batchAt,
+		LastedFor: now - began, SilentFor: now - c.backlog.newestAt, StuckFor: now - max(began, p.movedAt, c.backlog.newestAt),
+		UnbatchedFor: now - p.batchAt,
 	}
 }
 
 // closesNow precedes new input. A busy client may never be found outside a transaction by a poll.
 func (c *conn) closesNow() bool {
-	return c.parting.stage == closing && c.tx == nil && (c.has(library.ResendsOnlyUnanswered) || c.has(library.OpensLikeIoredis) || !c.wrote.Load())
+	return c.parting.stage == library.Closing && c.tx == nil && (c.has(library.ResendsOnlyUnanswered) || c.has(library.OpensLikeIoredis) || !c.wrote.Load())
 }
 
 // withhold returns the part of some replies that may leave now, having sent what was kept
 // back before them. A transaction is let through, as its connection must outlive it.
 func (c *conn) withhold(replies []byte) []byte {
 	c.releaseWithheld(0)
-	if stage := c.parting.stage; stage != withholding && stage != refusing || c.tx != nil || c.stopped.Load() {
+	if stage := c.parting.stage; stage != library.Withholding && stage != library.Refusing || c.tx != nil || c.stopped.Load() {
 		return replies
 	}
 	rest := max(0, len(replies)-withheldBytes)
@@ -184,13 +129,13 @@ func (s *Server) awaitKeepers(ctx context.Context) {
 		if awaited[c] = cmp.Or(awaited[c], c.tx); c.closed || c.tx != awaited[c] || c.routing == nil || !c.routing.keeps {
 			return true
 		}
-		if c.situation(began, poll.Now()).stage() == cutOff {
+		if c.situation(began, poll.Now()).Stage() == library.CutOff {
 			c.abort()
 		}
 		_, shard := c.shardLayout(c.routing.kept)
 		return shard.Primary.Node == s.options.Self.ID
 	}
-	for conns := s.connections(); ctx.Err() == nil && poll.Now()-began < servingTime; time.Sleep(pollInterval) {
+	for conns := s.connections(); ctx.Err() == nil && poll.Now()-began < library.ServingTime; time.Sleep(pollInterval) {
 		if conns = slices.DeleteFunc(conns, ended); len(conns) == 0 {
 			return
 		}

@@ -17,24 +17,24 @@ func TestStages(t *testing.T) {
 	const second = time.Second
 	shared, nameless := traitsOf("ioredis"), library.OpensLikeIoredis
 	for name, c := range map[string]struct {
-		situation
-		want stage
+		library.Situation
+		want library.Stage
 	}{
-		"a reader":                     {situation{}, closing},
-		"a reader amid its input":      {situation{running: true, lastedFor: second}, withholding},
-		"a writer, at first":           {situation{wrote: true, atRest: true}, serving},
-		"a writer that may be halting": {situation{wrote: true, atRest: true, lastedFor: 9 * second, silentFor: haltTime - 1}, withholding},
-		"a writer that waits":          {situation{wrote: true, atRest: true, lastedFor: 2 * second, silentFor: haltTime}, closing},
-		"a writer that was long idle":  {situation{wrote: true, atRest: true, silentFor: time.Hour}, closing},
-		"a writer amid something":      {situation{wrote: true, lastedFor: 9 * second, silentFor: 9 * second, stuckFor: 9 * second}, withholding},
-		"a writer that stays there":    {situation{wrote: true, lastedFor: stuckTime, silentFor: stuckTime, stuckFor: stuckTime}, cutOff},
-		"a writer that goes on":        {situation{wrote: true, lastedFor: servingTime - 1}, withholding},
-		"a writer that never ends":     {situation{wrote: true, lastedFor: servingTime}, refusing},
-		"ioredis":                      {situation{traits: shared, wrote: true, running: true}, closing},
-		"perhaps ioredis":              {situation{traits: nameless, wrote: true, lastedFor: stuckTime - 1, unbatchedFor: time.Hour}, withholding},
-		"perhaps ioredis, in the end":  {situation{traits: nameless, wrote: true, lastedFor: stuckTime, unbatchedFor: unbatchedTime}, closing},
+		"a reader":                     {library.Situation{}, library.Closing},
+		"a reader amid its input":      {library.Situation{Running: true, LastedFor: second}, library.Withholding},
+		"a writer, at first":           {library.Situation{Wrote: true, AtRest: true}, library.Serving},
+		"a writer that may be halting": {library.Situation{Wrote: true, AtRest: true, LastedFor: 9 * second, SilentFor: library.HaltTime - 1}, library.Withholding},
+		"a writer that waits":          {library.Situation{Wrote: true, AtRest: true, LastedFor: 2 * second, SilentFor: library.HaltTime}, library.Closing},
+		"a writer that was long idle":  {library.Situation{Wrote: true, AtRest: true, SilentFor: time.Hour}, library.Closing},
+		"a writer amid something":      {library.Situation{Wrote: true, LastedFor: 9 * second, SilentFor: 9 * second, StuckFor: 9 * second}, library.Withholding},
+		"a writer that stays there":    {library.Situation{Wrote: true, LastedFor: library.StuckTime, SilentFor: library.StuckTime, StuckFor: library.StuckTime}, library.CutOff},
+		"a writer that goes on":        {library.Situation{Wrote: true, LastedFor: library.ServingTime - 1}, library.Withholding},
+		"a writer that never ends":     {library.Situation{Wrote: true, LastedFor: library.ServingTime}, library.Refusing},
+		"ioredis":                      {library.Situation{Traits: shared, Wrote: true, Running: true}, library.Closing},
+		"perhaps ioredis":              {library.Situation{Traits: nameless, Wrote: true, LastedFor: library.StuckTime - 1, UnbatchedFor: time.Hour}, library.Withholding},
+		"perhaps ioredis, in the end":  {library.Situation{Traits: nameless, Wrote: true, LastedFor: library.StuckTime, UnbatchedFor: library.UnbatchedTime}, library.Closing},
 	} {
-		if got := c.stage(); got != c.want {
+		if got := c.Stage(); got != c.want {
 			t.Errorf("%s: stage %d, want %d", name, got, c.want)
 		}
 	}
@@ -54,7 +54,7 @@ func startStop(t *testing.T, opening string) *stop {
 	p.play(opening + " -> …\nINCR k -> 1")
 	t.Cleanup(func() { _ = p.Close() })
 	s := &stop{peer: p, rig: r, conn: r.connections()[0]}
-	s.after(noticeTime)
+	s.after(library.NoticeTime)
 	return s
 }
 
@@ -88,11 +88,11 @@ func TestAStopNeverSplitsAPipelineHoweverSlowAndHalting(t *testing.T) {
 			parts = 6
 		}
 		for range parts {
-			if s.request("INCR k"); s.after(haltTime - time.Millisecond) {
+			if s.request("INCR k"); s.after(library.HaltTime - time.Millisecond) {
 				t.Fatalf("after %q, the connection was closed %v into a pipeline", opening, s.lastedFor)
 			}
 		}
-		if !s.after(haltTime) {
+		if !s.after(library.HaltTime) {
 			t.Fatal("the connection was not closed after its pipeline")
 		}
 		for i := range parts {
@@ -118,10 +118,10 @@ func TestAStopSplitsNoBatchForOpeningLikeIoredis(t *testing.T) {
 				c.advanceParting(began, began+lastedFor)
 				return c.stopped.Load()
 			}
-			if pollAt(2*stuckTime, true) || pollAt(2*stuckTime+pollInterval, false) {
+			if pollAt(2*library.StuckTime, true) || pollAt(2*library.StuckTime+pollInterval, false) {
 				t.Error("it was closed amid its batch")
 			}
-			if !pollAt(3*stuckTime, false) {
+			if !pollAt(3*library.StuckTime, false) {
 				t.Error("it was not closed, though it has long sent only single requests")
 			}
 		})
@@ -132,22 +132,22 @@ func TestAStopWaitsForASenderThatHaltsAmidARequest(t *testing.T) {
 	s := startStop(t, "PING")
 	s.sendRaw("*2\r\n$4\r\nINCR")
 	eventually(t, "it has arrived", s.conn.midRequest.Load)
-	if s.after(stuckTime - time.Second) {
+	if s.after(library.StuckTime - time.Second) {
 		t.Fatal("the connection was closed amid a request")
 	}
 	s.sendRaw("\r\n$1\r\nk\r\n")
 	eventually(t, "it has run", func() bool { return !s.conn.midRequest.Load() })
-	s.after(haltTime)
+	s.after(library.HaltTime)
 	s.expect("2")
 	s.expectEnd()
 }
 
 func TestAStopRefusesWhatIsLeftOfAnEndlessPipeline(t *testing.T) {
 	s := startStop(t, "PING")
-	s.lastedFor = servingTime
+	s.lastedFor = library.ServingTime
 	s.after(0)
 	s.request("INCR k")
-	s.after(haltTime)
+	s.after(library.HaltTime)
 	s.expect("-TRYAGAIN: the node is stopping")
 	s.expectEnd()
 }
@@ -156,7 +156,7 @@ func TestAWithheldReplyEndsByteByByte(t *testing.T) {
 	s := startStop(t, "PING")
 	s.request("PING")
 	for i, want := range []string{"+PONG", "\r", "\n"} {
-		s.after(time.Duration(i) * haltTime / 2)
+		s.after(time.Duration(i) * library.HaltTime / 2)
 		got := make([]byte, 16)
 		if n, err := s.Read(got); err != nil || string(got[:n]) != want {
 			t.Fatalf("it was sent %q (%v), want %q", got[:n], err, want)
@@ -225,14 +225,14 @@ func TestAStopWaitsForAClientJustWhileItReads(t *testing.T) {
 			must(t, err)
 			return c.socket.Delivered() > before
 		})
-		now += stuckTime
+		now += library.StuckTime
 		c.pollParting(began, now)
 	}
 	if c.output.aborted.Load() {
 		t.Fatal("a client was cut off as it read")
 	}
 	eventually(t, "it is cut off", func() bool {
-		now += stuckTime
+		now += library.StuckTime
 		return c.pollParting(began, now)
 	})
 }
@@ -293,13 +293,13 @@ func TestWithheldBytesKeepTheirPlaceWhenAPartingBeginsAnew(t *testing.T) {
 	r := startRig(t, nil)
 	p := r.dialAs("go-redis")
 	p.play("INCR k -> 1")
-	r.awaitConn("it withholds", func(c *conn) bool { c.parting.stage = withholding; return true })
+	r.awaitConn("it withholds", func(c *conn) bool { c.parting.stage = library.Withholding; return true })
 	p.send("INCR k")
 	r.awaitConn("it serves again", func(c *conn) bool {
 		if len(c.parting.withheld) > 0 {
-			c.parting.stage = serving
+			c.parting.stage = library.Serving
 		}
-		return c.parting.stage == serving
+		return c.parting.stage == library.Serving
 	})
 	p.send("INCR k")
 	p.expect("2", "3")

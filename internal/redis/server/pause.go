@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/homestead-db/homestead/internal/redis/admission"
 	"github.com/homestead-db/homestead/internal/sys/poll"
 )
 
@@ -82,7 +83,7 @@ func (c *conn) noticeCut() {
 // lateCause says why late requests are refused.
 func (c *conn) lateCause() []byte {
 	if c.lateness.stalled {
-		return causeStalled
+		return admission.CauseStalled
 	}
 	return causePaused
 }

@@ -3,6 +3,8 @@ package server
 import (
 	"sync/atomic"
 	"time"
+
+	"github.com/homestead-db/homestead/internal/redis/replies"
 )
 
 // A write's reply cannot be refused, as the write has happened, and is kept for as long as its client
@@ -120,7 +122,7 @@ func (c *conn) mayGoOn() bool {
 // passes lets a connection go on without room, once its client can wait no longer. Its requests are then refused,
 // and refusals that wait take next to no memory. Only a client that sends nothing refusable meets the last limit.
 func (c *conn) passes() bool {
-	if c.mayHoldUp() || c.heldBytes() >= 2*c.server.limits.pipelineBytes+packedBytes || c.server.budget.Overrun() && c.heldBytes() > allowanceBytes {
+	if c.mayHoldUp() || c.heldBytes() >= 2*c.server.limits.pipelineBytes+replies.PackedBytes || c.server.budget.Overrun() && c.heldBytes() > allowanceBytes {
 		return false
 	}
 	c.crowded = c.crowded || c.expired() != nil

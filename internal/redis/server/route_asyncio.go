@@ -2,7 +2,6 @@ package server
 
 import (
 	"net"
-	"sync"
 	"time"
 
 	"github.com/homestead-db/homestead/internal/redis/command"
@@ -16,26 +15,6 @@ import (
 // versionTime is how long the reply to the name is held for that.
 const versionTime = 20 * time.Millisecond
 
-// asyncioHosts counts the open connections that have shown it, by host.
-type asyncioHosts struct {
-	mu   sync.Mutex
-	open map[string]int
-}
-
-func (a *asyncioHosts) add(host string, n int) (count int) {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	if a.open == nil {
-		a.open = make(map[string]int)
-	}
-	if count = a.open[host] + n; count > 0 {
-		a.open[host] = count
-	} else {
-		delete(a.open, host)
-	}
-	return count
-}
-
 func (c *conn) noteAsyncio(spec *command.Spec, args [][]byte) {
 	r := c.routing
 	if spec.Name != "client" || len(args) != 4 || !is(args[2], "lib-name") || r.asyncio || !(library.Greeting{Library: string(args[3])}).Traits().Has(library.ClosesTogether) {
@@ -46,17 +25,17 @@ func (c *conn) noteAsyncio(spec *command.Spec, args [][]byte) {
 	c.readAhead()
 	if behind, known := c.inputBehind(); !known || len(behind) > 0 {
 		r.asyncio = true
-		c.server.asyncioHosts.add(r.host, 1)
+		c.server.asyncioHosts.Add(r.host, 1)
 	}
 }
 
 func (c *conn) forgetAsyncio() {
 	if r := c.routing; r != nil && r.asyncio {
-		c.server.asyncioHosts.add(r.host, -1)
+		c.server.asyncioHosts.Add(r.host, -1)
 	}
 }
 
 // spared reports whether the connection may be that client's.
 func (c *conn) spared() bool {
-	return c.routing.host != "" && c.server.asyncioHosts.add(c.routing.host, 0) > 0
+	return c.routing.host != "" && c.server.asyncioHosts.Add(c.routing.host, 0) > 0
 }

@@ -102,14 +102,14 @@ func TestOnlyANodeWithoutSlotsRedirectsAmidARun(t *testing.T) {
 }
 
 func TestAStopLetsIoredisLeaveByItself(t *testing.T) {
-	for s, want := range map[situation]stage{
-		{leaves: true}: serving,
-		{leaves: true, atRest: true, silentFor: haltTime}: closing,
-		{leaves: true, lastedFor: stuckTime}:              closing,
-		{}:                                                closing,
+	for s, want := range map[library.Situation]library.Stage{
+		{Leaves: true}: library.Serving,
+		{Leaves: true, AtRest: true, SilentFor: library.HaltTime}: library.Closing,
+		{Leaves: true, LastedFor: library.StuckTime}:              library.Closing,
+		{}: library.Closing,
 	} {
-		if s.traits = library.ResendsOnlyUnanswered; s.stage() != want {
-			t.Errorf("%+v is at stage %d, want %d", s, s.stage(), want)
+		if s.Traits = library.ResendsOnlyUnanswered; s.Stage() != want {
+			t.Errorf("%+v is at stage %d, want %d", s, s.Stage(), want)
 		}
 	}
 }

@@ -31,8 +31,11 @@ import (
 	"github.com/homestead-db/homestead/internal/core/proxy"
 	"github.com/homestead-db/homestead/internal/redis/access"
 	"github.com/homestead-db/homestead/internal/redis/activity"
+	"github.com/homestead-db/homestead/internal/redis/admission"
 	"github.com/homestead-db/homestead/internal/redis/blocking"
 	"github.com/homestead-db/homestead/internal/redis/handshake"
+	"github.com/homestead-db/homestead/internal/redis/keyspace"
+	"github.com/homestead-db/homestead/internal/redis/library"
 	"github.com/homestead-db/homestead/internal/redis/script"
 	"github.com/homestead-db/homestead/internal/redis/session"
 	"github.com/homestead-db/homestead/internal/redis/slotmap"
@@ -114,16 +117,17 @@ type Server struct {
 	started    time.Time
 	activity   *activity.Monitor
 	streamBase call.Stream
+	keyspace   keyspace.Counter
 
-	passingCount passingCount
-
-	asyncioHosts         asyncioHosts
+	asyncioHosts         library.Hosts
 	turns                turns
 	maps                 atomic.Pointer[slotmap.Set]
 	commands, redirected atomic.Uint64
 	commandsPerSecond    atomic.Uint64
 
-	refusals
+	// Refusals may be read by any goroutine.
+	Refusals admission.Refusals
+
 	pulse      pulse
 	scheduler  *fiber.Scheduler
 	firstQueue *fiber.Queue
@@ -176,6 +180,7 @@ func newServer(o Options, l limits) (*Server, error) {
 		budget:     cmp.Or(o.Budget, budget.For(math.MaxInt64)),
 		conns:      make(map[*conn]struct{}),
 	}
+	s.keyspace.Cluster, s.keyspace.Do = o.Cluster, s.submitAll
 	s.turns.redirects.Patience = l.fetchTime
 	s.scheduler, s.firstQueue = fiber.NewScheduler(o.Loop)
 	s.windows = newWindows(o.Cluster.Shards, s.budget)

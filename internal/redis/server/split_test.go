@@ -8,6 +8,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/homestead-db/homestead/internal/base/partition"
+	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/core/call"
 	"github.com/homestead-db/homestead/internal/redis/command"
 )
@@ -158,3 +160,5 @@ func TestASplitWriteStopsAtItsFirstFailure(t *testing.T) {
 		}
 	})
 }
+
+func slotOf(key []byte) topology.Slot { return partition.Slot(partition.Of(key)) }

@@ -24,7 +24,7 @@ func (c *conn) survey(args [][]byte) error {
 	c.prepareCommand(call.Survey, nil, args).Slot = slot
 	var unsettled resp.Value
 	c.dispatch(shape{render: func(out []byte, result *call.Result) []byte {
-		if step, _, _ := resp.ParseReply(result.Reply); !failed(result) && step.Len > 2 {
+		if step, _, _ := resp.ParseReply(result.Reply); !result.Failed() && step.Len > 2 {
 			unsettled, unsettled.Bytes = step, bytes.Clone(step.Bytes)
 			return out
 		}
@@ -47,7 +47,7 @@ func (c *conn) settleOverdue(step resp.Value) {
 		}
 		c.prepareCommand(call.Read, partition.Of(key.Bytes), [][]byte{[]byte("exists"), key.Bytes})
 		c.dispatch(shape{begun: true, render: func(out []byte, result *call.Result) []byte {
-			if failed(result) {
+			if result.Failed() {
 				failure = appendResult(nil, result)
 			} else if exists, _, _ := resp.ParseReply(result.Reply); exists.Int > 0 {
 				found.Bytes, found.Len = resp.AppendBulk(found.Bytes, key.Bytes), found.Len+1

@@ -156,7 +156,7 @@ func (tx *transaction) join(keys [][]byte) bool {
 	if tx.partition == nil && len(keys) > 0 {
 		tx.partition = append([]byte{}, partition.Of(keys[0])...)
 	}
-	return allIn(tx.partition, keys)
+	return partition.Has(tx.partition, keys)
 }
 
 // watch captures the keys' versions in this region, for the home to check.
@@ -196,7 +196,7 @@ func (c *conn) watch(keys [][]byte) error {
 // abandonedFor reports whether every WATCH so far has failed, and the client has
 // gone on to another partition. Pools reuse such a connection without UNWATCH.
 func (tx *transaction) abandonedFor(keys [][]byte) bool {
-	return tx.partition != nil && tx.capturing == 0 && len(tx.watches) == 0 && !allIn(tx.partition, keys)
+	return tx.partition != nil && tx.capturing == 0 && len(tx.watches) == 0 && !partition.Has(tx.partition, keys)
 }
 
 func (tx *transaction) captured(out []byte, keys [][]byte, result *call.Result) []byte {
@@ -250,7 +250,7 @@ func (c *conn) exec() error {
 	var s shape
 	if asides := tx.asides; len(asides) > 0 {
 		s.render = func(out []byte, result *call.Result) []byte {
-			if replies, _, _ := resp.ParseReply(result.Reply); !failed(result) && replies.Kind == resp.Array {
+			if replies, _, _ := resp.ParseReply(result.Reply); !result.Failed() && replies.Kind == resp.Array {
 				return appendWithAsides(out, replies, asides)
 			}
 			return appendResult(out, result)
@@ -270,7 +270,7 @@ func appendWithAsides(out []byte, replies resp.Value, asides []aside) []byte {
 		if len(asides) > 0 && asides[0].index == i {
 			reply, asides = asides[0].reply, asides[1:]
 		} else {
-			reply, rest = cutReply(rest)
+			reply, rest = resp.CutReply(rest)
 		}
 		out = append(out, reply...)
 	}

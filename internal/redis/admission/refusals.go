@@ -1,4 +1,4 @@
-package server
+package admission
 
 import (
 	"bytes"
@@ -8,7 +8,26 @@ import (
 
 	"github.com/homestead-db/homestead/internal/base/budget"
 	"github.com/homestead-db/homestead/internal/core/call"
-	"github.com/homestead-db/homestead/internal/redis/admission"
+)
+
+// overloads are the causes of refusals at the socket, by their limit.
+var overloads = [...][]byte{
+	ShardQueue: []byte(call.Overload + "more requests are under way in this shard than it has lately answered"),
+	Processors: []byte(call.Overload + "nodes are short of processors"),
+	Memory:     []byte(call.Overload + "the node has no memory for more requests"),
+	Backlog:    []byte(call.Overload + "the node is behind with this connection's requests"),
+}
+
+// Cause returns that of a refusal for the limit.
+func (l Limit) Cause() []byte { return overloads[l] }
+
+// These causes are short, as there may be millions, and their client may read none until it has sent everything.
+var (
+	CauseTooLate  = []byte("batch too long")
+	CauseTooLarge = []byte("batch too large")
+	CauseUnread   = []byte("replies are unread")
+	CauseStalled  = []byte("the batch was held up")
+	CauseStopping = []byte("the node is stopping")
 )
 
 // refusalLimits name the limits that a request can meet, here or on another node, by how the cause of its refusal
@@ -17,14 +36,14 @@ var refusalLimits = [...]struct {
 	name  string
 	cause []byte
 }{
-	{"processors", overloads[admission.Processors]},
-	{"shard", overloads[admission.ShardQueue]},
-	{"connection", overloads[admission.Backlog]},
-	{"connection", causeTooLate},
-	{"memory", overloads[admission.Memory]},
+	{"processors", overloads[Processors]},
+	{"shard", overloads[ShardQueue]},
+	{"connection", overloads[Backlog]},
+	{"connection", CauseTooLate},
+	{"memory", overloads[Memory]},
 	{"buffers", []byte(budget.CausePrefix)},
-	{"buffers", causeTooLarge},
-	{"buffers", causeUnread},
+	{"buffers", CauseTooLarge},
+	{"buffers", CauseUnread},
 	{"lane", []byte(call.LaneFull)},
 	{"lag", []byte(call.RegionsBehind)},
 	{"disk", []byte(call.TooCold)},
@@ -38,13 +57,14 @@ var refusalLimits = [...]struct {
 	{"other", nil},
 }
 
-// refusals counts the requests that clients were told to try again.
-type refusals struct {
+// Refusals counts the requests that clients were told to try again.
+type Refusals struct {
 	byLimit [len(refusalLimits)]atomic.Uint64
 	lastAt  [len(refusalLimits)]atomic.Int64 // in Unix seconds
 }
 
-func (r *refusals) countRefusal(cause []byte) {
+// Add counts one by its cause.
+func (r *Refusals) Add(cause []byte) {
 	for i := range refusalLimits {
 		if bytes.HasPrefix(cause, refusalLimits[i].cause) {
 			r.byLimit[i].Add(1)
@@ -54,8 +74,8 @@ func (r *refusals) countRefusal(cause []byte) {
 	}
 }
 
-// Refusals returns their numbers by the name of the limit that they met.
-func (r *refusals) Refusals() map[string]uint64 {
+// Counts returns their numbers by the name of the limit that they met.
+func (r *Refusals) Counts() map[string]uint64 {
 	counts := map[string]uint64{}
 	for i, limit := range refusalLimits {
 		counts[limit.name] += r.byLimit[i].Load()
@@ -64,7 +84,7 @@ func (r *refusals) Refusals() map[string]uint64 {
 }
 
 // LimitsMet names those that have refused a request in the last few seconds.
-func (r *refusals) LimitsMet() (names []string) {
+func (r *Refusals) LimitsMet() (names []string) {
 	const seconds = 5
 	for i, limit := range refusalLimits {
 		if age := time.Now().Unix() - r.lastAt[i].Load(); age >= 0 && age <= seconds {
