@@ -75,6 +75,8 @@ func fill(v reflect.Value, path string) {
 		v.SetInt(int64(number))
 	case v.CanUint():
 		v.SetUint(number)
+	case v.CanFloat():
+		v.SetFloat(float64(number))
 	case kind == reflect.String:
 		v.SetString(fmt.Sprint("s", number))
 	case v.Type() == reflect.TypeFor[[]byte]():
