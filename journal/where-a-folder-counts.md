@@ -75,6 +75,13 @@ The wait can be long, and a member that [stood aside for a loaded copy](bug-copy
 
 The tests that expected no order keep their faults, and now check the wait, give the order, and find the write. `TestOneLostRegionAndADiskInEachOtherNeedNobody` lost its reboot of one region, and `TestARegionThatIsLostAsAllRestartNeedsOneOrder` has its former faults.
 
+A second reading found two faults in that wait:
+
+- **A reboot ended it for a moment.** The recovery took "not in doubt" from a region's report, and "has not resumed" from its latest beacon. One that resumed and then rebooted passed both tests. The second round began, and recorded the missing folders as replaced, so their return no longer helped. Both facts now come from the report, which is asked for again until it will do. `TestARebootDuringTheWaitForFoldersGivesNoneUp` failed before.
+- **Status hid the order.** If only the other regions' processes had restarted, each offered `vouch`, and status shows two such steps at most. It now leaves those out while folders are awaited. `operator/region_lost_amid_restarts.py --together` showed it.
+
+The simulated operator gave the order once any one node of each other region had restarted. It now takes two, and a script restarts them all in turn with no operator.
+
 ## Tests
 
 The rules `Unanimous` and `Wary` in the model `returning`, `Unknown` in `renewing`, and `Placed` in `forgetting` each fail without their rule. The simulation has `moved_regions_test.go`, `renewals_test.go`, `copied_folders_test.go` and `shifts_test.go`, and real clusters have `restore_test.go`. `operator/clones_on_other_machines.py` moves one region at a time, and then reads 100 old balances of 100 on v0.6.0, and none now.

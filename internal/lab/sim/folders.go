@@ -11,7 +11,7 @@ import (
 )
 
 // mourn has an operator declare the folders lost that a replica's recovery waits for, if they are its own
-// cell's. That is done only once two regions have each lost two disks, or one has and all the others have restarted,
+// cell's. That is done only once two regions have each lost two disks, or one has and two nodes have restarted in each of the others,
 // or one of only two has. So a cluster that asks sooner makes no progress. In that last case the other region also has to be vouched for, if it has restarted.
 func (p *process) mourn(c *cell.Cell) {
 	if p.regions == 2 && p.bereaved().Has(1-p.node.Region) && strings.Contains(c.Status().Waiting, "has restarted too") {
@@ -44,20 +44,16 @@ func (w *world) stopKeepers(c *cell.Cell) {
 
 func (w *world) mayMourn() bool {
 	bereaved := w.bereaved()
-	restarted := bereaved
-	for _, p := range w.nodes() {
-		if p.life == nil || p.life.born > 0 {
-			restarted = restarted.With(p.node.Region)
-		}
-	}
-	return bereaved.Len() >= min(2, w.regions-1) || bereaved != 0 && restarted.Len() == w.regions
+	restarted := regionsWithTwo(slices.DeleteFunc(slices.Clone(w.nodes()), func(p *process) bool { return p.life != nil && p.life.born == 0 }))
+	return bereaved.Len() >= min(2, w.regions-1) || bereaved != 0 && (bereaved|restarted).Len() == w.regions
 }
 
 // bereaved returns the regions in which the data of two nodes counts as lost.
-func (w *world) bereaved() (regions topology.RegionSet) {
-	lost := w.lostWith(nil)
-	for i, p := range lost {
-		if slices.ContainsFunc(lost[:i], func(o *process) bool { return o.node.Region == p.node.Region }) {
+func (w *world) bereaved() topology.RegionSet { return regionsWithTwo(w.lostWith(nil)) }
+
+func regionsWithTwo(nodes []*process) (regions topology.RegionSet) {
+	for i, p := range nodes {
+		if slices.ContainsFunc(nodes[:i], func(o *process) bool { return o.node.Region == p.node.Region }) {
 			regions = regions.With(p.node.Region)
 		}
 	}

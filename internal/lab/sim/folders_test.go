@@ -227,6 +227,42 @@ func TestARegionThatIsLostAsAllRestartNeedsOneOrder(t *testing.T) {
 	}
 }
 
+// A region that reboots during that wait no longer says that it has resumed. It has not kept serving for that.
+func TestARebootDuringTheWaitForFoldersGivesNoneUp(t *testing.T) {
+	t.Parallel()
+	play(t, func(w *world) {
+		m, partition, west := w.unattendedMounts(), w.homed(usWest, "user"), w.nodesIn(usWest)
+		w.must(w.write(w.gateway(usWest), partition))
+		all(m.swap(west...), w.kill(others(w.nodes(), west...)...))()
+		w.expectWaitFor(partition, west...)
+		w.reboot(w.nodesIn(usEast)...)()
+		w.expectWaitFor(partition, west...)
+		m.swap(west...)()
+		w.expectNext(usWest, partition, 1)
+	})
+}
+
+func TestALostRegionNeedsNobodyIfTheOthersRestartInTurn(t *testing.T) {
+	t.Parallel()
+	for _, stop := range stops {
+		play(t, func(w *world) {
+			partition, west := w.homed(usWest, "user"), w.nodesIn(usWest)
+			w.unattended = true
+			w.kill(w.nodes()...)() // so that each cell's endorsement is only in its members' memories
+			w.expectNext(usWest, partition, 0)
+			w.await(recoveryTime, w.unsettled)
+			back := w.wipe(west...)
+			for i := range len(west) {
+				stop(w, others(w.nth(i), west...)...)()
+				w.run(3 * second)
+			}
+			back()
+			w.expectNext(usWest, partition, 1)
+			w.await(recoveryTime, w.unsettled)
+		})
+	}
+}
+
 // Any nodes change folders at any time, amid absences and changes of members, and nobody gives an order.
 // The checks that run all along show any loss. In the end each node gets the folder that it last served from.
 func TestAnyFoldersGoAndComeBack(t *testing.T) {

@@ -55,9 +55,13 @@ type adviser struct {
 func (c Cluster) advice(flags []string) []string {
 	a := adviser{Cluster: c, flags: flags}
 	a.mendMachines()
+	lacksFolders := len(c.waitingFor("the folders that ")) > 0
 	for n := range c.nodes() {
 		for _, w := range n.Waiting {
-			_, remedies := w.split()
+			cause, remedies := w.split()
+			if lacksFolders && strings.HasSuffix(cause, "has restarted too") {
+				continue // whatever ends that wait ends this one
+			}
 			for i, remedy := range remedies {
 				a.relay(n.Region, remedy, i == 0)
 			}

@@ -52,6 +52,23 @@ func adviceOf(answers ...Answer) string {
 	return strings.Join(Summarize(roster, answers).advice(nil), "\n")
 }
 
+func TestRegionsThatAwaitAnEmptiedOneDoNotHideItsOrder(t *testing.T) {
+	const (
+		emptied   = "the folders that west-0 last served from (restart each node on that folder; or, if the folders are gone for good, go on with `homestead declare-lost west-0` in west)"
+		restarted = "word from west, as every region that answers has restarted too (start or reconnect what is silent; if this region's nodes have not moved, `homestead vouch` goes on)"
+	)
+	roster := Roster{Shards: 1, Regions: []string{"west", "east", "eu"}}
+	var answers []Answer
+	for i, wait := range []string{emptied, restarted, restarted} {
+		name := roster.Regions[i] + "-0"
+		roster.Nodes = append(roster.Nodes, Member{Name: name, Region: roster.Regions[i], Addr: name + ":7100"})
+		answers = append(answers, Answer{Status: Node{Waiting: []Wait{{For: wait}}}})
+	}
+	if lines := Summarize(roster, answers).advice(nil); len(lines) != 3 || lines[2] != "    homestead declare-lost west --addr west-0:7100" {
+		t.Error(strings.Join(lines, "\n"))
+	}
+}
+
 func TestOtherTroublesNeverHideTheWayThatLosesNothing(t *testing.T) {
 	for wait, harmless := range map[string]string{
 		Unfounded: "start them on their own folders",

@@ -1,6 +1,7 @@
 """Store_volumes_put_back.py's cause, with only one region's volumes missing, and only for six seconds in which nothing is served.
 Writes are confirmed by west and east while eu is down. East is then lost for good. West starts once without its `store` volumes,
-is stopped, and gets them back. Only then does east start, empty. --control: the volumes are never missing."""
+is stopped, and gets them back. Only then does east start, empty, and its folders are declared lost.
+--control: the volumes are never missing."""
 from lib.real import *
 
 with real(shards=2) as c:
@@ -30,7 +31,7 @@ with real(shards=2) as c:
     time.sleep(3)
     c.start(*east)
 
-    healthy = c.healthy("west-1", 40)
+    healthy = c.wait(lambda: c.give_up_folders("west-1", east) or c.healthy("west-1", 1), 40)
     got = c.conn("west-1").pipeline([("GET", k) for k in keys])
     figure = f"with every volume back, status is {'healthy' if healthy else 'not healthy'}, and {got.count(None)} of {len(keys)} confirmed balances read as absent"
     need(healthy and got.count("800") == len(keys), figure)
