@@ -38,7 +38,7 @@ with real(regions=("west", "east"), shards=1) as c:
     c.start(first)
     time.sleep(5)
     c.start(second, "west-3", *c.regions["east"])
-    healthy = c.wait(lambda: c.give_up_folders("west-1", ["west-3", *c.regions["east"]]) or c.run("west-1", "status")[0] == 0, 30)
+    healthy = c.confirm_move("west-1", 30)  # as one region of two is lost, and the other has rebooted
     got = c.conn("west-1").pipeline([("GET", k) for k in keys])
     mended = "has mended its log" in open(c.dir + "/west-1.log").read()
     figure = (f"{got.count('5')} of {len(keys)} balances that were confirmed at 800 read as 5, and {sum(isinstance(g, Error) for g in got)} are refused; "

@@ -47,7 +47,7 @@ with contextlib.ExitStack() as stack:
     logged = sum(open(c.data("west-4") + "/log/" + f, "rb").read().count(b"800") for f in os.listdir(c.data("west-4") + "/log")) >= len(keys)
     need(logged, "west-4 did not log the writes")
     c.start(*c.names())
-    healthy = c.wait(lambda: c.give_up_folders("west-2", ["west-1", *c.regions["east"]]) or c.run("west-2", "status")[0] == 0, 30)
+    healthy = c.confirm_move("west-2", 30)  # as one region of two is lost, and the other has rebooted
     got = c.conn("west-2").pipeline([("GET", k) for k in keys])
     figure = f"{got.count('5')} of {len(keys)} balances that were confirmed at 800, and are in west-4's log, read as 5; status is {'healthy' if healthy else 'not healthy'}"
     need(got.count("800") == len(keys), figure)

@@ -10,7 +10,7 @@ def give_up_the_folders(c):
     def work():
         for _ in range(60):
             time.sleep(0.3)
-            status = subprocess.run([c.binary, "status", "--addr", c.nodes("eu-west")[0]["addr"]], capture_output=True, text=True)
+            status = subprocess.run([c.binary, "status", "--json", "--addr", c.nodes("eu-west")[0]["addr"]], capture_output=True, text=True)
             for name, region in set(re.findall(r"`homestead declare-lost (us-[\w-]+)` in ([\w-]+)", status.stdout)):
                 subprocess.run([c.binary, "declare-lost", "--addr", c.nodes(region)[0]["addr"], name], capture_output=True)
             if status.returncode == 0:

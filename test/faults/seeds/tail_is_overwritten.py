@@ -75,7 +75,7 @@ def script(c):
     c.fault("start", "us-west", "us-east")
     for _ in range(100):  # adapted: follows status's advice, as the emptied folders are now waited for. The sound one is never given up.
         time.sleep(0.3)
-        status = subprocess.run([c.binary, "status", "--addr", node(FIRST)["addr"]], capture_output=True, text=True)
+        status = subprocess.run([c.binary, "status", "--json", "--addr", node(FIRST)["addr"]], capture_output=True, text=True)
         for name in set(re.findall(r"`homestead declare-lost (us-\w+-\d)`", status.stdout)) - {FIRST}:
             subprocess.run([c.binary, "declare-lost", "--addr", node(name)["addr"], name], capture_output=True)
         if status.returncode == 0:

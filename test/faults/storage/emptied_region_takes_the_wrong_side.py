@@ -27,7 +27,7 @@ with real(regions=regions, shards=1, top='kept_log = "16MiB"') as c:
         time.sleep(4)
     until_answered(lambda: c.conn(wrong[0] + "-1")("GET", "cart" + tag), 20, "no read")
     print("APPEND gave", c.conn(wrong[0] + "-1")("APPEND", "cart" + tag, "socks"))
-    need(c.wait(lambda: c.conn(right + "-1")("GET", "cart" + tag) and "replicas differ" in log(c, right + "-1"), 20), "the trial is void: no dispute")
+    need(c.wait(lambda: c.conn(right + "-1")("GET", "cart" + tag) and "replicas may differ" in log(c, right + "-1"), 20), "the trial is void: no dispute")
     time.sleep(6)
     need("have settled" not in log(c, right + "-1"), "the trial is void: it was settled")
     print(next((l for l in c.run(right + "-1", "status")[1].splitlines() if "agree" in l), "status does not speak of it"))
