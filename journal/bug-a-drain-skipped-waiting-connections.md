@@ -40,4 +40,4 @@ With `--equal`, the trial sends one `INCR` many times. A later one took the plac
 | A request that a drain has seen is not redirected, as its client may have turned | 0, 0, 1, 0 | 22 to 25 |
 | Also, a connection's writes are redirected only after it has awaited 64 calls | 0, 0, 0 | 0 |
 
-The last row passes by redirecting none of these writes, so such a client pays a hop until it reads. No server can close the gap for a request that it does redirect: if the client takes a new map while `MOVED` is on its way, and sends an equal request at that moment, the new primary gets the same bytes in either order. Valkey reorders even unequal requests then.
+The last row passes by redirecting none of these writes, so such a client pays a hop until it reads. No server can close the gap for a request that it does redirect: if the client takes a new map while `MOVED` is on its way, and sends an equal request at that moment, the new primary gets the same bytes in either order. Valkey reorders even unequal requests then. After a planned failover, the same trial with `--valkey` had 2 equal writes out of order, and 14 unequal ones, in one run each. So this is listed among the clients' traps. Never redirecting such a client's writes would end it, but one that only writes would then keep a stale map for ever.

@@ -80,7 +80,7 @@ A second reading found two faults in that wait:
 - **A reboot ended it for a moment.** The recovery took "not in doubt" from a region's report, and "has not resumed" from its latest beacon. One that resumed and then rebooted passed both tests. The second round began, and recorded the missing folders as replaced, so their return no longer helped. Both facts now come from the report, which is asked for again until it will do. `TestARebootDuringTheWaitForFoldersGivesNoneUp` failed before.
 - **Status hid the order.** If only the other regions' processes had restarted, each offered `vouch`, and status shows two such steps at most. It now leaves those out while folders are awaited. `operator/region_lost_amid_restarts.py --together` showed it.
 
-The simulated operator gave the order once any one node of each other region had restarted. It now takes two, and a script restarts them all in turn with no operator.
+The simulated operator gave the order once any one node of each other region had restarted. It now takes two, and a script restarts them all in turn with no operator. It also ignored the refusal that says to stop a running member first, which stalled one seed whatever the rule.
 
 ## Tests
 

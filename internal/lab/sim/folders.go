@@ -24,7 +24,7 @@ func (p *process) mourn(c *cell.Cell) {
 			p.cover("operator: declare a folder lost")
 			p.stopKeepers(c)
 			order := call.Request{Kind: call.DeclareNodeLost, Node: id, Slot: p.cluster.SlotsOf(c.Shard()).First}
-			p.life.deliver(p.life.host.Prepare(&call.Call{Request: order, Done: func(*call.Call) {}}))
+			p.life.deliver(p.life.host.Prepare(&call.Call{Request: order, Done: p.heedRefusal}))
 		}
 	}
 }

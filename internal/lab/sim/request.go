@@ -258,9 +258,8 @@ func (w *world) command(region topology.Region, order call.Request) (taken *int)
 		c.Done = func(c *call.Call) {
 			if c.Outcome == call.Answered {
 				*taken++
-			} else if order.Kind == call.DeclareNodeLost && strings.Contains(string(c.Reply), "stop it first") {
-				w.stopForAnOrder(w.processes[order.Node-1])
 			}
+			w.heedRefusal(c)
 		}
 		if l := w.gateway(region).life; l != nil {
 			l.do(func() { l.deliver(l.host.Prepare(c)) })
