@@ -25,7 +25,7 @@ try:
         order.join()
         fell = control != ("unfinished true" in open(c.data("west-1") + "/founding").read())
         # A cluster may refuse to serve until the order is repeated, if status says so.
-        if not c.healthy("west-2", 15) and "repeat `homestead found`" in c.run("west-2", "status")[1]:
+        if not c.healthy("west-2", 15) and "homestead found --addr" in c.run("west-2", "status")[1]:
             c.run("west-1", "found")
         if c.healthy("west-2") and fell:
             break
