@@ -25,7 +25,7 @@ with tempfile.TemporaryDirectory() as folder, real(tls=True, shards=3, top=f'[ba
     with open(f"{folder}/prometheus.yml", "w") as f:
         json.dump({"global": {"scrape_interval": "2s", "evaluation_interval": "2s"}, "rule_files": [os.path.abspath("deploy/alerts.yml")],
                    "scrape_configs": [{"job_name": "homestead", "static_configs": [{"targets": targets}]}]}, f)
-    server = subprocess.Popen(["prometheus", "--web.listen-address=127.0.0.1:19090"], cwd=folder, stderr=subprocess.DEVNULL)
+    server = subprocess.Popen(["prometheus", "--config.file=prometheus.yml", "--storage.tsdb.path=data", "--web.listen-address=127.0.0.1:19090"], cwd=folder, stderr=subprocess.DEVNULL)
     done, hot = threading.Event(), []
     try:
         for nodes in c.regions.values():
