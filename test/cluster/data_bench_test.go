@@ -80,7 +80,7 @@ func timeBackup(b *testing.B, url string) {
 	run := func(label string, amount int, unit, want string, args ...string) {
 		w.timeStep(label, amount, unit, func() { w.expectTool(true, want, append(args, "--key-file", keyFile, "--addr", w.addr(usWest))...) })
 	}
-	run("backup", size, "MB", "has every write", "backup", "create", "--to", url)
+	run("backup, from one node at a time", size, "MB", "has every write", "backup", "create", "--to", url, "--parallel", "1")
 	run("one user's restore", 50, "keys", "Restored 50 keys", "restore", "--from", url, "--partition", "42", "--replace")
 	w.must(source.Stop())
 	w.must(os.RemoveAll(options.Dir))
