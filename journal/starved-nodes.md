@@ -22,7 +22,7 @@ The first version counted all the time in run queues, and asked for twice anothe
 
 A lead leaves a node that has had 25 points more withheld than a member for two seconds, and another every 3 s. It goes back once the difference is under 10, by the median of five seconds, and after a rest of 24 s that doubles each time. A difference, unlike a ratio, stays small when all are starved. A node that wants under 0.3 cores counts for less, so an idle cluster on a busy host moves nothing.
 
-It is a rule of package `balance`, and no illness, because a starved node still has some capacity. In the burst those machines had 1.1 of four cores idle, though a node used only 1.65. Two more leads would have tipped a neighbour over. So a member also reports how much of its machine is taken, by whatever, and gets a lead only if that stays under 85%. By that arithmetic all four leads would move at the peak, and two in the burst.
+It is a rule of package `balance`, and no illness, because a starved node still has some capacity. In the burst those machines had 1.1 of four cores idle, though a node used only 1.65. Two more leads would have tipped a neighbour over. So a member also reports how much of its machine is taken, by whatever, and gets a lead only if that stays under 75%, or 85% if the giver is saturated.
 
 A node whose busiest reactor is at work for 92% of the time, on a machine with a third to spare, counts as hot, and its usage as all that it can use. It gives a lead only to a node that would then still use less, so a load that would follow the lead stays where it is.
 
@@ -40,6 +40,12 @@ On those machines, at the peak, it moved about 20 leads from each node in 150 s,
 | No lead goes for the sake of load to a member that lacks the shard's hot records | The move would cost more than the starvation. |
 | One at a time, and none within 3 s of a change at either node | Each is judged by the effect of the last. The price is that the last of four leaves after 11 s, not 3. |
 | The first rest is 24 s, not 3 | A lead had come back just in time for the next spell. |
+
+## The second piled leads up
+
+With warm followers nothing flapped. But a third of the machines lost two of their four cores in that run, and one sound node got 11 or 12 of its region's 12 leads. It carried the peak, 206,000 requests a second, on 1.8 cores. In the burst it then refused for a minute, while a neighbour had over a core idle. Its usage had said little: larger batches made twelve leads cost about as much as nine.
+
+A taker now gets at most twice its plan. And a node that stays strained for two seconds counts as saturated, and may give a lead even to a starved member with idle time. Neither has been run on those machines.
 
 ## What is left
 

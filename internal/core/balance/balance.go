@@ -46,7 +46,7 @@ type Processors struct {
 	// Of the time that it asked for, at least Withheld went to others, and at most PeakWithheld. Nodes
 	// see a common cause at different times, and the gap keeps one from seeming better for that.
 	Withheld, PeakWithheld Percent
-	// Saturated says that one of its threads has no time to spare, so it can use no more than it does.
+	// Saturated says that it is strained, or that one of its threads has no time to spare. So it can use no more than it does.
 	Saturated bool
 }
 
@@ -85,6 +85,8 @@ type Move struct {
 	From, To Load
 	// Share is the most that the lead costs.
 	Share Percent
+	// Planned is how many leads the giver is planned to have, as is about any other node.
+	Planned int
 }
 
 // fits reports whether the taker would be comfortable, or at least no busier than the giver is.
@@ -96,8 +98,13 @@ func (m Move) fits() bool {
 func (m Move) fed() bool { return m.To.Withheld <= m.From.PeakWithheld+margin }
 
 // roomy reports that the taker's machine has room for the lead, and that the last move of each node has shown its effect.
+// Only for a saturated giver's sake is it filled so far that a burst would not fit.
 func (m Move) roomy() bool {
-	return !m.From.Changing && !m.To.Changing && !m.To.Saturated && m.To.Taken+m.Share <= crowded
+	limit := hot
+	if m.From.Saturated {
+		limit = crowded
+	}
+	return !m.From.Changing && !m.To.Changing && !m.To.Saturated && m.To.Taken+m.Share <= limit
 }
 
 // Spreads reports whether the move shares out the leads of a node that is away. A node that lacks some
@@ -112,14 +119,15 @@ func (m Move) Relieves() bool {
 	if m.From.Saturated {
 		scale = min(m.From.Usage/100, 1)
 	}
-	return m.roomy() && m.fed() && m.From.Usage >= scale*hot && m.Share > scale*leastShare && m.To.Usage+m.Share <= m.From.Usage-scale*margin
+	return m.roomy() && (m.fed() || m.From.Saturated) && m.From.Usage >= scale*hot && m.Share > scale*leastShare && m.To.Usage+m.Share <= m.From.Usage-scale*margin
 }
 
 // Escapes reports whether the move takes a lead from a starved node to one that fares clearly better. The
-// share of its last leads is mostly what it spends as a follower, so those count for less.
+// share of its last leads is mostly what it spends as a follower, so those count for less. A taker gets
+// no more than twice its plan: batching hides how near that is to its limit.
 func (m Move) Escapes() bool {
 	m.Share /= 1 + Percent(max(-m.From.Surplus, 0))/2
-	return m.From.Withheld >= m.To.PeakWithheld+starved && m.roomy() && m.fits()
+	return m.From.Withheld >= m.To.PeakWithheld+starved && m.To.Surplus < max(m.Planned, 1) && m.roomy() && m.fits()
 }
 
 // Restores reports whether a lead may go back to its planned node.

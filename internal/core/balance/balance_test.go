@@ -79,6 +79,7 @@ func TestASaturatedNodeIsHotAtAnyUsage(t *testing.T) {
 	}{
 		"to a node with room":      {Processors{Usage: thread / 2}, thread / 4, true},
 		"to one that is as busy":   {Processors{Usage: thread * 0.8}, thread / 4, false},
+		"to a starved one":         {Processors{Usage: thread / 2, Withheld: 50, Taken: 60}, thread / 4, true},
 		"to a crowded machine":     {Processors{Usage: thread / 2, Taken: 90}, thread / 4, false},
 		"a load that would follow": {Processors{}, thread, false},
 	} {
@@ -89,15 +90,15 @@ func TestASaturatedNodeIsHotAtAnyUsage(t *testing.T) {
 	}
 }
 
-// Each of the giver's four leads takes a tenth of a machine.
+// Each of the giver's four leads takes a tenth of a machine. A taker gets three at most, as each node is planned to have.
 func TestOnlyAsManyLeadsEscapeAsThereIsRoomFor(t *testing.T) {
-	for taken, want := range map[Percent]int{40: 3, 72: 1, 80: 0} {
-		m := Move{From: Load{Processors: Processors{Usage: 40, Withheld: 40}}, To: Load{Processors: Processors{Usage: 40, Taken: taken}}, Share: 10}
+	for taken, want := range map[Percent]int{10: 3, 62: 1, 72: 0} {
+		m := Move{From: Load{Processors: Processors{Usage: 40, Withheld: 40}}, To: Load{Processors: Processors{Usage: 40, Taken: taken}}, Share: 10, Planned: 3}
 		cold := m
 		if cold.To.Changing = true; cold.Escapes() {
 			t.Error("a lead goes to a member that is cold, or has just taken one")
 		}
-		for m.To.Surplus < 3 && m.Escapes() {
+		for m.To.Surplus < 4 && m.Escapes() {
 			m.From.Surplus, m.To.Surplus, m.To.Taken = m.From.Surplus-1, m.To.Surplus+1, m.To.Taken+10
 			m.Share = m.From.Usage / Percent(4+m.From.Surplus)
 		}

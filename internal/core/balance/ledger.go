@@ -24,17 +24,18 @@ const WriteCost = 10
 
 // A Ledger sums the accounts of a node's replicas, which may run side by side. The zero value is ready.
 type Ledger struct {
+	planned            atomic.Int64
 	surplus, rate      atomic.Int64
 	changedAt, movedAt atomic.Int64
 }
 
 // An Account is one replica's part of a Ledger.
 type Account struct {
-	ledger        *Ledger
-	calls         atomic.Int64
-	leads         bool
-	surplus, rate int64
-	countedFrom   time.Duration
+	ledger         *Ledger
+	calls          atomic.Int64
+	leads, planned bool
+	surplus, rate  int64
+	countedFrom    time.Duration
 }
 
 // Open returns a new account.
@@ -49,6 +50,13 @@ func (a *Account) Count(reads int, now time.Duration) {
 
 // Note says whether the replica leads, and whether it is planned to. It wants a call at every tick.
 func (a *Account) Note(leads, planned bool, now time.Duration) {
+	if planned != a.planned {
+		if a.planned = planned; planned {
+			a.ledger.planned.Add(1)
+		} else {
+			a.ledger.planned.Add(-1)
+		}
+	}
 	surplus, rate := int64(0), a.rate
 	if leads && !planned {
 		surplus = 1
@@ -77,7 +85,8 @@ func (a *Account) Load(own Processors, now time.Duration) Load {
 
 // MoveTo describes a handover of the replica's lead. All of the node's usage is put down to its leads.
 func (a *Account) MoveTo(to Load, own Processors, now time.Duration) Move {
-	return Move{From: a.Load(own, now), To: to, Share: own.Usage * Percent(a.rate) / Percent(max(a.ledger.rate.Load(), 1))}
+	share := own.Usage * Percent(a.rate) / Percent(max(a.ledger.rate.Load(), 1))
+	return Move{From: a.Load(own, now), To: to, Share: share, Planned: int(a.ledger.planned.Load())}
 }
 
 // TakeTurn reports whether the node may make a move now, and if so counts it as made.

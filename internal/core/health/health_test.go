@@ -200,3 +200,14 @@ func TestOnlyALastingLossOfNeededTimeCountsAsWithheld(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyALastingStrainSaturates(t *testing.T) {
+	n := newNode()
+	n.run(50*ms, func() {})
+	n.supply.Strained = true
+	for windows := 1; windows <= 2; windows++ {
+		if n.run(window, func() {}); n.Fitness(n.now).Processors.Saturated != (windows == 2) {
+			t.Errorf("after %d s: %+v", windows, n.Fitness(n.now).Processors)
+		}
+	}
+}

@@ -15,7 +15,7 @@ const (
 	lightDemand = 0.3
 )
 
-// Supply describes the processor time of a process in the last second. All figures are shares, from 0 to 1.
+// Supply describes the processor time of a process in the last second. The figures are shares, from 0 to 1.
 type Supply struct {
 	// Withheld is the part of what it asked for that went to other processes or machines.
 	Withheld float64
@@ -23,12 +23,14 @@ type Supply struct {
 	Taken float64
 	// Busiest is how much of the time its busiest reactor was at work.
 	Busiest float64
+	// Strained says that its turns are late one after another.
+	Strained bool
 }
 
 // supplies follow the supply over the last few windows. Rented machines often lose a single second, which counts for nothing.
 type supplies struct {
-	withheld, felt, taken, busiest series
-	load                           balance.Processors
+	withheld, felt, taken, bound series
+	load                         balance.Processors
 }
 
 type series [5]float64
@@ -45,11 +47,15 @@ func (s *series) add(value float64) float64 {
 // note ends a window, given how many processors have been in use, and how many there are.
 func (s *supplies) note(supply Supply, used float64, processors int) {
 	wanted := used / max(1-supply.Withheld, 0.01)
+	var bound float64
+	if supply.Strained || supply.Busiest >= saturation && supply.Taken < roomTaken {
+		bound = 1
+	}
 	s.load = balance.Processors{
 		Usage:        balance.Percent(100 * used / float64(processors)),
 		Withheld:     balance.Percent(100 * s.felt.add(supply.Withheld*min(1, wanted/lightDemand))),
 		PeakWithheld: balance.Percent(100 * max(s.withheld.add(supply.Withheld), supply.Withheld)),
 		Taken:        balance.Percent(100 * s.taken.add(supply.Taken)),
-		Saturated:    min(s.busiest.add(supply.Busiest), supply.Busiest) >= saturation && supply.Taken < roomTaken,
+		Saturated:    s.bound.add(bound) > 0,
 	}
 }

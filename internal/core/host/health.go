@@ -25,7 +25,11 @@ func (e healthEnv) StoreLatency() latency.Reading { return e.cfg.Store.Latency()
 
 func (e healthEnv) ProcessorTime() time.Duration { return e.env.ProcessorTime() }
 
-func (e healthEnv) Supply() health.Supply { return e.env.Supply() }
+func (e healthEnv) Supply() health.Supply {
+	s := e.env.Supply()
+	s.Strained = s.Strained || e.Strain() > call.MaxStrain/2
+	return s
+}
 
 func (e healthEnv) Processors() int { return max(e.cfg.Processors, 1) }
 
