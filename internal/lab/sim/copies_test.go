@@ -66,12 +66,25 @@ func TestCopyOutlastsTheLog(t *testing.T) {
 	})
 }
 
-func TestRebuildOutlastsTheLog(t *testing.T) {
+func TestRebuildOutlastsTheLog(t *testing.T) { rebuildOutlastsTheLog(t, (*world).halfCopied) }
+
+// The source let go of its log with the last chunk, if nothing had been written by then.
+func TestTheSwitchToACopyOutlastsTheLog(t *testing.T) {
+	rebuildOutlastsTheLog(t, func(w *world, copier ...*process) {
+		w.halfCopied(copier...)
+		w.until("the last chunk", func() bool {
+			running := copies(copier...)
+			return len(running) > 0 && running[0].Bytes == running[0].TotalBytes
+		})
+	})
+}
+
+func rebuildOutlastsTheLog(t *testing.T, copyUpToPause func(*world, ...*process)) {
 	t.Parallel()
 	playOn(t, crampedLayout(), 2, func(w *world) {
 		source := w.leader(usEast)
 		copier := others(w.nodesIn(usEast), source)[:1]
-		w.halfCopied(copier...)
+		copyUpToPause(w, copier...)
 		busy := w.probe(w.gateway(usWest), w.homed(usWest, "busy"), false)
 		resume := w.pause(copier...)
 		w.run(3 * second)

@@ -77,16 +77,20 @@ type restOfChunk []byte
 func (restOfChunk) Error() string { return "the chunk is full" }
 
 func (k copiedKeys) Share(cursor []byte) float64 {
-	share := func(key []byte) float64 {
-		return float64(slotOfKey(key)-k.bounds.First) / float64(k.bounds.End-k.bounds.First) / 2
+	hot := 0.5 // and the pointers are the rest
+	if len(k.files) == 0 {
+		hot = 1
+	}
+	before := func(key []byte) float64 {
+		return float64(slotOfKey(key)-k.bounds.First) / float64(k.bounds.End-k.bounds.First)
 	}
 	switch cursor[0] {
 	case markingStage:
-		return 0.5 + share(cursor[1:])
+		return hot + (1-hot)*before(cursor[1:])
 	case outcomesStage:
-		return 0.5
+		return hot
 	}
-	return share(cursor)
+	return hot * before(cursor)
 }
 
 // An intake is such a copy on its way into a bank. Its keys come in the base's order, so checkpoints
