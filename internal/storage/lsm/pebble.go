@@ -184,6 +184,7 @@ func (e *PebbleEngine) openWith(dir string, known knownTables, readOnly bool) (_
 	p := &Pebble{engine: e, dir: dir, known: known, depth: MergeDepth*3/4 + rand.Int32N(MergeDepth/2)}
 	options := e.Options(dir)
 	fs := e.tableFS(known)
+	fs.urgency = p.Urgency
 	options.FS, fs.options, options.ReadOnly, options.DisableTableStats = fs, options, readOnly, readOnly
 	options.L0CompactionThreshold = 2 * int(p.depth) // Pebble counts each layer twice
 	options.CompactionConcurrencyRange = p.compactionRange
@@ -236,6 +237,7 @@ type Pebble struct {
 	reading sstable.ReaderOptions
 	depth   int32
 	opened  atomic.Bool
+	awaited atomic.Bool // by a caller of Compact
 	layers  atomic.Int32
 	probes  atomic.Int64 // of those layers, since they were last merged
 }
@@ -298,7 +300,13 @@ func (p *Pebble) Size(within Span) (size int64, err error) {
 }
 
 // Urgency implements Base.
-func (p *Pebble) Urgency() float64 { return float64(p.layers.Load()-p.depth) / lateLayers }
+func (p *Pebble) Urgency() float64 {
+	late := float64(p.layers.Load()-p.depth) / lateLayers
+	if p.awaited.Load() {
+		return max(late, 0.5)
+	}
+	return late
+}
 
 // Backlog also brings urgency up to date.
 func (p *Pebble) Backlog() upkeep.Tables {
@@ -314,6 +322,8 @@ func (p *Pebble) Backlog() upkeep.Tables {
 
 // Compact implements Base.
 func (p *Pebble) Compact(ctx context.Context, within Span) error {
+	p.awaited.Store(true)
+	defer p.awaited.Store(false)
 	defer p.probes.Store(0)
 	return MarkDamage(p.db.Compact(ctx, within.Start, within.End, true))
 }

@@ -20,14 +20,15 @@ type tableFS struct {
 	pacer *pace.Pacer
 	gauge *latency.Gauge
 	known knownTables
-	// options are Pebble's, if it reads through this.
+	// These are Pebble's, if it reads and merges through this.
 	options *pebble.Options
+	urgency func() float64
 	// newWriter takes files of its own.
 	newWriter func() (*directio.Writer, error)
 }
 
 func (e *PebbleEngine) tableFS(known knownTables) *tableFS {
-	return &tableFS{e.FS, e.Pace, e.Gauge, known, nil, directio.NewWriter}
+	return &tableFS{e.FS, e.Pace, e.Gauge, known, nil, nil, directio.NewWriter}
 }
 
 func (fs *tableFS) Unwrap() vfs.FS { return fs.FS }
@@ -49,8 +50,8 @@ func (fs *tableFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File
 	}
 	directio.Use(file, true)
 	f := &tableFile{File: file, disk: disk, buffer: directio.Borrow(), pacer: fs.pacer, breathe: func() {}, gauge: fs.gauge}
-	if !strings.HasSuffix(name, StagedTable) { // so it is a merge's, which can be held up only here
-		worker := fs.pacer.Upkeep.NewWorker()
+	if fs.urgency != nil { // so it is a merge's, which can be held up only here
+		worker := fs.pacer.Upkeep.NewMerger(fs.urgency)
 		f.pacer, f.breathe = worker, worker.Breathe
 	}
 	return f, nil

@@ -52,21 +52,21 @@ func New(checkpoints, merges func() float64) *Pacer {
 func urge(parts, urgency float64) float64 { return math.Pow(parts, 1-min(max(urgency, 0), 1)) }
 
 // parts says that work is to take one part of the time in so many.
-func (p *Pacer) parts(urgency func() float64) float64 {
+func (p *Pacer) parts(calm float64, urgency func() float64) float64 {
 	switch {
 	case p.Instant || p.Hurried.Load():
 		return 1
 	case p.Thrifty.Load():
-		return min(urge(calmParts, urgency()), thriftyParts)
+		return min(urge(calm, urgency()), thriftyParts)
 	}
-	return urge(calmParts, urgency())
+	return urge(calm, urgency())
 }
 
 // Step waits for its turn, and does some work. What the caller has done since its last step counts as rest.
-func (p *Pacer) Step(work func()) { p.disk.step(p.parts(p.urgency), work) }
+func (p *Pacer) Step(work func()) { p.disk.step(p.parts(calmParts, p.urgency), work) }
 
 // StepBytes returns how much to read or write at once.
-func (p *Pacer) StepBytes() int { return stepBytes(p.parts(p.urgency)) }
+func (p *Pacer) StepBytes() int { return stepBytes(p.parts(calmParts, p.urgency)) }
 
 // A congested disk serves its writers in turn, so one that must catch up needs large steps.
 func stepBytes(parts float64) int {

@@ -85,30 +85,55 @@ func TestUpkeepKeepsItsOwnPaceWhileCheckpointsAreUrgent(t *testing.T) {
 		"the disk":    func(w *Worker) { w.Step(work); w.Breathe() },
 		"a processor": func(w *Worker) { work(); w.Breathe() },
 	} {
-		for _, c := range []struct {
-			workers            int
-			merges, collection float64 // which is negative if there is none
-			want               float64
-		}{{1, 0, -1, 1. / 32}, {6, 0, -1, 1. / 32}, {6, 0.6, -1, 1. / 4}, {1, 0, 0, 1. / 9}, {1, 0, 0.5, 1. / 3}, {1, 0, 1, 1}, {1, 1, -1, 1}} {
+		const none = -1
+		for _, c := range []struct{ merges, collection, want float64 }{
+			{0, none, 1. / 32}, {0.6, none, 1. / 4}, {0, 0, 1. / 9}, {0, 0.5, 1. / 3}, {0, 1, 1}, {1, none, 1},
+		} {
 			synctest.Test(t, func(t *testing.T) {
 				p, began := New(urgent, func() float64 { return c.merges }), time.Now()
-				if p.processors = make(chan struct{}, 1); c.collection >= 0 {
+				if p.processors = make(chan struct{}, 1); c.collection != none {
 					defer p.Upkeep.Collect(c.collection)()
 				}
-				var working sync.WaitGroup
-				for range c.workers {
-					working.Go(func() {
-						w := p.Upkeep.NewWorker()
-						for range pieces {
-							use(w)
-						}
-					})
+				w := p.Upkeep.NewWorker()
+				for range pieces {
+					use(w)
 				}
-				working.Wait()
-				if got := float64(c.workers) * pieces * piece.Seconds() / time.Since(began).Seconds(); got < 0.9*c.want || got > 1.1*c.want {
+				if got := pieces * piece.Seconds() / time.Since(began).Seconds(); got < 0.9*c.want || got > 1.1*c.want {
 					t.Errorf("%+v took %.3f of %s", c, got, resource)
 				}
 			})
 		}
 	}
+}
+
+// Twelve shards come due within 40 s, each with a second of work, and are fully urgent a minute later.
+func TestMergesThatComeDueTogetherTakeASmallPartOfACore(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const shards, pieces, piece, window = 12, 3000, spellTime / 3, 2 * time.Second
+		p, began := New(calm, urgent), time.Now()
+		p.processors = make(chan struct{}, 2)
+		var done [50]atomic.Int64
+		var working sync.WaitGroup
+		for range shards {
+			working.Go(func() {
+				due := time.Now()
+				w := p.Upkeep.NewMerger(func() float64 { return time.Since(due).Minutes() })
+				for range pieces {
+					time.Sleep(piece)
+					done[time.Since(began)/window].Add(1)
+					w.Breathe()
+				}
+				if took := time.Since(due); took > time.Minute/2 {
+					t.Errorf("a merge took %v", took)
+				}
+			})
+			time.Sleep(40 * time.Second / shards)
+		}
+		working.Wait()
+		for i := range done {
+			if cores := float64(done[i].Load()) * piece.Seconds() / window.Seconds(); cores > 0.33 {
+				t.Errorf("they took %.2f of a core", cores)
+			}
+		}
+	})
 }

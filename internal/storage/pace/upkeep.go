@@ -5,16 +5,16 @@ import (
 	"time"
 )
 
-// collectingParts take the place of calmParts during work that all other upkeep waits for.
-const collectingParts = 9
+// These take the place of calmParts: during work that all other upkeep waits for, and for one merge's use of the processors.
+const collectingParts, mergingParts = 9, 64
 
 // Upkeep implements history.Pacer, for merges, collections, purges and the scrub.
 type Upkeep struct {
-	pacer            *Pacer
-	urgency          func() float64          // of merges
-	collection       atomic.Pointer[float64] // its urgency, if one is under way
-	ramp             atomic.Pointer[ramp]
-	disk, processors allowance
+	pacer      *Pacer
+	urgency    func() float64          // of merges
+	collection atomic.Pointer[float64] // its urgency, if one is under way
+	ramp       atomic.Pointer[ramp]
+	disk       allowance
 }
 
 type ramp struct {
@@ -35,10 +35,14 @@ func (u *Upkeep) Collect(urgency float64) (end func()) {
 }
 
 func (u *Upkeep) parts() float64 {
-	parts := u.pacer.parts(u.urgency)
+	parts := u.pacer.parts(calmParts, u.urgency)
 	if urgency := u.collection.Load(); urgency != nil {
 		parts = min(parts, urge(collectingParts, *urgency))
 	}
+	return u.quickened(parts)
+}
+
+func (u *Upkeep) quickened(parts float64) float64 {
 	if r := u.ramp.Load(); r != nil {
 		parts = min(parts, max(1, float64(r.length)/float64(1+time.Since(r.began))))
 	}
@@ -51,15 +55,26 @@ func (u *Upkeep) Step(work func()) { u.disk.step(u.parts(), work) }
 // StepBytes implements history.Pacer.
 func (u *Upkeep) StepBytes() int { return stepBytes(u.parts()) }
 
-// A Worker is Upkeep for one goroutine whose work between its steps is worth pacing too. All workers
-// together get the same share of half the processors as they do of the disk.
+// A Worker is Upkeep for one goroutine whose work between its steps is worth pacing too. It gets a share of half the processors.
 type Worker struct {
 	*Upkeep
-	began time.Time // its spell, not counting steps
+	processors     allowance
+	processorParts func() float64
+	began          time.Time // its spell, not counting steps
 }
 
-// NewWorker returns one that has just begun.
-func (u *Upkeep) NewWorker() *Worker { return &Worker{u, time.Now()} }
+// NewWorker returns one with the same share as upkeep has of the disk.
+func (u *Upkeep) NewWorker() *Worker {
+	return &Worker{Upkeep: u, processorParts: u.parts, began: time.Now()}
+}
+
+// NewMerger returns a worker that goes by its own shard's urgency. Shards often come due
+// together, and the latest of them must not hurry all the others.
+func (u *Upkeep) NewMerger(urgency func() float64) *Worker {
+	w := u.NewWorker()
+	w.processorParts = func() float64 { return u.quickened(u.pacer.parts(mergingParts, urgency)) }
+	return w
+}
 
 // Step implements history.Pacer.
 func (w *Worker) Step(work func()) {
@@ -71,7 +86,7 @@ func (w *Worker) Step(work func()) {
 // Breathe is called between small pieces of the work, and rests after each spellTime.
 func (w *Worker) Breathe() {
 	if took := time.Since(w.began); took > spellTime {
-		if parts := w.parts(); parts > 1 {
+		if parts := w.processorParts(); parts > 1 {
 			w.processors.charge(took, parts/float64(cap(w.pacer.processors)))
 			time.Sleep(max(w.processors.book(), spellTime/4))
 		}

@@ -35,7 +35,6 @@ func (k *Keeper) merge(ctx context.Context, v Volume, roomBytes func() int64) er
 		return err
 	}
 	defer v.Schedule().unmerged.CompareAndSwap(since, nil)
-	defer k.Pace.Upkeep.Collect(0)()
 	v.Schedule().replaced = 0
 	return v.Merge(ctx, 1+t.Bytes/mergedPieceBytes)
 }
@@ -52,6 +51,5 @@ func (k *Keeper) mergeLayers(ctx context.Context, v Volume, roomBytes func() int
 	if err != nil || t.Probes*probeBytes < extra || 2*(t.LayeredBytes+extra) > roomBytes() || v.Live().Damage() != nil {
 		return err
 	}
-	defer k.Pace.Upkeep.Collect(0)()
 	return v.MergeLayers(ctx)
 }

@@ -61,7 +61,6 @@ func (k *Keeper) purge(ctx context.Context, v Volume, roomBytes func() int64) er
 
 // Rewrite does what is left of a purge, and reports whether that was all. It stops short if the disk lacks room.
 func (k *Keeper) Rewrite(ctx context.Context, v Volume, left *[]history.Extent, roomBytes func() int64) (done bool, err error) {
-	defer k.Pace.Upkeep.Collect(0)()
 	isLeft := func(e history.Extent) bool { return slices.Contains(*left, e) }
 	bank := v.Live()
 	_, err = k.collectSome(ctx, bank, new(bank.Inventory().victims(isLeft)), 0, math.MaxInt64, roomBytes)
