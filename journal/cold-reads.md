@@ -66,3 +66,31 @@ This was also why three million orders took five minutes to preload. Each is fou
 - Collections took 16 to 21% of the CPU. Two entries in three are dead, and each is decoded and looked up before that is known.
 - Checkpoints took 13% and merges 7%, as so little memory makes checkpoints of 4 MB.
 - In the runs that collapsed, loads on goroutines took 20 to 25%, and up to half of that was for lists. The nodes had just restarted, and never became warm.
+
+## A second try at full rate
+
+These changes followed. Each figure is seconds of CPU in a profile of 36 s at 400,000, from the two pairs of runs below.
+
+| Change | Before | After |
+|---|---|---|
+| [Cheaper compression](compressing-orders.md) | 53; 57 | 21; 15 |
+| Lists weigh as much as hot keys in the cache, as one takes about 400 µs to load. A full cache loads one at every fourth miss, not every sixteenth. | 7.5; 19 | 0.6; 0.9 |
+| A replica warms its lists in one pass, not with an iterator for each slot | 18; 14 | Under 1; 6 |
+| A collection takes up to 32 steps before it seeks a pointer, not 8. It is also [paced](pacing-upkeep.md), and so may have done less. | 58; 33 | 32; 25 |
+
+Loads of other keys rose from 7 s to 26 in the second pair, so lists may now crowd out carts. The later build also has a cheaper way of applying writes.
+
+The runs alternated on 32 cores, with 50,000 users and 96 MiB a node. They shared one preload, which the later build took in 144 s. Each began 8 s after a restart, with that preload's garbage still being collected. No answer was wrong.
+
+| Page cache | Build | Reads refused | Write p99, ms | Read p99, ms | Sent late at p99, ms | Operations a core |
+|---|---|---|---|---|---|---|
+| Not limited | Before | None | 148; 118 | 76; 36 | 58; 25 | 20,700; 21,100 |
+| | After | None | 113; 91 | 39; 24 | 32; 17 | 23,800; 24,900 |
+| History evicted ten times a second, for 15 s | Before | 52% | ∞ | ∞ | 212 | 8,800 |
+| | After | 39% | ∞ | ∞ | 264 | 10,700 |
+
+**It still fails.** But most of the read tail with the page cache was the generator's. Its two workers took 1.8 to 1.9 cores to check the pages, and sent late. It now has more workers for such a workload, and the runs have not been repeated.
+
+On two regions with a quarter of the data and memory, on eight cores of a busy host, one run at 100,000 passed, at 33,600 operations a core. Kvrocks missed both p99s there, at 23,300, and did 28,400 at 140,000. So the aim of twice Kvrocks is missed too.
+
+Without the page cache the one disk was asked for 54,000 reads of history a second, and a sync took 7 ms. The restarted nodes never became warm, and made 33,000 lookups a second in Pebble. The smaller cluster, with 17,000 such reads, refused nothing, at p99s of 93 and 19 ms.

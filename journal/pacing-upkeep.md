@@ -17,8 +17,12 @@ On twelve machines of four cores, with writes tripled, refusals came in episodes
 | Pace checkpoints by processor time too | By arithmetic they would always be a third urgent, with 100 MB a replica waiting in memory. Not built. |
 | **Give upkeep its own allowance of the disk, and one of the processors** | Chosen. |
 
-Merges and collections now rest after each millisecond of work. Together they get the same share of half the processors as of the disk: a 32nd, or a ninth for work that other upkeep waits behind. That share grows with each checkpoint that piles up behind a merge, so a merge of five core-seconds on those machines should take about half a minute and peak at 0.3 of a core. That figure is computed.
+Merges and collections now rest after each millisecond of work. A collection gets a ninth of half the processors. It had no urgency, as it could always use a whole core, and now has one that rises as its shard's history goes from 30% dead to 50%. We began with 70%, and a bulk load of orders then left folders of 2.6 GB for about 1 GB of data.
 
-Collections had no urgency, as they could always use a whole core. They now have one, which rises as a shard's history goes from 30% dead to 70%.
+## One allowance for all merges failed
+
+The commit "Pace merges and collections by processor time, and by their own urgency" gave all of a node's merges one share, by the urgency of the worst shard. For one shard that computes to a peak of 0.3 of a core. But on the twelve machines a follower still went from 0.55 to 1.4 cores for 10 to 20 s in every 80. Its twelve shards came due together and shared the allowance, so none finished until the first was so late that it hurried them all.
+
+Each merge now has its own allowance, of a 64th, and goes by its own shard's backlog. A test plays that case on a virtual clock, and the peak stays under a third of a core. It has not been run on the machines.
 
 The price is that lookups search more layers while a merge lasts, and that garbage stays longer after a bulk load.
