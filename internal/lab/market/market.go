@@ -40,10 +40,18 @@ func key(kind, account string) string { return kind + "{" + account + "}" }
 // CreateFeed returns that command.
 func (m *Market) CreateFeed() []string {
 	words := []string{"HS.FEED", "CREATE", m.Name, "STREAMS", strconv.Itoa(m.Streams), "SNAPSHOT"}
-	for _, kind := range []string{balanceKey, countKey, sentKey, receivedKey} {
-		words = append(words, "MATCH", key(kind, "*/"+m.Name+"-*"))
+	for _, pattern := range m.Patterns() {
+		words = append(words, "MATCH", pattern)
 	}
 	return words
+}
+
+// Patterns match the accounts' keys, but not their streams of failed sends.
+func (m *Market) Patterns() (all []string) {
+	for _, kind := range []string{balanceKey, countKey, sentKey, receivedKey} {
+		all = append(all, key(kind, "*/"+m.Name+"-*"))
+	}
+	return all
 }
 
 // Consumers returns one for each stream. Their group has yet to be created.
