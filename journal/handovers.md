@@ -29,11 +29,31 @@ One more rule came from reading the code, and is not in the model. A cell that h
 
 ## What is not passed on
 
-**The lane's lease.** It would be safe, and gain nothing: strong reads and writes wait for the new tenure's opening, which takes the same round trip, and every region's proofs outlast that.
+**The lane's lease.** It would be safe, and gain nothing: strong reads wait for the new tenure's opening, which takes the same round trip, and every region's proofs outlast that.
 
-**The tenure.** A write that arrives in the first round trip after a handover waits for the opening entry to be final, and then makes its own trip. To start sooner, the new leader would have to rebuild the unconfirmed writes' effects from its log. That is what still separates a write from the floor. For reads the floor is the election: the successor's sync, a vote and a commit.
+**The tenure.** A new leader opens its own. The floor is the election: the successor's sync, a vote and a commit.
 
 A first idea for routers was to treat the old leader's writes as stragglers at once. But a straggler that is sent back is refused, and a handover sends many back.
+
+## Writes, before the opening is final
+
+A write that came in the first round trip after a handover still took two. Its router waited for the old leader's last answers, and the new leader for its opening entry to be final. Both waits had to go.
+
+| Option | Verdict |
+|---|---|
+| The old leader lets its writes end before it hands over | The same round trip, spent earlier. |
+| The new leader rebuilds the unconfirmed writes' effects from its log | It would need each patch's old value, and what the sequencer notes beside the effects. Not built. |
+| **It orders writes to the slots that those entries leave alone** | An entry already names its slots. |
+
+The router now lets a write overtake as a read does, alone in its stream. One without a `ONCE` id is never taken back, and ends as unknown at its deadline. The leader orders it as soon as the opening is committed, under these rules:
+
+1. The entries before the opening are all in memory, continue the last applied tenure in the same epoch, and change no feed.
+2. It is the region's own lane, and a write from its own cell. So nothing is handed off, and no other region's request can meet that tenure early.
+3. The session has not seen the opening elsewhere. The cell would take it for lost history.
+4. The sweep, the relay and the arrival of partitions wait as before.
+5. If any other entry is applied in the opening's place, the writes are taken back. That need not be an opening: a takeover may adopt entries that the predecessor shipped early and never committed. Positions alone would then confirm writes that never ran.
+
+In the simulation above, the longest write of a user with none under way now takes 77 ms. A user who writes every 4 ms still waits up to 133, and so does a write that returns data or comes from another region.
 
 ## A region that was ready late
 

@@ -145,7 +145,8 @@ type response struct {
 	call.ForwardResponse
 }
 
-// New starts a sequencer, once its tenure's opening entry has been applied.
+// New starts a sequencer, once its tenure's opening entry has been committed. Until that is applied, it may
+// be given only writes to slots that the entries before it leave alone.
 func New(cfg Config) *Sequencer {
 	return &Sequencer{
 		Config: cfg, pending: cfg.Store.NewPending(), ages: ages{since: cfg.Env.Now()}, room: newRoom(),
@@ -185,7 +186,11 @@ func (s *Sequencer) Receive(from topology.Region, m *call.ForwardRequest) (early
 func (s *Sequencer) Applied(position lane.Position) {
 	s.pending.Release(uint64(position))
 	now := s.Env.Now()
-	s.room.applied(now)
+	if position <= s.Tenure {
+		s.ages.since = now
+	} else {
+		s.room.applied(now)
+	}
 	s.ages.applied(position, now)
 	for r := s.responses.Front(); r != nil && r.Position <= position; r = s.responses.Front() {
 		s.Regions.Respond(r.to, &r.ForwardResponse)
