@@ -80,17 +80,14 @@ func (n *node) balance(now time.Duration) {
 	n.loop.post(host.Exclusive(func() { n.moveJobs(owners) }))
 }
 
-// coalesce trades a fraction of a millisecond for fewer wake-ups, while writes keep the node busy. Its reads wait
+// coalesce trades a fraction of a millisecond for fewer wake-ups, while writes keep a lone reactor busy. Its reads wait
 // about as long for turns then. On any other node, a client that awaits each reply would be several times slower.
 func (n *node) coalesce(shardLoads []float64) {
 	var load float64
 	for _, l := range shardLoads {
 		load += l
 	}
-	on := (load >= coalescingLoad || shuffled) && n.host.KeepsBeats()
-	for _, reactor := range n.reactors.all {
-		reactor.Coalesce(on)
-	}
+	n.loop.Coalesce((load >= coalescingLoad && n.reactors.inUse.Load() == 1 || shuffled) && n.host.KeepsBeats())
 }
 
 // measureLoads returns the share of a reactor's time that each job has taken since the last call.

@@ -7,15 +7,15 @@ package apportion
 
 import "slices"
 
-// A load is a share of one worker's time. The journal has the trials, in reactors.md.
+// A load is a share of one worker's time. The journal has the trials, in reactors.md and flat-profile.md.
 const (
 	// A worker with more than high is relieved, if that takes at least gain off it.
-	high, gain = 0.8, 0.08
+	high, gain = 0.88, 0.08
 	// Then as many are used as leaves each with up to aim.
-	aim = 0.65
+	aim = 0.7
 	// Fewer are used if, on average over calmUpdates, they would have had up to calm. That is near to high,
 	// as jobs cost less once they are together.
-	calm, calmUpdates = 0.72, 40
+	calm, calmUpdates = 0.82, 40
 	// A trifle is not worth a worker, even to relieve one that has a large job.
 	trifle = 0.02
 )

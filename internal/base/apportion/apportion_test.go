@@ -56,7 +56,7 @@ func TestSmallJobsFillTheRoomBesideLargeOnes(t *testing.T) {
 	loads := slices.Concat([]float64{0.2}, slices.Repeat([]float64{0.55, 0.05}, 6), slices.Repeat([]float64{2.2 / 64}, 64))
 	b := New(len(loads), 8)
 	steady(b, loads, 3*calmUpdates)
-	if peak := b.peak(b.owners); peak > high+gain || steady(b, loads, 200) > 0 {
+	if peak := b.peak(b.owners); peak > 0.88 || steady(b, loads, 200) > 0 {
 		t.Errorf("the busiest worker has %.2f, or the jobs keep moving", peak)
 	}
 }
