@@ -41,8 +41,23 @@ Runs on such a machine differ by more than most changes gain. So a trial build s
 
 - **One nearly full reactor saves 11%, and misses both limits on latency.** So the limit was not raised that far.
 - **The first reactor now sleeps in its own epoll set.** Over all settings that took 12.4 cores to 11.1, and with the usual limit 12.7 to 12.2, though the hypervisor disturbed more runs of the first kind. An [earlier trial](reactors.md#how-a-further-reactor-sleeps) had been too short to show it. The runtime wakes a second thread to take over the polling, so a reactor changed threads at nearly every sleep. The price is 0.005 cores for an idle node: six took 0.34 against 0.31. At 10,000 operations a second they took the same.
-- **A pause saves 3 to 5%** for such a reactor, and its p99s were no worse. It would make a client that awaits each reply several times slower on a quiet node. So reactors pause only while writes wait for beats and shards take a quarter of a core.
+- **A pause saves 3 to 5%** for such a reactor, and its p99s were no worse. It would make a client that awaits each reply several times slower on a quiet node. So a reactor pauses only while writes wait for beats and shards take a quarter of a core.
 - Larger batches of writes, or of followers' entries, gained nothing.
+
+### A second trial
+
+The first reactor now had its own epoll set, and the build had all the changes below. Each row adds to the one above. The two runs took the settings in opposite orders, and the hypervisor disturbed neither.
+
+| Setting | Cores | Read p99 of each second, ms | Write p99, ms |
+|---|---|---|---|
+| Split at 80% | 11.2, 10.1 | 4 to 8 | 74 to 84 |
+| All reactors pause | 11.1, 10.7 | 4 to 9, and twice over 40 | 74 to 78, and twice 103 |
+| Followers apply for 0.2 ms at a time, where they had 1 ms | 11.0, 11.1 | 4 to 9 | 73 to 78 |
+| Split at 88%, and merge at 82% | 10.2, 10.8 | 5 to 8 | 74 to 82 |
+
+- **The limits are now 88% and 82%.** That saved 3 and 7%, for about a millisecond of each p99.
+- **Pausing gains nothing once a node has split,** and may lose a little. A smaller cluster on eight shared cores took 3.2 cores with it and 3.0 without. So only a lone reactor pauses. That combination has not been timed.
+- Shorter slices saved no time, and their effect on the tail is within the noise. They stay, as the higher limit was only tried with them.
 
 ## Applying, saving and running a write
 
@@ -71,6 +86,33 @@ Together, these gained less than their shares suggest. On three shared cores, `B
 
 Giving an idle page of the tables back to the system does break up its huge page. Idle pages may now take whatever part of the eighth for gaps is unused. That has not been measured.
 
+## Two cores and eight
+
+The [balancer](reactors.md#balancing) cut one line of jobs into stretches. With six leading shards on eight cores, each got a reactor that it half filled, and all clients shared two. When no cut is good enough, single jobs now go wherever there is room. For such loads, that takes the busiest reactor from 94% to under 88%. It was not timed by itself.
+
+The [earlier test](reactors.md#two-four-and-eight-cores), with every change here, ran once for each size:
+
+| Cores a node | Writes offered a second | Confirmed | Write p99, ms |
+|--:|--:|--:|--:|
+| 2 | 250,000 | 250,000 | 829 |
+| 8 | 800,000 | 669,000 | ∞ |
+
+Eight cores carry a fifth more than they did, but **only 2.7 times what two do, where the aim is 3.4.** They used 7.05 cores as they refused. Spinning on locks took under 1%, and sleeping and scheduling 1.4%. So a write costs about a third more on the larger node. Some of that is refusing and retrying. The rest is probably each call's record crossing between cores twice, and virtual cores that share a physical one.
+
+## All together
+
+These builds also differ by other work of the same day, on clients, compression and checkpoints. The later one is that of the second trial, and its first two runs went through all four settings.
+
+| Build | Operations a second | Seconds | Cores | Operations a core | Write p99, ms | Read p99, ms | Writes refused |
+|---|--:|--:|---|---|---|---|---|
+| Before | 1,100,000 | 20 | 13.2 | 83,000 | 78 | 7 | None |
+| After | 1,100,000 | 40 | 10.9, 10.8 | 100,000, 102,000 | 76, 79 | 6, 9 | None |
+| Before, on another such machine, with 20 cores for the nodes | 2,200,000 | 20 | 18.3 | 120,000 | 1,282 | 378 | 0.1% |
+| After, with 24 | 2,200,000 | 15 | 18.5 | 119,000 | 101 | 15 | None |
+| After, with 21 | 3,000,000 | 10 | 19.5 | 153,000 | ∞ | 302 | 2.5% |
+
+**The aim of 125,000 at 1,100,000 is missed.** What is left is mostly that the code runs cold. Alone on a core a write is applied in 0.4 µs, and in a node in 1.3. Each turn runs dozens of short stages for a few calls, and larger batches of any one stage did not help. Only fewer stages, or fewer copies that apply, would take another fifth off.
+
 ## The tables under stress
 
-`test/faults/storage/values_change_size.py` gives twelve nodes 32 MiB each. Eight clients write, patch, swap by script and read values whose size changes every 8 s, between 60 bytes and 20 kB, while a node is killed every 12 s. In 180 s all 949,249 answers were right, as was an audit in every region, and no node passed 232 MiB of its bound of 384.
+`test/faults/storage/values_change_size.py` gives twelve nodes 32 MiB each. Eight clients write, patch, swap by script and read values whose size changes every 8 s, between 60 bytes and 20 kB, while a node is killed every 12 s. In 180 s all 949,249 answers were right, as was an audit in every region, and no node passed 232 MiB of its bound of 384. With the changes above, so were 662,391 in 120 s.
