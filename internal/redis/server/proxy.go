@@ -10,6 +10,9 @@ import (
 	"github.com/homestead-db/homestead/internal/sys/fiber"
 )
 
+// maxPassedBytes is the size of the largest request that is passed on without a call.
+const maxPassedBytes = 2 << 10
+
 // passedReads are those of a batch that other nodes are asked to answer.
 type passedReads struct {
 	layout  *topology.Layout // nil if no more may be added
@@ -29,7 +32,7 @@ func (c *conn) layoutForReads() *topology.Layout {
 // askLeader adds a plain read to the batch for its shard's leader, if that is another node.
 func (c *conn) askLeader(r *request) {
 	p, o := &c.work.batch.passed, &c.server.options
-	if p.layout == nil {
+	if p.layout == nil || r.size > maxPassedBytes {
 		return
 	}
 	node := p.layout.Shards[o.Cluster.ShardOf(r.key.Slot)].Leader.Node

@@ -64,3 +64,13 @@ func TestAReadThatIsPassedOnFollowsAChangeOfProtocol(t *testing.T) {
 		}
 	}
 }
+
+func TestAWaitGivesUpTheRepliesBehindIt(t *testing.T) {
+	r := startGatewayRig(t, nil)
+	p := r.dial()
+	p.send("GET b", "BLPOP c 0", "GET b")
+	p.expect("nil")
+	r.awaitConn("it keeps no reply", func(c *conn) bool { return c.work != nil && len(c.work.batch.passed.batches) == 0 })
+	r.dial().play("SET b 1 -> OK\nRPUSH c x -> 1")
+	p.expect(`["c" "x"]`, `"1"`)
+}
