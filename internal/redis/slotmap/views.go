@@ -47,7 +47,7 @@ const (
 	// routes by the first claim. Last claims name the spares.
 	WithSpares
 	// OwnReplicas is for phpredis 5.3, which crashes at a MOVED to a new node if its map has no replica. Each primary is
-	// listed as its own.
+	// listed as its own, in its first claim.
 	OwnReplicas
 )
 
@@ -76,11 +76,13 @@ func (m *Map) AppendSlots(out []byte, dialect Dialect, clientHost string, resp3 
 	out = resp.AppendArray(out, len(first)+len(m.claims)+len(last))
 	appendVain(first)
 	out = m.appendView(out, v, resp3, func() (b []byte) {
+		listed := make(map[*primary]bool)
 		for _, c := range m.claims {
-			switch v {
-			case claimsAsReplicasView:
+			switch {
+			case v == claimsAsReplicasView:
 				b = appendClaim(b, c.SlotRange, resp3, new(primary), c.primary)
-			case claimsTwiceView:
+			case v == claimsTwiceView && !listed[c.primary]:
+				listed[c.primary] = true
 				b = appendClaim(b, c.SlotRange, resp3, c.primary, c.primary)
 			default:
 				b = appendClaim(b, c.SlotRange, resp3, c.primary)
