@@ -1,5 +1,7 @@
 # Reads that are passed on
 
+[Batches of reads](every-way-in.md) have since replaced this.
+
 **Decision.** A leader answers the plain reads in another process's frame from their records, 32 at a time, as it does a connection's. No message changes. This takes about a quarter off the leader's reading, which is too little to show in a whole run. The aim, that an operation sent to any node costs 1.3 times a direct one, is not met.
 
 ## The problem
