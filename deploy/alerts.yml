@@ -179,6 +179,14 @@ groups:
           summary: "{{ $labels.instance }} cannot write or find the backup"
           description: '"homestead status" says why. If a folder is not shared by all nodes, the backup in it cannot be restored.'
 
+      - alert: HomesteadBucketFailing
+        expr: rate(homestead_bucket_failures_total[5m]) > 0
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} cannot use its bucket for history"
+          description: "Its log says why. Its disk fills faster meanwhile, and erased users are not purged. See docs/history-bucket.md."
+
       - alert: HomesteadBackupOld
         expr: max(homestead_backup_age_seconds) > 300
         for: 10m

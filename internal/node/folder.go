@@ -66,6 +66,9 @@ func (n *node) openStore(ctx context.Context) (err error) {
 		FS:             n.disk.FS(), MemoryBytes: p.MemoryBytes, Logger: n.logger, Fatal: world{n}.Fail, Upgrade: command.UpgradeChunk, Opening: ctx,
 		Converting: n.opening.convert, Gauge: latency.NewGauge(n.Now),
 	})
+	if err == nil {
+		n.openBucket()
+	}
 	return err
 }
 

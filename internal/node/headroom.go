@@ -61,6 +61,7 @@ func (n *node) startCoordinator() (stop func()) {
 	running.Go(func() { every(ctx, tendInterval, s.tend) })
 	running.Go(func() { every(ctx, tendInterval, n.store.Scrub) })
 	running.Go(func() { every(ctx, tendInterval, func() { s.reclaim(ctx) }) })
+	n.tendBucket(ctx, &running)
 	return func() {
 		cancel()
 		n.disk.GiveUp()

@@ -194,6 +194,9 @@ func (m metrics) collectDisk(s scrape, now status.Node) {
 	s.gauge("store_cached_bytes", "Memory held by data that is also on disk.", float64(stats.CachedBytes))
 	s.counter("store_page_cache_reads_total", "Values of history that were read from the system's page cache.", m.store.Reads().PageCache.Load())
 	s.counter("store_disk_reads_total", "Reads of the disk for other values of history.", m.store.Reads().Disk.Load())
+	s.gauge("bucket_bytes", "History files that are in the bucket, and not on the disk.", float64(m.store.RemoteBytes()))
+	s.counter("bucket_reads_total", "Reads of those.", m.store.Tier().Counts().Reads)
+	s.counter("bucket_failures_total", "Requests of any kind to that bucket that have failed.", m.store.Tier().Counts().Failures)
 	s.counter("store_lookups_total", "Lookups in tables and among ONCE ids, for what was not in memory.", m.store.Reads().Lookups.Load())
 	s.gauge("store_once_bytes", "Memory held by the tables of ONCE ids.", float64(m.store.OutcomeTableBytes()))
 }

@@ -98,6 +98,8 @@ type Heartbeat struct {
 	Scout, Farewell bool
 	// Endorsed is the leader's Group.Endorsed.
 	Endorsed bool
+	// Whole is the leader's machine's.
+	Whole bool
 	// Renewed are for the follower to record.
 	Renewed []Renewal
 	// Ticket is the follower's, from its last HeartbeatResponse. The next two fields only
@@ -130,6 +132,9 @@ func (m *Heartbeat) Code(c *wire.Codec) {
 	if m.Stale {
 		m.Base.Code(c)
 		c.Bool(&m.Damaged)
+	}
+	if c.Since(6) {
+		c.Bool(&m.Whole)
 	}
 }
 

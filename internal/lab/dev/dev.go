@@ -40,6 +40,8 @@ type Options struct {
 	MemoryBytes int64
 	// NoClusterPorts leaves those out, as the files of v0.6.0 do.
 	NoClusterPorts bool
+	// HistoryBucket is every node's history_bucket.
+	HistoryBucket string
 	// Workload gives the regions and the network between them.
 	Workload *workload.Workload
 	Binary   string    // runs the nodes; this program by default

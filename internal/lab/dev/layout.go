@@ -39,6 +39,7 @@ func layOut(o Options) (*Manifest, error) {
 		}
 	}
 	m.MemoryBytes = cmp.Or(o.MemoryBytes, m.MemoryBytes)
+	m.HistoryBucket = cmp.Or(o.HistoryBucket, m.HistoryBucket)
 	m.NoClusterPorts = m.NoClusterPorts || o.NoClusterPorts
 	if w := o.Workload; w != nil {
 		m.RTTMillis, m.LossPercent, m.JitterMillis, m.Hardware = w.RTTMillis, w.LossPercent, w.JitterMillis, w.Hardware
@@ -125,7 +126,7 @@ func (m *Manifest) writeConfiguration(dir string) error {
 	errs := []error{config.WriteCluster(common.ClusterFile, cluster), config.EnsureTokenKey(common.TokenKeyFile)}
 	for _, n := range m.Nodes {
 		file := common
-		file.Node, file.Dir, file.HTTPListen = n.Name, n.Dir, n.HTTP
+		file.Node, file.Dir, file.HTTPListen, file.HistoryBucket = n.Name, n.Dir, n.HTTP, m.HistoryBucket
 		errs = append(errs, os.MkdirAll(filepath.Dir(n.Config), 0o755), file.Write(n.Config))
 	}
 	for _, g := range m.Gateways {

@@ -38,6 +38,7 @@ type Manifest struct {
 	workload.Hardware
 	MemoryBytes    int64             `json:"memory_bytes,omitempty"` // of each node, unless it is the default
 	NoClusterPorts bool              `json:"no_cluster_ports,omitempty"`
+	HistoryBucket  string            `json:"history_bucket,omitempty"`
 	Nodes          []ManifestNode    `json:"nodes"`
 	Gateways       []ManifestGateway `json:"gateways"`
 }

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"math/rand/v2"
 	"time"
+
+	"github.com/homestead-db/homestead/internal/storage/bucket/buckettest"
 )
 
 // Seeds take turns at what is costly, so that any few hundred cover all of it.
@@ -53,6 +55,9 @@ func Run(seed uint64, trace Trace) Result {
 
 	w := newWorld(random, l, trace)
 	w.batchesReads = seed%batchEvery == 0
+	if seed%bucketEvery == 0 {
+		w.bucket = new(buckettest.Memory)
+	}
 	if seed%toilEvery == 0 {
 		w.toil = newToil(seed)
 	}

@@ -51,6 +51,7 @@ var rareEvents = []string{
 	"rejoining, as a member is in a later generation",
 	"operator: declare a node lost",
 	"a loss was called off",
+	"a file went to the bucket",
 	"replaced the damaged data with a sound copy",
 	"a blow follows a destructive step",
 	"refusing a vote for a log that lacks what the replica may have forgotten",

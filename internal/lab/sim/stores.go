@@ -14,6 +14,9 @@ import (
 // reclaimEverySecond frees what has been deleted from a node's store, as package node does.
 func (l *life) reclaimEverySecond(s *store.Store) {
 	s.SetSalts(l.salts.Uint32)
+	if s.Tier() == nil {
+		l.openBucket(s)
+	}
 	l.after(second, func() {
 		l.do(func() {
 			if l.frozen.shut == 0 {
@@ -21,6 +24,7 @@ func (l *life) reclaimEverySecond(s *store.Store) {
 					l.Fail(err)
 				}
 				s.Scrub()
+				l.moveFiles(s)
 			}
 			l.reclaimEverySecond(s)
 		})

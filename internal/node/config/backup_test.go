@@ -55,3 +55,23 @@ func TestInitGivesNodesOneBackupKeyAndKeepsIt(t *testing.T) {
 		}
 	}
 }
+
+func TestARegionsBucketForHistoryGoesToItsNodesAlone(t *testing.T) {
+	generate := func(url string) (out string, err error) {
+		dir := t.TempDir()
+		text := strings.Replace(strings.TrimSuffix(regionsOnLoopback, "[backup]\n"), "rtt_ms", "history_bucket = \""+url+"\"\nrtt_ms", 1)
+		if err = os.WriteFile(filepath.Join(dir, "cluster.toml"), []byte(text), 0o600); err == nil {
+			_, err = Generate(filepath.Join(dir, "cluster.toml"), filepath.Join(dir, "out"))
+		}
+		return filepath.Join(dir, "out"), err
+	}
+	out, err := generate("file:///history")
+	for member, want := range map[string]bool{"a1": true, "gate": false, "b1": false} {
+		if p, unloaded := Load(filepath.Join(out, member, FileName)); unloaded != nil || p.HistoryBucket != nil != want {
+			t.Errorf("%s has %+v (%v, %v)", member, p, err, unloaded)
+		}
+	}
+	if _, err := generate("/history"); err == nil || !strings.Contains(err.Error(), "history_bucket") {
+		t.Errorf("a path in place of a URL gives %v", err)
+	}
+}

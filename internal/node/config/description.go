@@ -54,7 +54,8 @@ type regionDescription struct {
 	Nodes     []member           `toml:"nodes"`
 	Gateways  []member           `toml:"gateways"`
 	// ClientNames are further names by which clients reach its members, such as a load balancer's.
-	ClientNames []string `toml:"client_names"`
+	ClientNames   []string `toml:"client_names"`
+	HistoryBucket string   `toml:"history_bucket"`
 }
 
 // A member is a node or gateway. It takes three ports, from Port up. A node may have a cluster port too.
@@ -278,6 +279,7 @@ func (d *description) processFile(m member, region string, gateway bool) File {
 	} else {
 		f.Node, f.PeerListen, f.Backup = m.Name, m.listen(peerPort), d.Backup.file()
 		f.Dir, f.Memory, f.KeptLog = path.Join(cmp.Or(d.Dir, defaultDir), m.Name), d.Memory, d.KeptLog
+		f.HistoryBucket = d.Regions[slices.IndexFunc(d.Regions, func(r regionDescription) bool { return r.Name == region })].HistoryBucket
 		if *d.ClusterPorts {
 			f.ClusterListen = m.listen(m.clusterPort())
 		}

@@ -12,6 +12,7 @@ import (
 
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/redis/access"
+	"github.com/homestead-db/homestead/internal/storage/bucket"
 )
 
 const (
@@ -32,6 +33,8 @@ type File struct {
 	Dir     string `toml:"dir,omitempty"`
 	Memory  string `toml:"memory,omitempty"`
 	KeptLog string `toml:"kept_log,omitempty"`
+
+	HistoryBucket string `toml:"history_bucket,omitempty"`
 
 	ClientListen  string `toml:"client_listen,omitempty"`
 	ClusterListen string `toml:"cluster_listen,omitempty"`
@@ -166,6 +169,11 @@ func (f *File) settings(cluster *topology.Cluster) (*Process, error) {
 		HTTPListen:    f.HTTPListen,
 		MemoryBytes:   parseSize(&p, "memory", f.Memory, DefaultMemoryBytes(1)),
 		LogBytes:      parseSize(&p, "kept_log", f.KeptLog, defaultLogBytes),
+	}
+	if f.HistoryBucket != "" {
+		process.HistoryBucket, err = bucket.Open(f.HistoryBucket)
+		p.check("history_bucket", err)
+		p.require(!process.IsGateway(), "a gateway has no history_bucket")
 	}
 	if process.Backup = f.Backup.schedule(&p, cluster); process.IsGateway() {
 		p.require(f.Backup == nil, "a gateway has no [backup]")

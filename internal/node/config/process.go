@@ -11,6 +11,7 @@ import (
 	"github.com/homestead-db/homestead/internal/backup"
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/redis/access"
+	"github.com/homestead-db/homestead/internal/storage/bucket"
 )
 
 // Process is one node's or gateway's configuration, loaded and validated.
@@ -40,7 +41,8 @@ type Process struct {
 	// ListsMembers says that the cluster's file has every node in its list of good certificates.
 	ListsMembers bool
 
-	Backup *backup.Schedule // or nil
+	Backup        *backup.Schedule // or nil
+	HistoryBucket bucket.Bucket    // or nil
 
 	// LinksFile names the emulated network of a dev cluster.
 	LinksFile string

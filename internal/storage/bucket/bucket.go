@@ -4,9 +4,11 @@
 package bucket
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"net/url"
 
@@ -21,6 +23,8 @@ type Bucket interface {
 	// Put creates or replaces an object. A reader finds the old content or the new, and never a mix.
 	// It keeps nothing of the data once it has succeeded.
 	Put(ctx context.Context, name string, data []byte) error
+	// PutFrom is Put for content that is too large to keep in memory. It may read that more than once.
+	PutFrom(ctx context.Context, name string, content *io.SectionReader) error
 	// Get returns all of an object.
 	Get(ctx context.Context, name string) ([]byte, error)
 	// GetRange returns so many bytes from an offset. It fails if the object ends before them.
@@ -77,4 +81,8 @@ func DeleteAll(ctx context.Context, b Bucket, folder string) error {
 		}
 	}
 	return deleting.Wait()
+}
+
+func contentOf(data []byte) *io.SectionReader {
+	return io.NewSectionReader(bytes.NewReader(data), 0, int64(len(data)))
 }

@@ -21,10 +21,15 @@ func (f Folder) path(name string) string { return filepath.Join(string(f), filep
 
 // Put implements Bucket.
 func (f Folder) Put(ctx context.Context, name string, data []byte) error {
+	return f.PutFrom(ctx, name, contentOf(data))
+}
+
+// PutFrom implements Bucket.
+func (f Folder) PutFrom(ctx context.Context, name string, content *io.SectionReader) error {
 	if err := errors.Join(ctx.Err(), makeDurably(filepath.Dir(f.path(name)))); err != nil {
 		return err
 	}
-	return atomicfile.WriteDurably(f.path(name), data, 0o600)
+	return atomicfile.CopyDurably(f.path(name), content, 0o600)
 }
 
 func makeDurably(dir string) error {

@@ -73,9 +73,13 @@ func (s *s3) explain(name string, err error) error {
 }
 
 func (s *s3) Put(ctx context.Context, name string, data []byte) error {
+	return s.PutFrom(ctx, name, contentOf(data))
+}
+
+func (s *s3) PutFrom(ctx context.Context, name string, content *io.SectionReader) error {
 	// The server checks the MD5, which also buckets with object locks insist on.
 	options := minio.PutObjectOptions{DisableMultipart: true, SendContentMd5: true, DisableContentSha256: true}
-	_, err := s.client.Client.PutObject(ctx, s.bucket, s.prefix+name, bytes.NewReader(data), int64(len(data)), options)
+	_, err := s.client.Client.PutObject(ctx, s.bucket, s.prefix+name, content, content.Size(), options)
 	return s.explain(name, err)
 }
 

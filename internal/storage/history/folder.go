@@ -6,7 +6,8 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"os"
-	"strings"
+	"path"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -27,14 +28,16 @@ type Folder struct {
 	dir   string
 	codec atomic.Pointer[codec] // the last that was learnt or loaded
 
+	openRemote RemoteOpener // or nil
+
 	mu   sync.Mutex
-	open map[Number]bool
+	open map[Number]int // handles
 	last Number
 }
 
 // NewFolder does no I/O.
 func NewFolder(fs vfs.FS, dir string) *Folder {
-	return &Folder{Salts: rand.Uint32, fs: fs, dir: dir, open: map[Number]bool{}}
+	return &Folder{Salts: rand.Uint32, fs: fs, dir: dir, open: map[Number]int{}}
 }
 
 // ForgetDictionary has the next file learn its own. The last one is made of pieces of values, which may have been erased.
@@ -54,11 +57,11 @@ func (d *Folder) claim(n Number) *handle {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	for next := d.last; n == 0; {
-		if next = (next + 1) % (1 << numberBits); !d.open[next] {
+		if next = (next + 1) % (1 << numberBits); d.open[next] == 0 {
 			n, d.last = next, next
 		}
 	}
-	d.open[n], d.last = true, max(d.last, n)
+	d.open[n], d.last = d.open[n]+1, max(d.last, n)
 	h := &handle{folder: d, number: n}
 	h.refs.Store(1)
 	return h
@@ -91,12 +94,14 @@ func (d *Folder) Open(extents []Extent) (_ *Set, flaws []*Flaw, err error) {
 }
 
 func (f *File) load() error {
-	if err := f.openReader(); errors.Is(err, os.ErrNotExist) {
+	if err := f.open(); errors.Is(err, os.ErrNotExist) {
 		return pointerTo(f.Number, 0, 0).damaged("is missing")
 	} else if directio.Unreadable(err) {
 		return f.Number.Start().unreadable(err)
 	} else if err != nil {
 		return err
+	} else if f.remote != nil {
+		return f.loadDictionary()
 	}
 	info, err := f.reader.Stat()
 	if err != nil {
@@ -113,9 +118,12 @@ func (f *File) loadDictionary() error {
 	if at.Length == 0 {
 		return nil
 	}
-	raw, err := f.readAt(make([]byte, at.Length), at.Offset())
-	if err != nil {
-		return err
+	raw := f.excerpt(at)
+	if f.remote == nil { // a start does not wait for the bucket
+		var err error
+		if raw, err = f.readAt(make([]byte, at.Length), at.Offset()); err != nil {
+			return err
+		}
 	}
 	_, stored, err := f.unwrap(at, raw)
 	if err != nil {
@@ -135,7 +143,17 @@ func (d *Folder) RemoveStrays() error {
 	names, err := d.fs.List(d.dir)
 	for _, name := range names {
 		var n Number
-		if _, unparsed := fmt.Sscanf(name, "%d", &n); unparsed == nil && (strings.HasSuffix(name, suffix) || strings.HasSuffix(name, indexSuffix)) && !d.open[n] {
+		_, unparsed := fmt.Sscanf(name, "%d", &n)
+		stray := false
+		switch path.Ext(name) {
+		case suffix, indexSuffix:
+			stray = d.open[n] == 0
+		case StubSuffix:
+			stray = d.open[n] == 0 || slices.Contains(names, n.Name())
+		case ScratchSuffix:
+			stray = true
+		}
+		if stray && unparsed == nil {
 			err = errors.Join(err, d.fs.Remove(d.fs.PathJoin(d.dir, name)))
 		}
 	}

@@ -10,6 +10,9 @@ import (
 type Set struct {
 	files   []*File // by number
 	holders atomic.Int32
+
+	remotes     int
+	remoteBytes int64
 }
 
 func byNumber(f *File, n Number) int { return cmp.Compare(f.Number, n) }
@@ -35,16 +38,21 @@ func (s *Set) Only(extents []Extent) *Set {
 		if dropped {
 			f.folder.RemoveIndex(f.Number)
 			_ = f.folder.fs.Remove(f.Path()) // or else it is a stray
+			if f.reader == nil {
+				_ = f.folder.fs.Remove(f.StubPath())
+			}
 		}
 		return dropped
 	}))
 }
 
 func newSet(files []*File) *Set {
-	for _, f := range files {
-		f.refs.Add(1)
-	}
 	s := &Set{files: files}
+	for _, f := range files {
+		if f.refs.Add(1); f.remote != nil {
+			s.remotes, s.remoteBytes = s.remotes+1, s.remoteBytes+f.Bytes
+		}
+	}
 	s.holders.Store(1)
 	return s
 }

@@ -38,7 +38,7 @@ func (sh *Bank) note(err error) error {
 		sh.store.noteDamageIn(sh.dir, err)
 	} else if flaw, confined := errors.AsType[*history.Flaw](err); confined && sh.outcomes.Load().Find(flaw.At.File()) == nil {
 		sh.flaws.Add(flaw)
-	} else if errors.Is(err, ErrDamaged) {
+	} else if errors.Is(err, ErrDamaged) && !errors.Is(err, history.ErrUnavailable) {
 		sh.damage.CompareAndSwap(nil, &err)
 	}
 	return err

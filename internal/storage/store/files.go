@@ -4,6 +4,8 @@ import (
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/homestead-db/homestead/internal/storage/history"
 )
 
 // A store keeps files open beside its cache of tables. TestOpenFilesAreCounted holds these to the truth.
@@ -38,7 +40,7 @@ func FilesToOpen(fs vfs.FS, dir string, replicas int) int {
 		volumes++
 		names, _ := fs.List(fs.PathJoin(dir, folder))
 		for _, name := range names {
-			if strings.HasSuffix(name, ".history") {
+			if strings.HasSuffix(name, ".history") || strings.HasSuffix(name, history.StubSuffix) {
 				histories++
 			}
 		}

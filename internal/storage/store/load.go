@@ -17,6 +17,7 @@ const maxLoaders = 32
 
 // Load reads the misses. It waits for the disk, but holds no lock meanwhile.
 func (rs *ReadSet) Load() (err error) {
+	rs.diskOnly = !rs.remote
 	// In batches, so that it stops soon after the set is full.
 	for batch := range slices.Chunk(rs.missing, maxLoaders*fewNames) {
 		if err != nil || rs.oversized || rs.bytes > maxReadSetBytes {
@@ -24,12 +25,18 @@ func (rs *ReadSet) Load() (err error) {
 		}
 		err = rs.loadAll(batch)
 	}
-	rs.missing, rs.failed = nil, err != nil
+	if errors.Is(err, errRemote) {
+		rs.remote, err = true, nil
+	}
+	rs.missing, rs.failed, rs.diskOnly = nil, err != nil, false
 	return err
 }
 
 func (rs *ReadSet) loadAll(batch []miss) error {
 	n := (len(batch) + fewNames - 1) / fewNames
+	if rs.remote {
+		n = min(len(batch), 2*maxLoaders)
+	}
 	loaders := make([]struct {
 		found     []record
 		oversized bool
@@ -103,6 +110,8 @@ func (rs *ReadSet) loadHistory(key []byte, at pointer) (r record, err error) {
 		return nil, err
 	case presence == absent:
 		return newRecord(opDelete, History, key, nil), nil
+	case rs.diskOnly && rs.shard.inBucket(rs.slot.number, key, at):
+		return nil, errRemote
 	case presence == located:
 		there, value, err := rs.shard.readEntry(at)
 		if err == nil && bytes.Equal(key, there) {

@@ -45,7 +45,11 @@ func (s *Store) Reopen() *Store {
 	for dir, b := range e.bases {
 		bases[dir] = b.Copy()
 	}
-	return newMemory(memoryEngine{e.fs.CrashClone(vfs.CrashCloneCfg{}), bases}, s.budget.limitBytes)
+	again := newMemory(memoryEngine{e.fs.CrashClone(vfs.CrashCloneCfg{}), bases}, s.budget.limitBytes)
+	if s.tier != nil {
+		again.Offload(Offloading{s.tier.Config, s.atHome})
+	}
+	return again
 }
 
 // Spoil damages something that a store from NewMemory has on disk, if there is anything:
@@ -68,7 +72,9 @@ func (s *Store) Spoil(choice uint64) bool {
 	i := pick(tree.Len())
 	key, value := tree.At(i)
 	if at, _, err := parsePointer(value); err == nil && len(key) > 1 && isHistory(key[1:]) && pick(4) > 0 {
-		return spoilFile(s.fs, s.fs.PathJoin(dir, at.File().Name()), at.Offset()+int64(pick(int(at.Length))), 1<<pick(8)) == nil
+		path := s.fs.PathJoin(dir, at.File().Name())
+		onDisk, _ := exists(s.fs, path)
+		return onDisk && spoilFile(s.fs, path, at.Offset()+int64(pick(int(at.Length))), 1<<pick(8)) == nil
 	}
 	tree.Spoil(i)
 	return true

@@ -15,6 +15,8 @@ import (
 
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/storage/absence"
+	"github.com/homestead-db/homestead/internal/storage/bucket/buckettest"
+	"github.com/homestead-db/homestead/internal/storage/offload"
 	"github.com/homestead-db/homestead/internal/storage/table"
 )
 
@@ -44,6 +46,7 @@ type model struct {
 	random *rand.Rand
 	crash  func(*Store) *Store
 
+	bucket  *buckettest.Memory // or nil
 	store   *Store
 	shard   *Bank
 	pending *Pending
@@ -95,6 +98,9 @@ func TestShardAgreesWithAMap(t *testing.T) {
 
 func runModel(t *testing.T, seed uint64, steps int, s *Store, crash func(*Store) *Store) {
 	m := &model{t: t, random: rand.New(rand.NewPCG(seed, 0)), crash: crash, durable: content{}}
+	if seed%3 == 0 {
+		m.bucket = new(buckettest.Memory)
+	}
 	m.open(s)
 	for range steps {
 		switch n := m.random.IntN(1000); {
@@ -102,6 +108,9 @@ func runModel(t *testing.T, seed uint64, steps int, s *Store, crash func(*Store)
 			m.write()
 		case n < 600:
 			m.apply()
+		case n < 615 && m.bucket != nil:
+			check(takeRole(m.shard, offload.Role(m.random.IntN(4))))
+			sweepBucket(m.store, "a")
 		case n < 860:
 			m.read()
 		case n < 925:
@@ -158,6 +167,9 @@ func (m *model) amidCollection() int64 {
 }
 
 func (m *model) open(s *Store) {
+	if m.bucket != nil {
+		s.Offload(offloadingTo(m.bucket))
+	}
 	shard, meta, err := s.Shard(modelSlots)
 	if err != nil || !bytes.Equal(meta, m.durableMeta) {
 		m.t.Fatalf("opened with meta %q, %v; want %q", meta, err, m.durableMeta)

@@ -55,7 +55,7 @@ func (sh *Bank) PurgeAwaitsCheckpoint() bool { return sh.tombstone }
 // LogDebt says whether the node's log may have data that has been erased.
 func (s *Store) LogDebt() *upkeep.Debt { return s.logDebt }
 
-// PurgesDue counts the shards that may have erased data in their files, and the log if that may.
+// PurgesDue counts the shards that may have erased data in their files, and the log and the bucket if they may.
 func (s *Store) PurgesDue() (n int) {
 	debts := []*upkeep.Debt{s.logDebt}
 	for _, v := range s.opened() {
@@ -65,6 +65,9 @@ func (s *Store) PurgesDue() (n int) {
 		if _, due := d.Due(); due {
 			n++
 		}
+	}
+	if s.tier != nil && s.tier.PurgeDue() {
+		n++
 	}
 	return n
 }
@@ -81,6 +84,9 @@ func (v keptVolume) BeginPurge() (erasures uint64, files []history.Extent) {
 }
 
 func (v keptVolume) Purged(took time.Duration) {
+	if v.store.tier != nil {
+		v.store.tier.NotePurge()
+	}
 	v.store.logger.Info("erased data has left a shard's files", "first_slot", v.bounds.First, "took", took.Round(time.Millisecond).String())
 }
 

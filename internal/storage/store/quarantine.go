@@ -35,8 +35,12 @@ func (v *volume) linkInto(dir string) error {
 	err := cmp.Or(v.index().Link(dir), fs.MkdirAll(dir, folderMode))
 	for _, bank := range v.banks {
 		for _, f := range slices.Concat(bank.files.Load().Files(), bank.outcomes.Load().Files()) {
-			if there, unknown := exists(fs, f.Path()); err == nil && there { // or else that is its damage
-				err = vfs.LinkOrCopy(fs, f.Path(), fs.PathJoin(dir, f.Number.Name()))
+			path := f.Path()
+			if f.Remote() != nil {
+				path = f.StubPath()
+			}
+			if there, unknown := exists(fs, path); err == nil && there { // or else that is its damage
+				err = vfs.LinkOrCopy(fs, path, fs.PathJoin(dir, fs.PathBase(path)))
 			} else {
 				err = cmp.Or(err, unknown)
 			}

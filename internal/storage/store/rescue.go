@@ -39,7 +39,8 @@ func (r rescue) followPointers(from []byte) (effects, next []byte, err error) {
 	rewritten := r.rewritten(History)
 	next, err = r.base.somePointers(from, rescuedValues, func(key []byte, at pointer, of summary) error {
 		slot, name := slotOfKey(key), key[slotKeyBytes+1:]
-		if rewritten(slot, name) {
+		// A request for each value would take days. The objects stay for as long as the shard's own files are kept.
+		if f := r.base.files.Find(at.File()); rewritten(slot, name) || f != nil && f.ReadsRemotely(at) {
 			return nil
 		}
 		value, err := readValue(r.base.files, key, at, of)

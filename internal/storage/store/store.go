@@ -38,6 +38,7 @@ import (
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/storage/latency"
 	"github.com/homestead-db/homestead/internal/storage/lsm"
+	"github.com/homestead-db/homestead/internal/storage/offload"
 	"github.com/homestead-db/homestead/internal/storage/pace"
 	"github.com/homestead-db/homestead/internal/storage/upkeep"
 )
@@ -60,6 +61,9 @@ type Store struct {
 	replayErasures func(present, old *Bank, slots topology.SlotRange) error
 	// linked says that its one volume was set aside, and may share files with another.
 	linked bool
+
+	tier   *offload.Tier // nil without a bucket
+	atHome func(tx *Tx, slot topology.Slot, key []byte) bool
 
 	budget     budget
 	pace       *pace.Pacer

@@ -18,6 +18,7 @@ import (
 	"github.com/homestead-db/homestead/internal/storage/filecopy"
 	"github.com/homestead-db/homestead/internal/storage/history"
 	"github.com/homestead-db/homestead/internal/storage/lsm"
+	"github.com/homestead-db/homestead/internal/storage/offload"
 	"github.com/homestead-db/homestead/internal/storage/once"
 	"github.com/homestead-db/homestead/internal/storage/upkeep"
 )
@@ -50,6 +51,7 @@ type volume struct {
 	unsaved  atomic.Bool   // something was applied since the last Freeze
 	behind   atomic.Uint64 // see SetBehind
 	schedule upkeep.Schedule
+	holding  offload.Holding
 	debt     *upkeep.Debt
 	// stagedDebt is never paid, as tombstones stay for good, and so every later copy has some too.
 	stagedDebt *upkeep.Debt
@@ -142,6 +144,9 @@ func (s *Store) newVolume(slots topology.SlotRange, dir string) *volume {
 		v.history.Salts = s.salts
 	}
 	v.stagedDebt = upkeep.OpenDebt(s.fs, s.fs.PathJoin(dir, stagedPurgeFile))
+	if s.tier != nil {
+		v.history.SetRemoteOpener(s.tier.Open)
+	}
 	for i := range v.banks {
 		v.banks[i] = &Bank{store: s, bounds: slots, volume: v, bank: i}
 		v.banks[i].initSlots()

@@ -53,8 +53,8 @@ func (k *Keeper) purge(ctx context.Context, v Volume, roomBytes func() int64) er
 	}
 	spare := max(0, purgeCycle-time.Duration(k.volumes+1)*s.purging.took)
 	s.purgeAt = s.purgeAt.Add(min(purgeRests*s.purging.took, longestPurgeRest, spare))
-	v.Debt().Pay(s.purging.erasures)
 	v.Purged(s.purging.took)
+	v.Debt().Pay(s.purging.erasures)
 	s.purging = nil
 	return v.Debt().Save()
 }

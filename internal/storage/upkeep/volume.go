@@ -84,6 +84,9 @@ type Bank interface {
 	// Seal keeps checkpoints from adding to some files. It returns those that the bank still has, as they now are, oldest first.
 	// No new pointer will lead into them.
 	Seal(files []history.Extent) []history.Extent
+	// Partial reports that some files are in a bucket. Pin has some on the disk until unpin is called, which it must be even after an error.
+	Partial() bool
+	Pin(files []history.Extent, roomBytes func() int64) (unpin func(), err error)
 	// BeginMoving fails with ErrReplaced if the bank is no longer live. A volume has one Mover at a time.
 	BeginMoving() (Mover, error)
 }

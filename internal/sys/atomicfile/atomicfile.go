@@ -3,19 +3,26 @@
 package atomicfile
 
 import (
+	"bytes"
 	"errors"
+	"io"
 	"os"
 	"path/filepath"
 )
 
 // Write replaces a file. A power failure may undo it.
 func Write(path string, data []byte, mode os.FileMode) error {
-	return write(path, data, mode, func(*os.File) error { return nil })
+	return write(path, bytes.NewReader(data), mode, func(*os.File) error { return nil })
 }
 
 // WriteDurably replaces a file, and waits until that is on disk.
 func WriteDurably(path string, data []byte, mode os.FileMode) error {
-	if err := write(path, data, mode, (*os.File).Sync); err != nil {
+	return CopyDurably(path, bytes.NewReader(data), mode)
+}
+
+// CopyDurably is WriteDurably for all that a reader has.
+func CopyDurably(path string, content io.Reader, mode os.FileMode) error {
+	if err := write(path, content, mode, (*os.File).Sync); err != nil {
 		return err
 	}
 	return SyncEntry(path)
@@ -30,12 +37,12 @@ func SyncEntry(path string) error {
 	return errors.Join(dir.Sync(), dir.Close())
 }
 
-func write(path string, data []byte, mode os.FileMode, finish func(*os.File) error) error {
+func write(path string, content io.Reader, mode os.FileMode, finish func(*os.File) error) error {
 	file, err := os.CreateTemp(filepath.Dir(path), "."+filepath.Base(path)+"-*")
 	if err != nil {
 		return err
 	}
-	_, err = file.Write(data)
+	_, err = io.Copy(file, content)
 	if err = errors.Join(err, file.Chmod(mode), finish(file), file.Close()); err == nil {
 		err = os.Rename(file.Name(), path)
 	}

@@ -20,7 +20,7 @@ const (
 	serverVariable    = "SEAWEEDFS_SERVER"
 	access, secret    = "homestead-test", "homestead-test-secret"
 	bucket, region    = "backups", "us-east-1"
-	identities        = `{"identities": [{"name": "test", "credentials": [{"accessKey": %q, "secretKey": %q}], "actions": ["Admin", "Read", "List", "Write"]}]}`
+	identities        = `{"identities": [{"name": "test", "credentials": [{"accessKey": %q, "secretKey": %q}], "actions": ["Admin", "Read", "List", "Write"]}%s]}`
 	longestStart      = 2 * time.Minute
 	startPollInterval = 200 * time.Millisecond
 )
@@ -28,13 +28,26 @@ const (
 // S3 returns the URL of an empty bucket in a new SeaweedFS, and puts its keys in the
 // environment. It skips the test unless $SEAWEEDFS_SERVER names the program weed.
 func S3(t testing.TB) (url string) {
+	url = start(t, "")
+	t.Setenv("AWS_ACCESS_KEY_ID", access)
+	t.Setenv("AWS_SECRET_ACCESS_KEY", secret)
+	t.Setenv("AWS_SESSION_TOKEN", "")
+	return url
+}
+
+// OpenS3 is S3 for a test that runs beside others. Its server needs no keys.
+func OpenS3(t testing.TB) (url string) {
+	return start(t, `, {"name": "anonymous", "actions": ["Read", "List", "Write"]}`)
+}
+
+func start(t testing.TB, moreIdentities string) (url string) {
 	program := os.Getenv(serverVariable)
 	if program == "" {
 		t.Skip("set " + serverVariable + " to SeaweedFS's program weed")
 	}
 	dir := t.TempDir()
 	config := filepath.Join(dir, "s3.json")
-	if err := os.WriteFile(config, fmt.Appendf(nil, identities, access, secret), 0o600); err != nil {
+	if err := os.WriteFile(config, fmt.Appendf(nil, identities, access, secret, moreIdentities), 0o600); err != nil {
 		t.Fatal(err)
 	}
 	args := []string{
@@ -61,9 +74,6 @@ func S3(t testing.TB) (url string) {
 		output, _ := os.ReadFile(log.Name())
 		t.Fatalf("SeaweedFS does not serve: %v\n%s", err, output)
 	}
-	t.Setenv("AWS_ACCESS_KEY_ID", access)
-	t.Setenv("AWS_SECRET_ACCESS_KEY", secret)
-	t.Setenv("AWS_SESSION_TOKEN", "")
 	return fmt.Sprintf("s3://%s/test?endpoint=http://%s&region=%s", bucket, endpoint, region)
 }
 

@@ -1,0 +1,83 @@
+package offload
+
+import (
+	"context"
+	"errors"
+	"io"
+	"os"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/homestead-db/homestead/internal/storage/history"
+)
+
+const (
+	// A long read is made of ranges of this size, side by side.
+	rangeBytes = 4 << 20
+	// A shorter read than sweepBytes is for a request, which is worth only so long a wait.
+	sweepBytes     = 1 << 20
+	requestTimeout = 2 * time.Second
+	// The others belong to work that would have to begin again.
+	sweepTimeout = time.Minute
+)
+
+// An object is a file in the bucket. It implements history.Remote.
+type object struct {
+	*stub
+	tier    *Tier
+	missing atomic.Bool
+}
+
+// Open implements history.RemoteOpener.
+func (t *Tier) Open(stubPath string, e history.Extent) (history.Remote, error) {
+	s, err := openStub(t.fs, stubPath)
+	if err != nil {
+		return nil, err
+	} else if s.Salt != e.Salt || s.FileBytes != e.Bytes {
+		return nil, errors.Join(errBadStub, s.file.Close())
+	}
+	t.use(s.Object, 1)
+	return &object{stub: s, tier: t}, nil
+}
+
+func (o *object) Close() {
+	history.CloseReader(o.file)
+	o.tier.use(o.Object, -1)
+}
+
+func (o *object) ReadAt(buf []byte, offset int64) (int, error) {
+	wanted, timeout := buf[:max(0, min(int64(len(buf)), o.FileBytes-offset))], sweepTimeout
+	if o.missing.Load() {
+		return 0, os.ErrNotExist
+	} else if len(buf) < sweepBytes {
+		timeout = requestTimeout
+	}
+	var ranges errgroup.Group
+	for part := range slices.Chunk(wanted, rangeBytes) {
+		from := offset
+		offset += int64(len(part))
+		ranges.Go(func() error {
+			return o.tier.request(timeout, func(ctx context.Context) error {
+				o.tier.reads.Add(1)
+				data, err := o.tier.Bucket.GetRange(ctx, o.tier.name(o.Object), from, int64(len(part)))
+				if copy(part, data); errors.Is(err, os.ErrNotExist) {
+					o.missing.Store(true)
+					return nil
+				}
+				return err
+			})
+		})
+	}
+	switch err := ranges.Wait(); {
+	case o.missing.Load():
+		return 0, os.ErrNotExist
+	case err != nil:
+		return 0, err
+	case len(wanted) < len(buf):
+		return len(wanted), io.EOF
+	}
+	return len(wanted), nil
+}

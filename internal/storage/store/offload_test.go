@@ -1,0 +1,300 @@
+package store
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"maps"
+	"math"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/homestead-db/homestead/internal/base/topology"
+	"github.com/homestead-db/homestead/internal/storage/bucket/buckettest"
+	"github.com/homestead-db/homestead/internal/storage/history"
+	"github.com/homestead-db/homestead/internal/storage/offload"
+)
+
+// offloadingTo has the keys that end in an even byte at home.
+func offloadingTo(b *buckettest.Memory) Offloading {
+	return Offloading{
+		offload.Config{Bucket: b, Folder: "west/", Node: "a"},
+		func(_ *Tx, _ topology.Slot, key []byte) bool { return len(key) > 0 && key[len(key)-1]%2 == 0 },
+	}
+}
+
+// takeRole returns the first error.
+func takeRole(sh *Bank, role offload.Role) (err error) {
+	sh.Holding().Assign(role)
+	for _, bank := range sh.store.TieredBanks() {
+		for moved := true; moved; {
+			moved, err = sh.store.tier.Move(bank, math.MaxInt64)
+		}
+	}
+	return err
+}
+
+func sweepBucket(s *Store, nodes ...string) { check(s.tier.Sweep(s.TieredBanks(), nodes)) }
+
+// A tiered is a shard with a bucket, and what it should have.
+type tiered struct {
+	*Bank
+	t      *testing.T
+	disk   vfs.FS
+	bucket *buckettest.Memory
+	now    time.Time
+	want   content
+}
+
+func newTiered(t *testing.T, disk vfs.FS, role offload.Role) *tiered {
+	x := &tiered{t: t, bucket: new(buckettest.Memory), now: time.Unix(1, 0)}
+	x.open(disk)
+	stock(x.Bank, "old")
+	check(x.Freeze(nil).Write())
+	x.want = must(dump(x.Bank))
+	check(takeRole(x.Bank, role))
+	return x
+}
+
+func (x *tiered) open(disk vfs.FS) {
+	s := must(Open(testDir, Options{FS: disk, FileBytes: 4 * memoryFileBytes, Now: func() time.Time { return x.now }}))
+	s.pace.Instant = true
+	s.Offload(offloadingTo(x.bucket))
+	x.t.Cleanup(func() { check(s.Close()) })
+	x.Bank, x.disk = openShard(s, testSlots), disk
+}
+
+func (x *tiered) restart() { x.open(x.disk.(*vfs.MemFS).CrashClone(vfs.CrashCloneCfg{})) }
+
+func (x *tiered) objects() (n int) {
+	x.bucket.Edit(func(all map[string][]byte) { n = len(all) })
+	return n
+}
+
+func (x *tiered) expectAll() {
+	x.t.Helper()
+	if got, err := dump(x.Bank); err != nil || !maps.Equal(got, x.want) || x.Damage() != nil {
+		x.t.Fatalf("it has %d of %d keys, with %v, and its damage is %v", len(got), len(x.want), err, x.Damage())
+	}
+}
+
+// readOrder fails the test on a wrong answer.
+func (x *tiered) readOrder(i int) error {
+	var tx Tx
+	var got []byte
+	key := fmt.Append(nil, "old", i)
+	err := x.Read(&tx, testSlots.First, func() { got = keptGet(&tx, History, key) })
+	if err == nil && string(got) != x.want[contentKey(testSlots.First, History, key)] {
+		x.t.Fatalf("order %d is wrong", i)
+	}
+	return err
+}
+
+func TestEachRoleKeepsItsPartOnTheDisk(t *testing.T) {
+	x := newTiered(t, vfs.NewCrashableMem(), offload.HomeUsers)
+	x.bucket.Down.Store(true)
+	if x.restart(); len(filesIn(x.disk, x.dir, "*"+history.StubSuffix)) < 3 || !x.Partial() {
+		t.Fatal("few files have gone to the bucket")
+	}
+	for i := range 1000 {
+		if err := x.readOrder(i); i%2 == 0 && err != nil || i%2 == 1 && !errors.Is(err, history.ErrUnavailable) || x.Damage() != nil {
+			t.Fatalf("without the bucket, order %d gives %v, and the damage is %v", i, err, x.Damage())
+		}
+	}
+	x.bucket.Down.Store(false)
+	x.expectAll()
+	half, _ := x.store.Footprint()
+	check(takeRole(x.Bank, offload.Nothing))
+	x.expectAll()
+	least, _ := x.store.Footprint()
+	check(takeRole(x.Bank, offload.Everything))
+	if all, _ := x.store.Footprint(); least >= half || half >= all || x.Partial() {
+		t.Errorf("the roles take %d, %d and %d bytes", least, half, all)
+	}
+	if sweepBucket(x.store, "a"); x.objects() > 0 {
+		t.Errorf("%d objects are left", x.objects())
+	}
+	x.restart()
+	x.expectAll()
+}
+
+func TestABucketThatIsDownLeavesFilesOnTheDisk(t *testing.T) {
+	x := newTiered(t, vfs.NewMem(), offload.AsItIs)
+	x.bucket.Down.Store(true)
+	if err := takeRole(x.Bank, offload.Nothing); !errors.Is(err, history.ErrUnavailable) || x.Partial() {
+		t.Errorf("offloading ended with %v", err)
+	}
+	x.expectAll()
+}
+
+func TestABucketThatIsEmptiedOrWrongIsDamage(t *testing.T) {
+	each := func(change func([]byte) []byte) func(map[string][]byte) {
+		return func(all map[string][]byte) {
+			for name, data := range all {
+				all[name] = change(data)
+			}
+		}
+	}
+	var first []byte
+	for name, spoil := range map[string]func(map[string][]byte){
+		"emptied":   func(all map[string][]byte) { clear(all) },
+		"cut short": each(func(b []byte) []byte { return b[:len(b)/2] }),
+		"zeroed":    each(func(b []byte) []byte { return make([]byte, len(b)) }),
+		"a bit":     each(func(b []byte) []byte { b[100] ^= 1; return b }),
+		"mixed up": each(func(b []byte) []byte {
+			if first == nil {
+				first = b
+			}
+			copy(b, first)
+			return b
+		}),
+	} {
+		t.Run(name, func(t *testing.T) {
+			x := newTiered(t, vfs.NewMem(), offload.Nothing)
+			x.bucket.Edit(spoil)
+			if takeRole(x.Bank, offload.Everything) == nil || !x.Partial() {
+				t.Error("it was fetched")
+			}
+			x.forgetDamage()
+			if sweepBucket(x.store, "a"); x.Damage() == nil {
+				x.store.Scrub()
+				x.store.Scrub()
+			}
+			if x.Damage() == nil {
+				t.Error("neither a sweep nor the scrub has noticed")
+			}
+			for i := range 2000 {
+				if err := x.readOrder(i); err != nil && !errors.Is(err, ErrDamaged) {
+					t.Fatalf("order %d gives %v, which would stop the node", i, err)
+				}
+			}
+		})
+	}
+}
+
+func TestADamagedStubGivesNoWrongAnswer(t *testing.T) {
+	x := newTiered(t, vfs.NewCrashableMem(), offload.HomeUsers)
+	sound, path := x.disk, filesIn(x.disk, x.dir, "*"+history.StubSuffix)[0]
+	size := len(contentOf(sound, path))
+	for offset := size - 1; offset >= 0; offset -= 1 + (size-offset)/3 {
+		disk := sound.(*vfs.MemFS).CrashClone(vfs.CrashCloneCfg{})
+		check(spoilFile(disk, path, int64(offset), 0x80))
+		x.open(disk)
+		for i := 0; i < 2000; i += 7 {
+			if err := x.readOrder(i); err != nil && x.Damage() == nil {
+				t.Fatalf("with byte %d spoiled, order %d gives %v, and no damage is noted", offset, i, err)
+			}
+		}
+	}
+}
+
+func TestALossOfPowerAmidMovesLosesNothing(t *testing.T) {
+	disk := vfs.NewCrashableMem()
+	var crashed []vfs.FS
+	recording := false
+	x := newTiered(t, errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if (op.Kind == errorfs.OpRename || op.Kind == errorfs.OpRemove) && strings.Contains(op.Path, "000002.") && !strings.HasSuffix(op.Path, ".log") && recording {
+			crashed = append(crashed, disk.CrashClone(vfs.CrashCloneCfg{}))
+		}
+		return nil
+	})), offload.AsItIs)
+	recording = true
+	check(errors.Join(takeRole(x.Bank, offload.HomeUsers), takeRole(x.Bank, offload.Everything)))
+	if recording = false; len(crashed) < 4 {
+		t.Fatalf("only %d steps were seen", len(crashed))
+	}
+	for _, disk := range crashed {
+		x.open(disk)
+		x.expectAll()
+		if left := filesIn(disk, x.dir, "*"+history.ScratchSuffix); len(left) > 0 {
+			t.Errorf("%v are left", left)
+		}
+	}
+}
+
+func TestOnlyTheSecondLoadWaitsForTheBucket(t *testing.T) {
+	x := newTiered(t, vfs.NewCrashableMem(), offload.Nothing)
+	x.restart()
+	var tx Tx
+	x.Begin(&tx, testSlots.First)
+	tx.StayInMemory()
+	tx.Get(History, []byte("old1"))
+	_ = tx.End() // which is cold
+	if rs := tx.ReadSet(); rs.Load() != nil || !rs.Remote() || x.store.tier.Counts().Reads > 0 {
+		t.Errorf("the first load made %d requests", x.store.tier.Counts().Reads)
+	}
+	if check(x.readOrder(1)); x.store.tier.Counts().Reads != 1 {
+		t.Errorf("an order took %d requests", x.store.tier.Counts().Reads)
+	}
+}
+
+func TestAPurgeReachesTheBucket(t *testing.T) {
+	x, secret := newTiered(t, vfs.NewMem(), offload.AsItIs), []byte(noise(999))
+	check(x.Apply(appendPut(nil, testSlots.First, History, []byte("a secret2"), secret)))
+	stock(x.Bank, "new")
+	check(errors.Join(x.Freeze(nil).Write(), takeRole(x.Bank, offload.HomeUsers)))
+	remains := func() (n int) {
+		x.bucket.Edit(func(all map[string][]byte) {
+			for _, data := range all {
+				n += bytes.Count(data, secret[500:532])
+			}
+		})
+		for _, path := range filesIn(x.disk, x.dir, "*") {
+			n += strings.Count(contentOf(x.disk, path), string(secret[500:532]))
+		}
+		return n
+	}
+	if sweepBucket(x.store, "a"); remains() < 2 || x.store.tier.PurgeDue() {
+		t.Fatalf("the secret is in %d places", remains())
+	}
+	reader := x.Snapshot()
+	check(x.Apply(appendTransaction(nil, testSlots.First, func(buf []byte) []byte {
+		return appendRecord(appendRecord(buf, opDelete, History, []byte("a secret2"), nil), opPut, Members, []byte(TombstonePrefix), nil)
+	})))
+	check(x.Freeze(nil).Write())
+	x.want = must(dump(x.Bank))
+	check(errors.Join(x.store.Reclaim(t.Context(), func() int64 { return 1 << 30 }), takeRole(x.Bank, offload.HomeUsers)))
+	sweepBucket(x.store, "a")
+	if must(reader.Digest()); !x.store.tier.PurgeDue() {
+		t.Error("the purge counts as done, while a snapshot keeps the old objects")
+	}
+	reader.Close()
+	if sweepBucket(x.store, "a"); remains() > 0 || x.store.tier.PurgeDue() || !x.Partial() {
+		t.Errorf("the secret is in %d places", remains())
+	}
+	x.expectAll()
+}
+
+func TestASweepSparesWhatMayBeNeeded(t *testing.T) {
+	x := newTiered(t, vfs.NewMem(), offload.Nothing)
+	all, dir := x.objects(), must(x.SetAside())
+	expect := func(want int, when string) {
+		t.Helper()
+		if x.objects() != want {
+			t.Fatalf("%s, %d objects are left, want %d", when, x.objects(), want)
+		}
+	}
+	x.Erase()
+	check(x.Freeze(nil).Write())
+	sweepBucket(x.store, "a")
+	expect(all, "beside data that was set aside")
+	check(x.store.removeAll(dir))
+	x.open(vfs.NewMem())
+	sweepBucket(x.store)
+	expect(all, "before a node without its volume is ready")
+
+	x.bucket.Edit(func(objects map[string][]byte) {
+		for _, name := range []string{"west/a/notes", "west/b/", "west/gone/", "east/gone/"} {
+			objects[name+strings.Repeat("0", 32)] = nil
+		}
+	})
+	sweepBucket(x.store, "a", "b")
+	expect(4, "once it is")
+	x.now = x.now.Add(2 * time.Hour)
+	sweepBucket(x.store, "a", "b")
+	expect(3, "long after a node was removed")
+}
