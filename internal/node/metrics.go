@@ -14,6 +14,7 @@ import (
 	"github.com/homestead-db/homestead/internal/core/call"
 	"github.com/homestead-db/homestead/internal/core/cell"
 	"github.com/homestead-db/homestead/internal/core/outbox"
+	"github.com/homestead-db/homestead/internal/core/stages"
 	"github.com/homestead-db/homestead/internal/node/status"
 )
 
@@ -158,7 +159,7 @@ func (m metrics) collectCells(s scrape, now status.Node) {
 
 func (m metrics) collectEvents(s scrape) {
 	for stage, times := 0, m.host.StageTimes(); stage < len(times); stage++ {
-		s.histogram("write_stage_seconds", "Time that writes spent in each stage.", &times[stage], "stage", cell.Stage(stage).String())
+		s.histogram("write_stage_seconds", "Time that writes spent in each stage.", &times[stage], "stage", stages.Stage(stage).String())
 	}
 	var sum cell.Counters
 	m.onHost(func() {

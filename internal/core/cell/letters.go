@@ -65,7 +65,7 @@ func (l *leader) post(to topology.Region, body wire.Value, bulk bool) {
 	}
 	switch b := body.(type) {
 	case *lane.Batch:
-		l.stopwatch.sent(b, now+l.cluster.RTT[l.self.Region][to])
+		l.stopwatch.Sent(b, now+l.cluster.RTT[l.self.Region][to])
 	case *lane.Beacon:
 		m.Members = l.group.Members().Voters
 	}

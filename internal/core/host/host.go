@@ -30,6 +30,7 @@ import (
 	"github.com/homestead-db/homestead/internal/core/health"
 	"github.com/homestead-db/homestead/internal/core/proxy"
 	"github.com/homestead-db/homestead/internal/core/router"
+	"github.com/homestead-db/homestead/internal/core/stages"
 	"github.com/homestead-db/homestead/internal/storage/headroom"
 	"github.com/homestead-db/homestead/internal/storage/store"
 	"github.com/homestead-db/homestead/internal/transport"
@@ -122,7 +123,7 @@ type Host struct {
 	gauges        *flow.Gauges
 	coordinator   flow.LinkCoordinator
 	coordinatorID atomic.Uint64 // the region's, as of the last tick, or zero
-	stages        cell.StageTimes
+	stages        stages.Times
 	leads         balance.Ledger
 
 	canvassAt time.Duration
@@ -268,7 +269,7 @@ func (h *Host) Router() *router.Router { return h.router }
 func (h *Host) SyncTimes() *tally.Histogram { return &h.log.syncTimes }
 
 // StageTimes returns where writes have waited. Any goroutine may call it.
-func (h *Host) StageTimes() *cell.StageTimes { return &h.stages }
+func (h *Host) StageTimes() *stages.Times { return &h.stages }
 
 // DiskStalled reports whether a sync is long overdue, or the disk has no room for one.
 func (h *Host) DiskStalled() bool { return h.log.stalled() }

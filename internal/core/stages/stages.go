@@ -1,4 +1,5 @@
-package cell
+// Package stages times the parts of a write's wait.
+package stages
 
 import (
 	"time"
@@ -27,16 +28,16 @@ func (s Stage) String() string {
 	return [stageCount]string{"home_beat", "home_commit", "abroad", "partner_beat", "partner_commit"}[s]
 }
 
-// StageTimes are shared by a node's cells. HomeBeat counts a sample of the writes, and the
+// Times are shared by a node's cells. HomeBeat counts a sample of the writes, and the
 // other stages count entries.
-type StageTimes [stageCount]tally.Histogram
+type Times [stageCount]tally.Histogram
 
 // sampledWrites is how many writes there are for each one whose beat is timed.
 const sampledWrites = 8
 
-// A stopwatch follows writes through one leader.
-type stopwatch struct {
-	times     *StageTimes
+// A Stopwatch follows writes through one leader.
+type Stopwatch struct {
+	Times     *Times
 	writes    uint
 	arrivals  []time.Duration // of the sampled writes that are yet to be proposed
 	awaitedAt time.Duration   // since when another region's entries are, or zero
@@ -49,54 +50,58 @@ type shipment struct {
 	dueAt time.Duration // a round trip after they left
 }
 
-func (w *stopwatch) ordered(arrivedAt time.Duration) {
+// Ordered notes a write that has been run at its home.
+func (w *Stopwatch) Ordered(arrivedAt time.Duration) {
 	if w.writes++; w.writes%sampledWrites == 1 {
 		w.arrivals = append(w.arrivals, arrivedAt)
 	}
 }
 
-func (w *stopwatch) awaited(now time.Duration) {
+// Awaited notes entries that another region's writes wait for.
+func (w *Stopwatch) Awaited(now time.Duration) {
 	if w.awaitedAt == 0 {
 		w.awaitedAt = now
 	}
 }
 
-func (w *stopwatch) proposed(withWrites bool, now time.Duration) {
+// Proposed notes a proposal, with or without the cell's own writes.
+func (w *Stopwatch) Proposed(withWrites bool, now time.Duration) {
 	if w.awaitedAt != 0 {
-		w.times[PartnerBeat].Observe(now - w.awaitedAt)
+		w.Times[PartnerBeat].Observe(now - w.awaitedAt)
 		w.awaitedAt = 0
 	}
 	if withWrites {
 		for _, at := range w.arrivals {
-			w.times[HomeBeat].Observe(now - at)
+			w.Times[HomeBeat].Observe(now - at)
 		}
 		w.arrivals = w.arrivals[:0]
 	}
 }
 
-func (w *stopwatch) committed(record wire.Value, self topology.Region, took time.Duration) {
+// Committed notes how long a record took from its proposal.
+func (w *Stopwatch) Committed(record wire.Value, self topology.Region, took time.Duration) {
 	switch b, ok := record.(*lane.Batch); {
 	case !ok || len(b.Entries) == 0 || b.Request != 0:
 	case b.Urgent:
-		w.times[PartnerCommit].Observe(took)
+		w.Times[PartnerCommit].Observe(took)
 	case b.Epoch.Owner() == self:
-		w.times[HomeCommit].Observe(took)
+		w.Times[HomeCommit].Observe(took)
 	}
 }
 
-// sent times only the first of an entry's shipments.
-func (w *stopwatch) sent(b *lane.Batch, dueAt time.Duration) {
+// Sent times only the first of an entry's shipments.
+func (w *Stopwatch) Sent(b *lane.Batch, dueAt time.Duration) {
 	q, end := &w.shipments[b.Lane], b.End().Position
 	if last := q.Back(); b.Urgent && len(b.Entries) > 0 && (last == nil || last.end < end) {
 		q.Push(shipment{end, dueAt})
 	}
 }
 
-// applied takes a clock, since most entries are not waited for here.
-func (w *stopwatch) applied(id lane.ID, position lane.Position, clock interface{ Now() time.Duration }) {
+// Applied takes a clock, since most entries are not waited for here.
+func (w *Stopwatch) Applied(id lane.ID, position lane.Position, clock interface{ Now() time.Duration }) {
 	for q := &w.shipments[id]; q.Len() > 0 && q.Front().end <= position; {
 		if s := q.Pop(); s.end == position {
-			w.times[Abroad].Observe(max(0, clock.Now()-s.dueAt))
+			w.Times[Abroad].Observe(max(0, clock.Now()-s.dueAt))
 		}
 	}
 }
