@@ -12,6 +12,7 @@ import (
 	"github.com/homestead-db/homestead/internal/core/forward"
 	"github.com/homestead-db/homestead/internal/core/lane"
 	"github.com/homestead-db/homestead/internal/redis/command"
+	"github.com/homestead-db/homestead/internal/sys/prefetch"
 )
 
 // A Shard routes the calls for one shard: this process's own, and those that other
@@ -31,6 +32,7 @@ type Shard struct {
 	uploads map[uploadKey]*upload
 
 	expected [16]*forward.Request // on their way to Expect
+	ahead    prefetch.Batch
 
 	// These are on their way to Send.
 	dispatch Dispatch
