@@ -61,7 +61,7 @@ Six nodes in two regions and the client shared three cores of a busy host, so on
 | redis-py, pipelines of 100 | 73 | 115 | 111 |
 | redis-py, keys in `MGET`s of 100 users | 96 | 116 | 242 |
 
-With 500 unpipelined connections this may be slower than v0.6.0: 23 to 35 µs of CPU a request, against 20 to 28. Each connection that waits now keeps a workspace and a stack.
+The rows for 500 connections and for `MULTI` looked like losses, so both builds ran them eight more times, on a host that was busier still. Their rates then varied twofold, and were lower for this build in most runs with 500 connections. But those took 19 to 25 µs of CPU a request against v0.6.0's 20 to 33, and `MULTI` 2.0 to 2.9 against 2.4 to 4.0.
 
 The reference workload at 30,000 on the same cluster, in cores:
 
