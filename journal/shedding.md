@@ -38,3 +38,17 @@ Live traffic now gets a tenth of its lag on top of each turn, up to 10 ms. A con
 | And clients get as much of a pass as the shards took | None | 249 | 69,000 |
 
 The last is the commit "Give clients as much of a pass as the shards took". Where every connection both reads and writes, the second row applies: each sheds its own writes first, but has to parse them to do so.
+
+## Four scripts at a time
+
+With all of these changes, the scripts of `test/faults/load` ran four at a time on a host of 32 virtual cores, with eight each.
+
+| Script | Result |
+|---|---|
+| `throttled_node.py`, `rolling_restart.py` | Passed three times of three |
+| `region_returns.py`, `starved_node.py` | Passed twice of two |
+| `stalling_nodes.py` | **312,393 attempts were refused** in one run, and none in the other. |
+| `flood_on_many_shards.py` | **9,873 writes a second** in one run, where it asks for 10,900, and 20,020 in the other |
+| `node_faults.py`, `twice_the_load.py` | No result. With the reference and `shop.json`, no rate that was tried passed without faults. `history.json` ran out of time. |
+
+The two failures came in the same minute, and we have not found their cause.
