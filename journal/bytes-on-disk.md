@@ -60,3 +60,7 @@ Snappy's assembly and its Go give the same bytes, so a simulation's seed means t
 Effects that would shrink over eight times are left as they are, because batches and windows count an entry's bytes and must still bound the work of applying it. An entry holds many users' writes, so someone who can both write and see the sizes of packets between regions learns a little from them, as with any compressed replication.
 
 Two tools had counted on entries being stored as they are. The simulation filled logs and links with one repeated letter, and now uses noise. The search for erased data now looks inside compressed effects.
+
+## The gain
+
+In one run each of the reference at 330,000, for 20 s, a write sent 2,389 bytes between nodes before and 2,136 after. It wrote 3,919 bytes to disk before and 3,731 after, which also depends on how many checkpoints fell within the run. The runs at full rate have not been repeated.

@@ -116,6 +116,7 @@ func (sh *Bank) Stage(chunk []byte) error {
 		sh.intake = &intake{numbers: map[history.Number]history.Number{}, slots: map[topology.Slot]bool{}}
 	}
 	sh.intake.queued, sh.loggedBytes, sh.blank = append(sh.intake.queued, bytes.Clone(chunk)), sh.loggedBytes+int64(len(chunk)), false
+	sh.queuedBytes.Add(int64(len(chunk)))
 	sh.unsaved.Store(true)
 	return nil
 }

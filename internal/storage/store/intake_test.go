@@ -118,6 +118,22 @@ func TestACopyByFilesResumesAfterBothEndsRestart(t *testing.T) {
 	expectSame(t, openCopying(t, disk.CrashClone(vfs.CrashCloneCfg{})), source)
 }
 
+// The disk's reserve goes by that count, and a copy that overran it filled the disk for good.
+func TestACopysChunksCountAsUnsavedUntilTheyAreWritten(t *testing.T) {
+	source, live := openCopying(t, vfs.NewMem()), openCopying(t, vfs.NewMem())
+	stock(source, "old")
+	half := source.files.Load().Bytes() / 2
+	must(copyFiles(source, live.Spare(), 4<<10, func(fileBytes int) bool { return int64(fileBytes) < half }))
+	queued := live.DirtyBytes()
+	before := live.store.Stats().DirtyBytes
+	checkpoint := live.Freeze(nil)
+	during := live.store.Stats().DirtyBytes
+	check(checkpoint.Write())
+	if after := live.store.Stats().DirtyBytes; queued == 0 || before < queued || during < queued || after != 0 {
+		t.Errorf("%d bytes counted as %d, as %d during their checkpoint, and then as %d", queued, before, during, after)
+	}
+}
+
 func TestAnotherSourcesFilesGiveWay(t *testing.T) {
 	first, second, live := openCopying(t, vfs.NewMem()), openCopying(t, vfs.NewMem()), openCopying(t, vfs.NewMem())
 	stock(first, "new")

@@ -136,7 +136,13 @@ type Stats struct {
 
 // Stats may be called from any goroutine.
 func (s *Store) Stats() Stats {
-	return Stats{DirtyBytes: s.budget.bytes[dirtyClass].Load(), CachedBytes: s.budget.cleanBytes()}
+	dirty := s.budget.bytes[dirtyClass].Load()
+	for _, v := range s.opened() {
+		for _, sh := range v.banks {
+			dirty += sh.queuedBytes.Load() + sh.takenBytes.Load()
+		}
+	}
+	return Stats{DirtyBytes: dirty, CachedBytes: s.budget.cleanBytes()}
 }
 
 // Latency returns the reading of the store's gauge. Any goroutine may call it.
