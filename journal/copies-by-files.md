@@ -48,6 +48,8 @@ On real processes, a receiver that restarted at first kept none of its files: a 
 
 The switch now comes two checkpoints after the last chunk. The simulation showed that a source could let go of its log in between, and the copy was then made again. So the receiver says that it is done only after the switch.
 
+A copy also outran the node's checks of its free space, which come every 100 ms. It filled a small disk, and its checkpoint then waited for room for good (`TestOneSmallDiskCatchesUpOnceTheDataFits`). A checkpoint now looks before it writes each chunk.
+
 ## Not built: mending a range of keys
 
 Damage to a history file already costs only its values. Damage to a table still costs a copy of the shard, which is now 25 minutes for 300 GB where it was four hours. To copy only a range, the leader's snapshot and the follower's other keys would have to be of the same entry of the log, or else each range would replay the log from its own point. Either is a new way to catch up, for a fault that no user notices, as the damaged member goes on voting.

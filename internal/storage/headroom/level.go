@@ -42,6 +42,8 @@ const (
 	// that a disk is full, and logBytes for the log that deletes go through afterwards.
 	flightBytes = 128 << 20
 	logBytes    = 96 << 20
+	// CriticalBytes are the least that a staged copy leaves free.
+	CriticalBytes = floorBytes + logBytes/2
 	// tightBytes before the reserve are time for freed room to show.
 	tightBytes = 128 << 20
 	// slackBytes must be gained beyond a level's bound to leave it.
@@ -79,7 +81,7 @@ func (u Usage) level() Level {
 	switch spare := u.FreeBytes - u.ReserveBytes(); {
 	case u.FreeBytes < floorBytes:
 		return Exhausted
-	case u.FreeBytes < floorBytes+logBytes/2+u.DirtyBytes:
+	case u.FreeBytes < CriticalBytes+u.DirtyBytes:
 		return Critical
 	case spare < -flightBytes:
 		return Overdrawn

@@ -3,9 +3,11 @@ package store
 import (
 	"bytes"
 	"errors"
+	"sync/atomic"
 
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/storage/filecopy"
+	"github.com/homestead-db/homestead/internal/storage/headroom"
 	"github.com/homestead-db/homestead/internal/storage/history"
 )
 
@@ -96,7 +98,8 @@ func (k copiedKeys) Share(cursor []byte) float64 {
 // An intake is such a copy on its way into a bank. Its keys come in the base's order, so checkpoints
 // write them straight there, and the slots learn of them only at the end.
 type intake struct {
-	queued [][]byte // since the last Freeze
+	queued  [][]byte // since the last Freeze
+	cramped atomic.Bool
 
 	// The checkpoints' own, until the last has been written.
 	numbers map[history.Number]history.Number // of the files, by the source's
@@ -121,10 +124,13 @@ func (sh *Bank) Stage(chunk []byte) error {
 	return nil
 }
 
+// Cramped reports that a copy has been cut short for lack of room. It will never be Staged.
+func (sh *Bank) Cramped() bool { return sh.intake != nil && sh.intake.cramped.Load() }
+
 // Staged is called after the last chunk. It reports false until checkpoints have written all that they must.
 func (sh *Bank) Staged() bool {
 	in := sh.intake
-	if in == nil || len(in.queued) > 0 || sh.freezing.Load() {
+	if in == nil || len(in.queued) > 0 || sh.freezing.Load() || sh.Cramped() {
 		return in == nil
 	}
 	for number := range in.slots {
@@ -153,6 +159,13 @@ func (f *frozenBank) takeIn(w *slotWriter, next *bankStamp) (err error) {
 	sh.takingIn.Store(len(f.chunks) > 0)
 	defer sh.takingIn.Store(false)
 	for i := 0; i < len(f.chunks) && err == nil; i++ {
+		// A copy can fill a disk between two of the node's looks at it, and the checkpoint would then wait for good.
+		if disk, unknown := sh.store.fs.GetDiskUsage(sh.dir); unknown == nil && disk.AvailBytes < uint64(headroom.CriticalBytes+len(f.chunks[i])) {
+			f.intake.cramped.Store(true)
+		}
+		if f.intake.cramped.Load() {
+			break
+		}
 		switch kind, body := filecopy.Cut(f.chunks[i]); kind {
 		case filecopy.Announced:
 			err = sh.inbox.Announce(body)
