@@ -209,10 +209,14 @@ func (d *badDisk) room() (usage vfs.DiskUsage, sized bool) {
 	return vfs.DiskUsage{AvailBytes: uint64(max(0, size-d.used)), TotalBytes: uint64(max(size, d.used))}, true
 }
 
+// folderBytes counts a file once however many names it has, as a disk does.
 func folderBytes(dir string) (bytes int64) {
+	counted := map[uint64]bool{}
 	_ = filepath.Walk(dir, func(_ string, info os.FileInfo, err error) error {
-		if err == nil && !info.IsDir() { // files come and go
-			bytes += info.Size()
+		if err != nil || info.IsDir() { // files come and go
+			return nil
+		} else if inode := info.Sys().(*syscall.Stat_t).Ino; !counted[inode] {
+			bytes, counted[inode] = bytes+info.Size(), true
 		}
 		return nil
 	})
