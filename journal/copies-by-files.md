@@ -19,7 +19,7 @@ We expected the files' numbers to be the obstacle, as an entry's checksum covers
 
 The chunks wait in memory and are written by ordinary checkpoints. That gave the order after an erasure, the limit on memory and the atomic switch for nothing. The slots hear of the keys only once the last is on disk, and the bank's filters of absent members are dropped then. Without that, a filter from the bank's earlier life would have hidden members.
 
-The price is that a file's dead entries travel too. A shard with a file from before format 5, and a copy to another region, still go key by key.
+The price is that a file's dead entries travel too. So a replica that is short of room asks for the keys instead. A shard with a file from before format 5, and a copy to another region, still go key by key.
 
 ## What each change gains
 

@@ -102,6 +102,8 @@ type Receiver struct {
 	rebuilds uint64
 	inbox    inbox
 	noRoom   backoff
+	// overflowed says that a rebuild has lacked room, and none has ended since.
+	overflowed bool
 	// shunTime doubles with each load that fails a damaged replica.
 	shunTime time.Duration
 }
