@@ -43,16 +43,28 @@ func (h *Header) Code(c *wire.Codec) {
 func (h *Header) Handoffs() uint32 { return h.Moves - h.Base }
 
 // First returns the header of a partition that has none stored: the lane of the
-// region that its name starts with, or else one picked by its hash.
+// region that its name starts with, or else one picked by its hash. That must never change,
+// so it goes by the founding regions alone.
 func First(cluster *topology.Cluster, name []byte, hash uint64) Header {
+	if region, named := Named(cluster, name); named && (!cluster.WasAdded(region) || string(name[len(cluster.Regions[region]):]) == LaneSuffix) {
+		return Header{Lane: lane.ID(region), Chosen: true}
+	}
+	return Header{Lane: lane.ID(hash % uint64(len(cluster.Founded())))}
+}
+
+// LaneSuffix follows a region's name in that of the partition that its lane keeps for itself. No client can reach a name with a tag inside.
+const LaneSuffix = "/{feeds}"
+
+// Named returns the region that a partition's name starts with, if any.
+func Named(cluster *topology.Cluster, name []byte) (_ topology.Region, named bool) {
 	if slash := bytes.IndexByte(name, '/'); slash > 0 {
 		for region, regionName := range cluster.Regions {
 			if string(name[:slash]) == regionName {
-				return Header{Lane: lane.ID(region), Chosen: true}
+				return topology.Region(region), true
 			}
 		}
 	}
-	return Header{Lane: lane.ID(hash % uint64(len(cluster.Regions)))}
+	return 0, false
 }
 
 // Epoch returns the partition's epoch, given its lane's. It never falls. The lane's share

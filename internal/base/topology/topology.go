@@ -45,11 +45,13 @@ type Node struct {
 	ClusterAddr string
 }
 
-// Cluster describes a cluster as it was founded. It is immutable.
+// Cluster describes a cluster as its file does. It is immutable.
 type Cluster struct {
 	// ID tells this cluster's nodes, disks and session tokens from another's.
 	ID      string
 	Regions []string
+	// Added is how many of them, at the end, were listed after the founding. Package membership says which take part.
+	Added int
 	// RTT is the expected round trip between each pair of regions. It only
 	// guides choices; no promise depends on it.
 	RTT    [][]time.Duration
@@ -59,6 +61,12 @@ type Cluster struct {
 	// lists. The directory knows of all that are running.
 	Newcomers []Node
 }
+
+// Founded returns the regions that the cluster began with, whether or not it still has them.
+func (c *Cluster) Founded() []string { return c.Regions[:len(c.Regions)-c.Added] }
+
+// WasAdded reports whether a region is not one of those.
+func (c *Cluster) WasAdded(region Region) bool { return int(region) >= len(c.Founded()) }
 
 // ShardOf returns the shard that holds a slot.
 func (c *Cluster) ShardOf(slot Slot) Shard {
@@ -111,6 +119,18 @@ func (s RegionSet) Has(r Region) bool { return s&(1<<r) != 0 }
 
 // With returns the set with r added.
 func (s RegionSet) With(r Region) RegionSet { return s | 1<<r }
+
+// Without returns the set with r taken out.
+func (s RegionSet) Without(r Region) RegionSet { return s &^ (1 << r) }
+
+// All yields the regions in the set, by number.
+func (s RegionSet) All(yield func(Region) bool) {
+	for r := range Region(MaxRegions) {
+		if s.Has(r) && !yield(r) {
+			return
+		}
+	}
+}
 
 // Len returns the number of regions in the set.
 func (s RegionSet) Len() int { return bits.OnesCount8(uint8(s)) }

@@ -63,6 +63,9 @@ func (s *Sequencer) follow(writer topology.Region, name []byte, header partition
 	first := !header.Chosen && s.tx.WrittenBytes() > 0
 	if first {
 		why = mobility.Placed
+		if region, named := partition.Named(s.Cluster, name); named && s.welcomes(region, header) { // which was added later
+			writer = region
+		}
 	}
 	switch {
 	case header.Pinned, len(name) > command.MaxKeyBytes: // which has no keys, though a DEL may name it

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strconv"
 
+	"github.com/homestead-db/homestead/internal/base/partition"
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/base/wire"
 	"github.com/homestead-db/homestead/internal/core/lane"
@@ -89,7 +90,7 @@ const MasterPartition = "{feeds}"
 
 // LanePartition names the partition that has a lane's catalog, in the first slot of each shard. It never moves.
 func LanePartition(cluster *topology.Cluster, id lane.ID) []byte {
-	return []byte(cluster.Regions[id] + "/" + MasterPartition)
+	return []byte(cluster.Regions[id] + partition.LaneSuffix)
 }
 
 // A Cursor names an entry in each of a shard's lanes.
