@@ -113,18 +113,29 @@ func (d *Directory) key(name string) []byte { return append(d.partition(), name.
 // run runs commands in the record's partition, and goes on with their replies. If
 // they fail, the amendment starts again.
 func (d *Directory) run(a *amendment, kind call.Kind, commands [][][]byte, then func(replies resp.Value)) {
+	d.submit(d.partition(), kind, commands, func(replies resp.Value, err error) {
+		if err == nil {
+			then(replies)
+			return
+		}
+		a.busy, a.setback = false, err
+		a.tryAt = d.Env.Now() + time.Duration(d.Env.Random()%uint64(retryPause))
+	})
+}
+
+// submit runs commands in a reserved partition, which stays in its first lane.
+func (d *Directory) submit(name []byte, kind call.Kind, commands [][][]byte, done func(replies resp.Value, err error)) {
 	d.Env.Submit(&call.Call{
 		Request: call.Request{
-			Kind: kind, Stream: call.Stream(d.Env.Random()), Slot: recordSlot, Partition: d.partition(),
+			Kind: kind, Stream: call.Stream(d.Env.Random()), Slot: recordSlot, Partition: name, NoMove: true,
 			Program: command.Program{Mode: command.Atomic, Commands: commands},
 		},
 		Done: func(c *call.Call) {
 			if replies, _, _ := resp.ParseReply(c.Reply); c.Outcome == call.Answered && replies.Kind == resp.Array {
-				then(replies)
-				return
+				done(replies, nil)
+			} else {
+				done(resp.Value{}, errors.New(string(bytes.TrimSpace(c.Reply))))
 			}
-			a.busy, a.setback = false, errors.New(string(bytes.TrimSpace(c.Reply)))
-			a.tryAt = d.Env.Now() + time.Duration(d.Env.Random()%uint64(retryPause))
 		},
 	})
 }

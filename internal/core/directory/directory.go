@@ -12,7 +12,7 @@
 // spread by gossip among a fixed number of peers (gossip.go).
 //
 // From those it works out where clients should send each shard's requests (layout.go).
-// The records also settle which format the cluster writes in (format.go).
+// The records also settle which format the cluster writes in (format.go), and which regions it has (regions.go).
 //
 // A Directory is a state machine without goroutines.
 package directory
@@ -23,6 +23,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/homestead-db/homestead/internal/base/membership"
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/base/wire"
 	"github.com/homestead-db/homestead/internal/core/call"
@@ -74,6 +75,7 @@ type Directory struct {
 	addresses atomic.Pointer[map[topology.NodeID]topology.Node]
 	residence atomic.Pointer[Record]   // see residence.go
 	filed     map[topology.NodeID]bool // whether this process's file has a node's address
+	regions   atomic.Uint64            // see Membership
 	unsaved   bool
 	saving    bool
 
@@ -154,6 +156,7 @@ func (d *Directory) adopt(r *Record) {
 func (d *Directory) publish() {
 	d.published.Store(new(slices.Clone(d.records)))
 	d.noteResidence()
+	d.publishMembership()
 	addresses := make(map[topology.NodeID]topology.Node)
 	for _, r := range d.records {
 		for _, n := range r.Nodes {
@@ -206,12 +209,12 @@ func (d *Directory) Plan(shard topology.Shard) group.Plan {
 }
 
 // Claim says that this node holds a cell's lease. It wants a call before each Tick.
-func (d *Directory) Claim(shard topology.Shard, members group.Members) {
+func (d *Directory) Claim(shard topology.Shard, members group.Members, regions membership.Membership) {
 	if d.plans(shard) {
 		d.manager.appointed = true
 	}
-	if known := d.table.leads[shard]; known.Leader != d.Self.ID || known.Members.Rank() != members.Rank() {
-		d.table.noteLead(Lead{Shard: shard, Serial: known.Serial + 1, Leader: d.Self.ID, Members: members})
+	if known := d.table.leads[shard]; known.Leader != d.Self.ID || known.Members.Rank() != members.Rank() || known.Membership != regions {
+		d.table.noteLead(Lead{Shard: shard, Serial: known.Serial + 1, Leader: d.Self.ID, Members: members, Membership: regions})
 	}
 }
 

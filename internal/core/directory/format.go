@@ -17,7 +17,7 @@ import (
 func (d *Directory) FinishUpgrade(done func(error)) {
 	if d.Format.Version() == wire.Newest {
 		done(nil)
-	} else if err := checkUpgraded(d.records...); err != nil {
+	} else if err := checkUpgraded(d.presentRecords()...); err != nil {
 		done(err)
 	} else {
 		d.Amend(func(r *Record) error {
@@ -28,7 +28,6 @@ func (d *Directory) FinishUpgrade(done func(error)) {
 }
 
 func checkUpgraded(records ...*Record) error {
-	const named = 8
 	var names []string
 	for _, r := range records {
 		for _, n := range r.Nodes {
@@ -39,11 +38,17 @@ func checkUpgraded(records ...*Record) error {
 	}
 	if len(names) == 0 {
 		return nil
-	} else if more := len(names) - named; more > 0 {
-		names = append(names[:named], fmt.Sprintf("and %d more", more))
 	}
 	return fmt.Errorf("nothing has changed, as these nodes are not known to read format %d: %s. "+
-		"Upgrade them, or drain any that is gone for good. An upgraded node is known a few seconds after all its replicas have caught up", wire.Newest, strings.Join(names, ", "))
+		"Upgrade them, or drain any that is gone for good. An upgraded node is known a few seconds after all its replicas have caught up", wire.Newest, briefly(names))
+}
+
+func briefly(names []string) string {
+	const named = 8
+	if more := len(names) - named; more > 0 {
+		names = append(names[:named], fmt.Sprintf("and %d more", more))
+	}
+	return strings.Join(names, ", ")
 }
 
 // formatToPromise returns the newest version that some region has promised, and every listed node reads.
@@ -70,7 +75,7 @@ func (d *Directory) readsItself() wire.Version {
 // readEverywhere returns the newest version that every listed node reads.
 func (d *Directory) readEverywhere() wire.Version {
 	version := wire.Newest
-	for _, r := range d.records {
+	for _, r := range d.presentRecords() {
 		version = r.readByAll(version)
 	}
 	return version
@@ -90,7 +95,7 @@ func (r *Record) raiseFormat(to wire.Version) { r.Format = max(r.Format, r.readB
 // raiseFormat follows the regions' promises.
 func (d *Directory) raiseFormat() {
 	promised := wire.Newest
-	for _, r := range d.records {
+	for _, r := range d.presentRecords() {
 		promised = min(promised, r.Format)
 	}
 	d.Format.Raise(promised)

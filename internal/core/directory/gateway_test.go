@@ -25,7 +25,7 @@ func TestAGatewayThatOutlivesARestoreTeachesNodesNothing(t *testing.T) {
 			t.Fatalf("node %d would settle the cell on %+v", m.Self.ID, planned.Cells[0].Settled)
 		}
 	}
-	nodes[0].Claim(0, restored)
+	nodes[0].Claim(0, restored, 0)
 	c.within(2*outlivedTime, "the restored cell", func(m *member) bool {
 		return m.Record(0).Version == 0 && (m.Self.Region != 0 || m.Leader(0) == 1)
 	})

@@ -156,7 +156,7 @@ func (d *Directory) pingSuccessors(now time.Duration) {
 func (d *Directory) pingPartners(now time.Duration) {
 	for region := range topology.Region(len(d.records)) {
 		w, local := &d.gossip.partners[region], region == d.Self.Region
-		if !local && d.gossip.rounds%farRounds != 0 {
+		if !local && (d.gossip.rounds%farRounds != 0 || d.removed(region)) {
 			continue
 		}
 		if w.missed >= missedPings && local && !d.Gateway {
@@ -187,12 +187,15 @@ func (d *Directory) drawPartner(region topology.Region) topology.NodeID {
 }
 
 func (d *Directory) onPing(from topology.NodeID, m *Ping) {
-	if len(m.Versions) != len(d.records) || int(m.Region) >= len(d.records) {
+	if len(m.Versions) < len(d.Cluster.Founded()) || int(d.Self.Region) >= len(m.Versions) || int(m.Region) >= len(d.records) {
 		return
 	}
+	m.Versions = m.Versions[:min(len(m.Versions), len(d.records))] // its file may list more regions
 	g, now := &d.gossip, d.Env.Now()
 	if !m.Answer {
-		d.Env.Send(from, d.ping(true))
+		answer := d.ping(true)
+		answer.Versions = answer.Versions[:len(m.Versions)] // a gateway of v0.6.0 takes no more
+		d.Env.Send(from, answer)
 	}
 	for region, version := range m.Versions {
 		d.noteVersion(topology.Region(region), version, now)

@@ -29,7 +29,7 @@ func newPortedCrowd(t *testing.T) *crowd {
 
 func (c *crowd) lead(id topology.NodeID) {
 	m := c.members[id-1]
-	m.Claim(0, m.local().Cells[0].Settled)
+	m.Claim(0, m.local().Cells[0].Settled, 0)
 }
 
 func (c *crowd) expectShard(leader, primary topology.NodeID, phase topology.Phase) {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/homestead-db/homestead/internal/base/membership"
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/base/wire"
 	"github.com/homestead-db/homestead/internal/core/group"
@@ -32,6 +33,8 @@ type Record struct {
 	Format wire.Version
 	// Drained says that an operator has asked the region to own no lane.
 	Drained bool
+	// Membership has the orders to add and remove regions, and the stages that those have reached in every shard.
+	Membership membership.Membership
 }
 
 // A Node is a node that the directory knows.
@@ -42,6 +45,8 @@ type Node struct {
 	Active bool
 	// Reads is the newest version that the node knows.
 	Reads wire.Version
+	// Added is how many regions its file lists beyond the founding ones.
+	Added int
 }
 
 // A Placement says where a cell is, and where it is going.
@@ -82,7 +87,7 @@ func (r *Record) Places(id topology.NodeID) bool {
 func foundingRecord(cluster *topology.Cluster, region topology.Region) *Record {
 	r := &Record{Region: region, Format: wire.Oldest}
 	for _, n := range cluster.NodesIn(region) {
-		r.Nodes = append(r.Nodes, Node{n, true, wire.Oldest})
+		r.Nodes = append(r.Nodes, Node{Node: n, Active: true, Reads: wire.Oldest})
 	}
 	slices.SortFunc(r.Nodes, func(a, b Node) int { return cmp.Compare(a.ID, b.ID) })
 	for _, founders := range cluster.Founders(region) {
@@ -107,6 +112,9 @@ func (r *Record) Code(c *wire.Codec) {
 		if c.Since(clusterPortsSince) {
 			c.String(&n.ClusterAddr)
 		}
+		if c.Since(regionsSince) {
+			wire.Int(c, &n.Added)
+		}
 		c.Require(n.Region == r.Region)
 	})
 	wire.Slice(c, &r.Cells, topology.Slots, func(p *Placement, c *wire.Codec) {
@@ -117,6 +125,9 @@ func (r *Record) Code(c *wire.Codec) {
 	codeVersion(c, &r.Format)
 	if c.Since(5) {
 		c.Bool(&r.Drained)
+	}
+	if c.Since(regionsSince) {
+		r.Membership.Code(c)
 	}
 }
 
@@ -138,7 +149,7 @@ func (r *Record) fits(cluster *topology.Cluster) bool {
 
 // clone returns a copy whose nodes and placements can be replaced.
 func (r *Record) clone() *Record {
-	return &Record{r.Region, r.Version, slices.Clone(r.Nodes), slices.Clone(r.Cells), r.Format, r.Drained}
+	return &Record{r.Region, r.Version, slices.Clone(r.Nodes), slices.Clone(r.Cells), r.Format, r.Drained, r.Membership}
 }
 
 func (r *Record) find(id topology.NodeID) (i int, found bool) {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/homestead-db/homestead/internal/base/membership"
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/base/wire"
 	"github.com/homestead-db/homestead/internal/core/group"
@@ -38,6 +39,8 @@ type Lead struct {
 	Serial  uint64
 	Leader  topology.NodeID
 	Members group.Members
+	// Membership is what the cell has committed.
+	Membership membership.Membership
 }
 
 // Code implements wire.Value.
@@ -46,6 +49,9 @@ func (l *Lead) Code(c *wire.Codec) {
 	wire.Int(c, &l.Serial)
 	wire.Int(c, &l.Leader)
 	l.Members.Code(c)
+	if c.Since(regionsSince) {
+		l.Membership.Code(c)
+	}
 }
 
 // Health says whether a node answers.

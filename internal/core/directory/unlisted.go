@@ -3,6 +3,7 @@ package directory
 import (
 	"slices"
 
+	"github.com/homestead-db/homestead/internal/base/membership"
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/base/wire"
 )
@@ -11,7 +12,11 @@ import (
 func Unlisted(saved []byte, cluster *topology.Cluster) (names []string, err error) {
 	records, err := unpack(new(wire.Format), saved)
 	listed := slices.Concat(cluster.Nodes, cluster.Newcomers)
+	removed := membershipOf(cluster, records).Reached(membership.Removed)
 	for _, r := range records {
+		if removed.Has(r.Region) {
+			continue
+		}
 		for _, n := range r.Nodes {
 			same := func(o topology.Node) bool { return o.ID == n.ID && o.Name == n.Name && o.PeerAddr != "" }
 			if (n.Active || r.Places(n.ID)) && !slices.ContainsFunc(listed, same) {
