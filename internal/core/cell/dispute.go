@@ -1,6 +1,7 @@
 package cell
 
 import (
+	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/core/lane"
 	"github.com/homestead-db/homestead/internal/core/snapshot"
 	"github.com/homestead-db/homestead/internal/storage/store"
@@ -16,6 +17,10 @@ func (p party) Store() *store.Bank   { return p.store() }
 func (p party) Applied() lane.Vector { return p.lanes.Applied() }
 func (p party) Loading() bool        { return p.lanes.Loading }
 func (p party) KeepsUp() bool        { return p.leader != nil && p.leader.replicator.KeepsUp() }
+
+func (p party) Holders() topology.RegionSet {
+	return p.Membership().Merge(p.lanes.Membership).Holders()
+}
 
 // SetAside saves the data first, as what is only in the log would not be kept.
 func (p party) SetAside(done func()) (begun bool) {

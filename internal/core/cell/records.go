@@ -21,7 +21,7 @@ var recordKinds = wire.NewUnion(
 	&lane.Batch{}, &lane.Seal{}, &lane.Recovered{}, &lane.Drain{}, &lapsed{}, &receiver.Freeze{}, &receiver.Chunk{},
 	&lane.RetentionPoint{}, &receiver.Thaw{},
 ).Since(2, &barrier{}, &lane.LostRegion{}, &lane.LostNode{}, &lane.Doubt{}, &lane.Reset{}, &lane.Merge{}, &prune{}, &lane.Level{}).
-	Since(5, &lane.Renewals{}).Since(6, &lane.Rollback{})
+	Since(5, &lane.Renewals{}).Since(6, &lane.Rollback{}, &lane.Stages{})
 
 func (r *records) Code(c *wire.Codec) {
 	c.Stamp()

@@ -19,6 +19,7 @@ type Status struct {
 	Leader  topology.NodeID   `json:"leader"`
 	Leads   bool              `json:"leads"`
 	Drained bool              `json:"drained"`
+	InDoubt bool              `json:"in_doubt,omitempty"`
 	// Waiting says what keeps the replica from being ready, if anything.
 	Waiting string `json:"waiting,omitempty"`
 	// Displaced says that a leader's region is not drained, and has yet to get its own lane back.
@@ -48,13 +49,15 @@ type LaneStatus struct {
 	Writable  bool  `json:"writable"`
 	Fresh     bool  `json:"fresh"`
 	LagMillis int64 `json:"lag_ms"`
+	// Unused says that its region has never been a member.
+	Unused bool `json:"unused,omitempty"`
 }
 
 // Status describes the replica.
 func (c *Cell) Status() Status {
 	s := Status{
 		Shard: c.shard, Members: c.group.Members().Voters, Leader: c.group.Leader(),
-		Leads: c.leader != nil, Drained: c.lanes.Drained || c.env.RegionDrained(), Calls: c.forwarder.Len(),
+		Leads: c.leader != nil, Drained: c.lanes.Drained || c.env.RegionDrained(), Calls: c.forwarder.Len(), InDoubt: c.inDoubt(),
 	}
 	for id := range c.lanes.Logs {
 		log := &c.lanes.Logs[id]
@@ -64,7 +67,9 @@ func (c *Cell) Status() Status {
 		if ls.Epoch != 0 {
 			ls.Owner = c.cluster.Regions[ls.Epoch.Owner()]
 		}
-		if l, now := c.leader, c.env.Now(); l != nil {
+		if l, now := c.leader, c.env.Now(); l != nil && !l.replicator.Membership().Homes().Has(topology.Region(id)) {
+			ls.Unused = true
+		} else if l != nil {
 			until := l.replicator.FreshUntil(lane.ID(id))
 			_, ls.Writable = l.replicator.Owner(lane.ID(id))
 			ls.Fresh, ls.LagMillis = now < until, (now - max(until-timing.Staleness, l.since)).Milliseconds()
@@ -78,7 +83,7 @@ func (c *Cell) Status() Status {
 	}
 	if c.leader != nil {
 		s.Full, _ = c.leader.bar(c.env.Now())
-		s.Displaced = !s.Drained && !c.leader.replicator.AtHome()
+		s.Displaced = !s.Drained && c.leader.replicator.Displaced()
 	}
 	if err := c.store().Damage(); err != nil {
 		s.Damage = err.Error()
@@ -136,9 +141,9 @@ func (c *Cell) waiting(lanes []LaneStatus) string {
 		return "contact with any other region"
 	}
 	for _, ls := range lanes {
-		if l != nil && !ls.Writable {
+		if l != nil && !ls.Writable && !ls.Unused {
 			return fmt.Sprintf("an owner for lane %s", ls.Lane)
-		} else if l != nil && !ls.Fresh {
+		} else if l != nil && !ls.Fresh && !ls.Unused {
 			return fmt.Sprintf("recent entries of lane %s", ls.Lane)
 		}
 	}

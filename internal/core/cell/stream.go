@@ -40,8 +40,8 @@ func (s streamed) Staleness() (staleness time.Duration, known bool) {
 		return 0, false
 	}
 	now := s.env.Now()
-	for id := range lane.ID(len(s.lanes.Logs)) {
-		until := l.replicator.FreshUntil(id)
+	for id := range l.replicator.Membership().Homes().All {
+		until := l.replicator.FreshUntil(lane.ID(id))
 		if until <= now {
 			return 0, false
 		}

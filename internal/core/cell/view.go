@@ -15,6 +15,7 @@ type view struct {
 	spell
 	policy   *mobility.Policy
 	applied  lane.Vector
+	homes    topology.RegionSet // whose lanes may have users
 	leaseEnd time.Duration
 	// until is when each lane stops being readable: its copy gets too old, or the
 	// leader's lease ends.
@@ -44,6 +45,7 @@ func (l *leader) publish() {
 	// A region that hears the others but cannot answer stays fresh. It refuses reads
 	// all the same, so that its callers move to one that also takes their writes.
 	isolated := l.replicator.Isolated()
+	v.homes = l.replicator.Membership().Homes()
 	for id := range l.lanes.Logs {
 		log := &l.lanes.Logs[id]
 		v.epochs[id] = log.PointAt(log.Applied).Epoch

@@ -38,6 +38,8 @@ type Replica interface {
 	Send(to topology.NodeID, message wire.Value)
 	// Placement returns the nodes that a region's cell is expected to be on.
 	Placement(region topology.Region) []topology.NodeID
+	// Holders returns the regions that have a say.
+	Holders() topology.RegionSet
 	Background(work, done func())
 	// Store returns the live bank, and Applied the positions that it is at.
 	Store() *store.Bank
@@ -230,9 +232,11 @@ func (p *Party) examine(at lane.Vector) {
 
 // rule gives the verdict, if the replica's own claim has won.
 func (p *Party) rule(now time.Duration) {
-	cells := make([][]topology.NodeID, p.regions)
-	for region := range cells {
-		cells[region] = p.replica.Placement(topology.Region(region))
+	var cells [][]topology.NodeID
+	for region := range topology.Region(p.regions) {
+		if p.replica.Holders().Has(region) {
+			cells = append(cells, p.replica.Placement(region))
+		}
 	}
 	own := p.claims[p.self]
 	cleared, won, complete := count(own, p.claims, cells)

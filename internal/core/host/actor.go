@@ -3,6 +3,7 @@ package host
 import (
 	"time"
 
+	"github.com/homestead-db/homestead/internal/base/membership"
 	"github.com/homestead-db/homestead/internal/base/ring"
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/core/call"
@@ -73,6 +74,7 @@ type report struct {
 	hedgeAt, commitTime time.Duration
 	leaseEnd            time.Duration
 	members             group.Members
+	membership          membership.Membership
 	learnerStalled      bool
 	upgraded            bool // its replica has noted its place, if it had to
 }
@@ -121,7 +123,7 @@ func (a *actor) run(turnEnd time.Duration) {
 		g := c.Group()
 		r.behind, r.urgency, r.hedgeAt, r.commitTime = g.Behind(), c.Urgency(), g.HedgeAt(), g.CommitTime()
 		r.leaseEnd, r.members, r.upgraded = g.LeaseEnd(), g.Members(), !g.Unplaced()
-		r.leads = g.Leader() == a.host.cfg.Self.ID
+		r.leads, r.membership = g.Leader() == a.host.cfg.Self.ID, c.Lanes().Membership
 		r.learnerStalled = r.members.Learner != 0 && c.LearnerStalled()
 	}
 	if r.idle || o.tick {

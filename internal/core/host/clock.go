@@ -64,7 +64,7 @@ func (h *Host) tickClock(now time.Duration) {
 		shard = h.cells[h.env.Random()%uint64(len(h.cells))].Shard()
 	}
 	for region := range topology.Region(len(h.cfg.Cluster.Regions)) {
-		for _, id := range h.placement(region, shard).Holders() {
+		for _, id := range h.Holders(region, shard) {
 			h.askTime(id)
 		}
 	}

@@ -29,7 +29,7 @@ func (h *Host) tickDirectory(now time.Duration) {
 	for _, c := range h.cells {
 		r := h.shards[c.Shard()].lastReport()
 		if now < r.leaseEnd {
-			h.directory.Claim(c.Shard(), r.members, 0)
+			h.directory.Claim(c.Shard(), r.members, r.membership)
 		}
 		if r.learnerStalled {
 			h.directory.Stalled(c.Shard(), r.members.Learner)

@@ -18,7 +18,7 @@ func (e healthEnv) Probe(node topology.NodeID) { e.askTime(node) }
 
 // Witnesses are the holders of one shard, which differs from node to node.
 func (e healthEnv) Witnesses(region topology.Region) []topology.NodeID {
-	return e.placement(region, topology.Shard(int(e.cfg.Self.ID)%len(e.byShard))).Holders()
+	return e.Holders(region, topology.Shard(int(e.cfg.Self.ID)%len(e.byShard)))
 }
 
 func (e healthEnv) StoreLatency() latency.Reading { return e.cfg.Store.Latency() }

@@ -3,6 +3,7 @@ package host
 import (
 	"time"
 
+	"github.com/homestead-db/homestead/internal/base/membership"
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/base/wire"
 	"github.com/homestead-db/homestead/internal/core/call"
@@ -62,7 +63,7 @@ func (e cellEnv) DiskStalled() bool    { return e.host.log.stalled() }
 func (e cellEnv) Gauges() *flow.Gauges { return e.host.gauges }
 
 func (e cellEnv) Placement(region topology.Region) []topology.NodeID {
-	return e.host.placement(region, e.id).Holders()
+	return e.host.Holders(region, e.id)
 }
 
 func (e cellEnv) Lookup(id topology.NodeID) (topology.Node, bool) { return e.host.directory.Lookup(id) }
@@ -73,6 +74,8 @@ func (e cellEnv) Answers(id topology.NodeID) bool {
 }
 
 func (e cellEnv) RegionDrained() bool { return e.host.directory.Record(e.host.cfg.Self.Region).Drained }
+
+func (e cellEnv) Membership() membership.Membership { return e.host.directory.Membership() }
 
 func (e cellEnv) SettledVersion(region topology.Region) group.Rank {
 	return e.host.placement(region, e.id).Settled.Rank()
@@ -113,7 +116,7 @@ func (e routerEnv) Replica() router.Replica {
 func (e routerEnv) Stuck() bool { return e.host.directory.Stuck(e.id) }
 
 func (e routerEnv) Placement(region topology.Region) []topology.NodeID {
-	return e.host.placement(region, e.id).Holders()
+	return e.host.Holders(region, e.id)
 }
 
 func (e routerEnv) Send(to topology.NodeID, message wire.Value) {

@@ -1,6 +1,7 @@
 package host
 
 import (
+	"github.com/homestead-db/homestead/internal/base/membership"
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/core/stream"
 )
@@ -32,5 +33,8 @@ func (e cellEnv) Held() []topology.Shard { return e.host.Held() }
 
 // Holders lists the nodes that a region's cell is expected to be on. Any goroutine may call it.
 func (h *Host) Holders(region topology.Region, shard topology.Shard) []topology.NodeID {
+	if region != h.cfg.Self.Region && h.directory.Membership().Reached(membership.Removed).Has(region) {
+		return nil
+	}
 	return h.placement(region, shard).Holders()
 }

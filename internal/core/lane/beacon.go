@@ -25,6 +25,8 @@ type peer struct {
 	rtt    time.Duration // as configured
 	// measured is the round trip of the last beacon that was echoed, or rtt until one is.
 	measured time.Duration
+	// confirms says that both cells vote, and so confirm each other's entries and grant each other leases.
+	confirms bool
 
 	heardAt   time.Duration
 	beacon    Beacon  // the last one; Lanes has an element for every lane
@@ -67,7 +69,7 @@ func (e *Replicator) sendBeacon(p *peer, now time.Duration) {
 	b := &Beacon{
 		Sent: Stamp{e.id, now}, Echo: p.beacon.Sent, Held: now - p.heardAt, Delay: e.env.Delay(),
 		Able: e.able(now), Steady: e.steady(now), Drained: e.drained(),
-		Loading: e.state.Loading, InDoubt: e.InDoubt(), Recoveries: e.recoveriesFor(p),
+		Loading: e.state.Loading, InDoubt: e.InDoubt() || !e.Joined(), Recoveries: e.recoveriesFor(p), Settled: e.settled(now),
 		Lanes: make([]Progress, len(e.lanes)),
 	}
 	for _, t := range e.lanes {
@@ -84,11 +86,12 @@ func (e *Replicator) sendBeacon(p *peer, now time.Duration) {
 
 func (e *Replicator) onBeacon(p *peer, b *Beacon) {
 	sameReplicator := b.Sent.Replicator == p.beacon.Sent.Replicator
-	if len(b.Lanes) != len(e.lanes) || sameReplicator && b.Sent.Time < p.beacon.Sent.Time {
+	if b.Lanes = fit(b.Lanes, len(e.lanes)); len(b.Lanes) == 0 || sameReplicator && b.Sent.Time < p.beacon.Sent.Time {
 		return
 	}
 	now, previous := e.env.Now(), p.beacon.Lanes
 	p.beacon, p.heardAt = *b, now
+	p.beacon.Able = b.Able && e.membership.Voters().Has(p.region)
 	p.beaconDue = p.beaconDue || !sameReplicator // a new leader is waiting for an echo
 	echoed := b.Echo.Replicator == e.id
 	if echoed {
@@ -101,7 +104,7 @@ func (e *Replicator) onBeacon(p *peer, b *Beacon) {
 		if echoed && s.Leased {
 			t.fresh.expect(b.Echo.Time+timing.Shorten(b.Held), s.Last)
 		}
-		if t.tenure != nil && echoed && s.Granted == t.tenure.epoch {
+		if t.tenure != nil && echoed && p.confirms && s.Granted == t.tenure.epoch {
 			e.renewLease(t, b.Echo.Time+timing.Shorten(leaseTime), now)
 		}
 		if s.Promised > t.log.Promised && e.active() {
@@ -110,7 +113,7 @@ func (e *Replicator) onBeacon(p *peer, b *Beacon) {
 			e.seal(t, s.Promised, now)
 		}
 		e.learnFinal(t, p, s.Final, s.Promised)
-		t.intake.notice(t.log, s, now)
+		t.intake.notice(t.log, s, p.confirms, now)
 	}
 }
 
@@ -119,7 +122,7 @@ func (e *Replicator) considerLease(t *track, p *peer, s *Progress, now time.Dura
 	p.granted[t.id] = 0
 	g := &t.grant
 	switch epoch := s.Last.Epoch; {
-	case s.Owning && epoch >= max(t.log.Promised, g.epoch) && e.active() && e.env.Leads():
+	case s.Owning && p.confirms && epoch >= max(t.log.Promised, g.epoch) && e.active() && e.env.Leads():
 		assumed := g.assumed && now < g.until && epoch > t.log.Promised
 		*g = grant{epoch: epoch, until: now + leaseTime, assumed: assumed}
 		p.granted[t.id] = epoch
@@ -150,9 +153,11 @@ func (e *Replicator) isolatedAt() time.Duration {
 }
 
 // able reports whether the cell could complete a takeover.
-func (e *Replicator) able(now time.Duration) bool {
+func (e *Replicator) able(now time.Duration) bool { return e.Votes() && e.reachesQuorum(now) }
+
+func (e *Replicator) reachesQuorum(now time.Duration) bool {
 	cells := 1
-	for _, p := range e.peers {
+	for _, p := range e.counted {
 		if p.inTouch(now) {
 			cells++
 		}
@@ -161,7 +166,7 @@ func (e *Replicator) able(now time.Duration) bool {
 }
 
 func (e *Replicator) keepsUp(now time.Duration) bool {
-	return e.able(now) && !slices.ContainsFunc(e.lanes, func(t *track) bool { return !t.fresh.at(now) })
+	return e.reachesQuorum(now) && !slices.ContainsFunc(e.lanes, func(t *track) bool { return t.inhabited && !t.fresh.at(now) })
 }
 
 func (e *Replicator) trackSteadiness(now time.Duration) {
@@ -244,6 +249,6 @@ func (e *Replicator) PartnerTrip() (trip time.Duration) {
 func (e *Replicator) Steady() bool {
 	now := e.env.Now()
 	return e.steady(now) && !slices.ContainsFunc(e.lanes, func(t *track) bool {
-		return t.takeover != nil || t.tenure == nil && now >= t.grant.until-leaseTime/2
+		return t.takeover != nil || t.open && t.tenure == nil && now >= t.grant.until-leaseTime/2
 	})
 }

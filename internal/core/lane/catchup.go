@@ -229,7 +229,7 @@ func (e *Replicator) Needs() (needs Vector, gone bool) {
 func (e *Replicator) Offers(region topology.Region, needs Vector) bool {
 	final := e.FinalIn(region)
 	p := e.peer(region)
-	return p.live(e.env.Now()) && !p.beacon.Loading && final.Covers(&needs)
+	return e.present(region) && p.live(e.env.Now()) && !p.beacon.Loading && final.Covers(&needs)
 }
 
 // FinalIn returns how far each lane is final in another region, by its last beacon.
@@ -268,7 +268,7 @@ func (e *Replicator) answerFetch(t *track, p *peer, m *Fetch, archive Archive) {
 	b := e.read(t, m.Prev, end, m.MaxBytes, archive)
 	b.Request = m.Nonce
 	if owning && !adopting {
-		b.Epoch, b.Shipped = t.tenure.epoch, true
+		b.Epoch, b.Shipped = t.tenure.epoch, p.confirms
 	}
 	e.env.SendBulk(p.region, b)
 }

@@ -17,7 +17,7 @@ func (e *Replicator) unreplaced(r *recovery) (nodes []topology.NodeID) {
 	if len(nodes) == 0 && e.state.HasEntries() {
 		return nil
 	}
-	for _, p := range e.peers {
+	for _, p := range e.counted {
 		m := r.reports[p.region]
 		if r.lost.Has(p.region) {
 			continue

@@ -3,6 +3,7 @@ package lane
 import (
 	"slices"
 
+	"github.com/homestead-db/homestead/internal/base/membership"
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/base/wire"
 )
@@ -13,9 +14,10 @@ import (
 
 // A DiskSummary is no lower than anything that a member's disk has.
 type DiskSummary struct {
-	Lanes    []LogSummary
-	Lineages []Lineage
-	Renewals Renewals
+	Lanes      []LogSummary
+	Lineages   []Lineage
+	Renewals   Renewals
+	Membership membership.Membership
 	// Member is what the member's own cell knows of its folders, and is not sent.
 	Member Member
 }
@@ -26,12 +28,15 @@ func (d *DiskSummary) Code(c *wire.Codec) {
 	wire.Slice(c, &d.Lanes, topology.MaxRegions, (*LogSummary).Code)
 	wire.Slice(c, &d.Lineages, topology.MaxRegions, (*Lineage).Code)
 	d.Renewals.Code(c)
+	if c.Since(6) {
+		d.Membership.Code(c)
+	}
 	c.Require(len(d.Lanes) == len(d.Lineages))
 }
 
 // Depose returns one for the state, and for records that it has not applied.
 func (s *State) Depose(logged []wire.Value) *DiskSummary {
-	d := &DiskSummary{Lanes: s.testify(), Lineages: slices.Clone(s.lineages), Renewals: s.renewals}
+	d := &DiskSummary{Lanes: s.testify(), Lineages: slices.Clone(s.lineages), Renewals: s.renewals, Membership: s.Membership}
 	for id, end := range s.Claim().Ends {
 		d.Lanes[id].raise(LogSummary{Last: end})
 	}
@@ -43,6 +48,8 @@ func (s *State) Depose(logged []wire.Value) *DiskSummary {
 			d.Lanes[r.Lane].raise(LogSummary{Promised: r.Epoch})
 		case *Recovered:
 			d.Lineages[r.Region].merge(r.Lineage)
+		case *Stages:
+			d.Membership = d.Membership.Merge(r.Membership)
 		case *Renewals:
 			d.Renewals = d.Renewals.with(*r...)
 		}
@@ -67,7 +74,7 @@ func (t *LogSummary) raise(to LogSummary) {
 func (e *Replicator) unaccounted() []topology.NodeID {
 	return slices.DeleteFunc(e.Absent(), func(id topology.NodeID) bool {
 		d := e.env.DiskSummary(id)
-		return d != nil && len(d.Lanes) == len(e.lanes) && e.reportsCover(d)
+		return d != nil && len(d.Lanes) > 0 && e.reportsCover(d)
 	})
 }
 
@@ -84,10 +91,11 @@ func (e *Replicator) bestReported() []LogSummary {
 
 func (e *Replicator) reportsCover(d *DiskSummary) bool {
 	lineages := e.reportedLineages()
+	d.Lanes, d.Lineages = fit(d.Lanes, len(e.lanes)), fit(d.Lineages, len(e.lanes))
 	for id, best := range e.bestReported() {
 		if best.Promised < d.Lanes[id].Promised || best.Last.Before(d.Lanes[id].Last) || !lineages[id].covers(d.Lineages[id]) {
 			return false
 		}
 	}
-	return e.knownRenewals().covers(d.Renewals)
+	return e.knownRenewals().covers(d.Renewals) && e.membership.Covers(d.Membership)
 }

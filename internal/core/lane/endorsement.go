@@ -29,9 +29,12 @@ func (e *Replicator) trusts(p *peer, resumed bool, message wire.Value) bool {
 	if _, report := message.(*Report); beacon || report {
 		p.resumed = resumed
 	}
-	if beacon && e.resumed() && !b.InDoubt && b.Echo.Replicator == e.id && e.learnRecoveries(b.Recoveries) { // any other may be from before the move
+	// A region that has yet to join may have missed a recovery.
+	holders := e.membership.Holders().Without(e.self)
+	if beacon && e.resumed() && holders.Has(p.region) &&
+		!b.InDoubt && b.Echo.Replicator == e.id && e.learnRecoveries(b.Recoveries) { // any other may be from before the move
 		e.endorsers = e.endorsers.With(p.region)
-		if !resumed || e.endorsers.Len() == len(e.peers) {
+		if !resumed || holders&^e.endorsers == 0 && e.unheardOutsiders() == 0 {
 			e.Endorse()
 		}
 	}
@@ -49,7 +52,7 @@ func (e *Replicator) trusts(p *peer, resumed bool, message wire.Value) bool {
 func (p *peer) answerTime() time.Duration { return 2*leaseTime + 4*p.rtt }
 
 // mayHaveMoved reports whether a cell has resumed, and only this one's members could know that it has served elsewhere.
-func (e *Replicator) mayHaveMoved(p *peer) bool { return len(e.peers) == 1 && p.resumed }
+func (e *Replicator) mayHaveMoved(p *peer) bool { return e.paired() && p.resumed }
 
 // distrusts reports whether a recovery must do without a report, until its sender is endorsed.
 func (e *Replicator) distrusts(p *peer, m *Report) bool {
@@ -70,7 +73,7 @@ func (e *Replicator) recoveriesFor(p *peer) (recoveries []Generation) {
 
 // learnRecoveries reports whether the cell has committed a beacon's.
 func (e *Replicator) learnRecoveries(recoveries []Generation) bool {
-	if len(recoveries) != len(e.lanes) {
+	if recoveries = fit(recoveries, len(e.lanes)); len(recoveries) == 0 {
 		return false
 	}
 	lineages := make([]Lineage, len(recoveries))
@@ -89,9 +92,10 @@ func (e *Replicator) Endorse() {
 
 // Endorsers returns the regions that a cell waits for, if it has resumed, and those that it hears cannot endorse it.
 func (e *Replicator) Endorsers() (regions []topology.Region) {
-	for _, p := range e.peers {
-		heard := e.endorsers != 0 || len(e.peers) == 1 && p.beacon.InDoubt
-		if e.resumed() && heard && !e.endorsers.Has(p.region) && e.env.Now()-e.started >= p.answerTime() {
+	awaited := e.membership.Holders()&^e.endorsers | e.unheardOutsiders()
+	for _, p := range e.listed {
+		heard := e.endorsers != 0 || e.paired() && p.beacon.InDoubt
+		if e.resumed() && heard && awaited.Has(p.region) && e.env.Now()-e.started >= p.answerTime() {
 			regions = append(regions, p.region)
 		}
 	}

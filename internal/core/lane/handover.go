@@ -50,7 +50,8 @@ func (e *Replicator) Proofs(translate func(time.Duration) time.Duration) Proofs 
 
 // Inherit gives a new replicator the proofs of the one just before it.
 func (e *Replicator) Inherit(m *Proofs) {
-	if !e.active() || len(m.Lanes) != len(e.lanes) || len(m.HeardAt) != len(e.lanes) {
+	m.Lanes, m.HeardAt = fit(m.Lanes, len(e.lanes)), fit(m.HeardAt, len(e.lanes))
+	if !e.active() || len(m.Lanes) == 0 || len(m.HeardAt) == 0 {
 		return
 	}
 	for _, t := range e.lanes {

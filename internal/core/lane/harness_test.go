@@ -54,9 +54,12 @@ type testCell struct {
 	deposed  bool // its leader has no lease
 }
 
-func newShard(t *testing.T) *shard {
+func newShard(t *testing.T) *shard { return newShardWithout(t, 0) }
+
+// newShardWithout leaves the last few cells out of the founding.
+func newShardWithout(t *testing.T, added int) *shard {
 	s := &shard{t: t, random: rand.New(rand.NewPCG(1, 2)), now: time.Hour}
-	s.cluster = &topology.Cluster{Regions: []string{"a", "b", "c", "d"}}
+	s.cluster = &topology.Cluster{Regions: []string{"a", "b", "c", "d"}, Added: added}
 	for from := range time.Duration(4) {
 		var row []time.Duration
 		for to := range time.Duration(4) {
@@ -72,7 +75,7 @@ func newShard(t *testing.T) *shard {
 	s.run(100 * time.Millisecond)
 	s.cells[0].replicator.StartEmpty(true)
 	s.run(3 * time.Second)
-	for id, c := range s.cells {
+	for id, c := range s.cells[:4-added] {
 		if c.replicator.Tenure(ID(id)) == 0 {
 			t.Fatalf("cell %d has not taken its lane", id)
 		}
@@ -187,8 +190,9 @@ func (c *testCell) Send(to topology.Region, body wire.Value) {
 
 func (s *shard) clone(v wire.Value) wire.Value {
 	clone := reflect.New(reflect.TypeOf(v).Elem()).Interface().(wire.Value)
-	if err := wire.Decode(wire.Append(nil, v), clone); err != nil {
-		s.t.Fatalf("%#v does not decode: %v", v, err)
+	c := wire.Newest.Decoder(wire.Newest.Append(nil, v))
+	if clone.Code(&c); c.Err() != nil || c.More() {
+		s.t.Fatalf("%#v does not decode: %v", v, c.Err())
 	}
 	return clone
 }

@@ -53,6 +53,18 @@ const (
 	ReachesPartners
 )
 
+// ReachLane is Reach for the owner of a lane. That must be its own region, unless that has been removed.
+func (e *Replicator) ReachLane(id, to, from ID, at Position) Reach {
+	switch owner, serving := e.Owner(to); {
+	case !serving || !e.lanes[to].inhabited || owner != to.Native() && e.present(to.Native()):
+		return ReachesNoHome
+	case to == id:
+		return ReachesPartners
+	default:
+		return e.Reach(id, owner, from, at)
+	}
+}
+
 // Reach judges a handoff out of an owned lane. It follows the one that brought the partition, if
 // any, at a position of another lane.
 func (e *Replicator) Reach(id ID, to topology.Region, from ID, at Position) Reach {

@@ -1,6 +1,7 @@
 package lane
 
 import (
+	"github.com/homestead-db/homestead/internal/base/membership"
 	"github.com/homestead-db/homestead/internal/base/timing"
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/base/wire"
@@ -49,6 +50,8 @@ type Lineages struct {
 	Resumed bool
 	// Rollback is the date of the last that the sender knows of: see rollback.go.
 	Rollback Date
+	// Membership is the sender's, or zero for the founding one.
+	Membership membership.Membership
 }
 
 // Code implements wire.Value.
@@ -58,12 +61,17 @@ func (l *Lineages) Code(c *wire.Codec) {
 	c.Bool(&l.Resumed)
 	if c.Since(6) {
 		wire.Int(c, &l.Rollback)
+		l.Membership.Code(c)
 	}
 }
 
 // LineagesFor returns what a message to a region must come with.
 func (e *Replicator) LineagesFor(to topology.Region) Lineages {
-	return Lineages{e.lineage(), e.state.lineages[to], e.resumed(), max(e.rollback, e.state.rollback)}
+	l := Lineages{From: e.lineage(), To: e.state.lineages[to], Resumed: e.resumed(), Rollback: max(e.rollback, e.state.rollback)}
+	if e.membership != e.founding {
+		l.Membership = e.membership
+	}
+	return l
 }
 
 func (e *Replicator) lineage() Lineage {
@@ -84,6 +92,14 @@ func (e *Replicator) lineage() Lineage {
 func (e *Replicator) Admits(from topology.Region, l Lineages, message wire.Value) bool {
 	if e.orders.regions.Has(from) {
 		return false // so it cannot recover, and confirm writes, before this cell has
+	}
+	e.hearStages(l.Membership)
+	if m, ok := message.(*Report); ok {
+		e.noteOutsider(e.peer(from), m)
+	}
+	if !e.present(e.self) || !e.present(from) {
+		e.meetOutsider(e.peer(from), message)
+		return false
 	}
 	e.hearRollback(l.Rollback)
 	known := e.state.lineages[from]

@@ -30,7 +30,7 @@ func (e *Replicator) HearsAnyBut(region topology.Region) bool {
 	return slices.ContainsFunc(e.peers, func(p *peer) bool { return p.region != region && p.live(e.env.Now()) })
 }
 
-// Working returns the regions, this one included, whose cells are alive and take entries.
+// Working returns the voters, this one included, whose cells are alive and take entries.
 func (e *Replicator) Working() (regions topology.RegionSet) {
 	if !e.state.Loading {
 		regions = regions.With(e.self)
@@ -40,7 +40,7 @@ func (e *Replicator) Working() (regions topology.RegionSet) {
 			regions = regions.With(p.region)
 		}
 	}
-	return regions
+	return regions & e.membership.Voters()
 }
 
 // Fingerprint is the same for two cells only if they have applied the same entries. It is never zero.

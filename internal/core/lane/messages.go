@@ -4,6 +4,7 @@ import (
 	"math"
 	"time"
 
+	"github.com/homestead-db/homestead/internal/base/membership"
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/base/wire"
 )
@@ -52,11 +53,13 @@ type Beacon struct {
 	Able, Steady, Drained bool
 	// Loading is its State's.
 	Loading bool
-	// InDoubt says that the cell has yet to recover, so its history may be one that was given up.
+	// InDoubt says that the cell has yet to recover or to join, so its history may be one that was given up.
 	InDoubt bool
 	// Recoveries are each region's last, for an addressee that has resumed: see endorsement.go.
 	Recoveries []Generation
-	Lanes      []Progress
+	// Settled is the membership that the cell has committed and acted on, if that is not the founding one: see regions.go.
+	Settled membership.Membership
+	Lanes   []Progress
 }
 
 // Progress is how a cell stands in one lane.
@@ -85,6 +88,9 @@ func (m *Beacon) Code(c *wire.Codec) {
 		wire.Ints(c, &m.Recoveries, topology.MaxRegions)
 	}
 	c.Bool(&m.Loading)
+	if c.Since(6) {
+		m.Settled.Code(c)
+	}
 	wire.Slice(c, &m.Lanes, topology.MaxRegions, func(s *Progress, c *wire.Codec) {
 		wire.Int(c, &s.Promised)
 		wire.Int(c, &s.First)

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/homestead-db/homestead/internal/base/membership"
 	"github.com/homestead-db/homestead/internal/base/topology"
 )
 
@@ -30,12 +31,12 @@ func (e *Replicator) DeclareLost(region topology.Region) error {
 	switch p, now := e.peer(region), e.env.Now(); {
 	case p == nil:
 		return errors.New("a region cannot declare itself lost")
-	case !e.waiting() || e.orders.regions.Has(region):
+	case !e.waiting() || e.orders.regions.Has(region) || !e.present(e.self) || e.membership.Stage(region) == membership.Removed:
 	case p.inTouch(now):
 		return fmt.Errorf("%s is answering", e.cluster.Regions[region])
 	case len(e.Absent()) > 0:
 		return errors.New("a node of this region is silent too, so first bring that back or declare it lost")
-	case !e.MayDeclareLost():
+	case !e.MayDeclareLost(region):
 		return errors.New("no other region would be left to record the order, so start one with empty folders instead")
 	case now-e.started < leaseTime:
 		return errors.New("the cell has only just begun to recover")
@@ -48,7 +49,9 @@ func (e *Replicator) DeclareLost(region topology.Region) error {
 }
 
 // MayDeclareLost reports whether giving up one more region would leave another to record that.
-func (e *Replicator) MayDeclareLost() bool { return e.orders.regions.Len()+1 < len(e.peers) }
+func (e *Replicator) MayDeclareLost(region topology.Region) bool {
+	return e.membership.Holders().Without(e.self).Without(region)&^e.orders.regions != 0
+}
 
 // DeclareNodeLost lets recoveries go on without what a member's other folders hold, or a silent member's own.
 // As for Vouch, the cell must have committed some record in this generation.
@@ -110,7 +113,7 @@ func (e *Replicator) finishVouching(r *recovery, now time.Duration) {
 		r.proposed = e.env.Establish(&Recovered{e.self, e.lineage()})
 	} else if now >= r.askAt {
 		r.askAt = now + requestInterval
-		for _, p := range e.peers {
+		for _, p := range e.counted {
 			e.env.Send(p.region, new(r.request))
 		}
 	}

@@ -20,7 +20,7 @@ type Batch struct {
 	// sender's promise, which comes with that knowledge: see Log.Final.
 	Final    Position
 	Promised Epoch
-	// Shipped says that the owner of Epoch holds these entries and sent them.
+	// Shipped says that the owner of Epoch holds these entries and sent them, as one voter to another.
 	Shipped bool
 	// Early says that it has only proposed them, and may never hold them: see finality.go.
 	Early bool

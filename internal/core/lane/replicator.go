@@ -4,6 +4,7 @@ import (
 	"log/slog"
 	"time"
 
+	"github.com/homestead-db/homestead/internal/base/membership"
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/base/wire"
 	"github.com/homestead-db/homestead/internal/core/flow"
@@ -66,6 +67,8 @@ type Env interface {
 	Plans() []uint64
 	// RegionDrained reports whether the region is drained, which a cell that has lost its disks has forgotten.
 	RegionDrained() bool
+	// Membership returns the stages that the directory knows regions to have reached in every shard.
+	Membership() membership.Membership
 	// Establish is Propose for a record that makes the cell's log supersede those of all
 	// members, and so ends a provisional generation. It reports false if that has to wait.
 	// Some record of the generation must be committed first, so that no quorum of members
@@ -93,7 +96,8 @@ type Replicator struct {
 	// batchBytes bounds a batch, unless its only entry is larger.
 	batchBytes int
 
-	peers []*peer // nearest first
+	regions
+	peers []*peer // that are present: voters first, and then the nearest
 	lanes []*track
 
 	started     time.Duration
@@ -118,6 +122,8 @@ type track struct {
 	id      ID
 	log     *Log
 	nearest []topology.Region // all, by their distance from its own
+	// open says that its region has been added, and inhabited that it has become a member, and so may have users.
+	open, inhabited bool
 
 	tenure   *tenure   // set while this cell owns the lane
 	takeover *takeover // set while it tries to
@@ -144,7 +150,7 @@ func NewReplicator(cluster *topology.Cluster, state *State, batchBytes int, env 
 	now := env.Now()
 	e.started = now
 	for _, region := range cluster.ByDistance(e.self)[1:] {
-		e.peers = append(e.peers, newPeer(region, cluster.RTT[e.self][region], len(state.Logs)))
+		e.listed = append(e.listed, newPeer(region, cluster.RTT[e.self][region], len(state.Logs)))
 	}
 	for id := range state.Logs {
 		t := &track{id: ID(id), log: &state.Logs[id], nearest: cluster.ByDistance(ID(id).Native())}
@@ -153,6 +159,9 @@ func NewReplicator(cluster *topology.Cluster, state *State, batchBytes int, env 
 		t.grant = grant{until: now + leaseTime, assumed: true} // the last leader may have just granted one
 		e.lanes = append(e.lanes, t)
 	}
+	e.founding = membership.Founding(cluster)
+	e.membership = e.committedMembership()
+	e.assignRoles()
 	if e.resumeTenures(); e.InDoubt() {
 		e.startRecovery()
 	}
@@ -203,6 +212,8 @@ func (e *Replicator) Applied(record wire.Value, accepted bool) {
 	switch r := record.(type) {
 	case *Batch:
 		e.stored(e.lanes[r.Lane], r, accepted)
+	case *Stages:
+		e.assignRoles()
 	case *Doubt:
 		e.superseded = false
 		e.startRecovery()
@@ -225,6 +236,9 @@ func (e *Replicator) Tick() {
 	if !e.env.Leads() {
 		return
 	}
+	if e.tickStages(now); !e.present(e.self) {
+		return
+	}
 	for _, t := range e.lanes {
 		t.fresh.advance(t.log)
 		t.finals.note(t.log.PointAt(t.log.Final), now)
@@ -234,6 +248,7 @@ func (e *Replicator) Tick() {
 		e.pull(t, now)
 		e.clearLobby(t)
 	}
+	e.askOutsiders(now)
 	e.tickRecovery(now)
 	e.trackSteadiness(now)
 	e.tickSpread(now)
@@ -256,7 +271,7 @@ func (e *Replicator) Flush() {
 			e.advanceTakeover(t, now)
 		}
 	}
-	if !leads {
+	if !leads || !e.present(e.self) {
 		return
 	}
 	e.recordForPredecessor(now)
@@ -269,7 +284,7 @@ func (e *Replicator) Flush() {
 }
 
 func (e *Replicator) peer(region topology.Region) *peer {
-	for _, p := range e.peers {
+	for _, p := range e.listed {
 		if p.region == region {
 			return p
 		}

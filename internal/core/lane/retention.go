@@ -29,12 +29,12 @@ type finding struct {
 	at     time.Duration
 }
 
-// spread returns how far each lane is known to be final in all regions but so many.
-func (e *Replicator) spread(exceptions int) (v Vector) {
+// spread returns how far each lane is known to be final here and in some other regions, but for so many.
+func (e *Replicator) spread(others []*peer, exceptions int) (v Vector) {
 	finals := make([]Position, 0, len(e.lanes))
 	for _, t := range e.lanes {
 		finals = append(finals[:0], t.log.Final)
-		for _, p := range e.peers {
+		for _, p := range others {
 			finals = append(finals, p.beacon.Lanes[t.id].Final.Position)
 		}
 		slices.Sort(finals)
@@ -49,8 +49,8 @@ func (e *Replicator) tickSpread(now time.Duration) {
 	}
 	e.spreadAt = now.Truncate(spreadInterval) + spreadInterval
 	spread, recorded := e.state.spread, &e.state.spread
-	if !slices.ContainsFunc(e.lanes, func(t *track) bool { return t.fresh.asOf < e.found.at }) {
-		spread, e.found = e.found.spread, finding{e.spread(1), now}
+	if !slices.ContainsFunc(e.lanes, func(t *track) bool { return t.inhabited && t.fresh.asOf < e.found.at }) {
+		spread, e.found = e.found.spread, finding{e.spread(e.counted, 1), now}
 	}
 	for _, t := range e.lanes {
 		if spread[t.id] > recorded[t.id] || recorded[t.id] >= t.log.Applied {
@@ -84,7 +84,9 @@ func (s *State) Retains() bool {
 
 // Lacked returns the first source that some region may yet fetch, if any. It is
 // worth keeping for as long as there is room.
-func (e *Replicator) Lacked() (first Source, found bool) { return e.state.firstAfter(e.spread(0)) }
+func (e *Replicator) Lacked() (first Source, found bool) {
+	return e.state.firstAfter(e.spread(e.peers, 0))
+}
 
 // firstAfter returns the first source of an applied entry beyond some positions.
 func (s *State) firstAfter(v Vector) (first Source, found bool) {

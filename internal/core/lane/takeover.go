@@ -62,9 +62,11 @@ type owedPromise struct {
 // takeoverQuorum is the number of cells, its own included, that a takeover
 // needs: enough to include one of any two that confirmed a write. Two regions
 // need each other for every write, so they never take over alone.
-func (e *Replicator) takeoverQuorum() int { return max(2, len(e.lanes)-1) }
+func (e *Replicator) takeoverQuorum() int { return max(2, e.membership.Counting().Len()-1) }
 
-func (e *Replicator) drained() bool { return e.state.Drained || e.env.RegionDrained() }
+func (e *Replicator) drained() bool {
+	return e.state.Drained || e.env.RegionDrained() || !e.membership.Staying().Has(e.self)
+}
 
 // preference lists the able regions in the order in which they should own a
 // lane: nearest to its native region first, and drained ones last.
@@ -99,7 +101,7 @@ func (e *Replicator) tickTakeover(t *track, now time.Duration) {
 	if e.InDoubt() {
 		t.intake.doubtedAt = now
 	}
-	if t.takeover != nil || t.tenure != nil || now < t.quietUntil || !e.able(now) {
+	if !t.open || t.takeover != nil || t.tenure != nil || now < t.quietUntil || !e.able(now) {
 		return
 	}
 	if now < t.grant.until {
@@ -146,12 +148,12 @@ func (e *Replicator) advanceTakeover(t *track, now time.Duration) {
 	}
 	overtaken := o.phase != canvassing && t.log.Promised > o.epoch
 	needless := o.phase == canvassing && (now < t.quietUntil || !o.planned && now < t.grant.until)
-	if now >= o.deadline || overtaken || needless || !e.active() {
+	if now >= o.deadline || overtaken || needless || !e.active() || !e.Votes() { // a promise may have said that it is barred
 		e.abandonTakeover(t, now)
 		return
 	}
 
-	agreed := o.consents.Len()+1 >= e.takeoverQuorum()
+	agreed := (o.consents&e.membership.Counting()).Len()+1 >= e.takeoverQuorum()
 	switch {
 	case o.phase == canvassing && agreed && (!o.planned || o.consents.Has(t.log.Promised.Owner())):
 		e.logger.Debug("sealing the lane, to take it over")

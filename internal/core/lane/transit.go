@@ -31,7 +31,7 @@ func (m *LogEnd) Code(c *wire.Codec) {
 // sendLogEnds goes with each beacon, to a cell that is not known to have all entries.
 func (e *Replicator) sendLogEnds(p *peer, now time.Duration) {
 	for _, t := range e.lanes {
-		if last := t.log.Last(); t.tenure != nil && p.live(now) && p.beacon.Lanes[t.id].Final.Before(last) {
+		if last := t.log.Last(); t.tenure != nil && p.confirms && p.live(now) && p.beacon.Lanes[t.id].Final.Before(last) {
 			e.env.Send(p.region, &LogEnd{Lane: t.id, Last: last})
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/homestead-db/homestead/internal/base/membership"
 	"github.com/homestead-db/homestead/internal/base/topology"
 )
 
@@ -13,6 +14,16 @@ const Unfinished = "the cluster's founding to finish (repeat `homestead found` i
 
 // Awaited says whom a recovery waits for, if anyone, and what an operator can do instead.
 func (o *Orders) Awaited() string {
+	switch name := o.Cluster.Regions[o.Region]; o.Replicator.Membership().Stage(o.Region) {
+	case membership.Listed:
+		return "`homestead regions add " + name + "`"
+	case membership.Removed:
+		return "an operator to stop it, as " + name + " has been removed"
+	default:
+	}
+	if !o.inDoubt() && !o.Replicator.Joined() {
+		return "the other regions to count this one"
+	}
 	if o.Replicator.Vouched() {
 		return "any other region to record that an operator has vouched for this one"
 	}
@@ -48,7 +59,7 @@ func (o *Orders) Awaited() string {
 			continue // its directory, which is on its way
 		}
 		remedy := "`homestead declare-lost %[1]s`"
-		if !o.Replicator.MayDeclareLost() {
+		if !o.Replicator.MayDeclareLost(region) {
 			remedy = "starting it with empty folders"
 		}
 		orders = append(orders, fmt.Sprintf("if %[1]s is gone for good, "+remedy+" gives up the writes that only it still has", name))

@@ -63,8 +63,7 @@ func (p *pump) tickSnapshots(now time.Duration) {
 func (p *pump) unscanned() *event.Feed {
 	for i := range p.feeds().Feeds {
 		f := &p.feeds().Feeds[i]
-		if f.Snapshot && p.progress.Scanned(f.ID) != event.ScanDone &&
-			!slices.ContainsFunc(p.catalogs[:len(p.cluster.Regions)], func(g event.Catalog) bool { return g.Find(f.ID) == nil }) {
+		if f.Snapshot && p.progress.Scanned(f.ID) != event.ScanDone && p.loggedEverywhere(f.ID) {
 			return f
 		}
 	}

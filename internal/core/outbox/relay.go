@@ -68,6 +68,7 @@ type Relay struct {
 	horizon   time.Duration
 	sends     bool // the shard has had one, which its progress is to say too
 	deliverAt time.Duration
+	installAt time.Duration // see tickAddedLanes
 
 	// These are nil unless they are at work. What a former one still has under way changes nothing here.
 	courier *courier
@@ -97,13 +98,14 @@ func New(cluster *topology.Cluster, shard topology.Shard, heldBytes int, env Env
 	}
 }
 
-// dutyLane shares the shards among the more central half of the regions, since every event goes by way of its relay.
+// dutyLane shares the shards among the more central half of the founding regions, since every event goes by way of its relay.
 func dutyLane(cluster *topology.Cluster, shard topology.Shard) lane.ID {
-	lanes := make([]lane.ID, len(cluster.Regions))
+	lanes := make([]lane.ID, len(cluster.Founded()))
 	for i := range lanes {
 		lanes[i] = lane.ID(i)
 	}
-	slices.SortStableFunc(lanes, func(a, b lane.ID) int { return cmp.Compare(slices.Max(cluster.RTT[a]), slices.Max(cluster.RTT[b])) })
+	farthest := func(id lane.ID) time.Duration { return slices.Max(cluster.RTT[id][:len(lanes)]) }
+	slices.SortStableFunc(lanes, func(a, b lane.ID) int { return cmp.Compare(farthest(a), farthest(b)) })
 	return lanes[int(shard)%((len(lanes)+1)/2)]
 }
 
@@ -277,6 +279,7 @@ func (r *Relay) Tick(now time.Duration) {
 		r.pump = newPump(r, now)
 	}
 	r.tickRepair(onDuty, now)
+	r.tickAddedLanes(now)
 	if r.courier != nil {
 		r.courier.tick(now, date)
 	}

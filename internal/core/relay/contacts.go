@@ -104,8 +104,8 @@ func (cs *Contacts) Relays(region topology.Region, now time.Duration) bool {
 
 // Troubled reports whether some other region should be reached by now, and is not. A link that stalls does not
 // count: its gaps would make each member in turn seem the better leader.
-func (cs *Contacts) Troubled(now time.Duration) bool {
-	for region := range topology.Region(len(cs.regions)) {
+func (cs *Contacts) Troubled(present topology.RegionSet, now time.Duration) bool {
+	for region := range present.All {
 		if region != cs.self && now-cs.since > contactTime && !cs.linked(region, now) && !cs.regions[region].stalls.avoided(now) {
 			return true
 		}

@@ -6,7 +6,9 @@ import (
 	"github.com/homestead-db/homestead/internal/base/partition"
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/core/call"
+	"github.com/homestead-db/homestead/internal/core/lane"
 	"github.com/homestead-db/homestead/internal/core/mobility"
+	"github.com/homestead-db/homestead/internal/redis/resp"
 	"github.com/homestead-db/homestead/internal/storage/store"
 )
 
@@ -155,4 +157,18 @@ func (d *dropped) current(now time.Duration) *period {
 		d.periods[0] = period{make(map[string]uint32), make(map[floorKey]uint32)}
 	}
 	return &d.periods[0]
+}
+
+// AppendRoute writes the reply to HS.HOME.
+func AppendRoute(b []byte, cluster *topology.Cluster, h *partition.Header, epoch lane.Epoch, resp3 bool) []byte {
+	var pinned int64
+	if h.Pinned {
+		pinned = 1
+	}
+	b = resp.AppendMap(b, 5, resp3)
+	b = resp.AppendBulkString(resp.AppendBulkString(b, "region"), cluster.Regions[epoch.Owner()])
+	b = resp.AppendInt(resp.AppendBulkString(b, "epoch"), h.Epoch(epoch))
+	b = resp.AppendBulkString(resp.AppendBulkString(b, "lane"), cluster.Regions[h.Lane])
+	b = resp.AppendInt(resp.AppendBulkString(b, "moves"), int64(h.Handoffs()))
+	return resp.AppendInt(resp.AppendBulkString(b, "pinned"), pinned)
 }

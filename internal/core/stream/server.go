@@ -55,6 +55,7 @@ type Replica interface {
 
 // A Server serves the readers of one replica. It is a state machine.
 type Server struct {
+	cluster *topology.Cluster
 	self    topology.NodeID
 	format  *wire.Format
 	env     Env
@@ -66,8 +67,8 @@ type Server struct {
 }
 
 // NewServer returns a server without readers.
-func NewServer(self topology.NodeID, format *wire.Format, env Env, replica Replica) *Server {
-	return &Server{self: self, format: format, env: env, replica: replica}
+func NewServer(cluster *topology.Cluster, self topology.NodeID, format *wire.Format, env Env, replica Replica) *Server {
+	return &Server{cluster: cluster, self: self, format: format, env: env, replica: replica}
 }
 
 // Serve answers a request, at once or after work in the background.
@@ -103,7 +104,7 @@ func (s *Server) unfit() string {
 		return "the cluster has yet to be raised to format 6"
 	} else if cause := s.replica.Unfit(); cause != "" {
 		return "the replica waits for " + cause
-	} else if slices.ContainsFunc(s.replica.Lanes().Logs, func(l lane.Log) bool { return l.Modern == 0 }) {
+	} else if slices.ContainsFunc(s.replica.Lanes().Logs[:len(s.cluster.Founded())], func(l lane.Log) bool { return l.Modern == 0 }) {
 		return "a lane has yet to get an owner" // until then, replicas may leave out some of its writes
 	}
 	return ""

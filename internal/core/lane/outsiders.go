@@ -1,0 +1,54 @@
+package lane
+
+import (
+	"time"
+
+	"github.com/homestead-db/homestead/internal/base/membership"
+	"github.com/homestead-db/homestead/internal/base/topology"
+	"github.com/homestead-db/homestead/internal/base/wire"
+)
+
+// If every cell that one counts has restarted, all may be on disks from before some region counted. So it then neither
+// recovers nor is endorsed until each other region in its file has said what it knows, unless that has been removed.
+
+// outsiders is a replicator's dealings with those.
+type outsiders struct {
+	answered topology.RegionSet
+	askAt    time.Duration
+}
+
+func (e *Replicator) unheardOutsiders() (regions topology.RegionSet) {
+	for _, p := range e.listed {
+		regions = regions.With(p.region)
+	}
+	return regions &^ (e.membership.Counting() | e.membership.Reached(membership.Removed) | e.outsiders.answered)
+}
+
+func (e *Replicator) askOutsiders(now time.Duration) {
+	if e.cluster.Added > 0 && now >= e.outsiders.askAt && (e.InDoubt() || e.resumed()) {
+		e.outsiders.askAt = now + requestInterval
+		for region := range e.unheardOutsiders().All {
+			e.env.Send(region, &RecoveryRequest{Nonce: e.id})
+		}
+	}
+}
+
+func (e *Replicator) noteOutsider(p *peer, m *Report) {
+	if m.Nonce == e.id && len(m.Absent) == 0 {
+		e.outsiders.answered = e.outsiders.answered.With(p.region)
+	}
+}
+
+// meetOutsider takes a message whose sender or addressee has yet to be added, or has been removed.
+func (e *Replicator) meetOutsider(p *peer, message wire.Value) {
+	switch m := message.(type) {
+	case *Beacon:
+		if e.present(e.self) && e.env.Leads() {
+			e.env.Send(p.region, &Ack{}) // whose envelope tells it
+		}
+	case *RecoveryRequest:
+		if !e.present(e.self) && e.env.Leads() {
+			e.env.Send(p.region, &Report{Nonce: m.Nonce, Absent: e.Absent()})
+		}
+	}
+}
