@@ -208,7 +208,7 @@ func (s *standby) witness(ctx context.Context) {
 
 // rank puts the chosen region first, or else one that depends on the shard.
 func (s *standby) rank() time.Duration {
-	regions, shard := s.host.Origin().Regions, int(s.source.Number)
+	regions, shard := new(s.host.Origin()).AllRegions(), int(s.source.Number)
 	first := slices.Index(regions, s.Region)
 	if first < 0 {
 		first = shard % len(regions)

@@ -49,7 +49,7 @@ type streams struct{ *node }
 
 func (s streams) Origin() archive.Origin {
 	cluster := s.config.Cluster
-	o := archive.Origin{Cluster: cluster.ID, Regions: cluster.Regions, Shards: cluster.Shards}
+	o := archive.Origin{Cluster: cluster.ID, Regions: cluster.Founded(), Added: cluster.Regions[len(cluster.Founded()):], Shards: cluster.Shards}
 	if id := s.host.Founding().ID(); id != 0 {
 		o.Founding = id.String()
 	}
@@ -123,6 +123,9 @@ func (s streams) layout() ([]byte, error) {
 	l := pull.Layout{Origin: s.Origin(), Format: s.host.Format(), Date: backend(s).Time(), Replicas: make([][]int, cluster.Shards)}
 	indexes := map[topology.NodeID]int{}
 	for _, region := range cluster.ByDistance(s.self.Region) {
+		if !s.host.Directory().Membership().Holders().Has(region) {
+			continue
+		}
 		for shard := range l.Replicas {
 			for _, id := range s.host.Holders(region, topology.Shard(shard)) {
 				if _, listed := indexes[id]; !listed {

@@ -47,7 +47,12 @@ type Origin struct {
 	Founding string   `json:"founding"`
 	Regions  []string `json:"regions"`
 	Shards   int      `json:"shards"`
+	// Added are the regions after the founding ones. They only name homes, and are no part of the cluster's identity.
+	Added []string `json:"added_regions,omitempty"`
 }
+
+// AllRegions lists them by number.
+func (o *Origin) AllRegions() []string { return slices.Concat(o.Regions, o.Added) }
 
 // Same reports whether two origins are one history of one cluster.
 func (o *Origin) Same(other *Origin) bool {
@@ -127,6 +132,10 @@ func Create(ctx context.Context, b bucket.Bucket, key []byte, origin Origin) (*A
 	if err == nil && !a.Same(&origin) {
 		return nil, Mismatch(fmt.Sprintf("that URL has the backups of another cluster (%.64q, founding %.64q), so give this one a URL of its own", a.Cluster, a.Founding))
 	}
+	if err == nil && len(origin.Added) > len(a.Added) {
+		a.Added = origin.Added
+		err = a.putRoot(ctx)
+	}
 	return a, err
 }
 
@@ -146,6 +155,10 @@ func start(ctx context.Context, a *Archive) error {
 	} else if len(found) > 0 && !a.wrote(ctx, shardsFolder) {
 		return Mismatch("that URL has a folder " + shardsFolder + " but no " + rootName + ", so give another")
 	}
+	return a.putRoot(ctx)
+}
+
+func (a *Archive) putRoot(ctx context.Context) error {
 	text, err := json.MarshalIndent(root{wire.Newest, a.Origin, a.Encrypted, a.seal(nil, rootName, 0, nil)}, "", "  ")
 	if err != nil {
 		return err

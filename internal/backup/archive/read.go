@@ -56,10 +56,13 @@ func (m *Moment) Home(p *Partition) (region string, pinned bool) {
 	for w := range store.Writes(p.Effects) {
 		if w.Space != store.Headers {
 			continue
-		} else if stored, err := partition.DecodeHeader(w.Value); err == nil && int(stored.Lane) < len(m.Regions) {
+		} else if stored, err := partition.DecodeHeader(w.Value); err == nil && int(stored.Lane) < len(m.Regions)+len(m.Added) {
 			header = stored
 		}
 		break
+	}
+	if added := int(header.Lane) - len(m.Regions); added >= 0 {
+		return m.Added[added], header.Pinned
 	}
 	return m.Regions[header.Lane], header.Pinned
 }

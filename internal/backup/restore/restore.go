@@ -104,7 +104,7 @@ func Run(ctx context.Context, a *archive.Archive, target redis.Options, o Option
 func (j *job) dialHomes(ctx context.Context, cluster *pull.Cluster, options redis.Options) {
 	var dialling sync.WaitGroup
 	defer dialling.Wait()
-	for _, region := range cluster.Regions {
+	for _, region := range cluster.AllRegions() {
 		dialling.Go(func() {
 			options := options
 			if options.Addr = cluster.Reach(ctx, region); options.Addr == "" {

@@ -1,6 +1,7 @@
 package outbox
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"regexp"
@@ -36,6 +37,8 @@ type Admin struct {
 	// Do submits some calls, and returns once all have ended.
 	Do    func([]*call.Call)
 	RESP3 bool
+	// Lanes returns the regions that have one, and is sure to miss none.
+	Lanes func() (topology.RegionSet, error)
 }
 
 // Run takes the words after the command's name. An error that is no Refusal may pass.
@@ -135,11 +138,23 @@ func (a Admin) master(kind call.Kind, op event.Op, word []byte) (g event.Catalog
 
 // inLanes returns the results by shard, and then by lane.
 func (a Admin) inLanes(kind call.Kind, op event.Op, word []byte) ([][]byte, error) {
+	lanes, err := a.Lanes()
+	if err != nil {
+		return nil, err
+	}
 	var calls []*call.Call
 	for shard := range topology.Shard(a.Cluster.Shards) {
-		calls = append(calls, laneCalls(kind, a.Cluster, shard, op, word)...)
+		calls = append(calls, laneCalls(kind, a.Cluster, lanes, shard, op, word)...)
 	}
-	return a.all(calls)
+	results, err := a.all(calls)
+	if err != nil {
+		return nil, err
+	}
+	// A lane that is added any later gets no partition before it has the same catalog.
+	if now, err := a.Lanes(); err != nil || now != lanes {
+		return nil, cmp.Or(err, errors.New("a region has been added meanwhile"))
+	}
+	return results, nil
 }
 
 func (a Admin) inStreams(op event.Op, f *event.Feed) error {
@@ -217,7 +232,7 @@ func (a Admin) stateOf(f *event.Feed) (string, error) {
 		return "ready", err
 	}
 	all, err := readLanes[event.Progress](a, event.ReadProgress)
-	for lanes := range slices.Chunk(all, len(a.Cluster.Regions)) {
+	for lanes := range slices.Chunk(all, max(1, len(all)/a.Cluster.Shards)) {
 		if !slices.ContainsFunc(lanes, func(p event.Progress) bool { return p.Scanned(f.ID) == event.ScanDone }) {
 			return "snapshot", err
 		}

@@ -31,9 +31,9 @@ func laneCall(kind call.Kind, cluster *topology.Cluster, shard topology.Shard, i
 }
 
 // laneCalls returns one for each of a shard's lanes.
-func laneCalls(kind call.Kind, cluster *topology.Cluster, shard topology.Shard, op event.Op, word []byte) (calls []*call.Call) {
-	for id := range lane.ID(len(cluster.Regions)) {
-		calls = append(calls, laneCall(kind, cluster, shard, id, op, word))
+func laneCalls(kind call.Kind, cluster *topology.Cluster, lanes topology.RegionSet, shard topology.Shard, op event.Op, word []byte) (calls []*call.Call) {
+	for id := range lanes.All {
+		calls = append(calls, laneCall(kind, cluster, shard, lane.ID(id), op, word))
 	}
 	return calls
 }

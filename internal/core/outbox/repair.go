@@ -44,7 +44,7 @@ func (p *repair) inCatalogs(kind call.Kind, inMaster, inCopy event.Op, word []by
 	calls := []*call.Call{newCall(kind, master, command.RelayProgram(inMaster, word))}
 	for shard := range topology.Shard(p.cluster.Shards) {
 		if shard == p.shard || p.shard == p.cluster.ShardOf(partition.StoredSlot(master)) {
-			calls = append(calls, laneCalls(kind, p.cluster, shard, inCopy, word)...)
+			calls = append(calls, laneCalls(kind, p.cluster, p.lanes(), shard, inCopy, word)...)
 		}
 	}
 	return calls

@@ -44,10 +44,12 @@ func (c *conn) hsFeed(args [][]byte) error {
 	}
 	if err := c.require(right, "hs.feed "+lower(args[1])); err != nil {
 		return err
+	} else if err := c.server.regions().Membership().Check(c.server.options.Cluster); err != nil {
+		return refusalf("ERR %v", err)
 	} else if c.awaitCalls(); c.late() {
 		return refusal(tryAgain + call.Paused)
 	}
-	admin := outbox.Admin{Cluster: c.server.options.Cluster, Do: c.server.submitAll, RESP3: c.resp3}
+	admin := outbox.Admin{Cluster: c.server.options.Cluster, Do: c.server.submitAll, RESP3: c.resp3, Lanes: c.server.regions().Lanes}
 	var reply []byte
 	var err error
 	c.block(func() { reply, err = admin.Run(args[1:]) })

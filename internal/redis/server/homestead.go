@@ -6,6 +6,7 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/homestead-db/homestead/internal/base/membership"
 	"github.com/homestead-db/homestead/internal/base/partition"
 	"github.com/homestead-db/homestead/internal/core/call"
 	"github.com/homestead-db/homestead/internal/redis/access"
@@ -143,7 +144,9 @@ func (c *conn) hsMove(args [][]byte) error {
 	cluster := c.server.options.Cluster
 	region, ok := cluster.RegionNamed(string(args[2]))
 	if !ok {
-		return refusalf("ERR unknown region '%s': the regions are %s", clip(args[2]), strings.Join(cluster.Regions, ", "))
+		return refusalf("ERR unknown region '%s': the regions are %s", clip(args[2]), strings.Join(c.server.regionNames(), ", "))
+	} else if c.server.regions().Membership().Stage(region) >= membership.Draining {
+		return refusalf("ERR region '%s' has been removed", args[2])
 	}
 	pin := len(args) == 4 && is(args[3], "pin")
 	if len(args) > 3 && !pin {

@@ -56,7 +56,7 @@ func (c *conn) info(wanted [][]byte) error {
 		{"Commandstats", nil},
 		{"Cluster", resp.Fields{
 			"cluster_enabled", 1, "cluster_fingerprint", fmt.Sprintf("%.8x", sha256.Sum256([]byte(s.options.Cluster.ID))),
-			"regions", strings.Join(s.options.Cluster.Regions, ","),
+			"regions", strings.Join(s.regionNames(), ","),
 		}},
 		{"Keyspace", nil},
 	}

@@ -80,6 +80,8 @@ type Options struct {
 	KeptFiles *atomic.Int64
 	// Closed, unless empty, is the error with which all but operators are turned away.
 	Closed string
+	// Regions is nil if the cluster has just those that it was founded with.
+	Regions Regions
 	// Format, unless nil, returns the version that the cluster writes in.
 	Format func() wire.Version
 	// TokenKey signs session tokens. The whole cluster shares it.
