@@ -46,13 +46,13 @@ func (w *world) unready(nodes []*process, excused ...*process) string {
 // unsettled says what keeps the cluster from being as it was founded: all nodes
 // ready, and every lane with its native region.
 func (w *world) unsettled() string {
-	if lack := w.unready(w.nodes()); lack != "" {
+	if lack := w.unready(w.memberNodes()); lack != "" {
 		return lack
 	}
-	for _, p := range w.nodes() {
+	for _, p := range w.memberNodes() {
 		for _, c := range p.cells() {
-			for _, l := range c.Status().Lanes {
-				if l.Owner != l.Lane && !c.Group().Retired() {
+			for id, l := range c.Status().Lanes {
+				if l.Owner != l.Lane && w.members.Has(topology.Region(id)) && !c.Group().Retired() {
 					return fmt.Sprintf("a lane is not back home\n  %s sees %s with %s", p.node.Name, l.Lane, l.Owner)
 				}
 			}
@@ -75,7 +75,7 @@ func (w *world) unequal() string {
 		state  string
 	}
 	first, replicas := make([]content, w.shards), 0
-	for _, p := range w.nodes() {
+	for _, p := range w.memberNodes() {
 		for _, c := range p.cells() {
 			if c.Group().Retired() {
 				continue
@@ -94,7 +94,7 @@ func (w *world) unequal() string {
 			}
 		}
 	}
-	if want := w.regions * w.shards * topology.CellSize; replicas != want {
+	if want := w.members.Len() * w.shards * topology.CellSize; replicas != want {
 		return fmt.Sprintf("there are %d replicas, not %d", replicas, want)
 	}
 	return ""
@@ -156,7 +156,7 @@ func (w *world) complete(ops []history.Op) {
 			if r.Outcome != history.OK {
 				lack = fmt.Sprintf("a %s is not answered\n  %+v", r.Kind, r.Op)
 				if r.via == nil || r.Outcome != "" {
-					w.send(pick(w.random, w.processes...), r)
+					w.send(pick(w.random, w.amongMembers(w.processes)...), r)
 				}
 			}
 		}

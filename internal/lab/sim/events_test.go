@@ -97,7 +97,7 @@ func (w *world) feedOrder(words ...string) (reply []byte) {
 	w.await(recoveryTime, func() string {
 		via := pick(w.random, w.processes...)
 		var err error
-		reply, err = outbox.Admin{Cluster: w.cluster, Do: func(calls []*call.Call) { w.callAll(via, calls...) }}.Run(wordsOf(words))
+		reply, err = outbox.Admin{Cluster: w.cluster, Do: func(calls []*call.Call) { w.callAll(via, calls...) }, Lanes: via.confirmLanes}.Run(wordsOf(words))
 		return errorText(err)
 	})
 	return reply
@@ -246,7 +246,7 @@ func (b *bazaar) close() {
 	b.await(2*recoveryTime, b.unbalanced)
 	b.consumers = nil
 	b.await(recoveryTime, func() (lack string) {
-		for _, p := range b.nodesIn(0) {
+		for _, p := range b.memberNodes() {
 			for _, c := range p.cells() {
 				data, _ := c.Snapshot()
 				if !c.Group().Retired() && len(outboxesOf(data, b.cluster.SlotsOf(c.Shard()))) > 0 {
@@ -273,6 +273,9 @@ func TestEventsUnderFaults(t *testing.T) {
 			l.limits.RelayBytes = pick(random, 0, 0, 64<<10, 256<<10)
 			script := drawTorment(random, &l)
 			l.keptSegments, l.limits.IndexBytes = 1<<20, 1<<30 // or else a feed may have a gap
+			if seed%8 == 0 {
+				script, l.limits.BatchBytes = drawResizing(random, &l), 1<<20 // or else no new region catches up with the market
+			}
 			w := newWorld(random, l, flaggedTrace())
 			if err := w.attempt(func() {
 				w.await(recoveryTime, w.unsettled)

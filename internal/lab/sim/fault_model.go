@@ -28,14 +28,14 @@ func (w *world) mayLose(nodes ...*process) bool {
 // lostWith returns some nodes, and all others whose data counts as lost.
 func (w *world) lostWith(nodes []*process) []*process {
 	return slices.DeleteFunc(slices.Clone(w.nodes()), func(p *process) bool {
-		return !w.wounded(p) && !w.custody.forsaken[p] && !slices.Contains(nodes, p)
+		return w.removed.Has(p.node.Region) || !w.wounded(p) && !w.custody.forsaken[p] && !slices.Contains(nodes, p)
 	})
 }
 
 // bearable reports whether, without some nodes, every write would have a holder, and after any
 // damage every shard a member that has lost nothing.
 func (w *world) bearable(nodes ...*process) bool {
-	whole := others(w.nodes(), w.lostWith(nodes)...)
+	whole := others(w.memberNodes(), w.lostWith(nodes)...)
 	for shard := range topology.Shard(w.shards) {
 		if w.custody.damage && !slices.ContainsFunc(whole, func(p *process) bool { return w.custody.held(p, shard) != laneEnds{} }) {
 			return false

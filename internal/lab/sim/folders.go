@@ -14,7 +14,7 @@ import (
 // cell's. That is done only once two regions have each lost two disks, or one has and two nodes have restarted in each of the others,
 // or one of only two has. So a cluster that asks sooner makes no progress. In that last case the other region also has to be vouched for, if it has restarted.
 func (p *process) mourn(c *cell.Cell) {
-	if p.regions == 2 && p.bereaved().Has(1-p.node.Region) && strings.Contains(c.Status().Waiting, "has restarted too") {
+	if p.regions-p.added == 2 && p.node.Region < 2 && p.bereaved().Has(1-p.node.Region) && strings.Contains(c.Status().Waiting, "has restarted too") {
 		p.cover("operator: vouch for a region of two")
 		order := call.Request{Kind: call.Vouch, Slot: p.cluster.SlotsOf(c.Shard()).First}
 		p.life.deliver(p.life.host.Prepare(&call.Call{Request: order, Done: func(*call.Call) {}}))
@@ -45,7 +45,7 @@ func (w *world) stopKeepers(c *cell.Cell) {
 func (w *world) mayMourn() bool {
 	bereaved := w.bereaved()
 	restarted := regionsWithTwo(slices.DeleteFunc(slices.Clone(w.nodes()), func(p *process) bool { return p.life != nil && p.life.born == 0 }))
-	return bereaved.Len() >= min(2, w.regions-1) || bereaved != 0 && (bereaved|restarted).Len() == w.regions
+	return bereaved.Len() >= min(2, w.regions-w.added-1) || bereaved != 0 && w.members&^(bereaved|restarted) == 0
 }
 
 // bereaved returns the regions in which the data of two nodes counts as lost.

@@ -33,6 +33,8 @@ var (
 // A layout is the shape of a cluster, and the sizes that its nodes work with.
 type layout struct {
 	regions, nodesPerRegion, shards int
+	// added of those regions, the last, are left out of the founding.
+	added int
 
 	// zones is how many each region's nodes take turns in, if any.
 	zones int
@@ -75,7 +77,7 @@ func randomLayout(random *rand.Rand) layout {
 }
 
 func (l layout) describe() *topology.Cluster {
-	cluster := &topology.Cluster{ID: "sim", Regions: regionNames[:l.regions], Shards: l.shards}
+	cluster := &topology.Cluster{ID: "sim", Regions: regionNames[:l.regions], Added: l.added, Shards: l.shards}
 	for region, name := range cluster.Regions {
 		var row []time.Duration
 		for _, millis := range rttMillis[region][:l.regions] {

@@ -38,7 +38,7 @@ func (n *nemesis) reshuffle() (end func()) {
 
 // unplaced says which cell is not yet on the nodes that the directory wants it on.
 func (w *world) unplaced() string {
-	for _, p := range w.nodes() {
+	for _, p := range w.memberNodes() {
 		if p.life == nil {
 			continue
 		}

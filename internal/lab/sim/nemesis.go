@@ -109,7 +109,13 @@ var lossKinds = []faultKind{
 // torment causes faults for a while, and then ends them all. Trapping is the share of
 // its moves that set the trap.
 func (w *world) torment(span time.Duration, trap trap, trapping float64) (undrain func()) {
-	n := &nemesis{world: w, taste: w.random.Uint64()}
+	return w.newNemesis().torment(span, trap, trapping)
+}
+
+func (w *world) newNemesis() *nemesis { return &nemesis{world: w, taste: w.random.Uint64()} }
+
+func (n *nemesis) torment(span time.Duration, trap trap, trapping float64) (undrain func()) {
+	w := n.world
 	n.backups = append(n.backups, w.backUp())
 	for range pick(w.random, 1, 2, 4, 8, 30) {
 		n.kinds = append(n.kinds, pick(w.random, faultKinds...))
@@ -145,7 +151,7 @@ func (w *world) torment(span time.Duration, trap trap, trapping float64) (undrai
 // undrain takes back the operator's drains, some of which were never withdrawn in time.
 func (n *nemesis) undrain() {
 	for region := range topology.Region(n.regions) {
-		if n.drained.Has(region) {
+		if n.drained.Has(region) && n.members.Has(region) {
 			// A cell in doubt may yet go back to a member's log that lacks the order.
 			n.await(recoveryTime, func() string { return n.unready(n.nodesIn(region)) })
 			n.insist(region, call.Undrain, 0)

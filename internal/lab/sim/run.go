@@ -17,6 +17,7 @@ const (
 	toilEvery       = 7
 	disasterEvery   = 37
 	rushEvery       = 41
+	resizeEvery     = 13
 )
 
 // Result is what came of a run.
@@ -32,7 +33,10 @@ func newRandom(seed uint64) *rand.Rand { return rand.New(rand.NewPCG(seed, 0x686
 
 // Run simulates the cluster, the clients and the faults that a seed stands for.
 // Runs share nothing, so many may go on at once.
-func Run(seed uint64, trace Trace) Result {
+func Run(seed uint64, trace Trace) Result { return run(seed, false, trace) }
+
+// run can have any seed add and remove regions.
+func run(seed uint64, resizing bool, trace Trace) Result {
 	random := newRandom(seed)
 	l := randomLayout(random)
 	l.realFiles = seed%realFilesEvery == 0
@@ -41,6 +45,8 @@ func Run(seed uint64, trace Trace) Result {
 	}
 	var script func(*world)
 	switch {
+	case resizing:
+		script = drawResizing(random, &l)
 	case seed%ordealEvery == 0:
 		script = drawOrdeal(seed/ordealEvery, &l)
 	case seed%attritionEvery == 0:
@@ -49,6 +55,8 @@ func Run(seed uint64, trace Trace) Result {
 		script = drawDisaster(&l)
 	case seed%rushEvery == 0:
 		script = (*world).rush
+	case seed%resizeEvery == 0:
+		script = drawResizing(random, &l)
 	default:
 		script = drawTorment(random, &l)
 	}

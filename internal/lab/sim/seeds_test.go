@@ -69,6 +69,8 @@ var rareEvents = []string{
 	"fault: two regions are emptied",
 	"fault: orderly stop in a rush",
 	"the format has risen",
+	"a region was added",
+	"a region was removed",
 	"write aborted",
 	"write unknown",
 }
