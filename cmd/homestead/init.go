@@ -70,6 +70,18 @@ That suits a copy, or a cluster that is stopped. For a rolling restart, give one
 address and run init again. Change that one in a second round.
 `)
 			}
+			if err == nil && len(generated.NewRegions) > 0 {
+				_, err = fmt.Fprintf(cmd.OutOrStdout(), `
+These regions are new: %s. Each takes no part until "homestead regions add".
+If the cluster has yet to be founded, run init into a new folder instead.
+`, strings.Join(generated.NewRegions, ", "))
+			}
+			if err == nil && len(generated.GoneRegions) > 0 {
+				_, err = fmt.Fprintf(cmd.OutOrStdout(), `
+These regions are no longer described: %s. Each counts until "homestead regions remove" has ended,
+so see that it has before you copy these folders.
+`, strings.Join(generated.GoneRegions, ", "))
+			}
 			if err == nil && len(generated.Removed) > 0 {
 				_, err = fmt.Fprintf(cmd.OutOrStdout(), `
 Revoked the certificates of: %s.

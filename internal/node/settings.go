@@ -18,14 +18,22 @@ import (
 // number, and processes that saw different founders could found a cell twice.
 func settingsOf(c *topology.Cluster) []transport.Setting {
 	founders := xxhash.New()
-	for region := range topology.Region(len(c.Regions)) {
+	for region := range topology.Region(len(c.Founded())) {
 		_, _ = fmt.Fprint(founders, c.Founders(region)) // a hash never fails
 	}
-	return []transport.Setting{
-		{Name: "the regions and their order", Value: strings.Join(c.Regions, " ")},
+	settings := []transport.Setting{
+		{Name: "the regions and their order", Value: strings.Join(c.Founded(), " ")},
 		{Name: "the number of shards", Value: strconv.Itoa(c.Shards)},
 		{Name: "the founding nodes, their order and zones (as a hash)", Value: strconv.FormatUint(founders.Sum64(), 16)},
 	}
+	// Each added region has its own, which a process that has yet to list it does not compare.
+	for region := topology.Region(len(c.Founded())); int(region) < len(c.Regions); region++ {
+		settings = append(settings, transport.Setting{
+			Name:  fmt.Sprintf("region number %d and its first nodes (as a hash)", region),
+			Value: fmt.Sprintf("%s %x", c.Regions[region], xxhash.Sum64String(fmt.Sprint(c.Founders(region)))),
+		})
+	}
+	return settings
 }
 
 // kinshipOf tells a cluster from one that was restored from its backup, which has a new token key.

@@ -19,10 +19,12 @@ const maxRTTMillis = 10_000
 // A region's place in the list and a node's id are recorded on the nodes'
 // disks, so neither may change.
 type clusterFile struct {
-	Version   int         `toml:"version"`
-	ID        string      `toml:"id"`
-	Shards    int         `toml:"shards"`
-	Regions   []string    `toml:"regions"`
+	Version int      `toml:"version"`
+	ID      string   `toml:"id"`
+	Shards  int      `toml:"shards"`
+	Regions []string `toml:"regions"`
+	// Added counts those, at the end, that the cluster was not founded with. It is unknown to releases up to v0.6.0.
+	Added     int         `toml:"added_regions,omitempty"`
 	RTTMillis [][]float64 `toml:"rtt_ms"`
 	Nodes     []nodeEntry `toml:"node"`
 	Roll      *roll       `toml:"certificates,omitempty"`
@@ -74,7 +76,7 @@ func CheckCluster(c *topology.Cluster) error {
 }
 
 func newClusterFile(c *topology.Cluster) *clusterFile {
-	f := &clusterFile{Version: formatVersion, ID: c.ID, Shards: c.Shards, Regions: c.Regions}
+	f := &clusterFile{Version: formatVersion, ID: c.ID, Shards: c.Shards, Regions: c.Regions, Added: c.Added}
 	for _, row := range c.RTT {
 		var millis []float64
 		for _, rtt := range row {
@@ -117,7 +119,7 @@ func (f *clusterFile) cluster() (*topology.Cluster, error) {
 		return nil, p.err()
 	}
 
-	c := &topology.Cluster{ID: f.ID, Regions: f.Regions, RTT: RoundTrips(f.RTTMillis), Shards: f.Shards}
+	c := &topology.Cluster{ID: f.ID, Regions: f.Regions, Added: f.Added, RTT: RoundTrips(f.RTTMillis), Shards: f.Shards}
 	seen := map[string]bool{}
 	unique := func(what string) {
 		p.require(!seen[what], "%s is used twice", what)
@@ -161,6 +163,7 @@ func (f *clusterFile) cluster() (*topology.Cluster, error) {
 func (f *clusterFile) checkRegions(p *problems) {
 	count := len(f.Regions)
 	p.require(count >= 2 && count <= topology.MaxRegions, "a cluster has 2 to %d regions, not %d", topology.MaxRegions, count)
+	p.require(f.Added == 0 || f.Added > 0 && f.Added <= count-2, "added_regions must leave at least 2 that the cluster was founded with")
 	if len(f.RTTMillis) != count || slices.ContainsFunc(f.RTTMillis, func(row []float64) bool { return len(row) != count }) {
 		p.add("rtt_ms must have %d rows of %d", count, count)
 		return

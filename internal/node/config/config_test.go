@@ -116,7 +116,7 @@ func TestGeneratingAgainKeepsIdentities(t *testing.T) {
 		t.Error("old and new certificates do not mix:", err)
 	}
 	wantError(t, generate(t, "shards = 5\n"+example, out), "founded with 12 shards")
-	wantError(t, generate(t, strings.ReplaceAll(example, "us-east", "asia"), out), "founded with the regions")
+	wantError(t, generate(t, strings.ReplaceAll(example, "us-east", "asia"), out), "a region cannot be renamed")
 	if err := generate(t, strings.Replace(example, `"eu-3"`, `"eu-4"`, 1), out); err != nil {
 		t.Fatal(err)
 	}

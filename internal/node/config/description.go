@@ -11,6 +11,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/homestead-db/homestead/internal/base/membership"
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/node/kubernetes"
 	"github.com/homestead-db/homestead/internal/transport"
@@ -179,10 +180,9 @@ func (d *description) checkHosts(p *problems) {
 func (d *description) usesTLS() bool { return d.TLS == nil || *d.TLS }
 
 func (d *description) clusterFile(p *problems, founded *topology.Cluster) *clusterFile {
-	f := &clusterFile{Version: formatVersion, ID: NewClusterID(), Shards: d.Shards}
+	f := &clusterFile{Version: formatVersion, ID: NewClusterID(), Shards: d.Shards, Regions: d.regionNames()}
 	largest := 1
 	for _, region := range d.Regions {
-		f.Regions = append(f.Regions, region.Name)
 		largest = max(largest, len(region.Nodes))
 		for _, m := range region.Nodes {
 			f.Nodes = append(f.Nodes, nodeEntry{
@@ -199,7 +199,7 @@ func (d *description) clusterFile(p *problems, founded *topology.Cluster) *clust
 	}
 	f.Shards = cmp.Or(f.Shards, min(shardsPerNode*largest, topology.Slots))
 	if len(f.Regions) <= topology.MaxRegions { // else the count is the error to report
-		f.RTTMillis = d.roundTrips(p, f.Regions)
+		f.RTTMillis = d.roundTrips(p, f.Regions, founded)
 	}
 	return f
 }
@@ -208,11 +208,9 @@ func (d *description) clusterFile(p *problems, founded *topology.Cluster) *clust
 func (f *clusterFile) keepIdentities(p *problems, founded *topology.Cluster) {
 	f.ID, f.Shards = founded.ID, cmp.Or(f.Shards, founded.Shards)
 	p.require(f.Shards == founded.Shards, "the cluster was founded with %d shards, which cannot change", founded.Shards)
-	if !slices.Equal(slices.Sorted(slices.Values(f.Regions)), slices.Sorted(slices.Values(founded.Regions))) {
-		p.add("the cluster was founded with the regions %q, which cannot change", founded.Regions)
+	if !f.keepRegions(p, founded) {
 		return
 	}
-	f.Regions = founded.Regions
 	known, described := newClusterFile(founded).Nodes, f.Nodes
 	for i := range known {
 		known[i].Gone, known[i].ClientAddr, known[i].PeerAddr, known[i].ClusterAddr = true, "", "", ""
@@ -221,7 +219,7 @@ func (f *clusterFile) keepIdentities(p *problems, founded *topology.Cluster) {
 	for _, n := range described {
 		i := slices.IndexFunc(f.Nodes, func(old nodeEntry) bool { return old.Name == n.Name && old.Gone })
 		if i < 0 {
-			n.ID, n.Newcomer = f.newcomerID(n.Name), true
+			n.ID, n.Newcomer = f.newcomerID(n.Name), slices.Contains(founded.Regions, n.Region)
 			f.Nodes = append(f.Nodes, n)
 			continue
 		}
@@ -230,6 +228,22 @@ func (f *clusterFile) keepIdentities(p *problems, founded *topology.Cluster) {
 		old.Gone, old.ClientAddr, old.PeerAddr, old.ClusterAddr = false, n.ClientAddr, n.PeerAddr, n.ClusterAddr
 	}
 	slices.SortFunc(f.Nodes, func(a, b nodeEntry) int { return cmp.Compare(a.ID, b.ID) })
+}
+
+// keepRegions puts new ones last. One that is no longer described keeps its number, as its lane does.
+func (f *clusterFile) keepRegions(p *problems, founded *topology.Cluster) (ok bool) {
+	before := len(*p)
+	for i, name := range f.Regions {
+		p.require(slices.Index(f.Regions, name) == i, "region %q is listed twice", name)
+	}
+	added, gone := regionChanges(founded, f.Regions)
+	p.require(len(added) == 0 || len(gone) == 0,
+		"the description has gained the regions %q and lost %q, but a region cannot be renamed: make one of those changes at a time", added, gone)
+	p.require(len(gone) == 0 || len(f.Regions) >= min(len(founded.Founded()), membership.FewestRegions),
+		"without the regions %q, too few would be left for those to have been removed", gone)
+	f.Regions, f.Added = slices.Concat(founded.Regions, added), founded.Added+len(added)
+	p.require(len(f.Regions) <= topology.MaxRegions, "a cluster can have %d regions in its life, and those that were removed count", topology.MaxRegions)
+	return len(*p) == before
 }
 
 // newcomerID derives an id from a name. So an older copy of the file, which lacks some newcomers,
@@ -244,7 +258,7 @@ func (f *clusterFile) newcomerID(name string) topology.NodeID {
 }
 
 // roundTrips builds the table. Either region of a pair may give their figure.
-func (d *description) roundTrips(p *problems, regions []string) [][]float64 {
+func (d *description) roundTrips(p *problems, regions []string, founded *topology.Cluster) [][]float64 {
 	given := map[[2]string]float64{}
 	for _, region := range d.Regions {
 		for _, other := range slices.Sorted(maps.Keys(region.RTTMillis)) {
@@ -259,11 +273,29 @@ func (d *description) roundTrips(p *problems, regions []string) [][]float64 {
 			if !ok {
 				rtt, ok = given[[2]string{to, from}]
 			}
+			if !ok && (!slices.Contains(d.regionNames(), from) || !slices.Contains(d.regionNames(), to)) {
+				rtt, ok = formerRoundTrip(founded, a, b), true
+			}
 			p.require(ok || a >= b || from == to, "rtt_ms between %q and %q is missing", from, to)
 			table[a] = append(table[a], rtt)
 		}
 	}
 	return table
+}
+
+func (d *description) regionNames() (names []string) {
+	for _, region := range d.Regions {
+		names = append(names, region.Name)
+	}
+	return names
+}
+
+// formerRoundTrip is for a region that has left, whose lane stays with the nearest of those that it knew.
+func formerRoundTrip(founded *topology.Cluster, a, b int) float64 {
+	if max(a, b) >= len(founded.Regions) {
+		return float64(slices.Max(founded.RTT[min(a, b)]).Milliseconds())
+	}
+	return newClusterFile(founded).RTTMillis[a][b]
 }
 
 func (d *description) processFile(m member, region string, gateway bool) File {
@@ -288,4 +320,15 @@ func (d *description) processFile(m member, region string, gateway bool) File {
 		f.ClientTLS, f.PeerTLS = d.certificatesOf(m.Name)
 	}
 	return f
+}
+
+// regionChanges compares the regions that are described with those that were.
+func regionChanges(founded *topology.Cluster, names []string) (added, gone []string) {
+	added = slices.DeleteFunc(slices.Clone(names), func(name string) bool { return slices.Contains(founded.Regions, name) })
+	gone = slices.DeleteFunc(slices.Clone(founded.Regions), func(name string) bool {
+		region, _ := founded.RegionNamed(name)
+		described := func(n topology.Node) bool { return n.Region == region && n.PeerAddr != "" }
+		return slices.Contains(names, name) || !slices.ContainsFunc(slices.Concat(founded.Nodes, founded.Newcomers), described)
+	})
+	return added, gone
 }

@@ -39,6 +39,8 @@ func NewClusterID() string { return strings.ToLower(rand.Text()[:16]) }
 // whose certificates it revoked.
 type Generated struct {
 	Members, Removed []string
+	// NewRegions and GoneRegions are those that the description has gained and lost since the last run.
+	NewRegions, GoneRegions []string
 	// Manifests are the files for Kubernetes, if the description asks for any.
 	Manifests []string
 	// LacksClusterPorts says that the nodes have none only because they had none before.
@@ -98,6 +100,9 @@ func Generate(descriptionPath, out string) (*Generated, error) {
 	}
 	members := before.next(result.Members)
 	result.Removed = before.without(members)
+	if founded != nil {
+		result.NewRegions, result.GoneRegions = regionChanges(founded, d.regionNames())
+	}
 	if err := writeCluster(base.resolve(clusterFileName), plan.cluster, members); err != nil {
 		return nil, err
 	}

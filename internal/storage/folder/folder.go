@@ -54,7 +54,10 @@ type Folder struct {
 // Its identity covers all that gives meaning to the numbers in its data.
 func Check(dir string, c *topology.Cluster, self topology.Node) (f Folder, err error) {
 	first := fmt.Sprintf("cluster %s with %d shards, node %s\n", c.ID, c.Shards, self.Name) // all that v0.2.0 wrote
-	identity := fmt.Sprintf("%sid %d in %s, of the regions %s\n", first, self.ID, c.Regions[self.Region], strings.Join(c.Regions, " "))
+	identity := fmt.Sprintf("%sid %d in %s, of the regions %s\n", first, self.ID, c.Regions[self.Region], strings.Join(c.Founded(), " "))
+	if c.WasAdded(self.Region) {
+		identity += fmt.Sprintf("added as region %d\n", self.Region)
+	}
 
 	data, err := os.ReadFile(filepath.Join(dir, Identity))
 	if err != nil && !errors.Is(err, fs.ErrNotExist) && !directio.Unreadable(err) {
