@@ -138,8 +138,8 @@ func (m metrics) collectCells(s scrape, now status.Node) {
 		for id, l := range c.Lanes {
 			sum := &lanes[id]
 			sum.owned += oneIf(l.Writable && l.Owner == now.Region)
-			sum.unwritable += oneIf(!l.Writable)
-			sum.stale += oneIf(!l.Fresh)
+			sum.unwritable += oneIf(!l.Writable && !l.Unused)
+			sum.stale += oneIf(!l.Fresh && !l.Unused)
 			sum.lagMillis = max(sum.lagMillis, float64(l.LagMillis))
 		}
 	}

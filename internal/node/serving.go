@@ -7,11 +7,14 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/homestead-db/homestead/internal/base/membership"
 	"github.com/homestead-db/homestead/internal/base/partition"
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/core/call"
+	"github.com/homestead-db/homestead/internal/core/lane"
 	"github.com/homestead-db/homestead/internal/node/status"
 	"github.com/homestead-db/homestead/internal/redis/command"
+	"github.com/homestead-db/homestead/internal/redis/event"
 )
 
 // Whether a process serves is found out as a user would: by reading a key whose home is its own
@@ -35,9 +38,13 @@ func (n *node) probeShards(s *status.Node, home topology.Region, shards []topolo
 	cluster, keys := n.config.Cluster, probeKeys(n.config.Cluster, home)
 	for _, shard := range shards {
 		causes[shard] = "no replica has answered"
+		slot := partition.Slot(keys[shard])
+		if cluster.WasAdded(home) { // in whose lane only this partition starts out
+			keys[shard], slot = event.LanePartition(cluster, lane.ID(home)), cluster.SlotsOf(shard).First
+		}
 		backend{n}.Submit(&call.Call{
 			Request: call.Request{
-				Kind: call.BoundedRead, Stream: call.Stream(rand.Uint64()), Slot: partition.Slot(keys[shard]), Partition: keys[shard], NoMove: home != n.self.Region,
+				Kind: call.BoundedRead, Stream: call.Stream(rand.Uint64()), Slot: slot, Partition: keys[shard], NoMove: home != n.self.Region,
 				Program: command.Program{Commands: [][][]byte{{[]byte("EXISTS"), keys[shard]}}},
 			},
 			Uncounted: true, Done: func(c *call.Call) { ended <- c },
@@ -70,6 +77,9 @@ func (n *node) probe() status.Probe {
 	var failed [topology.MaxRegions]int
 	var probing sync.WaitGroup
 	for home := range topology.Region(len(cluster.Regions)) {
+		if !n.host.Directory().Membership().Present().Has(home) {
+			continue
+		}
 		probing.Go(func() { failed[home], _ = n.probeShards(new(status.Node), home, spreadShards(cluster, cluster.Shards)) })
 	}
 	probing.Wait()
@@ -110,6 +120,9 @@ func spreadShards(cluster *topology.Cluster, most int) []topology.Shard {
 func (n *node) whyNotServing(anywhere bool) []status.Wait {
 	if n.stopping.Load() {
 		return []status.Wait{shuttingDown}
+	}
+	if n.host.Directory().Membership().Stage(n.self.Region) != membership.Member {
+		return []status.Wait{{For: "its region to be a member of the cluster"}}
 	}
 	var s status.Node
 	shards := spreadShards(n.config.Cluster, sampledShards)

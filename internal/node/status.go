@@ -5,6 +5,7 @@ import (
 	"path/filepath"
 	"slices"
 
+	"github.com/homestead-db/homestead/internal/base/membership"
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/base/wire"
 	"github.com/homestead-db/homestead/internal/node/status"
@@ -68,7 +69,7 @@ func (n *node) status() status.Node {
 
 func (n *node) roster() status.Roster {
 	cluster := n.config.Cluster
-	r := status.Roster{Cluster: cluster.ID, Regions: cluster.Regions, Shards: cluster.Shards, FoundingZones: map[string][]string{}}
+	r := status.Roster{Cluster: cluster.ID, Shards: cluster.Shards, FoundingZones: map[string][]string{}, Stages: map[string]string{}}
 	if n.config.LinksFile != "" {
 		r.DevDir = filepath.Dir(n.config.LinksFile)
 	}
@@ -78,7 +79,15 @@ func (n *node) roster() status.Roster {
 		}
 	}
 	n.onHost(func() {
+		m := n.host.Directory().Membership()
 		for region, name := range cluster.Regions {
+			if stage := m.Stage(topology.Region(region)); stage != membership.Member {
+				r.Stages[name] = stage.String()
+			}
+			if !m.Present().Has(topology.Region(region)) {
+				continue
+			}
+			r.Regions = append(r.Regions, name)
 			for _, listed := range n.host.Directory().Record(topology.Region(region)).Nodes {
 				node, _ := n.lookup(listed.ID)
 				r.Nodes = append(r.Nodes, status.Member{Name: node.Name, Region: name, Addr: node.ClientAddr, Zone: node.Zone})

@@ -37,6 +37,9 @@ func (c *Cluster) awaitReady(ctx context.Context) error {
 			if err := c.checkAllAlive(); err != nil {
 				return err
 			}
+			if strings.Contains(why.Error(), "has been removed") {
+				break
+			}
 			if strings.Contains(why.Error(), "`homestead found`") {
 				why = errors.Join(why, n.order(ctx, "FOUND"))
 			}

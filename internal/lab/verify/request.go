@@ -1,6 +1,7 @@
 package verify
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"slices"
@@ -87,7 +88,7 @@ func (r *request) settle(reply resp.Value, err error) {
 		r.Outcome = history.OK
 	case !reply.IsError():
 		r.Outcome, r.Detail = history.Invalid, reply.String()
-	case reply.Code() == "TRYAGAIN", reply.Code() == "DISKFULL":
+	case reply.Code() == "TRYAGAIN", reply.Code() == "DISKFULL", r.Kind == history.Move && bytes.HasSuffix(reply.Bytes, []byte("has been removed")):
 		r.Outcome, r.Detail = history.Refused, string(reply.Bytes)
 	case reply.Code() == "UNKNOWN":
 		r.Outcome, r.Detail = history.Unknown, string(reply.Bytes)

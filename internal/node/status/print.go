@@ -27,7 +27,9 @@ func (c Cluster) Text(flags ...string) string {
 	_, _ = fmt.Fprintln(table, "REGION\tITS USERS CAN\tNODES UP\tCELLS LED\tLAG\tTHEIR HOME IS NOW")
 	for i, r := range c.Regions {
 		name, lag := r.Name, "-"
-		if r.DrainedCells > 0 {
+		if r.Stage != "" {
+			name += " (" + r.Stage + ")"
+		} else if r.DrainedCells > 0 {
 			name += " (drained)"
 		}
 		if r.LedCells > 0 {

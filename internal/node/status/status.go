@@ -29,6 +29,8 @@ type Roster struct {
 	Regions []string `json:"regions"`
 	Shards  int      `json:"shards"`
 	Nodes   []Member `json:"nodes"`
+	// Stages has those of the regions that are not members. Regions leaves out any that take no part.
+	Stages map[string]string `json:"stages,omitempty"`
 	// FoundingZones are those that each region began with.
 	FoundingZones map[string][]string `json:"founding_zones,omitempty"`
 	// DevDir is the folder of a cluster that "homestead dev" runs.
@@ -105,10 +107,13 @@ type Cluster struct {
 // Region describes a region's nodes and cells.
 type Region struct {
 	Name         string  `json:"name"`
+	Stage        string  `json:"stage,omitempty"` // while it is being added or removed
 	Service      Service `json:"service"`
 	ReadyNodes   int     `json:"ready_nodes"`
 	LedCells     int     `json:"led_cells"`
 	DrainedCells int     `json:"drained_cells"`
+	// RecoveringCells are led, but have yet to learn what they may have forgotten.
+	RecoveringCells int `json:"recovering_cells,omitempty"`
 	// ShortCells are the shards whose cells have fewer than three live replicas.
 	ShortCells []topology.Shard `json:"short_cells,omitempty"`
 	// CrowdedCells are those that are in fewer zones than the region allows. FewZones says that it allows under three.
@@ -196,7 +201,7 @@ func fullRegions(answers []Answer) (names []string) {
 }
 
 func summarizeRegion(name string, roster Roster, answers []Answer) Region {
-	r := Region{Name: name}
+	r := Region{Name: name, Stage: roster.Stages[name]}
 	led, drained := map[int]bool{}, map[int]bool{}
 	holders := map[topology.Shard][]Member{}
 	var copies []receiver.Progress
@@ -220,6 +225,9 @@ func summarizeRegion(name string, roster Roster, answers []Answer) Region {
 			holders[c.Shard] = append(holders[c.Shard], member)
 			if c.Copy != nil {
 				copies = append(copies, *c.Copy)
+			}
+			if c.Leads && c.InDoubt {
+				r.RecoveringCells++
 			}
 			if c.Drained {
 				drained[int(c.Shard)] = true

@@ -1,0 +1,325 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+	"text/tabwriter"
+	"time"
+
+	"github.com/redis/go-redis/v9"
+	"github.com/spf13/cobra"
+
+	"github.com/homestead-db/homestead/internal/base/membership"
+	"github.com/homestead-db/homestead/internal/core/directory"
+	"github.com/homestead-db/homestead/internal/node/status"
+)
+
+// newRegionTimeout is how long a new region's nodes get to list themselves, once all others know of them.
+const newRegionTimeout = 30 * time.Second
+
+func newRegionsCommand() *cobra.Command {
+	var target adminTarget
+	var asJSON bool
+	cmd := &cobra.Command{
+		Use:   "regions --addr NODE",
+		Short: "List, add and remove regions",
+		Args:  cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			options, err := target.options(cmd)
+			if err != nil {
+				return err
+			}
+			var all []directory.RegionStatus
+			if err := askJSON(cmd.Context(), options, "REGIONS", &all); err != nil {
+				return fmt.Errorf("%s: %w", options.Addr, err)
+			} else if asJSON {
+				return json.NewEncoder(cmd.OutOrStdout()).Encode(all)
+			}
+			table := tabwriter.NewWriter(cmd.OutOrStdout(), 0, 0, 2, ' ', 0)
+			_, _ = fmt.Fprintln(table, "REGION\tSTAGE")
+			for _, r := range all {
+				_, _ = fmt.Fprintf(table, "%s\t%s\n", r.Name, describeStages(r))
+			}
+			return table.Flush()
+		},
+	}
+	target.addFlags(cmd)
+	cmd.Flags().BoolVar(&asJSON, "json", false, "print JSON")
+	cmd.AddCommand(
+		newRegionChangeCommand((*regionChange).add, &cobra.Command{
+			Use:   "add NAME --addr NODE",
+			Short: "Copy the data to a new region, and then make it a member",
+			Long: `Copy the data to a new region, and then make it a member.
+
+First describe the region, run "homestead init", copy every node's folder to its
+host, and start the new nodes. Give --addr a node of a present member.
+
+Nodes that still run with the former topology.toml are restarted in place, one
+in each region at a time. The command is safe to interrupt and to repeat.`,
+		}),
+		newRegionChangeCommand((*regionChange).remove, &cobra.Command{
+			Use:   "remove NAME --addr NODE",
+			Short: "Take a region out of the cluster for good, whether it runs or not",
+			Long: `Take a region out of the cluster for good, whether it runs or not.
+
+No write is lost, and keys whose tags name the region go on working. At least three
+regions must be left, and all of those must be working. Give --addr a node in one.
+
+This cannot be undone. The command is safe to interrupt and to repeat.`,
+		}),
+	)
+	return cmd
+}
+
+func newRegionChangeCommand(run func(*regionChange, context.Context) error, cmd *cobra.Command) *cobra.Command {
+	var target adminTarget
+	var c regionChange
+	target.addFlags(cmd)
+	cmd.Flags().BoolVar(&c.detach, "no-wait", false, "return once the order is stored; the cluster carries it out either way")
+	cmd.Args = cobra.ExactArgs(1)
+	cmd.RunE = func(cmd *cobra.Command, names []string) (err error) {
+		c.name, c.out, c.progress = names[0], cmd.OutOrStdout(), cmd.ErrOrStderr()
+		if c.options, err = target.options(cmd); err != nil {
+			return err
+		} else if local, err := askRegion(cmd.Context(), c.options); err != nil {
+			return err
+		} else if err = directory.CheckFormat(local.Format); err != nil {
+			return err
+		} else if err = c.askRegion(cmd.Context()); err != nil {
+			return err
+		}
+		return run(&c, cmd.Context())
+	}
+	return cmd
+}
+
+// A regionChange is one use of either command.
+type regionChange struct {
+	name          string
+	detach        bool
+	options       redis.Options
+	out, progress io.Writer
+	said          string
+
+	// These are as last seen. The region is zero while the node at --addr does not list it.
+	cluster status.Cluster
+	region  directory.RegionStatus
+}
+
+func describeStages(r directory.RegionStatus) string {
+	var parts []string
+	for stage := range membership.Removed + 1 {
+		if n := r.Shards[stage.String()]; n > 0 {
+			parts = append(parts, fmt.Sprintf("%s in %d", stage, n))
+		}
+	}
+	if len(parts) < 2 {
+		return r.Stage
+	}
+	return strings.Join(parts, ", ") + " of the shards"
+}
+
+func (c *regionChange) find(all []directory.RegionStatus) (found directory.RegionStatus) {
+	if i := slices.IndexFunc(all, func(r directory.RegionStatus) bool { return r.Name == c.name }); i >= 0 {
+		found = all[i]
+	}
+	return found
+}
+
+func (c *regionChange) askRegion(ctx context.Context) error {
+	var all []directory.RegionStatus
+	if err := askJSON(ctx, c.options, "REGIONS", &all); err != nil {
+		return fmt.Errorf("%s: %w", c.options.Addr, err)
+	}
+	c.region = c.find(all)
+	return nil
+}
+
+func (c *regionChange) at(stages ...membership.Stage) bool {
+	return slices.ContainsFunc(stages, func(s membership.Stage) bool { return s.String() == c.region.Stage })
+}
+
+func (c *regionChange) say(line string) {
+	if line != c.said {
+		c.said = line
+		_, _ = fmt.Fprintln(c.progress, line)
+	}
+}
+
+// await repeats a step, and shows why, until it succeeds or is refused.
+func (c *regionChange) await(ctx context.Context, step func() error) error {
+	for {
+		err := step()
+		if err == nil || strings.Contains(err.Error(), directory.RefusalPrefix) {
+			return err
+		}
+		select {
+		case <-ctx.Done():
+			return errors.New("interrupted: `homestead regions` shows how far it has come, and the same command goes on from there")
+		case <-time.After(nodesPollInterval):
+			c.say(err.Error())
+		}
+	}
+}
+
+func (c *regionChange) send(ctx context.Context, addr, verb string) error {
+	options := c.options
+	options.Addr = addr
+	return c.await(ctx, func() error {
+		if _, err := askAdmin(ctx, options, verb, c.name); err != nil {
+			return fmt.Errorf("%s: %w", addr, err)
+		}
+		return nil
+	})
+}
+
+// order gives one, and follows it to a stage.
+func (c *regionChange) order(ctx context.Context, verb string, goal membership.Stage, outcome string) error {
+	err := c.send(ctx, c.options.Addr, verb)
+	if err == nil && c.detach {
+		outcome = "The order is stored. `homestead regions` shows its progress."
+	} else if err == nil {
+		err = c.await(ctx, func() error { return c.reached(ctx, goal) })
+	}
+	if err == nil {
+		_, err = fmt.Fprintln(c.out, outcome)
+	}
+	return err
+}
+
+func (c *regionChange) reached(ctx context.Context, goal membership.Stage) (err error) {
+	if err = c.askRegion(ctx); err != nil || c.at(goal) {
+		return err
+	} else if goal == membership.Member && c.at(membership.Draining, membership.Barred, membership.Removed) {
+		return directory.Refuse("%s is being removed again", c.name)
+	} else if c.cluster, err = askCluster(ctx, c.options); err != nil {
+		return err
+	}
+	line := c.name + ": " + describeStages(c.region)
+	for _, r := range c.cluster.Regions {
+		if r.Name == c.name && r.Copying != nil {
+			line += "; " + r.Copying.String()
+		}
+	}
+	if names := c.notWorking(); names != "" {
+		line += "; waiting for " + names + ": see `homestead status`"
+	}
+	return errors.New(line)
+}
+
+// notWorking lists the other regions that have a cell with no leader, or one that is recovering.
+func (c *regionChange) notWorking() string {
+	var names []string
+	for _, r := range c.cluster.Regions {
+		if r.Name != c.name && r.Stage != membership.Copying.String() && (r.LedCells < c.cluster.Shards || r.RecoveringCells > 0) {
+			names = append(names, r.Name)
+		}
+	}
+	return strings.Join(names, " and ")
+}
+
+func (c *regionChange) remove(ctx context.Context) error {
+	if c.at(membership.Member) {
+		if err := c.awaitBriefly(ctx, func() string {
+			if names := c.notWorking(); names != "" {
+				return fmt.Sprintf("some shards in %s are down or recovering, and may need what only %s has", names, c.name)
+			}
+			return ""
+		}); err != nil {
+			return err
+		}
+	}
+	return c.order(ctx, "REMOVE-REGION", membership.Removed,
+		c.name+" is removed. Stop its nodes and gateways, take it out of the cluster's description, and run `homestead init`.")
+}
+
+// awaitBriefly refuses the change for an obstacle in the cluster's status that outlasts an election or a restart.
+func (c *regionChange) awaitBriefly(ctx context.Context, obstacle func() string) error {
+	began := time.Now()
+	return c.await(ctx, func() (err error) {
+		if c.cluster, err = askCluster(ctx, c.options); err != nil || obstacle() == "" {
+			return err
+		} else if time.Since(began) > arrivalTimeout {
+			return directory.Refuse("%s: see `homestead status`", obstacle())
+		}
+		return errors.New(obstacle())
+	})
+}
+
+func (c *regionChange) add(ctx context.Context) error {
+	if c.region.Name == "" || c.at(membership.Listed) {
+		if err := c.relistAll(ctx); err != nil {
+			return err
+		} else if err := c.send(ctx, c.options.Addr, "LIST-REGION"); err != nil { // which may be a gateway's
+			return err
+		}
+		began := time.Now()
+		if err := c.await(ctx, func() error {
+			if err := c.askRegion(ctx); err != nil || time.Since(began) > newRegionTimeout {
+				return err
+			} else if c.region.Name == "" {
+				return errRestarting
+			} else if len(c.region.Unlisting) == 0 {
+				return nil
+			}
+			return fmt.Errorf("waiting for %d nodes, such as %s, to report that they know of %s", len(c.region.Unlisting), c.region.Unlisting[0], c.name)
+		}); err != nil {
+			return err
+		}
+	}
+	return c.order(ctx, "ADD-REGION", membership.Member, c.name+" is a member. Send its users there, and their homes will follow them.")
+}
+
+func (c *regionChange) unready() string {
+	for _, r := range c.cluster.Regions {
+		if i := slices.IndexFunc(r.Nodes, func(n status.NodeHealth) bool { return !n.Ready }); i >= 0 {
+			return r.Nodes[i].Name + " is not ready, so no other node can be restarted"
+		}
+	}
+	return ""
+}
+
+var errRestarting = errors.New("waiting for every node to be ready")
+
+// relistAll restarts the nodes that do not list the region, one in each region at a time, and only while all are ready.
+func (c *regionChange) relistAll(ctx context.Context) error {
+	if err := c.awaitBriefly(ctx, c.unready); err != nil {
+		return err
+	}
+	return c.await(ctx, func() (err error) {
+		roster, err := askRoster(ctx, c.options)
+		if err != nil {
+			return errRestarting
+		}
+		// A node that lists it has stopped already, so the status that follows cannot be from before that.
+		lists, errs := askEach[[]directory.RegionStatus](ctx, c.options, roster.Addrs(), "REGIONS")
+		if c.cluster, err = askCluster(ctx, c.options); cmp.Or(errors.Join(errs...), err) != nil || c.unready() != "" {
+			return errRestarting
+		}
+		restarting, left := map[string]status.Member{}, 0 // the last of each region
+		for i, node := range roster.Nodes {
+			if c.find(lists[i]).Name == "" {
+				restarting[node.Region], left = node, left+1
+			}
+		}
+		if left == 0 {
+			return nil
+		}
+		var names []string
+		for _, node := range roster.Nodes {
+			if restarting[node.Region] == node {
+				if err := c.send(ctx, node.Addr, "LIST-REGION"); err != nil {
+					return err
+				}
+				names = append(names, node.Name)
+			}
+		}
+		return fmt.Errorf("restarting %s with the new topology.toml; %d more after those", strings.Join(names, ", "), left-len(names))
+	})
+}
