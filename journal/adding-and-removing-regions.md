@@ -52,6 +52,8 @@ A lane is never removed, so tokens and cursors stay valid. An added lane has no 
 - A recovery kept a report from a region that did not count, and never asked for a later one. It then waited for that region's folders for ever: one seed in 700.
 - The first tests were too weak. With the wait for every cell's commit, the second recovery or the bar taken out of the code, the scripts and eight seeds still passed. `lane/regions_test.go` now fails for each.
 
+A second reading found [four more faults](bug-removed-and-forgotten-regions.md).
+
 ## The simulation
 
 1,600 further seeds that all add or remove regions found no loss and no wrong answer. One made no progress, as did one of the first 700. In both, a cell with damaged members waited for an operator before any order had been stored. They look like [a damaged leader of stale members](bug-damaged-leader-of-stale-members.md), but were not traced to it.

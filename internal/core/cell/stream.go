@@ -3,6 +3,7 @@ package cell
 import (
 	"time"
 
+	"github.com/homestead-db/homestead/internal/base/membership"
 	"github.com/homestead-db/homestead/internal/base/timing"
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/base/wire"
@@ -24,6 +25,8 @@ func (s streamed) Leader() topology.NodeID   { return s.group.Leader() }
 func (s streamed) Unfit() string {
 	if s.group.Retired() || s.group.Presuming() || s.dispute.Silenced() {
 		return "its place in its cell"
+	} else if s.env.Membership().Merge(s.lanes.Membership).Stage(s.self.Region) == membership.Removed {
+		return "an operator to stop it, as its region has been removed"
 	}
 	return s.waiting(nil)
 }

@@ -11,7 +11,7 @@ import (
 // on others in between. Every other region recorded that, and heeds it no longer: see Admits. But a region that moved with
 // it, and has also returned, knows nothing. So two cells that have resumed ignore each other until one is *endorsed*:
 //
-//   - by a cell that answers it, and is neither in doubt nor has resumed itself, or
+//   - by a voter that answers it, and is neither in doubt nor has resumed itself, or
 //   - by all other cells, if they have, or
 //   - by an operator. A region that is silent may be lost, or the only one that knows better, and no cell can tell which.
 //
@@ -29,12 +29,12 @@ func (e *Replicator) trusts(p *peer, resumed bool, message wire.Value) bool {
 	if _, report := message.(*Report); beacon || report {
 		p.resumed = resumed
 	}
-	// A region that has yet to join may have missed a recovery.
+	// A region that has yet to join may have missed a recovery. So may a barred one, if it has been removed since.
 	holders := e.membership.Holders().Without(e.self)
 	if beacon && e.resumed() && holders.Has(p.region) &&
 		!b.InDoubt && b.Echo.Replicator == e.id && e.learnRecoveries(b.Recoveries) { // any other may be from before the move
 		e.endorsers = e.endorsers.With(p.region)
-		if !resumed || holders&^e.endorsers == 0 && e.unheardOutsiders() == 0 {
+		if !resumed && e.membership.Voters().Has(p.region) || holders&^e.endorsers == 0 && e.unheardOutsiders() == 0 {
 			e.Endorse()
 		}
 	}

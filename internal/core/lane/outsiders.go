@@ -10,6 +10,7 @@ import (
 
 // If every cell that one counts has restarted, all may be on disks from before some region counted. So it then neither
 // recovers nor is endorsed until each other region in its file has said what it knows, unless that has been removed.
+// A recovery also waits for them if just one cell has kept serving: see needsOutsiders.
 
 // outsiders is a replicator's dealings with those.
 type outsiders struct {
@@ -22,6 +23,12 @@ func (e *Replicator) unheardOutsiders() (regions topology.RegionSet) {
 		regions = regions.With(p.region)
 	}
 	return regions &^ (e.membership.Counting() | e.membership.Reached(membership.Removed) | e.outsiders.answered)
+}
+
+// needsOutsiders reports whether too few voters have kept serving for a recovery to be sure that it knows which regions count.
+// Any one may have been removed, and never heard so, unless it was one of only two. A second would know of that.
+func (e *Replicator) needsOutsiders(r *recovery) bool {
+	return e.servingVoters(r) < min(2, len(e.counted))
 }
 
 func (e *Replicator) askOutsiders(now time.Duration) {
