@@ -20,6 +20,9 @@ const balanceInterval = 25 * time.Millisecond
 // coalescingLoad is the share of one core from which a node's shards count as busy.
 const coalescingLoad = 0.25
 
+// fullMachine is the share of its processors' time from which a machine has no room for another thread.
+const fullMachine = 0.88
+
 // There may be a reactor for each processor. Those are counted before any reactor has added its own.
 var (
 	processors  = runtime.GOMAXPROCS(0)
@@ -110,9 +113,11 @@ func (n *node) measureLoads(now time.Duration) []float64 {
 		allBusy += busy[number]
 	}
 	r.busiest.Add(int64(slices.Max(busy[:])))
-	// A reactor that waits for a core looks busy too, and another would only make that worse.
-	used := processorTime()
-	scale := min(1, float64(used-r.used)/float64(allBusy+1)) / float64(now-r.measuredAt)
+	// A reactor that waits for a core looks busy too. On a full machine, another would only make that worse.
+	used, scale := processorTime(), 1/float64(now-r.measuredAt)
+	if n.Supply().Taken > fullMachine {
+		scale *= min(1, float64(used-r.used)/float64(allBusy+1))
+	}
 	r.measuredAt, r.used = now, used
 	// What else the loop did goes to its peers' account, and what else another reactor did to all its jobs'.
 	r.loads[0] = float64(max(0, busy[0]-accounted[0]))
