@@ -71,6 +71,8 @@ This was first made an assumption, and then a known issue, because waiting faile
 
 A recovery now waits for an emptied cell's folders unless some cell has kept serving: one that is neither in doubt nor awaits an endorsement. The first trial asked for `declare-lost` in every region. Only the empty region's folders can show the move, so one order there is enough, as it already was for a region that stays silent. The first trial also missed the case in which the old machines have not rebooted, which the model now covers by emptying one region of three.
 
+The rule first ran in every format, and then the saved clusters of earlier releases that lack a region's folders no longer opened without an order. It now begins with format 6. Folders that were left behind before the upgrade was finished are judged as their own release would have, and so still have the fault.
+
 The wait can be long, and a member that [stood aside for a loaded copy](bug-copy-loaded-in-doubt.md) came back after a few seconds without entries, which cost the others that copy. The waiting cell now logs a seal each second that changes nothing.
 
 The tests that expected no order keep their faults, and now check the wait, give the order, and find the write. `TestOneLostRegionAndADiskInEachOtherNeedNobody` lost its reboot of one region, and `TestARegionThatIsLostAsAllRestartNeedsOneOrder` has its former faults.
