@@ -8,6 +8,7 @@ One host has room for neither the users nor the disks of the main job, and its n
 2. Where does a node's time go with 10 million users, twelve shards, TLS and a real network? One host's profiles, with 300,000 users and six shards, may point at the wrong costs.
 3. Do the peak, the burst and the faults pass there?
 4. What holds a node up in the seconds in which it refuses, while its machine has idle cores?
+5. Once twelve nodes refuse nothing in a short burst: do 48 carry all 40 million users through the whole peak and burst?
 
 ## The machines
 
