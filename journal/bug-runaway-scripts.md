@@ -51,6 +51,8 @@ Reads are now close to unharmed. The slowest writes still take up to 2.6 times a
 
 `BenchmarkRunaways` has six connections repeat one endless script, beside 96 that read and write, on eight cores. Each run that allocates set off two collections, whose pauses reached 11 ms. So a script that meets a limit twice within 8 s now gets no long time or large heap for 4 s. Its short calls go on. A longer rest for the large heap itself would also refuse every other script that needs it.
 
+At first the rest held everywhere. So one user whose data made a shared script overrun kept every other user's long runs of it refused. Two overruns in one partition now rest only that one. Two such users can still rest it for all. The table is from before that change.
+
 | Neighbours' p99 of reads and writes, ms | Before | After |
 |---|--:|--:|
 | No script | 1.4, 65.9 | 1.4 to 2.9, 68.4 to 69.5 |

@@ -151,8 +151,20 @@ func TestAScriptThatKeepsRunningAwayGetsNoQuota(t *testing.T) {
 		_ = s.unlessBusy(call, func() error { return ErrTime })
 		got = append(got, s.take(q, call))
 	}
-	s.overruns.last.Load()[0] = time.Now().Add(-runawayRest)
+	s.overruns.last.Load()[0].at = time.Now().Add(-runawayRest)
 	if got = append(got, s.take(q, call)); !slices.Equal(got, []bool{true, false, true}) {
 		t.Errorf("after one runaway, two, and a rest: %v", got)
+	}
+}
+
+func TestOnePartitionsRunawaysRestNoOtherPartition(t *testing.T) {
+	s, q := must(compile("return 1")), make(quota, 9)
+	var got []bool
+	for _, name := range []string{"p", "p", "p", "q"} {
+		_ = s.unlessBusy(Call{Partition: []byte(name)}, func() error { return ErrTime })
+		got = append(got, s.take(q, Call{Partition: []byte("other")}))
+	}
+	if !slices.Equal(got, []bool{true, true, true, false}) {
+		t.Errorf("after three runaways in one partition, and one in a second: %v", got)
 	}
 }

@@ -34,7 +34,7 @@ func (q quota) take(patience time.Duration) bool {
 }
 
 func (s *Script) take(q quota, call Call) bool {
-	return (call.Partition == nil || !s.overruns.resting()) && q.take(call.Patience)
+	return (call.Partition == nil || !s.overruns.resting(call.Partition)) && q.take(call.Patience)
 }
 
 func (q quota) leave() { <-q }
@@ -52,7 +52,7 @@ var (
 func (s *Script) unlessBusy(call Call, run func() error) error {
 	hash := maphash.String(seed, s.SHA) ^ maphash.Bytes(seed, call.Partition)
 	mark := &turnedAway[hash%uint64(len(turnedAway))]
-	if mark.Load() == hash && (longTime.full() || largeHeap.full() || s.overruns.resting()) {
+	if mark.Load() == hash && (longTime.full() || largeHeap.full() || s.overruns.resting(call.Partition)) {
 		time.Sleep(call.Patience)
 		return ErrBusy
 	}
@@ -61,26 +61,33 @@ func (s *Script) unlessBusy(call Call, run func() error) error {
 	if errors.Is(err, ErrBusy) {
 		mark.Store(hash)
 	} else if errors.Is(err, ErrTime) || errors.Is(err, ErrMemory) {
-		s.overruns.note()
+		s.overruns.note(call.Partition)
 	}
 	return err
 }
 
 // overruns are the last two times that a script met a limit. A client with a bug sends it again and again,
-// and each run holds a core, or sets off the collector. So after two in a row it gets no quota for a while.
-type overruns struct{ last atomic.Pointer[[2]time.Time] }
+// and each run holds a core, or sets off the collector. So after two close together it gets no quota for a while.
+// If both were in one partition, that one's data may be the cause, and the others go on.
+type overruns struct{ last atomic.Pointer[[2]overrun] }
+
+type overrun struct {
+	at        time.Time
+	partition uint64 // its hash
+}
 
 const runawayRest = 4 * time.Second
 
-func (r *overruns) note() {
-	times := [2]time.Time{time.Now()}
+func (r *overruns) note(partition []byte) {
+	both := [2]overrun{{time.Now(), maphash.Bytes(seed, partition)}}
 	if last := r.last.Load(); last != nil {
-		times[1] = last[0]
+		both[1] = last[0]
 	}
-	r.last.Store(&times)
+	r.last.Store(&both)
 }
 
-func (r *overruns) resting() bool {
+func (r *overruns) resting(partition []byte) bool {
 	last := r.last.Load()
-	return last != nil && time.Since(last[0]) < runawayRest && last[0].Sub(last[1]) < 2*runawayRest
+	return last != nil && time.Since(last[0].at) < runawayRest && last[0].at.Sub(last[1].at) < 2*runawayRest &&
+		(last[0].partition != last[1].partition || last[0].partition == maphash.Bytes(seed, partition))
 }
