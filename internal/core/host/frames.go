@@ -106,7 +106,7 @@ func (h *Host) intercept(from topology.NodeID, events []Event) (rest []Event) {
 	}
 	for _, e := range events {
 		if m, ok := e.message.(*proxy.Reads); ok && !m.Answer {
-			s.batches.Answer(m, h)
+			s.batches.Answer(m, h, h.env.Now)
 			reply(e.shard, m)
 			m.Release()
 		} else if m, ok := e.message.(*router.Dispatch); !ok || !h.router.Intercept(e.shard, m, &s.outcome) {

@@ -2,14 +2,20 @@ package proxy
 
 import (
 	"slices"
+	"time"
 
 	"github.com/homestead-db/homestead/internal/base/partition"
 	"github.com/homestead-db/homestead/internal/core/call"
 	"github.com/homestead-db/homestead/internal/redis/command"
 )
 
-// maxReplyBytes bounds a message's replies. Calls fetch larger ones in pieces.
-const maxReplyBytes = 128 << 10
+const (
+	// maxReplyBytes bounds a message's replies. Calls fetch larger ones in pieces.
+	maxReplyBytes = 128 << 10
+	// maxTime is when no more of a message's reads are begun, as all the sender's other clients wait behind it.
+	// The rest become calls, which take turns.
+	maxTime = 500 * time.Microsecond
+)
 
 // An Answerer has the memory for answering messages. The zero value is ready for use.
 type Answerer struct {
@@ -19,13 +25,14 @@ type Answerer struct {
 	call     call.Call
 	commands [1][][]byte
 	replies  []byte
+	stopAt   time.Duration
 }
 
 // Answer turns a question into its answer, which lasts until the next.
-func (a *Answerer) Answer(m *Reads, data call.Reader) {
-	m.Answer, a.replies, a.lookups.Stream = true, a.replies[:0], m.Stream
+func (a *Answerer) Answer(m *Reads, data call.Reader, now func() time.Duration) {
+	m.Answer, a.replies, a.lookups.Stream, a.stopAt = true, a.replies[:0], m.Stream, now()+maxTime
 	for some := range slices.Chunk(m.All, call.MaxLookups) {
-		more := a.lookUp(some, data) && a.run(some, m.RESP3, data)
+		more := a.lookUp(some, data) && a.run(some, m.RESP3, data, now)
 		if a.lookups.Reset(); !more {
 			return
 		}
@@ -53,8 +60,8 @@ func (a *Answerer) lookUp(reads []Read, data call.Reader) bool {
 	return true
 }
 
-// run reports whether there is room for more.
-func (a *Answerer) run(reads []Read, resp3 bool, data call.Reader) bool {
+// run reports whether there is room and time for more.
+func (a *Answerer) run(reads []Read, resp3 bool, data call.Reader, now func() time.Duration) bool {
 	var void call.SlotSet
 	for i := range reads {
 		r, l, start := &reads[i], &a.lookups.Keys[i], len(a.replies)
@@ -64,6 +71,9 @@ func (a *Answerer) run(reads []Read, resp3 bool, data call.Reader) bool {
 			out, answered = a.runner.RunPlain(a.specs[i], r.Words, l.Stored, &a.lookups.Env, resp3, out)
 		}
 		if !answered {
+			if now() >= a.stopAt {
+				return false
+			}
 			void.Add(l.Slot) // as it may show something newer than their records
 			out, answered = a.tryRead(r, l, resp3, data)
 		}
@@ -73,7 +83,7 @@ func (a *Answerer) run(reads []Read, resp3 bool, data call.Reader) bool {
 			a.replies, r.Reply = out, out[start:]
 		}
 	}
-	return true
+	return len(reads) == call.MaxLookups && now() < a.stopAt
 }
 
 func (a *Answerer) tryRead(r *Read, l *call.Lookup, resp3 bool, data call.Reader) (replies []byte, answered bool) {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/core/call"
@@ -42,9 +43,22 @@ func TestNoReplyIsOlderThanAnEarlierOneOfItsSlot(t *testing.T) {
 		{"get"}:                                                           {""},
 	} {
 		m := readsOf(*commands...)
-		new(Answerer).Answer(&m, byName{})
+		new(Answerer).Answer(&m, byName{}, func() time.Duration { return 0 })
 		if !slices.EqualFunc(m.All, want, func(r Read, want string) bool { return string(r.Reply) == want }) {
 			t.Errorf("%q got %v", *commands, m.All)
+		}
+	}
+}
+
+func TestSlowReadsAreLeftToCalls(t *testing.T) {
+	for read, want := range map[string]int{"get spread{a}": 3, "get {a}": 4 * call.MaxLookups} {
+		m, clock := readsOf(slices.Repeat([]string{read}, MaxReads)...), time.Duration(0)
+		new(Answerer).Answer(&m, byName{}, func() time.Duration {
+			clock += maxTime / 4
+			return clock
+		})
+		if got := slices.IndexFunc(m.All, func(r Read) bool { return len(r.Reply) == 0 }); got != want {
+			t.Errorf("the first %q with no reply is at %d, want %d", read, got, want)
 		}
 	}
 }

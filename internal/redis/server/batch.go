@@ -20,6 +20,7 @@ import (
 // Those may be as old as the batch. A call may change them, or show something newer, so it
 // voids those of its slot. A wait voids all.
 type batch struct {
+	long     bool // so it may have up to proxy.MaxReads
 	requests []request
 	words    [][]byte
 	lookups  call.Lookups
@@ -53,9 +54,13 @@ var doSpec = command.Lookup([]byte("hs.do"))
 
 // runBatch runs the first few requests in buf, unless the first is unusual or incomplete. It returns their size.
 func (c *conn) runBatch(buf []byte) (size int) {
-	w, b := c.work, &c.work.batch
+	c.borrowLongBatch(buf)
+	defer c.endBatch()
+	w, b := c.work, c.work.batch
 	if c.parseBatch(buf); len(b.requests) == 0 {
 		return 0
+	} else if len(b.requests) >= call.MaxLookups {
+		c.passesMany = len(b.passed.batches) > 0
 	}
 	c.parser.Reset(c.parser.Limits) // which may have begun on the first
 	c.passOn()
@@ -72,15 +77,14 @@ func (c *conn) runBatch(buf []byte) (size int) {
 			c.throttle()
 		}
 	}
-	b.reset()
 	return size
 }
 
 // parseBatch takes more requests if some have to wait for other nodes.
 func (c *conn) parseBatch(buf []byte) {
-	b, limits := &c.work.batch, c.parser.Limits
+	b, limits := c.work.batch, c.parser.Limits
 	limits.Words, b.passed.layout = min(limits.Words, proxy.MaxWords), c.layoutForReads()
-	for b.void.Clear(); len(b.requests) < call.MaxLookups || len(b.passed.batches) > 0 && len(b.requests) < proxy.MaxReads; {
+	for b.void.Clear(); len(b.requests) < call.MaxLookups || b.long && len(b.passed.batches) > 0 && len(b.requests) < proxy.MaxReads; {
 		first := len(b.words)
 		words, size := resp.AppendWords(b.words, buf, limits)
 		if size == 0 {
@@ -171,7 +175,7 @@ func (c *conn) readPlain(r *request) bool {
 }
 
 func (c *conn) appendPlain(out []byte, r *request) (_ []byte, answered bool) {
-	b, cursors := &c.work.batch, r.key.Cursors
+	b, cursors := c.work.batch, r.key.Cursors
 	var reply []byte
 	if r.asked != nil {
 		reply, cursors = r.asked.All[r.index].Reply, &r.asked.All[r.index].Cursors

@@ -41,7 +41,8 @@ type workspace struct {
 
 	ran uint64 // requests since the connection's count was brought up to date
 
-	batch batch
+	batch    *batch // its own, unless it has borrowed a long one
+	ownBatch batch
 
 	// The request in hand.
 	spec     *command.Spec
@@ -54,7 +55,11 @@ type workspace struct {
 	tally activity.Tally
 }
 
-var workspaces = sync.Pool{New: func() any { return &workspace{in: make([]byte, 0, readBytes)} }}
+var workspaces = sync.Pool{New: func() any {
+	w := &workspace{in: make([]byte, 0, readBytes)}
+	w.batch = &w.ownBatch
+	return w
+}}
 
 func borrowWorkspace() *workspace { return workspaces.Get().(*workspace) }
 

@@ -2,16 +2,48 @@ package server
 
 import (
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/homestead-db/homestead/internal/base/topology"
+	"github.com/homestead-db/homestead/internal/core/call"
 	"github.com/homestead-db/homestead/internal/core/proxy"
 	"github.com/homestead-db/homestead/internal/sys/fiber"
 )
 
 // maxPassedBytes is the size of the largest request that is passed on without a call.
 const maxPassedBytes = 2 << 10
+
+// maxLongBatches may have more than call.MaxLookups requests at once. One takes up to a megabyte that
+// the budget does not count, for as long as any of its requests waits.
+const maxLongBatches = 256
+
+// longBatches are kept apart, so that no workspace's own batch grows.
+var longBatches = sync.Pool{New: func() any { return &batch{long: true} }}
+
+// borrowLongBatch replaces the workspace's batch, if a pipeline of passed-on reads seems to go on in the input.
+func (c *conn) borrowLongBatch(input []byte) {
+	const leastBytes = len("*2\r\n$3\r\nGET\r\n$1\r\nk\r\n")
+	if !c.passesMany || len(input) <= call.MaxLookups*leastBytes {
+		return
+	}
+	if c.server.longBatches.Add(1) > maxLongBatches {
+		c.server.longBatches.Add(-1)
+		return
+	}
+	c.work.batch = longBatches.Get().(*batch)
+}
+
+// endBatch forgets the workspace's batch, and gives it back if it was borrowed.
+func (c *conn) endBatch() {
+	w := c.work
+	if w.batch.reset(); w.batch.long {
+		longBatches.Put(w.batch)
+		w.batch = &w.ownBatch
+		c.server.longBatches.Add(-1)
+	}
+}
 
 // passedReads are those of a batch that other nodes are asked to answer.
 type passedReads struct {
@@ -32,11 +64,15 @@ func (c *conn) layoutForReads() *topology.Layout {
 // askLeader adds a plain read to the batch for its shard's leader, if that is another node.
 func (c *conn) askLeader(r *request) {
 	p, o := &c.work.batch.passed, &c.server.options
-	if p.layout == nil || r.size > maxPassedBytes {
+	if p.layout == nil {
 		return
 	}
 	node := p.layout.Shards[o.Cluster.ShardOf(r.key.Slot)].Leader.Node
-	if node == 0 || node == o.Self.ID || !o.Backend.Unhindered(c.stream(), &r.key) {
+	if node == 0 || node == o.Self.ID {
+		return
+	} else if r.size > maxPassedBytes || !o.Backend.Unhindered(c.stream(), &r.key) {
+		// If this node takes the lead meanwhile, its record is newer than the replies behind it. A call voids those.
+		r.spec, r.key.Plain = nil, false
 		return
 	}
 	var b *proxy.Batch

@@ -1,8 +1,13 @@
 package server
 
 import (
+	"bytes"
+	"slices"
+	"strings"
 	"testing"
+	"time"
 
+	"github.com/homestead-db/homestead/internal/base/partition"
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/base/wire"
 	"github.com/homestead-db/homestead/internal/core/call"
@@ -12,9 +17,11 @@ import (
 
 func (*fakeBackend) Unhindered(call.Stream, *call.Lookup) bool { return true }
 
+func stoppedClock() time.Duration { return 0 }
+
 func (b *fakeBackend) PassOn(batch *proxy.Batch) {
 	go func() {
-		new(proxy.Answerer).Answer(&batch.Reads, b)
+		new(proxy.Answerer).Answer(&batch.Reads, b, stoppedClock)
 		batch.Done()
 	}()
 }
@@ -73,4 +80,46 @@ func TestAWaitGivesUpTheRepliesBehindIt(t *testing.T) {
 	r.awaitConn("it keeps no reply", func(c *conn) bool { return c.work != nil && len(c.work.batch.passed.batches) == 0 })
 	r.dial().play("SET b 1 -> OK\nRPUSH c x -> 1")
 	p.expect(`["c" "x"]`, `"1"`)
+}
+
+// An heirBackend takes the lead, and a write, just after the former leader has answered.
+type heirBackend struct{ *fakeBackend }
+
+func (b heirBackend) PassOn(batch *proxy.Batch) {
+	new(proxy.Answerer).Answer(&batch.Reads, b, stoppedClock)
+	name := []byte("b")
+	write := &call.Call{Request: call.Request{Kind: call.Write, Partition: name, Slot: partition.Slot(name)}}
+	write.Program.Commands = [][][]byte{bytes.Fields([]byte("HSET b f new"))}
+	b.locked(func() { b.run(write) })
+	batch.Done()
+}
+
+func TestAReadThatStaysHereIsFollowedByNoOlderReply(t *testing.T) {
+	p := startRig(t, func(o *Options, _ *limits) { o.Backend = heirBackend{o.Backend.(*fakeBackend)} }).dial()
+	p.play("HSET b f old -> 1")
+	p.send("HMGET b f "+strings.Repeat("g", maxPassedBytes), "HGET b f")
+	if first, second := p.receive().String(), p.receive().String(); strings.Contains(first, "new") && !strings.Contains(second, "new") {
+		t.Errorf("it read %s, and then %s", first, second)
+	}
+}
+
+func TestFewConnectionsHoldALongBatch(t *testing.T) {
+	const reads = 4 * call.MaxLookups
+	r := startGatewayRig(t, nil)
+	for range maxLongBatches + 16 {
+		p := r.dial()
+		p.play("PING -> PONG")
+		p.send(append(slices.Repeat([]string{"GET b"}, reads), "BLPOP c 0")...)
+		p.expect(slices.Repeat([]string{"nil"}, reads)...)
+	}
+	long := 0
+	for _, c := range r.connections() {
+		if c.mu.Lock(); c.work != nil && len(c.work.batch.requests) > call.MaxLookups {
+			long++
+		}
+		c.mu.Unlock()
+	}
+	if long == 0 || long > maxLongBatches {
+		t.Errorf("%d have one", long)
+	}
 }

@@ -362,7 +362,7 @@ func (c *conn) mayFollow(name []byte) bool {
 
 // inputBehind returns what has been read behind the running request, unless that is too much.
 func (c *conn) inputBehind() (input []byte, known bool) {
-	b := &c.work.batch
+	b := c.work.batch
 	if c.backlog.bytes > maxSearchedBytes {
 		return nil, false
 	}

@@ -138,6 +138,8 @@ type Server struct {
 
 	budget                                            *budget.Budget
 	rejected, dropped, authFailures, refused, unknown atomic.Uint64
+	// longBatches counts those in use.
+	longBatches atomic.Int32
 	// lineMoved says that the first in line for the budget has read replies or had its turn, since the patrol last looked.
 	lineMoved atomic.Bool
 	// settling is set once a stop lets no more transactions begin: see parting.go.
