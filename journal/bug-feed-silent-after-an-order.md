@@ -21,3 +21,7 @@ Comparing cursors would give a gap only where something was lost, and none after
 The operator in `TestEventsUnderFaults` gives such orders in about a fifth of the seeds, and gives up no confirmed write. Its consumers now get `GAP` there. So the test reads those streams again with `XRANGE`, and checks them as before.
 
 **A restore of folders** was silent too, as it is no order. A stream now notes the founding, and records a gap at the first append or check under another, which is within a second. Using the repair above would have given one gap for each shard. `TestTheManualsRestore` checks it on real processes.
+
+**A feed that is wholly gone** gave a plain `XREAD` nil, as any missing key does. After a whole restore, the cluster has no trace of the feed, so only the reader's ID can show it. An error for any missing key named like `feed:{user:42}` would break applications that have such streams of their own. So a feed's sequence numbers now begin at a billion, and the error needs both that and the name. It costs up to nine bytes for each ID in a reply. A reader that makes up its ID from a date still gets nil, until the feed is created again. `TestAPlainReaderOfAFeedThatIsGoneGetsAnError` failed before.
+
+The longer IDs changed the course of a simulated seed, and showed a mistake in its audit. When one shard ran out of log, the audit also blamed a relay of another, whose count had risen 30 s earlier for an order. It now notes the counts after each order too.

@@ -36,7 +36,8 @@ type bazaar struct {
 	// broken is the first promise that a consumer found broken.
 	broken error
 	// gaps counts the times that a relay has given up on a shard's logs, and was right to.
-	gaps int
+	gaps    int
+	repairs int
 }
 
 func wordsOf(words []string) (args [][]byte) {
@@ -155,10 +156,12 @@ func (b *bazaar) createFeed() {
 func (b *bazaar) auditGaps(known map[*outbox.Relay]uint64) {
 	b.after(millisecond, func() { b.auditGaps(known) })
 	gaps := b.coverage["the feeds have a gap, as no replica's log goes back to where they stopped"]
-	if gaps == b.gaps {
+	repairs := b.coverage["the feeds have a gap, as an order may have given up data"] // which relays count too
+	gaveUp := gaps != b.gaps
+	if !gaveUp && repairs == b.repairs {
 		return
 	}
-	b.gaps = gaps
+	b.gaps, b.repairs = gaps, repairs
 	var replicas []*cell.Cell
 	for _, p := range b.nodes() {
 		replicas = append(replicas, p.cells()...)
@@ -167,7 +170,7 @@ func (b *bazaar) auditGaps(known map[*outbox.Relay]uint64) {
 		before := known[c.Relay()]
 		known[c.Relay()] = c.Relay().Status().Gaps
 		for _, other := range replicas {
-			if known[c.Relay()] > before && other.Shard() == c.Shard() {
+			if gaveUp && known[c.Relay()] > before && other.Shard() == c.Shard() {
 				other.Stream().Serve(&stream.Request{Op: stream.Read, Cursor: c.Relay().Start()}, func(read *stream.Response) {
 					b.expect(len(read.Entries) == 0, "the feeds got a gap, though a replica of shard %d has their changes", c.Shard())
 				})

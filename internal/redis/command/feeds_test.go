@@ -203,12 +203,35 @@ func TestAReaderThatFallsBehindAFeedGetsAnError(t *testing.T) {
 	s.check("xreadgroup group quick c streams feed:{f:0} >", "*1 …")
 	s.check("xreadgroup group quick c streams feed:{f:0} 0", "-GAP …")
 	s.check("xreadgroup group slow c streams feed:{f:0} >", "-GAP …")
-	s.check("xread streams feed:{f:0} 1800000000000-1", "-GAP …")
-	s.check("xread streams feed:{f:0} 1800000000000-2", "*1 …")
+	s.check("xread streams feed:{f:0} 1800000000000-1000000001", "-GAP …")
+	s.check("xread streams feed:{f:0} 1800000000000-1000000002", "*1 …")
 	s.check("xread streams feed:{f:0} 0", "*1 …")
 	s.check("xgroup setid feed:{f:0} slow 0", "+OK")
 	s.check("xreadgroup group slow c streams feed:{f:0} >", "*1 …")
 	s.expect(program(Ready, "xread streams feed:{f:0} 1-1"), ":2147483647")
+}
+
+func TestAPlainReaderOfAFeedThatIsGoneGetsAnError(t *testing.T) {
+	h := newFedHome(t)
+	h.stream.env.NowMillis++
+	h.expectNews("set {p}a 1", "[key {p}a op set type string value 1 version 1]")
+	read := "xread streams " + feedKey + " " + h.lastID
+	h.stream.check(read, "*-1")
+	h.onStream(event.Remove, nil)
+	restored := newHome(t)
+	restored.enter([]byte("f:0"))
+	for _, s := range []*home{h.stream, restored} {
+		s.check(read, "-GAP …")
+		s.expect(program(Ready, read), ":2147483647")
+		s.check("xgroup create "+feedKey+" g $ mkstream", "+OK")
+		s.check(read, "-GAP …")
+
+		// An application's own stream may have such a name, or such an ID.
+		for _, id := range []string{"0", "$", "1800000000000-7", "1800000000000-18446744073709551615"} {
+			s.check("xread streams "+feedKey+" "+id, "*-1")
+		}
+		s.check("xread streams jobs:{f:0} "+h.lastID, "*-1")
+	}
 }
 
 func TestAStreamGoesOnAfterDataIsGivenUp(t *testing.T) {

@@ -33,6 +33,8 @@ const (
 	scrubMillis = 60 * 60 * 1000
 	// feedReplyBytes is the size at which XREAD and XREADGROUP stop, whatever their COUNT.
 	feedReplyBytes = 1 << 20
+	// firstFeedSequence is that of a feed's first ID in each millisecond. Once a feed is gone, nothing else shows that an ID was its.
+	firstFeedSequence = 1_000_000_000
 )
 
 var erasureRows = section{erasureTag}
@@ -231,6 +233,7 @@ func (s *stream) appendBatch(encoded []byte) error {
 
 func (s *stream) takeID() streamID {
 	s.lastID, _ = s.nextID(newID{anyMillis: true})
+	s.lastID.sequence = max(s.lastID.sequence, firstFeedSequence)
 	return s.lastID
 }
 
@@ -244,9 +247,16 @@ func (s *stream) expire(oldest streamID) {
 	}
 }
 
+// lacksFeedOf reports whether an ID is from a feed that this key no longer has.
+func (s *stream) lacksFeedOf(id streamID) bool {
+	return s.lastID.zero() && id.sequence/firstFeedSequence == 1 && bytes.HasPrefix(s.key, []byte(event.KeyPrefix))
+}
+
 // errGap returns the error, if any, for a reader that has had the entries up to an ID.
 func (s *stream) errGap(after streamID, remedy string) error {
-	if !after.before(s.lost) {
+	if s.lacksFeedOf(after) {
+		return replyError("GAP the feed of '" + quote(s.key) + "' has been dropped or lost; create it again, and read from 0")
+	} else if !after.before(s.lost) {
 		return nil
 	}
 	return replyError("GAP the feed no longer has the entries up to " + string(s.lost.appendText(nil)) + " of '" + quote(s.key) + "'; " + remedy)

@@ -98,7 +98,7 @@ func (r *Runner) runReady(condition [][]byte) error {
 	q, err := parseStreamRead(condition)
 	for i := range q.keys {
 		switch p, err := q.open(r, i); {
-		case err != nil && (q.grouped || p.stream != nil && p.fed): // its stream, its group or its place has gone
+		case err != nil && (q.grouped || p.stream != nil && (p.fed || p.lacksFeedOf(p.after))): // its stream, its group or its place has gone
 			ready = everyone
 		case err != nil || p.unread().count() == 0:
 		case !q.grouped:

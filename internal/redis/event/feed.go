@@ -46,9 +46,12 @@ func (f *Feed) Code(c *wire.Codec) {
 	c.Bool(&f.Retired)
 }
 
+// KeyPrefix begins every Key.
+const KeyPrefix = "feed:{"
+
 // Key returns that of one of the feed's streams.
 func (f *Feed) Key(stream int) []byte {
-	return []byte("feed:{" + f.Name + ":" + strconv.Itoa(stream) + "}")
+	return []byte(KeyPrefix + f.Name + ":" + strconv.Itoa(stream) + "}")
 }
 
 // A Catalog lists the feeds. The master is in one partition. Each lane of each shard has a copy, which it writes
