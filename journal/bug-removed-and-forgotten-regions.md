@@ -20,3 +20,8 @@ Regions on old disks wait for one that they no longer know to have been added, a
 ## Backups stopped
 
 Followers write the backup, and only a leader knew that its region had been removed. The follower went on renewing its hold, with nothing to read, so no other region took over. In `operator/removed_region_keeps_running.py`, the backup had none of 100 writes that were 30 s old. The earlier script had stopped the removed nodes before it looked. No replica of a removed region now serves readers.
+
+## Two more, from a third reading
+
+- **A barred region could witness a `vouch`.** Some other region must record the generation, or a later recovery could choose a lower one, and be outranked by an old disk. A barred region may have been removed already, and then no recovery asks it. The witness must now be a voter. `TestABarredRegionIsNoWitnessToAVouch` shows the rule. No script goes on to the loss.
+- **Two regions could be left.** A region that is being added counts toward the three that a removal must leave, but giving it up was never refused. It now is, if it is taking another's place. Refusing the first removal instead would let a dead region block both changes. A cluster that has only ever had two can still give up its third.

@@ -118,6 +118,9 @@ func (d *Directory) check(o Order) error {
 		return Refuse("another region is still being added or removed: see `homestead regions`")
 	case !o.Add && m.Homes().Has(o.Region) && m.Staying().Len() <= membership.FewestRegions:
 		return Refuse("fewer than %d regions would be left, and none could then be taken over: add another first", membership.FewestRegions)
+	case !o.Add && m.Joining().Has(o.Region) && m.Staying().Len() <= min(membership.FewestRegions, m.Homes().Len()):
+		return Refuse("%s is taking the place of a region that was removed, and fewer than %d regions would be left: "+
+			"start its nodes, on other hosts and with empty folders if need be", name, membership.FewestRegions)
 	}
 	return nil
 }

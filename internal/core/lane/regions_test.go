@@ -105,3 +105,21 @@ func TestABidderThatIsBarredGivesUp(t *testing.T) {
 		t.Fatal("it has taken the lane over, with a promise from a cell that had barred it")
 	}
 }
+
+// It may have been removed since, and no later recovery would then learn of the generation that it had recorded.
+func TestABarredRegionIsNoWitnessToAVouch(t *testing.T) {
+	s := newShard(t)
+	c := s.cells[0]
+	s.lose = func(m letter) bool { return !m.involves(0) || !m.involves(3) }
+	c.hear(membership.Draining, membership.Barred)
+	s.run(100 * time.Millisecond)
+	c.reform()
+	c.replicator.Vouch()
+	if s.run(3 * time.Second); !c.replicator.InDoubt() {
+		t.Fatal("the cell went on in a generation that only a barred region has recorded")
+	}
+	s.lose = func(m letter) bool { return m.involves(2) }
+	if s.run(time.Second); c.replicator.InDoubt() {
+		t.Fatal("a voter's record was not enough")
+	}
+}

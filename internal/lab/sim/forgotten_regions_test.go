@@ -93,3 +93,25 @@ func TestARemovedRegionServesNoBackup(t *testing.T) {
 		}
 	})
 }
+
+func TestARegionThatWasDeclaredLostBeforeItStartedCanBeAdded(t *testing.T) {
+	t.Parallel()
+	playOn(t, growingLayout(), scriptSeeds, func(w *world) {
+		partition, start := w.homed(usWest, "user"), w.wipe(w.nodesIn(euNorth)...)
+		w.expectNext(usWest, partition, 0)
+		rebooted := slices.Concat(w.in(usWest), w.in(usEast))
+		for _, p := range rebooted {
+			p.file = nil // while eu-west keeps the one without eu-north
+		}
+		w.unattended = true
+		w.reboot(rebooted...)()
+		w.run(5 * second)
+		for region := range euWest {
+			w.insist(region, call.DeclareLost, euNorth)
+		}
+		w.expectNext(usWest, partition, 1)
+		start()
+		w.carryOut(adding(euNorth))
+		w.expectNext(euNorth, partition, 2)
+	})
+}

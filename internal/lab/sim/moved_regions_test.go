@@ -287,3 +287,25 @@ func TestFoldersThatWereGivenUpServeNothingOldBesideAnEmptiedRegion(t *testing.T
 		})
 	}
 }
+
+// That wait begins with format 6, which an upgraded cluster's founding does not name. The emptied region has to hear of it.
+func TestAnUpgradedClusterWaitsForAnEmptiedRegionToo(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(4) {
+		w := newWorld(newRandom(seed), referenceLayout(), flaggedTrace())
+		w.foundOutdated(5 * second)
+		if err := w.attempt(func() {
+			w.run(15 * second)
+			w.expectSeen("the format has risen")
+			m, partition, west := w.unattendedMounts(), w.homed(usWest, "user"), w.nodesIn(usWest)
+			w.expect(west[0].life.host.Founding().ID().Format() < 6, "the cluster began in the new format")
+			w.expectNext(usWest, partition, 0)
+			all(m.swap(west...), stops[seed%2](w, w.outside(usWest)...), w.kill(w.gateway(usWest)))()
+			w.expectWaitFor(partition, west...)
+			m.swap(west...)()
+			w.expectNext(usWest, partition, 1)
+		}); err != nil {
+			t.Fatalf("seed %d: %v", seed, err)
+		}
+	}
+}

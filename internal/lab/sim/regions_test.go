@@ -178,6 +178,34 @@ func TestTwoRemovalsAtOnceLeaveThreeRegions(t *testing.T) {
 	})
 }
 
+func TestARegionThatReplacesAnotherCannotBeGivenUp(t *testing.T) {
+	playOn(t, growingLayout(), scriptSeeds, func(w *world) {
+		r := w.resize(adding(euNorth))
+		w.until("the order", func() bool { return len(r.orders) == 0 })
+		restart := w.kill(w.nodesIn(euNorth)...)
+		w.wipe(w.nodesIn(euWest)...)
+		w.carryOut(removing(euWest))
+		outcome := w.leader(usWest).give(removing(euNorth))
+		w.run(second)
+		w.expect(strings.Contains(fmt.Sprint(*outcome), "taking the place"), "the order ended in %v", *outcome)
+		restart()
+		w.await(recoveryTime, r.unfinished)
+	})
+}
+
+func TestAnAdditionCanBeGivenUp(t *testing.T) {
+	for _, added := range regions(euWest, euNorth) {
+		l := growingLayout()
+		l.regions = int(added) + 1
+		playOn(t, l, 1, func(w *world) {
+			r := w.resize(adding(added))
+			w.until("the order", func() bool { return len(r.orders) == 0 })
+			w.kill(w.nodesIn(added)...)
+			w.carryOut(removing(added))
+		})
+	}
+}
+
 // atEachStage runs a script once for each step of adding eu-north and removing eu-west, just as some cell takes it.
 func atEachStage(t *testing.T, script func(w *world)) {
 	for _, step := range []struct {
