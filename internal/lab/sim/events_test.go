@@ -36,7 +36,8 @@ type bazaar struct {
 	// broken is the first promise that a consumer found broken.
 	broken error
 	// gaps counts the times that a relay has given up on a shard's logs, and was right to.
-	gaps    int
+	gaps int
+	// repairs counts the gaps that followed orders.
 	repairs int
 }
 
