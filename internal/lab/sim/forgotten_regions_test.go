@@ -115,3 +115,24 @@ func TestARegionThatWasDeclaredLostBeforeItStartedCanBeAdded(t *testing.T) {
 		w.expectNext(euNorth, partition, 2)
 	})
 }
+
+func TestOldDisksWithTheirOldFilesWaitForAnAddedRegion(t *testing.T) {
+	t.Parallel()
+	playBug(t, "old-disks-with-an-old-topology", growingLayout(), "the old disks went on", func(w *world) {
+		founders, restore, file := w.memberNodes(), w.backUp(), w.gateway(usWest).file
+		w.carryOut(adding(euNorth))
+		w.await(recoveryTime, w.unsettled)
+		partition := w.homed(usWest, "user")
+		w.expectNext(usWest, partition, 0)
+		w.run(second)
+
+		w.isolate(euNorth, bothWays)
+		restart := all(w.reboot(w.outside(euNorth)...), restore(founders...))
+		for _, p := range w.outside(euNorth) {
+			p.file = file
+		}
+		restart()
+		w.run(10 * second)
+		w.expect(w.wait(w.write(w.gateway(usWest), partition)).Outcome != history.OK, "the old disks went on without the last write")
+	})
+}
