@@ -113,11 +113,14 @@ func TestWhatArrivesWhileALoopPausesIsServed(t *testing.T) {
 	}
 }
 
-// The loop's timer keeps its sleeps short.
+// The loop's timer keeps it busy, and its sleeps short.
 func TestADedicatedLoopBringsAProcessorAndHoldsUpNoCollection(t *testing.T) {
 	before, l := runtime.GOMAXPROCS(0), must(NewDedicated())
 	var timer *Timer
-	timer = l.NewTimer(func() { timer.Set(Now() + time.Millisecond) })
+	timer = l.NewTimer(func() {
+		time.Sleep(time.Millisecond)
+		timer.Set(Now() + time.Millisecond)
+	})
 	timer.Set(0)
 	onLoop(t, run(t, l), func() {})
 	for range 20 {

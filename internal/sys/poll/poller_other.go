@@ -6,6 +6,7 @@ import (
 	"errors"
 	"math"
 	"os"
+	"runtime"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -48,6 +49,7 @@ func (p *poller) run(work func() (stop bool)) {
 }
 
 func (p *poller) pause(d time.Duration) { time.Sleep(d) }
+func (p *poller) yield()                { runtime.Gosched() }
 
 func (p *poller) add(*Watch) error    { return nil }
 func (p *poller) remove(*Watch)       {}
