@@ -10,9 +10,11 @@ import (
 
 // An entry crosses eleven links and is written to twelve logs, so its owner compresses its effects, once.
 // Snappy's encoder gives the same bytes on every processor, as a simulation's seeds need.
+//
+// These limits are part of the format, as decoding refuses whatever is outside them.
 const (
 	// Fewer bytes hardly repeat themselves. More are one large write, which would hold up the reactor.
-	minCompressedBytes, maxCompressedBytes = 256, 4 * entryBytes
+	minCompressedBytes, maxCompressedBytes = 256, 1 << 20
 	// Batches, windows and turns are measured in the bytes of entries, and must still bound the work of applying them.
 	maxCompressionRatio = 8
 )
