@@ -60,6 +60,7 @@ func (n *node) startCoordinator() (stop func()) {
 	running.Go(func() { every(ctx, measureInterval, s.measure) })
 	running.Go(func() { every(ctx, tendInterval, s.tend) })
 	running.Go(func() { every(ctx, tendInterval, n.store.Scrub) })
+	running.Go(func() { every(ctx, tendInterval, n.store.TendMemory) })
 	running.Go(func() { every(ctx, tendInterval, func() { s.reclaim(ctx) }) })
 	n.tendBucket(ctx, &running)
 	return func() {
@@ -119,7 +120,6 @@ func (s *coordinator) tend() {
 	s.store.SetThrifty(s.Now() < s.thriftyUntil)
 }
 
-// reclaim may take minutes.
 func (s *coordinator) reclaim(ctx context.Context) {
 	if err := s.store.Reclaim(ctx, s.disk.MergeBytes); err != nil && ctx.Err() == nil {
 		world{s.node}.Fail(fmt.Errorf("reclaiming room: %w", err))

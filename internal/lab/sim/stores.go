@@ -20,6 +20,7 @@ func (l *life) reclaimEverySecond(s *store.Store) {
 	l.after(second, func() {
 		l.do(func() {
 			if l.frozen.shut == 0 {
+				s.TendMemory()
 				if err := s.Reclaim(context.Background(), func() int64 { return math.MaxInt64 }); err != nil {
 					l.Fail(err)
 				}

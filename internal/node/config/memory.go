@@ -43,6 +43,12 @@ func defaultMemoryBytes(machine, heapLimit, processes int64) int64 {
 	return max(min(bytes, heapLimit/3)/processes, MinMemoryBytes)
 }
 
+// BorrowedMemoryBytes returns how much of a memory setting is beyond a quarter of this machine. The caches
+// give that up to the log's index, which after a long lag would otherwise leave calls no room.
+func BorrowedMemoryBytes(memoryBytes int64) int64 {
+	return max(0, memoryBytes-cmp.Or(MachineMemoryBytes(), math.MaxInt64)/4)
+}
+
 // checkMemory refuses caches that could not fit. They fill slowly, so the process would
 // otherwise be killed, or do nothing but collect garbage, long after it was deployed.
 func (p *problems) checkMemory(bytes int64) {

@@ -184,7 +184,7 @@ func changeSizes(t *testing.T, reclaims bool) {
 			slack := int64(limit / 2)
 			if reclaims {
 				slack = limit / wasteShare
-				check(s.Reclaim(t.Context(), func() int64 { return 1 << 30 }))
+				s.TendMemory()
 			}
 			if cached, waste := s.Stats().CachedBytes, s.budget.heap.WasteBytes(); cached > limit || cached+waste > limit+slack {
 				t.Fatalf("with values of %d bytes, %d are cached and %d wasted", size, cached, waste)

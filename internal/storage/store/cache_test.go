@@ -82,6 +82,25 @@ func TestAFollowerIsWarmAndOldOrdersEvictNoCart(t *testing.T) {
 	}
 }
 
+func TestTheCacheGivesTheLogsIndexWhatItHasBorrowed(t *testing.T) {
+	const limit = 1 << 20
+	s := NewMemoryWithCache(limit)
+	s.budget.borrowedBytes = limit * 5 / 8
+	sh := openShard(s, testSlots)
+	sh.SetWarm(true)
+	for _, c := range []struct{ index, cached int64 }{{0, limit}, {limit / 4, limit * 3 / 4}, {limit, limit * 3 / 8}, {0, limit}} {
+		s.SetLogIndexBytes(c.index)
+		for i := range 2 * limit >> 10 {
+			if check(sh.Apply(appendPut(nil, testSlots.First, Records, fmt.Append(nil, i), make([]byte, 1<<10)))); i%32 == 31 {
+				check(sh.Freeze(nil).Write())
+			}
+		}
+		if cached := s.Stats().CachedBytes; cached > c.cached || cached < c.cached*3/4 || sh.WorthPreloading() {
+			t.Errorf("beside an index of %d bytes, %d are cached, or more would be loaded in vain", c.index, cached)
+		}
+	}
+}
+
 func TestOldIndexesEvictNoCart(t *testing.T) {
 	for _, leads := range []bool{true, false} {
 		s := NewMemory()

@@ -180,6 +180,10 @@ func playToACrowd(t *testing.T, seed uint64) {
 	repeat("upkeep", func() error {
 		return cmp.Or(s.Reclaim(t.Context(), func() int64 { return math.MaxInt64 }), live.Load().Damage())
 	})
+	repeat("the care of memory", func() error {
+		s.TendMemory()
+		return nil
+	})
 	repeat("a preload", func() error { return live.Load().Preload() })
 	repeat("a power cut", func() error {
 		least := int(saved.Load())

@@ -117,6 +117,7 @@ func runModel(t *testing.T, seed uint64, steps int, s *Store, crash func(*Store)
 			m.advanceCheckpoint()
 		case n < 940:
 			m.store.SetThrifty(n%2 == 0)
+			m.store.TendMemory()
 			check(m.store.Reclaim(t.Context(), m.amidCollection))
 		case n < 955:
 			m.snapshots = append(m.snapshots, heldSnapshot{m.shard.Snapshot(), m.applied})

@@ -63,6 +63,7 @@ func TestTwinsInHashAreToldApart(t *testing.T) {
 				save()
 			case n < 78:
 				s.SetThrifty(true)
+				s.TendMemory()
 				check(s.Reclaim(t.Context(), func() int64 {
 					change()
 					save()
