@@ -30,6 +30,7 @@ with contextlib.ExitStack() as stack:
         time.sleep(0.002)
     c.power_off("west-2", sig=signal.SIGKILL)  # so it lacks what follows
     conn.load(("SET", k, 800) for k in keys)
+    conn.load([("SET", "note:{west/u1}", "Zq7-xW3_jK9")])  # The log compresses the balances, but not this. It has them if it has this.
     for _ in range(5000):
         if said("west-3", "has left its cell"):
             break
@@ -44,7 +45,7 @@ with contextlib.ExitStack() as stack:
     store.reboot()
     for n in "west-1", *c.regions["east"]:
         shutil.rmtree(c.data(n))
-    logged = sum(open(c.data("west-4") + "/log/" + f, "rb").read().count(b"800") for f in os.listdir(c.data("west-4") + "/log")) >= len(keys)
+    logged = any(b"Zq7-xW3_jK9" in open(c.data("west-4") + "/log/" + f, "rb").read() for f in os.listdir(c.data("west-4") + "/log"))
     need(logged, "west-4 did not log the writes")
     c.start(*c.names())
     healthy = c.confirm_move("west-2", 30)  # as one region of two is lost, and the other has rebooted
