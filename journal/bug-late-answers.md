@@ -33,3 +33,5 @@ A request that cannot run in time is either late or refused. `redis-cli --pipe` 
 After a power cut, the checker had ten answers of 2.0 to 2.2 s from one node, for requests that were sent within 60 ms of each other. We take it that the node stood still for half a second, which is too short to count as a pause. A request was dated as it was read, so those got a fresh 1.7 s.
 
 For a second after a reactor has stalled, it now asks the kernel when each socket's last input came, and takes that off the call's time. Asking always would cost every request a system call. A connection that went on sending through the stall gains nothing, as only its newest input has a date. `TestAStallCountsAgainstTheRequestsThatLayInTheSocket` shows it.
+
+At first that also counted waits that the node had excused, such as a patient client's behind its own blocking command. After any stall of 20 ms, such a request could lose a second of its time. The age now stops at the last excuse: see `TestAStallCountsNoTimeThatWasExcused`.

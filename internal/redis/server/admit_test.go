@@ -97,29 +97,51 @@ func TestLiveTrafficIsNoBatchAfterAStall(t *testing.T) {
 	}
 }
 
-func TestAStallCountsAgainstTheRequestsThatLayInTheSocket(t *testing.T) {
+// waitInSocket returns the time that is counted against a request which arrives during a stall. That ends with atEnd.
+func waitInSocket(t *testing.T, stall time.Duration, atEnd func(*backlog)) time.Duration {
 	if runtime.GOOS != "linux" {
 		t.Skip("the system does not date input")
 	}
-	const stall = 200 * time.Millisecond
 	r := startRig(t, nil)
 	p := r.dial()
 	p.play("PING -> PONG")
 	r.backend.hold()
+	c := r.connections()[0]
 	stalled, sent := make(chan struct{}), make(chan struct{})
 	r.options.Loop.Post(func() {
 		close(stalled)
 		<-sent
 		r.pulse.beat.Store(int64(poll.Now() + time.Hour)) // so that a busy host makes no pause of it
 		time.Sleep(stall)
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		atEnd(&c.backlog)
 	})
 	<-stalled
 	p.send("INCR k")
 	close(sent)
 	calls := r.backend.take(t, 1)
-	if calls[0].Waited < stall/2 {
-		t.Errorf("it has waited only %v", calls[0].Waited)
-	}
+	waited := calls[0].Waited
 	r.backend.answer(calls)
 	p.expect("1")
+	return waited
+}
+
+func TestAStallCountsAgainstTheRequestsThatLayInTheSocket(t *testing.T) {
+	const stall = 200 * time.Millisecond
+	if waited := waitInSocket(t, stall, func(*backlog) {}); waited < stall/2 {
+		t.Errorf("it has waited only %v", waited)
+	}
+}
+
+// As for a request that a patient client has sent behind a blocking command.
+func TestAStallCountsNoTimeThatWasExcused(t *testing.T) {
+	excused := make(chan time.Duration, 1)
+	waited := waitInSocket(t, 200*time.Millisecond, func(b *backlog) {
+		b.excuse(poll.Now())
+		excused <- b.excused
+	})
+	if most := poll.Now() - <-excused; waited > most {
+		t.Errorf("it has waited %v, of %v since it was excused", waited, most)
+	}
 }

@@ -96,7 +96,7 @@ func (c *conn) receive(buf []byte) (n int, err error) {
 			}
 			b.arrived, b.deep, b.stream = c.now, n == len(buf) && n >= readBytes/2, b.stream && n == len(buf)
 			if b.unseen = 0; c.task.Loop().Stalled(c.now) {
-				b.unseen = c.socket.InputAge()
+				b.unseen = min(c.socket.InputAge(), c.now-b.excused)
 			}
 			b.count(n, c.now)
 		}
