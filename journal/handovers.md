@@ -55,6 +55,17 @@ The router now lets a write overtake as a read does, alone in its stream. One wi
 
 In the simulation above, the longest write of a user with none under way now takes 77 ms. A user who writes every 4 ms still waits up to 133, and so does a write that returns data or comes from another region.
 
+These rules have no model, and the usual seeds try them little, as their few users nearly always have a write under way. `TestEarlyWritesUnderFaults` has more users, and strikes each handover with a fault. Its 600 seeds had 4,103 early openings, of which 645 were replaced, and no wrong answer. Removing one rule at a time shows what it can see:
+
+| Without the rule that | Seeds that fail |
+|---|---|
+| Written slots wait | 30 of 30 |
+| A stream with a call at the old leader waits | 25 of 30 |
+| Only a `ONCE` write is taken back by its router | 20 of 30 |
+| The opening must have the same term, and not only the same position | 1 of 40 |
+| A plain entry in the opening's place takes the writes back; only writes go early | None. Tests in `forward` cover both. |
+| A session that has seen the opening waits; the old channel must be empty; a write with strays does not overtake; an overtaker's strays are weighed | None. These rest on reading. |
+
 ## A region that was ready late
 
 A region that had been paused took 17 s to get its lanes back, where the manual says 3 to 9. Each cell first returned its lead to the usual node, which then began to count its steadiness from nothing. That count is now passed on too.

@@ -47,17 +47,22 @@ func playOn(t *testing.T, l layout, seeds uint64, script func(w *world)) {
 		seeds = 1
 	}
 	for seed := range seeds {
-		w := newWorld(newRandom(seed), l, flaggedTrace())
-		err := w.attempt(func() {
-			w.await(recoveryTime, w.unsettled)
-			w.run(1500 * millisecond) // for the leases that new leaders assume to end
-			clear(w.coverage)
-			script(w)
-			w.conclude()
-		})
-		if err != nil {
-			t.Fatalf("seed %d: %v", seed, err)
-		}
+		playSeed(t, l, seed, script)
+	}
+}
+
+func playSeed(t *testing.T, l layout, seed uint64, script func(w *world)) {
+	t.Helper()
+	w := newWorld(newRandom(seed), l, flaggedTrace())
+	err := w.attempt(func() {
+		w.await(recoveryTime, w.unsettled)
+		w.run(1500 * millisecond) // for the leases that new leaders assume to end
+		clear(w.coverage)
+		script(w)
+		w.conclude()
+	})
+	if err != nil {
+		t.Fatalf("seed %d: %v", seed, err)
 	}
 }
 
