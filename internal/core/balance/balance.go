@@ -87,6 +87,8 @@ type Move struct {
 	Share Percent
 	// Planned is how many leads the giver is planned to have, as is about any other node.
 	Planned int
+	// Returning is how many of the giver's leads only await their turn to go back to their planned nodes.
+	Returning int
 }
 
 // fits reports whether the taker would be comfortable, or at least no busier than the giver is.
@@ -108,9 +110,11 @@ func (m Move) roomy() bool {
 }
 
 // Spreads reports whether the move shares out the leads of a node that is away. A node that lacks some
-// of its own may be ill, or only just back, and takes no others.
+// of its own may be ill, or only just back, and takes no others. Nor does one on a machine that would be
+// crowded, and no less so than the giver's is.
 func (m Move) Spreads() bool {
-	return m.To.Surplus >= 0 && m.From.Surplus >= m.To.Surplus+2 && m.fits() && m.fed()
+	gains := m.To.Taken+m.Share <= max(crowded, m.From.Taken-leastShare)
+	return m.To.Surplus >= 0 && m.From.Surplus-m.Returning >= m.To.Surplus+2 && gains && m.fits() && m.fed()
 }
 
 // Relieves reports whether the move takes load off a hot node, and leaves both cooler than that is.

@@ -107,3 +107,12 @@ func TestOnlyAsManyLeadsEscapeAsThereIsRoomFor(t *testing.T) {
 		}
 	}
 }
+
+func TestNoLeadSpreadsToAMachineThatIsAsCrowded(t *testing.T) {
+	for taken, want := range map[Percent]bool{50: true, 90: true, 99: false} {
+		m := Move{From: Load{Surplus: 8, Processors: Processors{Usage: 4, Taken: 100}}, To: Load{Processors: Processors{Usage: 3, Taken: taken}}}
+		if m.Spreads() != want {
+			t.Errorf("with %v%% taken, it spreads is %v", taken, !want)
+		}
+	}
+}

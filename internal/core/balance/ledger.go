@@ -24,7 +24,7 @@ const WriteCost = 10
 
 // A Ledger sums the accounts of a node's replicas, which may run side by side. The zero value is ready.
 type Ledger struct {
-	planned            atomic.Int64
+	planned, returning atomic.Int64
 	surplus, rate      atomic.Int64
 	changedAt, movedAt atomic.Int64
 }
@@ -34,6 +34,7 @@ type Account struct {
 	ledger         *Ledger
 	calls          atomic.Int64
 	leads, planned bool
+	returning      bool
 	surplus, rate  int64
 	countedFrom    time.Duration
 }
@@ -50,13 +51,7 @@ func (a *Account) Count(reads int, now time.Duration) {
 
 // Note says whether the replica leads, and whether it is planned to. It wants a call at every tick.
 func (a *Account) Note(leads, planned bool, now time.Duration) {
-	if planned != a.planned {
-		if a.planned = planned; planned {
-			a.ledger.planned.Add(1)
-		} else {
-			a.ledger.planned.Add(-1)
-		}
-	}
+	count(&a.ledger.planned, &a.planned, planned)
 	surplus, rate := int64(0), a.rate
 	if leads && !planned {
 		surplus = 1
@@ -77,6 +72,19 @@ func (a *Account) Note(leads, planned bool, now time.Duration) {
 	}
 }
 
+// NoteReturning says whether the replica has a lead that only awaits its turn to go back.
+func (a *Account) NoteReturning(returning bool) { count(&a.ledger.returning, &a.returning, returning) }
+
+// count sets one of the flags that a total counts.
+func count(total *atomic.Int64, flag *bool, value bool) {
+	if value && !*flag {
+		total.Add(1)
+	} else if !value && *flag {
+		total.Add(-1)
+	}
+	*flag = value
+}
+
 // Load returns that of the node.
 func (a *Account) Load(own Processors, now time.Duration) Load {
 	changing := now-time.Duration(a.ledger.changedAt.Load()) < settleTime
@@ -86,7 +94,10 @@ func (a *Account) Load(own Processors, now time.Duration) Load {
 // MoveTo describes a handover of the replica's lead. All of the node's usage is put down to its leads.
 func (a *Account) MoveTo(to Load, own Processors, now time.Duration) Move {
 	share := own.Usage * Percent(a.rate) / Percent(max(a.ledger.rate.Load(), 1))
-	return Move{From: a.Load(own, now), To: to, Share: share, Planned: int(a.ledger.planned.Load())}
+	return Move{
+		From: a.Load(own, now), To: to, Share: share,
+		Planned: int(a.ledger.planned.Load()), Returning: int(a.ledger.returning.Load()),
+	}
 }
 
 // TakeTurn reports whether the node may make a move now, and if so counts it as made.

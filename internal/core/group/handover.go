@@ -137,5 +137,16 @@ func (g *Group) readClock(s Succession) bool {
 
 // noteLead keeps the replica's account.
 func (g *Group) noteLead(now time.Duration) {
-	g.account.Note(g.leader != nil && !g.leader.resigned, g.Preferred() == g.self, now)
+	leads, planned := g.leader != nil && !g.leader.resigned, g.Preferred() == g.self
+	g.account.Note(leads, planned, now)
+	g.account.NoteReturning(leads && !planned && g.awaitsTurn(g.leader.peer(g.Preferred()), now))
+}
+
+// awaitsTurn reports that the planned member seems well, and has only yet to keep up for long enough to get the lead back.
+func (g *Group) awaitsTurn(p *peer, now time.Duration) bool {
+	if !p.settledFor(0, now) || p.settledFor(timing.InTurn(int(g.log.shard))+timing.Steady, now) {
+		return false
+	}
+	own := g.env.Fitness()
+	return !p.reluctant && g.asSound(p, own) && g.account.MoveTo(p.load, own.Processors, now).Restores()
 }

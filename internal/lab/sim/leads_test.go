@@ -75,6 +75,22 @@ func TestADeadNodesLeadsSpreadOverItsRegion(t *testing.T) {
 	})
 }
 
+// Each would push a neighbour's own lead aside, which would then have to come back too.
+func TestLeadsThatAreAboutToGoBackDoNotSpread(t *testing.T) {
+	t.Parallel()
+	playOn(t, wideLayout(4, 32), 1, func(w *world) {
+		w.run(4 * second)
+		even, victim := w.leads(usEast), w.nodesIn(usEast)[2]
+		lost := len(victim.led())
+		clear(w.coverage)
+		w.after(600*millisecond, w.pause(victim))
+		w.run(12 * second)
+		const early = 2 // each neighbour passes one on before the node is back
+		w.expect(w.coverage[handover] >= lost && w.coverage[handover] <= lost+2*early, "%d handovers for %d leads", w.coverage[handover], lost)
+		w.expect(slices.Equal(w.leads(usEast), even), "the leads are %v, not %v", w.leads(usEast), even)
+	})
+}
+
 // toilFor has each lead in a region take some of a processor. The function gives a node's supply.
 func (w *world) toilFor(span time.Duration, region topology.Region, share float64, supply func(*process) health.Supply) {
 	const step = 10 * millisecond
