@@ -69,6 +69,18 @@ Each applies once in a spell without a leader, so a member that cannot win holds
 
 The script also counts the second before the first fault, which the table leaves out. It was slow in the last three rows, and we have not found why. On 32 cores the reference gave no result, as its read p99 was 11 ms or more without faults at every rate from 400,000 up. `history.json` ran out of time there.
 
+## A large cluster that did not settle
+
+With 64 nodes and 1,024 shards on six cores, 2,000 requests for the slot map seemed to cause up to 69 elections. The logs showed that they caused none: `PING` had them too, and five such storms on a settled cluster had none. They were leads going back to their planned nodes, left over from the cluster's start. Nodes stall then, and their leads fall to neighbours. Three things kept those moving:
+
+| Cause | Change | By itself |
+|---|---|---|
+| While a lead waited its 3 to 9 s to go back, it counted as surplus. So its holder passed its own leads on along the ring, and each of those had to wait in turn. | A lead whose planned node is back and well does not count, until 3 s after its turn. | In the simulation, a pause of a node with 16 leads cost 20 handovers, where it cost 38. |
+| Leads spread to nodes on the same full processors. | A machine that would be over 85% taken gets one only if the giver's is fuller. | Not measured alone. With the first, a start had 0 to 3 moves for room, where it had 104 to 233. |
+| One node had later turns by chance, counted as throttled, and gave all 32 leads away. | That rule passes over a member from which 75% is withheld. | In the simulation, no handover where there were two. |
+
+Two runs had 8 and 69 elections before, and three had 0, 2 and 0 with the first two changes. With all three, and other programs on the same cores, one cluster did not start in its minute, and two runs had 21 and 0. Most of those 21 were leads going back to a node that had stalled late in the start, and lost its quorums.
+
 ## What is left
 
 - A hot node gives away one lead every 3 s, and none that is under 2% of its processors. With hundreds of leads a node that does little, but there the counts even the load out.

@@ -59,6 +59,9 @@ func (p *Processors) Code(c *wire.Codec) {
 	c.Bool(&p.Saturated)
 }
 
+// Swamped reports that others take nearly all the time that the node asks for, so that its turns are prompt only by luck.
+func (p *Processors) Swamped() bool { return p.Withheld >= 3*starved }
+
 // Load is how loaded a node is.
 type Load struct {
 	// Surplus is the number of cells that it leads, less the number that it is planned to.

@@ -182,6 +182,23 @@ func TestAThrottledLeaderGivesWayUntilItIsWell(t *testing.T) {
 	}
 }
 
+func TestNodesThatSwampOneMachinePassNoLeadRound(t *testing.T) {
+	t.Parallel()
+	play(t, func(w *world) {
+		for i := range 70 {
+			for _, p := range w.nodesIn(usEast) {
+				p.life.supply = health.Supply{Withheld: 0.85, Taken: 1}
+				p.life.worked += 6 * millisecond
+			}
+			if i >= 30 {
+				w.after(60*millisecond, w.pause(w.leader(usEast)))
+			}
+			w.run(100 * millisecond)
+		}
+		w.expect(w.coverage[handover] == 0, "%d handovers", w.coverage[handover])
+	})
+}
+
 // Each node probes three of another region's, so some find it back long before others.
 func TestNoLeadMovesAsARegionReturnsNodeByNode(t *testing.T) {
 	t.Parallel()
