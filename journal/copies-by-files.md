@@ -42,6 +42,8 @@ So three cost writes 4 ms, on one disk that all six nodes shared, and one misses
 
 [Going on from a newer snapshot](copies.md#resuming) had been rejected, as the data would be of no one moment. With files there is no need to. A sealed file never changes, so the receiver keeps each whole one, and names them when it asks for a new snapshot. Only the keys go again, which are a tenth of the bytes.
 
+A file is known by its extent and its salt, and the source's last file is not sealed. After a crash or with an old disk, it could grow again to the same length and count, with other entries. The receiver then kept the wrong file (`TestACopyResumesFromASourceWithAnOldDisk`). Hashing the content would have the source read all that it is spared from sending. So a store now begins a new file at each start, and upkeep merges the small ones as before.
+
 Each member has its own files, so that helps only with the same source. A source that restarts loses its lead, and gets it back some seconds later. The receiver therefore waits for it, for as long as its files would take to send again, and at most a minute.
 
 On real processes, a receiver that restarted at first kept none of its files: a replica that starts with an empty checkpoint is erased, and that cleared them too.

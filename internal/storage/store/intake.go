@@ -56,6 +56,8 @@ func (k copiedKeys) Chunk(cursor []byte, maxBytes int) (effects, next []byte, er
 		next, err = k.base.somePointers(cursor[1:], 1+limit/pointerBytes, func(key []byte, at pointer, of summary) error {
 			if slot, name := slotOfKey(key), key[slotKeyBytes+1:]; len(out.effects) > 2*limit {
 				return restOfChunk(bytes.Clone(key))
+			} else if f := k.base.files.Find(at.File()); f == nil || at.Offset() >= f.Bytes {
+				return errBadPointer
 			} else if !rewritten(slot, name) {
 				entryKey, stored = appendEntryKey(entryKey[:0], slot, name), appendPointer(stored[:0], at, of)
 				out.put(History, entryKey, stored)

@@ -188,3 +188,36 @@ func TestABanksOldFiltersDoNotHideTheMembersOfACopy(t *testing.T) {
 		t.Error("the member is absent")
 	}
 }
+
+// The source's last file grew twice to the same extent, and the first was taken for the second.
+func TestACopyResumesFromASourceWithAnOldDisk(t *testing.T) {
+	disk := vfs.NewCrashableMem()
+	source, live := openCopying(t, disk), openCopying(t, vfs.NewMem())
+	save := func(key, value string) {
+		check(source.Apply(appendPut(nil, testSlots.First, History, []byte(key), []byte(value))))
+		check(source.Freeze(nil).Write())
+	}
+	save("first order", "sent")
+	old := disk.CrashClone(vfs.CrashCloneCfg{})
+	save("second order", "open")
+	must(copyFiles(source, live.Spare(), 4<<10, toTheEnd))
+	check(live.Freeze(nil).Write())
+
+	source = openCopying(t, old)
+	save("second order", "paid")
+	must(copyFiles(source, live.Spare(), 4<<10, toTheEnd))
+	if got, err := dump(switchToCopy(live)); err != nil || !maps.Equal(got, must(dump(source))) {
+		t.Errorf("the copy has %q, with %v", got, err)
+	}
+}
+
+// Only the receiver noticed, so it copied the same source for ever.
+func TestASourceNotesAPointerToNoFile(t *testing.T) {
+	source, live := openCopying(t, vfs.NewMem()), openCopying(t, vfs.NewMem())
+	stock(source, "old")
+	source.saved.banks[source.bank].forget(source.files.Load().Files()[1].Number)
+	source.dropFiles()
+	if _, err := copyFiles(source, live.Spare(), 4<<10, toTheEnd); !errors.Is(err, ErrDamaged) || source.Damage() == nil {
+		t.Errorf("the copy ended with %v, and its source has noted %v", err, source.Damage())
+	}
+}
