@@ -25,7 +25,7 @@ The second member needs a quarter of each file, scattered through it. We first p
 
 ## What may be deleted when
 
-The model `offloading` was written before the code. Each of its five rules has a run that breaks a claim without it.
+The model `offloading` was written before the code. Each of its six rules has a run that breaks a claim without it.
 
 | Without this | This happens |
 |---|---|
@@ -34,6 +34,9 @@ The model `offloading` was written before the code. Each of its five rules has a
 | It counts as partial from that look on | The same, in a shorter time. |
 | The sweep spares uploads | An object is deleted just before its stub is written. |
 | A node deletes unknown objects only once it is ready | It starts without its volume, and deletes what that volume needs. |
+| A newcomer keeps everything until the old member has left | It offloads on the word of the leader that it replaces, which then erases the last copy on any disk. |
+
+The last rule came from a review, as the model had no changes of members. Simple moves hid the need for it, because a newcomer that replaces the preferred leader is itself preferred. It takes a preferred leader that is still fetching, which is instant in the simulation and an hour for a large shard. With fetches held back, `TestMovesLeaveSomeDiskWithAllOfAShard` left a shard whole on no disk. We could instead have kept the old member until another was whole, but a drain would then wait for room on a node that it has nothing to do with.
 
 The model has one file and one cell, and takes a rebuild as one step. A folder that is put back from an old snapshot may name objects that have gone. That is damage, and is mended.
 
@@ -56,6 +59,8 @@ The last row is a miss. Under 30 of 70,000 reads went to the bucket, but replies
 ## Wrong turns
 
 - A bucket that had failed for ten minutes at first counted as damage, so that a cell would heal by itself. But then an outage of S3 and one dead node would freeze a cell for hours, to copy what was not lost. It now waits, and says why.
+- A restored cluster keeps its id and its nodes' names, so it and the original swept away each other's objects. The manual only warned of that. The folder's name now has the founding.
+- A salvage counted each value that the bucket failed to return as lost, after two requests for each. It now stops at the first, and tries again later.
 - We meant to let a lead move to the second member for load. That would make the last row an everyday case, so it moves only to a member that is whole.
 
 ## What is left

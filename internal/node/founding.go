@@ -59,6 +59,7 @@ func (n *node) foundingStorage() founding.Storage {
 		if err := n.folder.SaveFounding(r); err != nil {
 			world{n}.Fail(fmt.Errorf("saving the cluster's founding: %w", err))
 		}
+		n.founding.Store(uint64(r.ID))
 	}}
 }
 

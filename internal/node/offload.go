@@ -9,6 +9,7 @@ import (
 
 	"github.com/homestead-db/homestead/internal/base/partition"
 	"github.com/homestead-db/homestead/internal/base/topology"
+	"github.com/homestead-db/homestead/internal/core/founding"
 	"github.com/homestead-db/homestead/internal/core/lane"
 	"github.com/homestead-db/homestead/internal/redis/command"
 	"github.com/homestead-db/homestead/internal/storage/offload"
@@ -28,8 +29,9 @@ func (n *node) openBucket() {
 	if n.config.HistoryBucket == nil {
 		return
 	}
+	n.founding.Store(uint64(n.folder.Founding))
 	n.store.Offload(store.Offloading{
-		Config: offload.Config{Bucket: n.config.HistoryBucket, Folder: "history-" + cluster.ID + "/" + cluster.Regions[n.self.Region] + "/", Node: n.self.Name},
+		Config: offload.Config{Bucket: n.config.HistoryBucket, Folder: n.historyFolder, Node: n.self.Name},
 		AtHome: func(tx *store.Tx, slot topology.Slot, key []byte) bool {
 			name, _ := command.Owner(slot, store.History, key)
 			header := partition.First(cluster, name, partition.Hash(name))
@@ -39,6 +41,13 @@ func (n *node) openBucket() {
 			return header.Lane == lane.ID(n.self.Region)
 		},
 	})
+}
+
+// historyFolder is named after the founding, as a cluster that is restored from copies of this one's folders
+// has the same id and nodes. Each would delete the other's objects.
+func (n *node) historyFolder() string {
+	cluster := n.config.Cluster
+	return fmt.Sprintf("history-%s/%v/%s/", cluster.ID, founding.ID(n.founding.Load()), cluster.Regions[n.self.Region])
 }
 
 // tendBucket moves files to and from it, and sweeps it, until ctx ends.
@@ -53,7 +62,7 @@ func (n *node) tendBucket(ctx context.Context, running *sync.WaitGroup) {
 	var sweptAt time.Time
 	running.Go(func() {
 		every(ctx, dueSweepInterval, func() {
-			if !n.opening.done.Load() || !tier.SweepDue() && time.Since(sweptAt) < sweepInterval {
+			if !n.opening.done.Load() || n.founding.Load() == 0 || !tier.SweepDue() && time.Since(sweptAt) < sweepInterval {
 				return
 			}
 			if err := tier.Sweep(n.store.TieredBanks(), n.nodesOnceReady()); err != nil && !errors.Is(err, store.ErrDamaged) {

@@ -16,19 +16,22 @@ import (
 	"testing"
 	"time"
 
+	"github.com/homestead-db/homestead/internal/core/founding"
 	"github.com/homestead-db/homestead/internal/lab/dev"
 	"github.com/homestead-db/homestead/internal/lab/dev/devtest"
 	"github.com/homestead-db/homestead/internal/lab/workload"
 	"github.com/homestead-db/homestead/internal/storage/bucket"
 	"github.com/homestead-db/homestead/internal/storage/bucket/buckettest"
+	"github.com/homestead-db/homestead/internal/storage/folder"
 )
 
 // offloaded is a cluster of one shard, whose nodes reach a real S3 server with 100 ms added to each request.
 type offloaded struct {
 	world
-	bucket bucket.Bucket
-	down   *atomic.Bool
-	orders map[string][]string // by home
+	bucket  bucket.Bucket
+	founded founding.Record
+	down    *atomic.Bool
+	orders  map[string][]string // by home
 }
 
 // invoiceOf does not compress.
@@ -61,6 +64,8 @@ func startOffloaded(t *testing.T) offloaded {
 	}).ManifestPath())
 	var err error
 	w.bucket, err = bucket.Open(address)
+	w.must(err)
+	w.founded, err = folder.ReadFounding(w.cluster.Nodes[0].Dir)
 	w.must(err)
 	for _, home := range w.cluster.Regions {
 		for i := range 600 {
@@ -114,7 +119,7 @@ func (w offloaded) expectInvoices(at string, homes ...string) {
 }
 
 func (w offloaded) folderOf(region string) string {
-	return "history-" + w.cluster.ID + "/" + region + "/"
+	return fmt.Sprintf("history-%s/%v/%s/", w.cluster.ID, w.founded.ID, region)
 }
 
 // inBucket counts the objects that have some text.

@@ -3,6 +3,7 @@ package cell
 import (
 	"time"
 
+	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/storage/offload"
 )
 
@@ -10,12 +11,13 @@ import (
 // the bucket. A restart is over by then.
 const standInTime = 30 * time.Second
 
-// role says which history the replica is to have on its disk, if its node has a bucket.
+// role says which history the replica is to have on its disk, if its node has a bucket. A member that leaves
+// may be the only whole one, so its successor keeps everything until it has gone.
 func (c *Cell) role(now time.Duration) offload.Role {
 	switch g := c.group; {
-	case g.Preferred() == c.self.ID, c.leader != nil && now-c.leader.since > standInTime:
+	case g.Preferred() == c.self.ID, g.Members().Learner == c.self.ID, c.leader != nil && now-c.leader.since > standInTime:
 		return offload.Everything
-	case !g.LeaderWhole() || g.Preferred() == 0 || len(g.Members().Voters) == 0 || g.Basis().Stale || c.lanes.Doubt || c.lanes.Loading:
+	case !g.LeaderWhole() || g.Preferred() == 0 || len(g.Members().Voters) != topology.CellSize || g.Basis().Stale || c.lanes.Doubt || c.lanes.Loading:
 		return offload.AsItIs
 	case g.Second() == c.self.ID:
 		return offload.HomeUsers
@@ -23,7 +25,8 @@ func (c *Cell) role(now time.Duration) offload.Role {
 	return offload.Nothing
 }
 
-func (m machine) Partial() bool { return m.store().Partial() }
+// Partial reports that some of the replica's history is in the bucket.
+func (c *Cell) Partial() bool { return c.store().Partial() }
 
 func (m machine) Whole() bool {
 	data := m.store()

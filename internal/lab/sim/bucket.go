@@ -16,7 +16,7 @@ const bucketEvery = 3
 func (l *life) openBucket(s *store.Store) {
 	if l.bucket != nil {
 		s.Offload(store.Offloading{
-			Config: offload.Config{Bucket: l.bucket, Node: "any"},
+			Config: offload.Config{Bucket: l.bucket, Folder: func() string { return "" }, Node: "any"},
 			AtHome: func(_ *store.Tx, slot topology.Slot, _ []byte) bool { return slot%2 == 0 },
 		})
 	}
@@ -27,10 +27,14 @@ func (l *life) moveFiles(s *store.Store) {
 	if l.bucket == nil {
 		return
 	}
+	roomBytes := int64(math.MaxInt64)
+	if l.holdsFetches {
+		roomBytes = 0
+	}
 	for _, bank := range s.TieredBanks() {
 		for moved, err := true, error(nil); moved; {
 			before := s.RemoteBytes()
-			if moved, err = s.Tier().Move(bank, math.MaxInt64); err != nil && !errors.Is(err, store.ErrDamaged) {
+			if moved, err = s.Tier().Move(bank, roomBytes); err != nil && !errors.Is(err, store.ErrDamaged) {
 				l.Fail(err)
 			} else if s.RemoteBytes() > before {
 				l.cover("a file went to the bucket")

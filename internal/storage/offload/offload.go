@@ -25,8 +25,10 @@ import (
 // Config says where a node's objects are.
 type Config struct {
 	Bucket bucket.Bucket
-	// Folder ends in a slash. It has a folder for each Node of one region, and nothing else.
-	Folder, Node string
+	// Folder ends in a slash. It has a folder for each Node of one region, and nothing else. An empty
+	// node learns it only from its peers.
+	Folder func() string
+	Node   string
 }
 
 // A Tier is one store's use of a bucket. Any goroutine may use it.
@@ -62,7 +64,7 @@ func New(c Config, fs vfs.FS, dir string, logger *slog.Logger, now func() time.T
 // Stop fails every request, from now on.
 func (t *Tier) Stop() { t.stop() }
 
-func (t *Tier) ownFolder() string { return t.Folder + t.Node + "/" }
+func (t *Tier) ownFolder() string { return t.Folder() + t.Node + "/" }
 
 func (t *Tier) name(id objectID) string { return t.ownFolder() + id.String() }
 

@@ -171,7 +171,7 @@ func (t *Tier) lingering(banks []Bank) bool {
 
 // deleteStrangers empties the folders of nodes that have been removed.
 func (t *Tier) deleteStrangers(nodes []string) error {
-	folders, err := t.list(t.Folder)
+	folders, err := t.list(t.Folder())
 	if err != nil {
 		return err
 	}
@@ -187,7 +187,7 @@ func (t *Tier) deleteStrangers(nodes []string) error {
 			since = now
 		}
 		if t.strangers[node] = since; now.Sub(since) >= strangerTime {
-			err = errors.Join(err, t.empty(t.Folder+folder.Name))
+			err = errors.Join(err, t.empty(t.Folder()+folder.Name))
 		}
 	}
 	return err

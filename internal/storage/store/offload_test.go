@@ -22,7 +22,7 @@ import (
 // offloadingTo has the keys that end in an even byte at home.
 func offloadingTo(b *buckettest.Memory) Offloading {
 	return Offloading{
-		offload.Config{Bucket: b, Folder: "west/", Node: "a"},
+		offload.Config{Bucket: b, Folder: func() string { return "west/" }, Node: "a"},
 		func(_ *Tx, _ topology.Slot, key []byte) bool { return len(key) > 0 && key[len(key)-1]%2 == 0 },
 	}
 }
@@ -297,4 +297,19 @@ func TestASweepSparesWhatMayBeNeeded(t *testing.T) {
 	x.now = x.now.Add(2 * time.Hour)
 	sweepBucket(x.store, "a", "b")
 	expect(3, "long after a node was removed")
+}
+
+// Each value of the file counted as lost, after a wait of its own.
+func TestASalvageWaitsForABucketThatIsDown(t *testing.T) {
+	x := newTiered(t, vfs.NewMem(), offload.Nothing)
+	reclaim := func() { check(x.store.Reclaim(t.Context(), func() int64 { return 1 << 30 })) }
+	x.flaws.Add(x.files.Load().Files()[0].Number.Flawed())
+	x.bucket.Down.Store(true)
+	reclaim()
+	if wanted, _ := x.Salvage(); len(wanted) > 0 {
+		t.Errorf("%d values count as lost, after %d requests", len(wanted), x.store.tier.Counts().Failures)
+	}
+	x.bucket.Down.Store(false)
+	reclaim()
+	x.expectAll()
 }

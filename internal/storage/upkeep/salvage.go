@@ -104,7 +104,7 @@ func (s *salvage) copySound(ctx context.Context, from *history.File, moves []Mov
 		if key, value, err = s.sweep.Read(from, m.Was); err == nil && (!bytes.Equal(key, m.Key) || history.Summarize(value) != m.Of) {
 			err = m.Was.Foreign()
 		}
-		if errors.Is(err, history.ErrDamaged) {
+		if errors.Is(err, history.ErrDamaged) && !errors.Is(err, history.ErrUnavailable) {
 			if lostValues, lostBytes = lostValues+1, lostBytes+int(m.Was.Length); lostValues > maxLostValues || lostBytes > maxLostBytes {
 				return false, ErrTooFlawed
 			}

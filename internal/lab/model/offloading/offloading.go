@@ -1,5 +1,5 @@
 // Package offloading models when a cell's members may give up their own copy of a history file, and
-// when an object may be deleted from the bucket, while the lead moves and the bucket is emptied.
+// when an object may be deleted from the bucket, while the lead moves, members are replaced and the bucket is emptied.
 //
 // Every member has applied the file's entries. A rebuild is one step.
 package offloading
@@ -22,10 +22,12 @@ type Rules struct {
 	SpareUploads bool
 	// ReadyToSweep keeps a node that is not ready from objects that it knows nothing of.
 	ReadyToSweep bool
+	// NewcomerKeeps has a new member keep the file until the one that it replaces has left.
+	NewcomerKeeps bool
 }
 
 // Current are the rules that the code follows.
-var Current = Rules{true, true, true, true, true}
+var Current = Rules{true, true, true, true, true, true}
 
 // A Budget bounds a run. The lead moves at any time.
 type Budget struct {
@@ -61,6 +63,7 @@ type member struct {
 
 type state struct {
 	members       [3]member
+	newcomer      phase
 	leader        uint8
 	left          Budget
 	emptied, lost bool
@@ -82,7 +85,7 @@ func (m member) readable() bool { return m.onDisk() || m.phase == offloaded && m
 func Spec(rules Rules, budget Budget) model.Spec[state] {
 	m := member{hidden: empty}
 	return model.Spec[state]{
-		Initial: state{members: [3]member{m, m, m}, left: budget},
+		Initial: state{members: [3]member{m, m, m}, newcomer: empty, left: budget},
 		Next:    func(s state, steps *model.Steps[state]) { step{rules, s, steps}.all() },
 		Invariants: []model.Predicate[state]{
 			{Name: OnADisk, Holds: func(s *state) bool { return s.lost || s.any(member.onDisk) }},
@@ -122,6 +125,7 @@ func (x step) all() {
 		x.roles(i, offer)
 		x.files(i, offer)
 		x.faults(i, offer)
+		x.moves(i, offer)
 	}
 }
 
@@ -147,6 +151,15 @@ func (x step) files(i uint8, offer offerer) {
 	offer(unnamed, "sweeps", func(_ *state, m *member) { m.object = false })
 	// A folder that another has replaced never counts again.
 	offer(!own.readable() && x.from.members[x.from.leader].readable(), "is rebuilt", func(_ *state, m *member) { m.phase, m.hidden = local, empty })
+}
+
+func (x step) moves(i uint8, offer offerer) {
+	newcomer, own, leads := x.from.newcomer, x.from.members[i], i == x.from.leader
+	offer(leads && newcomer == empty && own.readable(), "copies to a newcomer", func(s *state, _ *member) { s.newcomer = local })
+	offer(leads && newcomer == local && own.phase < leaving && !x.NewcomerKeeps, "lets the newcomer offload", func(s *state, _ *member) { s.newcomer = offloaded })
+	offer(!leads && newcomer != empty, "is replaced by the newcomer", func(s *state, m *member) {
+		*m, s.newcomer = member{phase: newcomer, hidden: empty, object: newcomer == offloaded}, empty
+	})
 }
 
 func (x step) faults(i uint8, offer offerer) {

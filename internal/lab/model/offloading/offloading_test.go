@@ -19,6 +19,7 @@ func TestEachRuleIsNeeded(t *testing.T) {
 		{Rule: "WholeLeader", Claim: OnADisk},
 		{Rule: "Recheck", Claim: OnADisk},
 		{Rule: "CountLeaving", Claim: OnADisk},
+		{Rule: "NewcomerKeeps", Claim: OnADisk},
 		{Rule: "SpareUploads", Claim: InReach},
 		{Rule: "ReadyToSweep", Claim: InReach, Budget: Budget{Unmounts: 1}},
 	})
