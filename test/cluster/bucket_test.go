@@ -129,7 +129,7 @@ func (w offloaded) inBucket(text string) (n int) {
 		objects, err := w.bucket.List(w.Context(), folder, "")
 		w.must(err)
 		for _, o := range objects {
-			if data, err := w.bucket.Get(w.Context(), folder+o.Name); bytes.Contains(data, []byte(text)) {
+			if data, err := w.bucket.Get(w.Context(), folder+o.Name); err == nil && bytes.Contains(data, []byte(text)) {
 				n++
 			} else if !errors.Is(err, bucket.ErrNotFound) {
 				w.must(err)
@@ -190,4 +190,26 @@ func TestHistoryInABucket(t *testing.T) {
 	await(false)
 	w.orders[usWest] = slices.Delete(w.orders[usWest], 100, 101)
 	w.expectInvoices(usWest, usWest, usEast)
+
+	t.Log("the cluster is restored from copies of its folders, and the original may be running elsewhere")
+	w.awaitRoles(usWest)
+	backup := w.backUpFolders()
+	original := w.inBucket("")
+	w.restoreFolders(backup)
+	w.fault("start", usWest, usEast)
+	w.awaitReady()
+	w.expectInvoices(usWest, usWest, usEast)
+	restored := w
+	var err error
+	restored.founded, err = folder.ReadFounding(w.cluster.Nodes[0].Dir)
+	w.must(err)
+	w.eventually("the restored cluster's own objects", func() error {
+		if restored.inBucket("") == 0 {
+			return errors.New("it has none")
+		}
+		return nil
+	})
+	if w.awaitReady(); original == 0 || w.inBucket("") < original {
+		t.Errorf("%d of the original's %d objects are left", w.inBucket(""), original)
+	}
 }
