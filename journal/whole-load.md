@@ -61,3 +61,29 @@ At three quarters of the peak, in one run of 130 s. No answer was wrong, with 5 
 | It returns 20 s later, with its disks | Ready after 67 s. Its callers came back after about 5 s, when `/servingz` passed, and then had about half of their requests refused for 25 s. |
 
 Over the run 6.8% of reads and 4.1% of writes were refused. So a node's death is now mild, and a region's death and return are not. The next things to try are to keep `/servingz` failing until a region can read for itself, and to move leads off a node whose host takes its time.
+
+## Finding what refuses
+
+Sampling each node every second showed [where its time goes](kernel-scheduling.md). These runs have 50 s of the peak and 70 of the burst, on twelve nodes. Each is a single run, with no wrong answer. Rows with the same letter had the same machines, though their hosts' load kept changing.
+
+| Machines | Build | Writes refused | Reads refused |
+|---|---|--:|--:|
+| A | Reactors and tables | 2.8% | 1.4% |
+| B, of which several lost half of their time | The same | 30% | 17% |
+| B | [Warm followers](warm-followers.md), leads that leave starved nodes, later shedding, compressed entries | 27% | 12% |
+| C | Also each merge paced, and a bound on the leads that one node takes | 5.0% | 1.3% |
+| C | **Also reactors that are balanced by the clock** | None | None |
+
+The last two had write p99s of 121 ms at the peak, and the last 333 ms in the burst.
+
+- **Moving leads off starved nodes first made things far worse.** Each taker was cold, so it looked starved itself, and passed leads on. Regions with no fault refused 8% of their reads at the plain peak.
+- **A saturated reactor looked 70% busy.** Loads were scaled down to the processor time that the node had got, and on these machines a thread waits for a third of its time even beside an idle core. One reactor was never idle for 25 s, while its node had a core to spare. Loads are now scaled only on a machine that is full.
+- **Most of a node's cost at the peak is waking up.** With four leads it took 1.2 cores. One that had all twelve carried 206,000 operations a second on 1.8, and one with none took 0.4.
+
+A region's death at the whole peak was run only with cold followers and flapping leads. It was writable after 2.3 s, its stand-in refused up to 70%, and it was not back 50 s after its restart. A second try on a later build was void, as three generators missed their start.
+
+## All 40 million users
+
+[Performance](../docs/performance.md#separate-machines) has the run on 48 nodes. The peak was carried, where v0.6.0 had refused 1.2% of writes on other such machines. In the burst it had refused 44%. No answer was wrong, with 82 million reads in the audit.
+
+**The burst that twelve nodes had passed failed on 48.** Nodes took 1.7 to 1.9 cores, against about 1.5, and saturate near 1.9. Three things differ, and they were not separated: orders were JSON so as to fit the disks, each node has more peers to send frames to, and the burst lasted long enough for merges to settle in. Refusals grew over its first three minutes. Nodes also handed over 20 to 60 leads each, counting the preload. No probe ran on these machines.
