@@ -220,6 +220,13 @@ func (g *Group) leaver(now time.Duration) topology.NodeID {
 	return leaver
 }
 
+// wouldResign reports whether a member is about to be removed, and would hand the lead straight back. No leader
+// would then last for partingTime. One that has entries which the others lack keeps it: see indispensable.
+func (g *Group) wouldResign(p *peer, now time.Duration) bool {
+	leaving := g.leader.moving && len(g.members.Voters) > topology.CellSize && p.id == g.leaver(now)
+	return leaving && (!p.complete || !g.machine.FallsShort())
+}
+
 // soundWithout reports whether some other voter than one is known to have sound data. A member
 // that leaves erases its own.
 func (g *Group) soundWithout(leaver topology.NodeID, now time.Duration) bool {
