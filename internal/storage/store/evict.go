@@ -196,7 +196,7 @@ func (b *budget) compact(slackBytes int64, steps int, breathe func()) {
 }
 
 // tidy does what is too slow for those who add to the cache. Going round a full one takes seconds,
-// so it compacts only if waste has got far ahead of Reclaim, which does that a little at a time.
+// so it compacts only if waste has got far ahead of TendMemory, which does that a little at a time.
 func (b *budget) tidy(breathe func()) {
 	for b.freeDiscarded(true) {
 		breathe()
