@@ -29,3 +29,12 @@ The new build's calm run refused five times as much as the old build's calmest, 
 ## A higher limit for splitting a reactor
 
 Splitting at 92% instead of 80% was tried at 1,400,000, in three runs of 20 s each. It took 13.9, 13.4 and 14.0 cores, against 14.6, 14.8 and 13.5. The hypervisor took 1 to 9 cores in those runs, so they show nothing, and the limit stays.
+
+## The shop again, with compressed entries and paced merges
+
+The same command, alternately, on another such machine. It still does not pass, but it no longer refuses more than v0.6.0.
+
+| | Operations a core | Writes refused | Read p99, ms |
+|---|---|---|---|
+| v0.6.0 | 28,400\*, 28,500, 28,500 | 31%, 22%, 12% | ∞, 148, 34 |
+| c747e07f | 38,100\*, 40,900, 40,100 | 18%, 15%, 6.2% | 199, 89, 66 |
