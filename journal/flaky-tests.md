@@ -18,6 +18,10 @@ A model ran the tests of real clusters three to five at a time on six cores, whe
 
 The tests that expect no error at all from a real cluster cannot pass if the whole host stops for a second.
 
+## A log without the spoiled value
+
+`TestDeviceHasBadSectors` once waited in vain for damage to be found in the log, after its checkpoints had taken 12 s. The log had probably been trimmed past the value by then, while its freed blocks still counted as spoiled. That was not reproduced. The test now also spoils a value that is written just before the kill.
+
 ## Wrong guesses
 
 - The disk. Beside three clusters, and other work on the same device, no sync took over 250 ms.

@@ -168,12 +168,20 @@ func TestDeviceHasBadSectors(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			w, disks := startOnDevices(t, 1, blockdev.Options{FileSystem: "ext4"})
 			victim, keys := w.cluster.Nodes[0], w.storeOrders(options...)
+			// The log may have let those go by now. It has these, and not in its last sync.
+			logged := newKeys(usWest)
+			for _, batch := range [][]string{logged, newKeys(usWest)} {
+				w.eventually("later orders", func() error {
+					return w.pipeline(victim.Name, batch, func(key string) []any { return []any{"SET", key, receiptOf(key)} }).err
+				})
+			}
 			w.fault("kill", victim.Name)
 			disks[0].Reboot()
 			findInStore(victim, "") // which fills the cache
 			if disks[0].Spoil(receiptOf(keys[0])[:32])+disks[0].Spoil(receiptOf(keys[0])[600:]) < 2 {
 				t.Fatal("the log and the store do not both have the value")
 			}
+			disks[0].Spoil(receiptOf(logged[0])[:32])
 			if disks[0].Spoil(", of the regions ") == 0 || disks[0].Spoil(", unfinished ") == 0 {
 				t.Fatal("the disk lacks an identity or a founding")
 			}
