@@ -90,8 +90,7 @@ func (a *Agent) Run(ctx context.Context) {
 		for _, number := range held {
 			if !a.running[number] {
 				a.running[number] = true
-				s := &standby{Agent: a, source: pull.NewShard(number, func(context.Context, bool) []pull.Replica { return []pull.Replica{a.replica} })}
-				shards.Go(func() { s.run(ctx) })
+				shards.Go(func() { a.newStandby(number).run(ctx) })
 			}
 		}
 		a.mu.Unlock()
@@ -100,11 +99,14 @@ func (a *Agent) Run(ctx context.Context) {
 
 // Trouble says why the node's last attempt for some shard failed, unless that has been backed up since.
 func (a *Agent) Trouble() string {
+	held := a.host.Shards()
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	var all []string
-	for _, err := range a.trouble {
-		all = append(all, err.Error())
+	for _, shard := range held {
+		if err := a.trouble[shard]; err != nil {
+			all = append(all, err.Error())
+		}
 	}
 	if len(all) == 0 {
 		return ""
@@ -130,6 +132,14 @@ type standby struct {
 	// metGap says that its log did not reach back to the archive, and that no other replica has gone on since.
 	metGap    bool
 	witnessAt time.Time
+}
+
+func (a *Agent) newStandby(number topology.Shard) *standby {
+	return &standby{Agent: a, source: pull.NewShard(number, func(context.Context, bool) []pull.Replica { return []pull.Replica{a.replica} })}
+}
+
+func (s *standby) newFollower(a *archive.Archive) *follower {
+	return &follower{archive: a, source: s.source, every: s.Every, turns: s.turns, observer: s, hold: stream.Hold{Reader: scheduledReader, For: stream.MaxHoldTime}}
 }
 
 func (s *standby) note(err error) {
@@ -159,23 +169,25 @@ func (s *standby) other(r *stream.Response) (h stream.Held, found bool) {
 }
 
 func (s *standby) run(ctx context.Context) {
+	var restUntil time.Time
 	for quietSince, latest := time.Now(), stream.Date(0); ctx.Err() == nil; {
 		r, err := s.source.Describe(ctx)
-		if err != nil || r.Leads {
+		if err != nil {
 			quietSince = time.Now()
 		} else if h, found := s.other(r); found {
 			if quietSince = time.Now().Add(-h.Age); h.Complete > latest {
 				latest, s.metGap = h.Complete, false
 				s.witness(ctx)
 			}
+		} else if r.Leads || !time.Now().After(restUntil) {
+			quietSince = time.Now()
 		} else if wait := time.Until(quietSince.Add(silenceTime + s.rank()*rankTime)); wait > 0 {
 			sleep(ctx, wait)
 			continue
 		} else {
 			if err := s.follow(ctx); !errors.Is(err, errGivesWay) && ctx.Err() == nil {
-				s.witnessAt = time.Time{}
+				s.witnessAt, restUntil, latest = time.Time{}, time.Now().Add(restTime), max(latest, s.complete)
 				s.note(err)
-				sleep(ctx, restTime)
 			}
 			quietSince = time.Now()
 		}
@@ -232,8 +244,7 @@ func (s *standby) follow(ctx context.Context) error {
 	pruning.Go(func() {
 		prune(ctx, a, s.source.Number, s.Every, s.Keep, func(err error) { s.logger.Warn("cannot prune the backup", "error", err) })
 	})
-	f := &follower{archive: a, source: s.source, every: s.Every, turns: s.turns, observer: s, hold: stream.Hold{Reader: scheduledReader, For: stream.MaxHoldTime}}
-	return f.run(ctx)
+	return s.newFollower(a).run(ctx)
 }
 
 func (s *standby) goal() stream.Date   { return 0 }

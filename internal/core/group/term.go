@@ -1,6 +1,9 @@
 package group
 
-import "github.com/homestead-db/homestead/internal/base/logpos"
+import (
+	"github.com/homestead-db/homestead/internal/base/logpos"
+	"github.com/homestead-db/homestead/internal/core/roster"
+)
 
 type (
 	// Index counts the entries of the log.
@@ -13,4 +16,10 @@ type (
 	Point = logpos.Point
 	// LogRank ranks logs by their history.
 	LogRank = logpos.LogRank
+	// Members lists a group's replicas.
+	Members = roster.Members
+	// Rank orders those lists.
+	Rank = roster.Rank
+	// Plan says where a group is, and where it should be.
+	Plan = roster.Plan
 )

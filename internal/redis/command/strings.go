@@ -158,9 +158,11 @@ func delifeq(r *Runner, args [][]byte) error {
 
 func mget(r *Runner, args [][]byte) error {
 	r.array(len(args) - 1)
-	for _, key := range args[1:] {
+	for i, key := range args[1:] {
 		if o := r.open(key); o.kind == stringKind {
-			r.addBulk(o.text())
+			text := o.text()
+			r.expectBulks(len(args)-1-i, len(text))
+			r.addBulk(text)
 		} else {
 			r.addOptional(nil, false)
 		}

@@ -34,10 +34,14 @@ type Pacer struct {
 	Instant bool
 	// Hurried ends all pacing, and Thrifty says that room matters more than time.
 	Hurried, Thrifty atomic.Bool
-	Upkeep           *Upkeep
+	// Pressed says that the node has little processor time to spare, so checkpoints get only the same share
+	// of that as of the disk. If its disk is Roomy too, merges are put off.
+	Pressed, Roomy atomic.Bool
+	Upkeep         *Upkeep
 
 	urgency    func() float64
 	disk       allowance
+	spells     allowance // of the processors, while the node is Pressed
 	processors chan struct{}
 }
 
@@ -114,43 +118,54 @@ func (a *allowance) step(parts float64, work func()) {
 
 // A Spell is a long piece of work's hold on a processor. Half of them can be held at once.
 type Spell struct {
-	pacer *Pacer // nil if it holds none
+	pacer *Pacer
+	holds bool
 	began time.Time
 }
 
 // Begin waits for a processor, which End gives back.
 func (p *Pacer) Begin() *Spell {
-	s := new(Spell)
+	s := &Spell{pacer: p}
 	if !p.Instant {
-		s.take(p)
+		s.take()
 	}
 	return s
 }
 
 // take gives up on holders that are waiting for the disk, perhaps for the very room that this work would free.
-func (s *Spell) take(p *Pacer) {
+func (s *Spell) take() {
 	select {
-	case p.processors <- struct{}{}:
-		s.pacer, s.began = p, time.Now()
+	case s.pacer.processors <- struct{}{}:
+		s.holds = true
 	case <-time.After(maxRest):
 	}
+	s.began = time.Now()
 }
 
 // Breathe is called between small pieces of the work, and sleeps after each spellTime. The runtime would
 // let it run for 20 ms at a time, and a yield alone does not make that look at the sockets.
 func (s *Spell) Breathe() {
-	if p := s.pacer; p != nil && time.Since(s.began) > spellTime && !p.Hurried.Load() {
-		s.End() // so that one shard's huge checkpoint holds up no other's
-		time.Sleep(spellTime / 4)
-		s.take(p)
+	p, held := s.pacer, s.holds
+	if p.Instant || p.Hurried.Load() || time.Since(s.began) <= spellTime {
+		return
 	}
+	s.End() // so that one shard's huge checkpoint holds up no other's
+	rest := spellTime / 4
+	if p.Pressed.Load() {
+		p.spells.charge(spellTime, (p.parts(calmParts, p.urgency)-1)/float64(2*cap(p.processors)))
+		rest = max(rest, p.spells.book())
+	}
+	if time.Sleep(rest); held {
+		s.take()
+	}
+	s.began = time.Now()
 }
 
 // End ends the spell.
 func (s *Spell) End() {
-	if s.pacer != nil {
+	if s.holds {
 		<-s.pacer.processors
-		s.pacer = nil
+		s.holds = false
 	}
 }
 

@@ -104,12 +104,14 @@ func (a *applier) flush() {
 		w := &a.upcoming[i]
 		a.account.blocks.Expect(a.store.budget.heap, &a.ahead.Batch, w.appliedBytes(), patchAheadBytes)
 	}
-	for i := range a.upcoming {
-		if w := &a.upcoming[i]; w.last && w.slot.tail != nil {
-			prefetch.Value(&a.ahead.Batch, w.slot.tail)
+	for _, e := range a.ahead.load() { // Unlock would wait for the store to a cold entry of the memtable
+		place := int(e.slot.entryCount)
+		if e.ref != 0 && e.ref.Tag() != cleanTag {
+			place = placeIn(e.ref.Tag())
 		}
+		prefetch.Element(&a.ahead.Batch, e.slot.firstEntry, place)
 	}
-	a.ahead.Load()
+	a.ahead.Batch.Load()
 	for i := range a.upcoming {
 		w := &a.upcoming[i]
 		if a.held == nil {
@@ -147,6 +149,9 @@ func (a *applier) write(w *upcomingWrite) {
 		s.gaps.split(r)
 	}
 	a.tombstone = a.tombstone || space == Members && isTombstone(w.record)
+	if space == History && a.local {
+		at = at.Marked()
+	}
 	s.write(at, space, r)
 }
 
@@ -155,7 +160,6 @@ func (a *applier) end() {
 	if s.active.members >= eagerMembers && a.warm.Load() {
 		s.active.sort(Members)
 	}
-	room := s.active.entries[:cap(s.active.entries)]
-	a.held, s.account, s.tail = nil, nil, &room[min(len(s.active.entries), len(room)-1)]
+	a.held, s.account, s.firstEntry, s.entryCount = nil, nil, &s.active.entries[0], uint32(len(s.active.entries))
 	s.Unlock()
 }
